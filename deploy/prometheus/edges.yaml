@@ -13,12 +13,8 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.caller }} is a new caller of {{ $labels.callee }}"
-      # A caller that seldom calls has no flows in most half minutes, so it counts while all its calls fail.
       - record: leasemap:edge_failing:ratio
-        expr: |
-          max by (job, caller, callee) (
-            leasemap_edge_failing_ratio or (leasemap_edge_failed_flows >= 5) / leasemap_edge_flows == 1
-          )
+        expr: max by (job, caller, callee) (leasemap_edge_failing_ratio)
       # Late leases can move failed flows to another caller for 100 s, so this waits for longer.
       - alert: LeasemapCallersFailing
         expr: leasemap:edge_failing:ratio{caller!~".*node:.*"}
@@ -26,6 +22,15 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value | humanizePercentage }} of the flows from {{ $labels.caller }} to {{ $labels.callee }} fail"
+      # A service's rare callers fail by turns, and none of them for long enough.
+      - alert: LeasemapServiceFailing
+        expr: |
+          count by (job, callee) (max by (job, caller, callee) (max_over_time(leasemap_edge_failing_ratio{caller!~".*node:.*"}[45s]))) > 1
+            unless on (job, callee) ALERTS{alertname="LeasemapCallersFailing", alertstate="firing"}
+        for: 3m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} callers of {{ $labels.callee }} have failed in the last minute"
       # A node's health checks fail until each new pod listens, which is no outage. Host-network pods and
       # masqueraded callers have their node's name too, so a long spell is still told.
       - alert: LeasemapNodeCallsFailing

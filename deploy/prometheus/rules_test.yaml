@@ -36,8 +36,7 @@ tests:
       - { series: 'leasemap_edge_failing_ratio{callee="db",caller="cart",instance="b"}', values: 0.4x2 stale }
       - { series: 'leasemap_edge_flows{callee="db",caller="rare"}', values: 4x10 }
       - { series: 'leasemap_edge_failed_flows{callee="db",caller="rare"}', values: 4x10 }
-      - { series: 'leasemap_edge_flows{callee="db",caller="cron"}', values: 5x10 }
-      - { series: 'leasemap_edge_failed_flows{callee="db",caller="cron"}', values: 5x10 }
+      - { series: 'leasemap_edge_failing_ratio{callee="db",caller="cron"}', values: 1x10 }
       - { series: 'leasemap_edge_flows{callee="db",caller="recovered"}', values: 1000x10 }
       - { series: 'leasemap_edge_failed_flows{callee="db",caller="recovered"}', values: 500x10 }
       - { series: 'leasemap_edge_failing_ratio{callee="db",caller="previous-tenant"}', values: 0.5x3 stale }
@@ -55,6 +54,24 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, caller: web, callee: db, behind: cart }
             exp_annotations: { summary: "web calls db through cart, which is failing" }
+
+  - name: rare callers that fail by turns fire for their service, and a short outage does not
+    interval: 30s
+    input_series:
+      - { series: 'leasemap_edge_failing_ratio{callee="db",caller="a"}', values: 1 stale _ _ 1 stale _ _ 1 }
+      - { series: 'leasemap_edge_failing_ratio{callee="db",caller="b"}', values: 1 1 stale _ 1 1 stale _ 1 }
+      - { series: 'leasemap_edge_failing_ratio{callee="db",caller="c"}', values: _ _ 1 stale _ _ 1 stale _ }
+      - { series: 'leasemap_edge_failing_ratio{callee="db",caller="d"}', values: _ _ 1 1 stale _ 1 1 stale }
+      - { series: 'leasemap_edge_failing_ratio{callee="short",caller="a"}', values: 1 1 1 stale }
+      - { series: 'leasemap_edge_failing_ratio{callee="short",caller="b"}', values: 1 1 1 stale }
+      - { series: 'leasemap_edge_failing_ratio{callee="paged",caller="a"}', values: 1x10 }
+      - { series: 'leasemap_edge_failing_ratio{callee="paged",caller="b"}', values: 1x10 }
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: LeasemapServiceFailing
+        exp_alerts:
+          - exp_labels: { severity: critical, callee: db }
+            exp_annotations: { summary: 3 callers of db have failed in the last minute }
 
   - name: pods that are slow to listen page nobody, however long their rollout takes
     interval: 30s

@@ -93,7 +93,7 @@ func (w *Watch) read(callee string) (*service, error) {
 		known: !slices.ContainsFunc(live.Warnings, func(w api.Warning) bool { return w.Code == api.WarnUnknownService }),
 	}
 	s.failing, s.hit = victims(live.Failing)
-	addRejected(s.failing, live)
+	addBetweenCalls(s.failing, live)
 	if !live.SettledBefore.After(beginning) {
 		return s, nil
 	}
@@ -178,7 +178,7 @@ func victims(rows []api.Failing) (failing map[string]api.Failing, hit map[string
 			failing[f.Caller] = f
 		}
 		for _, caller := range f.Behind {
-			if hit[caller] == "" && len(hit) < maxCallers {
+			if !f.Spared && hit[caller] == "" && len(hit) < maxCallers {
 				hit[caller] = f.Caller
 			}
 		}
@@ -186,32 +186,19 @@ func victims(rows []api.Failing) (failing map[string]api.Failing, hit map[string
 	return failing, hit
 }
 
-// addRejected adds the callers that have been rejected at a front, and none of whose five or more flows
-// got through. A rare one is not ongoing between its calls, and no edge counts its rejections.
-func addRejected(failing map[string]api.Failing, live *api.EdgesAnswer) {
-	rejected, counted := map[string]api.Failing{}, map[[2]string]bool{}
-	for _, f := range live.Failing {
-		if _, has := failing[f.Caller]; f.Confirmed && f.Front && !has {
-			sum := rejected[f.Caller]
-			counted[[2]string{f.Caller, f.Callee}] = true // A pattern may match the front, and so have its edge too.
-			rejected[f.Caller] = api.Failing{Since: cmp.Or(sum.Since, f.Since), RecentFlows: sum.RecentFlows + f.Flows, RecentFailed: sum.RecentFailed + f.Failed}
-		}
-	}
-	count := func(caller, callee string, flows, failed int64) {
-		if sum, has := rejected[caller]; has && (failed == 0 || !counted[[2]string{caller, callee}]) {
-			sum.RecentFlows, sum.RecentFailed = sum.RecentFlows+flows, sum.RecentFailed+failed
-			rejected[caller] = sum
-		}
-	}
+// addBetweenCalls adds the callers none of whose five or more flows got through, which is always more
+// than chance. A rare caller is not ongoing between its calls, and an alert must not start over each time.
+func addBetweenCalls(failing map[string]api.Failing, live *api.EdgesAnswer) {
+	served := map[string]bool{}
 	for _, e := range live.Edges {
-		count(e.Caller, e.Callee, e.Flows, e.Failed)
+		served[e.Caller] = served[e.Caller] || e.Failed < e.Flows
 	}
 	for _, r := range live.Relays {
-		count(r.Caller, r.Callee, r.Flows, r.Failed)
+		served[r.Caller] = served[r.Caller] || r.Failed < r.Flows
 	}
-	for _, caller := range slices.Sorted(maps.Keys(rejected)) {
-		if sum := rejected[caller]; sum.RecentFailed == sum.RecentFlows && sum.RecentFailed >= api.MinRecentFailed && len(failing) < maxCallers {
-			failing[caller] = sum
+	for _, f := range live.Failing {
+		if _, has := failing[f.Caller]; !has && f.Confirmed && !served[f.Caller] && f.Failed == f.Flows && f.Failed >= api.MinRecentFailed && len(failing) < maxCallers {
+			failing[f.Caller] = api.Failing{Since: f.Since, RecentFlows: f.Flows, RecentFailed: f.Failed}
 		}
 	}
 }

@@ -12,10 +12,11 @@ func TestARareCallerThatIsAlwaysRejectedIsFailingBetweenItsCalls(t *testing.T) {
 		{Caller: "cron", Confirmed: true, Front: true, Flows: 6, Failed: 6},
 		{Caller: "recovered", Confirmed: true, Front: true, Flows: 6, Failed: 6},
 		{Caller: "few", Confirmed: true, Front: true, Flows: 4, Failed: 4},
+		{Caller: "direct", Confirmed: true, Flows: 5, Failed: 5},
 		{Caller: "ghost", Front: true, Flows: 6, Failed: 6},
 	}
 	has := scrapeOf(t, live, live, live)
-	has(true, `edge_failing_ratio{callee="db",caller="cron"} 1`)
+	has(true, `edge_failing_ratio{callee="db",caller="cron"} 1`, `edge_failing_ratio{callee="db",caller="direct"} 1`)
 	has(false, `edge_failing_ratio{callee="db",caller="recovered"}`, `edge_failing_ratio{callee="db",caller="few"}`, `edge_failing_ratio{callee="db",caller="ghost"}`)
 }
 

@@ -27,7 +27,7 @@ func (p *Page) failing(a *api.Failures, c api.Coverage) {
 			last = clock(f.LastFailed, c.To)
 		}
 		since := clock(f.Since, c.To)
-		if f.Since.Equal(c.From) {
+		if f.OrEarlier {
 			since += " or earlier"
 		}
 		return []string{f.Caller, f.Callee, recent, count(f.Failed), count(f.Flows), since, last, failingNote(f)}
@@ -37,9 +37,19 @@ func (p *Page) failing(a *api.Failures, c api.Coverage) {
 	t := tabulate(ongoing, headers, row).of(a.TotalOngoing)
 	t.mark = failingMark
 	p.section(t, "Failing now (%s): calls that are refused or have no answer", count(t.total))
-	p.hit(ongoing)
-	t = tabulate(over, headers, row).of(a.TotalFailing - a.TotalOngoing - a.TotalFailingUnconfirmed)
+	spared, hitting := partition(ongoing, func(f api.Failing) bool { return f.Spared })
+	t = callersBehind(hitting, string(api.CallHit))
+	t.mark = failingMark
+	p.section(t, "Hit (%s): their calls go through a middlebox that is failing, so they have no failures of their own", count(t.total))
+	t = callersBehind(spared, "may be hit").doubted()
+	p.section(t, "May be hit (%s): their middlebox is failing, but enough of its relays get through for all their calls", count(t.total))
+	few, over := partition(over, func(f api.Failing) bool { return f.Inconclusive })
+	t = tabulate(over, headers, row).of(a.TotalFailing - a.TotalOngoing - a.TotalInconclusive - a.TotalFailingUnconfirmed)
 	p.section(t, "Failed earlier (%s): not failing at the end of the range", count(t.total))
+	t = callersBehind(over, "was hit")
+	p.section(t, "Hit earlier (%s): their calls went through a middlebox while it was failing", count(t.total))
+	t = tabulate(few, headers, row).of(a.TotalInconclusive).doubted()
+	p.section(t, "Too few failures to judge (%s): they may be chance", count(t.total))
 	t = tabulate(unconfirmed, headers, row).of(a.TotalFailingUnconfirmed).doubted()
 	p.section(t, "Failures on unconfirmed paths (%s): a new call's, or those of an address's next tenant", count(t.total))
 }
@@ -66,16 +76,16 @@ func failingNote(f api.Failing) string {
 	return strings.Join(notes, "; ")
 }
 
-// hit lists the callers behind the middleboxes among some ongoing rows.
-func (p *Page) hit(ongoing []api.Failing) {
-	t := table{mark: failingMark, headers: []string{"CALLER", "CALLEE", "STATE", "BEHIND"}}
-	for _, f := range ongoing {
+// callersBehind lists the callers behind the middleboxes among some rows.
+func callersBehind(rows []api.Failing, state string) table {
+	t := table{headers: []string{"CALLER", "CALLEE", "STATE", "BEHIND"}}
+	for _, f := range rows {
 		for _, caller := range f.Behind {
-			t.rows = append(t.rows, []string{caller, f.Callee, string(api.CallHit), f.Caller})
+			t.rows = append(t.rows, []string{caller, f.Callee, state, f.Caller})
 		}
 		t.total += f.TotalBehind
 	}
-	p.section(t, "Hit (%s): their calls go through a middlebox that is failing, so they have no failures of their own", count(t.total))
+	return t
 }
 
 // A victims has the confirmed rows that are ongoing, by caller and callee.
@@ -101,7 +111,7 @@ func (v victims) of(e api.Edge) string {
 	}
 	stops := append(slices.Clone(e.Via), e.Callee)
 	for i, middlebox := range e.Via {
-		if f := v[[2]string{middlebox, stops[i+1]}]; slices.Contains(f.Behind, e.Caller) || f.TotalBehind > len(f.Behind) {
+		if f := v[[2]string{middlebox, stops[i+1]}]; !f.Spared && (slices.Contains(f.Behind, e.Caller) || f.TotalBehind > len(f.Behind)) {
 			return hitBehind(middlebox)
 		}
 	}
