@@ -10,7 +10,7 @@ import (
 func (n *Node) SubmitImport(r api.ImportRequest, done func(*api.Error)) {
 	members := n.Host().Roster()
 	switch entry := control.EncodeImport(&r); {
-	case members == nil || n.View() == nil:
+	case members == nil || n.View() == nil || !r.Finish && n.Stalled(): // Its sender may have been killed and run again meanwhile.
 		done(errStarting)
 	case r.ClusterID != "" && r.ClusterID != clusterID(members):
 		done(api.Errorf(api.CodeConflict, "the import was planned for another cluster"))

@@ -166,3 +166,11 @@ func TestOfTwoCapturesThatShareOnlyAWindowAndComeTogetherOneCounts(t *testing.T)
 		t.Errorf("got %v", errs)
 	}
 }
+
+func TestACaptureIsRefusedAfterItsExcerptThoughTheirFlowsHaveOtherTimes(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	mustImport(t, cluster, pooled(23, 25, 20))
+	wantRefused(t, cluster, pooled(0, 60, 20))
+	mustImportWith(t, cluster, Options{SkipCovered: true}, pooled(0, 60, 20))
+	wantAllEnded(t, cluster, 6*20)
+}

@@ -67,6 +67,8 @@ type Result struct {
 	Skipped, Lost int
 	// Replaced names the files whose unfinished import had other lease events.
 	Replaced []string
+	// Awaiting is the source that holds the last window, after More.
+	Awaiting string
 	// Holding has the sources of other unfinished imports, as this one began.
 	Holding []string
 	// ClosedBefore is the latest time before which flows were late.
@@ -197,6 +199,9 @@ func (im *importer) finish(ctx context.Context) error {
 	r.Finish, r.More, r.Gaps = true, im.More, im.gaps
 	if _, last := records.FlowSpan(im.set.Files...); last.After(r.HoldAt) {
 		r.HoldAt = last
+	}
+	if im.More {
+		im.result.Awaiting = im.name
 	}
 	return im.submit(ctx, "finish the import", r)
 }

@@ -200,7 +200,7 @@ func (p *planner) place(ctx context.Context, c *piece) (err error) {
 		case keys[i].tooOld:
 			p.tooOld += rest.Flows
 		case !keys[i].covered:
-			reach := p.reachOf(rest)
+			reach := reachOf(rest)
 			rest.From, rest.To = time.Unix(0, max(reach.first, keys[i].first)), time.Unix(0, min(reach.last, keys[i].last))
 			p.add(rest)
 		case p.SkipCovered:
@@ -243,43 +243,32 @@ func (p *planner) historyStart() int64 {
 	return start
 }
 
-// unseen returns the parts of a capture's first and last windows that the command has no events of. Another
-// file may have one of its connections there, which counts once in a window. They are empty for other files.
-func (p *planner) unseen(c *piece) (before, after span) {
-	if c.file.LastSeen == 0 {
-		return span{1, 0}, span{1, 0}
-	}
-	seen := stretchAt(p.captured, c.file.FirstSeen)
-	return span{windowOf(seen.first).first, seen.first - 1}, span{seen.last + 1, windowOf(seen.last).last}
-}
-
-// reachOf returns the times that another file may give one of a piece's calls.
-func (p *planner) reachOf(c *piece) span {
+// reachOf returns the times that another file may give one of a piece's calls. A capture
+// has one flow for each connection and window, which it dates by its own first event there.
+func reachOf(c *piece) span {
 	reach := timesOf(&c.Import)
-	before, after := p.unseen(c)
-	if before.meets(windowOf(reach.first)) {
-		reach.first = before.first
-	}
-	if after.meets(windowOf(reach.last)) {
-		reach.last = after.last
+	if c.file.LastSeen != 0 {
+		reach = span{windowOf(reach.first).first, windowOf(reach.last).last}
 	}
 	return reach
 }
 
-// covering returns the imports that are over, are not at hand and may have a piece's calls, and the times of those calls.
+// covering returns the imports that are over, are not at hand and may have a piece's calls, and the times that the piece may give those.
 func (p *planner) covering(c *piece) (others []*api.Import, covered []span) {
-	before, after := p.unseen(c)
 	for n := range p.imports {
 		other := &p.imports[n]
 		if p.Distinct || other.State == api.ImportOpen || p.named[other.Name] || !c.SameObserver(other) {
 			continue
 		}
-		others, covered = append(others, other), append(covered, timesOf(other))
-		for _, unseen := range []span{before, after} {
-			if unseen.meets(timesOf(other)) {
-				covered = append(covered, windowOf(unseen.first))
+		times := timesOf(other)
+		if c.file.LastSeen != 0 {
+			// Captures that repeat all the other's events of its last window date none of its connections later than it does.
+			if repeated := stretchAt(p.captured, c.file.FirstSeen); !p.SkipCovered || repeated.first > max(times.first, windowStart(times.last)) {
+				times.last = windowOf(times.last).last
 			}
+			times.first = windowStart(times.first)
 		}
+		others, covered = append(others, other), append(covered, times)
 	}
 	return others, merged(covered, func(last int64) int64 { return last })
 }

@@ -38,6 +38,7 @@ func (r Result) Print(w io.Writer) {
 		line(true, "This took over an unfinished import of %s, which had other lease events. Those that it had sent still count.", file)
 	}
 	line(r.Events == 0 && saved > 0, "The files have no lease events, so these flows depend on the cluster's other lease sources.")
+	line(r.Awaiting != "", "No later window becomes final until this feed has an import without --more, or you run:\n%s", abandonCommand+r.Awaiting)
 	line(saved+duplicate > 0, "The flows run from %s to %s.", r.From.UTC().Format(time.RFC3339), r.To.UTC().Format(time.RFC3339))
 }
 
