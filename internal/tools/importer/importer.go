@@ -167,6 +167,9 @@ func (im *importer) begin(ctx context.Context) error {
 	for seen, newsAt := -1, time.Now(); ; wait.For(ctx, freshWithin/50) {
 		if err := inOrder(ctx, im.askEarlier, im.plan, im.checkEqualRows, im.tryOldEvents, im.findRenewals); err != nil {
 			im.result.Holding = im.otherHolds(nil)
+			for _, s := range im.legacyHolds() {
+				im.result.Holding = append(im.result.Holding, s.Name)
+			}
 			return err
 		}
 		if len(im.earlier.Imports) != seen {

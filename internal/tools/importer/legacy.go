@@ -87,19 +87,22 @@ func parseTraits(source string) (flows int, times span, ok bool) {
 	return flows, span{traits.First, traits.Last}, err == nil
 }
 
-// endLegacyHolds ends the sources that an earlier release's import left, if this command has sent what they wait for.
-// It tells the result of the others.
-func (im *importer) endLegacyHolds(ctx context.Context) error {
+// legacyHolds returns the sources that earlier releases' unfinished imports have left.
+func (im *importer) legacyHolds() []api.Source {
 	current := map[string]bool{}
-	for _, i := range slices.Concat(im.earlier.Imports, im.request().Imports) {
+	for _, i := range im.earlier.Imports {
 		for n := range sourcesPerFile {
 			current[sourceName(i.Name, n)] = true
 		}
 	}
-	for _, s := range im.earlier.Sources {
-		if !holds(s) || current[s.Name] || strings.HasPrefix(s.Name, commandPrefix) {
-			continue
-		}
+	return slices.DeleteFunc(slices.Clone(im.earlier.Sources), func(s api.Source) bool {
+		return !holds(s) || current[s.Name] || strings.HasPrefix(s.Name, commandPrefix)
+	})
+}
+
+// endLegacyHolds ends those for which this command has sent what they wait for, and tells the result of the others.
+func (im *importer) endLegacyHolds(ctx context.Context) error {
+	for _, s := range im.legacyHolds() {
 		sent, err := im.hasSentFor(ctx, s)
 		switch {
 		case !sent:

@@ -102,6 +102,9 @@ func (p *planner) streamsOf(ctx context.Context, f *records.File) ([]*records.Fi
 
 func (p *planner) newPiece(file, flows *records.File) *piece {
 	place, _ := locate(file)
+	if file.LastSeen != 0 && slices.ContainsFunc(p.set.Files, func(f *records.File) bool { return f.JoinedTo == file.Name }) {
+		place += " and the captures that came with it"
+	}
 	i := api.Import{Name: importName(p.Feed, flows.ID), Feed: p.Feed, Digest: flows.ID, Flows: flows.Flows, File: label(place), Distinct: p.Distinct}
 	i.First, i.Last = records.FlowSpan(flows)
 	i.From, i.To = i.First, i.Last

@@ -48,7 +48,7 @@ const namedHolds = 8
 // PrintHolding names the other imports that keep windows from becoming final.
 func (r Result) PrintHolding(w io.Writer) {
 	if len(r.Holding) > 0 {
-		fmt.Fprintln(w, "Other imports are at work or were interrupted, and keep windows from becoming final. Run those again, or give them up with:")
+		fmt.Fprintln(w, "These imports are at work or were interrupted, and keep windows from becoming final. Run them again, or give them up with:")
 	}
 	for _, name := range r.Holding[:min(len(r.Holding), namedHolds)] {
 		fmt.Fprintln(w, abandonCommand+name)
