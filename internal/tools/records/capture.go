@@ -34,26 +34,28 @@ type Capture struct {
 	// shows which end opened them, or events disagree; Examples names a few.
 	Connections, Unknown int
 	Examples             []string
-	// Translated counts the connections that were also seen on the other side of a NAT, and count only there.
+	// Translated counts the connections that were also seen on the other side of a NAT or a proxy, and count only there.
 	Translated int
-	// NoBackend counts the calls to a Service that got no backend. Each is a failed flow.
-	NoBackend int
-	// Unsure counts those that may have got none. They make no flow.
+	// SocketOnly counts the calls to a Service that only a socket event shows. Each is a flow.
+	SocketOnly int
+	// Unsure counts those that packets may show too. They make no flow.
 	Unsure int
-	// Masked counts a node's connections that may be a pod's under another port. They make no flow.
-	Masked int
+	// Masked counts a node's connections that may be another's under a new port. They make only witnesses.
+	// Forwarded counts those of them that may go on from a node port or a Service.
+	Masked, Forwarded int
+	// Denied counts the requests that a layer 7 policy turned down.
+	Denied uint64
 }
 
 // doubtful counts what was left out, and may have been a call.
-func (c *Capture) doubtful() int { return c.Unsure + c.Masked }
+func (c *Capture) doubtful() int { return c.Unsure + c.Forwarded }
 
 // A capture gathers a file's Hubble events, which may come in any order.
 type capture struct {
 	Capture
 	connections map[connectionKey]*connection
 	sockets     []socketEvent
-	// filtered is set once the flows are made, if the capture looks filtered by Service.
-	filtered bool
+	coverage    coverage
 }
 
 func (c *Capture) count(events, lost uint64, skipped Skipped) {
@@ -68,9 +70,13 @@ func (c *capture) add(h *hubbleEvents) {
 		c.connections = map[connectionKey]*connection{}
 	}
 	c.count(uint64(len(h.packets)), h.lost, h.skipped)
+	c.coverage.merge(&h.coverage)
 	c.sockets = append(c.sockets, h.sockets...)
 	for i := range h.packets {
 		p := &h.packets[i]
+		if p.signs&sawDenied != 0 {
+			c.Denied++
+		}
 		key, sender := connectionKey{p.Flow, p.protocol}, 0
 		key.Time = 0
 		if compareFlows(key.Flow, reversed(key.Flow)) > 0 {
@@ -122,14 +128,13 @@ func (c *capture) calls() (calls []directed) {
 	return calls
 }
 
-// flows returns the capture's flows in order, and completes the summary.
-func (c *capture) flows() []wire.Flow {
+// flows returns the capture's flows in order, and completes the summary. It adds to ties.
+func (c *capture) flows(ties map[tie]bool) []wire.Flow {
 	calls := c.calls()
-	c.filtered = looksFiltered(c.sockets, calls)
-	flows, unsure := withoutBackend(c.sockets, calls, c.filtered)
-	c.NoBackend, c.Unsure, c.Translated = len(flows), unsure, foldTranslations(calls)
-	c.Masked = dropPossibleMasks(calls)
-	c.Skipped[socketOnly] += uint64(len(c.sockets) - c.NoBackend - c.Unsure)
+	flows, unsure := withoutPackets(c.sockets, calls, ties)
+	c.SocketOnly, c.Unsure, c.Translated = len(flows), unsure, foldTranslations(calls, ties)
+	c.Masked, c.Forwarded = doubtPossibleMasks(calls)
+	c.Skipped[socketOnly] += uint64(len(c.sockets) - c.SocketOnly - c.Unsure)
 	for _, call := range calls {
 		flows = call.appendFlows(flows, call.key.Flow)
 	}

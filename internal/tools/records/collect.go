@@ -29,12 +29,13 @@ var encoders = sync.Pool{New: func() any { return new(wire.Encoder) }}
 
 // A collector takes the blocks of one file in order, and stages them in a set.
 type collector struct {
-	set     *Set
-	file    *File
-	streams map[wire.Scope]*stream
-	scratch []byte
-	mirrors mirrors
-	capture capture
+	set       *Set
+	file      *File
+	streams   map[wire.Scope]*stream
+	scratch   []byte
+	mirrors   mirrors
+	observers observers
+	capture   capture
 	// captureSum is a checksum of the capture's flows, in any order.
 	captureSum uint64
 	staging    errgroup.Group
@@ -50,7 +51,7 @@ type stream struct {
 }
 
 func newCollector(s *Set, name string) *collector {
-	c := &collector{set: s, file: &File{Name: name, requests: map[batchName]uint64{}}, streams: map[wire.Scope]*stream{}}
+	c := &collector{set: s, file: &File{Name: name, requests: map[batchName]uint64{}}, streams: map[wire.Scope]*stream{}, observers: observers{}}
 	c.staging.SetLimit(maxParsers)
 	return c
 }
@@ -60,7 +61,12 @@ func (c *collector) take(p parsed) error {
 	c.file.Missed.add(p.missed)
 	for scope, flows := range p.flows {
 		c.mirrors.add(*flows)
-		c.addFlows(scope, *flows)
+		kept := c.observers.keepFirst(scope, *flows, p.observed[scope])
+		c.file.RepeatedRows += len(*flows) - len(kept)
+		c.addFlows(scope, kept)
+	}
+	if len(c.observers) > maxObserved {
+		return errTooManyObserved
 	}
 	for _, r := range p.requests {
 		if err := c.addRequest(r); err != nil {
@@ -151,6 +157,9 @@ func AppendForHash(b []byte, flows []wire.Flow) []byte {
 		for word := range f.Src {
 			b = le.AppendUint32(le.AppendUint32(b, f.Src[word]), f.Dst[word])
 		}
+		if !f.Counts() {
+			b = fmt.Append(b, f.Witness, f.Undirected, f.Translated)
+		}
 	}
 	return b
 }
@@ -158,12 +167,8 @@ func AppendForHash(b []byte, flows []wire.Flow) []byte {
 // finish stages the last flows of a file that was read whole, and names the file.
 func (c *collector) finish(opts *Options) error {
 	c.addCapture(opts)
-	if c.file.Flows == 0 && c.capture.Unsure > 0 {
-		return c.end(errors.New("this capture shows calls to a Service, and nothing of how they went; an outage and a filter such as --to-service both give that, " +
-			"so take it again of the whole node, with no filter"))
-	}
-	if c.file.Flows == 0 && c.capture.Lost > 0 {
-		return c.end(errors.New("this capture says that Hubble lost events, and it has no flows to show when that was; join it with the other captures of its time in one file"))
+	if c.file.Flows == 0 && (c.capture.Lost > 0 || c.capture.coverage.lacksANode()) {
+		return c.end(errors.New("this capture says that Hubble lost events or nodes, and it has no flows to show when that was; join it with the other captures of its time in one file"))
 	}
 	if c.file.Flows == 0 && c.file.Missed != (Missed{}) {
 		return c.end(errors.New("its request bodies say lost or blind, and it has no flows to show when that was; join it with the probe's batches in one file"))
@@ -173,16 +178,20 @@ func (c *collector) finish(opts *Options) error {
 
 func (c *collector) addCapture(opts *Options) {
 	c.file.FirstSeen, c.file.LastSeen = c.capture.span()
-	flows := c.capture.flows()
+	ties := map[tie]bool{}
+	flows := c.capture.flows(ties)
+	if opts.HubbleLeases {
+		c.set.addTies(ties)
+	}
 	for i := range flows {
 		c.captureSum += xxhash.Sum64(c.bytesOf(flows[i : i+1]))
 	}
 	c.addFlows(opts.scope(), flows)
-	c.file.Hubble = c.capture.Capture
+	c.file.Hubble, c.file.Gaps = c.capture.Capture, c.capture.coverage.gaps()
 }
 
 func (c *collector) seal() (err error) {
-	c.file.Missed.add(Missed{Lost: c.capture.Lost + uint64(c.capture.doubtful())})
+	c.file.Missed.add(Missed{Lost: c.capture.coverage.undatedLosses() + uint64(c.capture.doubtful())})
 	var id []byte
 	for _, scope := range slices.Sorted(maps.Keys(c.streams)) {
 		s := c.streams[scope]

@@ -33,8 +33,9 @@ type packet struct {
 	// mask is what its source was translated to, or zero.
 	mask wire.Addr
 	// ends are its source and its destination.
-	ends     [2]endKind
-	reporter unique.Handle[string]
+	ends       [2]endKind
+	identities [2]identity
+	reporter   unique.Handle[string]
 }
 
 // An endKind is what Hubble says is at an address. A later one is the surer.
@@ -60,7 +61,7 @@ const (
 )
 
 // signs say how a connection was going.
-type signs uint8
+type signs uint16
 
 const (
 	sawSYN        signs = 1 << iota
@@ -69,6 +70,10 @@ const (
 	sawLostAnswer       // One was dropped.
 	sawTraffic          // Anything else, so the connection was open. Without TCP, only a reply shows that.
 	sawDrop             // A datagram from the caller was dropped.
+	sawProxy            // It went into Cilium's layer 7 proxy.
+	sawAllowed          // The proxy passed a request on.
+	sawDenied           // The proxy's policy turned one down.
+	sawDelivery         // It reached a pod with the addresses that it has here.
 )
 
 // A connectionKey is a flow with no time, from the lesser end to the greater.
@@ -94,12 +99,21 @@ type connection struct {
 	windows []activity
 	// masqueraded says that a node's connection was folded into this one.
 	masqueraded bool
+	// identities are those of the lesser and the greater end.
+	identities [2]identity
+	// doubtful says that it may be another view of a pod's connection, so that its records are only witnesses.
+	doubtful bool
 }
 
 // activity is a connection's events in one window.
 type activity struct {
 	first, lastSYN, firstTraffic int64
 	signs                        signs
+}
+
+// turnedDown reports whether all of a window's datagrams or requests were.
+func (a activity) turnedDown() bool {
+	return a.signs&(sawDrop|sawTraffic) == sawDrop || a.signs&(sawDenied|sawAllowed) == sawDenied
 }
 
 // opens reports whether a window has the end of a handshake, and only then traffic.
@@ -123,6 +137,7 @@ func (c *connection) add(p *packet, sender int) {
 		reporters: []unique.Handle[string]{p.reporter}, windows: seen[:],
 	}
 	one.masks[sender], one.ends[sender], one.ends[1-sender] = p.mask, p.ends[0], p.ends[1]
+	one.identities[sender], one.identities[1-sender] = p.identities[0], p.identities[1]
 	c.merge(&one)
 }
 
@@ -137,6 +152,7 @@ func (c *connection) merge(other *connection) {
 	c.answered, c.atService = c.answered || other.answered, c.atService || other.atService
 	c.served, c.plain = c.served || other.served, c.plain || other.plain
 	for i := range c.ends {
+		c.identities[i] = c.identities[i].merge(other.identities[i])
 		if c.ends[i] = max(c.ends[i], other.ends[i]); slices.Compare(other.masks[i][:], c.masks[i][:]) > 0 {
 			c.masks[i] = other.masks[i]
 		}
@@ -204,9 +220,10 @@ func portClass(port uint16) int {
 // appendFlows appends a flow for each window with events, except that a failed
 // attempt makes one flow however long it goes on.
 func (c *connection) appendFlows(dst []wire.Flow, call wire.Flow) []wire.Flow {
+	call.Witness = c.doubtful
 	hung := false // The last attempt ends in the next window, and has been judged.
 	for rest := c.windows; len(rest) > 0; {
-		n, failed := 1, rest[0].signs == sawDrop
+		n, failed := 1, rest[0].turnedDown()
 		switch a := rest[0]; {
 		case a.signs&(sawSYN|sawTraffic) == sawSYN:
 			n, failed, hung = handshake(rest)

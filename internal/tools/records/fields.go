@@ -30,6 +30,12 @@ const (
 	fieldVerdict
 	fieldProtocol
 	fieldReply
+	// fieldObserver is the router or interface that saw a flow, and fieldSampling the share of packets that it looked at, or its inverse.
+	fieldObserver
+	fieldSampling
+	// fieldTrueSrc and fieldTrueDst are a flow's ends beyond a NAT.
+	fieldTrueSrc
+	fieldTrueDst
 
 	fieldKind
 	fieldEnd
@@ -73,6 +79,11 @@ var fieldNames = [fieldCount][]string{
 	fieldVerdict:    {"verdict", "disposition", "conn_state"},
 	fieldProtocol:   {"protocol", "proto"},
 	fieldReply:      {"is_reply", "reply"},
+	fieldObserver: {"interface_id", "exporter", "exporter_ip", "exporter_address", "exporter_name", "exporter_ipv4_address",
+		"sampler_address", "observer", "observer_name", "observer_ip", "reporter", "router", "sensor"},
+	fieldSampling: {"sampling_rate", "sample_rate", "sampling_interval"},
+	fieldTrueSrc:  trueSrcNames,
+	fieldTrueDst:  trueDstNames,
 
 	fieldKind:          {"kind", "event", "event_type", "type", "action"},
 	fieldEnd:           {"end", "end_time", "ended_at", "until", "released_at", "stopped_at", "finished_at", "deleted_at", "expires", "expires_at"},
@@ -93,7 +104,8 @@ func (f field) String() string { return fieldNames[f][0] }
 
 // readsAll reports whether each of the field's names may change what a row means, so that none may hide another.
 func (f field) readsAll() bool {
-	return f == fieldVerdict || f == fieldProtocol || f == fieldReply || f == fieldKind || f == fieldEnd || f == fieldAddress || f == fieldLimit
+	return f == fieldVerdict || f == fieldProtocol || f == fieldReply || f == fieldKind || f == fieldEnd || f == fieldAddress || f == fieldLimit ||
+		f == fieldTrueSrc || f == fieldTrueDst
 }
 
 // cell returns a value as it was meant. Databases and data frames have words for no value. A field

@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/kubename"
 )
 
 // A holderKind is what Hubble says that an address is. An earlier kind is surer.
@@ -22,6 +23,9 @@ const (
 	// Cilium's layer 7 proxy calls from a node, and those calls are not the node's.
 	borrower
 	nodeHolder
+	// controlPlaneHolder is a node that runs the API server, and whose name the event does not give.
+	controlPlaneHolder
+	// apiServerHolder is an API server outside the cluster, as a cloud runs it.
 	apiServerHolder
 	dnsHolder
 	noHolder
@@ -34,6 +38,8 @@ type holder struct {
 	cluster string // If Hubble names it.
 	// labels is a hash of a pod's labels, or 0 if it has none.
 	labels uint64
+	// servesAPI says that it is a control-plane node, and was seen at apiServerPort.
+	servesAPI bool
 }
 
 type holderID struct {
@@ -53,7 +59,7 @@ type serviceName struct {
 const byWorkload = 0
 
 func named(kind holderKind, workload, service, cluster string) holder {
-	return holder{holderID{kind: kind, workload: workload}, serviceName{byWorkload, service}, cluster, 0}
+	return holder{holderID{kind: kind, workload: workload}, serviceName{byWorkload, service}, cluster, 0, false}
 }
 
 func inNamespace(namespace, name string) string {
@@ -63,29 +69,34 @@ func inNamespace(namespace, name string) string {
 	return namespace + "/" + name
 }
 
-// holder names one end of an event, given the Service and the DNS names that Hubble
+// holder names one end of an event, given its port, the Service and the DNS names that Hubble
 // found for it, the node that reported it, and the other end.
-func (e *hubbleEndpoint) holder(service hubbleService, dnsNames []string, node string, peer *hubbleEndpoint) holder {
+func (e *hubbleEndpoint) holder(port hubblePort, service hubbleService, dnsNames []string, node string, peer *hubbleEndpoint) holder {
 	ownCluster, node := path.Split(node) // A cluster's name may come first.
 	ownCluster = strings.TrimSuffix(ownCluster, "/")
-	hasLabel := func(prefix string) bool {
-		return slices.ContainsFunc(e.Labels, func(label string) bool { return strings.HasPrefix(label, prefix) })
+	controlPlane := e.hasLabel("reserved:kube-apiserver")
+	machine := func(kind holderKind, name string) holder {
+		h := named(kind, kubename.Node(name), kubename.Node(name), ownCluster)
+		h.servesAPI = controlPlane && port == apiServerPort
+		return h
 	}
-	switch onHost := hasLabel("reserved:host"); {
+	switch onHost := e.hasLabel("reserved:host"); {
 	case e.Pod != "":
 		service := e.podService()
 		service.name = inNamespace(e.Namespace, service.name)
-		return holder{holderID{podHolder, inNamespace(e.Namespace, e.Pod), e.PodUID}, service, e.cluster(), e.labelsHash()}
+		return holder{holderID{podHolder, inNamespace(e.Namespace, e.Pod), e.PodUID}, service, e.cluster(), e.labelsHash(), false}
 	case onHost && node != "":
-		return named(nodeHolder, "node:"+node, "node:"+node, ownCluster)
-	case hasLabel("reserved:kube-apiserver"):
-		return named(apiServerHolder, "kube-apiserver", "kube-apiserver", ownCluster)
-	case onHost || hasLabel("reserved:remote-node"):
+		return machine(nodeHolder, node)
+	case controlPlane && (onHost || e.hasLabel("reserved:remote-node")):
+		return machine(controlPlaneHolder, "") // Its address will name it.
+	case controlPlane:
+		return named(apiServerHolder, apiServer, apiServer, ownCluster)
+	case onHost || e.hasLabel("reserved:remote-node"):
 		// A Service here is a node port, and the address is still the node's.
 	case service.Name != "":
 		name := inNamespace(service.Namespace, service.Name)
 		return named(serviceHolder, name+".svc", name, cmp.Or(ownCluster, peer.cluster()))
-	case hasLabel("k8s:") && !hasLabel("reserved:"):
+	case e.identity().Borrowed:
 		return holder{holderID: holderID{kind: borrower}}
 	case len(dnsNames) > 0:
 		// Of several names, nothing shows which was called.
@@ -124,7 +135,7 @@ var serviceLabels = []string{"k8s:app.kubernetes.io/name=", "k8s:app=", "k8s:k8s
 func (e *hubbleEndpoint) podService() serviceName {
 	// A ReplicaSet's name changes with each rollout.
 	if len(e.Workloads) > 0 && e.Workloads[0].Name != "" && e.Workloads[0].Kind != "ReplicaSet" {
-		return serviceName{byWorkload, e.Workloads[0].Name}
+		return serviceName{byWorkload, kubename.Program(e.Workloads[0].Kind, e.Workloads[0].Name)}
 	}
 	for i, key := range serviceLabels {
 		if name := e.label(key); name != "" {
@@ -140,6 +151,8 @@ const generated = `[bcdfghjklmnpqrstvwxz2456789]`
 // generatedNames match a pod's name. The first group is what it shares with the other
 // pods of its controller, and the second is the workload's name.
 var generatedNames = []*regexp.Regexp{
+	// An Argo CronWorkflow adds a Unix second, and its Workflow a step's name and a hash.
+	regexp.MustCompile(`^((.+)-\d{10})(?:-.+)?-\d{6,10}$`),
 	// A Deployment adds a template's hash, and a CronJob a count of minutes.
 	regexp.MustCompile(`^((.+)-(?:[456789bcdf]{4,10}|[0-9a-f]{7,10}|` + generated + `{8,10}))-[a-z0-9]{5}$`),
 	// A DaemonSet or a Job adds only the random part, and a StatefulSet a number.
@@ -159,7 +172,7 @@ func parsePodName(pod string) (siblings, workload string, ok bool) {
 	const maxNameBytes = 63
 	patterns := generatedNames
 	if len(pod)-strings.IndexByte(pod, '/')-1 == maxNameBytes {
-		patterns = []*regexp.Regexp{generatedNames[0], cutHash, cutName}
+		patterns = []*regexp.Regexp{generatedNames[0], generatedNames[1], cutHash, cutName}
 	}
 	for _, pattern := range patterns {
 		if m := pattern.FindStringSubmatch(pod); m != nil {

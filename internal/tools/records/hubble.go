@@ -21,10 +21,9 @@ import (
 // which wrap the flow, or of the older `-o json`, which does not.
 type hubbleLine struct {
 	hubbleFlow
-	Flow       *hubbleFlow `json:"flow"`
-	LostEvents *struct {
-		Count jsontext.Value `json:"num_events_lost"`
-	} `json:"lost_events"`
+	Flow       *hubbleFlow   `json:"flow"`
+	LostEvents *hubbleLoss   `json:"lost_events"`
+	NodeStatus *hubbleStatus `json:"node_status"`
 }
 
 type hubbleFlow struct {
@@ -54,6 +53,7 @@ type hubbleFlow struct {
 	// Node is the reporting node, which the label reserved:host stands for.
 	Node string `json:"node_name"`
 
+	TracePoint   string         `json:"trace_observation_point"`
 	SocketPoint  string         `json:"sock_xlate_point"`
 	SocketCookie jsontext.Value `json:"socket_cookie"`
 }
@@ -77,11 +77,12 @@ func (p *hubblePort) UnmarshalJSON(data []byte) error {
 }
 
 type hubbleEndpoint struct {
-	Namespace string   `json:"namespace"`
-	Pod       string   `json:"pod_name"`
-	PodUID    string   `json:"pod_uid"`
-	Cluster   string   `json:"cluster_name"`
-	Labels    []string `json:"labels"`
+	Identity  jsontext.Value `json:"identity"`
+	Namespace string         `json:"namespace"`
+	Pod       string         `json:"pod_name"`
+	PodUID    string         `json:"pod_uid"`
+	Cluster   string         `json:"cluster_name"`
+	Labels    []string       `json:"labels"`
 	Workloads []struct {
 		Name string `json:"name"`
 		Kind string `json:"kind"`
@@ -98,6 +99,15 @@ func (e *hubbleEndpoint) kind() endKind {
 	return otherEnd
 }
 
+func (e *hubbleEndpoint) hasLabel(prefix string) bool {
+	return slices.ContainsFunc(e.Labels, func(label string) bool { return strings.HasPrefix(label, prefix) })
+}
+
+func (e *hubbleEndpoint) identity() identity {
+	number, _ := strconv.ParseUint(unquote(string(e.Identity)), 10, 32)
+	return identity{uint32(number), e.Pod == "" && e.hasLabel("k8s:") && !e.hasLabel("reserved:")}
+}
+
 type hubbleService struct {
 	Namespace string `json:"namespace"`
 	Name      string `json:"name"`
@@ -108,11 +118,12 @@ var hubbleOptions = json.JoinOptions(append([]json.Options{json.MatchCaseInsensi
 
 // hubbleEvents is what a block holds of Hubble's.
 type hubbleEvents struct {
-	packets []packet
-	sockets []socketEvent
-	tenures tenures
-	skipped Skipped
-	lost    uint64
+	packets  []packet
+	sockets  []socketEvent
+	tenures  tenures
+	skipped  Skipped
+	lost     uint64
+	coverage coverage
 }
 
 // The socket events on the way out: before and after a Service's address is replaced by a backend's.
@@ -149,8 +160,9 @@ func (p *parser) addHubble(text []byte) error {
 	case line.isFlow():
 		return p.addHubbleFlow(&line.hubbleFlow)
 	case line.LostEvents != nil:
-		lost, _ := strconv.ParseUint(unquote(string(line.LostEvents.Count)), 10, 32)
-		p.hubble.lost += max(lost, 1)
+		p.addLoss(line.LostEvents, line.Node)
+	case line.NodeStatus != nil:
+		p.addStatus(line.NodeStatus, line.Time)
 	default:
 		p.hubble.skipped[notTraffic]++
 	}
@@ -182,14 +194,17 @@ func (p *parser) addHubbleFlow(f *hubbleFlow) error {
 		return err
 	}
 	flow := wire.FlowFrom(checked)
+	p.hubble.coverage.node(f.Node).windows[flow.Time/reportEvery] = true
+	p.hubble.coverage.atSocket = p.hubble.coverage.atSocket || usefulSocket
 	if usefulSocket {
 		cookie, _ := strconv.ParseUint(unquote(string(f.SocketCookie)), 10, 64)
 		p.hubble.sockets = append(p.hubble.sockets, socketEvent{Flow: flow, protocol: protocol, cookie: cookie, translated: f.SocketPoint == afterTranslation})
 	} else {
 		fromService := f.SourceService.Name != "" && f.Source.Pod == ""
 		evidence, reply := f.direction(ports)
-		seen := packet{Flow: flow, protocol: protocol, evidence: evidence, reply: reply, signs: f.signs(protocol, ports, reply), atService: toService || fromService}
+		seen := packet{Flow: flow, protocol: protocol, evidence: evidence, reply: reply, signs: f.signs(protocol, ports, reply) | f.passage(), atService: toService || fromService}
 		seen.unserved, seen.ends, seen.reporter = toService && f.dropped(), [2]endKind{f.Source.kind(), f.Destination.kind()}, unique.Make(f.Node)
+		seen.identities = [2]identity{f.Source.identity(), f.Destination.identity()}
 		if mask, err := parseAddress("", f.IP.Translated); err == nil && mask != src {
 			seen.mask = wire.FlowFrom(api.Flow{Src: netip.AddrPortFrom(mask, 0)}).Src
 		}
@@ -199,8 +214,8 @@ func (p *parser) addHubbleFlow(f *hubbleFlow) error {
 		return nil
 	}
 	return cmp.Or(
-		p.hubble.tenures.sight(src, flow.Time, f.Source.holder(f.SourceService, f.SourceNames, f.Node, &f.Destination)),
-		p.hubble.tenures.sight(dst, flow.Time, f.Destination.holder(f.DestinationService, f.DestinationNames, f.Node, &f.Source)))
+		p.hubble.tenures.sight(src, flow.Time, f.Source.holder(ports.Source, f.SourceService, f.SourceNames, f.Node, &f.Destination)),
+		p.hubble.tenures.sight(dst, flow.Time, f.Destination.holder(ports.Destination, f.DestinationService, f.DestinationNames, f.Node, &f.Source)))
 }
 
 // The protocols, as ports numbers them.
@@ -221,7 +236,7 @@ func (f *hubbleFlow) ports() (protocol uint8, _ *hubblePorts) {
 }
 
 func (f *hubbleFlow) direction(ports *hubblePorts) (_ evidence, reply bool) {
-	reply = f.Reply || f.IsReply != nil && *f.IsReply
+	reply = f.isReply()
 	switch {
 	case ports.Flags.SYN:
 		return byHandshake, ports.Flags.ACK
@@ -239,7 +254,25 @@ func (f *hubbleFlow) direction(ports *hubblePorts) (_ evidence, reply bool) {
 	return byRequest, false
 }
 
+func (f *hubbleFlow) isReply() bool { return f.Reply || f.IsReply != nil && *f.IsReply }
+
 func (f *hubbleFlow) dropped() bool { return strings.EqualFold(f.Verdict, "DROPPED") }
+
+// passage says where Cilium passed a call on to.
+func (f *hubbleFlow) passage() signs {
+	switch {
+	case f.isReply():
+	case f.L7 != nil && f.dropped():
+		return sawProxy | sawDenied
+	case f.L7 != nil:
+		return sawProxy | sawAllowed
+	case f.TracePoint == "TO_PROXY":
+		return sawProxy
+	case f.TracePoint == "TO_ENDPOINT":
+		return sawDelivery
+	}
+	return 0
+}
 
 func (f *hubbleFlow) signs(protocol uint8, ports *hubblePorts, reply bool) signs {
 	switch flags, dropped := ports.Flags, f.dropped(); {

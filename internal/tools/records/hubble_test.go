@@ -173,12 +173,12 @@ func TestACallToAServiceCountsOnce(t *testing.T) {
 		"translated at the socket":  {[]string{asked(10, "7"), chosen(10, "7"), atBackend}, "10 10.0.0.2"},
 		"translated after it":       {[]string{asked(9, "7"), atService, atBackend}, "10 10.0.0.2"},
 		"its choice was not traced": {[]string{asked(10, "7"), atBackend}, "10 10.0.0.2"},
-		"a later call's packets":    {[]string{asked(5, "7"), atBackend}, "5 10.96.0.9!, 10 10.0.0.2"},
-		"another Service's packets": {[]string{strings.Replace(asked(10, "8"), "10.96.0.9", "10.96.0.8", 1), chosen(10, "8"), asked(10, "7"), atBackend}, "10 10.96.0.9!, 10 10.0.0.2"},
-		"no backend":                {[]string{asked(1, "7"), asked(2, "8"), atBackend}, "1 10.96.0.9!, 2 10.96.0.9!, 10 10.0.0.2"},
+		"a later call's packets":    {[]string{asked(5, "7"), atBackend}, "5 10.96.0.9, 10 10.0.0.2"},
+		"another Service's packets": {[]string{strings.Replace(asked(10, "8"), "10.96.0.9", "10.96.0.8", 1), chosen(10, "8"), asked(10, "7"), atBackend}, "10 10.96.0.9, 10 10.0.0.2"},
+		"no packets":                {[]string{asked(1, "7"), asked(2, "8"), atBackend}, "1 10.96.0.9, 2 10.96.0.9, 10 10.0.0.2"},
 		"filtered by Service":       {[]string{asked(1, "7"), asked(2, "8"), atService}, "9 10.96.0.9"},
-		"another socket's backend":  {[]string{asked(1, "7"), asked(2, "8"), chosen(2, "8")}, "1 10.96.0.9!"},
-		"a backend for a later try": {[]string{asked(1, "7"), asked(5, "7"), chosen(5, "7")}, "1 10.96.0.9!"},
+		"another socket's backend":  {[]string{asked(1, "7"), asked(2, "8"), chosen(2, "8")}, "1 10.96.0.9"},
+		"a backend for a later try": {[]string{asked(1, "7"), asked(5, "7"), chosen(5, "7")}, "1 10.96.0.9"},
 	} {
 		if got := describe(t, tc.events); got != tc.want {
 			t.Errorf("%s: got %s, want %s", name, got, tc.want)
@@ -265,7 +265,7 @@ func TestRealCaptureAccountsForEveryConnection(t *testing.T) {
 	}
 	set := mustLoad(t, string(text), Options{HubbleLeases: true})
 	flows, _ := contents(t, set)
-	if h := set.Files[0].Hubble; h.Events != 400 || h.Connections != 57 || h.Unknown != 5 || len(flows) != 53 || set.Disputed != 0 {
+	if h := set.Files[0].Hubble; h.Events != 400 || h.Connections != 57 || h.Unknown != 5 || h.Translated != 16 || len(flows) != 37 || set.Disputed != 0 {
 		t.Fatalf("got %d flows, and %+v", len(flows), h)
 	}
 	for _, f := range flows {

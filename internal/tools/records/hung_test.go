@@ -43,11 +43,11 @@ func TestANodesLaterUseOfAPodsPortIsNotItsMask(t *testing.T) {
 		return after(1, strings.Replace(hubbleEvent(second, side{address, ""}, outside, call, "SYN"), `"k8s:app="`, `"reserved:host"`, 1))
 	}
 	f := mustLoad(t, hubbleEvent(1, client, outside, call, "SYN")+node(1, "10.9.0.1:17345")+node(50, "10.9.0.1:50000"), Options{}).Files[0]
-	if f.Flows != 2 || f.Missed.Lost != 1 {
-		t.Errorf("got %d flows, and %d left out", f.Flows, f.Missed.Lost)
+	if f.Flows != 3 || f.Hubble.Masked != 1 {
+		t.Errorf("got %d records, and %d witnesses", f.Flows, f.Hubble.Masked)
 	}
 	again := hubbleEvent(1, client, outside, call, "SYN") + hubbleEvent(50, client, outside, call, "SYN")
-	if f = mustLoad(t, again+node(1, "10.9.0.1:17345")+node(50, "10.9.0.1:17346"), Options{}).Files[0]; f.Flows != 2 || f.Missed.Lost != 2 {
-		t.Errorf("a pod's port that is used again gives %d flows, and %d left out", f.Flows, f.Missed.Lost)
+	if f = mustLoad(t, again+node(1, "10.9.0.1:17345")+node(50, "10.9.0.1:17346"), Options{}).Files[0]; f.Flows != 4 || f.Hubble.Masked != 2 {
+		t.Errorf("a pod's port that is used again gives %d records, and %d witnesses", f.Flows, f.Hubble.Masked)
 	}
 }

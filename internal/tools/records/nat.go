@@ -21,10 +21,16 @@ const (
 //
 // foldTranslations leaves one call for each connection, from its true caller to its true
 // callee. It returns how many had nothing of their own left. Calls must be in a fixed order.
-func foldTranslations(calls []directed) (folded int) {
+// It adds to ties the backends that calls to Services are seen to reach.
+func foldTranslations(calls []directed, ties map[tie]bool) (folded int) {
+	foldProxyLegs(calls)
 	byKey, byCaller, byService := map[connectionKey]*connection{}, map[end][]directed{}, map[serviceCall][]directed{}
 	for _, call := range calls {
 		byKey[call.key], byCaller[call.key.src()] = call.connection, append(byCaller[call.key.src()], call)
+		if service := call.maskOf(calleeEnd); service != (wire.Addr{}) {
+			// A reply has the Service's port, and does not show the backend's.
+			ties[tie{end{service, call.key.DstPort, call.key.protocol}, end{address: call.key.Dst}, call.firstWindow()}] = true
+		}
 		if call.masks == [2]wire.Addr{} {
 			byService[call.serviceCall()] = append(byService[call.serviceCall()], call)
 		}
@@ -48,22 +54,31 @@ func foldTranslations(calls []directed) (folded int) {
 		}
 	}
 	foldNodes(calls)
-	// Translated replies go last, since they may be all that ties a Service's address to its backend.
-	for _, replies := range [...]bool{false, true} {
-		for _, call := range calls {
-			for _, other := range byCaller[call.key.src()] {
-				if call.onlyReplies() == replies && call.leadsTo(other) {
-					call.foldInto(other.connection)
-				}
-			}
-		}
-	}
+	foldServices(calls, byCaller, ties)
 	for _, call := range calls {
 		if len(call.windows) == 0 {
 			folded++
 		}
 	}
 	return folded
+}
+
+// foldServices gives each call to a Service to the call that its backend got.
+func foldServices(calls []directed, byCaller map[end][]directed, ties map[tie]bool) {
+	// Translated replies go last, since they may be all that ties a Service's address to its backend.
+	for _, replies := range [...]bool{false, true} {
+		for _, call := range calls {
+			for _, other := range byCaller[call.key.src()] {
+				if call.onlyReplies() != replies || !call.leadsTo(other) {
+					continue
+				}
+				if call.atService && call.beganWith(other) {
+					ties[tie{call.key.dst(), other.key.dst(), other.firstWindow()}] = true
+				}
+				call.foldInto(other.connection)
+			}
+		}
+	}
 }
 
 // The ends of a directed connection.
@@ -84,6 +99,14 @@ func (d directed) place(end int) int {
 func (d directed) maskOf(end int) wire.Addr { return d.masks[d.place(end)] }
 
 func (d directed) kindOf(end int) endKind { return d.ends[d.place(end)] }
+
+// firstWindow is 0 for a call that has been folded away.
+func (d directed) firstWindow() int64 {
+	if len(d.windows) == 0 {
+		return 0
+	}
+	return d.windows[0].first / reportEvery
+}
 
 func (d directed) serviceCall() serviceCall { return serviceCall{d.key.Src, d.key.dst()} }
 

@@ -164,7 +164,7 @@ func TestOtherConnectionsDoNotHideACallWithNoBackend(t *testing.T) {
 		after(100, hubbleEvent(1, client, server, call, "SYN")):          {0, 1},
 		after(100, hubbleEvent(1, client, clusterIP, toCheckout, "SYN")): {0, 0},
 	} {
-		if h := mustLoad(t, asked+events, Options{}).Files[0].Hubble; [2]int{h.NoBackend, h.Unsure} != want {
+		if h := mustLoad(t, asked+events, Options{}).Files[0].Hubble; [2]int{h.SocketOnly, h.Unsure} != want {
 			t.Errorf("%s gave %+v, want %v failed and unsure", events, h, want)
 		}
 	}

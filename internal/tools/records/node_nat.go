@@ -1,10 +1,7 @@
 package records
 
 import (
-	"cmp"
 	"slices"
-
-	"github.com/leasemap/leasemap/wire"
 )
 
 // firstNodePort is where Kubernetes' default range begins.
@@ -77,43 +74,4 @@ func foldForward(before, after *directed) {
 		after.key.Src, after.ends[after.place(callerEnd)] = before.key.Src, before.kindOf(callerEnd)
 		before.foldInto(after.connection)
 	}
-}
-
-// dropPossibleMasks leaves out a node's connection to an outside host if it began with a pod's to that
-// host, at that node, and the pod's has no other view there. Masquerading may have changed the port, and
-// nothing tells that from a call of the node's own. Calls must be in the order that they began.
-func dropPossibleMasks(calls []directed) (dropped int) {
-	type opening struct {
-		at int64
-		*connection
-	}
-	calls = slices.DeleteFunc(slices.Clone(calls), func(d directed) bool { return len(d.windows) == 0 || d.kindOf(calleeEnd) != otherEnd || d.atService })
-	fromPods := map[end][]opening{}
-	for _, call := range calls {
-		if call.kindOf(callerEnd) != podEnd || call.maskOf(callerEnd) != (wire.Addr{}) || call.masqueraded {
-			continue
-		}
-		for i, a := range call.windows {
-			if i == 0 || a.signs&sawSYN != 0 { // A pod may use its port again.
-				fromPods[call.key.dst()] = append(fromPods[call.key.dst()], opening{a.first, call.connection})
-			}
-		}
-	}
-	for _, all := range fromPods {
-		slices.SortStableFunc(all, func(a, b opening) int { return cmp.Compare(a.at, b.at) })
-	}
-	for _, call := range calls {
-		if call.kindOf(callerEnd) != nodeEnd {
-			continue
-		}
-		all, began := fromPods[call.key.dst()], call.windows[0].first
-		i, _ := slices.BinarySearchFunc(all, began-nodeDelay, func(o opening, t int64) int { return cmp.Compare(o.at, t) })
-		for ; i < len(all) && all[i].at <= began; i++ {
-			if all[i].connection != nil && all[i].sharesReporter(call) {
-				all[i].connection, call.windows, dropped = nil, nil, dropped+1
-				break
-			}
-		}
-	}
-	return dropped
 }

@@ -3,6 +3,7 @@ package records
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/leasemap/leasemap/wire"
 )
@@ -30,20 +31,26 @@ func (s *Set) Notes() []string {
 		note(len(f.Ignored) == maxIgnored, "only the first %d ignored fields are named", maxIgnored)
 		note(f.SameAs != "", "it has the same flows as %s, so they count once", f.SameAs)
 		note(f.RepeatedRequests > 0, "repeats of an earlier batch, counted once: %d", f.RepeatedRequests)
+		note(f.RepeatedRows > 0, "rows that repeat another observer's report of a connection, counted once: %d", f.RepeatedRows)
 		note(f.Mirrored != "", "a few connections have rows in both directions, and each row counts as a call, such as between %s", f.Mirrored)
 		note(h.Events > 0, "%d Hubble events on %d connections; %d connections are counted, as %d flows",
-			h.Events, h.Connections, h.Connections-h.Unknown-h.Translated-h.Masked, f.Flows-h.NoBackend)
+			h.Events, h.Connections, h.Connections-h.Unknown-h.Translated, f.Flows-h.SocketOnly)
 		note(h.Unknown > 0, "connections of unknown direction, not counted: %d, such as between %s", h.Unknown, strings.Join(h.Examples, "; "))
-		note(h.Translated > 0, "connections seen on both sides of a NAT, counted once: %d", h.Translated)
-		note(h.Masked > 0, "connections of a node that may be a pod's, masqueraded to another port, not counted, so the node's own calls may be missing: %d", h.Masked)
-		note(h.NoBackend > 0, "calls to a Service for which Hubble shows no backend, counted as failed: %d", h.NoBackend)
-		note(h.Unsure > 0, "calls to a Service that Hubble shows neither to have got a backend nor to have failed, so failed calls may be missing: %d", h.Unsure)
+		note(h.Translated > 0, "connections seen on both sides of a NAT or of Cilium's proxy, counted once: %d", h.Translated)
+		note(h.Masked > 0, "connections of a node that may be another's, masqueraded to a new port, so the node is only a possible caller: %d", h.Masked)
+		note(h.SocketOnly > 0, "calls to a Service that only a socket event shows, counted at the Service and not as failed: %d", h.SocketOnly)
+		note(h.Unsure > 0, "calls to a Service whose packets can't be told from others, so calls may be missing: %d", h.Unsure)
+		note(h.Denied > 0, "requests that a layer 7 policy denied, which make a flow failed if none beside them was allowed: %d", h.Denied)
+		for _, g := range f.Gaps {
+			note(g.Blind != "", "from %s to %s, calls may be missing, since %s",
+				time.Unix(0, g.First).UTC().Format(time.RFC3339), time.Unix(0, g.Last+1).UTC().Format(time.RFC3339), g.Blind)
+		}
 		for cause, n := range h.Skipped {
 			note(n > 0, "%s: %d", skipNotes[cause], n)
 		}
 		note(h.Lost > 0, "events that Hubble reports as lost, so calls may be missing: %d", h.Lost)
 		note(h.Events == 0 && f.Missed.Lost > h.Lost, "flows that its request bodies report as lost: %d", f.Missed.Lost)
-		note(f.Missed.Blind != "", "a request body says that its probe was blind: %q", f.Missed.Blind)
+		note(f.Missed.Blind != "", "it says that its probe was blind to some calls: %q", f.Missed.Blind)
 	}
 	if unleased := s.unleasedNetworks(); len(unleased) > 0 {
 		notes = append(notes, fmt.Sprintf("networks that flows name and no lease event does (names are case-sensitive): %q", unleased))

@@ -132,10 +132,16 @@ func (p *parser) addFlow(to *scopedFlows, r *row, o origin) error {
 	scope, scopeErr := p.scopeOf(r, o)
 	f := api.Flow{Time: at, Src: src, Dst: dst, Failed: failed}
 	kindErr := r.takeRecordKind(&f)
-	if err := cmp.Or(timeErr, srcErr, dstErr, failedErr, kindErr, scopeErr, f.Check()); err != nil {
+	if err := cmp.Or(timeErr, srcErr, dstErr, failedErr, kindErr, scopeErr, f.Check(), r.checkEnds(f)); err != nil {
 		return err
 	}
 	to.add(scope, wire.FlowFrom(f))
+	if r.has(fieldObserver) && to == &p.flows {
+		p.noteObserver(r, scope)
+	}
+	if r.has(fieldSampling) {
+		p.noteSampling(r)
+	}
 	p.noteUnread(r)
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"maps"
 	"math"
 	"os"
 	"slices"
@@ -40,13 +41,15 @@ type Set struct {
 
 	stage *os.File
 
-	mu       sync.Mutex
-	staged   int64
-	events   []extent
-	earliest int64
-	tenures  tenures
-	renewed  map[ending]bool
-	leased   map[wire.Scope]bool // The scopes that events have.
+	mu           sync.Mutex
+	staged       int64
+	events       []extent
+	earliest     int64
+	tenures      tenures
+	ties         map[tie]bool
+	hubbleEvents int // The events of Hubble's leases, and of their routes.
+	renewed      map[ending]bool
+	leased       map[wire.Scope]bool // The scopes that events have.
 }
 
 // A File describes one file of a set.
@@ -61,6 +64,8 @@ type File struct {
 	Batches []*Batch
 	// RepeatedRequests counts request bodies left out because their batch came earlier.
 	RepeatedRequests int
+	// RepeatedRows counts the rows left out because another observer reported their connection.
+	RepeatedRows int
 	// Ignored names the fields that had no effect.
 	Ignored ignored
 	// Mirrored names a connection that has rows in both directions, if a few have.
@@ -114,7 +119,7 @@ func Load(ctx context.Context, paths []string, stdin io.Reader, opts Options) (*
 	}
 	// Where an open file can be removed, nothing is left behind by a kill.
 	_ = os.Remove(stage.Name())
-	s := &Set{Files: make([]*File, len(paths)), stage: stage, earliest: math.MaxInt64, leased: map[wire.Scope]bool{}}
+	s := &Set{Files: make([]*File, len(paths)), stage: stage, earliest: math.MaxInt64, leased: map[wire.Scope]bool{}, ties: map[tie]bool{}}
 	failures, captures := make([]error, len(paths)), make([]shelved, len(paths))
 	var group errgroup.Group
 	group.SetLimit(parallelFiles)
@@ -193,11 +198,13 @@ func (s *Set) finish(opts *Options) error {
 	if err := checkRequests(s.Files); err != nil {
 		return err
 	}
-	leases, disputed := s.tenures.leases()
-	s.HubbleLeases, s.Disputed = len(leases)/2, disputed
+	terms, disputed := s.tenures.terms()
+	routes := findRoutes(terms, s.ties)
+	leases := append(leaseEvents(terms), routes.events()...)
+	s.HubbleLeases, s.Disputed, s.hubbleEvents = len(terms), disputed, len(leases)
 	events, scope := make([]Event, len(leases)), opts.scope()
 	for i, e := range leases {
-		events[i] = Event{Event: e, Scope: scope, Term: e.Kind == api.Acquire, Sighted: true}
+		events[i] = Event{Event: e, Scope: scope, Term: e.Kind == api.Acquire, Sighted: e.Kind != api.Route}
 	}
 	return s.addEvents(events)
 }
@@ -223,7 +230,7 @@ func (s *Set) Totals() (flows, events int) {
 			flows += f.Flows
 		}
 	}
-	return flows, events + 2*s.HubbleLeases
+	return flows, events + s.hubbleEvents
 }
 
 // Flows appends the flows of a batch to dst. It is safe for concurrent use.
@@ -269,6 +276,12 @@ func (s *Set) addLeases(p *parsed) error {
 	s.tenures.merge(p.hubble.tenures)
 	s.mu.Unlock()
 	return s.addEvents(p.events)
+}
+
+func (s *Set) addTies(ties map[tie]bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.Copy(s.ties, ties)
 }
 
 func (s *Set) addEvents(events []Event) error {

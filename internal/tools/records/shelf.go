@@ -30,6 +30,7 @@ type (
 		Forward, Backward, Answered, AtService, Served, Plain bool
 		Ends                                                  [2]endKind
 		Masks                                                 [2]wire.Addr
+		Identities                                            [2]identity
 		Reporters                                             []string
 		Windows                                               []shelvedActivity
 	}
@@ -38,10 +39,10 @@ type (
 		Signs                        signs
 	}
 	shelvedSocket struct {
-		Flow                 wire.Flow
-		Protocol             uint8
-		Cookie               uint64
-		Translated, Filtered bool
+		Flow       wire.Flow
+		Protocol   uint8
+		Cookie     uint64
+		Translated bool
 	}
 )
 
@@ -57,11 +58,11 @@ func (c *collector) shelve() (s shelved, err error) {
 	s.collector = c
 	s.first, s.last = c.capture.span()
 	all := shelvedCapture{Sockets: mapped(c.capture.sockets, func(e socketEvent) shelvedSocket {
-		return shelvedSocket{e.Flow, e.protocol, e.cookie, e.translated, e.filtered}
+		return shelvedSocket{e.Flow, e.protocol, e.cookie, e.translated}
 	})}
 	for key, n := range c.capture.connections {
 		all.Connections = append(all.Connections, shelvedConnection{
-			key.Flow, key.protocol, n.evidence, n.forward, n.backward, n.answered, n.atService, n.served, n.plain, n.ends, n.masks,
+			key.Flow, key.protocol, n.evidence, n.forward, n.backward, n.answered, n.atService, n.served, n.plain, n.ends, n.masks, n.identities,
 			mapped(n.reporters, unique.Handle[string].Value),
 			mapped(n.windows, func(a activity) shelvedActivity { return shelvedActivity{a.first, a.lastSYN, a.firstTraffic, a.signs} }),
 		})
@@ -86,14 +87,14 @@ func (s *shelved) fetch() error {
 		err = gob.NewDecoder(bytes.NewReader(data)).Decode(&all)
 	}
 	s.capture.sockets = mapped(all.Sockets, func(e shelvedSocket) socketEvent {
-		return socketEvent{e.Flow, e.Protocol, e.Cookie, e.Translated, e.Filtered}
+		return socketEvent{e.Flow, e.Protocol, e.Cookie, e.Translated}
 	})
 	s.capture.connections = make(map[connectionKey]*connection, len(all.Connections))
 	for _, n := range all.Connections {
 		// With no names here, a field that a connection gains can't be forgotten.
 		s.capture.connections[connectionKey{n.Flow, n.Protocol}] = &connection{
 			n.Evidence, n.Forward, n.Backward, n.Answered, n.AtService, n.Served, n.Ends, mapped(n.Reporters, unique.Make[string]), n.Masks, n.Plain,
-			mapped(n.Windows, func(a shelvedActivity) activity { return activity{a.First, a.LastSYN, a.FirstTraffic, a.Signs} }), false,
+			mapped(n.Windows, func(a shelvedActivity) activity { return activity{a.First, a.LastSYN, a.FirstTraffic, a.Signs} }), false, n.Identities, false,
 		}
 	}
 	return err

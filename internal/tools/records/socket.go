@@ -15,8 +15,6 @@ type socketEvent struct {
 	cookie   uint64 // It names the socket, or is 0.
 	// translated is false for a call to a Service, and true for the choice of its backend.
 	translated bool
-	// filtered says that it was joined from a capture that looks filtered by Service.
-	filtered bool
 }
 
 func (e socketEvent) dst() end { return end{e.Dst, e.DstPort, e.protocol} }
@@ -27,39 +25,30 @@ type serviceCall struct {
 	service end
 }
 
-// looksFiltered reports whether a capture has no event about any backend, as after a filter by
-// Service. All its calls then look refused.
-func looksFiltered(events []socketEvent, calls []directed) bool {
-	return !slices.ContainsFunc(events, func(e socketEvent) bool { return e.translated }) &&
-		!slices.ContainsFunc(calls, func(d directed) bool { return !d.atService })
-}
-
-// withoutBackend returns the calls to a Service that got no backend. The kernel refuses those, so
-// they leave no packet. Cilium limits the rate of socket events, so that no choice of a backend
-// was seen proves nothing: there must also be no packets that could be the call's.
-// Unsure counts those whose only such packets go to an address that is not known to be a backend,
-// and those of a capture that may have left such packets out.
-func withoutBackend(events []socketEvent, calls []directed, filtered bool) (refused []wire.Flow, unsure int) {
-	unpaired, servicesOf := pairSockets(events)
+// withoutPackets returns the calls to a Service that only a socket event shows. They are not failed: Cilium refuses a call
+// to a Service with no backend before it sends any event, and limits the rate of the events that show its choice of one.
+// Unsure counts those whose only likely packets go to an address that is not known to be a backend.
+func withoutPackets(events []socketEvent, calls []directed, ties map[tie]bool) (flows []wire.Flow, unsure int) {
+	unpaired, servicesOf := pairSockets(events, ties)
 	byCaller := map[wire.Addr][]directed{}
 	for _, call := range calls {
 		byCaller[call.key.Src] = append(byCaller[call.key.Src], call)
 	}
 	for _, e := range unpaired {
-		possible, shown := filtered || e.filtered, false
+		possible, shown := false, false
 		for _, call := range byCaller[e.Src] {
 			services := servicesOf[call.key.dst()]
 			if backend := slices.Contains(services, e.dst()); e.mayBe(call, backend) && (backend || len(services) == 0) {
 				possible, shown = true, shown || backend || call.atService
 			}
 		}
-		if e.Failed = true; !possible {
-			refused = append(refused, e.Flow)
+		if !possible {
+			flows = append(flows, e.Flow)
 		} else if !shown {
 			unsure++
 		}
 	}
-	return refused, unsure
+	return flows, unsure
 }
 
 // mayBe reports whether a call could be the one that e began. Backend says that it goes to one of the Service's.
@@ -81,8 +70,8 @@ func (e socketEvent) mayBe(call directed, backend bool) bool {
 }
 
 // pairSockets returns the calls to a Service that no choice of a backend followed, and
-// the Services that each backend was chosen for.
-func pairSockets(events []socketEvent) (unpaired []socketEvent, servicesOf map[end][]end) {
+// the Services that each backend was chosen for. It adds those choices to ties.
+func pairSockets(events []socketEvent, ties map[tie]bool) (unpaired []socketEvent, servicesOf map[end][]end) {
 	compareSockets := func(a, b socketEvent) int {
 		return cmp.Or(slices.Compare(a.Src[:], b.Src[:]), cmp.Compare(a.protocol, b.protocol), cmp.Compare(a.cookie, b.cookie))
 	}
@@ -98,6 +87,7 @@ func pairSockets(events []socketEvent) (unpaired []socketEvent, servicesOf map[e
 			if service := unpaired[last].dst(); !slices.Contains(servicesOf[e.dst()], service) {
 				servicesOf[e.dst()] = append(servicesOf[e.dst()], service)
 			}
+			ties[tie{unpaired[last].dst(), e.dst(), e.Time / reportEvery}] = true
 			unpaired = unpaired[:last]
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/kubename"
 )
 
 // A tenure is the time between the first and last sightings of a holder at an address.
@@ -18,6 +19,7 @@ type tenure struct {
 	service     serviceName
 	cluster     string
 	labels      uint64
+	servesAPI   bool
 }
 
 // tenures holds those of each address, by holder.
@@ -28,7 +30,7 @@ func (t *tenures) sight(address netip.Addr, at int64, h holder) error {
 	if h.kind == noHolder {
 		return nil
 	}
-	changed := t.add(address.Unmap(), h.holderID, tenure{at, at, h.service, h.cluster, h.labels})
+	changed := t.add(address.Unmap(), h.holderID, tenure{at, at, h.service, h.cluster, h.labels, h.servesAPI})
 	if !changed || h.kind == borrower {
 		return nil
 	}
@@ -46,7 +48,7 @@ func (t *tenures) add(address netip.Addr, id holderID, seen tenure) bool {
 	known, ok := (*t)[address][id]
 	if ok {
 		seen.first, seen.last, seen.cluster = min(seen.first, known.first), max(seen.last, known.last), max(seen.cluster, known.cluster)
-		seen.labels = max(seen.labels, known.labels)
+		seen.labels, seen.servesAPI = max(seen.labels, known.labels), seen.servesAPI || known.servesAPI
 		if cmp.Or(cmp.Compare(known.service.rank, seen.service.rank), cmp.Compare(known.service.name, seen.service.name)) < 0 {
 			seen.service = known.service
 		}
@@ -63,10 +65,10 @@ func (t *tenures) merge(other tenures) {
 	}
 }
 
-// leases claims only the time for which each holder surely had its address. One
+// terms claims only the time for which each holder surely had its address. One
 // that overlaps a surer holder gets none. Neither do equals that overlap, which
 // are counted as disputed.
-func (t tenures) leases() (events []api.Event, disputed int) {
+func (t tenures) terms() (terms []*sightedTerm, disputed int) {
 	t.matchLives()
 	t.namePods()
 	meshed := t.meshed()
@@ -83,14 +85,25 @@ func (t tenures) leases() (events []api.Event, disputed int) {
 				if !meshed {
 					own.cluster = ""
 				}
-				workload, service := id.workloadIn(own.cluster), inNamespace(own.cluster, own.service.name)
-				events = append(events,
-					api.Event{Kind: api.Acquire, Time: time.Unix(0, own.first), Address: address, Workload: workload, Service: service},
-					api.Event{Kind: api.Release, Time: time.Unix(0, own.last+1), Address: address, Workload: workload})
+				if id.kind == controlPlaneHolder {
+					id.workload = kubename.Node(address.String())
+					own.service.name = id.workload
+				}
+				terms = append(terms, &sightedTerm{address: address, holderID: id, tenure: own})
 			}
 		}
 	}
-	return events, disputed
+	return terms, disputed
+}
+
+func leaseEvents(terms []*sightedTerm) (events []api.Event) {
+	for _, t := range terms {
+		workload := t.workloadIn(t.cluster)
+		events = append(events,
+			api.Event{Kind: api.Acquire, Time: time.Unix(0, t.first), Address: t.address, Workload: workload, Service: t.name(), Role: t.role},
+			api.Event{Kind: api.Release, Time: time.Unix(0, t.last+1), Address: t.address, Workload: workload})
+	}
+	return events
 }
 
 func (id holderID) workloadIn(cluster string) string {

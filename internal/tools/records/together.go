@@ -64,9 +64,6 @@ func join(group []shelved, opts *Options) error {
 		parts, failures = append(parts, part.file), append(failures, err)
 		sum, unsure = sum+part.captureSum, unsure+part.capture.doubtful()
 		apart = apart && part.file.Flows > 0 && c.file.Flows == 0 && c.file.Missed == Missed{}
-		for i := range c.capture.sockets {
-			c.capture.sockets[i].filtered = part.capture.filtered
-		}
 		if c != into {
 			into.capture.merge(&c.capture)
 			c.capture, c.file.JoinedTo = capture{}, into.file.Name
@@ -81,7 +78,7 @@ func join(group []shelved, opts *Options) error {
 	for i, p := range parts {
 		f := group[i].file
 		f.ID, f.Flows, f.Batches, f.Hubble, f.Missed, f.JoinedTo = p.ID, p.Flows, p.Batches, p.Hubble, p.Missed, ""
-		if f.FirstSeen, f.LastSeen = p.FirstSeen, p.LastSeen; p.Hubble.Masked > 0 {
+		if f.FirstSeen, f.LastSeen = p.FirstSeen, p.LastSeen; p.Hubble.Forwarded > 0 {
 			f.LastSeen = lastSeen // What was left out may go on in the later captures.
 		}
 	}
@@ -116,17 +113,14 @@ func (c *capture) merge(other *capture) {
 	for key, conn := range other.connections {
 		c.connection(key).merge(conn)
 	}
-	have := make(map[socketEvent]int, len(c.sockets))
-	for i, e := range c.sockets {
-		e.filtered = false
-		have[e] = i
+	c.coverage.merge(&other.coverage)
+	c.Denied += other.Denied
+	have := make(map[socketEvent]bool, len(c.sockets))
+	for _, e := range c.sockets {
+		have[e] = true
 	}
 	for _, e := range other.sockets {
-		key := e
-		key.filtered = false
-		if i, ok := have[key]; ok {
-			c.sockets[i].filtered = c.sockets[i].filtered && e.filtered
-		} else {
+		if !have[e] {
 			c.sockets = append(c.sockets, e)
 		}
 	}

@@ -72,14 +72,14 @@ func TestCapturesOfOneTimeAreReadAsOne(t *testing.T) {
 			slices.Reverse(texts)
 		}
 	}
-	if got, _ := readingTogether(t, syn+refused, refused+reset); got != "1 10.0.0.2 true; 5 10.96.0.9 true" {
+	if got, _ := readingTogether(t, syn+refused, refused+reset); got != "1 10.0.0.2 true; 5 10.96.0.9 false" {
 		t.Errorf("a socket's event that two files have gives %s", got)
 	}
 	_, alone := readingTogether(t, syn)
 	if _, ids := readingTogether(t, syn, hubbleEvent(30, client, server, call, "SYN")); len(ids) != 2 || ids[0] != alone[0] {
 		t.Errorf("a capture of another time changed the ID %v to %v", alone, ids)
 	}
-	if got, _ := readingTogether(t, refused); !strings.Contains(got, "--to-service") {
+	if got, _ := readingTogether(t, refused); got != "5 10.96.0.9 false" {
 		t.Errorf("a capture that can't show a good call gives %s", got)
 	}
 }
@@ -96,11 +96,11 @@ func TestABatchInTwoFilesIsRefused(t *testing.T) {
 	}
 }
 
-func TestAFilteredCaptureIsJudgedByItself(t *testing.T) {
+func TestAFilteredCaptureShowsNoFailuresInCompany(t *testing.T) {
 	filtered := hubbleEvent(5, side{"10.0.0.7:0", client.pod}, clusterIP, toCheckout+`,"sock_xlate_point":"SOCK_XLATE_POINT_PRE_DIRECTION_FWD"`)
 	other := hubbleEvent(1, client, server, call, "SYN")
 	for _, texts := range [][]string{{filtered, other}, {other, filtered}} {
-		if got, _ := readingTogether(t, texts...); got != "1 10.0.0.2 false" {
+		if got, _ := readingTogether(t, texts...); !strings.Contains(got, "1 10.0.0.2 false") || !strings.Contains(got, "5 10.96.0.9 false") || strings.Count(got, ";") != 1 {
 			t.Errorf("got %s", got)
 		}
 	}

@@ -1,0 +1,95 @@
+package records
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/leasemap/leasemap/wire"
+)
+
+// An opening is a window of a call that a node may have passed on under its own address and another port.
+type opening struct {
+	at int64
+	// taken says that one of the node's connections is already set against it.
+	taken *bool
+}
+
+// A junction is where such a call would come out: at a node, and towards a callee if that is known.
+type junction struct {
+	node   string
+	callee end
+	// handshake is false for a connection that was open before its first event.
+	handshake bool
+}
+
+// doubtPossibleMasks marks each of a node's connections that may be another's call, masqueraded to another port. Nothing
+// ties the two views, or tells the second from a call of the node's own, so the node is only a possible caller. A call
+// accounts for one such connection at most. Forwarded counts those whose first view would be a call to a node port or
+// a Service, so that their callee may lack a caller. Calls must be in the order that they began.
+func doubtPossibleMasks(calls []directed) (doubted, forwarded int) {
+	openings := findOpenings(calls)
+	for _, call := range calls {
+		if len(call.windows) == 0 || call.kindOf(callerEnd) != nodeEnd || call.atService {
+			continue
+		}
+		if call.doubtful = call.takeOpening(openings, call.key.dst()); call.doubtful {
+			doubted++
+		} else if call.doubtful = call.kindOf(calleeEnd) == podEnd && call.takeOpening(openings, end{protocol: call.key.protocol}); call.doubtful {
+			doubted, forwarded = doubted+1, forwarded+1
+		}
+	}
+	return doubted, forwarded
+}
+
+// findOpenings returns, in order of time, those of the calls that are not seen to go on or arrive.
+func findOpenings(calls []directed) map[junction][]opening {
+	openings := map[junction][]opening{}
+	for _, call := range calls {
+		callee := call.key.dst()
+		if call.atService && call.served || call.kindOf(calleeEnd) == nodeEnd && callee.port >= firstNodePort {
+			callee = end{protocol: callee.protocol}
+		} else if call.kindOf(callerEnd) != podEnd {
+			continue
+		}
+		if call.kindOf(callerEnd) == nodeEnd || call.maskOf(callerEnd) != (wire.Addr{}) || call.masqueraded ||
+			slices.ContainsFunc(call.windows, func(a activity) bool { return a.signs&sawDelivery != 0 }) {
+			continue
+		}
+		for i, a := range call.windows {
+			if i > 0 && a.signs&sawSYN == 0 { // A caller may use its port again.
+				continue
+			}
+			taken := new(bool)
+			for _, node := range call.reporters {
+				at := junction{node.Value(), callee, call.beginsIn(a)}
+				openings[at] = append(openings[at], opening{a.first, taken})
+			}
+		}
+	}
+	for _, all := range openings {
+		slices.SortStableFunc(all, func(a, b opening) int { return cmp.Compare(a.at, b.at) })
+	}
+	return openings
+}
+
+func (d directed) beginsIn(a activity) bool { return d.key.protocol != tcp || a.signs&sawSYN != 0 }
+
+// takeOpening reports whether d may go on from one. The views of an open connection are sampled up to a window apart.
+func (d directed) takeOpening(openings map[junction][]opening, callee end) bool {
+	first := d.windows[0]
+	from, to := first.first-nodeDelay, first.first
+	if !d.beginsIn(first) {
+		from, to = first.first-reportEvery, first.first+reportEvery
+	}
+	for _, node := range d.reporters {
+		all := openings[junction{node.Value(), callee, d.beginsIn(first)}]
+		i, _ := slices.BinarySearchFunc(all, from, func(o opening, t int64) int { return cmp.Compare(o.at, t) })
+		for ; i < len(all) && all[i].at <= to; i++ {
+			if !*all[i].taken {
+				*all[i].taken = true
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,63 @@
+package records
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestAConnectionThatSeveralObserversReportCountsOnce(t *testing.T) {
+	row := func(second int, observer string, port int, action string) string {
+		return fmt.Sprintf("%d,%s,10.0.1.5,%d,10.0.2.7:80,%s\n", 1799377200+second, observer, port, action)
+	}
+	for name, tc := range map[string]struct {
+		rows string
+		want int
+	}{
+		"three routers":             {row(1, "leaf", 41000, "accept") + row(1, "spine", 41000, "accept") + row(1, "edge", 41000, "accept"), 1},
+		"clocks that differ":        {row(61, "leaf", 41000, "accept") + row(58, "spine", 41000, "accept"), 1},
+		"a long connection":         {row(1, "leaf", 41000, "accept") + row(31, "leaf", 41000, "accept") + row(1, "spine", 41000, "accept") + row(31, "spine", 41000, "accept"), 2},
+		"the port again, elsewhere": {row(1, "leaf", 41000, "accept") + row(300, "spine", 41000, "accept"), 2},
+		"two connections":           {row(1, "leaf", 41000, "accept") + row(1, "spine", 41001, "accept"), 2},
+		"no source ports":           {row(1, "leaf", 0, "accept") + row(1, "spine", 0, "accept"), 2},
+		"only one saw it fail":      {row(1, "leaf", 41000, "accept") + row(1, "spine", 41000, "reject"), 2},
+	} {
+		for _, column := range []string{"exporter", "interface-id", "SamplerAddress"} {
+			set := mustLoad(t, "time,"+column+",src_ip,src_port,dst,action\n"+tc.rows, Options{})
+			if f := set.Files[0]; f.Flows != tc.want || f.Flows+f.RepeatedRows != strings.Count(tc.rows, "\n") {
+				t.Errorf("%s by %s: got %d flows and %d repeats, want %d flows", name, column, f.Flows, f.RepeatedRows, tc.want)
+			}
+		}
+	}
+}
+
+func TestARowWhoseEndIsOnlyANATsIsRefused(t *testing.T) {
+	for _, tc := range []struct {
+		column, value string
+		refused       bool
+	}{
+		{"pkt-srcaddr", "10.0.1.9", true}, {"pkt_dstaddr", "10.0.2.9", true}, {"NAT Destination IP", "10.0.2.9", true},
+		{"postNATDestinationIPv4Address", "10.0.2.9", true}, {"destination.nat.ip", "10.0.2.9", true}, {"xlate_dst", "10.0.2.9:80", true},
+		{"pkt_srcaddr", "10.0.1.5", false}, {"pkt_dstaddr", "-", false}, {"nat_dst", "0.0.0.0", false},
+		{"nat_src_ip", "192.0.2.1", false}, {"next_hop", "192.0.2.1", false},
+	} {
+		for _, format := range []string{
+			"time,src,dst,%s\n1799377201,10.0.1.5:41000,10.0.2.7:80,%s\n",
+			`{"time":1799377201,"src":"10.0.1.5:41000","dst":"10.0.2.7:80",%q:%q}`,
+		} {
+			text := fmt.Sprintf(format, tc.column, tc.value)
+			if got, _ := readingTogether(t, text); strings.Contains(got, tc.column+" is ") != tc.refused || !tc.refused && got != "1 10.0.2.7 false" {
+				t.Errorf("%s gives %s", text, got)
+			}
+		}
+	}
+}
+
+func TestSampledFlowsAreNoAllClear(t *testing.T) {
+	for rate, blind := range map[string]bool{"1000": true, "0.5": true, "1": false, "0": false, "": false} {
+		f := mustLoad(t, "time,src,dst,sampling_rate\n1799377201,10.0.1.5:41000,10.0.2.7:80,"+rate+"\n", Options{}).Files[0]
+		if (f.Missed.Blind != "") != blind {
+			t.Errorf("the rate %q gives %+v", rate, f.Missed)
+		}
+	}
+}
