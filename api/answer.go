@@ -114,4 +114,5 @@ const (
 	WarnUnknownNetwork    WarningCode = "unknown_network"
 	WarnSeveralNetworks   WarningCode = "several_networks"
 	WarnNoReadyWorkloads  WarningCode = "no_ready_workloads"
+	WarnCountedElsewhere  WarningCode = "counted_elsewhere"
 )

@@ -167,6 +167,7 @@ func (w *warnings) ofReading(r *reading) {
 		}
 	}
 	w.ofReadiness(r)
+	w.ofFronts(r)
 	if r.view != nil && !r.empty {
 		w.ofUnvouched(r.view, r.question.From.Start(), r.question.To.Start(), r.naming())
 	}

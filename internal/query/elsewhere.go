@@ -1,0 +1,58 @@
+package query
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+// ofFronts warns of the services asked about whose routes in the range lead to names that are not asked
+// about. Only rejected calls end at a front, so its having no callers says nothing.
+func (w *warnings) ofFronts(r *reading) {
+	if r.view == nil || r.empty {
+		return
+	}
+	q := &r.question
+	asked := slices.Concat(r.callees(), q.Callers.Members())
+	if q.Caller != shard.Any {
+		asked = append(asked, q.Caller)
+	}
+	slices.Sort(asked)
+	asked = slices.Compact(asked)
+	leads, warned := r.table.Backends(asked), 0
+	for _, s := range asked {
+		var names []string
+		for _, backend := range leads[s] {
+			if _, covered := slices.BinarySearch(asked, backend); !covered && r.ledTo(s, backend) {
+				names = append(names, fmt.Sprintf("%q", r.names.Name(backend)))
+			}
+		}
+		// A pattern stands for machines that open a port, and those have calls of their own.
+		if len(names) == 0 || strings.Contains(r.names.Name(s), api.Wildcard) {
+			continue
+		}
+		if warned++; warned > namedSources {
+			w.add(api.WarnCountedElsewhere, "More of these services have calls that are counted under other names.")
+			return
+		}
+		if slices.Sort(names); len(names) > namedBackends {
+			names = append(names[:namedBackends], "others")
+		}
+		w.add(api.WarnCountedElsewhere, "The service %q stands in front of other addresses, or shares them, so its calls that get through are counted under %s. Ask there too.",
+			r.names.Name(s), strings.Join(names, ", "))
+	}
+}
+
+// namedBackends is how many of a front's backends a warning names.
+const namedBackends = 8
+
+// ledTo reports whether a front had a route to a backend at any time in the range.
+func (p *plan) ledTo(front, backend hop.ServiceID) bool {
+	return backend != hop.Unattributed &&
+		slices.ContainsFunc(p.table.Fronts(backend, p.question.From.Start(), p.question.To.Start()), func(f lease.Front) bool { return f.Service == front })
+}
