@@ -73,11 +73,13 @@ containers, with leases up to 90 s late.
 | | [Stale leases after a restore](stale-leases.md) |
 | Real inputs | [Knowing that a Kubernetes watch is current](kubernetes-leases.md) |
 | | [When a listed tenant has gone](ended-tenants.md) |
+| | [Reading Services, pods and nodes as Kubernetes means them](kubernetes-objects.md) |
 | | [Rollouts and drains on Kubernetes](kubernetes-rollout.md) |
 | | [What the probe reads, and which probe reports](probe.md) |
 | | [Calls through another machine's published port](published-ports.md) |
 | | [Naming and holding an import](import.md) |
 | | [Reading Hubble captures](hubble.md) |
+| | [What captures and flow logs leave unsaid](capture-coverage.md) |
 | Operating | [Changing credentials under load](credentials.md) |
 | | [Edges for Prometheus](edge-metrics.md) |
 | Testing | [A fleet whose truth is arithmetic](fleet.md) |

@@ -10,4 +10,4 @@
 
 **Cost.** A node whose capture has only refused calls gives a notice, and no failed flows.
 
-**Test.** `TestAFilteredCaptureIsJudgedByItself`.
+**Test.** `TestAFilteredCaptureShowsNoFailuresInCompany`.

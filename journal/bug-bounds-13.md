@@ -6,6 +6,6 @@
 
 **Cause.** It has only the socket events from before a backend is chosen. A capture of good calls that was taken with `--to-service` has the very same events.
 
-**Not fixed.** Nothing in the file tells the two apart, and either reading would be a guess. The refusal now names both causes, and advises a capture of the whole node.
+**Fix.** The premise was wrong: [Cilium sends no event for a Service with no backend](capture-coverage.md). Such a capture is of calls that were not refused there, so it is now imported, with no failures and a notice.
 
-**Test.** Its script is expected to fail.
+**Test.** `TestCallsThatOnlySocketEventsShowAreCountedAndNotFailed`.

@@ -8,4 +8,4 @@
 
 **Fix.** It spans the capture's events, and those of the captures after it that it is read with.
 
-**Test.** `TestALossCoversTheCallsThatWereLeftOut`.
+**Test.** `TestWitnessesCoverTheCallsThatAreNotCounted`.

@@ -11,3 +11,5 @@
 **Cost.** A capture that has this case now gives other flows, and so another file id. It must not be imported again into a cluster that has it from an earlier release. A capture in which Cilium's rate limit hid a socket event may get that notice though it lacks nothing.
 
 **Test.** `TestOtherConnectionsDoNotHideACallWithNoBackend` in `internal/tools/records`, which fails without the fix.
+
+**Later.** [Cilium never sends this event for a refused call](capture-coverage.md). The calls are still counted at the Service, but not as failed: `TestCallsThatOnlySocketEventsShowAreCountedAndNotFailed`.

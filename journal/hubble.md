@@ -15,7 +15,7 @@ Ports never give a direction; they only support or veto Hubble's. The rule costs
 
 **Failure.** A SYN with nothing after it is not failed, since captures are filtered and cut short. A repeat of it shows that no answer came. A dropped UDP packet is not failed, since the probe could not tell it from one with no reply.
 
-Cilium's socket parser gives an event before a Service's address is translated, and one after. With no backend there is only the first, and no packet. A capture filtered by Service looks the same, and nothing in the file tells them apart, so the manual warns of it.
+Cilium's socket parser gives an event before a Service's address is translated, and one after. We first took a lone event for a call with no backend, which [was wrong](capture-coverage.md).
 
 **Names.** Hubble gives `workloads` only for pods on the reporting node. Labels were the fallback, so `reviews-v2` was `reviews` when seen from elsewhere. Copying a sibling's name fixes one file, but two nodes' files would still disagree. A pod's name is the same from every node, and holds its workload's, so it comes before labels.
 

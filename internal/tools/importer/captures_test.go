@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
 	"github.com/leasemap/leasemap/internal/tools/records"
+	"github.com/leasemap/leasemap/wire"
 )
 
 func TestAnExcerptOfACaptureIsRefused(t *testing.T) {
@@ -22,7 +22,7 @@ func TestAnExcerptOfACaptureIsRefused(t *testing.T) {
 	}
 }
 
-func TestALossCoversTheCallsThatWereLeftOut(t *testing.T) {
+func TestWitnessesCoverTheCallsThatAreNotCounted(t *testing.T) {
 	from := func(events, address, endpoint string) string {
 		return strings.ReplaceAll(strings.ReplaceAll(events, "10.0.0.1", address), `"verdict"`, `"source":`+endpoint+`,"verdict"`)
 	}
@@ -36,8 +36,9 @@ func TestALossCoversTheCallsThatWereLeftOut(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer set.Close()
-	if losses := gapsOf(set.Files); !slices.ContainsFunc(losses, func(g api.ImportGap) bool { return g.Last.Unix() >= start+50 }) {
-		t.Errorf("the losses are %+v, with %d flows", losses, set.Files[0].Flows)
+	sent, err := set.Flows(nil, set.Files[0].Batches[0])
+	if witnesses := slices.DeleteFunc(sent, wire.Flow.Counts); err != nil || len(witnesses) != 6 || set.Files[0].Flows != 7 {
+		t.Errorf("six windows have the witnesses %+v, of %d records: %v", witnesses, set.Files[0].Flows, err)
 	}
 }
 
