@@ -42,7 +42,7 @@ type Source struct {
 	// MustList says that a lease source's leases are from a backup. Settling waits until it
 	// has listed them again, or is retired.
 	MustList bool `json:"must_list,omitempty"`
-	// Stored is set for an import's flow source that has had flows saved.
+	// Stored is set for an import's flow source.
 	Stored *FlowTimes `json:"stored,omitempty"`
 }
 

@@ -78,7 +78,7 @@ func TestAnImportThatIsGivenUpMarksWhatItWatched(t *testing.T) {
 func TestAListingHasTheTimesOfAnImportsFlows(t *testing.T) {
 	c := newIncident(t, 0)
 	c.send(imported(0, false), saved)
-	if stored := c.list().Sources[0].Stored; stored != nil {
+	if stored := c.list().Sources[0].Stored; stored == nil || !stored.Newest.IsZero() {
 		t.Errorf("a hold alone gives %+v", stored)
 	}
 	c.send(imported(1, false), saved, 915)
