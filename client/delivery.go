@@ -228,20 +228,25 @@ func (o *outbox) beat(ctx context.Context, v *voice, sender *Sender, h wire.Head
 	return outcome.Err
 }
 
+var errAwaited = errors.New("they stay in the spool for a later run, so the cluster may wait its silence period for them; DropKept before Close gives them up")
+
 // end says that each voice has ended, once nothing else is in flight. Flows that
 // the cluster refused are reported as lost, since it will no longer wait for them.
 func (o *outbox) end(ctx context.Context) error {
 	var headers []wire.Header
 	var senders []*Sender
 	var empty []wire.Header
+	var awaited error
 	err := o.await(ctx, func() bool {
 		o.ending = true
 		if o.busy() || slices.ContainsFunc(o.voices, func(v *voice) bool { return v.beating }) {
 			return false
 		}
 		for _, p := range o.kept {
-			if p.retryAt.IsZero() {
+			if p.retryAt.IsZero() || p.file == "" {
 				o.giveUp(p)
+			} else { // An empty batch under its name would keep a later run from delivering it.
+				awaited = errAwaited
 			}
 		}
 		empty, o.givenUp = o.givenUp, nil
@@ -270,5 +275,5 @@ func (o *outbox) end(ctx context.Context) error {
 	for i, v := range o.voices {
 		err = errors.Join(err, o.beat(ctx, v, senders[i], headers[i], loss{}))
 	}
-	return err
+	return errors.Join(err, awaited)
 }

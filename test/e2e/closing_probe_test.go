@@ -25,13 +25,13 @@ func TestAProbeThatClosesEndsItsHoldAndMarksAllThatItLost(t *testing.T) {
 	sender := must(client.New(client.Config{Nodes: []string{c.Addr(0)}}))
 	defer sender.Close()
 	probe := must(sender.NewProbe(client.ProbeConfig{Source: "probe", WatchingSince: start}))
-	for _, at := range []time.Time{start, start.AddDate(-1, 0, 0), start.Add(25 * time.Second)} {
+	for _, at := range []time.Time{start, start.AddDate(-1, 0, 0), start.AddDate(1, 0, 0), start.Add(25 * time.Second)} {
 		flow := api.Flow{Time: at, Src: netip.MustParseAddrPort("10.0.0.1:1"), Dst: netip.MustParseAddrPort("10.0.0.2:2")}
 		probe.Advance(start)
 		if err := probe.Add(t.Context(), flow); err != nil {
 			t.Fatal(err)
 		}
-		_ = probe.Flush(t.Context()) // The second is refused.
+		_ = probe.Flush(t.Context()) // The second is refused as too old, and the third as from the future.
 	}
 	_ = probe.Close(t.Context())
 	state(start.Add(time.Minute))
