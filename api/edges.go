@@ -8,6 +8,7 @@ import "time"
 //	limit           the most rows in each list; the default is 1000, and 0 means all
 //	confirmed       true or false lists only such edges; the totals still count all
 //	likely          real, ghost or none does the same for the unconfirmed edges with that label
+//	failing         earlier, inconclusive or unconfirmed keeps and counts only such rows of Failing
 //	match           text, in any case, that a name in each row must have; the totals count only such rows
 //	latest          true gives each edge its Latest
 type EdgesAnswer struct {

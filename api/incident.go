@@ -246,6 +246,8 @@ type Change struct {
 	// The rates are flows a second, over the part of each range that was watched.
 	Rate     float64 `json:"rate"`
 	BaseRate float64 `json:"base_rate"`
+	// EndRate is the rate of the range's last 30 s. It is given if that has sharply changed, though Rate may not have.
+	EndRate *float64 `json:"end_rate,omitempty"`
 	// Provisional and Confirmed are true if they are for one of its edges, in either range.
 	Provisional bool `json:"provisional"`
 	Confirmed   bool `json:"confirmed"`
@@ -269,6 +271,8 @@ type ExplainAnswer struct {
 	Coverage
 	// Edges holds the edge once for each path that it took.
 	Edges []Edge `json:"edges"`
+	// Relays has the caller's flows to the callee if it is a middlebox. Those are no edges.
+	Relays []Relay `json:"relays"`
 	// Failures are as in /v1/edges.
 	Failures
 	// PossibleCallers are as in /v1/edges. If the pair has no flows, the Samples are its witnesses and undirected flows.

@@ -32,7 +32,7 @@ a new call or a ghost, and when settling will decide.
 					q.Shares = f.rows()
 				}
 				a, err := c.Explain(ctx, q)
-				return covered(a, a.Coverage, len(a.Edges) == 0 && (len(a.Samples) == 0 || !a.Samples[0].Counts()), func(p *report.Page) { p.Explain(args[0], args[1], &a) }), err
+				return covered(a, a.Coverage, len(a.Edges)+len(a.Relays) == 0 && (len(a.Samples) == 0 || !a.Samples[0].Counts()), func(p *report.Page) { p.Explain(args[0], args[1], &a) }), err
 			})
 		},
 	}

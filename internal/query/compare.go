@@ -27,15 +27,21 @@ type side struct {
 	margin float64
 	// open means that a pair may yet gain flows here.
 	open bool
+	// blind means that a lack of flows shows nothing: some could not be read, or the data stops before a window is over.
+	blind bool
 }
 
-func sideOf(r *reading) side {
-	q := r.question
-	s := side{seconds: r.watchedSeconds(q.From, q.To), settledSeconds: r.watchedSeconds(q.From, min(q.To, q.Settled))}
+func sideOf(r *reading) side { return sideIn(r, r.question.From, r.question.To) }
+
+// sideIn returns the side of a reading's windows [from, to).
+func sideIn(r *reading, from, to hop.Window) side {
+	s := side{seconds: r.watchedSeconds(from, to), settledSeconds: r.watchedSeconds(from, min(to, r.question.Settled))}
 	s.open = s.settledSeconds < s.seconds || r.missing != nil
-	if s.seconds < time.Duration(min(q.To.Start(), r.reach())-q.From.Start()).Seconds() {
-		s.margin = time.Duration(hop.Window(1).Start()).Seconds()
+	if s.seconds < time.Duration(min(to.Start(), r.reach())-from.Start()).Seconds() {
+		s.margin = hop.WindowLength.Seconds()
 	}
+	known := max(r.asOf, r.final().Start())
+	s.blind = r.missing != nil || known < min(to.Start(), from.End(), r.now.Add(-staleAfter))
 	return s
 }
 
@@ -80,6 +86,8 @@ const (
 func judge(more, less *tally, factor float64) verdict {
 	var settled, proven bool
 	switch {
+	case less.blind:
+		return unchanged
 	case less.Flows == 0:
 		due := less.margin == 0 || more.rate(more.Flows)*(less.seconds-less.margin) >= minExpectedFlows
 		proven = due && more.settledFlows() > 0
@@ -117,6 +125,7 @@ type difference struct {
 	flows, baseFlows, failed, baseFailed int64
 	provisional, confirmed, inSettled    bool
 	likely                               api.Likely
+	endRate                              *float64
 }
 
 // pairs yields the edges of each pair in both graphs, and the calls that are a gateway's own in both.
@@ -180,17 +189,21 @@ func compare(base, r *graph, passed map[hop.ServiceID]passed, factor float64) (s
 	if was.seconds == 0 || is.seconds == 0 {
 		return sure, doubtful
 	}
-	m := r.matcher()
+	m, ends := r.matcher(), newEndComparer(&base.reading, &r.reading, factor)
 	for was.Link, is.Link = range pairs(base, r) {
 		more, less := busier(&was, &is)
 		v := judge(more, less, factor)
+		var endRate *float64
+		if atEnd, rate := ends.judge(&was, &is); atEnd == certain || atEnd != unchanged && v != certain {
+			v, endRate = max(v, atEnd), new(rate)
+		}
 		if v == unchanged || !m.path(shard.NewPair(more.Caller, more.Callee), "") {
 			continue
 		}
 		marks := was.Marks | is.Marks
 		d := difference{
 			pair:  shard.NewPair(more.Caller, more.Callee),
-			flows: is.Flows, baseFlows: was.Flows, failed: is.Failed, baseFailed: was.Failed,
+			flows: is.Flows, baseFlows: was.Flows, failed: is.Failed, baseFailed: was.Failed, endRate: endRate,
 			provisional: marks&shard.Provisional != 0 || r.missing != nil, confirmed: marks&shard.Confirmed != 0, inSettled: v >= inSettledWindowsToo,
 		}
 		lists := &doubtful
@@ -229,7 +242,11 @@ func (g *graph) listChanges(ds []difference, was, is side, end *ending, limit in
 func (g *graph) rankChanges(ds []difference, was, is side, end *ending, limit int) []api.Change {
 	r := &g.reading
 	ranks := heaviest(len(ds), limit, func(i int) int64 {
-		return int64(math.Abs(is.rate(ds[i].flows)-was.rate(ds[i].baseFlows)) * 1e9) // Fine enough for one flow in 30 days.
+		rate := is.rate(ds[i].flows)
+		if ds[i].endRate != nil {
+			rate = *ds[i].endRate
+		}
+		return int64(math.Abs(rate-was.rate(ds[i].baseFlows)) * 1e9) // Fine enough for one flow in 30 days.
 	}, func(i, j int) int { return r.comparePairs(ds[i].pair, ds[j].pair) })
 	list := make([]api.Change, len(ranks))
 	for i, rank := range ranks {
@@ -237,7 +254,8 @@ func (g *graph) rankChanges(ds []difference, was, is side, end *ending, limit in
 		list[i] = api.Change{
 			Caller: r.names.Name(d.pair.Caller()), Callee: r.names.Name(d.pair.Callee()),
 			Flows: d.flows, BaseFlows: d.baseFlows, Failed: d.failed, BaseFailed: d.baseFailed, Rate: is.rate(d.flows), BaseRate: was.rate(d.baseFlows),
-			Provisional: d.provisional, Confirmed: d.confirmed, Likely: d.likely, InSettled: d.inSettled, Latest: end.ofPair(d.pair, is.rate(d.flows), g.edges),
+			Provisional: d.provisional, Confirmed: d.confirmed, Likely: d.likely, InSettled: d.inSettled,
+			EndRate: d.endRate, Latest: end.ofPair(d.pair, is.rate(d.flows), g),
 		}
 	}
 	return list

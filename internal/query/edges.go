@@ -17,6 +17,30 @@ type EdgeFilter struct {
 	Confirmed *bool
 	// Likely, unless nil, does the same for the unconfirmed edges with a label, or with none.
 	Likely *api.Likely
+	// Failing, unless empty, keeps only such failures. The limit may otherwise leave no room for them.
+	Failing FailureKind
+}
+
+// A FailureKind picks some of the failures that raise no alarm.
+type FailureKind string
+
+// The first two kinds are confirmed.
+const (
+	EarlierFailures      FailureKind = "earlier"
+	InconclusiveFailures FailureKind = "inconclusive"
+	UnconfirmedFailures  FailureKind = "unconfirmed"
+)
+
+func (k FailureKind) excludes(f failure) bool {
+	switch k {
+	case EarlierFailures:
+		return !f.Confirmed || f.ongoing() || f.inconclusive
+	case InconclusiveFailures:
+		return !f.Confirmed || !f.inconclusive
+	case UnconfirmedFailures:
+		return f.Confirmed
+	}
+	return false
 }
 
 // Edges answers GET /v1/edges.
@@ -36,7 +60,7 @@ func (e *Engine) Edges(f EdgeFilter, done func(*api.EdgesAnswer, *api.Error)) {
 				e.readEnding(r, f.Latest, func(end *ending) {
 					a := e.edgesAnswer(r, *space, relays, found, end, f)
 					mergeSpace.Put(space)
-					e.listFailures(r, failed, f.Limit, func(failures api.Failures) {
+					e.listFailures(r, slices.DeleteFunc(failed, f.Failing.excludes), f.Limit, func(failures api.Failures) {
 						a.Failures = failures
 						done(a, nil)
 					})

@@ -49,7 +49,7 @@ func (e *Engine) ExplainBy(f Filter, by api.By, shares int, done func(*api.Expla
 			a := &api.ExplainAnswer{
 				Edges: r.listEdges(edges, nil, api.DefaultLimit), Forwards: r.forwards(hops, edges),
 				Samples: []api.Sample{}, Unattributed: []api.UnownedAddress{}, Suggestions: e.suggestions(r),
-				Hint: r.hint(edges, f.Limit),
+				Hint: r.hint(edges, f.Limit), Relays: r.listRelays(r.relays(), api.DefaultLimit),
 			}
 			e.findPeriods(r, first, hops, func(periods []shard.Hop) {
 				q := r.sampleQuery(f.Limit, by)

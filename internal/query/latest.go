@@ -27,9 +27,9 @@ func (p plan) end() plan {
 
 // An ending is the flows at the end of a range.
 type ending struct {
-	edges   []shard.Edge
-	seconds float64
-	whole   *reading // Of all the range.
+	edges, relays []shard.Edge
+	seconds       float64
+	whole         *reading // Of all the range.
 }
 
 // readEnding passes on nil if the ending is not wanted, or can't be told. A missing rate
@@ -47,7 +47,7 @@ func (e *Engine) readEnding(r *reading, wanted bool, done func(*ending)) {
 			done(nil)
 			return
 		}
-		done(&ending{end.edges(nil), seconds, r})
+		done(&ending{end.edges(nil), end.relays(), seconds, r})
 	})
 }
 
@@ -65,12 +65,17 @@ func (e *ending) ofEdge(edge *shard.Edge) *api.Latest {
 	return e.latest(flows, float64(edge.Flows)/(edge.Last.End().UTC().Sub(edge.First.Start().UTC())).Seconds(), edge.Last)
 }
 
-// ofPair returns the latest rate of all ways of a pair, which has had the usual rate on the range's edges.
-func (e *ending) ofPair(pair shard.Pair, usual float64, edges []shard.Edge) *api.Latest {
+// ofPair returns the latest rate of all ways of a pair, which has had the usual rate in a graph.
+func (e *ending) ofPair(pair shard.Pair, usual float64, g *graph) *api.Latest {
 	if e == nil {
 		return nil
 	}
-	return e.latest(sumPair(e.edges, pair).Flows, usual, sumPair(edges, pair).Last)
+	end, all := sumPair(e.edges, pair), sumPair(g.edges, pair)
+	if g.question.AllCallers() && g.isOwnCall(pair, g.carriers) {
+		end.Add(sumPair(e.relays, pair))
+		all.Add(sumPair(g.relays, pair))
+	}
+	return e.latest(end.Flows, usual, all.Last)
 }
 
 // waysOf returns those of the sorted edges that are of a pair.

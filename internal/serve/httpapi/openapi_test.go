@@ -85,6 +85,7 @@ func parameters() map[string]object {
 		"confirmed": parameter("boolean", "", "List only the edges that are, or are not, confirmed."),
 		"shares":    parameter("integer", "", "The most rows in each list of a breakdown. The default is limit, and 0 means all."),
 		"by":        parameter("string", "", "workload, node, port or address: what to break the edge's newest raw flows down by."),
+		"failing":   parameter("string", "", "earlier, inconclusive or unconfirmed: keep and count only such failing rows."),
 		"likely":    parameter("string", "", "real, ghost or none: list only the unconfirmed edges with that label."),
 		"points":    parameter("integer", "", "The most points wanted."),
 		"depth":     parameter("integer", "", "The most calls between the service and a caller."),

@@ -75,6 +75,7 @@ func (s *server) askEdges(p *params) (*gate, func() reply) {
 	if text := oneOf(p, "confirmed", "true", "false"); text != "" {
 		f.Confirmed = new(text == "true")
 	}
+	f.Failing = oneOf(p, "failing", query.EarlierFailures, query.InconclusiveFailures, query.UnconfirmedFailures)
 	if likely := oneOf(p, "likely", api.LikelyReal, api.LikelyGhost, "none"); likely == "none" {
 		f.Likely = new(api.Likely)
 	} else if likely != "" {

@@ -76,7 +76,7 @@ func (s *server) table() []*route {
 	})
 	add(http.MethodGet, read, &route{
 		path: "/v1/edges", summary: "Who calls what, with middleboxes collapsed",
-		ask: s.askEdges, params: ranged("caller", "callee", "limit", "match", "latest", "confirmed", "likely"), answer: api.EdgesAnswer{},
+		ask: s.askEdges, params: ranged("caller", "callee", "limit", "match", "latest", "confirmed", "likely", "failing"), answer: api.EdgesAnswer{},
 	}, &route{
 		path: "/v1/hops", summary: "Who connects to what, as seen on the wire",
 		ask: s.askHops, params: ranged("caller", "callee", "limit", "match"), answer: api.HopsAnswer{},

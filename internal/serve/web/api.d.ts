@@ -23,14 +23,15 @@ declare namespace api {
     provisional: boolean; confirmed: boolean; unresolved: boolean; first_seen: string; last_seen: string; latest?: Latest;
   }
   interface Relay { caller: string; callee: string; flows: number; failed: number; provisional: boolean; confirmed: boolean }
-  interface PossibleCaller { caller: string; via: string }
+  interface PossibleCaller { caller: string; callee?: string; via: string; reason: "unresolved" | "witnessed" | "undirected"; failed?: boolean }
   interface QuietCaller { caller: string; callee?: string; via: string[]; last_seen: string }
   interface Failing {
     likely?: Likely;
     caller: string; callee: string; flows: number; failed: number; recent_flows: number; recent_failed: number; ongoing: boolean;
     since: string; last_failed?: string; confirmed: boolean; front?: boolean; relay?: boolean; behind?: string[]; total_behind?: number;
+    inconclusive?: boolean; or_earlier?: boolean; spared?: boolean;
   }
-  interface Failures { failing: Failing[]; total_failing: number; total_ongoing: number; total_failing_unconfirmed: number }
+  interface Failures { failing: Failing[]; total_failing: number; total_ongoing: number; total_inconclusive: number; total_failing_unconfirmed: number }
   interface LateHop { caller: string; callee: string; flows: number; failed: number }
   interface EdgesAnswer extends Coverage, Failures {
     likely_real: Edge[]; total_likely_real: number; total_likely_ghosts: number;
@@ -63,7 +64,7 @@ declare namespace api {
 
   interface Change {
     likely?: Likely;
-    caller: string; callee: string; flows: number; failed: number; rate: number; base_rate: number;
+    caller: string; callee: string; flows: number; failed: number; rate: number; base_rate: number; end_rate?: number;
     provisional: boolean; confirmed: boolean; in_settled: boolean; latest?: Latest;
   }
   interface DoubtfulChanges { total_likely_real: number; total_likely_ghosts: number; total_new: number; total_vanished: number; total_changed: number; new: Change[]; vanished: Change[]; changed: Change[] }

@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"net/url"
 	"slices"
 	"strings"
 	"testing"
@@ -19,6 +20,8 @@ func TestWhoIsFailing(t *testing.T) {
 	playAll(t, (*fleet).writeOutages, []story{
 		{"a backend is down behind its proxy", downBehindProxy},
 		{"an hour has a fresh outage and a past one", freshAndPastOutage},
+		{"strays, health checks and a past outage raise no alarm", noAlarmWithoutVictims},
+		{"a caller that stopped is one change of its group", stoppedCallerIsOneChange},
 		{"a ghost fails on a pair that another path confirms", ghostFailsBesideRealPath},
 		{"a total outage shows as such within 15 s", totalOutageShowsSoon},
 	})
@@ -34,7 +37,9 @@ func failed(flows []api.Flow) []api.Flow {
 // writeOutages sends 50 minutes of steady calls, with outages of 20 s at their end and of 10 minutes in their middle.
 func (f *fleet) writeOutages() {
 	events := []api.Event{f.deploy("orders-proxy", api.RoleProxy), f.deploy("stock-proxy", api.RoleProxy)}
-	for _, name := range []string{"orders", "web", "app", "kiosk", "billing", "invoices", "reports", "refunds", "stock", "picker", "auth", "login"} {
+	events = append(events, f.deploy("mail-proxy", api.RoleProxy), f.deploy("cache-proxy", api.RoleProxy))
+	for _, name := range []string{"orders", "web", "app", "kiosk", "billing", "invoices", "reports", "refunds", "stock", "picker", "auth", "login",
+		"mail", "cache", "dns", "shop", "eu/job", "eu/db"} {
 		events = append(events, f.deploy(name, api.RoleService))
 	}
 	var flows []api.Flow
@@ -57,6 +62,17 @@ func (f *fleet) writeOutages() {
 		call(2, "picker", "stock-proxy", false)
 		call(2, "stock-proxy", "stock", false)
 		call(20, "login", "auth", false)
+		call(2, "shop", "mail-proxy", false)
+		call(2, "mail-proxy", "mail", past)
+		call(2, "shop", "cache-proxy", false)
+		call(7, "cache-proxy", "cache", false)
+		call(5, "cache-proxy", "cache", true)
+		if ago%time.Minute == 10*time.Second {
+			call(1, "shop", "dns", fresh)
+		}
+		if ago > time.Minute {
+			call(30, "eu/job", "eu/db", false)
+		}
 	}
 	f.sendLeases(events...)
 	f.sendFlows(flows)
@@ -89,6 +105,8 @@ func downBehindProxy(s scene) {
 	page.Click("h1 .name")
 	page.WantText("#failing-callees", "ordersas relayed by orders-proxy")
 	page.WantAll("#confirmed-callees .failure", "hit")
+
+	s.open("?service=orders&match_caller=app").WantRows("hit-callers", "app")
 }
 
 func freshAndPastOutage(s scene) {
@@ -113,6 +131,27 @@ func freshAndPastOutage(s scene) {
 	page.Press("3")
 	page.WantAll(".box.failing .name", "invoices", "refunds")
 	page.WantRows("failed-callers", "reports")
+}
+
+func noAlarmWithoutVictims(s scene) {
+	page := s.open("?service=dns")
+	page.WantRows("inconclusive-callers", "shop")
+	page.WantText(".tabs", "1 with a few failures")
+	page.WantAll("#failing-callers, .tabs .detail .caveat, .group .failure, .failing")
+	page = s.open("?service=cache")
+	page.WantRows("failing-callers", "cache-proxy")
+	page.WantRows("spared-callers", "shop")
+	page.WantAll("#hit-callers, #confirmed-callers .failure")
+	s.open("?service=mail&since=1h").WantRows("hit-earlier-callers", "shop")
+}
+
+func stoppedCallerIsOneChange(s scene) {
+	page := s.open("?service=eu/*&view=changes&" + url.Values{
+		"from": {s.settled.Add(-5 * time.Minute).UTC().Format(time.RFC3339)}, "to": {s.settled.UTC().Format(time.RFC3339)},
+	}.Encode())
+	page.WantRows("changed-callers", "eu/job")
+	page.WantText("#changed-callers", "▼ 100%")
+	page.WantText(".tabs", "0 new0 gone1 up or down")
 }
 
 func ghostFailsBesideRealPath(s scene) {

@@ -58,7 +58,9 @@ func doubtfulChangeRow(c api.Change) []string {
 
 func changeRow(c api.Change, state, note string) []string {
 	var factor string
-	if c.Rate > 0 && c.BaseRate > 0 {
+	if c.EndRate != nil {
+		factor = fmt.Sprintf("%+.0f%% at the end", 100*(*c.EndRate/c.BaseRate-1))
+	} else if c.Rate > 0 && c.BaseRate > 0 {
 		factor = fmt.Sprintf("%+.0f%%", 100*(c.Rate/c.BaseRate-1))
 	}
 	return []string{c.Caller, c.Callee, rate(c.BaseRate), rate(c.Rate), latest(c.Latest), factor, failures(c.Failed), state, note}
@@ -67,7 +69,9 @@ func changeRow(c api.Change, state, note string) []string {
 // Explain prints the evidence for an edge.
 func (p *Page) Explain(caller, callee string, a *api.ExplainAnswer) {
 	p.open("Why "+caller+" calls "+callee, a.Coverage, a.Suggestions)
-	if len(a.Edges) == 0 {
+	if len(a.Relays) > 0 {
+		p.line(plain, "%s is a middlebox, so its flows are relays: calls that it sends on, or its own.", a.Relays[0].Caller)
+	} else if len(a.Edges) == 0 {
 		p.nothing("such edge", a.Coverage)
 	}
 	p.failing(&a.Failures, a.Coverage)
@@ -76,6 +80,7 @@ func (p *Page) Explain(caller, callee string, a *api.ExplainAnswer) {
 		stops := append(append([]string{e.Caller}, e.Via...), e.Callee)
 		return []string{path(stops), count(e.Flows), failures(e.Failed), count(e.ProvisionalFlows), edgeState(e), span(e.FirstSeen, e.LastSeen), troubled.of(e)}
 	}), a.Edges), "Paths")
+	p.relays(a.Relays)
 	p.possibleCalls(callee, Callers, a.PossibleCallers, len(a.PossibleCallers))
 	p.hint(a.Hint, a.Coverage)
 	p.breakdown(a.Breakdown)

@@ -4,9 +4,9 @@
 import { h } from "./dom.js";
 import { clock, count, percent, several } from "./format.js";
 import { hideButton, member, serviceLink, whyLink, wordFor } from "./parts.js";
-import { route } from "./route.js";
-import { ask } from "./store.js";
-import { table } from "./table.js";
+import { range, route } from "./route.js";
+import { ask, slow } from "./store.js";
+import { isOpen, rowLimit, rowsWanted, table } from "./table.js";
 
 /** @import {Column} from "./table.js" */
 /** @typedef {"caller" | "callee"} Side The end that the rows name. */
@@ -23,21 +23,32 @@ const keyOf = (row) => JSON.stringify([row.caller, row.callee, row.relay]);
 /** @param {Pick<api.Failures, "failing">} answer */
 export const failingNow = (answer) => answer.failing.filter((f) => f.confirmed && f.ongoing);
 
+/** The rows that are not failing now, by the API's word for them. @satisfies {Record<string, {has: (f: api.Failing) => unknown, total: (a: api.Failures) => number}>} */
+const kinds = {
+  earlier: { has: (f) => f.confirmed && !f.ongoing && !f.inconclusive, total: (a) => a.total_failing - a.total_ongoing - a.total_inconclusive - a.total_failing_unconfirmed },
+  inconclusive: { has: (f) => f.confirmed && f.inconclusive, total: (a) => a.total_inconclusive },
+  unconfirmed: { has: (f) => !f.confirmed, total: (a) => a.total_failing_unconfirmed },
+};
+
 /** An ongoing failure ends at most 30 s before its range does, and probes take a few more to report. */
 const currentMillis = 45_000;
 
 /**
- * Returns when the ongoing failures were last seen, if that is not now: the range is an old one, or the probes are silent.
+ * Returns when the ongoing failures were last seen, if that is not now: the range is an old one, the probes are silent, or the answer is stale.
  * @param {Answer} answer
  */
 function pastEnd(answer) {
   const last = Math.max(0, ...answer.failing.map((f) => (f.ongoing && f.last_failed ? Date.parse(f.last_failed) : 0)));
-  return last > 0 && Date.parse(answer.as_of) - last > currentMillis && clock(last);
+  return last > 0 && (answer.stale || Date.parse(answer.as_of) - last > currentMillis) && clock(last);
 }
 
 /** Lists the calls that go through a middlebox whose relays are failing. @param {api.Failures} answer */
 export function hitCalls(answer) {
-  const relays = failingNow(answer);
+  return callsBehind(failingNow(answer).filter((f) => !f.spared));
+}
+
+/** @param {api.Failing[]} relays */
+function callsBehind(relays) {
   return {
     rows: relays.flatMap((relay) => (relay.behind ?? []).map((caller) => ({ caller, callee: relay.callee, relay }))),
     total: relays.reduce((n, relay) => n + (relay.total_behind ?? 0), 0),
@@ -50,7 +61,7 @@ export function troubleOf({ caller, callee, via, confirmed = true, failed }, ans
   const own = failed > 0 && rows.find((f) => f.caller === caller && f.callee === callee);
   if (own) return { trouble: "failing", recent_flows: own.recent_flows, recent_failed: own.recent_failed };
   const carried = (/** @type {api.Failing} */ f) => f.behind?.includes(caller) || (via && (f.total_behind ?? 0) > (f.behind?.length ?? 0));
-  const relay = rows.find((f) => f.relay && carried(f) && (via
+  const relay = rows.find((f) => f.relay && !f.spared && carried(f) && (via
     ? via.some((middlebox, i) => f.caller === middlebox && f.callee === (via[i + 1] ?? callee))
     : f.callee === callee));
   return relay ? { trouble: "hit", behind: relay.caller } : {};
@@ -61,7 +72,7 @@ const tally = (failed, flows) => `${count(failed)} of ${several(flows, "flow")}`
 
 /** Says how much of a row failed over the whole range, if any did. @param {{flows: number, failed: number}} row */
 export function failedShare({ flows, failed }) {
-  return failed > 0 && h("span.via", { title: `${tally(failed, flows)} in the range` }, `${percent(failed, flows)} failed`);
+  return failed > 0 && h("span.via", { title: `${tally(failed, flows)} in the range` }, `${failed < fewFailures ? `${failed} of ${count(flows)}` : percent(failed, flows)} failed`);
 }
 
 /** @param {Trouble} row @param {boolean} [viaShown] The row names its middleboxes already. */
@@ -73,8 +84,8 @@ export function troubleNote({ trouble, recent_failed: failed = 0, recent_flows: 
 /** Gives a call's trouble now, or else what failed in the range. @param {Call} call @param {api.Failures} answer */
 export const failureNote = (call, answer) => troubleNote(troubleOf(call, answer), Boolean(call.via)) || failedShare(call);
 
-/** Gives the start of the latest spell of failures. @param {api.Failing} row @param {api.Coverage} answer */
-export const since = (row, answer) => `${row.since === answer.from ? "≤ " : ""}${clock(row.since)}`;
+/** Gives the start of the latest spell of failures. @param {api.Failing} row */
+export const since = (row) => `${row.or_earlier ? "≤ " : ""}${clock(row.since)}`;
 
 /**
  * Reports whether a live row's newest flows have all failed. A total outage takes 30 s to
@@ -106,7 +117,7 @@ function shared(side, answer, figures) {
     f.front && h("span.via", {}, "rejected at ", serviceLink(f.callee)),
     isTotal(f, side === "caller" ? { callee: route.service } : { caller: route.service }) && h("strong.via.failure", {}, "all of its newest calls"),
     !f.confirmed && h("span.via.doubt", {}, wordFor(f.likely ?? "unconfirmed")),
-    f.recent_flows === 0 && h("span.via", { title: "It may have given up, and not recovered." }, "no flows lately"),
+    f.recent_flows === 0 && !f.inconclusive && h("span.via", { title: "It may have given up, and not recovered." }, "no flows lately"),
   ];
   return {
     key: keyOf,
@@ -128,46 +139,72 @@ const recentShare = (answer) => ({
 /** @type {Column<api.Failing>} */
 const until = { title: "Until", kind: "since", cell: (f) => !f.ongoing && f.last_failed && clock(f.last_failed) };
 
-/** @param {Answer} answer @returns {Column<api.Failing>} */
-const sinceColumn = (answer) => ({ title: "Since", kind: "since", cell: (f) => since(f, answer) });
+/** @type {Column<api.Failing>} */
+const sinceColumn = { title: "Since", kind: "since", cell: since };
 
-/** Lists who is failing now and since when, whom that hits, and who failed earlier. @param {Side} side @param {Answer} answer */
-export function failingTables(side, answer) {
-  const past = pastEnd(answer);
+/** Lists who is failing now and since when, whom that hits, and who failed earlier. @param {Side} side @param {Answer} answer @param {string} [match] */
+export function failingTables(side, answer, match) {
+  const [past, earlier] = [pastEnd(answer), ofKind("earlier", `failed-${side}s`, 2, side, answer, match)];
+  /** @param {Behind} calls @param {Parameters<typeof hitTable>[1]} look */
+  const behind = (calls, look) => side === "caller" && hitTable(calls, look, answer);
   return [
     table({
-      ...shared(side, answer, [recentShare(answer), sinceColumn(answer)]), id: `failing-${side}s`, alarming: true, first: 4,
+      ...shared(side, answer, [recentShare(answer), sinceColumn]), id: `failing-${side}s`, alarming: true, first: 4,
       title: side === "caller" ? `Failing ${past ? `at ${past}` : "now"}` : `Failing to reach${past ? ` at ${past}` : ""}`, note: "refused, or no answer",
       rows: failingNow(answer), total: answer.total_ongoing, weight: (f) => f.recent_failed,
     }),
-    side === "caller" && hitTable(answer),
-    table({
-      ...shared(side, answer, [{ title: "Failed", kind: "number minor", cell: (f) => h("span", { title: tally(f.failed, f.flows) }, percent(f.failed, f.flows)) }, sinceColumn(answer), until]),
-      id: `failed-${side}s`, title: "Failed earlier", note: "not in the last 30 s seen", first: 2,
-      rows: answer.failing.filter((f) => f.confirmed && !f.ongoing), total: answer.total_failing - answer.total_ongoing - answer.total_failing_unconfirmed,
+    behind(hitCalls(answer), { id: "hit-callers", title: "Hit", note: "their calls go through a middlebox whose relays fail", alarming: true, first: 4 }),
+    behind(callsBehind(failingNow(answer).filter((f) => f.spared)), {
+      id: "spared-callers", title: "May be hit", note: "enough relays get through for all their calls", doubtful: true, first: 2,
     }),
+    table({
+      ...shared(side, answer, [{ title: "Failed", kind: "number minor", cell: (f) => h("span", { title: tally(f.failed, f.flows) }, percent(f.failed, f.flows)) }, sinceColumn, until]),
+      ...earlier, title: "Failed earlier", note: "not in the last 30 s seen",
+    }),
+    behind(callsBehind(earlier.rows), { id: "hit-earlier-callers", title: "Hit earlier", note: "their calls went through a middlebox while its relays failed", first: 2 }),
   ];
 }
 
-/** @param {Answer} answer */
-function hitTable(answer) {
+/** @typedef {ReturnType<typeof callsBehind>} Behind */
+
+/** @param {Behind} calls @param {Pick<import("./table.js").Table<never>, "id" | "title" | "note" | "first" | "alarming" | "doubtful">} look @param {Answer} answer */
+function hitTable(calls, look, answer) {
   return table({
-    ...hitCalls(answer), id: "hit-callers", title: "Hit", note: "their calls go through a middlebox whose relays fail", alarming: true, first: 4,
-    key: (call) => JSON.stringify([call.caller, call.relay.caller, call.callee]), service: (call) => call.caller,
+    ...calls, ...look, key: (call) => JSON.stringify([call.caller, call.relay.caller, call.callee]), service: (call) => call.caller,
     columns: [
       { title: "Service", kind: "subject", cell: (call) => [serviceLink(call.caller), member("caller", call, answer), h("span.via", {}, "behind ", serviceLink(call.relay.caller))] },
-      { title: "Relays failing since", kind: "since", cell: (call) => since(call.relay, answer) },
+      { title: "Relays failing since", kind: "since", cell: (call) => since(call.relay) },
       { title: "", kind: "actions", cell: (call) => [whyLink(call.caller, call.callee), hideButton(call.caller)] },
     ],
   });
 }
 
-/** Keeps apart the failures that may be a ghost's, and folds them if all likely are. @param {Side} side @param {Answer} answer */
-export function unconfirmedFailures(side, answer) {
-  const rows = answer.failing.filter((f) => !f.confirmed).sort((a, b) => Number(a.likely === "ghost") - Number(b.likely === "ghost"));
-  return table({
-    ...shared(side, answer, [recentShare(answer), sinceColumn(answer), { ...until, kind: "since minor" }]), id: `unconfirmed-failing-${side}s`, doubtful: true,
-    title: "Unconfirmed failures", note: "a new call's, or a ghost's", first: rows.some((f) => f.likely !== "ghost") ? 2 : 0,
-    rows, total: answer.total_failing_unconfirmed,
-  });
+/**
+ * Returns the rows of one kind. The limit may have left no room for them, so this may ask again.
+ * @param {keyof typeof kinds} kind @param {string} id The table's. @param {number} first @param {Side} side @param {Answer} answer @param {string} [match]
+ */
+function ofKind(kind, id, first, side, answer, match) {
+  const [rows, total] = [answer.failing.filter(kinds[kind].has), kinds[kind].total(answer)];
+  const short = (first > 0 || isOpen(id)) && rows.length < Math.min(total, rowsWanted());
+  const question = { [side === "caller" ? "callee" : "caller"]: route.service, ...range(), match, failing: kind, limit: rowLimit() };
+  return { id, first, total, rows: (short && ask("edges", question, { every: slow, aside: "other failures" })?.failing) || rows };
+}
+
+/**
+ * Keeps apart the failures that raise no alarm: those that may be chance, and those that may be a ghost's.
+ * @param {Side} side @param {Answer} answer @param {string} [match]
+ */
+export function doubtfulFailures(side, answer, match) {
+  const unconfirmed = ofKind("unconfirmed", `unconfirmed-failing-${side}s`, 2, side, answer, match);
+  const rows = unconfirmed.rows.toSorted((a, b) => Number(a.likely === "ghost") - Number(b.likely === "ghost"));
+  return [
+    table({
+      ...shared(side, answer, [{ title: "Failed", kind: "number wide", cell: (f) => `${count(f.failed)} of ${count(f.flows)}` }, { ...until, title: "Last" }]),
+      ...ofKind("inconclusive", `inconclusive-${side}s`, 2, side, answer, match), title: "Too few failures to judge", note: "they may be chance", doubtful: true,
+    }),
+    table({
+      ...shared(side, answer, [recentShare(answer), sinceColumn, { ...until, kind: "since minor" }]), ...unconfirmed, rows, doubtful: true,
+      title: "Unconfirmed failures", note: "a new call's, or a ghost's", first: rows.some((f) => f.likely !== "ghost") ? 2 : 0,
+    }),
+  ];
 }

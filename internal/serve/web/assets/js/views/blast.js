@@ -1,7 +1,7 @@
 // The blast radius: the services that call one, directly or through others.
 
 import { h } from "../dom.js";
-import { failedShare, failingTables, troubleNote, unconfirmedFailures } from "../failing.js";
+import { doubtfulFailures, failedShare, failingTables, troubleNote } from "../failing.js";
 import { averageRate, count, percent, several } from "../format.js";
 import { badge, chain, hideButton, nothing, picker, serviceLink, waiting, whyLink, wordFor } from "../parts.js";
 import { picture } from "../picture.js";
@@ -80,7 +80,7 @@ function dependents(answer, filtered, failures) {
       props: (d) => ({ class: d.certainty !== "confirmed" && "doubtful" }),
     }),
     hubs(ranked),
-    !filtered && unconfirmedFailures("caller", failures),
+    !filtered && doubtfulFailures("caller", failures),
     ghostTable({ ...shared, id: "blast-ghosts", rows: ghosts?.ranked.services ?? [], total: ranked.likely_ghosts }),
   ];
 }
@@ -122,8 +122,8 @@ function stop(path, own, end) {
 
 /** Draws the first paths as a tree that grows out from the failing service. @param {api.BlastAnswer} answer */
 function paths({ service, ranked }) {
-  const folds = ranked.hubs.slice(0, drawn.hubs);
-  const rows = ranked.services.filter((d) => !route.hide.includes(d.service));
+  const shown = (/** @type {api.Dependent} */ d) => !d.path.slice(0, -1).some((name) => route.hide.includes(name));
+  const [folds, rows] = [ranked.hubs.filter(shown).slice(0, drawn.hubs), ranked.services.filter(shown)];
   const ends = [...rows.slice(0, drawn.paths), ...rows.slice(drawn.paths).filter((d) => d.depth > 1).slice(0, drawn.deeper), ...folds];
   const known = new Map([...ranked.services, ...folds].map((d) => [d.path.join("\n"), d]));
   /** Each box by its path, with its parent's. @type {Map<string, Box & {depth: number, parent: string, arrow?: Arrow}>} */

@@ -2,7 +2,7 @@
 
 import { plot, rates } from "../chart.js";
 import { h } from "../dom.js";
-import { failedShare, failingTables, failureNote, troubleOf, unconfirmedFailures } from "../failing.js";
+import { doubtfulFailures, failedShare, failingTables, failureNote, troubleOf } from "../failing.js";
 import { averageRate, clock, count, percent, several } from "../format.js";
 import { badge, breakable, hideButton, latestRate, legend, member, nothing, serviceLink, stateOf, waiting, whyLink } from "../parts.js";
 import { range, route } from "../route.js";
@@ -93,7 +93,7 @@ function edgeGroups(service, side, answer, match) {
   };
   return [
     !match && answer.total === 0 && (side === "caller" || answer.relays.length === 0) && nothing(`${side}s`, answer),
-    failingTables(side, answer),
+    failingTables(side, answer, match),
     table({
       ...shared, id: `real-${side}s`, title: "New, likely real", rows: answer.likely_real, total: answer.total_likely_real,
       first: firstRows.unconfirmed, note: "not confirmed yet", striking: true,
@@ -106,7 +106,7 @@ function edgeGroups(service, side, answer, match) {
       ...those(false, "none", unlabelled), id: `unconfirmed-${side}s`, title: "Unconfirmed", first: firstRows.unconfirmed,
       doubtful: true, note: "new, or a previous tenant's ghost",
     }),
-    unconfirmedFailures(side, answer),
+    doubtfulFailures(side, answer, match),
     ghostTable({ ...those(false, "ghost", answer.total_likely_ghosts, isOpen(`ghost-${side}s`)), id: `ghost-${side}s` }),
     quietCallers(service, answer),
     possibleCalls(service, side, answer),

@@ -1,7 +1,7 @@
 // What changed between the range and an earlier one of the same length.
 
 import { h } from "../dom.js";
-import { failingTables, failureNote, unconfirmedFailures } from "../failing.js";
+import { doubtfulFailures, failingTables, failureNote } from "../failing.js";
 import { count, duration, rate, span } from "../format.js";
 import { badge, hideButton, latestRate, member, nothing, picker, serviceLink, stateOf, waiting, whyLink } from "../parts.js";
 import { adjust, range, route } from "../route.js";
@@ -79,21 +79,22 @@ function groups(side, answer, failures = answer) {
     compared(answer)
       ? found === 0 && nothing(`${filterText("match") ? "matching " : ""}changes in ${side}s`, answer)
       : h("p.empty", {}, h("strong.caveat", {}, "Not an all-clear. "), `No ${side}s were compared, since no probe watched one of the two ranges.`),
-    failingTables(side, failures),
+    failingTables(side, failures, filterText("match")),
     table({ ...shared(true), id: `real-${side}s`, title: `New ${side}s, likely real`, striking: true, rows: labelled("real"), total: unsure.total_likely_real }),
     tables(answer, false),
     tables({ ...unsure, new: labelled(undefined), total_new: unsure.total_new - unsure.total_likely_real - unsure.total_likely_ghosts }, true),
-    unconfirmedFailures(side, failures),
+    doubtfulFailures(side, failures, filterText("match")),
     ghostTable({ ...shared(true), id: `ghost-${side}s`, rows: labelled("ghost"), total: unsure.total_likely_ghosts }),
   ];
 }
 
 /** @param {Side} side @param {boolean} doubtful @param {api.Coverage & api.Failures} answer @returns {Column<api.Change>[]} */
 function columns(side, doubtful, answer) {
+  const atEnd = (/** @type {api.Change} */ c) => c.end_rate !== undefined && h("span.via", { title: `${rate(c.end_rate)} a second in the last 30 s` }, "by the range's end");
   const backed = (/** @type {api.Change} */ c) =>
     doubtful && c.in_settled && h("span.via", { title: "The settled windows alone show this change too." }, "in settled windows too");
   return [
-    { title: "Service", kind: "subject", cell: (c) => [serviceLink(c[side]), member(side, c, answer), failureNote(c, answer), backed(c)] },
+    { title: "Service", kind: "subject", cell: (c) => [serviceLink(c[side]), member(side, c, answer), failureNote(c, answer), atEnd(c), backed(c)] },
     { title: "Before", kind: "number minor", cell: (c) => rate(c.base_rate) },
     { title: "Avg/s", kind: "number minor", cell: (c) => rate(c.rate) },
     { title: "Change", kind: "number", cell: difference },
@@ -107,6 +108,6 @@ function columns(side, doubtful, answer) {
 function difference(change) {
   if (change.base_rate === 0) return "new";
   if (change.rate === 0) return "gone";
-  const factor = change.rate / change.base_rate;
+  const factor = (change.end_rate ?? change.rate) / change.base_rate;
   return factor >= 1 ? `▲ ${rate(factor)}×` : `▼ ${count(Math.floor(100 * (1 - factor)))}%`;
 }

@@ -102,6 +102,7 @@ function callsSummary(answer) {
     anyOf([
       ...victims(answer), real(likelyReal), doubt(unconfirmed - likelyReal - likelyGhosts, "unconfirmed"),
       doubt(answer.total_quiet, "quiet"), doubt(answer.total_possible, "possible"), ghosts(likelyGhosts),
+      answer.total_inconclusive > 0 && h("span.lesser", {}, `${count(answer.total_inconclusive)} with a few failures`),
     ], "none unconfirmed"));
 }
 
@@ -111,7 +112,10 @@ function changesSummary(service, inbound) {
   const [callers, callees] = [askChanges(service, "caller", {}, aside), askChanges(service, "callee", {}, aside)];
   if (!callers || !callees) return figure("What changed", unknown);
   if (!compared(callers)) return figure("What changed", "Nothing to compare with", anyOf(victims(inbound), "one of the ranges was not watched"));
-  const both = (/** @type {(answer: api.ChangesAnswer) => number} */ of) => of(callers) + of(callees);
+  // A call within a group is among both its callers and its callees.
+  const inner = callers.patterns && askChanges(service, "caller", { caller: service, limit: 1 }, "changes within the group");
+  if (callers.patterns && !inner) return figure("What changed", unknown);
+  const both = (/** @type {(answer: api.ChangesAnswer) => number} */ of) => Math.max(of(callers), of(callees), of(callers) + of(callees) - (inner ? of(inner) : 0));
   const [likelyReal, likelyGhosts] = [both((a) => a.doubtful.total_likely_real), both((a) => a.doubtful.total_likely_ghosts)];
   return figure("What changed",
     [amount(both((a) => a.total_new), "new"), amount(both((a) => a.total_vanished), "gone"), amount(both((a) => a.total_changed), "up or down"), caveat(callers) || caveat(callees)],

@@ -3,7 +3,7 @@
 import { addressesIn } from "../addresses.js";
 import { h } from "../dom.js";
 import { failingNow, isTotal, since } from "../failing.js";
-import { clock, percent, several, sharedNetwork, workload } from "../format.js";
+import { clock, count, percent, several, sharedNetwork, workload } from "../format.js";
 import { addressLink, badge, nothing, serviceLink, stateOf } from "../parts.js";
 import { amend, link, range, route } from "../route.js";
 import { ask, slow } from "../store.js";
@@ -57,12 +57,13 @@ function failures(answer) {
   const earlier = answer.failing.filter((f) => f.confirmed && !f.ongoing);
   const flows = (/** @type {api.Failing} */ f) => (f.relay || f.front ? ["the calls from ", serviceLink(f.caller), " to ", serviceLink(f.callee)] : "its calls");
   return [
-    failingNow(answer).map((f) => line(h("strong.caveat", {}, f.relay && f.caller !== route.caller ? "hit" : "failing"), [
-      `As of ${clock(f.last_failed ?? answer.to)} UTC, ${percent(f.recent_failed, f.recent_flows)} of `, flows(f), ` were refused or had no answer. That began at ${since(f, answer)} UTC.`,
+    failingNow(answer).map((f) => line(h("strong.caveat", {}, f.relay && f.caller !== route.caller ? `${f.spared ? "may be " : ""}hit` : "failing"), [
+      `As of ${clock(f.last_failed ?? answer.to)} UTC, ${percent(f.recent_failed, f.recent_flows)} of `, flows(f), ` were refused or had no answer. That began at ${since(f)} UTC.`,
       isTotal(f, { caller: route.caller, callee: route.callee }) && " All of the newest have failed.",
     ])),
-    earlier.map((f) => line(h("strong.note", {}, "failed earlier"), [
-      `From ${since(f, answer)} until ${clock(f.last_failed ?? answer.to)} UTC, some of `, flows(f), " were refused or had no answer.",
+    earlier.map((f) => line(h("strong.note", {}, f.inconclusive ? "too few to judge" : "failed earlier"), [
+      `In this range, ${count(f.failed)} of `, flows(f), ` failed. The latest spell was from ${since(f)} until ${clock(f.last_failed ?? answer.to)} UTC.`,
+      f.inconclusive && " So few may be chance.",
     ])),
   ];
 }

@@ -1,0 +1,30 @@
+package report
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+func TestEachVerdictOnFailuresHasItsOwnSection(t *testing.T) {
+	p := NewPage(Options{})
+	p.failing(&api.Failures{TotalFailing: 3, TotalOngoing: 1, TotalInconclusive: 1, Failing: []api.Failing{
+		{Caller: "lb", Confirmed: true, Ongoing: true, Spared: true, Behind: []string{"partner"}, TotalBehind: 1},
+		{Caller: "gw", Confirmed: true, Behind: []string{"web"}, TotalBehind: 1},
+		{Caller: "cron", Confirmed: true, Inconclusive: true, Since: at(20), OrEarlier: true},
+	}}, redeploy().Coverage)
+	const sections = `(?s)Failing now \(1\).*May be hit \(1\).*partner.*Failed earlier \(1\).*Hit earlier \(1\).*web.*to judge \(1\).*cron.*03:00:20 or earlier`
+	if got := p.String(); !regexp.MustCompile(sections).MatchString(got) || strings.Contains(got, "Hit (") {
+		t.Error(got)
+	}
+}
+
+func TestARelayIsExplained(t *testing.T) {
+	p, a := NewPage(Options{}), redeploy()
+	p.Explain("edge-gw", "checkout", &api.ExplainAnswer{Coverage: a.Coverage, Relays: a.Relays})
+	if got := p.String(); strings.Contains(got, "such edge") || !strings.Contains(got, "edge-gw is a middlebox") || !strings.Contains(got, "1,100") {
+		t.Error(got)
+	}
+}
