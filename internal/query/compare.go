@@ -3,6 +3,7 @@ package query
 import (
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -179,6 +180,11 @@ func firstCallee(links []shard.Link) hop.ServiceID {
 	return links[0].Callee
 }
 
+// isUncounted reports whether only witnesses or undirected flows show a pair in g, given its links there and in the other range.
+func (g *graph) isUncounted(own, other shard.Link) bool {
+	return own.Flows == 0 && slices.Contains(g.detours.unmatched[other.Callee], other.Caller)
+}
+
 // differences are the pairs that are new, vanished or sharply changed.
 type differences struct{ added, vanished, changed []difference }
 
@@ -196,6 +202,9 @@ func compare(base, r *graph, passed map[hop.ServiceID]passed, factor float64) (s
 		var endRate *float64
 		if atEnd, rate := ends.judge(&was, &is); atEnd == certain || atEnd != unchanged && v != certain {
 			v, endRate = max(v, atEnd), new(rate)
+		}
+		if v == certain && (base.isUncounted(was.Link, is.Link) || r.isUncounted(is.Link, was.Link)) {
+			v = inSettledWindowsToo
 		}
 		if v == unchanged || !m.path(shard.NewPair(more.Caller, more.Callee), "") {
 			continue

@@ -15,7 +15,7 @@ import (
 func TestUncountedCallsArePossibleAndNoAllClear(t *testing.T) {
 	t.Parallel()
 	c, start := startCluster(t), hoursAgo(2)
-	end, names := start.Add(time.Minute), strings.Fields("mesh hidden db api cache pod node outsider ntp-a ntp-b behind slow")
+	end, names := start.Add(time.Minute), strings.Fields("mesh hidden db api cache pod node outsider ntp-a ntp-b behind slow fading")
 	address := func(s string) netip.AddrPort {
 		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(1 + slices.Index(names, s))}), 80)
 	}
@@ -39,8 +39,9 @@ func TestUncountedCallsArePossibleAndNoAllClear(t *testing.T) {
 		record(25, "outsider", "pod", ""), record(25, "outsider", "pod", "failed witness"),
 		record(25, "ntp-a", "ntp-b", "undirected"),
 		record(25, "behind", "mesh", "witness"), record(25, "mesh", "db", ""),
+		record(5, "fading", "cache", ""), record(45, "fading", "cache", "witness"),
 	}})
-	if a := c.edges(start, end, final); a.Flows != 3 {
+	if a := c.edges(start, end, final); a.Flows != 4 {
 		t.Errorf("the edges have %d flows", a.Flows)
 	}
 	c.call("/v1/flows", api.FlowRequest{Source: "slow", Run: "r", Seq: 1, Last: true, Flows: []api.Flow{record(25, "slow", "hidden", "witness")}})
@@ -72,6 +73,12 @@ func TestUncountedCallsArePossibleAndNoAllClear(t *testing.T) {
 	}
 	if want := []string{"[hidden api cache]possible", "[slow hidden api cache]possible"}; !slices.Equal(paths, want) {
 		t.Errorf("the blast radius has %q, want %q", paths, want)
+	}
+	for _, about := range []string{""} {
+		a := ok[api.ChangesAnswer](c, "/v1/changes?from="+stamp(start.Add(30*time.Second))+"&to="+stamp(end)+about, nil)
+		if gone := a.Doubtful.Vanished; len(gone) != 1 || gone[0].Caller != "fading" || a.TotalVanished == 0 {
+			t.Errorf("%d callers are surely gone, and these perhaps: %+v", a.TotalVanished, gone)
+		}
 	}
 	for refusal, f := range map[string]api.Flow{"can't count requests": {Kind: "request"}, "not flow or witness": {Kind: "witnes"}, "only a witness": {Translated: true}} {
 		f.Time, f.Src, f.Dst = time.Now(), address("api"), address("db")

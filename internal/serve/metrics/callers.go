@@ -64,11 +64,11 @@ type caller struct {
 
 // A service is what one scrape says of a watched name.
 type service struct {
-	known              bool
-	since, finalBefore time.Time
-	unconfirmed        int
-	callers            []*caller
-	omitted            int
+	known                 bool
+	since, finalBefore    time.Time
+	unconfirmed, possible int
+	callers               []*caller
+	omitted               int
 	// failing has the confirmed rows that are ongoing, by caller, and hit the middlebox that each caller is behind.
 	failing map[string]api.Failing
 	hit     map[string]string
@@ -89,7 +89,7 @@ func (w *Watch) read(callee string) (*service, error) {
 		return nil, errNotWhole
 	}
 	s := &service{
-		finalBefore: live.FinalBefore, unconfirmed: live.Unconfirmed,
+		finalBefore: live.FinalBefore, unconfirmed: live.Unconfirmed, possible: live.TotalPossible,
 		known: !slices.ContainsFunc(live.Warnings, func(w api.Warning) bool { return w.Code == api.WarnUnknownService }),
 	}
 	s.failing, s.hit = victims(live.Failing)

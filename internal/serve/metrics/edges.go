@@ -33,6 +33,7 @@ var (
 	watchSince       = describe("watch_since_timestamp_seconds", "The start of the first window in history that had a probe.")
 	watchFinal       = describe("watch_final_before_timestamp_seconds", "No caller can still turn up before this time.")
 	watchUnconfirmed = describe("watch_unconfirmed_edges", "Edges of the last 5 minutes that are new or are ghosts. They have no series.")
+	watchPossible    = describe("watch_possible_callers", "Callers of the last 5 minutes that no edge shows, and that are only possible. They have no series.")
 	watchOmitted     = describe("watch_omitted_callers", "Confirmed callers beyond the bound, which have no series.")
 )
 
@@ -94,6 +95,7 @@ func (services scrape) Collect(to chan<- prometheus.Metric) {
 		gauge(watchKnown, flag(s.known))
 		gauge(watchFinal, float64(s.finalBefore.Unix()))
 		gauge(watchUnconfirmed, float64(s.unconfirmed))
+		gauge(watchPossible, float64(s.possible))
 		gauge(watchOmitted, float64(s.omitted))
 		if !s.since.IsZero() {
 			gauge(watchSince, float64(s.since.Unix()))
