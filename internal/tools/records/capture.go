@@ -30,7 +30,7 @@ type Capture struct {
 	Skipped Skipped
 	// Lost is how many events Hubble says that it dropped.
 	Lost uint64
-	// Connections counts them all. Unknown counts those left out because no event
+	// Connections counts them all. Unknown counts those that are in no total because no event
 	// shows which end opened them, or events disagree; Examples names a few.
 	Connections, Unknown int
 	Examples             []string
@@ -101,8 +101,8 @@ type directed struct {
 	*connection
 }
 
-// calls returns the connections of known direction in the order that they began, and sums up the others.
-func (c *capture) calls() (calls []directed) {
+// calls returns the connections of known direction in the order that they began, and an undirected record for each window of the others.
+func (c *capture) calls() (calls []directed, undirected []wire.Flow) {
 	listening := map[end]bool{}
 	for key, conn := range c.connections {
 		if opened, ok := conn.opened(key); ok && conn.evidence > byTracking {
@@ -115,6 +115,10 @@ func (c *capture) calls() (calls []directed) {
 			calls = append(calls, directed{opened, conn})
 		} else {
 			unknown = append(unknown, key.Flow)
+			for _, a := range conn.windows {
+				key.Time, key.Undirected = a.first, true
+				undirected = append(undirected, key.Flow)
+			}
 		}
 	}
 	slices.SortFunc(calls, func(a, b directed) int {
@@ -125,12 +129,12 @@ func (c *capture) calls() (calls []directed) {
 	for _, f := range unknown[:min(len(unknown), maxExamples)] {
 		c.Examples = append(c.Examples, fmt.Sprintf("%v and %v", f.API().Src, f.API().Dst))
 	}
-	return calls
+	return calls, undirected
 }
 
 // flows returns the capture's flows in order, and completes the summary. It adds to ties.
 func (c *capture) flows(ties map[tie]bool) []wire.Flow {
-	calls := c.calls()
+	calls, undirected := c.calls()
 	flows, unsure := withoutPackets(c.sockets, calls, ties)
 	c.SocketOnly, c.Unsure, c.Translated = len(flows), unsure, foldTranslations(calls, ties)
 	c.Masked, c.Forwarded = doubtPossibleMasks(calls)
@@ -138,6 +142,7 @@ func (c *capture) flows(ties map[tie]bool) []wire.Flow {
 	for _, call := range calls {
 		flows = call.appendFlows(flows, call.key.Flow)
 	}
+	flows = append(flows, undirected...)
 	slices.SortFunc(flows, compareFlows)
 	return flows
 }

@@ -279,7 +279,8 @@ func compareFlows(a, b wire.Flow) int {
 		return cmp.Compare(a.Time, b.Time)
 	}
 	return cmp.Or(slices.Compare(a.Src[:], b.Src[:]), cmp.Compare(a.SrcPort, b.SrcPort),
-		slices.Compare(a.Dst[:], b.Dst[:]), cmp.Compare(a.DstPort, b.DstPort), compareBools(a.Failed, b.Failed))
+		slices.Compare(a.Dst[:], b.Dst[:]), cmp.Compare(a.DstPort, b.DstPort), compareBools(a.Failed, b.Failed),
+		compareBools(a.Witness, b.Witness), compareBools(a.Undirected, b.Undirected))
 }
 
 // compareBools puts false first.

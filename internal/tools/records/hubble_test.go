@@ -39,6 +39,13 @@ const (
 	unknown = `"verdict":"FORWARDED"`
 )
 
+// counted returns a set's flows that are in the totals, and how many other records it has.
+func counted(t *testing.T, set *Set) (flows []api.Flow, others int) {
+	all, _ := contents(t, set)
+	flows = slices.DeleteFunc(all, func(f api.Flow) bool { return !f.Counts() })
+	return flows, len(all) - len(flows)
+}
+
 func TestAReplyIsNeverDrawnAsACall(t *testing.T) {
 	bare := strings.TrimSuffix(strings.TrimPrefix(hubbleEvent(1, server, client, `"reply":true`), `{"flow":`), "}\n")
 	for name, tc := range map[string]struct {
@@ -61,8 +68,8 @@ func TestAReplyIsNeverDrawnAsACall(t *testing.T) {
 		"events disagree":           {[]string{hubbleEvent(1, client, server, call), hubbleEvent(2, server, client, call)}, 0},
 	} {
 		set := mustLoad(t, strings.Join(tc.events, ""), Options{})
-		flows, _ := contents(t, set)
-		if h := set.Files[0].Hubble; len(flows) != tc.want || h.Connections != 1 || (h.Unknown == 1) != (tc.want == 0) {
+		flows, others := counted(t, set)
+		if h := set.Files[0].Hubble; len(flows) != tc.want || others != h.Unknown || h.Connections != 1 || (h.Unknown == 1) != (tc.want == 0) {
 			t.Errorf("%s: got %v and %+v", name, flows, h)
 		}
 		for _, f := range flows {
@@ -82,7 +89,7 @@ func TestPortsThatTellNothingNeedOtherSupport(t *testing.T) {
 		handshake + hubbleEvent(1, client, grpc, call, "ACK"):  2,
 		handshake + hubbleEvent(1, client, grpc, reply, "ACK"): 1,
 	} {
-		flows, _ := contents(t, mustLoad(t, events, Options{}))
+		flows, _ := counted(t, mustLoad(t, events, Options{}))
 		if len(flows) != want || slices.ContainsFunc(flows, func(f api.Flow) bool { return f.Dst.Port() != 50051 }) {
 			t.Errorf("got %v, want %d flows, from\n%s", flows, want, events)
 		}
@@ -102,7 +109,7 @@ func TestEveryEventLeftOutHasACountAndACause(t *testing.T) {
 	}
 }
 
-// describe lists a capture's flows as "SECOND DESTINATION", with "!" after a failed one.
+// describe lists a capture's flows as "SECOND DESTINATION", with "!" after a failed one and "?" after one that is in no total.
 func describe(t *testing.T, events []string) string {
 	t.Helper()
 	var results []string
@@ -110,7 +117,7 @@ func describe(t *testing.T, events []string) string {
 		flows, _ := contents(t, mustLoad(t, strings.Join(events, ""), Options{}))
 		var got []string
 		for _, f := range flows {
-			got = append(got, fmt.Sprint(f.Time.Second(), " ", f.Dst.Addr(), map[bool]string{true: "!"}[f.Failed]))
+			got = append(got, fmt.Sprint(f.Time.Second(), " ", f.Dst.Addr(), map[bool]string{true: "!"}[f.Failed], map[bool]string{false: "?"}[f.Counts()]))
 		}
 		results = append(results, strings.Join(got, ", "))
 		slices.Reverse(events)
@@ -264,8 +271,8 @@ func TestRealCaptureAccountsForEveryConnection(t *testing.T) {
 		t.Skipf("set LEASEMAP_SAMPLES to a folder with Hubble's sample: %v", err)
 	}
 	set := mustLoad(t, string(text), Options{HubbleLeases: true})
-	flows, _ := contents(t, set)
-	if h := set.Files[0].Hubble; h.Events != 400 || h.Connections != 57 || h.Unknown != 5 || h.Translated != 16 || len(flows) != 37 || set.Disputed != 0 {
+	flows, others := counted(t, set)
+	if h := set.Files[0].Hubble; h.Events != 400 || h.Connections != 57 || h.Unknown != 5 || h.Translated != 16 || len(flows) != 36 || others != 7 || set.Disputed != 0 {
 		t.Fatalf("got %d flows, and %+v", len(flows), h)
 	}
 	for _, f := range flows {

@@ -61,7 +61,7 @@ func TestADroppedDatagramIsAFailedCall(t *testing.T) {
 		"as it leaves":         {[]string{datagram(1, client, dns, denied), datagram(1, client, dns, denied)}, "1 10.0.0.53!"},
 		"as it arrives":        {[]string{datagram(1, client, dns, call), datagram(1, client, dns, denied)}, "1 10.0.0.53!"},
 		"and then answered":    {[]string{datagram(1, client, dns, denied), datagram(2, dns, client, reply)}, "1 10.0.0.53"},
-		"a very late answer":   {[]string{datagram(1, dns, client, denied)}, ""},
+		"a very late answer":   {[]string{datagram(1, dns, client, denied)}, "1 10.0.0.53?"},
 		"only for some window": {[]string{datagram(1, client, dns, denied), datagram(11, client, dns, call)}, "1 10.0.0.53!, 11 10.0.0.53"},
 	} {
 		if got := describe(t, tc.events); got != tc.want {

@@ -33,9 +33,9 @@ func (s *Set) Notes() []string {
 		note(f.RepeatedRequests > 0, "repeats of an earlier batch, counted once: %d", f.RepeatedRequests)
 		note(f.RepeatedRows > 0, "rows that repeat another observer's report of a connection, counted once: %d", f.RepeatedRows)
 		note(f.Mirrored != "", "a few connections have rows in both directions, and each row counts as a call, such as between %s", f.Mirrored)
-		note(h.Events > 0, "%d Hubble events on %d connections; %d connections are counted, as %d flows",
+		note(h.Events > 0, "%d Hubble events on %d connections; %d connections are counted, and all make %d records",
 			h.Events, h.Connections, h.Connections-h.Unknown-h.Translated, f.Flows-h.SocketOnly)
-		note(h.Unknown > 0, "connections of unknown direction, not counted: %d, such as between %s", h.Unknown, strings.Join(h.Examples, "; "))
+		note(h.Unknown > 0, "connections of unknown direction, not counted, whose ends are possible callers of each other: %d, such as between %s", h.Unknown, strings.Join(h.Examples, "; "))
 		note(h.Translated > 0, "connections seen on both sides of a NAT or of Cilium's proxy, counted once: %d", h.Translated)
 		note(h.Masked > 0, "connections of a node that may be another's, masqueraded to a new port, so the node is only a possible caller: %d", h.Masked)
 		note(h.SocketOnly > 0, "calls to a Service that only a socket event shows, counted at the Service and not as failed: %d", h.SocketOnly)
