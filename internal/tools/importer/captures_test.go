@@ -175,3 +175,14 @@ func TestACaptureIsRefusedAfterItsExcerptThoughTheirFlowsHaveOtherTimes(t *testi
 	mustImportWith(t, cluster, Options{SkipCovered: true}, pooled(0, 60, 20))
 	wantAllEnded(t, cluster, 6*20)
 }
+
+func TestRotatedCapturesCountOnceThoughEventsAreOutOfOrderAtTheirCuts(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	var all []string
+	for n := range 3 {
+		from, to := time.Duration(n)*25*time.Second, time.Duration(n+1)*25*time.Second
+		all = append(all, capture(100+n, 101+n, from)+pooled(25*n, 25*(n+1), 20)+capture(200+n, 201+n, to))
+		mustImport(t, cluster, all...)
+	}
+	wantAllEnded(t, cluster, 8*20+6)
+}

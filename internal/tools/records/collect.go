@@ -1,6 +1,7 @@
 package records
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -38,7 +39,10 @@ type collector struct {
 	capture   capture
 	// captureSum is a checksum of the capture's flows, in any order.
 	captureSum uint64
-	staging    errgroup.Group
+	// rotations orders the flows of joined captures; see noteRotation. Those that the earlier
+	// captures give come first, so an import of just those is still found at the start.
+	rotations map[int64]int64
+	staging   errgroup.Group
 }
 
 // A stream is a file's flows of one scope. Its batches do not depend on where the
@@ -185,6 +189,9 @@ func (c *collector) addCapture(opts *Options) {
 	}
 	for i := range flows {
 		c.captureSum += xxhash.Sum64(c.bytesOf(flows[i : i+1]))
+	}
+	if c.rotations != nil {
+		slices.SortStableFunc(flows, func(a, b wire.Flow) int { return cmp.Compare(c.rotations[a.Time], c.rotations[b.Time]) })
 	}
 	c.addFlows(opts.scope(), flows)
 	c.file.Hubble, c.file.Gaps = c.capture.Capture, c.capture.coverage.gaps()

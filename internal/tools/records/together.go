@@ -59,7 +59,9 @@ func join(group []shelved, opts *Options) error {
 	var failures []error
 	var sum uint64
 	var unsure int
+	into.rotations = map[int64]int64{}
 	for _, c := range group {
+		c.capture.noteRotation(into.rotations)
 		part, err := c.alone(opts)
 		parts, failures = append(parts, part.file), append(failures, err)
 		sum, unsure = sum+part.captureSum, unsure+part.capture.doubtful()
@@ -83,6 +85,22 @@ func join(group []shelved, opts *Options) error {
 		}
 	}
 	return errors.Join(failures...)
+}
+
+// noteRotation gives the window in which the capture ends to each of its events that may date a flow,
+// unless a capture that ends earlier has an event at that instant.
+func (c *capture) noteRotation(rotations map[int64]int64) {
+	_, last := c.span()
+	note := func(t int64) { rotations[t] = min(last/reportEvery, cmp.Or(rotations[t], math.MaxInt64)) }
+	for _, conn := range c.connections {
+		for _, a := range conn.windows {
+			note(a.first)
+			note(a.firstTraffic)
+		}
+	}
+	for _, e := range c.sockets {
+		note(e.Time)
+	}
 }
 
 // alone stages the flows that a capture gives by itself, and leaves it as it was.
