@@ -77,7 +77,8 @@ containers, with leases up to 90 s late.
 | | [Rollouts and drains on Kubernetes](kubernetes-rollout.md) |
 | | [What the probe reads, and which probe reports](probe.md) |
 | | [Calls through another machine's published port](published-ports.md) |
-| | [Naming and holding an import](import.md) |
+| | [Staging and naming an import's records](import.md) |
+| | [An import is a feed, a span and a digest](import-feeds.md) |
 | | [Reading Hubble captures](hubble.md) |
 | | [What captures and flow logs leave unsaid](capture-coverage.md) |
 | Operating | [Changing credentials under load](credentials.md) |

@@ -2,6 +2,8 @@
 
 **Problem.** A file must count once however it is imported, a bad file must send nothing, and no window may become final early. Standard input can be read only once.
 
+Since 0.5.0, [control records imports and their holds](import-feeds.md), which replaces the holds described here.
+
 **Staging.** Files are parsed once, in parallel, into encoded batches in a temporary file. Parsing twice would need no disk, but fails for a pipe.
 
 **Names.** Sources are named after a hash of a file's parsed flows. A hash of its bytes would count a CSV and its JSON twin twice. Naming each batch after its own flows would make a grown file count its old last batch twice and the rest once, which is harder to explain than "a changed file is a new file".
