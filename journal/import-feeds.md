@@ -27,6 +27,7 @@ Flows for final windows are exempt from the second, since they can only be late.
 
 - **A capture's flows were first compared at their own times.** A capture dates a pooled connection by its first event in each window. An excerpt of seconds 23 to 25 covers none of the whole capture's flows, at 20 and 30, and yet has the same connections. For a capture, an import now covers whole windows.
 - **Joined captures were first ordered by time.** One event out of order at a cut then put a new flow among the imported ones (excerpts-11). They are now ordered by the window in which their capture ends.
+- **Staged flows were taken to be in their file's order.** A batch sorts them by time, so a log that is out of order, as Zeek's is, was not known again once it had grown. Such a batch now keeps each flow's place, in 2 bytes.
 - **Each part of a file first watched only its own span,** which left `not_observed` between two parts. Each now watches the file's.
 
 ## Holds

@@ -36,10 +36,13 @@ const (
 	logBlocks, linesPerBlock = 60, 23
 )
 
-func generateLog(t *testing.T, seed uint64, wholeSeconds, ports bool) *logHistory {
+func generateLog(t *testing.T, seed uint64, wholeSeconds, ports, unsorted bool) *logHistory {
 	h := &logHistory{series: startSeries(t), random: rand.New(rand.NewPCG(seed, 0)), accepted: make([]bool, logBlocks*linesPerBlock)}
 	for i := range h.accepted {
 		at, port := h.start.Add(time.Duration(i)*83*time.Millisecond), ""
+		if unsorted { // Each line is written as its connection ends.
+			at = at.Add(time.Duration(h.random.Int64N(int64(3 * time.Second))))
+		}
 		if wholeSeconds {
 			at = at.Truncate(time.Second)
 		}
@@ -155,10 +158,10 @@ func (h *logHistory) playRotations() {
 // Whichever commands are refused, the cluster must end with each line of the others once, and with no hold.
 func TestPiecesOfALogThatAreImportedSideBySideCountOnce(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(5) {
+	for seed := range uint64(7) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			h := generateLog(t, seed, seed&1 == 1, seed&2 == 2)
+			h := generateLog(t, seed, seed&1 == 1, seed&2 == 2, seed > 4)
 			run(t, "sources", "declare", "hold", "--kind", "leases", "--to", h.Addr(0))
 			if seed == 4 { // No two lines have one time, so skipping loses none.
 				h.flags = []string{"--skip-covered"}

@@ -154,6 +154,7 @@ func TestAFileCountsOnceOrIsRefused(t *testing.T) {
 		"grown, with no ports":     {log(0, 105, noPort), log(0, 150, noPort), 150, 0},
 		"grown from one line":      {log(0, 1, withPort), log(0, 2, withPort), 2, 0},
 		"grown at its start":       {log(50, 100, withPort), log(0, 100, withPort), 100, 0},
+		"grown, out of order":      {backwards, slices.Concat(backwards, log(20, 120, onePort)), 200, 0},
 		"sorted again":             {backwards, log(0, 100, withPort), 0, 0},
 		"the last lines, later":    {log(0, 100, withPort), log(85, 185, withPort), 0, 0},
 		"its head":                 {log(0, 100, withPort), log(0, 15, withPort), 0, 0},

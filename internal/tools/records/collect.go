@@ -137,6 +137,9 @@ func (c *collector) cut(s *stream) {
 			b.earliest, b.latest = batch.Earliest, batch.Latest
 			b.extent, err = c.set.put(data, batch.Earliest)
 		}
+		if places := placesOf(flows); err == nil && places != nil {
+			b.places, err = c.set.put(places, batch.Earliest)
+		}
 		return err
 	})
 }

@@ -106,6 +106,8 @@ type Batch struct {
 	Scope wire.Scope
 	extent
 	earliest, latest int64
+	// places has the place in the file of each flow, unless that is the order of their times, in which they are staged.
+	places extent
 }
 
 type extent struct{ offset, size int64 }

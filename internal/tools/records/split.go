@@ -4,17 +4,19 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"hash"
+	"slices"
 
 	"github.com/leasemap/leasemap/wire"
 )
 
-// EachFlow visits a file's flows in order, with the scope of each. A flow is valid during its visit.
+// EachFlow visits a file's flows in the file's order, with the scope of each. A flow is valid during its visit.
 func (s *Set) EachFlow(ctx context.Context, f *File, visit func(*wire.Flow, wire.Scope)) (err error) {
 	var flows []wire.Flow
 	for _, b := range f.Batches {
-		flows, err = s.Flows(flows[:0], b)
+		flows, err = s.flowsInFileOrder(flows[:0], b)
 		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 			return err
 		}
@@ -23,6 +25,36 @@ func (s *Set) EachFlow(ctx context.Context, f *File, visit func(*wire.Flow, wire
 		}
 	}
 	return nil
+}
+
+// placesOf returns the index of each of a batch's flows in the order of their times, in 2 bytes. It is nil if they are in that order.
+func placesOf(flows []wire.Flow) (places []byte) {
+	if slices.IsSortedFunc(flows, func(a, b wire.Flow) int { return cmp.Compare(a.Time, b.Time) }) {
+		return nil
+	}
+	order := make([]uint16, len(flows))
+	for i := range order {
+		order[i] = uint16(i)
+	}
+	slices.SortFunc(order, func(a, b uint16) int { return cmp.Or(cmp.Compare(flows[a].Time, flows[b].Time), cmp.Compare(a, b)) })
+	places, _ = binary.Append(nil, binary.LittleEndian, order)
+	return places
+}
+
+// flowsInFileOrder returns a batch's flows in buf, which must be empty.
+func (s *Set) flowsInFileOrder(buf []wire.Flow, b *Batch) ([]wire.Flow, error) {
+	flows, err := s.Flows(buf, b)
+	if err != nil || b.places.size == 0 {
+		return flows, err
+	}
+	places, err := s.get(b.places)
+	if err != nil {
+		return nil, err
+	}
+	for i, flow := range slices.Clone(flows) {
+		flows[binary.LittleEndian.Uint16(places[2*i:])] = flow
+	}
+	return flows, nil
 }
 
 // Split deals a file's flows out by their keys, which it returns in the order in which they came.
