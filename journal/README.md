@@ -26,6 +26,7 @@ containers, with leases up to 90 s late.
 | | [One budget for senders](budget.md) |
 | | [Keeping within memory and files](limits.md) |
 | | [What a flow log stores, and what it works out again](flow-log.md) |
+| | [Flows, witnesses and requests share one path](kinds-of-record.md) |
 | Join | [An append-only lease table, with an archive](lease-table.md) |
 | | [A record for each source's copy of an acquire](rival-claims.md) |
 | | [Checkpoints for busy addresses](busy-addresses.md) |
