@@ -25,6 +25,7 @@ const (
 	CodeForbidden       Code = "forbidden"
 	CodeNotFound        Code = "not_found"
 	CodeConflict        Code = "conflict"
+	CodeStaleEpoch      Code = "stale_epoch"
 	CodeTooLarge        Code = "too_large"
 	CodeFutureTime      Code = "future_time"
 	CodeExpired         Code = "expired"
@@ -43,7 +44,7 @@ func (c Code) Status() int {
 		return http.StatusForbidden
 	case CodeNotFound:
 		return http.StatusNotFound
-	case CodeConflict:
+	case CodeConflict, CodeStaleEpoch:
 		return http.StatusConflict
 	case CodeTooLarge:
 		return http.StatusRequestEntityTooLarge

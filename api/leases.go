@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// MaxEvents is the most lease events in one request.
+// MaxEvents is the most lease events and claims in one request.
 const MaxEvents = 50_000
 
 // Unattributed is the service that owns every address without exactly one lease.
@@ -51,6 +51,11 @@ type Event struct {
 	BackendPort uint16     `json:"backend_port,omitempty"`
 	// Prefix takes the place of Address in the lease of a range. In JSON both are "address".
 	Prefix netip.Prefix `json:"-"`
+	// End, if set, is the end of an acquire's term. Unlike a release it ends no other acquire of the
+	// workload, so terms may overlap or meet. Of copies with different ends, the earliest counts.
+	End time.Time `json:"end,omitzero"`
+	// Sighted says that End is only when the lease was last seen. That copy then cuts no other short.
+	Sighted bool `json:"sighted,omitempty"`
 	// UntilReleased says that the source always sends this acquire's release, so
 	// another source's acquire does not end the lease. It says the same of a route's removal.
 	UntilReleased bool `json:"until_released,omitempty"`
@@ -101,10 +106,11 @@ type LeaseRequest struct {
 	// Now says that all that reached the sender by then is in this request or
 	// already acknowledged.
 	Now time.Time `json:"now,omitzero"`
-	// CompleteBefore, Last and Clock are as in a FlowRequest.
+	// CompleteBefore, Last, Clock and ClockSlow are as in a FlowRequest.
 	CompleteBefore time.Time `json:"complete_before,omitzero"`
 	Last           bool      `json:"last,omitempty"`
 	Clock          time.Time `json:"clock,omitzero"`
+	ClockSlow      bool      `json:"clock_slow,omitempty"`
 	// EventsOnly is for events that are sent on another's behalf. They say nothing of that
 	// source's progress or state, and a source that is new holds nothing back.
 	EventsOnly bool `json:"events_only,omitempty"`
@@ -127,13 +133,26 @@ type LeaseRequest struct {
 	AskRanges []netip.Prefix `json:"ask_ranges,omitempty"`
 	// Probes announces flow sources. They are awaited before this request's progress counts.
 	Probes []ExpectedProbe `json:"probes,omitempty"`
+	// Open begins a new epoch of the source, which ends any earlier one. It needs a new Run. The source then
+	// sends all its claims, and the epoch's first CompleteBefore or Last ends what that listing has left out.
+	Open bool `json:"open,omitempty"`
+	// Epoch repeats the answer to Open. If that epoch is over, the request is refused with CodeStaleEpoch.
+	Epoch uint64 `json:"epoch,omitempty"`
+	// Revision orders an epoch's requests. One is refused if a greater one has been taken.
+	Revision uint64 `json:"revision,omitempty"`
 	Scope
 	Events []Event `json:"events"`
+	// Claims need Open or Epoch.
+	Claims []Claim `json:"claims,omitempty"`
 }
 
 // LeaseResponse is the answer to POST /v1/leases.
 type LeaseResponse struct {
 	TooLate []TooLate `json:"too_late"`
+	// TooLateClaims names the claims that say something new of settled time.
+	TooLateClaims []TooLate `json:"too_late_claims,omitempty"`
+	// Epoch is the one that the request has opened, or belongs to.
+	Epoch uint64 `json:"epoch,omitempty"`
 	// SettledBefore is the time before which a new event is too late. A new source can
 	// ask with a heartbeat, and start its first listing there.
 	SettledBefore time.Time `json:"settled_before,omitzero"`

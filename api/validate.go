@@ -67,8 +67,11 @@ func (e Event) Check() error {
 	}
 	switch e.Kind {
 	case Acquire:
+		if !e.End.IsZero() && e.End.Before(e.Time) {
+			return errors.New("end is earlier than time")
+		}
 		return cmp.Or(e.checkAddress(), CheckName("workload", e.Workload), e.checkOwner(), e.Role.check(),
-			checkOptionalLabel("name", e.Name), checkOptionalLabel("node", e.Node))
+			checkOptionalLabel("name", e.Name), checkOptionalLabel("node", e.Node), checkOptionalTime("end", e.End))
 	case Release:
 		return cmp.Or(e.checkAddress(), CheckName("workload", e.Workload))
 	case Route:
@@ -116,8 +119,8 @@ func (r *FlowRequest) Check() *Error {
 
 // Check returns the refusal that the request earns by its form alone, or nil.
 func (r *LeaseRequest) Check() *Error {
-	if len(r.Events) > MaxEvents {
-		return Errorf(CodeTooLarge, "%d events in one request; the limit is %d", len(r.Events), MaxEvents)
+	if r.Records() > MaxEvents {
+		return Errorf(CodeTooLarge, "%d events and claims in one request; the limit is %d", r.Records(), MaxEvents)
 	}
 	if n := len(r.AskVacant) + len(r.AskRanges); n > MaxEvents {
 		return Errorf(CodeTooLarge, "%d addresses in ask_vacant and ask_ranges; the limit is %d", n, MaxEvents)
@@ -131,8 +134,8 @@ func (r *LeaseRequest) Check() *Error {
 	err := cmp.Or(CheckName("source", r.Source), checkOptionalTime("now", r.Now),
 		checkOptionalTime("complete_before", r.CompleteBefore), checkOptionalTime("clock", r.Clock),
 		checkOptionalTime("listed", r.Listed), checkOptionalLabel("instance", r.Instance), checkOptionalLabel("run", r.Run),
-		checkOptionalLabel("cluster_id", r.ClusterID), r.Scope.Check())
-	return checkRecords(err, "events", r.Events)
+		checkOptionalLabel("cluster_id", r.ClusterID), r.Scope.Check(), r.checkEpoch())
+	return cmp.Or(checkRecords(err, "events", r.Events), checkRecords(nil, "claims", r.Claims), checkRecords(nil, "probes", r.Probes))
 }
 
 // Check returns the refusal that the request earns by its form alone, or nil.

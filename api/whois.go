@@ -13,6 +13,7 @@ const (
 	NeverLeased    Reason = "never_leased"
 	BetweenTenants Reason = "between_tenants"
 	TwoClaims      Reason = "two_claims"
+	Unsure         Reason = "unsure"   // It is claimed, but no claim is sure.
 	Reserved       Reason = "reserved" // Its range is leased to (unattributed).
 )
 

@@ -79,7 +79,7 @@ func (w *warnings) ofHolders(view *control.View, from, to hop.Time, networks []a
 	held, contested := map[string]bool{}, false
 	for _, n := range networks {
 		for _, h := range n.Holders {
-			held[h.Service], contested = true, contested || h.Reason == api.TwoClaims
+			held[h.Service], contested = true, contested || h.Reason == api.TwoClaims || h.Reason == api.Unsure
 		}
 	}
 	w.ofUnvouched(view, from, to, func(service string) bool { return contested || held[service] })

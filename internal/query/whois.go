@@ -186,6 +186,7 @@ func leaseNotices(view *control.View, from, to hop.Time) []api.Warning {
 
 var reasons = map[lease.Reason]api.Reason{
 	lease.NeverLeased: api.NeverLeased, lease.BetweenTenants: api.BetweenTenants, lease.TwoClaims: api.TwoClaims, lease.Reserved: api.Reserved,
+	lease.Unsure: api.Unsure,
 }
 
 func describeHolder(h lease.Holder, network string) api.Holder {

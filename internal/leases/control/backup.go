@@ -65,6 +65,7 @@ func (c *core) awaitListings(now hop.Time) {
 	for i := range c.Sources {
 		s := &c.Sources[i]
 		s.Holder, s.Rival = instance{}, instance{} // They may have been replaced since.
+		s.Epoch.close()
 		if s.DoubtedAt = 0; s.Stopped() && !s.Unlisted && !c.replaying() {
 			s.Unlisted, s.Vouched = true, max(s.reached(), 1)
 		}

@@ -21,7 +21,7 @@ import (
 
 const (
 	// stateVersion is the format of the state in a snapshot. Version 1 does not state its own.
-	stateVersion = 5
+	stateVersion = 6
 	// outageGap is the longest time between ticks that is no outage: twice the idle
 	// interval.
 	outageGap = 2 * idleTickInterval
@@ -31,7 +31,7 @@ const (
 // pointers that views share are replaced, never changed.
 type state struct {
 	Version int
-	// Rules is 0 while the entries of earlier releases are replayed, and then that of the entries.
+	// Rules is the greatest of the entries so far.
 	Rules int `cbor:",omitempty"`
 	earlier
 
@@ -117,10 +117,11 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("control log entry %d: %w", at, err)
 	}
-	c.Position, c.hadEvents = at, e.Leases != nil && len(e.Leases.Batch.Events) > 0
+	c.Position, c.hadEvents = at, e.Leases != nil && len(e.Leases.Batch.Events)+len(e.Leases.Batch.Claims) > 0
 	if e.Rules > 0 && c.replaying() {
 		c.adoptRules()
 	}
+	c.Rules = max(c.Rules, e.Rules)
 	c.table.Replaying = c.replaying()
 	var answer *result
 	switch {
@@ -171,6 +172,9 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 		s := c.source(e.Leases.Source)
 		answer.Fixed, answer.Progress, answer.RetiredAt = c.FixedBefore, s.Progress, s.RetiredAt
 		answer.RestoredAt, answer.Stale = c.listingDue(s), s.stale()
+		if e.Leases.inEpoch() {
+			answer.Progress, answer.Epoch, answer.RestoredAt = s.reached(), s.Epoch.Number, c.RestoredAt
+		}
 	}
 	return codec.Append(nil, answer), nil
 }
@@ -237,6 +241,7 @@ func (c *core) snapshot() (write func(io.Writer) error, files []string) {
 	s.Sources, s.Logs, s.Listed = slices.Clone(s.Sources), slices.Clone(s.Logs), maps.Clone(s.Listed)
 	s.Unvouched.Leases = maps.Clone(s.Unvouched.Leases)
 	for i := range s.Sources {
+		s.Sources[i].Epoch.Listed = maps.Clone(s.Sources[i].Epoch.Listed)
 		s.Sources[i].LeftOut = maps.Clone(s.Sources[i].LeftOut)
 	}
 	writeTable, files := c.table.Snapshot()

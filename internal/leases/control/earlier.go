@@ -55,20 +55,20 @@ func (s *state) convert() {
 		}
 		s.Version = 3
 	}
-	if s.Version == 3 || s.Version == 4 {
-		s.Version = 5
+	if s.Version >= 3 && s.Version <= 5 {
+		s.Version = 6
 	}
 }
 
-// replaying reports whether the entry that is being applied is an earlier release's.
-func (s *state) replaying() bool { return s.Rules < stateVersion }
+// replaying reports whether the entry that is being applied is of release 0.4.0 or earlier.
+func (s *state) replaying() bool { return s.Rules < 5 }
 
-// adoptRules comes before this release's first entry. Replicas began the replay at different
+// beforeClaims reports whether it is of release 0.4.1 or earlier.
+func (s *state) beforeClaims() bool { return s.Rules < 6 }
+
+// adoptRules comes before the first entry of a release after 0.4.0. Replicas began the replay at different
 // snapshots, so whatever version 4 did not store is worked out here from what it did.
-func (c *core) adoptRules() {
-	c.Rules = stateVersion
-	c.table.AdoptNetworks()
-}
+func (c *core) adoptRules() { c.table.AdoptNetworks() }
 
 // upgrade ends the replay of versions 1 and 2. Replicas began it at different snapshots, so whatever a replayed
 // entry sets otherwise than its release did is set again here, alike on all of them.

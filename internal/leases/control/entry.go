@@ -93,6 +93,9 @@ type leaseRequest struct {
 	Run             string
 	EventsOnly      bool
 	ReleaseOnRetire bool
+	Open            bool
+	Epoch, Revision uint64
+	ClockSlow       bool
 }
 
 // UnmarshalCBOR also reads the requests of earlier releases, which end at Batch, Refused or Listed.
@@ -111,6 +114,9 @@ type result struct {
 	RetiredAt  hop.Time `cbor:"5,keyasint,omitempty"`
 	RestoredAt hop.Time `cbor:"6,keyasint,omitempty"`
 	Stale      bool     `cbor:"7,keyasint,omitempty"`
+	Epoch      uint64   `cbor:"12,keyasint,omitempty"`
+
+	TooLateClaims []lease.Verdict `cbor:"13,keyasint,omitempty"`
 }
 
 func (e entry) encode() []byte {
@@ -152,7 +158,7 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time) (
 		Source: req.Source, Run: req.Run, Arrived: arrived, Last: req.Last, Instance: req.Instance, Batch: batch,
 		Now: optionalTime(req.Now), CompleteBefore: optionalTime(req.CompleteBefore), Clock: optionalTime(req.Clock),
 		Listed: optionalTime(req.Listed), Relist: req.Relist, EventsOnly: req.EventsOnly,
-		ReleaseOnRetire: req.ReleaseOnRetire,
+		ReleaseOnRetire: req.ReleaseOnRetire, Open: req.Open, Epoch: req.Epoch, Revision: req.Revision, ClockSlow: req.ClockSlow,
 	}}.encode(), nil
 }
 
@@ -178,13 +184,21 @@ func DecodeLeaseResult(data []byte) (api.LeaseResponse, *api.Error) {
 	if err := codec.Decode(data, &r); err != nil {
 		r.Refusal = &api.Error{Code: api.CodeUnavailable, Message: fmt.Sprint("the control leader's answer is unreadable: ", err)}
 	}
-	response := api.LeaseResponse{TooLate: make([]api.TooLate, len(r.TooLate))}
+	response := api.LeaseResponse{TooLate: describeVerdicts(r.TooLate), Epoch: r.Epoch}
 	response.SettledBefore, response.Progress, response.RetiredAt = givenTime(r.Fixed), givenTime(r.Progress), givenTime(r.RetiredAt)
 	response.RestoredAt, response.MustList = givenTime(r.RestoredAt), r.Stale
-	for i, v := range r.TooLate {
-		response.TooLate[i] = api.TooLate{Index: v.Index, EffectiveFrom: v.From.UTC()}
+	if len(r.TooLateClaims) > 0 {
+		response.TooLateClaims = describeVerdicts(r.TooLateClaims)
 	}
 	return response, r.Refusal
+}
+
+func describeVerdicts(verdicts []lease.Verdict) []api.TooLate {
+	list := make([]api.TooLate, len(verdicts))
+	for i, v := range verdicts {
+		list[i] = api.TooLate{Index: v.Index, EffectiveFrom: v.From.UTC()}
+	}
+	return list
 }
 
 // DecodeSourceResult reads the result of an entry from EncodeSourceChange.

@@ -40,6 +40,7 @@ func (c *core) firstHand(r *leaseRequest) *lease.Batch {
 // or has lost its own record. Whatever it had listed by now counts for nothing.
 func (c *core) doubt(s *leaseSource) {
 	s.DoubtedAt = max(c.Clock, c.listingDue(s)+1)
+	s.Epoch.close()
 	if s.Stopped() {
 		s.Former, s.Order.Now = cmp.Or(s.Vouched, s.reached()), 0
 		s.Declare(c.Uptime)
@@ -84,7 +85,7 @@ func (c *core) followListing(s *leaseSource, r *leaseRequest, listing *lease.Bat
 		c.unvouch()
 	}
 	if s.stale() && !r.Relist && r.Listed == c.listingDue(s) {
-		c.endStale(s, s.reached()) // A lease that it has left out may have ended at any time since.
+		c.endListing(s, r)
 	}
 }
 

@@ -96,7 +96,7 @@ func (m *Machine) EncodeLeases(req *api.LeaseRequest, clock hop.Time) ([]byte, *
 	if record, refusal := m.rationLeases(req, clock); record != nil || refusal != nil {
 		return record, refusal
 	}
-	if view := m.View(); view != nil && len(req.Events) > 0 {
+	if view := m.View(); view != nil && req.Records() > 0 {
 		if why := m.config.Backlog.refusal(view, m.Leases(), req.Source); why != "" {
 			return entry{Leases: &leaseRequest{Source: req.Source, Refused: why}}.encode(), nil
 		}

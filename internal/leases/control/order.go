@@ -36,7 +36,7 @@ type order struct {
 func (s *leaseSource) checkOrder(r *leaseRequest, newest hop.Time, added int) *api.Error {
 	var what string
 	switch {
-	case !s.Order.HasEnded || s.stale() || r.Run != "" || r.EventsOnly || s.isImport():
+	case !s.Order.HasEnded || s.stale() || r.Run != "" || r.inEpoch() || r.EventsOnly || s.isImport():
 	case added > 0 || newest > s.Newest || r.CompleteBefore > s.Stated || r.Clock > max(s.Order.EndedClock, hop.At(HeldUpClock)):
 	case r.Relist && s.State == api.SourceEnded && (!r.Last || !s.Unlisted): // That one does not bring it back.
 		what = "relist, or another cluster's cluster_id,"

@@ -128,14 +128,14 @@ func awaited(s api.Source) bool { return holdsSettling(s) && !s.Contested && !s.
 
 func repeats(req *api.LeaseRequest, s api.Source) bool {
 	greets := req.CompleteBefore.IsZero() && req.Now.IsZero() && s.State != api.SourceDeclared
-	return len(req.Events) == 0 && !req.Last && !req.Relist && (greets || !req.CompleteBefore.IsZero() && !req.CompleteBefore.After(s.Progress))
+	return req.Records() == 0 && !req.Last && !req.Relist && !req.Open && (greets || !req.CompleteBefore.IsZero() && !req.CompleteBefore.After(s.Progress))
 }
 
 // takesFurther reports whether a request may move a source's progress.
 func (v *View) takesFurther(req *api.LeaseRequest, s api.Source) bool {
 	infers := func(t time.Time) bool { return !s.Stated && t.Add(-v.Settings.Slack).After(s.Progress) }
 	if s.MustList {
-		return !req.Listed.IsZero()
+		return !req.Listed.IsZero() || req.InEpoch() && (req.Last || !req.CompleteBefore.IsZero())
 	}
 	return req.Last || req.CompleteBefore.After(s.Progress) || infers(req.Now) ||
 		slices.ContainsFunc(req.Events, func(e api.Event) bool { return infers(e.Time) })
@@ -149,7 +149,7 @@ func (m *Machine) canWait(req *api.LeaseRequest, v *View, i int, dormant bool) b
 	if dormant { // It takes ticks to infer progress.
 		reach = v.marks[i].reach
 	}
-	return spent && len(req.Events) > 0 && !v.takesFurther(req, s) && !v.imminent() ||
+	return spent && req.Records() > 0 && !v.takesFurther(req, s) && !v.imminent() ||
 		awaited(s) && (repeats(req, s) || reach >= v.FixedBefore.Add(rationedLead))
 }
 
@@ -162,7 +162,7 @@ func (m *Machine) rationLeases(req *api.LeaseRequest, clock hop.Time) ([]byte, *
 	}
 	i := v.leaseSource(req.Source)
 	staysOut := req.Last || req.EventsOnly || i >= 0 && !v.takesFurther(req, v.LeaseSources[i])
-	if len(req.Events) > 0 && staysOut && !v.holds(req.Source) && m.jobBytes.Load() > jobBytes {
+	if req.Records() > 0 && staysOut && !v.holds(req.Source) && m.jobBytes.Load() > jobBytes {
 		return nil, api.Errorf(api.CodeOverloaded, "%s", RationReason)
 	}
 	if i < 0 {
@@ -189,6 +189,8 @@ type leaseMarks struct {
 	reach hop.Time
 	// holder is the instance that has its name, if one has.
 	holder string
+	// epoch is the one that is open, or 0.
+	epoch uint64
 	// mustList says that only its listing can change how it stands.
 	mustList bool
 	// releaseOnRetire is the source's.
@@ -206,7 +208,7 @@ func (c *core) describeMarks() []leaseMarks {
 		later := s.Source
 		later.Infer(hop.Forever, c.Settings.Slack)
 		marks[i] = leaseMarks{retiredAt: s.RetiredAt, restoredAt: c.listingDue(s), reach: later.Progress, mustList: s.stale() && !s.Unlisted}
-		marks[i].releaseOnRetire = s.ReleaseOnRetire
+		marks[i].releaseOnRetire, marks[i].epoch = s.ReleaseOnRetire, s.Epoch.current()
 		if s.Order.EndsAt != 0 && !s.stale() {
 			marks[i].reach = hop.Forever
 		}
@@ -225,16 +227,16 @@ func (m *Machine) AnswerRepeat(req *api.LeaseRequest) (api.LeaseResponse, bool) 
 	}
 	v := m.View()
 	i := v.leaseSource(req.Source)
-	if i < 0 || v.marks[i].isRival(req) {
+	if i < 0 || v.marks[i].isRival(req) || req.Open || req.Epoch != 0 && req.Epoch != v.marks[i].epoch {
 		return api.LeaseResponse{}, false
 	}
 	s, marks := v.LeaseSources[i], v.marks[i]
-	unheeded := marks.mustList && !s.Contested && len(req.Events) == 0 && req.Listed.IsZero()
+	unheeded := marks.mustList && !s.Contested && req.Records() == 0 && !v.takesFurther(req, s)
 	if repeat := awaited(s) && repeats(req, s); !repeat && !unheeded {
 		return api.LeaseResponse{}, false
 	}
 	return api.LeaseResponse{
-		SettledBefore: givenTime(v.FixedBefore), Progress: s.Progress, MustList: s.MustList,
+		SettledBefore: givenTime(v.FixedBefore), Progress: s.Progress, MustList: s.MustList, Epoch: req.Epoch,
 		RetiredAt: givenTime(marks.retiredAt), RestoredAt: givenTime(marks.restoredAt),
 	}, true
 }

@@ -48,8 +48,9 @@ type leaseSource struct {
 	// LeftOut has the leases that its last listing left out, and that hold on another source's word.
 	LeftOut lease.Listing `cbor:",omitempty"`
 	// Former is the progress that it had when that was last taken back.
-	Former hop.Time `cbor:",omitempty"`
-	Order  order    `cbor:",omitzero"`
+	Former hop.Time    `cbor:",omitempty"`
+	Order  order       `cbor:",omitzero"`
+	Epoch  sourceEpoch `cbor:",omitzero"`
 }
 
 func (s *leaseSource) stale() bool { return s.BackedUpAt != 0 }
@@ -143,6 +144,7 @@ func (c *core) retire(name string) *api.Error {
 		}
 	}
 	s.Retire()
+	s.Epoch.close()
 	s.Holder, s.Rival = instance{}, instance{}
 	return nil
 }
@@ -158,6 +160,9 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	if refusal != nil {
 		return &result{Refusal: refusal}
 	}
+	if answer := c.admitToEpoch(r); answer != nil {
+		return answer
+	}
 	listing := c.firstHand(r)
 	outcome, refusal := c.table.Apply(c.Position, r.Batch, c.FixedBefore)
 	if refusal != nil {
@@ -172,6 +177,9 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	if refusal := s.checkOrder(r, newest, outcome.Added+outcome.Statements); refusal != nil { // Its events were all repeats.
 		return &result{Refusal: refusal}
 	}
+	if !c.beforeClaims() && r.Last && r.Clock != 0 {
+		s.Order.Clock = s.Order.EndedClock // All that came before this "last" is dated by it, even if the clock was once ahead.
+	}
 	if !c.replaying() {
 		s.Order.readClock(r)
 	}
@@ -184,8 +192,9 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	if r.EventsOnly && s.State == api.SourceEnded && s.Progress == 0 && newest > 0 {
 		s.Former = max(s.Former, newest.Window().End()) // Retiring it releases no earlier.
 	}
-	c.followListing(s, r, listing, newest)
-	if !s.stale() && !r.EventsOnly {
+	if r.inEpoch() {
+		c.followEpoch(s, r, newest)
+	} else if c.followListing(s, r, listing, newest); !s.stale() && !r.EventsOnly {
 		c.hear(s, r, newest)
 	}
 	s.ReleaseOnRetire = s.ReleaseOnRetire || r.ReleaseOnRetire
@@ -197,7 +206,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	}
 	if r.Clock != 0 {
 		reading := progress.Reading{Offset: time.Duration(r.Clock - r.Arrived), Records: Span{From: outcome.Oldest, To: outcome.Newest + 1}}
-		reading.HeldUp = r.Clock == hop.At(HeldUpClock) && !c.replaying()
+		reading.HeldUp, reading.Measured = r.Clock == hop.At(HeldUpClock) && !c.replaying(), r.ClockSlow
 		if len(r.Batch.Events) == 0 {
 			reading.Records = Span{From: r.Arrived, To: r.Arrived + 1}
 		}
@@ -233,6 +242,12 @@ func (c *core) checkTimes(r *leaseRequest) (hop.Time, *api.Error) {
 	for i := range r.Batch.Events {
 		if newest = max(newest, r.Batch.Events[i].Time); r.Batch.Events[i].Time > limit {
 			return 0, refuse(fmt.Sprintf("events[%d]: time", i), r.Batch.Events[i].Time)
+		}
+	}
+	for i := range r.Batch.Claims {
+		began := r.Batch.Claims[i].Began()
+		if newest = max(newest, began); began > limit {
+			return 0, refuse(fmt.Sprintf("claims[%d]: its start", i), began)
 		}
 	}
 	switch {

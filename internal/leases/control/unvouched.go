@@ -47,6 +47,7 @@ func (c *core) noteUnvouched() {
 			awaited = append(awaited, s.Name)
 		}
 	}
+	c.table.Unvouch(c.Position, awaited, c.FixedBefore)
 	if u.Leases = c.table.Unvouched(u.Leases, c.Listed, awaited, c.FixedBefore); !u.Deferred {
 		c.unvouch()
 	}

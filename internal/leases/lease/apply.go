@@ -2,6 +2,7 @@ package lease
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ const lockedEvents = 512
 type Outcome struct {
 	// TooLate lists the events, repeats included, that count from after their time.
 	TooLate []Verdict
+	// TooLateClaims lists the claims that say something new of fixed time.
+	TooLateClaims []Verdict
 	// Added counts the new events that can change an owner or a route. Their times lie
 	// in [Oldest, Newest].
 	Added          int
@@ -73,6 +76,12 @@ func (t *Table) Apply(at Position, b Batch, fixedBefore hop.Time) (Outcome, *api
 			out.TooLate = append(out.TooLate, Verdict{Index: i, From: verdict})
 		}
 	}
+	for i := range b.Claims {
+		t.pause(i)
+		if from, late := t.addClaim(&b, &b.Claims[i], arrival{at, fixedBefore, b.VouchedBefore}, ports, &out); late {
+			out.TooLateClaims = append(out.TooLateClaims, Verdict{Index: i, From: from})
+		}
+	}
 	out.Statements = t.readiness.add(said)
 	t.mu.Unlock()
 	t.resolveRoutes(ports)
@@ -108,10 +117,7 @@ func (t *Table) admit(b *Batch, named *namings) (store, *api.Error) {
 			_, repeat = repeated(&r, copies)
 			mayBeOld = len(copies) > 0
 			if !repeat && t.needsArchive(&r, copies) && b.Cuts != t.cuts && (mayBeOld || e.Time >= t.expired) {
-				return store{}, api.Errorf(api.CodeOverloaded, "old leases were archived while this request was on its way; send it again")
-			}
-			if r.addr.Network == address.Unleased && t.networks.count() >= t.maxNetworks {
-				return store{}, api.Errorf(api.CodeInvalid, "network %q is one more than the %d that a cluster holds", b.Network, t.maxNetworks)
+				return store{}, errArchivedMeanwhile
 			}
 		case route:
 			c := t.routeCopy(b, e)
@@ -128,11 +134,19 @@ func (t *Table) admit(b *Batch, named *namings) (store, *api.Error) {
 		}
 		// Each of the archived copies may be recalled.
 		events += 1 + len(e.Copies)/minRecordBytes
-		textBytes += len(e.Workload) + len(e.Labels) + verdictBytes + len(e.Copies)
-		named.add(&t.services, e.Service, e.Kind == acquire)
-		named.add(&t.services, e.Backend, false)
-		if t.services.count()+named.fresh > t.maxServices {
-			return store{}, t.outOfNames(i)
+		textBytes += len(e.Workload) + len(e.Labels) + verdictBytes + binary.MaxVarintLen64*int(bit(e.End != 0)) + len(e.Copies)
+		if refusal := t.admitNames(b, e, named, "events", i); refusal != nil {
+			return store{}, refusal
+		}
+	}
+	for i := range b.Claims {
+		c := &b.Claims[i]
+		if t.claimNeedsArchive(c) && b.Cuts != t.cuts {
+			return store{}, errArchivedMeanwhile
+		}
+		events, textBytes = events+1, textBytes+len(c.Subject.Workload)+len(c.Subject.Labels)+len(c.Terms.pack())
+		if refusal := t.admitNames(b, &c.Subject, named, "claims", i); refusal != nil {
+			return store{}, refusal
 		}
 	}
 	room := t.store
@@ -140,13 +154,23 @@ func (t *Table) admit(b *Batch, named *namings) (store, *api.Error) {
 	return room, nil
 }
 
-// outOfNames refuses a batch's ith event, for good unless some ids are about to be free.
-func (t *Table) outOfNames(i int) *api.Error {
-	if t.unsurveyed || len(t.services.freed) > 0 || t.ReclaimIsDue(t.expired) {
+var errArchivedMeanwhile = api.Errorf(api.CodeOverloaded, "old leases were archived while this request was on its way; send it again")
+
+// admitNames lists the names of the ith item of a batch's list. It refuses the item for good if
+// they are too many, unless some ids are about to be free.
+func (t *Table) admitNames(b *Batch, e *Event, named *namings, list string, i int) *api.Error {
+	named.add(&t.services, e.Service, e.Kind == acquire)
+	named.add(&t.services, e.Backend, false)
+	switch {
+	case e.Local && t.networks.count() >= t.maxNetworks && t.networks.lookup(b.Network) == address.Unleased:
+		return api.Errorf(api.CodeInvalid, "network %q is one more than the %d that a cluster holds", b.Network, t.maxNetworks)
+	case t.services.count()+named.fresh <= t.maxServices:
+		return nil
+	case t.unsurveyed || len(t.services.freed) > 0 || t.ReclaimIsDue(t.expired):
 		return api.Errorf(api.CodeOverloaded, "the names of services that are past retention are being freed; send it again")
 	}
-	return api.Errorf(api.CodeInvalid, "events[%d]: a cluster holds at most %d service names within its retention; "+
-		"if no workload's id is being sent as its service, lower the setting retention", i, t.maxServices-1)
+	return api.Errorf(api.CodeInvalid, "%s[%d]: a cluster holds at most %d service names within its retention; "+
+		"if no workload's id is being sent as its service, lower the setting retention", list, i, t.maxServices-1)
 }
 
 // addLease adds an acquire or a release, unless it is a repeat, and returns its verdict.
@@ -168,10 +192,18 @@ func (t *Table) addLease(walk *pass, b *Batch, e *Event, at Position, from hop.T
 	r.from, r.verdict = from, from
 	inMemory := len(copies)
 	copies, _ = parseRecords(copies, e.Copies) // Check has read them.
+	if verdict, ok := t.repeatsRelease(&r, copies); ok {
+		return verdict
+	}
+	differs := termDiffers(&r, copies)
 	if len(copies) == 0 {
-		t.noteFirstCopy(&r, out)
-	} else if verdict, ok := t.inheritedVerdict(walk, &r, copies); ok && verdict < from {
+		t.noteHandover(&r, out)
+		t.noteOwner(&r)
+	} else if verdict, ok := t.inheritedVerdict(walk, &r, copies); ok && verdict < from && differs >= from {
 		r.flags, r.verdict = r.flags|harmless, verdict
+	}
+	if r.flags&(hasEnd|sighted) == hasEnd && termOf(copies).cap < r.end() {
+		r.flags, r.verdict = r.flags|harmless, r.end() // Its sender is told that none of it counts.
 	}
 	if !r.is(harmless) {
 		out.add(r.time)
@@ -188,15 +220,15 @@ func (t *Table) addLease(walk *pass, b *Batch, e *Event, at Position, from hop.T
 	return r.verdict
 }
 
-func (t *Table) noteFirstCopy(r *record, out *Outcome) {
-	t.widths = t.widths.with(r.addr)
-	if r.is(isRelease) {
-		return
-	}
-	if last := t.store.last(r.addr); last != 0 && !bytes.Equal(t.store.record(last).workload, r.workload) {
+func (t *Table) noteHandover(r *record, out *Outcome) {
+	if last := t.store.last(r.addr); last != 0 && !r.is(isRelease) && !bytes.Equal(t.store.record(last).workload, r.workload) {
 		out.Handovers++
 	}
-	if !r.party.Middlebox() {
+}
+
+// noteOwner records the size of r's range, and its service's role.
+func (t *Table) noteOwner(r *record) {
+	if t.widths = t.widths.with(r.addr); !r.party.Middlebox() {
 		return
 	}
 	since, known := t.middleboxes[r.party.Service()]

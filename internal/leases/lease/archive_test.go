@@ -146,7 +146,7 @@ func FuzzRestore(f *testing.F) {
 func FuzzArchiveFile(f *testing.F) {
 	s := newScenario(f)
 	var file bytes.Buffer
-	sample := record{fact: fact{time: 1, from: 2, party: 4, source: 1, flags: harmless}, workload: []byte("cart-1"), labels: packLabels("a", "b")}
+	sample := record{fact: fact{time: 1, from: 2, party: 4, source: 1, flags: harmless}, workload: []byte("cart-1"), details: packLabels("a", "b")}
 	segment := newSegment(1, sec(9), sample.append(nil))
 	s.must(encodeFile(&file, segment.cutRange, s.records(segment, nil)))
 	f.Add(file.Bytes())

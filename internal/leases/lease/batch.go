@@ -9,6 +9,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/packed"
 )
 
 // A Batch is a request's events as they go into the control log. It carries what
@@ -21,7 +22,10 @@ type Batch struct {
 	// Source is empty in the entries of releases up to 0.2.0.
 	Source string `cbor:"3,keyasint,omitempty"`
 	// Network is that of the events that are Local.
-	Network string `cbor:"4,keyasint,omitempty"`
+	Network string  `cbor:"4,keyasint,omitempty"`
+	Claims  []Claim `cbor:"5,keyasint,omitempty"`
+	// VouchedBefore is set as the batch is applied, to the progress of a source that is listing.
+	VouchedBefore hop.Time `cbor:"-"`
 }
 
 // Kind says what an Event does.
@@ -64,6 +68,9 @@ type Event struct {
 	Ended      bool   `cbor:"18,keyasint,omitempty"`
 
 	Restated bool `cbor:"19,keyasint,omitempty"`
+	// End is 0 for an acquire with no term.
+	End     hop.Time `cbor:"20,keyasint,omitempty"`
+	Sighted bool     `cbor:"21,keyasint,omitempty"`
 }
 
 // newEvent converts a valid event. The scope must be normal.
@@ -83,6 +90,9 @@ func newEvent(e *api.Event, scope api.Scope) Event {
 		out.Kind, out.Service = release, ""
 	case api.Acquire:
 		out.UntilReleased, out.Labels = e.UntilReleased, packLabels(e.Name, e.Node)
+		if !e.End.IsZero() {
+			out.End, out.Sighted = max(1, hop.At(e.End)), e.Sighted
+		}
 		if e.Service != api.Unattributed {
 			out.Role = roles[e.Role]
 		}
@@ -102,16 +112,24 @@ func (e *Event) isLease() bool { return e.Kind == acquire || e.Kind == release }
 // Check returns an error if PrepareRequest can't have made the batch.
 func (b Batch) Check() error {
 	for i := range b.Events {
-		e := &b.Events[i]
-		_, err := parseRecords(nil, e.Copies)
-		ip, addressed := netip.AddrFromSlice(e.Addr)
-		if err != nil || e.Kind > ready || e.Role > hop.Front || e.Time < 0 || e.Time == hop.Forever ||
-			addressed != e.isLease() || int(e.HostBits) > ip.Unmap().BitLen() ||
-			len(e.Workload) > api.MaxNameBytes || len(e.Labels) > maxLabelBytes {
+		if !b.Events[i].isSound() {
 			return fmt.Errorf("lease event %d is malformed", i)
 		}
 	}
+	for i := range b.Claims {
+		if c := &b.Claims[i]; !c.Subject.isSound() || !c.Terms.isSound() || c.Subject.End != 0 || c.Subject.Kind != acquire && c.Subject.Kind != route {
+			return fmt.Errorf("claim %d is malformed", i)
+		}
+	}
 	return nil
+}
+
+func (e *Event) isSound() bool {
+	_, err := parseRecords(nil, e.Copies)
+	ip, addressed := netip.AddrFromSlice(e.Addr)
+	return err == nil && e.Kind <= ready && e.Role <= hop.Front && min(e.Time, e.End) >= 0 && e.Time != hop.Forever &&
+		addressed == e.isLease() && int(e.HostBits) <= ip.Unmap().BitLen() &&
+		len(e.Workload) <= api.MaxNameBytes && len(e.Labels) <= maxLabelBytes
 }
 
 // record returns an acquire or release of the batch as it would be stored if it were in
@@ -125,8 +143,11 @@ func (d *dictionary) record(b *Batch, e *Event) record {
 	}
 	if e.Kind == acquire {
 		r.party = hop.NewParty(d.services.lookup(e.Service), e.Role)
-		r.source, r.labels = d.sources.lookup(b.Source), e.Labels
+		r.source, r.details = d.sources.lookup(b.Source), e.Labels
 		r.flags = promised*flags(bit(e.UntilReleased)) | superseded*flags(bit(e.Superseded)) | ended*flags(bit(e.Ended))
+		if e.End != 0 {
+			r.flags, r.details = r.flags|hasEnd|sighted*flags(bit(e.Sighted)), append(packed.Append(nil, uint64(e.End)), e.Labels...)
+		}
 	}
 	return r
 }

@@ -65,10 +65,10 @@ func (c *columns) add(r, previous record) {
 	}
 	c[headColumn] = append(c[headColumn], head)
 	if !r.is(isRelease) {
-		c[flagsColumn] = append(c[flagsColumn], byte(r.flags))
+		c[flagsColumn] = r.flags.append(c[flagsColumn])
 		c[sourceColumn] = packed.Append(c[sourceColumn], uint64(r.source))
-		c[labelLengthColumn] = packed.Append(c[labelLengthColumn], uint64(len(r.labels)))
-		c[labelColumn] = append(c[labelColumn], r.labels...)
+		c[labelLengthColumn] = packed.Append(c[labelLengthColumn], uint64(len(r.details)))
+		c[labelColumn] = append(c[labelColumn], r.details...)
 	}
 }
 
@@ -110,10 +110,10 @@ type columnReader struct {
 // next turns r into the record that follows it.
 func (in *columnReader) next(r *record, head byte) {
 	c := &in.columns
-	r.flags, r.source, r.labels = flags(head)&headFlags, unknownSource, nil
+	r.flags, r.source, r.details = flags(head)&headFlags, unknownSource, nil
 	if in.scoped && !r.is(isRelease) {
-		r.flags, r.source = flags(c[flagsColumn].fixed(1)[0]), sourceID(c[sourceColumn].Uint())
-		r.labels = in.text(labelLengthColumn, labelColumn)
+		r.flags, r.source = c[flagsColumn].flags(), sourceID(c[sourceColumn].Uint())
+		r.details = in.text(labelLengthColumn, labelColumn)
 	}
 	if head&repeatsAddress == 0 {
 		r.addr.IP = c[addressColumn].ip()

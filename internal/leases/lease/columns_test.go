@@ -62,8 +62,25 @@ func everyKindOfCopy() []record {
 		r := &records[i]
 		r.addr.Network, r.addr.HostBits = address.Network(i%3*30000), uint16(i%5*8)
 		if !r.is(isRelease) {
-			r.flags, r.source, r.verdict = flags(i*5)&^isRelease, sourceID(i%11*i*i), r.time+hop.Time(i%2)
-			r.labels = packLabels(string(r.workload[:i%2*len(r.workload)]), string(r.workload[:i%5/4*len(r.workload)]))
+			r.flags, r.source, r.verdict = flags(uint8(i*5))&^isRelease, sourceID(i%11*i*i), r.time+hop.Time(i%2)
+			r.details = packLabels(string(r.workload[:i%2*len(r.workload)]), string(r.workload[:i%5/4*len(r.workload)]))
+		}
+	}
+	slices.SortFunc(records, record.compare)
+	return records
+}
+
+// everyKindOfClaim adds what only version 4 has.
+func everyKindOfClaim() []record {
+	records := everyKindOfCopy()
+	for i := range records {
+		switch r := &records[i]; {
+		case r.is(isRelease):
+		case i%3 == 0:
+			*r = r.withTerms(terms{ID: fmt.Sprint(i), Sure: newPeriod(r.time, hop.Forever), Possible: newPeriod(0, hop.Forever), Replaced: r.from})
+			r.flags |= isClaim
+		case i%3 == 1:
+			r.flags, r.details = r.flags|hasEnd, append([]byte{byte(i % 128)}, r.details...)
 		}
 	}
 	slices.SortFunc(records, record.compare)
@@ -72,7 +89,7 @@ func everyKindOfCopy() []record {
 
 func TestFilesOfEachVersionGiveEveryKindOfRecord(t *testing.T) {
 	for version := byte(rowsVersion); version <= fileVersion; version++ {
-		records := everyKindOfCopy()
+		records := everyKindOfClaim()
 		file := encoded(t, records)
 		if version < fileVersion {
 			var err error
@@ -80,7 +97,9 @@ func TestFilesOfEachVersionGiveEveryKindOfRecord(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			records = everyKindOfRecord()
+			if records = everyKindOfCopy(); version < scopedVersion {
+				records = everyKindOfRecord()
+			}
 		}
 		var want []byte
 		for _, r := range records {

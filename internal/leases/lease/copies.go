@@ -29,12 +29,12 @@ func (r *record) key() eventKey {
 
 // A copyKind is what a copy adds to its event, apart from labels.
 type copyKind struct {
-	source  sourceID
-	flags   flags
-	verdict hop.Time
+	source       sourceID
+	flags        flags
+	verdict, end hop.Time
 }
 
-func (r *record) kind() copyKind { return copyKind{r.source, r.flags, r.verdict} }
+func (r *record) kind() copyKind { return copyKind{r.source, r.flags, r.verdict, r.end()} }
 
 // A crowd has the copies of an event that has over usualEvents.
 type crowd struct {
@@ -45,16 +45,16 @@ type crowd struct {
 }
 
 type labelledCopy struct {
-	source sourceID
-	flags  flags
-	labels string
+	source  sourceID
+	flags   flags
+	details string
 }
 
 func (c *crowd) add(r record) {
 	if !c.kinds[r.kind()] {
 		c.kinds[r.kind()], c.firsts = true, append(c.firsts, r)
 	}
-	c.labelled[labelledCopy{r.source, r.flags & (copyFlags | recalled), string(r.labels)}] = r
+	c.labelled[labelledCopy{r.source, r.flags & (copyFlags | recalled), string(r.details)}] = r
 }
 
 // appendCopies appends the copies of r's event. It may leave out those that only add other labels than r's.
@@ -75,7 +75,7 @@ func (p *pass) appendCopies(dst []record, s *store, r *record) []record {
 		p.crowds[r.key()] = c
 	}
 	dst = append(dst, c.firsts...)
-	if same, ok := c.labelled[labelledCopy{r.source, r.flags & copyFlags, string(r.labels)}]; ok {
+	if same, ok := c.labelled[labelledCopy{r.source, r.flags & copyFlags, string(r.details)}]; ok {
 		dst = append(dst, same)
 	}
 	return dst
@@ -114,7 +114,9 @@ func (p *pass) acquiresAt(s *store, r *record) *acquires {
 	}
 	last := s.last(r.addr)
 	for i := last; i != a.newest; i = s.event(i).previous {
-		if e := s.event(i); !e.is(isRelease) {
+		if e := s.event(i); e.is(isClaim) {
+			a.latest = hop.Forever // It may be later than any.
+		} else if !e.is(isRelease) {
 			if a.latest = max(a.latest, e.time); e.is(promised) {
 				a.firstPromise = min(a.firstPromise, e.time)
 			}
@@ -132,17 +134,17 @@ func (p *pass) acquiresAt(s *store, r *record) *acquires {
 // of the first copy of each event.
 func foldRepeats(events []Event) []int {
 	type sent struct {
-		time                    hop.Time
+		time, end               hop.Time
 		addr, workload, service string
 		kind                    Kind
 		hostBits                uint8
 		role                    hop.Role
-		untilReleased           bool
+		untilReleased, sighted  bool
 	}
 	firsts, seen := make([]int, len(events)), make(map[sent]int, len(events))
 	for i := range events {
 		e := &events[i]
-		key := sent{e.Time, string(e.Addr), string(e.Workload), e.Service, e.Kind, e.HostBits, e.Role, e.UntilReleased}
+		key := sent{e.Time, e.End, string(e.Addr), string(e.Workload), e.Service, e.Kind, e.HostBits, e.Role, e.UntilReleased, e.Sighted}
 		first, repeat := seen[key]
 		if !repeat || !e.isLease() {
 			seen[key], first = i, i

@@ -92,7 +92,7 @@ func (c *cut) candidates() []ref {
 	}
 	var all []candidate
 	for i, followed := range c.store.followed() {
-		if e := &c.store.events[i]; !followed && (e.previous != 0 || e.is(isRelease|superseded|ended)) {
+		if e := &c.store.events[i]; !followed && (e.previous != 0 || c.mayHaveEnded(ref(i+1))) {
 			all = append(all, candidate{e.addr, ref(i + 1)})
 		}
 	}
@@ -104,18 +104,24 @@ func (c *cut) candidates() []ref {
 	return refs
 }
 
-// judge decides the fates of one address's events, given the newest. Of those that
-// count from before the horizon, only the acquires that still hold there stay.
+// mayHaveEnded reports whether an address's only record may be needless from the horizon on.
+func (c *cut) mayHaveEnded(i ref) bool {
+	e := c.store.event(i)
+	return e.is(isRelease|superseded|ended) || e.is(isClaim|hasEnd) && new(c.store.record(i)).end() <= c.horizon
+}
+
+// judge decides the fates of one address's records, given the newest. Of those that count
+// from before the horizon, only the acquires and claims that still hold there stay.
 func (c *cut) judge(newest ref) {
 	c.old, c.young = c.old[:0], c.young[:0]
 	for i := newest; i != 0; i = c.store.event(i).previous {
 		switch e := c.store.event(i); {
-		case e.from >= c.horizon:
-			c.young = append(c.young, c.store.record(i))
-		case e.at > c.oldest:
+		case e.from < c.horizon && e.at > c.oldest:
 			return // A flow log may still ask how things stood without it.
-		default:
+		case e.from < c.horizon || e.is(isClaim):
 			c.old = append(c.old, c.store.record(i))
+		default:
+			c.young = append(c.young, c.store.record(i))
 		}
 	}
 	if len(c.old) == 0 {
@@ -123,18 +129,18 @@ func (c *cut) judge(newest ref) {
 	}
 	slices.SortFunc(c.old, record.compare)
 	slices.SortFunc(c.young, record.compare)
-	claims := appendClaims(make([]claim, 0, usualEvents), c.old)
-	ending, overlaps := newEnding(c.old), newOverlaps(c.old, claims)
-	for i, holds := range stillHolding(c.old, claims) {
+	tenures := appendTenures(make([]tenure, 0, usualEvents), c.old)
+	ending, overlaps := newEnding(c.old, c.horizon), newOverlaps(c.old, tenures)
+	events, revisions := revisionsOf(c.old)
+	for i, holds := range stillHolding(events, tenures, c.horizon) {
 		r := &c.old[i]
 		f := fate{marks: overlaps.marks(r), archived: !holds}
 		if holds && ending.marks(r) != 0 {
 			f.marks = contested
 		}
 		if f.archived {
-			c.names.noteArchived(r, hourAfter(c.horizon))
 			r.flags |= f.marks // It is contested at most, which no other record depends on.
-			c.packed, c.archived, c.textBytes = r.append(bulk.Grow(c.packed, maxRecordBytes)), c.archived+1, c.textBytes+r.textBytes()
+			c.archive(r)
 			if _, ok := slices.BinarySearchFunc(c.young, *r, func(a, b record) int { return compareEvents(&a, &b) }); ok {
 				f.marks |= recalled | ending.marks(r)
 			}
@@ -145,14 +151,38 @@ func (c *cut) judge(newest ref) {
 		r := &c.young[i]
 		c.fates[r.ref-1].marks = ending.marks(r) | overlaps.marks(r)
 	}
+	for _, v := range revisions {
+		r := &c.old[v.record]
+		c.fates[r.ref-1] = c.judgeRevision(r, v, ending.marks(r)&^r.flags)
+	}
 }
 
-// overlaps has, in the order of their acquires' times, how long the claims that are until
+// judgeRevision returns the fate of a revision that the archive earns some new marks. Those are true only from the
+// horizon on, so an older revision is archived up to there, and stays as a stand-in for the rest.
+func (c *cut) judgeRevision(r *record, v revision, marks flags) fate {
+	f := fate{marks: marks, archived: v.isOver(c.horizon)}
+	if !f.archived && marks != 0 && v.from < c.horizon {
+		f = fate{marks: marks | recalled, archived: true}
+	}
+	if f.archived {
+		v.Replaced = min(v.until, c.horizon)
+		c.archive(new(r.withTerms(v.terms)))
+	}
+	return f
+}
+
+func (c *cut) archive(r *record) {
+	stored := c.store.record(r.ref)
+	c.names.noteArchived(r, hourAfter(c.horizon))
+	c.packed, c.archived, c.textBytes = r.append(bulk.Grow(c.packed, maxRecordBytes)), c.archived+1, c.textBytes+stored.textBytes()
+}
+
+// overlaps has, in the order of their acquires' times, how long the tenures that are until
 // released last: each until is the greatest so far.
 type overlaps []struct{ acquired, until hop.Time }
 
-func newOverlaps(records []record, claims []claim) (all overlaps) {
-	for _, c := range claims {
+func newOverlaps(records []record, tenures []tenure) (all overlaps) {
+	for _, c := range tenures {
 		if c.promised {
 			all = append(all, overlaps{{records[c.first].time, c.until}}...)
 		}

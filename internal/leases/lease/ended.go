@@ -13,20 +13,20 @@ import (
 func (t *Table) OldestEnded(from, to hop.Time) (hop.Time, error) {
 	for {
 		t.mu.RLock()
-		events, segments := t.store.events, t.segments
+		events, segments := t.store, t.segments
 		t.mu.RUnlock()
 		archived, err := t.oldestArchived(segments, from, to)
 		if err == nil || t.isCurrent(segments) {
-			return max(from, min(archived, oldestEnded(events, from, to))), err
+			return max(from, min(archived, oldestEnded(&events, from, to))), err
 		}
 	}
 }
 
-func oldestEnded(events []event, from, to hop.Time) hop.Time {
+func oldestEnded(held *store, from, to hop.Time) hop.Time {
 	type stretch struct{ first, last hop.Time }
 	oldest, seen := to, map[address.Address]stretch{}
-	for i := range events {
-		e := &events[i]
+	for i := range held.events {
+		e := &held.events[i]
 		if e.from >= to {
 			continue
 		}
@@ -35,6 +35,9 @@ func oldestEnded(events []event, from, to hop.Time) hop.Time {
 			s = stretch{e.from, e.from}
 		}
 		s = stretch{min(s.first, e.from), max(s.last, e.from)}
+		if r := held.record(ref(i + 1)); r.end() < to {
+			s.last = max(s.last, r.end())
+		}
 		if seen[e.addr] = s; s.last > max(from, s.first) {
 			oldest = min(oldest, s.first)
 		}

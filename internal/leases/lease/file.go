@@ -19,9 +19,9 @@ import (
 // An archive file is blocks, their index and a footer. See docs/formats/lease-archive.md.
 const (
 	fileMagic   = "LMLEASE"
-	fileVersion = scopedVersion
+	fileVersion = 4
 	// In rowsVersion a block is packed records, not columns. Before scopedVersion an
-	// address is only an IP, and an acquire has no source.
+	// address is only an IP, and an acquire has no source. Version 4 adds claims and the ends of terms.
 	rowsVersion   = 1
 	scopedVersion = 3
 	// blockBytes of records are compressed together. A lookup unpacks one block, and

@@ -22,9 +22,8 @@ func (t *Table) Fronts(backend hop.ServiceID, from, to hop.Time) (fronts []Front
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	for p := range t.routes.byBackend[backend] {
-		events := t.routes.ports[p].events
-		if _, middlebox := t.middleboxes[events[0].Event.Route.Service]; !middlebox {
-			fronts = t.routes.appendFronts(fronts, events, backend)
+		if _, middlebox := t.middleboxes[hop.ServiceID(p>>16)]; !middlebox {
+			fronts = t.routes.appendFronts(fronts, t.routes.ports[p], backend)
 		}
 	}
 	fronts = slices.DeleteFunc(fronts, func(f Front) bool { return f.From >= to || f.Until <= from })
@@ -50,7 +49,7 @@ func (t *Table) Routers(backend hop.ServiceID) (routers []hop.ServiceID) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	for p := range t.routes.byBackend[backend] {
-		s := t.routes.ports[p].events[0].Event.Route.Service
+		s := hop.ServiceID(p >> 16)
 		if _, middlebox := t.middleboxes[s]; middlebox {
 			routers = append(routers, s)
 		}
@@ -59,9 +58,9 @@ func (t *Table) Routers(backend hop.ServiceID) (routers []hop.ServiceID) {
 	return slices.Compact(routers)
 }
 
-// appendFronts appends the spells in which one port's events lead to a backend.
-func (t *routeTable) appendFronts(fronts []Front, events []routeRecord, backend hop.ServiceID) []Front {
-	events = slices.SortedStableFunc(slices.Values(events), func(a, b routeRecord) int { return cmp.Compare(a.Event.Time, b.Event.Time) })
+// appendFronts appends the spells in which one port's events and claims lead to a backend.
+func (t *routeTable) appendFronts(fronts []Front, h *portHistory, backend hop.ServiceID) []Front {
+	events := slices.SortedStableFunc(slices.Values(h.events), func(a, b routeRecord) int { return cmp.Compare(a.Event.Time, b.Event.Time) })
 	var spells []Front
 	next, ownNext, counted := hop.Forever, map[sourceID]hop.Time{}, len(events)
 	for _, r := range slices.Backward(events) {
@@ -80,6 +79,12 @@ func (t *routeTable) appendFronts(fronts []Front, events []routeRecord, backend 
 			spells = append(spells, Front{r.Event.Route, r.Event.Time, until})
 		}
 	}
+	for i, v := range routeRevisions(h.claims) {
+		if sure := v.sure(); !sure.isEmpty() && h.claims[i].Route.Backend == backend {
+			spells = append(spells, Front{h.claims[i].Route, sure.From, sure.Until})
+		}
+	}
+	slices.SortStableFunc(spells, func(a, b Front) int { return cmp.Compare(b.From, a.From) })
 	first := len(fronts)
 	for _, f := range slices.Backward(spells) {
 		if last := len(fronts) - 1; last >= first && f.From <= fronts[last].Until {

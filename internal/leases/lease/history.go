@@ -31,6 +31,8 @@ type history struct {
 	firstStale int
 	// shifted counts the refs that inserts have moved since the last repair.
 	shifted int
+	// claimed says that the address has claims. A revision may reach back to any time that is not fixed, so it has no checkpoints.
+	claimed bool
 	senders
 }
 
@@ -46,6 +48,12 @@ type checkpoint struct {
 	holding []ref
 	// stale says that an event has come in before it, since the last repair.
 	stale bool
+}
+
+func (h *history) note(f *fact) {
+	if h.senders.note(f); f.is(isClaim) {
+		h.claimed, h.checkpoints = true, h.checkpoints[:1]
+	}
 }
 
 // startHistory gives an address a history if it has enough events, given its newest.
@@ -134,7 +142,7 @@ func (h *history) repair(s *store) {
 // divide returns the checkpoints that are due after last, among the refs before index end.
 func (h *history) divide(s *store, last checkpoint, end int) (found []checkpoint) {
 	refs := h.refs[last.index:end]
-	if len(refs) < 2*checkpointSpacing {
+	if len(refs) < 2*checkpointSpacing || h.claimed {
 		return nil
 	}
 	// earliest has the least time from each ref on.
@@ -144,7 +152,7 @@ func (h *history) divide(s *store, last checkpoint, end int) (found []checkpoint
 		earliest[i] = least
 	}
 	for i, first := 1, last.index; i <= len(refs)-checkpointSpacing; i++ {
-		// Many claims at once space the checkpoints out, so that these stay linear in size.
+		// Many tenures at once space the checkpoints out, so that these stay linear in size.
 		if first+i-last.index >= max(checkpointSpacing, len(last.holding)) && earliest[i] > s.event(refs[i-1]).from {
 			last = h.advance(s, last, first+i)
 			found = append(found, last)
@@ -163,7 +171,7 @@ func (h *history) advance(s *store, last checkpoint, index int) checkpoint {
 		}
 	}
 	slices.SortFunc(records, record.compare)
-	for i, holds := range stillHolding(records, appendClaims(make([]claim, 0, usualEvents), records)) {
+	for i, holds := range stillHolding(records, appendTenures(make([]tenure, 0, usualEvents), records), next.time) {
 		if holds {
 			next.holding = append(next.holding, records[i].ref)
 		}
@@ -196,7 +204,7 @@ func (h *history) appendRecords(dst []record, s *store, v Position, from, to hop
 // there by e's position does all that e does. It looks only a little way ahead.
 func (h *history) overtaken(s *store, e *event) hop.Time {
 	rivals := h.mayConflict()
-	if rivals && (e.is(isRelease) || s.hasCopies(e)) {
+	if h.claimed || rivals && (e.is(isRelease) || s.hasCopies(e)) {
 		return hop.Forever // It may end a lease that no later acquire would have.
 	}
 	rest := h.refs[h.after(s, e.from):]

@@ -40,6 +40,7 @@ const (
 	NeverLeased    Reason = "never leased"
 	BetweenTenants Reason = "between tenants"
 	TwoClaims      Reason = "two claims"
+	Unsure         Reason = "no claim is sure"
 	Reserved       Reason = "reserved" // Leased to api.Unattributed.
 	Forgotten      Reason = "older than all history"
 )
@@ -54,7 +55,7 @@ type Holder struct {
 	Role     hop.Role
 	// Name and Node are the labels of the owner's acquire.
 	Name, Node string
-	// Acquired is the time of the owner's acquire. It is before From if the acquire
+	// Acquired is the time of the owner's acquire, or its claim's start. It is before From if the acquire
 	// came too late, or if a rival claim or a narrower lease had to end first.
 	Acquired hop.Time
 	Reason   Reason

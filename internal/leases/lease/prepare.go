@@ -9,7 +9,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// PrepareRequest turns a valid request's events into a Batch. It reads the archive only
+// PrepareRequest turns a valid request's events and claims into a Batch. It reads the archive only
 // for those that are older than Horizon, and that memory can't judge alone.
 func (t *Table) PrepareRequest(req *api.LeaseRequest) (Batch, error) {
 	scope := req.Normal()
@@ -17,6 +17,9 @@ func (t *Table) PrepareRequest(req *api.LeaseRequest) (Batch, error) {
 		b := Batch{Source: req.Source, Network: scope.Network, Events: make([]Event, len(req.Events))}
 		for i := range req.Events {
 			b.Events[i] = newEvent(&req.Events[i], scope)
+		}
+		for i := range req.Claims {
+			b.Claims = append(b.Claims, newClaim(&req.Claims[i], scope))
 		}
 		firsts := foldRepeats(b.Events)
 		t.mu.RLock()
@@ -62,6 +65,13 @@ func (t *Table) questions(b *Batch, firsts []int) []*question {
 		}
 		t.mu.RUnlock()
 	}
+	for i := range b.Claims {
+		t.mu.RLock()
+		if c := &b.Claims[i]; t.claimNeedsArchive(c) {
+			questions = append(questions, &question{record: t.claimRecord(b, c), event: &c.Subject})
+		}
+		t.mu.RUnlock()
+	}
 	slices.SortFunc(questions, func(a, b *question) int { return a.compare(b.record) })
 	return questions
 }
@@ -72,6 +82,11 @@ func (t *Table) questions(b *Batch, firsts []int) []*question {
 func (c *contents) needsArchive(r *record, copies []record) bool {
 	marked := func(other record) bool { return other.is(superseded | ended | recalled | contested) }
 	return r.time < c.horizon && (len(copies) == 0 || slices.ContainsFunc(copies, marked))
+}
+
+// claimNeedsArchive reports whether the archive may have what a claim has yielded to.
+func (c *contents) claimNeedsArchive(claim *Claim) bool {
+	return claim.Terms.Yields == yieldForGood && claim.Subject.Time < c.horizon && claim.Terms.Possible.Until > c.horizon
 }
 
 // consultArchive fills in what segments say of the questions' events.
@@ -87,7 +102,7 @@ func (t *Table) consultArchive(questions []*question, segments []*segment) error
 			addresses[i] = q.addr
 		}
 		errs = append(errs, t.readSegment(s, slices.Compact(addresses), func(archived []record) {
-			ending := newEnding(archived)
+			ending := newEnding(archived, hop.Forever)
 			for ; len(open) > 0 && open[0].addr.Compare(archived[0].addr) <= 0; open = open[1:] {
 				if open[0].addr == archived[0].addr {
 					open[0].hear(archived, ending)
@@ -103,14 +118,16 @@ func (t *Table) consultArchive(questions []*question, segments []*segment) error
 
 // hear takes in one segment's sorted records of the question's address.
 func (q *question) hear(archived []record, e ending) {
+	if q.marks |= e.marks(&q.record); q.is(isClaim) {
+		return
+	}
 	first, _ := slices.BinarySearchFunc(archived, q, func(r record, q *question) int { return compareEvents(&r, &q.record) })
 	for i := first; i < len(archived) && sameEvent(&archived[i], &q.record); i++ {
 		found := archived[i]
-		found.workload, found.labels = q.workload, slices.Clone(found.labels) // Or they would pin the block.
+		found.workload, found.details = q.workload, slices.Clone(found.details) // Or they would pin the block.
 		q.copies = append(q.copies, found)
 	}
 	q.event.From, q.event.Archived = repeated(&q.record, q.copies)
-	q.marks |= e.marks(&q.record)
 	for source, latest := range e.acquiredBy {
 		if latest > q.time && source != unknownSource {
 			if q.succeeded == nil {
@@ -140,7 +157,7 @@ func (q *question) conclude() {
 func repeated(r *record, copies []record) (verdict hop.Time, ok bool) {
 	for i := range copies {
 		c := &copies[i]
-		if c.isSentAs(r) && (len(r.labels) == 0 || slices.Equal(c.labels, r.labels)) {
+		if c.isSentAs(r) && c.end() == r.end() && (len(r.labels()) == 0 || slices.Equal(c.details, r.details)) {
 			return c.verdict, true
 		}
 	}

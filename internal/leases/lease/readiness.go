@@ -82,6 +82,13 @@ func (t *Table) statement(b *Batch, e *Event) statement {
 	if e.Kind == ready {
 		s.State = saysReady
 	}
+	if b.VouchedBefore != 0 { // An epoch's listing says again what has been withdrawn.
+		for _, earlier := range saidBy(t.readiness.byService[s.Service], s.Source, hop.Forever) {
+			if earlier.State >= saysNothing {
+				s.Time = max(s.Time, earlier.Time+1)
+			}
+		}
+	}
 	return s
 }
 
@@ -199,13 +206,16 @@ func (t *Table) UnreadyIn(service hop.ServiceID, from, to hop.Time) bool {
 	})
 }
 
-// holdsAt reports whether an acquire holds at a time, as far as memory shows.
+// holdsAt reports whether an acquire holds at a time, or a claim may, as far as memory shows.
 func (t *Table) holdsAt(r record, at hop.Time) bool {
 	t.mu.RLock()
 	records := t.store.appendRecords(nil, r.addr, newest, at, at+1)
 	t.mu.RUnlock()
 	slices.SortFunc(records, record.compare)
-	return slices.ContainsFunc(appendClaims(nil, records), func(c claim) bool {
+	if _, revisions := revisionsOf(records); r.is(isClaim) {
+		return slices.ContainsFunc(revisions, func(v revision) bool { return v.possible().has(at) && sameEvent(&records[v.record], &r) })
+	}
+	return slices.ContainsFunc(appendTenures(nil, records), func(c tenure) bool {
 		return c.from <= at && at < c.until && sameEvent(&records[c.first], &r)
 	})
 }

@@ -26,8 +26,11 @@ func (d *dictionary) noteArchived(r *record, until hour) {
 	if r.source != unknownSource {
 		d.sources.archived[r.source] = until
 	}
-	if id := r.addr.Network; id != address.Shared { // What ends a lease is in its network too.
-		d.networks.archived[id] = max(d.networks.archived[id], hourAfter(r.from))
+	if !r.is(isClaim | hasEnd) {
+		until = hourAfter(r.from) // What ends the lease is in its network too.
+	}
+	if id := r.addr.Network; id != address.Shared {
+		d.networks.archived[id] = max(d.networks.archived[id], until)
 	}
 }
 
@@ -103,6 +106,9 @@ func (c *contents) inUse(before hop.Time) (services []bool, sources map[sourceID
 	for _, r := range c.routes.records {
 		services[r.Event.Route.Service], services[r.Event.Route.Backend] = true, true
 		sources[r.Source] = true
+	}
+	for _, r := range c.routes.claims {
+		services[r.Route.Service], services[r.Route.Backend], sources[r.Source] = true, true, true
 	}
 	for _, s := range c.readiness.all {
 		services[s.Service] = services[s.Service] || s.Time >= before

@@ -13,7 +13,7 @@ import (
 )
 
 // flags say what a record is, and what the archive knows of it. They are stored.
-type flags uint8
+type flags uint16
 
 const (
 	isRelease flags = 1 << iota
@@ -35,9 +35,14 @@ const (
 	// contested says that the archive may have an acquire that overlaps this one, so
 	// that a further copy may not be harmless. It changes no owner.
 	contested
+	// hasEnd marks a copy whose details begin with the end of its term. With sighted, that ends no other copy.
+	hasEnd
+	sighted
+	// isClaim marks a revision of a claim, whose details begin with its terms.
+	isClaim
 
-	// copyFlags tell the copies of an acquire apart, with their sources and labels.
-	copyFlags = promised | withdrawn
+	// copyFlags tell the copies of an acquire apart, with their sources and details.
+	copyFlags = promised | withdrawn | hasEnd | sighted
 )
 
 // A fact is the part of a record that has a fixed size.
@@ -54,12 +59,12 @@ type fact struct {
 
 func (f *fact) is(anyOf flags) bool { return f.flags&anyOf != 0 }
 
-// A record is a release, or one copy of an acquire. A release has no party, source or labels.
+// A record is a release, one copy of an acquire, or one revision of a claim. A release has no party, source or details.
 type record struct {
 	fact
 	workload []byte
-	// labels is what packLabels made.
-	labels []byte
+	// details ends with what packLabels made.
+	details []byte
 	// verdict is the effective_from that the record's sender was given. It is from,
 	// unless the record is harmless.
 	verdict hop.Time
@@ -68,10 +73,14 @@ type record struct {
 }
 
 // compareEvents orders records by address, workload and time, with an acquire before a
-// release at the same instant. It returns 0 only for copies of one event.
+// release at the same instant. An address's claims come after its events. It returns 0 only
+// for copies of one event, and for revisions of one claim.
 func compareEvents(a, b *record) int {
 	if c := a.addr.Compare(b.addr); c != 0 {
 		return c
+	}
+	if a.is(isClaim) || b.is(isClaim) {
+		return cmp.Or(cmp.Compare(a.flags&isClaim, b.flags&isClaim), bytes.Compare(a.workload, b.workload), compareClaims(a, b))
 	}
 	if c := bytes.Compare(a.workload, b.workload); c != 0 {
 		return c
@@ -79,18 +88,49 @@ func compareEvents(a, b *record) int {
 	return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.flags&isRelease, b.flags&isRelease), cmp.Compare(a.party, b.party))
 }
 
-// compare is compareEvents with the copies in a fixed order too.
+// compare is compareEvents with the copies in a fixed order too, and revisions in the order in which they came.
 func (r record) compare(o record) int {
 	if c := compareEvents(&r, &o); c != 0 {
 		return c
 	}
-	return cmp.Or(cmp.Compare(r.from, o.from), cmp.Compare(r.source, o.source), cmp.Compare(r.flags, o.flags), bytes.Compare(r.labels, o.labels))
+	if r.is(isClaim) && r.ref != o.ref {
+		return cmp.Compare(r.ref, o.ref)
+	}
+	return cmp.Or(cmp.Compare(r.from, o.from), cmp.Compare(r.source, o.source), cmp.Compare(r.flags, o.flags), bytes.Compare(r.details, o.details))
 }
 
-func sameEvent(a, b *record) bool { return a.time == b.time && compareEvents(a, b) == 0 }
+func sameEvent(a, b *record) bool {
+	return (a.time == b.time || a.is(isClaim)) && compareEvents(a, b) == 0
+}
+
+// end returns the end of a copy's term or of a revision's possible time, or hop.Forever.
+func (r *record) end() hop.Time {
+	if r.is(isClaim) {
+		return r.terms().Possible.Until
+	}
+	if !r.is(hasEnd) {
+		return hop.Forever
+	}
+	in := packed.Reader{Rest: r.details}
+	return hop.Time(in.Uint())
+}
+
+// labels returns what packLabels made.
+func (r *record) labels() []byte {
+	in := packed.Reader{Rest: r.details}
+	if r.is(isClaim) {
+		readTerms(&in)
+	} else if r.is(hasEnd) {
+		in.Uint()
+	}
+	return in.Rest
+}
 
 // maxLabelBytes is two labels and the first one's length.
-const maxLabelBytes = 2 + 2*api.MaxNameBytes
+const (
+	maxLabelBytes  = 2 + 2*api.MaxNameBytes
+	maxDetailBytes = maxTermsBytes + maxLabelBytes
+)
 
 // packLabels returns nil if there are none.
 func packLabels(name, node string) []byte {
@@ -121,14 +161,14 @@ const (
 // The sizes of a packed record with every field at its shortest, and at its longest.
 const (
 	minRecordBytes = 1 + 4 + 8 + 4 + 2
-	maxRecordBytes = 2 + 16 + 4 + 3*8 + 4 + binary.MaxVarintLen32 + 2 + api.MaxNameBytes + 2 + maxLabelBytes
+	maxRecordBytes = 4 + 16 + 4 + 3*8 + 4 + binary.MaxVarintLen32 + 2 + api.MaxNameBytes + 2 + maxDetailBytes
 )
 
 var errBadRecord = errors.New("malformed lease record")
 
 func (r *record) head() byte {
 	return byte(r.flags&headFlags) | hasFrom*bit(r.from != r.time) | hasIPv4*bit(r.addr.IP.Is4()) |
-		hasFlags*bit(r.is(^headFlags)) | hasSource*bit(r.source != unknownSource) | hasLabels*bit(len(r.labels) > 0) |
+		hasFlags*bit(r.is(^headFlags)) | hasSource*bit(r.source != unknownSource) | hasLabels*bit(len(r.details) > 0) |
 		hasScope*bit(r.addr.IsRange() || r.addr.Network != address.Shared)
 }
 
@@ -137,7 +177,7 @@ func (r *record) append(dst []byte) []byte {
 	head, le := r.head(), binary.LittleEndian
 	dst = append(dst, head)
 	if head&hasFlags != 0 {
-		dst = append(dst, byte(r.flags))
+		dst = r.flags.append(dst)
 	}
 	if head&hasIPv4 != 0 {
 		dst = binary.BigEndian.AppendUint32(dst, r.addr.IP[3])
@@ -160,7 +200,7 @@ func (r *record) append(dst []byte) []byte {
 	}
 	dst = append(le.AppendUint16(dst, uint16(len(r.workload))), r.workload...)
 	if head&hasLabels != 0 {
-		dst = append(le.AppendUint16(dst, uint16(len(r.labels))), r.labels...)
+		dst = append(le.AppendUint16(dst, uint16(len(r.details))), r.details...)
 	}
 	return dst
 }
@@ -171,7 +211,7 @@ func parseRecord(data []byte) (r record, rest []byte, err error) {
 	head := in.fixed(1)[0]
 	r.flags = flags(head) & headFlags
 	if head&hasFlags != 0 {
-		r.flags = flags(in.fixed(1)[0])
+		r.flags = in.flags()
 	}
 	if head&hasIPv4 != 0 {
 		r.addr.IP = address.IP{2: 0xffff, 3: binary.BigEndian.Uint32(in.fixed(4))}
@@ -196,7 +236,7 @@ func parseRecord(data []byte) (r record, rest []byte, err error) {
 	}
 	r.workload = in.Bytes(int(le.Uint16(in.fixed(2))))
 	if head&hasLabels != 0 {
-		r.labels = in.Bytes(int(le.Uint16(in.fixed(2))))
+		r.details = in.Bytes(int(le.Uint16(in.fixed(2))))
 	}
 	if in.Failed || !r.isSound() {
 		return r, nil, errBadRecord
@@ -217,7 +257,7 @@ func parseRecords(dst []record, data []byte) ([]record, error) {
 }
 
 func (r *record) isSound() bool {
-	return len(r.workload) <= api.MaxNameBytes && len(r.labels) <= maxLabelBytes &&
+	return len(r.workload) <= api.MaxNameBytes && len(r.details) <= maxDetailBytes &&
 		0 <= r.time && r.time <= r.from && int(r.addr.HostBits) <= r.addr.MaxHostBits()
 }
 
@@ -235,6 +275,23 @@ func (in *fieldReader) fixed(n int) []byte {
 		return field
 	}
 	return zeros[:n]
+}
+
+// wideFlags comes before flags that take two bytes. No record has all the flags of the first.
+const wideFlags = 0xff
+
+func (f flags) append(dst []byte) []byte {
+	if f < wideFlags {
+		return append(dst, byte(f))
+	}
+	return binary.LittleEndian.AppendUint16(append(dst, wideFlags), uint16(f))
+}
+
+func (in *fieldReader) flags() flags {
+	if f := in.fixed(1)[0]; f != wideFlags {
+		return flags(f)
+	}
+	return flags(binary.LittleEndian.Uint16(in.fixed(2)))
 }
 
 func (in *fieldReader) ip() address.IP {

@@ -12,11 +12,11 @@ import (
 // usualEvents is how many records of one address are resolved without allocating.
 const usualEvents = 12
 
-// A claim says that an acquire holds over [from, until). An acquire may have several:
+// A tenure says that an acquire holds over [from, until). An acquire may have several:
 // one while it is plain, and one for each copy that is until released.
-type claim struct {
+type tenure struct {
 	from, until hop.Time
-	// record is the index of the copy that makes the claim, and first that of the
+	// record is the index of the copy that makes the tenure, and first that of the
 	// acquire's first copy.
 	record, first int32
 	promised      bool
@@ -55,32 +55,52 @@ func appendSuccessions(dst []succession, records []record) []succession {
 	return dst
 }
 
-// appendClaims appends the claims of one address's sorted records.
-func appendClaims(dst []claim, records []record) []claim {
+// appendTenures appends the tenures of the acquires among one address's sorted records.
+func appendTenures(dst []tenure, records []record) []tenure {
+	records, revisions := revisionsOf(records)
 	next := appendSuccessions(make([]succession, 0, usualEvents), records)
-	releasedAt := hop.Forever
+	if len(records) > 0 && len(revisions) > 0 {
+		displaced := newDisplacements(nil, revisions)
+		for i := range next {
+			next[i].byAny = min(next[i].byAny, displaced.of(records[i].time))
+		}
+	}
+	released := notReleased
 	for end := len(records); end > 0; {
 		first, last := end-1, &records[end-1]
 		for first > 0 && sameEvent(&records[first-1], last) {
 			first--
 		}
 		if end < len(records) && !bytes.Equal(last.workload, records[end].workload) {
-			releasedAt = hop.Forever
+			released = notReleased
 		}
 		if last.is(isRelease) {
-			releasedAt = min(releasedAt, records[first].from)
+			released = releases{last.time, min(released.from, records[first].from), released.from}
 		} else {
-			dst = appendAcquire(dst, records[first:end], next[first:end], int32(first), releasedAt)
+			dst = appendAcquire(dst, records[first:end], next[first:end], int32(first), released)
 		}
 		end = first
 	}
 	return dst
 }
 
-// appendAcquire appends the claims of one acquire, given its copies from index first on.
-func appendAcquire(dst []claim, copies []record, next []succession, first int32, releasedAt hop.Time) []claim {
+// releases sums up a workload's releases from the one at time on. They count from from, and without that one from laterFrom.
+type releases struct{ time, from, laterFrom hop.Time }
+
+var notReleased = releases{hop.Forever, hop.Forever, hop.Forever}
+
+// end returns when they end a copy of an acquire. A term may begin at the very instant at which the one before it was released.
+func (all releases) end(c *record) hop.Time {
+	if c.is(hasEnd) && c.time == all.time {
+		return all.laterFrom
+	}
+	return all.from
+}
+
+// appendAcquire appends the tenures of one acquire, given its copies from index first on.
+func appendAcquire(dst []tenure, copies []record, next []succession, first int32, released releases) []tenure {
 	// Nothing revives an acquire after end. After plainEnd only a promise keeps it.
-	end, plainEnd := releasedAt, next[0].byAny
+	end, plainEnd := hop.Forever, next[0].byAny
 	var withdrawnAt map[sourceID]hop.Time
 	for i := range slices.Backward(copies) { // They are in the order of their from.
 		c := &copies[i]
@@ -90,7 +110,10 @@ func appendAcquire(dst []claim, copies []record, next []succession, first int32,
 			}
 			withdrawnAt[c.source] = c.from
 		}
-		end = min(end, max(c.from, next[i].bySource))
+		end = min(end, max(c.from, min(next[i].bySource, released.end(c))))
+		if !c.is(sighted) {
+			end = min(end, max(c.from, c.end()))
+		}
 		if c.is(ended) {
 			end = min(end, c.from)
 		}
@@ -98,19 +121,19 @@ func appendAcquire(dst []claim, copies []record, next []succession, first int32,
 			plainEnd = min(plainEnd, c.from)
 		}
 	}
-	if until := min(end, plainEnd); copies[0].from < until {
-		dst = append(dst, claim{copies[0].from, until, first, first, false})
-	}
+	plainUntil := hop.Time(0)
 	for i := range copies {
-		if copies[i].flags&copyFlags != promised {
-			continue
+		c := &copies[i]
+		until := min(end, c.end())
+		if from := max(c.from, plainUntil); from < min(until, plainEnd) {
+			plainUntil = min(until, plainEnd)
+			dst = append(dst, tenure{from, plainUntil, first, first, false})
 		}
-		until := end
-		if at, ok := withdrawnAt[copies[i].source]; ok {
+		if at, ok := withdrawnAt[c.source]; ok {
 			until = min(until, at)
 		}
-		if copies[i].from < until {
-			dst = append(dst, claim{copies[i].from, until, first + int32(i), first, true})
+		if c.flags&(promised|withdrawn) == promised && c.from < until {
+			dst = append(dst, tenure{c.from, until, first + int32(i), first, true})
 		}
 	}
 	return dst
@@ -120,59 +143,84 @@ func appendAcquire(dst []claim, copies []record, next []succession, first int32,
 const (
 	nobody    = -1
 	twoClaims = -2
+	unsure    = -3
 )
 
 // A turn says how one address stands from at on.
 type turn struct {
 	at hop.Time
-	// owner is the index of the first copy of the owner's acquire, nobody or twoClaims.
+	// owner is the index of the first copy of the owner's acquire, that of its claim, or one of the above.
 	owner int32
 	// rivals differ only if the two claims are a conflict between sources.
 	rivals [2]sourceID
 }
 
-// appendTurns appends each change in how an address stands, given its sorted records.
-// The first turn is at its first acquire.
-func appendTurns(dst []turn, records []record) []turn {
-	type edge struct {
-		at    hop.Time
-		claim int32
-		ends  bool
+// An edge is the start or the end of the tenure or contender at an index.
+type edge struct {
+	at    hop.Time
+	index int32
+	ends  bool
+}
+
+func appendEdges(dst []edge, index int, from, until hop.Time) []edge {
+	if dst = append(dst, edge{from, int32(index), false}); until != hop.Forever {
+		dst = append(dst, edge{until, int32(index), true})
 	}
-	claims := appendClaims(make([]claim, 0, usualEvents), records)
-	// Each claim has an edge at its start, and one at its end if it has one.
-	edges := make([]edge, 0, 2*usualEvents)
-	for i, c := range claims {
-		edges = append(edges, edge{c.from, int32(i), false})
-		if c.until != hop.Forever {
-			edges = append(edges, edge{c.until, int32(i), true})
-		}
-	}
+	return dst
+}
+
+func sortEdges(edges []edge) {
 	slices.SortFunc(edges, func(a, b edge) int { return cmp.Compare(a.at, b.at) })
+}
+
+// appendTurn appends a turn, unless it says the same as the last of those from index start on.
+func appendTurn(dst []turn, start int, now turn) []turn {
+	if last := len(dst) - 1; last >= start && dst[last].owner == now.owner && dst[last].rivals == now.rivals {
+		return dst
+	}
+	return append(dst, now)
+}
+
+// appendTurns appends each change in how an address stands, given its sorted records.
+// The first turn is at its first acquire or claim.
+func appendTurns(dst []turn, records []record) []turn {
+	if n := len(records); n > 0 && records[n-1].is(isClaim) {
+		return append(dst, turnsWithClaims(records, appendEventTurns(nil, records))...)
+	}
+	return appendEventTurns(dst, records)
+}
+
+// appendEventTurns is appendTurns for the acquires alone. Claims only end those that yield to them.
+func appendEventTurns(dst []turn, records []record) []turn {
+	tenures, edges := appendTenures(make([]tenure, 0, usualEvents), records), make([]edge, 0, 2*usualEvents)
+	for i, c := range tenures {
+		edges = appendEdges(edges, i, c.from, c.until)
+	}
+	sortEdges(edges)
 
 	start, leased := len(dst), hop.Forever
 	for i := range records {
-		if !records[i].is(isRelease) {
+		if !records[i].is(isRelease | isClaim) {
 			leased = min(leased, records[i].from)
 		}
 	}
 	if leased < hop.Forever && (len(edges) == 0 || leased < edges[0].at) {
 		dst = append(dst, turn{at: leased, owner: nobody})
 	}
-	// holding has the indexes of the claims that hold, and place where each is in it.
+	// holding has the indexes of the tenures that hold, and place where each is in it.
 	holding, place := make([]int32, 0, usualEvents), make([]int32, 0, usualEvents)
-	place = append(place, make([]int32, len(claims))...)
-	var many *witnesses // Nil until more claims hold at once than is usual.
+	place = append(place, make([]int32, len(tenures))...)
+	var many *witnesses // Nil until more tenures hold at once than is usual.
 	for i, e := range edges {
 		if many != nil {
-			many.set(e.claim, !e.ends)
+			many.set(e.index, !e.ends)
 		}
 		if e.ends {
 			last := holding[len(holding)-1]
-			holding[place[e.claim]], place[last] = last, place[e.claim]
+			holding[place[e.index]], place[last] = last, place[e.index]
 			holding = holding[:len(holding)-1]
 		} else {
-			place[e.claim], holding = int32(len(holding)), append(holding, e.claim)
+			place[e.index], holding = int32(len(holding)), append(holding, e.index)
 		}
 		if i+1 < len(edges) && edges[i+1].at == e.at {
 			continue
@@ -180,36 +228,34 @@ func appendTurns(dst []turn, records []record) []turn {
 		deciding := holding
 		if len(holding) > usualEvents {
 			if many == nil {
-				many = newWitnesses(claims, records, holding)
+				many = newWitnesses(tenures, records, holding)
 			}
 			deciding = many.appendTo(nil)
 		}
-		now := turn{at: e.at, owner: ownerAmong(deciding, claims, records)}
+		now := turn{at: e.at, owner: ownerAmong(deciding, tenures, records)}
 		if now.owner == twoClaims {
-			now.rivals = rivalsAmong(deciding, claims, records)
+			now.rivals = rivalsAmong(deciding, tenures, records)
 		}
-		if len(dst) == start || dst[len(dst)-1].owner != now.owner || dst[len(dst)-1].rivals != now.rivals {
-			dst = append(dst, now)
-		}
+		dst = appendTurn(dst, start, now)
 	}
 	return dst
 }
 
 // ownerAmong returns a turn's owner. One workload is one claim, and its latest acquire
 // names the service, unless it has two at that instant.
-func ownerAmong(holding []int32, claims []claim, records []record) int32 {
+func ownerAmong(holding []int32, tenures []tenure, records []record) int32 {
 	if len(holding) == 0 {
 		return nobody
 	}
-	latest := claims[holding[0]].first
+	latest := tenures[holding[0]].first
 	for _, i := range holding[1:] {
-		if !bytes.Equal(records[claims[i].first].workload, records[latest].workload) {
+		if !bytes.Equal(records[tenures[i].first].workload, records[latest].workload) {
 			return twoClaims
 		}
-		latest = max(latest, claims[i].first)
+		latest = max(latest, tenures[i].first)
 	}
 	for _, i := range holding {
-		if other := claims[i].first; other != latest && records[other].time == records[latest].time {
+		if other := tenures[i].first; other != latest && records[other].time == records[latest].time {
 			return twoClaims
 		}
 	}
@@ -217,16 +263,16 @@ func ownerAmong(holding []int32, claims []claim, records []record) int32 {
 }
 
 // rivalsAmong returns the lowest source with a promise, and the lowest other source
-// whose claim is for another owner. The order of holding makes no difference.
-func rivalsAmong(holding []int32, claims []claim, records []record) (rivals [2]sourceID) {
+// whose tenure is for another owner. The order of holding makes no difference.
+func rivalsAmong(holding []int32, tenures []tenure, records []record) (rivals [2]sourceID) {
 	var first, second *record
 	for _, i := range holding {
-		if r := &records[claims[i].record]; claims[i].promised && !r.isRival() {
+		if r := &records[tenures[i].record]; tenures[i].promised && !r.isRival() {
 			first = lowerSource(first, r)
 		}
 	}
 	for _, i := range holding {
-		r := &records[claims[i].record]
+		r := &records[tenures[i].record]
 		if first != nil && r.source != first.source && !r.isRival() && (r.party != first.party || !bytes.Equal(r.workload, first.workload)) {
 			second = lowerSource(second, r)
 		}
@@ -246,11 +292,11 @@ func lowerSource(a, b *record) *record {
 }
 
 // stillHolding says of each of one address's sorted records whether it is a copy of an
-// acquire that none of them ends.
-func stillHolding(records []record, claims []claim) []bool {
+// acquire that none of them ends before a time.
+func stillHolding(records []record, tenures []tenure, before hop.Time) []bool {
 	holds := make([]bool, len(records))
-	for _, c := range claims {
-		if c.until == hop.Forever {
+	for _, c := range tenures {
+		if c.until >= before {
 			holds[c.first] = true
 		}
 	}
@@ -268,8 +314,15 @@ type ending struct {
 	released []*record
 }
 
-func newEnding(sorted []record) ending {
+// newEnding goes by what the records have done before a time.
+func newEnding(sorted []record, before hop.Time) ending {
 	e := ending{acquiredBy: map[sourceID]hop.Time{}}
+	sorted, revisions := revisionsOf(sorted)
+	for _, v := range revisions {
+		if v.displacesFrom() < before {
+			e.acquired = max(e.acquired, v.Since)
+		}
+	}
 	for i := range sorted {
 		if r := &sorted[i]; !r.is(isRelease) {
 			e.acquired, e.acquiredBy[r.source] = max(e.acquired, r.time), max(e.acquiredBy[r.source], r.time)
@@ -280,8 +333,12 @@ func newEnding(sorted []record) ending {
 	return e
 }
 
-// marks returns the flags that the archived records earn a copy of an acquire.
+// marks returns the flags that the archived records earn a copy of an acquire, or a revision.
 func (e ending) marks(r *record) (marks flags) {
+	if r.is(isClaim) {
+		c := r.terms()
+		return superseded * flags(bit(c.Yields == yieldForGood && c.rank() < e.acquired))
+	}
 	if r.is(isRelease) {
 		return 0
 	}
@@ -294,8 +351,8 @@ func (e ending) marks(r *record) (marks flags) {
 	return marks
 }
 
-// releases reports whether the acquire's workload has a release at or after it.
+// releases reports whether the acquire's workload has a release that ends it.
 func (e ending) releases(r *record) bool {
 	end := sort.Search(len(e.released), func(i int) bool { return bytes.Compare(e.released[i].workload, r.workload) > 0 })
-	return end > 0 && e.released[end-1].time >= r.time && bytes.Equal(e.released[end-1].workload, r.workload)
+	return end > 0 && e.released[end-1].time >= r.time+hop.Time(bit(r.is(hasEnd))) && bytes.Equal(e.released[end-1].workload, r.workload)
 }

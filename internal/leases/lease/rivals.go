@@ -23,7 +23,7 @@ type Conflict struct {
 // senders sums up who sent some acquires, so that most need no search for conflicts.
 type senders struct {
 	// source sent one, mixed says that another source did too, and promises that one is
-	// until released.
+	// until released, or a claim.
 	source                    sourceID
 	acquired, mixed, promises bool
 }
@@ -31,7 +31,7 @@ type senders struct {
 func (s *senders) note(f *fact) {
 	if !f.is(isRelease) {
 		s.mixed = s.mixed || s.acquired && f.source != s.source
-		s.source, s.acquired, s.promises = f.source, true, s.promises || f.is(promised)
+		s.source, s.acquired, s.promises = f.source, true, s.promises || f.is(promised|isClaim)
 	}
 }
 
@@ -129,17 +129,17 @@ func (t *Table) Conflicts(from, to hop.Time) []Conflict {
 // Retire takes back, at a position later than all before it, the promises that a source
 // has made so far. Each lasts until progress, or not at all if it is later, and as with
 // any event nothing changes before fixedBefore. An acquire holds on while another source
-// has promised its release. The source's promised routes and its word on readiness end too.
+// has promised its release. The source's claims, promised routes and its word on readiness end too.
 func (t *Table) Retire(at Position, source string, progress, fixedBefore hop.Time) Outcome {
-	out := Outcome{Oldest: hop.Forever}
+	out := t.rewrite(arrival{at: at, fixedBefore: fixedBefore}, t.oneOf([]string{source}), nil, func(c terms) []terms { return []terms{c.until(progress)} })
 	id := t.sources.lookup(source)
 	var withdrawals []record
 	for records := range t.recordsWhere(func(e *event) bool { return e.source == id && e.is(promised) }) {
-		for _, c := range appendClaims(make([]claim, 0, usualEvents), records) {
+		for _, c := range appendTenures(make([]tenure, 0, usualEvents), records) {
 			r, from := records[c.record], max(progress, fixedBefore, c.from)
 			if c.promised && r.source == id && from < c.until {
 				out.add(max(progress, r.verdict))
-				r.flags, r.from, r.labels = promised|withdrawn, from, nil
+				r.flags, r.from, r.details = promised|withdrawn, from, nil
 				withdrawals = append(withdrawals, r)
 			}
 		}
@@ -174,6 +174,11 @@ func (t *Table) recordsWhere(match func(*event) bool) iter.Seq[[]record] {
 
 // addRecords stores records that the table has made itself.
 func (t *Table) addRecords(at Position, records []record) {
+	t.addEach(records, func(r *record) { t.store.add(r, at) })
+}
+
+// addEach makes room for some records, and calls add for each with the lock held.
+func (t *Table) addEach(records []record, add func(*record)) {
 	room, before, textBytes := t.store, len(t.store.events), 0
 	for i := range records {
 		textBytes += records[i].textBytes()
@@ -183,7 +188,7 @@ func (t *Table) addRecords(at Position, records []record) {
 	t.store = room
 	for i := range records {
 		t.pause(i)
-		t.store.add(&records[i], at)
+		add(&records[i])
 	}
 	t.mu.Unlock()
 	t.derive(before)

@@ -53,8 +53,11 @@ const maxCachedRoutes = 256
 // A routeTable keeps every route event of the retention in memory: there are few,
 // and collapse must never wait for a disk. Table.mu guards it.
 type routeTable struct {
-	// records is only appended to, so a snapshot can share it.
+	// records and claims are only appended to, so a snapshot can share them.
 	records []routeRecord
+	claims  []routeClaim
+	// newest has the index of each claim's last revision.
+	newest map[routeClaimName]int
 	// verdicts has each copy's, and withdrawn the time from which it was taken back, if it was.
 	verdicts, withdrawn map[routeCopy]hop.Time
 	// firstVerdict is that of an event's first copy, or hop.Forever once any has been taken back.
@@ -75,6 +78,8 @@ type routeTable struct {
 type portHistory struct {
 	// events are in the order of their From, but for those added since the last resolve.
 	events []routeRecord
+	// claims are in the order in which they came.
+	claims []routeClaim
 	spans  []RouteSpan
 	// promising has the sources that have promised some event.
 	promising map[sourceID]bool
@@ -88,8 +93,9 @@ type cachedRoutes struct {
 	from, until hop.Time
 }
 
-func newRouteTable(records ...routeRecord) *routeTable {
+func newRouteTable(records []routeRecord, claims []routeClaim) *routeTable {
 	t := &routeTable{
+		newest:   map[routeClaimName]int{},
 		verdicts: map[routeCopy]hop.Time{}, withdrawn: map[routeCopy]hop.Time{}, firstVerdict: map[routeEvent]hop.Time{},
 		ports: map[port]*portHistory{}, byBackend: map[hop.ServiceID]map[port]bool{}, backends: map[hop.ServiceID]map[hop.ServiceID]bool{},
 	}
@@ -97,31 +103,37 @@ func newRouteTable(records ...routeRecord) *routeTable {
 	for _, r := range records {
 		t.add(r)
 	}
+	for _, c := range claims {
+		t.addClaim(c)
+	}
 	for p := range t.ports {
 		t.resolve(p, 0)
 	}
 	return t
 }
 
+// index notes that something has named a route, and returns its port's history.
+func (t *routeTable) index(r Route) *portHistory {
+	p := newPort(r.Service, r.Port)
+	if t.ports[p] == nil {
+		t.ports[p] = &portHistory{}
+	}
+	if r.Backend != hop.Unattributed {
+		if t.byBackend[r.Backend] == nil {
+			t.byBackend[r.Backend] = map[port]bool{}
+		}
+		t.byBackend[r.Backend][p] = true
+		if t.backends[r.Service] == nil {
+			t.backends[r.Service] = map[hop.ServiceID]bool{}
+		}
+		t.backends[r.Service][r.Backend] = true
+	}
+	return t.ports[p]
+}
+
 // add stores a new event. It counts once its port has been resolved again.
 func (t *routeTable) add(r routeRecord) {
-	history := t.ports[r.Event.port()]
-	if history == nil {
-		history = &portHistory{}
-		t.ports[r.Event.port()] = history
-	}
-	if to := r.Event.Route.Backend; to != hop.Unattributed {
-		if t.byBackend[to] == nil {
-			t.byBackend[to] = map[port]bool{}
-		}
-		t.byBackend[to][r.Event.port()] = true
-		from := r.Event.Route.Service
-		if t.backends[from] == nil {
-			t.backends[from] = map[hop.ServiceID]bool{}
-		}
-		t.backends[from][to] = true
-	}
-	history.add(r)
+	t.index(r.Event.Route).add(r)
 	t.records = append(t.records, r)
 	if r.Withdrawn {
 		t.withdrawn[r.routeCopy], t.firstVerdict[r.Event] = r.From, hop.Forever
@@ -153,15 +165,15 @@ func (t *routeTable) resolve(p port, from hop.Time) {
 	for latest := hop.Time(-1); first > 0 && h.events[first-1].From >= latest; first-- {
 		latest = max(latest, h.events[first-1].Event.Time)
 	}
-	if h.mayConflict() {
-		first = 0 // Another source's promise may be of any age.
+	if h.mayConflict() || len(h.claims) > 0 {
+		first = 0 // Another source's promise or claim may be of any age.
 	}
 	kept := sort.Search(len(h.spans), func(i int) bool { return h.spans[i].From >= from })
 	old, spans := slices.Clone(h.spans[kept:]), h.spans[:kept]
-	events, state := h.events[first:], standing{}
-	for i := range events {
-		r := &events[i]
-		if state.take(r); r.From < from || i+1 < len(events) && events[i+1].From == r.From {
+	steps, state := h.steps(first), standing{}
+	for i := range steps {
+		r := &steps[i].routeRecord
+		if state.take(&steps[i]); r.From < from || i+1 < len(steps) && steps[i+1].From == r.From {
 			continue
 		}
 		if n, now := len(spans), state.span(r); n == 0 || spans[n-1].Route != now.Route || spans[n-1].Disputed != now.Disputed {
@@ -174,6 +186,16 @@ func (t *routeTable) resolve(p port, from hop.Time) {
 	}
 	t.invalidate(min(spanStart(old, same), spanStart(spans, kept+same)))
 	h.spans = spans
+}
+
+// steps returns, in order, those of a port's claims and of its events from an index on.
+func (h *portHistory) steps(first int) (steps []routeStep) {
+	for _, r := range h.events[first:] {
+		steps = append(steps, routeStep{routeRecord: r})
+	}
+	steps = h.appendClaimSteps(steps)
+	slices.SortStableFunc(steps, func(a, b routeStep) int { return cmp.Compare(a.From, b.From) })
+	return steps
 }
 
 func spanStart(spans []RouteSpan, i int) hop.Time {
@@ -217,7 +239,7 @@ func (t *routeTable) without(before hop.Time) *routeTable {
 			latest[who.port], own[who] = max(latest[who.port], r.Event.Time), max(own[who], r.Event.Time)
 		}
 	}
-	return t.less(func(r routeRecord) bool {
+	return t.less(t.claimsSince(before, latest), func(r routeRecord) bool {
 		p := r.Event.port()
 		promises := t.ports[p].promising[r.Source]
 		return max(r.From, t.withdrawn[r.routeCopy]) < before && r.Event.Time < latest[p] && (!promises || r.Event.Time < own[speaker{p, r.Source}])
@@ -227,18 +249,19 @@ func (t *routeTable) without(before hop.Time) *routeTable {
 // withoutRemoved returns the table less the ports on which nothing has stood or happened from
 // before on. Earlier releases also dropped those whose routes disagree, as a front's do.
 func (t *routeTable) withoutRemoved(before hop.Time, replaying bool) *routeTable {
-	return t.less(func(r routeRecord) bool {
+	return t.less(t.claims, func(r routeRecord) bool {
 		h := t.ports[r.Event.port()]
 		last := h.spans[len(h.spans)-1]
 		return h.events[len(h.events)-1].From < before && last.Backend == hop.Unattributed && (!last.Disputed || replaying)
 	})
 }
 
-func (t *routeTable) less(needless func(routeRecord) bool) *routeTable {
-	if !slices.ContainsFunc(t.records, needless) {
+// less returns the table with only some of its claims, and without the needless events.
+func (t *routeTable) less(claims []routeClaim, needless func(routeRecord) bool) *routeTable {
+	if len(claims) == len(t.claims) && !slices.ContainsFunc(t.records, needless) {
 		return t
 	}
-	return newRouteTable(slices.DeleteFunc(slices.Clone(t.records), needless)...)
+	return newRouteTable(slices.DeleteFunc(slices.Clone(t.records), needless), claims)
 }
 
 // Routes returns the routes of a window. Windows between which no route or role

@@ -75,7 +75,7 @@ func (t *Table) readArchive(segments []*segment, addresses []address.Address, fr
 		}
 		err := t.readSegment(s, addresses, func(records []record) {
 			for _, r := range records {
-				r.workload, r.labels = bytes.Clone(r.workload), bytes.Clone(r.labels) // Or they would pin the block.
+				r.workload, r.details = bytes.Clone(r.workload), bytes.Clone(r.details) // Or they would pin the block.
 				found = append(found, r)
 			}
 		})

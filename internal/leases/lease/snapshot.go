@@ -17,7 +17,7 @@ import (
 
 // snapshotVersion is the format of the table's part of a snapshot. Version 1 does not
 // state its own.
-const snapshotVersion = 2
+const snapshotVersion = 3
 
 // snapshotHeader is all of a snapshot but the services' names and then the acquires and
 // releases, which follow it.
@@ -45,6 +45,7 @@ type snapshotHeader struct {
 	Widths                      widths
 	Readiness                   []statement
 	Routes                      []routeRecord
+	RouteClaims                 []routeClaim `cbor:",omitempty"`
 	Horizon, Expired, Forgotten hop.Time
 	FirstHorizon                hop.Time
 	Cuts                        uint64
@@ -61,7 +62,7 @@ func (t *Table) Snapshot() (write func(io.Writer) error, files []string) {
 		Epoch: names.epoch, EpochSince: names.since, Unsurveyed: t.unsurveyed, Reclaimed: t.reclaimed, Middleboxes: maps.Clone(t.middleboxes),
 		Sources: t.sources.list, LastSource: t.sources.last, ArchivedSources: maps.Clone(t.sources.archived),
 		Networks: t.networks.list[1:], ArchivedNetworks: maps.Clone(t.networks.archived),
-		Widths: t.widths, Routes: t.routes.records, Readiness: t.readiness.all,
+		Widths: t.widths, Routes: t.routes.records, RouteClaims: t.routes.claims, Readiness: t.readiness.all,
 		Horizon: t.horizon, Expired: t.expired, Forgotten: t.forgotten, FirstHorizon: t.firstHorizon, Cuts: t.cuts, Events: uint32(len(s.events)),
 	}
 	pages := make([]*NamePage, header.Services/PageNames+1)
@@ -119,7 +120,7 @@ func (t *Table) Restore(r io.Reader) error {
 
 func (h *snapshotHeader) contents(in *bufio.Reader) (contents, error) {
 	c := contents{
-		widths: h.Widths, routes: newRouteTable(h.Routes...), readiness: newReadinessTable(h.Readiness),
+		widths: h.Widths, routes: newRouteTable(h.Routes, h.RouteClaims), readiness: newReadinessTable(h.Readiness),
 		conflicts: map[address.Address][]conflictSpan{},
 		horizon:   h.Horizon, expired: h.Expired, forgotten: h.Forgotten, firstHorizon: h.FirstHorizon,
 		cuts: h.Cuts, unsurveyed: h.Unsurveyed, reclaimed: h.Reclaimed,

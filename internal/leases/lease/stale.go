@@ -46,7 +46,7 @@ func (t *Table) oneOf(names []string) func(sourceID) bool {
 func (t *Table) NewListing(awaited []string) Listing {
 	isAwaited, theirs := t.oneOf(awaited), map[hop.ServiceID]bool{}
 	for i := range t.store.events {
-		if e := &t.store.events[i]; e.party.Middlebox() && (e.source == unknownSource || isAwaited(e.source)) {
+		if e := &t.store.events[i]; e.party.Middlebox() && !e.is(isClaim) && (e.source == unknownSource || isAwaited(e.source)) {
 			theirs[e.party.Service()] = true
 		}
 	}
@@ -172,19 +172,19 @@ func (t *Table) releaseStale(at Position, listed Listing, source sourceID, other
 func (t *Table) releaseUnsound(at Position, listed Listing, source sourceID, others func(sourceID) bool, end hop.Time, doubted func(copies []record) bool) Listing {
 	var releases []record
 	spared, endsLater := Listing{}, listed != nil && !t.Replaying
-	for records := range t.recordsWhere(func(e *event) bool { return e.source == source && !e.is(isRelease) }) {
-		claims := appendClaims(make([]claim, 0, usualEvents), records)
-		sound, made := listed.sound(records, claims, source, others, end, spared), map[eventKey]bool{}
-		var standing map[listedOwner][]claim
+	for records := range t.recordsWhere(func(e *event) bool { return e.source == source && !e.is(isRelease|isClaim) }) {
+		tenures := appendTenures(make([]tenure, 0, usualEvents), records)
+		sound, made := listed.sound(records, tenures, source, others, end, spared), map[eventKey]bool{}
+		var standing map[listedOwner][]tenure
 		if !t.Replaying {
 			standing = listed.alone(records, source)
 		}
-		for _, c := range claims {
+		for _, c := range tenures {
 			r, from := &records[c.first], max(end, c.from)
 			if from >= c.until || listed[r.fingerprint()] || !doubted(copiesOf(records, c)) {
 				continue
 			}
-			spares := func(o claim) bool { return o.from <= from && from < o.until }
+			spares := func(o tenure) bool { return o.from <= from && from < o.until }
 			if slices.ContainsFunc(standing[listedOwner{string(r.workload), r.party}], spares) {
 				continue // It only renews a listed lease, which it has ended.
 			}
@@ -202,11 +202,11 @@ func (t *Table) releaseUnsound(at Position, listed Listing, source sourceID, oth
 	return spared
 }
 
-// sound returns, by workload, the claims that outlast end and are listed or sent by others. A release ends all of its
+// sound returns, by workload, the tenures that outlast end and are listed or sent by others. A release ends all of its
 // workload's acquires, the sound ones too. It adds to spared those that the source has sent and left out.
-func (l Listing) sound(records []record, claims []claim, source sourceID, others func(sourceID) bool, end hop.Time, spared Listing) map[string][]claim {
-	sound, isOwn := map[string][]claim{}, func(s sourceID) bool { return s == source }
-	for _, c := range claims {
+func (l Listing) sound(records []record, tenures []tenure, source sourceID, others func(sourceID) bool, end hop.Time, spared Listing) map[string][]tenure {
+	sound, isOwn := map[string][]tenure{}, func(s sourceID) bool { return s == source }
+	for _, c := range tenures {
 		if r := &records[c.first]; end < c.until && (l[r.fingerprint()] || sentBy(copiesOf(records, c), others)) {
 			sound[string(r.workload)] = append(sound[string(r.workload)], c)
 			own := *r
@@ -218,14 +218,14 @@ func (l Listing) sound(records []record, claims []claim, source sourceID, others
 	return sound
 }
 
-// soundUntil returns the first instant from a time on at which none of some claims holds.
-func soundUntil(claims []claim, at hop.Time) hop.Time {
+// soundUntil returns the first instant from a time on at which none of some tenures holds.
+func soundUntil(tenures []tenure, at hop.Time) hop.Time {
 	for {
-		i := slices.IndexFunc(claims, func(c claim) bool { return c.from <= at && at < c.until })
+		i := slices.IndexFunc(tenures, func(c tenure) bool { return c.from <= at && at < c.until })
 		if i < 0 {
 			return at
 		}
-		at = claims[i].until
+		at = tenures[i].until
 	}
 }
 
@@ -234,21 +234,21 @@ type listedOwner struct {
 	party    hop.Party
 }
 
-// alone returns the claims that a source's listed acquires would make without those that it has left out.
-func (l Listing) alone(records []record, source sourceID) map[listedOwner][]claim {
-	own := func(r record) bool { return !r.is(isRelease) && r.source == source }
+// alone returns the tenures that a source's listed acquires would make without those that it has left out.
+func (l Listing) alone(records []record, source sourceID) map[listedOwner][]tenure {
+	own := func(r record) bool { return !r.is(isRelease|isClaim) && r.source == source }
 	leftOut := func(r record) bool { return own(r) && !l[r.fingerprint()] }
 	if !slices.ContainsFunc(records, leftOut) {
 		return nil
 	}
-	kept, claims := slices.DeleteFunc(slices.Clone(records), leftOut), map[listedOwner][]claim{}
-	for _, c := range appendClaims(nil, kept) {
+	kept, tenures := slices.DeleteFunc(slices.Clone(records), leftOut), map[listedOwner][]tenure{}
+	for _, c := range appendTenures(nil, kept) {
 		if r := &kept[c.record]; own(*r) {
 			owner := listedOwner{string(r.workload), r.party}
-			claims[owner] = append(claims[owner], c)
+			tenures[owner] = append(tenures[owner], c)
 		}
 	}
-	return claims
+	return tenures
 }
 
 // removeStaleRoutes removes each from a time on, or just after its own, as release 0.4.0 did.
@@ -278,10 +278,10 @@ func (t *Table) Doubt(listed Listing, source string, awaited []string, vouchers 
 		return r.source == unknownSource || ok && !leftOut[r.fingerprint()]
 	}
 	theirs, own, others := t.middleboxesOf(id), Listing{}, Listing{}
-	for records := range t.recordsWhere(func(e *event) bool { return e.source == id || e.source == unknownSource }) {
+	for records := range t.recordsWhere(func(e *event) bool { return (e.source == id || e.source == unknownSource) && !e.is(isClaim) }) {
 		for i := range records {
 			switch r := &records[i]; {
-			case r.is(isRelease):
+			case r.is(isRelease | isClaim):
 			case r.source == id:
 				own[r.fingerprint()] = true
 				delete(listed, r.copyFingerprint())
@@ -322,7 +322,7 @@ func (t *Table) Excuse(listed Listing, source string) {
 func (t *Table) middleboxesOf(source sourceID) map[hop.ServiceID]bool {
 	theirs := map[hop.ServiceID]bool{}
 	for i := range t.store.events {
-		if e := &t.store.events[i]; e.source == source && e.party.Middlebox() {
+		if e := &t.store.events[i]; e.source == source && e.party.Middlebox() && !e.is(isClaim) {
 			theirs[e.party.Service()] = true
 		}
 	}

@@ -45,16 +45,25 @@ type instant struct {
 type standing struct {
 	plain    instant
 	promised map[sourceID]*instant
-	// routes counts the copies that stand, and ties the instants at which one meets a removal.
+	// routes counts the copies that stand and the claims that are possible, and ties the instants at which one meets a removal.
 	routes map[Route]int
 	ties   int
+	// unsure counts the claims that are possible and not sure.
+	unsure int
 }
 
 func (i *instant) tied() int { return int(bit(i.removed && len(i.copies) > 0)) }
 
-func (s *standing) take(r *routeRecord) {
+func (s *standing) take(step *routeStep) {
 	if s.promised == nil {
 		s.promised, s.routes = map[sourceID]*instant{}, map[Route]int{}
+	}
+	r := &step.routeRecord
+	if step.ofClaim {
+		s.takeInto(&s.plain, &routeRecord{routeCopy: routeCopy{Event: r.Event, Promised: true}}, false)
+		s.count(r.Event.Route, step.possible)
+		s.unsure += step.possible - step.sure
+		return
 	}
 	if s.promised[r.Source] == nil {
 		s.promised[r.Source] = new(instant)
@@ -82,7 +91,7 @@ func (s *standing) takeInto(i *instant, r *routeRecord, belongs bool) {
 			i.copies = map[routeCopy]bool{}
 		}
 		i.copies[r.routeCopy] = true
-		s.routes[r.Event.Route]++
+		s.count(r.Event.Route, 1)
 	}
 	s.ties += i.tied()
 }
@@ -92,8 +101,12 @@ func (s *standing) drop(i *instant, c routeCopy) {
 		return
 	}
 	delete(i.copies, c)
-	if s.routes[c.Event.Route]--; s.routes[c.Event.Route] == 0 {
-		delete(s.routes, c.Event.Route)
+	s.count(c.Event.Route, -1)
+}
+
+func (s *standing) count(r Route, more int) {
+	if s.routes[r] += more; s.routes[r] == 0 {
+		delete(s.routes, r)
 	}
 }
 
@@ -101,8 +114,10 @@ func (s *standing) drop(i *instant, c routeCopy) {
 func (s *standing) span(r *routeRecord) RouteSpan {
 	span := RouteSpan{From: r.From, Route: Route{Service: r.Event.Route.Service, Port: r.Event.Route.Port}}
 	if span.Disputed = len(s.routes) > 1 || s.ties > 0; !span.Disputed {
-		for route := range s.routes {
-			span.Route, span.Disputed = route, route.Backend == hop.Unattributed
+		for route, count := range s.routes {
+			if span.Disputed = route.Backend == hop.Unattributed || count == s.unsure; !span.Disputed {
+				span.Route = route
+			}
 		}
 	}
 	return span

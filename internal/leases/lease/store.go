@@ -15,7 +15,7 @@ import (
 type event struct {
 	fact
 	at Position
-	// text is an offset in store.text, then the lengths of the workload and of the labels
+	// text is an offset in store.text, then the lengths of the workload and of the details
 	// that lie there, in lengthBits each. A harmless record's verdict follows them.
 	text uint64
 	// previous refers to the address's event before this one.
@@ -33,7 +33,7 @@ const (
 // A ref is an index in store.events plus one. Zero refers to nothing.
 type ref uint32
 
-// A store holds acquires and releases in position order. Its events and text are
+// A store holds acquires, releases and revisions of claims in position order. Its events and text are
 // only ever appended to, so a copy of the store can read those without a lock.
 // Archiving builds a new store.
 type store struct {
@@ -140,15 +140,15 @@ func (s *store) count(e *event) {
 
 func (s *store) addText(r *record) uint64 {
 	offset := uint64(len(s.text))
-	s.text = append(append(s.text, r.workload...), r.labels...)
+	s.text = append(append(s.text, r.workload...), r.details...)
 	if r.is(harmless) {
 		s.text = binary.LittleEndian.AppendUint64(s.text, uint64(r.verdict))
 	}
-	return (offset<<lengthBits|uint64(len(r.workload)))<<lengthBits | uint64(len(r.labels))
+	return (offset<<lengthBits|uint64(len(r.workload)))<<lengthBits | uint64(len(r.details))
 }
 
 func (r *record) textBytes() int {
-	return len(r.workload) + len(r.labels) + verdictBytes*int(bit(r.is(harmless)))
+	return len(r.workload) + len(r.details) + verdictBytes*int(bit(r.is(harmless)))
 }
 
 func (s *store) event(i ref) *event { return &s.events[i-1] }
@@ -226,10 +226,13 @@ func hashAddress(a address.Address) uint32 {
 	return uint32(mix(ip, uint64(a.Network)<<16|uint64(a.HostBits)))
 }
 
-// hash and fingerprint are the same for copies of one event.
+// hash and fingerprint are the same for copies of one event, and for revisions of one claim.
 func (r *record) hash() uint32 { return uint32(r.fingerprint()) }
 
 func (r *record) fingerprint() uint64 {
+	if r.is(isClaim) {
+		return mix(mix(uint64(hashAddress(r.addr))<<32|uint64(r.source), xxhash.Sum64(r.claimID())), xxhash.Sum64(r.workload))
+	}
 	return mix(mix(uint64(hashAddress(r.addr))<<32|uint64(r.party), uint64(r.time)), xxhash.Sum64(r.workload))
 }
 

@@ -49,7 +49,7 @@ func (t *Table) surveySegment(s *segment, until []hour) error {
 		}
 	}
 	flush := func() {
-		for _, c := range appendClaims(nil, group) {
+		for _, c := range appendTenures(nil, group) {
 			note(&group[c.first], c.until)
 		}
 		group = group[:0]

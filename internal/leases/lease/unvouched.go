@@ -41,12 +41,12 @@ func (r *record) isRival() bool {
 // held yields the copies of each named acquire that holds at a time or later, and its end.
 func (t *Table) held(at hop.Time, wanted func(*event) bool) iter.Seq2[[]record, hop.Time] {
 	return func(yield func([]record, hop.Time) bool) {
-		for records := range t.recordsWhere(func(e *event) bool { return !e.is(isRelease) && wanted(e) }) {
-			claims := appendClaims(make([]claim, 0, usualEvents), records)
-			for i := 0; i < len(claims); {
-				c := claims[i]
-				for ; i < len(claims) && claims[i].first == c.first; i++ {
-					c.until = max(c.until, claims[i].until)
+		for records := range t.recordsWhere(func(e *event) bool { return !e.is(isRelease|isClaim) && wanted(e) }) {
+			tenures := appendTenures(make([]tenure, 0, usualEvents), records)
+			for i := 0; i < len(tenures); {
+				c := tenures[i]
+				for ; i < len(tenures) && tenures[i].first == c.first; i++ {
+					c.until = max(c.until, tenures[i].until)
 				}
 				if c.until > at && records[c.first].party != 0 && !yield(copiesOf(records, c), c.until) {
 					return
@@ -56,8 +56,8 @@ func (t *Table) held(at hop.Time, wanted func(*event) bool) iter.Seq2[[]record, 
 	}
 }
 
-// copiesOf returns the copies of a claim's acquire.
-func copiesOf(records []record, c claim) []record {
+// copiesOf returns the copies of a tenure's acquire.
+func copiesOf(records []record, c tenure) []record {
 	end := int(c.first)
 	for end < len(records) && sameEvent(&records[end], &records[c.first]) {
 		end++
@@ -74,17 +74,17 @@ func sentBy(copies []record, match func(sourceID) bool) bool {
 func (t *Table) Unvouched(former, listed Listing, awaited []string, from hop.Time) Listing {
 	unvouched, isAwaited := Listing{}, t.oneOf(awaited)
 	isOthers := func(s sourceID) bool { return !isAwaited(s) && (s != unknownSource || listed == nil) }
-	leases, owners := t.held(from, func(e *event) bool { return isOthers(e.source) }), map[eventKey][]claim{}
+	leases, owners := t.held(from, func(e *event) bool { return isOthers(e.source) }), map[eventKey][]tenure{}
 	ownerOf := func(r *record) eventKey { return eventKey{addr: r.addr, party: r.party, workload: string(r.workload)} }
 	for copies, until := range leases {
 		if r := &copies[0]; sentBy(copies, isAwaited) {
-			owners[ownerOf(r)] = append(owners[ownerOf(r)], claim{from: max(from, r.from), until: until})
+			owners[ownerOf(r)] = append(owners[ownerOf(r)], tenure{from: max(from, r.from), until: until})
 		}
 	}
 	for copies, until := range leases {
 		r := &copies[0]
 		// An awaited source gives it the same owner throughout, and the release of that lease would end this one too.
-		decides := func(o claim) bool { return o.from == max(from, r.from) && o.until >= until }
+		decides := func(o tenure) bool { return o.from == max(from, r.from) && o.until >= until }
 		if sentBy(copies, isOthers) && !sentBy(copies, isAwaited) && (former[r.fingerprint()] || !slices.ContainsFunc(owners[ownerOf(r)], decides)) {
 			unvouched[r.fingerprint()], unvouched[r.tenantKey()] = true, true
 		}
@@ -327,7 +327,7 @@ func (t *Table) lifts(events []record, fixedBefore hop.Time) (releases []record)
 // appendLifts appends those among one address's records. byRival has the events under their rivalName.
 func appendLifts(dst, records []record, byRival map[string][]record, fixedBefore hop.Time) []record {
 	slices.SortFunc(records, record.compare)
-	for _, c := range appendClaims(make([]claim, 0, usualEvents), records) {
+	for _, c := range appendTenures(make([]tenure, 0, usualEvents), records) {
 		rival, end := &records[c.first], c.until
 		events := byRival[string(rival.workload[:bytes.LastIndexByte(rival.workload, '-')+1])]
 		for i := range events {
@@ -345,7 +345,7 @@ func appendLifts(dst, records []record, byRival map[string][]record, fixedBefore
 // StillUnvouched returns those of the unvouched leases and routes that hold at a time or later.
 func (t *Table) StillUnvouched(unvouched Listing, at hop.Time) (Listing, map[Held]bool) {
 	still, held, names := Listing{}, map[Held]bool{}, t.Names()
-	if len(unvouched) == 0 {
+	if t.noteUnvouchedClaims(held, at); len(unvouched) == 0 {
 		return still, held
 	}
 	for copies := range t.held(at, func(e *event) bool { return e.party == 0 }) { // Where a rival is.

@@ -74,7 +74,7 @@ func releasedAt(records []record, at hop.Time, sources func(sourceID) bool) bool
 func (t *Table) Rivals(req *api.LeaseRequest) (rivals []api.Event) {
 	t.eachAsked(req, func(p netip.Prefix, records []record, known *dictionary) {
 		isOwn, previous := func(s sourceID) bool { return known.sources.name(s) == req.Source }, int32(-1)
-		for _, c := range appendClaims(make([]claim, 0, usualEvents), records) {
+		for _, c := range appendTenures(make([]tenure, 0, usualEvents), records) {
 			if c.until != hop.Forever || c.first == previous || sentBy(copiesOf(records, c), isOwn) || len(rivals) == api.MaxEvents {
 				continue
 			}

@@ -29,7 +29,7 @@ func (t *Table) Holders(a address.Address, from, to hop.Time) ([]Holder, error) 
 	// A sole owner is known to its first instant once its acquire is: the archive
 	// after that holds its rivals. A gap may go back to any earlier lease.
 	if i := slices.IndexFunc(holders, func(h Holder) bool { return h.Until > from }); i >= 0 {
-		if since := holders[i].Acquired; since < min(from, t.Horizon()) {
+		if since := min(holders[i].Acquired, holders[i].From); since < min(from, t.Horizon()) {
 			holders, err = t.holdersSince(a, since)
 		}
 	}
@@ -81,13 +81,20 @@ func (d *dictionary) describe(a address.Address, f finding, records []record) Ho
 	switch party := f.party(records); {
 	case f.owner == twoClaims:
 		h.Reason, h.Sources = TwoClaims, d.rivalNames(f.rivals)
+	case f.owner == unsure:
+		h.Reason = Unsure
 	case party.Service() != hop.Unattributed:
 		owner := &records[f.owner]
 		h.Service, h.Role = d.services.Name(party.Service()), party.Role()
 		h.Workload, h.Acquired = string(owner.workload), owner.time
+		if owner.is(isClaim) {
+			h.Name, h.Node = unpackLabels(owner.labels())
+			h.Acquired = new(owner.terms()).rank()
+			break
+		}
 		// Where copies differ in a label, the greatest wins, so their order doesn't matter.
 		for i := int(f.owner); i < len(records) && sameEvent(owner, &records[i]); i++ {
-			name, node := unpackLabels(records[i].labels)
+			name, node := unpackLabels(records[i].labels())
 			h.Name, h.Node = max(h.Name, name), max(h.Node, node)
 		}
 	case f.owner == nobody || f.vacated:

@@ -8,28 +8,28 @@ import (
 	"sort"
 )
 
-// witnesses finds, among any number of claims that hold, a few that give the same owner and rivals.
+// witnesses finds, among any number of tenures that hold, a few that give the same owner and rivals.
 type witnesses struct {
-	claims  []claim
+	tenures []tenure
 	records []record
 	// byAcquire has the latest acquire of the last workload first. The others start at the lowest source.
 	byAcquire, promises, bySource ranking
 }
 
-func newWitnesses(claims []claim, records []record, holding []int32) *witnesses {
-	w := &witnesses{claims: slices.Clone(claims), records: slices.Clone(records)} // Or the caller's would be on the heap.
-	w.byAcquire, w.bySource = newRanking(len(claims), w.compareAcquires), newRanking(len(claims), w.compareOwners)
-	w.promises = newRanking(len(claims), func(a, b int32) int { return cmp.Or(w.compareSources(a, b), compareEvents(w.record(a), w.record(b))) })
+func newWitnesses(tenures []tenure, records []record, holding []int32) *witnesses {
+	w := &witnesses{tenures: slices.Clone(tenures), records: slices.Clone(records)} // Or the caller's would be on the heap.
+	w.byAcquire, w.bySource = newRanking(len(tenures), w.compareAcquires), newRanking(len(tenures), w.compareOwners)
+	w.promises = newRanking(len(tenures), func(a, b int32) int { return cmp.Or(w.compareSources(a, b), compareEvents(w.record(a), w.record(b))) })
 	for _, i := range holding {
 		w.set(i, true)
 	}
 	return w
 }
 
-func (w *witnesses) record(i int32) *record { return &w.records[w.claims[i].record] }
+func (w *witnesses) record(i int32) *record { return &w.records[w.tenures[i].record] }
 
 func (w *witnesses) compareAcquires(a, b int32) int {
-	return cmp.Compare(w.claims[b].first, w.claims[a].first)
+	return cmp.Compare(w.tenures[b].first, w.tenures[a].first)
 }
 
 func (w *witnesses) compareWorkloads(a, b int32) int {
@@ -47,17 +47,17 @@ func (w *witnesses) compareOwners(a, b int32) int {
 func (w *witnesses) set(i int32, holds bool) {
 	w.byAcquire.set(i, holds)
 	w.bySource.set(i, holds)
-	w.promises.set(i, holds && w.claims[i].promised)
+	w.promises.set(i, holds && w.tenures[i].promised)
 }
 
-// appendTo appends the claims that ownerAmong and rivalsAmong need. Some claim must hold.
+// appendTo appends the tenures that ownerAmong and rivalsAmong need. Some tenure must hold.
 func (w *witnesses) appendTo(dst []int32) []int32 {
 	latest, promise := w.byAcquire.from(0), w.promises.from(0)
 	dst = append(dst, latest, w.byAcquire.after(latest, w.compareAcquires), w.byAcquire.after(latest, w.compareWorkloads), promise, w.rivalOf(promise))
 	return slices.DeleteFunc(dst, func(i int32) bool { return i == none })
 }
 
-// rivalOf returns a claim of the lowest other source that is for another owner.
+// rivalOf returns a tenure of the lowest other source that is for another owner.
 func (w *witnesses) rivalOf(promise int32) int32 {
 	for i := w.bySource.from(0); i != none && promise != none; {
 		switch {
@@ -72,10 +72,10 @@ func (w *witnesses) rivalOf(promise int32) int32 {
 	return none
 }
 
-// none stands for no claim, and ranks after all.
+// none stands for no tenure, and ranks after all.
 const none = math.MaxInt32
 
-// A ranking is a set of claims in some order.
+// A ranking is a set of tenures in some order.
 type ranking struct {
 	sorted, rank []int32
 	// least is a binary tree whose second half has the members' ranks. Each node is the lesser of its two.
@@ -116,7 +116,7 @@ func (r *ranking) from(rank int) int32 {
 	return r.sorted[found]
 }
 
-// after returns the first member that is greater than a claim, by an order that agrees with the ranking's.
+// after returns the first member that is greater than a tenure, by an order that agrees with the ranking's.
 func (r *ranking) after(i int32, compare func(a, b int32) int) int32 {
 	return r.from(sort.Search(len(r.sorted), func(rank int) bool { return compare(r.sorted[rank], i) > 0 }))
 }

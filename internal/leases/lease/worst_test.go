@@ -173,10 +173,10 @@ func TestWitnessesDecideAsAllTheClaimsDo(t *testing.T) {
 			}}
 		}
 		slices.SortFunc(records, record.compare)
-		claims := appendClaims(nil, records)
-		w, holding := newWitnesses(claims, records, nil), []int32{}
-		for range 100 * min(1, len(claims)) {
-			i := random.Int32N(int32(len(claims)))
+		tenures := appendTenures(nil, records)
+		w, holding := newWitnesses(tenures, records, nil), []int32{}
+		for range 100 * min(1, len(tenures)) {
+			i := random.Int32N(int32(len(tenures)))
 			at := slices.Index(holding, i)
 			if w.set(i, at < 0); at < 0 {
 				holding = append(holding, i)
@@ -184,8 +184,8 @@ func TestWitnessesDecideAsAllTheClaimsDo(t *testing.T) {
 				continue
 			}
 			few := w.appendTo(nil)
-			if ownerAmong(few, claims, records) != ownerAmong(holding, claims, records) || rivalsAmong(few, claims, records) != rivalsAmong(holding, claims, records) {
-				t.Fatalf("seed %d: the claims %v decide otherwise than %v", seed, few, holding)
+			if ownerAmong(few, tenures, records) != ownerAmong(holding, tenures, records) || rivalsAmong(few, tenures, records) != rivalsAmong(holding, tenures, records) {
+				t.Fatalf("seed %d: the tenures %v decide otherwise than %v", seed, few, holding)
 			}
 		}
 	}

@@ -55,7 +55,9 @@ func decodeLeases(data []byte) (*api.LeaseRequest, *api.Error) {
 	var in struct {
 		api.LeaseRequest
 		Events records[api.Event] `json:"events"`
+		Claims records[api.Claim] `json:"claims"`
 	}
+	in.Claims.read = readClaim
 	in.Events = records[api.Event]{read: readEvent, room: min(len(data)/eventJSONBytes, api.MaxEvents)}
 	if err := decode(data, &in, api.MaxEvents); err != nil {
 		return nil, err
@@ -63,7 +65,7 @@ func decodeLeases(data []byte) (*api.LeaseRequest, *api.Error) {
 	if err := in.Events.checkSpelling(data, &in); err != nil {
 		return nil, err
 	}
-	in.LeaseRequest.Events = in.Events.list
+	in.LeaseRequest.Events, in.LeaseRequest.Claims = in.Events.list, in.Claims.list
 	return &in.LeaseRequest, in.Check()
 }
 
@@ -187,6 +189,20 @@ func readEvent(d *jsontext.Decoder, e *api.Event) error {
 		*fields
 		Address eventAddress `json:"address"`
 	}{(*fields)(e), eventAddress{e}})
+}
+
+// readClaim is readEvent for a claim. It refuses unknown fields, since a misspelt period would retract or prolong the claim.
+func readClaim(d *jsontext.Decoder, c *api.Claim) error {
+	type fields api.Claim
+	var place api.Event
+	err := json.UnmarshalDecode(d, &struct {
+		*fields
+		Address eventAddress `json:"address"`
+	}{(*fields)(c), eventAddress{&place}}, json.RejectUnknownMembers(true))
+	if c.Address = place.Prefix; err == nil && place.Address.IsValid() {
+		c.Address, err = api.ParseRange(place.Address.String())
+	}
+	return err
 }
 
 type eventAddress struct{ event *api.Event }

@@ -6,7 +6,7 @@ declare namespace api {
   type Likely = "real" | "ghost";
   type Character = "in_character" | "new_service" | "in_range" | "out_of_character" | "released" | "unclear";
   type By = "workload" | "node" | "port" | "address";
-  type Reason = "never_leased" | "between_tenants" | "two_claims" | "reserved";
+  type Reason = "never_leased" | "between_tenants" | "two_claims" | "unsure" | "reserved";
 
   interface Warning { code: string; message: string }
   interface Window { start: string; end: string; state: WindowState; unwatched?: boolean; notices: Warning[] }

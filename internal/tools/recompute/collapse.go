@@ -69,21 +69,23 @@ func (c collapser) follow(h wireHop) Edge {
 
 // routed returns where a route leads, if it is the same all through the window.
 func (c collapser) routed(from stop) (stop, bool) {
-	events := c.routes[listener{from.service, from.port}]
-	backend := routeAt(events, c.start)
+	at := listener{from.service, from.port}
+	events, claims := c.routes[at], c.routeClaims[at]
+	backend, instants := routeAt(events, claims, c.start), claims.instants()
 	for _, e := range events {
-		for _, t := range []time.Time{e.from, e.retired} {
-			if t.After(c.start) && t.Before(c.end) && routeAt(events, t) != backend {
-				return stop{}, false
-			}
+		instants = append(instants, e.from.UnixNano(), nanosOr(e.retired, never))
+	}
+	for _, n := range instants {
+		if t := time.Unix(0, n); t.After(c.start) && t.Before(c.end) && routeAt(events, claims, t) != backend {
+			return stop{}, false
 		}
 	}
 	return stop{party{backend.service, c.role(backend.service)}, backend.port}, backend.service != ""
 }
 
 // routeAt returns the backend at t, or the zero listener if there is none.
-func routeAt(events []route, t time.Time) listener {
-	var latest time.Time
+func routeAt(events []route, claims revisions, t time.Time) listener {
+	latest := time.Unix(0, claims.latestStart(t.UnixNano()))
 	ownLatest := map[string]time.Time{}
 	counting := slices.DeleteFunc(slices.Clone(events), func(e route) bool { return e.from.After(t) })
 	for _, e := range counting {
@@ -103,7 +105,11 @@ func routeAt(events []route, t time.Time) listener {
 		}
 		backends[listener{e.Backend, e.BackendPort}] = true
 	}
-	if len(backends) != 1 {
+	sure := len(backends) > 0
+	for _, r := range claims.standing(t.UnixNano(), 0, 0) {
+		backends[r.backend], sure = true, sure || r.sure.has(t.UnixNano())
+	}
+	if len(backends) != 1 || !sure {
 		return listener{}
 	}
 	return slices.Collect(maps.Keys(backends))[0]

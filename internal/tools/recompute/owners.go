@@ -63,7 +63,8 @@ type Claim struct {
 
 // Claims returns the claims that decide who owns an address of a network at t: its
 // own, or else those of the longest prefix that covers it and has any. The address
-// has an owner only if there is exactly one. Claims completes the leases.
+// has an owner only if there is exactly one. Claims that agree count as one, and where none
+// is sure, api.Unattributed is a second. Claims completes the leases.
 func (m *Map) Claims(network string, address netip.Addr, t time.Time) []Claim {
 	m.LeasesComplete()
 	address = address.Unmap()
@@ -101,13 +102,17 @@ type leaseEvent struct {
 	from int64
 	// retired is when its source's retirement released it.
 	retired int64
+	// end is that of its term. Unless it is sighted, it ends the other copies too.
+	end     int64
+	sighted bool
 }
 
 const never = math.MaxInt64
 
-// A history is the acquires and releases of one place.
+// A history is the acquires, releases and claims of one place.
 type history struct {
-	events []leaseEvent
+	events    []leaseEvent
+	revisions revisions
 
 	// Claims change only at the instants, which are sorted. known[i] is nil until
 	// the claims from instants[i] on have been asked for.
@@ -117,8 +122,9 @@ type history struct {
 
 // complete is called once no more events or retirements will come.
 func (h *history) complete() {
+	h.instants = h.revisions.instants()
 	for _, e := range h.events {
-		h.instants = append(h.instants, e.from, e.retired)
+		h.instants = append(h.instants, e.from, e.retired, e.end)
 	}
 	slices.Sort(h.instants)
 	h.instants = slices.Clone(slices.Compact(h.instants))
@@ -163,29 +169,35 @@ func (h *history) claims(t int64) []Claim {
 	}
 
 	var holding []acquire
+	lastClaim := h.revisions.latestStart(t)
 	for a, sent := range copies {
 		releasedAt, released := lastRelease[a.Workload]
-		ended := lastAcquire > a.time
+		over := slices.ContainsFunc(sent, func(e leaseEvent) bool {
+			return e.end <= t && !e.sighted || released && (releasedAt > a.time || releasedAt == a.time && e.end == never)
+		})
+		ended := max(lastAcquire, lastClaim) > a.time || !slices.ContainsFunc(sent, func(e leaseEvent) bool { return t < e.end })
 		if slices.ContainsFunc(sent, func(e leaseEvent) bool { return e.untilReleased }) {
 			replaced := slices.ContainsFunc(sent, func(e leaseEvent) bool { return lastAcquireFrom[e.source] > a.time })
 			// A source's repeat does not undo its retirement.
 			retired := func(source string) bool {
 				return slices.ContainsFunc(sent, func(e leaseEvent) bool { return e.source == source && e.untilReleased && e.retired <= t })
 			}
-			vouchedFor := slices.ContainsFunc(sent, func(e leaseEvent) bool { return e.untilReleased && !retired(e.source) })
+			vouchedFor := slices.ContainsFunc(sent, func(e leaseEvent) bool { return e.untilReleased && t < e.end && !retired(e.source) })
 			ended = replaced || !vouchedFor
 		}
-		if !ended && (!released || releasedAt < a.time) {
+		if !ended && !over {
 			holding = append(holding, a)
 		}
 	}
 
 	// One workload is one claim, as its newest acquire describes it.
 	var claims []Claim
+	var lastHeld int64
 	for _, a := range holding {
+		lastHeld = max(lastHeld, a.time)
 		if !slices.ContainsFunc(holding, func(b acquire) bool { return b.Workload == a.Workload && b.time > a.time }) {
 			claims = append(claims, a.Claim)
 		}
 	}
-	return claims
+	return decide(claims, h.revisions.standing(t, lastAcquire, lastHeld), t)
 }

@@ -70,11 +70,12 @@ type scopedFlow struct {
 	scope api.Scope
 }
 
-// A Map collects flows and events, in any order but for Retire. It is not safe for concurrent use.
+// A Map collects flows and events, in any order but for Retire and all that concerns claims. It is not safe for concurrent use.
 type Map struct {
 	leases        map[place]*history
 	prefixLengths []int // Those that any lease has, longest first.
 	routes        map[listener][]route
+	routeClaims   map[listener]revisions
 	roles         map[party]time.Time // When each service first had each middlebox role.
 
 	leasesComplete bool
@@ -85,10 +86,11 @@ type Map struct {
 // New returns an empty map.
 func New() *Map {
 	return &Map{
-		leases: map[place]*history{},
-		routes: map[listener][]route{},
-		roles:  map[party]time.Time{},
-		hops:   tally{},
+		leases:      map[place]*history{},
+		routes:      map[listener][]route{},
+		routeClaims: map[listener]revisions{},
+		roles:       map[party]time.Time{},
+		hops:        tally{},
 	}
 }
 
@@ -111,28 +113,36 @@ func (m *Map) AddEventFrom(source string, scope api.Scope, e api.Event, effectiv
 		at := listener{e.Service, e.Port}
 		m.routes[at] = append(m.routes[at], route{Event: e, from: from, source: source})
 	case api.Acquire, api.Release:
-		at := placeOf(scope, e.Range())
-		if m.leases[at] == nil {
-			m.leases[at] = new(history)
-		}
-		m.leases[at].events = append(m.leases[at].events, leaseEvent{
+		h := m.historyOf(placeOf(scope, e.Range()))
+		h.events = append(h.events, leaseEvent{
 			Claim: Claim{e.Workload, e.Service, e.Role}, source: source, release: e.Kind == api.Release, untilReleased: e.UntilReleased,
-			time: e.Time.UnixNano(), from: from.UnixNano(), retired: never,
+			time: e.Time.UnixNano(), from: from.UnixNano(), retired: never, end: nanosOr(e.End, never), sighted: e.Sighted,
 		})
 	}
-	if p := (party{e.Service, e.Role}); e.Kind == api.Acquire && p.middlebox() {
-		if first, seen := m.roles[p]; !seen || from.Before(first) {
-			m.roles[p] = from
-		}
+	if e.Kind == api.Acquire {
+		m.noteRole(party{e.Service, e.Role}, from)
 	}
 }
 
-// Retire says that a lease source was retired at that progress. That releases the
+func (m *Map) historyOf(at place) *history {
+	if m.leases[at] == nil {
+		m.leases[at] = new(history)
+	}
+	return m.leases[at]
+}
+
+func (m *Map) noteRole(p party, from time.Time) {
+	if first, seen := m.roles[p]; p.middlebox() && (!seen || from.Before(first)) {
+		m.roles[p] = from
+	}
+}
+
+// Retire says that a lease source was retired at that progress. That ends its claims, and releases the
 // until_released leases and routes that it has sent so far, unless another source sent them as
 // such too. So it must come after those events, and before any that the source sent
 // later. effectiveFrom is as for an event.
 func (m *Map) Retire(source string, progress, effectiveFrom time.Time) {
-	m.mustTakeEvents()
+	m.revise(source, effectiveFrom, func(r revision) revisions { return revisions{r.until(nanosOr(progress, 0))} })
 	for _, events := range m.routes {
 		for i := range events {
 			if e := &events[i]; e.source == source && e.UntilReleased && e.retired.IsZero() {

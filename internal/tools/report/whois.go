@@ -109,6 +109,8 @@ func reason(r api.Reason) string {
 		return "between tenants"
 	case api.TwoClaims:
 		return "two workloads claimed it at once"
+	case api.Unsure:
+		return "a workload may have had it, but no source is sure"
 	case api.Reserved:
 		return "no lease of its own, and its range is kept unnamed"
 	}

@@ -70,6 +70,7 @@ export const reasons = {
   never_leased: "never leased",
   between_tenants: "between tenants",
   two_claims: "two workloads claimed it at once",
+  unsure: "a workload may have had it, but no source is sure",
   reserved: "no lease of its own, and its range is kept unnamed",
 };
 

@@ -1,0 +1,107 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// A ClaimSource sends the claims of one source. It is not safe for concurrent use.
+//
+// Call Open whenever IsOpen is false, and then Send all the source's claims. After that, Send
+// only those that change. Windows settle only as the source states progress, so call Send every
+// few seconds even with no claims, and Close when there will be no more.
+type ClaimSource struct {
+	// Scope and Instance go in each request. Set them before Open.
+	Scope    api.Scope
+	Instance string
+	// Probes goes in each request of an epoch while it is set.
+	Probes []api.ExpectedProbe
+
+	client *Client
+	name   string
+	// run names the Open that has yet to be answered, so that all tries at it open one epoch.
+	run string
+	// epoch is 0 while none is open, and revision counts the epoch's requests.
+	epoch, revision uint64
+}
+
+// NewClaimSource returns the sender for a source of claims.
+func (c *Client) NewClaimSource(name string) *ClaimSource {
+	return &ClaimSource{client: c, name: name}
+}
+
+// IsOpen reports whether the source has an epoch. It loses that when Send or Close fails with
+// api.CodeStaleEpoch: the source was retired or opened elsewhere, or the cluster was restored or is another.
+func (s *ClaimSource) IsOpen() bool { return s.epoch != 0 }
+
+// Open begins an epoch, and with it a listing. Settling waits until Send states progress, which ends the
+// listing. What the source said before, and has not sent again by then, is sure only up to the answer's Progress.
+func (s *ClaimSource) Open(ctx context.Context) (api.LeaseResponse, error) {
+	if s.epoch, s.revision = 0, 0; s.run == "" {
+		s.run = rand.Text()[:16]
+	}
+	answer, err := s.client.SendLeases(ctx, api.LeaseRequest{Source: s.name, Instance: s.Instance, Open: true, Run: s.run, Clock: time.Now()})
+	if err == nil || api.CodeOf(err) == api.CodeStaleEpoch {
+		s.epoch, s.run = answer.Epoch, ""
+	}
+	return answer, err
+}
+
+// Send sends any number of claims, and of events on readiness. It then states that the source has
+// sent all that it knows of the time before completeBefore, unless that is zero. After an error, some
+// of them may have been taken: send them all again, as they stand by then.
+func (s *ClaimSource) Send(ctx context.Context, claims []api.Claim, events []api.Event, completeBefore time.Time) (api.LeaseResponse, error) {
+	var lateClaims, lateEvents []api.TooLate
+	for sent := 0; ; sent += leaseChunk {
+		req := api.LeaseRequest{Claims: chunkAt(claims, sent), Events: chunkAt(events, sent)}
+		done := sent+leaseChunk >= max(len(claims), len(events))
+		if done {
+			req.CompleteBefore = completeBefore
+		}
+		answer, err := s.post(ctx, req)
+		lateClaims, lateEvents = appendShifted(lateClaims, answer.TooLateClaims, sent), appendShifted(lateEvents, answer.TooLate, sent)
+		if err != nil || done {
+			answer.TooLateClaims, answer.TooLate = lateClaims, lateEvents
+			return answer, err
+		}
+	}
+}
+
+// Close ends the epoch, its listing, and the source's hold on the watermarks. The claims stand.
+func (s *ClaimSource) Close(ctx context.Context) error {
+	_, err := s.post(ctx, api.LeaseRequest{Last: true})
+	if err == nil {
+		s.epoch = 0
+	}
+	return err
+}
+
+func (s *ClaimSource) post(ctx context.Context, req api.LeaseRequest) (api.LeaseResponse, error) {
+	if !s.IsOpen() {
+		return api.LeaseResponse{}, api.Errorf(api.CodeStaleEpoch, "source %q has no epoch; call Open, and send all its claims", s.name)
+	}
+	s.revision++
+	req.Source, req.Scope, req.Instance, req.Clock = s.name, s.Scope, s.Instance, time.Now()
+	req.Epoch, req.Revision, req.Probes = s.epoch, s.revision, s.Probes
+	answer, err := s.client.SendLeases(ctx, req)
+	if api.CodeOf(err) == api.CodeStaleEpoch {
+		s.epoch = 0
+	}
+	return answer, err
+}
+
+func chunkAt[T any](all []T, first int) []T {
+	return all[min(first, len(all)):min(first+leaseChunk, len(all))]
+}
+
+// appendShifted appends the verdicts on a chunk, with indexes into the whole list.
+func appendShifted(dst, verdicts []api.TooLate, first int) []api.TooLate {
+	for _, v := range verdicts {
+		v.Index += first
+		dst = append(dst, v)
+	}
+	return dst
+}

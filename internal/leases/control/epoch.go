@@ -1,0 +1,109 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+// A sourceEpoch is one spell in which a source sends claims. It begins with a listing of them all.
+//
+// Invariant: while an epoch is open and its listing is complete, the table has every claim of the source
+// as that was last acknowledged. Whatever could break that closes the epoch: a restore, a retirement,
+// or another sender's opening. A request of a closed epoch changes nothing, so delayed ones need no other guard.
+type sourceEpoch struct {
+	// Number is the cluster's clock in microseconds at the opening, so that no other cluster gives the same.
+	Number uint64
+	Open   bool `cbor:",omitempty"`
+	// Revision is the greatest that has been taken.
+	Revision uint64 `cbor:",omitempty"`
+	// Runs has those that opened the last few epochs, and ends with this one's. Snapshots share it.
+	Runs []string
+	// Listed has the claims that have been sent, until the listing is complete.
+	Listed lease.Listing `cbor:",omitzero"`
+}
+
+// current returns the number of the open epoch, or 0.
+func (e *sourceEpoch) current() uint64 {
+	if !e.Open {
+		return 0
+	}
+	return e.Number
+}
+
+func (e *sourceEpoch) close() { e.Open, e.Listed = false, nil }
+
+// has reports whether a request belongs to the epoch, or repeats its opening.
+func (e *sourceEpoch) has(r *leaseRequest) bool {
+	return e.Number != 0 && (r.Epoch == e.Number || r.Open && r.Run == e.Runs[len(e.Runs)-1])
+}
+
+func (e *sourceEpoch) isEndedBy(r *leaseRequest) bool {
+	return r.Open && !slices.Contains(e.Runs, r.Run)
+}
+
+func (r *leaseRequest) inEpoch() bool { return r.Open || r.Epoch != 0 }
+
+// admitToEpoch returns the answer to a request that is to change nothing, or else nil.
+func (c *core) admitToEpoch(r *leaseRequest) *result {
+	var s leaseSource
+	if i, known := c.findSource(r.Source); known {
+		s = c.Sources[i]
+	}
+	switch e := &s.Epoch; {
+	case !r.inEpoch():
+	case e.isEndedBy(r) || e.has(r) && e.Listed != nil && r.Revision >= e.Revision:
+		r.Batch.VouchedBefore = max(s.reached(), 1)
+	case e.has(r) && !e.Open && r.Last && r.Revision == e.Revision && s.State == api.SourceEnded && !s.Unlisted:
+		return &result{} // It repeats the request that ended the source.
+	case !e.has(r) || !e.Open:
+		return &result{Refusal: errStaleEpoch(r.Source)}
+	case r.Revision < e.Revision:
+		return &result{Refusal: api.Errorf(api.CodeConflict, "revision %d has come after revision %d; send one request at a time", r.Revision, e.Revision)}
+	}
+	return nil
+}
+
+func errStaleEpoch(source string) *api.Error {
+	return api.Errorf(api.CodeStaleEpoch, "that epoch of source %q is over, or is another cluster's; open one with a new run, and send all its claims", source)
+}
+
+// followEpoch learns from a request of an epoch, once its claims are in the table.
+func (c *core) followEpoch(s *leaseSource, r *leaseRequest, newest hop.Time) {
+	e := &s.Epoch
+	if e.isEndedBy(r) {
+		s.Unlisted = false
+		c.doubt(s)
+		if c.Unvouched.Deferred {
+			c.unvouch()
+		}
+		runs := append(slices.Clone(e.Runs[max(0, len(e.Runs)+1-keptRuns):]), r.Run)
+		*e = sourceEpoch{Number: max(e.Number+1, uint64(time.Duration(r.Arrived).Microseconds())), Open: true, Runs: runs, Listed: lease.Listing{}}
+	}
+	if e.Revision = r.Revision; e.Listed != nil {
+		c.table.List(c.Listed, &r.Batch)
+		c.table.ListClaims(e.Listed, &r.Batch)
+		if r.CompleteBefore == 0 && !r.Last {
+			return
+		}
+		c.endListing(s, r)
+	}
+	s.Order.EndsAt = 0
+	s.Hear(progress.Request{Novelty: progress.FirstCopy, CompleteBefore: r.CompleteBefore, Newest: newest, Last: r.Last}, c.Uptime)
+	if r.Last {
+		e.close()
+	}
+}
+
+// endListing ends all that a stale source has left out. That may have ended at any time since its progress.
+func (c *core) endListing(s *leaseSource, r *leaseRequest) {
+	if s.Epoch.Number != 0 {
+		c.table.EndUnlisted(c.Position, s.Name, s.Epoch.Listed, s.reached(), r.Arrived, c.FixedBefore)
+		s.Epoch.Listed = nil
+	}
+	c.endStale(s, s.reached())
+}

@@ -1,0 +1,217 @@
+package control
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
+	"github.com/leasemap/leasemap/internal/tools/recompute"
+)
+
+// A claimer is a source of a generated fleet.
+type claimer struct {
+	name, run       string
+	epoch, revision uint64
+	// acknowledged has the claims that the epoch surely has. The source has forgotten the
+	// tenancies that began before forgotBefore and were over by forgotAt.
+	acknowledged           map[api.Claim]bool
+	forgotBefore, forgotAt int
+	// retired has the times for which an operator took its word away.
+	retired progress.Spans
+	leftAt  hop.Time
+}
+
+func between(seconds [2]int) api.Period {
+	if seconds[1] == lasting {
+		return api.Period{From: at(seconds[0])}
+	}
+	return api.Period{From: at(seconds[0]), Until: at(seconds[1])}
+}
+
+func (c *claimer) claims(fleet []tenancy, now int) (all []api.Claim) {
+	if c.name == "file" {
+		line := api.Claim{Address: netip.MustParsePrefix("10.0.0.0/24"), Workload: "office", Service: "office", Sure: api.Period{From: at(fleetStart)}}
+		all = append(all, line)
+		for n := byte(0); n < fleetAddresses; n += 2 {
+			line.Address, line.Service, line.Yields = api.Range(host(n)), fmt.Sprint("machine-", n), api.YieldMeanwhile
+			all = append(all, line)
+		}
+	}
+	for _, t := range fleet {
+		s, seen := t.seenAt(now)
+		if !seen || t.source != c.name || t.from < c.forgotBefore && t.until < c.forgotAt {
+			continue
+		}
+		claim := api.Claim{Address: api.Range(host(t.address)), Workload: t.service, Service: t.service, Sure: between(s.sure), Possible: between(s.possible)}
+		if t.dated {
+			claim.Since = at(t.from)
+		}
+		if t.lost && s.sure[1] != lasting {
+			claim.Yields = api.YieldForGood
+		}
+		all = append(all, claim)
+	}
+	return all
+}
+
+// A fleetRun plays a generated fleet to a cluster, and tells a recomputation what the cluster has taken.
+type fleetRun struct {
+	*scenario
+	rng     *rand.Rand
+	fleet   []tenancy
+	sources map[string]*claimer
+	delayed []api.LeaseRequest
+	taken   []func(*recompute.Map)
+	// backup has the first backedUp of taken.
+	backup   *bytes.Buffer
+	backedUp int
+}
+
+func (r *fleetRun) deliver(req api.LeaseRequest) (api.LeaseResponse, *api.Error) {
+	before, fixed, now := *r.source(req.Source), givenTime(r.FixedBefore), at(r.now)
+	answer, refusal := r.try(req)
+	if refusal == nil {
+		r.taken = append(r.taken, func(m *recompute.Map) {
+			if answer.Epoch != before.Epoch.Number {
+				m.OpenEpoch(req.Source)
+			}
+			for _, c := range req.Claims {
+				m.AddClaimFrom(req.Source, api.Scope{}, c, fixed)
+			}
+			if before.stale() && !answer.MustList {
+				m.EndListing(req.Source, givenTime(before.reached()), now, fixed)
+			}
+		})
+	}
+	return answer, refusal
+}
+
+// send makes one request of a source, which may be lost, unanswered or repeated later.
+func (r *fleetRun) send(c *claimer) {
+	req := api.LeaseRequest{Source: c.name, Open: true, Run: c.run}
+	if c.revision++; c.epoch != 0 {
+		req = api.LeaseRequest{Source: c.name, Epoch: c.epoch, Revision: c.revision, CompleteBefore: at(completeAt(r.now))}
+		req.Claims = slices.DeleteFunc(c.claims(r.fleet, r.now), func(claim api.Claim) bool { return c.acknowledged[claim] })
+		r.rng.Shuffle(len(req.Claims), func(i, j int) { req.Claims[i], req.Claims[j] = req.Claims[j], req.Claims[i] })
+		if len(req.Claims) > 8 {
+			req.Claims, req.CompleteBefore = req.Claims[:8], givenTime(0)
+		}
+	}
+	if r.rng.IntN(3) == 0 {
+		r.delayed = append(r.delayed, req)
+	}
+	if r.rng.IntN(6) == 0 {
+		return
+	}
+	switch answer, refusal := r.deliver(req); {
+	case r.rng.IntN(6) == 0:
+	case refusal != nil && refusal.Code != api.CodeStaleEpoch:
+		r.Fatal(refusal)
+	case refusal != nil:
+		c.restart(r.now)
+	case req.Open:
+		if c.epoch, c.acknowledged, c.forgotAt = answer.Epoch, map[api.Claim]bool{}, 0; r.rng.IntN(2) == 0 && c.leftAt == 0 {
+			c.forgotBefore, c.forgotAt = int(answer.Progress.Unix()-at(0).Unix()), r.now
+		}
+	default:
+		for _, claim := range req.Claims {
+			c.acknowledged[claim] = true
+		}
+		if c.leftAt != 0 && !answer.MustList {
+			c.retired, c.leftAt = c.retired.With(Span{From: c.leftAt, To: r.FixedBefore}), 0
+		}
+	}
+}
+
+func (c *claimer) restart(now int) { c.epoch, c.run = 0, fmt.Sprint(now, "-", c.revision) }
+
+func (r *fleetRun) retireSource(c *claimer) {
+	if s := r.source(c.name); s.State == api.SourceActive && !s.stale() {
+		progress, fixed := givenTime(s.reached()), givenTime(r.FixedBefore)
+		r.change(api.Retire, c.name)
+		r.taken = append(r.taken, func(m *recompute.Map) { m.Retire(c.name, progress, fixed) })
+		if r.backup = nil; c.leftAt == 0 {
+			c.leftAt = hop.At(progress)
+		}
+	}
+}
+
+func (r *fleetRun) fault() {
+	switch c := r.sources[fleetSources[r.rng.IntN(3)]]; r.rng.IntN(100) {
+	case 0, 1, 2:
+		c.restart(r.now)
+	case 3:
+		r.retireSource(c)
+	case 4, 5:
+		if r.backup == nil && r.FixedBefore > 0 && r.sources["east"].leftAt+r.sources["west"].leftAt+r.sources["file"].leftAt == 0 {
+			r.backup, r.backedUp = r.backUp(0), len(r.taken)
+		}
+	case 6, 7:
+		if r.backup != nil {
+			r.scenario, r.taken, r.backup = r.startFrom(r.backup, r.now).endPause(), r.taken[:r.backedUp], nil
+		}
+	}
+}
+
+func playFleet(t *testing.T, seed uint64) *fleetRun {
+	r := &fleetRun{scenario: newScenario(t), rng: rand.New(rand.NewPCG(seed, 1)), sources: map[string]*claimer{}}
+	r.fleet = generateFleet(r.rng)
+	for _, name := range fleetSources {
+		r.sources[name] = &claimer{name: name, run: "first"}
+		r.change(api.Declare, name)
+	}
+	for r.FixedBefore < sec(fleetEnd) {
+		if r.now < fleetEnd {
+			r.fault()
+		} else if r.now > 2*fleetEnd {
+			t.Fatalf("seed %d: settling is stuck, with the sources %+v", seed, r.view().LeaseSources)
+		}
+		r.run(1)
+		for _, name := range fleetSources {
+			r.send(r.sources[name])
+		}
+		if i := r.rng.IntN(30); i < len(r.delayed) {
+			_, _ = r.deliver(r.delayed[i])
+			r.delayed = slices.Delete(r.delayed, i, i+1)
+		}
+	}
+	return r
+}
+
+func TestTheOwnerIsTheTrueOneOrNobodyAndEqualsARecomputation(t *testing.T) {
+	var named, all int
+	for seed := range uint64(60) {
+		r, m := playFleet(t, seed), recompute.New()
+		for _, tell := range r.taken {
+			tell(m)
+		}
+		for n := range byte(fleetAddresses) {
+			for second := fleetStart; second < fleetEnd; second++ {
+				got, err := r.table.Holder(address.From(address.Shared, host(n)), sec(second))
+				recomputed := api.Unattributed
+				if claims := m.Claims("", host(n), at(second)); len(claims) == 1 {
+					recomputed = claims[0].Service
+				}
+				truth, source := trueOwner(r.fleet, n, second)
+				c := r.sources[source]
+				retired := len(c.retired.Within(sec(second), sec(second+1))) > 0 || c.leftAt != 0 && c.leftAt <= sec(second)
+				if err != nil || got.Service != recomputed || got.Service != truth && got.Service != api.Unattributed && !retired {
+					t.Fatalf("seed %d: at %d s %s has %+v, %v; recomputed %s, and truly %s", seed, second, host(n), got, err, recomputed, truth)
+				}
+				if all++; got.Service == truth {
+					named++
+				}
+			}
+		}
+	}
+	if t.Logf("%d of %d seconds have their true owner", named, all); named < all*2/3 {
+		t.Error("too many are left to nobody")
+	}
+}

@@ -1,0 +1,222 @@
+package lease
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// This file stores revisions of claims: those that a source sends, and those that stand for its silence.
+
+// An arrival is when revisions are taken.
+type arrival struct {
+	at          Position
+	fixedBefore hop.Time
+	// vouchedBefore is the progress of a source that is listing. It has spoken of the time before that, and is
+	// not told that it is late with whatever it says of it now.
+	vouchedBefore hop.Time
+}
+
+// judge returns from when a revision counts, given the one before it, and sets its Late.
+func (a arrival) judge(c *terms, before revision, sameOwner bool, out *Outcome) hop.Time {
+	differs := c.firstDifference(&before.terms, sameOwner, a.vouchedBefore)
+	if c.Late = differs < a.fixedBefore; differs != hop.Forever {
+		out.add(differs)
+	}
+	if !c.Possible.isEmpty() {
+		before.from = min(before.from, c.Possible.From)
+	}
+	return max(before.from, a.fixedBefore)
+}
+
+// noRevision comes before a claim's first.
+var noRevision = revision{from: hop.Forever}
+
+// repeats reports whether c says nothing new.
+func (v *revision) repeats(c terms) bool {
+	c.Late = v.Late
+	return c == v.terms || c.Possible.isEmpty() && v.Possible.isEmpty()
+}
+
+// newestRevision returns the last record that memory has of r's claim, or the zero record and noRevision.
+func (s *store) newestRevision(r *record) (newest record, v revision) {
+	for _, found := range s.appendCopies(make([]record, 0, 4), r) {
+		if found.ref > newest.ref {
+			newest = found
+		}
+	}
+	if newest.ref == 0 {
+		return newest, noRevision
+	}
+	return newest, revision{terms: newest.terms(), from: newest.from}
+}
+
+// claimRecord returns a batch's claim on an address, with no time from which it counts.
+func (d *dictionary) claimRecord(b *Batch, c *Claim) record {
+	r := d.record(b, &c.Subject)
+	r.flags, r.details = isClaim|r.flags&superseded, append(c.Terms.pack(), r.details...)
+	return r
+}
+
+// addClaim adds a batch's claim, unless it is a repeat, and returns from when it counts if that is too late.
+func (t *Table) addClaim(b *Batch, c *Claim, a arrival, ports map[port]hop.Time, out *Outcome) (from hop.Time, late bool) {
+	t.sources.intern(b.Source)
+	if c.Subject.Local {
+		t.networks.intern(b.Network)
+	}
+	var v revision
+	if c.Subject.Kind == route {
+		v = t.routes.revise(t.routeClaim(b, c), a, ports, out)
+	} else {
+		v = t.revise(t.claimRecord(b, c), a, out)
+	}
+	return v.from, v.Late
+}
+
+// revise adds a revision of a claim on an address into reserved room, and returns the claim's newest.
+func (t *Table) revise(r record, a arrival, out *Outcome) revision {
+	old, before := t.store.newestRevision(&r)
+	v := revision{terms: r.terms()}
+	if before.repeats(v.terms) && (old.ref == 0 || old.party == r.party && bytes.Equal(old.labels(), r.labels())) {
+		return before
+	}
+	v.from = a.judge(&v.terms, before, old.party == r.party, out)
+	r = r.withTerms(v.terms)
+	r.time, r.from, r.verdict = v.from, v.from, v.from
+	if old.ref == 0 {
+		t.noteHandover(&r, out)
+	}
+	t.noteOwner(&r)
+	t.store.add(&r, a.at)
+	return v
+}
+
+// newestRevisions yields the last record of each claim on an address whose source matches.
+func (s *store) newestRevisions(match func(sourceID) bool) iter.Seq[record] {
+	return func(yield func(record) bool) {
+		for i := range s.events {
+			if e := &s.events[i]; e.is(isClaim) && match(e.source) {
+				r := s.record(ref(i + 1))
+				if last, _ := s.newestRevision(&r); last.ref == r.ref && !yield(r) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// rewrite replaces the terms of each of some sources' claims that is not listed with those that edit returns.
+func (t *Table) rewrite(a arrival, sources func(sourceID) bool, listed Listing, edit func(terms) []terms) Outcome {
+	var records []record
+	for r := range t.store.newestRevisions(sources) {
+		if old := r.terms(); !listed[r.fingerprint()] {
+			for _, c := range edit(old) {
+				r.flags &^= recalled
+				records = append(records, r.withTerms(c))
+			}
+		}
+	}
+	out, ports := Outcome{Oldest: hop.Forever}, map[port]hop.Time{}
+	t.addEach(records, func(r *record) { t.revise(*r, a, &out) })
+	for _, r := range t.routes.newestClaims() {
+		if sources(r.Source) && !listed[r.fingerprint()] {
+			for _, r.Terms = range edit(r.Terms) {
+				t.mu.Lock()
+				t.routes.revise(r, a, ports, &out)
+				t.mu.Unlock()
+			}
+		}
+	}
+	t.resolveRoutes(ports)
+	return out
+}
+
+// until returns the terms of a claim that is over at a time.
+func (c terms) until(end hop.Time) terms {
+	c.Possible = c.Possible.within(0, end)
+	return c.sureUntil(end)
+}
+
+// ListClaims adds the claims of a batch that has been applied.
+func (t *Table) ListClaims(listed Listing, b *Batch) {
+	for i := range b.Claims {
+		if c := &b.Claims[i]; c.Subject.Kind == route {
+			listed[t.routeClaim(b, c).fingerprint()] = true
+		} else {
+			r := t.claimRecord(b, c)
+			listed[r.fingerprint()] = true
+		}
+	}
+}
+
+// leftOutSuffix ends the ID of the claim that stands for the unknown end of one that was left out. No sender's ID has it.
+const leftOutSuffix = "\x00"
+
+// EndUnlisted ends a source's claims that its listing has left out. Each has ended at some time between the source's
+// progress and now. For that time it is only possible, and yields to any tenant that is known to have come since.
+func (t *Table) EndUnlisted(at Position, source string, listed Listing, progress, now, fixedBefore hop.Time) {
+	t.rewrite(arrival{at, fixedBefore, hop.Forever}, t.oneOf([]string{source}), listed, func(c terms) []terms {
+		if c.Sure.Until <= progress && c.Possible.Until <= now || strings.HasSuffix(c.ID, leftOutSuffix) {
+			return nil
+		}
+		from := max(progress, fixedBefore, 1)
+		rest := terms{ID: c.ID + leftOutSuffix, Possible: c.Possible.within(from, now), Since: c.rank(), Yields: c.Yields}
+		if c.Yields == yieldNever {
+			rest.Since, rest.Yields = max(from-1, c.rank()), yieldForGood
+		}
+		return []terms{c.until(progress), rest}
+	})
+	t.adopt(at, t.sources.lookup(source), max(progress, fixedBefore))
+}
+
+// adopt ends the events that name no source, as early releases stored them, where a source now claims the same.
+// They were that source's own, which would have sent their ends.
+func (t *Table) adopt(at Position, source sourceID, end hop.Time) {
+	var releases []record
+	for records := range t.recordsWhere(func(e *event) bool { return e.source == unknownSource && !e.is(isRelease) }) {
+		for _, held := range appendTenures(nil, records) {
+			r, from := &records[held.record], max(end, held.from)
+			claims := func(c record) bool { return c.is(isClaim) && c.source == source && bytes.Equal(c.workload, r.workload) }
+			if from < held.until && sentBy(copiesOf(records, held), t.oneOf([]string{""})) && slices.ContainsFunc(records, claims) {
+				releases = append(releases, releaseOf(r, from))
+			}
+		}
+	}
+	t.addRecords(at, releases)
+	claimed := map[Route]bool{}
+	for _, c := range t.routes.claims {
+		claimed[c.Route] = claimed[c.Route] || c.Source == source
+	}
+	t.withdrawRoutes(end, func(r *routeRecord) bool { return r.Source == unknownSource && claimed[r.Event.Route] })
+}
+
+// Unvouch follows a restore, which may have lost revisions from sources that had stopped, and so are not awaited.
+// Their claims are only possible from a time on, until they are listed again.
+func (t *Table) Unvouch(at Position, awaited []string, from hop.Time) {
+	isAwaited := t.oneOf(awaited)
+	t.rewrite(arrival{at, from, hop.Forever}, func(s sourceID) bool { return !isAwaited(s) }, nil, func(c terms) []terms {
+		if c.Sure.Until <= from {
+			return nil
+		}
+		c.Unvouched = true
+		return []terms{c.sureUntil(from)}
+	})
+}
+
+// noteUnvouchedClaims adds the claims that Unvouch has revised, and that are still possible after a time.
+func (t *Table) noteUnvouchedClaims(held map[Held]bool, at hop.Time) {
+	note := func(c terms, source sourceID, service hop.ServiceID) {
+		if c.Unvouched && c.Possible.Until > at && service != hop.Unattributed {
+			held[Held{t.sources.name(source), t.services.Name(service)}] = true
+		}
+	}
+	for r := range t.store.newestRevisions(func(sourceID) bool { return true }) {
+		note(r.terms(), r.source, r.party.Service())
+	}
+	for _, r := range t.routes.newestClaims() {
+		note(r.Terms, r.Source, r.Route.Service)
+	}
+}

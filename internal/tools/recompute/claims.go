@@ -1,0 +1,203 @@
+package recompute
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// A span is the Unix nanoseconds in [from, until).
+type span struct{ from, until int64 }
+
+func spanOf(p api.Period) span {
+	return span{nanosOr(p.From, never), nanosOr(p.Until, never)}
+}
+
+func nanosOr(t time.Time, absent int64) int64 {
+	if t.IsZero() {
+		return absent
+	}
+	return t.UnixNano()
+}
+
+func (s span) has(t int64) bool { return s.from <= t && t < s.until }
+
+// A claimName tells a claim from the others on its address or port.
+type claimName struct {
+	source, workload, id string
+	backend              listener
+}
+
+// A revision is one statement of a claim.
+type revision struct {
+	claimName
+	party
+	sure, possible span
+	// since is 0 if it is not known. The revision counts from from on, unless a later one does.
+	since, from int64
+	yields      api.Yield
+	// unlisted says that the source has begun a listing since.
+	unlisted bool
+}
+
+func (r revision) rank() int64 {
+	if r.sure.from == never {
+		return cmp.Or(r.since, r.possible.from)
+	}
+	return cmp.Or(r.since, r.sure.from)
+}
+
+// revisions are those of one address or port, in the order in which they were taken.
+type revisions []revision
+
+// at returns the revision of each claim that counts at t.
+func (all revisions) at(t int64) (counting revisions) {
+	seen := map[claimName]bool{}
+	for _, r := range slices.Backward(all) {
+		if r.from <= t && !seen[r.claimName] {
+			seen[r.claimName], counting = true, append(counting, r)
+		}
+	}
+	return counting
+}
+
+// latestStart returns the greatest since of any claim whose sure time had begun, at t or before.
+func (all revisions) latestStart(t int64) (latest int64) {
+	for _, r := range all {
+		if began := max(r.from, r.sure.from); began <= t && r.since > latest && r.sure.from < r.sure.until && slices.Contains(all.at(began), r) {
+			latest = r.since
+		}
+	}
+	return latest
+}
+
+// standing returns the claims that are possible at t and do not yield. The last acquire that counts has the time
+// acquired, and the last that holds has the time held.
+func (all revisions) standing(t, acquired, held int64) revisions {
+	acquired = max(acquired, all.latestStart(t))
+	left := slices.DeleteFunc(all.at(t), func(r revision) bool {
+		return !r.possible.has(t) || r.yields == api.YieldForGood && r.rank() < acquired
+	})
+	for _, r := range left {
+		if r.sure.has(t) {
+			held = max(held, r.since)
+		}
+	}
+	return slices.DeleteFunc(left, func(r revision) bool { return r.yields == api.YieldMeanwhile && r.rank() < held })
+}
+
+// instants returns the times at which the claims that stand may change.
+func (all revisions) instants() (times []int64) {
+	for _, r := range all {
+		times = append(times, r.from, r.sure.from, r.sure.until, r.possible.from, r.possible.until)
+	}
+	return times
+}
+
+// decide returns what Map.Claims does, given the acquires that hold at t and the claims that stand.
+func decide(acquired []Claim, standing revisions, t int64) []Claim {
+	all, sure := slices.Clone(acquired), slices.Clone(acquired)
+	for _, r := range standing {
+		c := Claim{r.workload, r.service, r.role}
+		if all = append(all, c); r.sure.has(t) {
+			sure = append(sure, c)
+		}
+	}
+	switch {
+	case len(standing) == 0 || len(acquired) > 1:
+		return all
+	case slices.ContainsFunc(all, func(c Claim) bool { return c.Service != all[0].Service || c.Role != all[0].Role }):
+		return all
+	case len(sure) == 0:
+		return []Claim{all[0], {Service: api.Unattributed, Role: api.RoleService}}
+	}
+	return sure[:1]
+}
+
+// AddClaimFrom adds a valid claim, with the source and scope of its request. Add a claim's revisions in the order
+// in which they were sent. Unless it is zero, settledBefore is the time that had settled as this one arrived.
+func (m *Map) AddClaimFrom(source string, scope api.Scope, c api.Claim, settledBefore time.Time) {
+	m.mustTakeEvents()
+	r := revision{
+		claimName: claimName{source: source, id: c.ID}, party: party{c.Service, cmp.Or(c.Role, api.RoleService)}, yields: c.Yields,
+		sure: spanOf(c.Sure), possible: spanOf(cmp.Or(c.Possible, c.Sure)), since: nanosOr(c.Since, 0), from: nanosOr(settledBefore, 0),
+	}
+	if at := (listener{c.Service, c.Port}); c.Port != 0 {
+		if c.Backend != "" {
+			r.backend = listener{c.Backend, c.BackendPort}
+		}
+		m.routeClaims[at] = append(m.routeClaims[at], r)
+		return
+	}
+	h := m.historyOf(placeOf(scope, c.Address))
+	r.workload = c.Workload
+	if h.revisions = append(h.revisions, r); r.possible.from < r.possible.until {
+		m.noteRole(r.party, time.Unix(0, max(r.from, r.possible.from)))
+	}
+}
+
+// editClaims calls edit with the revisions of each address and port, and keeps what it returns.
+func (m *Map) editClaims(edit func(revisions) revisions) {
+	m.mustTakeEvents()
+	for _, h := range m.leases {
+		h.revisions = edit(h.revisions)
+	}
+	for at, all := range m.routeClaims {
+		m.routeClaims[at] = edit(all)
+	}
+}
+
+// revise adds the revisions that edit makes of each of a source's claims.
+func (m *Map) revise(source string, settledBefore time.Time, edit func(revision) revisions) {
+	m.editClaims(func(all revisions) revisions {
+		for _, r := range all.at(never) {
+			if r.from = nanosOr(settledBefore, 0); r.source == source {
+				all = append(all, edit(r)...)
+			}
+		}
+		return all
+	})
+}
+
+func (r revision) until(end int64) revision {
+	r.sure.until, r.possible.until = min(r.sure.until, end), min(r.possible.until, end)
+	return r
+}
+
+// OpenEpoch says that a source has opened an epoch, and so has begun to list its claims.
+func (m *Map) OpenEpoch(source string) {
+	m.editClaims(func(all revisions) revisions {
+		for i := range all {
+			all[i].unlisted = all[i].unlisted || all[i].source == source
+		}
+		return all
+	})
+}
+
+// EndListing says that a source's listing was complete at the time now. A claim that it has left out ends at
+// the progress that the source had before, and stays possible until now or until a later tenant is sure.
+func (m *Map) EndListing(source string, progress, now, settledBefore time.Time) {
+	end, from := nanosOr(progress, 0), nanosOr(later(progress, settledBefore), 1)
+	m.revise(source, settledBefore, func(r revision) revisions {
+		if sure := r.sure.until > max(end, r.sure.from); !r.unlisted || !sure && r.possible.until <= now.UnixNano() {
+			return nil
+		}
+		rest := r.until(now.UnixNano())
+		rest.id, rest.sure, rest.possible.from, rest.since = r.id+"\x00", span{}, max(from, r.possible.from), r.rank()
+		if cmp.Or(r.yields, api.YieldNever) == api.YieldNever {
+			rest.since, rest.yields = max(from-1, r.rank()), api.YieldForGood
+		}
+		return revisions{r.until(end), rest}
+	})
+}
+
+// Unvouch says that the cluster was restored from a backup in which a source had stopped. From the
+// backup's settled time on, that source's claims are only possible until it sends them again.
+func (m *Map) Unvouch(source string, settledBefore time.Time) {
+	m.revise(source, settledBefore, func(r revision) revisions {
+		r.sure.until = min(r.sure.until, r.from)
+		return revisions{r}
+	})
+}
