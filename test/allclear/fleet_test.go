@@ -146,6 +146,8 @@ type probe struct {
 	fleet  *fleet
 	name   string
 	states bool
+	// silent leaves out the chatter.
+	silent bool
 
 	run, seq uint64
 	since    time.Time
@@ -201,8 +203,11 @@ func (p *probe) report() {
 	if p.Now().Before(p.blindUntil.Add(tick)) {
 		h.Blind = "connection tracking is off"
 	}
-	owners := len(p.fleet.owners)
-	data := new(wire.Encoder).Append(nil, h, append(p.seen, slices.Repeat([]wire.Flow{flow(owners, owners+1, p.Now())}, chatter)...))
+	if !p.silent {
+		owners := len(p.fleet.owners)
+		p.seen = append(p.seen, slices.Repeat([]wire.Flow{flow(owners, owners+1, p.Now())}, chatter)...)
+	}
+	data := new(wire.Encoder).Append(nil, h, p.seen)
 	batch := p.next
 	p.seen, p.lost, p.unsent, p.next = nil, 0, append(p.unsent, batch), new(delivery)
 	p.add(func(m *member, acknowledged func()) {

@@ -28,7 +28,7 @@ type collapser struct {
 func (m *Map) collapse(start time.Time, hops map[wireHop]int64) Window {
 	c := collapser{m, start, start.Add(WindowLength), map[string][]stop{}}
 	for h := range hops {
-		if h.caller.role == api.RoleProxy && h.callee != nobody {
+		if h.caller.role == api.RoleProxy && h.callee != nobody && h.kind == counted {
 			c.sent[h.caller.service] = append(c.sent[h.caller.service], stop{h.callee, h.port})
 		}
 	}
@@ -37,6 +37,12 @@ func (m *Map) collapse(start time.Time, hops map[wireHop]int64) Window {
 		var failed int64
 		if h.failed {
 			failed = flows
+		}
+		if h.kind != counted {
+			if unmatched(h, hops) {
+				addRow(w.Unmatched, w.FailedUnmatched, c.sighting(h), flows, failed)
+			}
+			continue
 		}
 		w.AddHop(Hop{h.caller.service, h.callee.service, h.port}, flows, failed)
 		if h.caller.middlebox() {

@@ -57,6 +57,13 @@ func (r Result) WriteText(w io.Writer, byWindow bool) error {
 		writeRows(out, "Edges", sum.Edges, sum.FailedEdges)
 		writeRows(out, "Relays", sum.Relays, sum.FailedRelays)
 		writeRows(out, "Hops", sum.Hops, sum.FailedHops)
+		possible := sum.Possible()
+		if len(possible) > 0 {
+			fmt.Fprint(out, "\nPossible calls, in no total\n")
+		}
+		for _, s := range Sorted(possible) {
+			fmt.Fprintf(out, "%10s  %v\n", [...]string{"", "failed"}[possible[s]], s)
+		}
 	}
 	return out.Flush()
 }
@@ -92,8 +99,14 @@ func (r Result) WriteJSON(w io.Writer, byWindow bool) error {
 		for _, relay := range Sorted(sum.Relays) {
 			relays = append(relays, object{"caller": relay.Caller, "callee": relay.Callee, "flows": sum.Relays[relay], "failed": sum.FailedRelays[relay]})
 		}
-		err := json.NewEncoder(w).Encode(object{"from": from, "to": to, "flows": sum.Flows(), "hops": hops, "edges": edges, "relays": relays})
-		if err != nil {
+		line := object{"from": from, "to": to, "flows": sum.Flows(), "hops": hops, "edges": edges, "relays": relays}
+		var callers []object
+		possible := sum.Possible()
+		for _, s := range Sorted(possible) {
+			callers = append(callers, object{"caller": s.Caller, "callee": s.Callee, "via": s.Via, "reason": s.Reason, "failed": possible[s] > 0})
+			line["possible_callers"] = callers
+		}
+		if err := json.NewEncoder(w).Encode(line); err != nil {
 			return err
 		}
 	}

@@ -29,6 +29,7 @@ type wireHop struct {
 	caller, callee party
 	port           uint16
 	failed         bool
+	kind           recordKind
 }
 
 // A tally holds the flows of each hop, by its window's start in Unix seconds.
@@ -180,11 +181,9 @@ func (m *Map) AddFlowIn(scope api.Scope, f api.Flow) {
 
 // count needs complete leases. Calls with different tallies may run at once.
 func (m *Map) count(hops tally, scope api.Scope, f api.Flow) {
-	h := wireHop{caller: m.owner(scope, f.Src.Addr(), f.Time), callee: m.owner(scope, f.Dst.Addr(), f.Time), failed: f.Failed}
-	if h.callee.role != api.RoleService {
-		h.port = f.Dst.Port()
+	for _, h := range hopsOf(f, m.owner(scope, f.Src.Addr(), f.Time), m.owner(scope, f.Dst.Addr(), f.Time)) {
+		hops.add(f.Time.Truncate(WindowLength).Unix(), h, 1)
 	}
-	hops.add(f.Time.Truncate(WindowLength).Unix(), h, 1)
 }
 
 // LeasesComplete says that no more events will be added. From then on flows are

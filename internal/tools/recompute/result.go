@@ -69,11 +69,16 @@ type Counts struct {
 	Hops, FailedHops     map[Hop]int64
 	Edges, FailedEdges   map[Edge]int64
 	Relays, FailedRelays map[Relay]int64
+	// Unmatched holds witnesses and undirected flows, which are in no total. See Possible.
+	Unmatched, FailedUnmatched map[Sighting]int64
 }
 
 // NewCounts returns counts with no rows.
 func NewCounts() Counts {
-	return Counts{map[Hop]int64{}, map[Hop]int64{}, map[Edge]int64{}, map[Edge]int64{}, map[Relay]int64{}, map[Relay]int64{}}
+	return Counts{
+		map[Hop]int64{}, map[Hop]int64{}, map[Edge]int64{}, map[Edge]int64{},
+		map[Relay]int64{}, map[Relay]int64{}, map[Sighting]int64{}, map[Sighting]int64{},
+	}
 }
 
 // AddHop adds flows to a hop, of which some failed.
@@ -107,6 +112,13 @@ func FromAnswers(hops api.HopsAnswer, edges api.EdgesAnswer) Counts {
 	}
 	for _, r := range edges.Relays {
 		c.AddRelay(Relay{r.Caller, r.Callee}, r.Flows, r.Failed)
+	}
+	for _, p := range edges.PossibleCallers {
+		if s := (Sighting{p.Caller, p.Callee, p.Via, p.Reason}); p.Reason == api.Witnessed || p.Reason == api.Undirected {
+			if c.Unmatched[s]++; p.Failed {
+				c.FailedUnmatched[s]++
+			}
+		}
 	}
 	return c
 }
@@ -152,6 +164,8 @@ func (r Result) Sum(from, to time.Time) Counts {
 			add(sum.FailedHops, w.FailedHops)
 			add(sum.FailedEdges, w.FailedEdges)
 			add(sum.FailedRelays, w.FailedRelays)
+			add(sum.Unmatched, w.Unmatched)
+			add(sum.FailedUnmatched, w.FailedUnmatched)
 		}
 	}
 	return sum
@@ -193,7 +207,7 @@ func Sorted[R Row](rows map[R]int64) []R {
 func (c Counts) Diff(got Counts) []string {
 	return slices.Concat(diff("hop", c.Hops, got.Hops), diff("edge", c.Edges, got.Edges), diff("relay", c.Relays, got.Relays),
 		diff("failed flows of hop", c.FailedHops, got.FailedHops), diff("failed flows of edge", c.FailedEdges, got.FailedEdges),
-		diff("failed flows of relay", c.FailedRelays, got.FailedRelays))
+		diff("failed flows of relay", c.FailedRelays, got.FailedRelays), c.diffPossible(got))
 }
 
 func diff[R Row](kind string, want, got map[R]int64) []string {

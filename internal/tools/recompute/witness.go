@@ -1,0 +1,123 @@
+package recompute
+
+import (
+	"fmt"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// The rule for witnesses and undirected flows:
+//
+//  1. In each window, a hop that only they show is unmatched. So is a hop on which only they
+//     show a failure. A translated witness matches everything on its hop.
+//  2. An unmatched hop is followed through middleboxes as a flow would be, but is no evidence of
+//     where a proxy forwards to.
+//  3. In a range, it is a possible call, unless flows of the range show the same call. If it
+//     failed, some of those must have failed too.
+
+// A recordKind says what a record can show.
+type recordKind string
+
+const (
+	counted    recordKind = ""
+	witnessed             = recordKind(api.Witnessed)
+	undirected            = recordKind(api.Undirected)
+	translated recordKind = "translated"
+)
+
+// A Sighting is a call that a witness or an undirected flow shows. Via is the first
+// middlebox that it was followed through, if any.
+type Sighting struct {
+	Caller, Callee, Via string
+	Reason              api.Possibility
+}
+
+func (s Sighting) String() string {
+	return fmt.Sprintf("%v (%s)", Edge{Caller: s.Caller, Callee: s.Callee, Via: Path(s.Via)}, s.Reason)
+}
+
+// hopsOf returns the hops that a record between two parties shows.
+func hopsOf(f api.Flow, src, dst party) []wireHop {
+	h := newHop(src, dst, f.Dst.Port())
+	switch {
+	case f.Translated:
+		h.kind = translated
+	case f.Undirected:
+		h.kind = undirected
+	case f.Kind == api.KindWitness:
+		h.kind, h.failed = witnessed, f.Failed
+	default:
+		h.failed = f.Failed
+	}
+	if !f.Undirected {
+		return []wireHop{h}
+	}
+	back := newHop(h.callee, h.caller, 0)
+	back.kind = h.kind
+	return []wireHop{h, back}
+}
+
+func newHop(caller, callee party, port uint16) wireHop {
+	if caller.role == api.RoleFront {
+		caller.role = api.RoleService
+	}
+	if callee.role == api.RoleService {
+		port = 0
+	}
+	return wireHop{caller: caller, callee: callee, port: port}
+}
+
+// unmatched reports whether a hop shows a call that no other of its window accounts for.
+func unmatched(h wireHop, window map[wireHop]int64) bool {
+	has := func(kind recordKind, failed bool) bool {
+		return window[wireHop{h.caller, h.callee, h.port, failed, kind}] > 0
+	}
+	return !has(translated, false) && !has(counted, true) && (h.failed || !has(counted, false))
+}
+
+// sighting returns the call that an unmatched hop shows.
+func (c collapser) sighting(h wireHop) Sighting {
+	e := Edge{Caller: h.caller.service, Callee: h.callee.service}
+	if !h.caller.middlebox() {
+		e = c.follow(h)
+	}
+	return e.sighting(api.Possibility(h.kind))
+}
+
+func (e Edge) sighting(reason api.Possibility) Sighting {
+	return Sighting{e.Caller, e.Callee, append(e.Via.Names(), "")[0], reason}
+}
+
+// Possible returns the possible calls, each with 1 if a witness of it failed, and otherwise 0.
+func (c Counts) Possible() map[Sighting]int64 {
+	possible := map[Sighting]int64{}
+	if len(c.Unmatched) == 0 {
+		return possible
+	}
+	failed := map[Sighting]int64{} // Of each call that flows show.
+	for e := range c.Edges {
+		failed[e.sighting("")] += c.FailedEdges[e]
+	}
+	for r := range c.Relays {
+		failed[Sighting{Caller: r.Caller, Callee: r.Callee}] += c.FailedRelays[r]
+	}
+	for s := range c.Unmatched {
+		if n, shown := failed[Sighting{s.Caller, s.Callee, s.Via, ""}]; !shown || n == 0 && c.FailedUnmatched[s] > 0 {
+			possible[s] = min(c.FailedUnmatched[s], 1)
+		}
+	}
+	return possible
+}
+
+// diffPossible returns a line for each possible call that only one of the counts has, or has as failed.
+func (c Counts) diffPossible(got Counts) []string {
+	listed := func(calls map[Sighting]int64) map[Sighting]int64 {
+		once := map[Sighting]int64{}
+		for s := range calls {
+			once[s] = 1
+		}
+		return once
+	}
+	want, has := c.Possible(), got.Possible()
+	return append(diff("possible call", listed(want), listed(has)), diff("failure of possible call", want, has)...)
+}
