@@ -54,8 +54,8 @@ func otherAddresses(s *scene) {
 		s.want(address, time.Now(), service)
 	}
 	for address, want := range map[string]bool{"10.26.0.1": true, "10.26.0.2": true, "10.26.0.3": false, "10.26.0.4": false, "10.26.0.5": false} {
-		if got := s.Owner(address, time.Now()).UntilReleased; got != want {
-			s.Errorf("%s has until_released %v", address, got)
+		if got := s.Owner(address, time.Now()).Yields; (got == "") != want {
+			s.Errorf("%s yields %q", address, got)
 		}
 	}
 }
@@ -86,14 +86,14 @@ func nodeAddresses(s *scene) {
 		s.want(address, time.Now(), service)
 	}
 	for _, podRange := range []string{"10.27.1.0/24", "10.27.4.0/24", "fd00:27::/64"} {
-		if e := s.Owner(podRange, time.Now()); e.Kind != api.Acquire || e.Service != nobody || !e.UntilReleased {
+		if e := s.Owner(podRange, time.Now()); e.Workload == "" || e.Service != nobody || e.Yields != "" {
 			s.Errorf("the range %s has %+v", podRange, e)
 		}
 	}
 	rig.Check(s.T, s.k.CoreV1().Nodes().Delete(s.Context(), "bridge", metav1.DeleteOptions{}))
 	s.catchUp()
 	s.want("10.27.1.1", time.Now(), nobody)
-	if e := s.Owner("10.27.1.0/24", time.Now()); e.Kind != "" {
+	if e := s.Owner("10.27.1.0/24", time.Now()); e.Workload != "" {
 		s.Errorf("a deleted node's range has %+v", e)
 	}
 }

@@ -169,7 +169,7 @@ func (c *churn) show(p *play, faults []string) {
 
 // excused reports whether nothing could have told the source that the owner was not the tenant at a
 // time: it was never shown the tenant there, and the owner ran there in that very second.
-func (c *churn) excused(tenant *stay, owner api.Event, seconds float64) bool {
+func (c *churn) excused(tenant *stay, owner api.Claim, seconds float64) bool {
 	return !c.created && !tenant.shown && slices.ContainsFunc(c.stays, func(s *stay) bool {
 		return s.pod == owner.Workload && s.address == tenant.address && math.Floor(s.from) <= seconds && math.Floor(seconds) <= s.until
 	})

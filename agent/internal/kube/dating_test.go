@@ -1,6 +1,7 @@
 package kube
 
 import (
+	"slices"
 	"testing"
 
 	corev1 "k8s.io/api/core/v1"
@@ -52,8 +53,8 @@ func TestMoveThatIsReportedTooLateHasItsTrueTime(t *testing.T) {
 	p.see(10, podOf("mail", one, runs(0)))
 	p.see(200)
 	p.see(201, podOf("mail", two, again(ran(0, 20), runs(22))))
-	if late := p.Events(func(e api.Event) bool { return e.Address.String() == two && e.Time.Equal(at(22)) }); len(late) == 0 {
-		t.Error("no event tells the cluster which windows were wrong")
+	if !slices.ContainsFunc(p.Late(), func(c api.Claim) bool { return c.Address.Addr().String() == two && c.Sure.From.Equal(at(22)) }) {
+		t.Error("no claim tells the cluster which windows were wrong")
 	}
 }
 

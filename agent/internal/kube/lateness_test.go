@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	corev1 "k8s.io/api/core/v1"
-
-	"github.com/leasemap/leasemap/api"
 )
 
 // A pod exits at 100 s, which is reported as progress is about to get there.
@@ -14,15 +12,13 @@ func TestExitThatIsReportedJustWithinTheDelayKeepsItsTime(t *testing.T) {
 	report := func(p *play, pod *corev1.Pod) {
 		p.Helper()
 		p.see(reported - 0.1)
-		vouched, sent := p.Progress(), len(p.Events(func(api.Event) bool { return true }))
+		vouched, late := p.Progress(), len(p.Late())
 		if vouched.Before(at(99)) || vouched.After(at(100)) {
 			p.Errorf("progress is at %v, and not just before the exit", vouched)
 		}
 		p.see(reported, pod)
-		for _, e := range p.Events(func(api.Event) bool { return true })[sent:] {
-			if e.Time.Before(vouched) {
-				p.Errorf("%+v came after progress to %v", e, vouched)
-			}
+		if got := p.Late()[late:]; len(got) > 0 {
+			p.Errorf("%+v came after progress to %v", got, vouched)
 		}
 	}
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	corev1 "k8s.io/api/core/v1"
 	discoveryv1 "k8s.io/api/discovery/v1"
@@ -19,17 +18,9 @@ import (
 // wantBackends checks all that a front's port leads to at a time.
 func (p *play) wantBackends(service string, port uint16, want string, seconds float64) {
 	p.Helper()
-	var since time.Time
 	var got []string
-	for _, e := range p.Events(func(e api.Event) bool {
-		return e.Kind == api.Route && e.Service == service && e.Port == port && !e.Time.After(at(seconds))
-	}) {
-		if e.Time.After(since) {
-			since, got = e.Time, nil
-		}
-		if e.Time.Equal(since) {
-			got = append(got, e.Backend)
-		}
+	for _, c := range p.Routes(service, port, at(seconds)) {
+		got = append(got, c.Backend)
 	}
 	if slices.Sort(got); strings.Join(slices.Compact(got), " ") != want {
 		p.Errorf("at %v s, %s:%d leads to %q, want %q", seconds, service, port, got, want)

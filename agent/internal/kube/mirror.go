@@ -84,8 +84,8 @@ type mark struct {
 type mirror[T any] struct {
 	resource
 	reduce func(runtime.Object) T
-	// succeed, if set, is given each new version of an object and the one before.
-	succeed func(next, earlier T)
+	// succeed, if set, is given each new version of an object and the one before, and whether none came between.
+	succeed func(next, earlier T, watched bool)
 	log     *slog.Logger
 	// optional is true for a resource that the cluster may lack, or that the account may not be allowed to read.
 	optional bool
@@ -253,7 +253,7 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for uid, e := range changed {
-		m.successor(uid, e.object)
+		m.successor(uid, e.object, false)
 	}
 	had := len(m.objects)
 	maps.DeleteFunc(m.objects, func(_ types.UID, e *entry[T]) bool { return e.list != m.lists })
@@ -278,9 +278,9 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 }
 
 // successor returns next, which has been told of the version that it replaces. The caller holds mu.
-func (m *mirror[T]) successor(uid types.UID, next T) T {
+func (m *mirror[T]) successor(uid types.UID, next T, watched bool) T {
 	if e, ok := m.objects[uid]; ok && m.succeed != nil {
-		m.succeed(next, e.object)
+		m.succeed(next, e.object, watched)
 	}
 	return next
 }
@@ -352,10 +352,10 @@ func (m *mirror[T]) apply(event watch.Event) {
 	m.mu.Lock()
 	switch event.Type {
 	case watch.Added, watch.Modified:
-		m.objects[uid] = &entry[T]{m.successor(uid, m.reduce(event.Object)), version, m.lists}
+		m.objects[uid] = &entry[T]{m.successor(uid, m.reduce(event.Object), true), version, m.lists}
 	case watch.Deleted:
 		if len(m.deleted) < maxDeleted {
-			m.deleted = append(m.deleted, m.successor(uid, m.reduce(event.Object)))
+			m.deleted = append(m.deleted, m.successor(uid, m.reduce(event.Object), true))
 		} else {
 			m.relisted = true
 		}

@@ -56,7 +56,7 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 	object := o.(*corev1.Pod)
 	namespace, node := unique.Make(object.Namespace), unique.Make(object.Spec.NodeName)
 	p := &pod{
-		Holder:    ledger.Holder{Workload: string(object.UID), Name: object.Name, Node: node.Value(), Member: true},
+		Holder:    ledger.Holder{Workload: string(object.UID), Name: object.Name, Node: node.Value(), Member: true, Created: created(object)},
 		namespace: namespace.Value(), place: [2]unique.Handle[string]{namespace, node},
 		labelled: object.Labels[s.serviceLabel], labels: labelsOf(object.Namespace, object.Labels),
 		controller: controllerOf(object), seen: hop.At(s.now()), generated: object.GenerateName != "",
@@ -67,7 +67,7 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 	p.DeletionAsked, p.terminal = deletionAsked(object), isTerminal(object)
 	p.readRuns(containers)
 	if p.finished {
-		p.Finished = cmp.Or(max(p.LastRun.Until, p.Started), hop.At(object.CreationTimestamp.Time))
+		p.Finished = cmp.Or(max(p.LastRun.Until, p.Started), p.Created)
 		p.exited = hasExited(object, containers)
 		p.Undated = !p.exited || mayCrashLoop(object, containers) && p.LastRun.Until < p.DeletionAsked
 		if p.Started == 0 {
@@ -84,22 +84,18 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 		p.Addresses = addressesOf(object)
 	}
 	if object.Spec.NodeName != "" && !object.Spec.HostNetwork {
-		p.Unseen = ledger.Span{From: hop.At(object.CreationTimestamp.Time), Until: min(p.seen, endedBy(object)).Add(ledger.KilledWithin)}
+		p.Unseen = ledger.Span{From: p.Created, Until: min(p.seen, endedBy(object)).Add(ledger.KilledWithin)}
 	}
 	p.readReadiness(object)
 	p.probe = s.expectedProbe(object)
-	if s.readAnnotations(p, object.Annotations); len(p.Routes) > 0 {
-		p.RoutesEdited = routesEdited(object)
-	}
+	s.readAnnotations(p, object.Annotations)
+	p.dateEdits(object, s.serviceLabel)
 	return p
 }
 
 // succeed has p keep the end of its earlier version, as a change to a pod that has ended is no sign of life.
-// It also notes when the pod's service or role changed.
-func (p *pod) succeed(earlier *pod) {
-	if p.Relabelled = earlier.Relabelled; p.labelled != earlier.labelled || p.Role != earlier.Role {
-		p.Relabelled = uint32(p.seen.UTC().Unix() + 1)
-	}
+func (p *pod) succeed(earlier *pod, watched bool) {
+	p.noteEdits(earlier, watched)
 	// The kubelet's last delete moves the deadline to the present, so only an earlier version says when deletion began.
 	if earlier.DeletionAsked != 0 && earlier.DeletionAsked < p.DeletionAsked {
 		p.DeletionAsked = earlier.DeletionAsked
@@ -188,17 +184,6 @@ func firstStart(containers []corev1.ContainerStatus) (first hop.Time) {
 }
 
 func hasRestarted(c corev1.ContainerStatus) bool { return c.RestartCount > 0 }
-
-// routesEdited returns a time by which the routes annotation was last written, or 0 if that was as the pod was made.
-func routesEdited(p *corev1.Pod) (edited hop.Time) {
-	for _, entry := range p.ManagedFields {
-		if entry.Time != nil && entry.Time.After(p.CreationTimestamp.Time) && entry.FieldsV1 != nil &&
-			strings.Contains(entry.FieldsV1.GetRawString(), `"f:`+routesAnnotation+`"`) {
-			edited = max(edited, hop.At(entry.Time.Add(ledger.Rounding)))
-		}
-	}
-	return edited
-}
 
 // readRuns sets the runs of containers that have ended, and the latest start of one that has not.
 func (p *pod) readRuns(containers []corev1.ContainerStatus) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/kubename"
 )
 
@@ -37,6 +38,8 @@ type service struct {
 	addresses addresses
 	ports     []servicePort
 	front     ledger.Front
+	// created and edited are as a Holder's.
+	created, edited hop.Time
 	// leadsOutside is true if its endpoints are its own to name.
 	leadsOutside bool
 }
@@ -46,6 +49,7 @@ func reduceService(o runtime.Object) *service {
 	s := &service{
 		uid: string(object.UID), qualifiedName: qualifiedName{object.Namespace, object.Name}, selector: labelsOf(object.Namespace, object.Spec.Selector),
 		leadsOutside: len(object.Spec.Selector) == 0 && object.Annotations[endpointsAnnotation] != "ignore",
+		created:      created(object),
 		front:        ledger.Front{Version: digest(object.ResourceVersion), Selector: digest(object.Spec.Selector)},
 	}
 	for _, p := range object.Spec.Ports {
@@ -135,7 +139,10 @@ func (s *service) addFronts(to leads, pods []*pod) (listeners []ledger.Listener)
 // holder returns s as a part of the one service that its pods belong to, or else as a
 // service of its own.
 func (s *service) holder(pods []*pod) *ledger.Holder {
-	h := &ledger.Holder{Workload: s.uid, Name: s.name, Owner: ledger.Owner{Service: s.ownName(), Role: api.RoleFront}, Addresses: slices.Clip(s.addresses), Front: new(s.front)}
+	h := &ledger.Holder{
+		Workload: s.uid, Name: s.name, Owner: ledger.Owner{Service: s.ownName(), Role: api.RoleFront},
+		Addresses: slices.Clip(s.addresses), Front: new(s.front), Created: s.created, Edited: s.edited,
+	}
 	if len(s.selector) == 0 {
 		return h
 	}

@@ -90,6 +90,7 @@ func New(config *rest.Config, serviceLabel string, log *slog.Logger) (*Source, e
 	s.ciliumNodes = addMirror(s, resourceOf(ciliumNodes.Resource, custom.Resource(ciliumNodes)), reduceCiliumNode)
 	s.ciliumNodes.optional = true
 	s.services = addMirror(s, resourceOf("services", core.Services("")), reduceService)
+	s.services.succeed = s.noteSelectorEdit
 	s.endpoints = addMirror(s, resourceOf("endpointslices", discovery.EndpointSlices("")), reduceEndpoints)
 	// The slices that Kubernetes makes from selectors list only pods.
 	s.endpoints.selector = discoveryv1.LabelManagedBy + "!=endpointslice-controller.k8s.io"
@@ -162,6 +163,7 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 	}
 	f.addServices(services.objects, outside.objects)
 	f.addRoutes()
+	f.Probes = expectedProbes(pods.objects)
 	return f.Snapshot, nil
 }
 

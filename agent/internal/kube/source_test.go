@@ -98,7 +98,7 @@ func topController(s *scene) {
 	for address, service := range map[string]string{"10.1.0.1": "cart", "fd00:1::1": "cart", "10.1.0.2": "train", "10.1.0.3": "basket", "10.1.0.4": "etcd-worker"} {
 		s.want(address, time.Now(), service)
 	}
-	if got := s.Owner("10.1.0.1", time.Now()); got.Workload != string(cart.UID) || got.Name != cart.Name || got.Node != "worker" || !got.UntilReleased {
+	if got := s.Owner("10.1.0.1", time.Now()); got.Workload != string(cart.UID) || got.Name != cart.Name || got.Node != "worker" || got.Yields != "" {
 		s.Errorf("the lease is %+v, want the pod's UID, name and node, until it is released", got)
 	}
 
@@ -106,7 +106,7 @@ func topController(s *scene) {
 	rig.Check(s.T, s.k.AppsV1().ReplicaSets(s.namespace).Delete(ctx, set.Name, metav1.DeleteOptions{}))
 	s.catchUp()
 	s.want("10.1.0.1", time.Now(), "cart")
-	if wrong := s.Events(func(e api.Event) bool { return strings.HasSuffix(e.Service, "/cart-7f9c") }); len(wrong) > 0 {
+	if wrong := s.Sent(func(c api.Claim) bool { return strings.HasSuffix(c.Service, "/cart-7f9c") }); len(wrong) > 0 {
 		s.Errorf("a ReplicaSet was taken for a service: %v", wrong)
 	}
 }
@@ -210,8 +210,8 @@ func hostNetwork(s *scene) {
 	s.catchUp()
 	s.want("10.8.0.1", time.Now(), "node:worker")
 	s.want("192.0.2.8", time.Now(), "node:worker")
-	if events := s.Events(func(e api.Event) bool { return e.Workload == string(p.UID) }); len(events) > 0 {
-		s.Errorf("a host-network pod got %v", events)
+	if claims := s.Sent(func(c api.Claim) bool { return c.Workload == string(p.UID) }); len(claims) > 0 {
+		s.Errorf("a host-network pod got %v", claims)
 	}
 }
 
@@ -249,13 +249,10 @@ func fronts(s *scene) {
 	want := func(front string, port uint16, backends ...string) {
 		s.Helper()
 		var got []string
-		routes := s.Events(func(e api.Event) bool { return e.Service == front && e.Port == port })
-		for _, e := range routes {
-			if e.Backend != "" && !slices.ContainsFunc(routes, func(later api.Event) bool { return later.Time.After(e.Time) }) {
-				got = append(got, strings.TrimPrefix(e.Backend, s.namespace+"/"))
-			}
+		for _, c := range s.Routes(front, port, time.Now()) {
+			got = append(got, strings.TrimPrefix(c.Backend, s.namespace+"/"))
 		}
-		if !slices.Equal(got, backends) {
+		if slices.Sort(got); !slices.Equal(got, backends) {
 			s.Errorf("%s:%d is in front of %q, want %q", front, port, got, backends)
 		}
 	}

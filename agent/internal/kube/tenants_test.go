@@ -33,13 +33,12 @@ func (s *scene) node(name, address string, ready corev1.ConditionStatus) {
 
 // watch returns a check that nothing new has been said of an address about time that had been vouched for.
 func (s *scene) watch(address string) func() {
-	about := func(e api.Event) bool { return e.Address.String() == address }
-	vouched, sent := s.Progress(), len(s.Events(about))
+	vouched, late := s.Progress(), len(s.Late())
 	return func() {
 		s.Helper()
-		for _, e := range s.Events(about)[sent:] {
-			if e.Time.Before(vouched) {
-				s.Errorf("%+v came after progress to %v", e, vouched)
+		for _, c := range s.Late()[late:] {
+			if c.Address.Addr().String() == address {
+				s.Errorf("%+v came after progress to %v", c, vouched)
 			}
 		}
 	}
@@ -96,8 +95,8 @@ func evictedPods(s *scene) {
 	s.catchUp()
 	for name, address := range addresses {
 		s.want(address, asked, "after-"+name)
-		if ends := s.Events(func(e api.Event) bool {
-			return e.Kind == api.Release && e.Address.String() == address && e.Time.After(ago(days-60))
+		if ends := s.Sent(func(c api.Claim) bool {
+			return c.Address.Addr().String() == address && c.Sure.Until.After(ago(days-60))
 		}); len(ends) > 0 {
 			s.Errorf("the tenant after %s was interrupted: %+v", name, ends)
 		}
@@ -229,7 +228,7 @@ func nodeReuse(s *scene) {
 	s.want("10.37.0.1", replaced, "node:new")
 	s.want("10.37.0.1", time.Now(), "node:new")
 	s.want("10.37.0.2", dead, "node:flapping")
-	if got := s.Owner("10.37.0.2", time.Now()); got.Service != "node:flapping" || !got.UntilReleased {
+	if got := s.Owner("10.37.0.2", time.Now()); got.Service != "node:flapping" || got.Yields != "" {
 		s.Errorf("a node that is back has %+v", got)
 	}
 }

@@ -57,7 +57,7 @@ func ownRestartPolicy(s *scene) {
 	between := time.Now()
 	s.catchUp()
 	s.want("10.25.0.1", between, "trainer")
-	if ends := s.Events(func(e api.Event) bool { return e.Kind == api.Release && e.Workload == string(p.UID) }); len(ends) > 0 {
+	if ends := s.Sent(func(c api.Claim) bool { return !c.Sure.Until.IsZero() && c.Workload == string(p.UID) }); len(ends) > 0 {
 		s.Errorf("the pod lost its lease while it waited to restart: %+v", ends)
 	}
 }

@@ -16,11 +16,12 @@ import (
 	"github.com/leasemap/leasemap/api"
 )
 
-func (p *play) wantClaims(address string, want int, seconds ...float64) {
+func (p *play) wantUnowned(address string, keptFromRanges bool, seconds ...float64) {
 	p.Helper()
+	p.want(address, nobody, seconds...)
 	for _, n := range seconds {
-		if got := p.Claims("", address, at(n)); len(got) != want {
-			p.Errorf("at %v s, %s has the claims %+v, want %d", n, address, got, want)
+		if got := p.Claims("", address, at(n)); len(got) > 0 != keptFromRanges {
+			p.Errorf("at %v s, %s has the claims %+v", n, address, got)
 		}
 	}
 }
@@ -34,21 +35,21 @@ func TestTimeThatGoesToNobodyIsKeptFromRanges(t *testing.T) {
 	p.see(62)
 	p.deleteByForce("other", 63)
 	p.see(64)
-	p.wantClaims(one, 2, 30, 60, 61.5)
+	p.wantUnowned(one, true, 30, 60, 61.5)
 	p.stop()
 	p.remove("mail")
 	p.start()
 	p.see(70)
-	p.wantClaims(three, 2, 64, 69, 71.9)
+	p.wantUnowned(three, true, 64, 69, 71.9)
 	p.see(72, podOf("cart", one, runs(69)))
 	p.see(200)
 	p.want(one, "web", 10)
-	p.wantClaims(one, 2, 62.9) // A kubelet lets it run for two seconds more.
-	p.wantClaims(one, 0, 63, 68)
-	p.wantClaims(one, 2, 30, 69)
+	p.wantUnowned(one, true, 62.9) // A kubelet lets it run for two seconds more.
+	p.wantUnowned(one, false, 63, 68)
+	p.wantUnowned(one, true, 30, 69)
 	p.want(one, "cart", 70, 200)
-	p.wantClaims(two, 0, 65, 200)
-	p.wantClaims(three, 0, 72, 200)
+	p.wantUnowned(two, false, 65, 200)
+	p.wantUnowned(three, false, 72, 200)
 }
 
 func TestJobThatNeverReportsAnAddressMayHaveHadANewPodsFirstSecond(t *testing.T) {
@@ -66,7 +67,7 @@ func TestPodThatNeverRanSaysNothingOfRoutes(t *testing.T) {
 	p := newPlay(t)
 	p.see(10, routing("", podOf("edge-1", one, runs(0))))
 	p.see(20, routing("443=cart", podOf("edge-2", "")))
-	if said := p.Events(func(e api.Event) bool { return e.Kind == api.Route }); len(said) > 0 {
+	if said := p.Sent(func(c api.Claim) bool { return c.Port != 0 }); len(said) > 0 {
 		t.Errorf("the source says %+v", said)
 	}
 }

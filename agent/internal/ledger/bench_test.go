@@ -19,8 +19,11 @@ const (
 	nobody    = api.Unattributed
 )
 
+// origin is second 0 of every test. A real cluster takes the times after it.
+var origin = time.Now().Add(-time.Hour).Truncate(time.Minute)
+
 func second(n float64) time.Time {
-	return time.Unix(1_800_000_000, 0).Add(time.Duration(n * float64(time.Second)))
+	return origin.Add(time.Duration(n * float64(time.Second)))
 }
 
 func mark(n float64) hop.Time { return hop.At(second(n)) }
@@ -43,6 +46,16 @@ func (h Holder) started(n float64) *Holder {
 func (h Holder) finished(n float64) *Holder {
 	h.Finished = mark(n)
 	return &h
+}
+
+func onNode(h *Holder, machine bool) (live, dead *Holder) {
+	if h.Node, h.Machine = "n1", machine; machine {
+		dead = h.at(address, Heard)
+	} else {
+		dead = h.at(address, Assigned)
+	}
+	dead.Unreachable = true
+	return h, dead
 }
 
 // A bench steps a source by hand.
@@ -85,6 +98,23 @@ func (b *bench) see(n float64, holders ...*Holder) {
 	rig.Check(b.t, b.try(second(n), holders...))
 }
 
+func (b *bench) seeEach(from, until int, holders ...*Holder) {
+	b.t.Helper()
+	for at := from; at < until; at++ {
+		b.see(float64(at), holders...)
+	}
+}
+
+// relist is see for a source that was stopped, and has had to list again.
+func (b *bench) relist(n float64, holders ...*Holder) {
+	b.t.Helper()
+	b.restart()
+	b.source.look = func() (Snapshot, error) {
+		return Snapshot{Known: second(n), Taken: second(n), Holders: holders, Routes: b.routes, Relisted: true, Missed: true}, nil
+	}
+	rig.Check(b.t, b.source.step(b.t.Context()))
+}
+
 // want checks the owner of the one address at some times.
 func (b *bench) want(service string, seconds ...float64) {
 	b.t.Helper()
@@ -100,21 +130,11 @@ func (b *bench) wantAt(network, address, service string, seconds ...float64) {
 	}
 }
 
-// wantNoneLate checks that no event broke a statement of progress.
+// wantNoneLate checks that no claim broke a statement of progress.
 func (b *bench) wantNoneLate() {
 	b.t.Helper()
-	var stated time.Time
-	seen := map[api.Event]bool{}
-	for _, r := range b.Requests() {
-		for _, e := range r.Events {
-			if e.Time.Before(stated) && !seen[e] {
-				b.t.Errorf("%+v came after progress to %v", e, stated)
-			}
-			seen[e] = true
-		}
-		if r.CompleteBefore.After(stated) {
-			stated = r.CompleteBefore
-		}
+	if late := b.Late(); len(late) > 0 {
+		b.t.Errorf("these came after progress had passed them: %+v", late)
 	}
 }
 
@@ -139,4 +159,4 @@ func (b *bench) answer(response api.LeaseResponse) {
 	b.Answer(func(api.LeaseRequest) (api.LeaseResponse, *api.Error) { return response, nil })
 }
 
-func hasEvents(r api.LeaseRequest) bool { return len(r.Events) > 0 }
+func hasClaims(r api.LeaseRequest) bool { return len(r.Claims) > 0 }

@@ -31,7 +31,7 @@ func TestTwoLiveTenantsAreTwoClaims(t *testing.T) {
 	b.want("dns", 19.9, 41, 100)
 	b.want(nobody, 20, 40.9)
 	// An address with no claim at all would go to a wider range.
-	if claims := b.Events(func(e api.Event) bool { return e.Kind == api.Acquire && e.Time.Equal(second(20)) }); len(claims) != 2 {
+	if claims := b.Claims("", address, second(20)); len(claims) != 2 {
 		t.Errorf("the claims are %+v", claims)
 	}
 	b.wantNoneLate()
@@ -146,8 +146,8 @@ func TestWeakClaimsGiveWay(t *testing.T) {
 		b.want("weak", 19.5)
 		b.want("pod", 20, 30.5)
 		b.want(afterwards, 31)
-		if got := b.Owner(address, second(19.5)).UntilReleased; got != (basis == Presumed) || !b.Owner(address, second(20)).UntilReleased {
-			t.Errorf("a claim of basis %d has until_released %v, and a pod's must have it", basis, got)
+		if got := b.Owner(address, second(19.5)).Yields; got != map[Basis]api.Yield{Heard: api.YieldMeanwhile}[basis] || b.Owner(address, second(20)).Yields != "" {
+			t.Errorf("a claim of basis %d yields %q, and a pod's must not yield", basis, got)
 		}
 	}
 }
@@ -296,7 +296,7 @@ func BenchmarkRound(b *testing.B) {
 		if err := s.save(book); err != nil {
 			b.Fatal(err)
 		}
-		book.pending, holders[0].Workload = nil, fmt.Sprint(book.rounds)
+		book.unsent, holders[0].Workload = noParts(), fmt.Sprint(book.rounds)
 	}
 	round()
 	for b.Loop() {

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"maps"
 	"slices"
 	"testing"
 
@@ -14,20 +13,8 @@ func TestAddressThatLeavesItsNetworkIsNotFreeThereBeforeTheChange(t *testing.T) 
 	b.Cluster, b.Scope = "east", east
 	b.restart()
 	b.see(105, cart)
-	// Another fleet's lease has rivals for as long as this one's claims are in force.
-	claims := map[string]int{}
-	for _, r := range b.Requests() {
-		for _, e := range r.Events {
-			switch {
-			case r.Network != "":
-			case e.Kind == api.Acquire && e.UntilReleased && e.Workload != cart.Workload && e.Time.Equal(second(95)), e.Kind == api.Release && e.Time.Equal(second(105)):
-				claims[e.Workload]++
-			}
-		}
-	}
-	if got := slices.Collect(maps.Values(claims)); !slices.Equal(got, []int{2, 2}) {
-		t.Errorf("the claims from 95 to 105 s are %v", claims)
-	}
+	b.wantClaimed(true, 95, 104.9) // That keeps another fleet's lease from those calls.
+	b.wantClaimed(false, 94, 105)
 	b.want(nobody, 90, 104, 106)
 }
 
@@ -56,15 +43,15 @@ func TestNewNameAtAnotherMapSendsItsRoutes(t *testing.T) {
 	}
 }
 
-func TestNewNameStatesProgressBeforeTheOldOneEnds(t *testing.T) {
+func TestNewNameIsAwaitedBeforeTheOldOneEnds(t *testing.T) {
 	b, cart := newBench(t), holder("cart").started(0)
 	b.see(100, cart)
 	b.Cluster = "east"
 	b.restart()
 	b.see(105, cart)
-	stated := slices.IndexFunc(b.Requests(), func(r api.LeaseRequest) bool { return r.Source == "new-east" && !r.CompleteBefore.IsZero() })
-	if ended := slices.IndexFunc(b.Requests(), func(r api.LeaseRequest) bool { return r.Last }); stated < 0 || ended < stated {
-		t.Errorf("the new name states progress in request %d, and the old one ends with %d", stated, ended)
+	opened := slices.IndexFunc(b.Requests(), func(r api.LeaseRequest) bool { return r.Source == "new-east" && r.Open })
+	if ended := slices.IndexFunc(b.Requests(), func(r api.LeaseRequest) bool { return r.Last }); opened < 0 || ended < opened {
+		t.Errorf("the new name opens with request %d, and the old one ends with %d", opened, ended)
 	}
 	b.wantNoneLate()
 }

@@ -56,8 +56,7 @@ func TestWhatWasSeenInAnOutageOutlastsACrash(t *testing.T) {
 }
 
 func TestOutageDoesNotHideAnEarlierCopyOfTheDirectory(t *testing.T) {
-	b, db, m := newBench(t), holder("db").at("10.0.0.8", Assigned).started(0), newMap("map")
-	b.Answer(m.take)
+	b, db := newBench(t), holder("db").at("10.0.0.8", Assigned).started(0)
 	b.see(100, db, holder("gone"))
 	earlier := t.TempDir()
 	rig.Check(t, os.CopyFS(earlier, os.DirFS(b.Dir)))
@@ -67,12 +66,12 @@ func TestOutageDoesNotHideAnEarlierCopyOfTheDirectory(t *testing.T) {
 	b.watch(200, db)
 	b.restart()
 	b.see(201, db)
-	m.wantListed(t, "db")
+	b.wantListed("db")
 }
 
 // watch has the source take a snapshot that it can't send.
 func (b *bench) watch(n float64, holders ...*Holder) {
-	b.source.saveAfter, b.source.look = time.Time{}, func() (Snapshot, error) {
+	b.source.look = func() (Snapshot, error) {
 		return Snapshot{Known: second(n), Taken: second(n), Holders: holders}, nil
 	}
 	b.source.keepWatch()

@@ -22,7 +22,13 @@ type status struct {
 	Since     hop.Time  `json:"since"`
 }
 
-// setStatuses adds an event for each service whose readiness is new or has changed. One
+// A statusChange is what the map is told of a service's readiness.
+type statusChange struct {
+	Service string `json:"service"`
+	status
+}
+
+// setStatuses adds a change for each service whose readiness is new or has changed. One
 // that is not in statuses has no workloads, so it is unready, and is then forgotten.
 func (b *book) setStatuses(statuses map[string]status, now hop.Time) {
 	for service, was := range b.statuses {
@@ -30,7 +36,7 @@ func (b *book) setStatuses(statuses map[string]status, now hop.Time) {
 			continue
 		}
 		if was.Readiness == Ready {
-			b.emitStatus(service, status{Unready, max(now, was.Since+1)})
+			b.pending = append(b.pending, statusChange{service, status{Unready, max(now, was.Since+1)}})
 		}
 		delete(b.statuses, service)
 		b.unsaved.services[service] = true
@@ -46,15 +52,18 @@ func (b *book) setStatuses(statuses map[string]status, now hop.Time) {
 			at = min(now, max(s.Since, b.Complete, b.Floor))
 		}
 		s.Since = max(at, was.Since+1)
-		b.emitStatus(service, s)
+		b.pending = append(b.pending, statusChange{service, s})
 		b.statuses[service], b.unsaved.services[service] = s, true
 	}
 }
 
-func (b *book) emitStatus(service string, s status) {
-	kind := api.Ready
-	if s.Readiness == Unready {
-		kind = api.Unready
+func (v view) readiness(changes []statusChange) []api.Event {
+	events := make([]api.Event, len(changes))
+	for i, c := range changes {
+		events[i] = api.Event{Kind: api.Ready, Time: c.Since.UTC(), Service: v.prefixed(c.Service)}
+		if c.Readiness == Unready {
+			events[i].Kind = api.Unready
+		}
 	}
-	b.emit(s.Since, api.Event{Kind: kind, Service: service})
+	return events
 }

@@ -1,99 +1,189 @@
 package ledger
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
 )
 
-func isAcquire(e api.Event) bool { return e.Kind == api.Acquire }
-
-func TestListingRepeatsAnAcquireThatAnotherSourceMayHaveEnded(t *testing.T) {
-	for _, next := range []api.LeaseResponse{{ClusterID: "restored", Progress: second(40)}, {ClusterID: "new", SettledBefore: second(40)}} {
-		b, line, m := newBench(t), holder("cart").at(address, Heard).started(0), &aMap{LeaseResponse: next}
-		b.Answer(newMap("old").take)
-		b.see(10, line)
-		b.see(100, line)
-		first := b.Events(isAcquire)
-		b.Forget()
-		b.Answer(m.take)
-		b.see(101, line)
-		if m.wantListed(t, "cart"); !slices.Equal(b.Events(isAcquire), first) {
-			t.Errorf("%s was listed %+v, and the acquire was %+v", m.ClusterID, b.Events(isAcquire), first)
-		}
-	}
+// upsets are the things that make a source say all its claims again.
+var upsets = map[string]func(scene){
+	"a restart":        func(s scene) { s.restart() },
+	"a retirement":     scene.retire,
+	"a new name":       scene.rename,
+	"a lost directory": scene.loseDirectory,
 }
 
-func TestRetiredSourceSaysItsRoutesAndReadinessAgain(t *testing.T) {
-	b, db := newBench(t), holder("db").started(0)
-	db.Readiness, b.routes = Unready, map[Listener]Backend{{"edge", 443}: {"db", 80}}
-	b.see(10, db)
-	b.see(100, db)
-	b.answer(api.LeaseResponse{RetiredAt: second(90)})
-	b.see(200, db)
-	for kind, e := range map[api.EventKind]api.Event{api.Unready: b.Readiness("db", second(91)), api.Route: b.Route("edge", 443, second(91))} {
-		if e.Kind != kind || !e.Time.After(second(90)) {
-			t.Errorf("the last %s is %+v, which the retirement has taken back", kind, e)
+func TestBesideOtherSources(t *testing.T) {
+	t.Parallel()
+	scenes := map[string]func(scene){
+		"line is back when the tenant leaves":        lineIsBack,
+		"next tenant is reported late":               nextTenantIsLate,
+		"front changes owner after a takeover":       frontChangesOwner,
+		"pod goes at an unknown time beside a rival": podGoesBesideARival,
+		"exit is reported after a lost directory":    exitAfterLostDirectory,
+		"two files have one line":                    twoFilesHaveOneLine,
+		"machine is replaced before it is marked":    machineIsReplacedEarly,
+	}
+	for kind, machine := range map[string]bool{"pod": false, "machine": true} {
+		scenes[kind+" is first seen dead"] = func(s scene) { firstSeenDead(s, machine) }
+		scenes["successor of a dead "+kind+" is reported late"] = func(s scene) { successorIsLate(s, machine) }
+		for name, upset := range upsets {
+			scenes["dead "+kind+" after "+name] = func(s scene) { deadHolderIsListedAgain(s, machine, upset) }
 		}
 	}
+	for name, upset := range upsets {
+		scenes["route by hand after "+name] = func(s scene) { routeByHandStands(s, upset) }
+		scenes["displaced line after "+name] = func(s scene) { displacedLineIsListedAgain(s, upset, name == "a lost directory") }
+	}
+	playScenes(t, scenes)
 }
 
-func TestRemovedRouteBarsOtherSourcesOnlyWhileTheGatewayRuns(t *testing.T) {
-	b, edge := newBench(t), holder("edge").started(0)
-	edge.Role, b.routes = api.RoleGateway, map[Listener]Backend{{"edge", 443}: {"db", 80}}
-	want := func(at float64, backend string, stands bool) {
-		t.Helper()
-		if e := b.Route("edge", 443, second(at)); e.Kind != api.Route || e.Backend != backend || e.UntilReleased != stands {
-			t.Errorf("at %v s the route is %+v, want %q, until released: %v", at, e, backend, stands)
-		}
-	}
-	b.see(10, edge)
-	want(10, "db", true)
-	b.routes = nil
-	b.see(20, edge)
-	b.see(30, edge)
-	want(30, "", true)
-	b.restart()
-	b.see(40)
-	want(40, "", false)
-
-	b.routes = map[Listener]Backend{{"edge", 443}: {"db", 80}}
-	b.see(50, edge.started(45))
-	b.Cluster = "east"
-	b.restart()
-	b.see(60, edge.started(45))
-	var last api.Event
-	for _, r := range b.Requests() {
-		for _, e := range r.Events {
-			if e.Kind == api.Route && r.Source == b.Requests()[0].Source && e.Time.After(last.Time) {
-				last = e
-			}
-		}
-	}
-	if want(60, "db", true); last.UntilReleased {
-		t.Errorf("the source's old name still says %+v", last)
-	}
+// line makes the scene's source a static one, which has listed a line from 80 s to 90 s.
+func (s scene) line() *Holder {
+	line := holder("db").at(address, Heard)
+	s.Delay = 0
+	s.restart()
+	s.seeEach(80, 90, line)
+	return line
 }
 
-func TestHeardAddressIsTakenBackOnceAnotherSourceHasLeftIt(t *testing.T) {
-	for _, static := range []bool{false, true} {
-		b, shop, m := newBench(t), holder("shop").at(address, Heard).started(0), newMap("map")
-		b.Renew = static
-		b.restart()
-		b.Answer(func(r api.LeaseRequest) (api.LeaseResponse, *api.Error) {
-			answer, refusal := m.take(r)
-			for _, ip := range r.AskVacant {
-				answer.Vacant = append(answer.Vacant, api.Vacancy{Address: ip, Since: second(100)})
-			}
-			return answer, refusal
-		})
-		for at := range 4 * askEvery {
-			b.see(float64(99+at), shop)
-		}
-		again := b.Events(func(e api.Event) bool { return isAcquire(e) && !e.Time.Before(second(100)) })
-		if len(again) != 1 || !again[0].Time.Equal(second(100)) {
-			t.Errorf("static %v: it acquires %+v", static, again)
-		}
+// dying returns a holder that was made at 0 s, and the same once its machine has stopped reporting.
+func dying(machine bool) (live, dead *Holder) {
+	h := holder("old")
+	if h.Created = mark(0); !machine {
+		h.Started = mark(0)
+	}
+	return onNode(h, machine)
+}
+
+func lineIsBack(s scene) {
+	s.byHand(acquire(10, address, "stale"))
+	s.line()
+	s.byHand(acquire(85, address, "job"), release(95, address, "job"))
+	s.want("stale", 79)
+	s.want("db", 80, 84.9, 95, 200)
+	s.want("job", 85, 94.9)
+}
+
+func nextTenantIsLate(s scene) {
+	line := s.line()
+	s.byHand(acquire(85, address, "job"), release(89, address, "job"))
+	s.caughtUp()
+	s.seeEach(90, 110, line)
+	s.sendAs("late", acquire(88.8, address, "cart"))
+	s.seeEach(110, 120, line)
+	s.want("cart", 88.8, 89, 119)
+}
+
+func frontChangesOwner(s scene) {
+	front := holder("shop").at(address, Heard)
+	s.seeEach(70, 82, front)
+	s.byHand(acquire(81.5, address, "db"))
+	front.Service = "canary"
+	s.seeEach(82, 100, front)
+	s.byHand(release(110, address, "db"))
+	s.want("shop", 80.9)
+	s.want("db", 81.5, 82, 109)
+	s.want("canary", 110)
+}
+
+func podGoesBesideARival(s scene) {
+	pod, _ := onNode(holder("job").started(0), false)
+	s.byHand(acquire(95, address, "db"))
+	s.seeEach(90, 92, pod)
+	s.relist(105)
+	s.want(nobody, 95, 106.9)
+	s.want("db", 107, 200)
+}
+
+func exitAfterLostDirectory(s scene) {
+	pod, _ := onNode(holder("job"), false)
+	s.see(100)
+	s.see(105, pod)
+	s.see(106, pod.started(101))
+	s.loseDirectory()
+	s.see(108, pod.started(101))
+	pod.LastRun = Span{mark(101), mark(103)}
+	s.see(109, pod.started(101).finished(103))
+	s.want("job", 102.5)
+	s.want(nobody, 104, 105, 107.9, 108)
+}
+
+func twoFilesHaveOneLine(s scene) {
+	twin := scene{newBench(s.t), s.cluster}
+	twin.Config = s.Config
+	twin.Source, twin.Dir = "twin", s.t.TempDir()
+	twin.restart()
+	twin.see(85, s.line())
+	s.want("db", 80, 85, 200)
+	twin.retire()
+	s.want("db", 80, 85, 200)
+}
+
+func machineIsReplacedEarly(s scene) {
+	live, dead := dying(true)
+	s.seeEach(60, 65, live)
+	s.byHand(acquire(70, address, "db"), release(120, address, "db"))
+	s.see(99, live)
+	s.see(100, dead)
+	s.see(160, dead)
+	s.see(161, live)
+	s.want("old", 69, 161)
+	s.want(nobody, 70, 98, 120, 149)
+	s.want("db", 99, 119)
+}
+
+func firstSeenDead(s scene, machine bool) {
+	_, dead := dying(machine)
+	s.see(-10)
+	s.byHand(acquire(50, address, "db"))
+	s.watch(100, dead) // The map does not answer.
+	s.seeEach(101, 110, dead)
+	s.want("db", 50, 100, 200)
+}
+
+func successorIsLate(s scene, machine bool) {
+	_, dead := dying(machine)
+	s.seeEach(90, 100, dead)
+	s.relist(130, dead)
+	s.byHand(acquire(120, address, "db"))
+	s.seeEach(131, 140, dead)
+	s.want("db", 120, 130, 200)
+}
+
+func deadHolderIsListedAgain(s scene, machine bool, upset func(scene)) {
+	live, dead := dying(machine)
+	s.see(70, live)
+	s.see(80, dead)
+	s.byHand(acquire(99, address, "db"))
+	s.see(120, dead)
+	upset(s)
+	s.seeEach(131, 133, dead)
+	s.want("old", 98)
+	s.want("db", 99, 115, 131, 200)
+}
+
+func routeByHandStands(s scene, upset func(scene)) {
+	edge := gateway("edge-1", address, "legacy").started(0)
+	s.routes = edgeTo("legacy")
+	s.see(10, edge)
+	s.byHand(api.Event{Kind: api.Route, Time: second(50), Service: "edge", Port: 443, Backend: "checkout"})
+	s.see(100, edge)
+	upset(s)
+	s.seeEach(120, 122, edge)
+	s.wantCallee(address, "legacy", 40)
+	s.wantCallee(address, "edge", 130)
+}
+
+// With no directory, nothing shows whether the line is older than the tenant.
+func displacedLineIsListedAgain(s scene, upset func(scene), lost bool) {
+	line := s.line()
+	s.byHand(acquire(85, address, "cart"))
+	upset(s)
+	if s.seeEach(95, 100, line); lost {
+		s.want(nobody, 95, 200)
+	} else {
+		s.want("cart", 90, 95, 200)
 	}
 }

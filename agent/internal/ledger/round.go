@@ -9,29 +9,23 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// watchedWithin is how far a snapshot may be from what was last known. Over a longer time, a
-// holder may have changed and changed back unseen.
-const watchedWithin = 10 * time.Second
-
 // A round is the comparison of one snapshot with the book. It first brings the
-// tenancies up to date, and only then works out the events for those that changed.
+// tenancies up to date, and only then works out the claims of those that changed.
 type round struct {
 	*book
 	now hop.Time
-	// blanksFrom is the time before which it begins no blanks.
-	blanksFrom hop.Time
-	// touched gives the earliest time at which each address's owner may have changed.
-	touched map[netip.Prefix]hop.Time
-	// renew holds the addresses whose leases are to be acquired once more.
-	renew map[netip.Prefix]bool
+	// start is the first time that a new book answers for, and 0 in later rounds.
+	start hop.Time
+	// touched holds the addresses whose claims may have changed.
+	touched map[netip.Prefix]bool
 	// unlisted holds, by workload, the tenancies that the last snapshot had and this
 	// one lacks.
 	unlisted map[string][]placed
 	statuses map[string]status
-	// relisted is the snapshot's.
-	relisted bool
-	// arrivals holds the tenancies of members that are new, or began earlier than was known.
-	arrivals []arrival
+	// relisted and blind are the snapshot's Relisted and Missed.
+	relisted, blind bool
+	// dissents holds, by service, the past times in which members may have lacked its routes.
+	dissents map[string][]dissent
 	// listeners holds those for which a holder with an address has a route.
 	listeners map[Listener]bool
 }
@@ -47,17 +41,21 @@ type newcomer struct {
 	owner Owner
 }
 
-// update adds the events that bring the book to s. It then promises no more events
-// from before delay ago, which is how late the scheduler may learn of a change.
+// update brings the book to s. It then promises no more revisions
+// of the time before delay ago, which is how late the scheduler may learn of a change.
 func (b *book) update(s Snapshot, delay time.Duration) {
 	b.rounds++
-	b.blind, b.Cursor = b.blind || s.Missed, s.Cursor
+	b.Cursor, b.probes = s.Cursor, s.Probes
 	r := round{
-		book: b, now: max(hop.At(s.Taken), b.Floor), touched: map[netip.Prefix]hop.Time{}, renew: map[netip.Prefix]bool{},
-		unlisted: map[string][]placed{}, statuses: make(map[string]status, len(b.statuses)), relisted: s.Relisted,
-		listeners: map[Listener]bool{},
+		book: b, now: max(hop.At(s.Taken), b.Floor), touched: map[netip.Prefix]bool{}, unlisted: map[string][]placed{},
+		statuses: make(map[string]status, len(b.statuses)), relisted: s.Relisted, blind: s.Missed || b.lost,
+		dissents: map[string][]dissent{}, listeners: map[Listener]bool{},
 	}
-	r.blanksFrom = b.firstBlank(r.now, delay)
+	if b.Known == 0 {
+		if r.start, b.LastID = r.now, claimID(r.now); b.lost {
+			r.start = b.Floor
+		}
+	}
 	if r.blind {
 		r.noteStray(stray{Span: Span{r.Known.Add(-r.Unplaced), r.now}})
 	}
@@ -97,30 +95,23 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 	}
 	r.endDeleted(s.Holders)
 	r.shade(s.Holders)
-	if len(r.touched) > eventsPerSend {
-		// A first listing is too large to be copied as it grows.
-		b.pending = slices.Grow(b.pending, len(r.touched)+len(s.Routes)+len(r.statuses))
+	for address := range r.touched {
+		r.endSucceeded(address)
+		b.revise(address, b.Floor)
 	}
-	for address, from := range r.touched {
-		r.settle(address, from)
-	}
-	r.doubtRoutes()
-	b.setRoutes(routes, r.now)
-	r.reviewVetoes()
+	r.setRoutes(routes)
+	r.doubtUnrouted()
 	b.setStatuses(r.statuses, r.now)
 	b.Known, b.Complete = max(b.Known, hop.At(s.Known)), max(b.Complete, hop.At(s.Known.Add(-delay)))
 	b.Unplaced, b.Strays, b.Strayed = time.Duration(b.Known-b.firstUnplaced(s.Holders)), b.straysToSave(), b.hull()
-	b.Withdrawn, b.renewAll, b.blind, b.Kept, b.stays, b.rivals = 0, false, false, kept, nil, nil
-	if b.resolved = 0; s.Stale != nil {
-		b.resolved = r.now
+	b.acknowledged, b.lost, b.Kept, b.stays = 0, false, kept, nil
+	if b.Resolved = 0; s.Stale != nil {
+		b.Resolved = r.now
 	}
 }
 
-func (r *round) touch(address netip.Prefix, from hop.Time) {
-	if before, ok := r.touched[address]; !ok || from < before {
-		r.touched[address] = from
-	}
-	r.unsaved.addresses[address] = true
+func (r *round) touch(address netip.Prefix) {
+	r.touched[address], r.unsaved.addresses[address] = true, true
 }
 
 // end moves the end of t back, if that is what until and latest come to. It goes no further
@@ -130,9 +121,7 @@ func (r *round) end(t placed, until, latest hop.Time) {
 	if until < t.Until || latest < t.Latest {
 		t.Latest = min(t.Latest, latest)
 		t.Until = min(t.Until, until, t.Latest)
-		if r.touch(t.address, t.Until); t.Shade.Until > r.Complete {
-			r.touch(t.address, max(t.Shade.From, r.Complete)) // Its end is now among its unproven times.
-		}
+		r.touch(t.address)
 	}
 }
 
@@ -198,48 +187,39 @@ func (r *round) follow(h *Holder, owner Owner) (complete bool) {
 		switch {
 		case t.tenancy == nil:
 			complete = false
-		case h.Finished == 0 && t.lasts() && (t.Owner != owner || r.missed(t, h)):
-			r.end(t, r.Known, r.now)
-			t.Listed, complete = false, false
+		case t.lasts() && (t.Owner != owner || r.interrupted(t.tenancy, h)):
+			r.interrupt(t, h)
+			complete = false
 		case h.Finished == 0 && !t.lasts() && t.isBack(h, a):
 			t.Listed, complete = false, false
-			r.touch(a.Range, r.now)
+			r.touch(a.Range)
 		default:
 			r.date(t, h)
-			r.noteEdit(t.tenancy, h)
-			silent := h.Machine && t.Basis == Assigned && a.Basis == Heard
-			if t.Basis != a.Basis && !silent || t.Name != h.Name || t.Node != h.Node {
-				r.renew[a.Range] = true
-				r.touch(a.Range, r.now)
-			}
-			if a.Basis > t.Basis || t.Machine != h.Machine {
-				r.touch(a.Range, r.Complete) // It gives way to a rival that came before the news.
+			r.noteRoutes(h, t.Service, r.unwatched(h, h.RoutesEdited).within(Span{t.Earliest, t.Latest}))
+			if t.Basis != a.Basis || t.Machine != h.Machine || t.Name != h.Name || t.Node != h.Node {
+				r.touch(a.Range)
+				r.markUnsent(a.Range)
 			}
 			t.Basis, t.Machine = a.Basis, h.Machine
 			// Where these are equal, the book's own copies can be freed.
 			t.Workload, t.Name, t.Node = h.Workload, h.Name, h.Node
-			if silent {
-				t.Fell = r.Known
-				r.loosen(t)
-			} else if t.Machine && t.Basis == Heard && t.replacedBy(r.now) {
-				r.end(t, t.Rivalled, t.Rivalled)
-			}
 		}
 	}
 	return complete
 }
 
-// missed reports whether t's address may have been another's since the last snapshot, with no
-// trace left in this one: a holder on a dead machine keeps nobody off, and a front may be switched back.
-func (r *round) missed(t placed, h *Holder) bool {
-	if h.Front == nil {
-		return r.relisted && h.Unreachable && !h.Machine && !t.replacedBy(r.Known)
+// interrupt ends t, and a front's routes, at the last snapshot, for another tenancy to go on from this one.
+func (r *round) interrupt(t placed, h *Holder) {
+	if h.Finished != 0 {
+		r.date(t, h)
 	}
-	return t.Version != 0 && t.Version != h.Front.Version && r.unwatched()
+	r.end(t, r.lastSeen(h), r.now)
+	if t.Listed = false; h.Front != nil {
+		for _, l := range h.Front.Listeners {
+			r.endRouteClaim(l, r.Known, routeClaim.known)
+		}
+	}
 }
-
-// unwatched reports whether a holder may have changed and changed back since the last snapshot.
-func (r *round) unwatched() bool { return r.relisted || r.now > r.Known.Add(watchedWithin) }
 
 // isBack reports whether h shows that it holds a, though t was given up: it has started there since, or its
 // end was only inferred and it has a run that was not known, or the scheduler confirms what was presumed or heard.
@@ -252,7 +232,7 @@ func (t *tenancy) isBack(h *Holder, a Address) bool {
 // prove records that t was there at a time.
 func (r *round) prove(t placed, at hop.Time) {
 	if at = min(at, r.now); at > t.Proven {
-		r.touch(t.address, max(t.Proven, t.From, r.Complete))
+		r.touch(t.address)
 		t.Proven = at
 	}
 }
@@ -266,23 +246,18 @@ func (r *round) date(t placed, h *Holder) {
 	}
 	if h.Started > t.Started && h.Started <= r.now && t.lasts() {
 		if t.Started == 0 && h.Started >= r.Complete {
-			t.Earliest, t.From = min(t.Earliest, h.Started), min(t.From, max(h.Started, h.relabelled()))
-			r.arrive(t.tenancy, h)
+			t.Earliest, t.From = min(t.Earliest, h.Started), min(t.From, max(h.Started, h.Edited))
+			r.noteRoutes(h, t.Service, Span{t.Earliest, t.Latest})
 		}
 		t.Started = h.Started
-		r.touch(t.address, max(h.Started, r.Complete))
+		r.touch(t.address)
 	}
 	if doubtful := h.Unreachable || h.Undated; doubtful != t.Doubtful {
 		if t.Doubtful, t.Trusted = doubtful, 0; !h.Undated { // An end is reported late, but a machine that falls silent was alive.
 			t.Trusted = r.Known
 		}
-		if !doubtful {
-			t.Rivalled = 0
-		}
-		r.touch(t.address, r.now)
-	}
-	if since := r.rivals.since(t.address, h.Workload); since != 0 && t.Rivalled == 0 && t.lasts() {
-		t.Rivalled, r.unsaved.addresses[t.address] = since, true
+		t.Unreachable = h.Unreachable && !h.Undated
+		r.touch(t.address)
 	}
 	switch {
 	case h.Finished == 0:
@@ -301,22 +276,25 @@ func (r *round) sweep() {
 				r.unlisted[t.Workload] = append(r.unlisted[t.Workload], placed{address, t})
 			}
 		}
-		if r.renewAll {
-			r.touch(address, r.now)
+		if !r.unsent.addresses[address] {
+			r.forget(address, ts)
 		}
-		// While leases are withdrawn, one that has ended may still be owed an acquire.
-		if r.Withdrawn != 0 {
-			r.touch(address, r.Withdrawn)
-			continue
+	}
+}
+
+// forget drops the claims and tenancies of an address that ended before the acknowledged progress. The map keeps them as they are.
+func (r *round) forget(address netip.Prefix, ts tenancies) {
+	for _, t := range ts {
+		for len(t.Claims) > 1 && t.Claims[0].Possible.Until < r.acknowledged {
+			t.Claims = t.Claims[1:]
 		}
-		kept := slices.DeleteFunc(ts, func(t *tenancy) bool { return t.isPast(r.stated()) })
-		if len(kept) == len(ts) {
-			continue
-		}
+	}
+	kept := slices.DeleteFunc(ts, func(t *tenancy) bool { return !t.Listed && t.Latest < r.acknowledged })
+	if len(kept) < len(ts) {
 		r.addresses[address], r.unsaved.addresses[address] = kept, true
-		if len(kept) == 0 {
-			delete(r.addresses, address)
-		}
+	}
+	if len(kept) == 0 {
+		delete(r.addresses, address)
 	}
 }
 
@@ -368,7 +346,7 @@ func (r *round) vanish(t placed, there, gone hop.Time) {
 // heldUntil returns the time up to which h surely had t's address, which it has no more.
 func (r *round) heldUntil(t placed, h *Holder) hop.Time {
 	if h.Resolved {
-		return max(r.Known, r.resolved)
+		return r.lastSeen(h)
 	}
 	// A run that began at this address kept it to its end.
 	here := max(t.Started, t.Proven)
@@ -414,23 +392,15 @@ func (r *round) admit(n newcomer) {
 		}
 		t := &tenancy{
 			Workload: n.Workload, Owner: n.owner, Name: n.Name, Node: n.Node, Basis: a.Basis, Machine: n.Machine, Listed: true,
-			Started: min(n.Started, r.now), Earliest: r.Known, From: r.now, Until: hop.Forever, Latest: hop.Forever,
-			Doubtful: n.Unreachable || n.Undated,
+			Started: min(n.Started, r.now), Earliest: min(max(r.lastSeen(n.Holder), n.Created), r.now), From: r.now, Until: hop.Forever, Latest: hop.Forever,
+			Doubtful: n.Unreachable || n.Undated, Unreachable: n.Unreachable,
 		}
-		for _, old := range others {
-			if old.address == a.Range && n.Unreachable {
-				t.Rivalled = old.Rivalled
-			}
-		}
-		// A holder that has only changed its owner or its name makes no new claim against another source.
-		t.Displaced = t.mayReturn() && slices.ContainsFunc(r.addresses[a.Range], func(old *tenancy) bool {
-			return old.Displaced && old.Latest == r.now && (old.Workload == t.Workload || old.Owner == t.Owner)
-		})
 		if since != 0 {
-			t.Earliest, t.From = since, max(since, min(n.relabelled(), r.now))
+			t.Earliest, t.From = since, max(since, r.unwatched(n.Holder, n.Edited).Until)
 		} else if n.Started == 0 && n.LastRun.From != 0 {
 			t.Earliest = min(t.Earliest, max(n.LastRun.From, r.Complete))
 		}
+		t.Since = r.seniority(t, n.Holder, since, r.addresses[a.Range])
 		if from, ok := r.takesOver(t, n.Holder, r.addresses[a.Range]); ok {
 			t.Earliest, t.From = from, from
 		}
@@ -442,10 +412,24 @@ func (r *round) admit(n newcomer) {
 			t.Until, t.Latest = r.after(n.Finished), r.after(n.Finished)
 		}
 		r.addresses[a.Range] = append(r.addresses[a.Range], t)
-		r.touch(a.Range, t.Earliest)
+		r.touch(a.Range)
 		r.date(placed{a.Range, t}, n.Holder)
-		r.arrive(t, n.Holder)
+		r.noteRoutes(n.Holder, t.Service, Span{t.Earliest, t.Latest})
 	}
+}
+
+// seniority returns the Since of t, which is new among ts, and which h dates if arrival is not 0. A holder that has
+// only changed its owner or its name makes no new claim against another source.
+func (r *round) seniority(t *tenancy, h *Holder, arrival hop.Time, ts tenancies) hop.Time {
+	for _, old := range ts {
+		if old.Latest >= r.now && (old.Workload == t.Workload || t.Basis == Heard && old.Basis == Heard && old.Owner == t.Owner) {
+			return old.Since
+		}
+	}
+	if arrival == 0 && r.Known == 0 && (r.lost || h.Created != 0) {
+		return h.Created // It was there before the book.
+	}
+	return t.Earliest
 }
 
 // takesOver returns where t begins if it only continues one of ts under another workload. That is so for a
@@ -491,13 +475,13 @@ func (r *round) arrivalOf(h *Holder, others []placed) hop.Time {
 	return 0
 }
 
-// settle ends the tenancies of an address that others have followed, and adds its events.
-func (r *round) settle(address netip.Prefix, from hop.Time) {
+// endSucceeded ends the tenancies of an address that others have followed.
+func (r *round) endSucceeded(address netip.Prefix) {
 	ts := r.addresses[address]
 	for _, t := range ts {
 		for _, rival := range ts {
 			switch {
-			case rival.Workload == t.Workload || rival.Basis != Assigned || rival.isBlank():
+			case rival.Workload == t.Workload || rival.Basis != Assigned:
 			case t.Basis == Presumed:
 				r.end(placed{address, t}, max(t.From, rival.Earliest), max(t.From, rival.Earliest))
 			case t.Basis == Assigned:
@@ -507,15 +491,6 @@ func (r *round) settle(address netip.Prefix, from hop.Time) {
 					r.end(placed{address, t}, at, r.after(at))
 				}
 			}
-		}
-	}
-	acquired := r.amend(address, min(from, r.touched[address]), func(ts tenancies, at hop.Time) tenancies {
-		return r.claimsOrBlanks(address, ts, at)
-	})
-	// Events that the book has forgotten may end an acquire from before Complete.
-	if acquired < r.Complete || r.renew[address] || r.renewAll {
-		if held := r.addresses[address].leased(r.now); !held.replacedBy(r.now) {
-			r.acquire(address, held, r.now)
 		}
 	}
 }

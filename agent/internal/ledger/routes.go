@@ -7,7 +7,6 @@ import (
 	"unicode"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
 // A Listener is a port of a middlebox, or of an address in front of some services.
@@ -47,33 +46,4 @@ func parsePort(text string) uint16 {
 		return 0
 	}
 	return uint16(port)
-}
-
-// setRoutes adds the events that make routes the only ones from now on.
-func (b *book) setRoutes(routes map[Listener]Backend, now hop.Time) {
-	for l := range b.routes {
-		if to, stays := routes[l]; !stays || to.Service != "" && to != b.lastChange(l).To {
-			b.endRoute(l)
-		}
-	}
-	for l, to := range routes {
-		if last := b.lastChange(l); to.Service != "" && to != last.To {
-			b.changeRoute(l, routeChange{At: max(now, last.At+1), To: to})
-		}
-	}
-}
-
-// endRoute vetoes l's route, if it has one, from the last snapshot on. It is sure only up to that.
-func (b *book) endRoute(l Listener) {
-	if b.lastChange(l).routed() {
-		b.veto(l, b.Known, hop.Forever, routeChange.routed)
-	}
-}
-
-func (b *book) emitRoute(l Listener, c routeChange, again bool) {
-	for backend := range strings.SplitSeq(c.To.Service, ",") {
-		b.emit(c.At, api.Event{
-			Kind: api.Route, Service: l.Service, Port: l.Port, Backend: backend, BackendPort: c.To.Port, UntilReleased: !c.Silent, Restated: again,
-		})
-	}
 }

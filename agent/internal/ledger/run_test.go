@@ -4,17 +4,16 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/leasemap/leasemap/api"
 )
 
 var east = api.Scope{Network: "east", Local: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/24")}}
 
-func TestEventsSurviveACrashBeforeTheyAreAcknowledged(t *testing.T) {
+func TestClaimsSurviveACrashBeforeTheyAreAcknowledged(t *testing.T) {
 	b := newBench(t)
 	b.see(10, holder("cart").started(0))
-	b.refuse(api.CodeForbidden, hasEvents)
+	b.refuse(api.CodeForbidden, hasClaims)
 	if b.try(second(20)) == nil {
 		t.Fatal("the failure was not reported")
 	}
@@ -25,17 +24,8 @@ func TestEventsSurviveACrashBeforeTheyAreAcknowledged(t *testing.T) {
 	b.want(nobody, 10)
 }
 
-func TestLeaseOlderThanAllHistoryStartsLater(t *testing.T) {
-	b, cart := newBench(t), holder("cart").started(-1e6)
-	b.refuse(api.CodeExpired, func(r api.LeaseRequest) bool { return hasEvents(r) && r.Events[0].Time.Before(second(0)) })
-	for tries := 0; b.try(second(1000), cart) != nil; tries++ {
-		if tries == 64 {
-			t.Fatal("the source is stuck")
-		}
-	}
-	b.want("cart", 990)
-	b.see(1001, cart.finished(-1)) // Before its new start.
-	b.want(nobody, 1001)
+func (b *bench) claimsBefore(n float64) []api.Claim {
+	return b.Sent(func(c api.Claim) bool { return !c.Possible.IsZero() && c.Possible.From.Before(second(n)) })
 }
 
 func TestFirstListingStartsAfterWhatHasSettled(t *testing.T) {
@@ -47,8 +37,8 @@ func TestFirstListingStartsAfterWhatHasSettled(t *testing.T) {
 	b.see(105, unready, holder("late").at("10.0.0.9", Assigned).started(97))
 	b.want("cart", 100)
 	b.wantAt("", "10.0.0.9", "late", 100)
-	if early := b.Events(func(e api.Event) bool { return e.Time.Before(second(100)) }); len(early) > 0 {
-		t.Errorf("these are too late: %+v", early)
+	if early := b.Events(func(e api.Event) bool { return e.Time.Before(second(100)) }); len(early)+len(b.claimsBefore(100)) > 0 {
+		t.Errorf("these are too late: %+v, %+v", early, b.claimsBefore(100))
 	}
 	if want := second(105).Add(-testDelay); !b.Progress().Equal(want) {
 		t.Errorf("progress is at %v, want it to move on from the start, to %v", b.Progress(), want)
@@ -149,27 +139,7 @@ func TestSourceThatSharedItsNameLeavesItToTheOther(t *testing.T) {
 	b.Cluster, b.Scope = "east", east
 	b.restart()
 	b.see(101, cart)
-	b.want(nobody, 95)
 	b.wantAt("east", address, "cart", 95)
-}
-
-func TestRetiredSourceAcquiresItsLeasesAgain(t *testing.T) {
-	b, cart := newBench(t), holder("cart").started(0)
-	b.see(100, cart)
-	retire := []api.Event{{Kind: api.Release, Time: second(90), Address: netip.MustParseAddr(address), Workload: "cart"}}
-	_, err := b.Recorder.Client.NewLeaseSource("operator").Send(t.Context(), retire, time.Time{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	b.answer(api.LeaseResponse{RetiredAt: second(90)})
-	b.see(200, cart)
-	b.want("cart", 90.1, 300)
-	sent := len(b.Events(func(api.Event) bool { return true }))
-	b.restart()
-	b.see(201, cart)
-	if again := b.Events(func(api.Event) bool { return true })[sent:]; len(again) > 0 {
-		t.Errorf("one retirement was acted on twice: %+v", again)
-	}
 }
 
 func TestSourceWithALostDirectoryCoversItsDowntime(t *testing.T) {
@@ -186,19 +156,6 @@ func TestSourceWithALostDirectoryCoversItsDowntime(t *testing.T) {
 	b.wantNoneLate()
 }
 
-func TestRenewTakesBackAnAddressThatAnotherSourceTook(t *testing.T) {
-	b, db := newBench(t), holder("db").at(address, Heard)
-	b.see(10, db)
-	other := []api.Event{{Kind: api.Acquire, Time: second(20), Address: netip.MustParseAddr(address), Workload: "x", Service: "db.svc"}}
-	if _, err := b.Recorder.Client.NewLeaseSource("other").Send(t.Context(), other, time.Time{}); err != nil {
-		t.Fatal(err)
-	}
-	b.Renew = true
-	b.restart()
-	b.see(30, db)
-	b.want("db", 30)
-}
-
 func TestSourceListsAgainWhatARestoreHasLost(t *testing.T) {
 	b, db, job := newBench(t), holder("db").at("10.0.0.8", Assigned).started(0), holder("new-job").started(150)
 	db.Readiness, b.routes = Ready, map[Listener]Backend{{"edge", 443}: {"old-job", 80}}
@@ -210,9 +167,9 @@ func TestSourceListsAgainWhatARestoreHasLost(t *testing.T) {
 
 	// The cluster ends whatever is not listed, so only the listing is looked at.
 	b.Forget()
-	restored := api.LeaseResponse{RestoredAt: second(210), MustList: true, Progress: second(90)}
+	restored := api.LeaseResponse{Progress: second(90)}
 	b.Answer(func(r api.LeaseRequest) (api.LeaseResponse, *api.Error) {
-		if hasEvents(r) {
+		if hasClaims(r) {
 			return restored, api.Errorf(api.CodeForbidden, "refused")
 		}
 		return restored, nil
@@ -229,8 +186,8 @@ func TestSourceListsAgainWhatARestoreHasLost(t *testing.T) {
 	if old, now := b.Route("edge", 443, second(150)), b.Route("edge", 443, second(160)); old.Backend != "" || now.Backend != "new-job" || b.Readiness("db", second(300)).Kind != api.Ready {
 		t.Errorf("the routes are %+v and %+v, or db is not ready", old, now)
 	}
-	listed := slices.IndexFunc(b.Requests(), func(r api.LeaseRequest) bool { return r.Listed.Equal(restored.RestoredAt) })
-	if listed < 0 || !hasEvents(b.Requests()[listed]) || slices.ContainsFunc(b.Requests()[listed+1:], hasEvents) {
+	listed := slices.IndexFunc(b.Requests(), func(r api.LeaseRequest) bool { return !r.CompleteBefore.IsZero() })
+	if listed < 0 || slices.ContainsFunc(b.Requests()[listed+1:], hasClaims) {
 		t.Errorf("the listing does not end with request %d of %+v", listed, b.Requests())
 	}
 }
@@ -241,6 +198,26 @@ func TestSourceListsAgainToAClusterThatDoesNotKnowIt(t *testing.T) {
 	b.Forget()
 	b.answer(api.LeaseResponse{SettledBefore: second(150)})
 	b.see(200, cart)
-	b.want(nobody, 149)
-	b.want("cart", 150, 300)
+	b.want("cart", 149, 150, 300) // The cluster marks the windows that have settled without it.
+}
+
+func TestProbesAreAnnouncedOnceInEachEpoch(t *testing.T) {
+	b, probes := newBench(t), []api.ExpectedProbe{{Source: "probe-a"}}
+	want := func(announced int) {
+		t.Helper()
+		b.source.look = func() (Snapshot, error) { return Snapshot{Known: second(1), Taken: second(1), Probes: probes}, nil }
+		err := b.source.step(t.Context())
+		var got []api.ExpectedProbe
+		for _, r := range b.Requests() {
+			got = append(got, r.Probes...)
+		}
+		if err != nil || len(got) != announced {
+			t.Errorf("it has announced %+v, want %d; %v", got, announced, err)
+		}
+	}
+	want(1)
+	probes = append(probes, api.ExpectedProbe{Source: "probe-b"})
+	want(2)
+	b.Forget()
+	want(2)
 }

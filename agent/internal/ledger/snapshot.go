@@ -1,6 +1,6 @@
-// Package ledger turns successive snapshots of who holds which address into lease
-// events. It never gives a workload time in which another may have held the address,
-// and remembers its claims across restarts so that it can end them.
+// Package ledger turns successive snapshots of who holds which address into claims. It is never
+// sure of a workload for time in which another may have held the address. It reads nothing of other
+// sources, and remembers its own claims across restarts so that it can revise them.
 package ledger
 
 import (
@@ -26,6 +26,8 @@ type Snapshot struct {
 	Taken   time.Time
 	Holders []*Holder
 	Routes  map[Listener]Backend
+	// Probes are those that the fleet should have, for the map to await.
+	Probes []api.ExpectedProbe
 	// Relisted says that holders may have come and gone unseen since the last snapshot, and Missed that members may have.
 	Relisted, Missed bool
 	Cursor           Cursor
@@ -57,8 +59,9 @@ type Holder struct {
 	Running hop.Time
 	// Routes are those that it follows itself, if it is a Member of its service.
 	Routes map[uint16]Backend
-	// RoutesEdited is a time by which its Routes were last written, if that was after it was made.
-	RoutesEdited hop.Time
+	// Edited is a time by which what gives its addresses this Owner was last written, and RoutesEdited one by
+	// which its Routes were. Each is zero if that was when it was made. Created is when it was made.
+	Edited, RoutesEdited, Created hop.Time
 	// Front is set if it only stands in front of other holders.
 	Front *Front
 	// Unseen is a time in which it may have run at other addresses, if its end was never reported.
@@ -86,12 +89,7 @@ type Holder struct {
 	Resolved bool
 	// Deleted says that this is its last state: it has gone without finishing.
 	Deleted bool
-	// Relabelled is a Unix second by which its Owner was last seen to change, or 0. Its earlier time is not
-	// this Owner's. A hop.Time would put every pod in a larger size class.
-	Relabelled uint32
 }
-
-func (h *Holder) relabelled() hop.Time { return hop.Time(h.Relabelled) * hop.Time(time.Second) }
 
 // A Front is a holder whose Owner comes from the holders that it selects.
 type Front struct {
@@ -103,12 +101,6 @@ type Front struct {
 
 // proven returns the last time at which one of h's runs is known to have gone on.
 func (h *Holder) proven() hop.Time { return max(h.Started, h.Running, h.LastRun.Until-1) }
-
-// A Span is a stretch of time.
-type Span struct {
-	From  hop.Time `json:"from"`
-	Until hop.Time `json:"until"`
-}
 
 // An Address is one address or a range, and how a Holder came by it.
 type Address struct {
@@ -125,7 +117,7 @@ const (
 	// Presumed addresses are the fleet's own, and the holder's by custom or by a note
 	// that the scheduler does not check. An Assigned tenant disproves that for good.
 	Presumed
-	// Heard addresses are handed out elsewhere, so another source may end their leases.
+	// Heard addresses are handed out elsewhere, so their claims yield to a later one of another source.
 	Heard
 )
 

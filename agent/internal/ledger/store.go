@@ -3,7 +3,6 @@ package ledger
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,40 +16,28 @@ import (
 	"slices"
 
 	"github.com/google/renameio/v2"
-
-	"github.com/leasemap/leasemap/api"
 )
 
 // See docs/formats/agent-state.md.
 const (
 	headerFile    = "leases.json"
 	logFile       = "leases.log"
-	formatVersion = 3
+	formatVersion = 4
 	// minLogBytes keeps a small log from being written anew every few rounds.
 	minLogBytes = 1 << 20
 )
 
 // A record is a line of the log. It replaces one part of the book.
 type record struct {
-	Address   netip.Prefix    `json:"address,omitzero"`
-	Tenancies tenancies       `json:"tenancies,omitempty"`
-	Service   string          `json:"service,omitempty"`
-	Status    status          `json:"status,omitzero"`
-	Routes    *[]storedRoute  `json:"routes,omitempty"`
-	Changes   []storedChanges `json:"route_changes,omitempty"`
-	Event     *api.Event      `json:"event,omitempty"`
+	Address   netip.Prefix  `json:"address,omitzero"`
+	Tenancies tenancies     `json:"tenancies,omitempty"`
+	Service   string        `json:"service,omitempty"`
+	Status    status        `json:"status,omitzero"`
+	Listener  Listener      `json:"listener,omitzero"`
+	Claims    []routeClaim  `json:"claims,omitempty"`
+	Pending   *statusChange `json:"pending,omitempty"`
 	// Commit ends a round. Records count only once one follows them.
 	Commit *summary `json:"commit,omitempty"`
-}
-
-type storedRoute struct {
-	From Listener `json:"from"`
-	To   Backend  `json:"to"`
-}
-
-type storedChanges struct {
-	From Listener      `json:"from"`
-	Past []routeChange `json:"past"`
 }
 
 // A store is the directory of one source's book. A round appends only what it changed.
@@ -83,12 +70,16 @@ func (s *store) load() (*book, error) {
 		return s.loadVersion1(data)
 	case header.Version > formatVersion:
 		return nil, fmt.Errorf("%s has format version %d, and this program reads up to %d", s.path(headerFile), header.Version, formatVersion)
+	case header.Version < formatVersion:
+		return s.loadVersion3()
 	}
-	return s.replay()
+	b := newBook()
+	return b, s.replay(b.apply)
 }
 
-// replay reads the log up to its last commit. What follows that is a torn round.
-func (s *store) replay() (*book, error) {
+// replay gives apply each line of the log up to its last commit. What follows that is a torn round.
+// apply reports whether the line is whole.
+func (s *store) replay(apply func(line []byte, inLastRound bool) bool) error {
 	path := s.path(logFile)
 	var lastRound, end int // Line numbers.
 	if err := eachLine(path, func(n int, line []byte) error {
@@ -97,22 +88,15 @@ func (s *store) replay() (*book, error) {
 		}
 		return nil
 	}); err != nil {
-		return nil, err
+		return err
 	}
 	if end == 0 {
-		return nil, damaged(path)
+		return damaged(path)
 	}
-	b := newBook()
-	return b, eachLine(path, func(n int, line []byte) error {
-		// A round is begun only once the last one's events are acknowledged, or repeats them.
-		if n >= end || n < lastRound && bytes.HasPrefix(line, []byte(`{"event":`)) {
-			return nil
-		}
-		var r record
-		if json.Unmarshal(line, &r) != nil || slices.Contains(r.Tenancies, nil) {
+	return eachLine(path, func(n int, line []byte) error {
+		if n < end && !apply(line, n >= lastRound) {
 			return damaged(path)
 		}
-		b.apply(r)
 		return nil
 	})
 }
@@ -137,8 +121,11 @@ func eachLine(path string, f func(n int, line []byte) error) error {
 	}
 }
 
-func (b *book) apply(r record) {
+func (b *book) apply(line []byte, inLastRound bool) bool {
+	var r record
 	switch {
+	case json.Unmarshal(line, &r) != nil || slices.Contains(r.Tenancies, nil):
+		return false
 	case r.Address.IsValid() && len(r.Tenancies) == 0:
 		delete(b.addresses, r.Address)
 	case r.Address.IsValid():
@@ -147,37 +134,16 @@ func (b *book) apply(r record) {
 		delete(b.statuses, r.Service)
 	case r.Service != "":
 		b.statuses[r.Service] = r.Status
-	case r.Routes != nil:
-		b.routes = routesOf(*r.Routes)
-		for _, c := range r.Changes {
-			if len(c.Past) > 0 {
-				b.routes[c.From] = c.Past
-			}
-		}
-	case r.Event != nil:
-		b.pending = append(b.pending, *r.Event)
+	case r.Listener.Port != 0 && len(r.Claims) == 0:
+		delete(b.routes, r.Listener)
+	case r.Listener.Port != 0:
+		b.routes[r.Listener] = r.Claims
+	case r.Pending != nil && inLastRound: // Each round repeats all that is pending.
+		b.pending = append(b.pending, *r.Pending)
 	case r.Commit != nil:
 		b.summary = *r.Commit
 	}
-}
-
-// routesOf returns the routes of an earlier release, which dateRoutes has yet to date.
-func routesOf(stored []storedRoute) map[Listener][]routeChange {
-	routes := map[Listener][]routeChange{}
-	for _, r := range stored {
-		routes[r.From] = []routeChange{{To: r.To}}
-	}
-	return routes
-}
-
-// dateRoutes gives the routes of an earlier release a time since which they have surely held.
-func (b *book) dateRoutes() {
-	for _, past := range b.routes {
-		if past[0].At == 0 && past[0].routed() {
-			past[0].At = max(1, min(cmp.Or(b.RoutesSince, b.Known), endOf(past, 0)-1))
-		}
-	}
-	b.RoutesSince = 0
+	return true
 }
 
 // save returns once the book is on disk.
@@ -190,7 +156,7 @@ func (s *store) save(b *book) error {
 		s.limit = 0
 		return err
 	}
-	b.unsaved = noChanges()
+	b.unsaved = noParts()
 	return nil
 }
 
@@ -200,7 +166,7 @@ func (s *store) append(b *book) error {
 		return err
 	}
 	defer file.Close()
-	if err := s.writeRound(file, b, maps.Keys(b.unsaved.addresses), maps.Keys(b.unsaved.services), b.unsaved.routes); err != nil {
+	if err := s.writeRound(file, b, maps.Keys(b.unsaved.addresses), maps.Keys(b.unsaved.services), maps.Keys(b.unsaved.listeners)); err != nil {
 		return err
 	}
 	return file.Sync()
@@ -210,7 +176,7 @@ func (s *store) append(b *book) error {
 // last, so a directory of an older version stays whole until then.
 func (s *store) rewrite(b *book) error {
 	if err := s.replace(logFile, func(file *os.File) error {
-		return s.writeRound(file, b, maps.Keys(b.addresses), maps.Keys(b.statuses), true)
+		return s.writeRound(file, b, maps.Keys(b.addresses), maps.Keys(b.statuses), maps.Keys(b.routes))
 	}); err != nil {
 		return err
 	}
@@ -248,8 +214,8 @@ func (s *store) replace(name string, write func(*os.File) error) error {
 	return dir.Sync()
 }
 
-// writeRound writes some parts of the book, and then its pending events and a commit.
-func (s *store) writeRound(file *os.File, b *book, addresses iter.Seq[netip.Prefix], services iter.Seq[string], withRoutes bool) (err error) {
+// writeRound writes some parts of the book, and then its pending readiness and a commit.
+func (s *store) writeRound(file *os.File, b *book, addresses iter.Seq[netip.Prefix], services iter.Seq[string], listeners iter.Seq[Listener]) (err error) {
 	buffer := bufio.NewWriterSize(file, 64<<10)
 	encoder := json.NewEncoder(buffer)
 	write := func(r record) {
@@ -263,15 +229,11 @@ func (s *store) writeRound(file *os.File, b *book, addresses iter.Seq[netip.Pref
 	for service := range services {
 		write(record{Service: service, Status: b.statuses[service]})
 	}
-	if withRoutes {
-		var changes []storedChanges
-		for from, past := range b.routes {
-			changes = append(changes, storedChanges{from, past})
-		}
-		write(record{Routes: &[]storedRoute{}, Changes: changes})
+	for l := range listeners {
+		write(record{Listener: l, Claims: b.routes[l]})
 	}
 	for i := range b.pending {
-		write(record{Event: &b.pending[i]})
+		write(record{Pending: &b.pending[i]})
 	}
 	write(record{Commit: &b.summary})
 	if err := errors.Join(err, buffer.Flush()); err != nil {

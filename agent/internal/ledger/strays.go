@@ -107,8 +107,6 @@ func (s stray) mayMeet(t *tenancy, fenced bool) bool {
 	return s.Workload != t.Workload && s.Service != t.Service && (!fenced || s.Node == "" || s.Node == t.Node)
 }
 
-func (s Span) meets(other Span) bool { return max(s.From, other.From) < min(s.Until, other.Until) }
-
 // unproven returns the parts of t that rest on there being no other tenant: its first second, which is
 // rounded, and the time from its last known run to its end. While it lasts, an end is yet to be reported.
 func (t *tenancy) unproven() (start, end Span) {
@@ -121,8 +119,7 @@ func (t *tenancy) unproven() (start, end Span) {
 // shaded reports whether t gives up a time to a stray.
 func (t *tenancy) shaded(at hop.Time) bool {
 	start, end := t.unproven()
-	instant := Span{at, at + 1}
-	return t.Shade.meets(instant) && (start.meets(instant) || end.meets(instant))
+	return t.Shade.has(at) && (start.has(at) || end.has(at))
 }
 
 // shade has the tenancies of members give up their unproven times in which there was a stray.
@@ -156,18 +153,16 @@ func (r *round) shade(holders []*Holder) {
 }
 
 func (r *round) widenShade(t placed, s Span) {
-	touched := s.From
 	if start, _ := t.unproven(); t.Shade.Until <= r.Complete {
 		// To join a shade that is past would take all the time since. What it took of the first second stays lost.
 		if start.meets(t.Shade) {
 			t.From = min(start.Until, t.Shade.Until)
 		}
 	} else {
-		touched = max(min(s.From, t.Shade.Until), r.Complete)
 		s = Span{min(s.From, t.Shade.From), max(s.Until, t.Shade.Until)}
 	}
 	if s != t.Shade {
 		t.Shade = s
-		r.touch(t.address, touched)
+		r.touch(t.address)
 	}
 }

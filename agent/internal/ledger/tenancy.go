@@ -9,10 +9,10 @@ import (
 )
 
 // A tenancy is one workload's stay at one address: what is known of it, and what the
-// cluster has been told.
+// map is told.
 //
 // The workload may have held the address in [Earliest, Latest), which keeps others from
-// owning it then. It lays claim to [From, Until), which lies within that. The two are the
+// owning it then. It surely held it in [From, Until), which lies within that. The two are the
 // same at an end that the scheduler has dated, and cover the whole of its rounded second.
 // They differ at an end that was only noticed, by the time between two snapshots.
 type tenancy struct {
@@ -21,11 +21,10 @@ type tenancy struct {
 	Name  string `json:"name,omitempty"`
 	Node  string `json:"node,omitempty"`
 	Basis Basis  `json:"basis,omitempty"`
-	// Machine is the holder's. Doubtful is true if the holder is unreachable, or its end undated.
-	Machine  bool `json:"machine,omitempty"`
-	Doubtful bool `json:"doubtful,omitempty"`
-	// Displaced says that another source has taken the address over. Its acquires are then not sent, until it is vacant.
-	Displaced bool `json:"displaced,omitempty"`
+	// Machine and Unreachable are the holder's. Doubtful is true if the holder is unreachable, or its end undated.
+	Machine     bool `json:"machine,omitempty"`
+	Unreachable bool `json:"unreachable,omitempty"`
+	Doubtful    bool `json:"doubtful,omitempty"`
 	// Listed is true while the scheduler lists the address for the workload, which it
 	// may do long after the tenancy's end.
 	Listed bool `json:"listed,omitempty"`
@@ -33,17 +32,12 @@ type tenancy struct {
 	round uint16
 	// Trusted is the last time at which it was known and reachable, once it is not.
 	Trusted hop.Time `json:"trusted,omitempty"`
-	// Fell is the last time at which a machine's Basis was known to be Assigned, once it is not.
-	Fell hop.Time `json:"fell,omitempty"`
 	// Version and Selector are those of the holder's Front.
 	Version  uint64 `json:"version,omitempty"`
 	Selector uint64 `json:"selector,omitempty"`
-	// yielded is when it last gave way to another source, by a release that is not on record.
-	yielded hop.Time
-	// tookBack is the time of its last acquire of an address that another source had left.
-	tookBack hop.Time
-	// Rivalled is a time from which another source has claimed the address too, by the map's answers.
-	Rivalled hop.Time `json:"rivalled,omitempty"`
+	// Since is the earliest that the stay may have begun, by which the map orders it among other sources' claims.
+	// A tenancy that only continues another has that one's. It is 0 if a lost book had it.
+	Since hop.Time `json:"since,omitempty"`
 
 	// Started is the latest Holder.Started with which it was listed.
 	Started hop.Time `json:"started,omitempty"`
@@ -58,22 +52,34 @@ type tenancy struct {
 	// Shade is a time in which a stray may have had the address.
 	Shade Span `json:"shade,omitzero"`
 
-	// Acquires and Releases are the times of the events that were made for it.
-	Acquires []hop.Time `json:"acquires,omitempty"`
-	Releases []hop.Time `json:"releases,omitempty"`
+	Claims []claim `json:"claims,omitempty"`
 }
 
 func (t *tenancy) lasts() bool { return t.Until == hop.Forever }
 
-func (t *tenancy) claims(at hop.Time) bool { return t.From <= at && at < t.Until && !t.shaded(at) }
+func (t *tenancy) sure(at hop.Time) bool { return Span{t.From, t.Until}.has(at) && !t.shaded(at) }
 
-func (t *tenancy) acquire() api.Event {
-	return api.Event{
-		Kind: api.Acquire, Workload: t.Workload, Service: t.Service, Role: t.Role, Name: t.Name, Node: t.Node, UntilReleased: t.Basis != Heard,
+func (t *tenancy) possible(at hop.Time) bool { return Span{t.Earliest, t.Latest}.has(at) }
+
+// basis returns t's at a time. A machine that has stopped reporting was assigned its addresses until then.
+func (t *tenancy) basis(at hop.Time) Basis {
+	if t.Machine && t.Basis == Heard && at < t.Trusted {
+		return Assigned
 	}
+	return t.Basis
 }
 
-func (t *tenancy) release() api.Event { return api.Event{Kind: api.Release, Workload: t.Workload} }
+// yields returns what t does at a time about another source's later claim. What is unreachable does not
+// come back when that claim ends: it was most likely replaced.
+func (t *tenancy) yields(at hop.Time) api.Yield {
+	switch {
+	case t.Unreachable && at >= t.Trusted:
+		return api.YieldForGood
+	case t.basis(at) == Heard:
+		return api.YieldMeanwhile
+	}
+	return ""
+}
 
 // hosts reports whether t is the machine that other runs on.
 func (t *tenancy) hosts(other *tenancy) bool { return t.Machine && t.Node == other.Node }
@@ -94,12 +100,6 @@ func (t *tenancy) leftBy(rival *tenancy, at hop.Time) bool {
 	return t.Until <= at.Add(Rounding) || t.Node == rival.Node && t.Owner != rival.Owner
 }
 
-// isPast reports whether t can have no bearing on any time from complete on.
-func (t *tenancy) isPast(complete hop.Time) bool {
-	recent := func(at hop.Time) bool { return at >= complete }
-	return !t.Listed && t.Latest < complete && !slices.ContainsFunc(t.Acquires, recent) && !slices.ContainsFunc(t.Releases, recent)
-}
-
 // tenancies are those of one address, oldest record first.
 type tenancies []*tenancy
 
@@ -113,64 +113,39 @@ func (ts tenancies) listed(workload string) *tenancy {
 	return nil
 }
 
-// claims returns the tenancies that should be leased the address at a time: its owner, or
-// several that claim it at once, or none.
-func (ts tenancies) claims(at hop.Time) (claims tenancies) {
+// owner returns the tenancy that surely has the address at a time, or nil.
+func (ts tenancies) owner(at hop.Time) *tenancy {
 	for _, t := range slices.Backward(ts) {
-		switch {
-		case !t.claims(at):
-		case !ts.contest(t, at):
-			return tenancies{t}
-		case !slices.ContainsFunc(claims, func(other *tenancy) bool { return other.Workload == t.Workload }):
-			claims = append(claims, t)
+		if t.sure(at) && !ts.contest(t, at) {
+			return t
 		}
 	}
-	if len(claims) < 2 {
-		return nil
+	return nil
+}
+
+// claimOf returns t's claim for a time in which no tenancy changes. The owner is sure, and the others claim
+// nothing. If there is no owner, each that may have had the address is possible, which keeps ranges off it.
+func (ts tenancies) claimOf(t *tenancy, s Span) claim {
+	switch owner := ts.owner(s.From); {
+	case owner == t:
+		return claim{Sure: s, Possible: s, Yields: t.yields(s.From)}
+	case owner == nil && t.possible(s.From):
+		return claim{Possible: s, Yields: t.yields(s.From)}
 	}
-	return claims
+	return claim{}
 }
 
 // contest reports whether a workload of another service may have held t's address at a time,
 // on grounds that are as good. One that only may have arrived by then had not, if t ran on.
 func (ts tenancies) contest(t *tenancy, at hop.Time) bool {
 	ran := t.From.Add(Rounding) <= at && at <= t.Proven
-	basis := t.Basis
-	if at < t.Fell {
-		basis = Assigned
-	}
 	return slices.ContainsFunc(ts, func(rival *tenancy) bool {
 		agrees := rival.Workload == t.Workload || rival.Owner == t.Owner || rival.hosts(t)
-		return !agrees && rival.Basis <= basis && rival.Earliest <= at && at < rival.Latest && (!ran || at >= rival.From)
+		return !agrees && rival.Basis <= t.basis(at) && rival.possible(at) && (!ran || at >= rival.From)
 	})
 }
 
-// leased returns the tenancies that hold the address at a time by the events made so
-// far, as the cluster works it out.
-func (ts tenancies) leased(at hop.Time) (holding tenancies) {
-	var newest hop.Time
-	for _, t := range ts {
-		for _, acquired := range t.Acquires {
-			if acquired <= at {
-				newest = max(newest, acquired)
-			}
-		}
-	}
-	for _, t := range ts {
-		if slices.Contains(t.Acquires, newest) && !ts.released(t.Workload, newest, at) {
-			holding = append(holding, t)
-		}
-	}
-	return holding
-}
-
-// released reports whether the workload has a release in [from, to].
-func (ts tenancies) released(workload string, from, to hop.Time) bool {
-	within := func(at hop.Time) bool { return from <= at && at <= to }
-	return slices.ContainsFunc(ts, func(t *tenancy) bool { return t.Workload == workload && slices.ContainsFunc(t.Releases, within) })
-}
-
-// next returns the first time after at when claims or leased may change, or hop.Forever.
+// next returns the first time after at when a claim may change, or hop.Forever.
 func (ts tenancies) next(at hop.Time) hop.Time {
 	next := hop.Forever
 	consider := func(times ...hop.Time) {
@@ -181,16 +156,11 @@ func (ts tenancies) next(at hop.Time) hop.Time {
 		}
 	}
 	for _, t := range ts {
-		consider(t.Earliest, t.From, t.Until, t.Latest)
+		consider(t.Earliest, t.From, t.Until, t.Latest, t.Trusted)
 		if len(ts) > 1 || t.Shade.Until > at {
 			consider(t.Shade.From, t.Shade.Until)
 			consider(t.From.Add(Rounding), t.Proven+1)
 		}
-		if t.Fell > at && ts.contest(t, t.Fell) {
-			consider(t.Fell)
-		}
-		consider(t.Acquires...)
-		consider(t.Releases...)
 	}
 	return next
 }

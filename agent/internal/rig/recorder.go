@@ -1,9 +1,11 @@
 package rig
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"slices"
 	"sync"
 	"testing"
@@ -13,8 +15,8 @@ import (
 	"github.com/leasemap/leasemap/client"
 )
 
-// A Recorder stands in for a cluster. It takes lease requests on loopback, and works
-// out owners the slow way.
+// A Recorder stands in for a cluster that has one lease source. It takes requests on loopback, and works
+// out owners the slow way. Nothing settles, and no claim yields.
 type Recorder struct {
 	// Client sends to it.
 	Client *client.Client
@@ -22,12 +24,39 @@ type Recorder struct {
 	mu       sync.Mutex
 	requests []api.LeaseRequest
 	complete time.Time
-	answer   func(api.LeaseRequest) (api.LeaseResponse, *api.Error)
+	// epoch counts the epochs, and sources has each name's.
+	epoch   uint64
+	sources map[string]*recordedSource
+	// claims has the newest revision of each claim, and late the revisions that broke a statement of progress.
+	claims map[subject]map[claimName]recordedClaim
+	late   []api.Claim
+	answer func(api.LeaseRequest) (api.LeaseResponse, *api.Error)
+}
+
+type recordedSource struct {
+	epoch    uint64
+	listing  bool
+	progress time.Time
+}
+
+// A subject is an address in a network, or a port of a service.
+type subject struct {
+	name    string
+	address netip.Prefix
+	port    uint16
+}
+
+type claimName struct{ source, workload, backend, id string }
+
+type recordedClaim struct {
+	api.Claim
+	epoch uint64
 }
 
 // NewRecorder returns one that serves until the test ends.
 func NewRecorder(t *testing.T) *Recorder {
 	r, routes := &Recorder{}, http.NewServeMux()
+	r.Forget()
 	routes.HandleFunc("POST /v1/leases", r.serve)
 	server := httptest.NewServer(routes)
 	t.Cleanup(server.Close)
@@ -57,26 +86,88 @@ func (r *Recorder) serve(w http.ResponseWriter, req *http.Request) {
 	if refusal == nil && r.answer != nil {
 		response, refusal = r.answer(request)
 	}
+	source := cmp.Or(r.sources[request.Source], &recordedSource{})
+	if refusal == nil && request.Epoch != 0 && request.Epoch != source.epoch {
+		refusal = api.Errorf(api.CodeStaleEpoch, "open again")
+	}
 	if refusal != nil {
 		w.WriteHeader(refusal.Code.Status())
 		_ = json.NewEncoder(w).Encode(map[string]any{"error": refusal})
 		return
 	}
-	r.requests = append(r.requests, request)
-	if request.CompleteBefore.After(r.complete) {
-		r.complete = request.CompleteBefore
-	}
-	if response.Progress.IsZero() {
-		response.Progress = r.complete
-	}
+	r.requests, r.sources[request.Source] = append(r.requests, request), source
+	r.take(source, request)
+	response.Epoch, response.Progress = source.epoch, cmp.Or(response.Progress, source.progress)
 	_ = json.NewEncoder(w).Encode(response)
 }
 
-// Forget forgets every request.
+func (r *Recorder) take(source *recordedSource, request api.LeaseRequest) {
+	if request.Open {
+		r.epoch++
+		source.epoch, source.listing = r.epoch, true
+	}
+	for _, c := range request.Claims {
+		about, name := subject{name: c.Service, port: c.Port}, claimName{request.Source, c.Workload, c.Backend, c.ID}
+		if c.Port == 0 {
+			about = subject{name: request.NetworkOf(c.Address), address: c.Address}
+		}
+		if r.claims[about] == nil {
+			r.claims[about] = map[claimName]recordedClaim{}
+		}
+		if was, now := before(r.claims[about][name].Claim, r.complete), before(c, r.complete); was.Sure != now.Sure || was.Possible != now.Possible {
+			r.late = append(r.late, c)
+		}
+		r.claims[about][name] = recordedClaim{c, request.Epoch}
+	}
+	if source.listing && (request.Last || !request.CompleteBefore.IsZero()) {
+		source.listing = false
+		r.endLeftOut(request.Source, source)
+	}
+	source.progress, r.complete = later(source.progress, request.CompleteBefore), later(r.complete, request.CompleteBefore)
+}
+
+// endLeftOut ends the claims that a listing has left out.
+func (r *Recorder) endLeftOut(sourceName string, source *recordedSource) {
+	for _, claims := range r.claims {
+		for name, c := range claims {
+			if name.source == sourceName && c.epoch != source.epoch {
+				claims[name] = recordedClaim{Claim: before(c.Claim, source.progress)}
+			}
+		}
+	}
+}
+
+func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
+
+// before returns what c says of the time before end.
+func before(c api.Claim, end time.Time) api.Claim {
+	for _, p := range []*api.Period{&c.Sure, &c.Possible} {
+		if p.IsZero() || !p.From.Before(end) {
+			*p = api.Period{}
+		} else if has(*p, end) {
+			p.Until = end
+		}
+	}
+	return c
+}
+
+func has(p api.Period, at time.Time) bool {
+	return !p.IsZero() && !at.Before(p.From) && (p.Until.IsZero() || at.Before(p.Until))
+}
+
+// Forget forgets every request, as a new cluster would.
 func (r *Recorder) Forget() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.requests, r.complete = nil, time.Time{}
+	r.requests, r.complete, r.late = nil, time.Time{}, nil
+	r.sources, r.claims = map[string]*recordedSource{}, map[subject]map[claimName]recordedClaim{}
+}
+
+// Late returns the claims that changed a time for which progress had been stated.
+func (r *Recorder) Late() []api.Claim {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.late)
 }
 
 // Progress returns the greatest progress that was stated.
@@ -109,67 +200,69 @@ func (r *Recorder) Events(match func(api.Event) bool) (events []api.Event) {
 	return events
 }
 
-// newest returns the events that have the greatest time up to at.
-func newest(events []api.Event, at time.Time) (found []api.Event) {
-	for _, e := range events {
-		switch {
-		case e.Time.After(at):
-		case len(found) == 0 || e.Time.After(found[0].Time):
-			found = []api.Event{e}
-		case e.Time.Equal(found[0].Time) && !slices.Contains(found, e):
-			found = append(found, e)
+// Sent returns each revision of a claim that matches, oldest first.
+func (r *Recorder) Sent(match func(api.Claim) bool) (claims []api.Claim) {
+	for _, request := range r.taken() {
+		for _, c := range request.Claims {
+			if match(c) {
+				claims = append(claims, c)
+			}
 		}
 	}
-	return found
+	return claims
 }
 
-// Owner returns the acquire that owns a shared address or range at a time. If there is
+func (r *Recorder) possible(about subject, at time.Time) (claims []api.Claim) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, c := range r.claims[about] {
+		if has(c.Possible, at) {
+			claims = append(claims, c.Claim)
+		}
+	}
+	return claims
+}
+
+// Owner returns the claim that owns a shared address or range at a time. If there is
 // none, it has only the Service api.Unattributed.
-func (r *Recorder) Owner(address string, at time.Time) api.Event { return r.OwnerIn("", address, at) }
+func (r *Recorder) Owner(address string, at time.Time) api.Claim { return r.OwnerIn("", address, at) }
 
 // OwnerIn is as Owner, in a network.
-func (r *Recorder) OwnerIn(network, address string, at time.Time) api.Event {
-	if claims := r.Claims(network, address, at); len(claims) == 1 {
+func (r *Recorder) OwnerIn(network, address string, at time.Time) api.Claim {
+	if claims := r.Claims(network, address, at); len(claims) == 1 && has(claims[0].Sure, at) {
 		return claims[0]
 	}
-	return api.Event{Service: api.Unattributed}
+	return api.Claim{Service: api.Unattributed}
 }
 
-// Claims returns the acquires that hold at a time. With none, a wider range would answer.
-func (r *Recorder) Claims(network, address string, at time.Time) []api.Event {
+// Claims returns the claims that are possible at a time. With none, a wider range would answer.
+func (r *Recorder) Claims(network, address string, at time.Time) []api.Claim {
 	p, err := api.ParseRange(address)
 	if err != nil {
 		panic(err)
 	}
-	events := map[api.EventKind][]api.Event{}
-	for _, request := range r.taken() {
-		for _, e := range request.Events {
-			if e.Range() == p && request.NetworkOf(p) == network {
-				events[e.Kind] = append(events[e.Kind], e)
-			}
-		}
-	}
-	return slices.DeleteFunc(newest(events[api.Acquire], at), func(claim api.Event) bool {
-		return slices.ContainsFunc(events[api.Release], func(e api.Event) bool {
-			return e.Workload == claim.Workload && !e.Time.Before(claim.Time) && !e.Time.After(at)
-		})
-	})
+	return r.possible(subject{name: network, address: p}, at)
+}
+
+// Routes returns the claims on a service's port that are possible at a time.
+func (r *Recorder) Routes(service string, port uint16, at time.Time) []api.Claim {
+	return r.possible(subject{name: service, port: port}, at)
 }
 
 // Route returns the route of a middlebox's port at a time. It has no Backend if there is none.
-func (r *Recorder) Route(service string, port uint16, at time.Time) api.Event {
-	return r.latest(at, func(e api.Event) bool { return e.Kind == api.Route && e.Service == service && e.Port == port })
-}
-
-// Readiness returns the last event up to a time that said whether a service was ready.
-func (r *Recorder) Readiness(service string, at time.Time) api.Event {
-	return r.latest(at, func(e api.Event) bool { return (e.Kind == api.Ready || e.Kind == api.Unready) && e.Service == service })
-}
-
-// latest returns the zero event if none matches, or if two disagree.
-func (r *Recorder) latest(at time.Time, match func(api.Event) bool) api.Event {
-	if events := newest(r.Events(match), at); len(events) == 1 {
-		return events[0]
+func (r *Recorder) Route(service string, port uint16, at time.Time) api.Claim {
+	if claims := r.Routes(service, port, at); len(claims) == 1 && has(claims[0].Sure, at) {
+		return claims[0]
 	}
-	return api.Event{}
+	return api.Claim{}
+}
+
+// Readiness returns the last event up to a time that said whether a service was ready. At one instant ready wins.
+func (r *Recorder) Readiness(service string, at time.Time) (last api.Event) {
+	for _, e := range r.Events(func(e api.Event) bool { return e.Service == service && !e.Time.After(at) }) {
+		if e.Kind == api.Unready && e.Time.After(last.Time) || e.Kind == api.Ready && !e.Time.Before(last.Time) {
+			last = e
+		}
+	}
+	return last
 }

@@ -44,6 +44,9 @@ type hosts struct {
 type host struct {
 	// seen gives the time of the last answer that had each address.
 	seen map[netip.Prefix]time.Time
+	// since gives the time from which answers have had each address with no gap over linger. It lacks
+	// those for which that was before this run.
+	since map[netip.Prefix]time.Time
 	// answered is the time of the last answer.
 	answered time.Time
 	failing  bool
@@ -62,9 +65,9 @@ func (h *hosts) run(ctx context.Context) {
 	}
 }
 
-// addresses makes names the ones that are followed, and returns their addresses. It waits
-// only for the new ones. An address that lingers gives way to a host that has it now.
-func (h *hosts) addresses(ctx context.Context, names []string) map[string][]netip.Prefix {
+// addresses makes names the ones that are followed, and returns since when they have had each of their addresses.
+// It waits only for the new ones. An address that lingers gives way to a host that has it now.
+func (h *hosts) addresses(ctx context.Context, names []string) map[string]map[netip.Prefix]time.Time {
 	h.resolve(ctx, h.follow(names))
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -75,10 +78,14 @@ func (h *hosts) addresses(ctx context.Context, names []string) map[string][]neti
 			current[p] = current[p] || seen.Equal(k.answered)
 		}
 	}
-	resolved := map[string][]netip.Prefix{}
+	resolved := map[string]map[netip.Prefix]time.Time{}
 	for name, k := range h.known {
 		maps.DeleteFunc(k.seen, func(p netip.Prefix, seen time.Time) bool { return current[p] && !seen.Equal(k.answered) })
-		resolved[name] = slices.Collect(maps.Keys(k.seen))
+		since := make(map[netip.Prefix]time.Time, len(k.seen))
+		for p := range k.seen {
+			since[p] = k.since[p]
+		}
+		k.since, resolved[name] = since, maps.Clone(since)
 	}
 	return resolved
 }
@@ -91,7 +98,7 @@ func (h *hosts) follow(names []string) (added []string) {
 	for _, name := range names {
 		known[name] = h.known[name]
 		if known[name] == nil {
-			known[name], added = &host{seen: map[netip.Prefix]time.Time{}}, append(added, name)
+			known[name], added = &host{seen: map[netip.Prefix]time.Time{}, since: map[netip.Prefix]time.Time{}}, append(added, name)
 			maps.Copy(known[name].seen, h.recalled[name])
 		}
 	}
@@ -137,7 +144,11 @@ func (h *hosts) record(name string, answer []netip.Addr, err error) {
 	for _, a := range answer {
 		// Filtering resolvers answer 0.0.0.0 or loopback for every name that they block.
 		if a.IsGlobalUnicast() {
-			k.seen[api.Range(a.WithZone(""))] = k.answered
+			p := api.Range(a.WithZone(""))
+			if k.answered.Sub(k.seen[p]) > h.linger {
+				k.since[p] = k.answered
+			}
+			k.seen[p] = k.answered
 		}
 	}
 }

@@ -111,7 +111,7 @@ func TestHostKeepsTheAddressesThatItGivesInTurn(t *testing.T) {
 
 	z.set("pay.example", "203.0.113.2")
 	await("203.0.113.2", "payments")
-	if e := r.Owner("203.0.113.1", time.Now()); e.Service != "payments" || e.Name != "pay.example" || e.UntilReleased {
+	if e := r.Owner("203.0.113.1", time.Now()); e.Service != "payments" || e.Name != "pay.example" || e.Yields != api.YieldMeanwhile {
 		t.Errorf("the host's earlier address has %+v", e)
 	}
 	z.set("mail.example", "203.0.113.1")

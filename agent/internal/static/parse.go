@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -163,16 +162,18 @@ func firstOf(h *ledger.Holder) string {
 
 // check returns why the cluster would refuse h's leases, which would stop the source.
 func check(h *ledger.Holder) error {
-	sample := api.Event{Kind: api.Acquire, Time: time.Unix(1, 0), Workload: h.Workload, Name: h.Name, Service: h.Service, Role: h.Role}
+	sample := api.Claim{Workload: h.Workload, Name: h.Name, Service: h.Service, Role: h.Role}
 	var err error
 	if h.Service != api.Unattributed {
 		err = api.CheckName("service", h.Service) // Before the workload, which is named after it.
 	}
 	if h.Name != "" {
-		err = cmp.Or(err, ledger.About(api.Range(netip.IPv6Loopback()), sample).Check())
+		sample.Address = api.Range(netip.IPv6Loopback())
+		err = cmp.Or(err, sample.Check())
 	}
 	for _, a := range h.Addresses {
-		err = cmp.Or(err, ledger.About(a.Range, sample).Check())
+		sample.Address = a.Range
+		err = cmp.Or(err, sample.Check())
 	}
 	return err
 }
@@ -184,7 +185,7 @@ func (f *file) addRoutes(owner ledger.Owner, routes []string) error {
 			return err
 		}
 		if owner.Role == api.RoleService || owner.Service == api.Unattributed {
-			return errors.New("only a proxy or a gateway has routes")
+			return errors.New("only a proxy, a gateway or a front has routes")
 		}
 		listener := ledger.Listener{Service: owner.Service, Port: port}
 		if other, ok := f.routes[listener]; ok && other != backend {

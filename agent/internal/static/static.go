@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
+	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
 // A Source follows one file, and the host names in it.
@@ -39,7 +40,6 @@ func (s *Source) Run(ctx context.Context, cfg ledger.Config) error {
 	defer resolving.Wait()
 	defer cancel()
 	resolving.Go(func() { s.hosts.run(ctx) })
-	cfg.Renew = true
 	return ledger.Run(ctx, cfg, func() (ledger.Snapshot, error) {
 		snapshot, err := s.snapshot(ctx)
 		if err != nil {
@@ -77,9 +77,11 @@ func (s *Source) snapshot(ctx context.Context) (ledger.Snapshot, error) {
 	}
 	resolved := s.hosts.addresses(ctx, names)
 	for _, h := range f.holders {
-		for _, p := range resolved[h.Name] {
+		for p, since := range resolved[h.Name] {
 			if f.lines[p] == 0 { // An address that is written out is not a host's to claim.
-				h.Addresses = append(h.Addresses, ledger.Address{Range: p, Basis: ledger.Heard})
+				answer := *h
+				answer.Addresses, answer.Edited = []ledger.Address{{Range: p, Basis: ledger.Heard}}, hop.At(since)
+				f.holders = append(f.holders, &answer)
 			}
 		}
 	}

@@ -4,11 +4,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/text/encoding/unicode"
 
-	"github.com/leasemap/leasemap/agent/internal/ledger"
 	"github.com/leasemap/leasemap/api"
 )
 
@@ -87,7 +85,7 @@ func TestMistakeIsNamed(t *testing.T) {
 		"10.0.0.1 (unattributed)":       `service "(unattributed)"`,
 		"a.example (unattributed)":      `service "(unattributed)"`,
 		"10.0.0.1 a\n10.0.0.2 a proxy":  "has the role proxy here",
-		"10.0.0.1 a service 80=b":       "only a proxy or a gateway",
+		"10.0.0.1 a service 80=b":       "only a proxy, a gateway or a front",
 		"10.0.0.1 a proxy 80=b:http":    `route "80=b:http" is not`,
 		"10.0.0.1 a proxy 80=b|81=c":    `route "80=b|81=c" is not`,
 		"10.0.0.1 a gateway 80=b 80=c":  "already has another route",
@@ -101,7 +99,7 @@ func TestMistakeIsNamed(t *testing.T) {
 	}
 }
 
-// An event that the cluster refuses would stop the source for good.
+// A claim that the cluster refuses would stop the source for good.
 func FuzzAcceptedFileMakesValidEvents(f *testing.F) {
 	f.Add(example)
 	f.Fuzz(func(t *testing.T, text string) {
@@ -109,15 +107,14 @@ func FuzzAcceptedFileMakesValidEvents(f *testing.F) {
 		if err != nil {
 			return
 		}
-		now, request := time.Unix(1, 0), api.LeaseRequest{Source: "static"}
+		request := api.LeaseRequest{Source: "static", Epoch: 1}
 		for _, h := range parsed.holders {
 			for _, a := range h.Addresses {
-				acquire := api.Event{Kind: api.Acquire, Time: now, Workload: h.Workload, Name: h.Name, Service: h.Service, Role: h.Role}
-				request.Events = append(request.Events, ledger.About(a.Range, acquire))
+				request.Claims = append(request.Claims, api.Claim{Address: a.Range, Workload: h.Workload, Name: h.Name, Service: h.Service, Role: h.Role})
 			}
 		}
 		for from, to := range parsed.routes {
-			request.Events = append(request.Events, api.Event{Kind: api.Route, Time: now, Service: from.Service, Port: from.Port, Backend: to.Service})
+			request.Claims = append(request.Claims, api.Claim{Service: from.Service, Port: from.Port, Backend: to.Service})
 		}
 		if err := request.Check(); err != nil {
 			t.Fatal(err)

@@ -1,9 +1,9 @@
 package ledger
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/leasemap/leasemap/agent/internal/rig"
@@ -14,8 +14,6 @@ const (
 	vetoed = "(veto)"
 	silent = "(silent)"
 )
-
-func isRoute(e api.Event) bool { return e.Kind == api.Route }
 
 // gateway returns a pod of edge, which sends port 443 to a backend.
 func gateway(name, address, backend string) *Holder {
@@ -32,12 +30,12 @@ func edgeTo(backend string) map[Listener]Backend {
 func (b *bench) wantSaid(service, want string, seconds ...float64) {
 	b.t.Helper()
 	for _, n := range seconds {
-		e := b.Route(service, 443, second(n))
-		if e.Backend == "" {
-			e.Backend = map[bool]string{true: vetoed, false: silent}[e.UntilReleased]
+		got := silent
+		if len(b.Routes(service, 443, second(n))) > 0 {
+			got = cmp.Or(b.Route(service, 443, second(n)).Backend, vetoed)
 		}
-		if e.Backend != want {
-			b.t.Errorf("at %v s the route of %s is %s, want %s", n, service, e.Backend, want)
+		if got != want {
+			b.t.Errorf("at %v s the route of %s is %s, want %s", n, service, got, want)
 		}
 	}
 }
@@ -70,29 +68,47 @@ func TestServiceWithNoPodsBarsNoRoute(t *testing.T) {
 	b.wantSaid("edge", silent, 12)
 }
 
-func TestListingRepeatsEachRoutesOwnEvent(t *testing.T) {
-	b, edge, other := newBench(t), gateway("edge-1", address, "cart").started(0), Listener{"other", 443}
-	b.Answer(newMap("old").take)
-	b.routes = edgeTo("cart")
-	b.see(10, edge)
-	first := b.Route("edge", 443, second(10))
-	first.Restated = true
-	b.see(100, edge)
-	b.routes[other] = Backend{"search", 80}
-	b.see(200, edge)
-	b.Forget()
-	b.Answer((&aMap{LeaseResponse: api.LeaseResponse{ClusterID: "restored", Progress: second(90)}}).take)
-	b.restart()
-	b.see(201, edge)
-	if got := b.Events(func(e api.Event) bool { return isRoute(e) && e.Service == "edge" }); !slices.Equal(got, []api.Event{first}) {
-		t.Errorf("the listing has %+v, and the route was %+v", got, first)
+func TestRouteThatWasEditedAndPutBackUnseenIsNotKnownForThatTime(t *testing.T) {
+	for written, between := range map[float64]string{5: "db", 30: ""} {
+		b, edge := newBench(t), holder("edge").started(0)
+		edge.Role, edge.Member, edge.Routes = api.RoleGateway, true, map[uint16]Backend{443: {"db", 80}}
+		b.routes = map[Listener]Backend{{"edge", 443}: {"db", 80}}
+		b.see(10, edge)
+		b.see(11, edge)
+		edge.RoutesEdited = mark(written)
+		b.seeEach(40, 42, edge)
+		for at, want := range map[float64]string{10.5: "db", 12: between, 29.9: between, 30: "db", 40: "db", 41: "db"} {
+			if got := b.Route("edge", 443, second(at)); got.Backend != want {
+				t.Errorf("written at %v s, the route at %v s is %+v", written, at, got)
+			}
+		}
+		b.wantNoneLate()
 	}
 }
 
+func TestRemovedRouteBarsOtherSourcesOnlyWhileTheGatewayRuns(t *testing.T) {
+	b, edge := newBench(t), holder("edge").started(0)
+	edge.Role, b.routes = api.RoleGateway, edgeTo("db")
+	b.see(10, edge)
+	b.see(11, edge)
+	b.routes = nil
+	b.seeEach(20, 40, edge)
+	b.restart()
+	b.see(40)
+	b.routes = edgeTo("db")
+	b.see(50, edge.started(45))
+	b.Cluster = "east"
+	b.restart()
+	b.see(60, edge.started(45))
+	b.wantSaid("edge", "db", 10, 50, 60) // The old name says nothing beside the new one.
+	b.wantSaid("edge", vetoed, 11, 39.9, 45)
+	b.wantSaid("edge", silent, 40)
+	b.wantNoneLate()
+}
+
 func TestListingVetoesTheRoutesThatItHasForgotten(t *testing.T) {
-	for _, m := range []api.LeaseResponse{{ClusterID: "restored", Progress: second(90)}, {ClusterID: "new"}} {
+	for _, m := range []api.LeaseResponse{{Progress: second(90)}, {}} {
 		b, edge := newBench(t), gateway("edge-1", address, "old").started(0)
-		b.Answer(newMap("old").take)
 		for _, step := range []struct {
 			at      float64
 			backend string
@@ -101,7 +117,7 @@ func TestListingVetoesTheRoutesThatItHasForgotten(t *testing.T) {
 			b.see(step.at, edge)
 		}
 		b.Forget()
-		b.Answer((&aMap{LeaseResponse: m}).take)
+		b.answer(m)
 		b.see(203, edge)
 		b.wantSaid("edge", vetoed, 90, 149, 201.5)
 		b.wantSaid("edge", "new", 150, 200)
@@ -112,21 +128,16 @@ func TestListingVetoesTheRoutesThatItHasForgotten(t *testing.T) {
 func TestUpgradeSaysARouteAgainWithNoGap(t *testing.T) {
 	b := newBench(t)
 	rig.Check(t, os.WriteFile(filepath.Join(b.Dir, headerFile), []byte(`{"version": 3}`), 0o600))
-	rig.Check(t, os.WriteFile(filepath.Join(b.Dir, logFile), []byte(`{"routes":[{"from":{"service":"edge","port":443},"to":{"backend":"cart","backend_port":80}}]}
+	rig.Check(t, os.WriteFile(filepath.Join(b.Dir, logFile), atOrigin([]byte(`{"routes":[{"from":{"service":"edge","port":443},"to":{"backend":"cart","backend_port":80}}]}
 {"commit":{"source":"old","instance":"i","known":1800000100000000000,"complete_before":1800000090000000000,"routes_since":1800000010000000000}}
-`), 0o600))
-	b.Answer((&aMap{LeaseResponse: api.LeaseResponse{ClusterID: "map", Progress: second(90)}}).take)
+`)), 0o600))
 	b.restart()
 	b.routes = edgeTo("cart")
 	b.see(101, gateway("edge-1", address, "cart").started(0))
-	if got := b.Events(isRoute); len(got) != 1 || got[0].Backend != "cart" || !got[0].UntilReleased || !got[0].Restated || !got[0].Time.Equal(second(90).Add(1)) {
-		t.Errorf("the routes are %+v", got)
-	}
 	b.routes = edgeTo("search")
 	b.see(102, gateway("edge-1", address, "search").started(0))
-	if got := b.Events(isRoute); got[len(got)-1].Backend != "search" || got[len(got)-1].Restated {
-		t.Errorf("after a change the routes are %+v", got)
-	}
+	b.wantSaid("edge", "cart", 80, 90, 100.9)
+	b.wantSaid("edge", "search", 102)
 }
 
 func TestNewSettingsDateRoutesAsLeases(t *testing.T) {
@@ -140,9 +151,9 @@ func TestNewSettingsDateRoutesAsLeases(t *testing.T) {
 	b.ServicePrefix = "e/"
 	b.restart()
 	b.see(120, edge)
-	b.wantSaid("e/edge", "e/cart", 90.1, 99, 120)
-	b.wantSaid("e/edge", vetoed, 101, 119)
-	b.wantSaid("edge", silent, 120)
+	b.wantSaid("e/edge", "e/cart", 90, 99, 119, 120)
+	b.wantSaid("edge", "cart", 89.9)
+	b.wantSaid("edge", silent, 90, 120)
 	b.wantNoneLate()
 }
 
@@ -153,7 +164,7 @@ func TestRetiredSourceStatesNothingBeforeItsLeasesAreBack(t *testing.T) {
 	b.see(100, edge)
 	b.watch(200, edge, holder("mail").at("10.0.0.8", Assigned))
 	b.Forget() // As the retirement takes it all back.
-	b.answer(api.LeaseResponse{RetiredAt: second(90), Progress: second(90)})
+	b.answer(api.LeaseResponse{Progress: second(90)})
 	b.routes = nil
 	b.see(201, edge)
 	b.want("edge", 91, 201)
@@ -162,62 +173,18 @@ func TestRetiredSourceStatesNothingBeforeItsLeasesAreBack(t *testing.T) {
 	b.wantNoneLate()
 }
 
-func TestOldRetirementIsNotActedOnAgainAfterAnotherMap(t *testing.T) {
-	b, cart, first := newBench(t), holder("cart").started(0), newMap("first")
-	b.Answer(first.take)
-	b.see(100, cart)
-	first.RetiredAt = second(90)
-	b.see(200, cart)
-	b.Answer(newMap("other").take)
-	b.see(210, cart)
-	b.Forget()
-	b.Answer(first.take)
-	b.see(220, cart)
-	if early := b.Events(func(e api.Event) bool { return e.Kind == api.Release && e.Time.Before(second(190)) }); len(early) > 0 {
-		t.Errorf("these are too late: %+v", early)
-	}
-	b.want("cart", 191, 220)
-}
-
 func TestStaticSourceClaimsNoHistoryOfAMapThatItIsPointedAt(t *testing.T) {
 	b, line := newBench(t), holder("cart").at(address, Heard)
-	b.Renew, b.routes = true, edgeTo("cart")
-	b.Answer(newMap("old").take)
+	b.routes = edgeTo("cart")
 	b.see(10, line)
 	b.see(100, line)
 	b.Forget()
-	b.Answer((&aMap{LeaseResponse: api.LeaseResponse{ClusterID: "running", SettledBefore: second(95)}}).take)
+	b.answer(api.LeaseResponse{SettledBefore: second(95)})
 	b.restart()
 	b.see(101, line)
-	if early := b.Events(func(e api.Event) bool { return e.Time.Before(second(95)) }); len(early) > 0 {
+	if early := b.claimsBefore(95); len(early) > 0 {
 		t.Errorf("these are too late: %+v", early)
 	}
 	b.want("cart", 101)
 	b.wantSaid("edge", "cart", 101)
-}
-
-func TestAddressThatWasTakenBackGivesWayToATenantThatHadBegun(t *testing.T) {
-	b, shop, m := newBench(t), holder("shop").at(address, Heard).started(0), newMap("map")
-	vacancy := api.Vacancy{Since: second(100)}
-	b.Answer(func(r api.LeaseRequest) (api.LeaseResponse, *api.Error) {
-		answer, refusal := m.take(r)
-		for _, vacancy.Address = range r.AskVacant {
-			answer.Vacant = append(answer.Vacant, vacancy)
-		}
-		return answer, refusal
-	})
-	watch := func(from float64) {
-		for i := range 2 * askEvery {
-			b.see(from+float64(i)/10, shop)
-		}
-	}
-	watch(101)
-	b.want("shop", 100)
-	vacancy.Contested = true
-	watch(103)
-	b.want(nobody, 100, 119)
-	vacancy = api.Vacancy{Since: second(120)}
-	watch(121)
-	b.want("shop", 120)
-	b.wantNoneLate()
 }

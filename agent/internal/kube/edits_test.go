@@ -1,0 +1,89 @@
+package kube
+
+import (
+	"testing"
+
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+)
+
+// written returns p with a record that some of its metadata was written at a time.
+func written(p *corev1.Pod, seconds float64, metadata string) *corev1.Pod {
+	p.ManagedFields = append(p.ManagedFields, metav1.ManagedFieldsEntry{Time: new(stamp(seconds)), FieldsV1: metav1.NewFieldsV1(`{"f:metadata":{` + metadata + `}}`)})
+	return p
+}
+
+func TestEditThatIsUndoneBetweenTwoSnapshotsIsNotMissed(t *testing.T) {
+	t.Run("route", func(t *testing.T) {
+		p, gateway := newPlay(t), func(routes string) *corev1.Pod { return routing(routes, podOf("edge", one, runs(0))) }
+		p.see(10, gateway("443=cart"))
+		p.see(19)
+		p.see(20, gateway("443=mail"), gateway("443=cart"))
+		p.see(21)
+		p.wantRoute(edge, 443, "cart", 18.9, 20, 30)
+		p.wantRoute(edge, 443, "", 19, 19.9)
+	})
+	t.Run("label", func(t *testing.T) {
+		p, green := newPlay(t), podOf("blue", one, runs(0))
+		green.Labels["app"] = "green"
+		p.see(-100)
+		p.see(19, podOf("blue", one, runs(0)))
+		p.see(20, green, podOf("blue", one, runs(0)))
+		p.see(21)
+		p.want(one, "blue", 18.9, 20, 30)
+		p.want(one, nobody, 19, 19.9)
+	})
+	t.Run("selector", func(t *testing.T) {
+		p, port := newPlay(t), corev1.ServicePort{Port: 80, NodePort: 30080}
+		p.see(10, podOf("blue", one, runs(0)), serviceOf("shop", two, "blue", port))
+		p.see(19)
+		p.see(20, serviceOf("shop", two, "green", port), serviceOf("shop", two, "blue", port))
+		p.see(21)
+		p.want(two, "blue", 18.9, 20, 30)
+		p.want(two, nobody, 19, 19.9)
+		p.wantRoute(everyNode, 30080, "blue", 18.9, 20)
+		p.wantRoute(everyNode, 30080, "", 19.5)
+	})
+}
+
+func TestRelabellingThatWasNotWatchedIsNotBackdated(t *testing.T) {
+	for field, before := range map[string]string{
+		`"f:labels":{"f:app":{}}`: nobody, `"f:annotations":{"f:leasemap/role":{}}`: nobody, `"f:labels":{"f:tier":{}}`: "green",
+	} {
+		p := newPlay(t)
+		p.see(10, podOf("green-known", one, runs(0)), written(podOf("green-first", two, runs(0)), 5, field))
+		p.stop()
+		p.put(written(podOf("green-known", one, runs(0)), 30, field), written(podOf("green-new", three, runs(20)), 30, field))
+		p.now = at(40)
+		p.start()
+		p.see(40)
+		p.see(41)
+		p.want(two, before, 1, 5.9)
+		p.want(two, "green", 7)
+		p.want(one, "green", 41)
+		p.want(one, before, 10, 30.9)
+		p.want(three, before, 21, 30.9)
+		p.want(three, "green", 32, 50)
+	}
+}
+
+func TestWatchedEditToAnotherFieldCostsNoTime(t *testing.T) {
+	p := newPlay(t)
+	p.see(10, podOf("green", one, runs(0)))
+	p.see(20, written(podOf("green", one, runs(0)), 15, `"f:labels":{"f:app":{},"f:tier":{}}`))
+	p.want(one, "green", 10, 15, 20)
+}
+
+func TestPodThatWasRelabelledAndFinishedUnwatchedKeepsNoneOfThatTime(t *testing.T) {
+	p, done := newPlay(t), succeeded(podOf("blue", one, ran(0, 30)))
+	p.see(-100)
+	p.see(10, podOf("blue", one, runs(0)))
+	p.stop()
+	done.Labels["app"] = "green"
+	p.put(done, podOf("next", one, runs(32)))
+	p.start()
+	p.see(40)
+	p.want(one, "blue", 9)
+	p.want(one, nobody, 10, 30)
+	p.want(one, "next", 33)
+}

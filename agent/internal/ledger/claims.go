@@ -1,0 +1,136 @@
+package ledger
+
+import (
+	"net/netip"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// A claim is a part of a tenancy as the map is told it. Sure is empty or lies inside Possible, and
+// a claim whose Possible is empty is retracted.
+//
+// Invariant: a tenancy's claims are in order and don't overlap, and no round revises what they
+// say of the time before the book's Complete.
+type claim struct {
+	ID       claimID   `json:"id"`
+	Sure     Span      `json:"sure,omitzero"`
+	Possible Span      `json:"possible,omitzero"`
+	Yields   api.Yield `json:"yields,omitempty"`
+}
+
+// A claimID counts a book's claims, from the time of the book's first round. So a book
+// that replaces a lost one rewrites none of the lost one's claims.
+type claimID int64
+
+func (b *book) newID() claimID {
+	b.LastID++
+	return b.LastID
+}
+
+// within returns what c says of a time.
+func (c claim) within(s Span) claim {
+	c.Sure, c.Possible = c.Sure.within(s), c.Possible.within(s)
+	return c
+}
+
+// appendClaim appends c, or joins it to the last claim if one can say both.
+func appendClaim(claims []claim, c claim) []claim {
+	if c.Possible.isEmpty() {
+		return claims
+	} else if len(claims) == 0 {
+		return []claim{c}
+	}
+	switch last := &claims[len(claims)-1]; {
+	case last.Possible.Until != c.Possible.From || last.Yields != c.Yields:
+		return append(claims, c)
+	case last.Sure.isEmpty():
+		last.Sure = c.Sure
+	case last.Sure.Until == c.Sure.From:
+		last.Sure.Until = c.Sure.Until
+	case !c.Sure.isEmpty():
+		return append(claims, c)
+	}
+	claims[len(claims)-1].Possible.Until = c.Possible.Until
+	return claims
+}
+
+// revise brings the claims on an address up to date with its tenancies. One that has no claims yet
+// gets them from first on, even before Complete: the map then says which windows came out wrong.
+func (b *book) revise(address netip.Prefix, first hop.Time) {
+	ts := b.addresses[address]
+	for _, t := range ts {
+		from := first
+		if len(t.Claims) > 0 {
+			from = max(first, b.Complete)
+		}
+		var claims []claim
+		for _, c := range t.Claims {
+			claims = appendClaim(claims, c.within(Span{0, from}))
+		}
+		for ; from != hop.Forever; from = ts.next(from) {
+			claims = appendClaim(claims, ts.claimOf(t, Span{from, ts.next(from)}))
+		}
+		// The map replaces a claim by its ID, so any that are left over are retracted.
+		claims = append(claims, make([]claim, max(0, len(t.Claims)-len(claims), 1-len(claims)))...)
+		for i := range claims {
+			if i < len(t.Claims) {
+				claims[i].ID = t.Claims[i].ID
+			} else {
+				claims[i].ID = b.newID()
+			}
+		}
+		if !slices.Equal(claims, t.Claims) {
+			t.Claims = claims
+			b.markUnsent(address)
+		}
+	}
+}
+
+func (b *book) markUnsent(address netip.Prefix) {
+	b.unsaved.addresses[address], b.unsent.addresses[address] = true, true
+	b.backlog++
+}
+
+// A view puts a book's claims as the map takes them.
+type view struct {
+	identity
+	// span is the time that it speaks of.
+	span Span
+}
+
+// appendAddress appends the claims on an address.
+func (v view) appendAddress(dst []api.Claim, address netip.Prefix, ts tenancies) []api.Claim {
+	for _, t := range ts {
+		for _, c := range t.Claims {
+			dst = append(dst, v.claim(api.Claim{
+				Address: address, Workload: t.Workload, Service: t.Service, Role: t.Role, Name: t.Name, Node: t.Node,
+			}, c, t.Since))
+		}
+	}
+	return dst
+}
+
+// claim gives a subject its times. It is the one place where a claim's services get their prefix.
+func (v view) claim(subject api.Claim, c claim, since hop.Time) api.Claim {
+	c = c.within(v.span)
+	subject.Service, subject.Backend = v.prefixed(subject.Service), v.prefixed(subject.Backend)
+	subject.ID, subject.Yields = strconv.FormatInt(int64(c.ID), 36), c.Yields
+	subject.Sure, subject.Possible = c.Sure.period(), c.Possible.period()
+	if !c.Sure.isEmpty() {
+		since = min(since, c.Sure.From)
+	}
+	subject.Since = optionalTime(since)
+	return subject
+}
+
+// optionalTime returns the zero time for 0 and for hop.Forever.
+func optionalTime(t hop.Time) time.Time {
+	if t == 0 || t == hop.Forever {
+		return time.Time{}
+	}
+	return t.UTC()
+}

@@ -1,0 +1,185 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// A routeClaim says that a listener surely forwards to a backend for a time. With the zero Backend
+// it says that the backend is not known. The map then follows no route, whichever source has sent one.
+//
+// Invariant: at most one of a listener's claims lasts.
+type routeClaim struct {
+	ID claimID `json:"id"`
+	Span
+	To Backend `json:"to,omitzero"`
+	// Since is as a tenancy's.
+	Since hop.Time `json:"since,omitempty"`
+}
+
+func (c routeClaim) lasts() bool { return c.Until == hop.Forever }
+
+func (c routeClaim) known() bool { return c.To != Backend{} }
+
+func anyRouteClaim(routeClaim) bool { return true }
+
+// appendRoutes appends the claims on a listener.
+func (v view) appendRoutes(dst []api.Claim, l Listener, claims []routeClaim) []api.Claim {
+	for _, c := range claims {
+		times := claim{ID: c.ID, Possible: c.Span}
+		if c.known() {
+			times.Sure = c.Span
+		}
+		for backend := range strings.SplitSeq(c.To.Service, ",") {
+			dst = append(dst, v.claim(api.Claim{Service: l.Service, Port: l.Port, Backend: backend, BackendPort: c.To.Port}, times, c.Since))
+		}
+	}
+	return dst
+}
+
+func (b *book) setRouteClaims(l Listener, claims []routeClaim) {
+	b.routes[l], b.unsaved.listeners[l], b.unsent.listeners[l] = claims, true, true
+	b.backlog++
+}
+
+func (b *book) addRouteClaim(l Listener, c routeClaim) {
+	c.ID = b.newID()
+	b.setRouteClaims(l, append(b.routes[l], c))
+}
+
+// endRouteClaim ends the claim of l that lasts, if it matches.
+func (b *book) endRouteClaim(l Listener, at hop.Time, match func(routeClaim) bool) {
+	claims := b.routes[l]
+	if i := slices.IndexFunc(claims, routeClaim.lasts); i >= 0 && match(claims[i]) {
+		claims[i].Until = max(at, claims[i].From)
+		b.setRouteClaims(l, claims)
+	}
+}
+
+// doubt says that the backend of l is not known for a time, but for what the claims that match cover.
+func (b *book) doubt(l Listener, s Span, match func(routeClaim) bool) {
+	s.From = max(s.From, b.Floor)
+	for _, c := range slices.SortedFunc(slices.Values(b.routes[l]), func(a, b routeClaim) int { return cmp.Compare(a.From, b.From) }) {
+		if match(c) && c.meets(s) {
+			if s.From < c.From {
+				b.addRouteClaim(l, routeClaim{Span: Span{s.From, c.From}})
+			}
+			s.From = c.Until
+		}
+	}
+	if !s.isEmpty() {
+		b.addRouteClaim(l, routeClaim{Span: s})
+	}
+}
+
+// A dissent is a time in which a member of a service is known to have followed no routes but these.
+type dissent struct {
+	Span
+	routes map[uint16]Backend
+}
+
+// noteRoutes notes what a member's routes say of a time that earlier snapshots did not show it in.
+func (r *round) noteRoutes(h *Holder, service string, s Span) {
+	if h.Member && len(r.routes) > 0 && !s.isEmpty() {
+		r.dissents[service] = append(r.dissents[service], dissent{s, h.Routes}, dissent{s.within(Span{0, h.RoutesEdited}), nil})
+	}
+}
+
+// setRoutes makes routes the only ones from now on. One that ends is sure only up to the last snapshot.
+func (r *round) setRoutes(routes map[Listener]Backend) {
+	for l := range r.routes {
+		for _, d := range r.dissents[l.Service] {
+			agrees := func(c routeClaim) bool { return !c.known() || c.To == d.routes[l.Port] }
+			for _, c := range r.routes[l] {
+				if !agrees(c) {
+					r.doubt(l, d.within(c.Span).within(Span{r.Complete, r.now}), agrees)
+				}
+			}
+		}
+		to, stays := routes[l]
+		r.endRouteClaim(l, r.Known, func(c routeClaim) bool { return c.known() && (!stays || to.Service != "" && to != c.To) })
+	}
+	for l, to := range routes {
+		if to.Service != "" {
+			r.beginRoute(l, to)
+		}
+	}
+}
+
+// beginRoute has l forward to a backend from now on, unless it does. A route that a new book finds has no Since.
+func (r *round) beginRoute(l Listener, to Backend) {
+	next := routeClaim{Span: Span{r.now, hop.Forever}, To: to, Since: r.Known}
+	for _, c := range r.routes[l] {
+		switch {
+		case c.To == to && c.lasts():
+			return
+		case c.To == to:
+			next.Since = c.Since
+		case c.known():
+			next.Since = r.Known
+		}
+	}
+	r.endRouteClaim(l, r.now, anyRouteClaim)
+	r.addRouteClaim(l, next)
+}
+
+// middleboxes returns the tenancies of proxies and gateways by service. A front forwards nothing itself.
+func (b *book) middleboxes() map[string]tenancies {
+	found := map[string]tenancies{}
+	for _, ts := range b.addresses {
+		for _, t := range ts {
+			if t.Version == 0 && (t.Role == api.RoleProxy || t.Role == api.RoleGateway) {
+				found[t.Service] = append(found[t.Service], t)
+			}
+		}
+	}
+	return found
+}
+
+// doubtForgotten is doubtUnrouted for the past from a time on, for a map that lacks the routes that the book has forgotten.
+func (b *book) doubtForgotten(from hop.Time) {
+	middleboxes := b.middleboxes()
+	for l := range b.routes {
+		for _, t := range middleboxes[l.Service] {
+			b.doubt(l, Span{t.From, t.Latest}.within(Span{from, b.Complete}), anyRouteClaim)
+		}
+	}
+}
+
+// doubtUnrouted keeps other sources' routes from the calls of this fleet's middleboxes, which may send them
+// elsewhere. While one of those holds an address, each port of its service that the book or a holder knows of has a claim.
+func (r *round) doubtUnrouted() {
+	for l := range r.routes {
+		r.listeners[l] = true
+	}
+	if len(r.listeners) == 0 {
+		return
+	}
+	middleboxes := r.middleboxes()
+	for l := range r.listeners {
+		forwards := false
+		for _, t := range middleboxes[l.Service] {
+			s := Span{max(t.From, r.Complete), t.Latest}
+			if t.Latest > r.now {
+				s.Until, forwards = hop.Forever, true // Later snapshots end it.
+			}
+			r.doubt(l, s, anyRouteClaim)
+		}
+		r.endRouteClaim(l, r.now, func(c routeClaim) bool { return !c.known() && !forwards })
+		if r.unsent.listeners[l] {
+			continue
+		}
+		had := len(r.routes[l])
+		r.routes[l] = slices.DeleteFunc(r.routes[l], func(c routeClaim) bool { return c.Until < r.acknowledged })
+		if len(r.routes[l]) < had {
+			r.unsaved.listeners[l] = true
+		}
+		if len(r.routes[l]) == 0 {
+			delete(r.routes, l)
+		}
+	}
+}

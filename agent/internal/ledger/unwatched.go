@@ -1,0 +1,45 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// watchedWithin is how far a snapshot may be from what was last known. Over a longer time, a
+// holder may have changed and changed back unseen.
+const watchedWithin = 10 * time.Second
+
+// unwatched is the rule for owners, labels, routes and hosts' addresses: time that the source did not
+// watch goes to nobody, unless the holder's own times prove it.
+//
+// A snapshot shows a fact of h that was last written at a time. The fact has held since then, and
+// the last snapshot vouches for the time up to itself. unwatched returns the time between the two, in which
+// the fact may have had any value, even if both snapshots show the same. It is empty if they leave no gap.
+func (r *round) unwatched(h *Holder, written hop.Time) Span {
+	return Span{r.lastSeen(h), min(written, r.now)}
+}
+
+// lastSeen returns the time up to which the last snapshot had every change to h. A new book has had no
+// snapshot, and answers for no time before its start.
+func (r *round) lastSeen(h *Holder) hop.Time {
+	if h.Resolved {
+		return max(r.Known, r.start, r.Resolved)
+	}
+	return max(r.Known, r.start)
+}
+
+// ownerWritten returns a time by which the owner of t's address was last written. Nothing dates that if a front
+// has changed in a time with no watch, or if h's machine is dead, and so has kept nobody off the address.
+func (r *round) ownerWritten(t *tenancy, h *Holder) hop.Time {
+	changed := h.Front != nil && t.Version != 0 && t.Version != h.Front.Version
+	if changed && (r.relisted || r.now > r.Known.Add(watchedWithin)) || r.relisted && h.Unreachable && !h.Machine && h.Finished == 0 {
+		return r.now
+	}
+	return h.Edited
+}
+
+// interrupted reports whether t can't be said to have gone on since the last snapshot.
+func (r *round) interrupted(t *tenancy, h *Holder) bool {
+	return r.unwatched(h, r.ownerWritten(t, h)).meets(Span{t.From, t.Until})
+}

@@ -1,0 +1,131 @@
+package ledger
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/agent/internal/rig"
+	"github.com/leasemap/leasemap/api"
+)
+
+var storedTime = regexp.MustCompile(`\b1\d{18}\b|2027-[-\dT:.]+Z`)
+
+// atOrigin moves the times of a fixture, whose second 0 is the Unix time 1,800,000,000.
+func atOrigin(data []byte) []byte {
+	shift := origin.Sub(time.Unix(1_800_000_000, 0))
+	return storedTime.ReplaceAllFunc(data, func(text []byte) []byte {
+		if at, err := time.Parse(time.RFC3339, string(text)); err == nil {
+			return at.Add(shift).AppendFormat(nil, time.RFC3339Nano)
+		}
+		n, _ := strconv.ParseInt(string(text), 10, 64)
+		return strconv.AppendInt(nil, n+int64(shift), 10)
+	})
+}
+
+// upgraded returns a source on the directory of an earlier release, and a cluster that has what that release had sent.
+func upgraded(t *testing.T, fixture string, progress float64) scene {
+	s := scene{newBench(t), rig.StartCluster(t)}
+	read := func(path string) []byte {
+		data, err := os.ReadFile(path)
+		rig.Check(t, err)
+		return atOrigin(data)
+	}
+	files, err := filepath.Glob(fixture + "/dir/*")
+	rig.Check(t, err)
+	for _, path := range files {
+		rig.Check(t, os.WriteFile(filepath.Join(s.Dir, filepath.Base(path)), read(path), 0o600))
+	}
+	var acknowledged []api.Event
+	rig.Check(t, json.Unmarshal(read(fixture+"/acknowledged.json"), &acknowledged))
+	_, err = s.cluster.NewLeaseSource("slow").Send(t.Context(), nil, second(-60))
+	rig.Check(t, err)
+	_, err = s.cluster.NewLeaseSource("kubernetes").Send(t.Context(), acknowledged, second(progress))
+	rig.Check(t, err)
+	s.Config.Client = s.cluster.Client
+	s.restart()
+	return s
+}
+
+func ip(last int) string { return fmt.Sprint("10.0.0.", last) }
+
+// The ledger of release 0.2.0, which is also that of 0.1.0, wrote the directory after
+// snapshots at 90 s and 100 s. The first one's events were acknowledged.
+func TestDirectoryOfVersion1OpensWhole(t *testing.T) {
+	t.Parallel()
+	s := upgraded(t, "testdata/version1", 80)
+	at := func(name string, last int) *Holder { return holder(name).at(ip(last), Assigned) }
+	dead := at("dead", 6)
+	dead.Service, dead.Unsure = "fallback", true
+	s.routes = map[Listener]Backend{{"edge", 443}: {"cart", 8080}}
+	for now := 200.0; now < 204; now++ {
+		s.restart()
+		s.see(now, at("cart", 1).started(0), at("job", 3).started(0).finished(50), at("stale", 4).started(0), at("search", 4).started(40),
+			at("restarting", 5).started(61), dead, at("right", 7), at("unsent", 8).started(95))
+	}
+	for last, want := range map[int]string{1: "cart", 2: nobody, 3: nobody, 4: "search", 5: "restarting", 6: "dead", 7: "right", 8: "unsent"} {
+		s.wantAt(ip(last), want, 203)
+	}
+	s.wantAt(ip(1), "cart", 1, 85, 95, 150)
+	s.wantAt(ip(2), "gone", 79)
+	s.wantAt(ip(8), "unsent", 96)
+	if got, err := s.caughtUp().Whois(t.Context(), acquire(0, ip(1), "").Address, second(203)); got.Name != "cart-0" {
+		t.Errorf("the lease has not got its name: %+v, %v", got, err)
+	}
+	b := s.source.book
+	if kept, removed := b.routes[Listener{"edge", 443}], b.routes[Listener{"edge", 80}]; len(kept) != 1 || !kept[0].has(mark(100)) || slices.ContainsFunc(removed, routeClaim.lasts) || b.Source != "kubernetes" {
+		t.Errorf("%s has the routes %+v and %+v", b.Source, kept, removed)
+	}
+	if header, _ := os.ReadFile(filepath.Join(s.Dir, headerFile)); string(header) != "{\"version\": 4}\n" {
+		t.Errorf("the header is %s", header)
+	}
+}
+
+// The ledger of release 0.4.1 wrote the directory after snapshots from 50 s to 100 s. Another source took shop's address
+// at 60 s, shop became canary and n1 fell silent at 70 s, and gone vanished at 96 s. The last snapshot was not acknowledged.
+func TestDirectoryOfVersion3OpensWhole(t *testing.T) {
+	t.Parallel()
+	s := upgraded(t, "testdata/version3", 89)
+	pod := func(name string, last int, started float64) *Holder {
+		h := holder(name).at(ip(last), Assigned).started(started)
+		h.Node = "n" + name
+		return h
+	}
+	node, shop := holder("n1").at(ip(4), Heard), holder("shop").at(ip(5), Heard)
+	node.Node, node.Machine, node.Unreachable, shop.Service = "n1", true, true, "canary"
+	s.sendAs("hand", acquire(60, ip(5), "db"), release(150, ip(5), "db"), acquire(160, ip(4), "vm"))
+	s.routes = edgeTo("cart")
+	for now := 101.0; now < 104; now++ {
+		s.see(now, pod("cart", 1, 0), pod("job", 3, 0).finished(97), node, shop, gateway("edge-1", ip(6), "cart").started(0),
+			pod("late", 7, 94).finished(96), pod("unsent", 8, 95))
+		if now == 101 { // As after a crash between the new log and its header.
+			rig.Check(t, os.WriteFile(filepath.Join(s.Dir, headerFile), []byte(`{"version": 3}`), 0o600))
+		}
+		s.restart()
+	}
+	s.wantAt(ip(1), "cart", 0, 88.9, 89, 89.5, 90, 200)
+	s.wantAt(ip(2), "gone", 88, 94.9)
+	s.wantAt(ip(2), nobody, 95, 200)
+	s.wantAt(ip(3), "job", 88, 97.9)
+	s.wantAt(ip(3), nobody, 98, 200)
+	s.wantAt(ip(4), "n1", 50, 89, 159)
+	s.wantAt(ip(4), "vm", 160)
+	s.wantAt(ip(5), "db", 60, 89, 149)
+	s.wantAt(ip(5), "canary", 150)
+	s.wantAt(ip(7), "late", 94, 96.9)
+	s.wantAt(ip(7), nobody, 97, 200)
+	s.wantAt(ip(8), "unsent", 95, 200)
+	for _, n := range []float64{60, 89.5, 200} {
+		s.wantCallee(ip(6), "cart", n)
+	}
+	if strings.Contains(s.log.String(), "WARN") {
+		t.Errorf("the log has %s", &s.log)
+	}
+}

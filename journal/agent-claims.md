@@ -1,0 +1,46 @@
+# The agents send claims, and read nothing of other sources
+
+## The problem
+
+The ledger knew when each workload surely and possibly had an address, and flattened that into events, which can't be revised. An acquire also ended other sources' leases. So the ledger invented two tenants to say "unknown", and asked the map about rivals before it wrote. Leases come up to 90 s late, so the answer was out of date whenever it mattered. Six bugs were left with that race: claims-1, claims-3, wires-8, feeds-1, feeds-8 and lists-1. Four more came from vouching for time that the source had not watched: feeds-23, routes-1, wires-9 and wires-13.
+
+## The rules
+
+1. A tenancy is sent as claims: sure while it is the address's one owner in its own fleet, and possible while it may be and nobody is sure.
+2. A claim's `since` is the earliest that the stay may have begun. It never changes when the claim is said again, so a restart, a retirement, a new name or a new owner takes nothing from another source.
+3. Time between the last snapshot and a fact's last write goes to nobody (`round.unwatched`). The kinds of fact differ only in what dates the write.
+
+| Fact | Its last write |
+|---|---|
+| A pod's service, role or routes, in a watch | The arrival of the version that changed it |
+| The same, in a list | The time in `managedFields` |
+| A Service's selector | The arrival of that version. After a gap, the present if its version has changed |
+| A pod on a dead node, after a gap | The present |
+| A host's address | The first answer since one had expired |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Send each tenancy's two spans as they are | Not built. The map knows nothing of bases, of a node that hosts a pod, or of a run that disproves a rival, so each of those would have become a conflict |
+| Work the claims out afresh in each round | Not built. The book forgets past tenants, so a Service's claim would grow back over their time, and be too late. The book keeps each tenancy's claims instead, and revises them only from its progress on |
+| `since` is when the source first saw the holder | Not built. A node that is first seen dead, or any holder after a lost directory, would outrank its successor. Kubernetes objects use their creation |
+| A new static source's lines have no `since` | Not built. A line could then never take over a Service's address or a lease that nobody released. Starting a source is the operator's word that its lines are true now. Only after a lost directory do lines have none |
+| A pod on a dead node never yields, as in 0.4.1 | Its successor was one of two claims for as long as the pod stayed listed. It now yields as its node does |
+| A running source clamps its claims to what a new map has settled | It would close strays-8 and reopen [vouch-9](bug-vouch-9.md), in which a wrong owner was final with no notice. The source can't tell a map that should have waited for it from one that need not. strays-8 stays |
+
+## Wrong guesses
+
+- On upgrade, a lease first got the start of its tenancy as `since`. A dead node then yielded to its own later acquire. It now gets the time of its last acquire.
+- Leaving forgotten routes out of a listing seemed enough. But another source's route then held for this fleet's gateway, for the time that a restore had lost. A listing now says that the backend is unknown for that time.
+
+## Results
+
+`TestRandomTenantsOfTwoSourcesKeepTheirTimes` runs on a real cluster. With the code of b3e646f6 all 12 seeds fail, 7 of them first with a wrong owner, and 20 of the 27 scenes of `TestBesideOtherSources` fail. All pass now.
+
+## Limits
+
+- **A field that is removed leaves no time behind.** If a pod's service label or annotation is removed before the source ever sees the pod, or is added and removed within one gap, nothing in the API shows it. The same holds if `managedFields` have been cleared. Doubting every pod that may have had such a field would leave every pod unnamed for each gap.
+- **A static line is a statement, and not an observation.** A line that is the same before and after a stop holds through it. The file's modification time would date it, but editing one line, or mounting a ConfigMap again, would then cost every line the whole stop.
+- **A restore from before a change of settings** leaves the time from the backup to the change to nobody. 0.4.1 kept its former identities to say a part of that time again.
+- **A stop of over a minute** now leaves hosts' addresses to nobody, where 0.4.1 assumed that an address that is in both answers had stayed.
