@@ -77,6 +77,7 @@ containers, with leases up to 90 s late.
 | | [Reading Services, pods and nodes as Kubernetes means them](kubernetes-objects.md) |
 | | [Rollouts and drains on Kubernetes](kubernetes-rollout.md) |
 | | [What the probe reads, and which probe reports](probe.md) |
+| | [No probe hides a call](probe-witnesses.md) |
 | | [Calls through another machine's published port](published-ports.md) |
 | | [Staging and naming an import's records](import.md) |
 | | [An import is a feed, a span and a digest](import-feeds.md) |

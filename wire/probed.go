@@ -30,7 +30,7 @@ const (
 	ownFlag = 1 << iota
 	localFlag
 	ipv6Flag
-	passingFlag
+	routedFlag
 	// endFlag marks an entry that gives the end of the range before it. To an earlier release it is an address that no machine has.
 	endFlag
 )
@@ -46,13 +46,15 @@ type ProbedQuery struct {
 	// earliest call that it asks about.
 	WatchingSince, Since int64
 	// Unless MissedUntil is 0, an earlier answer showed that calls in this time were missed.
+	// Reason says why, in words for a notice.
 	MissedFrom, MissedUntil int64
+	Reason                  string
 	Machine                 Machine
 	// It left the calls of the addresses in Left to their own probes, and took those in
 	// Reported to have none.
 	Left, Reported Addresses
-	// It took no other probe to report the calls of those in Unshared.
-	Unshared Addresses
+	// It drew the calls to those in Called as ending there.
+	Called Addresses
 }
 
 // Append appends the encoded query to dst.
@@ -63,8 +65,11 @@ func (q *ProbedQuery) Append(dst []byte) []byte {
 		dst = le.AppendUint64(dst, uint64(t))
 	}
 	parts := [][]byte{q.Machine, q.Left.four, q.Left.six, q.Reported.four, q.Reported.six}
-	if q.Unshared.Size() > 0 {
-		parts = append(parts, q.Unshared.four, q.Unshared.six)
+	if q.Called.Size() > 0 || q.Reason != "" {
+		parts = append(parts, q.Called.four, q.Called.six)
+	}
+	if q.Reason != "" {
+		parts = append(parts, []byte(q.Reason))
 	}
 	for _, part := range parts {
 		dst = append(le.AppendUint32(dst, uint32(len(part))), part...)
@@ -84,17 +89,23 @@ func ParseProbedQuery(data []byte) (ProbedQuery, error) {
 		Machine: part(), Left: Addresses{four: part(), six: part()}, Reported: Addresses{four: part(), six: part()},
 	}
 	if len(r.rest) > 0 {
-		if q.Unshared = (Addresses{four: part(), six: part()}); q.Unshared.Size() == 0 { // An empty list is left out.
+		q.Called = Addresses{four: part(), six: part()}
+		lastSize := q.Called.Size()
+		if len(r.rest) > 0 {
+			q.Reason = string(part())
+			lastSize = len(q.Reason)
+		}
+		if lastSize == 0 { // Empty parts at the end are left out.
 			return ProbedQuery{}, errProbed
 		}
 	}
 	switch {
-	case r.short || len(r.rest) > 0 || q.WatchingSince <= 0 || q.MissedFrom < 0 || !q.Left.whole() || !q.Reported.whole() || !q.Unshared.whole():
+	case r.short || len(r.rest) > 0 || q.WatchingSince <= 0 || q.MissedFrom < 0 || !q.Left.whole() || !q.Reported.whole() || !q.Called.whole():
 		return ProbedQuery{}, errProbed
-	case max(q.Left.Size(), q.Reported.Size(), q.Unshared.Size()) > maxListBytes:
+	case max(q.Left.Size(), q.Reported.Size(), q.Called.Size()) > maxListBytes:
 		return ProbedQuery{}, fmt.Errorf("a list has over %d bytes", maxListBytes)
 	}
-	return q, errors.Join(api.CheckName("source", q.Source), q.Machine.check())
+	return q, errors.Join(api.CheckName("source", q.Source), api.CheckBlind(q.Reason), q.Machine.check())
 }
 
 func appendAnswer(dst []byte, a *api.ProbedAnswer) []byte {
@@ -228,8 +239,8 @@ type MachineRange struct {
 	Prefix netip.Prefix
 	// Own marks an address of the machine itself, and Local one in the probe's own network.
 	Own, Local bool
-	// Passing marks an address with no probe, whose calls to another with none were reported as they passed through.
-	Passing bool
+	// Routed marks a range that the machine routes to its guests, but from which no other machine has had a call. It vouches for none.
+	Routed bool
 	// Until is the Unix time from which a guests' range is no longer the machine's, or 0. Such a range counts twice towards MaxMachineRanges.
 	Until int64
 }
@@ -245,15 +256,15 @@ func NewMachine(network string, ranges []MachineRange) Machine {
 		if r.Local {
 			flags |= localFlag
 		}
-		if r.Passing {
-			flags |= passingFlag
+		if r.Routed {
+			flags |= routedFlag
 		}
 		if r.Prefix.Addr().Is6() {
 			flags |= ipv6Flag
 		}
 		m = append(append(m, flags, byte(r.Prefix.Bits())), r.Prefix.Addr().AsSlice()...)
 		if r.Until != 0 {
-			m = binary.BigEndian.AppendUint64(append(m, endFlag|passingFlag|ipv6Flag, 128, 1, 0, 0, 0, 0, 0, 0, 0), uint64(r.Until))
+			m = binary.BigEndian.AppendUint64(append(m, endFlag|routedFlag|ipv6Flag, 128, 1, 0, 0, 0, 0, 0, 0, 0), uint64(r.Until))
 		}
 	}
 	return m
@@ -299,10 +310,10 @@ func (m Machine) Ranges() iter.Seq[MachineRange] {
 				prefix = prefix.Masked()
 			}
 			var until int64
-			if len(r.rest) >= 18 && r.rest[0] == endFlag|passingFlag|ipv6Flag {
+			if len(r.rest) >= 18 && r.rest[0] == endFlag|routedFlag|ipv6Flag {
 				until, r.rest = int64(binary.BigEndian.Uint64(r.rest[10:])), r.rest[18:]
 			}
-			if !yield(MachineRange{prefix, flags&ownFlag != 0, flags&localFlag != 0, flags&passingFlag != 0, until}) {
+			if !yield(MachineRange{prefix, flags&ownFlag != 0, flags&localFlag != 0, flags&routedFlag != 0, until}) {
 				return
 			}
 		}

@@ -20,7 +20,7 @@ const (
 	// Each node reads all probes' machines from the flow logs in each probed.Round. It tries again
 	// after gatherRetry, and what it has read is stale once it has missed gatherMisses rounds.
 	gatherRetry  = 500 * time.Millisecond
-	gatherMisses = 3
+	gatherMisses = 4
 	// maxUnstoredBytes bounds the descriptions that wait for one log: about 5,000 usual ones.
 	// Further probes are refused, and try again.
 	maxUnstoredBytes = 1 << 20
@@ -94,7 +94,7 @@ func (n *Node) Probed(query []byte, done func(api.ProbedAnswer, *api.Error)) {
 		finish(nil)
 		return
 	}
-	d := flowlog.Description{Source: q.Source, WatchingSince: hop.Time(q.WatchingSince), Machine: slices.Clone(q.Machine), Missed: missed}
+	d := flowlog.Description{Source: q.Source, WatchingSince: hop.Time(q.WatchingSince), Machine: slices.Clone(q.Machine), Missed: missed, Reason: q.Reason}
 	stored := known.Machine(q.Source)
 	n.probes.lane.Do(func() { n.describeIfRoom(d, stored, finish) })
 }

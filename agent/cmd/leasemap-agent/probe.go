@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/leasemap/leasemap/agent/internal/probe"
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 )
 
@@ -50,9 +51,10 @@ func newProbeCommand() *cobra.Command {
 connection carries packets. The source is the opener, and the destination is the one
 after NAT.
 
-The caller's machine reports a call. Of those from other machines, it reports only the
-ones from outside --probed, or inside --unprobed. Give every probe the same ranges. If
-they prove wrong, answers warn and name an address. A call to a port that another machine
+The caller's machine counts a call. Of those from other machines, it counts only the
+ones from outside --probed, or inside --unprobed, and sends witnesses of the rest. Give
+every probe the same ranges. If they prove wrong, answers list possible callers, and a
+notice names an address. A call to a port that another machine
 forwards, such as a NodePort, waits until that machine's probe has said where it led.
 
 It needs CAP_NET_ADMIN and the machine's network namespace. While it runs it keeps
@@ -111,7 +113,8 @@ func (o *probeOptions) report(ctx context.Context, c *client.Client) (err error)
 	complaints := rate.Sometimes{Interval: logEvery}
 	sender, err := c.NewProbe(client.ProbeConfig{
 		Source: o.Source, Scope: o.scope, WatchingSince: watcher.Since, BatchDelay: batchDelay,
-		SpoolDir: filepath.Join(o.dir, spoolDir), SpoolBytes: o.spoolBytes,
+		BatchFlows: api.MaxFlows, // Adding a flow that fills a batch waits for the disk, and no packet is read meanwhile.
+		SpoolDir:   filepath.Join(o.dir, spoolDir), SpoolBytes: o.spoolBytes,
 		OnError: func(err error) { complaints.Do(func() { o.Log.Warn("sending flows", "reason", err) }) },
 	})
 	if err != nil {

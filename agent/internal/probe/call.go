@@ -7,7 +7,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 )
 
-// A call is a flow as this machine saw it, which may be another probe's to report.
+// A call is a flow as this machine saw it, which may be another probe's to count.
 type call struct {
 	// opens says that it is a TCP handshake, whose mark is its sequence number. See markFrom for others.
 	opens bool
@@ -25,11 +25,22 @@ type call struct {
 	protocol   uint8
 	failed     bool
 	reach      reach
+	direction  direction
 	// confirmed says that only the opener's ACK showed that there was an answer.
 	confirmed bool
 	// sentTo is as in the opener's packet.
 	sentTo [6]byte
 }
+
+// A direction says whether a call's opener is known to be its client.
+type direction uint8
+
+const (
+	directed direction = iota
+	// These are datagrams whose sender may be either. That of a maybeReply did not send first, as far as conntrack knows.
+	maybeCall
+	maybeReply
+)
 
 // A reach says how far a call that failed is known to have got.
 type reach uint8
@@ -66,10 +77,14 @@ func callOf(p *packet) call {
 
 func (c *call) dialledEnds() ends { return ends{c.protocol, c.opener, c.dialled} }
 
+func (c *call) isMasqueraded() bool {
+	return c.exit.Addr() != c.opener.Addr() && c.exit.Addr().IsGlobalUnicast()
+}
+
 func (c *call) time() time.Time { return time.Unix(0, c.nanos) }
 
 func (c *call) flow() api.Flow {
-	return api.Flow{Time: c.time(), Src: c.opener, Dst: c.callee, Failed: c.failed}
+	return api.Flow{Time: c.time(), Src: c.opener, Dst: c.callee, Failed: c.failed, Undirected: c.direction != directed}
 }
 
 // betweenWorkloads leaves out link-local, multicast and broadcast addresses, and what ends on loopback

@@ -16,8 +16,6 @@ const (
 	passWait = handshakeWait
 	// recentDatagrams is how many datagrams may come, on other CPUs, while one is in NAT.
 	recentDatagrams = 1024
-	// rememberClients is how long an exchange with no packets still has a known client.
-	rememberClients = 10 * time.Minute
 
 	// No kernel gives a client a port below wellKnownPorts unless it is asked to. By default
 	// all give one from ephemeralPorts on.
@@ -79,15 +77,8 @@ func (d *datagram) isSlow(at time.Time) bool {
 	return !d.passed && !d.query && at.Sub(time.Unix(0, d.waitsFrom)) > refusalWait
 }
 
-// An exchange is a client's socket and an address that it has called. Some servers answer from
-// another port, as TFTP's do. That a socket serves one peer says nothing of its other peers.
-type exchange struct {
-	client netip.AddrPort
-	server netip.Addr
-}
-
 // datagrams follows the UDP and SCTP packets that the rules copy, one from each end in each
-// sweep and every DNS query, and concludes those that a client sent.
+// sweep and every DNS query, and concludes all but those that are known to be replies.
 type datagrams struct {
 	*findings
 	lookup lookup
@@ -107,8 +98,7 @@ type datagrams struct {
 	// slow has those that left the ring, or were sent again, before they were seen passing.
 	slow map[likeness]*datagram
 	// latest is the time of the latest.
-	latest    int64
-	exchanges memory[exchange]
+	latest int64
 }
 
 func newDatagrams(f *findings, l lookup, sweep time.Duration) *datagrams {
@@ -190,9 +180,7 @@ func (ds *datagrams) pass(p *packet) {
 	default:
 		ds.crossings.note(p)
 	}
-	if ds.answers(d) && !ds.asks(d) {
-		ds.remove(d) // It is a reply.
-	} else if d.callee != d.dialled {
+	if d.callee != d.dialled {
 		ds.translated[d.key(d.callee)] = d
 	}
 }
@@ -238,7 +226,6 @@ func (ds *datagrams) expire(read time.Time) time.Time {
 	for _, d := range due {
 		ds.giveUp(d, hurried)
 	}
-	ds.exchanges.age(read, rememberClients)
 	ds.crossings.prune(read, ds.sweep)
 	return complete
 }
@@ -277,43 +264,44 @@ func (ds *datagrams) conclude(d *datagram, sure bool) {
 	} else {
 		ds.crossings.led.remove(d.dialledEnds())
 	}
-	switch fromClient, known := ds.isFromClient(d); {
-	case !known:
-		ds.add(d.call, false)
-	case fromClient:
+	if d.query || !ds.direct(d) {
 		ds.add(d.call, sure && !d.vague)
-		if d.opener.Port() >= ephemeralPorts && !d.failed {
-			ds.exchanges.add(exchange{d.opener, d.callee.Addr()})
-		}
 	}
 }
 
-// asks and answers report whether d is from the client of a known exchange, or to it.
-func (ds *datagrams) asks(d *datagram) bool {
-	return ds.exchanges.has(exchange{d.opener, d.callee.Addr()})
-}
-
-func (ds *datagrams) answers(d *datagram) bool {
-	return ds.exchanges.has(exchange{d.callee, d.opener.Addr()})
-}
-
-// isFromClient says which end sent a datagram. Conntrack takes the sender of the first
-// packet that it saw for the client, and after an entry is deleted that may be the server.
-// So it is believed only where the ports allow.
-func (ds *datagrams) isFromClient(d *datagram) (fromClient, known bool) {
-	from, to := d.opener.Port(), d.callee.Port()
-	fromServer := ds.answers(d) || from < wellKnownPorts && to >= ephemeralPorts
-	toServer := ds.asks(d) || to < wellKnownPorts && from >= ephemeralPorts || d.query
-	if fromServer != toServer {
-		return toServer, true
+// direct gives a datagram its direction, and reports whether it is known to be a reply.
+//
+// Neither conntrack nor the ports can tell alone. Conntrack takes the sender of the first packet that it saw
+// for the client, and after an entry is deleted that may be the server. A server may have a higher port than its client.
+func (ds *datagrams) direct(d *datagram) (isReply bool) {
+	e, found := ds.lookup(d.dialledEnds())
+	if !found {
+		e = entry{original: d.dialledEnds(), reply: ends{d.protocol, d.callee, d.opener}}
 	}
-	upward, downward := from < ephemeralPorts && to >= ephemeralPorts, to < ephemeralPorts && from >= ephemeralPorts
-	switch e, found := ds.lookup(d.dialledEnds()); {
-	case !found:
-		return !upward, upward || downward || !d.passed
-	case e.original == d.dialledEnds():
-		return true, !upward
+	// A datagram that the firewall stopped would have made its entry. So did one from loopback, whose ends before NAT are not seen.
+	agree := (found || !d.passed || d.opener.Addr().IsLoopback()) && portRank(e.original.src) > min(portRank(e.original.dst), portRank(e.reply.src))
+	first := e.original == d.dialledEnds()
+	if d.exit = d.opener; first {
+		d.exit = e.reply.dst
+	}
+	switch {
+	case agree:
+		return !first
+	case first && (found || portRank(d.opener) >= portRank(d.callee)):
+		d.direction = maybeCall
 	default:
-		return false, !downward
+		d.direction = maybeReply
 	}
+	return false
+}
+
+// portRank is higher for a socket that is more likely to be a client's.
+func portRank(socket netip.AddrPort) int {
+	switch {
+	case socket.Port() < wellKnownPorts:
+		return 0
+	case socket.Port() < ephemeralPorts:
+		return 1
+	}
+	return 2
 }

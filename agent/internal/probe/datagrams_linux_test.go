@@ -3,6 +3,7 @@ package probe
 import (
 	"net"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,7 +32,8 @@ func TestSocketThatServesOnePeerMayCallAnother(t *testing.T) {
 	caller.Datagram("10.0.0.8:5060")
 	s.want(map[string]int{"10.0.0.7 -> 10.0.0.8:5060": 1})
 	sendTo(t, relay, "10.0.0.6:5060")
-	s.want(map[string]int{"10.0.0.8 -> 10.0.0.6:5060": 1})
+	s.want(map[string]int{})
+	s.wantWitnesses("10.0.0.6 -- 10.0.0.8", "10.0.0.8 -- 10.0.0.6")
 }
 
 func TestReplyFromAnotherPortIsNoCall(t *testing.T) {
@@ -42,6 +44,7 @@ func TestReplyFromAnotherPortIsNoCall(t *testing.T) {
 	sendTo(t, client, "10.0.0.8:69")
 	server.Datagram(receive(t, listener))
 	s.want(map[string]int{"10.0.0.7 -> 10.0.0.8:69": 1})
+	s.wantWitnesses("10.0.0.8 -- 10.0.0.7") // A call to that socket has the same packets.
 }
 
 func TestNextTenantsDatagramFromTheSamePortCounts(t *testing.T) {
@@ -61,6 +64,32 @@ func TestNextTenantsDatagramFromTheSamePortCounts(t *testing.T) {
 		s.want(map[string]int{"10.1.0.7 -> 10.0.0.8:514": 1})
 		tenant.Unplug()
 	}
+	s.awaitBlind("")
+
+	// Nothing shows the second datagram of these two.
+	for i := range 2 {
+		tenant := bridge.Join("10.1.0.7")
+		tenant.Run("ip link set eth0 address 02:42:0a:01:00:07")
+		sendTo(t, tenant.Sink("10.1.0.7:5140"), "10.0.0.8:514")
+		if s.take(); i == 0 {
+			tenant.Unplug()
+		}
+	}
+	rig.Eventually(t, func() error {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return rig.Unless(strings.Contains(s.notice, "10.1.0.7 went to a new tenant"), "the notice says %q", s.notice)
+	})
+}
+
+func TestServerOnAHigherPortThanItsClientIsNeitherLostNorACaller(t *testing.T) {
+	router, caller := pair(t)
+	router.Guest("10.0.0.8").ServeUDP("10.0.0.8:51820")
+	s, client := watch(t, router, DefaultBuffer), caller.Sink("10.0.0.7:2000")
+	sendTo(t, client, "10.0.0.8:51820")
+	receive(t, client)
+	s.want(map[string]int{})
+	s.wantWitnesses("10.0.0.7 -- 10.0.0.8", "10.0.0.8 -- 10.0.0.7")
 }
 
 // changeBackends does so in the middle of a sweep, so the gates then open at different moments.

@@ -2,6 +2,7 @@ package probe
 
 import (
 	"net"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -67,4 +68,22 @@ func TestTunnelOfAnotherNamespaceIsNoCallAndIsNamed(t *testing.T) {
 	inner.Datagram("10.9.0.2:9000")
 	s.awaitBlind("tunnel on UDP port 4789")
 	s.want(map[string]int{})
+}
+
+func TestConnectionThatTheFirewallHasCutNoLongerCounts(t *testing.T) {
+	t.Parallel()
+	router := rig.NewRouter(t)
+	caller := router.Guest("10.0.0.7")
+	router.Guest("10.0.0.9").ServeWithKeepalives("10.0.0.9:8080")
+	conn := dial(t, caller)
+	rig.Echo(t, conn)
+	router.Nft(`table ip firewall { chain forward { type filter hook forward priority 0; tcp sport 8080 counter drop; drop; }; }`)
+	s := watch(t, router, DefaultBuffer)
+	_, err := conn.Write([]byte{1})
+	rig.Check(t, err)
+	time.Sleep(sweep)
+	s.want(map[string]int{})
+	if rules := router.Nft("list table ip firewall"); strings.Contains(rules, "packets 0 ") {
+		t.Error("the callee sent nothing")
+	}
 }

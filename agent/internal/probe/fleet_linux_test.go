@@ -1,11 +1,9 @@
 package probe
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"net/netip"
 	"os"
@@ -77,7 +75,7 @@ func (c playCluster) Forwards(ctx context.Context, q *api.ForwardsQuery) (api.Fo
 	return c.client.Forwards(ctx, c.source, q)
 }
 
-// machine returns how many calls it decided wrongly, the greatest and last age of its progress or its oldest unchecked call,
+// machine returns how many calls it decided wrongly, the greatest and last age of its oldest unchecked call,
 // and what its audit found.
 func (p play) machine(ctx context.Context, i int) string {
 	cluster, err := client.New(client.Config{Nodes: strings.Split(p.nodes, ",")})
@@ -94,13 +92,13 @@ func (p play) machine(ctx context.Context, i int) string {
 	}
 	// The parts start a little apart, and a call from before a probe began would rightly be noticed.
 	a := newAudit(Config{Source: fmt.Sprint("probe-", i), Log: slog.New(slog.DiscardHandler)}, time.Now().Add(-time.Minute))
-	a.setOwn(m.own)
+	a.ranges.setMachine(m)
 	r := reporter{fleet: Fleet{Probed: prefixes("10.0.0.0/8")}, lookup: func(e ends) (entry, bool) { return entry{e, e.reversed(), true}, true }, audit: a}
 	sender := cluster.NewSender(a.Source)
 	defer sender.Close()
 	asked := playCluster{sender, cluster, a.Source}
 	go a.run(ctx, asked)
-	go a.follower.run(ctx, asked, a.Log, a.misdraw)
+	go a.follower.run(ctx, asked, a.Log, a.note)
 
 	var (
 		flows          = make([]api.Flow, 0, 1)
@@ -111,7 +109,7 @@ func (p play) machine(ctx context.Context, i int) string {
 	decide := func(opener, callee netip.Addr, link uint32, want int) {
 		to := netip.AddrPortFrom(callee, 80)
 		c := call{opener: netip.AddrPortFrom(opener, 40000), dialled: to, callee: to, nanos: time.Now().UnixNano(), link: link, protocol: protoTCP}
-		switch got := len(r.appendFlow(flows, &c, m)); {
+		switch got := len(slices.DeleteFunc(r.appendRecords(flows, &c, m), func(f api.Flow) bool { return f.Kind == api.KindWitness })); {
 		case got == 0 && want == 1 && link != 1:
 			held++ // Its port is new. It is a mistake unless the follower lets it go.
 		case got != want:
@@ -131,15 +129,18 @@ func (p play) machine(ctx context.Context, i int) string {
 		if i == strangerSeenBy {
 			decide(podAddress(p.probes, 0), podAddress(i, 0), 1, 0)
 		}
-		released, _ := a.follower.take(nil, time.Now())
+		released, _ := a.follower.take(time.Now())
 		held -= len(released)
-		v, progress := a.take(time.Now())
+		a.hurry()
+		r.witnesses = witnesses{} // One process has no room for those of thousands of machines.
 		a.mu.Lock()
-		lag = time.Since(time.Unix(0, min(cmp.Or(a.asked.earliest, math.MaxInt64), cmp.Or(a.unasked.earliest, time.Now().UnixNano()))))
+		lag = 0
+		for _, calls := range a.unjudged[hasProbe] {
+			lag = max(lag, time.Since(time.Unix(0, calls.first)))
+		}
 		a.mu.Unlock()
-		lag = max(lag, time.Since(progress))
-		if worst = max(worst, lag); v.wrong != "" {
-			found = v.wrong
+		if worst = max(worst, lag); a.blindness() != "" {
+			found = a.blindness()
 		}
 	}
 	return fmt.Sprint(i, " ", mistakes+max(held, -held), " ", worst.Seconds(), " ", lag.Seconds(), " ", found)

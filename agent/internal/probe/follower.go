@@ -55,7 +55,7 @@ type follower struct {
 	// is the earliest time, until they are taken.
 	held     []call
 	heldFrom int64
-	released []api.Flow
+	released []followedCall
 	// behindOthers says that calls may be waiting for other probes, and not only for time to pass.
 	behindOthers bool
 	// digest is that of the fleet's published ports as ports last had them, and every the time between an audit's queries.
@@ -71,6 +71,12 @@ type follower struct {
 	heard   time.Time
 	unheard period
 	hidden  hidden
+}
+
+// A followedCall went on from its callee to a backend. That is the callee itself if it did not, or if nobody can say.
+type followedCall struct {
+	call
+	backend netip.AddrPort
 }
 
 type port struct {
@@ -113,8 +119,8 @@ func newFollower(cfg Config, since time.Time) *follower {
 }
 
 // hold takes a call to another probed machine or its guests, and reports whether it has taken that over.
-// It asks isLikely once for each socket, and leavesAs for the opener's socket as the next machine sees it.
-func (f *follower) hold(c *call, isLikely func() bool, leavesAs func() netip.AddrPort) bool {
+// Likely says that the callee is probably a machine.
+func (f *follower) hold(c *call, likely bool) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	p, at := f.ports[c.callee.Port()], socketKeyOf(c)
@@ -128,7 +134,7 @@ func (f *follower) hold(c *call, isLikely func() bool, leavesAs func() netip.Add
 		p.unchecked = p.unchecked.with(period{c.nanos, c.nanos})
 		return false
 	}
-	s.likely = s.likely || !found && isLikely()
+	s.likely = s.likely || !found && likely
 	waits := !p.known || s.forwarded || !s.direct && (p.published || s.likely || s.waits)
 	if waits && c.opens {
 		f.opened.begin(c)
@@ -143,7 +149,7 @@ func (f *follower) hold(c *call, isLikely func() bool, leavesAs func() netip.Add
 			signal(f.woken)
 		}
 		if !c.opens {
-			c.mark = c.markFrom(leavesAs())
+			c.mark = c.markFrom(c.exit)
 		}
 		s.waits, f.held, f.heldFrom = true, append(f.held, *c), min(c.nanos, cmp.Or(f.heldFrom, c.nanos))
 	}
@@ -154,15 +160,15 @@ func (f *follower) hold(c *call, isLikely func() bool, leavesAs func() netip.Add
 // abandon reports a call as it was dialled, and says why.
 func (f *follower) abandon(c *call, why string) {
 	f.hidden.note(c.callee, why)
-	f.released = append(f.released, c.flow())
+	f.released = append(f.released, followedCall{*c, c.callee})
 }
 
-// take appends the flows of the calls that have been released. It returns how far progress may then go towards limit.
-func (f *follower) take(dst []api.Flow, limit time.Time) ([]api.Flow, time.Time) {
+// take returns the calls that have been released, and how far progress may then go towards limit.
+func (f *follower) take(limit time.Time) (released []followedCall, _ time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if len(f.released) > 0 {
-		dst, f.released, f.heldFrom = append(dst, f.released...), nil, 0
+		released, f.released, f.heldFrom = f.released, nil, 0
 		for i := range f.held {
 			f.heldFrom = min(f.held[i].nanos, cmp.Or(f.heldFrom, math.MaxInt64))
 		}
@@ -170,7 +176,7 @@ func (f *follower) take(dst []api.Flow, limit time.Time) ([]api.Flow, time.Time)
 	if f.heldFrom != 0 {
 		limit = earlier(limit, time.Unix(0, f.heldFrom))
 	}
-	return dst, limit
+	return released, limit
 }
 
 // waiting reports whether calls are held, and whether the cluster answers.
@@ -460,8 +466,7 @@ func (f *follower) release(heard map[netip.AddrPort]*testimony, asked int, known
 			f.abandon(&c, found.why)
 		case found.way == forwarded && found.backend.IsValid():
 			f.opened.lead(&c, found.backend)
-			c.callee, p.known = found.backend, true
-			f.released = append(f.released, c.flow())
+			f.released, p.known = append(f.released, followedCall{c, found.backend}), true
 		case found.way == forwarded:
 			f.abandon(&c, "it leads into a network that is not this machine's")
 		case found.way == direct && s.forwarded && !c.failed: // Its address may have moved.
@@ -475,7 +480,7 @@ func (f *follower) release(heard map[netip.AddrPort]*testimony, asked int, known
 				s.unchecked = s.unchecked.with(period{c.nanos, c.nanos})
 			}
 			f.opened.lead(&c, c.callee)
-			f.released = append(f.released, c.flow())
+			f.released = append(f.released, followedCall{c, c.callee})
 		}
 		f.sockets[at] = s
 		return !waits

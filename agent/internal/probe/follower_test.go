@@ -58,8 +58,8 @@ func (p *scene) arrive(c call, s float64, backend string) {
 }
 
 func (p *scene) leave(c *call) {
-	if !p.hold(c, func() bool { return p.likely }, func() netip.AddrPort { return masqueraded }) {
-		p.released = append(p.released, c.flow())
+	if c.exit = masqueraded; !p.hold(c, p.likely) {
+		p.released = append(p.released, followedCall{*c, c.callee})
 	}
 }
 
@@ -90,9 +90,9 @@ func (p *scene) want(want string) {
 			p.t.Error(err)
 		}
 	})
-	flows, progress := p.take(nil, p.at(100))
+	flows, progress := p.take(p.at(100))
 	for _, f := range flows {
-		got = append(got, f.Dst.Addr().String())
+		got = append(got, f.backend.Addr().String())
 	}
 	if !progress.Equal(p.at(100)) {
 		got = append(got, fmt.Sprintf("waits %.0f", progress.Sub(p.zero).Seconds()))
@@ -208,7 +208,7 @@ func BenchmarkCallThatDoesNotWait(b *testing.B) {
 	f := newFollower(Config{}, time.Now())
 	f.ports[80] = &port{known: true}
 	for i := 0; b.Loop(); i++ {
-		f.hold(&call{callee: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i>>8) % 16, byte(i)}), 80), nanos: 1}, func() bool { return false }, nil)
+		f.hold(&call{callee: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i>>8) % 16, byte(i)}), 80), nanos: 1}, false)
 	}
 }
 

@@ -87,7 +87,10 @@ func (hs *handshakes) translate(p *packet) {
 // exit notes how an attempt left this machine.
 func (hs *handshakes) exit(p *packet) {
 	if a := hs.routed[handshake{p.dst, p.seq}]; a != nil {
-		a.exit, a.calleeLink = p.src, p.outLink
+		// A SYN that is sent again may find the address on another link, but the call has the earlier one's time.
+		if a.exit = p.src; a.calleeLink == 0 || time.Duration(a.resent-a.nanos) < overtakeWithin {
+			a.calleeLink = p.outLink
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -43,8 +44,8 @@ func (p *Probe) check(sink Sink) error {
 		return err
 	}
 	switch c, err := p.rules.count(); {
-	case errors.Is(err, errRulesGone):
-		p.Log.Warn("something removed the probe's nftables rules; installing them again")
+	case errors.Is(err, errRulesGone) || p.rules.disown():
+		p.Log.Warn("installing the probe's nftables rules again", "reason", cmp.Or(err, errors.New("a program has bound an NFQUEUE")))
 		// If a table is removed meanwhile, the next check finds the rules gone again.
 		if err := p.rules.install(); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return fmt.Errorf("install the probe's nftables rules: %w", err)
@@ -66,6 +67,7 @@ func (p *Probe) check(sink Sink) error {
 	// The kernel does not say whether conntrack is on, but then calls leave entries.
 	p.untracked, p.found.carried = s.entries == 0 && (p.untracked || p.found.carried), false
 	p.stations.watch(p.survey.conn, p.machine.Load())
+	p.checkTenants(p.machine.Load())
 	p.datagrams.queued = p.rules.hasQueue()
 	p.datagrams.ipvs, p.unseen = s.ipvs, blindness(s, p.machine.Load(), p.rules.bridged, p.untracked)
 	return nil
@@ -114,7 +116,7 @@ func blindness(s settings, m *machine, bridgeRules, untracked bool) string {
 	}
 	switch {
 	case untracked:
-		return "conntrack is off, so long TCP connections show only as they open, and some UDP is missed; any firewall rule that uses conntrack turns it on"
+		return "conntrack is off, so long TCP connections show only as they open, and UDP has no direction; any firewall rule that uses conntrack turns it on"
 	case s.ipvs:
 		return "IPVS is in use, so long connections to its virtual servers may show only as they open"
 	case s.flowtables:

@@ -14,8 +14,8 @@ type machine struct {
 	own, guests []netip.Prefix
 	// neighbours has the ranges of its Ethernet links, and routed those that lie behind a gateway.
 	neighbours, routed []netip.Prefix
-	// gated has the ranges of the links that are foreign since they have a gateway. That may be a guest, if the link is a veth.
-	gated []netip.Prefix
+	// behindGuests has the single addresses that are routed to a gateway on a veth, as a container's further address is.
+	behindGuests []netip.Prefix
 	// foreignLinks has the indexes of the links that lead to other machines. Any other is a
 	// guest's, which may have come and gone unseen.
 	foreignLinks map[uint32]bool

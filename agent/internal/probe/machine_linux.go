@@ -86,9 +86,9 @@ type link struct {
 	peer uint32
 	// uplink says that a route leads through it to a gateway, and so to other machines.
 	uplink bool
-	// relays says instead that it is a bridge of containers, one of which is the gateway to some range.
+	// relays says instead that it leads to containers, one of which is the gateway to some range.
 	relays bool
-	// tables has the other routing tables whose default route leads through such a bridge.
+	// tables has the other routing tables whose default route leads through such a link.
 	tables []uint32
 	ranges []netip.Prefix
 }
@@ -103,9 +103,12 @@ func (s *survey) read() (*machine, error) {
 		return nil, err
 	}
 	m := &machine{foreignLinks: map[uint32]bool{}, relayingLinks: map[uint32]bool{}, mixedLinks: map[uint32]bool{}, bridgeOf: map[uint32]uint32{}}
-	hasDefault := slices.ContainsFunc(routes, isMainDefault)
+	var wayOut *link
+	if i := slices.IndexFunc(routes, isMainDefault); i >= 0 {
+		wayOut = cmp.Or(links[routes[i].Attributes.OutIface], &link{})
+	}
 	for _, r := range routes {
-		m.addRoute(r, links, hasDefault)
+		m.addRoute(r, links, wayOut)
 	}
 	for _, l := range links {
 		l.uplink = l.uplink || len(l.tables) > 0 && !s.routesOnlyGuests(l, m)
@@ -167,7 +170,8 @@ func isMainDefault(r rtnetlink.RouteMessage) bool {
 	return r.Table == unix.RT_TABLE_MAIN && r.Type == unix.RTN_UNICAST && r.DstLength <= 1
 }
 
-func (m *machine) addRoute(r rtnetlink.RouteMessage, links map[uint32]*link, hasDefault bool) {
+// addRoute takes the link of the main default route too, or nil if there is none.
+func (m *machine) addRoute(r rtnetlink.RouteMessage, links map[uint32]*link, wayOut *link) {
 	for _, hop := range r.Attributes.Multipath {
 		if l := links[hop.Hop.IfIndex]; l != nil {
 			l.uplink = true
@@ -182,8 +186,13 @@ func (m *machine) addRoute(r rtnetlink.RouteMessage, links map[uint32]*link, has
 	case l == nil || l.name == serviceLink:
 	case r.Type == unix.RTN_UNICAST && (r.DstLength == 0 || r.Attributes.Gateway != nil || r.Attributes.Via != nil):
 		m.routed = append(m.routed, prefix)
+		if l.kind == "veth" && prefix.IsSingleIP() {
+			m.behindGuests = append(m.behindGuests, prefix)
+		}
 		// Another table's default route is only for some packets, unless the main table has none.
-		if forSome := r.DstLength > 1 || hasDefault && !isMainDefault(r); forSome && l.kind == "bridge" && !slices.ContainsFunc(l.ports, func(port *link) bool { return port.kind != "veth" }) {
+		forSome := r.DstLength > 1 || wayOut != nil && !isMainDefault(r)
+		// A machine that is itself a container has veths for its cards.
+		if forSome && l.hasOnlyVeths() && (l.kind == "bridge" || wayOut != nil && !wayOut.hasOnlyVeths()) {
 			if l.relays = true; r.DstLength <= 1 {
 				l.tables = append(l.tables, r.Attributes.Table)
 			}
@@ -221,8 +230,6 @@ func (s *survey) routesOnlyGuests(l *link, m *machine) bool {
 func (m *machine) addLink(l *link) {
 	if l.leadsOnlyToGuests() {
 		m.guests = append(m.guests, l.ranges...)
-	} else if l.uplink {
-		m.gated = append(m.gated, l.ranges...)
 	}
 	if l.ethernet {
 		m.neighbours = append(m.neighbours, l.ranges...)
@@ -251,6 +258,10 @@ func (l *link) isForeign() bool {
 		return !slices.ContainsFunc(b.ports, func(port *link) bool { return !port.leadsOnlyToGuests() })
 	}
 	return !l.leadsOnlyToGuests()
+}
+
+func (l *link) hasOnlyVeths() bool {
+	return l.kind == "veth" || l.kind == "bridge" && !slices.ContainsFunc(l.ports, func(port *link) bool { return port.kind != "veth" })
 }
 
 // isUnusedTap reports whether l is a tap that is down or that no program has open, and so leads nowhere.

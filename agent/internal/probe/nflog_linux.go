@@ -173,8 +173,8 @@ func (l *packetLog) decode(message []byte, now time.Time, b *batch) {
 			p.link = uint32(number(value))
 		case typ == logOutPort, typ == logOutLink && p.outLink == 0:
 			p.outLink = uint32(number(value))
-		case typ == logFrame && len(value) >= len(p.sentTo):
-			p.sentTo = [6]byte(value)
+		case typ == logFrame && len(value) >= 2*len(p.sentTo):
+			p.sentTo, p.sentFrom = [6]byte(value), [6]byte(value[len(p.sentTo):])
 		case typ == logPayload:
 			parsed = p.parse(value)
 		case typ == logTimestamp && len(value) == 16:

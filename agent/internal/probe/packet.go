@@ -56,7 +56,8 @@ const (
 	answer kind = "answer"
 	// confirmed is the opener's first ACK, between the real ends, if no SYN-ACK has passed here.
 	confirmed kind = "confirmed"
-	// sample is any other packet before NAT: one from each end in each sweep, and every DNS query.
+	// sample is one other packet from each end in each sweep, and every DNS query. A datagram is copied
+	// before NAT, and a TCP segment as it leaves: after the firewall and all NAT.
 	sample kind = "sample"
 	// passed is a datagram that the firewall has let through, between its real ends.
 	passed kind = "passed"
@@ -82,8 +83,8 @@ type packet struct {
 	link uint32
 	// outLink is the one that it leaves on, if that has been chosen.
 	outLink uint32
-	// sentTo is the hardware address that its frame had as it came in, or zero.
-	sentTo [6]byte
+	// These are the hardware addresses that its frame had as it came in, or zero.
+	sentTo, sentFrom [6]byte
 
 	// For an ICMP error, unreachable is true, and the rest is the packet that it is about.
 	// fromCallee says that the error comes from that packet's destination.

@@ -2,7 +2,6 @@ package probe
 
 import (
 	"net/netip"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -37,7 +36,7 @@ func watchInFleet(t *testing.T, m *rig.Machine) *tally {
 	return run(t, p)
 }
 
-func TestGatewayLeavesOnlyTheCallsThatTheCalleeAnswered(t *testing.T) {
+func TestGatewayCountsWhatItMasqueradesAndWitnessesTheRest(t *testing.T) {
 	outsider, gateway, server := gatewayScene(t)
 	gateway.Nft(`table ip ports {
 		chain before { type nat hook prerouting priority -100; ip daddr 203.0.113.1 dnat to 10.5.0.2; }
@@ -48,8 +47,10 @@ func TestGatewayLeavesOnlyTheCallsThatTheCalleeAnswered(t *testing.T) {
 	fail(t, outsider, "203.0.113.1:81", syscall.ECONNREFUSED)
 	fail(t, outsider, "203.0.113.1:82", syscall.ECONNREFUSED)
 	fail(t, outsider, "203.0.113.1:83", syscall.ETIMEDOUT)
-	s.awaitBlind("10.5.0.2:83 had no answer")
-	s.want(map[string]int{"203.0.113.2 -> 10.5.0.2:82 failed": 1, "203.0.113.2 -> 10.5.0.2:83 failed": 1})
+	server.Sink("10.5.0.2:53")
+	outsider.Query("10.5.0.2:53") // For all that the gateway sees, its answer went back another way.
+	s.want(map[string]int{"203.0.113.2 -> 10.5.0.2:82 failed": 1})
+	s.wantWitnesses("203.0.113.2 -> 10.5.0.2:53", "203.0.113.2 -> 10.5.0.2:81 failed", "203.0.113.2 -> 10.5.0.2:82 failed", "203.0.113.2 -> 10.5.0.2:83 failed")
 }
 
 func TestOutsidersCallToAGuestInNoRangeIsReported(t *testing.T) {
@@ -111,8 +112,18 @@ func TestGuestThatBecomesAGatewayIsNotLeftInSilence(t *testing.T) {
 		guest.Call("203.0.113.2:8080", 1)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		return rig.Unless(strings.Contains(s.blind, "10.0.0.7/32 are missed"), "the probe says %q", s.blind)
+		return rig.Unless(s.witnesses["10.0.0.7 -> 203.0.113.2:8080"], "the witnesses are %v", s.witnesses)
 	})
+}
+
+func TestGuestThatIsAGatewayCountsOnAMachineWithACard(t *testing.T) {
+	router, guest := pair(t)
+	router.Run("ip link add card up type vxlan id 1 dstport 4789")
+	router.Run("ip route add default dev card")
+	router.Run("ip route add 10.50.0.0/24 via 10.0.0.7")
+	s := watchInFleet(t, router)
+	guest.Call("10.0.0.9:8080", 2)
+	s.want(map[string]int{toCheckout: 2})
 }
 
 func TestRuleSaysWhetherAPolicyRouteLeadsToOtherMachines(t *testing.T) {

@@ -15,8 +15,8 @@ func TestResetFromBeyondAnotherRouterHidesNoFailure(t *testing.T) {
 	firewall.Nft(`table ip firewall { chain before { type filter hook prerouting priority 0; tcp dport 80 reject with tcp reset; }; }`)
 	s := watchInFleet(t, gateway)
 	fail(t, outsider, "10.5.0.129:80", syscall.ECONNREFUSED)
-	s.awaitBlind("10.5.0.129:80 were reset")
-	s.want(map[string]int{"203.0.113.2 -> 10.5.0.129:80 failed": 1})
+	s.want(map[string]int{})
+	s.wantWitnesses("203.0.113.2 -> 10.5.0.129:80 failed")
 }
 
 func TestCallWhoseAnswerGoesBackAnotherWayHasNotFailed(t *testing.T) {

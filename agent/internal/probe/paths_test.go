@@ -37,17 +37,6 @@ func TestDatagramThatAGuestRoutesLeadsWhereItLastLeft(t *testing.T) {
 	}
 }
 
-func TestRouterStatesOnlyTheCallersThatItDoesNotMasquerade(t *testing.T) {
-	for exit, want := range map[string]int{"203.0.113.1": 1, "10.0.0.1": 0} {
-		s := newSeat("this", "10.0.0.1/32", "")
-		s.lookup = func(e ends) (entry, bool) { return entry{e, ends{e.protocol, e.dst, socket(exit)}, true}, true }
-		s.see(1, "203.0.113.1", "192.0.2.1")
-		if got := s.audit.sharing.stated(); len(got) != want {
-			t.Errorf("for a call that leaves as %s, it states %v", exit, got)
-		}
-	}
-}
-
 func TestCallToAnAddressThatFailedOverDoesNotWaitForTheQuietMachine(t *testing.T) {
 	p, standby := newScene(t, api.Scope{}), newScene(t, api.Scope{})
 	p.state(40)

@@ -53,8 +53,10 @@ type Probe struct {
 	datagrams  *datagrams
 	stations   stations
 	neighbours neighbours
-	reporter   reporter
-	flows      []api.Flow
+	// tenants has when each last shut a gate.
+	tenants  map[tenant]time.Time
+	reporter reporter
+	flows    []api.Flow
 	// followed is the time before which no call is held.
 	followed time.Time
 	// unseen says what the kernel keeps from the probe, and blind what the sink was last told.
@@ -67,7 +69,7 @@ type Probe struct {
 // Open starts to watch. Packets wait in the kernel until Run reads them. The caller
 // must call Close.
 func Open(cfg Config) (*Probe, error) {
-	p := &Probe{Config: cfg}
+	p := &Probe{Config: cfg, tenants: map[tenant]time.Time{}}
 	err := netns.Do(cfg.Namespace, p.open)
 	if errors.Is(err, os.ErrPermission) {
 		err = fmt.Errorf("%w; the probe needs CAP_NET_ADMIN, with --netns also CAP_SYS_ADMIN, and no other probe on the machine", err)
@@ -116,15 +118,14 @@ func (p *Probe) open() error {
 	if err := p.audit.publisher.resume(p.ForwardsFile); err != nil {
 		p.Log.Warn("can't read where the last run's ports led", "reason", err)
 	}
-	p.reporter = reporter{fleet: p.Fleet, lookup: p.tracker.lookUp, audit: p.audit}
+	p.reporter = reporter{fleet: p.Fleet, lookup: p.tracker.lookUp, audit: p.audit, witnesses: witnesses{sweep: p.Sweep, progress: p.Since}}
 	p.setMachine(m)
 	return nil
 }
 
 func (p *Probe) setMachine(m *machine) {
 	p.machine.Store(m)
-	p.audit.setOwn(m.own)
-	p.audit.setGuests(m.guests)
+	p.audit.ranges.setMachine(m)
 }
 
 // Close removes the probe's rules.
@@ -145,7 +146,7 @@ func (p *Probe) Run(ctx context.Context, sink Sink, cluster Cluster) error {
 	watching, stopHelpers := context.WithCancel(running)
 	var helpers sync.WaitGroup
 	helpers.Go(func() { p.audit.run(watching, cluster) })
-	helpers.Go(func() { p.audit.follower.run(watching, cluster, p.Log, p.audit.misdraw) })
+	helpers.Go(func() { p.audit.follower.run(watching, cluster, p.Log, p.audit.note) })
 	helpers.Go(func() { p.survey.follow(watching, p.Log, p.setMachine) })
 	complete, err := p.watch(ctx, running, sink)
 	stopHelpers()
@@ -240,6 +241,7 @@ func (p *Probe) read() error {
 		case !packet.wrapper && !m.wraps(packet.ends) || p.isReply(packet):
 			if p.take(packet); packet.kind == opening || packet.kind == sample {
 				p.lookForStation(packet, m)
+				p.noteTenant(packet, m)
 			}
 		case m.isGuestsTunnel(packet):
 			p.found.doubt.say("the calls inside a tunnel on UDP port %d are missed, since its link is in another network namespace", packet.dst.Port())
@@ -298,16 +300,21 @@ func (p *Probe) report(ctx context.Context, sink Sink) (complete time.Time, err 
 	}
 
 	m, now := p.machine.Load(), time.Now()
-	p.flows = p.flows[:0]
+	p.flows = p.reporter.witnesses.appendDue(p.flows[:0], cmp.Or(p.until, now))
 	for i := range p.found.calls {
 		c := &p.found.calls[i]
 		if c.opener.Addr().IsLoopback() && !p.survey.nameOpener(c, m) || c.callee.Addr().IsLoopback() && !p.survey.nameCallee(c, m) {
 			p.found.lost++
 			continue
 		}
-		if at := c.time(); !at.Before(p.Since) && (!stopping || at.Before(p.until)) && !p.OwnDials.failed(c) && !p.isStray(c, m, now) {
+		switch at := c.time(); {
+		case at.Before(p.Since), stopping && !at.Before(p.until), p.OwnDials.failed(c):
+		case p.isStray(c, m, now):
+			c.failed = false // Its callee may have answered out of this machine's sight.
+			p.flows = p.reporter.witnesses.appendSeen(p.flows, c)
+		default:
 			p.findPort(c, m, now)
-			p.flows = p.reporter.appendFlow(p.flows, c, m)
+			p.flows = p.reporter.appendRecords(p.flows, c, m)
 		}
 	}
 	p.found.calls = p.found.calls[:0]
@@ -316,7 +323,11 @@ func (p *Probe) report(ctx context.Context, sink Sink) (complete time.Time, err 
 
 // pass gives the sink some flows, those that the follower has released, and the losses.
 func (p *Probe) pass(ctx context.Context, sink Sink, flows []api.Flow, complete time.Time) error {
-	p.flows, p.followed = p.audit.follower.take(flows, complete)
+	released, followed := p.audit.follower.take(complete)
+	for i := range released {
+		flows = p.reporter.appendFollowed(flows, &released[i])
+	}
+	p.flows, p.followed = flows, followed
 	if p.found.lost > 0 {
 		sink.Lost(p.found.lost)
 	}
@@ -324,18 +335,17 @@ func (p *Probe) pass(ctx context.Context, sink Sink, flows []api.Flow, complete 
 	return p.add(ctx, sink, p.flows)
 }
 
-// advance states progress up to complete, as far as held calls and the audit allow. What
+// advance states progress up to complete, as far as the calls to published ports allow. What
 // was missed comes first, so that its notice reaches back far enough.
 func (p *Probe) advance(sink Sink, complete time.Time) error {
-	v, checked := p.audit.take(earlier(p.followed, p.audit.publisher.advance(complete)))
-	if v.missed > 0 {
-		sink.Lost(v.missed)
-	}
-	if err := p.setBlind(sink, cmp.Or(v.wrong, p.reporter.hidden.at(checked), p.found.doubt.at(checked), p.audit.follower.blindness(checked), p.unseen)); err != nil {
+	progress := earlier(p.followed, p.audit.publisher.advance(complete))
+	p.audit.hurry()
+	if err := p.setBlind(sink, cmp.Or(p.audit.blindness(), p.reporter.hidden.at(progress), p.found.doubt.at(progress), p.audit.follower.blindness(progress), p.unseen)); err != nil {
 		return err
 	}
-	if checked.After(p.Since) {
-		sink.Advance(checked)
+	if progress.After(p.reporter.witnesses.progress) {
+		p.reporter.witnesses.progress = progress
+		sink.Advance(progress)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,11 +29,14 @@ type tally struct {
 	// While full, Add waits as it would for a full spool. waited says that it has.
 	full, waited bool
 
-	flows    map[string]int
-	lost     uint64
-	progress time.Time
-	newest   time.Time
-	blind    string
+	flows map[string]int
+	// witnesses has all but the translated ones, and notice is the reason that the last query gave for one.
+	witnesses map[string]bool
+	notice    string
+	lost      uint64
+	progress  time.Time
+	newest    time.Time
+	blind     string
 }
 
 // stall returns once the probe is waiting in Add, and so reads no packets until resume.
@@ -67,8 +71,8 @@ func (s *tally) Add(ctx context.Context, flows ...api.Flow) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, f := range flows {
-		if f.Time.Before(s.progress) || f.Time.After(time.Now()) {
-			s.t.Errorf("%v is from before the stated progress %v, or from the future", f, s.progress)
+		if f.Check() != nil || f.Time.Before(s.progress) || f.Time.After(time.Now()) {
+			s.t.Errorf("%v is invalid, from before the stated progress %v, or from the future", f, s.progress)
 		}
 		if f.Time.After(s.newest) {
 			s.newest = f.Time
@@ -77,7 +81,14 @@ func (s *tally) Add(ctx context.Context, flows ...api.Flow) error {
 		if f.Failed {
 			name += " failed"
 		}
-		s.flows[name]++
+		if f.Undirected {
+			name = f.Src.Addr().String() + " -- " + f.Dst.Addr().String()
+		}
+		if f.Counts() {
+			s.flows[name]++
+		} else if !f.Translated {
+			s.witnesses[name] = true
+		}
 	}
 	return nil
 }
@@ -133,6 +144,16 @@ func (s *tally) want(want map[string]int) {
 	}
 }
 
+// wantWitnesses compares all that have been taken so far.
+func (s *tally) wantWitnesses(want ...string) {
+	s.t.Helper()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if got := slices.Sorted(maps.Keys(s.witnesses)); !slices.Equal(got, want) {
+		s.t.Errorf("got the witnesses %q, want %q", got, want)
+	}
+}
+
 // sweep is short, and yet longer than a short connection lasts on a busy machine.
 const sweep = 3 * time.Second
 
@@ -141,9 +162,12 @@ func configFor(m *rig.Machine, buffer int) Config {
 }
 
 // alone is a cluster that has no other probe.
-type alone struct{}
+type alone struct{ *tally }
 
-func (alone) Probed(context.Context, *wire.ProbedQuery) (api.ProbedAnswer, error) {
+func (c alone) Probed(_ context.Context, q *wire.ProbedQuery) (api.ProbedAnswer, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.notice = cmp.Or(q.Reason, c.notice)
 	return api.ProbedAnswer{}, nil
 }
 
@@ -158,9 +182,9 @@ func watch(t *testing.T, m *rig.Machine, buffer int) *tally {
 }
 
 func run(t *testing.T, p *Probe) *tally {
-	s := &tally{t: t, flows: map[string]int{}}
+	s := &tally{t: t, flows: map[string]int{}, witnesses: map[string]bool{}}
 	done := make(chan error, 1)
-	go func() { done <- p.Run(t.Context(), s, alone{}) }()
+	go func() { done <- p.Run(t.Context(), s, alone{s}) }()
 	t.Cleanup(func() { rig.Check(t, errors.Join(<-done, p.Close())) })
 	s.take()
 	return s
@@ -426,7 +450,8 @@ func TestDatagramsThatAFirewallStopsFailWithNoICMPError(t *testing.T) {
 	}
 	router.Datagram("10.96.0.2:9000")
 	caller.Datagram("10.0.0.8:8125") // It has no entry either, and yet it passes.
-	s.want(map[string]int{"10.0.0.7 -> 10.96.0.2:9000 failed": 60, "10.0.0.254 -> 10.96.0.2:9000 failed": 1, "10.0.0.7 -> 10.0.0.8:8125": 1})
+	s.want(map[string]int{"10.0.0.7 -> 10.96.0.2:9000 failed": 60, "10.0.0.254 -> 10.96.0.2:9000 failed": 1})
+	s.wantWitnesses("10.0.0.7 -- 10.0.0.8")
 }
 
 func TestQueryWithNoAnswerFails(t *testing.T) {
@@ -457,12 +482,11 @@ func TestServersDatagramIsNeverACall(t *testing.T) {
 	for _, c := range []struct {
 		name, server string
 		seenBefore   bool
-		flows, lost  int
 	}{
-		{"a server that has been called", "10.0.0.8:9000", true, 1, 0},
-		{"one on an ephemeral port", "10.0.0.8:51820", true, 1, 0},
-		{"a well-known port", "10.0.0.8:123", false, 1, 0},
-		{"nothing but the ports to go by", "10.0.0.8:9000", false, 0, 2},
+		{"a server that has been called", "10.0.0.8:9000", true},
+		{"one on an ephemeral port", "10.0.0.8:51820", true},
+		{"a well-known port", "10.0.0.8:123", false},
+		{"nothing but the ports to go by", "10.0.0.8:9000", false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			router, caller := pair(t)
@@ -473,7 +497,7 @@ func TestServersDatagramIsNeverACall(t *testing.T) {
 			}
 			client := caller.Datagram(c.server)
 			if c.seenBefore {
-				s.want(map[string]int{"10.0.0.7 -> " + c.server: 1})
+				s.take()
 				time.Sleep(sweep)
 			} else {
 				s = watch(t, router, DefaultBuffer)
@@ -483,9 +507,8 @@ func TestServersDatagramIsNeverACall(t *testing.T) {
 			rig.Check(t, err)
 			_, err = client.Write([]byte{2})
 			rig.Check(t, err)
-			if flows, lost := s.take(); len(flows) != c.flows || flows["10.0.0.7 -> "+c.server] != c.flows || int(lost) != c.lost {
-				t.Errorf("got %v and %d lost, want %d from the client and %d lost", flows, lost, c.flows, c.lost)
-			}
+			s.want(map[string]int{})
+			s.wantWitnesses("10.0.0.7 -- 10.0.0.8", "10.0.0.8 -- 10.0.0.7")
 		})
 	}
 }
@@ -584,8 +607,8 @@ func TestStoppingProbeFollowsTheAttemptsUnderWay(t *testing.T) {
 	fail(t, caller, "10.0.0.8:80", syscall.ETIMEDOUT)
 	stopped, stop := context.WithCancel(t.Context())
 	stop()
-	s, now := &tally{t: t, flows: map[string]int{}}, time.Now()
-	rig.Check(t, p.Run(stopped, s, alone{}))
+	s, now := &tally{t: t, flows: map[string]int{}, witnesses: map[string]bool{}}, time.Now()
+	rig.Check(t, p.Run(stopped, s, alone{s}))
 	if want := (map[string]int{toCheckout: 1, "10.0.0.7 -> 10.0.0.8:80 failed": 1}); !maps.Equal(s.flows, want) || s.lost > 0 || s.progress.Before(now) {
 		t.Errorf("got %v, %d lost and progress %v", s.flows, s.lost, s.progress)
 	}

@@ -2,6 +2,8 @@ package probe
 
 import (
 	"errors"
+	"os"
+	"strings"
 
 	"github.com/google/nftables"
 
@@ -13,12 +15,35 @@ import (
 // can have no owner, or the kernel would remove them when the probe ends.
 
 // hasQueue reports whether a program has an NFQUEUE in the watched namespace.
-func (ts *tables) hasQueue() (found bool) {
-	_ = netns.Do(ts.namespace, func() error { // A namespace that is gone has none.
-		found = len(head("/proc/thread-self/net/netfilter/nfnetlink_queue")) > 0
-		return nil
+func (ts *tables) hasQueue() bool { return ts.queues() != "" }
+
+// queues returns the kernel's list, in which each line's third field is how many packets wait.
+func (ts *tables) queues() string {
+	var list []byte
+	_ = netns.Do(ts.namespace, func() (err error) { // A namespace that is gone has none.
+		list, err = os.ReadFile("/proc/thread-self/net/netfilter/nfnetlink_queue")
+		return err
 	})
-	return found
+	return string(list)
+}
+
+// disown deletes tables that have an owner once there is a queue, at a moment when no packet waits.
+// It reports whether it has, and they must then be installed again.
+func (ts *tables) disown() bool {
+	queues := ts.queues()
+	if ts.flags == 0 || queues == "" {
+		return false
+	}
+	for queue := range strings.Lines(queues) {
+		if fields := strings.Fields(queue); len(fields) < 3 || fields[2] != "0" {
+			return false
+		}
+	}
+	ts.flags = 0
+	for _, family := range []nftables.TableFamily{nftables.TableFamilyIPv4, nftables.TableFamilyIPv6, nftables.TableFamilyBridge} {
+		_ = ts.deleteTable(family) // Installing meets any error.
+	}
+	return true
 }
 
 // empty deletes all of a table but its hooks, and reports whether there is such a table.

@@ -31,14 +31,14 @@ func bindQueue(t *testing.T, m *rig.Machine) (conn *netlink.Conn) {
 	return conn
 }
 
-func wantQueued(t *testing.T, m *rig.Machine, want int) {
+func wantOneQueued(t *testing.T, m *rig.Machine) {
 	t.Helper()
 	rig.Eventually(t, func() error {
 		return netns.Do(m.Path, func() error {
 			var queue, listener, waiting int
 			text, _ := os.ReadFile("/proc/thread-self/net/netfilter/nfnetlink_queue")
 			_, err := fmt.Sscan(string(text), &queue, &listener, &waiting)
-			return rig.Unless(waiting == want, "%d packets wait, want %d: %v", waiting, want, err)
+			return rig.Unless(waiting == 1, "%d packets wait: %v", waiting, err)
 		})
 	})
 }
@@ -49,7 +49,7 @@ func TestPacketsWaitOnInAQueueWhileProbesComeAndGo(t *testing.T) {
 	router.Run("iptables -A FORWARD -p udp --dport 9000 -j NFQUEUE --queue-num 1")
 	before, queue := router.Nft("list tables"), bindQueue(t, router)
 	caller.Datagram("10.0.0.9:9000")
-	wantQueued(t, router, 1)
+	wantOneQueued(t, router)
 
 	killed, err := Open(configFor(router, DefaultBuffer))
 	rig.Check(t, err)
@@ -62,7 +62,7 @@ func TestPacketsWaitOnInAQueueWhileProbesComeAndGo(t *testing.T) {
 			s.want(map[string]int{toCheckout: 1})
 		})
 	}
-	wantQueued(t, router, 1)
+	wantOneQueued(t, router)
 	if left := router.Nft("list ruleset"); strings.Contains(left, "log") || strings.Contains(left, "set ") {
 		t.Errorf("it left more than its hooks:\n%s", left)
 	}
@@ -74,4 +74,20 @@ func TestPacketsWaitOnInAQueueWhileProbesComeAndGo(t *testing.T) {
 	if after := router.Nft("list tables"); after != before {
 		t.Errorf("with no queue, it left\n%s", after)
 	}
+}
+
+func TestPacketsWaitOnInAQueueThatIsYoungerThanTheProbe(t *testing.T) {
+	router, caller := pair(t)
+	rig.Need(t, "iptables")
+	router.Run("iptables -A FORWARD -p udp --dport 9000 -j NFQUEUE --queue-num 1")
+	t.Run("the probe", func(run *testing.T) {
+		s := watch(run, router, DefaultBuffer)
+		bindQueue(t, router)
+		s.take()
+		caller.Call("10.0.0.9:8080", 1)
+		s.want(map[string]int{toCheckout: 1})
+		caller.Datagram("10.0.0.9:9000")
+		wantOneQueued(run, router)
+	})
+	wantOneQueued(t, router)
 }

@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"cmp"
 	"time"
 )
 
@@ -32,10 +33,10 @@ type repeats struct {
 	lookup lookup
 	// patience is how long a half waits: the other end's next copy may be a sweep away.
 	patience time.Duration
-	halves   map[ends]half // By the ends of the callee's packets.
+	halves   map[ends]half // By the ends of the callee's packets as they come in.
 }
 
-// A half is a packet from one end. Of the callee's only the time and the link count.
+// A half is a packet from one end. Of the callee's only the time and the links count.
 type half struct {
 	call
 	fromOpener, sure bool
@@ -45,29 +46,17 @@ func newRepeats(f *findings, l lookup, sweep time.Duration) *repeats {
 	return &repeats{findings: f, lookup: l, patience: sweep + time.Second, halves: map[ends]half{}}
 }
 
+// sample takes a segment as it leaves. Its ends, reversed, are those with which the other end's packets come in.
 func (rs *repeats) sample(p *packet) {
-	h := half{call: callOf(p), sure: !p.vague}
-	if rs.halves[p.ends].fromOpener {
-		rs.pair(p.ends, h)
-		return
-	}
-	e, found := rs.lookup(p.ends)
-	if found && e.original.src.Addr().IsLoopback() { // The opener is this machine, so the callee's packet is enough.
-		if p.ends == e.reply {
-			rs.add(call{opener: e.original.src, dialled: e.original.dst, callee: p.src, nanos: h.nanos, protocol: p.protocol}, h.sure && e.directed)
-		}
-		return
-	}
+	e, found := rs.lookup(p.reversed())
 	if !found { // Either end will do for the opener, since the call is only counted as lost.
 		if e.original = p.ends; p.src.Compare(p.dst) > 0 {
 			e.original = p.reversed()
 		}
 		e.reply = e.original.reversed()
 	}
-	h.fromOpener, h.callee, h.sure = e.original == p.ends, e.reply.src, h.sure && e.directed
-	if found {
-		h.exit = e.reply.dst
-	}
+	h := half{call: callOf(p), fromOpener: e.reply == p.reversed(), sure: !p.vague && e.directed}
+	h.opener, h.dialled, h.callee, h.exit, h.calleeLink = e.original.src, e.original.dst, e.reply.src, e.reply.dst, p.outLink
 	rs.pair(e.reply, h)
 }
 
@@ -80,7 +69,8 @@ func (rs *repeats) pair(reply ends, h half) {
 		if other.fromOpener {
 			c, back = back, c
 		}
-		c.calleeLink = back.link
+		// A packet that a bridge sends on has lost the link that it came in on.
+		c.link, c.calleeLink = cmp.Or(c.link, back.calleeLink), cmp.Or(back.link, c.calleeLink)
 		c.nanos, rs.carried = min(h.nanos, other.nanos), true
 		rs.add(c, h.sure && other.sure)
 	case found || len(rs.halves) < maxHalves:

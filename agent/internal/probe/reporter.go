@@ -15,11 +15,6 @@ func (f Fleet) hasProbe(a netip.Addr) bool {
 	return narrowest(f.Probed, a).Bits() > narrowest(f.Unprobed, a).Bits()
 }
 
-// isUnprobed reports whether an address is listed as having no probe.
-func (f Fleet) isUnprobed(a netip.Addr) bool {
-	return narrowest(f.Unprobed, a).IsValid() && !f.hasProbe(a)
-}
-
 // narrowest returns the zero Prefix, whose Bits are -1, if no range holds a.
 func narrowest(ranges []netip.Prefix, a netip.Addr) (found netip.Prefix) {
 	for _, p := range ranges {
@@ -30,90 +25,129 @@ func narrowest(ranges []netip.Prefix, a netip.Addr) (found netip.Prefix) {
 	return found
 }
 
-// A reporter decides which calls are this probe's to report. Of the probes that see a
-// call, that is the first of:
+// A reporter turns calls into records. Every call gets one: a flow if this probe is the one to count
+// it, and otherwise a witness. Of the probes that see a call, it is counted by the first of:
 //
 //  1. the one on the opener's machine, which alone sees it before any masquerade;
-//  2. one that masquerades it, as later ones take it for that machine's own;
+//  2. one that stops or masquerades it, as no later one sees it as its opener's;
 //  3. the one on the callee's machine;
-//  4. any.
+//  4. one router on its way.
 //
-// It goes by the fleet's ranges alone, so no fault of the cluster or of another probe can
-// change a decision. The audit hears of each one that rests on those ranges.
+// The fleet's ranges say which machines have one, so no choice waits for the cluster or for
+// another probe. The audit hears of each choice that rests on those ranges.
 type reporter struct {
-	fleet  Fleet
-	lookup lookup
-	audit  *audit
-	hidden hidden
+	fleet     Fleet
+	lookup    lookup
+	audit     *audit
+	witnesses witnesses
+	hidden    hidden
 }
 
-// appendFlow appends the flow that this probe reports for a call, unless there is none or the follower holds it.
-func (r *reporter) appendFlow(dst []api.Flow, c *call, m *machine) []api.Flow {
-	opener, callee := c.opener.Addr(), c.callee.Addr()
-	switch {
-	case !m.isBeyond(c.link, opener):
-		if r.noteOwn(c, m); c.link != 0 && !m.owns(opener) {
-			r.audit.takeAsUnshared(opener, c.nanos)
-		}
-	case r.fleet.hasProbe(opener):
-		r.audit.leave(opener, c.nanos)
-		// The audit would find this probe's own statement, from before the route came.
-		if former := narrowest(m.gated, opener); former.IsValid() && r.audit.states(former) {
-			r.hidden.say(behindGateway, former)
-		}
+// appendRecords appends the records of a call. Its flow comes later if the follower holds it.
+func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow {
+	opener := c.opener.Addr()
+	if !c.exit.IsValid() {
+		e, _ := r.lookup(c.dialledEnds())
+		c.exit = cmp.Or(e.reply.dst, c.opener)
+	}
+	senderHasProbe := m.isBeyond(c.link, opener) && r.fleet.hasProbe(opener) || r.audit.nested.has(opener)
+	if senderHasProbe && c.direction != maybeReply {
 		r.noteForward(c, m)
-		if len(r.fleet.Unprobed) > 0 && r.fleet.hasProbe(c.dialled.Addr()) && r.audit.balancers.take(c) {
-			r.hidden.say(throughBalancer, c.dialled)
-		}
-		return dst
-	case !r.hostsCallee(c, m) && r.fleet.hasProbe(callee) && r.isCallees(c, m):
-		r.audit.leave(callee, c.nanos)
-		return dst
+	}
+	switch {
+	case c.direction != directed && !senderHasProbe, c.direction == directed && r.counts(c, m) && !r.holds(c, m):
+		dst = append(dst, c.flow())
+	case c.protocol == protoUDP && c.reach == leftHere: // A query's answer may have gone back another way.
+		c.failed = false
+		fallthrough
 	default:
-		r.noteOutsider(c, m)
+		dst = r.witnesses.appendSeen(dst, c)
+	}
+	return r.appendExit(dst, c)
+}
+
+// holds offers the follower a call that may be to another machine's published port, and reports whether it has taken it.
+func (r *reporter) holds(c *call, m *machine) bool {
+	callee := c.callee.Addr()
+	if m.hosts(callee) || !r.fleet.hasProbe(callee) {
+		return false
 	}
 	// Pods keep their addresses on the way to other pods, and a Service's address leads to a pod.
-	toMachine := func() bool { return c.dialled == c.callee && (m.owns(opener) || !r.passesUnchanged(c)) }
-	leavesAs := func() netip.AddrPort {
-		if exit, known := r.exitOf(c); known {
-			return exit
-		}
-		return c.opener
+	held := r.audit.follower.hold(c, c.dialled == c.callee && (m.owns(c.opener.Addr()) || c.isMasqueraded()))
+	if !held && (!c.failed || c.wasAnswered()) {
+		r.audit.assume(isNoStoppedMachine, callee, c.nanos)
 	}
-	if c.opens && r.fleet.isUnprobed(callee) && !m.hosts(callee) {
-		r.audit.balancers.send(c, leavesAs().Addr())
-	}
-	if !m.hosts(callee) && r.fleet.hasProbe(callee) && r.audit.follower.hold(c, toMachine, leavesAs) {
+	return held
+}
+
+// appendExit appends a translated witness if this machine changed the address of a call's opener.
+func (r *reporter) appendExit(dst []api.Flow, c *call) []api.Flow {
+	if !c.isMasqueraded() {
 		return dst
+	}
+	return r.witnesses.appendTranslated(dst, c, c.exit.Addr(), c.callee, 0)
+}
+
+// appendFollowed appends the records of a call that the follower has released.
+func (r *reporter) appendFollowed(dst []api.Flow, c *followedCall) []api.Flow {
+	if c.backend != c.callee {
+		dst = r.witnesses.appendTranslated(dst, &c.call, c.opener.Addr(), c.callee, usualHold)
+		dst = r.witnesses.appendTranslated(dst, &c.call, c.exit.Addr(), c.backend, usualHold)
+		c.callee = c.backend
 	}
 	return append(dst, c.flow())
 }
 
-// noteOutsider tells the audit of a call that this probe reports since its opener has none.
-func (r *reporter) noteOutsider(c *call, m *machine) {
+// counts reports whether this is the probe that counts a call.
+func (r *reporter) counts(c *call, m *machine) bool {
 	opener, callee := c.opener.Addr(), c.callee.Addr()
-	r.audit.report(opener, c.nanos)
-	switch hosted := r.hostsCallee(c, m); {
-	case m.owns(callee):
+	// A guest may be in no range, or be gone.
+	hosted := m.hosts(callee) || c.calleeLink != 0 && !m.isBeyond(c.calleeLink, callee)
+	switch {
+	case r.audit.nested.has(opener):
+		return false
+	case !m.isBeyond(c.link, opener):
+		r.noteOwn(c, m)
+		return true
+	case r.fleet.hasProbe(opener):
+		r.audit.assume(hasProbe, opener, c.nanos)
+		return false
+	case c.failed && c.reach == stoppedHere, c.isMasqueraded(), m.owns(callee):
+	case r.audit.nested.has(callee):
+		return false
 	case hosted:
-		r.audit.takeAsUnshared(callee, c.nanos)
-		// A router that passed it on checks that the callee has a probe.
-		if c.dialled == c.callee && r.fleet.hasProbe(callee) {
-			r.audit.state(cmp.Or(m.guestRange(callee), api.Range(callee)))
-		}
-	case !r.fleet.hasProbe(callee):
-		// No later router sees a masqueraded call as its opener's.
-		if r.audit.takeAsUnshared(opener, c.nanos); (!c.failed || c.reach != stoppedHere) && r.passesUnchanged(c) {
-			r.audit.statePassing(opener, c.nanos)
-		}
+		r.audit.nested.count(callee, c.nanos)
+	case r.fleet.hasProbe(callee):
+		r.audit.assume(hasProbe, callee, c.nanos)
+		return false
+	case !r.isCountingRouter(c, m):
+		return false
 	}
+	// A router that passed it on checks that the callee has a probe.
+	if hosted && !m.owns(callee) && c.dialled == c.callee && r.fleet.hasProbe(callee) {
+		r.audit.ranges.state(cmp.Or(m.guestRange(callee), api.Range(callee)))
+	}
+	r.audit.assume(hasNoProbe, opener, c.nanos)
+	return true
 }
 
-const behindGateway = "the calls of %s are missed if those are guests, since a route now leads through their link to a gateway"
+// isCountingRouter picks one of the routers between two machines with no probe, by what each of them can see. It
+// is the last if the callee is in the fleet's own networks, and otherwise the first. A probe that is alone, or that
+// alone knows where NAT sent the call, counts it wherever it stands.
+func (r *reporter) isCountingRouter(c *call, m *machine) bool {
+	if len(r.fleet.Probed) == 0 || c.dialled != c.callee {
+		return true
+	}
+	end := c.opener.Addr()
+	if callee := c.callee.Addr(); callee.IsPrivate() || narrowest(r.fleet.Unprobed, callee).IsValid() {
+		end = callee
+	}
+	return m.isNeighbour(end)
+}
 
 const notOwn = "it is forwarded here, but is not this machine's own address in --probed"
 
-// noteForward passes on where this machine sent a call that another probe reports.
+// noteForward passes on where this machine sent a call that another probe counts.
 func (r *reporter) noteForward(c *call, m *machine) {
 	switch dialled := c.dialled.Addr(); {
 	case m.owns(dialled) && r.fleet.hasProbe(dialled):
@@ -126,21 +160,19 @@ func (r *reporter) noteForward(c *call, m *machine) {
 	}
 }
 
-// noteOwn tells the audit the address by which other machines know a call from this one.
+// noteOwn states the address by which other machines know a call from this one.
 // So a range that is always masqueraded, as Docker's default bridge is, is never stated,
 // and another machine can have it too.
 func (r *reporter) noteOwn(c *call, m *machine) {
 	opener := c.opener.Addr()
-	guests := m.guestRange(opener)
-	if m.hosts(c.callee.Addr()) || m.owns(opener) || r.audit.renew(guests) || r.audit.renew(api.Range(opener)) {
+	if m.owns(opener) {
 		return
 	}
-	switch exit, found := r.exitOf(c); {
-	case found && exit.Addr() != opener:
-		r.audit.state(api.Range(exit.Addr()))
-	case found && guests.IsValid():
-		r.audit.state(guests)
+	switch r.audit.nested.count(opener, c.nanos); {
+	case m.hosts(c.callee.Addr()) && !r.audit.nested.has(c.callee.Addr()):
+	case c.isMasqueraded():
+		r.audit.ranges.state(api.Range(c.exit.Addr()))
 	default:
-		r.audit.state(api.Range(opener))
+		r.audit.ranges.state(cmp.Or(m.guestRange(opener), api.Range(opener)))
 	}
 }

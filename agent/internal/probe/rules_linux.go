@@ -99,7 +99,7 @@ func (r *rules) addIP(v ipVersion, spare bool) error {
 
 	// Only conntrack has fragments put together. The first has the ports, and stands for them all.
 	before.add(v.isLaterFragment(), accept())
-	before.add(protocolIs(protoTCP), goTo(segments.Name))
+	before.add(tcpFlags(flagSYN|flagACK, flagSYN), goTo(opens.Name))
 	after.add(tcpFlags(flagSYN|flagACK, flagSYN), logAs(translated))
 	after.add(refuses(), logAs(answer))
 	after.add(v.icmpUnreachable(), logAs(answer))
@@ -111,10 +111,12 @@ func (r *rules) addIP(v ipVersion, spare bool) error {
 	beforeLeaving.add(accepts(), unanswered.openBy(v.reversedSockets()))
 	beforeLeaving.add(tcpFlags(flagSYN|flagRST|flagACK, flagACK), unanswered.isShut, logAs(confirmed), unanswered.open)
 
+	// A segment is sampled only once the firewall has let it through, since both ends of a cut connection go on sending.
+	afterLeaving.add(v.isLaterFragment(), accept())
+	afterLeaving.add(protocolIs(protoTCP), goTo(segments.Name))
 	// An opening or a close shuts the gate with no sample, so that a short connection counts
 	// once, and a long one not once more for its last ACK.
 	quiet.add(sampled.shut)
-	segments.add(tcpFlags(flagSYN|flagACK, flagSYN), jump(opens.Name))
 	segments.add(tcpFlags(flagRST, flagRST), accept())
 	segments.add(tcpFlags(flagSYN, flagSYN), goTo(quiet.Name))
 	segments.add(tcpFlags(flagFIN, flagFIN), goTo(quiet.Name))

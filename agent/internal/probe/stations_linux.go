@@ -105,22 +105,8 @@ func (p *Probe) isStray(c *call, m *machine, concluded time.Time) bool {
 		p.stations.reread(p.survey.conn, m)
 		w, known = p.stations.known[at]
 	}
-	switch {
-	case known && w.port == c.link && c.time().Before(w.moved):
-		p.found.doubt.say("%s has just left this machine, so its last calls from outside may be missed", callee)
-	case known && w.port != 0 && m.bridgeOf[w.port] == 0 && c.time().Sub(w.seen) > goneFor:
-		p.found.doubt.say("%s has left this machine, so calls to it from outside count twice if it is on another", callee)
-		return false
-	case known:
-		return w.port == c.link
-	case p.audit.isStated(callee):
-		return false
-	case p.Fleet.hasProbe(callee): // The audit gives a notice unless some machine has it.
-		p.audit.leave(callee, c.nanos)
-	default:
-		p.found.doubt.say("a bridge flooded calls to %s to all its ports, so they are missed if that is a guest", c.callee)
-	}
-	return true
+	gone := w.port != 0 && m.bridgeOf[w.port] == 0 && c.time().Sub(w.seen) > goneFor
+	return !known || w.port == c.link || gone
 }
 
 // A neighbour is an address on one of this machine's links.
@@ -166,7 +152,5 @@ func (p *Probe) findPort(c *call, m *machine, concluded time.Time) {
 	}
 	if found := port(); found != 0 {
 		c.calleeLink = found
-	} else if (!c.failed || c.wasAnswered()) && p.audit.isStated(callee) { // The audit would find this probe's own statement.
-		p.found.doubt.say("its bridge does not say where %s is, so calls from outside are missed if that is still a guest", callee)
 	}
 }

@@ -9,6 +9,9 @@ import (
 	"github.com/leasemap/leasemap/agent/internal/rig"
 )
 
+// addCard puts a host's uplink in its bridge. A veth there might lead to a guest.
+const addCard = "ip link add card link eth0 up master br0 type macvlan mode passthru"
+
 func TestFramesThatASwitchFloodsAreNoCalls(t *testing.T) {
 	t.Parallel()
 	hub := rig.NewMachine(t)
@@ -20,7 +23,7 @@ func TestFramesThatASwitchFloodsAreNoCalls(t *testing.T) {
 	host.Track()
 	host.Set("bridge/bridge-nf-call-iptables", "1")
 	host.Run("ip address flush dev eth0")
-	host.Run("ip link set eth0 master br0")
+	host.Run(addCard)
 	host.Run("ip route add default via 10.1.0.254")
 	host.Nft(`table ip firewall { chain forward { type filter hook forward priority 0; udp dport 515 drop; }; }`)
 	hub.Run("ip link set br0 type bridge ageing_time 0")
@@ -40,8 +43,8 @@ func TestFramesThatASwitchFloodsAreNoCalls(t *testing.T) {
 	outsider.Datagram("203.0.113.8:514")
 	guest.Unplug()
 	fail(t, outsider, "203.0.113.7:8080", syscall.ETIMEDOUT, syscall.EHOSTUNREACH)
-	s.awaitBlind("flooded calls to 203.0.113.8:514")
 	s.want(map[string]int{"203.0.113.2 -> 203.0.113.7:8080 failed": 1})
+	s.wantWitnesses("203.0.113.2 -> 203.0.113.8:514", "203.0.113.2 -> 203.0.113.9:514", "203.0.113.2 -> 203.0.113.9:8080")
 }
 
 // bridgedGuest returns an outsider, a watched host that bridges to its LAN, and a guest there that the bridge knows.
@@ -55,7 +58,7 @@ func bridgedGuest(t *testing.T) (outsider, host, guest *rig.Machine, s *tally) {
 	host.Track()
 	host.Set("bridge/bridge-nf-call-iptables", "1")
 	host.Run("ip address flush dev eth0")
-	host.Run("ip link set eth0 master br0")
+	host.Run(addCard)
 	host.Run("ip route add default via 10.1.0.254")
 	guest.Serve("203.0.113.7:8080")
 	guest.Nft(`table ip firewall { chain input { type filter hook input priority 0; tcp dport 81 drop; }; }`)
@@ -86,11 +89,12 @@ func TestCallThatHangsOnABridgedGuestCountsThoughThatIsRemoved(t *testing.T) {
 	s.want(map[string]int{"203.0.113.2 -> 203.0.113.7:81 failed": 1})
 }
 
-func TestLastCallsOfAGuestThatMovesAwayAreNoticed(t *testing.T) {
+func TestLastCallsOfAGuestThatMovesAwayAreWitnessed(t *testing.T) {
 	outsider, host, _, s := bridgedGuest(t)
 	hangOnGuest(t, outsider)
-	host.Run("bridge fdb replace 02:00:00:00:00:07 dev eth0 master static sticky")
-	s.awaitBlind("203.0.113.7 has just left")
+	host.Run("bridge fdb replace 02:00:00:00:00:07 dev card master static sticky")
+	s.want(map[string]int{})
+	s.wantWitnesses("203.0.113.2 -> 203.0.113.7:81")
 }
 
 func TestOutsidersDatagramsThatAreRoutedToABridgeWithACardGoByTheirPort(t *testing.T) {
@@ -118,8 +122,8 @@ func TestOutsidersDatagramsThatAreRoutedToABridgeWithACardGoByTheirPort(t *testi
 	guest.Unplug()
 	time.Sleep(5 * surveyEvery)
 	sendTo(t, outsider.Sink("203.0.113.2:0"), "10.6.0.2:514")
-	s.awaitBlind("does not say where 10.6.0.2 is")
 	s.want(map[string]int{})
+	s.wantWitnesses("203.0.113.2 -> 10.6.0.2:514", "203.0.113.2 -> 10.6.0.2:53", "203.0.113.2 -> 10.6.0.3:514")
 }
 
 func TestFrameThatIsFloodedThroughASecondBridgeIsNoCall(t *testing.T) {
@@ -138,10 +142,10 @@ func TestGuestThatHasMovedAwayIsNotCalledHereOnceTheBridgeForgetsIt(t *testing.T
 	outsider.Call("203.0.113.7:8080", 1)
 	s.want(map[string]int{"203.0.113.2 -> 203.0.113.7:8080": 1})
 	guest.Unplug()
-	host.Run("bridge fdb replace 02:00:00:00:00:07 dev eth0 master dynamic")
+	host.Run("bridge fdb replace 02:00:00:00:00:07 dev card master dynamic")
 	time.Sleep(watchStations)
 	s.want(map[string]int{}) // The probe has made a check since.
-	host.Run("bridge fdb delete 02:00:00:00:00:07 dev eth0 master")
+	host.Run("bridge fdb delete 02:00:00:00:00:07 dev card master")
 	outsider.Datagram("203.0.113.7:514")
 	s.want(map[string]int{})
 }
@@ -155,7 +159,7 @@ func TestFloodedHandshakeIsNoCallThoughItsOpenerConfirmsIt(t *testing.T) {
 	host.Track()
 	host.Set("bridge/bridge-nf-call-iptables", "1")
 	host.Run("ip address flush dev eth0")
-	host.Run("ip link set eth0 master br0")
+	host.Run(addCard)
 	host.Run("ip route add default via 10.1.0.254")
 	// The server answers from another hardware address, so no bridge learns this one.
 	server.Run("ip link add second link eth0 address 02:00:00:00:00:09 type macvlan")
@@ -186,4 +190,16 @@ func TestCallThatHangsOnAGuestBehindASecondBridgeCountsThoughThatHasAged(t *test
 	host.Run("bridge fdb delete 02:00:00:00:00:08 dev outer master")
 	fail(t, outsider, "203.0.113.8:8080", syscall.ETIMEDOUT)
 	s.want(map[string]int{"203.0.113.2 -> 203.0.113.8:8080 failed": 1})
+}
+
+func TestCallToAGuestThatLeftInSilenceCountsHereOnlyForAMinute(t *testing.T) {
+	const bridge, formerPort = 5, 6
+	m, now := &machine{foreignLinks: map[uint32]bool{uplink: true}, bridgeOf: map[uint32]uint32{uplink: bridge}}, time.Now()
+	c := call{opener: socket("203.0.113.2"), dialled: socket("203.0.113.7"), callee: socket("203.0.113.7"), link: uplink, sentTo: [6]byte{2}, nanos: now.UnixNano()}
+	for gone, want := range map[time.Duration]bool{goneFor / 2: false, 2 * goneFor: true} {
+		p := Probe{stations: stations{read: now, known: map[station]whereabouts{{bridge, c.sentTo}: {port: formerPort, seen: now.Add(-gone)}}}}
+		if got := p.isStray(&c, m, now); got != want {
+			t.Errorf("after %v it is only witnessed: %v", gone, got)
+		}
+	}
 }

@@ -139,8 +139,8 @@ func (t *testimony) eliminate(c *call) (found finding) {
 	for i := range t.machines {
 		m := &t.machines[i]
 		from, to := seenBetween(c, m)
-		// A machine samples a datagram as it comes, or has done so within a sweep.
-		if !c.opens && c.protocol != protoTCP {
+		// A machine samples a datagram as it comes, or has done so within a sweep. An answered handshake has its last SYN's time.
+		if !c.opens && c.protocol != protoTCP || c.opens && c.wasAnswered() {
 			to = c.time().Add(skew)
 		}
 		if !m.Through.After(to) {

@@ -29,6 +29,8 @@ type Description struct {
 	WatchingSince hop.Time
 	Machine       wire.Machine
 	Missed        progress.Span
+	// Reason, unless empty, says why they were missed.
+	Reason string `cbor:",omitempty"`
 }
 
 type describeCommand struct{ Machines []Description }
@@ -45,6 +47,11 @@ func (s *state) describeMachines(c *describeCommand) {
 			src.Machine, src.ProbedSince = d.Machine, cmp.Or(src.ProbedSince, d.WatchingSince)
 		}
 		s.note(control.NewNotice(control.FlowsLost, d.Source, d.Missed))
+		if d.Reason != "" {
+			blind := control.NewNotice(control.ProbeBlind, d.Source, d.Missed)
+			blind.Detail = d.Reason
+			s.note(blind)
+		}
 	}
 }
 

@@ -1,8 +1,12 @@
 package probed
 
 import (
+	"cmp"
+	"maps"
 	"net/netip"
 	"slices"
+
+	"github.com/leasemap/leasemap/wire"
 )
 
 type netRange struct {
@@ -10,40 +14,59 @@ type netRange struct {
 	prefix  netip.Prefix
 }
 
+func rangeOf(m wire.Machine, r wire.MachineRange) netRange {
+	if r.Local {
+		return netRange{m.Network(), r.Prefix}
+	}
+	return netRange{prefix: r.Prefix}
+}
+
 // byOwnAddress returns the machines that may have each address. Several can, as with anycast.
 func byOwnAddress(probes []Probe) map[netRange][]*Probe {
-	owners, guests := make(map[netRange][]*Probe, len(probes)), map[netRange]bool{}
+	// silent has the addresses of the probes that don't speak, and whether each is now routed to a guest.
+	owners, silent := make(map[netRange][]*Probe, len(probes)), map[netRange]bool{}
 	for i := range probes {
 		p := &probes[i]
 		for r := range p.Machine.Ranges() {
-			at := netRange{prefix: r.Prefix}
-			if r.Local {
-				at.network = p.Machine.Network()
+			if !r.Own {
+				continue
 			}
-			if r.Own {
-				owners[at] = append(owners[at], p)
-			} else if p.speaks() && !r.Passing {
-				guests[at] = true
+			at := rangeOf(p.Machine, r)
+			if owners[at] = append(owners[at], p); !p.speaks() {
+				silent[at] = false
 			}
 		}
 	}
-	for at, all := range owners {
-		if slices.ContainsFunc(all, func(p *Probe) bool { return !p.speaks() }) {
-			owners[at] = withoutFormer(all, at.within(guests))
+	ascending := slices.SortedFunc(maps.Keys(silent), netRange.compare)
+	for i := 0; i < len(probes) && len(silent) > 0; i++ {
+		for r := range probes[i].Machine.Ranges() {
+			if !r.Own && probes[i].speaks() {
+				for _, at := range rangeOf(probes[i].Machine, r).among(ascending) {
+					silent[at] = true
+				}
+			}
 		}
+	}
+	for at, isGuest := range silent {
+		owners[at] = withoutFormer(owners[at], isGuest)
 	}
 	return owners
 }
 
 func (p *Probe) speaks() bool { return !p.Stopped && !p.Quiet }
 
-func (r netRange) within(ranges map[netRange]bool) bool {
-	for bits := r.prefix.Bits(); bits >= 0; bits-- {
-		if ranges[netRange{r.network, netip.PrefixFrom(r.prefix.Addr(), bits).Masked()}] {
-			return true
-		}
+func (r netRange) compare(o netRange) int {
+	return cmp.Or(cmp.Compare(r.network, o.network), r.prefix.Addr().Compare(o.prefix.Addr()))
+}
+
+// among returns the addresses that r holds.
+func (r netRange) among(ascending []netRange) []netRange {
+	first, _ := slices.BinarySearchFunc(ascending, r, netRange.compare)
+	end := first
+	for end < len(ascending) && ascending[end].network == r.network && r.prefix.Contains(ascending[end].prefix.Addr()) {
+		end++
 	}
-	return false
+	return ascending[first:end]
 }
 
 // withoutFormer leaves out the machines that have lost an address, which may now be a guest's.

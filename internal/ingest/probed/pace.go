@@ -17,7 +17,7 @@ const (
 
 // Round returns the time between a node's readings of all machines, for a time between queries.
 // Probes that call or forward a published port speak that often too.
-func Round(every time.Duration) time.Duration { return max(3*time.Second, every/8) }
+func Round(every time.Duration) time.Duration { return max(2*time.Second, every/8) }
 
 // Every returns the time between a probe's queries. It is short enough for a notice to reach
 // a window before that is final, which now takes finalAfter.

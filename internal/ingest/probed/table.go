@@ -24,7 +24,7 @@ type Table struct {
 	steadyBy hop.Time
 	recent   index
 	exact    func() index
-	claims   func() claims
+	owners   func() machineIndex
 }
 
 // NewTable indexes the probes. Queries about calls from steadyBy on are the fastest.
@@ -32,7 +32,7 @@ func NewTable(probes []Probe, steadyBy hop.Time) *Table {
 	t := &Table{
 		machines: make(map[string]wire.Machine, len(probes)), steadyBy: steadyBy,
 		recent: newIndex(probes, steadyBy), exact: sync.OnceValue(func() index { return newIndex(probes, 0) }),
-		claims: sync.OnceValue(func() claims { return newClaims(probes) }),
+		owners: sync.OnceValue(func() machineIndex { return newMachineIndex(probes) }),
 	}
 	for _, p := range probes {
 		t.machines[p.Source] = p.Machine
@@ -67,7 +67,7 @@ func newIndex(probes []Probe, steadyBy hop.Time) index {
 		}
 		own, steady := networks[name], !p.Stopped && p.Since <= steadyBy
 		for r := range p.Machine.Ranges() {
-			if r.Passing {
+			if r.Routed {
 				continue
 			}
 			in := shared
@@ -115,7 +115,7 @@ func (t *Table) Answer(q *wire.ProbedQuery, scope api.Scope) api.ProbedAnswer {
 	return api.ProbedAnswer{
 		Left:     s.exceptions(q.Left, nil, func(found span) bool { return found.since > since || found.until != hop.Forever }),
 		Reported: s.exceptions(q.Reported, &steady, func(found span) bool { return found.until > max(since, 0) }),
-		Shared:   t.shared(q, scope),
+		Shared:   slices.Concat(t.owners().nested(q), t.owners().stoppedAmong(q.Called, scope)),
 	}
 }
 

@@ -1,0 +1,115 @@
+package probe
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/ingest/probed"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// stateFor is how long a range stays stated after its last call, for the others to ask about.
+const stateFor = 2 * (probed.MaxEvery + probed.Slack)
+
+// statedRanges has the ranges whose calls this probe counts, as other machines see those calls. It is safe for concurrent use.
+type statedRanges struct {
+	// changed gets a token when the cluster should hear of them soon.
+	changed chan<- struct{}
+
+	mu      sync.Mutex
+	machine *machine
+	// used has when each last had a call, and departed when each former range of the guests was found gone.
+	used, departed map[netip.Prefix]time.Time
+}
+
+// setMachine notes which ranges have left the machine. Their addresses may go to one that has no probe.
+func (s *statedRanges) setMachine(m *machine) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now, has := time.Now(), make(map[netip.Prefix]bool, len(m.guests))
+	for _, p := range m.guests {
+		has[p] = true
+		s.signalEnd(p)
+		delete(s.departed, p)
+	}
+	maps.DeleteFunc(s.departed, func(p netip.Prefix, gone time.Time) bool { return s.used[p].IsZero() && now.Sub(gone) > stateFor })
+	for _, p := range s.machine.guests {
+		if !has[p] {
+			s.departed[p] = now
+			s.signalEnd(p)
+		}
+	}
+	if !slices.Equal(m.own, s.machine.own) {
+		signal(s.changed)
+	}
+	s.machine = m
+}
+
+// endOf returns the time from which a stated range's calls are not this probe's, or 0.
+func (s *statedRanges) endOf(p netip.Prefix) int64 {
+	gone, used := s.departed[p], s.used[p]
+	if gone.IsZero() || used.IsZero() {
+		return 0
+	}
+	return max(gone.UnixNano(), used.UnixNano()) + int64(arriveWithin)
+}
+
+// signalEnd hurries the next query if a range has an end, which is changing.
+func (s *statedRanges) signalEnd(p netip.Prefix) {
+	if s.endOf(p) != 0 {
+		signal(s.changed)
+	}
+}
+
+// state notes that this probe has counted a call of a range.
+func (s *statedRanges) state(p netip.Prefix) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, found := s.used[p]; !found {
+		if len(s.used) >= wire.MaxMachineRanges || slices.Contains(s.machine.own, p) {
+			return
+		}
+		signal(s.changed)
+	}
+	s.used[p] = time.Now()
+	s.signalEnd(p)
+}
+
+// expire drops the ranges that have had no call for stateFor.
+func (s *statedRanges) expire(now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.used, func(_ netip.Prefix, used time.Time) bool { return now.Sub(used) > stateFor })
+}
+
+// describe lists the machine's own addresses, the stated ranges and the other routes to guests, as far as they fit.
+func (s *statedRanges) describe(scope api.Scope) wire.Machine {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var list []wire.MachineRange
+	room := wire.MaxMachineRanges
+	add := func(r wire.MachineRange) {
+		if room--; r.Until != 0 {
+			room--
+		}
+		if r.Local = scope.NetworkOf(r.Prefix) != ""; room >= 0 {
+			list = append(list, r)
+		}
+	}
+	for _, p := range s.machine.own {
+		add(wire.MachineRange{Prefix: p, Own: true})
+	}
+	for _, p := range slices.SortedFunc(maps.Keys(s.used), netip.Prefix.Compare) {
+		add(wire.MachineRange{Prefix: p, Until: s.endOf(p)})
+	}
+	for _, p := range slices.SortedFunc(slices.Values(slices.Concat(s.machine.guests, s.machine.behindGuests)), netip.Prefix.Compare) {
+		if s.used[p].IsZero() {
+			add(wire.MachineRange{Prefix: p, Routed: true})
+		}
+	}
+	return wire.NewMachine(scope.Network, list)
+}

@@ -1,0 +1,116 @@
+package probe
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+const (
+	// A witness costs the cluster about what a flow does. Beyond witnessesPerWindow, one that has been sent is
+	// repeated only after sparseWindows. On a machine with 250 calls a second from 3,500 callers, that adds a quarter.
+	witnessesPerWindow = 256
+	sparseWindows      = 6
+	// usualHold is about how long the follower holds a call to a published port.
+	usualHold = 10 * time.Second
+)
+
+// A witness is a record that is in no total, less its time and its opener's port.
+type witness struct {
+	src, dst                       key
+	port                           uint16
+	failed, undirected, translated bool
+	// adjacent marks one for a window next to its call's. It does not stand in for that window's own calls, whose addresses may have new tenants.
+	adjacent bool
+}
+
+type windowWitness struct {
+	witness
+	window hop.Window
+}
+
+// witnesses sends each witness at once, and then at most once in a window. If it forgets one, that is only sent again.
+type witnesses struct {
+	sweep time.Duration
+	// progress is the time before which no record may be dated.
+	progress time.Time
+
+	sent memory[windowWitness]
+	// window is the present one, and count is how many it has had.
+	window hop.Window
+	count  int
+	// translations has the time until which other probes may date the calls of each translated witness.
+	translations map[witness]int64
+}
+
+// appendSeen appends the witness of a call that this probe does not count, or not yet.
+func (ws *witnesses) appendSeen(dst []api.Flow, c *call) []api.Flow {
+	w := witness{src: keyOf(c.opener.Addr()), dst: keyOf(c.callee.Addr()), port: c.callee.Port(), failed: c.failed, undirected: c.direction != directed}
+	if c.direction == maybeReply { // Each client has a port of its own.
+		w.port = 0
+	}
+	for back := hop.Window(1); back < sparseWindows && ws.count >= witnessesPerWindow; back++ {
+		if ws.sent.has(windowWitness{w, hop.Time(c.nanos).Window() - back}) {
+			return dst
+		}
+	}
+	return ws.append(dst, w, c.time())
+}
+
+// appendTranslated says that a call for which there is a record had other ends on some wire, so that a witness
+// from there is no further caller. The probe there may date the call a little earlier, or sample it a sweep later.
+// The witness stands for longer if the next such call will be known only late.
+func (ws *witnesses) appendTranslated(dst []api.Flow, c *call, from netip.Addr, to netip.AddrPort, longer time.Duration) []api.Flow {
+	// NAT may give a datagram a port from which the next probe can't tell its direction.
+	w := witness{src: keyOf(from), dst: keyOf(to.Addr()), port: to.Port(), undirected: c.protocol != protoTCP, translated: true}
+	if ws.translations == nil || len(ws.translations) >= maxRemembered {
+		ws.translations = map[witness]int64{}
+	}
+	if !c.opens {
+		longer += ws.sweep
+	}
+	until := c.time().Add(skew + longer)
+	dst = ws.append(dst, w, c.time())
+	w.adjacent = true
+	ws.translations[w] = max(ws.translations[w], until.UnixNano())
+	own := hop.Time(c.nanos).Window()
+	if before := (own.Start() - 1).UTC(); c.time().Sub(before) < skew && !before.Before(ws.progress) {
+		dst = ws.append(dst, w, before)
+	}
+	for next := own + 1; next <= min(ws.window, hop.At(until).Window()); next++ {
+		dst = ws.append(dst, w, next.Start().UTC())
+	}
+	return dst
+}
+
+// appendDue repeats the translated witnesses of recent calls once a new window has begun.
+func (ws *witnesses) appendDue(dst []api.Flow, now time.Time) []api.Flow {
+	if hop.At(now).Window() == ws.window {
+		return dst
+	}
+	ws.window, ws.count = hop.At(now).Window(), 0
+	ws.sent.age(now, time.Minute)
+	for w, until := range ws.translations {
+		if start := ws.window.Start().UTC(); start.UnixNano() > until {
+			delete(ws.translations, w)
+		} else if !start.Before(ws.progress) {
+			dst = ws.append(dst, w, start)
+		}
+	}
+	return dst
+}
+
+func (ws *witnesses) append(dst []api.Flow, w witness, at time.Time) []api.Flow {
+	sent := windowWitness{w, hop.At(at).Window()}
+	if ws.sent.has(sent) {
+		return dst
+	}
+	ws.sent.add(sent)
+	ws.count++
+	return append(dst, api.Flow{
+		Time: at, Src: netip.AddrPortFrom(w.src.addr(), 0), Dst: netip.AddrPortFrom(w.dst.addr(), w.port),
+		Kind: api.KindWitness, Failed: w.failed, Undirected: w.undirected, Translated: w.translated,
+	})
+}

@@ -1,0 +1,146 @@
+package probe
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+const uplink, guestLink = 1, 2
+
+// A seat is a machine with a probe.
+type seat struct {
+	*machine
+	reporter
+}
+
+func newSeat(own, guests, neighbours string) *seat {
+	s := &seat{
+		&machine{own: prefixes(own), guests: prefixes(guests), neighbours: prefixes(neighbours), foreignLinks: map[uint32]bool{uplink: true}},
+		reporter{fleet: Fleet{Probed: prefixes("10.0.0.0/8")}, audit: settledAudit(), witnesses: witnesses{sweep: DefaultSweep}},
+	}
+	s.lookup = func(ends) (entry, bool) { return entry{}, false }
+	s.audit.ranges.setMachine(s.machine)
+	return s
+}
+
+// records returns all that a seat sends for a call, if no port proves to be published.
+func (s *seat) records(c call) []api.Flow {
+	sent := s.appendRecords(s.witnesses.appendDue(nil, c.time()), &c, s.machine)
+	s.audit.follower.giveUp()
+	released, _ := s.audit.follower.take(c.time())
+	for i := range released {
+		sent = s.appendFollowed(sent, &released[i])
+	}
+	return s.witnesses.appendDue(sent, c.time().Add(10*time.Second))
+}
+
+// possibleCallers returns the witnesses that no flow or translated witness matches in their window.
+func possibleCallers(records []api.Flow) []api.Flow {
+	return slices.DeleteFunc(slices.Clone(records), func(w api.Flow) bool {
+		return slices.ContainsFunc(records, func(f api.Flow) bool {
+			return (f.Kind != api.KindWitness || f.Translated) && f.Src.Addr() == w.Src.Addr() && f.Dst == w.Dst && hop.At(f.Time).Window() == hop.At(w.Time).Window()
+		})
+	})
+}
+
+// playCall has a pod call another through its own machine, two routers and the other's machine. Any of those may have a probe,
+// masquerade the call or stop it, and the fleet's ranges may be wrong about either end.
+// It returns the probes' records, the opener as the first probe saw it, whether the count can be exact, and whether an end's own probe saw the call.
+func playCall(r *rand.Rand) (records []api.Flow, firstSeenAs netip.Addr, exact, seenAtAnEnd bool) {
+	way := []*seat{
+		newSeat("10.1.0.1/32", "10.1.1.0/24", ""), newSeat("10.2.0.1/32", "", "10.1.0.0/16"),
+		newSeat("10.3.0.1/32", "", "10.4.0.0/16"), newSeat("10.4.0.1/32", "10.4.1.0/24", ""),
+	}
+	var (
+		running        [4]bool
+		unprobed       []netip.Prefix
+		right, unknown = true, false
+	)
+	for i := range way {
+		running[i] = r.IntN(2) == 0
+		listed := running[i] != (r.IntN(10) == 0)
+		if right = right && listed == running[i]; !listed {
+			unprobed = append(unprobed, prefixes(fmt.Sprintf("10.%d.0.0/16", i+1))...)
+		}
+	}
+	opener, callee, stopsAt := socket("10.1.1.7"), socket("10.4.1.9"), r.IntN(12)
+	made := time.Unix(1.8e9, r.Int64N(1e10))
+	for i, s := range way[:min(stopsAt+1, len(way))] {
+		c := call{opener: opener, dialled: callee, callee: callee, link: uplink, calleeLink: uplink, protocol: protoTCP, opens: true, failed: stopsAt < len(way)}
+		if c.nanos = made.UnixNano() + r.Int64N(int64(skew)); i == 0 {
+			c.link = guestLink
+		}
+		if i == stopsAt {
+			c.reach = stoppedHere
+		} else if i < 3 && r.IntN(4) == 0 {
+			opener, unknown = netip.AddrPortFrom(s.own[0].Addr(), 40000), unknown || !running[i]
+		}
+		if c.exit, s.fleet.Unprobed = opener, unprobed; running[i] {
+			if records = append(records, s.records(c)...); !firstSeenAs.IsValid() {
+				firstSeenAs = c.opener.Addr()
+			}
+		}
+	}
+	// A masquerade with no probe makes one call look like two.
+	return records, firstSeenAs, right && !unknown, running[0] || running[3] && stopsAt >= 3
+}
+
+func TestNoProbeHidesACall(t *testing.T) {
+	for seed := range uint64(5000) {
+		records, firstSeenAs, exact, seenAtAnEnd := playCall(rand.New(rand.NewPCG(seed, 0)))
+		flows := slices.DeleteFunc(slices.Clone(records), func(f api.Flow) bool { return f.Kind == api.KindWitness })
+		possible := possibleCallers(records)
+		if firstSeenAs.IsValid() && !slices.ContainsFunc(slices.Concat(flows, possible), func(f api.Flow) bool { return f.Src.Addr() == firstSeenAs }) {
+			t.Fatalf("seed %d: the call is hidden in %+v", seed, records)
+		}
+		// A witness of the flow's own ends may fall in the next window.
+		possible = slices.DeleteFunc(possible, func(f api.Flow) bool { return len(flows) > 0 && f.Src.Addr() == flows[0].Src.Addr() })
+		if exact && (len(flows) > 1 || len(flows) == 1 && len(possible) > 0 || len(flows) == 0 && seenAtAnEnd) {
+			t.Fatalf("seed %d: got the flows %+v, and the possible callers %+v", seed, flows, possible)
+		}
+	}
+}
+
+func TestBusyMachineRepeatsItsWitnessesOnceAMinute(t *testing.T) {
+	const callers, callsEach, length = 3500, 250, 600
+	var (
+		ws    witnesses
+		count int
+		last  = map[netip.Addr]time.Time{}
+	)
+	r := rand.New(rand.NewPCG(1, 0))
+	for i := range callsEach * length {
+		now, n := time.Unix(1.8e9, int64(i)*1e9/callsEach), r.IntN(callers)
+		c := call{opener: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 1, byte(n >> 8), byte(n)}), uint16(i)), callee: socket("10.2.0.1"), nanos: now.UnixNano()}
+		for _, w := range ws.appendSeen(ws.appendDue(nil, now), &c) {
+			last[w.Src.Addr()], count = w.Time, count+1
+		}
+		if age := now.Sub(last[c.opener.Addr()]); age > time.Minute {
+			t.Fatalf("call %d has had no witness for %v", i, age)
+		}
+	}
+	if share := float64(count) / (callsEach * length); share > 0.3 {
+		t.Errorf("there are %.2f witnesses for each call", share)
+	} else {
+		t.Logf("%.3f witnesses for each call", share)
+	}
+}
+
+// Its callee's address may have had another tenant a moment before.
+func TestTranslatedWitnessHasTheTimeOfItsWindowsFirstCall(t *testing.T) {
+	ws := witnesses{sweep: DefaultSweep}
+	for _, second := range []int64{8, 13} {
+		c := call{callee: socket("10.2.0.1"), nanos: (1.8e9 + second) * 1e9}
+		sent := ws.appendTranslated(ws.appendDue(nil, c.time()), &c, socket("10.0.0.1").Addr(), c.callee, 0)
+		if !slices.ContainsFunc(sent, func(f api.Flow) bool { return f.Time.Equal(c.time()) }) {
+			t.Errorf("for second %d, got %+v", second, sent)
+		}
+	}
+}
