@@ -15,3 +15,5 @@ The first call to a machine's own process still waits for that machine's progres
 **Cost.** Calls to a machine in its probe's first seconds may end at the machine, with a notice. In a fleet of over 2,500 probes a query waits up to 20 s.
 
 **Test.** `TestFirstCallToAPodWaitsForOnePromptQuery` in `agent/internal/probe`.
+
+**Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.

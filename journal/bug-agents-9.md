@@ -13,3 +13,5 @@
 **Test.** `TestReplyFromAnotherPortIsNoCall`.
 
 **Still open.** `test/known/agents/agents-9-call-taken-for-reply.py` shows a real call taken for a reply. A shorter memory would only trade that for slow replies drawn backwards, and a notice would mark every TFTP transfer. No fix was tried.
+
+**Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.

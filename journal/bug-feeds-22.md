@@ -6,3 +6,5 @@
 - **Not fixed:** An `Add` that fills a batch of 10,000 flows still waits for the disk, so a busy probe can still lose datagrams, with a notice.
 - **Cost:** A second buffer of open flows.
 - **Test:** `TestProbeTakesFlowsWhileItsDiskStalls` in `client`.
+
+**Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.

@@ -6,3 +6,5 @@
 - **Not fixed:** The calls are still missing, with a notice, behind a bare veth that has a gateway, or a bridge that has the main default route. A machine that is itself a container has just those links and routes for its way out.
 - **Cost:** A machine whose second card is a veth in a bridge, with only a policy route, takes its neighbours there for guests. Their calls then count twice, with a notice if they have probes.
 - **Test:** `TestPolicyRouteThroughOneContainerHidesNoOthersCalls` and `TestGuestThatBecomesAGatewayIsNotLeftInSilence` in `agent/internal/probe`.
+
+**Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.

@@ -13,3 +13,5 @@
 **Cost.** One reading of the bridges' tables each 5 s, on a host that has had an outsider's bridged call.
 
 **Test.** `TestGuestThatHasMovedAwayIsNotCalledHereOnceTheBridgeForgetsIt` in `agent/internal/probe`.
+
+**Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.

@@ -13,3 +13,5 @@
 **Cost.** A guest whose own probe has stopped counts as having none.
 
 **Test.** `TestEveryMachineThatMayHaveAnAddressIsHeard`.
+
+**Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.

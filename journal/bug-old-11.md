@@ -27,3 +27,5 @@
 | Store each doubted address, and decide as the window closes | This would be right. It needs new state in the flow logs and in control, and `probe_blind` as a warning that leaves no notice |
 
 **Changed.** The notice no longer says only that the other probe was not running: it may have yet to reach the cluster.
+
+**Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.

@@ -17,3 +17,5 @@ The counts stay double. Leaving a guest's calls to the probe that has its addres
 **Cost.** The query has a third list, of about 2 bytes for each guest, and a range has one more flag. Nodes of 0.4.0 refuse such a query. A node indexes the machines' own addresses once in each round. In a fleet of up to 2,500 probes, one whose guests make calls states progress up to 13 s later.
 
 **Test.** `TestGuestThatRunsAProbeOfItsOwnIsNamed`, `TestCallsThatASecondProbeReportsAreNoticed` and `TestDatagramInAnotherZoneIsNotLeftInSilence`.
+
+**Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.

@@ -13,3 +13,5 @@
 **Test.** `TestResetFromBeyondAnotherRouterHidesNoFailure` in `agent/internal/probe`.
 
 **Still open.** `test/known/packets/packets-1-bridge-resets.py` shows the bridging firewall. Its reset has the callee's addresses, so the router has no fact that tells the two apart. Only the callee's probe knows that it saw nothing, and probes do not compare outsiders' calls. A notice for each reset would mark every refusal behind a gateway. No fix was tried.
+
+**Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.

@@ -13,3 +13,5 @@
 **Test.** `TestCallWhoseAnswerGoesBackAnotherWayHasNotFailed` in `agent/internal/probe`.
 
 **Still open.** `test/known/packets/packets-4-dns-returns-another-way.py` shows the DNS case. The router sees the same packets as when the query is lost on its last link. Leaving unanswered queries to the callee's probe would hide that failure, which is worse. No fix was tried.
+
+**Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.

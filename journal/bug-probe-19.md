@@ -13,3 +13,5 @@
 **Test.** `TestNextTenantsDatagramFromTheSamePortCounts`.
 
 **Still open.** `test/known/probe/probe-19-same-hardware-address.py` shows the tenant with the same hardware address. Only its bridge port differs. Rules at the IP hooks can't read that, and can't share a set with a bridge's table. Emptying the set whenever a link appears would count every running stream once more. No fix was tried.
+
+**Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.

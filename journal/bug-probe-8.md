@@ -26,3 +26,5 @@
 **What works.** A lease that gives the balancer a role and a route, such as `10.0.0.3 balancer gateway 443=checkout:8443`, draws `web -> checkout` in the tester's scene. The Kubernetes source gives a Service its load balancer's addresses.
 
 **Test.** `TestCallsThroughABalancerThatKeepsTheirAddressAreNoticed` and the others in its file. `go run ./test/known probe-8` has a connection that is older than the probes, and is expected to fail.
+
+**Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.

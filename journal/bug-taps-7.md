@@ -11,3 +11,5 @@
 **Not fixed.** The stop (`MODE=term`), which was not tried. It gives a needless `probe_blind`, and no wrong count.
 
 **Test.** `TestCallsOfManyThatWereMissedBeforeAWaitMarkOnlyTheirOwnTime` in `agent/internal/probe`.
+
+**Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.

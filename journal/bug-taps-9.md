@@ -13,3 +13,5 @@
 **Cost.** One reading in 5 s on such machines. Not measured.
 
 **Test.** `TestCallThatHangsOnAGuestBehindASecondBridgeCountsThoughThatHasAged` in `agent/internal/probe`.
+
+**Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.

@@ -15,3 +15,5 @@
 **Cost.** A new entry in a machine's description, which a node of 0.4.0 takes for an address that nobody has. One more query when a stated route goes or comes back.
 
 **Test.** `TestAuditFindsTheCallsOfAnAddressThatHasLeftItsProbe` in `agent/internal/probe`.
+
+**Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.

@@ -13,3 +13,5 @@
 **Not fixed.** Left to try: believe conntrack once the receiving socket has had several such callers.
 
 **Test.** The tester's script.
+
+**Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.

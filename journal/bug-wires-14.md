@@ -11,3 +11,5 @@
 **Not fixed.** Left to try: keep the samples where they are, add a second gate after the firewall as UDP has, and match the two copies by their sequence numbers. That doubles the gates' memory, and UDP's two gates have caused several bugs by getting out of step.
 
 **Test.** The tester's script.
+
+**Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.

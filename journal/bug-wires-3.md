@@ -11,3 +11,5 @@
 **Cost.** Six rules for each bridged frame. A tagged frame that a switch floods to the host gives the notice too.
 
 **Test.** `TestTaggedFramesThatSkipTheIPHooksAreNamed` in `agent/internal/probe`.
+
+**Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** None.
+
+**Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.
