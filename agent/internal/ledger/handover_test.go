@@ -55,3 +55,19 @@ func TestNewNameIsAwaitedBeforeTheOldOneEnds(t *testing.T) {
 	}
 	b.wantNoneLate()
 }
+
+func TestListingGivesNoTimeBeforeNewSettingsToTheNewNames(t *testing.T) {
+	b, cart, moves := newBench(t), holder("cart").at("192.0.2.1", Assigned).started(0), holder("moves").started(0)
+	b.see(120, cart, moves)
+	b.Scope, b.ServicePrefix = east, "e/"
+	b.restart()
+	b.see(121, cart, moves)
+	b.Forget()
+	b.answer(api.LeaseResponse{Progress: second(90)})
+	b.see(122, cart, moves)
+	if early := b.claimsBefore(110); len(early) > 0 {
+		t.Errorf("these are new to the backup: %+v", early)
+	}
+	b.wantAt("", "192.0.2.1", "e/cart", 110)
+	b.wantAt("east", address, "e/moves", 110)
+}

@@ -1,9 +1,12 @@
 package ledger
 
 import (
+	"net/netip"
 	"testing"
 
+	"github.com/leasemap/leasemap/agent/internal/rig"
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
 )
 
 // upsets are the things that make a source say all its claims again.
@@ -24,6 +27,8 @@ func TestBesideOtherSources(t *testing.T) {
 		"exit is reported after a lost directory":    exitAfterLostDirectory,
 		"two files have one line":                    twoFilesHaveOneLine,
 		"machine is replaced before it is marked":    machineIsReplacedEarly,
+		"range is back when its tenant leaves":       rangeIsBack,
+		"retired source comes back":                  retiredSourceComesBack,
 	}
 	for kind, machine := range map[string]bool{"pod": false, "machine": true} {
 		scenes[kind+" is first seen dead"] = func(s scene) { firstSeenDead(s, machine) }
@@ -64,6 +69,32 @@ func lineIsBack(s scene) {
 	s.want("stale", 79)
 	s.want("db", 80, 84.9, 95, 200)
 	s.want("job", 85, 94.9)
+}
+
+func rangeIsBack(s scene) {
+	line, office := holder("office"), netip.MustParsePrefix("10.0.0.0/28")
+	line.Addresses = []Address{{office, Heard}}
+	s.see(80, line)
+	s.byHand(api.Event{Kind: api.Acquire, Time: second(85), Prefix: office, Workload: "lab", Service: "lab"},
+		api.Event{Kind: api.Release, Time: second(95), Prefix: office, Workload: "lab"})
+	s.want("office", 80, 95)
+	s.want("lab", 85, 94.9)
+}
+
+// Its pod is older than any history that the cluster keeps.
+func retiredSourceComesBack(s scene) {
+	db := holder("db").started(-1e8)
+	db.Readiness = Unready
+	s.see(10, db)
+	s.see(100, db)
+	s.retire()
+	s.want(nobody, 90, 200)
+	s.see(200, db)
+	s.want("db", 0, 90, 300)
+	got, err := s.caughtUp().Edges(s.t.Context(), client.Query{Callee: s.ServicePrefix + "db", From: second(200), To: second(210)})
+	if err != nil || got.UnreadySince.IsZero() {
+		s.t.Errorf("db is not said to be unready: %v", err)
+	}
 }
 
 func nextTenantIsLate(s scene) {
