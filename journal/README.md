@@ -74,6 +74,7 @@ containers, with leases up to 90 s late.
 | | [Stale leases after a restore](stale-leases.md) |
 | Real inputs | [Knowing that a Kubernetes watch is current](kubernetes-leases.md) |
 | | [When a listed tenant has gone](ended-tenants.md) |
+| | [The agents send claims, and read nothing of other sources](agent-claims.md) |
 | | [Reading Services, pods and nodes as Kubernetes means them](kubernetes-objects.md) |
 | | [Rollouts and drains on Kubernetes](kubernetes-rollout.md) |
 | | [What the probe reads, and which probe reports](probe.md) |

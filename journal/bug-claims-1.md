@@ -11,3 +11,5 @@
 **Cost.** The address is a range's in provisional windows while the line waits. If that scheduler is the slowest source, its progress may settle a window in the same step, and the time from the vacancy to that window's end stays a range's. A late tenant is still ended if it comes from a source that has not leased the address of late, states no progress, or sends `release_on_retire`.
 
 **Test.** `TestLineWaitsUntilAVacancyIsSure` in `agent/internal/ledger`, and `TestVacancyIsUnsureUntilItsSchedulerHasVouchedForIt` in `internal/leases/control`.
+
+**Later.** [Claims](agent-claims.md) replaced this fix, and closed what it had left.

@@ -11,3 +11,5 @@
 **Cost.** A field in the answer. If the successor came while the source was not watching, or the source is retired or renamed, the pod's lease is not renewed, and the successor is the owner. A successor that the map has yet to hear of at the new list is still ended.
 
 **Test.** `TestDeadHolderNeverEndsItsSuccessorsLease` in `agent/internal/ledger`, and `TestRivalsAreTheLeasesThatHoldAndThatOnlyOthersHaveSent` in `internal/leases/lease`.
+
+**Later.** [Claims](agent-claims.md) replaced this fix, and closed what it had left.

@@ -13,3 +13,5 @@
 **Cost.** Up to 50,000 addresses in each heartbeat while nodes are down. One more request in a round in which a pod goes at an unknown time. Blanks still end a plain lease if that request fails, if only a new list shows that a pod on a live node has gone, or if they are for time in which another pod may have had the address. That a deleted node was unreachable is forgotten at a restart.
 
 **Test.** `TestPodOnADeadMachineEndsNoLeaseOfItsSuccessor` in `agent/internal/ledger`, and `TestPodOfADeadNodeStaysInDoubtWhenTheNodeIsDeleted` in `agent/internal/kube`. Also `TestPodThatGoesAtAnUnknownTimeEndsNoRivalsLease` in `agent/internal/ledger`.
+
+**Later.** [Claims](agent-claims.md) replaced this fix, and closed what it had left.

@@ -11,3 +11,5 @@
 **Cost.** A release that the lost directory had sent still stands, so the time from it to the restart goes to no pod. If the pod is later reported to have ended before the spared acquire, it keeps the time from that acquire to the restart, since the new book does not know of it.
 
 **Test.** `TestListingSparesARenewalOfWhatItLists` in `internal/leases/control`.
+
+**Later.** [Claims](agent-claims.md) replaced this fix, and closed what it had left.

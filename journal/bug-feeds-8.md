@@ -13,3 +13,5 @@
 **Cost.** The nodes' addresses in every fifth heartbeat. A node that is first seen as `Unknown` while the map does not answer still takes its address.
 
 **Test.** `TestDeadMachineEndsNoLeaseOfItsSuccessor` in `agent/internal/ledger`. Also `TestHolderThatIsDeadWhenFirstSeenEndsNoLease` in `agent/internal/ledger`.
+
+**Later.** [Claims](agent-claims.md) replaced this fix, and closed what it had left.

@@ -13,3 +13,5 @@
 **Why the rest stays.** Repeating the plain route whenever a source says its own again, as [lists-6](bug-lists-6.md) does once at an upgrade, mended the retired source's case. But the result then depends on the order of arrival and differs from a recomputation, which `TestRoutesOfSeveralSourcesMatchTheModel` showed, and a rename's removal still ends the route. A sound fix changes what ends a plain route, for the table, its pruning and the recomputation alike. Dating the retired source's new event just after its first would spare the other route, but was not tried: it would be too late, and put `lease_too_late` on all history since. A route that is sent with `until_released` is not affected.
 
 **Test.** `TestListingRepeatsEachRoutesOwnEvent`. Each fails without the fix.
+
+**Later.** [Claims](agent-claims.md) replaced this fix, and closed what it had left.

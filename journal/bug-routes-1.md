@@ -13,3 +13,5 @@
 **Cost.** Those calls are unresolved. An edit is still missed if it is undone between two snapshots of a source that is watching, or if `managedFields` have been cleared.
 
 **Test.** `TestRouteThatWasEditedUnseenSaysNothingOfThePodsPast` in `agent/internal/kube`. Also `TestRouteThatWasEditedAndPutBackUnseenIsNotKnownForThatTime` in `agent/internal/ledger`.
+
+**Later.** [Claims](agent-claims.md) replaced this fix, and closed what it had left.

@@ -13,3 +13,5 @@
 **Cost.** After a stop, such a pod's time goes to nobody until the source has caught up, even after the relabelling. The time is kept in whole seconds: with it and the fields of [wires-8](bug-wires-8.md) and [wires-12](bug-wires-12.md) at full width, pods and tenancies each took 32 bytes more, and `TestLargestClusterIsListedOnTimeInTheMemoryThatItRequests` failed at 391 MiB on a busy machine. Both are now their old size. It failed once more so, at 401 MiB, among its package's other tests at a load of 100. By itself it took 328 MiB, beside 336 before these changes.
 
 **Test.** `TestTimeBeforeARelabellingIsNotTheNewServices` in `agent/internal/kube`.
+
+**Later.** [Claims](agent-claims.md) replaced this fix, and closed what it had left.

@@ -13,3 +13,5 @@
 **Cost.** A field in the agent's state. If the other lease ends just around the change, a few seconds go to nobody.
 
 **Test.** `TestFrontThatChangesItsOwnerEndsNoLeaseOfItsSuccessor` in `agent/internal/ledger`.
+
+**Later.** [Claims](agent-claims.md) replaced this fix, and closed what it had left.

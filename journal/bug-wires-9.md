@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestHostIsFollowedWhileTheFileHasAMistake` in `agent/internal/static`.
+
+**Later.** [Claims](agent-claims.md) replaced this fix, and closed what it had left.
