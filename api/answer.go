@@ -107,6 +107,7 @@ const (
 	WarnUncountedCalls    WarningCode = "uncounted_calls"
 	WarnEmptyBase         WarningCode = "empty_base"
 	WarnSamplesMissing    WarningCode = "samples_missing"
+	WarnTargetUnknown     WarningCode = "target_unknown"
 	WarnNotObserved       WarningCode = "not_observed"
 	WarnLeasesPending     WarningCode = "leases_pending"
 	WarnLeasesStale       WarningCode = "leases_stale"

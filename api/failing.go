@@ -53,10 +53,15 @@ type Failing struct {
 	// Confirmed is true if the row counts confirmed paths. Likely is as in an Edge.
 	Confirmed bool   `json:"confirmed"`
 	Likely    Likely `json:"likely,omitempty"`
-	// Front is true if the callee is an address in front of a service, at which calls are rejected while that has no
-	// ready workloads: a Kubernetes Service, a machine's node port, or a proxy that is not asked about.
-	// But for a proxy, the counts include the caller's flows that got through to the backend.
-	Front bool `json:"front,omitempty"`
+	// Front is true if the callee is a front or a proxy, and the calls were meant to go on from it to Targets.
+	// The counts then include the caller's flows that got through by the same way.
+	Front   bool     `json:"front,omitempty"`
+	Targets []string `json:"targets,omitempty"`
+	// Via has, for such a row, the middleboxes before the callee.
+	Via []string `json:"via,omitempty"`
+	// Uncertain is true if nothing shows which of Targets the calls were meant for: a proxy had
+	// several backends, or a front's port is not known. The front itself may be among them.
+	Uncertain bool `json:"uncertain,omitempty"`
 	// Relay is true if the caller is a middlebox, and the flows are its relays.
 	Relay bool `json:"relay,omitempty"`
 	// Behind names the callers whose edges went through that middlebox during its latest spell, busiest first.

@@ -42,7 +42,7 @@ func (e *Engine) Blast(f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
 			edges, relays := r.edges(nil), r.relays()
 			e.findFailures(r, edges, relays, found, func(failed []failure) {
 				calls := slices.Concat(edges, r.ownCalls(relays, edges))
-				e.blastFrom(r, append(r.firstCalls(calls, found, troubles(failed)), r.rejectedCalls(failed)...), found, failed, f, done)
+				e.blastFrom(r, append(r.firstCalls(calls, found, r.troublesOf(failed)), r.rejectedCalls(failed)...), found, failed, f, done)
 			})
 		})
 	})
@@ -55,23 +55,18 @@ func (e *Engine) blastFrom(r *reading, first []call, found []*stops, failed []fa
 		b := &blast{graph: g, root: r, asked: f.Callee, first: first, depth: f.Depth}
 		b.first = append(b.first, b.firstOwnCalls(found)...)
 		ranked := b.rank()
-		e.findFurtherRejected(b, &ranked.best, func(rejected map[hop.ServiceID][]call) {
-			if b.rejected = rejected; len(rejected) > 0 {
-				ranked = b.rank()
-			}
-			a := b.answer(&ranked.best, f.Limit)
-			r.late = r.late || b.hasLate(&ranked.best)
-			a.Ranked = ranked.ranking(f, r.matcher())
-			a.Coverage, a.Service, a.UnreadySince, a.Suggestions = e.coverage(r), f.Callee, r.unreadySince(r.question.Callee), e.suggestions(r)
-			a.Warnings = r.appendUncounted(a.Warnings, uncounted, !a.HasCallers())
-			if !a.HasCallers() {
-				a.Warnings = r.appendPending(a.Warnings)
-			}
-			r.match = "" // It narrows only the ranking.
-			e.listFailures(r, failed, f.Limit, func(failures api.Failures) {
-				a.Failures = failures
-				done(a, nil)
-			})
+		a := b.answer(&ranked.best, f.Limit)
+		r.late = r.late || b.hasLate(&ranked.best)
+		a.Ranked = ranked.ranking(f, r.matcher())
+		a.Coverage, a.Service, a.UnreadySince, a.Suggestions = e.coverage(r), f.Callee, r.unreadySince(r.question.Callee), e.suggestions(r)
+		a.Warnings = r.appendUncounted(a.Warnings, uncounted, !a.HasCallers())
+		if !a.HasCallers() {
+			a.Warnings = r.appendPending(a.Warnings)
+		}
+		r.match = "" // It narrows only the ranking.
+		e.listFailures(r, failed, f.Limit, func(failures api.Failures) {
+			a.Failures = failures
+			done(a, nil)
 		})
 	})
 }
@@ -115,7 +110,6 @@ type call struct {
 	caller, callee hop.ServiceID
 	doubt          doubt
 	flows, failed  int64
-	repeated       int64 // Those of its flows that another call has too.
 	likely         api.Likely
 	trouble        *trouble // Nil if it has none.
 	rejected       bool     // It failed in front of the callee.
@@ -145,11 +139,46 @@ func (r *reading) firstCalls(edges []shard.Edge, found []*stops, troubled map[sh
 		calls = append(calls, r.labelled(c, e.Pair))
 	}
 	for _, s := range r.quiet() {
-		calls = append(calls, call{caller: s.Pair.Caller(), callee: r.reached(s.Pair, s.Via), doubt: quiet})
+		calls = append(calls, call{caller: s.Pair.Caller(), callee: r.reached(s.Pair, s.Via), doubt: quiet, trouble: troubled[s.Pair]})
 	}
 	for _, s := range found {
 		for _, caller := range s.callers.ids {
 			calls = append(calls, call{caller: caller, callee: r.question.Callee, doubt: possible})
+		}
+	}
+	return calls
+}
+
+// rejectedCalls returns the calls to the services asked about that failed before they got there, or are behind a relay that did.
+func (p *plan) rejectedCalls(found []failure) (calls []call) {
+	troubled := p.troublesOf(found)
+	add := func(f *failure, rows []shard.Edge, courses []course) {
+		sum, e, first := sumRows(rows), &rows[0], len(calls)
+		for _, way := range courses {
+			pair := shard.NewPair(e.Pair.Caller(), way.target)
+			c := call{caller: pair.Caller(), callee: way.target, doubt: unconfirmed, flows: sum.Flows, failed: sum.Failed, rejected: true}
+			counted := pair == e.Pair || slices.ContainsFunc(calls[first:], func(d call) bool { return d.callee == c.callee })
+			if !p.question.AllCallees() { // The services asked about are one root.
+				c.callee, counted = p.reached(pair, way.via+way.fronts), p.reaches(e) || len(calls) > first
+			}
+			if e.Confirmed {
+				c.doubt, c.trouble = confirmed, troubled[pair]
+			}
+			if f.uncertain {
+				c.doubt, c.flows, c.failed = possible, 0, 0
+			}
+			if !counted && p.asksAbout(way) {
+				calls = append(calls, c)
+			}
+		}
+	}
+	for i := range found {
+		f := &found[i]
+		if !f.Relay || f.own {
+			add(f, f.ways, f.courses)
+		}
+		for n := 0; f.front && n < len(f.behind); n++ {
+			add(f, f.behind[n:n+1], f.onward[f.behind[n].Series()])
 		}
 	}
 	return calls
@@ -162,9 +191,7 @@ type blast struct {
 	root  *reading
 	asked string
 	first []call
-	// rejected has, by callee, the calls beyond the first that are failing at fronts.
-	rejected map[hop.ServiceID][]call
-	depth    int
+	depth int
 }
 
 func (b *blast) isRoot(s hop.ServiceID) bool { return s == shard.Any || b.root.question.AsksCallee(s) }
@@ -229,7 +256,7 @@ func (b *blast) appendCallers(dst []call, callee hop.ServiceID) []call {
 	}
 	for _, seen := range [...][]shard.Sighting{b.quiet, b.quietOwn} {
 		for _, s := range sightingsInto(seen, callee) {
-			dst = append(dst, call{caller: s.Pair.Caller(), callee: callee, doubt: quiet})
+			dst = append(dst, call{caller: s.Pair.Caller(), callee: callee, doubt: quiet, trouble: b.troubles[s.Pair]})
 		}
 	}
 	return dst
@@ -243,11 +270,10 @@ type reach struct {
 	trouble       *trouble
 }
 
-// join adds another part of the same call, and returns its trouble. Beyond the first level no
-// failing row has the counts of its rejections, so the call takes them.
+// join adds another part of the same call, and returns its trouble.
 func (r *reach) join(c call) *trouble {
-	if c.rejected && r.depth > 1 && c.flows > c.repeated {
-		r.flows, r.failed = r.flows+c.flows-c.repeated, r.failed+c.failed
+	if c.rejected {
+		r.flows, r.failed = r.flows+c.flows, r.failed+c.failed
 	}
 	r.trouble = cmp.Or(r.trouble, c.trouble)
 	return r.trouble
@@ -260,7 +286,7 @@ func (b *blast) search(most doubt) (reached hop.PerService[reach]) {
 		for _, c := range calls {
 			r := reached.At(c.caller)
 			if c.doubt <= most && r.depth == depth && r.calls == c.callee { // It is the same call, or its rejections.
-				if c.trouble = r.join(c); c.rejected && depth > 1 {
+				if c.trouble = r.join(c); c.rejected {
 					continue
 				}
 			}

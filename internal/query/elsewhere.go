@@ -8,7 +8,6 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/shard"
-	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 // ofFronts warns of the services asked about whose routes in the range lead to names that are not asked
@@ -24,11 +23,11 @@ func (w *warnings) ofFronts(r *reading) {
 	}
 	slices.Sort(asked)
 	asked = slices.Compact(asked)
-	leads, warned := r.table.Backends(asked), 0
+	warned := 0
 	for _, s := range asked {
 		var names []string
-		for _, backend := range leads[s] {
-			if _, covered := slices.BinarySearch(asked, backend); !covered && r.ledTo(s, backend) {
+		for _, backend := range r.table.Backends(s, q.From.Start(), q.To.Start()) {
+			if _, covered := slices.BinarySearch(asked, backend); !covered && r.roleOf(s) == hop.Plain {
 				names = append(names, fmt.Sprintf("%q", r.names.Name(backend)))
 			}
 		}
@@ -50,9 +49,3 @@ func (w *warnings) ofFronts(r *reading) {
 
 // namedBackends is how many of a front's backends a warning names.
 const namedBackends = 8
-
-// ledTo reports whether a front had a route to a backend at any time in the range.
-func (p *plan) ledTo(front, backend hop.ServiceID) bool {
-	return backend != hop.Unattributed &&
-		slices.ContainsFunc(p.table.Fronts(backend, p.question.From.Start(), p.question.To.Start()), func(f lease.Front) bool { return f.Service == front })
-}

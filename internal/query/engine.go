@@ -67,7 +67,6 @@ type Engine struct {
 	cfg       Config
 	leased    leasedNames
 	highWater highWater
-	ports     portMemo
 	stops     *recent[*stops]
 	graphs    *recent[graph]
 	habits    *recent[lent]

@@ -42,24 +42,7 @@ type failure struct {
 	mayBeChance, inconclusive bool
 	// spared is as in api.Failing.
 	spared bool
-	// front means that the callee is in front of backend, which is asked about, or of those
-	// that the edges behind it go to.
-	front   bool
-	backend hop.ServiceID
-	// routes and targets are those of a front that is no proxy. The counts include served, the
-	// caller's flows that got through to the targets.
-	routes       []front
-	portsUnknown bool
-	targets      []target
-	served       []shard.Edge
-	// together counts the caller's calls at a backend and at all its fronts, if some were rejected.
-	// Beside means that these are the ones at the backend.
-	together sum
-	beside   bool
-	// rejections are the ways at fronts that together counts. A row that is ongoing only beside them is dated with them.
-	rejections []shard.Edge
-	// own means that it is a relay at a front, and a gateway's own call.
-	own bool
+	rejection
 }
 
 func (f *failure) ongoing() bool { return isOngoing(f.recent()) && !f.mayBeChance }
@@ -73,34 +56,14 @@ func (f *failure) recent() hop.Count {
 }
 
 func (f *failure) listed() bool {
-	return isFailing(f.Count) || isFailing(f.together.all) || f.ongoing()
+	return isFailing(f.Count) || isFailing(f.together.all) || f.ongoing() || f.undecided
 }
 
-// callees returns the service at which it failed, and any that this is translated to.
-func (f *failure) callees() []hop.ServiceID {
-	callees := []hop.ServiceID{f.Pair.Callee()}
-	for _, t := range f.targets {
-		if !slices.Contains(callees, t.backend) {
-			callees = append(callees, t.backend)
-		}
-	}
-	return callees
-}
-
-// carries reports whether an edge that is relayed to one of its callees has calls among those that it counts.
-func (f *failure) carries(e *shard.Edge, callee hop.ServiceID) bool {
-	return callee == f.Pair.Callee() || slices.ContainsFunc(f.targets, func(t target) bool { return t.backend == callee && t.takes(e) })
-}
-
-// concerns reports whether a caller that is asked about fails, or is hit.
-func (f *failure) concerns(q *shard.Question) bool {
-	return q.AsksCaller(f.Pair.Caller()) || slices.ContainsFunc(f.behind, func(e shard.Edge) bool { return q.AsksCaller(e.Pair.Caller()) })
-}
-
-func appendFailures(dst []failure, edges []shard.Edge) []failure {
+// appendFailures appends those of sorted edges. It leaves the failures at fronts and proxies to findRejections.
+func (p *plan) appendFailures(dst []failure, edges []shard.Edge) []failure {
 	for len(edges) > 0 {
 		ways := leadingPair(edges)
-		if edges = edges[len(ways):]; len(ways) > 1 || isListed(ways[0].Count, ways[0].Recent) {
+		if edges = edges[len(ways):]; (len(ways) > 1 || isListed(ways[0].Count, ways[0].Recent)) && !p.mayReject(ways[0].Pair.Callee()) {
 			dst = appendFailure(appendFailure(dst, ways, true), ways, false)
 		}
 	}
@@ -140,31 +103,24 @@ func relayOf(e *shard.Edge, i int) shard.Pair {
 // findBehindRelays passes on the failures among sorted relays, each with the edges that went on by it
 // during its latest spell. An edge that may be a ghost is left out of a confirmed row.
 func (e *Engine) findBehindRelays(r *reading, relays, edges []shard.Edge, done func([]failure)) {
-	found := appendFailures(nil, relays)
-	e.findBehind(r, found, edges, func() { done(found) })
-}
-
-// findBehind does that for failures of relays, which are sorted.
-func (e *Engine) findBehind(r *reading, found []failure, edges []shard.Edge, done func()) {
-	rows := map[shard.Pair][]*failure{}
-	for i := range found {
-		if f := &found[i]; i == 0 || f.Pair != found[i-1].Pair {
-			for _, callee := range f.callees() {
-				relay := shard.NewPair(f.Pair.Caller(), callee)
-				rows[relay] = append(rows[relay], f)
-			}
-		}
+	found := r.appendFailures(nil, relays)
+	rows := map[shard.Pair]*failure{}
+	for i := range slices.Backward(found) {
+		rows[found[i].Pair] = &found[i]
 	}
 	for n := 0; n < len(edges) && len(found) > 0; n++ {
 		edge := &edges[n]
 		for i := range edge.Via.Len() {
-			for _, f := range rows[relayOf(edge, i)] {
-				if (edge.Confirmed || !f.Confirmed) && f.carries(edge, relayOf(edge, i).Callee()) {
-					f.behind = append(f.behind, *edge)
-				}
+			if f := rows[relayOf(edge, i)]; f != nil && (edge.Confirmed || !f.Confirmed) {
+				f.behind = append(f.behind, *edge)
 			}
 		}
 	}
+	e.dateBehind(r, found, func() { done(found) })
+}
+
+// dateBehind leaves behind each failure only the edges of its latest spell.
+func (e *Engine) dateBehind(r *reading, found []failure, done func()) {
 	var carrying []*failure
 	for i := range found {
 		if len(found[i].behind) > 0 {
@@ -205,7 +161,10 @@ func (e *Engine) dropBystanders(r *reading, found []*failure, done func()) {
 			spells, callees = append(spells, f.spell()), append(callees, nil)
 		}
 		if i := slices.Index(spells, f.spell()); i >= 0 {
-			callees[i] = append(callees[i], f.callees()...)
+			callees[i] = append(callees[i], f.Pair.Callee())
+			for n := 0; f.front && n < len(f.behind); n++ {
+				callees[i] = append(callees[i], f.behind[n].Pair.Callee())
+			}
 		}
 	}
 	plans := make([]plan, len(spells))
@@ -233,77 +192,13 @@ func (f *failure) spell() stretch { return stretch{f.since, f.LastFailed + 1} }
 // findFailures finds them for any question: among its sorted edges and relays, on their paths, and
 // in front of its callees. Stopped is from findStops.
 func (e *Engine) findFailures(r *reading, edges, relays []shard.Edge, stopped []*stops, done func([]failure)) {
-	e.findInFront(r, edges, relays, stopped, func(inFront []failure) {
+	e.findRejections(r, edges, relays, stopped, func(rejected []failure) {
 		e.findOnPaths(r, edges, relays, func(found []failure) {
-			found = withFronts(found, inFront)
+			found = withBeside(found, r.pick(rejected))
+			r.uncertain = slices.ContainsFunc(found, func(f failure) bool { return f.uncertain })
 			e.weigh(r, found, func() { done(found) })
 		})
 	})
-}
-
-// shares reports whether two failures count some of the same calls.
-func (f *failure) shares(g *failure) bool {
-	return f.Way() == g.Way() && slices.ContainsFunc(f.ways, func(e shard.Edge) bool {
-		return slices.ContainsFunc(g.ways, func(other shard.Edge) bool { return e.Way() == other.Way() })
-	})
-}
-
-// withFronts adds the failures at fronts to a question's own. One takes the place of an own row only if it is
-// no milder, since nothing shows that all which failed at a front was meant for its backend. A relay may be
-// on the paths too, and a failure at a backend may be failing by itself.
-func withFronts(found, atFronts []failure) []failure {
-	if len(atFronts) == 0 {
-		return found
-	}
-	type row struct {
-		shard.Way
-		confirmed bool
-	}
-	judged, raised, outdone := map[shard.Way][]int{}, map[int]bool{}, map[int]bool{}
-	for i := range atFronts {
-		if f := &atFronts[i]; len(f.targets) > 0 {
-			judged[f.Way()] = append(judged[f.Way()], i)
-		}
-	}
-	found = slices.DeleteFunc(found, func(own failure) bool {
-		for _, i := range judged[own.Way()] {
-			switch f := &atFronts[i]; {
-			case !f.shares(&own):
-			case own.ongoing() && !f.ongoing() || own.Confirmed && !f.Confirmed:
-				outdone[i] = true
-			default:
-				raised[i] = true
-				return true
-			}
-		}
-		return false
-	})
-	var kept []failure
-	for i := range atFronts {
-		if raised[i] || !outdone[i] {
-			kept = append(kept, atFronts[i])
-		}
-	}
-	places := map[row]int{}
-	for i := range found {
-		places[row{found[i].Way(), found[i].Confirmed}] = i
-	}
-	slices.SortStableFunc(kept, func(f, g failure) int { return collapse.CompareFlags(f.beside, g.beside) })
-	for _, f := range kept {
-		switch i, has := places[row{f.Way(), f.Confirmed}]; {
-		case !has:
-			places[row{f.Way(), f.Confirmed}], found = len(found), append(found, f)
-		case f.beside:
-			if f.ongoing() && !found[i].ongoing() {
-				found[i].behind = f.behind
-			}
-			found[i].together = f.together
-		case f.ongoing() || !found[i].ongoing():
-			f.behind = append(f.behind, found[i].behind...)
-			found[i] = f
-		}
-	}
-	return found
 }
 
 // findOnPaths reads what a question that picks an end lacks: the other relays that carry its edges
@@ -320,7 +215,7 @@ func (e *Engine) findOnPaths(r *reading, edges, relays []shard.Edge, done func([
 		}
 	}
 	if !q.AllCallers() {
-		for _, f := range appendFailures(nil, relays) {
+		for _, f := range r.appendFailures(nil, relays) {
 			carried.callees = append(carried.callees, f.Pair.Callee())
 		}
 	}
@@ -332,7 +227,7 @@ func (e *Engine) findOnPaths(r *reading, edges, relays []shard.Edge, done func([
 				if !q.AllCallers() {
 					behind = more.edges(nil)
 				}
-				e.findBehindRelays(r, relays, behind, func(own []failure) { done(appendFailures(append(own, others...), edges)) })
+				e.findBehindRelays(r, relays, behind, func(own []failure) { done(r.appendFailures(append(own, others...), edges)) })
 			})
 		})
 	})
@@ -443,7 +338,13 @@ func (r *reading) describeFailure(f *failure, m *matcher, limit int) api.Failing
 		Caller: r.names.Name(f.Pair.Caller()), Callee: r.names.Name(f.Pair.Callee()), Flows: f.Flows, Failed: f.Failed,
 		RecentFlows: f.Recent.Flows, RecentFailed: f.Recent.Failed, Ongoing: f.ongoing(), Since: f.since.Start().UTC(),
 		Confirmed: f.Confirmed, Likely: r.likelyWays(f.ways), Relay: f.Relay, Front: f.front,
-		Inconclusive: f.inconclusive, OrEarlier: !f.exact, Spared: f.spared,
+		Inconclusive: f.inconclusive, OrEarlier: !f.exact, Spared: f.spared, Uncertain: f.uncertain,
+	}
+	for _, target := range f.targets() {
+		row.Targets = append(row.Targets, r.names.Name(target))
+	}
+	if slices.Sort(row.Targets); f.front {
+		row.Via = r.via(f.ways[0].Via)
 	}
 	if f.LastFailed != 0 {
 		row.LastFailed = f.LastFailed.End().UTC()
@@ -474,27 +375,29 @@ type trouble struct {
 	behind hop.ServiceID // The middlebox of one that is hit.
 }
 
-// troubles has those of the confirmed failures that are ongoing, by the pair of each edge.
-func troubles(found []failure) map[shard.Pair]*trouble {
+// troublesOf has those of the confirmed failures that are ongoing, by the pair of each edge, and by its
+// caller and each target. A caller's own failures come before those that hit it.
+func (p *plan) troublesOf(found []failure) map[shard.Pair]*trouble {
 	all := map[shard.Pair]*trouble{}
-	for i := range found {
-		switch f := &found[i]; {
-		case !f.Confirmed || !f.ongoing():
-		case !f.Relay:
-			all[f.Pair] = &trouble{kind: api.CallFailing, recent: f.recent()}
-		default:
-			all[f.Pair] = cmp.Or(all[f.Pair], &trouble{kind: api.CallFailing, recent: f.recent()})
-			hit := &trouble{kind: api.CallHit, behind: f.Pair.Caller()}
-			for n := 0; n < len(f.behind) && !f.spared; n++ {
-				all[f.behind[n].Pair] = cmp.Or(all[f.behind[n].Pair], hit)
+	mark := func(t *trouble, pair shard.Pair, courses []course) {
+		if len(courses) == 0 || !p.question.AllCallees() { // Further out in a radius, a front is only there for its own calls.
+			courses = append(slices.Clip(courses), course{target: pair.Callee()})
+		}
+		for _, c := range courses {
+			if to := shard.NewPair(pair.Caller(), c.target); all[to] == nil || all[to].recent.Failed < t.recent.Failed {
+				all[to] = t
 			}
 		}
 	}
-	for i := range found { // A caller's own failures come first, at a front as at the service.
+	for i := range found {
 		f := &found[i]
-		if pair := shard.NewPair(f.Pair.Caller(), f.backend); f.backend != hop.Unattributed && !f.Relay && f.Confirmed && f.ongoing() &&
-			all[pair] != nil && all[pair].kind == api.CallHit {
-			all[pair] = all[f.Pair]
+		if !f.Confirmed || !f.ongoing() {
+			continue
+		}
+		mark(&trouble{kind: api.CallFailing, recent: f.recent()}, f.Pair, f.courses)
+		hit := &trouble{kind: api.CallHit, behind: f.Pair.Caller()}
+		for n := 0; n < len(f.behind) && !f.spared; n++ {
+			mark(hit, f.behind[n].Pair, f.onward[f.behind[n].Series()])
 		}
 	}
 	return all

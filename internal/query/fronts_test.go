@@ -7,10 +7,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/base/hop"
-	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/query/querytest"
-	"github.com/leasemap/leasemap/wire"
 )
 
 // newFronted has shop/orders behind the front shop/vip. It calls db.
@@ -25,10 +22,10 @@ func lead(n *querytest.Node, service string, port uint16, backend string) {
 	n.Lease(api.Event{Kind: api.Route, Time: ago(7200).UTC(), Service: service, Port: port, Backend: backend, BackendPort: port})
 }
 
-// failedOn adds a raw flow that failed 10 s ago.
-func failedOn(n *querytest.Node, caller string, role hop.Role, callee string, port uint16) {
-	key := hop.NewKey(hop.NewParty(n.ID(caller), role), hop.NewParty(n.ID(callee), hop.Plain), 0)
-	n.Raw.Flows = append(n.Raw.Flows, join.Sample{Hop: key, Flow: wire.Flow{Time: int64(ago(10)), DstPort: port, Failed: true}})
+// on gives a row its callee's port.
+func on(port uint16, row *querytest.Row) *querytest.Row {
+	row.Port = port
+	return row
 }
 
 // wantRows holds the edges and the changes of some questions to the same failing rows.
@@ -90,15 +87,9 @@ func TestFailuresAtAServiceAndItsFrontsAreJudgedByTheirSum(t *testing.T) {
 		lead(n, "vip2", 80, "shop/orders")
 		n.Add(0, ago(200), 100, "web", "shop/orders")
 		n.Add(0, ago(10), 100+each, "web", "shop/orders").Fail(each)
-		n.Add(1, ago(10), each, "web", "shop/vip").Fail(each)
-		n.Add(2, ago(10), each, "web", "vip2").Fail(each)
-		if each == 1 { // A question keeps the rows that it has by itself.
-			wantRows(t, n, rows, Filter{Callee: "shop/orders"}, Filter{Caller: "web", Callee: "shop/orders"})
-			wantRows(t, n, "[web>shop/vip 1/1 false []]", Filter{Callee: "shop/*"})
-			wantRows(t, n, "[web>shop/vip 1/1 false [] web>vip2 1/1 false []]", Filter{Caller: "web"}, Filter{})
-		} else {
-			wantRows(t, n, rows, everyView...)
-		}
+		on(80, n.Add(1, ago(10), each, "web", "shop/vip")).Fail(each)
+		on(80, n.Add(2, ago(10), each, "web", "vip2")).Fail(each)
+		wantRows(t, n, rows, everyView...)
 		want(t, troubleIn(t, n, "db") == api.CallFailing, fmt.Sprint(each == 5))
 	}
 }
@@ -124,12 +115,12 @@ func TestEachPortOfASharedFrontIsJudgedApart(t *testing.T) {
 	}
 	for _, known := range []bool{false, true} {
 		if known {
-			failedOn(n, "web", hop.Plain, "shop/vip", 80)
+			on(80, &n.Parts[1].Rows[0])
 		}
 		wantRows(t, n, "[web>shop/vip 10/10 true []]", everyView...)
 		wantRows(t, n, "[]", Filter{Callee: "shop/search"})
 		want(t, troubleIn(t, n, "db"), "failing")
-		want(t, slices.Contains(codes(edgesOf(t, n, everyView[0]).Warnings), api.WarnSamplesMissing), fmt.Sprint(!known))
+		want(t, slices.Contains(codes(edgesOf(t, n, everyView[0]).Warnings), api.WarnTargetUnknown), fmt.Sprint(!known))
 	}
 }
 
@@ -140,9 +131,8 @@ func TestARelayAtASharedFrontHitsOnlyTheCallersOfItsPort(t *testing.T) {
 		n.Add(0, ago(at), 10, "web", "gw", "shop/orders")
 		n.Add(0, ago(at), 10, "app", "gw", "shop/search")
 		relayed(n, at, 10, "gw", "shop/search")
-		relayed(n, at, 10, "gw", "shop/vip").Fail(10)
+		on(80, relayed(n, at, 10, "gw", "shop/vip")).Fail(10)
 	}
-	failedOn(n, "gw", hop.Gateway, "shop/vip", 80)
 	wantRows(t, n, "[gw>shop/vip 10/10 true [web]]", everyView...)
 	wantRows(t, n, "[]", Filter{Callee: "shop/search"}, Filter{Caller: "app"})
 }
@@ -159,10 +149,11 @@ func TestRejectionsAtAGatewaysFrontFollowTheRouteOfTheirPort(t *testing.T) {
 	n.Add(0, ago(10), 500, "web", "gw", "shop/search")
 	n.Add(1, ago(10), 10, "web", "vip2").Fail(10)
 	n.Add(1, ago(10), 100, "app", "vip2").Fail(100)
-	wantRows(t, n, "[]", Filter{Callee: "shop/orders"}, Filter{Callee: "shop/search"}) // No port is known.
-	want(t, slices.Contains(codes(edgesOf(t, n, everyView[0]).Warnings), api.WarnSamplesMissing), "true")
+	wantRows(t, n, "[app>vip2 100/100 false [] web>vip2 10/10 true []]", Filter{Callee: "shop/orders"}) // No port is known.
+	wantRows(t, n, "[app>vip2 100/100 false []]", Filter{Callee: "shop/search"})
+	want(t, slices.Contains(codes(edgesOf(t, n, everyView[0]).Warnings), api.WarnTargetUnknown), "true")
 	n.Parts[1].Rows = n.Parts[1].Rows[:1]
-	failedOn(n, "web", hop.Plain, "vip2", 80)
+	on(80, &n.Parts[1].Rows[0])
 	wantRows(t, n, "[web>vip2 10/10 true []]", Filter{Callee: "shop/orders"}, Filter{Callee: "shop/*"}, Filter{Callee: "gw"}, Filter{})
 	wantRows(t, n, "[]", Filter{Callee: "shop/search"})
 	want(t, troubleIn(t, n, "db"), "failing")

@@ -96,11 +96,3 @@ func (b *blast) firstOwnCalls(found []*stops) (calls []call) {
 	}
 	return calls
 }
-
-// markOwn says which failures are of a gateway's own calls.
-func (p *plan) markOwn(found []failure, c carriers) {
-	for i := range found {
-		f := &found[i]
-		f.own = f.Relay && !slices.ContainsFunc(f.callees(), func(s hop.ServiceID) bool { return !p.isOwnCall(shard.NewPair(f.Pair.Caller(), s), c) })
-	}
-}

@@ -25,8 +25,8 @@ type graph struct {
 	// Only the whole graph has these.
 	quiet, quietOwn []shard.Sighting
 	detours         detours
-	// relayed has, by callee, the middleboxes that relayed to it in the hour before.
-	relayed map[hop.ServiceID][]hop.ServiceID
+	// rejected has, by target, the calls that are failing now at fronts and proxies, or are hit by those.
+	rejected map[hop.ServiceID][]call
 	// A link is shard.Flagged if it has a trouble, or has confirmed ways beside the unconfirmed.
 	troubles    map[shard.Pair]*trouble
 	unconfirmed map[shard.Pair]hop.Count
@@ -38,22 +38,24 @@ func isEdge(l shard.Link) bool { return l.Marks&shard.Relay == 0 }
 func (e *Engine) wholeGraph(r *reading, done func(graph)) {
 	direct, indirect := shard.SumLinks(collect(r.parts, func(p *shard.Part) []shard.Link { return p.Links })...), r.edges(nil)
 	g := graph{quiet: r.quiet(), detours: r.detours(), unconfirmed: map[shard.Pair]hop.Count{}}
-	g.edges, g.relays = telling(direct, indirect)
+	g.edges, g.relays = r.telling(direct, indirect)
 	g.carriers = carriersOf(indirect)
 	g.quietOwn = r.quietOwnCalls(direct, g.carriers)
-	g.relayed = map[hop.ServiceID][]hop.ServiceID{}
-	for i := range r.parts {
-		for _, s := range r.parts[i].EarlierRelays {
-			g.relayed[s.Pair.Callee()] = append(g.relayed[s.Pair.Callee()], s.Pair.Caller())
-		}
-	}
-	e.findBehindRelays(r, g.relays, g.edges, func(found []failure) {
-		found, r.links = appendFailures(found, g.edges), direct
-		found = slices.DeleteFunc(found, func(f failure) bool { return !f.Confirmed || !isOngoing(f.recent()) })
-		e.weigh(r, found, func() {
-			g.troubles = troubles(found)
-			g.link(r, direct, shard.LinksOf(indirect), g.flag())
-			done(g)
+	past := func(e shard.Edge) bool { return e.Recent.Failed == 0 }
+	e.findRejections(r, nil, slices.DeleteFunc(slices.Concat(g.edges, g.relays), past), nil, func(rejected []failure) {
+		e.findBehindRelays(r, g.relays, g.edges, func(found []failure) {
+			found, r.links = withBeside(r.appendFailures(found, g.edges), rejected), direct
+			found = slices.DeleteFunc(found, func(f failure) bool { return !f.Confirmed || !isOngoing(f.recent()) })
+			e.weigh(r, found, func() {
+				g.troubles, g.rejected = r.troublesOf(found), map[hop.ServiceID][]call{}
+				for _, c := range r.rejectedCalls(found) {
+					if c.trouble != nil {
+						g.rejected[c.callee] = append(g.rejected[c.callee], c)
+					}
+				}
+				g.link(r, direct, shard.LinksOf(indirect), g.flag())
+				done(g)
+			})
 		})
 	})
 }
@@ -73,8 +75,8 @@ func (g *graph) flag() (flagged []shard.Link) {
 	return flagged
 }
 
-// telling returns, as sorted edges and relays, all the ways of each pair that is failing or has a Via.
-func telling(direct []shard.Link, indirect []shard.Edge) (edges, relays []shard.Edge) {
+// telling returns, as sorted edges and relays, all the ways of each pair that is failing or has a Via, and the failures at fronts and proxies.
+func (p *plan) telling(direct []shard.Link, indirect []shard.Edge) (edges, relays []shard.Edge) {
 	var alsoCalls hop.PerService[hop.ServiceID] // By caller, one more than the last callee that it reaches by a Via.
 	rest := indirect
 	for i := range direct {
@@ -82,7 +84,7 @@ func telling(direct []shard.Link, indirect []shard.Edge) (edges, relays []shard.
 		for ; len(rest) > 0 && rest[0].Pair.Callee() <= l.Callee; rest = rest[1:] {
 			*alsoCalls.At(rest[0].Pair.Caller()) = rest[0].Pair.Callee() + 1
 		}
-		switch failing := isListed(l.Count, l.Recent); {
+		switch failing := isListed(l.Count, l.Recent) || l.Failed > 0 && p.mayReject(l.Callee); {
 		case !isEdge(*l) && failing:
 			relays = append(relays, l.Edge())
 		case isEdge(*l) && (failing || alsoCalls.Get(l.Caller) == l.Callee+1):
@@ -125,7 +127,7 @@ func sightingsInto(seen []shard.Sighting, s hop.ServiceID) []shard.Sighting {
 func (e *Engine) readGraph(p plan, done func(graph)) {
 	if q := p.question; p.view == nil || p.empty || !q.AllCallers() || !q.AllCallees() {
 		e.read(p, func(r *reading) {
-			g := graph{edges: r.edges(nil), relays: r.relays()}
+			g := graph{edges: r.edges(nil), relays: r.relays(), detours: r.detours()}
 			var relays []shard.Link
 			if g.carriers = carriersOf(g.edges); r.question.AllCallers() {
 				relays = shard.LinksOf(g.relays)

@@ -1,13 +1,11 @@
 package query
 
 import (
-	"errors"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/base/hop"
-	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 )
 
@@ -25,13 +23,19 @@ func newGated(ports ...uint16) *querytest.Node {
 	return n
 }
 
-func TestAQuestionKeepsItsOwnRowAtAFront(t *testing.T) {
+func TestABusyBackendHidesNoOutageAtAPortWithNoRoute(t *testing.T) {
 	n := newFronted()
 	for _, at := range []int{200, 10} {
 		n.Add(0, ago(at), 500, "web", "shop/orders")
 		n.Add(1, ago(at), 10, "web", "shop/vip").Fail(10) // Nothing shows that they were to port 80.
 	}
-	wantRows(t, n, "[web>shop/vip 10/10 true []]", Filter{}, Filter{Caller: "web"}, Filter{Callee: "shop/vip"})
+	views := []Filter{{}, {Caller: "web"}, {Callee: "shop/vip"}}
+	for _, view := range views {
+		a := edgesOf(t, n, view)
+		want(t, []any{a.TotalInconclusive, a.Failing[0].Uncertain, slices.Contains(codes(a.Warnings), api.WarnTargetUnknown)}, "[1 true true]")
+	}
+	n.Parts[1].Rows[0].Port, n.Parts[1].Rows[1].Port = 81, 81
+	wantRows(t, n, "[web>shop/vip 10/10 true []]", views...)
 }
 
 func TestARouteToItselfMakesNoFront(t *testing.T) {
@@ -48,8 +52,7 @@ func TestRelaysForAGatewaysOtherPortsDidNotGetThrough(t *testing.T) {
 		n.Add(0, ago(at), 500, "app", "lb", "gw", "shop/search")
 		relayed(n, at, 500, "lb", "gw").Port = 81
 	}
-	relayed(n, 10, 10, "lb", "vip2").Fail(10)
-	failedOn(n, "lb", hop.Gateway, "vip2", 80)
+	on(80, relayed(n, 10, 10, "lb", "vip2")).Fail(10)
 	wantRows(t, n, "[lb>vip2 10/10 true [web]]", Filter{Callee: "shop/orders"}, Filter{})
 }
 
@@ -81,8 +84,7 @@ func TestARejectedRelayGivesNoBackendAnothersCallers(t *testing.T) {
 func TestOnlyTheTargetOfItsPortVouchesForARejectedCaller(t *testing.T) {
 	n := newGated(80, 81)
 	n.Add(0, ago(200), 10, "web", "gw", "shop/search")
-	n.Add(1, ago(10), 10, "web", "vip2").Fail(10)
-	failedOn(n, "web", hop.Plain, "vip2", 80)
+	on(80, n.Add(1, ago(10), 10, "web", "vip2")).Fail(10)
 	wantRows(t, n, "[web>vip2 10/10 false []]", Filter{Callee: "shop/orders"}, Filter{})
 }
 
@@ -123,11 +125,10 @@ func TestARowBesideRejectionsIsDatedWithThem(t *testing.T) {
 
 func TestRejectionsAreNotFollowedByARouteThatTheyDidNotTake(t *testing.T) {
 	n := newGated(80)
-	n.Add(0, ago(200), 10, "web", "vip2").Fail(10)
-	n.Add(0, ago(10), 10, "web", "vip2").Fail(10)
-	failedOn(n, "web", hop.Plain, "vip2", 81)
+	on(81, n.Add(1, ago(200), 10, "web", "vip2")).Fail(10)
+	on(81, n.Add(1, ago(10), 10, "web", "vip2")).Fail(10)
 	wantRows(t, n, "[]", Filter{Callee: "shop/orders"})
-	n.Raw.Flows[0].Flow.DstPort = 80
+	n.Parts[1].Rows[0].Port, n.Parts[1].Rows[1].Port = 80, 80
 	wantRows(t, n, "[web>vip2 10/10 true []]", Filter{Callee: "shop/orders"})
 	n.Lease(api.Event{Kind: api.Route, Time: ago(30).UTC(), Service: "gw", Port: 80, Backend: "shop/search"})
 	for backend, rows := range map[string]string{"shop/orders": "[10 false]", "shop/search": "[10 true]"} { // Each has those of its own time.
@@ -137,7 +138,7 @@ func TestRejectionsAreNotFollowedByARouteThatTheyDidNotTake(t *testing.T) {
 		}
 		want(t, found, rows)
 	}
-	wantRows(t, n, "[web>vip2 10/10 true []]", Filter{Callee: "gw"})
+	wantRows(t, n, "[web>vip2 0/0 false [] web>vip2 10/10 true []]", Filter{Callee: "gw"}, Filter{Callee: "shop/*"})
 }
 
 func TestAGatewayThatHasRelayedNothingIsFollowedByItsRoute(t *testing.T) {
@@ -175,10 +176,9 @@ func TestPooledRelaysToTheSamePortGotThrough(t *testing.T) {
 		relayed(n, at, 100, "lb", "gw").Port = 80
 		relayed(n, at, 100, "lb", "gw").Port = 81
 	}
-	relayed(n, 10, 1, "lb", "vip2").Fail(1)
-	failedOn(n, "lb", hop.Gateway, "vip2", 80)
+	on(80, relayed(n, 10, 1, "lb", "vip2")).Fail(1)
 	wantRows(t, n, "[]", Filter{Callee: "shop/orders"}, Filter{Callee: "gw"})
-	relayed(n, 10, 19, "lb", "vip2").Fail(19)
+	on(80, relayed(n, 10, 19, "lb", "vip2")).Fail(19)
 	wantRows(t, n, "[lb>vip2 20/120 true [web]]", Filter{Callee: "shop/orders"})
 }
 
@@ -195,44 +195,7 @@ func TestPortsAreJudgedApartBehindTwoGateways(t *testing.T) {
 		relayed(n, 200, 10, "gw", backend)
 	}
 	n.Add(0, ago(10), 500, "web", "lb", "gw", "shop/search")
-	n.Add(1, ago(10), 10, "web", "vip2").Fail(10)
-	failedOn(n, "web", hop.Plain, "vip2", 80)
+	on(80, n.Add(1, ago(10), 10, "web", "vip2")).Fail(10)
 	wantRows(t, n, "[web>vip2 10/10 true []]", Filter{Callee: "shop/orders"})
 	wantRows(t, n, "[]", Filter{Callee: "shop/search"})
-}
-
-// searched counts a node's searches of raw flows.
-type searched struct {
-	*querytest.Node
-	times int
-	err   error
-}
-
-func (s *searched) Sample(q join.SampleQuery, done func(join.Samples, error)) {
-	s.times++
-	s.Node.Sample(q, func(found join.Samples, _ error) { done(found, s.err) })
-}
-
-func TestAFrontsPortsAreSearchedForOnlyOnceAndIfTheyMatter(t *testing.T) {
-	for _, c := range []struct {
-		rejected int64
-		err      error
-		searches string
-	}{{1, nil, "0"}, {100, nil, "1"}, {100, errors.New("a node is down"), "2"}} {
-		n := &searched{Node: newGated(80, 81), err: c.err}
-		backends := []string{"shop/orders", "shop/search"}
-		for _, at := range []int{200, 10} {
-			for _, backend := range backends {
-				n.Add(0, ago(at), 500, "web", "gw", backend)
-			}
-		}
-		n.Add(1, ago(10), c.rejected, "web", "vip2").Fail(c.rejected)
-		failedOn(n.Node, "web", hop.Plain, "vip2", 80)
-		e := engineOf(n.Node)
-		e.cfg.Node = n
-		for _, backend := range backends {
-			e.Edges(EdgeFilter{Filter: Filter{Callee: backend}}, func(*api.EdgesAnswer, *api.Error) {})
-		}
-		want(t, n.times, c.searches)
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 // A matcher picks the rows with a name that has some text in it, or fits it as a pattern, in any case. A
@@ -37,7 +38,7 @@ func (m *matcher) service(s hop.ServiceID) bool {
 	known := m.known.At(s)
 	if !known.tried {
 		name := strings.ToLower(m.plan.names.Name(s))
-		known.tried, known.found = true, strings.Contains(name, m.text) || len(m.pieces) > 1 && hasPieces(name, m.pieces)
+		known.tried, known.found = true, strings.Contains(name, m.text) || len(m.pieces) > 1 && lease.Pattern(m.pieces).Matches(name)
 	}
 	return known.found
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 // lookUp returns the service that a name stands for or, if it is a pattern, Any and its group.
@@ -37,23 +38,21 @@ func (p *plan) lookUp(name string) (hop.ServiceID, collapse.Group) {
 
 // matching returns the services that a pattern matches. (unattributed) is no service.
 func (p *plan) matching(pattern string) (members []hop.ServiceID) {
-	pieces := strings.Split(pattern, api.Wildcard)
+	pieces := lease.NewPattern(pattern)
 	for id := range hop.ServiceID(p.names.Len()) {
-		if name := p.names.Name(id); id != hop.Unattributed && name != "" && !p.isPattern(name, id) && hasPieces(name, pieces) {
+		if name := p.names.Name(id); id != hop.Unattributed && name != "" && !p.isPattern(name, id) && pieces.Matches(name) {
 			members = append(members, id)
 		}
 	}
 	return members
 }
 
-// hasPieces reports whether name is two or more pieces in order, with anything between them.
-func hasPieces(name string, pieces []string) bool {
-	last := len(pieces) - 1
-	rest, ok := strings.CutPrefix(name, pieces[0])
-	for i := 1; i < last && ok; i++ {
-		_, rest, ok = strings.Cut(rest, pieces[i])
+// callees returns the services asked about, or none if the question is about all.
+func (p *plan) callees() []hop.ServiceID {
+	if p.question.Callee != shard.Any {
+		return []hop.ServiceID{p.question.Callee}
 	}
-	return ok && strings.HasSuffix(rest, pieces[last])
+	return p.question.Callees.Members()
 }
 
 // passesCallee reports whether a service asked about is among some middleboxes.
@@ -75,4 +74,9 @@ func (p *plan) reached(pair shard.Pair, via collapse.Via) hop.ServiceID {
 		return middlebox
 	}
 	return pair.Callee()
+}
+
+// isPattern reports whether a name that has an id stands for other services.
+func (p *plan) isPattern(name string, id hop.ServiceID) bool {
+	return strings.Contains(name, api.Wildcard) && !p.names.Leased(id)
 }

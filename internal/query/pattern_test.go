@@ -2,13 +2,13 @@ package query
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 )
 
@@ -73,7 +73,7 @@ func TestAPatternThatMatchesNothingIsNoAllClear(t *testing.T) {
 
 func TestPiecesOfAPatternDoNotOverlap(t *testing.T) {
 	for pattern, matches := range map[string]bool{"aba*": true, "*": true, "a*a": true, "ab*ba": false, "*b*b*": false, "A*": false, "a**b*a": true} {
-		if hasPieces("aba", strings.Split(pattern, "*")) != matches {
+		if lease.NewPattern(pattern).Matches("aba") != matches {
 			t.Errorf("%s: want %v", pattern, matches)
 		}
 	}

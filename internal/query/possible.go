@@ -134,16 +134,9 @@ func (e *Engine) findStops(r *reading, done func([]*stops)) {
 			done(slices.DeleteFunc(found, func(s *stops) bool { return s.at == callee })) // Those are edges.
 			return
 		}
-		level := make([]*stops, len(middleboxes))
-		e.gather(len(level), func(i int, finish func()) {
-			e.readStops(r.plan, middleboxes[i], func(s *stops) {
-				level[i] = s
-				finish()
-			})
-		}, func() {
+		e.readEachStops(r, middleboxes, func(level []*stops) {
 			var next []hop.ServiceID
 			for _, s := range level {
-				r.include(s.asOf, s.missing)
 				r.late = r.late || slices.ContainsFunc(s.late, r.question.AsksCaller)
 				next = append(next, s.relayers...)
 			}
@@ -157,6 +150,22 @@ func (e *Engine) findStops(r *reading, done func([]*stops)) {
 	}
 	seen[callee] = true
 	visit(r.relayers())
+}
+
+// readEachStops passes on the stops at some middleboxes. The reading's labels then cover them.
+func (e *Engine) readEachStops(r *reading, middleboxes []hop.ServiceID, done func([]*stops)) {
+	all := make([]*stops, len(middleboxes))
+	e.gather(len(all), func(i int, finish func()) {
+		e.readStops(r.plan, middleboxes[i], func(s *stops) {
+			all[i] = s
+			finish()
+		})
+	}, func() {
+		for _, s := range all {
+			r.include(s.asOf, s.missing)
+		}
+		done(all)
+	})
 }
 
 // readStops reads the stops at a middlebox or, for Any, at p's group of callees.

@@ -160,7 +160,7 @@ func (r *ranker) offer(t *trail, level []*trail) []*trail {
 func (r *ranker) search() {
 	var direct hop.PerService[int64] // The root may be several services, and all calls to them count.
 	for _, c := range r.first {
-		*direct.At(c.caller) += c.flows - c.repeated
+		*direct.At(c.caller) += c.flows
 	}
 	var level []*trail
 	for _, c := range slices.SortedStableFunc(slices.Values(r.first), func(a, b call) int { return cmp.Compare(b.flows, a.flows) }) {

@@ -43,9 +43,7 @@ type plan struct {
 	empty bool
 	// explains asks for the witnesses behind a pair's label.
 	explains bool
-	// proxies are those before its callees, once findInFront has run.
-	proxies []hop.ServiceID
-	turn    *Turn
+	turn     *Turn
 }
 
 // A reading is all shards' parts of one answer, drawn at the same watermarks.
@@ -63,8 +61,8 @@ type reading struct {
 	missing error
 	// late means that late flows which it does not list bear on its answer.
 	late bool
-	// portsUnknown means that it lists failures at a machine or a shared front which may have been on other ports.
-	portsUnknown bool
+	// uncertain means that it lists failures which may have been meant for other services.
+	uncertain bool
 }
 
 func (r Range) resolve(now time.Time, fallback time.Duration) (from, to hop.Time, refusal *api.Error) {
@@ -102,7 +100,6 @@ func (e *Engine) plan(kind shard.Kind, f Filter) (plan, *api.Error) {
 func (p plan) about(callee hop.ServiceID) plan {
 	q := &p.question
 	q.Caller, q.Callee, q.Callers, q.Callees = shard.Any, callee, collapse.Group{}, collapse.Group{}
-	p.proxies = nil
 	return p
 }
 

@@ -106,7 +106,7 @@ func spellInWindows(t *hop.Total, from hop.Window) (start, last hop.Window) {
 // A spellSearch goes back through a failure's series. It has the points from before on.
 type spellSearch struct {
 	*failure
-	// counted has its ways, and those that were served.
+	// counted has the sorted rows of the sum that is judged.
 	counted []shard.Edge
 	points  []point
 	before  hop.Window
@@ -124,7 +124,7 @@ func (e *Engine) findLastFailed(r *reading, found []*failure, done func()) {
 	for _, f := range found {
 		if q := &r.question; q.To-q.From <= hop.WindowSetSpan {
 			_, f.LastFailed = spellInWindows(&f.Total, q.From)
-		} else if q.Kind == shard.Graph {
+		} else if q.Kind == shard.Graph && f.ways[0].Target == "" {
 			linked.add(f.Pair)
 		}
 	}
@@ -135,7 +135,7 @@ func (e *Engine) findLastFailed(r *reading, found []*failure, done func()) {
 		}
 		for _, f := range found {
 			for i := range f.ways {
-				f.LastFailed = max(f.LastFailed, f.FirstFailed, last[f.ways[i].Way()])
+				f.LastFailed = max(f.LastFailed, f.FirstFailed, last[f.ways[i].Series()])
 			}
 		}
 		done()
@@ -156,11 +156,12 @@ func (e *Engine) searchSpells(r *reading, found []*failure, done func()) {
 		}
 		end := f.LastFailed + 1
 		mayRise := f.Failed > maxPooledFlows
-		counted := slices.Concat(f.ways, f.served)
-		if f.beside && len(f.rejections) > 0 {
-			counted, mayRise = append(counted, f.rejections...), true
-			for i := range f.rejections {
-				end = max(end, f.rejections[i].LastFailed+1)
+		counted := f.ways
+		if f.front || len(f.along) > 0 && isOngoing(f.recent()) && !isOngoing(f.Recent) { // The latter is ongoing only beside rejections.
+			counted = slices.SortedFunc(slices.Values(f.along), func(a, b shard.Edge) int { return a.Series().Compare(b.Series()) })
+			sum := sumRows(counted)
+			if mayRise = sum.Failed > maxPooledFlows; !f.front {
+				end = sum.LastFailed + 1
 			}
 		}
 		if (mayRise && end-f.since > 2 && !f.inconclusive || !short) && f.Failed < f.Flows {
@@ -190,7 +191,7 @@ func (e *Engine) searchBack(p plan, searches []*spellSearch, span hop.Window, do
 			if len(ways) == maxSearchedWays {
 				return true
 			}
-			ways = append(ways, s.counted[i].Way())
+			ways = append(ways, s.counted[i].Series())
 			asked.add(s.counted[i].Pair)
 		}
 		return false
@@ -218,10 +219,10 @@ func (s *spellSearch) take(series *reading, start hop.Window) bool {
 	n := q.Points()
 	counts := make([]hop.Count, n)
 	for i := range s.counted {
-		if i > 0 && s.counted[i].Way() == s.counted[i-1].Way() {
+		if i > 0 && s.counted[i].Series() == s.counted[i-1].Series() {
 			continue
 		}
-		at, _ := slices.BinarySearchFunc(q.Ways, s.counted[i].Way(), shard.Way.Compare)
+		at, _ := slices.BinarySearchFunc(q.Ways, s.counted[i].Series(), shard.Way.Compare)
 		for part := range series.parts {
 			for j, c := range series.parts[part].PairPoints[at*n:][:n] {
 				counts[j] = counts[j].Plus(c)

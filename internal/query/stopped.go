@@ -15,32 +15,26 @@ type passed struct{ before, now hop.Count }
 // that is a proxy which has relayed nothing since.
 func (e *Engine) readPassed(base, r *graph, done func(map[hop.ServiceID]passed)) {
 	proxy := r.question.Callee
-	if len(base.carriers.entered[proxy]) == 0 {
+	if len(base.carriers.entered[proxy]) == 0 || !r.table.HasBeenProxy(proxy) {
 		done(nil)
 		return
 	}
-	e.findProxies(&r.reading, []hop.ServiceID{proxy}, func(proxies []hop.ServiceID) {
-		if len(proxies) == 0 {
+	e.read(r.between(ends{callers: []hop.ServiceID{proxy}}), func(onward *reading) {
+		if onward.missing != nil {
 			done(nil)
 			return
 		}
-		e.read(r.between(ends{callers: proxies}), func(onward *reading) {
-			if onward.missing != nil {
-				done(nil)
-				return
+		var last hop.Window
+		for _, relay := range onward.relays() {
+			last = max(last, relay.Last)
+		}
+		before, now, all := flowsThrough(base.edges, proxy), flowsThrough(r.edges, proxy), map[hop.ServiceID]passed{}
+		for i := range r.edges {
+			if pair := r.edges[i].Pair; pair.Callee() == proxy && r.edges[i].First > last {
+				all[pair.Caller()] = passed{before[pair.Caller()], now[pair.Caller()]}
 			}
-			var last hop.Window
-			for _, relay := range onward.relays() {
-				last = max(last, relay.Last)
-			}
-			before, now, all := flowsThrough(base.edges, proxy), flowsThrough(r.edges, proxy), map[hop.ServiceID]passed{}
-			for i := range r.edges {
-				if pair := r.edges[i].Pair; pair.Callee() == proxy && r.edges[i].First > last {
-					all[pair.Caller()] = passed{before[pair.Caller()], now[pair.Caller()]}
-				}
-			}
-			done(all)
-		})
+		}
+		done(all)
 	})
 }
 

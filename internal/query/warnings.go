@@ -187,8 +187,8 @@ func (w *warnings) ofReading(r *reading) {
 	} else if r.late {
 		w.add(api.WarnLateFlows, "Some flows came after their windows closed, so callers that are behind a middlebox or further out may be missing. A question about all services lists them under late.")
 	}
-	if r.portsUnknown {
-		w.add(api.WarnSamplesMissing, "Not all raw flows could be read, so a caller that failed at a machine or a shared front may have done so on another port than this service's. Behind a gateway such a caller may be missing.")
+	if r.uncertain {
+		w.add(api.WarnTargetUnknown, "Some calls failed at a proxy with several backends, or at a front whose ports are not known, so they may have been meant for another service. Those rows are marked uncertain. Give each front's lease the role front.")
 	}
 }
 

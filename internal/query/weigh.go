@@ -1,10 +1,12 @@
 package query
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
@@ -19,13 +21,23 @@ const (
 type subject struct {
 	pair             shard.Pair
 	relay, confirmed bool
+	// ways is set for a rejection, whose subject is all the flows that were meant to go those ways. The pair ends at their first target.
+	ways string
 }
 
-func subjectOf(e *shard.Edge) subject { return subject{e.Pair, e.Relay, e.Confirmed} }
+// everyWay is the ways of a rejection's peers.
+const everyWay = "*"
+
+func subjectOf(e *shard.Edge) subject {
+	return subject{pair: e.Pair, relay: e.Relay, confirmed: e.Confirmed}
+}
 
 // peers is the subject of all callers of the same service. Ghosts are no evidence about confirmed callers.
 func (s subject) peers() subject {
-	return subject{pair: shard.NewPair(shard.Any, s.pair.Callee()), confirmed: s.confirmed}
+	if s.pair, s.relay = shard.NewPair(shard.Any, s.pair.Callee()), false; s.ways != "" {
+		s.ways = everyWay
+	}
+	return s
 }
 
 // judged returns the subject of a failure's verdict, and the sum that is judged.
@@ -34,24 +46,30 @@ func (f *failure) judged() (subject, shard.Counts) {
 	if sum.Recent = f.recent(); isFailing(f.together.all) {
 		sum.Count = f.together.all
 	}
-	return subjectOf(&f.Edge), sum
+	of := subjectOf(&f.Edge)
+	if len(f.among.courses) > 0 {
+		of.pair, of.ways = shard.NewPair(f.Pair.Caller(), f.among.courses[0].target), fmt.Sprint(f.among.ways())
+	}
+	return of, sum
 }
 
 // sums returns the counts of each subject that ends at one of some callees, and the pooled ones of its peers.
 func (r *reading) sums(callees []hop.ServiceID) map[subject]shard.Counts {
-	var wanted hop.PerService[bool]
-	for _, s := range callees {
-		*wanted.At(s) = true
-	}
+	wanted := collapse.NewGroup(callees...)
 	rows := append(r.edges(nil), r.relays()...)
 	for _, l := range r.links {
-		if wanted.Get(l.Callee) {
+		if wanted.Admits(l.Callee) {
 			rows = append(rows, l.Edge())
 		}
 	}
+	return sumsOf(rows, callees)
+}
+
+func sumsOf(rows []shard.Edge, callees []hop.ServiceID) map[subject]shard.Counts {
+	wanted := collapse.NewGroup(callees...)
 	sums, telling := map[subject]shard.Counts{}, map[subject]bool{}
 	for i := range rows {
-		if row, s := &rows[i], subjectOf(&rows[i]); wanted.Get(s.pair.Callee()) {
+		if row, s := &rows[i], subjectOf(&rows[i]); wanted.Admits(s.pair.Callee()) {
 			sum := sums[s]
 			sum.Add(row.Counts)
 			// That a middlebox took a call says nothing of the service behind it.
@@ -91,7 +109,8 @@ func (e *Engine) weigh(r *reading, found []failure, done func()) {
 	for i := range found {
 		f := &found[i]
 		_, sum := f.judged()
-		if f.mayBeChance = !(evidence{recent: sum.Recent}).ongoing(); f.mayBeChance {
+		f.mayBeChance, f.inconclusive = !(evidence{recent: sum.Recent}).ongoing(), f.undecided
+		if f.mayBeChance && !f.undecided {
 			unsure = append(unsure, f)
 		}
 	}
@@ -116,12 +135,30 @@ type sumReader struct {
 	own     map[subject]shard.Counts
 }
 
-// sums passes on those of some ends, in the windows [from, to).
-func (s *sumReader) sums(from, to hop.Window, of ends, done func(map[subject]shard.Counts)) {
+// sums passes on those of some failures in the windows [from, to), and those of their peers if asked.
+func (s *sumReader) sums(from, to hop.Window, found []*failure, peers bool, done func(map[subject]shard.Counts)) {
+	var pairs, rejections []*failure
+	for _, f := range found {
+		if len(f.among.courses) == 0 {
+			pairs = append(pairs, f)
+		} else if from < to {
+			rejections = append(rejections, f)
+		}
+	}
+	of := endsOfFailures(pairs)
+	if peers {
+		of.callers = nil
+	}
+	s.sumPairs(from, to, of, func(sums map[subject]shard.Counts) {
+		s.sumRejections(s.r, from, to, rejections, sums, func() { done(sums) })
+	})
+}
+
+func (s *sumReader) sumPairs(from, to hop.Window, of ends, done func(map[subject]shard.Counts)) {
 	q := &s.r.question
 	switch {
 	case len(of.callees) == 0 || from >= to:
-		done(nil)
+		done(map[subject]shard.Counts{})
 	case from == q.From && to == q.To && q.AllCallers() && !slices.ContainsFunc(of.callees, func(id hop.ServiceID) bool { return !q.AsksCallee(id) }):
 		if s.own == nil {
 			s.own = s.r.sums(s.callees)
@@ -157,7 +194,7 @@ func (s *sumReader) weighRecent(unsure []*failure, done func()) {
 		return
 	}
 	q, from := &s.r.question, s.r.lately()
-	s.sums(from, q.To, ends{callees: endsOfFailures(unsure).callees}, func(lately map[subject]shard.Counts) {
+	s.sums(from, q.To, unsure, true, func(lately map[subject]shard.Counts) {
 		evidenceOf := func(of subject, recent hop.Count) evidence {
 			sum := lately[of]
 			start, _ := spellInWindows(&sum.Total, from)
@@ -169,7 +206,7 @@ func (s *sumReader) weighRecent(unsure []*failure, done func()) {
 			f.mayBeChance = !own.ongoing() && !evidenceOf(of.peers(), lately[of.peers()].Recent).ongoing()
 			return !f.mayBeChance || !own.needsEarlier()
 		})
-		s.sums(s.r.back(from, earlierWindows), from, endsOfFailures(unsure), func(earlier map[subject]shard.Counts) {
+		s.sums(s.r.back(from, earlierWindows), from, unsure, false, func(earlier map[subject]shard.Counts) {
 			for _, f := range unsure {
 				of, sum := f.judged()
 				own := evidenceOf(of, sum.Recent)
@@ -200,7 +237,7 @@ func (s *sumReader) weighRange(over []*failure, done func()) {
 			}
 			return failsBeyond(sum.Count, maxUsualShare, conclusive)
 		})
-		s.sums(q.From, q.To, ends{callees: endsOfFailures(over).callees}, func(all map[subject]shard.Counts) {
+		s.sums(q.From, q.To, over, true, func(all map[subject]shard.Counts) {
 			for _, f := range over {
 				of, _ := f.judged()
 				f.inconclusive = !failsBeyond(all[of.peers()].Count, maxUsualShare, conclusive)

@@ -154,7 +154,7 @@ func (a *approach) check(v viewer, edges, changes api.Failures) {
 	if !a.own { // A gateway's calls into a proxy make it only a possible caller.
 		want("the radius of store", marked(ok[api.BlastAnswer](v.cluster, v.asking("blast", "service", a.name+"store"), nil).Ranked.Services), !a.strays)
 	}
-	own := !a.strays || a.broken == 0 // A question that has the calls which ended at a front keeps their row.
+	own := !a.strays
 	want("the whole graph and its changes", []bool{a.troubled(edges), a.troubled(changes)}, []bool{own, own})
 	for _, view := range [][]string{
 		{"edges", "caller", caller}, {"edges", "callee", a.name + "*"}, {"changes", "caller", caller},

@@ -68,7 +68,8 @@ func TestCommandsSayWhoIsFailingNow(t *testing.T) {
 	t.Parallel()
 	in := &incident{cluster: startCluster(t), end: hoursAgo(1), addresses: map[string]netip.Addr{}}
 	in.deploy(api.RoleProxy, "orders-proxy", "stock-proxy")
-	in.deploy(api.RoleService, "web", "cart", "orders", "stock", "search", "batch", "mail", "moved", "pay-v1", "pay-v2", "pay.svc", "node:a", "till", "outside", "scanner")
+	in.deploy(api.RoleService, "web", "cart", "orders", "stock", "search", "batch", "mail", "moved", "pay-v1", "pay-v2", "pay.svc", "till", "outside", "scanner")
+	in.deploy(api.RoleFront, "node:a")
 
 	in.calls("web", "cart", 80, 3600, 0)
 	in.calls("cart", "orders-proxy", 80, 3600, 0)
@@ -109,7 +110,7 @@ func TestCommandsSayWhoIsFailingNow(t *testing.T) {
 
 	// A ghost fails on a pair that another path confirms.
 	for _, command := range [][]string{{"callers", "stock"}, {"changes", "stock"}, {"blast", "stock"}, {"explain", "cart", "stock"}} {
-		in.want(in.page(300, command...), `^Failures on unconfirmed paths \(1\)`, `^\? cart stock 100.0% 60 60 @60 unconfirmed`, `-^!`, `-Failing now`)
+		in.want(in.page(300, command...), `^Failures on unconfirmed paths \(1\)`, `^\? cart stock 100.0% 60 60 @60 or earlier unconfirmed`, `-^!`, `-Failing now`)
 	}
 	in.want(in.page(300, "callers", "stock"), `^Confirmed \(1\)`, `^\? cart 60 .* unconfirmed`)
 	in.want(in.page(300, "explain", "cart", "stock"), `^The direct path is unconfirmed`)

@@ -10,8 +10,19 @@ import (
 
 func TestTheVictimsAtANodePortAreThoseThatFailedOnIt(t *testing.T) {
 	t.Parallel()
+	wantNodePortVictims(t, api.RoleFront, "[shop flapped]")
+}
+
+func TestAllWhoFailedAtAMachineWithNoRoleMayBeVictims(t *testing.T) {
+	t.Parallel()
+	wantNodePortVictims(t, api.RoleService, "[shop? gw? monitor? flapped?]")
+}
+
+func wantNodePortVictims(t *testing.T, machine api.Role, victims string) {
+	t.Helper()
 	in := &incident{cluster: startCluster(t), end: hoursAgo(1), addresses: map[string]netip.Addr{}}
-	in.deploy(api.RoleService, "checkout", "node:a", "shop", "monitor", "flapped")
+	in.deploy(api.RoleService, "checkout", "shop", "monitor", "flapped")
+	in.deploy(machine, "node:a")
 	in.deploy(api.RoleGateway, "gw")
 	in.events = append(in.events, api.Event{Kind: api.Route, Time: in.at(4000), Service: "node:*", Port: 30080, Backend: "checkout"},
 		api.Event{Kind: api.Unready, Time: in.at(200), Service: "checkout"}, api.Event{Kind: api.Ready, Time: in.at(100), Service: "checkout"},
@@ -33,9 +44,9 @@ func TestTheVictimsAtANodePortAreThoseThatFailedOnIt(t *testing.T) {
 	}
 	var got []string
 	for _, f := range ok[api.EdgesAnswer](in.cluster, "/v1/edges?callee=checkout&from="+stamp(in.at(300))+"&to="+stamp(in.end), nil).Failing {
-		got = append(got, f.Caller)
+		got = append(got, f.Caller+map[bool]string{true: "?"}[f.Uncertain])
 	}
-	if fmt.Sprint(got) != "[shop flapped]" {
+	if fmt.Sprint(got) != victims {
 		t.Errorf("the victims are %v", got)
 	}
 }

@@ -2,6 +2,8 @@ package main
 
 import (
 	"math"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -41,37 +43,24 @@ func (s course) trials(from, to int) trials {
 }
 
 // coursesInto returns the course of each caller of a service, and which of them met the service itself since a window.
-func (c *checker) coursesInto(callee string, starts []time.Time, since int) (courses map[string]course, direct map[string]bool) {
+// With meant, it also counts the flows that ended at a proxy on their way there.
+func (c *checker) coursesInto(callee string, meant bool, starts []time.Time, since int) (courses map[string]course, direct map[string]bool) {
 	courses, direct = map[string]course{}, map[string]bool{}
-	for i, start := range starts {
-		add := func(caller string, flows, failed int, met bool) {
-			if courses[caller].flows == nil {
-				courses[caller] = course{make([]int, len(starts)), make([]int, len(starts))}
-			}
-			courses[caller].flows[i] += flows
-			courses[caller].failed[i] += failed
-			direct[caller] = direct[caller] || i >= since && (met || failed > 0)
+	c.eachPurpose(starts, func(i int, e edge, p purpose, flows, failed int) {
+		if e.callee != callee && (!meant || !slices.Contains(strings.Fields(p.targets), callee)) {
+			return
 		}
-		if start.Before(c.Start.Truncate(windowLength)) {
-			continue
+		if courses[e.caller].flows == nil {
+			courses[e.caller] = newCourse(len(starts))
 		}
-		w := c.window(start)
-		for e, n := range w.edges {
-			if e.callee == callee {
-				add(e.caller, n, w.failed.edges[e], e.via == "")
-			}
-		}
-		for h, n := range w.relays {
-			if h.callee == callee {
-				add(h.caller, n, w.failed.relays[h], true)
-			}
-		}
-	}
+		courses[e.caller].add(i, flows, failed)
+		direct[e.caller] = direct[e.caller] || i >= since && (p.way == "" || failed > 0)
+	})
 	return courses, direct
 }
 
 // beyondChance reports whether a pair's failures in the recent windows are more than chance, alone or with its peers'.
-func (c *checker) beyondChance(h hop, recent []time.Time) bool {
+func (c *checker) beyondChance(h rowName, meant purpose, recent []time.Time) bool {
 	const lately, end = earlierWindows, earlierWindows + latelyWindows
 	starts, first := make([]time.Time, end), end-len(recent)
 	for i := range starts {
@@ -84,7 +73,7 @@ func (c *checker) beyondChance(h hop, recent []time.Time) bool {
 			(now.beyond(earlier.usual()) || now.beyond(five.plus(trials{-now.flows, -min(now.failed, five.failed)}).usual()) ||
 				goesOn && (five.beyond(earlier.usual()) || five.beyond(leastUsual) && five.plus(earlier).beyond(mostUsual)))
 	}
-	courses, direct := c.coursesInto(h.callee, starts, lately)
+	courses, direct := c.coursesInto(append(strings.Fields(meant.targets), h.callee)[0], meant.targets != "", starts, lately)
 	all, pools := course{make([]int, end), make([]int, end)}, [2]trials{}
 	for caller, s := range courses {
 		for i := 0; i < end && direct[caller]; i++ {
@@ -98,5 +87,8 @@ func (c *checker) beyondChance(h hop, recent []time.Time) bool {
 	}
 	pools[0].failed, pools[1].failed = math.Round(pools[0].failed), math.Round(pools[1].failed)
 	own := courses[h.caller]
+	if meant.targets != "" {
+		own = c.courseOf(meant, starts)
+	}
 	return judge(own, own.trials(first, end), own.trials(lately, end), own.trials(0, lately)) || judge(all, pools[0], pools[1], trials{})
 }

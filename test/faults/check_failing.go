@@ -23,6 +23,23 @@ const (
 // A course is one pair's flows and failures in each window of a range.
 type course struct{ flows, failed []int }
 
+func newCourse(windows int) course { return course{make([]int, windows), make([]int, windows)} }
+
+func (s course) add(window, flows, failed int) {
+	s.flows[window] += flows
+	s.failed[window] += failed
+}
+
+// A rowName tells an answer's failing rows apart. Only one at a proxy has via and targets.
+type rowName struct {
+	hop
+	via, targets string
+}
+
+func (r row) name() rowName {
+	return rowName{r.hop(), strings.Join(r.Via, ">"), strings.Join(r.Targets, " ")}
+}
+
 func sumOf(counts []int) (sum int) {
 	for _, n := range counts {
 		sum += n
@@ -37,9 +54,9 @@ func (r row) failsNow() bool {
 }
 
 // row returns what an answer should say of the course, and whether it should list it.
-func (s course) row(h hop, starts []time.Time, recent int) (r row, listed bool) {
+func (s course) row(h rowName, starts []time.Time, recent int) (r row, listed bool) {
 	r = row{
-		Caller: h.caller, Callee: h.callee, Confirmed: true,
+		Caller: h.caller, Callee: h.callee, Confirmed: true, Front: h.targets != "", Targets: strings.Fields(h.targets),
 		Flows: sumOf(s.flows), Failed: sumOf(s.failed), RecentFlows: sumOf(s.flows[recent:]), RecentFailed: sumOf(s.failed[recent:]),
 	}
 	r.Ongoing = r.failsNow()
@@ -80,93 +97,88 @@ type pairing struct {
 	course
 	// behind has the windows of each edge that goes on by this relay, and bears on the question.
 	behind map[edge][]time.Time
-	// asked says that the question picks the pair. Front says that it ends at a proxy of what is asked about.
-	asked, front bool
+	// asked says that the question picks the pair, or one of its targets.
+	asked bool
+	// sum is the course of purpose, if the pair is judged with other flows.
+	sum     course
+	purpose purpose
+}
+
+// due returns the pairing's row, and whether it should be listed.
+func (p *pairing) due(name rowName, starts []time.Time, recent int) (row, bool) {
+	r, listed := p.row(name, starts, recent)
+	if p.sum.flows != nil {
+		sum, _ := p.sum.row(name, starts, recent)
+		r.Ongoing = r.Ongoing || sum.Ongoing && r.RecentFailed > 0
+		listed = listed || r.Ongoing || fails(sum.Failed, sum.Flows)
+	}
+	return r, listed
+}
+
+// mayBegin reports whether the spell of a row that is judged with other flows may begin at a time, by their series.
+func (p *pairing) mayBegin(at time.Time, due row, starts []time.Time) bool {
+	if p.sum.flows == nil || !at.Before(due.LastFailed) {
+		return false
+	}
+	end, i := int(due.LastFailed.Sub(starts[0])/windowLength), int(at.Sub(starts[0])/windowLength)
+	sum, _ := course{p.sum.flows[:end], p.sum.failed[:end]}.row(rowName{}, starts[:end], 0)
+	return !at.Before(sum.Since) && (at.Before(due.Since) || p.sum.risesAt(i))
 }
 
 // pairings gathers the pairs that a final answer may list.
-func (c *checker) pairings(a answer) map[hop]*pairing {
-	q, all, proxies := a.Question, map[hop]*pairing{}, c.proxiesOf(a.Question)
-	of := func(h hop) *pairing {
-		if all[h] == nil {
-			all[h] = &pairing{course: course{make([]int, len(a.all)), make([]int, len(a.all))}, behind: map[edge][]time.Time{}}
-			all[h].asked, all[h].front = q.wantsHop(h), proxies[h.callee]
+func (c *checker) pairings(a answer, recent int) map[rowName]*pairing {
+	q, all := a.Question, map[rowName]*pairing{}
+	of := func(name rowName) *pairing {
+		if all[name] == nil {
+			all[name] = &pairing{course: newCourse(len(a.all)), behind: map[edge][]time.Time{}}
 		}
-		return all[h]
+		return all[name]
 	}
-	for i, start := range a.all {
-		w := c.window(start)
-		for e, n := range w.edges {
-			bears := q.wantsEdge(e) || proxies[e.callee]
-			if bears {
-				p := of(hop{caller: e.caller, callee: e.callee})
-				p.asked, p.flows[i], p.failed[i] = true, p.flows[i]+n, p.failed[i]+w.failed.edges[e]
+	c.eachPurpose(a.all, func(i int, e edge, meant purpose, flows, failed int) {
+		reaches := func(caller, way string) bool {
+			return slices.ContainsFunc(strings.Fields(meant.targets), func(s string) bool { return q.wantsEdge(edge{caller: caller, callee: s, via: way}) })
+		}
+		name, asked := rowName{hop: hop{caller: e.caller, callee: e.callee}}, reaches(e.caller, meant.way)
+		if meant.targets != e.callee {
+			name.via, name.targets = e.via, meant.targets
+			of(name).purpose = meant
+		}
+		if asked || c.model.middlebox(e.caller) || c.model.roles[e.callee] == "proxy" {
+			of(name).add(i, flows, failed)
+			of(name).asked = of(name).asked || asked
+		}
+		for _, relay := range e.relays() {
+			name := rowName{hop: relay}
+			if c.model.roles[relay.callee] == "proxy" && meant.targets != relay.callee {
+				name.targets = meant.targets
 			}
-			for _, relay := range e.relays() {
-				if q.wantsHop(relay) || q.wantsEdge(e) || bears && relay.callee == e.callee {
-					of(relay).behind[e] = append(of(relay).behind[e], start)
-				}
+			if asked || q.wantsHop(relay) || name.targets != "" && reaches(relay.caller, meant.way) {
+				of(name).behind[e] = append(of(name).behind[e], a.all[i])
 			}
 		}
-		for h, n := range w.relays {
-			of(h).flows[i], of(h).failed[i] = n, w.failed.relays[h]
-		}
-	}
+	})
+	c.sumRefusals(a, all, recent)
 	return all
-}
-
-// proxiesOf returns the proxies that the question does not pick, and that relayed to its callee in the range or the hour before.
-func (c *checker) proxiesOf(q *question) map[string]bool {
-	proxies := map[string]bool{}
-	for start := later(c.Start, q.From.Add(-lookBack)); start.Before(q.To); start = start.Add(windowLength) {
-		for h := range c.window(start).relays {
-			if c.model.roles[h.caller] == "proxy" && matches(q.Callee, h.callee) && !matches(q.Callee, h.caller) {
-				proxies[h.caller] = true
-			}
-		}
-	}
-	return proxies
-}
-
-// ledTo reports whether the question picks the last service that a proxy led to before a time.
-func (c *checker) ledTo(q *question, proxy string, before time.Time) bool {
-	for start := before.Add(-windowLength); !start.Before(later(c.Start, q.From.Add(-lookBack))); start = start.Add(-windowLength) {
-		for e := range c.window(start).edges {
-			if slices.Contains(strings.Split(e.via, ">"), proxy) {
-				return matches(q.Callee, e.callee)
-			}
-		}
-	}
-	return false
 }
 
 // hit returns the callers whose edges went by the relay during the spell of r. Of an edge that
 // spans more than exactSpan, the cluster knows only the first and the last window.
-func (p *pairing) hit(r row, counts func(edge) bool) (callers []string) {
+func (p *pairing) hit(r row) (callers []string) {
 	from, to := r.Since, r.LastFailed
 	for e, windows := range p.behind {
 		first, last := windows[0], windows[len(windows)-1]
 		during := func(start time.Time) bool { return !start.Before(from) && (r.Ongoing || start.Before(to)) }
 		spans := last.Sub(first) >= exactSpan && first.Before(to) && !last.Before(from)
-		if counts(e) && (spans || slices.ContainsFunc(windows, during)) {
+		if spans || slices.ContainsFunc(windows, during) {
 			callers = append(callers, e.caller)
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(callers)))
 }
 
-// complete gives a failing pair's row its front and its callers, and reports whether the question gets it.
-func (c *checker) complete(q *question, p *pairing, r *row) bool {
-	stopped := func(e edge) bool { return e.callee == r.Callee }
-	relay := c.model.middlebox(r.Caller)
-	r.Front = p.front && c.ledTo(q, r.Callee, r.LastFailed) && (!relay || len(p.hit(*r, stopped)) > 0)
-	r.Behind = p.hit(*r, func(e edge) bool { return !p.front || r.Front || !stopped(e) })
-	return r.Front || p.asked && !p.front || len(r.Behind) > 0
-}
-
 // checkFailing holds the failing pairs of a final answer to the recomputation.
 func (c *checker) checkFailing(a answer) {
-	q, listed, recent := a.Question, map[hop]row{}, max(0, len(a.all)-recentWindows)
+	q, listed, recent := a.Question, map[rowName]row{}, max(0, len(a.all)-recentWindows)
 	for i, w := range a.Reply.Windows {
 		if !w.Unwatched && i < len(a.all) {
 			recent = max(0, i+1-recentWindows)
@@ -174,14 +186,14 @@ func (c *checker) checkFailing(a answer) {
 	}
 	var wrong []string
 	for _, got := range a.Reply.Failing {
-		if _, twice := listed[got.hop()]; twice {
+		if _, twice := listed[got.name()]; twice {
 			wrong = append(wrong, describeFailing(got)+" is there twice")
 		}
 		got.Behind = slices.Sorted(slices.Values(got.Behind))
-		listed[got.hop()] = got
+		listed[got.name()] = got
 	}
-	for h, p := range c.pairings(a) {
-		due, failing := p.row(h, a.all, recent)
+	for h, p := range c.pairings(a, recent) {
+		due, failing := p.due(h, a.all, recent)
 		got, shown := listed[h]
 		if !failing {
 			continue
@@ -191,13 +203,13 @@ func (c *checker) checkFailing(a answer) {
 			due.Since = due.LastFailed.Add(-windowLength) // Its spell may be this short, and have hit nobody.
 		case !shown:
 		case got.Since.After(due.Since) && got.Since.Before(got.LastFailed) && p.risesAt(int(got.Since.Sub(a.all[0])/windowLength)),
-			q.To.Sub(due.Since) > exactFor && got.Since.Before(due.Since):
+			q.To.Sub(due.Since) > exactFor && got.Since.Before(due.Since), p.mayBegin(got.Since, due, a.all):
 			due.Since = got.Since
 		}
-		if !c.complete(q, p, &due) {
+		if due.Behind = p.hit(due); !p.asked && len(due.Behind) == 0 {
 			continue
 		}
-		if due.Ongoing && !c.beyondChance(h, a.all[recent:]) {
+		if due.Ongoing && !c.beyondChance(h, p.purpose, a.all[recent:]) {
 			due.Ongoing = false
 			c.counts["failing pairs due that may be chance"]++
 		}
@@ -231,6 +243,7 @@ func (c *checker) checkFailingAgrees(a answer) {
 		hop
 		confirmed bool
 	}
+	atProxy := func(h hop) bool { return c.model.roles[h.callee] == "proxy" } // Such a pair is judged with other flows.
 	r, sums, ongoing := &a.Reply, map[paths]row{}, 0
 	for _, e := range r.Edges {
 		key := paths{e.hop(), e.Confirmed}
@@ -244,21 +257,22 @@ func (c *checker) checkFailingAgrees(a answer) {
 			c.counts["failing pairs unconfirmed"]++
 		}
 		key := paths{got.hop(), got.Confirmed}
-		if got.Front && (c.model.roles[got.Callee] != "proxy" || matches(a.Question.Callee, got.Callee)) {
+		if got.Front && !atProxy(got.hop()) {
 			c.breach("failing-agrees", a.entry, "%s is not at a proxy in front", describeFailing(got))
 		}
-		if due := sums[key]; !got.Front && !c.model.middlebox(got.Caller) && (got.Flows != due.Flows || got.Failed != due.Failed) {
+		summed := slices.ContainsFunc(r.Failing, func(other row) bool {
+			return other.Caller == got.Caller && (slices.Contains(other.Targets, got.Callee) || slices.Contains(got.Targets, other.Callee))
+		})
+		if due := sums[key]; !atProxy(got.hop()) && (!summed || fails(due.Failed, due.Flows)) && !c.model.middlebox(got.Caller) && (got.Flows != due.Flows || got.Failed != due.Failed) {
 			c.breach("failing-agrees", a.entry, "%s, but such edges have %d/%d", describeFailing(got), due.Failed, due.Flows)
 		}
-		sureNow := got.failsNow() && trials{float64(got.RecentFlows), float64(got.RecentFailed)}.beyond(mostUsual)
-		sure := got.Ongoing || trials{float64(got.Flows), float64(got.Failed)}.beyond(mostUsual)
-		if got.Ongoing && !got.failsNow() || sureNow && !got.Ongoing || sure && got.Inconclusive || !got.failsNow() && !fails(got.Failed, got.Flows) {
+		if got.beliesItsCounts(summed) {
 			c.breach("failing-agrees", a.entry, "%s does not follow from its counts", describeFailing(got))
 		}
 		delete(sums, key)
 	}
 	for key, sum := range sums {
-		if fails(sum.Failed, sum.Flows) {
+		if fails(sum.Failed, sum.Flows) && !atProxy(key.hop) {
 			c.breach("failing-agrees", a.entry, "%v has %d/%d, and is not listed", key, sum.Failed, sum.Flows)
 		}
 	}
@@ -268,6 +282,13 @@ func (c *checker) checkFailingAgrees(a answer) {
 }
 
 func describeFailing(r row) string {
-	return fmt.Sprintf("{%s > %s %d/%d, lately %d/%d, ongoing %v, confirmed %v, front %v, %s to %s, behind %v}",
-		r.Caller, r.Callee, r.Failed, r.Flows, r.RecentFailed, r.RecentFlows, r.Ongoing, r.Confirmed, r.Front, stamp(r.Since), stamp(r.LastFailed), r.Behind)
+	return fmt.Sprintf("{%s > %s %d/%d, lately %d/%d, ongoing %v, confirmed %v, front %v %v, %s to %s, behind %v}",
+		r.Caller, r.Callee, r.Failed, r.Flows, r.RecentFailed, r.RecentFlows, r.Ongoing, r.Confirmed, r.Front, r.Targets, stamp(r.Since), stamp(r.LastFailed), r.Behind)
+}
+
+// beliesItsCounts reports whether a verdict is impossible. A row that is summed with others may be worse than its counts.
+func (r row) beliesItsCounts(summed bool) bool {
+	sureNow := r.failsNow() && trials{float64(r.RecentFlows), float64(r.RecentFailed)}.beyond(mostUsual)
+	sure := r.Ongoing || trials{float64(r.Flows), float64(r.Failed)}.beyond(mostUsual)
+	return sureNow && !r.Ongoing || sure && r.Inconclusive || !summed && !r.failsNow() && (r.Ongoing || !fails(r.Failed, r.Flows))
 }

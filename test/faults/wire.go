@@ -89,6 +89,7 @@ type row struct {
 	Since        time.Time `json:"since,omitzero"`
 	LastFailed   time.Time `json:"last_failed,omitzero"`
 	Front        bool      `json:"front,omitempty"`
+	Targets      []string  `json:"targets,omitempty"`
 	Behind       []string  `json:"behind,omitempty"`
 }
 

@@ -39,7 +39,7 @@ func newTarget(passed []Door, end Door, final bool) Target {
 }
 
 // Final reports whether the flows were meant for t's end. Otherwise their window did not show the
-// way on: the port is unknown or has several backends, or the end is a proxy with no single backend.
+// way on: the port is unknown or has several backends, or the end is a middlebox with no single backend.
 func (t Target) Final() bool { return t >= Arrived }
 
 // Unpack returns the parties that t passes, from its path's callee on, and where it ends.
@@ -60,11 +60,10 @@ func (f *Forwarding) target(at Door) Target {
 	for {
 		next, ways := f.onward(at)
 		if ways != 1 {
-			shown := at.Party.Role() == hop.Gateway || at.Party.Role() != hop.Proxy && at.Port != 0
 			if at.Party.Middlebox() {
 				at.Port = 0 // It has no route, and a scan must not give each port a Target.
 			}
-			return newTarget(passed, at, shown && ways == 0)
+			return newTarget(passed, at, at.Port != 0 && ways == 0)
 		}
 		passed, at = append(passed, at), next
 		if slices.ContainsFunc(passed, func(d Door) bool { return d.listener() == at.listener() }) {

@@ -22,27 +22,6 @@ type SampleQuery struct {
 	During map[hop.Key][]Period
 	// Uncounted asks for the witnesses and undirected flows on the hops, in place of their flows.
 	Uncounted bool
-	// FailedOn, unless empty, asks only for a failed flow of each hop to each of these ports, and one to any other.
-	FailedOn []uint16
-}
-
-// A failedWay is a hop, and the place of a flow's port in FailedOn or -1.
-type failedWay struct {
-	hop  hop.Key
-	port int
-}
-
-// isNew reports whether a flow tells something that those before it did not, which seen has.
-func (q *SampleQuery) isNew(seen map[failedWay]bool, k hop.Key, flow *wire.Flow) bool {
-	if len(q.FailedOn) == 0 {
-		return true
-	}
-	way := failedWay{k, slices.Index(q.FailedOn, flow.DstPort)}
-	if !flow.Failed || seen[way] {
-		return false
-	}
-	seen[way] = true
-	return true
 }
 
 // Wants reports whether a search should go on.
@@ -66,14 +45,6 @@ func (q *SampleQuery) matchesRecord(d *decoder, i int, k hop.Key, at hop.Time) b
 	}
 	marks := d.marks[i]
 	return q.Uncounted && marks&wire.MarkTranslated == 0 && (q.Matches(k, at) || marks&wire.MarkUndirected != 0 && q.Matches(k.Reversed(), at))
-}
-
-func (q *SampleQuery) seenIn(found *Samples) map[failedWay]bool {
-	seen := map[failedWay]bool{}
-	for i := range found.Flows {
-		q.isNew(seen, found.Flows[i].Hop, &found.Flows[i].Flow)
-	}
-	return seen
 }
 
 // A Sample is a raw flow and the hop that it belongs to now.
@@ -108,7 +79,6 @@ func (j *Joiner) Search(found *Samples, b Block, q SampleQuery, stop func() bool
 	j.begin()
 	var raw []wire.Flow
 	var failure error
-	seen := q.seenIn(found)
 	err := b.Read(func(batch *wire.Batch, p Period) bool {
 		if hop.Time(batch.Latest) < q.From || hop.Time(batch.Earliest) >= q.To {
 			return true
@@ -126,9 +96,6 @@ func (j *Joiner) Search(found *Samples, b Block, q SampleQuery, stop func() bool
 					raw = j.decoder.columns.AppendFlows(raw)
 				}
 				flow, s := raw[at+i], j.decoder.scope
-				if !q.isNew(seen, hops[i], &flow) {
-					continue
-				}
 				sample := Sample{
 					Flow: flow, Hop: hops[i], Source: string(batch.Source),
 					SrcNetwork: s.networkName(address.IP(flow.Src)), DstNetwork: s.networkName(address.IP(flow.Dst)),

@@ -81,4 +81,6 @@ type RouteSpan struct {
 	Route
 	// Disputed is true if there is no route because two disagree, or a source says that it is not known.
 	Disputed bool
+	// Candidates has, in order, the routes that stand or may stand in a disputed span. A front has all of them.
+	Candidates []Route
 }

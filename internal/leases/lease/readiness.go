@@ -190,20 +190,23 @@ func (t *Table) UnreadySince(service hop.ServiceID, at hop.Time) (since hop.Time
 	return since, ok
 }
 
-// UnreadyIn reports whether a service had no ready workloads at some time in [from, to).
-func (t *Table) UnreadyIn(service hop.ServiceID, from, to hop.Time) bool {
-	times := []hop.Time{from, to - 1}
+// UnreadyIn reports whether a service had no ready workloads at some time in a window, and returns the first
+// later window that may differ.
+func (t *Table) UnreadyIn(service hop.ServiceID, w hop.Window) (unready bool, until hop.Window) {
+	times, change := []hop.Time{w.Start()}, hop.Forever
 	t.mu.RLock()
 	for _, s := range t.readiness.byService[service] {
-		if from < s.Time && s.Time < to {
-			times = append(times, s.Time)
+		if s.Time > w.Start() {
+			if change = min(change, s.Time); s.Time < w.End() {
+				times = append(times, s.Time)
+			}
 		}
 	}
 	t.mu.RUnlock()
 	return slices.ContainsFunc(times, func(at hop.Time) bool {
 		_, unready := t.UnreadySince(service, at)
 		return unready
-	})
+	}), max(w+1, change.Window())
 }
 
 // holdsAt reports whether an acquire holds at a time, or a claim may, as far as memory shows.

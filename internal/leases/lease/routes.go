@@ -65,8 +65,10 @@ type routeTable struct {
 	ports        map[port]*portHistory
 	// byBackend has the ports that any event has routed to each service.
 	byBackend map[hop.ServiceID]map[port]bool
-	// backends has the services that any event has routed each service to.
-	backends map[hop.ServiceID]map[hop.ServiceID]bool
+	// byService has the ports of each service that have a history.
+	byService map[hop.ServiceID][]uint16
+	// patterns has those of its services whose names have a wildcard, or is nil until they are next needed.
+	patterns atomic.Pointer[[]routePattern]
 
 	// The cache is replaced, never changed, so a hit takes no lock. A question may ask for
 	// thousands of windows, and each time that it took Table.mu would hold up a backlog of leases.
@@ -97,7 +99,7 @@ func newRouteTable(records []routeRecord, claims []routeClaim) *routeTable {
 	t := &routeTable{
 		newest:   map[routeClaimName]int{},
 		verdicts: map[routeCopy]hop.Time{}, withdrawn: map[routeCopy]hop.Time{}, firstVerdict: map[routeEvent]hop.Time{},
-		ports: map[port]*portHistory{}, byBackend: map[hop.ServiceID]map[port]bool{}, backends: map[hop.ServiceID]map[hop.ServiceID]bool{},
+		ports: map[port]*portHistory{}, byBackend: map[hop.ServiceID]map[port]bool{}, byService: map[hop.ServiceID][]uint16{},
 	}
 	t.cache.Store(new([]cachedRoutes))
 	for _, r := range records {
@@ -116,17 +118,14 @@ func newRouteTable(records []routeRecord, claims []routeClaim) *routeTable {
 func (t *routeTable) index(r Route) *portHistory {
 	p := newPort(r.Service, r.Port)
 	if t.ports[p] == nil {
-		t.ports[p] = &portHistory{}
+		t.ports[p], t.byService[r.Service] = &portHistory{}, append(t.byService[r.Service], r.Port)
+		t.patterns.Store(nil)
 	}
 	if r.Backend != hop.Unattributed {
 		if t.byBackend[r.Backend] == nil {
 			t.byBackend[r.Backend] = map[port]bool{}
 		}
 		t.byBackend[r.Backend][p] = true
-		if t.backends[r.Service] == nil {
-			t.backends[r.Service] = map[hop.ServiceID]bool{}
-		}
-		t.backends[r.Service][r.Backend] = true
 	}
 	return t.ports[p]
 }
@@ -176,12 +175,12 @@ func (t *routeTable) resolve(p port, from hop.Time) {
 		if state.take(&steps[i]); r.From < from || i+1 < len(steps) && steps[i+1].From == r.From {
 			continue
 		}
-		if n, now := len(spans), state.span(r); n == 0 || spans[n-1].Route != now.Route || spans[n-1].Disputed != now.Disputed {
+		if n, now := len(spans), state.span(r); n == 0 || !spans[n-1].standsAs(&now) {
 			spans = append(spans, now)
 		}
 	}
 	same := 0
-	for same < min(len(old), len(spans)-kept) && old[same] == spans[kept+same] {
+	for same < min(len(old), len(spans)-kept) && old[same].From == spans[kept+same].From && old[same].standsAs(&spans[kept+same]) {
 		same++
 	}
 	t.invalidate(min(spanStart(old, same), spanStart(spans, kept+same)))
@@ -196,6 +195,10 @@ func (h *portHistory) steps(first int) (steps []routeStep) {
 	steps = h.appendClaimSteps(steps)
 	slices.SortStableFunc(steps, func(a, b routeStep) int { return cmp.Compare(a.From, b.From) })
 	return steps
+}
+
+func (s *RouteSpan) standsAs(other *RouteSpan) bool {
+	return s.Route == other.Route && s.Disputed == other.Disputed && slices.Equal(s.Candidates, other.Candidates)
 }
 
 func spanStart(spans []RouteSpan, i int) hop.Time {
@@ -334,17 +337,15 @@ func compareRoutes(a, b Route) int {
 	return cmp.Compare(newPort(a.Service, a.Port), newPort(b.Service, b.Port))
 }
 
-// RouteHistory returns the spans of a middlebox's ports that overlap [from, to), by
+// RouteHistory returns the spans of a service's ports that overlap [from, to), by
 // port and then time.
 func (t *Table) RouteHistory(s hop.ServiceID, from, to hop.Time) []RouteSpan {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	var found []RouteSpan
-	for _, history := range t.routes.ports {
+	for _, number := range t.routes.byService[s] {
+		history := t.routes.ports[newPort(s, number)]
 		for i, span := range history.spans {
-			if span.Service != s {
-				break
-			}
 			if span.From < to && spanStart(history.spans, i+1) > from {
 				found = append(found, span)
 			}

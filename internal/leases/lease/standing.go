@@ -1,6 +1,8 @@
 package lease
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"sort"
 
@@ -119,6 +121,12 @@ func (s *standing) span(r *routeRecord) RouteSpan {
 				span.Route = route
 			}
 		}
+	}
+	if span.Disputed {
+		span.Candidates = slices.DeleteFunc(slices.Collect(maps.Keys(s.routes)), func(r Route) bool { return r.Backend == hop.Unattributed })
+		slices.SortFunc(span.Candidates, func(a, b Route) int {
+			return cmp.Compare(newPort(a.Backend, a.BackendPort), newPort(b.Backend, b.BackendPort))
+		})
 	}
 	return span
 }

@@ -36,7 +36,9 @@ func (s *scenario) wantBackends(want map[int]string) {
 
 func (s *scenario) isFrontOf(backend string, at int) bool {
 	id, _ := s.Service(backend)
-	return len(s.Fronts(id, sec(at), sec(at+1))) > 0
+	return slices.ContainsFunc(s.Routers([]hop.ServiceID{id}), func(front hop.ServiceID) bool {
+		return slices.Contains(s.Backends(front, sec(at), sec(at+1)), id)
+	})
 }
 
 func TestSourcesThatDisagreeGiveNoRoute(t *testing.T) {

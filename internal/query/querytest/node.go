@@ -59,8 +59,10 @@ type Shard struct {
 type Row struct {
 	shard.Edge
 	Late bool
-	// Port, unless zero, is that of a relay from one gateway to another.
+	// Port, unless zero, is the callee's, which is a front unless it is a middlebox.
 	Port uint16
+
+	firstHop hop.Key
 }
 
 // Fail makes some of the row's flows failed ones.
@@ -134,7 +136,26 @@ func (*Node) HoldsShard(int) bool { return true }
 
 // ReadShard implements query.Node.
 func (n *Node) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
-	done(n.Parts[i].read(q), n.Parts[i].Down)
+	s := n.Parts[i]
+	s.Rows = slices.Clone(s.Rows)
+	for i := range s.Rows {
+		n.complete(&s.Rows[i])
+	}
+	done(s.read(q), s.Down)
+}
+
+// complete gives a row the roles of its ends, and a Target that stops at its callee.
+func (n *Node) complete(row *Row) {
+	role := n.Table.MiddleboxRoutes(row.First).Role
+	caller, callee := row.Pair.Caller(), row.Pair.Callee()
+	path := collapse.Path{Callee: callee, Entry: hop.NewParty(callee, role(callee)), Port: row.Port}
+	if row.Port != 0 && !path.Entry.Middlebox() {
+		path.Entry = hop.NewParty(callee, hop.Front)
+	}
+	row.Target, row.firstHop = collapse.Filter{AnyPort: true, Targets: true}.Summed(path).Target, FirstHop(*row)
+	if row.Relay && role(caller) != hop.Plain {
+		row.firstHop = path.Hop(hop.NewParty(caller, role(caller)))
+	}
 }
 
 // Sample implements query.Node.

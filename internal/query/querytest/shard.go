@@ -23,6 +23,9 @@ func (s *Shard) readRows(q shard.Question, graph bool) shard.Part {
 		SetAside: slices.Clone(s.SetAside), Passed: slices.Clone(s.Passed),
 	}
 	rows := slices.Clone(s.Rows)
+	for i := 0; i < len(rows) && !q.Targets && q.Kind != shard.Series; i++ {
+		rows[i].Target = ""
+	}
 	slices.SortStableFunc(rows, func(a, b Row) int { return a.Compare(&b.Edge) })
 	for _, row := range rows {
 		w := row.First
@@ -65,7 +68,7 @@ func (s *Shard) readRows(q shard.Question, graph bool) shard.Part {
 
 // reaches reports whether a row ends at, or passes through, a callee that is asked about.
 func reaches(q shard.Question, row Row) bool {
-	return collapse.Filter{Callee: q.Callee, Callees: q.Callees, Through: true}.MatchesPath(collapse.Path{Callee: row.Pair.Callee(), Via: row.Via})
+	return collapse.Filter{Callee: q.Callee, Callees: q.Callees, Through: !q.Targets}.MatchesPath(collapse.Path{Callee: row.Pair.Callee(), Via: row.Via})
 }
 
 // sight notes a row from the hour before. QuietCallers merges a pair's sightings, and
@@ -109,7 +112,7 @@ func count(p *shard.Part, q shard.Question, row Row) {
 			p.Through = add(p.Through, row.Edge)
 		}
 	case q.Kind == shard.Hops || q.Kind == shard.Sources:
-		p.Hops = append(p.Hops, shard.Hop{Key: FirstHop(row), Via: row.Via, Counts: row.Counts})
+		p.Hops = append(p.Hops, shard.Hop{Key: row.firstHop, Via: row.Via, Counts: row.Counts})
 	case row.Late:
 		p.Late = add(p.Late, row.Edge)
 	case row.Relay:
@@ -124,9 +127,11 @@ func countPoint(p *shard.Part, q shard.Question, row Row) {
 		return
 	}
 	point := int(row.First/q.Step - q.From/q.Step)
-	if at := slices.Index(q.Ways, row.Way()); at >= 0 {
-		sum := &p.PairPoints[(len(q.Pairs)+at)*q.Points()+point]
-		*sum = sum.Plus(row.Count)
+	for at, way := range q.Ways {
+		if way == row.Way() || way == row.Series() {
+			sum := &p.PairPoints[(len(q.Pairs)+at)*q.Points()+point]
+			*sum = sum.Plus(row.Count)
+		}
 	}
 	if row.Relay {
 		return
@@ -140,9 +145,6 @@ func countPoint(p *shard.Part, q shard.Question, row Row) {
 
 // FirstHop returns the hop that starts a row. Middleboxes listen on port 443.
 func FirstHop(row Row) hop.Key {
-	if row.Port != 0 {
-		return hop.NewKey(hop.NewParty(row.Pair.Caller(), hop.Gateway), hop.NewParty(row.Pair.Callee(), hop.Gateway), row.Port)
-	}
 	callee := hop.NewParty(row.Pair.Callee(), hop.Plain)
 	if row.Via.Len() > 0 {
 		callee = hop.NewParty(row.Via.At(0), hop.Gateway)

@@ -92,7 +92,7 @@ func (w *Watch) read(callee string) (*service, error) {
 		finalBefore: live.FinalBefore, unconfirmed: live.Unconfirmed, possible: live.TotalPossible,
 		known: !slices.ContainsFunc(live.Warnings, func(w api.Warning) bool { return w.Code == api.WarnUnknownService }),
 	}
-	s.failing, s.hit = victims(live.Failing)
+	s.failing, s.hit = victims(live)
 	addBetweenCalls(s.failing, live)
 	if !live.SettledBefore.After(beginning) {
 		return s, nil
@@ -160,19 +160,32 @@ func tally(firstSeen map[string]time.Time, settledRelays []api.Relay, live *api.
 	return slices.Collect(maps.Values(callers))
 }
 
+// isOnlyPossible reports whether all that ties a caller to the service is a middlebox that they share.
+func isOnlyPossible(caller string, live *api.EdgesAnswer) bool {
+	return slices.ContainsFunc(live.PossibleCallers, func(c api.PossibleCaller) bool { return c.Caller == caller }) &&
+		!slices.ContainsFunc(live.Edges, func(e api.Edge) bool { return e.Caller == caller }) &&
+		!slices.ContainsFunc(live.QuietCallers, func(c api.QuietCaller) bool { return c.Caller == caller })
+}
+
 // victims keeps up to maxCallers of each kind. A caller's rows are summed, since it may have failed at
 // the service's fronts too, or a pattern may match several callees. A front's row repeats the flows that got through.
-func victims(rows []api.Failing) (failing map[string]api.Failing, hit map[string]string) {
+func victims(live *api.EdgesAnswer) (failing map[string]api.Failing, hit map[string]string) {
 	failing, hit = map[string]api.Failing{}, map[string]string{}
-	for _, f := range rows {
-		if !f.Confirmed || !f.Ongoing {
+	served := map[[2]string]int64{} // By caller and target.
+	for _, f := range live.Failing {
+		if !f.Confirmed || !f.Ongoing || f.Uncertain && isOnlyPossible(f.Caller, live) {
 			continue
 		}
+		good, repeated, targets := f.RecentFlows-f.RecentFailed, int64(0), f.Targets
+		if !f.Front {
+			targets = []string{f.Callee}
+		}
+		for _, target := range targets {
+			pair := [2]string{f.Caller, target}
+			repeated, served[pair] = max(repeated, min(good, served[pair])), max(good, served[pair])
+		}
 		if sum, has := failing[f.Caller]; has {
-			if f.Front || sum.Front {
-				sum.RecentFlows -= min(sum.RecentFlows-sum.RecentFailed, f.RecentFlows-f.RecentFailed)
-			}
-			sum.RecentFlows, sum.RecentFailed = sum.RecentFlows+f.RecentFlows, sum.RecentFailed+f.RecentFailed
+			sum.RecentFlows, sum.RecentFailed = sum.RecentFlows+f.RecentFlows-repeated, sum.RecentFailed+f.RecentFailed
 			failing[f.Caller] = sum
 		} else if len(failing) < maxCallers {
 			failing[f.Caller] = f

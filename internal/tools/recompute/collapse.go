@@ -23,15 +23,22 @@ type collapser struct {
 	start, end time.Time
 	// sent holds, for each proxy, the stops of known services that its own hops go to.
 	sent map[string][]stop
+	// patterns is set only for verdicts.
+	patterns []pattern
 }
 
-func (m *Map) collapse(start time.Time, hops map[wireHop]int64) Window {
-	c := collapser{m, start, start.Add(WindowLength), map[string][]stop{}}
+func (m *Map) collapser(start time.Time, hops map[wireHop]int64) collapser {
+	c := collapser{Map: m, start: start, end: start.Add(WindowLength), sent: map[string][]stop{}}
 	for h := range hops {
 		if h.caller.role == api.RoleProxy && h.callee != nobody && h.kind == counted {
 			c.sent[h.caller.service] = append(c.sent[h.caller.service], stop{h.callee, h.port})
 		}
 	}
+	return c
+}
+
+func (m *Map) collapse(start time.Time, hops map[wireHop]int64) Window {
+	c := m.collapser(start, hops)
 	w := Window{start, NewCounts()}
 	for h, flows := range hops {
 		var failed int64
@@ -57,6 +64,11 @@ func (m *Map) collapse(start time.Time, hops map[wireHop]int64) Window {
 // follow returns the edge that begins with a hop. A loop ends at the first port
 // that is reached twice.
 func (c collapser) follow(h wireHop) Edge {
+	edge, _ := c.followToEnd(h)
+	return edge
+}
+
+func (c collapser) followToEnd(h wireHop) (Edge, stop) {
 	at := stop{h.callee, h.port}
 	var passed []listener
 	var via []string
@@ -70,34 +82,60 @@ func (c collapser) follow(h wireHop) Edge {
 		}
 		passed, via, at = append(passed, listener{at.service, at.port}), append(via, at.service), next
 	}
-	return Edge{h.caller.service, at.service, Via(via...), at.middlebox()}
+	return Edge{h.caller.service, at.service, Via(via...), at.middlebox()}, at
 }
 
-// routed returns where a route leads, if it is the same all through the window.
-func (c collapser) routed(from stop) (stop, bool) {
-	at := listener{from.service, from.port}
+// eachRouting passes on how a port's routes stand at the window's start, and whenever that may change within it.
+func (c collapser) eachRouting(at listener, use func(backends map[listener]bool, agreed bool)) {
 	events, claims := c.routes[at], c.routeClaims[at]
-	backend, instants := routeAt(events, claims, c.start), claims.instants()
+	use(routesAt(events, claims, c.start))
+	instants := claims.instants()
 	for _, e := range events {
 		instants = append(instants, e.from.UnixNano(), nanosOr(e.retired, never))
 	}
 	for _, n := range instants {
-		if t := time.Unix(0, n); t.After(c.start) && t.Before(c.end) && routeAt(events, claims, t) != backend {
-			return stop{}, false
+		if t := time.Unix(0, n); t.After(c.start) && t.Before(c.end) {
+			use(routesAt(events, claims, t))
 		}
 	}
-	return stop{party{backend.service, c.role(backend.service)}, backend.port}, backend.service != ""
 }
 
-// routeAt returns the backend at t, or the zero listener if there is none.
-func routeAt(events []route, claims revisions, t time.Time) listener {
+// backends returns those that a port has all through the window, and whether it only ever has one that is sure.
+func (c collapser) backends(at listener) (lasting []listener, single bool) {
+	routings, counts := 0, map[listener]int{}
+	single = true
+	c.eachRouting(at, func(backends map[listener]bool, agreed bool) {
+		routings, single = routings+1, single && agreed
+		for backend := range backends {
+			counts[backend]++
+		}
+	})
+	maps.DeleteFunc(counts, func(backend listener, n int) bool { return n < routings || backend.service == "" })
+	return slices.Collect(maps.Keys(counts)), single && len(counts) == 1
+}
+
+// routed returns where a route leads, if it is the same all through the window.
+func (c collapser) routed(from stop) (stop, bool) {
+	backends, single := c.backends(listener{from.service, from.port})
+	if !single {
+		return stop{}, false
+	}
+	return c.stopAt(backends[0]), true
+}
+
+func (c collapser) stopAt(backend listener) stop {
+	return stop{party{backend.service, c.role(backend.service)}, backend.port}
+}
+
+// routesAt returns the backends that stand at t, and whether they are one that is sure.
+func routesAt(events []route, claims revisions, t time.Time) (map[listener]bool, bool) {
 	latest := time.Unix(0, claims.latestStart(t.UnixNano()))
 	ownLatest := map[string]time.Time{}
 	counting := slices.DeleteFunc(slices.Clone(events), func(e route) bool { return e.from.After(t) })
 	for _, e := range counting {
 		latest, ownLatest[e.source] = later(latest, e.Time), later(ownLatest[e.source], e.Time)
 	}
-	backends := map[listener]bool{}
+	backends, disputed := map[listener]bool{}, false
 	for _, e := range counting {
 		stands := e.Backend != "" && e.Time.Equal(latest)
 		if e.UntilReleased {
@@ -106,19 +144,14 @@ func routeAt(events []route, claims revisions, t time.Time) listener {
 		if !stands {
 			continue
 		}
-		if e.Backend == "" || slices.ContainsFunc(counting, e.tiesWith) {
-			return listener{}
-		}
+		disputed = disputed || e.Backend == "" || slices.ContainsFunc(counting, e.tiesWith)
 		backends[listener{e.Backend, e.BackendPort}] = true
 	}
 	sure := len(backends) > 0
 	for _, r := range claims.standing(t.UnixNano(), 0, 0) {
 		backends[r.backend], sure = true, sure || r.sure.has(t.UnixNano())
 	}
-	if len(backends) != 1 || !sure {
-		return listener{}
-	}
-	return slices.Collect(maps.Keys(backends))[0]
+	return backends, len(backends) == 1 && sure && !disputed
 }
 
 // tiesWith reports whether o is a removal at e's instant that bears on e.

@@ -59,7 +59,9 @@ func failingNote(f api.Failing) string {
 	if !f.Confirmed {
 		notes = append(notes, labelled(string(api.Unconfirmed), f.Likely))
 	}
-	if f.Front {
+	if f.Uncertain {
+		notes = append(notes, "rejected in front, perhaps of another service")
+	} else if f.Front {
 		notes = append(notes, "rejected in front of the service")
 	}
 	switch named := f.Behind[:min(len(f.Behind), foldedNames)]; {

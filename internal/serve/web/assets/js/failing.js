@@ -114,7 +114,7 @@ function shared(side, answer, figures) {
   /** @param {api.Failing} f */
   const subject = (f) => [
     serviceLink(f[side]), member(side, f, answer), f.relay && relayNote(side, f, answer),
-    f.front && h("span.via", {}, "rejected at ", serviceLink(f.callee)),
+    f.front && h("span.via", {}, "rejected at ", serviceLink(f.callee), f.uncertain && ", perhaps for another service"),
     isTotal(f, side === "caller" ? { callee: route.service } : { caller: route.service }) && h("strong.via.failure", {}, "all of its newest calls"),
     !f.confirmed && h("span.via.doubt", {}, wordFor(f.likely ?? "unconfirmed")),
     f.recent_flows === 0 && !f.inconclusive && h("span.via", { title: "It may have given up, and not recovered." }, "no flows lately"),

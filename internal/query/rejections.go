@@ -1,0 +1,405 @@
+package query
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/shard"
+)
+
+// A call that fails at a front or a proxy is judged among all of its caller's calls that were meant to go
+// the same way, wherever those ended. Invariant: the sum and the verdict depend on the range alone. A
+// question only picks rows. journal/targets-of-rejected-calls.md has the reasons.
+
+// A rejection is what a failure has if it is at a front or a proxy, or is failing together with one that is.
+type rejection struct {
+	// front means that the calls were meant to go on from the callee, by courses. The failure's counts then
+	// include the caller's flows that were served on the same ways.
+	front   bool
+	courses []course
+	// along has all the caller's flows that were meant for among. Together is their sum, which is judged.
+	among    candidate
+	along    []shard.Edge
+	together sum
+	// uncertain is as in api.Failing. Undecided means that it is failing only if the calls were meant for one candidate and not another.
+	uncertain, undecided bool
+	// onward has the courses of each edge behind it, by the edge's Series.
+	onward map[shard.Way][]course
+	// own means that it is of a gateway's own calls.
+	own bool
+}
+
+// targets returns the services that the calls may have been meant for.
+func (r *rejection) targets() (targets []hop.ServiceID) {
+	for _, c := range r.courses {
+		targets = append(targets, c.target)
+	}
+	return slices.Compact(targets)
+}
+
+// findRejections passes on the failures at fronts and proxies that may bear on a question, and those at
+// their targets that are failing only together with them. Edges and relays are the question's own.
+func (e *Engine) findRejections(r *reading, edges, relays []shard.Edge, stopped []*stops, done func([]failure)) {
+	if r.view == nil || r.empty {
+		done(nil)
+		return
+	}
+	a, q := e.newAttemptReader(r), &r.question
+	places, relayers := r.placesOn(edges, relays)
+	a.readUpstream(r.routers(take(a.walked, r.callees())), places, stopped, func() {
+		failed := func(row *shard.Edge) bool {
+			return row.Failed > 0 && (row.Relay || q.AsksCaller(row.Pair.Caller())) && r.mayReject(row.Pair.Callee())
+		}
+		a.findCandidates(failed, func() {
+			a.judge(func(row *attempt) bool {
+				return failed(&row.Edge) && (row.Relay && relayers[row.Pair.Caller()] || slices.ContainsFunc(row.candidates.joined().courses, r.asksAbout))
+			}, done)
+		})
+	})
+}
+
+// placesOn returns the fronts and proxies that are asked about, at which some rows failed, or at which
+// their relays may have. Relayers has the middleboxes that the edges pass.
+func (p *plan) placesOn(edges, relays []shard.Edge) (places []hop.ServiceID, relayers map[hop.ServiceID]bool) {
+	var relayed []hop.ServiceID
+	places, relayers = p.callees(), map[hop.ServiceID]bool{}
+	for _, rows := range [...][]shard.Edge{edges, relays} {
+		for n := range rows {
+			row := &rows[n]
+			if row.Failed > 0 {
+				places = append(places, row.Pair.Callee())
+			}
+			if n > 0 && row.Via == rows[n-1].Via && row.Pair.Callee() == rows[n-1].Pair.Callee() {
+				continue
+			}
+			for i := range row.Via.Len() {
+				relayers[row.Via.At(i)], relayed = true, append(relayed, relayOf(row, i).Callee())
+			}
+		}
+	}
+	for seen := map[hop.ServiceID]bool{}; len(relayed) > 0; {
+		relayed = take(seen, relayed)
+		places = append(places, relayed...)
+		relayed = slices.DeleteFunc(p.routers(relayed), func(s hop.ServiceID) bool { return p.roleOf(s) != hop.Plain })
+	}
+	return slices.DeleteFunc(slices.Compact(places), func(s hop.ServiceID) bool { return !p.mayReject(s) }), relayers
+}
+
+// asksAbout reports whether a course ends at, or passes, a callee that is asked about.
+func (p *plan) asksAbout(c course) bool {
+	return p.question.AsksCallee(c.target) || p.passesCallee(c.via) || p.passesCallee(c.fronts)
+}
+
+// judge passes on the failures among some attempts, once it has read all that they are judged with.
+func (a *attemptReader) judge(picked func(*attempt) bool, done func([]failure)) {
+	var edges, relays []course
+	callers, relayers, wanted := map[hop.ServiceID]bool{}, []hop.ServiceID{}, map[rowKey]bool{}
+	for i := range a.attempts {
+		row := &a.attempts[i]
+		if !picked(row) {
+			continue
+		}
+		callers[row.Pair.Caller()], wanted[row.key()] = true, true
+		switch courses := row.candidates.joined().courses; {
+		case row.Relay:
+			relays, relayers = append(relays, courses...), append(relayers, row.Pair.Caller())
+		case !row.arrived():
+			edges = append(edges, courses...)
+		}
+	}
+	if len(wanted) == 0 {
+		done(nil)
+		return
+	}
+	relaying := collapse.NewGroup(append(relayers, hop.Unattributed)...)
+	a.readAlong(edges, relays, func() {
+		a.findCandidates(func(row *shard.Edge) bool {
+			_, relayed := relaying.FirstIn(row.Via)
+			return relayed || callers[row.Pair.Caller()]
+		}, func() {
+			found := a.index().failures(wanted)
+			a.dateBehind(a.r, found, func() { done(found) })
+		})
+	})
+}
+
+// A rowKey names the attempts that make one row of failures, or two if only some are confirmed.
+type rowKey struct {
+	pair       shard.Pair
+	relay      bool
+	candidates string // Empty if they arrived, by whatever way.
+}
+
+func (a *attempt) key() rowKey {
+	if a.arrived() {
+		return rowKey{pair: a.Pair, relay: a.Relay}
+	}
+	var text []byte
+	for _, c := range a.candidates {
+		text = fmt.Append(text, c.ways(), c.unrouted, c.uncertain)
+	}
+	return rowKey{a.Pair, a.Relay, string(text)}
+}
+
+// An attemptIndex finds the attempts that have candidates, by the ways that they may have been meant to go.
+type attemptIndex struct {
+	*attemptReader
+	// A way in byWay has all its middleboxes, also for a relay. The same in carried is the rest of an edge's way.
+	byWay, carried map[shard.Way][]*attempt
+}
+
+// index also confirms the attempts whose caller is known at a target. Their own way may be new, since calls end there only when they fail.
+func (a *attemptReader) index() attemptIndex {
+	x := attemptIndex{a, map[shard.Way][]*attempt{}, map[shard.Way][]*attempt{}}
+	for i := range a.attempts {
+		row := &a.attempts[i]
+		all := row.candidates.joined()
+		row.Confirmed = a.confirmed[row.Way()] || a.isKnownAt(&row.Edge, all)
+		for _, c := range all.ways() {
+			way := c.wholeWay(&row.Edge)
+			x.byWay[way] = append(x.byWay[way], row)
+			for n := range row.Via.Len() {
+				rest := shard.Way{Pair: shard.NewPair(c.via.At(n), c.target), Via: c.via.From(n + 1), Relay: true}
+				x.carried[rest] = append(x.carried[rest], row)
+			}
+		}
+	}
+	return x
+}
+
+func (c course) wholeWay(row *shard.Edge) shard.Way {
+	return shard.Way{Pair: shard.NewPair(row.Pair.Caller(), c.target), Via: c.via, Relay: row.Relay}
+}
+
+// failures returns those of the wanted rows, and then those beside them.
+func (x attemptIndex) failures(wanted map[rowKey]bool) (found []failure) {
+	var keys []rowKey
+	// The candidates of one row differ only in their fronts. Failed has those of all its failures.
+	rows, sought, failed := map[rowKey][]shard.Edge{}, map[rowKey]candidates{}, map[rowKey]candidates{}
+	for i := range x.attempts {
+		if row := &x.attempts[i]; row.candidates != nil {
+			if key := row.key(); wanted[key] {
+				if rows[key] == nil {
+					keys, sought[key] = append(keys, key), row.candidates
+				}
+				if rows[key] = append(rows[key], row.Edge); row.Failed > 0 {
+					failed[key] = failed[key].with(row.candidates)
+				}
+			}
+		}
+	}
+	var beside []failure
+	for _, key := range keys {
+		for _, confirmed := range [...]bool{true, false} {
+			f := sumFailure(rows[key], confirmed)
+			f.among = failed[key].joined()
+			if key.candidates != "" && f.Failed > 0 {
+				f.courses = f.among.courses
+				beside = append(beside, x.sum(&f, sought[key])...)
+			}
+			if f.listed() {
+				found = append(found, f)
+			}
+		}
+	}
+	found = withBeside(found, beside)
+	for i := range found {
+		x.findCarried(&found[i])
+	}
+	return found
+}
+
+// A sum counts some calls in the range, and in its recent windows.
+type sum struct{ all, recent hop.Count }
+
+// along returns a caller's flows that were meant for a candidate. If that has several targets, the
+// failures of calls that were meant for only some of them say nothing of the others, and are left out.
+func (x attemptIndex) along(of *shard.Edge, c candidate) (rows []shard.Edge) {
+	within := func(inner, outer candidate) bool {
+		return !slices.ContainsFunc(inner.courses, func(c course) bool { return !slices.ContainsFunc(outer.courses, c.sameWay) })
+	}
+	seen := map[*attempt]bool{}
+	for _, way := range c.courses {
+		for _, row := range x.byWay[way.wholeWay(of)] {
+			if seen[row] || row.Confirmed != of.Confirmed || !slices.ContainsFunc(row.candidates, func(d candidate) bool { return within(d, c) }) {
+				continue
+			}
+			if seen[row], rows = true, append(rows, row.Edge); !within(c, row.candidates.joined()) {
+				rows[len(rows)-1].Counts = served(row.Counts)
+			}
+		}
+	}
+	return rows
+}
+
+// served returns c without its failed flows.
+func served(c shard.Counts) shard.Counts {
+	c.Count, c.Recent = hop.Count{Flows: c.Flows - c.Failed}, hop.Count{Flows: c.Recent.Flows - c.Recent.Failed}
+	c.FirstFailed, c.LastFailed, c.Windows[1] = 0, 0, 0
+	return c
+}
+
+func sumRows(rows []shard.Edge) (c shard.Counts) {
+	for i := range rows {
+		c.Add(rows[i].Counts)
+	}
+	return c
+}
+
+// sum gives a failure at a front or a proxy its targets, and the sum by which it is judged. It returns the
+// failures at the targets that are part of that sum.
+//
+// With several candidates, the row is listed for each that would be failing if all the failures were its
+// own. It is judged among the calls to all of them, unless it outnumbers those that got through to one.
+func (x attemptIndex) sum(f *failure, all candidates) (beside []failure) {
+	routed := slices.DeleteFunc(slices.Clone(all), func(c candidate) bool { return c.unrouted })
+	var listed candidates
+	f.front, f.among = true, routed.joined()
+	f.uncertain = f.among.uncertain || len(routed) > 1
+	least := sumRows(x.along(&f.Edge, f.among)).Recent.Flows
+	for _, c := range all {
+		sum := sumRows(x.along(&f.Edge, c))
+		if !isListed(sum.Count, sum.Recent) {
+			continue
+		}
+		listed = append(listed, c)
+		decides := x.isKnownAt(&f.Edge, c) && 2*sum.Recent.Failed > sum.Recent.Flows
+		if c.unrouted { // Only calls that got through show the front to have ports of its own.
+			decides = sum.Failed < sum.Flows && isOngoing(sum.Recent)
+		}
+		if decides && sum.Recent.Flows < least || len(routed) == 0 {
+			f.among, least = c, sum.Recent.Flows
+		}
+	}
+	if len(listed) == 0 {
+		*f = failure{}
+		return nil
+	}
+	shown := listed.joined().courses
+	f.courses = slices.DeleteFunc(f.courses, func(c course) bool { return !slices.ContainsFunc(shown, c.sameWay) })
+	f.along = x.along(&f.Edge, f.among)
+	total := sumRows(f.along)
+	f.together = sum{total.Count, total.Recent}
+	f.undecided = !isListed(total.Count, total.Recent)
+	f.uncertain = f.uncertain || f.undecided || f.among.unrouted
+	f.Flows, f.Recent.Flows = f.Failed, f.Recent.Failed
+	f.Add(served(total))
+	for _, c := range f.among.courses {
+		ways := slices.DeleteFunc(slices.Clone(f.along), func(row shard.Edge) bool { return row.Way() != c.wholeWay(&row) })
+		if sumRows(ways).Failed > 0 && !f.uncertain {
+			g := sumFailure(ways, f.Confirmed)
+			if g.among, g.along, g.together = f.among, f.along, f.together; isFailing(f.Count) {
+				g.together.all = hop.Count{} // Strays at the target had no part in an earlier outage at its front.
+			}
+			if isFailing(g.together.all) || g.Recent.Failed > 0 && isOngoing(g.together.recent) {
+				beside = append(beside, g)
+			}
+		}
+	}
+	return beside
+}
+
+// withBeside adds the failures at targets that are failing together with rejections. A pair keeps one row.
+func withBeside(found, beside []failure) []failure {
+	rows := map[subject]int{}
+	for i := 0; i < len(found) && len(beside) > 0; i++ {
+		if !found[i].front {
+			rows[subjectOf(&found[i].Edge)] = i
+		}
+	}
+	for _, f := range beside {
+		switch i, has := rows[subjectOf(&f.Edge)]; {
+		case f.front:
+			found = append(found, f)
+		case !has && f.listed():
+			rows[subjectOf(&f.Edge)], found = len(found), append(found, f)
+		case has && isOngoing(f.recent()) && f.recent().Failed > found[i].recent().Failed:
+			g := &found[i]
+			g.among, g.along, g.together, g.dated = f.among, f.along, f.together, false
+			g.behind = append(g.behind, f.behind...)
+		}
+	}
+	return found
+}
+
+// findCarried gives a failure of relays the edges that were meant to go on by them.
+func (x attemptIndex) findCarried(f *failure) {
+	if !f.Relay {
+		return
+	}
+	courses := f.courses
+	if !f.front {
+		courses = []course{{target: f.Pair.Callee()}}
+	}
+	f.own, f.onward = x.r.roleOf(f.Pair.Caller()) == hop.Gateway, map[shard.Way][]course{}
+	seen := map[*attempt]bool{}
+	for _, c := range courses {
+		for _, edge := range x.carried[c.wholeWay(&f.Edge)] {
+			if f.own = false; edge.Confirmed || !f.Confirmed {
+				if f.onward[edge.Series()] = append(f.onward[edge.Series()], c); !seen[edge] {
+					seen[edge], f.behind = true, append(f.behind, edge.Edge)
+				}
+			}
+		}
+	}
+}
+
+// sumRejections adds to sums those of some rejections, and of their peers, in the windows [from, to).
+func (e *Engine) sumRejections(r *reading, from, to hop.Window, found []*failure, sums map[subject]shard.Counts, done func()) {
+	if len(found) == 0 {
+		done()
+		return
+	}
+	during := &reading{plan: r.plan, asOf: r.asOf}
+	during.question.From, during.question.To = from, to
+	a, courses := e.newAttemptReader(during), map[bool][]course{}
+	for _, f := range found {
+		courses[f.Relay] = append(courses[f.Relay], f.among.courses...)
+	}
+	a.readAlong(courses[false], courses[true], func() {
+		a.findCandidates(func(*shard.Edge) bool { return true }, func() {
+			r.include(during.asOf, during.missing)
+			x := a.index()
+			for _, f := range found {
+				of, _ := f.judged()
+				sums[of] = sumRows(x.along(&f.Edge, f.among))
+			}
+			var meant []shard.Edge
+			for _, row := range a.attempts {
+				for _, c := range slices.CompactFunc(row.candidates.joined().courses, func(c, d course) bool { return c.target == d.target }) {
+					row.Pair, row.Via = shard.NewPair(row.Pair.Caller(), c.target), c.via
+					meant = append(meant, row.Edge)
+				}
+			}
+			for s, sum := range sumsOf(meant, endsOfFailures(found).callees) {
+				if s.pair.Caller() == shard.Any {
+					s.ways = everyWay
+					sums[s] = sum
+				}
+			}
+			done()
+		})
+	})
+}
+
+// pick returns the rejections that the question is about, each with only such edges behind it.
+func (p *plan) pick(found []failure) (picked []failure) {
+	q := &p.question
+	for _, f := range found {
+		asked := q.AsksCaller(f.Pair.Caller())
+		f.behind = slices.DeleteFunc(f.behind, func(e shard.Edge) bool {
+			return !asked && !q.AsksCaller(e.Pair.Caller()) || !p.reaches(&e) && !slices.ContainsFunc(f.onward[e.Series()], p.asksAbout)
+		})
+		if len(f.behind) > 0 || asked && (slices.ContainsFunc(f.courses, p.asksAbout) || slices.ContainsFunc(f.ways, func(e shard.Edge) bool { return p.reaches(&e) })) {
+			picked = append(picked, f)
+		}
+	}
+	return picked
+}
+
+// reaches reports whether an edge ends at, or passes through, a service asked about.
+func (p *plan) reaches(e *shard.Edge) bool {
+	return p.question.AsksCallee(e.Pair.Callee()) || p.passesCallee(e.Via)
+}

@@ -1,0 +1,322 @@
+package query
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+// A collapse.Target goes only as far as its own window shows one way. This file lists the candidates
+// beyond that, window by window, and never picks among them.
+
+// A course is the whole way that a call would take if it got through.
+type course struct {
+	via    collapse.Via // The middleboxes, as the call's edge would have them.
+	fronts collapse.Via // No edge shows these.
+	target hop.ServiceID
+}
+
+func (c course) compare(d course) int {
+	return cmp.Or(cmp.Compare(c.target, d.target), cmp.Compare(c.via, d.via), cmp.Compare(c.fronts, d.fronts))
+}
+
+// sameWay reports whether calls that get through by the two courses look the same.
+func (c course) sameWay(d course) bool { return c.target == d.target && c.via == d.via }
+
+// A candidate is the sorted courses that share the calls to one port.
+type candidate struct {
+	courses []course
+	// unrouted means that it stands for a front's ports that have no route, since the port is unknown.
+	unrouted bool
+	// uncertain means that nothing shows the calls to need all of the courses.
+	uncertain bool
+}
+
+func (c candidate) equal(d candidate) bool {
+	return c.unrouted == d.unrouted && c.uncertain == d.uncertain && slices.Equal(c.courses, d.courses)
+}
+
+// ways returns the different courses, without their fronts.
+func (c candidate) ways() []course {
+	ways := slices.Clone(c.courses)
+	for i := range ways {
+		ways[i].fronts = ""
+	}
+	return slices.Compact(ways)
+}
+
+// candidates are where some calls may have been meant for. Each call was meant for one of them.
+type candidates []candidate
+
+func arrivedAt(s hop.ServiceID) candidates { return candidates{{courses: []course{{target: s}}}} }
+
+// with returns the candidates of both lists.
+func (all candidates) with(more candidates) candidates {
+	for _, c := range more {
+		if !slices.ContainsFunc(all, c.equal) {
+			all = append(slices.Clip(all), c)
+		}
+	}
+	return all
+}
+
+// after returns the candidates of calls that first pass some middleboxes and fronts.
+func (all candidates) after(via collapse.Via, passed ...hop.Party) candidates {
+	var fronts collapse.Via
+	for _, p := range passed {
+		if p.Middlebox() {
+			via += collapse.NewVia(p.Service())
+		} else {
+			fronts += collapse.NewVia(p.Service())
+		}
+	}
+	all = slices.Clone(all)
+	for i := range all {
+		all[i].courses = slices.Clone(all[i].courses)
+		for j, c := range all[i].courses {
+			all[i].courses[j] = course{via + c.via, fronts + c.fronts, c.target}
+		}
+	}
+	return all
+}
+
+// doubted marks all as uncertain, in place, if there is a reason to.
+func (all candidates) doubted(reason bool) candidates {
+	for i := range all {
+		all[i].uncertain = all[i].uncertain || reason
+	}
+	return all
+}
+
+// joined returns one candidate that has all the courses.
+func (all candidates) joined() (one candidate) {
+	for _, c := range all {
+		one.courses, one.uncertain = append(one.courses, c.courses...), one.uncertain || c.uncertain
+	}
+	slices.SortFunc(one.courses, course.compare)
+	one.courses = slices.Compact(one.courses)
+	return one
+}
+
+// A stretch is the windows [from, to).
+type stretch struct{ from, to hop.Window }
+
+// A relaying says where a proxy's latest hops went, from a window on.
+type relaying struct {
+	from  hop.Window
+	doors []collapse.Door
+}
+
+// A targetFinder finds candidates in the range of one plan.
+type targetFinder struct {
+	*plan
+	// proxies has the relayings that have been read, in order. Unread lists the other proxies that were
+	// met, and no result is whole while it has any.
+	proxies map[hop.ServiceID][]relaying
+	unread  []hop.ServiceID
+	periods map[collapse.Door][]targetPeriod
+}
+
+// A targetPeriod is a stretch in which a door's candidates stay the same.
+type targetPeriod struct {
+	stretch
+	candidates
+}
+
+// periodsOf cuts the range wherever a door's candidates change. An hour that is kept only whole has the
+// candidates of all its windows, and so has the oldest period if there would be over maxPieces.
+func (t *targetFinder) periodsOf(at collapse.Door) []targetPeriod {
+	periods, known := t.periods[at]
+	if known {
+		return periods
+	}
+	retention := shard.RetentionOf(t.view)
+	for w := t.question.From; w < t.question.To; {
+		s := stretch{w, t.question.To}
+		found := t.beyond(at, &s, nil)
+		first, end := retention.Cover(w.Start(), w.End())
+		if first < w {
+			last := &periods[len(periods)-1]
+			found, last.to, s.to = last.with(found), first, min(s.to, end)
+			periods = slices.DeleteFunc(periods, func(p targetPeriod) bool { return p.from >= p.to })
+		}
+		if last := len(periods) - 1; last >= 0 && slices.EqualFunc(periods[last].candidates, found, candidate.equal) {
+			periods[last].to = s.to
+		} else if periods = append(periods, targetPeriod{stretch{first, s.to}, found}); len(periods) > maxPieces {
+			periods[1].from, periods[1].candidates = periods[0].from, periods[0].with(periods[1].candidates)
+			periods = periods[1:]
+		}
+		w = s.to
+	}
+	t.periods[at] = periods
+	return periods
+}
+
+// maxOnward is how many fronts and middleboxes are followed beyond a stored target.
+const maxOnward = 8
+
+// beyond returns the candidates of the calls to a door in the first window of s, and shortens s to the
+// windows that must have the same. A way that comes back to a port which it has passed has none.
+func (t *targetFinder) beyond(at collapse.Door, s *stretch, passed []collapse.Door) (found candidates) {
+	service := at.Party.Service()
+	if len(passed) > maxOnward || slices.ContainsFunc(passed, func(d collapse.Door) bool { return d.Party.Service() == service && d.Port == at.Port }) {
+		return nil
+	}
+	middleboxes := t.table.MiddleboxRoutes(s.from)
+	doorOf := func(r lease.Route) collapse.Door {
+		return collapse.Door{Party: hop.NewParty(r.Backend, middleboxes.Role(r.Backend)), Port: r.BackendPort}
+	}
+	share := func(doors ...collapse.Door) (all candidates) {
+		sure := true
+		for _, next := range doors {
+			more := t.beyond(next, s, append(slices.Clip(passed), at))
+			all, sure = all.with(more.after("", at.Party)), sure && len(more) <= 1
+		}
+		if sure && len(all) > 1 {
+			all = candidates{all.joined()}
+		}
+		return all
+	}
+	routes, until := t.table.RoutesIn(service, at.Port, s.from)
+	s.to = min(s.to, until)
+	if at.Party.Middlebox() {
+		if route, routed := middleboxes.Of(service, at.Port); routed {
+			return share(doorOf(route))
+		}
+		if doors := t.lastRelays(service, s); len(doors) > 0 {
+			found = share(doors...)
+			return found.doubted(len(doors) > 1 && len(found.joined().ways()) > 1)
+		}
+	}
+	if middleboxes.Role(service) != hop.Plain {
+		return arrivedAt(service)
+	}
+	routed := false
+	for len(routes) > 0 {
+		var doors []collapse.Door
+		// Any of hundreds of backends has a port on every machine. A machine rejects calls only for one that is not ready.
+		machine := at.Port == 0 && routes[0].Service != service
+		for port := routes[0].Port; len(routes) > 0 && routes[0].Port == port; routes = routes[1:] {
+			if !machine || t.unready(routes[0].Backend, s) {
+				doors, routed = append(doors, doorOf(routes[0])), true
+			}
+		}
+		found = found.with(share(doors...).doubted(machine))
+	}
+	switch {
+	case !routed:
+		return arrivedAt(service)
+	case at.Port == 0:
+		return append(found, candidate{courses: []course{{target: service}}, unrouted: true})
+	}
+	return found
+}
+
+// unready reports whether a backend had no ready workloads in the first window of s, and shortens s as beyond does.
+func (t *targetFinder) unready(backend hop.ServiceID, s *stretch) bool {
+	unready, until := t.table.UnreadyIn(backend, s.from)
+	s.to = min(s.to, until)
+	return unready
+}
+
+// lastRelays returns where a proxy's hops went in the latest window that had any, up to the first of s.
+// It shortens s as beyond does.
+func (t *targetFinder) lastRelays(proxy hop.ServiceID, s *stretch) []collapse.Door {
+	if !t.table.HasBeenProxy(proxy) { // As a route's backend, one that has had both roles is called a gateway.
+		return nil
+	}
+	all, read := t.proxies[proxy]
+	if !read {
+		t.unread = append(t.unread, proxy)
+	}
+	next := sort.Search(len(all), func(i int) bool { return all[i].from > s.from })
+	if next < len(all) {
+		s.to = min(s.to, all[next].from)
+	}
+	if next == 0 {
+		return nil
+	}
+	return all[next-1].doors
+}
+
+// readProxies reads the hops of the unread proxies: those of the hour before, and those of the range in
+// pieces that show single windows. Beyond maxPieces, a hop counts from its first window to its last.
+func (e *Engine) readProxies(r *reading, t *targetFinder, done func()) {
+	q, p := &r.question, r.between(ends{callers: t.unread})
+	p.question.Kind, p.question.From = shard.Hops, p.back(q.From, shard.LookBack)
+	to := min(q.To, r.now.Window()+1)
+	exact := min(to, max(q.From, to-maxPieces*hop.WindowSetSpan, shard.RetentionOf(r.view).Fine))
+	plans := []plan{p.during(stretch{p.question.From, exact})}
+	for w := exact; w < to; w += hop.WindowSetSpan {
+		plans = append(plans, p.during(stretch{w, w + hop.WindowSetSpan}))
+	}
+	e.readEach(r, plans, func(pieces []*reading) {
+		seen := map[hop.ServiceID][]hopStretch{}
+		for i, piece := range pieces {
+			for _, h := range piece.hops() {
+				if proxy := h.Key.Caller().Service(); h.Key.Evidence() && h.Key.Callee().Service() != hop.Unattributed {
+					seen[proxy] = appendStretches(seen[proxy], &h, i > 0)
+				}
+			}
+		}
+		for _, proxy := range t.unread {
+			t.proxies[proxy] = relayingsOf(seen[proxy], q.Settled)
+		}
+		t.unread = nil
+		clear(t.periods)
+		done()
+	})
+}
+
+// A hopStretch is some windows that had a hop.
+type hopStretch struct {
+	key hop.Key
+	stretch
+}
+
+func appendStretches(dst []hopStretch, h *shard.Hop, byWindow bool) []hopStretch {
+	if !byWindow {
+		return append(dst, hopStretch{h.Key, stretch{h.First, h.Last + 1}})
+	}
+	for w := h.First; w <= h.Last; w++ {
+		if h.Windows[0].From(w)&1 != 0 {
+			dst = append(dst, hopStretch{h.Key, stretch{w, w + 1}})
+		}
+	}
+	return dst
+}
+
+// relayingsOf returns those of one proxy. As in following, a hop that no settled window has may be a
+// ghost, and is set aside if the proxy has others.
+func relayingsOf(seen []hopStretch, settled hop.Window) (all []relaying) {
+	usual, changes := map[hop.Key]bool{}, map[hop.Window][]hopStretch{}
+	for _, h := range seen {
+		if h.from < settled {
+			usual[h.key] = true
+		}
+	}
+	for _, h := range seen {
+		if usual[h.key] || len(usual) == 0 {
+			changes[h.from], changes[h.to] = append(changes[h.from], h), append(changes[h.to], h)
+		}
+	}
+	until := map[hop.Key]hop.Window{}
+	for _, w := range slices.Sorted(maps.Keys(changes)) {
+		for _, h := range changes[w] {
+			until[h.key] = max(until[h.key], h.to)
+		}
+		if maps.DeleteFunc(until, func(_ hop.Key, to hop.Window) bool { return to <= w }); len(until) == 0 {
+			continue
+		}
+		if doors := collapse.Destinations(slices.Sorted(maps.Keys(until))); len(all) == 0 || !slices.Equal(doors, all[len(all)-1].doors) {
+			all = append(all, relaying{w, doors})
+		}
+	}
+	return all
+}
