@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -121,15 +120,6 @@ func (r *FlowRequest) Check() *Error {
 func (r *LeaseRequest) Check() *Error {
 	if r.Records() > MaxEvents {
 		return Errorf(CodeTooLarge, "%d events and claims in one request; the limit is %d", r.Records(), MaxEvents)
-	}
-	if n := len(r.AskVacant) + len(r.AskRanges); n > MaxEvents {
-		return Errorf(CodeTooLarge, "%d addresses in ask_vacant and ask_ranges; the limit is %d", n, MaxEvents)
-	}
-	if slices.ContainsFunc(r.AskRanges, func(p netip.Prefix) bool { return !p.IsValid() || p != p.Masked() }) {
-		return Errorf(CodeInvalid, "ask_ranges has an item that is not a range")
-	}
-	if slices.ContainsFunc(r.AskVacant, func(ip netip.Addr) bool { return !ip.IsValid() || ip.Zone() != "" }) {
-		return Errorf(CodeInvalid, "ask_vacant has an item that is not an IP")
 	}
 	err := cmp.Or(CheckName("source", r.Source), checkOptionalTime("now", r.Now),
 		checkOptionalTime("complete_before", r.CompleteBefore), checkOptionalTime("clock", r.Clock),

@@ -199,7 +199,6 @@ func (n *Node) submitLeases(req api.LeaseRequest, done func(api.LeaseResponse, *
 		}
 		if answer, ok := m.AnswerRepeat(&req); ok && req.Check() == nil {
 			answer.ClusterID = id
-			answer.Vacant, answer.Rivals = m.Asked(&req)
 			done(answer, nil)
 			return
 		}
@@ -209,18 +208,13 @@ func (n *Node) submitLeases(req api.LeaseRequest, done func(api.LeaseResponse, *
 		done(api.LeaseResponse{}, refusal)
 		return
 	}
-	var vacant []api.Vacancy
-	var rivals []api.Event
-	if m := n.control.Load(); m != nil {
-		vacant, rivals = m.Asked(&req)
-	}
 	n.submit(controlGroup, entry, func(result []byte, refusal *api.Error) {
 		if refusal != nil {
 			done(api.LeaseResponse{}, refusal)
 			return
 		}
 		answer, refusal := control.DecodeLeaseResult(result)
-		answer.ClusterID, answer.Vacant, answer.Rivals = id, vacant, rivals
+		answer.ClusterID = id
 		done(answer, refusal)
 	})
 }

@@ -74,6 +74,8 @@ func (c *core) awaitListings(now hop.Time) {
 		}
 	}
 	if awaited := c.staleSources(); len(awaited) > 0 {
-		c.Listed = c.table.NewListing(awaited)
+		if c.Listed = c.table.NewListing(); c.beforeClaims() {
+			c.table.GuessStaleRoutes(c.Listed, awaited)
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
@@ -38,6 +39,17 @@ func (s *scenario) backUp(final int) *bytes.Buffer {
 func (s *scenario) restoreAt(final, now int) *scenario {
 	s.Helper()
 	s = s.startFrom(s.backUp(final), now)
+	s.run(2)
+	return s
+}
+
+// restoreAsBefore is restoreAt by release 0.4.1, which is then upgraded.
+func (s *scenario) restoreAsBefore(final, now int) *scenario {
+	s.Helper()
+	s = s.startFrom(s.backUp(final), now)
+	s.Rules = 5
+	first := tick{Clock: sec(now), Logs: 3, Founding: 3, AwaitListings: true}
+	s.commit(codec.Append(nil, entry{Rules: 5, Tick: &tickEntry{Tick: first, Shards: shardCounts{Founding: 2}}}))
 	s.run(2)
 	return s
 }

@@ -84,6 +84,7 @@ func (c *core) followEpoch(s *leaseSource, r *leaseRequest, newest hop.Time) {
 		runs := append(slices.Clone(e.Runs[max(0, len(e.Runs)+1-keptRuns):]), r.Run)
 		*e = sourceEpoch{Number: max(e.Number+1, uint64(time.Duration(r.Arrived).Microseconds())), Open: true, Runs: runs, Listed: lease.Listing{}}
 	}
+	c.vouch(&r.Batch)
 	if e.Revision = r.Revision; e.Listed != nil {
 		c.table.List(c.Listed, &r.Batch)
 		c.table.ListClaims(e.Listed, &r.Batch)

@@ -46,6 +46,9 @@ func (c *core) doubt(s *leaseSource) {
 		s.Declare(c.Uptime)
 	}
 	c.Listed = c.table.Doubt(c.Listed, s.Name, c.staleSources(), c.vouchers())
+	if c.beforeClaims() {
+		c.table.DoubtSourcelessRoutes(c.Listed, s.Name)
+	}
 	if !s.stale() {
 		s.BackedUpAt = max(s.reached(), 1)
 	}

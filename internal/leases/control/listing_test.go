@@ -185,3 +185,20 @@ func TestRetiringAnImportedSourceLeavesItsHistoryUnmarked(t *testing.T) {
 	s.wantHolders(900, "", "db")
 	s.wantNotices()
 }
+
+func TestAListingEndsNoRouteThatNamesNoSourceUntilItIsClaimed(t *testing.T) {
+	s := newScenario(t)
+	sourceless, _ := s.table.PrepareRequest(&api.LeaseRequest{Events: []api.Event{doorRoute(1, "checkout"), leased(100, 1, "db")}})
+	if _, refusal := s.table.Apply(s.Position, sourceless, 0); refusal != nil {
+		t.Fatal(refusal)
+	}
+	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{door()}})
+	s.send(api.LeaseRequest{Source: "sched", Relist: true})
+	s.list("sched", door())
+	s.wantBackends(1500, "checkout")
+	s.listClaims("sched", 1000, claimed(100, 1, "db"), api.Claim{Service: "door", Port: 1, Backend: "checkout", Sure: api.Period{From: at(100)}})
+	s.wantBackends(1500, "checkout")
+	s.listClaims("sched", 1000)
+	s.wantBackends(1500)
+	s.wantHolders(1500, "", "")
+}

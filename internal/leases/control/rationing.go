@@ -193,8 +193,6 @@ type leaseMarks struct {
 	epoch uint64
 	// mustList says that only its listing can change how it stands.
 	mustList bool
-	// releaseOnRetire is the source's.
-	releaseOnRetire bool
 }
 
 func (m leaseMarks) isRival(req *api.LeaseRequest) bool {
@@ -208,7 +206,7 @@ func (c *core) describeMarks() []leaseMarks {
 		later := s.Source
 		later.Infer(hop.Forever, c.Settings.Slack)
 		marks[i] = leaseMarks{retiredAt: s.RetiredAt, restoredAt: c.listingDue(s), reach: later.Progress, mustList: s.stale() && !s.Unlisted}
-		marks[i].releaseOnRetire, marks[i].epoch = s.ReleaseOnRetire, s.Epoch.current()
+		marks[i].epoch = s.Epoch.current()
 		if s.Order.EndsAt != 0 && !s.stale() {
 			marks[i].reach = hop.Forever
 		}

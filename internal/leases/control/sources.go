@@ -149,6 +149,16 @@ func (c *core) retire(name string) *api.Error {
 	return nil
 }
 
+// releasedSources returns those whose retirement has taken back all their leases.
+func (c *core) releasedSources() (names []string) {
+	for i := range c.Sources {
+		if s := &c.Sources[i]; s.ReleaseOnRetire && s.State == api.SourceRetired {
+			names = append(names, s.Name)
+		}
+	}
+	return names
+}
+
 // leases applies a request. Its events go in before its progress counts, so that they
 // are never too late by its own statement.
 func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Reading)) *result {
@@ -212,7 +222,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 		}
 		readClock(s, reading)
 	}
-	return &result{TooLate: outcome.TooLate}
+	return &result{TooLate: outcome.TooLate, TooLateClaims: outcome.TooLateClaims}
 }
 
 // checkInstance refuses a second sender under one name, whose progress would vouch for the

@@ -32,15 +32,14 @@ type unvouched struct {
 	// Spells is shared with views.
 	Spells   []Unvouched   `cbor:",omitempty"`
 	ReviewAt time.Duration `cbor:",omitempty"`
-	// Deferred says that the backup had only imports, and that no other source has come since.
+	// Deferred says that release 0.4.1 restored a backup that had only imports. It trusted those until another source came.
 	Deferred bool `cbor:",omitempty"`
 }
 
-// noteUnvouched follows a restore. If the backup has only imports, all that is known to be lost is
-// an import, which is run again. Their leases then hold, unless another source turns up.
+// noteUnvouched follows a restore.
 func (c *core) noteUnvouched() {
 	u := &c.Unvouched
-	u.Deferred = (u.Deferred || len(u.Leases) == 0) && !slices.ContainsFunc(c.Sources, func(s leaseSource) bool { return s.isLive() })
+	u.Deferred = c.beforeClaims() && (u.Deferred || len(u.Leases) == 0) && !slices.ContainsFunc(c.Sources, func(s leaseSource) bool { return s.isLive() })
 	var awaited []string
 	for i := range c.Sources {
 		if s := &c.Sources[i]; s.stale() && !s.Unlisted { // One that has come back may end again without a listing.

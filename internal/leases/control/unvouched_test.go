@@ -134,7 +134,7 @@ func TestImportsAloneOutlastARestoreUntilASourceComesFromTheOldCluster(t *testin
 	s := newScenario(t)
 	s.sendOnly("import", leased(100, 0, "old"), leased(100, 1, "again"))
 	s.send(api.LeaseRequest{Source: first, Last: true, CompleteBefore: at(900)})
-	s = s.restoreAt(800, 2000)
+	s = s.restoreAsBefore(800, 2000)
 	s.send(api.LeaseRequest{Source: second, Relist: true})
 	s.send(api.LeaseRequest{Source: "import", Relist: true, EventsOnly: true, Events: []api.Event{leased(100, 1, "again"), leased(1000, 2, "new")}})
 	s.wantHolders(1500, "old", "again", "new")
@@ -146,7 +146,7 @@ func TestEventsUnderAnImportsOwnNameOutlastARestoreToo(t *testing.T) {
 	const first, second = api.ImportPrefix + "000000000001", api.ImportPrefix + "000000000002"
 	s := newScenario(t)
 	s.send(api.LeaseRequest{Source: first, Last: true, CompleteBefore: at(900), Events: []api.Event{leased(100, 0, "old"), leased(100, 1, "again")}})
-	s = s.restoreAt(800, 2000)
+	s = s.restoreAsBefore(800, 2000)
 	s.sendOnly(second, leased(100, 1, "again"), leased(1000, 2, "new"))
 	s.wantHolders(1500, "old", "again", "new")
 	s.send(api.LeaseRequest{Source: "kube", Relist: true})
@@ -194,4 +194,20 @@ func TestAListingThatEndsALeaseEndsItsRival(t *testing.T) {
 	s = s.restoreAt(800, 2000)
 	s.list("sched", next)
 	s.wantHolders(1000, "search")
+}
+
+func TestRestoredImportsCountOnceTheyAreSentAgainWhoeverComesLater(t *testing.T) {
+	for _, source := range []string{"import", "cmdb", api.ImportPrefix + "000000000001"} {
+		s := newScenario(t)
+		s.sendOnly(source, leased(100, 0, "old"), leased(100, 1, "again"))
+		s.send(api.LeaseRequest{Source: api.ImportPrefix + "000000000002", Last: true, CompleteBefore: at(900)})
+		s = s.restoreAt(800, 2000)
+		s.wantHolders(899, "old", "again")
+		if s.wantHolders(900, "", ""); len(s.view().Unvouched) != 2 {
+			t.Errorf("the spells are %+v", s.view().Unvouched)
+		}
+		s.sendOnly(source, leased(100, 1, "again"))
+		s.send(api.LeaseRequest{Source: "kube", Relist: true})
+		s.wantHolders(900, "", "again")
+	}
 }

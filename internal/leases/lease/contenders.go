@@ -31,6 +31,9 @@ func contendersOf(records []record, eventTurns []turn) (all []contender) {
 		if t.owner >= 0 {
 			c.since, c.party, c.source = records[t.owner].time, records[t.owner].party, records[t.owner].source
 		}
+		if t.unvouched != 0 { // It is possible, so a claim that agrees with it is the owner.
+			c.owner, c.sure, c.since, c.party = unsure, false, 0, t.unvouched
+		}
 		if t.owner != nobody {
 			all = append(all, c)
 		}

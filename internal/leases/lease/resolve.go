@@ -153,6 +153,8 @@ type turn struct {
 	owner int32
 	// rivals differ only if the two claims are a conflict between sources.
 	rivals [2]sourceID
+	// unvouched is set if the two claims are only a lease of that party and its rival from a restore.
+	unvouched hop.Party
 }
 
 // An edge is the start or the end of the tenure or contender at an index.
@@ -175,7 +177,7 @@ func sortEdges(edges []edge) {
 
 // appendTurn appends a turn, unless it says the same as the last of those from index start on.
 func appendTurn(dst []turn, start int, now turn) []turn {
-	if last := len(dst) - 1; last >= start && dst[last].owner == now.owner && dst[last].rivals == now.rivals {
+	if last := len(dst) - 1; last >= start && dst[last].owner == now.owner && dst[last].rivals == now.rivals && dst[last].unvouched == now.unvouched {
 		return dst
 	}
 	return append(dst, now)
@@ -234,7 +236,7 @@ func appendEventTurns(dst []turn, records []record) []turn {
 		}
 		now := turn{at: e.at, owner: ownerAmong(deciding, tenures, records)}
 		if now.owner == twoClaims {
-			now.rivals = rivalsAmong(deciding, tenures, records)
+			now.rivals, now.unvouched = rivalsAmong(deciding, tenures, records), unvouchedAmong(holding, tenures, records)
 		}
 		dst = appendTurn(dst, start, now)
 	}

@@ -1,8 +1,6 @@
 package lease
 
 import (
-	"net/netip"
-	"slices"
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
@@ -40,22 +38,11 @@ func TestUpgradedSourceDoesNotEndTheRouteThatOverrodeItsOwn(t *testing.T) {
 	}
 }
 
-func TestAddressIsContestedWhileTwoSourcesClaimIt(t *testing.T) {
-	s, ip, pod := newScenario(t), netip.MustParseAddr("10.0.0.1"), acquired(20, "10.0.0.1", "db-2")
-	pod.UntilReleased = true
-	s.from("east").send(acquired(20, "10.0.0.1", "remote-1"))
-	s.from("west").send(pod)
-	got := s.Vacancies(&api.LeaseRequest{AskVacant: []netip.Addr{ip}}, noneLags)
-	if want := []api.Vacancy{{Address: ip, Since: sec(20).UTC(), Contested: true}}; !slices.Equal(got, want) {
-		t.Errorf("got %v, want %v", got, want)
-	}
-}
-
 func TestListedVetoOutlastsItsSourcesStaleRoutes(t *testing.T) {
 	s := newScenario(t)
 	s.from("west").send(kept(10, "west"))
 	s.from("east").send(kept(10, "first"), kept(40, "second"), routed(60, "gw", 80, ""))
-	listed, events := s.NewListing([]string{"east"}), []api.Event{kept(20, ""), kept(80, "west")}
+	listed, events := s.NewListing(), []api.Event{kept(20, ""), kept(80, "west")}
 	s.send(events...)
 	batch, err := s.prepare(events...)
 	s.must(err)
@@ -73,7 +60,7 @@ func TestListingDoesNotEndTheRouteOfAnEarlierReleaseThatOverrodeItsOwn(t *testin
 	s.from("deploy").send(routed(20, "gw", 80, "checkout"))
 	s.Replaying = false
 	s.from("agent").send(saidAgain(40, "legacy"))
-	listed := s.NewListing([]string{"agent"})
+	listed := s.NewListing()
 	batch, err := s.prepare(gateway, saidAgain(40, "legacy"))
 	s.must(err)
 	s.List(listed, &batch)
@@ -86,7 +73,7 @@ func TestListingSparesARenewalOfTheRouteThatItLists(t *testing.T) {
 	for renewed, want := range map[string]string{"checkout": "checkout", "other": ""} {
 		s := newScenario(t)
 		s.from("agent").send(routed(10, "gw", 80, "checkout"), routed(40, "gw", 80, renewed))
-		listed := s.NewListing([]string{"agent"})
+		listed := s.NewListing()
 		batch, err := s.prepare(routed(10, "gw", 80, "checkout"))
 		s.must(err)
 		s.List(listed, &batch)

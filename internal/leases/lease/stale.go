@@ -2,6 +2,7 @@ package lease
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
@@ -40,23 +41,33 @@ func (t *Table) oneOf(names []string) func(sourceID) bool {
 	return func(id sourceID) bool { return ids[id] }
 }
 
-// NewListing begins the wait for some sources to list again. A route that an earlier release
-// stored names no source, so it is stale if one of them has leased its middlebox. But one that
-// disagrees with a promised route is left to Unvouched, since withdrawing it would let that one hold.
-func (t *Table) NewListing(awaited []string) Listing {
-	isAwaited, theirs := t.oneOf(awaited), map[hop.ServiceID]bool{}
-	for i := range t.store.events {
-		if e := &t.store.events[i]; e.party.Middlebox() && !e.is(isClaim) && (e.source == unknownSource || isAwaited(e.source)) {
-			theirs[e.party.Service()] = true
-		}
-	}
+// NewListing begins the wait for some sources to list again. A route that release 0.4.0 or earlier
+// stored names no source, so no listing ends it.
+func (t *Table) NewListing() Listing {
 	listed := Listing{}
 	for _, r := range t.routes.records {
-		if r.Source == unknownSource && (!theirs[r.Event.Route.Service] || t.routes.ports[r.Event.port()].promises) {
-			listed[r.Event.fingerprint()] = true
+		if r.Source == unknownSource {
+			listed[r.fingerprint()] = true
 		}
 	}
 	return listed
+}
+
+// GuessStaleRoutes follows NewListing in the entries of releases up to 0.4.1. They took a route with no source
+// for that of an awaited source that had leased its middlebox, unless its port had a promised route.
+func (t *Table) GuessStaleRoutes(listed Listing, awaited []string) {
+	for r := range t.sourcelessRoutesOf(append([]string{""}, awaited...)...) {
+		if !t.routes.ports[r.Event.port()].promises {
+			delete(listed, r.fingerprint())
+		}
+	}
+}
+
+// DoubtSourcelessRoutes follows Doubt in those entries, with the same guess.
+func (t *Table) DoubtSourcelessRoutes(listed Listing, source string) {
+	for r := range t.sourcelessRoutesOf(source) {
+		delete(listed, r.fingerprint())
+	}
 }
 
 // List adds the events of a batch that has been applied.
@@ -271,13 +282,13 @@ func (t *Table) removeStaleRoutes(listed Listing, end hop.Time) {
 func (t *Table) Doubt(listed Listing, source string, awaited []string, vouchers map[string]Listing) Listing {
 	id, fresh, isAwaited := t.sources.lookup(source), listed == nil, t.oneOf(awaited)
 	if fresh {
-		listed = Listing{}
+		listed = t.NewListing()
 	}
 	vouches := func(r *record) bool {
 		leftOut, ok := vouchers[t.sources.name(r.source)]
 		return r.source == unknownSource || ok && !leftOut[r.fingerprint()]
 	}
-	theirs, own, others := t.middleboxesOf(id), Listing{}, Listing{}
+	own, others := Listing{}, Listing{}
 	for records := range t.recordsWhere(func(e *event) bool { return (e.source == id || e.source == unknownSource) && !e.is(isClaim) }) {
 		for i := range records {
 			switch r := &records[i]; {
@@ -295,10 +306,8 @@ func (t *Table) Doubt(listed Listing, source string, awaited []string, vouchers 
 	}
 	maps.DeleteFunc(listed, func(f uint64, _ bool) bool { return own[f] && !others[f] })
 	for _, r := range t.routes.records {
-		if r.Source == id || r.Source == unknownSource && theirs[r.Event.Route.Service] {
+		if r.Source == id {
 			delete(listed, r.fingerprint())
-		} else if r.Source == unknownSource && fresh {
-			listed[r.fingerprint()] = true
 		}
 	}
 	for _, s := range t.readiness.all {
@@ -311,20 +320,20 @@ func (t *Table) Doubt(listed Listing, source string, awaited []string, vouchers 
 
 // Excuse is for a source that will not list after all. It spares the routes that name no source, and may be its own.
 func (t *Table) Excuse(listed Listing, source string) {
-	theirs := t.middleboxesOf(t.sources.lookup(source))
-	for _, r := range t.routes.records {
-		if r.Source == unknownSource && theirs[r.Event.Route.Service] {
-			listed[r.fingerprint()] = true
-		}
+	for r := range t.sourcelessRoutesOf(source) {
+		listed[r.fingerprint()] = true
 	}
 }
 
-func (t *Table) middleboxesOf(source sourceID) map[hop.ServiceID]bool {
-	theirs := map[hop.ServiceID]bool{}
+// sourcelessRoutesOf yields the routes that name no source, of the middleboxes that some sources have acquired for.
+func (t *Table) sourcelessRoutesOf(sources ...string) iter.Seq[routeRecord] {
+	among, theirs := t.oneOf(sources), map[hop.ServiceID]bool{}
 	for i := range t.store.events {
-		if e := &t.store.events[i]; e.source == source && e.party.Middlebox() && !e.is(isClaim) {
+		if e := &t.store.events[i]; e.party.Middlebox() && !e.is(isClaim) && among(e.source) {
 			theirs[e.party.Service()] = true
 		}
 	}
-	return theirs
+	return slices.Values(slices.DeleteFunc(slices.Clone(t.routes.records), func(r routeRecord) bool {
+		return r.Source != unknownSource || !theirs[r.Event.Route.Service]
+	}))
 }

@@ -38,6 +38,15 @@ func (r *record) isRival() bool {
 	return r.party == 0 && bytes.HasPrefix(r.workload, []byte(rivalPrefix))
 }
 
+// unvouchedAmong returns the party that some tenures would give without the rivals among them, or 0.
+func unvouchedAmong(holding []int32, tenures []tenure, records []record) hop.Party {
+	if len(holding) > usualEvents {
+		return 0
+	}
+	leases := slices.DeleteFunc(slices.Clone(holding), func(i int32) bool { return records[tenures[i].first].isRival() })
+	return turn{owner: ownerAmong(leases, tenures, records)}.party(records)
+}
+
 // held yields the copies of each named acquire that holds at a time or later, and its end.
 func (t *Table) held(at hop.Time, wanted func(*event) bool) iter.Seq2[[]record, hop.Time] {
 	return func(yield func([]record, hop.Time) bool) {
@@ -201,7 +210,7 @@ func (t *Table) liftRoutes(ports []port, unvouched Listing, fixedBefore hop.Time
 }
 
 // neededDoubts returns when a port's rival must begin and end in turn, from a time on. It stands
-// while an unvouched route does, unless a copy that is not unvouched gives the same route.
+// while an unvouched route does, unless a sure claim or another copy gives the same route.
 func (t *routeTable) neededDoubts(h *portHistory, unvouched Listing, from hop.Time) []hop.Time {
 	type span struct {
 		from, until hop.Time
@@ -216,6 +225,11 @@ func (t *routeTable) neededDoubts(h *portHistory, unvouched Listing, from hop.Ti
 			if s := (span{max(from, r.From), t.standsUntil(&r), doubted}); s.from < s.until {
 				spans[r.Event.Route], instants = append(spans[r.Event.Route], s), append(instants, s.from, s.until)
 			}
+		}
+	}
+	for i, v := range routeRevisions(h.claims) {
+		if route, sure := h.claims[i].Route, v.sure().within(from, hop.Forever); !sure.isEmpty() && spans[route] != nil {
+			spans[route], instants = append(spans[route], span{sure.From, sure.Until, false}), append(instants, sure.From, sure.Until)
 		}
 	}
 	return changesOf(instants, func(at hop.Time) bool {
@@ -288,6 +302,11 @@ func (t *Table) Vouch(at Position, unvouched Listing, b *Batch, fixedBefore hop.
 				events = append(events, part)
 			}
 		case unready, ready:
+		}
+	}
+	for i := range b.Claims {
+		if e := &b.Claims[i].Subject; e.Kind == route {
+			ports = append(ports, t.routeCopy(b, e).Event.port())
 		}
 	}
 	t.addRecords(at, t.lifts(events, fixedBefore))

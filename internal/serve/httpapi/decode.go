@@ -56,11 +56,17 @@ func decodeLeases(data []byte) (*api.LeaseRequest, *api.Error) {
 		api.LeaseRequest
 		Events records[api.Event] `json:"events"`
 		Claims records[api.Claim] `json:"claims"`
+		// A sender that relies on the answers to these would leave addresses to the wrong owners if they were ignored.
+		AskVacant []string `json:"ask_vacant"`
+		AskRanges []string `json:"ask_ranges"`
 	}
 	in.Claims.read = readClaim
 	in.Events = records[api.Event]{read: readEvent, room: min(len(data)/eventJSONBytes, api.MaxEvents)}
 	if err := decode(data, &in, api.MaxEvents); err != nil {
 		return nil, err
+	}
+	if len(in.AskVacant)+len(in.AskRanges) > 0 {
+		return nil, api.Errorf(api.CodeInvalid, "claims that yield have replaced ask_vacant and ask_ranges; send those, or upgrade the agent")
 	}
 	if err := in.Events.checkSpelling(data, &in); err != nil {
 		return nil, err

@@ -64,6 +64,24 @@ func TestBadLeaseBodyNamesRecordAndCause(t *testing.T) {
 	}
 }
 
+func TestBadClaimNamesItsCause(t *testing.T) {
+	const pod, at = `"epoch":1,"claims":[{"address":"10.0.0.7","workload":"w","service":"s",`, `"2027-01-05T03:00:00Z"`
+	for body, want := range map[string]string{
+		pod + `"sure":{"from":` + at + `,"to":` + at + `}}]`:                                   "claims[0].sure.to: unknown",
+		pod + `"sure":{"until":` + at + `}}]`:                                                  "claims[0]: sure.from is missing",
+		pod + `"sure":{"from":` + at + `},"possible":{"from":` + at + `,"until":` + at + `}}]`: "does not lie inside",
+		pod + `"yields":"always"}]`:                                                            `claims[0]: yields "always"`,
+		pod + `"port":80}]`:                                                                    "either an address or a port",
+		`"claims":[{"service":"s","port":80}]`:                                                 "need an epoch",
+		`"open":true`:                                                                          "needs a new run",
+		`"ask_vacant":["10.0.0.7"],"events":[]`:                                                "upgrade the agent",
+	} {
+		if _, err := decodeLeases([]byte(`{"source":"s",` + body + `}`)); err == nil || err.Code != api.CodeInvalid || !strings.Contains(err.Message, want) {
+			t.Errorf("%s\n got %v\nwant %s", body, err, want)
+		}
+	}
+}
+
 func TestFlowMayBeSpeltInAnyValidWay(t *testing.T) {
 	want := api.Flow{
 		Time: time.Date(2027, 1, 5, 3, 0, 1, 250e6, time.UTC),
