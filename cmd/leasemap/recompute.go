@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,6 +14,7 @@ func newRecomputeCommand() *cobra.Command {
 	var cluster clusterFlags
 	var files fileFlags
 	var asJSON, byWindow bool
+	var claims string
 	var wait time.Duration
 	cmd := &cobra.Command{
 		Use:   "recompute FILE...",
@@ -36,7 +38,11 @@ any row differs, or if no window is final.
 				return err
 			}
 			defer set.Close()
-			result, err := recompute.FromSet(cmd.Context(), set)
+			m, err := readClaims(claims)
+			if err != nil {
+				return err
+			}
+			result, err := m.ResultWith(cmd.Context(), set)
 			switch {
 			case err != nil:
 				return err
@@ -53,11 +59,29 @@ any row differs, or if no window is final.
 	to := cmd.Flags().Lookup("to")
 	to.Usage, to.DefValue = "compare with the cluster at this `HOST:PORT`, or several with commas between", "[]"
 	cmd.Flags().DurationVar(&wait, "wait", 0, "with --to, wait this long for every window to be final, and fail if one is not")
+	cmd.Flags().StringVar(&claims, "claims", "", "also read this `FILE` of JSON requests with claims, in the order in which they were sent")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.Flags().BoolVar(&byWindow, "windows", false, "print each window apart")
 	cmd.MarkFlagsMutuallyExclusive("to", "json")
 	cmd.MarkFlagsMutuallyExclusive("to", "windows")
 	return cmd
+}
+
+// readClaims returns a map that has the claims in a file, if one is named.
+func readClaims(path string) (*recompute.Map, error) {
+	m := recompute.New()
+	if path == "" {
+		return m, nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if err := m.ReadClaims(file); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return m, nil
 }
 
 func compareWithCluster(cmd *cobra.Command, cluster *clusterFlags, result recompute.Result, wait time.Duration) error {

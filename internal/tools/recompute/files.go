@@ -10,9 +10,8 @@ import (
 	"github.com/leasemap/leasemap/internal/tools/records"
 )
 
-// FromSet returns the result for the records of some files.
-func FromSet(ctx context.Context, set *records.Set) (Result, error) {
-	m := New()
+// ResultWith adds the records of some files, and returns the result.
+func (m *Map) ResultWith(ctx context.Context, set *records.Set) (Result, error) {
 	for events, err := range set.Events() {
 		if err != nil {
 			return nil, err

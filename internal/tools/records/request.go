@@ -2,6 +2,7 @@ package records
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -19,7 +20,7 @@ var (
 
 // isRequest reports whether o is the body of a request, which may be a heartbeat.
 func (o *object) isRequest() bool {
-	if strings.HasPrefix(o.other("flows"), "[") || strings.HasPrefix(o.other("events"), "[") {
+	if strings.HasPrefix(o.other("flows"), "[") || strings.HasPrefix(o.other("events"), "[") || o.other("claims") != "" && o.has(fieldSource) && !o.has(fieldTime) {
 		return true
 	}
 	foreign := func(m member) bool {
@@ -29,6 +30,9 @@ func (o *object) isRequest() bool {
 }
 
 func (p *parser) addRequest(o *object, line int, columns map[string]*column) error {
+	if o.other("claims") != "" {
+		return errors.New("this request has claims; send it to /v1/leases, or give its file to recompute with --claims")
+	}
 	from := origin{o.take(fieldSource), o.take(fieldNetwork), o.take(fieldLocal)}
 	seq, seqErr := o.number("seq")
 	lost, lostErr := o.number("lost")
