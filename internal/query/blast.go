@@ -50,13 +50,13 @@ func (e *Engine) Blast(f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
 
 func (e *Engine) blastFrom(r *reading, first []call, found []*stops, failed []failure, f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
 	uncounted := r.uncounted(found)
-	first = append(first, r.possibleCalls(uncounted)...)
+	first = slices.Concat(first, r.possibleCalls(uncounted), r.lateCalls())
 	e.readFurther(r, len(first)+len(found) > 0, func(g *graph) {
 		b := &blast{graph: g, root: r, asked: f.Callee, first: first, depth: f.Depth}
 		b.first = append(b.first, b.firstOwnCalls(found)...)
 		ranked := b.rank()
 		a := b.answer(&ranked.best, f.Limit)
-		r.late = r.late || b.hasLate(&ranked.best)
+		r.late = append(r.late, b.lateCallers(&ranked.best)...)
 		a.Ranked = ranked.ranking(f, r.matcher())
 		a.Coverage, a.Service, a.UnreadySince, a.Suggestions = e.coverage(r), f.Callee, r.unreadySince(r.question.Callee), e.suggestions(r)
 		a.Warnings = r.appendUncounted(a.Warnings, uncounted, !a.HasCallers())
@@ -201,33 +201,6 @@ func (b *blast) name(s hop.ServiceID) string {
 		return b.asked
 	}
 	return b.root.names.Name(s)
-}
-
-// hasLate reports whether late flows might have put more services in a radius.
-func (b *blast) hasLate(radius *hop.PerService[*trail]) bool {
-	leads := map[hop.ServiceID]bool{}
-	var mark func(hop.ServiceID)
-	mark = func(s hop.ServiceID) {
-		if leads[s] {
-			return
-		}
-		leads[s] = true
-		for _, l := range b.into(s) {
-			if !isEdge(l) {
-				mark(l.Caller)
-			}
-		}
-	}
-	late := slices.Concat(collect(b.parts, func(p *shard.Part) []shard.Edge { return p.Late })...)
-	if len(late) == 0 {
-		return false
-	}
-	for s, t := range radius.All() {
-		if t != nil && t.depth < b.depth && s != hop.Unattributed {
-			mark(s)
-		}
-	}
-	return slices.ContainsFunc(late, func(e shard.Edge) bool { return leads[e.Pair.Callee()] })
 }
 
 // appendCallers appends the calls into a service that were seen, in the range or before it.

@@ -53,7 +53,7 @@ func newServiceSet(names lease.Names, lists ...[]hop.ServiceID) serviceSet {
 type detours struct {
 	setAside []shard.Pair // From proxy to callee.
 	passed   []shard.Pair // From caller to proxy.
-	// unmatched has, by callee, the callers that only witnesses or undirected flows show.
+	// unmatched has, by callee, the callers that only witnesses, undirected flows or late flows show.
 	unmatched map[hop.ServiceID][]hop.ServiceID
 }
 
@@ -61,7 +61,7 @@ func (r *reading) detours() detours {
 	return detours{
 		setAside:  union(collect(r.parts, func(p *shard.Part) []shard.Pair { return p.SetAside })),
 		passed:    union(collect(r.parts, func(p *shard.Part) []shard.Pair { return p.Passed })),
-		unmatched: r.unmatchedCallers(),
+		unmatched: r.withLateCallers(r.unmatchedCallers()),
 	}
 }
 
@@ -137,7 +137,11 @@ func (e *Engine) findStops(r *reading, done func([]*stops)) {
 		e.readEachStops(r, middleboxes, func(level []*stops) {
 			var next []hop.ServiceID
 			for _, s := range level {
-				r.late = r.late || slices.ContainsFunc(s.late, r.question.AsksCaller)
+				for _, caller := range s.late {
+					if r.question.AsksCaller(caller) {
+						r.late = append(r.late, caller)
+					}
+				}
 				next = append(next, s.relayers...)
 			}
 			found = append(found, level...)

@@ -59,8 +59,8 @@ type reading struct {
 	hints character.Verdicts
 	// missing is why some data could not be reached.
 	missing error
-	// late means that late flows which it does not list bear on its answer.
-	late bool
+	// late has the callers of the late flows that bear on its answer, and are in none of its parts.
+	late []hop.ServiceID
 	// uncertain means that it lists failures which may have been meant for other services.
 	uncertain bool
 }

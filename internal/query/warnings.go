@@ -182,11 +182,7 @@ func (w *warnings) ofReading(r *reading) {
 		w.add(api.WarnUnattributed, "%d%% of all flows in the range have an end that no lease claims. %s",
 			100*r.totals.Unattributed/r.totals.Flows, unattributedAdvice)
 	}
-	if slices.ContainsFunc(r.parts, func(p shard.Part) bool { return len(p.Late)+len(p.LateHops) > 0 }) {
-		w.add(api.WarnLateFlows, "Some flows came after their windows closed. They are listed under late, and are in no total.")
-	} else if r.late {
-		w.add(api.WarnLateFlows, "Some flows came after their windows closed, so callers that are behind a middlebox or further out may be missing. A question about all services lists them under late.")
-	}
+	r.warnOfLateFlows(w)
 	if r.uncertain {
 		w.add(api.WarnTargetUnknown, "Some calls failed at a proxy with several backends, or at a front whose ports are not known, so they may have been meant for another service. Those rows are marked uncertain. Give each front's lease the role front.")
 	}

@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,11 +37,21 @@ func TestNoAnswerLacksALateCallerInSilence(t *testing.T) {
 	}
 	for question, want := range map[string]bool{
 		"edges?callee=gw": true, "edges?callee=gw&caller=batch": true, "blast?service=gw": true, "edges?callee=db": true, "blast?service=cache": true,
+		"hops?callee=api": true, "changes?callee=api": true, "changes?limit=5": true, "explain?caller=batch&callee=api": true,
 		"edges?callee=cache": false, "edges?callee=db&caller=api": false,
 	} {
 		a := ok[api.Coverage](c, "/v1/"+question+"&from="+stamp(start)+"&to="+stamp(end), nil)
 		if slices.ContainsFunc(a.Warnings, func(w api.Warning) bool { return w.Code == api.WarnLateFlows }) != want {
 			t.Errorf("%s warns %v", question, a.Warnings)
+		}
+		if strings.Contains(fmt.Sprint(a.Warnings), "Flows from batch came") != want {
+			t.Errorf("%s names the wrong callers in %v", question, a.Warnings)
+		}
+	}
+	for _, service := range []string{"gw", "checkout", "db", "api", "cache"} {
+		a := ok[api.BlastAnswer](c, "/v1/blast?service="+service+"&from="+stamp(start)+"&to="+stamp(end), nil)
+		if !slices.ContainsFunc(a.Doubtful, func(d api.Dependent) bool { return d.Service == "batch" }) {
+			t.Errorf("the blast radius of %s lacks the late caller: %+v", service, a.Doubtful)
 		}
 	}
 }
