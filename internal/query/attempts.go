@@ -23,7 +23,7 @@ func (a *attempt) arrived() bool {
 
 // mayReject reports whether calls that were meant for another service can fail at s: it is a front or a proxy.
 func (p *plan) mayReject(s hop.ServiceID) bool {
-	return p.table != nil && (p.table.HasBeenProxy(s) || p.table.HasRoutes(s) && p.roleOf(s) == hop.Plain)
+	return p.table != nil && (p.table.HasBeenProxy(s) || len(p.table.RouteOwners(s)) > 0 && p.roleOf(s) == hop.Plain)
 }
 
 // roleOf returns a service's role as the range ends. A front's is hop.Plain.
@@ -46,7 +46,7 @@ type attemptReader struct {
 func (e *Engine) newAttemptReader(r *reading) *attemptReader {
 	return &attemptReader{
 		Engine: e, r: r, confirmed: map[shard.Way]bool{}, walked: map[hop.ServiceID]bool{}, read: map[hop.ServiceID]bool{},
-		finder: targetFinder{plan: &r.plan, proxies: map[hop.ServiceID][]relaying{}, periods: map[collapse.Door][]targetPeriod{}},
+		finder: targetFinder{plan: &r.plan, proxies: map[hop.ServiceID][]relaying{}, periods: map[collapse.Door][]targetPeriod{}, machines: map[string]hop.ServiceID{}},
 	}
 }
 

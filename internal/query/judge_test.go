@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 )
 
@@ -198,4 +199,83 @@ func TestPortsAreJudgedApartBehindTwoGateways(t *testing.T) {
 	on(80, n.Add(1, ago(10), 10, "web", "vip2")).Fail(10)
 	wantRows(t, n, "[web>vip2 10/10 true []]", Filter{Callee: "shop/orders"})
 	wantRows(t, n, "[]", Filter{Callee: "shop/search"})
+}
+
+func TestALaterOutageAtAnotherPortHidesNoEarlierOne(t *testing.T) {
+	n := newGated(80, 81)
+	on(80, n.Add(0, ago(200), 120, "web", "vip2")).Fail(120)
+	n.Add(0, ago(110), 200, "web", "gw", "shop/orders")
+	on(81, n.Add(0, ago(10), 10, "web", "vip2")).Fail(10)
+	for root, counts := range map[string]string{"shop/orders": "[120 320]", "shop/search": "[10 10]"} {
+		f, d := edgesOf(t, n, Filter{Callee: root}).Failing[0], blastOf(t, n, Filter{Callee: root}).Confirmed
+		web := d[slices.IndexFunc(d, func(d api.Dependent) bool { return d.Service == "web" })]
+		want(t, []int64{f.Failed, f.Flows}, counts)
+		want(t, []int64{web.Failed, web.Flows}, counts)
+	}
+}
+
+func TestStraysAtManyPortsDoNotAddUp(t *testing.T) {
+	n := newGated(80, 81)
+	for port, backend := range map[uint16]string{80: "shop/orders", 81: "shop/search"} {
+		for _, at := range []int{200, 10} {
+			n.Add(0, ago(at), 970, "web", "gw", backend)
+			on(port, n.Add(1, ago(at), 30, "web", "vip2")).Fail(30)
+		}
+	}
+	wantRows(t, n, "[]", append(everyView, Filter{Callee: "gw"}, Filter{Callee: "vip2"})...)
+}
+
+func TestAProxyWithTwoBackendsConfirmsNoCallerOfEither(t *testing.T) {
+	n := newFronted()
+	giveRole(n, "lb", api.RoleProxy)
+	n.Add(0, ago(900), 10, "app", "lb", "shop/orders")
+	for _, at := range []int{900, 200, 10} {
+		if relayed(n, at, 10, "lb", "shop/orders"); at < 900 {
+			relayed(n, at, 10, "lb", "shop/search")
+			refused := n.Add(0, ago(at), 10, "web", "lb")
+			refused.Unresolved = true
+			refused.Fail(10)
+		}
+	}
+	a := blastOf(t, n, Filter{Callee: "shop/orders"})
+	want(t, []any{len(a.Confirmed), showPaths(a.Doubtful)}, "[0 [app>shop/orders:quiet web>shop/orders:possible]]")
+	want(t, []any{a.Failing[0].Uncertain, a.Failing[0].Targets}, "[true [shop/orders shop/search]]")
+}
+
+func TestMachinesWithNoRoleEachHaveTheirOwnRow(t *testing.T) {
+	n := querytest.New(3, "web", "orders", "node:a", "node:b")
+	lead(n, "node:*", 30080, "orders")
+	n.Lease(api.Event{Kind: api.Unready, Time: ago(210).UTC(), Service: "orders"})
+	for _, machine := range []string{"node:a", "node:b"} {
+		n.Add(0, ago(250), 7, "web", machine).Fail(7)
+		n.Add(0, ago(200), 10, "web", machine).Fail(10)
+	}
+	var got []any
+	for _, f := range edgesOf(t, n, Filter{Callee: "orders"}).Failing {
+		got = append(got, f.Callee, f.Failed, f.Targets)
+	}
+	want(t, got, "[node:a 10 [node:a orders] node:b 10 [node:b orders]]")
+}
+
+// unsampled is a node that must not be asked for raw flows.
+type unsampled struct {
+	*querytest.Node
+	t *testing.T
+}
+
+func (n unsampled) Sample(q join.SampleQuery, done func(join.Samples, error)) {
+	n.t.Error("raw flows were searched")
+	n.Node.Sample(q, done)
+}
+
+func TestNoVerdictNeedsRawFlows(t *testing.T) {
+	n := newGated(80, 81)
+	n.Add(1, ago(10), 100, "app", "vip2").Fail(100)
+	on(80, n.Add(1, ago(10), 100, "web", "vip2")).Fail(100)
+	e := engineOf(n)
+	e.cfg.Node = unsampled{n, t}
+	a := ask(t, func(done func(*api.EdgesAnswer, *api.Error)) {
+		e.Edges(EdgeFilter{Filter: Filter{Callee: "shop/orders"}}, done)
+	})
+	want(t, a.TotalFailing, "2")
 }

@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"sort"
@@ -76,11 +77,16 @@ func (all candidates) after(via collapse.Via, passed ...hop.Party) candidates {
 			fronts += collapse.NewVia(p.Service())
 		}
 	}
+	return all.changed(func(c course) course { return course{via + c.via, fronts + c.fronts, c.target} })
+}
+
+// changed returns a copy with each course changed.
+func (all candidates) changed(change func(course) course) candidates {
 	all = slices.Clone(all)
 	for i := range all {
 		all[i].courses = slices.Clone(all[i].courses)
 		for j, c := range all[i].courses {
-			all[i].courses[j] = course{via + c.via, fronts + c.fronts, c.target}
+			all[i].courses[j] = change(c)
 		}
 	}
 	return all
@@ -121,6 +127,8 @@ type targetFinder struct {
 	proxies map[hop.ServiceID][]relaying
 	unread  []hop.ServiceID
 	periods map[collapse.Door][]targetPeriod
+	// machines has, for each set of patterns, the first machine with only their routes whose periods were found.
+	machines map[string]hop.ServiceID
 }
 
 // A targetPeriod is a stretch in which a door's candidates stay the same.
@@ -133,15 +141,47 @@ type targetPeriod struct {
 // candidates of all its windows, and so has the oldest period if there would be over maxPieces.
 func (t *targetFinder) periodsOf(at collapse.Door) []targetPeriod {
 	periods, known := t.periods[at]
-	if known {
-		return periods
+	if !known {
+		if periods = t.periodsOfTwin(at); periods == nil {
+			periods = t.findPeriods(at)
+		}
+		t.periods[at] = periods
 	}
+	return periods
+}
+
+// periodsOfTwin returns those of a machine with no port, if another with the same routes has been met.
+// Thousands of machines share hundreds of routes.
+func (t *targetFinder) periodsOfTwin(at collapse.Door) []targetPeriod {
+	machine := at.Party.Service()
+	owners := t.table.RouteOwners(machine)
+	if at.Party.KeepsPort() || at.Port != 0 || len(owners) == 0 || owners[0] == machine || t.roleOf(machine) != hop.Plain {
+		return nil
+	}
+	key := fmt.Sprint(owners)
+	twin := cmp.Or(t.machines[key], machine)
+	if t.machines[key] = twin; twin == machine {
+		return nil
+	}
+	periods := slices.Clone(t.periodsOf(collapse.Door{Party: hop.NewParty(twin, hop.Plain)}))
+	for i := range periods {
+		periods[i].candidates = periods[i].changed(func(c course) course {
+			if c.fronts == "" {
+				return course{target: machine}
+			}
+			return course{c.via, collapse.NewVia(machine) + c.fronts.From(1), c.target}
+		})
+	}
+	return periods
+}
+
+func (t *targetFinder) findPeriods(at collapse.Door) (periods []targetPeriod) {
 	retention := shard.RetentionOf(t.view)
 	for w := t.question.From; w < t.question.To; {
 		s := stretch{w, t.question.To}
 		found := t.beyond(at, &s, nil)
 		first, end := retention.Cover(w.Start(), w.End())
-		if first < w {
+		if first < w && len(periods) > 0 {
 			last := &periods[len(periods)-1]
 			found, last.to, s.to = last.with(found), first, min(s.to, end)
 			periods = slices.DeleteFunc(periods, func(p targetPeriod) bool { return p.from >= p.to })
@@ -154,7 +194,6 @@ func (t *targetFinder) periodsOf(at collapse.Door) []targetPeriod {
 		}
 		w = s.to
 	}
-	t.periods[at] = periods
 	return periods
 }
 

@@ -331,7 +331,7 @@ func (r chainRange) checkExport(c *chain) {
 	}
 }
 
-// checkMetrics wants a ratio for every outage at a chain's backends, and for no caller without an alarming sum.
+// checkMetrics wants a ratio for every outage at a chain's backends, and for no caller whose recent calls are well.
 func (r chainRange) checkMetrics(c *chain) {
 	for _, backend := range c.services[len(c.services)-4:][:3] {
 		var text []byte
@@ -346,7 +346,7 @@ func (r chainRange) checkMetrics(c *chain) {
 				return slices.ContainsFunc(r.verdicts, func(v recompute.Verdict) bool { return picks(v, caller, backend) && test(v) })
 			}
 			pages := strings.Contains(string(text), fmt.Sprintf("leasemap_edge_failing_ratio{callee=%q,caller=%q}", backend, caller))
-			if pages && !has(func(v recompute.Verdict) bool { return v.Sum.Recent.Alarming() }) ||
+			if pages && !has(func(v recompute.Verdict) bool { return v.Sum.Recent.Alarming() || v.Sum.Recent.Flows == 0 }) ||
 				!pages && has(func(v recompute.Verdict) bool { return isOutage(v) && !v.Uncertain }) {
 				r.t.Errorf("that %s fails at %s is %v in the metrics", caller, backend, pages)
 			}

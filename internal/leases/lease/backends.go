@@ -64,14 +64,13 @@ func (t *Table) Backends(s hop.ServiceID, from, to hop.Time) (backends []hop.Ser
 	return slices.Compact(backends)
 }
 
-// HasRoutes reports whether a service, or a pattern that matches it, has had any.
-func (t *Table) HasRoutes(s hop.ServiceID) bool {
+// RouteOwners returns those of a service and the patterns that match it which have had routes.
+func (t *Table) RouteOwners(s hop.ServiceID) []hop.ServiceID {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return len(t.routeOwners(s)) > 0
+	return t.routeOwners(s)
 }
 
-// routeOwners returns those of a service and the patterns that match it which have had routes.
 func (t *Table) routeOwners(s hop.ServiceID) (owners []hop.ServiceID) {
 	if len(t.routes.byService[s]) > 0 {
 		owners = append(owners, s)
