@@ -57,6 +57,7 @@ containers, with leases up to 90 s late.
 | | [A blast radius that can be read](blast-ranking.md) |
 | | [What an answer admits](doubt-in-answers.md) |
 | | [Who is failing now](failing-now.md) |
+| | [What a rejected call was meant for](targets-of-rejected-calls.md) |
 | | [The map during an outage](map-on-call.md) |
 | | [Telling a new caller from a ghost](ghosts.md) |
 | Replication | [Direct writes to reused segments](wal.md) |

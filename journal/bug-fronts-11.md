@@ -11,3 +11,5 @@
 **Considered, not built.** A question could drop its own row where a whole search of raw flows shows all its failures on routed ports. That is a search for every stray, and the present ones are already too slow ([rulings-7](bug-rulings-7.md)) and can be wrongly taken as whole ([rulings-8](bug-rulings-8.md)).
 
 **Open.** The backend's own answers, radius and metrics are right. From 5% on, all views have the same row.
+
+**Closed in 0.5.0,** with all that is left open above, by [storing targets](targets-of-rejected-calls.md).

@@ -11,3 +11,5 @@
 **Cost.** Up to three more readings while such a row has failures. Such rows have `front` in every view. A machine is found only from its backend, so a node port's rows in the whole graph or among a caller's callees may still be judged alone.
 
 **Test.** `TestRejectionsInOpenWindowsAreConfirmedInEveryView` in `internal/query`.
+
+**Closed in 0.5.0,** with all that is left open above, by [storing targets](targets-of-rejected-calls.md).

@@ -7,3 +7,5 @@
 **Cause.** With five recent failures, raw flows are searched only for the last 30 s, and the whole row goes to the ports found there.
 
 **Fix.** None was tried, for want of time. It needs a second search of the earlier windows and a row cut in time. That search would add to [rulings-7](bug-rulings-7.md).
+
+**Closed in 0.5.0,** with all that is left open above, by [storing targets](targets-of-rejected-calls.md).

@@ -11,3 +11,5 @@
 **Open.** By the code, the row is still only the gateway's if the front is read throughout: the question is about both backends (a pattern, or the deeper levels of a radius), or another port of the front bears on it all the time.
 
 **Test.** `TestRejectionsAreNotFollowedByARouteThatTheyDidNotTake` in `internal/query`.
+
+**Closed in 0.5.0,** with all that is left open above, by [storing targets](targets-of-rejected-calls.md).

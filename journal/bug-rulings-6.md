@@ -7,3 +7,5 @@
 **Cause.** By the code, as [rulings-5](bug-rulings-5.md): one row, that of the worst port, stands for all.
 
 **Fix.** None was tried, for want of time.
+
+**Closed in 0.5.0,** with all that is left open above, by [storing targets](targets-of-rejected-calls.md).

@@ -7,3 +7,5 @@
 **Cause.** `searchPorts` keeps only whole searches, so every question repeats one that runs out of time. And the first verdict suspects any caller that lacks good calls to one of the backends.
 
 **Fix.** None was tried, for want of time. The tester proposes to search only the windows that have failures, to keep cut searches, and to share those in flight.
+
+**Closed in 0.5.0,** with all that is left open above, by [storing targets](targets-of-rejected-calls.md).

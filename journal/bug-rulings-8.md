@@ -7,3 +7,5 @@
 **Cause.** A search counts as whole unless it is `Truncated`, which deleted raw flows don't set.
 
 **Fix.** None was tried, for want of time. A search should be whole only if raw flows reach back to the first failure.
+
+**Closed in 0.5.0,** with all that is left open above, by [storing targets](targets-of-rejected-calls.md).

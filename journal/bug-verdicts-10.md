@@ -11,3 +11,5 @@
 **Cost.** Such a row was only the gateway's and the front's, and a route that moved and moved back was not noticed. [rulings-4](bug-rulings-4.md) says where that still holds. A front with one route is still followed where raw flows are gone.
 
 **Test.** `TestRejectionsAreNotFollowedByARouteThatTheyDidNotTake` in `internal/query`.
+
+**Closed in 0.5.0,** with all that is left open above, by [storing targets](targets-of-rejected-calls.md).
