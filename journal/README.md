@@ -29,6 +29,7 @@ containers, with leases up to 90 s late.
 | | [Flows, witnesses and requests share one path](kinds-of-record.md) |
 | Join | [An append-only lease table, with an archive](lease-table.md) |
 | | [A record for each source's copy of an acquire](rival-claims.md) |
+| | [A source rewrites only its own claims](claims.md) |
 | | [Checkpoints for busy addresses](busy-addresses.md) |
 | | [Using names' ids again, one epoch later](freeing-names.md) |
 | | [Which leases may be refused](lease-backpressure.md) |

@@ -1,0 +1,68 @@
+# A source rewrites only its own claims
+
+## The problem
+
+An event can't be revised, and one source's acquire ends another's lease. So an agent forged two tenants to say "unknown", and asked the map for
+its rivals before it acquired. With leases up to 90 s late, no question could win that race. Testers found it six times (lists-1, feeds-1, feeds-8,
+claims-1, claims-3, wires-8), and each fix left a remainder. The journal twice rejected the exact fix as too wide.
+
+## The rule
+
+A claim has a sure period, a possible one, the time since which the tenancy is known to exist, and what it yields to. At each instant the newest
+revision counts that had arrived before the instant was fixed. Take the claims that are possible, and drop those that yield. If the rest agree and
+one is sure, it is the owner. Stored acquires take part as sure claims.
+
+An epoch begins with a listing, and is closed by whatever may have lost a revision: a restore, a retirement, or another opening.
+
+## What was chosen, and why
+
+| Question | Choice | Rejected |
+|---|---|---|
+| What makes a claim *later*? | A field, `since`, which may be absent | The start of its period. A line that is merely found after a lost directory would then end the lease that had replaced it, which is lists-1 again |
+| How are revisions ordered? | One number for each request of an epoch | A number on each claim, which senders must store, and which makes every listing append a record for every claim |
+| Who numbers epochs? | The cluster, from its clock | The sender. The last request of a listing could then reach a restored cluster and end all that the others had listed |
+| What ends a listing? | The epoch's first progress | A flag, which progress already implies |
+| What of a claim that is left out? | Sure to the former progress, and possible until the listing | Ending it at the progress, as events do, gives that time to a range or a static line |
+| Where are revisions stored? | As records beside the events, so the join, the archive and backups are as they were | A second table, with its own archive |
+| Are imported rows claims? | No: an acquire carries its term's `end` | A release in a later file would not end a claim, and a file that 0.4.1 imported would no longer be a repeat |
+
+## Measured
+
+`TestTheOwnerIsTheTrueOneOrNobodyAndEqualsARecomputation` plays 40 fleets of 6 addresses for 300 s, so it judges 72,000 seconds. For b3e646f6 the same
+fleets were flattened as its agents would: until-released acquires, two blanks for possible time, and `ask_vacant` each second to take an address back.
+That sender was written for the comparison. It is not the old agent, and does not ask about rivals.
+
+| | Fleets with a wrong owner | Wrong seconds | Seconds with the true owner |
+|---|---|---|---|
+| b3e646f6, with no faults | 40 | 997 | 63,303 |
+| Claims, with lost, delayed and repeated requests | 0 | 0 | 60,350 |
+| The same, with restarts, retirements and restores | 0 | 0 | 57,217 |
+
+The time for which an operator has retired a live source is compared only with the recomputation, since retiring says that its tenants are gone.
+
+| One run on a busy machine | 10,000 acquires | 10,000 claims | 350,000 acquires | 350,000 claims |
+|---|---|---|---|---|
+| A first listing | 0.11 s | 0.14 s | 2.0 s | 4.2 s |
+| Its longest request | 65 ms | 92 ms | 113 ms | 472 ms |
+| Memory for each | 134 bytes | 177 bytes | 130 bytes | 181 bytes |
+
+An address with claims has no checkpoints, because a revision reaches back to the fixed time. A read costs all its records in memory.
+
+## Wrong guesses
+
+- An undated claim first ranked at the start of its possible period. A short tenancy just before it could then end it for good. It ranks at the start of its sure period.
+- The possible remainder of a claim that was left out first began afresh. A dead node that had long yielded so came back, and blanked its successor.
+
+## Three guesses that went with it
+
+- **Imports after a restore** (vouch-3, vouch-18). 0.4.1 trusted them until any other source came, and told an import by its name. Nothing in a backup shows whether a
+  lost import ended a lease, so that fact can't be had. Every lease of a source that had stopped is now unknown, with a warning, until it is sent again.
+- **Routes with no source** (backup-6). A listing ended them if its source had leased the gateway. Now only a source that claims the very same route takes it over.
+- **The greatest clock** (vouch-11). A `last` with no run had to pass every clock that its source had ever sent. It now has to pass only that of the `last` before it.
+  If that one was itself ahead, it is refused with the advice to name a run. vouch-10 was an agent of 0.4.0 with neither; agents now end by their epochs.
+
+## What could not be deleted
+
+The plan was to delete listings of events, rivals after a restore and the ordering of runs, about 1,200 lines. They stay for two reasons. Senders of plain
+events still need them. And a control log keeps up to 50,000 entries after its snapshot, which replicas begin to replay at different places, so an old entry
+must apply exactly as it did. Only vacancies and rivals in answers, which no entry depends on, are gone.
