@@ -16,7 +16,7 @@ import (
 )
 
 // version is that of the entries and snapshots that this release writes.
-const version = 4
+const version = 5
 
 // An entry's first byte says what follows, and which version's rules it is applied by.
 const (

@@ -259,7 +259,7 @@ func (l *leader) deliver(p step) {
 
 func (l *leader) report() {
 	s, delivered := l.m.state, l.delivery.delivered
-	if s.Version != version {
+	if s.replaying() {
 		return // Its sources are not summed up by today's rules until it has counted.
 	}
 	r := s.summarize()

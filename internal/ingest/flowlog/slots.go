@@ -81,7 +81,7 @@ func (l *leader) outgoing(view *control.View) []control.SlotMove {
 func (l *leader) giveSlots(view *control.View) {
 	s, moves := l.m.state, l.outgoing(view)
 	switch {
-	case s.Version != version: // A taker could not tell that its sources are yet to be upgraded.
+	case s.replaying(): // A taker could not tell that its sources are yet to be upgraded.
 	case len(moves) == 0:
 		if s.Giving != nil && view.LastMove >= s.Giving.ID {
 			l.commitSlots(command{Drop: s.Giving.ID})

@@ -83,7 +83,7 @@ func rank(behind []*source, src *source) []*source {
 
 func (s *state) describe(src *source) api.Source {
 	d := src.Describe(src.Name, api.FlowSource, s.Uptime)
-	if s.Version != version {
+	if s.replaying() {
 		d.Progress = s.progressV1(src).UTC()
 	}
 	switch src.Liveness(s.Uptime, s.patience()) {

@@ -22,15 +22,21 @@ func (s *state) meet(kind byte) {
 	if kind >= commandEntry && s.replaying() {
 		s.adoptRules()
 	}
+	if kind >= commandEntry {
+		s.Version = version
+	}
 }
 
-// replaying reports whether the entry that is being applied is an earlier release's.
-func (s *state) replaying() bool { return s.Version < version }
+// version4 is release 0.4.1's. Version 5 only adds parts to its entries, so both are applied by the same rules.
+const version4 = 4
+
+// replaying reports whether the entry that is being applied is from before version 4.
+func (s *state) replaying() bool { return s.Version < version4 }
 
 // adoptRules ends the replay. Replicas began it at different snapshots, so whatever
 // version 3 did not store is worked out here from what it did, alike on all of them.
 func (s *state) adoptRules() {
-	s.Version = version
+	s.Version = version4
 	for _, src := range s.Sources {
 		for i := range src.Runs {
 			r := &src.Runs[i]
