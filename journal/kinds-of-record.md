@@ -36,7 +36,8 @@ Behind a masquerade the far probe witnesses the machine, which no flow names, so
 the other may sample the call. A failed witness needs a failed flow, or a firewall's resets would vanish among the pair's good calls.
 
 An undirected flow is counted on its hop and on the reverse one, and each direction is matched by itself. Letting a flow match both would hide
-the call that looks like a reply, which is agents-9.
+the call that looks like a reply, which is agents-9. The first version reversed the finished hop, which has no source port, so a gateway was followed only when it was the destination.
+The decoder now mirrors the record itself, and nothing after it knows of directions.
 
 Moves of witnesses are not rewound to an answer's cut, as those of flows are. They are in no total, so the worst case is that a possible caller changes a moment before the edges do.
 Requests will have totals, and will need that.

@@ -74,7 +74,7 @@ func TestUncountedCallsArePossibleAndNoAllClear(t *testing.T) {
 	if want := []string{"[hidden api cache]possible", "[slow hidden api cache]possible"}; !slices.Equal(paths, want) {
 		t.Errorf("the blast radius has %q, want %q", paths, want)
 	}
-	for _, about := range []string{""} {
+	for _, about := range []string{"", "&callee=cache"} {
 		a := ok[api.ChangesAnswer](c, "/v1/changes?from="+stamp(start.Add(30*time.Second))+"&to="+stamp(end)+about, nil)
 		if gone := a.Doubtful.Vanished; len(gone) != 1 || gone[0].Caller != "fading" || a.TotalVanished == 0 {
 			t.Errorf("%d callers are surely gone, and these perhaps: %+v", a.TotalVanished, gone)

@@ -27,6 +27,3 @@ func (k Kind) Known() bool { return k < kinds }
 // NeedsMatch reports whether a row of the kind shows only a possible call. Such a row is
 // dropped if its window has a row on the same hop of Flow or Translated.
 func (k Kind) NeedsMatch() bool { return k == Witness || k == Undirected }
-
-// Reversed returns the hop in the other direction. A source's port is not kept, so its port is 0.
-func (k Key) Reversed() Key { return NewKey(k.Callee(), k.Caller(), 0) }

@@ -21,6 +21,7 @@ type decoder struct {
 	// book has the traits of the flows since the last reset, and networks the ids that those were first given.
 	book     codebook
 	networks map[string]address.Network
+	mirrors  int // How many of those flows are mirrors.
 
 	// These are of the batch that is being decoded.
 	columns wire.Columns
@@ -31,11 +32,12 @@ type decoder struct {
 	ports, marks []uint32
 	chunk        [chunkFlows]flow
 	wide         wideAddresses
+	raw          wire.Columns // For rawFlows, since the chunks refer to the other columns' memory.
 }
 
 func (d *decoder) reset() {
 	d.book.reset()
-	d.networks = nil
+	d.networks, d.mirrors = nil, 0
 }
 
 // chunks yields the batch's flows that are in p, in order. Each chunk lasts until the next.
@@ -50,13 +52,20 @@ func (d *decoder) chunks(b *wire.Batch, p Period) iter.Seq[[]flow] {
 		if b.Uncounted > 0 {
 			d.union = unionOf(marks)
 		}
-		d.codes = d.book.encode(d.codes, ports, marks, d.union)
-		codes := d.codes
 		var srcs, dsts []wire.Addr
 		srcs4, dsts4, narrow := d.columns.IPv4()
 		if !narrow || !d.scope.isNarrow() {
 			srcs, dsts = d.columns.Srcs(), d.columns.Dsts()
 		}
+		if records := len(times); d.union&wire.MarkUndirected != 0 {
+			srcs, dsts = mirror(srcs, dsts, marks)
+			srcs4, dsts4 = mirror(srcs4, dsts4, marks)
+			_, ports = mirror(d.columns.SrcPorts(), ports, marks)
+			times, marks = repeat(times, marks), repeat(marks, marks)
+			d.mirrors += len(times) - records
+		}
+		d.codes = d.book.encode(d.codes, ports, marks, d.union)
+		codes := d.codes
 		for at := 0; at < len(times); at += chunkFlows {
 			flows := d.chunk[:min(chunkFlows, len(times)-at)]
 			if d.wide, d.ports = d.wide[:0], ports[at:at+len(flows)]; marks != nil {
@@ -85,13 +94,17 @@ func unionOf(marks []uint32) (union uint32) {
 // counts reports whether the i'th record of the last chunk is in the totals of flows.
 func (d *decoder) counts(i int) bool { return d.marks == nil || d.marks[i]&wire.MarksUncounted == 0 }
 
-func (d *decoder) open(b *wire.Batch, p Period) {
-	if err := d.columns.Open(b); err != nil {
+func openWithin(columns *wire.Columns, b *wire.Batch, p Period) {
+	if err := columns.Open(b); err != nil {
 		panic(fmt.Sprintf("BUG: stored batch %d of %q: %v", b.Seq, b.Source, err))
 	}
 	if hop.Time(b.Earliest) < p.From || hop.Time(b.Latest) >= p.Until {
-		d.columns.Narrow(int64(p.From), int64(p.Until))
+		columns.Narrow(int64(p.From), int64(p.Until))
 	}
+}
+
+func (d *decoder) open(b *wire.Batch, p Period) {
+	openWithin(&d.columns, b, p)
 	d.scope = d.scopes.of(b, d.leases)
 	if s := d.scope; s != nil {
 		if d.networks == nil {

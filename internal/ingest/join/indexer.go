@@ -42,6 +42,7 @@ func (x *indexer) start(b Block, t *table) {
 
 // add takes a chunk of flows.
 func (x *indexer) add(flows []flow, wide wideAddresses) {
+	x.pairs = slices.Grow(x.pairs, len(flows)) // The block's count leaves out mirrors.
 	for len(flows) > 0 {
 		n := x.ix.pairUp(x.pairs[len(x.pairs):][:len(flows)], flows)
 		if x.pairs = x.pairs[:len(x.pairs)+n]; n < len(flows) {
@@ -89,7 +90,7 @@ func (x *indexer) addStray(f *flow, wide wideAddresses) {
 
 // end follows the block's last flows, which d decoded.
 func (x *indexer) end(d *decoder) {
-	if n := len(x.pairs) + len(x.strays); int64(n) != x.block.Flows {
+	if n := len(x.pairs) + len(x.strays) - d.mirrors; int64(n) != x.block.Flows {
 		panic(fmt.Sprintf("BUG: read %d of a block's %d flows", n, x.block.Flows))
 	}
 	x.ix.book, x.ix.networks = slices.Clone(d.book.traits), maps.Clone(d.networks)

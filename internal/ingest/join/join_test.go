@@ -131,6 +131,7 @@ func (c *trial) batches(flows, ports int) (batches []sent) {
 			}
 			if f := &b.flows[i]; len(b.flows)%2 == 0 {
 				f.Witness, f.Undirected, f.Translated = i%3 == 1, i%5 == 1, i%6 == 1
+				f.SrcPort = uint16(i % 7)
 			}
 		}
 		if c.IntN(4) == 0 {
@@ -177,7 +178,14 @@ func (c *trial) search(k Block, batches []sent) {
 	var want []Sample
 	for _, b := range batches {
 		scope := b.scope.Normal()
+		var flows []wire.Flow
 		for _, f := range slices.SortedStableFunc(slices.Values(b.flows), func(f, g wire.Flow) int { return cmp.Compare(f.Time, g.Time) }) {
+			if flows = append(flows, f); f.Undirected {
+				f.Src, f.Dst, f.SrcPort, f.DstPort = f.Dst, f.Src, f.DstPort, f.SrcPort
+				flows = append(flows, f)
+			}
+		}
+		for _, f := range flows {
 			one := totals{}
 			plain := wire.Flow{Time: f.Time, Src: f.Src, Dst: f.Dst, DstPort: f.DstPort}
 			c.leases.join(one, sent{b.scope, []wire.Flow{plain}, Period{max(b.period.From, q.From), q.To}}, false)
@@ -185,7 +193,7 @@ func (c *trial) search(k Block, batches []sent) {
 				if q.Hops == nil {
 					q.Hops, q.Uncounted = []hop.Key{r.hop}, !f.Counts()
 				}
-				if (q.Hops[0] == r.hop || f.Undirected && q.Hops[0] == r.hop.Reversed()) && q.Uncounted != f.Counts() && !f.Translated {
+				if q.Hops[0] == r.hop && q.Uncounted != f.Counts() && !f.Translated {
 					want = append(want, Sample{f, r.hop, "probe", scope.NetworkOf(api.Range(f.Src.Netip())), scope.NetworkOf(api.Range(f.Dst.Netip()))})
 				}
 			}

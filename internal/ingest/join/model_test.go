@@ -225,7 +225,7 @@ func (m *model) join(t totals, b sent, late bool) {
 			}
 			t.add(row{deltaKey{when.Window(), late, kind}, key}, count)
 			if f.Undirected {
-				t.add(row{deltaKey{when.Window(), late, kind}, hop.NewKey(key.Callee(), key.Caller(), 0)}, count)
+				t.add(row{deltaKey{when.Window(), late, kind}, hop.NewKey(owner(f.Dst), owner(f.Src), f.SrcPort)}, count)
 			}
 		}
 	}

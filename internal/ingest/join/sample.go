@@ -40,11 +40,7 @@ func (q *SampleQuery) Matches(k hop.Key, at hop.Time) bool {
 
 // matchesRecord is Matches for the i'th record of d's last chunk, which may be of any kind.
 func (q *SampleQuery) matchesRecord(d *decoder, i int, k hop.Key, at hop.Time) bool {
-	if d.counts(i) {
-		return !q.Uncounted && q.Matches(k, at)
-	}
-	marks := d.marks[i]
-	return q.Uncounted && marks&wire.MarkTranslated == 0 && (q.Matches(k, at) || marks&wire.MarkUndirected != 0 && q.Matches(k.Reversed(), at))
+	return d.counts(i) != q.Uncounted && (!q.Uncounted || d.marks[i]&wire.MarkTranslated == 0) && q.Matches(k, at)
 }
 
 // A Sample is a raw flow and the hop that it belongs to now.
@@ -85,15 +81,15 @@ func (j *Joiner) Search(found *Samples, b Block, q SampleQuery, stop func() bool
 		}
 		raw = raw[:0]
 		j.owners.need = periodOf(batch)
-		at := 0
-		for flows, hops := range j.joinBatch(batch, p.within(Period{q.From, q.To})) {
+		at, p := 0, p.within(Period{q.From, q.To})
+		for flows, hops := range j.joinBatch(batch, p) {
 			found.Searched += int64(len(flows))
 			for i, f := range flows {
 				if !q.matchesRecord(&j.decoder, i, hops[i], f.time) || !q.Wants(found) {
 					continue
 				}
 				if len(raw) == 0 {
-					raw = j.decoder.columns.AppendFlows(raw)
+					raw = j.decoder.rawFlows(raw, batch, p)
 				}
 				flow, s := raw[at+i], j.decoder.scope
 				sample := Sample{

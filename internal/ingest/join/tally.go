@@ -88,7 +88,7 @@ func selectMarked(keys *[chunkFlows]hop.Key, hops []hop.Key, marks []uint32, s *
 		keys[uint8(n)] = hops[i]
 		n += int(oneIf(own.takes(has)))
 	}
-	return s.orient(keys[:n])
+	return keys[:n]
 }
 
 // add adds n for each flow, at once. They may be in any order.
@@ -129,7 +129,7 @@ func selectHops(keys *[chunkFlows]hop.Key, flows []joined, w hop.Window, s *sum)
 			n++
 		}
 	}
-	return s.orient(keys[:n])
+	return keys[:n]
 }
 
 // Rows returns about how many rows the tally holds.

@@ -29,7 +29,6 @@ type sum struct {
 	kind          hop.Kind
 	measure       int
 	with, without uint32
-	reversed      bool // They add to the hop from their destination to their source.
 }
 
 func (s *sum) takes(marks uint32) bool { return marks&(s.with|s.without) == s.with }
@@ -40,17 +39,7 @@ var sums = [...]sum{
 	{kind: hop.Witness, with: wire.MarkWitness, without: wire.MarkUndirected | wire.MarkTranslated},
 	{kind: hop.Witness, measure: 1, with: wire.MarkWitness | wire.MarkFailed, without: wire.MarkUndirected | wire.MarkTranslated},
 	{kind: hop.Undirected, with: wire.MarkUndirected, without: wire.MarkTranslated},
-	{kind: hop.Undirected, with: wire.MarkUndirected, without: wire.MarkTranslated, reversed: true},
 	{kind: hop.Translated, with: wire.MarkTranslated},
-	{kind: hop.Translated, with: wire.MarkTranslated | wire.MarkUndirected, reversed: true},
-}
-
-// orient turns the hops of the records that s takes into those of its rows, in place.
-func (s *sum) orient(hops []hop.Key) []hop.Key {
-	for i := 0; s.reversed && i < len(hops); i++ {
-		hops[i] = hops[i].Reversed()
-	}
-	return hops
 }
 
 // A codebook numbers the traits of one block's flows. Few ports are in use, so a code

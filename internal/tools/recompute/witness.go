@@ -52,7 +52,7 @@ func hopsOf(f api.Flow, src, dst party) []wireHop {
 	if !f.Undirected {
 		return []wireHop{h}
 	}
-	back := newHop(h.callee, h.caller, 0)
+	back := newHop(dst, src, f.Src.Port())
 	back.kind = h.kind
 	return []wireHop{h, back}
 }
