@@ -10,7 +10,7 @@
 
 A restore no longer guesses that such a route holds, nor withdraws one that disagrees with a promised route: it is unresolved until it is sent again, as in [backup-2](bug-backup-2.md).
 
-**Why the rest stays.** A listing still ends such a route if its source has leased the middlebox, and after a `relist` keeps it otherwise. Nothing that 0.4.0 stored says whose it is. Leaving them all unresolved at each `relist` was rejected: one agent that is upgraded with an empty `--dir` would take the routes of every agent that is not upgraded yet.
+**The rest** went with [claims](claims.md#three-guesses-that-went-with-it): no listing ends such a route unless its source claims the same one.
 
 **Cost.** A copy for each source that sends a route. 0.4.0's entries replay as before: `Table.Replaying` keeps their routes without a source.
 

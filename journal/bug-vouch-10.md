@@ -1,4 +1,4 @@
-# vouch-10: open
+# vouch-10: an agent of 0.4.0 could not leave a name twice
 
 **Found by** a tester, as vouch-10.
 
@@ -6,6 +6,8 @@
 
 **Cause**, from reading. Its handover sends `last` with no clock, which the fix of [join-1](bug-join-1.md) refuses.
 
-**Open.** No fix was tried. Taking a `last` that names its holder's `instance` would take its delayed copy too, which is join-1.
+**Rejected.** Taking a `last` that names its holder's `instance` would take its delayed copy too, which is join-1.
 
-**Test.** `test/known/vouch/old-agent-renamed.py`, which is expected to fail.
+**Closed** with [claims](claims.md#three-guesses-that-went-with-it).
+
+**Test.** `TestARequestOfAnEpochThatIsOverChangesNothing` in `internal/leases/control`.

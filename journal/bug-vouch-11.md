@@ -1,4 +1,4 @@
-# vouch-11: open
+# vouch-11: a clock that was once ahead kept a source from ending
 
 **Found by** a tester, as vouch-11.
 
@@ -6,6 +6,8 @@
 
 **Cause**, from reading. `order.readClock` keeps the greatest clock, with no bound.
 
-**Open.** No fix was tried. Capping the clock by arrival would let in the delayed `last` of a sender whose clock is ahead, which is [join-1](bug-join-1.md).
+**Rejected.** Capping the clock by arrival would let in the delayed `last` of a sender whose clock is ahead, which is [join-1](bug-join-1.md).
 
-**Test.** `test/known/vouch/clock-once-ahead.py`, which is expected to fail.
+**Closed** with [claims](claims.md#three-guesses-that-went-with-it).
+
+**Test.** `TestASourceWhoseClockWasOnceAheadEndsAgain` in `internal/leases/control`.

@@ -14,6 +14,6 @@ new events shows none, and its tenant may have come and gone all the same.
 **Cost.** It widens [vouch-18](bug-vouch-18.md): a source that is new ends the trust too, even without `relist`. Importing the files
 again before it starts leaves no gap.
 
-**What stays.** The imports' leases hold until that request. A source that began after the backup and never returns leaves no trace, as in [old-1](bug-old-1.md).
+**What stays.** A source that began after the backup and never returns leaves no trace, as in [old-1](bug-old-1.md).
 
 **Test.** `TestAnySourceEndsTheTrustInRestoredImports` in `internal/leases/control`.

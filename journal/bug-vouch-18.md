@@ -1,4 +1,4 @@
-# vouch-18: open
+# vouch-18: any source ended the trust in restored imports
 
 **Found by** a tester, as vouch-18, in checking the fix of backup-2.
 
@@ -13,4 +13,6 @@ previous tenant final ([vouch-16](bug-vouch-16.md)). A time limit would be a gue
 The fix of vouch-16 therefore widens this: any source but an import ends the trust, with or without `relist`. Importing the files again before
 that source starts keeps their leases.
 
-**Test.** `test/known/vouch/stranger-ends-imports.py`, expected to fail.
+**Closed** with [claims](claims.md#three-guesses-that-went-with-it).
+
+**Test.** `TestRestoredImportsCountOnceTheyAreSentAgainWhoeverComesLater` in `internal/leases/control`.

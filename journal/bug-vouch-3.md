@@ -1,4 +1,4 @@
-# vouch-3: open
+# vouch-3: a restore trusted some imports and not others
 
 **Found by** a tester, as vouch-3, in checking the fix of backup-2.
 
@@ -10,4 +10,6 @@
 that sends its events with `last` leaves the same state, beside any import. If that job ran in the lost time, trusting the backup would make
 a previous tenant final. So the leases stay unattributed, with a notice, until the files are imported again.
 
-**Test.** `test/known/vouch/old-backup-of-imports.py`, expected to fail.
+**Closed** with [claims](claims.md#three-guesses-that-went-with-it).
+
+**Test.** `TestRestoredImportsCountOnceTheyAreSentAgainWhoeverComesLater` in `internal/leases/control`.

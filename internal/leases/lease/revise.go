@@ -20,20 +20,19 @@ type arrival struct {
 	vouchedBefore hop.Time
 }
 
-// judge returns from when a revision counts, given the one before it, and sets its Late.
-func (a arrival) judge(c *terms, before revision, sameOwner bool, out *Outcome) hop.Time {
-	differs := c.firstDifference(&before.terms, sameOwner, a.vouchedBefore)
+// judge sets a revision's Late, given the one before it.
+func (a arrival) judge(c, before *terms, sameOwner bool, out *Outcome) {
+	differs := c.firstDifference(before, sameOwner, a.vouchedBefore)
 	if c.Late = differs < a.fixedBefore; differs != hop.Forever {
 		out.add(differs)
 	}
-	if !c.Possible.isEmpty() {
-		before.from = min(before.from, c.Possible.From)
-	}
-	return max(before.from, a.fixedBefore)
 }
 
-// noRevision comes before a claim's first.
-var noRevision = revision{from: hop.Forever}
+// start returns from when a revision counts. That is as late as gives the same owners, so that few flows are looked at again.
+func (a arrival) start(c, before *terms, sameSubject bool) hop.Time {
+	same := sameSubject && c.Since == before.Since && c.rank() == before.rank() && c.Yields == before.Yields && c.Unvouched == before.Unvouched
+	return max(c.firstDifference(before, same, 0), a.fixedBefore)
+}
 
 // repeats reports whether c says nothing new.
 func (v *revision) repeats(c terms) bool {
@@ -41,7 +40,7 @@ func (v *revision) repeats(c terms) bool {
 	return c == v.terms || c.Possible.isEmpty() && v.Possible.isEmpty()
 }
 
-// newestRevision returns the last record that memory has of r's claim, or the zero record and noRevision.
+// newestRevision returns the last record that memory has of r's claim, or zeros.
 func (s *store) newestRevision(r *record) (newest record, v revision) {
 	for _, found := range s.appendCopies(make([]record, 0, 4), r) {
 		if found.ref > newest.ref {
@@ -49,7 +48,7 @@ func (s *store) newestRevision(r *record) (newest record, v revision) {
 		}
 	}
 	if newest.ref == 0 {
-		return newest, noRevision
+		return newest, revision{}
 	}
 	return newest, revision{terms: newest.terms(), from: newest.from}
 }
@@ -80,10 +79,12 @@ func (t *Table) addClaim(b *Batch, c *Claim, a arrival, ports map[port]hop.Time,
 func (t *Table) revise(r record, a arrival, out *Outcome) revision {
 	old, before := t.store.newestRevision(&r)
 	v := revision{terms: r.terms()}
-	if before.repeats(v.terms) && (old.ref == 0 || old.party == r.party && bytes.Equal(old.labels(), r.labels())) {
+	same := old.party == r.party && bytes.Equal(old.labels(), r.labels())
+	if before.repeats(v.terms) && (same || v.Possible.isEmpty()) {
 		return before
 	}
-	v.from = a.judge(&v.terms, before, old.party == r.party, out)
+	a.judge(&v.terms, &before.terms, old.party == r.party, out)
+	v.from = a.start(&v.terms, &before.terms, same)
 	r = r.withTerms(v.terms)
 	r.time, r.from, r.verdict = v.from, v.from, v.from
 	if old.ref == 0 {

@@ -37,14 +37,15 @@ func (t *Table) routeClaim(b *Batch, c *Claim) routeClaim {
 
 // revise is Table.revise for a claim on a port. It notes in changed from when the port must be resolved again.
 func (t *routeTable) revise(c routeClaim, a arrival, changed map[port]hop.Time, out *Outcome) revision {
-	before := noRevision
+	var before revision
 	if i, ok := t.newest[c.name()]; ok {
 		before = revision{terms: t.claims[i].Terms, from: t.claims[i].From}
 	}
 	if before.repeats(c.Terms) {
 		return before
 	}
-	c.From = a.judge(&c.Terms, before, true, out)
+	a.judge(&c.Terms, &before.terms, true, out)
+	c.From = a.start(&c.Terms, &before.terms, true)
 	t.addClaim(c)
 	noteChange(changed, newPort(c.Route.Service, c.Route.Port), c.From)
 	return revision{terms: c.Terms, from: c.From}
