@@ -2,6 +2,7 @@ package query
 
 import (
 	"math"
+	"math/bits"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -65,8 +66,31 @@ func usualShare(earlier hop.Count) float64 {
 type evidence struct {
 	// recent counts the last 30 s, lately the last 5 minutes, and earlier the 15 minutes before those.
 	recent, lately, earlier hop.Count
+	// spell is the part of lately from its first failure to its last.
+	spell hop.Count
 	// unbroken means that the latest spell of failures began before the last 30 s.
 	unbroken bool
+}
+
+// newEvidence returns all but the earlier flows. Lately sums the windows from the first on, and recent those from recentFrom.
+func newEvidence(recent hop.Count, lately *hop.Total, first, recentFrom hop.Window) evidence {
+	start, _ := spellInWindows(lately, first)
+	return evidence{
+		recent: recent, lately: lately.Count, spell: undiluted(lately.Count, failingPart(lately, first)), unbroken: lately.Failed > 0 && start < recentFrom,
+	}
+}
+
+// undiluted keeps a part of the good flows: that of the time in which some failed. Flows long before an outage say nothing against it.
+func undiluted(c hop.Count, part float64) hop.Count {
+	return hop.Count{Flows: c.Failed + int64(math.Round(float64(c.Flows-c.Failed)*part)), Failed: c.Failed}
+}
+
+// failingPart returns the share of a total's windows with flows that lie from its first failure to its last. A
+// hop.WindowSet must hold them, from the first on.
+func failingPart(t *hop.Total, first hop.Window) float64 {
+	flows, failed := t.Windows[0].From(first), t.Windows[1].From(first)
+	during := flows >> bits.TrailingZeros32(failed) << bits.TrailingZeros32(failed) << bits.LeadingZeros32(failed)
+	return float64(bits.OnesCount32(during)) / float64(max(1, bits.OnesCount32(flows)))
 }
 
 // ongoing is the rule of api.Failing.Ongoing.
@@ -86,7 +110,7 @@ func (e evidence) ongoingAt(usual float64) bool {
 	case failsBeyond(e.lately.Plus(e.earlier), maxUsualShare, conclusive):
 		usual = minUsualShare // The earlier failures were an outage too, and so excuse nothing.
 	}
-	return e.continues() && failsBeyond(e.lately, usual, conclusive)
+	return e.continues() && failsBeyond(e.spell, usual, conclusive)
 }
 
 // continues reports whether the recent failures go on from those before them, and are not just strays after an outage.
@@ -107,6 +131,7 @@ func (p *pool) add(c hop.Count) {
 	}
 }
 
+// count rounds a half up, in whatever order its parts were added.
 func (p pool) count() hop.Count {
-	return hop.Count{Flows: p.flows, Failed: int64(math.Round(p.failed))}
+	return hop.Count{Flows: p.flows, Failed: int64(math.Round(p.failed + 1e-6))}
 }

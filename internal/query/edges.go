@@ -74,7 +74,7 @@ func (e *Engine) Edges(f EdgeFilter, done func(*api.EdgesAnswer, *api.Error)) {
 var mergeSpace = sync.Pool{New: func() any { return new([]shard.Edge) }}
 
 func (e *Engine) edgesAnswer(r *reading, edges, relays []shard.Edge, found []*stops, end *ending, f EdgeFilter) *api.EdgesAnswer {
-	m := r.matcher()
+	m, found := r.matcher(), r.withoutFollowed(found, edges)
 	edges = m.edges(edges)
 	a := &api.EdgesAnswer{Total: len(edges), UnreadySince: r.unreadySince(r.question.Callee), Suggestions: e.suggestions(r)}
 	for i := range edges {

@@ -17,6 +17,7 @@ const maxRecentGraphs = 4
 // A graph is a reading's edges and relays, summed by pair. Its links are immutable.
 type graph struct {
 	reading
+	links []shard.Link
 	// callers has where each service's callers start and end in links.
 	callers hop.PerService[[2]int32]
 	// edges and relays are sorted. The whole graph has only those that failures needs.
@@ -44,7 +45,7 @@ func (e *Engine) wholeGraph(r *reading, done func(graph)) {
 	past := func(e shard.Edge) bool { return e.Recent.Failed == 0 }
 	e.findRejections(r, nil, slices.DeleteFunc(slices.Concat(g.edges, g.relays), past), nil, func(rejected []failure) {
 		e.findBehindRelays(r, g.relays, g.edges, func(found []failure) {
-			found, r.links = withBeside(r.appendFailures(found, g.edges), rejected), direct
+			found, r.summed = withBeside(r.appendFailures(found, g.edges), rejected), sumsOf(g.edges, nil, direct, false)
 			found = slices.DeleteFunc(found, func(f failure) bool { return !f.Confirmed || !isOngoing(f.recent()) })
 			e.weigh(r, found, func() {
 				g.troubles, g.rejected = r.troublesOf(found), map[hop.ServiceID][]call{}
@@ -99,8 +100,7 @@ func (p *plan) telling(direct []shard.Link, indirect []shard.Edge) (edges, relay
 
 // link sums lists of links. The graph keeps of r's parts only what labels need.
 func (g *graph) link(r *reading, lists ...[]shard.Link) {
-	g.reading = *r
-	g.links = shard.SumLinks(lists...)
+	g.reading, g.links = *r, shard.SumLinks(lists...)
 	g.parts = []shard.Part{{Late: slices.Concat(collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Late })...), Relayers: r.relayers()}}
 	for first, end := 0, 0; first < len(g.links); first = end {
 		for end < len(g.links) && g.links[end].Callee == g.links[first].Callee {
@@ -132,6 +132,7 @@ func (e *Engine) readGraph(p plan, done func(graph)) {
 			if g.carriers = carriersOf(g.edges); r.question.AllCallers() {
 				relays = shard.LinksOf(g.relays)
 			}
+			r.summed = sumsOf(g.edges, g.relays, nil, false)
 			g.link(r, shard.LinksOf(g.edges), relays)
 			done(g)
 		})

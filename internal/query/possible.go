@@ -20,6 +20,8 @@ const maxRecentStops = 1024
 type stops struct {
 	at      hop.ServiceID
 	callers serviceSet
+	// settled has, in order, those of them that stopped there in a settled window.
+	settled []hop.ServiceID
 	// orPassed also has those who were followed past it.
 	orPassed serviceSet
 	// uncounted has the unmatched rows that stopped there.
@@ -193,7 +195,10 @@ func (e *Engine) loadStops(p plan, done func(s *stops, keep bool)) {
 		var callers []hop.ServiceID
 		for i := range r.parts {
 			for j := range r.parts[i].Edges {
-				callers = append(callers, r.parts[i].Edges[j].Pair.Caller())
+				edge := &r.parts[i].Edges[j]
+				if callers = append(callers, edge.Pair.Caller()); edge.Open < edge.Flows {
+					s.settled = append(s.settled, edge.Pair.Caller())
+				}
 			}
 			for j := range r.parts[i].Late {
 				s.late = append(s.late, r.parts[i].Late[j].Pair.Caller())
@@ -205,9 +210,31 @@ func (e *Engine) loadStops(p plan, done func(s *stops, keep bool)) {
 				s.uncounted.add(callOf(e, reason), e.Total)
 			}
 		})
+		slices.Sort(s.settled)
 		s.callers, s.orPassed = newServiceSet(s.names, callers), newServiceSet(s.names, callers, s.detours.passing(s.at))
 		done(s, r.worthKeeping())
 	})
+}
+
+// withoutFollowed leaves out of a proxy's stops the callers that have a confirmed edge through it, and stopped there
+// only in open windows. Every new window has some, until the proxy's own first hop in it has arrived.
+func (p *plan) withoutFollowed(found []*stops, edges []shard.Edge) []*stops {
+	found = slices.Clone(found)
+	for i, s := range found {
+		if len(s.callers.ids) == 0 || p.roleOf(s.at) != hop.Proxy {
+			continue
+		}
+		followed := map[hop.ServiceID]bool{}
+		for n := range edges {
+			if edge := &edges[n]; edge.Confirmed && edge.Via.Contains(s.at) {
+				_, settled := slices.BinarySearch(s.settled, edge.Pair.Caller())
+				followed[edge.Pair.Caller()] = !settled
+			}
+		}
+		found[i] = new(*s)
+		found[i].callers = newServiceSet(s.names, slices.DeleteFunc(slices.Clone(s.callers.ids), func(id hop.ServiceID) bool { return followed[id] }))
+	}
+	return found
 }
 
 // listPossible lists the uncounted calls, and then the callers that stopped, by middlebox and name.

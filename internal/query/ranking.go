@@ -227,7 +227,7 @@ func (r *ranker) ranking(f BlastFilter, m *matcher) api.Ranking {
 		a.Depths = append(a.Depths, make([]int, max(0, t.depth-len(a.Depths)))...)
 		a.Depths[t.depth-1]++
 		switch {
-		case filtered && !t.pickedBy(f, m):
+		case filtered && !r.picks(t, f, m):
 		case !filtered && t.urgency == ghostCall:
 			a.LikelyGhosts++
 		case filtered || !t.folded():
@@ -263,12 +263,14 @@ func (t *trail) listedDoubt() doubt {
 	return t.worst
 }
 
-func (t *trail) pickedBy(f BlastFilter, m *matcher) bool {
+// picks reports whether a filter picks a trail, by its services or by the middleboxes between them.
+func (r *ranker) picks(t *trail, f BlastFilter, m *matcher) bool {
 	if f.Distance > 0 && t.depth != f.Distance || f.Ghosts && t.urgency != ghostCall {
 		return false
 	}
 	for ; t != nil; t = t.rest {
-		if m.service(t.caller) || m.service(t.callee) {
+		if pair := shard.NewPair(t.caller, t.callee); m.path(pair, "") || len(m.edges(waysOf(r.edges, pair))) > 0 ||
+			t.trouble != nil && t.trouble.kind == api.CallHit && m.service(t.trouble.behind) {
 			return true
 		}
 	}

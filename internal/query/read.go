@@ -53,8 +53,8 @@ type reading struct {
 	asOf       hop.Time
 	totals     history.Totals
 	overBudget bool
-	// links are those of a graph. They stand for the edges and relays that parts lack.
-	links []shard.Link
+	// summed has the sums of a graph, whose parts are gone. It is shared, and lacks the pairs with no recent failures.
+	summed map[subject]shard.Counts
 	// hints are empty until readHints.
 	hints character.Verdicts
 	// missing is why some data could not be reached.

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -373,7 +374,8 @@ func (e *Engine) sumRejections(r *reading, from, to hop.Window, found []*failure
 					meant = append(meant, row.Edge)
 				}
 			}
-			for s, sum := range sumsOf(meant, endsOfFailures(found).callees) {
+			slices.SortFunc(meant, func(a, b shard.Edge) int { return cmp.Compare(a.Pair, b.Pair) })
+			for s, sum := range sumsOf(meant, nil, nil, false) {
 				if s.pair.Caller() == shard.Any {
 					s.ways = everyWay
 					sums[s] = sum

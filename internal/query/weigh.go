@@ -6,7 +6,6 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
-	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
@@ -53,56 +52,6 @@ func (f *failure) judged() (subject, shard.Counts) {
 	return of, sum
 }
 
-// sums returns the counts of each subject that ends at one of some callees, and the pooled ones of its peers.
-func (r *reading) sums(callees []hop.ServiceID) map[subject]shard.Counts {
-	wanted := collapse.NewGroup(callees...)
-	rows := append(r.edges(nil), r.relays()...)
-	for _, l := range r.links {
-		if wanted.Admits(l.Callee) {
-			rows = append(rows, l.Edge())
-		}
-	}
-	return sumsOf(rows, callees)
-}
-
-func sumsOf(rows []shard.Edge, callees []hop.ServiceID) map[subject]shard.Counts {
-	wanted := collapse.NewGroup(callees...)
-	sums, telling := map[subject]shard.Counts{}, map[subject]bool{}
-	for i := range rows {
-		if row, s := &rows[i], subjectOf(&rows[i]); wanted.Admits(s.pair.Callee()) {
-			sum := sums[s]
-			sum.Add(row.Counts)
-			// That a middlebox took a call says nothing of the service behind it.
-			sums[s], telling[s] = sum, telling[s] || row.Via == "" || row.Failed > 0
-		}
-	}
-	pools := map[subject]*pooled{}
-	for i := range rows { // In the rows' order, so that rounding is always the same.
-		if s := subjectOf(&rows[i]); telling[s] {
-			if telling[s] = false; pools[s.peers()] == nil {
-				pools[s.peers()] = &pooled{}
-			}
-			pools[s.peers()].add(sums[s])
-		}
-	}
-	for s, p := range pools {
-		sums[s] = shard.Counts{Total: hop.Total{Count: p.all.count(), Windows: p.windows}, Recent: p.recent.count()}
-	}
-	return sums
-}
-
-// pooled has the pools of a range and of its recent windows.
-type pooled struct {
-	all, recent pool
-	windows     [hop.Measures]hop.WindowSet
-}
-
-func (p *pooled) add(c shard.Counts) {
-	p.all.add(c.Count)
-	p.recent.add(c.Recent)
-	p.windows[0], p.windows[1] = p.windows[0]|c.Windows[0], p.windows[1]|c.Windows[1]
-}
-
 // weigh decides which failures may be no more than chance. It reads only what some verdict depends on.
 func (e *Engine) weigh(r *reading, found []failure, done func()) {
 	var unsure []*failure
@@ -114,7 +63,7 @@ func (e *Engine) weigh(r *reading, found []failure, done func()) {
 			unsure = append(unsure, f)
 		}
 	}
-	s := &sumReader{Engine: e, r: r, callees: endsOfFailures(unsure).callees}
+	s := &sumReader{Engine: e, r: r}
 	s.weighRecent(unsure, func() { s.weighRange(slices.DeleteFunc(unsure, (*failure).ongoing), done) })
 }
 
@@ -129,10 +78,8 @@ func endsOfFailures(found []*failure) (all ends) {
 // A sumReader gets the sums by which the failures of a reading are weighed.
 type sumReader struct {
 	*Engine
-	r *reading
-	// own has the reading's own sums for the callees, once they have been needed.
-	callees []hop.ServiceID
-	own     map[subject]shard.Counts
+	r   *reading
+	own map[subject]shard.Counts // Those of r itself, once they have been needed.
 }
 
 // sums passes on those of some failures in the windows [from, to), and those of their peers if asked.
@@ -161,13 +108,13 @@ func (s *sumReader) sumPairs(from, to hop.Window, of ends, done func(map[subject
 		done(map[subject]shard.Counts{})
 	case from == q.From && to == q.To && q.AllCallers() && !slices.ContainsFunc(of.callees, func(id hop.ServiceID) bool { return !q.AsksCallee(id) }):
 		if s.own == nil {
-			s.own = s.r.sums(s.callees)
+			s.own = s.r.sums(false)
 		}
 		done(s.own)
 	default:
 		p := s.r.between(of)
 		p.question.From, p.question.To = from, to
-		s.readMore(s.r, []plan{p}, func(more *reading) { done(more.sums(of.callees)) })
+		s.readMore(s.r, []plan{p}, func(more *reading) { done(more.sums(of.callers != nil)) })
 	}
 }
 
@@ -196,9 +143,7 @@ func (s *sumReader) weighRecent(unsure []*failure, done func()) {
 	q, from := &s.r.question, s.r.lately()
 	s.sums(from, q.To, unsure, true, func(lately map[subject]shard.Counts) {
 		evidenceOf := func(of subject, recent hop.Count) evidence {
-			sum := lately[of]
-			start, _ := spellInWindows(&sum.Total, from)
-			return evidence{recent: recent, lately: sum.Count, unbroken: sum.Failed > 0 && start < q.Recent}
+			return newEvidence(recent, new(lately[of].Total), from, q.Recent)
 		}
 		unsure = slices.DeleteFunc(unsure, func(f *failure) bool {
 			of, sum := f.judged()
@@ -230,12 +175,13 @@ func (s *sumReader) weighRange(over []*failure, done func()) {
 		seconds := s.r.watchedSeconds(q.From, q.To)
 		over = slices.DeleteFunc(over, func(f *failure) bool {
 			_, sum := f.judged()
-			// A long range must not dilute a short outage, so only the flows that were due during its failures count.
-			during := min(1, float64(f.LastFailed+1-f.FirstFailed)*hop.WindowLength.Seconds()/seconds)
-			if f.LastFailed != 0 {
-				sum.Flows = max(sum.Failed, int64(float64(sum.Flows)*during))
+			part := 1.0
+			if q.To-q.From <= hop.WindowSetSpan {
+				part = failingPart(&sum.Total, q.From)
+			} else if f.LastFailed != 0 {
+				part = min(1, float64(f.LastFailed+1-f.FirstFailed)*hop.WindowLength.Seconds()/seconds)
 			}
-			return failsBeyond(sum.Count, maxUsualShare, conclusive)
+			return failsBeyond(undiluted(sum.Count, part), maxUsualShare, conclusive)
 		})
 		s.sums(q.From, q.To, over, true, func(all map[subject]shard.Counts) {
 			for _, f := range over {

@@ -68,10 +68,19 @@ func (c *checker) beyondChance(h rowName, meant purpose, recent []time.Time) boo
 	}
 	judge := func(s course, now, five, earlier trials) bool {
 		spell, _ := course{s.flows[lately:], s.failed[lately:]}.row(h, starts[lately:], 0)
+		var inside, all float64
+		for i := lately; i < end; i++ {
+			if s.flows[i] > 0 {
+				if all++; sumOf(s.failed[lately:i+1]) > 0 && sumOf(s.failed[i:]) > 0 {
+					inside++
+				}
+			}
+		}
+		during := trials{five.failed + math.Round((five.flows-five.failed)*(inside/max(1, all))), five.failed}
 		goesOn := spell.Since.Before(recent[0]) && now.sigmas(mostUsual) >= min(3, -now.sigmas(five.failed/five.flows))
 		return row{RecentFlows: int(now.flows), RecentFailed: int(now.failed)}.failsNow() &&
 			(now.beyond(earlier.usual()) || now.beyond(five.plus(trials{-now.flows, -min(now.failed, five.failed)}).usual()) ||
-				goesOn && (five.beyond(earlier.usual()) || five.beyond(leastUsual) && five.plus(earlier).beyond(mostUsual)))
+				goesOn && (during.beyond(earlier.usual()) || during.beyond(leastUsual) && five.plus(earlier).beyond(mostUsual)))
 	}
 	courses, direct := c.coursesInto(append(strings.Fields(meant.targets), h.callee)[0], meant.targets != "", starts, lately)
 	all, pools := course{make([]int, end), make([]int, end)}, [2]trials{}
@@ -85,7 +94,7 @@ func (c *checker) beyondChance(h rowName, meant purpose, recent []time.Time) boo
 			}
 		}
 	}
-	pools[0].failed, pools[1].failed = math.Round(pools[0].failed), math.Round(pools[1].failed)
+	pools[0].failed, pools[1].failed = math.Round(pools[0].failed+1e-6), math.Round(pools[1].failed+1e-6)
 	own := courses[h.caller]
 	if meant.targets != "" {
 		own = c.courseOf(meant, starts)
