@@ -54,7 +54,7 @@ type Event struct {
 	// End, if set, is the end of an acquire's term. Unlike a release it ends no other acquire of the
 	// workload, so terms may overlap or meet. Of copies with different ends, the earliest counts.
 	End time.Time `json:"end,omitzero"`
-	// Sighted says that End is only when the lease was last seen. That copy then cuts no other short.
+	// Sighted says that End is only when the lease was last seen. That copy then cuts no other short, and no event ends it early.
 	Sighted bool `json:"sighted,omitempty"`
 	// UntilReleased says that the source always sends this acquire's release, so
 	// another source's acquire does not end the lease. It says the same of a route's removal.

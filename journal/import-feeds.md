@@ -36,6 +36,12 @@ A file's flows are finished by any command that has them all. Lease events have 
 
 Releases up to 0.4.1 left only the names of sources. Those give a span, and in 0.4.1 a length, so their imports are known again. Their holds on flows end when the flows that they are named after are in. Lease events and captures are read otherwise by each release, so those holds go by the instant that they hold, which was the command's first record (reruns-4). That is the one inference left. A capture of which flows were saved, and which is now read otherwise, is refused: nothing says which flows are in. The refusal names its holds.
 
+## Terms
+
+0.4.1 sent a row's end as a release, which also ended the row's renewal. So it asked the cluster about every address, and bridged each renewal with a stand-in workload. An acquire now carries its own end, and the importer asks nothing (inputs-7).
+
+A lease from a capture was first ended by any later acquire, as others are. One node's short capture then cut another's long one of the same pod. Its holder was seen there, so now nothing ends it early.
+
 ## Limits
 
 - **Whether another file follows can't be known** (excerpts-1). A cluster of imports alone must make an import's last window final, or a single import would never be. The rest of that window is then late or unattributed, and says so. `--more` states the fact.

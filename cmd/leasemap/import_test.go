@@ -55,7 +55,7 @@ T:00:06Z,10.244.0.7:2,203.0.113.9:443,,east
 T:00:15Z,10.244.0.7:3,10.0.0.9:5432,,east
 T:00:25Z,10.244.0.7:3,10.0.0.9:5432,,east
 `)}
-	s.mustSay(append([]string{"import", "--timeout", "30s"}, files...), "Imported 5 flows and 6 lease events")
+	s.mustSay(append([]string{"import", "--timeout", "30s"}, files...), "Imported 5 flows and 5 lease events")
 	s.mustSay(append([]string{"recompute", "--wait", "1m"}, files...), "with 5 flows. Rows that differ: 0")
 	want := []string{"ads -> pay 1 0", "cart -> (unattributed) 1 0", "cart -> db 1 0", "cart -> pay 2 1"}
 	if got := edgeLines(s.edges(morning, minutes(0.5))); !slices.Equal(got, want) {

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 )
@@ -37,6 +38,9 @@ func TestARowWhoseSettledEndIsMovedLaterIsRefused(t *testing.T) {
 	s.load(leaseTable+"@0,@10,10.0.0.7,cart-1,cart\n@15,,10.0.0.9,db-1,db\n", callsAt(1, 15))
 	s.want(1, 1, "[cart:1] []")
 	s.wantFailure("if the row is a renewal, start it then", leaseTable+"@0,@30,10.0.0.7,cart-1,cart\n", callsAt(20))
+	if a := ok[api.EdgesAnswer](s.cluster, "/v1/edges?from="+stamp(s.at(20))+"&to="+stamp(s.at(21)), nil); a.Flows > 0 {
+		t.Errorf("its flows were sent: %+v", a.Edges)
+	}
 }
 
 func TestACaptureEndsNoLeaseThatAnotherCarriesOn(t *testing.T) {
@@ -73,4 +77,21 @@ func TestAnAbandonedImportsWindowsBecomeFinalWithANotice(t *testing.T) {
 	run(t, "imports", "abandon", "import-killed", "--to", s.Addr(0))
 	s.want(5, 6, "[] [flows_lost:true]")
 	s.want(7, 10, "[cart:1] []")
+}
+
+func TestRotatedCapturesKeepTheirOwnersIfEachSaysThatMoreFollows(t *testing.T) {
+	t.Parallel()
+	s := startSeries(t)
+	var captures []string
+	for n := range 3 {
+		var capture string
+		for second := 25 * n; second < 25*(n+1); second++ {
+			capture += fmt.Sprintf(`{"flow":{"time":%q,"IP":{"source":"10.0.0.7","destination":"10.0.0.9"},"source":{"namespace":"shop","pod_name":"cart-0"},`+
+				`"l4":{"TCP":{"source_port":%d,"destination_port":80,"flags":{"SYN":true}}}}}`+"\n", stamp(s.start.Add(time.Duration(second)*time.Second)), 40000+second)
+		}
+		captures = append(captures, capture)
+		run(t, append(s.args(captures), "--hubble-leases", fmt.Sprint("--more=", n < 2))...)
+		s.edges(s.start, s.start.Add(time.Duration(20*(n+1))*time.Second), final)
+	}
+	s.want(0, 1, "[shop/cart:70] []")
 }

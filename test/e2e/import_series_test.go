@@ -90,10 +90,27 @@ func TestALaterImportRenewsATerm(t *testing.T) {
 	t.Parallel()
 	s := startSeries(t)
 	s.load(leaseTable+database+"@0,@10,10.0.0.7,cart-1,cart\n@0,@10,10.0.0.0/24,office,office\n", callsAt(1))
-	s.wantFailure("if the row is a renewal, start it then", leaseTable+"@5,@20,10.0.0.7,cart-1,cart\n", callsAt(10, 19))
 	for range 2 {
 		s.load(leaseTable+"@10,@20,10.0.0.7,cart-1,cart\n", callsAt(10, 19))
 	}
+	s.load(leaseTable+"@20,,10.0.0.7,cart-1,cart\n", callsAt(20, 25))
+	s.want(1, 25, "[cart:5] []")
+}
+
+func TestARowMayRenewATermBeforeItsEnd(t *testing.T) {
+	t.Parallel()
+	s := startSeries(t)
+	s.load(leaseTable+database+"@0,@10,10.0.0.7,cart-1,cart\n", callsAt(1))
+	s.load(leaseTable+"@5,@20,10.0.0.7,cart-1,cart\n", callsAt(10, 19, 20))
+	s.want(1, 20, "[(unattributed):1 cart:3] []")
+}
+
+func TestATermThatIsUntilReleasedEndsNoRenewalThatCameFirst(t *testing.T) {
+	t.Parallel()
+	s := startSeries(t)
+	const table = "start,end,address,workload,service,until_released\n"
+	s.load(table + "@10,@20,10.0.0.7,cart-1,cart,true\n")
+	s.load(table+"@0,@10,10.0.0.7,cart-1,cart,true\n", callsAt(1, 10, 19))
 	s.want(1, 19, "[cart:3] []")
 }
 
@@ -165,4 +182,39 @@ func TestWhatAnImportLacksIsMarkedOnItsWindowsAlone(t *testing.T) {
 	s.want(10, 10, "[cart:1] [flows_lost:true probe_blind:true]")
 	s.want(20, 21, "[cart:2] []")
 	s.want(22, 30, "[cart:1] []")
+}
+
+func TestTheTermsOfOneTableEndAsItsLatestRowSays(t *testing.T) {
+	t.Parallel()
+	s := startSeries(t)
+	table, calls, host := leaseTable+database, "time,src,dst\n", 0
+	// Each workload calls once a minute for 40 minutes, and has its address for so many of them.
+	want := map[string]int64{"0-10 10-20": 20, "5-20 0-10": 20, "0-30 10-20": 20, "0-10 10-": 40, "0-10 10-20 20-30": 30, "0-10 11-20": 19, "0- 0-10": 10, "0- 5-10": 10}
+	for terms := range want {
+		host++
+		for term := range strings.FieldsSeq(terms) {
+			table += fmt.Sprintf("@%s,10.0.1.%d,w,%s\n", strings.TrimSuffix(strings.Replace(term, "-", ",@", 1), "@"), host, terms)
+		}
+		for minute := range 40 {
+			calls += fmt.Sprintf("@%d,10.0.1.%d:1,10.0.0.9:80\n", minute, host)
+		}
+	}
+	s.load(table, calls)
+	for _, e := range s.edges(s.start, s.at(39).Add(10*time.Second), final).Edges {
+		if e.Flows == want[e.Caller] {
+			delete(want, e.Caller)
+		}
+	}
+	if len(want) > 0 {
+		t.Errorf("these terms have other counts than %v", want)
+	}
+}
+
+func TestARowWithNoEndRenewsATermThatAnEarlierReleaseImported(t *testing.T) {
+	t.Parallel()
+	s := startSeries(t)
+	s.load("kind,time,address,workload,service\nacquire,"+longAgo+",10.0.0.1,gate,gate\nacquire,@0,10.0.0.9,db-1,db\nacquire,@0,10.0.0.7,cart-1,cart\nrelease,@10,10.0.0.7,cart-1,\n", callsAt(1))
+	s.want(1, 1, "[cart:1] []")
+	s.load(leaseTable+database+longAgo+",,10.0.0.1,gate,gate\n@0,@10,10.0.0.7,cart-1,cart\n@10,,10.0.0.7,cart-1,cart\n", callsAt(10, 19))
+	s.want(1, 19, "[cart:3] []")
 }

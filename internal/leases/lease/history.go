@@ -31,7 +31,8 @@ type history struct {
 	firstStale int
 	// shifted counts the refs that inserts have moved since the last repair.
 	shifted int
-	// claimed says that the address has claims. A revision may reach back to any time that is not fixed, so it has no checkpoints.
+	// claimed says that the address has claims or sightings. A revision may reach back to any time that is
+	// not fixed, and a sighting outlasts later acquires, so it has no checkpoints.
 	claimed bool
 	senders
 }
@@ -51,7 +52,7 @@ type checkpoint struct {
 }
 
 func (h *history) note(f *fact) {
-	if h.senders.note(f); f.is(isClaim) {
+	if h.senders.note(f); f.is(isClaim | sighted) {
 		h.claimed, h.checkpoints = true, h.checkpoints[:1]
 	}
 }

@@ -35,7 +35,7 @@ const (
 	// contested says that the archive may have an acquire that overlaps this one, so
 	// that a further copy may not be harmless. It changes no owner.
 	contested
-	// hasEnd marks a copy whose details begin with the end of its term. With sighted, that ends no other copy.
+	// hasEnd marks a copy whose details begin with the end of its term. With sighted, that ends no other copy, and nothing ends this one earlier.
 	hasEnd
 	sighted
 	// isClaim marks a revision of a claim, whose details begin with its terms.

@@ -124,6 +124,9 @@ func appendAcquire(dst []tenure, copies []record, next []succession, first int32
 	plainUntil := hop.Time(0)
 	for i := range copies {
 		c := &copies[i]
+		if c.is(sighted) && c.from < c.end() { // Its holder was seen there, so nothing ends it early.
+			dst = append(dst, tenure{c.from, c.end(), first, first, false})
+		}
 		until := min(end, c.end())
 		if from := max(c.from, plainUntil); from < min(until, plainEnd) {
 			plainUntil = min(until, plainEnd)

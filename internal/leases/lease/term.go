@@ -40,7 +40,7 @@ func termDiffers(r *record, copies []record) hop.Time {
 // repeatsRelease returns the verdict of the copy that r repeats, if its source has sent r's end as a release.
 // Imports did so up to release 0.4.1. Of an archived release, all that is known is that it ends r.
 func (t *Table) repeatsRelease(r *record, copies []record) (verdict hop.Time, ok bool) {
-	if !r.is(hasEnd) {
+	if !r.is(hasEnd) || r.is(sighted) && r.from < r.end() {
 		return 0, false
 	}
 	open, release := *r, releaseOf(r, r.end())

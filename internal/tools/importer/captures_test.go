@@ -186,3 +186,11 @@ func TestRotatedCapturesCountOnceThoughEventsAreOutOfOrderAtTheirCuts(t *testing
 	}
 	wantAllEnded(t, cluster, 8*20+6)
 }
+
+func TestACaptureThatNeedsAnImportedOneIsNotDropped(t *testing.T) {
+	high := func(text string) string { return strings.ReplaceAll(text, ":80,", ":50051,") }
+	cluster, a, b := ingesttest.Start(t), high(pooled(0, 25, 1)), high(pooled(25, 60, 1))
+	mustImport(t, cluster, a)
+	mustImport(t, cluster, a, b)
+	wantAllEnded(t, cluster, 6)
+}

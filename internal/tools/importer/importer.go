@@ -112,8 +112,6 @@ type importer struct {
 	// These are zero if the set has no events.
 	leaseImports []api.Import
 	oldestEvent  time.Time
-	renewals     []records.Event
-	renewed      map[termEnd]bool
 	// past has the events from before all history that are left out.
 	past map[leaseEvent]bool
 
@@ -165,7 +163,7 @@ const freshWithin = 5 * time.Second
 // cluster was asked, so it plans again, for as long as the cluster has news.
 func (im *importer) begin(ctx context.Context) error {
 	for seen, newsAt := -1, time.Now(); ; wait.For(ctx, freshWithin/50) {
-		if err := inOrder(ctx, im.askEarlier, im.plan, im.checkEqualRows, im.tryOldEvents, im.findRenewals); err != nil {
+		if err := inOrder(ctx, im.askEarlier, im.plan, im.checkEqualRows, im.tryOldEvents); err != nil {
 			im.result.Holding = im.otherHolds(nil)
 			for _, s := range im.legacyHolds() {
 				im.result.Holding = append(im.result.Holding, s.Name)

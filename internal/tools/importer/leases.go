@@ -1,7 +1,9 @@
 package importer
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -10,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/tools/records"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -28,7 +31,7 @@ func (im *importer) surveyEvents(context.Context) error {
 		for _, record := range events {
 			e := record.Event
 			text = fmt.Appendln(text[:0], e.Kind, e.Time.UnixNano(), e.Address, e.Workload, e.Service, e.Port,
-				e.Prefix, e.Role, e.Backend, e.BackendPort, e.UntilReleased, record.Source, record.Scope)
+				e.Prefix, e.Role, e.Backend, e.BackendPort, e.UntilReleased, e.End.UnixNano(), record.Source, record.Scope)
 			if sum += xxhash.Sum64(text); im.oldestEvent.IsZero() || e.Time.Before(im.oldestEvent) {
 				im.oldestEvent = e.Time
 			}
@@ -75,7 +78,7 @@ func (im *importer) sendEvents(ctx context.Context) error {
 		return nil
 	}
 	// History has moved on until the hold stopped it.
-	if err := inOrder(ctx, im.askEarlier, im.tryOldEvents, im.sendRenewals); err != nil {
+	if err := inOrder(ctx, im.askEarlier, im.tryOldEvents); err != nil {
 		return err
 	}
 	return im.sendSome(ctx, func(time.Time) bool { return true }, im.recordEvents)
@@ -89,7 +92,7 @@ func (im *importer) sendSome(ctx context.Context, wanted func(time.Time) bool, t
 		}
 		bySender := map[sender][]api.Event{}
 		for _, e := range events {
-			if from := (sender{e.Source, e.Scope}); wanted(e.Event.Time) && !im.isPast(&e) && (e.Event.Kind != api.Release || !im.renewed[endOf(&e)]) {
+			if from := (sender{e.Source, e.Scope}); wanted(e.Event.Time) && !im.isPast(&e) {
 				bySender[from] = append(bySender[from], e.Event)
 			}
 		}
@@ -125,9 +128,24 @@ func (im *importer) post(ctx context.Context, request api.LeaseRequest) ([]api.T
 	defer cancel()
 	answer, err := im.client.SendLeases(ctx, request)
 	if err == nil {
-		err = im.answeredBy(answer.ClusterID)
+		// A row with no end says nothing against an end that the cluster has.
+		answer.TooLate = slices.DeleteFunc(answer.TooLate, func(late api.TooLate) bool { return late.EffectiveFrom.Equal(records.Endless) })
+		err = cmp.Or(im.answeredBy(answer.ClusterID), checkEnds(request.Events, &answer))
 	}
 	return answer.TooLate, err
+}
+
+var errAtOdds = errors.New("a row is at odds with the cluster")
+
+// checkEnds stops the import at a row that moves a term's end later, which has no effect. A cluster calls that row too late until its own end.
+func checkEnds(events []api.Event, answer *api.LeaseResponse) error {
+	for _, late := range answer.TooLate {
+		if e := events[late.Index]; late.EffectiveFrom.Equal(e.End) && e.End.After(answer.SettledBefore) {
+			return fmt.Errorf("%w: it leases %v to %s from %s to %s, and the cluster has an earlier end of that term; "+
+				"if the row is a renewal, start it then, and otherwise end it then", errAtOdds, e.Range(), e.Workload, stamp(e.Time), stamp(e.End))
+		}
+	}
+	return nil
 }
 
 func (im *importer) recordEvents(n int, tooLate []api.TooLate) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -68,7 +69,7 @@ func (im *importer) findPast(ctx context.Context, history time.Time) error {
 			})
 			im.mu.Lock()
 			defer im.mu.Unlock()
-			for _, e := range p.past(events, answer) {
+			for _, e := range p.past(events, answer, history) {
 				past[nameOfEvent(&e)], count = true, count+1
 			}
 			return err
@@ -82,7 +83,7 @@ func (im *importer) findPast(ctx context.Context, history time.Time) error {
 }
 
 // past returns those of a place's events from before all history that its holders since then have no need of.
-func (p place) past(events []records.Event, history api.HistoryAnswer) []records.Event {
+func (p place) past(events []records.Event, history api.HistoryAnswer, start time.Time) []records.Event {
 	if len(history.Holders) == 0 {
 		return nil
 	}
@@ -106,13 +107,45 @@ func (p place) past(events []records.Event, history api.HistoryAnswer) []records
 			latest, latestBy[e.Source] = e.Event.Time, e.Event.Time
 		}
 	}
-	if own && (latest.After(held.Acquired) || !released[held.Workload].Before(held.Acquired)) {
+	isOver := func(e *api.Event) bool { return !e.End.IsZero() && e.End.Before(start) }
+	endsHolder := func(r records.Event) bool {
+		return isOver(&r.Event) && r.Event.Workload == held.Workload && r.Event.Time.Equal(held.Acquired)
+	}
+	if own && (latest.After(held.Acquired) || slices.ContainsFunc(events, endsHolder) || !released[held.Workload].Before(held.Acquired)) {
 		return nil // The cluster lacks an event that ends its holder's lease.
 	}
 	return slices.DeleteFunc(events, func(r records.Event) bool {
 		e := &r.Event
-		ended := !released[e.Workload].Before(e.Time) || latestBy[r.Source].After(e.Time) || !e.UntilReleased && latest.After(e.Time)
+		ended := isOver(e) || !released[e.Workload].Before(e.Time) || latestBy[r.Source].After(e.Time) || !e.UntilReleased && latest.After(e.Time)
 		known := over && e.Workload == held.Workload && e.Service == held.Service && e.Time.Equal(held.Acquired)
 		return e.Kind == api.Acquire && !ended && !known
 	})
+}
+
+// A place is what a lease is on.
+type place struct {
+	network string
+	prefix  netip.Prefix
+}
+
+func placeOf(e *records.Event) place {
+	p := place{api.SharedNetwork, e.Place()}
+	scope, _ := e.Scope.API()
+	if slices.ContainsFunc(scope.Local, func(r netip.Prefix) bool { return r.Bits() <= p.prefix.Bits() && r.Contains(p.prefix.Addr()) }) {
+		p.network = scope.Network
+	}
+	return p
+}
+
+func (p place) isOf(h api.Holder) bool {
+	return h.Range == p.prefix || !h.Range.IsValid() && p.prefix.IsSingleIP()
+}
+
+// wasReleased reports whether held is a lease of this very place, and nobody leased the place after it.
+func (p place) wasReleased(held, next api.Holder) bool {
+	own := p.isOf(held)
+	if next.Range.IsValid() {
+		return own && (next.Range.Bits() < p.prefix.Bits() || next.Range == p.prefix && next.Reason == api.BetweenTenants)
+	}
+	return own && (next.Reason == api.BetweenTenants || next.Reason == api.NeverLeased)
 }

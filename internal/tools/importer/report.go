@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -60,7 +61,7 @@ const abandonCommand = "  leasemap imports abandon "
 // Advice says how to finish the import or to end its hold.
 func (u *Unfinished) Advice() string {
 	again := "Run the same command again"
-	if api.CodeOf(u.Err) == api.CodeExpired {
+	if api.CodeOf(u.Err) == api.CodeExpired || errors.Is(u.Err, errAtOdds) {
 		again = "Mend the lease rows, and run the same command again"
 	}
 	return "The import is unfinished, and may be keeping windows from becoming final.\n" +

@@ -171,6 +171,8 @@ func (h *history) claims(t int64) []Claim {
 	var holding []acquire
 	lastClaim := h.revisions.latestStart(t)
 	for a, sent := range copies {
+		// A sighting holds to its end whatever else has come.
+		seen := slices.ContainsFunc(sent, func(e leaseEvent) bool { return e.sighted && t < e.end })
 		releasedAt, released := lastRelease[a.Workload]
 		over := slices.ContainsFunc(sent, func(e leaseEvent) bool {
 			return e.end <= t && !e.sighted || released && (releasedAt > a.time || releasedAt == a.time && e.end == never)
@@ -185,7 +187,7 @@ func (h *history) claims(t int64) []Claim {
 			vouchedFor := slices.ContainsFunc(sent, func(e leaseEvent) bool { return e.untilReleased && t < e.end && !retired(e.source) })
 			ended = replaced || !vouchedFor
 		}
-		if !ended && !over {
+		if seen || !ended && !over {
 			holding = append(holding, a)
 		}
 	}

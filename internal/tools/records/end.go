@@ -39,8 +39,8 @@ func (p *parser) earliestEnd(r *row, counts func(*column) bool) (first rowEnd, e
 	return first, err
 }
 
-// addEnd adds the release that an acquire's end stands for.
-func (p *parser) addEnd(acquire Event, r *row) error {
+// readEnd gives an acquire the end of its term.
+func (p *parser) readEnd(acquire *Event, r *row) error {
 	a := acquire.Event
 	if a.Kind != api.Acquire {
 		return fmt.Errorf("%s can't be part of a row of the kind %s; give its end a row of its own, "+
@@ -52,14 +52,9 @@ func (p *parser) addEnd(acquire Event, r *row) error {
 		return err
 	case first.at.Before(a.Time):
 		return fmt.Errorf("end %q is before the lease's start", first.text)
-	case !p.NotAfter.IsZero() && first.at.After(p.NotAfter):
-		return fmt.Errorf("end %q is in the future, and a cluster would refuse it; leave it empty while the lease lasts", first.text)
 	}
-	release := acquire
-	release.Began, release.Actual, release.Term = a.Time, first.isActualEnd(), false
-	release.Event = api.Event{Kind: api.Release, Time: first.at, Address: a.Address, Prefix: a.Prefix, Workload: a.Workload}
-	p.events = append(p.events, release)
-	return release.Event.Check()
+	acquire.Event.End, acquire.Actual = first.at.UTC(), first.isActualEnd()
+	return acquire.Event.Check()
 }
 
 // releaseTime reads the time of a release that has an end. It may repeat its lease's start and planned end.

@@ -62,8 +62,8 @@ func TestOnlyALeaseHasAnEnd(t *testing.T) {
 func TestTheEarliestEndOfARowCounts(t *testing.T) {
 	const lease, values = "start,address,workload,service,", "\n1714532400,10.0.0.1,w,s,1714532409,1714532405"
 	wantReadings(t, map[string]string{
-		lease + "until,released_at" + values:     "acquire 0 w; release 5 w.",
-		lease + "deleted_at,expires_at" + values: "acquire 0 w; release 5 w.",
+		lease + "until,released_at" + values:     "acquire 0 w until 5.",
+		lease + "deleted_at,expires_at" + values: "acquire 0 w until 5.",
 	})
 }
 
@@ -81,10 +81,10 @@ func TestALeaseWithTwoEndsIsRefused(t *testing.T) {
 	const table = "start,address,workload,service,expires_at,released_at\n1714532400,10.0.0.1,w,s,1714532409,\n"
 	wantReadings(t, map[string]string{
 		table + "1714532400,10.0.0.1,w,s,1714532405,":        "has two ends",
-		table + "1714532400,10.0.0.1,w,s,1714532409,":        "acquire 0 w; release 9 w; acquire 0 w; release 9 w.",
-		table + "1714532400,10.0.0.1,w,s,,1714532405":        "acquire 0 w; release 9 w; acquire 0 w; release 5 w.",
-		table + "1714532405,10.0.0.1/32,w,s,,":               "acquire 0 w; acquire 5 w.",
-		table + "1714532405,::ffff:10.0.0.1,w,s,1714532420,": "acquire 0 w; acquire 5 w; release 20 w.",
+		table + "1714532400,10.0.0.1,w,s,1714532409,":        "acquire 0 w until 9; acquire 0 w until 9.",
+		table + "1714532400,10.0.0.1,w,s,,1714532405":        "acquire 0 w until 5.",
+		table + "1714532405,10.0.0.1/32,w,s,,":               "acquire 0 w until 9; acquire 5 w.",
+		table + "1714532405,::ffff:10.0.0.1,w,s,1714532420,": "acquire 0 w until 9; acquire 5 w until 20.",
 	})
 }
 

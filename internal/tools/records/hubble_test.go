@@ -256,9 +256,9 @@ func TestPodsHoldAnAddressOnlyWhileTheyWereSeenThere(t *testing.T) {
 	_, events := contents(t, set)
 	var got []string
 	for _, e := range events {
-		got = append(got, fmt.Sprint(e.Event.Kind, " ", e.Event.Time.Format("05.999999999"), " ", e.Event.Workload, " ", e.Event.Service))
+		got = append(got, fmt.Sprint(e.Event.Kind, " ", e.Event.Time.Format("05.999999999"), "-", e.Event.End.Format("05.999999999"), " ", e.Event.Workload, " ", e.Event.Service))
 	}
-	want := []string{"acquire 01 shop/cart-7f9c shop/cart", "release 04.000000001 shop/cart-7f9c ", "acquire 08 shop/search-9 shop/search", "release 08.000000001 shop/search-9 "}
+	want := []string{"acquire 01-04.000000001 shop/cart-7f9c shop/cart", "acquire 08-08.000000001 shop/search-9 shop/search"}
 	if !slices.Equal(got, want) || set.Disputed != 2 {
 		t.Fatalf("got %q, with %d disputed", got, set.Disputed)
 	}

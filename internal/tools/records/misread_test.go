@@ -23,6 +23,9 @@ func reading(t *testing.T, text string) string {
 	}
 	for _, e := range events {
 		lines = append(lines, fmt.Sprint(e.Event.Kind, " ", e.Event.Time.Second(), " ", e.Event.Workload))
+		if !e.Event.End.IsZero() && !e.Event.End.Equal(Endless) {
+			lines[len(lines)-1] += fmt.Sprint(" until ", e.Event.End.Second())
+		}
 	}
 	return strings.Join(lines, "; ") + "."
 }
@@ -79,8 +82,8 @@ func TestNoNameOfAFieldHidesAnother(t *testing.T) {
 		flow + "conn_state,protocol,proto" + flowValues + "S0,,tcp":                                            "flow 1 true.",
 		flow + "is_reply,reply" + flowValues + ",true":                                                         "reply marks a reply",
 		flow + "is_reply,reply" + flowValues + "false,250 OK":                                                  "flow 1 false.",
-		lease + "expires_at,released_at" + leaseValues + "1714532409," + leaseValues + "1714532409,1714532405": "acquire 0 w; release 9 w; acquire 0 w; release 5 w.",
-		jsonLease + `"expires_at":1714532409,"released_at":""}`:                                                "acquire 0 w; release 9 w.",
+		lease + "expires_at,released_at" + leaseValues + "1714532409," + leaseValues + "1714532409,1714532405": "acquire 0 w until 5.",
+		jsonLease + `"expires_at":1714532409,"released_at":""}`:                                                "acquire 0 w until 9.",
 		lease + "ports,netmask" + leaseValues + ",255.0.0.0":                                                   "netmask can't be part of a lease",
 		lease + "end,duration,netmask" + leaseValues + "1714532409,9,255.0.0.0":                                "netmask can't be part of a lease",
 		jsonLease + `"prefix":24}`:                                                                             "prefix can't be part of a lease",

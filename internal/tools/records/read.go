@@ -47,14 +47,8 @@ type Event struct {
 	Scope  wire.Scope
 	// EffectiveFrom is what a cluster answered, if the event came too late.
 	EffectiveFrom time.Time
-	// Began is the start of the row that a release is the end of. Actual says that
-	// the name of that end is one for what has happened, and never for a plan.
-	Began  time.Time
+	// Actual says that the name of its End is one for what has happened, and never for a plan.
 	Actual bool
-	// Term says that an acquire is from a row that has a start or an end.
-	Term bool
-	// Sighted says that the term runs between two sightings of its holder, so no release inside it is true.
-	Sighted bool
 }
 
 // A LineError says what is wrong with a file, and where.

@@ -241,13 +241,14 @@ func (p *parser) addEvent(r *row, o origin) error {
 	if err := cmp.Or(timeErr, effectiveErr, scopeErr, sourceErr, kindErr, e.Event.Check()); err != nil {
 		return err
 	}
-	e.Term = e.Event.Kind == api.Acquire && (r.has(fieldStart) || r.has(fieldEnd))
-	p.events = append(p.events, e)
 	if e.Event.Kind != api.Release && r.has(fieldEnd) {
-		if err := p.addEnd(e, r); err != nil {
+		if err := p.readEnd(&e, r); err != nil {
 			return err
 		}
+	} else if !r.has(fieldKind) && e.Event.Kind == api.Acquire {
+		e.Event.End = Endless
 	}
+	p.events = append(p.events, e)
 	p.noteUnread(r)
 	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/leasemap/leasemap/api"
 )
@@ -19,8 +18,7 @@ acquire,1714532400,,203.0.113.0/24,pay,pay
 ,1714532402,,,,,,,,,,,10.0.0.1:1,203.0.113.9:443,0
 `
 	fleetJSON = `{"source":"kube-east","network":"east","local":["10.244.0.0/16","fd00::/8"],"events":[
-	{"kind":"acquire","time":1714532400,"address":"10.244.0.7","workload":"u1","service":"cart","until_released":true,"name":"cart-7f9c","node":"n1"},
-	{"kind":"release","time":1714532460,"address":"10.244.0.7","workload":"u1"}]}
+	{"kind":"acquire","time":1714532400,"address":"10.244.0.7","workload":"u1","service":"cart","until_released":true,"name":"cart-7f9c","node":"n1","end":1714532460}]}
 {"kind":"acquire","time":1714532400,"address":"203.0.113.0\/24","workload":"pay","service":"pay","end":null}
 {"time":1714532402,"src":"10.0.0.1:1","dst":"203.0.113.9:443","failed":false}
 {"time":1714532401,"src":"10.244.0.7:1","dst":"203.0.113.9:443","failed":true,"network":"east","local":["10.244.0.0/16","fd00::/8"]}
@@ -50,7 +48,6 @@ func scopesOf(t *testing.T, set *Set) string {
 func TestFailuresRangesNetworksAndSourcesAreTheSameInCSVAndJSON(t *testing.T) {
 	fromCSV, fromJSON := mustLoad(t, fleetCSV, Options{}), mustLoad(t, fleetJSON, Options{})
 	flows, events := contents(t, fromCSV)
-	events[0].Term, events[1].Began = false, time.Time{} // In CSV, these two are one row.
 	if otherFlows, otherEvents := contents(t, fromJSON); !reflect.DeepEqual(flows, otherFlows) || !reflect.DeepEqual(events, otherEvents) {
 		t.Fatalf("CSV gave %v and %v, and JSON %v and %v", flows, events, otherFlows, otherEvents)
 	}
@@ -62,12 +59,12 @@ func TestFailuresRangesNetworksAndSourcesAreTheSameInCSVAndJSON(t *testing.T) {
 		e := record.Event
 		got = append(got, fmt.Sprintf("%s %s %d %v %v %q %q", record.Source, e.Kind, e.Time.Minute(), e.Range(), e.UntilReleased, e.Name, e.Node))
 	}
-	want := []string{`kube-east acquire 0 10.244.0.7/32 true "cart-7f9c" "n1"`, `kube-east release 1 10.244.0.7/32 false "" ""`, `import acquire 0 203.0.113.0/24 false "" ""`}
-	if !slices.Equal(got, want) || len(fromCSV.Notes())+len(fromJSON.Notes()) > 0 {
+	want := []string{`kube-east acquire 0 10.244.0.7/32 true "cart-7f9c" "n1"`, `import acquire 0 203.0.113.0/24 false "" ""`}
+	if !slices.Equal(got, want) || events[0].Event.End.Unix() != 1714532460 || len(fromCSV.Notes())+len(fromJSON.Notes()) > 0 {
 		t.Errorf("got %q, with the notes %q and %q", got, fromCSV.Notes(), fromJSON.Notes())
 	}
 	const shared, east = "{ []}", "{east [10.244.0.0/16 fd00::/8]}"
-	if got := scopesOf(t, fromCSV); got != shared+east+east+east+shared {
+	if got := scopesOf(t, fromCSV); got != shared+east+east+shared {
 		t.Errorf("got the scopes %s", got)
 	}
 }
@@ -83,7 +80,7 @@ func TestOptionsGiveTheScopeOfRowsThatNameNone(t *testing.T) {
 		flowsCSV:  west,
 		leasesCSV: west + west + west,
 		strings.Replace(flow1, "{", `{"network":"east",`, 1): east,
-		hubbleEvent(1, client, server, call, "SYN"):          strings.Repeat(west, 5),
+		hubbleEvent(1, client, server, call, "SYN"):          strings.Repeat(west, 3),
 	} {
 		if got := scopesOf(t, mustLoad(t, text, opts)); got != want {
 			t.Errorf("%s: got %s, want %s", text, got, want)
@@ -118,7 +115,7 @@ func TestATableOfWholeLeasesNeedsNoKind(t *testing.T) {
 	for _, e := range events {
 		got = append(got, fmt.Sprint(e.Event.Kind, " ", e.Event.Time.Second(), " ", e.Event.Workload))
 	}
-	if want := []string{"acquire 0 j1", "release 9 j1", "acquire 10 c1"}; !slices.Equal(got, want) {
+	if want := []string{"acquire 0 j1", "acquire 10 c1"}; !slices.Equal(got, want) || events[0].Event.End.Second() != 9 || !events[1].Event.End.Equal(Endless) {
 		t.Fatalf("got %q", got)
 	}
 }
@@ -188,7 +185,7 @@ func TestAFieldThatChangesARowsMeaningIsReadOrRefused(t *testing.T) {
 		leases + "port\n" + lease + "32768":                "port can't be part of a lease",
 		leases + "netmask\n" + lease + "255.0.0.0":         "netmask can't be part of a lease",
 		leases + "ttl\n" + lease + "60":                    "ttl can't be part of a lease",
-		leases + "expires_at\n" + lease + "1714532461":     "0 failed, 2 events",
+		leases + "expires_at\n" + lease + "1714532461":     "0 failed, 1 events",
 		leases + "end,port\n" + lease + `NULL,\N`:          "0 failed, 1 events",
 		leases + "end\n" + lease + "infinity":              "0 failed, 1 events",
 	} {

@@ -18,7 +18,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -47,8 +46,8 @@ type Set struct {
 	earliest     int64
 	tenures      tenures
 	ties         map[tie]bool
-	hubbleEvents int // The events of Hubble's leases, and of their routes.
-	renewed      map[ending]bool
+	hubbleEvents int                 // The events of Hubble's leases, and of their routes.
+	earlyEnds    map[term]time.Time  // Of the terms that have several.
 	leased       map[wire.Scope]bool // The scopes that events have.
 }
 
@@ -154,7 +153,7 @@ func Load(ctx context.Context, paths []string, stdin io.Reader, opts Options) (*
 		err = s.finish(&opts)
 	}
 	if err == nil {
-		err = s.findRenewals()
+		err = s.findEarlyEnds()
 	}
 	if err != nil {
 		s.Close()
@@ -206,7 +205,7 @@ func (s *Set) finish(opts *Options) error {
 	s.HubbleLeases, s.Disputed, s.hubbleEvents = len(terms), disputed, len(leases)
 	events, scope := make([]Event, len(leases)), opts.scope()
 	for i, e := range leases {
-		events[i] = Event{Event: e, Scope: scope, Term: e.Kind == api.Acquire, Sighted: e.Kind != api.Route}
+		events[i] = Event{Event: e, Scope: scope}
 	}
 	return s.addEvents(events)
 }
@@ -249,7 +248,7 @@ func (s *Set) Flows(dst []wire.Flow, b *Batch) ([]wire.Flow, error) {
 func (s *Set) Events() iter.Seq2[[]Event, error] {
 	return func(yield func([]Event, error) bool) {
 		for events, err := range s.allEvents() {
-			events = slices.DeleteFunc(events, func(e Event) bool { return !e.Began.IsZero() && s.renewed[endingOf(&e)] })
+			events = slices.DeleteFunc(events, func(e Event) bool { return s.isCutShort(&e) })
 			if !yield(events, err) {
 				return
 			}

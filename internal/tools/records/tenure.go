@@ -98,10 +98,10 @@ func (t tenures) terms() (terms []*sightedTerm, disputed int) {
 
 func leaseEvents(terms []*sightedTerm) (events []api.Event) {
 	for _, t := range terms {
-		workload := t.workloadIn(t.cluster)
-		events = append(events,
-			api.Event{Kind: api.Acquire, Time: time.Unix(0, t.first), Address: t.address, Workload: workload, Service: t.name(), Role: t.role},
-			api.Event{Kind: api.Release, Time: time.Unix(0, t.last+1), Address: t.address, Workload: workload})
+		events = append(events, api.Event{
+			Kind: api.Acquire, Time: time.Unix(0, t.first), End: time.Unix(0, t.last+1).UTC(), Sighted: true,
+			Address: t.address, Workload: t.workloadIn(t.cluster), Service: t.name(), Role: t.role,
+		})
 	}
 	return events
 }
