@@ -2,8 +2,10 @@ package kube
 
 import (
 	"maps"
+	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
@@ -11,7 +13,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// This file dates the edits to what gives an object its service and its routes. A watch shows
+// This file dates the edits to what gives an object its addresses, service and routes. A watch shows
 // every version, so the source dates an edit by its arrival. In a list, only the object's own record does.
 
 func created(o metav1.Object) hop.Time { return hop.At(o.GetCreationTimestamp().Time) }
@@ -22,7 +24,7 @@ func lastWritten(o metav1.Object, fields ...string) (written hop.Time) {
 	for _, entry := range o.GetManagedFields() {
 		has := func(field string) bool { return strings.Contains(entry.FieldsV1.GetRawString(), `"f:`+field+`"`) }
 		if entry.Time != nil && entry.Time.After(o.GetCreationTimestamp().Time) && entry.FieldsV1 != nil &&
-			entry.Subresource == "" && slices.ContainsFunc(fields, has) {
+			slices.ContainsFunc(fields, has) {
 			written = max(written, hop.At(entry.Time.Add(ledger.Rounding)))
 		}
 	}
@@ -31,6 +33,7 @@ func lastWritten(o metav1.Object, fields ...string) (written hop.Time) {
 
 // dateEdits dates p's edits by the object's own record.
 func (p *pod) dateEdits(o metav1.Object, serviceLabel string) {
+	p.relabelled = min(lastWritten(o, "labels"), p.seen)
 	namedBy := serviceLabel
 	if p.labelled == "" {
 		namedBy = "ownerReferences"
@@ -41,7 +44,10 @@ func (p *pod) dateEdits(o metav1.Object, serviceLabel string) {
 // noteEdits takes in what an earlier version shows. It is the only trace of a field that was removed.
 func (p *pod) noteEdits(earlier *pod, watched bool) {
 	if watched {
-		p.Edited, p.RoutesEdited = 0, 0
+		p.Edited, p.RoutesEdited, p.relabelled = 0, 0, 0
+	}
+	if p.relabelled = max(p.relabelled, earlier.relabelled); slices.ContainsFunc(p.labels, func(l label) bool { return !slices.Contains(earlier.labels, l) }) {
+		p.relabelled = p.seen
 	}
 	p.Edited, p.RoutesEdited = max(p.Edited, earlier.Edited), max(p.RoutesEdited, earlier.RoutesEdited)
 	adopted := p.labelled == "" && p.controller != earlier.controller && p.controller != noController // An orphan keeps its name.
@@ -53,9 +59,50 @@ func (p *pod) noteEdits(earlier *pod, watched bool) {
 	}
 }
 
-// noteSelectorEdit dates a change to what a Service selects. The ledger sees by a front's version what a list may hide.
-func (s *Source) noteSelectorEdit(next, earlier *service, _ bool) {
+// dateBy dates the addresses in a field of an object by its own record.
+func (list addresses) dateBy(o metav1.Object, field string) {
+	written := min(max(lastWritten(o, field), created(o)), hop.At(time.Now()))
+	for i := range list {
+		list[i].Written = written
+	}
+}
+
+// noteAddressEdits dates the addresses that an earlier version of their object lacked.
+func (s *Source) noteAddressEdits(next, earlier addresses, watched bool) {
+	had := make(map[netip.Prefix]hop.Time, len(earlier))
+	for _, a := range earlier {
+		had[a.Range] = a.Written
+	}
+	for i, a := range next {
+		if written, ok := had[a.Range]; !ok {
+			next[i].Written = hop.At(s.now())
+		} else if watched || written > a.Written {
+			next[i].Written = written
+		}
+	}
+}
+
+func (s *Source) noteNodeEdits(next, earlier []*ledger.Holder, watched bool) {
+	s.noteAddressEdits(next[0].Addresses, earlier[0].Addresses, watched)
+}
+
+func (s *Source) noteEndpointEdits(next, earlier *endpoints, watched bool) {
+	s.noteAddressEdits(next.addresses, earlier.addresses, watched)
+}
+
+// noteServiceEdits needs no record of the Service's own: the ledger sees by a front's version what a list may hide.
+func (s *Source) noteServiceEdits(next, earlier *service, watched bool) {
+	s.noteAddressEdits(next.addresses, earlier.addresses, watched)
 	if next.edited = earlier.edited; next.front.Selector != earlier.front.Selector {
 		next.edited = hop.At(s.now())
 	}
+}
+
+// dateByPods dates the owner that a Service has from its pods. That has held for as long as one of them has had its labels.
+func dateByPods(h *ledger.Holder, pods []*pod) {
+	relabelled, made := hop.Forever, hop.Forever
+	for _, p := range pods {
+		relabelled, made = min(relabelled, p.relabelled), min(made, p.Created)
+	}
+	h.Edited, h.Front.Backed = max(h.Edited, relabelled), made
 }

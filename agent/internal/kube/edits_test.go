@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	corev1 "k8s.io/api/core/v1"
+	discoveryv1 "k8s.io/api/discovery/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 )
 
@@ -32,6 +33,45 @@ func TestEditThatIsUndoneBetweenTwoSnapshotsIsNotMissed(t *testing.T) {
 		p.see(21)
 		p.want(one, "blue", 18.9, 20, 30)
 		p.want(one, nobody, 19, 19.9)
+	})
+	t.Run("selected pods", func(t *testing.T) {
+		p, live, shop := newPlay(t), podOf("blue", one, runs(0)), serviceOf("shop", two, "")
+		live.Labels["live"], shop.Spec.Selector = "yes", map[string]string{"live": "yes"}
+		p.see(10, live, shop)
+		p.see(19)
+		p.see(20, podOf("blue", one, runs(0)), live)
+		p.want(two, "blue", 18.9, 20)
+		p.want(two, nobody, 19.5)
+		p.want(one, "blue", 19.5)
+	})
+	t.Run("node's address", func(t *testing.T) {
+		p, node := newPlay(t), func(addresses ...string) *corev1.Node {
+			n := nodeOf("a", corev1.ConditionTrue)
+			for _, a := range addresses {
+				n.Status.Addresses = append(n.Status.Addresses, corev1.NodeAddress{Type: corev1.NodeExternalIP, Address: a})
+			}
+			return n
+		}
+		p.see(10, node(one, two))
+		p.see(19)
+		p.see(20, node(one), node(one, two))
+		p.want(two, "node:a", 18.9, 20)
+		p.want(two, nobody, 19.5)
+		p.want(one, "node:a", 19.5)
+	})
+	t.Run("endpoint", func(t *testing.T) {
+		p, db, slice := newPlay(t), serviceOf("db", one, ""), func(address string) *discoveryv1.EndpointSlice {
+			s := &discoveryv1.EndpointSlice{ObjectMeta: metaOf("db-1"), Endpoints: []discoveryv1.Endpoint{{Addresses: []string{address}}}}
+			s.Labels = map[string]string{discoveryv1.LabelServiceName: "db"}
+			return s
+		}
+		db.Spec.Selector = nil
+		p.see(10, db, slice(two))
+		p.see(19)
+		p.see(20, slice(three), slice(two))
+		p.want(two, "db.svc", 18.9, 20)
+		p.want(two, nobody, 19.5)
+		p.want(one, "db.svc", 19.5)
 	})
 	t.Run("selector", func(t *testing.T) {
 		p, port := newPlay(t), corev1.ServicePort{Port: 80, NodePort: 30080}
@@ -86,4 +126,17 @@ func TestPodThatWasRelabelledAndFinishedUnwatchedKeepsNoneOfThatTime(t *testing.
 	p.want(one, "blue", 9)
 	p.want(one, nobody, 10, 30)
 	p.want(one, "next", 33)
+}
+
+func TestServiceWhosePodsAreAllNewAfterAGapHadNoOwnerInIt(t *testing.T) {
+	p, next := newPlay(t), podOf("blue-2", three, runs(30))
+	p.see(10, podOf("blue-1", one, runs(0)), serviceOf("shop", two, "blue"))
+	p.stop()
+	p.remove("blue-1")
+	next.CreationTimestamp = stamp(30)
+	p.put(next)
+	p.start()
+	p.see(40)
+	p.want(two, nobody, 10, 29)
+	p.want(two, "blue", 40)
 }

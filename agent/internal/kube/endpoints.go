@@ -31,6 +31,7 @@ func reduceEndpoints(o runtime.Object) *endpoints {
 			e.outside.add(ledger.Heard, endpoint.Addresses...)
 		}
 	}
+	e.addresses.dateBy(slice, "endpoints")
 	for key := range slice.Labels {
 		if strings.HasPrefix(key, "multicluster.kubernetes.io/") {
 			e.outside = nil // They are another cluster's pods, which its own source names.
@@ -99,6 +100,7 @@ func listEndpoints(services []*service, all []*endpoints) (list []*endpoint, byA
 					e = &endpoint{Address: a}
 					list, byAddress[a.Range] = append(list, e), e
 				}
+				e.Written = min(e.Written, a.Written)
 				e.listedBy = slices.Compact(append(e.listedBy, s))
 			}
 			for i := 0; i < len(slice.outside) && s.leadsOutside; i++ {

@@ -42,6 +42,7 @@ func reduceNode(o runtime.Object) []*ledger.Holder {
 			own.add(basis, a.Address)
 		}
 	}
+	own.dateBy(node, "addresses")
 	for _, key := range tunnelAnnotations {
 		own.add(basis, node.Annotations[key])
 	}

@@ -37,8 +37,8 @@ type pod struct {
 	ports      unique.Handle[containerPort]
 	// probe is the one that the pod runs, or nil.
 	probe *api.ExpectedProbe
-	// seen is when this version of it arrived.
-	seen hop.Time
+	// seen is when this version of it arrived, and relabelled a time by which it last got a new label.
+	seen, relabelled hop.Time
 	// attached is true if it has addresses, be they its node's.
 	attached        bool
 	finished, ready bool

@@ -155,6 +155,7 @@ func (s *service) holder(pods []*pod) *ledger.Holder {
 		h.Unsure = true // When a service's pods have all died, its callers matter most.
 	} else if !slices.ContainsFunc(pods, func(p *pod) bool { return p.Owner != pods[0].Owner }) {
 		h.Owner = pods[0].Owner
+		dateByPods(h, pods)
 	}
 	return h
 }

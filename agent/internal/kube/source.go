@@ -90,8 +90,8 @@ func New(config *rest.Config, serviceLabel string, log *slog.Logger) (*Source, e
 	s.ciliumNodes = addMirror(s, resourceOf(ciliumNodes.Resource, custom.Resource(ciliumNodes)), reduceCiliumNode)
 	s.ciliumNodes.optional = true
 	s.services = addMirror(s, resourceOf("services", core.Services("")), reduceService)
-	s.services.succeed = s.noteSelectorEdit
 	s.endpoints = addMirror(s, resourceOf("endpointslices", discovery.EndpointSlices("")), reduceEndpoints)
+	s.nodes.succeed, s.services.succeed, s.endpoints.succeed = s.noteNodeEdits, s.noteServiceEdits, s.noteEndpointEdits
 	// The slices that Kubernetes makes from selectors list only pods.
 	s.endpoints.selector = discoveryv1.LabelManagedBy + "!=endpointslice-controller.k8s.io"
 	for kind, k := range controllerKinds {

@@ -34,7 +34,7 @@ func holder(name string) *Holder {
 }
 
 func (h Holder) at(address string, basis Basis) *Holder {
-	h.Addresses = []Address{{api.Range(netip.MustParseAddr(address)), basis}}
+	h.Addresses = []Address{{Range: api.Range(netip.MustParseAddr(address)), Basis: basis}}
 	return &h
 }
 

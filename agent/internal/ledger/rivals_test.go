@@ -72,7 +72,7 @@ func lineIsBack(s scene) {
 
 func rangeIsBack(s scene) {
 	line, office := holder("office"), netip.MustParsePrefix("10.0.0.0/28")
-	line.Addresses = []Address{{office, Heard}}
+	line.Addresses = []Address{{Range: office, Basis: Heard}}
 	s.see(80, line)
 	s.byHand(api.Event{Kind: api.Acquire, Time: second(85), Prefix: office, Workload: "lab", Service: "lab"},
 		api.Event{Kind: api.Release, Time: second(95), Prefix: office, Workload: "lab"})

@@ -187,7 +187,7 @@ func (r *round) follow(h *Holder, owner Owner) (complete bool) {
 		switch {
 		case t.tenancy == nil:
 			complete = false
-		case t.lasts() && (t.Owner != owner || r.interrupted(t.tenancy, h)):
+		case t.lasts() && (t.Owner != owner || r.interrupted(t.tenancy, h, a)):
 			r.interrupt(t, h)
 			complete = false
 		case h.Finished == 0 && !t.lasts() && t.isBack(h, a):
@@ -402,7 +402,10 @@ func (r *round) admit(n newcomer) {
 		}
 		t.Since = r.seniority(t, n.Holder, since, r.addresses[a.Range])
 		if from, ok := r.takesOver(t, n.Holder, r.addresses[a.Range]); ok {
-			t.Earliest, t.From = from, from
+			t.Earliest, t.From = from, max(from, r.unwatched(n.Holder, n.Edited).Until)
+		}
+		if a.Written == hop.Forever {
+			t.From = hop.Forever
 		}
 		if n.Earliest != 0 {
 			t.Earliest = min(t.Earliest, earliest)

@@ -95,6 +95,8 @@ type Holder struct {
 type Front struct {
 	// Version is a hash that any change to it changes, and Selector one of what it selects.
 	Version, Selector uint64
+	// Backed is when the oldest of the holders that it selects was made.
+	Backed hop.Time
 	// Listeners are its own. They keep their routes only while it keeps its Owner.
 	Listeners []Listener
 }
@@ -106,6 +108,9 @@ func (h *Holder) proven() hop.Time { return max(h.Started, h.Running, h.LastRun.
 type Address struct {
 	Range netip.Prefix
 	Basis Basis
+	// Written is a time by which the holder was last given it, or zero if the holder's own times say all
+	// that is known. It is hop.Forever while nothing shows whether the holder still has it.
+	Written hop.Time
 }
 
 // A Basis is the ground for a claim. A claim gives way to one with a lesser Basis.

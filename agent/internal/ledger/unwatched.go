@@ -6,9 +6,9 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// watchedWithin is how far a snapshot may be from what was last known. Over a longer time, a
+// WatchedWithin is how far a snapshot may be from what was last known. Over a longer time, a
 // holder may have changed and changed back unseen.
-const watchedWithin = 10 * time.Second
+const WatchedWithin = 10 * time.Second
 
 // unwatched is the rule for owners, labels, routes and hosts' addresses: time that the source did not
 // watch goes to nobody, unless the holder's own times prove it.
@@ -30,16 +30,23 @@ func (r *round) lastSeen(h *Holder) hop.Time {
 }
 
 // ownerWritten returns a time by which the owner of t's address was last written. Nothing dates that if a front
-// has changed in a time with no watch, or if h's machine is dead, and so has kept nobody off the address.
-func (r *round) ownerWritten(t *tenancy, h *Holder) hop.Time {
-	changed := h.Front != nil && t.Version != 0 && t.Version != h.Front.Version
-	if changed && (r.relisted || r.now > r.Known.Add(watchedWithin)) || r.relisted && h.Unreachable && !h.Machine && h.Finished == 0 {
+// has changed in a time with no snapshot, or if h's machine is dead, and so has kept nobody off the address.
+func (r *round) ownerWritten(t *tenancy, h *Holder, a Address) hop.Time {
+	written, gap := max(h.Edited, a.Written), r.relisted || r.now > r.Known.Add(WatchedWithin)
+	switch {
+	case h.Front != nil && gap && t.Version != 0 && t.Version != h.Front.Version,
+		r.relisted && h.Unreachable && !h.Machine && h.Finished == 0:
 		return r.now
+	case h.Front != nil && gap:
+		return max(written, h.Front.Backed)
 	}
-	return h.Edited
+	return written
 }
 
-// interrupted reports whether t can't be said to have gone on since the last snapshot.
-func (r *round) interrupted(t *tenancy, h *Holder) bool {
-	return r.unwatched(h, r.ownerWritten(t, h)).meets(Span{t.From, t.Until})
+// interrupted reports whether t can't be said to have gone on as it was since the last snapshot.
+func (r *round) interrupted(t *tenancy, h *Holder, a Address) bool {
+	if t.From == hop.Forever {
+		return a.Written != hop.Forever
+	}
+	return r.unwatched(h, r.ownerWritten(t, h, a)).meets(Span{t.From, t.Until})
 }

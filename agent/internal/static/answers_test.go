@@ -25,10 +25,20 @@ func newSite(t *testing.T) site {
 	return site{t, rig.NewRecorder(t), startZone(t), t.TempDir(), filepath.Join(t.TempDir(), "machines")}
 }
 
+const siteLines = "pay.example payments\n10.0.0.5 db\n10.0.0.6 web\n"
+
+func (s site) save(text string) {
+	rig.Check(s, os.WriteFile(s.path+".new", []byte(text), 0o600))
+	rig.Check(s, os.Chtimes(s.path+".new", time.Time{}, time.Now())) // The kernel's own time is coarse.
+	rig.Check(s, os.Rename(s.path+".new", s.path))
+}
+
 // run mends the file, and runs a source until the host has an address. It then calls meanwhile, and stops the source.
 func (s site) run(linger time.Duration, address string, meanwhile func()) {
 	log := slog.New(slog.DiscardHandler)
-	rig.Check(s, os.WriteFile(s.path, []byte("pay.example payments\n"), 0o600))
+	if text, _ := os.ReadFile(s.path); string(text) != siteLines {
+		s.save(siteLines)
+	}
 	s.zone.set("pay.example", address)
 	source, err := New(s.path, ResolverAt(s.zone.address), log)
 	rig.Check(s, err)
@@ -90,4 +100,50 @@ func TestStopDuringAMistakeTakesNoWatchedTimeFromAHost(t *testing.T) {
 	s.run(2*time.Second, "203.0.113.3", func() {})
 	s.want("203.0.113.1", during, "payments")
 	s.want("203.0.113.1", time.Now(), api.Unattributed)
+}
+
+func TestFileThatWasWrittenDuringAStopVouchesForNoneOfIt(t *testing.T) {
+	s := newSite(t)
+	s.run(time.Hour, "203.0.113.1", func() {})
+	untouched := time.Now()
+	s.run(time.Hour, "203.0.113.1", func() {})
+	s.save("10.0.0.5 cache\n")
+	changed := time.Now()
+	s.run(time.Hour, "203.0.113.1", func() {})
+	s.want("10.0.0.5", untouched, "db")
+	s.want("10.0.0.5", changed, api.Unattributed)
+}
+
+func TestLineThatIsChangedAndPutBackBesideAMistakeLosesThatTime(t *testing.T) {
+	s := newSite(t)
+	s.run(time.Hour, "203.0.113.1", func() {
+		s.save("10.0.0.300 typo\n10.0.0.5 cache\n")
+		during := time.Now()
+		for _, address := range []string{"203.0.113.2", "203.0.113.3"} { // A snapshot has then begun since the mistake.
+			s.zone.set("pay.example", address)
+			s.await(address)
+		}
+		s.save(siteLines)
+		rig.Eventually(t, func() error { return rig.Unless(s.Progress().After(during), "no progress is stated") })
+		s.want("10.0.0.5", during, api.Unattributed)
+		s.want("10.0.0.6", during, "web")
+	})
+}
+
+func TestHostThatHasNoAnswerKeepsItsAddressFromRanges(t *testing.T) {
+	const address = "203.0.113.1"
+	s := newSite(t)
+	s.run(time.Second, address, func() {
+		s.zone.Clear()
+		var down time.Time
+		rig.Eventually(t, func() error {
+			down = time.Now()
+			return rig.Unless(s.Owner(address, down).Service == api.Unattributed, "the answer has not expired")
+		})
+		s.zone.set("pay.example", address)
+		s.await(address)
+		if s.want(address, down, api.Unattributed); len(s.Claims("", address, down)) == 0 {
+			t.Error("a wider range would get its calls")
+		}
+	})
 }

@@ -13,7 +13,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasemap/leasemap/agent/internal/ledger"
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/wait"
 )
 
@@ -65,27 +67,32 @@ func (h *hosts) run(ctx context.Context) {
 	}
 }
 
-// addresses makes names the ones that are followed, and returns since when they have had each of their addresses.
-// It waits only for the new ones. An address that lingers gives way to a host that has it now.
-func (h *hosts) addresses(ctx context.Context, names []string) map[string]map[netip.Prefix]time.Time {
+// addresses makes names the ones that are followed, and returns their addresses. It waits only for the new ones.
+// An address that lingers gives way to a host that has it now. One that has expired while its name had no answer may still be the host's.
+func (h *hosts) addresses(ctx context.Context, names []string) map[string][]ledger.Address {
 	h.resolve(ctx, h.follow(names))
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	current := map[netip.Prefix]bool{}
+	current, expiry := map[netip.Prefix]bool{}, time.Now().Add(-h.linger)
 	for _, k := range h.known {
-		maps.DeleteFunc(k.seen, func(_ netip.Prefix, seen time.Time) bool { return time.Since(seen) > h.linger })
 		for p, seen := range k.seen {
-			current[p] = current[p] || seen.Equal(k.answered)
+			current[p] = current[p] || seen.Equal(k.answered) && !seen.Before(expiry)
 		}
 	}
-	resolved := map[string]map[netip.Prefix]time.Time{}
+	resolved := map[string][]ledger.Address{}
 	for name, k := range h.known {
-		maps.DeleteFunc(k.seen, func(p netip.Prefix, seen time.Time) bool { return current[p] && !seen.Equal(k.answered) })
-		since := make(map[netip.Prefix]time.Time, len(k.seen))
-		for p := range k.seen {
-			since[p] = k.since[p]
+		for p, seen := range k.seen {
+			a := ledger.Address{Range: p, Basis: ledger.Heard, Written: hop.At(k.since[p])}
+			switch expired, dropped := seen.Before(expiry), seen.Before(k.answered); {
+			case expired && dropped || current[p] && (expired || dropped):
+				delete(k.seen, p)
+				delete(k.since, p)
+				continue
+			case expired:
+				a.Written = hop.Forever
+			}
+			resolved[name] = append(resolved[name], a)
 		}
-		k.since, resolved[name] = since, maps.Clone(since)
 	}
 	return resolved
 }

@@ -37,7 +37,7 @@ var (
 	addressLike = regexp.MustCompile(`^(\d+(\.\d+){2,}|\[?[[:xdigit:]]*(:[[:xdigit:].]*){2,})([-/%:\]].*)?$`)
 )
 
-// parse reads lines of ADDRESS[,ADDRESS...] SERVICE [ROLE [ROUTE...]].
+// parse reads lines of ADDRESS[,ADDRESS...] SERVICE [ROLE [ROUTE...]]. If some have a mistake, it returns the first, and also what the others say.
 func parse(data []byte) (*file, error) {
 	data, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
 	if err != nil {
@@ -51,6 +51,7 @@ func parse(data []byte) (*file, error) {
 		return nil, errors.New("it is JSON, not lines of addresses and services; for pods, run leasemap-agent kubernetes")
 	}
 	f := &file{routes: map[ledger.Listener]ledger.Backend{}, lines: map[netip.Prefix]int{}, hostLines: map[string]int{}, roles: map[string]api.Role{}}
+	var mistake error
 	for i, line := range lineEnd.Split(text, -1) {
 		line, _, _ = strings.Cut(line, "#")
 		fields := ledger.Fields(line)
@@ -58,15 +59,15 @@ func parse(data []byte) (*file, error) {
 		if len(fields) == 0 || i == 0 && slices.Equal(fields, []string{"sep="}) {
 			continue
 		}
-		if err := f.addLine(i+1, line, fields); err != nil {
-			return nil, fmt.Errorf("line %d: %w", i+1, err)
+		if err := f.addLine(i+1, line, fields); err != nil && mistake == nil {
+			mistake = fmt.Errorf("line %d: %w", i+1, err)
 		}
 	}
-	if len(f.holders) == 0 {
+	if len(f.holders) == 0 && mistake == nil {
 		// An editor empties a file before it writes it.
 		return nil, errors.New("no machine is listed")
 	}
-	return f, nil
+	return f, mistake
 }
 
 func (f *file) addLine(line int, text string, fields []string) error {

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
-	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
 // A Source follows one file, and the host names in it.
@@ -21,11 +20,14 @@ type Source struct {
 	// good is the file as it last was with no mistake, at goodAt.
 	good   []byte
 	goodAt time.Time
+	// readAt is when it was last read, and disowned has the good lines that it has contradicted since goodAt, by workload.
+	readAt   time.Time
+	disowned map[string]bool
 }
 
 // New returns a source, or what is wrong with the file.
 func New(path string, resolver *net.Resolver, log *slog.Logger) (*Source, error) {
-	s := &Source{path: path, hosts: newHosts(resolver, log)}
+	s := &Source{path: path, hosts: newHosts(resolver, log), disowned: map[string]bool{}}
 	_, _, err := s.read()
 	return s, err
 }
@@ -56,7 +58,7 @@ func (s *Source) read() (*file, []byte, error) {
 	}
 	f, err := parse(data)
 	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", s.path, err)
+		return f, nil, fmt.Errorf("%s: %w", s.path, err)
 	}
 	return f, data, nil
 }
@@ -66,8 +68,12 @@ func (s *Source) snapshot(ctx context.Context) (ledger.Snapshot, error) {
 	f, data, mistake := s.read()
 	if mistake == nil {
 		s.good, s.goodAt = data, began
-	} else if f, _ = parse(s.good); s.good == nil { // The last good lines' hosts go on changing their addresses.
+	} else if s.good == nil {
 		return ledger.Snapshot{}, mistake
+	} else { // The last good lines' hosts go on changing their addresses.
+		flawed := f
+		f, _ = parse(s.good)
+		s.noteContradictions(f, flawed)
 	}
 	var names []string
 	for _, h := range f.holders {
@@ -77,13 +83,12 @@ func (s *Source) snapshot(ctx context.Context) (ledger.Snapshot, error) {
 	}
 	resolved := s.hosts.addresses(ctx, names)
 	for _, h := range f.holders {
-		for p, since := range resolved[h.Name] {
-			if f.lines[p] == 0 { // An address that is written out is not a host's to claim.
-				answer := *h
-				answer.Addresses, answer.Edited = []ledger.Address{{Range: p, Basis: ledger.Heard}}, hop.At(since)
-				f.holders = append(f.holders, &answer)
+		for _, a := range resolved[h.Name] {
+			if f.lines[a.Range] == 0 { // An address that is written out is not a host's to claim.
+				h.Addresses = append(h.Addresses, a)
 			}
 		}
 	}
+	s.dateEdits(f, began, mistake == nil)
 	return ledger.Snapshot{Known: s.goodAt, Taken: time.Now(), Holders: f.holders, Routes: f.routes, Stale: mistake}, nil
 }

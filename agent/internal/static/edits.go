@@ -1,0 +1,67 @@
+package static
+
+import (
+	"os"
+	"time"
+
+	"github.com/leasemap/leasemap/agent/internal/ledger"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// This file dates the edits that the ledger would not see by comparing two snapshots, as they may have been undone.
+
+// dateEdits dates the lines of f, which was read at a time. If the file was written while it
+// was not being read, any line may have changed. If it had a mistake, those that it contradicted have.
+func (s *Source) dateEdits(f *file, at time.Time, good bool) {
+	var written time.Time
+	if at.Sub(s.readAt) > ledger.WatchedWithin {
+		written = at
+		if info, err := os.Stat(s.path); err == nil && info.ModTime().Before(at) {
+			written = info.ModTime()
+		}
+	}
+	for _, h := range f.holders {
+		if h.Edited = hop.At(written); good && s.disowned[h.Workload] {
+			h.Edited, h.Resolved = hop.At(at), false
+		}
+	}
+	if s.readAt = at; good {
+		clear(s.disowned)
+	}
+}
+
+// noteContradictions notes the good lines that a file with a mistake has given another service or another route.
+func (s *Source) noteContradictions(good, flawed *file) {
+	if flawed == nil {
+		return
+	}
+	owners, rerouted := map[string]ledger.Owner{}, map[string]bool{}
+	for _, h := range flawed.holders {
+		for _, subject := range subjectsOf(h) {
+			owners[subject] = h.Owner
+		}
+	}
+	for l, to := range flawed.routes {
+		if was, ok := good.routes[l]; ok && was != to {
+			rerouted[l.Service] = true
+		}
+	}
+	for _, h := range good.holders {
+		for _, subject := range subjectsOf(h) {
+			if owner, ok := owners[subject]; ok && owner != h.Owner || rerouted[h.Service] {
+				s.disowned[h.Workload] = true
+			}
+		}
+	}
+}
+
+// subjectsOf returns the host name and the addresses of a line.
+func subjectsOf(h *ledger.Holder) (subjects []string) {
+	if h.Name != "" {
+		subjects = append(subjects, h.Name)
+	}
+	for _, a := range h.Addresses {
+		subjects = append(subjects, a.Range.String())
+	}
+	return subjects
+}
