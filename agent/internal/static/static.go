@@ -66,11 +66,12 @@ func (s *Source) read() (*file, []byte, error) {
 func (s *Source) snapshot(ctx context.Context) (ledger.Snapshot, error) {
 	began := time.Now()
 	f, data, mistake := s.read()
-	if mistake == nil {
+	switch {
+	case mistake == nil:
 		s.good, s.goodAt = data, began
-	} else if s.good == nil {
+	case s.good == nil:
 		return ledger.Snapshot{}, mistake
-	} else { // The last good lines' hosts go on changing their addresses.
+	default: // The last good lines' hosts go on changing their addresses.
 		flawed := f
 		f, _ = parse(s.good)
 		s.noteContradictions(f, flawed)
