@@ -25,9 +25,9 @@ type ProbedAnswer struct {
 	Left []ProbedAddress `json:"left"`
 	// Reported has the addresses taken to have no probe that did have one.
 	Reported []ProbedAddress `json:"reported"`
-	// Shared has the addresses taken to be reported by no other probe that another did report: as its
-	// machine's own, or as their calls passed through.
-	Shared []ProbedAddress `json:"shared,omitempty"`
+	// Machines has other probes' own addresses. Those with no Until are in the asker's guests' ranges, and
+	// their probes are running. Those with one were called, and their probes have stopped.
+	Machines []ProbedAddress `json:"machines,omitempty"`
 }
 
 // A ProbedAddress had a probe over [Since, Until). With no Until it still has. With no Since it

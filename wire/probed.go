@@ -111,8 +111,8 @@ func ParseProbedQuery(data []byte) (ProbedQuery, error) {
 func appendAnswer(dst []byte, a *api.ProbedAnswer) []byte {
 	dst = varint.Append(dst, uint64(a.AgeSeconds*1e9), uint64(a.EverySeconds*1e9), uint64(a.PublishedDigest))
 	lists := [][]api.ProbedAddress{a.Left, a.Reported}
-	if len(a.Shared) > 0 {
-		lists = append(lists, a.Shared)
+	if len(a.Machines) > 0 {
+		lists = append(lists, a.Machines)
 	}
 	for _, list := range lists {
 		dst = varint.Append(dst, uint64(len(list)))
@@ -139,8 +139,8 @@ func parseAnswer(data []byte) (*api.ProbedAnswer, error) {
 		}
 		return t
 	}
-	for _, list := range []*[]api.ProbedAddress{&a.Left, &a.Reported, &a.Shared} {
-		if list == &a.Shared && len(r.Rest) == 0 {
+	for _, list := range []*[]api.ProbedAddress{&a.Left, &a.Reported, &a.Machines} {
+		if list == &a.Machines && len(r.Rest) == 0 {
 			break
 		}
 		for range r.Count(1) {

@@ -259,7 +259,7 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 	}
 	a.note(a.publisher.stored(now), "it reached the cluster too late to say where some calls to its published ports went")
 	a.follower.hear(answer.PublishedDigest, every, a.forgetBefore())
-	for guest, calls := range a.nested.hear(answer.Shared, now) {
+	for guest, calls := range a.nested.hear(answer.Machines, now) {
 		a.note(calls, fmt.Sprintf(guestHasProbe, guest.addr()))
 	}
 
@@ -375,7 +375,7 @@ func (a *audit) judge(asked [assumptions]periods, answer api.ProbedAnswer, known
 		}
 	}
 	var stopped []api.ProbedAddress
-	for _, e := range answer.Shared {
+	for _, e := range answer.Machines {
 		if e.Until.IsZero() {
 			continue
 		}

@@ -115,7 +115,7 @@ func (t *Table) Answer(q *wire.ProbedQuery, scope api.Scope) api.ProbedAnswer {
 	return api.ProbedAnswer{
 		Left:     s.exceptions(q.Left, nil, func(found span) bool { return found.since > since || found.until != hop.Forever }),
 		Reported: s.exceptions(q.Reported, &steady, func(found span) bool { return found.until > max(since, 0) }),
-		Shared:   slices.Concat(t.owners().nested(q), t.owners().stoppedAmong(q.Called, scope)),
+		Machines: slices.Concat(t.owners().nested(q), t.owners().stoppedAmong(q.Called, scope)),
 	}
 }
 
