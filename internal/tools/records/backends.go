@@ -10,6 +10,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/kubename"
+	"github.com/leasemap/leasemap/wire"
 )
 
 const (
@@ -40,37 +41,52 @@ type listener struct {
 	port    uint16
 }
 
-// backends are all that a listener was seen to lead to, and the windows for which it gets routes to them.
+// backends are all that a listener was seen to lead to, and the window in which its routes begin. Those
+// stand until a later capture shows others, since an outage's own capture shows none.
 type backends struct {
-	names       map[string]bool
-	first, last int64
+	names map[string]bool
+	first int64
 }
 
 // A routeTable gathers the routes that some captures show.
 type routeTable map[listener]*backends
 
-// add makes the route last through a term of the listener's address, and a window that shows it.
+// add makes the route begin by a term of the listener's address, and by a window that shows it.
 func (r routeTable) add(from *sightedTerm, port uint16, backend string, window int64) {
 	l := listener{from.name(), port}
 	if r[l] == nil {
-		r[l] = &backends{map[string]bool{}, window, window}
+		r[l] = &backends{map[string]bool{}, window}
 	}
 	b := r[l]
-	b.names[backend], b.first, b.last = true, min(b.first, window, from.first/reportEvery), max(b.last, window, from.last/reportEvery)
+	b.names[backend], b.first = true, min(b.first, window, from.first/reportEvery)
 }
 
-// findRoutes makes each Service that leads to another name a front, so that the calls which it rejects are
-// listed for its backends. It makes each control-plane node a gateway, with only the API server's port routed there.
-func findRoutes(terms []*sightedTerm, ties map[tie]bool) routeTable {
+// addAPIServer ties a port of a control-plane node to the API server, and returns the name under which calls to it
+// are counted. A gateway's own calls would be relays, so a node that makes some stays as it is, and gets those calls too.
+func (r routeTable) addAPIServer(node *sightedTerm, port uint16, calls bool) string {
+	server := *node
+	server.service.name = apiServer
+	if calls || port == 0 && !node.servesAPI {
+		r.add(&server, apiServerPort, node.name(), node.first/reportEvery)
+		return node.name()
+	}
+	node.role = api.RoleGateway
+	r.add(node, cmp.Or(port, apiServerPort), server.name(), node.first/reportEvery)
+	return server.name()
+}
+
+// findRoutes leads each Service to its backends of other names, so that the calls which it rejects are listed for them.
+func findRoutes(terms []*sightedTerm, ties map[tie]bool, callers map[wire.Addr]bool) routeTable {
 	routes, at, podServices := routeTable{}, map[netip.Addr][]*sightedTerm{}, map[string]bool{}
 	for _, t := range terms {
 		at[t.address] = append(at[t.address], t)
 		switch {
 		case t.kind == podHolder:
 			podServices[t.name()] = true
+		case t.kind == serviceHolder:
+			t.role = api.RoleFront
 		case t.servesAPI:
-			t.role = api.RoleGateway
-			routes.add(t, apiServerPort, inNamespace(t.cluster, apiServer), t.first/reportEvery)
+			routes.addAPIServer(t, apiServerPort, callers[wire.AddrFrom(t.address)])
 		}
 	}
 	type link struct {
@@ -87,24 +103,20 @@ func findRoutes(terms []*sightedTerm, ties map[tie]bool) routeTable {
 		}
 		backend := to.name()
 		if from.service.name == apiService && (to.kind == nodeHolder || to.kind == controlPlaneHolder) {
-			backend, to.role = inNamespace(to.cluster, apiServer), api.RoleGateway
-			if tie.backend.port != 0 {
-				routes.add(to, tie.backend.port, backend, tie.window)
-			}
+			backend = routes.addAPIServer(to, tie.backend.port, callers[tie.backend.address])
 		}
 		links, fronts[from.name()] = append(links, link{tie, from, backend}), fronts[from.name()] || backend != from.name()
 	}
 	for _, t := range terms {
-		if t.kind == serviceHolder && fronts[t.name()] {
-			if t.role = api.RoleFront; podServices[t.name()] {
-				t.service.name = kubename.Service(t.service.name)
-			}
+		if t.kind == serviceHolder && fronts[t.name()] && podServices[t.name()] {
+			t.service.name = kubename.Service(t.service.name)
 		}
 	}
 	for _, l := range links {
-		if l.from.role == api.RoleFront {
-			routes.add(l.from, l.service.port, l.to, l.window)
+		if l.to == l.from.name() {
+			l.to = "" // That ends a route of an earlier capture.
 		}
+		routes.add(l.from, l.service.port, l.to, l.window)
 	}
 	return routes
 }
@@ -139,8 +151,6 @@ func (r routeTable) events() (events []api.Event) {
 		for _, route.Backend = range slices.Sorted(maps.Keys(r[l].names)) {
 			events = append(events, route)
 		}
-		route.Time, route.Backend = time.Unix(0, (r[l].last+1)*reportEvery), ""
-		events = append(events, route)
 	}
 	return events
 }

@@ -3,6 +3,7 @@ package records
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -82,6 +83,21 @@ func TestACaptureSaysWhenItMayLackCalls(t *testing.T) {
 	}
 }
 
+func TestANodeWhoseFileBeginsLaterIsMissedInTheOthers(t *testing.T) {
+	quiet := filepath.Join(t.TempDir(), "quiet")
+	if err := os.WriteFile(quiet, []byte(hubbleEvent(1, client, server, call+`,"node_name":"quiet"`)), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	set, err := Load(t.Context(), []string{quiet, Stdin}, strings.NewReader(hubbleEvent(51, client, server, call+`,"node_name":"busy"`)), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer set.Close()
+	if gaps := set.Files[0].Gaps; len(gaps) != 1 || !strings.HasSuffix(gaps[0].Blind, `"busy"`) {
+		t.Errorf("the gaps are %+v", gaps)
+	}
+}
+
 // namesIn lists a capture's leases that have a role, and its routes.
 func namesIn(t *testing.T, text string) string {
 	t.Helper()
@@ -98,19 +114,21 @@ func namesIn(t *testing.T, text string) string {
 }
 
 func TestACaptureLeadsServicesAndControlPlanesToTheirBackends(t *testing.T) {
-	const routed = "front shop/checkout-http, 0:00 shop/checkout-http:80>shop/checkout, 1:00 shop/checkout-http:80>"
+	const routed = "front shop/checkout-http, 0:00 shop/checkout-http:80>shop/checkout"
 	canary, second := side{"10.0.0.3:8080", "canary-1"}, side{"10.0.0.1:50001", client.pod}
 	through := func(from, to side) string {
 		return hubbleEvent(1, from, clusterIP, toCheckout, "SYN") + hubbleEvent(1, from, to, call, "SYN")
 	}
 	for name, tc := range map[string]struct{ text, want string }{
 		"by translated replies":  {sample(t, "service-name"), routed},
-		"by socket events":       {strings.ReplaceAll(sample(t, "socket-outage"), `service":{"name":"checkout`, `service":{"name":"checkout-http`), strings.Replace(routed, "1:00", "0:30", 1)},
-		"of the workload's name": {sample(t, "socket-outage"), ""},
+		"by socket events":       {strings.ReplaceAll(sample(t, "socket-outage"), `service":{"name":"checkout`, `service":{"name":"checkout-http`), routed},
+		"of the workload's name": {sample(t, "socket-outage"), "front shop/checkout, 0:00 shop/checkout:80>"},
 		"over two workloads": {through(client, server) + through(second, canary),
-			"front shop/checkout.svc, 0:00 shop/checkout.svc:80>shop/canary, 0:00 shop/checkout.svc:80>shop/checkout, 0:10 shop/checkout.svc:80>"},
-		"a worker's view": {sample(t, "control-plane-worker"), "gateway node:192.168.0.10, 0:00 node:192.168.0.10:6443>kube-apiserver, 0:10 node:192.168.0.10:6443>"},
-		"Relay's view":    {sample(t, "control-plane-relay"), "gateway node:cp1, 0:00 node:cp1:6443>kube-apiserver, 0:10 node:cp1:6443>"},
+			"front shop/checkout.svc, 0:00 shop/checkout.svc:80>shop/canary, 0:00 shop/checkout.svc:80>shop/checkout"},
+		"a worker's view": {sample(t, "control-plane-worker"), "gateway node:192.168.0.10, 0:00 node:192.168.0.10:6443>kube-apiserver"},
+		"Relay's view":    {sample(t, "control-plane-relay"), "gateway node:cp1, 0:00 node:cp1:6443>kube-apiserver"},
+		"a node that calls a webhook": {sample(t, "control-plane-relay") + strings.Replace(hubbleEvent(2, side{"192.168.0.10:50000", ""}, server, call, "SYN"), "k8s:app=\"", "reserved:remote-node\"", 1),
+			"0:00 kube-apiserver:6443>node:cp1"},
 	} {
 		if got := namesIn(t, tc.text); got != tc.want {
 			t.Errorf("%s: got %s, want %s", name, got, tc.want)
@@ -150,7 +168,7 @@ func TestAProxysOnwardConnectionIsNoSecondCall(t *testing.T) {
 		"beside the pod's":        {text, "1 10.0.2.7"},
 		"no pod went to a proxy":  {strings.ReplaceAll(text, "TO_PROXY", "TO_ENDPOINT"), "1 10.0.2.7, 1 10.0.2.7"},
 		"of another identity":     {strings.ReplaceAll(text, `{"labels":["k8s:app=web"`, `{"identity":777,"labels":["k8s:app=web"`), "1 10.0.2.7, 1 10.0.2.7"},
-		"refused by the backend":  {strings.Join(lines[:4], "") + strings.Replace(lines[4], "SYN", "RST", 1), "1 10.0.2.7, 1 10.0.2.7!"},
+		"refused by the backend":  {strings.Join(lines[:4], "") + strings.Replace(lines[4], "SYN", "RST", 1), "1 10.0.2.7!"},
 		"with no view of the pod": {strings.Join(lines[3:], ""), "1 10.0.2.7"},
 	} {
 		if got := describe(t, strings.SplitAfter(tc.text, "\n")); got != tc.want {

@@ -30,13 +30,15 @@ var encoders = sync.Pool{New: func() any { return new(wire.Encoder) }}
 
 // A collector takes the blocks of one file in order, and stages them in a set.
 type collector struct {
-	set       *Set
-	file      *File
-	streams   map[wire.Scope]*stream
-	scratch   []byte
-	mirrors   mirrors
-	observers observers
-	capture   capture
+	set     *Set
+	file    *File
+	streams map[wire.Scope]*stream
+	scratch []byte
+	mirrors mirrors
+	// reports holds the flows that name their observer until all are read, and reported counts them.
+	reports  map[wire.Scope][]report
+	reported int
+	capture  capture
 	// captureSum is a checksum of the capture's flows, in any order.
 	captureSum uint64
 	// rotations orders the flows of joined captures; see noteRotation. Those that the earlier
@@ -55,7 +57,7 @@ type stream struct {
 }
 
 func newCollector(s *Set, name string) *collector {
-	c := &collector{set: s, file: &File{Name: name, requests: map[batchName]uint64{}}, streams: map[wire.Scope]*stream{}, observers: observers{}}
+	c := &collector{set: s, file: &File{Name: name, requests: map[batchName]uint64{}}, streams: map[wire.Scope]*stream{}, reports: map[wire.Scope][]report{}}
 	c.staging.SetLimit(maxParsers)
 	return c
 }
@@ -65,24 +67,35 @@ func (c *collector) take(p parsed) error {
 	c.file.Missed.add(p.missed)
 	for scope, flows := range p.flows {
 		c.mirrors.add(*flows)
-		kept := c.observers.keepFirst(scope, *flows, p.observed[scope])
-		c.file.RepeatedRows += len(*flows) - len(kept)
-		c.addFlows(scope, kept)
+		c.addFlows(scope, *flows)
 	}
-	if len(c.observers) > maxObserved {
-		return errTooManyObserved
+	for scope, reports := range p.reports {
+		c.mirrors.add(mapped(reports, func(r report) wire.Flow { return r.Flow }))
+		if c.reported += len(reports); c.reported > maxReports {
+			return errTooManyReports
+		}
+		c.reports[scope] = append(c.reports[scope], reports...)
 	}
 	for _, r := range p.requests {
 		if err := c.addRequest(r); err != nil {
 			return err
 		}
 	}
-	if len(c.streams) > maxScopes {
+	if max(len(c.streams), len(c.reports)) > maxScopes {
 		return errTooManyScopes
 	}
 	c.capture.add(&p.hubble)
 	c.file.Events += len(p.events)
 	return c.set.addLeases(&p)
+}
+
+func (c *collector) addReports() {
+	for scope, reports := range c.reports {
+		records, repeats := foldReports(reports)
+		c.addFlows(scope, records)
+		c.file.RepeatedRows += repeats
+	}
+	c.reports = nil
 }
 
 // addRequest leaves out a body that repeats an earlier one.
@@ -188,7 +201,7 @@ func (c *collector) addCapture(opts *Options) {
 	ties := map[tie]bool{}
 	flows := c.capture.flows(ties)
 	if opts.HubbleLeases {
-		c.set.addTies(ties)
+		c.set.addCalls(ties, flows)
 	}
 	for i := range flows {
 		c.captureSum += xxhash.Sum64(c.bytesOf(flows[i : i+1]))
@@ -197,7 +210,7 @@ func (c *collector) addCapture(opts *Options) {
 		slices.SortStableFunc(flows, func(a, b wire.Flow) int { return cmp.Compare(c.rotations[a.Time], c.rotations[b.Time]) })
 	}
 	c.addFlows(opts.scope(), flows)
-	c.file.Hubble, c.file.Gaps = c.capture.Capture, c.capture.coverage.gaps()
+	c.file.Hubble, c.file.Gaps = c.capture.Capture, c.capture.coverage.gaps(c.set.nodeNames())
 }
 
 func (c *collector) seal() (err error) {

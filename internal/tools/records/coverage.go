@@ -82,8 +82,8 @@ func (c *coverage) lacksANode() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(c.nodes)), func(n *nodeCoverage) bool { return len(n.down) > 0 })
 }
 
-// gaps returns the dated times in which the capture may lack calls, as whole windows.
-func (c *coverage) gaps() (gaps []Gap) {
+// gaps returns the dated times in which the capture may lack calls, as whole windows. Nodes are those of all the captures given with it.
+func (c *coverage) gaps(nodes []string) (gaps []Gap) {
 	first, last := int64(math.MaxInt64), int64(0)
 	for _, n := range c.nodes {
 		for w := range n.windows {
@@ -94,8 +94,8 @@ func (c *coverage) gaps() (gaps []Gap) {
 		return nil
 	}
 	var unwatched, lost []stretch
-	for name, n := range c.nodes {
-		unwatched = append(unwatched, n.unwatched(name, first, last)...)
+	for _, name := range nodes {
+		unwatched = append(unwatched, cmp.Or(c.nodes[name], new(nodeCoverage)).unwatched(name, first, last)...)
 	}
 	for windows, events := range c.losses {
 		lost = append(lost, stretch{first: windows[0], last: windows[1], events: events})
@@ -114,7 +114,7 @@ func (c *coverage) gaps() (gaps []Gap) {
 
 // unwatched returns the node's stretches without events that are at either end of the capture, or in which Relay lost it.
 func (n *nodeCoverage) unwatched(name string, first, last int64) (found []stretch) {
-	if len(n.down) == 0 && (name == "" || len(n.windows) == 0) {
+	if len(n.down) == 0 && name == "" {
 		return nil
 	}
 	add := func(from, to int64) {

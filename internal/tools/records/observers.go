@@ -1,8 +1,9 @@
 package records
 
 import (
+	"cmp"
 	"fmt"
-	"hash/maphash"
+	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/wire"
@@ -11,59 +12,50 @@ import (
 const (
 	// observerSkew is how far apart two observers may date one connection. AWS's times may be a minute off.
 	observerSkew = int64(time.Minute)
-	// maxObserved connections and minutes take about 600 MB.
-	maxObserved = 1 << 24
+	// maxReports take about 1 GB.
+	maxReports = 1 << 24
 )
 
-var errTooManyObserved = fmt.Errorf("the file names its observers, and has over %d connections to compare; split it by time", maxObserved)
+var errTooManyReports = fmt.Errorf("over %d rows name their observer, and must be compared; split the file by time, or remove that field if no call passes two", maxReports)
 
-var observerSeed = maphash.MakeSeed()
-
-// observers counts a connection that several routers or interfaces report only from the first
-// of them. It holds that one, by the hash of the connection, its outcome and its minute.
-type observers map[uint64]uint64
-
-// keepFirst removes the rows that repeat another observer's. By has the observer of each flow that names one, by its place.
-func (o observers) keepFirst(scope wire.Scope, flows []wire.Flow, by map[int]uint64) []wire.Flow {
-	if len(by) == 0 {
-		return flows
-	}
-	kept := flows[:0]
-	for i, f := range flows {
-		if observer, named := by[i]; !named || !o.repeats(scope, f, observer) {
-			kept = append(kept, f)
-		}
-	}
-	return kept
+// A report is a flow with a source port, and a hash of the router or interface that saw it.
+type report struct {
+	wire.Flow
+	observer uint64
 }
 
-func (o observers) repeats(scope wire.Scope, f wire.Flow, observer uint64) bool {
-	type connection struct {
-		wire.Scope
-		wire.Flow
-	}
-	var key uint64
-	minute := f.Time / observerSkew
-	for _, f.Time = range [...]int64{minute - 1, minute + 1, minute} {
-		key = maphash.Comparable(observerSeed, connection{scope, f})
-		if first, seen := o[key]; seen && first != observer {
-			return true
-		}
-	}
-	o[key] = observer
-	return false
+func (r report) connection() wire.Flow {
+	return wire.Flow{Src: r.Src, Dst: r.Dst, SrcPort: r.SrcPort, DstPort: r.DstPort}
 }
 
-// noteObserver is given the row of the flow that was added last. Without a source port, a row names no connection.
-func (p *parser) noteObserver(r *row, scope wire.Scope) {
-	flows := *p.flows[scope]
-	if last := len(flows) - 1; flows[last].SrcPort != 0 {
-		if p.observed == nil {
-			p.observed = map[wire.Scope]map[int]uint64{}
+// foldReports makes one flow of each run of a connection's reports that are by different observers, and
+// within observerSkew. The flow has the first one's time, and failed if any did. Later reports stay
+// as witnesses, since they may be of another call, or another tenant's.
+func foldReports(reports []report) (records []wire.Flow, repeats int) {
+	slices.SortFunc(reports, func(a, b report) int {
+		if order := compareFlows(a.connection(), b.connection()); order != 0 {
+			return order
 		}
-		if p.observed[scope] == nil {
-			p.observed[scope] = map[int]uint64{}
+		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.observer, b.observer), compareBools(a.Failed, b.Failed))
+	})
+	for len(reports) > 0 {
+		flow, n := reports[0].Flow, 1
+		for ; n < len(reports) && reports[n].repeats(reports[:n]); n++ {
+			repeat := reports[n].Flow
+			if flow.Failed, repeat.Witness = flow.Failed || repeat.Failed, true; repeat.Time != flow.Time {
+				records = append(records, repeat)
+			}
 		}
-		p.observed[scope][last] = maphash.String(observerSeed, string(r.take(fieldObserver)))
+		records, reports, repeats = append(records, flow), reports[n:], repeats+n-1
 	}
+	slices.SortFunc(records, compareFlows)
+	return records, repeats
+}
+
+// maxObservers is far more than one call passes.
+const maxObservers = 255
+
+func (r report) repeats(run []report) bool {
+	return r.connection() == run[0].connection() && r.Time-run[0].Time <= observerSkew && len(run) < maxObservers &&
+		!slices.ContainsFunc(run, func(earlier report) bool { return earlier.observer == r.observer })
 }

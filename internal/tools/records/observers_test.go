@@ -12,20 +12,26 @@ func TestAConnectionThatSeveralObserversReportCountsOnce(t *testing.T) {
 	}
 	for name, tc := range map[string]struct {
 		rows string
-		want int
+		want string
 	}{
-		"three routers":             {row(1, "leaf", 41000, "accept") + row(1, "spine", 41000, "accept") + row(1, "edge", 41000, "accept"), 1},
-		"clocks that differ":        {row(61, "leaf", 41000, "accept") + row(58, "spine", 41000, "accept"), 1},
-		"a long connection":         {row(1, "leaf", 41000, "accept") + row(31, "leaf", 41000, "accept") + row(1, "spine", 41000, "accept") + row(31, "spine", 41000, "accept"), 2},
-		"the port again, elsewhere": {row(1, "leaf", 41000, "accept") + row(300, "spine", 41000, "accept"), 2},
-		"two connections":           {row(1, "leaf", 41000, "accept") + row(1, "spine", 41001, "accept"), 2},
-		"no source ports":           {row(1, "leaf", 0, "accept") + row(1, "spine", 0, "accept"), 2},
-		"only one saw it fail":      {row(1, "leaf", 41000, "accept") + row(1, "spine", 41000, "reject"), 2},
+		"three routers":             {row(1, "leaf", 41000, "accept") + row(1, "spine", 41000, "accept") + row(1, "edge", 41000, "accept"), "1"},
+		"clocks that differ":        {row(61, "leaf", 41000, "accept") + row(58, "spine", 41000, "accept"), "58 61?"},
+		"a long connection":         {row(1, "leaf", 41000, "accept") + row(31, "leaf", 41000, "accept") + row(1, "spine", 41000, "accept") + row(31, "spine", 41000, "accept"), "1 31"},
+		"the port again, elsewhere": {row(1, "leaf", 41000, "accept") + row(300, "spine", 41000, "accept"), "1 300"},
+		"two connections":           {row(1, "leaf", 41000, "accept") + row(1, "spine", 41001, "accept"), "1 1"},
+		"no source ports":           {row(1, "leaf", 0, "accept") + row(1, "spine", 0, "accept"), "1 1"},
+		"a failover":                {row(1, "a", 41000, "accept") + row(11, "a", 41000, "accept") + row(21, "b", 41000, "accept") + row(31, "b", 41000, "accept"), "1 11 21? 31"},
+		"only one saw it fail":      {row(1, "leaf", 41000, "accept") + row(1, "spine", 41000, "reject"), "1!"},
 	} {
 		for _, column := range []string{"exporter", "interface-id", "SamplerAddress"} {
 			set := mustLoad(t, "time,"+column+",src_ip,src_port,dst,action\n"+tc.rows, Options{})
-			if f := set.Files[0]; f.Flows != tc.want || f.Flows+f.RepeatedRows != strings.Count(tc.rows, "\n") {
-				t.Errorf("%s by %s: got %d flows and %d repeats, want %d flows", name, column, f.Flows, f.RepeatedRows, tc.want)
+			flows, _ := contents(t, set)
+			var got []string
+			for _, f := range flows {
+				got = append(got, fmt.Sprint(f.Time.Unix()-1799377200, map[bool]string{true: "!"}[f.Failed], map[bool]string{false: "?"}[f.Counts()]))
+			}
+			if strings.Join(got, " ") != tc.want {
+				t.Errorf("%s by %s: got %s, want %s", name, column, got, tc.want)
 			}
 		}
 	}
@@ -54,7 +60,7 @@ func TestARowWhoseEndIsOnlyANATsIsRefused(t *testing.T) {
 }
 
 func TestSampledFlowsAreNoAllClear(t *testing.T) {
-	for rate, blind := range map[string]bool{"1000": true, "0.5": true, "1": false, "0": false, "": false} {
+	for rate, blind := range map[string]bool{"1000": true, "0.5": true, "1:1000": true, "1/1000": true, `"1,000"`: true, "1:1": false, "-": false, "1": false, "0": false, "": false} {
 		f := mustLoad(t, "time,src,dst,sampling_rate\n1799377201,10.0.1.5:41000,10.0.2.7:80,"+rate+"\n", Options{}).Files[0]
 		if (f.Missed.Blind != "") != blind {
 			t.Errorf("the rate %q gives %+v", rate, f.Missed)

@@ -47,9 +47,8 @@ func (r *row) checkEnds(f api.Flow) error {
 
 // noteSampling marks the file as blind if a row stands for several, since short calls are then missing.
 func (p *parser) noteSampling(r *row) {
-	if rate, err := strconv.ParseFloat(string(r.cells[fieldSampling]), 64); err == nil {
-		if r.take(fieldSampling); rate > 0 && rate != 1 {
-			p.missed.Blind = "the flows are a sample"
-		}
+	text := r.take(fieldSampling)
+	if rate, err := strconv.ParseFloat(string(text), 64); err == nil && rate != 0 && rate != 1 || err != nil && strings.ContainsAny(string(text), "123456789") && text != "1:1" && text != "1/1" {
+		p.missed.Blind = "the flows are a sample"
 	}
 }

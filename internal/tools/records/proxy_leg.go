@@ -14,41 +14,58 @@ func (i identity) merge(other identity) identity {
 	return identity{max(i.Number, other.Number), i.Borrowed || other.Borrowed}
 }
 
-// foldProxyLegs leaves out the onward connections of Cilium's layer 7 proxy, which repeat the pods' own. A leg has a
-// borrowed identity, and its node shows a pod of that identity going into the proxy for the same callee. A leg
-// that did not open stays, since the pod's connection to the proxy does not show that failure.
+// A passage is where calls go into Cilium's layer 7 proxy, and where its onward connections for them come out.
+type passage struct {
+	identity uint32
+	callee   end
+	window   int64
+	node     string
+}
+
+func (d directed) passages(window int64) (list []passage) {
+	for _, node := range d.reporters {
+		list = append(list, passage{d.identities[d.place(callerEnd)].Number, d.key.dst(), window, node.Value()})
+	}
+	return list
+}
+
+// foldProxyLegs leaves out the proxy's onward connections, which repeat the pods' own. A leg has a borrowed
+// identity, and its node shows a pod of that identity going into the proxy for the same callee. The pod's
+// handshake with the proxy always succeeds, so each leg that failed makes one such call fail.
 func foldProxyLegs(calls []directed) {
-	type route struct {
-		identity uint32
-		callee   end
-		window   int64
-		node     string
-	}
-	proxied := map[route]bool{}
-	routes := func(call directed, a activity) (list []route) {
-		for _, node := range call.reporters {
-			list = append(list, route{call.identities[call.place(callerEnd)].Number, call.key.dst(), a.first / reportEvery, node.Value()})
-		}
-		return list
-	}
+	proxied := map[passage][]*activity{}
 	for _, call := range calls {
-		for _, a := range call.windows {
-			if a.signs&sawProxy == 0 || call.kindOf(callerEnd) != podEnd {
-				continue
-			}
-			for _, r := range routes(call, a) {
-				proxied[r] = true
-				r.window++ // The leg comes a moment later.
-				proxied[r] = true
+		for i, a := range call.windows {
+			if a.signs&sawProxy != 0 && call.kindOf(callerEnd) == podEnd {
+				for _, p := range call.passages(a.first / reportEvery) {
+					proxied[p] = append(proxied[p], &call.windows[i])
+				}
 			}
 		}
 	}
-	for _, call := range calls {
-		if call.identities[call.place(callerEnd)].Borrowed && call.kindOf(callerEnd) != podEnd {
-			call.windows = slices.DeleteFunc(call.windows, func(a activity) bool {
-				return a.signs&(sawAnswer|sawTraffic) != 0 && a.signs&sawLostAnswer == 0 &&
-					slices.ContainsFunc(routes(call, a), func(r route) bool { return proxied[r] })
-			})
+	for _, leg := range calls {
+		if leg.identities[leg.place(callerEnd)].Borrowed && leg.kindOf(callerEnd) != podEnd {
+			leg.foldLeg(proxied)
 		}
 	}
+}
+
+func (d directed) foldLeg(proxied map[passage][]*activity) {
+	flows, folded := d.appendFlows(nil, d.key.Flow), false
+	d.windows = slices.DeleteFunc(d.windows, func(a activity) bool {
+		if len(flows) == 0 || flows[0].Time > a.first { // The same failed attempt goes on.
+			return folded
+		}
+		window, failed := a.first/reportEvery, flows[0].Failed
+		for len(flows) > 0 && flows[0].Time/reportEvery <= window {
+			flows = flows[1:]
+		}
+		near := append(d.passages(window), d.passages(window-1)...)
+		i := slices.IndexFunc(near, func(p passage) bool { return proxied[p] != nil })
+		if folded = i >= 0; folded && failed && len(proxied[near[i]]) > 0 {
+			own := proxied[near[i]]
+			own[0].signs, proxied[near[i]] = own[0].signs&^sawAllowed|sawDenied, own[1:]
+		}
+		return folded
+	})
 }

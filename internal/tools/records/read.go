@@ -80,8 +80,7 @@ type parsed struct {
 	flows    scopedFlows
 	events   []Event
 	requests []namedBatch
-	// observed has a hash of the observer of each flow that names one, by its place in flows.
-	observed map[wire.Scope]map[int]uint64
+	reports  map[wire.Scope][]report
 	hubble   hubbleEvents
 	ignored  ignored
 	// missed is what the bodies without flows say.

@@ -10,6 +10,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -135,9 +137,13 @@ func (p *parser) addFlow(to *scopedFlows, r *row, o origin) error {
 	if err := cmp.Or(timeErr, srcErr, dstErr, failedErr, kindErr, scopeErr, f.Check(), r.checkEnds(f)); err != nil {
 		return err
 	}
-	to.add(scope, wire.FlowFrom(f))
-	if r.has(fieldObserver) && to == &p.flows {
-		p.noteObserver(r, scope)
+	if r.has(fieldObserver) && src.Port() != 0 && f.Counts() && to == &p.flows {
+		if p.reports == nil {
+			p.reports = map[wire.Scope][]report{}
+		}
+		p.reports[scope] = append(p.reports[scope], report{wire.FlowFrom(f), xxhash.Sum64String(string(r.take(fieldObserver)))})
+	} else {
+		to.add(scope, wire.FlowFrom(f))
 	}
 	if r.has(fieldSampling) {
 		p.noteSampling(r)

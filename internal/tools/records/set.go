@@ -46,6 +46,8 @@ type Set struct {
 	earliest     int64
 	tenures      tenures
 	ties         map[tie]bool
+	callers      map[wire.Addr]bool  // Those in captures.
+	nodes        map[string]bool     // Those that report in captures, or are said to be down.
 	hubbleEvents int                 // The events of Hubble's leases, and of their routes.
 	earlyEnds    map[term]time.Time  // Of the terms that have several.
 	leased       map[wire.Scope]bool // The scopes that events have.
@@ -120,7 +122,8 @@ func Load(ctx context.Context, paths []string, stdin io.Reader, opts Options) (*
 	}
 	// Where an open file can be removed, nothing is left behind by a kill.
 	_ = os.Remove(stage.Name())
-	s := &Set{Files: make([]*File, len(paths)), stage: stage, earliest: math.MaxInt64, leased: map[wire.Scope]bool{}, ties: map[tie]bool{}}
+	s := &Set{Files: make([]*File, len(paths)), stage: stage, earliest: math.MaxInt64, leased: map[wire.Scope]bool{}, nodes: map[string]bool{},
+		ties: map[tie]bool{}, callers: map[wire.Addr]bool{}}
 	failures, captures := make([]error, len(paths)), make([]shelved, len(paths))
 	var group errgroup.Group
 	group.SetLimit(parallelFiles)
@@ -183,6 +186,7 @@ func (s *Set) load(ctx context.Context, path string, input io.Reader, opts *Opti
 	if err := read(ctx, &meteredReader{ctx, input, opts.OnRead}, opts, c.take); err != nil {
 		return nil, c.end(err)
 	}
+	c.addReports()
 	return c, nil
 }
 
@@ -200,7 +204,7 @@ func (s *Set) finish(opts *Options) error {
 		return err
 	}
 	terms, disputed := s.tenures.terms()
-	routes := findRoutes(terms, s.ties)
+	routes := findRoutes(terms, s.ties, s.callers)
 	leases := append(leaseEvents(terms), routes.events()...)
 	s.HubbleLeases, s.Disputed, s.hubbleEvents = len(terms), disputed, len(leases)
 	events, scope := make([]Event, len(leases)), opts.scope()
@@ -275,14 +279,30 @@ func (s *Set) allEvents() iter.Seq2[[]Event, error] {
 func (s *Set) addLeases(p *parsed) error {
 	s.mu.Lock()
 	s.tenures.merge(p.hubble.tenures)
+	for name, n := range p.hubble.coverage.nodes {
+		if len(n.windows)+len(n.down) > 0 {
+			s.nodes[name] = true
+		}
+	}
 	s.mu.Unlock()
 	return s.addEvents(p.events)
 }
 
-func (s *Set) addTies(ties map[tie]bool) {
+func (s *Set) addCalls(ties map[tie]bool, flows []wire.Flow) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.Copy(s.ties, ties)
+	for _, f := range flows {
+		if f.Counts() {
+			s.callers[f.Src] = true
+		}
+	}
+}
+
+func (s *Set) nodeNames() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.nodes))
 }
 
 func (s *Set) addEvents(events []Event) error {
