@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
 func promise(e api.Event, second int) api.Event {
@@ -125,7 +124,7 @@ func TestAListingDecidesWhatAnImportHadPromisedEarlier(t *testing.T) {
 func TestARowThatIsSentAgainVouchesForItsRenewal(t *testing.T) {
 	row := leased(950, 0, "cart")
 	standIn, again := row, row
-	standIn.Workload, again.Time = hop.StandInFor("cart"), row.Time.Add(1)
+	standIn.Workload, again.Time = "renewal-1c42ddc0285b", row.Time.Add(1)
 	s := withStopped(t, api.Event{Kind: api.Release, Time: row.Time, Address: row.Address, Workload: "cart"}, row, standIn, again).restoreAt(800, 2000)
 	s.wantHolders(1500, "")
 	s.sendOnly("file", row)

@@ -105,6 +105,15 @@ func TestARevisionIsTooLateOnlyIfItSaysSomethingNewOfFixedTime(t *testing.T) {
 	s.wantHistory(pod, "0 never leased", "10 cart-1", "100 between tenants")
 }
 
+func TestEndingAClaimChangesNothingBeforeItsEnd(t *testing.T) {
+	s := newScenario(t)
+	s.claim(claimed("cart-1", 10, 0, api.YieldNever))
+	s.claim(claimed("cart-1", 10, 90, api.YieldNever))
+	if got := s.Changes(nil, s.at-1, s.at); len(got) != 1 || got[0].From != sec(90) {
+		t.Errorf("the changes are %+v", got)
+	}
+}
+
 func TestARouteThatIsClaimedAgainEndsNoRouteThatWasSentByHand(t *testing.T) {
 	s := newScenario(t)
 	want := func(at int, backend string) {

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"iter"
 	"maps"
@@ -314,13 +315,13 @@ func (t *Table) Vouch(at Position, unvouched Listing, b *Batch, fixedBefore hop.
 	return len(unvouched) < before
 }
 
-// renewal returns the unvouched acquires that an import has sent in r's place, since r began at the instant of its
+// renewal returns the unvouched acquires that release 0.4.1 has imported in r's place, since r began at the instant of its
 // workload's release. They say no more than r does, and their rivals keep the import from seeing that it needs them.
 func (r *record) renewal(unvouched Listing) (parts []record) {
 	again, standIn := *r, *r
 	if again.time++; !r.is(isRelease) && unvouched[again.fingerprint()] {
 		parts = append(parts, again)
-		if standIn.workload = []byte(hop.StandInFor(string(r.workload))); unvouched[standIn.fingerprint()] {
+		if standIn.workload = fmt.Appendf(nil, "renewal-%.6x", sha256.Sum256(r.workload)); unvouched[standIn.fingerprint()] {
 			parts = append(parts, standIn)
 		}
 	}

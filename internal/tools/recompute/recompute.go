@@ -153,7 +153,7 @@ func (m *Map) Retire(source string, progress, effectiveFrom time.Time) {
 	}
 	for _, h := range m.leases {
 		for i := range h.events {
-			if e := &h.events[i]; e.source == source && e.retired == never {
+			if e := &h.events[i]; e.source == source && e.retired == never && e.end > nanosOr(later(progress, effectiveFrom), 0) {
 				e.retired = later(later(progress, effectiveFrom), time.Unix(0, e.time)).UnixNano()
 			}
 		}
