@@ -152,8 +152,8 @@ func (h *chainHistory) call(c *chain, window, caller int, at chainPort) {
 }
 
 // playChains sends a history that ends within the last five minutes, in which fronts have the given
-// role. It returns the recomputation of the same history with their true one.
-func playChains(t *testing.T, frontRole api.Role) (*cluster, *chainHistory, *recompute.Map) {
+// role, and whose last windows may be open. It returns the recomputation of the same history with their true one.
+func playChains(t *testing.T, frontRole api.Role, open int) (*cluster, *chainHistory, *recompute.Map) {
 	t.Helper()
 	t.Logf("-chain-seed %d", *chainSeed)
 	c, truth := startCluster(t), recompute.New()
@@ -169,13 +169,13 @@ func playChains(t *testing.T, frontRole api.Role) (*cluster, *chainHistory, *rec
 	for _, f := range h.flows {
 		truth.AddFlow(f)
 	}
-	ok[api.LeaseResponse](c, "/v1/leases", api.LeaseRequest{Source: "scheduler", CompleteBefore: h.at(chainWindows), Events: h.events})
+	ok[api.LeaseResponse](c, "/v1/leases", api.LeaseRequest{Source: "scheduler", CompleteBefore: h.at(chainWindows - open), Events: h.events})
 	for i, flows := range slices.Collect(slices.Chunk(h.flows, 20_000)) {
 		ok[api.FlowResponse](c, "/v1/flows", api.FlowRequest{Source: "probe", Run: "r", Seq: uint64(i + 1), CompleteBefore: h.start, Flows: flows})
 	}
 	ok[api.FlowResponse](c, "/v1/flows", api.FlowRequest{Source: "probe", CompleteBefore: h.at(chainWindows)})
 	for range c.Nodes() {
-		c.edges(h.start, h.at(chainWindows), final)
+		c.edges(h.start, h.at(chainWindows-open), final)
 	}
 	return c, h, truth
 }
@@ -356,7 +356,7 @@ func (r chainRange) checkMetrics(c *chain) {
 
 func TestEveryViewOfGeneratedChainsHasTheRecomputedVerdicts(t *testing.T) {
 	t.Parallel()
-	c, h, truth := playChains(t, api.RoleFront)
+	c, h, truth := playChains(t, api.RoleFront, 0)
 	ranges := h.ranges(c, truth)
 	for _, chain := range h.chains {
 		ranges[0].checkMetrics(chain)
@@ -383,7 +383,7 @@ func TestEveryViewOfGeneratedChainsHasTheRecomputedVerdicts(t *testing.T) {
 // Releases up to 0.4.1 had no role for a front, and so kept no port.
 func TestFrontsWithoutTheRoleHideNoOutage(t *testing.T) {
 	t.Parallel()
-	c, h, truth := playChains(t, api.RoleService)
+	c, h, truth := playChains(t, api.RoleService, 0)
 	for _, r := range h.ranges(c, truth) {
 		for _, v := range r.verdicts {
 			for _, target := range v.Targets {
@@ -399,5 +399,14 @@ func TestFrontsWithoutTheRoleHideNoOutage(t *testing.T) {
 			r.eachView(chain, r.agree)
 			r.checkRadius(chain)
 		}
+	}
+}
+
+func TestViewsOfGeneratedChainsAgreeInOpenWindows(t *testing.T) {
+	t.Parallel()
+	c, h, truth := playChains(t, api.RoleFront, 9)
+	live := h.ranges(c, truth)[0]
+	for _, chain := range h.chains {
+		live.eachView(chain, live.agree)
 	}
 }
