@@ -98,7 +98,7 @@ func (e evidence) ongoing() bool { return e.ongoingAt(usualShare(e.earlier)) }
 
 // needsEarlier reports whether the verdict depends on the earlier flows. Few do.
 func (e evidence) needsEarlier() bool {
-	return e.ongoingAt(minUsualShare) && !e.ongoingAt(maxUsualShare)
+	return (e.ongoingAt(minUsualShare) || e.lately.Failed == e.lately.Flows) && !e.ongoingAt(maxUsualShare)
 }
 
 func (e evidence) ongoingAt(usual float64) bool {
@@ -108,6 +108,9 @@ func (e evidence) ongoingAt(usual float64) bool {
 	case failsBeyond(e.recent, min(usual, usualShare(e.lately.Minus(e.recent))), conclusive):
 		return true
 	case failsBeyond(e.lately.Plus(e.earlier), maxUsualShare, conclusive):
+		if e.lately.Failed == e.lately.Flows && e.earlier.Failed == e.earlier.Flows {
+			return true // No call has got through, however long ago the last one was.
+		}
 		usual = minUsualShare // The earlier failures were an outage too, and so excuse nothing.
 	}
 	return e.continues() && failsBeyond(e.spell, usual, conclusive)

@@ -193,14 +193,16 @@ func TestADeadServiceWithSparseCallersIsAnOutageUntilItRecovers(t *testing.T) {
 		return outage(from, to, float64(min(caller, 1)), 0.02)
 	})
 	for end := from + 1; end <= hubWindows; end++ {
-		a, due := h.failures(t, end, 0), 0
+		a, due, strays := h.failures(t, end, 0), 0, 0
 		for _, tr := range h.callers {
-			if isOngoing(tr.total(end-3, end).Count) && end < to+3 {
+			if recent := tr.total(end-3, end).Count; isOngoing(recent) && end < to+3 {
 				due++
+			} else if isFailing(recent) {
+				strays++
 			}
 		}
-		if a.TotalOngoing != due || due == 0 && end <= to || a.TotalInconclusive > 0 && end >= from+4 {
-			t.Errorf("%d s after the start: %d ongoing and %d inconclusive, want %d and none", 10*(end-from), a.TotalOngoing, a.TotalInconclusive, due)
+		if a.TotalOngoing != due || due == 0 && end <= to || a.TotalInconclusive != strays && end >= from+4 {
+			t.Errorf("%d s after the start: %d ongoing and %d inconclusive, want %d and %d", 10*(end-from), a.TotalOngoing, a.TotalInconclusive, due, strays)
 		}
 	}
 }
@@ -329,4 +331,16 @@ func TestCallersBehindAGatewayDoNotHideAnOutageOfDirectOnes(t *testing.T) {
 	for _, f := range lastFiveMinutes {
 		want(t, []int{edgesOf(t, h.Node, f).TotalOngoing, changesOf(t, h.Node, f).TotalOngoing}, "[4 4]")
 	}
+}
+
+func TestFailuresThatGoOnAreNeverCalledOver(t *testing.T) {
+	n := newShop()
+	for caller, period := range map[string]int{"web": 360, "mobile": 600} {
+		for at := 10; at < 3600; at += period {
+			n.Add(0, ago(at), 1, caller, "search").Fail(1)
+		}
+	}
+	steady(n, "cart", 1500, 0, 3, 1)
+	a := edgesOf(t, n, Filter{Range: Range{Since: time.Hour}})
+	want(t, []any{a.TotalOngoing, a.Failing[0].Caller, a.TotalInconclusive}, "[1 web 2]")
 }

@@ -52,13 +52,16 @@ func (c *endComparer) judge(was, is *tally) (v verdict, rate float64) {
 	if !exceeds(good, more.side, less.Flows, less.side, c.factor) || !beyondChance(good, more.seconds, less.Flows, less.seconds) {
 		return unchanged, 0
 	}
-	// A pair that calls in bursts had such a pause before, or ended the earlier range in the same way.
+	// A pair that calls in bursts ended the earlier range in the same way, or has had such a pause.
 	rate, before := end.rate(end.Flows), baseEnd.rate(baseEnd.Flows)
-	windows, known := windowsOf(&was.Link, &c.base.question)
-	if max(rate, before) < c.factor*min(rate, before) || !known && before == 0 || known && c.pauses(windows, c.r.question.Recent+recentWindows-from) {
+	pause, known := c.longestPause(&was.Link, &is.Link)
+	switch v = judge(more, less, c.factor); {
+	case before == 0 && !known, max(rate, before) < c.factor*min(rate, before), known && pause >= c.r.question.Recent+recentWindows-from:
 		return unchanged, 0
+	case !known:
+		return min(v, inSettledWindowsToo), rate
 	}
-	return judge(more, less, c.factor), rate
+	return v, rate
 }
 
 // windowsOf returns a bit for each window of a question in which a link has flows, unless the range is too long.
@@ -66,13 +69,17 @@ func windowsOf(l *shard.Link, q *shard.Question) (windows uint32, known bool) {
 	return l.Edge().Windows[0].From(q.From), q.To-q.From <= hop.WindowSetSpan
 }
 
-// pauses reports whether a pair, once it had begun, had no flows for so many windows of the earlier range.
-func (c *endComparer) pauses(windows uint32, length hop.Window) bool {
-	q, idle := &c.base.question, hop.Window(0)
-	for i := bits.TrailingZeros32(windows); i < int(q.To-q.From) && idle < length; i++ {
-		if idle++; windows>>i&1 != 0 {
-			idle = 0
-		}
+// longestPause returns the most watched windows in a row without flows, up to a pair's last flow in both ranges.
+func (c *endComparer) longestPause(was, is *shard.Link) (longest hop.Window, known bool) {
+	q := &c.base.question
+	earlier, baseKnown := windowsOf(was, q)
+	later, known := windowsOf(is, &c.r.question)
+	windows := uint64(later)<<(q.To-q.From) | uint64(earlier)
+	if gaps := c.base.unwatched(q.From, q.To); len(gaps) > 0 && gaps[0].from == q.From {
+		windows >>= gaps[0].to - q.From
 	}
-	return idle == length
+	for ; windows != 0; windows >>= bits.TrailingZeros64(windows) + 1 {
+		longest = max(longest, hop.Window(bits.TrailingZeros64(windows)))
+	}
+	return longest, known && baseKnown
 }

@@ -33,7 +33,7 @@ func TestACallerThatStopsIsAChangeWithinHalfAMinute(t *testing.T) {
 }
 
 func TestAFinalRangeHasTheChangesAtItsEnd(t *testing.T) {
-	for _, seconds := range []int{300, 1800} {
+	for seconds, due := range map[int]string{300: "[falls:down stops:down surges:up]", 1800: "[falls:down? stops:down? surges:up?]"} {
 		n := querytest.New(3, "checkout", "stops", "falls", "surges", "retries", "steady", "cron", "rare")
 		for caller, after := range map[string][2]int64{"falls": {30}, "surges": {900}, "retries": {900, 900}, "steady": {300}} {
 			steady(n, caller, 4000, 300, 300, 0)
@@ -47,7 +47,7 @@ func TestAFinalRangeHasTheChangesAtItsEnd(t *testing.T) {
 		for _, f := range lastFiveMinutes {
 			f.Range = Range{To: ago(200).UTC(), Since: time.Duration(seconds) * time.Second}
 			a := changesOf(t, n, f)
-			want(t, [][]string{verdicts(a), endRates(a)}, "[[falls:down stops:down surges:up] [falls:3 stops:0 surges:90]]")
+			want(t, [][]string{verdicts(a), endRates(a)}, "["+due+" [falls:3 stops:0 surges:90]]")
 		}
 	}
 }
@@ -85,4 +85,17 @@ func TestAGatewaysOwnCallHasItsLatestRate(t *testing.T) {
 		relayed(n, at, map[bool]int64{true: 10, false: 50}[at > 500], "gw", "checkout")
 	}
 	want(t, *changesOf(t, n, Filter{Callee: "checkout", Range: settledRange, Latest: true}).Changed[0].Latest, "{5 false false}")
+}
+
+func TestAPeriodicCallerHasNoChangeAtTheEnd(t *testing.T) {
+	for _, period := range []int{60, 100, 180, 240, 280} {
+		for phase := 0; phase < period; phase += 10 {
+			n := newShop()
+			for at := 10 + phase; at < 1200; at += period {
+				n.Add(0, ago(at), 125, "cart", "checkout")
+				steady(n, "web", at, max(0, at-period/2), 50, 0)
+			}
+			want(t, []any{period, phase, endRates(changesOf(t, n, Filter{Range: settledRange}))}, fmt.Sprint([]any{period, phase, "[]"}))
+		}
+	}
 }

@@ -12,7 +12,7 @@ import (
 const (
 	// The search for a spell's start goes back firstSearch, and searchGrowth times as far in each
 	// further round. So it is exact for 35 minutes, and beyond those has the step of a series.
-	firstSearch  = 5 * history.Minute
+	firstSearch  = hop.WindowSetSpan
 	searchGrowth = 6
 	// maxSearchedWays is how many series one round can hold. They go to the first rows.
 	maxSearchedWays = shard.MaxSeriesCells / MaxPoints
@@ -179,7 +179,7 @@ func (e *Engine) searchBack(p plan, searches []*spellSearch, span hop.Window, do
 	}
 	from, to := p.question.To, p.question.From
 	for _, s := range searches {
-		from, to = min(from, max(p.question.From, s.since-1)), max(to, s.before)
+		from, to = min(from, max(p.question.From, s.since-firstSearch)), max(to, s.before)
 	}
 	from, to = shard.RetentionOf(p.view).Cover(max(from, to-span).Start(), to.Start())
 	var (
@@ -236,7 +236,7 @@ func (s *spellSearch) take(series *reading, start hop.Window) bool {
 	}
 	s.before = q.From
 	first, sure := spellStart(s.points)
-	if sure = sure || s.before < s.since || s.before == start; sure && first >= 0 {
+	if sure = sure || s.before <= s.since-firstSearch || s.before == start; sure && first >= 0 {
 		s.since = max(s.since, min(s.points[first].from, s.LastFailed))
 		s.exact = first+1 < len(s.points) && s.points[first+1].Flows > 0
 	}

@@ -163,9 +163,13 @@ func (s *sumReader) weighRecent(unsure []*failure, done func()) {
 	})
 }
 
-// weighRange finds which of some failures that are not ongoing are inconclusive in the whole range too.
+// weighRange finds which of some failures that are not ongoing are inconclusive. The others failed earlier.
 func (s *sumReader) weighRange(over []*failure, done func()) {
 	q := &s.r.question
+	over = slices.DeleteFunc(over, func(f *failure) bool {
+		f.inconclusive = isFailing(f.recent()) // Too few for an alarm are also too many to call it over.
+		return f.inconclusive
+	})
 	// Only those that would be conclusive if they had come all at once need their times.
 	timed := slices.DeleteFunc(slices.Clone(over), func(f *failure) bool {
 		_, sum := f.judged()

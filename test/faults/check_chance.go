@@ -42,6 +42,19 @@ func (s course) trials(from, to int) trials {
 	return trials{float64(sumOf(s.flows[from:to])), float64(sumOf(s.failed[from:to]))}
 }
 
+// failingPart returns the share of the windows with flows, from one on, that lie between their first failure and their last.
+func (s course) failingPart(from int) float64 {
+	var inside, all float64
+	for i := from; i < len(s.flows); i++ {
+		if s.flows[i] > 0 {
+			if all++; sumOf(s.failed[from:i+1]) > 0 && sumOf(s.failed[i:]) > 0 {
+				inside++
+			}
+		}
+	}
+	return inside / max(1, all)
+}
+
 // coursesInto returns the course of each caller of a service, and which of them met the service itself since a window.
 // With meant, it also counts the flows that ended at a proxy on their way there.
 func (c *checker) coursesInto(callee string, meant bool, starts []time.Time, since int) (courses map[string]course, direct map[string]bool) {
@@ -68,18 +81,11 @@ func (c *checker) beyondChance(h rowName, meant purpose, recent []time.Time) boo
 	}
 	judge := func(s course, now, five, earlier trials) bool {
 		spell, _ := course{s.flows[lately:], s.failed[lately:]}.row(h, starts[lately:], 0)
-		var inside, all float64
-		for i := lately; i < end; i++ {
-			if s.flows[i] > 0 {
-				if all++; sumOf(s.failed[lately:i+1]) > 0 && sumOf(s.failed[i:]) > 0 {
-					inside++
-				}
-			}
-		}
-		during := trials{five.failed + math.Round((five.flows-five.failed)*(inside/max(1, all))), five.failed}
+		during := trials{five.failed + math.Round((five.flows-five.failed)*s.failingPart(lately)), five.failed}
 		goesOn := spell.Since.Before(recent[0]) && now.sigmas(mostUsual) >= min(3, -now.sigmas(five.failed/five.flows))
 		return row{RecentFlows: int(now.flows), RecentFailed: int(now.failed)}.failsNow() &&
 			(now.beyond(earlier.usual()) || now.beyond(five.plus(trials{-now.flows, -min(now.failed, five.failed)}).usual()) ||
+				five.plus(earlier).beyond(mostUsual) && five.failed+earlier.failed == five.flows+earlier.flows ||
 				goesOn && (during.beyond(earlier.usual()) || during.beyond(leastUsual) && five.plus(earlier).beyond(mostUsual)))
 	}
 	courses, direct := c.coursesInto(append(strings.Fields(meant.targets), h.callee)[0], meant.targets != "", starts, lately)

@@ -289,6 +289,8 @@ func describeFailing(r row) string {
 // beliesItsCounts reports whether a verdict is impossible. A row that is summed with others may be worse than its counts.
 func (r row) beliesItsCounts(summed bool) bool {
 	sureNow := r.failsNow() && trials{float64(r.RecentFlows), float64(r.RecentFailed)}.beyond(mostUsual)
-	sure := r.Ongoing || trials{float64(r.Flows), float64(r.Failed)}.beyond(mostUsual)
-	return sureNow && !r.Ongoing || sure && r.Inconclusive || !summed && !r.failsNow() && (r.Ongoing || !fails(r.Failed, r.Flows))
+	lately := fails(r.RecentFailed, r.RecentFlows)
+	sure := r.Ongoing || !lately && (!summed || r.RecentFailed == 0) && trials{float64(r.Flows), float64(r.Failed)}.beyond(mostUsual)
+	return sureNow && !r.Ongoing || sure && r.Inconclusive || lately && !r.Ongoing && !r.Inconclusive ||
+		!summed && !r.failsNow() && (r.Ongoing || !fails(r.Failed, r.Flows))
 }

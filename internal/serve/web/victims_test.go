@@ -82,6 +82,7 @@ func pastedTimes(s scene) {
 		fmt.Sprint(s.settled.Add(-time.Second).UnixNano()): s.ago(time.Second) + " UTC",
 		"3m ago":                    "who held it at ",
 		"1 hour 3 minutes ago":      "who held it at ",
+		"2026-01-06 07:42:40 VET":   "“VET” can be read in several ways",
 		"at teatime":                "No time was found",
 		"aa:bb:cc:10:11:12":         "No time was found",
 		"2026/01/06 - 10:00:00":     "can be read in several ways",

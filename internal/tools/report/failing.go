@@ -41,15 +41,15 @@ func (p *Page) failing(a *api.Failures, c api.Coverage) {
 	t = callersBehind(hitting, string(api.CallHit))
 	t.mark = failingMark
 	p.section(t, "Hit (%s): their calls go through a middlebox that is failing, so they have no failures of their own", count(t.total))
-	t = callersBehind(spared, "may be hit").doubted()
-	p.section(t, "May be hit (%s): their middlebox is failing, but enough of its relays get through for all their calls", count(t.total))
 	few, over := partition(over, func(f api.Failing) bool { return f.Inconclusive })
+	t = callersBehind(slices.Concat(spared, few), "may be hit").doubted()
+	p.section(t, "May be hit (%s): some of their middlebox's relays fail, but perhaps none of theirs", count(t.total))
 	t = tabulate(over, headers, row).of(a.TotalFailing - a.TotalOngoing - a.TotalInconclusive - a.TotalFailingUnconfirmed)
 	p.section(t, "Failed earlier (%s): not failing at the end of the range", count(t.total))
 	t = callersBehind(over, "was hit")
 	p.section(t, "Hit earlier (%s): their calls went through a middlebox while it was failing", count(t.total))
 	t = tabulate(few, headers, row).of(a.TotalInconclusive).doubted()
-	p.section(t, "Too few failures to judge (%s): they may be chance", count(t.total))
+	p.section(t, "Too few failures to judge (%s): they may be chance, or a rare caller's outage", count(t.total))
 	t = tabulate(unconfirmed, headers, row).of(a.TotalFailingUnconfirmed).doubted()
 	p.section(t, "Failures on unconfirmed paths (%s): a new call's, or those of an address's next tenant", count(t.total))
 }

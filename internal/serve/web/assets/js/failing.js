@@ -154,8 +154,8 @@ export function failingTables(side, answer, match) {
       rows: failingNow(answer), total: answer.total_ongoing, weight: (f) => f.recent_failed,
     }),
     behind(hitCalls(answer), { id: "hit-callers", title: "Hit", note: "their calls go through a middlebox whose relays fail", alarming: true, first: 4 }),
-    behind(callsBehind(failingNow(answer).filter((f) => f.spared)), {
-      id: "spared-callers", title: "May be hit", note: "enough relays get through for all their calls", doubtful: true, first: 2,
+    behind(callsBehind(answer.failing.filter((f) => f.confirmed && (f.inconclusive || (f.ongoing && f.spared)))), {
+      id: "spared-callers", title: "May be hit", note: "some of their middlebox's relays fail, perhaps none of theirs", doubtful: true, first: 2,
     }),
     table({
       ...shared(side, answer, [{ title: "Failed", kind: "number minor", cell: (f) => h("span", { title: tally(f.failed, f.flows) }, percent(f.failed, f.flows)) }, sinceColumn, until]),
@@ -200,7 +200,7 @@ export function doubtfulFailures(side, answer, match) {
   return [
     table({
       ...shared(side, answer, [{ title: "Failed", kind: "number wide", cell: (f) => `${count(f.failed)} of ${count(f.flows)}` }, { ...until, title: "Last" }]),
-      ...ofKind("inconclusive", `inconclusive-${side}s`, 2, side, answer, match), title: "Too few failures to judge", note: "they may be chance", doubtful: true,
+      ...ofKind("inconclusive", `inconclusive-${side}s`, 2, side, answer, match), title: "Too few failures to judge", note: "chance, or a rare caller's outage", doubtful: true,
     }),
     table({
       ...shared(side, answer, [recentShare(answer), sinceColumn, { ...until, kind: "since minor" }]), ...unconfirmed, rows, doubtful: true,

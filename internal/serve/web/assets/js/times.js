@@ -27,7 +27,7 @@ const dates = [
 const timeOfDay = String.raw`(?<hour>\d\d?):(?<minute>\d\d)(?::(?<second>\d\d(?:[.,]\d+)?))?(?: ?(?<half>[AP])M(?![-_]))?`;
 const zone = String.raw`(?<zone> ?(?:UTC|GMT)?(?<offset>[+-]\d\d:?\d\d|(?<! )[+-]\d\d)(?: [A-Z]{3,4}$)?|Z| ?UTC| ?GMT)?`;
 /** The abbreviations in the time zone database, and common ones that it has dropped. */
-const zoneNames = "A[CEW][DS]T|(?:[ACEHIMNP]|AK|NZ)[DS]T|[CEMP]T|[CEMW]ES?T|[CEW]AT|[BGJKS]ST|SAST|MSK|WIB|WITA?|(?:AR|BRS?|CLS?|CO|HK|IC|IR[DS]|MY|NP|PE|PH|PK|SG|TR)T";
+const zoneNames = "A[CEW][DS]T|(?:[ACEHIMNP]|AK|NZ)[DS]T|[CEMP]T|[CEMW]ES?T|[CEW]AT|[BGJKS]ST|SAST|MSK|WIB|WITA?|(?:A[CFMRZ]|B[OT]|BRS?|CLS?|CO|EC|FJ|HK|IC|IR[DS]|M[MUVY]|NP|P[EGHKY]|S[BG]|TR|U[YZ]|VE)T";
 /** A zone's name may stand for several offsets, and a date of numbers alone for two days. */
 const zoneName = new RegExp(String.raw`^ (?:${zoneNames}|(?:Africa|America|Asia|Atlantic|Australia|Etc|Europe|Indian|Pacific|US)/\w+)\b`);
 const unreadSuffix = /^(?:[+-]\d| ?[ap]\.m\.)/i;
@@ -39,7 +39,7 @@ const forms = [...dates.map((date) => date + timeOfDay + zone), unix].map((form)
 const unitWords = / ?(?<![a-z])(?:(s)ec(?:ond)?|(m)in(?:ute)?|(h)(?:ou)?r|(d)ay)s?\b/gi;
 
 /** Writes "1 hour 3 minutes" as "1h3m". @param {string} text */
-const shortUnits = (text) => text.replace(unitWords, (_, ...units) => units.slice(0, 4).join("").toLowerCase()).replace(/(?<=\d[dhm]) (?=\d+[hms]\b)/g, "");
+const shortUnits = (text) => text.replace(unitWords, (_, ...units) => units.slice(0, 4).join("").toLowerCase()).replace(/(?<=\d[dhm]),? (?:and )?(?=\d+[hms]\b)/g, "");
 
 /** No zone is further ahead of UTC. A time that is, and lacks its day or year, means the one before. */
 const furthestAhead = 14 * 3600_000;
