@@ -58,6 +58,8 @@ containers, with leases up to 90 s late.
 | | [A blast radius that can be read](blast-ranking.md) |
 | | [What an answer admits](doubt-in-answers.md) |
 | | [Who is failing now](failing-now.md) |
+| | [Judging failures against chance and the usual rate](chance-and-the-usual-rate.md) |
+| | [A change at the end of a range](changes-at-the-end.md) |
 | | [What a rejected call was meant for](targets-of-rejected-calls.md) |
 | | [The map during an outage](map-on-call.md) |
 | | [Telling a new caller from a ghost](ghosts.md) |
