@@ -127,10 +127,6 @@ type LeaseRequest struct {
 	Relist bool `json:"relist,omitempty"`
 	// ReleaseOnRetire says that retiring the source releases all its leases, and not only those that are UntilReleased.
 	ReleaseOnRetire bool `json:"release_on_retire,omitempty"`
-	// AskVacant names IPs that the source would acquire again if another had ended their leases and left.
-	AskVacant []netip.Addr `json:"ask_vacant,omitempty"`
-	// AskRanges is AskVacant for ranges.
-	AskRanges []netip.Prefix `json:"ask_ranges,omitempty"`
 	// Probes announces flow sources. They are awaited before this request's progress counts.
 	Probes []ExpectedProbe `json:"probes,omitempty"`
 	// Open begins a new epoch of the source, which ends any earlier one. It needs a new Run. The source then
@@ -170,22 +166,6 @@ type LeaseResponse struct {
 	MustList bool `json:"must_list,omitempty"`
 	// ClusterID differs for each founding and each restore.
 	ClusterID string `json:"cluster_id,omitempty"`
-	// Vacant answers AskVacant, as the node stood before the request. That may be out of date.
-	Vacant []Vacancy `json:"vacant,omitempty"`
-	// Rivals has, for the same addresses, the acquires that hold and that only other sources have sent.
-	Rivals []Event `json:"rivals,omitempty"`
-}
-
-// A Vacancy says that an IP or a range has had no lease of its own since a time, or longer.
-type Vacancy struct {
-	Address netip.Addr `json:"address,omitzero"`
-	// Prefix takes the place of Address for a range.
-	Prefix netip.Prefix `json:"range,omitzero"`
-	Since  time.Time    `json:"since"`
-	// Unsure says that a source that has leased it may yet report a tenant from before Since, whose lease an acquire would end.
-	Unsure bool `json:"unsure,omitempty"`
-	// Contested says instead that it has had no owner since then, though leases of its own hold.
-	Contested bool `json:"contested,omitempty"`
 }
 
 // TooLate names an event from before the settled time. It counts only for flows

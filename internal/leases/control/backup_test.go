@@ -44,8 +44,9 @@ func (s *scenario) restoreAt(final, now int) *scenario {
 }
 
 // restoreAsBefore is restoreAt by release 0.4.1, which is then upgraded.
-func (s *scenario) restoreAsBefore(final, now int) *scenario {
+func (s *scenario) restoreAsBefore(final int) *scenario {
 	s.Helper()
+	const now = 2000
 	s = s.startFrom(s.backUp(final), now)
 	s.Rules = 5
 	first := tick{Clock: sec(now), Logs: 3, Founding: 3, AwaitListings: true}

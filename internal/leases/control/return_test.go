@@ -12,7 +12,7 @@ func TestAnImportEndsNothingAfterARestore(t *testing.T) {
 	for _, finished := range []bool{true, false} {
 		s := newScenario(t)
 		s.send(api.LeaseRequest{Source: name, Run: "x", CompleteBefore: at(100), Last: finished, Events: []api.Event{door(), doorRoute(1, "checkout")}})
-		s = s.restoreAsBefore(100, 2000)
+		s = s.restoreAsBefore(100)
 		answer, _ := s.try(api.LeaseRequest{Source: name, Run: "y", CompleteBefore: at(100)})
 		s.send(api.LeaseRequest{Source: name, Run: "y", Last: true, Listed: answer.RestoredAt})
 		s.wantHolders(1500, "door")

@@ -134,7 +134,7 @@ func TestImportsAloneOutlastARestoreUntilASourceComesFromTheOldCluster(t *testin
 	s := newScenario(t)
 	s.sendOnly("import", leased(100, 0, "old"), leased(100, 1, "again"))
 	s.send(api.LeaseRequest{Source: first, Last: true, CompleteBefore: at(900)})
-	s = s.restoreAsBefore(800, 2000)
+	s = s.restoreAsBefore(800)
 	s.send(api.LeaseRequest{Source: second, Relist: true})
 	s.send(api.LeaseRequest{Source: "import", Relist: true, EventsOnly: true, Events: []api.Event{leased(100, 1, "again"), leased(1000, 2, "new")}})
 	s.wantHolders(1500, "old", "again", "new")
@@ -146,7 +146,7 @@ func TestEventsUnderAnImportsOwnNameOutlastARestoreToo(t *testing.T) {
 	const first, second = api.ImportPrefix + "000000000001", api.ImportPrefix + "000000000002"
 	s := newScenario(t)
 	s.send(api.LeaseRequest{Source: first, Last: true, CompleteBefore: at(900), Events: []api.Event{leased(100, 0, "old"), leased(100, 1, "again")}})
-	s = s.restoreAsBefore(800, 2000)
+	s = s.restoreAsBefore(800)
 	s.sendOnly(second, leased(100, 1, "again"), leased(1000, 2, "new"))
 	s.wantHolders(1500, "old", "again", "new")
 	s.send(api.LeaseRequest{Source: "kube", Relist: true})

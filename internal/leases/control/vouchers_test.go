@@ -16,7 +16,7 @@ func TestAnySourceEndsTheTrustInRestoredImports(t *testing.T) {
 	s := newScenario(t)
 	s.sendOnly("import", leased(100, 0, "old"), leased(100, 1, "again"))
 	s.send(api.LeaseRequest{Source: api.ImportPrefix + "000000000001", Last: true, CompleteBefore: at(900)})
-	s = s.restoreAsBefore(800, 2000)
+	s = s.restoreAsBefore(800)
 	s.sendOnly("import", leased(100, 1, "again"))
 	s.wantHolders(2000, "old", "again")
 	s.send(api.LeaseRequest{Source: "sched", Events: []api.Event{leased(2002, 2, "new")}})

@@ -211,7 +211,9 @@ func (t *Table) addLease(walk *pass, b *Batch, e *Event, at Position, from hop.T
 	walk.add(&t.store, &r, at)
 	for i := inMemory; i < len(copies) && !r.is(ended); i++ {
 		old := &copies[i]
-		same := func(c record) bool { return c.source == old.source && c.flags&copyFlags == old.flags&copyFlags }
+		same := func(c record) bool {
+			return c.source == old.source && c.flags&copyFlags == old.flags&copyFlags && c.end() == old.end()
+		}
 		if !slices.ContainsFunc(copies[:i], same) {
 			old.flags, old.from, old.workload = old.flags&copyFlags|recalled, from, r.workload
 			walk.add(&t.store, old, at)

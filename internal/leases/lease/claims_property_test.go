@@ -162,7 +162,11 @@ func (t *claimTrial) wantSame(what string, got, want map[string]string) {
 }
 
 func TestClaimsEqualARecomputationThroughCutsAndRestarts(t *testing.T) {
+	seeds := map[uint64]bool{166: true, 770: true, 960: true} // Each of these has found a bug.
 	for seed := range uint64(*archiveSeeds) {
+		seeds[seed] = true
+	}
+	for seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			tr, sent := claimTrial{trial: newTrial(t, seed, 4)}, []api.Event(nil)

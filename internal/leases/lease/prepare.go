@@ -45,6 +45,8 @@ type question struct {
 	copies    []record
 	marks     flags
 	succeeded map[sourceID]bool
+	// emptied says that a release ends any copy that has no term, though perhaps not this one.
+	emptied bool
 }
 
 // questions returns those of the batch's first copies, sorted.
@@ -128,6 +130,7 @@ func (q *question) hear(archived []record, e ending) {
 		q.copies = append(q.copies, found)
 	}
 	q.event.From, q.event.Archived = repeated(&q.record, q.copies)
+	q.emptied = q.emptied || e.releases(&record{fact: fact{time: q.time}, workload: q.workload})
 	for source, latest := range e.acquiredBy {
 		if latest > q.time && source != unknownSource {
 			if q.succeeded == nil {
@@ -148,7 +151,7 @@ func (q *question) conclude() {
 		if c.workload = nil; !listed[c.kind()] {
 			listed[c.kind()], q.event.Copies = true, c.append(q.event.Copies)
 		}
-		q.event.Ended = q.event.Ended || q.succeeded[c.source]
+		q.event.Ended = q.event.Ended || q.succeeded[c.source] || q.emptied && !c.is(hasEnd)
 	}
 }
 
