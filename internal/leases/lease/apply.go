@@ -192,13 +192,12 @@ func (t *Table) addLease(walk *pass, b *Batch, e *Event, at Position, from hop.T
 	r.from, r.verdict = from, from
 	inMemory := len(copies)
 	copies, _ = parseRecords(copies, e.Copies) // Check has read them.
-	if verdict, ok := t.repeatsRelease(&r, copies); ok {
-		return verdict
-	}
 	differs := termDiffers(&r, copies)
 	if len(copies) == 0 {
 		t.noteHandover(&r, out)
 		t.noteOwner(&r)
+	} else if verdict, ok := walk.needlessEnd(&t.store, &r, copies, e.Lapsed); ok {
+		r.flags, r.verdict = r.flags|harmless, verdict
 	} else if verdict, ok := t.inheritedVerdict(walk, &r, copies); ok && verdict < from && differs >= from {
 		r.flags, r.verdict = r.flags|harmless, verdict
 	}

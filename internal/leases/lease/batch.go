@@ -71,6 +71,8 @@ type Event struct {
 	// End is 0 for an acquire with no term.
 	End     hop.Time `cbor:"20,keyasint,omitempty"`
 	Sighted bool     `cbor:"21,keyasint,omitempty"`
+	// Lapsed says that the archive releases or renews the workload by End.
+	Lapsed bool `cbor:"22,keyasint,omitempty"`
 }
 
 // newEvent converts a valid event. The scope must be normal.

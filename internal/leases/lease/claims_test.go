@@ -164,6 +164,20 @@ func TestATermsEndEndsNoRenewalInAnyOrder(t *testing.T) {
 	}
 }
 
+func TestALateEndIsTooLateOnlyIfTheLeaseHadOutlastedIt(t *testing.T) {
+	for _, horizon := range []int{0, 30, 100} {
+		for end, late := range map[int]bool{15: true, 20: false, 30: false} {
+			s, e := newScenario(t), acquired(10, pod, "cart-1")
+			s.send(e, acquired(20, pod, "cart-1"), released(50, pod, "cart-1"))
+			s.fixed, e.End = sec(100), sec(end).UTC()
+			s.archive(horizon)
+			if got := s.send(e); (got.Added > 0) != late || (len(got.TooLate) > 0) != late {
+				t.Errorf("with a horizon at %d s, an end at %d s gets %+v", horizon, end, got)
+			}
+		}
+	}
+}
+
 func TestOnlyASightingIsExtendedByALaterEnd(t *testing.T) {
 	for sighted, end := range map[bool]string{true: "50", false: "30"} {
 		s, e := newScenario(t), acquired(10, pod, "cart-1")

@@ -12,6 +12,8 @@ import (
 type pass struct {
 	crowds    map[eventKey]*crowd
 	addresses map[address.Address]*acquires
+	// sorted has the records of some addresses, as they were when first asked for.
+	sorted map[address.Address][]record
 }
 
 // An eventKey is the same for the copies of one event.

@@ -130,6 +130,7 @@ func (q *question) hear(archived []record, e ending) {
 		q.copies = append(q.copies, found)
 	}
 	q.event.From, q.event.Archived = repeated(&q.record, q.copies)
+	q.event.Lapsed = q.event.Lapsed || lapsed(&q.record, archived)
 	q.emptied = q.emptied || e.releases(&record{fact: fact{time: q.time}, workload: q.workload})
 	for source, latest := range e.acquiredBy {
 		if latest > q.time && source != unknownSource {

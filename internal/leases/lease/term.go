@@ -1,8 +1,11 @@
 package lease
 
 import (
+	"bytes"
 	"slices"
+	"sort"
 
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -37,17 +40,30 @@ func termDiffers(r *record, copies []record) hop.Time {
 	return hop.Forever
 }
 
-// repeatsRelease returns the verdict of the copy that r repeats, if its source has sent r's end as a release.
-// Imports did so up to release 0.4.1. Of an archived release, all that is known is that it ends r.
-func (t *Table) repeatsRelease(r *record, copies []record) (verdict hop.Time, ok bool) {
-	if !r.is(hasEnd) || r.is(sighted) && r.from < r.end() {
+// lapsed reports whether one address's sorted records release or renew r's workload by r's end.
+func lapsed(r *record, sorted []record) bool {
+	next := sort.Search(len(sorted), func(i int) bool { return compareEvents(&sorted[i], r) > 0 })
+	return r.is(hasEnd) && next < len(sorted) && !sorted[next].is(isClaim) && bytes.Equal(sorted[next].workload, r.workload) && sorted[next].time <= r.end()
+}
+
+// needlessEnd returns the verdict of the copy to which r adds only a past end that changes nothing. Up to
+// release 0.4.1, an import sent that end as a release, or left it out if the lease was renewed.
+func (p *pass) needlessEnd(s *store, r *record, copies []record, lapsedInArchive bool) (verdict hop.Time, ok bool) {
+	if r.end() > r.from {
 		return 0, false
 	}
-	open, release := *r, releaseOf(r, r.end())
+	open := *r
 	open.flags &^= hasEnd | sighted
 	i := slices.IndexFunc(copies, func(c record) bool { return c.isSentAs(&open) })
-	if i < 0 || !r.is(ended) && len(t.store.appendCopies(nil, &release)) == 0 {
+	if i < 0 {
 		return 0, false
 	}
-	return copies[i].verdict, true
+	if p.sorted == nil {
+		p.sorted = map[address.Address][]record{}
+	}
+	if p.sorted[r.addr] == nil {
+		p.sorted[r.addr] = s.appendRecords(nil, r.addr, newest, 0, hop.Forever)
+		slices.SortFunc(p.sorted[r.addr], record.compare)
+	}
+	return copies[i].verdict, lapsedInArchive || lapsed(r, p.sorted[r.addr])
 }
