@@ -1,6 +1,7 @@
 package kube
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"strings"
@@ -21,6 +22,8 @@ type endpoints struct {
 	service qualifiedName
 	// addresses holds them all, and outside those that are not said to be Kubernetes objects'.
 	addresses, outside addresses
+	// ports holds the names of the Service's ports that lead to them.
+	ports []string
 }
 
 func reduceEndpoints(o runtime.Object) *endpoints {
@@ -30,6 +33,9 @@ func reduceEndpoints(o runtime.Object) *endpoints {
 		if e.addresses.add(ledger.Heard, endpoint.Addresses...); endpoint.TargetRef == nil {
 			e.outside.add(ledger.Heard, endpoint.Addresses...)
 		}
+	}
+	for _, port := range slice.Ports {
+		e.ports = append(e.ports, *cmp.Or(port.Name, new("")))
 	}
 	e.addresses.dateBy(slice, "endpoints")
 	for key := range slice.Labels {
@@ -44,9 +50,18 @@ func reduceEndpoints(o runtime.Object) *endpoints {
 type endpoint struct {
 	ledger.Address
 	// listedBy has all those Services, and claimedBy the ones that may name the address.
-	listedBy, claimedBy []*service
+	listedBy  []lister
+	claimedBy []*service
 	// owner is the service under which calls to it are counted, if that is known.
 	owner string
+	// shared says that the owner has other calls too.
+	shared bool
+}
+
+// A lister is a Service, and the names of the ports in one of its slices.
+type lister struct {
+	service *service
+	ports   []string
 }
 
 // addEndpoints gives each endpoint one owner: whoever in the fleet holds its address, or the one Service
@@ -56,16 +71,23 @@ func (f *fleet) addEndpoints(services []*service, holders map[*service]*ledger.H
 	for _, h := range f.Holders {
 		for _, a := range h.Addresses {
 			if e := byAddress[a.Range]; e != nil && h.Finished == 0 && !h.Deleted && !h.Unreachable {
-				e.owner = h.Service // Pods come after nodes, whose addresses they may take.
+				e.owner, e.shared = h.Service, h.Machine // Pods come after nodes, whose addresses they may take.
 			}
+		}
+	}
+	// The calls that a host refuses itself must not look like those that its Service rejects on the way to another.
+	routed := map[*service]bool{}
+	for _, e := range list {
+		for _, l := range e.listedBy {
+			routed[l.service] = routed[l.service] || len(l.ports) > 0 && !e.shared && (e.owner != "" || len(e.claimedBy) > 1)
 		}
 	}
 	for _, e := range list {
 		switch {
 		case e.owner != "":
 		case len(e.claimedBy) == 0:
-			e.owner = api.Wildcard
-		case len(e.claimedBy) == 1:
+			e.owner, e.shared = api.Wildcard, true
+		case len(e.claimedBy) == 1 && !routed[e.claimedBy[0]]:
 			h := holders[e.claimedBy[0]]
 			e.owner, h.Addresses = h.Service, append(h.Addresses, e.Address)
 		default:
@@ -74,10 +96,25 @@ func (f *fleet) addEndpoints(services []*service, holders map[*service]*ledger.H
 				Workload: e.owner, Owner: ledger.Owner{Service: e.owner}, Addresses: addresses{e.Address}, Front: &ledger.Front{},
 			})
 		}
-		for _, s := range e.listedBy {
-			for i := 0; i < len(s.ports) && e.owner != s.ownName(); i++ {
-				f.leads.add(ledger.Listener{Service: s.ownName(), Port: s.ports[i].port}, e.owner)
+		e.addRoutes(f.leads)
+	}
+}
+
+// addRoutes leads to e those ports of each Service that its slice names.
+func (e *endpoint) addRoutes(to leads) {
+	for _, l := range e.listedBy {
+		name, led := l.service.ownName(), false
+		if name == e.owner {
+			continue
+		}
+		for _, port := range l.service.ports {
+			if !e.shared && slices.Contains(l.ports, port.name) {
+				to.add(ledger.Listener{Service: name, Port: port.port}, e.owner)
+				led = true
 			}
+		}
+		if !led {
+			to.addShared(name, e.owner)
 		}
 	}
 }
@@ -101,7 +138,7 @@ func listEndpoints(services []*service, all []*endpoints) (list []*endpoint, byA
 					list, byAddress[a.Range] = append(list, e), e
 				}
 				e.Written = min(e.Written, a.Written)
-				e.listedBy = slices.Compact(append(e.listedBy, s))
+				e.listedBy = append(e.listedBy, lister{s, slice.ports})
 			}
 			for i := 0; i < len(slice.outside) && s.leadsOutside; i++ {
 				e := byAddress[slice.outside[i].Range]

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
+	"github.com/leasemap/leasemap/internal/base/kubename"
 )
 
 // A fleet is a snapshot in the making.
@@ -118,10 +119,8 @@ func (f *fleet) addServices(services []*service, outside []*endpoints) {
 	}
 	f.addEndpoints(services, holders, outside)
 	for _, p := range f.live {
-		if p.hostNetwork {
-			for port := range p.declaredPorts() {
-				f.leads.addHost(p, port.number)
-			}
+		if p.hostNetwork && !p.Wait {
+			f.leads.addShared(p.Service, kubename.Node(p.Node))
 		}
 	}
 	f.Routes = f.leads.routes()

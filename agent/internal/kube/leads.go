@@ -29,11 +29,12 @@ func (l leads) add(from ledger.Listener, backends ...string) {
 	}
 }
 
-// addHost leads a port of a host-network pod's service to its node, whose addresses the pod uses.
-func (l leads) addHost(p *pod, port uint16) {
-	if p.hostNetwork && p.attached && !p.Wait {
-		l.add(ledger.Listener{Service: p.Service, Port: port}, kubename.Node(p.Node))
-	}
+// sharedPort is the port of a route which says only that a service's calls are counted under a name that
+// has other calls too, as a node has. Nobody calls that port, so no rejected call is judged among those others.
+const sharedPort = 65535
+
+func (l leads) addShared(service, countedUnder string) {
+	l.add(ledger.Listener{Service: service, Port: sharedPort}, countedUnder)
 }
 
 func (l leads) routes() map[ledger.Listener]ledger.Backend {

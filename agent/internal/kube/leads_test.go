@@ -39,9 +39,9 @@ func onHost(p *corev1.Pod) *corev1.Pod {
 
 // listing returns a Service with no selector, and a slice with its endpoints.
 func listing(namespace, name string, endpoints ...string) []runtime.Object {
-	s := &corev1.Service{ObjectMeta: metaOf(name), Spec: corev1.ServiceSpec{Ports: []corev1.ServicePort{{Port: 80}}}}
+	s := &corev1.Service{ObjectMeta: metaOf(name), Spec: corev1.ServiceSpec{Ports: []corev1.ServicePort{{Port: 80}, {Name: "metrics", Port: 9187}}}}
 	s.Namespace, s.UID = namespace, types.UID(namespace+"/"+name)
-	slice := &discoveryv1.EndpointSlice{ObjectMeta: s.ObjectMeta, Endpoints: []discoveryv1.Endpoint{{Addresses: endpoints}}}
+	slice := &discoveryv1.EndpointSlice{ObjectMeta: s.ObjectMeta, Endpoints: []discoveryv1.Endpoint{{Addresses: endpoints}}, Ports: []discoveryv1.EndpointPort{{}}}
 	slice.UID, slice.Labels = s.UID+"/slice", map[string]string{discoveryv1.LabelServiceName: name}
 	return []runtime.Object{s, slice}
 }
@@ -52,17 +52,19 @@ func TestHostNetworkServiceLeadsToItsNodes(t *testing.T) {
 		onHost(listening(podOf("exporter", one, runs(0)), corev1.ContainerPort{ContainerPort: 9100})),
 		onHost(listening(routing("443=web", podOf("ingress", one, runs(0))), corev1.ContainerPort{ContainerPort: 443})),
 		onHost(podOf("portless", one, runs(0))))
-	p.wantBackends("ns/agent", 80, "node:agent-0", 15)
-	p.wantBackends("ns/exporter", 9100, "node:exporter", 15)
-	p.wantBackends("ns/ingress", 443, "node:ingress", 15)
-	if named := p.Events(func(e api.Event) bool { return e.Service == "ns/portless" }); len(named) > 0 {
-		t.Errorf("a service with no address and no route is made known by %+v", named)
+	p.wantBackends("ns/agent", sharedPort, "node:agent-0", 15)
+	p.wantBackends("ns/exporter", sharedPort, "node:exporter", 15)
+	p.wantBackends("ns/ingress", sharedPort, "node:ingress", 15)
+	p.wantBackends("ns/portless", sharedPort, "node:portless", 15)
+	p.wantBackends("ns/agent", 80, "", 15)
+	if role := p.Owner(two, at(15)).Role; role != api.RoleFront {
+		t.Errorf("the Service has the role %q, so its rejections would be judged among all calls to the node", role)
 	}
 	for i := range maxNamedNodes {
 		p.put(onHost(podOf(fmt.Sprint("agent-", i+1), one, runs(0))))
 	}
 	p.see(20)
-	p.wantBackends("ns/agent", 80, "node:*", 25)
+	p.wantBackends("ns/agent", sharedPort, "node:*", 25)
 }
 
 func TestServiceLeadsToWhoeverHoldsItsEndpoints(t *testing.T) {
@@ -72,10 +74,12 @@ func TestServiceLeadsToWhoeverHoldsItsEndpoints(t *testing.T) {
 	ignored[0].(*corev1.Service).Annotations = map[string]string{endpointsAnnotation: "ignore"}
 	p.put(slices.Concat(listing("ns", "control", one, two, "172.20.0.9"), ignored)...)
 	p.see(10, node, podOf("api", two, runs(0)))
-	p.wantBackends("ns/control.svc", 80, "node:cp ns/api", 15)
-	p.wantBackends("ns/west.svc", 80, "*", 15)
+	p.wantBackends("ns/control.svc", 80, "control.svc@172.20.0.9 ns/api", 15)
+	p.wantBackends("ns/control.svc", 9187, "", 15)
+	p.wantBackends("ns/control.svc", sharedPort, "node:cp", 15)
+	p.wantBackends("ns/west.svc", sharedPort, "*", 15)
 	p.want(one, "node:cp", 15)
-	p.want("172.20.0.9", "control.svc", 15)
+	p.want("172.20.0.9", "control.svc@172.20.0.9", 15)
 }
 
 func TestHostThatServicesShareHasOneName(t *testing.T) {

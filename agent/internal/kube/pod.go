@@ -153,8 +153,6 @@ func (p *pod) readReadiness(object *corev1.Pod) {
 	p.ready = ready.Status == corev1.ConditionTrue && object.DeletionTimestamp == nil && !p.finished
 	switch {
 	case p.finished || object.Spec.RestartPolicy != corev1.RestartPolicyAlways:
-	case p.hostNetwork && p.ports == unique.Handle[containerPort]{}:
-		// With no port it has no route to its node, and a name that is known must not seem to have no callers.
 	case p.ready:
 		p.Readiness = ledger.Ready
 	case ready.Status == corev1.ConditionTrue:

@@ -41,6 +41,7 @@ func (p *pod) declaredPorts() iter.Seq[containerPort] {
 
 // A servicePort is one port of a Service. Its nodePort is 0 if it has none.
 type servicePort struct {
+	name           string
 	port, nodePort uint16
 	protocol       corev1.Protocol
 	target         intstr.IntOrString

@@ -53,7 +53,7 @@ func reduceService(o runtime.Object) *service {
 		front:        ledger.Front{Version: digest(object.ResourceVersion), Selector: digest(object.Spec.Selector)},
 	}
 	for _, p := range object.Spec.Ports {
-		s.ports = append(s.ports, servicePort{uint16(p.Port), uint16(p.NodePort), p.Protocol, p.TargetPort})
+		s.ports = append(s.ports, servicePort{p.Name, uint16(p.Port), uint16(p.NodePort), p.Protocol, p.TargetPort})
 	}
 	s.addresses.add(ledger.Assigned, object.Spec.ClusterIPs...)
 	s.addresses.add(ledger.Heard, object.Spec.ExternalIPs...)
@@ -107,8 +107,8 @@ func (s *service) selected(labelled map[label][]*pod) []*pod {
 
 func (s *service) ownName() string { return kubename.Service(s.namespace + "/" + s.name) }
 
-// addFronts says where the calls to each port of s go: those to a node port, those to its own addresses if it is over
-// several services, and those that host-network pods take. Without pods, the routes stay as they were.
+// addFronts says where the calls to each port of s go: those to a node port, and those to its own addresses if it is over
+// several services. Without pods, the routes stay as they were.
 // It returns the listeners that are its own.
 func (s *service) addFronts(to leads, pods []*pod) (listeners []ledger.Listener) {
 	pods = slices.DeleteFunc(slices.Clone(pods), func(p *pod) bool { return p.Unsure })
@@ -116,10 +116,8 @@ func (s *service) addFronts(to leads, pods []*pod) (listeners []ledger.Listener)
 	for _, port := range s.ports {
 		var behind []string
 		for _, p := range pods {
-			if port.reaches(p) {
-				if to.addHost(p, port.port); !slices.Contains(behind, p.Service) {
-					behind = append(behind, p.Service)
-				}
+			if port.reaches(p) && !slices.Contains(behind, p.Service) {
+				behind = append(behind, p.Service)
 			}
 		}
 		add := func(l ledger.Listener) {
@@ -154,7 +152,9 @@ func (s *service) holder(pods []*pod) *ledger.Holder {
 	if len(pods) == 0 {
 		h.Unsure = true // When a service's pods have all died, its callers matter most.
 	} else if !slices.ContainsFunc(pods, func(p *pod) bool { return p.Owner != pods[0].Owner }) {
-		h.Owner = pods[0].Owner
+		if h.Owner = pods[0].Owner; slices.ContainsFunc(pods, func(p *pod) bool { return p.hostNetwork }) {
+			h.Role = api.RoleFront // Its service has a route, so its calls must keep their ports.
+		}
 		dateByPods(h, pods)
 	}
 	return h
