@@ -211,3 +211,16 @@ func TestRestoredImportsCountOnceTheyAreSentAgainWhoeverComesLater(t *testing.T)
 		s.wantHolders(900, "", "again")
 	}
 }
+
+func TestARestoredTermCountsOnlyOnceItIsSentAgain(t *testing.T) {
+	s := newScenario(t)
+	old, again := leased(100, 0, "old"), leased(100, 1, "again")
+	old.End, again.End = at(5000), at(5000)
+	s.sendOnly("import", old, again)
+	s.send(api.LeaseRequest{Source: "job", Last: true, CompleteBefore: at(900)})
+	s = s.restoreAt(800, 2000)
+	s.wantHolders(899, "old", "again")
+	s.wantHolders(900, "", "")
+	s.sendOnly("import", again)
+	s.wantHolders(900, "", "again")
+}

@@ -119,10 +119,11 @@ func (t *Table) Rival(at Position, unvouched Listing, from hop.Time) {
 		}
 		workload := fmt.Appendf(r.rivalName(), "%x", mix(r.fingerprint(), mix(uint64(at), uint64(from))))
 		for _, c := range copies {
-			c.party, c.flags, c.from = 0, c.flags&^(harmless|recalled), max(c.from, from)
-			rivals = append(rivals, record{fact: c.fact, workload: workload, verdict: c.from})
+			c.party, c.flags, c.from = 0, c.flags&^(harmless|recalled|sighted), max(c.from, from)
+			end := slices.Clone(c.details[:len(c.details)-len(c.labels())])
+			rivals = append(rivals, record{fact: c.fact, workload: workload, details: end, verdict: c.from})
 		}
-		if until != hop.Forever {
+		if until < termOf(copies).end() {
 			rivals = append(rivals, releaseOf(&rivals[len(rivals)-1], until))
 		}
 	}
