@@ -28,6 +28,7 @@ Flows for final windows are exempt from the second, since they can only be late.
 - **A capture's flows were first compared at their own times.** A capture dates a pooled connection by its first event in each window. An excerpt of seconds 23 to 25 covers none of the whole capture's flows, at 20 and 30, and yet has the same connections. For a capture, an import now covers whole windows.
 - **Joined captures were first ordered by time.** One event out of order at a cut then put a new flow among the imported ones (excerpts-11). They are now ordered by the window in which their capture ends.
 - **Staged flows were taken to be in their file's order.** A batch sorts them by time, so a log that is out of order, as Zeek's is, was not known again once it had grown. Such a batch now keeps each flow's place, in 2 bytes.
+- **The rest of a grown file was first known by its own flows.** A log with whole seconds that grew twice by equal rows lost the second growth. Its digest now covers that of the import before it.
 - **Each part of a file first watched only its own span,** which left `not_observed` between two parts. Each now watches the file's.
 
 ## Holds
@@ -46,7 +47,7 @@ A lease from a capture was first ended by any later acquire, as others are. One 
 
 - **Whether another file follows can't be known** (excerpts-1). A cluster of imports alone must make an import's last window final, or a single import would never be. The rest of that window is then late or unattributed, and says so. `--more` states the fact.
 - **A CSV file that is cut in its last row can be byte for byte a whole one** (inputs-12). So a last row with no line end is refused if a longer one could mean something else, unless `--whole` is given. A cut at a line end can't be seen, but is then only a log that has yet to grow.
-- **One observer's calls under two feed names count twice,** unless the files have the very same flows. So do two exports of one log in one command, if their times were rounded differently.
+- **One observer's calls under two feed names count twice,** unless one file begins with the other's import. So do two exports of one log in one command, if their times were rounded differently.
 
 ## Evidence
 

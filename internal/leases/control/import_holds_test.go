@@ -50,3 +50,11 @@ func TestABackupKeepsOnlyTheImportsThatAreOpenOrWhoseFlowsItHas(t *testing.T) {
 		t.Errorf("the restored cluster has %+v", view.Imports)
 	}
 }
+
+func TestAbandonedLeaseEventsLeaveANotice(t *testing.T) {
+	s, leases := newScenario(t), importOf("x", 505, 505)
+	leases.Imports[0].Flows = 0
+	s.submitImport(leases, false)
+	s.change(api.Retire, "import-x")
+	s.wantNotices(Notice{Code: LeaseTooLate, Source: "import-x", From: sec(500), To: sec(1010)})
+}

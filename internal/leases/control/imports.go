@@ -39,7 +39,9 @@ func (c *core) applyImport(e *importEntry) *result {
 func (c *core) abandonImports(source string) bool {
 	abandoned, known := c.Imports.Abandon(source)
 	for _, i := range abandoned {
-		if i.Flows > 0 && i.Last >= c.CloseBefore {
+		if i.Flows == 0 { // An event that is missing may leave a wrong owner at any later time.
+			c.note(Notice{Code: LeaseTooLate, Source: source, From: max(i.First, c.FixedBefore), To: c.Clock})
+		} else if i.Last >= c.CloseBefore {
 			c.note(Notice{Code: FlowsLost, Source: api.ImportPrefix + i.Name, From: max(i.First, c.CloseBefore), To: i.Last + 1})
 		}
 	}

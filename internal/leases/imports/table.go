@@ -3,6 +3,7 @@
 package imports
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -171,7 +172,12 @@ func (t *Table) finish(hold Hold, named map[string]*Record) {
 	}
 	holds := slices.Clone(t.Holds)
 	if !slices.Contains(t.Ended, hold.Source) {
-		holds = slices.DeleteFunc(holds, func(h Hold) bool { return h.More && h.Feed == hold.Feed })
+		if i := slices.IndexFunc(holds, func(h Hold) bool { return h.More && h.Feed == hold.Feed }); i >= 0 {
+			if !hasFlows(named) { // The feed's last flow is still the same.
+				hold.At = min(hold.At, holds[i].At)
+			}
+			holds = slices.Delete(holds, i, i+1)
+		}
 		if t.end(hold.Source); hold.More {
 			holds = append(holds, hold)
 		}
@@ -179,7 +185,12 @@ func (t *Table) finish(hold Hold, named map[string]*Record) {
 	t.replace(all, holds)
 }
 
-// Abandon ends a source's hold, and returns the imports that were open under it. It reports whether the source has or had one.
+func hasFlows(named map[string]*Record) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(named)), func(i *Record) bool { return i.Flows > 0 })
+}
+
+// Abandon ends a source's hold, and returns the imports that were open under it. Those of lease
+// events have the hold's time as their First. It reports whether the source has or had one.
 func (t *Table) Abandon(source string) (abandoned []Record, known bool) {
 	if t.hold(source) == nil {
 		return nil, slices.Contains(t.Ended, source)
@@ -187,7 +198,9 @@ func (t *Table) Abandon(source string) (abandoned []Record, known bool) {
 	all := slices.Clone(t.All)
 	for n := range all {
 		if i := &all[n]; i.Source == source && i.State == api.ImportOpen {
-			i.State = api.ImportAbandoned
+			if i.State = api.ImportAbandoned; i.Flows == 0 {
+				i.First = t.hold(source).At
+			}
 			abandoned = append(abandoned, *i)
 		}
 	}

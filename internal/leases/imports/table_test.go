@@ -118,6 +118,7 @@ func TestADelayedCopyNeitherPlacesAHoldNorEndsOne(t *testing.T) {
 		{next, 10},
 		{ending(next, true), 10},
 		{ending(leases, false), 10},
+		{ending(beginning("later leases", Record{Name: "leases", Feed: "f", First: 50}), true), 10},
 		{ending(beginning("c", flows("other", "g", 10, 20)), false), 10},
 		{ending(beginning("d", flows("log", "f", 10, 20)), false), hop.Forever},
 		{ending(next, true), hop.Forever},

@@ -57,6 +57,9 @@ func (im *importer) plan(ctx context.Context) error {
 			if rest, err = p.recognize(ctx, f, streams[i]); rest != nil {
 				unknown = append(unknown, rest)
 			}
+			if rest != nil && rest.flows == streams[i] {
+				err = p.checkOtherObservers(ctx, rest)
+			}
 		}
 		if err != nil {
 			return err
@@ -100,12 +103,12 @@ func (p *planner) streamsOf(ctx context.Context, f *records.File) ([]*records.Fi
 	return streams, err
 }
 
-func (p *planner) newPiece(file, flows *records.File) *piece {
+func (p *planner) newPiece(file, flows *records.File, digest string) *piece {
 	place, _ := locate(file)
 	if file.LastSeen != 0 && slices.ContainsFunc(p.set.Files, func(f *records.File) bool { return f.JoinedTo == file.Name }) {
 		place += " and the captures that came with it"
 	}
-	i := api.Import{Name: importName(p.Feed, flows.ID), Feed: p.Feed, Digest: flows.ID, Flows: flows.Flows, File: label(place), Distinct: p.Distinct}
+	i := api.Import{Name: importName(p.Feed, digest), Feed: p.Feed, Digest: digest, Flows: flows.Flows, File: label(place), Distinct: p.Distinct}
 	i.First, i.Last = records.FlowSpan(flows)
 	i.From, i.To = i.First, i.Last
 	scope, _ := flows.Batches[0].Scope.API()
@@ -135,8 +138,8 @@ func (p *planner) add(c *piece) {
 // recognize adds the earlier imports that some of a file's flows begin with, one after another. It returns the rest, if any.
 func (p *planner) recognize(ctx context.Context, file, flows *records.File) (*piece, error) {
 	parts := []*records.File{flows}
-	ends, err := p.endsOfImports(ctx, flows)
-	if len(ends) > 0 && err == nil {
+	ends, digests, err := p.leadingImports(ctx, flows)
+	if len(ends) > 0 && ends[0] < flows.Flows && err == nil {
 		n := 0
 		_, parts, err = records.Split(ctx, p.set, flows, func(*wire.Flow, wire.Scope) int {
 			n++
@@ -147,36 +150,52 @@ func (p *planner) recognize(ctx context.Context, file, flows *records.File) (*pi
 	if err != nil {
 		return nil, err
 	}
-	for _, part := range parts {
-		if p.byDigest[part.ID] == nil {
-			return p.newPiece(file, part), nil
-		}
-		p.add(p.newPiece(file, part))
+	for i, digest := range digests {
+		p.add(p.newPiece(file, parts[i], digest))
 	}
-	return nil, nil
-}
-
-// endsOfImports returns after how many flows each of those imports ends, unless one of them is all the flows.
-func (p *planner) endsOfImports(ctx context.Context, flows *records.File) (ends []int, err error) {
-	if len(p.byDigest) == 0 || p.byDigest[flows.ID] != nil {
+	if len(parts) == len(digests) {
 		return nil, nil
 	}
-	var digest records.Digest
+	rest := parts[len(digests)]
+	return p.newPiece(file, rest, chained(digests, rest.ID)), nil
+}
+
+// chained returns the digest of the flows with an ID, as they go on from some imports. A file may grow twice by equal rows.
+func chained(before []string, id string) string {
+	if len(before) == 0 {
+		return id
+	}
+	return nameAfter(before[len(before)-1], id)
+}
+
+// leadingImports returns the digests of those imports, and after how many flows each ends.
+func (p *planner) leadingImports(ctx context.Context, flows *records.File) (ends []int, digests []string, err error) {
+	switch {
+	case len(p.byDigest) == 0:
+		return nil, nil, nil
+	case p.byDigest[flows.ID] != nil:
+		return []int{flows.Flows}, []string{flows.ID}, nil
+	}
+	var run records.Digest
 	n := 0
 	err = p.set.EachFlow(ctx, flows, func(flow *wire.Flow, scope wire.Scope) {
-		digest.Add(flow)
-		if n++; p.lengths[digest.Flows] && p.byDigest[digest.ID(scope)] != nil {
-			ends, digest = append(ends, n), records.Digest{}
+		run.Add(flow)
+		if n++; !p.lengths[run.Flows] {
+			return
+		}
+		id := run.ID(scope)
+		for _, digest := range []string{chained(digests, id), id} { // The second is of a run that came as a file of its own.
+			if p.byDigest[digest] != nil && !slices.Contains(digests, digest) {
+				ends, digests, run = append(ends, n), append(digests, digest), records.Digest{}
+				return
+			}
 		}
 	})
-	return ends, err
+	return ends, digests, err
 }
 
 // place cuts unknown flows at the bounds of the imports that are not at hand, and adds those that lie between them.
 func (p *planner) place(ctx context.Context, c *piece) (err error) {
-	if err := p.checkOtherFeeds(c); err != nil {
-		return err
-	}
 	type key struct {
 		stretch
 		tooOld bool
@@ -283,13 +302,37 @@ func errCovered(c *piece, other *api.Import) error {
 		"  If another machine recorded it, name that with --feed", c.file.Name, c.Feed, title(other), errMayRepeat)
 }
 
-// checkOtherFeeds refuses the very flows of another feed's import, which are more likely a slip than another observer's.
-func (p *planner) checkOtherFeeds(c *piece) error {
-	if i := slices.IndexFunc(p.imports, func(i api.Import) bool { return i.Digest == c.Digest }); i >= 0 && !p.Distinct {
-		return fmt.Errorf("%s has the flows that the feed %q has from %s, and %w; give that --feed, or --distinct if they are different calls",
-			c.file.Name, p.imports[i].Feed, title(&p.imports[i]), errMayRepeat)
+// checkOtherObservers refuses a file that begins with the very flows of an import of another feed or network.
+// That is more likely a slip than another observer, unless all those flows are local to their networks.
+func (p *planner) checkOtherObservers(ctx context.Context, c *piece) error {
+	others := map[int][]*api.Import{} // By length.
+	var same *api.Import
+	for n := range p.imports {
+		if other := &p.imports[n]; !p.Distinct && other.Flows > 0 && !c.SameObserver(other) && timesOf(other).meets(timesOf(&c.Import)) {
+			if others[other.Flows] = append(others[other.Flows], other); other.Digest == c.Digest {
+				same = other
+			}
+		}
 	}
-	return nil
+	if len(others) == 0 {
+		return nil
+	}
+	var run records.Digest
+	shared := false
+	err := p.set.EachFlow(ctx, c.flows, func(flow *wire.Flow, _ wire.Scope) {
+		run.Add(flow)
+		shared = shared || networkOf(flow, c.scope) == ""
+		for _, other := range others[run.Flows] {
+			if (shared || other.Network == c.Network) && other.Digest == run.ID(wire.ScopeFrom(api.Scope{Network: other.Network, Local: c.scope.Local})) {
+				same = other
+			}
+		}
+	})
+	if same == nil {
+		return err
+	}
+	return fmt.Errorf("%s begins with the flows that the feed %q has from %s, and %w; give the --feed and --network that it had then, "+
+		"with any other files of its time in that feed, or --distinct if they are different calls", c.file.Name, same.Feed, title(same), errMayRepeat)
 }
 
 // checkUnfinished refuses a piece that overlaps an open import. That may lack any of its flows, so it covers nothing yet.

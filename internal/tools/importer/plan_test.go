@@ -199,10 +199,10 @@ func TestFeedsAddUp(t *testing.T) {
 	cluster := ingesttest.Start(t)
 	for range 2 {
 		for n, feed := range []string{"", "web-1", "web-2"} {
-			mustImportWith(t, cluster, Options{Feed: feed}, file(log(0, 100+n, noPort)))
+			mustImportWith(t, cluster, Options{Feed: feed}, file(log(n, 101+n, noPort)))
 		}
 	}
-	if _, err := importWith(t, cluster, Options{Patience: time.Minute, Feed: "web-3"}, file(log(0, 101, noPort))); !errors.Is(err, errMayRepeat) {
+	if _, err := importWith(t, cluster, Options{Patience: time.Minute, Feed: "web-3"}, file(log(1, 102, noPort))); !errors.Is(err, errMayRepeat) {
 		t.Errorf("another feed's very file gave %v", err)
 	}
 	wantAllEnded(t, cluster, 303)
@@ -284,4 +284,30 @@ func TestAnExcerptOfFinalWindowsIsLeftToTheCluster(t *testing.T) {
 	cluster.FinalBefore = time.Unix(start+20, 0)
 	wantRefused(t, cluster, file(log(110, 201, noPort)))
 	mustImport(t, cluster, file(log(110, 200, noPort)))
+}
+
+func TestALogMayGrowAgainByEqualRows(t *testing.T) {
+	cluster, rows := ingesttest.Start(t), log(0, 10, noPort)
+	for _, more := range [][]string{nil, rows[:2], rows[:1], rows[:1], {rows[0], rows[0]}, rows[:10]} {
+		rows = append(rows, more...)
+		for range 2 {
+			mustImport(t, cluster, file(rows))
+			wantAllEnded(t, cluster, len(rows))
+		}
+	}
+}
+
+func TestAGrownLogIsRefusedUnderAnotherFeedOrNetwork(t *testing.T) {
+	in := func(network string, end int) string {
+		return "time,src_ip,src_port,dst_ip,dst_port,network,local\n" + strings.ReplaceAll(strings.Join(log(0, end, withPort), ""), "\n", ","+network+",10.244.0.0/16\n")
+	}
+	for _, end := range []int{100, 120} {
+		plain, local := ingesttest.Start(t), ingesttest.Start(t)
+		mustImport(t, plain, file(log(0, 100, withPort)))
+		if _, err := importWith(t, plain, Options{Patience: time.Minute, Feed: "web-2"}, file(log(0, end, withPort))); !errors.Is(err, errMayRepeat) {
+			t.Errorf("another feed gave %v", err)
+		}
+		mustImport(t, local, in("east", 100))
+		wantRefused(t, local, in("west", end))
+	}
 }
