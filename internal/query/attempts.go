@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
@@ -34,9 +35,10 @@ func (p *plan) roleOf(s hop.ServiceID) hop.Role {
 // An attemptReader gathers the attempts that ended at some services, in the range of a reading. It reads each service once.
 type attemptReader struct {
 	*Engine
-	r        *reading
-	finder   targetFinder
-	attempts []attempt
+	r         *reading
+	finder    targetFinder
+	attempts  []attempt
+	unmatched []unmatchedRow
 	// confirmed has the ways of the range and the hour before, and says whether a settled window had each.
 	confirmed map[shard.Way]bool
 	// walked has the services whose fronts and proxies have been sought, and read those whose attempts have.
@@ -127,6 +129,9 @@ func (a *attemptReader) readAttempts(places []hop.ServiceID, done func()) {
 			a.attempts = append(a.attempts, attempt{Edge: row})
 			note(row.Way(), row.Confirmed)
 		}
+		at.eachUnmatched(func(e *shard.Edge, reason api.Possibility) {
+			a.unmatched = append(a.unmatched, unmatchedRow{*e, reason})
+		})
 		for i := range at.parts {
 			part := &at.parts[i]
 			for _, way := range slices.Concat(part.Vouched, part.VouchedRelays) {

@@ -38,7 +38,7 @@ func isEdge(l shard.Link) bool { return l.Marks&shard.Relay == 0 }
 // wholeGraph sums the parts of a Graph question.
 func (e *Engine) wholeGraph(r *reading, done func(graph)) {
 	direct, indirect := shard.SumLinks(collect(r.parts, func(p *shard.Part) []shard.Link { return p.Links })...), r.edges(nil)
-	g := graph{quiet: r.quiet(), detours: r.detours(), unconfirmed: map[shard.Pair]hop.Count{}}
+	g := graph{quiet: r.quiet(), unconfirmed: map[shard.Pair]hop.Count{}}
 	g.edges, g.relays = r.telling(direct, indirect)
 	g.carriers = carriersOf(indirect)
 	g.quietOwn = r.quietOwnCalls(direct, g.carriers)
@@ -54,6 +54,7 @@ func (e *Engine) wholeGraph(r *reading, done func(graph)) {
 						g.rejected[c.callee] = append(g.rejected[c.callee], c)
 					}
 				}
+				g.detours = r.detours()
 				g.link(r, direct, shard.LinksOf(indirect), g.flag())
 				done(g)
 			})

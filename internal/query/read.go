@@ -61,6 +61,8 @@ type reading struct {
 	missing error
 	// late has the callers of the late flows that bear on its answer, and are in none of its parts.
 	late []hop.ServiceID
+	// beyondFronts has the uncounted calls to fronts, by the services that they were meant for.
+	beyondFronts uncountedCalls
 	// uncertain means that it lists failures which may have been meant for other services.
 	uncertain bool
 }

@@ -49,14 +49,14 @@ func (e *Engine) findRejections(r *reading, edges, relays []shard.Edge, stopped 
 	}
 	a, q := e.newAttemptReader(r), &r.question
 	places, relayers := r.placesOn(edges, relays)
-	a.readUpstream(r.routers(take(a.walked, r.callees())), places, stopped, func() {
+	a.readUpstream(r.routers(take(a.walked, r.callees())), append(places, r.unmatchedPlaces()...), stopped, func() {
 		failed := func(row *shard.Edge) bool {
 			return row.Failed > 0 && (row.Relay || q.AsksCaller(row.Pair.Caller())) && r.mayReject(row.Pair.Callee())
 		}
 		a.findCandidates(failed, func() {
 			a.judge(func(row *attempt) bool {
 				return failed(&row.Edge) && (row.Relay && relayers[row.Pair.Caller()] || slices.ContainsFunc(row.candidates.joined().courses, r.asksAbout))
-			}, done)
+			}, func(found []failure) { a.followUnmatched(func() { done(found) }) })
 		})
 	})
 }

@@ -50,11 +50,71 @@ func (r *reading) eachUnmatched(use func(*shard.Edge, api.Possibility)) {
 	}
 }
 
+// An unmatchedRow is one that ended at a front or a proxy, with its Target.
+type unmatchedRow struct {
+	shard.Edge
+	reason api.Possibility
+}
+
+// listsEveryEdge reports whether the answer has each row where it ended, and so needs none followed past a front.
+func (r *reading) listsEveryEdge() bool {
+	return r.question.Kind == shard.Edges && r.question.AllCallers() && r.question.AllCallees()
+}
+
+// unmatchedPlaces returns the fronts and proxies at which the unmatched rows ended.
+func (r *reading) unmatchedPlaces() (places []hop.ServiceID) {
+	r.eachUnmatched(func(e *shard.Edge, _ api.Possibility) {
+		if !r.listsEveryEdge() && r.mayReject(e.Pair.Callee()) {
+			places = append(places, e.Pair.Callee())
+		}
+	})
+	return places
+}
+
+// followUnmatched fills in the reading's beyondFronts. A row is a possible call to every
+// candidate that its target had between the row's first and last windows.
+func (a *attemptReader) followUnmatched(done func()) {
+	q, calls := &a.r.question, uncountedCalls{}
+	for i := 0; i < len(a.unmatched) && !a.r.listsEveryEdge(); i++ {
+		row := &a.unmatched[i]
+		if !q.AsksCaller(row.Pair.Caller()) || !q.AllCallees() && q.AsksCallee(row.Pair.Callee()) {
+			continue
+		}
+		for _, c := range newAttempt(row.Edge, a.finder.candidatesOf(&row.Edge)).candidates.joined().courses {
+			if c.fronts != "" && a.r.asksAbout(c) {
+				calls.add(callOf(&shard.Edge{Pair: shard.NewPair(row.Pair.Caller(), c.target), Via: c.via}, row.reason), row.Total)
+			}
+		}
+	}
+	if len(a.finder.unread) > 0 {
+		a.readProxies(a.r, &a.finder, func() { a.followUnmatched(done) })
+		return
+	}
+	a.r.beyondFronts = calls
+	done()
+}
+
+func (t *targetFinder) candidatesOf(row *shard.Edge) (all candidates) {
+	_, end := row.Target.Unpack(row.Pair.Callee())
+	if row.Target.Final() {
+		return arrivedAt(end.Party.Service())
+	}
+	for _, p := range t.periodsOf(end) {
+		if p.to > row.First && p.from <= row.Last {
+			all = all.with(p.candidates)
+		}
+	}
+	return all
+}
+
 // uncounted returns the possible calls that the question picks. They include those that stopped
-// at the middleboxes which relay to its callee.
+// at the middleboxes which relay to its callee, and those at its fronts.
 func (r *reading) uncounted(found []*stops) uncountedCalls {
 	calls := uncountedCalls{}
 	r.eachUnmatched(func(e *shard.Edge, reason api.Possibility) { calls.add(callOf(e, reason), e.Total) })
+	for c, seen := range r.beyondFronts {
+		calls.add(c, seen)
+	}
 	for _, s := range found {
 		for c, seen := range s.uncounted {
 			caller := c.pair.Caller()
@@ -113,12 +173,12 @@ func (r *reading) appendUncounted(w warnings, calls uncountedCalls, empty bool) 
 	end := min(r.question.To, r.now.Window()) - 1
 	for c, seen := range calls {
 		if c.reason == api.Witnessed && (empty || seen.Last > r.question.From && seen.First < end) {
-			w.add(api.WarnUncountedCalls, "Probes saw calls that they left to other probes, and none reported them. Those callers are listed as possible. Check that every address in --probed has a running probe.")
+			w.add(api.WarnUncountedCalls, "Calls were seen that no sender counted. Their callers are listed as possible. If you run probes, check that every address in --probed has one.")
 			return w
 		}
 	}
 	if empty && len(calls) > 0 {
-		w.add(api.WarnUncountedCalls, "Datagrams were seen whose direction is unknown. Their ends are listed as possible callers.")
+		w.add(api.WarnUncountedCalls, "Traffic was seen whose direction is unknown. Its ends are listed as possible callers.")
 	}
 	return w
 }
@@ -141,5 +201,11 @@ func (r *reading) unmatchedCallers() map[hop.ServiceID][]hop.ServiceID {
 	r.eachUnmatched(func(e *shard.Edge, _ api.Possibility) {
 		callers[e.Pair.Callee()] = append(callers[e.Pair.Callee()], e.Pair.Caller())
 	})
+	for c := range r.beyondFronts {
+		callers[c.pair.Callee()] = append(callers[c.pair.Callee()], c.pair.Caller())
+	}
+	for _, list := range callers {
+		slices.Sort(list)
+	}
 	return callers
 }

@@ -15,7 +15,7 @@ import (
 func TestUncountedCallsArePossibleAndNoAllClear(t *testing.T) {
 	t.Parallel()
 	c, start := startCluster(t), hoursAgo(2)
-	end, names := start.Add(time.Minute), strings.Fields("mesh hidden db api cache pod node outsider ntp-a ntp-b behind slow fading")
+	end, names := start.Add(time.Minute), strings.Fields("mesh hidden db api cache pod node outsider ntp-a ntp-b behind slow fading vip app stray")
 	address := func(s string) netip.AddrPort {
 		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(1 + slices.Index(names, s))}), 80)
 	}
@@ -27,9 +27,9 @@ func TestUncountedCallsArePossibleAndNoAllClear(t *testing.T) {
 		}
 		return f
 	}
-	var events []api.Event
+	events := []api.Event{{Kind: api.Route, Time: start, Service: "vip", Port: 80, Backend: "fading"}, {Kind: api.Route, Time: start, Service: "vip", Port: 81, Backend: "stray"}}
 	for _, s := range names {
-		events = append(events, api.Event{Kind: api.Acquire, Time: start, Address: address(s).Addr(), Workload: s, Service: s, Role: map[string]api.Role{"mesh": api.RoleGateway}[s]})
+		events = append(events, api.Event{Kind: api.Acquire, Time: start, Address: address(s).Addr(), Workload: s, Service: s, Role: map[string]api.Role{"mesh": api.RoleGateway, "vip": api.RoleFront}[s]})
 	}
 	ok[api.LeaseResponse](c, "/v1/leases", api.LeaseRequest{Source: "scheduler", CompleteBefore: end, Events: events})
 	ok[api.FlowResponse](c, "/v1/flows", api.FlowRequest{Source: "probe", Run: "r", Seq: 1, WatchingSince: start, CompleteBefore: end, Flows: []api.Flow{
@@ -37,6 +37,7 @@ func TestUncountedCallsArePossibleAndNoAllClear(t *testing.T) {
 		record(25, "pod", "cache", ""), record(25, "node", "cache", "witness"), record(25, "node", "cache", "translated witness"),
 		record(25, "hidden", "api", "witness"),
 		record(25, "outsider", "pod", ""), record(25, "outsider", "pod", "failed witness"),
+		record(25, "app", "vip", "failed witness"),
 		record(25, "ntp-a", "ntp-b", "undirected"),
 		record(25, "behind", "mesh", "witness"), record(25, "mesh", "db", ""),
 		record(5, "fading", "cache", ""), record(45, "fading", "cache", "witness"),
@@ -46,11 +47,14 @@ func TestUncountedCallsArePossibleAndNoAllClear(t *testing.T) {
 	}
 	c.call("/v1/flows", api.FlowRequest{Source: "slow", Run: "r", Seq: 1, Last: true, Flows: []api.Flow{record(25, "slow", "hidden", "witness")}})
 	for range c.Nodes() {
-		c.edges(start, end, func(a api.EdgesAnswer) bool { return a.TotalPossible == 6 })
+		c.edges(start, end, func(a api.EdgesAnswer) bool { return a.TotalPossible == 7 })
 	}
 	during := "&from=" + stamp(start) + "&to=" + stamp(end)
 	for question, want := range map[string]string{
 		"callee=cache":  "",
+		"callee=fading": "app>>fading witnessed true",
+		"callee=vip":    "app>>vip witnessed true",
+		"callee=stray":  "",
 		"callee=api":    "hidden>>api witnessed false",
 		"caller=hidden": "hidden>>api witnessed false",
 		"callee=pod":    "outsider>>pod witnessed true",
@@ -71,7 +75,7 @@ func TestUncountedCallsArePossibleAndNoAllClear(t *testing.T) {
 	for _, d := range ok[api.BlastAnswer](c, "/v1/blast?service=cache"+during, nil).Doubtful {
 		paths = append(paths, fmt.Sprint(d.Path, d.Certainty))
 	}
-	if want := []string{"[hidden api cache]possible", "[slow hidden api cache]possible"}; !slices.Equal(paths, want) {
+	if want := []string{"[app fading cache]possible", "[hidden api cache]possible", "[slow hidden api cache]possible"}; !slices.Equal(paths, want) {
 		t.Errorf("the blast radius has %q, want %q", paths, want)
 	}
 	for _, about := range []string{"", "&callee=cache"} {

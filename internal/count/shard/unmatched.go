@@ -113,8 +113,7 @@ func (m matcher) addRows(dst *collapse.Sum, c class, w hop.Window, f collapse.Fo
 
 // seal adds to dst what history keeps of a final window besides its flows.
 func (m matcher) seal(dst *collapse.Sum, w hop.Window, f collapse.Forwarding) error {
-	all := collapse.Filter{Caller: Any, Callee: Any}
-	err := m.addUnmatched(dst, all, w, w+1, func(hop.Window) (collapse.Forwarding, error) { return f, nil })
+	err := m.addUnmatched(dst, collapse.Everything, w, w+1, func(hop.Window) (collapse.Forwarding, error) { return f, nil })
 	for _, list := range m.others {
 		if list.Kind != hop.Request || list.Late {
 			continue
@@ -122,7 +121,7 @@ func (m matcher) seal(dst *collapse.Sum, w hop.Window, f collapse.Forwarding) er
 		err = cmp.Or(err, list.each(w, w+1, func(p *pile) error {
 			c, err := p.load(counts{rows: m.rows})
 			m.rows = c.rows // A log names the backend, so no route is followed.
-			m.addRows(dst, list.class, w, collapse.Forwarding{Routes: new(collapse.Routes)}, all)
+			m.addRows(dst, list.class, w, collapse.Forwarding{Routes: new(collapse.Routes)}, collapse.Filter{Caller: Any, Callee: Any})
 			return err
 		}))
 	}
@@ -131,7 +130,7 @@ func (m matcher) seal(dst *collapse.Sum, w hop.Window, f collapse.Forwarding) er
 
 // listUnmatched fills in the part's lists of unmatched rows.
 func (r *reading) listUnmatched(q Question, part *Part) error {
-	if q.From >= r.uncountedBefore || q.Kind == Hops || q.Targets {
+	if q.From >= r.uncountedBefore || q.Kind == Hops {
 		return nil
 	}
 	filter := q.filter()
