@@ -149,6 +149,8 @@ func (r *LeaseRequest) checkEpoch() error {
 		return nil
 	case r.Open && (r.Run == "" || r.Epoch != 0):
 		return errors.New("open needs a new run, and no epoch")
+	case r.Open && r.Last && r.CompleteBefore.IsZero():
+		return errors.New("open and last in one request need complete_before, which tells it from a delayed one")
 	case r.EventsOnly || r.Relist || r.ClusterID != "" || !r.Listed.IsZero() || !r.Now.IsZero():
 		return errors.New("an epoch has no use for events_only, relist, cluster_id, listed or now")
 	}

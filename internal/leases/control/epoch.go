@@ -14,7 +14,7 @@ import (
 //
 // Invariant: while an epoch is open and its listing is complete, the table has every claim of the source
 // as that was last acknowledged. Whatever could break that closes the epoch: a restore, a retirement,
-// or another sender's opening. A request of a closed epoch changes nothing, so delayed ones need no other guard.
+// or another sender's opening. A request of a closed epoch changes nothing, so only a delayed opening needs another guard.
 type sourceEpoch struct {
 	// Number is the cluster's clock in microseconds at the opening, so that no other cluster gives the same.
 	Number uint64
@@ -56,6 +56,8 @@ func (c *core) admitToEpoch(r *leaseRequest) *result {
 	}
 	switch e := &s.Epoch; {
 	case !r.inEpoch():
+	case e.isEndedBy(r) && (s.Overtaken(r.CompleteBefore) || s.Stopped() && s.Overtaken(r.Clock)):
+		return &result{Refusal: api.Errorf(api.CodeStaleEpoch, "source %q has stated progress past this opening's complete_before or clock, so it is a delayed one", r.Source)}
 	case e.isEndedBy(r) || e.has(r) && e.Listed != nil && r.Revision >= e.Revision:
 		r.Batch.VouchedBefore = max(s.reached(), 1)
 	case e.has(r) && !e.Open && r.Last && r.Revision == e.Revision && s.State == api.SourceEnded && !s.Unlisted:
@@ -88,7 +90,7 @@ func (c *core) followEpoch(s *leaseSource, r *leaseRequest, newest hop.Time) {
 	if e.Revision = r.Revision; e.Listed != nil {
 		c.table.List(c.Listed, &r.Batch)
 		c.table.ListClaims(e.Listed, &r.Batch)
-		if r.CompleteBefore == 0 && !r.Last {
+		if s.Newest = max(s.Newest, newest); r.CompleteBefore == 0 && !r.Last {
 			return
 		}
 		c.endListing(s, r)

@@ -135,3 +135,33 @@ func TestASourceWhoseClockWasOnceAheadEndsAgain(t *testing.T) {
 		t.Error("the source has not ended")
 	}
 }
+
+func TestADelayedOpeningDoesNotUndoALaterRun(t *testing.T) {
+	s := newScenario(t)
+	s.send(api.LeaseRequest{Source: "job", Open: true, Run: "2", CompleteBefore: at(900), Last: true, Claims: []api.Claim{claimed(800, 0, "new")}})
+	s.wantCode(api.LeaseRequest{Source: "job", Open: true, Run: "1", CompleteBefore: at(700), Claims: []api.Claim{claimed(100, 0, "old")}}, api.CodeStaleEpoch)
+	s.wantCode(api.LeaseRequest{Source: "job", Open: true, Run: "0", Clock: at(600)}, api.CodeStaleEpoch)
+	s.wantHolders(950, "new")
+}
+
+func TestRetiringAJobLeavesTheClaimsThatItHadEnded(t *testing.T) {
+	s, finished := newScenario(t), claimed(100, 0, "cart")
+	finished.Sure.Until = at(500)
+	s.change(api.Declare, "slow")
+	answer, _ := s.try(api.LeaseRequest{Source: "job", Open: true, Run: "1", Claims: []api.Claim{finished}})
+	s.send(api.LeaseRequest{Source: "job", Epoch: answer.Epoch, Last: true})
+	s.change(api.Retire, "job")
+	s.wantHolders(499, "cart")
+}
+
+func TestAClaimThatWasLeftOutMayStillBeGivenItsEnd(t *testing.T) {
+	s, line, pod := newScenario(t), claimed(50, 0, "db"), claimed(100, 0, "job")
+	line.Yields = api.YieldMeanwhile
+	s.listClaims("a", 900, line, pod)
+	epoch := s.listClaims("a", 900, line).Epoch
+	s.wantHolders(950, "")
+	pod.Sure.Until = at(920)
+	s.send(api.LeaseRequest{Source: "a", Epoch: epoch, Claims: []api.Claim{pod}})
+	s.wantHolders(919, "job")
+	s.wantHolders(950, "db")
+}

@@ -196,9 +196,9 @@ func TestAListingEndsNoRouteThatNamesNoSourceUntilItIsClaimed(t *testing.T) {
 	s.send(api.LeaseRequest{Source: "sched", Relist: true})
 	s.list("sched", door())
 	s.wantBackends(1500, "checkout")
-	s.listClaims("sched", 1000, claimed(100, 1, "db"), api.Claim{Service: "door", Port: 1, Backend: "checkout", Sure: api.Period{From: at(100)}})
+	s.listClaims("sched", s.now, claimed(100, 1, "db"), api.Claim{Service: "door", Port: 1, Backend: "checkout", Sure: api.Period{From: at(100)}})
 	s.wantBackends(1500, "checkout")
-	s.listClaims("sched", 1000)
+	s.listClaims("sched", s.now)
 	s.wantBackends(1500)
 	s.wantHolders(1500, "", "")
 }

@@ -255,9 +255,9 @@ func (c *core) checkTimes(r *leaseRequest) (hop.Time, *api.Error) {
 		}
 	}
 	for i := range r.Batch.Claims {
-		began := r.Batch.Claims[i].Began()
-		if newest = max(newest, began); began > limit {
-			return 0, refuse(fmt.Sprintf("claims[%d]: its start", i), began)
+		dated := r.Batch.Claims[i].Newest(r.Arrived)
+		if newest = max(newest, dated); dated > limit {
+			return 0, refuse(fmt.Sprintf("claims[%d]: its start", i), dated)
 		}
 	}
 	switch {

@@ -144,7 +144,7 @@ func (t *Table) admit(b *Batch, named *namings) (store, *api.Error) {
 		if t.claimNeedsArchive(c) && b.Cuts != t.cuts {
 			return store{}, errArchivedMeanwhile
 		}
-		events, textBytes = events+1, textBytes+len(c.Subject.Workload)+len(c.Subject.Labels)+len(c.Terms.pack())
+		events, textBytes = events+2, textBytes+2*(len(c.Subject.Workload)+len(c.Subject.Labels)+len(c.Terms.pack())+len(leftOutSuffix))
 		if refusal := t.admitNames(b, &c.Subject, named, "claims", i); refusal != nil {
 			return store{}, refusal
 		}

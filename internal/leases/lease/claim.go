@@ -19,8 +19,16 @@ type Claim struct {
 	Terms   terms
 }
 
-// Began returns the latest time at which the claim says that its tenancy or route may have begun.
-func (c *Claim) Began() hop.Time { return max(c.Terms.Since, c.Terms.Possible.From, c.Terms.Sure.From) }
+// Newest returns the latest time of which the claim has news: one of its starts, or an end that is past by now.
+func (c *Claim) Newest(now hop.Time) hop.Time {
+	newest := max(c.Terms.Since, c.Terms.Possible.From, c.Terms.Sure.From)
+	for _, end := range []hop.Time{c.Terms.Sure.Until, c.Terms.Possible.Until} {
+		if end <= now {
+			newest = max(newest, end)
+		}
+	}
+	return newest
+}
 
 // terms are what one revision of a claim says of time.
 type terms struct {

@@ -66,12 +66,15 @@ func (t *Table) addClaim(b *Batch, c *Claim, a arrival, ports map[port]hop.Time,
 	if c.Subject.Local {
 		t.networks.intern(b.Network)
 	}
-	var v revision
-	if c.Subject.Kind == route {
-		v = t.routes.revise(t.routeClaim(b, c), a, ports, out)
-	} else {
-		v = t.revise(t.claimRecord(b, c), a, out)
+	revise := func(c *Claim, a arrival) revision {
+		if c.Subject.Kind == route {
+			return t.routes.revise(t.routeClaim(b, c), a, ports, out)
+		}
+		return t.revise(t.claimRecord(b, c), a, out)
 	}
+	v := revise(c, a)
+	// That also replaces whatever stood for its unknown end.
+	revise(&Claim{Subject: c.Subject, Terms: terms{ID: c.Terms.ID + leftOutSuffix}}, arrival{a.at, a.fixedBefore, hop.Forever})
 	return v.from, v.Late
 }
 

@@ -52,6 +52,18 @@ func (r revision) rank() int64 {
 // revisions are those of one address or port, in the order in which they were taken.
 type revisions []revision
 
+// leftOut ends the id of what remains possible of a claim that a listing has left out.
+const leftOut = "\x00"
+
+// with adds a revision that a source has sent, which also replaces that remainder.
+func (all revisions) with(r revision) revisions {
+	retraction := revision{claimName: r.claimName, from: r.from}
+	if retraction.id += leftOut; slices.ContainsFunc(all, func(o revision) bool { return o.claimName == retraction.claimName }) {
+		all = append(all, retraction)
+	}
+	return append(all, r)
+}
+
 // at returns the revision of each claim that counts at t.
 func (all revisions) at(t int64) (counting revisions) {
 	seen := map[claimName]bool{}
@@ -128,12 +140,12 @@ func (m *Map) AddClaimFrom(source string, scope api.Scope, c api.Claim, settledB
 		if c.Backend != "" {
 			r.backend = listener{c.Backend, c.BackendPort}
 		}
-		m.routeClaims[at] = append(m.routeClaims[at], r)
+		m.routeClaims[at] = m.routeClaims[at].with(r)
 		return
 	}
 	h := m.historyOf(placeOf(scope, c.Address))
 	r.workload = c.Workload
-	if h.revisions = append(h.revisions, r); r.possible.from < r.possible.until {
+	if h.revisions = h.revisions.with(r); r.possible.from < r.possible.until {
 		m.noteRole(r.party, time.Unix(0, max(r.from, r.possible.from)))
 	}
 }
@@ -185,7 +197,7 @@ func (m *Map) EndListing(source string, progress, now, settledBefore time.Time) 
 			return nil
 		}
 		rest := r.until(now.UnixNano())
-		rest.id, rest.sure, rest.possible.from, rest.since = r.id+"\x00", span{}, max(from, r.possible.from), r.rank()
+		rest.id, rest.sure, rest.possible.from, rest.since = r.id+leftOut, span{}, max(from, r.possible.from), r.rank()
 		if cmp.Or(r.yields, api.YieldNever) == api.YieldNever {
 			rest.since, rest.yields = max(from-1, r.rank()), api.YieldForGood
 		}
