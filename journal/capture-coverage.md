@@ -23,18 +23,18 @@ An earlier rule dropped a node's connection that began with a pod's. Widening it
 
 ## The proxy's second leg
 
-Dropping every connection with a pod's identity and no pod's name would also drop a remote pod whose name Hubble lacks. So the same node must show a pod of that identity entering the proxy for that callee. In the hubble-otel TCP sample that folds 16 of 57 connections, and leaves 3 unattributed flows. A leg that fails is kept, since the pod's handshake with the proxy succeeds all the same.
+Dropping every connection with a pod's identity and no pod's name would also drop a remote pod whose name Hubble lacks. So the same node must show a pod of that identity entering the proxy for that callee. In the hubble-otel TCP sample that folds 16 of 57 connections, and leaves 3 unattributed flows. Keeping a leg that failed showed `(unattributed)` as the victim of an outage, so its failure now goes to the pod's call.
 
 ## Services and the API server
 
-Giving a Service's address its one known backend's name needs no routes. But a capture may show only one of its ports, and the others' failures would be blamed on that backend. A route for each port that is seen does not do that.
+Giving a Service's address its one known backend's name needs no routes. But a capture may show only one of its ports, and the others' failures would be blamed on that backend. A route for each port that is seen does not do that. Removing the routes at the capture's end hid an outage in the next, rotated capture, so they stand.
 
-Cilium labels a whole control-plane node as the API server. As a plain node it would have no `kube-apiserver` at all. As a gateway with one route it has the right callers, at the price that the node's own calls are listed as relays.
+Cilium labels a whole control-plane node as the API server. As a plain node it would have no `kube-apiserver` at all. As a gateway with one route it has the right callers. But its own calls are then relays, and a webhook that the API server called had "No callers". So only a node that makes no call is a gateway. Any other is a plain node, and `kube-apiserver` points to it.
 
 ## Columns of flow logs
 
 Reading AWS's `pkt_srcaddr` in place of `srcaddr` would work for it, but a translated destination has a port too, and vendors differ in which side they call original. Refusing the row and naming the column is right for all of them. A translated source is harmless, since the row has the true caller.
 
-Equal rows may be separate calls, so repeats are removed only where the file names different observers. Rows that differ in outcome are both kept, so that one interface's ACCEPT does not hide another's REJECT.
+Equal rows may be separate calls, so repeats are removed only where the file names different observers. The first version streamed, and dropped every row of a later observer for up to two minutes. That lost a connection whose path had moved, and counted an ACCEPT and a REJECT as two calls. Rows are now sorted and paired one to one, and a repeat stays as a witness.
 
 None of this has run against a live Cilium. The captures in `testdata` are reconstructions.

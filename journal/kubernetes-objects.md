@@ -13,11 +13,13 @@ The first two are one fault, which a Service over several workloads shares. A le
 | Give the Service no lease | The name is unknown, which warns. But its rejected calls, which matter most, are unattributed |
 | A route and a warning (chosen) | The answer names the node, and not the callers |
 
-A route needs a port. A host-network pod that declares none and has no Service therefore reports no readiness either, so its name stays unknown, and answers say that. A route names up to 8 nodes and then `node:*`, so that a DaemonSet's route does not change with every node.
+We first put these routes on the Service's own ports. Its rejected calls were then judged among all calls to the node, and a total outage read as 29 failures in 1,203 flows. They are now on a port that nobody calls, which also serves pods that declare none. A route names up to 8 nodes and then `node:*`, so that a DaemonSet's route does not change with every node.
 
 ## A host that several Services name
 
 Giving it to the oldest Service reads best, and is wrong when `db` and `cache` are two ports of one machine. Joining all the full names renames it with each new namespace. Leaving out the namespaces alone would merge the `db` of production with that of staging. So the name has the Services' names and the address.
+
+Leading every port to every slice confirmed a false caller, so ports are matched by name. A host whose Service has a route gets its own name too, or its own refusals would be taken for the Service's.
 
 ## Smaller facts
 
