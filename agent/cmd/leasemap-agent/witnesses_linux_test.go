@@ -39,6 +39,7 @@ func TestCallerBehindABalancerWithNoProbeIsAPossibleCaller(t *testing.T) {
 	f.a.Nft("insert rule ip plugin postrouting tcp dport 443 accept")
 	conn := f.pool(f.cart, "192.168.0.9:443", "legacy") // It is older than the probes.
 	f.begin(probedRanges)
+	time.Sleep(time.Second) // A repeat may be dated this much before its packets.
 	rig.Echo(t, conn)
 	// Neither probe has anything to remember.
 	for _, h := range []*host{f.a, f.b} {

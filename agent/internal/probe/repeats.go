@@ -57,6 +57,9 @@ func (rs *repeats) sample(p *packet) {
 	}
 	h := half{call: callOf(p), fromOpener: e.reply == p.reversed(), sure: !p.vague && e.directed}
 	h.opener, h.dialled, h.callee, h.exit, h.calleeLink = e.original.src, e.original.dst, e.reply.src, e.reply.dst, p.outLink
+	// The kernel stamps no packet at the last hook, and the time of reading may be a next tenant's. A time
+	// just before the packet is safe, since the connection had been open for a sweep by then.
+	h.nanos = p.after.UnixNano()
 	rs.pair(e.reply, h)
 }
 
