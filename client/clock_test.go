@@ -20,12 +20,17 @@ func TestSenderSaysThatItsClockIsSlowOnlyOnProof(t *testing.T) {
 			}
 			_ = json.NewEncoder(w).Encode(api.FlowResponse{Status: api.Saved})
 		})
-		p, err := connect(t, Config{Nodes: []string{address}, Transport: JSON}).NewProbe(ProbeConfig{Source: "probe"})
+		c := connect(t, Config{Nodes: []string{address}, Transport: JSON})
+		p, err := c.NewProbe(ProbeConfig{Source: "probe"})
 		check(t, err)
 		check(t, p.Add(t.Context(), flow(0)))
 		check(t, p.Close(t.Context()))
-		if got := <-said; got != want {
-			t.Errorf("with the cluster %v ahead, clock_slow is %v", clusterAhead, got)
+		_, err = c.SendLeases(t.Context(), api.LeaseRequest{Source: "scheduler", Clock: time.Now()})
+		check(t, err)
+		for range max(2, len(said)) {
+			if got := <-said; got != want {
+				t.Errorf("with the cluster %v ahead, clock_slow is %v", clusterAhead, got)
+			}
 		}
 	}
 }

@@ -22,7 +22,7 @@ func (c *Client) SendLeases(ctx context.Context, req api.LeaseRequest) (api.Leas
 	node, clock, began := c.router.inOrder()[0], req.Clock, time.Now()
 	for failures := 1; ; failures++ {
 		if !clock.IsZero() {
-			req.Clock = clock.Add(time.Since(began))
+			req.Clock, req.ClockSlow = clock.Add(time.Since(began)), req.ClockSlow || c.router.clockIsSlow()
 		}
 		err := c.postLeases(ctx, node, &req, &wait, &answer)
 		if err == nil || !retryable(err) {

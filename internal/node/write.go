@@ -229,7 +229,7 @@ func (n *Node) leaseEntry(req *api.LeaseRequest) ([]byte, *api.Error) {
 	if m == nil || m.View() == nil || !known {
 		return nil, errStarting
 	}
-	if !req.Clock.IsZero() && n.heldUp(hop.At(req.Clock), clock, m.View().Settings.ClockTolerance) {
+	if !req.Clock.IsZero() && !req.ClockSlow && n.heldUp(hop.At(req.Clock), clock, m.View().Settings.ClockTolerance) {
 		req.Clock = control.HeldUpClock
 	}
 	return fitting(m.EncodeLeases(req, clock))
