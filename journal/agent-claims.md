@@ -13,10 +13,13 @@ The ledger knew when each workload surely and possibly had an address, and flatt
 | Fact | Its last write |
 |---|---|
 | A pod's service, role or routes, in a watch | The arrival of the version that changed it |
-| The same, in a list | The time in `managedFields` |
+| The same, in a list | The time in `managedFields`, or the present if there are none |
 | A Service's selector | The arrival of that version. After a gap, the present if its version has changed |
+| A Service's owner | The last relabelling of the pod that has had its labels longest. After a gap, also the creation of its oldest pod |
+| A node's address, or an endpoint | The arrival of the version that added it, or in a list, `managedFields` |
+| A static line | The file's modification time, after a time with no reading. The mending, if a file with a mistake contradicted the line |
 | A pod on a dead node, after a gap | The present |
-| A host's address | The first answer since one had expired |
+| A host's address | The first answer since one had expired. Until that answer, the address is only possible |
 
 ## Options
 
@@ -33,14 +36,18 @@ The ledger knew when each workload surely and possibly had an address, and flatt
 
 - On upgrade, a lease first got the start of its tenancy as `since`. A dead node then yielded to its own later acquire. It now gets the time of its last acquire.
 - Leaving forgotten routes out of a listing seemed enough. But another source's route then held for this fleet's gateway, for the time that a restore had lost. A listing now says that the backend is unknown for that time.
+- A static line was first taken for a statement that holds through any stop, since the file's one modification time costs every line the whole stop. A tester changed a line and put it back, and got a wrong final edge. The time can be had, so the rule now applies, at that cost.
+- Only pods and Services were dated at first. The same tester moved an owner and moved it back through a node's addresses, an EndpointSlice and a Service's pods. Addresses now carry their own dates.
+- An object with no `managedFields` was taken to be unedited. A node that is created empty never gets any.
 
 ## Results
 
 `TestRandomTenantsOfTwoSourcesKeepTheirTimes` runs on a real cluster. With the code of b3e646f6 all 12 seeds fail, 7 of them first with a wrong owner, and 20 of the 27 scenes of `TestBesideOtherSources` fail. All pass now.
 
+Within one fleet, the change to claims altered nothing. `go test ./internal/kube -run RandomPods -more-seeds 150 -first-seed 200` gave the same 93,708 unattributed calls of 373,511 before and after, and the same two wrong ones. Those are in seed 208, where a pod runs without the API server ever listing it.
+
 ## Limits
 
-- **A field that is removed leaves no time behind.** If a pod's service label or annotation is removed before the source ever sees the pod, or is added and removed within one gap, nothing in the API shows it. The same holds if `managedFields` have been cleared. Doubting every pod that may have had such a field would leave every pod unnamed for each gap.
-- **A static line is a statement, and not an observation.** A line that is the same before and after a stop holds through it. The file's modification time would date it, but editing one line, or mounting a ConfigMap again, would then cost every line the whole stop.
+- **What is removed leaves no time behind.** If a pod's service label or annotation is removed before the source ever sees it, nothing in the API shows that it was there. Nor does a pod of another service that a Service selected beside its own for a part of a gap. Doubting every object that may have had such a past would leave the whole fleet unnamed for each gap, so these stay known issues.
 - **A restore from before a change of settings** leaves the time from the backup to the change to nobody. 0.4.1 kept its former identities to say a part of that time again.
-- **A stop of over a minute** now leaves hosts' addresses to nobody, where 0.4.1 assumed that an address that is in both answers had stayed.
+- **A stop of over a minute** now leaves hosts' addresses to nobody, where 0.4.1 assumed that an address that is in both answers had stayed. A kubelet writes its node's status every 5 minutes, so a longer stop does the same to nodes' addresses.

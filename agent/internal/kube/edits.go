@@ -21,6 +21,9 @@ func created(o metav1.Object) hop.Time { return hop.At(o.GetCreationTimestamp().
 // lastWritten returns a time by which some fields of an object were last written, or 0 if that was as it was made.
 // The API server keeps one time for each writer, so that writer's later edit to another field counts too.
 func lastWritten(o metav1.Object, fields ...string) (written hop.Time) {
+	if len(o.GetManagedFields()) == 0 {
+		return hop.Forever // No record is kept of this object.
+	}
 	for _, entry := range o.GetManagedFields() {
 		has := func(field string) bool { return strings.Contains(entry.FieldsV1.GetRawString(), `"f:`+field+`"`) }
 		if entry.Time != nil && entry.Time.After(o.GetCreationTimestamp().Time) && entry.FieldsV1 != nil &&

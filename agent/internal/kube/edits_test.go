@@ -140,3 +140,17 @@ func TestServiceWhosePodsAreAllNewAfterAGapHadNoOwnerInIt(t *testing.T) {
 	p.want(two, nobody, 10, 29)
 	p.want(two, "blue", 40)
 }
+
+func TestPodWithNoRecordOfItsEditsProvesNoTimeThatWasNotWatched(t *testing.T) {
+	p, pod := newPlay(t), podOf("blue", one, runs(0))
+	pod.ManagedFields = nil
+	p.see(10, pod)
+	p.see(60, pod)
+	p.see(100)
+	p.stop()
+	p.now = at(140)
+	p.start()
+	p.see(140)
+	p.want(one, "blue", 11, 59, 141)
+	p.want(one, nobody, 100, 139)
+}

@@ -168,7 +168,7 @@ func (p *play) wantRoute(service string, port uint16, backend string, seconds ..
 }
 
 func metaOf(name string) metav1.ObjectMeta {
-	return metav1.ObjectMeta{Name: name, Namespace: "ns", UID: types.UID(name)}
+	return metav1.ObjectMeta{Name: name, Namespace: "ns", UID: types.UID(name), ManagedFields: []metav1.ManagedFieldsEntry{{Manager: "maker"}}}
 }
 
 // podOf returns a pod of the service that its name has before any dash, on a node of its own name. The
@@ -216,7 +216,7 @@ func routing(routes string, p *corev1.Pod) *corev1.Pod {
 }
 
 func nodeOf(name string, ready corev1.ConditionStatus) *corev1.Node {
-	return &corev1.Node{ObjectMeta: metav1.ObjectMeta{Name: name, UID: types.UID("node-" + name)}, Status: corev1.NodeStatus{
+	return &corev1.Node{ObjectMeta: metav1.ObjectMeta{Name: name, UID: types.UID("node-" + name), ManagedFields: metaOf(name).ManagedFields}, Status: corev1.NodeStatus{
 		Conditions: []corev1.NodeCondition{{Type: corev1.NodeReady, Status: ready}},
 	}}
 }

@@ -15,8 +15,10 @@ import (
 func (s *source) handOver(ctx context.Context, now hop.Time) error {
 	b := s.book
 	s.Log.Info("the settings have changed, so the claims are ended and made anew", "old", b.identity, "new", s.identity())
-	// With a conflict, another agent has the old name. Its listing has ended this one's claims.
-	if err := s.endIdentity(ctx, now); err != nil && (api.CodeOf(err) != api.CodeConflict || b.Source == s.Source) {
+	switch err := s.endIdentity(ctx, now); {
+	case api.CodeOf(err) == api.CodeConflict && b.Source != s.Source:
+		s.Log.Warn("another instance has the old name, so that is not ended; retire it if no agent uses it", "source", b.Source)
+	case err != nil:
 		return err
 	}
 	b.identity, b.Floor, s.sender = s.identity(), max(b.Floor, b.Stated), nil

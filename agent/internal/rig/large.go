@@ -162,6 +162,7 @@ func (l Large) pod(i int) corev1.Pod {
 	return corev1.Pod{
 		ObjectMeta: metav1.ObjectMeta{
 			Namespace: set.Namespace, Name: fmt.Sprintf("%s-%05d", set.Name, i%podsPerDeployment), UID: largeUID("p", i),
+			ManagedFields:   []metav1.ManagedFieldsEntry{{Manager: "kube-controller-manager"}},
 			OwnerReferences: ownerOf("ReplicaSet", set), Annotations: bulk, Labels: map[string]string{
 				"app.kubernetes.io/name": app, "app.kubernetes.io/instance": app, "app.kubernetes.io/version": "1.2.3",
 				"app.kubernetes.io/managed-by": "Helm", "pod-template-hash": set.Name[len(app)+1:], "team": set.Namespace,
