@@ -144,7 +144,7 @@ func (f *failure) carriesAll() bool {
 	for i := range f.behind {
 		needed += f.behind[i].Recent.Flows
 	}
-	return isOngoing(recent) && recent.Flows-recent.Failed >= max(needed, 1)
+	return len(f.behind) > 0 && isOngoing(recent) && recent.Flows-recent.Failed >= max(needed, 1)
 }
 
 // dropBystanders takes from behind each failure the edges that had no flows in its latest spell. If that is

@@ -279,3 +279,70 @@ func TestNoVerdictNeedsRawFlows(t *testing.T) {
 	})
 	want(t, a.TotalFailing, "2")
 }
+
+func TestARelayIntoAProxyHitsOnlyTheEdgesOfItsOwnTargets(t *testing.T) {
+	n := newFronted()
+	giveRole(n, "lb", api.RoleProxy)
+	n.Add(0, ago(130), 50, "web", "gw", "lb", "shop/orders")
+	relayed(n, 130, 50, "gw", "lb").Fail(30)
+	relayed(n, 130, 20, "lb", "shop/orders")
+	n.Add(0, ago(120), 50, "app", "gw", "lb").Unresolved = true
+	relayed(n, 120, 50, "gw", "lb")
+	relayed(n, 120, 25, "lb", "shop/orders")
+	relayed(n, 120, 25, "lb", "shop/search")
+	want(t, edgesOf(t, n, Filter{Range: Range{To: ago(110).UTC()}}).Failing[0].Behind, "[web]")
+}
+
+func TestRejectionsAtAGatewayWithNoRouteConfirmNoCallerBeyondIt(t *testing.T) {
+	n := newFronted()
+	giveRole(n, "gw", api.RoleGateway)
+	lead(n, "vip2", 80, "gw")
+	n.Add(0, ago(200), 10, "web", "gw").Unresolved = true
+	relayed(n, 200, 10, "gw", "db")
+	on(80, n.Add(0, ago(10), 10, "web", "vip2")).Fail(10)
+	want(t, showPaths(blastOf(t, n, Filter{Callee: "db"}).Doubtful), "[web>db:possible]")
+}
+
+func TestARouteThatStoodForPartOfAWindowIsACandidate(t *testing.T) {
+	n := newFronted()
+	n.Lease(api.Event{Kind: api.Route, Time: ago(199).UTC(), Service: "shop/vip", Port: 80, Backend: "shop/search"})
+	on(80, n.Add(0, ago(200), 10, "web", "shop/vip")).Fail(10)
+	f := edgesOf(t, n, Filter{Callee: "shop/search"}).Failing
+	want(t, len(f) == 1 && f[0].Uncertain && len(f[0].Targets) == 2, "true")
+}
+
+func TestABusyPortOfTheSameBackendGivesNoAllClear(t *testing.T) {
+	n := newFronted()
+	lead(n, "shop/vip", 81, "shop/orders")
+	for _, at := range []int{200, 10} {
+		n.Add(0, ago(at), 900, "web", "shop/orders")
+	}
+	on(81, n.Add(0, ago(10), 30, "web", "shop/vip")).Fail(30)
+	for _, view := range everyView {
+		a := edgesOf(t, n, view)
+		want(t, []any{a.TotalInconclusive, slices.Contains(codes(a.Warnings), api.WarnTargetUnknown)}, "[1 true]")
+	}
+}
+
+func TestAProxyWhoseRelaysArePartlyRejectedHasItsCallersBehindIt(t *testing.T) {
+	n := newFronted()
+	giveRole(n, "lb", api.RoleProxy)
+	for _, at := range []int{200, 10} {
+		n.Add(0, ago(at), 60, "web", "lb").Unresolved = true
+		relayed(n, at, 30, "lb", "shop/orders")
+		on(80, relayed(n, at, 30, "lb", "shop/vip")).Fail(30)
+	}
+	wantRows(t, n, "[lb>shop/vip 30/60 true [web]]", everyView...)
+	want(t, troubleIn(t, n, "db"), "hit")
+}
+
+func TestRareCallersAtAServiceAndAtItsFrontAreOneOutage(t *testing.T) {
+	callers := []string{"a", "b", "c", "d", "e", "f"}
+	n := querytest.New(3, append(callers, "pay", "vip")...)
+	lead(n, "vip", 80, "pay")
+	for i, caller := range callers {
+		n.Add(0, ago(900), 1, caller, "pay")
+		on(80, n.Add(0, ago(10), 1, caller, []string{"pay", "vip"}[i%2])).Fail(1)
+	}
+	want(t, []int{edgesOf(t, n, Filter{Callee: "pay"}).TotalOngoing, edgesOf(t, n, Filter{Caller: "a"}).TotalOngoing}, "[6 1]")
+}

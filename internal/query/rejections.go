@@ -8,6 +8,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 // A call that fails at a front or a proxy is judged among all of its caller's calls that were meant to go
@@ -20,9 +21,11 @@ type rejection struct {
 	// include the caller's flows that were served on the same ways.
 	front   bool
 	courses []course
+	// wayCount is the number of ways of all its candidates, listed or not.
+	wayCount int
 	// along has all the caller's flows that were meant for among. Together is their sum, which is judged.
 	among    candidate
-	along    []shard.Edge
+	along    *waySum
 	together sum
 	// uncertain is as in api.Failing. Undecided means that it is failing only if the calls were meant for one candidate and not another.
 	uncertain, undecided bool
@@ -49,15 +52,36 @@ func (e *Engine) findRejections(r *reading, edges, relays []shard.Edge, stopped 
 	}
 	a, q := e.newAttemptReader(r), &r.question
 	places, relayers := r.placesOn(edges, relays)
-	a.readUpstream(r.routers(take(a.walked, r.callees())), append(places, r.unmatchedPlaces()...), stopped, func() {
-		failed := func(row *shard.Edge) bool {
-			return row.Failed > 0 && (row.Relay || q.AsksCaller(row.Pair.Caller())) && r.mayReject(row.Pair.Callee())
-		}
-		a.findCandidates(failed, func() {
-			a.judge(func(row *attempt) bool {
-				return failed(&row.Edge) && (row.Relay && relayers[row.Pair.Caller()] || slices.ContainsFunc(row.candidates.joined().courses, r.asksAbout))
-			}, func(found []failure) { a.followUnmatched(func() { done(found) }) })
+	a.readOnward(edges, relayers, func(relayedTo []hop.ServiceID) {
+		a.readUpstream(r.routers(take(a.walked, r.callees())), slices.Concat(places, relayedTo, r.unmatchedPlaces()), stopped, func() {
+			failed := func(row *shard.Edge) bool {
+				return row.Failed > 0 && (row.Relay || q.AsksCaller(row.Pair.Caller())) && r.mayReject(row.Pair.Callee())
+			}
+			a.findCandidates(failed, func() {
+				a.judge(func(row *attempt) bool {
+					return failed(&row.Edge) && (row.Relay && relayers[row.Pair.Caller()] || slices.ContainsFunc(row.candidates.joined().courses, r.asksAbout))
+				}, func(found []failure) { a.followUnmatched(func() { done(found) }) })
+			})
 		})
+	})
+}
+
+// readOnward adds to relayers the proxies that took some of a question's edges and were not followed.
+// It passes on the fronts and proxies at which their relays failed. The whole graph has those relays already.
+func (a *attemptReader) readOnward(edges []shard.Edge, relayers map[hop.ServiceID]bool, done func([]hop.ServiceID)) {
+	var proxies ends
+	for i := 0; i < len(edges) && (!a.r.question.AllCallers() || !a.r.question.AllCallees()); i++ {
+		if e := &edges[i]; e.Unresolved && e.Failed < e.Flows && a.r.mayReject(e.Pair.Callee()) {
+			relayers[e.Pair.Callee()], proxies.callers = true, append(proxies.callers, e.Pair.Callee())
+		}
+	}
+	if len(proxies.callers) == 0 {
+		done(nil)
+		return
+	}
+	a.readMore(a.r, []plan{a.r.between(proxies)}, func(at *reading) {
+		places, _ := a.r.placesOn(nil, at.relays())
+		done(places)
 	})
 }
 
@@ -118,7 +142,7 @@ func (a *attemptReader) judge(picked func(*attempt) bool, done func([]failure)) 
 	a.readAlong(edges, relays, func() {
 		a.findCandidates(func(row *shard.Edge) bool {
 			_, relayed := relaying.FirstIn(row.Via)
-			return relayed || callers[row.Pair.Caller()]
+			return relayed || relaying.Admits(row.Pair.Callee()) || callers[row.Pair.Caller()]
 		}, func() {
 			found := a.index().failures(wanted)
 			a.dateBehind(a.r, found, func() { done(found) })
@@ -149,11 +173,21 @@ type attemptIndex struct {
 	*attemptReader
 	// A way in byWay has all its middleboxes, also for a relay. The same in carried is the rest of an edge's way.
 	byWay, carried map[shard.Way][]*attempt
+	// sums keeps what along has found. One caller may be rejected at thousands of machines.
+	sums map[subject]*waySum
+}
+
+// A waySum is a caller's flows that were meant for one candidate, sorted by their Series.
+type waySum struct {
+	rows []shard.Edge
+	shard.Counts
+	// arrived has, by way, those of the rows that ended at a target.
+	arrived map[shard.Way][]shard.Edge
 }
 
 // index also confirms the attempts whose caller is known at a target. Their own way may be new, since calls end there only when they fail.
 func (a *attemptReader) index() attemptIndex {
-	x := attemptIndex{a, map[shard.Way][]*attempt{}, map[shard.Way][]*attempt{}}
+	x := attemptIndex{a, map[shard.Way][]*attempt{}, map[shard.Way][]*attempt{}, map[subject]*waySum{}}
 	for i := range a.attempts {
 		row := &a.attempts[i]
 		all := row.candidates.joined()
@@ -161,7 +195,11 @@ func (a *attemptReader) index() attemptIndex {
 		for _, c := range all.ways() {
 			way := c.wholeWay(&row.Edge)
 			x.byWay[way] = append(x.byWay[way], row)
-			for n := range row.Via.Len() {
+			passed := row.Via.Len()
+			if row.Unresolved && row.Failed < row.Flows && !all.uncertain { // Its proxy took it, and has one target.
+				passed++
+			}
+			for n := range min(passed, c.via.Len()) {
 				rest := shard.Way{Pair: shard.NewPair(c.via.At(n), c.target), Via: c.via.From(n + 1), Relay: true}
 				x.carried[rest] = append(x.carried[rest], row)
 			}
@@ -197,7 +235,7 @@ func (x attemptIndex) failures(wanted map[rowKey]bool) (found []failure) {
 			f := sumFailure(rows[key], confirmed)
 			f.among = failed[key].joined()
 			if key.candidates != "" && f.Failed > 0 {
-				f.courses = f.among.courses
+				f.courses, f.wayCount = f.among.courses, len(f.among.ways())
 				beside = append(beside, x.sum(&f, sought[key])...)
 			}
 			if f.listed() {
@@ -217,7 +255,29 @@ type sum struct{ all, recent hop.Count }
 
 // along returns a caller's flows that were meant for a candidate. If that has several targets, the
 // failures of calls that were meant for only some of them say nothing of the others, and are left out.
-func (x attemptIndex) along(of *shard.Edge, c candidate) (rows []shard.Edge) {
+func (x attemptIndex) along(of *shard.Edge, c candidate) *waySum {
+	c.courses = c.ways()
+	key := c.subjectOf(of)
+	if x.sums[key] == nil {
+		rows := x.meantFor(of, c)
+		slices.SortFunc(rows, func(a, b shard.Edge) int { return a.Series().Compare(b.Series()) })
+		s := &waySum{rows, sumRows(rows), map[shard.Way][]shard.Edge{}}
+		for _, row := range rows {
+			if slices.Contains(c.courses, course{via: row.Via, target: row.Pair.Callee()}) {
+				s.arrived[row.Way()] = append(s.arrived[row.Way()], row)
+			}
+		}
+		x.sums[key] = s
+	}
+	return x.sums[key]
+}
+
+// subjectOf returns that of the flows which a row's caller meant for the candidate.
+func (c candidate) subjectOf(row *shard.Edge) subject {
+	return subject{shard.NewPair(row.Pair.Caller(), c.courses[0].target), row.Relay, row.Confirmed, fmt.Sprint(c.ways())}
+}
+
+func (x attemptIndex) meantFor(of *shard.Edge, c candidate) (rows []shard.Edge) {
 	within := func(inner, outer candidate) bool {
 		return !slices.ContainsFunc(inner.courses, func(c course) bool { return !slices.ContainsFunc(outer.courses, c.sameWay) })
 	}
@@ -256,12 +316,15 @@ func sumRows(rows []shard.Edge) (c shard.Counts) {
 // own. It is judged among the calls to all of them, unless it outnumbers those that got through to one.
 func (x attemptIndex) sum(f *failure, all candidates) (beside []failure) {
 	routed := slices.DeleteFunc(slices.Clone(all), func(c candidate) bool { return c.unrouted })
+	if len(routed) == 0 {
+		routed = all
+	}
 	var listed candidates
 	f.front, f.among = true, routed.joined()
 	f.uncertain = f.among.uncertain || len(routed) > 1
-	least := sumRows(x.along(&f.Edge, f.among)).Recent.Flows
+	least := x.along(&f.Edge, f.among).Recent.Flows
 	for _, c := range all {
-		sum := sumRows(x.along(&f.Edge, c))
+		sum := x.along(&f.Edge, c)
 		if !isListed(sum.Count, sum.Recent) {
 			continue
 		}
@@ -270,9 +333,12 @@ func (x attemptIndex) sum(f *failure, all candidates) (beside []failure) {
 		if c.unrouted { // Only calls that got through show the front to have ports of its own.
 			decides = sum.Failed < sum.Flows && isOngoing(sum.Recent)
 		}
-		if decides && sum.Recent.Flows < least || len(routed) == 0 {
+		if decides && sum.Recent.Flows < least {
 			f.among, least = c, sum.Recent.Flows
 		}
+	}
+	if len(listed) == 0 && isListed(f.Count, f.Recent) && x.r.hasTwinPorts(f) {
+		listed = routed
 	}
 	if len(listed) == 0 {
 		*f = failure{}
@@ -280,15 +346,14 @@ func (x attemptIndex) sum(f *failure, all candidates) (beside []failure) {
 	}
 	shown := listed.joined().courses
 	f.courses = slices.DeleteFunc(f.courses, func(c course) bool { return !slices.ContainsFunc(shown, c.sameWay) })
-	f.along = x.along(&f.Edge, f.among)
-	total := sumRows(f.along)
-	f.together = sum{total.Count, total.Recent}
+	total := x.along(&f.Edge, f.among)
+	f.along, f.together = total, sum{total.Count, total.Recent}
 	f.undecided = !isListed(total.Count, total.Recent)
 	f.uncertain = f.uncertain || f.undecided || f.among.unrouted
 	f.Flows, f.Recent.Flows = f.Failed, f.Recent.Failed
-	f.Add(served(total))
-	for _, c := range f.among.courses {
-		ways := slices.DeleteFunc(slices.Clone(f.along), func(row shard.Edge) bool { return row.Way() != c.wholeWay(&row) })
+	f.Add(served(total.Counts))
+	for _, c := range f.among.ways() {
+		ways := total.arrived[c.wholeWay(&f.Edge)]
 		if sumRows(ways).Failed > 0 && !f.uncertain {
 			g := sumFailure(ways, f.Confirmed)
 			if g.among, g.along, g.together = f.among, f.along, f.together; isFailing(f.Count) {
@@ -300,6 +365,18 @@ func (x attemptIndex) sum(f *failure, all candidates) (beside []failure) {
 		}
 	}
 	return beside
+}
+
+// hasTwinPorts reports whether a failure's front led to several ports of one of its targets as it last failed.
+// Hops into a plain service have no port, so those that got through may all have been for the other one.
+func (p *plan) hasTwinPorts(f *failure) bool {
+	routes, _ := p.table.RoutesIn(f.Pair.Callee(), 0, f.LastFailed)
+	ports, targets := map[hop.ServiceID]uint16{}, f.targets()
+	return slices.ContainsFunc(routes, func(r lease.WindowRoute) bool {
+		other, has := ports[r.Backend]
+		ports[r.Backend] = r.Port
+		return has && other != r.Port && slices.Contains(targets, r.Backend)
+	})
 }
 
 // withBeside adds the failures at targets that are failing together with rejections. A pair keeps one row.
@@ -325,7 +402,20 @@ func withBeside(found, beside []failure) []failure {
 	return found
 }
 
-// findCarried gives a failure of relays the edges that were meant to go on by them.
+// waysBy returns how many of an edge's ways go on by a relay between two middleboxes.
+func (a *attempt) waysBy(relay shard.Pair) (n int) {
+	for _, c := range a.candidates.joined().ways() {
+		for i := range c.via.Len() - 1 {
+			if shard.NewPair(c.via.At(i), c.via.At(i+1)) == relay {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+// findCarried gives a failure of relays the edges that were meant to go on by them. An edge into a proxy
+// has the same ways as the relays of its window, so one that has others went by those of another row.
 func (x attemptIndex) findCarried(f *failure) {
 	if !f.Relay {
 		return
@@ -338,7 +428,7 @@ func (x attemptIndex) findCarried(f *failure) {
 	seen := map[*attempt]bool{}
 	for _, c := range courses {
 		for _, edge := range x.carried[c.wholeWay(&f.Edge)] {
-			if f.own = false; edge.Confirmed || !f.Confirmed {
+			if f.own = false; (edge.Confirmed || !f.Confirmed) && (c.via == "" || c.via.At(0) != f.Pair.Callee() || edge.waysBy(f.Pair) == f.wayCount) {
 				if f.onward[edge.Series()] = append(f.onward[edge.Series()], c); !seen[edge] {
 					seen[edge], f.behind = true, append(f.behind, edge.Edge)
 				}
@@ -348,8 +438,9 @@ func (x attemptIndex) findCarried(f *failure) {
 }
 
 // sumRejections adds to sums those of some rejections, and of their peers, in the windows [from, to).
-func (e *Engine) sumRejections(r *reading, from, to hop.Window, found []*failure, sums map[subject]shard.Counts, done func()) {
-	if len(found) == 0 {
+// It also counts the rejected callers among the peers at some sorted targets.
+func (e *Engine) sumRejections(r *reading, from, to hop.Window, found []*failure, targets []hop.ServiceID, sums map[subject]shard.Counts, done func()) {
+	if len(found)+len(targets) == 0 {
 		done()
 		return
 	}
@@ -359,13 +450,16 @@ func (e *Engine) sumRejections(r *reading, from, to hop.Window, found []*failure
 	for _, f := range found {
 		courses[f.Relay] = append(courses[f.Relay], f.among.courses...)
 	}
+	for _, s := range targets {
+		courses[false] = append(courses[false], course{target: s})
+	}
 	a.readAlong(courses[false], courses[true], func() {
 		a.findCandidates(func(*shard.Edge) bool { return true }, func() {
 			r.include(during.asOf, during.missing)
 			x := a.index()
 			for _, f := range found {
 				of, _ := f.judged()
-				sums[of] = sumRows(x.along(&f.Edge, f.among))
+				sums[of] = x.along(&f.Edge, f.among).Counts
 			}
 			var meant []shard.Edge
 			for _, row := range a.attempts {
@@ -377,6 +471,9 @@ func (e *Engine) sumRejections(r *reading, from, to hop.Window, found []*failure
 			slices.SortFunc(meant, func(a, b shard.Edge) int { return cmp.Compare(a.Pair, b.Pair) })
 			for s, sum := range sumsOf(meant, nil, nil, false) {
 				if s.pair.Caller() == shard.Any {
+					if _, wanted := slices.BinarySearch(targets, s.pair.Callee()); wanted {
+						sums[s] = sum
+					}
 					s.ways = everyWay
 					sums[s] = sum
 				}

@@ -157,9 +157,9 @@ func (e *Engine) searchSpells(r *reading, found []*failure, done func()) {
 		end := f.LastFailed + 1
 		mayRise := f.Failed > maxPooledFlows
 		counted := f.ways
-		if f.front || len(f.along) > 0 && isOngoing(f.recent()) && !isOngoing(f.Recent) { // The latter is ongoing only beside rejections.
-			counted = slices.SortedFunc(slices.Values(f.along), func(a, b shard.Edge) int { return a.Series().Compare(b.Series()) })
-			sum := sumRows(counted)
+		if f.front || f.along != nil && isOngoing(f.recent()) && !isOngoing(f.Recent) { // The latter is ongoing only beside rejections.
+			sum := f.along
+			counted = sum.rows
 			if mayRise = sum.Failed > maxPooledFlows; !f.front {
 				end = sum.LastFailed + 1
 			}

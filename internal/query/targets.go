@@ -215,12 +215,12 @@ func (t *targetFinder) beyond(at collapse.Door, s *stretch, passed []collapse.Do
 		sure := true
 		for _, next := range doors {
 			more := t.beyond(next, s, append(slices.Clip(passed), at))
-			all, sure = all.with(more.after("", at.Party)), sure && len(more) <= 1
+			all, sure = append(all, more.after("", at.Party)...), sure && len(more) <= 1
 		}
 		if sure && len(all) > 1 {
 			all = candidates{all.joined()}
 		}
-		return all
+		return candidates{}.with(all)
 	}
 	routes, until := t.table.RoutesIn(service, at.Port, s.from)
 	s.to = min(s.to, until)
@@ -241,12 +241,13 @@ func (t *targetFinder) beyond(at collapse.Door, s *stretch, passed []collapse.Do
 		var doors []collapse.Door
 		// Any of hundreds of backends has a port on every machine. A machine rejects calls only for one that is not ready.
 		machine := at.Port == 0 && routes[0].Service != service
+		partial := routes[0].Partial
 		for port := routes[0].Port; len(routes) > 0 && routes[0].Port == port; routes = routes[1:] {
 			if !machine || t.unready(routes[0].Backend, s) {
-				doors, routed = append(doors, doorOf(routes[0])), true
+				doors, routed = append(doors, doorOf(routes[0].Route)), true
 			}
 		}
-		found = found.with(share(doors...).doubted(machine))
+		found = found.with(share(doors...).doubted(machine || partial))
 	}
 	switch {
 	case !routed:

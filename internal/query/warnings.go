@@ -184,7 +184,7 @@ func (w *warnings) ofReading(r *reading) {
 	}
 	r.warnOfLateFlows(w)
 	if r.uncertain {
-		w.add(api.WarnTargetUnknown, "Some calls failed at a proxy with several backends, or at a front whose ports are not known, so they may have been meant for another service. Those rows are marked uncertain. Give each front's lease the role front.")
+		w.add(api.WarnTargetUnknown, "Some calls failed at a proxy with several backends, or at a front whose port or route is in doubt, so they may have been meant for another service or port. Those rows are marked uncertain. A front's port is known only if its lease has the role front.")
 	}
 }
 

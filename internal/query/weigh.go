@@ -1,7 +1,6 @@
 package query
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
@@ -45,11 +44,10 @@ func (f *failure) judged() (subject, shard.Counts) {
 	if sum.Recent = f.recent(); isFailing(f.together.all) {
 		sum.Count = f.together.all
 	}
-	of := subjectOf(&f.Edge)
 	if len(f.among.courses) > 0 {
-		of.pair, of.ways = shard.NewPair(f.Pair.Caller(), f.among.courses[0].target), fmt.Sprint(f.among.ways())
+		return f.among.subjectOf(&f.Edge), sum
 	}
-	return of, sum
+	return subjectOf(&f.Edge), sum
 }
 
 // weigh decides which failures may be no more than chance. It reads only what some verdict depends on.
@@ -93,11 +91,15 @@ func (s *sumReader) sums(from, to hop.Window, found []*failure, peers bool, done
 		}
 	}
 	of := endsOfFailures(pairs)
-	if peers {
+	var fronted []hop.ServiceID
+	if peers && from < to {
 		of.callers = nil
+		fronted = slices.DeleteFunc(union([][]hop.ServiceID{of.callees}), func(callee hop.ServiceID) bool {
+			return !slices.ContainsFunc(s.r.table.Routers([]hop.ServiceID{callee}), s.r.mayReject)
+		})
 	}
 	s.sumPairs(from, to, of, func(sums map[subject]shard.Counts) {
-		s.sumRejections(s.r, from, to, rejections, sums, func() { done(sums) })
+		s.sumRejections(s.r, from, to, rejections, fronted, sums, func() { done(sums) })
 	})
 }
 

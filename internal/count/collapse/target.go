@@ -58,12 +58,12 @@ func (t Target) Unpack(callee hop.ServiceID) (passed []hop.Party, end Door) {
 func (f *Forwarding) target(at Door) Target {
 	var passed []Door
 	for {
-		next, ways := f.onward(at)
-		if ways != 1 {
+		next, routed, sole := f.onward(at)
+		if !sole {
 			if at.Party.Middlebox() {
 				at.Port = 0 // It has no route, and a scan must not give each port a Target.
 			}
-			return newTarget(passed, at, at.Port != 0 && ways == 0)
+			return newTarget(passed, at, at.Port != 0 && !routed)
 		}
 		passed, at = append(passed, at), next
 		if slices.ContainsFunc(passed, func(d Door) bool { return d.listener() == at.listener() }) {
@@ -72,19 +72,19 @@ func (f *Forwarding) target(at Door) Target {
 	}
 }
 
-// onward returns how many ways lead on from a door, and one of them.
-func (f *Forwarding) onward(at Door) (next Door, ways int) {
+// onward returns a way on from a door if there is any, and whether it is the only one of the whole window.
+func (f *Forwarding) onward(at Door) (next Door, routed, sole bool) {
 	s := at.Party.Service()
 	if at.Party.Middlebox() {
 		if m, ok := f.next(at, &f.met); ok {
-			return m.to, 1
+			return m.to, true, true
 		}
 	} else if at.Port != 0 && f.Leases != nil && f.Routes.roleOf(s) == hop.Plain {
 		if routes, _ := f.Leases.RoutesIn(s, at.Port, f.Window); len(routes) > 0 {
-			return Door{hop.NewParty(routes[0].Backend, f.Routes.roleOf(routes[0].Backend)), routes[0].BackendPort}, len(routes)
+			return Door{hop.NewParty(routes[0].Backend, f.Routes.roleOf(routes[0].Backend)), routes[0].BackendPort}, true, len(routes) == 1 && !routes[0].Partial
 		}
 	}
-	return Door{}, 0
+	return Door{}, false, false
 }
 
 // target returns the path's Target. History from before release 0.5.0 has none, and so shows no way on.

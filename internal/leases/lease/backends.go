@@ -10,10 +10,16 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// RoutesIn returns a service's routes that stand all through a window, by port, and the first later window
+// A WindowRoute is a route of one window. Partial means that it stood for only a part of the window, and that none of its port's stood for all.
+type WindowRoute struct {
+	Route
+	Partial bool
+}
+
+// RoutesIn returns a service's routes of a window, by port, and the first later window
 // that may have others. Port 0 asks for all ports. A front's port may have several backends, and has the
 // routes of the patterns that match it. A route to the service itself leads nowhere, and is left out.
-func (t *Table) RoutesIn(s hop.ServiceID, number uint16, w hop.Window) (routes []Route, until hop.Window) {
+func (t *Table) RoutesIn(s hop.ServiceID, number uint16, w hop.Window) (routes []WindowRoute, until hop.Window) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	change := hop.Forever
@@ -29,19 +35,27 @@ func (t *Table) RoutesIn(s hop.ServiceID, number uint16, w hop.Window) (routes [
 			}
 		}
 	}
-	slices.SortStableFunc(routes, func(a, b Route) int { return cmp.Compare(a.Port, b.Port) })
-	return slices.DeleteFunc(routes, func(r Route) bool { return r.Backend == s }), max(w+1, change.Window())
+	slices.SortStableFunc(routes, func(a, b WindowRoute) int { return cmp.Compare(a.Port, b.Port) })
+	return slices.DeleteFunc(routes, func(r WindowRoute) bool { return r.Backend == s }), max(w+1, change.Window())
 }
 
-// standingIn returns the routes that stand all through a window, and the first change after its start.
-func (h *portHistory) standingIn(w hop.Window) (routes []Route, change hop.Time) {
+// standingIn returns the routes of a window, and the first change after its start.
+func (h *portHistory) standingIn(w hop.Window) (routes []WindowRoute, change hop.Time) {
 	next := sort.Search(len(h.spans), func(i int) bool { return h.spans[i].From > w.Start() })
+	var whole []Route
 	if next > 0 {
-		routes = h.spans[next-1].standing()
+		whole = h.spans[next-1].standing()
 	}
+	stood := slices.Clone(whole)
 	for i := next; spanStart(h.spans, i) < w.End(); i++ {
 		later := h.spans[i].standing()
-		routes = slices.DeleteFunc(routes, func(r Route) bool { return !slices.Contains(later, r) })
+		stood, whole = append(stood, later...), slices.DeleteFunc(whole, func(r Route) bool { return !slices.Contains(later, r) })
+	}
+	if len(whole) > 0 {
+		stood = whole
+	}
+	for _, r := range stood {
+		routes = append(routes, WindowRoute{r, len(whole) == 0})
 	}
 	return routes, spanStart(h.spans, next)
 }

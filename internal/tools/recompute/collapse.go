@@ -23,8 +23,9 @@ type collapser struct {
 	start, end time.Time
 	// sent holds, for each proxy, the stops of known services that its own hops go to.
 	sent map[string][]stop
-	// patterns is set only for verdicts.
+	// patterns and ports are set only for verdicts.
 	patterns []pattern
+	ports    []uint16
 }
 
 func (m *Map) collapser(start time.Time, hops map[wireHop]int64) collapser {

@@ -31,12 +31,14 @@ func (s Share) Alarming() bool {
 type Shares struct{ All, Recent Share }
 
 func (s Shares) plus(t Shares) Shares { return Shares{s.All.plus(t.All), s.Recent.plus(t.Recent)} }
+func (s Shares) listed() bool         { return s.All.failing() || s.Recent.Alarming() }
 func (s Shares) served() Shares       { return Shares{s.All.served(), s.Recent.served()} }
 
 // A Verdict is a row that every answer about its pair must list as failing.
 type Verdict struct {
 	Caller, Callee string
-	// Uncertain means that a proxy on the way had several backends.
+	// Uncertain means that a proxy on the way had several backends, a route changed within the window, or
+	// the flows that were served may have been for another port.
 	Relay, Uncertain bool
 	// Targets has, in order, the services that the flows were meant for. It is empty if that is Callee.
 	// Passes has the targets, and every front and middlebox on the failed flows' way to them.
@@ -65,6 +67,8 @@ type flowSet struct {
 	Verdict
 	ways    []string
 	arrived bool
+	// twins means that, in the window of its last failure, two of its front's ports led to one of its targets.
+	twins bool
 }
 
 // Verdicts returns the failing rows of the windows [from, to). It follows only fronts that have that
@@ -95,7 +99,9 @@ func (m *Map) Verdicts(from, to time.Time) (verdicts []Verdict) {
 		repeated := s.arrived && slices.ContainsFunc(verdicts, func(w Verdict) bool {
 			return w.Targets == nil && w.Caller == v.Caller && w.Callee == v.Callee && w.Relay == v.Relay
 		})
-		if !repeated && v.Row.All.Failed > 0 && (v.Sum.All.failing() || v.Sum.Recent.Alarming() && v.Row.Recent.Failed > 0) {
+		undecided := s.twins && s.Row.listed() && !v.Sum.listed()
+		v.Uncertain = v.Uncertain || undecided
+		if !repeated && v.Row.All.Failed > 0 && (undecided || v.Sum.All.failing() || v.Sum.Recent.Alarming() && v.Row.Recent.Failed > 0) {
 			verdicts = append(verdicts, v)
 		}
 	}
@@ -104,11 +110,12 @@ func (m *Map) Verdicts(from, to time.Time) (verdicts []Verdict) {
 
 func (m *Map) flowSets(from, to time.Time) (list []*flowSet) {
 	m.LeasesComplete()
-	sets, lastSent, patterns := map[string]*flowSet{}, map[string][]stop{}, m.findPatterns()
+	sets, lastSent := map[string]*flowSet{}, map[string][]stop{}
+	patterns, ports := m.patternsAndPorts()
 	for start := from.Add(-lookBack); start.Before(to); start = start.Add(WindowLength) {
 		hops := m.hops[start.Unix()]
 		c := m.collapser(start, hops)
-		c.patterns = patterns
+		c.patterns, c.ports = patterns, ports
 		if maps.Copy(lastSent, c.sent); start.Before(from) {
 			continue
 		}
@@ -117,6 +124,7 @@ func (m *Map) flowSets(from, to time.Time) (list []*flowSet) {
 			key := fmt.Sprintf("%q %q %v %q", s.Caller, s.Callee, []bool{s.Relay, s.Uncertain}, s.ways)
 			sum, share := cmp.Or(sets[key], s), Share{Flows: flows}
 			if sets[key] = sum; h.failed {
+				sum.twins = c.hasTwins(s)
 				share.Failed, sum.Passes = flows, sortedSet(append(sum.Passes, s.Passes...))
 			}
 			if sum.Row.All = sum.Row.All.plus(share); to.Sub(start) <= api.RecentSpan {
@@ -128,6 +136,19 @@ func (m *Map) flowSets(from, to time.Time) (list []*flowSet) {
 		list = append(list, sets[key])
 	}
 	return list
+}
+
+func (c collapser) hasTwins(s *flowSet) bool {
+	ports := map[string]uint16{}
+	for i := 0; i < len(c.ports) && !s.arrived; i++ {
+		for _, to := range c.nextStops(stop{party{s.Callee, api.RoleFront}, c.ports[i]}, nil, new(bool)) {
+			if other, has := ports[to.service]; has && other != c.ports[i] && slices.Contains(s.Targets, to.service) {
+				return true
+			}
+			ports[to.service] = c.ports[i]
+		}
+	}
+	return false
 }
 
 func sortedSet(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
@@ -159,13 +180,13 @@ func (c collapser) flowSet(h wireHop, lastSent map[string][]stop) *flowSet {
 	return s
 }
 
-// meanings returns those of a call to a stop. A loop has none. It sets uncertain if a proxy went several ways.
+// meanings returns those of a call to a stop. A loop has none. It sets uncertain if a proxy went several ways, or a route changed.
 func (c collapser) meanings(at stop, passed []listener, lastSent map[string][]stop, uncertain *bool) (all []meaning) {
 	here := listener{at.service, at.port}
 	if slices.Contains(passed, here) {
 		return nil
 	}
-	next := c.nextStops(at, lastSent)
+	next := c.nextStops(at, lastSent, uncertain)
 	if len(next) == 0 {
 		return []meaning{{at.party}}
 	}
@@ -178,7 +199,7 @@ func (c collapser) meanings(at stop, passed []listener, lastSent map[string][]st
 	return all
 }
 
-func (c collapser) nextStops(at stop, lastSent map[string][]stop) (next []stop) {
+func (c collapser) nextStops(at stop, lastSent map[string][]stop, uncertain *bool) (next []stop) {
 	if at.middlebox() {
 		if to, ok := c.routed(at); ok {
 			return []stop{to}
@@ -193,6 +214,11 @@ func (c collapser) nextStops(at stop, lastSent map[string][]stop) (next []stop) 
 	}
 	for _, from := range c.frontListeners(at) {
 		backends, _ := c.backends(from)
+		if len(backends) == 0 { // Those of a part of the window count.
+			c.eachRouting(from, func(standing map[listener]bool, _ bool) { backends = slices.AppendSeq(backends, maps.Keys(standing)) })
+			backends = slices.DeleteFunc(backends, func(b listener) bool { return b.service == "" })
+			*uncertain = *uncertain || len(backends) > 0
+		}
 		for _, backend := range backends {
 			if to := c.stopAt(backend); backend.service != at.service && !slices.Contains(next, to) {
 				next = append(next, to)
@@ -222,12 +248,13 @@ type pattern struct {
 	*regexp.Regexp
 }
 
-func (m *Map) findPatterns() (patterns []pattern) {
+// patternsAndPorts returns all that any route has.
+func (m *Map) patternsAndPorts() (patterns []pattern, ports []uint16) {
 	for _, from := range slices.AppendSeq(slices.Collect(maps.Keys(m.routes)), maps.Keys(m.routeClaims)) {
-		if strings.Contains(from.service, api.Wildcard) {
+		if ports = append(ports, from.port); strings.Contains(from.service, api.Wildcard) {
 			expression := strings.ReplaceAll(regexp.QuoteMeta(from.service), regexp.QuoteMeta(api.Wildcard), ".*")
 			patterns = append(patterns, pattern{from.service, regexp.MustCompile("^" + expression + "$")})
 		}
 	}
-	return patterns
+	return patterns, slices.Compact(slices.Sorted(slices.Values(ports)))
 }
