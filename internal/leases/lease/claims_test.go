@@ -105,6 +105,18 @@ func TestARevisionIsTooLateOnlyIfItSaysSomethingNewOfFixedTime(t *testing.T) {
 	s.wantHistory(pod, "0 never leased", "10 cart-1", "100 between tenants")
 }
 
+func TestARepeatOfAnArchivedClaimIsNotTooLate(t *testing.T) {
+	for until, late := range map[int]bool{50: false, 60: true} {
+		s := newScenario(t)
+		s.claim(claimed("cart-1", 10, 0, api.YieldNever))
+		s.claim(claimed("cart-1", 10, 50, api.YieldNever))
+		s.archive(100)
+		if _, got := s.claim(claimed("cart-1", 10, until, api.YieldNever)); (got.Added > 0) != late || (len(got.TooLateClaims) > 0) != late {
+			t.Errorf("an end at %d s gets %+v", until, got)
+		}
+	}
+}
+
 func TestEndingAClaimChangesNothingBeforeItsEnd(t *testing.T) {
 	s := newScenario(t)
 	s.claim(claimed("cart-1", 10, 0, api.YieldNever))

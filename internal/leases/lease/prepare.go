@@ -86,9 +86,10 @@ func (c *contents) needsArchive(r *record, copies []record) bool {
 	return r.time < c.horizon && (len(copies) == 0 || slices.ContainsFunc(copies, marked))
 }
 
-// claimNeedsArchive reports whether the archive may have what a claim has yielded to.
+// claimNeedsArchive reports whether the archive may have a claim that has ended, or what one that lasts has yielded to.
 func (c *contents) claimNeedsArchive(claim *Claim) bool {
-	return claim.Terms.Yields == yieldForGood && claim.Subject.Time < c.horizon && claim.Terms.Possible.Until > c.horizon
+	said := &claim.Terms
+	return !said.Possible.isEmpty() && (said.Possible.Until <= c.horizon || said.Yields == yieldForGood && said.rank() < c.horizon)
 }
 
 // consultArchive fills in what segments say of the questions' events.
@@ -120,10 +121,14 @@ func (t *Table) consultArchive(questions []*question, segments []*segment) error
 
 // hear takes in one segment's sorted records of the question's address.
 func (q *question) hear(archived []record, e ending) {
+	first, _ := slices.BinarySearchFunc(archived, q, func(r record, q *question) int { return compareEvents(&r, &q.record) })
 	if q.marks |= e.marks(&q.record); q.is(isClaim) {
+		for i, said := first, q.terms(); i < len(archived) && sameEvent(&archived[i], &q.record); i++ {
+			repeats := said.firstDifference(new(archived[i].terms()), archived[i].party == q.party, 0) == hop.Forever
+			q.event.Archived = q.event.Archived || repeats && said.Possible.Until <= archived[i].terms().Replaced
+		}
 		return
 	}
-	first, _ := slices.BinarySearchFunc(archived, q, func(r record, q *question) int { return compareEvents(&r, &q.record) })
 	for i := first; i < len(archived) && sameEvent(&archived[i], &q.record); i++ {
 		found := archived[i]
 		found.workload, found.details = q.workload, slices.Clone(found.details) // Or they would pin the block.

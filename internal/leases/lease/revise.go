@@ -72,6 +72,9 @@ func (t *Table) addClaim(b *Batch, c *Claim, a arrival, ports map[port]hop.Time,
 		}
 		return t.revise(t.claimRecord(b, c), a, out)
 	}
+	if c.Subject.Archived {
+		a.vouchedBefore = hop.Forever // It repeats what the archive has, so it is not late.
+	}
 	v := revise(c, a)
 	// That also replaces whatever stood for its unknown end.
 	revise(&Claim{Subject: c.Subject, Terms: terms{ID: c.Terms.ID + leftOutSuffix}}, arrival{a.at, a.fixedBefore, hop.Forever})
