@@ -118,8 +118,8 @@ func (c *cut) judge(newest ref) {
 		switch e := c.store.event(i); {
 		case e.from < c.horizon && e.at > c.oldest:
 			return // A flow log may still ask how things stood without it.
-		case e.from < c.horizon && e.is(sighted) && new(c.store.record(i)).end() >= c.horizon && c.store.hasCopies(e):
-			return // Its other copies would stay with it, and outlive what has ended them.
+		case e.from < c.horizon && e.is(sighted) && new(c.store.record(i)).end() >= c.horizon:
+			return // What ends its other copies, present or future, must stay with it.
 		case e.from < c.horizon || e.is(isClaim):
 			c.old = append(c.old, c.store.record(i))
 		default:
