@@ -2,6 +2,8 @@ package platform
 
 import "unsafe"
 
+const cacheLineBytes = 64
+
 // Prefetch starts to bring some elements of a table into the processor's cache, and on amd64
 // does not wait for them. A place outside the table does no harm.
 func Prefetch[T any, P ~uint32](table []T, places []P) {
