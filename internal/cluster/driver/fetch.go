@@ -3,7 +3,6 @@ package driver
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"path"
 	"slices"
@@ -62,7 +61,7 @@ func (r *replica) serveFetch(from *calls.Peer, body []byte, reply func([]byte, e
 	d := r.driver
 	d.throttle.do(0, func() {
 		d.Files.Do(func() {
-			piece, err := readPiece(d.Env.FS(), name, req.Offset)
+			piece, _, err := platform.ReadPiece(d.Env.FS(), name, req.Offset, pieceBytes)
 			if errors.Is(err, platform.ErrDamaged) { // To the asker that is as good as gone.
 				err = fmt.Errorf("%w: %w", fs.ErrNotExist, err)
 			}
@@ -70,21 +69,6 @@ func (r *replica) serveFetch(from *calls.Peer, body []byte, reply func([]byte, e
 			reply(piece, err)
 		})
 	})
-}
-
-func readPiece(fsys platform.FS, name string, offset int64) ([]byte, error) {
-	f, err := fsys.Open(name)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	size, err := f.Size()
-	if err != nil {
-		return nil, err
-	}
-	piece := make([]byte, max(0, min(pieceBytes, size-offset)))
-	_, err = io.ReadFull(io.NewSectionReader(f, offset, size), piece)
-	return piece, err
 }
 
 // otherVoters returns the group's other voters, starting from a different one for each turn.

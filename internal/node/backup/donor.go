@@ -3,7 +3,6 @@ package backup
 import (
 	"errors"
 	"fmt"
-	"io"
 	"path"
 	"slices"
 	"time"
@@ -219,7 +218,8 @@ func (d *Donor) read(m replica.Machine, l *loan, r read, answer func(any, error)
 				return
 			}
 		}
-		answer(readPiece(d.env.FS(), name, r.Offset))
+		data, size, err := platform.ReadPiece(d.env.FS(), name, r.Offset, pieceBytes)
+		answer(piece{Data: data, Size: size}, err)
 	})
 }
 
@@ -228,20 +228,6 @@ func verifyFile(m replica.Machine, name string) error {
 		return m.Leases().VerifyFile(name)
 	}
 	return m.(*shard.Machine).VerifyFile(name)
-}
-
-func readPiece(fsys platform.FS, name string, offset int64) (p piece, err error) {
-	f, err := fsys.Open(name)
-	if err != nil {
-		return p, err
-	}
-	defer f.Close()
-	if p.Size, err = f.Size(); err != nil {
-		return p, err
-	}
-	p.Data = make([]byte, max(0, min(pieceBytes, p.Size-offset)))
-	_, err = io.ReadFull(io.NewSectionReader(f, offset, p.Size), p.Data)
-	return p, err
 }
 
 // end lets the disk lane finish first, since it may be writing what the hold pins.
