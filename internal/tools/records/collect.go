@@ -138,7 +138,7 @@ func (c *collector) addFlows(scope wire.Scope, flows []wire.Flow) {
 
 // cut stages a stream's open flows, and gives up their slice.
 func (c *collector) cut(s *stream) {
-	flows, b := s.open, &Batch{Flows: len(s.open), Scope: s.scope}
+	flows, b := s.open, &Batch{Scope: s.scope}
 	s.batches = append(s.batches, b)
 	s.digest.Write(c.bytesOf(flows))
 	c.staging.Go(func() error {

@@ -7,6 +7,7 @@ import (
 	"time"
 	"unique"
 
+	"github.com/leasemap/leasemap/internal/base/packed"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -284,12 +285,4 @@ func compareFlows(a, b wire.Flow) int {
 }
 
 // compareBools puts false first.
-func compareBools(a, b bool) int {
-	switch {
-	case a == b:
-		return 0
-	case b:
-		return -1
-	}
-	return 1
-}
+func compareBools(a, b bool) int { return cmp.Compare(packed.Bit(a), packed.Bit(b)) }

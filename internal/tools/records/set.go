@@ -103,7 +103,6 @@ func (m *Missed) add(other Missed) {
 
 // A Batch is a run of a file's flows. The same flows are always cut the same way.
 type Batch struct {
-	Flows int
 	Scope wire.Scope
 	extent
 	earliest, latest int64
