@@ -79,8 +79,6 @@ their windows.`,
 	flags.DurationVar(&o.Sweep, "sweep", probe.DefaultSweep, "how often a busy connection is reported again")
 	flags.IntVar(&o.Buffer, "buffer", probe.DefaultBuffer, "`BYTES` of packet headers that the kernel may queue")
 	flags.Int64Var(&o.spoolBytes, "spool", 1<<30, "`BYTES` of flows that may wait in DIR")
-	flags.Bool("last", false, "")
-	_ = flags.MarkDeprecated("last", "the probe always ends its source on exit")
 	return cmd
 }
 
