@@ -14,6 +14,7 @@ containers, with leases up to 90 s late.
 | | [The baseline, and the gain over it](baseline.md) |
 | | [The ratio to ClickHouse, measured](against-clickhouse.md) |
 | | [Settings are replicated state](settings.md) |
+| | [What could be deleted for 0.5.0, and what could not](code-size.md) |
 | | [Where a flow's cost is left](cost-of-a-flow.md) |
 | | [A flow's cost over a whole cycle](whole-cycle.md) |
 | | [Making a flow cheaper](cheaper-flows.md) |
