@@ -93,7 +93,7 @@ func (e *Engine) changesAnswer(base, r *graph, passed map[hop.ServiceID]passed, 
 		d := &a.Doubtful
 		dropLatest(func(change *api.Change) { change.Latest = nil }, a.New, a.Vanished, a.Changed, d.New, d.Vanished, d.Changed)
 	}
-	a.Warnings = withBaseWarnings(a.Warnings, &earlier, base.totals.Flows)
+	a.Warnings = withBaseWarnings(r.appendNewUncounted(a.Warnings, base), &earlier, base.totals.Flows)
 	return a
 }
 

@@ -209,3 +209,21 @@ func (r *reading) unmatchedCallers() map[hop.ServiceID][]hop.ServiceID {
 	}
 	return callers
 }
+
+// appendNewUncounted warns of a new call that a comparison can't list, since it has no flows in either range.
+// Among all of a fleet's calls some always have their flow just outside the range, so those get no warning.
+func (g *graph) appendNewUncounted(w warnings, base *graph) []api.Warning {
+	if g.question.AllCallers() && g.question.AllCallees() {
+		return w
+	}
+	for callee, callers := range g.detours.unmatched {
+		for _, caller := range callers {
+			counted := func(l shard.Link) bool { return l.Caller == caller }
+			if _, seen := slices.BinarySearch(base.detours.unmatched[callee], caller); !seen && !slices.ContainsFunc(g.into(callee), counted) && !slices.ContainsFunc(base.into(callee), counted) {
+				w.add(api.WarnUncountedCalls, "Some new calls are not listed, since no flow shows them. The lists of callers and callees have them as possible.")
+				return w
+			}
+		}
+	}
+	return w
+}

@@ -84,6 +84,12 @@ func TestUncountedCallsArePossibleAndNoAllClear(t *testing.T) {
 			t.Errorf("%d callers are surely gone, and these perhaps: %+v", a.TotalVanished, gone)
 		}
 	}
+	for callee, want := range map[string]bool{"api": true, "cache": false} {
+		a := ok[api.ChangesAnswer](c, "/v1/changes?callee="+callee+"&from="+stamp(start.Add(20*time.Second))+"&to="+stamp(start.Add(40*time.Second)), nil)
+		if slices.ContainsFunc(a.Warnings, func(w api.Warning) bool { return w.Code == api.WarnUncountedCalls }) != want {
+			t.Errorf("the changes to %s warn %v", callee, a.Warnings)
+		}
+	}
 	for refusal, f := range map[string]api.Flow{"can't count requests": {Kind: "request"}, "not flow or witness": {Kind: "witnes"}, "only a witness": {Translated: true}} {
 		f.Time, f.Src, f.Dst = time.Now(), address("api"), address("db")
 		if status, body := c.call("/v1/flows", api.FlowRequest{Source: "bad", Run: "r", Seq: 1, Flows: []api.Flow{f}}); status != http.StatusBadRequest || !strings.Contains(string(body), refusal) {
