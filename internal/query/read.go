@@ -53,7 +53,7 @@ type reading struct {
 	asOf       hop.Time
 	totals     history.Totals
 	overBudget bool
-	// summed has the sums of a graph, whose parts are gone. It is shared, and lacks the pairs with no recent failures.
+	// summed has the sums of a graph, whose parts are gone. It is shared, and has only the pairs that may be ongoing.
 	summed map[subject]shard.Counts
 	// hints are empty until readHints.
 	hints character.Verdicts

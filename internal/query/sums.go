@@ -18,8 +18,8 @@ func (r *reading) sums(everyPair bool) map[subject]shard.Counts {
 	return sumsOf(*space, r.relays(), nil, everyPair)
 }
 
-// sumsOf returns the pooled counts of each callee's peers, and the counts of every subject or of those with
-// recent failures. The lists are sorted. A link counts unless edges has its pair.
+// sumsOf returns the pooled counts of each callee's peers, and the counts of every subject or of those that
+// may be ongoing. The lists are sorted. A link counts unless edges has its pair.
 func sumsOf(edges, relays []shard.Edge, links []shard.Link, everyPair bool) map[subject]shard.Counts {
 	s := summer{sums: map[subject]shard.Counts{}, pools: map[subject]*pooled{}, everyPair: everyPair}
 	s.addRows(edges)
@@ -78,7 +78,7 @@ func (s *summer) addRows(rows []shard.Edge) {
 // add takes the sum of one subject. Direct means that some of it passed no middlebox.
 func (s *summer) add(sum *shard.Edge, direct bool) {
 	of := subjectOf(sum)
-	if s.everyPair || sum.Recent.Failed > 0 {
+	if s.everyPair || isOngoing(sum.Recent) {
 		s.sums[of] = sum.Counts
 	}
 	if !direct && sum.Failed == 0 { // That a middlebox took a call says nothing of the service behind it.
