@@ -43,6 +43,20 @@ Four rare callers that each fail once are an outage. Summing all callers' flows 
 
 Reading each doubtful pair's series would be exact, but was not built: a popular service always has such pairs.
 
+## The cost
+
+`BenchmarkAnswers` gives CPU milliseconds an answer, with 2% failed flows. These are the median and the worst of three alternating runs on a busy machine. The newer build also has the targets of rejected calls and the witnesses, whose shares were not timed apart.
+
+| Answer | 0.4.1 | With this rule |
+|---|---|---|
+| `callers` of 200 drawn services | 3.1, 3.3 | 4.3, 4.5 |
+| `callers` of the busiest service | 7.9, 14.1 | 17.4, 22.4 |
+| `callees` | 4.2, 4.7 | 5.8, 9.2 |
+| `blast`, with no cache | 573, 588 | 859, 973 |
+| `changes` of the whole graph, with no cache | 833, 882 | 1,376, 1,460 |
+
+That loss is open. A verdict may need the callee's other callers, or the 15 minutes before, and each is a further reading that no two questions share.
+
 ## The start of a spell
 
 A spell used to end at a background only after a whole minute of it within the range, so an outage that began 50 s into a range was dated at the range's start. The start is now the window from which the failures are furthest above 2%. Alone, that dates an outage by its worst stretch, so an earlier stretch joins it at three deviations. Of 413 generated rows over a 2% background, 279 were exact and 11 over 10 s early. None was late without saying "or earlier", which a row now does whenever the window before had no flows.

@@ -33,7 +33,8 @@ func TestWebMapShowsPodsRealCalls(t *testing.T) {
 	page := browsertest.Open(browser, t, "http://"+in.Addresses[0]+"/?service=default/*")
 	page.WantAll("#group .box", "default/"+pod, "default/wallet", "default/checkout")
 	page.Click("#group .layer:last-child a")
-	page.WantRows("unconfirmed-failing-callers", "default/wallet")
+	// The one failure moves from the first table to the second as its window settles.
+	page.WantAll(":is(#unconfirmed-failing-callers, #inconclusive-callers) td.subject > .name", "default/wallet")
 	for _, screen := range browsertest.Screens {
 		page.Resize(screen)
 		page.WantOnFirstScreen("#callers td .name")

@@ -15,6 +15,7 @@ func TestThePageDoesNotMislead(t *testing.T) {
 		{"an outage that has ended is not failing now", endedOutage},
 		{"why explains a relay, and a possible path beside an edge", whyBesideEdges},
 		{"a ghost does not draw the real path's trend", ghostHasNoTrend},
+		{"a link's bad depth is ignored, and the logo drops a pinned time", badDepthAndLogo},
 		{"a paused page keeps its rows when a table is opened", pauseOutlastsAFold},
 	})
 }
@@ -38,6 +39,13 @@ func endedOutage(s scene) {
 	page.WantText("#failing-callers h3", "Failing at ")
 	page.WantText("#failing-callers h3", s.ago(30*time.Minute))
 	page.WantText("#failing-callers thead", "30 s before")
+}
+
+func badDepthAndLogo(s scene) {
+	page := s.open("?service=db&view=blast&depth=99" + s.past())
+	page.WantText("main", "depth=99 is not a number from 1 to 8")
+	page.WantText("#blast-ranked", "cart")
+	page.WantTrue(`!document.querySelector(".brand").search.includes("to=")`)
 }
 
 func whyBesideEdges(s scene) {

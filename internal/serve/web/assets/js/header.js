@@ -24,7 +24,7 @@ let toastTimer = 0;
  */
 export function header(has, status, answers, cutOff) {
   return h("header.bar", {},
-    h("a.brand", { href: link({}) }, h("img", { src: "assets/icon.svg", alt: "" }), "leasemap"),
+    h("a.brand", { href: link({ to: null }) }, h("img", { src: "assets/icon.svg", alt: "" }), "leasemap"),
     has.search && searchBox(),
     has.ranged && h("div.controls.when", {}, timeControls(answers, cutOff)),
     h("div.controls", {},

@@ -43,6 +43,7 @@ const keys = [...placeKeys, .../** @type {const} */ (["at", "depth", "distance",
 const defaultSeconds = 300;
 const maxSeconds = 366 * 86400;
 
+export const depths = [1, 2, 3, 4, 5, 6, 7, 8];
 export const windowSeconds = 10;
 export const rangeLengths = [60, defaultSeconds, 900, 3600, 6 * 3600, 86400, 7 * 86400, 30 * 86400];
 
@@ -63,6 +64,7 @@ const reader = (read, form) => (/** @type {URLSearchParams} */ params, /** @type
 };
 const timeOf = reader((text) => parseTime(withPlus(text)), "a time such as 2027-01-05T03:00:00Z");
 const lengthOf = reader(parseLength, "a length such as 90s, 5m, 24h or 7d");
+const depthOf = reader((text) => depths.indexOf(Number(text)) + 1, `a number from 1 to ${depths.length}`);
 
 /** Reads the range as the API does. @param {URLSearchParams} params */
 function parseRange(params) {
@@ -85,6 +87,7 @@ function parse() {
   for (const key of keys) parsed[key] = params.get(key) || undefined;
   parsed.at &&= withPlus(parsed.at);
   parsed.base = lengthOf(params, "base")?.toString();
+  [parsed.depth, parsed.distance] = ["depth", "distance"].map((name) => depthOf(params, name)?.toString());
   return parsed;
 }
 

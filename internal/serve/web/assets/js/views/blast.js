@@ -5,14 +5,13 @@ import { doubtfulFailures, failedShare, failingTables, troubleNote } from "../fa
 import { averageRate, count, percent, several } from "../format.js";
 import { badge, chain, hideButton, nothing, picker, serviceLink, waiting, whyLink, wordFor } from "../parts.js";
 import { picture } from "../picture.js";
-import { adjust, range, route } from "../route.js";
+import { adjust, depths, range, route } from "../route.js";
 import { ask, slow } from "../store.js";
 import { filterBox, filterText, ghostTable, isOpen, rowLimit, table } from "../table.js";
 
 /** @import {Arrow, Box} from "../picture.js" */
 /** @import {Column} from "../table.js" */
 
-const depths = [1, 2, 3, 4, 5, 6, 7, 8];
 /** So many paths and hubs fit a picture that can be read at a glance. */
 const drawn = { paths: 7, deeper: 3, hubs: 2 };
 

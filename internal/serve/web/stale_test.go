@@ -1,0 +1,50 @@
+package web_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+func TestFailuresBeyondTheLimitAndWithTwoNodesDown(t *testing.T) {
+	t.Parallel()
+	playAll(t, (*fleet).writeCrowdedOutage, []story{
+		{"an outage of many leaves room for the other failures", otherFailuresHaveRows},
+		{"stale data is not failing now, and nobody vanishes from it", staleIsNotNow},
+	})
+}
+
+// writeCrowdedOutage has more callers fail at the end than the map asks for.
+func (f *fleet) writeCrowdedOutage() {
+	events := []api.Event{f.deploy("db", api.RoleService), f.deploy("recovered", api.RoleService), f.deploy("newcomer", api.RoleService)}
+	flows := failed(f.calls(20, f.settled.Add(-time.Minute), "recovered", "db", 80))
+	for i := range 200 {
+		events = append(events, f.deploy(fmt.Sprint("job-", i), api.RoleService))
+		flows = append(flows, failed(f.calls(5, f.settled.Add(-time.Second), fmt.Sprint("job-", i), "db", 80))...)
+	}
+	f.sendLeases(events...)
+	f.sendFlows(flows)
+}
+
+func otherFailuresHaveRows(s scene) {
+	s.sendFlows(failed(s.calls(5, s.settled.Add(time.Second), "newcomer", "db", 80)))
+	page := s.open("?service=db")
+	page.WantText("#failing-callers .tally", "200")
+	page.WantRows("failed-callers", "recovered")
+	page.WantRows("unconfirmed-failing-callers", "newcomer")
+}
+
+func staleIsNotNow(s scene) {
+	calls, changes := s.open("?service=db"), s.open("?service=db&view=changes&since=30s")
+	s.sendFlows(failed(s.calls(50, time.Now(), "job-0", "db", 80)))
+	calls.WantText("#failing-callers h3", "Failing now")
+	check(s.T, s.cluster.Kill(1))
+	check(s.T, s.cluster.Kill(2))
+	calls.WantText("#failing-callers h3", "Failing at ")
+	changes.Patience += 30 * time.Second
+	changes.WantText(".mode:is(.stale, .partial)", "")
+	changes.WantAll("#failing-callers") // The range has moved past the last flows.
+	changes.WantText("main", "No changes in callers found")
+}
