@@ -39,6 +39,7 @@ That sender was written for the comparison. It is not the old agent, and does no
 | The same, with restarts, retirements and restores | 0 | 0 | 57,217 |
 
 The time for which an operator has retired a live source is compared only with the recomputation, since retiring says that its tenants are gone.
+Two planted faults showed at once: taking a delayed revision failed the first fleet, and never hiding a claim failed 34 of 43 seeds of the table's own test.
 
 | One run on a busy machine | 10,000 acquires | 10,000 claims | 350,000 acquires | 350,000 claims |
 |---|---|---|---|---|
@@ -55,6 +56,7 @@ An address with claims has no checkpoints, because a revision reaches back to th
 - Epochs seemed to order everything. But an opening that the cluster has never seen looks new, so a job's delayed run undid its next one (epochs-1). It is judged by its progress.
 - `last` counted only the starts of claims as progress, so retiring a job erased a claim that had ended (epochs-2).
 - The remainder of a claim that was left out outlived that claim's next revision (epochs-3).
+- Memory alone seemed enough to judge lateness. A repeat of an archived claim, or of a row that 0.4.1 had imported, then left a false notice (epochs-4, terms-2).
 
 ## Three guesses that went with it
 
