@@ -41,10 +41,13 @@ type listener struct {
 	port    uint16
 }
 
-// backends are all that a listener was seen to lead to, and the window in which its routes begin. Those
+// keptWindows is how long a backend stays in a route while calls are seen to go only to others.
+const keptWindows = 6
+
+// backends are all that a listener was seen to lead to, by window, and the window in which its routes begin. Those
 // stand until a later capture shows others, since an outage's own capture shows none.
 type backends struct {
-	names map[string]bool
+	names map[int64][]string
 	first int64
 }
 
@@ -55,10 +58,12 @@ type routeTable map[listener]*backends
 func (r routeTable) add(from *sightedTerm, port uint16, backend string, window int64) {
 	l := listener{from.name(), port}
 	if r[l] == nil {
-		r[l] = &backends{map[string]bool{}, window}
+		r[l] = &backends{map[int64][]string{}, window}
 	}
 	b := r[l]
-	b.names[backend], b.first = true, min(b.first, window, from.first/reportEvery)
+	if b.first = min(b.first, window, from.first/reportEvery); !slices.Contains(b.names[window], backend) {
+		b.names[window] = append(b.names[window], backend)
+	}
 }
 
 // addAPIServer ties a port of a control-plane node to the API server, and returns the name under which calls to it
@@ -147,9 +152,28 @@ func (r routeTable) events() (events []api.Event) {
 	for _, l := range slices.SortedFunc(maps.Keys(r), func(a, b listener) int {
 		return cmp.Or(strings.Compare(a.service, b.service), cmp.Compare(a.port, b.port))
 	}) {
-		route := api.Event{Kind: api.Route, Time: time.Unix(0, r[l].first*reportEvery), Service: l.service, Port: l.port}
-		for _, route.Backend = range slices.Sorted(maps.Keys(r[l].names)) {
-			events = append(events, route)
+		events = r[l].appendRoutes(events, l)
+	}
+	return events
+}
+
+func (b *backends) appendRoutes(events []api.Event, l listener) []api.Event {
+	var standing []string
+	for _, window := range slices.Sorted(maps.Keys(b.names)) {
+		var recent []string
+		for w := window - keptWindows; w <= window; w++ {
+			recent = append(recent, b.names[w]...)
+		}
+		slices.Sort(recent)
+		if recent = slices.Compact(recent); slices.Equal(recent, standing) {
+			continue
+		}
+		if standing == nil {
+			window = b.first
+		}
+		standing = recent
+		for _, backend := range recent {
+			events = append(events, api.Event{Kind: api.Route, Time: time.Unix(0, window*reportEvery), Service: l.service, Port: l.port, Backend: backend})
 		}
 	}
 	return events

@@ -89,13 +89,17 @@ func (c *collector) take(p parsed) error {
 	return c.set.addLeases(&p)
 }
 
-func (c *collector) addReports() {
+func (c *collector) addReports() error {
 	for scope, reports := range c.reports {
+		if err := c.set.compareReports(c.file, scope, reports); err != nil {
+			return err
+		}
 		records, repeats := foldReports(reports)
 		c.addFlows(scope, records)
 		c.file.RepeatedRows += repeats
 	}
 	c.reports = nil
+	return nil
 }
 
 // addRequest leaves out a body that repeats an earlier one.

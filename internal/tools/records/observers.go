@@ -3,6 +3,7 @@ package records
 import (
 	"cmp"
 	"fmt"
+	"hash/maphash"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ var errTooManyReports = fmt.Errorf("over %d rows name their observer, and must b
 type report struct {
 	wire.Flow
 	observer uint64
+	// place is its row among the reports, once they are all read.
+	place int
 }
 
 func (r report) connection() wire.Flow {
@@ -29,27 +32,71 @@ func (r report) connection() wire.Flow {
 }
 
 // foldReports makes one flow of each run of a connection's reports that are by different observers, and
-// within observerSkew. The flow has the first one's time, and failed if any did. Later reports stay
-// as witnesses, since they may be of another call, or another tenant's.
+// within observerSkew. The flow is the first in the file, and failed if any did. The others stay
+// as witnesses, since they may be of another call, or another tenant's. The file's order is kept,
+// so that a log which has grown begins with the same records.
 func foldReports(reports []report) (records []wire.Flow, repeats int) {
+	for i := range reports {
+		reports[i].place = i
+	}
 	slices.SortFunc(reports, func(a, b report) int {
 		if order := compareFlows(a.connection(), b.connection()); order != 0 {
 			return order
 		}
-		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.observer, b.observer), compareBools(a.Failed, b.Failed))
+		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.place, b.place))
 	})
+	byPlace, kept := func(a, b report) int { return cmp.Compare(a.place, b.place) }, reports[:0]
 	for len(reports) > 0 {
-		flow, n := reports[0].Flow, 1
-		for ; n < len(reports) && reports[n].repeats(reports[:n]); n++ {
-			repeat := reports[n].Flow
-			if flow.Failed, repeat.Witness = flow.Failed || repeat.Failed, true; repeat.Time != flow.Time {
-				records = append(records, repeat)
+		n := 1
+		for n < len(reports) && reports[n].repeats(reports[:n]) {
+			n++
+		}
+		first := slices.MinFunc(reports[:n], byPlace)
+		for _, r := range reports[:n] {
+			if first.Failed, r.Witness = first.Failed || r.Failed, true; r.Time != first.Time {
+				kept = append(kept, r)
 			}
 		}
-		records, reports, repeats = append(records, flow), reports[n:], repeats+n-1
+		kept, reports, repeats = append(kept, first), reports[n:], repeats+n-1
 	}
-	slices.SortFunc(records, compareFlows)
-	return records, repeats
+	slices.SortFunc(kept, byPlace)
+	return mapped(kept, func(r report) wire.Flow { return r.Flow }), repeats
+}
+
+// maxCompared connections and minutes take about 200 MB. Later ones are only looked up.
+const maxCompared = 1 << 22
+
+// reporters holds the file and the observer of connections, by a hash of each and its minute.
+type reporters map[uint64]reporter
+
+type reporter struct {
+	file     *File
+	observer uint64
+}
+
+var reporterSeed = maphash.MakeSeed()
+
+// add refuses a connection that another observer reports in another file. Leaving it out would make
+// the file's ID depend on its company.
+func (all reporters) add(file *File, scope wire.Scope, reports []report) error {
+	type sighting struct {
+		wire.Scope
+		wire.Flow
+		minute int64
+	}
+	for _, r := range reports {
+		var key uint64
+		for _, off := range [...]int64{-1, 1, 0} {
+			key = maphash.Comparable(reporterSeed, sighting{scope, r.connection(), r.Time/observerSkew + off})
+			if other, seen := all[key]; seen && other.file != file && other.observer != r.observer {
+				return fmt.Errorf("another observer reports the call from %v to %v in %s; join the files into one, in which it counts once", r.API().Src, r.API().Dst, other.file.Name)
+			}
+		}
+		if len(all) < maxCompared {
+			all[key] = reporter{file, r.observer}
+		}
+	}
+	return nil
 }
 
 // maxObservers is far more than one call passes.

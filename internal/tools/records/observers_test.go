@@ -15,7 +15,7 @@ func TestAConnectionThatSeveralObserversReportCountsOnce(t *testing.T) {
 		want string
 	}{
 		"three routers":             {row(1, "leaf", 41000, "accept") + row(1, "spine", 41000, "accept") + row(1, "edge", 41000, "accept"), "1"},
-		"clocks that differ":        {row(61, "leaf", 41000, "accept") + row(58, "spine", 41000, "accept"), "58 61?"},
+		"clocks that differ":        {row(61, "leaf", 41000, "accept") + row(58, "spine", 41000, "accept"), "58? 61"},
 		"a long connection":         {row(1, "leaf", 41000, "accept") + row(31, "leaf", 41000, "accept") + row(1, "spine", 41000, "accept") + row(31, "spine", 41000, "accept"), "1 31"},
 		"the port again, elsewhere": {row(1, "leaf", 41000, "accept") + row(300, "spine", 41000, "accept"), "1 300"},
 		"two connections":           {row(1, "leaf", 41000, "accept") + row(1, "spine", 41001, "accept"), "1 1"},
@@ -33,6 +33,17 @@ func TestAConnectionThatSeveralObserversReportCountsOnce(t *testing.T) {
 			if strings.Join(got, " ") != tc.want {
 				t.Errorf("%s by %s: got %s, want %s", name, column, got, tc.want)
 			}
+		}
+	}
+}
+
+func TestObserversOfOneCallInTwoFilesAreRefused(t *testing.T) {
+	file := func(observer string, second int) string {
+		return fmt.Sprintf("time,exporter,src,dst\n%d,%s,10.0.1.5:41000,10.0.2.7:80\n", 1799377200+second, observer)
+	}
+	for second, refused := range map[string]bool{file("b", 2): true, file("a", 2): false, file("b", 300): false} {
+		if got, _ := readingTogether(t, file("a", 1), second); strings.Contains(got, "join the files") != refused {
+			t.Errorf("%s gives %s", second, got)
 		}
 	}
 }

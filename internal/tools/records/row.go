@@ -141,7 +141,7 @@ func (p *parser) addFlow(to *scopedFlows, r *row, o origin) error {
 		if p.reports == nil {
 			p.reports = map[wire.Scope][]report{}
 		}
-		p.reports[scope] = append(p.reports[scope], report{wire.FlowFrom(f), xxhash.Sum64String(string(r.take(fieldObserver)))})
+		p.reports[scope] = append(p.reports[scope], report{Flow: wire.FlowFrom(f), observer: xxhash.Sum64String(string(r.take(fieldObserver)))})
 	} else {
 		to.add(scope, wire.FlowFrom(f))
 	}

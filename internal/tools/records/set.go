@@ -46,8 +46,9 @@ type Set struct {
 	earliest     int64
 	tenures      tenures
 	ties         map[tie]bool
-	callers      map[wire.Addr]bool  // Those in captures.
-	nodes        map[string]bool     // Those that report in captures, or are said to be down.
+	callers      map[wire.Addr]bool // Those in captures.
+	nodes        map[string]bool    // Those that report in captures, or are said to be down.
+	reporters    reporters
 	hubbleEvents int                 // The events of Hubble's leases, and of their routes.
 	earlyEnds    map[term]time.Time  // Of the terms that have several.
 	leased       map[wire.Scope]bool // The scopes that events have.
@@ -122,7 +123,7 @@ func Load(ctx context.Context, paths []string, stdin io.Reader, opts Options) (*
 	// Where an open file can be removed, nothing is left behind by a kill.
 	_ = os.Remove(stage.Name())
 	s := &Set{Files: make([]*File, len(paths)), stage: stage, earliest: math.MaxInt64, leased: map[wire.Scope]bool{}, nodes: map[string]bool{},
-		ties: map[tie]bool{}, callers: map[wire.Addr]bool{}}
+		reporters: reporters{}, ties: map[tie]bool{}, callers: map[wire.Addr]bool{}}
 	failures, captures := make([]error, len(paths)), make([]shelved, len(paths))
 	var group errgroup.Group
 	group.SetLimit(parallelFiles)
@@ -185,7 +186,9 @@ func (s *Set) load(ctx context.Context, path string, input io.Reader, opts *Opti
 	if err := read(ctx, &meteredReader{ctx, input, opts.OnRead}, opts, c.take); err != nil {
 		return nil, c.end(err)
 	}
-	c.addReports()
+	if err := c.addReports(); err != nil {
+		return nil, c.end(err)
+	}
 	return c, nil
 }
 
@@ -296,6 +299,15 @@ func (s *Set) addCalls(ties map[tie]bool, flows []wire.Flow) {
 			s.callers[f.Src] = true
 		}
 	}
+}
+
+func (s *Set) compareReports(file *File, scope wire.Scope, reports []report) error {
+	if len(s.Files) == 1 {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.reporters.add(file, scope, reports)
 }
 
 func (s *Set) nodeNames() []string {
