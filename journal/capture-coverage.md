@@ -27,7 +27,7 @@ Dropping every connection with a pod's identity and no pod's name would also dro
 
 ## Services and the API server
 
-Giving a Service's address its one known backend's name needs no routes. But a capture may show only one of its ports, and the others' failures would be blamed on that backend. A route for each port that is seen does not do that. Removing the routes at the capture's end hid an outage in the next, rotated capture, so they stand.
+Giving a Service's address its one known backend's name needs no routes. But a capture may show only one of its ports, and the others' failures would be blamed on that backend. A route for each port that is seen does not do that. Removing the routes at the capture's end hid an outage in the next, rotated capture, so they stand. Keeping every backend confirmed a false caller after a blue-green switch. Keeping only the last window's would hide a rarely chosen one, so a backend is kept for a minute.
 
 Cilium labels a whole control-plane node as the API server. As a plain node it would have no `kube-apiserver` at all. As a gateway with one route it has the right callers. But its own calls are then relays, and a webhook that the API server called had "No callers". So only a node that makes no call is a gateway. Any other is a plain node, and `kube-apiserver` points to it.
 
