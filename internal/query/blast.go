@@ -164,7 +164,7 @@ func (p *plan) rejectedCalls(found []failure) (calls []call) {
 			if e.Confirmed {
 				c.doubt, c.trouble = confirmed, troubled[pair]
 			}
-			if f.uncertain || p.question.AllCallees() && p.roleOf(way.target) == hop.Gateway { // As in appendCallers.
+			if f.uncertain || f.unknown || p.question.AllCallees() && p.roleOf(way.target) == hop.Gateway { // As in appendCallers.
 				c.doubt, c.flows, c.failed = possible, 0, 0
 			}
 			if !counted && p.asksAbout(way) {

@@ -346,3 +346,24 @@ func TestRareCallersAtAServiceAndAtItsFrontAreOneOutage(t *testing.T) {
 	}
 	want(t, []int{edgesOf(t, n, Filter{Callee: "pay"}).TotalOngoing, edgesOf(t, n, Filter{Caller: "a"}).TotalOngoing}, "[6 1]")
 }
+
+func TestAFrontsRouteWithNoPortHasEachOfAGatewaysAsACandidate(t *testing.T) {
+	n := newGated()
+	n.Lease(api.Event{Kind: api.Route, Time: ago(7200).UTC(), Service: "vip2", Port: 80, Backend: "gw"})
+	n.Add(0, ago(200), 10, "web", "gw", "shop/orders")
+	on(80, n.Add(0, ago(10), 10, "web", "vip2")).Fail(10)
+	wantRows(t, n, "[web>vip2 10/10 true []]", everyView...)
+	want(t, edgesOf(t, n, everyView[0]).Failing[0].Uncertain, "true")
+}
+
+func TestAProxysLastRelayConfirmsNoCallerAndClearsNoBackend(t *testing.T) {
+	n := newFronted()
+	giveRole(n, "lb", api.RoleProxy)
+	relayed(n, 250, 10, "lb", "shop/orders")
+	relayed(n, 240, 1, "lb", "shop/search")
+	refused := n.Add(0, ago(200), 10, "web", "lb")
+	refused.Unresolved = true
+	refused.Fail(10)
+	want(t, showPaths(blastOf(t, n, Filter{Callee: "shop/search"}).Doubtful), "[web>shop/search:possible]")
+	want(t, slices.Contains(codes(edgesOf(t, n, everyView[0]).Warnings), api.WarnTargetUnknown), "true")
+}

@@ -65,6 +65,8 @@ type reading struct {
 	beyondFronts uncountedCalls
 	// uncertain means that it lists failures which may have been meant for other services.
 	uncertain bool
+	// formerBackend means that a proxy of its callees refused calls after it had last relayed to other services.
+	formerBackend bool
 }
 
 func (r Range) resolve(now time.Time, fallback time.Duration) (from, to hop.Time, refusal *api.Error) {

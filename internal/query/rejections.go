@@ -29,6 +29,8 @@ type rejection struct {
 	together sum
 	// uncertain is as in api.Failing. Undecided means that it is failing only if the calls were meant for one candidate and not another.
 	uncertain, undecided bool
+	// unknown means that the caller has no confirmed way to a target, and only a proxy's relays show that it was meant for one.
+	unknown bool
 	// onward has the courses of each edge behind it, by the edge's Series.
 	onward map[shard.Way][]course
 	// own means that it is of a gateway's own calls.
@@ -59,7 +61,13 @@ func (e *Engine) findRejections(r *reading, edges, relays []shard.Edge, stopped 
 			}
 			a.findCandidates(failed, func() {
 				a.judge(func(row *attempt) bool {
-					return failed(&row.Edge) && (row.Relay && relayers[row.Pair.Caller()] || slices.ContainsFunc(row.candidates.joined().courses, r.asksAbout))
+					if !failed(&row.Edge) {
+						return false
+					}
+					bears := row.Relay && relayers[row.Pair.Caller()] || slices.ContainsFunc(row.candidates.joined().courses, r.asksAbout)
+					r.formerBackend = r.formerBackend || !bears && isFailing(row.Count) && r.stopsAtProxy(row.Edge) &&
+						slices.ContainsFunc(stopped, func(s *stops) bool { return s.at == row.Pair.Callee() })
+					return bears
 				}, func(found []failure) { a.followUnmatched(func() { done(found) }) })
 			})
 		})
@@ -322,6 +330,7 @@ func (x attemptIndex) sum(f *failure, all candidates) (beside []failure) {
 	var listed candidates
 	f.front, f.among = true, routed.joined()
 	f.uncertain = f.among.uncertain || len(routed) > 1
+	f.unknown = slices.ContainsFunc(f.ways, x.r.stopsAtProxy) && !x.isKnownAt(&f.Edge, f.among)
 	least := x.along(&f.Edge, f.among).Recent.Flows
 	for _, c := range all {
 		sum := x.along(&f.Edge, c)
@@ -365,6 +374,12 @@ func (x attemptIndex) sum(f *failure, all candidates) (beside []failure) {
 		}
 	}
 	return beside
+}
+
+// stopsAtProxy reports whether a row's Target ends at a proxy that had no single backend in its window.
+func (p *plan) stopsAtProxy(row shard.Edge) bool {
+	_, end := row.Target.Unpack(row.Pair.Callee())
+	return !row.Target.Final() && end.Party.Middlebox() && p.table.HasBeenProxy(end.Party.Service())
 }
 
 // hasTwinPorts reports whether a failure's front led to several ports of one of its targets as it last failed.

@@ -233,7 +233,7 @@ func (t *targetFinder) beyond(at collapse.Door, s *stretch, passed []collapse.Do
 			return found.doubted(len(doors) > 1 && len(found.joined().ways()) > 1)
 		}
 	}
-	if middleboxes.Role(service) != hop.Plain {
+	if middleboxes.Role(service) != hop.Plain && (at.Party.Role() != hop.Gateway || at.Port != 0) {
 		return arrivedAt(service)
 	}
 	routed := false

@@ -272,7 +272,12 @@ func (r chainRange) recomputed(path string, rows []api.Failing, caller, callee s
 		if !picks(v, caller, callee) {
 			continue
 		}
-		i := slices.IndexFunc(rows, func(f api.Failing) bool { return f.Caller == v.Caller && describeCounts(f) == describeCounts(rowOf(v)) })
+		i := slices.IndexFunc(rows, func(f api.Failing) bool {
+			if more, lately := f.Flows-v.Row.All.Flows, f.RecentFlows-v.Row.Recent.Flows; 0 <= lately && lately <= more && more <= v.MoreServed {
+				f.Flows, f.RecentFlows = v.Row.All.Flows, v.Row.Recent.Flows
+			}
+			return f.Caller == v.Caller && describeCounts(f) == describeCounts(rowOf(v))
+		})
 		if i < 0 {
 			r.t.Errorf("%s lacks %s", path, describeCounts(rowOf(v)))
 			continue

@@ -60,8 +60,8 @@ func (f *Forwarding) target(at Door) Target {
 	for {
 		next, routed, sole := f.onward(at)
 		if !sole {
-			if at.Party.Middlebox() {
-				at.Port = 0 // It has no route, and a scan must not give each port a Target.
+			if at.Party.Middlebox() && (at.Port != 0 || len(passed) == 0 || passed[len(passed)-1].Party.Middlebox()) {
+				at = at.unrouted()
 			}
 			return newTarget(passed, at, at.Port != 0 && !routed)
 		}
@@ -71,6 +71,10 @@ func (f *Forwarding) target(at Door) Target {
 		}
 	}
 }
+
+// unrouted returns the door of a middlebox from which no route leads on, but only its own hops if it is a
+// proxy. It is the same for every port of a scan. A gateway's door with no port is one whose front's route names none.
+func (d Door) unrouted() Door { return Door{Party: hop.NewParty(d.Party.Service(), hop.Proxy)} }
 
 // onward returns a way on from a door if there is any, and whether it is the only one of the whole window.
 func (f *Forwarding) onward(at Door) (next Door, routed, sole bool) {
@@ -106,6 +110,9 @@ func Destinations(hops []hop.Key) (doors []Door) {
 		var d destination
 		for s := hops[0].Callee().Service(); len(hops) > 0 && hops[0].Callee().Service() == s; hops = hops[1:] {
 			d.add(hops[0])
+		}
+		if d.Party.Middlebox() && d.Port == 0 {
+			d.Door = d.unrouted()
 		}
 		doors = append(doors, d.Door)
 	}

@@ -46,6 +46,8 @@ type Verdict struct {
 	// Row counts the failures at Callee, and the flows that were served. Sum, which is judged, also
 	// has the failures elsewhere of the caller's flows for the same targets.
 	Row, Sum Shares
+	// MoreServed is how many other flows may count as served. A proxy took them to several ports of one front.
+	MoreServed int64
 }
 
 // A meaning is the parties that a call was meant to pass, and then its target.
@@ -69,6 +71,9 @@ type flowSet struct {
 	arrived bool
 	// twins means that, in the window of its last failure, two of its front's ports led to one of its targets.
 	twins bool
+	// portless counts the flows that reached a front by no known port.
+	portless     int64
+	endsPortless bool
 }
 
 // Verdicts returns the failing rows of the windows [from, to). It follows only fronts that have that
@@ -82,6 +87,7 @@ func (m *Map) Verdicts(from, to time.Time) (verdicts []Verdict) {
 		v := s.Verdict
 		v.Sum = v.Row
 		for _, other := range byCaller[s.Caller] {
+			v.MoreServed += other.portless
 			switch {
 			case other == s || other.Relay != s.Relay:
 			case s.arrived && other.arrived && other.Callee == s.Callee:
@@ -123,6 +129,9 @@ func (m *Map) flowSets(from, to time.Time) (list []*flowSet) {
 			s := c.flowSet(h, lastSent)
 			key := fmt.Sprintf("%q %q %v %q", s.Caller, s.Callee, []bool{s.Relay, s.Uncertain}, s.ways)
 			sum, share := cmp.Or(sets[key], s), Share{Flows: flows}
+			if s.endsPortless {
+				sum.portless += flows
+			}
 			if sets[key] = sum; h.failed {
 				sum.twins = c.hasTwins(s)
 				share.Failed, sum.Passes = flows, sortedSet(append(sum.Passes, s.Passes...))
@@ -171,6 +180,7 @@ func (c collapser) flowSet(h wireHop, lastSent map[string][]stop) *flowSet {
 	for _, onward := range meanings {
 		whole := slices.Concat(before, onward)
 		s.ways, s.Targets = append(s.ways, whole.way()), append(s.Targets, whole[len(whole)-1].service)
+		s.endsPortless = s.endsPortless || isPortless(whole, lastSent)
 		s.arrived = len(onward) == 1 || end.role == api.RoleGateway // A gateway's failures are its own.
 		for i := 0; h.failed && i < len(whole); i++ {
 			s.Passes = append(s.Passes, whole[i].service)
@@ -178,6 +188,17 @@ func (c collapser) flowSet(h wireHop, lastSent map[string][]stop) *flowSet {
 	}
 	s.ways, s.Targets = sortedSet(s.ways), sortedSet(s.Targets)
 	return s
+}
+
+// isPortless reports whether a meaning ends at a front that the proxy before it called on several ports.
+func isPortless(m meaning, lastSent map[string][]stop) bool {
+	ports := map[uint16]bool{}
+	for _, sent := range lastSent[m[max(0, len(m)-2)].service] {
+		if sent.party == (party{m[len(m)-1].service, api.RoleFront}) {
+			ports[sent.port] = true
+		}
+	}
+	return len(ports) > 1
 }
 
 // meanings returns those of a call to a stop. A loop has none. It sets uncertain if a proxy went several ways, or a route changed.
