@@ -55,6 +55,18 @@ A second test plays the same history without the role, and wants every clear fai
 
 The test found two mistakes in this design. A pattern's answer did not read the fronts among its own services unless they had failures, so its sums were smaller than the whole graph's. And a quiet caller lost its trouble in a blast radius.
 
+## What testers found
+
+| Wrong guess | What showed | Now |
+|---|---|---|
+| A window in which a route changes can have none, as for edges | A cutover that was rolled back after 13 s left both backends clean | The routes of any part of it are uncertain candidates |
+| Calls that reach a backend are for the port that rejects | 30 good calls a second hid a dead second port | The row is inconclusive |
+| A caller has few rows for one target | A node port on 3,000 machines took 13 s a question | Each sum is made once: 0.1 s |
+| A proxy's last relay shows whom its callers wanted | One DNS query moved an outage from its backend | It confirms no caller, and earlier backends get a warning. Listing the row for them all would page a backend that the proxy has left |
+| An edge is behind any relay that shares a target with it | The fault test saw too many callers behind a relay into a proxy | Its ways must be the row's. A unit test shows that cause; the fault run itself was not replayed |
+
+A proxy that has been idle for over an hour still has no backend. Searching further back has no bound, and is not built (proxies-1).
+
 ## Cost
 
 The first answer, in ms, for 2,000 services with a front and a machine each, of which 100 are down. Each is one run on a busy machine.
