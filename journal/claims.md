@@ -39,6 +39,7 @@ That sender was written for the comparison. It is not the old agent, and does no
 | The same, with restarts, retirements and restores | 0 | 0 | 57,217 |
 
 The time for which an operator has retired a live source is compared only with the recomputation, since retiring says that its tenants are gone.
+
 Two planted faults showed at once: taking a delayed revision failed the first fleet, and never hiding a claim failed 34 of 43 seeds of the table's own test.
 
 | One run on a busy machine | 10,000 acquires | 10,000 claims | 350,000 acquires | 350,000 claims |
@@ -46,6 +47,8 @@ Two planted faults showed at once: taking a delayed revision failed the first fl
 | A first listing | 0.11 s | 0.14 s | 2.0 s | 4.2 s |
 | Its longest request | 65 ms | 92 ms | 113 ms | 472 ms |
 | Memory for each | 134 bytes | 177 bytes | 130 bytes | 181 bytes |
+
+A retirement is one entry. For 300,000 claims it took 2.2 s, against 1.3 s for as many acquires, and over 4 s on a crowded cluster after four listings (epochs-5).
 
 An address with claims has no checkpoints, because a revision reaches back to the fixed time. A read costs all its records in memory.
 
