@@ -174,3 +174,7 @@ type TooLate struct {
 	Index         int       `json:"index"`
 	EffectiveFrom time.Time `json:"effective_from"`
 }
+
+// SharedPort is the port of a route which says only that a service's calls are counted under a name that has
+// other calls too, as a machine has. No rejected call is followed by it.
+const SharedPort = 65535

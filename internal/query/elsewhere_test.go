@@ -40,3 +40,14 @@ func TestAServiceWhoseCallsAreCountedElsewhereGetsNoAllClear(t *testing.T) {
 		}
 	}
 }
+
+func TestASharedAddressIsNoTargetOfRejectedCalls(t *testing.T) {
+	n := querytest.New(3, "web", "shop/agent", "node:a")
+	n.Lease(api.Event{Kind: api.Route, Time: ago(900).UTC(), Service: "shop/agent", Port: api.SharedPort, Backend: "node:a"})
+	n.Add(0, ago(10), 1000, "web", "node:a")
+	n.Add(0, ago(10), 30, "web", "shop/agent").Failed = 30
+	own := edgesOf(t, n, Filter{Callee: "shop/agent"}).Failing
+	if node := edgesOf(t, n, Filter{Callee: "node:a"}).Failing; len(node) > 0 || len(own) != 1 || own[0].RecentFlows != 30 {
+		t.Errorf("the node has the failures %+v, and the service %+v", node, own)
+	}
+}

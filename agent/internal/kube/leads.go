@@ -29,12 +29,8 @@ func (l leads) add(from ledger.Listener, backends ...string) {
 	}
 }
 
-// sharedPort is the port of a route which says only that a service's calls are counted under a name that
-// has other calls too, as a node has. Nobody calls that port, so no rejected call is judged among those others.
-const sharedPort = 65535
-
 func (l leads) addShared(service, countedUnder string) {
-	l.add(ledger.Listener{Service: service, Port: sharedPort}, countedUnder)
+	l.add(ledger.Listener{Service: service, Port: api.SharedPort}, countedUnder)
 }
 
 func (l leads) routes() map[ledger.Listener]ledger.Backend {

@@ -52,19 +52,16 @@ func TestHostNetworkServiceLeadsToItsNodes(t *testing.T) {
 		onHost(listening(podOf("exporter", one, runs(0)), corev1.ContainerPort{ContainerPort: 9100})),
 		onHost(listening(routing("443=web", podOf("ingress", one, runs(0))), corev1.ContainerPort{ContainerPort: 443})),
 		onHost(podOf("portless", one, runs(0))))
-	p.wantBackends("ns/agent", sharedPort, "node:agent-0", 15)
-	p.wantBackends("ns/exporter", sharedPort, "node:exporter", 15)
-	p.wantBackends("ns/ingress", sharedPort, "node:ingress", 15)
-	p.wantBackends("ns/portless", sharedPort, "node:portless", 15)
+	p.wantBackends("ns/agent", api.SharedPort, "node:agent-0", 15)
+	p.wantBackends("ns/exporter", api.SharedPort, "node:exporter", 15)
+	p.wantBackends("ns/ingress", api.SharedPort, "node:ingress", 15)
+	p.wantBackends("ns/portless", api.SharedPort, "node:portless", 15)
 	p.wantBackends("ns/agent", 80, "", 15)
-	if role := p.Owner(two, at(15)).Role; role != api.RoleFront {
-		t.Errorf("the Service has the role %q, so its rejections would be judged among all calls to the node", role)
-	}
 	for i := range maxNamedNodes {
 		p.put(onHost(podOf(fmt.Sprint("agent-", i+1), one, runs(0))))
 	}
 	p.see(20)
-	p.wantBackends("ns/agent", sharedPort, "node:*", 25)
+	p.wantBackends("ns/agent", api.SharedPort, "node:*", 25)
 }
 
 func TestServiceLeadsToWhoeverHoldsItsEndpoints(t *testing.T) {
@@ -76,8 +73,8 @@ func TestServiceLeadsToWhoeverHoldsItsEndpoints(t *testing.T) {
 	p.see(10, node, podOf("api", two, runs(0)))
 	p.wantBackends("ns/control.svc", 80, "control.svc@172.20.0.9 ns/api", 15)
 	p.wantBackends("ns/control.svc", 9187, "", 15)
-	p.wantBackends("ns/control.svc", sharedPort, "node:cp", 15)
-	p.wantBackends("ns/west.svc", sharedPort, "*", 15)
+	p.wantBackends("ns/control.svc", api.SharedPort, "node:cp", 15)
+	p.wantBackends("ns/west.svc", api.SharedPort, "*", 15)
 	p.want(one, "node:cp", 15)
 	p.want("172.20.0.9", "control.svc@172.20.0.9", 15)
 }

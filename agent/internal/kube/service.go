@@ -152,9 +152,7 @@ func (s *service) holder(pods []*pod) *ledger.Holder {
 	if len(pods) == 0 {
 		h.Unsure = true // When a service's pods have all died, its callers matter most.
 	} else if !slices.ContainsFunc(pods, func(p *pod) bool { return p.Owner != pods[0].Owner }) {
-		if h.Owner = pods[0].Owner; slices.ContainsFunc(pods, func(p *pod) bool { return p.hostNetwork }) {
-			h.Role = api.RoleFront // Its service has a route, so its calls must keep their ports.
-		}
+		h.Owner = pods[0].Owner
 		dateByPods(h, pods)
 	}
 	return h

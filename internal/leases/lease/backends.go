@@ -23,13 +23,14 @@ func (t *Table) RoutesIn(s hop.ServiceID, number uint16, w hop.Window) (routes [
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	change := hop.Forever
+	_, middlebox := t.middleboxes[s]
 	for _, owner := range t.routeOwners(s) {
 		numbers := []uint16{number}
 		if number == 0 {
 			numbers = t.routes.byService[owner]
 		}
 		for _, number := range numbers {
-			if h := t.routes.ports[newPort(owner, number)]; h != nil {
+			if h := t.routes.ports[newPort(owner, number)]; h != nil && (number != api.SharedPort || middlebox) {
 				standing, next := h.standingIn(w)
 				routes, change = append(routes, standing...), min(change, next)
 			}

@@ -251,7 +251,7 @@ func (c collapser) nextStops(at stop, lastSent map[string][]stop, uncertain *boo
 
 // frontListeners returns those whose routes are a stop's: its own, and those of the patterns that match it.
 func (c collapser) frontListeners(at stop) []listener {
-	if at.port == 0 || c.role(at.service) != api.RoleService {
+	if at.port == 0 || at.port == api.SharedPort || c.role(at.service) != api.RoleService {
 		return nil
 	}
 	listeners := []listener{{at.service, at.port}}
