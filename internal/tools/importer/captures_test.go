@@ -131,7 +131,7 @@ func TestARotatedCaptureNeedsOnlyTheOneBeforeIt(t *testing.T) {
 		next := strings.Replace(capture(300*n-1, 300*n, at+time.Microsecond), "SYN", "ACK", 1) + capture(300*n, 300*n+100, at) + capture(300*n+100, 300*n+300, at+10*time.Second)
 		wantRefused(t, cluster, next)
 		for range 2 {
-			if got := mustImportWith(t, cluster, Options{SkipCovered: true}, all[n-1], next); got.Lost > 0 {
+			if got := mustImportWith(t, cluster, Options{SkipCovered: true}, all[n-1], next); got.Marked {
 				t.Errorf("got %+v", got)
 			}
 		}
@@ -193,4 +193,13 @@ func TestACaptureThatNeedsAnImportedOneIsNotDropped(t *testing.T) {
 	mustImport(t, cluster, a)
 	mustImport(t, cluster, a, b)
 	wantAllEnded(t, cluster, 6)
+}
+
+func TestSkippingTheRestOfAWindowMarksIt(t *testing.T) {
+	a, b, c := rotation()
+	cluster := ingesttest.Start(t)
+	mustImport(t, cluster, a, b)
+	if got := mustImportWith(t, cluster, Options{SkipCovered: true}, c); !got.Marked {
+		t.Errorf("got %+v", got)
+	}
 }

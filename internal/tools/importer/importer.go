@@ -63,8 +63,9 @@ type Result struct {
 	EffectiveFrom   time.Time
 	// Past counts the lease events from before all history that were left out.
 	Past int
-	// Skipped counts the flows that SkipCovered left out. At least Lost of them are in no import.
-	Skipped, Lost int
+	// Skipped counts the flows that SkipCovered left out. Marked says that some may be in no import.
+	Skipped int
+	Marked  bool
 	// Replaced names the files whose unfinished import had other lease events.
 	Replaced []string
 	// Awaiting is the source that holds the last window, after More.

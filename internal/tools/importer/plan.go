@@ -47,7 +47,7 @@ type planner struct {
 
 // plan fills in pieces, or refuses the files.
 func (im *importer) plan(ctx context.Context) error {
-	im.pieces, im.gaps, im.tooOld, im.result.Skipped, im.result.Lost = nil, gapsOf(im.set.Files), 0, 0, 0
+	im.pieces, im.gaps, im.tooOld, im.result.Skipped, im.result.Marked = nil, gapsOf(im.set.Files), 0, 0, false
 	p := im.newPlanner()
 	var unknown []*piece
 	for _, f := range im.set.Files {
@@ -236,20 +236,25 @@ func (p *planner) place(ctx context.Context, c *piece) (err error) {
 	return err
 }
 
-// skip leaves out covered flows. If they are more than the imports that cover them have, the rest are lost, and their windows say so.
+// skip leaves out covered flows, and marks their windows if some may be in no import. That is so if they are
+// more than the imports that cover them have, or if a capture's lie beyond those imports' own times.
 func (p *planner) skip(c *piece, covered span, others []*api.Import) {
 	p.result.Skipped += c.Flows
-	lost := c.Flows
+	lost, times, known := c.Flows, timesOf(&c.Import), span{covered.last, covered.first}
 	for _, other := range others {
-		if timesOf(other).meets(covered) {
-			lost -= other.Flows
+		if o := timesOf(other); o.meets(covered) {
+			lost, known = lost-other.Flows, span{min(known.first, o.first), max(known.last, o.last)}
 		}
 	}
-	if lost > 0 {
-		times := timesOf(&c.Import)
-		p.result.Lost += lost
-		p.gaps = append(p.gaps, newGap(c.Name, records.Gap{First: times.first, Last: times.last, Missed: records.Missed{Lost: uint64(lost)}}))
+	mark := func(when bool, s span, lost int) {
+		if when {
+			p.result.Marked = true
+			p.gaps = append(p.gaps, newGap(c.Name, records.Gap{First: s.first, Last: s.last, Missed: records.Missed{Lost: uint64(lost)}}))
+		}
 	}
+	mark(lost > 0, times, lost)
+	mark(times.first < known.first, windowOf(times.first), 1)
+	mark(times.last > known.last, windowOf(times.last), 1)
 }
 
 func timesOf(i *api.Import) span { return span{i.First.UnixNano(), i.Last.UnixNano()} }

@@ -229,7 +229,7 @@ func TestTwoLogsThatShareAStreamOfCallsBothCountIfCalledDistinct(t *testing.T) {
 func TestSkippingSaysWhatItLeavesOut(t *testing.T) {
 	cluster := ingesttest.Start(t)
 	mustImport(t, cluster, file(log(55, 100, withPort)))
-	if got := mustImportWith(t, cluster, Options{SkipCovered: true}, file(log(0, 150, withPort))); got.Skipped != 50 || got.Lost != 5 {
+	if got := mustImportWith(t, cluster, Options{SkipCovered: true}, file(log(0, 150, withPort))); got.Skipped != 50 || !got.Marked {
 		t.Errorf("got %+v", got)
 	}
 	wantAllEnded(t, cluster, 145)

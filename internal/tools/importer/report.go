@@ -27,7 +27,7 @@ func (r Result) Print(w io.Writer) {
 	line(true, "Imported %d flows and %d lease events.", saved+duplicate, r.Events)
 	line(duplicate > 0, "%d of the flows were there already, and count once.", duplicate)
 	line(r.Skipped > 0, "SKIPPED: %d more flows were left out, since earlier imports of the feed cover their times.", r.Skipped)
-	line(r.Lost > 0, "Those imports have %d flows fewer, so the windows are marked flows_lost.", r.Lost)
+	line(r.Marked, "Some of them may be in no import, so their windows are marked flows_lost.")
 	line(late > 0, "LATE: %d more flows went to the late ledger, since the windows before %s had closed.\n"+
 		"Answers list them under \"late\", in no total. To count them, import into a cluster that has not passed their time.",
 		late, r.ClosedBefore.UTC().Format(time.RFC3339))
