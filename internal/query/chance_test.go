@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 )
 
@@ -343,4 +344,18 @@ func TestFailuresThatGoOnAreNeverCalledOver(t *testing.T) {
 	steady(n, "cart", 1500, 0, 3, 1)
 	a := edgesOf(t, n, Filter{Range: Range{Since: time.Hour}})
 	want(t, []any{a.TotalOngoing, a.Failing[0].Caller, a.TotalInconclusive}, "[1 web 2]")
+}
+
+func TestSinceIsFoundToTheWindowHalfAnHourBack(t *testing.T) {
+	n := newShop()
+	steady(n, "cart", 3600, 1810, 100, 2)
+	steady(n, "cart", 1810, 0, 100, 100)
+	want(t, edgesOf(t, n, Filter{Callee: "checkout", Range: Range{Since: time.Hour}}).Failing[0].Since.Sub(querytest.Now), "-30m10s")
+}
+
+func TestTheLastFiveMinutesAreTheLiveRangesOfTheAPIAndTheMap(t *testing.T) {
+	for _, since := range []int{300, 290} {
+		p, _ := engineOf(newShop()).plan(shard.Edges, Filter{Range: Range{From: ago(since).UTC(), To: ago(-1).UTC()}})
+		want(t, p.lately()-p.question.From, "0")
+	}
 }

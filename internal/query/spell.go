@@ -209,7 +209,7 @@ func (e *Engine) searchBack(p plan, searches []*spellSearch, span hop.Window, do
 			return
 		}
 		searches = slices.DeleteFunc(searches, func(s *spellSearch) bool { return s.before > from && s.take(series, p.question.From) })
-		e.searchBack(p, searches, span*searchGrowth, done)
+		e.searchBack(p, searches, history.Floor(span, history.Minute)*searchGrowth, done)
 	})
 }
 
@@ -230,7 +230,7 @@ func (s *spellSearch) take(series *reading, start hop.Window) bool {
 		}
 	}
 	for i, c := range slices.Backward(counts) {
-		if from, to := q.Point(i); from < s.before {
+		if from, to := q.Point(i); from < s.before && to > s.since-firstSearch { // How far others read changes nothing.
 			s.points = append(s.points, point{from, min(to, s.before), c})
 		}
 	}

@@ -132,6 +132,9 @@ func (p plan) back(w, windows hop.Window) hop.Window {
 func (p *plan) lately() hop.Window {
 	q := &p.question
 	end := min(q.To, p.now.Window(), q.Recent+recentWindows)
+	if end == p.now.Window() && q.To == end+1 && q.To-q.From == latelyWindows {
+		end++ // The web map counts the window under way as one of its five minutes.
+	}
 	return min(q.Recent, max(p.back(end, latelyWindows), shard.RetentionOf(p.view).Fine))
 }
 
