@@ -359,3 +359,23 @@ func TestTheLastFiveMinutesAreTheLiveRangesOfTheAPIAndTheMap(t *testing.T) {
 		want(t, p.lately()-p.question.From, "0")
 	}
 }
+
+func TestOlderPointsNeverMoveASureStart(t *testing.T) {
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var shares [10]float64
+		for i := range shares {
+			shares[i] = []float64{0.02, 0.02, 0.15, 0.6}[random.IntN(4)]
+		}
+		var points []point
+		for w, c := range slices.Backward(generate(random, 50, 6, func(w int) float64 { return shares[w/5] })) {
+			points = append(points, point{hop.Window(w), hop.Window(w + 1), c})
+		}
+		due, _ := spellStart(points)
+		for n := range points {
+			if first, sure := spellStart(points[:n]); sure && first != due {
+				t.Fatalf("seed %d: %d points give the start %d, and all give %d", seed, n, first, due)
+			}
+		}
+	}
+}

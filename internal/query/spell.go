@@ -24,32 +24,48 @@ type point struct {
 	hop.Count
 }
 
-// spellStart returns the first point of the latest spell in points, which are newest first and have
-// a failure. If that is not sure, they end before anything that would end the spell.
+// spellStart returns the first point of the latest spell in points, which are newest first. If that is
+// sure, no older point can move it.
 func spellStart(points []point) (first int, sure bool) {
-	first, sure = afterCleanMinute(points)
-	// Some pairs always have a few failures, and so never a minute without.
-	if rise := riseIn(points[:first+1]); rise >= 0 && rise+1 < first {
-		if ends, whole := isBackground(points[rise+1:], points[rise].from); ends {
-			return rise, whole
-		}
+	points, sure = upToCalm(points)
+	first = oldestFailure(points)
+	if rise := riseIn(points); rise >= 0 && rise+1 < first && !isFailing(sumPoints(points[rise+1:])) {
+		return rise, sure
 	}
 	return first, sure
 }
 
-// afterCleanMinute returns the oldest point with a failure since the last minute that had flows and no
-// failures, and whether there was such a minute. A longer time with no flows counts as part of it.
-func afterCleanMinute(points []point) (first int, found bool) {
-	first, good := -1, false
+// upToCalm cuts points after the minute that ends their latest spell, if they have one. It has flows and no
+// failures. Some pairs always have a few, so after conclusive failures it need only not be failing.
+func upToCalm(points []point) (spell []point, found bool) {
+	var later, minute hop.Count // Of points[:from], and of the rest so far.
+	from, strong := 0, false
 	for i, p := range points {
-		switch good = good || p.Flows > 0; {
-		case p.Failed > 0:
-			first, good = i, false
-		case first >= 0 && good && points[first].from-p.from >= history.Minute:
-			return first, true
+		minute = minute.Plus(p.Count)
+		// A longer time with no flows counts as part of the minute.
+		for ; from < i && points[from].from-p.from >= history.Minute && (points[from].Failed > 0 || points[from].Flows < minute.Flows); from++ {
+			later, minute = later.Plus(points[from].Count), minute.Minus(points[from].Count)
+			strong = strong || failsBeyond(later, maxUsualShare, conclusive)
+		}
+		if later.Failed > 0 && minute.Flows > 0 && (minute.Failed == 0 || strong && !isFailing(minute)) {
+			return points[:i+1], true
 		}
 	}
-	return first, false
+	return points, false
+}
+
+func oldestFailure(points []point) (i int) {
+	for i = len(points) - 1; i >= 0 && points[i].Failed == 0; {
+		i--
+	}
+	return i
+}
+
+func sumPoints(points []point) (sum hop.Count) {
+	for _, p := range points {
+		sum = sum.Plus(p.Count)
+	}
+	return sum
 }
 
 // riseIn returns the point at which the failures most likely rose above a background, or -1 if that is
@@ -63,29 +79,11 @@ func riseIn(points []point) (rise int) {
 			if sum = sum.Plus(points[i].Count); points[i].Failed > 0 && failsBeyond(sum, maxUsualShare, least) {
 				rise, least = i, deviations(sum.Failed, sum.Flows, maxUsualShare)
 			}
-			if rise >= 0 && points[rise].from-points[i].from >= history.Minute {
-				if ends, _ := isBackground(points[rise+1:i+1], points[rise].from); ends {
-					break
-				}
-			}
 		}
 		if rise == after {
 			return rise
 		}
 	}
-}
-
-// isBackground reports whether the points before a start are not failing, over a minute or
-// more. Unless whole, they end too soon to show a minute.
-func isBackground(earlier []point, start hop.Window) (is, whole bool) {
-	var before hop.Count
-	for _, p := range earlier {
-		before = before.Plus(p.Count)
-		if is = before.Flows > 0 && !isFailing(before); is && start-p.from >= history.Minute {
-			return true, true
-		}
-	}
-	return is, false
 }
 
 // spellInWindows finds the latest spell in a range whose windows a hop.WindowSet can hold. It knows no
@@ -97,8 +95,8 @@ func spellInWindows(t *hop.Total, from hop.Window) (start, last hop.Window) {
 		w := from + hop.Window(at)
 		points = append(points, point{w, w + 1, hop.Count{Flows: int64(flows >> at & 1), Failed: int64(failed >> at & 1)}})
 	}
-	if first, _ := afterCleanMinute(points); first >= 0 {
-		start = points[first].from
+	if spell, _ := upToCalm(points); len(spell) > 0 {
+		start = spell[oldestFailure(spell)].from
 	}
 	return start, from + hop.Window(bits.Len32(failed)-1)
 }
