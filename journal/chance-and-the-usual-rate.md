@@ -59,7 +59,9 @@ That loss is open. A verdict may need the callee's other callers, or the 15 minu
 
 ## The start of a spell
 
-A spell used to end at a background only after a whole minute of it within the range, so an outage that began 50 s into a range was dated at the range's start. The start is now the window from which the failures are furthest above 2%. Alone, that dates an outage by its worst stretch, so an earlier stretch joins it at three deviations. Of 413 generated rows over a 2% background, 279 were exact and 11 over 10 s early. None was late without saying "or earlier", which a row now does whenever the window before had no flows.
+A spell used to end at a background only after a whole minute of it within the range, so an outage that began 50 s into a range was dated at the range's start. The start is now the window from which the failures are furthest above 2%. Alone, that dates an outage by its worst stretch, so an earlier stretch joins it at three deviations. Of 413 generated rows over a 2% background, 275 were exact and 13 over 10 s early. None was late without saying "or earlier", which a row now does whenever the window before had no flows.
+
+At first the background could be any length, and its share was summed back from the rise. That gave 279 and 11, but the start then depended on how many windows a question had read, and a mild stretch could bridge four calm minutes. The search now ends at the first calm minute.
 
 ## A limit: whom a failing middlebox hits
 
