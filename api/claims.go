@@ -151,6 +151,8 @@ func (r *LeaseRequest) checkEpoch() error {
 		return errors.New("open needs a new run, and no epoch")
 	case r.Open && r.Last && r.CompleteBefore.IsZero():
 		return errors.New("open and last in one request need complete_before, which tells it from a delayed one")
+	case r.Open && r.Clock.IsZero() && r.CompleteBefore.IsZero():
+		return errors.New("open needs clock or complete_before, which tells it from a delayed request")
 	case r.EventsOnly || r.Relist || r.ClusterID != "" || !r.Listed.IsZero() || !r.Now.IsZero():
 		return errors.New("an epoch has no use for events_only, relist, cluster_id, listed or now")
 	}

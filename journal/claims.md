@@ -56,7 +56,7 @@ An address with claims has no checkpoints, because a revision reaches back to th
 
 - An undated claim first ranked at the start of its possible period. A short tenancy just before it could then end it for good. It ranks at the start of its sure period.
 - The possible remainder of a claim that was left out first began afresh. A dead node that had long yielded so came back, and blanked its successor.
-- Epochs seemed to order everything. But an opening that the cluster has never seen looks new, so a job's delayed run undid its next one (epochs-1). It is judged by its progress.
+- Epochs seemed to order everything. But an opening that the cluster has never seen looks new, so a job's delayed run undid its next one (epochs-1). A bare one held settling for good (epochs-6). An opening must now have its progress or its clock.
 - `last` counted only the starts of claims as progress, so retiring a job erased a claim that had ended (epochs-2).
 - The remainder of a claim that was left out outlived that claim's next revision (epochs-3).
 - Memory alone seemed enough to judge lateness. A repeat of an archived claim, or of a row that 0.4.1 had imported, then left a false notice (epochs-4, terms-2).

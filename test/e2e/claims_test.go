@@ -20,7 +20,7 @@ func TestRevisedClaimsMoveFlowsAsARecomputationDoes(t *testing.T) {
 		sent = append(sent, body)
 		return ok[api.LeaseResponse](c, "/v1/leases", body)
 	}
-	epoch := send(`{"source": "pods", "open": true, "run": "1", "claims": [` + pod + `, "sure": {"from": ` + at(10) + `}}]}`).Epoch
+	epoch := send(`{"source": "pods", "open": true, "run": "1", "clock": "` + stamp(time.Now()) + `", "claims": [` + pod + `, "sure": {"from": ` + at(10) + `}}]}`).Epoch
 	send(`{"source": "file", "open": true, "run": "1", "last": true, "complete_before": ` + at(60) + `, "claims": [
 		{"address": "10.0.0.7", "workload": "db-1", "service": "db", "yields": "meanwhile", "sure": {"from": ` + at(0) + `}},
 		{"address": "10.0.1.0/24", "workload": "edge-1", "service": "edge", "role": "gateway", "sure": {"from": ` + at(0) + `}},

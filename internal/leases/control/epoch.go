@@ -19,6 +19,8 @@ type sourceEpoch struct {
 	// Number is the cluster's clock in microseconds at the opening, so that no other cluster gives the same.
 	Number uint64
 	Open   bool `cbor:",omitempty"`
+	// Clock is the sender's at the opening, but never ahead of the cluster's.
+	Clock hop.Time `cbor:",omitempty"`
 	// Revision is the greatest that has been taken.
 	Revision uint64 `cbor:",omitempty"`
 	// Runs has those that opened the last few epochs, and ends with this one's. Snapshots share it.
@@ -56,8 +58,8 @@ func (c *core) admitToEpoch(r *leaseRequest) *result {
 	}
 	switch e := &s.Epoch; {
 	case !r.inEpoch():
-	case e.isEndedBy(r) && (s.Overtaken(r.CompleteBefore) || s.Stopped() && s.Overtaken(r.Clock)):
-		return &result{Refusal: api.Errorf(api.CodeStaleEpoch, "source %q has stated progress past this opening's complete_before or clock, so it is a delayed one", r.Source)}
+	case e.isEndedBy(r) && (s.Overtaken(r.CompleteBefore) || s.Stopped() && r.Clock != 0 && r.Clock < max(s.Stated, e.Clock)):
+		return &result{Refusal: api.Errorf(api.CodeStaleEpoch, "source %q has gone past this opening's complete_before or clock, so it is a delayed one", r.Source)}
 	case e.isEndedBy(r) || e.has(r) && e.Listed != nil && r.Revision >= e.Revision:
 		r.Batch.VouchedBefore = max(s.reached(), 1)
 	case e.has(r) && !e.Open && r.Last && r.Revision == e.Revision && s.State == api.SourceEnded && !s.Unlisted:
@@ -85,6 +87,7 @@ func (c *core) followEpoch(s *leaseSource, r *leaseRequest, newest hop.Time) {
 		}
 		runs := append(slices.Clone(e.Runs[max(0, len(e.Runs)+1-keptRuns):]), r.Run)
 		*e = sourceEpoch{Number: max(e.Number+1, uint64(time.Duration(r.Arrived).Microseconds())), Open: true, Runs: runs, Listed: lease.Listing{}}
+		e.Clock = min(r.Clock, r.Arrived)
 	}
 	c.vouch(&r.Batch)
 	if e.Revision = r.Revision; e.Listed != nil {

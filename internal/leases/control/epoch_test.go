@@ -148,8 +148,9 @@ func TestRetiringAJobLeavesTheClaimsThatItHadEnded(t *testing.T) {
 	s, finished := newScenario(t), claimed(100, 0, "cart")
 	finished.Sure.Until = at(500)
 	s.change(api.Declare, "slow")
-	answer, _ := s.try(api.LeaseRequest{Source: "job", Open: true, Run: "1", Claims: []api.Claim{finished}})
+	answer, _ := s.try(api.LeaseRequest{Source: "job", Open: true, Run: "1", Clock: at(s.now), Claims: []api.Claim{finished}})
 	s.send(api.LeaseRequest{Source: "job", Epoch: answer.Epoch, Last: true})
+	s.wantCode(api.LeaseRequest{Source: "job", Open: true, Run: "0", Clock: at(s.now - 1)}, api.CodeStaleEpoch)
 	s.change(api.Retire, "job")
 	s.wantHolders(499, "cart")
 }

@@ -95,7 +95,7 @@ func (r *fleetRun) deliver(req api.LeaseRequest) (api.LeaseResponse, *api.Error)
 
 // send makes one request of a source, which may be lost, unanswered or repeated later.
 func (r *fleetRun) send(c *claimer) {
-	req := api.LeaseRequest{Source: c.name, Open: true, Run: c.run}
+	req := api.LeaseRequest{Source: c.name, Open: true, Run: c.run, Clock: at(r.now)}
 	if c.revision++; c.epoch != 0 {
 		req = api.LeaseRequest{Source: c.name, Epoch: c.epoch, Revision: c.revision, CompleteBefore: at(completeAt(r.now))}
 		req.Claims = slices.DeleteFunc(c.claims(r.fleet, r.now), func(claim api.Claim) bool { return c.acknowledged[claim] })

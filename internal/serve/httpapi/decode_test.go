@@ -73,6 +73,7 @@ func TestBadClaimNamesItsCause(t *testing.T) {
 		pod + `"yields":"always"}]`:                                                            `claims[0]: yields "always"`,
 		pod + `"port":80}]`:                                                                    "either an address or a port",
 		`"claims":[{"service":"s","port":80}]`:                                                 "need an epoch",
+		`"open":true,"run":"1"`:                                                                "needs clock or complete_before",
 		`"open":true`:                                                                          "needs a new run",
 		`"ask_vacant":["10.0.0.7"],"events":[]`:                                                "upgrade the agent",
 	} {
