@@ -11,3 +11,5 @@
 **Tried for the rest, and not kept.** The import stated its lease source complete up to its newest event, and did not end it. None of the three imports then said `TOO LATE`, but the windows were still not final when the script was stopped after 40 s. Leasing each address to the end of its last window was not tried: it is a guess, and gives a wrong owner if the address changes hands there.
 
 **Test.** `test/known/excerpts/rotated-leases.py`, which is expected to fail.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). That decision says what became of this bug, and Go tests have replaced its script.

@@ -9,3 +9,5 @@
 **Fix.** **Open,** and not tried: it costs only time.
 
 **Test.** `test/known/excerpts/many-portless.py`, which is expected to fail.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). That decision says what became of this bug, and Go tests have replaced its script.

@@ -13,3 +13,5 @@ If some of the logs are only in the cluster, the rule of [files-3](bug-files-3.m
 **Still open** with whole seconds, if all are in one command. With whole seconds, the logs of servers that share their callers have each other's rows by chance, so the same rule would refuse sound commands.
 
 **Test.** `TestAnExcerptOfTwoFilesIsRefusedBesideThem`. The rest is `test/known/excerpts/excerpt-fuzz.py`, which is expected to fail.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). That decision says what became of this bug, and Go tests have replaced its script.

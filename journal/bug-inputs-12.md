@@ -13,3 +13,5 @@ Left, with a script: a cut inside a last value that no nearby row has whole. Suc
 **Cost.** A whole file with such a last row needs a line break.
 
 **Test.** `TestARowThatWasCutShortIsRefused` and `TestALastValueThatOnlyBeginsAnEarlierOneIsRefused` in `internal/tools/records`.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). That decision says what became of this bug, and Go tests have replaced its script.

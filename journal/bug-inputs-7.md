@@ -15,3 +15,5 @@ In the other order, the import leaves out a row's end if the cluster has a later
 **Cost.** The table's events are held in memory. If the cluster has had another import of leases, each address takes one question: a table of 350,000 took 104 s and 790 MB on a busy machine, against 17 s and 400 MB before. It needs a token that may read; with another, the import says that it could not check. A range is asked about by its first address, whose own lease may hide it.
 
 **Test.** `TestALaterImportRenewsATerm`, `TestATermThatIsImportedAfterItsRenewalEndsNothing` and `TestALaterImportRenewsTheTermOfARange` in `test/e2e`.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). That decision says what became of this bug.

@@ -11,3 +11,5 @@
 Finish imports before upgrading, or retire the sources that `leasemap sources` lists.
 
 **Test.** Its script in `test/known`, which is expected to fail.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). That decision says what became of this bug, and Go tests have replaced its script.
