@@ -42,8 +42,8 @@ func (e *Engine) wholeGraph(r *reading, done func(graph)) {
 	g.edges, g.relays = r.telling(direct, indirect)
 	g.carriers = carriersOf(indirect)
 	g.quietOwn = r.quietOwnCalls(direct, g.carriers)
-	past := func(e shard.Edge) bool { return e.Recent.Failed == 0 }
-	e.findRejections(r, nil, slices.DeleteFunc(slices.Concat(g.edges, g.relays), past), nil, func(rejected []failure) {
+	served := func(e shard.Edge) bool { return e.Failed == 0 }
+	e.findRejections(r, nil, slices.DeleteFunc(slices.Concat(g.edges, g.relays), served), nil, func(rejected []failure) {
 		e.findBehindRelays(r, g.relays, g.edges, func(found []failure) {
 			found, r.summed = withBeside(r.appendFailures(found, g.edges), rejected), sumsOf(g.edges, nil, direct, false)
 			found = slices.DeleteFunc(found, func(f failure) bool { return !f.Confirmed || !isOngoing(f.recent()) })

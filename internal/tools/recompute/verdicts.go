@@ -48,6 +48,8 @@ type Verdict struct {
 	Row, Sum Shares
 	// MoreServed is how many other flows may count as served. A proxy took them to several ports of one front.
 	MoreServed int64
+	// PortUnknown means that the same is so of the failed flows. The pair's rows are then not recomputed.
+	PortUnknown bool
 }
 
 // A meaning is the parties that a call was meant to pass, and then its target.
@@ -106,8 +108,8 @@ func (m *Map) Verdicts(from, to time.Time) (verdicts []Verdict) {
 			return w.Targets == nil && w.Caller == v.Caller && w.Callee == v.Callee && w.Relay == v.Relay
 		})
 		undecided := s.twins && s.Row.listed() && !v.Sum.listed()
-		v.Uncertain = v.Uncertain || undecided
-		if !repeated && v.Row.All.Failed > 0 && (undecided || v.Sum.All.failing() || v.Sum.Recent.Alarming() && v.Row.Recent.Failed > 0) {
+		v.Uncertain, v.PortUnknown = v.Uncertain || undecided, s.portless > 0 && !s.arrived
+		if !repeated && v.Row.All.Failed > 0 && (undecided || v.PortUnknown || v.Sum.All.failing() || v.Sum.Recent.Alarming() && v.Row.Recent.Failed > 0) {
 			verdicts = append(verdicts, v)
 		}
 	}
