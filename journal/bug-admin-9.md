@@ -11,3 +11,5 @@
 **Cost.** A field in the request, the log entry and the source's state. A source that last ran as release 0.4.0 keeps such leases when retired, so run it once with this release first.
 
 **Test.** `TestRetiringReleasesPlainLeasesOnlyIfTheSourceAskedForThat` in `internal/leases/control`, and `TestOnlyAMapThatKnowsTheFieldIsAskedToReleaseOnRetiring` in `agent/internal/ledger`.
+
+**Since 0.5.0** [the agents send claims](agent-claims.md). The fix and the tests above describe the code before that.

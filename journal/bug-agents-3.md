@@ -11,3 +11,5 @@
 **Cost.** Up to 200,000 events in memory and on disk. Past that, and before a new or changed source's first answer, it does not look. A static file that changes and changes back while the source is stopped still goes unseen.
 
 **Test.** `TestSourceKeepsWatchWhileTheMapIsAway` in `agent/internal/ledger`, which the code without the fix does not pass.
+
+**Since 0.5.0** [the agents send claims](agent-claims.md). If a static file is written during a stop, that time goes to nobody.

@@ -15,3 +15,5 @@
 **Why the rest stays.** [holds-12](bug-holds-12.md) added every sign that a batch can give. Where there is none, the cluster has had exactly the requests that a first cluster would have, and that one must make windows final. A pause at every founding would cost each new cluster 5 minutes, and still fail a probe that is away for longer. A lease agent gives one more sign, by naming the old cluster. A pause on that was tried and taken back: it kept every new cluster that an agent is pointed at from its first final window for 5 minutes, which failed backup-5's script, and it does nothing where no sender names a cluster. Refusing the spooled batch is no better, since its windows never open again, and `late` at least keeps it.
 
 **Test.** `TestANewClusterPausesForTheFleetOfOneThatItReplaces` in `internal/ingest/flowlog`.
+
+**Since 0.5.0** [senders can be announced](announced-senders.md), and windows then wait for them. One that is neither heard nor announced remains a limit.

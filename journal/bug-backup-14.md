@@ -11,3 +11,5 @@
 **Cost.** At a new cluster, an original acquire from before `settled_before` is reported as too late.
 
 **Test.** `TestListingRepeatsAnAcquireThatAnotherSourceMayHaveEnded` in `agent/internal/ledger`.
+
+**Since 0.5.0** [the agents send claims](agent-claims.md). The fix and the tests above describe the code before that.

@@ -13,3 +13,5 @@
 **Test.** `TestListingEndsItsOwnRoutesWhoeverLeasesTheGateway` in `internal/leases/control`.
 
 **The original script is wrong,** as a second tester confirmed. It needs an ended source's gateway lease to hold, which backup-2 forbids, and the cluster can't tell the two apart. It gets `(unattributed)`, not the former backend. The corrected copy is sound.
+
+**Since 0.5.0** [a listing ends no route that lacks a source](claims.md#three-guesses-that-went-with-it), unless it claims the same one.

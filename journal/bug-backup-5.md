@@ -11,3 +11,5 @@
 **Cost.** A program that uses `LeaseSource` and ignores `MustList` now holds settling back at a new cluster. So does a request for another cluster that is delayed until its source has ended, until that source is retired. A JSON sender that leaves `cluster_id` out is treated as before.
 
 **Tests.** `TestProgressThatWasMeantForAnotherClusterIsNotTaken` in `test/finality`, `TestSourceListsToAClusterThatFirstGotItsProgress` in `agent/internal/ledger`, and `TestALeaseSourceNamesTheClusterThatLastAnswered` in `client`.
+
+**Since 0.5.0** [the agents send claims](agent-claims.md). The fix and the tests above describe the code before that.

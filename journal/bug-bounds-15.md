@@ -13,3 +13,5 @@ Not taken: ignoring a mark whose sources have stored nothing, since a batch may 
 **Cost.** An import with leases checks its flows twice.
 
 **Test.** `TestALogMayGrowIfItsImportStoppedAmongTheLeases`, `TestAFileThatComesWhileAnImportSendsItsLeasesIsNoticed`.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). The fix and the tests above describe the code before that.

@@ -13,3 +13,5 @@ Left: an import that is finished so counts shared connections as 0.4.0 did. If t
 **Cost.** None beyond bounds-1.
 
 **Test.** `TestCapturesThatWereBegunOneByOneAreFinishedSo`.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). The fix and the tests above describe the code before that.

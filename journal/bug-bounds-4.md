@@ -17,3 +17,5 @@ Captures that were imported one at a time counted a connection twice in the wind
 **Cost.** Such captures are staged a third time. On a live cluster nearly every rotated capture must come with those before it.
 
 **Test.** `TestARotatedCaptureThatGoesOnWithAConnectionIsRefusedAlone`, `TestCapturesThatShareNoConnectionCountOnceInAnyCompany`, `TestRotatedCapturesThatShareAConnectionCountOnce`, `TestARotatedCaptureIsRefusedIfAnImportedOneWouldChange`.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). A file that shares time with an earlier import of its feed and network is known again or refused, with no sample, sketch or mark. That replaces the fix above, and what it left.

@@ -13,3 +13,5 @@ Left: a repeated last second whose sampled flow is of such a sender.
 **Cost.** One more pass over a file that has a sample. Two true rows with equal time and ports, on either side of a cut, are refused.
 
 **Test.** `TestAFileThatRepeatsAnothersFlowsIsRefused`, "from the last second on" and "up to the first second".
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). A file that shares time with an earlier import of its feed and network is known again or refused, with no sample, sketch or mark. That replaces the fix above, and what it left.

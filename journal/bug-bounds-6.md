@@ -15,3 +15,5 @@ Heads, tails and partial overlaps with whole seconds look like another machine's
 **Cost.** Two logs of distinct calls that begin or end with equal rows, to a fraction of a second, are refused. So is a later log of other calls with the same rows. Both need `--distinct`.
 
 **Test.** `TestOverlappingStretchesWithNoPortsAreRefused`, `TestNoExcerptOfAnImportedFileCountsAgain`, and `TestAFileThatRepeatsAnothersFlowsIsRefused`, "its tail, with no ports" and "its head, with no ports".
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). The fix and the tests above describe the code before that.

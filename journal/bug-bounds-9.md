@@ -11,3 +11,5 @@
 **Cost.** One more pass over both files, only when they look alike. Two differently filtered copies of one such log pass as distinct.
 
 **Test.** `TestTwoLogsThatShareAStreamOfCallsBothCount`, `TestARepeatThatIsCertainIsRefusedThoughCalledDistinct`.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). The fix and the tests above describe the code before that.

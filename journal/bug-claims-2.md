@@ -11,3 +11,5 @@
 **Cost.** If the static source is restarted during the pod's stay, there are two claims, as with any renewal.
 
 **Test.** `TestLineThatHasTakenItsAddressBackGivesWay` in `agent/internal/ledger`.
+
+**Since 0.5.0** [the agents send claims](agent-claims.md). The fix and the tests above describe the code before that.

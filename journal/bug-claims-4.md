@@ -11,3 +11,5 @@
 **Cost.** The address does not go back to that node when its successor leaves, but only when it reports again.
 
 **Test.** `TestDeadHolderNeverEndsItsSuccessorsLease` in `agent/internal/ledger`.
+
+**Since 0.5.0** [the agents send claims](agent-claims.md). The fix and the tests above describe the code before that.

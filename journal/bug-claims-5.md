@@ -11,3 +11,5 @@
 **Cost.** `ask_ranges` in the request. The copy takes up to 5 s. If the two lines differ in their service or first address, the running source has the range back only from the settled time, and the time before goes to a wider range.
 
 **Test.** `TestLineSecondsAnotherSourceThatSaysTheSame` and `TestRangeIsTakenBack` in `agent/internal/ledger`, `TestVacancyBeginsAfterAReleaseOfTheAskersOwnWorkload` in `internal/leases/lease`, and `TestLeaseThatTwoAgentsHaveSentEndsWhenBothAreRetired` in `internal/leases/control`.
+
+**Since 0.5.0** [the agents send claims](agent-claims.md). The fix and the tests above describe the code before that.

@@ -11,3 +11,5 @@
 **Cost.** A lease request has one more optional field. The import no longer lists the sources, so it needs no admin token for that.
 
 **Test.** `TestEventsThatAreSentOnASourcesBehalfLeaveItsProgressAlone` in `internal/leases/control`, and `TestEachImportHasALeaseRunOfItsOwnAndSpeaksForNoOtherSource` in `internal/tools/importer`.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). The fix and the tests above describe the code before that.

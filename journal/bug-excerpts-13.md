@@ -15,3 +15,5 @@ An import relies on an earlier mark of its file only if the file's own sources e
 **Cost.** One more request for each import, and a second check if another import has begun meanwhile. An import that is killed between its mark and its withdrawal leaves a hold, to be retired.
 
 **Test.** `TestOfALogAndItsGrownCopyThatComeTogetherOneCounts`, `TestOtherLogsThatComeTogetherAllCount`.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). The fix and the tests above describe the code before that.

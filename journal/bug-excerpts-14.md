@@ -9,3 +9,5 @@
 **Fix.** It is shared time if that file has only one window.
 
 **Test.** `TestAFileOfOneInstantFromAnEarlierReleaseMayNotGrow`.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). The fix and the tests above describe the code before that.

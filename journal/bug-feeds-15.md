@@ -7,3 +7,5 @@
 **Cost.** None.
 
 **Test.** Its script in `test/known`, which is expected to fail.
+
+**Since 0.5.0** a closing probe gives up the kept batches that no spool has. With a spool, [`Close`](../docs/sending.md#flows) returns `ErrKept`, and the hold lasts for up to `silence`.

@@ -11,3 +11,5 @@
 **Cost.** Where two clusters overlap and have no networks, a pod that starts in the other's unsure time gets that time.
 
 **Test.** `TestPodOnADeadMachineEndsNoLeaseOfItsSuccessor` in `agent/internal/ledger`.
+
+**Since 0.5.0** [the agents send claims](agent-claims.md). The fix and the tests above describe the code before that.

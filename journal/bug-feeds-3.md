@@ -9,3 +9,5 @@
 **Fix.** A mark ends at its file's last flow.
 
 **Test.** `TestEverySourceHoldsTheWatermarksUntilAllIsIn`.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). The fix and the tests above describe the code before that.

@@ -11,3 +11,5 @@
 **Cost.** A line that is out of date names its address between other tenants. If windows settle within 5 s of the vacancy, that time stays a range's.
 
 **Test.** `TestLineHasItsAddressBackFromWhenItWasLeft` and `TestHeardAddressIsTakenBackOnceAnotherSourceHasLeftIt` in `agent/internal/ledger`. The second had asserted that a line does not come back.
+
+**Since 0.5.0** [the agents send claims](agent-claims.md). The fix and the tests above describe the code before that.

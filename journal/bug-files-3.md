@@ -21,3 +21,5 @@ Left: repeated lines with no source ports in one command, since distinct calls g
 **Cost.** Two more passes over the staged flows, one more source for each file, and one more request. An import needs every flow log to answer before it starts. A mark's name has about 280 characters. A file of other calls between the same addresses is refused while it shares open windows with an imported one, and so is a rotated log whose lines are out of order at the cut. It needs `--distinct`, or that file in the same command. Files of one command and one time take another pass and a sort.
 
 **Test.** `TestOneRepeatedLineAmongNewOnesIsRefused`, `TestOtherCallsBetweenTheSameAddressesCountInOneCommand`, `TestTheLogsOfServersWithTheSameCallersAllCount`, `TestAnExcerptOfSeveralImportedFilesIsRefused`, `TestAnExcerptIsRefusedBesideItsImportedFile`, `TestNoExcerptOfAnImportedFileCountsAgain`, `TestOtherCallsOfAnImportedFilesTimeCount`, `TestAFileThatRepeatsAnothersFlowsIsRefused`, `TestALogThatGrewSinceAnInterruptedImportIsRefused`, `TestFlowsThatWereRefusedAsTooOldMayComeAgain`. `TestEverySourceHoldsTheWatermarksUntilAllIsIn` asks of a mark only that it precede the flows.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). A file that shares time with an earlier import of its feed and network is known again or refused, with no sample, sketch or mark. That replaces the fix above, and what it left.

@@ -11,3 +11,5 @@
 **Cost.** lists-9 is open again for every pod that makes no calls.
 
 **Test.** `TestWhoReportsACall` in `agent/internal/probe`.
+
+**Since 0.5.0** [no probe hides a call](probe-witnesses.md). That decision also deals with lists-9.

@@ -11,3 +11,5 @@
 **Cost.** If one of two routers in a row has a paused probe, calls can count twice with no notice, as before that fix.
 
 **Test.** `TestCallsThatASecondProbeReportsAreNoticed` in `agent/internal/probe`.
+
+**Since 0.5.0** [no probe hides a call](probe-witnesses.md). Routers choose by one rule on the addresses, and state no callers, which replaces this fix and what it left.

@@ -13,3 +13,5 @@
 **Not fixed.** A probe that is stopped during the wait: see [taps-7](bug-taps-7.md).
 
 **Test.** `TestCallThatWasMissedBeforeAWaitMarksOnlyItsOwnTime` in `agent/internal/probe`.
+
+**Since 0.5.0** [no probe hides a call](probe-witnesses.md). The fix and the tests above describe the code before that.

@@ -11,3 +11,5 @@
 **Cost.** A guest that its bridge has known for under a second when the call begins can still be missed.
 
 **Test.** `TestCallThatHangsOnABridgedGuestCountsThoughThatIsRemoved` in `agent/internal/probe`.
+
+**Since 0.5.0** [no probe hides a call](probe-witnesses.md). A call that may be a stray is now witnessed, so its source is a possible caller.

@@ -11,3 +11,5 @@
 **Cost.** Those calls are still missing.
 
 **Test.** `TestLastCallsOfAGuestThatMovesAwayAreNoticed` in `agent/internal/probe`.
+
+**Since 0.5.0** [no probe hides a call](probe-witnesses.md). A call that may be a stray is now witnessed, so its source is a possible caller.

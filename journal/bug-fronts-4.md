@@ -11,3 +11,5 @@
 **Cost.** Over 64 fronts that failed both before and after their routes changed, each in another window, still make the answer `partial`.
 
 **Test.** `TestManyNewFrontsWithRejectionsLeaveAnAnswerWhole` in `internal/query`.
+
+**Since 0.5.0** [rejected calls have targets](targets-of-rejected-calls.md). The fix and the tests above describe the code before that.

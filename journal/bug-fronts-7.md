@@ -11,3 +11,5 @@
 **Cost.** Where raw flows are gone or can't all be read, the other ports' callers are still hit, with `samples_missing`.
 
 **Test.** `TestARelayAtASharedFrontHitsOnlyTheCallersOfItsPort` in `internal/query`.
+
+**Since 0.5.0** [rejected calls have targets](targets-of-rejected-calls.md). The fix and the tests above describe the code before that.

@@ -15,3 +15,5 @@
 **Why the rest stays.** The majority sees the same whether a machine is dead, or cut off with a new probe beside it. Any wait that ends is too short for some cut, and one that does not end stops finality for good when a machine is lost. `outage-pause` is where the operator draws that line. Holding until the node returns or is removed would cover this cut, at the price of all finality whenever a machine dies, and would still miss a probe that reaches no node at all. Refusing does not help either: the probe is refused throughout, and its windows have closed by the time that it is heard. The flows are kept, under `late`.
 
 **Test.** `TestAProbeThatStoppedAsANodeWentIsAwaitedUntilThatIsBack` and `TestWindowsStayOpenForProbesThatStartBeyondAPartition` in `internal/ingest/flowlog`, and `TestOnlyAPeerThatNeitherTakesNorRefusesConnectionsIsUnreachable` in `internal/cluster/mesh`.
+
+**Since 0.5.0** [senders can be announced](announced-senders.md), and windows then wait for them. One that is neither heard nor announced remains a limit.

@@ -13,3 +13,5 @@
 **Cost.** Events from before history that the cluster has are sent three times. If they are of several sources or over 10,000, some copies may be taken before another is refused.
 
 **Test.** `TestAnImportThatIsRefusedTouchesNoSource` in `test/e2e`.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). The fix and the tests above describe the code before that.

@@ -11,3 +11,5 @@
 **Cost.** Such dumps need the outdated row taken out.
 
 **Test.** `TestALeaseWithTwoEndsIsRefused` in `internal/tools/records`. It replaces the case `0-20 0-10` of `TestTheEndOfARenewedTermIsNoRelease`, which expected the earlier end to win.
+
+**Since 0.5.0** [an acquire carries its own end](import-feeds.md#terms). The fix and the tests above describe the code before that.

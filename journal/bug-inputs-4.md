@@ -11,3 +11,5 @@
 **Cost.** One source and two requests for each such batch. Its good flows are still not counted.
 
 **Test.** `TestWhatAnImportLacksIsMarkedOnItsWindowsAlone` in `test/e2e`.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). Only the flows from before all history are refused, and the others count.

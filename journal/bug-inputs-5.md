@@ -13,3 +13,5 @@ A node of 0.4.0 or earlier ignores the header. So a node repeats it in its answe
 **Cost.** A new optional header, and one small request more to each advertised address. Behind a proxy that drops the header, a client uses only its seeds. If the far cluster is itself of 0.4.0 or earlier, it has no ID to name.
 
 **Test.** `TestFlowsDoNotGoToAnotherClusterAtAnAdvertisedAddress` in `client`, and `TestARequestForAnotherClusterIsNotTaken` in `httpapi`.
+
+**Since 0.5.0** a client uses no advertised address of a cluster that has no ID, which closes the last case. [The check itself was kept](code-size.md#what-was-kept-and-why).

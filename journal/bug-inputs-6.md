@@ -11,3 +11,5 @@
 **Cost.** A file that 0.4.0 imported adds a copy of each event if it is imported again.
 
 **Test.** `TestALaterImportTakesOverALeaseThatIsUntilReleased` in `test/e2e`, and `TestImportsOfDifferentRangesShareNoHold` in `internal/tools/importer`.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). The fix and the tests above describe the code before that.

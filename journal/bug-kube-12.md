@@ -11,3 +11,5 @@
 **Cost.** A field in the request and one in the answer. The address is vacant in provisional windows for about 5 s, and stays so in final ones for whatever part of that `--delay` does not cover. A source asks about 50,000 addresses at a time.
 
 **Test.** `TestHeardAddressIsTakenBackOnceAnotherSourceHasLeftIt` in `agent/internal/ledger`, and `TestAddressIsVacantOnceItsLastTenantHasLeft` in `internal/leases/lease`.
+
+**Since 0.5.0** [the agents send claims](agent-claims.md). The fix and the tests above describe the code before that.

@@ -11,3 +11,5 @@
 **Cost.** `unready_since` is then the time of the retirement.
 
 **Test.** `TestRetiredSourceSaysItsRoutesAndReadinessAgain` in `agent/internal/ledger`.
+
+**Since 0.5.0** [the agents send claims](agent-claims.md). The fix and the tests above describe the code before that.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAMarkIsEndedThoughHistoryHasMovedOn`.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). The fix and the tests above describe the code before that.

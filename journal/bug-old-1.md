@@ -13,3 +13,5 @@
 **Why the rest stays.** Until that source speaks, the cluster has had the same backup and requests as if it had never existed, and then it must settle. Holding back only the unattributed flows would not do: every fleet has some, and the source's addresses may have another's former lease. Waiting for an operator's word would cover it, but would stop every restore that follows 0.4.0's manual; a declared source does that for those who want it. When it does come, the windows get `lease_too_late` too.
 
 **Test.** `TestRestoredClusterWaitsForASourceThatBeganAfterTheBackup` and `TestRestoredClusterSettlesNothingWhileItsClosingPauses` in `internal/leases/control`.
+
+**Since 0.5.0** [senders can be announced](announced-senders.md), and windows then wait for them. One that is neither heard nor announced remains a limit.

@@ -10,6 +10,6 @@
 
 **Cost.** A status that has new watermarks waits for one sync, or half a second if the disk hangs. They can still go back if the node then loses power, or returns on an empty or old disk.
 
-**A limit.** A real node that returned with an empty disk gave the epoch for 0.7 s, with `partial`, `stale`, `healthy: false` and a failing `/readyz`, and then the watermarks that it had given before. The cluster's watermarks had not moved, and nothing was called final that was not. The brief allows stale data that is labelled. Such a node has no record of what it said, so it could only withhold its status, which is what tells an operator why it waits.
+**A limit.** A real node that returned with an empty disk gave the epoch for 0.7 s, with `partial`, `stale`, `healthy: false` and a failing `/readyz`, and then the watermarks that it had given before. The cluster's watermarks had not moved, and nothing was called final that was not. The promises allow stale data that is labelled. Such a node has no record of what it said, so it could only withhold its status, which is what tells an operator why it waits.
 
 **Test.** `TestAStatusKeepsItsWatermarksAcrossAPowerCut` in `internal/node`.

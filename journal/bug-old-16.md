@@ -13,3 +13,5 @@ Left: captures of one time that are given to separate commands, against the manu
 **Cost.** All captures' connections are in memory at once. A capture's ID depends on those that it shares connections with (bounds-1).
 
 **Test.** `TestCapturesOfOneTimeAreReadAsOne`, `TestABatchInTwoFilesIsRefused`. The case "no backend" of `TestACallToAServiceCountsOnce` gained other traffic: without any, it is what a filter leaves.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). A file that shares time with an earlier import of its feed and network is known again or refused, with no sample, sketch or mark. That replaces the fix above, and what it left.

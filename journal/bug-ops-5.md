@@ -13,3 +13,5 @@ Not taken: working out the old ID too, which would keep every old misreading in 
 **Cost.** Until those windows are final, a file of other calls of that time needs `--distinct`. An import's entry in `GET /v1/sources` has a field more.
 
 **Test.** `TestAFileThatSharesTimeWithOneOfAnEarlierReleaseIsRefused`, `TestAListingHasTheTimesOfAnImportsFlows`. The tester's script takes any refusal for a broken run.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). The fix and the tests above describe the code before that.

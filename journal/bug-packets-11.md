@@ -11,3 +11,5 @@
 **Cost.** If a container gets the address of a machine whose probe was killed, its calls get a needless notice until that source is retired. Left alone, those windows get `sources_silent` anyway.
 
 **Test.** `TestCallsThatASecondProbeReportsAreNoticed`, where a guest's probe is paused.
+
+**Since 0.5.0** [no probe hides a call](probe-witnesses.md). The fix and the tests above describe the code before that.

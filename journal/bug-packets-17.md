@@ -13,3 +13,5 @@
 **Cost.** A busy router's description grows by up to 14 KB.
 
 **Test.** `TestCallsThatASecondProbeReportsAreNoticed`, where two routers have crowds of their own.
+
+**Since 0.5.0** [no probe hides a call](probe-witnesses.md). Routers choose by one rule on the addresses, and state no callers, which replaces this fix and what it left.

@@ -11,3 +11,5 @@
 **Cost.** A conntrack lookup for each such UDP flow.
 
 **Test.** `TestRouterStatesOnlyTheCallersThatItDoesNotMasquerade` in `agent/internal/probe`.
+
+**Since 0.5.0** [no probe hides a call](probe-witnesses.md). The fix and the tests above describe the code before that.

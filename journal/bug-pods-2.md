@@ -11,3 +11,5 @@
 **Cost.** A route that changed after the backup is unresolved from the backup until that change, unless the change is within `--delay` of the listing.
 
 **Test.** `TestListingRepeatsEachRoutesOwnEvent`, `TestListingVetoesTheRoutesThatItHasForgotten`, and the lease table's `TestListedVetoOutlastsItsSourcesStaleRoutes`. Each fails without the fix.
+
+**Since 0.5.0** [the agents send claims](agent-claims.md). The fix and the tests above describe the code before that.

@@ -11,3 +11,5 @@
 **Cost.** One more field in the answer.
 
 **Test.** `TestAddressThatWasTakenBackGivesWayToATenantThatHadBegun`, and the lease table's `TestAddressIsContestedWhileTwoSourcesClaimIt`. Each fails without the fix.
+
+**Since 0.5.0** [the agents send claims](agent-claims.md). The fix and the tests above describe the code before that.

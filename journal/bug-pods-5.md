@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestRetiredSourceStatesNothingBeforeItsLeasesAreBack` and `TestOldRetirementIsNotActedOnAgainAfterAnotherMap`. Each fails without the fix.
+
+**Since 0.5.0** [the agents send claims](agent-claims.md). The fix and the tests above describe the code before that.

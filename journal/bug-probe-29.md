@@ -11,3 +11,5 @@
 **Cost.** A probe with callers that have no probe states progress about 4 s later, and none past such a call in its first 30 s.
 
 **Test.** `TestAuditWaitsForAReportedCallersProbeToStateIt`. Without the fix, progress passes the call and the audit finds nothing. The test that found it is unchanged.
+
+**Since 0.5.0** [no probe hides a call](probe-witnesses.md). The fix and the tests above describe the code before that.

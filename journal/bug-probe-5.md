@@ -11,3 +11,5 @@
 **Cost.** One more copy of each SYN. An outsider's unanswered call through a gateway that does not masquerade may count twice, and always gives a notice.
 
 **Test.** `TestGatewayLeavesOnlyTheCallsThatTheCalleeAnswered`.
+
+**Since 0.5.0** [no probe hides a call](probe-witnesses.md). The fix and the tests above describe the code before that.

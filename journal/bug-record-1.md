@@ -13,3 +13,5 @@
 **Cost.** A doubt in a snapshot has two more fields. A slow clock with over a quarter of its requests delayed unevenly still takes 5 minutes to notice.
 
 **Test.** `TestAFewDelayedRequestsDoNotHideASlowClock` in `internal/ingest/flowlog`.
+
+**Since 0.5.0** [a sender can prove that its clock is slow](slow-clocks.md), as the agents and the Go client do. The notice then comes at once.

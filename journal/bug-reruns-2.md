@@ -13,3 +13,5 @@ Left: two such imports that run at the same time, and one whose token can't read
 **Cost.** None: the import had asked about these addresses already.
 
 **Test.** `TestACaptureEndsNoLeaseThatAnotherCarriesOn` in `test/e2e`.
+
+**Since 0.5.0** nothing ends [a lease from a capture](import-feeds.md#terms) early, and the importer asks nothing, which closes what this left.

@@ -15,3 +15,5 @@ Left: an excerpt that has none of the four flows, and comes with other ranges, p
 **Cost.** A mark's name is 43 characters longer. One more pass over each file where networks are in use.
 
 **Test.** `TestAFileWithALocalRangeMoreOrLessIsRefused`.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). A file that shares time with an earlier import of its feed and network is known again or refused, with no sample, sketch or mark. That replaces the fix above, and what it left.

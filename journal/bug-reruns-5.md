@@ -13,3 +13,5 @@ An added file that the cluster knows already is sheets-6.
 **Cost.** None.
 
 **Test.** `TestAnEarlierReleasesImportIsFinishedWithMoreFiles`.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). The fix and the tests above describe the code before that.

@@ -11,3 +11,5 @@
 **Cost.** Two more passes over the events, and memory for each row that has an `end`.
 
 **Test.** `TestTheEndOfARenewedTermIsNoRelease` in `internal/tools/records`, which fails without the fix.
+
+**Since 0.5.0** [an acquire carries its own end](import-feeds.md#terms). The fix and the tests above describe the code before that.

@@ -11,3 +11,5 @@
 **Cost.** One request.
 
 **Test.** `TestNewNameStatesProgressBeforeTheOldOneEnds` in `agent/internal/ledger`, which the code without the fix does not pass.
+
+**Since 0.5.0** [the agents send claims](agent-claims.md). The fix and the tests above describe the code before that.

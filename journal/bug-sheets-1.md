@@ -15,3 +15,5 @@ Left: joined captures are held as a whole if one has no flows alone, or its file
 **On the real programs.** The tester's script is lost and could not be rerun, so the case was written anew. Before the fix, its windows were not final after 25 s. After it, they had all 150 flows.
 
 **Test.** `TestAnImportIsFinishedWithAnotherNodesCapture`.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). This rerun is now refused, and names the hold. The README lists that among the known issues.

@@ -15,3 +15,5 @@ Left: a capture that goes on with a connection is still refused alone while the 
 **On the real programs.** The tester's script is lost and could not be rerun, so the case was written anew. Of four captures, each given with the one before it, the last two were refused before the fix. After it, all 11 flows counted.
 
 **Test.** `TestARotatedCaptureNeedsOnlyTheOneBeforeIt`, `TestACaptureIsNotEnoughIfAnEarlierOneSharesTheNextOnesWindow`. `TestRotatedCapturesThatShareAConnectionCountOnce` now has the last two captures taken, with the same total.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). A file that shares time with an earlier import of its feed and network is known again or refused, with no sample, sketch or mark. That replaces the fix above, and what it left.

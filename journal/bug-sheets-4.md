@@ -17,3 +17,5 @@ Left: that mark holds until it is retired, and goes on standing for its file, so
 **On the real programs.** The tester's script is lost and could not be rerun, so the case was written anew. Before the fix, 1,001,000 flows of 1,000,000 counted. After it, the rerun was refused and the first log's 1,000 stood.
 
 **Test.** `TestAMarkAloneDoesNotShowThatItsFileHasPassed`.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). A file that shares time with an earlier import of its feed and network is known again or refused, with no sample, sketch or mark. That replaces the fix above, and what it left.

@@ -15,3 +15,5 @@ Left: if that SYN is also the first flow of the other capture, the two look like
 **On the real programs.** The tester's script is lost and could not be rerun, so the case was written anew. Before the fix, 302 flows of 301 counted. After it, the second capture was refused. In one command on a new cluster, they gave 301.
 
 **Test.** `TestACaptureIsRefusedIfAnotherNodesEndsWithItsConnection`.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). A file that shares time with an earlier import of its feed and network is known again or refused, with no sample, sketch or mark. That replaces the fix above, and what it left.

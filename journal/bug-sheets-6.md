@@ -17,3 +17,5 @@ Left: the search is bounded. By its limit, it covers any choice among about 15 f
 **On the real programs.** The tester's script is lost and could not be rerun, so the case was written anew. Before the fix, its windows were not final after 25 s. After it, they had all 1,000,000 flows.
 
 **Test.** `TestAnEarlierReleasesImportIsFinishedWithFilesThatTheClusterKnows`.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). An earlier release's hold is found by the instant that it holds, with no search.

@@ -19,3 +19,5 @@ It also keeps the range of the source ports, which proves a log's row new if its
 **On the real programs.** The tester's script is lost and could not be rerun, so the case was written anew. Before the fix, the second file was refused. After it, all 1,200 flows counted.
 
 **Test.** `TestTheLogsOfNetworksWhoseMachinesCallOneServerAllCount`. `TestALogWithItsPortsLeftOutIsNotTakenForOtherCalls` guards the ports' range.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). A file that shares time with an earlier import of its feed and network is known again or refused, with no sample, sketch or mark. That replaces the fix above, and what it left.

@@ -15,3 +15,5 @@ Still open: the same command does not finish it. Nothing that the cluster keeps 
 **On the real programs.** The tester's script is lost and could not be rerun, so the case was written anew. The rerun is refused, and its windows are not final after 25 s, both before and after the change.
 
 **Test.** `TestARefusedRerunNamesItsHolds`.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). A file that shares time with an earlier import of its feed and network is known again or refused, with no sample, sketch or mark. That replaces the fix above, and what it left.

@@ -13,3 +13,5 @@
 **On the real programs.** The tester's script is lost and could not be rerun, so the case was written anew. Before the fix, both files were taken in 8 rounds of 60. After it, in none of 60.
 
 **Test.** `TestAMarkAloneDoesNotShowThatItsFileHasPassed`.
+
+**Since 0.5.0** [imports have feeds](import-feeds.md). The fix and the tests above describe the code before that.

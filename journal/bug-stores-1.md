@@ -11,3 +11,5 @@
 **Cost.** The guess remains for routes that 0.4.0 stored. An upgraded agent sends its own again.
 
 **Test.** `TestListingsAfterARestoreDoNotUndoEachOther` in `internal/leases/control`.
+
+**Since 0.5.0** [a listing ends no route that lacks a source](claims.md#three-guesses-that-went-with-it), unless it claims the same one.

@@ -13,3 +13,5 @@
 **Cost.** If `--network` or `--local` has moved an address, its time from the backup to the change goes to nobody, since a request has one scope. So do the routes of that time under a former prefix.
 
 **Test.** `TestListingSaysTheTimeBeforeNewSettingsAsItWasSaid` in `agent/internal/ledger`.
+
+**Since 0.5.0** the book keeps no former identities, so the time from the backup to the change [goes to nobody](agent-claims.md#limits) again. The README lists that among the known issues.

@@ -13,3 +13,5 @@
 **Rejected.** Dating those events where the map has settled. That would take an address from its true owner, if that is another source's plain lease. Asking first whether the address is vacant fails when both sources move, and the outdated one comes first.
 
 **Test.** `test/known/strays/switched-static-marks-history.py`, which is expected to fail.
+
+**Since 0.5.0** the agents send claims. [That decision](agent-claims.md#options) says why this bug stays open.

@@ -11,3 +11,5 @@
 **Cost.** [fleets-2](bug-fleets-2.md) is open again.
 
 **Test.** The tester's script. There is no Go test, since the code is gone.
+
+**Since 0.5.0** [no probe hides a call](probe-witnesses.md). That decision also deals with fleets-2.

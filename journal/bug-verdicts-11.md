@@ -11,3 +11,5 @@
 **Cost.** If the sum is failing too, the row has the backend's flows among its own.
 
 **Test.** `TestAQuestionKeepsItsOwnRowAtAFront` and `TestARouteToItselfMakesNoFront` in `internal/query`.
+
+**Since 0.5.0** [rejected calls have targets](targets-of-rejected-calls.md). The fix and the tests above describe the code before that.

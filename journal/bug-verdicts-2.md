@@ -11,3 +11,5 @@
 **Cost.** A caller that never uses some port would have a row for it, so its strays still cost a search: 1.2 s in the first scrape of that load. Questions that begin at once, or whose search was cut short, don't share one.
 
 **Test.** `TestAFrontsPortsAreSearchedForOnlyOnceAndIfTheyMatter` in `internal/query`.
+
+**Since 0.5.0** [rejected calls have targets](targets-of-rejected-calls.md). The fix and the tests above describe the code before that.

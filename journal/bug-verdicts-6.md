@@ -11,3 +11,5 @@
 **Cost.** It reopens [fronts-11](bug-fronts-11.md). Dropping an own row safely would take a search of raw flows for every stray rejection, which is [verdicts-2](bug-verdicts-2.md).
 
 **Test.** `TestAQuestionKeepsItsOwnRowAtAFront` and `TestRelaysForAGatewaysOtherPortsDidNotGetThrough` in `internal/query`.
+
+**Since 0.5.0** [rejected calls have targets](targets-of-rejected-calls.md). The fix and the tests above describe the code before that.

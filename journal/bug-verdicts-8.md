@@ -11,3 +11,5 @@
 **Cost.** A question about a backend also reads the fronts of idle gateways that have a route to it.
 
 **Test.** `TestAGatewayThatHasRelayedNothingIsFollowedByItsRoute` in `internal/query`.
+
+**Since 0.5.0** [rejected calls have targets](targets-of-rejected-calls.md). That closed this bug.

@@ -11,3 +11,5 @@
 **Cost.** The whole graph keeps the pairs of the earlier relays.
 
 **Test.** `TestADeepRadiusFindsAProxyByItsEarlierRelays` in `internal/query`.
+
+**Since 0.5.0** [rejected calls have targets](targets-of-rejected-calls.md). That closed this bug.

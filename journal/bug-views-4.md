@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** A case of `TestTheEndOfARenewedTermIsNoRelease`, which had expected the bug.
+
+**Since 0.5.0** [an acquire carries its own end](import-feeds.md#terms). The fix and the tests above describe the code before that.

@@ -11,3 +11,5 @@
 **Cost.** Such a row that is imported after its renewal ends that too, as in 0.4.0.
 
 **Test.** `TestAPromisedRowKeepsItsEndDespiteALaterAcquire` in `internal/tools/importer`.
+
+**Since 0.5.0** [an acquire carries its own end](import-feeds.md#terms). The fix and the tests above describe the code before that.

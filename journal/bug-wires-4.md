@@ -11,3 +11,5 @@
 **Cost.** A restart no longer takes an address from another source's lease that has no end. Release that lease, or take the line out and put it back.
 
 **Test.** `TestRestartedLineEndsNoLeaseOfItsSuccessor` in `agent/internal/ledger`.
+
+**Since 0.5.0** [the agents send claims](agent-claims.md). The fix and the tests above describe the code before that.

@@ -32,7 +32,7 @@ These were judged by reading. None was removed as a trial.
 | The pattern rule for slow clocks, and `HeldUpClock` | Senders that don't measure still need them. The least delay over 30 s would miss short spells, and blame right clocks in an overload ([slow clocks](slow-clocks.md)) |
 | Rationing, `ConfirmClock` and standby streams | Removing any changes what happens in a fault, so it must first be measured under load |
 | `recompute`'s copies of the cluster's logic | It checks the cluster only as long as it shares none |
-| Helpers of a few lines in two packages, such as `keyOf` and `isFirm` | Sharing one would add a package or a public name to save about four lines |
+| Functions of a few lines in two packages, such as `keyOf` and `isFirm` | Sharing one would add a package or a public name to save about four lines |
 | The simulator, and accessors that only tests use | Moving them among the tests would lower the count, and simplify nothing |
 
 A large saving needs a decision about the product, such as to open only the last release's data.
