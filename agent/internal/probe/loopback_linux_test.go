@@ -72,3 +72,22 @@ func TestCallThatNATSendsToLoopbackEndsAtTheMachine(t *testing.T) {
 	machine.Call("127.0.0.1:8080", 1)
 	s.want(map[string]int{"10.1.0.9 -> 10.1.0.1:80": 3, "10.1.0.9 -> 10.1.0.1:8080": 1})
 }
+
+func TestConnectionOfAMachineToItselfCountsWhileItIsBusy(t *testing.T) {
+	t.Parallel()
+	machine := rig.NewMachine(t)
+	machine.Bridge("10.1.0.1/24").Join("10.1.0.9")
+	machine.Serve("10.1.0.1:6443")
+	machine.Nft(`table ip proxy { chain output { type nat hook output priority -100; tcp dport 443 dnat to 10.1.0.1:6443; }; }`)
+	const edge = "10.1.0.1 -> 10.1.0.1:6443"
+	s := watchInFleet(t, machine)
+	conn, err := machine.Dial("10.1.0.96:443")
+	rig.Check(t, err)
+	defer conn.Close()
+	s.want(map[string]int{edge: 1})
+
+	time.Sleep(sweep)
+	rig.Echo(t, conn)
+	s.want(map[string]int{edge: 1})
+	s.wantWitnesses()
+}

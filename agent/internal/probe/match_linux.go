@@ -33,7 +33,6 @@ func protocolIs(protocol byte) clause {
 
 // iif lo
 func fromLoopback() clause {
-	const loopbackIndex = 1
 	return slices.Concat(clause{&expr.Meta{Key: expr.MetaKeyIIF, Register: 1}}, equals(native(loopbackIndex)...))
 }
 

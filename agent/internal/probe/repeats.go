@@ -9,6 +9,9 @@ import (
 // one round trip. Further ones are lost.
 const maxHalves = 1 << 16
 
+// loopbackIndex is the index of the loopback link in every network namespace.
+const loopbackIndex = 1
+
 // An entry is what conntrack knows of a connection.
 type entry struct {
 	// original and reply have the ends of the opener's packets and the callee's, as they
@@ -57,6 +60,9 @@ func (rs *repeats) sample(p *packet) {
 	}
 	h := half{call: callOf(p), fromOpener: e.reply == p.reversed(), sure: !p.vague && e.directed}
 	h.opener, h.dialled, h.callee, h.exit, h.calleeLink = e.original.src, e.original.dst, e.reply.src, e.reply.dst, p.outLink
+	if h.calleeLink == loopbackIndex { // Both ends are this machine, so no link leads to either.
+		h.calleeLink = 0
+	}
 	// The kernel stamps no packet at the last hook, and the time of reading may be a next tenant's. A time
 	// just before the packet is safe, since the connection had been open for a sweep by then.
 	h.nanos = p.after.UnixNano()
