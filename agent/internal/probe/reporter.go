@@ -54,6 +54,9 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 	if senderHasProbe && c.direction != maybeReply {
 		r.noteForward(c, m)
 	}
+	if c.direction == maybeCall && !senderHasProbe && !m.isBeyond(c.link, opener) { // A later NAT may give it a direction.
+		r.noteOwn(c, m)
+	}
 	switch {
 	case c.direction != directed && !senderHasProbe, c.direction == directed && r.counts(c, m) && !r.holds(c, m):
 		dst = append(dst, c.flow())

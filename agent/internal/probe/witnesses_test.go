@@ -144,3 +144,12 @@ func TestTranslatedWitnessHasTheTimeOfItsWindowsFirstCall(t *testing.T) {
 		}
 	}
 }
+
+// The next machine's NAT may give that datagram a direction, and its probe then checks that the sender has one.
+func TestSenderOfAnUndirectedDatagramIsKnownToHaveAProbe(t *testing.T) {
+	host, next, sent := newSeat("10.0.0.1/32", "10.1.0.0/24", ""), settledAudit(), ago(20)
+	to := socket("10.0.0.2:32768")
+	host.records(call{opener: socket("10.1.0.5"), dialled: to, callee: to, link: guestLink, protocol: protoUDP, direction: maybeCall, nanos: sent.UnixNano()})
+	next.assumeAt(hasProbe, "10.1.0.5", sent)
+	wantNotice(t, "its only call", next.after(clusterOf(host.audit.probe())), sent, "")
+}
