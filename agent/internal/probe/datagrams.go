@@ -41,6 +41,8 @@ type datagram struct {
 	displaced bool
 	// overtaken says that an answer came before the query was seen passing. That may be to an earlier one with its id.
 	overtaken bool
+	// entry is conntrack's as the datagram passed, if it had one. It may be deleted before the datagram is concluded.
+	entry *entry
 	// passed says that it got through this machine's firewall, and query that it is a DNS query.
 	vague, passed, query bool
 }
@@ -169,6 +171,9 @@ func (ds *datagrams) pass(p *packet) {
 		}
 	}
 	d.passed, d.callee, d.calleeLink = true, p.dst, p.outLink
+	if !d.query {
+		ds.entryOf(d)
+	}
 	if p.after.Sub(time.Unix(0, d.waitsFrom)) > overtakeWithin { // It was queued, and can be refused only now.
 		d.waitsFrom = p.after.UnixNano()
 		ds.latest = max(ds.latest, d.waitsFrom)
@@ -274,7 +279,7 @@ func (ds *datagrams) conclude(d *datagram, sure bool) {
 // Neither conntrack nor the ports can tell alone. Conntrack takes the sender of the first packet that it saw
 // for the client, and after an entry is deleted that may be the server. A server may have a higher port than its client.
 func (ds *datagrams) direct(d *datagram) (isReply bool) {
-	e, found := ds.lookup(d.dialledEnds())
+	e, found := ds.entryOf(d)
 	if !found {
 		e = entry{original: d.dialledEnds(), reply: ends{d.protocol, d.callee, d.opener}}
 	}
@@ -293,6 +298,17 @@ func (ds *datagrams) direct(d *datagram) (isReply bool) {
 		d.direction = maybeReply
 	}
 	return false
+}
+
+func (ds *datagrams) entryOf(d *datagram) (entry, bool) {
+	if d.entry == nil {
+		e, found := ds.lookup(d.dialledEnds())
+		if !found {
+			return e, false
+		}
+		d.entry = &e
+	}
+	return *d.entry, true
 }
 
 // portRank is higher for a socket that is more likely to be a client's.

@@ -165,3 +165,17 @@ func TestEachQueryOfASocketIsACall(t *testing.T) {
 		"10.0.0.7 -> 10.0.0.8:54 failed": 1,
 	})
 }
+
+func TestDatagramKeepsItsDirectionThoughItsEntryIsDeletedWhileItWaits(t *testing.T) {
+	client, server := netip.MustParseAddrPort("10.0.0.7:40000"), netip.MustParseAddrPort("10.0.0.4:8125")
+	out, deleted, now := ends{protoUDP, client, server}, false, time.Now()
+	var found findings
+	ds := newDatagrams(&found, func(ends) (entry, bool) { return entry{out, out.reversed(), true}, !deleted }, sweep)
+	p := &packet{ends: out, at: now, after: now}
+	ds.arrive(p)
+	ds.pass(p)
+	deleted = true
+	if ds.expire(now.Add(2 * refusalWait)); len(found.calls) != 1 || found.calls[0].direction != directed {
+		t.Errorf("got %+v", found.calls)
+	}
+}
