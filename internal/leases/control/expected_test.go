@@ -25,3 +25,11 @@ func TestAnnouncementIsKeptOnceAndForAsLongAsASlotIsInTransit(t *testing.T) {
 		t.Errorf("while slots move, control keeps %v", s.Announcements)
 	}
 }
+
+func TestBackupHasNoAnnouncements(t *testing.T) {
+	s := newScenario(t)
+	s.send(api.LeaseRequest{Source: "a", Probes: []api.ExpectedProbe{{Source: "probe"}}})
+	if restored := s.startFrom(s.backUp(900), 2000); len(restored.Announcements) != 0 {
+		t.Errorf("the restored cluster awaits %v", restored.Announcements)
+	}
+}
