@@ -60,3 +60,4 @@ First calls to a machine's own process (agents-10) took 6.7 to 8.5 s to count on
 again, which gave 3.3 to 5.6 s. Reading the machines each 2 s in place of 3 gave 3.6 to 4.0 s, in six calls. The witness showed after 0.4 s.
 - Moving the TCP sample to the last hook cost it the kernel's timestamp, which NFLOG gives only up to the forward hook. A repeat was then dated as it was read, up to a second late. On a crowded machine two fleet tests lacked their last repeats, and an address's next tenant could have got them. A repeat now takes the time up to which the queue had been read before it.
 - A datagram's direction was first asked of conntrack as it was concluded, a second after it passed. If a Service's backends changed in that second, the entry was gone, and a plain call became undirected. The entry is now read as the datagram passes.
+- With progress no longer held by the audit, `TestCallsAcrossMachinesCountOnceWhileNodesFail` failed in 3 of 9 runs, against 0 of 12 before: some calls to a published port ended at the machine. The logs fit a paused node that stores an old description over a newer one, while the probe's progress vouches for it. Queries are now numbered, and the log keeps the greatest. Then 20 of 20 runs passed.

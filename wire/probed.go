@@ -55,6 +55,8 @@ type ProbedQuery struct {
 	Left, Reported Addresses
 	// It drew the calls to those in Called as ending there.
 	Called Addresses
+	// Number counts the queries since WatchingSince, from 1, so that a delayed one is known. It is 0 if absent.
+	Number uint64
 }
 
 // Append appends the encoded query to dst.
@@ -65,14 +67,17 @@ func (q *ProbedQuery) Append(dst []byte) []byte {
 		dst = le.AppendUint64(dst, uint64(t))
 	}
 	parts := [][]byte{q.Machine, q.Left.four, q.Left.six, q.Reported.four, q.Reported.six}
-	if q.Called.Size() > 0 || q.Reason != "" {
+	if q.Called.Size() > 0 || q.Reason != "" || q.Number != 0 {
 		parts = append(parts, q.Called.four, q.Called.six)
 	}
-	if q.Reason != "" {
+	if q.Reason != "" || q.Number != 0 {
 		parts = append(parts, []byte(q.Reason))
 	}
 	for _, part := range parts {
 		dst = append(le.AppendUint32(dst, uint32(len(part))), part...)
+	}
+	if q.Number != 0 {
+		dst = le.AppendUint64(dst, q.Number)
 	}
 	return dst
 }
@@ -90,12 +95,16 @@ func ParseProbedQuery(data []byte) (ProbedQuery, error) {
 	}
 	if len(r.rest) > 0 {
 		q.Called = Addresses{four: part(), six: part()}
-		lastSize := q.Called.Size()
+		empty := q.Called.Size() == 0
 		if len(r.rest) > 0 {
 			q.Reason = string(part())
-			lastSize = len(q.Reason)
+			empty = q.Reason == ""
 		}
-		if lastSize == 0 { // Empty parts at the end are left out.
+		if len(r.rest) > 0 {
+			q.Number = r.number(8)
+			empty = q.Number == 0
+		}
+		if empty { // Empty parts at the end are left out.
 			return ProbedQuery{}, errProbed
 		}
 	}

@@ -94,7 +94,7 @@ func (n *Node) Probed(query []byte, done func(api.ProbedAnswer, *api.Error)) {
 		finish(nil)
 		return
 	}
-	d := flowlog.Description{Source: q.Source, WatchingSince: hop.Time(q.WatchingSince), Machine: slices.Clone(q.Machine), Missed: missed, Reason: q.Reason}
+	d := flowlog.Description{Source: q.Source, WatchingSince: hop.Time(q.WatchingSince), Machine: slices.Clone(q.Machine), Missed: missed, Reason: q.Reason, Number: q.Number}
 	stored := known.Machine(q.Source)
 	n.probes.lane.Do(func() { n.describeIfRoom(d, stored, finish) })
 }

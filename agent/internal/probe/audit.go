@@ -87,6 +87,8 @@ type audit struct {
 	doubtful bool
 	// settled is the time from which windows waited for leases, if the last answer gave it.
 	settled time.Time
+	// queries counts those made so far.
+	queries uint64
 	// unsent is the notice that the cluster has yet to store.
 	unsent notice
 	// wrong is the reason for the latest notice about calls that were still going on, and foundAt its time.
@@ -314,10 +316,12 @@ func (a *audit) query() (q *wire.ProbedQuery, asked [assumptions]periods, sent n
 		}
 	}
 	sent, a.unsent = a.unsent, notice{}
+	a.queries++
+	number := a.queries
 	a.mu.Unlock()
 
 	q = &wire.ProbedQuery{
-		Source: a.Source, Scope: wire.ScopeFrom(a.Scope), WatchingSince: a.since.UnixNano(), Since: all.first,
+		Source: a.Source, Scope: wire.ScopeFrom(a.Scope), WatchingSince: a.since.UnixNano(), Since: all.first, Number: number,
 		Machine: a.ranges.describe(a.Scope).WithForwarding(&forwarding),
 		Left:    asked[hasProbe].addresses(), Reported: asked[hasNoProbe].addresses(), Called: asked[isNoStoppedMachine].addresses(),
 	}

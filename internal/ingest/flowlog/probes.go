@@ -31,6 +31,20 @@ type Description struct {
 	Missed        progress.Span
 	// Reason, unless empty, says why they were missed.
 	Reason string `cbor:",omitempty"`
+	// Number is that of the wire.ProbedQuery.
+	Number uint64 `cbor:",omitempty"`
+}
+
+// A revision places a description among those of one run of a probe. Invariant: a stored description is never
+// replaced by an earlier one of its run, since the probe's progress vouches that its forwards are complete.
+type revision struct {
+	_             struct{} `cbor:",toarray"`
+	WatchingSince hop.Time
+	Number        uint64
+}
+
+func (r revision) supersedes(d *Description) bool {
+	return r.WatchingSince == d.WatchingSince && r.Number > d.Number
 }
 
 type describeCommand struct{ Machines []Description }
@@ -43,8 +57,11 @@ func EncodeDescriptions(ds []Description) []byte {
 // describeMachines passes over a source whose slot has moved. Its probe says it again.
 func (s *state) describeMachines(c *describeCommand) {
 	for _, d := range c.Machines {
-		if src := s.source([]byte(d.Source)); src != nil {
+		if src := s.source([]byte(d.Source)); src != nil && !src.Described.supersedes(&d) {
 			src.Machine, src.ProbedSince = d.Machine, cmp.Or(src.ProbedSince, d.WatchingSince)
+			if d.Number != 0 {
+				src.Described = revision{WatchingSince: d.WatchingSince, Number: d.Number}
+			}
 		}
 		s.note(control.NewNotice(control.FlowsLost, d.Source, d.Missed))
 		if d.Reason != "" {

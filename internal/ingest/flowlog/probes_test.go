@@ -61,3 +61,20 @@ func TestPagesThatASlotMoveFellBetweenAreNotTakenForAll(t *testing.T) {
 		t.Error("with the taker's later listing, some are still missing")
 	}
 }
+
+func TestDelayedDescriptionDoesNotReplaceALaterOneOfItsRun(t *testing.T) {
+	s := newState(0, 1)
+	for _, step := range []struct {
+		Description
+		want string
+	}{
+		{Description{WatchingSince: 10, Number: 2, Machine: wire.Machine("second")}, "second"},
+		{Description{WatchingSince: 10, Number: 1, Machine: wire.Machine("first")}, "second"},
+		{Description{WatchingSince: 5, Number: 1, Machine: wire.Machine("restarted")}, "restarted"},
+	} {
+		step.Source = "probe"
+		if s.describeMachines(&describeCommand{[]Description{step.Description}}); string(s.Sources[0].Machine) != step.want {
+			t.Fatalf("after %q the log has %q", step.Machine, s.Sources[0].Machine)
+		}
+	}
+}

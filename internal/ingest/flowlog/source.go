@@ -28,6 +28,7 @@ type source struct {
 	// Machine is what it last said of its machine, and ProbedSince when it began to watch that.
 	Machine     wire.Machine `cbor:",omitempty"`
 	ProbedSince hop.Time     `cbor:",omitempty"`
+	Described   revision     `cbor:",omitzero"`
 }
 
 // run finds or adds a run. The result is valid until the next call.
