@@ -107,9 +107,9 @@ def watch(*machines, flags=()):
     return probes
 
 
-def final():
+def final(ended=None):
     "Returns the final edges as (flows, failed), the possible callers, and the codes of the warnings."
-    since, until = (datetime.fromtimestamp(t, timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ") for t in (began, time.time()))
+    since, until = (datetime.fromtimestamp(t, timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ") for t in (began, ended or time.time()))
     for _ in range(200):
         a = json.load(urllib.request.urlopen(f"http://127.0.0.1:{PORT}/v1/edges?from={since}&to={until}", timeout=20))
         if a["windows"] and all(w["state"] == "final" for w in a["windows"]) and time.time() > began + 45:  # A notice can follow finality.
@@ -275,6 +275,48 @@ def balancer_beside_direct(a, b):
         connect(app, "10.2.0.2")
     edges, possible, warnings = final()
     return edges.get(CALL) != (20, 0) and CALL not in possible and not warnings
+
+
+def killed_before_the_check(a, b):
+    "calls from outside --probed count twice, and nothing says so since a probe was killed before it could check them"
+    app = guest(a, "10.1.0", "app")
+    sink(guest(b, "10.2.0", "server"), 8125)
+    _, second = watch(a, b, flags=["--probed", "192.168.0.0/24"])
+    time.sleep(8)
+    send(app, "10.2.0.2", 8125, gap=0)
+    ended = time.time()
+    time.sleep(4.5)  # The kill's own notice then falls on the next window.
+    if not CONTROL:
+        second.kill()
+        second.wait()
+        start(*second.args)
+    edges, _, warnings = final(ended)
+    return edges != {CALL: (10, 0)} and not warnings
+
+
+def untracked_server(a, b):
+    "a UDP server whose machine does not track it is a possible caller of its client"
+    app = guest(a, "10.1.0", "app")
+    start(*python(guest(b, "10.2.0", "server"), "s=socket(type=SOCK_DGRAM); s.bind(('',9000)); s.sendto(*s.recvfrom(9))"))
+    if not CONTROL:
+        sh(b, "iptables -t raw -A PREROUTING -p udp -j CT --notrack")
+    watch(a, b)
+    run(app, "s=socket(type=SOCK_DGRAM); s.sendto(b'x',('10.2.0.2',9000)); s.recv(9)")
+    return ("server", "app") in final()[1]
+
+
+def dropped_queries(a, b):
+    "DNS queries that a firewall drops behind a published port fail at the machine, and not at their server"
+    app = guest(a, "10.1.0", "app")
+    sink(guest(b, "10.2.0", "server"), 53)
+    sh(b, "iptables -t nat -A PREROUTING -p udp --dport 53 -j DNAT --to 10.2.0.2")
+    if not CONTROL:
+        sh(b, "iptables -A FORWARD -p udp -j DROP")
+    watch(a, b)
+    query = bytes.fromhex("000101000001000000000000 016100 00010001")
+    run(app, f"for s in [socket(type=SOCK_DGRAM) for _ in range(10)]: s.sendto({query},('192.168.0.2',53))")
+    edges, possible, warnings = final()
+    return edges != {CALL: (10, 10)} and CALL not in possible and not warnings
 
 
 def main():
