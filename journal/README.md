@@ -93,4 +93,5 @@ containers, with leases up to 90 s late.
 | | [Edges for Prometheus](edge-metrics.md) |
 | Testing | [A fleet whose truth is arithmetic](fleet.md) |
 | | [Simulating the whole cluster](simulation.md) |
+| | [CI in four lanes](ci-lanes.md) |
 | | [Runs of the fault test](fault-runs.md) |

@@ -72,3 +72,16 @@ These are estimates from the profiles.
 | No copy of a proposal | 4 ns | Raft clones each, and its flow control counts the clone's size |
 
 The kernel's read and reply for each batch are 80 ns of each flow, in this release and the last. The floor has 65 of them too.
+
+## After claims, targets and the kinds of record
+
+9bd2616 alternated with 0.4.1 on 32 cores, with `leasemap bench --rate 5000000 --duration 120s --close-delay 2s --seed 5101`. All six runs were exact, with no refusal.
+
+| | 0.4.1 | 9bd2616 |
+|---|---|---|
+| Million flows per CPU-second | 1.47, 1.21, 1.31 | 1.08, 1.20, 1.29 |
+| New edges at p99, in ms | 786, 809, 720 | 908, 763, 786 |
+| Questions at p99, in ms | 28, 49, 30 | 101, 41, 39 |
+| Growth of memory, in MiB a minute | 159, 200, 157 | 226, 224, 324 |
+
+The host was short of CPU in the new code's first run and the old code's second, so the cost of a flow is undecided. Memory grew faster in every run, and nobody has looked for the cause. These runs are shorter than a cycle, and sent no witnesses.

@@ -1,0 +1,16 @@
+# CI in four lanes
+
+CI ran its steps in turn, and took 35 minutes on 32 cores.
+
+| Tried | Result |
+|---|---|
+| Every step at once, unchanged | The load average passed 600, and tests that wait for real clusters failed |
+| Four lanes, with the steps that only compute at a lower priority | 16 and 15 minutes, both beside much other work, and 205 to 235 minutes of CPU |
+
+The lanes are `test` then `agent`, `faults` then `race`, `race_core`, and the linters, release and fuzzing. The longest is `race_core`, where `replica` alone takes about 10 minutes.
+
+Three things were taken out, none of which could find a fault:
+
+- The known issues' scripts, whose results never failed CI. `go run ./test/known` runs them.
+- The race detector on the three simulated suites, which run on one goroutine. The goroutines that take a backup are still checked, through `node` and the commands.
+- The race detector on the test of 150,000 pods. The agent there is built without it, so it slowed only the stand-in API server, which timed out in both runs above.
