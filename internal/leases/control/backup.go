@@ -29,7 +29,7 @@ func (m *Machine) Cut(final hop.Time) replica.Snapshot {
 	c.Logs, c.Active, c.Fleet, c.Mute = nil, nil, Report{WatchingFrom: hop.Forever}, nil
 	c.Slots, c.Moving, c.Moves, c.Round = nil, nil, 0, round{}
 	c.Orders = once.Book{}
-	c.Announcements = nil // Their probes may have ended. A source announces the others again as it lists.
+	c.Announcements = nil                // Their probes may have ended. A source announces the others again as it lists.
 	c.Imports.Forget(final, hop.Forever) // The backup lacks some of their flows, so they are to be imported again.
 	write, files := c.snapshot()
 	return replica.Snapshot{Write: write, Files: files}
