@@ -10,6 +10,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/query"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -130,6 +131,7 @@ func TestCallsFoundMissedMarkAFinalWindowAndLeaveItsRows(t *testing.T) {
 }
 
 func TestMachinesTooLargeForOneReplyAreAllKnown(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := start(t)
 	c.waitUntil(15)
 	var q api.ForwardsQuery

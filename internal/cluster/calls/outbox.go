@@ -58,9 +58,9 @@ func (ps *Peers) Flush() {
 	if len(boxes) == 0 || ps.Store == nil {
 		return
 	}
-	head := header{store: ps.Store.ID, boot: ps.Store.Boot, bootMark: ps.Store.BootMark, mark: ps.Store.WAL.Mark()}
+	head := header{store: ps.Store.ID, boot: ps.Store.Boot, bootMark: ps.Store.BootMark, mark: ps.Store.WAL.Mark(), lineage: ps.kin.Lineage}
 	if ps.View != nil {
-		head.cluster = ps.View.Cluster
+		head.cluster, head.version = ps.View.Cluster, ps.node.Version()
 	}
 	uptime := ps.Env.Uptime()
 	for _, box := range boxes {

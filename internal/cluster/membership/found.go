@@ -141,11 +141,14 @@ func (mb *Member) found() {
 		// The groups must be placed as the disks were filled, which took no zone into account.
 		kinds = seed.Kinds
 		for i, m := range seed.Founders {
-			m.Store = founders[i].Store
+			m.Store, m.Build = founders[i].Store, founders[i].Build
 			founders[i] = m
 		}
 	}
 	v, err := roster.Found(mb.Env.Random()|1, founders, kinds)
+	if err == nil {
+		err = mb.chooseVersion(v)
+	}
 	if err == nil {
 		// Saved before anyone hears of it, or a restart could found another.
 		err = mb.saveIdentity(mb.Store.ID, v)

@@ -49,7 +49,9 @@ func (j *Judge) suspectOf(w witness) tenantID {
 }
 
 func (p *pair) explain(suspect tenantID, strays int) {
-	p.explained, p.suspect = min(p.explained+uint32(strays), maxExplained), suspect
+	if p.suspect = suspect; p.explained != gained {
+		p.explained = min(p.explained+uint32(strays), maxExplained)
+	}
 }
 
 // hear takes a stray that no suspect explains.

@@ -28,7 +28,10 @@ func (s *state) follow(c *countCommand) {
 			src.ShareFault(s.Uptime, s.patience())
 		}
 		if c.Absent {
-			src.ShareAbsence(s.Uptime, s.patience(), c.Parted || src.onlyAnnounced())
+			src.ShareAbsenceAsBefore(s.Uptime, s.patience(), c.Parted)
+		}
+		if c.CutAt != 0 && (src.AdvancedOn <= c.CutAt || src.onlyAnnounced()) {
+			src.Excuse(s.Uptime, s.patience())
 		}
 		s.passOverMissing(src)
 		// Closing pauses after an outage, and inference need not. Once the lease sources have
@@ -39,7 +42,7 @@ func (s *state) follow(c *countCommand) {
 		}
 	}
 	if s.mayClose(c) {
-		s.closeTo(min(s.closable(c), s.hold(c.SkipSilent, func(src *source) hop.Time { return src.Progress })))
+		s.closeTo(min(s.closable(c), s.hold(c.SkipSilent, (*source).checkedBefore)))
 	}
 	for _, src := range doubtful {
 		s.markGaps(src)
@@ -85,6 +88,8 @@ func (s *state) hold(skipSilent bool, progressOf func(*source) hop.Time) hop.Tim
 	for _, src := range s.Sources {
 		if src.Awaited(s.Uptime, s.patience(), !skipSilent) {
 			hold = min(hold, progressOf(src))
+		} else {
+			hold = min(hold, s.owedFrom(src))
 		}
 	}
 	return hold.Floor()
@@ -99,6 +104,7 @@ func (s *state) closeTo(before hop.Time) {
 	s.Closed = before
 	for _, src := range s.Sources {
 		if !src.Stopped() {
+			s.noteUnchecked(src, closing)
 			s.note(control.NewNotice(control.SourcesSilent, "", src.PassOver(closing, s.Clock, s.patience())))
 		}
 	}

@@ -28,6 +28,7 @@ type ExpectedProbe struct {
 	_      struct{} `cbor:",toarray"`
 	Source string
 	Since  hop.Time
+	Zone   string
 }
 
 // An Announcement has the probes that one entry announced, until the flow logs have counted past At.
@@ -43,7 +44,7 @@ func Expect(leaseSources []string, probes []api.ExpectedProbe) *Expected {
 	}
 	e := &Expected{LeaseSources: leaseSources}
 	for _, p := range probes {
-		e.Probes = append(e.Probes, ExpectedProbe{Source: p.Source, Since: max(1, optionalTime(p.Since))})
+		e.Probes = append(e.Probes, ExpectedProbe{Source: p.Source, Since: max(1, optionalTime(p.Since)), Zone: p.Zone})
 	}
 	return e
 }

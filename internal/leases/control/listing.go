@@ -76,6 +76,7 @@ func (c *core) followListing(s *leaseSource, r *leaseRequest, listing *lease.Bat
 	case r.Relist && (!s.Unlisted || s.stale()):
 		s.Unlisted = false
 		c.doubt(s)
+		c.unvouchSourceless(s)
 	case s.Unlisted && (r.Relist || !r.EventsOnly):
 		c.followReturn(s, r, newest)
 	}
@@ -83,6 +84,9 @@ func (c *core) followListing(s *leaseSource, r *leaseRequest, listing *lease.Bat
 		c.table.List(c.Listed, listing)
 	}
 	c.table.Strike(s.LeftOut, listing)
+	if r.isImported() {
+		c.withdrawSecondHand()
+	}
 	c.vouch(&r.Batch)
 	if c.Unvouched.Deferred && !r.isImported() { // No request shows that its source was not at work before the restore.
 		c.unvouch()
@@ -129,10 +133,17 @@ func (c *core) staleSources() (names []string) {
 	return names
 }
 
-// endStale ends the wait for a stale source, and all that it has not listed.
+// endStale gives up the wait for a stale source.
 func (c *core) endStale(s *leaseSource, end hop.Time) {
+	c.doubtRanges(s)
+	c.endUnlisted(s, end)
+}
+
+// endUnlisted ends the wait for a stale source, and all that it has not listed.
+func (c *core) endUnlisted(s *leaseSource, end hop.Time) {
 	s.BackedUpAt, s.Unlisted, s.Vouched = 0, false, 0
-	s.LeftOut = c.table.EndStale(c.Position, c.Listed, s.Name, c.staleSources(), end, c.FixedBefore)
+	s.LeftOut = c.table.EndStale(c.Position, c.Listed, s.Name, c.staleSources(), end, c.fixedFor(s))
+	c.withdrawSecondHand()
 	c.stopAwaiting(s, end)
 }
 
@@ -150,7 +161,7 @@ func (c *core) stopAwaiting(s *leaseSource, end hop.Time) {
 			maps.Copy(leftOut, other.LeftOut)
 		}
 	}
-	c.table.EndLeftOut(c.Position, c.Listed, leftOut, s.Name, awaited, max(end, c.FixedBefore))
+	c.table.EndLeftOut(c.Position, c.Listed, leftOut, s.Name, awaited, max(end, c.fixedFor(s)))
 	if len(awaited) == 0 {
 		c.table.EndListing(c.Position, c.Listed, c.FixedBefore)
 		c.Listed = nil

@@ -23,9 +23,11 @@ type collapser struct {
 	start, end time.Time
 	// sent holds, for each proxy, the stops of known services that its own hops go to.
 	sent map[string][]stop
-	// patterns and ports are set only for verdicts.
-	patterns []pattern
-	ports    []uint16
+	// The rest is set only for verdicts. EverSent is as sent, for all history up to the range's end,
+	// and lastSent for the time since each proxy last carried a call.
+	everSent, lastSent map[string][]stop
+	patterns           []pattern
+	ports              []uint16
 }
 
 func (m *Map) collapser(start time.Time, hops map[wireHop]int64) collapser {
@@ -45,6 +47,13 @@ func (m *Map) collapse(start time.Time, hops map[wireHop]int64) Window {
 		var failed int64
 		if h.failed {
 			failed = flows
+		}
+		if h.kind == logged {
+			if h.callee.role != api.RoleService && c.ports == nil {
+				c.patterns, c.ports = m.patternsAndPorts()
+			}
+			addRow(w.Requests, w.Errors, c.loggedCall(h), flows, failed)
+			continue
 		}
 		if h.kind != counted {
 			if unmatched(h, hops) {
@@ -145,7 +154,9 @@ func routesAt(events []route, claims revisions, t time.Time) (map[listener]bool,
 		if !stands {
 			continue
 		}
-		disputed = disputed || e.Backend == "" || slices.ContainsFunc(counting, e.tiesWith)
+		if e.Backend == "" || slices.ContainsFunc(counting, e.tiesWith) {
+			disputed, backends[listener{}] = true, true
+		}
 		backends[listener{e.Backend, e.BackendPort}] = true
 	}
 	sure := len(backends) > 0
@@ -180,7 +191,7 @@ func (c collapser) proxied(from stop) (stop, bool) {
 	next := sent[0]
 	for _, to := range sent {
 		if to.service != next.service {
-			return stop{}, false
+			return inSeveralRegions(sent)
 		}
 		if to.port != sent[0].port {
 			next.port = 0
