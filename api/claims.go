@@ -27,11 +27,9 @@ type Claim struct {
 	ID      string `json:"id,omitempty"`
 	Service string `json:"service"`
 	Role    Role   `json:"role,omitempty"`
-	// Name, Node, Zone and Version are as in an Event.
-	Name    string `json:"name,omitempty"`
-	Node    string `json:"node,omitempty"`
-	Zone    string `json:"zone,omitempty"`
-	Version string `json:"version,omitempty"`
+	// Name and Node are as in an Event.
+	Name string `json:"name,omitempty"`
+	Node string `json:"node,omitempty"`
 
 	Port uint16 `json:"port,omitempty"`
 	// Backend is empty to say that the port's backend is not known.
@@ -45,10 +43,8 @@ type Claim struct {
 	// Since is when the tenancy or route is known to have begun, which may be long before both periods.
 	// A claim yields only to one with a later Since. A claim that has no Since displaces no other,
 	// and itself yields as if it had begun at Sure.From, or else at Possible.From.
-	Since time.Time `json:"since,omitzero"`
-	// Yields is never by default. With meanwhile, the claim is hidden while a later one is sure. With
-	// for_good, the claim ends once a later one has been sure. Routes never yield.
-	Yields Yield `json:"yields,omitempty"`
+	Since  time.Time `json:"since,omitzero"`
+	Yields Yield     `json:"yields,omitempty"`
 }
 
 // A Period is the times in [From, Until). Until is zero while it lasts, and the zero Period is empty.
@@ -110,7 +106,7 @@ func (c Claim) checkSubject() error {
 		return CheckName("service", c.Service)
 	}
 	return Event{
-		Kind: Acquire, Time: earliest, Prefix: c.Address, Workload: c.Workload, Service: c.Service, Role: c.Role, Name: c.Name, Node: c.Node, Zone: c.Zone, Version: c.Version,
+		Kind: Acquire, Time: earliest, Prefix: c.Address, Workload: c.Workload, Service: c.Service, Role: c.Role, Name: c.Name, Node: c.Node,
 	}.Check()
 }
 
@@ -147,25 +143,23 @@ func (r *LeaseRequest) Records() int { return len(r.Events) + len(r.Claims) }
 // checkEpoch keeps a source's claims and its events apart, so that all it says of owners is in one place.
 func (r *LeaseRequest) checkEpoch() error {
 	switch {
-	case !r.InEpoch() && (len(r.Claims) > 0 || r.Revision != 0 || !r.Unwatched.IsZero()):
-		return errors.New(`claims, unwatched and revision need an epoch; begin one with "open": true and a run, and repeat the answer's epoch`)
+	case !r.InEpoch() && (len(r.Claims) > 0 || r.Revision != 0):
+		return errors.New(`claims and revision need an epoch; begin one with "open": true and a run, and repeat the answer's epoch`)
 	case !r.InEpoch():
 		return nil
-	case r.Unwatched.From.IsZero() != r.Unwatched.Until.IsZero():
-		return errors.New("unwatched needs from and until")
 	case r.Open && (r.Run == "" || r.Epoch != 0):
 		return errors.New("open needs a new run, and no epoch")
 	case r.Open && r.Last && r.CompleteBefore.IsZero():
 		return errors.New("open and last in one request need complete_before, which tells it from a delayed one")
 	case r.Open && r.Clock.IsZero() && r.CompleteBefore.IsZero():
 		return errors.New("open needs clock or complete_before, which tells it from a delayed request")
-	case r.EventsOnly || r.ClusterID != "" || !r.Listed.IsZero() || !r.Now.IsZero():
-		return errors.New("an epoch has no use for events_only, cluster_id, listed or now")
+	case r.EventsOnly || r.Relist || r.ClusterID != "" || !r.Listed.IsZero() || !r.Now.IsZero():
+		return errors.New("an epoch has no use for events_only, relist, cluster_id, listed or now")
 	}
 	for i, e := range r.Events {
 		if e.Kind != Ready && e.Kind != Unready {
 			return fmt.Errorf("events[%d]: in an epoch, leases and routes are sent as claims, and only ready and unready as events", i)
 		}
 	}
-	return r.Unwatched.check("unwatched")
+	return nil
 }

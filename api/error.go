@@ -11,10 +11,6 @@ import (
 // has the cause. The node still answers, but another would do so sooner.
 const SlowHeader = "Leasemap-Slow"
 
-// FreshHeader is on an answer whose [Coverage] is neither stale nor final. It has the milliseconds, from when the request
-// was sent, for which that surely stays true. An answer that takes longer to arrive is to be taken as stale.
-const FreshHeader = "Leasemap-Fresh-Ms"
-
 // ClusterHeader gives the [Routing.ClusterID] that a request is meant for. A node of any
 // other cluster, or of none yet, answers 421 and does nothing. One of that cluster repeats the header in its answer.
 const ClusterHeader = "Leasemap-Cluster"
@@ -65,8 +61,6 @@ func (c Code) Status() int {
 type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
-	// TicketSpent says that no copy of the order was or will be carried out, and that it may be given again with a new ticket.
-	TicketSpent bool `json:"ticket_spent,omitempty"`
 }
 
 // ErrorResponse is the body of every refusal.
@@ -76,7 +70,7 @@ type ErrorResponse struct {
 
 // Errorf returns a refusal with a formatted message.
 func Errorf(code Code, format string, args ...any) *Error {
-	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+	return &Error{code, fmt.Sprintf(format, args...)}
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }

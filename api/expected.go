@@ -14,11 +14,9 @@ type ExpectedProbe struct {
 	Source string `json:"source"`
 	// Since is when the probe was due to start. Earlier windows don't wait for it.
 	Since time.Time `json:"since,omitzero"`
-	// Zone is where the probe's machine is. Warnings count the probes that are behind or silent by zone.
-	Zone string `json:"zone,omitempty"`
 }
 
 // Check reports what is wrong with the announcement's form.
 func (p ExpectedProbe) Check() error {
-	return cmp.Or(CheckName("source", p.Source), CheckName("zone", cmp.Or(p.Zone, "none")), checkOptionalTime("since", p.Since))
+	return cmp.Or(CheckName("source", p.Source), checkOptionalTime("since", p.Since))
 }

@@ -85,6 +85,8 @@ type ImportRequest struct {
 	Feed    string    `json:"feed"`
 	HoldAt  time.Time `json:"hold_at"`
 	Imports []Import  `json:"imports"`
+	// ClusterID, if set, has any other cluster refuse the request with [CodeConflict].
+	ClusterID string `json:"cluster_id,omitempty"`
 	// Finish says that all their records are in.
 	Finish bool `json:"finish,omitempty"`
 	// Gaps go with Finish.

@@ -21,7 +21,7 @@ const (
 )
 
 // Backup passes an archive of the cluster's history and leases to save, as it arrives.
-// It needs a backup or admin token. If the download breaks, it turns to another node and calls
+// It needs the admin token. If the download breaks, it turns to another node and calls
 // save again with a new archive. Any other error of save ends it.
 func (c *Client) Backup(ctx context.Context, save func(io.Reader) error) error {
 	nodes := c.router.inOrder()
@@ -72,9 +72,8 @@ type download struct {
 }
 
 func (d *download) Read(p []byte) (int, error) {
-	d.stall.Reset(backupStall)
 	n, err := d.resp.Body.Read(p)
-	d.stall.Stop() // The time that save takes between reads is not the node's.
+	d.stall.Reset(backupStall)
 	if !errors.Is(err, io.EOF) {
 		d.err = err
 	} else if why := d.resp.Trailer.Get(api.BackupErrorTrailer); why != "" {

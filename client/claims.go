@@ -17,12 +17,8 @@ type ClaimSource struct {
 	// Scope and Instance go in each request. Set them before Open.
 	Scope    api.Scope
 	Instance string
-	// Probes and Services go in each request of an epoch while they are set.
-	Probes   []api.ExpectedProbe
-	Services []api.ServiceLabels
-	// Relist and Unwatched go in each request of an epoch, until one is taken. See [api.LeaseRequest].
-	Relist    bool
-	Unwatched api.Period
+	// Probes goes in each request of an epoch while it is set.
+	Probes []api.ExpectedProbe
 
 	client *Client
 	name   string
@@ -30,7 +26,6 @@ type ClaimSource struct {
 	run string
 	// epoch is 0 while none is open, and revision counts the epoch's requests.
 	epoch, revision uint64
-	leased          standingScope
 }
 
 // NewClaimSource returns the sender for a source of claims.
@@ -48,10 +43,7 @@ func (s *ClaimSource) Open(ctx context.Context) (api.LeaseResponse, error) {
 	if s.epoch, s.revision = 0, 0; s.run == "" {
 		s.run = rand.Text()[:16]
 	}
-	answer, err := s.client.SendLeases(ctx, api.LeaseRequest{
-		Source: s.name, Instance: s.Instance, Open: true, Run: s.run, Clock: time.Now(), Scope: s.Scope, LeaseScope: s.leased.scope,
-	})
-	s.leased.known = false // A repeat of an opening may have stated another.
+	answer, err := s.client.SendLeases(ctx, api.LeaseRequest{Source: s.name, Instance: s.Instance, Open: true, Run: s.run, Clock: time.Now()})
 	if err == nil || api.CodeOf(err) == api.CodeStaleEpoch {
 		s.epoch, s.run = answer.Epoch, ""
 	}
@@ -93,13 +85,8 @@ func (s *ClaimSource) post(ctx context.Context, req api.LeaseRequest) (api.Lease
 	}
 	s.revision++
 	req.Source, req.Scope, req.Instance, req.Clock = s.name, s.Scope, s.Instance, time.Now()
-	req.Epoch, req.Revision, req.Probes, req.LeaseScope = s.epoch, s.revision, s.Probes, s.leased.due()
-	req.Services, req.Relist, req.Unwatched = s.Services, s.Relist, s.Unwatched
+	req.Epoch, req.Revision, req.Probes = s.epoch, s.revision, s.Probes
 	answer, err := s.client.SendLeases(ctx, req)
-	if err == nil {
-		s.Relist, s.Unwatched = false, api.Period{}
-	}
-	s.leased.known = s.leased.known || err == nil
 	if api.CodeOf(err) == api.CodeStaleEpoch {
 		s.epoch = 0
 	}

@@ -80,7 +80,6 @@ type LeaseSource struct {
 	restoredAt, listed time.Time
 	answered, mustList bool
 	clusterID          string // From the last answer.
-	leased             standingScope
 }
 
 // A TooLate event is from before the settled time. It counts only for flows from
@@ -121,7 +120,6 @@ func (s *LeaseSource) List(ctx context.Context, events []api.Event, completeBefo
 // hear takes in an answer. A source that began after the backup is not awaited, but the
 // cluster lacks its leases all the same.
 func (s *LeaseSource) hear(answer api.LeaseResponse) {
-	s.leased.known = !s.answered || answer.RestoredAt.Equal(s.restoredAt) && answer.ClusterID == s.clusterID
 	s.mustList = s.mustList || s.answered && !answer.RestoredAt.Equal(s.restoredAt) || answer.MustList && !answer.RestoredAt.Equal(s.listed)
 	s.restoredAt, s.clusterID, s.answered = answer.RestoredAt, answer.ClusterID, true
 }
@@ -167,7 +165,7 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 		req := final
 		req.Source, req.Scope, req.Instance, req.ClusterID = s.name, s.Scope, s.Instance, s.clusterID
 		req.Clock, req.Events = time.Now(), s.pending[:min(len(s.pending), leaseChunk)]
-		req.LeaseScope, done = s.leased.due(), len(s.pending) <= leaseChunk
+		done = len(s.pending) <= leaseChunk
 		if !done {
 			req.Last, req.Listed = false, time.Time{}
 			req.CompleteBefore = slices.MinFunc([]time.Time{final.CompleteBefore, s.pending[leaseChunk].Time}, time.Time.Compare)
@@ -200,7 +198,7 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 // repeats all that the run has stated.
 func (s *LeaseSource) place(req *api.LeaseRequest) {
 	if s.run == "" || s.closing && !req.Last {
-		s.run, s.stated, s.leased.known = rand.Text()[:16], time.Time{}, false
+		s.run, s.stated = rand.Text()[:16], time.Time{}
 	}
 	if req.Run, s.closing = s.run, req.Last; req.Last {
 		req.CompleteBefore = s.stated

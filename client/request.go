@@ -12,13 +12,11 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/base/stale"
 )
 
 const (
@@ -74,7 +72,7 @@ func jsonRequest(path string, body any) (request, error) {
 }
 
 // askAny returns the first answer or firm refusal of any node. A node that is starting,
-// stopping or slow gives stale answers, so one of those first gets a second opinion, and the fuller is taken.
+// stopping or slow gives stale answers, so one of those first gets a second opinion.
 func (c *Client) askAny(ctx context.Context, r request, answer any) error {
 	return c.askInTurn(ctx, c.router.inOrder(), r, answer)
 }
@@ -88,10 +86,10 @@ func (c *Client) askInTurn(ctx context.Context, nodes []string, r request, answe
 	}
 	replies := make(chan reply, len(nodes))
 	var failures []error
-	var stale opinions
+	var stale []byte
 	for asked := 0; len(failures) < len(nodes); {
 		var hedge <-chan time.Time
-		if stale.best.body != nil {
+		if stale != nil {
 			hedge = time.After(hedgeDelay)
 		}
 		if asked < len(nodes) {
@@ -105,25 +103,23 @@ func (c *Client) askInTurn(ctx context.Context, nodes []string, r request, answe
 		}
 		select {
 		case <-hedge:
-			if c.router.failed(nodes[asked-1]); stale.best.body != nil {
-				return decodeAnswer(stale.best.body, answer)
+			if c.router.failed(nodes[asked-1]); stale != nil {
+				return decodeAnswer(stale, answer)
 			}
 		case got := <-replies:
 			switch {
-			case got.err == nil && isStale(got.body):
-				if stale.add(got.body) {
-					return decodeAnswer(stale.best.body, answer)
-				}
+			case got.err == nil && stale == nil && isStale(got.body):
+				stale = got.body
 			case got.err == nil:
 				return decodeAnswer(got.body, answer)
-			case stale.best.body == nil && (ctx.Err() != nil || !retryable(got.err) && !untrusted(got.err)):
+			case stale == nil && (ctx.Err() != nil || !retryable(got.err) && !untrusted(got.err)):
 				return got.err
 			}
 			failures = append(failures, got.err)
 		}
 	}
-	if stale.best.body != nil {
-		return decodeAnswer(stale.best.body, answer)
+	if stale != nil {
+		return decodeAnswer(stale, answer)
 	}
 	return fmt.Errorf("no node could answer: %w", errors.Join(failures...))
 }
@@ -148,13 +144,9 @@ func decodeAnswer(body []byte, answer any) error {
 
 // ask returns the body of one node's answer, and keeps the router informed.
 func (c *Client) ask(ctx context.Context, via *http.Client, node string, r request) ([]byte, error) {
-	sent := time.Now()
-	body, header, err := c.roundTrip(ctx, via, node, r)
+	body, _, err := c.roundTrip(ctx, via, node, r)
 	if c.router.note(ctx, node, err); err == nil {
 		c.router.renew()
-	}
-	if fresh, none := strconv.ParseInt(header.Get(api.FreshHeader), 10, 64); none == nil && time.Since(sent).Milliseconds() > fresh {
-		body = slices.Concat(stale.Mark(body, api.Warning{Code: api.WarnStale, Message: "This answer was slow to arrive, so flows from over 5 s ago may be missing."}))
 	}
 	return body, err
 }
@@ -203,7 +195,7 @@ func (c *Client) newRequest(ctx context.Context, node string, r request) (*http.
 	if r.contentType != "" {
 		req.Header.Set("Content-Type", r.contentType)
 	}
-	if id := c.router.meantFor(node, r); id != "" {
+	if id := c.router.clusterFor(node); id != "" {
 		req.Header.Set(api.ClusterHeader, id)
 	}
 	if now.token != "" {

@@ -62,8 +62,6 @@ type router struct {
 	// confirmed has the advertised addresses that have led to this cluster.
 	confirmed  map[string]bool
 	refreshing bool
-	// pinned is the only cluster that may take requests, if it is set.
-	pinned string
 	// refreshed is when it last asked, and adopted when that last taught it the nodes.
 	refreshed, adopted time.Time
 	// turn starts anywhere, so that the clients of a fleet do not all ask the same seed first.
@@ -185,22 +183,19 @@ func (r *router) uselessAtLocked(node string) time.Time {
 	return r.failedAt[node]
 }
 
-// inOrder returns every known node: the seeds first, those that are shunned late, and the suspects last.
+// inOrder returns every known node: the seeds first, and the suspects last.
 func (r *router) inOrder() []string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	var good, doubtful, suspect []string
+	var good, suspect []string
 	for _, node := range r.nodes {
-		switch {
-		case r.suspectLocked(node):
+		if r.suspectLocked(node) {
 			suspect = append(suspect, node)
-		case r.failedWithinLocked(node, shunned):
-			doubtful = append(doubtful, node)
-		default:
+		} else {
 			good = append(good, node)
 		}
 	}
-	return slices.Concat(good, doubtful, suspect)
+	return append(good, suspect...)
 }
 
 func (r *router) suspectLocked(node string) bool {
@@ -216,27 +211,6 @@ func (r *router) clusterFor(node string) string {
 		return ""
 	}
 	return r.routing.ClusterID
-}
-
-// Pin has only the cluster with that [api.Routing.ClusterID] take the client's requests and new streams, or any if it is empty.
-// To other requests than [Client.Routing], another cluster is then unavailable.
-func (c *Client) Pin(clusterID string) {
-	r := c.router
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.pinned = clusterID
-	clear(r.slowAt) // It has the nodes that were not of the former one.
-}
-
-// meantFor returns the cluster that a request to node names, or "".
-func (r *router) meantFor(node string, req request) string {
-	r.mu.Lock()
-	pinned := r.pinned
-	r.mu.Unlock()
-	if pinned == "" || req.target == routingPath {
-		return r.clusterFor(node)
-	}
-	return pinned
 }
 
 // heard records what a response says of its node: that it has given up its work to the others, or whose it is.

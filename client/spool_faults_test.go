@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
-	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 func TestARestartedProbeVouchesOnlyForWhatItsLastRunDid(t *testing.T) {
@@ -58,7 +57,6 @@ func TestAProbeStartsWithAFileThatCannotBeRead(t *testing.T) {
 }
 
 func TestUnreadableFilesHoldUpNoOtherBatch(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	cluster := ingesttest.Start(t)
 	cluster.Inject(down)
 	cfg := ProbeConfig{SpoolDir: t.TempDir(), BatchFlows: 10, InFlight: 1}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/leasemap/leasemap/wire"
 )
 
 const (
@@ -16,32 +18,29 @@ const (
 	maxFutureGroups = 64
 )
 
-// A record is a flow or a request.
-type record interface{ UnixNano() int64 }
-
-func byTime[R record](a, b R) int { return cmp.Compare(a.UnixNano(), b.UnixNano()) }
+func byTime(a, b wire.Flow) int { return cmp.Compare(a.Time, b.Time) }
 
 // setApart divides flows, in place, so that those which may be refused for their time share no
 // batch with those between from and until. Main is the newest group of those, or -1 if there is none.
-func setApart[R record](flows []R, from, until int64) (groups [][]R, main int) {
-	var past, future []R
-	timely := slices.DeleteFunc(flows, func(f R) bool {
-		if f.UnixNano() < from {
+func setApart(flows []wire.Flow, from, until int64) (groups [][]wire.Flow, main int) {
+	var past, future []wire.Flow
+	timely := slices.DeleteFunc(flows, func(f wire.Flow) bool {
+		if f.Time < from {
 			past = append(past, f)
-		} else if f.UnixNano() > until {
+		} else if f.Time > until {
 			future = append(future, f)
 		}
-		return f.UnixNano() < from || f.UnixNano() > until
+		return f.Time < from || f.Time > until
 	})
 	groups = splitAtGaps(timely)
 	return slices.Concat(groups, splitAtGaps(past), splitFuture(future)), len(groups) - 1
 }
 
 // splitFuture keeps each group short. It is refused until its last flow is due, and holds progress at its first.
-func splitFuture[R record](flows []R) (groups [][]R) {
+func splitFuture(flows []wire.Flow) (groups [][]wire.Flow) {
 	slices.SortStableFunc(flows, byTime)
 	for len(flows) > 0 {
-		n := slices.IndexFunc(flows, func(f R) bool { return f.UnixNano()-flows[0].UnixNano() > int64(strayAhead) })
+		n := slices.IndexFunc(flows, func(f wire.Flow) bool { return f.Time-flows[0].Time > int64(strayAhead) })
 		if n < 0 || len(groups) == maxFutureGroups-1 {
 			n = len(flows)
 		}
@@ -52,14 +51,14 @@ func splitFuture[R record](flows []R) (groups [][]R) {
 
 // splitAtGaps returns the oldest first, so that progress is not inferred past a later seq. A gap must also
 // be longer than all that follows it, which leaves an even replay whole, and bounds the number of groups.
-func splitAtGaps[R record](flows []R) (groups [][]R) {
+func splitAtGaps(flows []wire.Flow) (groups [][]wire.Flow) {
 	if len(flows) == 0 {
 		return nil
 	}
-	if newest := slices.MaxFunc(flows, byTime).UnixNano(); newest-slices.MinFunc(flows, byTime).UnixNano() > int64(strayBehind) {
+	if newest := slices.MaxFunc(flows, byTime).Time; newest-slices.MinFunc(flows, byTime).Time > int64(strayBehind) {
 		slices.SortStableFunc(flows, byTime)
 		for i := len(flows) - 1; i > 0; i-- {
-			if flows[i].UnixNano()-flows[i-1].UnixNano() > max(int64(strayBehind), newest-flows[i].UnixNano()) {
+			if flows[i].Time-flows[i-1].Time > max(int64(strayBehind), newest-flows[i].Time) {
 				groups, flows = append(groups, flows[i:]), flows[:i]
 			}
 		}

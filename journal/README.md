@@ -1,10 +1,9 @@
 # Journal
 
 One file for each key decision: the problem, the options with their numbers, and the wrong guesses. The figures are
-from when each decision was taken, mostly on a busy machine. [Sizing and limits](../docs/sizing.md) has the current ones. Runs of `leasemap bench` that name no machine had three nodes
-and the generators on a quiet 32-core AMD EPYC VM, with `--close-delay 2s`.
+from when each decision was taken, mostly on a busy machine. [Performance](../docs/performance.md) has the current ones.
 
-[`bugs/`](bugs) has a file for each component, with a section for each bug: who found it, how it showed, its cause, the fix, what that cost, and its test. To find one, search there for its id.
+Each `bug-ID.md` is about one bug: who found it, how it showed, its cause, the fix, what that cost, and its test.
 
 The *Kestrel load* is the simulated fleet's: 5M flows a second from 20,000 probes, among 9,000 services on 350,000
 containers, with leases up to 90 s late.
@@ -13,17 +12,8 @@ containers, with leases up to 90 s late.
 |---|---|
 | The whole | [Copy leases to every node, attribute at once, and retract](shape.md) |
 | | [The baseline, and the gain over it](baseline.md) |
-| | [Runs of release 0.5.0](runs-of-0.5.0.md) |
-| | [A manual that a newcomer can read](manual.md) |
 | | [The ratio to ClickHouse, measured](against-clickhouse.md) |
-| | [Answers for the whole fleet](merged-answers.md) |
-| | [What one region can't tell alone](across-regions.md) |
-| | [Teams, tiers, zones and versions](teams.md) |
-| | [Copying leases between regions](copied-leases.md) |
-| | [The fleet load and its incidents](fleet-incidents.md) |
-| | [The fleet's watermarks](fleet-watermarks.md) |
 | | [Settings are replicated state](settings.md) |
-| | [Rolling upgrades](rolling-upgrades.md) |
 | | [What could be deleted for 0.5.0, and what could not](code-size.md) |
 | | [Where a flow's cost is left](cost-of-a-flow.md) |
 | | [A flow's cost over a whole cycle](whole-cycle.md) |
@@ -38,12 +28,9 @@ containers, with leases up to 90 s late.
 | | [Keeping within memory and files](limits.md) |
 | | [What a flow log stores, and what it works out again](flow-log.md) |
 | | [Flows, witnesses and requests share one path](kinds-of-record.md) |
-| | [Counting requests, which have three ends and take time](requests.md) |
 | Join | [An append-only lease table, with an archive](lease-table.md) |
 | | [A record for each source's copy of an acquire](rival-claims.md) |
 | | [A source rewrites only its own claims](claims.md) |
-| | [A silent lease source holds only its scope](scopes.md) |
-| | [Parking the flows in doubt](parking.md) |
 | | [Checkpoints for busy addresses](busy-addresses.md) |
 | | [Using names' ids again, one epoch later](freeing-names.md) |
 | | [Which leases may be refused](lease-backpressure.md) |
@@ -54,8 +41,6 @@ containers, with leases up to 90 s late.
 | | [An address index, not a rescan, finds flows to retract](finding-flows-to-retract.md) |
 | | [How the watermarks move](watermarks.md) |
 | | [Senders that nobody has heard of](announced-senders.md) |
-| | [Holds in place of pauses](holds.md) |
-| | [A zone's return, and what status says of a large fault](recovery-and-status.md) |
 | | [One model of a source](one-source-model.md) |
 | Aggregation | [Place hops by the whole hop, not by callee](placing-hops.md) |
 | | [Add shards for later windows only](adding-shards.md) |
@@ -66,7 +51,6 @@ containers, with leases up to 90 s late.
 | | [Questions while an outage is corrected](catching-up.md) |
 | | [A history file a minute, collapsed at sealing](history.md) |
 | Answers | [Merging, encoding and sharing answers](answers.md) |
-| | [Readers share work](shared-answers.md) |
 | | [What a question for callers costs](callers-cost.md) |
 | | [Search 64 names at a time](search.md) |
 | | [Memory that follows the answer](wide-answers.md) |
@@ -77,13 +61,10 @@ containers, with leases up to 90 s late.
 | | [Who is failing now](failing-now.md) |
 | | [Judging failures against chance and the usual rate](chance-and-the-usual-rate.md) |
 | | [A change at the end of a range](changes-at-the-end.md) |
-| | [What broke first](roots.md) |
 | | [What a rejected call was meant for](targets-of-rejected-calls.md) |
-| | [An answer's rows count its own edges](one-read.md) |
 | | [The map during an outage](map-on-call.md) |
 | | [Telling a new caller from a ghost](ghosts.md) |
 | Replication | [Direct writes to reused segments](wal.md) |
-| | [Room for control on a full disk](log-room.md) |
 | | [Check a disk before trusting it](old-disks.md) |
 | | [Keep a fence on its own node's disk, and search every order of events](fences.md) |
 | | [Judge no order by a copy that may be behind](judging-by-a-stale-copy.md) |
@@ -94,37 +75,23 @@ containers, with leases up to 90 s late.
 | | [What a node's death costs](losing-a-node.md) |
 | | [A slow node steps aside](slow-nodes.md) |
 | | [Followers replace a slow leader](one-rule-for-slow-nodes.md) |
-| | [A node that is kept from its cores](starved-nodes.md) |
 | | [Restore by preparing the founders' disks](backup.md) |
-| | [Scheduled backups to object storage](scheduled-backups.md) |
 | | [Stale leases after a restore](stale-leases.md) |
-| | [What restores, imports and gaps can't show](missing-facts.md) |
 | Real inputs | [Knowing that a Kubernetes watch is current](kubernetes-leases.md) |
 | | [When a listed tenant has gone](ended-tenants.md) |
 | | [The agents send claims, and read nothing of other sources](agent-claims.md) |
-| | [What a lease agent states as its scope](source-scopes.md) |
-| | [Counting each line of a rotating log once](following-logs.md) |
 | | [Reading Services, pods and nodes as Kubernetes means them](kubernetes-objects.md) |
 | | [Rollouts and drains on Kubernetes](kubernetes-rollout.md) |
-| | [A Helm chart in place of the manifests](helm-chart.md) |
-| | [Installing the agent with `go install`](go-install.md) |
 | | [What the probe reads, and which probe reports](probe.md) |
 | | [No probe hides a call](probe-witnesses.md) |
-| | [What witnesses can't show, and who began a UDP exchange](probe-checks.md) |
-| | [A record of services on machines with no probe](unprobed-record.md) |
 | | [Calls through another machine's published port](published-ports.md) |
 | | [Staging and naming an import's records](import.md) |
 | | [An import is a feed, a span and a digest](import-feeds.md) |
 | | [Reading Hubble captures](hubble.md) |
-| | [Following Hubble Relay](live-hubble.md) |
 | | [What captures and flow logs leave unsaid](capture-coverage.md) |
 | Operating | [Changing credentials under load](credentials.md) |
-| | [Sign-in that outlasts an incident](sign-in.md) |
 | | [Edges for Prometheus](edge-metrics.md) |
 | Testing | [A fleet whose truth is arithmetic](fleet.md) |
 | | [Simulating the whole cluster](simulation.md) |
-| | [CI in lanes](ci-lanes.md) |
-| | [Tests in five minutes on two cores](short-tests.md) |
-| | [Checking the promises of 0.5.0](promises.md) |
+| | [CI in four lanes](ci-lanes.md) |
 | | [Runs of the fault test](fault-runs.md) |
-| | [The fault test across regions](fault-runs-across-regions.md) |

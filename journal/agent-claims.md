@@ -30,7 +30,7 @@ The ledger knew when each workload surely and possibly had an address, and flatt
 | `since` is when the source first saw the holder | Not built. A node that is first seen dead, or any holder after a lost directory, would outrank its successor. Kubernetes objects use their creation |
 | A new static source's lines have no `since` | Not built. A line could then never take over a Service's address or a lease that nobody released. Starting a source is the operator's word that its lines are true now. Only after a lost directory do lines have none |
 | A pod on a dead node never yields, as in 0.4.1 | Its successor was one of two claims for as long as the pod stayed listed. It now yields as its node does |
-| A running source clamps its claims to what a new map has settled | It would close strays-8 and reopen [vouch-9](bugs/backup.md#vouch-9-claims_from-hid-a-source-that-came-late), in which a wrong owner was final with no notice. The source can't tell a map that should have waited for it from one that need not. strays-8 is [a limit](missing-facts.md#what-stays) |
+| A running source clamps its claims to what a new map has settled | It would close strays-8 and reopen [vouch-9](bug-vouch-9.md), in which a wrong owner was final with no notice. The source can't tell a map that should have waited for it from one that need not. strays-8 stays |
 
 ## Wrong guesses
 
@@ -48,16 +48,6 @@ Within one fleet, the change to claims altered nothing. `go test ./internal/kube
 
 ## Limits
 
-- **What is removed leaves no time behind.** If a pod's service label or annotation is removed before the source ever sees it, nothing in the API shows that it was there. Nor does a pod of another service that a Service selected beside its own for a part of a gap. Doubting every object that may have had such a past would leave the whole fleet unnamed for each gap, so such a gap [gets a notice](missing-facts.md#gaps-of-the-kubernetes-source).
+- **What is removed leaves no time behind.** If a pod's service label or annotation is removed before the source ever sees it, nothing in the API shows that it was there. Nor does a pod of another service that a Service selected beside its own for a part of a gap. Doubting every object that may have had such a past would leave the whole fleet unnamed for each gap, so these stay known issues.
 - **A restore from before a change of settings** leaves the time from the backup to the change to nobody. 0.4.1 kept its former identities to say a part of that time again.
 - **A stop of over a minute** now leaves hosts' addresses to nobody, where 0.4.1 assumed that an address that is in both answers had stayed. A kubelet writes its node's status every 5 minutes, so a longer stop does the same to nodes' addresses.
-
-## Memory
-
-With 150,000 pods the Kubernetes source of 0.4.1 peaked at 298 to 328 MiB. Claims, dated edits and labels have raised that. The live heap
-now peaks at 243 MB in a first start and 290 MB in a restart, of which the pods are 80 to 95 and the tenancies 60 to 105.
-
-The manifest requested 384 MiB, and runs at load averages over 100 peaked at 388 and 387. The second had a soft limit of 256 MiB in place
-of 300, which was a wrong guess: a limit below the live heap frees nothing. Other runs with it peaked at 341 to 365 MiB.
-With a limit of 320 one run peaked at 340 and 349. The request is now 448, and the test reads its bound from there.
-So the growth is paid for, and not taken back. Sharing a restored tenancy's strings with its pod could save about 30 MB, and was not tried.

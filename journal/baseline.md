@@ -63,67 +63,3 @@ alternating 40 s runs on a quiet VM, all exact:
 | IPv6, still 3% slower | 1.73M, 1.74M, 1.72M | 1.70M, 1.68M, 1.63M |
 
 One IPv6 run of each commit had slow acknowledgements, 572 and 312 ms at p99, for a reason that was not found.
-
-## Release 0.2.0 at the full load
-
-`leasemap bench --rate 5000000 --duration 3m --close-delay 2s`, at 2f8137c, which is release 0.2.0's code. Ranges cover three runs.
-
-| | Measured | Must reach | Aim |
-|---|---|---|---|
-| Flows per server CPU-second | 2.15M to 2.23M (2.24 to 2.32 cores in all) | 1.5M | 2M |
-| The same with `--batch 10000 --duration 45s`, at 6b69609 | 3.11M, 3.25M and **2.94M** | 3M | 4M |
-| New edge visible, p99 | 0.70 to 0.72 s | 2 s | 1 s |
-| Acknowledgement, p99 | 27, 27 and 90 ms | 100 ms | 30 ms |
-| Late lease to corrected edges, p99 | 1.28 to 1.32 s | 3 s | 1 s |
-| Window's end to final, p99 | 103 s | 115 s | |
-| Peak resident memory of a node | 966 to 1,026 MiB, still rising by 53 to 69 MiB a minute | 2 GiB | 1 GiB |
-| Disk for a flow, per copy: the log | 13.8 to 13.9 bytes | 14 | 10 |
-| The same, all writes, with the transient index | **19.6 bytes: missed** | 14 | 10 |
-| Busiest node's CPU over the mean | 1.01 | 1.25 | 1.1 |
-
-## Faults and hard cases
-
-One run each, of `leasemap bench --rate 5000000` with the flags shown. A run marked † had 16 cores of a VM that other work
-shared, and kept its files on tmpfs.
-
-| Flags | Commit | Measured | Must reach |
-|---|---|---|---|
-| `--progress stated --duration 85s` †, default close delay | 2f8137c | Final after 31.1 s, p99 | 40 s |
-| `--queries 2000 --duration 320s` † | 2f8137c | Callers in 5.2 ms, p99, but **acknowledgement 151 ms** | 50 ms; aim 10 |
-| `--fault kill --duration 70s` † | 2f8137c | Worst new edge 2.0 s; worst correction 3.4 s | 5 s for an edge; aim 2 |
-| `--fault pause --duration 50s` † | 2f8137c | Worst new edge 2.3 s; worst correction 2.0 s; queries 1.0 s, p99 | 5 s for an edge; aim 2 |
-| `--scenario hot-key --duration 70s` † | 2f8137c | New edge 0.72 s and **acknowledgement 117 ms**, p99; 25 ms in two runs of 45 s. Busiest node 1.03 | As for the full load |
-| `--scenario corrections` | 2d51c7e | All corrected in 23.1 s | 30 s |
-| `--scenario memory --duration 170s --cgroup DIR` | 2d51c7e | No refusals; acknowledgement 39 ms, p99 | The load holds in 4 GiB |
-
-## Shapes and rates
-
-One run each † with `--shape NAME --duration 40s`, at 2f8137c. A binary shape may cost twice the Kestrel shape's CPU.
-
-| Shape | Flows per CPU-second | CPU over Kestrel's | Log bytes a flow | Peak memory |
-|---|---|---|---|---|
-| `kestrel` | 2.25M | | 13.7 | 644 MiB |
-| `uniform` | 2.13M | 1.1x | 14.3 | 694 MiB |
-| `ipv6`, three runs on a quiet VM at 7b86185 | 1.63M to 1.70M | 1.4x to 1.5x | 27.7 | 791 to 810 MiB |
-| `addresses10x` | 1.90M | 1.2x | 13.7 | 1,422 MiB |
-
-Cost grows more slowly than the rate. With `--rate N --duration 35s --warmup 10s`, at the older commit 44aec8f:
-
-| Flows a second | 1M, on a shared VM | 2.5M, on a shared VM | 10M |
-|---|---|---|---|
-| Cores in all | 1.11 | 1.53 | 3.87 |
-| Peak memory, MiB | 449 | 543 | 840 |
-
-## Misses
-
-`--profiles DIR` saves each node's profiles, and reports ns a flow by stage.
-
-- **Disk.** The address index takes 16 bytes a flow on the log's leader alone, or 5.3 a copy, for the 100 s or so until
-  its window settles. A node held 14.5 GiB at most. Doing without the index made corrections five to ten times slower, and
-  [none of the smaller forms considered](finding-flows-to-retract.md#why-it-is-not-smaller) would reach the target.
-- **Short-lived containers with late leases.** `--shape churn --rate 5000000 --duration 150s` at 8179349, on a busy VM, had no refusals and showed new
-  edges in 1.3 s at p99. But corrections took 25 s against 5 s, and once the late leases arrived the nodes took up to 10.7 cores in all and 2.0 GiB each, still rising.
-  [The journal](own-rows.md#left-open) has the profile.
-- **Slow acknowledgements in some runs.** The p99 is usually near 27 ms. On the quiet VM it was 58 and 90 ms in two runs of six, and the host
-  was short of CPU in the second. On the shared VM it was 117 to 196 ms in 6 of the 14 runs without a fault. Release 0.1.0 did that in 1 of 5.
-  The cause is not known.

@@ -37,13 +37,3 @@ Two more came from `--shape drawn --seed 105`, with 819 proxies and late leases,
 
 - The first question about each service in 10 s still reads a block of each held window. At 50,000 flows a second that was a third of the CPU.
 - A node that leads two logs has twice the workers. Memory follows the outage's lease events, at about 150 bytes each for each worker, beside the lease table's own.
-
-## Runs after a lease outage
-
-One run each of `leasemap bench --lease-outage 60m --progress stated --close-delay 2s`. The first was in real time, on a quiet 8-core VM. The second had
-`--outage-speed 60`, which leaves fewer blocks, on a busy VM with files on tmpfs. The targets are 12 minutes, and 2 s for a new edge.
-
-| `--rate` | Commit | Settled after | New edge, p99 | Peak memory |
-|---|---|---|---|---|
-| 5000 | a6861fc | 64 s | 0.52 s | 1.7 GiB |
-| 50000 | 7eea394 | 163 s | **3.3 s**, with 6 refusals. Some of the outage's own flows were still arriving | 3.6 GiB |

@@ -8,7 +8,7 @@ The opposite error is worse. A rare caller never has many failures, a dead servi
 
 ## The rule
 
-Which pairs are listed has not changed, so nothing is hidden. A G-test decides only each row's verdict, at five standard deviations, as it already did for changes. [The last section](#the-thresholds) has the rule, `internal/query/chance.go` the code, and `test/faults/check_chance.go` a second version that works from the recomputation.
+Which pairs are listed has not changed, so nothing is hidden. A G-test decides only each row's verdict, at five standard deviations, as it already did for changes. [Failed calls](../docs/answers.md#failed-calls) has the rule, `internal/query/chance.go` the code, and `test/faults/check_chance.go` a second version that works from the recomputation.
 
 `chance_test.go` draws random traffic at seven rates from 0.01 to 10 flows a second. False alarms are counted in 210,000 half minutes. The long outage fails 6% of 3 flows a second for six hours.
 
@@ -55,23 +55,7 @@ Reading each doubtful pair's series would be exact, but was not built: a popular
 | `blast`, with no cache | 573, 588 | 859, 973 |
 | `changes` of the whole graph, with no cache | 833, 882 | 1,376, 1,460 |
 
-A verdict may need the callee's other callers, or the 15 minutes before, and each is a further reading that no two questions share. Some of that was won back:
-
-- A comparison judged the failures of both graphs, and then again for its answer. It now does so once, which spared two of its three readings of the 15 minutes.
-- History decoded the counts of every row before it applied a group of callers, and read all callees for a group of them.
-- An answer merged its edges a second time for the pools, and kept those in a map.
-
-Their gains were not timed apart. These are medians of three runs beside 0.4.1, on a machine with over twice as many busy threads as cores. The newer build also has regions, requests and parked flows.
-
-| Answer | 0.4.1 | Now |
-|---|---|---|
-| `callers` of 200 drawn services; with no cache | 2.5; 8.0 | 3.8; 10.1 |
-| `callers` of the busiest service; with no cache | 7.9; 16.0 | 10.7; 19.1 |
-| `callees` | 3.9 | 4.6 |
-| `blast`, with no cache | 533 | 654 |
-| `changes` of the whole graph, with no cache | 674 | 840 |
-
-The rest is open. Leaving out the 15 minutes for pairs whose only flows all failed gained nothing, so an index of their last good flow was not built. In a profile of the first row, no function has over 7% of the difference.
+That loss is open. A verdict may need the callee's other callers, or the 15 minutes before, and each is a further reading that no two questions share.
 
 ## The start of a spell
 
@@ -81,33 +65,4 @@ At first the background could be any length, and its share was summed back from 
 
 ## A limit: whom a failing middlebox hits
 
-HAProxy's health checks of a dead spare made 42% of its relays fail, and its one caller was shown as hit, with no failed request. A flow does not say whether it is a health check, a first attempt or a caller's request, so that can't be known. What is known is whether enough relays got through to carry all the callers' flows. If so, they "may be hit", and nobody is paged. That is no all-clear, since one pooled connection carries many requests. The price is that a proxy which does not retry, with pooled callers and some good backends, pages nobody unless its log is read.
-
-The sum was first that of the last 30 s, which has relays from before a young outage, so every spell began with 30 s of "hit". It is now that of the spell's own windows. The first of those still has some, so the later ones must agree.
-
-## When an outage is over
-
-A row with no recent failures was "failed earlier", also when its caller had given up, or had been lucky twice. The missing fact is a recovery. The flows since must now be three deviations below the spell's share, which takes a few flows after a total outage and 43 after one of 10%. Until then the row is inconclusive. Calling it ongoing would break the contract, and page for every caller that has left. A row that only its callee's other callers made conclusive ends by their flows, or 200 rare callers would stay in doubt until each had called again.
-
-## Bursts
-
-The test of a change took flows to be independent. Of 280 generated callers with bursts at one steady rate, 72 were listed as changed, and the counts alone can't tell those from a real rise. The variation is in the series, so that is read for the sure changes only, of which a steady fleet has few. The variance about the mean would count a real step as variation. Successive differences count it once. None of the 72 is sure now, and all 20 real rises are.
-
-Reading the open windows too let a late lease undo a sure change, which a generated test found. A range with one burst shows no variation, and is judged as before.
-
-## The thresholds
-
-Failures are more than chance if they are at least 5% of some flows, and five standard deviations above the pair's usual share. That is the share of its earlier flows, with a margin if those are few, and is held between 0.1% and 2%. So one failed flow is never enough, four out of four always are, and no outage becomes usual however long it lasts. Any of these makes a row ongoing, in a range of any length from 30 s up:
-
-| Evidence | Its usual share is |
-|---|---|
-| The pair's last 30 s | That of the rest of the last 5 minutes, or of the 15 minutes before those |
-| Its last 5 minutes, from their first failure on. The recent failures must be of the same spell, and look more like it than like strays | That of the 15 minutes before, or 0.1% if the whole 20 minutes are failing beyond chance |
-| Its last 20 minutes, if no flow in them got through | 2% |
-| The first two for all callers of the callee together, each counting for at most three flows | 2% |
-
-A service's only caller so needs about five failures for an alarm, which takes it 50 s at one call in 10 s. Four rare callers need one each. A lone caller with under four calls in 20 minutes stays inconclusive. A pair that always fails 3% or 4% of its flows is sometimes called failing.
-
-A row that is not ongoing *failed earlier* only if its failures were more than chance at 2%, and later flows show them to be over. Those flows must not be failing, and must be three standard deviations below the spell's share, or go on for 5 minutes with no failure. Failures that stand out only among all the callee's callers end when those callers' do. Any other row is inconclusive, as is that of a victim which has stopped calling.
-
-A minute with flows and no failures ends a spell. A spell also starts where failures rose beyond chance, after a minute in which under 5% failed.
+HAProxy's health checks of a dead spare made 42% of its relays fail, and its one caller was shown as hit, with no failed request. A flow does not say whether it is a health check, a first attempt or a caller's request, so that can't be known. What is known is whether enough relays got through to carry all the callers' flows. If so, they "may be hit". That is no all-clear, since one pooled connection carries many requests. For a spell's first 30 s the good relays may be from before it, so the callers are hit.

@@ -1,6 +1,6 @@
 # Changes to existing tests since 4fa6b92
 
-Someone who wrote none of them read every removed or altered line, up to 7dcf193. Changes that only add a case, follow a signature or move code are left out. For the earlier ones see [old-18](bugs/lease-agents.md#old-18-tests-had-been-eased-and-the-fault-test-missed-a-planted-fault).
+Someone who wrote none of them read every removed or altered line, up to 7dcf193. Changes that only add a case, follow a signature or move code are left out. For the earlier ones see [old-18](bug-old-18.md).
 
 ## Weaker, and mended
 
@@ -30,7 +30,7 @@ Someone who wrote none of them read every removed or altered line, up to 7dcf193
 | 7d41729 | "An overtaken starter" | Until its first batch comes, it looks like a probe of a cluster that has just gone, and pausing is the safe side. The old input is still a case. The new one fails if the first batch is ignored |
 | 7e035ea | Full disks | The old test keeps its sizes. The new one's reserve is a quarter of the real one, so it is harder than real use. It fails with the old test's reserve, since the bound is in seconds and bytes, and not a share |
 | e40616e, 199714a, 16f18ef, 88d007b | The Kubernetes scenes and plays | The source no longer vouches for the time before its first list, or for an address that a stray may have had, so the scenes start earlier or give nodes ranges. A pod deleted by force holds until its deletion |
-| This review | `TestLargestClusterIsListedOnTimeInTheMemoryThatItRequests` | It failed on an idle machine too. It asked about the pods' rounded first second, which [kube-27](bugs/lease-agents.md#kube-27-a-pod-kept-the-calls-of-a-tenant-that-no-snapshot-had) rightly gives to nobody. It now wants nobody in that second's last nanosecond, and the pod in the next |
+| This review | `TestLargestClusterIsListedOnTimeInTheMemoryThatItRequests` | It failed on an idle machine too. It asked about the pods' rounded first second, which [kube-27](bug-kube-27.md) rightly gives to nobody. It now wants nobody in that second's last nanosecond, and the pod in the next |
 | d7f6921 | `TestTheEndOfARenewedTermIsNoRelease` | One case had expected views-4 |
 | 536bfa6 | The search of moves | The model drops a step that the product has dropped |
 | 388893b | `unheard_test.go` | `Absence` has a new shape. The steps and what they want are the same |

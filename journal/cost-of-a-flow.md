@@ -20,7 +20,7 @@ So designs that move fewer bytes or make fewer calls came first, and tuning seco
 
 ## What was kept
 
-The benchmarks ran on a busy VM. [The baseline](baseline.md#release-020-at-the-full-load) has what the changes add up to.
+The benchmarks ran on a busy VM. [Performance](../docs/performance.md) has what the changes add up to.
 
 | Change | Before | After | Benchmark |
 |---|---|---|---|
@@ -82,7 +82,7 @@ inlined by hand already. A `default.pgo` would also compile every dependency aga
 
 ## The sum is a loss
 
-With all of this, binary batches still [cost more than in 0.2.0](whole-cycle.md#release-040-against-020). The guess that the two had been level came from
+With all of this, binary batches still [cost more than in 0.2.0](../docs/performance.md#against-release-020). The guess that the two had been level came from
 separate runs on different VMs. Side by side on a shared VM, 15 s of `perf` at the Kestrel load gave these CPU-seconds, from one run:
 
 | | 0.2.0 | After e00da2e |

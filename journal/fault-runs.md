@@ -1,6 +1,6 @@
 # Runs of the fault test
 
-[The tests' page](../test/README.md#the-fault-test) has the rules and the commands. This is what the long runs found.
+[Promises](../docs/promises.md) has the rules and the commands. This is what the long runs found.
 
 ## Release 0.2.0, on separate machines
 
@@ -22,7 +22,7 @@ Every final window of every run was exact.
 ## Slow nodes, ranges, networks and rival claims
 
 All on one 32-core machine that other work overloaded, with a load average of 80 to 340, so the waits are upper bounds from single
-runs. The commands are those of [the tests' page](../test/README.md#the-fault-test), with shorter durations for `short` and `moves`. Every final window
+runs. The commands are those of [Promises](../docs/promises.md), with shorter durations for `short` and `moves`. Every final window
 that was compared was exact.
 
 | Runs | Commits | Broken |
@@ -70,7 +70,7 @@ faults were planted in the client:
 | Its progress ignores those in flight too | `starved` | Yes: `final-exact`, `late-once` and `client-delivers` |
 
 The runs were on one shared 32-core machine, with a load average of 30 to 110, and 345 as the first three began. Each ran once, with
-the command in [the tests' page](../test/README.md#the-fault-test). Every final window was exact.
+the command in [Promises](../docs/promises.md). Every final window was exact.
 
 | Commit | Runs | Broken |
 |---|---|---|
@@ -90,7 +90,7 @@ That is 16 of the 32 runs with a rule on waits. The others were not run on these
 
 The documented runs of two faults in a row had `-duration 1s`, and `-load` ends with the duration. So only the 20,000 streamed flows a second went on through their faults.
 With `-duration 250s` all 15 pairs passed at e46310f. That check also broke two limits on waits, while the whole CI ran beside it at a load of 50 to 90.
-Neither was run again, and neither is fixed: [the later runs](slow-nodes.md#runs-of-the-fault-test) have them.
+Neither was run again, and neither is fixed: [Performance](../docs/performance.md#slow-nodes-and-broken-links) has them.
 
 ## A slow clock went unnoticed
 
@@ -126,5 +126,5 @@ The failed runs' records were kept, but lost with the machine.
 |---|---|
 | `short`, `resize`, `silence`, `returns`, `backlog`, `senders`, `memory`, `moves`, `failover`, `outgrow`, `scan`, `streams`, `starved`, `disk-stall`, `restart-while-gone` | Nothing |
 | `disk-10mib`, `disk-hung` and `cpu-25`, in all three forms; `disk-10iops`, plain and flapping; `cpu-5-flapping` | Nothing |
-| `disk-10iops` at the control leader | `waits`: corrections took 30 s and finality 57 s. That is [whole-1](bugs/replication.md#whole-1-a-node-with-a-disk-of-10-operations-a-second-got-its-leads-back-and-stalled-corrections) |
+| `disk-10iops` at the control leader | `waits`: corrections took 30 s and finality 57 s. That is [whole-1](bug-whole-1.md) |
 | `cut-off`, `links-stall`, and `cpu-5` plain and at the control leader, at a load average of 110 to 287 | `waits`: new edges took 2.18, 2.71, 2.31 and 2.19 s at p99, against 2 s, and corrections 18.8 s under `cpu-5`. The second and the last also broke `no-storm` |

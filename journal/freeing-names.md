@@ -49,22 +49,3 @@ one run on a shared machine. All three nodes' edges were then exact, and 636,000
 A simulated cluster plays jobs whose ids are used again, through partitions, old disks and changes of
 retention, and asks from copies of the table that have stopped following. Five faults were planted in
 the epochs, the grace and the backpressure, and each failed a test.
-
-## Replays and age
-
-Each is one run, with three nodes on one machine. All history within retention equalled the truth at each stop.
-
-`leasemap bench replay --rest 0s` plays 7 days of 108,000 pods that are replaced hourly: 36M lease events, one request at a time,
-and 18M flows. On a quiet 8-core VM at a6861fc it ran at **1,441 times real speed**, in 1 GiB, which misses the target of 2,000. With
-`--requests 4` it ran at 2,271 times, in 1.2 GiB.
-
-`leasemap bench replay --pods 600 --life 10m --new-names --days 31,60,90 --rest 65s --restart --seed 2` plays 90 days with 30 of
-retention, a new name each second, and 100 probes that are all replaced daily. It ran at 6748f2e on a busy VM. Sizes are one node's, after the rest. No node passed 1 GiB.
-
-| Day | Names | Probes listed | Heap | Snapshots | History and lease files | Log | Restart after a kill |
-|---|---|---|---|---|---|---|---|
-| 31 | 2.60M | 3,100 | 186 MiB | 57 MiB | 136 MiB | 320 MiB | 5.9 s |
-| 60 | 2.68M | 3,100 | 208 MiB | 49 MiB | 136 MiB | 320 MiB | 1.8 s |
-| 90 | 2.68M | 3,100 | 203 MiB | 49 MiB | 136 MiB | 320 MiB | 1.0 s |
-
-Both use a `silence` of 10 s and a `disk-budget` of 128 MiB. CPU time did not stay flat: 857 s for days 32 to 60, and 1,107 s for the next 30.

@@ -43,7 +43,7 @@ A new caller whose pair is already confirmed counts as found, which is most of t
 - **An address out of character has changed hands.** Where edges last two minutes, all are out of character, and 9% of the real edges were called ghosts. No edge is now called a ghost while over 25% of the flows are strays. At 40%, 12 of 157 new callers still were, in a live run.
 - **Amid many strays, an address should keep all its base trust.** Drawn fleets then had up to 1.8 ghosts in 1,000 called real. It keeps half.
 
-The thresholds were set on these seeds. [The last section](#runs-on-other-seeds) has figures from others.
+The thresholds were set on these seeds. [Performance](../docs/performance.md#ghosts-and-new-callers) has figures from others.
 
 ## False ghosts where calls drift
 
@@ -107,40 +107,3 @@ The price is that the judge weighs pairs that nobody asks about. Where all calls
 ## Breaking an edge down
 
 Sending more samples to the asker would bound a busy edge's breakdown at a fraction of a second. So each log sums its own flows by workload, node, port or address, for as long as a search may take, and the answer says how many of the edge's flows that was.
-
-## Flows that a correction moves in
-
-The judge counts a pair's flows that suspects explain, and never saw the flows that late leases gave the pair. So a real caller could keep a ghost's label ([core-10](bugs/ingest.md#core-10-a-real-caller-stayed-labelled-a-ghost-after-the-late-lease)). The first fix dropped a pair's count when its last suspect's lease came, which missed pairs with several, and flows from an address that had no owner.
-
-The flow logs now tell the judge which unusual hops each correction adds to, and such a pair is no ghost. That replaced a scan of every suspect and pair each second. With `bench --scenario new-callers --rate 200000 --scale 0.05 --seed 53`, 79.9% of the ghosts were labelled before and 80.0% after, in one run each.
-
-## Runs on other seeds
-
-`leasemap bench --scenario new-callers --duration 115s` grades the labels through the API. Up to 300 real callers begin in the second half of a redeploy, at two flows a second: direct, through the gateway, through a proxy, from one workload, and from a new service. Each is asked about twice a second. The ghosts are all the false edges in readings of the whole graph. `--scale`, `--shape` and `--replay` give other fleets, and a replay.
-
-These are single runs of three nodes on a busy shared machine. Every final window was exact. `--scenario gateway` redeploys the gateway too.
-
-| Fleet: scale, flows a second, seed | New callers | Likely real in 5 s; in 15 s | Ever likely ghost; after 5 s | Ghosts | Likely real | Likely ghost |
-|---|---|---|---|---|---|---|
-| Kestrel: 0.3, 1.5M, 53 | 300 | 238; 300 | 7; 0 | 125,928 | 0 | 87.6% |
-| Gateway: 0.3, 1.5M, 934 | 300 | 225; 298 | 18; 0 | 466,788 | 0 | 97.4% |
-| Drawn: 0.07, 350,000, 4 | 157 | 25; 81 | 4; 0 | 18,273 | 0 | 81.4% |
-| Drawn: 0.07, 350,000, 6 | 157 | 84; 144 | 5; **2** | 8,441 | 0 | 79.0% |
-| Drawn: 0.07, 350,000, 72 | 157 | 110; 156 | 4; 0 | 6,863 | 0 | 78.1% |
-| Drawn: 0.07, 350,000, 442 | 157 | 16; 23 | 11; 0 | 22,890 | 0 | 84.4% |
-| Drawn: 0.07, 350,000, 501 | 157 | 142; 157 | 9; 0 | 28,064 | 0 | 90.1% |
-| Drawn: 0.07, 350,000, 502 | 157 | 142; 157 | 1; 0 | 863 | 0 | 55.9% |
-| Drawn: 0.07, 350,000, 503 | 157 | 128; 156 | 3; 0 | 33,341 | 7 | 83.8% |
-| Churn: 0.07, 350,000, 76 | 157 | 13; 15 | 0; 0 | 196,665 | 0 | 29.9% |
-| Kestrel: 1, 5M, 2702 | 300 | 250; 300 | 6; 0 | 409,301 | 1 | 91.0% |
-| Gateway: 1, 5M, 2703 | 300 | 5; 280 | 1; 0 | 1,323,326 | 0 | **55.0%** |
-| Gateway: 1, 5M, 2704 | 300 | 5; **146** | 1; 0 | 1,443,822 | 1 | **67.6%** |
-| The same again | 300 | 198; 300 | 0; 0 | 1,580,479 | 1 | **0%** |
-
-The targets are 90% of new callers in 15 s, and 80% of ghosts. The rows at 5M are from three 4-core VMs at c0ff25c. **With the gateway in the redeploy, those nodes are overloaded.**
-The grader reads the whole graph, which then has 1.5M edges, and that takes a node to 2.4 to 2.9 GiB. In two runs leads moved as it did so, and new edges took over 70 s at p99. In the third they took 3.4 s,
-and corrections 10 s, so the labels gave way.
-
-A new caller whose pair is already confirmed counts as found. Its pair may be a true ghost until its own flows show there, and the grader counts that against the label. Where edges last only minutes (seeds 4 and 442, and churn) many new callers get no label. Under churn, 1.2% of the 11,131 other real edges that were unconfirmed were called ghosts.
-
-In a redeploy at 5M on an overloaded machine, the judge, the notes' encoding and their transport took 26 of 1,161 ns a flow.

@@ -44,14 +44,3 @@ Sealing a minute takes 61 ms a shard (`-bench SealAMinute`), 0.006 of a core for
 - Reads from a cold disk were not measured. The long range opens about 90 files a shard.
 - Late rows stay in the snapshots, and have no files. After a day they are summed by the hour, so a probe whose clock stays an hour behind leaves about 9,700 windows of them, and not 259,000.
 - The disk budget drops whole hours, oldest first. Dropping detail first would keep more days, but every shard must agree on the grain without asking the others.
-
-## Long ranges, import and the map, measured
-
-These are from a busy 32-core AMD EPYC VM. The linked pages give their loads and limits.
-
-| | Measured | Source |
-|---|---|---|
-| 30 days of history, per copy | 10.1 GB, as six times one synthetic shard | `go test ./internal/count/shard -run xxx -bench ThirtyDays`; [history](history.md) |
-| Callers over 30 days, files cached | 26 ms; 170 ms with 9,000 callers; 1.6 s for the whole graph | The same |
-| `leasemap import` of 5M flows | CSV 2.0M, JSON Lines 1.0M flows a second | [import](import.md) |
-| The web map's page for a service with 8,953 callers, at the full load | 222 to 269 ms until its table is drawn | Ten loads in headless Chromium |

@@ -47,7 +47,7 @@ A lease from a capture was first ended by any later acquire, as others are. One 
 
 - **Whether another file follows can't be known** (excerpts-1). A cluster of imports alone must make an import's last window final, or a single import would never be. The rest of that window is then late or unattributed, and says so. `--more` states the fact.
 - **A CSV file that is cut in its last row can be byte for byte a whole one** (inputs-12). So a last row with no line end is refused if a longer one could mean something else, unless `--whole` is given. A cut at a line end can't be seen, but is then only a log that has yet to grow.
-- **One observer's calls under two feed names count twice,** unless one file begins with the other's import. The name is the user's word that the observers differ.
+- **One observer's calls under two feed names count twice,** unless one file begins with the other's import. So do two exports of one log in one command, if their times were rounded differently.
 
 ## Evidence
 

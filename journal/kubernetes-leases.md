@@ -20,7 +20,7 @@ A quiet watch reaches a mark only by a bookmark, so watches last 4 s, which draw
 
 Each second the whole state is compared with a record of what was claimed. A relist, a restart, a changed address and a static file are then one case. The cost grows with the fleet. With 150,000 pods a round took 0.85 s while it saved the whole record, and takes 71 ms now that it appends only its changes (`BenchmarkRound`, one run of each on a busy machine).
 
-Release 0.2.0 took 688 MiB at that size. Pods now share their labels and controllers, a new list keeps the objects that have not changed, and a first listing is sent in parts. A soft limit stops garbage from doubling the heap. [The manual](../docs/sizing.md#the-agents) has the result.
+Release 0.2.0 took 688 MiB at that size. Pods now share their labels and controllers, a new list keeps the objects that have not changed, and a first listing is sent in parts. A soft limit stops garbage from doubling the heap. [The manual](../docs/connecting.md#installing) has the result.
 
 ## Rounded seconds
 
@@ -49,41 +49,3 @@ Whether an exited container will restart was read from the pod's `restartPolicy`
 Four faults were planted, and tests caught each: trusting a silent watch, ending a replaced pod at the stated progress, not ending a terminating pod whose containers have exited, and releasing a vanished pod at the time it was missed.
 
 No kubelet ran. The tests write pod statuses as its documents and those reports describe them.
-
-## What each status proves
-
-Kubernetes records no time for an address, and rounds the times that it has down to a second. A pod gets the whole of its first and last second, so a short job is named too. A second in which two pods may have had the address goes to neither.
-
-| Case | The lease |
-|---|---|
-| A container has started | Starts at its `startedAt` |
-| No container has run, none is running in a crash loop, or it is a node or a Service | Starts when the source sees the address |
-| The pod is terminating, or a container waits to restart | Goes on; `deletionTimestamp` does not end it |
-| The pod has finished | Ends with the second of the last `finishedAt`, though the pod still shows the address |
-| The pod vanished, or ended with no dated exit, as on a lost node or when deleted in a crash loop | Ends when it was last known to be there |
-| The pod changed address or lost its sandbox | Ends with its last run there. If that still shows as running, it ends when the address was last seen |
-| A node or a Service loses the address | Ends when the address was last seen |
-| A pod is first seen at the address after a restart | Starts with the run that shows. Time in which its earlier runs may have been there goes to nobody |
-| A newer pod has its address, on the same node or while its own node's readiness is `Unknown` | Ends as that one starts, and moves back when its own exit is reported. Time in which both were listed on live nodes goes to neither |
-| Two live pods or nodes have one address otherwise | Goes to neither while both are listed, and then goes to the survivor |
-| Two pods of one service have one address, as in a virtual machine's migration | Stays that service's |
-| A node's address is also one of its own pods', or anybody's while its readiness is `Unknown` | Gives way for as long as that lasts |
-
-A pod may also have run at an address that was never reported: if it was deleted by force or ended with no dated exit, if it finished with no address in any status, if it was first seen there after a restart, or if it came and went while the source was not watching. For that time, pods of other services keep only what is proven. Their first second goes to nobody, and so does the time from their last known start or exit to their end, back to the stated progress. A pod in its node's own range is affected only by that node's pods, and by time that was not watched.
-
-Time that the source did not watch goes to nobody, unless the object's own times prove that it did not change.
-
-| Case | Has no owner, or no route |
-|---|---|
-| A pod's service label, role or routes, a Service's selector or all its pods' labels, or an address of a node or an endpoint, is edited, even if it is put back at once | The few seconds between two of the source's snapshots |
-| A pod was edited in that way while the source was not watching | From when it was last watched, or its start, at least until the edit |
-| A Service changed in any way while the source was not watching, or all its pods were replaced or relabelled | All of that time |
-| A Service selected another service's pod between two snapshots | From the first snapshot until that pod left |
-| An EndpointSlice was written while the source was not watching, or a pod's node is `Unknown` afterwards | All of that time |
-| A node's status was written in a gap whose changes the API server no longer has | All of that time. A kubelet writes it every 5 minutes |
-
-The time of an edit that was not watched comes from the object's `managedFields`. Those have one time for each writer, so the same writer's later edit to another field counts too. An object with no `managedFields` proves nothing.
-
-A pod, label or annotation that has been removed leaves no trace. So if the API server no longer has the changes of a gap, its windows get the notice `leases_unwatched`.
-
-A hand-written EndpointSlice leads to no pod that is younger than its entry, unless `targetRef` names that pod. Its Service keeps its former route, and warns with `counted_elsewhere`.

@@ -14,7 +14,7 @@ A drain does heed the budget, but that counts ready pods. A node stays ready whe
 | `rollingUpdate.maxUnavailable` | Behind a feature gate in 1.34, and it counts ready pods too |
 | `/readyz` follows the cluster's health | One lost node takes the other two out of the Service |
 | A `preStop` hook that waits for health | The pod has left the Service by then, and is killed when its grace period ends |
-| **`OnDelete`, eviction, and guard pods in the budget** | One gate for rollouts and drains, which follows `leasemap status`. It costs two small pods, and a script to roll, whose work [the guards have since taken](helm-chart.md#who-rolls) |
+| **`OnDelete`, eviction, and guard pods in the budget** | One gate for rollouts and drains, which follows `leasemap status`. It costs two small pods, and a script to roll |
 
 There are two guards on two machines, since one could die with a node and be called ready as long.
 

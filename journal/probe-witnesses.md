@@ -1,7 +1,5 @@
 # No probe hides a call
 
-Its rule for UDP, and its choice not to hold progress, were [taken back](probe-checks.md).
-
 ## The problem
 
 A probe discarded each call that it took to be another's to count. Whenever that guess was wrong, a caller vanished: behind a load balancer (probe-8,

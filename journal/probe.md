@@ -19,7 +19,7 @@ conntrack's events, and dumped its table every 5 s. On real kernels that had the
 | eBPF | Not built. It needs more than `CAP_NET_ADMIN` |
 | **Headers that nftables copies to NFLOG** (f91b48f) | 87 to 92 MiB with 200,000 busy entries. It sees rejected attempts, and each end's packets apart |
 
-The price is rules in the packets' path, at about 1 µs each; [the manual](../docs/sizing.md#the-agents) has the figures. A set with a timeout lets
+The price is rules in the packets' path, at about 1 µs each; [the manual](../docs/probe.md#cost) has the figures. A set with a timeout lets
 one packet from each end through in a sweep, so the probe's work follows connections and not packets. Conntrack is asked about one
 connection at a time. Where it met a connection midway, the direction is a guess, so that flow is reported as lost and not drawn.
 
@@ -122,26 +122,3 @@ reused addresses. Its programs record what they did, and the final map must equa
 node in turn under such traffic, and thousands of calls each count once.
 
 The restart stage first missed calls because it took an ended probe's progress, which is the end of a window, for the new run's.
-
-## Corners that are left
-
-- Traffic that bypasses netfilter, as with eBPF datapaths, does not show, and the probe can't tell. For Cilium, follow Hubble.
-- A call that is masqueraded on a machine with no probe shows as that machine's.
-- No large fleet has been measured in which most machines call or forward published ports. Each that does makes a request every 2 to 10 s.
-  A forwarding machine's description has 5 bytes for each call of the last 80 s or more, up to 64 KB.
-- A call is followed through one other machine's port only. The first call to a port of another machine's own process is a possible caller until that machine's probe has said that it does not forward the port.
-- Undirected datagrams are not followed through a published port. Their sender and the forwarding machine are possible callers of each other.
-- If a published port moves a running UDP exchange to another backend, and the exchange ends within a sweep, its last flow may count for the earlier backend.
-- A machine's containers and virtual machines are those behind its veths, and behind taps that have the `vnet_hdr` flag, as hypervisors' do.
-  Any other tap leads to other machines, as a VPN's does, while a program has it open.
-- A bridge of veths with a default route in another table leads to other machines, unless the rules pick that table only by its guests' addresses.
-- If the main default route is missing, or leads through a veth or a bridge of veths, the machine may itself be a container. That link and any veth with a gateway then lead to other machines. The calls of containers there are only witnessed.
-- A witness names the tenants that its addresses had at its own time. If one changes hands before the next witness is due, only the check of the ranges shows that tenant's uncounted calls.
-- If two services have counted calls in a window, witnesses don't show that some more went uncounted. The check of the ranges does, except for some calls through a load balancer.
-- A call to a published port ends at its machine if that never had a probe, or is a guest whose probe stopped before its host's started. Lease your machines as `node:NAME`, as the Kubernetes source does.
-  While one of those has no probe, answers about a service with an address on no probed machine warn with `callee_unprobed`. Otherwise they do within two minutes if the service has an address on a probed machine too, and at once if it has no caller. With no caller, they also do for the time before its machine got a probe.
-- If a failing UDP stream outside conntrack's default zone gets a backend in the middle of a sweep, it may have one more failed flow.
-- A queue that is never found empty loses its waiting packets when a probe that is older than it stops.
-- A server that speaks first after 10 minutes of silence, or after the probe's start, is taken for the client if conntrack has lost the entry and the two ports are in one class.
-- A DNS answer that comes in fragments may count though only the first arrives.
-- The tests use real kube-proxy in `iptables` and `nftables` mode. They cover neither SCTP nor a kernel with IPVS or flowtables.

@@ -62,7 +62,7 @@ To pass with the list of ports, the fleet's test had stopped masquerading TCP 30
 
 ## Matching by connection
 
-Release 0.4.0 gave a call the backend nearest in time, and testers found eleven bugs in that ([agents-8](bugs/probe.md#agents-8-a-published-ports-calls-all-went-to-one-backend) is the plainest). The sections above describe it.
+Release 0.4.0 gave a call the backend nearest in time, and testers found eleven bugs in that ([agents-8](bug-agents-8.md) is the plainest). The sections above describe it.
 Now the port's machine states a mark for each call, and the caller's probe asks for its own marks.
 
 | Mark | Why |

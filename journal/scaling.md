@@ -46,54 +46,4 @@ With N nodes, and so N flow logs. These are from reading the code, except where 
 | Steps | Each shard's replicas | N in number. Their rows grow with the cluster's rate until each step has most hops, so [shards are added](adding-shards.md) with the nodes |
 | Questions | The node that is asked | The number of shards; see [placing hops](placing-hops.md) |
 
-[The last section](#runs-on-3-to-33-machines) says what would give out at 1,000 nodes.
-
-## Runs on 3 to 33 machines
-
-Each node had its own VM with 4 AMD EPYC cores, 16 GiB of memory and 24 GB of disk. TLS was on, and the nodes were in three
-zones. The generators ran on other VMs, in parts, with a probe for each 250 flows a second. The
-addresses, the redeploy and the 200 queries a second are the Kestrel fleet's at every size.
-
-Traffic crossed a software tunnel that took about a core of each VM, and the VMs shared their hosts, so some were much slower than others.
-Each row is one run of commit 67eb4c2 or 2f8137c, whose servers differ only in where the packages are. Figures leave out the first 30 s, in which
-all probes connect. Every final window of these runs was exact, in the overloaded ones too.
-
-| Nodes | Most held | For | New edge: p99, worst | Query p99 | Flows a CPU-second | Flows a second a core | Too much |
-|---|---|---|---|---|---|---|---|
-| 3, the quickest VMs | 7.5M | 3 min | 0.86 s, 1.1 s | 14 ms | 2.21M | 625,000 | Not found |
-| 3, others | 6.5M | 3 min | 0.88 s, 1.1 s | 17 ms | 2.04M | 542,000 | 7M, on two other sets |
-| 10 | 19M | 3 min | 0.93 s, 1.1 s | 46 ms | 1.79M | 475,000 | 20.5M |
-| 33 | 54M | 5.5 min | 1.0 s, 1.2 s | 66 ms | 1.83M | 409,000 | 58M |
-
-Per core, 33 nodes hold 75% of the second row's rate, but **65% of the first's, which misses the target of 70%**. A large cluster always has
-some slow VMs, and refuses when its slowest does. At 58M it kept up, but new edges took up to 42 s during the redeploy.
-
-Flows a CPU-second are by the processes' own count. Read from outside the VMs, with the tunnel, the quickest three were 74% to 80% busy at 6.5M,
-and up to 89% at 7.5M. At 54M the median of all VMs, generators included, was 85% in the redeploy and 78% after it. The busiest were 96% to 100% busy in each run that was too much.
-
-| Change or failure | Flows a second | Acknowledgement: p99, worst | New edge: p99, worst | Correction: p99, worst | Took |
-|---|---|---|---|---|---|
-| One of 33 nodes destroyed, with `--rebuild-after 30s` | 50M | 51 ms, 2.1 s | 0.99 s, 1.8 s | 1.8 s, 8.2 s | 73 s to full copies |
-| A zone of 11 nodes in 33 cut off for 60 s, with the control leader | 30M | 286 ms, 6.9 s | 1.4 s, **5.9 s** | 6.5 s, 15 s | 45 s to full copies, once it was back |
-| Three nodes grown to six, and back | 4M | 74 ms, 6.5 s | 0.93 s, 1.9 s | 4.2 s, 6.9 s | 26 s to spread the probes; 108 s to remove three |
-
-Three nodes with half a core each, by a cgroup's quota, took 150 s to admit 20,000 TLS probes that started at once, at f03f3f1 on a busy machine.
-
-With 64 nodes on one shared 32-core VM, the median idle node uses 2.4% of a core, and the busiest 4.8%. They take 100,000 flows a second exactly.
-
-Size a cluster well under its limit, since one that has fallen behind takes minutes to catch up:
-
-| Flows a second | 4-core nodes | Memory a node | Disk a node | Basis |
-|---|---|---|---|---|
-| Up to 5M | 3 | 16 GiB | 24 GB | Measured for 30 minutes, 5 of them with a node down, at 44aec8f. Resident memory was flat |
-| 15M | 10 | The same | The same | Measured at 19M with all nodes up |
-| 30M, through a zone's loss | 33 | The same | The same | Measured |
-| 50M, through a node's loss | 33 | The same | The same | Measured. The fullest disk had 6.5 GB left |
-| 1,000M | About 1,000 | The same | The same | **Estimate, and out of reach today** |
-
-Memory is what the measured VMs had. A node's process peaked at 1.2 GiB, and the rest caches the address index. Add history
-and leases to the disk.
-
-Four things would limit 1,000 nodes. A node accepts connections from about 340 peers. The 1,024 slots could not be spread evenly.
-There would be 336 shards, and each query asks them all. And each log would send each shard a few dozen rows at a time, so a shard would
-spend its time on 2,000 steps a second.
+[Performance](../docs/performance.md#scaling-and-sizing) says what would give out at 1,000 nodes.

@@ -44,19 +44,3 @@ So the option that was first turned down is now built beside the rule. Answers c
 Two other ways were considered, and not built. Marking whenever the least delay over 30 s is too great would miss short spells, and blame right clocks in an overload. Taking `complete_before` as proof that an earlier batch had been answered would blame a sender that gives a batch up.
 
 The pattern rule stays for senders that don't measure, with its gap.
-
-## The thresholds
-
-For a sender that does not measure its clock, the cluster goes by the pattern of delays.
-
-| Requests that seem slow | Notice |
-|---|---|
-| have `clock_slow` | At once |
-| reach a node that has just stalled | Only if other requests show the clock to be slow |
-| are followed by one in time | None |
-| are over 1.5 s off, and three or more agree within 45 ms over 2 s | At once |
-| agree within a tenth, or are over a minute off | After 30 s, unless it is a lone request from a clock that was right. For a source that has never been in time, sooner if their windows close |
-| vary more than that, as delays in a queue do | Only if they go on for 5 minutes |
-
-Requests also agree if three in four do, and the others came later still.
-A path that delays every request by the same time, of over a second, can't be told from a slow clock.

@@ -23,7 +23,7 @@ Figures are CPU-seconds in profiles of `BenchmarkSecond`, one run each and side 
 | Prefetch the listings of IPv6 addresses | 2.7 | 2.7 | No |
 | Queue moves as counts are queued, for `churn` | 3.2 | 3.0 | No |
 
-[The last section](#runs-of-the-whole-cluster) has the whole cluster's figures. They show no gain in CPU: the gap
+[Performance](../docs/performance.md#networks-ranges-and-late-leases) has the whole cluster's figures. They show no gain in CPU: the gap
 is still 28%. Meanwhile passes came closer together, and counting began to take notes for the labels on ghosts; neither was timed alone.
 Three fifths of the gap is now outside the join.
 
@@ -40,28 +40,3 @@ node, nearly all on the one worker that indexed the blocks before the first leas
 
 Another worker can't help, since an index's ids belong to its owner's table. Two ways out have not been measured: indexes that any worker
 can read, and sorting one step on another lane while the next is moved. Sorting is a tenth to a fifth of a pass.
-
-## Runs of the whole cluster
-
-`--shape clusters` adds 8 networks, 10,000 ranges and 2% failed flows. It may cost 10% more CPU than release 0.2.0 takes for the plain fleet.
-It **misses** that, at **28% more** by the medians of three alternating runs of `leasemap bench --rate 5000000 --duration 70s`:
-
-| | 2c14773, `--shape kestrel` | 403d8f7, `--shape clusters` |
-|---|---|---|
-| Flows per server CPU-second | 2.12M, 2.40M, 2.35M | 1.84M, 1.93M, 1.82M |
-| CPU-seconds in the last 30 s, and the join's | 57 to 58; 19 to 20 | 71 to 74; 24 to 26 |
-| Late lease to corrected edges, p99 | 1.24 to 1.34 s | 0.52 to 0.62 s |
-
-With `--duration 90s --warmup 30s`, which leaves out the opening of standby streams, 3877939 took **14% more**: 1.64M, 1.76M and 1.73M against
-1.84M, 1.98M and 2.39M. The host was short of CPU in all but the last of those, so the first table is the surer one.
-
-The rest is one run each of `leasemap bench --rate 5000000` with the flags shown, at 44f3776. The host was short of CPU in the `jobs` run and the kill.
-
-| Flags | Correction, p99 | Must reach | Cores in all | The same in the last 30 s | Peak memory |
-|---|---|---|---|---|---|
-| `--duration 100s` | 0.79 s | 1 s | 2.74 | 2.5 | 940 MiB |
-| `--shape jobs --pin 4 --duration 105s` | 3.7 s | 5 s | 3.98 | 4.3 | 1,206 MiB |
-| `--shape churn --pin 4 --duration 125s` | **8.4 s** | 5 s | 4.98 | **8.7** | 1,915 MiB |
-| `--pin 2 --fault kill --fault-at 65s --fault-until 90s --duration 95s` | 8.9 s during the fault | 10 s | 2.92 | | 1,367 MiB |
-
-A fleet may cost twice the first row's CPU. `churn` **misses** that too: its first leases come after 85 s, so only its last 30 s show their cost.

@@ -5,7 +5,7 @@
 A call that is rejected at a front or a proxy ends there, and the service that it was meant for has no flow. Up to 0.4.1 the hop had no port.
 Each question searched raw flows for one, and followed routes again on rows that were already summed over their changes. Four functions did that, each in its own way.
 
-Testers found a bug for each fix: [fronts-11](bugs/answers.md#fronts-11-1-of-calls-rejected-at-a-front-is-100-in-other-views), [fronts-2](bugs/answers.md#fronts-2-in-open-windows-a-steady-callers-rejections-are-a-possible-ghosts-in-other-views), [verdicts-10](bugs/answers.md#verdicts-10-rejections-at-a-gateways-front-followed-the-wrong-route), and [rulings-3](bugs/answers.md#rulings-3-a-later-outage-at-another-port-of-a-front-hides-an-earlier-one) to [rulings-8](bugs/answers.md#rulings-8-when-older-raw-flows-are-gone-one-stray-moves-an-outage-to-another-backend).
+Testers found a bug for each fix: [fronts-11](bug-fronts-11.md), [fronts-2](bug-fronts-2.md), [verdicts-10](bug-verdicts-10.md), and [rulings-3](bug-rulings-3.md) to [rulings-8](bug-rulings-8.md).
 A blast radius also confirmed a caller of a shared proxy for the backend that the proxy had last had alone. This design closes them all.
 
 ## The rule
@@ -65,27 +65,7 @@ The test found two mistakes in this design. A pattern's answer did not read the 
 | A proxy's last relay shows whom its callers wanted | One DNS query moved an outage from its backend | It confirms no caller, and earlier backends get a warning. Listing the row for them all would page a backend that the proxy has left |
 | An edge is behind any relay that shares a target with it | The fault test saw too many callers behind a relay into a proxy | Its ways must be the row's. A unit test shows that cause; the fault run itself was not replayed |
 
-## A refusing proxy
-
-A refused call is never relayed, so no hop shows what it was meant for. The first rule took the proxy's last hop within an hour. After an hour the backend had an all-clear, and one DNS query moved its outage.
-
-| Rule | Result |
-|---|---|
-| The last hop | Those two bugs |
-| Every service that the proxy has ever relayed to (bdf8d101) | No all-clear, and one cached list. But a proxy that had moved from green to blue paged green for as long as history lasted, and blue's callers were only possible. The agreement tests failed, so it was taken back |
-| **Every service since the last window in which it carried all of some caller's flows** | Passes both. A call that was carried is the fact which the last hop lacked: in that window the hops were for a caller |
-
-The list of all proxies' hops stayed, since it is how a backend finds a proxy that has been idle for days. Shard 0 makes it from the evidence that every file already has. A proxy with one backend in it needs no other reading. One with several is read back in pieces until it has carried a call: window by window for an hour, and by first and last windows beyond.
-
-A proxy that calls DNS in the very window of a refusal has that call followed there, as the contract's edges require. That row is now uncertain, and the other backends get a warning.
-
-A port of the proxy's own, such as that of its metrics, can't be told from one that it forwards: a hop into either looks the same, and the role has edges follow both. What shows is that only some of its ports fail. Such a row is uncertain too. It may be a second port of that backend, but either way it is the proxy that refuses. So it pages for the proxy, and the backend's caller is only hit.
-
-The recomputation used to skip the pairs behind a proxy that called one front on several ports. Those ports are in the list, so each is now a candidate, and no pair is skipped.
-
-## A port that gains a backend
-
-Rejections are judged for each set of backends, so an outage across a change had two rows for one target. Joining the rows would page a backend that had left. Splitting the calls by target before judging would read 2% of strays as 67% for a canary with 1% of the traffic. So rows are judged as before, and then regrouped: each target gets one, with the failures of every set that had it.
+A proxy that has been idle for over an hour still has no backend. Searching further back has no bound, and is not built (proxies-1).
 
 ## Cost
 
@@ -99,23 +79,3 @@ The first answer, in ms, for 2,000 services with a front and a machine each, of 
 | The whole graph | 111 | 63 | 42 |
 
 With 40 services all took 5 to 14 ms. All three gave the same number of ongoing rows. The change to answers removed 1,750 lines and added 1,400, and storing targets added about 200 more. The estimate had been 450.
-
-## Where a target is unknown
-
-Where the target can't be known, the row is `uncertain`, and the answer warns with `target_unknown`. Such a row makes its caller no more than `possible` in a blast radius.
-
-| Unknown | The row |
-|---|---|
-| A proxy leads to several services | Is listed for each. It raises an alert only for a service that has an edge from its caller, or had one in the hour before |
-| Such a proxy refused calls in a window in which it called only one of them, as by a DNS query | Is on the edge to that one, and pages only for the proxy. The others get the warning |
-| Only some of a proxy's ports are failing, and they may be its own, as that of its metrics is | Is on the edge to its backend, and pages only for the proxy. A route for the port settles it |
-| A proxy called a front on several ports | Is listed for the backends of each |
-| No route of a front's port stood for the whole window, or its routes share their instant with a removal | Is listed for each backend that the port had in it |
-| Several ports of a front lead to the target, so the calls that got through may all have been for another | Is `inconclusive` if it is failing only without those |
-| A front has no such role, or the history is from before release 0.5.0, so the port was not kept | Is listed for each backend that would be failing if all the failures were its own, and for the front. It is ongoing if it is failing among the calls to all the backends, or outnumbers the recent calls that got through to one that the caller is known to call. Otherwise it may be `inconclusive`. It is not uncertain if all routes lead to the same backends and those are failing |
-| A front's route to a gateway has no `backend_port` | The same, for each of the gateway's routes |
-| A machine has no such role | Counts for a backend only in the windows in which that had no ready workloads |
-
-In history that is kept only as whole hours, a row may also be uncertain if its hour has a change of a proxy's backend, or of the routes of a port with several backends.
-
-Where a scheduler reports readiness, `unready_since` says since when the callee has had no ready workloads. The probe reports calls that are rejected for that reason as failed; other senders may not see them.

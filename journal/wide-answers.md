@@ -27,35 +27,3 @@ That is exact only while no two hops add up to one row. They do if a service has
 
 - A port scan's hops with `limit=0`, or over two eras, still take memory by the hop.
 - One shard's share of a minute is built in memory, at up to 400 bytes a row.
-
-## Runs of heavy questions
-
-One run of `leasemap bench --rate 5000000 --duration 385s --heavy-from 320s --pin 4 --close-delay 2s --seed 16`, at d3ded67. The questions
-come one at a time through the second redeploy, and read 5 minutes of flows. Each kind was asked 15 times, so the greatest wait stands in for
-the p99. The target is 500 ms. Acknowledgements took 31 ms at p99 over the whole run.
-
-| ms | Median | Greatest |
-|---|---|---|
-| A service's series | 2 | 6 |
-| A service's callees | 12 | 26 |
-| The gateway's callers | 66 | 81 |
-| Blast radius | 220 | 291 |
-| All hops | 234 | 365 |
-| Changes, unfiltered | 360 | **523** |
-| All edges | 350 | **571** |
-| Explain | 208 | **1,210**, which is when its search for raw flows gives up |
-
-With `--scale 2.2 --rate 3000000`, which is 19,800 services and 660,000 edges, a blast radius in a redeploy took 404 ms at the median of 17, and **591 ms** at worst.
-
-On three 4-core VMs that were short of CPU, at 44fac21, **every kind missed the target** at its worst of six, which was 0.64 to 2.6 s. The medians of
-all changes, all edges, blast radius and explain were 1.14, 0.79, 0.51 and 1.08 s.
-
-`leasemap bench strain CASE --pin 4 --duration 8s` (6s for `series`) loads hard data, and then checks every answer while probes send 250,000 flows a
-second. `names` and `scan` are one run each of seed 13, at 71d0a7d and a6861fc, on a busy VM without `--pin`, with files on tmpfs and the nodes traced.
-`series` has seeds 12 to 14, at d3ded67.
-
-| Case | Answers | Target | Acknowledgement, p99; target 100 ms | Peak memory |
-|---|---|---|---|---|
-| `names`: 20 people search 4 million names | p99 31 ms, and 57 ms with suggestions | 200 ms | 32 ms | 1.6 GiB |
-| `scan`: 13.1 million hops; hops, edges, changes and blast radius | At most 1.88 s | 2 s | 39 ms | 1.4 GiB |
-| `series`: 7 days of 216,000 callers, each in every hour | At most 1.37 s | 2 s | 25 to 35 ms | 1.1 to 1.2 GiB |

@@ -19,7 +19,6 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/node"
 	"github.com/leasemap/leasemap/internal/node/backup"
-	"github.com/leasemap/leasemap/internal/region"
 	"github.com/leasemap/leasemap/internal/serve/access"
 	"github.com/leasemap/leasemap/internal/serve/httpapi"
 	"github.com/leasemap/leasemap/internal/serve/metrics"
@@ -33,10 +32,8 @@ const stopTimeout = 5 * time.Second
 type serveOptions struct {
 	data, listen, peerListen, advertise, credentials string
 	awaitLeases, awaitFlows                          string
-	region, regionRanges                             string
 	insecure                                         bool
 	node                                             node.Config
-	signIn                                           signInFlags
 }
 
 func newServeCommand() *cobra.Command {
@@ -65,7 +62,7 @@ A node that listens anywhere but on loopback needs --credentials, which
 	f.StringVar(&o.listen, "listen", "127.0.0.1:7400", "address for clients")
 	f.StringVar(&o.peerListen, "peer-listen", "127.0.0.1:7500", "address for the other nodes")
 	f.StringVar(&o.advertise, "advertise", "", "host name at which others reach this node (default: the one it listens on)")
-	f.StringVar(&r.Zone, "zone", "", "the node's zone, as `NAME` or @FILE; copies are spread over zones")
+	f.StringVar(&r.Zone, "zone", "", "the node's zone; copies are spread over zones")
 	f.StringSliceVar(&r.Peers, "peers", nil, "peer addresses of the founders, or of members to join through")
 	f.BoolVar(&r.Create, "create", false, "found a cluster with --peers, unless it exists")
 	f.StringVar(&o.credentials, "credentials", "", "directory with this host's certificate and the tokens")
@@ -75,9 +72,6 @@ A node that listens anywhere but on loopback needs --credentials, which
 	f.DurationVar(&r.RebuildAfter, "rebuild-after", 5*time.Minute, "how long a node may be down before its copies are rebuilt elsewhere")
 	f.StringVar(&o.awaitLeases, "await-leases", "", "lease sources that a new or restored cluster waits for, as `NAME,...` or @FILE")
 	f.StringVar(&o.awaitFlows, "await-flows", "", "probes that a new or restored cluster waits for, as `NAME,...` or @FILE")
-	f.StringVar(&o.region, "region", "", "the `NAME` of a new cluster as a region")
-	f.StringVar(&o.regionRanges, "region-ranges", "", "that region's addresses, as `RANGE,...`")
-	o.signIn.register(f)
 	addSettingFlags(f, &o.node.Settings)
 	_ = cmd.MarkFlagRequired("data")
 	return cmd
@@ -85,12 +79,6 @@ A node that listens anywhere but on loopback needs --credentials, which
 
 func (o *serveOptions) serve(ctx context.Context) (err error) {
 	if o.node.Expected, err = awaitedSenders(o.awaitLeases, o.awaitFlows); err != nil {
-		return err
-	}
-	if o.node.Region, err = seedRegion(o.region, o.regionRanges); err != nil {
-		return err
-	}
-	if o.node.Replica.Zone, err = readZone(o.node.Replica.Zone); err != nil {
 		return err
 	}
 	platform.MapLess()
@@ -113,12 +101,7 @@ func (o *serveOptions) serve(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	signIn, err := o.signIn.start(ctx, credentials, log)
-	if err != nil {
-		return err
-	}
 	r := &o.node.Replica
-	r.Build.Name = buildVersion()
 	r.Unclaimed = os.Getenv(local.UnclaimedVariable) != ""
 	if r.ClientAddr, err = o.advertised(o.listen, clients); err != nil {
 		return err
@@ -147,14 +130,12 @@ func (o *serveOptions) serve(ctx context.Context) (err error) {
 			streams.Shed()
 		}
 	}
-	var refusals httpapi.Refusals
 	o.node.Troubles = func() []string {
 		if streams := shedding.Load(); streams != nil {
-			return append(refusals.Troubles(), streams.Troubles()...)
+			return streams.Troubles()
 		}
 		return nil
 	}
-	o.node.MaxStreams = stream.MaxWorking()
 	n, err := node.Start(env, network, o.node)
 	if err != nil {
 		return err
@@ -165,16 +146,14 @@ func (o *serveOptions) serve(ctx context.Context) (err error) {
 	}
 	defer streams.Close()
 	shedding.Store(streams)
-	fleet := region.Start(ctx, n, credentials != nil, log)
-	n.AskRegionsWith(fleet.AskProbes)
 	server := httpapi.NewServer(httpapi.New(httpapi.Config{
-		Node: n, Host: n.Host(), Credentials: credentials, SignIn: signIn, Log: log, PeerChain: network.PeerChain, Fleet: fleet, Refusals: &refusals,
+		Node: n, Host: n.Host(), Credentials: credentials, PeerChain: network.PeerChain,
 		Stream: streams, Shed: streams.Shed, Backup: backup.Handler(n), Hosts: []string{host}, Stopped: ctx.Done(),
 		Counters: func() (counters []metrics.Counter) {
 			for _, total := range n.Totals() {
 				counters = append(counters, metrics.Counter(total))
 			}
-			return append(counters, regionCounters(fleet)...)
+			return counters
 		},
 	}), log)
 	server.TLSConfig = credentials.ServerTLS()

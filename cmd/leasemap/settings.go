@@ -81,9 +81,6 @@ type settingFlag struct {
 }
 
 func (f settingFlag) Type() string {
-	if f.Choices != nil {
-		return "choice"
-	}
 	if f.IsSize {
 		return "size"
 	}

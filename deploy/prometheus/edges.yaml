@@ -45,13 +45,6 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.caller }} calls {{ $labels.callee }} through {{ $labels.behind }}, which is failing"
-      # The callers of a parked path are only the last known, so this one names the lease source instead.
-      - alert: LeasemapParkedCallsFailing
-        expr: max by (job, callee, source) (leasemap_parked_failing_flows)
-        for: 2m
-        labels: { severity: critical }
-        annotations:
-          summary: "Calls to {{ $labels.callee }} fail on paths that are in doubt while lease source {{ $labels.source }} is passed over"
       - alert: LeasemapWatchBlind
         expr: |
           max by (job, callee) (leasemap_watch_known or leasemap_watch_up) == 0

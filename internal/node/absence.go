@@ -5,6 +5,7 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
+	"github.com/leasemap/leasemap/internal/ingest/flowlog"
 	"github.com/leasemap/leasemap/internal/leases/control"
 )
 
@@ -19,9 +20,16 @@ const (
 	lastCounted = 15 * time.Second
 )
 
-func (c cluster) Stranded() bool { return c.n.Behind() > strandedAfter }
+func (c cluster) Absence() (a flowlog.Absence) {
+	host := c.n.Host()
+	if view := host.Roster(); view != nil {
+		a = absenceAmong(view.Members, host.Unreachable)
+		a.Stranded = c.n.Behind() > strandedAfter
+	}
+	return a
+}
 
-func absentAmong(members []roster.Member, isUnreachable func(addr string) bool) (absent []control.AbsentNode) {
+func absenceAmong(members []roster.Member, isUnreachable func(addr string) bool) (a flowlog.Absence) {
 	for _, m := range members {
 		switch {
 		case m.State == roster.Removed:
@@ -30,12 +38,17 @@ func absentAmong(members []roster.Member, isUnreachable func(addr string) bool) 
 			if since == 0 && m.State == roster.Down {
 				since = 1 // It went under a release that did not record when.
 			}
-			absent = append(absent, control.AbsentNode{Name: m.Name, Since: since, CutOff: isUnreachable(m.PeerAddr), GivenUp: m.State == roster.Down})
-		case m.Trouble.Lag.Far() || isUnreachable(m.PeerAddr): // Beyond a cut that goes one way it is heard, and can report nothing.
-			absent = append(absent, control.AbsentNode{Name: m.Name, CutOff: isUnreachable(m.PeerAddr), Parting: m.Trouble.Lag == roster.Trailing})
+			unreachable := isUnreachable(m.PeerAddr)
+			a.Nodes = append(a.Nodes, flowlog.AbsentNode{Name: m.Name, Since: since, CutOff: unreachable && m.State != roster.Down})
+			if unreachable && m.State == roster.Down {
+				a.GivenUp = append(a.GivenUp, m.Name)
+			}
+		case m.Trouble.Lag.Far():
+			a.Nodes = append(a.Nodes, flowlog.AbsentNode{Name: m.Name})
+			a.Parting = a.Parting || m.Trouble.Lag == roster.Trailing
 		}
 	}
-	return absent
+	return a
 }
 
 // lag is for a node that answers its peers and yet stores nothing, as with a hung disk. It passes batches
@@ -56,11 +69,11 @@ func (n *Node) lag() roster.Lag {
 	return roster.OutOfDate
 }
 
-// Behind returns how old this node's newest tick of the control log is.
+// Behind returns how old this node's newest tick of the control log is, while ticks are due.
 func (n *Node) Behind() time.Duration {
 	view := n.View()
 	clock, known := cluster{n}.Clock()
-	if view == nil || !known || view.Clock == 0 {
+	if view == nil || !known || view.Clock == 0 || n.ration() == control.Dormant {
 		return 0
 	}
 	return time.Duration(clock - view.Clock)

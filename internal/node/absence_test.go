@@ -8,12 +8,12 @@ import (
 )
 
 func TestANodeThatWasGivenUpAtNoKnownTimeWentLongAgo(t *testing.T) {
-	got := absentAmong([]roster.Member{
+	got := absenceAmong([]roster.Member{
 		{State: roster.Down, Silent: true},
 		{State: roster.Active, Silent: true},
 		{State: roster.Down, Silent: true, SilentSince: 5},
 		{State: roster.Active, Trouble: roster.Trouble{Lag: roster.Strained}},
-	}, func(string) bool { return false })
+	}, func(string) bool { return false }).Nodes
 	want := []hop.Time{1, 0, 5_000_000}
 	if len(got) != len(want) {
 		t.Fatalf("absent: %+v", got)

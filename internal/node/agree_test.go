@@ -11,7 +11,6 @@ import (
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/query"
-	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // warns reports whether a node's status has a warning.
@@ -81,7 +80,6 @@ func TestWithoutAMajorityStatusSaysThatIngestIsRefusing(t *testing.T) {
 }
 
 func TestStatusHasANewNoticeForFiveMinutesHoweverOldItsWindows(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	j := newJobs(t, 1)
 	j.Run(10 * time.Second)
 	j.play(0)

@@ -28,15 +28,17 @@ func (c cluster) Pressure() error {
 	if m := c.n.env.Memory(); m.Short() {
 		return fmt.Errorf("%s is short of memory: it has used nearly all of the %d MiB that its limit leaves for data", c.n.cfg.Replica.Name, m.Limit>>20)
 	}
-	if c.n.starving() {
-		return errors.New(control.StarvingReason)
+	if c.n.ration() != control.Unrationed {
+		return errors.New(control.RationReason)
 	}
 	return c.n.Host().Pressure()
 }
 
-func (n *Node) starving() bool {
-	m := n.control.Load()
-	return m != nil && m.Starving()
+func (n *Node) ration() control.Ration {
+	if m := n.control.Load(); m != nil {
+		return m.Ration()
+	}
+	return control.Unrationed
 }
 
 func (c cluster) Clock() (hop.Time, bool) {
@@ -57,7 +59,7 @@ func (c cluster) Report(r control.Report, load control.Load) {
 	status := c.n.Host().Status()
 	load.Node, load.CPU, load.Uptime = uint32(status.Node), c.n.env.CPU(), c.n.env.Uptime()
 	r.DiskLasts = c.n.filling.lasts(load.Uptime, status.Disk)
-	r.DiskShort, r.MaxStreams = c.n.Host().Roster().ShortOfDisk(), c.n.cfg.MaxStreams
+	r.DiskShort = c.n.Host().Roster().ShortOfDisk()
 	if load.Uptime < time.Duration(c.n.unlabelledUntil.Load()) {
 		r.Troubles = append(r.Troubles, status.Name+": memory is tight, so no edge is labelled likely real or likely ghost")
 	}

@@ -202,7 +202,6 @@ func (h *hinter) poll(log int) {
 			for i := range r.Pages {
 				h.judge.Take(&r.Pages[i])
 			}
-			h.judge.Gain(r.Gains)
 			h.spend(began)
 			if c.through, c.lacksUsual, c.busy = r.Through, r.LacksUsual, r.Busy; !r.Behind {
 				c.wholeUntil = h.n.env.Uptime() + notesLast
@@ -220,7 +219,7 @@ func (h *hinter) learn(view *control.View) {
 	shards := view.Layout.At(settled - 1)
 	q := shard.Question{
 		Kind: shard.Hops, Caller: shard.Any, Callee: shard.Any, Epoch: view.Epoch, Limit: maxUsualHops / max(1, shards),
-		Settled: settled, Fixed: settled, Final: view.FinalBefore.Window(),
+		Settled: settled, Final: view.FinalBefore.Window(),
 	}
 	q.From, q.To = shard.RetentionOf(view).Cover(max(0, view.SettledBefore.Add(-usualSpan)), view.SettledBefore)
 	var seen hopCensus
@@ -232,7 +231,7 @@ func (h *hinter) learn(view *control.View) {
 		}
 		h.n.ReadShard(i, q, func(part shard.Part, err error) {
 			h.learner.Do(func() {
-				if part.FixedBefore() < settled { // That copy may still have ghosts in those windows.
+				if part.Settled < settled { // That copy may still have ghosts in those windows.
 					err = cmp.Or(err, replica.ErrUnavailable)
 				}
 				seen.add(part.Hops, err)

@@ -8,13 +8,16 @@ import (
 
 // SubmitImport begins or finishes the imports of one command. The request must have been checked.
 func (n *Node) SubmitImport(r api.ImportRequest, done func(*api.Error)) {
+	members := n.Host().Roster()
 	switch entry := control.EncodeImport(&r); {
-	case n.Host().Roster() == nil || n.View() == nil || !r.Finish && n.Stalled(): // Its sender may have been killed and run again meanwhile.
+	case members == nil || n.View() == nil || !r.Finish && n.Stalled(): // Its sender may have been killed and run again meanwhile.
 		done(errStarting)
+	case r.ClusterID != "" && r.ClusterID != clusterID(members):
+		done(api.Errorf(api.CodeConflict, "the import was planned for another cluster"))
 	case len(entry) > store.MaxEntryBytes:
 		done(api.Errorf(api.CodeTooLarge, "these imports take over %d bytes; give one command fewer files", store.MaxEntryBytes))
-	case !r.Finish && n.starving(): // Finishing lets settling go on, which frees the disk.
-		done(api.Errorf(api.CodeOverloaded, "%s", control.StarvingReason))
+	case !r.Finish && n.ration() != control.Unrationed: // Finishing lets settling go on, which frees the disk.
+		done(api.Errorf(api.CodeOverloaded, "%s", control.RationReason))
 	default:
 		n.submitOrder(controlGroup, entry, control.DecodeSourceResult, done)
 	}

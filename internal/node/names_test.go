@@ -16,7 +16,6 @@ import (
 	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/internal/node"
 	"github.com/leasemap/leasemap/internal/query"
-	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -146,7 +145,6 @@ func (j *jobs) ask(n query.Node, host query.Host, h int) (final bool) {
 }
 
 func TestNoRowGetsTheNameOfALaterServiceWithItsID(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			j := newJobs(t, seed)

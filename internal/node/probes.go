@@ -2,9 +2,7 @@ package node
 
 import (
 	"cmp"
-	"net/netip"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,13 +32,10 @@ const (
 
 // probes is what a node knows of the probes' machines.
 type probes struct {
-	lane       platform.Lane
-	gathered   atomic.Pointer[gathered]
-	askRegions atomic.Pointer[RegionAsker]
-	past       pastProbes
+	lane     platform.Lane
+	gathered atomic.Pointer[gathered]
 	// The rest is the lane's own. Count is how many were last gathered.
-	count      int
-	straddlers straddlers
+	count int
 	// room is the weight of descriptions that this node may add before it next gathers.
 	room int64
 	// unstored has a log for as long as an entry is on its way there.
@@ -57,18 +52,12 @@ type descriptions struct {
 type gathered struct {
 	*probed.Table
 	forwards *probed.Forwards
-	// at is the uptime at which the logs were asked, and freshSince that since which no reading has gone stale.
-	at, freshSince time.Duration
+	// at is the uptime at which the logs were asked.
+	at time.Duration
 	// every is the time between a probe's queries.
 	every time.Duration
 	// settledBefore is the time from which windows waited for a lease source, or 0 if there was none.
 	settledBefore hop.Time
-	// unprobedMachine names a machine that has a lease and no probe, if there is one.
-	unprobedMachine string
-	// strays is as in straddlers.
-	strays map[string]netip.Addr
-	// unprobed has the presence of each service that was asked about, by its name, and wasUnprobed its progress.Spans.
-	unprobed, wasUnprobed sync.Map
 }
 
 // Probed answers a wire.ProbedQuery from memory, and stores its machine if that is news.
@@ -88,29 +77,26 @@ func (n *Node) Probed(query []byte, done func(api.ProbedAnswer, *api.Error)) {
 		done(api.ProbedAnswer{}, errStarting)
 		return
 	}
-	answer, foreign := known.AnswerOwn(&q, scope)
+	answer := known.Answer(&q, scope)
+	answer.PublishedDigest = known.forwards.Digest
+	for i, e := range answer.Left {
+		if e.Since.IsZero() && known.settledBefore != 0 {
+			answer.Left[i].Until = known.settledBefore.UTC()
+		}
+	}
 	finish := func(refusal *api.Error) {
-		answer.AgeSeconds, answer.EverySeconds, answer.PublishedDigest = (n.env.Uptime() - known.at).Seconds(), known.every.Seconds(), known.forwards.Digest
-		asked := n.env.Uptime()
-		n.askRegions(foreign, &answer, func() {
-			answer.AgeSeconds += (n.env.Uptime() - asked).Seconds()
-			for i, e := range answer.Left {
-				if answer.Left[i].Routed = false; e.Since.IsZero() && known.settledBefore != 0 {
-					answer.Left[i].Until, answer.Left[i].Routed = known.settledBefore.UTC(), e.Routed || known.Watches(scope.NetworkOf(api.Range(e.Address)), e.Address)
-				}
-			}
-			done(answer, refusal)
-		})
+		answer.AgeSeconds, answer.EverySeconds = (n.env.Uptime() - known.at).Seconds(), known.every.Seconds()
+		done(answer, refusal)
 	}
 	clock, _ := cluster{n}.Clock()
 	missed := progress.Span{From: hop.Time(q.MissedFrom), To: min(hop.Time(q.MissedUntil), clock)}
-	stored := known.Stored(q.Source)
-	if missed.Empty() && known.Has(q.Source, q.Machine) && stored.CheckLag == q.CheckLag && !q.Restated {
+	if missed.Empty() && known.Has(q.Source, q.Machine) {
 		finish(nil)
 		return
 	}
-	d := flowlog.Description{Source: q.Source, WatchingSince: hop.Time(q.WatchingSince), Machine: slices.Clone(q.Machine), Missed: missed, Reason: q.Reason, Number: q.Number, CheckLag: q.CheckLag}
-	n.probes.lane.Do(func() { n.describeIfRoom(d, stored.Machine, finish) })
+	d := flowlog.Description{Source: q.Source, WatchingSince: hop.Time(q.WatchingSince), Machine: slices.Clone(q.Machine), Missed: missed, Reason: q.Reason, Number: q.Number}
+	stored := known.Machine(q.Source)
+	n.probes.lane.Do(func() { n.describeIfRoom(d, stored, finish) })
 }
 
 var errManyRanges = api.Errorf(api.CodeOverloaded, "the probes' machines have as many ranges as this node has memory for")
@@ -142,7 +128,7 @@ func (n *Node) Forwards(q *api.ForwardsQuery) (api.ForwardsAnswer, *api.Error) {
 		return api.ForwardsAnswer{}, errStarting
 	}
 	answer, age := known.forwards.Answer(q), n.env.Uptime()-known.at
-	answer.AgeSeconds, answer.Stale = age.Seconds(), known.isStale(n.env.Uptime())
+	answer.AgeSeconds, answer.Stale = age.Seconds(), age > gatherMisses*probed.Round(known.every)
 	return answer, nil
 }
 
@@ -200,19 +186,12 @@ func (n *Node) gatherProbes() {
 			}
 			n.probes.count, n.probes.room = len(all), max(0, budget-weight)/int64(len(byLog))
 			clock, _ := cluster{n}.Clock()
-			every := probed.Every(running(all), time.Duration(clock-min(view.SettledBefore, clock.Add(-view.Settings.CloseDelay).Floor())))
+			every := probed.Every(running(all), time.Duration(clock-view.FinalBefore))
 			var settledBefore hop.Time
 			if len(view.LeaseSources) > 0 {
 				settledBefore = max(view.SettledBefore, 1)
 			}
-			table := probed.NewTable(all, clock.Add(-every-probed.Slack))
-			table.Elsewhere = view.Regions.PeerRanges()
-			n.searchUnprobed(table, view, every, clock)
-			n.probes.gathered.Store(&gathered{
-				Table: table, forwards: probed.NewForwards(all), at: asked, every: every, settledBefore: settledBefore,
-				unprobedMachine: n.findUnprobedMachine(table), freshSince: n.probes.gathered.Load().freshAt(asked),
-				strays: n.findStraddlers(table, every, clock, view.SettledBefore),
-			})
+			n.probes.gathered.Store(&gathered{probed.NewTable(all, clock.Add(-every-probed.Slack)), probed.NewForwards(all), asked, every, settledBefore})
 			n.probes.lane.After(probed.Round(every), n.gatherProbes)
 		})
 	})

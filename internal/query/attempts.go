@@ -1,10 +1,13 @@
 package query
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
@@ -36,8 +39,6 @@ type attemptReader struct {
 	finder    targetFinder
 	attempts  []attempt
 	unmatched []unmatchedRow
-	// edges and relays are all those of r, in order, if it has their targets.
-	edges, relays []shard.Edge
 	// confirmed has the ways of the range and the hour before, and says whether a settled window had each.
 	confirmed map[shard.Way]bool
 	// walked has the services whose fronts and proxies have been sought, and read those whose attempts have.
@@ -47,7 +48,7 @@ type attemptReader struct {
 func (e *Engine) newAttemptReader(r *reading) *attemptReader {
 	return &attemptReader{
 		Engine: e, r: r, confirmed: map[shard.Way]bool{}, walked: map[hop.ServiceID]bool{}, read: map[hop.ServiceID]bool{},
-		finder: targetFinder{plan: &r.plan, proxies: map[hop.ServiceID][]relaying{}, periods: map[entry][]targetPeriod{}, machines: map[string]hop.ServiceID{}},
+		finder: targetFinder{plan: &r.plan, proxies: map[hop.ServiceID][]relaying{}, periods: map[collapse.Door][]targetPeriod{}, machines: map[string]hop.ServiceID{}},
 	}
 }
 
@@ -74,17 +75,17 @@ func (p *plan) routers(backends []hop.ServiceID) (routers []hop.ServiceID) {
 }
 
 // readUpstream reads the attempts at places, and at all fronts and proxies that lead to targets or to the
-// middleboxes of stopped. It walks back by routes, by proxies' backends, and by the relays of the range and the hour before.
+// middleboxes of stopped. It walks back by routes, and by the relays of the range and the hour before.
 func (a *attemptReader) readUpstream(targets, places []hop.ServiceID, stopped []*stops, done func()) {
 	for _, s := range stopped {
 		a.walked[s.at] = true
-		targets = append(append(targets, s.relayers...), a.r.upstream([]hop.ServiceID{s.at})...)
+		targets = append(append(targets, s.relayers...), a.r.routers([]hop.ServiceID{s.at})...)
 		if len(s.callers.ids)+len(s.relayers) > 0 && a.r.mayReject(s.at) {
 			places = append(places, s.at)
 		}
 	}
 	var middleboxes []hop.ServiceID
-	for targets = take(a.walked, targets); len(targets) > 0; targets = take(a.walked, a.r.upstream(targets)) {
+	for targets = take(a.walked, targets); len(targets) > 0; targets = take(a.walked, a.r.routers(targets)) {
 		for _, s := range targets {
 			if a.r.roleOf(s) == hop.Plain {
 				places = append(places, s)
@@ -111,7 +112,7 @@ func (a *attemptReader) readUpstream(targets, places []hop.ServiceID, stopped []
 // byTarget returns the plan for the edges and relays that end at some places, with their targets.
 func (p plan) byTarget(places []hop.ServiceID) plan {
 	p = p.between(ends{callees: places})
-	p.question.Targets, p.question.Ends = true, true
+	p.question.Targets = true
 	return p
 }
 
@@ -124,8 +125,8 @@ func (a *attemptReader) readAttempts(places []hop.ServiceID, done func()) {
 	p.question.Quiet = true
 	a.readMore(a.r, []plan{p}, func(at *reading) {
 		note := func(way shard.Way, confirmed bool) { a.confirmed[way] = a.confirmed[way] || confirmed }
-		rows := append(at.edges(nil), at.relays()...)
-		for _, row := range rows {
+		for _, row := range append(at.edges(nil), at.relays()...) {
+			a.attempts = append(a.attempts, attempt{Edge: row})
 			note(row.Way(), row.Confirmed)
 		}
 		at.eachUnmatched(func(e *shard.Edge, reason api.Possibility) {
@@ -139,9 +140,6 @@ func (a *attemptReader) readAttempts(places []hop.ServiceID, done func()) {
 			for n, s := range slices.Concat(part.Earlier, part.EarlierRelays) {
 				note(shard.Way{Pair: s.Pair, Via: s.Via, Relay: n >= len(part.Earlier)}, s.Confirmed)
 			}
-		}
-		for _, row := range a.withOwn(rows, places) {
-			a.attempts = append(a.attempts, attempt{Edge: row})
 		}
 		done()
 	})
@@ -173,7 +171,7 @@ func (a *attemptReader) isKnownAt(row *shard.Edge, c candidate) bool {
 }
 
 // findCandidates gives the wanted attempts their candidates. If those changed between an
-// attempt's first and last windows, it becomes one attempt for each period.
+// attempt's first and last windows, it is read again, and becomes one attempt for each period.
 func (a *attemptReader) findCandidates(wanted func(*shard.Edge) bool, done func()) {
 	periods := map[int][]targetPeriod{}
 	for i := range a.attempts {
@@ -181,7 +179,7 @@ func (a *attemptReader) findCandidates(wanted func(*shard.Edge) bool, done func(
 			if _, end := row.Target.Unpack(row.Pair.Callee()); row.Target.Final() {
 				*row = newAttempt(row.Edge, arrivedAt(end.Party.Service()))
 			} else {
-				periods[i] = a.finder.periodsOf(lastEntry(&row.Edge))
+				periods[i] = a.finder.periodsOf(end)
 			}
 		}
 	}
@@ -189,7 +187,7 @@ func (a *attemptReader) findCandidates(wanted func(*shard.Edge) bool, done func(
 		a.readProxies(a.r, &a.finder, func() { a.findCandidates(wanted, done) })
 		return
 	}
-	cut, kept := []cutRow(nil), a.attempts[:0]
+	cut, kept := map[stretch]map[shard.Way]candidates{}, a.attempts[:0]
 	for i, row := range a.attempts {
 		during := slices.DeleteFunc(slices.Clone(periods[i]), func(p targetPeriod) bool { return p.to <= row.First || p.from > row.Last })
 		switch len(during) {
@@ -198,11 +196,39 @@ func (a *attemptReader) findCandidates(wanted func(*shard.Edge) bool, done func(
 		case 1:
 			kept = append(kept, newAttempt(row.Edge, during[0].candidates))
 		default:
-			cut = append(cut, cutRow{row.Edge, during})
+			for _, p := range during {
+				if cut[p.stretch] == nil {
+					cut[p.stretch] = map[shard.Way]candidates{}
+				}
+				cut[p.stretch][row.Series()] = p.candidates
+			}
 		}
 	}
 	a.attempts = kept
-	a.readPieces(cut, done)
+	a.readPeriods(cut, done)
+}
+
+// readPeriods adds the attempts of some rows in some stretches, given their candidates there.
+func (a *attemptReader) readPeriods(rows map[stretch]map[shard.Way]candidates, done func()) {
+	stretches := slices.SortedFunc(maps.Keys(rows), func(s, t stretch) int { return cmp.Or(cmp.Compare(s.from, t.from), cmp.Compare(s.to, t.to)) })
+	plans := make([]plan, len(stretches))
+	for i, s := range stretches {
+		var at ends
+		for way := range rows[s] {
+			at.add(way.Pair)
+		}
+		plans[i] = a.r.byTarget(at.callees).during(s)
+	}
+	a.readEach(a.r, plans, func(all []*reading) {
+		for i, during := range all {
+			for _, row := range append(during.edges(nil), during.relays()...) {
+				if found, wanted := rows[stretches[i]][row.Series()]; wanted {
+					a.attempts = append(a.attempts, newAttempt(row, found))
+				}
+			}
+		}
+		done()
+	})
 }
 
 // newAttempt takes the candidates beyond the end of a row's Target. A loop has none, and leads nowhere.

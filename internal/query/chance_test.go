@@ -11,7 +11,6 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/query/querytest"
-	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // These tests hold the rule in chance.go to generated traffic whose truth is known. With -v they print what they measure.
@@ -203,9 +202,6 @@ func TestADeadServiceWithSparseCallersIsAnOutageUntilItRecovers(t *testing.T) {
 				strays++
 			}
 		}
-		if end < to+3 { // Nothing shows yet that anybody's failures are over.
-			strays = a.TotalFailing - due
-		}
 		if a.TotalOngoing != due || due == 0 && end <= to || a.TotalInconclusive != strays && end >= from+4 {
 			t.Errorf("%d s after the start: %d ongoing and %d inconclusive, want %d and %d", 10*(end-from), a.TotalOngoing, a.TotalInconclusive, due, strays)
 		}
@@ -222,7 +218,6 @@ func TestOneBusyCallersOutageDoesNotMakeStraysOngoing(t *testing.T) {
 }
 
 func TestWhoIsFailingNowDoesNotDependOnTheQuestion(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	ongoing := func(a api.Failures) (callers []string) {
 		for _, f := range a.Failing[:a.TotalOngoing] {
 			callers = append(callers, f.Caller)

@@ -37,7 +37,7 @@ func TestWhateverCouldHideACallerIsWarnedOf(t *testing.T) {
 		{"abandoned probe", "sources_silent", func(n node) { report(n).Abandoned = 1 }},
 		{"stated probe cut off", "sources_behind", probe(30, true)},
 		{"inferred probe cut off", "sources_behind", probe(130, false)},
-		{"a partition", "sources_behind", func(n node) { n.Control.Holds = control.Holds{{Cause: api.HoldPartition, From: ago(60)}} }},
+		{"a partition", "sources_behind", func(n node) { report(n).Unheard = ago(60) }},
 		{"no probes", "no_flow_sources", func(n node) { report(n).Sources = 0 }},
 		{"no scheduler", "no_lease_source", func(n node) { n.Control.LeaseSources[0].State = api.SourceRetired }},
 		{"scheduler down", "lease_source_behind", func(n node) { n.Control.LeaseSources[0].IdleSeconds = 25 }},
@@ -127,7 +127,7 @@ func TestStatusIsHealthyOnlyWithAllCopiesTakingWrites(t *testing.T) {
 			t.Errorf("%q: healthy %v, problems %q", problem, s.Healthy, s.Problems)
 		}
 		never := time.Time{}.String() + " "
-		want(t, []any{s.Nodes, s.Groups}, "[[{node-0   active true  0 0  1 1 "+never+"} {node-1   active false  0 0  1 0 "+never+"}] [{shard 0 node-0 [node-0 node-1] 0}]]")
+		want(t, []any{s.Nodes, s.Groups}, "[[{node-0   active true  1 1 "+never+"} {node-1   active false  1 0 "+never+"}] [{shard 0 node-0 [node-0 node-1] 0}]]")
 	}
 }
 

@@ -21,7 +21,7 @@ type EdgeFilter struct {
 	Failing FailureKind
 }
 
-// A FailureKind picks some of the failures.
+// A FailureKind picks some of the failures that raise no alarm.
 type FailureKind string
 
 // The first two kinds are confirmed.
@@ -31,13 +31,8 @@ const (
 	UnconfirmedFailures  FailureKind = "unconfirmed"
 )
 
-// ongoingFailures are the confirmed ones that are ongoing.
-const ongoingFailures FailureKind = "ongoing"
-
 func (k FailureKind) excludes(f failure) bool {
 	switch k {
-	case ongoingFailures:
-		return !f.Confirmed || !f.ongoing()
 	case EarlierFailures:
 		return !f.Confirmed || f.ongoing() || f.inconclusive
 	case InconclusiveFailures:
@@ -50,7 +45,6 @@ func (k FailureKind) excludes(f failure) bool {
 
 // Edges answers GET /v1/edges.
 func (e *Engine) Edges(f EdgeFilter, done func(*api.EdgesAnswer, *api.Error)) {
-	f.failing = f.Failing
 	p, refusal := e.plan(shard.Edges, f.Filter)
 	if refusal != nil {
 		done(nil, refusal)
@@ -59,16 +53,14 @@ func (e *Engine) Edges(f EdgeFilter, done func(*api.EdgesAnswer, *api.Error)) {
 	p.question.Quiet = f.Callee != ""
 	e.readWithHints(p, func(r *reading) {
 		e.findStops(r, func(found []*stops) {
-			r.takeArriving()
 			space := mergeSpace.Get().(*[]shard.Edge)
 			*space = r.edges((*space)[:0])
 			relays := r.relays()
 			e.findFailures(r, *space, relays, found, func(failed []failure) {
 				e.readEnding(r, f.Latest, func(end *ending) {
-					// Dating the failures reads more, so only then is it known whether the answer is partial.
+					a := e.edgesAnswer(r, *space, relays, found, end, f)
+					mergeSpace.Put(space)
 					e.listFailures(r, slices.DeleteFunc(failed, f.Failing.excludes), f.Limit, func(failures api.Failures) {
-						a := e.edgesAnswer(r, *space, relays, found, end, f)
-						mergeSpace.Put(space)
 						a.Failures = failures
 						done(a, nil)
 					})
@@ -83,19 +75,14 @@ var mergeSpace = sync.Pool{New: func() any { return new([]shard.Edge) }}
 
 func (e *Engine) edgesAnswer(r *reading, edges, relays []shard.Edge, found []*stops, end *ending, f EdgeFilter) *api.EdgesAnswer {
 	m, found := r.matcher(), r.withoutFollowed(found, edges)
-	edges, relays = m.edges(r.logs.withLogged(edges, false)), r.logs.withLogged(relays, true)
+	edges = m.edges(edges)
 	a := &api.EdgesAnswer{Total: len(edges), UnreadySince: r.unreadySince(r.question.Callee), Suggestions: e.suggestions(r)}
 	for i := range edges {
 		edge := &edges[i]
 		a.Flows += edge.Flows
 		a.Failed += edge.Failed
-		requests := r.logs.of(edge)
-		a.Requests, a.Errors = a.Requests+requests.Flows, a.Errors+requests.Failed
 		if !edge.Confirmed {
 			a.Unconfirmed++
-		}
-		if isLastKnown(edge) {
-			a.TotalLastKnown++
 		}
 		if edge.Pair.Caller() == hop.Unattributed || edge.Pair.Callee() == hop.Unattributed {
 			a.UnattributedFlows += edge.Flows
@@ -107,16 +94,14 @@ func (e *Engine) edgesAnswer(r *reading, edges, relays []shard.Edge, found []*st
 		edges = slices.DeleteFunc(edges, func(e shard.Edge) bool { return e.Confirmed != *f.Confirmed })
 	}
 	if f.Likely != nil {
-		edges = slices.DeleteFunc(edges, func(e shard.Edge) bool { return e.Confirmed || r.classOf(&e) != *f.Likely })
+		edges = slices.DeleteFunc(edges, func(e shard.Edge) bool { return e.Confirmed || r.likelyEdge(&e) != *f.Likely })
 	}
 	a.Edges = r.listEdges(edges, end, f.Limit)
 	a.Relays = r.listRelays(m.edges(relays), f.Limit)
 	uncounted := r.uncounted(found)
-	var possible [likelihoods]int
-	a.PossibleCallers, possible = r.listByLikelihood(uncounted, found, f.Limit)
-	a.TotalPossible, a.TotalLogged, a.TotalUnlikely = possible[unlogged]+possible[logged]+possible[unlikely], possible[logged], possible[unlikely]
+	a.PossibleCallers, a.TotalPossible = r.listPossible(uncounted, found, f.Limit)
 	late := mergeEdges(nil, collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Late }))
-	a.Late = append(r.listLate(m.edges(late), f.Limit), r.listLateRequests(m, f.Limit)...)
+	a.Late = r.listLate(m.edges(late), f.Limit)
 	a.Coverage = e.coverage(r)
 	if a.Stale {
 		dropLatest(func(edge *api.Edge) { edge.Latest = nil }, a.Edges, a.LikelyReal)
@@ -125,7 +110,6 @@ func (e *Engine) edgesAnswer(r *reading, edges, relays []shard.Edge, found []*st
 	if a.Total == 0 && (f.Callee != "" || len(a.Relays) == 0) { // A middlebox's callees are its relays.
 		a.Warnings = r.appendPending(a.Warnings)
 	}
-	a.Warnings = e.appendUnprobed(a.Warnings, r, a.Total > 0)
 	return a
 }
 
@@ -144,10 +128,9 @@ func (r *reading) listEdges(edges []shard.Edge, end *ending, limit int) []api.Ed
 		list[i] = api.Edge{
 			Caller: r.names.Name(e.Pair.Caller()), Callee: r.names.Name(e.Pair.Callee()), Via: via,
 			Flows: e.Flows, Failed: e.Failed, ProvisionalFlows: provisional, Provisional: provisional > 0,
-			Confirmed: e.Confirmed, ParkedFlows: e.Parked, LastKnown: isLastKnown(e), Likely: r.likelyEdge(e), Unresolved: e.Unresolved,
-			FirstSeen: e.First.Start().UTC(), LastSeen: e.Last.End().UTC(), Latest: end.ofEdge(e), Regions: r.merged.regionsOfEdge(e),
+			Confirmed: e.Confirmed, Likely: r.likelyEdge(e), Unresolved: e.Unresolved,
+			FirstSeen: e.First.Start().UTC(), LastSeen: e.Last.End().UTC(), Latest: end.ofEdge(e),
 		}
-		r.describeRequests(&list[i], e)
 	}
 	return list
 }
@@ -156,12 +139,9 @@ func (r *reading) listRelays(relays []shard.Edge, limit int) []api.Relay {
 	list := []api.Relay{}
 	for _, rank := range r.busiest(relays, limit) {
 		e := &relays[rank.row]
-		requests := r.logs.of(e)
 		list = append(list, api.Relay{
-			Logged: loggedOf(requests.Count),
 			Caller: r.names.Name(e.Pair.Caller()), Callee: r.names.Name(e.Pair.Callee()),
-			Flows: e.Flows, Failed: e.Failed, Provisional: r.provisional(e.Counts)+r.provisional(requests) > 0, Confirmed: e.Confirmed,
-			ParkedFlows: e.Parked, LastKnown: isLastKnown(e), Regions: r.merged.regionsOfEdge(e),
+			Flows: e.Flows, Failed: e.Failed, Provisional: r.provisional(e.Counts) > 0, Confirmed: e.Confirmed,
 		})
 	}
 	return list

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
@@ -27,11 +26,6 @@ type Node interface {
 	Leases() *lease.Table
 	// Unled is non-nil, and says why, if the node has no leader to pass some batches to.
 	Unled() error
-	// Unprobed says whether all of a service's addresses are now on no machine with a probe, in a fleet that has some, or one was in the
-	// asked time. It need not if the service has callers. If any address is now, it names a machine that has a lease and no probe, if there is one.
-	Unprobed(service string, hasCallers bool, asked progress.Span) (hidden bool, machine string)
-	// HasProbes reports whether any probe has described its machine.
-	HasProbes() bool
 	// HoldsShard reports whether the node has a replica, which it will probably read in place.
 	HoldsShard(shard int) bool
 	ReadShard(shard int, q shard.Question, done func(shard.Part, error))
@@ -54,8 +48,6 @@ type Host interface {
 type Config struct {
 	Node Node
 	Host Host
-	// Fleet, unless nil, is the way to the other regions.
-	Fleet Fleet
 	// Notes, unless nil, keep the status's watermarks.
 	Notes Notes
 	// Now is this machine's clock, used while the cluster's is unknown.
@@ -78,9 +70,6 @@ type Engine struct {
 	stops     *recent[*stops]
 	graphs    *recent[graph]
 	habits    *recent[lent]
-	backends  *recent[*backends]
-	// directories has the fleet's names, if this is a region.
-	directories directories
 	// held is about how many bytes the turns under way take.
 	held atomic.Int64
 }
@@ -93,7 +82,7 @@ func New(cfg Config) *Engine {
 	return &Engine{
 		cfg: cfg, leased: leasedNames{index: &search.Index{}},
 		stops: newRecent[*stops](maxRecentStops, cfg.Resume), graphs: newRecent[graph](maxRecentGraphs, nil),
-		habits: newRecent[lent](maxRecentHabits, nil), backends: newRecent[*backends](maxRecentBackends, cfg.Resume),
+		habits: newRecent[lent](maxRecentHabits, nil),
 	}
 }
 
@@ -116,14 +105,6 @@ type Filter struct {
 	Latest bool
 	// Turn, unless nil, bounds the question.
 	Turn *Turn
-	RegionFilter
-	LabelFilter
-
-	// own asks a region about its own ids and flows, and failing is as in an EdgeFilter.
-	own     bool
-	failing FailureKind
-	// view, unless nil, is an earlier one to go by.
-	view *control.View
 }
 
 // View returns the control state, or nil until this node's copy has caught up. One

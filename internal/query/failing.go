@@ -36,22 +36,12 @@ type failure struct {
 	behind []shard.Edge
 	since  hop.Window
 	dated  bool // Since has been found.
-	// points are those that dated it, if its series was read. Pooled asks for them even if its own date needs none.
-	points []point
-	pooled bool
 	// exact means that the window before since had flows, so that the trouble can't have begun earlier.
 	exact bool
 	// mayBeChance is about its recent failures, and inconclusive about all. Weigh sets them.
 	mayBeChance, inconclusive bool
-	// unrecovered means that it is inconclusive only because nothing shows its failures to be over.
-	unrecovered bool
 	// spared is as in api.Failing.
 	spared bool
-	// byRequests means that its counts are of requests, and other then has the pair's flows. If not, other has its requests.
-	byRequests bool
-	other      shard.Counts
-	// returnedBy, unless empty, starts with the middlebox that may have made its errors, or passed them on.
-	returnedBy collapse.Via
 	rejection
 }
 
@@ -73,11 +63,8 @@ func (f *failure) listed() bool {
 func (p *plan) appendFailures(dst []failure, edges []shard.Edge) []failure {
 	for len(edges) > 0 {
 		ways := leadingPair(edges)
-		edges = edges[len(ways):]
-		if first := len(dst); len(ways) > 1 || isListed(ways[0].Count, ways[0].Recent) {
-			if dst = appendFailure(appendFailure(dst, ways, true), ways, false); len(dst) > first && p.mayReject(ways[0].Pair.Callee()) {
-				dst = dst[:first]
-			}
+		if edges = edges[len(ways):]; (len(ways) > 1 || isListed(ways[0].Count, ways[0].Recent)) && !p.mayReject(ways[0].Pair.Callee()) {
+			dst = appendFailure(appendFailure(dst, ways, true), ways, false)
 		}
 	}
 	return dst
@@ -113,11 +100,8 @@ func relayOf(e *shard.Edge, i int) shard.Pair {
 	return shard.NewPair(e.Via.At(i), e.Pair.Callee())
 }
 
-// mayHit leaves an edge that may be a ghost out of a confirmed row.
-func (f *failure) mayHit(e *shard.Edge) bool { return e.Confirmed || e.LastKnown || !f.Confirmed }
-
 // findBehindRelays passes on the failures among sorted relays, each with the edges that went on by it
-// during its latest spell.
+// during its latest spell. An edge that may be a ghost is left out of a confirmed row.
 func (e *Engine) findBehindRelays(r *reading, relays, edges []shard.Edge, done func([]failure)) {
 	found := r.appendFailures(nil, relays)
 	rows := map[shard.Pair]*failure{}
@@ -127,7 +111,7 @@ func (e *Engine) findBehindRelays(r *reading, relays, edges []shard.Edge, done f
 	for n := 0; n < len(edges) && len(found) > 0; n++ {
 		edge := &edges[n]
 		for i := range edge.Via.Len() {
-			if f := rows[relayOf(edge, i)]; f != nil && f.mayHit(edge) {
+			if f := rows[relayOf(edge, i)]; f != nil && (edge.Confirmed || !f.Confirmed) {
 				f.behind = append(f.behind, *edge)
 			}
 		}
@@ -143,7 +127,24 @@ func (e *Engine) dateBehind(r *reading, found []failure, done func()) {
 			carrying = append(carrying, &found[i])
 		}
 	}
-	e.findSpells(r, carrying, func() { e.dropBystanders(r, carrying, done) })
+	e.findSpells(r, carrying, func() {
+		e.dropBystanders(r, carrying, func() {
+			for _, f := range carrying {
+				f.spared = f.since < r.question.Recent && f.carriesAll()
+			}
+			done()
+		})
+	})
+}
+
+// carriesAll reports whether as many of a middlebox's recent relays got through as the edges behind it had flows.
+// Its failures may then all be health checks, or attempts that it made again elsewhere.
+func (f *failure) carriesAll() bool {
+	recent, needed := f.recent(), int64(0)
+	for i := range f.behind {
+		needed += f.behind[i].Recent.Flows
+	}
+	return len(f.behind) > 0 && isOngoing(recent) && recent.Flows-recent.Failed >= max(needed, 1)
 }
 
 // dropBystanders takes from behind each failure the edges that had no flows in its latest spell. If that is
@@ -191,17 +192,11 @@ func (f *failure) spell() stretch { return stretch{f.since, f.LastFailed + 1} }
 // findFailures finds them for any question: among its sorted edges and relays, on their paths, and
 // in front of its callees. Stopped is from findStops.
 func (e *Engine) findFailures(r *reading, edges, relays []shard.Edge, stopped []*stops, done func([]failure)) {
-	if r.merged != nil { // Each region has found its own.
-		done(nil)
-		return
-	}
 	e.findRejections(r, edges, relays, stopped, func(rejected []failure) {
 		e.findOnPaths(r, edges, relays, func(found []failure) {
 			found = withBeside(found, r.pick(rejected))
-			r.markUncertain(found)
-			e.weigh(r, found, edges, relays, func() {
-				e.findSpared(r, found, func() { done(r.withReturned(r.withErrors(found, edges, relays), edges, stopped)) })
-			})
+			r.uncertain = slices.ContainsFunc(found, func(f failure) bool { return f.uncertain })
+			e.weigh(r, found, func() { done(found) })
 		})
 	})
 }
@@ -270,52 +265,34 @@ func (e *Engine) readBetween(r *reading, s ends, done func(*reading)) {
 }
 
 // tier orders failures for the limit. A failing caller's ghosts fail too, and must not push off a victim.
-func (f *failure) tier(likely api.Likely) int {
-	return tierOf(likely, f.Confirmed || doubtOfUnconfirmed(f.ways) == lastKnown, f.inconclusive, f.ongoing())
-}
-
-func tierOf(likely api.Likely, confirmed, inconclusive, ongoing bool) (tier int) {
+func (f *failure) tier(likely api.Likely) (tier int) {
 	switch {
 	case likely == api.LikelyGhost:
 		tier = 6
-	case !confirmed:
+	case !f.Confirmed:
 		tier = 3
 	}
 	switch {
-	case inconclusive:
+	case f.inconclusive:
 		tier += 2
-	case !ongoing:
+	case !f.ongoing():
 		tier++
 	}
 	return tier
 }
 
-// listKind is listFailures for one kind. The ongoing ones are asked for only to be summed by service.
-func (e *Engine) listKind(r *reading, found []failure, kind FailureKind, limit int, done func(api.Failures)) {
-	if found = slices.DeleteFunc(found, kind.excludes); kind != ongoingFailures || r.merged != nil {
-		e.listFailures(r, found, limit, done)
-		return
-	}
-	e.dateByOnsets(r, found, func() { e.listFailures(r, found, limit, done) })
-}
-
 // listFailures ranks the failures that the reading's match picks, and says since when each has gone on.
 func (e *Engine) listFailures(r *reading, found []failure, limit int, done func(api.Failures)) {
-	if r.merged != nil {
-		done(r.listFleetFailures(limit))
-		return
-	}
 	m := r.matcher()
 	found = matching(m, found, func(f failure) bool {
 		picked := func(e shard.Edge) bool { return m.path(e.Pair, e.Via) }
 		return slices.ContainsFunc(f.ways, picked) || slices.ContainsFunc(f.behind, picked)
 	})
 	a := api.Failures{TotalFailing: len(found)}
-	r.describeUnlogged(&a, m, limit)
 	ranked := make([]rankedFailure, len(found))
 	for i := range found {
 		f := &found[i]
-		likely := r.likelyFailure(f)
+		likely := r.likelyWays(f.ways)
 		ranked[i] = rankedFailure{f, likely, f.tier(likely)}
 		switch {
 		case !f.Confirmed:
@@ -360,20 +337,14 @@ func (r *reading) describeFailure(f *failure, m *matcher, limit int) api.Failing
 	row := api.Failing{
 		Caller: r.names.Name(f.Pair.Caller()), Callee: r.names.Name(f.Pair.Callee()), Flows: f.Flows, Failed: f.Failed,
 		RecentFlows: f.Recent.Flows, RecentFailed: f.Recent.Failed, Ongoing: f.ongoing(), Since: f.since.Start().UTC(),
-		Confirmed: f.Confirmed, Likely: r.likelyFailure(f), Relay: f.Relay, Front: f.front,
-		Parked: f.Parked > 0, LastKnown: !f.Confirmed && doubtOfUnconfirmed(f.ways) == lastKnown,
+		Confirmed: f.Confirmed, Likely: r.likelyWays(f.ways), Relay: f.Relay, Front: f.front,
 		Inconclusive: f.inconclusive, OrEarlier: !f.exact, Spared: f.spared, Uncertain: f.uncertain,
 	}
-	f.describeErrors(&row)
 	for _, target := range f.targets() {
 		row.Targets = append(row.Targets, r.names.Name(target))
 	}
 	if slices.Sort(row.Targets); f.front {
 		row.Via = r.via(f.ways[0].Via)
-	} else if f.returnedBy != "" {
-		row.Uncertain, row.Via = true, r.via(f.returnedBy)
-	} else if i := slices.IndexFunc(f.ways, func(e shard.Edge) bool { return r.guessed[e.Way()] }); i >= 0 {
-		row.Via = r.via(f.ways[i].Via)
 	}
 	if f.LastFailed != 0 {
 		row.LastFailed = f.LastFailed.End().UTC()
@@ -402,17 +373,11 @@ type trouble struct {
 	kind   api.Trouble
 	recent hop.Count     // Of a call that is failing.
 	behind hop.ServiceID // The middlebox of one that is hit.
-	spared bool
-	// byRequests is as in a failure.
-	byRequests bool
 }
 
 // troublesOf has those of the confirmed failures that are ongoing, by the pair of each edge, and by its
 // caller and each target. A caller's own failures come before those that hit it.
 func (p *plan) troublesOf(found []failure) map[shard.Pair]*trouble {
-	if p.merged != nil {
-		return p.merged.troubles
-	}
 	all := map[shard.Pair]*trouble{}
 	mark := func(t *trouble, pair shard.Pair, courses []course) {
 		if len(courses) == 0 || !p.question.AllCallees() { // Further out in a radius, a front is only there for its own calls.
@@ -429,7 +394,7 @@ func (p *plan) troublesOf(found []failure) map[shard.Pair]*trouble {
 		if !f.Confirmed || !f.ongoing() {
 			continue
 		}
-		mark(&trouble{kind: api.CallFailing, recent: f.recent(), spared: f.spared, byRequests: f.byRequests}, f.Pair, f.courses)
+		mark(&trouble{kind: api.CallFailing, recent: f.recent()}, f.Pair, f.courses)
 		hit := &trouble{kind: api.CallHit, behind: f.Pair.Caller()}
 		for n := 0; n < len(f.behind) && !f.spared; n++ {
 			mark(hit, f.behind[n].Pair, f.onward[f.behind[n].Series()])

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
@@ -73,7 +72,7 @@ func (r *reading) quietOwnCalls(links []shard.Link, now carriers) []shard.Sighti
 func (b *blast) appendOwnCallsAt(dst []call, middlebox, callee hop.ServiceID) []call {
 	for _, l := range b.into(middlebox) {
 		if !isEdge(l) && b.root.isOwnCall(shard.NewPair(l.Caller, middlebox), b.carriers) {
-			dst = append(dst, call{caller: l.Caller, callee: callee, doubt: possible, trouble: b.hitAt(middlebox, l)})
+			dst = append(dst, call{caller: l.Caller, callee: callee, doubt: possible})
 		}
 	}
 	for _, s := range sightingsInto(b.quietOwn, middlebox) {
@@ -82,33 +81,6 @@ func (b *blast) appendOwnCallsAt(dst []call, middlebox, callee hop.ServiceID) []
 		}
 	}
 	return dst
-}
-
-// hitAt returns the trouble of a confirmed call into a proxy, if that or a proxy beyond it has one backend and fails to relay.
-func (b *blast) hitAt(proxy hop.ServiceID, into shard.Link) *trouble {
-	switch {
-	case into.Marks&shard.Confirmed == 0 || into.Recent.Flows == 0:
-		return nil
-	case b.merged != nil:
-		return b.merged.hitAt[proxy]
-	}
-	return b.root.backends.hitAt(proxy, b.troubles)
-}
-
-func (b *backends) hitAt(proxy hop.ServiceID, troubles map[shard.Pair]*trouble) *trouble {
-	for range maxOnward {
-		doors := b.doors[proxy]
-		if len(doors) == 0 || isShared(doors) {
-			break
-		}
-		for pair, t := range troubles {
-			if pair.Caller() == proxy && t.kind == api.CallFailing && !t.spared {
-				return &trouble{kind: api.CallHit, behind: proxy}
-			}
-		}
-		proxy = doors[0].Party.Service()
-	}
-	return nil
 }
 
 // firstOwnCalls returns the own calls to the root that only the whole graph shows: those that have

@@ -20,15 +20,12 @@ type graph struct {
 	links []shard.Link
 	// callers has where each service's callers start and end in links.
 	callers hop.PerService[[2]int32]
-	calls   *callIndex
 	// edges and relays are sorted. The whole graph has only those that failures needs.
 	edges, relays []shard.Edge
 	carriers      carriers
 	// Only the whole graph has these.
 	quiet, quietOwn []shard.Sighting
 	detours         detours
-	// ongoing has the failures that give the troubles. A graph has those only if its question is Quiet.
-	ongoing []failure
 	// rejected has, by target, the calls that are failing now at fronts and proxies, or are hit by those.
 	rejected map[hop.ServiceID][]call
 	// A link is shard.Flagged if it has a trouble, or has confirmed ways beside the unconfirmed.
@@ -45,43 +42,21 @@ func (e *Engine) wholeGraph(r *reading, done func(graph)) {
 	g.edges, g.relays = r.telling(direct, indirect)
 	g.carriers = carriersOf(indirect)
 	g.quietOwn = r.quietOwnCalls(direct, g.carriers)
-	finish := func() {
-		g.detours = r.detours()
-		g.link(r, direct, shard.LinksOf(indirect), g.flag())
-		done(g)
-	}
-	if r.merged != nil {
-		g.judgeFleet(r.merged)
-		finish()
-		return
-	}
-	if r.summed = sumsOf(g.edges, nil, direct, false); !r.question.Quiet { // A comparison needs no troubles.
-		finish()
-		return
-	}
-	e.findOngoing(r, g.edges, g.relays, func(found []failure) {
-		g.ongoing, g.troubles, g.rejected = found, r.troublesOf(found), map[hop.ServiceID][]call{}
-		for _, c := range r.rejectedCalls(found) {
-			if c.trouble != nil {
-				g.rejected[c.callee] = append(g.rejected[c.callee], c)
-			}
-		}
-		finish()
-	})
-}
-
-// findOngoing passes on the confirmed failures that are ongoing among the whole graph's rows.
-func (e *Engine) findOngoing(r *reading, edges, relays []shard.Edge, done func([]failure)) {
 	served := func(e shard.Edge) bool { return e.Failed == 0 }
-	e.findRejections(r, nil, slices.DeleteFunc(slices.Concat(edges, relays), served), nil, func(rejected []failure) {
-		e.findBehindRelays(r, relays, edges, func(found []failure) {
-			found = withBeside(r.appendFailures(found, edges), rejected)
+	e.findRejections(r, nil, slices.DeleteFunc(slices.Concat(g.edges, g.relays), served), nil, func(rejected []failure) {
+		e.findBehindRelays(r, g.relays, g.edges, func(found []failure) {
+			found, r.summed = withBeside(r.appendFailures(found, g.edges), rejected), sumsOf(g.edges, nil, direct, false)
 			found = slices.DeleteFunc(found, func(f failure) bool { return !f.Confirmed || !isOngoing(f.recent()) })
-			r.markUncertain(found)
-			e.weigh(r, found, nil, nil, func() {
-				e.findSpared(r, found, func() {
-					done(slices.Clone(slices.DeleteFunc(r.withErrors(found, edges, relays), ongoingFailures.excludes)))
-				})
+			e.weigh(r, found, func() {
+				g.troubles, g.rejected = r.troublesOf(found), map[hop.ServiceID][]call{}
+				for _, c := range r.rejectedCalls(found) {
+					if c.trouble != nil {
+						g.rejected[c.callee] = append(g.rejected[c.callee], c)
+					}
+				}
+				g.detours = r.detours()
+				g.link(r, direct, shard.LinksOf(indirect), g.flag())
+				done(g)
 			})
 		})
 	})
@@ -105,16 +80,13 @@ func (g *graph) flag() (flagged []shard.Link) {
 // telling returns, as sorted edges and relays, all the ways of each pair that is failing or has a Via, and the failures at fronts and proxies.
 func (p *plan) telling(direct []shard.Link, indirect []shard.Edge) (edges, relays []shard.Edge) {
 	var alsoCalls hop.PerService[hop.ServiceID] // By caller, one more than the last callee that it reaches by a Via.
-	rest, rejects := indirect, false
+	rest := indirect
 	for i := range direct {
 		l := &direct[i]
 		for ; len(rest) > 0 && rest[0].Pair.Callee() <= l.Callee; rest = rest[1:] {
 			*alsoCalls.At(rest[0].Pair.Caller()) = rest[0].Pair.Callee() + 1
 		}
-		if i == 0 || l.Callee != direct[i-1].Callee {
-			rejects = p.mayReject(l.Callee)
-		}
-		switch failing := isListed(l.Count, l.Recent) || l.Failed > 0 && rejects; {
+		switch failing := isListed(l.Count, l.Recent) || l.Failed > 0 && p.mayReject(l.Callee); {
 		case !isEdge(*l) && failing:
 			relays = append(relays, l.Edge())
 		case isEdge(*l) && (failing || alsoCalls.Get(l.Caller) == l.Callee+1):
@@ -129,7 +101,7 @@ func (p *plan) telling(direct []shard.Link, indirect []shard.Edge) (edges, relay
 
 // link sums lists of links. The graph keeps of r's parts only what labels need.
 func (g *graph) link(r *reading, lists ...[]shard.Link) {
-	g.reading, g.links, g.calls = *r, shard.SumLinks(lists...), new(callIndex)
+	g.reading, g.links = *r, shard.SumLinks(lists...)
 	g.parts = []shard.Part{{Late: slices.Concat(collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Late })...), Relayers: r.relayers()}}
 	for first, end := 0, 0; first < len(g.links); first = end {
 		for end < len(g.links) && g.links[end].Callee == g.links[first].Callee {
@@ -151,47 +123,37 @@ func sightingsInto(seen []shard.Sighting, s hop.ServiceID) []shard.Sighting {
 	return seen[first:end]
 }
 
-// narrowGraph sums the parts of an Edges question.
-func (r *reading) narrowGraph() graph {
-	g := graph{edges: r.edges(nil), relays: r.relays(), detours: r.detours()}
-	var relays []shard.Link
-	if g.carriers = carriersOf(g.edges); r.question.AllCallers() {
-		relays = shard.LinksOf(g.relays)
-	}
-	r.summed = sumsOf(g.edges, g.relays, nil, false)
-	g.link(r, shard.LinksOf(g.edges), relays)
-	return g
-}
-
 // readGraph reads the links that p picks. The whole graph is shared with those who ask
 // about the same range.
 func (e *Engine) readGraph(p plan, done func(graph)) {
 	if q := p.question; p.view == nil || p.empty || !q.AllCallers() || !q.AllCallees() {
-		p.judged = true
-		e.readWithLogs(p, func(r *reading) { e.readArriving(r, func() { done(r.narrowGraph()) }) })
+		e.read(p, func(r *reading) {
+			g := graph{edges: r.edges(nil), relays: r.relays(), detours: r.detours()}
+			var relays []shard.Link
+			if g.carriers = carriersOf(g.edges); r.question.AllCallers() {
+				relays = shard.LinksOf(g.relays)
+			}
+			r.summed = sumsOf(g.edges, g.relays, nil, false)
+			g.link(r, shard.LinksOf(g.edges), relays)
+			done(g)
+		})
 		return
 	}
 	p.question.Kind = shard.Graph
 	now, _ := e.now()
-	e.graphsOf(&p).getFor(p.turn, p.question, now, func(loaded func(graph, bool)) {
+	e.graphs.get(p.question, now, func(loaded func(graph, bool)) {
 		shared := p
-		if p.fleet != nil { // The graph serves any question, so it must not take on the ends of this one.
-			shared = p.unfiltered()
-		}
 		shared.turn = p.turn.forAll()
-		e.readWithLogs(shared, func(r *reading) {
+		e.read(shared, func(r *reading) {
 			e.wholeGraph(r, func(g graph) {
 				shared.turn.End()
-				loaded(g, (r.worthKeeping() || r.merged != nil) && r.asFinalAs(p))
+				loaded(g, r.worthKeeping() && r.asFinalAs(p))
 			})
 		})
 	}, func(g graph) {
 		g.turn = p.turn
 		g.turn.note(g.missing)
-		if g.fleet = p.fleet; p.fleet == nil { // The fleet's has the time that any region has watched.
-			g.view = p.view
-		}
-		g.now, g.asked, g.clipped = p.now, p.asked, g.clipped || p.clipped // Its warnings are as of now.
+		g.view, g.now, g.asked, g.clipped = p.view, p.now, p.asked, g.clipped || p.clipped // Its warnings are as of now.
 		g.match, g.patterns, g.unknown = p.match, p.patterns, p.unknown
 		done(g)
 	})

@@ -20,8 +20,6 @@ import (
 // lastTime is after every time that ingest takes, and far from overflow.
 var lastTime = hop.At(time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC))
 
-var errBehind = errors.New("a replica that is behind answered part of the question")
-
 // A plan is a question, with the state that it was framed in. The view is taken
 // before any name is looked up, so the table knows every service that has a flow
 // in a window that the view calls settled.
@@ -46,14 +44,6 @@ type plan struct {
 	// explains asks for the witnesses behind a pair's label.
 	explains bool
 	turn     *Turn
-	// backends is nil until readBackends.
-	backends *backends
-	// fleet is nil unless the plan is about all regions. Judged then asks for their verdicts. Merged is from
-	// the last reading, and ending is that of the range's end if it came with that.
-	fleet  *fleetPlan
-	judged bool
-	merged *merger
-	ending *reading
 }
 
 // A reading is all shards' parts of one answer, drawn at the same watermarks.
@@ -67,30 +57,19 @@ type reading struct {
 	summed map[subject]shard.Counts
 	// hints are empty until readHints.
 	hints character.Verdicts
-	// meant has the lists of its parts with their targets, or is nil if it did not ask for those.
-	meant []meantList
-	// logs is nil until readLogs.
-	logs *logs
 	// missing is why some data could not be reached.
 	missing error
-	// comparable means that the other range of a comparison lacks just what this one does.
-	comparable bool
 	// late has the callers of the late flows that bear on its answer, and are in none of its parts.
 	late []hop.ServiceID
 	// beyondFronts has the uncounted calls to fronts, by the services that they were meant for.
 	beyondFronts uncountedCalls
 	// uncertain means that it lists failures which may have been meant for other services.
 	uncertain bool
-	// refusing has the proxies of its callees whose refusals are on edges to other services.
-	refusing []hop.ServiceID
-	// returning, unless zero, is a middlebox on the way to its callees whose errors are of unknown origin.
-	returning hop.ServiceID
-	// guessed has its edges whose refusals may have been meant for other services.
-	guessed map[shard.Way]bool
+	// formerBackend means that a proxy of its callees refused calls after it had last relayed to other services.
+	formerBackend bool
 }
 
-// Resolve returns the range's times, given the clock and its length if it has none.
-func (r Range) Resolve(now time.Time, fallback time.Duration) (from, to hop.Time, refusal *api.Error) {
+func (r Range) resolve(now time.Time, fallback time.Duration) (from, to hop.Time, refusal *api.Error) {
 	if r.To.IsZero() {
 		r.To = now
 	}
@@ -105,28 +84,20 @@ func (r Range) Resolve(now time.Time, fallback time.Duration) (from, to hop.Time
 
 func (e *Engine) plan(kind shard.Kind, f Filter) (plan, *api.Error) {
 	now, _ := e.now()
-	from, to, refusal := f.Resolve(now, api.DefaultRange)
+	from, to, refusal := f.resolve(now, api.DefaultRange)
 	p := plan{question: shard.Question{Kind: kind}, asked: control.Span{From: from, To: to}, now: hop.At(now), match: f.Match, turn: f.Turn}
-	if p.view, p.table = e.state(); p.view != nil {
-		p.view = cmp.Or(f.view, p.view)
-	}
+	p.view, p.table = e.state()
 	retention := shard.RetentionOf(p.view)
 	p.question.From, p.question.To = retention.Cover(from, to)
 	p.clip(retention.Start)
 	if p.view != nil {
 		p.useNames(p.table.Names())
-		settled, final := p.view.Published()
-		if p.question.Settled, p.question.Final = settled.Window(), final.Window(); settled < p.view.SettledBefore {
-			p.question.Fixed = p.view.SettledBefore.Window()
-		}
-		if p.question.Recent = p.recent(); isRegional(p.view) && !f.own {
-			e.planFleet(&p, f)
-		} else {
-			p.question.Caller, p.question.Callers = p.lookUpWith(f.Caller, f.CallerLabels)
-			p.question.Callee, p.question.Callees = p.lookUpWith(f.Callee, f.CalleeLabels)
-		}
+		p.question.Settled, p.question.Final = p.view.SettledBefore.Window(), p.view.FinalBefore.Window()
+		p.question.Caller, p.question.Callers = p.lookUp(f.Caller)
+		p.question.Callee, p.question.Callees = p.lookUp(f.Callee)
+		p.question.Recent = p.recent()
 	}
-	return p, cmp.Or(refusal, e.checkRegions(p.view, f.RegionFilter), f.check(p.view))
+	return p, refusal
 }
 
 // about returns the plan of the same range for every caller of one callee, or of Any.
@@ -153,10 +124,6 @@ func (p *plan) clip(start hop.Window) {
 func (e *Engine) read(p plan, done func(*reading)) {
 	if p.view == nil {
 		done(&reading{plan: p, missing: errors.New(e.NotReady().Message)})
-		return
-	}
-	if p.fleet != nil {
-		e.readFleet(p, done)
 		return
 	}
 	e.withHabits(p, func(p plan) { e.ask(p, done) })
@@ -250,7 +217,6 @@ func combine(p plan, parts []shard.Part, failures []error) *reading {
 		}
 		r.asOf = min(r.asOf, part.AsOf)
 		r.question.Settled, r.question.Final = min(r.question.Settled, part.Settled), min(r.question.Final, part.Final)
-		r.question.Fixed = min(r.question.Fixed, part.Fixed)
 		r.clip(part.HistoryStart)
 		r.overBudget = r.overBudget || part.OverBudget
 		r.totals.Add(part.Totals)
@@ -303,7 +269,7 @@ func (r *reading) include(asOf hop.Time, missing error) {
 // another, planned as p. If those call the range final, so must this one.
 func (r *reading) mustBeAsFinal(p plan) {
 	if !r.asFinalAs(p) {
-		r.miss(errBehind)
+		r.miss(errors.New("a replica that is behind answered part of the question"))
 	}
 }
 

@@ -3,7 +3,6 @@ package query
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -53,32 +52,25 @@ func (e *Engine) findRejections(r *reading, edges, relays []shard.Edge, stopped 
 		done(nil)
 		return
 	}
-	e.readBackends(r, func() {
-		a := e.newAttemptReader(r)
-		a.edges, a.relays = edges, relays
-		places, relayers := r.placesOn(edges, relays)
-		followed := edges
-		if edges == nil { // The whole graph's failed edges are among its relays.
-			followed = relays
-		}
-		a.readOnward(edges, relayers, func(relayedTo []hop.ServiceID) {
-			a.readUpstream(r.upstream(take(a.walked, r.callees())), slices.Concat(places, relayedTo, r.unmatchedPlaces()), stopped, func() {
-				a.findGuesses(followed, slices.Sorted(maps.Keys(a.walked)), func() { a.judgeBearing(relayers, done) })
+	a, q := e.newAttemptReader(r), &r.question
+	places, relayers := r.placesOn(edges, relays)
+	a.readOnward(edges, relayers, func(relayedTo []hop.ServiceID) {
+		a.readUpstream(r.routers(take(a.walked, r.callees())), slices.Concat(places, relayedTo, r.unmatchedPlaces()), stopped, func() {
+			failed := func(row *shard.Edge) bool {
+				return row.Failed > 0 && (row.Relay || q.AsksCaller(row.Pair.Caller())) && r.mayReject(row.Pair.Callee())
+			}
+			a.findCandidates(failed, func() {
+				a.judge(func(row *attempt) bool {
+					if !failed(&row.Edge) {
+						return false
+					}
+					bears := row.Relay && relayers[row.Pair.Caller()] || slices.ContainsFunc(row.candidates.joined().courses, r.asksAbout)
+					r.formerBackend = r.formerBackend || !bears && isFailing(row.Count) && r.stopsAtProxy(row.Edge) &&
+						slices.ContainsFunc(stopped, func(s *stops) bool { return s.at == row.Pair.Callee() })
+					return bears
+				}, func(found []failure) { a.followUnmatched(func() { done(found) }) })
 			})
 		})
-	})
-}
-
-// judgeBearing judges the failed attempts that bear on the question. Relayers are the middleboxes on its edges.
-func (a *attemptReader) judgeBearing(relayers map[hop.ServiceID]bool, done func([]failure)) {
-	r := a.r
-	failed := func(row *shard.Edge) bool {
-		return row.Failed > 0 && (row.Relay || r.question.AsksCaller(row.Pair.Caller())) && r.mayReject(row.Pair.Callee())
-	}
-	a.findCandidates(failed, func() {
-		a.judge(func(row *attempt) bool {
-			return failed(&row.Edge) && (row.Relay && relayers[row.Pair.Caller()] || slices.ContainsFunc(row.candidates.joined().courses, r.asksAbout))
-		}, func(found []failure) { a.withProxies(a.followUnmatched, func() { done(found) }) })
 	})
 }
 
@@ -137,15 +129,9 @@ func (p *plan) asksAbout(c course) bool {
 func (a *attemptReader) judge(picked func(*attempt) bool, done func([]failure)) {
 	var edges, relays []course
 	callers, relayers, wanted := map[hop.ServiceID]bool{}, []hop.ServiceID{}, map[rowKey]bool{}
-	pairs := map[shard.Pair]bool{}
-	for i := range a.attempts {
-		if row := &a.attempts[i]; picked(row) {
-			pairs[row.Pair] = true
-		}
-	}
 	for i := range a.attempts {
 		row := &a.attempts[i]
-		if !pairs[row.Pair] || row.Failed == 0 || row.candidates == nil { // A pair's rows may share a target.
+		if !picked(row) {
 			continue
 		}
 		callers[row.Pair.Caller()], wanted[row.key()] = true, true
@@ -241,8 +227,7 @@ func (x attemptIndex) failures(wanted map[rowKey]bool) (found []failure) {
 	rows, sought, failed := map[rowKey][]shard.Edge{}, map[rowKey]candidates{}, map[rowKey]candidates{}
 	for i := range x.attempts {
 		if row := &x.attempts[i]; row.candidates != nil {
-			// Calls that arrived are judged as at any other service: on the ways that the question picks.
-			if key := row.key(); wanted[key] && (key.candidates != "" || row.Relay || x.r.reaches(&row.Edge)) {
+			if key := row.key(); wanted[key] {
 				if rows[key] == nil {
 					keys, sought[key] = append(keys, key), row.candidates
 				}
@@ -257,17 +242,16 @@ func (x attemptIndex) failures(wanted map[rowKey]bool) (found []failure) {
 		for _, confirmed := range [...]bool{true, false} {
 			f := sumFailure(rows[key], confirmed)
 			f.among = failed[key].joined()
-			var atTargets []failure
 			if key.candidates != "" && f.Failed > 0 {
 				f.courses, f.wayCount = f.among.courses, len(f.among.ways())
-				atTargets = x.sum(&f, sought[key])
+				beside = append(beside, x.sum(&f, sought[key])...)
 			}
 			if f.listed() {
-				found, beside = append(found, f), append(beside, atTargets...)
+				found = append(found, f)
 			}
 		}
 	}
-	found = withBeside(byTarget(found), beside)
+	found = withBeside(found, beside)
 	for i := range found {
 		x.findCarried(&found[i])
 	}
@@ -302,25 +286,18 @@ func (c candidate) subjectOf(row *shard.Edge) subject {
 }
 
 func (x attemptIndex) meantFor(of *shard.Edge, c candidate) (rows []shard.Edge) {
-	ways := map[course]bool{}
-	for _, way := range c.courses {
-		ways[way] = true
+	within := func(inner, outer candidate) bool {
+		return !slices.ContainsFunc(inner.courses, func(c course) bool { return !slices.ContainsFunc(outer.courses, c.sameWay) })
 	}
-	within := func(d candidate) bool {
-		return !slices.ContainsFunc(d.courses, func(c course) bool { return !ways[course{via: c.via, target: c.target}] })
-	}
-	covered := map[*attempt]int{} // How many of the ways each row has.
-	var all []*attempt
+	seen := map[*attempt]bool{}
 	for _, way := range c.courses {
 		for _, row := range x.byWay[way.wholeWay(of)] {
-			if covered[row]++; covered[row] == 1 && row.Confirmed == of.Confirmed && slices.ContainsFunc(row.candidates, within) {
-				all = append(all, row)
+			if seen[row] || row.Confirmed != of.Confirmed || !slices.ContainsFunc(row.candidates, func(d candidate) bool { return within(d, c) }) {
+				continue
 			}
-		}
-	}
-	for _, row := range all {
-		if rows = append(rows, row.Edge); covered[row] < len(ways) {
-			rows[len(rows)-1].Counts = served(row.Counts)
+			if seen[row], rows = true, append(rows, row.Edge); !within(c, row.candidates.joined()) {
+				rows[len(rows)-1].Counts = served(row.Counts)
+			}
 		}
 	}
 	return rows
@@ -466,7 +443,7 @@ func (x attemptIndex) findCarried(f *failure) {
 	seen := map[*attempt]bool{}
 	for _, c := range courses {
 		for _, edge := range x.carried[c.wholeWay(&f.Edge)] {
-			if f.own = false; f.mayHit(&edge.Edge) && (c.via == "" || c.via.At(0) != f.Pair.Callee() || edge.waysBy(f.Pair) == f.wayCount) {
+			if f.own = false; (edge.Confirmed || !f.Confirmed) && (c.via == "" || c.via.At(0) != f.Pair.Callee() || edge.waysBy(f.Pair) == f.wayCount) {
 				if f.onward[edge.Series()] = append(f.onward[edge.Series()], c); !seen[edge] {
 					seen[edge], f.behind = true, append(f.behind, edge.Edge)
 				}

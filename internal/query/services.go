@@ -8,7 +8,6 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
-	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/internal/query/search"
 )
@@ -18,20 +17,12 @@ type leasedNames struct {
 	mu    sync.Mutex
 	pages []*lease.NamePage // What the index was made from. It reads them, so they are replaced whole.
 	index *search.Index
-	// regional means that it leaves out the names that stand for other regions' services.
-	regional bool
 }
 
 // current brings the index up to date with the table, and returns it.
-func (l *leasedNames) current(view *control.View, table *lease.Table) *search.Index {
+func (l *leasedNames) current(table *lease.Table) *search.Index {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if isRegional(view) && !l.regional {
-		l.pages, l.index, l.regional = nil, &search.Index{}, true
-	}
-	listed := func(page *lease.NamePage, k int) bool {
-		return page.Leased(k) && (!l.regional || !strings.HasPrefix(page.Name(k), api.RegionPrefix))
-	}
 	names := table.Names()
 	var pages []*lease.NamePage
 	var removed, added []search.Name
@@ -51,10 +42,10 @@ func (l *leasedNames) current(view *control.View, table *lease.Table) *search.In
 		pages[i] = is
 		for k := range lease.PageNames {
 			id, same := hop.ServiceID(i*lease.PageNames+k), was.Leased(k) && is.Leased(k) && was.Name(k) == is.Name(k)
-			if listed(was, k) && !same {
+			if was.Leased(k) && !same {
 				removed = append(removed, search.Name{ID: id, Name: was.Name(k)})
 			}
-			if listed(is, k) && !same {
+			if is.Leased(k) && !same {
 				added = append(added, search.Name{ID: id, Name: is.Name(k)})
 			}
 		}
@@ -70,20 +61,20 @@ func (l *leasedNames) current(view *control.View, table *lease.Table) *search.In
 // IndexNames does now what the next search would have to: after a start, about a second's
 // work for each million names.
 func (e *Engine) IndexNames() {
-	if view, table := e.state(); table != nil {
-		e.leased.current(view, table)
+	if _, table := e.state(); table != nil {
+		e.leased.current(table)
 	}
 }
 
-// Services searches this cluster's own names.
+// Services answers GET /v1/services.
 func (e *Engine) Services(typed string, limit int) *api.ServicesAnswer {
 	view, table := e.state()
-	a := &api.ServicesAnswer{Services: []api.Service{}, Suggestions: []string{}, Awaited: awaited(view)}
+	a := &api.ServicesAnswer{Services: []api.Service{}, Suggestions: []string{}}
 	a.Warnings, _ = e.leaseWarnings(view, 0)
 	if view == nil {
 		return a
 	}
-	index, routes := e.leased.current(view, table), table.Routes(view.Clock.Window())
+	index, routes := e.leased.current(table), table.Routes(view.Clock.Window())
 	var found []search.Name
 	found, a.Total = index.Find(typed, limit)
 	for _, n := range found {
@@ -102,10 +93,7 @@ func (e *Engine) suggestions(r *reading) []string {
 	if len(r.unknown) == 0 {
 		return nil
 	}
-	if r.merged != nil {
-		return r.merged.suggestions
-	}
-	return suggest(e.leased.current(r.view, r.table), strings.ReplaceAll(r.unknown[0], api.Wildcard, ""))
+	return suggest(e.leased.current(r.table), strings.ReplaceAll(r.unknown[0], api.Wildcard, ""))
 }
 
 const (

@@ -101,11 +101,12 @@ func spellInWindows(t *hop.Total, from hop.Window) (start, last hop.Window) {
 	return start, from + hop.Window(bits.Len32(failed)-1)
 }
 
-// A spellSearch goes back through a failure's series. That has the points from before on.
+// A spellSearch goes back through a failure's series. It has the points from before on.
 type spellSearch struct {
 	*failure
 	// counted has the sorted rows of the sum that is judged.
 	counted []shard.Edge
+	points  []point
 	before  hop.Window
 }
 
@@ -115,7 +116,7 @@ func (e *Engine) findSpells(r *reading, found []*failure, done func()) {
 	e.findLastFailed(r, found, func() { e.searchSpells(r, found, done) })
 }
 
-// findLastFailed sets the First, Last and LastFailed of failures that are of links, which lack them.
+// findLastFailed sets the LastFailed of failures that are of links, which lack it.
 func (e *Engine) findLastFailed(r *reading, found []*failure, done func()) {
 	var linked ends
 	for _, f := range found {
@@ -126,30 +127,26 @@ func (e *Engine) findLastFailed(r *reading, found []*failure, done func()) {
 		}
 	}
 	e.readBetween(r, linked, func(again *reading) {
-		rows := map[subject]shard.Counts{}
+		last := map[shard.Way]hop.Window{}
 		for _, row := range append(again.edges(nil), again.relays()...) {
-			sum := rows[subjectOf(&row)]
-			sum.Add(row.Counts)
-			rows[subjectOf(&row)] = sum
+			last[row.Way()] = max(last[row.Way()], row.LastFailed)
 		}
 		for _, f := range found {
-			if row, has := rows[subjectOf(&f.Edge)]; has && f.ways[0].Target == "" {
-				f.First, f.Last, f.LastFailed = row.First, row.Last, row.LastFailed
+			for i := range f.ways {
+				f.LastFailed = max(f.LastFailed, f.FirstFailed, last[f.ways[i].Series()])
 			}
-			f.LastFailed = max(f.LastFailed, f.FirstFailed)
-			f.Last = max(f.Last, f.LastFailed)
 		}
 		done()
 	})
 }
 
 // searchSpells sets each failure's since. The rows' own windows are enough for most, and the rest
-// need their series. If that can't be read, since is early and never late, and the answer is partial.
+// need their series. If that can't be read, since is early and never late.
 func (e *Engine) searchSpells(r *reading, found []*failure, done func()) {
 	q := &r.question
 	var searches []*spellSearch
 	for _, f := range found {
-		f.since, f.dated, f.points = f.FirstFailed, true, nil
+		f.since, f.dated = f.FirstFailed, true
 		short := q.To-q.From <= hop.WindowSetSpan
 		if short {
 			f.since, _ = spellInWindows(&f.Total, q.From)
@@ -165,16 +162,15 @@ func (e *Engine) searchSpells(r *reading, found []*failure, done func()) {
 				end = sum.LastFailed + 1
 			}
 		}
-		if (mayRise && end-f.since > 2 && (!f.inconclusive || f.unrecovered) || !short || f.pooled) && f.Failed < f.Flows {
+		if (mayRise && end-f.since > 2 && !f.inconclusive || !short) && f.Failed < f.Flows {
 			searches = append(searches, &spellSearch{failure: f, counted: counted, before: end})
 		}
 	}
-	e.searchBack(r, searches, firstSearch, done)
+	e.searchBack(r.plan, searches, firstSearch, done)
 }
 
 // searchBack reads a span of the series, from where the search that has got least far is.
-func (e *Engine) searchBack(r *reading, searches []*spellSearch, span hop.Window, done func()) {
-	p := r.plan
+func (e *Engine) searchBack(p plan, searches []*spellSearch, span hop.Window, done func()) {
 	if len(searches) == 0 {
 		done()
 		return
@@ -206,13 +202,12 @@ func (e *Engine) searchBack(r *reading, searches []*spellSearch, span hop.Window
 		return
 	}
 	e.readSeries(round, nil, func(series *reading) {
-		series.mustBeAsFinal(round)
-		if r.miss(series.missing); series.missing != nil || series.question.From != from {
+		if series.missing != nil || series.question.From != from {
 			done()
 			return
 		}
 		searches = slices.DeleteFunc(searches, func(s *spellSearch) bool { return s.before > from && s.take(series, p.question.From) })
-		e.searchBack(r, searches, history.Floor(span, history.Minute)*searchGrowth, done)
+		e.searchBack(p, searches, history.Floor(span, history.Minute)*searchGrowth, done)
 	})
 }
 
@@ -221,26 +216,15 @@ func (s *spellSearch) take(series *reading, start hop.Window) bool {
 	q := &series.question
 	n := q.Points()
 	counts := make([]hop.Count, n)
-	taken := make([]bool, n) // The rows of one series may share a long point.
 	for i := range s.counted {
-		row := &s.counted[i]
-		if i > 0 && row.Series() != s.counted[i-1].Series() {
-			clear(taken)
+		if i > 0 && s.counted[i].Series() == s.counted[i-1].Series() {
+			continue
 		}
-		at, _ := slices.BinarySearchFunc(q.Ways, row.Series(), shard.Way.Compare)
-		for j := range counts {
-			// An attempt may be only one period of its series, or only what was served.
-			if from, to := q.Point(j); taken[j] || row.Target != "" && (to <= row.First || from > row.Last) {
-				continue
+		at, _ := slices.BinarySearchFunc(q.Ways, s.counted[i].Series(), shard.Way.Compare)
+		for part := range series.parts {
+			for j, c := range series.parts[part].PairPoints[at*n:][:n] {
+				counts[j] = counts[j].Plus(c)
 			}
-			var c hop.Count
-			for part := range series.parts {
-				c = c.Plus(series.parts[part].PairPoints[at*n+j])
-			}
-			if row.Target != "" && row.Failed == 0 {
-				c = hop.Count{Flows: c.Flows - c.Failed}
-			}
-			counts[j], taken[j] = counts[j].Plus(c), true
 		}
 	}
 	for i, c := range slices.Backward(counts) {

@@ -1,12 +1,17 @@
 package query
 
 import (
+	"maps"
+
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
 // sums is sumsOf for a reading's rows. The caller owns the result.
 func (r *reading) sums(everyPair bool) map[subject]shard.Counts {
+	if r.summed != nil {
+		return maps.Clone(r.summed)
+	}
 	space := mergeSpace.Get().(*[]shard.Edge)
 	defer mergeSpace.Put(space)
 	*space = r.edges((*space)[:0])
@@ -16,7 +21,7 @@ func (r *reading) sums(everyPair bool) map[subject]shard.Counts {
 // sumsOf returns the pooled counts of each callee's peers, and the counts of every subject or of those that
 // may be ongoing. The lists are sorted. A link counts unless edges has its pair.
 func sumsOf(edges, relays []shard.Edge, links []shard.Link, everyPair bool) map[subject]shard.Counts {
-	s := summer{sums: map[subject]shard.Counts{}, everyPair: everyPair}
+	s := summer{sums: map[subject]shard.Counts{}, pools: map[subject]*pooled{}, everyPair: everyPair}
 	s.addRows(edges)
 	s.addRows(relays)
 	var hasEdge hop.PerService[hop.ServiceID] // By caller, one more than the last callee that it has an edge to.
@@ -30,12 +35,8 @@ func sumsOf(edges, relays []shard.Edge, links []shard.Link, everyPair bool) map[
 			s.add(&row, true)
 		}
 	}
-	for _, both := range s.pools.All() {
-		for _, p := range both {
-			if p != nil && p.all.failed > 0 { // One with no failures is no evidence.
-				s.sums[p.peers] = shard.Counts{Total: hop.Total{Count: p.all.count(), Windows: p.windows}, Recent: p.recent.count()}
-			}
-		}
+	for peers, p := range s.pools {
+		s.sums[peers] = shard.Counts{Total: hop.Total{Count: p.all.count(), Windows: p.windows}, Recent: p.recent.count()}
 	}
 	return s.sums
 }
@@ -49,7 +50,8 @@ type pooled struct {
 
 type summer struct {
 	sums      map[subject]shard.Counts
-	pools     hop.PerService[[2]*pooled] // By callee, with the confirmed callers' last.
+	pools     map[subject]*pooled
+	last      *pooled // Most rows have the peers of the one before.
 	everyPair bool
 }
 
@@ -82,14 +84,13 @@ func (s *summer) add(sum *shard.Edge, direct bool) {
 	if !direct && sum.Failed == 0 { // That a middlebox took a call says nothing of the service behind it.
 		return
 	}
-	at := &s.pools.At(sum.Pair.Callee())[0]
-	if sum.Confirmed {
-		at = &s.pools.At(sum.Pair.Callee())[1]
+	if peers := of.peers(); s.last == nil || s.last.peers != peers {
+		if s.pools[peers] == nil {
+			s.pools[peers] = &pooled{peers: peers}
+		}
+		s.last = s.pools[peers]
 	}
-	if *at == nil {
-		*at = &pooled{peers: of.peers()}
-	}
-	p := *at
+	p := s.last
 	p.all.add(sum.Count)
 	p.recent.add(sum.Recent)
 	p.windows[0], p.windows[1] = p.windows[0]|sum.Windows[0], p.windows[1]|sum.Windows[1]

@@ -3,7 +3,9 @@ package query
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
+	"sort"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
@@ -111,36 +113,20 @@ func (all candidates) joined() (one candidate) {
 // A stretch is the windows [from, to).
 type stretch struct{ from, to hop.Window }
 
-// An entry is a door, and the proxy that called it if that has used several of its ports.
-type entry struct {
-	collapse.Door
-	proxy hop.ServiceID
-}
-
-// lastEntry returns that at which a row's Target ends.
-func lastEntry(row *shard.Edge) entry {
-	passed, end := row.Target.Unpack(row.Pair.Callee())
-	switch {
-	case end.Port != 0 || end.Party.Middlebox():
-	case len(passed) > 0:
-		return entry{end, passed[len(passed)-1].Service()}
-	case row.Via != "":
-		return entry{end, row.Via.At(row.Via.Len() - 1)}
-	}
-	return entry{Door: end}
+// A relaying says where a proxy's latest hops went, from a window on.
+type relaying struct {
+	from  hop.Window
+	doors []collapse.Door
 }
 
 // A targetFinder finds candidates in the range of one plan.
 type targetFinder struct {
 	*plan
-	// proxies has the relayings that have been read. Unread lists the other proxies that were met, and no
-	// result is whole while it has any.
+	// proxies has the relayings that have been read, in order. Unread lists the other proxies that were
+	// met, and no result is whole while it has any.
 	proxies map[hop.ServiceID][]relaying
 	unread  []hop.ServiceID
-	periods map[entry][]targetPeriod
-	// steps counts the doors on the ways from one entry, and entered has each.
-	steps   int
-	entered map[collapse.Door]bool
+	periods map[collapse.Door][]targetPeriod
 	// machines has, for each set of patterns, the first machine with only their routes whose periods were found.
 	machines map[string]hop.ServiceID
 }
@@ -153,10 +139,7 @@ type targetPeriod struct {
 
 // periodsOf cuts the range wherever a door's candidates change. An hour that is kept only whole has the
 // candidates of all its windows, and so has the oldest period if there would be over maxPieces.
-func (t *targetFinder) periodsOf(at entry) []targetPeriod {
-	if len(t.backends.doorsInto(at.proxy, at.Party.Service())) == 0 {
-		at.proxy = 0
-	}
+func (t *targetFinder) periodsOf(at collapse.Door) []targetPeriod {
 	periods, known := t.periods[at]
 	if !known {
 		if periods = t.periodsOfTwin(at); periods == nil {
@@ -169,10 +152,10 @@ func (t *targetFinder) periodsOf(at entry) []targetPeriod {
 
 // periodsOfTwin returns those of a machine with no port, if another with the same routes has been met.
 // Thousands of machines share hundreds of routes.
-func (t *targetFinder) periodsOfTwin(at entry) []targetPeriod {
+func (t *targetFinder) periodsOfTwin(at collapse.Door) []targetPeriod {
 	machine := at.Party.Service()
 	owners := t.table.RouteOwners(machine)
-	if at.Party.KeepsPort() || at.Port != 0 || at.proxy != 0 || len(owners) == 0 || owners[0] == machine || t.roleOf(machine) != hop.Plain {
+	if at.Party.KeepsPort() || at.Port != 0 || len(owners) == 0 || owners[0] == machine || t.roleOf(machine) != hop.Plain {
 		return nil
 	}
 	key := fmt.Sprint(owners)
@@ -180,7 +163,7 @@ func (t *targetFinder) periodsOfTwin(at entry) []targetPeriod {
 	if t.machines[key] = twin; twin == machine {
 		return nil
 	}
-	periods := slices.Clone(t.periodsOf(entry{Door: collapse.Door{Party: hop.NewParty(twin, hop.Plain)}}))
+	periods := slices.Clone(t.periodsOf(collapse.Door{Party: hop.NewParty(twin, hop.Plain)}))
 	for i := range periods {
 		periods[i].candidates = periods[i].changed(func(c course) course {
 			if c.fronts == "" {
@@ -192,18 +175,11 @@ func (t *targetFinder) periodsOfTwin(at entry) []targetPeriod {
 	return periods
 }
 
-func (t *targetFinder) findPeriods(at entry) (periods []targetPeriod) {
-	retention, doors := shard.RetentionOf(t.view), []collapse.Door{at.Door}
-	if at.proxy != 0 {
-		doors = t.backends.doorsInto(at.proxy, at.Party.Service())
-	}
+func (t *targetFinder) findPeriods(at collapse.Door) (periods []targetPeriod) {
+	retention := shard.RetentionOf(t.view)
 	for w := t.question.From; w < t.question.To; {
 		s := stretch{w, t.question.To}
-		t.steps, t.entered = 0, map[collapse.Door]bool{}
-		found := t.anyOf(doors, &s, nil)
-		if t.steps > maxSteps {
-			found = found.doubted(true)
-		}
+		found := t.beyond(at, &s, nil)
 		first, end := retention.Cover(w.Start(), w.End())
 		if first < w && len(periods) > 0 {
 			last := &periods[len(periods)-1]
@@ -224,10 +200,6 @@ func (t *targetFinder) findPeriods(at entry) (periods []targetPeriod) {
 // maxOnward is how many fronts and middleboxes are followed beyond a stored target.
 const maxOnward = 8
 
-// Middleboxes that call each other have exponentially many ways. After maxSteps no door is entered
-// again, so each target is still a candidate, by some of its ways.
-const maxSteps = 256
-
 // beyond returns the candidates of the calls to a door in the first window of s, and shortens s to the
 // windows that must have the same. A way that comes back to a port which it has passed has none.
 func (t *targetFinder) beyond(at collapse.Door, s *stretch, passed []collapse.Door) (found candidates) {
@@ -235,23 +207,30 @@ func (t *targetFinder) beyond(at collapse.Door, s *stretch, passed []collapse.Do
 	if len(passed) > maxOnward || slices.ContainsFunc(passed, func(d collapse.Door) bool { return d.Party.Service() == service && d.Port == at.Port }) {
 		return nil
 	}
-	if t.steps++; t.steps > maxSteps && t.entered[at] {
-		return nil
-	}
-	t.entered[at] = true
 	middleboxes := t.table.MiddleboxRoutes(s.from)
 	doorOf := func(r lease.Route) collapse.Door {
 		return collapse.Door{Party: hop.NewParty(r.Backend, middleboxes.Role(r.Backend)), Port: r.BackendPort}
 	}
-	passed = append(slices.Clip(passed), at)
+	share := func(doors ...collapse.Door) (all candidates) {
+		sure := true
+		for _, next := range doors {
+			more := t.beyond(next, s, append(slices.Clip(passed), at))
+			all, sure = append(all, more.after("", at.Party)...), sure && len(more) <= 1
+		}
+		if sure && len(all) > 1 {
+			all = candidates{all.joined()}
+		}
+		return candidates{}.with(all)
+	}
 	routes, until := t.table.RoutesIn(service, at.Port, s.from)
 	s.to = min(s.to, until)
 	if at.Party.Middlebox() {
 		if route, routed := middleboxes.Of(service, at.Port); routed {
-			return t.allOf([]collapse.Door{doorOf(route)}, s, passed).after("", at.Party)
+			return share(doorOf(route))
 		}
-		if doors := t.doorsOf(service, s); len(doors) > 0 {
-			return t.anyOf(doors, s, passed).after("", at.Party)
+		if doors := t.lastRelays(service, s); len(doors) > 0 {
+			found = share(doors...)
+			return found.doubted(len(doors) > 1 && len(found.joined().ways()) > 1)
 		}
 	}
 	if middleboxes.Role(service) != hop.Plain && (at.Party.Role() != hop.Gateway || at.Port != 0) {
@@ -268,7 +247,7 @@ func (t *targetFinder) beyond(at collapse.Door, s *stretch, passed []collapse.Do
 				doors, routed = append(doors, doorOf(routes[0].Route)), true
 			}
 		}
-		found = found.with(t.allOf(doors, s, passed).after("", at.Party).doubted(machine || partial))
+		found = found.with(share(doors...).doubted(machine || partial))
 	}
 	switch {
 	case !routed:
@@ -279,28 +258,105 @@ func (t *targetFinder) beyond(at collapse.Door, s *stretch, passed []collapse.Do
 	return found
 }
 
-// allOf is beyond for calls that some doors share.
-func (t *targetFinder) allOf(doors []collapse.Door, s *stretch, passed []collapse.Door) (all candidates) {
-	sure := true
-	for _, next := range doors {
-		more := t.beyond(next, s, passed)
-		all, sure = append(all, more...), sure && len(more) <= 1
-	}
-	if sure && len(all) > 1 {
-		all = candidates{all.joined()}
-	}
-	return candidates{}.with(all)
-}
-
-// anyOf is allOf, where nothing shows that the calls need every door.
-func (t *targetFinder) anyOf(doors []collapse.Door, s *stretch, passed []collapse.Door) candidates {
-	found := t.allOf(doors, s, passed)
-	return found.doubted(len(doors) > 1 && len(found.joined().ways()) > 1)
-}
-
 // unready reports whether a backend had no ready workloads in the first window of s, and shortens s as beyond does.
 func (t *targetFinder) unready(backend hop.ServiceID, s *stretch) bool {
 	unready, until := t.table.UnreadyIn(backend, s.from)
 	s.to = min(s.to, until)
 	return unready
+}
+
+// lastRelays returns where a proxy's hops went in the latest window that had any, up to the first of s.
+// It shortens s as beyond does.
+func (t *targetFinder) lastRelays(proxy hop.ServiceID, s *stretch) []collapse.Door {
+	if !t.table.HasBeenProxy(proxy) { // As a route's backend, one that has had both roles is called a gateway.
+		return nil
+	}
+	all, read := t.proxies[proxy]
+	if !read {
+		t.unread = append(t.unread, proxy)
+	}
+	next := sort.Search(len(all), func(i int) bool { return all[i].from > s.from })
+	if next < len(all) {
+		s.to = min(s.to, all[next].from)
+	}
+	if next == 0 {
+		return nil
+	}
+	return all[next-1].doors
+}
+
+// readProxies reads the hops of the unread proxies: those of the hour before, and those of the range in
+// pieces that show single windows. Beyond maxPieces, a hop counts from its first window to its last.
+func (e *Engine) readProxies(r *reading, t *targetFinder, done func()) {
+	q, p := &r.question, r.between(ends{callers: t.unread})
+	p.question.Kind, p.question.From = shard.Hops, p.back(q.From, shard.LookBack)
+	to := min(q.To, r.now.Window()+1)
+	exact := min(to, max(q.From, to-maxPieces*hop.WindowSetSpan, shard.RetentionOf(r.view).Fine))
+	plans := []plan{p.during(stretch{p.question.From, exact})}
+	for w := exact; w < to; w += hop.WindowSetSpan {
+		plans = append(plans, p.during(stretch{w, w + hop.WindowSetSpan}))
+	}
+	e.readEach(r, plans, func(pieces []*reading) {
+		seen := map[hop.ServiceID][]hopStretch{}
+		for i, piece := range pieces {
+			for _, h := range piece.hops() {
+				if proxy := h.Key.Caller().Service(); h.Key.Evidence() && h.Key.Callee().Service() != hop.Unattributed {
+					seen[proxy] = appendStretches(seen[proxy], &h, i > 0)
+				}
+			}
+		}
+		for _, proxy := range t.unread {
+			t.proxies[proxy] = relayingsOf(seen[proxy], q.Settled)
+		}
+		t.unread = nil
+		clear(t.periods)
+		done()
+	})
+}
+
+// A hopStretch is some windows that had a hop.
+type hopStretch struct {
+	key hop.Key
+	stretch
+}
+
+func appendStretches(dst []hopStretch, h *shard.Hop, byWindow bool) []hopStretch {
+	if !byWindow {
+		return append(dst, hopStretch{h.Key, stretch{h.First, h.Last + 1}})
+	}
+	for w := h.First; w <= h.Last; w++ {
+		if h.Windows[0].From(w)&1 != 0 {
+			dst = append(dst, hopStretch{h.Key, stretch{w, w + 1}})
+		}
+	}
+	return dst
+}
+
+// relayingsOf returns those of one proxy. As in following, a hop that no settled window has may be a
+// ghost, and is set aside if the proxy has others.
+func relayingsOf(seen []hopStretch, settled hop.Window) (all []relaying) {
+	usual, changes := map[hop.Key]bool{}, map[hop.Window][]hopStretch{}
+	for _, h := range seen {
+		if h.from < settled {
+			usual[h.key] = true
+		}
+	}
+	for _, h := range seen {
+		if usual[h.key] || len(usual) == 0 {
+			changes[h.from], changes[h.to] = append(changes[h.from], h), append(changes[h.to], h)
+		}
+	}
+	until := map[hop.Key]hop.Window{}
+	for _, w := range slices.Sorted(maps.Keys(changes)) {
+		for _, h := range changes[w] {
+			until[h.key] = max(until[h.key], h.to)
+		}
+		if maps.DeleteFunc(until, func(_ hop.Key, to hop.Window) bool { return to <= w }); len(until) == 0 {
+			continue
+		}
+		if doors := collapse.Destinations(slices.Sorted(maps.Keys(until))); len(all) == 0 || !slices.Equal(doors, all[len(all)-1].doors) {
+			all = append(all, relaying{w, doors})
+		}
+	}
+	return all
 }

@@ -8,13 +8,12 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
-	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
 // An uncountedCall is a call that only witnesses or undirected flows show. The shards list
-// those that no flow of the same window matches. An answer lists a witnessed one as possible unless a flow
+// those that no flow of the same window matches. An answer lists one as possible unless a flow
 // anywhere in its range shows the same call, so the two ends' probes need not agree on the window.
 type uncountedCall struct {
 	pair   shard.Pair
@@ -74,7 +73,7 @@ func (r *reading) unmatchedPlaces() (places []hop.ServiceID) {
 
 // followUnmatched fills in the reading's beyondFronts. A row is a possible call to every
 // candidate that its target had between the row's first and last windows.
-func (a *attemptReader) followUnmatched() {
+func (a *attemptReader) followUnmatched(done func()) {
 	q, calls := &a.r.question, uncountedCalls{}
 	for i := 0; i < len(a.unmatched) && !a.r.listsEveryEdge(); i++ {
 		row := &a.unmatched[i]
@@ -87,7 +86,12 @@ func (a *attemptReader) followUnmatched() {
 			}
 		}
 	}
+	if len(a.finder.unread) > 0 {
+		a.readProxies(a.r, &a.finder, func() { a.followUnmatched(done) })
+		return
+	}
 	a.r.beyondFronts = calls
+	done()
 }
 
 func (t *targetFinder) candidatesOf(row *shard.Edge) (all candidates) {
@@ -95,7 +99,7 @@ func (t *targetFinder) candidatesOf(row *shard.Edge) (all candidates) {
 	if row.Target.Final() {
 		return arrivedAt(end.Party.Service())
 	}
-	for _, p := range t.periodsOf(lastEntry(row)) {
+	for _, p := range t.periodsOf(end) {
 		if p.to > row.First && p.from <= row.Last {
 			all = all.with(p.candidates)
 		}
@@ -119,7 +123,6 @@ func (r *reading) uncounted(found []*stops) uncountedCalls {
 			}
 		}
 	}
-	r.dropStoppedElsewhere(calls, found)
 	for i := 0; i < len(r.parts) && len(calls) > 0; i++ {
 		part := &r.parts[i]
 		for _, edges := range [...][]shard.Edge{part.Edges, part.Through, part.Relays, part.Late} {
@@ -132,8 +135,10 @@ func (r *reading) uncounted(found []*stops) uncountedCalls {
 }
 
 func (u uncountedCalls) dropShownBy(e *shard.Edge) {
-	if c := callOf(e, api.Witnessed); e.Failed > 0 || u[c].Failed == 0 {
-		delete(u, c)
+	for _, reason := range [...]api.Possibility{api.Witnessed, api.Undirected} {
+		if c := callOf(e, reason); e.Failed > 0 || u[c].Failed == 0 {
+			delete(u, c)
+		}
 	}
 }
 
@@ -165,8 +170,7 @@ func (r *reading) listUncounted(calls uncountedCalls) []api.PossibleCaller {
 // A witness at either end of the range is no sign of that, since its flow may lie just
 // outside. Nor is one of the last two windows, whose flow may be on its way.
 func (r *reading) appendUncounted(w warnings, calls uncountedCalls, empty bool) []api.Warning {
-	end, all := min(r.question.To, r.now.Window())-1, len(calls)
-	calls = r.merged.unexplained(calls)
+	end := min(r.question.To, r.now.Window()) - 1
 	for c, seen := range calls {
 		if c.reason == api.Witnessed && (empty || seen.Last > r.question.From && seen.First < end) {
 			w.add(api.WarnUncountedCalls, "Calls were seen that no sender counted. Their callers are listed as possible. If you run probes, check that every address in --probed has one.")
@@ -175,41 +179,8 @@ func (r *reading) appendUncounted(w warnings, calls uncountedCalls, empty bool) 
 	}
 	if empty && len(calls) > 0 {
 		w.add(api.WarnUncountedCalls, "Traffic was seen whose direction is unknown. Its ends are listed as possible callers.")
-	} else if empty && all > 0 {
-		w.add(api.WarnCountedElsewhere, "Calls from another region are listed as possible. Those that came through a published port are counted as calls to its machine.")
 	}
 	return w
-}
-
-// appendUnprobed warns if a service may be behind a machine with no probe, since its callers' probes can't tell a machine that serves a port from one that
-// forwards it. Where leases show no such machine, a service with no probe may as well be a managed database. Only its all-clear then gets the warning.
-func (e *Engine) appendUnprobed(w warnings, r *reading, hasCallers bool) []api.Warning {
-	if q := &r.question; r.empty || r.view == nil || !q.AllCallers() || q.Callee == shard.Any {
-		return w
-	}
-	switch all, machine := e.unprobed(r, hasCallers); {
-	case machine != "":
-		w.add(api.WarnCalleeUnprobed, "No probe runs on %s, and this service has an address on no machine that has one. Calls that reach it through a published port there show as ending at that machine, so callers may be missing.", machine)
-	case all && !hasCallers:
-		w.add(api.WarnCalleeUnprobed, "No probe runs on this service's machines, or it was on one with none in this range. Calls that reach it through a published port there show as ending at that machine, and callers with no probe don't show.")
-	}
-	return w
-}
-
-func (r *reading) askedSpan() progress.Span {
-	return progress.Span{From: r.question.From.Start(), To: r.question.To.Start()}
-}
-
-func (e *Engine) unprobed(r *reading, hasCallers bool) (all bool, machine string) {
-	if r.merged == nil {
-		return e.cfg.Node.Unprobed(r.names.Name(r.question.Callee), hasCallers, r.askedSpan())
-	}
-	for _, from := range r.merged.replies {
-		if from.share != nil {
-			all, machine = all || from.share.Callees.Unprobed, cmp.Or(machine, from.share.Callees.UnprobedMachine)
-		}
-	}
-	return all, machine
 }
 
 // possibleCalls returns the calls as the first of a blast radius.

@@ -1,10 +1,7 @@
 package query
 
 import (
-	"maps"
-	"math/bits"
 	"slices"
-	"sync"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -53,9 +50,8 @@ func (f *failure) judged() (subject, shard.Counts) {
 	return subjectOf(&f.Edge), sum
 }
 
-// weigh decides which failures may be no more than chance. It reads only what some
-// verdict depends on. Edges and relays are all of r's, unless that has been summed.
-func (e *Engine) weigh(r *reading, found []failure, edges, relays []shard.Edge, done func()) {
+// weigh decides which failures may be no more than chance. It reads only what some verdict depends on.
+func (e *Engine) weigh(r *reading, found []failure, done func()) {
 	var unsure []*failure
 	for i := range found {
 		f := &found[i]
@@ -65,12 +61,7 @@ func (e *Engine) weigh(r *reading, found []failure, edges, relays []shard.Edge, 
 			unsure = append(unsure, f)
 		}
 	}
-	s := &sumReader{Engine: e, r: r, own: sync.OnceValue(func() map[subject]shard.Counts {
-		if r.summed != nil {
-			return maps.Clone(r.summed)
-		}
-		return sumsOf(edges, relays, nil, false)
-	})}
+	s := &sumReader{Engine: e, r: r}
 	s.weighRecent(unsure, func() { s.weighRange(slices.DeleteFunc(unsure, (*failure).ongoing), done) })
 }
 
@@ -86,7 +77,7 @@ func endsOfFailures(found []*failure) (all ends) {
 type sumReader struct {
 	*Engine
 	r   *reading
-	own func() map[subject]shard.Counts // Those of r itself.
+	own map[subject]shard.Counts // Those of r itself, once they have been needed.
 }
 
 // sums passes on those of some failures in the windows [from, to), and those of their peers if asked.
@@ -104,7 +95,7 @@ func (s *sumReader) sums(from, to hop.Window, found []*failure, peers bool, done
 	if peers && from < to {
 		of.callers = nil
 		fronted = slices.DeleteFunc(union([][]hop.ServiceID{of.callees}), func(callee hop.ServiceID) bool {
-			return s.r.question.Records.Logged() || !slices.ContainsFunc(s.r.table.Routers([]hop.ServiceID{callee}), s.r.mayReject)
+			return !slices.ContainsFunc(s.r.table.Routers([]hop.ServiceID{callee}), s.r.mayReject)
 		})
 	}
 	s.sumPairs(from, to, of, func(sums map[subject]shard.Counts) {
@@ -118,7 +109,10 @@ func (s *sumReader) sumPairs(from, to hop.Window, of ends, done func(map[subject
 	case len(of.callees) == 0 || from >= to:
 		done(map[subject]shard.Counts{})
 	case from == q.From && to == q.To && q.AllCallers() && !slices.ContainsFunc(of.callees, func(id hop.ServiceID) bool { return !q.AsksCallee(id) }):
-		done(s.own())
+		if s.own == nil {
+			s.own = s.r.sums(false)
+		}
+		done(s.own)
 	default:
 		p := s.r.between(of)
 		p.question.From, p.question.To = from, to
@@ -174,8 +168,7 @@ func (s *sumReader) weighRecent(unsure []*failure, done func()) {
 	})
 }
 
-// weighRange finds which of some failures that are not ongoing are inconclusive. The others failed earlier:
-// their failures were more than chance, and the flows that showed that also show them to be over.
+// weighRange finds which of some failures that are not ongoing are inconclusive. The others failed earlier.
 func (s *sumReader) weighRange(over []*failure, done func()) {
 	q := &s.r.question
 	over = slices.DeleteFunc(over, func(f *failure) bool {
@@ -185,44 +178,26 @@ func (s *sumReader) weighRange(over []*failure, done func()) {
 	// Only those that would be conclusive if they had come all at once need their times.
 	timed := slices.DeleteFunc(slices.Clone(over), func(f *failure) bool {
 		_, sum := f.judged()
-		return !failsBeyond(sum.Count, maxUsualShare, conclusive) && sum.Failed <= maxPooledFlows
+		return failsBeyond(sum.Count, maxUsualShare, conclusive) || sum.Failed <= maxPooledFlows
 	})
 	s.findLastFailed(s.r, timed, func() {
+		seconds := s.r.watchedSeconds(q.From, q.To)
 		over = slices.DeleteFunc(over, func(f *failure) bool {
 			_, sum := f.judged()
-			spell := spellOf(&sum, q)
-			sure := failsBeyond(spell, maxUsualShare, conclusive)
-			f.unrecovered = sure && !hasRecovered(&sum, spell, q)
-			f.inconclusive = f.unrecovered
-			return sure
+			part := 1.0
+			if q.To-q.From <= hop.WindowSetSpan {
+				part = failingPart(&sum.Total, q.From)
+			} else if f.LastFailed != 0 {
+				part = min(1, float64(f.LastFailed+1-f.FirstFailed)*hop.WindowLength.Seconds()/seconds)
+			}
+			return failsBeyond(undiluted(sum.Count, part), maxUsualShare, conclusive)
 		})
 		s.sums(q.From, q.To, over, true, func(all map[subject]shard.Counts) {
 			for _, f := range over {
 				of, _ := f.judged()
-				peers := all[of.peers()]
-				f.inconclusive = !failsBeyond(peers.Count, maxUsualShare, conclusive) || !fallsShort(peers.Recent, peers.Count)
+				f.inconclusive = !failsBeyond(all[of.peers()].Count, maxUsualShare, conclusive)
 			}
 			done()
 		})
 	})
-}
-
-// spellOf returns the part of a range's flows from its first failure to its last, as far as their times show it.
-func spellOf(sum *shard.Counts, q *shard.Question) hop.Count {
-	part := 1.0
-	if q.To-q.From <= hop.WindowSetSpan {
-		part = failingPart(&sum.Total, q.From)
-	} else if sum.LastFailed != 0 {
-		part = float64(sum.LastFailed+1-sum.FirstFailed) / float64(sum.Last+1-sum.First)
-	}
-	return undiluted(sum.Count, part)
-}
-
-// hasRecovered reports whether the latest flows of a range are too good for a spell that goes on.
-func hasRecovered(sum *shard.Counts, spell hop.Count, q *shard.Question) bool {
-	if q.To-q.From > hop.WindowSetSpan {
-		return fallsShort(sum.Recent, spell) || sum.Last-sum.LastFailed >= latelyWindows
-	}
-	windowsSince := bits.OnesCount32(sum.Windows[0].From(q.From) >> bits.Len32(sum.Windows[1].From(q.From)))
-	return fallsShort(sum.Recent, spell) || fallsShort(hop.Count{Flows: int64(windowsSince)}, spell)
 }

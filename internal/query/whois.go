@@ -28,8 +28,8 @@ type Address struct {
 	Network string
 }
 
-// Whois is FleetWhois from this cluster's leases, and the holders that other regions have given. A zero at means now.
-func (e *Engine) Whois(asked Address, at time.Time, elsewhere ...api.NetworkHistory) (*api.WhoisAnswer, *api.Error) {
+// Whois answers GET /v1/whois. A zero at means now.
+func (e *Engine) Whois(asked Address, at time.Time) (*api.WhoisAnswer, *api.Error) {
 	view, table := e.state()
 	if view == nil { // "Nobody" would be a guess.
 		return nil, e.NotReady()
@@ -38,21 +38,15 @@ func (e *Engine) Whois(asked Address, at time.Time, elsewhere ...api.NetworkHist
 		at, _ = e.now()
 	}
 	t := min(hop.At(at), lastTime)
-	found, refusal := findHolders(table, asked, t, t+1, elsewhere)
+	found, refusal := findHolders(table, asked, t, t+1)
 	if refusal != nil {
 		return nil, refusal
 	}
-	found.locate(&view.Regions, asked.IP, t)
-	a := &api.WhoisAnswer{Address: asked.IP, At: t.UTC(), Holder: found.main[0], Awaited: awaited(view)}
-	a.Settled = t < view.SettledBefore && !inDoubt(view, table, asked.IP, found.networks, t)
+	a := &api.WhoisAnswer{Address: asked.IP, At: t.UTC(), Holder: found.main[0], Settled: t < view.SettledBefore}
 	for _, n := range found.networks {
 		a.Networks = append(a.Networks, n.Holders[0])
 	}
-	unsettled := t + 1
-	if a.Settled {
-		unsettled = 0
-	}
-	a.Warnings, a.Stale = e.leaseWarnings(view, unsettled)
+	a.Warnings, a.Stale = e.leaseWarnings(view, t+1)
 	if t < view.ExpiredBefore() {
 		a.Warnings, a.Settled = append(a.Warnings, expired(view)), false
 	}
@@ -61,27 +55,26 @@ func (e *Engine) Whois(asked Address, at time.Time, elsewhere ...api.NetworkHist
 	return a, nil
 }
 
-// History is FleetHistory from this cluster's leases, and the holders that other regions have given.
-func (e *Engine) History(asked Address, r Range, elsewhere ...api.NetworkHistory) (*api.HistoryAnswer, *api.Error) {
+// History answers GET /v1/whois/history.
+func (e *Engine) History(asked Address, r Range) (*api.HistoryAnswer, *api.Error) {
 	view, table := e.state()
 	if view == nil {
 		return nil, e.NotReady()
 	}
 	now, _ := e.now()
-	from, to, refusal := r.Resolve(now, DefaultHistory)
+	from, to, refusal := r.resolve(now, DefaultHistory)
 	if refusal != nil {
 		return nil, refusal
 	}
-	a := &api.HistoryAnswer{Address: asked.IP, To: to.UTC(), SettledBefore: view.PublishedSettled().UTC(), Awaited: awaited(view)}
+	a := &api.HistoryAnswer{Address: asked.IP, To: to.UTC(), SettledBefore: view.SettledBefore.UTC()}
 	a.Warnings, a.Stale = e.leaseWarnings(view, to)
 	if from < view.ExpiredBefore() {
 		a.Warnings, from = append(a.Warnings, expired(view)), min(to, view.ExpiredBefore())
 	}
-	found, refusal := findHolders(table, asked, from, to, elsewhere)
+	found, refusal := findHolders(table, asked, from, to)
 	if refusal != nil {
 		return nil, refusal
 	}
-	found.locate(&view.Regions, asked.IP, from)
 	a.From, a.Holders, a.Networks = from.UTC(), found.main, found.networks
 	found.warnings.ofHolders(view, from, to, found.networks)
 	a.Warnings = append(append(a.Warnings, found.warnings...), leaseNotices(view, from, to)...)
@@ -96,8 +89,8 @@ type holders struct {
 	warnings warnings
 }
 
-func findHolders(table *lease.Table, asked Address, from, to hop.Time, elsewhere []api.NetworkHistory) (holders, *api.Error) {
-	found, err := readHolders(table, asked, from, to, elsewhere)
+func findHolders(table *lease.Table, asked Address, from, to hop.Time) (holders, *api.Error) {
+	found, err := readHolders(table, asked, from, to)
 	if errors.Is(err, errManyHolders) {
 		return found, errManyHolders
 	}
@@ -107,7 +100,7 @@ func findHolders(table *lease.Table, asked Address, from, to hop.Time, elsewhere
 	return found, nil
 }
 
-func readHolders(table *lease.Table, asked Address, from, to hop.Time, elsewhere []api.NetworkHistory) (found holders, err error) {
+func readHolders(table *lease.Table, asked Address, from, to hop.Time) (found holders, err error) {
 	names := []string{asked.Network}
 	switch {
 	case asked.Network == api.SharedNetwork:
@@ -130,7 +123,6 @@ func readHolders(table *lease.Table, asked Address, from, to hop.Time, elsewhere
 		}
 		found.networks = append(found.networks, api.NetworkHistory{Network: name, Holders: list})
 	}
-	found.networks = append(found.networks, elsewhere...)
 	leasing := found.networks
 	if len(leasing) > 1 && leasing[0].Network == "" && !slices.ContainsFunc(leasing[0].Holders, isOwnLease) {
 		leasing = leasing[1:] // A range such as 0.0.0.0/0 covers every network's IPs, and means none of them.
@@ -170,7 +162,7 @@ func (e *Engine) leaseWarnings(view *control.View, to hop.Time) (list []api.Warn
 	if why != "" {
 		w.add(api.WarnStale, "%s", why)
 	}
-	if view != nil && to > view.PublishedSettled() {
+	if view != nil && to > view.SettledBefore {
 		now, _ := e.now()
 		w.ofLeaseSources(view, to, min(hop.At(now), view.Clock))
 	}
@@ -185,7 +177,7 @@ func expired(view *control.View) api.Warning {
 func leaseNotices(view *control.View, from, to hop.Time) []api.Warning {
 	var notices []control.Notice
 	for _, n := range view.NoticesIn(from, to) {
-		if n.Code == control.LeaseTooLate || n.Code == control.ConflictingLeases || n.Code == control.Restored || n.Code == control.LeasesEnded || n.Code == control.LeasesUnwatched {
+		if n.Code == control.LeaseTooLate || n.Code == control.ConflictingLeases || n.Code == control.Restored {
 			notices = append(notices, n)
 		}
 	}
@@ -200,7 +192,6 @@ var reasons = map[lease.Reason]api.Reason{
 func describeHolder(h lease.Holder, network string) api.Holder {
 	holder := api.Holder{
 		Service: h.Service, Workload: h.Workload, Reason: reasons[h.Reason], Network: network, Range: h.Prefix, Name: h.Name, Node: h.Node,
-		Zone: h.Zone, Version: h.Version,
 	}
 	if h.Reason == lease.Owned {
 		holder.Role, holder.Acquired = roleNames[h.Role], h.Acquired.UTC()

@@ -8,11 +8,9 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 func TestALongerCaptureRenewsItsLeases(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startSeries(t)
 	run(t, "sources", "declare", "hold", "--kind", "leases", "--to", s.Addr(0))
@@ -20,14 +18,13 @@ func TestALongerCaptureRenewsItsLeases(t *testing.T) {
 	for minute := 1; minute <= 3; minute++ {
 		captures = append(captures, fmt.Sprintf(`{"flow":{"time":"@%d","IP":{"source":"10.0.0.7","destination":"10.0.0.9"},"source":{"namespace":"shop","pod_name":"cart-0"},`+
 			`"l4":{"TCP":{"source_port":%d,"destination_port":80,"flags":{"SYN":true}}}}}`+"\n", minute, 40000+minute))
-		run(t, append(s.args(captures), "--hubble-leases", "--unfiltered")...)
+		run(t, append(s.args(captures), "--hubble-leases")...)
 	}
 	run(t, "sources", "retire", "hold", "--kind", "leases", "--to", s.Addr(0))
 	s.want(1, 3, "[shop/cart:3] []")
 }
 
 func TestARangeIsRenewedThoughNarrowerLeasesBeginIt(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startSeries(t)
 	s.load(leaseTable+database+"@0,@10,10.0.0.0/24,office,office\n@0,,10.0.0.0/30,lab,lab\n@0,,10.0.0.4,gate,gate\n", callsAt(1))
@@ -36,7 +33,6 @@ func TestARangeIsRenewedThoughNarrowerLeasesBeginIt(t *testing.T) {
 }
 
 func TestARowWhoseSettledEndIsMovedLaterIsRefused(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startSeries(t)
 	s.load(leaseTable+"@0,@10,10.0.0.7,cart-1,cart\n@15,,10.0.0.9,db-1,db\n", callsAt(1, 15))
@@ -48,7 +44,6 @@ func TestARowWhoseSettledEndIsMovedLaterIsRefused(t *testing.T) {
 }
 
 func TestACaptureEndsNoLeaseThatAnotherCarriesOn(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startSeries(t)
 	run(t, "sources", "declare", "hold", "--kind", "leases", "--to", s.Addr(0))
@@ -59,14 +54,13 @@ func TestACaptureEndsNoLeaseThatAnotherCarriesOn(t *testing.T) {
 			capture += fmt.Sprintf(`{"flow":{"time":"@%d","IP":{"source":"10.0.0.7","destination":"10.0.1.%d"},"source":{"namespace":"shop","pod_name":"cart-0"},`+
 				`"l4":{"TCP":{"source_port":%d,"destination_port":80,"flags":{"SYN":true}}}}}`+"\n", minute, node+1, 40000+minute)
 		}
-		run(t, append(s.args([]string{capture}), "--hubble-leases", "--unfiltered", "--distinct")...)
+		run(t, append(s.args([]string{capture}), "--hubble-leases", "--distinct")...)
 	}
 	run(t, "sources", "retire", "hold", "--kind", "leases", "--to", s.Addr(0))
 	s.want(1, 9, "[shop/cart:7] []")
 }
 
 func TestAnAbandonedImportsWindowsBecomeFinalWithANotice(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startSeries(t)
 	ok[api.Done](s.cluster, api.ImportsPath, api.ImportRequest{Source: "import-killed", Feed: "web-1", HoldAt: s.at(5), Imports: []api.Import{
@@ -86,19 +80,17 @@ func TestAnAbandonedImportsWindowsBecomeFinalWithANotice(t *testing.T) {
 }
 
 func TestRotatedCapturesKeepTheirOwnersIfEachSaysThatMoreFollows(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startSeries(t)
 	var captures []string
 	for n := range 3 {
 		var capture string
 		for second := 25 * n; second < 25*(n+1); second++ {
-			syn := fmt.Sprintf(`{"flow":{"time":%q,"IP":{"source":"10.0.0.7","destination":"10.0.0.9"},"source":{"namespace":"shop","pod_name":"cart-0"},`+
+			capture += fmt.Sprintf(`{"flow":{"time":%q,"IP":{"source":"10.0.0.7","destination":"10.0.0.9"},"source":{"namespace":"shop","pod_name":"cart-0"},`+
 				`"l4":{"TCP":{"source_port":%d,"destination_port":80,"flags":{"SYN":true}}}}}`+"\n", stamp(s.start.Add(time.Duration(second)*time.Second)), 40000+second)
-			capture += syn + strings.Replace(syn, "SYN", "ACK", 1)
 		}
 		captures = append(captures, capture)
-		run(t, append(s.args(captures), "--hubble-leases", "--unfiltered", fmt.Sprint("--more=", n < 2))...)
+		run(t, append(s.args(captures), "--hubble-leases", fmt.Sprint("--more=", n < 2))...)
 		s.edges(s.start, s.start.Add(time.Duration(20*(n+1))*time.Second), final)
 	}
 	s.want(0, 1, "[shop/cart:70] []")

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // A tap passes requests on to a node, and keeps a copy of each order, as a paused node's socket does.
@@ -45,7 +44,6 @@ func (p *tap) listen(t *testing.T, node string) string {
 }
 
 func TestALateCopyOfAnOrderChangesNothing(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c, p := planNodes(t, 4, nil).start(), new(tap)
 	tapped, direct := "--to="+p.listen(t, c.Addr(0)), "--to="+strings.Join(c.Addrs(), ",")
@@ -93,7 +91,6 @@ func TestALateCopyOfAnOrderChangesNothing(t *testing.T) {
 }
 
 func TestATicketServesOnlyItsOwnOrderAndItsOwnTime(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c := startCluster(t)
 	change := api.SettingChange{Name: "slack", Value: "2m"}

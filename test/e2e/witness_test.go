@@ -10,14 +10,12 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 func TestUncountedCallsArePossibleAndNoAllClear(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c, start := startCluster(t), hoursAgo(2)
-	end, names := start.Add(time.Minute), strings.Fields("mesh hidden db api cache pod node outsider ntp-a ntp-b behind slow fading vip app stray peer vpn")
+	end, names := start.Add(time.Minute), strings.Fields("mesh hidden db api cache pod node outsider ntp-a ntp-b behind slow fading vip app stray")
 	address := func(s string) netip.AddrPort {
 		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(1 + slices.Index(names, s))}), 80)
 	}
@@ -41,16 +39,15 @@ func TestUncountedCallsArePossibleAndNoAllClear(t *testing.T) {
 		record(25, "outsider", "pod", ""), record(25, "outsider", "pod", "failed witness"),
 		record(25, "app", "vip", "failed witness"),
 		record(25, "ntp-a", "ntp-b", "undirected"),
-		record(25, "peer", "vpn", ""), record(25, "peer", "vpn", "failed undirected"), // Only some of its datagrams have a direction.
 		record(25, "behind", "mesh", "witness"), record(25, "mesh", "db", ""),
 		record(5, "fading", "cache", ""), record(45, "fading", "cache", "witness"),
 	}})
-	if a := c.edges(start, end, final); a.Flows != 5 {
+	if a := c.edges(start, end, final); a.Flows != 4 {
 		t.Errorf("the edges have %d flows", a.Flows)
 	}
 	c.call("/v1/flows", api.FlowRequest{Source: "slow", Run: "r", Seq: 1, Last: true, Flows: []api.Flow{record(25, "slow", "hidden", "witness")}})
 	for range c.Nodes() {
-		c.edges(start, end, func(a api.EdgesAnswer) bool { return a.TotalPossible == 9 })
+		c.edges(start, end, func(a api.EdgesAnswer) bool { return a.TotalPossible == 7 })
 	}
 	during := "&from=" + stamp(start) + "&to=" + stamp(end)
 	for question, want := range map[string]string{
@@ -74,12 +71,6 @@ func TestUncountedCallsArePossibleAndNoAllClear(t *testing.T) {
 			t.Errorf("%s gives %q and warns %v; want %q", question, got, a.Warnings, want)
 		}
 	}
-	if a := ok[api.EdgesAnswer](c, "/v1/edges?callee=vpn"+during, nil); len(a.Edges) != 1 || len(a.PossibleCallers) != 1 || !a.PossibleCallers[0].Failed {
-		t.Errorf("the datagram that is in no total is hidden by the edge: %+v", a.PossibleCallers)
-	}
-	if a := ok[api.EdgesAnswer](c, "/v1/edges?callee=peer"+during, nil); len(a.PossibleCallers) != 1 || a.PossibleCallers[0].Failed {
-		t.Errorf("its sender has the possible callers %+v", a.PossibleCallers)
-	}
 	var paths []string
 	for _, d := range ok[api.BlastAnswer](c, "/v1/blast?service=cache"+during, nil).Doubtful {
 		paths = append(paths, fmt.Sprint(d.Path, d.Certainty))
@@ -99,7 +90,7 @@ func TestUncountedCallsArePossibleAndNoAllClear(t *testing.T) {
 			t.Errorf("the changes to %s warn %v", callee, a.Warnings)
 		}
 	}
-	for refusal, f := range map[string]api.Flow{"a request goes": {Kind: "request"}, "not flow or witness": {Kind: "witnes"}, "only a witness": {Translated: true}} {
+	for refusal, f := range map[string]api.Flow{"can't count requests": {Kind: "request"}, "not flow or witness": {Kind: "witnes"}, "only a witness": {Translated: true}} {
 		f.Time, f.Src, f.Dst = time.Now(), address("api"), address("db")
 		if status, body := c.call("/v1/flows", api.FlowRequest{Source: "bad", Run: "r", Seq: 1, Flows: []api.Flow{f}}); status != http.StatusBadRequest || !strings.Contains(string(body), refusal) {
 			t.Errorf("%+v got %d %s", f, status, body)

@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -15,7 +14,6 @@ import (
 	"net/http"
 	"net/url"
 	"os"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -33,7 +31,6 @@ type caller struct {
 	token  string
 	nodes  atomic.Pointer[[]string]
 	record *recorder
-	only   string // If set, its questions are about this region alone.
 }
 
 // newCaller takes the token itself, or @FILE.
@@ -112,7 +109,6 @@ func (c *caller) exchange(ctx context.Context, e *entry, path string, body any) 
 		return err
 	}
 	e.Status, e.RetryAfter, e.text = response.StatusCode, response.Header.Get("Retry-After"), text
-	e.Age, _ = strconv.Atoi(response.Header.Get("Age")) // Most answers have none.
 	if err := json.Unmarshal(text, &e.Reply); err != nil {
 		e.Failure = fmt.Sprintf("%v in %.200q", err, text)
 	}
@@ -120,23 +116,20 @@ func (c *caller) exchange(ctx context.Context, e *entry, path string, body any) 
 }
 
 // sendLeases repeats a request until it is acknowledged, or ctx ends.
-func (c *caller) sendLeases(ctx context.Context, r leaseRequest, why intent) reply {
+func (c *caller) sendLeases(ctx context.Context, r leaseRequest, why intent) {
 	for ctx.Err() == nil {
 		e := c.do(c.anyNode(), "/v1/leases", r, writeTimeout)
 		e.Leases, e.Intent = &r, why
 		c.record.add(e)
 		if e.Status == http.StatusOK {
-			return e.Reply
+			return
 		}
 		sleep(ctx, retryPause)
 	}
-	return reply{}
 }
 
 func (c *caller) ask(node string, q question) entry {
 	v := url.Values{"from": {q.From.Format(time.RFC3339)}, "to": {q.To.Format(time.RFC3339)}, "limit": {"0"}}
-	q.Region = cmp.Or(q.Region, c.only)
-	q.addTo(v)
 	if q.Caller != "" {
 		v.Set("caller", q.Caller)
 	}
@@ -161,13 +154,6 @@ func (c *caller) ask(node string, q question) entry {
 	}
 	e := c.do(node, "/v1/"+q.Path+"?"+v.Encode(), nil, readTimeout)
 	e.Question = &q
-	for _, rows := range [][]row{e.Reply.Edges, e.Reply.Hops} {
-		for i := range rows {
-			if !rows[i].Unresolved {
-				rows[i].FirstSeen, rows[i].LastSeen = time.Time{}, time.Time{}
-			}
-		}
-	}
 	return e
 }
 

@@ -27,16 +27,10 @@ type checker struct {
 	tallyName  string
 	batches    map[batchID]*story
 	windows    map[time.Time]*window
-	parts      []*checker // The regions that it is the sum of, if several.
 	progress   []*source
 	newestFlow time.Time // That counts.
-	passedOver bool      // Some answer said so of a lease source.
 
 	cuts, calms, mutes, spans []*entry // Remarks about stretches of time.
-
-	// See errands.
-	errandsByWindow []map[string][]errand
-	lastBackends    map[string][]string
 }
 
 // A window has the batches that touch it, and what its final answer must be.
@@ -44,8 +38,7 @@ type window struct {
 	shares []share
 	totals
 	failed    totals
-	paths     map[edge]int              // See everyPath.
-	doubts    map[string]map[place]bool // The scopes of the sources that were passed over in it.
+	paths     map[edge]int // See everyPath.
 	notices   []string
 	contested bool // An address had two claims.
 }
@@ -63,28 +56,14 @@ type share struct {
 	fate         fate
 }
 
-func blankChecker(p plan) *checker {
-	return &checker{
-		plan:      p,
+func check(entries []entry) report {
+	c := &checker{
+		plan:      *entries[0].Plan,
 		report:    report{breaches: map[string][]string{}, counts: map[string]int{}},
-		tallyName: p.tally(),
+		tallyName: entries[0].Plan.tally(),
 		batches:   map[batchID]*story{},
 		windows:   map[time.Time]*window{},
-
-		lastBackends: map[string][]string{},
 	}
-}
-
-func check(entries []entry) report {
-	if entries[0].Plan.Regions > 0 {
-		return checkRegions(entries)
-	}
-	return checkWith(entries, newModel).report
-}
-
-// checkWith checks the record of one cluster, against the model that is made from its leases.
-func checkWith(entries []entry, modelOf func(map[statement]time.Time) *model) *checker {
-	c := blankChecker(*entries[0].Plan)
 	for i := range entries {
 		switch e := &entries[i]; {
 		case e.Broken != nil:
@@ -100,16 +79,13 @@ func checkWith(entries []entry, modelOf func(map[statement]time.Time) *model) *c
 			}
 		case e.Moved != "":
 			c.counts["moves of a probe's slot"]++
-		case e.Silenced != "":
-			c.checkSilence(e, entries)
 		case e.Muted:
 			c.mutes = append(c.mutes, e)
 		case e.Fault != "" && e.Fault[0] != ' ':
 			c.counts["faults"]++
 		}
 	}
-	c.model = modelOf(c.checkLeases(entries))
-	c.followDoubts(entries)
+	c.model = newModel(c.checkLeases(entries))
 	c.checkBatches(entries)
 	c.recompute()
 	c.expectGaps()
@@ -138,10 +114,7 @@ func checkWith(entries []entry, modelOf func(map[statement]time.Time) *model) *c
 	if c.Heavy && c.counts["moves of a probe's slot"] == 0 {
 		c.breach("slots-move", &entries[len(entries)-1], "one node had most of the load, but no slot of it moved")
 	}
-	if c.counts["answers that had to await a source"] > 0 && c.counts["rows with parked flows"] == 0 {
-		c.breach("parked-labels", &entries[len(entries)-1], "a lease source was silent, but no answer had a parked flow")
-	}
-	return c
+	return c.report
 }
 
 func (c *checker) recompute() {
@@ -163,7 +136,7 @@ func (c *checker) recompute() {
 
 func (c *checker) window(start time.Time) *window {
 	if c.windows[start] == nil {
-		c.windows[start] = &window{totals: totals{hops: map[hop]int{}}, failed: totals{hops: map[hop]int{}}, doubts: map[string]map[place]bool{}}
+		c.windows[start] = &window{totals: totals{hops: map[hop]int{}}, failed: totals{hops: map[hop]int{}}}
 	}
 	return c.windows[start]
 }

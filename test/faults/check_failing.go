@@ -13,8 +13,9 @@ const (
 	failingShare = 5
 	// In the last recentWindows, it takes recentFailures or most of the flows.
 	recentWindows, recentFailures = 3, 5
-	// Beyond exactFor a spell may be dated early.
-	exactFor = 35 * time.Minute
+	// With backgroundFrom failures a spell may start later than its first, and beyond exactFor earlier.
+	backgroundFrom = 4
+	exactFor       = 35 * time.Minute
 	// An edge's single windows are known for exactSpan.
 	exactSpan = 32 * windowLength
 )
@@ -36,9 +37,6 @@ type rowName struct {
 }
 
 func (r row) name() rowName {
-	if r.Uncertain && !r.Front && len(r.Via) > 0 && strings.HasSuffix(r.Via[0], "proxy") {
-		r.Via = nil // It only says which proxy leaves the row uncertain.
-	}
 	return rowName{r.hop(), strings.Join(r.Via, ">"), strings.Join(r.Targets, " ")}
 }
 
@@ -75,6 +73,16 @@ func (s course) row(h rowName, starts []time.Time, recent int) (r row, listed bo
 	return r, r.Ongoing || fails(r.Failed, r.Flows)
 }
 
+// risesAt reports whether a window has failures, enough follow, and a minute or more before it had only a background.
+func (s course) risesAt(at int) bool {
+	for from := max(0, at-int(time.Minute/windowLength)); from >= 0 && s.failed[at] > 0 && sumOf(s.failed[at:]) >= backgroundFrom; from-- {
+		if !fails(sumOf(s.failed[from:at]), sumOf(s.flows[from:at])) {
+			return true
+		}
+	}
+	return false
+}
+
 // relays returns those that carry an edge on.
 func (e edge) relays() (relays []hop) {
 	stops := append(strings.Split(e.via, ">"), e.callee)
@@ -105,6 +113,16 @@ func (p *pairing) due(name rowName, starts []time.Time, recent int) (row, bool) 
 		listed = listed || r.Ongoing || fails(sum.Failed, sum.Flows)
 	}
 	return r, listed
+}
+
+// mayBegin reports whether the spell of a row that is judged with other flows may begin at a time, by their series.
+func (p *pairing) mayBegin(at time.Time, due row, starts []time.Time) bool {
+	if p.sum.flows == nil || !at.Before(due.LastFailed) {
+		return false
+	}
+	end, i := int(due.LastFailed.Sub(starts[0])/windowLength), int(at.Sub(starts[0])/windowLength)
+	sum, _ := course{p.sum.flows[:end], p.sum.failed[:end]}.row(rowName{}, starts[:end], 0)
+	return !at.Before(sum.Since) && (at.Before(due.Since) || p.sum.risesAt(i))
 }
 
 // pairings gathers the pairs that a final answer may list.
@@ -180,12 +198,13 @@ func (c *checker) checkFailing(a answer) {
 		if !failing {
 			continue
 		}
-		// No series is read for a row that may be chance.
-		switch since := p.since(due, a.all); {
-		case shown && q.To.Sub(since) > exactFor && got.Since.Before(since):
+		switch {
+		case !shown && due.Failed >= backgroundFrom:
+			due.Since = due.LastFailed.Add(-windowLength) // Its spell may be this short, and have hit nobody.
+		case !shown:
+		case got.Since.After(due.Since) && got.Since.Before(got.LastFailed) && p.risesAt(int(got.Since.Sub(a.all[0])/windowLength)),
+			q.To.Sub(due.Since) > exactFor && got.Since.Before(due.Since), p.mayBegin(got.Since, due, a.all):
 			due.Since = got.Since
-		case !shown || !got.Inconclusive || !got.Since.Equal(due.Since):
-			due.Since = since
 		}
 		if due.Behind = p.hit(due); !p.asked && len(due.Behind) == 0 {
 			continue
@@ -224,9 +243,7 @@ func (c *checker) checkFailingAgrees(a answer) {
 		hop
 		confirmed bool
 	}
-	c.checkRefusalsAgree(a)
-	c.checkUncertain(a)
-	atProxy := func(h hop) bool { return c.model.roles[h.callee] == "proxy" }
+	atProxy := func(h hop) bool { return c.model.roles[h.callee] == "proxy" } // Such a pair is judged with other flows.
 	r, sums, ongoing := &a.Reply, map[paths]row{}, 0
 	for _, e := range r.Edges {
 		key := paths{e.hop(), e.Confirmed}
@@ -246,7 +263,7 @@ func (c *checker) checkFailingAgrees(a answer) {
 		summed := slices.ContainsFunc(r.Failing, func(other row) bool {
 			return other.Caller == got.Caller && (slices.Contains(other.Targets, got.Callee) || slices.Contains(got.Targets, other.Callee))
 		})
-		if due := sums[key]; !got.Front && (!summed || fails(due.Failed, due.Flows)) && !c.model.middlebox(got.Caller) && (got.Flows != due.Flows || got.Failed != due.Failed) {
+		if due := sums[key]; !atProxy(got.hop()) && (!summed || fails(due.Failed, due.Flows)) && !c.model.middlebox(got.Caller) && (got.Flows != due.Flows || got.Failed != due.Failed) {
 			c.breach("failing-agrees", a.entry, "%s, but such edges have %d/%d", describeFailing(got), due.Failed, due.Flows)
 		}
 		if got.beliesItsCounts(summed) {
@@ -273,9 +290,7 @@ func describeFailing(r row) string {
 func (r row) beliesItsCounts(summed bool) bool {
 	sureNow := r.failsNow() && trials{float64(r.RecentFlows), float64(r.RecentFailed)}.beyond(mostUsual)
 	lately := fails(r.RecentFailed, r.RecentFlows)
-	all, recent := trials{float64(r.Flows), float64(r.Failed)}, trials{float64(r.RecentFlows), float64(r.RecentFailed)}
-	over := !lately && (!summed || r.RecentFailed == 0) && all.beyond(mostUsual) && recent.sigmas(all.failed/(all.flows+1)) <= -3
-	calledOver := !r.Ongoing && !r.Inconclusive
-	return sureNow && !r.Ongoing || (r.Ongoing || over) && r.Inconclusive || calledOver && (lately || r.Failed == r.Flows && all.beyond(mostUsual)) ||
+	sure := r.Ongoing || !lately && (!summed || r.RecentFailed == 0) && trials{float64(r.Flows), float64(r.Failed)}.beyond(mostUsual)
+	return sureNow && !r.Ongoing || sure && r.Inconclusive || lately && !r.Ongoing && !r.Inconclusive ||
 		!summed && !r.failsNow() && (r.Ongoing || !fails(r.Failed, r.Flows))
 }

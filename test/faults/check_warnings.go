@@ -1,9 +1,6 @@
 package main
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // futureAllowed is how far a range may reach into the future without a warning.
 const futureAllowed = 10 * time.Second
@@ -12,9 +9,7 @@ const futureAllowed = 10 * time.Second
 func (c *checker) checkDoubt(a answer) {
 	q, r := a.Question, &a.Reply
 	unwatched := q.To.After(a.Done.Add(futureAllowed+c.ClockError)) || c.Fresh && q.From.Before(c.Start.Add(-time.Minute))
-	// A cluster that is slow to start hears of its first probe well after the run's start.
-	heard := slices.ContainsFunc(c.progress, func(s *source) bool { return !s.leases && s.knownBy(a.Sent.Add(-freshness)) })
-	watched := !q.From.Before(c.Start) && q.To.Before(a.Sent.Add(futureAllowed-c.ClockError)) && heard && c.probing(q.To)
+	watched := !q.From.Before(c.Start) && q.To.Before(a.Sent.Add(futureAllowed-c.ClockError)) && a.Sent.After(c.Start.Add(freshness)) && c.probing(q.To)
 	switch warned := r.warns("not_observed"); {
 	case unwatched:
 		if c.counts["answers that had to say not_observed"]++; !warned {

@@ -11,12 +11,9 @@ import (
 // A model works out owners, hops and edges the slow way, straight from the rules.
 type model struct {
 	leases  map[place][]fact
-	tenures map[place][]tenure // Oldest first.
-	lengths []int              // Of the prefixes, longest first.
+	lengths []int // Of the prefixes, longest first.
 	routes  []fact
 	roles   map[string]string // No service of the fleet changes its role.
-	// rangeless has the times in which a restore has left a range without an owner.
-	rangeless map[place][]period
 }
 
 type hop struct {
@@ -30,7 +27,7 @@ type edge struct {
 }
 
 func newModel(verdicts map[statement]time.Time) *model {
-	m := &model{leases: map[place][]fact{}, tenures: map[place][]tenure{}, roles: map[string]string{}}
+	m := &model{leases: map[place][]fact{}, roles: map[string]string{}}
 	for s, effective := range verdicts {
 		if s.Kind == "route" {
 			m.routes = append(m.routes, fact{s, effective})
@@ -43,7 +40,7 @@ func newModel(verdicts map[statement]time.Time) *model {
 	}
 	for at, facts := range m.leases {
 		slices.SortFunc(facts, func(a, b fact) int { return cmp.Or(b.Time.Compare(a.Time), strings.Compare(a.Workload, b.Workload)) })
-		m.lengths, m.tenures[at] = append(m.lengths, at.prefix.Bits()), tenuresOf(facts)
+		m.lengths = append(m.lengths, at.prefix.Bits())
 	}
 	slices.SortFunc(m.lengths, func(a, b int) int { return b - a })
 	m.lengths = slices.Compact(m.lengths)

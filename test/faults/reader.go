@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 )
 
@@ -30,19 +29,6 @@ func (w *workload) read(ctx context.Context, index int) {
 		w.record.add(e)
 		w.settledBefore.raise(e.Reply.SettledBefore)
 		w.finalBefore.raise(e.Reply.FinalBefore)
-		refusedAmongSeveral := func(r row) bool {
-			return len(r.Targets) > 1 && slices.ContainsFunc(e.Reply.Edges, func(edge row) bool { return edge.hop() == r.hop() })
-		}
-		if e.Reply.To.After(e.Reply.SettledBefore) && slices.ContainsFunc(e.Reply.Failing, refusedAmongSeveral) {
-			w.openRefusals.Add(1)
-		}
-	}
-}
-
-// awaitRefusals waits for so many openRefusals. The proxy refuses in one window of four, which a short run may lack.
-func (w *workload) awaitRefusals(answers int64, patience time.Duration) {
-	for end := time.Now().Add(patience); w.openRefusals.Load() < answers && time.Now().Before(end); {
-		time.Sleep(readEvery)
 	}
 }
 
@@ -126,9 +112,8 @@ func (w *workload) readEverything(ctx context.Context, end time.Time, closing bo
 	if w.Shared {
 		whole.Callee = w.tally()
 	}
-	filters = append(filters, whole)
-	read := func(node string) {
-		for _, q := range filters {
+	for _, node := range w.allNodes() {
+		for _, q := range append(filters, whole) {
 			if !w.readFinal(ctx, node, q, windowOf(w.Start), end) {
 				return
 			}
@@ -143,11 +128,6 @@ func (w *workload) readEverything(ctx context.Context, end time.Time, closing bo
 			}
 		}
 	}
-	var readers sync.WaitGroup
-	for _, node := range w.allNodes() {
-		readers.Go(func() { read(node) })
-	}
-	readers.Wait()
 }
 
 // readFinal asks for hops and edges, or for the one that q names, until the range is final, and its late batches have had time to show.

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -49,9 +48,6 @@ func (t *trial) restoreAll() (complete bool) {
 
 func (t *trial) restore(a archive) bool {
 	t.close()
-	for _, n := range t.nodes {
-		must(os.RemoveAll(n.data()))
-	}
 	t.setMembers(nil)
 	var named, peers []string
 	for i := t.made; i < t.made+founders; i++ {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/leases/control"
-	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -70,7 +69,6 @@ func TestAStragglerLeavesTheRestOfItsBatchInTheTotals(t *testing.T) {
 }
 
 func TestADelayIsNotAWrongClock(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	for name, delay := range map[string]func(c *cluster, senders []*sender){
 		"a node stalls with one-off requests waiting": func(c *cluster, _ []*sender) {
 			c.hosts[0].Pause()

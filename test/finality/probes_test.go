@@ -10,7 +10,6 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/query"
-	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -131,7 +130,6 @@ func TestCallsFoundMissedMarkAFinalWindowAndLeaveItsRows(t *testing.T) {
 }
 
 func TestMachinesTooLargeForOneReplyAreAllKnown(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	c := start(t)
 	c.waitUntil(15)
 	var q api.ForwardsQuery

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/leases/control"
-	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -22,7 +21,6 @@ func (c *cluster) worstLag(d time.Duration) (worst time.Duration) {
 }
 
 func TestRemovingOneProbeOfFiveCostsFiveMinutes(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	c := start(t)
 	c.scheduler()
 	probes := c.probes(5, false)
@@ -37,7 +35,6 @@ func TestRemovingOneProbeOfFiveCostsFiveMinutes(t *testing.T) {
 }
 
 func TestThreeProbesThatStopTogetherAreAwaited(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	c := start(t)
 	c.scheduler()
 	probes := c.probes(5, false)
@@ -53,7 +50,6 @@ func TestThreeProbesThatStopTogetherAreAwaited(t *testing.T) {
 }
 
 func TestFinalityKeepsUpWhileTwoThousandProbesLiveADayEach(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	const probes, life, period = 2000, 24 * time.Hour, 30 * time.Second
 	c := start(t)
 	c.scheduler()
@@ -83,7 +79,6 @@ func TestFinalityKeepsUpWhileTwoThousandProbesLiveADayEach(t *testing.T) {
 }
 
 func TestFinalityResumesAfterARestoreForAProbeThatStatesNothing(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	c := start(t)
 	c.scheduler()
 	c.probes(1, true)
@@ -101,7 +96,6 @@ func TestFinalityResumesAfterARestoreForAProbeThatStatesNothing(t *testing.T) {
 }
 
 func TestAMissingSeqIsPassedOverWithANotice(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	c := start(t)
 	c.scheduler()
 	probes := c.probes(2, true)

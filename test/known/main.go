@@ -1,9 +1,7 @@
-// Command known runs the tests that show the bugs of docs/known-issues.md. Each is expected to
+// Command known runs the tests that show the README's known issues. Each is expected to
 // fail, and some depend on timing, so the command reports every result and still exits with 0.
 //
-//	go run ./test/known [-jobs N] [-control] [-fixed] [ID...]
-//
-// With -fixed it runs the scripts of bugs that are fixed, and fails unless all pass.
+//	go run ./test/known [-jobs N] [-control] [ID...]
 //
 // Run it in the project's root, as root. Scripts.txt says how a script is called.
 package main
@@ -148,11 +146,10 @@ func run() error {
 		port    = flag.Int("port", 10000, "the first port; each job takes 500")
 		timeout = flag.Duration("timeout", 6*time.Minute, "how long one script may run")
 		control = flag.Bool("control", false, "leave each bug's trigger out, so that its script should pass")
-		fixed   = flag.Bool("fixed", false, "run the scripts of fixed bugs, which must pass")
 		verbose = flag.Bool("v", false, "print all that each script prints")
 	)
 	flag.Parse()
-	scripts, err := choose(flag.Args(), *fixed)
+	scripts, err := choose(flag.Args())
 	if err != nil {
 		return err
 	}
@@ -174,8 +171,5 @@ func run() error {
 	}
 	counts := r.runAll(scripts, max(1, min(*jobs, (lastPort-*port)/portsPerJob)), *port, *verbose)
 	fmt.Printf("Of %d scripts, %d showed their bug, %d did not, and %d could not tell.\n", len(scripts), counts[shown], counts[hidden], counts[broken])
-	if *fixed && counts[hidden] < len(scripts) {
-		return errors.New("a fixed bug is back, or its script is broken")
-	}
 	return nil
 }

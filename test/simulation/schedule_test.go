@@ -32,8 +32,6 @@ type plan struct {
 	fleetSeed, seed uint64
 	// calm leaves out the faults, and all that may keep a record from counting.
 	calm bool
-	// silences has lease sources fall silent, and be passed over.
-	silences bool
 	// script, if set, plants faults of its own in three nodes that run in real time.
 	script func(*canaries)
 }
@@ -64,7 +62,6 @@ type schedule struct {
 	probes     []*probe
 	schedulers []*scheduler
 	record
-	silenceRecord
 }
 
 // play runs a schedule to its end, and checks all that its clients were told.
@@ -92,9 +89,6 @@ func play(t *testing.T, p plan) *schedule {
 	}
 	// The faster ones reach the lease archive, and then the roll-ups of history.
 	s.speed = pick[time.Duration](r, 1, 1, 1, 4, 20, 200)
-	if p.silences {
-		s.speed = pick[time.Duration](r, 1, 4, 20, 20, 200)
-	}
 	if p.script != nil {
 		s.playFor, s.speed = 50*time.Second, 1
 	}
@@ -144,9 +138,6 @@ func (s *schedule) found() {
 	if s.calm {
 		s.config.Settings.Silence, s.config.Settings.MassSilence, s.config.Settings.FineRetention = 0, 0, 0
 	}
-	if s.silences {
-		s.config.Settings.PassOver = 8 * time.Second * s.speed
-	}
 	nodes := pick(s.Rand, 3, 3, 3, 3, 4, 5)
 	if s.script != nil {
 		nodes, s.config.Replica.RebuildAfter = 3, time.Minute
@@ -184,14 +175,11 @@ func (s *schedule) hireSenders() {
 		s.probes = append(s.probes, p)
 	}
 	posts := slices.Clone(s.fleet.sources)
-	for len(posts) < 2 && s.silences {
-		posts = append(posts, posts[0])
-	}
 	for range s.Rand.IntN(2) {
 		posts = append(posts, pick(s.Rand, posts...))
 	}
 	for i, site := range posts {
-		c := &scheduler{schedule: s, name: fmt.Sprint("scheduler-", i), site: site, states: s.Chance(0.6) || s.silences, ends: s.speed > 1 || s.Chance(0.5)}
+		c := &scheduler{schedule: s, name: fmt.Sprint("scheduler-", i), site: site, states: s.Chance(0.6), ends: s.speed > 1 || s.Chance(0.5)}
 		s.declare(api.LeaseSource, c.name)
 		s.schedulers = append(s.schedulers, c)
 	}
@@ -208,16 +196,13 @@ func (s *schedule) hireSenders() {
 		p.feed.waiting = append(p.feed.waiting, delay(s, f.Flow, f.Time, 0.02))
 	}
 	for _, e := range s.fleet.events {
-		for range pick(s.Rand, 1, 1, 1, 2-s.onlyOnce()) {
+		for range pick(s.Rand, 1, 1, 1, 2) {
 			c := s.schedulers[e.source]
 			if other := pick(s.Rand, s.schedulers...); !e.contested && other.site == c.site {
 				c = other
 			}
 			c.feed.waiting = append(c.feed.waiting, delay(s, e, e.Time, 0.1))
 		}
-	}
-	if s.silences {
-		s.planSilences()
 	}
 	for _, p := range s.probes {
 		s.After(s.Between(0, pick(s.Rand, time.Second, time.Second, 20*time.Second)), p.tick)
@@ -280,7 +265,7 @@ func (s *schedule) unfinished() string {
 	case slices.ContainsFunc(s.schedulers, func(c *scheduler) bool { return !c.feed.exhausted() || len(c.unacked) > 0 }):
 		return "lease events are not acknowledged"
 	}
-	return unless(s.view().PublishedFinal().UTC().After(s.newestStored()), "windows are not final")
+	return unless(s.view().FinalBefore.UTC().After(s.newestStored()), "windows are not final")
 }
 
 func unless(ok bool, obstacle string) string {

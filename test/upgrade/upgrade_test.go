@@ -8,12 +8,10 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/internal/tools/local"
 )
 
 func TestWhatReleasesStored(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	fixtures := must(filepath.Glob(filepath.Join("testdata", "*", "*"+fixtureSuffix)))
 	if len(fixtures) == 0 {
 		t.Fatal("there are no fixtures")
@@ -70,27 +68,20 @@ func restoreBackup(t *testing.T, dir string, r *record) {
 	c := openCluster(t, local.Options{
 		Dir: filepath.Join(dir, clusterDir), Binary: today(), Port: r.Port, Settings: otherFlags,
 	}, r)
-	c.restore(filepath.Join(dir, backupFile))
-	delete(r.Said.Sources, api.FlowSource) // A backup has none.
-	c.up()
-	c.checkEveryNode()
-	c.checkLeaseRepeats() // That is a listing too.
-	// Its progress says that the scheduler will send all later events, so ranges keep that time.
-	restoredAt := c.sendLeases(api.LeaseRequest{Source: scheduler, Events: []api.Event{}}).RestoredAt
-	c.sendLeases(api.LeaseRequest{Source: scheduler, Listed: restoredAt, CompleteBefore: c.Said.SettledBefore, Events: []api.Event{}})
-	c.carryOn()
-	c.checkEveryNode()
-}
-
-// restore fills every node's directory from a backup.
-func (c *cluster) restore(archive string) {
 	var founders []string
 	for _, m := range c.Members() {
 		founders = append(founders, m.Name+"="+m.PeerAddr)
 	}
 	for node, m := range c.Members() {
-		c.run("restore", archive, "--data", c.DataDir(node), "--name", m.Name, "--founders", strings.Join(founders, ","))
+		c.run("restore", filepath.Join(dir, backupFile), "--data", c.DataDir(node), "--name", m.Name, "--founders", strings.Join(founders, ","))
 	}
+	delete(r.Said.Sources, api.FlowSource) // A backup has none.
+	c.up()
+	c.checkEveryNode()
+	c.checkLeaseRepeats() // That is a listing too.
+	c.sendLeases(api.LeaseRequest{Source: scheduler, Listed: c.sendLeases(api.LeaseRequest{Source: scheduler, Events: []api.Event{}}).RestoredAt, Events: []api.Event{}})
+	c.carryOn()
+	c.checkEveryNode()
 }
 
 func (c *cluster) checkEveryNode() {

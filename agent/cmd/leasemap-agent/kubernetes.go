@@ -18,8 +18,8 @@ import (
 )
 
 // softMemoryLimit keeps garbage from doubling a large cluster's memory. The 150,000 pods
-// that Kubernetes supports at most take up to 290 MiB. Past the limit it only costs CPU.
-const softMemoryLimit = 320 << 20
+// that Kubernetes supports at most take about 170 MiB. Past the limit it only costs CPU.
+const softMemoryLimit = 300 << 20
 
 // defaultDelay lets a report be 90 s late. Its times may be a second early by rounding, and
 // the rest is for clocks.
@@ -27,12 +27,11 @@ const defaultDelay = 95 * time.Second
 
 func newKubernetesCommand() *cobra.Command {
 	var (
-		source        sourceFlags
-		serviceLabel  string
-		keys          kube.LabelKeys
-		prefix, pools string
-		delay         time.Duration
-		overrides     clientcmd.ConfigOverrides
+		source       sourceFlags
+		serviceLabel string
+		prefix       string
+		delay        time.Duration
+		overrides    clientcmd.ConfigOverrides
 	)
 	rules := clientcmd.NewDefaultClientConfigLoadingRules()
 	cmd := &cobra.Command{
@@ -48,9 +47,8 @@ Run one for each Kubernetes cluster. Where clusters use the same ranges, give ea
 --cluster and --local, here and on its probes. The source is named kubernetes-CLUSTER,
 or else after the cluster's own id, and DIR keeps that name.
 
-It only lists and watches. While it is stopped or can't reach the API server, the flows
-of its addresses stay provisional, and so do those of addresses that are no other source's.
-To spare those, give --scope every range that it leases from.`,
+It only lists and watches. While it is stopped or can't reach the API server, no window
+settles.`,
 		Example: "  leasemap-agent kubernetes --dir ./leases --to 127.0.0.1:7400 --service-label app.kubernetes.io/name",
 		Args:    cobra.NoArgs,
 		RunE: source.run(func(cmd *cobra.Command, c *client.Client, _ []string) error {
@@ -70,10 +68,6 @@ To spare those, give --scope every range that it leases from.`,
 			if err != nil {
 				return err
 			}
-			cluster.LabelKeys = keys
-			if cluster.Pools, err = parseRanges("--scope", pools); err != nil {
-				return err
-			}
 			cfg := source.leaseSource(c, "kubernetes", func(ctx context.Context) (string, error) {
 				id, err := cluster.ClusterID(ctx)
 				return "kubernetes-" + id, err
@@ -85,16 +79,12 @@ To spare those, give --scope every range that it leases from.`,
 			return cluster.Run(cmd.Context(), cfg)
 		}),
 	}
-	source.register(cmd)
+	source.register(cmd, "")
 	flags := cmd.Flags()
 	flags.StringVar(&rules.ExplicitPath, "kubeconfig", "", "kubeconfig `FILE` (default: as for kubectl, or the pod's own account)")
 	flags.StringVar(&overrides.CurrentContext, "context", "", "the kubeconfig's context to use")
 	flags.StringVar(&serviceLabel, "service-label", "", "name a pod that has this `LABEL` by its value, and not by its controller")
-	flags.StringSliceVar(&keys.Team, "team-label", kube.DefaultLabelKeys.Team, "a service's team is its pods' first `LABEL,...` of these")
-	flags.StringSliceVar(&keys.Tier, "tier-label", kube.DefaultLabelKeys.Tier, "a service's tier is its pods' first `LABEL,...` of these")
-	flags.StringSliceVar(&keys.Version, "version-label", kube.DefaultLabelKeys.Version, "a pod's version is its first `LABEL,...` of these")
 	flags.StringVar(&prefix, "service-prefix", os.Getenv("LEASEMAP_SERVICE_PREFIX"), "`TEXT`, such as east/, to put before the name of every service (or $LEASEMAP_SERVICE_PREFIX)")
-	flags.StringVar(&pools, "scope", os.Getenv("LEASEMAP_SCOPE"), "`CIDR,...` from which pods, nodes and Services may get addresses, beside the nodes' pod ranges (or $LEASEMAP_SCOPE)")
 	flags.DurationVar(&delay, "delay", defaultDelay, "how late a kubelet may report a pod's start or end; settling trails by it")
 	return cmd
 }

@@ -14,9 +14,24 @@ import (
 	"testing"
 	"time"
 
+	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
+
 	"github.com/leasemap/leasemap/agent/internal/rig"
 	"github.com/leasemap/leasemap/api"
 )
+
+func TestManifestsGiveOnlyFlagsThatExist(t *testing.T) {
+	t.Parallel()
+	k := rig.StartKubernetes(t)
+	programs := map[string]string{"/leasemap": rig.Build(t, ".", "leasemap"), "/leasemap-agent": rig.Build(t, "agent", "leasemap-agent")}
+	for _, name := range []string{"StatefulSet/leasemap", "Deployment/leasemap-guard", "Deployment/leasemap-leases", "DaemonSet/leasemap-probe"} {
+		containers, _, err := unstructured.NestedSlice(k.Manifests[name].Object, "spec", "template", "spec", "containers")
+		rig.Check(t, err)
+		command, _, _ := unstructured.NestedStringSlice(containers[0].(map[string]any), "command")
+		args, _, _ := unstructured.NestedStringSlice(containers[0].(map[string]any), "args")
+		rig.Run(t, programs[command[0]], append(args, "--help")...) // An unknown flag fails even so.
+	}
+}
 
 // prometheus is the HOST:PORT of one.
 type prometheus string
@@ -83,7 +98,7 @@ func (p prometheus) checkRules(t *testing.T) {
 	rig.Check(t, err)
 	for _, r := range p.rules(t) {
 		for _, name := range metricName.FindAllString(r.Query, -1) {
-			if _, awaitedElsewhere := incidentMetrics[name]; !awaitedElsewhere && !needsCredentials.MatchString(name) {
+			if !needsCredentials.MatchString(name) {
 				p.await(t, name, 3)
 			}
 		}

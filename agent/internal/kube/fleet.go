@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
-	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/kubename"
 )
 
@@ -17,14 +16,10 @@ type fleet struct {
 	controllersKnown time.Time
 	// unreachable holds the names of the nodes that have stopped reporting.
 	unreachable map[string]bool
-	// zones has each node's.
-	zones map[string]string
 	// live holds the pods that have an address and have not finished.
 	live []*pod
 	// coming holds those that have no address yet.
 	coming []*pod
-	// former holds those that may have left a Service.
-	former []*pod
 	// recorded returns the owner that a holder has on record.
 	recorded func(*ledger.Holder) (ledger.Owner, bool)
 	// crossings holds the ports at which a middlebox's Service leads to another of its ports.
@@ -34,7 +29,7 @@ type fleet struct {
 
 // addNodes adds the nodes. One that was unreachable and has been deleted stays so while it has pods.
 func (f *fleet) addNodes(nodes [][]*ledger.Holder, wasUnreachable map[string]bool, pods ...[]*pod) {
-	f.unreachable, f.zones = map[string]bool{}, map[string]string{}
+	f.unreachable = map[string]bool{}
 	for _, list := range pods {
 		for _, p := range list {
 			if wasUnreachable[p.Node] {
@@ -43,7 +38,7 @@ func (f *fleet) addNodes(nodes [][]*ledger.Holder, wasUnreachable map[string]boo
 		}
 	}
 	for _, holders := range nodes {
-		f.Holders, f.zones[holders[0].Node] = append(f.Holders, holders...), holders[0].Tags.Value().Zone
+		f.Holders = append(f.Holders, holders...)
 		if holders[0].Unreachable {
 			f.unreachable[holders[0].Node] = true
 		} else {
@@ -76,7 +71,7 @@ func (f *fleet) addPod(p *pod) {
 			p.Service, p.Kept, sure = owner.Service, true, true
 		}
 	}
-	p.Unsure, p.Unreachable, p.Tags = !sure, f.unreachable[p.Node], p.Tags.In(f.zones[p.Node])
+	p.Unsure, p.Unreachable = !sure, f.unreachable[p.Node]
 	// A controller is made before its pods, so one that is missing is either deleted,
 	// or on its way through another watch.
 	p.Wait = !sure && f.controllersKnown.UnixNano() < int64(p.seen)
@@ -87,14 +82,11 @@ func (f *fleet) addPod(p *pod) {
 	default:
 		f.coming = append(f.coming, p)
 	}
-	if p.leftAt() != 0 {
-		f.former = append(f.former, p)
-	}
 	f.Holders = append(f.Holders, &p.Holder)
 }
 
-// byLabel lists pods by those of some of their labels that Services select.
-func byLabel(services []*service, pods []*pod, labels func(*pod) []label) map[label][]*pod {
+// byLabel lists pods by the labels that Services select.
+func byLabel(services []*service, pods []*pod) map[label][]*pod {
 	labelled := map[label][]*pod{}
 	for _, s := range services {
 		for _, l := range s.selector {
@@ -102,7 +94,7 @@ func byLabel(services []*service, pods []*pod, labels func(*pod) []label) map[la
 		}
 	}
 	for _, p := range pods {
-		for _, l := range labels(p) {
+		for _, l := range p.labels {
 			if pods, used := labelled[l]; used {
 				labelled[l] = append(pods, p)
 			}
@@ -113,9 +105,7 @@ func byLabel(services []*service, pods []*pod, labels func(*pod) []label) map[la
 
 // addServices gives each Service's addresses to the service behind it, and starts the routes.
 func (f *fleet) addServices(services []*service, outside []*endpoints) {
-	has := func(p *pod) []label { return p.labels }
-	live, coming := byLabel(services, f.live, has), byLabel(services, f.coming, has)
-	former := byLabel(services, f.former, func(p *pod) []label { return slices.Concat(p.labels, p.dropped) })
+	live, coming := byLabel(services, f.live), byLabel(services, f.coming)
 	holders := make(map[*service]*ledger.Holder, len(services))
 	f.leads = leads{}
 	for _, s := range services {
@@ -124,9 +114,6 @@ func (f *fleet) addServices(services []*service, outside []*endpoints) {
 			pods = s.selected(coming)
 		}
 		h := s.holder(pods)
-		if h.Role != api.RoleFront { // Its own name is true whatever it has selected.
-			s.dateByFormerPods(h, former)
-		}
 		holders[s], h.Front.Listeners = h, s.addFronts(f.leads, pods)
 		f.Holders, f.crossings = append(f.Holders, h), append(f.crossings, s.crossings(h.Service, pods)...)
 	}

@@ -25,13 +25,13 @@ const (
 
 // A pod is what matters here of a Pod. There may be 150,000, so it is kept small.
 type pod struct {
-	// Holder's Service, zone, Kept, Unsure, Unreachable, Wait and Deleted are set by each snapshot. Nothing else changes.
+	// Holder's Service, Kept, Unsure, Unreachable, Wait and Deleted are set by each snapshot. Nothing else changes.
 	ledger.Holder
 	namespace string
 	// place holds the one copy of its namespace and node that pods share.
 	place [2]unique.Handle[string]
 	// labelled is the value of the label that names services.
-	labelled   unique.Handle[string]
+	labelled   string
 	labels     []label
 	controller unique.Handle[reference]
 	ports      unique.Handle[containerPort]
@@ -39,9 +39,6 @@ type pod struct {
 	probe *api.ExpectedProbe
 	// seen is when this version of it arrived, and relabelled a time by which it last got a new label.
 	seen, relabelled hop.Time
-	// dropped has the labels that it has lost, the last of them at droppedAt.
-	dropped   []label
-	droppedAt hop.Time
 	// attached is true if it has addresses, be they its node's.
 	attached        bool
 	finished, ready bool
@@ -61,7 +58,7 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 	p := &pod{
 		Holder:    ledger.Holder{Workload: string(object.UID), Name: object.Name, Node: node.Value(), Member: true, Created: created(object)},
 		namespace: namespace.Value(), place: [2]unique.Handle[string]{namespace, node},
-		labelled: unique.Make(object.Labels[s.serviceLabel]), labels: labelsOf(object.Namespace, object.Labels),
+		labelled: object.Labels[s.serviceLabel], labels: labelsOf(object.Namespace, object.Labels),
 		controller: controllerOf(object), seen: hop.At(s.now()), generated: object.GenerateName != "",
 		ports: portsOf(object), hostNetwork: object.Spec.HostNetwork,
 	}
@@ -90,7 +87,6 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 		p.Unseen = ledger.Span{From: p.Created, Until: min(p.seen, endedBy(object)).Add(ledger.KilledWithin)}
 	}
 	p.readReadiness(object)
-	p.Tags = s.LabelKeys.read(object.Labels)
 	p.probe = s.expectedProbe(object)
 	s.readAnnotations(p, object.Annotations)
 	p.dateEdits(object, s.serviceLabel)

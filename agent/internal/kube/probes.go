@@ -35,10 +35,10 @@ func (s *Source) expectedProbe(p *corev1.Pod) *api.ExpectedProbe {
 	return &probe
 }
 
-func expectedProbes(pods []*pod, zones map[string]string) (probes []api.ExpectedProbe) {
+func expectedProbes(pods []*pod) (probes []api.ExpectedProbe) {
 	for _, p := range pods {
 		if p.probe != nil {
-			probes = append(probes, api.ExpectedProbe{Source: p.probe.Source, Since: p.probe.Since, Zone: zones[p.Node]})
+			probes = append(probes, *p.probe)
 		}
 	}
 	return probes

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -32,13 +31,6 @@ const keepDeleted = time.Minute
 
 // A Source follows one Kubernetes cluster. It only lists and watches.
 type Source struct {
-	// Pools are ranges that the cluster's workloads may get addresses from, beside its nodes' own. Set them before Run.
-	Pools []netip.Prefix
-	// LabelKeys are read from pods. Set them before Run.
-	LabelKeys LabelKeys
-	// unbounded is true while a pod has an address outside every known pool.
-	unbounded bool
-
 	serviceLabel string
 	log          *slog.Logger
 	core         coreclient.CoreV1Interface
@@ -157,7 +149,7 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 	pods, nodes, services, outside := s.pods.take(), s.nodes.take(), s.services.take(), s.endpoints.take()
 	cilium := s.ciliumNodes.take()
 	addCiliumAddresses(nodes.objects, cilium.objects)
-	cursor := ledger.Cursor{s.pods.name: pods.cursor, s.nodes.name: nodes.cursor}
+	cursor := ledger.Cursor{s.pods.name: pods.cursor}
 	controllers, controllersKnown := s.takeControllers(cursor)
 	deleted := slices.Concat(s.unnamed, pods.deleted)
 	f := fleet{namer: newNamer(controllers, slices.Concat(pods.objects, deleted)), controllersKnown: controllersKnown, recorded: s.recorded}
@@ -171,8 +163,7 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 	}
 	f.addServices(services.objects, outside.objects)
 	f.addRoutes()
-	f.Probes, f.Pools = expectedProbes(pods.objects, f.zones), s.pools(nodes.objects, cilium.objects, f.live)
-	f.Unbounded = !s.bounds(f.Holders)
+	f.Probes = expectedProbes(pods.objects)
 	return f.Snapshot, nil
 }
 

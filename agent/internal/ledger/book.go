@@ -44,8 +44,6 @@ type summary struct {
 	// Strays are the book's, unless they are many. Strayed holds the times of all, and then stands in for them after a restart.
 	Strays  []stray `json:"strays,omitempty"`
 	Strayed Span    `json:"strayed,omitzero"`
-	// Unwatched holds the times in which members may have changed unseen, until the map has been told.
-	Unwatched Span `json:"unwatched,omitzero"`
 	// Kept holds the owners of the workloads that are Kept, which may have no tenancy for a while.
 	Kept map[string]Owner `json:"kept,omitempty"`
 }
@@ -67,12 +65,8 @@ type book struct {
 	acknowledged hop.Time
 	rounds       uint32
 	strays       []stray
-	// probes, labels, pools and unbounded are the last snapshot's.
-	probes    []api.ExpectedProbe
-	labels    map[string]api.Labels
-	pools     Pools
-	unbounded bool
-	scope     scopeCache
+	// probes are the last snapshot's.
+	probes []api.ExpectedProbe
 	// lost is true until the first round of a book that replaces a lost one.
 	lost bool
 	// stays has the tenancies by workload. It is made when needed, and dropped by each round.

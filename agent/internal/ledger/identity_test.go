@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/leasemap/leasemap/api"
-
 	"github.com/leasemap/leasemap/agent/internal/rig"
 )
 
@@ -78,36 +76,5 @@ func TestCursorOutlastsARestart(t *testing.T) {
 	err := b.source.step(t.Context())
 	if b.restart(); err != nil || b.source.book.Cursor["pods"] != "7" {
 		t.Errorf("the cursor is %v after %v", b.source.book.Cursor, err)
-	}
-}
-
-func TestListingSaysAgainThatAServiceWithNoWorkloadsIsUnready(t *testing.T) {
-	b, cart := newBench(t), holder("cart").started(0)
-	cart.Readiness = Ready
-	b.see(10, cart)
-	b.see(20)
-	b.see(30)
-	b.restart()
-	before := len(b.Requests())
-	b.see(40)
-	var listed []api.Event
-	for _, r := range b.Requests()[before:] {
-		listed = append(listed, r.Events...)
-	}
-	if len(listed) != 1 || listed[0].Kind != api.Unready || !listed[0].Time.Equal(second(20)) {
-		t.Errorf("it lists %+v", listed)
-	}
-	if b.see(40 + 31*24*3600); len(b.source.book.statuses) > 0 {
-		t.Errorf("a month later the book has %v", b.source.book.statuses)
-	}
-}
-
-func TestSourceThatHasLostItsDirectorySaysSo(t *testing.T) {
-	b := newBench(t)
-	b.answer(api.LeaseResponse{Progress: second(5)})
-	b.see(10, holder("cart").started(0))
-	b.see(11, holder("cart").started(0))
-	if r := b.Requests(); !r[1].Relist || r[len(r)-1].Relist {
-		t.Errorf("the requests are %+v", r)
 	}
 }

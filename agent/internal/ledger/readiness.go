@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"time"
-
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
@@ -30,22 +28,18 @@ type statusChange struct {
 	status
 }
 
-// keepUnready is the map's default retention.
-const keepUnready = 30 * 24 * time.Hour
-
 // setStatuses adds a change for each service whose readiness is new or has changed. One
-// that is not in statuses has no workloads, so it is unready, and is listed as that for keepUnready.
+// that is not in statuses has no workloads, so it is unready, and is then forgotten.
 func (b *book) setStatuses(statuses map[string]status, now hop.Time) {
 	for service, was := range b.statuses {
 		if _, stays := statuses[service]; stays {
 			continue
 		}
 		if was.Readiness == Ready {
-			statuses[service] = status{Readiness: Unready}
-		} else if now > was.Since.Add(keepUnready) {
-			delete(b.statuses, service)
-			b.unsaved.services[service] = true
+			b.pending = append(b.pending, statusChange{service, status{Unready, max(now, was.Since+1)}})
 		}
+		delete(b.statuses, service)
+		b.unsaved.services[service] = true
 	}
 	for service, s := range statuses {
 		was, known := b.statuses[service]

@@ -45,8 +45,7 @@ type newcomer struct {
 // of the time before delay ago, which is how late the scheduler may learn of a change.
 func (b *book) update(s Snapshot, delay time.Duration) {
 	b.rounds++
-	b.labels = labelsOf(s.Holders)
-	b.Cursor, b.probes, b.pools, b.unbounded = s.Cursor, s.Probes, s.Pools, s.Unbounded
+	b.Cursor, b.probes = s.Cursor, s.Probes
 	r := round{
 		book: b, now: max(hop.At(s.Taken), b.Floor), touched: map[netip.Prefix]bool{}, unlisted: map[string][]placed{},
 		statuses: make(map[string]status, len(b.statuses)), relisted: s.Relisted, blind: s.Missed || b.lost,
@@ -60,7 +59,6 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 	if r.blind {
 		r.noteStray(stray{Span: Span{r.Known.Add(-r.Unplaced), r.now}})
 	}
-	r.noteUnwatched(hop.At(s.Rewritten))
 	routes, kept := maps.Clone(s.Routes), map[string]Owner{}
 	var newcomers []newcomer
 	for _, h := range s.Holders {
@@ -198,14 +196,13 @@ func (r *round) follow(h *Holder, owner Owner) (complete bool) {
 		default:
 			r.date(t, h)
 			r.noteRoutes(h, t.Service, r.unwatched(h, h.RoutesEdited).within(Span{t.Earliest, t.Latest}))
-			tags := h.claimedTags(t.Tags)
-			if t.Basis != a.Basis || t.Machine != h.Machine || t.Name != h.Name || t.Node != h.Node || t.Tags != tags {
+			if t.Basis != a.Basis || t.Machine != h.Machine || t.Name != h.Name || t.Node != h.Node {
 				r.touch(a.Range)
 				r.markUnsent(a.Range)
 			}
 			t.Basis, t.Machine = a.Basis, h.Machine
 			// Where these are equal, the book's own copies can be freed.
-			t.Workload, t.Name, t.Node, t.Tags = h.Workload, h.Name, h.Node, tags
+			t.Workload, t.Name, t.Node = h.Workload, h.Name, h.Node
 		}
 	}
 	return complete
@@ -215,9 +212,6 @@ func (r *round) follow(h *Holder, owner Owner) (complete bool) {
 func (r *round) interrupt(t placed, h *Holder) {
 	if h.Finished != 0 {
 		r.date(t, h)
-	}
-	if t.Machine && t.Role != h.Role { // Up to release 0.4.1 none was a front, so all lose this time at once.
-		r.noteUnwatched(r.now)
 	}
 	r.end(t, r.lastSeen(h), r.now)
 	if t.Listed = false; h.Front != nil {
@@ -397,7 +391,7 @@ func (r *round) admit(n newcomer) {
 			continue
 		}
 		t := &tenancy{
-			Workload: n.Workload, Owner: n.owner, Name: n.Name, Node: n.Node, Tags: n.claimedTags(SharedTags{}), Basis: a.Basis, Machine: n.Machine, Listed: true,
+			Workload: n.Workload, Owner: n.owner, Name: n.Name, Node: n.Node, Basis: a.Basis, Machine: n.Machine, Listed: true,
 			Started: min(n.Started, r.now), Earliest: min(max(r.lastSeen(n.Holder), n.Created), r.now), From: r.now, Until: hop.Forever, Latest: hop.Forever,
 			Doubtful: n.Unreachable || n.Undated, Unreachable: n.Unreachable,
 		}

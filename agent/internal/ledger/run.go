@@ -6,11 +6,14 @@ import (
 	"crypto/rand"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"time"
 
-	"github.com/leasemap/leasemap/agent/internal/spool"
+	"github.com/gofrs/flock"
+
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -47,9 +50,14 @@ type Config struct {
 // Run takes snapshots and sends their claims until ctx ends. While look fails, no
 // progress is stated.
 func Run(ctx context.Context, cfg Config, look func() (Snapshot, error)) error {
-	lock, err := spool.Lock(cfg.Dir)
-	if err != nil {
+	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
 		return err
+	}
+	lock := flock.New(filepath.Join(cfg.Dir, "lock"))
+	if got, err := lock.TryLock(); err != nil {
+		return err
+	} else if !got {
+		return fmt.Errorf("another process is using %s", cfg.Dir)
 	}
 	defer lock.Close()
 	s, err := open(cfg, look)
@@ -84,8 +92,6 @@ type source struct {
 	sender *client.ClaimSource
 	// announced has the probes that the map has been told of in the epoch.
 	announced map[api.ExpectedProbe]bool
-	// labelled has the services' labels likewise.
-	labelled map[string]api.Labels
 	// first is the first time that the epoch's claims speak of.
 	first hop.Time
 	// connected is true once a map has taken progress since the start.
@@ -172,7 +178,6 @@ func (s *source) connect(ctx context.Context) error {
 	progress, settled := hop.At(standing.Progress), hop.At(standing.SettledBefore)
 	if progress > max(s.book.Stated, s.book.Floor) || progress != 0 && s.book.Known == 0 {
 		s.startAfresh(progress)
-		s.sender.Relist = true
 	}
 	if s.book.Known == 0 {
 		s.book.Floor = max(s.book.Floor, settled)
@@ -182,7 +187,7 @@ func (s *source) connect(ctx context.Context) error {
 	if s.first = 0; progress == 0 && !s.connected {
 		s.first = settled
 	}
-	s.announced, s.labelled = nil, nil
+	s.announced = nil
 	if !s.changed() {
 		s.book.doubtForgotten(max(progress, settled))
 		s.book.listAll()

@@ -92,16 +92,9 @@ func (s *source) send(ctx context.Context) error {
 	if err := s.announceProbes(ctx); err != nil {
 		return err
 	}
-	if err := s.sendLabels(ctx); err != nil {
-		return err
-	}
-	events, unwatched := len(b.pending), b.Unwatched
-	s.sender.Unwatched = unwatched.period()
+	events := len(b.pending)
 	if err := s.sendPart(ctx, s.sender, nil, v.readiness(b.pending), complete); err != nil {
 		return err
-	}
-	if b.Unwatched == unwatched {
-		b.Unwatched = Span{}
 	}
 	b.pending, b.acknowledged, b.backlog = slices.Clone(b.pending[events:]), complete, 0
 	return nil
@@ -139,9 +132,6 @@ func drain[K comparable](set *map[K]bool, send func([]K) error) error {
 }
 
 func (s *source) sendPart(ctx context.Context, sender *client.ClaimSource, claims []api.Claim, events []api.Event, complete hop.Time) error {
-	if scope := s.book.statedScope(); scope.IsStated() {
-		sender.SetLeaseScope(scope)
-	}
 	answer, err := s.ask(ctx, func(ctx context.Context) (api.LeaseResponse, error) {
 		return sender.Send(ctx, claims, events, optionalTime(complete))
 	})

@@ -26,17 +26,11 @@ type Snapshot struct {
 	Taken   time.Time
 	Holders []*Holder
 	Routes  map[Listener]Backend
-	// Pools have every address that a workload may be given with no further word, as while the source is silent.
-	Pools Pools
-	// Unbounded says that the pools may lack some of those addresses.
-	Unbounded bool
 	// Probes are those that the fleet should have, for the map to await.
 	Probes []api.ExpectedProbe
 	// Relisted says that holders may have come and gone unseen since the last snapshot, and Missed that members may have.
 	Relisted, Missed bool
-	// Rewritten is when the scheduler's whole record was last written unseen. If that is after the last snapshot, any holder may have changed.
-	Rewritten time.Time
-	Cursor    Cursor
+	Cursor           Cursor
 	// Stale says why Known is that of an earlier snapshot, if it is. Only the Resolved holders are then up to date.
 	Stale error
 }
@@ -48,9 +42,8 @@ type Cursor map[string]string
 // scheduler's, and zero if they are not known.
 type Holder struct {
 	Workload string
-	// Name, Node and Tags label it for people.
+	// Name and Node label it for people.
 	Name, Node string
-	Tags       SharedTags
 	Owner
 	Addresses []Address
 	// Started is when it began to run with these addresses. Finished is set once it has

@@ -129,22 +129,3 @@ func TestDirectoryOfVersion3OpensWhole(t *testing.T) {
 		t.Errorf("the log has %s", &s.log)
 	}
 }
-
-// Up to release 0.4.1 a node was no front, so every node's lease is interrupted by the upgrade.
-func TestStopInWhichNodesBecameFrontsIsMarked(t *testing.T) {
-	for _, role := range []api.Role{api.RoleService, api.RoleFront} {
-		b, node := newBench(t), holder("n1")
-		node.Machine = true
-		b.seeEach(10, 20, node)
-		b.restart()
-		node.Role = role
-		b.see(60, node)
-		lost := b.Owner(address, second(40)).Service == nobody
-		marked := slices.ContainsFunc(b.Requests(), func(r api.LeaseRequest) bool {
-			return r.Unwatched.From.Equal(second(19)) && r.Unwatched.Until.Equal(second(60))
-		})
-		if lost != marked || lost != (role == api.RoleFront) {
-			t.Errorf("as a %s, the stop is lost: %v, and marked: %v", role, lost, marked)
-		}
-	}
-}

@@ -20,11 +20,11 @@ func (v ipVersion) loopbackDestination() clause {
 
 // beginFromLoopback stands in for the copy of a packet before NAT.
 func (p *Probe) beginFromLoopback(first packet) {
-	switch {
-	case first.kind == translated && first.protocol == protoTCP:
+	switch first.kind {
+	case translated:
 		first.kind = opening
 		p.handshakes.open(&first)
-	case first.kind == passed:
+	case passed:
 		first.kind = sample
 		p.datagrams.arrive(&first)
 	}

@@ -12,8 +12,8 @@ import (
 
 // dateEdits dates the lines of f, which was read at a time. If the file was written while it
 // was not being read, any line may have changed. If it had a mistake, those that it contradicted have.
-// It returns when the file was written, unless it was being read all along.
-func (s *Source) dateEdits(f *file, at time.Time, good bool) (written time.Time) {
+func (s *Source) dateEdits(f *file, at time.Time, good bool) {
+	var written time.Time
 	if at.Sub(s.readAt) > ledger.WatchedWithin {
 		written = at
 		if info, err := os.Stat(s.path); err == nil && info.ModTime().Before(at) {
@@ -28,7 +28,6 @@ func (s *Source) dateEdits(f *file, at time.Time, good bool) (written time.Time)
 	if s.readAt = at; good {
 		clear(s.disowned)
 	}
-	return written
 }
 
 // noteContradictions notes the good lines that a file with a mistake has given another service or another route.

@@ -1,10 +1,7 @@
 // Package kubename has the rules for naming services that the Kubernetes source and the Hubble reader share.
 package kubename
 
-import (
-	"regexp"
-	"strings"
-)
+import "regexp"
 
 // scheduledRun matches the name that an Argo CronWorkflow gives each Workflow: its own, and the Unix second.
 var scheduledRun = regexp.MustCompile(`^(.+)-\d{10}$`)
@@ -24,6 +21,3 @@ func Service(name string) string { return name + ".svc" }
 
 // Node returns the service of a node's addresses.
 func Node(name string) string { return "node:" + name }
-
-// IsNode reports whether a service is a node's.
-func IsNode(service string) bool { return strings.HasPrefix(service, "node:") }

@@ -20,7 +20,7 @@ const ChunkRows = 128
 type Column [ChunkRows]uint64
 
 // maxColumns bounds the columns of a table.
-const maxColumns = 17
+const maxColumns = 16
 
 var chunks = sync.Pool{New: func() any { return new([maxColumns]Column) }}
 

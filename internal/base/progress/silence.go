@@ -62,17 +62,10 @@ func (s *Source) ShareFault(now time.Duration, p Patience) {
 	}
 }
 
-// Excuse is for while a hold says that the source may be kept away. If the source is still
-// awaited, its Silence counts from now. It is awaited for MassSilence at most.
-func (s *Source) Excuse(now time.Duration, p Patience) {
-	if s.Awaited(now, p, false) {
-		s.Grace = max(s.Grace, now-s.AdvancedAt+p.Silence)
-	}
-}
-
-// ShareAbsenceAsBefore is Excuse for the entries of releases up to 0.4.1. Those said only that
-// a node was away, and whether one had just parted.
-func (s *Source) ShareAbsenceAsBefore(now time.Duration, p Patience, parted bool) {
+// ShareAbsence is for while a node is away, and may be refusing the sources that can reach no other.
+// One that was advancing as a node parted, and has not since, is awaited until Silence after
+// its return, or for MassSilence.
+func (s *Source) ShareAbsence(now time.Duration, p Patience, parted bool) {
 	if idle := now - s.AdvancedAt; idle < s.Grace || parted && s.Liveness(now, p) == Advancing {
 		s.Grace = max(s.Grace, idle+p.Silence)
 	}

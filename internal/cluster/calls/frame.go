@@ -9,7 +9,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/packed"
 	"github.com/leasemap/leasemap/internal/cluster/health"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
@@ -18,7 +17,7 @@ import (
 )
 
 // A frame is a header, then items. See docs/formats/replication.md.
-const frameVersion = 4
+const frameVersion = 3
 
 // The types of item.
 const (
@@ -28,7 +27,6 @@ const (
 	itemStale
 	itemNote
 	itemInquiry
-	itemLineage
 )
 
 // InlineBytes is the size from which a payload is sent in place rather than copied.
@@ -42,8 +40,6 @@ type header struct {
 	bootMark wal.Mark // What that opening found on disk.
 	mark     wal.Mark
 	vitals   health.Vitals
-	lineage  store.Lineage  // It follows as an item, unless it is empty.
-	version  compat.Version // Of the sender's data directory. No item is of a later one.
 }
 
 func (h header) append(dst []byte) []byte {
@@ -51,13 +47,9 @@ func (h header) append(dst []byte) []byte {
 	v := h.vitals
 	for _, n := range [...]uint64{
 		h.cluster, uint64(h.store), h.boot, uint64(h.bootMark), uint64(h.mark),
-		uint64(v.Sent), uint64(v.Echo), uint64(v.Wait), uint64(v.StepWait), packed.Bit(v.FindsSlow),
+		uint64(v.Sent), uint64(v.Echo), uint64(v.Wait), packed.Bit(v.FindsSlow),
 	} {
 		dst = binary.LittleEndian.AppendUint64(dst, n)
-	}
-	dst = append(dst, byte(h.version))
-	if len(h.lineage.Boots) > 0 {
-		dst = h.lineage.Append(append(dst, itemLineage))
 	}
 	return dst
 }
@@ -172,12 +164,9 @@ func (w *frameWriter) finish(h header) [][]byte {
 	return parts
 }
 
-const headerBytes = 1 + 10*8 + 1
+const headerBytes = 1 + 9*8
 
-var (
-	errBadFrame = errors.New("malformed frame")
-	errBadItem  = errors.New("malformed item in a frame")
-)
+var errBadFrame = errors.New("malformed frame")
 
 // A frameReader reads a frame's items.
 type frameReader struct{ packed.Reader }
@@ -190,7 +179,7 @@ func (r *frameReader) bytes() []byte {
 	return nil
 }
 
-// parseFrame decodes a frame. Payloads point into it. With errBadItem, the header is good.
+// parseFrame decodes a frame. Payloads point into it.
 func parseFrame(frame []byte) (header, []item, error) {
 	if len(frame) > 0 && frame[0] != frameVersion {
 		return header{}, nil, fmt.Errorf("frame has format version %d, and this release reads version %d", frame[0], frameVersion)
@@ -199,21 +188,15 @@ func parseFrame(frame []byte) (header, []item, error) {
 		return header{}, nil, errBadFrame
 	}
 	word := func(i int) uint64 { return binary.LittleEndian.Uint64(frame[1+8*i:]) }
-	vitals := health.Vitals{
-		Sent: time.Duration(word(5)), Echo: time.Duration(word(6)), Wait: time.Duration(word(7)), StepWait: time.Duration(word(8)), FindsSlow: word(9) != 0,
-	}
-	h := header{word(0), roster.StoreID(word(1)), word(2), wal.Mark(word(3)), wal.Mark(word(4)), vitals, store.Lineage{}, compat.Version(frame[headerBytes-1])}
+	vitals := health.Vitals{Sent: time.Duration(word(5)), Echo: time.Duration(word(6)), Wait: time.Duration(word(7)), FindsSlow: word(8) != 0}
+	h := header{word(0), roster.StoreID(word(1)), word(2), wal.Mark(word(3)), wal.Mark(word(4)), vitals}
 	r := frameReader{packed.Reader{Rest: frame[headerBytes:]}}
-	if len(r.Rest) > 0 && r.Rest[0] == itemLineage {
-		r.Uint()
-		h.lineage = store.ReadLineage(&r.Reader)
-	}
 	var items []item
 	for len(r.Rest) > 0 {
 		items = append(items, r.item(h.store))
 	}
 	if r.Failed {
-		return h, nil, errBadItem
+		return header{}, nil, errBadFrame
 	}
 	return h, items, nil
 }

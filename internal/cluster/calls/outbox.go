@@ -58,9 +58,9 @@ func (ps *Peers) Flush() {
 	if len(boxes) == 0 || ps.Store == nil {
 		return
 	}
-	head := header{store: ps.Store.ID, boot: ps.Store.Boot, bootMark: ps.Store.BootMark, mark: ps.Store.WAL.Mark(), lineage: ps.kin.Lineage}
+	head := header{store: ps.Store.ID, boot: ps.Store.Boot, bootMark: ps.Store.BootMark, mark: ps.Store.WAL.Mark()}
 	if ps.View != nil {
-		head.cluster, head.version = ps.View.Cluster, ps.node.Version()
+		head.cluster = ps.View.Cluster
 	}
 	uptime := ps.Env.Uptime()
 	for _, box := range boxes {

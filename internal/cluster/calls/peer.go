@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/cluster/detour"
 	"github.com/leasemap/leasemap/internal/cluster/health"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
@@ -53,11 +52,8 @@ type Node interface {
 	Greet(*Peer)
 	// Claimed follows each frame from a cluster's member to a store that is not yet one.
 	Claimed(by *Peer)
-	// Met comes before each frame is taken, which is dropped on an error. The version is
-	// one that this node's cluster has reached, or 0.
-	Met(compat.Version) error
-	// Version returns the cluster version that this node's frames carry.
-	Version() compat.Version
+	// Met comes before each frame is taken, which is dropped on an error.
+	Met() error
 	// Knows reports whether a peer of the given cluster is no stranger.
 	Knows(cluster uint64, p *Peer) bool
 	// Retire gives up this node's store.
@@ -71,7 +67,6 @@ type Peers struct {
 	net    *detour.Network
 	node   Node
 
-	kin      kinship
 	known    map[roster.StoreID]*Peer
 	outboxes []*outbox
 	filling  map[connection]*outbox // The last of each connection's outboxes.
@@ -102,9 +97,8 @@ func (ps *Peers) Get(id roster.StoreID) *Peer {
 }
 
 // Recall takes what the store had saved of its peers.
-func (ps *Peers) Recall(found store.Found) {
-	ps.kin = kinship{Lineage: found.Lineage, others: map[string]store.Lineage{}}
-	for id, opening := range found.Peers {
+func (ps *Peers) Recall(saved map[roster.StoreID]store.Opening) {
+	for id, opening := range saved {
 		ps.Get(id).opening = opening
 	}
 }
@@ -138,17 +132,12 @@ func (p *Peer) slot(id uint64) *taken {
 // receive runs on the network's goroutines.
 func (ps *Peers) receive(addr string, class mesh.Class, frame []byte) {
 	head, items, err := parseFrame(frame)
-	if errors.Is(err, errBadItem) && head.version > compat.Newest {
-		err = nil // Its version is all that this node needs to know.
-	}
 	if len(items) == 1 {
 		items[0].message.Frame = frame
 	}
 	ps.Post(func() {
 		if err == nil && ps.View != nil && head.cluster != 0 && head.cluster != ps.View.Cluster {
 			err = errors.New("it belongs to another cluster")
-		} else if err == nil {
-			err = ps.checkLineage(addr, head)
 		}
 		if err != nil {
 			ps.Warn("refusing a peer", fmt.Errorf("%s: %w", addr, err))
@@ -173,13 +162,9 @@ func (ps *Peers) receive(addr string, class mesh.Class, frame []byte) {
 // less than the mark is thus either delayed from an earlier one, which this fences
 // off, or comes from an old disk. Only the second is still there to be told.
 func (ps *Peers) admit(addr string, head header) *Peer {
-	if ps.View == nil || head.cluster == 0 {
-		head.version = 0 // Only greetings pass between such nodes, and every release reads those.
-	}
-	if ps.Stage == loop.Retiring || head.store == ps.Store.ID && head.boot == ps.Store.Boot && ps.View != nil || ps.node.Met(head.version) != nil {
+	if ps.Stage == loop.Retiring || head.store == ps.Store.ID && head.boot == ps.Store.Boot && ps.View != nil || ps.node.Met() != nil {
 		return nil
 	}
-	ps.learnLineage(head.lineage)
 	p := ps.Get(head.store)
 	if head.boot != p.opening.Boot && head.bootMark < p.opening.Mark {
 		ps.send(nil, addr, mesh.Control, item{typ: itemStale, boot: head.boot}, nil)

@@ -49,8 +49,8 @@ func (d *Driver) scrub() {
 	case len(s.replicas) > 0:
 		s.replicas[0].scrubSnapshot()
 		s.replicas = s.replicas[1:]
-	case s.wal.Next(s.segment) <= s.last:
-		s.segment = s.wal.Next(s.segment)
+	case max(s.segment, stats.First) <= s.last:
+		s.segment = max(s.segment, stats.First)
 		d.scrubSegment(s.segment)
 		s.segment++
 	default:

@@ -141,14 +141,11 @@ func (mb *Member) found() {
 		// The groups must be placed as the disks were filled, which took no zone into account.
 		kinds = seed.Kinds
 		for i, m := range seed.Founders {
-			m.Store, m.Build = founders[i].Store, founders[i].Build
+			m.Store = founders[i].Store
 			founders[i] = m
 		}
 	}
 	v, err := roster.Found(mb.Env.Random()|1, founders, kinds)
-	if err == nil {
-		err = mb.chooseVersion(v)
-	}
 	if err == nil {
 		// Saved before anyone hears of it, or a restart could found another.
 		err = mb.saveIdentity(mb.Store.ID, v)

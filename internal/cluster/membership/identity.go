@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"slices"
 
-	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
@@ -16,11 +15,26 @@ import (
 
 // saveIdentity makes a store the directory's current one.
 func (mb *Member) saveIdentity(id roster.StoreID, view *roster.View) error {
-	identity := store.Identity{Name: mb.Name, Store: id, View: view, Member: mb.identity.Member, Lineage: mb.identity.Lineage}
-	if view != nil {
-		identity.Version = max(mb.identity.Version, view.Version())
+	identity := store.Identity{Name: mb.Name, Store: id, View: view, Member: mb.identity.Member}
+	if err := identity.Save(mb.Env.FS()); err != nil {
+		return err
 	}
-	return mb.save(identity)
+	mb.identity, mb.earlier = identity, false
+	return nil
+}
+
+// Upgrade marks a directory as this release's, which must come before anything is added to its store.
+// It is put off until then, so that a node which meets only the earlier release can go back to that.
+func (mb *Member) Upgrade() error {
+	if !mb.earlier {
+		return nil
+	}
+	if err := mb.identity.Save(mb.Env.FS()); err != nil {
+		mb.NoteDiskError("upgrade the store's identity", err)
+		return err
+	}
+	mb.earlier = false
+	return nil
 }
 
 // Open opens the current store, or formats a new one if there is none fit for use.
@@ -38,10 +52,7 @@ func (mb *Member) Open() error {
 	if identity.Name != mb.Name {
 		return fmt.Errorf("the data directory belongs to node %q, not %q", identity.Name, mb.Name)
 	}
-	if identity.Blank() {
-		identity.Version = compat.First
-	}
-	mb.setIdentity(identity, earlier)
+	mb.identity, mb.earlier = identity, earlier
 	mb.identity.FindMember()
 	if identity.View != nil {
 		mb.setView(identity.View)
@@ -61,13 +72,7 @@ func (mb *Member) openStore(fresh bool) error {
 	if err != nil {
 		return err
 	}
-	if mb.earlier {
-		mb.identity.Lineage, err = store.FirstLineage(mb.identity, mb.View, found.Peers)
-	}
-	if found.Lineage.Merge(mb.identity.Lineage); err == nil {
-		err = mb.node.Opened(found, fresh)
-	}
-	if err != nil {
+	if err := mb.node.Opened(found, fresh); err != nil {
 		opened.WAL.Close()
 		return err
 	}
@@ -107,12 +112,7 @@ func (mb *Member) finishRetiring() {
 		mb.Store.WAL.Close()
 		mb.Store = nil
 	}
-	view := mb.View
-	if errors.Is(mb.retiredFor, store.ErrOtherLineage) {
-		mb.View, mb.identity.Lineage = nil, store.Lineage{}
-	}
 	if err := mb.format(); err != nil {
-		mb.View = view
 		mb.NoteDiskError("format a new store", err)
 	}
 }

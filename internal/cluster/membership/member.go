@@ -5,7 +5,6 @@ package membership
 
 import (
 	"strings"
-	"sync/atomic"
 
 	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
@@ -50,8 +49,7 @@ type Member struct {
 	node Node
 
 	identity   store.Identity
-	earlier    bool          // The identity on disk has an earlier release's version.
-	version    atomic.Uint32 // The identity's, for other lanes.
+	earlier    bool // The identity on disk has an earlier release's version.
 	join       joinState
 	claim      claim
 	viewAt     loop.Tick
@@ -85,7 +83,7 @@ func (mb *Member) Tick() {
 	case mb.Stage == loop.Joining:
 		mb.tryJoining()
 	case mb.Stage == loop.Running && mb.Every(loop.Second):
-		mb.updateRecord()
+		mb.updateAddresses()
 		mb.removeRetiredStores()
 		if mb.Every(checkIdentityEvery) {
 			mb.checkIdentity()
@@ -97,9 +95,6 @@ func (mb *Member) Tick() {
 func (mb *Member) Learn(v *roster.View) {
 	if mb.View != nil && (v.Cluster != mb.View.Cluster || v.Index <= mb.View.Index) {
 		return
-	}
-	if mb.View == nil && mb.require(v.Version()) != nil || mb.Adopt(v.Version()) != nil {
-		return // A greeting brings the view again.
 	}
 	mb.setView(v)
 	if mb.Stage == loop.Joining {

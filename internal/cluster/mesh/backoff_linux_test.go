@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // dropLargePackets makes the connections that a listener accepts lose packets of over 1,400 bytes.
@@ -34,7 +32,6 @@ func filter(t *testing.T, l net.Listener, set func(fd int) error) {
 }
 
 func TestAPathThatDropsLargePacketsCarriesNoHeartbeatsUntilItIsMended(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	t.Parallel()
 	var plain net.ListenConfig
 	plain.SetMultipathTCP(false) // Such a socket takes no filter.

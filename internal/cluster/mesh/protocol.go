@@ -11,7 +11,7 @@ import (
 
 const (
 	magic = "LMPEER"
-	// version covers the framing. Raising it rules out a rolling upgrade: what is in frames follows the cluster version.
+	// version covers the framing, and everything that nodes put in frames.
 	version          = 6
 	maxAddrBytes     = 255
 	frameHeaderBytes = 12

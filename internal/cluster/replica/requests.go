@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/codec"
-	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/cluster/calls"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 )
@@ -34,7 +33,7 @@ func (h *Host) Call(g GroupID, to Target, method uint8, body []byte, timeout tim
 // fact old, entries that were acknowledged can be lost. It lasts until the node restarts.
 func (h *Host) Override(name string, done func(error)) {
 	h.loop.Post(func() {
-		err := h.member.Adopt(compat.First)
+		err := h.member.Upgrade()
 		if err == nil {
 			err = h.check.Override(name)
 		}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/leasemap/leasemap/internal/cluster/health"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
-	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 const writePause = 250 * time.Millisecond
@@ -80,7 +79,6 @@ var slowings = map[string]struct {
 }
 
 func TestWorkLeavesASlowNodeAndStaysAwayWhileItsFaultComesAndGoes(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	for name, slowing := range slowings {
 		for _, nodes := range []int{3, loop.Crowd + 2} {
 			t.Run(name, func(t *testing.T) {
@@ -143,7 +141,6 @@ func TestNoLeadMovesWhenAllDisksAreSlow(t *testing.T) {
 }
 
 func TestTrafficGoesRoundABrokenLink(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	for _, nodes := range []int{3, loop.Crowd + 2} {
 		for _, ways := range []string{"there", "back", "there and back"} {
 			c := newCluster(t, 1, nodes)
@@ -195,7 +192,6 @@ func TestALostRequestOrReplyCostsLessThanASecond(t *testing.T) {
 
 // Each leader's commits are stuck during such a stall, while its peers' last word is that they are well.
 func TestAStallOfAllLinksMakesNobodySlowAndMovesNoLeadForGood(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	stalls := map[string]func(c *cluster, on time.Duration){
 		"cut": func(c *cluster, on time.Duration) {
 			if c.Heal(); on > 0 {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/cluster/calls"
 	"github.com/leasemap/leasemap/internal/cluster/diskcheck"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
@@ -72,7 +71,7 @@ func (w wiring) Opened(found store.Found, fresh bool) error {
 	check, err := diskcheck.New(w.h.loop, w, fresh, found.Fence)
 	if err == nil {
 		w.h.check = check
-		w.h.peers.Recall(found)
+		w.h.peers.Recall(found.Peers)
 		w.h.recallNotes(found.Notes)
 		w.h.peers.Health.ForgetWrites()
 	}
@@ -84,8 +83,7 @@ func (w wiring) Passed() {
 	w.h.driver.Place()
 }
 
-func (w wiring) Met(v compat.Version) error                 { return w.h.member.Adopt(v) }
-func (w wiring) Version() compat.Version                    { return w.h.Version() }
+func (w wiring) Met() error                                 { return w.h.member.Upgrade() }
 func (w wiring) Admitted()                                  { w.h.check.Tick() }
 func (w wiring) ViewChanged()                               { w.h.router.NoteView() }
 func (w wiring) Leader(g GroupID) NodeID                    { return w.h.router.Leader(g) }

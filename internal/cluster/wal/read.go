@@ -22,20 +22,13 @@ func (l *Log) Read(at Location, buf []byte) ([]byte, error) {
 		return data, nil
 	}
 	// The check comes last, since the file may be deleted or reused during the read.
-	if l.lacks(at.Segment, (*freed).has) {
+	if at.Segment < l.Stats().First {
 		return nil, ErrDeleted
 	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return nil, fmt.Errorf("read %s at offset %d: %w", segmentName(l.options.Dir, at.Segment), at.Offset, err)
-}
-
-// lacks reports whether a segment is deleted, or freed as far as a test says.
-func (l *Log) lacks(s Segment, test func(*freed, Segment) bool) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return s < l.stats.First || test(&l.freed, s)
 }
 
 func (l *Log) read(at Location, buf []byte) ([]byte, error) {
@@ -84,7 +77,7 @@ func (l *Log) CheckHead(s Segment) error {
 		f.push(s, size)
 		_, err = f.readHead(s)
 	}
-	if err != nil && l.lacks(s, (*freed).gone) {
+	if err != nil && s < l.Stats().First {
 		return ErrDeleted
 	}
 	return err
@@ -118,11 +111,9 @@ func (l *Log) readRun(run []Location, visit func(i int, payload []byte)) error {
 	blocks := readBuffers.Get().(*[]byte)
 	defer readBuffers.Put(blocks)
 	*blocks = platform.AlignedBuffer(*blocks, platform.WholeBlocks(run[len(run)-1].end()-start))
-	began := l.env.Uptime()
 	if _, err := f.ReadAt(*blocks, start); err != nil {
 		return err
 	}
-	l.readTimes.note(began, l.env.Uptime(), len(*blocks))
 	for i, at := range run {
 		if payload := (*blocks)[int64(at.Offset)-start:][:at.Size]; platform.Checksum(0, payload) == at.Sum {
 			visit(i, payload)

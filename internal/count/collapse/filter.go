@@ -24,8 +24,6 @@ type Filter struct {
 	// Targets gives each path its Target, and so keeps apart the flows that were meant for different services.
 	Targets bool
 	Records Records
-	// Parks makes every path Parked.
-	Parks bool
 }
 
 // Records says which kinds of row a Filter picks.
@@ -36,20 +34,9 @@ const (
 	Flows     Records = iota
 	Unmatched         // Witnesses and undirected flows.
 	AllRecords
-	// These pick the hop.Kind of the same name.
-	Requests
-	Served
-	Unserved
 )
 
-// Logged reports whether the rows are from access logs.
-func (r Records) Logged() bool { return r >= Requests }
-
-// Has reports whether rows of a kind are among them.
-func (r Records) Has(k hop.Kind) bool {
-	if r.Logged() {
-		return k == hop.Request+hop.Kind(r-Requests)
-	}
+func (r Records) has(k hop.Kind) bool {
 	return r == Flows && k == hop.Flow || r == Unmatched && k.NeedsMatch() || r == AllRecords
 }
 
@@ -69,13 +56,12 @@ func (f Filter) Summed(p Path) Path {
 	if f.AnyPort {
 		p.Port = 0
 	}
-	p.Parked = p.Parked || f.Parks
 	return p
 }
 
 // MatchesPath reports whether the filter picks rows of p, for some caller.
 func (f Filter) MatchesPath(p Path) bool {
-	if !f.Records.Has(p.Kind) {
+	if !f.Records.has(p.Kind) {
 		return false
 	}
 	if f.Callees.Narrows() {

@@ -19,9 +19,7 @@ const fileEntryBytes = 12
 // order, so every replica makes the same file.
 type Builder struct {
 	// Sum has all the file's rows. Add one window's collapsed hops to it, and then call EndWindow.
-	Sum collapse.Sum
-	// Rows is kept as it is, in a draft.
-	Rows []byte
+	Sum  collapse.Sum
 	span Span
 	// Ended has, beside Sum.Rows, their counts when the last window ended. In a minute, windows
 	// has what each added, up to the last row that there was then.
@@ -123,9 +121,7 @@ func (b *Builder) Bytes() []byte {
 	}
 	start := len(file)
 	file = hop.AppendRows(file, evidence)
-	f.evidence, start = extentFrom(file, start), len(file)
-	file = append(file, b.Rows...)
-	f.source = extentFrom(file, start)
+	f.evidence = extentFrom(file, start)
 	return f.appendTo(file)
 }
 

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"maps"
 	"path"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -89,7 +87,7 @@ func (s *Store) Sum(dst *collapse.Sum, c *Catalog, filter collapse.Filter, from,
 		r.addTotals(&totals, from, to)
 		return r.addRows(dst, filter, from, to)
 	}
-	oneCallee := filter.Caller == collapse.Any && (filter.Callee != collapse.Any || filter.Callees.Few() && !filter.Callers.Narrows())
+	oneCallee := filter.Caller == collapse.Any && filter.Callee != collapse.Any
 	for i, span := range spans {
 		if oneCallee && span.Length == Minute && span.Start >= c.Sealed-heldMinutes*Minute {
 			err = s.readHeld(span, add)
@@ -136,21 +134,14 @@ func (s *Store) AppendEvidence(dst []hop.Key, c *Catalog, w hop.Window) ([]hop.K
 	if w < c.Fine {
 		from, to = Floor(w, Hour), Floor(w, Hour)+Hour
 	}
-	hops, err := s.Evidence(c, from, to)
-	return append(dst, hops...), err
-}
-
-// Evidence returns, in order, the hops that proxies made in [from, to).
-func (s *Store) Evidence(c *Catalog, from, to hop.Window) ([]hop.Key, error) {
 	spans, err := c.cover(from, to)
 	if err != nil {
-		return nil, err
+		return dst, err
 	}
-	hops := map[hop.Key]bool{}
 	err = s.each(spans, func(r *reader) error {
-		return r.visitEvidence(from, to, func(k hop.Key, _ hop.Window) { hops[k] = true })
+		return r.visitEvidence(from, to, func(k hop.Key, _ hop.Window) { dst = append(dst, k) })
 	})
-	return slices.Sorted(maps.Keys(hops)), err
+	return dst, err
 }
 
 // NoteEvidence sets, for each hop that a proxy made in [from, to), the last of those windows

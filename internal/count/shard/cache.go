@@ -38,13 +38,12 @@ type digest struct {
 	pairs, relayers []Sighting
 	links           []Link // For the whole graph. The table then has only the ways through middleboxes.
 	habits          *collapse.Habits
-	hops            []hop.Key
 }
 
 func (d *digest) bytes() int {
 	const entry, path, row, seen, link, habit = 400, 48, 64, 40, 64, 16
 	return entry + path*len(d.table.Paths) + row*len(d.table.Rows) + seen*(len(d.pairs)+len(d.relayers)) + link*len(d.links) +
-		habit*d.habits.Len() + 8*len(d.hops)
+		habit*d.habits.Len()
 }
 
 // A digestKey holds all that a digest depends on, so none is ever out of date, unless it is lagging.
@@ -59,16 +58,8 @@ type digestKey struct {
 	habits *collapse.Habits
 	// sealed is where the piles start, if the stretch has both those and files.
 	sealed hop.Window
-	// Windows in doubt also depend on where the drafts start, and on who is passed over.
-	exact, fixed hop.Window
-	doubts       *lease.Doubts
 	// A lagging key leaves out all that late leases change, and its digest is good for lagTicks.
 	lagging bool
-}
-
-// filesKey names what is read from the files of [from, to). Those that are drafts will be replaced.
-func (r *reading) filesKey(of digestKind, from, to hop.Window) digestKey {
-	return digestKey{of: of, stretch: stretch{from, to, true, true}, exact: max(from, min(to, r.catalog.ExactBefore()))}
 }
 
 type digestKind uint8
@@ -80,8 +71,6 @@ const (
 	ofHabits
 	ofLateRows
 	ofLinks
-	ofBackends
-	ofAsideSightings
 )
 
 type cache struct {

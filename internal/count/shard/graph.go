@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/bulk"
@@ -28,9 +27,7 @@ func (r *reading) graph(q Question, part *Part) error {
 	rows, err := r.sumRange(q, part, func(from, to hop.Window) error {
 		for s := range r.stretches(from, to) {
 			if !s.settled {
-				aside, err := r.addAside(&r.sum, collapse.AllEdges, s.from, s.to)
-				part.Totals.Add(aside)
-				return cmp.Or(err, r.addIndirect(s, middleboxes))
+				return r.addIndirect(s, middleboxes)
 			}
 			d, err := r.digest(ofLinks, collapse.AllEdges, s, r.linkDigest)
 			if err != nil {
@@ -38,7 +35,7 @@ func (r *reading) graph(q Question, part *Part) error {
 			}
 			part.Totals.Add(d.totals)
 			r.sum.AddTable(d.table)
-			sources = append(sources, linkSource{d.links, Provisional.when(from >= part.Final), from >= part.FixedBefore(), from >= q.recent()})
+			sources = append(sources, linkSource{d.links, Provisional.when(from >= part.Final), from >= part.Settled, from >= q.recent()})
 		}
 		return nil
 	})
@@ -46,14 +43,12 @@ func (r *reading) graph(q Question, part *Part) error {
 		return err
 	}
 	part.Edges, sources = r.edges(rows, hasVia), append(sources, linkSource{links: r.links(rows)})
-	looked, err := r.look(q, part, nil)
-	if err != nil {
+	if err := r.lookBack(q, part, nil); err != nil {
 		return err
 	}
 	r.merged.reset()
 	r.merged.merge(append(sources, r.vouchers(part)...))
 	part.Links = bulk.Clone(r.merged.links, 0)
-	looked.markLastKnownLinks(part.Links)
 	part.Earlier = ended(Graph, part, part.Earlier)
 	return r.setAside(q, part)
 }

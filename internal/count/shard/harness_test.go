@@ -114,9 +114,8 @@ func (r *testReplica) Repair(name string, done func(error)) {
 	done(r.fetch(r.peer, name))
 }
 
-// Propose is for trims, which a replica here commits alone.
-func (r *testReplica) Propose(entry []byte, done func([]byte, error)) {
-	r.lane.Do(func() { done(r.Apply(0, entry), nil) })
+func (r *testReplica) Propose(_ []byte, done func([]byte, error)) {
+	done(nil, errors.New("there is no log"))
 }
 
 func (r *testReplica) Discard(names ...string) {
@@ -151,7 +150,6 @@ func startReplica(env platform.Env, c *fakeControl, config Config) *testReplica 
 	r := &testReplica{env: env, lane: env.NewLane("group")}
 	config.Env, config.View, config.Leases = env, c.view.Load, func() *lease.Table { return c.table }
 	r.Machine = New(r, config)
-	r.Lead(true)
 	return r
 }
 

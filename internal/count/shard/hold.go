@@ -19,9 +19,7 @@ const maxHeldRows = 4 << 20
 // watermark from Sealed to Final, and at any steps from Steps on.
 type Reach struct {
 	Sealed, Final hop.Window
-	// Resolved is before Final if some windows have parked records.
-	Resolved hop.Window
-	Steps    []uint64 // The last applied, by log.
+	Steps         []uint64 // The last applied, by log.
 }
 
 // A Hold is a shard's state at one moment, kept for a backup. Shards can't all be held
@@ -50,9 +48,7 @@ func (m *Machine) Hold() *Hold {
 	view, s := m.config.View(), m.state.Load()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	h := &Hold{machine: m, state: s, header: m.headerLocked(s)}
-	own := s.marksLocked(view)
-	h.Reach = Reach{Sealed: max(s.catalog.Sealed, s.catalog.ExactBefore()), Final: own.final, Resolved: own.resolved}
+	h := &Hold{machine: m, state: s, header: m.headerLocked(s), Reach: Reach{Sealed: s.catalog.Sealed, Final: s.marksLocked(view).final}}
 	h.pinned = s.pinLocked(h.Final)
 	for _, p := range s.logs {
 		h.Steps = append(h.Steps, p.Number)
@@ -61,7 +57,7 @@ func (m *Machine) Hold() *Hold {
 	return h
 }
 
-// noteLate gives the holds a copy of a step's late rows, or of its changes to the other shelves.
+// noteLate gives the holds a copy of a step's late rows.
 func (m *Machine) noteLate(step *hop.Step, d hop.Delta) {
 	for _, h := range m.holds {
 		if h.rows += len(d.Rows); h.rows <= maxHeldRows {
@@ -97,10 +93,10 @@ func (h *Hold) Cut(final hop.Window, steps []uint64) (replica.Snapshot, error) {
 	h.stopCollecting()
 	lists := slices.Clone(h.pinned)
 	for i := range lists {
-		lists[i].piles = slices.Clone(lists[i].in(0, lists[i].cutAt(final)))
+		lists[i].piles = slices.Clone(lists[i].piles)
 	}
 	for _, c := range h.since {
-		if int(c.log) < len(steps) && c.step <= steps[c.log] && c.pile.window < c.class.cutAt(final) {
+		if int(c.log) < len(steps) && c.step <= steps[c.log] {
 			late := lists.of(c.class)
 			*late = append(*late, c.pile) // Restore adds up the piles of one window.
 		}

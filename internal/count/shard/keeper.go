@@ -12,7 +12,6 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
-	"github.com/leasemap/leasemap/internal/leases/control"
 )
 
 const (
@@ -49,13 +48,12 @@ type keeper struct {
 	announced    hop.Window // The furthest that this replica has applied.
 	spillFailed  bool       // Since the last tick.
 	ticks        int
-	nextRestart  int           // The first tick at which the held windows' lastSeen may start again.
-	heldStamp    uint64        // Theirs, when it last waited for them to rest.
-	lateFrom     hop.Window    // Where the roll-up of late windows goes on.
-	swept        [3]hop.Window // What the directory was last cleared up to.
+	nextRestart  int        // The first tick at which the held windows' lastSeen may start again.
+	heldStamp    uint64     // Theirs, when it last waited for them to rest.
+	lateFrom     hop.Window // Where the roll-up of late windows goes on.
+	swept        Retention  // What the directory was last cleared up to.
 	repairing    map[history.Span]bool
 	summed       history.File // An hour that came from a peer, and is not in the catalog yet.
-	resealed     history.File // Likewise a final minute, in place of its draft.
 	nextWarning  time.Duration
 }
 
@@ -75,9 +73,6 @@ func (m *Machine) tick() {
 		m.warn("can't roll up late flows", err)
 		m.mend(s, err)
 	}
-	if !m.spillFailed {
-		m.noteSpill(s, s.stow())
-	}
 	m.shrink(s)
 }
 
@@ -90,79 +85,54 @@ func (m *Machine) keep() {
 	s := m.state.Load()
 	marks := s.currentMarks(view)
 	// Sealing goes by the first window that has flows, which a crate may not show.
-	if err := cmp.Or(s.foldResolved(marks.resolved), s.uncrateFirst(RetentionOf(view).Start, marks.final)); err != nil {
+	if err := s.uncrateFirst(RetentionOf(view).Start, marks.final); err != nil {
 		m.warn("can't tend history", err)
 		m.mend(s, err)
 		return
 	}
 	m.adoptSummed(s, detailStart(view))
-	m.expire(s, view, s.sealable(marks), marks.resolved)
-	catalog, final := s.catalog, s.sealable(marks)
+	m.expire(s, view, marks.final)
+	catalog, final := s.catalog, marks.final
 
 	// A roll-up may be waiting for a repair, and must not hold up sealing then.
 	next := history.Span{Start: catalog.Sealed, Length: history.Minute}
 	turns := min(m.config.Shards, sealTurns)
 	sealable := next.End()+history.Minute <= final || next.End() <= final && m.ticks%turns == m.config.Shard%turns
-	if (!sealable || len(m.repairing) == 0) && m.resolve(s, routes, marks.resolved) {
-		return
-	}
-	if catalog.Drafting && !s.catalog.Drafting {
-		m.keep() // The added rows that waited for the drafts must join the main ones before those are sealed.
-		return
-	}
-	catalog = s.catalog
 	if span, ok := catalog.NextRollUp(); ok && (!sealable || len(m.repairing) == 0) {
 		if m.mayBuild(int(catalog.PartBytes(span) / fileRowBytes)) {
 			runJob(m, s, func() (history.File, error) { return m.store.RollUp(catalog, span) },
 				func(file history.File) { s.setCatalog(s.catalog.With(file)) })
 		}
 	} else if sealable {
-		m.sealNext(s, view, routes, marks)
+		// A replay can outrun sealing. Minutes that would expire at once then get no files.
+		add := (*history.Catalog).With
+		if hour, whole := catalog.UnsealedHour(); whole && hour.End() <= min(final, detailStart(view)) {
+			next, add = hour, (*history.Catalog).WithOnly
+		}
+		if !m.mayBuild(s.live.in(next.Start, next.End()).length()) {
+			return
+		}
+		s.mu.Lock()
+		windows, others := s.live.in(next.Start, next.End()).pin(), s.uncounted.pin(next.Start, next.End())
+		s.mu.Unlock()
+		// The minute's rows are at hand, so keepLastSeen need not read them back. A shard
+		// that is behind leaves that to it, to be done once.
+		seen := s.seen.sealed
+		if seen.to != next.Start || next.Start < catalog.Fine || next.Length != history.Minute || next.End()+history.Minute <= final {
+			seen = nil
+		}
+		runJob(m, s, func() (sealed, error) {
+			defer windows.release()
+			defer others.release()
+			return m.seal(next, windows, others, routes, seen)
+		}, func(done sealed) {
+			if s.setCatalog(add(s.catalog, done.File)); done.seen != nil {
+				s.setSeen(lastSeens{sealed: done.seen})
+			}
+		})
 	} else if len(m.repairing) == 0 {
 		m.keepLastSeen(s, view, routes, marks)
 	}
-}
-
-// sealNext starts the job that seals the next minute.
-func (m *Machine) sealNext(s *state, view *control.View, routes routing, marks marks) {
-	catalog, final := s.catalog, s.sealable(marks)
-	next := catalog.NextMinute()
-	// A replay can outrun sealing. Minutes that would expire at once then get no files.
-	add := (*history.Catalog).With
-	if hour, whole := catalog.UnsealedHour(); whole && hour.End() <= min(marks.resolved, detailStart(view)) {
-		next, add = hour, (*history.Catalog).WithOnly
-	} else if next.End() > marks.resolved {
-		s.setCatalog(catalog.DraftingFrom(marks.resolved))
-		next = s.catalog.NextMinute()
-	}
-	if !m.mayBuild(s.live.in(next.Start, next.End()).length()) {
-		return
-	}
-	s.mu.Lock()
-	windows, others := s.live.in(next.Start, next.End()).pin(), s.uncounted.pin(collapse.AllRecords, next.Start, next.End())
-	s.mu.Unlock()
-	// The minute's rows are at hand, so keepLastSeen need not read them back. A shard
-	// that is behind leaves that to it, to be done once.
-	seen := s.seen.sealed
-	if seen.to != next.Start || next.Start < catalog.Fine || next.Length != history.Minute || next.End()+history.Minute <= final {
-		seen = nil
-	}
-	var drafter *reading
-	if next.Draft != 0 {
-		drafter = m.drafter(s, view, routes, marks, next)
-	}
-	runJob(m, s, func() (sealed, error) {
-		defer windows.release()
-		defer others.release()
-		if drafter != nil {
-			return drafter.sealDraft(next, windows, others, seen)
-		}
-		return m.seal(next, windows, others, routes.settled, seen)
-	}, func(done sealed) {
-		if s.setCatalog(add(s.catalog, done.File)); done.seen != nil {
-			s.setSeen(lastSeens{sealed: done.seen})
-		}
-	})
 }
 
 // mayBuild reports whether a file may be built from so many rows now. If not, keep runs again soon.
@@ -216,18 +186,13 @@ type sealed struct {
 
 // seal collapses the final windows of a span, and writes their file. It takes seen, unless that
 // is nil, on to the span's end.
-func (m *Machine) seal(span history.Span, windows piles, others classes, forwarding func(*pile) collapse.Forwarding, seen *lastSeen) (_ sealed, err error) {
+func (m *Machine) seal(span history.Span, windows piles, others classes, routes routing, seen *lastSeen) (sealed, error) {
 	rows := windows.longest()
 	b := history.NewBuilder(span, rows+rows/8) // The windows have mostly the same hops.
-	if span.Draft != 0 {
-		if b.Rows, err = draftRows(span, windows, others); err != nil {
-			return sealed{}, err
-		}
-	}
 	var counted history.Totals
 	uncounted, next := matcher{flows: windows, others: others, matchSpace: new(matchSpace)}, span.Start
 	add := func(p *pile) error {
-		f := forwarding(p)
+		f := routes.forwarding(p.window, p.evidence)
 		err := cmp.Or(addPile(&b.Sum, p, f, collapse.Everything), uncounted.seal(&b.Sum, p.window, f))
 		b.EndWindow(p.window, p.evidence)
 		counted.Add(p.totals)
@@ -240,7 +205,7 @@ func (m *Machine) seal(span history.Span, windows piles, others classes, forward
 		}
 		return err
 	}
-	err = windows.each(span.Start, span.End(), func(p *pile) error { return cmp.Or(addWithoutFlows(p.window), add(p)) })
+	err := windows.each(span.Start, span.End(), func(p *pile) error { return cmp.Or(addWithoutFlows(p.window), add(p)) })
 	if err := cmp.Or(err, addWithoutFlows(span.End())); err != nil {
 		return sealed{}, err
 	}
@@ -259,7 +224,7 @@ func (m *Machine) seal(span history.Span, windows piles, others classes, forward
 // sweep discards the files that have expired. Any other that the catalog lacks was
 // written just before a crash, and will be written again.
 func (m *Machine) sweep(catalog *history.Catalog) {
-	bounds := [...]hop.Window{catalog.Start, catalog.Fine, catalog.Exact}
+	bounds := Retention{catalog.Start, catalog.Fine}
 	if bounds == m.swept {
 		return
 	}
@@ -319,7 +284,6 @@ func (m *Machine) repair(s *state, file *history.FileError) {
 	m.group.Repair(span.Name(), func(err error) {
 		if err != nil {
 			m.fetchSummed(s, span)
-			m.fetchResealed(s, span)
 		}
 		// The pause keeps a stream of reads from asking for the file without end.
 		m.group.Lane().After(keepEvery, func() {

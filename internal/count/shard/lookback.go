@@ -18,18 +18,11 @@ type look struct {
 	vouching, quiet, relaying bool
 	edges, relays             []Way // Of settled windows.
 	earlier                   []Sighting
-	// In a range that is in doubt, these have the ways that were confirmed longer ago.
-	knownEdges, knownRelays []Way
 }
 
 // lookBack reads the hour before the range, to confirm the part's ways and to list the
 // earlier callers and who relayed to the callee. Relays are those of the range itself.
 func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
-	_, err := r.look(q, part, relays)
-	return err
-}
-
-func (r *reading) look(q Question, part *Part, relays []Edge) (*look, error) {
 	l := look{
 		Question: q, part: part, since: max(q.From-LookBack, r.start),
 		vouching: q.Kind != Stops && q.To > part.Settled, quiet: q.Kind != Stops && q.Quiet,
@@ -37,13 +30,13 @@ func (r *reading) look(q Question, part *Part, relays []Edge) (*look, error) {
 	}
 	from, filter := lookBackStart(q), q.filter()
 	filter.Targets = false
-	if index := r.lastSeen(&l); index != nil && q.Records == collapse.Flows {
+	if index := r.lastSeen(&l); index != nil {
 		l.add(l.asked(index.pairs), l.asked(index.relayers), true)
 		l.add(l.asked(index.open), l.asked(index.openRelayers), false)
 		from = max(from, index.to)
 	}
-	for s := range r.lookBackStretches(from, q.From, part.FixedBefore()) {
-		s.settled = s.to <= part.FixedBefore()
+	for s := range r.lookBackStretches(from, q.From, part.Settled) {
+		s.settled = s.to <= part.Settled
 		of := ofRelayers
 		if l.quiet || s.settled {
 			of = ofSightings
@@ -51,14 +44,11 @@ func (r *reading) look(q Question, part *Part, relays []Edge) (*look, error) {
 		if wanted := l.quiet || l.relaying || l.vouching && s.settled; s.to <= l.since || !wanted {
 			continue
 		}
-		d, err := r.digest(of, filter, s, func(t collapse.Table) *digest { return r.sightings(t, q.Records, s.settled) })
+		d, err := r.digest(of, filter, s, func(t collapse.Table) *digest { return r.sightings(t, s.settled) })
 		if err != nil {
-			return nil, err
+			return err
 		}
 		l.add(d.pairs, d.relayers, s.settled)
-	}
-	if err := r.lookFurtherBack(&l, filter); err != nil {
-		return nil, err
 	}
 	if l.relaying {
 		for i := range relays {
@@ -68,13 +58,10 @@ func (r *reading) look(q Question, part *Part, relays []Edge) (*look, error) {
 		part.Relayers = slices.Compact(part.Relayers)
 	}
 	if q.Kind != Stops {
-		part.Vouched = confirm(part.Through, confirm(part.Edges, l.edges))
-		part.VouchedRelays = confirm(part.Relays, l.relays)
-		markLastKnown(part.Edges, l.knownEdges)
-		markLastKnown(part.Through, l.knownEdges)
-		markLastKnown(part.Relays, l.knownRelays)
+		part.Vouched = confirm(part.Through, confirm(part.Edges, l.edges, part.Settled), part.Settled)
+		part.VouchedRelays = confirm(part.Relays, l.relays, part.Settled)
 	}
-	return &l, nil
+	return nil
 }
 
 // asked returns those of an index's sightings that the question is about.
@@ -150,10 +137,10 @@ func (r *reading) lookBackStretches(from, to, settled hop.Window) iter.Seq[stret
 }
 
 // sightings sums up a table by way, the edges apart from the relays.
-func (s *scratch) sightings(t collapse.Table, of collapse.Records, settled bool) *digest {
+func (s *scratch) sightings(t collapse.Table, settled bool) *digest {
 	list := func(relays bool) []Sighting {
 		order := s.sorted(t, func(p *collapse.Path, caller hop.Party) bool {
-			return caller.Middlebox() == relays && of.Has(p.Kind) && (!settled || !p.Parked)
+			return caller.Middlebox() == relays && p.Kind == hop.Flow
 		}, pairKey)
 		seen := make([]Sighting, 0, len(order))
 		for _, o := range order {
@@ -183,12 +170,12 @@ func union(ways []Way, more []Sighting, since hop.Window, relays bool) []Way {
 	return append(all, ways...)
 }
 
-// confirm marks the edges of each way that is in seen or has a flow that is not open. It
+// confirm marks the edges of each way that is in seen or has a settled flow. It
 // returns, in seen's memory, the ways that have no edge.
-func confirm(edges []Edge, seen []Way) []Way {
+func confirm(edges []Edge, seen []Way, settled hop.Window) []Way {
 	rest := seen[:0]
 	for len(edges) > 0 {
-		way, confirmed, n := edges[0].Way(), edges[0].Open < edges[0].Flows, 1
+		way, confirmed, n := edges[0].Way(), edges[0].First < settled, 1
 		for ; len(seen) > 0 && seen[0].Compare(way) <= 0; seen = seen[1:] {
 			if seen[0] == way {
 				confirmed = true
@@ -197,7 +184,7 @@ func confirm(edges []Edge, seen []Way) []Way {
 			}
 		}
 		for ; n < len(edges) && edges[n].Pair == way.Pair && edges[n].Via == way.Via; n++ {
-			confirmed = confirmed || edges[n].Open < edges[n].Flows
+			confirmed = confirmed || edges[n].First < settled
 		}
 		for i := range n {
 			edges[i].Confirmed = confirmed

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
 )
@@ -49,9 +48,9 @@ func (r *reading) listUnrelated(q Question, part *Part, moves []keptMove) error 
 		switch {
 		case a.window < r.own.settled: // Leaving it out would lower the watermarks.
 			return true
-		case r.live.crated(a.window), a.class.Shelf != hop.Main:
+		case r.live.crated(a.window):
 			return true
-		case a.class.Kind != hop.Flow || at == len(r.live) || r.live[at].window != a.window:
+		case at == len(r.live) || r.live[at].window != a.window:
 			return false
 		case candidates[at] == nil:
 			candidates[at] = r.forwarding(r.live[at]).Candidates(nil, q.filter())

@@ -49,9 +49,7 @@ func (j *Judge) suspectOf(w witness) tenantID {
 }
 
 func (p *pair) explain(suspect tenantID, strays int) {
-	if p.suspect = suspect; p.explained != gained {
-		p.explained = min(p.explained+uint32(strays), maxExplained)
-	}
+	p.explained, p.suspect = min(p.explained+uint32(strays), maxExplained), suspect
 }
 
 // hear takes a stray that no suspect explains.

@@ -117,7 +117,6 @@ func (j *Judge) Learn(u *Usual, hops []hop.Key) {
 // Seek gives the judge the leases as of a position, and the settled time.
 func (j *Judge) Seek(leases Leases, v lease.Position, settled hop.Time) {
 	j.leases, j.position, j.settled = leases, v, intervalOf(settled)
-	j.forwarding.Leases, _ = leases.(*lease.Table)
 }
 
 // Miss says that some flows from before a time will be in no notes.
@@ -152,7 +151,10 @@ func (j *Judge) Take(p *Page) {
 			j.takeUsual(keys, i, p.UsualWeight)
 		}
 	}
-	j.followRoutes(i.start().Window())
+	if routes := j.leases.Routes(i.start().Window()); routes != j.routes || j.forwarding.Routes == nil {
+		j.routes, j.forwarding.Routes = routes, collapse.NewRoutes(routes.All(), routes.Role)
+		clear(j.followed[:])
+	}
 	var strays [chunk]stray
 	for _, sheet := range p.Strays {
 		for n := 0; len(sheet) > 0; sum.strayEnds += 2 * n * p.StrayWeight {
@@ -245,10 +247,14 @@ func (j *Judge) takeStrays(strays []stray, i interval, weight int) {
 			continue
 		}
 		p := j.pairs.findFrom(places[k], pairs[k])
-		if !j.admit(p, pairs[k], i) {
-			continue
+		if p.last == 0 {
+			if j.pairs.n == maxPairs {
+				j.miss(i)
+				continue
+			}
+			*p, j.pairs.n = pair{pairKey: pairs[k], published: forgotten}, j.pairs.n+1
 		}
-		if suspects[k] != untracked {
+		if p.last = max(p.last, i); suspects[k] != untracked {
 			p.explain(suspects[k], weight)
 		} else {
 			j.hear(p, witnesses[k])
@@ -256,27 +262,6 @@ func (j *Judge) takeStrays(strays []stray, i interval, weight int) {
 		if p.inquiry == 0 {
 			j.notice(p)
 		}
-	}
-}
-
-// admit gives a key's place in the table a flow of an interval, unless the table is full.
-func (j *Judge) admit(p *pair, key pairKey, i interval) bool {
-	if p.last == 0 {
-		if j.pairs.n == maxPairs {
-			j.miss(i)
-			return false
-		}
-		*p, j.pairs.n = pair{pairKey: key, published: forgotten}, j.pairs.n+1
-	}
-	p.last = max(p.last, i)
-	return true
-}
-
-// followRoutes has pairKeyOf go by the routes of a window.
-func (j *Judge) followRoutes(w hop.Window) {
-	if routes := j.leases.Routes(w); routes != j.routes || j.forwarding.Routes == nil {
-		j.routes, j.forwarding.Routes = routes, collapse.NewRoutes(routes.All(), routes.Role)
-		clear(j.followed[:])
 	}
 }
 

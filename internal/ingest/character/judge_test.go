@@ -308,21 +308,20 @@ func TestAddressWhoseFlowsSurgeAsItStraysIsNotTrusted(t *testing.T) {
 	}
 }
 
-// Address 0 is still a suspect, and its lease has yet to come.
-func TestAPairThatALateLeaseGivesFlowsIsNoGhost(t *testing.T) {
+func TestAGhostsLabelGoesWithTheLeaseThatMovesItsFlows(t *testing.T) {
 	w := newTown()
 	w.play(func(hop.Time) {})
 	j := w.judge(1)
-	labels := func() string {
-		v := j.Publish().Answer(character.Question{Caller: collapse.Any, Callee: collapse.Any})
-		return fmt.Sprintf("%q", []api.Likely{v.Of(w.ID("s0"), collapse.Any, w.ID("s22"), 55), v.Of(w.ID("s0"), collapse.Any, w.ID("s23"), 15)})
+	label := func() api.Likely {
+		var v character.Verdicts
+		for range 4 { // A second.
+			v = j.Publish().Answer(character.Question{Caller: collapse.Any, Callee: collapse.Any})
+		}
+		return v.Of(w.ID("s0"), collapse.Any, w.ID("s22"), 15)
 	}
-	j.Publish()
-	before := labels()
-	j.Gain(w.usual.AppendGains(nil, []hop.Delta{{Window: querytest.Ago(15).Window(), Rows: []hop.Row{
-		{Key: w.hop("s0", "s22"), Count: hop.Count{Flows: 40}}, {Key: w.hop("s0", "s23"), Count: hop.Count{Flows: -1}},
-	}}}))
-	if after := labels(); before != `["ghost" "ghost"]` || after != `["" "ghost"]` {
-		t.Errorf("they were likely %s, and after the lease are %s", before, after)
+	before := label()
+	w.Lease(api.Event{Kind: api.Acquire, Time: querytest.Ago(15).UTC(), Address: ip(0), Workload: "next", Service: "s20"})
+	if after := label(); before != api.LikelyGhost || after != "" {
+		t.Errorf("it was likely %q, and after the lease is %q", before, after)
 	}
 }

@@ -78,7 +78,7 @@ func (j *Judge) value(p *pair) uint32 {
 		return forgotten
 	case p.inquiry != 0 && j.inquiries[p.inquiry-1].real:
 		return 0
-	case p.inquiry != 0 || p.explained == 0 || p.explained == gained:
+	case p.inquiry != 0 || p.explained == 0:
 		return unlabelled
 	}
 	return p.explained
@@ -97,6 +97,9 @@ func (j *Judge) notice(p *pair) {
 // Publish weighs the pairs that are due, and returns the labels as they then stand.
 func (j *Judge) Publish() Labels {
 	j.inquire()
+	if j.round%roundsPerDrop == 1 {
+		j.dropMoved()
+	}
 	slices.SortFunc(j.changed, pairKey.compare)
 	v := Verdicts{Labelled: make([]byte, 0, len(j.changed)*recordBytes)}
 	for keys := range slices.Chunk(slices.Compact(j.changed), chunk) {

@@ -2,13 +2,11 @@ package flowlog
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
-	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -41,8 +39,6 @@ const (
 	// holderRoom is how many bytes each tick still takes, while stopped, of batches
 	// that a settled window is waiting for. On a full disk see holders.
 	holderRoom = 256 << 10
-	// holderLag is how far a batch must be behind the stored flows for open windows to be waiting for it.
-	holderLag = time.Minute
 )
 
 var (
@@ -73,8 +69,6 @@ type conditions struct {
 	// or the memory is, voids credit.
 	stopped *api.Error
 	full    bool
-	// starving says that there is no room even for heartbeats.
-	starving bool
 	// uncounted is in flows. Slow says that steps take too long, however few they have,
 	// and correcting that backlogs must wait for corrections.
 	uncounted        int64
@@ -101,8 +95,8 @@ type admission struct {
 	holderRoom int
 	// refused is the last refusal since the tick.
 	refused *api.Error
-	// keptOut has the senders that were refused since then.
-	keptOut Waiting
+	// keptOut is the earliest time that a sender refused since then may have flows for, or 0 if there is none.
+	keptOut hop.Time
 }
 
 func (a *admission) update(c conditions) (refused *api.Error) {
@@ -166,7 +160,7 @@ func (a *admission) admit(size int, b *wire.Batch, onCredit bool) *api.Error {
 	}
 	if refusal != nil {
 		a.refused = refusal
-		a.keptOut.refuse(b, a.slack)
+		a.keepOut(b)
 		return refusal
 	}
 	a.uncounted += int64(b.Flows) + spreadOf(b)
@@ -185,7 +179,7 @@ func spreadOf(b *wire.Batch) int64 {
 
 func (a *admission) judge(size int, kind wire.Kind, onCredit bool) *api.Error {
 	switch {
-	case kind == wire.Heartbeat && !a.starving && a.unsaved+size <= maxUnsaved+heartbeatRoom:
+	case kind == wire.Heartbeat && a.unsaved+size <= maxUnsaved+heartbeatRoom:
 		return nil
 	case a.unsaved+size > maxUnsaved:
 		return errQueueFull
@@ -199,23 +193,4 @@ func (a *admission) judge(size int, kind wire.Kind, onCredit bool) *api.Error {
 		return errLiveFirst
 	}
 	return nil
-}
-
-// holders says whose batches a full log still takes: those that the open windows are waiting for,
-// and none that would only open more. Even they get nothing of the reserve, or of memory that is short.
-func (l *leader) holders(view *control.View) (before hop.Time, laggards []string) {
-	if cfg := &l.m.cfg; cfg.Env.Memory().Short() || cfg.Starved != nil && cfg.Starved() {
-		return 0, nil
-	}
-	before = max(0, min(view.SettledBefore, view.Fleet.Newest.Add(-holderLag)))
-	for _, s := range view.Fleet.Behind {
-		if hop.At(s.Progress) < before.Add(-view.Settings.Slack) {
-			laggards = append(laggards, s.Name)
-		}
-	}
-	return before, laggards
-}
-
-func (a *admission) isHolder(b *wire.Batch) bool {
-	return hop.Time(b.Earliest) < a.settled || slices.Contains(a.laggards, string(b.Source))
 }

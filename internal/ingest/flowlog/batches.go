@@ -108,12 +108,6 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 		s.boundWatchingSince(b, clock)
 		s.noteDetour(src, r, b, clock)
 	}
-	ended, was := src.State == api.SourceEnded || src.Ending, watch{}
-	if r != nil && s.Version >= version {
-		was, src.Unordered = r.Watch, true
-		s.noteHearing(src, r, b, clock)
-		r.vacate(b)
-	}
 	if b.Seq == 0 {
 		hearHeartbeat(src, r, b, s.Uptime)
 	} else {
@@ -121,22 +115,13 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 		if wasBroken { // Later batches may have overtaken this one.
 			reached = earliest(reached, s.reachedBefore(r, b))
 		}
-		if f = src.take(r, b, sum, s.lateBefore(), s.doubtful(src, b, clock), s.Uptime); f.verdict == conflict {
+		if f = src.take(r, b, sum, s.Closed, s.doubtful(src, b, clock), s.Uptime); f.verdict == conflict {
 			return f
 		}
 		hearBatch(src, r, b, f.isNew(), s.Uptime)
 		if !wasBroken && r.broken() {
 			src.AwaitMissing(s.Uptime)
 		}
-	}
-	if ended && r != nil && src.Unordered && src.wasDelayed(r, &was, b) {
-		src.Hear(progress.Request{Last: src.ends(true, false)}, s.Uptime)
-	}
-	if r != nil && r.CheckLag|src.CheckLag != 0 {
-		s.followChecks(src, r, &was)
-	}
-	if src.AdvancedAt == s.Uptime {
-		src.AdvancedOn = clock
 	}
 	src.Infer(s.Clock, s.Settings.Slack)
 	s.watch(src, &before, r, b)
@@ -209,9 +194,7 @@ func (s *state) noteMissed(src *source, b *wire.Batch, reached, clock hop.Time) 
 		n.Lost = b.Lost
 		s.note(n)
 	}
-	if src.Blind == api.BlindToRefusals {
-		s.note(control.NewNotice(control.RefusalsUnseen, src.Name, since))
-	} else if src.Blind != "" {
+	if src.Blind != "" {
 		n := control.NewNotice(control.ProbeBlind, src.Name, since)
 		n.Detail = src.Blind
 		s.note(n)

@@ -28,10 +28,7 @@ func (s *state) follow(c *countCommand) {
 			src.ShareFault(s.Uptime, s.patience())
 		}
 		if c.Absent {
-			src.ShareAbsenceAsBefore(s.Uptime, s.patience(), c.Parted)
-		}
-		if c.CutAt != 0 && (src.AdvancedOn <= c.CutAt || src.onlyAnnounced()) {
-			src.Excuse(s.Uptime, s.patience())
+			src.ShareAbsence(s.Uptime, s.patience(), c.Parted || src.onlyAnnounced())
 		}
 		s.passOverMissing(src)
 		// Closing pauses after an outage, and inference need not. Once the lease sources have
@@ -42,7 +39,7 @@ func (s *state) follow(c *countCommand) {
 		}
 	}
 	if s.mayClose(c) {
-		s.closeTo(min(s.closable(c), s.hold(c.SkipSilent, (*source).checkedBefore)))
+		s.closeTo(min(s.closable(c), s.hold(c.SkipSilent, func(src *source) hop.Time { return src.Progress })))
 	}
 	for _, src := range doubtful {
 		s.markGaps(src)
@@ -88,8 +85,6 @@ func (s *state) hold(skipSilent bool, progressOf func(*source) hop.Time) hop.Tim
 	for _, src := range s.Sources {
 		if src.Awaited(s.Uptime, s.patience(), !skipSilent) {
 			hold = min(hold, progressOf(src))
-		} else {
-			hold = min(hold, s.owedFrom(src))
 		}
 	}
 	return hold.Floor()
@@ -104,7 +99,6 @@ func (s *state) closeTo(before hop.Time) {
 	s.Closed = before
 	for _, src := range s.Sources {
 		if !src.Stopped() {
-			s.noteUnchecked(src, closing)
 			s.note(control.NewNotice(control.SourcesSilent, "", src.PassOver(closing, s.Clock, s.patience())))
 		}
 	}

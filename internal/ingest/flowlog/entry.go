@@ -10,7 +10,6 @@ import (
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/once"
-	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/wire"
@@ -19,17 +18,15 @@ import (
 // version is that of the entries and snapshots that this release writes.
 const version = 5
 
-// An entry's first byte says what follows, and which version's rules it is applied by. It is odd for batches.
+// An entry's first byte says what follows, and which version's rules it is applied by.
 const (
 	batchesEntryV1 = 1
 	commandEntryV1 = 2
 	batchesEntryV2 = 3
 	commandEntryV3 = 4 // Version 2 wrote it too.
 	batchesEntryV3 = 5
-	commandEntryV4 = 6
-	batchesEntryV4 = 7
-	commandEntry   = 8 // A command.
-	batchesEntry   = 9 // The cluster's clock, then batches in frames, each followed by its checksum.
+	commandEntry   = 6 // A command.
+	batchesEntry   = 7 // The cluster's clock, then batches in frames, each followed by its checksum.
 
 	batchesAt = 1 + 8
 	sumBytes  = 4
@@ -72,7 +69,7 @@ func nextFate(fates []byte) (f fate, rest []byte) {
 
 // HasBatches reports whether batchesOf can read an entry. Only a leader keeps the bytes of such a one.
 func HasBatches(entry []byte) bool {
-	return len(entry) >= batchesAt && entry[0] <= batchesEntry && entry[0]%2 == 1
+	return len(entry) >= batchesAt && (entry[0] == batchesEntry || entry[0] == batchesEntryV3 || entry[0] == batchesEntryV2 || entry[0] == batchesEntryV1)
 }
 
 // A storedBatch is one of an entry's.
@@ -129,7 +126,6 @@ func stampBatches(entry []byte, clock hop.Time) {
 type command struct {
 	Count    *countCommand     `cbor:",omitempty"`
 	Move     *moveCommand      `cbor:",omitempty"`
-	Park     *parkCommand      `cbor:",omitempty"`
 	Source   *api.SourceChange `cbor:",omitempty"`
 	Describe *describeCommand  `cbor:",omitempty"`
 	Fence    *control.SlotMove `cbor:",omitempty"`
@@ -147,13 +143,12 @@ func (c command) encode() []byte { return codec.Append([]byte{commandEntry}, c) 
 // also brings in all that the log needs to know of the world, so that replicas agree.
 type countCommand struct {
 	Clock hop.Time
-	// Down says that ingest was down at some time since the last count. Up to version 4 a refusal set it too.
+	// Down says that ingest was down or refusing at some time since the last count.
 	Down bool
-	// Waiting has the slots whose senders were refused or kept waiting for credit, if any were.
+	// Waiting has the slots whose streams were kept waiting for credit, if any were.
 	Waiting *slotSet `cbor:",omitempty"`
-	// CutAt is the latest of the holds' CutAt. Up to version 4, Absent said that a node was away, and Parted that one had just gone.
-	CutAt          hop.Time `cbor:",omitempty"`
-	Absent, Parted bool     `cbor:",omitempty"`
+	// Absent says that a node is silent or far behind, and Parted that one has gone since the last count, or is going.
+	Absent, Parted bool `cbor:",omitempty"`
 	// Delivered is the last step that every shard has applied.
 	Delivered uint64
 
@@ -163,8 +158,6 @@ type countCommand struct {
 	SkipSilent                 bool
 	Settings                   control.Settings
 	StartedAt                  hop.Time `cbor:",omitempty"`
-	// Published is the cap on the settled time that is published.
-	Published hop.Cap `cbor:",omitempty"`
 	// Shards is the layout's, which holds for flows before LayoutBefore. Both are 0 in
 	// an entry from before shards could be added.
 	Shards       int      `cbor:",omitempty"`
@@ -172,7 +165,7 @@ type countCommand struct {
 	// Giving says that slots wait to leave the log, which must first close as far as their
 	// takers have. It does so even in a pause, or an overloaded log could never shed them.
 	Giving bool `cbor:",omitempty"`
-	// Spared is how far windows may close in the pause after an outage of the log.
+	// Spared is how far windows may close even in a pause; see relief.
 	Spared hop.Time `cbor:",omitempty"`
 	// Expected has the announced probes that the log has yet to declare.
 	Expected []control.ExpectedProbe `cbor:",omitempty"`
@@ -186,8 +179,6 @@ type mark struct {
 	Position lease.Position
 	Fixed    hop.Time
 	Epoch    hop.Epoch
-	// Doubted is where that stops holding for the addresses of the sources that are passed over.
-	Doubted hop.Cap
 }
 
 // UnmarshalCBOR also reads the marks of earlier releases, which have no Epoch.
@@ -197,7 +188,7 @@ func (m *mark) UnmarshalCBOR(data []byte) error {
 }
 
 func markOf(v *control.View) mark {
-	return mark{Position: v.Position, Fixed: v.FixedBefore, Epoch: v.Epoch, Doubted: hop.CapAt(v.Doubts.Oldest())}
+	return mark{Position: v.Position, Fixed: v.FixedBefore, Epoch: v.Epoch}
 }
 
 // A moveCommand makes a step that brings some blocks to a later lease position.
@@ -207,8 +198,6 @@ type moveCommand struct {
 	// Deltas is encoded, by shard. A new leader could work them out again, but it
 	// would first have to index every block, and live steps would wait for that.
 	Deltas [][]byte
-	// Lot has the records that it parks, or is nil.
-	Lot *join.Lot `cbor:",omitempty"`
 }
 
 // A blockAt names a block by its first entry, and gives its lease position.
@@ -225,6 +214,5 @@ type handover struct {
 	// The rest is the giver's.
 	Uptime   time.Duration
 	Closed   hop.Time
-	LateCap  hop.Cap `cbor:",omitempty"`
 	Position lease.Position
 }

@@ -1,8 +1,6 @@
 package flowlog
 
 import (
-	"cmp"
-
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/wire"
@@ -14,7 +12,7 @@ func (s *state) undeclared(announcements []control.Announcement, limit int) (pro
 	for _, a := range announcements {
 		for _, p := range a.Probes {
 			src, known := s.byName[p.Source]
-			if s.Owned[wire.Slot(p.Source)] && (known && src.learnsFrom(p) || !known && len(s.Sources)+len(probes) < limit) {
+			if s.Owned[wire.Slot(p.Source)] && (known && p.Since > src.ExpectedSince || !known && len(s.Sources)+len(probes) < limit) {
 				probes = append(probes, p)
 			}
 		}
@@ -26,10 +24,7 @@ func (s *state) undeclared(announcements []control.Announcement, limit int) (pro
 func (s *state) expect(p control.ExpectedProbe) {
 	_, known := s.byName[p.Source]
 	src := s.source([]byte(p.Source))
-	if src == nil || !src.learnsFrom(p) {
-		return
-	}
-	if src.Zone = cmp.Or(p.Zone, src.Zone); p.Since <= src.ExpectedSince {
+	if src == nil || p.Since <= src.ExpectedSince {
 		return
 	}
 	src.ExpectedSince = p.Since
@@ -41,11 +36,6 @@ func (s *state) expect(p control.ExpectedProbe) {
 	if p.Since > max(1, s.StartedAt) {
 		src.Progress = min(p.Since, s.Clock).Add(-s.Settings.ClockTolerance)
 	}
-}
-
-// learnsFrom reports whether an announcement is a later one, or the first to give the source a zone.
-func (s *source) learnsFrom(p control.ExpectedProbe) bool {
-	return p.Since > s.ExpectedSince || s.Zone == "" && p.Zone != ""
 }
 
 // onlyAnnounced reports whether an announced probe has yet to report. Any absent node may be refusing it.

@@ -1,6 +1,7 @@
 package flowlog
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -45,8 +47,6 @@ type intake struct {
 	arrivals int
 	// owned is the state's, so that a batch of a slot that has left is not stored in vain.
 	owned [wire.Slots]bool
-	// giving has the slots that have left, until their move ends.
-	giving slotSet
 	// taken has the flows since the last report, by slot.
 	taken [wire.Slots]int64
 }
@@ -87,9 +87,6 @@ func (g *gathering) answer(w waiter, r wire.Reply, err error) {
 func (in *intake) add(data []byte, b *wire.Batch, slot int, onCredit bool, done func(wire.Reply, error)) bool {
 	in.mu.Lock()
 	if in.stopped || !in.owned[slot] {
-		if in.giving.has(slot) {
-			in.keptOut.refuse(b, in.slack)
-		}
 		in.mu.Unlock()
 		return false
 	}
@@ -188,10 +185,7 @@ func (in *intake) propose(g *gathering) {
 		in.unsavedFlows -= g.flows + g.spread
 		in.l.spread += g.spread
 		if errors.Is(err, replica.ErrOverloaded) {
-			in.refused = errQueueFull
-			for _, b := range batchesOf(g.entry) {
-				in.keptOut.refuse(&b.Batch, in.slack)
-			}
+			in.refused, in.keptOut = errQueueFull, 1
 		}
 		in.mu.Unlock()
 		for _, w := range g.waiters {
@@ -237,13 +231,13 @@ func (in *intake) reply(f fate) (wire.Reply, error) {
 }
 
 // steer sets the conditions until the next call, and returns the last refusal that a batch got
-// since the one before. It also tells the leader who was refused, and who waits for credit.
+// since the one before. It also tells the leader who waits for credit.
 func (in *intake) steer(c conditions) (refused *api.Error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.l.waiting, in.l.whyWaiting = in.waits.update(in.l.now(), in.shortage())
-	in.l.excused.merge(&in.keptOut)
-	in.l.refusedFrom, in.keptOut = earliest(in.l.refusedFrom, in.keptOut.from()), Waiting{}
+	in.l.relief.keepOut(cmp.Or(in.keptOut, hop.Forever), in.l.waiting.hold())
+	in.keptOut = 0
 	return in.update(c)
 }
 
@@ -262,15 +256,10 @@ func (in *intake) drainLoad() map[uint16]int64 {
 	return load
 }
 
-func (in *intake) own(s *state) {
+func (in *intake) own(slots *[wire.Slots]bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.owned, in.giving = s.Owned, slotSet{}
-	if s.Giving != nil {
-		for _, slot := range s.Giving.Slots {
-			in.giving.add(int(slot))
-		}
-	}
+	in.owned = *slots
 }
 
 func (in *intake) stop() {

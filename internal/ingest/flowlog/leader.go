@@ -31,9 +31,6 @@ const (
 	// at maxPending so do counts.
 	maxWaitingBytes = 128 << 20
 	maxPending      = 8192
-
-	// restAfter is how long a starving log goes on writing after a watermark has moved.
-	restAfter = 30 * time.Second
 )
 
 // A leader is one spell of leading a flow log. Apart from intake and the workers, it
@@ -46,16 +43,12 @@ type leader struct {
 	delivery    delivery
 	corrections corrections
 	notebook    notebook
-	parking     parking
 
 	counting   bool // A count is being committed.
 	countedAt  time.Duration
 	reportedAt time.Duration
 	// spread is that of the batches which this spell has stored since the last count.
 	spread int64
-	// marks are control's watermarks, which last moved at stirredAt; see rests.
-	marks     [4]hop.Time
-	stirredAt time.Duration
 	// since is when the spell began.
 	since time.Duration
 	// committingSlots says that a fence or a drop is being committed. Handed has, by taker,
@@ -64,27 +57,28 @@ type leader struct {
 	handed          map[uint16]uint64
 	// newestLayout agrees with the one that each step was made by, on that step's windows.
 	newestLayout atomic.Pointer[hop.Layout]
-	// down says that senders may have been kept out unseen since the last count, and countingDown that the
-	// count which is being committed says so. Spared is how far windows may close in the pause that follows.
-	down, countingDown bool
-	spared             hop.Time
-	// refused is the last refusal since the last count, and refusing the last before that count.
+	// down says that ingest has been down or refusing since the last count, and
+	// refusing why it did before that count.
+	down              bool
 	refused, refusing *api.Error
-	// excused has the slots that were refused since the last count. RefusedFrom is for the next report.
-	excused     Waiting
-	refusedFrom hop.Time
-	waiting     Waiting
-	whyWaiting  *api.Error
+	waiting           Waiting
+	whyWaiting        *api.Error
+	relief            relief
+	// silent is how many nodes were, at the last count, or -1 before this spell's first. ReplacedAt is when
+	// the log was first seen to replace another cluster's.
+	silent     int
+	replacedAt time.Duration
+	// partitions are by node.
+	partitions map[string]partition
 }
 
 func newLeader(m *Machine) *leader {
-	l := &leader{m: m, down: true, countedAt: -idleStep, handed: map[uint16]uint64{}}
+	l := &leader{m: m, down: true, countedAt: -idleStep, silent: -1, handed: map[uint16]uint64{}, partitions: map[string]partition{}}
 	l.since, l.intake.memory = l.now(), m.cfg.Env.Memory()
-	l.stirredAt = -restAfter
 	l.holder.limit = int64(l.intake.memory.Scale(maxHeld))
 	l.newestLayout.Store(new(hop.Layout))
-	l.intake.own(m.state)
-	l.intake.l, l.corrections.l, l.notebook.l, l.parking.l = l, l, l, l
+	l.intake.l, l.corrections.l, l.notebook.l = l, l, l
+	l.intake.own(&m.state.Owned)
 	l.delivery = newDelivery(l)
 	return l
 }
@@ -124,48 +118,25 @@ func (l *leader) tick() {
 		return
 	}
 	c := l.conditions(view)
-	l.refused = cmp.Or(l.intake.steer(c), l.refused)
-	l.down = l.down || l.m.cfg.Cluster.Stranded()
-	if c.stopped != nil {
-		l.excused.Slots = everybody
+	l.relief.watch(l.now(), c.full, l.m.cfg.ration() != control.Unrationed, view.Settings.OutagePause)
+	if refused := l.intake.steer(c); refused != nil {
+		l.down, l.refused = true, refused
 	}
 	if !l.ready(view, leases) {
 		return
 	}
 	l.notebook.offer()
 	l.workers.dispatch()
-	if !l.rests(view, c.starving) {
-		l.work(view, leases)
-	}
-	if l.now()-l.reportedAt > idleStep+2*tickEvery {
-		l.report()
-	}
-}
-
-// rests reports whether the log should write nothing. It keeps every entry since its oldest
-// unsettled flow, so while the cluster starves it writes only for as long as that moves a watermark.
-func (l *leader) rests(view *control.View, starving bool) bool {
-	fixed := min(view.FixedBefore, view.Doubts.Oldest()) // There is no room for parking, so it waits for every source.
-	marks := [...]hop.Time{fixed, view.SettledBefore, view.CloseBefore, view.FinalBefore}
-	// Each entry keeps a segment, so neither a new leader nor a moment of room starts that time again.
-	if marks != l.marks && (l.marks != [4]hop.Time{} || view.FinalBefore < view.CloseBefore) {
-		l.stirredAt = l.now()
-	}
-	l.marks = marks
-	s := l.m.state
-	return starving && s.Open.First == 0 && !s.replaying() && view.SettledBefore >= fixed && l.now() > l.stirredAt+restAfter
-}
-
-// work proposes the entries that are due.
-func (l *leader) work(view *control.View, leases join.Leases) {
 	if len(l.m.state.Pending) < maxPending || l.delivery.delivered.Number > l.m.state.Delivered.Number {
 		l.count(view)
 	}
 	if !l.delivery.full() {
 		l.corrections.tick(view, leases)
 	}
-	l.parking.tick()
 	l.giveSlots(view)
+	if l.now()-l.reportedAt > idleStep+2*tickEvery {
+		l.report()
+	}
 }
 
 // ready reports whether this node's lease table has reached every position that the
@@ -190,20 +161,15 @@ func (l *leader) ready(view *control.View, leases join.Leases) bool {
 func (l *leader) conditions(view *control.View) conditions {
 	uncounted, waiting := l.delivery.backlog()
 	c := conditions{uncounted: uncounted + l.m.state.Open.Flows + l.spread, slow: waiting > backlogUndelivered, settled: view.SettledBefore}
-	for i := range l.m.state.Arrears {
-		c.uncounted += l.m.state.Arrears[i].Block.Flows
-	}
 	// Corrections hold much memory until they end, and a backlog would take the time of a lone worker.
 	c.correcting = l.corrections.lag() > maxPassGap && (l.workers.indexers() == 1 || l.m.cfg.Env.Memory().Tight())
 	c.clock, _ = l.m.cfg.Cluster.Clock()
-	c.slack, c.starving = view.Settings.Slack, l.m.cfg.Starving != nil && l.m.cfg.Starving()
+	c.slack = view.Settings.Slack
 	c.roll = l.m.state.roll(l.intake.roll, l.m.cfg.Env.Memory().Scale(maxSources)) // Only this lane sets it.
 	switch err := l.m.cfg.Cluster.Pressure(); {
 	case err != nil:
 		c.stopped, c.full = api.Errorf(api.CodeOverloaded, "%v", err), true
 		c.settled, c.laggards = l.holders(view)
-	case parkRefusal(view) != nil:
-		c.stopped, c.full = parkRefusal(view), true
 	case waiting > maxUndelivered:
 		c.stopped = api.Errorf(api.CodeOverloaded, "the hop shards have been behind for %v", waiting.Round(time.Second))
 	case l.delivery.full():
@@ -212,16 +178,22 @@ func (l *leader) conditions(view *control.View) conditions {
 	return c
 }
 
+func (l *leader) closeBefore(view *control.View) hop.Time {
+	return min(view.CloseBefore, l.waiting.hold().Floor())
+}
+
 func (l *leader) countIsDue(view *control.View) bool {
 	s, since := l.m.state, l.now()-l.countedAt+tickEvery/2
 	switch {
+	case s.Open.First == 0 && l.m.cfg.ration() >= control.TicksOnly:
+		return false
 	case s.Open.Flows+l.spread >= blockFlows:
 		return true
 	case s.Open.First != 0 && l.now()-l.since < busyStep: // These have waited out an election.
 		return true
 	case s.Open.Flows >= busyFlows:
 		return since >= busyStep
-	case s.Open.First != 0 || view.FixedBefore > s.At.Fixed || view.CloseBefore > s.Closed:
+	case s.Open.First != 0 || view.FixedBefore > s.At.Fixed || l.closeBefore(view) > s.Closed:
 		// In a large cluster a shard takes small steps only as often as they are made here,
 		// so a queue would never drain.
 		return since >= busyStep || since >= quietStep && len(l.delivery.queue) == 0
@@ -236,23 +208,32 @@ func (l *leader) count(view *control.View) {
 	}
 	c := &countCommand{
 		Clock: clock, Down: l.down, Delivered: l.delivery.delivered.Number, At: markOf(view),
-		CloseBefore: view.CloseBefore, Final: view.FinalBefore, Expiry: view.ExpiredBefore(),
+		CloseBefore: l.closeBefore(view), Final: view.FinalBefore, Expiry: view.ExpiredBefore(),
 		SkipSilent: view.SkipSilent, Settings: view.Settings, Giving: len(l.outgoing(view)) > 0,
-		Shards: view.Layout.Shards(), LayoutBefore: view.LayoutBefore, StartedAt: view.StartedAt, Published: view.Caps.Settled,
+		Shards: view.Layout.Shards(), LayoutBefore: view.LayoutBefore, StartedAt: view.StartedAt,
 		Expected: l.m.state.undeclared(view.Announcements, l.m.cfg.Env.Memory().Scale(maxSources)),
 	}
-	if l.m.state.Paused == 0 { // If this count shows an outage, that began after the last one.
-		l.spared = max(0, l.m.state.Clock.Add(-view.Settings.CloseDelay)).Floor()
+	absence := l.m.cfg.Cluster.Absence()
+	silent := len(absence.Nodes)
+	if l.silent < 0 {
+		l.silent = absence.goneBefore(l.m.state.Clock)
 	}
-	c.Spared, c.CutAt = l.spared, view.Holds.CutAt()
-	if l.excused.merge(&l.waiting); l.excused.any() {
-		c.Waiting = new(l.excused.Slots)
+	c.Absent, c.Parted, c.Down = silent > 0, silent > l.silent || absence.Parting, c.Down || absence.Stranded
+	l.relief.blind = l.relief.blind || absence.Stranded
+	l.relief.pass(clock)
+	c.Spared = l.relief.spared(l.now())
+	if l.waiting.any() {
+		c.Waiting = new(l.waiting.Slots)
 	}
 	c.Noted = l.m.state.Notices.Without(func(n control.Notice) bool { return n.To > c.Expiry && !view.Notices.Cover(n) })
 	l.counting, l.countedAt = true, l.now()
-	l.countingDown, l.down, l.refusing, l.refused, l.excused = l.down, false, l.refused, nil, Waiting{}
+	l.down, l.refusing, l.refused = false, l.refused, nil
 	l.m.group.Propose(command{Count: c}.encode(), func(_ []byte, err error) {
-		l.counting, l.countingDown, l.down = false, false, l.down || err != nil
+		l.counting, l.down = false, l.down || err != nil
+		l.relief.blind = l.relief.blind || err != nil
+		if err == nil {
+			l.silent = silent
+		}
 	})
 }
 
@@ -274,7 +255,6 @@ func (l *leader) deliver(p step) {
 	}
 	held := l.holder.take()
 	l.delivery.expect(p, flows, func() { l.workers.count(p, k, held) })
-	l.parking.countArrears()
 }
 
 func (l *leader) report() {
@@ -284,17 +264,30 @@ func (l *leader) report() {
 	}
 	r := s.summarize()
 	r.Log, r.Step, r.Settled, r.Closed = l.m.number, s.lastStep().Number, delivered.Settled, delivered.Closed
-	r.OldestPosition, r.Adopted, r.Fenced = s.oldestPosition(), s.Adopted, s.Fenced
+	r.OldestPosition, r.Adopted = s.oldestPosition(), s.Adopted
 	if l.workers != nil {
 		r.OldestPosition = min(r.OldestPosition, l.workers.position())
 	}
-	r.Flows, r.LateFlows, r.Caps = s.Flows, s.LateFlows, delivered.Caps
-	r.Parked, _ = s.Parked.sum()
+	r.Flows, r.LateFlows = s.Flows, s.LateFlows
 	if view, _ := l.m.cfg.Cluster.View(); view != nil {
 		r.Seen = view.Position
-		l.reportTurnedAway(r, view)
+		l.holdForUnheard(r, view)
 	}
 	r.CorrectionLag, r.CorrectionBacklog = l.corrections.lag(), l.corrections.backlog.Load()
+	if refused := cmp.Or(l.refused, l.refusing); refused != nil {
+		r.Refusing = refused.Message
+	}
+	switch {
+	case r.Paused: // For probes that have yet to come.
+	case s.Paused > 0 || r.Refusing != "":
+		r.Paused, r.Spared = s.Paused > 0, l.relief.spared(l.now())
+	default:
+		r.Spared = hop.Forever
+	}
+	if l.whyWaiting != nil {
+		hold := max(l.waiting.hold(), s.Closed)
+		r.Waiting, r.HoldAll, r.HoldLive = l.whyWaiting.Message, min(r.HoldAll, hold), min(r.HoldLive, hold)
+	}
 	now := l.now()
 	load := control.Load{Led: now - l.since, Backlog: l.delivery.uncountedFor(), Flows: l.intake.drainLoad(), Elapsed: now - max(l.reportedAt, l.since)}
 	l.reportedAt = now

@@ -34,9 +34,8 @@ type takeover struct {
 	released   lease.Position
 	restoredAt hop.Time
 	ahead      time.Duration
-	stranded   bool
+	absence    Absence
 	report     control.Report
-	holds      control.Holds
 }
 
 func takeOver(t *testing.T) *takeover {
@@ -91,7 +90,7 @@ func (c *takeover) ReadEntry(index uint64, _ []byte) ([]byte, error) {
 }
 
 func (c *takeover) View() (*control.View, join.Leases) {
-	return &control.View{Settings: control.Settings{}.WithDefaults(), Position: 30, Holds: c.holds, FixedBefore: at(10), CloseBefore: c.restoredAt, BeganAt: c.restoredAt, Active: []bool{true}, Layout: hop.NewLayout(1), LayoutBefore: hop.Forever}, c
+	return &control.View{Settings: control.Settings{}.WithDefaults(), Position: 30, FixedBefore: at(10), CloseBefore: c.restoredAt, BeganAt: c.restoredAt, Active: []bool{true}, Layout: hop.NewLayout(1), LayoutBefore: hop.Forever}, c
 }
 
 func (c *takeover) SubmitToShard(_ int, data []byte, done func([]byte, error)) {
@@ -103,7 +102,7 @@ func (c *takeover) SubmitToShard(_ int, data []byte, done func([]byte, error)) {
 
 func (c *takeover) Clock() (hop.Time, bool)                         { return at(20).Add(c.ahead), true }
 func (c *takeover) Pressure() error                                 { return nil }
-func (c *takeover) Stranded() bool                                  { return c.stranded }
+func (c *takeover) Absence() Absence                                { return c.absence }
 func (c *takeover) SubmitToLog(uint16, []byte, func([]byte, error)) {}
 func (c *takeover) Report(r control.Report, _ control.Load) {
 	c.released, c.report = max(c.released, r.OldestPosition), r
@@ -157,7 +156,3 @@ func TestStepThatTheShardsHaveIsNotCountedAgainForEver(t *testing.T) {
 }
 
 func (*takeover) Holder(address.Address, hop.Time) (lease.Holder, error) { return lease.Holder{}, nil }
-
-func (*takeover) InDoubt(*lease.Doubts, []address.Address, lease.Position, hop.Time, hop.Time, func(address.Address, []lease.DoubtSpan)) error {
-	return nil
-}

@@ -34,8 +34,7 @@ type Cluster interface {
 	Clock() (hop.Time, bool)
 	// Pressure says why the node wants no more flows, or is nil.
 	Pressure() error
-	// Stranded says that this node is out of touch with control, so the rest of the cluster may be refusing this log's sources.
-	Stranded() bool
+	Absence() Absence
 
 	SubmitToShard(shard int, step []byte, done func([]byte, error))
 	SubmitToLog(log uint16, entry []byte, done func([]byte, error))
@@ -50,10 +49,16 @@ type Config struct {
 	// Log is this log's number. The cluster was created with FoundingLogs and FoundingShards.
 	Log, FoundingLogs, FoundingShards int
 	Counters                          *Counters
-	// Files may be nil if no lease source is ever passed over.
-	Files Files
-	// Starved and Starving, unless nil, are control's.
-	Starved, Starving func() bool
+	// Ration and Starved, unless nil, are control's.
+	Ration  func() control.Ration
+	Starved func() bool
+}
+
+func (c *Config) ration() control.Ration {
+	if c.Ration == nil {
+		return control.Unrationed
+	}
+	return c.Ration()
 }
 
 // Counters are totals over the logs that a node has led.
@@ -82,14 +87,12 @@ type Machine struct {
 	state   *state
 	leader  atomic.Pointer[leader]
 	sampler *sampler
-	files   ledgerFiles
 }
 
 // New returns an empty replica.
 func New(group Group, cfg Config) *Machine {
 	m := &Machine{cfg: cfg, number: uint16(cfg.Log), group: group, state: newState(cfg.Log, cfg.FoundingLogs)}
 	m.sampler = &sampler{cfg: cfg, reader: entryReader{group: group}, lane: cfg.Env.NewLane("sample")}
-	m.files.m = m
 	return m
 }
 
@@ -138,8 +141,7 @@ func (m *Machine) Apply(index uint64, data []byte) []byte {
 		return nil
 	}
 	switch {
-	case c.Count != nil && m.state.count(c.Count), c.Move != nil && m.state.move(c.Move), c.Park != nil && m.state.park(c.Park):
-		m.tendLedger()
+	case c.Count != nil && m.state.count(c.Count), c.Move != nil && m.state.move(c.Move):
 		if l != nil && l.workers != nil {
 			l.deliver(m.state.lastStep())
 		}
@@ -156,8 +158,8 @@ func (m *Machine) Apply(index uint64, data []byte) []byte {
 	case c.Drop != 0:
 		m.state.drop(c.Drop)
 	}
-	if l != nil && (c.Fence != nil || c.Adopt != nil || c.Drop != 0) {
-		l.intake.own(m.state)
+	if l != nil && (c.Fence != nil || c.Adopt != nil) {
+		l.intake.own(&m.state.Owned)
 		l.report()
 	}
 	if c.Adopt != nil {
@@ -219,7 +221,7 @@ func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error))
 // Snapshot implements replica.Machine.
 func (m *Machine) Snapshot() replica.Snapshot {
 	s := m.state.clone()
-	return replica.Snapshot{Keep: s.firstNeeded(), Files: s.Parked.files(), Write: func(w io.Writer) error {
+	return replica.Snapshot{Keep: s.firstNeeded(), Write: func(w io.Writer) error {
 		_, err := w.Write(codec.Append(nil, s))
 		return err
 	}}
@@ -243,7 +245,6 @@ func (m *Machine) Restore(r io.Reader) error {
 	}
 	s.reindex()
 	m.state = s
-	m.tendLedger()
 	return nil
 }
 
@@ -251,5 +252,4 @@ func (m *Machine) Restore(r io.Reader) error {
 func (m *Machine) Close() {
 	m.Lead(false)
 	m.sampler.lane.Close()
-	m.files.close()
 }

@@ -49,8 +49,6 @@ type NotesReply struct {
 	Busy bool
 	// MissedBefore is after every flow of the blocks that were passed over, or 0.
 	MissedBefore hop.Time
-	// Gains are those of the corrections since the last reply.
-	Gains []character.Gain
 }
 
 // encode puts the pages after the rest, so that they are copied only once.
@@ -93,7 +91,6 @@ type notebook struct {
 	bytes     int
 	cursor    uint64
 	rereading bool
-	gains     []character.Gain
 }
 
 // open returns the notes to take on a block, or nil. It is safe from any lane.
@@ -109,15 +106,6 @@ func (n *notebook) keep(k block, notes *character.Notes) {
 	if notes != nil {
 		pages := notes.Pages(k.Flows)
 		n.l.post(func() { n.add(k.First, pages) })
-	}
-}
-
-// keepGains takes the deltas of a correction. It is safe from any lane.
-func (n *notebook) keepGains(deltas []hop.Delta) {
-	if u := n.offered.Load(); u != nil {
-		if gains := u.AppendGains(nil, deltas); len(gains) > 0 {
-			n.l.post(func() { n.gains = append(n.gains, gains...) })
-		}
 	}
 }
 
@@ -142,7 +130,7 @@ func (n *notebook) busy() bool {
 // offer stops the workers' notes while they would not be fetched, or would hold up counts or corrections.
 func (n *notebook) offer() {
 	if n.l.now()-n.askedAt > judgeLimit {
-		n.usual, n.pages, n.gains, n.bytes = nil, nil, nil, 0
+		n.usual, n.pages, n.bytes = nil, nil, 0
 	}
 	switch {
 	case n.usual == nil || n.bytes >= maxNoteBytes || n.busy():
@@ -188,7 +176,6 @@ func (n *notebook) serve(request []byte, reply func([]byte, error)) {
 		}
 		r.Pages, r.Through, bytes = append(r.Pages, pages...), k.First, bytes+pageBytes(pages)
 	}
-	r.Gains, n.gains = n.gains, nil
 	n.reread()
 	reply(r.encode(), nil)
 }

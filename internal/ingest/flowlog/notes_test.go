@@ -7,7 +7,6 @@ import (
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/ingest/character"
-	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // notedLog is a new leader with three blocks that have no notes, whose last flow is of an age.
@@ -61,23 +60,5 @@ func TestLogThatIsBehindTakesNoNotes(t *testing.T) {
 		if r := askNotes(t, l); !r.Busy || l.notebook.open(blocks[2]) != nil {
 			t.Errorf("it takes notes while %s are behind", name)
 		}
-	}
-}
-
-func TestTheJudgeIsToldOnceOfTheHopsThatACorrectionAddsTo(t *testing.T) {
-	slowtest.SkipIfShort(t)
-	s := startScan(t)
-	s.wantCallers(257)
-	l := s.machine.leader.Load()
-	before := askNotes(t, l).Gains
-	s.view.Position = 2
-	var gains []character.Gain
-	for i := 0; i < 100 && len(gains) == 0; i++ { // The judge keeps asking.
-		s.world.Run(250 * time.Millisecond)
-		gains = append(gains, askNotes(t, l).Gains...)
-	}
-	s.wantCallers(1)
-	if askNotes(t, l); len(before) > 0 || len(gains) == 0 || len(askNotes(t, l).Gains) > 0 {
-		t.Errorf("%d gains before the lease, and %d with it, or some came again", len(before), len(gains))
 	}
 }

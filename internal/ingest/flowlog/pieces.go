@@ -2,7 +2,6 @@ package flowlog
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/codec"
@@ -24,7 +23,7 @@ func (m *Machine) receiveCommand(entry []byte) (c command, err error) {
 	switch {
 	case whole == nil:
 		return c, err
-	case !slices.Contains([]byte{commandEntry, commandEntryV4, commandEntryV3, commandEntryV1}, whole[0]):
+	case whole[0] != commandEntry && whole[0] != commandEntryV3 && whole[0] != commandEntryV1:
 		return c, errUnknownKind
 	}
 	if err := codec.Decode(whole[1:], &c); err != nil {
@@ -35,7 +34,7 @@ func (m *Machine) receiveCommand(entry []byte) (c command, err error) {
 	}
 	m.state.meet(whole[0])
 	switch {
-	case c.Move != nil, c.Park != nil:
+	case c.Move != nil:
 		m.state.Unfinished.Forget(m.number)
 	case c.Adopt != nil:
 		m.state.Unfinished.Forget(c.Adopt.Move.From)

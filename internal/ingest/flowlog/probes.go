@@ -31,9 +31,8 @@ type Description struct {
 	Missed        progress.Span
 	// Reason, unless empty, says why they were missed.
 	Reason string `cbor:",omitempty"`
-	// Number and CheckLag are those of the wire.ProbedQuery.
-	Number   uint64        `cbor:",omitempty"`
-	CheckLag time.Duration `cbor:",omitempty"`
+	// Number is that of the wire.ProbedQuery.
+	Number uint64 `cbor:",omitempty"`
 }
 
 // A revision places a description among those of one run of a probe. Invariant: a stored description is never
@@ -59,7 +58,7 @@ func EncodeDescriptions(ds []Description) []byte {
 func (s *state) describeMachines(c *describeCommand) {
 	for _, d := range c.Machines {
 		if src := s.source([]byte(d.Source)); src != nil && !src.Described.supersedes(&d) {
-			src.Machine, src.ProbedSince, src.CheckLag = d.Machine, cmp.Or(src.ProbedSince, d.WatchingSince), d.CheckLag
+			src.Machine, src.ProbedSince = d.Machine, cmp.Or(src.ProbedSince, d.WatchingSince)
 			if d.Number != 0 {
 				src.Described = revision{WatchingSince: d.WatchingSince, Number: d.Number}
 			}
@@ -104,7 +103,7 @@ func (s *state) listProbes(after string) []byte {
 	for _, src := range probes {
 		page = probed.Probe{
 			Source: src.Name, Machine: src.Machine, Since: src.ProbedSince, Reached: src.reached(),
-			Stopped: src.Stopped(), Quiet: s.Uptime-src.AdvancedAt >= quietAfter, CheckLag: src.CheckLag,
+			Stopped: src.Stopped(), Quiet: s.Uptime-src.AdvancedAt >= quietAfter,
 		}.Append(page)
 	}
 	return page

@@ -56,11 +56,7 @@ func (r *entryReader) block(k block) join.Block {
 		}
 		return err
 	}
-	b := join.Block{ID: k.First, Earliest: k.Earliest, Latest: k.Latest, Flows: k.Flows, Read: read, Reach: k.Reach}
-	if k.At.Doubted != 0 {
-		b.Doubted = k.At.Fixed
-	}
-	return b
+	return join.Block{ID: k.First, Earliest: k.Earliest, Latest: k.Latest, Flows: k.Flows, Read: read}
 }
 
 // late returns some late batches, which are in log order, as stage 1 reads them.

@@ -14,14 +14,8 @@ import (
 type source struct {
 	Name string
 	progress.Source
-	// AdvancedOn is the cluster's clock at AdvancedAt. No wait that is excused shifts it.
-	AdvancedOn hop.Time `cbor:",omitempty"`
 	// Runs are in the order in which they were first heard.
 	Runs []run
-	// Unordered is set once a request of version 5 names a run. Until then, when runs were heard counts for more; see follows.
-	Unordered bool `cbor:",omitempty"`
-	// CheckLag is how far its checks may trail its progress.
-	CheckLag time.Duration `cbor:",omitempty"`
 	// Ending says that a "last" waits for missing seqs.
 	Ending bool `cbor:",omitempty"`
 	// Accounted has the times that need no more notice of a gap between runs: those that
@@ -29,12 +23,8 @@ type source struct {
 	Accounted progress.Spans `cbor:",omitempty"`
 	// ExpectedSince is that of the latest announcement of the source.
 	ExpectedSince hop.Time `cbor:",omitempty"`
-	// Zone is the one that it was announced with.
-	Zone string `cbor:",omitempty"`
 	// Blind is the reason in its newest request.
 	Blind string `cbor:",omitempty"`
-	// Logs is set once it has sent a batch of requests, even an empty one, and Probes once it has sent any other record.
-	Logs, Probes bool `cbor:",omitempty"`
 	// Machine is what it last said of its machine, and ProbedSince when it began to watch that.
 	Machine     wire.Machine `cbor:",omitempty"`
 	ProbedSince hop.Time     `cbor:",omitempty"`
@@ -56,7 +46,7 @@ func (s *source) run(name []byte) *run {
 // before the batch are missing, their flows are taken to lie in doubtful.
 func (s *source) take(r *run, b *wire.Batch, sum uint32, closed hop.Time, doubtful progress.Span, now time.Duration) fate {
 	f := fate{verdict: saved}
-	if !r.isNew(b) {
+	if r.Stored.has(b.Seq) {
 		return r.repeated(b, sum)
 	}
 	if hasFlowBefore(b, closed) {
@@ -100,8 +90,7 @@ func (s *source) reached() hop.Time { return cmp.Or(s.Stated, s.Newest) }
 // shift makes all that the source has done seem later by some uptime.
 func (s *source) shift(d time.Duration) {
 	s.Shift(d)
-	for n, r := range s.Runs {
-		s.Runs[n].Heard.AwaitedUntil += d
+	for _, r := range s.Runs {
 		for i := range r.Stored {
 			r.Stored[i].StoredAt += d
 			r.Stored[i].AwaitedAt += d

@@ -18,16 +18,15 @@ const maxNotices = 256
 
 // state is what a flow log replicates. It does no I/O, and changes only by entries.
 type state struct {
-	// Version is that of the rules in force: 0 while version 1 is replayed, then 3 and 4, and 5 from this release's first entry.
+	// Version is that of the rules in force: 0 while version 1 is replayed, then 3, and 4 from this release's first entry.
 	Version  int `cbor:",omitempty"`
 	Settings control.Settings
 	// The Timekeeper reads the cluster's clock at each count.
 	progress.Timekeeper
 	// StartedAt is the cluster's start, if control knows it.
 	StartedAt hop.Time `cbor:",omitempty"`
-	// Closed is the time before which a new flow is late, unless LateCap keeps its window open for parked ones.
+	// Closed is the time before which a new flow is late.
 	Closed, Final hop.Time
-	LateCap       hop.Cap `cbor:",omitempty"`
 	// At is the newest mark that a count has used.
 	At mark
 
@@ -44,9 +43,7 @@ type state struct {
 	Open   block
 	Blocks []block
 	// Ledger has the late batches that are yet to be attributed, in log order.
-	Ledger  []lateBatch
-	Parked  ledger    `cbor:",omitzero"`
-	Arrears []arrears `cbor:",omitempty"`
+	Ledger []lateBatch
 	// Delivered is the last step that every shard is known to have, and Pending those after it.
 	Delivered step
 	Pending   []step
@@ -85,7 +82,7 @@ func (s *state) reindex() {
 func (s *state) source(name []byte) *source {
 	found, known := s.byName[string(name)]
 	if !known {
-		found.source = &source{Name: string(name), Source: progress.New(s.Uptime), AdvancedOn: s.Clock}
+		found.source = &source{Name: string(name), Source: progress.New(s.Uptime)}
 		found.slot = wire.Slot(found.Name)
 	}
 	if !s.Owned[found.slot] {
@@ -114,9 +111,7 @@ func (s *state) changeSource(c *api.SourceChange) *api.Error {
 	_, known := s.byName[c.Name]
 	switch {
 	case !s.Owned[wire.Slot(c.Name)]:
-		refusal := api.Errorf(api.CodeOverloaded, "source %q is moving to another log; try again", c.Name)
-		refusal.TicketSpent = true // This log records the refusal, and no other takes its ticket.
-		return refusal
+		return api.Errorf(api.CodeOverloaded, "source %q is moving to another log; try again", c.Name)
 	case c.Action == api.Retire && !known:
 		return api.Errorf(api.CodeNotFound, "no flow source is named %q", c.Name)
 	}
@@ -124,14 +119,10 @@ func (s *state) changeSource(c *api.SourceChange) *api.Error {
 	switch {
 	case c.Action == api.Retire:
 		s.noteGivenUp(src)
-		s.noteUnchecked(src, progress.Span{From: s.Closed, To: hop.Forever})
 		src.Retire()
 		src.Resumable = false
 		src.AdvancedAt = s.Uptime // It stays listed for as long as one that was at work until now.
 	case s.Version > 0:
-		if src.Stopped() {
-			src.AdvancedOn = s.Clock
-		}
 		src.Declare(s.Uptime)
 	default:
 		s.declareV1(src)
@@ -162,6 +153,5 @@ func (s *state) clone() *state {
 	}
 	c.Blocks, c.Pending = slices.Clone(s.Blocks), slices.Clone(s.Pending)
 	c.Ledger, c.Unfinished = slices.Clone(s.Ledger), s.Unfinished.Clone()
-	c.Parked, c.Arrears = s.Parked.clone(), slices.Clone(s.Arrears)
 	return &c
 }

@@ -26,7 +26,6 @@ func (s *state) summarize() *control.Report {
 		for _, gap := range src.gaps() {
 			r.Gaps = r.Gaps.With(control.NewNotice(control.FlowsLost, src.Name, gap)).Within(control.MaxGaps)
 		}
-		src = s.standing(src)
 		liveness := src.Liveness(s.Uptime, s.patience())
 		if liveness != progress.Stopped {
 			s.tally(r, src, liveness)
@@ -45,18 +44,12 @@ func (s *state) tally(r *control.Report, src *source, liveness progress.Liveness
 	if s.Giving != nil && s.unowned(src) {
 		r.Given = control.Given{Move: s.Giving.ID, To: s.Giving.To, Sources: r.Given.Sources + 1}
 	}
-	switch {
-	case liveness >= progress.Silent:
-		r.Lagging.Add(control.ZoneLag{Zone: src.Zone, Silent: 1})
-	case liveness == progress.Stuck || s.trails(src):
-		r.Lagging.Add(control.ZoneLag{Zone: src.Zone, Behind: 1})
-	}
 	if liveness == progress.PassedOver {
 		r.Abandoned++
 		return
 	}
 	r.Sources++
-	r.HoldAll = min(r.HoldAll, src.checkedBefore())
+	r.HoldAll = min(r.HoldAll, src.Progress)
 	if liveness >= progress.Stuck {
 		r.Quiet++
 	}
@@ -64,24 +57,15 @@ func (s *state) tally(r *control.Report, src *source, liveness progress.Liveness
 		r.Onsets.Add(s.Uptime-src.AdvancedAt, s.patience())
 	}
 	if src.Awaited(s.Uptime, s.patience(), false) {
-		r.HoldLive = min(r.HoldLive, src.checkedBefore())
+		r.HoldLive = min(r.HoldLive, src.Progress)
 	}
 	if liveness == progress.Silent {
 		r.Silent++
 		return
 	}
-	if src.State == api.SourceActive && src.watches() {
+	if src.State == api.SourceActive {
 		r.WatchingFrom = min(r.WatchingFrom, max(src.watchingFrom(), s.Closed).Floor())
 	}
-}
-
-// trails reports whether a source's progress is further behind the clock than a sound one's.
-func (s *state) trails(src *source) bool {
-	reach := src.Progress
-	if src.Stated == 0 && reach > 0 {
-		reach = reach.Add(s.Settings.Slack)
-	}
-	return reach < s.Clock.Add(-control.SourceLag)
 }
 
 // rank puts src among the few sources with the least progress, if it is one of them.
@@ -97,20 +81,7 @@ func rank(behind []*source, src *source) []*source {
 	return behind[:min(len(behind), namedBehind)]
 }
 
-// standing returns a source as it is reported. One that has ended is active for as long as it may owe flows.
-func (s *state) standing(src *source) *source {
-	from := s.owedFrom(src)
-	if from == hop.Forever {
-		return src
-	}
-	owing := *src
-	owing.State, owing.Progress, owing.AdvancedAt = api.SourceActive, from, s.Uptime
-	owing.Logs, owing.Probes = true, false // It vouches for no time.
-	return &owing
-}
-
 func (s *state) describe(src *source) api.Source {
-	src = s.standing(src)
 	d := src.Describe(src.Name, api.FlowSource, s.Uptime)
 	if s.replaying() {
 		d.Progress = s.progressV1(src).UTC()

@@ -19,18 +19,15 @@ func (s *state) meet(kind byte) {
 	if kind >= batchesEntryV2 {
 		s.upgrade()
 	}
-	if kind >= commandEntryV4 && s.replaying() {
+	if kind >= commandEntry && s.replaying() {
 		s.adoptRules()
 	}
-	if kind >= commandEntry && s.Version < version {
+	if kind >= commandEntry {
 		s.Version = version
-		for _, src := range s.Sources {
-			src.AdvancedOn = s.Clock.Add(src.AdvancedAt - s.Uptime)
-		}
 	}
 }
 
-// version4 is release 0.4.1's.
+// version4 is release 0.4.1's. Version 5 only adds parts to its entries, so both are applied by the same rules.
 const version4 = 4
 
 // replaying reports whether the entry that is being applied is from before version 4.

@@ -60,11 +60,6 @@ func (w *watch) watched() progress.Span {
 	return progress.Span{From: w.since(), To: max(w.since(), w.Stated, w.Newest)}
 }
 
-// beganAfter reports whether the run began no earlier than the last that another one sent.
-func (w *watch) beganAfter(other *watch) bool {
-	return other.since() != 0 && w.since() > other.since() && w.since() >= max(other.Stated, other.Newest-1)
-}
-
 // vouched returns the times of which the run left nothing unsent. One that states its
 // progress, and then dies, may have held flows that are older than the newest that it sent.
 func (w *watch) vouched() progress.Span {
@@ -93,7 +88,7 @@ func (s *source) gaps() (gaps []progress.Span) {
 	spans := slices.Clone(s.Accounted)
 	for i := range s.Runs {
 		if span := s.Runs[i].Watch.vouched(); span.From != 0 {
-			spans = append(spans, progress.Span{From: span.From, To: s.Runs[i].unchecked().From})
+			spans = append(spans, span)
 		}
 	}
 	slices.SortFunc(spans, func(a, b progress.Span) int { return cmp.Compare(a.From, b.From) })
@@ -137,20 +132,9 @@ func (s *state) watch(src *source, before *progress.Source, r *run, b *wire.Batc
 	case w.Said != 0 && !s.replaying() && r.lacksItsStart():
 		span.From = max(span.From, w.First) // Another cluster may have taken what came before.
 	}
-	if live := b.Clock != 0 || w.First >= s.began(); live && w.Said != 0 && !s.replaying() && (r == nil || !r.Stored.has(1)) {
-		// Only a live run's first batch shows that no other cluster had its flows from before this log.
-		span.From = max(span.From, earliest(w.First, s.began()))
-	}
-	if s.Version >= version {
-		src.Logs, src.Probes = src.Logs || b.Requests, src.Probes || !b.Requests && b.Flows > 0
-	}
-	if span.From = max(span.From, s.lateBefore()); src.watches() {
-		s.Watched = s.Watched.With(span.Windows())
-	}
+	span.From = max(span.From, s.Closed)
+	s.Watched = s.Watched.With(span.Windows())
 }
-
-// watches reports whether the source's time counts as watched. An access log shows only the calls that pass its proxy.
-func (s *source) watches() bool { return s.Probes || !s.Logs }
 
 // lacksItsStart reports whether the run's first batch is awaited, and a later one is stored.
 func (r *run) lacksItsStart() bool { return r.broken() && r.unbroken().Last == 0 }

@@ -118,7 +118,7 @@ func (ws *workers) next(n int) int {
 }
 
 func (ws *workers) stop() {
-	for _, w := range append(slices.Clip(ws.all), ws.l.parking.returner) {
+	for _, w := range ws.all {
 		if w != nil {
 			w.stop()
 		}
@@ -132,9 +132,6 @@ func (ws *workers) position() lease.Position {
 		if w != nil {
 			least = min(least, w.position.Load())
 		}
-	}
-	if w := ws.l.parking.returner; w != nil {
-		least = min(least, w.position.Load())
 	}
 	for _, job := range ws.jobs {
 		least = min(least, uint64(job.step.At))
@@ -271,7 +268,7 @@ func (ws *workers) tidy() {
 	}
 	for place, w := range ws.all {
 		switch {
-		case w == nil || w.busy || w == ws.l.parking.counting:
+		case w == nil || w.busy:
 		case place > 0 && now-w.usedAt > restTime || slices.Contains(surplus, w):
 			w.stop()
 			ws.all[place] = nil

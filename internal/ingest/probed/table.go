@@ -18,31 +18,24 @@ import (
 // Nearly every address that it is asked about has had a probe for long. Those of IPv4 are
 // bits, which need no sorting and fit the processor's cache.
 type Table struct {
-	probes map[string]*Probe
-	// firstSince is when the first of them began.
-	firstSince hop.Time
+	machines map[string]wire.Machine
 	// recent answers for calls from steadyBy on. Few queries reach further back, so the exact
 	// index is made only for them.
 	steadyBy hop.Time
 	recent   index
 	exact    func() index
 	owners   func() machineIndex
-	passages func() passages
-	sites    func() sites
-	// Elsewhere has the ranges of other regions, whose probes only those regions know. Set it before the table is shared.
-	Elsewhere []netip.Prefix
 }
 
 // NewTable indexes the probes. Queries about calls from steadyBy on are the fastest.
 func NewTable(probes []Probe, steadyBy hop.Time) *Table {
 	t := &Table{
-		probes: make(map[string]*Probe, len(probes)), firstSince: hop.Forever, steadyBy: steadyBy,
+		machines: make(map[string]wire.Machine, len(probes)), steadyBy: steadyBy,
 		recent: newIndex(probes, steadyBy), exact: sync.OnceValue(func() index { return newIndex(probes, 0) }),
-		owners: sync.OnceValue(func() machineIndex { return newMachineIndex(probes) }), passages: sync.OnceValue(func() passages { return newPassages(probes) }),
-		sites: sync.OnceValue(func() sites { return newSites(probes) }),
+		owners: sync.OnceValue(func() machineIndex { return newMachineIndex(probes) }),
 	}
-	for i := range probes {
-		t.probes[probes[i].Source], t.firstSince = &probes[i], min(t.firstSince, probes[i].Since)
+	for _, p := range probes {
+		t.machines[p.Source] = p.Machine
 	}
 	return t
 }
@@ -106,45 +99,32 @@ func (n *network) hasAll(block uint16, lows []byte, since hop.Time) bool {
 }
 
 // Has reports whether the table has this description of a source's machine.
-func (t *Table) Has(source string, m wire.Machine) bool {
-	return bytes.Equal(t.Stored(source).Machine, m)
-}
+func (t *Table) Has(source string, m wire.Machine) bool { return bytes.Equal(t.machines[source], m) }
 
-// Stored returns what the table has of a source, or the zero Probe.
-func (t *Table) Stored(source string) Probe { return *cmp.Or(t.probes[source], &Probe{}) }
+// Machine returns the description that the table has of a source's machine, or nil.
+func (t *Table) Machine(source string) wire.Machine { return t.machines[source] }
 
 // Answer lists the exceptions among a query's addresses, which scope places.
 func (t *Table) Answer(q *wire.ProbedQuery, scope api.Scope) api.ProbedAnswer {
-	answer, _ := t.AnswerOwn(q, scope)
-	return answer
-}
-
-// AnswerOwn is Answer, and also returns what is left for other regions to answer.
-func (t *Table) AnswerOwn(q *wire.ProbedQuery, scope api.Scope) (answer api.ProbedAnswer, rest RegionQuery) {
 	since, networks := hop.Time(q.Since), t.recent
 	if since < t.steadyBy && q.Left.Size()+q.Reported.Size() > 0 {
 		networks = t.exact()
 	}
 	s := newSearch(networks, scope, since)
-	s.elsewhere, rest.Since = t.Elsewhere, since
 	steady := span{t.steadyBy, hop.Forever}
-	answer = api.ProbedAnswer{
-		Left:     s.exceptions(q.Left, &rest.Left, nil, func(found span) bool { return found.since > since || found.until != hop.Forever }),
-		Reported: s.exceptions(q.Reported, &rest.Reported, &steady, func(found span) bool { return found.until > max(since, 0) }),
+	return api.ProbedAnswer{
+		Left:     s.exceptions(q.Left, nil, func(found span) bool { return found.since > since || found.until != hop.Forever }),
+		Reported: s.exceptions(q.Reported, &steady, func(found span) bool { return found.until > max(since, 0) }),
 		Machines: slices.Concat(t.owners().nested(q), t.owners().stoppedAmong(q.Called, scope)),
-		Shared:   t.shared(q, scope),
 	}
-	return answer, rest
 }
 
 // exceptions lists the first addresses whose spans match. Those in steady ranges are
-// listed with the given span, or else left out. Those of other regions go to foreign.
-func (s *search) exceptions(addresses wire.Addresses, foreign *[]netip.Addr, steady *span, match func(span) bool) []api.ProbedAddress {
+// listed with the given span, or else left out.
+func (s *search) exceptions(addresses wire.Addresses, steady *span, match func(span) bool) []api.ProbedAddress {
 	list := []api.ProbedAddress{}
 	judge := func(a netip.Addr, found span) (room bool) {
-		if found == (span{}) && s.place(a) == 0 && holds(s.elsewhere, a) {
-			*foreign = append(*foreign, a)
-		} else if match(found) {
+		if match(found) {
 			list = append(list, found.of(a))
 		}
 		return len(list) < api.MaxProbedExceptions
@@ -180,11 +160,10 @@ func (s *search) exceptions(addresses wire.Addresses, foreign *[]netip.Addr, ste
 
 // A search looks up the addresses of one scope, and is fastest while they ascend.
 type search struct {
-	scope     api.Scope
-	since     hop.Time
-	networks  [2]*network // The shared one, and the scope's.
-	finders   [2]finder
-	elsewhere []netip.Prefix
+	scope    api.Scope
+	since    hop.Time
+	networks [2]*network // The shared one, and the scope's.
+	finders  [2]finder
 }
 
 func newSearch(networks index, scope api.Scope, since hop.Time) *search {

@@ -19,18 +19,16 @@ const newcomerWait = 30 * time.Second
 func EncodeBarrier() []byte { return entry{Barrier: true}.encode() }
 
 // Cut returns the state that a new cluster starts from, when its shards have the
-// windows before final. It has all the leases, and knows no flow log. The caps are those of the ledgers in the backup.
-func (m *Machine) Cut(final hop.Time, parked hop.Caps) replica.Snapshot {
+// windows before final. It has all the leases, and knows no flow log.
+func (m *Machine) Cut(final hop.Time) replica.Snapshot {
 	c := core{state: m.core.state, table: m.core.table}
-	caps := parked.And(hop.Caps{Settled: c.Caps.Settled})
 	c.CloseBefore, c.FinalBefore, c.Restored = final, final, true
-	c.setPublished(caps.On(c.SettledBefore, final))
 	// The shards may have been pinned before names were freed.
 	c.Settings.DeletedBefore = max(c.Settings.DeletedBefore, c.table.Names().Since())
 	c.Watched, c.Unsurveyed = c.Watched.Within(0, final), min(c.Unsurveyed, final)
 	c.Logs, c.Active, c.Fleet, c.Mute = nil, nil, Report{WatchingFrom: hop.Forever}, nil
 	c.Slots, c.Moving, c.Moves, c.Round = nil, nil, 0, round{}
-	c.Orders, c.Holds, c.Due, c.Fenced = once.Book{}, nil, final, 0
+	c.Orders = once.Book{}
 	c.Announcements = nil                // Their probes may have ended. A source announces the others again as it lists.
 	c.Imports.Forget(final, hop.Forever) // The backup lacks some of their flows, so they are to be imported again.
 	write, files := c.snapshot()
@@ -49,7 +47,7 @@ func (c *core) resume(t *tick) {
 		c.HeldUntil, c.PausedUntil, c.BeganAt = c.Uptime+newcomerWait, c.Uptime+c.Paused, c.CloseBefore
 		c.noteUnvouched()
 	}
-	c.note(Notice{Code: Restored, From: c.publishedFinal(), To: t.Clock})
+	c.note(Notice{Code: Restored, From: c.FinalBefore, To: t.Clock})
 }
 
 // awaitsDeclared reports whether a restored cluster has closed nothing, and a declared source has yet

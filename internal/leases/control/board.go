@@ -56,8 +56,6 @@ type board struct {
 	// surveyed is the result of this leader's survey, once it has one.
 	surveyed *survey
 	balancer balancer
-	// holds are the state's, with what this leader has filed and lifted since.
-	holds Holds
 }
 
 // A digest is the part of a tick that comes from the board.
@@ -76,12 +74,9 @@ type digest struct {
 	// Watched, like Notices, has only what the state lacks.
 	Watched progress.Spans `cbor:"8,keyasint,omitempty"`
 	Survey  *survey        `cbor:"9,keyasint,omitempty"`
-	// Holds replaces the state's, and Fenced goes with Fleet; see board.fenced.
-	Holds  Holds  `cbor:"10,keyasint,omitempty"`
-	Fenced uint64 `cbor:"11,keyasint,omitempty"`
 }
 
-func newBoard(s *state) *board { return &board{state: s, since: s.Clock, holds: slices.Clone(s.Holds)} }
+func newBoard(s *state) *board { return &board{state: s, since: s.Clock} }
 
 // grow makes room for the logs that the state has.
 func (b *board) grow() {
@@ -92,7 +87,6 @@ func (b *board) take(r *Report, load Load, now hop.Time) {
 	b.grow()
 	if int(r.Log) < len(b.logs) && b.logs[r.Log].take(r, now, b.state) {
 		b.balancer.measure(r.Log, load, b.state.Slots)
-		b.fileForLog(r, now)
 	}
 }
 
@@ -123,7 +117,6 @@ func (b *board) digest(now hop.Time) digest {
 			whole = whole && heard
 			if b.lastHeard(n).Add(muteAfter) < now {
 				d.Mute = append(d.Mute, n)
-				b.fileOutage(n, now)
 			}
 		}
 	}
@@ -131,10 +124,7 @@ func (b *board) digest(now hop.Time) digest {
 		fleet := sumLogs(b.logs)
 		d.Fleet, d.Joined, d.Plan = &fleet, joined, b.balancer.plan(s, b.logs, now)
 		d.SharedFault = b.onsets().SharedFault(fleet.Sources)
-		d.Fenced = b.fenced()
-		b.fileForNewCluster(&fleet, now)
 	}
-	d.Holds = slices.Clone(b.holds)
 	return d
 }
 
@@ -144,7 +134,7 @@ func (b *board) digest(now hop.Time) digest {
 // that they came with, so no window is final without them.
 func (b *board) addNews(d *digest) {
 	s := b.state
-	expired := s.Settings.ExpiredBefore(s.publishedFinal())
+	expired := s.Settings.ExpiredBefore(s.FinalBefore)
 	for i := range b.logs {
 		r := &b.logs[i].Report
 		for _, n := range r.Notices {
@@ -191,10 +181,9 @@ func (c *core) absorb(d *digest) {
 		c.watch(d.Survey.Watched)
 		c.Unsurveyed = 0
 	}
-	c.Mute, c.Holds = d.Mute, d.Holds
+	c.Mute = d.Mute
 	if d.Fleet != nil {
 		c.Fleet, c.SkipSilent = *d.Fleet, !d.SharedFault
-		c.Fenced, c.Filed = d.Fenced, !c.beforeClaims()
 	}
 	for _, log := range d.Joined {
 		c.activate(log)

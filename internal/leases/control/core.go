@@ -45,10 +45,8 @@ type state struct {
 	Overdue bool
 
 	FixedBefore, SettledBefore, CloseBefore, FinalBefore hop.Time
-	// Caps turn two of those into what is published; see parked.go.
-	Caps       hop.Caps `cbor:",omitzero"`
-	SkipSilent bool
-	Round      round
+	SkipSilent                                           bool
+	Round                                                round
 
 	Sources []leaseSource
 	Imports imports.Table `cbor:",omitzero"`
@@ -62,8 +60,6 @@ type state struct {
 	MovedAt time.Duration
 
 	Announcements []Announcement `cbor:",omitempty"`
-	Regions       Regions        `cbor:",omitzero"`
-	Catalogue     Catalogue      `cbor:",omitzero"`
 
 	Layout       hop.Layout
 	LayoutBefore hop.Time
@@ -72,15 +68,7 @@ type state struct {
 	// Unsurveyed, which an earlier release stored, until the shards have been asked.
 	Watched    progress.Spans
 	Unsurveyed hop.Time `cbor:",omitempty"`
-	Unprobed   Unprobed `cbor:",omitempty"`
 
-	// Holds has those that the leader has filed. Filed is set once Fleet is of a release that files them.
-	Holds Holds `cbor:",omitempty"`
-	Filed bool  `cbor:",omitempty"`
-	// Due is what CloseBefore would be without any hold.
-	Due hop.Time `cbor:",omitempty"`
-	// Fenced is Moves, once the givers of the moves under way have reported their fences.
-	Fenced   uint64   `cbor:",omitempty"`
 	Crowding crowding `cbor:",omitzero"`
 
 	Notices Notices
@@ -113,10 +101,10 @@ type core struct {
 	// crowded is crowdedEvents, except in tests.
 	crowded int
 	// sourceList is View.LeaseSources, or nil if that must be made again.
-	sourceList  []api.Source
-	awaitedList []api.Awaited
-	// eventsOf is the source whose events the last entry stored, if it stored any.
-	eventsOf string
+	sourceList []api.Source
+	marks      []leaseMarks // Beside it.
+	// hadEvents is of the last entry.
+	hadEvents bool
 }
 
 func newCore(table *lease.Table) *core {
@@ -129,7 +117,7 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("control log entry %d: %w", at, err)
 	}
-	c.Position, c.eventsOf = at, ""
+	c.Position, c.hadEvents = at, e.Leases != nil && len(e.Leases.Batch.Events)+len(e.Leases.Batch.Claims) > 0
 	if e.Rules > 0 && c.replaying() {
 		c.adoptRules()
 	}
@@ -147,17 +135,10 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 		c.upgrade()
 		c.dropAnnouncements()
 		c.digestTick(e.Tick)
-		c.seedRegion(e.Region)
-	case e.Region != nil:
-		answer = &result{Refusal: c.changeRegion(e.Region)}
 	case e.Leases != nil:
 		answer = c.leases(e.Leases, c.readClock)
 	case e.Import != nil:
 		answer = c.applyImport(e.Import)
-	case e.PassOver != nil:
-		c.passOver(*e.PassOver)
-	case e.Unprobed != nil:
-		c.Unprobed = c.Unprobed.With(*e.Unprobed)
 	case e.Crowding != 0:
 		c.crowd(e.Crowding)
 	case e.Names != nil:
@@ -189,10 +170,7 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	}
 	if e.Leases != nil && answer.Refusal == nil {
 		s := c.source(e.Leases.Source)
-		if len(e.Leases.Batch.Events)+len(e.Leases.Batch.Claims) > 0 {
-			c.eventsOf = s.Name
-		}
-		answer.Fixed, answer.Progress, answer.RetiredAt = c.fixedFor(s), s.Progress, s.RetiredAt
+		answer.Fixed, answer.Progress, answer.RetiredAt = c.FixedBefore, s.Progress, s.RetiredAt
 		answer.RestoredAt, answer.Stale = c.listingDue(s), s.stale()
 		if e.Leases.inEpoch() {
 			answer.Progress, answer.Epoch, answer.RestoredAt = s.reached(), s.Epoch.Number, c.RestoredAt
@@ -238,8 +216,7 @@ func (c *core) view() *View {
 		return nil
 	}
 	if c.sourceList == nil {
-		c.sourceList = c.describeSources()
-		c.awaitedList = c.awaited()
+		c.sourceList, c.marks = c.describeSources(), c.describeMarks()
 	}
 	fleet := c.Fleet
 	if c.Crowding.Flows.holds(c.Uptime) {
@@ -248,14 +225,13 @@ func (c *core) view() *View {
 	return &View{
 		Position: c.Position, Epoch: c.table.Names().Epoch(), Clock: c.Clock, Settings: c.Settings,
 		FixedBefore: c.FixedBefore, SettledBefore: c.SettledBefore, CloseBefore: c.CloseBefore, FinalBefore: c.FinalBefore,
-		StartedAt: c.StartedAt, BeganAt: c.BeganAt, SkipSilent: c.SkipSilent, PausedFor: c.Paused, Holds: c.holds(), uptime: c.Uptime,
+		StartedAt: c.StartedAt, BeganAt: c.BeganAt, SkipSilent: c.SkipSilent, PausedFor: c.Paused,
 		Active: c.Active, Fleet: fleet, Mute: c.Mute, Slots: c.Slots, Moving: c.Moving, LastMove: c.Moves,
 		Layout: c.Layout, LayoutBefore: c.LayoutBefore, Announcements: c.Announcements,
 		Imports: c.Imports, ImportHolds: c.Imports.Sources(c.Uptime),
-		WatchedSpans: c.Watched, WatchingFrom: c.Fleet.WatchingFrom, Unprobed: c.Unprobed,
-		LeaseSources: c.sourceList, Notices: c.Notices, Handovers: c.Churn.total(c.Clock), Names: c.table.NameCount(),
-		Catalogue: c.Catalogue, Regions: c.Regions, OwnLeasesBefore: c.ownLeasesBefore(),
-		Alarms: c.Alarms, Unvouched: c.Unvouched.Spells, Doubts: c.table.Doubts(), Caps: c.Caps, Awaited: c.awaitedList,
+		WatchedSpans: c.Watched, WatchingFrom: c.Fleet.WatchingFrom,
+		LeaseSources: c.sourceList, marks: c.marks, Notices: c.Notices, Handovers: c.Churn.total(c.Clock), Names: c.table.NameCount(),
+		Alarms: c.Alarms, Unvouched: c.Unvouched.Spells,
 	}
 }
 
@@ -284,8 +260,6 @@ func (c *core) restore(r io.Reader) error {
 		return fmt.Errorf("control snapshot: %w", err)
 	}
 	s.convert()
-	defaults := s.Settings.WithDefaults()
-	s.Settings.PassOver, s.Settings.ParkBudget, s.Settings.ParkOverflow = defaults.PassOver, defaults.ParkBudget, defaults.ParkOverflow
 	if s.Version != stateVersion {
 		return fmt.Errorf("control snapshot has format version %d, and this release reads up to version %d", s.Version, stateVersion)
 	}

@@ -36,13 +36,6 @@ type entry struct {
 	// Expected goes with Leases, or with a cluster's first Tick.
 	Expected *Expected    `cbor:"21,keyasint,omitempty"`
 	Import   *importEntry `cbor:"30,keyasint,omitempty"`
-	// PassOver names lease sources.
-	PassOver *[]string `cbor:"40,keyasint,omitempty"`
-	// Unprobed revises the services that it names.
-	Unprobed *UnprobedSearch `cbor:"60,keyasint,omitempty"`
-
-	// Region may also go with a cluster's first Tick.
-	Region *RegionChange `cbor:"50,keyasint,omitempty"`
 
 	// Rules is the version that the entry is applied by. Releases up to 0.4.0 left it out.
 	Rules int `cbor:"0,keyasint,omitempty"`
@@ -103,8 +96,6 @@ type leaseRequest struct {
 	Open            bool
 	Epoch, Revision uint64
 	ClockSlow       bool
-	Unwatched       Span
-	Services        []api.ServiceLabels
 }
 
 // UnmarshalCBOR also reads the requests of earlier releases, which end at Batch, Refused or Listed.
@@ -168,7 +159,6 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time) (
 		Now: optionalTime(req.Now), CompleteBefore: optionalTime(req.CompleteBefore), Clock: optionalTime(req.Clock),
 		Listed: optionalTime(req.Listed), Relist: req.Relist, EventsOnly: req.EventsOnly,
 		ReleaseOnRetire: req.ReleaseOnRetire, Open: req.Open, Epoch: req.Epoch, Revision: req.Revision, ClockSlow: req.ClockSlow,
-		Unwatched: Span{From: optionalTime(req.Unwatched.From), To: optionalTime(req.Unwatched.Until)}, Services: req.Services,
 	}}.encode(), nil
 }
 

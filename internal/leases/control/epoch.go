@@ -29,6 +29,14 @@ type sourceEpoch struct {
 	Listed lease.Listing `cbor:",omitzero"`
 }
 
+// current returns the number of the open epoch, or 0.
+func (e *sourceEpoch) current() uint64 {
+	if !e.Open {
+		return 0
+	}
+	return e.Number
+}
+
 func (e *sourceEpoch) close() { e.Open, e.Listed = false, nil }
 
 // has reports whether a request belongs to the epoch, or repeats its opening.
@@ -81,9 +89,6 @@ func (c *core) followEpoch(s *leaseSource, r *leaseRequest, newest hop.Time) {
 		*e = sourceEpoch{Number: max(e.Number+1, uint64(time.Duration(r.Arrived).Microseconds())), Open: true, Runs: runs, Listed: lease.Listing{}}
 		e.Clock = min(r.Clock, r.Arrived)
 	}
-	if r.Relist && e.Listed != nil {
-		c.unvouchSourceless(s)
-	}
 	c.vouch(&r.Batch)
 	if e.Revision = r.Revision; e.Listed != nil {
 		c.table.List(c.Listed, &r.Batch)
@@ -103,11 +108,8 @@ func (c *core) followEpoch(s *leaseSource, r *leaseRequest, newest hop.Time) {
 // endListing ends all that a stale source has left out. That may have ended at any time since its progress.
 func (c *core) endListing(s *leaseSource, r *leaseRequest) {
 	if s.Epoch.Number != 0 {
-		c.table.EndUnlisted(c.Position, s.Name, s.Epoch.Listed, s.reached(), r.Arrived, c.fixedFor(s))
+		c.table.EndUnlisted(c.Position, s.Name, s.Epoch.Listed, s.reached(), r.Arrived, c.FixedBefore)
 		s.Epoch.Listed = nil
 	}
-	if replays := r.CompleteBefore != 0 && r.CompleteBefore <= s.reached(); !replays {
-		c.doubtRanges(s)
-	}
-	c.endUnlisted(s, s.reached())
+	c.endStale(s, s.reached())
 }

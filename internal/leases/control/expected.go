@@ -28,7 +28,6 @@ type ExpectedProbe struct {
 	_      struct{} `cbor:",toarray"`
 	Source string
 	Since  hop.Time
-	Zone   string
 }
 
 // An Announcement has the probes that one entry announced, until the flow logs have counted past At.
@@ -44,7 +43,7 @@ func Expect(leaseSources []string, probes []api.ExpectedProbe) *Expected {
 	}
 	e := &Expected{LeaseSources: leaseSources}
 	for _, p := range probes {
-		e.Probes = append(e.Probes, ExpectedProbe{Source: p.Source, Since: max(1, optionalTime(p.Since)), Zone: p.Zone})
+		e.Probes = append(e.Probes, ExpectedProbe{Source: p.Source, Since: max(1, optionalTime(p.Since))})
 	}
 	return e
 }

@@ -26,8 +26,7 @@ type leader struct {
 	// busyAt, and the last tick was proposed at tickedAt, both in uptime.
 	flows            uint64
 	busyAt, tickedAt time.Duration
-	// overdueSince has the uptime from which each lease source has been due to be passed over.
-	overdueSince map[string]time.Duration
+	contests         map[string]contest
 }
 
 // run ticks until the spell ends.
@@ -36,8 +35,6 @@ func (l *leader) run() {
 		l.m.group.Lane().After(tickInterval, l.run)
 		l.survey()
 		l.surveyNames()
-		l.passOver()
-		l.logUnprobed()
 		l.tick()
 	}
 }
@@ -68,14 +65,12 @@ func (l *leader) tick() {
 	config := &l.m.config
 	now, logs := config.Env.Uptime(), config.Logs()
 	clock, known := config.Clock()
-	if l.ticking || !known || logs == 0 {
+	ration := l.m.Ration()
+	if l.ticking || !known || logs == 0 || ration == Dormant || ration == TicksOnly && l.deadlocked(now) {
 		return
 	}
 	t := tick{Clock: max(1, hop.At(clock)), Logs: uint16(logs), Founding: uint16(min(logs, cmp.Or(config.FoundingLogs, logs)))}
 	t.Settings, t.AwaitListings = l.m.core.seed(config.Settings), l.m.core.Restored
-	if config.Absent != nil && l.m.core.started() {
-		l.board.fileForNodes(config.Absent(), t.Clock)
-	}
 	d := l.board.digest(t.Clock)
 	if l.idle(&d, now) && now < l.tickedAt+idleTickInterval-tickInterval/2 {
 		return
@@ -87,7 +82,7 @@ func (l *leader) tick() {
 	shards := shardCounts{Count: uint16(config.Shards()), Founding: uint16(config.FoundingShards)}
 	e := entry{Tick: &tickEntry{Tick: t, Shards: shards, Digest: d}}
 	if !l.m.core.started() {
-		e.Expected, e.Region = config.Expected, config.Region
+		e.Expected = config.Expected
 	}
 	l.m.group.Propose(e.encode(), func(_ []byte, err error) {
 		if l.ticking = false; err == nil {

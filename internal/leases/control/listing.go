@@ -76,7 +76,6 @@ func (c *core) followListing(s *leaseSource, r *leaseRequest, listing *lease.Bat
 	case r.Relist && (!s.Unlisted || s.stale()):
 		s.Unlisted = false
 		c.doubt(s)
-		c.unvouchSourceless(s)
 	case s.Unlisted && (r.Relist || !r.EventsOnly):
 		c.followReturn(s, r, newest)
 	}
@@ -84,9 +83,6 @@ func (c *core) followListing(s *leaseSource, r *leaseRequest, listing *lease.Bat
 		c.table.List(c.Listed, listing)
 	}
 	c.table.Strike(s.LeftOut, listing)
-	if r.isImported() {
-		c.withdrawSecondHand()
-	}
 	c.vouch(&r.Batch)
 	if c.Unvouched.Deferred && !r.isImported() { // No request shows that its source was not at work before the restore.
 		c.unvouch()
@@ -133,17 +129,10 @@ func (c *core) staleSources() (names []string) {
 	return names
 }
 
-// endStale gives up the wait for a stale source.
+// endStale ends the wait for a stale source, and all that it has not listed.
 func (c *core) endStale(s *leaseSource, end hop.Time) {
-	c.doubtRanges(s)
-	c.endUnlisted(s, end)
-}
-
-// endUnlisted ends the wait for a stale source, and all that it has not listed.
-func (c *core) endUnlisted(s *leaseSource, end hop.Time) {
 	s.BackedUpAt, s.Unlisted, s.Vouched = 0, false, 0
-	s.LeftOut = c.table.EndStale(c.Position, c.Listed, s.Name, c.staleSources(), end, c.fixedFor(s))
-	c.withdrawSecondHand()
+	s.LeftOut = c.table.EndStale(c.Position, c.Listed, s.Name, c.staleSources(), end, c.FixedBefore)
 	c.stopAwaiting(s, end)
 }
 
@@ -161,7 +150,7 @@ func (c *core) stopAwaiting(s *leaseSource, end hop.Time) {
 			maps.Copy(leftOut, other.LeftOut)
 		}
 	}
-	c.table.EndLeftOut(c.Position, c.Listed, leftOut, s.Name, awaited, max(end, c.fixedFor(s)))
+	c.table.EndLeftOut(c.Position, c.Listed, leftOut, s.Name, awaited, max(end, c.FixedBefore))
 	if len(awaited) == 0 {
 		c.table.EndListing(c.Position, c.Listed, c.FixedBefore)
 		c.Listed = nil

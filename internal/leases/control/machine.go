@@ -31,8 +31,6 @@ type Config struct {
 	Settings Settings
 	// Expected, unless nil, has the senders that a new or restored cluster awaits from its start.
 	Expected *Expected
-	// Region, unless nil, names a new cluster.
-	Region *RegionChange
 	// Clock returns the cluster's clock, and false while that is unknown.
 	Clock func() (time.Time, bool)
 	// Logs returns the number of flow logs in the roster, and 0 while that is unknown.
@@ -52,12 +50,8 @@ type Config struct {
 	FlowWeight int64
 	// Backlog is DefaultBacklog if it is zero.
 	Backlog Backlog
-	// Absent, unless nil, returns the nodes that are silent or far behind.
-	Absent func() []AbsentNode
 	// Starved, unless nil, reports whether some group can commit only on a disk that is exhausted.
 	Starved func() bool
-	// Unprobed, unless nil, takes the news of the node's last search, or returns nil.
-	Unprobed func() *UnprobedSearch
 }
 
 // A Machine is one replica of the control group: the shell that gives the core its
@@ -69,9 +63,14 @@ type Machine struct {
 	core      *core
 	archivist *archivist
 	view      atomic.Pointer[View]
-	// idleFor, idleBytes and jobBytes are what has been spent of those budgets, up to the uptime idleAt.
-	idleFor, idleBytes, jobBytes atomic.Int64
-	idleAt                       time.Duration
+	// stirredAt is the uptime at which settling last moved, an order came, or there was room.
+	stirredAt atomic.Int64
+	// takenAt is the same for lease requests in place of orders.
+	takenAt time.Duration
+	// idleFor and idleBytes are what events without progress have cost since settling last moved, or there was room.
+	idleFor, idleBytes atomic.Int64
+	// jobBytes is what the sources that settling does not wait for have cost since then.
+	jobBytes atomic.Int64
 	// leader is nil unless this replica leads.
 	leader *leader
 }
@@ -94,11 +93,11 @@ func (m *Machine) Leases() *lease.Table { return m.core.table }
 // EncodeLeases returns the entry for a request, given the cluster's clock as it
 // arrived. It reads the disk if events are older than the horizon.
 func (m *Machine) EncodeLeases(req *api.LeaseRequest, clock hop.Time) ([]byte, *api.Error) {
+	if record, refusal := m.rationLeases(req, clock); record != nil || refusal != nil {
+		return record, refusal
+	}
 	if view := m.View(); view != nil && req.Records() > 0 {
-		if m.starves(req) {
-			return entry{Leases: &leaseRequest{Source: req.Source, Instance: req.Instance, Refused: StarvingReason}}.encode(), nil
-		}
-		if why := cmp.Or(m.config.Backlog.refusal(view, m.Leases(), req.Source), m.config.Backlog.pinned(view, m.Leases(), req)); why != "" {
+		if why := m.config.Backlog.refusal(view, m.Leases(), req.Source); why != "" {
 			return entry{Leases: &leaseRequest{Source: req.Source, Refused: why}}.encode(), nil
 		}
 	}
@@ -116,14 +115,14 @@ func (m *Machine) Apply(index uint64, data []byte) []byte {
 	if answer != nil && m.leader != nil {
 		m.leader.busyAt = m.config.Env.Uptime()
 	}
-	m.spend(m.view.Swap(m.core.view()), len(data))
+	m.noteStir(m.view.Swap(m.core.view()), data, answer)
 	return answer
 }
 
 // Lead implements replica.Machine.
 func (m *Machine) Lead(leading bool) {
 	if m.leader = nil; leading {
-		m.leader = &leader{m: m, board: newBoard(&m.core.state), busyAt: m.config.Env.Uptime()}
+		m.leader = &leader{m: m, board: newBoard(&m.core.state), busyAt: m.config.Env.Uptime(), contests: map[string]contest{}}
 		m.leader.run()
 	}
 }
@@ -131,10 +130,12 @@ func (m *Machine) Lead(leading bool) {
 // Serve implements replica.Machine. Every node has a replica, so none needs to read another's.
 func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error)) {
 	switch {
-	case method != MethodReport:
+	case method != MethodReport && method != MethodContest:
 		reply(nil, fmt.Errorf("the control group has no method %d", method))
 	case m.leader == nil:
 		reply(nil, replica.ErrNotLeader)
+	case method == MethodContest:
+		reply(nil, m.leader.hearContest(request))
 	default:
 		reply(nil, m.leader.hear(request))
 	}
@@ -153,7 +154,7 @@ func (m *Machine) Restore(r io.Reader) error {
 	}
 	m.archivist.restored()
 	m.view.Store(m.core.view())
-	m.spend(nil, 0)
+	m.noteStir(nil, nil, nil)
 	return nil
 }
 

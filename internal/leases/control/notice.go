@@ -20,12 +20,8 @@ const (
 	FlowsLost     NoticeCode = "flows_lost"     // A probe missed flows, or was not running.
 	Restored      NoticeCode = "restored"       // Between a backup's watermark and its restore.
 
-	LeasesUnwatched   NoticeCode = "leases_unwatched"   // A lease source may have missed changes that left no trace.
 	ProbeBlind        NoticeCode = "probe_blind"        // A probe said that it could not see all calls.
-	RefusalsUnseen    NoticeCode = "refusals_unseen"    // A source can never see calls that are refused at the socket.
 	ConflictingLeases NoticeCode = "conflicting_leases" // Two sources held one address at once.
-	LeasesEnded       NoticeCode = "leases_ended"       // A source was retired while it was passed over.
-	ParkOverflow      NoticeCode = "park_overflow"      // Ends that were in doubt were given up.
 )
 
 // A Notice marks the windows that touch [From, To).
@@ -61,12 +57,6 @@ func (n Notice) Message() string {
 		return "closed without waiting for silent flow sources, whose callers may be missing"
 	case LeaseTooLate:
 		return fmt.Sprintf("lease events from %s came after settling, so flows may be charged to the wrong service", who)
-	case LeasesEnded:
-		return fmt.Sprintf("%s was retired while it was passed over, so its leases end at its fixed time, and its callers are unattributed", who)
-	case LeasesUnwatched:
-		return fmt.Sprintf("%s was not watching, and can't know of workloads or labels that came and went, so flows may be charged to the wrong service", who)
-	case ParkOverflow:
-		return fmt.Sprintf("parked flows outgrew their budget while %s was passed over, so their ends in its scope are unattributed", who)
 	case ClockSkew:
 		return fmt.Sprintf("the clock of %s was off, so flows near a change of owner may be charged to the wrong service", who)
 	case Restored:
@@ -78,8 +68,6 @@ func (n Notice) Message() string {
 		return fmt.Sprintf("%s missed flows, so callers may be missing", who)
 	case ProbeBlind:
 		return fmt.Sprintf("%s could not see all calls, so callers may be missing: %s", who, cmp.Or(n.Detail, "the list of sources gives the reasons"))
-	case RefusalsUnseen:
-		return fmt.Sprintf("%s can't see calls that are refused at the caller's socket, so a Service with no backend shows only as quiet callers", who)
 	case ConflictingLeases:
 		return fmt.Sprintf("%s and %s leased the same addresses at once, so those have no owner; if they are clusters whose "+
 			"ranges overlap, give each its own network (the agents' --cluster NAME with --local CIDR)", who, cmp.Or(n.Detail, "another"))

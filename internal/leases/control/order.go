@@ -28,58 +28,7 @@ type order struct {
 	HasEnded bool          `cbor:",omitempty"`
 	EndsAt   time.Duration `cbor:",omitempty"`
 	// Clock is the greatest that the source has sent, and EndedClock what that was as it last ended.
-	Clock, EndedClock hop.Time    `cbor:",omitempty"`
-	Presumed          presumption `cbor:",omitzero"`
-}
-
-// A presumption is that a run is dead because it is unproven, so that another run's "last" ended their source.
-// If it lives, it sends its refused request again. So settling waits for instanceHold at the progress that the source had.
-type presumption struct {
-	Progress hop.Time
-	// Until is an uptime.
-	Until time.Duration
-}
-
-// presume follows a request of a run, given the source before it.
-func (c *core) presume(s, before *leaseSource, r *leaseRequest) {
-	p, runs := &s.Order.Presumed, before.Order.Runs
-	i := slices.IndexFunc(runs, func(run leaseRun) bool { return run.Name == r.Run })
-	switch {
-	case s.State != api.SourceEnded:
-		*p = presumption{}
-	case i < 0 || c.beforeClaims():
-	case before.State == api.SourceActive && slices.ContainsFunc(runs[i+1:], func(later leaseRun) bool { return later.EndedAt == 0 }):
-		*p = presumption{before.Progress, c.Uptime + instanceHold}
-	}
-}
-
-// provenAfter is how long after its first request a run must be heard again to count as alive. The requests that
-// a dead run has left on their way come together.
-const provenAfter = 3 * time.Second
-
-// checkProven refuses a request of a run that may be dead. Such a run is first heard beside another that is at work,
-// and with a clock that is behind. A successor whose clock is slow looks the same, but only that sends again.
-//
-// Invariant: no "last" ends a run that was first heard after its own, once a request of that run is acknowledged.
-func (c *core) checkProven(s *leaseSource, r *leaseRequest) *api.Error {
-	i := slices.IndexFunc(s.Order.Runs, func(run leaseRun) bool { return run.Name == r.Run })
-	if i < 0 || c.lateAt(s.Order.Runs, i, r) == 0 || c.beforeClaims() || r.inEpoch() || r.EventsOnly || s.stale() {
-		return nil
-	}
-	return api.Errorf(api.CodeUnavailable, "run %q is new and its clock is behind, so this may be a delayed request of a run "+
-		"that has died; send it again in %v, or with clock_slow", r.Run, provenAfter)
-}
-
-// lateAt returns the LateAt of the run at index i, or of a new one if that is negative, after a request.
-func (c *core) lateAt(runs []leaseRun, i int, r *leaseRequest) hop.Time {
-	switch {
-	case r.Clock == 0 || r.Clock >= r.Arrived.Add(-c.Settings.ClockTolerance) || r.ClockSlow || i >= 0 && runs[i].LateAt == 0:
-	case c.beforeClaims(), i < 0 && slices.ContainsFunc(runs, func(other leaseRun) bool { return other.EndedAt == 0 }):
-		return r.Arrived
-	case i >= 0 && r.Arrived < runs[i].LateAt.Add(provenAfter):
-		return runs[i].LateAt
-	}
-	return 0
+	Clock, EndedClock hop.Time `cbor:",omitempty"`
 }
 
 // checkOrder refuses a request that would end a source that is back, or bring back one that has ended, if
@@ -129,7 +78,7 @@ type leaseRun struct {
 	Name string
 	// EndedAt is the time up to which its "last", or a later run's, made it complete, or 0 before that.
 	EndedAt hop.Time `cbor:",omitempty"`
-	// LateAt is when it was first heard, until it is proven; see checkProven. Release 0.4.1 proved no run, and kept the last time.
+	// LateAt is when it was last heard, if every request of it had a clock that was behind.
 	LateAt hop.Time `cbor:",omitempty"`
 }
 
@@ -144,10 +93,8 @@ func (c *core) hear(s *leaseSource, r *leaseRequest, newest hop.Time) {
 		s.HearAsBefore(request, c.Uptime)
 		return
 	}
-	before := *s
-	defer c.presume(s, &before, r)
 	if s.Order.knows(r.Run, max(r.CompleteBefore, newest)) {
-		c.placeByRun(s, &request, r)
+		s.placeByRun(&request, r, c.Settings.ClockTolerance)
 	} else {
 		s.placeByTimes(&request, r, c.Settings.ClockTolerance)
 	}
@@ -186,12 +133,13 @@ func (s *leaseSource) placeByTimes(request *progress.Request, r *leaseRequest, t
 }
 
 // placeByRun says whether a request of a run is a delayed one, or the sender's return.
-func (c *core) placeByRun(s *leaseSource, request *progress.Request, r *leaseRequest) {
-	name, runs := r.Run, s.Order.Runs
+func (s *leaseSource) placeByRun(request *progress.Request, r *leaseRequest, tolerance time.Duration) {
+	name, runs, last := r.Run, s.Order.Runs, request.Last
 	i := slices.IndexFunc(runs, func(r leaseRun) bool { return r.Name == name })
-	lateAt, sentAt := c.lateAt(runs, i, r), hop.Time(0)
-	last := request.Last && (lateAt == 0 || c.beforeClaims())
-	if time.Duration(r.Clock-r.Arrived).Abs() <= c.Settings.ClockTolerance && !s.Overtaken(r.CompleteBefore) {
+	var lateAt, sentAt hop.Time
+	if offset := time.Duration(r.Clock - r.Arrived); r.Clock != 0 && offset < -tolerance && (i < 0 || runs[i].LateAt != 0) {
+		lateAt = r.Arrived
+	} else if offset.Abs() <= tolerance && !s.Overtaken(r.CompleteBefore) {
 		sentAt = r.Clock
 	}
 	switch {
@@ -206,8 +154,6 @@ func (c *core) placeByRun(s *leaseSource, request *progress.Request, r *leaseReq
 		} else if s.State == api.SourceEnded || s.State == api.SourceRetired && strings.HasPrefix(s.Name, api.ImportPrefix) {
 			request.Novelty = progress.FirstCopy
 		}
-	case (r.ClockSlow || lateAt == 0 && !c.beforeClaims()) && !last && runs[i].EndedAt != 0 && runs[i].LateAt != 0: // It was taken for a dead run, and only its clock was behind.
-		request.Novelty = progress.FirstCopy
 	case s.Order.isOver(name, max(request.CompleteBefore, request.Newest)):
 		request.Novelty = progress.Repeat
 		return

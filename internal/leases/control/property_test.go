@@ -11,7 +11,6 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/lease"
-	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // stir does one random thing that sources, operators, logs or the clock might do.
@@ -46,7 +45,6 @@ func (s *scenario) stir(rng *rand.Rand) {
 // TestReplicasAgreeWhereverTheyRestore also has commit check, after every entry,
 // that the watermarks are whole windows, in order, and never retreat.
 func TestReplicasAgreeWhereverTheyRestore(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			rng, s := rand.New(rand.NewPCG(seed, 1)), newScenario(t)

@@ -51,11 +51,6 @@ type leaseSource struct {
 	Former hop.Time    `cbor:",omitempty"`
 	Order  order       `cbor:",omitzero"`
 	Epoch  sourceEpoch `cbor:",omitzero"`
-	// PassedOver says that settling does not wait for it. ScopedAt is the time of its newest statement of scope.
-	PassedOver bool     `cbor:",omitempty"`
-	ScopedAt   hop.Time `cbor:",omitempty"`
-	// Heard follows its requests, and Advanced those that took it further.
-	Heard, Advanced pace `cbor:",omitzero"`
 }
 
 func (s *leaseSource) stale() bool { return s.BackedUpAt != 0 }
@@ -101,7 +96,6 @@ func (c *core) source(name string) *leaseSource {
 	if !known {
 		if len(c.Sources) >= maxLeaseSources {
 			idle := c.oldestIdleSource()
-			c.table.ForgetScope(c.Sources[idle].Name)
 			c.Sources = slices.Delete(c.Sources, idle, idle+1)
 			i, _ = c.findSource(name)
 		}
@@ -131,22 +125,17 @@ func (c *core) retire(name string) *api.Error {
 		return api.Errorf(api.CodeNotFound, "no lease source is named %q", name)
 	}
 	s := c.source(name)
-	end, fixed := s.reached(), c.fixedFor(s)
-	if s.PassedOver {
-		end = fixed
-		c.note(Notice{Code: LeasesEnded, Source: name, From: fixed, To: max(c.Clock, fixed+1)})
-	} else if s.stale() {
-		end = max(s.BackedUpAt, fixed)
-	}
+	end := s.reached()
 	if s.stale() {
+		end = max(s.BackedUpAt, c.FixedBefore)
 		c.endStale(s, end)
 	}
 	// A retired source's events are still taken, so it may have new leases.
 	if first := s.State != api.SourceRetired; c.Upgraded && (first || !c.replaying()) {
-		released := c.table.Retire(c.Position, name, end, fixed)
+		released := c.table.Retire(c.Position, name, end, c.FixedBefore)
 		c.noteTooLate(name, released)
-		if s.ReleaseOnRetire || s.PassedOver {
-			end = max(end, fixed) // Its sender acquires again from RetiredAt, which no release may follow.
+		if s.ReleaseOnRetire {
+			end = max(end, c.FixedBefore) // Its sender acquires again from RetiredAt, which no release may follow.
 			released.Added += c.table.ReleaseAll(c.Position, name, c.releasedSources(), end)
 		}
 		c.followEnds()
@@ -155,7 +144,6 @@ func (c *core) retire(name string) *api.Error {
 		}
 	}
 	s.Retire()
-	c.unlabel(name)
 	s.Epoch.close()
 	s.Holder, s.Rival = instance{}, instance{}
 	return nil
@@ -178,28 +166,21 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 		return c.refuse(r)
 	}
 	newest, refusal := c.checkTimes(r)
-	catalogue, full := c.labelled(r.Source, r.Services)
-	refusal = cmp.Or(refusal, full, c.checkRoom(r.Source), c.checkInstance(r), c.Regions.checkSource(r.Source))
+	refusal = cmp.Or(refusal, c.checkRoom(r.Source), c.checkInstance(r))
 	if refusal != nil {
 		return &result{Refusal: refusal}
 	}
 	if answer := c.admitToEpoch(r); answer != nil {
 		return answer
 	}
-	if c.Regions.Copies(r.Source) {
-		r.Batch.Prevail()
-	}
 	listing := c.firstHand(r)
-	r.Batch.Stated = c.statement(r, newest)
 	outcome, refusal := c.table.Apply(c.Position, r.Batch, c.FixedBefore)
 	if refusal != nil {
 		return &result{Refusal: refusal}
 	}
-	c.Catalogue = catalogue
 	c.Overdue = c.Overdue || r.Arrived > c.Clock.Add(outageGap)
 	c.Churn.add(max(c.Clock, r.Arrived), outcome)
 	c.noteTooLate(r.Source, outcome)
-	c.note(NewNotice(LeasesUnwatched, r.Source, Span{From: r.Unwatched.From, To: min(r.Unwatched.To, r.Arrived)}))
 
 	_, known := c.findSource(r.Source)
 	s := c.source(r.Source)
@@ -226,12 +207,6 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	} else if c.followListing(s, r, listing, newest); !s.stale() && !r.EventsOnly {
 		c.hear(s, r, newest)
 	}
-	if !r.EventsOnly && !c.beforeClaims() {
-		s.notePace(c.Uptime)
-	}
-	if r.Batch.Stated.At != 0 {
-		s.ScopedAt = max(s.ScopedAt, min(r.sentAt(), r.Arrived))
-	}
 	s.ReleaseOnRetire = s.ReleaseOnRetire || r.ReleaseOnRetire
 	if r.Instance != "" {
 		s.Holder = instance{Name: r.Instance, HeardAt: c.Uptime}
@@ -246,9 +221,6 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 			reading.Records = Span{From: r.Arrived, To: r.Arrived + 1}
 		}
 		readClock(s, reading)
-	}
-	if refusal := c.checkProven(s, r); refusal != nil {
-		return &result{Refusal: refusal}
 	}
 	return &result{TooLate: outcome.TooLate, TooLateClaims: outcome.TooLateClaims}
 }
@@ -299,8 +271,7 @@ func (c *core) checkTimes(r *leaseRequest) (hop.Time, *api.Error) {
 
 func (c *core) noteTooLate(source string, o lease.Outcome) {
 	if o.Added > 0 {
-		c.note(Notice{Code: LeaseTooLate, Source: source, From: o.Oldest, To: c.table.Doubts().FixedFor(source, c.FixedBefore)})
-		c.note(Notice{Code: LeaseTooLate, Source: source, From: o.MissedFrom, To: o.MissedUntil})
+		c.note(Notice{Code: LeaseTooLate, Source: source, From: o.Oldest, To: c.FixedBefore})
 	}
 }
 
@@ -335,27 +306,16 @@ func (c *core) inferProgress() {
 // have ended no more will come, so that is as far as the flows go. If all were retired another
 // is expected, but only for as long as the disks have room to wait for it.
 func (c *core) leasesCompleteBefore() hop.Time {
-	if len(c.Regions.Peers) > 0 {
-		return c.fleetLeasesBefore()
-	}
-	return c.completeBefore(func(s *leaseSource) bool { return !s.PassedOver || s.Stopped() })
-}
-
-// completeBefore is leasesCompleteBefore for the sources that count.
-func (c *core) completeBefore(counts func(*leaseSource) bool) hop.Time {
 	if c.Uptime < c.HeldUntil || c.Paused > 0 && c.Uptime < c.PausedUntil {
 		return 0
 	}
 	held, ended := hop.Forever, hop.Time(-1)
 	for i := range c.Sources {
 		switch s := &c.Sources[i]; {
-		case !counts(s):
 		case s.Rival.live(c.Uptime):
 			return 0 // Its events are being refused, whatever their times.
 		case !s.Stopped():
 			held = min(held, s.Progress)
-		case s.State == api.SourceEnded && c.Uptime < s.Order.Presumed.Until:
-			held = min(held, s.Order.Presumed.Progress)
 		case s.State == api.SourceEnded:
 			ended = max(ended, s.Progress)
 		}
@@ -377,7 +337,6 @@ func (c *core) describeSources() []api.Source {
 		s := &c.Sources[i]
 		list[i] = s.Describe(s.Name, api.LeaseSource, c.Uptime)
 		list[i].Contested, list[i].MustList = s.Rival.live(c.Uptime), s.stale()
-		list[i].PassedOver = s.PassedOver
 	}
 	return list
 }

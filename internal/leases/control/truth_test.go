@@ -7,13 +7,11 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/progress"
-	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/internal/tools/recompute"
 )
 
@@ -28,8 +26,6 @@ type claimer struct {
 	// retired has the times for which an operator took its word away.
 	retired progress.Spans
 	leftAt  hop.Time
-	// It sends nothing before the second silentUntil.
-	silentUntil int
 }
 
 func between(seconds [2]int) api.Period {
@@ -76,27 +72,11 @@ type fleetRun struct {
 	// backup has the first backedUp of taken.
 	backup   *bytes.Buffer
 	backedUp int
-	// fixedOwners is nil unless sources are passed over. It has the owners that were fixed and not in doubt.
-	fixedOwners map[[2]int]string
-	passedOver  int
 }
 
-// pods is in every source's scope, and office is a whole range in the file's.
-var pods, office = netip.MustParsePrefix("10.0.0.0/29"), netip.MustParsePrefix("10.0.0.0/24")
-
 func (r *fleetRun) deliver(req api.LeaseRequest) (api.LeaseResponse, *api.Error) {
-	before, now := *r.source(req.Source), at(r.now)
-	fixed, lost := givenTime(r.fixedFor(&before)), map[netip.Prefix][]hop.Time{}
-	if r.FixedBefore < r.RestoredAt {
-		lost[office] = append(lost[office], r.FixedBefore)
-	}
-	if own := r.fixedFor(&before); own < min(r.FixedBefore, r.RestoredAt) {
-		if lost[pods] = append(lost[pods], own); req.Source == "file" {
-			lost[office] = append(lost[office], own)
-		}
-	}
+	before, fixed, now := *r.source(req.Source), givenTime(r.FixedBefore), at(r.now)
 	answer, refusal := r.try(req)
-	clock := r.Clock.UTC()
 	if refusal == nil {
 		r.taken = append(r.taken, func(m *recompute.Map) {
 			if answer.Epoch != before.Epoch.Number {
@@ -107,13 +87,6 @@ func (r *fleetRun) deliver(req api.LeaseRequest) (api.LeaseResponse, *api.Error)
 			}
 			if before.stale() && !answer.MustList {
 				m.EndListing(req.Source, givenTime(before.reached()), now, fixed)
-				for where, starts := range lost {
-					for _, from := range starts {
-						if p := (api.Period{From: max(before.reached(), from, 1).UTC(), Until: clock}); hop.At(req.CompleteBefore) > before.reached() {
-							m.AddClaimFrom("restore", api.Scope{}, api.Claim{Address: where, Workload: "lost", ID: fmt.Sprint(p), Possible: p}, fixed)
-						}
-					}
-				}
 			}
 		})
 	}
@@ -123,11 +96,6 @@ func (r *fleetRun) deliver(req api.LeaseRequest) (api.LeaseResponse, *api.Error)
 // send makes one request of a source, which may be lost, unanswered or repeated later.
 func (r *fleetRun) send(c *claimer) {
 	req := api.LeaseRequest{Source: c.name, Open: true, Run: c.run, Clock: at(r.now)}
-	if r.fixedOwners != nil {
-		if req.Prefixes = []netip.Prefix{pods}; c.name == "file" {
-			req.Ranges = []netip.Prefix{office}
-		}
-	}
 	if c.revision++; c.epoch != 0 {
 		req = api.LeaseRequest{Source: c.name, Epoch: c.epoch, Revision: c.revision, CompleteBefore: at(completeAt(r.now))}
 		req.Claims = slices.DeleteFunc(c.claims(r.fleet, r.now), func(claim api.Claim) bool { return c.acknowledged[claim] })
@@ -166,10 +134,7 @@ func (c *claimer) restart(now int) { c.epoch, c.run = 0, fmt.Sprint(now, "-", c.
 
 func (r *fleetRun) retireSource(c *claimer) {
 	if s := r.source(c.name); s.State == api.SourceActive && !s.stale() {
-		progress, fixed := givenTime(s.reached()), givenTime(r.fixedFor(s))
-		if s.PassedOver {
-			progress = fixed
-		}
+		progress, fixed := givenTime(s.reached()), givenTime(r.FixedBefore)
 		r.change(api.Retire, c.name)
 		r.taken = append(r.taken, func(m *recompute.Map) { m.Retire(c.name, progress, fixed) })
 		if r.backup = nil; c.leftAt == 0 {
@@ -191,60 +156,26 @@ func (r *fleetRun) fault() {
 	case 6, 7:
 		if r.backup != nil {
 			r.scenario, r.taken, r.backup = r.startFrom(r.backup, r.now).endPause(), r.taken[:r.backedUp], nil
-			clear(r.fixedOwners)
 		}
 	}
 }
 
-// silence stops a source now and then, and checks that only owners in doubt change meanwhile.
-func (r *fleetRun) silence() {
-	if r.Settings.PassOver = 30 * time.Second; r.now < fleetEnd && r.rng.IntN(50) == 0 {
-		r.sources[fleetSources[r.rng.IntN(3)]].silentUntil = r.now + r.rng.IntN(150)
-	}
-	r.passedOver += len(r.overdueSources())
-	r.passOverdue()
-	n := r.now % fleetAddresses
-	a := address.From(address.Shared, host(byte(n)))
-	holders, err := r.table.Holders(a, 0, hop.Forever)
-	if err != nil {
-		r.Fatal(err)
-	}
-	doubtedFrom := min(r.FixedBefore, r.table.Doubts().From(a))
-	for second := fleetStart; second < fleetEnd; second++ {
-		for holders[0].Until <= sec(second) {
-			holders = holders[1:]
-		}
-		key, fixed := [2]int{n, second}, sec(second) < doubtedFrom
-		if was, known := r.fixedOwners[key]; known && (!fixed || holders[0].Service != was) {
-			r.Fatalf("at %d s %s was fixed as %s, and is %+v", second, host(byte(n)), was, holders[0])
-		} else if fixed {
-			r.fixedOwners[key] = holders[0].Service
-		}
-	}
-}
-
-func playFleet(t *testing.T, seed uint64, silences bool) *fleetRun {
+func playFleet(t *testing.T, seed uint64) *fleetRun {
 	r := &fleetRun{scenario: newScenario(t), rng: rand.New(rand.NewPCG(seed, 1)), sources: map[string]*claimer{}}
-	if r.fleet = generateFleet(r.rng); silences {
-		r.fixedOwners = map[[2]int]string{}
-	}
+	r.fleet = generateFleet(r.rng)
 	for _, name := range fleetSources {
 		r.sources[name] = &claimer{name: name, run: "first"}
 		r.change(api.Declare, name)
 	}
-	for min(r.FixedBefore, r.table.Doubts().Oldest()) < sec(fleetEnd) {
+	for r.FixedBefore < sec(fleetEnd) {
 		if r.now < fleetEnd {
 			r.fault()
 		} else if r.now > 2*fleetEnd {
 			t.Fatalf("seed %d: settling is stuck, with the sources %+v", seed, r.view().LeaseSources)
 		}
-		if r.run(1); silences {
-			r.silence()
-		}
+		r.run(1)
 		for _, name := range fleetSources {
-			if c := r.sources[name]; r.now >= c.silentUntil {
-				r.send(c)
-			}
+			r.send(r.sources[name])
 		}
 		if i := r.rng.IntN(30); i < len(r.delayed) {
 			_, _ = r.deliver(r.delayed[i])
@@ -255,23 +186,9 @@ func playFleet(t *testing.T, seed uint64, silences bool) *fleetRun {
 }
 
 func TestTheOwnerIsTheTrueOneOrNobodyAndEqualsARecomputation(t *testing.T) {
-	slowtest.SkipIfShort(t)
-	checkFleets(t, false)
-}
-
-func TestSourcesThatArePassedOverLeaveNoWrongOwner(t *testing.T) {
-	slowtest.SkipIfShort(t)
-	t.Parallel()
-	if passedOver := checkFleets(t, true); passedOver < 40 {
-		t.Errorf("sources were passed over only %d times", passedOver)
-	}
-}
-
-func checkFleets(t *testing.T, silences bool) (passedOver int) {
 	var named, all int
 	for seed := range uint64(40) {
-		r, m := playFleet(t, seed, silences), recompute.New()
-		passedOver += r.passedOver
+		r, m := playFleet(t, seed), recompute.New()
 		for _, tell := range r.taken {
 			tell(m)
 		}
@@ -297,5 +214,4 @@ func checkFleets(t *testing.T, silences bool) (passedOver int) {
 	if t.Logf("%d of %d seconds have their true owner", named, all); named < all*2/3 {
 		t.Error("too many are left to nobody")
 	}
-	return passedOver
 }

@@ -36,7 +36,7 @@ type reclaims struct {
 
 // tidy expires and archives what has grown old.
 func (c *core) tidy() {
-	expired := c.Settings.ExpiredBefore(c.publishedFinal())
+	expired := c.Settings.ExpiredBefore(c.FinalBefore)
 	c.table.Expire(expired)
 	answered := hop.At(expired.UTC().Truncate(time.Hour)) // Counts are dropped by whole hours.
 	if c.replaying() {
@@ -48,12 +48,8 @@ func (c *core) tidy() {
 
 	oldest, horizon := c.oldestPosition(), c.horizon()
 	if c.cutIsDue(horizon) {
-		c.Unprobed = c.Unprobed.since(answered)
 		c.table.Archive(horizon, oldest)
 		c.ArchivedAt = c.Uptime
-		if c.Listed != nil && c.table.Doubts() != nil {
-			c.Listed = c.table.InMemory(c.Listed) // It would grow for as long as a stale source is passed over.
-		}
 	}
 	if c.Upgraded && c.Uptime >= c.Reclaimed.At+reclaimSpacing && oldest >= c.Reclaimed.Epoch && c.table.ReclaimIsDue(expired) {
 		c.Reclaimed.At = c.Uptime
@@ -77,8 +73,7 @@ func (c *core) horizon() hop.Time {
 func (c *core) cutIsDue(horizon hop.Time) bool {
 	step := time.Duration(horizon - c.table.Horizon())
 	if c.Uptime >= c.ArchivedAt+archiveSpacing {
-		// A source that is catching up brings hours of events, and the horizon has passed them already.
-		return step >= archiveStep || step > 0 && c.table.Doubts() != nil && c.table.Waiting(c.Position).Recent > c.crowded
+		return step >= archiveStep
 	}
 	var newest hop.Time
 	for i := range c.Sources {

@@ -15,7 +15,7 @@ import (
 //
 //  1. Owners and routes before FixedBefore never change. That holds however it moves, since
 //     the lease table lets an older event count only from FixedBefore on. Waiting for every
-//     lease source only keeps honest ones from being too late. Addresses in doubt are the exception; see passover.go.
+//     lease source only keeps honest ones from being too late.
 //  2. A log reports a time as settled once each of its flows before it is counted by a lease
 //     position that had fixed it, and every shard has those steps. It counts later batches by
 //     such a position too. So before SettledBefore, which is the least of these reports, no
@@ -24,7 +24,7 @@ import (
 //     later flow from before that time in the late ledger. It reports that once every shard
 //     has the step. So before FinalBefore, the least of these reports, no flow is ever added.
 //  4. A log that joins has no flows until it is active and takes slots. It takes them only
-//     when it has closed as far as their giver, and a hold stops CloseBefore until the giver's fence.
+//     when it has closed as far as their giver, and CloseBefore stands still meanwhile.
 //
 // None of this rests on a report being fresh: an old one only says less. Nor does it rest on
 // the sources' progress, which decides whose flows are late and not whether a count is right.
@@ -55,21 +55,38 @@ func (c *core) advance() {
 		c.inferProgress()
 	}
 	c.fix(min(c.leasesCompleteBefore(), c.Imports.HeldAt(), c.Clock).Floor())
-	wasSettled, wasFinal := c.published()
 	c.SettledBefore = max(c.SettledBefore, min(f.Settled, c.FixedBefore).Floor())
 	c.FinalBefore = max(c.FinalBefore, min(f.Closed, c.CloseBefore).Floor())
-	c.publish(wasSettled, wasFinal)
 
 	if !c.Upgraded {
 		c.SkipSilent = skipsSilentV2(f)
 	}
 	allowed := c.agree(max(0, min(f.Hold(c.SkipSilent), f.Furthest)).Floor(), min(f.Seen, c.Position))
-	c.Due = max(c.CloseBefore, min(allowed, c.SettledBefore, c.Clock.Add(-c.Settings.CloseDelay)).Floor())
-	before := min(c.Due, c.holds().From()).Floor()
+	if outage || c.Crowding.Flows.holds(c.Uptime) || len(c.Moving) > 0 || c.awaitsDeclared() {
+		return
+	}
+	if f.Paused || f.Refusing != "" {
+		if allowed = min(allowed, f.Spared); allowed == 0 {
+			return
+		}
+	}
+	before := min(allowed, c.SettledBefore, c.Imports.HeldAt(), c.Clock.Add(-c.Settings.CloseDelay)).Floor()
 	if !c.Upgraded {
 		c.noteSkippedV2(f, c.CloseBefore, before)
 	}
 	c.CloseBefore = max(c.CloseBefore, before)
+}
+
+// fix fixes the leases before a time. Only then is a conflict between two sources certain,
+// since until then a release may be on its way.
+func (c *core) fix(before hop.Time) {
+	if before <= c.FixedBefore {
+		return
+	}
+	for _, conflict := range c.table.Conflicts(c.FixedBefore, before) {
+		c.note(Notice{Code: ConflictingLeases, Source: conflict.Sources[0], Detail: conflict.Sources[1], From: conflict.From, To: conflict.To})
+	}
+	c.FixedBefore = before
 }
 
 // agree returns how much of what the flow sources now allow every log has confirmed.

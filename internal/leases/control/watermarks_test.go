@@ -188,12 +188,11 @@ func TestLeaderChangeCostsClosingOnlyAsLongAsItTook(t *testing.T) {
 func TestRefusingOrPausedLogHoldsClosingButNotSettling(t *testing.T) {
 	s := newScenario(t)
 	s.probes(0, 1, 900)
-	s.logs[2].Refusing, s.logs[2].RefusedFrom = "disk full", 1
+	s.logs[2].Refusing = "disk full"
 	s.run(1)
 	s.send(api.LeaseRequest{Source: "a", Now: at(600)})
 	s.want(500, unset)
-	s.logs[2].Refusing, s.logs[2].RefusedFrom, s.logs[2].Paused = "", 0, true
-	s.want(500, unset)
+	s.logs[2].Refusing, s.logs[2].Paused = "", true
 	s.want(500, unset)
 	s.logs[2].Paused = false
 	s.want(500, 500)

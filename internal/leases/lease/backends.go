@@ -10,7 +10,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// A WindowRoute is a route of one window. Partial means that none of its port's surely stood for the whole window.
+// A WindowRoute is a route of one window. Partial means that it stood for only a part of the window, and that none of its port's stood for all.
 type WindowRoute struct {
 	Route
 	Partial bool
@@ -44,21 +44,19 @@ func (t *Table) RoutesIn(s hop.ServiceID, number uint16, w hop.Window) (routes [
 func (h *portHistory) standingIn(w hop.Window) (routes []WindowRoute, change hop.Time) {
 	next := sort.Search(len(h.spans), func(i int) bool { return h.spans[i].From > w.Start() })
 	var whole []Route
-	unsure := false
 	if next > 0 {
-		whole, unsure = h.spans[next-1].standing(), h.spans[next-1].Unsure
+		whole = h.spans[next-1].standing()
 	}
 	stood := slices.Clone(whole)
 	for i := next; spanStart(h.spans, i) < w.End(); i++ {
 		later := h.spans[i].standing()
-		unsure = unsure || h.spans[i].Unsure
 		stood, whole = append(stood, later...), slices.DeleteFunc(whole, func(r Route) bool { return !slices.Contains(later, r) })
 	}
 	if len(whole) > 0 {
 		stood = whole
 	}
 	for _, r := range stood {
-		routes = append(routes, WindowRoute{r, len(whole) == 0 || unsure})
+		routes = append(routes, WindowRoute{r, len(whole) == 0})
 	}
 	return routes, spanStart(h.spans, next)
 }
@@ -148,18 +146,6 @@ func (t *Table) Routers(backends []hop.ServiceID) (routers []hop.ServiceID) {
 	}
 	slices.Sort(routers)
 	return slices.Compact(routers)
-}
-
-// HasProxies reports whether any service has been one.
-func (t *Table) HasProxies() bool {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	for _, since := range t.middleboxes {
-		if since[hop.Proxy] != hop.Forever {
-			return true
-		}
-	}
-	return false
 }
 
 // HasBeenProxy reports whether a service has had a lease with that role, whatever others it has had.

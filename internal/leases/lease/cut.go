@@ -26,8 +26,7 @@ func (t *Table) Expire(before hop.Time) {
 }
 
 // Archive moves out of memory the events that no time from horizon on needs, at any
-// position from oldest on. The horizon must not be past any later fixedBefore. An address that is
-// in doubt is taken only as far as its own fixed time. What
+// position from oldest on. The horizon must not be past any later fixedBefore. What
 // moves depends on the log alone, so replicas' archives are alike. It writes no file:
 // the events wait in memory, packed, for a Chore.
 func (t *Table) Archive(horizon hop.Time, oldest Position) {
@@ -36,14 +35,13 @@ func (t *Table) Archive(horizon hop.Time, oldest Position) {
 	}
 	next := t.contents
 	next.horizon = horizon
-	c := cut{store: &t.store, names: &t.dictionary, horizon: horizon, until: hourAfter(horizon), oldest: oldest, fates: make([]fate, len(t.store.events))}
+	c := cut{store: &t.store, names: &t.dictionary, horizon: horizon, oldest: oldest, fates: make([]fate, len(t.store.events))}
 	for _, newest := range c.candidates() {
-		c.horizon = next.horizonOf(t.store.event(newest).addr)
 		c.judge(newest)
 	}
 	if c.archived > 0 {
 		next.cuts, next.firstHorizon = next.cuts+1, cmp.Or(next.firstHorizon, horizon)
-		next.store = c.remainder(next.horizonOf)
+		next.store = c.remainder()
 		next.segments = append(slices.Clip(next.segments), newSegment(next.cuts, horizon, c.packed))
 	}
 	next.forget(next.expired.Add(-forgetGrace), t.Replaying)
@@ -73,11 +71,9 @@ type fate struct {
 
 // A cut divides a store's events between memory and the archive.
 type cut struct {
-	store *store
-	names *dictionary
-	// horizon is that of the address that is being judged, and until the hour after the cut's own.
+	store   *store
+	names   *dictionary
 	horizon hop.Time
-	until   hour
 	oldest  Position
 	fates   []fate
 	// packed has the archived records in order. They number archived, and have textBytes.
@@ -179,7 +175,7 @@ func (c *cut) judgeRevision(r *record, v revision, marks flags) fate {
 
 func (c *cut) archive(r *record) {
 	stored := c.store.record(r.ref)
-	c.names.noteArchived(r, c.until)
+	c.names.noteArchived(r, hourAfter(c.horizon))
 	c.packed, c.archived, c.textBytes = r.append(bulk.Grow(c.packed, maxRecordBytes)), c.archived+1, c.textBytes+stored.textBytes()
 }
 
@@ -210,12 +206,12 @@ func (all overlaps) marks(r *record) flags {
 }
 
 // remainder returns a new store of the events that stay.
-func (c *cut) remainder(horizonOf func(address.Address) hop.Time) store {
+func (c *cut) remainder() store {
 	return c.store.filter(len(c.fates)-c.archived, len(c.store.text)-c.textBytes, func(i int, e *event) bool {
 		f := c.fates[i]
 		e.flags |= f.marks
 		if f.marks&recalled != 0 {
-			e.from = horizonOf(e.addr) // The marks are true only from there on.
+			e.from = c.horizon // The marks are true only from there on.
 			return true
 		}
 		return !f.archived

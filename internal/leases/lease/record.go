@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"strings"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
@@ -127,42 +126,24 @@ func (r *record) labels() []byte {
 	return in.Rest
 }
 
-// maxLabelBytes is all labels, the first one's length, and two separators.
+// maxLabelBytes is two labels and the first one's length.
 const (
-	maxLabelBytes  = 2 + 2*api.MaxNameBytes + 2*(1+api.MaxLabelBytes)
+	maxLabelBytes  = 2 + 2*api.MaxNameBytes
 	maxDetailBytes = maxTermsBytes + maxLabelBytes
 )
 
-// workloadLabels describe a workload, and are no part of its lease's identity. None has a control character.
-type workloadLabels struct{ name, node, zone, version string }
-
-// with settles the labels of two copies. The greatest of each wins, so their order doesn't matter.
-func (l workloadLabels) with(o workloadLabels) workloadLabels {
-	return workloadLabels{max(l.name, o.name), max(l.node, o.node), max(l.zone, o.zone), max(l.version, o.version)}
-}
-
-func (l workloadLabels) split() (name, node, zone, version string) {
-	return l.name, l.node, l.zone, l.version
-}
-
 // packLabels returns nil if there are none.
-func packLabels(l workloadLabels) []byte {
-	if l == (workloadLabels{}) {
+func packLabels(name, node string) []byte {
+	if name == "" && node == "" {
 		return nil
 	}
-	labels := append(packed.AppendString(nil, l.name), l.node...)
-	if l.zone != "" || l.version != "" {
-		labels = append(append(append(append(labels, 0), l.zone...), 0), l.version...)
-	}
-	return labels
+	return append(packed.AppendString(nil, name), node...)
 }
 
-func unpackLabels(labels []byte) (l workloadLabels) {
+func unpackLabels(labels []byte) (name, node string) {
 	in := packed.Reader{Rest: labels}
-	l.name = in.Text()
-	l.node, l.zone, _ = strings.Cut(string(in.Rest), "\x00")
-	l.zone, l.version, _ = strings.Cut(l.zone, "\x00")
-	return l
+	name = in.Text()
+	return name, string(in.Rest)
 }
 
 // A packed record starts with its headFlags and these, which say what fields follow.

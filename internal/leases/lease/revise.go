@@ -101,20 +101,12 @@ func (t *Table) revise(r record, a arrival, out *Outcome) revision {
 	return v
 }
 
-// reviseEach adds revisions that the table has made itself.
-func (t *Table) reviseEach(records []record, a arrival, out *Outcome) {
-	t.addEach(records, func(r *record) { t.revise(*r, arrival{a.at, t.unfixed(r.addr, a.fixedBefore), a.vouchedBefore}, out) })
-}
-
-// newestRevisions yields the last record of each claim on an address whose source matches, unless it is listed.
-func (s *store) newestRevisions(match func(sourceID) bool, listed Listing) iter.Seq[record] {
+// newestRevisions yields the last record of each claim on an address whose source matches.
+func (s *store) newestRevisions(match func(sourceID) bool) iter.Seq[record] {
 	return func(yield func(record) bool) {
 		for i := range s.events {
 			if e := &s.events[i]; e.is(isClaim) && match(e.source) {
 				r := s.record(ref(i + 1))
-				if listed[r.fingerprint()] {
-					continue
-				}
 				if last, _ := s.newestRevision(&r); last.ref == r.ref && !yield(r) {
 					return
 				}
@@ -126,14 +118,16 @@ func (s *store) newestRevisions(match func(sourceID) bool, listed Listing) iter.
 // rewrite replaces the terms of each of some sources' claims that is not listed with those that edit returns.
 func (t *Table) rewrite(a arrival, sources func(sourceID) bool, listed Listing, edit func(terms) []terms) Outcome {
 	var records []record
-	for r := range t.store.newestRevisions(sources, listed) {
-		for _, c := range edit(r.terms()) {
-			r.flags &^= recalled
-			records = append(records, r.withTerms(c))
+	for r := range t.store.newestRevisions(sources) {
+		if old := r.terms(); !listed[r.fingerprint()] {
+			for _, c := range edit(old) {
+				r.flags &^= recalled
+				records = append(records, r.withTerms(c))
+			}
 		}
 	}
 	out, ports := Outcome{Oldest: hop.Forever}, map[port]hop.Time{}
-	t.reviseEach(records, a, &out)
+	t.addEach(records, func(r *record) { t.revise(*r, a, &out) })
 	for _, r := range t.routes.newestClaims() {
 		if sources(r.Source) && !listed[r.fingerprint()] {
 			for _, r.Terms = range edit(r.Terms) {
@@ -226,7 +220,7 @@ func (t *Table) noteUnvouchedClaims(held map[Held]bool, at hop.Time) {
 			held[Held{t.sources.name(source), t.services.Name(service)}] = true
 		}
 	}
-	for r := range t.store.newestRevisions(func(sourceID) bool { return true }, nil) {
+	for r := range t.store.newestRevisions(func(sourceID) bool { return true }) {
 		note(r.terms(), r.source, r.party.Service())
 	}
 	for _, r := range t.routes.newestClaims() {

@@ -198,7 +198,7 @@ func (h *portHistory) steps(first int) (steps []routeStep) {
 }
 
 func (s *RouteSpan) standsAs(other *RouteSpan) bool {
-	return s.Route == other.Route && s.Disputed == other.Disputed && s.Unsure == other.Unsure && slices.Equal(s.Candidates, other.Candidates)
+	return s.Route == other.Route && s.Disputed == other.Disputed && slices.Equal(s.Candidates, other.Candidates)
 }
 
 func spanStart(spans []RouteSpan, i int) hop.Time {

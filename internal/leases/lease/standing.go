@@ -124,7 +124,6 @@ func (s *standing) span(r *routeRecord) RouteSpan {
 	}
 	if span.Disputed {
 		span.Candidates = slices.DeleteFunc(slices.Collect(maps.Keys(s.routes)), func(r Route) bool { return r.Backend == hop.Unattributed })
-		span.Unsure = s.ties > 0 || len(span.Candidates) < len(s.routes)
 		slices.SortFunc(span.Candidates, func(a, b Route) int {
 			return cmp.Compare(newPort(a.Backend, a.BackendPort), newPort(b.Backend, b.BackendPort))
 		})

@@ -44,28 +44,15 @@ func (s *server) askSources(p *params) (*gate, func() reply) {
 	}
 }
 
-func (s *server) askLastBatch(p *params) (*gate, func() reply) {
-	name := p.required("source")
+func (s *server) askImports(*params) (*gate, func() reply) {
 	return s.light, func() reply {
-		var last api.BatchName
-		sources, refusal := s.sources(api.FlowSource)
-		if i := slices.IndexFunc(sources, func(s api.Source) bool { return s.Name == name }); i >= 0 {
-			last = sources[i].LastBatch
-		}
-		return outcome(last, refusal)
-	}
-}
-
-func (s *server) askImports(p *params) (*gate, func() reply) {
-	kind := oneOf(p, "kind", api.FlowSource, api.LeaseSource)
-	return s.light, func() reply {
-		sources, refusal := s.sources(kind)
+		sources, refusal := s.sources("")
 		if refusal != nil {
 			return refuse(refusal)
 		}
 		view := s.engine.View()
 		return answer(api.ImportsAnswer{
-			Imports: view.Imports.List(), ExpiredBefore: view.ExpiredBefore().UTC(), FinalBefore: view.PublishedFinal().UTC(),
+			Imports: view.Imports.List(), ExpiredBefore: view.ExpiredBefore().UTC(), FinalBefore: view.FinalBefore.UTC(),
 			Sources: slices.DeleteFunc(sources, func(s api.Source) bool { return !strings.HasPrefix(s.Name, api.ImportPrefix) }),
 		})
 	}

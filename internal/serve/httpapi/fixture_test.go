@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/ingest/probed"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 	"github.com/leasemap/leasemap/internal/serve/access"
@@ -66,10 +65,6 @@ func (n *fakeNode) SubmitLeases(r api.LeaseRequest, done func(api.LeaseResponse,
 
 func (n *fakeNode) Forwards(*api.ForwardsQuery) (api.ForwardsAnswer, *api.Error) {
 	return api.ForwardsAnswer{}, nil
-}
-
-func (n *fakeNode) ProbedForRegion(probed.RegionQuery) (probed.RegionAnswer, *api.Error) {
-	return probed.RegionAnswer{}, nil
 }
 
 func (n *fakeNode) Probed(_ []byte, done func(api.ProbedAnswer, *api.Error)) {

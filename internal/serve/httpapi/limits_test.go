@@ -81,20 +81,12 @@ func TestFloodOfFlowsLeavesRoomForEverythingElse(t *testing.T) {
 
 func TestBurstOfHeavyQuestionsLeavesLightOnesAlone(t *testing.T) {
 	f := newFixture(t, nil)
-	f.server.heavy, f.server.graph, f.server.detail = newGate(0, 0, 0), newGate(0, 0, 0), newGate(0, 0, 0)
-	for _, path := range []string{"blast?service=checkout", "changes", "edges", "edges?callee=checkout&since=2h", "edges?caller=cart", "series?callee=checkout"} {
+	f.server.heavy = newGate(0, 0, 0)
+	for _, path := range []string{"blast?service=checkout", "changes", "edges", "edges?callee=checkout&since=2h"} {
 		f.want(429, "busy", "GET /v1/"+path, "")
 	}
 	f.want(200, "cart", "GET /v1/edges?callee=checkout", "")
-	f.want(200, `"healthy":false`, "GET /v1/status", "")
-	f.want(200, tooBusy, "GET /v1/status", "")
-}
-
-func TestBlastRadiiDoNotHoldUpWhatIsFailing(t *testing.T) {
-	f := newFixture(t, nil)
-	f.server.graph = newGate(0, 0, 0)
-	f.want(429, "busy", "GET /v1/blast?service=checkout", "")
-	f.want(200, `"services"`, "GET /v1/failing", "")
+	f.want(200, "healthy", "GET /v1/status", "")
 }
 
 func TestSlowReadersOfWholeGraphsLeaveRoomForUsualAnswers(t *testing.T) {
@@ -126,14 +118,14 @@ func TestGateQueuesAFewAndRefusesTheRest(t *testing.T) {
 
 func TestIdenticalQuestionsShareAnAnswerOnlyBriefly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newShared()
+		s := &shared{keepFor: shareFor, answers: map[string]*sharedAnswer{}}
 		var computed atomic.Int64
 		ask := func() {
-			s.get(t.Context(), "key", ungated(func(context.Context) reply {
+			s.get(t.Context(), "key", func(context.Context) reply {
 				computed.Add(1)
 				time.Sleep(shareFor / 2)
 				return reply{status: http.StatusOK}
-			}))
+			})
 		}
 		var askers sync.WaitGroup
 		for range 10 {
@@ -147,10 +139,10 @@ func TestIdenticalQuestionsShareAnAnswerOnlyBriefly(t *testing.T) {
 		if ask(); computed.Load() != 2 {
 			t.Fatal("an old answer was given again")
 		}
-		time.Sleep(watchFor + time.Second)
+		time.Sleep(shareFor)
 		synctest.Wait()
-		if s.questions.Len() != 0 || s.bytes != 0 {
-			t.Errorf("%d answers and %d bytes are still kept", s.questions.Len(), s.bytes)
+		if len(s.answers) != 0 || s.bytes != 0 {
+			t.Errorf("%d answers and %d bytes are still kept", len(s.answers), s.bytes)
 		}
 	})
 }

@@ -6,21 +6,17 @@ import (
 	"context"
 	"crypto/x509"
 	"fmt"
-	"log/slog"
 	"net/http"
-	"strconv"
+	"runtime"
 	"strings"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
-	"github.com/leasemap/leasemap/internal/ingest/probed"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/query"
-	"github.com/leasemap/leasemap/internal/region"
 	"github.com/leasemap/leasemap/internal/serve/access"
 	"github.com/leasemap/leasemap/internal/serve/metrics"
-	"github.com/leasemap/leasemap/internal/serve/signin"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -30,7 +26,6 @@ type Node interface {
 	Ingest(batch []byte, done func(wire.Reply))
 	SubmitLeases(api.LeaseRequest, func(api.LeaseResponse, *api.Error))
 	Probed(query []byte, done func(api.ProbedAnswer, *api.Error))
-	ProbedForRegion(probed.RegionQuery) (probed.RegionAnswer, *api.Error)
 	Forwards(*api.ForwardsQuery) (api.ForwardsAnswer, *api.Error)
 	Ticket(api.TicketRequest, func(api.TicketAnswer, *api.Error))
 	Stalled() bool
@@ -39,7 +34,6 @@ type Node interface {
 	SubmitImport(api.ImportRequest, func(*api.Error))
 	ChangeSource(api.SourceChange, func(*api.Error))
 	ChangeNode(api.NodeChange, func(*api.Error))
-	Finalize(api.Upgrade, func(*api.Error))
 	FlowSources(func([]api.Source, *api.Error))
 	Routing() api.Routing
 	Settings() (api.SettingsAnswer, *api.Error)
@@ -60,17 +54,11 @@ type Config struct {
 	Host Host
 	// Credentials, unless nil, make every request about the cluster need a token.
 	Credentials *access.Credentials
-	// SignIn, unless nil, lets people sign in instead. It needs Credentials.
-	SignIn *signin.Service
-	// Log, unless nil, is told of each order and who gave it.
-	Log *slog.Logger
 	// PeerChain, unless nil, returns the certificates last seen from a peer's address, if any.
 	PeerChain func(addr string) []*x509.Certificate
 	// Hosts are the names, besides localhost and IP addresses, that a node without
 	// credentials answers to.
 	Hosts []string
-	// Fleet, unless nil, is the way to other regions.
-	Fleet *region.Fleet
 	// Stream serves wire.StreamPath.
 	Stream http.Handler
 	// Backup serves api.BackupPath.
@@ -79,8 +67,6 @@ type Config struct {
 	Counters func() []metrics.Counter
 	// Shed, unless nil, ends the streams that are open.
 	Shed func()
-	// Refusals, unless nil, is where the questions that the node is too busy for are noted.
-	Refusals *Refusals
 	// Stopped, unless nil, has the search index and the node's readiness kept up to date until it is closed.
 	Stopped <-chan struct{}
 }
@@ -94,9 +80,12 @@ type server struct {
 	ready   readiness
 
 	flowRoom, leaseRoom, orderRoom *room
-	answers                        *shared
-	outbox                         *outbox
-	gates
+	answers                        shared
+	outbox                         outbox
+	// Light questions mostly wait for other nodes, so many may run at once. Heavy
+	// ones get a quarter of the cores, and the rest are ingest's. Scans of raw flows
+	// are slow, so they have their own gate and hold up nothing else.
+	light, heavy, scans *gate
 	// scrapes bounds the scrapes of watched services, whose questions pass the other gates too.
 	scrapes *gate
 }
@@ -105,38 +94,39 @@ type server struct {
 func New(cfg Config) http.Handler { return newServer(cfg, defaultPatience) }
 
 func newServer(cfg Config, p patience) *server {
-	if cfg.Refusals == nil {
-		cfg.Refusals = new(Refusals)
-	}
-	if cfg.Log == nil {
-		cfg.Log = slog.New(slog.DiscardHandler)
-	}
 	s := &server{
 		Config:    cfg,
 		flowRoom:  newRoom(flowRoomBytes, maxBodyBytes, p).of(control.CrowdedFlows),
 		leaseRoom: newRoom(leaseRoomBytes, maxBodyBytes, p).of(control.CrowdedLeases),
 		orderRoom: newRoom(0, maxOrderBytes, p),
-		answers:   newShared(),
+		answers:   shared{keepFor: shareFor, answers: map[string]*sharedAnswer{}},
 		outbox:    newOutbox(),
-		gates:     newGates(),
-		scrapes:   newGate(4, 8, firstWait),
+		light:     newGate(64, 1024, 2*time.Second),
+		heavy:     newGate(min(max(1, runtime.GOMAXPROCS(0)/4), max(1, platform.ProcessMemory().Scale(4))), 32, 2*time.Second),
+		scrapes:   newGate(4, 8, 2*time.Second),
+		scans:     newGate(2, 8, 2*time.Second),
 	}
-	var fleet query.Fleet
-	if cfg.Fleet != nil {
-		fleet = cfg.Fleet
-	}
+	s.heavy.maxRest, s.heavy.memory, s.scans.memory = 100*time.Millisecond, platform.ProcessMemory, platform.ProcessMemory
 	s.engine = query.New(query.Config{
-		Fleet: fleet, Node: cfg.Node, Host: cfg.Host, Notes: cfg.Host, Now: time.Now, Resume: func(f func()) { go f() },
+		Node: cfg.Node, Host: cfg.Host, Notes: cfg.Host, Now: time.Now, Resume: func(f func()) { go f() },
 		Cores: s.coresForOne, Memory: platform.ProcessMemory,
 	})
 	s.metrics, s.watch = metrics.New(s.snapshot), metrics.NewWatch(s.askConfirmed)
-	s.routes = append(s.table(), s.regionRoutes()...)
-	s.routes = append(s.routes, s.signInRoutes()...)
+	s.routes = s.table()
 	if cfg.Stopped != nil {
 		go s.indexNames()
 		go s.watchContact()
 	}
 	return s
+}
+
+// coresForOne hurries a lone heavy question. A burst of them keeps to its slots. Each core
+// works in memory of its own, so a large machine gives no more than one of four cores does.
+func (s *server) coresForOne() int {
+	if s.heavy.waiting.Load() > 0 || len(s.heavy.slots) > 1 {
+		return 1
+	}
+	return min(max(2, runtime.GOMAXPROCS(0)-1), 3)
 }
 
 // indexNames leaves a search only the last few seconds' names to index.
@@ -167,11 +157,8 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(api.ClusterHeader, meant)
 	}
 	rt, allowed := s.find(r)
-	c, refusal := s.admit(r, rt)
-	s.tellOfSignIn(w.Header(), c, refusal)
-	s.logAdmission(r, rt, c, refusal)
 	var re reply
-	switch {
+	switch grant, refusal := s.admit(r, rt); {
 	case misdirected:
 		re = refuse(api.Errorf(api.CodeUnavailable, "%s is not a node of the cluster that the request is for", r.Host))
 		re.status = http.StatusMisdirectedRequest
@@ -182,19 +169,13 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		re = refuse(api.Errorf(api.CodeInvalid, "%s takes only %s", rt.path, strings.Join(allowed, " and ")))
 		re.status = http.StatusMethodNotAllowed
 	case rt.raw != nil:
-		withoutBody(w, r, func() { rt.raw.ServeHTTP(w, r.WithContext(access.WithGrant(r.Context(), c.grant))) })
+		withoutBody(w, r, func() { rt.raw.ServeHTTP(w, r.WithContext(access.WithGrant(r.Context(), grant))) })
 		return
 	default:
-		re = s.serve(w, r, rt, c)
+		re = s.serve(w, r, rt)
 	}
 	re, free := s.outbox.hold(re)
 	defer free()
-	if rt.ask != nil && re.busy {
-		s.Refusals.note()
-	}
-	if l := re.labels; l != nil && !l.Stale && !l.Final {
-		w.Header().Set(api.FreshHeader, strconv.FormatInt((time.Since(began)+s.engine.FreshFor(l)).Milliseconds(), 10))
-	}
 	s.metrics.Request(rt.path, re.status, time.Since(began))
 	withoutBody(w, r, func() { re.write(w, r) })
 }
@@ -219,7 +200,7 @@ func (s *server) find(r *http.Request) (found *route, allowed []string) {
 	return found, allowed
 }
 
-func (s *server) serve(w http.ResponseWriter, r *http.Request, rt *route, c caller) reply {
+func (s *server) serve(w http.ResponseWriter, r *http.Request, rt *route) reply {
 	switch {
 	case rt.ask != nil:
 		return s.question(r, rt)
@@ -235,9 +216,6 @@ func (s *server) serve(w http.ResponseWriter, r *http.Request, rt *route, c call
 	}
 	defer b.release()
 	r.ContentLength = 0 // Nothing is left for withoutBody to drop, so the connection is kept.
-	if rt.room == s.orderRoom && rt.path != api.TicketsPath {
-		return s.order(w, r, rt, c, b)
-	}
 	return rt.post(w, r, b)
 }
 
@@ -257,17 +235,17 @@ func (s *server) question(r *http.Request, rt *route) reply {
 	}
 	local := s.Host.Status()
 	key := fmt.Sprint(rt.path, "?", r.URL.RawQuery, "#", local.Resumptions, local.ClockUnconfirmed)
-	a, reused := s.answers.get(asker, key, job{g, func(wanted context.Context, v *visit) reply {
-		p.wanted, p.visit = wanted, v
-		return compute()
-	}})
-	kept := time.Since(a.began) - a.took
-	re := a.reply(func(l *query.Labels) bool { return s.engine.StillFresh(l, kept) }, acceptsGzip(r) && !fromLoopback(r))
+	a, reused := s.answers.get(asker, key, func(wanted context.Context) reply {
+		p.wanted = wanted
+		return g.pass(compute)
+	})
 	if reused {
 		s.metrics.Shared()
-		re.age = kept + a.took // Its watermarks are from when it began.
 	}
-	return re
+	if len(a.plain.body) >= gzipFromBytes && acceptsGzip(r) && !fromLoopback(r) {
+		return a.gzipped()
+	}
+	return a.plain
 }
 
 func acceptsGzip(r *http.Request) bool {

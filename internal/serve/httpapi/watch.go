@@ -18,16 +18,14 @@ const watchLightRange = 3 * time.Hour
 // scrapeEdges serves the callers of the services that the request names.
 func (s *server) scrapeEdges(w http.ResponseWriter, r *http.Request) {
 	callees, refusal := watchedBy(r.URL.RawQuery)
+	if refusal == nil && !s.scrapes.enter() {
+		refusal = errBusy
+	}
 	if refusal != nil {
 		refuse(refusal).write(w, r)
 		return
 	}
-	v := s.scrapes.enter(nil)
-	if v == nil {
-		refuse(errBusy).write(w, r)
-		return
-	}
-	defer v.leave()
+	defer s.scrapes.leave(time.Now())
 	// A machine that has just been suspended would call old data fresh.
 	_, _ = await(r.Context(), func(done func(bool, *api.Error)) { s.Host.ConfirmClock(func(ok bool) { done(ok, nil) }) })
 	s.watch.Serve(w, r, callees)
@@ -54,11 +52,10 @@ func (s *server) askConfirmed(callee string, from, to time.Time) (*api.EdgesAnsw
 	if to.Sub(from) > watchLightRange {
 		g = s.heavy
 	}
-	v := g.enter(nil)
-	if v == nil {
+	if !g.enter() {
 		return nil, errBusy
 	}
-	defer v.leave()
+	defer g.leave(time.Now())
 	f.Turn = s.engine.Begin(f.Limit, nil)
 	defer f.Turn.End()
 	a, refusal := inTurn(f.Turn, func(done func(*api.EdgesAnswer, *api.Error)) { s.engine.Edges(f, done) })

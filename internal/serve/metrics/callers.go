@@ -5,13 +5,11 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 const (
@@ -62,7 +60,6 @@ type caller struct {
 	// firstSeen is zero for a middlebox, whose relays have no times.
 	firstSeen     time.Time
 	flows, failed int64
-	api.Logged
 }
 
 // A service is what one scrape says of a watched name.
@@ -75,12 +72,6 @@ type service struct {
 	// failing has the confirmed rows that are ongoing, by caller, and hit the middlebox that each caller is behind.
 	failing map[string]api.Failing
 	hit     map[string]string
-	// lacksRegions means that only failing and hit are known, and only for the regions in reach.
-	lacksRegions bool
-	regions      map[[2]string]int64
-	// parkedFailed counts the recent failures of the ongoing rows with parked flows. If there are any, parkedFor has the sources.
-	parkedFailed int64
-	parkedFor    []string
 }
 
 // A part of the windows could hide a caller's first flows, and so make an old caller look new.
@@ -94,24 +85,16 @@ func (w *Watch) read(callee string) (*service, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The alerts on failures are needed most while a region is lost.
-	lost := slices.ContainsFunc(live.Regions, func(r api.RegionCoverage) bool { return !r.Reached })
-	if (live.Stale || live.Partial) && !lost || slices.ContainsFunc(live.Warnings, func(w api.Warning) bool { return w.Code == api.WarnStale }) {
+	if live.Stale || live.Partial {
 		return nil, errNotWhole
 	}
 	s := &service{
-		lacksRegions: lost, regions: regionFlows(live),
-		finalBefore: live.FinalBefore, unconfirmed: live.Unconfirmed, possible: live.TotalPossible - live.TotalLogged - live.TotalUnlikely,
+		finalBefore: live.FinalBefore, unconfirmed: live.Unconfirmed, possible: live.TotalPossible,
 		known: !slices.ContainsFunc(live.Warnings, func(w api.Warning) bool { return w.Code == api.WarnUnknownService }),
 	}
-	s.failing, s.hit = victims(callee, live)
+	s.failing, s.hit = victims(live)
 	addBetweenCalls(s.failing, live)
-	fixed := live.SettledBefore
-	if live.Parking != nil {
-		fixed = live.Parking.FixedBefore
-		s.addParkedFailures(live)
-	}
-	if lost || !fixed.After(beginning) {
+	if !live.SettledBefore.After(beginning) {
 		return s, nil
 	}
 	// Older history is kept by whole hours. The extra hour confirms relays, as it does edges.
@@ -119,11 +102,11 @@ func (w *Watch) read(callee string) (*service, error) {
 	if err != nil {
 		return nil, err
 	}
-	recent, err := w.ask(callee, old.before, fixed)
+	recent, err := w.ask(callee, old.before, live.SettledBefore)
 	if err != nil {
 		return nil, err
 	}
-	if lacksData(recent) || recent.SettledBefore.Before(live.SettledBefore) {
+	if recent.Partial || recent.SettledBefore.Before(live.SettledBefore) {
 		return nil, errNotWhole
 	}
 	all := past{since: old.since, firstSeen: maps.Clone(old.firstSeen)}
@@ -132,34 +115,6 @@ func (w *Watch) read(callee string) (*service, error) {
 	s.since, s.callers = all.since, choose(callers)
 	s.omitted = len(callers) - len(s.callers)
 	return s, nil
-}
-
-// lacksData reports whether an answer is partial for any reason but a region's retirement, which lasts as long as history does.
-func lacksData(a *api.EdgesAnswer) bool {
-	retired := slices.ContainsFunc(a.Regions, func(r api.RegionCoverage) bool { return r.Retired })
-	return a.Partial && (!retired || slices.ContainsFunc(a.Regions, func(r api.RegionCoverage) bool { return r.Partial || !r.Reached && !r.Retired }))
-}
-
-// regionFlows sums the confirmed edges by their callers' and callees' regions.
-func regionFlows(live *api.EdgesAnswer) map[[2]string]int64 {
-	flows := map[[2]string]int64{}
-	for i := range live.Edges {
-		for _, r := range live.Edges[i].Regions {
-			if !r.Unconfirmed {
-				flows[[2]string{r.Caller, r.Callee}] += r.Flows
-			}
-		}
-	}
-	return flows
-}
-
-// addParkedFailures takes those of ghosts too. Their callers are unknown, but something does fail.
-func (s *service) addParkedFailures(live *api.EdgesAnswer) {
-	for _, f := range live.Failing {
-		if f.Parked && f.Ongoing && !f.Spared {
-			s.parkedFailed, s.parkedFor = s.parkedFailed+f.RecentFailed, live.Parking.Sources
-		}
-	}
 }
 
 func (w *Watch) pastOf(callee string, before time.Time) (*past, error) {
@@ -173,7 +128,7 @@ func (w *Watch) pastOf(callee string, before time.Time) (*past, error) {
 	if err != nil {
 		return nil, err
 	}
-	if lacksData(a) || a.FinalBefore.Before(before) {
+	if a.Partial || a.FinalBefore.Before(before) {
 		return nil, errNotWhole
 	}
 	p := &past{before: before, firstSeen: map[string]time.Time{}}
@@ -191,24 +146,18 @@ func tally(firstSeen map[string]time.Time, settledRelays []api.Relay, live *api.
 	for name, first := range firstSeen {
 		callers[name] = &caller{name: name, firstSeen: first}
 	}
-	count := func(name string, flows, failed int64, logged api.Logged) {
+	count := func(name string, flows, failed int64) {
 		if c := callers[name]; c != nil {
 			c.flows, c.failed = c.flows+flows, c.failed+failed
-			c.Requests, c.Errors = c.Requests+logged.Requests, c.Errors+logged.Errors
 		}
 	}
 	for _, e := range live.Edges {
-		count(e.Caller, e.Flows, e.Failed, e.Logged)
+		count(e.Caller, e.Flows, e.Failed)
 	}
 	for _, r := range live.Relays {
-		count(r.Caller, r.Flows, r.Failed, r.Logged)
+		count(r.Caller, r.Flows, r.Failed)
 	}
 	return slices.Collect(maps.Values(callers))
-}
-
-// picks reports whether a watched name, which may be a pattern, stands for a service.
-func picks(name, service string) bool {
-	return name == service || strings.Contains(name, api.Wildcard) && lease.NewPattern(name).Matches(service)
 }
 
 // isOnlyPossible reports whether all that ties a caller to the service is a middlebox that they share.
@@ -220,29 +169,19 @@ func isOnlyPossible(caller string, live *api.EdgesAnswer) bool {
 
 // victims keeps up to maxCallers of each kind. A caller's rows are summed, since it may have failed at
 // the service's fronts too, or a pattern may match several callees. A front's row repeats the flows that got through.
-func victims(callee string, live *api.EdgesAnswer) (failing map[string]api.Failing, hit map[string]string) {
+func victims(live *api.EdgesAnswer) (failing map[string]api.Failing, hit map[string]string) {
 	failing, hit = map[string]api.Failing{}, map[string]string{}
-	served := map[[4]string]int64{} // By caller and target, and by their regions.
+	served := map[[2]string]int64{} // By caller and target.
 	for _, f := range live.Failing {
-		if !f.Confirmed || !f.Ongoing || f.Spared || f.Uncertain && isOnlyPossible(f.Caller, live) {
+		if !f.Confirmed || !f.Ongoing || f.Uncertain && isOnlyPossible(f.Caller, live) {
 			continue
 		}
-		if proxy := f.RefusedAt(); proxy != "" && !picks(callee, proxy) { // The alarm is the proxy's.
-			if len(hit) < maxCallers {
-				hit[f.Caller] = proxy
-			}
-			continue
-		}
-		f = f.AsJudged()
 		good, repeated, targets := f.RecentFlows-f.RecentFailed, int64(0), f.Targets
 		if !f.Front {
 			targets = []string{f.Callee}
 		}
 		for _, target := range targets {
-			pair := [4]string{f.Caller, target}
-			for _, r := range f.Regions {
-				pair[2], pair[3] = r.Caller, r.Callee
-			}
+			pair := [2]string{f.Caller, target}
 			repeated, served[pair] = max(repeated, min(good, served[pair])), max(good, served[pair])
 		}
 		if sum, has := failing[f.Caller]; has {
@@ -252,7 +191,7 @@ func victims(callee string, live *api.EdgesAnswer) (failing map[string]api.Faili
 			failing[f.Caller] = f
 		}
 		for _, caller := range f.Behind {
-			if hit[caller] == "" && len(hit) < maxCallers {
+			if !f.Spared && hit[caller] == "" && len(hit) < maxCallers {
 				hit[caller] = f.Caller
 			}
 		}
@@ -263,26 +202,15 @@ func victims(callee string, live *api.EdgesAnswer) (failing map[string]api.Faili
 // addBetweenCalls adds the callers none of whose five or more flows got through, which is always more
 // than chance. A rare caller is not ongoing between its calls, and an alert must not start over each time.
 func addBetweenCalls(failing map[string]api.Failing, live *api.EdgesAnswer) {
-	type evidence struct {
-		caller     string
-		byRequests bool
-	}
-	served := map[evidence]bool{}
-	note := func(caller string, flows, failed int64, logged api.Logged) {
-		for byRequests, some := range map[bool]bool{false: failed < flows, true: logged.Errors < logged.Requests} {
-			served[evidence{caller, byRequests}] = served[evidence{caller, byRequests}] || some
-		}
-	}
+	served := map[string]bool{}
 	for _, e := range live.Edges {
-		note(e.Caller, e.Flows, e.Failed, e.Logged)
+		served[e.Caller] = served[e.Caller] || e.Failed < e.Flows
 	}
 	for _, r := range live.Relays {
-		note(r.Caller, r.Flows, r.Failed, r.Logged)
+		served[r.Caller] = served[r.Caller] || r.Failed < r.Flows
 	}
 	for _, f := range live.Failing {
-		f = f.AsJudged()
-		_, has := failing[f.Caller]
-		if !has && f.Confirmed && f.RefusedAt() == "" && !served[evidence{f.Caller, f.ByRequests}] && f.Failed == f.Flows && f.Failed >= api.MinRecentFailed && len(failing) < maxCallers {
+		if _, has := failing[f.Caller]; !has && f.Confirmed && !served[f.Caller] && f.Failed == f.Flows && f.Failed >= api.MinRecentFailed && len(failing) < maxCallers {
 			failing[f.Caller] = api.Failing{Since: f.Since, RecentFlows: f.Flows, RecentFailed: f.Failed}
 		}
 	}
@@ -296,11 +224,11 @@ func choose(callers []*caller) []*caller {
 	}
 	for i, order := range []func(a, b *caller) int{
 		func(a, b *caller) int { return b.firstSeen.Compare(a.firstSeen) },
-		func(a, b *caller) int { return cmp.Compare(b.failed+b.Errors, a.failed+a.Errors) },
+		func(a, b *caller) int { return cmp.Compare(b.failed, a.failed) },
 		func(*caller, *caller) int { return 0 },
 	} {
 		slices.SortFunc(callers[i*maxCallers/4:], func(a, b *caller) int {
-			return cmp.Or(order(a, b), cmp.Compare(max(b.flows, b.Requests), max(a.flows, a.Requests)), cmp.Compare(a.name, b.name))
+			return cmp.Or(order(a, b), cmp.Compare(b.flows, a.flows), cmp.Compare(a.name, b.name))
 		})
 	}
 	return callers[:maxCallers]

@@ -66,7 +66,6 @@ func linksTakeWhatTheAPITakes(s scene) {
 }
 
 func backUndoesEachStep(s scene) {
-	time.Sleep(time.Until(s.settled.Add(time.Minute))) // "[" ends the range a minute ago, and the calls must lie before that.
 	page := s.open("?service=checkout")
 	page.WantText("#confirmed-callers", "cart")
 	var steps []string
@@ -240,12 +239,6 @@ func backReturnsToRows(s scene) {
 	back(page)
 	page.WantText("#confirmed-callers", "job-0057")
 	page.WantTrue(`scrollY === 900`)
-
-	page = s.open("?service=checkout")
-	page.Click("#confirmed-callers tr:nth-child(2) .why")
-	page.WantText(".verdict", "The call is real")
-	back(page)
-	page.WantTrue(`document.activeElement.matches("#confirmed-callers tr:nth-child(2) .why")`)
 
 	page = s.open("?service=checkout")
 	page.WantText(".stretch", "final")

@@ -11,16 +11,13 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/testkit/browsertest"
-	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // These stories are about who is failing right now. Until the last one, the probe has got no
 // further than the fleet's settled time, so "now" stands still there.
 func TestWhoIsFailing(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	t.Parallel()
 	playAll(t, (*fleet).writeOutages, []story{
-		{"the first page lists what is failing", firstPageListsRoots},
 		{"a backend is down behind its proxy", downBehindProxy},
 		{"an hour has a fresh outage and a past one", freshAndPastOutage},
 		{"strays, health checks and a past outage raise no alarm", noAlarmWithoutVictims},
@@ -186,11 +183,11 @@ func ghostFailsBesideRealPath(s scene) {
 func totalOutageShowsSoon(s scene) {
 	const promised, tick = 15 * time.Second, 500 * time.Millisecond
 	calls, blast := s.open("?service=auth&since=1h"), s.open("?service=auth&view=blast")
+	// The outage begins early in a window, which then hides for longest that it is total.
+	begins := time.Now().Add(10 * time.Second).Truncate(10 * time.Second).Add(2 * time.Second)
 	for at := s.settled; at.Before(time.Now().Add(-time.Second)); at = at.Add(time.Second) {
 		s.sendFlows(s.calls(20, at, "login", "auth", 80))
 	}
-	// The outage begins early in a window, which then hides for longest that it is total.
-	begins := time.Now().Add(10 * time.Second).Truncate(10 * time.Second).Add(2 * time.Second)
 	type sign struct {
 		page           browsertest.Tab
 		selector, text string
@@ -216,12 +213,4 @@ func totalOutageShowsSoon(s scene) {
 			return shown
 		})
 	}
-}
-
-func firstPageListsRoots(s scene) {
-	page := s.open("")
-	page.WantRows("failing-roots", "billing", "orders")
-	page.WantText("#failing-roots", "called by app, web")
-	page.Click("#failing-roots tr:last-child td.subject > .name")
-	page.WantRows("hit-callers", "web", "app")
 }

@@ -25,14 +25,12 @@ func possibleCallerIsExplained(s scene) {
 }
 
 func rateIsThatOfNow(s scene) {
-	// The rate falls from the last flow on, and a page may take seconds to open.
-	page := s.open("?service=shop/db")
-	page.WantText("h1", "shop/db")
 	var flows []api.Flow
 	for ago := range 20 {
 		flows = append(flows, s.calls(200, time.Now().Add(-time.Duration(ago)*time.Second), "promo", "shop/db", 80)...)
 	}
 	s.sendFlows(flows)
+	page := s.open("?service=shop/db")
 	page.WantRows("unconfirmed-callers", "promo")
 	rates := page.Texts("#unconfirmed-callers td.number")
 	now, _ := strconv.ParseFloat(rates[0], 64)
@@ -100,7 +98,7 @@ func longNamesFit(s scene) {
 		for _, view := range []struct{ name, query, ready string }{
 			{"calls", "?service=shop/checkout", "#confirmed-callers td .name"},
 			{"long", "?service=" + long, ".tabs"},
-			{"outage", "?service=search-index&past", "#failing-callers td .name"},
+			{"outage", "?service=search-index" + s.past(), "#failing-callers td .name"},
 			{"changes", "?service=shop/checkout&view=changes", "#new-callers td .name"},
 			{"blast", "?service=zones&view=blast", ".blast td .name"},
 			{"hops", "?service=shop/checkout&view=hops", "#hop-callers td .name"},
@@ -109,8 +107,7 @@ func longNamesFit(s scene) {
 			{"address", "?address=" + s.addresses[longNames[0]].String(), "#holders"},
 			{"status", "?view=status", "#nodes"},
 		} {
-			s.keepRecent()
-			page := s.open(strings.Replace(view.query, "&past", s.past(), 1))
+			page := s.open(view.query)
 			page.Resize(screen)
 			page.WantText(view.ready, "")
 			page.WantAll(".waiting:not(.mode)")

@@ -39,13 +39,13 @@ func PlayJob(ctx context.Context, in io.Reader, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	clients, err := j.Target.clients()
+	c, err := j.Target.connect()
 	if err != nil {
 		return err
 	}
-	defer clients.close()
+	defer c.Close()
 	fleet.LimitThreads(j.Plan, j.Part, j.Target.Transport)
-	probes := fleet.NewProbes(world, j.Plan, clients...)
+	probes := fleet.NewProbes(world, j.Plan, c)
 	if err := probes.Play(ctx, j.Part); err != nil {
 		return err
 	}

@@ -45,8 +45,6 @@ type Options struct {
 	Distinct bool
 	// SkipCovered leaves out the flows whose times earlier imports cover. Otherwise they are refused.
 	SkipCovered bool
-	// Unfiltered says that the captures have all the calls of every node, which they can't show themselves.
-	Unfiltered bool
 	// More keeps the last window open until the feed's next command.
 	More bool
 	// OnSent, if set, is told of each so many records sent, from several goroutines.
@@ -57,8 +55,6 @@ type Options struct {
 type Result struct {
 	// Flows counts them by their fate. Of a late batch, only those in closed windows are late.
 	Flows map[client.Fate]int
-	// Logged says that some of them are the requests of access logs.
-	Logged bool
 	// From and To are whole seconds that bound the flows' times.
 	From, To time.Time
 	// Events counts those acknowledged. TooLate of them count only from later on,
@@ -70,8 +66,6 @@ type Result struct {
 	// Skipped counts the flows that SkipCovered left out. Marked says that some may be in no import.
 	Skipped int
 	Marked  bool
-	// Blind says that the windows of a capture were marked for want of Unfiltered.
-	Blind bool
 	// Replaced names the files whose unfinished import had other lease events.
 	Replaced []string
 	// Awaiting is the source that holds the last window, after More.
@@ -108,9 +102,11 @@ type importer struct {
 	client *client.Client
 	set    *records.Set
 	// name is the Source of this command's import requests.
-	name    string
-	earlier api.ImportsAnswer
-	pieces  []*piece
+	name string
+	// clusterID is that of the first cluster to answer.
+	clusterID string
+	earlier   api.ImportsAnswer
+	pieces    []*piece
 	// tooOld counts the flows from before all history.
 	tooOld int
 
@@ -148,20 +144,14 @@ func importOnce(ctx context.Context, c *client.Client, set *records.Set, opts Op
 	im := &importer{Options: opts, client: c, set: set, name: commandPrefix + strings.ToLower(rand.Text()[:10])}
 	first, last := records.FlowSpan(set.Files...)
 	im.result = Result{Flows: map[client.Fate]int{}, From: first.Truncate(time.Second), To: last.Truncate(time.Second).Add(time.Second)}
-	im.result.Logged = slices.ContainsFunc(set.Files, func(f *records.File) bool { return len(f.Batches) > 0 && f.Batches[0].Logged })
 	// Any refusal shows that a node is there. A wrong address should not take Patience.
 	if _, err := c.Routing(ctx); err != nil && (api.CodeOf(err) == "" || api.CodeOf(err) == api.CodeUnauthenticated) {
 		return im.result, err
 	}
-	ctx, unpin, err := im.pin(ctx)
-	if err != nil {
+	if err := inOrder(ctx, im.checkCluster, im.surveyEvents, im.begin); err != nil {
 		return im.result, err
 	}
-	defer unpin()
-	if err := inOrder(ctx, im.surveyEvents, im.begin); err != nil {
-		return im.result, err
-	}
-	if err := inOrder(ctx, im.sendEvents, im.sendFlows, im.endLegacyHolds, im.finish); err != nil {
+	if err := inOrder(ctx, im.sendEvents, im.sendFlows, im.endLegacyHolds, im.finish, im.checkCluster); err != nil {
 		return im.result, &Unfinished{Err: err, Source: im.name}
 	}
 	return im.result, nil
@@ -218,15 +208,19 @@ func (im *importer) finish(ctx context.Context) error {
 	return im.submit(ctx, "finish the import", r)
 }
 
+// submit names the cluster, since one that has replaced it lacks what was sent.
 func (im *importer) submit(ctx context.Context, what string, r api.ImportRequest) error {
-	return im.insist(ctx, what, func(ctx context.Context) error { return im.client.Post(ctx, api.ImportsPath, r, nil) })
+	r.ClusterID = im.clusterID
+	err := im.insist(ctx, what, func(ctx context.Context) error { return im.client.Post(ctx, api.ImportsPath, r, nil) })
+	if api.CodeOf(err) == api.CodeConflict {
+		return cmp.Or(im.checkCluster(ctx), err)
+	}
+	return err
 }
 
 func inOrder(ctx context.Context, steps ...func(context.Context) error) error {
 	for _, step := range steps {
-		if err := step(ctx); err != nil && errors.Is(context.Cause(ctx), errReplaced) {
-			return errReplaced
-		} else if err != nil {
+		if err := step(ctx); err != nil {
 			return err
 		}
 	}
@@ -264,9 +258,6 @@ func (im *importer) state(ctx context.Context, sources []source, last bool) erro
 			}
 			sender := im.client.NewSender(h.Source)
 			defer sender.Close()
-			if len(s.batches) > 0 && s.batches[0].Logged {
-				return im.send(ctx, sender, new(wire.Encoder).AppendLog(nil, h, nil)).Err
-			}
 			return im.send(ctx, sender, new(wire.Encoder).Append(nil, h, nil)).Err
 		})
 	}
@@ -315,6 +306,9 @@ func (im *importer) sendFlows(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	if err := im.checkCluster(ctx); err != nil {
+		return err
+	}
 	return im.state(ctx, sources, true)
 }
 
@@ -324,7 +318,6 @@ func (im *importer) sendEvery(ctx context.Context, p *piece, s source, first, st
 	defer sender.Close()
 	var encoder wire.Encoder
 	var flows []wire.Flow
-	var requests []wire.Request
 	var batch []byte
 	for i := first; i < len(s.batches) && err == nil; i += step {
 		if flows, err = im.set.Flows(flows[:0], s.batches[i]); err != nil {
@@ -332,13 +325,7 @@ func (im *importer) sendEvery(ctx context.Context, p *piece, s source, first, st
 		}
 		h := s.header()
 		h.Seq, h.Scope = uint64(i+1), s.batches[i].Scope
-		if !s.batches[i].Logged {
-			batch = encoder.Append(batch[:0], h, flows)
-		} else if requests, err = im.set.Requests(requests[:0], s.batches[i]); err == nil {
-			batch = encoder.AppendLog(batch[:0], h, requests)
-		} else {
-			return err
-		}
+		batch = encoder.Append(batch[:0], h, flows)
 		err = im.record(p, im.throttle.send(func() client.Outcome { return im.send(ctx, sender, batch) }), flows)
 	}
 	return err

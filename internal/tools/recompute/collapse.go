@@ -23,11 +23,9 @@ type collapser struct {
 	start, end time.Time
 	// sent holds, for each proxy, the stops of known services that its own hops go to.
 	sent map[string][]stop
-	// The rest is set only for verdicts. EverSent is as sent, for all history up to the range's end,
-	// and lastSent for the time since each proxy last carried a call.
-	everSent, lastSent map[string][]stop
-	patterns           []pattern
-	ports              []uint16
+	// patterns and ports are set only for verdicts.
+	patterns []pattern
+	ports    []uint16
 }
 
 func (m *Map) collapser(start time.Time, hops map[wireHop]int64) collapser {
@@ -47,13 +45,6 @@ func (m *Map) collapse(start time.Time, hops map[wireHop]int64) Window {
 		var failed int64
 		if h.failed {
 			failed = flows
-		}
-		if h.kind == logged {
-			if h.callee.role != api.RoleService && c.ports == nil {
-				c.patterns, c.ports = m.patternsAndPorts()
-			}
-			addRow(w.Requests, w.Errors, c.loggedCall(h), flows, failed)
-			continue
 		}
 		if h.kind != counted {
 			if unmatched(h, hops) {
@@ -154,9 +145,7 @@ func routesAt(events []route, claims revisions, t time.Time) (map[listener]bool,
 		if !stands {
 			continue
 		}
-		if e.Backend == "" || slices.ContainsFunc(counting, e.tiesWith) {
-			disputed, backends[listener{}] = true, true
-		}
+		disputed = disputed || e.Backend == "" || slices.ContainsFunc(counting, e.tiesWith)
 		backends[listener{e.Backend, e.BackendPort}] = true
 	}
 	sure := len(backends) > 0
@@ -191,7 +180,7 @@ func (c collapser) proxied(from stop) (stop, bool) {
 	next := sent[0]
 	for _, to := range sent {
 		if to.service != next.service {
-			return inSeveralRegions(sent)
+			return stop{}, false
 		}
 		if to.port != sent[0].port {
 			next.port = 0

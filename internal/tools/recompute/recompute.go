@@ -30,7 +30,6 @@ type wireHop struct {
 	port           uint16
 	failed         bool
 	kind           recordKind
-	via            Path // Of a request.
 }
 
 // A tally holds the flows of each hop, by its window's start in Unix seconds.
@@ -80,10 +79,9 @@ type Map struct {
 	routeClaims   map[listener]revisions
 	roles         map[party]time.Time // When each service first had each middlebox role.
 
-	leasesComplete  bool
-	waiting         []scopedFlow
-	waitingRequests []scopedRequest
-	hops            tally
+	leasesComplete bool
+	waiting        []scopedFlow
+	hops           tally
 }
 
 // New returns an empty map.
@@ -205,10 +203,7 @@ func (m *Map) LeasesComplete() {
 	for _, f := range m.waiting {
 		m.AddFlowIn(f.scope, f.Flow)
 	}
-	for _, r := range m.waitingRequests {
-		m.AddRequestIn(r.scope, r.Request)
-	}
-	m.waiting, m.waitingRequests = nil, nil
+	m.waiting = nil
 }
 
 // Result completes the leases, and returns every window that has flows.

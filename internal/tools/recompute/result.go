@@ -71,8 +71,6 @@ type Counts struct {
 	Relays, FailedRelays map[Relay]int64
 	// Unmatched holds witnesses and undirected flows, which are in no total. See Possible.
 	Unmatched, FailedUnmatched map[Sighting]int64
-	// Requests holds the lines of access logs, which are in no total either.
-	Requests, Errors map[LoggedCall]int64
 }
 
 // NewCounts returns counts with no rows.
@@ -80,7 +78,6 @@ func NewCounts() Counts {
 	return Counts{
 		map[Hop]int64{}, map[Hop]int64{}, map[Edge]int64{}, map[Edge]int64{},
 		map[Relay]int64{}, map[Relay]int64{}, map[Sighting]int64{}, map[Sighting]int64{},
-		map[LoggedCall]int64{}, map[LoggedCall]int64{},
 	}
 }
 
@@ -111,15 +108,10 @@ func FromAnswers(hops api.HopsAnswer, edges api.EdgesAnswer) Counts {
 		c.AddHop(Hop{h.Caller, h.Callee, h.Port}, h.Flows, h.Failed)
 	}
 	for _, e := range edges.Edges {
-		edge := Edge{e.Caller, e.Callee, Via(e.Via...), e.Unresolved}
-		if c.addLogged(LoggedCall{Edge: edge}, e.Logged); e.Flows > 0 || e.Requests == 0 {
-			c.AddEdge(edge, e.Flows, e.Failed)
-		}
+		c.AddEdge(Edge{e.Caller, e.Callee, Via(e.Via...), e.Unresolved}, e.Flows, e.Failed)
 	}
 	for _, r := range edges.Relays {
-		if c.addLogged(LoggedCall{Edge{Caller: r.Caller, Callee: r.Callee}, true}, r.Logged); r.Flows > 0 || r.Requests == 0 {
-			c.AddRelay(Relay{r.Caller, r.Callee}, r.Flows, r.Failed)
-		}
+		c.AddRelay(Relay{r.Caller, r.Callee}, r.Flows, r.Failed)
 	}
 	for _, p := range edges.PossibleCallers {
 		if s := (Sighting{p.Caller, p.Callee, p.Via, p.Reason}); p.Reason == api.Witnessed || p.Reason == api.Undirected {
@@ -172,8 +164,6 @@ func (r Result) Sum(from, to time.Time) Counts {
 			add(sum.FailedHops, w.FailedHops)
 			add(sum.FailedEdges, w.FailedEdges)
 			add(sum.FailedRelays, w.FailedRelays)
-			add(sum.Requests, w.Requests)
-			add(sum.Errors, w.Errors)
 			add(sum.Unmatched, w.Unmatched)
 			add(sum.FailedUnmatched, w.FailedUnmatched)
 		}
@@ -217,8 +207,7 @@ func Sorted[R Row](rows map[R]int64) []R {
 func (c Counts) Diff(got Counts) []string {
 	return slices.Concat(diff("hop", c.Hops, got.Hops), diff("edge", c.Edges, got.Edges), diff("relay", c.Relays, got.Relays),
 		diff("failed flows of hop", c.FailedHops, got.FailedHops), diff("failed flows of edge", c.FailedEdges, got.FailedEdges),
-		diff("failed flows of relay", c.FailedRelays, got.FailedRelays), c.diffPossible(got),
-		diff("requests of", c.Requests, got.Requests), diff("errors of", c.Errors, got.Errors))
+		diff("failed flows of relay", c.FailedRelays, got.FailedRelays), c.diffPossible(got))
 }
 
 func diff[R Row](kind string, want, got map[R]int64) []string {

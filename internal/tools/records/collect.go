@@ -52,7 +52,6 @@ type collector struct {
 type stream struct {
 	scope   wire.Scope
 	open    []wire.Flow
-	logged  []wire.Request // Those for which the open flows stand in, if the file is a log.
 	batches []*Batch
 	digest  hash.Hash
 }
@@ -124,19 +123,14 @@ func (c *collector) addRequest(r namedBatch) error {
 	return nil
 }
 
-func (c *collector) streamOf(scope wire.Scope) *stream {
-	s := c.streams[scope]
-	if s == nil {
-		s = &stream{scope: scope, digest: sha256.New()}
-		c.streams[scope] = s
-	}
-	return s
-}
-
 func (c *collector) addFlows(scope wire.Scope, flows []wire.Flow) {
 	c.file.Flows += len(flows)
 	for len(flows) > 0 {
-		s := c.streamOf(scope)
+		s := c.streams[scope]
+		if s == nil {
+			s = &stream{scope: scope, digest: sha256.New()}
+			c.streams[scope] = s
+		}
 		n := min(len(flows), batchFlows-len(s.open))
 		s.open, flows = append(s.open, flows[:n]...), flows[n:]
 		if len(s.open) == batchFlows {
@@ -148,18 +142,13 @@ func (c *collector) addFlows(scope wire.Scope, flows []wire.Flow) {
 
 // cut stages a stream's open flows, and gives up their slice.
 func (c *collector) cut(s *stream) {
-	flows, logged, b := s.open, s.logged, &Batch{Scope: s.scope, Logged: s.logged != nil}
-	s.batches, s.logged = append(s.batches, b), nil
+	flows, b := s.open, &Batch{Scope: s.scope}
+	s.batches = append(s.batches, b)
 	s.digest.Write(c.bytesOf(flows))
 	c.staging.Go(func() error {
 		encoder := encoders.Get().(*wire.Encoder)
 		defer encoders.Put(encoder)
-		var data []byte
-		if b.Logged {
-			data = encoder.AppendLog(nil, wire.Header{}, logged)
-		} else {
-			data = encoder.Append(nil, wire.Header{}, flows)
-		}
+		data := encoder.Append(nil, wire.Header{}, flows)
 		batch, err := wire.Parse(data)
 		if err == nil {
 			b.earliest, b.latest = batch.Earliest, batch.Latest
@@ -213,7 +202,7 @@ func (c *collector) finish(opts *Options) error {
 
 func (c *collector) addCapture(opts *Options) {
 	c.file.FirstSeen, c.file.LastSeen = c.capture.span()
-	ties, cut := map[tie]bool{}, c.capture.cutHandshakes()
+	ties := map[tie]bool{}
 	flows := c.capture.flows(ties)
 	if opts.HubbleLeases {
 		c.set.addCalls(ties, flows)
@@ -225,7 +214,7 @@ func (c *collector) addCapture(opts *Options) {
 		slices.SortStableFunc(flows, func(a, b wire.Flow) int { return cmp.Compare(c.rotations[a.Time], c.rotations[b.Time]) })
 	}
 	c.addFlows(opts.scope(), flows)
-	c.file.Hubble, c.file.Gaps = c.capture.Capture, append(c.capture.coverage.gaps(c.set.nodeNames()), cut...)
+	c.file.Hubble, c.file.Gaps = c.capture.Capture, c.capture.coverage.gaps(c.set.nodeNames())
 }
 
 func (c *collector) seal() (err error) {

@@ -75,9 +75,6 @@ const (
 	sawAllowed          // The proxy passed a request on.
 	sawDenied           // The proxy's policy turned one down.
 	sawDelivery         // It reached a pod with the addresses that it has here.
-	sentGood            // A Reducer has returned the window's flow, not as failed.
-	sentFailed          // It has returned it as failed.
-	sawLostSYN          // A SYN was dropped, so it will be repeated.
 )
 
 // A connectionKey is a flow with no time, from the lesser end to the greater.
@@ -106,16 +103,13 @@ type connection struct {
 	// identities are those of the lesser and the greater end.
 	identities [2]identity
 	// doubtful says that it may be another view of a pod's connection, so that its records are only witnesses.
-	// Forwarded says that the other view would be a call to a node port or a Service.
-	doubtful, forwarded bool
+	doubtful bool
 }
 
 // activity is a connection's events in one window.
 type activity struct {
 	first, lastSYN, firstTraffic int64
 	signs                        signs
-	// seenBy has the reporterBit of each node that had an event.
-	seenBy uint16
 }
 
 // turnedDown reports whether all of a window's datagrams or requests were.
@@ -131,7 +125,7 @@ func (a activity) opens() bool {
 // add takes an event that went from the lesser end if sender is 0, and from the greater if it is 1.
 func (c *connection) add(p *packet, sender int) {
 	forward, known := p.reply == (sender == 1), p.evidence != noEvidence
-	seen := [1]activity{{first: p.Time, firstTraffic: math.MaxInt64, signs: p.signs, seenBy: reporterBit(0)}}
+	seen := [1]activity{{first: p.Time, firstTraffic: math.MaxInt64, signs: p.signs}}
 	if p.signs&sawSYN != 0 {
 		seen[0].lastSYN = p.Time
 	}
@@ -170,28 +164,14 @@ func (c *connection) merge(other *connection) {
 		}
 	}
 	for _, seen := range other.windows {
-		seen.seenBy = c.bitsOf(other.reporters, seen.seenBy)
 		i, found := slices.BinarySearchFunc(c.windows, seen.first/reportEvery, compareWindow)
 		if !found {
 			c.windows = slices.Insert(c.windows, i, seen)
 		}
 		a := &c.windows[i]
 		a.first, a.lastSYN, a.signs = min(a.first, seen.first), max(a.lastSYN, seen.lastSYN), a.signs|seen.signs
-		a.firstTraffic, a.seenBy = min(a.firstTraffic, seen.firstTraffic), a.seenBy|seen.seenBy
+		a.firstTraffic = min(a.firstTraffic, seen.firstTraffic)
 	}
-}
-
-// reporterBit stands for a place among a connection's reporters. No path has 16 nodes, so further ones share a bit.
-func reporterBit(place int) uint16 { return 1 << min(place, 15) }
-
-// bitsOf returns c's bits for the chosen of another connection's reporters, which must be c's too.
-func (c *connection) bitsOf(reporters []unique.Handle[string], chosen uint16) (bits uint16) {
-	for i, reporter := range reporters {
-		if chosen&reporterBit(i) != 0 {
-			bits |= reporterBit(slices.Index(c.reporters, reporter))
-		}
-	}
-	return bits
 }
 
 // An end is one side of a connection.

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 	"unique"
 
 	"github.com/go-json-experiment/json"
@@ -31,9 +30,15 @@ type hubbleFlow struct {
 	Time       jsontext.Value `json:"time"`
 	Verdict    string         `json:"verdict"`
 	DropReason string         `json:"drop_reason_desc"`
-	IP         *hubbleIP      `json:"IP"`
-	L4         *hubbleL4      `json:"l4"`
-	L7         *struct{}      `json:"l7"`
+	IP         *struct {
+		Source      cell `json:"source"`
+		Destination cell `json:"destination"`
+		Translated  cell `json:"source_xlated"`
+	} `json:"IP"`
+	L4 *struct {
+		TCP, UDP, SCTP *hubblePorts
+	} `json:"l4"`
+	L7 *struct{} `json:"l7"`
 	// IsReply is absent if the direction is unknown. Reply is its forerunner, which
 	// is false both for a call and for an unknown direction.
 	IsReply *bool `json:"is_reply"`
@@ -48,18 +53,10 @@ type hubbleFlow struct {
 	// Node is the reporting node, which the label reserved:host stands for.
 	Node string `json:"node_name"`
 
-	TracePoint   string       `json:"trace_observation_point"`
-	SocketPoint  string       `json:"sock_xlate_point"`
-	SocketCookie hubbleNumber `json:"socket_cookie"`
+	TracePoint   string         `json:"trace_observation_point"`
+	SocketPoint  string         `json:"sock_xlate_point"`
+	SocketCookie jsontext.Value `json:"socket_cookie"`
 }
-
-type hubbleIP struct {
-	Source      cell `json:"source"`
-	Destination cell `json:"destination"`
-	Translated  cell `json:"source_xlated"`
-}
-
-type hubbleL4 struct{ TCP, UDP, SCTP *hubblePorts }
 
 type hubblePorts struct {
 	Source      hubblePort                   `json:"source_port"`
@@ -79,22 +76,13 @@ func (p *hubblePort) UnmarshalJSON(data []byte) error {
 	return err
 }
 
-// A hubbleNumber may be in quotes. It is 0 for what is no whole number.
-type hubbleNumber uint64
-
-func (n *hubbleNumber) UnmarshalJSON(data []byte) error {
-	number, _ := strconv.ParseUint(unquote(string(data)), 10, 64)
-	*n = hubbleNumber(number)
-	return nil
-}
-
 type hubbleEndpoint struct {
-	Identity  hubbleNumber `json:"identity"`
-	Namespace string       `json:"namespace"`
-	Pod       string       `json:"pod_name"`
-	PodUID    string       `json:"pod_uid"`
-	Cluster   string       `json:"cluster_name"`
-	Labels    []string     `json:"labels"`
+	Identity  jsontext.Value `json:"identity"`
+	Namespace string         `json:"namespace"`
+	Pod       string         `json:"pod_name"`
+	PodUID    string         `json:"pod_uid"`
+	Cluster   string         `json:"cluster_name"`
+	Labels    []string       `json:"labels"`
 	Workloads []struct {
 		Name string `json:"name"`
 		Kind string `json:"kind"`
@@ -116,7 +104,8 @@ func (e *hubbleEndpoint) hasLabel(prefix string) bool {
 }
 
 func (e *hubbleEndpoint) identity() identity {
-	return identity{uint32(e.Identity), e.Pod == "" && e.hasLabel("k8s:") && !e.hasLabel("reserved:")}
+	number, _ := strconv.ParseUint(unquote(string(e.Identity)), 10, 32)
+	return identity{uint32(number), e.Pod == "" && e.hasLabel("k8s:") && !e.hasLabel("reserved:")}
 }
 
 type hubbleService struct {
@@ -141,13 +130,6 @@ type hubbleEvents struct {
 const (
 	beforeTranslation = "SOCK_XLATE_POINT_PRE_DIRECTION_FWD"
 	afterTranslation  = "SOCK_XLATE_POINT_POST_DIRECTION_FWD"
-)
-
-// The other names of Hubble's that matter. The two reasons for a policy's drop both begin with policyDenial.
-const (
-	toProxy, toEndpoint = "TO_PROXY", "TO_ENDPOINT"
-	droppedVerdict      = "DROPPED"
-	policyDenial        = "POLICY_DEN"
 )
 
 var hubbleMembers = []string{"flow", "ip", "l4", "verdict", "lostevents", "nodestatus", "agentevent", "debugevent"}
@@ -190,75 +172,50 @@ func (p *parser) addHubble(text []byte) error {
 func (f *hubbleFlow) isFlow() bool { return f.IP != nil || f.L4 != nil || f.Verdict != "" }
 
 func (p *parser) addHubbleFlow(f *hubbleFlow) error {
-	if p.hubble.skip(f) {
-		return nil
-	}
-	at, err := p.recordTime(cell(unquote(string(f.Time))))
-	if err != nil {
-		return err
-	}
-	flow, err := p.hubble.add(f, at)
-	if err != nil {
-		return err
-	}
-	p.hubble.coverage.node(f.Node).windows[flow.Time/reportEvery] = true
-	if !p.HubbleLeases {
-		return nil
-	}
-	_, ports := f.ports()
-	return cmp.Or(
-		p.hubble.tenures.sight(flow.Src.Netip(), flow.Time, f.Source.holder(ports.Source, f.SourceService, f.SourceNames, f.Node, &f.Destination)),
-		p.hubble.tenures.sight(flow.Dst.Netip(), flow.Time, f.Destination.holder(ports.Destination, f.DestinationService, f.DestinationNames, f.Node, &f.Source)))
-}
-
-func (f *hubbleFlow) toService() bool {
-	return f.DestinationService.Name != "" && f.Destination.Pod == ""
-}
-
-// skip counts an event that is on no connection, and reports whether f is one.
-func (h *hubbleEvents) skip(f *hubbleFlow) bool {
-	_, ports := f.ports()
-	usefulSocket := f.SocketPoint == beforeTranslation && f.toService() || f.SocketPoint == afterTranslation
+	protocol, ports := f.ports()
+	toService := f.DestinationService.Name != "" && f.Destination.Pod == ""
+	usefulSocket := f.SocketPoint == beforeTranslation && toService || f.SocketPoint == afterTranslation
 	switch {
 	case f.IP == nil || f.IP.Source == "" || f.IP.Destination == "":
-		h.skipped[noAddress]++
+		p.hubble.skipped[noAddress]++
+		return nil
 	case f.SocketPoint != "" && !usefulSocket:
-		h.skipped[socketOnly]++
+		p.hubble.skipped[socketOnly]++
+		return nil
 	case ports == nil || ports.Destination == 0 || ports.Source == 0 && !usefulSocket:
-		h.skipped[noPorts]++
-	default:
-		return false
+		p.hubble.skipped[noPorts]++
+		return nil
 	}
-	return true
-}
-
-// add takes an event that is not to be skipped, and returns the way that it went.
-func (h *hubbleEvents) add(f *hubbleFlow, at time.Time) (wire.Flow, error) {
-	protocol, ports := f.ports()
+	at, timeErr := p.recordTime(cell(unquote(string(f.Time))))
 	src, srcErr := parseAddress("IP.source", f.IP.Source)
 	dst, dstErr := parseAddress("IP.destination", f.IP.Destination)
 	checked := api.Flow{Time: at, Src: netip.AddrPortFrom(src, uint16(ports.Source)), Dst: netip.AddrPortFrom(dst, uint16(ports.Destination))}
-	if err := cmp.Or(srcErr, dstErr, checked.Check()); err != nil {
-		return wire.Flow{}, err
+	if err := cmp.Or(timeErr, srcErr, dstErr, checked.Check()); err != nil {
+		return err
 	}
 	flow := wire.FlowFrom(checked)
-	if f.SocketPoint != "" {
-		h.coverage.atSocket = true
-		h.sockets = append(h.sockets, socketEvent{Flow: flow, protocol: protocol, cookie: uint64(f.SocketCookie), translated: f.SocketPoint == afterTranslation})
-		return flow, nil
-	}
-	toService, fromService := f.toService(), f.SourceService.Name != "" && f.Source.Pod == ""
-	evidence, reply := f.direction(ports)
-	seen := packet{Flow: flow, protocol: protocol, evidence: evidence, reply: reply, signs: f.signs(protocol, ports, reply) | f.passage(), atService: toService || fromService}
-	seen.unserved, seen.ends, seen.reporter = toService && f.dropped(), [2]endKind{f.Source.kind(), f.Destination.kind()}, unique.Make(f.Node)
-	seen.identities = [2]identity{f.Source.identity(), f.Destination.identity()}
-	if f.IP.Translated != "" {
+	p.hubble.coverage.node(f.Node).windows[flow.Time/reportEvery] = true
+	p.hubble.coverage.atSocket = p.hubble.coverage.atSocket || usefulSocket
+	if usefulSocket {
+		cookie, _ := strconv.ParseUint(unquote(string(f.SocketCookie)), 10, 64)
+		p.hubble.sockets = append(p.hubble.sockets, socketEvent{Flow: flow, protocol: protocol, cookie: cookie, translated: f.SocketPoint == afterTranslation})
+	} else {
+		fromService := f.SourceService.Name != "" && f.Source.Pod == ""
+		evidence, reply := f.direction(ports)
+		seen := packet{Flow: flow, protocol: protocol, evidence: evidence, reply: reply, signs: f.signs(protocol, ports, reply) | f.passage(), atService: toService || fromService}
+		seen.unserved, seen.ends, seen.reporter = toService && f.dropped(), [2]endKind{f.Source.kind(), f.Destination.kind()}, unique.Make(f.Node)
+		seen.identities = [2]identity{f.Source.identity(), f.Destination.identity()}
 		if mask, err := parseAddress("", f.IP.Translated); err == nil && mask != src {
-			seen.mask = wire.AddrFrom(mask)
+			seen.mask = wire.FlowFrom(api.Flow{Src: netip.AddrPortFrom(mask, 0)}).Src
 		}
+		p.hubble.packets = append(p.hubble.packets, seen)
 	}
-	h.packets = append(h.packets, seen)
-	return flow, nil
+	if !p.HubbleLeases {
+		return nil
+	}
+	return cmp.Or(
+		p.hubble.tenures.sight(src, flow.Time, f.Source.holder(ports.Source, f.SourceService, f.SourceNames, f.Node, &f.Destination)),
+		p.hubble.tenures.sight(dst, flow.Time, f.Destination.holder(ports.Destination, f.DestinationService, f.DestinationNames, f.Node, &f.Source)))
 }
 
 // The protocols, as ports numbers them.
@@ -283,7 +240,7 @@ func (f *hubbleFlow) direction(ports *hubblePorts) (_ evidence, reply bool) {
 	switch {
 	case ports.Flags.SYN:
 		return byHandshake, ports.Flags.ACK
-	case !reply && f.IsReply == nil && f.dropped() && strings.HasPrefix(f.DropReason, policyDenial):
+	case !reply && f.IsReply == nil && f.dropped() && strings.HasPrefix(f.DropReason, "POLICY_DEN"):
 		// Policy lets replies pass, so tracking took this for a call.
 		return byTracking, false
 	case !reply && f.IsReply == nil:
@@ -299,7 +256,7 @@ func (f *hubbleFlow) direction(ports *hubblePorts) (_ evidence, reply bool) {
 
 func (f *hubbleFlow) isReply() bool { return f.Reply || f.IsReply != nil && *f.IsReply }
 
-func (f *hubbleFlow) dropped() bool { return strings.EqualFold(f.Verdict, droppedVerdict) }
+func (f *hubbleFlow) dropped() bool { return strings.EqualFold(f.Verdict, "DROPPED") }
 
 // passage says where Cilium passed a call on to.
 func (f *hubbleFlow) passage() signs {
@@ -309,9 +266,9 @@ func (f *hubbleFlow) passage() signs {
 		return sawProxy | sawDenied
 	case f.L7 != nil:
 		return sawProxy | sawAllowed
-	case f.TracePoint == toProxy:
+	case f.TracePoint == "TO_PROXY":
 		return sawProxy
-	case f.TracePoint == toEndpoint:
+	case f.TracePoint == "TO_ENDPOINT":
 		return sawDelivery
 	}
 	return 0
@@ -324,7 +281,7 @@ func (f *hubbleFlow) signs(protocol uint8, ports *hubblePorts, reply bool) signs
 	case protocol != tcp && !reply:
 		return 0
 	case flags.SYN && !flags.ACK && dropped:
-		return sawSYN | sawRefusal | sawLostSYN
+		return sawSYN | sawRefusal
 	case flags.SYN && !flags.ACK:
 		return sawSYN
 	case flags.RST:

@@ -35,7 +35,7 @@ func doubtPossibleMasks(calls []directed) (doubted, forwarded int) {
 		if call.doubtful = call.takeOpening(openings, call.key.dst()); call.doubtful {
 			doubted++
 		} else if call.doubtful = call.kindOf(calleeEnd) == podEnd && call.takeOpening(openings, end{protocol: call.key.protocol}); call.doubtful {
-			doubted, forwarded, call.forwarded = doubted+1, forwarded+1, true
+			doubted, forwarded = doubted+1, forwarded+1
 		}
 	}
 	return doubted, forwarded

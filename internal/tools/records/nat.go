@@ -24,54 +24,14 @@ const (
 // It adds to ties the backends that calls to Services are seen to reach.
 func foldTranslations(calls []directed, ties map[tie]bool) (folded int) {
 	foldProxyLegs(calls)
+	byKey, byCaller, byService := map[connectionKey]*connection{}, map[end][]directed{}, map[serviceCall][]directed{}
 	for _, call := range calls {
+		byKey[call.key], byCaller[call.key.src()] = call.connection, append(byCaller[call.key.src()], call)
 		if service := call.maskOf(calleeEnd); service != (wire.Addr{}) {
 			// A reply has the Service's port, and does not show the backend's.
 			ties[tie{end{service, call.key.DstPort, call.key.protocol}, end{address: call.key.Dst}, call.firstWindow()}] = true
 		}
-	}
-	byCaller := sharingPorts(calls)
-	foldMasks(calls)
-	foldNodes(calls)
-	foldServices(calls, byCaller, ties)
-	for _, call := range calls {
-		if len(call.windows) == 0 {
-			folded++
-		}
-	}
-	return folded
-}
-
-// sharingPorts returns the calls from each caller's port that has several.
-func sharingPorts(calls []directed) map[end][]directed {
-	first, shared := make(map[end]int32, len(calls)), map[end][]directed{}
-	for i, call := range calls {
-		caller := call.key.src()
-		if j, seen := first[caller]; !seen {
-			first[caller] = int32(i)
-		} else if shared[caller] == nil {
-			shared[caller] = []directed{calls[j], call}
-		} else {
-			shared[caller] = append(shared[caller], call)
-		}
-	}
-	return shared
-}
-
-// foldMasks folds the views of the calls whose caller Hubble shows as masqueraded. They all have one callee.
-func foldMasks(calls []directed) {
-	callees := map[end]bool{}
-	for _, call := range calls {
-		if call.maskOf(callerEnd) != (wire.Addr{}) {
-			callees[call.key.dst()] = true
-		}
-	}
-	byKey, byService := map[connectionKey]*connection{}, map[serviceCall][]directed{}
-	for _, call := range calls {
-		if !callees[call.key.dst()] {
-			continue
-		}
-		if byKey[call.key] = call.connection; call.masks == [2]wire.Addr{} {
+		if call.masks == [2]wire.Addr{} {
 			byService[call.serviceCall()] = append(byService[call.serviceCall()], call)
 		}
 	}
@@ -93,6 +53,14 @@ func foldMasks(calls []directed) {
 			byService[call.serviceCall()] = slices.Delete(earlier, i, i+1)
 		}
 	}
+	foldNodes(calls)
+	foldServices(calls, byCaller, ties)
+	for _, call := range calls {
+		if len(call.windows) == 0 {
+			folded++
+		}
+	}
+	return folded
 }
 
 // foldServices gives each call to a Service to the call that its backend got.

@@ -1,5 +1,5 @@
 // Package records reads files of flows and lease events: JSON Lines, CSV and
-// Hubble's JSON, gzipped or not, as programs and spreadsheets save them. It reads access logs too.
+// Hubble's JSON, gzipped or not, as programs and spreadsheets save them.
 package records
 
 import (
@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/netip"
 	"runtime"
 	"time"
 
@@ -19,7 +18,6 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/tools/accesslog"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -36,10 +34,6 @@ type Options struct {
 	Scope api.Scope
 	// Whole says that a CSV file whose last row has no line end was not cut short. Otherwise it is refused.
 	Whole bool
-	// Logs are the paths of access logs, which have LogFormat. Middlebox stands in where a line lacks its proxy's own address.
-	Logs      []string
-	LogFormat accesslog.Format
-	Middlebox netip.Addr
 	// NotAfter, if set, refuses later times.
 	NotAfter time.Time
 	// OnRead, if set, is told of each so many bytes read, from several goroutines.

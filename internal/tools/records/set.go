@@ -105,8 +105,6 @@ func (m *Missed) add(other Missed) {
 // A Batch is a run of a file's flows. The same flows are always cut the same way.
 type Batch struct {
 	Scope wire.Scope
-	// Logged says that its flows stand in for the requests of an access log.
-	Logged bool
 	extent
 	earliest, latest int64
 	// places has the place in the file of each flow, unless that is the order of their times, in which they are staged.
@@ -174,7 +172,6 @@ func (s *Set) Close() {
 }
 
 func (s *Set) load(ctx context.Context, path string, input io.Reader, opts *Options) (*collector, error) {
-	isLog := slices.Contains(opts.Logs, path)
 	if path != Stdin {
 		f, err := os.Open(path)
 		if err != nil {
@@ -186,13 +183,7 @@ func (s *Set) load(ctx context.Context, path string, input io.Reader, opts *Opti
 		return nil, errors.New("standard input can be read only once")
 	}
 	c := newCollector(s, path)
-	if input = (&meteredReader{ctx, input, opts.OnRead}); isLog {
-		if err := c.readLog(input, opts); err != nil {
-			return nil, c.end(err)
-		}
-		return c, nil
-	}
-	if err := read(ctx, input, opts, c.take); err != nil {
+	if err := read(ctx, &meteredReader{ctx, input, opts.OnRead}, opts, c.take); err != nil {
 		return nil, c.end(err)
 	}
 	if err := c.addReports(); err != nil {
@@ -251,20 +242,12 @@ func (s *Set) Totals() (flows, events int) {
 
 // Flows appends the flows of a batch to dst. It is safe for concurrent use.
 func (s *Set) Flows(dst []wire.Flow, b *Batch) ([]wire.Flow, error) {
-	batch, err := s.parse(b)
-	requests := batch.AppendRequests(nil)
-	for i := range requests {
-		dst = append(dst, standIn(&requests[i]))
-	}
-	return batch.AppendFlows(dst), err
-}
-
-func (s *Set) parse(b *Batch) (wire.Batch, error) {
 	data, err := s.get(b.extent)
 	if err != nil {
-		return wire.Batch{}, err
+		return nil, err
 	}
-	return wire.Parse(data)
+	batch, err := wire.Parse(data)
+	return batch.AppendFlows(dst), err
 }
 
 // Events yields the set's events, some at a time.

@@ -13,21 +13,15 @@ import (
 )
 
 // EachFlow visits a file's flows in the file's order, with the scope of each. A flow is valid during its visit.
-func (s *Set) EachFlow(ctx context.Context, f *File, visit func(*wire.Flow, wire.Scope)) error {
-	return eachRecord(ctx, s, f, s.Flows, visit)
-}
-
-func eachRecord[R any](ctx context.Context, s *Set, f *File, read func([]R, *Batch) ([]R, error), visit func(*R, wire.Scope)) (err error) {
-	var all []R
+func (s *Set) EachFlow(ctx context.Context, f *File, visit func(*wire.Flow, wire.Scope)) (err error) {
+	var flows []wire.Flow
 	for _, b := range f.Batches {
-		if all, err = read(all[:0], b); err == nil {
-			err = putInFileOrder(s, all, b)
-		}
+		flows, err = s.flowsInFileOrder(flows[:0], b)
 		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 			return err
 		}
-		for i := range all {
-			visit(&all[i], b.Scope)
+		for i := range flows {
+			visit(&flows[i], b.Scope)
 		}
 	}
 	return nil
@@ -47,37 +41,33 @@ func placesOf(flows []wire.Flow) (places []byte) {
 	return places
 }
 
-// putInFileOrder reorders the records of a batch.
-func putInFileOrder[R any](s *Set, all []R, b *Batch) error {
-	if b.places.size == 0 {
-		return nil
+// flowsInFileOrder returns a batch's flows in buf, which must be empty.
+func (s *Set) flowsInFileOrder(buf []wire.Flow, b *Batch) ([]wire.Flow, error) {
+	flows, err := s.Flows(buf, b)
+	if err != nil || b.places.size == 0 {
+		return flows, err
 	}
 	places, err := s.get(b.places)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for i, record := range slices.Clone(all) {
-		all[binary.LittleEndian.Uint16(places[2*i:])] = record
+	for i, flow := range slices.Clone(flows) {
+		flows[binary.LittleEndian.Uint16(places[2*i:])] = flow
 	}
-	return nil
+	return flows, nil
 }
 
 // Split deals a file's flows out by their keys, which it returns in the order in which they came.
 // Each part has the ID and the batches that a file of just its flows would have.
 func Split[K comparable](ctx context.Context, s *Set, f *File, keyOf func(*wire.Flow, wire.Scope) K) (keys []K, parts []*File, err error) {
 	collectors := map[K]*collector{}
-	partOf := func(flow *wire.Flow, scope wire.Scope) *collector {
+	err = s.EachFlow(ctx, f, func(flow *wire.Flow, scope wire.Scope) {
 		key := keyOf(flow, scope)
 		if collectors[key] == nil {
 			keys, collectors[key] = append(keys, key), newCollector(s, f.Name)
 		}
-		return collectors[key]
-	}
-	if len(f.Batches) > 0 && f.Batches[0].Logged {
-		err = s.eachRequest(ctx, f, func(r *wire.Request, scope wire.Scope) { partOf(new(standIn(r)), scope).addLogged(scope, r) })
-	} else {
-		err = s.EachFlow(ctx, f, func(flow *wire.Flow, scope wire.Scope) { partOf(flow, scope).addFlows(scope, []wire.Flow{*flow}) })
-	}
+		collectors[key].addFlows(scope, []wire.Flow{*flow})
+	})
 	for _, key := range keys {
 		parts, err = append(parts, collectors[key].file), cmp.Or(err, collectors[key].seal())
 	}

@@ -18,12 +18,11 @@ func failures(failed int64) string {
 
 // failing says who is failing to reach whom, and since when.
 func (p *Page) failing(a *api.Failures, c api.Coverage) {
-	p.unlogged(a)
-	headers := []string{"CALLER", "CALLEE", ">LAST 30S", ">FAILED", ">OF FLOWS", ">ERRORS", ">OF REQUESTS", "SINCE", "LAST FAILED", "REGIONS", "NOTE"}
+	headers := []string{"CALLER", "CALLEE", ">LAST 30S", ">FAILED", ">OF FLOWS", "SINCE", "LAST FAILED", "NOTE"}
 	row := func(f api.Failing) []string {
 		var recent, last string
 		if f.Ongoing {
-			recent = percent(f.AsJudged().RecentFailed, f.AsJudged().RecentFlows)
+			recent = percent(f.RecentFailed, f.RecentFlows)
 		} else if !f.LastFailed.IsZero() {
 			last = clock(f.LastFailed, c.To)
 		}
@@ -31,17 +30,13 @@ func (p *Page) failing(a *api.Failures, c api.Coverage) {
 		if f.OrEarlier {
 			since += " or earlier"
 		}
-		return []string{f.Caller, f.Callee, recent, ofFlows(f.Flows, count(f.Failed)), ofFlows(f.Flows, count(f.Flows)), failures(f.Errors), failures(f.Requests), since, last, regions(f.Regions), failingNote(f)}
+		return []string{f.Caller, f.Callee, recent, count(f.Failed), count(f.Flows), since, last, failingNote(f)}
 	}
 	confirmed, unconfirmed := partition(a.Failing, func(f api.Failing) bool { return f.Confirmed })
 	ongoing, over := partition(confirmed, func(f api.Failing) bool { return f.Ongoing })
 	t := tabulate(ongoing, headers, row).of(a.TotalOngoing)
 	t.mark = failingMark
-	how := "are refused or have no answer"
-	if slices.ContainsFunc(ongoing, func(f api.Failing) bool { return f.ByRequests }) {
-		how = "are refused, have no answer or get an error"
-	}
-	p.section(t, "Failing now (%s): calls that %s", count(t.total), how)
+	p.section(t, "Failing now (%s): calls that are refused or have no answer", count(t.total))
 	spared, hitting := partition(ongoing, func(f api.Failing) bool { return f.Spared })
 	t = callersBehind(hitting, string(api.CallHit))
 	t.mark = failingMark
@@ -54,31 +49,20 @@ func (p *Page) failing(a *api.Failures, c api.Coverage) {
 	t = callersBehind(over, "was hit")
 	p.section(t, "Hit earlier (%s): their calls went through a middlebox while it was failing", count(t.total))
 	t = tabulate(few, headers, row).of(a.TotalInconclusive).doubted()
-	p.section(t, "Too few calls to judge (%s): the failures may be chance, or an outage that goes on", count(t.total))
+	p.section(t, "Too few failures to judge (%s): they may be chance, or a rare caller's outage", count(t.total))
 	t = tabulate(unconfirmed, headers, row).of(a.TotalFailingUnconfirmed).doubted()
 	p.section(t, "Failures on unconfirmed paths (%s): a new call's, or those of an address's next tenant", count(t.total))
 }
 
 func failingNote(f api.Failing) string {
 	var notes []string
-	if f.LastKnown {
-		notes = append(notes, "last known")
-	} else if !f.Confirmed {
+	if !f.Confirmed {
 		notes = append(notes, labelled(string(api.Unconfirmed), f.Likely))
 	}
-	if f.Parked {
-		notes = append(notes, "has parked flows")
-	}
-	switch {
-	case f.ByRequests && f.RefusedAt() != "":
-		notes = append(notes, "the errors are from "+f.RefusedAt()+" or beyond it")
-	case f.Uncertain:
+	if f.Uncertain {
 		notes = append(notes, "rejected in front, perhaps of another service")
-	case f.Front:
+	} else if f.Front {
 		notes = append(notes, "rejected in front of the service")
-	}
-	if f.Spared {
-		notes = append(notes, "enough get through for its callers")
 	}
 	switch named := f.Behind[:min(len(f.Behind), foldedNames)]; {
 	case f.TotalBehind > len(named):
@@ -88,7 +72,7 @@ func failingNote(f api.Failing) string {
 	case f.Relay:
 		notes = append(notes, "relays")
 	}
-	if !f.Ongoing && f.AsJudged().RecentFlows == 0 {
+	if !f.Ongoing && f.RecentFlows == 0 {
 		notes = append(notes, "no flows in the last 30 s")
 	}
 	return strings.Join(notes, "; ")
@@ -96,10 +80,10 @@ func failingNote(f api.Failing) string {
 
 // callersBehind lists the callers behind the middleboxes among some rows.
 func callersBehind(rows []api.Failing, state string) table {
-	t := table{headers: []string{"CALLER", "CALLEE", "STATE", "BEHIND", "REGIONS"}}
+	t := table{headers: []string{"CALLER", "CALLEE", "STATE", "BEHIND"}}
 	for _, f := range rows {
 		for _, caller := range f.Behind {
-			t.rows = append(t.rows, []string{caller, f.Callee, state, f.Caller, regions(f.Regions)})
+			t.rows = append(t.rows, []string{caller, f.Callee, state, f.Caller})
 		}
 		t.total += f.TotalBehind
 	}
@@ -113,7 +97,7 @@ func victimsOf(a *api.Failures) victims {
 	v := victims{}
 	for _, f := range a.Failing {
 		if f.Confirmed && f.Ongoing {
-			v[[2]string{f.Caller, f.Callee}] = f.AsJudged()
+			v[[2]string{f.Caller, f.Callee}] = f
 		}
 	}
 	return v
@@ -124,10 +108,7 @@ func (v victims) of(e api.Edge) string {
 	if !e.Confirmed {
 		return ""
 	}
-	if f, ok := v[[2]string{e.Caller, e.Callee}]; ok && e.Failed+e.Errors > 0 {
-		if len(e.Regions) > 1 { // The share is that of one pair of regions.
-			return failingNow(f.RecentFailed, f.RecentFlows) + " in " + regions(f.Regions)
-		}
+	if f, ok := v[[2]string{e.Caller, e.Callee}]; ok && e.Failed > 0 {
 		return failingNow(f.RecentFailed, f.RecentFlows)
 	}
 	stops := append(slices.Clone(e.Via), e.Callee)

@@ -71,27 +71,19 @@ func (p *Page) Explain(caller, callee string, a *api.ExplainAnswer) {
 	p.open("Why "+caller+" calls "+callee, a.Coverage, a.Suggestions)
 	if len(a.Relays) > 0 {
 		p.line(plain, "%s is a middlebox, so its flows are relays: calls that it sends on, or its own.", a.Relays[0].Caller)
-	} else if i := slices.IndexFunc(a.Failing, func(f api.Failing) bool { return f.Front }); i >= 0 && len(a.Edges) == 0 {
-		p.line(plain, "No call of %s reached %s. Its calls were rejected on the way, at %s.", caller, callee, a.Failing[i].Callee)
 	} else if len(a.Edges) == 0 {
 		p.nothing("such edge", a.Coverage)
 	}
 	p.failing(&a.Failures, a.Coverage)
 	troubled := victimsOf(&a.Failures)
-	p.section(troubled.marking(tabulate(a.Edges, []string{"PATH", ">FLOWS", ">FAILED", ">REQUESTS", ">ERRORS", ">NOT FINAL", "STATE", "SEEN", "NOTE"}, func(e api.Edge) []string {
+	p.section(troubled.marking(tabulate(a.Edges, []string{"PATH", ">FLOWS", ">FAILED", ">NOT FINAL", "STATE", "SEEN", "NOTE"}, func(e api.Edge) []string {
 		stops := append(append([]string{e.Caller}, e.Via...), e.Callee)
-		return []string{
-			path(stops), ofFlows(e.Flows, count(e.Flows)), failures(e.Failed), failures(e.Requests), failures(e.Errors),
-			ofFlows(e.Flows, count(e.ProvisionalFlows)), edgeState(e), span(e.FirstSeen, e.LastSeen), troubled.of(e),
-		}
+		return []string{path(stops), count(e.Flows), failures(e.Failed), count(e.ProvisionalFlows), edgeState(e), span(e.FirstSeen, e.LastSeen), troubled.of(e)}
 	}), a.Edges), "Paths")
 	p.relays(a.Relays)
-	unlikely, others := partition(a.PossibleCallers, func(c api.PossibleCaller) bool { return c.Unlikely })
-	_, others = partition(others, func(c api.PossibleCaller) bool { return c.Logged })
-	p.possibleCalls(callee, Callers, others, len(others))
-	p.loggedCallers(unlikely, len(unlikely))
+	p.possibleCalls(callee, Callers, a.PossibleCallers, len(a.PossibleCallers))
 	p.hint(a.Hint, a.Coverage)
-	p.breakdown(a.Breakdown, a.Edges)
+	p.breakdown(a.Breakdown)
 	p.section(tabulate(a.Forwards, []string{"MIDDLEBOX", "FORWARDS TO", "EVIDENCE"}, forwardRow), "Through middleboxes")
 	p.section(tabulate(a.Unattributed, []string{"ADDRESS", "NETWORK", ">SAMPLES", "REASON"}, func(u api.UnownedAddress) []string {
 		return []string{u.Address.String(), u.Network, count(u.Samples), reason(u.Reason)}

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One node is paused for 6 s, another dies, and the first resumes. Status must say why writes wait, and an override must end that.
+"""One node is paused for 6 s, another dies, and the first resumes. Do the two live nodes take writes?
 CONTROL=1 lets the paused node resume and recover before the other dies."""
 
 import datetime
@@ -14,7 +14,6 @@ import threading
 import time
 import urllib.error
 import urllib.request
-from collections.abc import Callable
 
 BIN, PORT, CONTROL = os.environ["LEASEMAP"], int(os.environ.get("PORT", 20000)), os.environ.get("CONTROL") == "1"
 d, stop, acks = tempfile.mkdtemp(), threading.Event(), []
@@ -49,15 +48,6 @@ def write(i, kind):
             acks.append((kind, time.time()))
 
 
-def within(seconds: float, holds: Callable[[], bool]) -> bool:
-    deadline = time.time() + seconds
-    while time.time() < deadline:
-        if holds():
-            return True
-        time.sleep(0.2)
-    return False
-
-
 def main():
     subprocess.run([BIN, "up", "--dir", d, "--port", str(PORT)], check=True, capture_output=True, timeout=60)
     pids = [int(open(f"{d}/node-{i}/pid").read()) for i in range(3)]
@@ -77,21 +67,15 @@ def main():
         time.sleep(10)
     os.kill(pids[dead], signal.SIGKILL)
     os.kill(pids[paused], signal.SIGCONT)
-    (keeper,) = {0, 1, 2} - {dead, paused}
-    why = f"counts once node-{dead} has recorded"
-    killed = time.time()
-
-    def writes_since(t: float) -> bool:
-        return {kind for kind, at in acks if at > t} == {"flows", "leases"}
-
-    # On a busy machine the pause may end before it is recorded, and then nothing waits.
-    explained = within(60, lambda: why in str(call(keeper, "/v1/status")[1]) or writes_since(killed + 5))
-    waited = time.time()
-    order = [BIN, "nodes", "override", f"node-{keeper}", "--to", f"127.0.0.1:{PORT + keeper}", "--accept-data-loss"]
-    subprocess.run(order, timeout=60)
-    resumed = within(60, lambda: writes_since(waited))
-    print("OK" if explained and resumed else "BUG", f"status explained any wait: {explained}; writes followed the override: {resumed}")
-    return int(not (explained and resumed))
+    t = time.time()
+    time.sleep(35)
+    got = {k: sum(1 for kind, at in acks if kind == k and at > t + 5) for k in ("flows", "leases")}
+    for i in {0, 1, 2} - {dead}:
+        print(f"-- status from node-{i} (node-{paused} was paused, node-{dead} is dead)")
+        print(subprocess.run([BIN, "status", "--to", f"127.0.0.1:{PORT + i}"], capture_output=True, text=True, timeout=30).stdout[:1500])
+    bad = 0 in got.values()
+    print("BUG" if bad else "OK", "writes taken from 5 to 35 s with two of three nodes up:", got)
+    return int(bad)
 
 
 try:

@@ -68,7 +68,6 @@ export function duration(seconds) {
 /** @type {Record<api.Reason, string>} */
 export const reasons = {
   never_leased: "never leased",
-  no_owner_in_region: "no owner in its region",
   between_tenants: "between tenants",
   two_claims: "two workloads claimed it at once",
   unsure: "a workload may have had it, but no source is sure",

@@ -1,0 +1,146 @@
+package flowlog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/control"
+)
+
+// A log that is healthy can still have senders that it does not hear, through no fault of theirs.
+// This file holds windows for them.
+
+// An Absence describes the nodes that the cluster does not hear from, or that are far behind it. Such a node
+// may be running, and refusing the probes that can reach no other.
+type Absence struct {
+	Nodes []AbsentNode
+	// GivenUp names those whose copies are rebuilt elsewhere, and whose machines can't be reached.
+	// Such a node's cut counts from when it fell silent. A drain makes it CutOff, and is no new partition.
+	GivenUp []string
+	// Parting says that one of them still serves some probes, and may refuse any from now on.
+	Parting bool
+	// Stranded says that this node is the one that is out of touch, so it can't tell who else is.
+	// Its log may well go on, while the rest of the cluster refuses that log's sources.
+	Stranded bool
+}
+
+// An AbsentNode is one of them.
+type AbsentNode struct {
+	Name string
+	// Since is the cluster's clock when it was last heard, or 0 if that is unknown.
+	Since hop.Time
+	// CutOff says that its machine can't be reached at all, and that it has not been given up.
+	CutOff bool
+}
+
+// cutNoticed is the most time from a partition until a node is known to be CutOff.
+const cutNoticed = 15 * time.Second
+
+// goneBefore counts the nodes whose absence was known by a time.
+func (a Absence) goneBefore(t hop.Time) (n int) {
+	for _, node := range a.Nodes {
+		if node.Since != 0 && node.Since < t.Add(-cutNoticed) {
+			n++
+		}
+	}
+	return n
+}
+
+// A partition is what a leader knows of the last spell in which a node was cut off.
+type partition struct {
+	// from is the cluster's clock before it began. The others are uptimes.
+	from            hop.Time
+	firstAt, lastAt time.Duration
+}
+
+func (p partition) holds(s *control.Settings) bool { return p.lastAt-p.firstAt < s.OutagePause }
+
+// partitionHold returns the time past which nothing may close, since a probe that has started beyond a
+// partition is unknown to the log. Such a probe gets the close delay once it can be heard.
+// Each node has its own spell, so that one whose machine stays off spends no other's.
+func (l *leader) partitionHold(s *control.Settings) hop.Time {
+	now, clock, absence := l.now(), l.m.state.Clock, l.m.cfg.Cluster.Absence()
+	for _, node := range absence.Nodes {
+		givenUp := slices.Contains(absence.GivenUp, node.Name)
+		if !node.CutOff && !givenUp {
+			continue
+		}
+		p, found := l.partitions[node.Name]
+		if !found {
+			// A node may be cut off long after it stopped. Only a leader that saw the change knows when.
+			since := min(cmp.Or(node.Since, clock), clock)
+			if now-l.since > cutNoticed && !givenUp {
+				since = clock
+			}
+			p = partition{from: since.Add(-cutNoticed), firstAt: now - time.Duration(clock-since)}
+		}
+		p.lastAt = now
+		l.partitions[node.Name] = p
+	}
+	hold := hop.Forever
+	for name, p := range l.partitions {
+		if now-p.lastAt > s.CloseDelay {
+			delete(l.partitions, name)
+		} else if p.holds(s) {
+			hold = min(hold, p.from)
+		}
+	}
+	return hold
+}
+
+// explainHold is what status says while partitionHold keeps windows open.
+func (l *leader) explainHold(s *control.Settings) string {
+	var names []string
+	a := l.m.cfg.Cluster.Absence()
+	for _, node := range a.Nodes {
+		if node.CutOff || slices.Contains(a.GivenUp, node.Name) && l.partitions[node.Name].holds(s) {
+			names = append(names, node.Name)
+		}
+	}
+	if len(names) == 0 {
+		return fmt.Sprintf("finality waits up to %v for probes that may have started beyond a partition, which has just ended", s.CloseDelay)
+	}
+	return fmt.Sprintf("finality waits up to %v for probes that may have started beyond a partition, since the machine of %s can't be reached",
+		s.OutagePause, strings.Join(names, " and of "))
+}
+
+// holdForUnheard makes a report hold the windows that unknown probes may have flows for.
+func (l *leader) holdForUnheard(r *control.Report, view *control.View) {
+	s, now := l.m.state, l.now()
+	hold := max(s.Closed, l.partitionHold(&view.Settings))
+	if hold < min(r.HoldLive, view.FixedBefore) {
+		r.Troubles = append(slices.Clip(r.Troubles), l.explainHold(&view.Settings))
+	}
+	if hold != hop.Forever {
+		r.Unheard = max(hold, 1)
+	}
+	r.HoldAll, r.HoldLive = min(r.HoldAll, hold), min(r.HoldLive, hold)
+	if view.CloseBefore == view.BeganAt && s.replacesACluster() {
+		l.replacedAt = cmp.Or(l.replacedAt, now)
+		r.Paused = r.Paused || now-l.replacedAt < view.Settings.OutagePause
+	}
+}
+
+// overtakers is more than the batches of a run that get ahead of its first, as it starts.
+const overtakers = 8
+
+// began returns when the log began, or later by as long as it has been down.
+func (s *state) began() hop.Time { return s.Clock.Add(-s.Uptime) }
+
+// replacesACluster reports whether a live probe has sent its first batch elsewhere, if at all: it was at work
+// well before this log was, or has sent others that show it. The rest of its fleet may yet come, with their spools.
+func (s *state) replacesACluster() bool {
+	began := s.began()
+	older := func(r run) bool {
+		before := func(t hop.Time) bool { return r.Watch.Said != 0 && r.Watch.Said < t }
+		return !r.Stored.has(1) && (before(began.Add(-s.Settings.CloseDelay)) || len(r.Stored) > 0 && (before(began) || r.Stored[0].First > overtakers))
+	}
+	return slices.ContainsFunc(s.Sources, func(src *source) bool {
+		return src.State == api.SourceActive && src.Skew.Right && slices.ContainsFunc(src.Runs, older)
+	})
+}

@@ -1,0 +1,222 @@
+package flowlog
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/wire"
+)
+
+func (c *incident) part() {
+	c.view.SkipSilent, c.view.Absent, c.view.Parted = true, true, true
+	c.pass(1, false)
+	c.view.Parted = false
+}
+
+func TestAProbeThatStoppedAsANodeWentIsAwaitedUntilThatIsBack(t *testing.T) {
+	c := newIncident(t, 0)
+	c.send(stating(batch("a", 1), 1000), saved)
+	c.part()
+	c.live(1000)
+	c.view.Absent = false
+	c.live(200)
+	c.closeTo(2000, 1000)
+	c.live(100)
+	c.closeTo(2200, 2200)
+}
+
+func TestANodeThatStaysAwayHoldsAProbeForAnHourAndNoneThatStopsLater(t *testing.T) {
+	for later, want := range map[bool]int{false: 3600, true: 400} {
+		c := newIncident(t, 0)
+		c.send(stating(batch("a", 1), 999), saved)
+		if c.part(); later {
+			c.pass(1, false)
+			c.send(stating(batch("a", 2), 1000), saved)
+		}
+		if c.live(want - 200); c.Closed > at(1000) {
+			t.Fatalf("closed before %v", c.Closed.UTC())
+		}
+		if c.live(200); c.Closed <= at(1000) {
+			t.Errorf("it is still awaited after %d s", want)
+		}
+	}
+}
+
+func TestWindowsStayOpenForProbesThatStartBeyondAPartition(t *testing.T) {
+	c := takeOver(t)
+	c.commit(command{Count: &countCommand{At: mark{Position: 30, Fixed: at(10)}, Settings: newState(0, 1).Settings}}.encode())
+	c.store(wire.Header{Source: "a", Last: true})
+	for _, step := range []struct {
+		absence Absence
+		lasts   time.Duration
+		want    hop.Time
+	}{
+		{Absence{Nodes: []AbsentNode{{}}}, time.Minute, hop.Forever},
+		{Absence{Nodes: []AbsentNode{{CutOff: true}}}, 4 * time.Minute, at(5)},
+		{Absence{}, 20 * time.Second, at(5)},
+		{Absence{}, 20 * time.Second, hop.Forever},
+		{Absence{Nodes: []AbsentNode{{CutOff: true}}}, 6 * time.Minute, hop.Forever},
+	} {
+		c.absence = step.absence
+		if c.world.Run(step.lasts); c.report.HoldLive != step.want {
+			t.Fatalf("after %+v, the log holds at %d", step, c.report.HoldLive)
+		}
+	}
+}
+
+func (c *takeover) store(h wire.Header) {
+	entry := withBatch(make([]byte, batchesAt), new(wire.Encoder).Append(nil, h, nil))
+	stampBatches(entry, at(20))
+	c.commit(entry)
+}
+
+func TestANewClusterPausesForTheFleetOfOneThatItReplaces(t *testing.T) {
+	for name, run := range map[string]struct {
+		seq           uint64
+		since         int
+		first, pauses bool
+	}{
+		"a busy probe":                          {seq: 70, since: -100, pauses: true},
+		"a quiet probe":                         {seq: 0, since: -100, pauses: true},
+		"a replay":                              {seq: 1, since: -100},
+		"an overtaken starter":                  {seq: 2, since: 15, first: true},
+		"a new probe that lost its first batch": {seq: 2, since: 25},
+		"a slow probe of a cluster that has just gone": {seq: 2, since: 15, pauses: true},
+		"a probe that turns to a standby":              {seq: 45, since: 25, pauses: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := takeOver(t)
+			c.store(wire.Header{Source: "b", Run: "r", Seq: run.seq, WatchingSince: int64(at(run.since)), Clock: ClockOffset(1, 1)})
+			if run.first {
+				c.store(wire.Header{Source: "b", Run: "r", Seq: 1, WatchingSince: int64(at(run.since)), Clock: ClockOffset(1, 1)})
+			}
+			if c.world.Run(290 * time.Second); c.report.Paused != run.pauses {
+				t.Errorf("paused: %v", c.report.Paused)
+			}
+			if c.world.Run(20 * time.Second); c.report.Paused {
+				t.Error("the pause does not end")
+			}
+		})
+	}
+}
+
+func TestANewLeaderGoesByWhenANodeWent(t *testing.T) {
+	for name, tc := range map[string]struct {
+		absence      Absence
+		hold         hop.Time
+		parted, down bool
+	}{
+		"cut off a moment ago": {Absence{Nodes: []AbsentNode{{"c", at(998), true}}}, at(983), true, false},
+		"cut off a minute ago": {Absence{Nodes: []AbsentNode{{"c", at(940), true}}}, at(925), false, false},
+		"off for long":         {Absence{Nodes: []AbsentNode{{"c", at(600), true}}}, hop.Forever, false, false},
+		"at an unknown time":   {Absence{Nodes: []AbsentNode{{"c", 0, true}}}, at(985), true, false},
+		"itself out of touch":  {Absence{Stranded: true}, hop.Forever, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := takeOver(t)
+			c.absence, c.ahead = tc.absence, 980*time.Second
+			c.commit(command{Count: &countCommand{Clock: at(1000), At: mark{Position: 30, Fixed: at(10)}, Settings: newState(0, 1).Settings}}.encode())
+			c.store(wire.Header{Source: "a", Last: true})
+			before := len(c.entries)
+			c.world.Run(5 * time.Second)
+			var parted, down bool
+			for _, entry := range c.entries[before:] {
+				var cmd command
+				if entry[0] == commandEntry && codec.Decode(entry[1:], &cmd) == nil && cmd.Count != nil {
+					parted, down = parted || cmd.Count.Parted, cmd.Count.Down
+				}
+			}
+			if c.report.HoldLive != tc.hold || parted != tc.parted || down != tc.down {
+				t.Errorf("it holds at %v, with parted = %v and down = %v", time.Duration(c.report.HoldLive-at(0)), parted, down)
+			}
+		})
+	}
+}
+
+func TestARestoredClusterPausesForTheFleetToo(t *testing.T) {
+	c := takeOver(t)
+	c.restoredAt = at(-200)
+	c.store(wire.Header{Source: "b", Run: "r", Seq: 70, WatchingSince: int64(at(-300)), Clock: ClockOffset(1, 1)})
+	if c.world.Run(290 * time.Second); !c.report.Paused {
+		t.Error("the first probe closes the others' windows")
+	}
+}
+
+func TestStatusNamesTheHoldForAPartitionWhileItKeepsWindowsOpen(t *testing.T) {
+	c := takeOver(t)
+	c.commit(command{Count: &countCommand{At: mark{Position: 30, Fixed: at(10)}, Settings: newState(0, 1).Settings}}.encode())
+	c.store(wire.Header{Source: "a", Last: true})
+	for _, step := range []struct {
+		nodes []AbsentNode
+		lasts time.Duration
+		want  string
+	}{
+		{[]AbsentNode{{Name: "stopped"}}, time.Minute, "[]"},
+		{[]AbsentNode{{Name: "stopped"}, {Name: "off", CutOff: true}}, time.Minute, "since the machine of off can't be reached]"},
+		{nil, 20 * time.Second, "which has just ended]"},
+		{nil, 20 * time.Second, "[]"},
+		{[]AbsentNode{{Name: "off", CutOff: true}}, 6 * time.Minute, "[]"},
+	} {
+		c.absence = Absence{Nodes: step.nodes}
+		if c.world.Run(step.lasts); !strings.HasSuffix(fmt.Sprint(c.report.Troubles), step.want) {
+			t.Fatalf("after %+v, the log reports %q", step, c.report.Troubles)
+		}
+	}
+}
+
+func TestAMachineThatStaysOffNeitherSpendsNorRenewsTheHold(t *testing.T) {
+	c := takeOver(t)
+	c.commit(command{Count: &countCommand{At: mark{Position: 30, Fixed: at(10)}, Settings: newState(0, 1).Settings}}.encode())
+	c.store(wire.Header{Source: "a", Last: true})
+	off, dead := AbsentNode{"c", at(-600), true}, AbsentNode{"d", at(-600), false}
+	for _, step := range []struct {
+		what    string
+		absence Absence
+		lasts   time.Duration
+		held    bool
+	}{
+		{"a machine is off", Absence{Nodes: []AbsentNode{off}}, 6 * time.Minute, false},
+		{"another is cut off", Absence{Nodes: []AbsentNode{off, {Name: "b", CutOff: true}}}, 4 * time.Minute, true},
+		{"a third is given up", Absence{Nodes: []AbsentNode{off, dead}, GivenUp: []string{"d"}}, time.Minute, false},
+		{"that is drained", Absence{Nodes: []AbsentNode{off, {"d", at(-600), true}}}, time.Minute, false},
+	} {
+		c.absence = step.absence
+		if c.world.Run(step.lasts); (c.report.HoldLive != hop.Forever) != step.held {
+			t.Errorf("after %s, the log holds at %d", step.what, c.report.HoldLive)
+		}
+	}
+}
+
+func TestTheHoldForAPartitionOutlastsTheRebuildingOfItsNode(t *testing.T) {
+	c := takeOver(t)
+	c.commit(command{Count: &countCommand{At: mark{Position: 30, Fixed: at(10)}, Settings: newState(0, 1).Settings}}.encode())
+	c.store(wire.Header{Source: "a", Last: true})
+	c.absence = Absence{Nodes: []AbsentNode{{Name: "b", CutOff: true}}}
+	c.world.Run(20 * time.Second)
+	held := c.report.HoldLive
+	c.absence = Absence{Nodes: []AbsentNode{{Name: "b"}}, GivenUp: []string{"b"}}
+	c.world.Run(4 * time.Minute)
+	if held == hop.Forever || c.report.HoldLive != held || c.report.Unheard != max(held, 1) {
+		t.Errorf("the log held at %d, and then at %d", held, c.report.HoldLive)
+	}
+	if c.world.Run(time.Minute); c.report.HoldLive != hop.Forever || c.report.Unheard != 0 {
+		t.Errorf("after outage-pause it holds at %d", c.report.HoldLive)
+	}
+}
+
+func TestAWaitForCreditDoesNotEndTheWaitForAProbeBeyondAPartition(t *testing.T) {
+	c := newIncident(t, 0)
+	c.send(stating(batch("a", 1), 1000), saved)
+	c.part()
+	var w Waiting
+	w.Add(wire.Slot("a"), at(1000))
+	c.view.Waiting = &w.Slots
+	c.pass(10, false)
+	c.view.Waiting = nil
+	c.live(1000)
+	c.closeTo(2000, 1000)
+}

@@ -1,0 +1,95 @@
+package node_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/node"
+	"github.com/leasemap/leasemap/wire"
+)
+
+func TestALeaseOutageThatFillsTheDisksEndsWithTheSourcesReturn(t *testing.T) {
+	outlastFullDisks(t, 2<<20, 5*time.Minute, false)
+}
+
+// Such events are taken for a while, so this reserve is a quarter of the real one.
+func TestEventsWithoutProgressDoNotUseUpTheReserve(t *testing.T) {
+	outlastFullDisks(t, 8<<20, 25*time.Minute, true)
+}
+
+func outlastFullDisks(t *testing.T, segmentBytes int64, filling time.Duration, sendsEvents bool) {
+	j := newJobsOn(t, 1, segmentBytes)
+	leases := func(req api.LeaseRequest) func(*node.Node, func(bool)) {
+		return func(n *node.Node, done func(bool)) {
+			n.SubmitLeases(req, func(_ api.LeaseResponse, refusal *api.Error) { done(refusal == nil) })
+		}
+	}
+	flows := func(req api.FlowRequest) func(*node.Node, func(bool)) {
+		return func(n *node.Node, done func(bool)) {
+			n.Ingest(new(wire.Encoder).AppendRequest(nil, &req), func(r wire.Reply) { done(r.Err == nil) })
+		}
+	}
+	began, server := j.Now().Add(-10*time.Minute).Truncate(time.Minute), netip.MustParseAddrPort("10.9.9.9:80")
+	pod := func(i int) netip.Addr { return netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}) }
+	j.until(leases(api.LeaseRequest{Source: "away", CompleteBefore: began}))
+	stranger := func() netip.AddrPort { // These make each log too large to be carried forward.
+		ip := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, 1<<61|j.Rand.Uint64()>>3), j.Rand.Uint64())
+		return netip.AddrPortFrom(netip.AddrFrom16([16]byte(ip)), 80)
+	}
+	batch := func(source int) api.FlowRequest {
+		r := api.FlowRequest{Source: fmt.Sprint("probe-", source), Run: "1", Seq: 1}
+		for i := range 1000 {
+			at := began.Add(time.Duration(j.Rand.Int64N(int64(time.Second))))
+			r.Flows = append(r.Flows, api.Flow{Time: at, Src: netip.AddrPortFrom(pod(source%2*1000+i), uint16(j.Rand.Uint64())), Dst: server})
+			r.Flows = append(r.Flows, api.Flow{Time: at, Src: stranger(), Dst: stranger()})
+		}
+		return r
+	}
+	for source := range 400 {
+		j.until(flows(batch(source)))
+	}
+	// Each disk is just short of exhausted, which is at four files of the log.
+	for _, m := range j.members {
+		m.Disk.SetCapacity(m.Disk.Used() + 5*j.segmentBytes)
+	}
+	outage := func(d time.Duration, most int64) {
+		n := j.members[0].node
+		before := n.Host().Status().Disk.WrittenBytes
+		for range d / time.Second {
+			flows(api.FlowRequest{Source: "probe-0", CompleteBefore: j.Now()})(n, func(bool) {})
+			leases(api.LeaseRequest{Source: "present", CompleteBefore: j.Now()})(n, func(bool) {})
+			leases(api.LeaseRequest{Source: "away", CompleteBefore: began})(n, func(bool) {})
+			leases(api.LeaseRequest{Source: "away"})(n, func(bool) {}) // As an agent that is stuck greets.
+			if sendsEvents {
+				e := api.Event{Kind: api.Acquire, Time: j.Now(), Address: pod(5000), Workload: "job", Service: "job"}
+				leases(api.LeaseRequest{Source: "away", Events: []api.Event{e}})(n, func(bool) {})
+			}
+			if j.Run(time.Second); n.Host().Status().Disk.WrittenBytes > before+most {
+				t.Fatalf("the outage takes over %d bytes in %v", most, d)
+			}
+		}
+	}
+	outage(filling, 1<<40) // This uses up the spare log, too.
+	if n := j.members[0].node; n.Host().Status().Disk.Free < j.segmentBytes {
+		t.Fatal("the outage has taken all the room")
+	}
+	outage(15*time.Minute, 32<<10)
+	j.until(leases(api.LeaseRequest{Source: "away", CompleteBefore: began})) // A sender retries until it is answered.
+
+	back := api.LeaseRequest{Source: "away", CompleteBefore: j.Now()}
+	for i := range 2000 {
+		back.Events = append(back.Events, api.Event{Kind: api.Acquire, Time: began, Address: pod(i), Workload: fmt.Sprint("w", i), Service: fmt.Sprint("s", i)})
+	}
+	j.until(leases(back))
+	j.Run(time.Minute)
+	if view := j.members[0].node.View(); view.SettledBefore <= hop.At(began) {
+		t.Fatalf("nothing has settled: %q", j.members[0].node.Host().Health())
+	}
+	j.until(leases(api.LeaseRequest{Source: "present", CompleteBefore: j.Now()}))
+	j.until(flows(api.FlowRequest{Source: "probe-0", Run: "1", Seq: 2, Flows: []api.Flow{{Time: j.Now(), Src: server, Dst: server}}}))
+}

@@ -1,0 +1,13 @@
+# admin-11: in a planned move, the new cluster's windows lacked a late probe's calls with no notice
+
+**Found by** a tester, as admin-11.
+
+**Showed.** A backup was restored beside the old cluster, and two probes went over 40 s apart. The first made that time watched. The second's calls of that time had gone to the old cluster, and the windows were final without them.
+
+**Cause.** A run's missing first batches were marked only from its `watching_since`, which senders move up to their last acknowledgement.
+
+**Fix.** If a run's first 8 batches or more never come to a log that is under 25 hours old, the time from the log's start gets `flows_lost` too. An older log may have forgotten the run, so it marks as before.
+
+**Cost.** The notice comes when the missing batches are passed over, after `silence`, and may be added to final windows. A run that really loses its first 8 batches in a log's first day marks more time than it missed. A probe that moves after over a day, or has sent under 8 batches, is not noticed.
+
+**Test.** `TestTimeBeforeARunMovedHereIsMarked` in `internal/ingest/flowlog`.

@@ -1,0 +1,15 @@
+# core-12: a probe whose clock was older than all history held finality for ever
+
+**Found by** a tester, as core-12.
+
+**Showed.** Its heartbeats advanced each second, so it was never silent, and they revived it when it was retired.
+
+**Cause.** A statement from before all history counted as an advance.
+
+**Fix.** The node stores every such statement as the least one. It holds windows as before, but never advances.
+
+A clock that is slow but inside history did the same. So a request is refused as `expired` if its `clock` is over an hour slow and lies in final windows, as do all its flows. None of those could count.
+
+**Cost.** A sender whose backlog begins before all history has `silence` to get through that part. Such a probe is told of its clock, but the cluster does not list it, and its flows are not in the late ledger. A clock that is less slow, or that no final window has passed, still holds finality by that much.
+
+**Test.** `TestTimesFromBeforeAllHistoryNeitherHoldNorMarkIt` in `test/e2e`, which fails without the fix. Also `TestAClockThatIsWeeksSlowIsRefusedOnceItsWindowsAreFinal` there.

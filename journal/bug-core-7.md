@@ -1,0 +1,13 @@
+# core-7: refusals for body memory counted as no outage
+
+**Found by** a tester, as core-7.
+
+**Showed.** Slow uploads filled every node's memory for bodies. A refused batch ended up late, and a refused lease too late, with no warning.
+
+**Cause.** Those refusals came before any log saw the request.
+
+**Fix.** A node reports them to control, once a second. Closing, or all inferred lease progress, then pauses for as long again as they lasted, and answers warn of refused flows.
+
+**Cost.** A new kind of control entry. Any sender that keeps a node's room full holds finality meanwhile.
+
+**Test.** `TestRefusalsForBodyMemoryAreAnOutage` in `internal/leases/control`, and `TestControlHearsOfABodyThatFoundNoRoom` in `internal/serve/httpapi`.

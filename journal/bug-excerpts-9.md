@@ -1,0 +1,19 @@
+# excerpts-9: a failed handshake is two good calls if captures are cut at a window's edge
+
+**Found by** a tester, as excerpts-9.
+
+**Showed.** SYNs at 58.5, 59.5 and 61.5 s gave two flows, and none failed.
+
+**Cause.** Only captures that share a window are read as one.
+
+**Fix.** Captures are also read as one if a handshake is unanswered at the end of one, and the next has its SYN again, or its refusal, within the time that a retry may take.
+
+Not taken: joining all neighbouring windows, which would hold every rotation in memory at once.
+
+Left: captures that are imported one at a time, and a retry that passes over a whole capture.
+
+One at a time, those SYNs still give two flows and no failure. The first capture's flow is stored as good, and an import can't change it. Refusing the second capture would lose all its flows, since it is refused beside the first too.
+
+**Cost.** The next group of captures may be in memory beside the current one. A rotation that changes the verdict on an imported call is refused in a command with that capture, as with any other cut.
+
+**Test.** `TestAHandshakeThatIsCutAtAWindowsEdgeIsOneCall` in `internal/tools/records`.

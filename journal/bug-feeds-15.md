@@ -1,0 +1,11 @@
+# feeds-15: `Probe.Close` leaves the source holding finality after an unreadable spool file or a flow from the future
+
+- **Found by:** a tester (feeds-15).
+- **Cause, by the tester's reading:** No empty batch is sent for those, and `last` waits for the missing `seq`.
+**Open.** No change was made. The batch stays in the spool, and a later run can still deliver it. An empty batch under its `seq`, as for a damaged file, would make that delivery a conflict, and so turn a wait into a loss.
+
+**Cost.** None.
+
+**Test.** Its script in `test/known`, which is expected to fail.
+
+**Since 0.5.0** a closing probe gives up the kept batches that no spool has. With a spool, [`Close`](../docs/sending.md#flows) returns `ErrKept`, and the hold lasts for up to `silence`.

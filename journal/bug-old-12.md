@@ -1,0 +1,15 @@
+# old-12: chance doublings were sure changes
+
+**Found by** a reading of the journal, as old-12.
+
+**Showed.** Among 2,000 pairs that called at random at one steady rate, some were listed as sure changes.
+
+**Cause.** Twice the rate and 20 flows were enough, and chance gives that to many small pairs.
+
+**Fix.** A sure rise or fall must also pass a G-test at five standard deviations. The others are still listed, as doubtful.
+
+**Left.** The test takes flows to be independent, so calls that come in bursts can still pass it by chance.
+
+**Cost.** A true doubling is sure only from about 75 flows to 150.
+
+**Test.** `TestADoublingThatChanceCouldGiveIsNotSure` in `internal/query`, which fails without the fix.

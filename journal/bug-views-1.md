@@ -1,0 +1,13 @@
+# views-1: a node's own call went to a pod that used the same port number
+
+**Found by** a tester, as views-1.
+
+**Showed.** 43 of 1,200 kubelet probes were final as calls of `cart`. It came with the fix of [kube-20](bug-kube-20.md).
+
+**Cause.** Any call from a node was joined to any call to a Service or node from that port number within a second.
+
+**Fix.** The node must have reported the first call, or be its callee, and the first must have no backend of its own in the file.
+
+**Cost.** A node port whose two sides no one node reported shows as two calls.
+
+**Test.** The case "another node's own call" of `TestACallThatANodePassesOnCountsOnceFromItsCaller`, which fails without the fix.

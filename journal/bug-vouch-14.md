@@ -1,0 +1,17 @@
+# vouch-14: an import kept a lease that its source left out
+
+**Found by** a tester, as vouch-14, in checking the fix of backup-2.
+
+**Showed.** After a restore, a lease file that is imported before a live source lists keeps a lease that the source leaves out (wrong answer).
+
+**Cause,** from the tester's reading. `Table.List` takes any sender's copy as sound. 0.4.0 has it too.
+
+**Fix.** An import stands behind nothing in a listing (`Table.SecondHand`), and is no voucher when a source is doubted. So the listing
+ends the lease whether the import came before or after it, as the lost release would have. That holds for rows that name the stale source too,
+and for their routes. Only what such rows add is kept, since the listing would otherwise erase an imported log of the lost time.
+
+**Cost.** A request with `events_only` is no part of a listing, unless it has `listed`.
+
+**What stays.** An import's own copy of a route holds once it is imported again, since a listing withdraws only its source's copies.
+
+**Test.** `TestAnImportKeepsNothingThatAListingLeavesOut` and `TestAnImportUnderAStaleSourcesNameKeepsOnlyWhatItAdds` in `internal/leases/control`.

@@ -1,0 +1,19 @@
+# vouch-6: a lease file with an old, ended row could not be imported again
+
+**Found by** a tester, as vouch-6, in checking the fix of backup-2.
+
+**Showed.** A lease file with an ended row from before all history is refused with `expired`, so after a restore its lasting leases are unattributed until it is edited.
+
+**Cause,** from the tester's reading. `tryOldEvents` sends the old rows, and their refusal stops the import.
+
+**Fix.** After that refusal the import asks who has held each such address since history began (`past.go`). It leaves out the old events
+of leases that had ended by then, and the old acquire of a lease that the cluster has as over, and says how many.
+
+**Rejected.** Skipping them unasked. If the cluster had a row's start and lacked its end, the previous tenant would hold on in silence.
+That file is still refused, and so is one whose address is contested as history begins.
+
+**Cost.** One question for each address with an old event, only after a refusal. It takes a token that can read.
+
+**What stays.** An old route that has been replaced still refuses the file, and so does an old row that only holds by a renewal.
+
+**Test.** `TestRowsFromBeforeAllHistoryAreLeftOutIfTheyWouldChangeNothing` in `internal/tools/importer`.
