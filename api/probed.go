@@ -28,6 +28,8 @@ type ProbedAnswer struct {
 	// Machines has other probes' own addresses. Those with no Until are in the asker's guests' ranges, and
 	// their probes are running. Those with one were called, and their probes have stopped.
 	Machines []ProbedAddress `json:"machines,omitempty"`
+	// Shared has the names of calls that the asker took to be seen for the first time, and that another probe has counted.
+	Shared []ProbedAddress `json:"shared,omitempty"`
 }
 
 // A ProbedAddress had a probe over [Since, Until). With no Until it still has. With no Since it
@@ -36,4 +38,6 @@ type ProbedAddress struct {
 	Address netip.Addr `json:"address"`
 	Since   time.Time  `json:"since,omitzero"`
 	Until   time.Time  `json:"until,omitzero"`
+	// Routed comes with such an Until. It says that a probed machine routes the address to a guest, so its probe may yet state it.
+	Routed bool `json:"routed,omitempty"`
 }

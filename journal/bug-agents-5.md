@@ -15,3 +15,5 @@
 **Still open.** `test/known/agents/agents-5-entry-lost-between-fixed-ports.py` shows a late reply drawn as a call. Its packets are those of two peers that call each other in turn, as in gossip. Remembering the first direction would hide such peers' calls, and a notice for each turn would mark all their windows. No fix was tried.
 
 **Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.
+
+**Since 0.5.1.** The probe [weighs conntrack, the ports and the calls that it remembers](bug-paths-1.md), so the relay's calls have their direction again. In 0.5.0 they were undirected.

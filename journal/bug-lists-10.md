@@ -11,3 +11,5 @@
 **Cost.** A first call to such an address waits for the slowest of its machines.
 
 **Test.** `TestEveryMachineThatMayHaveAnAddressIsHeard`.
+
+**Since 0.5.1.** A quiet machine keeps its address against a newer one, so both are heard.

@@ -11,3 +11,5 @@
 **Cost.** One more rule.
 
 **Test.** `TestQueryToLoopbackIsFromTheMachinesMainAddressAndCanFail`.
+
+**Since 0.5.1.** A query from loopback is known by its sender once NAT has changed its port. `TestQueryThatNATSendsToLoopbackCanFail` shows it.

@@ -11,3 +11,5 @@
 **Cost.** One more comparison for each UDP packet, not measured.
 
 **Test.** `TestMulticastAndBroadcastAreNeitherCallsNorLosses` in `agent/internal/probe`.
+
+**Since 0.5.1.** The routing table names the broadcast addresses, so a machine's own broadcasts are left out too.

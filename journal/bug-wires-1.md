@@ -17,3 +17,5 @@
 **Test.** `TestAuditFindsTheCallsOfAnAddressThatHasLeftItsProbe` in `agent/internal/probe`.
 
 **Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.
+
+**Since 0.5.1.** A guest with no route is stated only for as long as its link exists. `TestAuditFindsTheCallsOfABridgedGuestThatHasMoved` shows it.

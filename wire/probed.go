@@ -33,6 +33,8 @@ const (
 	routedFlag
 	// endFlag marks an entry that gives the end of the range before it. To an earlier release it is an address that no machine has.
 	endFlag
+	// passingFlag goes with routedFlag, which to release 0.4.1 says the same.
+	passingFlag
 )
 
 var errProbed = errors.New("the query is malformed")
@@ -57,6 +59,12 @@ type ProbedQuery struct {
 	Called Addresses
 	// Number counts the queries since WatchingSince, from 1, so that a delayed one is known. It is 0 if absent.
 	Number uint64
+	// It took no other probe to have counted the calls that have the names in Unshared.
+	Unshared Addresses
+	// CheckLag is how far the probe's progress may pass a call that it has yet to ask about, in whole seconds up to 255.
+	// Restated says that it is new, and so must be stored even if the node's last reading has the same.
+	CheckLag time.Duration
+	Restated bool
 }
 
 // Append appends the encoded query to dst.
@@ -67,17 +75,29 @@ func (q *ProbedQuery) Append(dst []byte) []byte {
 		dst = le.AppendUint64(dst, uint64(t))
 	}
 	parts := [][]byte{q.Machine, q.Left.four, q.Left.six, q.Reported.four, q.Reported.six}
-	if q.Called.Size() > 0 || q.Reason != "" || q.Number != 0 {
+	lags := q.CheckLag != 0 || q.Restated
+	numbered := q.Number != 0 || q.Unshared.Size() > 0 || lags
+	if q.Called.Size() > 0 || q.Reason != "" || numbered {
 		parts = append(parts, q.Called.four, q.Called.six)
 	}
-	if q.Reason != "" || q.Number != 0 {
+	if q.Reason != "" || numbered {
 		parts = append(parts, []byte(q.Reason))
 	}
-	for _, part := range parts {
-		dst = append(le.AppendUint32(dst, uint32(len(part))), part...)
-	}
-	if q.Number != 0 {
+	if dst = appendParts(dst, parts...); numbered {
 		dst = le.AppendUint64(dst, q.Number)
+	}
+	if q.Unshared.Size() > 0 || lags {
+		dst = appendParts(dst, q.Unshared.four, q.Unshared.six)
+	}
+	if lags {
+		dst = append(dst, byte(q.CheckLag/time.Second), byte(varint.Bit(q.Restated)))
+	}
+	return dst
+}
+
+func appendParts(dst []byte, parts ...[]byte) []byte {
+	for _, part := range parts {
+		dst = append(binary.LittleEndian.AppendUint32(dst, uint32(len(part))), part...)
 	}
 	return dst
 }
@@ -104,14 +124,23 @@ func ParseProbedQuery(data []byte) (ProbedQuery, error) {
 			q.Number = r.number(8)
 			empty = q.Number == 0
 		}
+		if len(r.rest) > 0 {
+			q.Unshared = Addresses{four: part(), six: part()}
+			empty = q.Unshared.Size() == 0
+		}
+		if len(r.rest) > 0 {
+			lag, restated := r.number(1), r.number(1)
+			q.CheckLag, q.Restated = time.Duration(lag)*time.Second, restated == 1
+			empty = lag+restated == 0 || restated > 1
+		}
 		if empty { // Empty parts at the end are left out.
 			return ProbedQuery{}, errProbed
 		}
 	}
 	switch {
-	case r.short || len(r.rest) > 0 || q.WatchingSince <= 0 || q.MissedFrom < 0 || !q.Left.whole() || !q.Reported.whole() || !q.Called.whole():
+	case r.short || len(r.rest) > 0 || q.WatchingSince <= 0 || q.MissedFrom < 0 || !q.Left.whole() || !q.Reported.whole() || !q.Called.whole() || !q.Unshared.whole():
 		return ProbedQuery{}, errProbed
-	case max(q.Left.Size(), q.Reported.Size(), q.Called.Size()) > maxListBytes:
+	case max(q.Left.Size(), q.Reported.Size(), q.Called.Size(), q.Unshared.Size()) > maxListBytes:
 		return ProbedQuery{}, fmt.Errorf("a list has over %d bytes", maxListBytes)
 	}
 	return q, errors.Join(api.CheckName("source", q.Source), api.CheckBlind(q.Reason), q.Machine.check())
@@ -119,24 +148,31 @@ func ParseProbedQuery(data []byte) (ProbedQuery, error) {
 
 func appendAnswer(dst []byte, a *api.ProbedAnswer) []byte {
 	dst = varint.Append(dst, uint64(a.AgeSeconds*1e9), uint64(a.EverySeconds*1e9), uint64(a.PublishedDigest))
-	lists := [][]api.ProbedAddress{a.Left, a.Reported}
-	if len(a.Machines) > 0 {
-		lists = append(lists, a.Machines)
+	lists := [][]api.ProbedAddress{a.Left, a.Reported, a.Machines, a.Shared}
+	for len(lists) > 2 && len(lists[len(lists)-1]) == 0 {
+		lists = lists[:len(lists)-1]
 	}
 	for _, list := range lists {
 		dst = varint.Append(dst, uint64(len(list)))
 		for _, e := range list {
 			dst = varint.AppendString(dst, string(e.Address.AsSlice()))
-			for _, t := range []time.Time{e.Since, e.Until} {
-				var nanos int64
-				if !t.IsZero() {
-					nanos = t.UnixNano()
+			since, until := nanosOrZero(e.Since), nanosOrZero(e.Until)
+			if since == 0 { // Routed is in the lowest bit, since a probe of 0.4.1 takes no further field.
+				if until &^= 1; e.Routed {
+					until |= 1
 				}
-				dst = binary.LittleEndian.AppendUint64(dst, uint64(nanos))
 			}
+			dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, since), until)
 		}
 	}
 	return dst
+}
+
+func nanosOrZero(t time.Time) uint64 {
+	if t.IsZero() {
+		return 0
+	}
+	return uint64(t.UnixNano())
 }
 
 func parseAnswer(data []byte) (*api.ProbedAnswer, error) {
@@ -148,8 +184,8 @@ func parseAnswer(data []byte) (*api.ProbedAnswer, error) {
 		}
 		return t
 	}
-	for _, list := range []*[]api.ProbedAddress{&a.Left, &a.Reported, &a.Machines} {
-		if list == &a.Machines && len(r.Rest) == 0 {
+	for i, list := range []*[]api.ProbedAddress{&a.Left, &a.Reported, &a.Machines, &a.Shared} {
+		if i >= 2 && len(r.Rest) == 0 {
 			break
 		}
 		for range r.Count(1) {
@@ -157,7 +193,11 @@ func parseAnswer(data []byte) (*api.ProbedAnswer, error) {
 			if !ok {
 				return nil, errMessage
 			}
-			*list = append(*list, api.ProbedAddress{Address: ip, Since: readTime(), Until: readTime()})
+			e := api.ProbedAddress{Address: ip, Since: readTime(), Until: readTime()}
+			if e.Routed = e.Since.IsZero() && e.Until.Nanosecond()&1 == 1; e.Routed {
+				e.Until = e.Until.Add(-1)
+			}
+			*list = append(*list, e)
 		}
 	}
 	if !r.Done() {
@@ -252,6 +292,8 @@ type MachineRange struct {
 	Routed bool
 	// Until is the Unix time from which a guests' range is no longer the machine's, or 0. Such a range counts twice towards MaxMachineRanges.
 	Until int64
+	// Passing marks a Routed entry that is no range, but the name of some calls that the probe counted on their way to a machine with no probe.
+	Passing bool
 }
 
 // NewMachine packs ranges. Network names the one that the Local ones are in.
@@ -267,6 +309,9 @@ func NewMachine(network string, ranges []MachineRange) Machine {
 		}
 		if r.Routed {
 			flags |= routedFlag
+		}
+		if r.Passing {
+			flags |= passingFlag
 		}
 		if r.Prefix.Addr().Is6() {
 			flags |= ipv6Flag
@@ -322,7 +367,7 @@ func (m Machine) Ranges() iter.Seq[MachineRange] {
 			if len(r.rest) >= 18 && r.rest[0] == endFlag|routedFlag|ipv6Flag {
 				until, r.rest = int64(binary.BigEndian.Uint64(r.rest[10:])), r.rest[18:]
 			}
-			if !yield(MachineRange{prefix, flags&ownFlag != 0, flags&localFlag != 0, flags&routedFlag != 0, until}) {
+			if !yield(MachineRange{prefix, flags&ownFlag != 0, flags&localFlag != 0, flags&routedFlag != 0, until, flags&passingFlag != 0}) {
 				return
 			}
 		}

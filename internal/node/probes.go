@@ -81,7 +81,7 @@ func (n *Node) Probed(query []byte, done func(api.ProbedAnswer, *api.Error)) {
 	answer.PublishedDigest = known.forwards.Digest
 	for i, e := range answer.Left {
 		if e.Since.IsZero() && known.settledBefore != 0 {
-			answer.Left[i].Until = known.settledBefore.UTC()
+			answer.Left[i].Until, answer.Left[i].Routed = known.settledBefore.UTC(), known.Watches(scope.NetworkOf(api.Range(e.Address)), e.Address)
 		}
 	}
 	finish := func(refusal *api.Error) {
@@ -90,13 +90,13 @@ func (n *Node) Probed(query []byte, done func(api.ProbedAnswer, *api.Error)) {
 	}
 	clock, _ := cluster{n}.Clock()
 	missed := progress.Span{From: hop.Time(q.MissedFrom), To: min(hop.Time(q.MissedUntil), clock)}
-	if missed.Empty() && known.Has(q.Source, q.Machine) {
+	stored := known.Stored(q.Source)
+	if missed.Empty() && known.Has(q.Source, q.Machine) && stored.CheckLag == q.CheckLag && !q.Restated {
 		finish(nil)
 		return
 	}
-	d := flowlog.Description{Source: q.Source, WatchingSince: hop.Time(q.WatchingSince), Machine: slices.Clone(q.Machine), Missed: missed, Reason: q.Reason, Number: q.Number}
-	stored := known.Machine(q.Source)
-	n.probes.lane.Do(func() { n.describeIfRoom(d, stored, finish) })
+	d := flowlog.Description{Source: q.Source, WatchingSince: hop.Time(q.WatchingSince), Machine: slices.Clone(q.Machine), Missed: missed, Reason: q.Reason, Number: q.Number, CheckLag: q.CheckLag}
+	n.probes.lane.Do(func() { n.describeIfRoom(d, stored.Machine, finish) })
 }
 
 var errManyRanges = api.Errorf(api.CodeOverloaded, "the probes' machines have as many ranges as this node has memory for")
@@ -186,7 +186,7 @@ func (n *Node) gatherProbes() {
 			}
 			n.probes.count, n.probes.room = len(all), max(0, budget-weight)/int64(len(byLog))
 			clock, _ := cluster{n}.Clock()
-			every := probed.Every(running(all), time.Duration(clock-view.FinalBefore))
+			every := probed.Every(running(all), time.Duration(clock-min(view.SettledBefore, clock.Add(-view.Settings.CloseDelay).Floor())))
 			var settledBefore hop.Time
 			if len(view.LeaseSources) > 0 {
 				settledBefore = max(view.SettledBefore, 1)

@@ -22,8 +22,6 @@ import (
 
 const (
 	fleetSweep = 3 * time.Second
-	// auditedAfter is how long after its start a probe has judged its first calls.
-	auditedAfter = 42 * time.Second
 	// These are Services' addresses. The second has no ready pod.
 	checkoutService = "10.96.0.11:80"
 	emptyService    = "10.96.0.12:80"
@@ -361,7 +359,6 @@ func (f *fleet) playADay() {
 	round()
 	round()
 	f.wantPossible(f.wantMap())
-	time.Sleep(time.Until(f.began.Add(auditedAfter)))
 	wantNoNotice(t, f.wantMap())
 
 	// Each probe restarts in turn, while the other's machine goes on calling.
@@ -428,28 +425,21 @@ func TestCallsAcrossMachinesCountOnceWhileNodesFail(t *testing.T) {
 // wantBlind looks for a notice on the window of a time.
 func wantBlind(t *testing.T, answer api.EdgesAnswer, at time.Time, words string) {
 	t.Helper()
-	if err := findBlind(answer, at, words); err != nil {
-		t.Error(err)
-	}
-}
-
-func findBlind(answer api.EdgesAnswer, at time.Time, words string) error {
-	return rig.Unless(slices.ContainsFunc(answer.Windows, func(w api.Window) bool {
+	if !slices.ContainsFunc(answer.Windows, func(w api.Window) bool {
 		return !at.Before(w.Start) && at.Before(w.End) && slices.ContainsFunc(w.Notices, func(n api.Warning) bool {
 			return n.Code == "probe_blind" && strings.Contains(n.Message, words)
 		})
-	}), "the window of %v has no notice that says %q: %+v", at, words, answer.Windows)
+	}) {
+		t.Errorf("the window of %v has no notice that says %q: %+v", at, words, answer.Windows)
+	}
 }
 
-// awaitAudit waits for an audit's notices. With this cluster's short close-delay, they follow finality.
-func (f *fleet) awaitAudit(at time.Time, words string) {
+// wantAudited looks for an audit's notices in the first final answer.
+func (f *fleet) wantAudited(at time.Time, words string) {
 	f.t.Helper()
-	f.Final(f.t, f.began)
-	rig.Eventually(f.t, func() error {
-		answer, err := f.Edges(f.t.Context(), client.Query{From: f.began})
-		return errors.Join(err, findBlind(answer, at, words))
-	})
-	wantLossNoticed(f.t, f.Final(f.t, f.began), at)
+	answer := f.Final(f.t, f.began)
+	wantBlind(f.t, answer, at, words)
+	wantLossNoticed(f.t, answer, at)
 }
 
 // wantPossible compares the pairs that only witnesses show, in all the time that is final.
@@ -473,7 +463,7 @@ func TestCallsOfAMachineWhoseProbeHasEndedAreNoticedAndNotMisdrawn(t *testing.T)
 	missed := time.Now()
 	f.cart.Call("192.168.0.2:9100", 1) // To b, this is from a itself.
 	f.wantPossible(f.wantMap(), "node:a -> node:b")
-	f.awaitAudit(missed, "192.168.0.1")
+	f.wantAudited(missed, "192.168.0.1")
 
 	missed = time.Now()
 	f.cart.Call(checkoutService, 4)
@@ -492,7 +482,7 @@ func TestCallerWithNoProbeInsideTheRangesIsNamed(t *testing.T) {
 	missed := time.Now()
 	stranger.Call("10.244.2.9:8080", 1)
 	f.wantPossible(f.wantMap(), "stranger -> checkout")
-	f.awaitAudit(missed, "172.17.5.5")
+	f.wantAudited(missed, "172.17.5.5")
 }
 
 func wantNoNotice(t *testing.T, answer api.EdgesAnswer) {
@@ -523,7 +513,6 @@ func TestCallToAnotherMachinesPublishedPortIsOneEdge(t *testing.T) {
 	f.b.Nft(`table ip lossy { chain postrouting { type filter hook postrouting priority 300; tcp sport 30080 drop; }; }`)
 	f.fail(f.cart, "192.168.0.2:30080", "checkout")
 	f.wantPossible(f.wantMap())
-	time.Sleep(time.Until(f.began.Add(auditedAfter)))
 	wantNoNotice(t, f.wantMap())
 }
 
@@ -591,7 +580,7 @@ func TestProbedMachineOutsideTheRangesIsNamed(t *testing.T) {
 	f.begin("--probed=192.168.0.0/29")
 	called := time.Now()
 	f.cart.Call("10.244.2.9:8080", 1)
-	f.awaitAudit(called, "10.244.1.7 count twice")
+	f.wantAudited(called, "10.244.1.7 count twice")
 }
 
 func TestProbeWhoseMachineIsGoneIsAwaitedUntilItIsRetired(t *testing.T) {

@@ -19,7 +19,7 @@ func TestCallsOfAGuestThatRunsAProbeOfItsOwnCountOnce(t *testing.T) {
 	f.cart.Call("10.244.2.9:8080", 1)
 	rig.Check(t, f.a.probe.Signal(syscall.SIGCONT))
 	if f.Final(t, f.began).Flows != 1 {
-		f.awaitAudit(called, "10.244.1.7 may count twice")
+		f.wantAudited(called, "10.244.1.7 may count twice")
 	}
 
 	f.began = time.Now()
@@ -27,8 +27,8 @@ func TestCallsOfAGuestThatRunsAProbeOfItsOwnCountOnce(t *testing.T) {
 	f.wantPossible(f.wantMap())
 }
 
-func TestCallerBehindABalancerWithNoProbeIsAPossibleCaller(t *testing.T) {
-	f := newUnprobedFleet(t)
+// addBalancer has legacy pass its port 443 on to checkout, with the caller's address.
+func (f *fleet) addBalancer() {
 	f.legacy.Set("ipv4/ip_forward", "1")
 	for _, link := range []string{"all", "eth0"} {
 		f.legacy.Set("ipv4/conf/"+link+"/send_redirects", "0")
@@ -37,6 +37,11 @@ func TestCallerBehindABalancerWithNoProbeIsAPossibleCaller(t *testing.T) {
 	f.legacy.Run("ip route add 10.244.1.0/24 via 192.168.0.1")
 	f.b.Run("ip route replace 10.244.1.0/24 via 192.168.0.9")
 	f.a.Nft("insert rule ip plugin postrouting tcp dport 443 accept")
+}
+
+func TestCallerBehindABalancerWithNoProbeIsAPossibleCaller(t *testing.T) {
+	f := newUnprobedFleet(t)
+	f.addBalancer()
 	conn := f.pool(f.cart, "192.168.0.9:443", "legacy") // It is older than the probes.
 	f.begin(probedRanges)
 	time.Sleep(time.Second) // A repeat may be dated this much before its packets.
@@ -59,7 +64,7 @@ func TestCallToAPublishedPortOfAStoppedProbeIsNoticedThoughNobodyHeldIt(t *testi
 	f.wantMap()
 	called := time.Now()
 	f.call(f.cart, "192.168.0.2:8080", "node:b", 2)
-	f.awaitAudit(called, "192.168.0.2 can't be followed")
+	f.wantAudited(called, "192.168.0.2 can't be followed")
 }
 
 func TestFirstCallToAMachineShowsWithoutWaitingForItsProbe(t *testing.T) {

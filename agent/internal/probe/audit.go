@@ -30,6 +30,8 @@ const (
 	// returnWithin is how much later than this probe another may get through, when they start
 	// together or the cluster comes back.
 	returnWithin = 30 * time.Second
+	// lateWithin is how much later it may be while leases keep its windows open. After 2.5 minutes this probe would count as stuck.
+	lateWithin = 2 * time.Minute
 	// A sound node's answer is younger than staleAfter and a quarter of the time between queries.
 	staleAfter = 5 * time.Second
 	// maxAudited bounds the addresses that wait to be checked for each assumption, at about 5 MB.
@@ -41,6 +43,7 @@ const (
 	leftToNobody     = "it left the calls of %s to a probe that was not running, or had yet to reach the cluster; start one on that machine, or list the address in --unprobed"
 	outsideProbed    = "the calls of %s count twice, since it has a probe and is not in --probed"
 	guestHasProbe    = "some calls of %s may count twice, since this probe had yet to hear that the guest runs its own"
+	guestStopped     = "calls to %s can't be followed to a container, and its own may be missing: that guest's probe is not running"
 	calleeStopped    = "calls to %s can't be followed to a container: that machine's probe was not running"
 	sameTenant       = "%s went to a new tenant with the same hardware address, so its first datagrams from the last one's port may be missed"
 	tooManyAddresses = "it saw the calls of more addresses than it could check"
@@ -54,13 +57,17 @@ const (
 	hasNoProbe
 	// isNoStoppedMachine is assumed of a callee, since no probe says where such a machine's ports lead.
 	isNoStoppedMachine
+	// isUnshared is assumed of a name for some calls: no other probe has counted them. See passages.
+	isUnshared
 	assumptions
 )
 
 // An audit finds the windows whose counts are short or doubled, because a reporter's assumption was
 // wrong. It compares those with what the other probes have told the cluster, and tells it the same
-// of this machine. No caller's place in an answer depends on it, since a call that nobody counted has a
-// witness. So it holds nothing back, and its notices follow afterwards. It is safe for concurrent use.
+// of this machine. It is safe for concurrent use.
+//
+// Invariant: progress, less the checkLag, passes a call only once it has been judged and its notice is stored.
+// So no window is final without that notice, whenever the probe dies.
 type audit struct {
 	Config
 	since time.Time
@@ -71,10 +78,14 @@ type audit struct {
 	publisher *publisher
 	follower  *follower
 	nested    nestedProbes
+	passages  *passages
 
 	mu sync.Mutex
 	// unjudged has the calls that rest on each assumption, but for those of a query that is under way.
 	unjudged [assumptions]periods
+	// waiting has the calls that progress waits for, and asking those of a query that is under way.
+	// guests has the calls of guests, which may just have started or stopped a probe.
+	waiting, asking, guests period
 	// resume is the last address of a list that an answer had filled. The next query is about those after it,
 	// since the same ones might fill every answer.
 	resume [assumptions]netip.Addr
@@ -87,6 +98,7 @@ type audit struct {
 	doubtful bool
 	// settled is the time from which windows waited for leases, if the last answer gave it.
 	settled time.Time
+	lag     checkLag
 	// queries counts those made so far.
 	queries uint64
 	// unsent is the notice that the cluster has yet to store.
@@ -110,9 +122,9 @@ func newAudit(cfg Config, since time.Time) *audit {
 	changed := make(chan struct{}, 1)
 	return &audit{
 		Config: cfg, since: since, every: probed.MinEvery, changed: changed, awaited: make(chan struct{}, 1),
-		ranges:    statedRanges{changed: changed, machine: &machine{}, used: map[netip.Prefix]time.Time{}, departed: map[netip.Prefix]time.Time{}},
-		publisher: newPublisher(cfg, since), follower: newFollower(cfg, since), nested: nestedProbes{counted: periods{}},
-		unjudged: [assumptions]periods{{}, {}, {}},
+		ranges:    statedRanges{changed: changed, machine: &machine{}, used: map[netip.Prefix]time.Time{}, departed: map[netip.Prefix]time.Time{}, ports: map[netip.Prefix]uint32{}},
+		publisher: newPublisher(cfg, since), follower: newFollower(cfg, since), nested: nestedProbes{counted: periods{}, left: periods{}, former: map[key]uint32{}},
+		passages: newPassages(), unjudged: [assumptions]periods{{}, {}, {}, {}},
 	}
 }
 
@@ -125,7 +137,50 @@ func (a *audit) assume(what assumption, address netip.Addr, nanos int64) {
 	}
 }
 
+// countForGuest notes that this probe has counted a call which a probe on a guest would count too.
+func (a *audit) countForGuest(guest netip.Addr, nanos int64) {
+	a.nested.count(guest, nanos)
+	a.awaitGuests(nanos)
+}
+
+// awaitGuests has progress wait for an answer that says which guests had a probe at a call's time.
+func (a *audit) awaitGuests(nanos int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.guests = a.guests.with(period{nanos, nanos})
+}
+
+// isPrompt reports whether the fleet is small enough for queries to come each probed.MinEvery.
+func (a *audit) isPrompt() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.every == probed.MinEvery
+}
+
+// checkedBefore returns how far progress may go towards limit.
+func (a *audit) checkedBefore(limit time.Time) time.Time {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if held := a.uncheckedFrom(limit).Add(a.lag.allowed); held.Before(limit) {
+		if a.every > probed.MinEvery {
+			signal(a.awaited)
+		}
+		return held
+	}
+	return limit
+}
+
+// uncheckedFrom returns the time of the oldest call that is not judged, or whose notice is not stored, or else limit.
+func (a *audit) uncheckedFrom(limit time.Time) time.Time {
+	if calls := a.waiting.with(a.asking).with(a.guests).with(a.unsent.calls); calls != (period{}) {
+		return time.Unix(0, calls.first)
+	}
+	return limit
+}
+
+// keep has the next query ask about some calls, and progress wait for that.
 func (a *audit) keep(what assumption, address key, calls period) {
+	a.waiting = a.waiting.with(calls)
 	switch earlier, found := a.unjudged[what][address]; {
 	case calls == period{}:
 	case found || len(a.unjudged[what]) < maxAudited:
@@ -241,6 +296,10 @@ func (a *audit) finish(ctx context.Context, cluster Cluster) error {
 	for err == nil && (a.resume != [assumptions]netip.Addr{} || a.unsent != notice{}) {
 		err = a.ask(ctx, cluster, true)
 	}
+	if err == nil && a.lag.stated != 0 {
+		a.lag = checkLag{isNew: true}
+		err = a.ask(ctx, cluster, true)
+	}
 	return err
 }
 
@@ -260,9 +319,14 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 		return err
 	}
 	a.note(a.publisher.stored(now), "it reached the cluster too late to say where some calls to its published ports went")
-	a.follower.hear(answer.PublishedDigest, every, a.forgetBefore())
-	for guest, calls := range a.nested.hear(answer.Machines, now) {
+	a.publisher.setLagging(every == probed.MinEvery)
+	forgetBefore := a.forgetBefore()
+	a.follower.hear(answer.PublishedDigest, every, forgetBefore)
+	for guest, calls := range a.nested.hear(answer.Machines, a.ranges.newestLink(), now) {
 		a.note(calls, fmt.Sprintf(guestHasProbe, guest.addr()))
+	}
+	for guest, calls := range a.nested.takeUnwatched(now.Add(-age).UnixNano()) {
+		a.note(calls, fmt.Sprintf(guestStopped, guest.addr()))
 	}
 
 	a.mu.Lock()
@@ -282,6 +346,11 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 		due = a.since.Add(-1)
 	}
 	a.judge(asked, answer, known.UnixNano(), due.UnixNano(), last)
+	a.asking, a.guests = period{}, a.guests.from(known.UnixNano())
+	if !last && a.lag.stored(every, now.Sub(a.uncheckedFrom(now))) {
+		signal(a.awaited)
+	}
+	a.passages.expire(due.UnixNano(), forgetBefore, now)
 	return nil
 }
 
@@ -297,13 +366,21 @@ func (a *audit) forgetBefore() int64 {
 	return 0
 }
 
+// waitsForLateProbes reports whether progress may stand still for longer than others' calls can wait for it.
+func (a *audit) waitsForLateProbes() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.every == probed.MinEvery && a.waiting != period{} && time.Since(time.Unix(0, a.waiting.first)) > probed.Slack
+}
+
 // query takes the unjudged calls and the unsent notice, and returns them with the query that carries them.
 func (a *audit) query() (q *wire.ProbedQuery, asked [assumptions]periods, sent notice) {
 	unsignal(a.awaited)
 	unsignal(a.changed)
-	forwarding := a.publisher.statement(a.forgetBefore(), a.follower.waitsForOthers())
+	forwarding := a.publisher.statement(a.forgetBefore(), a.follower.waitsForOthers() || a.waitsForLateProbes())
 	var all period
 	a.mu.Lock()
+	a.asking, a.waiting = a.asking.with(a.waiting).with(a.unsent.calls), period{}
 	for what := range assumptions {
 		asked[what], a.unjudged[what] = a.unjudged[what], make(periods, len(a.unjudged[what]))
 		for address, calls := range asked[what] {
@@ -317,13 +394,14 @@ func (a *audit) query() (q *wire.ProbedQuery, asked [assumptions]periods, sent n
 	}
 	sent, a.unsent = a.unsent, notice{}
 	a.queries++
-	number := a.queries
+	number, lag := a.queries, a.lag
 	a.mu.Unlock()
 
 	q = &wire.ProbedQuery{
 		Source: a.Source, Scope: wire.ScopeFrom(a.Scope), WatchingSince: a.since.UnixNano(), Since: all.first, Number: number,
-		Machine: a.ranges.describe(a.Scope).WithForwarding(&forwarding),
+		Machine: a.ranges.describe(a.Scope, a.passages.stated()...).WithForwarding(&forwarding),
 		Left:    asked[hasProbe].addresses(), Reported: asked[hasNoProbe].addresses(), Called: asked[isNoStoppedMachine].addresses(),
+		Unshared: asked[isUnshared].addresses(), CheckLag: lag.stated, Restated: lag.isNew,
 	}
 	if sent != (notice{}) {
 		q.MissedFrom, q.MissedUntil, q.Reason = sent.calls.first, sent.calls.last+1, sent.reason
@@ -349,33 +427,21 @@ func (a *audit) takeBack(asked [assumptions]periods, sent notice, now time.Time)
 // judge goes by what the probes had stated at the time known, which includes their ranges for every call
 // until due. It keeps the calls that can't be judged yet for the next query.
 func (a *audit) judge(asked [assumptions]periods, answer api.ProbedAnswer, known, due int64, last bool) {
-	var settled time.Time
-	for _, e := range answer.Left {
-		calls, due := asked[hasProbe][keyOf(e.Address)], due
-		switch {
-		case e.Since.IsZero() && !e.Until.IsZero() && !last: // Its probe is in time for as long as leases keep the window open.
-			if settled = e.Until; a.settled.IsZero() || a.settled.Equal(settled) {
-				due = min(due, settled.UnixNano())
-			} else { // Leases may pass the call before the next query.
-				due = min(due, settled.Add(2*probed.MinEvery).UnixNano())
-			}
-		case e.Since.IsZero() || calls.first < e.Since.UnixNano():
-		case e.Until.IsZero():
-			continue
-		default:
-			calls = calls.from(e.Until.UnixNano())
-		}
-		if delete(asked[hasProbe], keyOf(e.Address)); calls.first > due {
-			a.keep(hasProbe, keyOf(e.Address), calls)
-			a.doubtful = true
-		} else {
-			a.noteLocked(calls, fmt.Sprintf(leftToNobody, e.Address))
-		}
-	}
-	a.settled = settled
+	a.judgeLeft(asked[hasProbe], answer.Left, known, due, last)
 	for _, e := range answer.Reported {
 		if calls := asked[hasNoProbe][keyOf(e.Address)]; e.Until.IsZero() || calls.first < e.Until.UnixNano() {
 			a.noteLocked(calls.from(e.Since.UnixNano()), fmt.Sprintf(outsideProbed, e.Address))
+			delete(asked[hasNoProbe], keyOf(e.Address))
+		}
+	}
+	for _, e := range answer.Shared {
+		if calls := asked[isUnshared][keyOf(e.Address)].from(e.Since.UnixNano()); calls != (period{}) && (e.Until.IsZero() || calls.first < e.Until.UnixNano()) {
+			reason, balanced := a.passages.found(e.Address, time.Now())
+			if balanced { // Its connection may have been busy since.
+				calls.last = max(calls.last, time.Now().UnixNano())
+			}
+			a.noteLocked(calls, reason)
+			delete(asked[isUnshared], keyOf(e.Address))
 		}
 	}
 	var stopped []api.ProbedAddress
@@ -391,7 +457,48 @@ func (a *audit) judge(asked [assumptions]periods, answer api.ProbedAnswer, known
 	// A probe may have stopped since the node's reading, or have yet to state a range.
 	a.keepRest(hasProbe, asked[hasProbe], answer.Left, known)
 	a.keepRest(hasNoProbe, asked[hasNoProbe], answer.Reported, due)
+	a.keepRest(isUnshared, asked[isUnshared], answer.Shared, due)
 	a.keepRest(isNoStoppedMachine, asked[isNoStoppedMachine], stopped, known)
+}
+
+// judgeLeft judges the calls that were left to other probes. It waits past due only if there is a sign of
+// such a probe: the fleet may still be starting, or a probed machine routes the address.
+func (a *audit) judgeLeft(asked periods, exceptions []api.ProbedAddress, known, due int64, last bool) {
+	var settled time.Time
+	for _, e := range exceptions {
+		address, due := keyOf(e.Address), due
+		calls, later := asked[address], period{}
+		switch {
+		case e.Since.IsZero():
+			if settled = e.Until; !last && !settled.IsZero() && (e.Routed || time.Since(a.answeredSince) < lateWithin) {
+				due = min(due, max(a.openFrom(settled), known-int64(lateWithin)))
+			}
+		case !e.Until.IsZero():
+			if calls.first >= e.Since.UnixNano() {
+				calls = calls.from(e.Until.UnixNano())
+			}
+		case calls.first >= e.Since.UnixNano():
+			continue
+		default: // Its probe has counted those since it began.
+			calls.last, later = min(calls.last, e.Since.UnixNano()), calls.from(e.Since.UnixNano())
+		}
+		if delete(asked, address); calls.first > due {
+			a.keep(hasProbe, address, calls)
+			a.doubtful = true
+		} else {
+			a.noteLocked(calls, fmt.Sprintf(leftToNobody, e.Address))
+		}
+		a.keep(hasProbe, address, later.from(known))
+	}
+	a.settled = settled
+}
+
+// openFrom returns the time from which leases will keep windows open until the next query. A late probe is in time for those.
+func (a *audit) openFrom(settled time.Time) int64 {
+	if !a.settled.IsZero() && !a.settled.Equal(settled) {
+		settled = settled.Add(2 * probed.MinEvery)
+	}
+	return settled.UnixNano()
 }
 
 // keepRest keeps the calls from a time on, and all those of the addresses that a full list did not come to.

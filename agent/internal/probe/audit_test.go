@@ -21,7 +21,9 @@ type fakeCluster struct {
 	age, every time.Duration
 	// settled is how far leases have let windows settle.
 	settled time.Time
-	err     error
+	// routed says that a probed machine routes the addresses that have no probe.
+	routed bool
+	err    error
 }
 
 func (c fakeCluster) Probed(_ context.Context, q *wire.ProbedQuery) (api.ProbedAnswer, error) {
@@ -32,7 +34,7 @@ func (c fakeCluster) Probed(_ context.Context, q *wire.ProbedQuery) (api.ProbedA
 	answer := probed.NewTable(c.probes, 0).Answer(&parsed, api.Scope{})
 	for i, e := range answer.Left {
 		if e.Since.IsZero() {
-			answer.Left[i].Until = c.settled
+			answer.Left[i].Until, answer.Left[i].Routed = c.settled, c.routed
 		}
 	}
 	answer.AgeSeconds, answer.EverySeconds = c.age.Seconds(), c.every.Seconds()
@@ -74,8 +76,11 @@ func (a *audit) after(clusters ...fakeCluster) notice {
 	return a.unsent
 }
 
+// holdsAt reports whether progress is kept from passing a time.
+func (a *audit) holdsAt(at time.Time) bool { return !a.checkedBefore(at.Add(time.Hour)).After(at) }
+
 func (a *audit) probe() probed.Probe {
-	return probed.Probe{Source: "host", Machine: a.ranges.describe(api.Scope{}), Since: hop.At(a.since)}
+	return probed.Probe{Source: "host", Machine: a.ranges.describe(api.Scope{}, a.passages.stated()...), Since: hop.At(a.since)}
 }
 
 func wantNotice(t *testing.T, name string, got notice, at time.Time, words string) {
@@ -90,6 +95,7 @@ func TestAuditJudgesACallOnceItKnows(t *testing.T) {
 	for name, c := range map[string]struct {
 		cluster      fakeCluster
 		justAnswered bool
+		young        bool
 		kept         bool
 		missed       string
 	}{
@@ -102,31 +108,69 @@ func TestAuditJudgesACallOnceItKnows(t *testing.T) {
 		"its probe may have ended since":   {cluster: fakeCluster{probes: []probed.Probe{watched(pods, 60, 0)}, age: 25 * time.Second}, kept: true},
 		"the cluster has only just got up": {justAnswered: true, kept: true},
 		"the cluster is away":              {cluster: away, kept: true},
-		"leases keep its window open":      {cluster: fakeCluster{settled: ago(21)}, kept: true},
-		"they do so in a large fleet":      {cluster: fakeCluster{settled: ago(21), every: probed.MaxEvery}, kept: true},
-		"leases have passed it":            {cluster: fakeCluster{settled: ago(10)}, missed: pod},
+		"leases keep its window open":      {cluster: fakeCluster{settled: ago(21), routed: true}, kept: true},
+		"they do so as the fleet starts":   {cluster: fakeCluster{settled: ago(21)}, young: true, kept: true},
+		"they do so, and no probe is due":  {cluster: fakeCluster{settled: ago(21)}, missed: pod},
+		"they do so in a large fleet":      {cluster: fakeCluster{settled: ago(21), every: probed.MaxEvery}, young: true, kept: true},
+		"leases have passed it":            {cluster: fakeCluster{settled: ago(10), routed: true}, missed: pod},
 	} {
 		a, called := settledAudit(), ago(20)
 		if c.justAnswered {
 			a.answeredSince = time.Time{}
+		} else if c.young {
+			a.answeredSince = ago(60)
 		}
-		a.assumeAt(hasProbe, pod, called)
+		if a.assumeAt(hasProbe, pod, called); !a.holdsAt(called) {
+			t.Errorf("%s: progress passes the call before it asks", name)
+		}
 		wantNotice(t, name, a.after(c.cluster), called, c.missed)
 		if kept := len(a.unjudged[hasProbe]) > 0; kept != c.kept || (a.blindness() != "") != (c.missed != "") {
 			t.Errorf("%s: it keeps the call: %v, and says %q", name, kept, a.blindness())
 		}
-		if c.kept {
-			wantNotice(t, name+", and then its probe speaks", a.after(clusterOf(watched(pods, 60, 0))), called, "")
+		if held := c.kept || c.missed != ""; a.holdsAt(called) != held {
+			t.Errorf("%s: progress waits: %v", name, !held)
+		}
+		// This query stores any notice.
+		wantNotice(t, name+", and then its probe speaks", a.after(clusterOf(watched(pods, 60, 0))), called, "")
+		if a.holdsAt(time.Now()) {
+			t.Errorf("%s: progress still waits", name)
 		}
 	}
 }
 
 func TestAuditWaitsForALateProbeOnlyWhileLeasesWillKeepItsWindowOpen(t *testing.T) {
-	a, called := settledAudit(), ago(200)
+	a, called := settledAudit(), ago(110)
 	a.assumeAt(hasProbe, "10.0.0.7", called)
-	stalled := fakeCluster{settled: called.Add(-5 * time.Second)}
+	stalled := fakeCluster{settled: called.Add(-5 * time.Second), routed: true}
 	wantNotice(t, "leases stand still", a.after(stalled, stalled, stalled), called, "")
-	wantNotice(t, "they move on", a.after(fakeCluster{settled: called.Add(-time.Second)}), called, "10.0.0.7")
+	if a.publisher.advance(called.Add(time.Minute)); !a.holdsAt(called) {
+		t.Error("progress passes the call, so leases or a kill could make it final with no notice")
+	}
+	if a.after(stalled); a.publisher.through != called.Add(time.Minute).UnixNano() {
+		t.Error("calls to this machine wait too")
+	}
+	stalled.settled = called.Add(-time.Second)
+	wantNotice(t, "they move on", a.after(stalled), called, "10.0.0.7")
+}
+
+func TestAuditStopsWaitingBeforeItsProbeWouldCountAsStuck(t *testing.T) {
+	a, called := settledAudit(), time.Now().Add(-lateWithin-time.Second)
+	a.assumeAt(hasProbe, "10.0.0.7", called)
+	wantNotice(t, "leases stand still", a.after(fakeCluster{settled: ago(600), routed: true}), called, "10.0.0.7")
+}
+
+func TestOnlyTheCallsBeforeAProbeBeganAreMarked(t *testing.T) {
+	a, first, last, late := settledAudit(), ago(60), ago(1), watched("10.0.0.0/24", 59, 0)
+	a.assumeAt(hasProbe, "10.0.0.7", first)
+	a.assumeAt(hasProbe, "10.0.0.7", last)
+	got := a.after(fakeCluster{probes: []probed.Probe{late}, age: 2 * time.Second})
+	if got.calls != (period{first.UnixNano(), int64(late.Since)}) || a.blindness() != "" {
+		t.Errorf("got %+v, and of the present it says %q", got, a.blindness())
+	}
+	late.Stopped, late.Reached = true, hop.At(ago(2))
+	if got = a.after(clusterOf(late)); len(a.unjudged[hasProbe]) == 0 && got.calls.last != last.UnixNano() {
+		t.Errorf("a call after the node's reading went unchecked: %+v", got)
+	}
 }
 
 func TestCallsThatWereMissedLongAgoMarkOnlyTheirOwnTime(t *testing.T) {
@@ -136,8 +180,11 @@ func TestCallsThatWereMissedLongAgoMarkOnlyTheirOwnTime(t *testing.T) {
 			for i, address := 0, netip.MustParseAddr("10.0.0.1"); i < callers; i, address = i+1, address.Next() {
 				a.assume(hasProbe, address, called.UnixNano())
 			}
-			cluster := fakeCluster{settled: called.Add(-time.Second)}
-			if wantNotice(t, name, a.after(cluster, cluster, cluster), called, ""); !stops {
+			cluster := fakeCluster{settled: called.Add(-time.Second), routed: true}
+			if wantNotice(t, name, a.after(cluster, cluster, cluster), called, ""); !a.holdsAt(called) {
+				t.Errorf("%s: progress passes the calls", name)
+			}
+			if !stops {
 				cluster.settled = time.Now()
 			}
 			_ = a.ask(t.Context(), cluster, stops)
@@ -199,6 +246,75 @@ func TestAuditGetsPastTheAddressesOfANewMachine(t *testing.T) {
 	}
 	if left := len(a.unjudged[hasProbe]); left > 0 {
 		t.Errorf("%d addresses are unjudged", left)
+	}
+}
+
+func TestProgressWaitsUntilANoticeIsStored(t *testing.T) {
+	a, called, other := settledAudit(), ago(20), clusterOf(watched("203.0.113.0/24", 600, 0))
+	a.assumeAt(hasNoProbe, "203.0.113.7", called)
+	for i, cluster := range []fakeCluster{away, {age: 18 * time.Second}, other, away} {
+		if a.after(cluster); !a.holdsAt(called) {
+			t.Errorf("progress passes the call after query %d", i)
+		}
+	}
+	wantNotice(t, "the cluster is away", a.unsent, called, "203.0.113.7 count twice")
+	if a.after(other); a.holdsAt(time.Now()) {
+		t.Error("progress still waits")
+	}
+}
+
+func TestProgressWaitsForOneAnswerAboutAGuest(t *testing.T) {
+	s, called := newSeat("10.0.0.1/32", "10.1.0.0/24", ""), time.Now()
+	s.audit.answeredSince = time.Time{} // It has just started.
+	s.see(guestLink, "10.1.0.2", "192.0.2.1", "192.0.2.1", "10.1.0.2", called)
+	for i, cluster := range []fakeCluster{away, {age: time.Minute}, {}} {
+		if !s.audit.holdsAt(called) {
+			t.Errorf("progress passes the call before query %d", i)
+		}
+		s.audit.after(cluster)
+	}
+	if s.audit.holdsAt(called) {
+		t.Error("progress still waits")
+	}
+}
+
+func TestCallsToAMachineDoNotWaitWithItsProgress(t *testing.T) {
+	for name, wait := range map[string]func(*seat){
+		"for a late probe": func(s *seat) { s.audit.assumeAt(hasProbe, "10.0.0.7", ago(25)) },
+		"for its audit":    func(s *seat) { s.see(uplink, "10.0.0.7", "10.0.0.1", "10.0.0.1", "10.0.0.7", time.Now()) },
+	} {
+		s, now := newSeat("10.0.0.1/32", "", ""), time.Now()
+		s.audit.after(fakeCluster{})
+		wait(s)
+		s.audit.publisher.advance(now)
+		if q, _, _ := s.audit.query(); q.Machine.Forwarding().Through != now.UnixNano() {
+			t.Errorf("while it waits %s, it states %+v", name, q.Machine.Forwarding())
+		}
+	}
+}
+
+func TestProgressOfALargeFleetWaitsForNoQuery(t *testing.T) {
+	a, large := settledAudit(), fakeCluster{every: probed.Every(20_000, 100*time.Second)}
+	a.after(large, large)
+	if a.assumeAt(hasProbe, "10.0.0.7", ago(60)); a.holdsAt(time.Now()) {
+		t.Error("it waits")
+	}
+}
+
+func TestAuditFindsTheCallsOfABridgedGuestThatHasMoved(t *testing.T) {
+	for stays, missed := range map[bool]string{true: "", false: "10.1.0.5"} {
+		host, callee, called := newSeat("10.0.0.1/32", "", ""), settledAudit(), ago(40)
+		host.audit.ranges.setMachine(&machine{bridgeOf: map[uint32]uint32{guestLink: 9}})
+		host.see(guestLink, "10.1.0.5", "192.0.2.1", "192.0.2.1", "10.1.0.5", ago(60))
+		ranges, guest := &host.audit.ranges, prefixes("10.1.0.5/32")[0]
+		if ranges.used[guest] = ago(60); !stays {
+			ranges.setMachine(&machine{})
+		}
+		for p := range ranges.departed {
+			ranges.departed[p] = ago(59)
+		}
+		callee.assumeAt(hasProbe, "10.1.0.5", called)
+		wantNotice(t, fmt.Sprint("it stays: ", stays), callee.after(clusterOf(host.audit.probe())), called, missed)
 	}
 }
 
@@ -312,12 +428,27 @@ func TestHostLeavesAGuestsCallsToItsOwnProbeWhileThatRuns(t *testing.T) {
 	}
 }
 
+func TestCallsBeforeAHostHearsThatAGuestsProbeStoppedAreNoticed(t *testing.T) {
+	const guest = "10.1.0.2"
+	for link, ends := range map[uint32][2]string{uplink: {"10.0.0.9", guest}, guestLink: {guest, "192.0.2.1"}} {
+		s, called := newSeat("10.0.0.1/32", "10.1.0.0/24", ""), ago(20)
+		running := clusterOf(watched(guest+"/32", 600, 0), watched("10.0.0.9/32", 600, 0))
+		s.audit.after(running)
+		s.see(link, ends[0], ends[1], ends[1], ends[0], called)
+		running.age = 25 * time.Second
+		if wantNotice(t, "an answer from before the call", s.audit.after(running), called, ""); !s.audit.holdsAt(called) {
+			t.Errorf("progress passes the call from %s", ends[0])
+		}
+		wantNotice(t, ends[0], s.audit.after(clusterOf(watched(guest+"/32", 600, 22), running.probes[1])), called, guest+" can't be followed")
+	}
+}
+
 func TestReasonsFitWithTheLongestAddresses(t *testing.T) {
 	var h hidden
 	longest := socket("[fd00" + strings.Repeat(":abcd", 7) + "]:30080")
 	h.note(longest, notOwn)
-	err := api.CheckBlind(h.reason)
-	for _, format := range []string{leftToNobody, outsideProbed, guestHasProbe, calleeStopped, sameTenant} {
+	err := errors.Join(api.CheckBlind(h.reason), api.CheckBlind(fmt.Sprintf(throughBalancer, longest)))
+	for _, format := range []string{leftToNobody, outsideProbed, guestHasProbe, calleeStopped, sameTenant, secondRouter, guestStopped} {
 		err = errors.Join(err, api.CheckBlind(fmt.Sprintf(format, longest.Addr())))
 	}
 	if err != nil {

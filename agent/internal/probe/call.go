@@ -28,6 +28,8 @@ type call struct {
 	direction  direction
 	// confirmed says that only the opener's ACK showed that there was an answer.
 	confirmed bool
+	// uncounted says that another probe counts it. The follower holds it only for its translated witnesses.
+	uncounted bool
 	// sentTo is as in the opener's packet.
 	sentTo [6]byte
 }
@@ -64,6 +66,8 @@ func (c *call) refuse(p *packet) {
 		c.reach = answeredThere
 	}
 }
+
+func (c *call) wasStoppedHere() bool { return c.failed && c.reach == stoppedHere }
 
 // wasAnswered reports whether anything came back in the callee's name.
 func (c *call) wasAnswered() bool { return c.reach == answeredThere || c.reach == resetThere }

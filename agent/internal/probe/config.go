@@ -4,7 +4,7 @@
 // of TCP's handshakes (handshakes), and one from each end of a connection in each sweep
 // (repeats, datagrams). The table alters no packet and decides no packet's fate. Of the
 // probes that see a call only one counts it (reporter), and the rest send witnesses. Each checks
-// afterwards that it was right about the others (audit). For a call to another machine's published port,
+// that it was right about the others (audit). For a call to another machine's published port,
 // that machine says where it led (publisher), and the caller's waits to hear (follower).
 package probe
 

@@ -16,11 +16,6 @@ const (
 	passWait = handshakeWait
 	// recentDatagrams is how many datagrams may come, on other CPUs, while one is in NAT.
 	recentDatagrams = 1024
-
-	// No kernel gives a client a port below wellKnownPorts unless it is asked to. By default
-	// all give one from ephemeralPorts on.
-	wellKnownPorts = 1024
-	ephemeralPorts = 32768
 )
 
 type datagram struct {
@@ -37,6 +32,8 @@ type datagram struct {
 	shutSince             int64
 	foreseen              netip.AddrPort
 	mayBeShut, unforeseen bool
+	// rerouted is where NAT sent it before the firewall had its say, if that was elsewhere.
+	rerouted netip.AddrPort
 	// displaced says that another of its exchange took the second gate's copy, while it may have been queued.
 	displaced bool
 	// overtaken says that an answer came before the query was seen passing. That may be to an earlier one with its id.
@@ -100,7 +97,8 @@ type datagrams struct {
 	// slow has those that left the ring, or were sent again, before they were seen passing.
 	slow map[likeness]*datagram
 	// latest is the time of the latest.
-	latest int64
+	latest    int64
+	exchanges exchanges
 }
 
 func newDatagrams(f *findings, l lookup, sweep time.Duration) *datagrams {
@@ -150,6 +148,13 @@ func (ds *datagrams) same(p *packet) *datagram {
 
 func (ds *datagrams) mayBe(d *datagram, p *packet) bool {
 	return d.opener == p.src && d.protocol == p.protocol && ds.waiting[d.key(d.dialled)] == d && (!d.foreseen.IsValid() || d.foreseen == p.dst)
+}
+
+// translate takes a packet whose destination NAT has changed, before the firewall.
+func (ds *datagrams) translate(p *packet) {
+	if d := ds.same(p); d != nil && !d.passed {
+		d.rerouted = p.dst
+	}
 }
 
 // pass takes a packet that the firewall has let through, with its real ends.
@@ -231,6 +236,7 @@ func (ds *datagrams) expire(read time.Time) time.Time {
 	for _, d := range due {
 		ds.giveUp(d, hurried)
 	}
+	ds.exchanges.age(read, exchangeLasts)
 	ds.crossings.prune(read, ds.sweep)
 	return complete
 }
@@ -269,35 +275,22 @@ func (ds *datagrams) conclude(d *datagram, sure bool) {
 	} else {
 		ds.crossings.led.remove(d.dialledEnds())
 	}
-	if d.query || !ds.direct(d) {
+	if !d.passed && d.rerouted.IsValid() {
+		d.callee = d.rerouted
+	}
+	if d.query || !ds.isReply(d) {
 		ds.add(d.call, sure && !d.vague)
 	}
 }
 
-// direct gives a datagram its direction, and reports whether it is known to be a reply.
-//
-// Neither conntrack nor the ports can tell alone. Conntrack takes the sender of the first packet that it saw
-// for the client, and after an entry is deleted that may be the server. A server may have a higher port than its client.
-func (ds *datagrams) direct(d *datagram) (isReply bool) {
-	e, found := ds.entryOf(d)
-	if !found {
-		e = entry{original: d.dialledEnds(), reply: ends{d.protocol, d.callee, d.opener}}
-	}
+// isReply gives a datagram its direction, unless it is a reply.
+func (ds *datagrams) isReply(d *datagram) bool {
+	e, tracked := ds.entryOf(d)
 	// A datagram that the firewall stopped would have made its entry. So did one from loopback, whose ends before NAT are not seen.
-	agree := (found || !d.passed || d.opener.Addr().IsLoopback()) && portRank(e.original.src) > min(portRank(e.original.dst), portRank(e.reply.src))
-	first := e.original == d.dialledEnds()
-	if d.exit = d.opener; first {
-		d.exit = e.reply.dst
+	if !tracked && (!d.passed || d.opener.Addr().IsLoopback()) {
+		e, tracked = entry{original: d.dialledEnds(), reply: ends{d.protocol, d.callee, d.opener}}, true
 	}
-	switch {
-	case agree:
-		return !first
-	case first && (found || portRank(d.opener) >= portRank(d.callee)):
-		d.direction = maybeCall
-	default:
-		d.direction = maybeReply
-	}
-	return false
+	return ds.exchanges.direct(&d.call, e, tracked)
 }
 
 func (ds *datagrams) entryOf(d *datagram) (entry, bool) {
@@ -309,15 +302,4 @@ func (ds *datagrams) entryOf(d *datagram) (entry, bool) {
 		d.entry = &e
 	}
 	return *d.entry, true
-}
-
-// portRank is higher for a socket that is more likely to be a client's.
-func portRank(socket netip.AddrPort) int {
-	switch {
-	case socket.Port() < wellKnownPorts:
-		return 0
-	case socket.Port() < ephemeralPorts:
-		return 1
-	}
-	return 2
 }

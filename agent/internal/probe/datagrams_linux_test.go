@@ -32,8 +32,8 @@ func TestSocketThatServesOnePeerMayCallAnother(t *testing.T) {
 	caller.Datagram("10.0.0.8:5060")
 	s.want(map[string]int{"10.0.0.7 -> 10.0.0.8:5060": 1})
 	sendTo(t, relay, "10.0.0.6:5060")
-	s.want(map[string]int{})
-	s.wantWitnesses("10.0.0.6 -- 10.0.0.8", "10.0.0.8 -- 10.0.0.6")
+	s.want(map[string]int{"10.0.0.8 -> 10.0.0.6:5060": 1})
+	s.wantWitnesses()
 }
 
 func TestReplyFromAnotherPortIsNoCall(t *testing.T) {

@@ -51,7 +51,20 @@ func TestStreamFailsOnceTheFirewallDropsIt(t *testing.T) {
 	router.Nft(`table ip firewall { chain forward { type filter hook forward priority 0; udp dport 8125 drop; }; }`)
 	time.Sleep(sweep + sweep/3)
 	write(t, direct, translated)
-	s.want(map[string]int{"10.0.0.7 -> 10.0.0.8:8125": 2, "10.0.0.7 -> 10.0.0.8:8125 failed": 1, "10.0.0.7 -> 10.96.0.10:8125 failed": 1})
+	s.want(map[string]int{"10.0.0.7 -> 10.0.0.8:8125": 2, "10.0.0.7 -> 10.0.0.8:8125 failed": 2})
+}
+
+func TestEachQueryThatTheFirewallDropsAfterNATFailsAtItsBackend(t *testing.T) {
+	router, caller := pair(t)
+	router.Guest("10.0.0.8")
+	router.Nft(`table ip service {
+		chain before { type nat hook prerouting priority -100; ip daddr 10.96.0.10 udp dport 53 dnat to 10.0.0.8:5353; }
+		chain forward { type filter hook forward priority 0; udp dport 5353 drop; }
+	}`)
+	s := watch(t, router, DefaultBuffer)
+	_, err := caller.Query("10.96.0.10:53").Write([]byte{1: 1, 11: 0})
+	rig.Check(t, err)
+	s.want(map[string]int{"10.0.0.7 -> 10.0.0.8:5353 failed": 2})
 }
 
 func TestTunnelOfAnotherNamespaceIsNoCallAndIsNamed(t *testing.T) {

@@ -75,7 +75,7 @@ func (c playCluster) Forwards(ctx context.Context, q *api.ForwardsQuery) (api.Fo
 	return c.client.Forwards(ctx, c.source, q)
 }
 
-// machine returns how many calls it decided wrongly, the greatest and last age of its oldest unchecked call,
+// machine returns how many calls it decided wrongly, the greatest and last age of its progress or its oldest unchecked call,
 // and what its audit found.
 func (p play) machine(ctx context.Context, i int) string {
 	cluster, err := client.New(client.Config{Nodes: strings.Split(p.nodes, ",")})
@@ -132,9 +132,9 @@ func (p play) machine(ctx context.Context, i int) string {
 		released, _ := a.follower.take(time.Now())
 		held -= len(released)
 		a.hurry()
+		lag = time.Since(a.checkedBefore(time.Now()))
 		r.witnesses = witnesses{} // One process has no room for those of thousands of machines.
 		a.mu.Lock()
-		lag = 0
 		for _, calls := range a.unjudged[hasProbe] {
 			lag = max(lag, time.Since(time.Unix(0, calls.first)))
 		}

@@ -116,7 +116,7 @@ func blindness(s settings, m *machine, bridgeRules, untracked bool) string {
 	}
 	switch {
 	case untracked:
-		return "conntrack is off, so long TCP connections show only as they open, and UDP has no direction; any firewall rule that uses conntrack turns it on"
+		return "conntrack is off, so long TCP connections show only as they open, and some UDP has no direction; any firewall rule that uses conntrack turns it on"
 	case s.ipvs:
 		return "IPVS is in use, so long connections to its virtual servers may show only as they open"
 	case s.flowtables:

@@ -20,11 +20,11 @@ func (v ipVersion) loopbackDestination() clause {
 
 // beginFromLoopback stands in for the copy of a packet before NAT.
 func (p *Probe) beginFromLoopback(first packet) {
-	switch first.kind {
-	case translated:
+	switch {
+	case first.kind == translated && first.protocol == protoTCP:
 		first.kind = opening
 		p.handshakes.open(&first)
-	case passed:
+	case first.kind == passed:
 		first.kind = sample
 		p.datagrams.arrive(&first)
 	}

@@ -19,6 +19,8 @@ type machine struct {
 	// foreignLinks has the indexes of the links that lead to other machines. Any other is a
 	// guest's, which may have come and gone unseen.
 	foreignLinks map[uint32]bool
+	// doubtfulLinks has those of them that may be a guest's all the same: the veths of a bridge with a gateway and no card.
+	doubtfulLinks map[uint32]bool
 	// relayingLinks has those of bridges on which a guest is the gateway to other machines.
 	relayingLinks map[uint32]bool
 	// mixedLinks has those of foreign bridges, which may have or have had a guest's port too.
@@ -29,6 +31,8 @@ type machine struct {
 	bridgeOf map[uint32]uint32
 	// chained says that a veth joins two of its bridges. A guest there may fall silent before any call has it looked for.
 	chained bool
+	// broadcasts has the broadcast addresses of its links.
+	broadcasts []netip.Addr
 	// tunnelPorts are the UDP ports on which it wraps packets for other machines.
 	tunnelPorts []uint16
 }
@@ -42,6 +46,8 @@ type bridge struct {
 }
 
 func (m *machine) owns(a netip.Addr) bool { return slices.Contains(m.own, api.Range(a)) }
+
+func (m *machine) isBroadcast(a netip.Addr) bool { return slices.Contains(m.broadcasts, a) }
 
 // guestRange returns the zero Prefix unless a is a guest's.
 func (m *machine) guestRange(a netip.Addr) netip.Prefix { return narrowest(m.guests, a) }

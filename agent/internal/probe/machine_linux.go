@@ -102,7 +102,9 @@ func (s *survey) read() (*machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &machine{foreignLinks: map[uint32]bool{}, relayingLinks: map[uint32]bool{}, mixedLinks: map[uint32]bool{}, bridgeOf: map[uint32]uint32{}}
+	m := &machine{
+		foreignLinks: map[uint32]bool{}, doubtfulLinks: map[uint32]bool{}, relayingLinks: map[uint32]bool{}, mixedLinks: map[uint32]bool{}, bridgeOf: map[uint32]uint32{},
+	}
 	var wayOut *link
 	if i := slices.IndexFunc(routes, isMainDefault); i >= 0 {
 		wayOut = cmp.Or(links[routes[i].Attributes.OutIface], &link{})
@@ -120,7 +122,7 @@ func (s *survey) read() (*machine, error) {
 		}
 		if foreign {
 			m.foreignLinks[index] = true
-			m.mixedLinks[index] = l.kind == "bridge"
+			m.mixedLinks[index], m.doubtfulLinks[index] = l.kind == "bridge", l.kind == "veth" && l.leadsOnlyToGuests()
 		} else if l.relays || l.master != nil && l.master.relays {
 			m.relayingLinks[index] = true
 		}
@@ -204,6 +206,8 @@ func (m *machine) addRoute(r rtnetlink.RouteMessage, links map[uint32]*link, way
 		l.ranges = append(l.ranges, prefix)
 	case r.Type == unix.RTN_LOCAL && prefix.IsSingleIP():
 		m.own = append(m.own, prefix)
+	case r.Type == unix.RTN_BROADCAST:
+		m.broadcasts = append(m.broadcasts, dst)
 	}
 }
 

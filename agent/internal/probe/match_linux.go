@@ -36,6 +36,11 @@ func fromLoopback() clause {
 	return slices.Concat(clause{&expr.Meta{Key: expr.MetaKeyIIF, Register: 1}}, equals(native(loopbackIndex)...))
 }
 
+// iif != 0
+func wasReceived() clause {
+	return clause{&expr.Meta{Key: expr.MetaKeyIIF, Register: 1}, &expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: native(0)}}
+}
+
 // meta iiftype ether
 func fromEthernet() clause {
 	return slices.Concat(clause{&expr.Meta{Key: expr.MetaKeyIIFTYPE, Register: 1}}, equals(binary.NativeEndian.AppendUint16(nil, unix.ARPHRD_ETHER)...))
@@ -98,6 +103,8 @@ func counter() clause { return clause{&expr.Counter{}} }
 
 // accept ends a packet's way through this table. Other tables still have their say.
 func accept() clause { return clause{&expr.Verdict{Kind: expr.VerdictAccept}} }
+
+func leave() clause { return clause{&expr.Verdict{Kind: expr.VerdictReturn}} }
 
 func jump(chain string) clause { return clause{&expr.Verdict{Kind: expr.VerdictJump, Chain: chain}} }
 
@@ -175,6 +182,9 @@ func (v ipVersion) sockets() setKey {
 
 // ip saddr . th sport
 func (v ipVersion) sender() setKey { return setKey{v.address(0), fromPort} }
+
+// ip daddr . th dport
+func (v ipVersion) receiver() setKey { return setKey{v.address(v.addressType.Bytes), toPort} }
 
 func (v ipVersion) ends() setKey { return append(v.sockets(), transport) }
 

@@ -57,6 +57,8 @@ type packetLog struct {
 	// through is a time before which every packet has been read.
 	through time.Time
 	drops   uint32
+	// ticking says that the last tick had a stamp, and overflowed that a later one may have been dropped.
+	ticking, overflowed bool
 }
 
 // A batch is the result of one read.
@@ -139,10 +141,13 @@ func (l *packetLog) drain(fd int, b *batch) error {
 		case errors.Is(err, unix.EAGAIN):
 			// The timer that flushes may take one tick more. If the clock was set back, so is this.
 			l.through = before.Add(-2 * flushAfter).Round(0)
-			b.emptied = true
+			b.emptied, l.overflowed = true, false
 			return nil
-		case errors.Is(err, unix.ENOBUFS), errors.Is(err, unix.EINTR):
-			continue // The socket counts its drops.
+		case errors.Is(err, unix.ENOBUFS):
+			l.overflowed = true // The socket counts its drops.
+			continue
+		case errors.Is(err, unix.EINTR):
+			continue
 		case err != nil:
 			return err
 		}
@@ -181,8 +186,9 @@ func (l *packetLog) decode(message []byte, now time.Time, b *batch) {
 			p.at = time.UnixMicro(int64(number(value[:8])*1e6 + number(value[8:])))
 		}
 	}
+	stamped := !p.at.IsZero() && !p.at.After(now) && l.through.Sub(p.at) <= maxDoubt
 	switch {
-	case !p.at.IsZero() && !p.at.After(now) && l.through.Sub(p.at) <= maxDoubt:
+	case stamped:
 		l.through = p.at
 	case now.Sub(l.through) <= maxDoubt:
 		p.at = now
@@ -192,8 +198,13 @@ func (l *packetLog) decode(message []byte, now time.Time, b *batch) {
 	if p.kind == opening || p.kind == sample {
 		b.counted++
 	}
-	if parsed {
-		p.after = l.through
+	if p.kind == passedQuery {
+		p.kind, p.query = passed, true
+	}
+	if p.kind == tick {
+		l.ticking = stamped
+	} else if parsed {
+		p.after, p.ticked = l.through, l.ticking && !l.overflowed
 		b.packets = append(b.packets, p)
 	}
 }

@@ -46,7 +46,7 @@ const (
 type kind string
 
 const (
-	// opening is a SYN before NAT, and translated is that packet after the NAT of destinations.
+	// opening is a SYN before NAT. translated is that packet after the NAT of destinations, or a sampled datagram that this NAT has changed.
 	opening    kind = "opening"
 	translated kind = "translated"
 	// exited is that SYN once the firewall has let it through, after the NAT of sources.
@@ -61,6 +61,10 @@ const (
 	sample kind = "sample"
 	// passed is a datagram that the firewall has let through, between its real ends.
 	passed kind = "passed"
+	// passedQuery is such a datagram from loopback that was sent as a DNS query, whatever its port is now.
+	passedQuery kind = "passed-query"
+	// tick is a received segment, at most one in each tickEvery, which is copied only for the kernel's stamp.
+	tick kind = "tick"
 )
 
 // ends are a packet's protocol and addresses.
@@ -79,6 +83,8 @@ type packet struct {
 	vague bool
 	// after is a time before which every packet has been read.
 	after time.Time
+	// ticked says that, if this machine received it, it did so within tickEvery of after.
+	ticked bool
 	// link is the index of the link that it came in on, or 0 if this machine sent it.
 	link uint32
 	// outLink is the one that it leaves on, if that has been chosen.

@@ -47,6 +47,7 @@ func TestMulticastAndBroadcastAreNeitherCallsNorLosses(t *testing.T) {
 	own := m.Sink("0.0.0.0:0")
 	sendTo(t, own, "224.0.0.1:5353") // Every machine is in this group, so a copy is looped back.
 	sendTo(t, own, "255.255.255.255:5353")
+	sendTo(t, own, "10.1.0.255:137")
 	sendTo(t, guest.Sink("0.0.0.0:0"), "10.1.0.255:137")
 	s.want(map[string]int{})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"slices"
 	"sync"
@@ -114,6 +115,7 @@ func (p *Probe) open() error {
 
 	p.Since = time.Now().Round(0)
 	p.handshakes, p.repeats, p.datagrams = newHandshakes(&p.found), newRepeats(&p.found, p.tracker.lookUp, p.Sweep), newDatagrams(&p.found, p.tracker.lookUp, p.Sweep)
+	p.repeats.owns = func(a netip.Addr) bool { return a.IsLoopback() || p.machine.Load().owns(a) }
 	p.audit = newAudit(p.Config, p.Since)
 	if err := p.audit.publisher.resume(p.ForwardsFile); err != nil {
 		p.Log.Warn("can't read where the last run's ports led", "reason", err)
@@ -270,8 +272,10 @@ func (p *Probe) take(packet *packet) {
 	switch tcp := packet.protocol == protoTCP; {
 	case packet.kind == opening:
 		p.handshakes.open(packet)
-	case packet.kind == translated:
+	case packet.kind == translated && tcp:
 		p.handshakes.translate(packet)
+	case packet.kind == translated:
+		p.datagrams.translate(packet)
 	case packet.kind == exited:
 		p.handshakes.exit(packet)
 	case packet.kind == confirmed:
@@ -308,7 +312,7 @@ func (p *Probe) report(ctx context.Context, sink Sink) (complete time.Time, err 
 			continue
 		}
 		switch at := c.time(); {
-		case at.Before(p.Since), stopping && !at.Before(p.until), p.OwnDials.failed(c):
+		case at.Before(p.Since), stopping && !at.Before(p.until), p.OwnDials.failed(c), m.isBroadcast(c.callee.Addr()):
 		case p.isStray(c, m, now):
 			c.failed = false // Its callee may have answered out of this machine's sight.
 			p.flows = p.reporter.witnesses.appendSeen(p.flows, c)
@@ -335,10 +339,10 @@ func (p *Probe) pass(ctx context.Context, sink Sink, flows []api.Flow, complete 
 	return p.add(ctx, sink, p.flows)
 }
 
-// advance states progress up to complete, as far as the calls to published ports allow. What
+// advance states progress up to complete, as far as the audit and the calls to published ports allow. What
 // was missed comes first, so that its notice reaches back far enough.
 func (p *Probe) advance(sink Sink, complete time.Time) error {
-	progress := earlier(p.followed, p.audit.publisher.advance(complete))
+	progress := p.audit.checkedBefore(earlier(p.followed, p.audit.publisher.advance(complete)))
 	p.audit.hurry()
 	if err := p.setBlind(sink, cmp.Or(p.audit.blindness(), p.reporter.hidden.at(progress), p.found.doubt.at(progress), p.audit.follower.blindness(progress), p.unseen)); err != nil {
 		return err

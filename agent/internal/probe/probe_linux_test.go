@@ -24,6 +24,8 @@ import (
 // A tally is a Sink that counts flows by "source address -> destination".
 type tally struct {
 	t *testing.T
+	// hurry, unless nil, is the audit's channel for a query that should not wait.
+	hurry chan<- struct{}
 
 	mu sync.Mutex
 	// While full, Add waits as it would for a full spool. waited says that it has.
@@ -74,7 +76,7 @@ func (s *tally) Add(ctx context.Context, flows ...api.Flow) error {
 		if f.Check() != nil || f.Time.Before(s.progress) || f.Time.After(time.Now()) {
 			s.t.Errorf("%v is invalid, from before the stated progress %v, or from the future", f, s.progress)
 		}
-		if f.Time.After(s.newest) {
+		if f.Time.After(s.newest) && !f.Translated {
 			s.newest = f.Time
 		}
 		name := f.Src.Addr().String() + " -> " + f.Dst.String()
@@ -129,6 +131,7 @@ func (s *tally) take() (flows map[string]int, lost uint64) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.progress.Before(now) {
+			signal(s.hurry)
 			return errors.New("the probe states no progress")
 		}
 		flows, lost, s.flows, s.lost = s.flows, s.lost, map[string]int{}, 0
@@ -182,7 +185,8 @@ func watch(t *testing.T, m *rig.Machine, buffer int) *tally {
 }
 
 func run(t *testing.T, p *Probe) *tally {
-	s := &tally{t: t, flows: map[string]int{}, witnesses: map[string]bool{}}
+	s := &tally{t: t, hurry: p.audit.changed, flows: map[string]int{}, witnesses: map[string]bool{}}
+	p.audit.answeredSince = time.Now().Add(-returnWithin) // No other probe is starting.
 	done := make(chan error, 1)
 	go func() { done <- p.Run(t.Context(), s, alone{s}) }()
 	t.Cleanup(func() { rig.Check(t, errors.Join(<-done, p.Close())) })
@@ -383,6 +387,29 @@ func TestEventThatWaitedKeepsTheKernelsTime(t *testing.T) {
 	}
 }
 
+func TestRepeatsThatWaitedKeepTheirTimes(t *testing.T) {
+	rig.NeedKernel(t, 6, 14, "to stamp the packets that it logs")
+	router, caller := pair(t)
+	hidden, err := router.Guest("10.0.0.3").Dial("10.96.0.1:80") // NAT changes both of its ends.
+	rig.Check(t, err)
+	defer hidden.Close()
+	conns := []net.Conn{dial(t, caller), dial(t, router), hidden}
+	s := watch(t, router, DefaultBuffer)
+	resume := s.stall()
+	time.Sleep(2 * maxDoubt)
+	began := time.Now()
+	for _, conn := range conns {
+		rig.Echo(t, conn)
+	}
+	ended := time.Now()
+	time.Sleep(2 * maxDoubt)
+	resume()
+	s.want(map[string]int{toCheckout: 1, "10.0.0.254 -> 10.0.0.9:8080": 1, "10.0.0.3 -> 10.0.0.9:8080": 1})
+	if s.newest.Before(began) || s.newest.After(ended) {
+		t.Errorf("a call made from %v to %v has the time %v", began, ended, s.newest)
+	}
+}
+
 func TestPacketsOfOneEndDoNotCountForTheOthersNextTenant(t *testing.T) {
 	for _, gone := range []string{"opener", "callee"} {
 		for _, firewall := range []bool{true, false} {
@@ -450,8 +477,8 @@ func TestDatagramsThatAFirewallStopsFailWithNoICMPError(t *testing.T) {
 	}
 	router.Datagram("10.96.0.2:9000")
 	caller.Datagram("10.0.0.8:8125") // It has no entry either, and yet it passes.
-	s.want(map[string]int{"10.0.0.7 -> 10.96.0.2:9000 failed": 60, "10.0.0.254 -> 10.96.0.2:9000 failed": 1})
-	s.wantWitnesses("10.0.0.7 -- 10.0.0.8")
+	s.want(map[string]int{"10.0.0.7 -> 10.96.0.2:9000 failed": 60, "10.0.0.254 -> 10.96.0.2:9000 failed": 1, "10.0.0.7 -> 10.0.0.8:8125": 1})
+	s.wantWitnesses()
 }
 
 func TestQueryWithNoAnswerFails(t *testing.T) {
@@ -482,11 +509,12 @@ func TestServersDatagramIsNeverACall(t *testing.T) {
 	for _, c := range []struct {
 		name, server string
 		seenBefore   bool
+		flows        int
 	}{
-		{"a server that has been called", "10.0.0.8:9000", true},
-		{"one on an ephemeral port", "10.0.0.8:51820", true},
-		{"a well-known port", "10.0.0.8:123", false},
-		{"nothing but the ports to go by", "10.0.0.8:9000", false},
+		{"a server that has been called", "10.0.0.8:9000", true, 1},
+		{"one on an ephemeral port", "10.0.0.8:51820", true, 1},
+		{"a well-known port", "10.0.0.8:123", false, 1},
+		{"nothing but the ports to go by", "10.0.0.8:9000", false, 0},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			router, caller := pair(t)
@@ -497,7 +525,7 @@ func TestServersDatagramIsNeverACall(t *testing.T) {
 			}
 			client := caller.Datagram(c.server)
 			if c.seenBefore {
-				s.take()
+				s.want(map[string]int{"10.0.0.7 -> " + c.server: 1})
 				time.Sleep(sweep)
 			} else {
 				s = watch(t, router, DefaultBuffer)
@@ -507,8 +535,13 @@ func TestServersDatagramIsNeverACall(t *testing.T) {
 			rig.Check(t, err)
 			_, err = client.Write([]byte{2})
 			rig.Check(t, err)
-			s.want(map[string]int{})
-			s.wantWitnesses("10.0.0.7 -- 10.0.0.8", "10.0.0.8 -- 10.0.0.7")
+			if c.flows > 0 {
+				s.want(map[string]int{"10.0.0.7 -> " + c.server: c.flows})
+				s.wantWitnesses("10.0.0.8 -- 10.0.0.7")
+			} else {
+				s.want(map[string]int{})
+				s.wantWitnesses("10.0.0.7 -- 10.0.0.8", "10.0.0.8 -- 10.0.0.7")
+			}
 		})
 	}
 }

@@ -49,10 +49,13 @@ type publisher struct {
 	forwards, sightings, room int
 	// The first of unseen is all the time that it has forgotten.
 	unseen []wire.Unseen
-	// All calls before complete have been noted, and the cluster is told so of through. newest is the last forward's time.
+	// All calls before complete have been noted, and the cluster is told so of through. newest is the time of the last call that a probe waits for.
 	complete, through, newest int64
 	// unstated has the calls that were noted since the last statement, and stating those in one that is under way.
 	unstated, stating period
+	// lagging says that progress waits for the audit. A caller's first direct call to a socket then gets a statement, as its probe waits to hear.
+	lagging bool
+	callers memory[ends]
 }
 
 type listener struct {
@@ -90,6 +93,10 @@ func (p *publisher) note(c *call) {
 		if earlier, found := p.direct[at]; found || len(p.direct) < maxDirect {
 			p.direct[at] = earlier.with(when)
 		}
+		if caller := (ends{c.protocol, withAnyPort(c.opener), c.dialled}); p.lagging && !p.callers.has(caller) {
+			p.callers.add(caller)
+			p.newest = max(p.newest, c.nanos)
+		}
 		return
 	}
 	b := p.backend(at, c.callee)
@@ -108,6 +115,13 @@ func (p *publisher) note(c *call) {
 		p.fit()
 	}
 	p.unstated, p.newest = p.unstated.with(when), max(p.newest, c.nanos)
+}
+
+func (p *publisher) setLagging(lagging bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.lagging = lagging
+	p.callers.age(time.Now(), rememberFor/2)
 }
 
 func (p *publisher) backend(at listener, socket netip.AddrPort) *backend {

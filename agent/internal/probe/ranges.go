@@ -24,6 +24,8 @@ type statedRanges struct {
 	machine *machine
 	// used has when each last had a call, and departed when each former range of the guests was found gone.
 	used, departed map[netip.Prefix]time.Time
+	// ports has the link of each stated guest that has no route of its own, as on a bridge with a network card.
+	ports map[netip.Prefix]uint32
 }
 
 // setMachine notes which ranges have left the machine. Their addresses may go to one that has no probe.
@@ -39,6 +41,13 @@ func (s *statedRanges) setMachine(m *machine) {
 	maps.DeleteFunc(s.departed, func(p netip.Prefix, gone time.Time) bool { return s.used[p].IsZero() && now.Sub(gone) > stateFor })
 	for _, p := range s.machine.guests {
 		if !has[p] {
+			s.departed[p] = now
+			s.signalEnd(p)
+		}
+	}
+	for p, link := range s.ports {
+		if _, linked := m.bridgeOf[link]; !linked {
+			delete(s.ports, p)
 			s.departed[p] = now
 			s.signalEnd(p)
 		}
@@ -65,6 +74,36 @@ func (s *statedRanges) signalEnd(p netip.Prefix) {
 	}
 }
 
+// stateGuest is state for a guest that a link leads to. If it has no route, it is the machine's for as long as that link is.
+func (s *statedRanges) stateGuest(guest netip.Addr, link uint32, m *machine) {
+	if routed := m.guestRange(guest); routed.IsValid() {
+		s.state(routed)
+		return
+	}
+	p := api.Range(guest)
+	s.state(p)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch _, linked := s.machine.bridgeOf[link]; {
+	case link == 0 || s.used[p].IsZero():
+	case linked:
+		s.ports[p] = link
+		delete(s.departed, p)
+	case s.ports[p] == 0 && s.departed[p].IsZero():
+		s.departed[p] = time.Now()
+	}
+}
+
+// newestLink returns the greatest index of the machine's links.
+func (s *statedRanges) newestLink() (newest uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for link := range s.machine.bridgeOf {
+		newest = max(newest, link)
+	}
+	return newest
+}
+
 // state notes that this probe has counted a call of a range.
 func (s *statedRanges) state(p netip.Prefix) {
 	s.mu.Lock()
@@ -84,10 +123,11 @@ func (s *statedRanges) expire(now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.used, func(_ netip.Prefix, used time.Time) bool { return now.Sub(used) > stateFor })
+	maps.DeleteFunc(s.ports, func(p netip.Prefix, _ uint32) bool { return s.used[p].IsZero() })
 }
 
-// describe lists the machine's own addresses, the stated ranges and the other routes to guests, as far as they fit.
-func (s *statedRanges) describe(scope api.Scope) wire.Machine {
+// describe lists the machine's own addresses, the stated ranges, the names of passing calls and the other routes to guests, as far as they fit.
+func (s *statedRanges) describe(scope api.Scope, passing ...netip.Addr) wire.Machine {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var list []wire.MachineRange
@@ -105,6 +145,9 @@ func (s *statedRanges) describe(scope api.Scope) wire.Machine {
 	}
 	for _, p := range slices.SortedFunc(maps.Keys(s.used), netip.Prefix.Compare) {
 		add(wire.MachineRange{Prefix: p, Until: s.endOf(p)})
+	}
+	for _, name := range passing {
+		add(wire.MachineRange{Prefix: api.Range(name), Routed: true, Passing: true})
 	}
 	for _, p := range slices.SortedFunc(slices.Values(slices.Concat(s.machine.guests, s.machine.behindGuests)), netip.Prefix.Compare) {
 		if s.used[p].IsZero() {

@@ -2,6 +2,7 @@ package probe
 
 import (
 	"cmp"
+	"net/netip"
 	"time"
 )
 
@@ -34,6 +35,8 @@ type lookup func(ends) (entry, bool)
 type repeats struct {
 	*findings
 	lookup lookup
+	// owns reports whether an address is this machine's.
+	owns func(netip.Addr) bool
 	// patience is how long a half waits: the other end's next copy may be a sweep away.
 	patience time.Duration
 	halves   map[ends]half // By the ends of the callee's packets as they come in.
@@ -42,11 +45,12 @@ type repeats struct {
 // A half is a packet from one end. Of the callee's only the time and the links count.
 type half struct {
 	call
-	fromOpener, sure bool
+	// sure says that its direction is known, and timed that its time is. own says that this machine sent it.
+	fromOpener, sure, timed, own bool
 }
 
 func newRepeats(f *findings, l lookup, sweep time.Duration) *repeats {
-	return &repeats{findings: f, lookup: l, patience: sweep + time.Second, halves: map[ends]half{}}
+	return &repeats{findings: f, lookup: l, owns: netip.Addr.IsLoopback, patience: sweep + time.Second, halves: map[ends]half{}}
 }
 
 // sample takes a segment as it leaves. Its ends, reversed, are those with which the other end's packets come in.
@@ -58,14 +62,15 @@ func (rs *repeats) sample(p *packet) {
 		}
 		e.reply = e.original.reversed()
 	}
-	h := half{call: callOf(p), fromOpener: e.reply == p.reversed(), sure: !p.vague && e.directed}
+	h := half{call: callOf(p), fromOpener: e.reply == p.reversed(), sure: e.directed}
 	h.opener, h.dialled, h.callee, h.exit, h.calleeLink = e.original.src, e.original.dst, e.reply.src, e.reply.dst, p.outLink
 	if h.calleeLink == loopbackIndex { // Both ends are this machine, so no link leads to either.
 		h.calleeLink = 0
 	}
 	// The kernel stamps no packet at the last hook, and the time of reading may be a next tenant's. A time
 	// just before the packet is safe, since the connection had been open for a sweep by then.
-	h.nanos = p.after.UnixNano()
+	h.nanos, h.own = p.after.UnixNano(), h.fromOpener && rs.owns(h.opener.Addr()) || !h.fromOpener && rs.owns(h.callee.Addr())
+	h.timed = !p.vague || p.ticked && !h.own
 	rs.pair(e.reply, h)
 }
 
@@ -81,7 +86,14 @@ func (rs *repeats) pair(reply ends, h half) {
 		// A packet that a bridge sends on has lost the link that it came in on.
 		c.link, c.calleeLink = cmp.Or(c.link, back.calleeLink), cmp.Or(back.link, c.calleeLink)
 		c.nanos, rs.carried = min(h.nanos, other.nanos), true
-		rs.add(c, h.sure && other.sure)
+		timed := h.timed && other.timed
+		if h.own != other.own && !timed { // The packet that this machine received shows both ends at their addresses.
+			if h.own {
+				h, other = other, h
+			}
+			c.nanos, timed = h.nanos, h.timed
+		}
+		rs.add(c, timed && h.sure && other.sure)
 	case found || len(rs.halves) < maxHalves:
 		rs.halves[reply] = h
 	default:

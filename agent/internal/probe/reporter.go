@@ -15,6 +15,11 @@ func (f Fleet) hasProbe(a netip.Addr) bool {
 	return narrowest(f.Probed, a).Bits() > narrowest(f.Unprobed, a).Bits()
 }
 
+// isUnprobed reports whether an address is listed as having no probe.
+func (f Fleet) isUnprobed(a netip.Addr) bool {
+	return narrowest(f.Unprobed, a).IsValid() && !f.hasProbe(a)
+}
+
 // narrowest returns the zero Prefix, whose Bits are -1, if no range holds a.
 func narrowest(ranges []netip.Prefix, a netip.Addr) (found netip.Prefix) {
 	for _, p := range ranges {
@@ -53,12 +58,29 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 	senderHasProbe := m.isBeyond(c.link, opener) && r.fleet.hasProbe(opener) || r.audit.nested.has(opener)
 	if senderHasProbe && c.direction != maybeReply {
 		r.noteForward(c, m)
+		r.noteTaken(c)
 	}
 	if c.direction == maybeCall && !senderHasProbe && !m.isBeyond(c.link, opener) { // A later NAT may give it a direction.
 		r.noteOwn(c, m)
 	}
+	if (!c.failed || c.wasAnswered()) && c.direction != maybeReply && m.hosts(c.callee.Addr()) && r.audit.nested.had(c.callee.Addr(), c.calleeLink) {
+		r.hidden.say(guestStopped, c.callee.Addr())
+	}
+	for _, end := range [...]netip.Addr{opener, c.callee.Addr()} {
+		if r.audit.nested.leave(end, c.nanos) {
+			r.audit.awaitGuests(c.nanos)
+		}
+	}
+	held := false
+	if c.uncounted = c.direction != directed || !r.counts(c, m); !c.uncounted {
+		r.noteSent(c, m)
+	}
+	// Only the machine that masquerades a call can say that its witness at a published port's backend is no further caller.
+	if !c.uncounted || c.direction == directed && c.isMasqueraded() {
+		held = r.holds(c, m)
+	}
 	switch {
-	case c.direction != directed && !senderHasProbe, c.direction == directed && r.counts(c, m) && !r.holds(c, m):
+	case c.direction != directed && !senderHasProbe, !c.uncounted && !held:
 		dst = append(dst, c.flow())
 	case c.protocol == protoUDP && c.reach == leftHere: // A query's answer may have gone back another way.
 		c.failed = false
@@ -66,17 +88,23 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 	default:
 		dst = r.witnesses.appendSeen(dst, c)
 	}
+	if c.direction == maybeCall && c.failed { // An undirected record has no outcome.
+		failure := *c
+		failure.direction = directed
+		dst = r.witnesses.appendSeen(dst, &failure)
+	}
 	return r.appendExit(dst, c)
 }
 
 // holds offers the follower a call that may be to another machine's published port, and reports whether it has taken it.
 func (r *reporter) holds(c *call, m *machine) bool {
 	callee := c.callee.Addr()
-	if m.hosts(callee) || !r.fleet.hasProbe(callee) {
+	nested := r.audit.nested.has(callee)
+	if !nested && m.hosts(callee) || !r.fleet.hasProbe(callee) {
 		return false
 	}
 	// Pods keep their addresses on the way to other pods, and a Service's address leads to a pod.
-	held := r.audit.follower.hold(c, c.dialled == c.callee && (m.owns(c.opener.Addr()) || c.isMasqueraded()))
+	held := r.audit.follower.hold(c, nested || c.dialled == c.callee && (m.owns(c.opener.Addr()) || c.isMasqueraded()))
 	if !held && (!c.failed || c.wasAnswered()) {
 		r.audit.assume(isNoStoppedMachine, callee, c.nanos)
 	}
@@ -98,6 +126,9 @@ func (r *reporter) appendFollowed(dst []api.Flow, c *followedCall) []api.Flow {
 		dst = r.witnesses.appendTranslated(dst, &c.call, c.exit.Addr(), c.backend, usualHold)
 		c.callee = c.backend
 	}
+	if c.uncounted {
+		return dst
+	}
 	return append(dst, c.flow())
 }
 
@@ -115,32 +146,37 @@ func (r *reporter) counts(c *call, m *machine) bool {
 	case r.fleet.hasProbe(opener):
 		r.audit.assume(hasProbe, opener, c.nanos)
 		return false
-	case c.failed && c.reach == stoppedHere, c.isMasqueraded(), m.owns(callee):
+	case m.owns(callee):
+	case c.wasStoppedHere(), c.isMasqueraded():
+		if !hosted && !r.fleet.hasProbe(callee) {
+			r.noteRouted(c, false)
+		}
 	case r.audit.nested.has(callee):
 		return false
 	case hosted:
-		r.audit.nested.count(callee, c.nanos)
+		r.audit.countForGuest(callee, c.nanos)
 	case r.fleet.hasProbe(callee):
 		r.audit.assume(hasProbe, callee, c.nanos)
 		return false
-	case !r.isCountingRouter(c, m):
+	// A probe counts a call wherever it stands if it is alone, if it alone knows where NAT sent the call, or if either end may be its guest.
+	case len(r.fleet.Probed) == 0, c.dialled != c.callee, m.doubtfulLinks[c.link] && m.doubtfulLinks[c.calleeLink]:
+		r.noteRouted(c, false)
+	case r.isCountingRouter(c, m):
+		r.noteRouted(c, true)
+	default:
 		return false
 	}
 	// A router that passed it on checks that the callee has a probe.
 	if hosted && !m.owns(callee) && c.dialled == c.callee && r.fleet.hasProbe(callee) {
-		r.audit.ranges.state(cmp.Or(m.guestRange(callee), api.Range(callee)))
+		r.audit.ranges.stateGuest(callee, c.calleeLink, m)
 	}
 	r.audit.assume(hasNoProbe, opener, c.nanos)
 	return true
 }
 
 // isCountingRouter picks one of the routers between two machines with no probe, by what each of them can see. It
-// is the last if the callee is in the fleet's own networks, and otherwise the first. A probe that is alone, or that
-// alone knows where NAT sent the call, counts it wherever it stands.
+// is the last if the callee is in the fleet's own networks, and otherwise the first.
 func (r *reporter) isCountingRouter(c *call, m *machine) bool {
-	if len(r.fleet.Probed) == 0 || c.dialled != c.callee {
-		return true
-	}
 	end := c.opener.Addr()
 	if callee := c.callee.Addr(); callee.IsPrivate() || narrowest(r.fleet.Unprobed, callee).IsValid() {
 		end = callee
@@ -171,11 +207,11 @@ func (r *reporter) noteOwn(c *call, m *machine) {
 	if m.owns(opener) {
 		return
 	}
-	switch r.audit.nested.count(opener, c.nanos); {
+	switch r.audit.countForGuest(opener, c.nanos); {
 	case m.hosts(c.callee.Addr()) && !r.audit.nested.has(c.callee.Addr()):
 	case c.isMasqueraded():
 		r.audit.ranges.state(api.Range(c.exit.Addr()))
 	default:
-		r.audit.ranges.state(cmp.Or(m.guestRange(opener), api.Range(opener)))
+		r.audit.ranges.stateGuest(opener, c.link, m)
 	}
 }

@@ -22,6 +22,8 @@ const (
 	// maxGated bounds each gate: the two ends of 500,000 connections in one sweep, in
 	// about 100 MB of the kernel's memory. Packets that find no room count as lost.
 	maxGated = 1_000_000
+	// tickEvery is how far the time of a repeat may be off, however long its packets wait for the probe.
+	tickEvery = 100 * time.Millisecond
 	// dynsetDelete is the kernel's NFT_DYNSET_OP_DELETE, from Linux 5.4.
 	dynsetDelete = 2
 )
@@ -90,15 +92,23 @@ func (r *rules) addIP(v ipVersion, spare bool) error {
 	seenPassing, errPassing := r.newGate(t, "passed", v.ends())
 	unanswered, errUnanswered := r.newGate(t, "unanswered", v.sockets())
 	asked, errAsked := r.newGate(t, "asked", v.sender())
-	if err := errors.Join(errSampled, errFrames, errPassing, errUnanswered, errAsked); err != nil {
+	inNAT, errNAT := r.newGateFor(t, "in-nat", v.sender(), overtakeWithin)
+	seenRerouted, errRerouted := r.newGateFor(t, "rerouted", v.ends(), overtakeWithin)
+	ticked, errTicked := r.newGateFor(t, "ticked", setKey{transport, transport}, tickEvery)
+	if err := errors.Join(errSampled, errFrames, errPassing, errUnanswered, errAsked, errNAT, errRerouted, errTicked); err != nil {
 		return err
 	}
 	opens, samples, overflow := r.counted(t, chainOpening, logAs(opening)), r.counted(t, chainSample, logAs(sample)), r.counted(t, chainOverflow)
 	segments, datagrams, frames, quiet, passing := t.chain("segments"), t.chain("datagrams"), t.chain("frames"), t.chain("quiet"), t.chain("passing")
+	onLoopback, ticks, sampledDatagram, rerouted := t.chain("loopback"), t.chain("ticks"), t.chain("sampled-datagram"), t.chain("rerouted")
 	before, after, beforeLeaving, afterLeaving := t.chain("before-nat"), t.chain("after-nat"), t.chain("leaving"), t.chain("left")
 
 	// Only conntrack has fragments put together. The first has the ports, and stands for them all.
 	before.add(v.isLaterFragment(), accept())
+	// The kernel stamps no packet at the last hook. One that it has received and sampled there follows a recent tick in the queue.
+	before.add(protocolIs(protoTCP), wasReceived(), jump(ticks.Name))
+	ticks.add(ticked.isShut, leave())
+	ticks.add(logAs(tick), ticked.shut)
 	before.add(tcpFlags(flagSYN|flagACK, flagSYN), goTo(opens.Name))
 	after.add(tcpFlags(flagSYN|flagACK, flagSYN), logAs(translated))
 	after.add(refuses(), logAs(answer))
@@ -128,12 +138,15 @@ func (r *rules) addIP(v ipVersion, spare bool) error {
 	// Every DNS query and answer is copied, since the one that a gate let through might have another's fate.
 	// NAT may send a query to another port, so it is then known by its sender.
 	datagrams.add(isQuery(), asked.shut)
-	datagrams.add(isQuery(), goTo(samples.Name))
+	datagrams.add(isQuery(), goTo(sampledDatagram.Name))
 	passing.add(isQuery(), logAs(passed), accept())
+	passing.add(protocolIs(protoUDP), asked.isShut, hasQueryHeader(), v.loopbackSource(), logAs(passedQuery), accept())
 	passing.add(protocolIs(protoUDP), asked.isShut, hasQueryHeader(), logAs(passed), accept())
 	fromDNS := udpPort(sourcePort, expr.CmpOpEq, dnsPort)
 	afterLeaving.add(fromDNS, logAs(answer))
-	beforeLeaving.add(fromDNS, v.loopbackDestination(), logAs(answer)) // Its query was first copied after NAT.
+	// A query from loopback is first copied after NAT.
+	beforeLeaving.add(protocolIs(protoUDP), v.loopbackDestination(), asked.isShutFor(v.receiver()), logAs(answer))
+	onLoopback.add(isQuery(), asked.shut)
 	for c, next := range map[chain]chain{before: datagrams, beforeLeaving: passing} {
 		c.add(fromDNS, udpPort(destinationPort, expr.CmpOpNeq, dnsPort), accept())
 		c.add(protocolIs(protoUDP), goTo(next.Name))
@@ -146,26 +159,35 @@ func (r *rules) addIP(v ipVersion, spare bool) error {
 	for c, g := range map[chain]gate{datagrams: sampled, frames: sampledFrames} {
 		c.add(g.isShut, accept())
 		c.add(seenPassing.open)
-		c.add(g.shut, goTo(samples.Name))
+		c.add(g.shut, goTo(sampledDatagram.Name))
 		c.add(goTo(overflow.Name))
+		rerouted.add(g.isShut, accept())
 	}
+	// The firewall may stop a sample before it shows where NAT sent it. Unless NAT has changed its ends, they have shut a gate.
+	// These gates only expire. An opened gate's entry stays in its bucket for a second, so opening one for each sample would slow a busy socket's packets.
+	sampledDatagram.add(inNAT.shut)
+	sampledDatagram.add(goTo(samples.Name))
+	after.add(protocolIs(protoUDP), inNAT.isShut, goTo(rerouted.Name))
+	rerouted.add(asked.isShut, hasQueryHeader(), logAs(translated), accept())
+	rerouted.add(seenRerouted.isShut, accept())
+	rerouted.add(seenRerouted.shut, logAs(translated))
 	passing.add(seenPassing.isShut, accept())
 	passing.add(seenPassing.shut, logAs(passed))
 
-	t.attach(v, before, beforeNAT, nftables.ChainHookPrerouting, nftables.ChainHookOutput)
-	t.attach(v, after, afterNAT, nftables.ChainHookPrerouting, nftables.ChainHookOutput)
-	t.attach(v, beforeLeaving, leaving, nftables.ChainHookInput, nftables.ChainHookPostrouting)
-	t.attach(v, afterLeaving, left, nftables.ChainHookInput, nftables.ChainHookPostrouting)
+	t.attach(v, before, goTo(onLoopback.Name), beforeNAT, nftables.ChainHookPrerouting, nftables.ChainHookOutput)
+	t.attach(v, after, accept(), afterNAT, nftables.ChainHookPrerouting, nftables.ChainHookOutput)
+	t.attach(v, beforeLeaving, accept(), leaving, nftables.ChainHookInput, nftables.ChainHookPostrouting)
+	t.attach(v, afterLeaving, accept(), left, nftables.ChainHookInput, nftables.ChainHookPostrouting)
 	return nil
 }
 
-// attach shows body each packet once, at one of two hooks.
-func (t table) attach(v ipVersion, body chain, priority nftables.ChainPriority, in, out *nftables.ChainHook) {
+// attach shows body each packet once, at one of two hooks. What stays on loopback gets another verdict.
+func (t table) attach(v ipVersion, body chain, onLoopback clause, priority nftables.ChainPriority, in, out *nftables.ChainHook) {
 	received := t.hook("in-"+body.Name, in, priority)
 	received.add(fromLoopback(), accept()) // It has passed the other hook already.
 	received.add(goTo(body.Name))
 	sent := t.hook("out-"+body.Name, out, priority)
-	sent.add(v.loopbackSource(), v.loopbackDestination(), accept())
+	sent.add(v.loopbackSource(), v.loopbackDestination(), onLoopback)
 	sent.add(goTo(body.Name))
 }
 
@@ -173,20 +195,27 @@ func (t table) attach(v ipVersion, body chain, priority nftables.ChainPriority, 
 // of the ends that have had theirs.
 type gate struct {
 	isShut, shut, open clause
-	// openBy opens it for the ends that another key finds in a packet.
-	openBy func(setKey) clause
+	// These are for the ends that another key finds in a packet.
+	isShutFor, openBy func(setKey) clause
 }
 
 func (r *rules) newGate(t table, name string, key setKey) (gate, error) {
+	return r.newGateFor(t, name, key, r.sweep)
+}
+
+func (r *rules) newGateFor(t table, name string, key setKey, shutFor time.Duration) (gate, error) {
 	r.sets++
-	set := &nftables.Set{Table: t.Table, Name: name, ID: r.sets, KeyType: key.datatype(), Dynamic: true, HasTimeout: true, Timeout: r.sweep, Size: maxGated}
+	set := &nftables.Set{Table: t.Table, Name: name, ID: r.sets, KeyType: key.datatype(), Dynamic: true, HasTimeout: true, Timeout: shutFor, Size: maxGated}
 	err := r.conn.AddSet(set, nil)
 	change := func(key setKey, operation uint32) clause {
 		return key.with(&expr.Dynset{SrcRegKey: unix.NFT_REG32_00, SetName: set.Name, SetID: set.ID, Operation: operation})
 	}
+	isShutFor := func(key setKey) clause {
+		return key.with(&expr.Lookup{SourceRegister: unix.NFT_REG32_00, SetName: set.Name, SetID: set.ID})
+	}
 	return gate{
-		isShut: key.with(&expr.Lookup{SourceRegister: unix.NFT_REG32_00, SetName: set.Name, SetID: set.ID}),
-		shut:   change(key, unix.NFT_DYNSET_OP_UPDATE), open: change(key, dynsetDelete),
+		isShut: isShutFor(key), isShutFor: isShutFor,
+		shut: change(key, unix.NFT_DYNSET_OP_UPDATE), open: change(key, dynsetDelete),
 		openBy: func(other setKey) clause { return change(other, dynsetDelete) },
 	}, err
 }

@@ -9,46 +9,60 @@ import (
 	"github.com/leasemap/leasemap/agent/internal/rig"
 )
 
-// addCard puts a host's uplink in its bridge. A veth there might lead to a guest.
-const addCard = "ip link add card link eth0 up master br0 type macvlan mode passthru"
+// onEachUplink plays a scene with a card in the host's bridge, and with a veth there, which might lead to a guest.
+func onEachUplink(t *testing.T, play func(t *testing.T, uplink string)) {
+	t.Parallel()
+	for _, uplink := range []string{"card", "eth0"} {
+		t.Run(uplink, func(t *testing.T) { play(t, uplink) })
+	}
+}
+
+func addUplink(host *rig.Machine, uplink string) {
+	if uplink == "card" {
+		host.Run("ip link add card link eth0 type macvlan mode passthru")
+	}
+	host.Run("ip link set " + uplink + " up master br0")
+}
 
 func TestFramesThatASwitchFloodsAreNoCalls(t *testing.T) {
-	t.Parallel()
-	hub := rig.NewMachine(t)
-	lan := hub.Bridge("203.0.113.254/24")
-	outsider, server, host := lan.Join("203.0.113.2"), lan.Join("203.0.113.9"), lan.Join("203.0.113.1")
-	bridge := host.Bridge("10.1.0.1/24")
-	guest := bridge.Join("10.1.0.7")
-	guest.Run("ip address add 203.0.113.7/24 dev eth0")
-	host.Track()
-	host.Set("bridge/bridge-nf-call-iptables", "1")
-	host.Run("ip address flush dev eth0")
-	host.Run(addCard)
-	host.Run("ip route add default via 10.1.0.254")
-	host.Nft(`table ip firewall { chain forward { type filter hook forward priority 0; udp dport 515 drop; }; }`)
-	hub.Run("ip link set br0 type bridge ageing_time 0")
-	server.Serve("203.0.113.9:8080")
-	server.Sink("203.0.113.9:514")
-	guest.Serve("203.0.113.7:8080")
-	s := watchInFleet(t, host)
+	onEachUplink(t, func(t *testing.T, uplink string) {
+		t.Parallel()
+		hub := rig.NewMachine(t)
+		lan := hub.Bridge("203.0.113.254/24")
+		outsider, server, host := lan.Join("203.0.113.2"), lan.Join("203.0.113.9"), lan.Join("203.0.113.1")
+		bridge := host.Bridge("10.1.0.1/24")
+		guest := bridge.Join("10.1.0.7")
+		guest.Run("ip address add 203.0.113.7/24 dev eth0")
+		host.Track()
+		host.Set("bridge/bridge-nf-call-iptables", "1")
+		host.Run("ip address flush dev eth0")
+		addUplink(host, uplink)
+		host.Run("ip route add default via 10.1.0.254")
+		host.Nft(`table ip firewall { chain forward { type filter hook forward priority 0; udp dport 515 drop; }; }`)
+		hub.Run("ip link set br0 type bridge ageing_time 0")
+		server.Serve("203.0.113.9:8080")
+		server.Sink("203.0.113.9:514")
+		guest.Serve("203.0.113.7:8080")
+		s := watchInFleet(t, host)
 
-	outsider.Call("203.0.113.9:8080", 2)
-	outsider.Datagram("203.0.113.9:514")
-	outsider.Call("203.0.113.7:8080", 1)
-	outsider.Datagram("203.0.113.7:515")
-	s.want(map[string]int{"203.0.113.2 -> 203.0.113.7:8080": 1, "203.0.113.2 -> 203.0.113.7:515 failed": 1})
+		outsider.Call("203.0.113.9:8080", 2)
+		outsider.Datagram("203.0.113.9:514")
+		outsider.Call("203.0.113.7:8080", 1)
+		outsider.Datagram("203.0.113.7:515")
+		s.want(map[string]int{"203.0.113.2 -> 203.0.113.7:8080": 1, "203.0.113.2 -> 203.0.113.7:515 failed": 1})
 
-	// The host's bridge has never heard from the first of these, and has forgotten the second.
-	outsider.Run("ip neighbour add 203.0.113.8 lladdr 02:00:00:00:00:08 dev eth0")
-	outsider.Datagram("203.0.113.8:514")
-	guest.Unplug()
-	fail(t, outsider, "203.0.113.7:8080", syscall.ETIMEDOUT, syscall.EHOSTUNREACH)
-	s.want(map[string]int{"203.0.113.2 -> 203.0.113.7:8080 failed": 1})
-	s.wantWitnesses("203.0.113.2 -> 203.0.113.8:514", "203.0.113.2 -> 203.0.113.9:514", "203.0.113.2 -> 203.0.113.9:8080")
+		// The host's bridge has never heard from the first of these, and has forgotten the second.
+		outsider.Run("ip neighbour add 203.0.113.8 lladdr 02:00:00:00:00:08 dev eth0")
+		outsider.Datagram("203.0.113.8:514")
+		guest.Unplug()
+		fail(t, outsider, "203.0.113.7:8080", syscall.ETIMEDOUT, syscall.EHOSTUNREACH)
+		s.want(map[string]int{"203.0.113.2 -> 203.0.113.7:8080 failed": 1})
+		s.wantWitnesses("203.0.113.2 -> 203.0.113.8:514", "203.0.113.2 -> 203.0.113.9:514", "203.0.113.2 -> 203.0.113.9:8080")
+	})
 }
 
 // bridgedGuest returns an outsider, a watched host that bridges to its LAN, and a guest there that the bridge knows.
-func bridgedGuest(t *testing.T) (outsider, host, guest *rig.Machine, s *tally) {
+func bridgedGuest(t *testing.T, uplink string) (outsider, host, guest *rig.Machine, s *tally) {
 	t.Parallel()
 	lan := rig.NewMachine(t).Bridge("203.0.113.254/24")
 	outsider, host = lan.Join("203.0.113.2"), lan.Join("203.0.113.1")
@@ -58,7 +72,7 @@ func bridgedGuest(t *testing.T) (outsider, host, guest *rig.Machine, s *tally) {
 	host.Track()
 	host.Set("bridge/bridge-nf-call-iptables", "1")
 	host.Run("ip address flush dev eth0")
-	host.Run(addCard)
+	addUplink(host, uplink)
 	host.Run("ip route add default via 10.1.0.254")
 	guest.Serve("203.0.113.7:8080")
 	guest.Nft(`table ip firewall { chain input { type filter hook input priority 0; tcp dport 81 drop; }; }`)
@@ -67,10 +81,12 @@ func bridgedGuest(t *testing.T) (outsider, host, guest *rig.Machine, s *tally) {
 }
 
 func TestAnsweredCallsCountThoughTheBridgeDoesNotLearn(t *testing.T) {
-	outsider, host, _, s := bridgedGuest(t)
-	host.Run("ip link set br0 type bridge ageing_time 0 fdb_flush")
-	outsider.Call("203.0.113.7:8080", 2)
-	s.want(map[string]int{"203.0.113.2 -> 203.0.113.7:8080": 2})
+	onEachUplink(t, func(t *testing.T, uplink string) {
+		outsider, host, _, s := bridgedGuest(t, uplink)
+		host.Run("ip link set br0 type bridge ageing_time 0 fdb_flush")
+		outsider.Call("203.0.113.7:8080", 2)
+		s.want(map[string]int{"203.0.113.2 -> 203.0.113.7:8080": 2})
+	})
 }
 
 // hangOnGuest begins a call that gets no answer, and returns once the probe has had time to see it.
@@ -83,18 +99,22 @@ func hangOnGuest(t *testing.T, outsider *rig.Machine) {
 }
 
 func TestCallThatHangsOnABridgedGuestCountsThoughThatIsRemoved(t *testing.T) {
-	outsider, _, guest, s := bridgedGuest(t)
-	hangOnGuest(t, outsider)
-	guest.Unplug()
-	s.want(map[string]int{"203.0.113.2 -> 203.0.113.7:81 failed": 1})
+	onEachUplink(t, func(t *testing.T, uplink string) {
+		outsider, _, guest, s := bridgedGuest(t, uplink)
+		hangOnGuest(t, outsider)
+		guest.Unplug()
+		s.want(map[string]int{"203.0.113.2 -> 203.0.113.7:81 failed": 1})
+	})
 }
 
 func TestLastCallsOfAGuestThatMovesAwayAreWitnessed(t *testing.T) {
-	outsider, host, _, s := bridgedGuest(t)
-	hangOnGuest(t, outsider)
-	host.Run("bridge fdb replace 02:00:00:00:00:07 dev card master static sticky")
-	s.want(map[string]int{})
-	s.wantWitnesses("203.0.113.2 -> 203.0.113.7:81")
+	onEachUplink(t, func(t *testing.T, uplink string) {
+		outsider, host, _, s := bridgedGuest(t, uplink)
+		hangOnGuest(t, outsider)
+		host.Run("bridge fdb replace 02:00:00:00:00:07 dev " + uplink + " master static sticky")
+		s.want(map[string]int{})
+		s.wantWitnesses("203.0.113.2 -> 203.0.113.7:81")
+	})
 }
 
 func TestOutsidersDatagramsThatAreRoutedToABridgeWithACardGoByTheirPort(t *testing.T) {
@@ -127,69 +147,77 @@ func TestOutsidersDatagramsThatAreRoutedToABridgeWithACardGoByTheirPort(t *testi
 }
 
 func TestFrameThatIsFloodedThroughASecondBridgeIsNoCall(t *testing.T) {
-	outsider, host, _, s := bridgedGuest(t)
-	host.Bridge("10.2.0.1/24").Join("10.2.0.7")
-	host.Run("ip link add outer up master br0 type veth peer name inner")
-	host.Run("ip link set inner up master br1")
-	outsider.Run("ip neighbour add 203.0.113.8 lladdr 02:00:00:00:00:08 dev eth0")
-	fail(t, outsider, "203.0.113.8:8080", syscall.ETIMEDOUT)
-	s.want(map[string]int{})
+	onEachUplink(t, func(t *testing.T, uplink string) {
+		outsider, host, _, s := bridgedGuest(t, uplink)
+		host.Bridge("10.2.0.1/24").Join("10.2.0.7")
+		host.Run("ip link add outer up master br0 type veth peer name inner")
+		host.Run("ip link set inner up master br1")
+		outsider.Run("ip neighbour add 203.0.113.8 lladdr 02:00:00:00:00:08 dev eth0")
+		fail(t, outsider, "203.0.113.8:8080", syscall.ETIMEDOUT)
+		s.want(map[string]int{})
+	})
 }
 
 func TestGuestThatHasMovedAwayIsNotCalledHereOnceTheBridgeForgetsIt(t *testing.T) {
-	outsider, host, guest, s := bridgedGuest(t)
-	outsider.Run("ip neighbour replace 203.0.113.7 lladdr 02:00:00:00:00:07 dev eth0")
-	outsider.Call("203.0.113.7:8080", 1)
-	s.want(map[string]int{"203.0.113.2 -> 203.0.113.7:8080": 1})
-	guest.Unplug()
-	host.Run("bridge fdb replace 02:00:00:00:00:07 dev card master dynamic")
-	time.Sleep(watchStations)
-	s.want(map[string]int{}) // The probe has made a check since.
-	host.Run("bridge fdb delete 02:00:00:00:00:07 dev card master")
-	outsider.Datagram("203.0.113.7:514")
-	s.want(map[string]int{})
+	onEachUplink(t, func(t *testing.T, uplink string) {
+		outsider, host, guest, s := bridgedGuest(t, uplink)
+		outsider.Run("ip neighbour replace 203.0.113.7 lladdr 02:00:00:00:00:07 dev eth0")
+		outsider.Call("203.0.113.7:8080", 1)
+		s.want(map[string]int{"203.0.113.2 -> 203.0.113.7:8080": 1})
+		guest.Unplug()
+		host.Run("bridge fdb replace 02:00:00:00:00:07 dev " + uplink + " master dynamic")
+		time.Sleep(watchStations)
+		s.want(map[string]int{}) // The probe has made a check since.
+		host.Run("bridge fdb delete 02:00:00:00:00:07 dev " + uplink + " master")
+		outsider.Datagram("203.0.113.7:514")
+		s.want(map[string]int{})
+	})
 }
 
 func TestFloodedHandshakeIsNoCallThoughItsOpenerConfirmsIt(t *testing.T) {
-	t.Parallel()
-	hub := rig.NewMachine(t)
-	lan := hub.Bridge("203.0.113.254/24")
-	outsider, server, host := lan.Join("203.0.113.2"), lan.Join("203.0.113.9"), lan.Join("203.0.113.1")
-	host.Bridge("10.1.0.1/24").Join("10.1.0.7")
-	host.Track()
-	host.Set("bridge/bridge-nf-call-iptables", "1")
-	host.Run("ip address flush dev eth0")
-	host.Run(addCard)
-	host.Run("ip route add default via 10.1.0.254")
-	// The server answers from another hardware address, so no bridge learns this one.
-	server.Run("ip link add second link eth0 address 02:00:00:00:00:09 type macvlan")
-	server.Set("ipv6/conf/second/disable_ipv6", "1")
-	server.Set("ipv4/conf/all/rp_filter", "0")
-	server.Set("ipv4/conf/second/rp_filter", "0")
-	server.Set("ipv4/conf/second/arp_ignore", "8")
-	server.Run("ip link set second up")
-	outsider.Run("ip neighbour add 203.0.113.9 lladdr 02:00:00:00:00:09 dev eth0")
-	server.Serve("203.0.113.9:8080")
-	s := watchInFleet(t, host)
-	outsider.Call("203.0.113.9:8080", 2)
-	s.want(map[string]int{})
+	onEachUplink(t, func(t *testing.T, uplink string) {
+		t.Parallel()
+		hub := rig.NewMachine(t)
+		lan := hub.Bridge("203.0.113.254/24")
+		outsider, server, host := lan.Join("203.0.113.2"), lan.Join("203.0.113.9"), lan.Join("203.0.113.1")
+		host.Bridge("10.1.0.1/24").Join("10.1.0.7")
+		host.Track()
+		host.Set("bridge/bridge-nf-call-iptables", "1")
+		host.Run("ip address flush dev eth0")
+		addUplink(host, uplink)
+		host.Run("ip route add default via 10.1.0.254")
+		// The server answers from another hardware address, so no bridge learns this one.
+		server.Run("ip link add second link eth0 address 02:00:00:00:00:09 type macvlan")
+		server.Set("ipv6/conf/second/disable_ipv6", "1")
+		server.Set("ipv4/conf/all/rp_filter", "0")
+		server.Set("ipv4/conf/second/rp_filter", "0")
+		server.Set("ipv4/conf/second/arp_ignore", "8")
+		server.Run("ip link set second up")
+		outsider.Run("ip neighbour add 203.0.113.9 lladdr 02:00:00:00:00:09 dev eth0")
+		server.Serve("203.0.113.9:8080")
+		s := watchInFleet(t, host)
+		outsider.Call("203.0.113.9:8080", 2)
+		s.want(map[string]int{})
+	})
 }
 
 func TestCallThatHangsOnAGuestBehindASecondBridgeCountsThoughThatHasAged(t *testing.T) {
-	outsider, host, _, s := bridgedGuest(t)
-	guest := host.Bridge("10.2.0.1/24").Join("10.2.0.7")
-	host.Run("ip link add outer up master br0 type veth peer name inner")
-	host.Run("ip link set inner up master br1")
-	guest.Set("ipv6/conf/eth0/disable_ipv6", "1")
-	guest.Run("ip link set eth0 address 02:00:00:00:00:08")
-	guest.Nft(`table ip firewall { chain early { type filter hook prerouting priority 0; drop; }; }`)
-	outsider.Run("ip neighbour add 203.0.113.8 lladdr 02:00:00:00:00:08 dev eth0")
-	host.Run("bridge fdb replace 02:00:00:00:00:08 dev outer master dynamic")
-	time.Sleep(watchStations)
-	s.want(map[string]int{}) // The probe has made a check since.
-	host.Run("bridge fdb delete 02:00:00:00:00:08 dev outer master")
-	fail(t, outsider, "203.0.113.8:8080", syscall.ETIMEDOUT)
-	s.want(map[string]int{"203.0.113.2 -> 203.0.113.8:8080 failed": 1})
+	onEachUplink(t, func(t *testing.T, uplink string) {
+		outsider, host, _, s := bridgedGuest(t, uplink)
+		guest := host.Bridge("10.2.0.1/24").Join("10.2.0.7")
+		host.Run("ip link add outer up master br0 type veth peer name inner")
+		host.Run("ip link set inner up master br1")
+		guest.Set("ipv6/conf/eth0/disable_ipv6", "1")
+		guest.Run("ip link set eth0 address 02:00:00:00:00:08")
+		guest.Nft(`table ip firewall { chain early { type filter hook prerouting priority 0; drop; }; }`)
+		outsider.Run("ip neighbour add 203.0.113.8 lladdr 02:00:00:00:00:08 dev eth0")
+		host.Run("bridge fdb replace 02:00:00:00:00:08 dev outer master dynamic")
+		time.Sleep(watchStations)
+		s.want(map[string]int{}) // The probe has made a check since.
+		host.Run("bridge fdb delete 02:00:00:00:00:08 dev outer master")
+		fail(t, outsider, "203.0.113.8:8080", syscall.ETIMEDOUT)
+		s.want(map[string]int{"203.0.113.2 -> 203.0.113.8:8080 failed": 1})
+	})
 }
 
 func TestCallToAGuestThatLeftInSilenceCountsHereOnlyForAMinute(t *testing.T) {

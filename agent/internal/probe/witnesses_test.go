@@ -153,3 +153,14 @@ func TestSenderOfAnUndirectedDatagramIsKnownToHaveAProbe(t *testing.T) {
 	next.assumeAt(hasProbe, "10.1.0.5", sent)
 	wantNotice(t, "its only call", next.after(clusterOf(host.audit.probe())), sent, "")
 }
+
+func TestUndirectedDatagramThatFailsIsAFailedPossibleCall(t *testing.T) {
+	to := socket("10.0.0.2:51820")
+	for way, want := range map[direction]bool{maybeCall: true, maybeReply: false} {
+		c := call{opener: socket("10.1.0.5:5000"), dialled: to, callee: to, link: guestLink, protocol: protoUDP, direction: way, failed: true, reach: answeredThere, nanos: 1.8e18}
+		records := newSeat("10.0.0.1/32", "10.1.0.0/24", "").records(c)
+		if slices.ContainsFunc(records, func(f api.Flow) bool { return f.Failed && !f.Undirected && f.Kind == api.KindWitness }) != want {
+			t.Errorf("direction %d: got %+v", way, records)
+		}
+	}
+}

@@ -265,7 +265,7 @@ func (m *Machine) send(to string, datagram []byte) net.Conn {
 
 // Flood returns a function that sends one datagram on each of so many connections to an IPv4 address.
 func (m *Machine) Flood(to string, connections int) func() {
-	const ports = 25_000 // A datagram to an ephemeral port has no direction.
+	const ports = 50_000
 	ip, sockets := netip.MustParseAddr(to), make([]*net.UDPConn, 1+connections/ports)
 	for i := range sockets {
 		Check(m.t, netns.Do(m.Path, func() (err error) {

@@ -108,6 +108,7 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 		s.boundWatchingSince(b, clock)
 		s.noteDetour(src, r, b, clock)
 	}
+	hadEnded := r != nil && r.Watch.Ended
 	if b.Seq == 0 {
 		hearHeartbeat(src, r, b, s.Uptime)
 	} else {
@@ -122,6 +123,9 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 		if !wasBroken && r.broken() {
 			src.AwaitMissing(s.Uptime)
 		}
+	}
+	if r != nil && r.CheckLag|src.CheckLag != 0 {
+		s.followChecks(src, r, hadEnded)
 	}
 	src.Infer(s.Clock, s.Settings.Slack)
 	s.watch(src, &before, r, b)

@@ -39,7 +39,7 @@ func (s *state) follow(c *countCommand) {
 		}
 	}
 	if s.mayClose(c) {
-		s.closeTo(min(s.closable(c), s.hold(c.SkipSilent, func(src *source) hop.Time { return src.Progress })))
+		s.closeTo(min(s.closable(c), s.hold(c.SkipSilent, (*source).checkedBefore)))
 	}
 	for _, src := range doubtful {
 		s.markGaps(src)
@@ -99,6 +99,7 @@ func (s *state) closeTo(before hop.Time) {
 	s.Closed = before
 	for _, src := range s.Sources {
 		if !src.Stopped() {
+			s.noteUnchecked(src, closing)
 			s.note(control.NewNotice(control.SourcesSilent, "", src.PassOver(closing, s.Clock, s.patience())))
 		}
 	}

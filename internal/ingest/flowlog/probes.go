@@ -31,8 +31,9 @@ type Description struct {
 	Missed        progress.Span
 	// Reason, unless empty, says why they were missed.
 	Reason string `cbor:",omitempty"`
-	// Number is that of the wire.ProbedQuery.
-	Number uint64 `cbor:",omitempty"`
+	// Number and CheckLag are those of the wire.ProbedQuery.
+	Number   uint64        `cbor:",omitempty"`
+	CheckLag time.Duration `cbor:",omitempty"`
 }
 
 // A revision places a description among those of one run of a probe. Invariant: a stored description is never
@@ -58,7 +59,7 @@ func EncodeDescriptions(ds []Description) []byte {
 func (s *state) describeMachines(c *describeCommand) {
 	for _, d := range c.Machines {
 		if src := s.source([]byte(d.Source)); src != nil && !src.Described.supersedes(&d) {
-			src.Machine, src.ProbedSince = d.Machine, cmp.Or(src.ProbedSince, d.WatchingSince)
+			src.Machine, src.ProbedSince, src.CheckLag = d.Machine, cmp.Or(src.ProbedSince, d.WatchingSince), d.CheckLag
 			if d.Number != 0 {
 				src.Described = revision{WatchingSince: d.WatchingSince, Number: d.Number}
 			}
@@ -103,7 +104,7 @@ func (s *state) listProbes(after string) []byte {
 	for _, src := range probes {
 		page = probed.Probe{
 			Source: src.Name, Machine: src.Machine, Since: src.ProbedSince, Reached: src.reached(),
-			Stopped: src.Stopped(), Quiet: s.Uptime-src.AdvancedAt >= quietAfter,
+			Stopped: src.Stopped(), Quiet: s.Uptime-src.AdvancedAt >= quietAfter, CheckLag: src.CheckLag,
 		}.Append(page)
 	}
 	return page

@@ -26,6 +26,8 @@ type run struct {
 	// Through is a seq up to which none is awaited, though some may be passed over or forgotten.
 	Through uint64
 	Watch   watch
+	// CheckLag is its source's, as of the last request that the run sent itself.
+	CheckLag time.Duration
 }
 
 // pageSeqs makes a batch cost under 5 bytes. An hour of 20,000 batches a second,

@@ -16,6 +16,8 @@ type source struct {
 	progress.Source
 	// Runs are in the order in which they were first heard.
 	Runs []run
+	// CheckLag is how far its checks may trail its progress.
+	CheckLag time.Duration `cbor:",omitempty"`
 	// Ending says that a "last" waits for missing seqs.
 	Ending bool `cbor:",omitempty"`
 	// Accounted has the times that need no more notice of a gap between runs: those that

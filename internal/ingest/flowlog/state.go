@@ -119,6 +119,7 @@ func (s *state) changeSource(c *api.SourceChange) *api.Error {
 	switch {
 	case c.Action == api.Retire:
 		s.noteGivenUp(src)
+		s.noteUnchecked(src, progress.Span{From: s.Closed, To: hop.Forever})
 		src.Retire()
 		src.Resumable = false
 		src.AdvancedAt = s.Uptime // It stays listed for as long as one that was at work until now.

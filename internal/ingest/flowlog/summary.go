@@ -49,7 +49,7 @@ func (s *state) tally(r *control.Report, src *source, liveness progress.Liveness
 		return
 	}
 	r.Sources++
-	r.HoldAll = min(r.HoldAll, src.Progress)
+	r.HoldAll = min(r.HoldAll, src.checkedBefore())
 	if liveness >= progress.Stuck {
 		r.Quiet++
 	}
@@ -57,7 +57,7 @@ func (s *state) tally(r *control.Report, src *source, liveness progress.Liveness
 		r.Onsets.Add(s.Uptime-src.AdvancedAt, s.patience())
 	}
 	if src.Awaited(s.Uptime, s.patience(), false) {
-		r.HoldLive = min(r.HoldLive, src.Progress)
+		r.HoldLive = min(r.HoldLive, src.checkedBefore())
 	}
 	if liveness == progress.Silent {
 		r.Silent++

@@ -88,7 +88,7 @@ func (s *source) gaps() (gaps []progress.Span) {
 	spans := slices.Clone(s.Accounted)
 	for i := range s.Runs {
 		if span := s.Runs[i].Watch.vouched(); span.From != 0 {
-			spans = append(spans, span)
+			spans = append(spans, progress.Span{From: span.From, To: s.Runs[i].unchecked().From})
 		}
 	}
 	slices.SortFunc(spans, func(a, b progress.Span) int { return cmp.Compare(a.From, b.From) })

@@ -35,7 +35,7 @@ func newMachineIndex(probes []Probe) machineIndex {
 // nested lists the first running machines whose addresses are in the ranges of a query's guests.
 func (index machineIndex) nested(q *wire.ProbedQuery) (list []api.ProbedAddress) {
 	for r := range q.Machine.Ranges() {
-		if r.Own || r.Until != 0 {
+		if r.Own || r.Passing || r.Until != 0 {
 			continue
 		}
 		for _, at := range rangeOf(q.Machine, r).among(index.running) {

@@ -40,7 +40,7 @@ func byOwnAddress(probes []Probe) map[netRange][]*Probe {
 	ascending := slices.SortedFunc(maps.Keys(silent), netRange.compare)
 	for i := 0; i < len(probes) && len(silent) > 0; i++ {
 		for r := range probes[i].Machine.Ranges() {
-			if !r.Own && probes[i].speaks() {
+			if !r.Own && !r.Passing && probes[i].speaks() {
 				for _, at := range rangeOf(probes[i].Machine, r).among(ascending) {
 					silent[at] = true
 				}
@@ -70,10 +70,10 @@ func (r netRange) among(ascending []netRange) []netRange {
 }
 
 // withoutFormer leaves out the machines that have lost an address, which may now be a guest's.
-// One whose probe is only quiet keeps it against a machine that had a probe beside it.
+// One whose probe is only quiet keeps it against another machine, since nothing tells its replacement from one that shares the address.
 func withoutFormer(owners []*Probe, isGuest bool) []*Probe {
 	last := owners[0]
-	var running, newest *Probe
+	var running *Probe
 	for _, p := range owners {
 		if p.Reached > last.Reached {
 			last = p
@@ -81,14 +81,11 @@ func withoutFormer(owners []*Probe, isGuest bool) []*Probe {
 		if !p.Stopped {
 			running = p
 		}
-		if p.speaks() && (newest == nil || p.Since > newest.Since) {
-			newest = p
-		}
 	}
 	return slices.DeleteFunc(owners, func(p *Probe) bool {
 		if p.Stopped {
 			return isGuest || running != nil || p != last
 		}
-		return p.Quiet && (isGuest || newest != nil && newest.Since >= p.Reached)
+		return p.Quiet && isGuest
 	})
 }

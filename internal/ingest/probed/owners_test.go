@@ -24,7 +24,7 @@ func TestEveryMachineThatMayHaveAnAddressIsHeard(t *testing.T) {
 		"one of two is paused":       {[]Probe{running, quiet}, []hop.Time{90, 50}},
 		"one of two has stopped":     {[]Probe{stopped, running}, []hop.Time{90}},
 		"both have stopped":          {[]Probe{stopped, {Machine: own, Reached: 45, Stopped: true}}, []hop.Time{45}},
-		"a dead one was replaced":    {[]Probe{quiet, {Machine: own, Since: 60, Reached: 90}}, []hop.Time{90}},
+		"one joined during a pause":  {[]Probe{quiet, {Machine: own, Since: 60, Reached: 90}}, []hop.Time{50, 90}},
 		"a guest took a dead one's":  {[]Probe{quiet, stopped, {Machine: host, Reached: 90}}, nil},
 		"a guest that has a probe":   {[]Probe{running, {Machine: host, Reached: 91}}, []hop.Time{90}},
 		"the guest's host is silent": {[]Probe{stopped, {Machine: host, Reached: 30, Quiet: true}}, []hop.Time{40}},

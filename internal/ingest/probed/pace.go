@@ -19,8 +19,8 @@ const (
 // Probes that call or forward a published port speak that often too.
 func Round(every time.Duration) time.Duration { return max(2*time.Second, every/8) }
 
-// Every returns the time between a probe's queries. It is short enough for a notice to reach
-// a window before that is final, which now takes finalAfter.
+// Every returns the time between a probe's queries. Windows wait for those, so it is short enough
+// not to delay one that would otherwise be final after finalAfter.
 func Every(probes int, finalAfter time.Duration) time.Duration {
 	return max(MinEvery, min(time.Duration(probes)*time.Second/fleetQueries, finalAfter-Slack, MaxEvery))
 }

@@ -5,6 +5,7 @@ package probed
 
 import (
 	"errors"
+	"time"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/packed"
@@ -20,22 +21,24 @@ type Probe struct {
 	Since, Reached hop.Time
 	// Stopped says that it has ended or was retired, and Quiet that it makes no progress.
 	Stopped, Quiet bool
+	// CheckLag is that of its last wire.ProbedQuery.
+	CheckLag time.Duration
 }
 
 // OverheadBytes is the most that Append adds to a probe's name and machine.
-const OverheadBytes = 25
+const OverheadBytes = 27
 
 // Append appends the probe to a list that goes from a flow log to a node.
 func (p Probe) Append(list []byte) []byte {
 	list = packed.Append(packed.AppendString(list, p.Source), uint64(len(p.Machine)))
-	return packed.Append(append(list, p.Machine...), uint64(p.Since), uint64(p.Reached), packed.Bit(p.Stopped), packed.Bit(p.Quiet))
+	return packed.Append(append(list, p.Machine...), uint64(p.Since), uint64(p.Reached), packed.Bit(p.Stopped), packed.Bit(p.Quiet), uint64(p.CheckLag/time.Second))
 }
 
 // AppendList appends the probes in a list to dst. They share its memory.
 func AppendList(dst []Probe, list []byte) ([]Probe, error) {
 	r := packed.Reader{Rest: list}
 	for len(r.Rest) > 0 {
-		dst = append(dst, Probe{r.Text(), r.Bytes(r.Count(1)), hop.Time(r.Uint()), hop.Time(r.Uint()), r.Uint() != 0, r.Uint() != 0})
+		dst = append(dst, Probe{r.Text(), r.Bytes(r.Count(1)), hop.Time(r.Uint()), hop.Time(r.Uint()), r.Uint() != 0, r.Uint() != 0, time.Duration(r.Uint()) * time.Second})
 	}
 	if r.Failed {
 		return nil, errors.New("the list of probes is malformed")

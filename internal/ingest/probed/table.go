@@ -18,24 +18,27 @@ import (
 // Nearly every address that it is asked about has had a probe for long. Those of IPv4 are
 // bits, which need no sorting and fit the processor's cache.
 type Table struct {
-	machines map[string]wire.Machine
+	probes map[string]*Probe
 	// recent answers for calls from steadyBy on. Few queries reach further back, so the exact
 	// index is made only for them.
 	steadyBy hop.Time
 	recent   index
 	exact    func() index
 	owners   func() machineIndex
+	passages func() passages
+	sites    func() sites
 }
 
 // NewTable indexes the probes. Queries about calls from steadyBy on are the fastest.
 func NewTable(probes []Probe, steadyBy hop.Time) *Table {
 	t := &Table{
-		machines: make(map[string]wire.Machine, len(probes)), steadyBy: steadyBy,
+		probes: make(map[string]*Probe, len(probes)), steadyBy: steadyBy,
 		recent: newIndex(probes, steadyBy), exact: sync.OnceValue(func() index { return newIndex(probes, 0) }),
-		owners: sync.OnceValue(func() machineIndex { return newMachineIndex(probes) }),
+		owners: sync.OnceValue(func() machineIndex { return newMachineIndex(probes) }), passages: sync.OnceValue(func() passages { return newPassages(probes) }),
+		sites: sync.OnceValue(func() sites { return newSites(probes) }),
 	}
-	for _, p := range probes {
-		t.machines[p.Source] = p.Machine
+	for i := range probes {
+		t.probes[probes[i].Source] = &probes[i]
 	}
 	return t
 }
@@ -99,10 +102,12 @@ func (n *network) hasAll(block uint16, lows []byte, since hop.Time) bool {
 }
 
 // Has reports whether the table has this description of a source's machine.
-func (t *Table) Has(source string, m wire.Machine) bool { return bytes.Equal(t.machines[source], m) }
+func (t *Table) Has(source string, m wire.Machine) bool {
+	return bytes.Equal(t.Stored(source).Machine, m)
+}
 
-// Machine returns the description that the table has of a source's machine, or nil.
-func (t *Table) Machine(source string) wire.Machine { return t.machines[source] }
+// Stored returns what the table has of a source, or the zero Probe.
+func (t *Table) Stored(source string) Probe { return *cmp.Or(t.probes[source], &Probe{}) }
 
 // Answer lists the exceptions among a query's addresses, which scope places.
 func (t *Table) Answer(q *wire.ProbedQuery, scope api.Scope) api.ProbedAnswer {
@@ -116,6 +121,7 @@ func (t *Table) Answer(q *wire.ProbedQuery, scope api.Scope) api.ProbedAnswer {
 		Left:     s.exceptions(q.Left, nil, func(found span) bool { return found.since > since || found.until != hop.Forever }),
 		Reported: s.exceptions(q.Reported, &steady, func(found span) bool { return found.until > max(since, 0) }),
 		Machines: slices.Concat(t.owners().nested(q), t.owners().stoppedAmong(q.Called, scope)),
+		Shared:   t.shared(q, scope),
 	}
 }
 

@@ -1,0 +1,131 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/agent/internal/rig"
+)
+
+func TestDatagramsCountWhateverTheirPorts(t *testing.T) {
+	f := newFleet(t)
+	f.place(f.b.pods, "vpn", "10.244.2.2")
+	f.place(f.b.pods, "dns", "10.244.2.3").Sink("10.244.2.3:53")
+	f.place(f.b.pods, "metrics", "10.244.2.4").Sink("10.244.2.4:8125")
+	f.place(f.b.pods, "published", "10.244.2.5").Sink("10.244.2.5:8125")
+	f.place(f.b.pods, "untracked", "10.244.2.6").ServeUDP("10.244.2.6:9000")
+	f.b.Nft(`table ip ports {
+		chain raw { type filter hook prerouting priority -300; udp dport 9000 notrack; udp sport 9000 notrack; }
+		chain before { type nat hook prerouting priority -100; udp dport 32768 dnat to 10.244.2.5:8125; udp dport 53 dnat to 10.244.2.3; }
+		chain forward { type filter hook forward priority 0; udp dport 53 drop; }
+	}`)
+	f.cart.Datagram("10.244.2.2:51820") // Nothing listens.
+	f.expect("cart -> vpn", 1, 1)
+	f.cart.Datagram("192.168.0.2:32768")
+	f.expect("cart -> published", 1, 0)
+	f.cart.Query("192.168.0.2:53")
+	f.expect("cart -> dns", 1, 1)
+	rig.Echo(t, f.cart.Datagram("10.244.2.6:9000"))
+	f.expect("cart -> untracked", 1, 0)
+	for port := 1024; port < 1<<16; port += 1600 {
+		_, err := f.cart.Sink(fmt.Sprint("10.244.1.7:", port)).WriteTo([]byte{1}, net.UDPAddrFromAddrPort(netip.MustParseAddrPort("10.244.2.4:8125")))
+		rig.Check(t, err)
+		f.expect("cart -> metrics", 1, 0)
+	}
+	answer := f.wantMap()
+	f.wantPossible(answer)
+	wantNoNotice(t, answer)
+
+	// a's probe finds no entry for this one.
+	rig.Check(t, f.a.probe.Signal(syscall.SIGSTOP))
+	f.cart.Datagram("10.244.2.4:8125")
+	f.expect("cart -> metrics", 1, 0)
+	f.a.FlushConntrack()
+	rig.Check(t, f.a.probe.Signal(syscall.SIGCONT))
+	f.wantPossible(f.wantMap())
+}
+
+func TestCallsAreFollowedThroughPublishedPortsOfAndFromProbedGuests(t *testing.T) {
+	f := newUnprobedFleet(t)
+	vm := &host{workload: f.place(f.b.pods, "vm", "10.244.2.20"), name: "vm", dir: t.TempDir()}
+	f.place(vm.Bridge("172.17.0.1/16"), "registry", "172.17.0.2").Serve("172.17.0.2:5000")
+	vm.Nft(`table ip docker { chain before { type nat hook prerouting priority -100; tcp dport 5000 dnat to 172.17.0.2; }; }`)
+	f.b.Nft(publishedPorts)
+	f.b.Nft(`table ip guests {
+		chain before { type nat hook prerouting priority -100; ip daddr 192.168.0.2 tcp dport 5000 dnat to 10.244.2.20; }
+		chain after { type nat hook postrouting priority 100; ip saddr 192.168.0.9 masquerade; }
+	}`)
+	f.cart.Track()
+	f.probeFlags = []string{probedRanges}
+	f.startProbes(vm, &host{workload: f.cart, name: "cart", dir: t.TempDir()})
+	time.Sleep(5 * time.Second) // So the hosts hear of them in their first answers.
+	f.begin(probedRanges)
+	f.call(f.legacy, "192.168.0.2:5000", "registry", 3)
+	f.call(f.cart, "192.168.0.2:8080", "checkout", 2)
+	answer := f.wantMap()
+	f.wantPossible(answer)
+	wantNoNotice(t, answer)
+
+	rig.Check(t, vm.probe.Stop(syscall.SIGTERM))
+	for range 2 { // Its host hears of that between the two.
+		called := time.Now()
+		f.call(f.a.workload, "10.244.2.20:5000", "vm", 1)
+		wantBlind(t, f.wantMap(), called, "10.244.2.20 can't be followed")
+	}
+}
+
+func TestCallThatTwoRoutersCountIsNoticed(t *testing.T) {
+	for name, c := range map[string]struct{ server, dialled, onA, onB string }{
+		"the first changes its destination": {"10.2.0.2", "10.1.0.1", "add rule ip way before ip daddr 10.1.0.1 dnat to 10.2.0.2", ""},
+		"the second masquerades it":         {"203.0.113.2", "203.0.113.2", "", "add rule ip way after ip saddr 10.1.0.2 masquerade"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newUnprobedFleet(t)
+			// A bridge with a default route leads to other machines.
+			attach := func(h *host, rule, service, address string) *workload {
+				network := netip.MustParseAddr(address).Prev().String() + "/24"
+				w := f.place(h.Bridge(network), service, address)
+				h.Run("ip route add 0.0.0.0/1 via " + address + " metric 9")
+				h.Nft(`table ip way { chain before { type nat hook prerouting priority -100; }; chain after { type nat hook postrouting priority 100; }; };` + rule)
+				return w
+			}
+			app := attach(f.a, c.onA, "app", "10.1.0.2")
+			attach(f.b, c.onB, "server", c.server).Serve(c.server + ":80")
+			f.a.Run("ip route add " + c.server + " via 192.168.0.2")
+			f.b.Run("ip route add 10.1.0.2 via 192.168.0.1")
+			f.begin(probedRanges, "--unprobed=10.1.0.2,10.2.0.2")
+			called := time.Now()
+			app.Call(c.dialled+":80", 1)
+			f.wantAudited(called, "10.1.0.2 may count twice")
+		})
+	}
+}
+
+func TestCallsThroughABalancerAreNoticedBesideDirectOnes(t *testing.T) {
+	f := newUnprobedFleet(t)
+	f.addBalancer()
+	f.begin(probedRanges, "--unprobed=192.168.0.9")
+	called := time.Now()
+	f.call(f.cart, "192.168.0.9:443", "legacy", 3)
+	f.call(f.cart, "10.244.2.9:8080", "checkout", 3)
+	f.wantMap()
+	f.wantAudited(called, "10.244.2.9:8080 come through a load balancer")
+}
+
+func TestCallsThatAKilledProbeHadYetToCheckAreNoticed(t *testing.T) {
+	f := newUnprobedFleet(t)
+	f.begin("--probed=192.168.0.0/29")
+	// The call comes late in its window, and the kill falls in the next.
+	time.Sleep(10 * time.Second)
+	time.Sleep(time.Until(time.Now().Add(2 * time.Second).Truncate(10 * time.Second).Add(8 * time.Second)))
+	called := time.Now()
+	f.cart.Call("10.244.2.9:8080", 1)
+	time.Sleep(4500 * time.Millisecond)
+	_ = f.b.probe.Stop(syscall.SIGKILL)
+	f.startProbes(f.b)
+	wantLossNoticed(t, f.Final(t, f.began), called)
+}

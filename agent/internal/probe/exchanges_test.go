@@ -1,0 +1,46 @@
+package probe
+
+import (
+	"net/netip"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+// Each step is a datagram from a port of a or b to one of the other, what conntrack says of its sender, and the verdict.
+func TestDatagramsDirection(t *testing.T) {
+	for name, steps := range map[string][]string{
+		"a server on a high port":         {"a40000 b51820 began call", "b51820 a40000 answers reply"},
+		"a client on a low port":          {"a2000 b8125 began call", "b8125 a2000 answers reply"},
+		"no entry":                        {"a40000 b9000 untracked call", "b9000 a40000 untracked reply"},
+		"no entry, and ports alike":       {"a2000 b9000 untracked undirected", "b9000 a2000 untracked undirected"},
+		"the ports against conntrack":     {"a2000 b51820 began undirected", "b51820 a2000 answers undirected"},
+		"a late reply to a fixed port":    {"a5062 b5060 began call", "b5060 a5062 began undirected"},
+		"peers that take turns":           {"a7946 b7946 began call", "b7946 a7946 began undirected", "a7946 b7946 answers undirected"},
+		"a call to a socket that called":  {"a50000 b7000 began call", "b40000 a50000 began undirected", "a50000 b40000 answers reply"},
+		"a server that spoke first":       {"a40000 b51820 began call", "b51820 a40000 began undirected", "a40000 b51820 answers call"},
+		"a client of a socket that calls": {"a7946 b7000 began call", "b40000 a7946 began call"},
+	} {
+		var es exchanges
+		end := func(text string) netip.AddrPort {
+			port, _ := strconv.ParseUint(text[1:], 10, 16)
+			return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, text[0]}), uint16(port))
+		}
+		for _, step := range steps {
+			words := strings.Fields(step)
+			c := call{opener: end(words[0]), dialled: end(words[1]), callee: end(words[1]), protocol: protoUDP}
+			e, got := entry{original: c.dialledEnds(), reply: c.dialledEnds().reversed()}, "call"
+			if words[2] == "answers" {
+				e.original, e.reply = e.reply, e.original
+			}
+			if es.direct(&c, e, words[2] != "untracked") {
+				got = "reply"
+			} else if c.direction != directed {
+				got = "undirected"
+			}
+			if got != words[3] {
+				t.Errorf("%s: %s: got %s", name, step, got)
+			}
+		}
+	}
+}

@@ -1,0 +1,157 @@
+package probe
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/wire"
+)
+
+func (s *seat) see(link uint32, opener, dialled, callee, exit string, at time.Time) {
+	s.appendRecords(nil, &call{
+		opener: socket(opener), dialled: socket(dialled), callee: socket(callee), exit: socket(exit), link: link, nanos: at.UnixNano(), protocol: protoTCP,
+	}, s.machine)
+}
+
+func TestCallsThatASecondRouterCountsAreNoticed(t *testing.T) {
+	const outsider, server = "203.0.113.1", "192.0.2.1"
+	called := ago(20)
+	pass := func(s *seat, opener string) { s.see(uplink, opener, server, server, opener, called) }
+	redirect := func(s *seat, opener string) { s.see(uplink, opener, "192.0.2.9", server, opener, called) }
+	masquerade := func(s *seat, opener string) { s.see(uplink, opener, server, server, "10.0.0.1", called) }
+	stop := func(s *seat, opener string) {
+		s.records(call{opener: socket(opener), dialled: socket(server), callee: socket(server), link: uplink, nanos: called.UnixNano(), failed: true, reach: stoppedHere})
+	}
+	visit := func(s *seat, opener string) { s.see(uplink, opener, "10.0.0.1", "10.0.0.1", opener, called) }
+	crowd := func(s *seat, block int) {
+		for i := range maxPassing + 1 {
+			redirect(s, fmt.Sprintf("198.%d.%d.%d", block, i>>8, i&255))
+		}
+	}
+	// Each of these callers is in a block of its own.
+	scatter := func(s *seat, block int) {
+		for i := range maxPassingBlocks {
+			redirect(s, fmt.Sprintf("%d.%d.%d.1", block, i>>8, i&255))
+		}
+	}
+	nothing, none := func(*seat, string) {}, func(*seat, int) {}
+	for name, c := range map[string]struct {
+		this, other         func(*seat, string)
+		thisLoad, otherLoad func(*seat, int)
+		quiet               bool
+		want                string
+	}{
+		"a call passes one router":              {redirect, nothing, none, none, false, ""},
+		"a crowd does":                          {nothing, nothing, crowd, none, false, ""},
+		"one changes its destination":           {redirect, pass, none, none, false, outsider + " may count twice"},
+		"one masquerades it":                    {masquerade, pass, none, none, false, outsider + " may count twice"},
+		"one stops it":                          {stop, pass, none, none, false, outsider + " may count twice"},
+		"two first routers share a caller":      {pass, pass, none, none, false, ""},
+		"two gateways masquerade one":           {masquerade, masquerade, none, none, false, ""},
+		"a standby has a dead router's caller":  {redirect, redirect, none, none, true, ""},
+		"a caller passes one and calls another": {visit, pass, none, none, false, ""},
+		"two have crowds of their own":          {nothing, nothing, crowd, crowd, false, ""},
+		"two crowds share a caller":             {redirect, pass, crowd, crowd, false, "no probe may count twice"},
+		"this one has no room for its block":    {redirect, pass, scatter, crowd, false, "no probe may count twice"},
+		"the other has none":                    {masquerade, pass, none, scatter, false, "no probe may count twice"},
+		"neither has":                           {redirect, pass, scatter, scatter, false, "no probe may count twice"},
+	} {
+		this, other := newSeat("10.0.0.1/32", "", "203.0.113.0/24"), newSeat("10.0.0.2/32", "", "203.0.113.0/24")
+		c.thisLoad(this, 18)
+		c.otherLoad(other, 19)
+		c.this(this, outsider)
+		c.other(other, outsider)
+		cluster := clusterOf(other.audit.probe(), this.audit.probe())
+		cluster.probes[0].Quiet, cluster.probes[0].Reached, cluster.probes[1].Source = c.quiet, hop.At(ago(60)), this.audit.Source
+		// The first answer is from before the other has spoken.
+		wantNotice(t, name, this.audit.after(fakeCluster{age: time.Minute}, cluster), called, c.want)
+	}
+}
+
+const balancer, behindBalancer = "10.9.0.1:443", "10.0.0.2:8443"
+
+// newBalancedSeats returns the machines of a caller and of a backend.
+func newBalancedSeats() (caller, callee *seat) {
+	caller, callee = newSeat("10.0.0.1/32", "10.1.0.0/24", ""), newSeat("10.0.0.2/32", "", "")
+	caller.fleet.Unprobed, callee.fleet.Unprobed = prefixes("10.9.0.0/24"), prefixes("10.9.0.0/24")
+	return caller, callee
+}
+
+// shake is a handshake, or with no seq a later packet.
+func (s *seat) shake(link uint32, opener, callee string, seq uint32, at time.Time) {
+	s.appendRecords(nil, &call{
+		opener: socket(opener), dialled: socket(callee), callee: socket(callee), link: link, nanos: at.UnixNano(), protocol: protoTCP, opens: seq != 0, mark: seq,
+	}, s.machine)
+}
+
+func TestCallsThroughABalancerThatKeepsTheirAddressAreNoticed(t *testing.T) {
+	const backends = 3
+	at, noticed := ago(30), 0
+	for backend := range uint32(backends) {
+		caller, callee := newBalancedSeats()
+		for seq := uint32(1); seq < 100; seq++ {
+			opener := fmt.Sprint("10.1.0.", 2+seq%5)
+			if caller.shake(guestLink, opener, balancer, seq, at); seq%backends == backend {
+				callee.shake(uplink, opener, behindBalancer, seq, at)
+			}
+		}
+		got := callee.audit.after(clusterOf(caller.audit.probe()))
+		if strings.Contains(got.reason, behindBalancer) && got.calls.first == at.UnixNano() && api.CheckBlind(got.reason) == nil && callee.audit.holdsAt(at) {
+			noticed++
+		}
+	}
+	if noticed != 1 {
+		t.Errorf("%d backends gave a notice, want the one that took the sample", noticed)
+	}
+}
+
+func TestCallsBesideABalancerAreNotNoticed(t *testing.T) {
+	caller, callee := newBalancedSeats()
+	at := ago(30)
+	caller.shake(guestLink, "10.1.0.2:40000", balancer, 1, at)
+	for seq, opener := range map[uint32]string{2: "10.1.0.2:40000", 1: "10.1.0.3:40000"} {
+		caller.shake(guestLink, opener, behindBalancer, seq, at)
+		callee.shake(uplink, opener, behindBalancer, seq, at)
+	}
+	if got := callee.audit.after(clusterOf(caller.audit.probe())); got != (notice{}) || len(callee.audit.passages.taken) > 0 {
+		t.Errorf("got %+v, and %d samples stay", got, len(callee.audit.passages.taken))
+	}
+}
+
+func TestConnectionThroughABalancerIsNoticedWhileItIsBusy(t *testing.T) {
+	caller, callee := newBalancedSeats()
+	opened := ago(30)
+	caller.shake(guestLink, "10.1.0.2:40000", balancer, 1, opened)
+	callee.shake(uplink, "10.1.0.2:40000", behindBalancer, 1, opened)
+	callee.audit.after(clusterOf(caller.audit.probe()))
+	for i, step := range []struct {
+		opener  string
+		seq     uint32
+		noticed bool
+	}{{"10.1.0.2:40001", 0, false}, {"10.1.0.2:40000", 0, true}, {"10.1.0.2:40000", 2, false}, {"10.1.0.2:40000", 0, false}} {
+		callee.hidden = hidden{}
+		if callee.shake(uplink, step.opener, behindBalancer, step.seq, time.Now()); (callee.hidden.reason != "") != step.noticed {
+			t.Errorf("step %d: got %q", i, callee.hidden.reason)
+		}
+	}
+}
+
+func TestNamesOfCallsLeaveAQueryWithinItsLimits(t *testing.T) {
+	s, _ := newBalancedSeats()
+	at := ago(30)
+	for i := range maxAudited {
+		s.audit.assume(isUnshared, key{0xfd << 56, uint64(i)}.addr(), at.UnixNano())
+		s.shake(guestLink, "10.1.0.2", netip.AddrPortFrom(socket(balancer).Addr(), uint16(i)).String(), 1+uint32(i), at)
+		s.shake(uplink, fmt.Sprintf("10.2.%d.%d", i>>8, i&255), "10.0.0.1", 1, at)
+	}
+	ps := s.audit.passages
+	q, _, _ := s.audit.query()
+	if _, err := wire.ParseProbedQuery(q.Append(nil)); err != nil || len(ps.sent) != maxSent || len(ps.taken) != maxTaken {
+		t.Errorf("got %v, with %d and %d samples", err, len(ps.sent), len(ps.taken))
+	}
+}

@@ -1,0 +1,15 @@
+# paths-3 and hosts-7: calls from and to a guest whose probe had stopped had no notice
+
+**Found by** testers, under those ids.
+
+**Showed.** Calls to the guest's published ports ended at the guest (paths-3). Its own calls were counted by nobody until its host's next query (hosts-7).
+
+**Cause.** The host left those calls to the guest's probe, and kept no record that it had.
+
+**Fix.** The host keeps their times until an answer shows that the probe was still running, and progress waits for that. Otherwise their windows get a notice. So do later calls to that guest, until its address is on a newer link. [The design](probe-checks.md) has what else was tried.
+
+**Cost.** A host with such guests trails by one query.
+
+**What stays.** A port of a machine that never had a probe. Its caller's probe sees the same packets whether the machine serves or forwards it.
+
+**Test.** `TestCallsBeforeAHostHearsThatAGuestsProbeStoppedAreNoticed` and `TestCallsAreFollowedThroughPublishedPortsOfAndFromProbedGuests`.

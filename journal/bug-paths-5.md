@@ -1,0 +1,13 @@
+# paths-5: two routers both counted a call, with no notice
+
+**Found by** a tester, as paths-5.
+
+**Showed.** A call between two machines with no probe had two flows, if one router masqueraded it or changed its destination.
+
+**Cause.** Neither router can see what the other does.
+
+**Fix.** A router states a name for the calls that it counts, and one that may be second asks about that name. A match gives a notice. [The design](probe-checks.md) has what else was tried.
+
+**Cost.** The count is still doubled. No rule was found that picks one router from what each can see.
+
+**Test.** `TestCallsThatASecondRouterCountsAreNoticed` and `TestCallThatTwoRoutersCountIsNoticed`.

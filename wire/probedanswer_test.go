@@ -1,0 +1,20 @@
+package wire
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+func TestAnswerOnAStreamSaysWhichAddressesAreRouted(t *testing.T) {
+	ip, even := netip.MustParseAddr("10.0.0.7"), time.Unix(1_800_000_000, 2).UTC()
+	odd := even.Add(1)
+	sent := []api.ProbedAddress{{Address: ip, Until: odd}, {Address: ip, Until: even, Routed: true}, {Address: ip, Since: even, Until: odd}, {Address: ip}}
+	got, err := parseAnswer(appendAnswer(nil, &api.ProbedAnswer{Left: sent}))
+	if sent[0].Until = even; err != nil || !slices.Equal(got.Left, sent) {
+		t.Errorf("got %+v and %v", got, err)
+	}
+}
