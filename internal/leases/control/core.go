@@ -21,7 +21,7 @@ import (
 
 const (
 	// stateVersion is the format of the state in a snapshot. Version 1 does not state its own.
-	stateVersion = 6
+	stateVersion = 7
 	// outageGap is the longest time between ticks that is no outage: twice the idle
 	// interval.
 	outageGap = 2 * idleTickInterval
@@ -122,7 +122,7 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 		c.adoptRules()
 	}
 	c.Rules = max(c.Rules, e.Rules)
-	c.table.Replaying = c.replaying()
+	c.table.Replaying, c.table.FirstClaims = c.replaying(), c.firstClaims()
 	var answer *result
 	switch {
 	case e.Barrier:

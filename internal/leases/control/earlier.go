@@ -55,8 +55,8 @@ func (s *state) convert() {
 		}
 		s.Version = 3
 	}
-	if s.Version >= 3 && s.Version <= 5 {
-		s.Version = 6
+	if s.Version >= 3 && s.Version <= 6 {
+		s.Version = 7
 	}
 }
 
@@ -65,6 +65,9 @@ func (s *state) replaying() bool { return s.Rules < 5 }
 
 // beforeClaims reports whether it is of release 0.4.1 or earlier.
 func (s *state) beforeClaims() bool { return s.Rules < 6 }
+
+// firstClaims reports whether it is of release 0.5.0 or earlier.
+func (s *state) firstClaims() bool { return s.Rules < 7 }
 
 // adoptRules comes before the first entry of a release after 0.4.0. Replicas began the replay at different
 // snapshots, so whatever version 4 did not store is worked out here from what it did.

@@ -19,6 +19,8 @@ type sourceEpoch struct {
 	// Number is the cluster's clock in microseconds at the opening, so that no other cluster gives the same.
 	Number uint64
 	Open   bool `cbor:",omitempty"`
+	// FirstHand is set by every opening after release 0.5.0, which went by the source's name alone.
+	FirstHand bool `cbor:",omitempty"`
 	// Clock is the sender's at the opening, but never ahead of the cluster's.
 	Clock hop.Time `cbor:",omitempty"`
 	// Revision is the greatest that has been taken.
@@ -87,11 +89,13 @@ func (c *core) followEpoch(s *leaseSource, r *leaseRequest, newest hop.Time) {
 		}
 		runs := append(slices.Clone(e.Runs[max(0, len(e.Runs)+1-keptRuns):]), r.Run)
 		*e = sourceEpoch{Number: max(e.Number+1, uint64(time.Duration(r.Arrived).Microseconds())), Open: true, Runs: runs, Listed: lease.Listing{}}
-		e.Clock = min(r.Clock, r.Arrived)
+		e.Clock, e.FirstHand = min(r.Clock, r.Arrived), !c.firstClaims()
 	}
 	c.vouch(&r.Batch)
 	if e.Revision = r.Revision; e.Listed != nil {
-		c.table.List(c.Listed, &r.Batch)
+		if c.Listed != nil { // Release 0.5.0 could end the wait for a source in the middle of its listing.
+			c.table.List(c.Listed, &r.Batch)
+		}
 		c.table.ListClaims(e.Listed, &r.Batch)
 		if s.Newest = max(s.Newest, newest); r.CompleteBefore == 0 && !r.Last {
 			return
@@ -111,5 +115,7 @@ func (c *core) endListing(s *leaseSource, r *leaseRequest) {
 		c.table.EndUnlisted(c.Position, s.Name, s.Epoch.Listed, s.reached(), r.Arrived, c.FixedBefore)
 		s.Epoch.Listed = nil
 	}
-	c.endStale(s, s.reached())
+	if s.stale() || c.firstClaims() {
+		c.endStale(s, s.reached())
+	}
 }

@@ -17,7 +17,8 @@ var importName = regexp.MustCompile("^" + api.ImportPrefix + "[0-9a-f]{12}$")
 
 // isImport reports whether the source is named after the files of an import. It never takes back what
 // it has sent, so a restore can't have lost that, and a try that leaves something out ends nothing.
-func (s *leaseSource) isImport() bool { return importName.MatchString(s.Name) }
+// One that has opened an epoch is no import, whatever its name.
+func (s *leaseSource) isImport() bool { return !s.Epoch.FirstHand && importName.MatchString(s.Name) }
 
 // isLive reports whether a source speaks for itself. An import sends its events under names that never report.
 func (s *leaseSource) isLive() bool { return !s.isImport() && (!s.Stopped() || s.Progress != 0) }

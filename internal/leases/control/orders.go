@@ -39,10 +39,12 @@ func (c *core) obey(t *once.Ticket, subject string, carryOut func() *api.Error) 
 
 func (c *core) obeySource(change api.SourceChange, t *once.Ticket) *result {
 	return c.obey(t, "source "+change.Name, func() *api.Error {
-		if change.Action == api.Retire && c.abandonImports(change.Name) {
+		// A name may be both a lease source's and that of some imports. Retiring it ends both.
+		standing := c.progressOf(change.Name)
+		if change.Action == api.Retire && c.abandonImports(change.Name) && (standing == nil || c.firstClaims()) {
 			return nil
 		}
-		if refusal := t.CheckSource(change, c.progressOf(change.Name)); refusal != nil {
+		if refusal := t.CheckSource(change, standing); refusal != nil {
 			return refusal
 		}
 		return c.changeSource(change)

@@ -55,11 +55,6 @@ func (r *Record) api() *api.Import {
 	return i
 }
 
-// overlaps passes over the time before final, since a flow that comes for it now is in no total.
-func (r *Record) overlaps(other *Record, final hop.Time) bool {
-	return max(r.From, other.First, final) <= min(r.To, other.Last) && r.api().SameObserver(other.api())
-}
-
 // A Hold keeps leases from being fixed, and windows from closing, from At on.
 type Hold struct {
 	Source, Feed string
@@ -112,11 +107,9 @@ func (t *Table) begin(r Request, named map[string]*Record, final hop.Time) *api.
 	if t.hold(hold.Source) != nil || slices.Contains(t.Ended, hold.Source) {
 		return nil
 	}
-	leaseDigests, from, to := map[string]bool{}, hop.Forever, hop.Time(0)
+	leaseDigests := map[string]bool{}
 	for _, i := range r.Imports {
-		if leaseDigests[i.Digest] = i.Flows == 0; i.Flows > 0 {
-			from, to = min(from, i.From), max(to, i.To)
-		}
+		leaseDigests[i.Digest] = i.Flows == 0
 	}
 	var all, unnamed []Record
 	known := map[string]bool{}
@@ -130,19 +123,18 @@ func (t *Table) begin(r Request, named map[string]*Record, final hop.Time) *api.
 			continue // The request's lease events take the place of these.
 		case again && old.State != api.ImportDone:
 			old.State, old.Source = api.ImportOpen, hold.Source
-		case !again && old.First <= to && from <= old.Last:
+		case !again && old.Flows > 0 && old.Feed == hold.Feed:
 			unnamed = append(unnamed, old)
 		}
 		all, known[old.Name] = append(all, old), true
 	}
+	taken := newCoverage(unnamed)
 	for _, i := range r.Imports {
 		if known[i.Name] {
 			continue
 		}
-		for n := range unnamed {
-			if other := &unnamed[n]; !i.Distinct && i.overlaps(other, final) {
-				return api.Errorf(api.CodeConflict, "%s shares time with the import %s, of %s, in the feed %q", i.File, other.Name, other.File, i.Feed)
-			}
+		if other := taken.overlap(&i, final); other != nil && !i.Distinct {
+			return api.Errorf(api.CodeConflict, "%s shares time with the import %s, of %s, in the feed %q", i.File, other.Name, other.File, i.Feed)
 		}
 		all = append(all, i)
 	}

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sort"
 	"strings"
@@ -42,16 +43,8 @@ func (t *Table) RoutesIn(s hop.ServiceID, number uint16, w hop.Window) (routes [
 
 // standingIn returns the routes of a window, and the first change after its start.
 func (h *portHistory) standingIn(w hop.Window) (routes []WindowRoute, change hop.Time) {
-	next := sort.Search(len(h.spans), func(i int) bool { return h.spans[i].From > w.Start() })
-	var whole []Route
-	if next > 0 {
-		whole = h.spans[next-1].standing()
-	}
-	stood := slices.Clone(whole)
-	for i := next; spanStart(h.spans, i) < w.End(); i++ {
-		later := h.spans[i].standing()
-		stood, whole = append(stood, later...), slices.DeleteFunc(whole, func(r Route) bool { return !slices.Contains(later, r) })
-	}
+	next := h.spanAfter(w.Start())
+	whole, stood := h.standingOver(w.Start(), w.End())
 	if len(whole) > 0 {
 		stood = whole
 	}
@@ -61,17 +54,63 @@ func (h *portHistory) standingIn(w hop.Window) (routes []WindowRoute, change hop
 	return routes, spanStart(h.spans, next)
 }
 
-func (s *RouteSpan) standing() []Route {
-	if s.Backend != hop.Unattributed {
-		return []Route{s.Route}
+func (h *portHistory) spanAfter(at hop.Time) int {
+	return sort.Search(len(h.spans), func(i int) bool { return h.spans[i].From > at })
+}
+
+// standingOver returns the routes that stand or may stand throughout [from, to), and those that do at any time in it.
+func (h *portHistory) standingOver(from, to hop.Time) (whole, stood []Route) {
+	next := h.spanAfter(from)
+	first, _ := h.standingAt(next - 1)
+	stood, changed := first.sorted(), routeSet{}
+	for i := next; spanStart(h.spans, i) < to; i++ {
+		for _, r := range h.spans[i].changed {
+			if !first[r] && !changed[r] {
+				stood = append(stood, r)
+			}
+			changed[r] = true
+		}
 	}
-	return slices.Clone(s.Candidates)
+	return slices.DeleteFunc(slices.Clone(stood[:len(first)]), func(r Route) bool { return changed[r] }), stood
+}
+
+// standingAt returns the routes of the span at an index, which may be -1, and how many spans and changes it read for that.
+func (h *portHistory) standingAt(i int) (routes routeSet, read int) {
+	for routes = (routeSet{}); i >= 0 && h.spans[i].all == nil; i-- {
+		routes.toggle(h.spans[i].changed...)
+		read += 1 + len(h.spans[i].changed)
+	}
+	if i >= 0 {
+		routes.toggle(h.spans[i].all...)
+	}
+	return routes, read
+}
+
+// A routeSet has some routes of one port.
+type routeSet map[Route]bool
+
+func (s routeSet) toggle(routes ...Route) {
+	for _, r := range routes {
+		if s[r] = !s[r]; !s[r] {
+			delete(s, r)
+		}
+	}
+}
+
+// sorted is never nil.
+func (s routeSet) sorted() []Route {
+	routes := slices.AppendSeq(make([]Route, 0, len(s)), maps.Keys(s))
+	slices.SortFunc(routes, compareTargets)
+	return routes
 }
 
 // Backends returns, in order, those of a service's own routes at any time in [from, to).
 func (t *Table) Backends(s hop.ServiceID, from, to hop.Time) (backends []hop.ServiceID) {
-	for _, span := range t.RouteHistory(s, from, to) {
-		for _, r := range span.standing() {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, number := range t.routes.byService[s] {
+		_, stood := t.routes.ports[newPort(s, number)].standingOver(from, to)
+		for _, r := range stood {
 			backends = append(backends, r.Backend)
 		}
 	}

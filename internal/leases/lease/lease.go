@@ -81,6 +81,7 @@ type RouteSpan struct {
 	Route
 	// Disputed is true if there is no route because two disagree, or a source says that it is not known.
 	Disputed bool
-	// Candidates has, in order, the routes that stand or may stand in a disputed span. A front has all of them.
-	Candidates []Route
+	// The routes that stand or may stand in the span, of which a front has many, are those of the span before but for
+	// the changed ones. Now and then all has them too, in order. So a port's spans take room in proportion to its records.
+	changed, all []Route
 }

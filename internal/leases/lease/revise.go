@@ -42,14 +42,11 @@ func (v *revision) repeats(c terms) bool {
 
 // newestRevision returns the last record that memory has of r's claim, or zeros.
 func (s *store) newestRevision(r *record) (newest record, v revision) {
-	for _, found := range s.appendCopies(make([]record, 0, 4), r) {
-		if found.ref > newest.ref {
-			newest = found
-		}
-	}
-	if newest.ref == 0 {
+	i := *s.claimSlot(r, r.hash())
+	if i == 0 {
 		return newest, revision{}
 	}
+	newest = s.record(i)
 	return newest, revision{terms: newest.terms(), from: newest.from}
 }
 

@@ -38,6 +38,11 @@ type port uint64
 
 func newPort(s hop.ServiceID, number uint16) port { return port(s)<<16 | port(number) }
 
+// target returns the port that a route leads to.
+func (r Route) target() port { return newPort(r.Backend, r.BackendPort) }
+
+func compareTargets(a, b Route) int { return cmp.Compare(a.target(), b.target()) }
+
 // A routeEvent sets a route at Time. A Backend of hop.Unattributed removes it.
 type routeEvent struct {
 	Route Route
@@ -169,15 +174,21 @@ func (t *routeTable) resolve(p port, from hop.Time) {
 	}
 	kept := sort.Search(len(h.spans), func(i int) bool { return h.spans[i].From >= from })
 	old, spans := slices.Clone(h.spans[kept:]), h.spans[:kept]
-	steps, state := h.steps(first), standing{}
+	stood, unstored := h.standingAt(kept - 1)
+	steps, state := h.steps(first), standing{touched: stood.sorted()}
 	for i := range steps {
 		r := &steps[i].routeRecord
 		if state.take(&steps[i]); r.From < from || i+1 < len(steps) && steps[i+1].From == r.From {
 			continue
 		}
-		if n, now := len(spans), state.span(r); n == 0 || !spans[n-1].standsAs(&now) {
-			spans = append(spans, now)
+		now := state.span(r)
+		if now.changed = state.changes(stood); len(spans) > 0 && spans[len(spans)-1].standsAs(&now) && len(now.changed) == 0 {
+			continue
 		}
+		if unstored += 1 + len(now.changed); unstored > len(stood) {
+			now.all, unstored = stood.sorted(), 0
+		}
+		spans = append(spans, now)
 	}
 	same := 0
 	for same < min(len(old), len(spans)-kept) && old[same].From == spans[kept+same].From && old[same].standsAs(&spans[kept+same]) {
@@ -198,7 +209,7 @@ func (h *portHistory) steps(first int) (steps []routeStep) {
 }
 
 func (s *RouteSpan) standsAs(other *RouteSpan) bool {
-	return s.Route == other.Route && s.Disputed == other.Disputed && slices.Equal(s.Candidates, other.Candidates)
+	return s.Route == other.Route && s.Disputed == other.Disputed
 }
 
 func spanStart(spans []RouteSpan, i int) hop.Time {

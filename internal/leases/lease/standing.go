@@ -1,8 +1,6 @@
 package lease
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"sort"
 
@@ -52,6 +50,9 @@ type standing struct {
 	ties   int
 	// unsure counts the claims that are possible and not sure.
 	unsure int
+	// touched has the routes that may have come or gone since changes was called. Sole is the exclusive or of the targets of routes.
+	touched []Route
+	sole    port
 }
 
 func (i *instant) tied() int { return int(bit(i.removed && len(i.copies) > 0)) }
@@ -107,28 +108,38 @@ func (s *standing) drop(i *instant, c routeCopy) {
 }
 
 func (s *standing) count(r Route, more int) {
-	if s.routes[r] += more; s.routes[r] == 0 {
+	before := s.routes[r]
+	if s.routes[r] += more; before+more == 0 {
 		delete(s.routes, r)
+	}
+	if (before == 0) != (before+more == 0) {
+		s.touched, s.sole = append(s.touched, r), s.sole^r.target()
 	}
 }
 
-// span returns how the port of r stands from r on.
+// span returns how the port of r stands from r on, without the routes that may stand.
 func (s *standing) span(r *routeRecord) RouteSpan {
 	span := RouteSpan{From: r.From, Route: Route{Service: r.Event.Route.Service, Port: r.Event.Route.Port}}
-	if span.Disputed = len(s.routes) > 1 || s.ties > 0; !span.Disputed {
-		for route, count := range s.routes {
-			if span.Disputed = route.Backend == hop.Unattributed || count == s.unsure; !span.Disputed {
-				span.Route = route
-			}
+	if span.Disputed = len(s.routes) > 1 || s.ties > 0; !span.Disputed && len(s.routes) == 1 {
+		route := Route{span.Service, span.Port, hop.ServiceID(s.sole >> 16), uint16(s.sole)}
+		if span.Disputed = route.Backend == hop.Unattributed || s.routes[route] == s.unsure; !span.Disputed {
+			span.Route = route
 		}
 	}
-	if span.Disputed {
-		span.Candidates = slices.DeleteFunc(slices.Collect(maps.Keys(s.routes)), func(r Route) bool { return r.Backend == hop.Unattributed })
-		slices.SortFunc(span.Candidates, func(a, b Route) int {
-			return cmp.Compare(newPort(a.Backend, a.BackendPort), newPort(b.Backend, b.BackendPort))
-		})
-	}
 	return span
+}
+
+// changes brings a set up to date with the routes that stand or may stand, and returns those that have come or gone.
+func (s *standing) changes(stood routeSet) (changed []Route) {
+	for _, r := range s.touched {
+		if r.Backend != hop.Unattributed && stood[r] != (s.routes[r] != 0) {
+			stood.toggle(r)
+			changed = append(changed, r)
+		}
+	}
+	s.touched = s.touched[:0]
+	slices.SortFunc(changed, compareTargets)
+	return changed
 }
 
 // replaced reports whether an event that ends a copy counts at a time. That is mostly the last that does.

@@ -40,7 +40,7 @@ type store struct {
 	events []event
 	text   []byte
 	// newest and copies are hash tables of equal size with linear probing. They
-	// find an address's newest event, and the copies of an event.
+	// find an address's newest event, and the copies of an event or the newest revision of a claim.
 	newest, copies []ref
 	addresses      int
 	// histories has the addresses with at least longHistory events. One is nil from when it
@@ -68,10 +68,10 @@ func (s *store) reserve(events, textBytes int) {
 	}
 	size := 1 << bits.Len(uint(need+1))
 	s.newest, s.copies, s.addresses = make([]ref, size), make([]ref, size), 0
-	// No insert compares a key, so their cache misses overlap.
+	// No insert of an event compares a key, so their cache misses overlap.
 	for i, followed := range s.followed() {
 		e := &s.events[i]
-		*emptySlot(s.copies, e.hash) = ref(i + 1)
+		s.index(ref(i + 1))
 		if !followed {
 			*emptySlot(s.newest, hashAddress(e.addr)) = ref(i + 1)
 			s.addresses++
@@ -112,10 +112,9 @@ func (s *store) filter(events, textBytes int, keep func(i int, e *event) bool) s
 func (s *store) add(r *record, at Position) {
 	newest := s.newestSlot(r.addr)
 	s.addresses += int(bit(*newest == 0))
-	hash := r.hash()
-	s.events = append(s.events, event{r.fact, at, s.addText(r), *newest, hash})
+	s.events = append(s.events, event{r.fact, at, s.addText(r), *newest, r.hash()})
 	*newest = ref(len(s.events))
-	*emptySlot(s.copies, hash) = *newest
+	s.index(*newest)
 	s.count(s.event(*newest))
 	switch h, started := s.histories[r.addr]; {
 	case !started:
@@ -126,6 +125,20 @@ func (s *store) add(r *record, at Position) {
 	default:
 		h.insert(s, *newest)
 	}
+}
+
+// index puts an event into copies. A revision takes the place of the one before it, so that a claim costs the same however often it is revised.
+func (s *store) index(i ref) {
+	if e := s.event(i); e.is(isClaim) {
+		*s.claimSlot(new(s.record(i)), e.hash) = i
+	} else {
+		*emptySlot(s.copies, e.hash) = i
+	}
+}
+
+// claimSlot returns the slot of the newest revision of r's claim, or the empty one where that belongs.
+func (s *store) claimSlot(r *record, hash uint32) *ref {
+	return probe(s.copies, hash, func(i ref) bool { return s.event(i).hash == hash && sameEvent(new(s.record(i)), r) })
 }
 
 // count takes in the event that was appended last.

@@ -20,8 +20,8 @@ type Table struct {
 	dir string
 	// maxServices and maxNetworks are those of hop and address, except in tests.
 	maxServices, maxNetworks int
-	// Replaying is the writer's to set while it applies the entries of releases up to 0.4.0.
-	Replaying bool
+	// Replaying is the writer's to set while it applies the entries of releases up to 0.4.0, and FirstClaims for those up to 0.5.0.
+	Replaying, FirstClaims bool
 
 	mu sync.RWMutex
 	contents
