@@ -76,6 +76,7 @@ func (c *cluster) checkAnswers(node *client.Client) {
 	checkKept(c, "times without ready workloads", got.UnreadySince, want.UnreadySince)
 	checkKept(c, "settings", got.Settings, want.Settings)
 	checkKept(c, "watched seconds", got.Watched, want.Watched)
+	checkKept(c, "imports", got.Imports, want.Imports)
 	for kind := range want.Sources { // Slots are moving, and their sources must be listed all the same.
 		checkKept(c, "state and progress", got.Sources[kind], want.Sources[kind])
 	}
@@ -94,10 +95,13 @@ func checkKept[K comparable, V any](c *cluster, what string, got, want map[K]V) 
 	}
 }
 
-// checkLeaseRepeats sends every lease request again. Each must get its first verdict.
+// checkLeaseRepeats sends every lease request again that is in no epoch. Each must get its first verdict.
 func (c *cluster) checkLeaseRepeats() {
 	c.t.Helper()
 	for i, call := range c.Leases {
+		if call.Request.InEpoch() {
+			continue
+		}
 		var again api.LeaseResponse
 		if c.check(c.post("/v1/leases", call.Request, &again)); !slices.Equal(again.TooLate, call.Response.TooLate) {
 			c.t.Fatalf("a repeat of lease request %d gets %v, and the first got %v", i, again, call.Response)

@@ -34,7 +34,7 @@ var (
 	partner   = netip.MustParseAddr("203.0.113.1")
 	reserved  = netip.MustParseAddr("203.0.113.200")
 	pods      = podAddresses()
-	addresses = append([]netip.Addr{gateway, proxy, backend, unleased, contested, partner, reserved}, pods...)
+	addresses = append([]netip.Addr{gateway, proxy, backend, unleased, contested, partner, reserved, front, handedOn, withdrawn}, pods...)
 	services  = []string{"cart", "checkout", "search", "billing", "mail"}
 	// east has pods of its own on the same IPv4 addresses. Half of a round's batches are from there.
 	east = api.Scope{Network: "east", Local: []netip.Prefix{netip.MustParsePrefix("10.1.0.0/24")}}
@@ -121,7 +121,7 @@ func (c *cluster) playRound(start time.Time) {
 	c.t.Helper()
 	var requests []api.FlowRequest
 	for i := range probes {
-		if requests = append(requests, c.nextBatch(probeName(i), flowsIn(start, 6))); i%2 == 1 {
+		if requests = append(requests, c.nextBatch(probeName(i), append(flowsIn(start, 6), witnessesIn(start)...))); i%2 == 1 {
 			requests[i].Scope = east
 		}
 	}
@@ -137,6 +137,9 @@ func (c *cluster) playRound(start time.Time) {
 func (c *cluster) advance(leases, flows time.Time) {
 	c.t.Helper()
 	c.sendLeases(api.LeaseRequest{Source: scheduler, CompleteBefore: leases, Events: []api.Event{}})
+	if c.Epoch != 0 {
+		c.sendLeases(api.LeaseRequest{Source: claimer, Epoch: c.Epoch, CompleteBefore: leases, Events: []api.Event{}})
+	}
 	var heartbeats []api.FlowRequest
 	for i := range probes {
 		heartbeats = append(heartbeats, api.FlowRequest{Source: probeName(i), CompleteBefore: flows, Flows: []api.Flow{}})

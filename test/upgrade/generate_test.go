@@ -73,6 +73,7 @@ func (v variant) generate(t *testing.T) {
 		c.forceSnapshots()
 	}
 	c.playRound(c.Next)
+	c.announceProbe()
 	c.sendTooLate(lastDay.Add(5*time.Minute + 15*time.Second))
 	c.check(c.post("/v1/settings", api.SettingChange{Name: "future-limit", Value: "2m"}, nil))
 	c.storeSpooled(filepath.Join(dir, spoolDir))
@@ -109,6 +110,7 @@ func (c *cluster) awaitFile(pattern string) {
 // makeHistory leaves history files of every span, a lease archive, late flows, and notices.
 func (c *cluster) makeHistory() {
 	c.advance(firstDay, firstDay)
+	c.makeClaims()
 	c.sendLeases(api.LeaseRequest{Source: scheduler, Events: []api.Event{
 		acquire(firstDay, gateway, "gateway", api.RoleGateway), acquire(firstDay, proxy, "proxy", api.RoleProxy),
 		acquire(firstDay, backend, "database", ""), route(firstDay, "checkout"),
@@ -126,6 +128,7 @@ func (c *cluster) makeHistory() {
 	for _, start := range []time.Time{firstDay, firstDay.Add(30 * time.Hour), lastDay, lastDay.Add(5 * time.Minute), lastDay.Add(10 * time.Minute)} {
 		c.playRound(start)
 	}
+	c.importFlows(flowsIn(lastDay.Add(5*time.Minute), 40))
 	c.advance(c.Next, c.Next)
 	c.awaitWatermarks(c.Next, c.Next)
 	c.sendTooLate(lastDay.Add(5 * time.Minute))

@@ -21,6 +21,10 @@ type record struct {
 	Leases  []leaseCall
 	// Spooled has the flows from the spool that the cluster has, and Unsent the others.
 	Spooled, Unsent []api.Flow
+	// Imported has the flows of a finished import.
+	Imported []api.Flow
+	// Epoch is the claimer's, if there is one.
+	Epoch uint64
 	// Next is a time after every flow and lease event.
 	Next time.Time
 	Said answers
@@ -59,6 +63,9 @@ type answers struct {
 	Settings     map[string]string
 	// Watched has the seconds watched of each hour, as far as it is final.
 	Watched map[time.Time]float64
+
+	// Releases up to 0.4.1 had no Imports.
+	Imports map[string]string
 }
 
 // senders is how many requests are under way at once.
@@ -114,9 +121,12 @@ func (r *record) recompute(late bool) recompute.Result {
 		for i, event := range call.Request.Events {
 			m.AddEventFrom(call.Request.Source, call.Request.Scope, event, effective[i])
 		}
+		for _, claim := range call.Request.Claims {
+			m.AddClaimFrom(call.Request.Source, call.Request.Scope, claim, time.Time{}) // None comes too late.
+		}
 	}
 	m.LeasesComplete()
-	for _, b := range append(slices.Clip(r.Batches), batch{Request: api.FlowRequest{Flows: r.Spooled}}) {
+	for _, b := range append(slices.Clip(r.Batches), batch{Request: api.FlowRequest{Flows: slices.Concat(r.Spooled, r.Imported)}}) {
 		for _, flow := range b.Request.Flows {
 			if b.isLate(flow) == late {
 				m.AddFlowIn(b.Request.Scope, flow)
@@ -135,6 +145,7 @@ func (c *cluster) ask(node *client.Client, to time.Time) answers {
 		Holders: map[netip.Addr][]api.Holder{}, Notices: map[time.Time][]api.WarningCode{},
 		Services: must(node.Services(ctx, "", client.All)).Services, Sources: map[api.SourceKind]map[string]string{},
 		Networks: map[netip.Addr][]api.NetworkHistory{}, UnreadySince: map[string]time.Time{}, Settings: map[string]string{}, Watched: map[time.Time]float64{},
+		Imports: c.imports(),
 	}
 	for _, window := range hops.Windows {
 		for _, notice := range window.Notices {

@@ -80,6 +80,9 @@ func restoreBackup(t *testing.T, dir string, r *record) {
 	c.checkEveryNode()
 	c.checkLeaseRepeats() // That is a listing too.
 	c.sendLeases(api.LeaseRequest{Source: scheduler, Listed: c.sendLeases(api.LeaseRequest{Source: scheduler, Events: []api.Event{}}).RestoredAt, Events: []api.Event{}})
+	if c.Epoch != 0 {
+		c.listClaims(standingClaims(), c.Said.SettledBefore)
+	}
 	c.carryOn()
 	c.checkEveryNode()
 }
@@ -123,6 +126,9 @@ func (c *cluster) carryOn() {
 	c.sendLeases(api.LeaseRequest{Source: scheduler, Events: churn(c.Said.SettledBefore)})
 	c.playRound(c.Next)
 	c.send(true, c.nextBatch(probeName(2), flowsIn(lastDay, 10)))
+	if c.Epoch != 0 {
+		c.deliver([]api.FlowRequest{{Source: announced, Run: "run", CompleteBefore: c.Next, Flows: []api.Flow{}}})
+	}
 	c.advance(c.Next, c.Next)
 	c.awaitWatermarks(c.Next, c.Next)
 	c.Said = c.ask(c.client, c.Next)

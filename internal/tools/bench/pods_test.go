@@ -35,9 +35,16 @@ func TestPodsTruthIsThatOfTheirLeasesAndAWrongNameIsNoticed(t *testing.T) {
 		if err := p.compare(a); err != nil {
 			t.Error(err)
 		}
-		a.Edges[0].Caller = p.service(to + 1000)
-		if p.compare(a) == nil {
-			t.Error("a wrong caller passed")
+		for i, right := range a.Edges {
+			wrong := p.service(to + 1000)
+			if wrong == right.Caller {
+				wrong = p.service(to + 1001)
+			}
+			a.Edges[i].Caller = wrong
+			if p.compare(a) == nil {
+				t.Errorf("%s passed as the caller of %s → %s", wrong, right.Caller, right.Callee)
+			}
+			a.Edges[i] = right
 		}
 	}
 }
