@@ -1,0 +1,22 @@
+# The work that was set aside
+
+Release 0.5.1 has only fixes. Commit 63cf28fe holds the work that was done after 0.5.0 (c097749f), as one commit, since its own history was lost.
+Commit d5354d12 sets the tree back. Reverting that brings the features back, and will conflict with the fixes that have been taken from 63cf28fe since.
+
+That tree passed the full CI twice and failed it once, in a browser test that [raced the demo's clock](bug-demo-test-1.md). It calls itself 0.5.0, and
+its formats reuse that release's version numbers for other bytes, so they must be numbered anew. The figures are from its own journal, and were not measured again.
+
+| Feature | State in 63cf28fe |
+|---|---|
+| Scopes and parking: a silent lease source holds up only its own addresses | Built. Five of 48 generated histories differ from their recomputation after a restore. Measured at 500,000 flows a second |
+| Regions | Built, with a fault test. It met its goal in a cut, and missed it in a drain (99.63%) and a reboot (62%) |
+| Access logs | Built. Errors behind a middlebox with no log page the middlebox, and not the service |
+| `failing`, `path` and `unused` | Built. Some cascades give a needless root |
+| Teams and tiers | Built. A service that moves to another source keeps both teams |
+| Live Hubble | Built, and tested against Cilium's own servers. It had little independent testing |
+| Rolling upgrades | Built, and tested at 20,000 flows a second a region against a stand-in for the next release |
+| A Helm chart | Built. It has not run on a real kubelet |
+| Scheduled backups to S3 | Built, and tested against SeaweedFS only |
+| Sign-in by OpenID Connect | Built, and tested against a stand-in provider only |
+| Kept answers for a busy node | Built. One from before a cut is stale, but not partial |
+| `go install` outside a checkout, and a shorter manual | Built |
