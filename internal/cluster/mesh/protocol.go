@@ -12,7 +12,7 @@ import (
 const (
 	magic = "LMPEER"
 	// version covers the framing, and everything that nodes put in frames.
-	version          = 6
+	version          = 7
 	maxAddrBytes     = 255
 	frameHeaderBytes = 12
 )

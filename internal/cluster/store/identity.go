@@ -16,7 +16,7 @@ const (
 	identityFile = "identity"
 	// version covers all that is in a data directory. It rises when a release writes
 	// anything that the one before would misread.
-	version = 6
+	version = 7
 )
 
 // An Identity says which store in the data directory is the current one.

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	version      = 6
+	version      = 7
 	manifestName = "leasemap-backup.json"
 	sumsName     = "SHA256SUMS"
 	// maxManifestBytes is far above the 300 that one takes.

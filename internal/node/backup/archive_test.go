@@ -64,7 +64,7 @@ func TestNoDamageChangesWhatIsRead(t *testing.T) {
 
 func TestRefusalsSayWhy(t *testing.T) {
 	for want, archive := range map[string][]byte{
-		"format version 7":                      build(t, version+1, "novelty"),
+		"format version 8":                      build(t, version+1, "novelty"),
 		"not a leasemap backup":                 []byte("time,src,dst\n"),
 		"cut short":                             sample(t)[:2048],
 		`"SHA256SUMS" is out of place`:          build(t, version, "control/state"),
