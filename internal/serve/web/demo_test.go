@@ -6,10 +6,13 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/testkit/browsertest"
 	"github.com/leasemap/leasemap/internal/testkit/programtest"
 	"github.com/leasemap/leasemap/internal/tools/local"
@@ -37,11 +40,39 @@ func startDemo(t *testing.T) string {
 	return ""
 }
 
+// demoQuestions are those of checkout's page, and of the page that explains its new caller.
+var demoQuestions = []string{
+	"v1/edges?callee=checkout&since=290s&limit=174&latest=true",
+	"v1/edges?caller=checkout&since=290s&limit=174&latest=true",
+	"v1/edges?callee=checkout&since=2s&limit=50",
+	"v1/status",
+	"v1/services?q=checkout&limit=1",
+	"v1/hops?callee=checkout&since=290s&limit=1",
+	"v1/blast?service=checkout&since=290s&limit=1",
+	"v1/changes?callee=checkout&since=290s&limit=1",
+	"v1/changes?caller=checkout&since=290s&limit=1",
+	"v1/series?callee=checkout&since=590s&points=120&limit=1",
+	"v1/series?callee=checkout&since=290s&points=30&limit=200",
+	"v1/series?caller=checkout&since=290s&points=30&limit=200",
+	"v1/series?caller=encoder&callee=checkout&since=590s&points=120&limit=1",
+	"v1/explain?caller=encoder&callee=checkout&since=290s&by=workload&limit=20&shares=174",
+	"v1/edges?caller=encoder&callee=checkout&since=290s&limit=10",
+}
+
 func TestDemoShowsItsNewCallerAndThenItsOutageOnTheFirstScreen(t *testing.T) {
 	t.Parallel()
 	browser := browsertest.Start(t)
-	page := browsertest.Open(browser, t, startDemo(t)+"?service=checkout")
-	page.Patience = 2 * time.Minute // The story takes a minute to reach the outage.
+	demo := startDemo(t)
+	newCaller := takeStill(t, demo, "a new caller among ghosts", demoQuestions, func(a *api.EdgesAnswer) bool {
+		return a.TotalLikelyReal > 0 && a.TotalLikelyGhosts > 0
+	})
+	outage := takeStill(t, demo, "cart's calls failing", demoQuestions, func(a *api.EdgesAnswer) bool {
+		return slices.ContainsFunc(a.Failing, func(f api.Failing) bool { return f.Caller == "cart" && f.Ongoing && f.Confirmed })
+	})
+	var onShow atomic.Pointer[still]
+	onShow.Store(&newCaller)
+	page := browsertest.Open(browser, t, serveStills(t, demo, &onShow)+"/?service=checkout")
+	page.Patience = 2 * time.Minute
 	plain := func(name, row string) {
 		for _, screen := range browsertest.Screens {
 			page.Resize(screen)
@@ -62,6 +93,7 @@ func TestDemoShowsItsNewCallerAndThenItsOutageOnTheFirstScreen(t *testing.T) {
 	page.WantText("#witnesses", "usual calls")
 	plain("demo-why", ".verdict")
 
+	onShow.Store(&outage)
 	page.Click("h1 .name:last-child")
 	page.WantText("#failing-callers", "cart")
 	page.WantTrue(`!document.querySelector("#failing-callers tbody tr").textContent.includes("ghost")`)

@@ -102,10 +102,33 @@ func (t Tab) Press(keys string) {
 	}
 }
 
-// Click clicks the first element that a selector finds, once there is one.
+// aim notes whether the next click lands beside the first element of a selector, and swallows it if so.
+const aim = `(selector => {
+	let pressed = false;
+	const within = (node) => document.querySelector(selector)?.contains(node) ?? false, once = { capture: true, once: true };
+	window.clickMissed = false;
+	addEventListener("pointerdown", (event) => { pressed = within(event.target); }, once);
+	addEventListener("click", (event) => {
+		window.clickMissed = !pressed || !within(document.elementFromPoint(event.clientX, event.clientY));
+		if (window.clickMissed) { event.preventDefault(); event.stopImmediatePropagation(); }
+	}, once);
+	return true;
+})(%q)`
+
+// Click clicks the first element that a selector finds, once there is one. If an answer that arrives
+// meanwhile moves the element from under the pointer, it aims again, as a person would.
 func (t Tab) Click(selector string) {
 	t.tb.Helper()
-	t.Do(chromedp.Click(chromedp.CSS(selector)))
+	for deadline := time.Now().Add(t.Patience); time.Now().Before(deadline); {
+		t.Do(chromedp.WaitVisible(chromedp.CSS(selector)))
+		Evaluate[bool](t, fmt.Sprintf(aim, selector))
+		t.Do(chromedp.Click(chromedp.CSS(selector)))
+		// The script fails only if the click has led to another document.
+		if missed, err := chromedp.Run(t.ctx, chromedp.Evaluate[bool]("window.clickMissed === true")); err != nil || !missed {
+			return
+		}
+	}
+	t.tb.Fatalf("no click lands on %s", selector)
 }
 
 // Evaluate returns the value of a script.
@@ -116,15 +139,21 @@ func Evaluate[T any](t Tab, script string) T {
 	return value
 }
 
+const textsOf = "[...document.querySelectorAll(%q)].map(e => e.textContent)"
+
 // Texts returns the text of each element that a selector finds.
 func (t Tab) Texts(selector string) []string {
 	t.tb.Helper()
-	return Evaluate[[]string](t, fmt.Sprintf("[...document.querySelectorAll(%q)].map(e => e.textContent)", selector))
+	return Evaluate[[]string](t, fmt.Sprintf(textsOf, selector))
 }
 
+// await looks again if it can't read the page, since that may be on its way to another.
 func (t Tab) await(selector, want string, ok func(texts []string) bool) {
 	t.tb.Helper()
-	for deadline := time.Now().Add(t.Patience); !ok(t.Texts(selector)); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(t.Patience); ; time.Sleep(10 * time.Millisecond) {
+		if texts, err := chromedp.Run(t.ctx, chromedp.Evaluate[[]string](fmt.Sprintf(textsOf, selector))); err == nil && ok(texts) {
+			return
+		}
 		if time.Now().After(deadline) {
 			t.tb.Fatalf("%s holds %q, want %s. The page says:\n%s", selector, t.Texts(selector), want, Evaluate[string](t, "document.body.innerText"))
 		}
