@@ -27,7 +27,7 @@ type SettingChange struct {
 	// Value is a duration such as 90s, 24h or 7d, or for a budget a size such as 20GB, or none.
 	Value string `json:"value"`
 	// Yes lets the change delete history. Without it, such a change is refused with
-	// CodeConflict, and the message says how much would go.
+	// CodeConflict, and the message says how much would go. It needs a Ticket too.
 	Yes bool `json:"yes,omitempty"`
 	// Ticket, from POST /v1/tickets, makes the order safe to repeat.
 	Ticket string `json:"ticket,omitempty"`

@@ -14,6 +14,8 @@ Rejected: comparing values, since a setting may be changed and changed back. A r
 
 **Cost.** One more round trip and log entry for each order. A node refuses orders without tickets for up to a minute after a pause. This release's commands can't give orders to an earlier release's cluster. A request without a ticket that is delayed in the network, on a connection that stays open, is still taken for a new order.
 
-That is a limit, and no bug. On real nodes, such a request for 60d came after an order for 90d, took effect, and its sender was told `"was": "90d"`. It can't be told from a new order: it has the same bytes, no time and no ID, and its sender still waits for the answer. Since that sender has had no answer, it is also within its rights to take effect. Only refusing every order without a ticket would end it, and that breaks each `curl` command and client that follows 0.4.0's manual. This release's commands and Go client always send one.
+**That lost history,** as a tester showed on 0.5.0: a proxy held a request for 2d until after an order for 90d, and eight days were deleted. Such a request can't be told from a new order.
+So since 0.5.1 one that would delete history is refused without its sender's own ticket. That breaks a `curl` command with `"yes": true` and no ticket. Refusing every order without a ticket was rejected, since the others can be undone by the next order.
+A delayed lower value that deletes nothing yet still takes effect, and its sender is told the value that it replaced.
 
-**Test.** `TestALateCopyOfAnOrderChangesNothing` in `test/e2e` delivers each kind of order again. Also `internal/base/once`, and `TestANodeThatWasPausedTakesOnlyOrdersWithTickets` in `httpapi`.
+**Test.** `TestALateCopyOfAnOrderChangesNothing` in `test/e2e` delivers each kind of order again, and `TestAnOrderWithoutATicketDeletesNoHistory` there has the request without one. Also `internal/base/once`, and `TestANodeThatWasPausedTakesOnlyOrdersWithTickets` in `httpapi`.

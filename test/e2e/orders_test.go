@@ -9,6 +9,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -105,6 +106,28 @@ func TestATicketServesOnlyItsOwnOrderAndItsOwnTime(t *testing.T) {
 	ok[api.SettingChanged](c, "/v1/settings", api.SettingChange{Name: "slack", Value: "100s"})
 	if status, answer := c.call("/v1/settings", change); status != http.StatusConflict {
 		t.Errorf("an order that two others overtook gave %d %s", status, answer)
+	}
+}
+
+func TestAnOrderWithoutATicketDeletesNoHistory(t *testing.T) {
+	t.Parallel()
+	c, old, recent := startCluster(t), hoursAgo(10*24), hoursAgo(1)
+	run(t, "import", "--to", c.Addr(0), writeFile(t, filepath.Join(t.TempDir(), "flows.jsonl"), fmt.Sprintf(
+		`{"kind":"acquire","time":%q,"address":"10.0.0.1","workload":"web-1","service":"web"}
+{"time":%[1]q,"src":"10.0.0.1:1","dst":"10.0.0.2:80"}
+{"time":%q,"src":"10.0.0.1:1","dst":"10.0.0.2:80"}
+`, stamp(old), stamp(recent))))
+	oldFlows := func() int64 {
+		return c.edges(old.Add(-time.Hour), old.Add(time.Hour), func(a api.EdgesAnswer) bool { return a.FinalBefore.After(recent) }).Flows
+	}
+	oldFlows()
+	change := api.SettingChange{Name: "retention", Value: "2d", Yes: true}
+	if status, answer := c.call("/v1/settings", change); status != http.StatusBadRequest || oldFlows() != 1 {
+		t.Fatalf("with no ticket it gave %d %s, and the old day has %d flows", status, answer, oldFlows())
+	}
+	change.Ticket = ok[api.TicketAnswer](c, api.TicketsPath, api.TicketRequest{Setting: &change}).Ticket
+	if changed := ok[api.SettingChanged](c, "/v1/settings", change); changed.Deletes == "" {
+		t.Errorf("with a ticket it gave %+v", changed)
 	}
 }
 

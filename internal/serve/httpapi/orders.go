@@ -32,13 +32,17 @@ func (s *server) postTicket(_ http.ResponseWriter, r *http.Request, b *body) rep
 }
 
 // vouch gives an order a ticket if it came without one. That stands for what its sender saw
-// only if the request did not wait long, so this is checked once the ticket is made.
+// only if the request did not wait long, so this is checked once the ticket is made. No node can
+// tell how long the network held a request, so an order that can't be undone needs its sender's own ticket.
 func (s *server) vouch(ctx context.Context, order api.TicketRequest, ticket *string) *api.Error {
 	if *ticket != "" {
 		return nil
 	}
 	a, refusal := s.ticket(ctx, order)
-	*ticket = a.Ticket
+	if *ticket = a.Ticket; refusal == nil && a.Deletes != "" {
+		return api.Errorf(api.CodeInvalid, "an order that deletes history needs a ticket from POST %s, so that a delayed copy can't undo a later order; %s %s",
+			api.TicketsPath, api.WouldDelete, a.Deletes)
+	}
 	return cmp.Or(refusal, s.checkFresh(ctx))
 }
 
