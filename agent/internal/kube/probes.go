@@ -27,8 +27,15 @@ func (s *Source) expectedProbe(p *corev1.Pod) *api.ExpectedProbe {
 	if p.Annotations[probeAnnotation] != "true" || !p.Spec.HostNetwork || p.Spec.NodeName == "" || p.DeletionTimestamp != nil || isTerminal(p) {
 		return nil
 	}
+	// Each start of a container is a new run, as after its machine's reboot.
+	since := p.CreationTimestamp.Time
+	for _, c := range p.Status.ContainerStatuses {
+		if running := c.State.Running; running != nil && running.StartedAt.After(since) {
+			since = running.StartedAt.Time
+		}
+	}
 	// The time is rounded up, since the machine's last probe may have ended in the same second.
-	probe := api.ExpectedProbe{Source: ProbeSource(s.cluster, p.Spec.NodeName, p.Status.HostIP), Since: p.CreationTimestamp.Add(ledger.Rounding)}
+	probe := api.ExpectedProbe{Source: ProbeSource(s.cluster, p.Spec.NodeName, p.Status.HostIP), Since: since.Add(ledger.Rounding)}
 	if probe.Check() != nil {
 		return nil
 	}
