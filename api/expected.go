@@ -9,7 +9,7 @@ import (
 const MaxExpectedProbes = 50_000
 
 // An ExpectedProbe announces a flow source, so that windows wait for it before its first request.
-// It is safe to repeat: a source that has stopped is awaited again only for a later Since.
+// It is safe to repeat: only a later Since announces another run.
 type ExpectedProbe struct {
 	Source string `json:"source"`
 	// Since is when the probe was due to start. Earlier windows don't wait for it.

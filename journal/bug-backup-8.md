@@ -10,6 +10,6 @@
 
 **Cost.** None measured. The window in which the probe moves counts as watched, as does the one in which a probe starts.
 
-**Left.** A sender that keeps its `watching_since` and reaches the new cluster with a heartbeat, as a quiet probe of 0.4.0 does, is believed. Nothing tells it from one that had no flows.
+**Since 0.5.1.** A sender that kept its `watching_since` and reached the new cluster with a heartbeat was still believed, as a tester showed on 0.5.0. Now a live run watches no time before the log began until its first batch is stored there. The fix is from the work that was set aside, where a run with no `clock` was live only if it stated nothing from before the log. The tester's run stated a few seconds less, so that bound is now `slack` earlier. A run with no `clock` that is further behind is the same requests as a replay, and is believed. A quiet probe that started before its cluster leaves that time `not_observed` until its first batch. The test is `TestAQuietRunWatchesNoTimeBeforeThisLogUntilItsFirstBatch`.
 
 **Tests.** `TestAProbeClaimsNoTimeThatAnotherClusterTook` in `client`; `TestARunWatchesNoTimeBeforeTheBatchesThatThisLogHas` and `TestTimeThatARunSentElsewhereIsMarked` in `internal/ingest/flowlog`.

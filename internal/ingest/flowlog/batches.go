@@ -109,6 +109,13 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 		s.noteDetour(src, r, b, clock)
 	}
 	hadEnded := r != nil && r.Watch.Ended
+	ended, was := src.State == api.SourceEnded || src.Ending, watch{}
+	ordered := r != nil && s.Version >= version6
+	if ordered {
+		was, src.Unordered = r.Watch, true
+		s.noteHearing(src, r, b, clock)
+		r.vacate(b)
+	}
 	if b.Seq == 0 {
 		hearHeartbeat(src, r, b, s.Uptime)
 	} else {
@@ -124,6 +131,13 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 			src.AwaitMissing(s.Uptime)
 		}
 	}
+	switch {
+	case !ordered:
+	case ended && src.wasDelayed(r, &was, b):
+		src.Hear(progress.Request{Last: src.ends(true, false)}, s.Uptime)
+	case before.State == api.SourceDeclared && !src.Resumable && src.addsNothing(r, &was, b):
+		src.Source, src.Ending = before, false // It is the next run that was declared.
+	}
 	if r != nil && r.CheckLag|src.CheckLag != 0 {
 		s.followChecks(src, r, hadEnded)
 	}
@@ -137,6 +151,7 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 		// It was taken to be gone, and was not.
 		s.note(control.NewNotice(control.SourcesSilent, "", progress.Span{From: before.RetireAt, To: s.Closed}))
 	}
+	s.followExpected(src, r)
 	return f
 }
 

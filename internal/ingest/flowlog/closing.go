@@ -30,6 +30,7 @@ func (s *state) follow(c *countCommand) {
 		if c.Absent {
 			src.ShareAbsence(s.Uptime, s.patience(), c.Parted || src.onlyAnnounced())
 		}
+		s.awaitSuccessor(src, !c.SkipSilent)
 		s.passOverMissing(src)
 		// Closing pauses after an outage, and inference need not. Once the lease sources have
 		// ended, settling follows it, and that is what frees a full disk.
@@ -70,7 +71,7 @@ func warmRuns(sources []*source) (sum uint64) {
 	return sum
 }
 
-func (s *state) mayClose(c *countCommand) bool { return s.closable(c) > s.Closed }
+func (s *state) mayClose(c *countCommand) bool { return s.closable(c) > s.Closed && c.Undeclared == 0 }
 
 func (s *state) closable(c *countCommand) hop.Time {
 	if s.Paused == 0 || c.Giving {
@@ -86,6 +87,7 @@ func (s *state) hold(skipSilent bool, progressOf func(*source) hop.Time) hop.Tim
 		if src.Awaited(s.Uptime, s.patience(), !skipSilent) {
 			hold = min(hold, progressOf(src))
 		}
+		hold = min(hold, s.owedFrom(src))
 	}
 	return hold.Floor()
 }
@@ -131,6 +133,7 @@ func (s *state) passOverMissing(src *source) {
 			} else {
 				s.noteLateMove(src, r, next)
 				src.hearPassedOver(next)
+				s.followExpected(src, r)
 			}
 		}
 	}

@@ -70,3 +70,20 @@ func TestALogStillReplacesAClusterOnceTheMissingStartIsPassedOver(t *testing.T) 
 		t.Errorf("at first %v, and then %v, with %+v", before, c.replacesACluster(), r.Stored)
 	}
 }
+
+func TestAQuietRunWatchesNoTimeBeforeThisLogUntilItsFirstBatch(t *testing.T) {
+	c := newIncident(t, 0)
+	c.pass(49, false)
+	c.play(request{run: "x", since: 500, states: 1050})
+	c.wantWatched("1000-1050 1050-")
+	c.play(request{run: "x", seq: 1, since: 500, flows: []int{1055}})
+	c.wantWatched("500-1060 1050-")
+}
+
+func TestARunIsLiveThoughItsProgressIsALittleOlderThanThisLog(t *testing.T) {
+	for states, want := range map[int]string{995: "990-", 600: "500-600 600-"} {
+		c := newIncident(t, 0)
+		c.play(request{run: "x", since: 500, states: states})
+		c.wantWatched(want)
+	}
+}

@@ -16,17 +16,19 @@ import (
 )
 
 // version is that of the entries and snapshots that this release writes.
-const version = 5
+const version = 6
 
-// An entry's first byte says what follows, and which version's rules it is applied by.
+// An entry's first byte says what follows, and which version's rules it is applied by. It is odd for batches.
 const (
 	batchesEntryV1 = 1
 	commandEntryV1 = 2
 	batchesEntryV2 = 3
 	commandEntryV3 = 4 // Version 2 wrote it too.
 	batchesEntryV3 = 5
-	commandEntry   = 6 // A command.
-	batchesEntry   = 7 // The cluster's clock, then batches in frames, each followed by its checksum.
+	commandEntryV5 = 6 // Version 4 wrote it too.
+	batchesEntryV5 = 7
+	commandEntry   = 8 // A command.
+	batchesEntry   = 9 // The cluster's clock, then batches in frames, each followed by its checksum.
 
 	batchesAt = 1 + 8
 	sumBytes  = 4
@@ -69,7 +71,7 @@ func nextFate(fates []byte) (f fate, rest []byte) {
 
 // HasBatches reports whether batchesOf can read an entry. Only a leader keeps the bytes of such a one.
 func HasBatches(entry []byte) bool {
-	return len(entry) >= batchesAt && (entry[0] == batchesEntry || entry[0] == batchesEntryV3 || entry[0] == batchesEntryV2 || entry[0] == batchesEntryV1)
+	return len(entry) >= batchesAt && entry[0] <= batchesEntry && entry[0]%2 == 1
 }
 
 // A storedBatch is one of an entry's.
@@ -169,6 +171,8 @@ type countCommand struct {
 	Spared hop.Time `cbor:",omitempty"`
 	// Expected has the announced probes that the log has yet to declare.
 	Expected []control.ExpectedProbe `cbor:",omitempty"`
+	// Undeclared, unless 0, is the position of the first announcement that did not fit. Nothing closes meanwhile.
+	Undeclared lease.Position `cbor:",omitempty"`
 	// Noted lists the log's notices that the view has, so that the log need keep them no longer.
 	Noted control.Notices `cbor:",omitempty"`
 }

@@ -1,26 +1,49 @@
 package flowlog
 
 import (
+	"slices"
+	"time"
+
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/wire"
 )
 
-// undeclared returns the announced probes of this log's slots that the log has yet to take.
+// Invariant: no window from an announcement's time on closes without a notice, until the announced run has
+// reported or the source is retired. That holds whenever the announcement comes, and whatever earlier runs still send.
+
+const (
+	// maxExpectedBytes bounds the announcements in one count. It holds 100,000 usual ones.
+	maxExpectedBytes = 4 << 20
+	// expectedBytes is more than one takes beside its name.
+	expectedBytes = 16
+	// startsEarly is how long before its time an announced run may seem to begin, by rounding or by its clock.
+	startsEarly = 10 * time.Second
+)
+
+// undeclared returns as many as a count takes of the announced probes of this log's slots that the log has yet to take.
+// Rest is the position of the first announcement that it leaves for a later count, or 0.
 // It leaves out new sources beyond the limit, whose batches would be refused too.
-func (s *state) undeclared(announcements []control.Announcement, limit int) (probes []control.ExpectedProbe) {
+func (s *state) undeclared(announcements []control.Announcement, limit int) (probes []control.ExpectedProbe, rest lease.Position) {
+	size := 0
 	for _, a := range announcements {
 		for _, p := range a.Probes {
 			src, known := s.byName[p.Source]
 			if s.Owned[wire.Slot(p.Source)] && (known && p.Since > src.ExpectedSince || !known && len(s.Sources)+len(probes) < limit) {
+				if size += len(p.Source) + expectedBytes; size > maxExpectedBytes {
+					return probes, a.At
+				}
 				probes = append(probes, p)
 			}
 		}
 	}
-	return probes
+	return probes, 0
 }
 
-// expect declares an announced probe, unless the probe is at work or has stopped since it was due.
+// expect begins the wait for an announced run, unless that has reported.
 func (s *state) expect(p control.ExpectedProbe) {
 	_, known := s.byName[p.Source]
 	src := s.source([]byte(p.Source))
@@ -28,15 +51,79 @@ func (s *state) expect(p control.ExpectedProbe) {
 		return
 	}
 	src.ExpectedSince = p.Since
-	if known && (!src.Stopped() || src.reached() >= p.Since) {
+	if s.Version < version6 {
+		if !known || src.Stopped() && src.reached() < p.Since {
+			s.declareExpected(src, s.Uptime)
+		}
 		return
 	}
-	src.Declare(s.Uptime)
+	src.Due, src.DueAt = !s.hasHeardExpected(src), s.Uptime
+	if src.Due && (!known || src.Stopped()) {
+		s.declareExpected(src, s.Uptime)
+	}
+}
+
+// declareExpected starts a source afresh at the time of its announcement, and awaits it from an uptime on.
+func (s *state) declareExpected(src *source, since time.Duration) {
+	src.Source = progress.New(since)
 	// A probe that is older than this cluster may have spooled flows from before it was last started.
-	if p.Since > max(1, s.StartedAt) {
-		src.Progress = min(p.Since, s.Clock).Add(-s.Settings.ClockTolerance)
+	if src.ExpectedSince > max(1, s.StartedAt) {
+		src.Progress = min(src.ExpectedSince, s.Clock).Add(-s.Settings.ClockTolerance)
+	}
+}
+
+// hasHeardExpected reports whether the run of the latest announcement has reported. One that began well
+// before that is its predecessor, unless it has gone on for a whole silence period since.
+func (s *state) hasHeardExpected(src *source) bool {
+	due := src.ExpectedSince
+	unnamed := src.reached() >= due && !slices.ContainsFunc(src.Runs, func(r run) bool { return r.Watch.watched().To >= src.reached() })
+	return unnamed || slices.ContainsFunc(src.Runs, func(r run) bool {
+		reach := r.Watch.watched().To
+		return reach >= due && (r.began() >= due.Add(-startsEarly) || reach >= due.Add(s.Settings.Silence))
+	})
+}
+
+// followExpected ends the wait for an announced run after a request of run r, if that was its own, and
+// goes on with it if its predecessor has ended. A run that ends without ever sending a time is no predecessor.
+func (s *state) followExpected(src *source, r *run) {
+	switch ended := src.State == api.SourceEnded; {
+	case !src.Due:
+	case s.hasHeardExpected(src), ended && src.reached() == 0 && (r == nil || r.Watch.since() == 0):
+		src.Due = false
+	case ended:
+		s.declareExpected(src, s.Uptime)
+	}
+}
+
+// awaitSuccessor passes over a source's silent run, if another was announced since that last advanced. The
+// announced one has a silence period of its own.
+func (s *state) awaitSuccessor(src *source, sharedFault bool) {
+	if src.Due && src.DueAt > src.AdvancedAt && !src.Awaited(s.Uptime, s.patience(), sharedFault) {
+		from := max(src.Progress, s.Closed)
+		s.noteUnchecked(src, progress.Span{From: s.Closed, To: hop.Forever})
+		s.declareExpected(src, src.DueAt)
+		s.note(control.NewNotice(control.SourcesSilent, "", progress.Span{From: from, To: src.Progress}))
+	}
+}
+
+// resumeExpected takes up the announcements that version 5 let go.
+func (s *state) resumeExpected() {
+	for _, src := range s.Sources {
+		if src.reached() < src.ExpectedSince && (!src.Stopped() || src.State == api.SourceEnded && src.reached() > 0) {
+			if src.Due, src.DueAt = true, src.AdvancedAt; src.Stopped() {
+				s.declareExpected(src, src.DueAt)
+			}
+		}
 	}
 }
 
 // onlyAnnounced reports whether an announced probe has yet to report. Any absent node may be refusing it.
 func (s *source) onlyAnnounced() bool { return s.State == api.SourceDeclared && s.ExpectedSince != 0 }
+
+// began returns when a run began to watch, as far as it has said or the log has seen.
+func (r *run) began() hop.Time {
+	if r.Watch.Said != 0 {
+		return r.Watch.Said
+	}
+	return max(r.Watch.First, r.Heard.FirstOn)
+}

@@ -211,8 +211,8 @@ func (l *leader) count(view *control.View) {
 		CloseBefore: l.closeBefore(view), Final: view.FinalBefore, Expiry: view.ExpiredBefore(),
 		SkipSilent: view.SkipSilent, Settings: view.Settings, Giving: len(l.outgoing(view)) > 0,
 		Shards: view.Layout.Shards(), LayoutBefore: view.LayoutBefore, StartedAt: view.StartedAt,
-		Expected: l.m.state.undeclared(view.Announcements, l.m.cfg.Env.Memory().Scale(maxSources)),
 	}
+	c.Expected, c.Undeclared = l.m.state.undeclared(view.Announcements, l.m.cfg.Env.Memory().Scale(maxSources))
 	absence := l.m.cfg.Cluster.Absence()
 	silent := len(absence.Nodes)
 	if l.silent < 0 {

@@ -58,6 +58,23 @@ func (s *source) hearHeartbeat(r *run, b *wire.Batch, now time.Duration) {
 	s.Hear(request, now)
 }
 
+// wasDelayed reports whether a request of run r was sent before its source ended, given what the run had
+// watched before it came. A run is over once it has said "last", or a later run has. Such a request undoes no end,
+// so a source whose runs follow each other stands the same in every order of their requests. The order
+// of runs may be misjudged, so a request that goes further than the end is never taken for a delayed one.
+func (s *source) wasDelayed(r *run, was *watch, b *wire.Batch) bool {
+	reach := hop.Time(max(b.Latest, b.CompleteBefore))
+	return was.Ended && was.Stated != 0 && reach <= was.Stated || s.anyRun(r, func(other, own int) bool {
+		later := &s.Runs[other].Watch
+		return later.Ended && s.follows(other, own) && reach <= later.watched().To
+	})
+}
+
+// addsNothing reports whether a request may be a delayed one of a run that is over, even if that stated no progress.
+func (s *source) addsNothing(r *run, was *watch, b *wire.Batch) bool {
+	return was.Ended && r.Watch.watched().To == was.watched().To || s.wasDelayed(r, was, b)
+}
+
 // noticeImport makes the source Resumable if the run is an import's.
 func (s *source) noticeImport(r *run) {
 	if r.Name == api.ImportRun && strings.HasPrefix(s.Name, api.ImportPrefix) {
@@ -102,10 +119,18 @@ func (s *source) unbroken(passed hop.Time) hop.Time {
 
 // follows reports whether the run at index i came after that at j. Each sign of that can
 // mislead: a spool is heard after the run that sends it, a reader may start again from an
-// earlier time, and a clock may have been wrong. So two of the three must agree.
+// earlier time, and a clock may have been wrong. So two of the three must agree,
+// unless the runs' times don't overlap. A run whose clock is slow seems earlier than it is. So one whose
+// clock may be, and that was heard later and is still at work follows, whatever its times.
 func (s *source) follows(i, j int) bool {
 	a, b := &s.Runs[i].Watch, &s.Runs[j].Watch
 	heard, began, reached := i > j, a.since() > b.since(), a.watched().To > b.watched().To
+	switch first, second := &s.Runs[min(i, j)], &s.Runs[max(i, j)]; {
+	case second.Heard.Clock == clockBehind && !second.Watch.Ended && first.Heard.Clock != clockBehind:
+		began, reached = heard, heard
+	case s.Unordered && (a.beganAfter(b) || b.beganAfter(a)):
+		return began
+	}
 	return b.since() != 0 && (heard && (began || reached) || began && reached)
 }
 

@@ -2,6 +2,7 @@ package flowlog
 
 import (
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/wire"
@@ -70,7 +71,10 @@ func TestADelayedLastDoesNotEndAProbeThatIsBack(t *testing.T) {
 		c.wantState(api.SourceEnded)
 		_ = c.changeSource(&api.SourceChange{Name: "a", Action: api.Declare})
 		c.wantState(api.SourceDeclared)
-		c.play(request{run: runs[1], last: true})
+		if c.play(request{run: runs[1], last: true}); runs[1] != "" { // It may be a copy.
+			c.wantState(api.SourceDeclared)
+			c.play(request{run: runs[1], states: 40, last: true})
+		}
 		c.wantState(api.SourceEnded)
 	}
 }
@@ -125,4 +129,65 @@ func TestAReportOfMissedFlowsReachesBackOnlyToTheBatchBeforeIt(t *testing.T) {
 	c.play(request{run: "r", seq: 1, flows: []int{5}}, request{run: "r", seq: 3, flows: []int{225}})
 	c.send(wire.Header{Source: "a", Run: "r", Seq: 4, Blind: "no rule"}, saved, 235)
 	c.wantNotices("probe_blind a 220-240 no rule")
+}
+
+func TestALastDoesNotEndASuccessorWhoseClockIsSlow(t *testing.T) {
+	c := newIncident(t, 0)
+	c.play(request{run: "old", seq: 1, since: 50, flows: []int{55}, states: 55})
+	slow := request{run: "new", seq: 1, since: 40, states: 41}.header()
+	slow.ClockSlow = true
+	c.send(slow, saved, 41)
+	c.play(request{run: "old", states: 60, last: true})
+	c.wantState(api.SourceActive)
+}
+
+func TestASeqThatWasGivenUpHoldsNothingAndItsBatchStillCountsOnce(t *testing.T) {
+	c := newIncident(t, 0)
+	c.play(request{run: "x", seq: 1, flows: []int{105}}, request{run: "x", seq: 3, flows: []int{125}}, request{run: "x", seq: 2}, request{run: "x", last: true})
+	c.view.Final = at(200)
+	c.closeTo(200, 200)
+	kept := request{run: "x", seq: 2}.header()
+	c.send(kept, duplicate)
+	c.send(kept, saved, 900)
+	c.send(kept, duplicate, 900)
+	c.send(kept, conflict, 901)
+	if c.Flows != 3 {
+		t.Errorf("%d flows count", c.Flows)
+	}
+}
+
+func TestASpooledLastDoesNotEndARunAtWorkWhicheverClockIsSlow(t *testing.T) {
+	for _, slowRun := range []string{"new", "old"} {
+		c := newIncident(t, 0)
+		for _, r := range []request{
+			{run: "new", seq: 1, since: 50, flows: []int{55}, states: 55},
+			{run: "old", seq: 1, since: 40, flows: []int{45}, states: 50, last: true},
+			{run: "new", seq: 2, since: 50, flows: []int{56}, states: 56},
+		} {
+			h := r.header()
+			h.ClockSlow = r.run == slowRun
+			c.send(h, saved, r.flows...)
+			c.wantState(api.SourceActive)
+		}
+	}
+}
+
+// Its clock may have been set back, or it reads from an earlier time. Nothing shows that it is the earlier run.
+func TestARunThatGoesOnPastEveryEndIsAwaited(t *testing.T) {
+	c := newIncident(t, 0)
+	c.play(request{run: "a", seq: 1, since: 10, flows: []int{15}, states: 15}, request{run: "b", seq: 1, since: 20, flows: []int{25}, states: 30, last: true})
+	c.play(request{run: "a", seq: 2, since: 10, flows: []int{55}, states: 55})
+	c.wantState(api.SourceActive)
+}
+
+func TestALastDoesNotEndASuccessorWhoseClockIsBehindThoughItNeverSaysSo(t *testing.T) {
+	for behind, want := range map[time.Duration]api.SourceState{0: api.SourceEnded, 20 * time.Second: api.SourceActive} {
+		c := newIncident(t, 0)
+		c.play(request{run: "old", seq: 1, since: 50, flows: []int{55}, states: 55})
+		h := request{run: "new", seq: 1, since: 40, states: 41}.header()
+		h.Clock = ClockOffset(int64(at(61).Add(-behind)), at(61))
+		c.send(h, saved, 41)
+		c.play(request{run: "old", states: 60, last: true})
+		c.wantState(want)
+	}
 }

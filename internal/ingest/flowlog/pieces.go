@@ -2,6 +2,7 @@ package flowlog
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/codec"
@@ -23,7 +24,7 @@ func (m *Machine) receiveCommand(entry []byte) (c command, err error) {
 	switch {
 	case whole == nil:
 		return c, err
-	case whole[0] != commandEntry && whole[0] != commandEntryV3 && whole[0] != commandEntryV1:
+	case !slices.Contains([]byte{commandEntry, commandEntryV5, commandEntryV3, commandEntryV1}, whole[0]):
 		return c, errUnknownKind
 	}
 	if err := codec.Decode(whole[1:], &c); err != nil {

@@ -28,6 +28,25 @@ type run struct {
 	Watch   watch
 	// CheckLag is its source's, as of the last request that the run sent itself.
 	CheckLag time.Duration
+	Heard    hearing
+	// Vacant has the stored seqs that the sender has given up. Their own batches may still take their place.
+	Vacant []uint64
+}
+
+// maxVacant is as many seqs as the Go client gives up at once.
+const maxVacant = 1024
+
+// vacate notes a new batch that has nothing but its name.
+func (r *run) vacate(b *wire.Batch) {
+	bare := b.Flows == 0 && b.CompleteBefore == 0 && b.WatchingSince == 0 && b.Lost == 0 && !b.Last
+	if bare && b.Seq != 0 && !r.Stored.has(b.Seq) && len(r.Vacant) < maxVacant {
+		r.Vacant = append(slices.Clip(r.Vacant), b.Seq)
+	}
+}
+
+// isNew reports whether a batch is the first under its seq, or the first with flows under a vacant one.
+func (r *run) isNew(b *wire.Batch) bool {
+	return !r.Stored.has(b.Seq) || b.Flows > 0 && slices.Contains(r.Vacant, b.Seq)
 }
 
 // pageSeqs makes a batch cost under 5 bytes. An hour of 20,000 batches a second,
@@ -169,7 +188,15 @@ func (r *run) repeated(b *wire.Batch, sum uint32) fate {
 
 func (r *run) store(b *wire.Batch, sum uint32, f fate, doubtful progress.Span, now time.Duration) {
 	latest := hop.Time(b.Latest)
-	r.Stored = r.Stored.with(stretch{First: b.Seq, Last: b.Seq, Latest: latest, StoredAt: now, AwaitedAt: now, Doubtful: doubtful})
+	if len(r.Vacant) > 0 && r.Stored.has(b.Seq) {
+		s := &r.Stored[r.Stored.search(b.Seq)]
+		s.Latest, s.StoredAt = max(s.Latest, latest), now
+	} else {
+		r.Stored = r.Stored.with(stretch{First: b.Seq, Last: b.Seq, Latest: latest, StoredAt: now, AwaitedAt: now, Doubtful: doubtful})
+	}
+	if len(r.Vacant) > 0 && b.Flows > 0 {
+		r.Vacant = slices.DeleteFunc(slices.Clone(r.Vacant), func(seq uint64) bool { return seq == b.Seq })
+	}
 	if f.verdict == late {
 		r.Late = r.Late.with(stretch{First: b.Seq, Last: b.Seq, Closed: f.closed})
 	}

@@ -18,6 +18,8 @@ type source struct {
 	Runs []run
 	// CheckLag is how far its checks may trail its progress.
 	CheckLag time.Duration `cbor:",omitempty"`
+	// Unordered is set once a request of version 6 names a run. Until then, when runs were heard counts for more; see follows.
+	Unordered bool `cbor:",omitempty"`
 	// Ending says that a "last" waits for missing seqs.
 	Ending bool `cbor:",omitempty"`
 	// Accounted has the times that need no more notice of a gap between runs: those that
@@ -25,6 +27,9 @@ type source struct {
 	Accounted progress.Spans `cbor:",omitempty"`
 	// ExpectedSince is that of the latest announcement of the source.
 	ExpectedSince hop.Time `cbor:",omitempty"`
+	// Due says that the announced run has yet to report, and DueAt is the uptime of its announcement.
+	Due   bool          `cbor:",omitempty"`
+	DueAt time.Duration `cbor:",omitempty"`
 	// Blind is the reason in its newest request.
 	Blind string `cbor:",omitempty"`
 	// Machine is what it last said of its machine, and ProbedSince when it began to watch that.
@@ -48,7 +53,7 @@ func (s *source) run(name []byte) *run {
 // before the batch are missing, their flows are taken to lie in doubtful.
 func (s *source) take(r *run, b *wire.Batch, sum uint32, closed hop.Time, doubtful progress.Span, now time.Duration) fate {
 	f := fate{verdict: saved}
-	if r.Stored.has(b.Seq) {
+	if !r.isNew(b) {
 		return r.repeated(b, sum)
 	}
 	if hasFlowBefore(b, closed) {
@@ -92,7 +97,13 @@ func (s *source) reached() hop.Time { return cmp.Or(s.Stated, s.Newest) }
 // shift makes all that the source has done seem later by some uptime.
 func (s *source) shift(d time.Duration) {
 	s.Shift(d)
-	for _, r := range s.Runs {
+	if s.Due {
+		s.DueAt += d
+	}
+	for n, r := range s.Runs {
+		if r.Heard.FirstOn != 0 {
+			s.Runs[n].Heard.AdvancedAt += d
+		}
 		for i := range r.Stored {
 			r.Stored[i].StoredAt += d
 			r.Stored[i].AwaitedAt += d

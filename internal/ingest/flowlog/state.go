@@ -9,6 +9,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/cluster/piece"
 	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -18,7 +19,7 @@ const maxNotices = 256
 
 // state is what a flow log replicates. It does no I/O, and changes only by entries.
 type state struct {
-	// Version is that of the rules in force: 0 while version 1 is replayed, then 3, and 4 from this release's first entry.
+	// Version is that of the rules in force: 0 while version 1 is replayed, then 3 to 5, and 6 from this release's first entry.
 	Version  int `cbor:",omitempty"`
 	Settings control.Settings
 	// The Timekeeper reads the cluster's clock at each count.
@@ -29,6 +30,8 @@ type state struct {
 	Closed, Final hop.Time
 	// At is the newest mark that a count has used.
 	At mark
+	// Undeclared is the last count's. Control keeps that announcement, since the log lets go of no position from it on.
+	Undeclared lease.Position `cbor:",omitempty"`
 
 	Owned   [wire.Slots]bool
 	Sources []*source
@@ -121,7 +124,7 @@ func (s *state) changeSource(c *api.SourceChange) *api.Error {
 		s.noteGivenUp(src)
 		s.noteUnchecked(src, progress.Span{From: s.Closed, To: hop.Forever})
 		src.Retire()
-		src.Resumable = false
+		src.Resumable, src.Due = false, false
 		src.AdvancedAt = s.Uptime // It stays listed for as long as one that was at work until now.
 	case s.Version > 0:
 		src.Declare(s.Uptime)

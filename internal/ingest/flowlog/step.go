@@ -63,7 +63,7 @@ func (s *state) count(c *countCommand) bool {
 	if c.At.Position < s.At.Position || c.Shards > 0 && s.Open.Latest >= c.LayoutBefore {
 		return false
 	}
-	s.Settings, s.At, s.StartedAt = c.Settings, c.At, c.StartedAt
+	s.Settings, s.At, s.StartedAt, s.Undeclared = c.Settings, c.At, c.StartedAt, c.Undeclared
 	s.Notices = s.Notices.Without(func(n control.Notice) bool { return slices.Contains(c.Noted, n) })
 	before := s.Uptime
 	s.Pass(c.Clock, c.Down, progress.Outages{Gap: outageGap, MaxPause: s.Settings.OutagePause})
@@ -168,6 +168,9 @@ func (s *state) firstNeeded() uint64 {
 // oldestPosition returns the least lease position that a step may still use.
 func (s *state) oldestPosition() lease.Position {
 	oldest := s.Delivered.At
+	if s.Undeclared != 0 {
+		oldest = min(oldest, s.Undeclared-1)
+	}
 	for i := range s.Blocks {
 		if k := &s.Blocks[i]; s.needs(k) {
 			oldest = min(oldest, k.At.Position)

@@ -26,6 +26,7 @@ func (s *state) summarize() *control.Report {
 		for _, gap := range src.gaps() {
 			r.Gaps = r.Gaps.With(control.NewNotice(control.FlowsLost, src.Name, gap)).Within(control.MaxGaps)
 		}
+		src = s.standing(src)
 		liveness := src.Liveness(s.Uptime, s.patience())
 		if liveness != progress.Stopped {
 			s.tally(r, src, liveness)
@@ -63,7 +64,7 @@ func (s *state) tally(r *control.Report, src *source, liveness progress.Liveness
 		r.Silent++
 		return
 	}
-	if src.State == api.SourceActive {
+	if src.State == api.SourceActive && !s.byName[src.Name].Stopped() { // A run that only may be at work vouches for no time.
 		r.WatchingFrom = min(r.WatchingFrom, max(src.watchingFrom(), s.Closed).Floor())
 	}
 }
@@ -81,7 +82,23 @@ func rank(behind []*source, src *source) []*source {
 	return behind[:min(len(behind), namedBehind)]
 }
 
+// standing returns a source as it is reported. It is active, and no further, for as long as one of its runs may owe flows.
+func (s *state) standing(src *source) *source {
+	from := s.owedFrom(src)
+	if from == hop.Forever {
+		return src
+	}
+	owing := *src
+	if src.Awaited(s.Uptime, s.patience(), false) {
+		owing.Progress = min(src.Progress, from)
+	} else {
+		owing.State, owing.Progress, owing.AdvancedAt, owing.RetireAt = api.SourceActive, from, s.Uptime, 0
+	}
+	return &owing
+}
+
 func (s *state) describe(src *source) api.Source {
+	src = s.standing(src)
 	d := src.Describe(src.Name, api.FlowSource, s.Uptime)
 	if s.replaying() {
 		d.Progress = s.progressV1(src).UTC()

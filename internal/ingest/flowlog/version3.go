@@ -19,16 +19,23 @@ func (s *state) meet(kind byte) {
 	if kind >= batchesEntryV2 {
 		s.upgrade()
 	}
-	if kind >= commandEntry && s.replaying() {
+	if kind >= commandEntryV5 && s.replaying() {
 		s.adoptRules()
 	}
-	if kind >= commandEntry {
-		s.Version = version
+	if kind >= commandEntryV5 {
+		s.Version = max(s.Version, version5)
+	}
+	if kind >= commandEntry && s.Version < version6 {
+		s.Version = version6
+		s.resumeExpected()
 	}
 }
 
-// version4 is release 0.4.1's. Version 5 only adds parts to its entries, so both are applied by the same rules.
-const version4 = 4
+const (
+	// version4 is release 0.4.1's. Release 0.5.0's only adds parts to its entries, so both are applied by the same rules.
+	version4, version5 = 4, 5
+	version6           = 6
+)
 
 // replaying reports whether the entry that is being applied is from before version 4.
 func (s *state) replaying() bool { return s.Version < version4 }

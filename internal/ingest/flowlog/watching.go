@@ -60,6 +60,11 @@ func (w *watch) watched() progress.Span {
 	return progress.Span{From: w.since(), To: max(w.since(), w.Stated, w.Newest)}
 }
 
+// beganAfter reports whether the run began no earlier than the last that another one sent.
+func (w *watch) beganAfter(other *watch) bool {
+	return other.since() != 0 && w.since() > other.since() && w.since() >= max(other.Stated, other.Newest-1)
+}
+
 // vouched returns the times of which the run left nothing unsent. One that states its
 // progress, and then dies, may have held flows that are older than the newest that it sent.
 func (w *watch) vouched() progress.Span {
@@ -131,6 +136,10 @@ func (s *state) watch(src *source, before *progress.Source, r *run, b *wire.Batc
 		span.From = earliest(span.From, max(before.Stated, before.Newest))
 	case w.Said != 0 && !s.replaying() && r.lacksItsStart():
 		span.From = max(span.From, w.First) // Another cluster may have taken what came before.
+	}
+	if live := b.Clock != 0 || w.First >= s.began().Add(-s.Settings.Slack); live && w.Said != 0 && s.Version >= version6 && (r == nil || !r.Stored.has(1)) {
+		// Only a live run's first batch shows that no other cluster had its flows from before this log.
+		span.From = max(span.From, earliest(w.First, s.began()))
 	}
 	span.From = max(span.From, s.Closed)
 	s.Watched = s.Watched.With(span.Windows())

@@ -1,0 +1,142 @@
+package flowlog
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/leases/control"
+)
+
+func (c *incident) announce(since int) {
+	c.view.Expected = []control.ExpectedProbe{{Source: "a", Since: at(since)}}
+	c.pass(1, false)
+	c.view.Expected = nil
+}
+
+// closeAll passes some seconds in which control lets every window close.
+func (c *incident) closeAll(seconds int) {
+	c.view.SkipSilent, c.view.CloseBefore = true, at(c.clock).Floor()
+	c.pass(seconds, false)
+}
+
+// The predecessor ends before its successor is due or a little after, or dies. Its requests and their copies come in any order.
+func TestAnAnnouncedRunIsAwaitedWhateverItsPredecessorSends(t *testing.T) {
+	for seed := range uint64(500) {
+		c, r := newIncident(t, 0), rand.New(rand.NewPCG(seed, 0))
+		old := request{run: "old", seq: 1, since: 900, flows: []int{990}, states: 990 * r.IntN(2)}
+		c.play(old)
+		away := 400 * r.IntN(2)
+		c.closeAll(away)
+		since := c.clock + 20
+		c.pass(40, false)
+		end := request{run: "old", seq: 2, since: 900, flows: []int{since - 5 + 10*r.IntN(2)}, last: r.IntN(4) > 0}
+		if old.states != 0 {
+			end.states = end.flows[0]
+		}
+		beat := request{run: "old", since: 900, states: end.states, last: end.last}
+		steps := []*request{nil, nil, &old, &end, &end, &beat, &beat}
+		if away > 0 && !end.last {
+			steps = steps[:3]
+		}
+		var story []string
+		for _, i := range r.Perm(len(steps)) {
+			if story = append(story, fmt.Sprintf("%+v", steps[i])); steps[i] == nil {
+				c.announce(since)
+			} else {
+				c.apply(steps[i].header(), steps[i].flows...)
+			}
+		}
+		c.pass(200, false)
+		c.closeAll(50)
+		next := request{run: "new", seq: 1, since: since, flows: []int{since + 11}, states: since + 12, last: true}
+		if c.apply(next.header(), next.flows...).verdict != saved {
+			t.Fatalf("seed %d: the announced run is late after %q", seed, story)
+		}
+		c.wantState(api.SourceEnded)
+	}
+}
+
+func TestAnAnnouncedRunThatNeverReportsIsPassedOverWithANotice(t *testing.T) {
+	c := newIncident(t, 0)
+	c.play(request{run: "old", since: 900, states: 1000})
+	c.announce(1010)
+	c.play(request{run: "old", states: 1001, last: true})
+	c.closeAll(200)
+	c.closeAll(101)
+	c.wantNotices("sources_silent 1000-1200")
+}
+
+func TestAProbeThatKeepsBeingAnnouncedHoldsWindowsForOneSilence(t *testing.T) {
+	c := newIncident(t, 0)
+	for range 20 {
+		c.announce(c.clock)
+		c.closeAll(60)
+	}
+	if c.Closed < at(c.clock-370) {
+		t.Errorf("at %d it is closed before %d", c.clock, (c.Closed-at(0))/1e9)
+	}
+	c.wantNotices(fmt.Sprintf("sources_silent 1000-%d", (c.Closed-at(0))/1e9+10))
+}
+
+func TestTheAnnouncedRunEndsItsSource(t *testing.T) {
+	for name, sent := range map[string]request{
+		"it began a moment early":    {run: "x", since: 998, states: 1005, last: true},
+		"it was at work all along":   {run: "x", since: 10, states: 1400, last: true},
+		"its first flows are old":    {run: "x", seq: 1, flows: []int{500, 1005}, last: true},
+		"it has no name":             {states: 1005, last: true},
+		"it has nothing to say":      {run: "x", last: true},
+		"it has no name and no time": {last: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newIncident(t, 0)
+			c.announce(1000)
+			c.play(sent)
+			c.wantState(api.SourceEnded)
+		})
+	}
+}
+
+func TestRetiringASourceEndsTheWaitForItsAnnouncedRun(t *testing.T) {
+	c := newIncident(t, 0)
+	c.play(request{run: "old", since: 900, states: 1000})
+	c.announce(1010)
+	_ = c.changeSource(&api.SourceChange{Name: "a", Action: api.Retire})
+	c.play(request{run: "old", states: 1001, last: true})
+	c.wantState(api.SourceEnded)
+}
+
+func TestAnAnnouncementThatVersion5LetGoIsTakenUpAtTheUpgrade(t *testing.T) {
+	c := &incident{T: t, state: newState(0, 1), clock: 1000, version5: true}
+	c.view.Settings = c.Settings
+	c.play(request{run: "old", states: 990})
+	c.announce(1000)
+	c.play(request{run: "old", states: 995, last: true})
+	c.wantState(api.SourceEnded)
+	c.version5 = false
+	c.pass(1, false)
+	c.wantState(api.SourceDeclared)
+}
+
+func TestAnnouncementsThatFitNoOneCountAreAllDeclaredBeforeAnythingCloses(t *testing.T) {
+	c := newIncident(t, 0)
+	a := control.Announcement{At: 7}
+	for i := range 20_000 {
+		a.Probes = append(a.Probes, control.ExpectedProbe{Source: fmt.Sprint(strings.Repeat("p", 480), i), Since: at(1000 - i/19_999*500)})
+	}
+	c.view.At.Position, c.view.CloseBefore = 9, at(900)
+	for counts := 1; len(c.Sources) < len(a.Probes); counts++ {
+		c.view.Expected, c.view.Undeclared = c.undeclared([]control.Announcement{a}, maxSources)
+		if size := len(command{Count: &c.view}.encode()); size > maxExpectedBytes+1000 || counts > 3 {
+			t.Fatalf("count %d has %d bytes", counts, size)
+		}
+		if c.pass(2, false); len(c.Sources) < len(a.Probes) && c.oldestPosition() >= a.At {
+			t.Fatal("control may drop the announcement before it is all in")
+		}
+	}
+	if c.Closed != at(490) || c.oldestPosition() != 9 {
+		t.Errorf("closed before %v, with position %d", c.Closed.UTC(), c.oldestPosition())
+	}
+}

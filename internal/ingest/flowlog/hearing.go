@@ -1,0 +1,114 @@
+package flowlog
+
+import (
+	"cmp"
+	"iter"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// A hearing is what the log itself has seen of a run. Unlike the run's times, it is true whatever the sender's clock reads.
+type hearing struct {
+	_ struct{} `cbor:",toarray"`
+	// FirstOn is the cluster's clock as the run was first heard, or 0 if that was before version 6. AliveOn is the
+	// latest time that it has spoken of, but no later than it did so.
+	FirstOn, AliveOn hop.Time
+	// AdvancedAt is the uptime at which it last got further.
+	AdvancedAt time.Duration
+	// Overlaps says that it has sent something new since another run was first heard.
+	Overlaps bool
+	Clock    runClock
+}
+
+// A runClock is the most that any request has shown of a run's clock.
+type runClock uint8
+
+const (
+	clockUnsent runClock = iota
+	clockBehind          // A delay on the way looks the same.
+	clockInTime
+	clockAhead // The run's times have been in the future, whoever sent them.
+)
+
+// noteHearing follows a request of run r that came at a time of the cluster's clock.
+func (s *state) noteHearing(src *source, r *run, b *wire.Batch, clock hop.Time) {
+	h, tolerance := &r.Heard, s.Settings.ClockTolerance
+	if n := len(r.Stored); b.Seq == 0 || n == 0 || b.Seq > r.Stored[n-1].Last {
+		h.Overlaps = h.Overlaps || r != &src.Runs[len(src.Runs)-1]
+	}
+	if w := &r.Watch; h.FirstOn == 0 || hop.Time(b.CompleteBefore) > w.Stated || w.Stated == 0 && b.Flows > 0 && hop.Time(b.Latest) >= w.Newest {
+		h.AdvancedAt = s.Uptime
+	}
+	h.FirstOn, h.AliveOn = cmp.Or(h.FirstOn, clock), max(h.AliveOn, min(hop.Time(max(b.Latest, b.CompleteBefore)), clock))
+	switch {
+	case b.Clock >= 0 && !b.ClockSlow:
+	case b.ClockSlow || b.Clock == HeldUpClock || time.Duration(b.Clock-zeroOffset) < -tolerance:
+		h.Clock = max(h.Clock, clockBehind)
+	case newest(b, clock) > clock.Add(tolerance):
+		h.Clock = clockAhead
+	default:
+		h.Clock = max(h.Clock, clockInTime)
+	}
+}
+
+// maySucceed reports whether the run at index i may be at work after the one at j, whatever their times say.
+func (s *source) maySucceed(i, j int) bool {
+	a, b := &s.Runs[i].Heard, &s.Runs[j].Heard
+	switch {
+	case b.Clock == clockAhead && a.Clock != clockAhead, s.Runs[i].Watch.watched().To > s.Runs[j].Watch.watched().To:
+		return true
+	case a.Clock >= clockInTime:
+		return false
+	}
+	return i > j || a.Overlaps || a.Clock == clockBehind && b.Clock != clockInTime
+}
+
+// maxOwing bounds the runs of a source that are awaited on their own, since each is compared with all the others.
+const maxOwing = 16
+
+// unfinished yields the source's runs that have not said "last", and have got further within some uptime.
+func (s *state) unfinished(src *source, within time.Duration) iter.Seq[*run] {
+	return func(yield func(*run) bool) {
+		for i, left := len(src.Runs)-1, maxOwing; i >= 0 && left > 0; i-- {
+			if r := &src.Runs[i]; !r.Watch.Ended && r.Heard.FirstOn != 0 && s.Uptime-r.Heard.AdvancedAt < within {
+				if left--; !yield(r) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// progressOfRun returns the progress that a run would have as a source of its own.
+func (s *state) progressOfRun(r *run) hop.Time {
+	return cmp.Or(r.Watch.Stated, max(r.Watch.Said, r.unbroken().Latest.Add(-s.Settings.Slack)))
+}
+
+// mayGoOn reports whether run r may be at work, though another run's "last" has ended their source.
+func (s *source) mayGoOn(r *run) bool {
+	unplaced := func(other, own int) bool { return s.Runs[other].Watch.Ended && s.maySucceed(own, other) }
+	placed := func(other, own int) bool {
+		return s.Runs[other].Watch.Ended && s.follows(other, own) && !s.maySucceed(own, other)
+	}
+	return s.State == api.SourceEnded && s.anyRun(r, unplaced) && !s.anyRun(r, placed)
+}
+
+// owedFrom returns the time from which a run may still owe flows whatever its source's progress, or hop.Forever.
+//
+// Invariant: a run that overlaps the one that said "last" holds its own windows until it has been quiet for
+// the silence period, as a source of its own would, unless a clock that was in time puts it first.
+func (s *state) owedFrom(src *source) hop.Time {
+	from := hop.Forever
+	if len(src.Runs) < 2 {
+		return from
+	}
+	for r := range s.unfinished(src, s.Settings.Silence) {
+		if src.mayGoOn(r) {
+			from = min(from, s.progressOfRun(r))
+		}
+	}
+	return from
+}
