@@ -71,8 +71,11 @@ func (b *book) revise(address netip.Prefix, first hop.Time) {
 		for _, c := range t.Claims {
 			claims = appendClaim(claims, c.within(Span{0, from}))
 		}
-		for ; from != hop.Forever; from = ts.next(from) {
-			claims = appendClaim(claims, ts.claimOf(t, Span{from, ts.next(from)}))
+		// Only those that share some of its time bear on it. An address may have thousands of finished pods.
+		rest := t.extent().within(Span{from, hop.Forever})
+		for near, at := ts.meeting(rest), rest.From; at < rest.Until; {
+			s := Span{at, near.next(at)}
+			claims, at = appendClaim(claims, near.claimOf(t, s)), s.Until
 		}
 		// The map replaces a claim by its ID, so any that are left over are retracted.
 		claims = append(claims, make([]claim, max(0, len(t.Claims)-len(claims), 1-len(claims)))...)

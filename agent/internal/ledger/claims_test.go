@@ -108,3 +108,17 @@ func TestDeadMachineKeepsItsLiveTimeAgainstAFront(t *testing.T) {
 	b.want(nobody, 99, 129)
 	b.wantNoneLate()
 }
+
+// Kubernetes keeps 12,500 finished pods. Work that grows with their cube does not end in hours.
+func TestThousandsOfFinishedPodsAtOneAddressAreClaimedAtOnce(t *testing.T) {
+	b := newBench(t)
+	var jobs []*Holder
+	for i := range 3000 {
+		jobs = append(jobs, holder(fmt.Sprint("job-", i)).started(float64(-3*i-3)).finished(float64(-3*i-2)))
+	}
+	b.see(10, append(jobs, holder("cart").started(5))...)
+	b.want("job-0", -3, -1.1)
+	b.want("job-2999", -9000)
+	b.want(nobody, -0.5, -3.5)
+	b.want("cart", 5)
+}

@@ -61,6 +61,9 @@ func (t *tenancy) sure(at hop.Time) bool { return Span{t.From, t.Until}.has(at) 
 
 func (t *tenancy) possible(at hop.Time) bool { return Span{t.Earliest, t.Latest}.has(at) }
 
+// extent returns a time outside which t neither claims nor contests anything.
+func (t *tenancy) extent() Span { return Span{min(t.Earliest, t.From), max(t.Until, t.Latest)} }
+
 // basis returns t's at a time. A machine that has stopped reporting was assigned its addresses until then.
 func (t *tenancy) basis(at hop.Time) Basis {
 	if t.Machine && t.Basis == Heard && at < t.Trusted {
@@ -111,6 +114,19 @@ func (ts tenancies) listed(workload string) *tenancy {
 		}
 	}
 	return nil
+}
+
+// meeting returns those whose extent meets a time.
+func (ts tenancies) meeting(s Span) (near tenancies) {
+	if s.isEmpty() {
+		return nil
+	}
+	for _, t := range ts {
+		if t.extent().meets(s) {
+			near = append(near, t)
+		}
+	}
+	return near
 }
 
 // owner returns the tenancy that surely has the address at a time, or nil.
