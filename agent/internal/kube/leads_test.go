@@ -115,3 +115,25 @@ func TestPodThatLacksANamedPortIsNotBehindIt(t *testing.T) {
 	p.wantBackends("node:*", 30090, "ns/worker", 15)
 	p.wantBackends("ns/wide.svc", 70, "ns/api ns/worker", 15)
 }
+
+func TestBackendThatComesOrGoesRevisesNoOthersRoute(t *testing.T) {
+	p, all := newPlay(t), serviceOf("all", two, "", corev1.ServicePort{Port: 80})
+	all.Spec.Selector = map[string]string{"kind": "session"}
+	session := func(i int) *corev1.Pod {
+		pod := podOf(fmt.Sprint("s", i), fmt.Sprint("10.0.9.", i+1), runs(0))
+		pod.Labels["kind"] = "session"
+		return pod
+	}
+	p.see(10, all, session(0), session(1), session(2))
+	p.remove("s1")
+	p.see(11)
+	p.see(12, session(3))
+	p.wantBackends("ns/all.svc", 80, "ns/s0 ns/s2", 10.5)
+	p.wantBackends("ns/all.svc", 80, "ns/s0 ns/s2 ns/s3", 12)
+	for i := range maxBackends {
+		p.put(session(4 + i))
+	}
+	p.see(13)
+	p.wantBackends("ns/all.svc", 80, "", 13)
+	p.wantBackends("ns/all.svc", api.SharedPort, "*", 13)
+}

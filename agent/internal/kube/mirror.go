@@ -42,7 +42,7 @@ const (
 	absentPause = 30 * time.Second
 	// needlessLists is how many lists that only stand in for bookmarks get a warning.
 	needlessLists = 3
-	// maxDeleted bounds the deleted objects that wait for a snapshot, at about 500
+	// maxDeleted bounds the deleted objects, and the skipped versions, that wait for a snapshot, at about 500
 	// bytes each. Further ones count as having vanished unseen.
 	maxDeleted = 200_000
 )
@@ -86,7 +86,9 @@ type mirror[T any] struct {
 	reduce func(runtime.Object) T
 	// succeed, if set, is given each new version of an object and the one before, and whether none came between.
 	succeed func(next, earlier T, watched bool)
-	log     *slog.Logger
+	// loses, if set, reports whether a new version lacks an address or a probe of the one before.
+	loses func(next, earlier T) bool
+	log   *slog.Logger
 	// optional is true for a resource that the cluster may lack, or that the account may not be allowed to read.
 	optional bool
 
@@ -115,6 +117,7 @@ type mirror[T any] struct {
 	mu       sync.Mutex
 	objects  map[types.UID]*entry[T]
 	deleted  []T
+	skipped  []T
 	known    time.Time
 	relisted bool
 	failure  error
@@ -127,6 +130,8 @@ type entry[T any] struct {
 	// version is a hash of the object's, and list is the last list that had it.
 	version uint64
 	list    uint32
+	// shown is true once a view has had it.
+	shown bool
 }
 
 // A view is a mirror's content at one moment.
@@ -134,6 +139,8 @@ type view[T any] struct {
 	objects []T
 	// deleted holds the last state of the objects that went since the previous view.
 	deleted []T
+	// skipped holds, oldest first, the versions that no view has had and that say something which no later one does.
+	skipped []T
 	known   time.Time
 	// relisted is true if objects may have come and gone unseen since then.
 	relisted bool
@@ -143,11 +150,11 @@ type view[T any] struct {
 func (m *mirror[T]) take() view[T] {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	v := view[T]{make([]T, 0, len(m.objects)), m.deleted, m.known, m.relisted, m.cursor}
+	v := view[T]{make([]T, 0, len(m.objects)), m.deleted, m.skipped, m.known, m.relisted, m.cursor}
 	for _, e := range m.objects {
-		v.objects = append(v.objects, e.object)
+		v.objects, e.shown = append(v.objects, e.object), true
 	}
-	m.deleted, m.relisted = nil, false
+	m.deleted, m.skipped, m.relisted = nil, nil, false
 	return v
 }
 
@@ -238,7 +245,7 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 		}
 		if err := meta.EachListItem(list, func(o runtime.Object) error {
 			if uid, version := identify(o); !m.keep(uid, version) {
-				changed[uid] = &entry[T]{m.reduce(o), version, m.lists}
+				changed[uid] = &entry[T]{object: m.reduce(o), version: version, list: m.lists}
 			}
 			return nil
 		}); err != nil {
@@ -256,7 +263,14 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 		m.successor(uid, e.object, false)
 	}
 	had := len(m.objects)
-	maps.DeleteFunc(m.objects, func(_ types.UID, e *entry[T]) bool { return e.list != m.lists })
+	for uid, e := range m.objects {
+		if e.list == m.lists {
+			continue
+		}
+		if delete(m.objects, uid); changed[uid] == nil && m.loses != nil {
+			m.skip(e)
+		}
+	}
 	// Nothing differs, so the watch goes on where it was, and brings whatever came and went meanwhile.
 	if stalled != "" && len(changed) == 0 && len(m.objects) == had && m.doubted.IsZero() && atLeast(m.version, stalled) {
 		m.version, seamless = stalled, true
@@ -279,10 +293,25 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 
 // successor returns next, which has been told of the version that it replaces. The caller holds mu.
 func (m *mirror[T]) successor(uid types.UID, next T, watched bool) T {
-	if e, ok := m.objects[uid]; ok && m.succeed != nil {
+	e, ok := m.objects[uid]
+	if ok && m.succeed != nil {
 		m.succeed(next, e.object, watched)
 	}
+	if ok && m.loses != nil && m.loses(next, e.object) {
+		m.skip(e)
+	}
 	return next
+}
+
+// skip keeps a version that is being dropped for the next view, unless one has had it. The caller holds mu.
+func (m *mirror[T]) skip(e *entry[T]) {
+	switch {
+	case e.shown:
+	case len(m.skipped) < maxDeleted:
+		m.skipped = append(m.skipped, e.object)
+	default:
+		m.relisted = true
+	}
 }
 
 // keep reports whether the mirror has that version of an object, and if so counts it as listed.
@@ -352,7 +381,7 @@ func (m *mirror[T]) apply(event watch.Event) {
 	m.mu.Lock()
 	switch event.Type {
 	case watch.Added, watch.Modified:
-		m.objects[uid] = &entry[T]{m.successor(uid, m.reduce(event.Object), true), version, m.lists}
+		m.objects[uid] = &entry[T]{object: m.successor(uid, m.reduce(event.Object), true), version: version, list: m.lists}
 	case watch.Deleted:
 		if len(m.deleted) < maxDeleted {
 			m.deleted = append(m.deleted, m.successor(uid, m.reduce(event.Object), true))

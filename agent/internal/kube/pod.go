@@ -106,6 +106,11 @@ func (p *pod) succeed(earlier *pod, watched bool) {
 	}
 }
 
+// loses reports whether p lacks the probe of its earlier version.
+func (p *pod) loses(earlier *pod) bool {
+	return earlier.probe != nil && (p.probe == nil || *p.probe != *earlier.probe)
+}
+
 // endedBy returns a time by which the pod's status had a final phase, or hop.Forever. A list
 // shows pods that ended long ago, and the API server records when each status was last written.
 func endedBy(p *corev1.Pod) hop.Time {

@@ -116,7 +116,7 @@ func (s *service) addFronts(to leads, pods []*pod) (listeners []ledger.Listener)
 	for _, port := range s.ports {
 		var behind []string
 		for _, p := range pods {
-			if port.reaches(p) && !slices.Contains(behind, p.Service) {
+			if port.reaches(p) {
 				behind = append(behind, p.Service)
 			}
 		}

@@ -85,7 +85,7 @@ func New(config *rest.Config, serviceLabel string, log *slog.Logger) (*Source, e
 	}
 	s := &Source{serviceLabel: serviceLabel, log: log, core: core, now: time.Now, deletedControllers: map[*controller]time.Time{}}
 	s.pods = addMirror(s, resourceOf("pods", core.Pods("")), s.reducePod)
-	s.pods.succeed = (*pod).succeed
+	s.pods.succeed, s.pods.loses = (*pod).succeed, (*pod).loses
 	s.nodes = addMirror(s, resourceOf("nodes", core.Nodes()), reduceNode)
 	s.ciliumNodes = addMirror(s, resourceOf(ciliumNodes.Resource, custom.Resource(ciliumNodes)), reduceCiliumNode)
 	s.ciliumNodes.optional = true
@@ -163,7 +163,7 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 	}
 	f.addServices(services.objects, outside.objects)
 	f.addRoutes()
-	f.Probes = expectedProbes(pods.objects)
+	f.Probes = expectedProbes(slices.Concat(pods.skipped, pods.deleted, pods.objects))
 	return f.Snapshot, nil
 }
 

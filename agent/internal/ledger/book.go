@@ -44,6 +44,8 @@ type summary struct {
 	// Strays are the book's, unless they are many. Strayed holds the times of all, and then stands in for them after a restart.
 	Strays  []stray `json:"strays,omitempty"`
 	Strayed Span    `json:"strayed,omitzero"`
+	// Unannounced has the probes that a snapshot has had, until the map has been told.
+	Unannounced []api.ExpectedProbe `json:"unannounced,omitempty"`
 	// Kept holds the owners of the workloads that are Kept, which may have no tenancy for a while.
 	Kept map[string]Owner `json:"kept,omitempty"`
 }
@@ -65,7 +67,7 @@ type book struct {
 	acknowledged hop.Time
 	rounds       uint32
 	strays       []stray
-	// probes are the last snapshot's.
+	// probes are the last snapshot's, and those that were Unannounced then.
 	probes []api.ExpectedProbe
 	// lost is true until the first round of a book that replaces a lost one.
 	lost bool

@@ -45,7 +45,8 @@ type newcomer struct {
 // of the time before delay ago, which is how late the scheduler may learn of a change.
 func (b *book) update(s Snapshot, delay time.Duration) {
 	b.rounds++
-	b.Cursor, b.probes = s.Cursor, s.Probes
+	b.Cursor = s.Cursor
+	b.expect(s.Probes)
 	r := round{
 		book: b, now: max(hop.At(s.Taken), b.Floor), touched: map[netip.Prefix]bool{}, unlisted: map[string][]placed{},
 		statuses: make(map[string]status, len(b.statuses)), relisted: s.Relisted, blind: s.Missed || b.lost,
@@ -216,7 +217,7 @@ func (r *round) interrupt(t placed, h *Holder) {
 	r.end(t, r.lastSeen(h), r.now)
 	if t.Listed = false; h.Front != nil {
 		for _, l := range h.Front.Listeners {
-			r.endRouteClaim(l, r.Known, routeClaim.known)
+			r.endRouteClaims(l, r.Known, routeClaim.known)
 		}
 	}
 }
@@ -482,6 +483,9 @@ func (r *round) arrivalOf(h *Holder, others []placed) hop.Time {
 func (r *round) endSucceeded(address netip.Prefix) {
 	ts := r.addresses[address]
 	for _, t := range ts {
+		if t.Latest <= r.Complete {
+			continue // No end moves that far back.
+		}
 		for _, rival := range ts {
 			switch {
 			case rival.Workload == t.Workload || rival.Basis != Assigned:

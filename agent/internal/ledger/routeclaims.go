@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -12,7 +11,9 @@ import (
 // A routeClaim says that a listener surely forwards to a backend for a time. With the zero Backend
 // it says that the backend is not known. The map then follows no route, whichever source has sent one.
 //
-// Invariant: at most one of a listener's claims lasts.
+// Each of a listener's backends has its own claims, so one that comes or goes revises no other's.
+//
+// Invariant: of a listener's claims that last, no two have one backend, and one that is not known is alone.
 type routeClaim struct {
 	ID claimID `json:"id"`
 	Span
@@ -34,9 +35,7 @@ func (v view) appendRoutes(dst []api.Claim, l Listener, claims []routeClaim) []a
 		if c.known() {
 			times.Sure = c.Span
 		}
-		for backend := range strings.SplitSeq(c.To.Service, ",") {
-			dst = append(dst, v.claim(api.Claim{Service: l.Service, Port: l.Port, Backend: backend, BackendPort: c.To.Port}, times, c.Since))
-		}
+		dst = append(dst, v.claim(api.Claim{Service: l.Service, Port: l.Port, Backend: c.To.Service, BackendPort: c.To.Port}, times, c.Since))
 	}
 	return dst
 }
@@ -51,12 +50,14 @@ func (b *book) addRouteClaim(l Listener, c routeClaim) {
 	b.setRouteClaims(l, append(b.routes[l], c))
 }
 
-// endRouteClaim ends the claim of l that lasts, if it matches.
-func (b *book) endRouteClaim(l Listener, at hop.Time, match func(routeClaim) bool) {
+// endRouteClaims ends the claims of l that last and match.
+func (b *book) endRouteClaims(l Listener, at hop.Time, match func(routeClaim) bool) {
 	claims := b.routes[l]
-	if i := slices.IndexFunc(claims, routeClaim.lasts); i >= 0 && match(claims[i]) {
-		claims[i].Until = max(at, claims[i].From)
-		b.setRouteClaims(l, claims)
+	for i, c := range claims {
+		if c.lasts() && match(c) {
+			claims[i].Until = max(at, c.From)
+			b.setRouteClaims(l, claims)
+		}
 	}
 }
 
@@ -101,11 +102,11 @@ func (r *round) setRoutes(routes map[Listener]Backend) {
 			}
 		}
 		to, stays := routes[l]
-		r.endRouteClaim(l, r.Known, func(c routeClaim) bool { return c.known() && (!stays || to.Service != "" && to != c.To) })
+		r.endRouteClaims(l, r.Known, func(c routeClaim) bool { return c.known() && (!stays || to.Service != "" && !to.has(c.To)) })
 	}
 	for l, to := range routes {
-		if to.Service != "" {
-			r.beginRoute(l, to)
+		for backend := range to.each {
+			r.beginRoute(l, backend)
 		}
 	}
 }
@@ -123,7 +124,7 @@ func (r *round) beginRoute(l Listener, to Backend) {
 			next.Since = r.Known
 		}
 	}
-	r.endRouteClaim(l, r.now, anyRouteClaim)
+	r.endRouteClaims(l, r.now, func(c routeClaim) bool { return !c.known() })
 	r.addRouteClaim(l, next)
 }
 
@@ -169,7 +170,7 @@ func (r *round) doubtUnrouted() {
 			}
 			r.doubt(l, s, anyRouteClaim)
 		}
-		r.endRouteClaim(l, r.now, func(c routeClaim) bool { return !c.known() && !forwards })
+		r.endRouteClaims(l, r.now, func(c routeClaim) bool { return !c.known() && !forwards })
 		if r.unsent.listeners[l] {
 			continue
 		}

@@ -22,6 +22,24 @@ type Backend struct {
 	Port    uint16 `json:"backend_port,omitempty"`
 }
 
+// each yields the backends that b lists.
+func (b Backend) each(yield func(Backend) bool) {
+	for service := range strings.SplitSeq(b.Service, ",") {
+		if service != "" && !yield(Backend{service, b.Port}) {
+			return
+		}
+	}
+}
+
+func (b Backend) has(one Backend) bool {
+	for backend := range b.each {
+		if backend == one {
+			return true
+		}
+	}
+	return false
+}
+
 // Fields splits a list that a person has typed or a spreadsheet has saved. Spaces,
 // commas, semicolons and double quotes all part its items.
 func Fields(text string) []string {

@@ -153,6 +153,7 @@ func (s *source) step(ctx context.Context) error {
 			err = s.send(ctx)
 		}
 	}
+	s.forgetAnnounced()
 	s.connected = s.connected || err == nil
 	return cmp.Or(err, problem, snapshot.Stale)
 }

@@ -26,7 +26,7 @@ type Snapshot struct {
 	Taken   time.Time
 	Holders []*Holder
 	Routes  map[Listener]Backend
-	// Probes are those that the fleet should have, for the map to await.
+	// Probes are those that the fleet should have, or should have had since the last snapshot, for the map to await.
 	Probes []api.ExpectedProbe
 	// Relisted says that holders may have come and gone unseen since the last snapshot, and Missed that members may have.
 	Relisted, Missed bool

@@ -16,13 +16,15 @@ import (
 	"slices"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/leasemap/leasemap/api"
 )
 
 // See docs/formats/agent-state.md.
 const (
 	headerFile    = "leases.json"
 	logFile       = "leases.log"
-	formatVersion = 4
+	formatVersion = 5
 	// minLogBytes keeps a small log from being written anew every few rounds.
 	minLogBytes = 1 << 20
 )
@@ -70,11 +72,22 @@ func (s *store) load() (*book, error) {
 		return s.loadVersion1(data)
 	case header.Version > formatVersion:
 		return nil, fmt.Errorf("%s has format version %d, and this program reads up to %d", s.path(headerFile), header.Version, formatVersion)
-	case header.Version < formatVersion:
+	case header.Version <= 3:
 		return s.loadVersion3()
 	}
-	b := newBook()
-	return b, s.replay(b.apply)
+	b, texts := newBook(), sharedTexts{}
+	return b, s.replay(func(line []byte, inLastRound bool) bool { return b.apply(line, inLastRound, texts) })
+}
+
+// sharedTexts holds one copy of each text that many records repeat. A restart has the book beside a
+// whole list of the fleet before their first round, which is when it needs the most memory.
+type sharedTexts map[string]string
+
+func (s sharedTexts) of(text string) string {
+	if _, ok := s[text]; !ok {
+		s[text] = text
+	}
+	return s[text]
 }
 
 // replay gives apply each line of the log up to its last commit. What follows that is a torn round.
@@ -121,7 +134,7 @@ func eachLine(path string, f func(n int, line []byte) error) error {
 	}
 }
 
-func (b *book) apply(line []byte, inLastRound bool) bool {
+func (b *book) apply(line []byte, inLastRound bool, texts sharedTexts) bool {
 	var r record
 	switch {
 	case json.Unmarshal(line, &r) != nil || slices.Contains(r.Tenancies, nil):
@@ -129,6 +142,9 @@ func (b *book) apply(line []byte, inLastRound bool) bool {
 	case r.Address.IsValid() && len(r.Tenancies) == 0:
 		delete(b.addresses, r.Address)
 	case r.Address.IsValid():
+		for _, t := range r.Tenancies {
+			t.Service, t.Role, t.Node = texts.of(t.Service), api.Role(texts.of(string(t.Role))), texts.of(t.Node)
+		}
 		b.addresses[r.Address] = r.Tenancies
 	case r.Service != "" && r.Status == status{}:
 		delete(b.statuses, r.Service)
@@ -137,7 +153,7 @@ func (b *book) apply(line []byte, inLastRound bool) bool {
 	case r.Listener.Port != 0 && len(r.Claims) == 0:
 		delete(b.routes, r.Listener)
 	case r.Listener.Port != 0:
-		b.routes[r.Listener] = r.Claims
+		b.routes[r.Listener] = byBackend(r.Claims)
 	case r.Pending != nil && inLastRound: // Each round repeats all that is pending.
 		b.pending = append(b.pending, *r.Pending)
 	case r.Commit != nil:

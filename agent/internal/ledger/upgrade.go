@@ -60,6 +60,7 @@ func (o *oldBook) setRoutes(stored []storedRoute) {
 // loadVersion3 returns the book of releases 0.3.0 to 0.4.1.
 func (s *store) loadVersion3() (*book, error) {
 	o := oldBook{book: newBook(), events: map[netip.Prefix][]oldEvents{}}
+	texts := sharedTexts{}
 	if err := s.replay(func(line []byte, inLastRound bool) bool {
 		var r struct {
 			Address   netip.Prefix  `json:"address"`
@@ -83,7 +84,7 @@ func (s *store) loadVersion3() (*book, error) {
 		case r.Commit != nil:
 			o.routesSince = r.Commit.RoutesSince
 		}
-		return o.apply(line, inLastRound)
+		return o.apply(line, inLastRound, texts)
 	}); err != nil {
 		return nil, err
 	}
@@ -108,6 +109,9 @@ func (o *oldBook) upgrade() *book {
 				b.addRouteClaim(l, routeClaim{Span: Span{c.At, until}, To: c.To})
 			}
 			until = c.At
+		}
+		if claims := b.routes[l]; claims != nil {
+			b.routes[l] = byBackend(claims)
 		}
 	}
 	for _, e := range o.unacknowledged {
@@ -140,6 +144,19 @@ func (o *oldBook) upgradeAddress(address netip.Prefix) {
 	// A tenancy with no times stood for a doubt, or for a lease that had ended.
 	o.addresses[address] = slices.DeleteFunc(o.addresses[address], func(t *tenancy) bool { return t.Latest == 0 && !t.Listed })
 	o.revise(address, max(o.Floor, cmp.Or(lastAcquired, o.Stated)))
+}
+
+// byBackend parts the claims of release 0.5.0 that list several backends. The map has each under that ID already.
+func byBackend(claims []routeClaim) (parted []routeClaim) {
+	for _, c := range claims {
+		if !c.known() {
+			parted = append(parted, c)
+		}
+		for c.To = range c.To.each {
+			parted = append(parted, c)
+		}
+	}
+	return parted
 }
 
 // sendOldReleases sends the ends that an earlier release had made. A listing would not end

@@ -30,22 +30,27 @@ func atOrigin(data []byte) []byte {
 	})
 }
 
+func readFixture(t *testing.T, path string) []byte {
+	data, err := os.ReadFile(path)
+	rig.Check(t, err)
+	return atOrigin(data)
+}
+
+func (b *bench) copyDir(fixture string) {
+	files, err := filepath.Glob(fixture + "/dir/*")
+	rig.Check(b.t, err)
+	for _, path := range files {
+		rig.Check(b.t, os.WriteFile(filepath.Join(b.Dir, filepath.Base(path)), readFixture(b.t, path), 0o600))
+	}
+}
+
 // upgraded returns a source on the directory of an earlier release, and a cluster that has what that release had sent.
 func upgraded(t *testing.T, fixture string, progress float64) scene {
 	s := scene{newBench(t), rig.StartCluster(t)}
-	read := func(path string) []byte {
-		data, err := os.ReadFile(path)
-		rig.Check(t, err)
-		return atOrigin(data)
-	}
-	files, err := filepath.Glob(fixture + "/dir/*")
-	rig.Check(t, err)
-	for _, path := range files {
-		rig.Check(t, os.WriteFile(filepath.Join(s.Dir, filepath.Base(path)), read(path), 0o600))
-	}
+	s.copyDir(fixture)
 	var acknowledged []api.Event
-	rig.Check(t, json.Unmarshal(read(fixture+"/acknowledged.json"), &acknowledged))
-	_, err = s.cluster.NewLeaseSource("slow").Send(t.Context(), nil, second(-60))
+	rig.Check(t, json.Unmarshal(readFixture(t, fixture+"/acknowledged.json"), &acknowledged))
+	_, err := s.cluster.NewLeaseSource("slow").Send(t.Context(), nil, second(-60))
 	rig.Check(t, err)
 	_, err = s.cluster.NewLeaseSource("kubernetes").Send(t.Context(), acknowledged, second(progress))
 	rig.Check(t, err)
@@ -83,7 +88,7 @@ func TestDirectoryOfVersion1OpensWhole(t *testing.T) {
 	if kept, removed := b.routes[Listener{"edge", 443}], b.routes[Listener{"edge", 80}]; len(kept) != 1 || !kept[0].has(mark(100)) || slices.ContainsFunc(removed, routeClaim.lasts) || b.Source != "kubernetes" {
 		t.Errorf("%s has the routes %+v and %+v", b.Source, kept, removed)
 	}
-	if header, _ := os.ReadFile(filepath.Join(s.Dir, headerFile)); string(header) != "{\"version\": 4}\n" {
+	if header, _ := os.ReadFile(filepath.Join(s.Dir, headerFile)); string(header) != "{\"version\": 5}\n" {
 		t.Errorf("the header is %s", header)
 	}
 }
@@ -127,5 +132,23 @@ func TestDirectoryOfVersion3OpensWhole(t *testing.T) {
 	}
 	if strings.Contains(s.log.String(), "WARN") {
 		t.Errorf("the log has %s", &s.log)
+	}
+}
+
+// The ledger of release 0.5.0 wrote the directory after snapshots at 50 s, 70 s and 100 s. Dead's node had fallen
+// silent by the second, an orphan with no address kept the name db, and a front led to cart and db.
+func TestDirectoryOfVersion4OpensWhole(t *testing.T) {
+	b := newBench(t)
+	b.copyDir("testdata/version4")
+	b.restart()
+	_, dead := onNode(holder("dead").started(0), false)
+	orphan := holder("orphan").at(ip(3), Assigned).started(100)
+	orphan.Unsure, b.routes = true, map[Listener]Backend{{"front", 443}: {Service: "cart"}}
+	b.see(101, holder("cart").at(ip(1), Assigned).started(0), dead.at(ip(2), Assigned), orphan)
+	b.wantAt("", ip(1), "cart", 0, 200)
+	b.wantAt("", ip(2), "dead", 0, 200)
+	b.wantAt("", ip(3), "db", 100)
+	if both, one := b.Routes("front", 443, second(99)), b.Route("front", 443, second(100.5)); len(both) != 2 || one.Backend != "cart" || one.ID != both[0].ID {
+		t.Errorf("the routes are %+v, and then %+v", both, one)
 	}
 }
