@@ -10,6 +10,11 @@
 
 **Cost.** A restored cluster forms only once every founder has been restored and runs. An empty founder or an override no longer stands in, and a disk that is restored again after the founding must be emptied. An old disk that knows none of the present members waits until one is named in `--peers`.
 
-**Left.** Two clusters that 0.4.0 restored from one archive keep their common ID. The second rule stops their added nodes, but a founder's disk from one looks like a founder's disk of the other. The upgrade step is to delete the disks of earlier restores.
+**Twins.** Two clusters that 0.4.0 restored from one archive keep their common ID, and one's founder made all the nodes of the other give up their stores. A tester showed that on 0.5.0.
+The fix is from [the work that was set aside](set-aside.md): an upgraded store compares the boots that it remembers of its peers. A boot is random, so two members remember the same boot of a third, and twins have none in common.
+A new ID at the upgrade was rejected: it lets in a twin that is there at the first start, and refuses every member that was down then.
+
+That costs a frame format (4), and some availability. In a restored cluster, a member that missed all the others' restarts before the upgrade has no boot in common either. It is rebuilt once all the others are up and agree, and refused until then.
+`TestAFounderOfATwinClusterIsRefused` and the other tests of `twin_test.go` show it.
 
 **Tests.** `TestNodeOfAnEarlierRestoreHarmsNobody`, `TestRestoredDisksWaitForFoundersOfTheirOwnRestore` and `TestNoStoreIsGivenUpOnAStrangersWord` in `internal/cluster/replica`. Without the fix, healthy nodes retire their stores in each.

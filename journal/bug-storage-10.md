@@ -11,3 +11,6 @@
 **Cost.** A source that answers but whose disk hangs is given up after 90 s, not 9 s, and holds one of the four turns meanwhile. By arithmetic, a link under about 2.3 Mbit/s is still too slow.
 
 **Test.** `TestSnapshotsCrossASlowLink` in `internal/cluster/replica`. Without the fix, the node never catches up.
+
+**Narrower links.** Under about 2.3 Mbit/s, four pieces of 2 MiB still never came in time. Pieces now fall to 32 KiB after a timeout, and double while they come quickly. The fix is from
+[the work that was set aside](set-aside.md), and adds a field to a fetch. `TestALargeFileCrossesANarrowLink` has 100 kbit/s.

@@ -17,7 +17,7 @@ import (
 )
 
 // A frame is a header, then items. See docs/formats/replication.md.
-const frameVersion = 3
+const frameVersion = 4
 
 // The types of item.
 const (
@@ -27,6 +27,7 @@ const (
 	itemStale
 	itemNote
 	itemInquiry
+	itemLineage
 )
 
 // InlineBytes is the size from which a payload is sent in place rather than copied.
@@ -40,6 +41,7 @@ type header struct {
 	bootMark wal.Mark // What that opening found on disk.
 	mark     wal.Mark
 	vitals   health.Vitals
+	lineage  store.Lineage // It follows as an item, unless it is empty.
 }
 
 func (h header) append(dst []byte) []byte {
@@ -50,6 +52,9 @@ func (h header) append(dst []byte) []byte {
 		uint64(v.Sent), uint64(v.Echo), uint64(v.Wait), packed.Bit(v.FindsSlow),
 	} {
 		dst = binary.LittleEndian.AppendUint64(dst, n)
+	}
+	if len(h.lineage.Boots) > 0 {
+		dst = h.lineage.Append(append(dst, itemLineage))
 	}
 	return dst
 }
@@ -189,8 +194,12 @@ func parseFrame(frame []byte) (header, []item, error) {
 	}
 	word := func(i int) uint64 { return binary.LittleEndian.Uint64(frame[1+8*i:]) }
 	vitals := health.Vitals{Sent: time.Duration(word(5)), Echo: time.Duration(word(6)), Wait: time.Duration(word(7)), FindsSlow: word(8) != 0}
-	h := header{word(0), roster.StoreID(word(1)), word(2), wal.Mark(word(3)), wal.Mark(word(4)), vitals}
+	h := header{word(0), roster.StoreID(word(1)), word(2), wal.Mark(word(3)), wal.Mark(word(4)), vitals, store.Lineage{}}
 	r := frameReader{packed.Reader{Rest: frame[headerBytes:]}}
+	if len(r.Rest) > 0 && r.Rest[0] == itemLineage {
+		r.Uint()
+		h.lineage = store.ReadLineage(&r.Reader)
+	}
 	var items []item
 	for len(r.Rest) > 0 {
 		items = append(items, r.item(h.store))

@@ -58,7 +58,7 @@ func (ps *Peers) Flush() {
 	if len(boxes) == 0 || ps.Store == nil {
 		return
 	}
-	head := header{store: ps.Store.ID, boot: ps.Store.Boot, bootMark: ps.Store.BootMark, mark: ps.Store.WAL.Mark()}
+	head := header{store: ps.Store.ID, boot: ps.Store.Boot, bootMark: ps.Store.BootMark, mark: ps.Store.WAL.Mark(), lineage: ps.kin.Lineage}
 	if ps.View != nil {
 		head.cluster = ps.View.Cluster
 	}

@@ -67,6 +67,7 @@ type Peers struct {
 	net    *detour.Network
 	node   Node
 
+	kin      kinship
 	known    map[roster.StoreID]*Peer
 	outboxes []*outbox
 	filling  map[connection]*outbox // The last of each connection's outboxes.
@@ -97,8 +98,9 @@ func (ps *Peers) Get(id roster.StoreID) *Peer {
 }
 
 // Recall takes what the store had saved of its peers.
-func (ps *Peers) Recall(saved map[roster.StoreID]store.Opening) {
-	for id, opening := range saved {
+func (ps *Peers) Recall(found store.Found) {
+	ps.kin = kinship{Lineage: found.Lineage, others: map[string]store.Lineage{}}
+	for id, opening := range found.Peers {
 		ps.Get(id).opening = opening
 	}
 }
@@ -138,6 +140,8 @@ func (ps *Peers) receive(addr string, class mesh.Class, frame []byte) {
 	ps.Post(func() {
 		if err == nil && ps.View != nil && head.cluster != 0 && head.cluster != ps.View.Cluster {
 			err = errors.New("it belongs to another cluster")
+		} else if err == nil {
+			err = ps.checkLineage(addr, head)
 		}
 		if err != nil {
 			ps.Warn("refusing a peer", fmt.Errorf("%s: %w", addr, err))
@@ -165,6 +169,7 @@ func (ps *Peers) admit(addr string, head header) *Peer {
 	if ps.Stage == loop.Retiring || head.store == ps.Store.ID && head.boot == ps.Store.Boot && ps.View != nil || ps.node.Met() != nil {
 		return nil
 	}
+	ps.learnLineage(head.lineage)
 	p := ps.Get(head.store)
 	if head.boot != p.opening.Boot && head.bootMark < p.opening.Mark {
 		ps.send(nil, addr, mesh.Control, item{typ: itemStale, boot: head.boot}, nil)

@@ -101,5 +101,8 @@ func (c *Check) Override(name string) error {
 	return nil
 }
 
+// Overridden reports whether an operator has had this node start without a peer.
+func (c *Check) Overridden(peer roster.StoreID) bool { return c.rules != nil && c.rules.skipped[peer] }
+
 // Trust has the check take the disk for a new one. Tests use it to show what the check prevents.
 func (c *Check) Trust() { c.fresh = true }

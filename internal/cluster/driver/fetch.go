@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,10 +16,11 @@ import (
 )
 
 const (
-	// pieceBytes is how much of a file one request fetches. A shorter piece is the last.
-	pieceBytes = 2 << 20
-	// piecesAtOnce bounds what a node has asked for, so that all of it fits a peer's queue, and
-	// crosses a link of 3 Mbit/s within pieceTimeout. A lost frame or a dead peer is noticed sooner.
+	// pieceBytes is the most of a file that one request fetches, and leastPieceBytes what it fetches once a piece
+	// has timed out. A piece that is shorter than was asked for is the last.
+	pieceBytes, leastPieceBytes = 2 << 20, 32 << 10
+	// piecesAtOnce bounds what a node has asked for, so that all of it fits a peer's queue. The least
+	// pieces cross a link of 35 kbit/s within pieceTimeout. A lost frame or a dead peer is noticed sooner.
 	piecesAtOnce  = 4
 	pieceTimeout  = 30 * time.Second
 	pieceAttempts = 3
@@ -32,6 +34,7 @@ type fetchRequest struct {
 	Name     string
 	Snapshot bool
 	Offset   int64
+	Bytes    int
 }
 
 func (r *replica) pathOf(req fetchRequest) (string, error) {
@@ -61,7 +64,7 @@ func (r *replica) serveFetch(from *calls.Peer, body []byte, reply func([]byte, e
 	d := r.driver
 	d.throttle.do(0, func() {
 		d.Files.Do(func() {
-			piece, _, err := platform.ReadPiece(d.Env.FS(), name, req.Offset, pieceBytes)
+			piece, _, err := platform.ReadPiece(d.Env.FS(), name, req.Offset, int64(min(max(req.Bytes, leastPieceBytes), pieceBytes)))
 			if errors.Is(err, platform.ErrDamaged) { // To the asker that is as good as gone.
 				err = fmt.Errorf("%w: %w", fs.ErrNotExist, err)
 			}
@@ -110,6 +113,17 @@ func (r *replica) fetch(req fetchRequest, sources []roster.StoreID, done func(er
 type pieceQueue struct {
 	asked   int
 	waiting []*download
+	// bytes is the size of the next piece, or 0 for pieceBytes.
+	bytes int
+}
+
+// pace follows a request for some bytes. Pieces double again while whole ones come quickly.
+func (q *pieceQueue) pace(asked, got int, took time.Duration) {
+	if took > pieceTimeout*9/10 {
+		q.bytes = leastPieceBytes
+	} else if got == asked && took < pieceTimeout/8 {
+		q.bytes = min(2*asked, pieceBytes)
+	}
 }
 
 func (q *pieceQueue) release() {
@@ -140,10 +154,12 @@ func (dl *download) askForPiece() {
 
 func (dl *download) ask() {
 	d := dl.driver
-	from := d.peers.Get(dl.sources[0])
+	from, began := d.peers.Get(dl.sources[0]), d.Env.Uptime()
+	dl.req.Bytes = cmp.Or(d.pieces.bytes, pieceBytes)
 	req := calls.Request{Service: calls.Fetch, Group: dl.ID, Body: codec.Append(nil, dl.req)}
 	d.peers.Ask(from, from.Addr, req, pieceTimeout, func(piece []byte, err error) {
 		d.pieces.asked--
+		d.pieces.pace(dl.req.Bytes, len(piece), d.Env.Uptime()-began)
 		d.pieces.release()
 		switch dl.attempts++; {
 		case dl.closed:
@@ -168,7 +184,7 @@ func (dl *download) tryNextSource() {
 }
 
 func (dl *download) save(piece []byte) {
-	offset, last := dl.req.Offset, len(piece) < pieceBytes
+	offset, last := dl.req.Offset, len(piece) < dl.req.Bytes
 	dl.req.Offset += int64(len(piece))
 	dl.driver.Files.Do(func() {
 		err := writePiece(dl.driver.Env.FS(), path.Join(dl.temp, dl.req.Name), offset, piece, last)

@@ -15,7 +15,7 @@ import (
 
 // saveIdentity makes a store the directory's current one.
 func (mb *Member) saveIdentity(id roster.StoreID, view *roster.View) error {
-	identity := store.Identity{Name: mb.Name, Store: id, View: view, Member: mb.identity.Member}
+	identity := store.Identity{Name: mb.Name, Store: id, View: view, Member: mb.identity.Member, Lineage: mb.identity.Lineage}
 	if err := identity.Save(mb.Env.FS()); err != nil {
 		return err
 	}
@@ -72,7 +72,13 @@ func (mb *Member) openStore(fresh bool) error {
 	if err != nil {
 		return err
 	}
-	if err := mb.node.Opened(found, fresh); err != nil {
+	if mb.earlier {
+		mb.identity.Lineage, err = store.FirstLineage(mb.identity, mb.View, found.Peers)
+	}
+	if found.Lineage.Merge(mb.identity.Lineage); err == nil {
+		err = mb.node.Opened(found, fresh)
+	}
+	if err != nil {
 		opened.WAL.Close()
 		return err
 	}
@@ -112,7 +118,12 @@ func (mb *Member) finishRetiring() {
 		mb.Store.WAL.Close()
 		mb.Store = nil
 	}
+	view := mb.View
+	if errors.Is(mb.retiredFor, store.ErrOtherLineage) {
+		mb.View, mb.identity.Lineage = nil, store.Lineage{}
+	}
 	if err := mb.format(); err != nil {
+		mb.View = view
 		mb.NoteDiskError("format a new store", err)
 	}
 }

@@ -158,6 +158,11 @@ func TestRestartedNodeWaitsForASilentPeerUntilOverridden(t *testing.T) {
 	if err := c.await(func(done func(error)) { n.host.Override("node-2", done) }); err != nil {
 		t.Fatal(err)
 	}
+	for range 200 {
+		if c.Run(50 * time.Millisecond); n.host.Status().Ready && len(n.host.Health()) == 0 {
+			t.Fatal("it says that all is well while a node is down")
+		}
+	}
 	c.write(n, keeper, 3)
 	c.start(c.nodes[2])
 	c.verify()

@@ -23,6 +23,8 @@ type published struct {
 	// back names a member that answers, but is not counted until the awaited ones do.
 	back    string
 	awaited []string
+	// skipped has a problem for each peer that this node started without, until the roster has it as silent.
+	skipped []string
 }
 
 // heldOut is what a peer last said of why it does not count this node.
@@ -90,7 +92,7 @@ func (h *Host) Health() []string {
 		known = slices.DeleteFunc(known, func(problem string) bool { return problem == is+"not answering" || problem == is+"down" })
 		problems = append(problems, is+"back, and counts once "+strings.Join(p.awaited, ", ")+" has recorded that")
 	}
-	problems = append(problems, known...)
+	problems = slices.Concat(problems, known, p.skipped)
 	for _, g := range p.status.Groups {
 		if leaderless := g.Name + " has no leader"; g.Leader == 0 && !slices.Contains(problems, leaderless) {
 			problems = append(problems, leaderless)
@@ -111,6 +113,8 @@ func (h *Host) publish() {
 		if others := h.peers.OtherReleases(); len(others) > 0 {
 			p.status.Waiting = "waiting for peers of its own release, and another runs at " + strings.Join(others, ", ") +
 				"; stop all nodes, and start them with the same release"
+		} else if err := h.peers.Twin(); err != nil {
+			p.status.Waiting = err.Error()
 		}
 	}
 	if old := h.published.Load(); old != nil {
@@ -151,7 +155,11 @@ func (h *Host) describeCluster(p *published) {
 		if m.ID == h.loop.Self {
 			p.status.Unheard, p.status.Trails = m.Silent, h.gauge.trails
 		} else if m.State != roster.Removed {
-			up := !m.Silent && !h.peers.Suspect(h.peers.Get(m.Store))
+			peer := h.peers.Get(m.Store)
+			up := !m.Silent && !h.peers.Suspect(peer)
+			if !m.Silent && peer.HeardAt == 0 && h.check.Overridden(m.Store) {
+				up, p.skipped = false, append(p.skipped, fmt.Sprintf("node %s is not answering", m.Name))
+			}
 			p.status.Peers = append(p.status.Peers, PeerStatus{Node: m.ID, Name: m.Name, Up: up, ClockOffset: h.clock.Offset(m.Store, booted)})
 		}
 	}

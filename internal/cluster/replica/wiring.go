@@ -71,7 +71,7 @@ func (w wiring) Opened(found store.Found, fresh bool) error {
 	check, err := diskcheck.New(w.h.loop, w, fresh, found.Fence)
 	if err == nil {
 		w.h.check = check
-		w.h.peers.Recall(found.Peers)
+		w.h.peers.Recall(found)
 		w.h.recallNotes(found.Notes)
 		w.h.peers.Health.ForgetWrites()
 	}

@@ -18,15 +18,17 @@ func (pl *planner) spreadLeaders(kind Kind) {
 			}
 		}
 		moved = false
+		searched := make([]int, len(led))
 		for id := 1; id < len(led) && !moved; id++ {
-			moved = len(led[id]) > 1 && pl.shedLead(NodeID(id), led)
+			moved = len(led[id]) > 1 && len(led[id]) > searched[id] && pl.shedLead(NodeID(id), led, searched)
 		}
 	}
 }
 
 // shedLead searches breadth first for a chain of handovers from a busy member to an
-// idle one, and makes them.
-func (pl *planner) shedLead(busy NodeID, led [][]*Placement) bool {
+// idle one, and makes them. Searched has, for each member, the most leads for which a search
+// has found no chain through it. No member with as many or fewer can find one there.
+func (pl *planner) shedLead(busy NodeID, led [][]*Placement, searched []int) bool {
 	via := map[NodeID]handover{busy: {}}
 	for queue := []NodeID{busy}; len(queue) > 0; queue = queue[1:] {
 		at := queue[0]
@@ -37,9 +39,10 @@ func (pl *planner) shedLead(busy NodeID, led [][]*Placement) bool {
 			}
 			return true
 		}
+		searched[at] = len(led[busy])
 		for _, p := range led[at] {
 			for _, id := range p.Replicas {
-				if _, seen := via[id]; !seen && pl.Members[id-1].State == Active {
+				if _, seen := via[id]; !seen && searched[id] < len(led[busy]) && pl.Members[id-1].State == Active {
 					via[id] = handover{p, at}
 					queue = append(queue, id)
 				}

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"slices"
 )
 
@@ -24,12 +25,15 @@ type planner struct {
 	ofKind   map[Kind][]int
 	arrivals []int
 	burdens  []burden // As they were before this step.
+	// shortlists has the result of shortlist for some kinds, until a copy is assigned.
+	shortlists map[Kind][]NodeID
 }
 
 // place is run after every command, so each finished move starts the next.
 func (v *View) place(rules Rules) {
 	n := len(v.Members) + 1
 	pl := planner{View: v, rules: rules, total: make([]int, n), arrivals: make([]int, n), ofKind: map[Kind][]int{}, burdens: make([]burden, n)}
+	pl.shortlists = map[Kind][]NodeID{}
 	if rules >= mindLeaders {
 		pl.burdens = v.burdens()
 	}
@@ -73,6 +77,7 @@ func (pl *planner) serving(id NodeID) bool {
 
 // tally adds a group's copies to the members' loads, or takes them off.
 func (pl *planner) tally(p Placement, sign int) {
+	clear(pl.shortlists)
 	for _, id := range p.Replicas {
 		pl.total[id] += sign
 		pl.ofKind[p.ID.Kind][id] += sign
@@ -137,18 +142,34 @@ func (pl *planner) fill(kind Kind, replicas []NodeID, n int) []NodeID {
 // best returns the spare member that best adds to the given copies, or zero.
 func (pl *planner) best(kind Kind, others []NodeID) NodeID {
 	var best NodeID
-	var least [4]int
-	load := pl.ofKind[kind]
-	for _, id := range pl.spare {
-		if slices.Contains(others, id) {
-			continue
+	least := len(others) + 1
+	for _, id := range pl.shortlist(kind) {
+		if crowding := pl.crowding(id, others); crowding < least && !slices.Contains(others, id) {
+			best, least = id, crowding
 		}
-		cost := [4]int{pl.crowding(id, others), load[id], max(1, pl.burdens[id][0]), pl.total[id]}
-		if best == 0 || slices.Compare(cost[:], least[:]) < 0 {
-			best, least = id, cost
+		if least == 0 {
+			break
 		}
 	}
 	return best
+}
+
+// shortlist returns the least loaded spare members of each zone, the lightest first. It has more
+// of a zone than a group has other copies, so the best member for any group is among them.
+func (pl *planner) shortlist(kind Kind) []NodeID {
+	if list, ok := pl.shortlists[kind]; ok {
+		return list
+	}
+	load, list, inZone := pl.ofKind[kind], slices.Clone(pl.spare), map[string]int{}
+	slices.SortFunc(list, func(a, b NodeID) int {
+		return cmp.Or(load[a]-load[b], max(1, pl.burdens[a][0])-max(1, pl.burdens[b][0]), pl.total[a]-pl.total[b], cmp.Compare(a, b))
+	})
+	pl.shortlists[kind] = slices.DeleteFunc(list, func(id NodeID) bool {
+		zone := pl.Members[id-1].Zone
+		inZone[zone]++
+		return inZone[zone] > wideCopies
+	})
+	return pl.shortlists[kind]
 }
 
 // crowding counts the others that share a member's zone. A member without one shares with nobody.
@@ -231,12 +252,16 @@ func (pl *planner) placeWide() {
 
 // repair moves a group's copies off members that are down, draining or removed.
 func (pl *planner) repair(p *Placement) {
+	gone := func(id NodeID) bool { return pl.Members[id-1].State != Active }
+	if !slices.ContainsFunc(p.Replicas, gone) {
+		return
+	}
 	// No move could begin, and a stopped voter could not renew its fence for it.
 	if pl.rules >= mindMajorities && pl.liveVoters(*p) <= len(p.Voters)/2 {
 		return
 	}
 	for _, from := range p.Replicas {
-		if pl.Members[from-1].State != Active {
+		if gone(from) {
 			pl.move(p, from, pl.best(p.ID.Kind, without(p.Replicas, from)))
 		}
 	}

@@ -3,11 +3,12 @@ package roster
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // Problems lists what the roster knows to be wrong, for the person on call. A copy
 // that is being moved while all the old ones serve is no problem, and neither is an
-// absent member whose copies have all been rebuilt.
+// absent member whose copies have all been rebuilt, unless a third of the members are absent.
 func (v *View) Problems() []string {
 	var problems []string
 	for _, m := range v.Members {
@@ -23,6 +24,9 @@ func (v *View) Problems() []string {
 			problems = append(problems, fmt.Sprintf("node %s is not answering", m.Name))
 		}
 	}
+	if absent, members := v.absent(); len(absent) > 1 && 3*len(absent) >= members {
+		problems = append(problems, fmt.Sprintf("%d of %d nodes are gone%s: bring them back, or remove them", len(absent), members, zonesOf(absent)))
+	}
 	for _, p := range v.Groups {
 		if leader, ok := v.Member(p.Leader); !ok || leader.Silent {
 			problems = append(problems, v.Name(p.ID)+" has no leader")
@@ -32,6 +36,32 @@ func (v *View) Problems() []string {
 		}
 	}
 	return problems
+}
+
+// absent returns the members that are down, and how many members there are.
+func (v *View) absent() (absent []Member, members int) {
+	for _, m := range v.Members {
+		if m.State != Removed {
+			members++
+		}
+		if m.State == Down {
+			absent = append(absent, m)
+		}
+	}
+	return absent, members
+}
+
+func zonesOf(members []Member) string {
+	var zones []string
+	for _, m := range members {
+		if m.Zone != "" && !slices.Contains(zones, m.Zone) {
+			zones = append(zones, m.Zone)
+		}
+	}
+	if len(zones) == 0 {
+		return ""
+	}
+	return " from zone " + strings.Join(zones, " and ")
 }
 
 func (m Member) diskProblems() (problems []string) {

@@ -31,6 +31,8 @@ type Identity struct {
 	Member roster.NodeID
 	// Seed is set from a restore until its cluster is founded.
 	Seed *Seed `cbor:",omitempty"`
+	// Lineage is what the directory had as it was upgraded. The store adds what its peers have.
+	Lineage Lineage `cbor:",omitzero"`
 }
 
 // A Seed is what a restored store was filled for.

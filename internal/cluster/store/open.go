@@ -20,10 +20,11 @@ import (
 
 // Found is what a store remembers beside its groups.
 type Found struct {
-	View  *roster.View // Or nil.
-	Peers map[roster.StoreID]Opening
-	Fence []byte // Or nil.
-	Notes map[string][]byte
+	View    *roster.View // Or nil.
+	Peers   map[roster.StoreID]Opening
+	Fence   []byte // Or nil.
+	Notes   map[string][]byte
+	Lineage Lineage
 }
 
 // New returns a store that holds nothing, and has no log yet.
@@ -71,6 +72,8 @@ func (s *Store) recoverValue(found *Found, key string, data []byte) error {
 		if suffix == "" { // Up to version 3 peers' fences were kept, which may be stale.
 			found.Fence = data
 		}
+	case keyLineage:
+		found.Lineage = ReadLineage(&r)
 	case keyNote:
 		found.Notes[suffix] = data
 	case keyHard:
