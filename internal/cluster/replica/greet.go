@@ -58,21 +58,12 @@ func (h *Host) greet(to *calls.Peer, addr string, g greeting, answered func(*wel
 			h.member.Learn(w.View)
 		}
 		if l.Store == opened && l.Stage != loop.Retiring {
-			h.noteSuccessor(w.Member, addr)
 			if len(w.Awaited) > 0 {
 				h.heldOut = heldOut{w.Awaited, l.Now}
 			}
 			answered(w)
 		}
 	})
-}
-
-func (h *Host) noteSuccessor(by roster.Member, addr string) {
-	if v := h.loop.View; v != nil && !v.Retired(by.Store) {
-		if m, ok := v.Named(by.Name); ok && m.Store != by.Store {
-			h.successors[m.Store] = addr
-		}
-	}
 }
 
 func (h *Host) serveGreeting(from *calls.Peer, body []byte) ([]byte, error) {
@@ -84,12 +75,6 @@ func (h *Host) serveGreeting(from *calls.Peer, body []byte) ([]byte, error) {
 	w := welcome{
 		Member: h.member.Me(), Origin: h.member.Origin(), Clock: l.Env.Now().UnixNano(), Skew: h.savedSkew(),
 		Ran: time.Duration(l.Now) * loop.TickEvery,
-	}
-	if g.Join != nil && l.View != nil {
-		// A store that would replace one of another cluster's speaks for none here.
-		if m, ok := l.View.Named(g.Join.Member.Name); ok && m.Store == g.Join.Replaces {
-			h.noteSuccessor(g.Join.Member, g.Join.Member.PeerAddr)
-		}
 	}
 	if g.Check != nil {
 		w.Check = h.check.Answer(from.Store, *g.Check)

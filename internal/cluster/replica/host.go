@@ -36,8 +36,6 @@ type Host struct {
 	clock  clock.Clock
 	gauge  gauge
 
-	// successors has, for a member's store, where another store has answered under that member's name.
-	successors    map[roster.StoreID]string
 	heldOut       heldOut
 	confirmations confirmations
 
@@ -56,7 +54,7 @@ func Start(env platform.Env, net mesh.Network, cfg Config, kinds []KindSpec) (*H
 	if err := cfg.complete(); err != nil {
 		return nil, err
 	}
-	h := &Host{loop: loop.New(env, cfg.Name), cfg: cfg, kinds: kinds, successors: map[roster.StoreID]string{}}
+	h := &Host{loop: loop.New(env, cfg.Name), cfg: cfg, kinds: kinds}
 	w := wiring{h}
 	disk := driver.Config{DiskBudget: cfg.DiskBudget, SnapshotBytes: cfg.SnapshotBytes, SegmentBytes: cfg.SegmentBytes}
 	h.peers = calls.New(h.loop, net, w)

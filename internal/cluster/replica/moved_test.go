@@ -89,7 +89,7 @@ func TestTheRosterListsEveryVoter(t *testing.T) {
 	c.verify()
 }
 
-func TestAnEmptyDiskAtANewAddressEndsAStopOfAllNodes(t *testing.T) {
+func TestAnEmptyDiskAtANewAddressEndsAStopOfAllNodesOnAnOverride(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	c.write(c.nodes[0], keeper, 1)
 	for _, n := range c.nodes {
@@ -102,6 +102,14 @@ func TestAnEmptyDiskAtANewAddressEndsAStopOfAllNodes(t *testing.T) {
 		c.start(n)
 	}
 	c.Run(5 * time.Second)
+	for _, n := range c.nodes[:2] {
+		if s := n.host.Status(); !slices.Equal(s.WaitingFor, []string{"node-2"}) {
+			t.Fatalf("%s says %+v", n.Addr, s)
+		}
+		if err := c.await(func(done func(error)) { n.host.Override("node-2", done) }); err != nil {
+			t.Fatal(err)
+		}
+	}
 	for _, n := range c.nodes {
 		c.wantReady(n)
 	}
@@ -109,6 +117,31 @@ func TestAnEmptyDiskAtANewAddressEndsAStopOfAllNodes(t *testing.T) {
 	if c.oracle.broken != nil {
 		t.Fatal(c.oracle.broken)
 	}
+}
+
+func TestAnEmptyNamesakeDoesNotVouchForAnOldDisk(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	old, stopped, away := c.nodes[0], c.nodes[1], c.nodes[2]
+	stopped.Kill()
+	image := old.Disk.Clone()
+	c.write(old, keeper, 3)
+	old.Kill()
+	away.Kill()
+	old.SetDisk(image)
+	own := away.Node
+	c.move(away)
+	away.SetDisk(sim.NewDisk())
+	for _, n := range c.nodes {
+		c.start(n)
+	}
+	c.Run(time.Minute)
+	if s := old.host.Status(); s.Ready {
+		t.Fatalf("the old disk serves, though the only other copy of its last writes is away: %+v", s)
+	}
+	away.Kill()
+	away.Node = own
+	c.start(away)
+	c.verify()
 }
 
 func TestBothNodesSayWhyOneThatIsBackDoesNotCount(t *testing.T) {

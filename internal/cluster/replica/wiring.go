@@ -46,13 +46,11 @@ func (w wiring) Contact(addr string, join *roster.Join, answered func(roster.Mem
 	w.h.greet(nil, addr, greeting{Join: join}, func(a *welcome) { answered(a.Member, a.Origin) })
 }
 
+// Ask asks only at the member's own address. A namesake elsewhere shows nothing of the member's
+// disk, which may be sound and have writes that this node's has lost.
 func (w wiring) Ask(to roster.StoreID, q diskcheck.Question, answered func(roster.Member, diskcheck.Answer)) {
-	p, now, heard := w.h.peers.Get(to), w.h.loop.Now, func(a *welcome) { answered(a.Member, a.Check) }
-	w.h.greet(p, p.Addr, greeting{Check: &q}, heard)
-	// The roster may be unable to take in a new store until this check has passed.
-	if addr, ok := w.h.successors[to]; ok && addr != p.Addr && p.Gone(now) && p.Suspect(now) {
-		w.h.greet(nil, addr, greeting{Check: &q}, heard)
-	}
+	p := w.h.peers.Get(to)
+	w.h.greet(p, p.Addr, greeting{Check: &q}, func(a *welcome) { answered(a.Member, a.Check) })
 }
 
 func (w wiring) Presence(m roster.Member) diskcheck.Presence {
