@@ -10,4 +10,6 @@
 
 **Cost.** None measured.
 
-**Test.** `TestAnEmptyDiskAtAnAddressThatNoPeerListsEndsAStopOfAllNodes` in `internal/cluster/replica`. Without the fix no node gets ready.
+**Test.** `TestAnEmptyDiskAtAnAddressThatNoPeerListsEndsAStopOfAllNodesOnAnOverride` in `internal/cluster/replica`. Without the fix no node gets ready.
+
+**Undone in 0.5.1,** since it could [lose an acknowledged write](bug-members-1.md). The others now wait for an override, and say so.

@@ -10,10 +10,17 @@
 
 **Cost.** A new cluster takes 5 s longer to form, except under `leasemap up`, which knows that its own is new. A running node of a lost cluster keeps its founders' addresses from founding another.
 
-**A limit.** It takes the loss of every founder's disk at once, and a partition, where one disk at a time is promised. On six real nodes, with three paused, the emptied founders formed a healthy cluster of their own. If no living member can reach any founder, they see just what they saw at their first start, and no rule can tell the two apart. Lease sources then notice the other ID (see bug-backup-5.md).
+**Out of reach.** A tester showed the rest on 0.5.0: three drained founders came back empty during a cut of 15 s. Both clusters stayed healthy for good, and the real one lacked an acknowledged batch.
+The founders' disks, flags and messages are then the same as at their first start, so whatever founds the first cluster founds the second. A longer wait only needs a longer cut.
 
-A second reader found no way round that. The founders' disks, flags and messages are the same in both cases, so whatever founds the first cluster founds the second. A longer wait only needs a longer cut. What would tell them apart is an input that is given once, such as a separate command to create the cluster. Every documented way to start one passes `--create` at each start, so that is a change for a release that may break them. Until then, dropping `--create` after the first start closes the case.
+So founding must be an input that is given once. The manifests passed `--create` at every start, and now do so only while a ConfigMap exists, which the install deletes. The manual has the flag taken out after the first start.
+Refusing `--create` altogether, for a command that founds, was rejected: it breaks every service file and script, and a script that ran that command at each start would be as unsafe.
 
-**Test.** `TestFoundersWithNewDisksRejoinTheLivingCluster` in `internal/cluster/replica`, with and without a leader. Without the fix they are in a second cluster.
+Where the flag is left in, the second cluster now stops once the first reaches it. A node takes no frames while a cluster that has a leader greets it as its missing member. A stray node of a lost cluster has no leader, so it stops nobody.
+**What the second cluster acknowledged during the cut is still only there.**
+
+That costs two more steps in a new install on Kubernetes, and a field in greetings. A node that two living clusters have under one name and address serves neither until one removes it.
+
+**Test.** `TestFoundersWithNewDisksRejoinTheLivingCluster` in `internal/cluster/replica`, with and without a leader. Without the fix they are in a second cluster. `TestASecondClusterTakesNoWriteOnceTheFirstReachesItsFounders` has the cut, and `TestNodesFoundAClusterOnlyDuringTheInstall` in `agent/internal/deploytest` the manifests.
 
 **Noticed.** `TestCallFindsANewLeaderBeforeTheRosterDoes` failed when its cluster formed 5 s later. It holds only if the caller's last greeting to the dead leader is overdue; otherwise the call ends as "the leader changed", which is safe. Seed 5 of `TestSchedules` failed too: its senders start on a fixed clock, 5 s in, so one stated progress past events that it had not yet been given. Both packages do their first founding without the wait, so their tests keep their timing.

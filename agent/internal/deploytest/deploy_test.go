@@ -4,17 +4,21 @@ package deploytest
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
+	"k8s.io/apimachinery/pkg/runtime"
 
 	"github.com/leasemap/leasemap/agent/internal/rig"
 	"github.com/leasemap/leasemap/api"
@@ -25,11 +29,47 @@ func TestManifestsGiveOnlyFlagsThatExist(t *testing.T) {
 	k := rig.StartKubernetes(t)
 	programs := map[string]string{"/leasemap": rig.Build(t, ".", "leasemap"), "/leasemap-agent": rig.Build(t, "agent", "leasemap-agent")}
 	for _, name := range []string{"StatefulSet/leasemap", "Deployment/leasemap-guard", "Deployment/leasemap-leases", "DaemonSet/leasemap-probe"} {
-		containers, _, err := unstructured.NestedSlice(k.Manifests[name].Object, "spec", "template", "spec", "containers")
-		rig.Check(t, err)
-		command, _, _ := unstructured.NestedStringSlice(containers[0].(map[string]any), "command")
-		args, _, _ := unstructured.NestedStringSlice(containers[0].(map[string]any), "args")
-		rig.Run(t, programs[command[0]], append(args, "--help")...) // An unknown flag fails even so.
+		command, args := commandOf(t, k, name, nil)
+		rig.Run(t, programs[command], append(args, "--help")...) // An unknown flag fails even so.
+	}
+}
+
+// commandOf returns what a manifest's first container runs. As a kubelet does, it fills in the variables
+// of the ConfigMaps that exist: those of the manifests, and the further ones.
+func commandOf(t *testing.T, k *rig.Kubernetes, name string, further map[string]map[string]string) (command string, args []string) {
+	template, _, err := unstructured.NestedMap(k.Manifests[name].Object, "spec", "template")
+	rig.Check(t, err)
+	var pod corev1.PodTemplateSpec
+	rig.Check(t, runtime.DefaultUnstructuredConverter.FromUnstructured(template, &pod))
+	container, variables := pod.Spec.Containers[0], map[string]string{}
+	for _, from := range container.EnvFrom {
+		if shipped, ok := k.Manifests["ConfigMap/"+from.ConfigMapRef.Name]; ok {
+			data, _, _ := unstructured.NestedStringMap(shipped.Object, "data")
+			maps.Copy(variables, data)
+		} else if optional := from.ConfigMapRef.Optional; optional == nil || !*optional {
+			t.Fatalf("%s needs the ConfigMap %s, which no manifest has", name, from.ConfigMapRef.Name)
+		}
+		maps.Copy(variables, further[from.ConfigMapRef.Name])
+	}
+	for _, arg := range container.Args {
+		for variable, value := range variables {
+			arg = strings.ReplaceAll(arg, "$("+variable+")", value)
+		}
+		args = append(args, arg)
+	}
+	return container.Command[0], args
+}
+
+func TestNodesFoundAClusterOnlyDuringTheInstall(t *testing.T) {
+	t.Parallel()
+	k := rig.StartKubernetes(t)
+	for want, further := range map[string]map[string]map[string]string{
+		"--create=true": {"leasemap-create": {"LEASEMAP_CREATE": "true"}}, "--create=false": nil,
+	} {
+		_, args := commandOf(t, k, "StatefulSet/leasemap", further)
+		if given := slices.DeleteFunc(args, func(arg string) bool { return !strings.HasPrefix(arg, "--create") }); !slices.Equal(given, []string{want}) {
+			t.Errorf("with the ConfigMaps %v, a node gets %q", further, given)
+		}
 	}
 }
 

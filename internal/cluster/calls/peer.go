@@ -4,6 +4,7 @@
 package calls
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -52,6 +53,8 @@ type Node interface {
 	Greet(*Peer)
 	// Claimed follows each frame from a cluster's member to a store that is not yet one.
 	Claimed(by *Peer)
+	// Disputes reports whether a greeting from another cluster shows that this node is a member of that too.
+	Disputes(greeting []byte) bool
 	// Met comes before each frame is taken, which is dropped on an error.
 	Met() error
 	// Knows reports whether a peer of the given cluster is no stranger.
@@ -68,6 +71,7 @@ type Peers struct {
 	node   Node
 
 	kin      kinship
+	dispute  dispute
 	known    map[roster.StoreID]*Peer
 	outboxes []*outbox
 	filling  map[connection]*outbox // The last of each connection's outboxes.
@@ -140,8 +144,9 @@ func (ps *Peers) receive(addr string, class mesh.Class, frame []byte) {
 	ps.Post(func() {
 		if err == nil && ps.View != nil && head.cluster != 0 && head.cluster != ps.View.Cluster {
 			err = errors.New("it belongs to another cluster")
+			ps.noteDispute(addr, items)
 		} else if err == nil {
-			err = ps.checkLineage(addr, head)
+			err = cmp.Or(ps.Dispute(), ps.checkLineage(addr, head))
 		}
 		if err != nil {
 			ps.Warn("refusing a peer", fmt.Errorf("%s: %w", addr, err))

@@ -144,6 +144,46 @@ func TestNoStoreIsGivenUpOnAStrangersWord(t *testing.T) {
 	}
 }
 
+func TestASecondClusterTakesNoWriteOnceTheFirstReachesItsFounders(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	for range 3 {
+		c.start(c.newNode())
+	}
+	c.settle()
+	founders, others := c.nodes[:3], c.nodes[3:]
+	for _, n := range founders {
+		if err := c.await(func(done func(error)) { others[0].host.Drain(n.Addr, done) }); err != nil {
+			t.Fatal(err)
+		}
+		c.settle()
+	}
+	c.write(others[0], keeper, 5)
+	restartEmpty := func() {
+		for _, n := range founders {
+			n.Kill()
+			n.SetDisk(sim.NewDisk())
+		}
+		for _, n := range founders {
+			c.start(n)
+		}
+	}
+	c.Partition([]string{"node-0", "node-1", "node-2"}, []string{"node-3", "node-4", "node-5"})
+	restartEmpty()
+	c.Run(30 * time.Second)
+	c.wantReady(founders[0])
+	c.Heal()
+	c.Run(5 * time.Second)
+	for _, n := range founders {
+		err := c.await(func(done func(error)) { c.submit(n, keeper, 1, done) })
+		if health := strings.Join(n.host.Health(), "\n"); err == nil || !strings.Contains(health, "a member of two clusters") {
+			t.Fatalf("a write to %s got %v, and it says:\n%s", n.Addr, err, health)
+		}
+	}
+	c.write(others[0], keeper, 1)
+	restartEmpty()
+	c.verify()
+}
+
 func TestFoundersWithNewDisksRejoinTheLivingCluster(t *testing.T) {
 	for _, leaderless := range []bool{false, true} {
 		c := newCluster(t, 1, 3)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/codec"
@@ -21,6 +22,8 @@ type greeting struct {
 	Urgent bool                `cbor:"2,keyasint,omitempty"`
 	Join   *roster.Join        `cbor:"4,keyasint,omitempty"`
 	Check  *diskcheck.Question `cbor:"3,keyasint,omitempty"`
+	// Missed names the silent member whose address this greeting goes to.
+	Missed string `cbor:"5,keyasint,omitempty"`
 }
 
 // A welcome answers a greeting.
@@ -45,6 +48,9 @@ func (h *Host) greet(to *calls.Peer, addr string, g greeting, answered func(*wel
 	l := h.loop
 	if l.View != nil {
 		g.View = l.View.Index + 1
+		if i := slices.IndexFunc(l.View.Members, func(m roster.Member) bool { return m.Silent && m.State != roster.Removed && m.PeerAddr == addr }); i >= 0 {
+			g.Missed = l.View.Members[i].Name
+		}
 	}
 	g.Urgent = l.Stage != loop.Running || !h.Current(roster.Group)
 	opened, sent := l.Store, l.Env.Uptime()

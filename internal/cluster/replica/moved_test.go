@@ -89,6 +89,19 @@ func TestTheRosterListsEveryVoter(t *testing.T) {
 	c.verify()
 }
 
+// overrideWaitFor ends the wait of some nodes, which must name that peer alone.
+func (c *cluster) overrideWaitFor(peer string, waiting []*node) {
+	c.t.Helper()
+	for _, n := range waiting {
+		if s := n.host.Status(); !slices.Equal(s.WaitingFor, []string{peer}) {
+			c.t.Fatalf("%s says %+v", n.Addr, s)
+		}
+		if err := c.await(func(done func(error)) { n.host.Override(peer, done) }); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+}
+
 func TestAnEmptyDiskAtANewAddressEndsAStopOfAllNodesOnAnOverride(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	c.write(c.nodes[0], keeper, 1)
@@ -102,14 +115,7 @@ func TestAnEmptyDiskAtANewAddressEndsAStopOfAllNodesOnAnOverride(t *testing.T) {
 		c.start(n)
 	}
 	c.Run(5 * time.Second)
-	for _, n := range c.nodes[:2] {
-		if s := n.host.Status(); !slices.Equal(s.WaitingFor, []string{"node-2"}) {
-			t.Fatalf("%s says %+v", n.Addr, s)
-		}
-		if err := c.await(func(done func(error)) { n.host.Override("node-2", done) }); err != nil {
-			t.Fatal(err)
-		}
-	}
+	c.overrideWaitFor("node-2", c.nodes[:2])
 	for _, n := range c.nodes {
 		c.wantReady(n)
 	}

@@ -61,7 +61,7 @@ func TestANodeThatHoldsNothingNeedsNoDeadVoter(t *testing.T) {
 	}
 }
 
-func TestAnEmptyDiskAtAnAddressThatNoPeerListsEndsAStopOfAllNodes(t *testing.T) {
+func TestAnEmptyDiskAtAnAddressThatNoPeerListsEndsAStopOfAllNodesOnAnOverride(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	c.write(c.nodes[0], keeper, 1)
 	for _, n := range c.nodes {
@@ -73,6 +73,7 @@ func TestAnEmptyDiskAtAnAddressThatNoPeerListsEndsAStopOfAllNodes(t *testing.T) 
 		c.start(n)
 	}
 	c.Run(5 * time.Second)
+	c.overrideWaitFor("node-2", c.nodes[:2])
 	for _, n := range c.nodes {
 		c.wantReady(n)
 	}

@@ -117,6 +117,9 @@ func (h *Host) publish() {
 			p.status.Waiting = err.Error()
 		}
 	}
+	if err := h.peers.Dispute(); err != nil {
+		p.status.Waiting = err.Error()
+	}
 	if old := h.published.Load(); old != nil {
 		if p.view = old.view; p.status.Waiting != old.status.Waiting && p.status.Waiting != "" {
 			l.Log.Info("this node is " + p.status.Waiting)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/cluster/calls"
 	"github.com/leasemap/leasemap/internal/cluster/diskcheck"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
@@ -38,6 +39,12 @@ func (w wiring) Claimed(by *calls.Peer) {
 
 func (w wiring) Knows(cluster uint64, p *calls.Peer) bool {
 	return w.h.member.Knows(cluster, p.Store, p.Addr)
+}
+
+// Disputes heeds no urgent greeting, since a stray node of a lost cluster sends only those.
+func (w wiring) Disputes(body []byte) bool {
+	var g greeting
+	return codec.Decode(body, &g) == nil && !g.Urgent && g.Missed == w.h.loop.Name
 }
 
 func (w wiring) Greet(p *calls.Peer) { w.h.greet(p, p.Addr, greeting{}, func(*welcome) {}) }
