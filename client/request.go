@@ -195,7 +195,7 @@ func (c *Client) newRequest(ctx context.Context, node string, r request) (*http.
 	if r.contentType != "" {
 		req.Header.Set("Content-Type", r.contentType)
 	}
-	if id := c.router.clusterFor(node); id != "" {
+	if id := c.router.meantFor(node, r); id != "" {
 		req.Header.Set(api.ClusterHeader, id)
 	}
 	if now.token != "" {

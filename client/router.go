@@ -62,6 +62,8 @@ type router struct {
 	// confirmed has the advertised addresses that have led to this cluster.
 	confirmed  map[string]bool
 	refreshing bool
+	// pinned is the only cluster that may take requests, if it is set.
+	pinned string
 	// refreshed is when it last asked, and adopted when that last taught it the nodes.
 	refreshed, adopted time.Time
 	// turn starts anywhere, so that the clients of a fleet do not all ask the same seed first.
@@ -211,6 +213,27 @@ func (r *router) clusterFor(node string) string {
 		return ""
 	}
 	return r.routing.ClusterID
+}
+
+// Pin has only the cluster with that [api.Routing.ClusterID] take the client's requests and new streams, or any if it is empty.
+// To other requests than [Client.Routing], another cluster is then unavailable.
+func (c *Client) Pin(clusterID string) {
+	r := c.router
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.pinned = clusterID
+	clear(r.slowAt) // It has the nodes that were not of the former one.
+}
+
+// meantFor returns the cluster that a request to node names, or "".
+func (r *router) meantFor(node string, req request) string {
+	r.mu.Lock()
+	pinned := r.pinned
+	r.mu.Unlock()
+	if pinned == "" || req.target == routingPath {
+		return r.clusterFor(node)
+	}
+	return pinned
 }
 
 // heard records what a response says of its node: that it has given up its work to the others, or whose it is.

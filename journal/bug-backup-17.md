@@ -11,3 +11,7 @@
 **Cost.** Three small requests. A cluster that is replaced and put back between two of these checks goes unnoticed.
 
 **Test.** `TestImportStartsOverAtAClusterThatReplacesTheFirst` in `internal/tools/importer`, with and without lease events.
+
+**Replaced and put back.** A tester showed the remainder on 0.5.0: a cluster that stood in between two of the import's checks took 320,000 to 480,000 of 3,000,000 flows, and a rerun said that all were there.
+The fix is from [the work that was set aside](set-aside.md): every request of an import names its cluster (`Client.Pin`), and the checks between steps are deleted. More checks between batches were rejected, since some gap always stays.
+That also ends the hang of an import that was at work during a restore. It costs one request a second. `TestNothingIsLostAtAClusterThatIsReplacedAndPutBack` and `TestAClusterThatReplacesAnotherGetsNoFlowBeforeTheImportBeginsThere` show it.

@@ -13,3 +13,5 @@ Left: an import of leases alone still needs every flow log's leader.
 **Cost.** These lists are built while memory is short.
 
 **Test.** `TestAnImportsQuestionsAreAnsweredWhileMemoryIsShort`.
+
+**Leases alone.** Such an import still needed every flow log's leader, to list flow sources that it had no use for. It now asks for `kind=leases`. The fix is from [the work that was set aside](set-aside.md), costs nothing, and `TestAnImportOfLeasesAloneAsksNoFlowLog` shows it.

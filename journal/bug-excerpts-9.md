@@ -17,3 +17,7 @@ One at a time, those SYNs still give two flows and no failure. The first capture
 **Cost.** The next group of captures may be in memory beside the current one. A rotation that changes the verdict on an imported call is refused in a command with that capture, as with any other cut.
 
 **Test.** `TestAHandshakeThatIsCutAtAWindowsEdgeIsOneCall` in `internal/tools/records`.
+
+**Across two commands.** A tester showed on 0.5.0 that such a call is two flows, of which none is failed, with no notice. A capture that ends within a handshake now marks that handshake's windows and the next with `probe_blind`, which is from
+[the work that was set aside](set-aside.md). Sending it as a witness was rejected, since that drops the last calls of every capture. **The count stays wrong under that notice** unless the captures come in one command.
+`TestAHandshakeThatMayGoOnInTheNextWindowMarksBoth` in `internal/tools/importer` shows it.

@@ -18,7 +18,7 @@ func TestALongerCaptureRenewsItsLeases(t *testing.T) {
 	for minute := 1; minute <= 3; minute++ {
 		captures = append(captures, fmt.Sprintf(`{"flow":{"time":"@%d","IP":{"source":"10.0.0.7","destination":"10.0.0.9"},"source":{"namespace":"shop","pod_name":"cart-0"},`+
 			`"l4":{"TCP":{"source_port":%d,"destination_port":80,"flags":{"SYN":true}}}}}`+"\n", minute, 40000+minute))
-		run(t, append(s.args(captures), "--hubble-leases")...)
+		run(t, append(s.args(captures), "--hubble-leases", "--unfiltered")...)
 	}
 	run(t, "sources", "retire", "hold", "--kind", "leases", "--to", s.Addr(0))
 	s.want(1, 3, "[shop/cart:3] []")
@@ -54,7 +54,7 @@ func TestACaptureEndsNoLeaseThatAnotherCarriesOn(t *testing.T) {
 			capture += fmt.Sprintf(`{"flow":{"time":"@%d","IP":{"source":"10.0.0.7","destination":"10.0.1.%d"},"source":{"namespace":"shop","pod_name":"cart-0"},`+
 				`"l4":{"TCP":{"source_port":%d,"destination_port":80,"flags":{"SYN":true}}}}}`+"\n", minute, node+1, 40000+minute)
 		}
-		run(t, append(s.args([]string{capture}), "--hubble-leases", "--distinct")...)
+		run(t, append(s.args([]string{capture}), "--hubble-leases", "--unfiltered", "--distinct")...)
 	}
 	run(t, "sources", "retire", "hold", "--kind", "leases", "--to", s.Addr(0))
 	s.want(1, 9, "[shop/cart:7] []")
@@ -86,11 +86,12 @@ func TestRotatedCapturesKeepTheirOwnersIfEachSaysThatMoreFollows(t *testing.T) {
 	for n := range 3 {
 		var capture string
 		for second := 25 * n; second < 25*(n+1); second++ {
-			capture += fmt.Sprintf(`{"flow":{"time":%q,"IP":{"source":"10.0.0.7","destination":"10.0.0.9"},"source":{"namespace":"shop","pod_name":"cart-0"},`+
+			syn := fmt.Sprintf(`{"flow":{"time":%q,"IP":{"source":"10.0.0.7","destination":"10.0.0.9"},"source":{"namespace":"shop","pod_name":"cart-0"},`+
 				`"l4":{"TCP":{"source_port":%d,"destination_port":80,"flags":{"SYN":true}}}}}`+"\n", stamp(s.start.Add(time.Duration(second)*time.Second)), 40000+second)
+			capture += syn + strings.Replace(syn, "SYN", "ACK", 1)
 		}
 		captures = append(captures, capture)
-		run(t, append(s.args(captures), "--hubble-leases", fmt.Sprint("--more=", n < 2))...)
+		run(t, append(s.args(captures), "--hubble-leases", "--unfiltered", fmt.Sprint("--more=", n < 2))...)
 		s.edges(s.start, s.start.Add(time.Duration(20*(n+1))*time.Second), final)
 	}
 	s.want(0, 1, "[shop/cart:70] []")

@@ -44,9 +44,10 @@ func (s *server) askSources(p *params) (*gate, func() reply) {
 	}
 }
 
-func (s *server) askImports(*params) (*gate, func() reply) {
+func (s *server) askImports(p *params) (*gate, func() reply) {
+	kind := oneOf(p, "kind", api.FlowSource, api.LeaseSource)
 	return s.light, func() reply {
-		sources, refusal := s.sources("")
+		sources, refusal := s.sources(kind)
 		if refusal != nil {
 			return refuse(refusal)
 		}

@@ -64,7 +64,7 @@ func (s *server) table() []*route {
 	})
 	add(http.MethodGet, []access.Scope{access.Flows, access.Leases, access.Read}, &route{
 		path: api.ImportsPath, summary: "What has been imported",
-		ask: s.askImports, unshared: true, answer: api.ImportsAnswer{},
+		ask: s.askImports, params: []string{"kind"}, unshared: true, answer: api.ImportsAnswer{},
 	})
 	add(http.MethodPost, []access.Scope{access.Flows, access.Leases}, &route{
 		path: api.ImportsPath, summary: "Begin or finish the imports of one command",

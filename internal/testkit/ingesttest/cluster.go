@@ -131,11 +131,26 @@ func (c *Cluster) Lead(node int) {
 }
 
 // Replace puts an empty cluster with another ID at the same addresses.
-func (c *Cluster) Replace() {
+func (c *Cluster) Replace() { c.StandIn() }
+
+// StandIn is Replace, and returns a function that puts the first cluster back.
+func (c *Cluster) StandIn() (putBack func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	id, table, batches, state := c.replaced, c.imports, c.batches, c.state
 	c.replaced, c.imports = c.replaced+1, imports.Table{}
 	c.batches, c.state = map[batchName][]wire.Flow{}, State{Sources: map[string]Source{}}
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.replaced, c.imports, c.batches, c.state = id, table, batches, state
+	}
+}
+
+func (c *Cluster) id() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.idLocked()
 }
 
 func (c *Cluster) idLocked() string { return strconv.Itoa(c.replaced) }

@@ -50,7 +50,12 @@ func (c *Cluster) handler(node int) http.Handler {
 		answer(w, reply, ok, verdicts)
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set(api.ClusterHeader, r.Header.Get(api.ClusterHeader))
+		meant := r.Header.Get(api.ClusterHeader)
+		if meant != "" && meant != c.id() {
+			w.WriteHeader(http.StatusMisdirectedRequest)
+			return
+		}
+		w.Header().Set(api.ClusterHeader, meant)
 		mux.ServeHTTP(w, r)
 	})
 }
@@ -83,6 +88,7 @@ func answer(w http.ResponseWriter, reply wire.Reply, ok bool, body any) {
 }
 
 func (c *Cluster) serveStream(w http.ResponseWriter, node int) {
+	id := c.id()
 	conn, buffered, err := http.NewResponseController(w).Hijack()
 	must(err)
 	defer conn.Close()
@@ -91,7 +97,7 @@ func (c *Cluster) serveStream(w http.ResponseWriter, node int) {
 	var notice wire.Notice // It gives all the credit that is asked for.
 	for batches := uint64(0); err == nil; {
 		var frame []byte
-		if frame, err = wire.ReadFrame(buffered, nil, wire.MaxBatchBytes+1); err != nil {
+		if frame, err = wire.ReadFrame(buffered, nil, wire.MaxBatchBytes+1); err != nil || c.id() != id {
 			return
 		}
 		m, malformed := wire.ParseMessage(frame)

@@ -21,9 +21,6 @@ func (c *Cluster) postImport(w http.ResponseWriter, r *http.Request) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	refusal := req.Check()
-	if req.ClusterID != c.idLocked() {
-		refusal = api.Errorf(api.CodeConflict, "this is another cluster")
-	}
 	if refusal == nil {
 		refusal = c.imports.Apply(imports.NewRequest(&req), hop.Time(max(0, c.FinalBefore.Unix())*1e9), 0)
 	}

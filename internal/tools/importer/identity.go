@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -13,25 +14,38 @@ import (
 // errReplaced means that some of what was sent went to a cluster that is no longer there.
 var errReplaced = errors.New("another cluster took this one's place during the import")
 
-// checkCluster learns which cluster answers, or returns errReplaced if it is another than before.
-func (im *importer) checkCluster(ctx context.Context) error {
-	var routing api.Routing
-	err := im.insist(ctx, "ask which cluster this is", func(ctx context.Context) (err error) {
-		if routing, err = im.client.Routing(ctx); err == nil && len(routing.Slots) == 0 {
+// pin has every request name the cluster that answers now, so that no other takes any. The context that it
+// returns ends with errReplaced once another answers.
+func (im *importer) pin(ctx context.Context) (_ context.Context, unpin func(), err error) {
+	var pinned api.Routing
+	if err := im.insist(ctx, "ask which cluster this is", func(ctx context.Context) (err error) {
+		if pinned, err = im.client.Routing(ctx); err == nil && len(pinned.Slots) == 0 {
 			return errors.New("the node has not joined one")
 		}
 		return err
-	})
-	if err != nil {
-		return err
+	}); err != nil {
+		return nil, nil, err
 	}
-	return im.answeredBy(routing.ClusterID)
+	im.client.Pin(pinned.ClusterID)
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for wait.For(ctx, time.Second) {
+			if now, err := im.client.Routing(ctx); err == nil && len(now.Slots) > 0 && now.ClusterID != pinned.ClusterID {
+				cancel(errReplaced)
+			}
+		}
+	}()
+	return ctx, func() { cancel(nil); im.client.Pin("") }, nil
 }
 
 func (im *importer) askEarlier(ctx context.Context) error {
 	return im.insist(ctx, "ask what was imported before", func(ctx context.Context) error {
 		im.earlier = api.ImportsAnswer{}
-		return im.client.Get(ctx, api.ImportsPath, nil, &im.earlier)
+		var query url.Values
+		if flows, _ := im.set.Totals(); flows == 0 { // Listing flow sources takes every flow log's leader.
+			query = url.Values{"kind": {string(api.LeaseSource)}}
+		}
+		return im.client.Get(ctx, api.ImportsPath, query, &im.earlier)
 	})
 }
 
@@ -66,12 +80,4 @@ func (im *importer) insist(ctx context.Context, what string, ask func(context.Co
 func isFirm(err error) bool {
 	code := api.CodeOf(err)
 	return code != "" && code != api.CodeUnavailable && code != api.CodeOverloaded
-}
-
-func (im *importer) answeredBy(clusterID string) error {
-	if im.clusterID != "" && im.clusterID != clusterID {
-		return errReplaced
-	}
-	im.clusterID = clusterID
-	return nil
 }

@@ -45,6 +45,8 @@ type Options struct {
 	Distinct bool
 	// SkipCovered leaves out the flows whose times earlier imports cover. Otherwise they are refused.
 	SkipCovered bool
+	// Unfiltered says that the captures have all the calls of every node, which they can't show themselves.
+	Unfiltered bool
 	// More keeps the last window open until the feed's next command.
 	More bool
 	// OnSent, if set, is told of each so many records sent, from several goroutines.
@@ -66,6 +68,8 @@ type Result struct {
 	// Skipped counts the flows that SkipCovered left out. Marked says that some may be in no import.
 	Skipped int
 	Marked  bool
+	// Blind says that the windows of a capture were marked for want of Unfiltered.
+	Blind bool
 	// Replaced names the files whose unfinished import had other lease events.
 	Replaced []string
 	// Awaiting is the source that holds the last window, after More.
@@ -102,11 +106,9 @@ type importer struct {
 	client *client.Client
 	set    *records.Set
 	// name is the Source of this command's import requests.
-	name string
-	// clusterID is that of the first cluster to answer.
-	clusterID string
-	earlier   api.ImportsAnswer
-	pieces    []*piece
+	name    string
+	earlier api.ImportsAnswer
+	pieces  []*piece
 	// tooOld counts the flows from before all history.
 	tooOld int
 
@@ -148,10 +150,15 @@ func importOnce(ctx context.Context, c *client.Client, set *records.Set, opts Op
 	if _, err := c.Routing(ctx); err != nil && (api.CodeOf(err) == "" || api.CodeOf(err) == api.CodeUnauthenticated) {
 		return im.result, err
 	}
-	if err := inOrder(ctx, im.checkCluster, im.surveyEvents, im.begin); err != nil {
+	ctx, unpin, err := im.pin(ctx)
+	if err != nil {
 		return im.result, err
 	}
-	if err := inOrder(ctx, im.sendEvents, im.sendFlows, im.endLegacyHolds, im.finish, im.checkCluster); err != nil {
+	defer unpin()
+	if err := inOrder(ctx, im.surveyEvents, im.begin); err != nil {
+		return im.result, err
+	}
+	if err := inOrder(ctx, im.sendEvents, im.sendFlows, im.endLegacyHolds, im.finish); err != nil {
 		return im.result, &Unfinished{Err: err, Source: im.name}
 	}
 	return im.result, nil
@@ -208,19 +215,15 @@ func (im *importer) finish(ctx context.Context) error {
 	return im.submit(ctx, "finish the import", r)
 }
 
-// submit names the cluster, since one that has replaced it lacks what was sent.
 func (im *importer) submit(ctx context.Context, what string, r api.ImportRequest) error {
-	r.ClusterID = im.clusterID
-	err := im.insist(ctx, what, func(ctx context.Context) error { return im.client.Post(ctx, api.ImportsPath, r, nil) })
-	if api.CodeOf(err) == api.CodeConflict {
-		return cmp.Or(im.checkCluster(ctx), err)
-	}
-	return err
+	return im.insist(ctx, what, func(ctx context.Context) error { return im.client.Post(ctx, api.ImportsPath, r, nil) })
 }
 
 func inOrder(ctx context.Context, steps ...func(context.Context) error) error {
 	for _, step := range steps {
-		if err := step(ctx); err != nil {
+		if err := step(ctx); err != nil && errors.Is(context.Cause(ctx), errReplaced) {
+			return errReplaced
+		} else if err != nil {
 			return err
 		}
 	}
@@ -304,9 +307,6 @@ func (im *importer) sendFlows(ctx context.Context) error {
 		}
 	}
 	if err := group.Wait(); err != nil {
-		return err
-	}
-	if err := im.checkCluster(ctx); err != nil {
 		return err
 	}
 	return im.state(ctx, sources, true)

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -130,7 +129,7 @@ func (im *importer) post(ctx context.Context, request api.LeaseRequest) ([]api.T
 	if err == nil {
 		// A row with no end says nothing against an end that the cluster has.
 		answer.TooLate = slices.DeleteFunc(answer.TooLate, func(late api.TooLate) bool { return late.EffectiveFrom.Equal(records.Endless) })
-		err = cmp.Or(im.answeredBy(answer.ClusterID), checkEnds(request.Events, &answer))
+		err = checkEnds(request.Events, &answer)
 	}
 	return answer.TooLate, err
 }

@@ -88,3 +88,69 @@ func TestAnEarlierReleasesImportOfACaptureIsFinishedThoughItIsReadOtherwise(t *t
 	mustImport(t, cluster, leases, capture(0, 100, 0))
 	wantAllEnded(t, cluster, 100)
 }
+
+func TestAFileOfOneInstantFromAnEarlierReleaseMayNotGrow(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	c, err := client.New(client.Config{Nodes: cluster.Nodes})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	h := wire.Header{Source: api.ImportPrefix + "0123-1", Run: run, Seq: 1, WatchingSince: start * 1e9, Last: true}
+	sender := c.NewSender(h.Source)
+	defer sender.Close()
+	if o := sender.Send(t.Context(), new(wire.Encoder).Append(nil, h, []wire.Flow{{Time: start * 1e9, DstPort: 1}})); o.Err != nil {
+		t.Fatal(o.Err)
+	}
+	wantRefused(t, cluster, file(log(0, 20, withPort)))
+}
+
+func TestAFileThatSharesTimeWithOneOfAnEarlierReleaseIsRefused(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	c, err := client.New(client.Config{Nodes: cluster.Nodes})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	h := wire.Header{Source: api.ImportPrefix + "0123-1", Run: run, Seq: 1, WatchingSince: (start + 10) * 1e9, Last: true}
+	sender := c.NewSender(h.Source)
+	defer sender.Close()
+	if o := sender.Send(t.Context(), new(wire.Encoder).Append(nil, h, []wire.Flow{{Time: (start + 25) * 1e9, DstPort: 1}})); o.Err != nil {
+		t.Fatal(o.Err)
+	}
+	for _, rows := range [][2]int{{100, 260}, {250, 260}, {0, 101}, {240, 400}, {255, 400}} {
+		wantRefused(t, cluster, file(log(rows[0], rows[1], withPort)))
+	}
+	mustImport(t, cluster, file(log(0, 100, withPort)), file(log(260, 400, withPort)))
+	cluster.FinalBefore = time.Unix(start+20, 0)
+	mustImport(t, cluster, file(log(100, 200, withPort)))
+}
+
+func TestAnImportThatAnEarlyReleaseLeftIsFinished(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	c, err := client.New(client.Config{Nodes: cluster.Nodes})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	// Release 0.2.0 gives this name to an import of these leases.
+	if _, err := c.SendLeases(t.Context(), api.LeaseRequest{Source: "import-70d0d3adad50", CompleteBefore: time.Unix(start-1, 0)}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := importTexts(t, cluster, leases); err != nil {
+		t.Fatal(err)
+	}
+	wantAllEnded(t, cluster, 0)
+}
+
+func TestAnEarlierReleasesImportIsFinishedWithMoreFilesOrOnesThatTheClusterKnows(t *testing.T) {
+	a, b, c := file(log(0, 100, withPort)), file(log(200, 300, withPort)), file(log(400, 500, withPort))
+	for _, known := range []bool{false, true} {
+		cluster := leaveAsFormerly(t, false, oldBatches)
+		if known {
+			interrupt(t, cluster, b, c)
+		}
+		mustImport(t, cluster, b, leases, a, c)
+		wantAllEnded(t, cluster, 300)
+	}
+}

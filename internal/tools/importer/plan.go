@@ -1,9 +1,11 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -47,7 +49,7 @@ type planner struct {
 
 // plan fills in pieces, or refuses the files.
 func (im *importer) plan(ctx context.Context) error {
-	im.pieces, im.gaps, im.tooOld, im.result.Skipped, im.result.Marked = nil, gapsOf(im.set.Files), 0, 0, false
+	im.pieces, im.gaps, im.tooOld, im.result.Skipped, im.result.Marked = nil, im.gapsOfFiles(), 0, 0, false
 	p := im.newPlanner()
 	var unknown []*piece
 	for _, f := range im.set.Files {
@@ -176,22 +178,37 @@ func (p *planner) leadingImports(ctx context.Context, flows *records.File) (ends
 	case p.byDigest[flows.ID] != nil:
 		return []int{flows.Flows}, []string{flows.ID}, nil
 	}
-	var run records.Digest
-	n := 0
+	// whole is of the flows from the start, so that a longer import takes the place of shorter ones that it begins with.
+	whole, longest := new(records.Digest), slices.Max(slices.Collect(maps.Keys(p.lengths)))
+	run, n, proven, oneSecond := whole, 0, 0, true
+	var began, runBegan int64
 	err = p.set.EachFlow(ctx, flows, func(flow *wire.Flow, scope wire.Scope) {
-		run.Add(flow)
-		if n++; !p.lengths[run.Flows] {
+		if n++; run.Flows == 0 {
+			began, runBegan, oneSecond = cmp.Or(began, flow.Time), flow.Time, flow.Time%1e9 == 0
+		}
+		oneSecond = oneSecond && flow.Time == runBegan && flow.SrcPort == 0
+		if run.Add(flow); run != whole && n <= longest {
+			if whole.Add(flow); p.lengths[n] && p.byDigest[whole.ID(scope)] != nil {
+				ends, digests, proven, run, runBegan = nil, nil, 0, whole, began
+				oneSecond = oneSecond && flow.Time == began
+			}
+		}
+		if !p.lengths[run.Flows] {
 			return
 		}
 		id := run.ID(scope)
 		for _, digest := range []string{chained(digests, id), id} { // The second is of a run that came as a file of its own.
 			if p.byDigest[digest] != nil && !slices.Contains(digests, digest) {
-				ends, digests, run = append(ends, n), append(digests, digest), records.Digest{}
+				ends, digests, run = append(ends, n), append(digests, digest), new(records.Digest)
+				// A log that was cut within a second may begin with other calls that look like all of that second's.
+				if !oneSecond || p.SkipCovered || digest != id && (runBegan != began || n == flows.Flows) {
+					proven = len(ends)
+				}
 				return
 			}
 		}
 	})
-	return ends, digests, err
+	return ends[:proven], digests[:proven], err
 }
 
 // place cuts unknown flows at the bounds of the imports that are not at hand, and adds those that lie between them.

@@ -287,12 +287,15 @@ func TestAnExcerptOfFinalWindowsIsLeftToTheCluster(t *testing.T) {
 }
 
 func TestALogMayGrowAgainByEqualRows(t *testing.T) {
-	cluster, rows := ingesttest.Start(t), log(0, 10, noPort)
-	for _, more := range [][]string{nil, rows[:2], rows[:1], rows[:1], {rows[0], rows[0]}, rows[:10]} {
-		rows = append(rows, more...)
-		for range 2 {
-			mustImport(t, cluster, file(rows))
-			wantAllEnded(t, cluster, len(rows))
+	// A log of one second alone needs the user's word.
+	for opts, earlier := range map[*Options][]string{{}: log(9, 10, noPort), {SkipCovered: true}: nil} {
+		cluster, rows := ingesttest.Start(t), log(10, 20, noPort)
+		for _, more := range [][]string{nil, rows[:2], rows[:1], rows[:1], {rows[0], rows[0]}, rows[:10]} {
+			rows = append(rows, more...)
+			for range 2 {
+				mustImportWith(t, cluster, *opts, file(earlier, rows))
+				wantAllEnded(t, cluster, len(earlier)+len(rows))
+			}
 		}
 	}
 }
@@ -310,4 +313,23 @@ func TestAGrownLogIsRefusedUnderAnotherFeedOrNetwork(t *testing.T) {
 		mustImport(t, local, in("east", 100))
 		wantRefused(t, local, in("west", end))
 	}
+}
+
+func TestOtherCallsOfAnImportedFilesTimeCountOnTheUsersWord(t *testing.T) {
+	others := []string{
+		file(log(100, 103, func(i int) string { return fmt.Sprint("10.0.0.9,", 40000+i) })),
+		file(log(500, 1500, func(i int) string { return withPort(i + 5000) })),
+		file(log(2900, 2901, func(int) string { return "10.0.0.1,39999" }), log(3000, 3100, withPort)),
+		file(log(0, 100, noPort)),
+		strings.ReplaceAll(file(log(0, 100, noPort)), "10.0.0.2", "10.0.0.3"),
+	}
+	byFeed, distinct := ingesttest.Start(t), ingesttest.Start(t)
+	mustImport(t, byFeed, file(log(0, 3000, withPort)))
+	mustImport(t, distinct, file(log(0, 3000, withPort)))
+	for n, text := range others {
+		mustImportWith(t, byFeed, Options{Feed: fmt.Sprint("web-", n)}, text)
+		mustImportWith(t, distinct, Options{Distinct: true}, text)
+	}
+	wantAllEnded(t, byFeed, 4304)
+	wantAllEnded(t, distinct, 4304)
 }

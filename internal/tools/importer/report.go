@@ -28,6 +28,7 @@ func (r Result) Print(w io.Writer) {
 	line(duplicate > 0, "%d of the flows were there already, and count once.", duplicate)
 	line(r.Skipped > 0, "SKIPPED: %d more flows were left out, since earlier imports of the feed cover their times.", r.Skipped)
 	line(r.Marked, "Some of them may be in no import, so their windows are marked flows_lost.")
+	line(r.Blind, "The capture's windows are marked probe_blind, so no answer about them is an all-clear. Give --unfiltered for one that has every node and no filter.")
 	line(late > 0, "LATE: %d more flows went to the late ledger, since the windows before %s had closed.\n"+
 		"Answers list them under \"late\", in no total. To count them, import into a cluster that has not passed their time.",
 		late, r.ClosedBefore.UTC().Format(time.RFC3339))

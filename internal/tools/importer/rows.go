@@ -32,15 +32,55 @@ type row struct {
 	piece uint32
 }
 
-// checkEqualRows refuses two files of this command that have an equal row, unless both rows were imported
-// before. A row without a source port equals one with any.
+// units are those to which an export may round its times, the coarsest first.
+var units = []int64{60e9, 1e9, 1e8, 1e7, 1e6, 1e5, 1e4, 1e3, 100, 10, 1}
+
+// unitOf returns the coarsest unit, up to a given one, in which a time is whole.
+func unitOf(t, atMost int64) int64 {
+	return units[slices.IndexFunc(units, func(unit int64) bool { return unit <= atMost && t%unit == 0 })]
+}
+
+// checkEqualRows refuses two files of this command that have an equal row, unless both rows were imported before.
+// A row without a source port equals one with any, and a time equals one that it may have been rounded from.
 func (im *importer) checkEqualRows(ctx context.Context) error {
-	var pieces []*piece
-	flows := 0
+	if im.Distinct {
+		return nil
+	}
+	unit := map[*piece]int64{}
 	for _, p := range im.pieces {
-		if !im.Distinct && slices.ContainsFunc(im.pieces, func(q *piece) bool { return mayRepeat(p, q) && !p.First.After(q.Last) && !q.First.After(p.Last) }) {
-			pieces, flows = append(pieces, p), flows+p.Flows
+		unit[p] = unitOf(p.First.UnixNano(), unitOf(p.Last.UnixNano(), units[0]))
+	}
+	// meeting returns the pieces that may have the same row as another, where the coarser one's unit is wanted.
+	meeting := func(wanted func(unit int64) bool) []*piece {
+		return slices.DeleteFunc(slices.Clone(im.pieces), func(p *piece) bool {
+			return !slices.ContainsFunc(im.pieces, func(q *piece) bool {
+				u, times := max(unit[p], unit[q]), timesOf(&p.Import)
+				return wanted(u) && mayRepeat(p, q) && timesOf(&q.Import).meets(span{times.first - u + 1, times.last + u - 1})
+			})
+		})
+	}
+	for _, p := range meeting(func(int64) bool { return true }) {
+		if u := unit[p]; u > 1 {
+			if err := im.set.EachFlow(ctx, p.flows, func(flow *wire.Flow, _ wire.Scope) { u = unitOf(flow.Time, u) }); err != nil {
+				return err
+			}
+			unit[p] = u
 		}
+	}
+	for _, u := range units {
+		pieces := meeting(func(coarser int64) bool { return coarser == u })
+		if err := im.compareAt(ctx, u, pieces, func(a, b *piece) bool { return max(unit[a], unit[b]) == u && mayRepeat(a, b) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// compareAt compares the rows of some pairs of pieces, with their times rounded both down and up to a unit.
+func (im *importer) compareAt(ctx context.Context, unit int64, pieces []*piece, compared func(a, b *piece) bool) error {
+	flows := 0
+	for _, p := range pieces {
+		flows += p.Flows
 	}
 	piles := make([]pile, (flows+rowsPerPile-1)/rowsPerPile)
 	for i := range piles {
@@ -57,9 +97,11 @@ func (im *importer) checkEqualRows(ctx context.Context) error {
 		if err := im.set.EachFlow(ctx, p.flows, func(flow *wire.Flow, _ wire.Scope) {
 			call := *flow
 			call.SrcPort, call.Failed = 0, false
-			data = append(records.AppendForHash(data[:0], []wire.Flow{call}), networkOf(flow, p.scope)...)
-			sum := xxhash.Sum64(data)
-			piles[sum%uint64(len(piles))].add(row{sum, flow.SrcPort, uint32(i)})
+			for call.Time -= call.Time % unit; call.Time < flow.Time+unit; call.Time += unit {
+				data = append(records.AppendForHash(data[:0], []wire.Flow{call}), networkOf(flow, p.scope)...)
+				sum := xxhash.Sum64(data)
+				piles[sum%uint64(len(piles))].add(row{sum, flow.SrcPort, uint32(i)})
+			}
 		}); err != nil {
 			return err
 		}
@@ -69,7 +111,7 @@ func (im *importer) checkEqualRows(ctx context.Context) error {
 		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 			return err
 		}
-		if err := compareRows(rows, pieces); err != nil {
+		if err := compareRows(rows, pieces, compared); err != nil {
 			return err
 		}
 	}
@@ -79,14 +121,14 @@ func (im *importer) checkEqualRows(ctx context.Context) error {
 func mayRepeat(a, b *piece) bool { return a.file != b.file && (!a.known || !b.known) }
 
 // compareRows takes sorted rows.
-func compareRows(rows []row, pieces []*piece) error {
+func compareRows(rows []row, pieces []*piece, compared func(a, b *piece) bool) error {
 	for i, r := range rows {
 		for _, next := range rows[i+1:] {
 			if next.sum != r.sum || r.port != 0 && next.port != r.port {
 				break
 			}
-			if a, b := pieces[r.piece], pieces[next.piece]; mayRepeat(a, b) {
-				return fmt.Errorf("%s and %s have rows with the same time, addresses and ports, and %w; "+
+			if a, b := pieces[r.piece], pieces[next.piece]; compared(a, b) {
+				return fmt.Errorf("%s and %s have rows with the same addresses and ports, and the same time as far as both give it, and %w; "+
 					"give each line only once, or give --distinct if they are different calls", a.file.Name, b.file.Name, errMayRepeat)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -133,4 +134,60 @@ func TestALogThatGrewSinceAnInterruptedImportFinishesIt(t *testing.T) {
 		mustImportWith(t, cluster, opts, file(log(0, 120, withPort)))
 		wantAllEnded(t, cluster, 120)
 	}
+}
+
+func TestAFileThatComesWhileAnImportSendsItsLeasesCountsOnce(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	overtake := sync.OnceFunc(func() { mustImport(t, cluster, file(log(0, 101, withPort))) })
+	mustImportWith(t, cluster, Options{OnSent: func(int) { overtake() }}, leases, file(log(0, 100, withPort)))
+	wantAllEnded(t, cluster, 101)
+}
+
+func TestALogThatGrewSinceItsImportStoppedAmongTheLeasesCountsOnceInEitherLength(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	interrupt(t, cluster, leases, file(log(0, 100, withPort)))
+	for _, rows := range []int{101, 100} {
+		mustImport(t, cluster, leases, file(log(0, rows, withPort)))
+		wantAllEnded(t, cluster, 101)
+	}
+}
+
+func TestAnImportOfCapturesIsFinishedOnlyWithThoseCaptures(t *testing.T) {
+	a, b, c := capture(0, 100, time.Millisecond), capture(50, 150, 0), capture(20, 170, -time.Millisecond)
+	cluster := ingesttest.Start(t)
+	interrupt(t, cluster, leases, a, b)
+	for _, texts := range [][]string{{leases, a}, {leases, a, b, c}} {
+		got, err := importTexts(t, cluster, texts...)
+		if left := holding(cluster); !errors.Is(err, errMayRepeat) || len(left) != 1 || !slices.Equal(got.Holding, left) {
+			t.Errorf("%q hold, and the result names %q, with %v", left, got.Holding, err)
+		}
+	}
+	mustImport(t, cluster, leases, a, b)
+	wantAllEnded(t, cluster, 150)
+}
+
+func TestLeasesThatExpireAsTheirHoldIsPlacedSendNothingUntilTheyAreMended(t *testing.T) {
+	cluster, path := ingesttest.Start(t), filepath.Join(t.TempDir(), "file")
+	load := func(leases string) error {
+		if err := errors.Join(os.WriteFile(path, []byte(leases), 0o600), os.WriteFile(path+".flows", []byte(flows(10, 80)), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		_, err := importPaths(t, cluster, Options{Patience: time.Minute}, path, path+".flows")
+		return err
+	}
+	cluster.OnImport = func(api.ImportRequest) { cluster.ExpiredBefore = time.Unix(start, 0) }
+	cluster.Inject(func(a ingesttest.Attempt) (f ingesttest.Fault) {
+		if len(a.Events) > 0 && a.Events[0].Time.Unix() < start {
+			f.Refuse = api.CodeExpired
+		}
+		return f
+	})
+	unfinished, ok := errors.AsType[*Unfinished](load(leases))
+	if !ok || !strings.Contains(unfinished.Advice(), "Mend the lease rows") || len(cluster.State().Taken) > 0 {
+		t.Fatalf("got %v, and the cluster has taken %+v", unfinished, cluster.State().Taken)
+	}
+	if err := load(strings.Replace(leases, "1714532399", "1714532400", 1)); err != nil {
+		t.Fatal(err)
+	}
+	wantAllEnded(t, cluster, 10)
 }

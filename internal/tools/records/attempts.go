@@ -1,6 +1,9 @@
 package records
 
-import "maps"
+import (
+	"maps"
+	"math"
+)
 
 // attempts has the handshakes that were unanswered when their captures ended.
 type attempts map[connectionKey]attempt
@@ -44,4 +47,18 @@ func (open attempts) goOnIn(next shelved) bool {
 		}
 	}
 	return false
+}
+
+// cutHandshakes marks the windows of the handshakes that may be repeated in a window after the capture's last. The capture
+// can't show whether such a call failed, and the next capture, if it comes in another command, counts it again.
+func (c *capture) cutHandshakes() []Gap {
+	_, last := c.span()
+	open, cut := attempts{}, stretch{first: math.MaxInt64, last: last/reportEvery + 1}
+	if open.add(c); !open.reach(cut.last * reportEvery) {
+		return nil
+	}
+	for _, a := range open {
+		cut.first = min(cut.first, a.began/reportEvery)
+	}
+	return []Gap{cut.gap(Missed{Blind: "the capture ends within a handshake, which may have failed, and which the next capture may count again"})}
 }

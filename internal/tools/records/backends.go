@@ -159,10 +159,22 @@ func (r routeTable) events() (events []api.Event) {
 
 func (b *backends) appendRoutes(events []api.Event, l listener) []api.Event {
 	var standing []string
-	for _, window := range slices.Sorted(maps.Keys(b.names)) {
+	windows, first, last := slices.Sorted(maps.Keys(b.names)), map[string]int64{}, map[string]int64{}
+	for _, window := range windows {
+		for _, name := range b.names[window] {
+			first[name], last[name] = cmp.Or(first[name], window), window
+		}
+	}
+	for _, window := range windows {
 		var recent []string
 		for w := window - keptWindows; w <= window; w++ {
 			recent = append(recent, b.names[w]...)
+		}
+		// A backend that is not seen again once another has come may have been replaced. A removal beside the routes says so.
+		if slices.ContainsFunc(recent, func(old string) bool {
+			return slices.ContainsFunc(recent, func(next string) bool { return last[old] < first[next] })
+		}) {
+			recent = append(recent, "")
 		}
 		slices.Sort(recent)
 		if recent = slices.Compact(recent); slices.Equal(recent, standing) {

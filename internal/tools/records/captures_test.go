@@ -127,6 +127,8 @@ func TestACaptureLeadsServicesAndControlPlanesToTheirBackends(t *testing.T) {
 			"front shop/checkout.svc, 0:00 shop/checkout.svc:80>shop/canary, 0:00 shop/checkout.svc:80>shop/checkout"},
 		"switched to another": {strings.ReplaceAll(through(client, side{server.address, "blue-1"})+strings.ReplaceAll(through(second, canary), "T03:00", "T03:02"), "canary", "green"),
 			"front shop/checkout, 0:00 shop/checkout:80>shop/blue, 2:00 shop/checkout:80>shop/green"},
+		"perhaps switched": {strings.ReplaceAll(through(client, side{server.address, "blue-1"})+strings.ReplaceAll(through(second, canary), "T03:00:0", "T03:00:3"), "canary", "green"),
+			"front shop/checkout, 0:00 shop/checkout:80>shop/blue, 0:30 shop/checkout:80>, 0:30 shop/checkout:80>shop/blue, 0:30 shop/checkout:80>shop/green"},
 		"a worker's view": {sample(t, "control-plane-worker"), "gateway node:192.168.0.10, 0:00 node:192.168.0.10:6443>kube-apiserver"},
 		"Relay's view":    {sample(t, "control-plane-relay"), "gateway node:cp1, 0:00 node:cp1:6443>kube-apiserver"},
 		"a node that calls a webhook": {sample(t, "control-plane-relay") + strings.Replace(hubbleEvent(2, side{"192.168.0.10:50000", ""}, server, call, "SYN"), "k8s:app=\"", "reserved:remote-node\"", 1),

@@ -202,7 +202,7 @@ func (c *collector) finish(opts *Options) error {
 
 func (c *collector) addCapture(opts *Options) {
 	c.file.FirstSeen, c.file.LastSeen = c.capture.span()
-	ties := map[tie]bool{}
+	ties, cut := map[tie]bool{}, c.capture.cutHandshakes()
 	flows := c.capture.flows(ties)
 	if opts.HubbleLeases {
 		c.set.addCalls(ties, flows)
@@ -214,7 +214,7 @@ func (c *collector) addCapture(opts *Options) {
 		slices.SortStableFunc(flows, func(a, b wire.Flow) int { return cmp.Compare(c.rotations[a.Time], c.rotations[b.Time]) })
 	}
 	c.addFlows(opts.scope(), flows)
-	c.file.Hubble, c.file.Gaps = c.capture.Capture, c.capture.coverage.gaps(c.set.nodeNames())
+	c.file.Hubble, c.file.Gaps = c.capture.Capture, append(c.capture.coverage.gaps(c.set.nodeNames()), cut...)
 }
 
 func (c *collector) seal() (err error) {

@@ -154,7 +154,10 @@ func (p *parser) addFlow(to *scopedFlows, r *row, o origin) error {
 
 // takeRecordKind marks a witness or an undirected flow. Other tools have kinds of their own, and those are flows.
 func (r *row) takeRecordKind(f *api.Flow) (err error) {
-	if api.RecordKind(r.kind()) == api.KindWitness {
+	switch api.RecordKind(r.kind()) {
+	case api.KindFlow:
+		r.take(fieldKind)
+	case api.KindWitness:
 		r.take(fieldKind)
 		f.Kind = api.KindWitness
 		if f.Translated, err = parseBool(fieldTranslated, r.take(fieldTranslated)); err != nil {

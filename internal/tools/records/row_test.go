@@ -134,6 +134,15 @@ func TestEveryFieldWithNoEffectIsNoted(t *testing.T) {
 	}
 }
 
+func TestAKindThatSaysFlowIsNotNotedAsIgnored(t *testing.T) {
+	const mixed = "kind,time,address,workload,service,src,dst\nacquire,1714532400,10.0.0.1,w,s,,\n%s,1714532401,,,,10.0.0.1:1,10.0.0.2:2\n"
+	for kind, want := range map[string]ignored{"flow": nil, "Flow": nil, "": nil, "netflow": {"kind"}} {
+		if file := mustLoad(t, fmt.Sprintf(mixed, kind), Options{}).Files[0]; file.Flows != 1 || !slices.Equal(file.Ignored, want) {
+			t.Errorf("kind %q: %d flows, ignored %q; want 1 and %q", kind, file.Flows, file.Ignored, want)
+		}
+	}
+}
+
 func TestAFileWithBothDirectionsIsRefused(t *testing.T) {
 	rows := func(n int, format string) string {
 		var b strings.Builder
