@@ -14,7 +14,7 @@ groups:
         annotations:
           summary: "{{ $labels.caller }} is a new caller of {{ $labels.callee }}"
       - record: leasemap:edge_failing:ratio
-        expr: max by (job, caller, callee) (leasemap_edge_failing_ratio)
+        expr: max by (job, caller, callee) (leasemap_edge_failing_ratio{unconfirmed=""})
       # Late leases can move failed flows to another caller for 100 s, so this waits for longer.
       - alert: LeasemapCallersFailing
         expr: leasemap:edge_failing:ratio{caller!~".*node:.*"}
@@ -22,10 +22,17 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value | humanizePercentage }} of the flows from {{ $labels.caller }} to {{ $labels.callee }} fail"
+      # While a lease source is stalled no new caller is confirmed. The calls do fail, but their names may change.
+      - alert: LeasemapUnconfirmedCallersFailing
+        expr: max by (job, caller, callee) (leasemap_edge_failing_ratio{caller!~".*node:.*",unconfirmed="true"})
+        for: 3m
+        labels: { severity: critical }
+        annotations:
+          summary: "Flows from {{ $labels.caller }} to {{ $labels.callee }} fail. Leases are behind, so either may be a previous tenant"
       # A service's rare callers fail by turns, and none of them for long enough.
       - alert: LeasemapServiceFailing
         expr: |
-          count by (job, callee) (max by (job, caller, callee) (max_over_time(leasemap_edge_failing_ratio{caller!~".*node:.*"}[45s]))) > 1
+          count by (job, callee) (max by (job, caller, callee) (max_over_time(leasemap_edge_failing_ratio{caller!~".*node:.*",unconfirmed=""}[45s]))) > 1
             unless on (job, callee) ALERTS{alertname="LeasemapCallersFailing", alertstate="firing"}
         for: 3m
         labels: { severity: critical }

@@ -55,6 +55,18 @@ tests:
           - exp_labels: { severity: warning, caller: web, callee: db, behind: cart }
             exp_annotations: { summary: "web calls db through cart, which is failing" }
 
+  - name: an unconfirmed caller's outage in a lease stall has an alert of its own
+    interval: 30s
+    input_series:
+      - { series: 'leasemap_edge_failing_ratio{callee="db",caller="new",unconfirmed="true"}', values: 1x10 }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: LeasemapCallersFailing }
+      - eval_time: 3m
+        alertname: LeasemapUnconfirmedCallersFailing
+        exp_alerts:
+          - exp_labels: { severity: critical, caller: new, callee: db }
+            exp_annotations: { summary: "Flows from new to db fail. Leases are behind, so either may be a previous tenant" }
+
   - name: rare callers that fail by turns fire for their service, and a short outage does not
     interval: 30s
     input_series:

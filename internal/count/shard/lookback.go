@@ -50,6 +50,9 @@ func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
 		}
 		l.add(d.pairs, d.relayers, s.settled)
 	}
+	if err := r.vouchThroughStall(&l, filter); err != nil {
+		return err
+	}
 	if l.relaying {
 		for i := range relays {
 			part.Relayers = append(part.Relayers, relays[i].Pair.Caller())
@@ -60,6 +63,29 @@ func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
 	if q.Kind != Stops {
 		part.Vouched = confirm(part.Through, confirm(part.Edges, l.edges, part.Settled), part.Settled)
 		part.VouchedRelays = confirm(part.Relays, l.relays, part.Settled)
+	}
+	return nil
+}
+
+// stalledAfter is how far a range may start past the settled mark before its look-back lacks too much settled time.
+const stalledAfter = history.TenMinutes
+
+// vouchThroughStall adds the ways of the last settled hour, if settling has stalled. Invariant: no stall takes a way's confirmation.
+func (r *reading) vouchThroughStall(l *look, filter collapse.Filter) error {
+	settled := l.part.Settled
+	if !l.vouching || l.From-settled <= stalledAfter {
+		return nil
+	}
+	since := max(settled-LookBack, r.start)
+	for s := range r.lookBackStretches(history.Floor(since, history.Hour), settled, settled) {
+		if s.settled = true; s.to <= since {
+			continue
+		}
+		d, err := r.digest(ofSightings, filter, s, func(t collapse.Table) *digest { return r.sightings(t, true) })
+		if err != nil {
+			return err
+		}
+		l.edges, l.relays = union(l.edges, d.pairs, since, false), union(l.relays, d.relayers, since, true)
 	}
 	return nil
 }

@@ -350,3 +350,18 @@ func TestNewLogMakesAnswersStaleOnlyOnceItHasSlots(t *testing.T) {
 		t.Errorf("as_of is %v, though a log with a slot has sent no step", asOf.UTC())
 	}
 }
+
+func TestTheLastSettledHourConfirmsThroughAStallOfAnyLength(t *testing.T) {
+	for _, stall := range []hop.Window{20 * history.Minute, 70 * history.Minute, 5 * history.Hour} {
+		s, settled := newScenario(t, Config{}), day+2*history.Hour
+		relay := hop.NewKey(gateway, plain(checkout), 0)
+		s.count(settled-LookBack-1, flows{direct(payments, checkout): 1})
+		s.count(settled-LookBack, flows{direct(cart, checkout): 1, relay: 1})
+		s.count(settled, flows{direct(search, checkout): 1})
+		s.advance(settled, settled)
+		s.count(settled+stall, flows{direct(cart, checkout): 1, direct(search, checkout): 1, direct(payments, checkout): 1, relay: 1})
+		part := s.read(callersOf(checkout, settled+stall, settled+stall+1))
+		s.wantEdges(append(part.Edges, part.Relays...), "cart > checkout 1 provisional=1 confirmed", "search > checkout 1 provisional=1",
+			"payments > checkout 1 provisional=1", "gateway > checkout 1 provisional=1 confirmed")
+	}
+}

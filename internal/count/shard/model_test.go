@@ -6,6 +6,7 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/history"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
@@ -272,6 +273,11 @@ func passesCallee(q Question, e Edge) bool {
 func (m *model) answer(q Question, start hop.Window) *answer {
 	a := newAnswer()
 	seen := map[Way]bool{}
+	if q.From-q.Settled > history.TenMinutes { // Settling has stalled.
+		for _, f := range m.facts(false, Question{From: q.Settled, To: q.Settled, Settled: q.Settled}, start) {
+			seen[f.edge.Way()] = true
+		}
+	}
 	for _, f := range m.facts(false, q, start) {
 		e := f.edge
 		if f.window < q.Settled {

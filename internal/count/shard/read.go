@@ -47,9 +47,10 @@ func (m *Machine) read(q Question, remote bool) (Part, error) {
 	}
 	r := reading{
 		machine: m, view: view, routes: routes, cache: s.cache, catalog: s.catalog, seen: s.seen, own: s.marksLocked(view),
-		pinned: s.live.in(lookBackStart(q)-LookBack, q.To).pin(), late: s.late.in(q.From, q.To).pin(), rewound: hop.Forever.Window(),
+		late: s.late.in(q.From, q.To).pin(), rewound: hop.Forever.Window(),
 		uncounted: s.uncounted.pin(q.From, q.To), uncountedBefore: s.uncountedBefore,
 	}
+	r.pinned = s.live.in(min(lookBackStart(q), q.Settled-LookBack, r.own.settled-LookBack)-LookBack, q.To).pin()
 	var (
 		part         Part
 		undo, newest []keptMove

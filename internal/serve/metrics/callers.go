@@ -72,6 +72,8 @@ type service struct {
 	// failing has the confirmed rows that are ongoing, by caller, and hit the middlebox that each caller is behind.
 	failing map[string]api.Failing
 	hit     map[string]string
+	// unsettled is failing for the unconfirmed rows, while settling is stalled.
+	unsettled map[string]api.Failing
 }
 
 // A part of the windows could hide a caller's first flows, and so make an old caller look new.
@@ -90,10 +92,14 @@ func (w *Watch) read(callee string) (*service, error) {
 	}
 	s := &service{
 		finalBefore: live.FinalBefore, unconfirmed: live.Unconfirmed, possible: live.TotalPossible,
-		known: !slices.ContainsFunc(live.Warnings, func(w api.Warning) bool { return w.Code == api.WarnUnknownService }),
+		known: !warns(live, api.WarnUnknownService),
 	}
-	s.failing, s.hit = victims(live)
+	s.failing, s.hit = victims(live, true)
 	addBetweenCalls(s.failing, live)
+	// Nothing new is confirmed during a stall, so to wait for that would silence a new caller's outage for as long.
+	if warns(live, api.WarnLeaseSourceBehind, api.WarnLeasesStale, api.WarnRivalLeaseSource, api.WarnNoLeaseSource) {
+		s.unsettled, _ = victims(live, false)
+	}
 	if !live.SettledBefore.After(beginning) {
 		return s, nil
 	}
@@ -115,6 +121,10 @@ func (w *Watch) read(callee string) (*service, error) {
 	s.since, s.callers = all.since, choose(callers)
 	s.omitted = len(callers) - len(s.callers)
 	return s, nil
+}
+
+func warns(a *api.EdgesAnswer, codes ...api.WarningCode) bool {
+	return slices.ContainsFunc(a.Warnings, func(w api.Warning) bool { return slices.Contains(codes, w.Code) })
 }
 
 func (w *Watch) pastOf(callee string, before time.Time) (*past, error) {
@@ -169,11 +179,11 @@ func isOnlyPossible(caller string, live *api.EdgesAnswer) bool {
 
 // victims keeps up to maxCallers of each kind. A caller's rows are summed, since it may have failed at
 // the service's fronts too, or a pattern may match several callees. A front's row repeats the flows that got through.
-func victims(live *api.EdgesAnswer) (failing map[string]api.Failing, hit map[string]string) {
+func victims(live *api.EdgesAnswer, confirmed bool) (failing map[string]api.Failing, hit map[string]string) {
 	failing, hit = map[string]api.Failing{}, map[string]string{}
 	served := map[[2]string]int64{} // By caller and target.
 	for _, f := range live.Failing {
-		if !f.Confirmed || !f.Ongoing || f.Uncertain && isOnlyPossible(f.Caller, live) {
+		if f.Confirmed != confirmed || f.Likely == api.LikelyGhost || !f.Ongoing || f.Uncertain && isOnlyPossible(f.Caller, live) {
 			continue
 		}
 		good, repeated, targets := f.RecentFlows-f.RecentFailed, int64(0), f.Targets

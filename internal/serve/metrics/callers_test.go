@@ -80,3 +80,19 @@ func TestOnlyConfirmedOngoingFailuresHaveSeries(t *testing.T) {
 		`edge_hit{behind="proxy",callee="db",caller="cart"} 1`)
 	has(false, `edge_failing_ratio{callee="db",caller="ghost"}`, `edge_failing_ratio{callee="db",caller="recovered"}`, `edge_hit{behind="ghost"`, `edge_hit{behind="recovered"`)
 }
+
+func TestWhileSettlingIsStalledAnUnconfirmedOutageHasASeriesThatSaysSo(t *testing.T) {
+	for code, stalled := range map[api.WarningCode]bool{api.WarnLeaseSourceBehind: true, api.WarnLeasesStale: true, api.WarnAddressChurn: false} {
+		var live api.EdgesAnswer
+		live.Warnings = []api.Warning{{Code: code}}
+		live.Failing = []api.Failing{
+			{Caller: "old", Confirmed: true, Ongoing: true, RecentFlows: 9, RecentFailed: 9},
+			{Caller: "new", Ongoing: true, RecentFlows: 9, RecentFailed: 9},
+			{Caller: "ghost", Likely: api.LikelyGhost, Ongoing: true, RecentFlows: 9, RecentFailed: 9},
+		}
+		has := scrapeOf(t, live, live, live)
+		has(true, `edge_failing_ratio{callee="db",caller="old"} 1`)
+		has(stalled, `edge_failing_ratio{callee="db",caller="new",unconfirmed="true"} 1`)
+		has(false, `edge_failing_ratio{callee="db",caller="new"}`, `edge_failing_ratio{callee="db",caller="ghost"`)
+	}
+}

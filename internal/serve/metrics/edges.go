@@ -20,11 +20,14 @@ func describe(name, help string, labels ...string) *prometheus.Desc {
 	return prometheus.NewDesc("leasemap_"+name, help, append(labels, "callee"), nil)
 }
 
+const failingHelp = "The share of a caller's flows that failed in the last 30 s. Absent unless it is failing now. An unconfirmed caller has it only while settling is stalled."
+
 var (
 	edgeFlows     = describe("edge_flows", "A confirmed caller's flows in the last 5 minutes. Late leases may still move them.", "caller")
 	edgeFailed    = describe("edge_failed_flows", "The part of leasemap_edge_flows that was refused or had no answer.", "caller")
 	edgeFirstSeen = describe("edge_first_seen_timestamp_seconds", "The start of the caller's first settled window in all history.", "caller")
-	edgeFailing   = describe("edge_failing_ratio", "The share of a confirmed caller's flows that failed in the last 30 s. Absent unless it is failing now.", "caller")
+	edgeFailing   = describe("edge_failing_ratio", failingHelp, "caller")
+	edgeUnsettled = describe("edge_failing_ratio", failingHelp, "caller", "unconfirmed")
 	edgeSince     = describe("edge_failing_since_timestamp_seconds", "When that spell of failures began, or 5 minutes ago if it was earlier.", "caller")
 	edgeHit       = describe("edge_hit", "1 for a confirmed caller whose calls go through a middlebox that is failing now.", "caller", "behind")
 
@@ -103,6 +106,9 @@ func (services scrape) Collect(to chan<- prometheus.Metric) {
 		for name, f := range s.failing {
 			gauge(edgeFailing, float64(f.RecentFailed)/float64(f.RecentFlows), name)
 			gauge(edgeSince, float64(f.Since.Unix()), name)
+		}
+		for name, f := range s.unsettled {
+			gauge(edgeUnsettled, float64(f.RecentFailed)/float64(f.RecentFlows), name, "true")
 		}
 		for name, middlebox := range s.hit {
 			gauge(edgeHit, 1, name, middlebox)
