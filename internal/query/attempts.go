@@ -15,6 +15,7 @@ import (
 type attempt struct {
 	shard.Edge
 	candidates candidates // Nil until they have been found.
+	ways       []course   // Those of all the candidates, once it is in an attemptIndex.
 }
 
 // arrived reports whether the flows were meant for the service at which they ended.
@@ -48,7 +49,7 @@ type attemptReader struct {
 func (e *Engine) newAttemptReader(r *reading) *attemptReader {
 	return &attemptReader{
 		Engine: e, r: r, confirmed: map[shard.Way]bool{}, walked: map[hop.ServiceID]bool{}, read: map[hop.ServiceID]bool{},
-		finder: targetFinder{plan: &r.plan, proxies: map[hop.ServiceID][]relaying{}, periods: map[collapse.Door][]targetPeriod{}, machines: map[string]hop.ServiceID{}},
+		finder: targetFinder{reading: r, proxies: map[hop.ServiceID][]relaying{}, periods: map[collapse.Door][]targetPeriod{}, machines: map[string]hop.ServiceID{}},
 	}
 }
 
@@ -190,10 +191,14 @@ func (a *attemptReader) findCandidates(wanted func(*shard.Edge) bool, done func(
 	cut, kept := map[stretch]map[shard.Way]candidates{}, a.attempts[:0]
 	for i, row := range a.attempts {
 		during := slices.DeleteFunc(slices.Clone(periods[i]), func(p targetPeriod) bool { return p.to <= row.First || p.from > row.Last })
-		switch len(during) {
-		case 0:
+		switch {
+		case len(during) == 0:
 			kept = append(kept, row)
-		case 1:
+		case slices.ContainsFunc(during, func(p targetPeriod) bool { return !a.r.affords(p.candidates) }):
+			a.attempts = nil
+			done()
+			return
+		case len(during) == 1:
 			kept = append(kept, newAttempt(row.Edge, during[0].candidates))
 		default:
 			for _, p := range during {
@@ -237,5 +242,5 @@ func newAttempt(row shard.Edge, beyond candidates) attempt {
 	if len(beyond) == 0 {
 		passed, beyond = nil, arrivedAt(row.Pair.Callee())
 	}
-	return attempt{row, beyond.after(row.Via, passed...)}
+	return attempt{Edge: row, candidates: beyond.after(row.Via, passed...)}
 }

@@ -157,7 +157,8 @@ func (p *plan) rejectedCalls(found []failure) (calls []call) {
 		for _, way := range courses {
 			pair := shard.NewPair(e.Pair.Caller(), way.target)
 			c := call{caller: pair.Caller(), callee: way.target, doubt: unconfirmed, flows: sum.Flows, failed: sum.Failed, rejected: true}
-			counted := pair == e.Pair || slices.ContainsFunc(calls[first:], func(d call) bool { return d.callee == c.callee })
+			// The courses are in the order of their targets.
+			counted := pair == e.Pair || len(calls) > first && calls[len(calls)-1].callee == c.callee
 			if !p.question.AllCallees() { // The services asked about are one root.
 				c.callee, counted = p.reached(pair, way.via+way.fronts), p.reaches(e) || len(calls) > first
 			}

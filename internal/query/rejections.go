@@ -129,7 +129,7 @@ func (p *plan) asksAbout(c course) bool {
 func (a *attemptReader) judge(picked func(*attempt) bool, done func([]failure)) {
 	var edges, relays []course
 	callers, relayers, wanted := map[hop.ServiceID]bool{}, []hop.ServiceID{}, map[rowKey]bool{}
-	for i := range a.attempts {
+	for i := 0; i < len(a.attempts) && a.r.goesOn(); i++ {
 		row := &a.attempts[i]
 		if !picked(row) {
 			continue
@@ -179,10 +179,17 @@ func (a *attempt) key() rowKey {
 // An attemptIndex finds the attempts that have candidates, by the ways that they may have been meant to go.
 type attemptIndex struct {
 	*attemptReader
-	// A way in byWay has all its middleboxes, also for a relay. The same in carried is the rest of an edge's way.
-	byWay, carried map[shard.Way][]*attempt
+	// byWay has each candidate by its first way, with all its middleboxes, also for a relay. A way in carried is the rest of an edge's.
+	byWay   map[shard.Way][]option
+	carried map[shard.Way][]*attempt
 	// sums keeps what along has found. One caller may be rejected at thousands of machines.
 	sums map[subject]*waySum
+}
+
+// An option is one candidate of an attempt.
+type option struct {
+	*attempt
+	courses []course
 }
 
 // A waySum is a caller's flows that were meant for one candidate, sorted by their Series.
@@ -195,14 +202,17 @@ type waySum struct {
 
 // index also confirms the attempts whose caller is known at a target. Their own way may be new, since calls end there only when they fail.
 func (a *attemptReader) index() attemptIndex {
-	x := attemptIndex{a, map[shard.Way][]*attempt{}, map[shard.Way][]*attempt{}, map[subject]*waySum{}}
-	for i := range a.attempts {
+	x := attemptIndex{a, map[shard.Way][]option{}, map[shard.Way][]*attempt{}, map[subject]*waySum{}}
+	for i := 0; i < len(a.attempts) && a.r.goesOn(); i++ {
 		row := &a.attempts[i]
 		all := row.candidates.joined()
 		row.Confirmed = a.confirmed[row.Way()] || a.isKnownAt(&row.Edge, all)
-		for _, c := range all.ways() {
-			way := c.wholeWay(&row.Edge)
-			x.byWay[way] = append(x.byWay[way], row)
+		for _, c := range row.candidates {
+			way := c.courses[0].wholeWay(&row.Edge)
+			x.byWay[way] = append(x.byWay[way], option{row, c.courses})
+		}
+		row.ways = all.ways()
+		for _, c := range row.ways {
 			passed := row.Via.Len()
 			if row.Unresolved && row.Failed < row.Flows && !all.uncertain { // Its proxy took it, and has one target.
 				passed++
@@ -225,7 +235,7 @@ func (x attemptIndex) failures(wanted map[rowKey]bool) (found []failure) {
 	var keys []rowKey
 	// The candidates of one row differ only in their fronts. Failed has those of all its failures.
 	rows, sought, failed := map[rowKey][]shard.Edge{}, map[rowKey]candidates{}, map[rowKey]candidates{}
-	for i := range x.attempts {
+	for i := 0; i < len(x.attempts) && x.r.goesOn(); i++ {
 		if row := &x.attempts[i]; row.candidates != nil {
 			if key := row.key(); wanted[key] {
 				if rows[key] == nil {
@@ -239,6 +249,9 @@ func (x attemptIndex) failures(wanted map[rowKey]bool) (found []failure) {
 	}
 	var beside []failure
 	for _, key := range keys {
+		if !x.r.goesOn() {
+			return nil
+		}
 		for _, confirmed := range [...]bool{true, false} {
 			f := sumFailure(rows[key], confirmed)
 			f.among = failed[key].joined()
@@ -252,7 +265,7 @@ func (x attemptIndex) failures(wanted map[rowKey]bool) (found []failure) {
 		}
 	}
 	found = withBeside(found, beside)
-	for i := range found {
+	for i := 0; i < len(found) && x.r.goesOn(); i++ {
 		x.findCarried(&found[i])
 	}
 	return found
@@ -271,7 +284,7 @@ func (x attemptIndex) along(of *shard.Edge, c candidate) *waySum {
 		slices.SortFunc(rows, func(a, b shard.Edge) int { return a.Series().Compare(b.Series()) })
 		s := &waySum{rows, sumRows(rows), map[shard.Way][]shard.Edge{}}
 		for _, row := range rows {
-			if slices.Contains(c.courses, course{via: row.Via, target: row.Pair.Callee()}) {
+			if (course{via: row.Via, target: row.Pair.Callee()}).isAmong(c.courses) {
 				s.arrived[row.Way()] = append(s.arrived[row.Way()], row)
 			}
 		}
@@ -286,16 +299,13 @@ func (c candidate) subjectOf(row *shard.Edge) subject {
 }
 
 func (x attemptIndex) meantFor(of *shard.Edge, c candidate) (rows []shard.Edge) {
-	within := func(inner, outer candidate) bool {
-		return !slices.ContainsFunc(inner.courses, func(c course) bool { return !slices.ContainsFunc(outer.courses, c.sameWay) })
-	}
 	seen := map[*attempt]bool{}
 	for _, way := range c.courses {
 		for _, row := range x.byWay[way.wholeWay(of)] {
-			if seen[row] || row.Confirmed != of.Confirmed || !slices.ContainsFunc(row.candidates, func(d candidate) bool { return within(d, c) }) {
+			if seen[row.attempt] || row.Confirmed != of.Confirmed || !allAmong(row.courses, c.courses) {
 				continue
 			}
-			if seen[row], rows = true, append(rows, row.Edge); !within(c, row.candidates.joined()) {
+			if seen[row.attempt], rows = true, append(rows, row.Edge); !allAmong(c.courses, row.ways) {
 				rows[len(rows)-1].Counts = served(row.Counts)
 			}
 		}
@@ -353,8 +363,8 @@ func (x attemptIndex) sum(f *failure, all candidates) (beside []failure) {
 		*f = failure{}
 		return nil
 	}
-	shown := listed.joined().courses
-	f.courses = slices.DeleteFunc(f.courses, func(c course) bool { return !slices.ContainsFunc(shown, c.sameWay) })
+	shown := listed.joined().ways()
+	f.courses = slices.DeleteFunc(f.courses, func(c course) bool { return !c.isAmong(shown) })
 	total := x.along(&f.Edge, f.among)
 	f.along, f.together = total, sum{total.Count, total.Recent}
 	f.undecided = !isListed(total.Count, total.Recent)
@@ -419,7 +429,7 @@ func withBeside(found, beside []failure) []failure {
 
 // waysBy returns how many of an edge's ways go on by a relay between two middleboxes.
 func (a *attempt) waysBy(relay shard.Pair) (n int) {
-	for _, c := range a.candidates.joined().ways() {
+	for _, c := range a.ways {
 		for i := range c.via.Len() - 1 {
 			if shard.NewPair(c.via.At(i), c.via.At(i+1)) == relay {
 				n++
@@ -478,7 +488,7 @@ func (e *Engine) sumRejections(r *reading, from, to hop.Window, found []*failure
 			}
 			var meant []shard.Edge
 			for _, row := range a.attempts {
-				for _, c := range slices.CompactFunc(row.candidates.joined().courses, func(c, d course) bool { return c.target == d.target }) {
+				for _, c := range slices.CompactFunc(slices.Clone(row.ways), func(c, d course) bool { return c.target == d.target }) {
 					row.Pair, row.Via = shard.NewPair(row.Pair.Caller(), c.target), c.via
 					meant = append(meant, row.Edge)
 				}

@@ -27,8 +27,16 @@ func (c course) compare(d course) int {
 	return cmp.Or(cmp.Compare(c.target, d.target), cmp.Compare(c.via, d.via), cmp.Compare(c.fronts, d.fronts))
 }
 
-// sameWay reports whether calls that get through by the two courses look the same.
-func (c course) sameWay(d course) bool { return c.target == d.target && c.via == d.via }
+// isAmong reports whether calls that get through by the course look the same as by one of some sorted ways.
+func (c course) isAmong(ways []course) bool {
+	_, found := slices.BinarySearchFunc(ways, course{via: c.via, target: c.target}, course.compare)
+	return found
+}
+
+// allAmong is isAmong for all of some courses.
+func allAmong(courses, ways []course) bool {
+	return !slices.ContainsFunc(courses, func(c course) bool { return !c.isAmong(ways) })
+}
 
 // A candidate is the sorted courses that share the calls to one port.
 type candidate struct {
@@ -59,12 +67,16 @@ func arrivedAt(s hop.ServiceID) candidates { return candidates{{courses: []cours
 
 // with returns the candidates of both lists.
 func (all candidates) with(more candidates) candidates {
-	for _, c := range more {
-		if !slices.ContainsFunc(all, c.equal) {
-			all = append(slices.Clip(all), c)
+	if len(all)+len(more) <= 1 || slices.EqualFunc(all, more, candidate.equal) {
+		return append(slices.Clip(more), all[min(len(all), len(more)):]...)
+	}
+	both, byFirst := make(candidates, 0, len(all)+len(more)), map[course]candidates{}
+	for _, c := range slices.Concat(all, more) {
+		if first := c.courses[0]; !slices.ContainsFunc(byFirst[first], c.equal) {
+			both, byFirst[first] = append(both, c), append(byFirst[first], c)
 		}
 	}
-	return all
+	return both
 }
 
 // after returns the candidates of calls that first pass some middleboxes and fronts.
@@ -121,7 +133,10 @@ type relaying struct {
 
 // A targetFinder finds candidates in the range of one plan.
 type targetFinder struct {
-	*plan
+	*reading
+	// entered has the fronts and middleboxes on the ways from one door, and again counts those that were entered once more.
+	entered map[collapse.Door]bool
+	again   int
 	// proxies has the relayings that have been read, in order. Unread lists the other proxies that were
 	// met, and no result is whole while it has any.
 	proxies map[hop.ServiceID][]relaying
@@ -165,6 +180,9 @@ func (t *targetFinder) periodsOfTwin(at collapse.Door) []targetPeriod {
 	}
 	periods := slices.Clone(t.periodsOf(collapse.Door{Party: hop.NewParty(twin, hop.Plain)}))
 	for i := range periods {
+		if !t.affords(periods[i].candidates) {
+			return periods[:i]
+		}
 		periods[i].candidates = periods[i].changed(func(c course) course {
 			if c.fronts == "" {
 				return course{target: machine}
@@ -177,9 +195,11 @@ func (t *targetFinder) periodsOfTwin(at collapse.Door) []targetPeriod {
 
 func (t *targetFinder) findPeriods(at collapse.Door) (periods []targetPeriod) {
 	retention := shard.RetentionOf(t.view)
-	for w := t.question.From; w < t.question.To; {
+	for w := t.question.From; w < t.question.To && t.goesOn(); {
 		s := stretch{w, t.question.To}
+		t.entered, t.again = map[collapse.Door]bool{}, 0
 		found := t.beyond(at, &s, nil)
+		found = found.doubted(t.again > maxAgain)
 		first, end := retention.Cover(w.Start(), w.End())
 		if first < w && len(periods) > 0 {
 			last := &periods[len(periods)-1]
@@ -199,6 +219,10 @@ func (t *targetFinder) findPeriods(at collapse.Door) (periods []targetPeriod) {
 
 // maxOnward is how many fronts and middleboxes are followed beyond a stored target.
 const maxOnward = 8
+
+// Middleboxes that call each other have exponentially many ways. Once doors have been entered again
+// maxAgain times none is, so each target is still a candidate, by some of its ways.
+const maxAgain = 256
 
 // beyond returns the candidates of the calls to a door in the first window of s, and shortens s to the
 // windows that must have the same. A way that comes back to a port which it has passed has none.
@@ -223,8 +247,12 @@ func (t *targetFinder) beyond(at collapse.Door, s *stretch, passed []collapse.Do
 		return candidates{}.with(all)
 	}
 	routes, until := t.table.RoutesIn(service, at.Port, s.from)
-	s.to = min(s.to, until)
-	if at.Party.Middlebox() {
+	if s.to = min(s.to, until); t.entered[at] {
+		if t.again++; t.again > maxAgain {
+			return nil
+		}
+	}
+	if t.entered[at] = at.Party.Middlebox() || len(routes) > 0; at.Party.Middlebox() {
 		if route, routed := middleboxes.Of(service, at.Port); routed {
 			return share(doorOf(route))
 		}
@@ -247,9 +275,9 @@ func (t *targetFinder) beyond(at collapse.Door, s *stretch, passed []collapse.Do
 				doors, routed = append(doors, doorOf(routes[0].Route)), true
 			}
 		}
-		found = found.with(share(doors...).doubted(machine || partial))
+		found = append(found, share(doors...).doubted(machine || partial)...)
 	}
-	switch {
+	switch found = (candidates{}).with(found); {
 	case !routed:
 		return arrivedAt(service)
 	case at.Port == 0:

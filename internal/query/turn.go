@@ -18,6 +18,8 @@ const (
 	// A row takes about rowBytes while it is read and merged, a link of the whole graph linkBytes,
 	// and a row that is listed listedBytes more, as a value and as JSON.
 	rowBytes, linkBytes, listedBytes = 450, 200, 600
+	// A course that a rejected call may have been meant to take costs about courseBytes while it is judged.
+	courseBytes = 1000
 	// readAtOnce is how many shards may be working on one question's rows at a time.
 	readAtOnce = 3
 )
@@ -120,26 +122,45 @@ func (t *Turn) bound(q *shard.Question) {
 
 // take charges the turn for a part that replaces another, and returns why it can't be had, or nil.
 func (t *Turn) take(part, old *shard.Part) error {
-	if t == nil {
-		return nil
+	if part.GivenUp {
+		t.note(errTooLarge)
 	}
-	if err := t.over(); err != nil {
+	return t.charge(rowsOf(part)-rowsOf(old), int64(len(part.Links)-len(old.Links))*linkBytes)
+}
+
+// charge adds some rows and some other bytes to the turn, and returns why the question must stop, or nil.
+func (t *Turn) charge(rows, bytes int64) error {
+	if err := t.over(); t == nil || err != nil {
 		return err
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.rows < 0 { // Its asker has stopped waiting.
+		t.note(errTooSlow)
 		return errTooSlow
 	}
-	rows, links := rowsOf(part)-rowsOf(old), int64(len(part.Links)-len(old.Links))
-	more := rows*rowBytes + links*linkBytes + (min(t.rows+rows, t.limit)-min(t.rows, t.limit))*listedBytes
+	more := rows*rowBytes + bytes + (min(t.rows+rows, t.limit)-min(t.rows, t.limit))*listedBytes
 	t.rows, t.bytes = t.rows+rows, t.bytes+more
-	if held := t.engine.held.Add(more); part.GivenUp || held > t.spare && t.bytes > shard.LeastRows*rowBytes {
+	if held := t.engine.held.Add(more); held > t.spare && t.bytes > shard.LeastRows*rowBytes {
 		t.note(errTooLarge)
 		return errTooLarge
 	}
 	return nil
 }
+
+// affords charges the reading's turn for a copy of some candidates. Once that is refused the reading is partial, and judges no more.
+func (r *reading) affords(all candidates) bool {
+	var courses int64
+	for i := range all {
+		courses += int64(len(all[i].courses))
+	}
+	err := r.turn.charge(0, max(0, courses-1)*courseBytes) // A row's own charge covers one.
+	r.miss(err)
+	return err == nil
+}
+
+// goesOn reports whether anybody can still use the answer. Work between two reads must ask, if it can be long.
+func (r *reading) goesOn() bool { return r.affords(nil) }
 
 func rowsOf(p *shard.Part) int64 {
 	small := len(p.Earlier) + len(p.EarlierRelays) + len(p.Vouched) + len(p.VouchedRelays)

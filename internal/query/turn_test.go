@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 	"time"
 
@@ -95,5 +96,63 @@ func TestEveryShardIsLentHabitsForAnHourAfterAGrowth(t *testing.T) {
 		n.Control.Layout = hop.Layout{{Shards: 1}, {From: ago(since).Window(), Shards: 3}}
 		edgesInTurn(New(Config{Node: n, Host: n, Now: func() time.Time { return querytest.Now }}), Filter{Callee: "checkout"}, nil)
 		want(t, []int{n.with, n.without}, counts)
+	}
+}
+
+// newManyPorts has a front with no role, whose ports each lead to a backend of their own. Each caller has had one call rejected there.
+func newManyPorts(ports, callers int) *querytest.Node {
+	names, routes := []string{"lb"}, []api.Event{}
+	for i := range ports {
+		names = append(names, fmt.Sprint("b", i))
+		routes = append(routes, api.Event{Kind: api.Route, Time: ago(7200).UTC(), Service: "lb", Port: uint16(i + 1), Backend: names[i+1], BackendPort: 80})
+	}
+	n := querytest.New(1, names...)
+	n.Lease(routes...)
+	for _, caller := range names[1 : 1+callers] {
+		n.Add(0, ago(200), 1, caller, "lb").Fail(1)
+	}
+	return n
+}
+
+// allocated returns how many bytes a function allocates. That measures copying without a clock.
+func allocated(run func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	run()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+func TestTheCandidatesOfRejectedCallsCountTowardsAQuestionsMemory(t *testing.T) {
+	const limit = 32 << 20
+	for callers, refused := range map[int]bool{2: false, 500: true} {
+		n := newManyPorts(500, callers)
+		e := New(Config{Node: n, Host: n, Now: func() time.Time { return querytest.Now }, Memory: func() platform.Memory { return platform.Memory{Limit: limit} }})
+		var turn *Turn
+		if bytes := allocated(func() { turn = edgesInTurn(e, Filter{Limit: 10}, nil) }); (turn.Refusal() != nil) != refused || bytes > limit {
+			t.Errorf("with %d callers, the question took %d bytes, and its refusal is %v", callers, bytes, turn.Refusal())
+		}
+		turn.End()
+		want(t, e.held.Load(), "0")
+	}
+}
+
+func TestARejectedCallCostsNoMoreThanItsFrontHasPorts(t *testing.T) {
+	cost := func(ports int) uint64 {
+		n := newManyPorts(ports, 1)
+		return allocated(func() { want(t, len(blastOf(t, n, Filter{Callee: "b1"}).Failing[0].Targets), fmt.Sprint(ports+1)) })
+	}
+	if few, many := cost(200), cost(2000); many > 20*few {
+		t.Errorf("ten times the ports took %d bytes against %d", many, few)
+	}
+}
+
+func TestAQuestionStopsJudgingWhenItsAskerLeaves(t *testing.T) {
+	n := &countingNode{Node: newManyPorts(500, 500)}
+	e := New(Config{Node: n, Host: n, Now: func() time.Time { return querytest.Now }})
+	asked := 0
+	left := func() bool { asked++; return asked > 20 } // The reads ask less often than that.
+	if bytes := allocated(func() { edgesInTurn(e, Filter{Limit: 10}, left) }); bytes > 32<<20 {
+		t.Errorf("the question went on for %d bytes", bytes)
 	}
 }

@@ -80,7 +80,11 @@ func (a *attemptReader) followUnmatched(done func()) {
 		if !q.AsksCaller(row.Pair.Caller()) || !q.AllCallees() && q.AsksCallee(row.Pair.Callee()) {
 			continue
 		}
-		for _, c := range newAttempt(row.Edge, a.finder.candidatesOf(&row.Edge)).candidates.joined().courses {
+		found := a.finder.candidatesOf(&row.Edge)
+		if !a.r.affords(found) {
+			break
+		}
+		for _, c := range newAttempt(row.Edge, found).candidates.joined().courses {
 			if c.fronts != "" && a.r.asksAbout(c) {
 				calls.add(callOf(&shard.Edge{Pair: shard.NewPair(row.Pair.Caller(), c.target), Via: c.via}, row.reason), row.Total)
 			}
