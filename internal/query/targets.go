@@ -247,12 +247,10 @@ func (t *targetFinder) beyond(at collapse.Door, s *stretch, passed []collapse.Do
 		return candidates{}.with(all)
 	}
 	routes, until := t.table.RoutesIn(service, at.Port, s.from)
-	if s.to = min(s.to, until); t.entered[at] {
-		if t.again++; t.again > maxAgain {
-			return nil
-		}
+	if s.to = min(s.to, until); !t.mayEnter(at, routes) {
+		return nil
 	}
-	if t.entered[at] = at.Party.Middlebox() || len(routes) > 0; at.Party.Middlebox() {
+	if at.Party.Middlebox() {
 		if route, routed := middleboxes.Of(service, at.Port); routed {
 			return share(doorOf(route))
 		}
@@ -284,6 +282,16 @@ func (t *targetFinder) beyond(at collapse.Door, s *stretch, passed []collapse.Do
 		return append(found, candidate{courses: []course{{target: service}}, unrouted: true})
 	}
 	return found
+}
+
+// mayEnter notes a door that has some routes, and reports whether the search may go on by it.
+func (t *targetFinder) mayEnter(at collapse.Door, routes []lease.WindowRoute) bool {
+	if t.entered[at] {
+		t.again++
+		return t.again <= maxAgain
+	}
+	t.entered[at] = at.Party.Middlebox() || len(routes) > 0
+	return true
 }
 
 // unready reports whether a backend had no ready workloads in the first window of s, and shortens s as beyond does.

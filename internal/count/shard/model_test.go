@@ -270,14 +270,20 @@ func passesCallee(q Question, e Edge) bool {
 	return e.Via.Contains(q.Callee) || slices.ContainsFunc(q.Callees.Members(), e.Via.Contains)
 }
 
-func (m *model) answer(q Question, start hop.Window) *answer {
-	a := newAnswer()
+// seenBeforeStall returns the ways of the last settled hour, if that ended long before the range.
+func (m *model) seenBeforeStall(q Question, start hop.Window) map[Way]bool {
 	seen := map[Way]bool{}
-	if q.From-q.Settled > history.TenMinutes { // Settling has stalled.
+	if q.From-q.Settled > history.TenMinutes {
 		for _, f := range m.facts(false, Question{From: q.Settled, To: q.Settled, Settled: q.Settled}, start) {
 			seen[f.edge.Way()] = true
 		}
 	}
+	return seen
+}
+
+func (m *model) answer(q Question, start hop.Window) *answer {
+	a := newAnswer()
+	seen := m.seenBeforeStall(q, start)
 	for _, f := range m.facts(false, q, start) {
 		e := f.edge
 		if f.window < q.Settled {
