@@ -41,8 +41,11 @@ type Failing struct {
 	// enough if they are most of the RecentFlows. They must also be more than chance would give: alone,
 	// with the failures that they go on from, or with those of the callee's other callers.
 	Ongoing bool `json:"ongoing"`
-	// Inconclusive is true if the failures are too few to tell from chance. It is no all-clear, and no alarm.
+	// Inconclusive is true if the failures are too few to tell from chance, or the later flows too few to
+	// tell that they are over. It is no all-clear, and no alarm.
 	Inconclusive bool `json:"inconclusive,omitempty"`
+	// Unrecovered is true if such a row's failures are more than chance, and no later flows show them to be over.
+	Unrecovered bool `json:"unrecovered,omitempty"`
 	// Since is the start of the latest spell of failures. A minute with flows and no failures ends
 	// a spell, as does one with only a background of them. LastFailed is the end of the last
 	// window with a failure.
@@ -57,10 +60,11 @@ type Failing struct {
 	// The counts then include the caller's flows that got through by the same way.
 	Front   bool     `json:"front,omitempty"`
 	Targets []string `json:"targets,omitempty"`
-	// Via has, for such a row, the middleboxes before the callee.
+	// Via has, for such a row or an uncertain one, the middleboxes before the callee.
 	Via []string `json:"via,omitempty"`
 	// Uncertain is true if nothing shows which of Targets the calls were meant for: a proxy had
-	// several backends, or a front's port is not known. The front itself may be among them.
+	// several backends, or a front's port is not known. The front itself may be among them. Without
+	// Front, the first of Via refused the calls, and they may not have been meant for the callee.
 	Uncertain bool `json:"uncertain,omitempty"`
 	// Relay is true if the caller is a middlebox, and the flows are its relays.
 	Relay bool `json:"relay,omitempty"`
@@ -72,4 +76,12 @@ type Failing struct {
 	// Spared is true if the spell is over 30 s old, and as many recent relays got through as those callers
 	// had flows. The failures may then all be health checks or retried attempts, so the callers only may be hit.
 	Spared bool `json:"spared,omitempty"`
+}
+
+// RefusedAt returns the proxy whose refusals the row has, if nothing shows which service they are about.
+func (f Failing) RefusedAt() string {
+	if f.Uncertain && !f.Front && len(f.Via) > 0 {
+		return f.Via[0]
+	}
+	return ""
 }

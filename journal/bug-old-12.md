@@ -13,3 +13,5 @@
 **Cost.** A true doubling is sure only from about 75 flows to 150.
 
 **Test.** `TestADoublingThatChanceCouldGiveIsNotSure` in `internal/query`, which fails without the fix.
+
+**Since 0.5.1** bursts don't pass either (known-answers-7). The series of each sure change is read, and the change must be beyond the variation between its successive points. Only settled windows are read, since a late lease could otherwise undo a sure change. That costs two readings if there are sure changes. The fix is from the work that was set aside. `TestBurstsAtOneSteadyRateAreNoSureChange` fails without it.

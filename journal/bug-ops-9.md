@@ -15,3 +15,5 @@ Replaying the old budget on the returning node was rejected. Its files differ fr
 **Left.** If the replica that was away leads before any trim is logged, the trim waits until one that has made it leads.
 
 **Test.** `TestANodeThatMissedALowerBudgetKeepsNoMoreThanTheOthers` in `internal/node`. It fails without the fix.
+
+**Since 0.5.1** nothing is left: the leader only proposes a trim, and the budget deletes only what a trim in the log names. A shard with no leader deletes nothing for its budget. The fix is from the work that was set aside. `TestNoReplicaDeletesForABudgetWhatTheLogHasNot` in `internal/count/shard` fails without it.

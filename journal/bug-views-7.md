@@ -13,3 +13,5 @@
 **Cost.** A part has one more list. A radius whose first level has only middleboxes now reads the whole graph.
 
 **Test.** `TestAGatewaysOwnCallIsInTheRadiusByEveryPath` in `internal/query`. Five of its six cases fail without the fix.
+
+**Since 0.5.1** a gateway's own call into a proxy is hit while that proxy's relays fail (known-answers-6). The fix is from the work that was set aside. `TestAGatewaysOwnCallIsHitBehindAFailingProxy` fails without it.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
-	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
@@ -49,7 +48,7 @@ type attemptReader struct {
 func (e *Engine) newAttemptReader(r *reading) *attemptReader {
 	return &attemptReader{
 		Engine: e, r: r, confirmed: map[shard.Way]bool{}, walked: map[hop.ServiceID]bool{}, read: map[hop.ServiceID]bool{},
-		finder: targetFinder{reading: r, proxies: map[hop.ServiceID][]relaying{}, periods: map[collapse.Door][]targetPeriod{}, machines: map[string]hop.ServiceID{}},
+		finder: targetFinder{reading: r, proxies: map[hop.ServiceID][]relaying{}, periods: map[entry][]targetPeriod{}, machines: map[string]hop.ServiceID{}},
 	}
 }
 
@@ -76,17 +75,17 @@ func (p *plan) routers(backends []hop.ServiceID) (routers []hop.ServiceID) {
 }
 
 // readUpstream reads the attempts at places, and at all fronts and proxies that lead to targets or to the
-// middleboxes of stopped. It walks back by routes, and by the relays of the range and the hour before.
+// middleboxes of stopped. It walks back by routes, by proxies' backends, and by the relays of the range and the hour before.
 func (a *attemptReader) readUpstream(targets, places []hop.ServiceID, stopped []*stops, done func()) {
 	for _, s := range stopped {
 		a.walked[s.at] = true
-		targets = append(append(targets, s.relayers...), a.r.routers([]hop.ServiceID{s.at})...)
+		targets = append(append(targets, s.relayers...), a.r.upstream([]hop.ServiceID{s.at})...)
 		if len(s.callers.ids)+len(s.relayers) > 0 && a.r.mayReject(s.at) {
 			places = append(places, s.at)
 		}
 	}
 	var middleboxes []hop.ServiceID
-	for targets = take(a.walked, targets); len(targets) > 0; targets = take(a.walked, a.r.routers(targets)) {
+	for targets = take(a.walked, targets); len(targets) > 0; targets = take(a.walked, a.r.upstream(targets)) {
 		for _, s := range targets {
 			if a.r.roleOf(s) == hop.Plain {
 				places = append(places, s)
@@ -180,7 +179,7 @@ func (a *attemptReader) findCandidates(wanted func(*shard.Edge) bool, done func(
 			if _, end := row.Target.Unpack(row.Pair.Callee()); row.Target.Final() {
 				*row = newAttempt(row.Edge, arrivedAt(end.Party.Service()))
 			} else {
-				periods[i] = a.finder.periodsOf(end)
+				periods[i] = a.finder.periodsOf(lastEntry(&row.Edge))
 			}
 		}
 	}

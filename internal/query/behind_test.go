@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
@@ -55,4 +56,18 @@ func TestAProxysCallerIsNotAlsoPossibleWhileItsRelayIsOnTheWay(t *testing.T) {
 	}
 	a := edgesOf(t, n, Filter{Callee: "checkout"})
 	want(t, []any{a.TotalPossible, a.PossibleCallers[0].Caller, a.PossibleCallers[1].Caller}, "[2 mobile search]")
+}
+
+func TestAGatewaysOwnCallIsHitBehindAFailingProxy(t *testing.T) {
+	for failed, trouble := range map[int64]string{0: "", 10: "hit"} {
+		n := newShop()
+		giveRole(n, "lb", api.RoleProxy)
+		n.Lease(api.Event{Kind: api.Acquire, Time: ago(7000).UTC(), Address: netip.MustParseAddr("10.9.0.2"), Workload: "gw", Service: "gw", Role: api.RoleGateway})
+		for _, at := range []int{200, 10} {
+			relayed(n, at, 10, "gw", "lb")
+			relayed(n, at, 10, "lb", "checkout").Fail(failed)
+		}
+		d := blastOf(t, n, Filter{Callee: "checkout"}).Doubtful[0]
+		want(t, d.Service+string(d.Trouble), "gw"+trouble)
+	}
 }

@@ -55,6 +55,11 @@ func failsBeyond(c hop.Count, usual, least float64) bool {
 	return isFailing(c) && deviations(c.Failed, c.Flows, usual) >= least
 }
 
+// fallsShort reports whether later flows are not failing, and have too few failures to go on from a spell's.
+func fallsShort(later, spell hop.Count) bool {
+	return later.Flows > 0 && !isFailing(later) && -deviations(later.Failed, later.Flows, float64(spell.Failed)/float64(spell.Flows+1)) >= suggestive
+}
+
 // usualShare returns about the highest share of failures that could have given some earlier flows,
 // so few flows without a failure do not make a pair look flawless.
 func usualShare(earlier hop.Count) float64 {

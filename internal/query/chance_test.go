@@ -202,6 +202,9 @@ func TestADeadServiceWithSparseCallersIsAnOutageUntilItRecovers(t *testing.T) {
 				strays++
 			}
 		}
+		if end < to+3 { // Nothing shows yet that anybody's failures are over.
+			strays = a.TotalFailing - due
+		}
 		if a.TotalOngoing != due || due == 0 && end <= to || a.TotalInconclusive != strays && end >= from+4 {
 			t.Errorf("%d s after the start: %d ongoing and %d inconclusive, want %d and %d", 10*(end-from), a.TotalOngoing, a.TotalInconclusive, due, strays)
 		}

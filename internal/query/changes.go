@@ -55,10 +55,14 @@ func (e *Engine) Changes(c Comparison, done func(*api.ChangesAnswer, *api.Error)
 				e.findStops(&r.reading, func(stopped []*stops) {
 					e.findFailures(&r.reading, r.edges, r.relays, stopped, func(failed []failure) {
 						e.readPassed(base, r, func(passed map[hop.ServiceID]passed) {
-							a := e.changesAnswer(base, r, passed, end, c)
-							e.listFailures(&r.reading, failed, c.Limit, func(failures api.Failures) {
-								a.Failures = failures
-								done(a, nil)
+							r.miss(base.missing)
+							sure, doubtful := compare(base, r, passed, c.Factor)
+							e.doubtBursts(&base.reading, &r.reading, &sure, &doubtful, func() {
+								a := e.changesAnswer(base, r, sure, doubtful, end, c)
+								e.listFailures(&r.reading, failed, c.Limit, func(failures api.Failures) {
+									a.Failures = failures
+									done(a, nil)
+								})
 							})
 						})
 					})
@@ -68,14 +72,12 @@ func (e *Engine) Changes(c Comparison, done func(*api.ChangesAnswer, *api.Error)
 	})
 }
 
-func (e *Engine) changesAnswer(base, r *graph, passed map[hop.ServiceID]passed, end *ending, c Comparison) *api.ChangesAnswer {
-	r.miss(base.missing)
+func (e *Engine) changesAnswer(base, r *graph, sure, doubtful differences, end *ending, c Comparison) *api.ChangesAnswer {
 	if base.names.Len() > r.names.Len() {
 		r.names = base.names
 	}
 	was, is := sideOf(&base.reading), sideOf(&r.reading)
 	list := func(ds []difference) []api.Change { return r.listChanges(ds, was, is, end, c.Limit) }
-	sure, doubtful := compare(base, r, passed, c.Factor)
 	likelyReal, likelyGhosts := r.labelNew(doubtful.added)
 	earlier := e.coverage(&base.reading)
 	a := &api.ChangesAnswer{

@@ -149,3 +149,36 @@ func TestVictimsRetriesAreFailingAndNoSurge(t *testing.T) {
 		want(t, []any{verdicts(a), showFailing(a.Failing), a.TotalFailing}, fmt.Sprint([]any{"[]", "[cart:9600/9660 since 240]", 1}))
 	}
 }
+
+func TestBurstsAtOneSteadyRateAreNoSureChange(t *testing.T) {
+	random, names := rand.New(rand.NewPCG(1, 0)), []string{"checkout"}
+	for i := range 300 {
+		names = append(names, fmt.Sprint("caller-", i))
+	}
+	n := querytest.New(3, names...)
+	const risen = 20 // So many have eight times the bursts in the range.
+	for i, caller := range names[1:] {
+		size, perWindow, between := []int64{20, 100, 1000}[i%3], []float64{0.1, 0.3, 1}[i/3%3], int64(i/9%2)
+		for at := 720; at > 120; at -= 10 {
+			rate := perWindow
+			if i < risen {
+				rate = map[bool]float64{false: 1, true: 8}[at <= 420]
+			}
+			if flows := between + size*generate(random, 1, rate, outage(0, 0, 0, 0))[0].Flows; flows > 0 {
+				n.Add(i%3, ago(at), flows, caller, "checkout")
+			}
+		}
+	}
+	for _, f := range lastFiveMinutes {
+		f.Range = Range{To: ago(120).UTC()}
+		a := changesOf(t, n, f)
+		for _, c := range a.Changed {
+			if slices.Index(names, c.Caller) > risen {
+				t.Errorf("%+v is sure", c)
+			}
+		}
+		if t.Logf("%d sure, %d doubtful", a.TotalChanged, a.Doubtful.TotalChanged); a.TotalChanged < risen*9/10 || a.Doubtful.TotalChanged < 50 {
+			t.Fail()
+		}
+	}
+}

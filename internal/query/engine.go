@@ -70,6 +70,7 @@ type Engine struct {
 	stops     *recent[*stops]
 	graphs    *recent[graph]
 	habits    *recent[lent]
+	backends  *recent[*backends]
 	// held is about how many bytes the turns under way take.
 	held atomic.Int64
 }
@@ -82,7 +83,7 @@ func New(cfg Config) *Engine {
 	return &Engine{
 		cfg: cfg, leased: leasedNames{index: &search.Index{}},
 		stops: newRecent[*stops](maxRecentStops, cfg.Resume), graphs: newRecent[graph](maxRecentGraphs, nil),
-		habits: newRecent[lent](maxRecentHabits, nil),
+		habits: newRecent[lent](maxRecentHabits, nil), backends: newRecent[*backends](maxRecentBackends, nil),
 	}
 }
 

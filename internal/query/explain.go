@@ -7,6 +7,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/leases/lease"
@@ -36,42 +37,79 @@ func (e *Engine) ExplainBy(f Filter, by api.By, shares int, done func(*api.Expla
 	}
 	p.explains = true
 	e.readWithHints(p, func(r *reading) {
-		edges := r.edges(nil)
-		first := r.plan
-		first.question.Kind = shard.Sources
-		// With no flows to show, the samples are those of the witnesses and undirected flows.
-		uncounted := len(edges)+len(r.relays()) == 0 && len(r.unmatchedCallers()) > 0
-		if len(edges) == 0 && !uncounted {
-			first.question.Kind = shard.Hops // A relay has samples too.
-		}
-		e.readMore(r, []plan{first}, func(sources *reading) {
-			hops := sources.hops()
-			a := &api.ExplainAnswer{
-				Edges: r.listEdges(edges, nil, api.DefaultLimit), Forwards: r.forwards(hops, edges),
-				Samples: []api.Sample{}, Unattributed: []api.UnownedAddress{}, Suggestions: e.suggestions(r),
-				Hint: r.hint(edges, f.Limit), Relays: r.listRelays(r.relays(), api.DefaultLimit),
-			}
-			e.findPeriods(r, first, hops, func(periods []shard.Hop) {
-				q := r.sampleQuery(f.Limit, by)
-				if uncounted {
-					q.By, q.Uncounted = "", true
-					periods = slices.Concat(collect(sources.parts, func(p *shard.Part) []shard.Hop { return p.UnmatchedHops })...)
+		edges, relays := r.edges(nil), r.relays()
+		e.findStops(r, func(stopped []*stops) {
+			e.findFailures(r, edges, relays, stopped, func(failed []failure) {
+				a := &api.ExplainAnswer{
+					Edges: r.listEdges(edges, nil, api.DefaultLimit), Samples: []api.Sample{}, Unattributed: []api.UnownedAddress{},
+					Suggestions: e.suggestions(r), Hint: r.hint(edges, f.Limit), Relays: r.listRelays(relays, api.DefaultLimit),
 				}
-				e.sample(periods, q, func(found join.Samples, err error) {
-					if err == nil {
-						err = r.describeSamples(a, found.Flows, f.Limit)
-					}
-					if err == nil && q.By != "" {
-						a.Breakdown, err = r.breakdown(by, &found.Shares, hops, shares)
-					}
-					e.explainFailures(r, a, edges, func() {
-						if len(hops) > 0 || uncounted {
-							a.Warnings = appendSampleWarning(a.Warnings, found, len(a.Samples) < f.Limit, err)
-						}
+				e.explainSamples(r, a, edges, failed, r.sampleQuery(f.Limit, by), f.Limit, shares, func(sampled warnings) {
+					uncounted := r.uncounted(stopped)
+					a.PossibleCallers, _ = r.listPossible(uncounted, stopped, api.DefaultLimit)
+					e.listFailures(r, failed, api.DefaultLimit, func(failures api.Failures) {
+						a.Failures, a.Coverage = failures, e.coverage(r)
+						a.Warnings = append(r.appendUncounted(a.Warnings, uncounted, len(edges) == 0), sampled...)
 						done(a, nil)
 					})
 				})
 			})
+		})
+	})
+}
+
+// explainSamples gives an answer its forwards, its samples and its breakdown. With no flows between the pair, the
+// samples are of the calls that were rejected on the way, or else of the witnesses and undirected flows.
+func (e *Engine) explainSamples(r *reading, a *api.ExplainAnswer, edges []shard.Edge, failed []failure, q join.SampleQuery, limit, shares int, done func(warnings)) {
+	var fronts ends
+	for i := 0; i < len(failed) && len(edges)+len(a.Relays) == 0; i++ {
+		if f := &failed[i]; f.front && r.question.AsksCaller(f.Pair.Caller()) {
+			fronts.add(f.Pair)
+		}
+	}
+	first, rejected := r.plan, len(fronts.callees) > 0
+	if rejected {
+		first = r.between(fronts)
+	}
+	first.question.Kind = shard.Sources
+	q.Uncounted = !rejected && len(edges)+len(a.Relays) == 0 && len(r.unmatchedCallers()) > 0
+	if len(edges) == 0 && !q.Uncounted && !rejected {
+		first.question.Kind = shard.Hops // A relay has samples too.
+	}
+	e.readMore(r, []plan{first}, func(sources *reading) {
+		hops := sources.hops()
+		if a.Forwards = []api.Forward{}; rejected {
+			hops = e.meantForCallees(r, hops)
+		} else {
+			a.Forwards = r.forwards(hops, edges)
+		}
+		e.findPeriods(r, first, hops, func(periods []shard.Hop) {
+			if q.Uncounted {
+				q.By, periods = "", slices.Concat(collect(sources.parts, func(p *shard.Part) []shard.Hop { return p.UnmatchedHops })...)
+			}
+			e.sample(periods, q, func(found join.Samples, err error) {
+				if err == nil {
+					err = r.describeSamples(a, found.Flows, limit)
+				}
+				if err == nil && q.By != "" {
+					a.Breakdown, err = r.breakdown(q.By, &found.Shares, hops, shares)
+				}
+				if len(hops) == 0 && !q.Uncounted {
+					done(nil)
+					return
+				}
+				done(appendSampleWarning(nil, found, len(a.Samples) < limit, err))
+			})
+		})
+	})
+}
+
+// meantForCallees leaves out the hops into the ports of fronts that led only to other services.
+func (e *Engine) meantForCallees(r *reading, hops []shard.Hop) []shard.Hop {
+	finder := e.newAttemptReader(r).finder
+	return slices.DeleteFunc(hops, func(h shard.Hop) bool {
+		return h.Via == "" && !slices.ContainsFunc(finder.periodsOf(entry{Door: collapse.Door{Party: h.Key.Callee(), Port: h.Key.Port()}}), func(p targetPeriod) bool {
+			return slices.ContainsFunc(p.joined().courses, r.asksAbout)
 		})
 	})
 }
@@ -81,22 +119,6 @@ func (r *reading) sampleQuery(limit int, by api.By) join.SampleQuery {
 		limit = unownedSamples
 	}
 	return join.SampleQuery{Limit: limit, By: by}
-}
-
-// explainFailures completes an answer with its failures, its possible callers and its labels.
-func (e *Engine) explainFailures(r *reading, a *api.ExplainAnswer, edges []shard.Edge, done func()) {
-	e.findStops(r, func(stopped []*stops) {
-		e.findFailures(r, edges, r.relays(), stopped, func(failed []failure) {
-			uncounted := r.uncounted(stopped)
-			a.PossibleCallers, _ = r.listPossible(uncounted, stopped, api.DefaultLimit)
-			a.Coverage = e.coverage(r)
-			a.Warnings = r.appendUncounted(a.Warnings, uncounted, len(edges) == 0)
-			e.listFailures(r, failed, api.DefaultLimit, func(failures api.Failures) {
-				a.Failures = failures
-				done()
-			})
-		})
-	})
 }
 
 // sample completes a query with some hops and their windows, and asks it.

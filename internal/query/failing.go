@@ -40,8 +40,8 @@ type failure struct {
 	exact bool
 	// mayBeChance is about its recent failures, and inconclusive about all. Weigh sets them.
 	mayBeChance, inconclusive bool
-	// spared is as in api.Failing.
-	spared bool
+	// unrecovered and spared are as in api.Failing.
+	unrecovered, spared bool
 	rejection
 }
 
@@ -195,7 +195,7 @@ func (e *Engine) findFailures(r *reading, edges, relays []shard.Edge, stopped []
 	e.findRejections(r, edges, relays, stopped, func(rejected []failure) {
 		e.findOnPaths(r, edges, relays, func(found []failure) {
 			found = withBeside(found, r.pick(rejected))
-			r.uncertain = slices.ContainsFunc(found, func(f failure) bool { return f.uncertain })
+			r.markUncertain(found)
 			e.weigh(r, found, func() { done(found) })
 		})
 	})
@@ -338,13 +338,15 @@ func (r *reading) describeFailure(f *failure, m *matcher, limit int) api.Failing
 		Caller: r.names.Name(f.Pair.Caller()), Callee: r.names.Name(f.Pair.Callee()), Flows: f.Flows, Failed: f.Failed,
 		RecentFlows: f.Recent.Flows, RecentFailed: f.Recent.Failed, Ongoing: f.ongoing(), Since: f.since.Start().UTC(),
 		Confirmed: f.Confirmed, Likely: r.likelyWays(f.ways), Relay: f.Relay, Front: f.front,
-		Inconclusive: f.inconclusive, OrEarlier: !f.exact, Spared: f.spared, Uncertain: f.uncertain,
+		Inconclusive: f.inconclusive, Unrecovered: f.unrecovered, OrEarlier: !f.exact, Spared: f.spared, Uncertain: f.uncertain,
 	}
 	for _, target := range f.targets() {
 		row.Targets = append(row.Targets, r.names.Name(target))
 	}
 	if slices.Sort(row.Targets); f.front {
 		row.Via = r.via(f.ways[0].Via)
+	} else if i := slices.IndexFunc(f.ways, func(e shard.Edge) bool { return r.guessed[e.Way()] }); i >= 0 {
+		row.Via = r.via(f.ways[i].Via)
 	}
 	if f.LastFailed != 0 {
 		row.LastFailed = f.LastFailed.End().UTC()
@@ -373,6 +375,7 @@ type trouble struct {
 	kind   api.Trouble
 	recent hop.Count     // Of a call that is failing.
 	behind hop.ServiceID // The middlebox of one that is hit.
+	spared bool
 }
 
 // troublesOf has those of the confirmed failures that are ongoing, by the pair of each edge, and by its
@@ -394,7 +397,7 @@ func (p *plan) troublesOf(found []failure) map[shard.Pair]*trouble {
 		if !f.Confirmed || !f.ongoing() {
 			continue
 		}
-		mark(&trouble{kind: api.CallFailing, recent: f.recent()}, f.Pair, f.courses)
+		mark(&trouble{kind: api.CallFailing, recent: f.recent(), spared: f.spared}, f.Pair, f.courses)
 		hit := &trouble{kind: api.CallHit, behind: f.Pair.Caller()}
 		for n := 0; n < len(f.behind) && !f.spared; n++ {
 			mark(hit, f.behind[n].Pair, f.onward[f.behind[n].Series()])

@@ -103,3 +103,24 @@ func TestGhostsCannotPushAVictimPastTheLimit(t *testing.T) {
 	a := edgesOf(t, n, Filter{Callee: "checkout", Limit: 2})
 	want(t, []any{showFailing(a.Failing), a.TotalFailing, a.TotalOngoing, a.TotalFailingUnconfirmed}, "[[web:2700/2700 since 30 cart:50/50 since 200] 3 0 2]")
 }
+
+func TestAnOutageIsOverOnlyOnceLaterFlowsShowIt(t *testing.T) {
+	for _, since := range []time.Duration{5 * time.Minute, time.Hour} {
+		for _, c := range []struct {
+			failedOfTen, goodSince int64
+			over                   bool
+		}{{10, 0, false}, {10, 10, true}, {5, 3, false}, {5, 30, true}, {2, 10, false}, {2, 100, true}} {
+			n := newShop()
+			steady(n, "cart", 280, 40, 10, c.failedOfTen)
+			if c.goodSince > 0 {
+				n.Add(0, ago(10), c.goodSince, "cart", "checkout")
+			}
+			r := Range{Since: since}
+			for _, a := range []api.Failures{edgesOf(t, n, Filter{Callee: "checkout", Range: r}).Failures, changesOf(t, n, Filter{Range: r}).Failures} {
+				if f := a.Failing[0]; f.Ongoing || f.Inconclusive == c.over {
+					t.Errorf("%v, %+v: %+v", since, c, f)
+				}
+			}
+		}
+	}
+}

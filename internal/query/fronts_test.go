@@ -81,6 +81,7 @@ func TestARejectedRelayIsListedOnce(t *testing.T) {
 func TestFailuresAtAServiceAndItsFrontsAreJudgedByTheirSum(t *testing.T) {
 	for each, rows := range map[int64]string{
 		1: "[]",
+		4: "[web>shop/orders 4/104 false [] web>shop/vip 4/104 false [] web>vip2 4/104 false []]", // So few may be chance.
 		5: "[web>shop/orders 5/105 true [] web>shop/vip 5/105 true [] web>vip2 5/105 true []]",
 	} {
 		n := newFronted()
@@ -184,4 +185,25 @@ func TestManyNewFrontsWithRejectionsLeaveAnAnswerWhole(t *testing.T) {
 	n.Add(0, ago(3100), 5, "web", "front-7").Fail(5) // Before its route.
 	a := edgesOf(t, n, Filter{Callee: "orders", Range: Range{Since: time.Hour}})
 	want(t, []any{a.Partial, a.TotalFailing, a.Failing[0].Failed}, "[false 100 1]")
+}
+
+func TestAnOutageKeepsItsRowAndItsStartWhenItsPortGainsOrLosesABackend(t *testing.T) {
+	for gains, other := range map[bool]string{true: "[60 -1m0s true]", false: "[140 -3m20s false]"} {
+		n := newFronted()
+		routes := []api.Event{{Kind: api.Route, Service: "shop/vip", Port: 80, Backend: "shop/orders"}, {Kind: api.Route, Service: "shop/vip", Port: 80, Backend: "shop/search"}}
+		for at, backends := range map[int]bool{7000: !gains, 60: gains} {
+			routes[0].Time, routes[1].Time = ago(at).UTC(), ago(at).UTC()
+			n.Lease(routes[:map[bool]int{false: 1, true: 2}[backends]]...)
+		}
+		for at := 200; at > 0; at -= 10 {
+			on(80, n.Add(0, ago(at), 10, "web", "shop/vip")).Fail(10)
+		}
+		for backend, row := range map[string]string{"shop/orders": "[200 -3m20s true]", "shop/search": other} {
+			var got []any
+			for _, f := range edgesOf(t, n, Filter{Callee: backend}).Failing {
+				got = append(got, f.Failed, f.Since.Sub(querytest.Now), f.Ongoing)
+			}
+			want(t, got, row)
+		}
+	}
 }

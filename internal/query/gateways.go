@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
@@ -72,7 +73,7 @@ func (r *reading) quietOwnCalls(links []shard.Link, now carriers) []shard.Sighti
 func (b *blast) appendOwnCallsAt(dst []call, middlebox, callee hop.ServiceID) []call {
 	for _, l := range b.into(middlebox) {
 		if !isEdge(l) && b.root.isOwnCall(shard.NewPair(l.Caller, middlebox), b.carriers) {
-			dst = append(dst, call{caller: l.Caller, callee: callee, doubt: possible})
+			dst = append(dst, call{caller: l.Caller, callee: callee, doubt: possible, trouble: b.hitAt(middlebox, l)})
 		}
 	}
 	for _, s := range sightingsInto(b.quietOwn, middlebox) {
@@ -81,6 +82,26 @@ func (b *blast) appendOwnCallsAt(dst []call, middlebox, callee hop.ServiceID) []
 		}
 	}
 	return dst
+}
+
+// hitAt returns the trouble of a confirmed call into a proxy, if that or a proxy beyond it has one backend and fails to relay.
+func (b *blast) hitAt(proxy hop.ServiceID, into shard.Link) *trouble {
+	if into.Marks&shard.Confirmed == 0 || into.Recent.Flows == 0 || b.root.backends == nil {
+		return nil
+	}
+	for range maxOnward {
+		doors := b.root.backends.doors[proxy]
+		if len(doors) == 0 || isShared(doors) {
+			break
+		}
+		for pair, t := range b.troubles {
+			if pair.Caller() == proxy && t.kind == api.CallFailing && !t.spared {
+				return &trouble{kind: api.CallHit, behind: proxy}
+			}
+		}
+		proxy = doors[0].Party.Service()
+	}
+	return nil
 }
 
 // firstOwnCalls returns the own calls to the root that only the whole graph shows: those that have

@@ -3,6 +3,7 @@ package query
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
@@ -13,6 +14,53 @@ func refuse(n *querytest.Node, at int, proxy string) {
 	refused := n.Add(0, ago(at), 10, "web", proxy)
 	refused.Unresolved = true
 	refused.Fail(10)
+}
+
+func warnsOfTarget(t *testing.T, n *querytest.Node, callee string) bool {
+	t.Helper()
+	return slices.Contains(codes(edgesOf(t, n, Filter{Callee: callee}).Warnings), api.WarnTargetUnknown)
+}
+
+func TestAProxysRefusalsAreForItsBackendHoweverLongItHasBeenIdle(t *testing.T) {
+	n := newFronted()
+	giveRole(n, "lb", api.RoleProxy)
+	n.Add(0, ago(6000), 10, "web", "lb", "shop/orders")
+	relayed(n, 6000, 10, "lb", "shop/orders")
+	refuse(n, 200, "lb")
+	refuse(n, 10, "lb")
+	wantRows(t, n, "[web>lb 10/10 true []]", everyView...)
+	want(t, []any{warnsOfTarget(t, n, "shop/orders"), troubleIn(t, n, "shop/orders"), troubleIn(t, n, "shop/search")}, "[false failing absent]")
+}
+
+func TestAProxysRefusalsAreForWhatItHasRelayedToSinceItLastCarriedACall(t *testing.T) {
+	for _, carried := range []int{250, 900, 6000} {
+		n := newShop()
+		giveRole(n, "lb", api.RoleProxy)
+		for at, backend := range map[int]string{carried + 100: "cart", carried: "checkout"} {
+			n.Add(0, ago(at), 10, "web", "lb", backend)
+			relayed(n, at, 10, "lb", backend)
+		}
+		relayed(n, carried-20, 1, "lb", "search")
+		refuse(n, 200, "lb")
+		for _, backend := range []string{"checkout", "search"} {
+			f := edgesOf(t, n, Filter{Callee: backend}).Failing
+			want(t, []any{len(f), f[0].Failed, f[0].Uncertain, f[0].Targets, warnsOfTarget(t, n, backend)}, "[1 10 true [checkout search] true]")
+		}
+		want(t, []any{edgesOf(t, n, Filter{Callee: "cart"}).TotalFailing, warnsOfTarget(t, n, "cart")}, "[0 false]")
+	}
+}
+
+func TestAProxysOwnCallsNeitherTakeItsRefusalsNorClearItsBackend(t *testing.T) {
+	n := newShop()
+	giveRole(n, "lb", api.RoleProxy)
+	n.Add(0, ago(6000), 10, "web", "lb", "checkout")
+	relayed(n, 6000, 10, "lb", "checkout")
+	for _, at := range []int{200, 10} { // It looks up its dead backend in each window, so the edges are followed there.
+		relayed(n, at, 1, "lb", "search")
+		n.Add(0, ago(at), 10, "web", "lb", "search").Fail(10)
+	}
+	want(t, []bool{edgesOf(t, n, Filter{Callee: "search"}).Failing[0].Uncertain, warnsOfTarget(t, n, "search"), warnsOfTarget(t, n, "checkout"), warnsOfTarget(t, n, "cart")},
+		"[true true true false]")
 }
 
 func TestProxiesThatAllCallEachOtherStillLeadToTheirBackend(t *testing.T) {

@@ -20,6 +20,8 @@ import (
 // lastTime is after every time that ingest takes, and far from overflow.
 var lastTime = hop.At(time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC))
 
+var errBehind = errors.New("a replica that is behind answered part of the question")
+
 // A plan is a question, with the state that it was framed in. The view is taken
 // before any name is looked up, so the table knows every service that has a flow
 // in a window that the view calls settled.
@@ -44,6 +46,8 @@ type plan struct {
 	// explains asks for the witnesses behind a pair's label.
 	explains bool
 	turn     *Turn
+	// backends is nil until readBackends.
+	backends *backends
 }
 
 // A reading is all shards' parts of one answer, drawn at the same watermarks.
@@ -65,8 +69,10 @@ type reading struct {
 	beyondFronts uncountedCalls
 	// uncertain means that it lists failures which may have been meant for other services.
 	uncertain bool
-	// formerBackend means that a proxy of its callees refused calls after it had last relayed to other services.
-	formerBackend bool
+	// guessed has the edges whose failures at a proxy may have been meant for another service, and refusing the
+	// proxies at which other services' edges have failures that may have been meant for its callees.
+	guessed  map[shard.Way]bool
+	refusing []hop.ServiceID
 }
 
 func (r Range) resolve(now time.Time, fallback time.Duration) (from, to hop.Time, refusal *api.Error) {
@@ -269,7 +275,7 @@ func (r *reading) include(asOf hop.Time, missing error) {
 // another, planned as p. If those call the range final, so must this one.
 func (r *reading) mustBeAsFinal(p plan) {
 	if !r.asFinalAs(p) {
-		r.miss(errors.New("a replica that is behind answered part of the question"))
+		r.miss(errBehind)
 	}
 }
 

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -52,25 +53,31 @@ func (e *Engine) findRejections(r *reading, edges, relays []shard.Edge, stopped 
 		done(nil)
 		return
 	}
-	a, q := e.newAttemptReader(r), &r.question
-	places, relayers := r.placesOn(edges, relays)
-	a.readOnward(edges, relayers, func(relayedTo []hop.ServiceID) {
-		a.readUpstream(r.routers(take(a.walked, r.callees())), slices.Concat(places, relayedTo, r.unmatchedPlaces()), stopped, func() {
-			failed := func(row *shard.Edge) bool {
-				return row.Failed > 0 && (row.Relay || q.AsksCaller(row.Pair.Caller())) && r.mayReject(row.Pair.Callee())
-			}
-			a.findCandidates(failed, func() {
-				a.judge(func(row *attempt) bool {
-					if !failed(&row.Edge) {
-						return false
-					}
-					bears := row.Relay && relayers[row.Pair.Caller()] || slices.ContainsFunc(row.candidates.joined().courses, r.asksAbout)
-					r.formerBackend = r.formerBackend || !bears && isFailing(row.Count) && r.stopsAtProxy(row.Edge) &&
-						slices.ContainsFunc(stopped, func(s *stops) bool { return s.at == row.Pair.Callee() })
-					return bears
-				}, func(found []failure) { a.followUnmatched(func() { done(found) }) })
+	e.readBackends(r, func() {
+		a := e.newAttemptReader(r)
+		places, relayers := r.placesOn(edges, relays)
+		followed := edges
+		if edges == nil { // The whole graph's failed edges are among its relays.
+			followed = relays
+		}
+		a.readOnward(edges, relayers, func(relayedTo []hop.ServiceID) {
+			a.readUpstream(r.upstream(take(a.walked, r.callees())), slices.Concat(places, relayedTo, r.unmatchedPlaces()), stopped, func() {
+				a.findGuesses(followed, slices.Sorted(maps.Keys(a.walked)), func() { a.judgeBearing(relayers, done) })
 			})
 		})
+	})
+}
+
+// judgeBearing judges the failed attempts that bear on the question. Relayers are the middleboxes on its edges.
+func (a *attemptReader) judgeBearing(relayers map[hop.ServiceID]bool, done func([]failure)) {
+	r := a.r
+	failed := func(row *shard.Edge) bool {
+		return row.Failed > 0 && (row.Relay || r.question.AsksCaller(row.Pair.Caller())) && r.mayReject(row.Pair.Callee())
+	}
+	a.findCandidates(failed, func() {
+		a.judge(func(row *attempt) bool {
+			return failed(&row.Edge) && (row.Relay && relayers[row.Pair.Caller()] || slices.ContainsFunc(row.candidates.joined().courses, r.asksAbout))
+		}, func(found []failure) { a.withProxies(a.followUnmatched, func() { done(found) }) })
 	})
 }
 
@@ -129,9 +136,15 @@ func (p *plan) asksAbout(c course) bool {
 func (a *attemptReader) judge(picked func(*attempt) bool, done func([]failure)) {
 	var edges, relays []course
 	callers, relayers, wanted := map[hop.ServiceID]bool{}, []hop.ServiceID{}, map[rowKey]bool{}
+	pairs := map[shard.Pair]bool{}
+	for i := 0; i < len(a.attempts) && a.r.goesOn(); i++ {
+		if row := &a.attempts[i]; picked(row) {
+			pairs[row.Pair] = true
+		}
+	}
 	for i := 0; i < len(a.attempts) && a.r.goesOn(); i++ {
 		row := &a.attempts[i]
-		if !picked(row) {
+		if !pairs[row.Pair] || row.Failed == 0 || row.candidates == nil { // A pair's rows may share a target.
 			continue
 		}
 		callers[row.Pair.Caller()], wanted[row.key()] = true, true
@@ -237,7 +250,8 @@ func (x attemptIndex) failures(wanted map[rowKey]bool) (found []failure) {
 	rows, sought, failed := map[rowKey][]shard.Edge{}, map[rowKey]candidates{}, map[rowKey]candidates{}
 	for i := 0; i < len(x.attempts) && x.r.goesOn(); i++ {
 		if row := &x.attempts[i]; row.candidates != nil {
-			if key := row.key(); wanted[key] {
+			// Calls that arrived are judged as at any other service: on the ways that the question picks.
+			if key := row.key(); wanted[key] && (key.candidates != "" || row.Relay || x.r.reaches(&row.Edge)) {
 				if rows[key] == nil {
 					keys, sought[key] = append(keys, key), row.candidates
 				}
@@ -255,16 +269,17 @@ func (x attemptIndex) failures(wanted map[rowKey]bool) (found []failure) {
 		for _, confirmed := range [...]bool{true, false} {
 			f := sumFailure(rows[key], confirmed)
 			f.among = failed[key].joined()
+			var atTargets []failure
 			if key.candidates != "" && f.Failed > 0 {
 				f.courses, f.wayCount = f.among.courses, len(f.among.ways())
-				beside = append(beside, x.sum(&f, sought[key])...)
+				atTargets = x.sum(&f, sought[key])
 			}
 			if f.listed() {
-				found = append(found, f)
+				found, beside = append(found, f), append(beside, atTargets...)
 			}
 		}
 	}
-	found = withBeside(found, beside)
+	found = withBeside(byTarget(found), beside)
 	for i := 0; i < len(found) && x.r.goesOn(); i++ {
 		x.findCarried(&found[i])
 	}

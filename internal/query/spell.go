@@ -116,7 +116,7 @@ func (e *Engine) findSpells(r *reading, found []*failure, done func()) {
 	e.findLastFailed(r, found, func() { e.searchSpells(r, found, done) })
 }
 
-// findLastFailed sets the LastFailed of failures that are of links, which lack it.
+// findLastFailed sets the First, Last and LastFailed of failures that are of links, which lack them.
 func (e *Engine) findLastFailed(r *reading, found []*failure, done func()) {
 	var linked ends
 	for _, f := range found {
@@ -127,14 +127,18 @@ func (e *Engine) findLastFailed(r *reading, found []*failure, done func()) {
 		}
 	}
 	e.readBetween(r, linked, func(again *reading) {
-		last := map[shard.Way]hop.Window{}
+		rows := map[subject]shard.Counts{}
 		for _, row := range append(again.edges(nil), again.relays()...) {
-			last[row.Way()] = max(last[row.Way()], row.LastFailed)
+			sum := rows[subjectOf(&row)]
+			sum.Add(row.Counts)
+			rows[subjectOf(&row)] = sum
 		}
 		for _, f := range found {
-			for i := range f.ways {
-				f.LastFailed = max(f.LastFailed, f.FirstFailed, last[f.ways[i].Series()])
+			if row, has := rows[subjectOf(&f.Edge)]; has && f.ways[0].Target == "" {
+				f.First, f.Last, f.LastFailed = row.First, row.Last, row.LastFailed
 			}
+			f.LastFailed = max(f.LastFailed, f.FirstFailed)
+			f.Last = max(f.Last, f.LastFailed)
 		}
 		done()
 	})
@@ -162,7 +166,7 @@ func (e *Engine) searchSpells(r *reading, found []*failure, done func()) {
 				end = sum.LastFailed + 1
 			}
 		}
-		if (mayRise && end-f.since > 2 && !f.inconclusive || !short) && f.Failed < f.Flows {
+		if (mayRise && end-f.since > 2 && (!f.inconclusive || f.unrecovered) || !short) && f.Failed < f.Flows {
 			searches = append(searches, &spellSearch{failure: f, counted: counted, before: end})
 		}
 	}
@@ -216,15 +220,26 @@ func (s *spellSearch) take(series *reading, start hop.Window) bool {
 	q := &series.question
 	n := q.Points()
 	counts := make([]hop.Count, n)
+	taken := make([]bool, n) // The rows of one series may share a long point.
 	for i := range s.counted {
-		if i > 0 && s.counted[i].Series() == s.counted[i-1].Series() {
-			continue
+		row := &s.counted[i]
+		if i > 0 && row.Series() != s.counted[i-1].Series() {
+			clear(taken)
 		}
-		at, _ := slices.BinarySearchFunc(q.Ways, s.counted[i].Series(), shard.Way.Compare)
-		for part := range series.parts {
-			for j, c := range series.parts[part].PairPoints[at*n:][:n] {
-				counts[j] = counts[j].Plus(c)
+		at, _ := slices.BinarySearchFunc(q.Ways, row.Series(), shard.Way.Compare)
+		for j := range counts {
+			// An attempt may be only one period of its series, or only what was served.
+			if from, to := q.Point(j); taken[j] || row.Target != "" && (to <= row.First || from > row.Last) {
+				continue
 			}
+			var c hop.Count
+			for part := range series.parts {
+				c = c.Plus(series.parts[part].PairPoints[at*n+j])
+			}
+			if row.Target != "" && row.Failed == 0 {
+				c = hop.Count{Flows: c.Flows - c.Failed}
+			}
+			counts[j], taken[j] = counts[j].Plus(c), true
 		}
 	}
 	for i, c := range slices.Backward(counts) {

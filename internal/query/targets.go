@@ -3,9 +3,7 @@ package query
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
-	"sort"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
@@ -125,10 +123,23 @@ func (all candidates) joined() (one candidate) {
 // A stretch is the windows [from, to).
 type stretch struct{ from, to hop.Window }
 
-// A relaying says where a proxy's latest hops went, from a window on.
-type relaying struct {
-	from  hop.Window
-	doors []collapse.Door
+// An entry is a door, and the proxy that called it if that has used several of its ports.
+type entry struct {
+	collapse.Door
+	proxy hop.ServiceID
+}
+
+// lastEntry returns that at which a row's Target ends.
+func lastEntry(row *shard.Edge) entry {
+	passed, end := row.Target.Unpack(row.Pair.Callee())
+	switch {
+	case end.Port != 0 || end.Party.Middlebox():
+	case len(passed) > 0:
+		return entry{end, passed[len(passed)-1].Service()}
+	case row.Via != "":
+		return entry{end, row.Via.At(row.Via.Len() - 1)}
+	}
+	return entry{Door: end}
 }
 
 // A targetFinder finds candidates in the range of one plan.
@@ -141,7 +152,7 @@ type targetFinder struct {
 	// met, and no result is whole while it has any.
 	proxies map[hop.ServiceID][]relaying
 	unread  []hop.ServiceID
-	periods map[collapse.Door][]targetPeriod
+	periods map[entry][]targetPeriod
 	// machines has, for each set of patterns, the first machine with only their routes whose periods were found.
 	machines map[string]hop.ServiceID
 }
@@ -154,7 +165,10 @@ type targetPeriod struct {
 
 // periodsOf cuts the range wherever a door's candidates change. An hour that is kept only whole has the
 // candidates of all its windows, and so has the oldest period if there would be over maxPieces.
-func (t *targetFinder) periodsOf(at collapse.Door) []targetPeriod {
+func (t *targetFinder) periodsOf(at entry) []targetPeriod {
+	if len(t.backends.doorsInto(at.proxy, at.Party.Service())) == 0 {
+		at.proxy = 0
+	}
 	periods, known := t.periods[at]
 	if !known {
 		if periods = t.periodsOfTwin(at); periods == nil {
@@ -167,10 +181,10 @@ func (t *targetFinder) periodsOf(at collapse.Door) []targetPeriod {
 
 // periodsOfTwin returns those of a machine with no port, if another with the same routes has been met.
 // Thousands of machines share hundreds of routes.
-func (t *targetFinder) periodsOfTwin(at collapse.Door) []targetPeriod {
+func (t *targetFinder) periodsOfTwin(at entry) []targetPeriod {
 	machine := at.Party.Service()
 	owners := t.table.RouteOwners(machine)
-	if at.Party.KeepsPort() || at.Port != 0 || len(owners) == 0 || owners[0] == machine || t.roleOf(machine) != hop.Plain {
+	if at.Party.KeepsPort() || at.Port != 0 || at.proxy != 0 || len(owners) == 0 || owners[0] == machine || t.roleOf(machine) != hop.Plain {
 		return nil
 	}
 	key := fmt.Sprint(owners)
@@ -178,7 +192,7 @@ func (t *targetFinder) periodsOfTwin(at collapse.Door) []targetPeriod {
 	if t.machines[key] = twin; twin == machine {
 		return nil
 	}
-	periods := slices.Clone(t.periodsOf(collapse.Door{Party: hop.NewParty(twin, hop.Plain)}))
+	periods := slices.Clone(t.periodsOf(entry{Door: collapse.Door{Party: hop.NewParty(twin, hop.Plain)}}))
 	for i := range periods {
 		if !t.affords(periods[i].candidates) {
 			return periods[:i]
@@ -193,12 +207,15 @@ func (t *targetFinder) periodsOfTwin(at collapse.Door) []targetPeriod {
 	return periods
 }
 
-func (t *targetFinder) findPeriods(at collapse.Door) (periods []targetPeriod) {
-	retention := shard.RetentionOf(t.view)
+func (t *targetFinder) findPeriods(at entry) (periods []targetPeriod) {
+	retention, doors := shard.RetentionOf(t.view), []collapse.Door{at.Door}
+	if at.proxy != 0 {
+		doors = t.backends.doorsInto(at.proxy, at.Party.Service())
+	}
 	for w := t.question.From; w < t.question.To && t.goesOn(); {
 		s := stretch{w, t.question.To}
 		t.entered, t.again = map[collapse.Door]bool{}, 0
-		found := t.beyond(at, &s, nil)
+		found := t.anyOf(doors, &s, nil)
 		found = found.doubted(t.again > maxAgain)
 		first, end := retention.Cover(w.Start(), w.End())
 		if first < w && len(periods) > 0 {
@@ -235,28 +252,17 @@ func (t *targetFinder) beyond(at collapse.Door, s *stretch, passed []collapse.Do
 	doorOf := func(r lease.Route) collapse.Door {
 		return collapse.Door{Party: hop.NewParty(r.Backend, middleboxes.Role(r.Backend)), Port: r.BackendPort}
 	}
-	share := func(doors ...collapse.Door) (all candidates) {
-		sure := true
-		for _, next := range doors {
-			more := t.beyond(next, s, append(slices.Clip(passed), at))
-			all, sure = append(all, more.after("", at.Party)...), sure && len(more) <= 1
-		}
-		if sure && len(all) > 1 {
-			all = candidates{all.joined()}
-		}
-		return candidates{}.with(all)
-	}
+	passed = append(slices.Clip(passed), at)
 	routes, until := t.table.RoutesIn(service, at.Port, s.from)
 	if s.to = min(s.to, until); !t.mayEnter(at, routes) {
 		return nil
 	}
 	if at.Party.Middlebox() {
 		if route, routed := middleboxes.Of(service, at.Port); routed {
-			return share(doorOf(route))
+			return t.allOf([]collapse.Door{doorOf(route)}, s, passed).after("", at.Party)
 		}
-		if doors := t.lastRelays(service, s); len(doors) > 0 {
-			found = share(doors...)
-			return found.doubted(len(doors) > 1 && len(found.joined().ways()) > 1)
+		if doors := t.doorsOf(service, s); len(doors) > 0 {
+			return t.anyOf(doors, s, passed).after("", at.Party)
 		}
 	}
 	if middleboxes.Role(service) != hop.Plain && (at.Party.Role() != hop.Gateway || at.Port != 0) {
@@ -273,7 +279,7 @@ func (t *targetFinder) beyond(at collapse.Door, s *stretch, passed []collapse.Do
 				doors, routed = append(doors, doorOf(routes[0].Route)), true
 			}
 		}
-		found = append(found, share(doors...).doubted(machine || partial)...)
+		found = append(found, t.allOf(doors, s, passed).after("", at.Party).doubted(machine || partial)...)
 	}
 	switch found = (candidates{}).with(found); {
 	case !routed:
@@ -282,6 +288,25 @@ func (t *targetFinder) beyond(at collapse.Door, s *stretch, passed []collapse.Do
 		return append(found, candidate{courses: []course{{target: service}}, unrouted: true})
 	}
 	return found
+}
+
+// allOf is beyond for calls that some doors share.
+func (t *targetFinder) allOf(doors []collapse.Door, s *stretch, passed []collapse.Door) (all candidates) {
+	sure := true
+	for _, next := range doors {
+		more := t.beyond(next, s, passed)
+		all, sure = append(all, more...), sure && len(more) <= 1
+	}
+	if sure && len(all) > 1 {
+		all = candidates{all.joined()}
+	}
+	return candidates{}.with(all)
+}
+
+// anyOf is allOf, where nothing shows that the calls need every door.
+func (t *targetFinder) anyOf(doors []collapse.Door, s *stretch, passed []collapse.Door) candidates {
+	found := t.allOf(doors, s, passed)
+	return found.doubted(len(doors) > 1 && len(found.joined().ways()) > 1)
 }
 
 // mayEnter notes a door that has some routes, and reports whether the search may go on by it.
@@ -299,100 +324,4 @@ func (t *targetFinder) unready(backend hop.ServiceID, s *stretch) bool {
 	unready, until := t.table.UnreadyIn(backend, s.from)
 	s.to = min(s.to, until)
 	return unready
-}
-
-// lastRelays returns where a proxy's hops went in the latest window that had any, up to the first of s.
-// It shortens s as beyond does.
-func (t *targetFinder) lastRelays(proxy hop.ServiceID, s *stretch) []collapse.Door {
-	if !t.table.HasBeenProxy(proxy) { // As a route's backend, one that has had both roles is called a gateway.
-		return nil
-	}
-	all, read := t.proxies[proxy]
-	if !read {
-		t.unread = append(t.unread, proxy)
-	}
-	next := sort.Search(len(all), func(i int) bool { return all[i].from > s.from })
-	if next < len(all) {
-		s.to = min(s.to, all[next].from)
-	}
-	if next == 0 {
-		return nil
-	}
-	return all[next-1].doors
-}
-
-// readProxies reads the hops of the unread proxies: those of the hour before, and those of the range in
-// pieces that show single windows. Beyond maxPieces, a hop counts from its first window to its last.
-func (e *Engine) readProxies(r *reading, t *targetFinder, done func()) {
-	q, p := &r.question, r.between(ends{callers: t.unread})
-	p.question.Kind, p.question.From = shard.Hops, p.back(q.From, shard.LookBack)
-	to := min(q.To, r.now.Window()+1)
-	exact := min(to, max(q.From, to-maxPieces*hop.WindowSetSpan, shard.RetentionOf(r.view).Fine))
-	plans := []plan{p.during(stretch{p.question.From, exact})}
-	for w := exact; w < to; w += hop.WindowSetSpan {
-		plans = append(plans, p.during(stretch{w, w + hop.WindowSetSpan}))
-	}
-	e.readEach(r, plans, func(pieces []*reading) {
-		seen := map[hop.ServiceID][]hopStretch{}
-		for i, piece := range pieces {
-			for _, h := range piece.hops() {
-				if proxy := h.Key.Caller().Service(); h.Key.Evidence() && h.Key.Callee().Service() != hop.Unattributed {
-					seen[proxy] = appendStretches(seen[proxy], &h, i > 0)
-				}
-			}
-		}
-		for _, proxy := range t.unread {
-			t.proxies[proxy] = relayingsOf(seen[proxy], q.Settled)
-		}
-		t.unread = nil
-		clear(t.periods)
-		done()
-	})
-}
-
-// A hopStretch is some windows that had a hop.
-type hopStretch struct {
-	key hop.Key
-	stretch
-}
-
-func appendStretches(dst []hopStretch, h *shard.Hop, byWindow bool) []hopStretch {
-	if !byWindow {
-		return append(dst, hopStretch{h.Key, stretch{h.First, h.Last + 1}})
-	}
-	for w := h.First; w <= h.Last; w++ {
-		if h.Windows[0].From(w)&1 != 0 {
-			dst = append(dst, hopStretch{h.Key, stretch{w, w + 1}})
-		}
-	}
-	return dst
-}
-
-// relayingsOf returns those of one proxy. As in following, a hop that no settled window has may be a
-// ghost, and is set aside if the proxy has others.
-func relayingsOf(seen []hopStretch, settled hop.Window) (all []relaying) {
-	usual, changes := map[hop.Key]bool{}, map[hop.Window][]hopStretch{}
-	for _, h := range seen {
-		if h.from < settled {
-			usual[h.key] = true
-		}
-	}
-	for _, h := range seen {
-		if usual[h.key] || len(usual) == 0 {
-			changes[h.from], changes[h.to] = append(changes[h.from], h), append(changes[h.to], h)
-		}
-	}
-	until := map[hop.Key]hop.Window{}
-	for _, w := range slices.Sorted(maps.Keys(changes)) {
-		for _, h := range changes[w] {
-			until[h.key] = max(until[h.key], h.to)
-		}
-		if maps.DeleteFunc(until, func(_ hop.Key, to hop.Window) bool { return to <= w }); len(until) == 0 {
-			continue
-		}
-		if doors := collapse.Destinations(slices.Sorted(maps.Keys(until))); len(all) == 0 || !slices.Equal(doors, all[len(all)-1].doors) {
-			all = append(all, relaying{w, doors})
-		}
-	}
-	return all
 }

@@ -73,7 +73,7 @@ func (r *reading) unmatchedPlaces() (places []hop.ServiceID) {
 
 // followUnmatched fills in the reading's beyondFronts. A row is a possible call to every
 // candidate that its target had between the row's first and last windows.
-func (a *attemptReader) followUnmatched(done func()) {
+func (a *attemptReader) followUnmatched() {
 	q, calls := &a.r.question, uncountedCalls{}
 	for i := 0; i < len(a.unmatched) && !a.r.listsEveryEdge(); i++ {
 		row := &a.unmatched[i]
@@ -90,12 +90,7 @@ func (a *attemptReader) followUnmatched(done func()) {
 			}
 		}
 	}
-	if len(a.finder.unread) > 0 {
-		a.readProxies(a.r, &a.finder, func() { a.followUnmatched(done) })
-		return
-	}
 	a.r.beyondFronts = calls
-	done()
 }
 
 func (t *targetFinder) candidatesOf(row *shard.Edge) (all candidates) {
@@ -103,7 +98,7 @@ func (t *targetFinder) candidatesOf(row *shard.Edge) (all candidates) {
 	if row.Target.Final() {
 		return arrivedAt(end.Party.Service())
 	}
-	for _, p := range t.periodsOf(end) {
+	for _, p := range t.periodsOf(lastEntry(row)) {
 		if p.to > row.First && p.from <= row.Last {
 			all = all.with(p.candidates)
 		}

@@ -183,8 +183,8 @@ func (w *warnings) ofReading(r *reading) {
 			100*r.totals.Unattributed/r.totals.Flows, unattributedAdvice)
 	}
 	r.warnOfLateFlows(w)
-	if r.formerBackend {
-		w.add(api.WarnTargetUnknown, "A proxy that has relayed to this service refused calls. They are listed for the service that it had last relayed to, but may have been meant for this one. Ask about the proxy.")
+	if len(r.refusing) > 0 {
+		w.add(api.WarnTargetUnknown, "%s has relayed to this service, and refused calls while it relayed to another. They are listed for that one, but may have been meant for this one. Ask about the proxy.", r.names.Name(r.refusing[0]))
 	}
 	if r.uncertain {
 		w.add(api.WarnTargetUnknown, "Some calls failed at a proxy with several backends, or at a front whose port or route is in doubt, so they may have been meant for another service or port. Those rows are marked uncertain. A front's port is known only if its lease has the role front.")

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
@@ -168,7 +169,8 @@ func (s *sumReader) weighRecent(unsure []*failure, done func()) {
 	})
 }
 
-// weighRange finds which of some failures that are not ongoing are inconclusive. The others failed earlier.
+// weighRange finds which of some failures that are not ongoing are inconclusive. The others failed earlier:
+// their failures were more than chance, and the flows that showed that also show them to be over.
 func (s *sumReader) weighRange(over []*failure, done func()) {
 	q := &s.r.question
 	over = slices.DeleteFunc(over, func(f *failure) bool {
@@ -178,26 +180,44 @@ func (s *sumReader) weighRange(over []*failure, done func()) {
 	// Only those that would be conclusive if they had come all at once need their times.
 	timed := slices.DeleteFunc(slices.Clone(over), func(f *failure) bool {
 		_, sum := f.judged()
-		return failsBeyond(sum.Count, maxUsualShare, conclusive) || sum.Failed <= maxPooledFlows
+		return !failsBeyond(sum.Count, maxUsualShare, conclusive) && sum.Failed <= maxPooledFlows
 	})
 	s.findLastFailed(s.r, timed, func() {
-		seconds := s.r.watchedSeconds(q.From, q.To)
 		over = slices.DeleteFunc(over, func(f *failure) bool {
 			_, sum := f.judged()
-			part := 1.0
-			if q.To-q.From <= hop.WindowSetSpan {
-				part = failingPart(&sum.Total, q.From)
-			} else if f.LastFailed != 0 {
-				part = min(1, float64(f.LastFailed+1-f.FirstFailed)*hop.WindowLength.Seconds()/seconds)
-			}
-			return failsBeyond(undiluted(sum.Count, part), maxUsualShare, conclusive)
+			spell := spellOf(&sum, q)
+			sure := failsBeyond(spell, maxUsualShare, conclusive)
+			f.unrecovered = sure && !hasRecovered(&sum, spell, q)
+			f.inconclusive = f.unrecovered
+			return sure
 		})
 		s.sums(q.From, q.To, over, true, func(all map[subject]shard.Counts) {
 			for _, f := range over {
 				of, _ := f.judged()
-				f.inconclusive = !failsBeyond(all[of.peers()].Count, maxUsualShare, conclusive)
+				peers := all[of.peers()]
+				f.inconclusive = !failsBeyond(peers.Count, maxUsualShare, conclusive) || !fallsShort(peers.Recent, peers.Count)
 			}
 			done()
 		})
 	})
+}
+
+// spellOf returns the part of a range's flows from its first failure to its last, as far as their times show it.
+func spellOf(sum *shard.Counts, q *shard.Question) hop.Count {
+	part := 1.0
+	if q.To-q.From <= hop.WindowSetSpan {
+		part = failingPart(&sum.Total, q.From)
+	} else if sum.LastFailed != 0 {
+		part = float64(sum.LastFailed+1-sum.FirstFailed) / float64(sum.Last+1-sum.First)
+	}
+	return undiluted(sum.Count, part)
+}
+
+// hasRecovered reports whether the latest flows of a range are too good for a spell that goes on.
+func hasRecovered(sum *shard.Counts, spell hop.Count, q *shard.Question) bool {
+	if q.To-q.From > hop.WindowSetSpan {
+		return fallsShort(sum.Recent, spell) || sum.Last-sum.LastFailed >= latelyWindows
+	}
+	windowsSince := bits.OnesCount32(sum.Windows[0].From(q.From) >> bits.Len32(sum.Windows[1].From(q.From)))
+	return fallsShort(sum.Recent, spell) || fallsShort(hop.Count{Flows: int64(windowsSince)}, spell)
 }

@@ -187,8 +187,6 @@ type chainRange struct {
 	from, to time.Time
 	verdicts []recompute.Verdict
 	whole    []api.Failing
-	// unknown has the pairs that are held only to the whole graph, since a port on their way is not known.
-	unknown map[[2]string]bool
 }
 
 func (h *chainHistory) ranges(c *cluster, truth *recompute.Map) (all []chainRange) {
@@ -196,12 +194,6 @@ func (h *chainHistory) ranges(c *cluster, truth *recompute.Map) (all []chainRang
 	for _, windows := range [][2]int{{chainWindows - 30, chainWindows}, {0, chainWindows}, {first, first + 3 + h.random.IntN(45)}} {
 		r := chainRange{cluster: c, random: h.random, from: h.at(windows[0]), to: h.at(windows[1])}
 		r.verdicts, r.whole = truth.Verdicts(r.from, r.to), r.rows("edges")
-		r.unknown = map[[2]string]bool{}
-		for _, v := range r.verdicts {
-			if v.PortUnknown {
-				r.unknown[[2]string{v.Caller, v.Callee}] = true
-			}
-		}
 		all = append(all, r)
 	}
 	return all
@@ -275,15 +267,12 @@ func (r chainRange) agree(path string, rows []api.Failing, _, callee string) {
 // recomputed holds a view's rows to the verdicts. It may also have the relays that carry its edges, and
 // the rows at targets that are failing together with rejections.
 func (r chainRange) recomputed(path string, rows []api.Failing, caller, callee string) {
-	rows = slices.DeleteFunc(slices.Clone(rows), func(f api.Failing) bool { return r.unknown[[2]string{f.Caller, f.Callee}] })
+	rows = slices.Clone(rows)
 	for _, v := range r.verdicts {
-		if !picks(v, caller, callee) || r.unknown[[2]string{v.Caller, v.Callee}] {
+		if !picks(v, caller, callee) {
 			continue
 		}
 		i := slices.IndexFunc(rows, func(f api.Failing) bool {
-			if more, lately := f.Flows-v.Row.All.Flows, f.RecentFlows-v.Row.Recent.Flows; 0 <= lately && lately <= more && more <= v.MoreServed {
-				f.Flows, f.RecentFlows = v.Row.All.Flows, v.Row.Recent.Flows
-			}
 			return f.Caller == v.Caller && describeCounts(f) == describeCounts(rowOf(v))
 		})
 		if i < 0 {
@@ -338,7 +327,7 @@ func (r chainRange) checkExport(c *chain) {
 		}
 	}
 	for pair, more := range failed {
-		if more != 0 && !r.unknown[pair] {
+		if more != 0 {
 			r.t.Errorf("the export from %s has %d more rejections of %v than are due", stamp(r.from), more, pair)
 		}
 	}
@@ -376,7 +365,7 @@ func TestEveryViewOfGeneratedChainsHasTheRecomputedVerdicts(t *testing.T) {
 	}
 	for _, r := range ranges {
 		rejections := len(slices.DeleteFunc(slices.Clone(r.verdicts), func(v recompute.Verdict) bool { return v.Targets == nil }))
-		if t.Logf("%d verdicts, of which %d are on rejections; %d pairs are not recomputed", len(r.verdicts), rejections, len(r.unknown)); rejections < chains {
+		if t.Logf("%d verdicts, of which %d are on rejections", len(r.verdicts), rejections); rejections < chains {
 			t.Error("the history has too few rejections to show anything")
 		}
 		check := func(path string, rows []api.Failing, caller, callee string) {

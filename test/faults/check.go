@@ -30,6 +30,9 @@ type checker struct {
 	progress   []*source
 	newestFlow time.Time // That counts.
 
+	errandsByWindow []map[string][]errand
+	lastBackends    map[string][]string
+
 	cuts, calms, mutes, spans []*entry // Remarks about stretches of time.
 }
 

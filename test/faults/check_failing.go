@@ -37,6 +37,9 @@ type rowName struct {
 }
 
 func (r row) name() rowName {
+	if r.Uncertain && !r.Front {
+		r.Via = nil // It only says which proxy leaves the row uncertain.
+	}
 	return rowName{r.hop(), strings.Join(r.Via, ">"), strings.Join(r.Targets, " ")}
 }
 
@@ -290,7 +293,9 @@ func describeFailing(r row) string {
 func (r row) beliesItsCounts(summed bool) bool {
 	sureNow := r.failsNow() && trials{float64(r.RecentFlows), float64(r.RecentFailed)}.beyond(mostUsual)
 	lately := fails(r.RecentFailed, r.RecentFlows)
-	sure := r.Ongoing || !lately && (!summed || r.RecentFailed == 0) && trials{float64(r.Flows), float64(r.Failed)}.beyond(mostUsual)
-	return sureNow && !r.Ongoing || sure && r.Inconclusive || lately && !r.Ongoing && !r.Inconclusive ||
+	all, recent := trials{float64(r.Flows), float64(r.Failed)}, trials{float64(r.RecentFlows), float64(r.RecentFailed)}
+	over := !lately && (!summed || r.RecentFailed == 0) && all.beyond(mostUsual) && recent.sigmas(all.failed/(all.flows+1)) <= -3
+	calledOver := !r.Ongoing && !r.Inconclusive
+	return sureNow && !r.Ongoing || (r.Ongoing || over) && r.Inconclusive || calledOver && (lately || r.Failed == r.Flows && all.beyond(mostUsual)) ||
 		!summed && !r.failsNow() && (r.Ongoing || !fails(r.Failed, r.Flows))
 }

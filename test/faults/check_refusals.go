@@ -15,31 +15,46 @@ func (p purpose) covers(other purpose) bool {
 		!slices.ContainsFunc(strings.Fields(other.targets), func(s string) bool { return !slices.Contains(strings.Fields(p.targets), s) })
 }
 
-// eachPurpose passes on the edges and relays of some windows. Those that end at a proxy were meant for the
-// services that it last relayed to, in those windows or the hour before.
-func (c *checker) eachPurpose(starts []time.Time, use func(window int, e edge, p purpose, flows, failed int)) {
-	if len(starts) == 0 {
-		return
+// An errand is one window's edge or relay, with its purpose.
+type errand struct {
+	edge
+	purpose
+	flows, failed int
+}
+
+// errands gives those of the run's window with a number, by caller. Those that end at a proxy were meant for the one
+// service that it relayed to in their window, or else for any that it had since it last took all of a caller's flows.
+func (c *checker) errands(number int) map[string][]errand {
+	if c.lastBackends == nil {
+		c.lastBackends = map[string][]string{}
 	}
-	last := map[string][]string{}
-	for start := later(c.Start.Truncate(windowLength), starts[0].Add(-lookBack)); !start.After(starts[len(starts)-1]); start = start.Add(windowLength) {
-		w, now := c.window(start), map[string][]string{}
+	last := c.lastBackends
+	for len(c.errandsByWindow) <= number {
+		w, now := c.window(c.Start.Truncate(windowLength).Add(time.Duration(len(c.errandsByWindow))*windowLength)), map[string][]string{}
 		for h := range w.relays {
 			if c.model.roles[h.caller] == "proxy" && h.callee != unattributed {
 				now[h.caller] = append(now[h.caller], h.callee)
-				last[h.caller] = slices.Sorted(slices.Values(now[h.caller]))
 			}
 		}
-		i, within := slices.BinarySearchFunc(starts, start, time.Time.Compare)
-		if !within {
-			continue
+		for proxy, backends := range now {
+			for h := range w.hops {
+				if h.callee == proxy && w.failed.hops[h] == 0 {
+					delete(last, proxy)
+				}
+			}
+			last[proxy] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(last[proxy], backends))))
 		}
+		byCaller := map[string][]errand{}
 		visit := func(e edge, flows, failed int) {
 			p := purpose{e.caller, e.via, e.callee}
-			if targets := last[e.callee]; targets != nil {
+			targets := now[e.callee]
+			if len(targets) != 1 {
+				targets = last[e.callee]
+			}
+			if targets != nil {
 				p.way, p.targets = strings.TrimPrefix(e.via+">"+e.callee, ">"), strings.Join(targets, " ")
 			}
-			use(i, e, p, flows, failed)
+			byCaller[e.caller] = append(byCaller[e.caller], errand{e, p, flows, failed})
 		}
 		for e, n := range w.edges {
 			visit(e, n, w.failed.edges[e])
@@ -47,13 +62,34 @@ func (c *checker) eachPurpose(starts []time.Time, use func(window int, e edge, p
 		for h, n := range w.relays {
 			visit(edge{caller: h.caller, callee: h.callee}, n, w.failed.relays[h])
 		}
+		c.errandsByWindow = append(c.errandsByWindow, byCaller)
+	}
+	if number < 0 {
+		return nil
+	}
+	return c.errandsByWindow[number]
+}
+
+// eachPurpose passes on the edges and relays of some windows.
+func (c *checker) eachPurpose(starts []time.Time, use func(window int, e edge, p purpose, flows, failed int)) {
+	c.eachPurposeOf("", starts, use)
+}
+
+// eachPurposeOf passes on only a caller's, unless that is empty.
+func (c *checker) eachPurposeOf(caller string, starts []time.Time, use func(window int, e edge, p purpose, flows, failed int)) {
+	for i, start := range starts {
+		for name, errands := range c.errands(int(start.Sub(c.Start.Truncate(windowLength)) / windowLength)) {
+			for n := 0; n < len(errands) && (caller == "" || name == caller); n++ {
+				use(i, errands[n].edge, errands[n].purpose, errands[n].flows, errands[n].failed)
+			}
+		}
 	}
 }
 
 // courseOf returns all the flows of a purpose. Of those for only some of its targets, it has the served ones.
 func (c *checker) courseOf(of purpose, starts []time.Time) course {
 	sum := newCourse(len(starts))
-	c.eachPurpose(starts, func(i int, _ edge, p purpose, flows, failed int) {
+	c.eachPurposeOf(of.caller, starts, func(i int, _ edge, p purpose, flows, failed int) {
 		if p == of {
 			sum.add(i, flows, failed)
 		} else if of.covers(p) {
@@ -77,7 +113,7 @@ func (c *checker) sumRefusals(a answer, all map[rowName]*pairing, recent int) {
 			p.flows[i] = p.failed[i] + p.sum.flows[i] - p.sum.failed[i]
 		}
 		arrived, name := newCourse(len(a.all)), rowName{hop: hop{caller: p.purpose.caller, callee: p.purpose.targets}}
-		c.eachPurpose(a.all, func(i int, e edge, of purpose, flows, failed int) {
+		c.eachPurposeOf(p.purpose.caller, a.all, func(i int, e edge, of purpose, flows, failed int) {
 			if of == p.purpose && e.callee == name.callee && a.Question.wantsEdge(e) {
 				arrived.add(i, flows, failed)
 			}

@@ -86,6 +86,7 @@ type row struct {
 	RecentFailed int       `json:"recent_failed,omitempty"`
 	Ongoing      bool      `json:"ongoing,omitempty"`
 	Inconclusive bool      `json:"inconclusive,omitempty"`
+	Uncertain    bool      `json:"uncertain,omitempty"`
 	Since        time.Time `json:"since,omitzero"`
 	LastFailed   time.Time `json:"last_failed,omitzero"`
 	Front        bool      `json:"front,omitempty"`

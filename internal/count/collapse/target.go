@@ -103,18 +103,3 @@ func (p Path) target() Target {
 	}
 	return PortUnknown
 }
-
-// Destinations returns a door for each service that some sorted hops of a proxy went to.
-func Destinations(hops []hop.Key) (doors []Door) {
-	for len(hops) > 0 {
-		var d destination
-		for s := hops[0].Callee().Service(); len(hops) > 0 && hops[0].Callee().Service() == s; hops = hops[1:] {
-			d.add(hops[0])
-		}
-		if d.Party.Middlebox() && d.Port == 0 {
-			d.Door = d.unrouted()
-		}
-		doors = append(doors, d.Door)
-	}
-	return doors
-}

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"maps"
 	"path"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -134,14 +136,21 @@ func (s *Store) AppendEvidence(dst []hop.Key, c *Catalog, w hop.Window) ([]hop.K
 	if w < c.Fine {
 		from, to = Floor(w, Hour), Floor(w, Hour)+Hour
 	}
+	hops, err := s.Evidence(c, from, to)
+	return append(dst, hops...), err
+}
+
+// Evidence returns, in order, the hops that proxies made in [from, to).
+func (s *Store) Evidence(c *Catalog, from, to hop.Window) ([]hop.Key, error) {
 	spans, err := c.cover(from, to)
 	if err != nil {
-		return dst, err
+		return nil, err
 	}
+	hops := map[hop.Key]bool{}
 	err = s.each(spans, func(r *reader) error {
-		return r.visitEvidence(from, to, func(k hop.Key, _ hop.Window) { dst = append(dst, k) })
+		return r.visitEvidence(from, to, func(k hop.Key, _ hop.Window) { hops[k] = true })
 	})
-	return dst, err
+	return slices.Sorted(maps.Keys(hops)), err
 }
 
 // NoteEvidence sets, for each hop that a proxy made in [from, to), the last of those windows

@@ -38,12 +38,13 @@ type digest struct {
 	pairs, relayers []Sighting
 	links           []Link // For the whole graph. The table then has only the ways through middleboxes.
 	habits          *collapse.Habits
+	hops            []hop.Key
 }
 
 func (d *digest) bytes() int {
 	const entry, path, row, seen, link, habit = 400, 48, 64, 40, 64, 16
 	return entry + path*len(d.table.Paths) + row*len(d.table.Rows) + seen*(len(d.pairs)+len(d.relayers)) + link*len(d.links) +
-		habit*d.habits.Len()
+		habit*d.habits.Len() + 8*len(d.hops)
 }
 
 // A digestKey holds all that a digest depends on, so none is ever out of date, unless it is lagging.
@@ -71,6 +72,7 @@ const (
 	ofHabits
 	ofLateRows
 	ofLinks
+	ofBackends
 )
 
 type cache struct {

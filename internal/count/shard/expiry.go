@@ -24,16 +24,14 @@ func (m *Machine) expire(s *state, view *control.View, final hop.Window) {
 	if wanted := s.live[s.live.search(kept.Start):]; len(wanted) > 0 {
 		through = min(through, wanted[0].window)
 	}
-	budget := int64(math.MaxInt64)
-	if view.FinalBefore.Window() >= s.catalog.Sealed {
-		budget = Budget(view, m.config.Shard, m.config.Shards)
-	}
 	before := s.catalog
-	after := before.SealedTo(history.Floor(through, history.Minute)).Expire(kept.Start, detailStart(view), budget)
+	after := before.SealedTo(history.Floor(through, history.Minute)).Expire(kept.Start, detailStart(view), math.MaxInt64)
 	m.logExpiry(view.Settings, before, after, s.live.in(0, after.Sealed).windows()+s.late.in(0, after.Start).windows())
 	s.setCatalog(after)
 	m.sweep(after)
-	m.announceTrim(after.Trimmed, view)
+	if view.FinalBefore.Window() >= before.Sealed {
+		m.proposeTrim(after, view)
+	}
 }
 
 // detailStart returns the first window that needs to be kept apart from its hour. That is an

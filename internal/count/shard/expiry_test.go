@@ -114,3 +114,16 @@ func TestTheInventoryForetellsWhereABudgetPutsTheStart(t *testing.T) {
 		}
 	}
 }
+
+func TestNoReplicaDeletesForABudgetWhatTheLogHasNot(t *testing.T) {
+	s, end, _ := twentyHours(t)
+	s.a.Lead(false)
+	s.settings.HistoryBudget = 1000
+	if s.advance(end, end); s.inventory().HistoryStart > day {
+		t.Fatal("a follower has deleted hours that a replica which is away would keep")
+	}
+	s.a.Lead(true)
+	if s.advance(end, end); s.inventory().HistoryStart <= day {
+		t.Error("the leader deletes nothing")
+	}
+}

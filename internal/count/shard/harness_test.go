@@ -114,8 +114,9 @@ func (r *testReplica) Repair(name string, done func(error)) {
 	done(r.fetch(r.peer, name))
 }
 
-func (r *testReplica) Propose(_ []byte, done func([]byte, error)) {
-	done(nil, errors.New("there is no log"))
+// Propose is for trims, which a replica here commits alone.
+func (r *testReplica) Propose(entry []byte, done func([]byte, error)) {
+	r.lane.Do(func() { done(r.Apply(0, entry), nil) })
 }
 
 func (r *testReplica) Discard(names ...string) {
@@ -150,6 +151,7 @@ func startReplica(env platform.Env, c *fakeControl, config Config) *testReplica 
 	r := &testReplica{env: env, lane: env.NewLane("group")}
 	config.Env, config.View, config.Leases = env, c.view.Load, func() *lease.Table { return c.table }
 	r.Machine = New(r, config)
+	r.Lead(true)
 	return r
 }
 

@@ -41,6 +41,8 @@ const (
 	Inventory
 	// Habits fills Habits with those of the hour before the settled mark. Its range is ignored.
 	Habits
+	// Backends fills Habits with the hops that any proxy made in the range, and no windows. Only shard 0 has them all.
+	Backends
 )
 
 // A Question is put to every shard alike.

@@ -98,7 +98,7 @@ func (m *Machine) read(q Question, remote bool) (Part, error) {
 
 func (q Question) validate() error {
 	known := func(s hop.ServiceID) bool { return s == Any || s < hop.MaxServices }
-	if q.Kind > Habits || q.Kind == Graph && q.filter() != collapse.AllEdges ||
+	if q.Kind > Backends || q.Kind == Graph && q.filter() != collapse.AllEdges ||
 		!known(q.Caller) || !known(q.Callee) || q.Kind == Stops && q.AllCallees() ||
 		q.Caller != Any && q.Callers.Narrows() || q.Callee != Any && q.Callees.Narrows() ||
 		min(q.From, q.Recent, q.Settled, q.Final, q.Step) < 0 || q.To < q.From || max(q.To, q.Step) > hop.Forever.Window()+1 ||
@@ -171,6 +171,9 @@ func (r *reading) answer(q Question, part *Part) error {
 	}
 	if q.Kind == Habits {
 		return r.lendHabits(part)
+	}
+	if q.Kind == Backends {
+		return r.backends(q, part)
 	}
 	if len(q.Habits) > 0 {
 		r.borrowHabits(q.Habits)

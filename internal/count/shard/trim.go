@@ -3,18 +3,24 @@ package shard
 import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/packed"
+	"github.com/leasemap/leasemap/internal/count/history"
 	"github.com/leasemap/leasemap/internal/leases/control"
 )
 
-// Each replica goes by the disk budget of the moment, so one that is away while that is lowered
-// and raised would keep what the others deleted. The leader therefore logs how far it has trimmed.
+// Invariant: the disk budget deletes only what a trim in the shard's log names. So a replica that
+// is away while the budget is lowered and raised keeps no more than the others.
 
 // trimMarker is a trim's first byte, which no step, piece or bundle has.
 const trimMarker = 0xfd
 
-// announceTrim logs a trim, unless the log has it, or retention has passed it.
-func (m *Machine) announceTrim(trimmed hop.Window, view *control.View) {
-	if !m.leading || m.announcing || trimmed <= max(m.announced, RetentionOf(view).Start) {
+// proposeTrim logs a trim if this replica leads, and its history is over the budget.
+func (m *Machine) proposeTrim(catalog *history.Catalog, view *control.View) {
+	if !m.leading || m.announcing {
+		return
+	}
+	// An earlier release may have left a Trimmed that the log lacks.
+	trimmed := catalog.Expire(catalog.Start, catalog.Fine, Budget(view, m.config.Shard, m.config.Shards)).Trimmed
+	if trimmed <= max(m.announced, RetentionOf(view).Start) {
 		return
 	}
 	m.announcing = true

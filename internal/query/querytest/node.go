@@ -137,11 +137,36 @@ func (*Node) HoldsShard(int) bool { return true }
 // ReadShard implements query.Node.
 func (n *Node) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
 	s := n.Parts[i]
+	if q.Kind == shard.Backends {
+		done(shard.Part{Settled: min(q.Settled, s.Settled.Window()), Final: min(q.Final, s.Final.Window()), Habits: n.backends(q)}, s.Down)
+		return
+	}
 	s.Rows = slices.Clone(s.Rows)
 	for i := range s.Rows {
 		n.complete(&s.Rows[i])
+		n.followRelay(&s.Rows[i])
 	}
 	done(s.read(q), s.Down)
+}
+
+// backends returns the hops that proxies made, in any shard. Those of open windows count if the proxy has no others.
+func (n *Node) backends(q shard.Question) (hops []collapse.Habit) {
+	settled := map[hop.Party]bool{}
+	for _, open := range []bool{false, true} {
+		for _, s := range n.Parts {
+			for _, row := range s.Rows {
+				if !row.Relay || row.Late || row.First >= q.To || open != (row.First >= q.Settled) {
+					continue
+				}
+				n.complete(&row)
+				h := collapse.Habit{Hop: row.firstHop}
+				if h.Hop.Evidence() && row.Pair.Callee() != hop.Unattributed && !slices.Contains(hops, h) && (!open || !settled[h.Hop.Caller()]) {
+					hops, settled[h.Hop.Caller()] = append(hops, h), !open
+				}
+			}
+		}
+	}
+	return hops
 }
 
 // complete gives a row the roles of its ends, and a Target that stops at its callee.
@@ -153,8 +178,32 @@ func (n *Node) complete(row *Row) {
 		path.Entry = hop.NewParty(callee, hop.Front)
 	}
 	row.Target, row.firstHop = collapse.Filter{AnyPort: true, Targets: true}.Summed(path).Target, FirstHop(*row)
-	if row.Relay && role(caller) != hop.Plain {
+	if row.Relay && role(caller) != hop.Plain || row.Via == "" && path.Entry.Role() == hop.Front {
 		row.firstHop = path.Hop(hop.NewParty(caller, role(caller)))
+	}
+}
+
+// followRelay takes the Target of a relay into a proxy on, as far as the proxies' hops of its window do.
+func (n *Node) followRelay(row *Row) {
+	proxy := hop.NewParty(row.Pair.Callee(), hop.Proxy)
+	if !row.Relay || !n.Table.HasBeenProxy(proxy.Service()) {
+		return
+	}
+	var hops []hop.Key
+	for _, s := range n.Parts {
+		for _, other := range s.Rows {
+			if other.Relay && other.First == row.First {
+				if n.complete(&other); other.firstHop.Evidence() {
+					hops = append(hops, other.firstHop)
+				}
+			}
+		}
+	}
+	var sum collapse.Sum
+	key, f := hop.NewKey(hop.NewParty(row.Pair.Caller(), hop.Gateway), proxy, row.Port), collapse.Forwarding{Routes: &collapse.Routes{}, Evidence: collapse.NewEvidence(hops)}
+	sum.AddHops(row.First, collapse.Hops{Keys: []hop.Key{key}, Counts: []hop.Count{row.Count}}, f, collapse.Everything)
+	if len(hops) > 0 {
+		row.Target = sum.Paths[0].Target
 	}
 }
 

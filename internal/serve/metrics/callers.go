@@ -5,11 +5,13 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 const (
@@ -94,11 +96,11 @@ func (w *Watch) read(callee string) (*service, error) {
 		finalBefore: live.FinalBefore, unconfirmed: live.Unconfirmed, possible: live.TotalPossible,
 		known: !warns(live, api.WarnUnknownService),
 	}
-	s.failing, s.hit = victims(live, true)
+	s.failing, s.hit = victims(callee, live, true)
 	addBetweenCalls(s.failing, live)
 	// Nothing new is confirmed during a stall, so to wait for that would silence a new caller's outage for as long.
 	if warns(live, api.WarnLeaseSourceBehind, api.WarnLeasesStale, api.WarnRivalLeaseSource, api.WarnNoLeaseSource) {
-		s.unsettled, _ = victims(live, false)
+		s.unsettled, _ = victims(callee, live, false)
 	}
 	if !live.SettledBefore.After(beginning) {
 		return s, nil
@@ -170,6 +172,11 @@ func tally(firstSeen map[string]time.Time, settledRelays []api.Relay, live *api.
 	return slices.Collect(maps.Values(callers))
 }
 
+// picks reports whether a watched name, which may be a pattern, stands for a service.
+func picks(name, service string) bool {
+	return name == service || strings.Contains(name, api.Wildcard) && lease.NewPattern(name).Matches(service)
+}
+
 // isOnlyPossible reports whether all that ties a caller to the service is a middlebox that they share.
 func isOnlyPossible(caller string, live *api.EdgesAnswer) bool {
 	return slices.ContainsFunc(live.PossibleCallers, func(c api.PossibleCaller) bool { return c.Caller == caller }) &&
@@ -179,11 +186,17 @@ func isOnlyPossible(caller string, live *api.EdgesAnswer) bool {
 
 // victims keeps up to maxCallers of each kind. A caller's rows are summed, since it may have failed at
 // the service's fronts too, or a pattern may match several callees. A front's row repeats the flows that got through.
-func victims(live *api.EdgesAnswer, confirmed bool) (failing map[string]api.Failing, hit map[string]string) {
+func victims(callee string, live *api.EdgesAnswer, confirmed bool) (failing map[string]api.Failing, hit map[string]string) {
 	failing, hit = map[string]api.Failing{}, map[string]string{}
 	served := map[[2]string]int64{} // By caller and target.
 	for _, f := range live.Failing {
 		if f.Confirmed != confirmed || f.Likely == api.LikelyGhost || !f.Ongoing || f.Uncertain && isOnlyPossible(f.Caller, live) {
+			continue
+		}
+		if proxy := f.RefusedAt(); proxy != "" && !picks(callee, proxy) { // The alarm is the proxy's.
+			if len(hit) < maxCallers {
+				hit[f.Caller] = proxy
+			}
 			continue
 		}
 		good, repeated, targets := f.RecentFlows-f.RecentFailed, int64(0), f.Targets
@@ -220,7 +233,7 @@ func addBetweenCalls(failing map[string]api.Failing, live *api.EdgesAnswer) {
 		served[r.Caller] = served[r.Caller] || r.Failed < r.Flows
 	}
 	for _, f := range live.Failing {
-		if _, has := failing[f.Caller]; !has && f.Confirmed && !served[f.Caller] && f.Failed == f.Flows && f.Failed >= api.MinRecentFailed && len(failing) < maxCallers {
+		if _, has := failing[f.Caller]; !has && f.Confirmed && f.RefusedAt() == "" && !served[f.Caller] && f.Failed == f.Flows && f.Failed >= api.MinRecentFailed && len(failing) < maxCallers {
 			failing[f.Caller] = api.Failing{Since: f.Since, RecentFlows: f.Flows, RecentFailed: f.Failed}
 		}
 	}

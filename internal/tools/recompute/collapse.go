@@ -23,9 +23,11 @@ type collapser struct {
 	start, end time.Time
 	// sent holds, for each proxy, the stops of known services that its own hops go to.
 	sent map[string][]stop
-	// patterns and ports are set only for verdicts.
-	patterns []pattern
-	ports    []uint16
+	// The rest is set only for verdicts. EverSent is as sent, for all history up to the range's end,
+	// and lastSent for the time since each proxy last carried a call.
+	everSent, lastSent map[string][]stop
+	patterns           []pattern
+	ports              []uint16
 }
 
 func (m *Map) collapser(start time.Time, hops map[wireHop]int64) collapser {

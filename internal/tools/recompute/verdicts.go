@@ -12,9 +12,6 @@ import (
 	"github.com/leasemap/leasemap/api"
 )
 
-// lookBack is how long before a range a proxy's last hops are sought.
-const lookBack = time.Hour
-
 // A Share is some flows and their failed part.
 type Share struct{ Failed, Flows int64 }
 
@@ -46,10 +43,6 @@ type Verdict struct {
 	// Row counts the failures at Callee, and the flows that were served. Sum, which is judged, also
 	// has the failures elsewhere of the caller's flows for the same targets.
 	Row, Sum Shares
-	// MoreServed is how many other flows may count as served. A proxy took them to several ports of one front.
-	MoreServed int64
-	// PortUnknown means that the same is so of the failed flows. The pair's rows are then not recomputed.
-	PortUnknown bool
 }
 
 // A meaning is the parties that a call was meant to pass, and then its target.
@@ -69,13 +62,17 @@ func (m meaning) way() string {
 // A flowSet is the flows of a pair that were meant to go the same ways.
 type flowSet struct {
 	Verdict
-	ways    []string
-	arrived bool
+	ways []string
+	// meant has the meanings of its failed flows, and lastFailed the last window with any.
+	meant      []meaning
+	lastFailed time.Time
+	arrived    bool
 	// twins means that, in the window of its last failure, two of its front's ports led to one of its targets.
 	twins bool
-	// portless counts the flows that reached a front by no known port.
-	portless     int64
-	endsPortless bool
+	// guessed means that its last failures were at a proxy with several backends, and were followed by its hops.
+	guessed bool
+	// proxy is the one that its flows entered by a port with no route, if they were followed from there.
+	proxy string
 }
 
 // Verdicts returns the failing rows of the windows [from, to). It follows only fronts that have that
@@ -85,15 +82,15 @@ func (m *Map) Verdicts(from, to time.Time) (verdicts []Verdict) {
 	for _, s := range sets {
 		byCaller[s.Caller] = append(byCaller[s.Caller], s)
 	}
+	var rejections []flowSet
 	for _, s := range sets {
 		v := s.Verdict
-		v.Sum = v.Row
+		v.Sum, v.Uncertain = v.Row, v.Uncertain && !s.arrived
 		for _, other := range byCaller[s.Caller] {
-			v.MoreServed += other.portless
 			switch {
 			case other == s || other.Relay != s.Relay:
 			case s.arrived && other.arrived && other.Callee == s.Callee:
-				v.Row, v.Sum = v.Row.plus(other.Row), v.Sum.plus(other.Row)
+				v.Row, v.Sum, v.Uncertain = v.Row.plus(other.Row), v.Sum.plus(other.Row), v.Uncertain || other.guessed
 			case s.arrived:
 			case slices.Equal(other.ways, s.ways):
 				v.Row, v.Sum = v.Row.plus(other.Row.served()), v.Sum.plus(other.Row)
@@ -108,51 +105,134 @@ func (m *Map) Verdicts(from, to time.Time) (verdicts []Verdict) {
 			return w.Targets == nil && w.Caller == v.Caller && w.Callee == v.Callee && w.Relay == v.Relay
 		})
 		undecided := s.twins && s.Row.listed() && !v.Sum.listed()
-		v.Uncertain, v.PortUnknown = v.Uncertain || undecided, s.portless > 0 && !s.arrived
-		if !repeated && v.Row.All.Failed > 0 && (undecided || v.PortUnknown || v.Sum.All.failing() || v.Sum.Recent.Alarming() && v.Row.Recent.Failed > 0) {
-			verdicts = append(verdicts, v)
+		v.Uncertain = v.Uncertain || undecided || s.arrived && s.guessed
+		if !repeated && v.Row.All.Failed > 0 && (undecided || v.Sum.All.failing() || v.Sum.Recent.Alarming() && v.Row.Recent.Failed > 0) {
+			if s.arrived || v.Uncertain {
+				verdicts = append(verdicts, v)
+			} else {
+				rejections = append(rejections, *s)
+				rejections[len(rejections)-1].Verdict = v
+			}
 		}
 	}
-	return verdicts
+	return append(verdicts, byTarget(rejections)...)
+}
+
+// byTarget gives each way of a pair one verdict, with the failures of all the sets that have it, and the
+// served flows of the last to fail. Ways that are in the same sets share theirs.
+func byTarget(sets []flowSet) []Verdict {
+	slices.SortStableFunc(sets, func(s, t flowSet) int { return t.lastFailed.Compare(s.lastFailed) })
+	verdicts := map[string]Verdict{}
+	for _, s := range sets {
+		for _, m := range s.meant {
+			var having []int
+			var v Verdict
+			for i, t := range sets {
+				if t.Caller != s.Caller || t.Callee != s.Callee || t.Relay != s.Relay || !slices.Contains(t.ways, m.way()) {
+					continue
+				}
+				failed := Shares{Share{t.Row.All.Failed, t.Row.All.Failed}, Share{t.Row.Recent.Failed, t.Row.Recent.Failed}}
+				if having = append(having, i); len(having) == 1 {
+					v = t.Verdict
+				} else {
+					v.Row, v.Sum = v.Row.plus(failed), v.Sum.plus(failed)
+				}
+			}
+			key := fmt.Sprint(having)
+			v.Targets, v.Passes = sortedSet(append(verdicts[key].Targets, m[len(m)-1].service)), verdicts[key].Passes
+			for _, p := range m {
+				v.Passes = sortedSet(append(v.Passes, p.service))
+			}
+			verdicts[key] = v
+		}
+	}
+	var list []Verdict
+	for _, key := range slices.Sorted(maps.Keys(verdicts)) {
+		list = append(list, verdicts[key])
+	}
+	return list
 }
 
 func (m *Map) flowSets(from, to time.Time) (list []*flowSet) {
 	m.LeasesComplete()
-	sets, lastSent := map[string]*flowSet{}, map[string][]stop{}
+	sets, backends := map[string]*flowSet{}, m.backendsBefore(to)
 	patterns, ports := m.patternsAndPorts()
-	for start := from.Add(-lookBack); start.Before(to); start = start.Add(WindowLength) {
-		hops := m.hops[start.Unix()]
+	lastSent, byPort := map[string][]stop{}, map[listener]Share{}
+	for _, second := range slices.Sorted(maps.Keys(m.hops)) {
+		start, hops := time.Unix(second, 0), m.hops[second]
 		c := m.collapser(start, hops)
-		c.patterns, c.ports = patterns, ports
-		if maps.Copy(lastSent, c.sent); start.Before(from) {
+		c.patterns, c.ports, c.everSent, c.lastSent = patterns, ports, backends, lastSent
+		if c.noteSent(hops); start.Before(from) || !start.Before(to) {
 			continue
 		}
 		for h, flows := range hops {
-			s := c.flowSet(h, lastSent)
+			s := c.flowSet(h)
 			key := fmt.Sprintf("%q %q %v %q", s.Caller, s.Callee, []bool{s.Relay, s.Uncertain}, s.ways)
 			sum, share := cmp.Or(sets[key], s), Share{Flows: flows}
-			if s.endsPortless {
-				sum.portless += flows
-			}
 			if sets[key] = sum; h.failed {
-				sum.twins = c.hasTwins(s)
+				sum.twins, sum.guessed = c.hasTwins(s), s.guessed
+				sum.meant, sum.lastFailed = append(sum.meant, s.meant...), start
 				share.Failed, sum.Passes = flows, sortedSet(append(sum.Passes, s.Passes...))
 			}
+			byPort[listener{h.callee.service, h.port}] = byPort[listener{h.callee.service, h.port}].plus(share)
 			if sum.Row.All = sum.Row.All.plus(share); to.Sub(start) <= api.RecentSpan {
 				sum.Row.Recent = sum.Row.Recent.plus(share)
 			}
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(sets)) {
-		list = append(list, sets[key])
+		s, failing := sets[key], map[bool]bool{}
+		for port, share := range byPort {
+			failing[share.failing()] = failing[share.failing()] || port.service == s.proxy
+		}
+		// The ports that fail may be the proxy's own.
+		s.guessed = s.guessed || failing[true] && failing[false] && s.Row.All.failing() && s.Row.All.Failed >= api.MinRecentFailed
+		list = append(list, s)
 	}
 	return list
+}
+
+// noteSent adds the window's hops to lastSent. They replace those of a proxy that took all of some caller's flows.
+func (c collapser) noteSent(hops map[wireHop]int64) {
+	refused := map[[2]party]bool{}
+	for h := range hops {
+		if pair := [2]party{h.caller, h.callee}; h.kind == counted {
+			refused[pair] = refused[pair] || h.failed
+		}
+	}
+	for pair, some := range refused {
+		if !some && len(c.sent[pair[1].service]) > 0 {
+			delete(c.lastSent, pair[1].service)
+		}
+	}
+	for proxy, sent := range c.sent {
+		for _, to := range sent {
+			if !slices.Contains(c.lastSent[proxy], to) {
+				c.lastSent[proxy] = append(c.lastSent[proxy], to)
+			}
+		}
+	}
+}
+
+// backendsBefore returns, for each proxy, every stop that it relayed to before a time.
+func (m *Map) backendsBefore(end time.Time) map[string][]stop {
+	all := map[string][]stop{}
+	for start, hops := range m.hops {
+		for proxy, sent := range m.collapser(time.Unix(start, 0), hops).sent {
+			for _, to := range sent {
+				if start < end.Unix() && !slices.Contains(all[proxy], to) {
+					all[proxy] = append(all[proxy], to)
+				}
+			}
+		}
+	}
+	return all
 }
 
 func (c collapser) hasTwins(s *flowSet) bool {
 	ports := map[string]uint16{}
 	for i := 0; i < len(c.ports) && !s.arrived; i++ {
-		for _, to := range c.nextStops(stop{party{s.Callee, api.RoleFront}, c.ports[i]}, nil, new(bool)) {
+		for _, to := range c.nextStops(stop{party{s.Callee, api.RoleFront}, c.ports[i]}, new(bool)) {
 			if other, has := ports[to.service]; has && other != c.ports[i] && slices.Contains(s.Targets, to.service) {
 				return true
 			}
@@ -165,7 +245,7 @@ func (c collapser) hasTwins(s *flowSet) bool {
 func sortedSet(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
 
 // flowSet returns that of a hop, with no counts.
-func (c collapser) flowSet(h wireHop, lastSent map[string][]stop) *flowSet {
+func (c collapser) flowSet(h wireHop) *flowSet {
 	end, before := stop{h.callee, h.port}, meaning{}
 	if !h.caller.middlebox() {
 		var edge Edge
@@ -175,15 +255,30 @@ func (c collapser) flowSet(h wireHop, lastSent map[string][]stop) *flowSet {
 		}
 	}
 	s := &flowSet{Verdict: Verdict{Caller: h.caller.service, Callee: end.service, Relay: h.caller.middlebox()}}
-	meanings := c.meanings(end, nil, lastSent, &s.Uncertain)
+	var last party
+	if len(before) > 0 {
+		_, routed := c.routed(stop{h.callee, h.port})
+		sent := c.lastSent[h.callee.service]
+		if !routed {
+			s.proxy = h.callee.service
+		}
+		last, s.guessed = before[len(before)-1], h.failed && !routed && slices.ContainsFunc(sent, func(to stop) bool { return to.service != sent[0].service })
+	}
+	stops := c.portsUsed(last, end)
+	if len(stops) > 1 {
+		c.sent = nil
+	}
+	meanings := c.meaningsOfAny(stops, nil, &s.Uncertain)
 	if len(meanings) == 0 {
 		meanings = []meaning{{end.party}}
 	}
 	for _, onward := range meanings {
 		whole := slices.Concat(before, onward)
 		s.ways, s.Targets = append(s.ways, whole.way()), append(s.Targets, whole[len(whole)-1].service)
-		s.endsPortless = s.endsPortless || isPortless(whole, lastSent)
-		s.arrived = len(onward) == 1 || end.role == api.RoleGateway // A gateway's failures are its own.
+		s.arrived = !slices.ContainsFunc(meanings, func(m meaning) bool { return len(m) > 1 }) || end.role == api.RoleGateway // A gateway's failures are its own.
+		if h.failed {
+			s.meant = append(s.meant, whole)
+		}
 		for i := 0; h.failed && i < len(whole); i++ {
 			s.Passes = append(s.Passes, whole[i].service)
 		}
@@ -192,48 +287,64 @@ func (c collapser) flowSet(h wireHop, lastSent map[string][]stop) *flowSet {
 	return s
 }
 
-// isPortless reports whether a meaning ends at a front that the proxy before it called on several ports.
-func isPortless(m meaning, lastSent map[string][]stop) bool {
-	ports := map[uint16]bool{}
-	for _, sent := range lastSent[m[max(0, len(m)-2)].service] {
-		if sent.party == (party{m[len(m)-1].service, api.RoleFront}) {
-			ports[sent.port] = true
-		}
+// portsUsed returns a stop or, if it is a front that a proxy called on several ports, each that the proxy has ever called.
+func (c collapser) portsUsed(proxy party, at stop) []stop {
+	used := slices.DeleteFunc(slices.Clone(c.everSent[proxy.service]), func(to stop) bool { return to.party != at.party })
+	if at.port != 0 || at.role != api.RoleFront || len(used) == 0 {
+		return []stop{at}
 	}
-	return len(ports) > 1
+	return used
+}
+
+// meaningsOfAny returns those of a call to one of some stops. It sets uncertain if they go several ways.
+func (c collapser) meaningsOfAny(stops []stop, passed []listener, uncertain *bool) (all []meaning) {
+	for _, to := range stops {
+		all = append(all, c.meanings(to, passed, uncertain)...)
+	}
+	*uncertain = *uncertain || len(stops) > 1 && slices.ContainsFunc(all, func(m meaning) bool { return m.way() != all[0].way() })
+	return all
 }
 
 // meanings returns those of a call to a stop. A loop has none. It sets uncertain if a proxy went several ways, or a route changed.
-func (c collapser) meanings(at stop, passed []listener, lastSent map[string][]stop, uncertain *bool) (all []meaning) {
+func (c collapser) meanings(at stop, passed []listener, uncertain *bool) (all []meaning) {
 	here := listener{at.service, at.port}
 	if slices.Contains(passed, here) {
 		return nil
 	}
-	next := c.nextStops(at, lastSent, uncertain)
-	if len(next) == 0 {
+	partial := false
+	next, passed := c.nextStops(at, &partial), append(slices.Clip(passed), here)
+	if *uncertain = *uncertain || partial; len(next) == 0 {
 		return []meaning{{at.party}}
 	}
-	for _, to := range next {
-		for _, onward := range c.meanings(to, append(slices.Clip(passed), here), lastSent, uncertain) {
-			all = append(all, append(meaning{at.party}, onward...))
-			*uncertain = *uncertain || at.middlebox() && len(next) > 1 && all[len(all)-1].way() != all[0].way()
-		}
+	// A window's hops count only as far as it shows one way.
+	_, routed := c.routed(at)
+	if _, proxied := c.proxied(at); len(next) > 1 || partial || at.middlebox() && !routed && !proxied {
+		c.sent = nil
+	}
+	if at.middlebox() {
+		all = c.meaningsOfAny(next, passed, uncertain)
+	}
+	for i := 0; i < len(next) && !at.middlebox(); i++ {
+		all = append(all, c.meanings(next[i], passed, uncertain)...)
+	}
+	for i := range all {
+		all[i] = append(meaning{at.party}, all[i]...)
 	}
 	return all
 }
 
-func (c collapser) nextStops(at stop, lastSent map[string][]stop, uncertain *bool) (next []stop) {
+func (c collapser) nextStops(at stop, uncertain *bool) (next []stop) {
 	if at.middlebox() {
 		if to, ok := c.routed(at); ok {
 			return []stop{to}
 		}
-		for _, sent := range lastSent[at.service] {
-			c.sent = map[string][]stop{at.service: slices.DeleteFunc(slices.Clone(lastSent[at.service]), func(s stop) bool { return s.service != sent.service })}
-			if to, ok := c.proxied(at); ok && !slices.Contains(next, to) {
-				next = append(next, to)
-			}
+		if to, ok := c.proxied(at); ok {
+			return c.portsUsed(at.party, to)
 		}
-		return next
+		if sent := c.lastSent[at.service]; len(sent) > 0 {
+			return sent
+		}
+		return c.everSent[at.service]
 	}
 	for _, from := range c.frontListeners(at) {
 		backends, _ := c.backends(from)

@@ -49,7 +49,7 @@ func (p *Page) failing(a *api.Failures, c api.Coverage) {
 	t = callersBehind(over, "was hit")
 	p.section(t, "Hit earlier (%s): their calls went through a middlebox while it was failing", count(t.total))
 	t = tabulate(few, headers, row).of(a.TotalInconclusive).doubted()
-	p.section(t, "Too few failures to judge (%s): they may be chance, or a rare caller's outage", count(t.total))
+	p.section(t, "Too few calls to judge (%s): the failures may be chance, or an outage that goes on", count(t.total))
 	t = tabulate(unconfirmed, headers, row).of(a.TotalFailingUnconfirmed).doubted()
 	p.section(t, "Failures on unconfirmed paths (%s): a new call's, or those of an address's next tenant", count(t.total))
 }
@@ -71,6 +71,9 @@ func failingNote(f api.Failing) string {
 		notes = append(notes, "relays for "+strings.Join(named, ", "))
 	case f.Relay:
 		notes = append(notes, "relays")
+	}
+	if f.Unrecovered {
+		notes = append(notes, "an outage, and nothing shows that it is over")
 	}
 	if !f.Ongoing && f.RecentFlows == 0 {
 		notes = append(notes, "no flows in the last 30 s")

@@ -71,6 +71,8 @@ func (p *Page) Explain(caller, callee string, a *api.ExplainAnswer) {
 	p.open("Why "+caller+" calls "+callee, a.Coverage, a.Suggestions)
 	if len(a.Relays) > 0 {
 		p.line(plain, "%s is a middlebox, so its flows are relays: calls that it sends on, or its own.", a.Relays[0].Caller)
+	} else if i := slices.IndexFunc(a.Failing, func(f api.Failing) bool { return f.Front }); i >= 0 && len(a.Edges) == 0 {
+		p.line(plain, "No call of %s reached %s. Its calls were rejected on the way, at %s.", caller, callee, a.Failing[i].Callee)
 	} else if len(a.Edges) == 0 {
 		p.nothing("such edge", a.Coverage)
 	}

@@ -117,6 +117,7 @@ function shared(side, answer, figures) {
     f.front && h("span.via", {}, "rejected at ", serviceLink(f.callee), f.uncertain && ", perhaps for another service"),
     isTotal(f, side === "caller" ? { callee: route.service } : { caller: route.service }) && h("strong.via.failure", {}, "all of its newest calls"),
     !f.confirmed && h("span.via.doubt", {}, wordFor(f.likely ?? "unconfirmed")),
+    f.unrecovered && h("span.via", { title: "Its failures were more than chance, and too few calls have got through since." }, "not seen to recover"),
     f.recent_flows === 0 && !f.inconclusive && h("span.via", { title: "It may have given up, and not recovered." }, "no flows lately"),
   ];
   return {
@@ -200,7 +201,7 @@ export function doubtfulFailures(side, answer, match) {
   return [
     table({
       ...shared(side, answer, [{ title: "Failed", kind: "number wide", cell: (f) => `${count(f.failed)} of ${count(f.flows)}` }, { ...until, title: "Last" }]),
-      ...ofKind("inconclusive", `inconclusive-${side}s`, 2, side, answer, match), title: "Too few failures to judge", note: "chance, or a rare caller's outage", doubtful: true,
+      ...ofKind("inconclusive", `inconclusive-${side}s`, 2, side, answer, match), title: "Too few calls to judge", note: "chance, or an outage that goes on", doubtful: true,
     }),
     table({
       ...shared(side, answer, [recentShare(answer), sinceColumn, { ...until, kind: "since minor" }]), ...unconfirmed, rows, doubtful: true,

@@ -1,0 +1,330 @@
+package query
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/history"
+	"github.com/leasemap/leasemap/internal/count/shard"
+)
+
+// A call that a proxy refuses is never relayed, so no hop shows what it was meant for. Only a window in which
+// the proxy carried calls shows its backends, since in others its hops may be its own. Invariant: a refusal may
+// have been meant for any service that the proxy relayed to in the last such window or since, however long
+// ago that was. journal/targets-of-rejected-calls.md has the reasons.
+
+const (
+	// maxRecentBackends covers the ends of the ranges that many people look at.
+	maxRecentBackends = 16
+	// keepFromBackends is how many hops make a list worth sharing. A shorter one is cheap, and better fresh.
+	keepFromBackends = 256
+)
+
+// backends has where proxies have relayed to. It is immutable.
+type backends struct {
+	doors   map[hop.ServiceID][]collapse.Door // By proxy.
+	proxies map[hop.ServiceID][]hop.ServiceID // By backend.
+	missing error
+}
+
+func newBackends(hops []collapse.Habit) *backends {
+	b := &backends{doors: map[hop.ServiceID][]collapse.Door{}, proxies: map[hop.ServiceID][]hop.ServiceID{}}
+	for _, h := range hops {
+		proxy, backend := h.Hop.Caller().Service(), h.Hop.Callee().Service()
+		b.doors[proxy], b.proxies[backend] = append(b.doors[proxy], collapse.Door{Party: h.Hop.Callee(), Port: h.Hop.Port()}), append(b.proxies[backend], proxy)
+	}
+	return b
+}
+
+// readBackends gives a reading its backends, from shard 0, which has every proxy's hops of all time.
+func (e *Engine) readBackends(r *reading, done func()) {
+	if r.backends == nil && (!r.table.HasProxies() || r.turn.over() != nil) {
+		r.backends = &backends{}
+	}
+	if r.backends != nil {
+		done()
+		return
+	}
+	asked := &r.question
+	q := shard.Question{
+		Kind: shard.Backends, Caller: shard.Any, Callee: shard.Any, From: history.Floor(r.back(asked.To, asked.To), history.Hour), To: asked.To,
+		Settled: asked.Settled, Final: asked.Final, Epoch: asked.Epoch,
+	}
+	now, _ := e.now()
+	e.backends.get(q, now, func(loaded func(*backends, bool)) {
+		part, err := shard.Part{}, error(nil)
+		e.gather(1, func(_ int, finish func()) {
+			e.cfg.Node.ReadShard(0, q, func(read shard.Part, failure error) {
+				part, err = read, failure
+				finish()
+			})
+		}, func() {
+			b := newBackends(part.Habits)
+			if err != nil {
+				b.missing = fmt.Errorf("shard 0: %w", err)
+			} else if q.Final >= q.To && part.Final < q.To {
+				b.missing = errBehind
+			}
+			loaded(b, b.missing == nil && len(part.Habits) >= keepFromBackends)
+		})
+	}, func(b *backends) {
+		if r.backends = b; b.missing != nil {
+			r.miss(b.missing)
+		}
+		r.names = r.names.Again()
+		done()
+	})
+}
+
+// upstream returns the fronts and middleboxes that have led to one of some services, by a route or as a proxy.
+func (p *plan) upstream(services []hop.ServiceID) []hop.ServiceID {
+	all := p.routers(services)
+	for _, s := range services {
+		all = append(all, p.backends.proxies[s]...)
+	}
+	return all
+}
+
+// doorsInto returns the ports of a front that a proxy has relayed to.
+func (b *backends) doorsInto(proxy, front hop.ServiceID) []collapse.Door {
+	return slices.DeleteFunc(slices.Clone(b.doors[proxy]), func(d collapse.Door) bool { return d.Party.Service() != front || d.Port == 0 })
+}
+
+// isShared reports whether a proxy's doors are of several services.
+func isShared(doors []collapse.Door) bool {
+	return slices.ContainsFunc(doors, func(d collapse.Door) bool { return d.Party.Service() != doors[0].Party.Service() })
+}
+
+// A relaying says where a proxy's calls may have been meant for, from a window on.
+type relaying struct {
+	from  hop.Window
+	doors []collapse.Door
+}
+
+// doorsOf returns where a proxy's calls in the first window of s may have been meant for, and shortens s as beyond does.
+func (t *targetFinder) doorsOf(proxy hop.ServiceID, s *stretch) []collapse.Door {
+	ever := t.backends.doors[proxy]
+	all, read := t.proxies[proxy]
+	if len(ever) > 1 && !read {
+		t.unread = append(t.unread, proxy)
+	}
+	next := sort.Search(len(all), func(i int) bool { return all[i].from > s.from })
+	if next < len(all) {
+		s.to = min(s.to, all[next].from)
+	}
+	if next == 0 {
+		return ever
+	}
+	return all[next-1].doors
+}
+
+// A proxyPast is what has been read of a proxy's hops, and of the windows in which it carried all of some caller's flows.
+type proxyPast struct {
+	hops    []hopStretch
+	carried []hop.Window
+}
+
+// A hopStretch is some windows that had a hop.
+type hopStretch struct {
+	key hop.Key
+	stretch
+}
+
+// readProxies reads the range of the unread proxies, and goes back until each has carried a call. It
+// reads pieces that show single windows, up to maxPieces of the range and an hour before it.
+func (e *Engine) readProxies(r *reading, t *targetFinder, done func()) {
+	q, past := &r.question, map[hop.ServiceID]*proxyPast{}
+	for _, proxy := range t.unread {
+		past[proxy] = &proxyPast{}
+	}
+	start, to := r.back(q.To, q.To), min(q.To, r.now.Window()+1)
+	exact := min(to, max(start, to-maxPieces*hop.WindowSetSpan, shard.RetentionOf(r.view).Fine))
+	var goBack func(proxies []hop.ServiceID, to hop.Window, stops ...hop.Window)
+	goBack = func(proxies []hop.ServiceID, to hop.Window, stops ...hop.Window) {
+		if len(proxies) == 0 || len(stops) == 0 {
+			for proxy, p := range past {
+				t.proxies[proxy] = p.relayings(t.backends.doors[proxy])
+			}
+			t.unread = nil
+			clear(t.periods)
+			done()
+			return
+		}
+		var plans []plan
+		for from := max(start, stops[0]); to > from; to = plans[len(plans)-1].question.From {
+			out, in := r.between(ends{callers: proxies}), r.between(ends{callees: proxies})
+			if out.question.Kind = shard.Hops; to > exact && len(stops) > 1 {
+				out.question.From = max(exact, from, to-hop.WindowSetSpan)
+			} else {
+				out.question.From = start
+			}
+			out.question.To, in.question.From, in.question.To = to, out.question.From, to
+			plans = append(plans, out, in)
+		}
+		e.readEach(r, plans, func(pieces []*reading) {
+			for pair := range slices.Chunk(pieces, 2) {
+				notePast(past, pair[0], pair[1])
+			}
+			goBack(slices.DeleteFunc(proxies, func(proxy hop.ServiceID) bool { return past[proxy].carriedBefore(q.From) }), to, stops[1:]...)
+		})
+	}
+	goBack(slices.Sorted(maps.Keys(past)), to, q.From-hop.WindowSetSpan, q.From-shard.LookBack, start)
+}
+
+// notePast takes a piece's hops from proxies, and its rows into them. In a piece that is too long to
+// show single windows, a hop counts from its first window to its last.
+func notePast(past map[hop.ServiceID]*proxyPast, out, in *reading) {
+	byWindows := out.question.To-out.question.From <= hop.WindowSetSpan
+	hops := out.hops()
+	if byWindows {
+		hops = byWindow(hops)
+	}
+	for _, h := range hops {
+		if p := past[h.Key.Caller().Service()]; p != nil && h.Key.Evidence() {
+			p.hops = append(p.hops, hopStretch{h.Key, stretch{h.First, h.Last + 1}})
+		}
+	}
+	for _, row := range append(in.edges(nil), in.relays()...) {
+		p := past[entryOf(&row)]
+		switch {
+		case p == nil:
+		case byWindows:
+			for w, clean := row.First, row.Windows[0].From(row.First)&^row.Windows[1].From(row.First); clean != 0; w, clean = w+1, clean>>1 {
+				if clean&1 != 0 {
+					p.carried = append(p.carried, w)
+				}
+			}
+		case row.Failed == 0 || row.LastFailed < row.Last:
+			p.carried = append(p.carried, row.Last)
+		case row.First < row.FirstFailed:
+			p.carried = append(p.carried, row.First)
+		}
+	}
+}
+
+func (p *proxyPast) carriedBefore(end hop.Window) bool {
+	return slices.ContainsFunc(p.hops, func(h hopStretch) bool {
+		return h.from < end && slices.ContainsFunc(p.carried, func(w hop.Window) bool { return h.from <= w && w < min(end, h.to) })
+	})
+}
+
+// relayings returns them in order. Only the hops to known doors count, since the others may be ghosts.
+func (p *proxyPast) relayings(known []collapse.Door) (all []relaying) {
+	carried, starts := union([][]hop.Window{p.carried}), map[hop.Window][]hopStretch{}
+	for _, h := range p.hops {
+		starts[h.from] = append(starts[h.from], h)
+	}
+	until, since := map[collapse.Door]hop.Window{}, hop.Window(0)
+	for _, w := range union([][]hop.Window{carried, slices.Collect(maps.Keys(starts))}) {
+		for _, h := range starts[w] {
+			door := collapse.Door{Party: h.key.Callee(), Port: h.key.Port()}
+			until[door] = max(until[door], h.to)
+		}
+		if _, carries := slices.BinarySearch(carried, w); carries && slices.ContainsFunc(known, func(d collapse.Door) bool { return until[d] > w }) {
+			since = w
+		}
+		doors := slices.DeleteFunc(slices.Clone(known), func(d collapse.Door) bool { return until[d] <= since })
+		if len(doors) > 0 && (len(all) == 0 || !slices.Equal(doors, all[len(all)-1].doors)) {
+			all = append(all, relaying{w, doors})
+		}
+	}
+	return all
+}
+
+// findGuesses notes the edges whose last refusal at a proxy was followed by that proxy's hop, though it may have been meant
+// for another service. They are the question's own, and those through the proxies that lead to its callees.
+func (a *attemptReader) findGuesses(edges []shard.Edge, walked []hop.ServiceID, done func()) {
+	r := a.r
+	a.readBetween(r, ends{callees: slices.DeleteFunc(walked, func(s hop.ServiceID) bool { return !isShared(r.backends.doors[s]) })}, func(at *reading) {
+		others := slices.DeleteFunc(at.edges(nil), func(e shard.Edge) bool {
+			return !isListed(e.Count, e.Recent) || !r.question.AsksCaller(e.Pair.Caller()) || r.reaches(&e)
+		})
+		a.withProxies(func() {
+			r.guessed, r.refusing = map[shard.Way]bool{}, nil
+			for i := range edges {
+				if a.rivalDoors(&edges[i]) != nil {
+					r.guessed[edges[i].Way()] = true
+				}
+			}
+			for i := range others {
+				if slices.ContainsFunc(a.rivalDoors(&others[i]), func(d collapse.Door) bool { return a.walked[d.Party.Service()] }) {
+					r.refusing = append(r.refusing, others[i].Via.At(0))
+				}
+			}
+		}, func() { a.findOwnPorts(edges, done) })
+	})
+}
+
+// rivalDoors returns those of the proxy at which an edge last failed, if it had several backends then and no route.
+func (a *attemptReader) rivalDoors(e *shard.Edge) []collapse.Door {
+	if e.Failed == 0 || e.Via == "" || !isShared(a.r.backends.doors[e.Via.At(0)]) || a.r.isRouted(e) {
+		return nil
+	}
+	if doors := a.finder.doorsOf(e.Via.At(0), &stretch{from: e.LastFailed}); isShared(doors) {
+		return doors
+	}
+	return nil
+}
+
+// isRouted reports whether an edge's first middlebox has had a route to its next stop.
+func (p *plan) isRouted(e *shard.Edge) bool {
+	return slices.Contains(p.table.Routers([]hop.ServiceID{relayOf(e, 0).Callee()}), e.Via.At(0))
+}
+
+// findOwnPorts also notes the edges that are failing at a proxy of which only some ports are. Those
+// ports may be its own, as that of its metrics is, and no hop tells them from the ones that it forwards.
+func (a *attemptReader) findOwnPorts(edges []shard.Edge, done func()) {
+	var refused []*shard.Edge
+	var proxies ends
+	for i := range edges {
+		if e := &edges[i]; e.Via != "" && e.Failed >= api.MinRecentFailed && isFailing(e.Count) && a.r.roleOf(e.Via.At(0)) == hop.Proxy && !a.r.isRouted(e) {
+			refused, proxies.callees = append(refused, e), append(proxies.callees, e.Via.At(0))
+		}
+	}
+	if len(refused) == 0 {
+		done()
+		return
+	}
+	p := a.r.between(proxies)
+	p.question.Kind = shard.Hops
+	a.readMore(a.r, []plan{p}, func(into *reading) {
+		ports := map[collapse.Door]hop.Count{}
+		for _, h := range into.hops() {
+			door := collapse.Door{Party: h.Key.Callee(), Port: h.Key.Port()}
+			ports[door] = ports[door].Plus(h.Count)
+		}
+		has := map[bool]map[hop.ServiceID]bool{false: {}, true: {}}
+		for door, c := range ports {
+			has[isFailing(c)][door.Party.Service()] = true
+		}
+		for _, e := range refused {
+			if proxy := e.Via.At(0); has[true][proxy] && has[false][proxy] {
+				a.r.guessed[e.Way()] = true
+			}
+		}
+		done()
+	})
+}
+
+// withProxies runs find again until it has met no proxy that is unread.
+func (a *attemptReader) withProxies(find, done func()) {
+	if find(); len(a.finder.unread) == 0 {
+		done()
+		return
+	}
+	a.readProxies(a.r, &a.finder, func() { a.withProxies(find, done) })
+}
+
+// markUncertain marks the failures whose edges findGuesses has noted, and notes whether any is uncertain.
+func (r *reading) markUncertain(found []failure) {
+	for i := range found {
+		f := &found[i]
+		f.uncertain = f.uncertain || !f.front && slices.ContainsFunc(f.ways, func(e shard.Edge) bool { return r.guessed[e.Way()] })
+		r.uncertain = r.uncertain || f.uncertain
+	}
+}
