@@ -207,3 +207,18 @@ func TestAnOutageKeepsItsRowAndItsStartWhenItsPortGainsOrLosesABackend(t *testin
 		}
 	}
 }
+
+func TestAnOutageKeepsItsStartBesideTheCallsThatGotThroughBeforeItsPortGainedABackend(t *testing.T) {
+	n := newFronted()
+	route := api.Event{Kind: api.Route, Time: ago(60).UTC(), Service: "shop/vip", Port: 80, Backend: "shop/orders"}
+	other := route
+	other.Backend = "shop/search"
+	n.Lease(route, other)
+	for at := 300; at > 200; at -= 10 {
+		n.Add(0, ago(at), 10, "web", "shop/orders")
+	}
+	for at := 200; at > 0; at -= 10 {
+		on(80, n.Add(0, ago(at), 10, "web", "shop/vip")).Fail(10)
+	}
+	want(t, edgesOf(t, n, Filter{Callee: "shop/orders"}).Failing[0].Since.Sub(querytest.Now), "-3m20s")
+}

@@ -75,6 +75,9 @@ func (f *failure) addEarlier(earlier *failure) {
 	f.ways, f.together = slices.Concat(f.ways, earlier.ways), sum{f.together.all.Plus(failed.Count), f.together.recent.Plus(failed.Recent)}
 	along := *f.along
 	along.Add(failed)
-	along.rows = slices.SortedFunc(slices.Values(slices.Concat(along.rows, earlier.ways)), func(a, b shard.Edge) int { return a.Series().Compare(b.Series()) })
+	// The sum may have the same rows without their failures. Of the rows of one series, the first dates a point.
+	along.rows = slices.SortedFunc(slices.Values(slices.Concat(along.rows, earlier.ways)), func(a, b shard.Edge) int {
+		return cmp.Or(a.Series().Compare(b.Series()), cmp.Compare(b.Failed, a.Failed))
+	})
 	f.along = &along
 }

@@ -277,12 +277,12 @@ func (p *plan) isRouted(e *shard.Edge) bool {
 }
 
 // findOwnPorts also notes the edges that are failing at a proxy of which only some ports are. Those
-// ports may be its own, as that of its metrics is, and no hop tells them from the ones that it forwards.
+// ports may be its own, as that of its metrics is, and no hop tells them from the ones that it forwards. A route does.
 func (a *attemptReader) findOwnPorts(edges []shard.Edge, done func()) {
 	var refused []*shard.Edge
 	var proxies ends
 	for i := range edges {
-		if e := &edges[i]; e.Via != "" && e.Failed >= api.MinRecentFailed && isFailing(e.Count) && a.r.roleOf(e.Via.At(0)) == hop.Proxy && !a.r.isRouted(e) {
+		if e := &edges[i]; e.Via != "" && e.Failed >= api.MinRecentFailed && isFailing(e.Count) && a.r.roleOf(e.Via.At(0)) == hop.Proxy {
 			refused, proxies.callees = append(refused, e), append(proxies.callees, e.Via.At(0))
 		}
 	}
@@ -293,17 +293,21 @@ func (a *attemptReader) findOwnPorts(edges []shard.Edge, done func()) {
 	p := a.r.between(proxies)
 	p.question.Kind = shard.Hops
 	a.readMore(a.r, []plan{p}, func(into *reading) {
-		ports := map[collapse.Door]hop.Count{}
+		ports, onRoute := map[collapse.Door]hop.Count{}, map[shard.Pair]hop.Count{}
 		for _, h := range into.hops() {
 			door := collapse.Door{Party: h.Key.Callee(), Port: h.Key.Port()}
 			ports[door] = ports[door].Plus(h.Count)
+			if _, routed := a.r.table.MiddleboxRoutes(max(h.First, h.LastFailed)).Of(door.Party.Service(), door.Port); routed {
+				pair := shard.NewPair(h.Key.Caller().Service(), door.Party.Service())
+				onRoute[pair] = onRoute[pair].Plus(h.Count)
+			}
 		}
 		has := map[bool]map[hop.ServiceID]bool{false: {}, true: {}}
 		for door, c := range ports {
 			has[isFailing(c)][door.Party.Service()] = true
 		}
 		for _, e := range refused {
-			if proxy := e.Via.At(0); has[true][proxy] && has[false][proxy] {
+			if proxy := e.Via.At(0); has[true][proxy] && has[false][proxy] && !isFailing(onRoute[shard.NewPair(e.Pair.Caller(), proxy)]) {
 				a.r.guessed[e.Way()] = true
 			}
 		}

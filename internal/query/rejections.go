@@ -269,12 +269,7 @@ func (x attemptIndex) failures(wanted map[rowKey]bool) (found []failure) {
 		for _, confirmed := range [...]bool{true, false} {
 			f := sumFailure(rows[key], confirmed)
 			f.among = failed[key].joined()
-			var atTargets []failure
-			if key.candidates != "" && f.Failed > 0 {
-				f.courses, f.wayCount = f.among.courses, len(f.among.ways())
-				atTargets = x.sum(&f, sought[key])
-			}
-			if f.listed() {
+			if atTargets := x.sum(&f, key, sought[key]); f.listed() {
 				found, beside = append(found, f), append(beside, atTargets...)
 			}
 		}
@@ -347,7 +342,11 @@ func sumRows(rows []shard.Edge) (c shard.Counts) {
 //
 // With several candidates, the row is listed for each that would be failing if all the failures were its
 // own. It is judged among the calls to all of them, unless it outnumbers those that got through to one.
-func (x attemptIndex) sum(f *failure, all candidates) (beside []failure) {
+func (x attemptIndex) sum(f *failure, key rowKey, all candidates) (beside []failure) {
+	if key.candidates == "" || f.Failed == 0 {
+		return nil
+	}
+	f.courses, f.wayCount = f.among.courses, len(f.among.ways())
 	routed := slices.DeleteFunc(slices.Clone(all), func(c candidate) bool { return c.unrouted })
 	if len(routed) == 0 {
 		routed = all
@@ -386,8 +385,13 @@ func (x attemptIndex) sum(f *failure, all candidates) (beside []failure) {
 	f.uncertain = f.uncertain || f.undecided || f.among.unrouted
 	f.Flows, f.Recent.Flows = f.Failed, f.Recent.Failed
 	f.Add(served(total.Counts))
+	return f.atTargets()
+}
+
+// atTargets returns the failures at a rejection's targets that are failing as part of its sum.
+func (f *failure) atTargets() (beside []failure) {
 	for _, c := range f.among.ways() {
-		ways := total.arrived[c.wholeWay(&f.Edge)]
+		ways := f.along.arrived[c.wholeWay(&f.Edge)]
 		if sumRows(ways).Failed > 0 && !f.uncertain {
 			g := sumFailure(ways, f.Confirmed)
 			if g.among, g.along, g.together = f.among, f.along, f.together; isFailing(f.Count) {
