@@ -101,6 +101,11 @@ func (c *call) betweenWorkloads() bool {
 	return (c.opener.Addr().IsGlobalUnicast() || c.opener.Addr().IsLoopback()) && callee.IsGlobalUnicast()
 }
 
+// mayBeBetweenWorkloads is betweenWorkloads before NAT, which may lead a link-local address to a workload.
+func (c *call) mayBeBetweenWorkloads() bool {
+	return c.betweenWorkloads() || c.opener.Addr().IsGlobalUnicast() && c.dialled.Addr().IsLinkLocalUnicast()
+}
+
 // findings collects what has been concluded from packets.
 type findings struct {
 	calls []call
@@ -114,6 +119,10 @@ type findings struct {
 	// doubt says why some calls may be missing or count twice.
 	doubt hidden
 }
+
+// sawAllSince reports whether the kernel has dropped no packet since one whose after was this. Its own time
+// can't show that, since a packet with no stamp has the time of its reading.
+func (f *findings) sawAllSince(after time.Time) bool { return !after.Before(f.doubtBefore) }
 
 func (f *findings) add(c call, sure bool) {
 	switch {

@@ -25,6 +25,8 @@ type datagram struct {
 	// place counts the datagrams before it, and its wait starts no sooner than theirs.
 	place     int
 	waitsFrom int64
+	// after is as in its packet.
+	after time.Time
 	// id is a DNS query's, as in a packet.
 	id uint32
 	// mayBeShut says that its socket had a crossing since shutSince. If that was of its own exchange, foreseen
@@ -118,12 +120,12 @@ func (ds *datagrams) arrive(p *packet) {
 	case last != nil && last.query && !last.passed:
 		ds.forgetSlow(last, last.resent)
 		last.resent, ds.slow[likeness{senderOf(p.protocol, p.src), p.fingerprint}] = p.fingerprint, last
-	case !c.betweenWorkloads() || last != nil || ds.ipvs && p.link == 0 && ds.same(p) != nil:
+	case !c.mayBeBetweenWorkloads() || last != nil || ds.ipvs && p.link == 0 && ds.same(p) != nil:
 	case len(ds.waiting) >= maxWaiting:
 		ds.lost++
 	default:
 		ds.latest = min(max(ds.latest, c.nanos), c.nanos+int64(maxDoubt)) // The clock may be set back.
-		d := &datagram{call: c, place: ds.seen, waitsFrom: ds.latest, fingerprint: p.fingerprint, vague: p.vague, query: p.query, id: p.key().id}
+		d := &datagram{call: c, place: ds.seen, waitsFrom: ds.latest, after: p.after, fingerprint: p.fingerprint, vague: p.vague, query: p.query, id: p.key().id}
 		ds.foresee(d, p)
 		if old := ds.recent[ds.seen%recentDatagrams]; old != nil && !old.passed && ds.waiting[old.key(old.dialled)] == old {
 			ds.slow[old.likeness()] = old
@@ -248,7 +250,7 @@ func (ds *datagrams) giveUp(d *datagram, hurried bool) {
 	if d.failed = d.query || !d.passed; !d.passed {
 		d.reach, sure = stoppedHere, sure && (d.query || !hurried || !ds.queued)
 	}
-	ds.conclude(d, sure && (!d.failed || d.time().After(ds.doubtBefore)))
+	ds.conclude(d, sure && (!d.failed || ds.sawAllSince(d.after)))
 }
 
 func (ds *datagrams) forgetSlow(d *datagram, fingerprint uint32) {

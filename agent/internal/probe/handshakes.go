@@ -14,6 +14,8 @@ const (
 	maxWaiting = 1 << 16
 	// resendFor covers the 64 s that Linux may leave between two copies of a SYN.
 	resendFor = 70 * time.Second
+	// resendAfter is less than any system waits to send a handshake's packet again, and more than lies between two copies of one.
+	resendAfter = 200 * time.Millisecond
 )
 
 // A handshake names a TCP attempt, whatever NAT does to its destination.
@@ -31,13 +33,27 @@ type attempt struct {
 	began, resent int64
 	// vague says that the call's time is only the earliest that it can be, and resentVague the same of resent.
 	vague, resentVague bool
+	// after is as in the first SYN's packet.
+	after time.Time
+	// accepted is when the SYN-ACK passed, or 0. The attempt then waits for its opener's ACK, and
+	// repeated says that an end has meanwhile sent its part of the handshake again.
+	accepted int64
+	repeated bool
 }
 
 func (a *attempt) dateByLatestSYN() { a.nanos, a.vague = a.resent, a.resentVague }
 
 func (a *attempt) isOverdue(at time.Time) bool { return at.Sub(time.Unix(0, a.began)) > handshakeWait }
 
+// repeat takes a SYN or a SYN-ACK that comes after the attempt was accepted.
+func (a *attempt) repeat(p *packet) {
+	a.repeated = a.repeated || time.Duration(p.after.UnixNano()-a.accepted) > resendAfter
+}
+
 // handshakes follows each new TCP connection to its outcome, and concludes it once.
+//
+// A SYN-ACK that leaves this machine may yet be lost. Its call is good once the opener acknowledges it, and has failed
+// if an end tries again and no ACK comes. With neither, the opener has reset the connection, as some health checks do.
 type handshakes struct {
 	*findings
 	waiting map[handshake]*attempt
@@ -57,6 +73,8 @@ func newHandshakes(f *findings) *handshakes {
 func (hs *handshakes) open(p *packet) {
 	key := handshake{p.src, p.seq}
 	switch a := hs.waiting[key]; {
+	case a != nil && a.accepted != 0:
+		a.repeat(p)
 	case a != nil:
 		if at := p.at.UnixNano(); at >= a.resent {
 			a.resent, a.resentVague = at, p.vague
@@ -65,7 +83,7 @@ func (hs *handshakes) open(p *packet) {
 	case len(hs.waiting) >= maxWaiting:
 		hs.add(callOf(p), false)
 	default:
-		a := &attempt{call: callOf(p), seq: p.seq, data: p.data, vague: p.vague, resentVague: p.vague}
+		a := &attempt{call: callOf(p), seq: p.seq, data: p.data, after: p.after, vague: p.vague, resentVague: p.vague}
 		a.began, a.resent = a.nanos, a.nanos
 		hs.waiting[key], hs.waiting[handshake{p.src, p.seq + p.data}] = a, a
 	}
@@ -74,7 +92,7 @@ func (hs *handshakes) open(p *packet) {
 // translate notes where NAT sent an attempt.
 func (hs *handshakes) translate(p *packet) {
 	a := hs.waiting[handshake{p.src, p.seq}]
-	if a == nil {
+	if a == nil || a.accepted != 0 {
 		return
 	}
 	if a.callee != p.dst {
@@ -86,7 +104,7 @@ func (hs *handshakes) translate(p *packet) {
 
 // exit notes how an attempt left this machine.
 func (hs *handshakes) exit(p *packet) {
-	if a := hs.routed[handshake{p.dst, p.seq}]; a != nil {
+	if a := hs.routed[handshake{p.dst, p.seq}]; a != nil && a.accepted == 0 {
 		// A SYN that is sent again may find the address on another link, but the call has the earlier one's time.
 		if a.exit = p.src; a.calleeLink == 0 || time.Duration(a.resent-a.nanos) < overtakeWithin {
 			a.calleeLink = p.outLink
@@ -105,8 +123,14 @@ func (hs *handshakes) answer(p *packet) {
 	if a == nil {
 		return
 	}
-	hs.remove(a, &hs.answered)
 	accepted := !p.unreachable && p.flags&flagSYN != 0
+	if a.accepted != 0 {
+		if accepted {
+			a.repeat(p)
+		}
+		return
+	}
+	delete(hs.routed, handshake{a.callee, a.seq})
 	if accepted {
 		a.callee, a.reach, hs.carried = p.src, answeredThere, true // Even if something other than netfilter's NAT chose it.
 	} else {
@@ -124,15 +148,31 @@ func (hs *handshakes) answer(p *packet) {
 		a.nanos, a.vague = p.at.UnixNano(), false
 	}
 	a.failed = !accepted || a.isOverdue(p.after)
-	hs.add(a.call, !a.vague)
+	// This machine's own call has its answer now. No ACK is copied on a bridge that keeps its packets from the IP hooks.
+	if !a.failed && !a.confirmed && a.link != 0 && a.exit.IsValid() {
+		a.accepted = p.at.UnixNano()
+		return
+	}
+	hs.conclude(a)
 }
 
-// confirm takes an opener's ACK for the SYN-ACK that it acknowledges, which went back another way.
+// confirm takes an opener's first ACK. The SYN-ACK that it acknowledges may have gone back another way.
 func (hs *handshakes) confirm(p *packet) {
-	if a := hs.waiting[handshake{p.src, p.seq - 1}]; a != nil {
+	switch a := hs.waiting[handshake{p.src, p.seq - 1}]; {
+	case a == nil:
+	case a.accepted != 0:
+		a.failed = a.repeated && a.isOverdue(p.after)
+		hs.conclude(a)
+	default:
 		a.confirmed = true
+		hs.answer(&packet{at: p.at, vague: p.vague, after: p.after, link: p.outLink, ends: p.reversed(), ack: p.seq, flags: flagSYN | flagACK})
 	}
-	hs.answer(&packet{at: p.at, vague: p.vague, after: p.after, link: p.outLink, ends: p.reversed(), ack: p.seq, flags: flagSYN | flagACK})
+}
+
+// conclude ends an attempt that has had an answer.
+func (hs *handshakes) conclude(a *attempt) {
+	hs.remove(a, &hs.answered)
+	hs.add(a.call, !a.vague && (!a.failed || !a.repeated || hs.sawAllSince(a.after)))
 }
 
 // remove ends an attempt's wait, and remembers it.
@@ -156,11 +196,15 @@ func (hs *handshakes) expire(read time.Time) time.Time {
 			complete = earlier(complete, a.time())
 			continue
 		}
+		if a.accepted != 0 && !a.repeated {
+			hs.conclude(a)
+			continue
+		}
 		if a.failed = true; !a.exit.IsValid() {
 			a.reach = stoppedHere
 		}
 		hs.remove(a, &hs.unanswered)
-		hs.add(a.call, !a.vague && time.Unix(0, a.began).After(hs.doubtBefore))
+		hs.add(a.call, !a.vague && hs.sawAllSince(a.after))
 		if a.time().Sub(hs.crowded) < resendFor {
 			hs.doubt.say("more calls have no answer than it can remember, so one whose SYN is sent again may count twice")
 		}

@@ -66,3 +66,51 @@ func TestHangingCallCountsOnceOrHasANotice(t *testing.T) {
 		}
 	}
 }
+
+func TestAnsweredHandshakeIsGoodUnlessItIsRepeatedInVain(t *testing.T) {
+	const never = time.Hour
+	for name, c := range map[string]struct {
+		repeated, acknowledged time.Duration
+		failed                 bool
+	}{
+		"it is acknowledged":                  {never, 0, false},
+		"its opener resets it":                {never, never, false},
+		"a bridge shows its answer twice":     {time.Millisecond, never, false},
+		"its second answer gets through":      {time.Second, time.Second, false},
+		"no answer gets through":              {time.Second, never, true},
+		"one does so late, as the probe lags": {time.Second, 7 * time.Second, true},
+	} {
+		var found findings
+		hs, began := newHandshakes(&found), time.Now()
+		syn := synAt(began, 1, "10.0.0.9")
+		hs.open(syn)
+		hs.translate(syn)
+		hs.exit(syn)
+		hs.answer(answerTo(syn, flagSYN))
+		if c.repeated != never {
+			hs.answer(answerTo(synAt(began.Add(c.repeated), 1, "10.0.0.9"), flagSYN))
+		}
+		if c.acknowledged != never {
+			hs.confirm(synAt(began.Add(c.acknowledged), 2, "10.0.0.9"))
+		}
+		hs.expire(began.Add(time.Minute))
+		if len(found.calls) != 1 || found.calls[0].failed != c.failed || found.calls[0].confirmed || !found.calls[0].time().Equal(began) {
+			t.Errorf("%s: got %+v", name, found.calls)
+		}
+	}
+}
+
+// A packet with no stamp has the time of its reading, which may follow the drop of its answer.
+func TestCallWhoseAnswerTheKernelMayHaveDroppedHasNotFailed(t *testing.T) {
+	sent := time.Now()
+	found := findings{doubtBefore: sent.Add(maxDoubt / 4)}
+	hs, ds := newHandshakes(&found), newDatagrams(&found, func(ends) (entry, bool) { return entry{}, false }, DefaultSweep)
+	read := sent.Add(maxDoubt / 2)
+	hs.open(&packet{at: read, after: sent, ends: ends{protoTCP, socket("10.0.0.7:40000"), socket("10.0.0.9")}})
+	ds.arrive(&packet{at: read, after: sent, query: true, ends: ends{protoUDP, socket("10.0.0.7:40000"), socket("10.0.0.9:53")}})
+	hs.expire(sent.Add(time.Minute))
+	ds.expire(sent.Add(time.Minute))
+	if len(found.calls) > 0 || found.lost != 2 {
+		t.Errorf("got %+v, and %d lost", found.calls, found.lost)
+	}
+}

@@ -41,6 +41,24 @@ func (s *survey) nameOpener(c *call, m *machine) (named bool) {
 	return source.IsGlobalUnicast()
 }
 
+// nameSelfCaller gives the machine's address to its call to a service's address that is bound here, and that NAT leads elsewhere.
+// The kernel takes such an address for the source too. The machine's is that for the same network, or else that of the default route.
+func (s *survey) nameSelfCaller(c *call, m *machine) {
+	bound := c.dialled.Addr()
+	if c.link != 0 || c.opener.Addr() != bound || c.callee.Addr() == bound || slices.Contains(m.tunnelled, bound) {
+		return
+	}
+	towards := faraway[bound.Is6()]
+	if network := narrowest(m.neighbours, bound); network.IsValid() && !network.IsSingleIP() {
+		for towards = network.Addr(); m.owns(towards); {
+			towards = towards.Next()
+		}
+	}
+	if own := s.sourceTowards(towards); own.IsGlobalUnicast() {
+		c.opener = netip.AddrPortFrom(own, c.opener.Port())
+	}
+}
+
 // nameCallee gives a call that NAT sent to loopback an address of this machine: the one that was
 // dialled, or else that on the way to the opener, as a redirect would.
 func (s *survey) nameCallee(c *call, m *machine) (named bool) {

@@ -31,6 +31,8 @@ type machine struct {
 	bridgeOf map[uint32]uint32
 	// chained says that a veth joins two of its bridges. A guest there may fall silent before any call has it looked for.
 	chained bool
+	// tunnelled has its addresses on links that are neither Ethernet nor loopback, as a VPN's.
+	tunnelled []netip.Addr
 	// broadcasts has the broadcast addresses of its links.
 	broadcasts []netip.Addr
 	// tunnelPorts are the UDP ports on which it wraps packets for other machines.

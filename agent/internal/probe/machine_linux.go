@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/jsimonetti/rtnetlink/v2"
@@ -20,6 +21,9 @@ const serviceLink = "kube-ipvs0"
 // surveyEvery is how soon a change of links or routes is read.
 const surveyEvery = 100 * time.Millisecond
 
+// rememberLinks is how long a foreign link is known once it is gone. The calls that came by it may still wait in the kernel's queue.
+const rememberLinks = time.Hour
+
 // ruleGroups has the changes of routing rules.
 const ruleGroups = unix.RTMGRP_IPV4_RULE | 1<<(unix.RTNLGRP_IPV6_RULE-1)
 
@@ -28,8 +32,12 @@ type survey struct {
 	conn *rtnetlink.Conn
 	// changes has a message for each change of them.
 	changes *netlink.Conn
-	// foreign has the foreign links of the last reading.
-	foreign map[uint32]bool
+
+	// mu puts the readings in order.
+	mu sync.Mutex
+	// last is the last reading, and gone has when each of its foreign links was found deleted.
+	last *machine
+	gone map[uint32]time.Time
 }
 
 func openSurvey() (*survey, error) {
@@ -41,7 +49,7 @@ func openSurvey() (*survey, error) {
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	return &survey{conn: conn, changes: changes}, nil
+	return &survey{conn: conn, changes: changes, last: &machine{}, gone: map[uint32]time.Time{}}, nil
 }
 
 func (s *survey) close() error { return errors.Join(s.conn.Close(), s.changes.Close()) }
@@ -64,14 +72,34 @@ func (s *survey) follow(ctx context.Context, log *slog.Logger, set func(*machine
 		if !s.changed(surveyEvery) && !failing {
 			continue
 		}
-		m, err := s.read()
+		err := s.renew(set)
 		if err != nil && !failing {
 			log.Warn("can't read this machine's routes; going by the last ones", "reason", err)
 		}
-		if failing = err != nil; !failing {
-			set(m)
+		failing = err != nil
+	}
+}
+
+// renew calls set with a new reading. It is safe for concurrent use.
+func (s *survey) renew(set func(*machine)) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	m, err := s.read()
+	if err == nil {
+		set(m)
+	}
+	return err
+}
+
+// keepDeleted adds the foreign links that have lately gone, since a call is judged some time after it came in.
+func (s *survey) keepDeleted(m *machine, links map[uint32]*link) {
+	now, gone := time.Now(), map[uint32]time.Time{}
+	for index := range s.last.foreignLinks {
+		if since := cmp.Or(s.gone[index], now); links[index] == nil && now.Sub(since) < rememberLinks {
+			m.foreignLinks[index], m.doubtfulLinks[index], gone[index] = true, s.last.doubtfulLinks[index], since
 		}
 	}
+	s.last, s.gone = m, gone
 }
 
 type link struct {
@@ -118,7 +146,7 @@ func (s *survey) read() (*machine, error) {
 	for index, l := range links {
 		foreign := l.isForeign()
 		if l.kind == "bridge" && len(l.ports) == 0 && !l.uplink { // Calls that are still to be judged came by the ports that it had.
-			foreign = s.foreign[index]
+			foreign = s.last.foreignLinks[index]
 		}
 		if foreign {
 			m.foreignLinks[index] = true
@@ -134,7 +162,7 @@ func (s *survey) read() (*machine, error) {
 		}
 		m.addLink(l)
 	}
-	s.foreign = m.foreignLinks
+	s.keepDeleted(m, links)
 	slices.SortFunc(m.own, netip.Prefix.Compare)
 	m.own = slices.Compact(m.own)
 	slices.SortFunc(m.bridges, func(a, b bridge) int { return cmp.Compare(a.name, b.name) })
@@ -205,7 +233,9 @@ func (m *machine) addRoute(r rtnetlink.RouteMessage, links map[uint32]*link, way
 	case r.Type == unix.RTN_UNICAST:
 		l.ranges = append(l.ranges, prefix)
 	case r.Type == unix.RTN_LOCAL && prefix.IsSingleIP():
-		m.own = append(m.own, prefix)
+		if m.own = append(m.own, prefix); !l.ethernet && l.index != loopbackIndex {
+			m.tunnelled = append(m.tunnelled, dst)
+		}
 	case r.Type == unix.RTN_BROADCAST:
 		m.broadcasts = append(m.broadcasts, dst)
 	}

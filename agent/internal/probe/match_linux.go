@@ -67,6 +67,17 @@ func etherTypeIs(typ uint16) clause {
 	return slices.Concat(payload(expr.PayloadBaseLLHeader, typeOffset, 2, 1), equals(binary.BigEndian.AppendUint16(nil, typ)...))
 }
 
+// ether daddr & 01:00:00:00:00:00 == 01:00:00:00:00:00
+func isForMany() clause {
+	return slices.Concat(payload(expr.PayloadBaseLLHeader, 0, 1, 1), masked(1), equals(1))
+}
+
+// arp operation OPERATION
+func arpOperation(operation byte) clause {
+	const operationOffset = 6
+	return slices.Concat(etherTypeIs(unix.ETH_P_ARP), payload(expr.PayloadBaseNetworkHeader, operationOffset, 2, 1), equals(0, operation))
+}
+
 // tcp flags & MASK == WANT
 func tcpFlags(mask, want byte) clause {
 	const flagsOffset = 13
@@ -117,13 +128,15 @@ type ipVersion struct {
 	// srcOffset is where the source address is. The destination follows it.
 	srcOffset uint32
 	// loopback is how a loopback address starts.
-	loopback          []byte
-	icmp, unreachable byte
+	loopback []byte
+	// discarded has the types of icmp that say that a packet did not arrive.
+	icmp      byte
+	discarded []byte
 }
 
 var ipVersions = []ipVersion{
-	{nftables.TableFamilyIPv4, nftables.TypeIPAddr, 12, []byte{127}, protoICMP, icmpUnreachable},
-	{nftables.TableFamilyIPv6, nftables.TypeIP6Addr, 8, []byte{15: 1}, protoICMPv6, icmpv6Unreachable},
+	{nftables.TableFamilyIPv4, nftables.TypeIPAddr, 12, []byte{127}, protoICMP, []byte{icmpUnreachable, icmpExceeded, icmpMalformed}},
+	{nftables.TableFamilyIPv6, nftables.TypeIP6Addr, 8, []byte{15: 1}, protoICMPv6, []byte{icmpv6Unreachable, icmpv6Exceeded, icmpv6Malformed}},
 }
 
 // ip saddr 127.0.0.0/8
@@ -141,9 +154,9 @@ func (v ipVersion) isLaterFragment() clause {
 	return slices.Concat(clause{offset}, masked(0xff, 0xf8), nonzero)
 }
 
-// icmp type destination-unreachable
-func (v ipVersion) icmpUnreachable() clause {
-	return slices.Concat(protocolIs(v.icmp), payload(expr.PayloadBaseTransportHeader, 0, 1, 1), equals(v.unreachable))
+// icmp type TYPE, or icmpv6 type
+func icmpType(protocol, typ byte) clause {
+	return slices.Concat(protocolIs(protocol), payload(expr.PayloadBaseTransportHeader, 0, 1, 1), equals(typ))
 }
 
 // A field is one part of a set's key. Only those with a type of their own will do, or
@@ -187,11 +200,6 @@ func (v ipVersion) sender() setKey { return setKey{v.address(0), fromPort} }
 func (v ipVersion) receiver() setKey { return setKey{v.address(v.addressType.Bytes), toPort} }
 
 func (v ipVersion) ends() setKey { return append(v.sockets(), transport) }
-
-// ip daddr . ip saddr . th dport . th sport
-func (v ipVersion) reversedSockets() setKey {
-	return setKey{v.address(v.addressType.Bytes), v.address(0), toPort, fromPort}
-}
 
 func (k setKey) datatype() nftables.SetDatatype {
 	var types []nftables.SetDatatype

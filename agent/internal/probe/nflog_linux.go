@@ -180,6 +180,8 @@ func (l *packetLog) decode(message []byte, now time.Time, b *batch) {
 			p.outLink = uint32(number(value))
 		case typ == logFrame && len(value) >= 2*len(p.sentTo):
 			p.sentTo, p.sentFrom = [6]byte(value), [6]byte(value[len(p.sentTo):])
+		case typ == logPayload && (p.kind == solicited || p.kind == advertised): // The prefix comes first.
+			parsed = p.parseSolicitation(value)
 		case typ == logPayload:
 			parsed = p.parse(value)
 		case typ == logTimestamp && len(value) == 16:

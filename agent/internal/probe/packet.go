@@ -42,6 +42,12 @@ const (
 	icmpTooBig        = 4
 )
 
+// The other ICMP types that say that a packet was discarded: its time was exceeded, or a parameter was wrong.
+const (
+	icmpExceeded, icmpMalformed     = 11, 12
+	icmpv6Exceeded, icmpv6Malformed = 3, 4
+)
+
 // A kind says which rule copied a packet. It is the rule's log prefix.
 type kind string
 
@@ -54,7 +60,7 @@ const (
 	// answer is a reset, an ICMP error or a SYN-ACK that the firewall has let through, between the
 	// connection's real ends. Or it is a DNS server's answer, as its client gets it.
 	answer kind = "answer"
-	// confirmed is the opener's first ACK, between the real ends, if no SYN-ACK has passed here.
+	// confirmed is the opener's first ACK, between the real ends.
 	confirmed kind = "confirmed"
 	// sample is one other packet from each end in each sweep, and every DNS query. A datagram is copied
 	// before NAT, and a TCP segment as it leaves: after the firewall and all NAT.
@@ -63,6 +69,9 @@ const (
 	passed kind = "passed"
 	// passedQuery is such a datagram from loopback that was sent as a DNS query, whatever its port is now.
 	passedQuery kind = "passed-query"
+	// solicited is a question on a bridge for an address's hardware address, and advertised is an answer to one.
+	solicited  kind = "solicited"
+	advertised kind = "advertised"
 	// tick is a received segment, at most one in each tickEvery, which is copied only for the kernel's stamp.
 	tick kind = "tick"
 )

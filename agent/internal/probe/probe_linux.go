@@ -46,14 +46,17 @@ type Probe struct {
 	audit   *audit
 
 	// These are Run's own.
-	batch      batch
-	account    account
-	found      findings
-	handshakes *handshakes
-	repeats    *repeats
-	datagrams  *datagrams
-	stations   stations
-	neighbours neighbours
+	batch         batch
+	account       account
+	found         findings
+	handshakes    *handshakes
+	repeats       *repeats
+	datagrams     *datagrams
+	solicitations *solicitations
+	stations      stations
+	neighbours    neighbours
+	// sought has the links for which the machine was read again.
+	sought memory[uint32]
 	// tenants has when each last shut a gate.
 	tenants  map[tenant]time.Time
 	reporter reporter
@@ -115,6 +118,7 @@ func (p *Probe) open() error {
 
 	p.Since = time.Now().Round(0)
 	p.handshakes, p.repeats, p.datagrams = newHandshakes(&p.found), newRepeats(&p.found, p.tracker.lookUp, p.Sweep), newDatagrams(&p.found, p.tracker.lookUp, p.Sweep)
+	p.solicitations = newSolicitations(&p.found)
 	p.repeats.owns = func(a netip.Addr) bool { return a.IsLoopback() || p.machine.Load().owns(a) }
 	p.audit = newAudit(p.Config, p.Since)
 	if err := p.audit.publisher.resume(p.ForwardsFile); err != nil {
@@ -237,9 +241,11 @@ func (p *Probe) read() error {
 	} else if owed && p.batch.emptied {
 		p.found.lost += p.account.settle(before)
 	}
-	m := p.machine.Load()
+	m := p.surveyNewLinks()
 	for i := range p.batch.packets {
 		switch packet := &p.batch.packets[i]; {
+		case packet.kind == solicited || packet.kind == advertised:
+			p.solicitations.take(packet, m)
 		case !packet.wrapper && !m.wraps(packet.ends) || p.isReply(packet):
 			if p.take(packet); packet.kind == opening || packet.kind == sample {
 				p.lookForStation(packet, m)
@@ -250,6 +256,23 @@ func (p *Probe) read() error {
 		}
 	}
 	return nil
+}
+
+// surveyNewLinks returns the machine. It reads that again first if the batch has come by a link that is new, and may be foreign.
+func (p *Probe) surveyNewLinks() *machine {
+	m, unknown := p.machine.Load(), false
+	for i := range p.batch.packets {
+		if link := p.batch.packets[i].link; link != 0 {
+			if _, known := m.bridgeOf[link]; !known && !p.sought.has(link) {
+				p.sought.add(link)
+				unknown = true
+			}
+		}
+	}
+	if unknown {
+		_ = p.survey.renew(p.setMachine) // The survey logs a failure that lasts.
+	}
+	return p.machine.Load()
 }
 
 // isReply reports whether a datagram goes back to its client, whose port masquerade may have made a tunnel's.
@@ -297,6 +320,7 @@ func (p *Probe) take(packet *packet) {
 func (p *Probe) report(ctx context.Context, sink Sink) (complete time.Time, err error) {
 	read, stopping := p.log.through, !p.until.IsZero()
 	complete = earlier(read.Add(-progressMargin), earlier(p.handshakes.expire(read), p.datagrams.expire(read)))
+	complete = earlier(complete, p.solicitations.expire(read))
 	if unpaired := p.repeats.expire(read); stopping {
 		complete = earlier(complete, p.until)
 	} else {
@@ -311,8 +335,10 @@ func (p *Probe) report(ctx context.Context, sink Sink) (complete time.Time, err 
 			p.found.lost++
 			continue
 		}
-		switch at := c.time(); {
-		case at.Before(p.Since), stopping && !at.Before(p.until), p.OwnDials.failed(c), m.isBroadcast(c.callee.Addr()):
+		p.survey.nameSelfCaller(c, m)
+		p.solicitations.noteCall(c, m)
+		switch {
+		case !p.watches(c), p.OwnDials.failed(c), m.isBroadcast(c.callee.Addr()):
 		case p.isStray(c, m, now):
 			c.failed = false // Its callee may have answered out of this machine's sight.
 			p.flows = p.reporter.witnesses.appendSeen(p.flows, c)
@@ -321,8 +347,19 @@ func (p *Probe) report(ctx context.Context, sink Sink) (complete time.Time, err 
 			p.flows = p.reporter.appendRecords(p.flows, c, m)
 		}
 	}
-	p.found.calls = p.found.calls[:0]
+	for i := range p.solicitations.unanswered {
+		// A guest's own probe sees the calls themselves.
+		if c := &p.solicitations.unanswered[i]; p.watches(c) && !p.audit.nested.has(c.opener.Addr()) {
+			p.flows = p.reporter.witnesses.appendSeen(p.flows, c)
+		}
+	}
+	p.found.calls, p.solicitations.unanswered = p.found.calls[:0], p.solicitations.unanswered[:0]
 	return complete, p.pass(ctx, sink, p.flows, complete)
+}
+
+// watches reports whether a call's time is this run's.
+func (p *Probe) watches(c *call) bool {
+	return !c.time().Before(p.Since) && (p.until.IsZero() || c.time().Before(p.until))
 }
 
 // pass gives the sink some flows, those that the follower has released, and the losses.

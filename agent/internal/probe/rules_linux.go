@@ -112,13 +112,14 @@ func (r *rules) addIP(v ipVersion, spare bool) error {
 	before.add(tcpFlags(flagSYN|flagACK, flagSYN), goTo(opens.Name))
 	after.add(tcpFlags(flagSYN|flagACK, flagSYN), logAs(translated))
 	after.add(refuses(), logAs(answer))
-	after.add(v.icmpUnreachable(), logAs(answer))
+	for _, typ := range v.discarded {
+		after.add(icmpType(v.icmp, typ), logAs(answer))
+	}
 	beforeLeaving.add(accepts(), logAs(answer))
 	afterLeaving.add(tcpFlags(flagSYN|flagACK, flagSYN), logAs(exited))
 
-	// Where the SYN-ACK goes back another way, only the opener's ACK shows that there was one.
+	// Only the opener's ACK shows that a SYN-ACK got back to it, by this way or another.
 	beforeLeaving.add(tcpFlags(flagSYN|flagACK, flagSYN), unanswered.shut)
-	beforeLeaving.add(accepts(), unanswered.openBy(v.reversedSockets()))
 	beforeLeaving.add(tcpFlags(flagSYN|flagRST|flagACK, flagACK), unanswered.isShut, logAs(confirmed), unanswered.open)
 
 	// A segment is sampled only once the firewall has let it through, since both ends of a cut connection go on sending.
@@ -195,8 +196,8 @@ func (t table) attach(v ipVersion, body chain, onLoopback clause, priority nftab
 // of the ends that have had theirs.
 type gate struct {
 	isShut, shut, open clause
-	// These are for the ends that another key finds in a packet.
-	isShutFor, openBy func(setKey) clause
+	// isShutFor is for the ends that another key finds in a packet.
+	isShutFor func(setKey) clause
 }
 
 func (r *rules) newGate(t table, name string, key setKey) (gate, error) {
@@ -207,7 +208,7 @@ func (r *rules) newGateFor(t table, name string, key setKey, shutFor time.Durati
 	r.sets++
 	set := &nftables.Set{Table: t.Table, Name: name, ID: r.sets, KeyType: key.datatype(), Dynamic: true, HasTimeout: true, Timeout: shutFor, Size: maxGated}
 	err := r.conn.AddSet(set, nil)
-	change := func(key setKey, operation uint32) clause {
+	change := func(operation uint32) clause {
 		return key.with(&expr.Dynset{SrcRegKey: unix.NFT_REG32_00, SetName: set.Name, SetID: set.ID, Operation: operation})
 	}
 	isShutFor := func(key setKey) clause {
@@ -215,13 +216,12 @@ func (r *rules) newGateFor(t table, name string, key setKey, shutFor time.Durati
 	}
 	return gate{
 		isShut: isShutFor(key), isShutFor: isShutFor,
-		shut: change(key, unix.NFT_DYNSET_OP_UPDATE), open: change(key, dynsetDelete),
-		openBy: func(other setKey) clause { return change(other, dynsetDelete) },
+		shut: change(unix.NFT_DYNSET_OP_UPDATE), open: change(dynsetDelete),
 	}, err
 }
 
 // addBridge copies the handshakes on bridges that keep their packets from the IP hooks.
-// On other bridges they come twice, which does no harm.
+// On other bridges they come twice, which does no harm. It also copies the solicitations on every bridge.
 func (r *rules) addBridge(spare bool) error {
 	t, err := r.newTable(nftables.TableFamilyBridge, spare)
 	if err != nil {
@@ -239,6 +239,16 @@ func (r *rules) addBridge(spare bool) error {
 	forwarded.add(tcpFlags(flagSYN|flagACK, flagSYN), goTo(opens.Name))
 	forwarded.add(refuses(), logAs(answer))
 	t.hook("forwarded", nftables.ChainHookForward, afterFilter).add(accepts(), logAs(answer))
+
+	// A guest that still has a hardware address checks it with its owner alone, and goes on sending meanwhile.
+	const arpRequest, arpReply = 1, 2
+	received, sent := t.hook("received", nftables.ChainHookPrerouting, beforeFilter), t.hook("sent", nftables.ChainHookOutput, beforeFilter)
+	received.add(arpOperation(arpRequest), isForMany(), logAs(solicited))
+	received.add(etherTypeIs(unix.ETH_P_IPV6), icmpType(protoICMPv6, icmpv6Solicit), isForMany(), logAs(solicited))
+	for _, c := range []chain{received, sent} {
+		c.add(arpOperation(arpReply), logAs(advertised))
+		c.add(etherTypeIs(unix.ETH_P_IPV6), icmpType(protoICMPv6, icmpv6Advertise), logAs(advertised))
+	}
 	return r.conn.Flush()
 }
 

@@ -8,14 +8,8 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-const (
-	// A witness costs the cluster about what a flow does. Beyond witnessesPerWindow, one that has been sent is
-	// repeated only after sparseWindows. On a machine with 250 calls a second from 3,500 callers, that adds a quarter.
-	witnessesPerWindow = 256
-	sparseWindows      = 6
-	// usualHold is about how long the follower holds a call to a published port.
-	usualHold = 10 * time.Second
-)
+// usualHold is about how long the follower holds a call to a published port.
+const usualHold = 10 * time.Second
 
 // A witness is a record that is in no total, less its time and its opener's port.
 type witness struct {
@@ -31,16 +25,16 @@ type windowWitness struct {
 	window hop.Window
 }
 
-// witnesses sends each witness at once, and then at most once in a window. If it forgets one, that is only sent again.
+// witnesses sends each witness once in every window that has its calls, since an answer reads only its own range.
+// If it forgets one, that is only sent again.
 type witnesses struct {
 	sweep time.Duration
 	// progress is the time before which no record may be dated.
 	progress time.Time
 
 	sent memory[windowWitness]
-	// window is the present one, and count is how many it has had.
+	// window is the present one.
 	window hop.Window
-	count  int
 	// translations has the time until which other probes may date the calls of each translated witness.
 	translations map[witness]int64
 }
@@ -50,11 +44,6 @@ func (ws *witnesses) appendSeen(dst []api.Flow, c *call) []api.Flow {
 	w := witness{src: keyOf(c.opener.Addr()), dst: keyOf(c.callee.Addr()), port: c.callee.Port(), failed: c.failed, undirected: c.direction != directed}
 	if c.direction == maybeReply { // Each client has a port of its own.
 		w.port = 0
-	}
-	for back := hop.Window(1); back < sparseWindows && ws.count >= witnessesPerWindow; back++ {
-		if ws.sent.has(windowWitness{w, hop.Time(c.nanos).Window() - back}) {
-			return dst
-		}
 	}
 	return ws.append(dst, w, c.time())
 }
@@ -90,7 +79,7 @@ func (ws *witnesses) appendDue(dst []api.Flow, now time.Time) []api.Flow {
 	if hop.At(now).Window() == ws.window {
 		return dst
 	}
-	ws.window, ws.count = hop.At(now).Window(), 0
+	ws.window = hop.At(now).Window()
 	ws.sent.age(now, time.Minute)
 	for w, until := range ws.translations {
 		if start := ws.window.Start().UTC(); start.UnixNano() > until {
@@ -108,7 +97,6 @@ func (ws *witnesses) append(dst []api.Flow, w witness, at time.Time) []api.Flow 
 		return dst
 	}
 	ws.sent.add(sent)
-	ws.count++
 	return append(dst, api.Flow{
 		Time: at, Src: netip.AddrPortFrom(w.src.addr(), 0), Dst: netip.AddrPortFrom(w.dst.addr(), w.port),
 		Kind: api.KindWitness, Failed: w.failed, Undirected: w.undirected, Translated: w.translated,

@@ -108,28 +108,25 @@ func TestNoProbeHidesACall(t *testing.T) {
 	}
 }
 
-func TestBusyMachineRepeatsItsWitnessesOnceAMinute(t *testing.T) {
+func TestBusyMachineSendsEachWitnessOnceInEachWindow(t *testing.T) {
 	const callers, callsEach, length = 3500, 250, 600
 	var (
-		ws    witnesses
-		count int
-		last  = map[netip.Addr]time.Time{}
+		ws   witnesses
+		last = map[netip.Addr]hop.Window{}
 	)
 	r := rand.New(rand.NewPCG(1, 0))
 	for i := range callsEach * length {
 		now, n := time.Unix(1.8e9, int64(i)*1e9/callsEach), r.IntN(callers)
 		c := call{opener: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 1, byte(n >> 8), byte(n)}), uint16(i)), callee: socket("10.2.0.1"), nanos: now.UnixNano()}
 		for _, w := range ws.appendSeen(ws.appendDue(nil, now), &c) {
-			last[w.Src.Addr()], count = w.Time, count+1
+			if last[w.Src.Addr()] == hop.At(w.Time).Window() {
+				t.Fatalf("call %d has a second witness in its window", i)
+			}
+			last[w.Src.Addr()] = hop.At(w.Time).Window()
 		}
-		if age := now.Sub(last[c.opener.Addr()]); age > time.Minute {
-			t.Fatalf("call %d has had no witness for %v", i, age)
+		if last[c.opener.Addr()] != hop.At(now).Window() {
+			t.Fatalf("call %d has no witness in its window", i)
 		}
-	}
-	if share := float64(count) / (callsEach * length); share > 0.3 {
-		t.Errorf("there are %.2f witnesses for each call", share)
-	} else {
-		t.Logf("%.3f witnesses for each call", share)
 	}
 }
 
