@@ -6,8 +6,10 @@
 
 **Cause**, by reading. a flow log can put n1's new store in place of its old one only with n2's vote. `diskState.makeUp` (driver/disk.go, 6285b1b) gives n2's backlog a quarter of what is free, once for each exhaustion, even if all of it would fit.
 
-**Open.** No change was made. The tester proposed to take the backlog if all of it fits above a floor. But a node stops taking any entries at a quarter of its reserve, and in the script it was within a few MiB of that already, so a floor gains nothing here, and a lower one is [groups-1](bug-groups-1.md). Growing the full disk ends the wait, and nothing is lost.
+**Fix.** Since the log [frees any segment](log-room.md), control needs only a few, and a full disk takes its backlog until 32 MiB are left. That came from the work that was set aside.
+
+**Left.** If the backlog does not fit in that, the hang remains until the disk is grown. The cure would be a vote without the payloads.
 
 **Cost.** None.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Test.** `TestAnExhaustedDiskMakesUpAllThatFits` in `internal/cluster/replica`.

@@ -10,6 +10,6 @@
 
 **Cost.** Settling resumes 2 minutes after one instance stops, not 1. A rival that tries less than once a minute keeps the ticks going for part of the time.
 
-**Left.** Two scripts in `test/known` show that such a rival, and the heartbeats of a source that has ended, still use up the reserve. Either request may be the one that must hold settling back, and only its entry can tell. Refusing it unrecorded would let windows settle without that source, which is worse than the hang.
+**The rest.** Such a rival, and the heartbeats of a source that had ended, still used up the reserve, since only their entries can tell whether they matter. The log now [frees any segment](log-room.md), so control's entries take no room for good, and the ticks no longer stop. That came from the work that was set aside.
 
-**Test.** `TestRivalsTakeNoRoomAndEitherMayBeTheOneThatStays` in `internal/leases/control`.
+**Test.** `TestRivalsTakeNoRoomAndEitherMayBeTheOneThatStays` in `internal/leases/control`, `TestALeaseOutageThatFillsTheDisksEndsWithTheSourcesReturn` in `internal/node`, and `TestAGroupThatKeepsNoEntriesGoesOnBehindAPinnedLogOnExhaustedDisks` in `internal/cluster/replica`.

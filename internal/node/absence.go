@@ -6,7 +6,6 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/ingest/flowlog"
-	"github.com/leasemap/leasemap/internal/leases/control"
 )
 
 const (
@@ -69,11 +68,11 @@ func (n *Node) lag() roster.Lag {
 	return roster.OutOfDate
 }
 
-// Behind returns how old this node's newest tick of the control log is, while ticks are due.
+// Behind returns how old this node's newest tick of the control log is.
 func (n *Node) Behind() time.Duration {
 	view := n.View()
 	clock, known := cluster{n}.Clock()
-	if view == nil || !known || view.Clock == 0 || n.ration() == control.Dormant {
+	if view == nil || !known || view.Clock == 0 {
 		return 0
 	}
 	return time.Duration(clock - view.Clock)

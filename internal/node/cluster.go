@@ -28,17 +28,15 @@ func (c cluster) Pressure() error {
 	if m := c.n.env.Memory(); m.Short() {
 		return fmt.Errorf("%s is short of memory: it has used nearly all of the %d MiB that its limit leaves for data", c.n.cfg.Replica.Name, m.Limit>>20)
 	}
-	if c.n.ration() != control.Unrationed {
-		return errors.New(control.RationReason)
+	if c.n.starving() {
+		return errors.New(control.StarvingReason)
 	}
 	return c.n.Host().Pressure()
 }
 
-func (n *Node) ration() control.Ration {
-	if m := n.control.Load(); m != nil {
-		return m.Ration()
-	}
-	return control.Unrationed
+func (n *Node) starving() bool {
+	m := n.control.Load()
+	return m != nil && m.Starving()
 }
 
 func (c cluster) Clock() (hop.Time, bool) {

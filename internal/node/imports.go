@@ -16,9 +16,14 @@ func (n *Node) SubmitImport(r api.ImportRequest, done func(*api.Error)) {
 		done(api.Errorf(api.CodeConflict, "the import was planned for another cluster"))
 	case len(entry) > store.MaxEntryBytes:
 		done(api.Errorf(api.CodeTooLarge, "these imports take over %d bytes; give one command fewer files", store.MaxEntryBytes))
-	case !r.Finish && n.ration() != control.Unrationed: // Finishing lets settling go on, which frees the disk.
-		done(api.Errorf(api.CodeOverloaded, "%s", control.RationReason))
+	case n.starvesImport(&r):
+		done(api.Errorf(api.CodeOverloaded, "%s", control.StarvingReason))
 	default:
 		n.submitOrder(controlGroup, entry, control.DecodeSourceResult, done)
 	}
+}
+
+func (n *Node) starvesImport(r *api.ImportRequest) bool {
+	m := n.control.Load()
+	return m != nil && m.StarvesImport(r)
 }

@@ -199,7 +199,7 @@ func (n *Node) newControl(g *backup.Donor) replica.Machine {
 
 func (n *Node) newLog(g *backup.Donor) replica.Machine {
 	return flowlog.New(g, flowlog.Config{
-		Env: n.env, Cluster: cluster{n}, Counters: &n.counters, Ration: n.ration,
+		Env: n.env, Cluster: cluster{n}, Counters: &n.counters, Starving: n.starving,
 		Starved: func() bool { return g.Host().Roster().Starved() },
 		Log:     int(g.ID().N), FoundingLogs: g.Host().Roster().Founding(logKind), FoundingShards: g.Host().Roster().Founding(shardKind),
 	})

@@ -99,8 +99,8 @@ func (n *Node) check(b *wire.Batch, view *control.View) *api.Error {
 		return api.Errorf(api.CodeFutureTime, "%s is over %v ahead of the cluster's clock, %s",
 			show(t), view.Settings.FutureLimit, show(clock))
 	}
-	if n.ration() != control.Unrationed {
-		return api.Errorf(api.CodeOverloaded, "%s", control.RationReason)
+	if n.starving() {
+		return api.Errorf(api.CodeOverloaded, "%s", control.StarvingReason)
 	}
 	if b.Flows > 0 && hop.Time(b.Latest) >= view.LayoutBefore || clock >= view.LayoutBefore && n.lag() != 0 {
 		return errStarting // It has had no news of control for too long to know the flows' shards, and so counts as absent.
@@ -193,16 +193,6 @@ func (n *Node) submitLeases(req api.LeaseRequest, done func(api.LeaseResponse, *
 	}
 	id := clusterID(members)
 	req.Relist = req.Relist || req.ClusterID != "" && req.ClusterID != id
-	if m := n.control.Load(); m != nil {
-		if call := m.EncodeContest(&req); call != nil && req.Check() == nil {
-			n.Host().Call(controlGroup, replica.Leader, control.MethodContest, call, stepTimeout, func([]byte, error) {})
-		}
-		if answer, ok := m.AnswerRepeat(&req); ok && req.Check() == nil {
-			answer.ClusterID = id
-			done(answer, nil)
-			return
-		}
-	}
 	entry, refusal := n.leaseEntry(&req)
 	if refusal != nil {
 		done(api.LeaseResponse{}, refusal)

@@ -29,8 +29,10 @@ const (
 	// Kept entries are freed only after moves and snapshots that grow with them. So past smallBacklog
 	// segments of them, the reserve grows by one for each settlingShare.
 	smallBacklog, settlingShare = 32, 16
-	// An exhausted disk gives one part in backlogShare of its free space to the entries that it has missed.
+	// However full a disk is, it gives one part in backlogShare of its free space to the entries that it has missed.
 	backlogShare = 4
+	// followerSegments is how many of an exhausted disk's small segments are kept for followers that are catching up.
+	followerSegments = 8
 )
 
 // ReserveBytes is the free space below which the node reports Pressure: four seconds
@@ -44,6 +46,7 @@ type diskState struct {
 	held        int64 // Bytes that they do.
 	settling    int64 // What is added to the reserve for those.
 	madeUp      int64 // Bytes of large entries that others had committed, taken since the disk was exhausted.
+	unmeasured  int64 // Bytes of large entries that free may not show yet.
 }
 
 // refusesEntries reports whether a follower must drop an append. The leader sends it
@@ -59,23 +62,28 @@ func (d *Driver) refusesEntries(r *replica, entries []*pb.Entry, committed uint6
 	if reserve := d.cfg.ReserveBytes(); d.disk.exhausted && d.disk.free < reserve/4 && d.disk.held > reserve/2 && r.ID != roster.Group && !d.View.Starved() {
 		return true
 	}
-	if !d.disk.exhausted || r.everywhere || payloadBytes(entries) <= calls.SmallBytes {
+	if r.everywhere || payloadBytes(entries) <= calls.SmallBytes {
 		return false
+	}
+	if !d.disk.exhausted { // A backlog can come faster than the disk is looked at, and must not run through the reserve meanwhile.
+		refuses := d.disk.total > 0 && d.disk.free-d.disk.unmeasured < d.cfg.ReserveBytes()/2-d.cfg.SegmentBytes
+		d.disk.unmeasured += payloadBytes(entries)
+		return refuses
 	}
 	// A group that has no quorum without this disk takes no flows. Its new entries are those that free it.
 	if p, _ := d.View.Group(r.ID); !d.View.Cornered(p) {
 		return true
 	}
-	return entries[len(entries)-1].GetIndex() <= committed && !d.disk.makeUp(payloadBytes(entries))
+	return entries[len(entries)-1].GetIndex() <= committed && !d.disk.makeUp(payloadBytes(entries), d.cfg.SegmentBytes)
 }
 
-// makeUp reports whether there is room for entries that were committed without this disk, and counts them
-// if so. They may be any amount of raw flows, and a log that is full stops every group, and the fences too.
-func (s *diskState) makeUp(bytes int64) bool {
-	if s.madeUp+bytes > s.free/backlogShare {
+// makeUp reports whether there is room for entries that were committed without this disk, and counts them if so.
+// They may be any amount of raw flows. So they leave floor to the groups that keep no entries.
+func (s *diskState) makeUp(bytes, floor int64) bool {
+	if s.unmeasured+bytes > s.free-floor && s.madeUp+bytes > s.free/backlogShare {
 		return false
 	}
-	s.madeUp += bytes
+	s.madeUp, s.unmeasured = s.madeUp+bytes, s.unmeasured+bytes
 	return true
 }
 
@@ -91,32 +99,35 @@ func (r *replica) pinned() bool {
 func (d *Driver) manageDisk() {
 	stats := d.Store.WAL.Stats()
 	kept := stats.Last
+	var keepers []uint32
 	for _, r := range d.replicas {
 		if r.snapshots.durable.Keeps {
-			kept = min(kept, r.neededSegment(stats.Last))
+			kept, keepers = min(kept, r.neededSegment(stats.Last)), append(keepers, uint32(store.PackGroup(r.ID)))
 		}
 	}
-	d.disk.settling = int64((stats.Last-min(kept+smallBacklog, stats.Last))/settlingShare) * d.cfg.SegmentBytes
+	d.disk.held = d.Store.WAL.BytesFrom(kept)
+	d.disk.spare = d.Store.WAL.BytesFrom(0) - d.disk.held
+	d.disk.settling = max(0, d.disk.held/d.cfg.SegmentBytes-smallBacklog) / settlingShare * d.cfg.SegmentBytes
 	d.Store.WAL.Reserve(d.disk.settling)
 	if free, total, err := d.Env.FS().Space(); err == nil {
 		d.disk.free, d.disk.total, d.disk.exhausted = free, total, free < d.cfg.ReserveBytes()/2+d.disk.settling
 	}
-	if !d.disk.exhausted {
+	if d.disk.unmeasured = stats.QueuedBytes; !d.disk.exhausted {
 		d.disk.madeUp = 0
 	}
-	d.disk.held = int64(stats.Last-kept) * d.cfg.SegmentBytes
-	d.disk.spare = int64(kept-min(kept, stats.First)) * d.cfg.SegmentBytes
-	budget, room := d.spareSegments(kept - stats.First)
+	budget, room := d.spareSegments()
 	cut := kept - min(kept, budget, room)
 	// Followers that are catching up may take as much again, so that they can finish.
 	limit := kept - min(kept, 2*budget, room)
 	soon := cut + (kept-cut)/4
 	for _, r := range d.replicas {
 		needed := r.neededSegment(stats.Last)
-		if r.wantsSnapshot(needed < soon && cut > stats.First, needed < stats.Last, room < budget) {
+		// On an exhausted disk, a group that keeps no entries goes round in a few segments. A large snapshot is taken more seldom.
+		recycles := d.disk.exhausted && !r.Snapshot.Keeps && needed+wal.Segment(r.Snapshot.Bytes/d.cfg.SegmentBytes) < stats.Last
+		if r.wantsSnapshot(recycles || needed < soon && cut > stats.First, needed < stats.Last, room < budget) {
 			r.takeSnapshot()
 		}
-		if r.snapshots.durable.Keeps && stats.Last-needed > max(2, min(budget, room)/2) {
+		if r.snapshots.durable.Keeps && !d.disk.exhausted && d.Store.WAL.BytesFrom(needed) > int64(max(2, min(budget, room)/2))*d.cfg.SegmentBytes {
 			r.carryForward()
 		}
 		r.sweep()
@@ -125,17 +136,40 @@ func (d *Driver) manageDisk() {
 		cut = min(cut, r.neededSegment(stats.Last), max(limit, r.followersSegment(stats.Last)))
 	}
 	d.truncate(cut, stats.First)
+	if d.Store.WAL.Shrink(d.disk.exhausted, keepers...); d.disk.exhausted {
+		d.freeUnneeded(stats.Last)
+	}
+}
+
+// freeUnneeded frees the segments that no group needs, though a machine keeps older ones. So
+// the groups that keep no entries can go on for any time in the last of a disk.
+func (d *Driver) freeUnneeded(head wal.Segment) {
+	from := map[uint32]wal.Segment{}
+	for _, g := range d.Store.Groups() {
+		needed := head
+		if r := d.replica(g.ID); r != nil {
+			needed = min(r.neededSegment(head), max(r.followersSegment(head), head-min(head, followerSegments)))
+			r.Log.Compact(min(r.snapshots.durable.Base.Index, r.applied, r.Log.LastBefore(needed)))
+		} else if d.closing[g.ID] {
+			continue
+		}
+		if !g.Log.Empty() {
+			needed = min(needed, g.Log.Segment(0, 0))
+		}
+		from[uint32(store.PackGroup(g.ID))] = needed
+	}
+	d.Store.WAL.Free(from)
 }
 
 // spareSegments returns how many spare segments the budget allows, and how many the
-// disk has room for, given those that it holds now.
-func (d *Driver) spareSegments(now wal.Segment) (budget, room wal.Segment) {
+// disk has room for.
+func (d *Driver) spareSegments() (budget, room wal.Segment) {
 	bytes := d.cfg.DiskBudget
 	if bytes == 0 {
 		bytes = min(defaultDiskBudget, d.disk.total/10)
 	}
 	segments := func(n int64) wal.Segment { return wal.Segment(min(max(0, n), 1<<24)) }
-	return segments(bytes / d.cfg.SegmentBytes), segments(int64(now) + (d.disk.free-d.disk.settling-2*d.cfg.ReserveBytes())/d.cfg.SegmentBytes)
+	return segments(bytes / d.cfg.SegmentBytes), segments(d.disk.spare/d.cfg.SegmentBytes + (d.disk.free-d.disk.settling-2*d.cfg.ReserveBytes())/d.cfg.SegmentBytes)
 }
 
 func (d *Driver) truncate(cut, first wal.Segment) {
@@ -160,7 +194,8 @@ func (r *replica) neededSegment(head wal.Segment) wal.Segment {
 }
 
 // carryForward writes a quiet group's kept entries again at the head of the log, if
-// they are few. Otherwise they would pin all that busier groups have written since.
+// they are few. Otherwise they would pin all that busier groups have written since. An exhausted disk
+// has no room for the copy, and frees those segments where they are.
 func (r *replica) carryForward() {
 	s, last := &r.snapshots, r.Log.Last()
 	first := s.durable.Base.Index + 1

@@ -49,8 +49,8 @@ func (d *Driver) scrub() {
 	case len(s.replicas) > 0:
 		s.replicas[0].scrubSnapshot()
 		s.replicas = s.replicas[1:]
-	case max(s.segment, stats.First) <= s.last:
-		s.segment = max(s.segment, stats.First)
+	case s.wal.Next(s.segment) <= s.last:
+		s.segment = s.wal.Next(s.segment)
 		d.scrubSegment(s.segment)
 		s.segment++
 	default:

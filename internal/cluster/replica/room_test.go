@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 )
 
 func TestEveryNodeNamesAFullDisk(t *testing.T) {
@@ -62,7 +64,7 @@ func TestTheReserveGrowsWithTheLogThatIsKept(t *testing.T) {
 	if c.keepLarge(10_000); pressed() {
 		t.Fatal("a short log is under pressure")
 	}
-	if c.fill(filer, 2000); !pressed() {
+	if c.keepLarge(800_000); !pressed() {
 		t.Fatal("a long log has no more room set aside")
 	}
 }
@@ -138,7 +140,35 @@ func TestAnExhaustedDiskIsNotFilledByWhatItMissed(t *testing.T) {
 	}
 }
 
+// The node that returns with an empty disk can join the group only with the exhausted one's vote.
+func TestAnExhaustedDiskMakesUpAllThatFits(t *testing.T) {
+	c, leader, away := missEntries(t, 5)
+	away.SetDisk(sim.NewDisk())
+	c.start(away)
+	c.write(leader, filer, 1)
+}
+
 func TestAnExhaustedDiskMakesUpALittleForAQuorum(t *testing.T) {
 	c, leader, _ := missEntries(t, 1)
 	c.write(leader, filer, 1)
+}
+
+// Its backlog comes faster than the disk is looked at.
+func TestADiskThatIsFreedToJustOverItsLimitKeepsItsReserve(t *testing.T) {
+	c, leader, away := missEntries(t, 30)
+	c.start(away)
+	c.Run(10 * time.Second)
+	full := c.others(leader)[0]
+	if full == away {
+		full = c.others(leader)[1]
+	}
+	before := full.host.Status().Disk.WrittenBytes
+	full.Disk.SetCapacity(full.Disk.Used() + 5<<20)
+	c.Run(5 * time.Second)
+	// It may go a segment past the limit of 4 MiB, and then by one append.
+	if taken := full.host.Status().Disk.WrittenBytes - before; taken < 1<<20 || taken > 3<<20+1<<19 {
+		t.Errorf("it took %d bytes of its backlog", taken)
+	}
+	full.Disk.SetCapacity(0)
+	c.verify()
 }

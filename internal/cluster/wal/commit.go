@@ -45,11 +45,11 @@ func (l *Log) flush() error {
 		l.post(wait, l.flush)
 		return nil
 	}
-	b, segment := l.gather(), l.writer.last
+	b, segment := l.gather(), l.writer.last()
 	var stored []Stored
 	if b.bytes > 0 {
 		var err error
-		stored, err = l.writer.write(b.records, b.values)
+		stored, err = l.writer.write(b.records, b.values, l.layout())
 		if errors.Is(err, errNoRoom) {
 			l.post(diskCheckInterval, l.flush)
 			return l.checkDisk()
@@ -63,7 +63,7 @@ func (l *Log) flush() error {
 	}
 	l.finish(b)
 	b.answer(l.writer.mark, stored)
-	if l.writer.last != segment {
+	if l.writer.last() != segment {
 		return l.checkDisk() // The batch took a spare.
 	}
 	return nil
@@ -128,29 +128,37 @@ func (l *Log) publish() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.mark = w.mark
-	l.stats.First, l.stats.Last, l.stats.WrittenBytes = w.first, w.last, w.written
-	l.stats.DiskBytes = 0
-	for _, size := range w.sizes {
-		l.stats.DiskBytes += size
+	l.stats.First, l.stats.Last, l.stats.WrittenBytes = w.first(), w.last(), w.written
+	l.stats.DiskBytes, l.segments = 0, append(l.segments[:0], w.segments...)
+	for _, s := range w.segments {
+		l.stats.DiskBytes += s.size
 	}
 }
 
 // deleteBefore deletes one segment a step, so that appends get their turns.
 func (l *Log) deleteBefore(s Segment) error {
 	w := l.writer
-	if s = min(s, w.last); w.first >= s {
+	if s = min(s, w.last()); w.first() >= s {
 		return nil
 	}
-	l.mu.Lock()
-	l.stats.First = w.first + 1 // Before the file goes: see Read.
-	reuse := len(w.spares) < minSpares || len(w.spares) < maxSpares && l.diskFull == nil
-	l.mu.Unlock()
-	if err := w.removeFirst(reuse); err != nil {
+	if err := l.remove(0); err != nil {
 		return err
 	}
 	l.publish()
 	l.DeleteBefore(s)
 	return nil
+}
+
+// remove deletes the segment at a place, which is not the last.
+func (l *Log) remove(i int) error {
+	w := l.writer
+	l.mu.Lock()
+	if i == 0 {
+		l.stats.First = w.segments[1].n // Before the file goes: see Read.
+	}
+	reuse := len(w.spares) < minSpares || len(w.spares) < maxSpares && l.diskFull == nil
+	l.mu.Unlock()
+	return w.remove(i, reuse && w.segments[i].size >= w.segmentBytes)
 }
 
 func (l *Log) watchDisk() error {
@@ -166,9 +174,12 @@ func (l *Log) checkDisk() error {
 		return err
 	}
 	l.mu.Lock()
-	needed := l.options.MinFreeBytes + l.reserved
+	needed, least := l.options.MinFreeBytes+l.reserved, w.segmentBytes
+	if l.shrunk {
+		least *= 2 // The snapshots that free segments need room too.
+	}
 	l.mu.Unlock()
-	for ; len(w.spares) < minSpares && free >= w.segmentBytes; free -= w.segmentBytes {
+	for ; len(w.spares) < minSpares && free >= least; free -= w.segmentBytes {
 		if err := w.addSpare(w.segmentBytes); errors.Is(err, platform.ErrNoSpace) {
 			break
 		} else if err != nil {
@@ -180,6 +191,7 @@ func (l *Log) checkDisk() error {
 			return err
 		}
 	}
+	w.free = free
 	var full error
 	if free < needed {
 		full = fmt.Errorf("%w: %d MiB free, and %d MiB needed", ErrDiskFull, free>>20, needed>>20)

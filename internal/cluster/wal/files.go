@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path"
@@ -26,13 +27,52 @@ func segmentName(dir string, s Segment) string {
 	return path.Join(dir, fmt.Sprintf("%010d%s", s, segmentSuffix))
 }
 
-// files are a log's segments, first to last with no gap, and its spares.
+// files are a log's segments and its spares.
 type files struct {
-	fs          platform.FS
-	dir         string
-	first, last Segment // 0 when there is none
-	sizes       []int64 // of each segment, from first
-	spares      []int   // the next to use is at the end
+	fs  platform.FS
+	dir string
+	// segments are in order. Only those that were freed are missing between the first and the last.
+	segments []segment
+	spares   []int // the next to use is at the end
+}
+
+type segment struct {
+	n    Segment
+	size int64
+	// groups has those with records in it. Cut says that it is freed, and that only its head is left.
+	groups []uint32
+	cut    bool
+}
+
+// first and last are 0 while there is no segment.
+func (f *files) first() Segment {
+	if len(f.segments) == 0 {
+		return 0
+	}
+	return f.segments[0].n
+}
+
+func (f *files) last() Segment {
+	if len(f.segments) == 0 {
+		return 0
+	}
+	return f.segments[len(f.segments)-1].n
+}
+
+// find returns nil if the segment is not on disk.
+func (f *files) find(n Segment) *segment {
+	if i, ok := slices.BinarySearchFunc(f.segments, n, func(s segment, n Segment) int { return cmp.Compare(s.n, n) }); ok {
+		return &f.segments[i]
+	}
+	return nil
+}
+
+func (s *segment) note(records []Stored) {
+	for _, r := range records {
+		if !slices.Contains(s.groups, r.Group) {
+			s.groups = append(s.groups, r.Group)
+		}
+	}
 }
 
 func listFiles(fsys platform.FS, dir string) (*files, error) {
@@ -49,9 +89,6 @@ func listFiles(fsys platform.FS, dir string) (*files, error) {
 		case suffix == spareSuffix:
 			f.spares = append(f.spares, int(n))
 		case suffix == segmentSuffix:
-			if f.last != 0 && Segment(n) != f.last+1 {
-				return nil, fmt.Errorf("%w: segment %d is missing", ErrCorrupt, f.last+1)
-			}
 			size, err := f.size(path.Join(dir, name))
 			if err != nil {
 				return nil, err
@@ -91,11 +128,7 @@ func (f *files) dropShortSpares(want int64) error {
 }
 
 func (f *files) push(s Segment, size int64) {
-	if f.first == 0 {
-		f.first = s
-	}
-	f.last = s
-	f.sizes = append(f.sizes, size)
+	f.segments = append(f.segments, segment{n: s, size: size})
 }
 
 func (f *files) spareName(n int) string {
@@ -130,11 +163,14 @@ func (f *files) removeSpare() error {
 	return f.fs.Remove(name)
 }
 
-// addSegment turns a spare into the next segment, of the given size. If the error
+// addSegment turns a spare into the next segment, of the given size. Fresh prefers a new one. If the error
 // matches platform.ErrNoSpace, there is no new segment and it may be tried again.
-func (f *files) addSegment(size int64) (platform.File, error) {
-	if len(f.spares) == 0 {
-		if err := f.addSpare(size); err != nil {
+func (f *files) addSegment(size int64, fresh bool) (platform.File, error) {
+	if fresh || len(f.spares) == 0 {
+		switch err := f.addSpare(size); {
+		case err == nil:
+			f.spares = append(f.spares[1:], f.spares[0])
+		case len(f.spares) == 0 || !errors.Is(err, platform.ErrNoSpace):
 			return nil, err
 		}
 	}
@@ -144,14 +180,14 @@ func (f *files) addSegment(size int64) (platform.File, error) {
 		return nil, err
 	}
 	if err = resize(file, size); err == nil {
-		err = f.fs.Rename(spare, segmentName(f.dir, f.last+1))
+		err = f.fs.Rename(spare, segmentName(f.dir, f.last()+1))
 	}
 	if err != nil {
 		file.Close()
 		return nil, err
 	}
 	f.spares = f.spares[:len(f.spares)-1]
-	f.push(f.last+1, size)
+	f.push(f.last()+1, size)
 	return file, nil
 }
 
@@ -166,26 +202,13 @@ func resize(file platform.File, size int64) error {
 	return file.Allocate(size)
 }
 
-// removeFirst durably deletes the oldest segment, so that a crash leaves no gap.
-func (f *files) removeFirst(reuse bool) error {
-	name, spare := segmentName(f.dir, f.first), f.unusedSpare()
-	f.first++
-	f.sizes = f.sizes[1:]
+// remove durably deletes a segment, so that a crash leaves no gap that is not accounted for.
+func (f *files) remove(i int, reuse bool) error {
+	name, spare := segmentName(f.dir, f.segments[i].n), f.unusedSpare()
+	f.segments = slices.Delete(f.segments, i, i+1)
 	if reuse && f.fs.Rename(name, f.spareName(spare)) == nil {
 		f.spares = append(f.spares, spare)
 	} else if err := f.fs.Remove(name); err != nil {
-		return err
-	}
-	return f.fs.SyncDir(f.dir)
-}
-
-// removeLast deletes a newest segment whose head was never completely written.
-func (f *files) removeLast() error {
-	name := segmentName(f.dir, f.last)
-	f.last--
-	f.sizes = f.sizes[:len(f.sizes)-1]
-	f.first = min(f.first, f.last)
-	if err := f.fs.Remove(name); err != nil {
 		return err
 	}
 	return f.fs.SyncDir(f.dir)

@@ -32,6 +32,7 @@ type Log struct {
 	writer    *writer
 	nextBatch time.Duration // the uptime before which Pace allows no batch
 	closed    bool
+	freeing   bool // a Free is being saved or carried out
 
 	mu        sync.Mutex
 	queue     []request
@@ -41,6 +42,10 @@ type Log struct {
 	stats     Stats
 	diskFull  error
 	reserved  int64
+	shrunk    bool
+	lasting   []uint32
+	segments  []segment // the writer's, as last published
+	freed     freed     // durable; only the lane changes it
 }
 
 // A request is one call of Append.
@@ -66,6 +71,7 @@ func Open(env platform.Env, o Options) (*Log, *Recovered, error) {
 		return nil, nil, fmt.Errorf("open the log in %s: %w", o.Dir, err)
 	}
 	l := &Log{env: env, options: o, lane: env.NewLane("wal"), writer: w, lazy: map[string][]byte{}}
+	l.freed, _ = parseFreed(w.values[freedKey]) // Recovery has read it.
 	l.publish()
 	if err := l.checkDisk(); err != nil {
 		l.Close()

@@ -22,13 +22,20 @@ func (l *Log) Read(at Location, buf []byte) ([]byte, error) {
 		return data, nil
 	}
 	// The check comes last, since the file may be deleted or reused during the read.
-	if at.Segment < l.Stats().First {
+	if l.lacks(at.Segment, (*freed).has) {
 		return nil, ErrDeleted
 	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return nil, fmt.Errorf("read %s at offset %d: %w", segmentName(l.options.Dir, at.Segment), at.Offset, err)
+}
+
+// lacks reports whether a segment is deleted, or freed as far as a test says.
+func (l *Log) lacks(s Segment, test func(*freed, Segment) bool) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return s < l.stats.First || test(&l.freed, s)
 }
 
 func (l *Log) read(at Location, buf []byte) ([]byte, error) {
@@ -77,7 +84,7 @@ func (l *Log) CheckHead(s Segment) error {
 		f.push(s, size)
 		_, err = f.readHead(s)
 	}
-	if err != nil && s < l.Stats().First {
+	if err != nil && l.lacks(s, (*freed).gone) {
 		return ErrDeleted
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 )
@@ -19,22 +20,45 @@ func recoverLog(fsys platform.FS, o Options) (*writer, *Recovered, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	found := &Recovered{Mark: t.mark}
-	for s := f.first + 1; s <= t.segment; s++ {
-		head, err := f.readHead(s)
-		if err != nil {
-			return nil, nil, err
-		}
-		found.Records = append(found.Records, head.previous...)
-	}
 	w := &writer{files: f, segmentBytes: platform.WholeBlocks(o.SegmentBytes), values: map[string][]byte{}}
+	for _, table := range t.tables {
+		w.remember(t.segment, table)
+	}
+	freed, err := parseFreed(w.values[freedKey])
+	if err != nil {
+		return nil, nil, err
+	}
+	found := &Recovered{Mark: t.mark}
+	if found.Records, err = f.readHeads(t.segment, &freed); err != nil {
+		return nil, nil, err
+	}
 	if err := w.resume(t); err != nil {
 		w.close()
 		return nil, nil, err
 	}
-	found.Records = append(found.Records, w.records...)
+	found.Records = slices.DeleteFunc(append(found.Records, w.records...), func(r Stored) bool { return r.Segment < freed.From[r.Group] })
 	found.Values = maps.Clone(w.values)
+	delete(found.Values, freedKey)
 	return w, found, nil
+}
+
+// readHeads returns the records of the segments before last that are not freed.
+func (f *files) readHeads(last Segment, freed *freed) (records []Stored, err error) {
+	for s := f.first() + 1; s <= last; s++ {
+		if f.find(s) == nil && !freed.gone(s) {
+			return nil, fmt.Errorf("%w: segment %d is missing", ErrCorrupt, s)
+		}
+		if freed.has(s - 1) {
+			continue
+		}
+		head, err := f.readHead(s)
+		if err != nil {
+			return nil, err
+		}
+		f.find(s - 1).note(head.previous)
+		records = append(records, head.previous...)
+	}
+	return records, nil
 }
 
 // resume makes the tail durable. After a process dies, its last batch may be
@@ -44,22 +68,19 @@ func (w *writer) resume(t tail) (err error) {
 	if err := w.dropShortSpares(w.segmentBytes); err != nil {
 		return err
 	}
-	if t.segment != w.last {
-		if err := w.removeLast(); err != nil {
+	if t.segment != w.last() { // Its head was never completely written.
+		if err := w.remove(len(w.segments)-1, false); err != nil {
 			return err
 		}
 	}
 	if t.segment == 0 {
 		return nil
 	}
-	for _, table := range t.tables {
-		w.remember(table)
-	}
 	for key, data := range w.values {
 		w.values[key] = bytes.Clone(data) // Lets go of the segment's image.
 	}
 	w.mark, w.offset = t.mark, t.end
-	if w.file, err = w.fs.OpenDirect(segmentName(w.dir, w.last)); err != nil {
+	if w.file, err = w.fs.OpenDirect(segmentName(w.dir, w.last())); err != nil {
 		return err
 	}
 	if err := w.save(t.lastBatch, t.end-int64(len(t.lastBatch))); err != nil {
@@ -81,27 +102,28 @@ type tail struct {
 // findTail returns the newest segment with a whole batch. That is the last, unless
 // a crash tore its head.
 func (f *files) findTail() (tail, error) {
-	if f.last == 0 {
+	last := f.last()
+	if last == 0 {
 		return tail{}, nil
 	}
-	t, err := f.readTail(f.last)
+	t, err := f.readTail(last)
 	if err != nil || len(t.tables) > 0 {
 		return t, err
 	}
-	if f.last == 1 {
+	if last == 1 {
 		return tail{}, nil
 	}
-	if f.first < f.last {
-		before, err := f.readTail(f.last - 1)
+	if f.find(last-1) != nil {
+		before, err := f.readTail(last - 1)
 		if err != nil || len(before.tables) > 0 && (t.tornMark == 0 || t.tornMark == before.mark+1) {
 			return before, err
 		}
 	}
-	return t, fmt.Errorf("%w: segment %d has no whole batch, and what came before it is lost", ErrCorrupt, f.last)
+	return t, fmt.Errorf("%w: segment %d has no whole batch, and what came before it is lost", ErrCorrupt, last)
 }
 
 func (f *files) readTail(s Segment) (tail, error) {
-	image, err := f.readStart(s, f.sizes[s-f.first])
+	image, err := f.readStart(s, f.find(s).size)
 	if err != nil {
 		return tail{}, err
 	}
@@ -179,7 +201,7 @@ func (f *files) readStart(s Segment, n int64) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	size := f.sizes[s-f.first]
+	size := f.find(s).size
 	b := platform.AlignedBuffer(nil, min(platform.WholeBlocks(n), size-size%platform.BlockBytes))
 	if _, err := file.ReadAt(b, 0); err != nil && len(b) > 0 {
 		return nil, fmt.Errorf("read segment %d: %w", s, err)

@@ -54,7 +54,7 @@ type Value struct {
 // Recovered is what Open found, all of it durable.
 type Recovered struct {
 	Mark    Mark     // of the last batch; 0 for a new log
-	Records []Stored // of every segment still on disk, in the order appended
+	Records []Stored // of every segment still on disk, but for those that Free let go, in the order appended
 	Values  map[string][]byte
 }
 

@@ -43,6 +43,7 @@ type leader struct {
 	delivery    delivery
 	corrections corrections
 	notebook    notebook
+	rest        rest
 
 	counting   bool // A count is being committed.
 	countedAt  time.Duration
@@ -118,7 +119,7 @@ func (l *leader) tick() {
 		return
 	}
 	c := l.conditions(view)
-	l.relief.watch(l.now(), c.full, l.m.cfg.ration() != control.Unrationed, view.Settings.OutagePause)
+	l.relief.watch(l.now(), c.full, l.m.cfg.starving(), view.Settings.OutagePause)
 	if refused := l.intake.steer(c); refused != nil {
 		l.down, l.refused = true, refused
 	}
@@ -127,6 +128,16 @@ func (l *leader) tick() {
 	}
 	l.notebook.offer()
 	l.workers.dispatch()
+	if !l.rests(view) {
+		l.work(view, leases)
+	}
+	if l.now()-l.reportedAt > idleStep+2*tickEvery {
+		l.report()
+	}
+}
+
+// work proposes the entries that are due.
+func (l *leader) work(view *control.View, leases join.Leases) {
 	if len(l.m.state.Pending) < maxPending || l.delivery.delivered.Number > l.m.state.Delivered.Number {
 		l.count(view)
 	}
@@ -134,9 +145,6 @@ func (l *leader) tick() {
 		l.corrections.tick(view, leases)
 	}
 	l.giveSlots(view)
-	if l.now()-l.reportedAt > idleStep+2*tickEvery {
-		l.report()
-	}
 }
 
 // ready reports whether this node's lease table has reached every position that the
@@ -185,8 +193,6 @@ func (l *leader) closeBefore(view *control.View) hop.Time {
 func (l *leader) countIsDue(view *control.View) bool {
 	s, since := l.m.state, l.now()-l.countedAt+tickEvery/2
 	switch {
-	case s.Open.First == 0 && l.m.cfg.ration() >= control.TicksOnly:
-		return false
 	case s.Open.Flows+l.spread >= blockFlows:
 		return true
 	case s.Open.First != 0 && l.now()-l.since < busyStep: // These have waited out an election.

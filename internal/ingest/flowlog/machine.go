@@ -49,17 +49,11 @@ type Config struct {
 	// Log is this log's number. The cluster was created with FoundingLogs and FoundingShards.
 	Log, FoundingLogs, FoundingShards int
 	Counters                          *Counters
-	// Ration and Starved, unless nil, are control's.
-	Ration  func() control.Ration
-	Starved func() bool
+	// Starved and Starving, unless nil, are control's.
+	Starved, Starving func() bool
 }
 
-func (c *Config) ration() control.Ration {
-	if c.Ration == nil {
-		return control.Unrationed
-	}
-	return c.Ration()
-}
+func (c *Config) starving() bool { return c.Starving != nil && c.Starving() }
 
 // Counters are totals over the logs that a node has led.
 type Counters struct {

@@ -36,9 +36,9 @@ type relief struct {
 	blind  bool
 }
 
-// watch is called each tick. While room is rationed, nodes refuse batches without asking the log.
-func (r *relief) watch(now time.Duration, full, rationed bool, pause time.Duration) {
-	r.memory, r.blind = max(pause, leastMemory), r.blind || rationed
+// watch is called each tick. While the cluster starves, nodes refuse batches without asking the log.
+func (r *relief) watch(now time.Duration, full, starving bool, pause time.Duration) {
+	r.memory, r.blind = max(pause, leastMemory), r.blind || starving
 	if full {
 		r.fullUntil = now + r.memory
 	}

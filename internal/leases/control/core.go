@@ -102,9 +102,8 @@ type core struct {
 	crowded int
 	// sourceList is View.LeaseSources, or nil if that must be made again.
 	sourceList []api.Source
-	marks      []leaseMarks // Beside it.
-	// hadEvents is of the last entry.
-	hadEvents bool
+	// stored is of the last entry.
+	stored stored
 }
 
 func newCore(table *lease.Table) *core {
@@ -117,7 +116,8 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("control log entry %d: %w", at, err)
 	}
-	c.Position, c.hadEvents = at, e.Leases != nil && len(e.Leases.Batch.Events)+len(e.Leases.Batch.Claims) > 0
+	c.Position, c.stored = at, stored{}
+	records := c.table.Records()
 	if e.Rules > 0 && c.replaying() {
 		c.adoptRules()
 	}
@@ -170,6 +170,7 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	}
 	if e.Leases != nil && answer.Refusal == nil {
 		s := c.source(e.Leases.Source)
+		c.stored = newStored(e.Leases, len(data), c.table.Records()-records)
 		answer.Fixed, answer.Progress, answer.RetiredAt = c.FixedBefore, s.Progress, s.RetiredAt
 		answer.RestoredAt, answer.Stale = c.listingDue(s), s.stale()
 		if e.Leases.inEpoch() {
@@ -216,7 +217,7 @@ func (c *core) view() *View {
 		return nil
 	}
 	if c.sourceList == nil {
-		c.sourceList, c.marks = c.describeSources(), c.describeMarks()
+		c.sourceList = c.describeSources()
 	}
 	fleet := c.Fleet
 	if c.Crowding.Flows.holds(c.Uptime) {
@@ -230,7 +231,7 @@ func (c *core) view() *View {
 		Layout: c.Layout, LayoutBefore: c.LayoutBefore, Announcements: c.Announcements,
 		Imports: c.Imports, ImportHolds: c.Imports.Sources(c.Uptime),
 		WatchedSpans: c.Watched, WatchingFrom: c.Fleet.WatchingFrom,
-		LeaseSources: c.sourceList, marks: c.marks, Notices: c.Notices, Handovers: c.Churn.total(c.Clock), Names: c.table.NameCount(),
+		LeaseSources: c.sourceList, Notices: c.Notices, Handovers: c.Churn.total(c.Clock), Names: c.table.NameCount(),
 		Alarms: c.Alarms, Unvouched: c.Unvouched.Spells,
 	}
 }

@@ -31,14 +31,6 @@ type sourceEpoch struct {
 	Listed lease.Listing `cbor:",omitzero"`
 }
 
-// current returns the number of the open epoch, or 0.
-func (e *sourceEpoch) current() uint64 {
-	if !e.Open {
-		return 0
-	}
-	return e.Number
-}
-
 func (e *sourceEpoch) close() { e.Open, e.Listed = false, nil }
 
 // has reports whether a request belongs to the epoch, or repeats its opening.

@@ -26,7 +26,6 @@ type leader struct {
 	// busyAt, and the last tick was proposed at tickedAt, both in uptime.
 	flows            uint64
 	busyAt, tickedAt time.Duration
-	contests         map[string]contest
 }
 
 // run ticks until the spell ends.
@@ -65,8 +64,7 @@ func (l *leader) tick() {
 	config := &l.m.config
 	now, logs := config.Env.Uptime(), config.Logs()
 	clock, known := config.Clock()
-	ration := l.m.Ration()
-	if l.ticking || !known || logs == 0 || ration == Dormant || ration == TicksOnly && l.deadlocked(now) {
+	if l.ticking || !known || logs == 0 {
 		return
 	}
 	t := tick{Clock: max(1, hop.At(clock)), Logs: uint16(logs), Founding: uint16(min(logs, cmp.Or(config.FoundingLogs, logs)))}

@@ -63,14 +63,8 @@ type Machine struct {
 	core      *core
 	archivist *archivist
 	view      atomic.Pointer[View]
-	// stirredAt is the uptime at which settling last moved, an order came, or there was room.
-	stirredAt atomic.Int64
-	// takenAt is the same for lease requests in place of orders.
-	takenAt time.Duration
-	// idleFor and idleBytes are what events without progress have cost since settling last moved, or there was room.
-	idleFor, idleBytes atomic.Int64
-	// jobBytes is what the sources that settling does not wait for have cost since then.
-	jobBytes atomic.Int64
+	// awaitedBytes and jobBytes are what has been spent of those budgets.
+	awaitedBytes, jobBytes atomic.Int64
 	// leader is nil unless this replica leads.
 	leader *leader
 }
@@ -93,10 +87,10 @@ func (m *Machine) Leases() *lease.Table { return m.core.table }
 // EncodeLeases returns the entry for a request, given the cluster's clock as it
 // arrived. It reads the disk if events are older than the horizon.
 func (m *Machine) EncodeLeases(req *api.LeaseRequest, clock hop.Time) ([]byte, *api.Error) {
-	if record, refusal := m.rationLeases(req, clock); record != nil || refusal != nil {
-		return record, refusal
-	}
 	if view := m.View(); view != nil && req.Records() > 0 {
+		if m.starves(req) {
+			return entry{Leases: &leaseRequest{Source: req.Source, Instance: req.Instance, Refused: StarvingReason}}.encode(), nil
+		}
 		if why := m.config.Backlog.refusal(view, m.Leases(), req.Source); why != "" {
 			return entry{Leases: &leaseRequest{Source: req.Source, Refused: why}}.encode(), nil
 		}
@@ -115,14 +109,14 @@ func (m *Machine) Apply(index uint64, data []byte) []byte {
 	if answer != nil && m.leader != nil {
 		m.leader.busyAt = m.config.Env.Uptime()
 	}
-	m.noteStir(m.view.Swap(m.core.view()), data, answer)
+	m.spend(m.view.Swap(m.core.view()))
 	return answer
 }
 
 // Lead implements replica.Machine.
 func (m *Machine) Lead(leading bool) {
 	if m.leader = nil; leading {
-		m.leader = &leader{m: m, board: newBoard(&m.core.state), busyAt: m.config.Env.Uptime(), contests: map[string]contest{}}
+		m.leader = &leader{m: m, board: newBoard(&m.core.state), busyAt: m.config.Env.Uptime()}
 		m.leader.run()
 	}
 }
@@ -130,12 +124,10 @@ func (m *Machine) Lead(leading bool) {
 // Serve implements replica.Machine. Every node has a replica, so none needs to read another's.
 func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error)) {
 	switch {
-	case method != MethodReport && method != MethodContest:
+	case method != MethodReport:
 		reply(nil, fmt.Errorf("the control group has no method %d", method))
 	case m.leader == nil:
 		reply(nil, replica.ErrNotLeader)
-	case method == MethodContest:
-		reply(nil, m.leader.hearContest(request))
 	default:
 		reply(nil, m.leader.hear(request))
 	}
@@ -154,7 +146,7 @@ func (m *Machine) Restore(r io.Reader) error {
 	}
 	m.archivist.restored()
 	m.view.Store(m.core.view())
-	m.noteStir(nil, nil, nil)
+	m.spend(nil)
 	return nil
 }
 

@@ -136,11 +136,11 @@ func (r *requester) step() {
 			name = holds[0].Source
 		}
 		r.commitAs(r.rules, EncodeSourceChange(api.SourceChange{Name: name, Kind: api.LeaseSource, Action: oneOf(r, api.Declare, api.Retire, api.Retire)}, nil))
-	case n < 99:
+	case n < 99 || r.FinalBefore < epoch:
 		r.probes(0, 1, r.now)
 		r.run(r.IntN(20))
 	default:
-		r.scenario = r.restoreAt(int(max(r.FinalBefore-epoch, 0)/1e9), r.now+r.IntN(100)).endPause()
+		r.scenario = r.restoreAt(int((r.FinalBefore-epoch)/1e9), r.now+r.IntN(100)).endPause()
 	}
 }
 

@@ -74,7 +74,6 @@ type View struct {
 
 	// LeaseSources is sorted by name.
 	LeaseSources []api.Source
-	marks        []leaseMarks
 	// ImportHolds has the holds of Imports, as the lease sources that users see.
 	Imports     imports.Table
 	ImportHolds []api.Source

@@ -232,6 +232,11 @@ func (t *Table) Size() (addresses, events, files int) {
 	return t.store.addresses, len(t.store.events), len(t.segments)
 }
 
+// Records returns how many a snapshot would have. It is for the writer.
+func (t *Table) Records() int {
+	return len(t.store.events) + len(t.routes.records) + len(t.routes.claims) + len(t.readiness.all)
+}
+
 // Waiting counts the events that are in memory only for now.
 type Waiting struct {
 	// Recent is about how many are more than one for each address, and Unseen how many came

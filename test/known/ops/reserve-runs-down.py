@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
-"""ops-7: full disks wait for a lease source, and requests that bring settling no nearer still use up the reserve.
+"""ops-7: full disks wait for a lease source, and requests that bring settling no nearer must not use up the reserve.
 
 With "ended", a source that has ended repeats its last heartbeat. With "rival", a second instance of the awaited source tries
 once in 90 s. CONTROL=1 sends neither. It needs root, for three tmpfs, and takes up to 4 minutes.
 """
 
+import contextlib
+import glob
 import http.client
 import json
 import os
@@ -88,13 +90,24 @@ def fill() -> None:
         time.sleep(1)
 
 
-def await_dormancy() -> None:
-    for _ in range(30):
-        before = written()
-        time.sleep(4)
-        if written() == before:
-            return
-    raise RuntimeError("the cluster never stopped writing")
+def files(pattern: str) -> dict[str, int]:
+    """The sizes of some files of the first node. Spares are free room."""
+    sizes = {}
+    for name in glob.glob(f"{DISKS[0]}/store-*/{pattern}", recursive=True):
+        with contextlib.suppress(FileNotFoundError):
+            sizes[name] = 0 if name.endswith(".spare") else os.path.getsize(name)
+    return sizes
+
+
+def go_round(heartbeat: dict[str, Any], requests: int) -> tuple[int, str]:
+    """Has control's log go round, and returns the least that the store then takes, and the log's newest file."""
+    for _ in range(requests):
+        leases(heartbeat)
+    least = []
+    for _ in range(16):
+        least.append(sum(files("**/*").values()))
+        time.sleep(0.25)
+    return min(least), max(files("wal/*.wal"))
 
 
 def test(mode: str) -> bool:
@@ -103,7 +116,8 @@ def test(mode: str) -> bool:
     store({**holder, "complete_before": PAST})
     store({**job, "last": True})
     fill()
-    await_dormancy()
+    time.sleep(40)  # The flow logs come to rest.
+    size, newest = go_round(holder, 10000)
     before, had = written(), list(map(free, DISKS))
     for k in range(10000 if mode == "ended" else 100):
         if mode == "rival":
@@ -111,7 +125,9 @@ def test(mode: str) -> bool:
             time.sleep(1)
         if not CONTROL and (mode == "ended" or k % 90 == 2):
             leases(job if mode == "ended" else {**holder, "instance": "two"})
-    used = (written() - before) / MIB
+    later_size, later_newest = go_round(holder, 1500)
+    # If no segment was finished, none was freed, and so all that was written takes room.
+    used = (later_size - size if later_newest != newest else written() - before) / MIB
     print(f"{used:.1f} MiB of the reserve were used, and the free MiB went from {had} to {list(map(free, DISKS))}")
     return used > 0.5
 

@@ -57,28 +57,45 @@ func outlastFullDisks(t *testing.T, segmentBytes int64, filling time.Duration, s
 	for _, m := range j.members {
 		m.Disk.SetCapacity(m.Disk.Used() + 5*j.segmentBytes)
 	}
-	outage := func(d time.Duration, most int64) {
+	// outage returns the most room that was free in it. Control's segments come and go.
+	outage := func(d time.Duration) (room int64) {
 		n := j.members[0].node
-		before := n.Host().Status().Disk.WrittenBytes
 		for range d / time.Second {
 			flows(api.FlowRequest{Source: "probe-0", CompleteBefore: j.Now()})(n, func(bool) {})
 			leases(api.LeaseRequest{Source: "present", CompleteBefore: j.Now()})(n, func(bool) {})
 			leases(api.LeaseRequest{Source: "away", CompleteBefore: began})(n, func(bool) {})
 			leases(api.LeaseRequest{Source: "away"})(n, func(bool) {}) // As an agent that is stuck greets.
+			leases(api.LeaseRequest{Source: "job", Run: "1", CompleteBefore: began, Last: true})(n, func(bool) {})
+			if j.Elapsed()/time.Second%90 == 0 { // Two instances that take turns.
+				leases(api.LeaseRequest{Source: "present", Instance: fmt.Sprint(j.Elapsed() / time.Second % 180)})(n, func(bool) {})
+			}
 			if sendsEvents {
 				e := api.Event{Kind: api.Acquire, Time: j.Now(), Address: pod(5000), Workload: "job", Service: "job"}
 				leases(api.LeaseRequest{Source: "away", Events: []api.Event{e}})(n, func(bool) {})
 			}
-			if j.Run(time.Second); n.Host().Status().Disk.WrittenBytes > before+most {
-				t.Fatalf("the outage takes over %d bytes in %v", most, d)
+			j.Run(time.Second)
+			free := n.Host().Status().Disk.Free
+			if room = max(room, free); free < j.segmentBytes {
+				t.Fatal("the outage has taken all the room")
 			}
 		}
+		return room
 	}
-	outage(filling, 1<<40) // This uses up the spare log, too.
-	if n := j.members[0].node; n.Host().Status().Disk.Free < j.segmentBytes {
-		t.Fatal("the outage has taken all the room")
+	outage(filling) // This uses up the spare log, too.
+	before := outage(2 * time.Minute)
+	for _, m := range j.members[1:] { // New leaders write an entry each, and no more.
+		m.Kill()
+		j.boot(m)
+		outage(time.Minute)
 	}
-	outage(15*time.Minute, 32<<10)
+	if taken := before - outage(2*time.Minute); taken > 3*j.segmentBytes/2 {
+		t.Fatalf("two restarts take %d bytes", taken)
+	}
+	before = outage(2 * time.Minute)
+	outage(11 * time.Minute)
+	if taken := before - outage(2*time.Minute); taken > 32<<10 {
+		t.Fatalf("the outage takes %d bytes in a quarter of an hour", taken)
+	}
 	j.until(leases(api.LeaseRequest{Source: "away", CompleteBefore: began})) // A sender retries until it is answered.
 
 	back := api.LeaseRequest{Source: "away", CompleteBefore: j.Now()}

@@ -1,0 +1,30 @@
+package flowlog
+
+import (
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/control"
+)
+
+// restAfter is how long a starving log goes on writing after a watermark has moved.
+const restAfter = 30 * time.Second
+
+// rest has the watermarks as a leader last saw them, and when they moved.
+type rest struct {
+	marks     [4]hop.Time
+	stirredAt time.Duration
+}
+
+// rests reports whether the log should write nothing. It keeps every entry since its oldest
+// unsettled flow, so while the cluster starves it writes only for as long as that moves a watermark.
+func (l *leader) rests(view *control.View) bool {
+	r, s := &l.rest, l.m.state
+	marks := [...]hop.Time{view.FixedBefore, view.SettledBefore, view.CloseBefore, view.FinalBefore}
+	// Each entry keeps a segment, so neither a new leader nor a moment of room starts that time again.
+	if marks != r.marks && (r.marks != [4]hop.Time{} || view.FinalBefore < view.CloseBefore) {
+		r.stirredAt = l.now()
+	}
+	r.marks = marks
+	return l.m.cfg.starving() && s.Open.First == 0 && !s.replaying() && view.SettledBefore >= view.FixedBefore && l.now() > r.stirredAt+restAfter
+}
