@@ -28,9 +28,9 @@ may have end, source, until_released, name and node.`
 
 // fileFlags are the flags of the commands that read files of flows and leases.
 type fileFlags struct {
-	zone, dateOrder, network string
-	local                    []string
-	hubbleLeases, whole      bool
+	zone, dateOrder, network        string
+	local                           []string
+	hubbleLeases, whole, unfiltered bool
 }
 
 func (f *fileFlags) register(cmd *cobra.Command) {
@@ -38,6 +38,7 @@ func (f *fileFlags) register(cmd *cobra.Command) {
 	flags.StringVar(&f.zone, "timezone", "", "the `ZONE` of times that name none: UTC, Local, Europe/Paris or +02:00")
 	flags.StringVar(&f.dateOrder, "date-order", "", "the `ORDER` of dates such as 01/02/2027: dmy or mdy")
 	flags.BoolVar(&f.hubbleLeases, "hubble-leases", false, "take leases from the pods, nodes, Services and DNS names in Hubble's events")
+	flags.BoolVar(&f.unfiltered, "unfiltered", false, "the Hubble captures have all the events of every node, so a SYN with no answer has failed, and answers need not warn")
 	flags.BoolVar(&f.whole, "whole", false, "CSV files whose last row has no line end were not cut short")
 	flags.StringVar(&f.network, "network", "", "the network `NAME` of records that name none, for addresses inside --local")
 	flags.StringSliceVar(&f.local, "local", nil, "the `RANGES` that belong to the network, such as 10.244.0.0/16, for records that give none")
@@ -51,7 +52,7 @@ func (f *fileFlags) register(cmd *cobra.Command) {
 
 // load reads the files, and prints what was left out. A zero notAfter allows any time.
 func (f *fileFlags) load(cmd *cobra.Command, paths []string, notAfter time.Time) (*records.Set, error) {
-	opts := records.Options{HubbleLeases: f.hubbleLeases, Whole: f.whole, NotAfter: notAfter}
+	opts := records.Options{HubbleLeases: f.hubbleLeases, Whole: f.whole, Unfiltered: f.unfiltered, NotAfter: notAfter}
 	if err := errors.Join(opts.SetTimes(f.zone, f.dateOrder), opts.SetScope(f.network, f.local)); err != nil {
 		return nil, err
 	}

@@ -42,6 +42,7 @@ time with an earlier import of its feed is refused, unless that one's file comes
 			defer set.Close()
 			flows, events := set.Totals()
 			bar := newProgressBar(cmd, "Sending", int64(flows+events))
+			opts.Unfiltered = files.unfiltered
 			opts.OnSent = func(n int) { _ = bar.Add(n) }
 			result, err := importer.Import(cmd.Context(), c, set, opts)
 			_ = bar.Finish()
@@ -62,7 +63,6 @@ time with an earlier import of its feed is refused, unless that one's file comes
 	cmd.Flags().StringVar(&opts.Feed, "feed", api.DefaultFeed, "the observer that recorded the files; different feeds have different calls")
 	cmd.Flags().BoolVar(&opts.SkipCovered, "skip-covered", false, "leave out the flows whose times the feed's earlier imports cover")
 	cmd.Flags().BoolVar(&opts.More, "more", false, "another file follows: keep the last window open until the feed's next import")
-	cmd.Flags().BoolVar(&opts.Unfiltered, "unfiltered", false, "the Hubble captures have all the calls of every node, so answers need not warn that they may lack some")
 	cmd.MarkFlagsMutuallyExclusive("distinct", "skip-covered")
 	return cmd
 }

@@ -130,7 +130,7 @@ func TestAHandshakeThatMayGoOnInTheNextWindowMarksBoth(t *testing.T) {
 	if got := blindness(t, Options{Unfiltered: true}, syn(8)+syn(9)); len(got) != 1 || !strings.HasPrefix(got[0], "0-19 ") || !strings.Contains(got[0], "handshake") {
 		t.Errorf("got %q", got)
 	}
-	for _, over := range []string{syn(1) + syn(2), syn(9) + pooled(20, 21, 1)} {
+	for _, over := range []string{syn(1), syn(9) + pooled(20, 21, 1)} {
 		if got := blindness(t, Options{Unfiltered: true}, over); len(got) > 0 {
 			t.Errorf("got %q", got)
 		}

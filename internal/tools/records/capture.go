@@ -17,6 +17,7 @@ const (
 	noAddress
 	noPorts
 	socketOnly
+	unreachable
 	skipCauses
 )
 
@@ -55,6 +56,7 @@ type capture struct {
 	Capture
 	connections map[connectionKey]*connection
 	sockets     []socketEvent
+	errors      []wire.Flow // Until the file has been read.
 	coverage    coverage
 }
 
@@ -71,7 +73,7 @@ func (c *capture) add(h *hubbleEvents) {
 	}
 	c.count(uint64(len(h.packets)), h.lost, h.skipped)
 	c.coverage.merge(&h.coverage)
-	c.sockets = append(c.sockets, h.sockets...)
+	c.sockets, c.errors = append(c.sockets, h.sockets...), append(c.errors, h.errors...)
 	for i := range h.packets {
 		p := &h.packets[i]
 		if p.signs&sawDenied != 0 {
@@ -133,14 +135,16 @@ func (c *capture) calls() (calls []directed, undirected []wire.Flow) {
 }
 
 // flows returns the capture's flows in order, and completes the summary. It adds to ties.
-func (c *capture) flows(ties map[tie]bool) []wire.Flow {
+// The capture has every answer from before answeredBy, which is 0 if it may be filtered.
+func (c *capture) flows(ties map[tie]bool, answeredBy int64) []wire.Flow {
+	c.dropStrays()
 	calls, undirected := c.calls()
 	flows, unsure := withoutPackets(c.sockets, calls, ties)
 	c.SocketOnly, c.Unsure, c.Translated = len(flows), unsure, foldTranslations(calls, ties)
 	c.Masked, c.Forwarded = doubtPossibleMasks(calls)
 	c.Skipped[socketOnly] += uint64(len(c.sockets) - c.SocketOnly - c.Unsure)
 	for _, call := range calls {
-		flows = call.appendFlows(flows, call.key.Flow)
+		flows = call.appendFlows(flows, call.key.Flow, answeredBy)
 	}
 	flows = append(flows, undirected...)
 	slices.SortFunc(flows, compareFlows)

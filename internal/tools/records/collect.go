@@ -65,6 +65,7 @@ func newCollector(s *Set, name string) *collector {
 func (c *collector) take(p parsed) error {
 	c.file.Ignored.add(p.ignored...)
 	c.file.Missed.add(p.missed)
+	c.file.ICMPRows += p.icmpRows
 	for scope, flows := range p.flows {
 		c.mirrors.add(*flows)
 		c.addFlows(scope, *flows)
@@ -203,7 +204,11 @@ func (c *collector) finish(opts *Options) error {
 func (c *collector) addCapture(opts *Options) {
 	c.file.FirstSeen, c.file.LastSeen = c.capture.span()
 	ties, cut := map[tie]bool{}, c.capture.cutHandshakes()
-	flows := c.capture.flows(ties)
+	var answeredBy int64
+	if opts.Unfiltered {
+		answeredBy = c.file.LastSeen
+	}
+	flows := c.capture.flows(ties, answeredBy)
 	if opts.HubbleLeases {
 		c.set.addCalls(ties, flows)
 	}

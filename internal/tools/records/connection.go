@@ -16,8 +16,9 @@ const (
 	reportEvery = int64(10 * time.Second)
 	// handshakePatience is how long a handshake may go unanswered before it has failed.
 	handshakePatience = int64(3 * time.Second)
-	// firstRetry is above the longest that a system waits to repeat its first SYN.
-	firstRetry = int64(4 * time.Second)
+	// firstRetry is above the longest until a capture shows a first SYN again. By default Cilium
+	// reports a connection once in 5 s, and the next SYN after that is the one at 7 s.
+	firstRetry = int64(8 * time.Second)
 )
 
 // A packet is one of Hubble's events on a connection. Its flow runs the way that it went.
@@ -36,6 +37,7 @@ type packet struct {
 	// ends are its source and its destination.
 	ends       [2]endKind
 	identities [2]identity
+	pods       [2]uint32
 	reporter   unique.Handle[string]
 }
 
@@ -110,6 +112,10 @@ type connection struct {
 type activity struct {
 	first, lastSYN, firstTraffic int64
 	signs                        signs
+	// sent has the signs of the lesser and the greater end's own packets, and pods a hash of each one's name.
+	// Folding mixes up the ends, so they are read before it.
+	sent [2]signs
+	pods [2]uint32
 }
 
 // turnedDown reports whether all of a window's datagrams or requests were.
@@ -126,6 +132,7 @@ func (a activity) opens() bool {
 func (c *connection) add(p *packet, sender int) {
 	forward, known := p.reply == (sender == 1), p.evidence != noEvidence
 	seen := [1]activity{{first: p.Time, firstTraffic: math.MaxInt64, signs: p.signs}}
+	seen[0].sent[sender], seen[0].pods[sender], seen[0].pods[1-sender] = p.signs, p.pods[0], p.pods[1]
 	if p.signs&sawSYN != 0 {
 		seen[0].lastSYN = p.Time
 	}
@@ -171,6 +178,9 @@ func (c *connection) merge(other *connection) {
 		a := &c.windows[i]
 		a.first, a.lastSYN, a.signs = min(a.first, seen.first), max(a.lastSYN, seen.lastSYN), a.signs|seen.signs
 		a.firstTraffic = min(a.firstTraffic, seen.firstTraffic)
+		for end := range a.sent {
+			a.sent[end], a.pods[end] = a.sent[end]|seen.sent[end], max(a.pods[end], seen.pods[end])
+		}
 	}
 }
 
@@ -220,14 +230,14 @@ func portClass(port uint16) int {
 
 // appendFlows appends a flow for each window with events, except that a failed
 // attempt makes one flow however long it goes on.
-func (c *connection) appendFlows(dst []wire.Flow, call wire.Flow) []wire.Flow {
+func (c *connection) appendFlows(dst []wire.Flow, call wire.Flow, answeredBy int64) []wire.Flow {
 	call.Witness = c.doubtful
 	hung := false // The last attempt ends in the next window, and has been judged.
 	for rest := c.windows; len(rest) > 0; {
 		n, failed := 1, rest[0].turnedDown()
 		switch a := rest[0]; {
 		case a.signs&(sawSYN|sawTraffic) == sawSYN:
-			n, failed, hung = handshake(rest)
+			n, failed, hung = handshake(rest, answeredBy)
 		case a.opens() && !hung && a.lastSYN-a.first >= handshakePatience:
 			call.Time, call.Failed = a.first, true
 			dst = append(dst, call)
@@ -250,17 +260,18 @@ func (c *connection) appendFlows(dst []wire.Flow, call wire.Flow) []wire.Flow {
 }
 
 // handshake returns how many windows belong to the attempt that starts in the first,
-// whether it failed, and whether it opens in the window after those. A SYN with nothing after it proves
-// nothing, since a capture may be filtered or may end. One that is repeated was not answered.
-func handshake(windows []activity) (n int, failed, opens bool) {
+// whether it failed, and whether it opens in the window after those. A SYN that is repeated was not answered.
+// One with nothing after it proves that only if the capture has every answer until its patience is up.
+func handshake(windows []activity, answeredBy int64) (n int, failed, opens bool) {
 	began, last, seen := windows[0].first, windows[0].first, signs(0)
+	alone := began+handshakePatience <= answeredBy
 	for _, a := range windows {
 		// The wait before each repeat at most doubles.
 		if a.first-last > last-began+firstRetry {
 			break
 		}
 		if a.signs&sawTraffic != 0 {
-			if seen, opens = 0, a.opens(); opens {
+			if seen, opens, alone = 0, a.opens(), false; opens {
 				last = a.lastSYN
 			}
 			break
@@ -268,7 +279,7 @@ func handshake(windows []activity) (n int, failed, opens bool) {
 		n, last, seen = n+1, max(last, a.lastSYN), seen|a.signs
 	}
 	refused := seen&(sawRefusal|sawAnswer) == sawRefusal // After an answer, a reset ends a good call.
-	return n, refused || seen&sawLostAnswer != 0 || last-began >= handshakePatience, opens
+	return n, refused || alone && seen&(sawAnswer|sawProxy) == 0 || seen&sawLostAnswer != 0 || last-began >= handshakePatience, opens
 }
 
 func reversed(f wire.Flow) wire.Flow {

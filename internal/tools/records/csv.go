@@ -98,7 +98,7 @@ func (f *csvFormat) setColumns(names []string) (twice error) {
 		case c.rank == 0:
 		case rival == nil || c.rank < rival.rank:
 			f.from[c.field] = c
-		case c.rank == rival.rank:
+		case c.rank == rival.rank && c.rank != doubtfulRank:
 			twice = fmt.Errorf("the header has the columns %s and %s, which mean the same", rival.name, c.name)
 		}
 	}

@@ -11,8 +11,8 @@ import (
 
 // Some names of an end are for a plan, and some for what has happened. The others may be either.
 var (
-	plannedEnds = []string{"until", "expires", "expiresat"}
-	actualEnds  = []string{"endedat", "releasedat", "stoppedat", "finishedat", "deletedat"}
+	plannedEnds = []string{"until", "expires", "expiresat", "expire", "expiry", "validto", "validuntil"}
+	actualEnds  = []string{"endedat", "releasedat", "stoppedat", "finishedat", "deletedat", "terminatedat"}
 )
 
 func (c *column) isActualEnd() bool { return slices.Contains(actualEnds, c.plain) }
@@ -55,6 +55,16 @@ func (p *parser) readEnd(acquire *Event, r *row) error {
 	}
 	acquire.Event.End, acquire.Actual = first.at.UTC(), first.isActualEnd()
 	return acquire.Event.Check()
+}
+
+// checkNoEnd refuses an acquire with no end if a column that may be one has a time.
+func (p *parser) checkNoEnd(e api.Event, r *row) error {
+	return r.takeEach(fieldMaybeEnd, func(c *column, value cell) (bool, error) {
+		if _, err := p.parseTime(c.name, value); err == nil && e.Kind == api.Acquire {
+			return false, fmt.Errorf("%s may be the lease's end; if so, call it end, and otherwise take it out", c.name)
+		}
+		return false, nil
+	})
 }
 
 // releaseTime reads the time of a release that has an end. It may repeat its lease's start and planned end.

@@ -39,6 +39,8 @@ const (
 
 	fieldKind
 	fieldEnd
+	// fieldMaybeEnd has no names of its own; see doubtfulField.
+	fieldMaybeEnd
 	fieldAddress
 	fieldWorkload
 	fieldService
@@ -85,8 +87,10 @@ var fieldNames = [fieldCount][]string{
 	fieldTrueSrc:  trueSrcNames,
 	fieldTrueDst:  trueDstNames,
 
-	fieldKind:          {"kind", "event", "event_type", "type", "action"},
-	fieldEnd:           {"end", "end_time", "ended_at", "until", "released_at", "stopped_at", "finished_at", "deleted_at", "expires", "expires_at"},
+	fieldKind: {"kind", "event", "event_type", "type", "action"},
+	fieldEnd: {"end", "end_time", "ended_at", "until", "released_at", "stopped_at", "finished_at", "deleted_at", "expires", "expires_at",
+		"expire", "expiry", "valid_to", "valid_until", "ends", "lease_end", "stop_time", "terminated_at"},
+	fieldMaybeEnd:      nil,
 	fieldAddress:       {"address", "ip", "ip_address", "addr", "prefix", "cidr"},
 	fieldWorkload:      {"workload", "workload_id"},
 	fieldService:       {"service", "service_name"},
@@ -105,7 +109,7 @@ func (f field) String() string { return fieldNames[f][0] }
 // readsAll reports whether each of the field's names may change what a row means, so that none may hide another.
 func (f field) readsAll() bool {
 	return f == fieldVerdict || f == fieldProtocol || f == fieldReply || f == fieldKind || f == fieldEnd || f == fieldAddress || f == fieldLimit ||
-		f == fieldTrueSrc || f == fieldTrueDst
+		f == fieldMaybeEnd || f == fieldTrueSrc || f == fieldTrueDst
 }
 
 // cell returns a value as it was meant. Databases and data frames have words for no value. A field
@@ -151,7 +155,10 @@ var knownColumns = func() map[string]column {
 // columnNamed takes "Src IP", "src-ip" and "srcIP" for src_ip.
 func columnNamed(name string) column {
 	plain := plainName(name)
-	c := knownColumns[plain]
+	c, known := knownColumns[plain]
+	if f, doubtful := doubtfulField(name); doubtful && !known {
+		c = column{rank: doubtfulRank, field: f}
+	}
 	c.name, c.plain = strings.Clone(strings.TrimSpace(name)), plain
 	return c
 }

@@ -153,8 +153,8 @@ const generated = `[bcdfghjklmnpqrstvwxz2456789]`
 var generatedNames = []*regexp.Regexp{
 	// An Argo CronWorkflow adds a Unix second, and its Workflow a step's name and a hash.
 	regexp.MustCompile(`^((.+)-\d{10})(?:-.+)?-\d{6,10}$`),
-	// A Deployment adds a template's hash, and a CronJob a count of minutes.
-	regexp.MustCompile(`^((.+)-(?:[456789bcdf]{4,10}|[0-9a-f]{7,10}|` + generated + `{8,10}))-[a-z0-9]{5}$`),
+	// A Deployment adds a template's hash, and a CronJob a count of minutes and, if it is Indexed, an index.
+	regexp.MustCompile(`^((.+?)-(?:[456789bcdf]{6,10}|\d{8,10}(?:-\d{1,5})?|` + generated + `{8,10}))-[a-z0-9]{5}$`),
 	// A DaemonSet or a Job adds only the random part, and a StatefulSet a number.
 	regexp.MustCompile(`^((.+))-(?:` + generated + `{5}|\d+)$`),
 }

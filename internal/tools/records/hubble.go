@@ -10,6 +10,7 @@ import (
 	"strings"
 	"unique"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -37,6 +38,7 @@ type hubbleFlow struct {
 	} `json:"IP"`
 	L4 *struct {
 		TCP, UDP, SCTP *hubblePorts
+		ICMPv4, ICMPv6 *hubbleICMP
 	} `json:"l4"`
 	L7 *struct{} `json:"l7"`
 	// IsReply is absent if the direction is unknown. Reply is its forerunner, which
@@ -99,6 +101,14 @@ func (e *hubbleEndpoint) kind() endKind {
 	return otherEnd
 }
 
+// podHash is 0 if the endpoint names no pod.
+func (e *hubbleEndpoint) podHash() uint32 {
+	if e.Pod == "" {
+		return 0
+	}
+	return uint32(xxhash.Sum64String(e.Namespace+"/"+e.Pod)) | 1
+}
+
 func (e *hubbleEndpoint) hasLabel(prefix string) bool {
 	return slices.ContainsFunc(e.Labels, func(label string) bool { return strings.HasPrefix(label, prefix) })
 }
@@ -120,6 +130,7 @@ var hubbleOptions = json.JoinOptions(append([]json.Options{json.MatchCaseInsensi
 type hubbleEvents struct {
 	packets  []packet
 	sockets  []socketEvent
+	errors   []wire.Flow // ICMP's "unreachable", with no ports.
 	tenures  tenures
 	skipped  Skipped
 	lost     uint64
@@ -182,6 +193,8 @@ func (p *parser) addHubbleFlow(f *hubbleFlow) error {
 	case f.SocketPoint != "" && !usefulSocket:
 		p.hubble.skipped[socketOnly]++
 		return nil
+	case f.saysUnreachable():
+		ports = new(hubblePorts)
 	case ports == nil || ports.Destination == 0 || ports.Source == 0 && !usefulSocket:
 		p.hubble.skipped[noPorts]++
 		return nil
@@ -194,6 +207,11 @@ func (p *parser) addHubbleFlow(f *hubbleFlow) error {
 		return err
 	}
 	flow := wire.FlowFrom(checked)
+	if f.saysUnreachable() {
+		p.hubble.errors = append(p.hubble.errors, flow)
+		p.hubble.skipped[unreachable]++
+		return nil
+	}
 	p.hubble.coverage.node(f.Node).windows[flow.Time/reportEvery] = true
 	p.hubble.coverage.atSocket = p.hubble.coverage.atSocket || usefulSocket
 	if usefulSocket {
@@ -204,6 +222,7 @@ func (p *parser) addHubbleFlow(f *hubbleFlow) error {
 		evidence, reply := f.direction(ports)
 		seen := packet{Flow: flow, protocol: protocol, evidence: evidence, reply: reply, signs: f.signs(protocol, ports, reply) | f.passage(), atService: toService || fromService}
 		seen.unserved, seen.ends, seen.reporter = toService && f.dropped(), [2]endKind{f.Source.kind(), f.Destination.kind()}, unique.Make(f.Node)
+		seen.pods = [2]uint32{f.Source.podHash(), f.Destination.podHash()}
 		seen.identities = [2]identity{f.Source.identity(), f.Destination.identity()}
 		if mask, err := parseAddress("", f.IP.Translated); err == nil && mask != src {
 			seen.mask = wire.FlowFrom(api.Flow{Src: netip.AddrPortFrom(mask, 0)}).Src

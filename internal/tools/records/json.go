@@ -146,7 +146,7 @@ func (o *object) set(c *column, value string) error {
 		return nil
 	case c.rank == 0 || structured:
 		o.others = append(o.others, member{c, value})
-	case rival != nil && rival.rank == c.rank:
+	case rival != nil && rival.rank == c.rank && c.rank != doubtfulRank:
 		return fmt.Errorf("the object has both %s and %s, which mean the same", rival.name, c.name)
 	case rival != nil && rival.rank < c.rank:
 		o.outrank(c, value)

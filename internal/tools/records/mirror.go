@@ -77,8 +77,8 @@ func (m *mirrors) add(flows []wire.Flow) {
 	}
 	for i := range flows {
 		f := &flows[i]
-		// Peers that send from their listening port, as NTP's do, call each other.
-		if f.SrcPort == 0 || f.SrcPort == f.DstPort {
+		// Peers that send from their listening port, as NTP's do, call each other. An undirected row is drawn as no call.
+		if f.SrcPort == 0 || f.SrcPort == f.DstPort || f.Undirected {
 			continue
 		}
 		src, dst := endHash(f.Src, f.SrcPort), endHash(f.Dst, f.DstPort)

@@ -9,10 +9,11 @@ import (
 )
 
 var skipNotes = [skipCauses]string{
-	notTraffic: "Hubble events about its own nodes and agents, skipped",
-	noAddress:  "Hubble events without both addresses, skipped",
-	noPorts:    "Hubble events without both ports, such as ICMP, skipped",
-	socketOnly: "Hubble socket events, skipped since packets show those calls",
+	notTraffic:  "Hubble events about its own nodes and agents, skipped",
+	noAddress:   "Hubble events without both addresses, skipped",
+	noPorts:     "Hubble events without both ports, such as ICMP, skipped",
+	unreachable: "ICMP errors, which fail the unanswered call just before them",
+	socketOnly:  "Hubble socket events, skipped since packets show those calls",
 }
 
 // Notes returns what a person should know about records that were left out or made up.
@@ -32,6 +33,7 @@ func (s *Set) Notes() []string {
 		note(f.SameAs != "", "it has the same flows as %s, so they count once", f.SameAs)
 		note(f.RepeatedRequests > 0, "repeats of an earlier batch, counted once: %d", f.RepeatedRequests)
 		note(f.RepeatedRows > 0, "rows that repeat another observer's report of a connection, counted once: %d", f.RepeatedRows)
+		note(f.ICMPRows > 0, "rows of ICMP, which are no calls, skipped: %d", f.ICMPRows)
 		note(f.Mirrored != "", "a few connections have rows in both directions, and each row counts as a call, such as between %s", f.Mirrored)
 		note(h.Events > 0, "%d Hubble events on %d connections; %d connections are counted, and all make %d records",
 			h.Events, h.Connections, h.Connections-h.Unknown-h.Translated, f.Flows-h.SocketOnly)

@@ -51,7 +51,7 @@ func foldProxyLegs(calls []directed) {
 }
 
 func (d directed) foldLeg(proxied map[passage][]*activity) {
-	flows, folded := d.appendFlows(nil, d.key.Flow), false
+	flows, folded := d.appendFlows(nil, d.key.Flow, 0), false
 	d.windows = slices.DeleteFunc(d.windows, func(a activity) bool {
 		if len(flows) == 0 || flows[0].Time > a.first { // The same failed attempt goes on.
 			return folded

@@ -34,6 +34,8 @@ type Options struct {
 	Scope api.Scope
 	// Whole says that a CSV file whose last row has no line end was not cut short. Otherwise it is refused.
 	Whole bool
+	// Unfiltered says that the captures have all the events of every node, so a SYN that has no answer in them got none.
+	Unfiltered bool
 	// NotAfter, if set, refuses later times.
 	NotAfter time.Time
 	// OnRead, if set, is told of each so many bytes read, from several goroutines.
@@ -83,6 +85,7 @@ type parsed struct {
 	reports  map[wire.Scope][]report
 	hubble   hubbleEvents
 	ignored  ignored
+	icmpRows int
 	// missed is what the bodies without flows say.
 	missed Missed
 }

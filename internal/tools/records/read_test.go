@@ -228,7 +228,7 @@ func FuzzRead(f *testing.F) {
 			}
 			var c capture
 			c.add(&p.hubble)
-			c.flows(map[tie]bool{})
+			c.flows(map[tie]bool{}, 0)
 			for _, e := range p.events {
 				if err := e.Event.Check(); err != nil {
 					t.Errorf("a cluster would refuse %v: %v", e, err)

@@ -122,6 +122,10 @@ func (p *parser) noteUnread(r *row) {
 }
 
 func (p *parser) addFlow(to *scopedFlows, r *row, o origin) error {
+	if isICMP[strings.ToLower(string(r.cells[fieldProtocol]))] { // Its ports are a type and a code, and an error's sender calls nobody.
+		p.icmpRows++
+		return nil
+	}
 	at, timeErr := p.timeOf(r, true)
 	// The source port never matters, so it may be left out.
 	src, srcErr := endpoint("src", r.takeFirst(fieldSrc, fieldSrcIP, fieldSource), r.take(fieldSrcPort), r.read&(1<<fieldSrcIP) != 0, "0")
@@ -165,7 +169,20 @@ func (r *row) takeRecordKind(f *api.Flow) (err error) {
 		}
 	}
 	f.Undirected, err = parseBool(fieldUndirected, r.take(fieldUndirected))
+	// Zeek's OTH says that no opener was seen, and takes whoever spoke first. That needs the ports' support.
+	if f.Counts() && !f.Failed && portClass(f.Src.Port()) <= portClass(f.Dst.Port()) && r.saysMidstream() {
+		f.Undirected = true
+	}
 	return err
+}
+
+func (r *row) saysMidstream() (midstream bool) {
+	_ = r.takeEach(fieldVerdict, func(_ *column, value cell) (bool, error) {
+		_, known := verdicts[strings.ToLower(string(value))]
+		midstream = midstream || strings.EqualFold(string(value), "oth")
+		return known, nil
+	})
+	return midstream
 }
 
 // verdicts has what firewalls and Zeek call a flow's fate, and whether that is a failure.
@@ -176,7 +193,9 @@ var verdicts = map[string]bool{
 	"sh": true, "shr": false, "oth": false,
 }
 
-var isTCP = map[string]bool{"tcp": true, "6": true, "udp": false, "17": false, "icmp": false, "1": false, "58": false}
+var isTCP = map[string]bool{"tcp": true, "6": true, "udp": false, "17": false}
+
+var isICMP = map[string]bool{"icmp": true, "icmpv4": true, "1": true, "icmp6": true, "icmpv6": true, "ipv6-icmp": true, "58": true}
 
 // takeFailure reads all that may say that a flow was no good call.
 func (r *row) takeFailure() (bool, error) {
@@ -254,6 +273,8 @@ func (p *parser) addEvent(r *row, o origin) error {
 		if err := p.readEnd(&e, r); err != nil {
 			return err
 		}
+	} else if err := p.checkNoEnd(e.Event, r); err != nil {
+		return err
 	} else if !r.has(fieldKind) && e.Event.Kind == api.Acquire {
 		e.Event.End = Endless
 	}

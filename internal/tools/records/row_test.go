@@ -210,3 +210,25 @@ func TestAFieldThatChangesARowsMeaningIsReadOrRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestRowsThatShowNoOpenerAreDrawnAsNoCall(t *testing.T) {
+	for row, want := range map[string]string{
+		"10.0.0.3:3,10.0.0.1:3,icmp,OTH,":                                                         "",
+		"10.0.0.3:3,10.0.0.1:3,58,,":                                                              "",
+		"10.0.0.2:26257,10.0.0.4:45000,tcp,OTH,":                                                  "undirected",
+		"10.0.0.2:7946,10.0.0.4:8301,tcp,OTH,":                                                    "undirected",
+		"10.0.0.4:45000,10.0.0.2:26257,tcp,OTH,":                                                  "call",
+		"10.0.0.2:26257,10.0.0.4:45000,tcp,SF,":                                                   "call",
+		"10.0.0.1:7946,10.0.0.2:8301,udp,,true\n1714532401,10.0.0.2:8301,10.0.0.1:7946,udp,,true": "undirected undirected",
+	} {
+		set := mustLoad(t, "time,src,dst,proto,conn_state,undirected\n1714532400,"+row+"\n", Options{})
+		flows, _ := contents(t, set)
+		var got []string
+		for _, f := range flows {
+			got = append(got, map[bool]string{true: "undirected", false: "call"}[f.Undirected])
+		}
+		if noted := strings.Contains(fmt.Sprint(set.Notes()), "ICMP"); strings.Join(got, " ") != want || noted != (want == "") {
+			t.Errorf("%s gives %q, with the notes %q; want %q", row, got, set.Notes(), want)
+		}
+	}
+}

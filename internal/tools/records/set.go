@@ -68,6 +68,8 @@ type File struct {
 	RepeatedRequests int
 	// RepeatedRows counts the rows left out because another observer reported their connection.
 	RepeatedRows int
+	// ICMPRows counts the rows that were left out for being ICMP.
+	ICMPRows int
 	// Ignored names the fields that had no effect.
 	Ignored ignored
 	// Mirrored names a connection that has rows in both directions, if a few have.
@@ -186,6 +188,7 @@ func (s *Set) load(ctx context.Context, path string, input io.Reader, opts *Opti
 	if err := read(ctx, &meteredReader{ctx, input, opts.OnRead}, opts, c.take); err != nil {
 		return nil, c.end(err)
 	}
+	c.capture.tieErrors()
 	if err := c.addReports(); err != nil {
 		return nil, c.end(err)
 	}

@@ -37,6 +37,8 @@ type (
 	shelvedActivity struct {
 		First, LastSYN, FirstTraffic int64
 		Signs                        signs
+		Sent                         [2]signs
+		Pods                         [2]uint32
 	}
 	shelvedSocket struct {
 		Flow       wire.Flow
@@ -64,7 +66,9 @@ func (c *collector) shelve() (s shelved, err error) {
 		all.Connections = append(all.Connections, shelvedConnection{
 			key.Flow, key.protocol, n.evidence, n.forward, n.backward, n.answered, n.atService, n.served, n.plain, n.ends, n.masks, n.identities,
 			mapped(n.reporters, unique.Handle[string].Value),
-			mapped(n.windows, func(a activity) shelvedActivity { return shelvedActivity{a.first, a.lastSYN, a.firstTraffic, a.signs} }),
+			mapped(n.windows, func(a activity) shelvedActivity {
+				return shelvedActivity{a.first, a.lastSYN, a.firstTraffic, a.signs, a.sent, a.pods}
+			}),
 		})
 		delete(c.capture.connections, key)
 	}
@@ -94,7 +98,9 @@ func (s *shelved) fetch() error {
 		// With no names here, a field that a connection gains can't be forgotten.
 		s.capture.connections[connectionKey{n.Flow, n.Protocol}] = &connection{
 			n.Evidence, n.Forward, n.Backward, n.Answered, n.AtService, n.Served, n.Ends, mapped(n.Reporters, unique.Make[string]), n.Masks, n.Plain,
-			mapped(n.Windows, func(a shelvedActivity) activity { return activity{a.First, a.LastSYN, a.FirstTraffic, a.Signs} }), false, n.Identities, false,
+			mapped(n.Windows, func(a shelvedActivity) activity {
+				return activity{a.First, a.LastSYN, a.FirstTraffic, a.Signs, a.Sent, a.Pods}
+			}), false, n.Identities, false,
 		}
 	}
 	return err

@@ -1,0 +1,96 @@
+package records
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+func TestAConnectionThatAnEndHasLostMakesNoFlow(t *testing.T) {
+	heir := side{client.address, "mail-5f6b"}
+	opened := func(then ...string) []string {
+		return append([]string{hubbleEvent(1, client, server, call, "SYN"), hubbleEvent(1, server, client, reply, "SYN", "ACK"), hubbleEvent(2, client, server, call, "ACK")}, then...)
+	}
+	keepalive := func(second int, to side) string { return hubbleEvent(second, server, to, reply, "ACK") }
+	for name, tc := range map[string]struct {
+		events []string
+		want   string
+	}{
+		"the next tenant resets it":        {opened(keepalive(45, heir), hubbleEvent(45, heir, server, call, "RST")), "1 10.0.0.2"},
+		"the next tenant ignores it":       {opened(keepalive(35, heir), keepalive(45, heir)), "1 10.0.0.2"},
+		"only the reset is seen":           {opened(hubbleEvent(45, heir, server, call, "RST")), "1 10.0.0.2"},
+		"the capture begins after the pod": {[]string{keepalive(45, heir), hubbleEvent(45, heir, server, call, "RST")}, ""},
+		"the server has a next tenant":     {opened(hubbleEvent(45, client, side{server.address, "mail-5f6b"}, call, "ACK")), "1 10.0.0.2"},
+		"one end speaks to the same pod":   {opened(keepalive(45, client)), "1 10.0.0.2, 45 10.0.0.2"},
+		"the next tenant has its own":      {opened(keepalive(45, heir), hubbleEvent(45, heir, server, call, "ACK")), "1 10.0.0.2, 45 10.0.0.2"},
+		"an end speaks and then resets":    {opened(keepalive(45, client), hubbleEvent(45, client, server, call, "ACK"), hubbleEvent(46, client, server, call, "RST")), "1 10.0.0.2, 45 10.0.0.2"},
+	} {
+		if got := describe(t, tc.events); got != tc.want {
+			t.Errorf("%s: got %q, want %q", name, got, tc.want)
+		}
+	}
+}
+
+func TestAnUnansweredSYNFailsUnderCiliumsAggregation(t *testing.T) {
+	for first := range 10 {
+		events := []string{hubbleEvent(first, client, server, call, "SYN"), hubbleEvent(first+7, client, server, call, "SYN")}
+		if got, want := describe(t, events), fmt.Sprint(first, " 10.0.0.2!"); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
+func TestALoneSYNFailsOnlyIfTheCaptureWouldHaveItsAnswer(t *testing.T) {
+	other := side{"10.0.0.1:50001", client.pod}
+	text := hubbleEvent(1, client, server, call, "SYN") + hubbleEvent(2, other, server, call, "SYN") + hubbleEvent(2, server, other, reply, "SYN", "ACK") +
+		hubbleEvent(9, side{"10.0.0.1:50002", client.pod}, server, call, "SYN")
+	for unfiltered, want := range map[bool]string{false: "[false false false]", true: "[true false false]"} {
+		flows, _ := counted(t, mustLoad(t, text, Options{Unfiltered: unfiltered}))
+		var failed []bool
+		for _, f := range flows {
+			failed = append(failed, f.Failed)
+		}
+		if fmt.Sprint(failed) != want {
+			t.Errorf("unfiltered %v: the calls failed as %v, want %s", unfiltered, failed, want)
+		}
+	}
+}
+
+func TestAnICMPErrorFailsTheUnansweredCallBeforeIt(t *testing.T) {
+	l4 := regexp.MustCompile(`"l4":.*?}}}`)
+	icmp := func(second int, from side, kind string) string {
+		return l4.ReplaceAllString(hubbleEvent(second, from, client, unknown), `"l4":{`+kind+`}`)
+	}
+	const refusal = `"ICMPv4":{"type":3,"code":3}`
+	syn, router, elsewhere := hubbleEvent(1, client, server, call, "SYN"), side{"10.0.0.254:1", ""}, side{"10.0.0.3:80", "db-0"}
+	datagram := strings.Replace(hubbleEvent(1, client, server, call), "TCP", "UDP", 1)
+	for name, tc := range map[string]struct {
+		events []string
+		want   string
+	}{
+		"from the callee":         {[]string{syn, icmp(1, server, refusal)}, "1 10.0.0.2!"},
+		"from a router":           {[]string{syn, icmp(1, router, refusal)}, "1 10.0.0.2!"},
+		"for IPv6":                {[]string{syn, icmp(1, server, `"ICMPv6":{"type":1,"code":4}`)}, "1 10.0.0.2!"},
+		"of a datagram":           {[]string{datagram, icmp(1, server, refusal)}, "1 10.0.0.2!"},
+		"beside another call":     {[]string{syn, hubbleEvent(1, client, elsewhere, call, "SYN"), icmp(1, server, refusal)}, "1 10.0.0.2!, 1 10.0.0.3"},
+		"after an answer":         {[]string{syn, hubbleEvent(1, server, client, reply, "SYN", "ACK"), icmp(1, server, refusal)}, "1 10.0.0.2"},
+		"long after":              {[]string{syn, icmp(5, server, refusal)}, "1 10.0.0.2"},
+		"asking for less at once": {[]string{syn, icmp(1, server, `"ICMPv4":{"type":3,"code":4}`)}, "1 10.0.0.2"},
+	} {
+		if got := describe(t, tc.events); got != tc.want {
+			t.Errorf("%s: got %q, want %q", name, got, tc.want)
+		}
+	}
+}
+
+func TestAPodsNameLosesOnlyWhatKubernetesAdds(t *testing.T) {
+	for pod, want := range map[string]string{
+		"web-7c9d8b5f4-x2k4q": "web", "web-3fa91c0-b7n5m": "web-3fa91c0", "cache-4567-b7n5m": "cache-4567",
+		"report-29990649-x2k4q": "report", "report-29990649-12-x2k4q": "report",
+	} {
+		if _, got, _ := parsePodName("shop/" + pod); got != "shop/"+want {
+			t.Errorf("%s is of %s, want %s", pod, got, want)
+		}
+	}
+}
