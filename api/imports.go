@@ -87,6 +87,9 @@ type ImportRequest struct {
 	Imports []Import  `json:"imports"`
 	// ClusterID, if set, has any other cluster refuse the request with [CodeConflict].
 	ClusterID string `json:"cluster_id,omitempty"`
+	// PlannedAfter, if set, names the feed's last import of flows that the sender knows of, or is empty for none.
+	// An import that overlaps a later one is then refused with [CodeConflict], even if it is Distinct.
+	PlannedAfter *string `json:"planned_after,omitempty"`
 	// Finish says that all their records are in.
 	Finish bool `json:"finish,omitempty"`
 	// Gaps go with Finish.

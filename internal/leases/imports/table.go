@@ -20,7 +20,7 @@ const endedHoldsKept = 256
 // A Table has the imports and their holds. The zero Table has none. Its invariants are:
 //
 //  1. Each instant of a feed belongs to at most one import, unless a request has named the imports that
-//     share it together, or has called the later one distinct, or its window was final before that one began.
+//     share it together, or has called the later one distinct in sight of the earlier, or its window was final before that one began.
 //  2. Every open import has a hold, at or before its first record. Every hold has an
 //     open import, or else awaits the next command of its feed.
 //
@@ -70,11 +70,13 @@ type Request struct {
 	Hold    Hold
 	Imports []Record
 	Finish  bool
+	// PlannedAfter is nil in the entries of 0.5.0.
+	PlannedAfter *string `cbor:",omitempty"`
 }
 
 // NewRequest converts a request that has been checked.
 func NewRequest(r *api.ImportRequest) Request {
-	logged := Request{Hold: Hold{Source: r.Source, Feed: r.Feed, At: hop.At(r.HoldAt), More: r.More}, Finish: r.Finish}
+	logged := Request{Hold: Hold{Source: r.Source, Feed: r.Feed, At: hop.At(r.HoldAt), More: r.More}, Finish: r.Finish, PlannedAfter: r.PlannedAfter}
 	for _, i := range r.Imports {
 		record := Record{
 			Name: i.Name, Feed: i.Feed, Network: i.Network, Digest: i.Digest, Flows: i.Flows, Uncounted: i.Uncounted,
@@ -112,7 +114,7 @@ func (t *Table) begin(r Request, named map[string]*Record, final hop.Time) *api.
 		leaseDigests[i.Digest] = i.Flows == 0
 	}
 	var all, unnamed []Record
-	known := map[string]bool{}
+	known, seen := map[string]bool{}, 0 // The sender's plan has seen so many of the unnamed.
 	for _, old := range t.All {
 		again := named[old.Name] != nil || old.Flows == 0 && leaseDigests[old.Digest]
 		if again && old.State == api.ImportOpen {
@@ -126,14 +128,22 @@ func (t *Table) begin(r Request, named map[string]*Record, final hop.Time) *api.
 		case !again && old.Flows > 0 && old.Feed == hold.Feed:
 			unnamed = append(unnamed, old)
 		}
+		if r.PlannedAfter == nil || *r.PlannedAfter == old.Name {
+			seen = len(unnamed)
+		}
 		all, known[old.Name] = append(all, old), true
 	}
+	unseen := newCoverage(slices.Clone(unnamed[seen:]))
 	taken := newCoverage(unnamed)
 	for _, i := range r.Imports {
 		if known[i.Name] {
 			continue
 		}
-		if other := taken.overlap(&i, final); other != nil && !i.Distinct {
+		other := unseen.overlap(&i, final)
+		if !i.Distinct {
+			other = taken.overlap(&i, final)
+		}
+		if other != nil {
 			return api.Errorf(api.CodeConflict, "%s shares time with the import %s, of %s, in the feed %q", i.File, other.Name, other.File, i.Feed)
 		}
 		all = append(all, i)

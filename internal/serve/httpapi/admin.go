@@ -10,6 +10,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/query"
+	"github.com/leasemap/leasemap/internal/serve/access"
 	"github.com/leasemap/leasemap/internal/serve/metrics"
 )
 
@@ -63,7 +64,19 @@ func (s *server) postImport(_ http.ResponseWriter, r *http.Request, b *body) rep
 	const itemsPerImport = 16
 	var request api.ImportRequest
 	refusal := decode(b.data, &request, itemsPerImport*api.MaxImports)
-	return carryOut(r, cmp.Or(refusal, request.Check()), request, s.Node.SubmitImport)
+	return carryOut(r, cmp.Or(refusal, request.Check(), s.checkMayFinish(r, request.Imports)), request, s.Node.SubmitImport)
+}
+
+// checkMayFinish refuses imports whose records the token may not send, since their hold would never end.
+func (s *server) checkMayFinish(r *http.Request, imports []api.Import) *api.Error {
+	for scope, flows := range map[access.Scope]bool{access.Flows: true, access.Leases: false} {
+		if s.Credentials != nil && slices.ContainsFunc(imports, func(i api.Import) bool { return i.Flows > 0 == flows }) {
+			if _, refusal := s.admit(r, &route{scopes: []access.Scope{scope}}); refusal != nil {
+				return api.Errorf(refusal.Code, "an import of %v needs the %[1]v token, and one of both flows and leases the admin token", scope)
+			}
+		}
+	}
+	return nil
 }
 
 func (s *server) sources(kind api.SourceKind) ([]api.Source, *api.Error) {

@@ -195,11 +195,11 @@ func TestACaptureThatNeedsAnImportedOneIsNotDropped(t *testing.T) {
 	wantAllEnded(t, cluster, 6)
 }
 
-func TestSkippingTheRestOfAWindowMarksIt(t *testing.T) {
+func TestSkippingTheRestOfAWindowIsRefused(t *testing.T) {
 	a, b, c := rotation()
 	cluster := ingesttest.Start(t)
 	mustImport(t, cluster, a, b)
-	if got := mustImportWith(t, cluster, Options{SkipCovered: true}, c); !got.Marked {
-		t.Errorf("got %+v", got)
+	if got, err := importWith(t, cluster, Options{Patience: time.Minute, SkipCovered: true}, c); !errors.Is(err, errMayRepeat) {
+		t.Errorf("got %+v and %v", got, err)
 	}
 }

@@ -196,6 +196,12 @@ func (im *importer) begin(ctx context.Context) error {
 
 func (im *importer) request() api.ImportRequest {
 	r := api.ImportRequest{Source: im.name, Feed: im.Feed, Imports: slices.Clone(im.leaseImports)}
+	r.PlannedAfter = new("")
+	for _, i := range im.earlier.Imports {
+		if i.Feed == im.Feed && i.Flows > 0 {
+			*r.PlannedAfter = i.Name
+		}
+	}
 	r.HoldAt = time.Unix(0, max(1, min(im.set.Earliest(), time.Now().UnixNano())))
 	for _, p := range im.pieces {
 		r.Imports = append(r.Imports, p.Import)

@@ -72,7 +72,7 @@ func (im *importer) plan(ctx context.Context) error {
 			return err
 		}
 	}
-	return p.checkUnfinished()
+	return cmp.Or(p.checkUnfinished(), p.checkShortened())
 }
 
 func (im *importer) newPlanner() *planner {
@@ -230,12 +230,14 @@ func (p *planner) place(ctx context.Context, c *piece) (err error) {
 		keys, parts, err = records.Split(ctx, p.set, c.flows, func(flow *wire.Flow, _ wire.Scope) key { return keyAt(flow.Time) })
 	}
 	for i := 0; i < len(keys) && err == nil; i++ {
-		rest := c
+		rest, named := c, len(p.named)
 		if len(parts) > 1 { // An earlier command may have cut the file alike.
 			rest, err = p.recognize(ctx, c.file, parts[i])
 		}
 		switch {
 		case rest == nil:
+		case rest.flows != parts[i] && len(p.named) > named: // The imports that it begins with are at hand, and cover nothing.
+			err = p.place(ctx, rest)
 		case keys[i].tooOld:
 			p.tooOld += rest.Flows
 		case !keys[i].covered:
@@ -243,7 +245,7 @@ func (p *planner) place(ctx context.Context, c *piece) (err error) {
 			rest.From, rest.To = time.Unix(0, max(reach.first, keys[i].first)), time.Unix(0, min(reach.last, keys[i].last))
 			p.add(rest)
 		case p.SkipCovered:
-			p.skip(rest, keys[i].span, others)
+			err = p.skip(rest, keys[i].span, others)
 		case rest.Last.Before(p.earlier.FinalBefore): // They can only be late, which adds to no total.
 			p.add(rest)
 		default:
@@ -254,14 +256,22 @@ func (p *planner) place(ctx context.Context, c *piece) (err error) {
 }
 
 // skip leaves out covered flows, and marks their windows if some may be in no import. That is so if they are
-// more than the imports that cover them have, or if a capture's lie beyond those imports' own times.
-func (p *planner) skip(c *piece, covered span, others []*api.Import) {
+// more than the imports that cover them have, or if a capture's lie before those imports' own times.
+// A capture's flows after those times can be counted, given the capture before them, so they are refused.
+func (p *planner) skip(c *piece, covered span, others []*api.Import) error {
 	p.result.Skipped += c.Flows
 	lost, times, known := c.Flows, timesOf(&c.Import), span{covered.last, covered.first}
+	var latest *api.Import
 	for _, other := range others {
 		if o := timesOf(other); o.meets(covered) {
+			if latest == nil || o.last > known.last {
+				latest = other
+			}
 			lost, known = lost-other.Flows, span{min(known.first, o.first), max(known.last, o.last)}
 		}
+	}
+	if latest != nil && times.last > known.last {
+		return fmt.Errorf("%s goes on in the last window of %s, and %w; give that capture to this command too", c.file.Name, title(latest), errMayRepeat)
 	}
 	mark := func(when bool, s span, lost int) {
 		if when {
@@ -271,7 +281,7 @@ func (p *planner) skip(c *piece, covered span, others []*api.Import) {
 	}
 	mark(lost > 0, times, lost)
 	mark(times.first < known.first, windowOf(times.first), 1)
-	mark(times.last > known.last, windowOf(times.last), 1)
+	return nil
 }
 
 func timesOf(i *api.Import) span { return span{i.First.UnixNano(), i.Last.UnixNano()} }
@@ -367,6 +377,19 @@ func (p *planner) checkUnfinished() error {
 		if i := slices.IndexFunc(p.pieces, func(c *piece) bool { return !c.known && !c.Distinct && c.Overlaps(other) }); i >= 0 {
 			return fmt.Errorf("%s shares time with an unfinished import of %s, and %w; finish that one first, or give both files to one command. "+
 				"If another machine recorded it, name that with --feed", p.pieces[i].file.Name, title(other), errMayRepeat)
+		}
+	}
+	return nil
+}
+
+// checkShortened refuses a piece that may be the start of a longer import, as when two runs of a job overtake
+// each other. Distinct is a word on different files, and not on one file read twice.
+func (p *planner) checkShortened() error {
+	for _, other := range p.byDigest {
+		for _, c := range p.pieces {
+			if c.Distinct && !c.known && !p.named[other.Name] && other.File == c.File && other.First.Equal(c.First) && other.Flows > c.Flows {
+				return fmt.Errorf("%s may be the start of %s, which has more flows, and %w; run the command again once the file is as long", c.file.Name, title(other), errMayRepeat)
+			}
 		}
 	}
 	return nil

@@ -4,9 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -332,4 +335,51 @@ func TestOtherCallsOfAnImportedFilesTimeCountOnTheUsersWord(t *testing.T) {
 	}
 	wantAllEnded(t, byFeed, 4304)
 	wantAllEnded(t, distinct, 4304)
+}
+
+func TestALogThatRepeatedTheOneBeforeKeepsItsNewRowsAsItGrows(t *testing.T) {
+	cluster, skip := ingesttest.Start(t), Options{SkipCovered: true}
+	mustImport(t, cluster, file(log(0, 600, withPort)))
+	for _, end := range []int{1245, 1248, 1248, 1800, 1805} { // Most of these lie within a second.
+		mustImportWith(t, cluster, skip, file(log(570, end, withPort)))
+		wantAllEnded(t, cluster, end)
+	}
+}
+
+func TestRunsOfOneJobThatOvertakeEachOtherCountEachRowOnce(t *testing.T) {
+	for _, order := range [][2]int{{200, 300}, {300, 200}} {
+		cluster, path, opts := ingesttest.Start(t), filepath.Join(t.TempDir(), "log"), Options{Patience: time.Minute, Distinct: true}
+		run := func(rows int) {
+			if err := os.WriteFile(path, []byte(file(log(0, rows, noPort))), 0o600); err != nil {
+				t.Error(err)
+			} else if _, err := importPaths(t, cluster, opts, path); err != nil && !errors.Is(err, errMayRepeat) {
+				t.Error(err)
+			}
+		}
+		run(100)
+		var overtaken atomic.Bool
+		cluster.OnImport = func(api.ImportRequest) {
+			if !overtaken.Swap(true) { // The first run has made its plan.
+				run(order[1])
+			}
+		}
+		run(order[0])
+		run(300)
+		wantAllEnded(t, cluster, 300)
+	}
+}
+
+func TestACaptureThatGoesOnInAnAbsentOnesWindowIsRefusedAndNotSkipped(t *testing.T) {
+	cluster, skip := ingesttest.Start(t), Options{Patience: time.Minute, SkipCovered: true}
+	var captures []string
+	for n := range 3 {
+		captures = append(captures, strings.ReplaceAll(capture(4*n, 4*n+4, time.Duration(3*n)*time.Second), "SYN", `SYN":true,"ACK`))
+	}
+	mustImportWith(t, cluster, skip, captures[0])
+	mustImportWith(t, cluster, skip, captures[:2]...)
+	if _, err := importWith(t, cluster, skip, captures[1:]...); !errors.Is(err, errMayRepeat) {
+		t.Fatalf("got %v", err)
+	}
+	mustImportWith(t, cluster, skip, captures...)
+	wantAllEnded(t, cluster, 12)
 }

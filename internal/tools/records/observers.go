@@ -72,6 +72,8 @@ type reporters map[uint64]reporter
 type reporter struct {
 	file     *File
 	observer uint64
+	// several says that the file has another observer's report too.
+	several bool
 }
 
 var reporterSeed = maphash.MakeSeed()
@@ -88,12 +90,12 @@ func (all reporters) add(file *File, scope wire.Scope, reports []report) error {
 		var key uint64
 		for _, off := range [...]int64{-1, 1, 0} {
 			key = maphash.Comparable(reporterSeed, sighting{scope, r.connection(), r.Time/observerSkew + off})
-			if other, seen := all[key]; seen && other.file != file && other.observer != r.observer {
+			if other, seen := all[key]; seen && other.file != file && (other.several || other.observer != r.observer) {
 				return fmt.Errorf("another observer reports the call from %v to %v in %s; join the files into one, in which it counts once", r.API().Src, r.API().Dst, other.file.Name)
 			}
 		}
-		if len(all) < maxCompared {
-			all[key] = reporter{file, r.observer}
+		if before, seen := all[key]; seen || len(all) < maxCompared {
+			all[key] = reporter{file, r.observer, seen && (before.several || before.observer != r.observer)}
 		}
 	}
 	return nil

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/leasemap/leasemap/wire"
 )
 
 func TestAConnectionThatSeveralObserversReportCountsOnce(t *testing.T) {
@@ -44,6 +46,24 @@ func TestObserversOfOneCallInTwoFilesAreRefused(t *testing.T) {
 	for second, refused := range map[string]bool{file("b", 2): true, file("a", 2): false, file("b", 300): false} {
 		if got, _ := readingTogether(t, file("a", 1), second); strings.Contains(got, "join the files") != refused {
 			t.Errorf("%s gives %s", second, got)
+		}
+	}
+}
+
+func TestTheRowsAtACutThatTwoExportsShareAreRefused(t *testing.T) {
+	const first, second = "1799377201,a,10.0.1.5:41000,10.0.2.7:80\n", "1799377202,b,10.0.1.5:41000,10.0.2.7:80\n"
+	// Files are read side by side, so the comparison is given them in each order.
+	for _, order := range [][2]string{{first + second, second}, {second, first + second}} {
+		all, refused := reporters{}, false
+		for _, rows := range order {
+			var reports []report
+			for row := range strings.Lines(rows) {
+				reports = append(reports, report{Flow: wire.Flow{Time: 1799377201e9, SrcPort: 41000}, observer: uint64(row[11])})
+			}
+			refused = refused || all.add(new(File), "", reports) != nil
+		}
+		if !refused {
+			t.Errorf("%q count twice", order)
 		}
 	}
 }
