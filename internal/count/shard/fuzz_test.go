@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"encoding/binary"
 	"reflect"
 	"testing"
 
@@ -23,6 +24,15 @@ func FuzzDecodePart(f *testing.F) {
 			t.Fatalf("%+v comes back as %+v", part, again)
 		}
 	})
+}
+
+func TestARowFromBeforeAllTimeIsMalformed(t *testing.T) {
+	in := func(w hop.Window) Edge { return Edge{Pair: Pair(w), Counts: Counts{Total: hop.Count{Flows: 9}.In(w)}} }
+	data := (&Part{Edges: []Edge{in(day), in(day + 1)}}).Append(nil)
+	newest := binary.AppendUvarint(nil, uint64(day+1))
+	if part, err := DecodePart(bytes.Replace(data, newest, []byte{0}, 1)); err == nil {
+		t.Errorf("got %+v", part)
+	}
 }
 
 func seededReplica(tb testing.TB) *testReplica {

@@ -93,7 +93,9 @@ func readList[Row any](r *packed.Reader, fromEdge func(Edge) Row) []Row {
 				if of := columns[totalColumns+measureColumns*m:]; of[0][i] != 0 {
 					first, last := e.Seen(m)
 					*e.Measure(m), *last = int64(of[0][i]), newest-hop.Window(of[1][i])
-					*first = *last - hop.Window(of[2][i])
+					if *first = *last - hop.Window(of[2][i]); *last < 0 {
+						r.Fail()
+					}
 					e.Windows[m], *e.Recent.Measure(m) = hop.WindowSet(of[3][i]), int64(of[4][i])
 				}
 			}
