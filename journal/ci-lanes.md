@@ -14,3 +14,8 @@ Three things were taken out, none of which could find a fault:
 - The known issues' scripts, whose results never failed CI. `go run ./test/known` runs them.
 - The race detector on the three simulated suites, which run on one goroutine. The goroutines that take a backup are still checked, through `node` and the commands.
 - The race detector on the test of 150,000 pods. The agent there is built without it, so it slowed only the stand-in API server, which timed out in both runs above.
+
+## Three stages, since 0.5.1
+
+In four lanes, the tests that wait for real clusters shared the machine with each other and with the race detector, and three landings were lost. So the steps now run in three stages, and the fault tests have the last to themselves.
+The known issues' scripts run after that, for five minutes and the time that those under way need. They can't fail the run.

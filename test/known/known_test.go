@@ -15,7 +15,7 @@ func TestTheREADMEListsEveryScriptAndNoOther(t *testing.T) {
 		t.Fatal(err)
 	}
 	var listed, present []string
-	for _, row := range regexp.MustCompile(`(?m)^\| ([a-z]+-\d+) \|.*$`).FindAllStringSubmatch(string(readme), -1) {
+	for _, row := range regexp.MustCompile(`(?m)^\| ([a-z][a-z0-9-]+) \|.*$`).FindAllStringSubmatch(string(readme), -1) {
 		for _, link := range regexp.MustCompile(`\(test/known/([^)]+)\)`).FindAllStringSubmatch(row[0], -1) {
 			listed = append(listed, row[1]+" "+link[1])
 		}

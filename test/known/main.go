@@ -1,7 +1,7 @@
 // Command known runs the tests that show the README's known issues. Each is expected to
 // fail, and some depend on timing, so the command reports every result and still exits with 0.
 //
-//	go run ./test/known [-jobs N] [-control] [ID...]
+//	go run ./test/known [-jobs N] [-for TIME] [-control] [ID...]
 //
 // Run it in the project's root, as root. Scripts.txt says how a script is called.
 package main
@@ -56,6 +56,8 @@ type runner struct {
 	dir     string
 	env     []string
 	timeout time.Duration
+	// until, if set, is when the last script may start.
+	until time.Time
 }
 
 // run returns a script's verdict, and all that it printed.
@@ -99,6 +101,9 @@ func (r runner) runAll(scripts []script, jobs, port int, verbose bool) map[verdi
 		})
 	}
 	for _, s := range scripts {
+		if !r.until.IsZero() && time.Now().After(r.until) {
+			break
+		}
 		queue <- s
 	}
 	close(queue)
@@ -145,6 +150,7 @@ func run() error {
 		jobs    = flag.Int("jobs", max(1, runtime.NumCPU()*3/4), "how many scripts run at once")
 		port    = flag.Int("port", 10000, "the first port; each job takes 500")
 		timeout = flag.Duration("timeout", 6*time.Minute, "how long one script may run")
+		limit   = flag.Duration("for", 0, "start no script after this long")
 		control = flag.Bool("control", false, "leave each bug's trigger out, so that its script should pass")
 		verbose = flag.Bool("v", false, "print all that each script prints")
 	)
@@ -169,7 +175,11 @@ func run() error {
 	if r.env = append(r.env, old...); *control {
 		r.env = append(r.env, "CONTROL=1")
 	}
+	if *limit > 0 {
+		r.until = time.Now().Add(*limit)
+	}
 	counts := r.runAll(scripts, max(1, min(*jobs, (lastPort-*port)/portsPerJob)), *port, *verbose)
-	fmt.Printf("Of %d scripts, %d showed their bug, %d did not, and %d could not tell.\n", len(scripts), counts[shown], counts[hidden], counts[broken])
+	fmt.Printf("Of %d scripts, %d showed their bug, %d did not, %d could not tell, and %d had no time.\n",
+		len(scripts), counts[shown], counts[hidden], counts[broken], len(scripts)-counts[shown]-counts[hidden]-counts[broken])
 	return nil
 }
