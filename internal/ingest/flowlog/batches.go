@@ -126,6 +126,9 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 		if f = src.take(r, b, sum, s.Closed, s.doubtful(src, b, clock), s.Uptime); f.verdict == conflict {
 			return f
 		}
+		if ordered && f.isNew() {
+			r.touch(b.Seq, s.Uptime)
+		}
 		hearBatch(src, r, b, f.isNew(), s.Uptime)
 		if !wasBroken && r.broken() {
 			src.AwaitMissing(s.Uptime)

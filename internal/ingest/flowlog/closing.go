@@ -143,7 +143,18 @@ func (s *state) passOverMissing(src *source) {
 func (s *state) forget(expiry hop.Time) {
 	longAgo := s.Uptime - s.Settings.DuplicateMemory
 	s.Watched = s.Watched.Since(s.Final)
+	runs := 1
+	for _, src := range s.Sources {
+		runs += len(src.Runs)
+	}
 	s.dropSources(func(src *source) bool {
+		for i := range src.Runs {
+			if s.Version < version6 {
+				src.Runs[i].dropSumsV5(s.Final)
+			} else {
+				src.Runs[i].dropSums(s.Final, max(leastFinalPages, finalPages/runs))
+			}
+		}
 		src.forget(s.Final, expiry, longAgo)
 		return len(src.Runs) == 0 && src.AdvancedAt < longAgo || s.hasExpired(src, expiry)
 	})

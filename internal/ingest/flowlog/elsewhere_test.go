@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/control"
 )
 
 func TestARunWatchesNoTimeBeforeTheBatchesThatThisLogHas(t *testing.T) {
@@ -27,6 +28,7 @@ func TestTimeBeforeARunMovedHereIsMarked(t *testing.T) {
 		seq       uint64
 		since     int
 		overtaken bool
+		announced int
 		startedAt hop.Time
 		want      string
 	}{
@@ -34,13 +36,17 @@ func TestTimeBeforeARunMovedHereIsMarked(t *testing.T) {
 		"the cluster is older than the log": {seq: 70, since: 1040, startedAt: at(900), want: "flows_lost a 900-1060"},
 		"the cluster is days older":         {seq: 70, since: 1040, startedAt: at(-200_000), want: "flows_lost a 1000-1060"},
 		"the other cluster had gone":        {seq: 70, since: 990, want: "flows_lost a 990-1060"},
-		"it is new, and lost a first batch": {seq: 2, since: 1040, want: "flows_lost a 1040-1060"},
+		"it sent one batch elsewhere":       {seq: 2, since: 1040, want: "flows_lost a 1000-1060"},
+		"it is new, and lost a first batch": {seq: 2, since: 1040, announced: 1040, want: "flows_lost a 1030-1060"},
 		"its backlog was overtaken":         {seq: 20, since: 1040, overtaken: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newIncident(t, 0)
 			c.view.StartedAt = run.startedAt
-			c.pass(49, false)
+			if c.pass(48, false); run.announced != 0 {
+				c.view.Expected = []control.ExpectedProbe{{Source: "a", Since: at(run.announced)}}
+			}
+			c.pass(1, false)
 			c.play(request{run: "x", seq: run.seq, since: run.since, flows: []int{1045}, states: 1050})
 			for seq := uint64(1); run.overtaken && seq < run.seq; seq++ {
 				c.play(request{run: "x", seq: seq, since: run.since, flows: []int{1041}})

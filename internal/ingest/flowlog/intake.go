@@ -225,7 +225,7 @@ func (in *intake) reply(f fate) (wire.Reply, error) {
 		return wire.Reply{Status: api.Late, ClosedBefore: int64(f.closed)}, nil
 	case conflict:
 		return wire.Reply{Err: api.Errorf(api.CodeConflict,
-			"this source, run and seq were used for other flows; start a new run when seq starts again")}, nil
+			"this source, run and seq were used for other flows, or too long ago to compare them; start a new run when seq starts again")}, nil
 	}
 	return wire.Reply{}, replica.ErrNotLeader
 }

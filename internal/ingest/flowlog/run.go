@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/wire"
@@ -17,8 +18,8 @@ type run struct {
 	Name string
 	// Stored has the seq of every stored batch, and Late of those with flows in the late ledger.
 	Stored, Late stretches
-	// Pages has the checksums of the batches whose windows may not be final, by
-	// rising First. The batches of dropped pages had no flow after Forgotten.
+	// Pages has the checksums of the batches whose windows may not be final, and of as many others as there is room
+	// for, by rising First. The batches of the pages that releases up to 0.5.0 dropped had no flow after Forgotten.
 	Pages     []page
 	Forgotten hop.Time
 	// LastSeq is the seq of the batch that said "last", if any.
@@ -59,7 +60,16 @@ type page struct {
 	Have   uint32   // A bit for each seq that has its sum.
 	Latest hop.Time
 	Sums   [pageSeqs]uint32
+	// StoredAt is the log's uptime when it last grew, or 0 if that was before version 6.
+	StoredAt time.Duration
 }
+
+const (
+	// finalPages is how many pages of final batches a log's runs share: half a million batches, in 2.5 MB.
+	finalPages = 1 << 14
+	// leastFinalPages is each run's least share.
+	leastFinalPages = 3
+)
 
 // A stretch is the seqs from First to Last, both included.
 type stretch struct {
@@ -167,7 +177,7 @@ func (r *run) findPage(seq uint64) (int, bool) {
 	return i, i < len(r.Pages) && r.Pages[i].First == first
 }
 
-// repeated gives the fate of a batch whose name is already stored.
+// repeated gives the fate of a batch whose name is already stored. One that can't be compared is refused, since its flows may be nowhere.
 func (r *run) repeated(b *wire.Batch, sum uint32) fate {
 	same := hop.Time(b.Latest) <= r.Forgotten
 	if i, ok := r.findPage(b.Seq); ok && r.Pages[i].Have>>(b.Seq%pageSeqs)&1 == 1 {
@@ -212,10 +222,33 @@ func (r *run) store(b *wire.Batch, sum uint32, f fate, doubtful progress.Span, n
 	p.Sums[b.Seq%pageSeqs], p.Latest = sum, max(p.Latest, latest)
 }
 
-// forget drops the checksums of final batches, apart from the newest page. It drops
-// the names of final batches stored before storedBefore too, except that a run that
-// has ended keeps them until they expire, so a file can be imported again at any time.
-func (r *run) forget(final, expired hop.Time, storedBefore time.Duration) {
+// touch records that the page of a stored seq has grown.
+func (r *run) touch(seq uint64, now time.Duration) {
+	i, _ := r.findPage(seq)
+	r.Pages[i].StoredAt = now
+}
+
+// dropSums keeps only so many pages of final batches: those that grew last, whose answers may have been lost.
+// An import keeps all, since its file may be imported again.
+func (r *run) dropSums(final hop.Time, keep int) {
+	if len(r.Pages) <= keep || r.Name == api.ImportRun {
+		return
+	}
+	var old []*page
+	for i := range r.Pages {
+		if r.Pages[i].Latest < final {
+			old = append(old, &r.Pages[i])
+		}
+	}
+	slices.SortStableFunc(old, func(a, b *page) int { return cmp.Compare(a.StoredAt, b.StoredAt) })
+	for _, p := range old[:max(0, len(old)-keep)] {
+		p.Have = 0
+	}
+	r.Pages = slices.DeleteFunc(r.Pages, func(p page) bool { return p.Have == 0 })
+}
+
+// dropSumsV5 drops the checksums of all final batches, apart from the newest page.
+func (r *run) dropSumsV5(final hop.Time) {
 	if n := len(r.Pages); n > 1 {
 		newest := r.Pages[n-1].First
 		r.Pages = slices.DeleteFunc(r.Pages, func(p page) bool {
@@ -226,6 +259,11 @@ func (r *run) forget(final, expired hop.Time, storedBefore time.Duration) {
 			return true
 		})
 	}
+}
+
+// forget drops the names of final batches stored before storedBefore, except that a run that
+// has ended keeps them until they expire, so a file can be imported again at any time.
+func (r *run) forget(final, expired hop.Time, storedBefore time.Duration) {
 	if r.LastSeq != 0 {
 		final = expired
 	}

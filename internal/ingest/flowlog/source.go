@@ -103,6 +103,9 @@ func (s *source) shift(d time.Duration) {
 	for n, r := range s.Runs {
 		if r.Heard.FirstOn != 0 {
 			s.Runs[n].Heard.AdvancedAt += d
+			for i := range r.Pages {
+				r.Pages[i].StoredAt += d
+			}
 		}
 		for i := range r.Stored {
 			r.Stored[i].StoredAt += d

@@ -162,6 +162,11 @@ func (r *run) UnmarshalCBOR(data []byte) error {
 	return codec.DecodeGrown(data, (*fields)(r))
 }
 
+func (p *page) UnmarshalCBOR(data []byte) error {
+	type fields page
+	return codec.DecodeGrown(data, (*fields)(p))
+}
+
 func (s *stretch) UnmarshalCBOR(data []byte) error {
 	type fields stretch
 	return codec.DecodeGrown(data, (*fields)(s))

@@ -163,13 +163,21 @@ func (s *state) noteDetour(src *source, r *run, b *wire.Batch, clock hop.Time) {
 // stretch after seqs that were passed over. Its watching_since says only when that cluster last answered.
 // In an older log, a run that lacks its start may be one that the log has forgotten.
 func (s *state) noteLateMove(src *source, r *run, next stretch) {
-	if next.First == r.Stored[0].First && next.First > overtakers && next.AwaitedAt < s.Settings.DuplicateMemory {
-		from := s.began()
-		if s.StartedAt > s.Clock.Add(-s.Settings.DuplicateMemory) {
-			from = earliest(from, s.StartedAt)
-		}
-		s.note(control.NewNotice(control.FlowsLost, src.Name, progress.Span{From: from, To: r.Watch.Said}))
+	if next.First != r.Stored[0].First || next.AwaitedAt >= s.Settings.DuplicateMemory {
+		return
 	}
+	from := s.began()
+	if s.StartedAt > s.Clock.Add(-s.Settings.DuplicateMemory) {
+		from = earliest(from, s.StartedAt)
+	}
+	switch {
+	case next.First > overtakers:
+	case s.Version < version6, src.beganWatching() < r.Watch.since(): // The gap since its earlier run has a notice.
+		return
+	case src.ExpectedSince <= r.Watch.Said.Add(startsEarly):
+		from = max(from, src.ExpectedSince)
+	}
+	s.note(control.NewNotice(control.FlowsLost, src.Name, progress.Span{From: from, To: r.Watch.Said}))
 }
 
 // watchingFrom returns the time from which a live source is taken to go on watching.

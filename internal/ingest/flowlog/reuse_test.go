@@ -1,0 +1,49 @@
+package flowlog
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/wire"
+)
+
+func TestOtherFlowsUnderAFinalBatchsNameAreNeverAcknowledged(t *testing.T) {
+	const batches = 10 * pageSeqs
+	for _, crowded := range []bool{false, true} {
+		c := newIncident(t, 0)
+		for i := 0; crowded && i < finalPages/leastFinalPages; i++ {
+			c.send(wire.Header{Source: fmt.Sprint(i), Run: "r", Seq: 1, Last: true}, saved, 5)
+		}
+		imported := func(seq uint64) wire.Header { return wire.Header{Source: "import-x", Run: api.ImportRun, Seq: seq} }
+		for seq := uint64(batches); seq > 0; seq-- { // A backlog is stored after the live batches.
+			c.send(batch("a", seq), saved, 5)
+			if c.send(imported(seq), saved, 5); seq == 2*pageSeqs {
+				c.pass(1, false)
+			}
+		}
+		c.view.Final = at(50)
+		c.pass(1, false)
+		c.pass(0, false)
+		for seq := uint64(1); seq <= batches; seq++ {
+			c.send(batch("a", seq), conflict, 4)
+			c.send(imported(seq), duplicate, 5)
+			if !crowded || seq < 2*pageSeqs {
+				c.send(batch("a", seq), duplicate, 5)
+			}
+		}
+		if pages := len(c.byName["a"].Runs[0].Pages); crowded && pages > leastFinalPages {
+			t.Errorf("a run keeps %d pages", pages)
+		}
+	}
+}
+
+func TestABatchWhoseChecksumVersion5DroppedIsStillARepeat(t *testing.T) {
+	c := &incident{T: t, state: newState(0, 1), clock: 1000, version5: true}
+	c.view.Settings, c.view.Final = c.Settings, at(50)
+	c.send(batch("a", 1), saved, 5)
+	c.send(batch("a", 100), saved, 6)
+	c.pass(1, false)
+	c.version5 = false
+	c.send(batch("a", 1), duplicate, 5)
+}

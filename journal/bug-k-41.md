@@ -1,0 +1,15 @@
+# k-41: other flows under a final batch's name were acknowledged as a repeat
+
+**Found by** a reading of the manual, as k-41, and then shown by a tester.
+
+**Showed.** A sender used a `seq` again for other flows. Both lay in final windows, and the second got 200 `duplicate`. Its flows were nowhere.
+
+**Cause.** A log dropped the checksums of final batches, and then took any batch with no later flows for a repeat.
+
+**Fix.** A batch that can't be compared is refused with 409. So that sound repeats rarely meet that, a log's runs share room for the checksums of half a million final batches, and each keeps at least the three pages of 32 that grew last. An import keeps all of its own.
+
+**Rejected.** Keeping all checksums for 25 hours takes 9 GB at 20,000 batches a second, by arithmetic. Listing such a batch as late would call flows missing that are in the totals.
+
+**Cost.** Up to about 2.5 MB in each log's state and snapshot, and three pages for each run in place of one. A sound repeat from beyond that room gets 409, which the Go client reports as lost flows. Checksums that an earlier release dropped can't come back, so those names are judged as before, or a file could not be imported again after the upgrade.
+
+**Test.** `TestOtherFlowsUnderAFinalBatchsNameAreNeverAcknowledged` in `internal/ingest/flowlog`.
