@@ -72,8 +72,9 @@ type download struct {
 }
 
 func (d *download) Read(p []byte) (int, error) {
-	n, err := d.resp.Body.Read(p)
 	d.stall.Reset(backupStall)
+	n, err := d.resp.Body.Read(p)
+	d.stall.Stop() // The time that save takes between reads is not the node's.
 	if !errors.Is(err, io.EOF) {
 		d.err = err
 	} else if why := d.resp.Trailer.Get(api.BackupErrorTrailer); why != "" {

@@ -22,8 +22,9 @@ func TestDamageIsReportedThroughASecondRestart(t *testing.T) {
 		if !labelled { // As 0.4.0 named it.
 			check(t, os.Rename(file, file[:strings.LastIndex(file, ".batch-")]+".batch"))
 		}
+		stopped := time.Now().UnixNano()
 		cluster.Inject(func(a attempt) fault {
-			if a.Lost > 0 {
+			if a.Lost > 0 || a.Clock <= stopped { // An attempt of the stopped probe may still be on its way.
 				return down(a)
 			}
 			return fault{}

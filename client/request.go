@@ -72,7 +72,7 @@ func jsonRequest(path string, body any) (request, error) {
 }
 
 // askAny returns the first answer or firm refusal of any node. A node that is starting,
-// stopping or slow gives stale answers, so one of those first gets a second opinion.
+// stopping or slow gives stale answers, so one of those first gets a second opinion, and the fuller is taken.
 func (c *Client) askAny(ctx context.Context, r request, answer any) error {
 	return c.askInTurn(ctx, c.router.inOrder(), r, answer)
 }
@@ -86,10 +86,10 @@ func (c *Client) askInTurn(ctx context.Context, nodes []string, r request, answe
 	}
 	replies := make(chan reply, len(nodes))
 	var failures []error
-	var stale []byte
+	var stale opinions
 	for asked := 0; len(failures) < len(nodes); {
 		var hedge <-chan time.Time
-		if stale != nil {
+		if stale.best.body != nil {
 			hedge = time.After(hedgeDelay)
 		}
 		if asked < len(nodes) {
@@ -103,23 +103,25 @@ func (c *Client) askInTurn(ctx context.Context, nodes []string, r request, answe
 		}
 		select {
 		case <-hedge:
-			if c.router.failed(nodes[asked-1]); stale != nil {
-				return decodeAnswer(stale, answer)
+			if c.router.failed(nodes[asked-1]); stale.best.body != nil {
+				return decodeAnswer(stale.best.body, answer)
 			}
 		case got := <-replies:
 			switch {
-			case got.err == nil && stale == nil && isStale(got.body):
-				stale = got.body
+			case got.err == nil && isStale(got.body):
+				if stale.add(got.body) {
+					return decodeAnswer(stale.best.body, answer)
+				}
 			case got.err == nil:
 				return decodeAnswer(got.body, answer)
-			case stale == nil && (ctx.Err() != nil || !retryable(got.err) && !untrusted(got.err)):
+			case stale.best.body == nil && (ctx.Err() != nil || !retryable(got.err) && !untrusted(got.err)):
 				return got.err
 			}
 			failures = append(failures, got.err)
 		}
 	}
-	if stale != nil {
-		return decodeAnswer(stale, answer)
+	if stale.best.body != nil {
+		return decodeAnswer(stale.best.body, answer)
 	}
 	return fmt.Errorf("no node could answer: %w", errors.Join(failures...))
 }

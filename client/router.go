@@ -185,19 +185,22 @@ func (r *router) uselessAtLocked(node string) time.Time {
 	return r.failedAt[node]
 }
 
-// inOrder returns every known node: the seeds first, and the suspects last.
+// inOrder returns every known node: the seeds first, those that are shunned late, and the suspects last.
 func (r *router) inOrder() []string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	var good, suspect []string
+	var good, doubtful, suspect []string
 	for _, node := range r.nodes {
-		if r.suspectLocked(node) {
+		switch {
+		case r.suspectLocked(node):
 			suspect = append(suspect, node)
-		} else {
+		case r.failedWithinLocked(node, shunned):
+			doubtful = append(doubtful, node)
+		default:
 			good = append(good, node)
 		}
 	}
-	return append(good, suspect...)
+	return slices.Concat(good, doubtful, suspect)
 }
 
 func (r *router) suspectLocked(node string) bool {

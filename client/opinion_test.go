@@ -1,0 +1,33 @@
+package client
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+func TestOfStaleAnswersTheOneWithMostDataIsTaken(t *testing.T) {
+	starting, part := api.Coverage{AsOf: time.Unix(0, 0), Partial: true}, api.Coverage{AsOf: time.Unix(9, 0), Partial: true}
+	best := api.Coverage{AsOf: time.Unix(9, 0), WatchedSeconds: 3}
+	for name, answers := range map[string][]api.Coverage{
+		"the second node is starting": {best, starting},
+		"it lacks a shard":            {best, part},
+		"it has more":                 {part, best},
+		"two nodes are starting":      {starting, starting, best},
+	} {
+		var heard opinions
+		for i, answer := range answers {
+			answer.Stale = true
+			body, err := json.Marshal(answer)
+			if check(t, err); heard.add(body) && i+1 < len(answers) {
+				t.Errorf("%s: %d answers were thought enough", name, i+1)
+			}
+		}
+		var got api.Coverage
+		if check(t, decodeAnswer(heard.best.body, &got)); got.WatchedSeconds != 3 {
+			t.Errorf("%s: took %+v", name, got)
+		}
+	}
+}
