@@ -161,7 +161,9 @@ func (o *outbox) settle(p *parcel, batch []byte, progress int64) {
 			o.run.acknowledged(p.source, 0, max(progress, p.latest))
 		}
 	case damaged && !reported:
-		o.lost.add(p.loss())
+		if o.lost.add(p.loss()); p.source != "" {
+			o.giveUp(p)
+		}
 	case refused:
 		p.refused, p.retryAt = true, time.Now().Add(retryRefused)
 		if errors.Is(p.outcome.Err, errUnread) {
@@ -228,26 +230,19 @@ func (o *outbox) beat(ctx context.Context, v *voice, sender *Sender, h wire.Head
 	return outcome.Err
 }
 
-var errAwaited = errors.New("they stay in the spool for a later run, so the cluster may wait its silence period for them; DropKept before Close gives them up")
-
 // end says that each voice has ended, once nothing else is in flight. Flows that
 // the cluster refused are reported as lost, since it will no longer wait for them.
 func (o *outbox) end(ctx context.Context) error {
 	var headers []wire.Header
 	var senders []*Sender
 	var empty []wire.Header
-	var awaited error
 	err := o.await(ctx, func() bool {
 		o.ending = true
 		if o.busy() || slices.ContainsFunc(o.voices, func(v *voice) bool { return v.beating }) {
 			return false
 		}
 		for _, p := range o.kept {
-			if p.retryAt.IsZero() || p.file == "" {
-				o.giveUp(p)
-			} else { // An empty batch under its name would keep a later run from delivering it.
-				awaited = errAwaited
-			}
+			o.giveUp(p) // If it stays in the spool, a later run can still deliver it.
 		}
 		empty, o.givenUp = o.givenUp, nil
 		lost := o.lost.waiting.flows + o.refusedFlows()
@@ -269,11 +264,12 @@ func (o *outbox) end(ctx context.Context) error {
 	defer context.AfterFunc(o.ctx, cancel)()
 	for _, h := range empty {
 		sender := o.client.NewSender(h.Source)
+		h.Clock = time.Now().UnixNano()
 		sender.Send(ctx, new(wire.Encoder).Append(nil, h, nil)) // If it is refused, that name is taken and so not missing.
 		sender.Close()
 	}
 	for i, v := range o.voices {
 		err = errors.Join(err, o.beat(ctx, v, senders[i], headers[i], loss{}))
 	}
-	return errors.Join(err, awaited)
+	return err
 }

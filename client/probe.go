@@ -222,7 +222,7 @@ func (p *Probe) DropKept() int { return p.outbox.dropKept() }
 
 // Close flushes the probe, tells the cluster that its source has ended, and stops
 // it. If ctx ends first, it is like Stop. It returns [ErrKept] if batches were refused.
-// The cluster waits its silence period for those that a later run may deliver from the spool.
+// Those are reported as lost, though a later run may still deliver them from the spool.
 func (p *Probe) Close(ctx context.Context) error {
 	p.refuseFlows()
 	err := p.outbox.awaitSent(ctx)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
 )
 
@@ -76,4 +77,25 @@ func TestUnreadableFilesHoldUpNoOtherBatch(t *testing.T) {
 	}
 	r.outbox.mu.Unlock()
 	eventually(t, "they are given up", func() bool { return r.source().Lost == 80 && r.source().Progress == at(100).UnixNano() })
+}
+
+func TestCloseGivesUpTheSeqOfABatchThatStaysInTheSpool(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	var givenUp atomic.Uint64
+	cluster.Inject(func(a attempt) fault {
+		if len(a.Flows) > 0 {
+			return fault{Refuse: api.CodeFutureTime}
+		}
+		givenUp.Add(a.Seq)
+		return fault{}
+	})
+	cfg := ProbeConfig{SpoolDir: t.TempDir(), BatchFlows: 10}
+	r := newRig(t, cluster, cfg)
+	r.add(0, 10)
+	if err := r.Close(t.Context()); !errors.Is(err, ErrKept) || givenUp.Load() == 0 {
+		t.Errorf("Close returned %v, and gave up seq %d", err, givenUp.Load())
+	}
+	if kept := spoolFiles(t, cfg.SpoolDir, "*.batch"); len(kept) != 1 {
+		t.Errorf("the spool has %q", kept)
+	}
 }
