@@ -61,6 +61,8 @@ func (c Code) Status() int {
 type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
+	// TicketSpent says that no copy of the order was or will be carried out, and that it may be given again with a new ticket.
+	TicketSpent bool `json:"ticket_spent,omitempty"`
 }
 
 // ErrorResponse is the body of every refusal.
@@ -70,7 +72,7 @@ type ErrorResponse struct {
 
 // Errorf returns a refusal with a formatted message.
 func Errorf(code Code, format string, args ...any) *Error {
-	return &Error{code, fmt.Sprintf(format, args...)}
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 )
@@ -18,12 +20,29 @@ func (c *Client) ticket(ctx context.Context, r api.TicketRequest, into *string) 
 	return err
 }
 
+// A slot moves in well under slotMoveTries × slotMoveWait.
+const (
+	slotMoveTries = 50
+	slotMoveWait  = 200 * time.Millisecond
+)
+
 // ChangeSource declares or retires a source. It takes effect at most once.
 func (c *Client) ChangeSource(ctx context.Context, change api.SourceChange) error {
-	if err := c.ticket(ctx, api.TicketRequest{Source: &change}, &change.Ticket); err != nil {
-		return err
+	for try, given := 1, change.Ticket != ""; ; try++ {
+		if err := c.ticket(ctx, api.TicketRequest{Source: &change}, &change.Ticket); err != nil {
+			return err
+		}
+		err := c.Post(ctx, "/v1/sources", change, nil)
+		if refusal, ok := errors.AsType[*api.Error](err); !ok || !refusal.TicketSpent || given || try == slotMoveTries {
+			return err
+		}
+		change.Ticket = ""
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(slotMoveWait):
+		}
 	}
-	return c.Post(ctx, "/v1/sources", change, nil)
 }
 
 // ChangeNode drains or removes a node, or overrides its wait for its peers. It takes effect at

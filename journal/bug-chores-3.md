@@ -12,4 +12,6 @@
 
 **Fix.** None was made. A new ticket after any 429 could carry the order out twice, since a copy may wait at a slow node, and no field tells this refusal from the others.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Test.** Its script in `test/known`.
+
+**Fixed in 0.5.1**, from the work that was set aside. That refusal has `ticket_spent`, and the Go client then takes a new ticket. It cost a field in refusals. The test is `TestAnOrderGetsANewTicketOnlyOnceItsLastIsSpent` in `client`.

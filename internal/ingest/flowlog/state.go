@@ -114,7 +114,9 @@ func (s *state) changeSource(c *api.SourceChange) *api.Error {
 	_, known := s.byName[c.Name]
 	switch {
 	case !s.Owned[wire.Slot(c.Name)]:
-		return api.Errorf(api.CodeOverloaded, "source %q is moving to another log; try again", c.Name)
+		refusal := api.Errorf(api.CodeOverloaded, "source %q is moving to another log; try again", c.Name)
+		refusal.TicketSpent = s.Version >= version6 // This log records the refusal, and no other takes its ticket.
+		return refusal
 	case c.Action == api.Retire && !known:
 		return api.Errorf(api.CodeNotFound, "no flow source is named %q", c.Name)
 	}
