@@ -10,4 +10,10 @@
 
 **Cost.** None.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Test.** Its script in `test/known`.
+
+**Fixed in 0.5.1**. A count names the nodes that are away and those that have just gone, and a source keeps the names of those that went while it was advancing. Only those prolong its wait. No times are compared, so keepers-1 can't return. The work that was set aside had fixed it by a redesign of all holds, which was not needed.
+
+A reading found a second trigger, as lead 8 of the design review: any absent node prolonged the wait for an announced probe. One that was drained, and whose machine refuses connections, no longer does.
+
+The cost is some names in a count, and in a waiting source. The tests are `TestOnlyTheNodesThatWentWhileAProbeAdvancedProlongItsWait` and `TestADrainedNodeDoesNotProlongTheWaitForAnAnnouncedProbe` in `internal/ingest/flowlog`.

@@ -39,11 +39,14 @@ func absenceAmong(members []roster.Member, isUnreachable func(addr string) bool)
 			}
 			unreachable := isUnreachable(m.PeerAddr)
 			a.Nodes = append(a.Nodes, flowlog.AbsentNode{Name: m.Name, Since: since, CutOff: unreachable && m.State != roster.Down})
+			if m.State == roster.Draining && !unreachable {
+				a.Drained = append(a.Drained, m.Name)
+			}
 			if unreachable && m.State == roster.Down {
 				a.GivenUp = append(a.GivenUp, m.Name)
 			}
-		case m.Trouble.Lag.Far():
-			a.Nodes = append(a.Nodes, flowlog.AbsentNode{Name: m.Name})
+		case m.Trouble.Lag.Far() || isUnreachable(m.PeerAddr): // Beyond a cut that goes one way it is heard, and can report nothing.
+			a.Nodes = append(a.Nodes, flowlog.AbsentNode{Name: m.Name, CutOff: isUnreachable(m.PeerAddr)})
 			a.Parting = a.Parting || m.Trouble.Lag == roster.Trailing
 		}
 	}

@@ -32,13 +32,15 @@ type cluster struct {
 	doors []platform.Lane
 	// expected has the senders that the next founding awaits.
 	expected *control.Expected
+	// cutOff has the cuts that the nodes can tell from a stopped peer.
+	cutOff map[[2]string]bool
 }
 
 func start(t *testing.T) *cluster { return startExpecting(t, nil) }
 
 func startExpecting(t *testing.T, expected *control.Expected) *cluster {
 	cryptotest.SetGlobalRandom(t, 1) // Raft draws its timeouts from crypto/rand.
-	c := &cluster{T: t, World: sim.NewWorld(1), expected: expected}
+	c := &cluster{T: t, World: sim.NewWorld(1), expected: expected, cutOff: map[[2]string]bool{}}
 	for _, name := range names {
 		c.hosts = append(c.hosts, c.Node(name))
 	}
@@ -51,15 +53,20 @@ func (c *cluster) wait(d time.Duration) { c.World.Run(d) }
 func (c *cluster) boot(create bool) {
 	c.nodes, c.doors = nil, nil
 	for _, host := range c.hosts {
-		env, net := host.Boot()
-		n, err := node.Start(env, net, node.Config{Shards: 1, Expected: c.expected, Replica: replica.Config{Name: host.Addr, Peers: names, Create: create}})
-		c.check(err)
-		c.nodes, c.doors = append(c.nodes, n), append(c.doors, env.NewLane("requests"))
+		n, door := c.bootOne(host, create)
+		c.nodes, c.doors = append(c.nodes, n), append(c.doors, door)
 	}
 	starting := func(n *node.Node) bool { return n.View() == nil || len(n.Host().Health()) > 0 }
 	if !c.RunUntil(time.Minute, func() bool { return !slices.ContainsFunc(c.nodes, starting) }) {
 		c.Fatal("the cluster did not start")
 	}
+}
+
+func (c *cluster) bootOne(host *sim.Node, create bool) (*node.Node, platform.Lane) {
+	env, net := host.Boot()
+	n, err := node.Start(env, dialer{net, c.cutOff}, node.Config{Shards: 1, Expected: c.expected, Replica: replica.Config{Name: host.Addr, Peers: names, Create: create}})
+	c.check(err)
+	return n, env.NewLane("requests")
 }
 
 func (c *cluster) check(err error) {

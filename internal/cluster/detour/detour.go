@@ -219,6 +219,14 @@ func (l *link) finishRace(now int64, silent bool) {
 	l.racingSince, l.hinted = 0, false
 }
 
+// Relays reports whether a detour to a peer is in use, and works.
+func (n *Network) Relays(addr string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	l := n.links[addr]
+	return l != nil && l.via != "" && n.now-l.relayedAt <= echoTicks
+}
+
 // Detours returns the peers that are reached through another, in order.
 func (n *Network) Detours() (addrs []string) {
 	n.mu.Lock()

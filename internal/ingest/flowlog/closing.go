@@ -27,9 +27,7 @@ func (s *state) follow(c *countCommand) {
 		if !c.SkipSilent && !s.replaying() {
 			src.ShareFault(s.Uptime, s.patience())
 		}
-		if c.Absent {
-			src.ShareAbsence(s.Uptime, s.patience(), c.Parted || src.onlyAnnounced())
-		}
+		s.shareAbsence(src, c)
 		s.awaitSuccessor(src, !c.SkipSilent)
 		s.passOverMissing(src)
 		// Closing pauses after an outage, and inference need not. Once the lease sources have

@@ -151,6 +151,8 @@ type countCommand struct {
 	Waiting *slotSet `cbor:",omitempty"`
 	// Absent says that a node is silent or far behind, and Parted that one has gone since the last count, or is going.
 	Absent, Parted bool `cbor:",omitempty"`
+	// Away names those nodes, Gone the ones that have parted, and Drained the ones that an operator has taken out of use.
+	Away, Gone, Drained []string `cbor:",omitempty"`
 	// Delivered is the last step that every shard has applied.
 	Delivered uint64
 

@@ -65,16 +65,16 @@ type leader struct {
 	waiting           Waiting
 	whyWaiting        *api.Error
 	relief            relief
-	// silent is how many nodes were, at the last count, or -1 before this spell's first. ReplacedAt is when
+	// away names the nodes that were at the last count, and is nil before this spell's first. ReplacedAt is when
 	// the log was first seen to replace another cluster's.
-	silent     int
+	away       []string
 	replacedAt time.Duration
 	// partitions are by node.
 	partitions map[string]partition
 }
 
 func newLeader(m *Machine) *leader {
-	l := &leader{m: m, down: true, countedAt: -idleStep, silent: -1, handed: map[uint16]uint64{}, partitions: map[string]partition{}}
+	l := &leader{m: m, down: true, countedAt: -idleStep, handed: map[uint16]uint64{}, partitions: map[string]partition{}}
 	l.since, l.intake.memory = l.now(), m.cfg.Env.Memory()
 	l.holder.limit = int64(l.intake.memory.Scale(maxHeld))
 	l.newestLayout.Store(new(hop.Layout))
@@ -220,11 +220,10 @@ func (l *leader) count(view *control.View) {
 	}
 	c.Expected, c.Undeclared = l.m.state.undeclared(view.Announcements, l.m.cfg.Env.Memory().Scale(maxSources))
 	absence := l.m.cfg.Cluster.Absence()
-	silent := len(absence.Nodes)
-	if l.silent < 0 {
-		l.silent = absence.goneBefore(l.m.state.Clock)
+	if l.away == nil {
+		l.away = absence.goneBefore(l.m.state.Clock)
 	}
-	c.Absent, c.Parted, c.Down = silent > 0, silent > l.silent || absence.Parting, c.Down || absence.Stranded
+	absence.describe(c, l.away)
 	l.relief.blind = l.relief.blind || absence.Stranded
 	l.relief.pass(clock)
 	c.Spared = l.relief.spared(l.now())
@@ -238,7 +237,7 @@ func (l *leader) count(view *control.View) {
 		l.counting, l.down = false, l.down || err != nil
 		l.relief.blind = l.relief.blind || err != nil
 		if err == nil {
-			l.silent = silent
+			l.away = append(l.away[:0], c.Away...)
 		}
 	})
 }

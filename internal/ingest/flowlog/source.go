@@ -30,6 +30,8 @@ type source struct {
 	// Due says that the announced run has yet to report, and DueAt is the uptime of its announcement.
 	Due   bool          `cbor:",omitempty"`
 	DueAt time.Duration `cbor:",omitempty"`
+	// CutBy names the nodes whose going gave it its Grace. Sources share it.
+	CutBy []string `cbor:",omitempty"`
 	// Blind is the reason in its newest request.
 	Blind string `cbor:",omitempty"`
 	// Machine is what it last said of its machine, and ProbedSince when it began to watch that.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/leases/control"
 )
 
@@ -22,6 +23,8 @@ type Absence struct {
 	// GivenUp names those whose copies are rebuilt elsewhere, and whose machines can't be reached.
 	// Such a node's cut counts from when it fell silent. A drain makes it CutOff, and is no new partition.
 	GivenUp []string
+	// Drained names those that an operator has taken out of use.
+	Drained []string
 	// Parting says that one of them still serves some probes, and may refuse any from now on.
 	Parting bool
 	// Stranded says that this node is the one that is out of touch, so it can't tell who else is.
@@ -41,14 +44,55 @@ type AbsentNode struct {
 // cutNoticed is the most time from a partition until a node is known to be CutOff.
 const cutNoticed = 15 * time.Second
 
-// goneBefore counts the nodes whose absence was known by a time.
-func (a Absence) goneBefore(t hop.Time) (n int) {
+// goneBefore names the nodes whose absence was known by a time.
+func (a Absence) goneBefore(t hop.Time) []string {
+	names := []string{}
 	for _, node := range a.Nodes {
 		if node.Since != 0 && node.Since < t.Add(-cutNoticed) {
-			n++
+			names = append(names, node.Name)
 		}
 	}
-	return n
+	return names
+}
+
+// describe puts the absence in a count, given the nodes that were away at the last.
+func (a Absence) describe(c *countCommand, before []string) {
+	for _, node := range a.Nodes {
+		if c.Away = append(c.Away, node.Name); !slices.Contains(before, node.Name) || a.Parting && node.Since == 0 {
+			c.Gone = append(c.Gone, node.Name)
+		}
+	}
+	c.Absent, c.Parted, c.Drained, c.Down = len(c.Away) > 0, len(c.Gone) > 0, a.Drained, c.Down || a.Stranded
+}
+
+// shareAbsence prolongs the wait for a source that an absent node may be refusing.
+//
+// Invariant: a source's wait outlasts the absence of every node that went while it was advancing, and no other's. It compares
+// no times, which excused waits would shift. An announced probe may be at any absent node that is still in use.
+func (s *state) shareAbsence(src *source, c *countCommand) {
+	if src.Grace == 0 && src.CutBy != nil {
+		src.CutBy = nil
+	}
+	if !c.Absent {
+		return
+	}
+	gone, parted := c.Gone, c.Parted
+	if src.onlyAnnounced() {
+		gone = slices.DeleteFunc(slices.Clone(c.Away), func(name string) bool { return slices.Contains(c.Drained, name) })
+		parted = len(gone) > 0 || c.Away == nil
+	}
+	exposed := src.Liveness(s.Uptime, s.patience()) == progress.Advancing || src.onlyAnnounced() && src.Grace > 0
+	if exposed && (src.Grace == 0 || src.CutBy != nil) {
+		for _, name := range gone {
+			if !slices.Contains(src.CutBy, name) {
+				src.CutBy = append(slices.Clip(src.CutBy), name)
+			}
+		}
+	}
+	// Counts up to version 5 name no nodes, and a wait that began by one goes on while any is away.
+	if src.CutBy == nil || slices.ContainsFunc(src.CutBy, func(name string) bool { return slices.Contains(c.Away, name) }) {
+		src.ShareAbsence(s.Uptime, s.patience(), parted)
+	}
 }
 
 // A partition is what a leader knows of the last spell in which a node was cut off.

@@ -220,3 +220,38 @@ func TestAWaitForCreditDoesNotEndTheWaitForAProbeBeyondAPartition(t *testing.T) 
 	c.live(1000)
 	c.closeTo(2000, 1000)
 }
+
+// absent makes the counts from now on say that some nodes are away.
+func (c *incident) absent(a Absence) {
+	before := c.view.Away
+	for range 2 {
+		c.view.SkipSilent, c.view.Away, c.view.Gone = true, nil, nil
+		a.describe(&c.view, before)
+		c.pass(1, false)
+		before = c.view.Away
+	}
+}
+
+func TestOnlyTheNodesThatWentWhileAProbeAdvancedProlongItsWait(t *testing.T) {
+	drained, other := AbsentNode{Name: "drained"}, AbsentNode{Name: "other"}
+	c := newIncident(t, 0)
+	c.absent(Absence{Nodes: []AbsentNode{drained}})
+	c.send(stating(batch("a", 1), 1000), saved)
+	c.absent(Absence{Nodes: []AbsentNode{drained, other}})
+	c.live(1000)
+	c.absent(Absence{Nodes: []AbsentNode{drained}})
+	c.live(200)
+	c.closeTo(2000, 1000)
+	c.live(100)
+	c.closeTo(2200, 2200)
+}
+
+func TestADrainedNodeDoesNotProlongTheWaitForAnAnnouncedProbe(t *testing.T) {
+	for want, drained := range map[int][]string{1000: nil, 1300: {"n"}} {
+		c := newIncident(t, 0)
+		c.absent(Absence{Nodes: []AbsentNode{{Name: "n"}}, Drained: drained})
+		c.announce(1002)
+		c.live(400)
+		c.closeTo(1300, want)
+	}
+}
