@@ -13,3 +13,7 @@ A clock that is slow but inside history did the same. So a request is refused as
 **Cost.** A sender whose backlog begins before all history has `silence` to get through that part. Such a probe is told of its clock, but the cluster does not list it, and its flows are not in the late ledger. A clock that is less slow, or that no final window has passed, still holds finality by that much.
 
 **Test.** `TestTimesFromBeforeAllHistoryNeitherHoldNorMarkIt` in `test/e2e`, which fails without the fix. Also `TestAClockThatIsWeeksSlowIsRefusedOnceItsWindowsAreFinal` there.
+
+**Since 0.5.1.** A tester showed both remainders on 0.5.0. A source whose clock is known to be slow, and that is over `silence` behind the closed windows, no longer advances by its requests. So it is passed over, and later windows have `sources_silent`. One that is less far behind catches up within its wait, and still holds finality by what its clock is slow. A backlog from a right clock is awaited as before.
+
+A request that is refused for its clock now marks the present windows with `flows_lost` and `probe_blind`, under the source's name. The source is still not listed, since that would hold finality for a machine that has only just booted. The tests are `TestAProbeWhoseSlowClockKeepsItInClosedWindowsIsPassedOver` in `internal/ingest/flowlog`, and `TestThePresentWindowsAreMarkedWhileAProbeIsRefusedForItsClock` in `test/finality`.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/cluster/store"
 	"github.com/leasemap/leasemap/internal/ingest/flowlog"
@@ -57,6 +58,9 @@ func (n *Node) ingest(data []byte, onCredit bool, done func(wire.Reply)) {
 func (n *Node) ingestBatch(data []byte, b *wire.Batch, onCredit bool, done func(wire.Reply)) {
 	view := n.View()
 	if refusal := n.check(b, view); refusal != nil {
+		if refusal.Code == api.CodeExpired {
+			n.noteSlowClock(b, view)
+		}
 		done(wire.Reply{Err: refusal, Forwarded: refusal == errStarting})
 		return
 	}
@@ -129,6 +133,20 @@ func (n *Node) check(b *wire.Batch, view *control.View) *api.Error {
 
 // slowestClock is how far a sender's clock may hold finality back.
 const slowestClock = time.Hour
+
+// noteSlowClock marks the present windows, if a request was refused for its sender's clock. Its calls are made now, whatever they are dated.
+func (n *Node) noteSlowClock(b *wire.Batch, view *control.View) {
+	clock, _ := cluster{n}.Clock()
+	if b.Clock <= 0 || hop.Time(b.Clock) >= clock.Add(-slowestClock) {
+		return
+	}
+	missed := progress.Span{From: clock.Floor(), To: clock + 1}
+	if b.Flows > 0 {
+		missed.From = clock.Add(-min(max(0, time.Duration(b.Clock-b.Earliest)), view.Settings.Slack))
+	}
+	d := flowlog.Description{Source: string(b.Source), Refused: true, Missed: missed, Reason: "its clock is over an hour slow, so its requests are refused"}
+	n.probes.lane.Do(func() { n.describe(d, func(*api.Error) {}) }) // The sender's next request says it again.
+}
 
 func show(t hop.Time) string { return t.UTC().Format(time.RFC3339) }
 

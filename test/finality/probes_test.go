@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/query"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -89,6 +90,17 @@ func TestAnUnheardProbeIsAwaitedWhateverComesOfItsLease(t *testing.T) {
 	if final := c.view().FinalBefore.UTC(); final.After(at(60)) {
 		t.Errorf("windows are final before %v, without probes that may be alive", final)
 	}
+
+	// Only a mass silence period of windows without it and the end of its lease together show that a probe is gone.
+	c.probes(1, false)
+	c.doors[0].Do(func() {
+		c.nodes[0].ChangeSetting(api.SettingChange{Name: "mass-silence", Value: "5m"}, func(api.SettingChanged, *api.Error) {})
+	})
+	c.waitUntil(900)
+	c.wantRetired("deleted", "outlives-its-node", "replaced")
+	if !c.marked(850, control.SourcesSilent) {
+		t.Errorf("the notices are %q", c.notices())
+	}
 }
 
 func (c *cluster) hops(from, to int) (answer *api.HopsAnswer) {
@@ -153,5 +165,25 @@ func TestMachinesTooLargeForOneReplyAreAllKnown(t *testing.T) {
 		if refusal != nil || answer.Stale || len(answer.Sockets) != len(q.Sockets) {
 			t.Errorf("node %d knows %d of %d machines: %v, stale: %v", i, len(answer.Sockets), len(q.Sockets), refusal, answer.Stale)
 		}
+	}
+}
+
+func TestThePresentWindowsAreMarkedWhileAProbeIsRefusedForItsClock(t *testing.T) {
+	c := start(t)
+	c.scheduler()
+	c.probes(1, false)
+	c.waitUntil(105)
+	p, slow := c.sender("slow"), c.Now().Add(-2*time.Hour)
+	h := p.next()
+	h.Clock = slow.UnixNano()
+	var got wire.Reply
+	c.doors[0].Do(func() {
+		c.nodes[0].Ingest(new(wire.Encoder).Append(nil, h, []wire.Flow{flowAt(slow)}), func(r wire.Reply) { got = r })
+	})
+	if c.waitUntil(180); got.Err == nil || got.Err.Code != api.CodeExpired {
+		t.Fatalf("it got %+v", got)
+	}
+	if c.wantNotices("probe_blind(slow) 100-110, flows_lost(slow) 100-110"); c.lag() > time.Minute {
+		t.Errorf("finality is %v behind", c.lag())
 	}
 }

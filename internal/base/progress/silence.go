@@ -72,8 +72,7 @@ func (s *Source) ShareAbsence(now time.Duration, p Patience, parted bool) {
 }
 
 // PassOver records that the windows of closing have closed without the source, and returns
-// those that need a notice. After MassSilence of such windows the source is taken to be
-// gone, and is retired: a notice that never ended would be on every live answer.
+// those that need a notice. No length of silence shows that the source is gone.
 func (s *Source) PassOver(closing Span, clock hop.Time, p Patience) Span {
 	if s.Progress >= closing.To {
 		return Span{}
@@ -81,10 +80,16 @@ func (s *Source) PassOver(closing Span, clock hop.Time, p Patience) Span {
 	if s.RetireAt == 0 {
 		s.RetireAt = clock.Add(p.MassSilence)
 	}
-	if closing.To >= s.RetireAt {
-		s.State = api.SourceRetired
+	return Span{From: max(closing.From, s.Progress), To: closing.To}
+}
+
+// PassOverAsBefore is PassOver for the entries of releases up to 0.5.0, which retired every source at its RetireAt.
+func (s *Source) PassOverAsBefore(closing Span, clock hop.Time, p Patience) Span {
+	span := s.PassOver(closing, clock, p)
+	if span != (Span{}) && span.To >= s.RetireAt {
+		s.State, span.To = api.SourceRetired, s.RetireAt
 	}
-	return Span{From: max(closing.From, s.Progress), To: min(closing.To, s.RetireAt)}
+	return span
 }
 
 const (

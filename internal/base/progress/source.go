@@ -41,7 +41,7 @@ type Source struct {
 	Newest, Unbroken hop.Time
 	// AdvancedAt is the uptime at which it last got further, or began to be awaited.
 	AdvancedAt time.Duration
-	// RetireAt is set from when windows close without the source until it advances.
+	// RetireAt is set from when windows close without the source until it advances. It may be retired from then on, if it is known to be gone.
 	RetireAt hop.Time `cbor:",omitempty"`
 	// Grace is how long after AdvancedAt it is awaited even if it is Silent, because a fault
 	// that others met too may be keeping it away.

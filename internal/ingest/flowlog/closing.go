@@ -97,10 +97,14 @@ func (s *state) closeTo(before hop.Time) {
 		return
 	}
 	s.Closed = before
+	passOver := (*progress.Source).PassOver
+	if s.Version < version6 {
+		passOver = (*progress.Source).PassOverAsBefore
+	}
 	for _, src := range s.Sources {
-		if !src.Stopped() {
+		if s.noteNamesakes(src, closing); !src.Stopped() {
 			s.noteUnchecked(src, closing)
-			s.note(control.NewNotice(control.SourcesSilent, "", src.PassOver(closing, s.Clock, s.patience())))
+			s.note(control.NewNotice(control.SourcesSilent, "", passOver(&src.Source, closing, s.Clock, s.patience())))
 		}
 	}
 }
@@ -154,7 +158,8 @@ func (s *state) forget(expiry hop.Time) {
 			}
 		}
 		src.forget(s.Final, expiry, longAgo)
-		return len(src.Runs) == 0 && src.AdvancedAt < longAgo || s.hasExpired(src, expiry)
+		missed := s.Version >= version6 && !src.Stopped()
+		return len(src.Runs) == 0 && src.AdvancedAt < longAgo && !missed || s.hasExpired(src, expiry)
 	})
 }
 

@@ -27,7 +27,7 @@ func (c *incident) wantState(want api.SourceState) {
 	}
 }
 
-func TestAVanishedProbeMarksAnHourOfWindowsAndIsThenRetired(t *testing.T) {
+func TestAVanishedProbeMarksItsWindowsUntilItsMachineIsReleased(t *testing.T) {
 	c := newIncident(t, 0)
 	c.send(stating(batch("a", 1), 1000), saved)
 	c.live(400)
@@ -35,9 +35,13 @@ func TestAVanishedProbeMarksAnHourOfWindowsAndIsThenRetired(t *testing.T) {
 	if r := c.summarize(); r.Abandoned != 1 || r.Sources != 1 || len(r.Onsets) > 0 {
 		t.Fatalf("once it is passed over, the report is %+v", r)
 	}
-	c.live(5000)
+	c.retireReleased([]string{"a"})
+	c.live(4000)
+	c.wantState(api.SourceSilent)
+	c.retireReleased([]string{"a"})
+	c.live(1000)
 	c.wantState(api.SourceRetired)
-	c.wantNotices("sources_silent 1000-4910")
+	c.wantNotices("sources_silent 1000-5300")
 	if r := c.summarize(); r.Abandoned+r.Silent > 0 {
 		t.Fatalf("once it is retired, the report is %+v", r)
 	}

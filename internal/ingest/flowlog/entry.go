@@ -175,6 +175,8 @@ type countCommand struct {
 	Expected []control.ExpectedProbe `cbor:",omitempty"`
 	// Undeclared, unless 0, is the position of the first announcement that did not fit. Nothing closes meanwhile.
 	Undeclared lease.Position `cbor:",omitempty"`
+	// Released names overdue sources whose machines the lease sources have let go of.
+	Released []string `cbor:",omitempty"`
 	// Noted lists the log's notices that the view has, so that the log need keep them no longer.
 	Noted control.Notices `cbor:",omitempty"`
 }

@@ -1,6 +1,11 @@
 package flowlog
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
 
 func TestProbesThatAreGoneLeaveWithTheirFlowsEvenInAReplay(t *testing.T) {
 	c := newIncident(t, 0)
@@ -20,4 +25,15 @@ func TestProbesThatAreGoneLeaveWithTheirFlowsEvenInAReplay(t *testing.T) {
 	if c.pass(1, false); len(c.Sources) != 1 || c.Sources[0].Name != "live" {
 		t.Errorf("%d sources are kept", len(c.Sources))
 	}
+}
+
+func TestASilentProbeIsNotForgotten(t *testing.T) {
+	c := newIncident(t, 0)
+	c.view.Settings.DuplicateMemory = 10 * time.Minute
+	c.send(stating(batch("a", 1), 1000), saved)
+	c.live(5000)
+	c.view.Final = c.Closed
+	c.live(200)
+	c.wantState(api.SourceSilent)
+	c.wantNotices("sources_silent 1000-6100")
 }

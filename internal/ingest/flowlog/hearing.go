@@ -7,6 +7,8 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
+	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -69,10 +71,10 @@ func (s *source) maySucceed(i, j int) bool {
 // maxOwing bounds the runs of a source that are awaited on their own, since each is compared with all the others.
 const maxOwing = 16
 
-// unfinished yields the source's runs that have not said "last", and have got further within some uptime.
+// unfinished yields the runs that have not said "last", and have got further within some uptime, if the source has several.
 func (s *state) unfinished(src *source, within time.Duration) iter.Seq[*run] {
 	return func(yield func(*run) bool) {
-		for i, left := len(src.Runs)-1, maxOwing; i >= 0 && left > 0; i-- {
+		for i, left := len(src.Runs)-1, maxOwing; i >= 0 && left > 0 && len(src.Runs) > 1; i-- {
 			if r := &src.Runs[i]; !r.Watch.Ended && r.Heard.FirstOn != 0 && s.Uptime-r.Heard.AdvancedAt < within {
 				if left--; !yield(r) {
 					return
@@ -96,17 +98,36 @@ func (s *source) mayGoOn(r *run) bool {
 	return s.State == api.SourceEnded && s.anyRun(r, unplaced) && !s.anyRun(r, placed)
 }
 
+// hasNamesake reports whether another run has got further than r, and was at work at the same time, as on a cloned
+// machine. Each has then spoken of a time after the other was first heard, which no delayed request and no spool can.
+func (s *state) hasNamesake(src *source, r *run) bool {
+	outlived := func(a, b *hearing) bool {
+		return b.FirstOn != 0 && a.Clock != clockAhead && a.AliveOn > b.FirstOn.Add(s.Settings.ClockTolerance)
+	}
+	return src.State != api.SourceRetired && src.anyRun(r, func(other, _ int) bool {
+		o := &src.Runs[other]
+		return outlived(&r.Heard, &o.Heard) && outlived(&o.Heard, &r.Heard) && o.Watch.watched().To > r.Watch.vouched().To
+	})
+}
+
+// noteNamesakes marks the windows that close without a run that has a namesake. No operator can retire
+// a run, so that ends after the mass silence period.
+func (s *state) noteNamesakes(src *source, closing progress.Span) {
+	for r := range s.unfinished(src, s.Settings.Silence+s.Settings.MassSilence) {
+		if from := s.progressOfRun(r); from < closing.To && s.hasNamesake(src, r) {
+			s.note(control.NewNotice(control.SourcesSilent, "", progress.Span{From: max(from, closing.From), To: closing.To}))
+		}
+	}
+}
+
 // owedFrom returns the time from which a run may still owe flows whatever its source's progress, or hop.Forever.
 //
-// Invariant: a run that overlaps the one that said "last" holds its own windows until it has been quiet for
-// the silence period, as a source of its own would, unless a clock that was in time puts it first.
+// Invariant: a run holds its own windows until it has stood still for the silence period, as a source of its own would, if it has
+// a namesake. So does one that overlaps the run that said "last", unless a clock that was in time puts it first.
 func (s *state) owedFrom(src *source) hop.Time {
 	from := hop.Forever
-	if len(src.Runs) < 2 {
-		return from
-	}
 	for r := range s.unfinished(src, s.Settings.Silence) {
-		if src.mayGoOn(r) {
+		if src.mayGoOn(r) || s.hasNamesake(src, r) {
 			from = min(from, s.progressOfRun(r))
 		}
 	}

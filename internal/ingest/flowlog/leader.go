@@ -69,6 +69,9 @@ type leader struct {
 	// the log was first seen to replace another cluster's.
 	away       []string
 	replacedAt time.Duration
+	// lookedAt is when it last looked for released machines, and looked how many sources it has gone through.
+	lookedAt time.Duration
+	looked   int
 	// partitions are by node.
 	partitions map[string]partition
 }
@@ -139,7 +142,7 @@ func (l *leader) tick() {
 // work proposes the entries that are due.
 func (l *leader) work(view *control.View, leases join.Leases) {
 	if len(l.m.state.Pending) < maxPending || l.delivery.delivered.Number > l.m.state.Delivered.Number {
-		l.count(view)
+		l.count(view, leases)
 	}
 	if !l.delivery.full() {
 		l.corrections.tick(view, leases)
@@ -207,7 +210,7 @@ func (l *leader) countIsDue(view *control.View) bool {
 	return since >= idleStep
 }
 
-func (l *leader) count(view *control.View) {
+func (l *leader) count(view *control.View, leases join.Leases) {
 	clock, known := l.m.cfg.Cluster.Clock()
 	if l.counting || !known || !l.countIsDue(view) {
 		return
@@ -219,6 +222,7 @@ func (l *leader) count(view *control.View) {
 		Shards: view.Layout.Shards(), LayoutBefore: view.LayoutBefore, StartedAt: view.StartedAt,
 	}
 	c.Expected, c.Undeclared = l.m.state.undeclared(view.Announcements, l.m.cfg.Env.Memory().Scale(maxSources))
+	c.Released = l.released(leases)
 	absence := l.m.cfg.Cluster.Absence()
 	if l.away == nil {
 		l.away = absence.goneBefore(l.m.state.Clock)

@@ -19,6 +19,8 @@ const (
 	// quietAfter is how long a probe's progress stands still before it is quiet. A sound one
 	// may rest for 10 s, until it has checked its callers.
 	quietAfter = 20 * time.Second
+	// delayedDescriptions is more than a run leaves on their way. One that sends more is at work, and its clock was set back.
+	delayedDescriptions = 4
 	// probesPageBytes holds 20,000 usual machines, or 40 of the largest.
 	probesPageBytes = 4 << 20
 )
@@ -31,6 +33,8 @@ type Description struct {
 	Missed        progress.Span
 	// Reason, unless empty, says why they were missed.
 	Reason string `cbor:",omitempty"`
+	// Refused says that it is no query's, but a node's word that it refuses the source. Only Missed and Reason count.
+	Refused bool `cbor:",omitempty"`
 	// Number and CheckLag are those of the wire.ProbedQuery.
 	Number   uint64        `cbor:",omitempty"`
 	CheckLag time.Duration `cbor:",omitempty"`
@@ -58,18 +62,34 @@ func EncodeDescriptions(ds []Description) []byte {
 // describeMachines passes over a source whose slot has moved. Its probe says it again.
 func (s *state) describeMachines(c *describeCommand) {
 	for _, d := range c.Machines {
-		if src := s.source([]byte(d.Source)); src != nil && !src.Described.supersedes(&d) {
-			src.Machine, src.ProbedSince, src.CheckLag = d.Machine, cmp.Or(src.ProbedSince, d.WatchingSince), d.CheckLag
-			if d.Number != 0 {
-				src.Described = revision{WatchingSince: d.WatchingSince, Number: d.Number}
-			}
-		}
+		s.describeMachine(&d)
 		s.note(control.NewNotice(control.FlowsLost, d.Source, d.Missed))
 		if d.Reason != "" {
 			blind := control.NewNotice(control.ProbeBlind, d.Source, d.Missed)
 			blind.Detail = d.Reason
 			s.note(blind)
 		}
+	}
+}
+
+func (s *state) describeMachine(d *Description) {
+	if d.Refused {
+		return
+	}
+	src := s.source([]byte(d.Source))
+	if src == nil || src.Described.supersedes(d) {
+		return
+	}
+	if since := src.Described.WatchingSince; s.Version >= version6 && d.WatchingSince != since {
+		if former := &src.Replaced; d.WatchingSince == former.WatchingSince && d.WatchingSince < since && former.Number < delayedDescriptions {
+			former.Number++
+			return
+		}
+		src.Replaced = revision{WatchingSince: since}
+	}
+	src.Machine, src.ProbedSince, src.CheckLag = d.Machine, cmp.Or(src.ProbedSince, d.WatchingSince), d.CheckLag
+	if d.Number != 0 {
+		src.Described = revision{WatchingSince: d.WatchingSince, Number: d.Number}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -76,5 +77,24 @@ func TestDelayedDescriptionDoesNotReplaceALaterOneOfItsRun(t *testing.T) {
 		if s.describeMachines(&describeCommand{[]Description{step.Description}}); string(s.Sources[0].Machine) != step.want {
 			t.Fatalf("after %q the log has %q", step.Machine, s.Sources[0].Machine)
 		}
+	}
+}
+
+func TestDelayedDescriptionDoesNotReplaceThatOfTheNextRun(t *testing.T) {
+	s := newState(0, 1)
+	s.meet(commandEntry)
+	say := func(since hop.Time, number uint64, machine string) string {
+		s.describeMachines(&describeCommand{[]Description{{Source: "probe", WatchingSince: since, Number: number, Machine: wire.Machine(machine)}}})
+		return string(s.Sources[0].Machine)
+	}
+	say(10, 1, "old")
+	say(20, 1, "new")
+	for number := range uint64(delayedDescriptions) {
+		if got := say(10, 2+number, "delayed"); got != "new" {
+			t.Fatalf("the log has %q", got)
+		}
+	}
+	if got := say(10, 9, "at work"); got != "at work" {
+		t.Errorf("of a run that goes on, the log has %q", got)
 	}
 }

@@ -9,7 +9,7 @@ const maxSources = 150_000
 
 // errManySources is no outage of the log, since every source that it knows is served.
 var errManySources = api.Errorf(api.CodeOverloaded, "this is a new source, and its flow log has as many as there is memory for; "+
-	"one is forgotten a day after it stops, so give a sender the same name each time")
+	"one is forgotten a day after it ends or is retired, so give a sender the same name each time")
 
 // A roll names the sources of a log that takes no more. It is nil if there is room, and is never changed.
 type roll map[string]bool

@@ -38,6 +38,8 @@ type source struct {
 	Machine     wire.Machine `cbor:",omitempty"`
 	ProbedSince hop.Time     `cbor:",omitempty"`
 	Described   revision     `cbor:",omitzero"`
+	// Replaced has the run whose description the present run's replaced, and the Number of its descriptions that have come since.
+	Replaced revision `cbor:",omitzero"`
 }
 
 // run finds or adds a run. The result is valid until the next call.

@@ -73,6 +73,7 @@ func (s *state) count(c *countCommand) bool {
 	for _, p := range c.Expected {
 		s.expect(p)
 	}
+	s.retireReleased(c.Released)
 	s.deliver(c.Delivered)
 	if last := s.lastStep(); last.Number > 0 && c.Shards > last.Shards {
 		s.record(step{Number: last.Number + 1, AsOf: last.AsOf, At: last.At, Shards: c.Shards, Widens: true})

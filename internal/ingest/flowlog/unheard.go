@@ -153,6 +153,18 @@ func (l *leader) explainHold(s *control.Settings) string {
 		s.OutagePause, strings.Join(names, " and of "))
 }
 
+// unheardFrom returns the time from which answers must warn of unknown probes, or 0. A node whose machine refuses connections
+// holds no window, since most such nodes are stopped. But a firewall that rejects looks the same, so answers
+// warn for as long as a partition would hold.
+func (a Absence) unheardFrom(clock hop.Time, s *control.Settings) (from hop.Time) {
+	for _, node := range a.Nodes {
+		if away := time.Duration(clock - node.Since); away > cutNoticed && away < s.OutagePause && !slices.Contains(a.Drained, node.Name) {
+			from = earliest(from, node.Since.Add(-cutNoticed))
+		}
+	}
+	return from
+}
+
 // holdForUnheard makes a report hold the windows that unknown probes may have flows for.
 func (l *leader) holdForUnheard(r *control.Report, view *control.View) {
 	s, now := l.m.state, l.now()
@@ -163,6 +175,7 @@ func (l *leader) holdForUnheard(r *control.Report, view *control.View) {
 	if hold != hop.Forever {
 		r.Unheard = max(hold, 1)
 	}
+	r.Unheard = earliest(r.Unheard, l.m.cfg.Cluster.Absence().unheardFrom(s.Clock, &view.Settings))
 	r.HoldAll, r.HoldLive = min(r.HoldAll, hold), min(r.HoldLive, hold)
 	if view.CloseBefore == view.BeganAt && s.replacesACluster() {
 		l.replacedAt = cmp.Or(l.replacedAt, now)

@@ -255,3 +255,21 @@ func TestADrainedNodeDoesNotProlongTheWaitForAnAnnouncedProbe(t *testing.T) {
 		c.closeTo(1300, want)
 	}
 }
+
+func TestAnswersWarnWhileANodeThatMayBeBehindAFirewallIsSilent(t *testing.T) {
+	for name, tc := range map[string]struct {
+		absence Absence
+		want    hop.Time
+	}{
+		"it is restarting": {Absence{Nodes: []AbsentNode{{Name: "c", Since: at(995)}}}, 0},
+		"it stays away":    {Absence{Nodes: []AbsentNode{{Name: "c", Since: at(970)}}}, at(955)},
+		"it was drained":   {Absence{Nodes: []AbsentNode{{Name: "c", Since: at(970)}}, Drained: []string{"c"}}, 0},
+		"it went long ago": {Absence{Nodes: []AbsentNode{{Name: "c", Since: at(600)}}}, 0},
+	} {
+		c := takeOver(t)
+		c.absence, c.ahead = tc.absence, 980*time.Second
+		if c.world.Run(5 * time.Second); c.report.Unheard != tc.want {
+			t.Errorf("if %s, answers warn from %d", name, c.report.Unheard)
+		}
+	}
+}

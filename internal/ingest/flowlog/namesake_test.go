@@ -1,0 +1,77 @@
+package flowlog
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// Two machines send under one name. They start in any order, and either is then away for a while.
+func TestNoRunsProgressClosesTheWindowsOfItsNamesake(t *testing.T) {
+	for seed := range uint64(100) {
+		c, r := newIncident(t, 0), rand.New(rand.NewPCG(seed, 0))
+		states, away, second := r.IntN(2), r.IntN(2), c.clock+r.IntN(20)
+		var seqs [2]uint64
+		send := func(run, flow int) verdict {
+			seqs[run]++
+			sent := request{run: fmt.Sprint(run), seq: seqs[run], flows: []int{flow}, states: states * flow}
+			return c.apply(sent.header(), flow).verdict
+		}
+		for c.clock < 1030 {
+			if send(0, c.clock); c.clock >= second {
+				send(1, c.clock)
+			}
+			c.pass(2, false)
+		}
+		for c.clock < 1270 {
+			send(1-away, c.clock)
+			c.closeAll(30)
+		}
+		if send(away, 1031) != saved {
+			t.Fatalf("seed %d: the run that was away is late", seed)
+		}
+		for c.clock < 1800 {
+			send(1-away, c.clock)
+			c.closeAll(50)
+		}
+		if c.Closed < at(1600) || !c.Notices.Cover(control.NewNotice(control.SourcesSilent, "", progress.Span{From: at(1040), To: at(1600)})) {
+			t.Fatalf("seed %d: once it is gone, windows close before %d with %s", seed, (c.Closed-at(0))/1e9, describe(c.Notices))
+		}
+	}
+}
+
+func TestAKilledRunsSpoolMakesItNoNamesake(t *testing.T) {
+	c := newIncident(t, 0)
+	c.play(request{run: "old", seq: 1, since: 900, flows: []int{990}, states: 990})
+	c.pass(20, false)
+	c.play(request{run: "new", since: 1010, states: 1020})
+	c.pass(20, false)
+	c.play(request{run: "old", seq: 2, since: 900, flows: []int{1009}, states: 1010}, request{run: "new", states: 1040})
+	c.closeTo(1040, 1040)
+	c.wantNotices("")
+}
+
+func TestAProbeWhoseSlowClockKeepsItInClosedWindowsIsPassedOver(t *testing.T) {
+	for slow, want := range map[bool]api.SourceState{true: api.SourceSilent, false: api.SourceActive} {
+		c := closedAt(t, 1000)
+		for seq := range uint64(7) {
+			h := stating(batch("slow", 1+seq), c.clock-1200)
+			if h.Clock = ClockOffset(1, 1); slow { // Otherwise it sends a backlog.
+				h.Clock, h.ClockSlow = ClockOffset(1, hop.Time(20*time.Minute)), true
+			}
+			c.apply(h, c.clock-1200)
+			c.send(stating(wire.Header{Source: "a"}, c.clock), saved)
+			c.closeAll(60)
+		}
+		if got := c.describe(c.byName["slow"].source).State; got != want || (c.Closed > at(1000)) != slow {
+			t.Errorf("slow %v: it is %s, and windows close before %d", slow, got, (c.Closed-at(0))/1e9)
+		}
+	}
+}
