@@ -52,6 +52,8 @@ func (e *Engine) coverage(r *reading) api.Coverage {
 		known := min(hop.At(now), r.view.Clock)
 		if q.Final < q.To {
 			w.ofProbes(r.view, q.To.Start(), known)
+		} else if from := r.view.Fleet.Unheard; from != 0 && from < q.To.Start() {
+			w.add(api.WarnSourcesBehind, "A node is silent. If it is only cut off, the callers of probes that started beyond it are missing.")
 		}
 		if q.Settled < q.To {
 			w.ofLeaseSources(r.view, q.To.Start(), known)

@@ -74,6 +74,14 @@ func TestTodaysTroubleDoesNotTaintFinalWindows(t *testing.T) {
 	want(t, edgesOf(t, n, Filter{Range: Range{To: ago(600).UTC()}}).Warnings, "[]")
 }
 
+func TestFinalWindowsWarnWhileTheNodeThatWentBeforeThemIsSilent(t *testing.T) {
+	for went, warnings := range map[int]string{700: "[sources_behind]", 500: "[]"} {
+		n := newShop()
+		n.Control.Fleet.Unheard = ago(went)
+		want(t, codes(edgesOf(t, n, Filter{Range: Range{To: ago(600).UTC()}}).Warnings), warnings)
+	}
+}
+
 func TestNoticesMarkOnlyTheWindowsThatTheyTouch(t *testing.T) {
 	n := newShop()
 	n.Control.Notices = []control.Notice{
