@@ -156,3 +156,6 @@ func (c NodeChange) Check() *Error {
 type Done struct {
 	Status string `json:"status"`
 }
+
+// BrokenLink starts the trouble of two nodes that reach each other only through a third.
+const BrokenLink = "the link between nodes"

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 )
 
@@ -28,7 +29,7 @@ func newGuardCommand() *cobra.Command {
 		Short: "Be ready only while the cluster can spare a node",
 		Long: `Answers GET /readyz with 200 while the cluster is healthy, and otherwise with 503.
 In the nodes' disruption budget, its pod keeps Kubernetes from evicting a node while
-another is down, cut off or catching up. It needs the read token.`,
+another is down, cut off or catching up, or a link is broken. It needs the read token.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			c, err := cluster.connect()
@@ -81,13 +82,23 @@ func (g *guard) problem(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return whyNoSpare(&status)
+}
+
+func whyNoSpare(status *api.Status) error {
 	if !status.Healthy {
 		return errors.New(strings.Join(status.Problems, "; "))
 	}
 	// One node misses another about 2 s before the cluster agrees that it is down.
 	for _, n := range status.Nodes {
-		if !n.Up {
+		if !n.Up && n.Copies > 0 {
 			return fmt.Errorf("node %s does not reach node %s", status.Node, n.Name)
+		}
+	}
+	// The node to be evicted may be the one that carries the link's traffic.
+	for _, trouble := range status.Troubles {
+		if strings.HasPrefix(trouble, api.BrokenLink) {
+			return errors.New(trouble)
 		}
 	}
 	return nil

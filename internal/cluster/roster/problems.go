@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/leasemap/leasemap/api"
 )
 
 // Problems lists what the roster knows to be wrong, for the person on call. A copy
@@ -94,7 +96,7 @@ func (v *View) Troubles() []string {
 		for _, id := range m.Trouble.Detours {
 			other, _ := v.Member(id)
 			if !other.Silent && other.Trouble.Slow == "" && (id > m.ID || !slices.Contains(other.Trouble.Detours, m.ID)) {
-				troubles = append(troubles, fmt.Sprintf("the link between nodes %s and %s has failed, so their traffic goes through another node", m.Name, other.Name))
+				troubles = append(troubles, fmt.Sprintf(api.BrokenLink+" %s and %s has failed, so their traffic goes through another node", m.Name, other.Name))
 			}
 		}
 	}
