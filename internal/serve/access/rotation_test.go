@@ -77,6 +77,21 @@ func TestCertificateMustStillCoverItsHost(t *testing.T) {
 	}
 }
 
+func TestACertificateForServersOnlyIsNotTaken(t *testing.T) {
+	dir := t.TempDir()
+	c := issueAndLoad(t, dir, Host{"a.test"})
+	signer, err := readSigner(dir, caKeyFile)
+	check(t, err)
+	for uses, taken := range map[int]bool{1: false, 2: true} {
+		template, files := Host{"a.test"}.template(), map[string][]byte{}
+		template.ExtKeyUsage = template.ExtKeyUsage[:uses]
+		files[nodeCertFile], files[nodeKeyFile], err = certify(template, signer)
+		if check(t, errors.Join(err, writeFiles(c.dir, files))); (c.reload() == nil) != taken {
+			t.Errorf("with the uses %v, the reload gives %v", template.ExtKeyUsage, c.reload())
+		}
+	}
+}
+
 func TestEachStepOfReplacingTheAuthorityWorksWithTheLast(t *testing.T) {
 	dir := t.TempDir()
 	first := issueAndLoad(t, dir, Host{"a.test"})

@@ -57,10 +57,13 @@ func parseSet(dir string, files credfile.Files) (s *set, err error) {
 		return nil, fmt.Errorf("%s and %s: %w", nodeCertFile, nodeKeyFile, err)
 	}
 	roots := credfile.Pool(s.authorities)
-	// The empty list of uses stands for serving.
-	ways, err := s.chain[0].Verify(x509.VerifyOptions{Roots: roots, Intermediates: credfile.Pool(s.chain[1:])})
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", nodeCertFile, err)
+	// A node shows its one certificate both when it serves and when it calls a peer.
+	var ways [][]*x509.Certificate
+	for _, use := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		options := x509.VerifyOptions{Roots: roots, Intermediates: credfile.Pool(s.chain[1:]), KeyUsages: []x509.ExtKeyUsage{use}}
+		if ways, err = s.chain[0].Verify(options); err != nil {
+			return nil, fmt.Errorf("%s: %w", nodeCertFile, err)
+		}
 	}
 	s.expires = credfile.Expiry(ways[0])
 	s.peer = &tls.Config{
