@@ -197,6 +197,8 @@ func (f *csvFormat) parse(b block) (parsed, error) {
 			err = errors.New("the file seems cut short, since its last row has no line end; if it is whole, end it with a line break or give --whole")
 		case err == nil && f.mayBeCommentedOut(values):
 			err = errors.New(`this may be a record or a comment; start the line itself with "# ", or take the # out`)
+		case err == nil && slices.ContainsFunc(values, f.hidesRecord):
+			err = errors.New("a quoted value goes on over a line that looks like a record; if its quote is a lone one, take it out")
 		case err != nil && f.isAside(values):
 			continue
 		}
@@ -205,6 +207,18 @@ func (f *csvFormat) parse(b block) (parsed, error) {
 			return p.parsed, &LineError{b.line + line - 1, err}
 		}
 	}
+}
+
+// hidesRecord reports whether a value has a further line that is a row of this table.
+func (f *csvFormat) hidesRecord(value string) bool {
+	_, rest, _ := strings.Cut(value, "\n")
+	for line := range strings.Lines(rest) {
+		values, _ := f.reader([]byte(line)).Read()
+		if p := (parser{Options: f.opts}); f.addRow(&p, new(row), values) == nil && len(p.flows)+len(p.events)+len(p.reports) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // mayBeCut reports whether a text's last row could be the start of one that means something else.

@@ -254,9 +254,22 @@ func (o *object) liftStart(columns map[string]*column) error {
 	return nil
 }
 
+// hingesOn reports whether a field, under any of its names, decides a row's outcome, direction or end.
+func (o *object) hingesOn(f field) bool {
+	if o.isFlow() {
+		return f == fieldFailed || f == fieldVerdict || f == fieldUndirected || f == fieldReply
+	}
+	return f == fieldEnd || f == fieldUntilReleased || f == fieldRole
+}
+
 // noteOthers notes the members that a row did not use. If the row had an error,
 // they may be its cause.
 func (p *parser) noteOthers(o *object, err error) error {
+	for _, m := range o.others {
+		if err == nil && m.rank != 0 && m.rank != doubtfulRank && m.plain != "reply" && o.hingesOn(m.field) && strings.ContainsRune("{[", rune(m.text[0])) {
+			err = fmt.Errorf("%s has an object or a list, and would change what the row means; give it a plain value", m.name)
+		}
+	}
 	if err == nil && o.kind() == api.Route && o.from[fieldBackend] == nil && len(o.others) > 0 {
 		err = errors.New(`a route needs a backend; give it as "" to remove the route`)
 	}

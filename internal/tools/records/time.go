@@ -147,8 +147,8 @@ func (o *Options) parseDate(s string) (time.Time, error) {
 		return monthFirst, nil
 	case o.DateOrder != "" || !dayOK && !monthOK:
 		return time.Time{}, errors.New("has no such day and month; check --date-order")
-	case len(m[4]) == 2 || dayOK && monthOK && m[2] != "." && !dayFirst.Equal(monthFirst):
-		// Nobody writes the month first with dots. A short year could itself be first.
+	case len(m[4]) == 2 || m[2] == "." && !dayOK || dayOK && monthOK && m[2] != "." && !dayFirst.Equal(monthFirst):
+		// Dots stand for the day first, so a file that has it otherwise must say so. A short year could itself be first.
 		return time.Time{}, errors.New("could have the day or the month first; say which with --date-order dmy or --date-order mdy")
 	case dayOK:
 		return dayFirst, nil
