@@ -6,8 +6,8 @@
 
 **Cause.** By reading: only writes count towards slowness, and they stayed under half a second. A flow log's new leader must read its unsettled flows back, past the page cache, before it can correct any.
 
-**Open.** None was tried. A limit on how long corrections wait would also move leads under an overload that all nodes share.
+**Fix.** [Reads count too](starved-nodes.md), and cost the leads for a minute. A limit on how long corrections wait would also move leads under an overload that all nodes share. The bug is too rare for runs to have shown it gone, so it stays listed.
 
-**Cost.** None.
+**Cost.** A word in each frame.
 
-**Test.** `test/known/old/fault-test.sh`, with a shorter fault, which is expected to fail and often does not.
+**Test.** `TestReadsAreTimedByTheDisksPaceAndNotByTheirQueue` and `TestSlowReadsAreASymptomOnlyOnceThisNodesOwnAreForgotten`. Also `test/known/old/fault-test.sh`, with a shorter fault, which is expected to fail and often does not.

@@ -49,7 +49,7 @@ func (h header) append(dst []byte) []byte {
 	v := h.vitals
 	for _, n := range [...]uint64{
 		h.cluster, uint64(h.store), h.boot, uint64(h.bootMark), uint64(h.mark),
-		uint64(v.Sent), uint64(v.Echo), uint64(v.Wait), packed.Bit(v.FindsSlow),
+		uint64(v.Sent), uint64(v.Echo), uint64(v.Wait), uint64(v.StepWait), packed.Bit(v.FindsSlow),
 	} {
 		dst = binary.LittleEndian.AppendUint64(dst, n)
 	}
@@ -169,7 +169,7 @@ func (w *frameWriter) finish(h header) [][]byte {
 	return parts
 }
 
-const headerBytes = 1 + 9*8
+const headerBytes = 1 + 10*8
 
 var errBadFrame = errors.New("malformed frame")
 
@@ -193,7 +193,9 @@ func parseFrame(frame []byte) (header, []item, error) {
 		return header{}, nil, errBadFrame
 	}
 	word := func(i int) uint64 { return binary.LittleEndian.Uint64(frame[1+8*i:]) }
-	vitals := health.Vitals{Sent: time.Duration(word(5)), Echo: time.Duration(word(6)), Wait: time.Duration(word(7)), FindsSlow: word(8) != 0}
+	vitals := health.Vitals{
+		Sent: time.Duration(word(5)), Echo: time.Duration(word(6)), Wait: time.Duration(word(7)), StepWait: time.Duration(word(8)), FindsSlow: word(9) != 0,
+	}
 	h := header{word(0), roster.StoreID(word(1)), word(2), wal.Mark(word(3)), wal.Mark(word(4)), vitals, store.Lineage{}}
 	r := frameReader{packed.Reader{Rest: frame[headerBytes:]}}
 	if len(r.Rest) > 0 && r.Rest[0] == itemLineage {

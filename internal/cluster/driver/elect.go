@@ -104,6 +104,7 @@ func (r *replica) abandon(agreed []roster.StoreID) {
 		e.heir = agreed[0]
 	}
 	d.Log.Info("abandoning a leader", "group", d.View.Name(r.ID), "leader", leader.Name, "term", e.term)
+	d.peers.Get(e.leader).NoteAbandoned(d.Now)
 	e.heardAt, r.dirty = d.Now-electionTicks, true
 	_ = r.raft.ForgetLeader()
 }

@@ -16,6 +16,10 @@ const (
 	// seconds, and a fault that comes and goes does not keep moving them.
 	holdFactor = 20
 	holdMax    = 60 * loop.Second
+	// A node remembers its longest StepWait in each of so many spans. Together they outlast
+	// holdMax, so a node gets its leads back before it can blame the one that took them.
+	peakSpan  = 10 * loop.Second
+	peakSpans = holdMax/peakSpan + 3
 )
 
 // MuchWorse is the one rule for slowness: a wait is a symptom only beside a far shorter one of the
@@ -29,6 +33,9 @@ type Vitals struct {
 	Sent, Echo time.Duration
 	// Wait is how long a commit waits there, for its disk or for a CPU.
 	Wait time.Duration
+	// StepWait is how long its machine would hold up the counting or correcting of one step. A quota
+	// or a disk's reads may show only under load, so an idle node's is no proof of a better machine.
+	StepWait time.Duration
 	// FindsSlow says that it finds the receiver slow.
 	FindsSlow bool
 }
@@ -48,7 +55,7 @@ type Peer struct {
 }
 
 // score is how long whoever needs the peer waits for it.
-func (p *Peer) score() time.Duration { return max(p.last.Wait, p.roundTrip) }
+func (p *Peer) score() time.Duration { return max(p.last.Wait, p.last.StepWait, p.roundTrip) }
 
 // Behind reports whether the peer keeps this node waiting much longer than it waits itself.
 // That may yet be the fault of this node's network, or of everybody's.
@@ -70,6 +77,9 @@ type Table struct {
 	longWrite, longWriteAt time.Duration
 	// lateness has how late the last two timers ran.
 	lateness [2]time.Duration
+	// stepCPU and stepRead are the parts of this node's StepWait, and peaks is a ring by span.
+	stepCPU, stepRead time.Duration
+	peaks             [peakSpans]time.Duration
 }
 
 // Add makes a row.
@@ -105,6 +115,13 @@ func (t *Table) NoteTimer(late time.Duration) { t.lateness = [2]time.Duration{la
 // cpuWait is for a commit's four turns on the loop's lane. One late timer may have been a pause.
 func (t *Table) cpuWait() time.Duration { return 4 * min(t.lateness[0], t.lateness[1]) }
 
+// NoteStep takes, on each tick, how long a step would wait for a CPU, and for its entries from the disk.
+func (t *Table) NoteStep(now loop.Tick, cpu, read time.Duration) {
+	span := now / peakSpan
+	t.stepCPU, t.stepRead = cpu, read
+	t.peaks[span%peakSpans], t.peaks[(span+1)%peakSpans] = max(t.peaks[span%peakSpans], cpu, read), 0
+}
+
 // ownWrite errs on the long side, where Vitals err on the short: a slow disk's next write may
 // only just have begun.
 func (t *Table) ownWrite(uptime time.Duration) time.Duration {
@@ -113,7 +130,7 @@ func (t *Table) ownWrite(uptime time.Duration) time.Duration {
 
 // Tell returns the vitals for a frame to p.
 func (t *Table) Tell(p *Peer, now loop.Tick, uptime time.Duration) Vitals {
-	v := Vitals{Sent: uptime, Wait: max(t.unfinished(uptime), t.cpuWait()), FindsSlow: p.WasSlow(now)}
+	v := Vitals{Sent: uptime, Wait: max(t.unfinished(uptime), t.cpuWait()), StepWait: max(t.stepCPU, t.stepRead), FindsSlow: p.WasSlow(now)}
 	if p.last.Sent != 0 {
 		v.Echo = p.last.Sent + uptime - p.lastAt
 	}
@@ -127,7 +144,8 @@ func (t *Table) Note(p *Peer, v Vitals, now loop.Tick, uptime time.Duration) {
 	}
 	// An echo of this node's last boot lies in the future, and counts as quick.
 	p.last, p.lastAt, p.roundTrip = v, uptime, uptime-cmp.Or(v.Echo, uptime)
-	if MuchWorse(p.score(), max(t.ownWrite(uptime), t.cpuWait())) {
+	own := max(t.ownWrite(uptime), t.cpuWait())
+	if MuchWorse(max(v.Wait, p.roundTrip), own) || MuchWorse(v.StepWait, max(own, slices.Max(t.peaks[:]))) {
 		p.behindSince, p.behindAt = cmp.Or(p.behindSince, now), now
 	} else {
 		p.behindSince, p.behindAt = 0, 0
@@ -156,6 +174,14 @@ func (t *Table) Tick(now loop.Tick) {
 
 // NoteTrailing is for each tick in which the peer is far behind with a group that most others keep up with.
 func (p *Peer) NoteTrailing(now loop.Tick) { p.distrust(now) }
+
+// NoteAbandoned is for when this node gives the peer up as a leader. A long StepWait may end
+// with the load while its cause stays, so its length says nothing, and it costs all of holdMax.
+func (p *Peer) NoteAbandoned(now loop.Tick) {
+	if p.last.StepWait > tolerable {
+		p.trustedAt = now + holdMax
+	}
+}
 
 func (p *Peer) distrust(now loop.Tick) {
 	hold := max(p.trustedAt-now, 0) + holdFactor
@@ -186,9 +212,9 @@ func (t *Table) Verdict(now loop.Tick, uptime time.Duration) Cause {
 	switch {
 	case accusers < 2:
 		return ""
-	case t.cpuWait() > tolerable/4:
+	case t.cpuWait() > tolerable/4 || t.stepCPU > max(tolerable/2, t.ownWrite(uptime)):
 		return CPU
-	case t.ownWrite(uptime) > tolerable/2:
+	case max(t.ownWrite(uptime), t.stepRead) > tolerable/2:
 		return Disk
 	}
 	return Network

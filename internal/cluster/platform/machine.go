@@ -23,6 +23,7 @@ type Machine struct {
 	lock    *flock.Flock
 	started time.Time
 	running sync.WaitGroup
+	cpu     cpuWatch
 
 	mu     sync.Mutex
 	lanes  map[*goLane]struct{}
@@ -43,7 +44,15 @@ func Open(dir string, log *slog.Logger) (*Machine, error) {
 		return nil, fmt.Errorf("the data directory %s is in use by another process: stop it, or choose another directory", dir)
 	}
 	shareOneCore()
-	return &Machine{dir: osFS(dir), log: log, lock: lock, started: time.Now(), lanes: map[*goLane]struct{}{}}, nil
+	m := &Machine{dir: osFS(dir), log: log, lock: lock, started: time.Now(), lanes: map[*goLane]struct{}{}}
+	m.running.Go(m.watchCPU)
+	return m, nil
+}
+
+func (m *Machine) isClosed() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.closed
 }
 
 // NewLane starts a goroutine, which ends when the lane or the machine is closed.

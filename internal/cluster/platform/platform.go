@@ -33,6 +33,9 @@ type Env interface {
 	Uptime() time.Duration
 	// CPU is the processor time that the process has used.
 	CPU() time.Duration
+	// CPUWait is how long some work would wait because the process is kept from its cores, to
+	// judge by the last second. The process's own load does not count.
+	CPUWait(work time.Duration) time.Duration
 	// Cores is how many lanes can run at once.
 	Cores() int
 	Memory() Memory

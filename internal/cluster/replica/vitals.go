@@ -23,12 +23,16 @@ type gauge struct {
 // Slow returns why this node is much slower than its peers just now, or "".
 func (h *Host) Slow() health.Cause { return h.published.Load().status.Slow }
 
+// stepWork is the most time that a busy flow log has for a step.
+const stepWork = 500 * time.Millisecond
+
 func (h *Host) checkHealth() {
 	g, l, uptime := &h.gauge, h.loop, h.loop.Env.Uptime()
 	// The ticks themselves fall into step with a CPU quota, whose period is the same.
 	if l.Every(2) {
 		l.Lane.After(loop.TickEvery/2, func() { h.peers.Health.NoteTimer(l.Env.Uptime() - uptime - loop.TickEvery/2) })
 	}
+	h.peers.Health.NoteStep(l.Now, l.Env.CPUWait(stepWork), l.Store.WAL.ReadWait())
 	h.peers.Health.Tick(l.Now)
 	for _, m := range l.View.Members {
 		if m.Trouble.Lag.Far() && m.ID != l.Self && !m.Silent && m.State != roster.Removed && l.View.MostKeepUp(m.ID) {

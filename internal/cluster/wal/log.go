@@ -32,7 +32,9 @@ type Log struct {
 	writer    *writer
 	nextBatch time.Duration // the uptime before which Pace allows no batch
 	closed    bool
-	freeing   bool // a Free is being saved or carried out
+	readTimes readTimes
+
+	freeing bool // a Free is being saved or carried out
 
 	mu        sync.Mutex
 	queue     []request

@@ -21,7 +21,7 @@ type Node struct {
 	failure error
 
 	delay, workTime time.Duration
-	loss            float64
+	loss, cpuDenied float64
 	hungUntil       time.Duration
 	memory          platform.Memory
 }
@@ -118,6 +118,14 @@ func (n *Node) HangDisk(d time.Duration) { n.hungUntil = n.world.now + d }
 
 // SetWorkTime makes each function on the node's lanes take up to d, as on a starved CPU.
 func (n *Node) SetWorkTime(d time.Duration) { n.workTime = d }
+
+// SetCPUDenied sets the share of the time, below 1, in which the node's processes find that they
+// are kept from their cores. It slows nothing.
+func (n *Node) SetCPUDenied(share float64) { n.cpuDenied = share }
+
+func (p *process) CPUWait(work time.Duration) time.Duration {
+	return time.Duration(float64(work) * p.node.cpuDenied / (1 - p.node.cpuDenied))
+}
 
 // SetMemory sets what the node's processes learn of their memory. At first it has no limit.
 func (n *Node) SetMemory(m platform.Memory) { n.memory = m }

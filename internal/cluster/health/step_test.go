@@ -1,0 +1,22 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/cluster/loop"
+)
+
+func TestSlowReadsAreASymptomOnlyOnceThisNodesOwnAreForgotten(t *testing.T) {
+	s := newScene()
+	began := s.now
+	s.NoteStep(s.now, 0, time.Second)
+	for !s.a.Behind(s.now) && s.now < began+2*holdMax {
+		s.now++
+		s.NoteStep(s.now, 0, 0)
+		s.Note(s.a, Vitals{Sent: 1, StepWait: time.Second}, s.now, s.uptime())
+	}
+	if after := s.now - began; after <= holdMax+5*loop.Second || after > peakSpans*peakSpan {
+		t.Errorf("it blames the peer after %d ticks", after)
+	}
+}
