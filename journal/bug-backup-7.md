@@ -11,3 +11,6 @@
 **Cost.** A sender that lists no readiness loses its `unready` until the next change. So does an agent for a service that has no workloads left, since it has forgotten that service.
 
 **Test.** `TestListingEndsTheOutagesThatItLeavesOut` in `internal/leases/control`.
+
+**Later.** Each restart opens an epoch, so each lost the outage of a service with no workloads. The agent now keeps such a service for 30 days, up to 20,000 of them, and lists it as unready. This came from the work that was set aside, but for the bound.
+The tests are `TestListingSaysAgainThatAServiceWithNoWorkloadsIsUnready` and `TestServicesThatHaveVanishedAreBounded` in `agent/internal/ledger`.

@@ -16,6 +16,9 @@ import (
 // This file dates the edits to what gives an object its addresses, service and routes. A watch shows
 // every version, so the source dates an edit by its arrival. In a list, only the object's own record does.
 
+// maxDropped bounds the former labels of a pod whose labels keep changing.
+const maxDropped = 64
+
 func created(o metav1.Object) hop.Time { return hop.At(o.GetCreationTimestamp().Time) }
 
 // lastWritten returns a time by which some fields of an object were last written, or 0 if that was as it was made.
@@ -38,7 +41,7 @@ func lastWritten(o metav1.Object, fields ...string) (written hop.Time) {
 func (p *pod) dateEdits(o metav1.Object, serviceLabel string) {
 	p.relabelled = min(lastWritten(o, "labels"), p.seen)
 	namedBy := serviceLabel
-	if p.labelled == "" {
+	if p.labelled.Value() == "" {
 		namedBy = "ownerReferences"
 	}
 	p.Edited, p.RoutesEdited = min(lastWritten(o, namedBy, roleAnnotation), p.seen), min(lastWritten(o, routesAnnotation), p.seen)
@@ -52,8 +55,15 @@ func (p *pod) noteEdits(earlier *pod, watched bool) {
 	if p.relabelled = max(p.relabelled, earlier.relabelled); slices.ContainsFunc(p.labels, func(l label) bool { return !slices.Contains(earlier.labels, l) }) {
 		p.relabelled = p.seen
 	}
+	p.dropped, p.droppedAt = earlier.dropped, earlier.droppedAt
+	for _, l := range earlier.labels {
+		if !slices.Contains(p.labels, l) {
+			all := append(slices.DeleteFunc(slices.Clone(p.dropped), func(o label) bool { return o == l }), l)
+			p.dropped, p.droppedAt = all[max(0, len(all)-maxDropped):], p.seen
+		}
+	}
 	p.Edited, p.RoutesEdited = max(p.Edited, earlier.Edited), max(p.RoutesEdited, earlier.RoutesEdited)
-	adopted := p.labelled == "" && p.controller != earlier.controller && p.controller != noController // An orphan keeps its name.
+	adopted := p.labelled.Value() == "" && p.controller != earlier.controller && p.controller != noController // An orphan keeps its name.
 	if adopted || p.labelled != earlier.labelled || p.Role != earlier.Role {
 		p.Edited = p.seen
 	}
@@ -108,4 +118,30 @@ func dateByPods(h *ledger.Holder, pods []*pod) {
 		relabelled, made = min(relabelled, p.relabelled), min(made, p.Created)
 	}
 	h.Edited, h.Front.Backed = max(h.Edited, relabelled), made
+}
+
+// leftAt returns a time by which p has last left any Services that selected it, or 0.
+func (p *pod) leftAt() hop.Time {
+	switch {
+	case p.finished && !p.Undated:
+		return max(p.droppedAt, min(p.seen, p.Finished.Add(ledger.Rounding)))
+	case p.finished:
+		return max(p.droppedAt, min(p.seen, p.Unseen.Until))
+	case p.Deleted:
+		return p.seen
+	}
+	return p.droppedAt
+}
+
+// dateByFormerPods dates the owner of a Service by the pods of other services that it may have selected until then.
+func (s *service) dateByFormerPods(h *ledger.Holder, former map[label][]*pod) {
+	if len(s.selector) == 0 {
+		return
+	}
+	for _, p := range former[s.selector[0]] {
+		lacks := func(l label) bool { return !slices.Contains(p.labels, l) && !slices.Contains(p.dropped, l) }
+		if p.Owner != h.Owner && !slices.ContainsFunc(s.selector, lacks) {
+			h.Edited = max(h.Edited, p.leftAt())
+		}
+	}
 }

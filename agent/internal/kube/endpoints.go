@@ -11,6 +11,7 @@ import (
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/kubename"
 )
 
@@ -24,6 +25,8 @@ type endpoints struct {
 	addresses, outside addresses
 	// ports holds the names of the Service's ports that lead to them.
 	ports []string
+	// targets holds the UIDs of the objects that it names.
+	targets []string
 }
 
 func reduceEndpoints(o runtime.Object) *endpoints {
@@ -32,6 +35,8 @@ func reduceEndpoints(o runtime.Object) *endpoints {
 	for _, endpoint := range slice.Endpoints {
 		if e.addresses.add(ledger.Heard, endpoint.Addresses...); endpoint.TargetRef == nil {
 			e.outside.add(ledger.Heard, endpoint.Addresses...)
+		} else {
+			e.targets = append(e.targets, string(endpoint.TargetRef.UID))
 		}
 	}
 	for _, port := range slice.Ports {
@@ -56,12 +61,20 @@ type endpoint struct {
 	owner string
 	// shared says that the owner has other calls too.
 	shared bool
+	// pod is the one that holds it, if any.
+	pod *ledger.Holder
 }
 
-// A lister is a Service, and the names of the ports in one of its slices.
+// A lister is a Service, one of its slices, and a time by which that got the address.
 type lister struct {
 	service *service
-	ports   []string
+	*endpoints
+	written hop.Time
+}
+
+// means reports whether the slice can be meant for a pod. One that is older may list a former tenant.
+func (l lister) means(pod *ledger.Holder) bool {
+	return pod == nil || pod.Created <= l.written || slices.Contains(l.targets, pod.Workload)
 }
 
 // addEndpoints gives each endpoint one owner: whoever in the fleet holds its address, or the one Service
@@ -71,7 +84,9 @@ func (f *fleet) addEndpoints(services []*service, holders map[*service]*ledger.H
 	for _, h := range f.Holders {
 		for _, a := range h.Addresses {
 			if e := byAddress[a.Range]; e != nil && h.Finished == 0 && !h.Deleted && !h.Unreachable {
-				e.owner, e.shared = h.Service, h.Machine // Pods come after nodes, whose addresses they may take.
+				if e.owner, e.shared = h.Service, h.Machine; h.Member { // Pods come after nodes, whose addresses they may take.
+					e.pod = h
+				}
 			}
 		}
 	}
@@ -108,7 +123,7 @@ func (e *endpoint) addRoutes(to leads) {
 			continue
 		}
 		for _, port := range l.service.ports {
-			if !e.shared && slices.Contains(l.ports, port.name) {
+			if !e.shared && l.means(e.pod) && slices.Contains(l.ports, port.name) {
 				to.add(ledger.Listener{Service: name, Port: port.port}, e.owner)
 				led = true
 			}
@@ -138,7 +153,7 @@ func listEndpoints(services []*service, all []*endpoints) (list []*endpoint, byA
 					list, byAddress[a.Range] = append(list, e), e
 				}
 				e.Written = min(e.Written, a.Written)
-				e.listedBy = append(e.listedBy, lister{s, slice.ports})
+				e.listedBy = append(e.listedBy, lister{s, slice, a.Written})
 			}
 			for i := 0; i < len(slice.outside) && s.leadsOutside; i++ {
 				e := byAddress[slice.outside[i].Range]

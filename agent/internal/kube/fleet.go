@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/kubename"
 )
 
@@ -20,6 +21,8 @@ type fleet struct {
 	live []*pod
 	// coming holds those that have no address yet.
 	coming []*pod
+	// former holds those that may have left a Service.
+	former []*pod
 	// recorded returns the owner that a holder has on record.
 	recorded func(*ledger.Holder) (ledger.Owner, bool)
 	// crossings holds the ports at which a middlebox's Service leads to another of its ports.
@@ -82,11 +85,14 @@ func (f *fleet) addPod(p *pod) {
 	default:
 		f.coming = append(f.coming, p)
 	}
+	if p.leftAt() != 0 {
+		f.former = append(f.former, p)
+	}
 	f.Holders = append(f.Holders, &p.Holder)
 }
 
-// byLabel lists pods by the labels that Services select.
-func byLabel(services []*service, pods []*pod) map[label][]*pod {
+// byLabel lists pods by those of some of their labels that Services select.
+func byLabel(services []*service, pods []*pod, labels func(*pod) []label) map[label][]*pod {
 	labelled := map[label][]*pod{}
 	for _, s := range services {
 		for _, l := range s.selector {
@@ -94,7 +100,7 @@ func byLabel(services []*service, pods []*pod) map[label][]*pod {
 		}
 	}
 	for _, p := range pods {
-		for _, l := range p.labels {
+		for _, l := range labels(p) {
 			if pods, used := labelled[l]; used {
 				labelled[l] = append(pods, p)
 			}
@@ -105,7 +111,9 @@ func byLabel(services []*service, pods []*pod) map[label][]*pod {
 
 // addServices gives each Service's addresses to the service behind it, and starts the routes.
 func (f *fleet) addServices(services []*service, outside []*endpoints) {
-	live, coming := byLabel(services, f.live), byLabel(services, f.coming)
+	has := func(p *pod) []label { return p.labels }
+	live, coming := byLabel(services, f.live, has), byLabel(services, f.coming, has)
+	former := byLabel(services, f.former, func(p *pod) []label { return slices.Concat(p.labels, p.dropped) })
 	holders := make(map[*service]*ledger.Holder, len(services))
 	f.leads = leads{}
 	for _, s := range services {
@@ -114,6 +122,9 @@ func (f *fleet) addServices(services []*service, outside []*endpoints) {
 			pods = s.selected(coming)
 		}
 		h := s.holder(pods)
+		if h.Role != api.RoleFront { // Its own name is true whatever it has selected.
+			s.dateByFormerPods(h, former)
+		}
 		holders[s], h.Front.Listeners = h, s.addFronts(f.leads, pods)
 		f.Holders, f.crossings = append(f.Holders, h), append(f.crossings, s.crossings(h.Service, pods)...)
 	}

@@ -30,8 +30,9 @@ const (
 	// replaces it. That is two watches, so progress goes on every 10 s or so without
 	// bookmarks, and answers warn of a source only after 20 s.
 	stallLimit = (2*watchSeconds - 1) * time.Second
-	// blindLimit is how long the API server may go unasked. In a longer time its store may have been
-	// restored and have passed its old version, which no watch would show.
+	// A store that has been restored may have passed its old version, which no later watch would show. So the mirror lists
+	// again if a watch ends early, if the process is paused for watchSlack, or unless the API server has been asked within blindLimit.
+	watchSlack = 2 * time.Second
 	blindLimit = (2*watchSeconds + 1) * time.Second
 	// requestTimeout bounds each request, so that a dead connection is given up.
 	requestTimeout = 15 * time.Second
@@ -98,7 +99,9 @@ type mirror[T any] struct {
 	idle    int    // The watches that were opened behind a mark, since one raised version.
 	// asked is when the API server last gave its version, by the wall clock.
 	asked time.Time
-	// doubted is the end of a time over blindLimit, until a list has shown what the store holds. The
+	// unbroken says that the last watch has run its course, or that a list has come since.
+	unbroken bool
+	// doubted is the end of a time in which the store may have been restored, until a list has shown what the store holds. The
 	// watch first catches up to it, since a list has no deleted objects; caughtUp says that it has.
 	doubted  time.Time
 	caughtUp bool
@@ -287,7 +290,7 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 		return nil
 	}
 	m.known, m.relisted = began, m.relisted || !seamless
-	m.idle, m.asked, m.doubted = 0, time.Now().Round(0), time.Time{}
+	m.idle, m.asked, m.doubted, m.unbroken = 0, time.Now().Round(0), time.Time{}, true
 	return nil
 }
 
@@ -329,12 +332,13 @@ func (m *mirror[T]) keep(uid types.UID, version uint64) bool {
 // follow sets a mark, and then watches for a few seconds.
 func (m *mirror[T]) follow(ctx context.Context) error {
 	if m.idle >= 2 && len(m.marks) > 0 && time.Since(m.marks[0].at) > stallLimit {
-		if time.Since(m.asked) <= blindLimit {
+		if m.unbroken && time.Since(m.asked) <= blindLimit {
 			m.stalled = m.version
 		}
 		return errRelist
 	}
-	began := time.Now()
+	began, unbroken := time.Now(), m.unbroken
+	m.unbroken = false
 	head, err := m.list(ctx, metav1.ListOptions{Limit: 1})
 	if err != nil {
 		return err
@@ -344,7 +348,7 @@ func (m *mirror[T]) follow(ctx context.Context) error {
 		m.restored = true // From a backup.
 		return errRelist
 	}
-	if time.Since(m.asked) > blindLimit && m.doubted.IsZero() {
+	if (!unbroken || time.Since(m.asked) > blindLimit) && m.doubted.IsZero() {
 		m.doubted = began
 	}
 	m.marks, m.asked = append(m.marks, mark{began, newest}), time.Now().Round(0)
@@ -364,15 +368,28 @@ func (m *mirror[T]) follow(ctx context.Context) error {
 	if len(m.marks) > 0 {
 		m.idle++
 	}
-	for event := range w.ResultChan() {
-		if event.Type == watch.Error {
-			return apierrors.FromObject(event.Object)
+	return m.consume(w)
+}
+
+// consume applies a watch's events until it ends. A busy watch may end late, but a process that was paused can't tell when it did.
+func (m *mirror[T]) consume(w watch.Interface) error {
+	opened, ticks, paused := time.Now().Round(0), time.Tick(watchSlack/4), false
+	for awake := opened; ; awake = time.Now().Round(0) {
+		select {
+		case <-ticks:
+		case event, open := <-w.ResultChan():
+			if !open {
+				m.unbroken = !paused && time.Since(awake) < watchSlack && time.Since(opened) > watchSeconds*time.Second-watchSlack/2
+				return nil
+			} else if event.Type == watch.Error {
+				return apierrors.FromObject(event.Object)
+			}
+			if m.apply(event); m.caughtUp {
+				return errRelist
+			}
 		}
-		if m.apply(event); m.caughtUp {
-			return errRelist
-		}
+		paused = paused || time.Since(awake) >= watchSlack
 	}
-	return nil
 }
 
 func (m *mirror[T]) apply(event watch.Event) {

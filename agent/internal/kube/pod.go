@@ -31,7 +31,7 @@ type pod struct {
 	// place holds the one copy of its namespace and node that pods share.
 	place [2]unique.Handle[string]
 	// labelled is the value of the label that names services.
-	labelled   string
+	labelled   unique.Handle[string]
 	labels     []label
 	controller unique.Handle[reference]
 	ports      unique.Handle[containerPort]
@@ -39,6 +39,9 @@ type pod struct {
 	probe *api.ExpectedProbe
 	// seen is when this version of it arrived, and relabelled a time by which it last got a new label.
 	seen, relabelled hop.Time
+	// dropped has the labels that it has lost, the last of them at droppedAt.
+	dropped   []label
+	droppedAt hop.Time
 	// attached is true if it has addresses, be they its node's.
 	attached        bool
 	finished, ready bool
@@ -58,7 +61,7 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 	p := &pod{
 		Holder:    ledger.Holder{Workload: string(object.UID), Name: object.Name, Node: node.Value(), Member: true, Created: created(object)},
 		namespace: namespace.Value(), place: [2]unique.Handle[string]{namespace, node},
-		labelled: object.Labels[s.serviceLabel], labels: labelsOf(object.Namespace, object.Labels),
+		labelled: unique.Make(object.Labels[s.serviceLabel]), labels: labelsOf(object.Namespace, object.Labels),
 		controller: controllerOf(object), seen: hop.At(s.now()), generated: object.GenerateName != "",
 		ports: portsOf(object), hostNetwork: object.Spec.HostNetwork,
 	}

@@ -149,7 +149,7 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 	pods, nodes, services, outside := s.pods.take(), s.nodes.take(), s.services.take(), s.endpoints.take()
 	cilium := s.ciliumNodes.take()
 	addCiliumAddresses(nodes.objects, cilium.objects)
-	cursor := ledger.Cursor{s.pods.name: pods.cursor}
+	cursor := ledger.Cursor{s.pods.name: pods.cursor, s.nodes.name: nodes.cursor, s.services.name: services.cursor, s.endpoints.name: outside.cursor}
 	controllers, controllersKnown := s.takeControllers(cursor)
 	deleted := slices.Concat(s.unnamed, pods.deleted)
 	f := fleet{namer: newNamer(controllers, slices.Concat(pods.objects, deleted)), controllersKnown: controllersKnown, recorded: s.recorded}

@@ -12,6 +12,7 @@ import (
 	batchv1 "k8s.io/api/batch/v1"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/types"
 	"k8s.io/client-go/kubernetes"
 
 	"github.com/leasemap/leasemap/agent/internal/rig"
@@ -58,6 +59,7 @@ func TestAgainstAPIServer(t *testing.T) {
 		"pod outlives its unreachable node":          unreachableNode,
 		"machine migrates with its address":          migration,
 		"new node has the address of a dead one":     nodeReuse,
+		"node reports during a restart":              heartbeatInAStop,
 	} {
 		incidents.Go(func() {
 			t.Run(name, func(t *testing.T) { incident(newScene(t, k, strings.ReplaceAll(name, " ", "-"))) })
@@ -369,4 +371,25 @@ func leastPrivilege(s *scene) {
 	if followed := 5 + len(controllerKinds); granted != followed {
 		s.Errorf("the account may read %d resources, and the source follows %d", granted, followed)
 	}
+}
+
+// heartbeatInAStop has a kubelet write its status, which dates the addresses in it too.
+func heartbeatInAStop(s *scene) {
+	const address = "10.8.77.1"
+	meta := metav1.ObjectMeta{Name: "beating", Labels: map[string]string{"zone": "a"}} // An empty object gets no managedFields.
+	_, err := s.k.CoreV1().Nodes().Create(s.Context(), &corev1.Node{ObjectMeta: meta}, metav1.CreateOptions{})
+	rig.Check(s.T, err)
+	report := func(status string) {
+		_, err := s.k.CoreV1().Nodes().Patch(s.Context(), "beating", types.MergePatchType, []byte(`{"status":{`+status+`}}`), metav1.PatchOptions{}, "status")
+		rig.Check(s.T, err)
+	}
+	report(`"addresses":[{"type":"InternalIP","address":"` + address + `"}]`)
+	time.Sleep(2 * time.Second) // The record of that write is rounded to a second.
+	s.catchUp()
+	s.stop()
+	stopped := time.Now()
+	report(`"conditions":[{"type":"Ready","status":"True"}]`)
+	s.start()
+	s.catchUp()
+	s.want(address, stopped, "node:beating")
 }

@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"testing"
 
 	"github.com/leasemap/leasemap/agent/internal/rig"
+	"github.com/leasemap/leasemap/api"
 )
 
 // wantListed checks the workloads that the last epoch has claims of, and that it has stated progress.
@@ -76,5 +78,37 @@ func TestCursorOutlastsARestart(t *testing.T) {
 	err := b.source.step(t.Context())
 	if b.restart(); err != nil || b.source.book.Cursor["pods"] != "7" {
 		t.Errorf("the cursor is %v after %v", b.source.book.Cursor, err)
+	}
+}
+
+func TestListingSaysAgainThatAServiceWithNoWorkloadsIsUnready(t *testing.T) {
+	b, cart := newBench(t), holder("cart").started(0)
+	cart.Readiness = Ready
+	b.see(10, cart)
+	b.see(20)
+	b.see(30)
+	b.restart()
+	before := len(b.Requests())
+	b.see(40)
+	var listed []api.Event
+	for _, r := range b.Requests()[before:] {
+		listed = append(listed, r.Events...)
+	}
+	if len(listed) != 1 || listed[0].Kind != api.Unready || !listed[0].Time.Equal(second(20)) {
+		t.Errorf("it lists %+v", listed)
+	}
+	if b.see(40 + 31*24*3600); len(b.source.book.statuses) > 0 {
+		t.Errorf("a month later the book has %v", b.source.book.statuses)
+	}
+}
+
+func TestServicesThatHaveVanishedAreBounded(t *testing.T) {
+	b := newBook()
+	for i := range maxVanished + 2 {
+		b.statuses[fmt.Sprint("session-", i)] = status{Unready, mark(float64(i))}
+	}
+	b.setStatuses(map[string]status{}, mark(maxVanished+2))
+	if _, newest := b.statuses[fmt.Sprint("session-", maxVanished+1)]; len(b.statuses) > maxVanished || !newest {
+		t.Errorf("the book has %d services, and the newest: %v", len(b.statuses), newest)
 	}
 }

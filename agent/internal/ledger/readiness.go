@@ -1,6 +1,10 @@
 package ledger
 
 import (
+	"cmp"
+	"slices"
+	"time"
+
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
@@ -28,19 +32,29 @@ type statusChange struct {
 	status
 }
 
+const (
+	// keepUnready is the map's default retention.
+	keepUnready = 30 * 24 * time.Hour
+	// maxVanished bounds the services that are kept so, at about 150 bytes each. Each pod that has no
+	// controller is a service. Past the bound, the older half is forgotten.
+	maxVanished = 20_000
+)
+
 // setStatuses adds a change for each service whose readiness is new or has changed. One
-// that is not in statuses has no workloads, so it is unready, and is then forgotten.
+// that is not in statuses has no workloads, so it is unready, and is listed as that for keepUnready.
 func (b *book) setStatuses(statuses map[string]status, now hop.Time) {
+	var vanished []statusChange
 	for service, was := range b.statuses {
 		if _, stays := statuses[service]; stays {
 			continue
 		}
 		if was.Readiness == Ready {
-			b.pending = append(b.pending, statusChange{service, status{Unready, max(now, was.Since+1)}})
+			statuses[service] = status{Readiness: Unready}
+		} else {
+			vanished = append(vanished, statusChange{service, was})
 		}
-		delete(b.statuses, service)
-		b.unsaved.services[service] = true
 	}
+	b.forgetVanished(vanished, now)
 	for service, s := range statuses {
 		was, known := b.statuses[service]
 		if was.Readiness == s.Readiness {
@@ -54,6 +68,20 @@ func (b *book) setStatuses(statuses map[string]status, now hop.Time) {
 		s.Since = max(at, was.Since+1)
 		b.pending = append(b.pending, statusChange{service, s})
 		b.statuses[service], b.unsaved.services[service] = s, true
+	}
+}
+
+func (b *book) forgetVanished(vanished []statusChange, now hop.Time) {
+	oldest := now.Add(-keepUnready)
+	if len(vanished) > maxVanished {
+		slices.SortFunc(vanished, func(a, b statusChange) int { return cmp.Compare(a.Since, b.Since) })
+		oldest = max(oldest, vanished[len(vanished)/2].Since+1)
+	}
+	for _, c := range vanished {
+		if c.Since < oldest {
+			delete(b.statuses, c.Service)
+			b.unsaved.services[c.Service] = true
+		}
 	}
 }
 

@@ -14,6 +14,7 @@ var upsets = map[string]func(scene){
 	"a retirement":     scene.retire,
 	"a new name":       scene.rename,
 	"a lost directory": scene.loseDirectory,
+	"an outage":        func(s scene) { s.source.keepWatch(); s.restart() },
 }
 
 func TestBesideOtherSources(t *testing.T) {
@@ -24,6 +25,7 @@ func TestBesideOtherSources(t *testing.T) {
 		"front changes owner after a takeover":       frontChangesOwner,
 		"pod goes at an unknown time beside a rival": podGoesBesideARival,
 		"exit is reported after a lost directory":    exitAfterLostDirectory,
+		"pod is deleted by force beside a rival":     podIsDeletedBesideARival,
 		"two files have one line":                    twoFilesHaveOneLine,
 		"machine is replaced before it is marked":    machineIsReplacedEarly,
 		"range is back when its tenant leaves":       rangeIsBack,
@@ -32,6 +34,11 @@ func TestBesideOtherSources(t *testing.T) {
 	for kind, machine := range map[string]bool{"pod": false, "machine": true} {
 		scenes[kind+" is first seen dead"] = func(s scene) { firstSeenDead(s, machine) }
 		scenes["successor of a dead "+kind+" is reported late"] = func(s scene) { successorIsLate(s, machine) }
+		scenes["dead "+kind+" is deleted"] = func(s scene) { deadHolderIsDeleted(s, machine) }
+		scenes["dead "+kind+" after a new list"] = func(s scene) {
+			_, dead := dying(machine)
+			deadHolderIsListedAgain(s, machine, func(s scene) { s.relist(130, dead) })
+		}
 		for name, upset := range upsets {
 			scenes["dead "+kind+" after "+name] = func(s scene) { deadHolderIsListedAgain(s, machine, upset) }
 		}
@@ -165,12 +172,15 @@ func machineIsReplacedEarly(s scene) {
 }
 
 func firstSeenDead(s scene, machine bool) {
-	_, dead := dying(machine)
+	live, dead := dying(machine)
 	s.see(-10)
 	s.byHand(acquire(50, address, "db"))
 	s.watch(100, dead) // The map does not answer.
 	s.seeEach(101, 110, dead)
 	s.want("db", 50, 100, 200)
+	s.byHand(release(115, address, "db"))
+	s.see(120, live)
+	s.want("old", 120)
 }
 
 func successorIsLate(s scene, machine bool) {
@@ -192,6 +202,9 @@ func deadHolderIsListedAgain(s scene, machine bool, upset func(scene)) {
 	s.seeEach(131, 133, dead)
 	s.want("old", 98)
 	s.want("db", 99, 115, 131, 200)
+	s.byHand(release(135, address, "db"))
+	s.see(140, live)
+	s.want("old", 140)
 }
 
 func routeByHandStands(s scene, upset func(scene)) {
@@ -216,4 +229,27 @@ func displacedLineIsListedAgain(s scene, upset func(scene), lost bool) {
 	} else {
 		s.want("cart", 90, 95, 200)
 	}
+}
+
+func deadHolderIsDeleted(s scene, machine bool) {
+	live, dead := dying(machine)
+	s.seeEach(90, 100, live)
+	s.seeEach(100, 110, dead)
+	s.byHand(acquire(109, address, "db"))
+	s.see(112)
+	s.restart()
+	s.see(113)
+	s.want("db", 109, 111, 112, 200)
+}
+
+func podIsDeletedBesideARival(s scene) {
+	pod, _ := onNode(holder("job").started(0), false)
+	s.byHand(acquire(95, address, "db"))
+	s.seeEach(90, 100, pod)
+	gone := *pod
+	gone.Deleted, gone.Unseen = true, Span{mark(0), mark(102)}
+	s.see(100, &gone)
+	s.seeEach(101, 105)
+	s.want(nobody, 95, 101.9)
+	s.want("db", 102, 200)
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"net/netip"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -139,6 +140,7 @@ func TestSourceThatSharedItsNameLeavesItToTheOther(t *testing.T) {
 	b.Cluster, b.Scope = "east", east
 	b.restart()
 	b.see(101, cart)
+	b.wantLogged("retire it if no agent uses it") // Its claims are the other instance's to end.
 	b.wantAt("east", address, "cart", 95)
 }
 
@@ -220,4 +222,21 @@ func TestProbesAreAnnouncedOnceInEachEpoch(t *testing.T) {
 	want(2)
 	b.Forget()
 	want(2)
+}
+
+func TestListingAfterARestoreMakesNoClaimYounger(t *testing.T) {
+	for _, next := range []api.LeaseResponse{{Progress: second(40)}, {SettledBefore: second(40)}} {
+		b, line, edge := newBench(t), holder("cart").at(address, Heard).started(0), gateway("edge-1", "10.0.0.8", "cart").started(0)
+		b.routes = edgeTo("cart")
+		b.seeEach(10, 100, line, edge)
+		said := func() (claims []api.Claim) {
+			return slices.Concat(b.Claims("", address, second(99)), b.Routes("edge", 443, second(99)))
+		}
+		first := said()
+		b.Forget()
+		b.answer(next)
+		if b.see(100, line, edge); len(first) != 2 || !reflect.DeepEqual(said(), first) {
+			t.Errorf("it lists %+v, and had said %+v", said(), first)
+		}
+	}
 }
