@@ -22,7 +22,16 @@ func (list *addresses) add(basis ledger.Basis, texts ...string) {
 }
 
 func (list *addresses) addRange(basis ledger.Basis, p netip.Prefix) {
-	if !slices.ContainsFunc(*list, func(a ledger.Address) bool { return a.Range == p }) {
+	if !list.has(p) {
 		*list = append(*list, ledger.Address{Range: p, Basis: basis})
 	}
+}
+
+// lacksAny reports whether other has an address that the list has not.
+func (list addresses) lacksAny(other addresses) bool {
+	return slices.ContainsFunc(other, func(a ledger.Address) bool { return !list.has(a.Range) })
+}
+
+func (list addresses) has(p netip.Prefix) bool {
+	return slices.ContainsFunc(list, func(a ledger.Address) bool { return a.Range == p })
 }

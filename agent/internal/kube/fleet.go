@@ -31,8 +31,11 @@ type fleet struct {
 }
 
 // addNodes adds the nodes. One that was unreachable and has been deleted stays so while it has pods.
-func (f *fleet) addNodes(nodes [][]*ledger.Holder, wasUnreachable map[string]bool, pods ...[]*pod) {
-	f.unreachable = map[string]bool{}
+func (f *fleet) addNodes(nodes view[[]*ledger.Holder], wasUnreachable map[string]bool, pods ...[]*pod) {
+	f.unreachable, f.Skipped = map[string]bool{}, slices.Concat(nodes.past()...)
+	for _, holders := range nodes.deleted {
+		f.unreachable[holders[0].Node] = holders[0].Unreachable
+	}
 	for _, list := range pods {
 		for _, p := range list {
 			if wasUnreachable[p.Node] {
@@ -40,7 +43,7 @@ func (f *fleet) addNodes(nodes [][]*ledger.Holder, wasUnreachable map[string]boo
 			}
 		}
 	}
-	for _, holders := range nodes {
+	for _, holders := range nodes.objects {
 		f.Holders = append(f.Holders, holders...)
 		if holders[0].Unreachable {
 			f.unreachable[holders[0].Node] = true
@@ -55,18 +58,13 @@ func (f *fleet) addPods(pods, deleted []*pod) (unnamed []*pod) {
 	for _, p := range deleted {
 		p.Deleted = !p.finished
 	}
-	all := slices.Concat(pods, deleted)
-	for _, p := range all {
-		top, _, _ := f.programOf(p)
-		f.note(top)
-	}
-	for _, p := range all {
+	for _, p := range slices.Concat(pods, deleted) {
 		f.addPod(p)
 	}
 	return slices.DeleteFunc(deleted, func(p *pod) bool { return !p.Wait })
 }
 
-func (f *fleet) addPod(p *pod) {
+func (f *fleet) namePod(p *pod) {
 	top, sure, orphan := f.programOf(p)
 	p.Service, p.Kept = f.name(top), false
 	if !sure || orphan {
@@ -78,7 +76,10 @@ func (f *fleet) addPod(p *pod) {
 	// A controller is made before its pods, so one that is missing is either deleted,
 	// or on its way through another watch.
 	p.Wait = !sure && f.controllersKnown.UnixNano() < int64(p.seen)
-	switch {
+}
+
+func (f *fleet) addPod(p *pod) {
+	switch f.namePod(p); {
 	case p.finished || p.Deleted:
 	case p.attached:
 		f.live = append(f.live, p)

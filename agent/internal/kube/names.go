@@ -122,6 +122,10 @@ func newNamer(controllers map[types.UID]*controller, pods []*pod) namer {
 			n.parents[types.UID(p.Workload)] = p
 		}
 	}
+	for _, p := range pods {
+		top, _, _ := n.programOf(p)
+		n.note(top)
+	}
 	return n
 }
 

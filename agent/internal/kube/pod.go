@@ -65,6 +65,7 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 		controller: controllerOf(object), seen: hop.At(s.now()), generated: object.GenerateName != "",
 		ports: portsOf(object), hostNetwork: object.Spec.HostNetwork,
 	}
+	p.Unlabelled = s.serviceLabel != "" && p.labelled.Value() == ""
 	containers := slices.Concat(object.Status.InitContainerStatuses, object.Status.ContainerStatuses)
 	p.finished, p.Started = hasFinished(object, containers), firstStart(containers)
 	p.DeletionAsked, p.terminal = deletionAsked(object), isTerminal(object)
@@ -109,9 +110,9 @@ func (p *pod) succeed(earlier *pod, watched bool) {
 	}
 }
 
-// loses reports whether p lacks the probe of its earlier version.
+// loses reports whether p lacks an address or the probe of its earlier version.
 func (p *pod) loses(earlier *pod) bool {
-	return earlier.probe != nil && (p.probe == nil || *p.probe != *earlier.probe)
+	return addresses(p.Addresses).lacksAny(earlier.Addresses) || earlier.probe != nil && (p.probe == nil || *p.probe != *earlier.probe)
 }
 
 // endedBy returns a time by which the pod's status had a final phase, or hop.Forever. A list

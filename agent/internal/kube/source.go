@@ -49,8 +49,8 @@ type Source struct {
 
 	// Only snapshot uses these.
 	deletedControllers map[*controller]time.Time
-	// unnamed holds the deleted pods whose controllers may be yet to arrive.
-	unnamed []*pod
+	// unnamed and skipped hold the deleted pods, and the skipped versions, whose controllers may be yet to arrive.
+	unnamed, skipped []*pod
 	// unreachable is the last snapshot's.
 	unreachable map[string]bool
 	// recorded returns the owner that a holder has on record.
@@ -92,6 +92,7 @@ func New(config *rest.Config, serviceLabel string, log *slog.Logger) (*Source, e
 	s.services = addMirror(s, resourceOf("services", core.Services("")), reduceService)
 	s.endpoints = addMirror(s, resourceOf("endpointslices", discovery.EndpointSlices("")), reduceEndpoints)
 	s.nodes.succeed, s.services.succeed, s.endpoints.succeed = s.noteNodeEdits, s.noteServiceEdits, s.noteEndpointEdits
+	s.nodes.loses, s.services.loses, s.endpoints.loses = nodeLoses, (*service).loses, (*endpoints).loses
 	// The slices that Kubernetes makes from selectors list only pods.
 	s.endpoints.selector = discoveryv1.LabelManagedBy + "!=endpointslice-controller.k8s.io"
 	for kind, k := range controllerKinds {
@@ -137,7 +138,7 @@ func (s *Source) Run(ctx context.Context, cfg ledger.Config) error {
 	return ledger.Run(ctx, cfg, s.snapshot)
 }
 
-func (s *Source) recall(recorded func(*ledger.Holder) (ledger.Owner, bool)) { s.recorded = recorded }
+func (s *Source) recall(r ledger.Record) { s.recorded, s.unreachable = r.Owner, r.Unreachable }
 
 // snapshot's holders are good until its next call.
 func (s *Source) snapshot() (ledger.Snapshot, error) {
@@ -151,17 +152,19 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 	addCiliumAddresses(nodes.objects, cilium.objects)
 	cursor := ledger.Cursor{s.pods.name: pods.cursor, s.nodes.name: nodes.cursor, s.services.name: services.cursor, s.endpoints.name: outside.cursor}
 	controllers, controllersKnown := s.takeControllers(cursor)
-	deleted := slices.Concat(s.unnamed, pods.deleted)
-	f := fleet{namer: newNamer(controllers, slices.Concat(pods.objects, deleted)), controllersKnown: controllersKnown, recorded: s.recorded}
+	deleted, skipped := slices.Concat(s.unnamed, pods.deleted), slices.Concat(s.skipped, pods.skipped)
+	f := fleet{namer: newNamer(controllers, slices.Concat(skipped, pods.objects, deleted)), controllersKnown: controllersKnown, recorded: s.recorded}
 	f.Relisted, f.Missed = pods.relisted || services.relisted, pods.relisted
 	f.Known, f.Taken = earliest(pods.known, nodes.known, cilium.known, services.known, outside.known, controllersKnown), time.Now()
 	f.Holders = make([]*ledger.Holder, 0, len(pods.objects)+2*len(nodes.objects)+len(services.objects))
-	f.addNodes(nodes.objects, s.unreachable, pods.objects, deleted)
+	f.addNodes(nodes, s.unreachable, pods.objects, deleted)
 	s.unreachable = f.unreachable
-	if s.unnamed = f.addPods(pods.objects, deleted); len(s.unnamed) == 0 { // A restart would lose those.
+	s.unnamed = f.addPods(pods.objects, deleted)
+	if s.skipped = f.addSkippedPods(skipped); len(s.unnamed)+len(s.skipped) == 0 { // A restart would lose those.
 		f.Cursor = cursor
 	}
 	f.addServices(services.objects, outside.objects)
+	f.addPastServices(services, outside)
 	f.addRoutes()
 	f.Probes = expectedProbes(slices.Concat(pods.skipped, pods.deleted, pods.objects))
 	return f.Snapshot, nil

@@ -314,7 +314,7 @@ func (s *scene) handOverUnseen(address string, blind, recoverSight func()) {
 	gone := time.Now()
 	time.Sleep(2 * watchSeconds * time.Second) // Time in which a wrong source would state progress.
 	started := ago(0)
-	s.run(named("search"), started, address)
+	s.run(metav1.ObjectMeta{Name: "search", Labels: map[string]string{"team.example/service": "search"}}, started, address)
 	if known := s.Progress().Add(delay); known.After(gone) {
 		s.Errorf("the source went blind at %v, but knows up to %v", gone, known)
 	}

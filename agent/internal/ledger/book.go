@@ -72,7 +72,7 @@ type book struct {
 	// lost is true until the first round of a book that replaces a lost one.
 	lost bool
 	// stays has the tenancies by workload. It is made when needed, and dropped by each round.
-	stays map[string]tenancies
+	stays map[string][]placed
 }
 
 // parts lists some parts of a book.
@@ -103,6 +103,18 @@ func (b *book) listAll() {
 	for service, s := range b.statuses {
 		b.pending = append(b.pending, statusChange{service, s})
 	}
+}
+
+func (b *book) unreachable() map[string]bool {
+	nodes := map[string]bool{}
+	for _, ts := range b.addresses {
+		for _, t := range ts {
+			if t.Listed && t.Unreachable {
+				nodes[t.Node] = true
+			}
+		}
+	}
+	return nodes
 }
 
 func (id identity) prefixed(service string) string {

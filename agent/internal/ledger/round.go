@@ -44,7 +44,6 @@ type newcomer struct {
 // update brings the book to s. It then promises no more revisions
 // of the time before delay ago, which is how late the scheduler may learn of a change.
 func (b *book) update(s Snapshot, delay time.Duration) {
-	b.rounds++
 	b.Cursor = s.Cursor
 	b.expect(s.Probes)
 	r := round{
@@ -60,6 +59,10 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 	if r.blind {
 		r.noteStray(stray{Span: Span{r.Known.Add(-r.Unplaced), r.now}})
 	}
+	for _, h := range s.Skipped {
+		r.replay(h)
+	}
+	b.rounds++ // What those have listed, this snapshot may lack.
 	routes, kept := maps.Clone(s.Routes), map[string]Owner{}
 	var newcomers []newcomer
 	for _, h := range s.Holders {
@@ -83,9 +86,7 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 				r.listeners[Listener{owner.Service, port}] = true
 			}
 		}
-		// One that ended unseen and undated has nothing to claim, unless it is known to have run of late.
-		bygone := h.Undated && (h.Started == 0 || h.Finished < r.Complete)
-		if !r.follow(h, owner) && !h.Wait && !bygone {
+		if !r.follow(h, owner) && !h.Wait && !r.bygone(h) {
 			newcomers = append(newcomers, newcomer{h, owner})
 		}
 	}
@@ -109,6 +110,11 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 	if b.Resolved = 0; s.Stale != nil {
 		b.Resolved = r.now
 	}
+}
+
+// bygone reports whether h ended unseen and undated, and so has nothing to claim unless it is known to have run of late.
+func (r *round) bygone(h *Holder) bool {
+	return h.Undated && (h.Started == 0 || h.Finished < r.Complete)
 }
 
 func (r *round) touch(address netip.Prefix) {
@@ -159,13 +165,13 @@ func (b *book) recorded(h *Holder) (owner Owner, ok bool) {
 	return h.Owner, false
 }
 
-// staysOf returns a workload's tenancies at any address, but perhaps not those of this round.
-func (b *book) staysOf(workload string) tenancies {
+// staysOf returns a workload's tenancies at any address.
+func (b *book) staysOf(workload string) []placed {
 	if b.stays == nil {
-		b.stays = map[string]tenancies{}
-		for _, ts := range b.addresses {
+		b.stays = map[string][]placed{}
+		for address, ts := range b.addresses {
 			for _, t := range ts {
-				b.stays[t.Workload] = append(b.stays[t.Workload], t)
+				b.stays[t.Workload] = append(b.stays[t.Workload], placed{address, t})
 			}
 		}
 	}
@@ -191,7 +197,7 @@ func (r *round) follow(h *Holder, owner Owner) (complete bool) {
 		case t.lasts() && (t.Owner != owner || r.interrupted(t.tenancy, h, a)):
 			r.interrupt(t, h)
 			complete = false
-		case h.Finished == 0 && !t.lasts() && t.isBack(h, a):
+		case !t.lasts() && (h.Finished == 0 && t.isBack(h, a) || r.ranAgain(t.tenancy, h)):
 			t.Listed, complete = false, false
 			r.touch(a.Range)
 		default:
@@ -230,6 +236,11 @@ func (t *tenancy) isBack(h *Holder, a Address) bool {
 		t.Basis != Assigned && a.Basis == Assigned
 }
 
+// ranAgain reports whether h has finished with a run that was not known, and that reaches past t's inferred end.
+func (r *round) ranAgain(t *tenancy, h *Holder) bool {
+	return h.Finished != 0 && t.Doubtful && h.LastRun.From > max(t.Started, t.Proven) && r.after(h.LastRun.Until) > t.Until
+}
+
 // prove records that t was there at a time.
 func (r *round) prove(t placed, at hop.Time) {
 	if at = min(at, r.now); at > t.Proven {
@@ -263,7 +274,7 @@ func (r *round) date(t placed, h *Holder) {
 	switch {
 	case h.Finished == 0:
 	case h.Undated:
-		r.end(t, max(r.Known, r.after(h.Finished)), max(r.now, r.after(h.Finished)))
+		r.end(t, max(r.Known, r.after(h.Finished)), max(r.now, r.after(h.Finished), h.Unseen.Until))
 	default:
 		r.end(t, r.after(h.Finished), r.after(h.Finished))
 	}
@@ -319,6 +330,9 @@ func (r *round) endUnlisted(holders []*Holder) {
 
 // unlist ends t, whose holder no longer has its address, or is nil if it has vanished.
 func (r *round) unlist(t placed, h *Holder) {
+	if h != nil && h.Member && r.unwatched(h, h.Edited).meets(Span{t.From, t.Until}) {
+		r.interrupt(t, h) // It may have had another owner before it left.
+	}
 	switch {
 	case h != nil && h.Finished != 0 && len(h.Addresses) == 0:
 		r.date(t, h) // Some kubelets leave the address out of a final status.
@@ -379,7 +393,10 @@ func (r *round) endDeleted(holders []*Holder) {
 // admit begins a tenancy for each address at which n has none.
 func (r *round) admit(n newcomer) {
 	others := r.tenanciesOf(n.Holder)
-	since := r.arrivalOf(n.Holder, others)
+	since, named := r.arrivalOf(n.Holder, others), r.unwatched(n.Holder, n.Edited).Until
+	if n.Unlabelled && r.blind && (r.Known != 0 || r.lost) {
+		named = r.now
+	}
 	// Its earlier runs may have had these addresses, but not while they had others.
 	earliest := max(n.Earliest, r.Complete)
 	for _, t := range others {
@@ -397,13 +414,13 @@ func (r *round) admit(n newcomer) {
 			Doubtful: n.Unreachable || n.Undated, Unreachable: n.Unreachable,
 		}
 		if since != 0 {
-			t.Earliest, t.From = since, max(since, r.unwatched(n.Holder, n.Edited).Until)
+			t.Earliest, t.From = since, max(since, named)
 		} else if n.Started == 0 && n.LastRun.From != 0 {
 			t.Earliest = min(t.Earliest, max(n.LastRun.From, r.Complete))
 		}
-		t.Since = r.seniority(t, n.Holder, since, r.addresses[a.Range])
+		t.Since = r.seniority(t, n.Holder, since, a)
 		if from, ok := r.takesOver(t, n.Holder, r.addresses[a.Range]); ok {
-			t.Earliest, t.From = from, max(from, r.unwatched(n.Holder, n.Edited).Until)
+			t.Earliest, t.From = from, max(from, named)
 		}
 		if a.Written == hop.Forever {
 			t.From = hop.Forever
@@ -415,23 +432,35 @@ func (r *round) admit(n newcomer) {
 		if n.Finished != 0 {
 			t.Until, t.Latest = r.after(n.Finished), r.after(n.Finished)
 		}
-		r.addresses[a.Range] = append(r.addresses[a.Range], t)
-		r.touch(a.Range)
+		r.add(a.Range, t)
 		r.date(placed{a.Range, t}, n.Holder)
 		r.noteRoutes(n.Holder, t.Service, Span{t.Earliest, t.Latest})
 	}
 }
 
-// seniority returns the Since of t, which is new among ts, and which h dates if arrival is not 0. A holder that has
-// only changed its owner or its name makes no new claim against another source.
-func (r *round) seniority(t *tenancy, h *Holder, arrival hop.Time, ts tenancies) hop.Time {
-	for _, old := range ts {
-		if old.Latest >= r.now && (old.Workload == t.Workload || t.Basis == Heard && old.Basis == Heard && old.Owner == t.Owner) {
+func (r *round) add(address netip.Prefix, t *tenancy) {
+	if r.addresses[address] = append(r.addresses[address], t); r.stays != nil {
+		r.stays[t.Workload] = append(r.stays[t.Workload], placed{address, t})
+	}
+	r.touch(address)
+}
+
+// seniority returns the Since of t, which is new at a, and which h dates if arrival is not 0. A holder that has only
+// changed its owner or its name makes no new claim against another source. Nor does a front that had listed a already.
+func (r *round) seniority(t *tenancy, h *Holder, arrival hop.Time, a Address) hop.Time {
+	listed := max(a.Written, h.Created)
+	relists := h.Front != nil && t.Basis == Heard && listed.Add(Rounding) <= r.Known
+	for _, old := range r.addresses[a.Range] {
+		continues := t.Basis == Heard && old.Basis == Heard && (old.Owner == t.Owner || relists && !old.Machine)
+		if old.Latest >= r.now && (old.Workload == t.Workload || continues) {
 			return old.Since
 		}
 	}
-	if arrival == 0 && r.Known == 0 && (r.lost || h.Created != 0) {
+	switch {
+	case arrival == 0 && r.Known == 0 && (r.lost || h.Created != 0):
 		return h.Created // It was there before the book.
+	case relists && a.Written != 0:
+		return listed
 	}
 	return t.Earliest
 }
@@ -476,6 +505,9 @@ func (r *round) arrivalOf(h *Holder, others []placed) hop.Time {
 	if h.Running >= r.Complete && !slices.ContainsFunc(others, func(t placed) bool { return h.Running <= max(t.Started, t.Proven) }) {
 		return min(h.Running, r.now)
 	}
+	if slices.ContainsFunc(others, func(t placed) bool { return !t.Listed && r.ranAgain(t.tenancy, h) }) {
+		return min(h.LastRun.From, r.now)
+	}
 	return 0
 }
 
@@ -489,7 +521,7 @@ func (r *round) endSucceeded(address netip.Prefix) {
 		for _, rival := range ts {
 			switch {
 			case rival.Workload == t.Workload || rival.Basis != Assigned:
-			case t.Basis == Presumed:
+			case t.Basis == Presumed && t.disprovedBy(rival):
 				r.end(placed{address, t}, max(t.From, rival.Earliest), max(t.From, rival.Earliest))
 			case t.Basis == Assigned:
 				if at, ok := t.succeeded(rival); ok && at < t.Trusted && !t.leftBy(rival, at) {

@@ -39,9 +39,8 @@ type Config struct {
 	Delay time.Duration
 	// Interval is the time between snapshots.
 	Interval time.Duration
-	// Recall, if set, is given a function that returns the owner that a holder has on record.
-	// It may be called only while a snapshot is taken.
-	Recall func(recorded func(*Holder) (Owner, bool))
+	// Recall, if set, is given what is on record, before any snapshot is taken.
+	Recall func(Record)
 	// Resume, if set, is given the Cursor of the last snapshot on record, before any is taken.
 	Resume func(Cursor)
 	Log    *slog.Logger
@@ -65,7 +64,7 @@ func Run(ctx context.Context, cfg Config, look func() (Snapshot, error)) error {
 		return err
 	}
 	if cfg.Recall != nil {
-		cfg.Recall(func(h *Holder) (Owner, bool) { return s.book.recorded(h) })
+		cfg.Recall(Record{func(h *Holder) (Owner, bool) { return s.book.recorded(h) }, s.book.unreachable()})
 	}
 	if cfg.Resume != nil {
 		cfg.Resume(s.book.Cursor)

@@ -25,6 +25,8 @@ type Snapshot struct {
 	// Taken is a time after every included change.
 	Taken   time.Time
 	Holders []*Holder
+	// Skipped are, oldest first, states that holders had since the last snapshot, with addresses that they may have no more.
+	Skipped []*Holder
 	Routes  map[Listener]Backend
 	// Probes are those that the fleet should have, or should have had since the last snapshot, for the map to await.
 	Probes []api.ExpectedProbe
@@ -33,6 +35,14 @@ type Snapshot struct {
 	Cursor           Cursor
 	// Stale says why Known is that of an earlier snapshot, if it is. Only the Resolved holders are then up to date.
 	Stale error
+}
+
+// A Record is what a source has from its earlier runs.
+type Record struct {
+	// Owner returns the one that a holder has on record. It may be called only while a snapshot is taken.
+	Owner func(*Holder) (Owner, bool)
+	// Unreachable has the machines that had stopped reporting.
+	Unreachable map[string]bool
 }
 
 // A Cursor says where in the scheduler's own history a snapshot stands, so that a source that has been stopped can go on from there.
@@ -79,6 +89,8 @@ type Holder struct {
 	Machine bool
 	// Unsure marks the Owner as a fallback. One that is already on record is kept.
 	Unsure bool
+	// Unlabelled says that a label would give it another Owner. One that is taken off leaves no time behind.
+	Unlabelled bool
 	// Kept says that the Owner is the one on record, which the scheduler no longer gives.
 	Kept bool
 	// Wait puts off new leases, for an Owner that will soon be known.

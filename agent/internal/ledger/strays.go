@@ -49,7 +49,7 @@ func (r *round) noteOnce(s stray) {
 // noteUnplacedRuns notes the runs of a holder that has finished, if no status has said where they were.
 func (r *round) noteUnplacedRuns(h *Holder, owner Owner) {
 	if h.Finished == 0 || len(h.Addresses) > 0 || h.Unseen == (Span{}) || h.proven() <= 0 || r.after(h.Finished) <= r.Complete ||
-		slices.ContainsFunc(r.staysOf(h.Workload), func(t *tenancy) bool { return t.Listed }) {
+		slices.ContainsFunc(r.staysOf(h.Workload), func(t placed) bool { return t.Listed }) {
 		return
 	}
 	from := cmp.Or(h.Earliest, h.Started, h.Unseen.From)
@@ -102,15 +102,50 @@ func (t *tenancy) isPod(address netip.Prefix) bool {
 	return t.Node != "" && !t.Machine && address.IsSingleIP()
 }
 
-// mayMeet reports whether s may have had t's address. fenced says that it is of the range of t's node.
-func (s stray) mayMeet(t *tenancy, fenced bool) bool {
-	return s.Workload != t.Workload && s.Service != t.Service && (!fenced || s.Node == "" || s.Node == t.Node)
+// fences holds each node's pod ranges. They say nothing of a node whose pods have other addresses.
+type fences struct {
+	ranges map[string][]netip.Prefix
+	// used has the nodes at which a pod has an address of those.
+	used map[string]bool
+}
+
+func fencesOf(holders []*Holder) fences {
+	f := fences{map[string][]netip.Prefix{}, map[string]bool{}}
+	for _, h := range holders {
+		if !h.Member && !h.Machine && h.Node != "" {
+			for _, a := range h.Addresses {
+				f.ranges[h.Node] = append(f.ranges[h.Node], a.Range)
+			}
+		}
+	}
+	for _, h := range holders {
+		if h.Member && len(h.Addresses) > 0 && f.has(h.Node, h.Addresses[0].Range) {
+			f.used[h.Node] = true
+		}
+	}
+	return f
+}
+
+func (f fences) has(node string, address netip.Prefix) bool {
+	return slices.ContainsFunc(f.ranges[node], address.Overlaps)
+}
+
+// mayMeet reports whether s may have had t's address.
+func (f fences) mayMeet(s stray, t placed) bool {
+	if t.Machine {
+		return s.Node != t.Node && (!f.used[s.Node] || f.has(s.Node, t.address))
+	}
+	return s.Workload != t.Workload && s.Service != t.Service && (s.Node == "" || s.Node == t.Node || !f.has(t.Node, t.address))
 }
 
 // unproven returns the parts of t that rest on there being no other tenant: its first second, which is
-// rounded, and the time from its last known run to its end. While it lasts, an end is yet to be reported.
+// rounded, and the time from its last known run to its end. While it lasts, an end is yet to be reported,
+// unless its machine has stopped reporting. Only then is a machine's own time unproven.
 func (t *tenancy) unproven() (start, end Span) {
-	if start = (Span{t.From, t.From.Add(Rounding)}); !t.lasts() {
+	if !t.Machine {
+		start = Span{t.From, t.From.Add(Rounding)}
+	}
+	if t.Unreachable || !t.lasts() && !t.Machine {
 		end = Span{max(t.From, t.Proven+1), t.Until}
 	}
 	return start, end
@@ -122,29 +157,21 @@ func (t *tenancy) shaded(at hop.Time) bool {
 	return t.Shade.has(at) && (start.has(at) || end.has(at))
 }
 
-// shade has the tenancies of members give up their unproven times in which there was a stray.
+// shade has the tenancies of members and machines give up their unproven times in which there was a stray.
 func (r *round) shade(holders []*Holder) {
 	r.strays = slices.DeleteFunc(r.strays, func(s stray) bool { return s.Until <= r.Complete })
 	if len(r.strays) == 0 {
 		return
 	}
-	ranges := map[string][]netip.Prefix{}
-	for _, h := range holders {
-		if !h.Member && !h.Machine && h.Node != "" {
-			for _, a := range h.Addresses {
-				ranges[h.Node] = append(ranges[h.Node], a.Range)
-			}
-		}
-	}
+	fences := fencesOf(holders)
 	for address, ts := range r.addresses {
 		for _, t := range ts {
 			start, end := t.unproven()
-			if !t.isPod(address) || max(start.Until, end.Until) <= r.Complete {
+			if !t.isPod(address) && !t.Machine || max(start.Until, end.Until) <= r.Complete {
 				continue
 			}
-			fenced := slices.ContainsFunc(ranges[t.Node], address.Overlaps)
 			for _, s := range r.strays {
-				if s.From = max(s.From, r.Complete); (s.meets(start) || s.meets(end)) && s.mayMeet(t, fenced) {
+				if s.From = max(s.From, r.Complete); (s.meets(start) || s.meets(end)) && fences.mayMeet(s, placed{address, t}) {
 					r.widenShade(placed{address, t}, s.Span)
 				}
 			}

@@ -3,10 +3,14 @@ package ledger
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
+
+// silentWithin is how long a machine may be dead before it is said to be unreachable. Kubernetes waits 40 to 50 s.
+const silentWithin = time.Minute
 
 // A tenancy is one workload's stay at one address: what is known of it, and what the
 // map is told.
@@ -98,6 +102,15 @@ func (t *tenancy) succeeded(rival *tenancy) (at hop.Time, ok bool) {
 	return at, (t.Doubtful || t.leftBy(rival, at)) && !t.Machine && !rival.hosts(t) && at > cmp.Or(t.Started, t.From)
 }
 
+// disprovedBy reports whether rival, which was assigned the address, shows that t was wrongly presumed to hold it. A workload
+// may follow one whose end is yet to be reported, so an earlier rival must be known to have outlasted its start.
+func (t *tenancy) disprovedBy(rival *tenancy) bool {
+	if t.Machine || rival.Earliest >= t.Earliest {
+		return true
+	}
+	return !rival.lasts() && !rival.Doubtful && rival.Until > t.From.Add(Rounding)
+}
+
 // leftBy reports whether t can't have been alive beside a rival that came at a time.
 func (t *tenancy) leftBy(rival *tenancy, at hop.Time) bool {
 	return t.Until <= at.Add(Rounding) || t.Node == rival.Node && t.Owner != rival.Owner
@@ -152,12 +165,14 @@ func (ts tenancies) claimOf(t *tenancy, s Span) claim {
 }
 
 // contest reports whether a workload of another service may have held t's address at a time,
-// on grounds that are as good. One that only may have arrived by then had not, if t ran on.
+// on grounds that are as good. Any are, for one that came as t's machine fell silent or later.
+// One that only may have arrived by then had not, if t ran on.
 func (ts tenancies) contest(t *tenancy, at hop.Time) bool {
 	ran := t.From.Add(Rounding) <= at && at <= t.Proven
 	return slices.ContainsFunc(ts, func(rival *tenancy) bool {
 		agrees := rival.Workload == t.Workload || rival.Owner == t.Owner || rival.hosts(t)
-		return !agrees && rival.Basis <= t.basis(at) && rival.possible(at) && (!ran || at >= rival.From)
+		asGood := rival.Basis <= t.basis(at) || t.Unreachable && rival.Since > max(t.Since, t.Trusted.Add(-silentWithin))
+		return !agrees && asGood && rival.possible(at) && (!ran || at >= rival.From)
 	})
 }
 

@@ -1,0 +1,203 @@
+package kube
+
+import (
+	"slices"
+	"testing"
+
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// wantDoubt checks that an address has no owner at some times, and that no wider range would get it.
+func (p *play) wantDoubt(address string, seconds ...float64) {
+	p.Helper()
+	p.want(address, nobody, seconds...)
+	for _, n := range seconds {
+		if len(p.Claims("", address, at(n))) == 0 {
+			p.Errorf("at %v s, %s would go to a wider range", n, address)
+		}
+	}
+}
+
+func madeAt[T metav1.Object](seconds float64, o T) T {
+	o.SetCreationTimestamp(stamp(seconds))
+	return o
+}
+
+func nodeAt(name, address string, ready corev1.ConditionStatus) *corev1.Node {
+	node := nodeOf(name, ready)
+	node.Status.Addresses = []corev1.NodeAddress{{Type: corev1.NodeInternalIP, Address: address}}
+	return node
+}
+
+func TestDeadNodeAndItsPodsKeepNoTimeThatAnUnreportedPodMayHaveHad(t *testing.T) {
+	const machine = "10.0.5.1"
+	for _, fenced := range []bool{false, true} {
+		p, dead, live := newPlay(t), nodeAt("cart", machine, corev1.ConditionTrue), nodeOf("job", corev1.ConditionTrue)
+		neighbour := podOf("db", "10.0.1.9", runs(0))
+		if neighbour.Spec.NodeName = "job"; fenced {
+			dead.Spec.PodCIDRs, live.Spec.PodCIDRs = []string{"10.0.0.0/24"}, []string{"10.0.1.0/24"}
+		}
+		p.see(-100, dead, live)
+		p.see(1, podOf("cart", two, runs(0)), neighbour)
+		p.see(59)
+		p.see(65, succeeded(podOf("job", "", ran(60, 64))))
+		dead.Status.Conditions[0].Status = corev1.ConditionUnknown // That is said only some time after its death.
+		p.see(70, dead)
+		p.want(two, "cart", 59, 65, 80)
+		p.want(machine, "node:cart", 59, 65, 80)
+		p.want("10.0.1.9", "db", 62)
+		if fenced {
+			p.want(two, "cart", 62)
+			p.want(machine, "node:cart", 62)
+		} else {
+			p.wantDoubt(two, 60, 64.9)
+			p.wantDoubt(machine, 60, 64.9)
+		}
+	}
+}
+
+func TestPodThatIsFirstSeenOnADeadNodeGetsNoUnwatchedTime(t *testing.T) {
+	p := newPlay(t)
+	p.see(-100)
+	p.see(10)
+	p.stop()
+	p.put(nodeOf("cart", corev1.ConditionUnknown), podOf("cart", two, runs(15)), podOf("db", three, runs(15)))
+	p.start()
+	p.see(60)
+	p.wantDoubt(two, 16, 59)
+	p.want(two, "cart", 60)
+	p.want(three, "db", 16, 59)
+}
+
+func TestDeadPodGivesWayToAnEndpointThatWasListedSince(t *testing.T) {
+	for listed, owner := range map[float64]string{2: "cart", 101: nobody} {
+		p := newPlay(t)
+		p.put(listing("ns", "db")...)
+		p.see(1, nodeOf("cart", corev1.ConditionTrue), podOf("cart", two, runs(0)))
+		objects := listing("ns", "db", two)
+		if listed < 100 {
+			p.see(listed, objects...)
+		}
+		p.see(99)
+		p.see(100, nodeOf("cart", corev1.ConditionUnknown))
+		p.see(101, objects...)
+		p.want(two, "cart", 98)
+		p.want(two, owner, 101, 200)
+	}
+}
+
+func TestPodOfADeletedDeadNodeStillYieldsAfterARestart(t *testing.T) {
+	p := newPlay(t)
+	p.see(1, nodeOf("cart", corev1.ConditionTrue), podOf("cart", two, runs(0)))
+	p.see(10, nodeOf("cart", corev1.ConditionUnknown))
+	p.remove("node-cart")
+	p.see(11)
+	p.stop()
+	p.start()
+	p.see(20)
+	if c := p.Owner(two, at(30)); c.Yields != api.YieldForGood {
+		t.Errorf("its claim is %+v", c)
+	}
+}
+
+func TestRunThatIsFirstReportedAfterADeletionIsClaimed(t *testing.T) {
+	p, crash := newPlay(t), ran(0, 5)
+	waiting := again(crash, corev1.ContainerStatus{})
+	deleted := func(c corev1.ContainerStatus) *corev1.Pod {
+		pod := podOf("cart", two, c)
+		pod.DeletionTimestamp, pod.DeletionGracePeriodSeconds = new(stamp(50)), new(int64(30))
+		return pod
+	}
+	p.see(1, podOf("cart", two, runs(0)))
+	p.see(6, podOf("cart", two, waiting))
+	p.see(19)
+	p.see(20, deleted(waiting))
+	p.wantDoubt(two, 21.9) // It may have started again, and have been killed only now.
+	p.see(40, succeeded(deleted(again(crash, ran(18, 38)))))
+	p.see(41)
+	p.want(two, "cart", 3, 19, 25, 38.9)
+	p.want(two, nobody, 39)
+}
+
+func TestEndpointIsNoYoungerForAChangeOfTheServicesThatListIt(t *testing.T) {
+	const host = "172.20.0.9"
+	p := newPlay(t)
+	p.see(1)
+	p.see(10, listing("a", "db", host)...)
+	first := p.Owner(host, at(10)).Since
+	p.see(19)
+	p.see(20, listing("a", "old", host)...)
+	p.see(29)
+	p.remove("a/old")
+	p.see(30)
+	for _, n := range []float64{20, 30} {
+		if c := p.Owner(host, at(n)); !c.Since.Equal(first) {
+			t.Errorf("at %v s the claim is %+v, and would outrank one that came after %v", n, c, first)
+		}
+	}
+}
+
+func TestPodHasAFurtherAddressThatAnEarlierPodHasLeft(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		p, cart, job := newPlay(t), podOf("cart", one, runs(20)), succeeded(podOf("job", two, ran(0, 10)))
+		cart.Annotations = map[string]string{networksAnnotation: `[{"ips": ["` + two + `"]}]`}
+		if p.see(1, podOf("job", two, runs(0))); !late {
+			p.see(11, job)
+		}
+		p.see(21, cart)
+		p.see(30, job)
+		p.want(two, "job", 5)
+		p.want(two, "cart", 20, 100)
+	}
+}
+
+func TestAddressThatOnlyASkippedVersionHadGoesToNoRange(t *testing.T) {
+	const machine, front, host, moved = "10.0.5.1", "10.96.0.9", "172.20.0.9", "172.20.0.10"
+	p := newPlay(t)
+	p.see(-100, listing("ns", "ext", host)...)
+	p.see(10)
+	p.now = at(40)
+	p.put(podOf("job", one, runs(15)), succeeded(podOf("job", "", ran(15, 30))))
+	p.put(podOf("cart", two, runs(15)), podOf("cart", three, again(ran(15, 30), runs(35))))
+	p.put(madeAt(12, nodeAt("spot", machine, corev1.ConditionTrue)), madeAt(12, serviceOf("shop", front, "shop")))
+	p.remove("node-spot")
+	p.remove("shop")
+	p.put(slices.Concat(listing("ns", "ext", moved)[1:], listing("ns", "ext", host)[1:])...)
+	p.see(40)
+	p.want(one, "job", 16, 29)
+	p.want(two, "cart", 16, 29)
+	p.want(three, "cart", 36)
+	for _, address := range []string{machine, front, moved} {
+		if p.wantDoubt(address, 12, 39); len(p.Claims("", address, at(40))) > 0 {
+			t.Errorf("%s is still claimed", address)
+		}
+	}
+}
+
+func TestPodThatWasRelabelledAndMovedBetweenSnapshotsKeepsNoneOfThatTime(t *testing.T) {
+	p, green := newPlay(t), func(pod *corev1.Pod) *corev1.Pod {
+		pod.Labels["app"] = "green"
+		return pod
+	}
+	p.see(1, podOf("blue", one, runs(0)))
+	p.see(10)
+	p.see(30, green(podOf("blue", one, runs(0))), green(podOf("blue", two, again(ran(0, 20), runs(25)))))
+	p.want(one, "blue", 9)
+	p.wantDoubt(one, 15)
+}
+
+func TestPodWithNoServiceLabelGetsNoUnwatchedTimeInWhichItMayHaveHadOne(t *testing.T) {
+	p, debug := newPlay(t), podOf("debug", one, runs(15))
+	p.see(-100)
+	p.see(10)
+	p.stop()
+	debug.Labels = nil
+	p.put(debug)
+	p.start()
+	p.see(60)
+	p.wantDoubt(one, 20, 59)
+	p.want(one, "debug", 60)
+}

@@ -1,0 +1,60 @@
+package kube
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/agent/internal/ledger"
+)
+
+// This file passes on the addresses that objects had only between two snapshots, as when a watch catches up.
+
+func nodeLoses(next, earlier []*ledger.Holder) bool {
+	return addresses(next[0].Addresses).lacksAny(earlier[0].Addresses) || addresses(next[1].Addresses).lacksAny(earlier[1].Addresses)
+}
+
+func (s *service) loses(earlier *service) bool {
+	return s.addresses.lacksAny(earlier.addresses) || earlier.leadsOutside && !s.leadsOutside
+}
+
+func (e *endpoints) loses(earlier *endpoints) bool { return e.outside.lacksAny(earlier.outside) }
+
+// past returns the versions that are not among a view's objects.
+func (v view[T]) past() []T { return slices.Concat(v.skipped, v.deleted) }
+
+// addSkippedPods returns those that it can't name yet.
+func (f *fleet) addSkippedPods(pods []*pod) (unnamed []*pod) {
+	for _, p := range pods {
+		if f.namePod(p); p.Wait {
+			unnamed = append(unnamed, p)
+		} else {
+			f.Skipped = append(f.Skipped, &p.Holder)
+		}
+	}
+	return unnamed
+}
+
+// addPastServices adds the addresses of Services and of their outside endpoints, where either is of the past.
+func (f *fleet) addPastServices(services view[*service], outside view[*endpoints]) {
+	past, all := map[qualifiedName][]*endpoints{}, map[qualifiedName][]*endpoints{}
+	for _, e := range outside.past() {
+		past[e.service] = append(past[e.service], e)
+	}
+	for _, e := range slices.Concat(outside.past(), outside.objects) {
+		all[e.service] = append(all[e.service], e)
+	}
+	add := func(s *service, own addresses, behind []*endpoints) {
+		for i := 0; i < len(behind) && s.leadsOutside; i++ {
+			own = slices.Concat(own, behind[i].outside)
+		}
+		if len(own) > 0 {
+			h := s.holder(nil)
+			h.Addresses, f.Skipped = own, append(f.Skipped, h)
+		}
+	}
+	for _, s := range services.past() {
+		add(s, s.addresses, all[s.qualifiedName])
+	}
+	for _, s := range services.objects {
+		add(s, nil, past[s.qualifiedName])
+	}
+}
