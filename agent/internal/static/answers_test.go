@@ -147,3 +147,21 @@ func TestHostThatHasNoAnswerKeepsItsAddressFromRanges(t *testing.T) {
 		}
 	})
 }
+
+func TestFileThatWasMovedBackDuringAStopVouchesForNoneOfIt(t *testing.T) {
+	for _, linked := range []bool{false, true} {
+		s := newSite(t)
+		if s.save(siteLines); linked {
+			rig.Check(t, os.Rename(s.path, s.path+".1"))
+			rig.Check(t, os.Symlink(s.path+".1", s.path))
+		}
+		s.run(time.Hour, "203.0.113.1", func() {})
+		rig.Check(t, os.Rename(s.path, s.path+".bak"))
+		s.save("10.0.0.5 cache\n")
+		changed := time.Now()
+		time.Sleep(50 * time.Millisecond) // The kernel's own time is coarse.
+		rig.Check(t, os.Rename(s.path+".bak", s.path))
+		s.run(time.Hour, "203.0.113.1", func() {})
+		s.want("10.0.0.5", changed, api.Unattributed)
+	}
+}

@@ -1,8 +1,10 @@
 package static
 
 import (
-	"os"
+	"path/filepath"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -16,8 +18,8 @@ func (s *Source) dateEdits(f *file, at time.Time, good bool) {
 	var written time.Time
 	if at.Sub(s.readAt) > ledger.WatchedWithin {
 		written = at
-		if info, err := os.Stat(s.path); err == nil && info.ModTime().Before(at) {
-			written = info.ModTime()
+		if placed, err := placedAt(s.path); err == nil && placed.Before(at) {
+			written = placed
 		}
 	}
 	for _, h := range f.holders {
@@ -28,6 +30,22 @@ func (s *Source) dateEdits(f *file, at time.Time, good bool) {
 	if s.readAt = at; good {
 		clear(s.disowned)
 	}
+}
+
+// placedAt returns a time by which a path has had its present text. A file that is moved keeps its modification
+// time, so its change time counts too, and so does that of each link on the way to it.
+func placedAt(path string) (time.Time, error) {
+	var stat unix.Stat_t
+	if err := unix.Stat(path, &stat); err != nil {
+		return time.Time{}, err
+	}
+	placed := max(stat.Mtim.Nano(), stat.Ctim.Nano())
+	for ; path != filepath.Dir(path); path = filepath.Dir(path) {
+		if unix.Lstat(path, &stat) == nil && stat.Mode&unix.S_IFMT == unix.S_IFLNK {
+			placed = max(placed, stat.Ctim.Nano())
+		}
+	}
+	return time.Unix(0, placed), nil
 }
 
 // noteContradictions notes the good lines that a file with a mistake has given another service or another route.

@@ -1,6 +1,7 @@
 package static
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -49,9 +50,30 @@ type host struct {
 	// since gives the time from which answers have had each address with no gap over linger. It lacks
 	// those for which that was before this run.
 	since map[netip.Prefix]time.Time
-	// answered is the time of the last answer.
-	answered time.Time
+	// answered is, by family, the time of the last answer that had all of its addresses. A resolver may fail one family's queries alone.
+	answered [len(families)]time.Time
 	failing  bool
+}
+
+// families are the networks of a lookup, in the order of familyOf.
+var families = [...]string{"ip4", "ip6"}
+
+func familyOf(a netip.Addr) int {
+	if a.Unmap().Is4() {
+		return 0
+	}
+	return 1
+}
+
+// dropped reports whether an answer has lacked an address since the last that had it.
+func (k *host) dropped(p netip.Prefix) bool { return k.seen[p].Before(k.answered[familyOf(p.Addr())]) }
+
+// A lookup is what a resolver has said of a name.
+type lookup struct {
+	addresses []netip.Addr
+	// whole says, by family, that the name has no others.
+	whole [len(families)]bool
+	err   error
 }
 
 func newHosts(resolver *net.Resolver, log *slog.Logger) *hosts {
@@ -76,14 +98,14 @@ func (h *hosts) addresses(ctx context.Context, names []string) map[string][]ledg
 	current, expiry := map[netip.Prefix]bool{}, time.Now().Add(-h.linger)
 	for _, k := range h.known {
 		for p, seen := range k.seen {
-			current[p] = current[p] || seen.Equal(k.answered) && !seen.Before(expiry)
+			current[p] = current[p] || !k.dropped(p) && !seen.Before(expiry)
 		}
 	}
 	resolved := map[string][]ledger.Address{}
 	for name, k := range h.known {
 		for p, seen := range k.seen {
 			a := ledger.Address{Range: p, Basis: ledger.Heard, Written: hop.At(k.since[p])}
-			switch expired, dropped := seen.Before(expiry), seen.Before(k.answered); {
+			switch expired, dropped := seen.Before(expiry), k.dropped(p); {
 			case expired && dropped || current[p] && (expired || dropped):
 				delete(k.seen, p)
 				delete(k.since, p)
@@ -118,11 +140,8 @@ func (h *hosts) resolve(ctx context.Context, names []string) {
 	lookups.SetLimit(maxLookups)
 	for _, name := range names {
 		lookups.Go(func() error {
-			lookup, cancel := context.WithTimeout(ctx, lookupTimeout)
-			defer cancel()
-			answer, err := h.resolver.LookupNetIP(lookup, "ip", name)
-			if ctx.Err() == nil {
-				h.record(name, answer, err)
+			if l := h.lookUp(ctx, name); ctx.Err() == nil {
+				h.record(name, l)
 			}
 			return nil
 		})
@@ -130,32 +149,77 @@ func (h *hosts) resolve(ctx context.Context, names []string) {
 	_ = lookups.Wait()
 }
 
-// record keeps an answer. A name that fails loses its addresses as they expire, and does
-// not hold the other leases up.
-func (h *hosts) record(name string, answer []netip.Addr, err error) {
+// lookUp asks for all of a name's addresses. That hides one family's failure behind the other's answer, so a
+// family that is missing, and that the name has had, is asked for again by itself.
+func (h *hosts) lookUp(ctx context.Context, name string) (l lookup) {
+	ask := func(network string) ([]netip.Addr, error) {
+		ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+		defer cancel()
+		return h.resolver.LookupNetIP(ctx, network, name)
+	}
+	if l.addresses, l.err = ask("ip"); l.err != nil && !hasNoAddress(l.err) {
+		return l
+	}
+	for _, a := range l.addresses {
+		l.whole[familyOf(a)] = true
+	}
+	for family, network := range families {
+		if !l.whole[family] && h.hasSeen(name, family) {
+			_, err := ask(network)
+			if l.whole[family] = hasNoAddress(err); !l.whole[family] {
+				l.err = cmp.Or(err, l.err)
+			}
+		}
+	}
+	return l
+}
+
+// hasNoAddress reports whether a lookup's error is an answer. After any other the name may still have its last addresses.
+func hasNoAddress(err error) bool {
+	var refusal *net.DNSError
+	var ofAnotherFamily *net.AddrError
+	return errors.As(err, &refusal) && refusal.IsNotFound || errors.As(err, &ofAnotherFamily)
+}
+
+func (h *hosts) hasSeen(name string, family int) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	k := h.known[name]
+	if k := h.known[name]; k != nil {
+		for p := range k.seen {
+			if familyOf(p.Addr()) == family {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// record keeps an answer. A name that fails loses its addresses as they expire, and does
+// not hold the other leases up.
+func (h *hosts) record(name string, l lookup) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	k, now := h.known[name], time.Now()
 	if k == nil {
 		return
 	}
-	if err != nil && !k.failing {
-		h.log.Warn("a host name does not resolve, so its addresses will be unattributed", "host", name, "reason", err)
+	if l.err != nil && !k.failing {
+		h.log.Warn("a host name does not resolve, so its addresses will be unattributed", "host", name, "reason", l.err)
 	}
-	// That a name has no address is an answer. After any other failure it may still have its last.
-	var refusal *net.DNSError
-	if k.failing = err != nil; k.failing && (!errors.As(err, &refusal) || !refusal.IsNotFound) {
-		return
+	k.failing = l.err != nil
+	for family, whole := range l.whole {
+		if whole {
+			k.answered[family], h.unsaved = now, true
+		}
 	}
-	k.answered, h.unsaved = time.Now(), true
-	for _, a := range answer {
+	for _, a := range l.addresses {
 		// Filtering resolvers answer 0.0.0.0 or loopback for every name that they block.
 		if a.IsGlobalUnicast() {
 			p := api.Range(a.WithZone(""))
-			if k.answered.Sub(k.seen[p]) > h.linger {
-				k.since[p] = k.answered
+			if now.Sub(k.seen[p]) > h.linger {
+				k.since[p] = now
 			}
-			k.seen[p] = k.answered
+			k.seen[p] = now
 		}
 	}
 }

@@ -7,7 +7,9 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,6 +24,8 @@ import (
 type zone struct {
 	sync.Map
 	address string
+	// failsA has it fail every query for IPv4 addresses, and answer the others.
+	failsA atomic.Bool
 }
 
 func startZone(t *testing.T) *zone {
@@ -50,7 +54,7 @@ func (z *zone) set(name string, addresses ...string) { z.Store(name+".", address
 func (z *zone) answer(id uint16, q dnsmessage.Question) *dnsmessage.Message {
 	m := &dnsmessage.Message{Header: dnsmessage.Header{ID: id, Response: true, Authoritative: true}, Questions: []dnsmessage.Question{q}}
 	addresses, ok := z.Load(q.Name.String())
-	if !ok {
+	if !ok || q.Type == dnsmessage.TypeA && z.failsA.Load() {
 		m.RCode = dnsmessage.RCodeServerFailure
 		return m
 	}
@@ -173,5 +177,28 @@ func TestHostIsFollowedWhileTheFileHasAMistake(t *testing.T) {
 	await("10.0.0.2", api.Unattributed)
 	if host, line := r.Owner("203.0.113.1", during), r.Owner("10.0.0.2", during); host.Service != "payments" || line.Service != api.Unattributed {
 		t.Errorf("during the mistake, the host's address has %+v, and one that was taken out has %+v", host, line)
+	}
+}
+
+func TestFamilyWhoseQueriesFailKeepsItsAddressesFromRanges(t *testing.T) {
+	for _, others := range [][]string{{"2001:db8::1"}, nil} {
+		z, names := startZone(t), []string{"pay.example."}
+		h := newHosts(ResolverAt(z.address), slog.New(slog.DiscardHandler))
+		h.linger = 0 // Each answer has expired by the next.
+		has := func() bool {
+			h.resolve(t.Context(), names)
+			return slices.ContainsFunc(h.addresses(t.Context(), names)[names[0]], func(a ledger.Address) bool { return a.Range.Addr().Is4() })
+		}
+		z.set("pay.example", append(others, "203.0.113.1")...)
+		if !has() {
+			t.Fatal("the host has no address")
+		}
+		if z.failsA.Store(true); !has() {
+			t.Errorf("beside %v, a failed query has taken the address away", others)
+		}
+		z.set("pay.example", others...)
+		if z.failsA.Store(false); has() {
+			t.Errorf("beside %v, the address outlasts an answer that lacks it", others)
+		}
 	}
 }
