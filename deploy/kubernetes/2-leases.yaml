@@ -99,7 +99,7 @@ spec:
             failureThreshold: 6
           resources:
             # For 150,000 pods. docs/connecting.md has the figures.
-            requests: { cpu: 100m, memory: 384Mi }
+            requests: { cpu: 100m, memory: 512Mi }
             limits: { memory: 1Gi }
           securityContext:
             allowPrivilegeEscalation: false

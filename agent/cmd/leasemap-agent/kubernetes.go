@@ -18,8 +18,9 @@ import (
 )
 
 // softMemoryLimit keeps garbage from doubling a large cluster's memory. The 150,000 pods
-// that Kubernetes supports at most take about 170 MiB. Past the limit it only costs CPU.
-const softMemoryLimit = 300 << 20
+// that Kubernetes supports at most take about 210 MiB, and the runtime 45 more. A list of them makes
+// 4 GiB of garbage, so a limit that leaves little room beside that has the collector run without pause.
+const softMemoryLimit = 384 << 20
 
 // defaultDelay lets a report be 90 s late. Its times may be a second early by rounding, and
 // the rest is for clocks.
