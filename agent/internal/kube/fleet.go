@@ -116,17 +116,21 @@ func (f *fleet) addServices(services []*service, outside []*endpoints) {
 	live, coming := byLabel(services, f.live, has), byLabel(services, f.coming, has)
 	former := byLabel(services, f.former, func(p *pod) []label { return slices.Concat(p.labels, p.dropped) })
 	holders := make(map[*service]*ledger.Holder, len(services))
-	f.leads = leads{}
-	for _, s := range services {
-		pods := s.selected(live)
-		if len(pods) == 0 {
-			pods = s.selected(coming)
+	selected := make([][]*pod, len(services))
+	for i, s := range services {
+		if selected[i] = s.selected(live); len(selected[i]) == 0 {
+			selected[i] = s.selected(coming)
 		}
-		h := s.holder(pods)
+		holders[s] = s.holder(selected[i])
+	}
+	hosts := f.shareOutsideAddresses(services, holders)
+	f.leads = leads{}
+	for i, s := range services {
+		h, pods := holders[s], selected[i]
 		if h.Role != api.RoleFront { // Its own name is true whatever it has selected.
 			s.dateByFormerPods(h, former)
 		}
-		holders[s], h.Front.Listeners = h, s.addFronts(f.leads, pods)
+		h.Front.Listeners = s.addFronts(f.leads, pods, hosts[s])
 		f.Holders, f.crossings = append(f.Holders, h), append(f.crossings, s.crossings(h.Service, pods)...)
 	}
 	f.addEndpoints(services, holders, outside)

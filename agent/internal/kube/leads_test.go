@@ -137,3 +137,39 @@ func TestBackendThatComesOrGoesRevisesNoOthersRoute(t *testing.T) {
 	p.wantBackends("ns/all.svc", 80, "", 13)
 	p.wantBackends("ns/all.svc", api.SharedPort, "*", 13)
 }
+
+func TestOutsideAddressThatIsANodesOrSharedLeadsToItsServices(t *testing.T) {
+	const machine, shared, own = "10.0.5.1", "10.0.5.200", "10.0.5.201"
+	p := newPlay(t)
+	balanced := func(app, address string, port int32, outside ...string) *corev1.Service {
+		s := serviceOf(app, address, app, corev1.ServicePort{Port: port})
+		s.Spec.ExternalIPs = outside
+		return s
+	}
+	second := balanced("shop", "10.96.0.3", 53, own)
+	second.Name, second.UID = "dns", "dns"
+	p.see(10, nodeAt("n1", machine, corev1.ConditionTrue), podOf("shop-0", one, runs(0)), podOf("mail-0", two, runs(0)),
+		balanced("shop", "10.96.0.1", 443, machine, shared, own), balanced("mail", "10.96.0.2", 25, shared), second)
+	p.remove("shop-0")
+	p.see(11)
+	p.see(12)
+	p.want(machine, "node:n1", 10, 20)
+	p.want(shared, "svc@"+shared, 10, 20)
+	p.want(own, "shop", 10, 20)
+	p.wantBackends("node:n1", 443, "ns/shop", 20)
+	p.wantBackends("svc@"+shared, 443, "ns/shop", 20)
+	p.wantBackends("svc@"+shared, 25, "ns/mail", 20)
+}
+
+func TestNodePortOfAServiceWithNoPodsOutlastsAnEditInAStop(t *testing.T) {
+	p, shop := newPlay(t), serviceOf("shop", two, "shop", corev1.ServicePort{Port: 80, NodePort: 30080})
+	p.see(10, podOf("shop-0", one, runs(0)), shop)
+	p.remove("shop-0")
+	p.see(11)
+	p.stop()
+	p.put(shop)
+	p.start()
+	p.see(30)
+	p.wantBackends("node:*", 30080, "", 20)
+	p.wantBackends("node:*", 30080, "ns/shop", 30)
+}

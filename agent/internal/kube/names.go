@@ -3,6 +3,7 @@ package kube
 import (
 	"cmp"
 	"strings"
+	"time"
 	"unique"
 
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -10,11 +11,15 @@ import (
 	"k8s.io/apimachinery/pkg/types"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/kubename"
 )
 
 // maxOwners bounds a chain of controllers, which the API allows to be a loop.
 const maxOwners = 8
+
+// keepReserved is the map's default retention.
+const keepReserved = 30 * 24 * time.Hour
 
 // MaxPrefixBytes bounds the prefix of service names. It leaves room for a namespace,
 // a name and a kind.
@@ -103,15 +108,25 @@ type namer struct {
 	// bare gives the kind that has each name with no suffix.
 	bare  map[qualifiedName]string
 	names map[program]string
+	// reserved has the names that a kind which is not followed has kept from a CronJob, a Job or a pod, and when one of those last
+	// wanted it. Nothing shows whether such a controller still exists while it has no pods, so it keeps the name.
+	reserved map[string]hop.Time
+	now      hop.Time
 }
 
-func newNamer(controllers map[types.UID]*controller, pods []*pod) namer {
-	n := namer{controllers, map[types.UID]*pod{}, map[qualifiedName]string{}, map[program]string{}}
+func newNamer(controllers map[types.UID]*controller, pods []*pod, reserved map[string]hop.Time, now hop.Time) namer {
+	n := namer{controllers, map[types.UID]*pod{}, map[qualifiedName]string{}, map[program]string{}, map[string]hop.Time{}, now}
+	for name, wanted := range reserved {
+		if now < wanted.Add(keepReserved) {
+			n.reserved[name] = wanted
+		}
+	}
+	// A program keeps its name while it has no pods.
 	for _, c := range controllers {
-		if c.passing {
-			n.expectParent(c.controller)
-		} else {
-			n.note(c.program) // It keeps its name while it has no pods.
+		if !c.passing {
+			n.note(c.program)
+		} else if n.expectParent(c.controller); c.controller != noController && isUnfollowed(c.controller.Value().kind) {
+			n.note(program{qualifiedName{c.namespace, c.controller.Value().name}, c.controller.Value().kind.Kind})
 		}
 	}
 	for _, p := range pods {
@@ -127,6 +142,11 @@ func newNamer(controllers map[types.UID]*controller, pods []*pod) namer {
 		n.note(top)
 	}
 	return n
+}
+
+func isUnfollowed(kind schema.GroupKind) bool {
+	_, followed := controllerKinds[kind]
+	return !followed && kind != podKind
 }
 
 func (n *namer) expectParent(controller unique.Handle[reference]) {
@@ -170,7 +190,11 @@ func (n *namer) name(p program) string {
 		return name
 	}
 	name = p.namespace + "/" + p.name
-	if p.kind != "" && n.bare[p.qualifiedName] != p.kind {
+	_, reserved := n.reserved[name]
+	if reserved = precedence[p.kind] > 0 && (reserved || precedence[n.bare[p.qualifiedName]] == 0); reserved {
+		n.reserved[name] = n.now
+	}
+	if reserved || p.kind != "" && n.bare[p.qualifiedName] != p.kind {
 		name += "." + strings.ToLower(p.kind)
 	}
 	n.names[p] = name

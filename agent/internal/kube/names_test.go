@@ -111,3 +111,46 @@ func TestRunsOfACronWorkflowAreOneService(t *testing.T) {
 	p.want(two, "nightly", 15)
 	p.want("10.0.9.1", "backfill-2027", 15)
 }
+
+// controlled returns a pod with no labels, of a controller that the API server does not list.
+func controlled(apiVersion, kind, owner string, p *corev1.Pod) *corev1.Pod {
+	p.Labels, p.OwnerReferences = nil, ownedBy("", apiVersion, kind, custom(owner)).OwnerReferences
+	return p
+}
+
+func TestPodThatIsOrphanedBeforeItHasAnAddressKeepsItsName(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		p, orphan := newPlay(t), podOf("db-0", one, runs(20))
+		orphan.Labels, orphan.GenerateName = nil, "db-"
+		p.see(-100)
+		p.see(10, controlled("apps/v1", "StatefulSet", "db", podOf("db-0", "")))
+		if p.put(orphan); restarts {
+			p.stop()
+			p.start()
+		}
+		p.see(21)
+		p.want(one, "db", 21)
+	}
+}
+
+func TestRunDoesNotTakeTheNameOfACustomControllerThatHasNoPods(t *testing.T) {
+	p := newPlay(t)
+	p.see(10, controlled("argoproj.io/v1alpha1", "Rollout", "web", podOf("server", one, runs(0))), controlled("batch/v1", "CronJob", "web", podOf("first", two, runs(0))))
+	p.remove("server")
+	p.see(11)
+	p.want(two, "web.cronjob", 10, 11)
+	p.remove("first")
+	p.see(12)
+	p.stop()
+	p.start()
+	p.see(30, controlled("batch/v1", "CronJob", "web", podOf("second", three, runs(20))))
+	p.want(three, "web.cronjob", 30)
+}
+
+func TestReplicaSetKeepsItsCustomControllersName(t *testing.T) {
+	p, set := newPlay(t), ownedBy("web-7c9d8", "argoproj.io/v1alpha1", "Rollout", custom("web"))
+	set.Namespace, set.UID = "ns", "set"
+	p.followReplicaSets()
+	p.see(10, &metav1.PartialObjectMetadata{ObjectMeta: set}, controlled("batch/v1", "CronJob", "web", podOf("run", two, runs(0))))
+	p.want(two, "web.cronjob", 10)
+}

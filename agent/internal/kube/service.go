@@ -107,10 +107,10 @@ func (s *service) selected(labelled map[label][]*pod) []*pod {
 
 func (s *service) ownName() string { return kubename.Service(s.namespace + "/" + s.name) }
 
-// addFronts says where the calls to each port of s go: those to a node port, and those to its own addresses if it is over
-// several services. Without pods, the routes stay as they were.
+// addFronts says where the calls to each port of s go: those to a node port, those to the hosts that own its outside
+// addresses, and those to its own addresses if it is over several services. Without pods, the routes stay as they were.
 // It returns the listeners that are its own.
-func (s *service) addFronts(to leads, pods []*pod) (listeners []ledger.Listener) {
+func (s *service) addFronts(to leads, pods []*pod, hosts []string) (listeners []ledger.Listener) {
 	pods = slices.DeleteFunc(slices.Clone(pods), func(p *pod) bool { return p.Unsure })
 	ownName := len(pods) == 0 || slices.ContainsFunc(pods, func(p *pod) bool { return p.Owner != pods[0].Owner })
 	for _, port := range s.ports {
@@ -126,6 +126,9 @@ func (s *service) addFronts(to leads, pods []*pod) (listeners []ledger.Listener)
 		}
 		if port.nodePort != 0 {
 			add(ledger.Listener{Service: everyNode, Port: port.nodePort})
+		}
+		for _, host := range hosts {
+			add(ledger.Listener{Service: host, Port: port.port})
 		}
 		if ownName {
 			add(ledger.Listener{Service: s.ownName(), Port: port.port})

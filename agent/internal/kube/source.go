@@ -23,6 +23,7 @@ import (
 	"k8s.io/client-go/rest"
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
+	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
 // keepDeleted is how long a deleted controller still names its pods. A Job that is
@@ -51,8 +52,9 @@ type Source struct {
 	deletedControllers map[*controller]time.Time
 	// unnamed and skipped hold the deleted pods, and the skipped versions, whose controllers may be yet to arrive.
 	unnamed, skipped []*pod
-	// unreachable is the last snapshot's.
+	// unreachable and reserved are the last snapshot's.
 	unreachable map[string]bool
+	reserved    map[string]hop.Time
 	// recorded returns the owner that a holder has on record.
 	recorded func(*ledger.Holder) (ledger.Owner, bool)
 }
@@ -138,7 +140,9 @@ func (s *Source) Run(ctx context.Context, cfg ledger.Config) error {
 	return ledger.Run(ctx, cfg, s.snapshot)
 }
 
-func (s *Source) recall(r ledger.Record) { s.recorded, s.unreachable = r.Owner, r.Unreachable }
+func (s *Source) recall(r ledger.Record) {
+	s.recorded, s.unreachable, s.reserved = r.Owner, r.Unreachable, r.Reserved
+}
 
 // snapshot's holders are good until its next call.
 func (s *Source) snapshot() (ledger.Snapshot, error) {
@@ -153,7 +157,8 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 	cursor := ledger.Cursor{s.pods.name: pods.cursor, s.nodes.name: nodes.cursor, s.services.name: services.cursor, s.endpoints.name: outside.cursor}
 	controllers, controllersKnown := s.takeControllers(cursor)
 	deleted, skipped := slices.Concat(s.unnamed, pods.deleted), slices.Concat(s.skipped, pods.skipped)
-	f := fleet{namer: newNamer(controllers, slices.Concat(skipped, pods.objects, deleted)), controllersKnown: controllersKnown, recorded: s.recorded}
+	names := newNamer(controllers, slices.Concat(skipped, pods.objects, deleted), s.reserved, hop.At(s.now()))
+	f := fleet{namer: names, controllersKnown: controllersKnown, recorded: s.recorded}
 	f.Relisted, f.Missed = pods.relisted || services.relisted, pods.relisted
 	f.Known, f.Taken = earliest(pods.known, nodes.known, cilium.known, services.known, outside.known, controllersKnown), time.Now()
 	f.Holders = make([]*ledger.Holder, 0, len(pods.objects)+2*len(nodes.objects)+len(services.objects))
@@ -166,6 +171,7 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 	f.addServices(services.objects, outside.objects)
 	f.addPastServices(services, outside)
 	f.addRoutes()
+	f.Reserved, s.reserved = names.reserved, names.reserved
 	f.Probes = expectedProbes(slices.Concat(pods.skipped, pods.deleted, pods.objects))
 	return f.Snapshot, nil
 }

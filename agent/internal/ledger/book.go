@@ -46,8 +46,8 @@ type summary struct {
 	Strayed Span    `json:"strayed,omitzero"`
 	// Unannounced has the probes that a snapshot has had, until the map has been told.
 	Unannounced []api.ExpectedProbe `json:"unannounced,omitempty"`
-	// Kept holds the owners of the workloads that are Kept, which may have no tenancy for a while.
-	Kept map[string]Owner `json:"kept,omitempty"`
+	// Reserved is that of the last snapshot.
+	Reserved map[string]hop.Time `json:"reserved,omitempty"`
 }
 
 // A book holds what a source knows and has claimed. It does no I/O.
@@ -56,6 +56,8 @@ type book struct {
 	addresses map[netip.Prefix]tenancies
 	routes    map[Listener][]routeClaim
 	statuses  map[string]status
+	// kept holds the owners of the workloads that are Kept, and of the members that have no address to be on record by.
+	kept map[string]Owner
 	// unsaved has the parts that differ from what is stored.
 	unsaved parts
 	// unsent and pending have what the map has not acknowledged in this epoch, and backlog counts the revisions in that.
@@ -80,14 +82,17 @@ type parts struct {
 	addresses map[netip.Prefix]bool
 	listeners map[Listener]bool
 	services  map[string]bool
+	workloads map[string]bool
 }
 
-func noParts() parts { return parts{map[netip.Prefix]bool{}, map[Listener]bool{}, map[string]bool{}} }
+func noParts() parts {
+	return parts{map[netip.Prefix]bool{}, map[Listener]bool{}, map[string]bool{}, map[string]bool{}}
+}
 
 func newBook() *book {
 	return &book{
 		addresses: map[netip.Prefix]tenancies{}, routes: map[Listener][]routeClaim{}, statuses: map[string]status{},
-		unsaved: noParts(), unsent: noParts(),
+		kept: map[string]Owner{}, unsaved: noParts(), unsent: noParts(),
 	}
 }
 

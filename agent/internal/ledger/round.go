@@ -26,6 +26,8 @@ type round struct {
 	relisted, blind bool
 	// dissents holds, by service, the past times in which members may have lacked its routes.
 	dissents map[string][]dissent
+	// wanted holds the routes that are to go on from this round.
+	wanted map[Listener]Backend
 	// listeners holds those for which a holder with an address has a route.
 	listeners map[Listener]bool
 }
@@ -49,7 +51,7 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 	r := round{
 		book: b, now: max(hop.At(s.Taken), b.Floor), touched: map[netip.Prefix]bool{}, unlisted: map[string][]placed{},
 		statuses: make(map[string]status, len(b.statuses)), relisted: s.Relisted, blind: s.Missed || b.lost,
-		dissents: map[string][]dissent{}, listeners: map[Listener]bool{},
+		dissents: map[string][]dissent{}, listeners: map[Listener]bool{}, wanted: maps.Clone(s.Routes),
 	}
 	if b.Known == 0 {
 		if r.start, b.LastID = r.now, claimID(r.now); b.lost {
@@ -63,7 +65,7 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 		r.replay(h)
 	}
 	b.rounds++ // What those have listed, this snapshot may lack.
-	routes, kept := maps.Clone(s.Routes), map[string]Owner{}
+	kept := make(map[string]Owner, len(b.kept))
 	var newcomers []newcomer
 	for _, h := range s.Holders {
 		owner, sure := r.ownerOf(h)
@@ -71,10 +73,10 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 			r.count(h, owner)
 		} else if h.Front != nil {
 			for _, l := range h.Front.Listeners {
-				delete(routes, l)
+				delete(r.wanted, l)
 			}
 		}
-		if h.Kept {
+		if h.Kept || sure && h.Member && len(h.Addresses) == 0 && h.Finished == 0 {
 			kept[h.Workload] = owner
 		}
 		if h.Deleted || h.Undated {
@@ -101,12 +103,13 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 		r.endSucceeded(address)
 		b.revise(address, b.Floor)
 	}
-	r.setRoutes(routes)
+	r.setRoutes(r.wanted)
 	r.doubtUnrouted()
 	b.setStatuses(r.statuses, r.now)
 	b.Known, b.Complete = max(b.Known, hop.At(s.Known)), max(b.Complete, hop.At(s.Known.Add(-delay)))
 	b.Unplaced, b.Strays, b.Strayed = time.Duration(b.Known-b.firstUnplaced(s.Holders)), b.straysToSave(), b.hull()
-	b.acknowledged, b.lost, b.Kept, b.stays = 0, false, kept, nil
+	b.setKept(kept)
+	b.acknowledged, b.lost, b.stays, b.Reserved = 0, false, nil, s.Reserved
 	if b.Resolved = 0; s.Stale != nil {
 		b.Resolved = r.now
 	}
@@ -152,7 +155,7 @@ func (b *book) recorded(h *Holder) (owner Owner, ok bool) {
 			return t.Owner, true
 		}
 	}
-	if owner, ok = b.Kept[h.Workload]; ok {
+	if owner, ok = b.kept[h.Workload]; ok {
 		return owner, true
 	}
 	if h.Member && h.Finished == 0 && h.proven() != 0 { // It may have left its addresses.
@@ -163,6 +166,17 @@ func (b *book) recorded(h *Holder) (owner Owner, ok bool) {
 		}
 	}
 	return h.Owner, false
+}
+
+func (b *book) setKept(kept map[string]Owner) {
+	for _, either := range []map[string]Owner{b.kept, kept} {
+		for workload := range either {
+			if b.kept[workload] != kept[workload] {
+				b.unsaved.workloads[workload] = true
+			}
+		}
+	}
+	b.kept = kept
 }
 
 // staysOf returns a workload's tenancies at any address.
@@ -195,6 +209,9 @@ func (r *round) follow(h *Holder, owner Owner) (complete bool) {
 		case t.tenancy == nil:
 			complete = false
 		case t.lasts() && (t.Owner != owner || r.interrupted(t.tenancy, h, a)):
+			if t.Owner == owner && h.Front != nil {
+				r.restateRoutes(h.Front.Listeners)
+			}
 			r.interrupt(t, h)
 			complete = false
 		case !t.lasts() && (h.Finished == 0 && t.isBack(h, a) || r.ranAgain(t.tenancy, h)):

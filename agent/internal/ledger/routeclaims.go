@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -87,6 +88,21 @@ type dissent struct {
 func (r *round) noteRoutes(h *Holder, service string, s Span) {
 	if h.Member && len(r.routes) > 0 && !s.isEmpty() {
 		r.dissents[service] = append(r.dissents[service], dissent{s, h.Routes}, dissent{s.within(Span{0, h.RoutesEdited}), nil})
+	}
+}
+
+// restateRoutes has the listeners that only keep what is on record want that by name, so that it begins again if it is interrupted.
+func (r *round) restateRoutes(listeners []Listener) {
+	for _, l := range listeners {
+		if to, stays := r.wanted[l]; stays && to.Service == "" {
+			var backends []string
+			for _, c := range r.routes[l] {
+				if c.lasts() && c.known() {
+					backends = append(backends, c.To.Service)
+				}
+			}
+			r.wanted[l] = Backend{Service: strings.Join(backends, ",")}
+		}
 	}
 }
 

@@ -64,7 +64,7 @@ func Run(ctx context.Context, cfg Config, look func() (Snapshot, error)) error {
 		return err
 	}
 	if cfg.Recall != nil {
-		cfg.Recall(Record{func(h *Holder) (Owner, bool) { return s.book.recorded(h) }, s.book.unreachable()})
+		cfg.Recall(Record{func(h *Holder) (Owner, bool) { return s.book.recorded(h) }, s.book.unreachable(), s.book.Reserved})
 	}
 	if cfg.Resume != nil {
 		cfg.Resume(s.book.Cursor)

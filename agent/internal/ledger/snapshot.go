@@ -28,6 +28,8 @@ type Snapshot struct {
 	// Skipped are, oldest first, states that holders had since the last snapshot, with addresses that they may have no more.
 	Skipped []*Holder
 	Routes  map[Listener]Backend
+	// Reserved are names that the scheduler's own objects may not take, each with when that was last needed.
+	Reserved map[string]hop.Time
 	// Probes are those that the fleet should have, or should have had since the last snapshot, for the map to await.
 	Probes []api.ExpectedProbe
 	// Relisted says that holders may have come and gone unseen since the last snapshot, and Missed that members may have.
@@ -43,6 +45,8 @@ type Record struct {
 	Owner func(*Holder) (Owner, bool)
 	// Unreachable has the machines that had stopped reporting.
 	Unreachable map[string]bool
+	// Reserved is that of the last snapshot.
+	Reserved map[string]hop.Time
 }
 
 // A Cursor says where in the scheduler's own history a snapshot stands, so that a source that has been stopped can go on from there.

@@ -38,6 +38,8 @@ type record struct {
 	Listener  Listener      `json:"listener,omitzero"`
 	Claims    []routeClaim  `json:"claims,omitempty"`
 	Pending   *statusChange `json:"pending,omitempty"`
+	Workload  string        `json:"workload,omitempty"`
+	Owner     Owner         `json:"owner,omitzero"`
 	// Commit ends a round. Records count only once one follows them.
 	Commit *summary `json:"commit,omitempty"`
 }
@@ -156,8 +158,13 @@ func (b *book) apply(line []byte, inLastRound bool, texts sharedTexts) bool {
 		b.routes[r.Listener] = byBackend(r.Claims)
 	case r.Pending != nil && inLastRound: // Each round repeats all that is pending.
 		b.pending = append(b.pending, *r.Pending)
+	case r.Workload != "" && r.Owner == Owner{}:
+		delete(b.kept, r.Workload)
+	case r.Workload != "":
+		b.kept[r.Workload] = r.Owner
 	case r.Commit != nil:
 		b.summary = *r.Commit
+		b.upgradeKept(line)
 	}
 	return true
 }
@@ -182,7 +189,7 @@ func (s *store) append(b *book) error {
 		return err
 	}
 	defer file.Close()
-	if err := s.writeRound(file, b, maps.Keys(b.unsaved.addresses), maps.Keys(b.unsaved.services), maps.Keys(b.unsaved.listeners)); err != nil {
+	if err := s.writeRound(file, b, maps.Keys(b.unsaved.addresses), maps.Keys(b.unsaved.services), maps.Keys(b.unsaved.listeners), maps.Keys(b.unsaved.workloads)); err != nil {
 		return err
 	}
 	return file.Sync()
@@ -192,7 +199,7 @@ func (s *store) append(b *book) error {
 // last, so a directory of an older version stays whole until then.
 func (s *store) rewrite(b *book) error {
 	if err := s.replace(logFile, func(file *os.File) error {
-		return s.writeRound(file, b, maps.Keys(b.addresses), maps.Keys(b.statuses), maps.Keys(b.routes))
+		return s.writeRound(file, b, maps.Keys(b.addresses), maps.Keys(b.statuses), maps.Keys(b.routes), maps.Keys(b.kept))
 	}); err != nil {
 		return err
 	}
@@ -231,7 +238,9 @@ func (s *store) replace(name string, write func(*os.File) error) error {
 }
 
 // writeRound writes some parts of the book, and then its pending readiness and a commit.
-func (s *store) writeRound(file *os.File, b *book, addresses iter.Seq[netip.Prefix], services iter.Seq[string], listeners iter.Seq[Listener]) (err error) {
+func (s *store) writeRound(
+	file *os.File, b *book, addresses iter.Seq[netip.Prefix], services iter.Seq[string], listeners iter.Seq[Listener], workloads iter.Seq[string],
+) (err error) {
 	buffer := bufio.NewWriterSize(file, 64<<10)
 	encoder := json.NewEncoder(buffer)
 	write := func(r record) {
@@ -247,6 +256,9 @@ func (s *store) writeRound(file *os.File, b *book, addresses iter.Seq[netip.Pref
 	}
 	for l := range listeners {
 		write(record{Listener: l, Claims: b.routes[l]})
+	}
+	for workload := range workloads {
+		write(record{Workload: workload, Owner: b.kept[workload]})
 	}
 	for i := range b.pending {
 		write(record{Pending: &b.pending[i]})

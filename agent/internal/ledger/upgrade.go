@@ -146,6 +146,16 @@ func (o *oldBook) upgradeAddress(address netip.Prefix) {
 	o.revise(address, max(o.Floor, cmp.Or(lastAcquired, o.Stated)))
 }
 
+// upgradeKept takes the owners that release 0.5.0 repeated in each commit.
+func (b *book) upgradeKept(commit []byte) {
+	var r struct {
+		Commit struct{ Kept map[string]Owner }
+	}
+	if json.Unmarshal(commit, &r) == nil && r.Commit.Kept != nil {
+		b.kept = r.Commit.Kept
+	}
+}
+
 // byBackend parts the claims of release 0.5.0 that list several backends. The map has each under that ID already.
 func byBackend(claims []routeClaim) (parted []routeClaim) {
 	for _, c := range claims {
