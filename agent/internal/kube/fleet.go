@@ -133,6 +133,11 @@ func (f *fleet) addServices(services []*service, outside []*endpoints) {
 		h.Front.Listeners = s.addFronts(f.leads, pods, hosts[s])
 		f.Holders, f.crossings = append(f.Holders, h), append(f.crossings, s.crossings(h.Service, pods)...)
 	}
+	for _, h := range f.Holders {
+		if h.Machine { // The route to itself keeps other clusters' node ports from it.
+			f.leads.addShared(h.Service, h.Service)
+		}
+	}
 	f.addEndpoints(services, holders, outside)
 	for _, p := range f.live {
 		if p.hostNetwork && !p.Wait {

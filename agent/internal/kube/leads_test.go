@@ -173,3 +173,9 @@ func TestNodePortOfAServiceWithNoPodsOutlastsAnEditInAStop(t *testing.T) {
 	p.wantBackends("node:*", 30080, "", 20)
 	p.wantBackends("node:*", 30080, "ns/shop", 30)
 }
+
+func TestNodeIsSaidToBeOfThisFleet(t *testing.T) {
+	p := newPlay(t)
+	p.see(10, nodeAt("n1", one, corev1.ConditionTrue))
+	p.wantBackends("node:n1", api.SharedPort, "node:n1", 10)
+}

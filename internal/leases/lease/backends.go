@@ -19,12 +19,13 @@ type WindowRoute struct {
 
 // RoutesIn returns a service's routes of a window, by port, and the first later window
 // that may have others. Port 0 asks for all ports. A front's port may have several backends, and has the
-// routes of the patterns that match it. A route to the service itself leads nowhere, and is left out.
+// routes of the patterns that match it, but for other fleets'. A route to the service itself leads nowhere, and is left out.
 func (t *Table) RoutesIn(s hop.ServiceID, number uint16, w hop.Window) (routes []WindowRoute, until hop.Window) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	change := hop.Forever
 	_, middlebox := t.middleboxes[s]
+	fleets := t.routes.fleetsOf(s)
 	for _, owner := range t.routeOwners(s) {
 		numbers := []uint16{number}
 		if number == 0 {
@@ -32,7 +33,7 @@ func (t *Table) RoutesIn(s hop.ServiceID, number uint16, w hop.Window) (routes [
 		}
 		for _, number := range numbers {
 			if h := t.routes.ports[newPort(owner, number)]; h != nil && (number != api.SharedPort || middlebox) {
-				standing, next := h.standingIn(w)
+				standing, next := h.standingIn(w, func(r Route) bool { return owner != s && h.isForeign(r, fleets) })
 				routes, change = append(routes, standing...), min(change, next)
 			}
 		}
@@ -41,14 +42,14 @@ func (t *Table) RoutesIn(s hop.ServiceID, number uint16, w hop.Window) (routes [
 	return slices.DeleteFunc(routes, func(r WindowRoute) bool { return r.Backend == s }), max(w+1, change.Window())
 }
 
-// standingIn returns the routes of a window, and the first change after its start.
-func (h *portHistory) standingIn(w hop.Window) (routes []WindowRoute, change hop.Time) {
+// standingIn returns the routes of a window but the foreign ones, and the first change after its start.
+func (h *portHistory) standingIn(w hop.Window, foreign func(Route) bool) (routes []WindowRoute, change hop.Time) {
 	next := h.spanAfter(w.Start())
 	whole, stood := h.standingOver(w.Start(), w.End())
-	if len(whole) > 0 {
+	if whole = slices.DeleteFunc(whole, foreign); len(whole) > 0 {
 		stood = whole
 	}
-	for _, r := range stood {
+	for _, r := range slices.DeleteFunc(stood, foreign) {
 		routes = append(routes, WindowRoute{r, len(whole) == 0})
 	}
 	return routes, spanStart(h.spans, next)
@@ -126,7 +127,7 @@ func (t *Table) RouteOwners(s hop.ServiceID) []hop.ServiceID {
 }
 
 func (t *Table) routeOwners(s hop.ServiceID) (owners []hop.ServiceID) {
-	if len(t.routes.byService[s]) > 0 {
+	if slices.ContainsFunc(t.routes.byService[s], func(number uint16) bool { return !t.routes.onlyNamesFleets(newPort(s, number)) }) {
 		owners = append(owners, s)
 	}
 	for _, p := range t.routePatterns() {
@@ -180,7 +181,9 @@ func (t *Table) Routers(backends []hop.ServiceID) (routers []hop.ServiceID) {
 	defer t.mu.RUnlock()
 	for _, backend := range backends {
 		for p := range t.routes.byBackend[backend] {
-			routers = append(routers, hop.ServiceID(p>>16))
+			if !t.routes.onlyNamesFleets(p) {
+				routers = append(routers, hop.ServiceID(p>>16))
+			}
 		}
 	}
 	slices.Sort(routers)

@@ -88,6 +88,8 @@ type portHistory struct {
 	// claims are in the order in which they came.
 	claims []routeClaim
 	spans  []RouteSpan
+	// claimants has, in order, the sources that have claimed each route.
+	claimants map[Route][]sourceID
 	// promising has the sources that have promised some event.
 	promising map[sourceID]bool
 	senders
@@ -317,7 +319,7 @@ func (t *routeTable) build(w hop.Window, middleboxes map[hop.ServiceID]roleTimes
 		}
 	}
 	for p, history := range t.ports {
-		if _, middlebox := middleboxes[hop.ServiceID(p>>16)]; !middlebox && !fronts {
+		if _, middlebox := middleboxes[hop.ServiceID(p>>16)]; !middlebox && !fronts || t.onlyNamesFleets(p) {
 			continue
 		}
 		spans := history.spans

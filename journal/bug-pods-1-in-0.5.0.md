@@ -1,0 +1,20 @@
+# pods-1: one cluster's outage was listed for another cluster's healthy service
+
+**Found by** a tester, as pods-1.
+
+**Showed.** Two clusters had Services with node port 30080. Calls that east's node rejected were listed as confirmed failing calls to west's service.
+
+**Cause.** Node ports are routes of `node:*`, which matched every cluster's nodes.
+
+**Fix.** A source says that a node is its own by claiming the node's route to itself on port 65535. Patterns' routes that only other sources have claimed are then not that node's.
+
+| Option | Verdict |
+|---|---|
+| A route for each node and port | 5,000 nodes with 50 ports are 250,000 claims, and each new node adds 50 for the whole retention |
+| Put the cluster's name in each node's | It renames every node of an upgraded map |
+| Store which sources have leased each service | Replicas that upgrade from different snapshots would know different nodes. It also breaks a sender whose routes and leases come from two sources |
+| **A claim that names the fleet** | It needs no new state, and holds for history too |
+
+**Cost.** One route claim for each node. Nodes of two clusters that have one name are still one service, with both clusters' node ports.
+
+**Test.** `TestAPatternsRoutesAreNotThoseOfAnotherFleetsMachines` in `internal/leases/lease`, and `TestNodeIsSaidToBeOfThisFleet` in `agent/internal/kube`.
