@@ -13,3 +13,4 @@ A random play showed a wrong owner nearby: a pod was relabelled and then moved i
 **Cost.** Up to 200,000 such versions of a kind wait for a snapshot.
 
 **Test.** `TestAddressThatOnlyASkippedVersionHadGoesToNoRange` and `TestPodThatWasRelabelledAndMovedBetweenSnapshotsKeepsNoneOfThatTime` in `agent/internal/kube`.
+The random pods of `TestRandomPodsThatGoUnreportedGetNoWrongOwner` now also check that no address that a watch has brought is left to a range. Release 0.5.0 fails that in 14 of seeds 400 to 459. One still failed after the fix: a pod that was first seen with an undated end was not possible after its last exit.

@@ -25,6 +25,8 @@ type stay struct {
 	backend string
 	// shown is true once the source has been shown the pod at the address.
 	shown bool
+	// watched is true once a watch has brought a version of the pod with the address.
+	watched bool
 }
 
 // A report is a status that reaches the API server at a time. With no pod, it is a deletion.
@@ -127,12 +129,14 @@ func (c *churn) live(n int) {
 func (c *churn) show(p *play, faults []string) {
 	slices.SortStableFunc(c.reports, func(a, b report) int { return cmp.Compare(a.at, b.at) })
 	latest, fault, faultEnds := map[string]*stay{}, "", 0.0
+	var brought []report
 	for now, end := 0.0, c.reports[len(c.reports)-1].at+2*playDelay.Seconds(); now < end || fault != ""; now += c.between(0.5, 2.5) {
 		for ; len(c.reports) > 0 && c.reports[0].at <= now; c.reports = c.reports[1:] {
 			p.now = at(c.reports[0].at)
 			if r := c.reports[0]; r.pod != nil {
 				p.put(r.pod)
 				latest[r.stay.pod] = r.stay
+				brought = append(brought, r)
 			} else if s := latest[r.stay.pod]; s != nil {
 				pod := p.objects[types.UID(s.pod)].(*corev1.Pod)
 				pod.DeletionTimestamp, pod.DeletionGracePeriodSeconds = new(stamp(r.at)), new(int64(0))
@@ -145,6 +149,7 @@ func (c *churn) show(p *play, faults []string) {
 		case fault != "" && now >= faultEnds:
 			if p.Answer(nil); fault == "stop" {
 				p.start()
+				brought = nil
 			}
 			fault = ""
 		case fault == "" && now > 5 && now < churnSeconds && c.IntN(30) == 0:
@@ -160,10 +165,19 @@ func (c *churn) show(p *play, faults []string) {
 		}
 		if fault != "stop" && fault != "pause" {
 			p.see(now)
-			for _, s := range latest {
-				s.shown = true
-			}
+			noteShown(latest, brought)
+			brought = nil
 		}
+	}
+}
+
+// noteShown records what a snapshot has had, and what the watch has brought for it.
+func noteShown(latest map[string]*stay, brought []report) {
+	for _, s := range latest {
+		s.shown = true
+	}
+	for _, r := range brought {
+		r.stay.watched = r.stay.watched || len(r.pod.Status.PodIPs) > 0
 	}
 }
 
@@ -190,6 +204,9 @@ func playChurn(t *testing.T, seed uint64, created bool, mostUnattributed float64
 				if ofEnded++; owner.Service == nobody {
 					lostOfEnded++
 				}
+			}
+			if s.watched && len(p.Claims("", s.address, at(seconds))) == 0 {
+				t.Errorf("at %.2f s a wider range would get the calls of %+v", seconds, *s)
 			}
 			switch calls++; {
 			case owner.Service == nobody:
@@ -222,9 +239,10 @@ func TestRandomPodsGetNoWrongOwnerOrRoute(t *testing.T) {
 	}
 }
 
-// In these seeds a pod's exit is never reported, and its successor is in no snapshot.
+// In these seeds a pod's exit is never reported, and its successor is in no snapshot. In the last
+// three, an address is only in versions that no snapshot has, or in one with an undated end.
 func TestRandomPodsThatGoUnreportedGetNoWrongOwner(t *testing.T) {
-	seeds := []uint64{15, 68, 70, 110, 132}
+	seeds := []uint64{15, 68, 70, 110, 132, 406, 433, 437}
 	for seed := range *moreSeeds {
 		seeds = append(seeds, *firstSeed+seed)
 	}

@@ -26,8 +26,8 @@ func madeAt[T metav1.Object](seconds float64, o T) T {
 	return o
 }
 
-func nodeAt(name, address string, ready corev1.ConditionStatus) *corev1.Node {
-	node := nodeOf(name, ready)
+func nodeAt(name, address string) *corev1.Node {
+	node := nodeOf(name, corev1.ConditionTrue)
 	node.Status.Addresses = []corev1.NodeAddress{{Type: corev1.NodeInternalIP, Address: address}}
 	return node
 }
@@ -35,7 +35,7 @@ func nodeAt(name, address string, ready corev1.ConditionStatus) *corev1.Node {
 func TestDeadNodeAndItsPodsKeepNoTimeThatAnUnreportedPodMayHaveHad(t *testing.T) {
 	const machine = "10.0.5.1"
 	for _, fenced := range []bool{false, true} {
-		p, dead, live := newPlay(t), nodeAt("cart", machine, corev1.ConditionTrue), nodeOf("job", corev1.ConditionTrue)
+		p, dead, live := newPlay(t), nodeAt("cart", machine), nodeOf("job", corev1.ConditionTrue)
 		neighbour := podOf("db", "10.0.1.9", runs(0))
 		if neighbour.Spec.NodeName = "job"; fenced {
 			dead.Spec.PodCIDRs, live.Spec.PodCIDRs = []string{"10.0.0.0/24"}, []string{"10.0.1.0/24"}
@@ -162,7 +162,7 @@ func TestAddressThatOnlyASkippedVersionHadGoesToNoRange(t *testing.T) {
 	p.now = at(40)
 	p.put(podOf("job", one, runs(15)), succeeded(podOf("job", "", ran(15, 30))))
 	p.put(podOf("cart", two, runs(15)), podOf("cart", three, again(ran(15, 30), runs(35))))
-	p.put(madeAt(12, nodeAt("spot", machine, corev1.ConditionTrue)), madeAt(12, serviceOf("shop", front, "shop")))
+	p.put(madeAt(12, nodeAt("spot", machine)), madeAt(12, serviceOf("shop", front, "shop")))
 	p.remove("node-spot")
 	p.remove("shop")
 	p.put(slices.Concat(listing("ns", "ext", moved)[1:], listing("ns", "ext", host)[1:])...)

@@ -148,7 +148,7 @@ func TestOutsideAddressThatIsANodesOrSharedLeadsToItsServices(t *testing.T) {
 	}
 	second := balanced("shop", "10.96.0.3", 53, own)
 	second.Name, second.UID = "dns", "dns"
-	p.see(10, nodeAt("n1", machine, corev1.ConditionTrue), podOf("shop-0", one, runs(0)), podOf("mail-0", two, runs(0)),
+	p.see(10, nodeAt("n1", machine), podOf("shop-0", one, runs(0)), podOf("mail-0", two, runs(0)),
 		balanced("shop", "10.96.0.1", 443, machine, shared, own), balanced("mail", "10.96.0.2", 25, shared), second)
 	p.remove("shop-0")
 	p.see(11)
@@ -176,6 +176,6 @@ func TestNodePortOfAServiceWithNoPodsOutlastsAnEditInAStop(t *testing.T) {
 
 func TestNodeIsSaidToBeOfThisFleet(t *testing.T) {
 	p := newPlay(t)
-	p.see(10, nodeAt("n1", one, corev1.ConditionTrue))
+	p.see(10, nodeAt("n1", one))
 	p.wantBackends("node:n1", api.SharedPort, "node:n1", 10)
 }

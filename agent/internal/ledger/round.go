@@ -76,18 +76,14 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 				delete(r.wanted, l)
 			}
 		}
-		if h.Kept || sure && h.Member && len(h.Addresses) == 0 && h.Finished == 0 {
+		if h.Kept || sure && h.awaitsAddress() {
 			kept[h.Workload] = owner
 		}
 		if h.Deleted || h.Undated {
 			r.noteUnseen(h, owner)
 		}
 		r.noteUnplacedRuns(h, owner)
-		if len(h.Addresses) > 0 {
-			for port := range h.Routes {
-				r.listeners[Listener{owner.Service, port}] = true
-			}
-		}
+		r.noteListeners(h, owner)
 		if !r.follow(h, owner) && !h.Wait && !r.bygone(h) {
 			newcomers = append(newcomers, newcomer{h, owner})
 		}
@@ -448,6 +444,9 @@ func (r *round) admit(n newcomer) {
 		}
 		if n.Finished != 0 {
 			t.Until, t.Latest = r.after(n.Finished), r.after(n.Finished)
+		}
+		if n.Undated {
+			t.Latest = max(t.Latest, n.Unseen.Until)
 		}
 		r.add(a.Range, t)
 		r.date(placed{a.Range, t}, n.Holder)

@@ -91,6 +91,14 @@ func (r *round) noteRoutes(h *Holder, service string, s Span) {
 	}
 }
 
+func (r *round) noteListeners(h *Holder, owner Owner) {
+	if len(h.Addresses) > 0 {
+		for port := range h.Routes {
+			r.listeners[Listener{owner.Service, port}] = true
+		}
+	}
+}
+
 // restateRoutes has the listeners that only keep what is on record want that by name, so that it begins again if it is interrupted.
 func (r *round) restateRoutes(listeners []Listener) {
 	for _, l := range listeners {
