@@ -13,3 +13,10 @@
 **Cost.** Without clocks, or if the dead run is first heard after the `last`, it can't be told from a successor, and is awaited. A successor is ended wrongly only if its clock is slow, it has stated no more, and its predecessor is still running.
 
 **Test.** `TestARunThatWasOnlyHeardLateDoesNotOutliveOneThatIsAtWork` in `internal/leases/control`.
+
+**Since 0.5.1** a `last` ends no successor that has been acknowledged. A tester showed the remainder on 0.5.0: with a clock 3 s slow the successor was ended, and the previous tenant kept a final flow. The fix is from the work that was set aside.
+
+- For leases, a new run whose clock is behind is refused for 3 s while another is at work. Only a live sender sends again, so every acknowledged run is awaited. Awaiting every such run would let one delayed request hold settling for good, and awaiting it for a minute lost the events of a job that reports seldom.
+- For flows, the source ends, and such a run holds its own windows for `silence`. Letting no `last` end it made the source's state depend on the order of its requests.
+
+That costs such a lease run 3 s as it starts. If a probe whose clock is slow is killed, starts again and sends `last`, finality waits until `silence` after the kill. The tests are in `successor_test.go` of `internal/leases/control` and of `internal/ingest/flowlog`, and `TestASourceStandsTheSameInEveryOrderOfItsRequests` there.

@@ -29,6 +29,73 @@ type order struct {
 	EndsAt   time.Duration `cbor:",omitempty"`
 	// Clock is the greatest that the source has sent, and EndedClock what that was as it last ended.
 	Clock, EndedClock hop.Time `cbor:",omitempty"`
+	// OverlapsUntil is the uptime until which its runs are taken to be at work together.
+	OverlapsUntil time.Duration `cbor:",omitempty"`
+	// DoubtedLast is when a "last" that stated less than it had first came, if no other request has come since.
+	DoubtedLast hop.Time `cbor:",omitempty"`
+}
+
+// followRun records how far a request's run has got by itself, and whether it came after a later run's.
+func (c *core) followRun(s *leaseSource, r *leaseRequest, newest hop.Time) {
+	i := slices.IndexFunc(s.Order.Runs, func(run leaseRun) bool { return run.Name == r.Run })
+	if i < 0 || c.firstClaims() {
+		return
+	}
+	s.Order.Runs = slices.Clone(s.Order.Runs)
+	run := &s.Order.Runs[i]
+	run.Stated, run.Newest, run.AwaitedUntil = max(run.Stated, r.CompleteBefore), max(run.Newest, newest), c.Uptime+instanceHold
+	run.SaidLast = run.SaidLast || r.Last
+	if i < len(s.Order.Runs)-1 {
+		s.Order.OverlapsUntil = run.AwaitedUntil
+	}
+}
+
+// owedFrom returns the time from which a run may still owe events whatever its source's progress, or hop.Forever.
+//
+// Invariant: while a source's runs overlap, none speaks for another. Each holds settling at its own
+// progress until it says "last", or has been quiet for instanceHold, as a dead one is.
+func (c *core) owedFrom(s *leaseSource) hop.Time {
+	from := hop.Forever
+	for i := 0; c.Uptime < s.Order.OverlapsUntil && s.State != api.SourceRetired && i < len(s.Order.Runs); i++ {
+		if run := &s.Order.Runs[i]; !run.SaidLast && c.Uptime < run.AwaitedUntil {
+			from = min(from, cmp.Or(run.Stated, max(0, run.Newest.Add(-c.Settings.Slack))))
+		}
+	}
+	return from
+}
+
+// provenAfter is how long after its first request a run must be heard again to count as alive. The requests that
+// a dead run has left on their way come together.
+const provenAfter = 3 * time.Second
+
+// checkProven refuses a request of a run that may be dead. Such a run is first heard beside another that is at work,
+// and with a clock that is behind. A successor whose clock is slow looks the same, but only that sends again.
+// So does only the sender of a doubtful "last" that is still there.
+//
+// Invariant: no "last" ends a run that was first heard after its own, once a request of that run is acknowledged.
+func (c *core) checkProven(s *leaseSource, r *leaseRequest) *api.Error {
+	if r.Last && r.Run == "" && s.Order.DoubtedLast != 0 && s.Order.EndsAt == 0 && !r.inEpoch() && !r.EventsOnly && !s.stale() {
+		return api.Errorf(api.CodeUnavailable, "this last states less than source %q has, so it may be a delayed request; "+
+			"send it again in %v, or repeat the latest complete_before in it", s.Name, provenAfter)
+	}
+	i := slices.IndexFunc(s.Order.Runs, func(run leaseRun) bool { return run.Name == r.Run })
+	if i < 0 || c.lateAt(s.Order.Runs, i, r) == 0 || c.firstClaims() || r.inEpoch() || r.EventsOnly || s.stale() {
+		return nil
+	}
+	return api.Errorf(api.CodeUnavailable, "run %q is new and its clock is behind, so this may be a delayed request of a run "+
+		"that has died; send it again in %v, or with clock_slow", r.Run, provenAfter)
+}
+
+// lateAt returns the LateAt of the run at index i, or of a new one if that is negative, after a request.
+func (c *core) lateAt(runs []leaseRun, i int, r *leaseRequest) hop.Time {
+	switch {
+	case r.Clock == 0 || r.Clock >= r.Arrived.Add(-c.Settings.ClockTolerance) || r.ClockSlow && !c.firstClaims() || i >= 0 && runs[i].LateAt == 0:
+	case c.firstClaims(), i < 0 && slices.ContainsFunc(runs, func(other leaseRun) bool { return other.EndedAt == 0 }):
+		return r.Arrived
+	case i >= 0 && r.Arrived < runs[i].LateAt.Add(provenAfter):
+		return runs[i].LateAt
+	}
+	return 0
 }
 
 // checkOrder refuses a request that would end a source that is back, or bring back one that has ended, if
@@ -78,8 +145,12 @@ type leaseRun struct {
 	Name string
 	// EndedAt is the time up to which its "last", or a later run's, made it complete, or 0 before that.
 	EndedAt hop.Time `cbor:",omitempty"`
-	// LateAt is when it was last heard, if every request of it had a clock that was behind.
+	// LateAt is when it was first heard, until it is proven; see checkProven. Release 0.5.0 proved no run, and kept the last time.
 	LateAt hop.Time `cbor:",omitempty"`
+	// The rest is from its own requests alone. AwaitedUntil is an uptime.
+	Stated, Newest hop.Time      `cbor:",omitempty"`
+	SaidLast       bool          `cbor:",omitempty"`
+	AwaitedUntil   time.Duration `cbor:",omitempty"`
 }
 
 // diedBefore reports whether the run came before one that sent a request at a time, though that one was heard
@@ -93,14 +164,13 @@ func (c *core) hear(s *leaseSource, r *leaseRequest, newest hop.Time) {
 		s.HearAsBefore(request, c.Uptime)
 		return
 	}
+	defer c.followRun(s, r, newest)
 	if s.Order.knows(r.Run, max(r.CompleteBefore, newest)) {
-		s.placeByRun(&request, r, c.Settings.ClockTolerance)
+		c.placeByRun(s, &request, r)
 	} else {
 		s.placeByTimes(&request, r, c.Settings.ClockTolerance)
 	}
-	if s.Order.EndsAt = 0; r.Last && !request.Last && r.Run == "" && !s.Order.HasEnded && s.State == api.SourceActive {
-		s.Order.EndsAt = c.Uptime + instanceHold
-	}
+	c.followDoubtfulLast(s, r, r.Last && !request.Last && r.Run == "" && !s.Order.HasEnded && s.State == api.SourceActive)
 	former := s.reached()
 	if s.Hear(request, c.Uptime); s.Progress == 0 {
 		s.Former = former
@@ -108,6 +178,19 @@ func (c *core) hear(s *leaseSource, r *leaseRequest, newest hop.Time) {
 	s.Order.Now = max(s.Order.Now, r.Now)
 	if request.Last && request.Novelty != progress.Repeat {
 		s.Order.Unstated, s.Order.HasEnded, s.Order.EndedClock = r.CompleteBefore == 0, true, s.Order.Clock
+	}
+}
+
+// followDoubtfulLast starts the wait after a "last" that may be a delayed one, once its clock or its being sent again shows that its sender is there.
+func (c *core) followDoubtfulLast(s *leaseSource, r *leaseRequest, doubtful bool) {
+	o := &s.Order
+	switch o.EndsAt = 0; {
+	case !doubtful:
+		o.DoubtedLast = 0
+	case c.firstClaims(), time.Duration(r.Clock-r.Arrived).Abs() <= c.Settings.ClockTolerance, o.DoubtedLast != 0 && r.Arrived >= o.DoubtedLast.Add(provenAfter):
+		o.EndsAt = c.Uptime + instanceHold
+	default:
+		o.DoubtedLast = cmp.Or(o.DoubtedLast, r.Arrived)
 	}
 }
 
@@ -133,13 +216,12 @@ func (s *leaseSource) placeByTimes(request *progress.Request, r *leaseRequest, t
 }
 
 // placeByRun says whether a request of a run is a delayed one, or the sender's return.
-func (s *leaseSource) placeByRun(request *progress.Request, r *leaseRequest, tolerance time.Duration) {
-	name, runs, last := r.Run, s.Order.Runs, request.Last
+func (c *core) placeByRun(s *leaseSource, request *progress.Request, r *leaseRequest) {
+	name, runs := r.Run, s.Order.Runs
 	i := slices.IndexFunc(runs, func(r leaseRun) bool { return r.Name == name })
-	var lateAt, sentAt hop.Time
-	if offset := time.Duration(r.Clock - r.Arrived); r.Clock != 0 && offset < -tolerance && (i < 0 || runs[i].LateAt != 0) {
-		lateAt = r.Arrived
-	} else if offset.Abs() <= tolerance && !s.Overtaken(r.CompleteBefore) {
+	lateAt, sentAt := c.lateAt(runs, i, r), hop.Time(0)
+	last := request.Last && (lateAt == 0 || c.firstClaims())
+	if time.Duration(r.Clock-r.Arrived).Abs() <= c.Settings.ClockTolerance && !s.Overtaken(r.CompleteBefore) {
 		sentAt = r.Clock
 	}
 	switch {
@@ -154,6 +236,8 @@ func (s *leaseSource) placeByRun(request *progress.Request, r *leaseRequest, tol
 		} else if s.State == api.SourceEnded || s.State == api.SourceRetired && strings.HasPrefix(s.Name, api.ImportPrefix) {
 			request.Novelty = progress.FirstCopy
 		}
+	case lateAt == 0 && !c.firstClaims() && !last && runs[i].EndedAt != 0 && runs[i].LateAt != 0: // It was taken for a dead run, and only its clock was behind.
+		request.Novelty = progress.FirstCopy
 	case s.Order.isOver(name, max(request.CompleteBefore, request.Newest)):
 		request.Novelty = progress.Repeat
 		return

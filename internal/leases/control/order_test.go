@@ -126,7 +126,7 @@ func TestALastThatStatesLessEndsASourceThatThenStaysQuiet(t *testing.T) {
 	for _, goesOn := range []bool{false, true} {
 		s := newScenario(t)
 		s.states("a", 100)
-		s.send(api.LeaseRequest{Source: "a", CompleteBefore: at(20), Last: true})
+		s.insist(api.LeaseRequest{Source: "a", CompleteBefore: at(20), Last: true})
 		if s.run(30); goesOn {
 			s.states("a", 100)
 		}

@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
@@ -137,11 +138,60 @@ func TestARunThatWasOnlyHeardLateDoesNotOutliveOneThatIsAtWork(t *testing.T) {
 			s := newScenario(t)
 			s.send(api.LeaseRequest{Source: "a", Run: "b", CompleteBefore: at(994), Clock: at(1001)})
 			other := api.LeaseRequest{Source: "a", Run: "a", CompleteBefore: at(990), Clock: at(c.firstClock)}
-			s.send(other)
+			sendOther := func() {
+				if _, refusal := s.try(other); (refusal != nil) != (c.firstClock < 1000) {
+					t.Fatalf("the other run is told %v", refusal)
+				}
+			}
+			sendOther()
 			s.run(2)
 			s.send(api.LeaseRequest{Source: "a", Run: "b", CompleteBefore: at(994), Clock: at(c.lastClock), Last: true})
-			s.send(other)
+			sendOther()
 			s.wantState(c.want)
 		})
+	}
+}
+
+func TestALastDoesNotEndASuccessorWhoseClockIsSlow(t *testing.T) {
+	for _, measuresFirst := range []bool{true, false} {
+		s := newScenario(t)
+		s.send(api.LeaseRequest{Source: "a", Run: "old", CompleteBefore: at(994), Clock: at(1001)})
+		s.wantCode(api.LeaseRequest{Source: "a", Run: "new", CompleteBefore: at(980), Clock: at(980)}, api.CodeUnavailable)
+		s.run(2)
+		measured := api.LeaseRequest{Source: "a", Run: "new", CompleteBefore: at(982), Clock: at(982), ClockSlow: true}
+		if measuresFirst {
+			s.send(measured)
+		}
+		if s.send(api.LeaseRequest{Source: "a", Run: "old", CompleteBefore: at(994), Clock: at(1003), Last: true}); !measuresFirst {
+			s.send(measured)
+		}
+		s.wantState(api.SourceActive)
+		measured.Last, measured.CompleteBefore = true, at(995)
+		s.send(measured)
+		s.wantState(api.SourceEnded)
+	}
+}
+
+// Until it is heard again, nothing tells it from a dead run whose request was delayed.
+func TestASuccessorWhoseClockIsSlowIsNotTooLateThoughItNeverSaysSo(t *testing.T) {
+	for _, alive := range []bool{true, false} {
+		s := newScenario(t)
+		slow := func(events []api.Event) []api.TooLate {
+			return s.send(api.LeaseRequest{Source: "a", Run: "new", CompleteBefore: at(s.now - 90), Clock: at(s.now - 80), Events: events})
+		}
+		s.send(api.LeaseRequest{Source: "a", Run: "old", CompleteBefore: at(900), Clock: at(s.now), Events: acquired(1000, "cart-1")})
+		s.wantCode(api.LeaseRequest{Source: "a", Run: "new", CompleteBefore: at(s.now - 90), Clock: at(s.now - 80)}, api.CodeUnavailable)
+		s.live(2)
+		s.send(api.LeaseRequest{Source: "a", Run: "old", CompleteBefore: at(s.now - 90), Clock: at(s.now), Last: true})
+		for range 12 {
+			if s.live(10); alive {
+				if late := slow(acquired(s.now-85, fmt.Sprint("web-", s.now))); len(late) > 0 {
+					t.Fatalf("at %d s an event is too late: %+v", s.now, late)
+				}
+			}
+		}
+		if s.live(1); s.SettledBefore < sec(s.now-100) || !alive && s.SettledBefore < sec(s.now-10) {
+			t.Errorf("alive %v: at %d s windows are settled before %v", alive, s.now, s.SettledBefore.UTC())
+		}
 	}
 }

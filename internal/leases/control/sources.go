@@ -222,6 +222,9 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 		}
 		readClock(s, reading)
 	}
+	if refusal := c.checkProven(s, r); refusal != nil {
+		return &result{Refusal: refusal}
+	}
 	return &result{TooLate: outcome.TooLate, TooLateClaims: outcome.TooLateClaims}
 }
 
@@ -311,6 +314,7 @@ func (c *core) leasesCompleteBefore() hop.Time {
 	}
 	held, ended := hop.Forever, hop.Time(-1)
 	for i := range c.Sources {
+		held = min(held, c.owedFrom(&c.Sources[i]))
 		switch s := &c.Sources[i]; {
 		case s.Rival.live(c.Uptime):
 			return 0 // Its events are being refused, whatever their times.
@@ -337,6 +341,7 @@ func (c *core) describeSources() []api.Source {
 		s := &c.Sources[i]
 		list[i] = s.Describe(s.Name, api.LeaseSource, c.Uptime)
 		list[i].Contested, list[i].MustList = s.Rival.live(c.Uptime), s.stale()
+		list[i].Progress = min(s.Progress, c.owedFrom(s)).UTC()
 	}
 	return list
 }

@@ -96,7 +96,10 @@ func TestASourceThatReportsSeldomSettlesAStarvingCluster(t *testing.T) {
 
 func TestADoubtfulLastEndsItsSourceInAStarvingCluster(t *testing.T) {
 	g := newStarvedGroup(t, statement)
-	g.send(api.LeaseRequest{Source: "a", CompleteBefore: g.stuck.Add(-time.Second), Last: true})
+	for range 2 { // The first is refused.
+		g.send(api.LeaseRequest{Source: "a", CompleteBefore: g.stuck.Add(-time.Second), Last: true})
+		g.pass(provenAfter+time.Second, nil)
+	}
 	if g.pass(7*time.Minute, nil); !g.settled() {
 		t.Fatal("nothing has settled")
 	}
