@@ -11,3 +11,5 @@
 **Cost.** A new kind of control entry. Any sender that keeps a node's room full holds finality meanwhile.
 
 **Test.** `TestRefusalsForBodyMemoryAreAnOutage` in `internal/leases/control`, and `TestControlHearsOfABodyThatFoundNoRoom` in `internal/serve/httpapi`.
+
+**Since 0.5.1.** A tester showed that cost on 0.5.0: one sender's eight stalling uploads refused each other, and stopped all finality. A body that finds no room is now dropped for up to a second first. If it stalls, it would not have been stored anyway, and is no outage. Such a refusal takes up to 2 s longer. A share for each sender was rejected, since senders behind one proxy have one address. While stalled uploads keep sound ones out, windows still wait for those. The test is `TestABodyThatFindsNoRoomAndThenStallsIsNoCrowding`.

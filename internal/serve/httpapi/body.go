@@ -149,11 +149,13 @@ func (m *room) read(w http.ResponseWriter, r *http.Request) (*body, *api.Error) 
 	default:
 		refusal = b.fill(paced, m.maxBody)
 	}
-	if refusal != nil {
-		b.release()
-		return nil, refusal
+	if refusal == nil {
+		return b, nil
 	}
-	return b, nil
+	if b.release(); refusal == errNoRoom && m.crowding != 0 && paced.stalls() {
+		refusal = m.unreadable(os.ErrDeadlineExceeded)
+	}
+	return nil, refusal
 }
 
 const (
@@ -241,4 +243,21 @@ func (p *pacedReader) Read(buf []byte) (int, error) {
 		_ = p.conn.SetReadDeadline(time.Time{})
 	}
 	return n, err
+}
+
+// dropFor is how long the rest of a body that found no room is dropped, to see whether it comes.
+const dropFor = time.Second
+
+// stalls drops the rest of the body for a moment, and reports whether it stops coming. Such a body would not
+// have been stored with any room, so its refusal is no outage, and its sender can't hold finality that way.
+func (p *pacedReader) stalls() bool {
+	buf := newBuffer(secondBytes)
+	defer recycle(buf)
+	for began := time.Now(); time.Since(began) < dropFor; {
+		_ = p.conn.SetReadDeadline(time.Now().Add(dropFor))
+		if _, err := p.from.Read(buf[:cap(buf)]); err != nil {
+			return errors.Is(err, os.ErrDeadlineExceeded)
+		}
+	}
+	return false
 }

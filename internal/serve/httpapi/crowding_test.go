@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -27,6 +28,18 @@ func TestABodyThatStallsIsNoCrowding(t *testing.T) {
 	f := newFixture(t, nil)
 	r := httptest.NewRequest(http.MethodPost, "http://localhost/v1/flows", iotest.ErrReader(os.ErrDeadlineExceeded))
 	r.Header.Set("Content-Type", "application/json")
+	w := httptest.NewRecorder()
+	if f.server.ServeHTTP(w, r); w.Code != http.StatusTooManyRequests || f.node.crowded.Load() != 0 {
+		t.Errorf("it got %d %s, and control was told %d", w.Code, w.Body, f.node.crowded.Load())
+	}
+}
+
+func TestABodyThatFindsNoRoomAndThenStallsIsNoCrowding(t *testing.T) {
+	f := newFixture(t, nil)
+	for f.server.flowRoom.bytes.TryAcquire(freeBytes) {
+	}
+	body := io.MultiReader(strings.NewReader(strings.Repeat(" ", 4*freeBytes)), iotest.ErrReader(os.ErrDeadlineExceeded))
+	r := httptest.NewRequest(http.MethodPost, "http://localhost/v1/flows", body)
 	w := httptest.NewRecorder()
 	if f.server.ServeHTTP(w, r); w.Code != http.StatusTooManyRequests || f.node.crowded.Load() != 0 {
 		t.Errorf("it got %d %s, and control was told %d", w.Code, w.Body, f.node.crowded.Load())
