@@ -12,6 +12,16 @@ import (
 	"github.com/leasemap/leasemap/internal/leases/control"
 )
 
+// awaited returns the senders that a new or restored cluster waits for. Later starts need no list, so
+// a bad one is an error here only for a founder with no data.
+func (o *serveOptions) awaited() (*control.Expected, error) {
+	expected, err := awaitedSenders(o.awaitLeases, o.awaitFlows)
+	if stored, _ := os.ReadDir(o.data); err != nil && (len(stored) > 0 || !o.node.Replica.Create) {
+		return &control.Expected{Unread: err}, nil
+	}
+	return expected, err
+}
+
 // awaitedSenders reads --await-leases and --await-flows.
 func awaitedSenders(leases, flows string) (*control.Expected, error) {
 	leaseSources, err := sourceNames(leases, control.MaxExpectedLeaseSources)

@@ -78,7 +78,7 @@ A node that listens anywhere but on loopback needs --credentials, which
 }
 
 func (o *serveOptions) serve(ctx context.Context) (err error) {
-	if o.node.Expected, err = awaitedSenders(o.awaitLeases, o.awaitFlows); err != nil {
+	if o.node.Expected, err = o.awaited(); err != nil {
 		return err
 	}
 	platform.MapLess()

@@ -1,11 +1,15 @@
 package finality
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/node"
@@ -143,5 +147,29 @@ func TestRestoredClusterAwaitsALeaseSourceThatItsBackupLacks(t *testing.T) {
 	newer.every(2*time.Second, newer.stateLeases)
 	if c.waitUntil(730); c.lag() > time.Minute {
 		t.Errorf("finality is still %v behind", c.lag())
+	}
+}
+
+func TestAnUnreadListStopsOnlyAClusterThatHasYetToStart(t *testing.T) {
+	c := start(t)
+	for _, host := range c.hosts {
+		host.Kill()
+	}
+	c.expected = &control.Expected{Unread: fs.ErrNotExist}
+	c.boot(false)
+	c.scheduler()
+	c.probes(1, false)
+	if c.waitUntil(100); c.lag() > time.Minute {
+		t.Errorf("after a restart finality is %v behind", c.lag())
+	}
+	for _, host := range c.hosts {
+		host.Kill()
+		host.SetDisk(sim.NewDisk())
+	}
+	for i, host := range c.hosts {
+		c.nodes[i], c.doors[i] = c.bootOne(host, true)
+	}
+	if c.wait(time.Minute); !slices.ContainsFunc(c.hosts, func(h *sim.Node) bool { return errors.Is(h.Failure(), fs.ErrNotExist) }) {
+		t.Error("a cluster was founded without its list")
 	}
 }

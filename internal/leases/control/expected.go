@@ -21,6 +21,8 @@ const MaxExpectedLeaseSources = maxLeaseSources
 type Expected struct {
 	LeaseSources []string        `cbor:",omitempty"`
 	Probes       []ExpectedProbe `cbor:",omitempty"`
+	// Unread is why a node could not read the names. It stops if it would have to start a cluster without them.
+	Unread error `cbor:"-"`
 }
 
 // An ExpectedProbe is an api.ExpectedProbe. Since is at least 1.

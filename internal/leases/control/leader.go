@@ -80,7 +80,10 @@ func (l *leader) tick() {
 	shards := shardCounts{Count: uint16(config.Shards()), Founding: uint16(config.FoundingShards)}
 	e := entry{Tick: &tickEntry{Tick: t, Shards: shards, Digest: d}}
 	if !l.m.core.started() {
-		e.Expected = config.Expected
+		if e.Expected = config.Expected; e.Expected != nil && e.Expected.Unread != nil {
+			config.Env.Fail(e.Expected.Unread)
+			return
+		}
 	}
 	l.m.group.Propose(e.encode(), func(_ []byte, err error) {
 		if l.ticking = false; err == nil {
