@@ -30,6 +30,17 @@ type ProbedAnswer struct {
 	Machines []ProbedAddress `json:"machines,omitempty"`
 	// Shared has the names of calls that the asker took to be seen for the first time, and that another probe has counted.
 	Shared []ProbedAddress `json:"shared,omitempty"`
+	// Nested has the ranges behind the running Machines, if the query wants them.
+	Nested []NestedRange `json:"nested,omitempty"`
+}
+
+// A NestedRange has the guests of a machine that is itself a guest, and whose probe counts their calls.
+type NestedRange struct {
+	Range netip.Prefix `json:"range"`
+	// Machine is that machine's address.
+	Machine netip.Addr `json:"machine"`
+	// Unstated says that no call has lately left it with such an address, so other machines may have the range too.
+	Unstated bool `json:"unstated,omitempty"`
 }
 
 // A ProbedAddress had a probe over [Since, Until). With no Until it still has. With no Since it

@@ -65,6 +65,8 @@ type ProbedQuery struct {
 	// Restated says that it is new, and so must be stored even if the node's last reading has the same.
 	CheckLag time.Duration
 	Restated bool
+	// WantsNested asks for the answer's Nested, which a probe of 0.5.0 can't read.
+	WantsNested bool
 }
 
 // Append appends the encoded query to dst.
@@ -75,7 +77,7 @@ func (q *ProbedQuery) Append(dst []byte) []byte {
 		dst = le.AppendUint64(dst, uint64(t))
 	}
 	parts := [][]byte{q.Machine, q.Left.four, q.Left.six, q.Reported.four, q.Reported.six}
-	lags := q.CheckLag != 0 || q.Restated
+	lags := q.CheckLag != 0 || q.Restated || q.WantsNested
 	numbered := q.Number != 0 || q.Unshared.Size() > 0 || lags
 	if q.Called.Size() > 0 || q.Reason != "" || numbered {
 		parts = append(parts, q.Called.four, q.Called.six)
@@ -90,7 +92,7 @@ func (q *ProbedQuery) Append(dst []byte) []byte {
 		dst = appendParts(dst, q.Unshared.four, q.Unshared.six)
 	}
 	if lags {
-		dst = append(dst, byte(q.CheckLag/time.Second), byte(varint.Bit(q.Restated)))
+		dst = append(dst, byte(q.CheckLag/time.Second), byte(varint.Bit(q.Restated)|varint.Bit(q.WantsNested)<<1))
 	}
 	return dst
 }
@@ -129,9 +131,9 @@ func ParseProbedQuery(data []byte) (ProbedQuery, error) {
 			empty = q.Unshared.Size() == 0
 		}
 		if len(r.rest) > 0 {
-			lag, restated := r.number(1), r.number(1)
-			q.CheckLag, q.Restated = time.Duration(lag)*time.Second, restated == 1
-			empty = lag+restated == 0 || restated > 1
+			lag, flags := r.number(1), r.number(1)
+			q.CheckLag, q.Restated, q.WantsNested = time.Duration(lag)*time.Second, flags&1 != 0, flags&2 != 0
+			empty = lag+flags == 0 || flags > 3
 		}
 		if empty { // Empty parts at the end are left out.
 			return ProbedQuery{}, errProbed
@@ -149,7 +151,7 @@ func ParseProbedQuery(data []byte) (ProbedQuery, error) {
 func appendAnswer(dst []byte, a *api.ProbedAnswer) []byte {
 	dst = varint.Append(dst, uint64(a.AgeSeconds*1e9), uint64(a.EverySeconds*1e9), uint64(a.PublishedDigest))
 	lists := [][]api.ProbedAddress{a.Left, a.Reported, a.Machines, a.Shared}
-	for len(lists) > 2 && len(lists[len(lists)-1]) == 0 {
+	for len(a.Nested) == 0 && len(lists) > 2 && len(lists[len(lists)-1]) == 0 {
 		lists = lists[:len(lists)-1]
 	}
 	for _, list := range lists {
@@ -164,6 +166,10 @@ func appendAnswer(dst []byte, a *api.ProbedAnswer) []byte {
 			}
 			dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, since), until)
 		}
+	}
+	for _, n := range a.Nested {
+		dst = varint.AppendString(varint.AppendString(dst, string(n.Machine.AsSlice())), string(n.Range.Addr().AsSlice()))
+		dst = varint.Append(dst, uint64(n.Range.Bits()), varint.Bit(n.Unstated))
 	}
 	return dst
 }
@@ -199,6 +205,15 @@ func parseAnswer(data []byte) (*api.ProbedAnswer, error) {
 			}
 			*list = append(*list, e)
 		}
+	}
+	for len(r.Rest) > 0 {
+		machine, _ := netip.AddrFromSlice([]byte(r.Text()))
+		first, _ := netip.AddrFromSlice([]byte(r.Text()))
+		n := api.NestedRange{Machine: machine, Range: netip.PrefixFrom(first, int(r.Uint())), Unstated: r.Uint() != 0}
+		if !machine.IsValid() || !n.Range.IsValid() {
+			return nil, errMessage
+		}
+		a.Nested = append(a.Nested, n)
 	}
 	if !r.Done() {
 		return nil, errMessage

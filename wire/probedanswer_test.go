@@ -18,3 +18,14 @@ func TestAnswerOnAStreamSaysWhichAddressesAreRouted(t *testing.T) {
 		t.Errorf("got %+v and %v", got, err)
 	}
 }
+
+func TestNestedRangesAreAskedForAndAnswered(t *testing.T) {
+	if q, err := ParseProbedQuery((&ProbedQuery{Source: "host", WatchingSince: 1, Machine: NewMachine("", nil), WantsNested: true}).Append(nil)); err != nil || !q.WantsNested || q.Restated {
+		t.Errorf("got %+v and %v", q, err)
+	}
+	guest := netip.MustParseAddr("10.0.0.7")
+	sent := []api.NestedRange{{Range: netip.MustParsePrefix("10.1.0.0/24"), Machine: guest}, {Range: netip.MustParsePrefix("fd00::/64"), Machine: guest, Unstated: true}}
+	if got, err := parseAnswer(appendAnswer(nil, &api.ProbedAnswer{Nested: sent})); err != nil || !slices.Equal(got.Nested, sent) {
+		t.Errorf("got %+v and %v", got, err)
+	}
+}

@@ -186,6 +186,7 @@ func (n *Node) gatherProbes() {
 			}
 			n.probes.count, n.probes.room = len(all), max(0, budget-weight)/int64(len(byLog))
 			clock, _ := cluster{n}.Clock()
+			probed.ExcuseWaiting(all, clock)
 			every := probed.Every(running(all), time.Duration(clock-min(view.SettledBefore, clock.Add(-view.Settings.CloseDelay).Floor())))
 			var settledBefore hop.Time
 			if len(view.LeaseSources) > 0 {

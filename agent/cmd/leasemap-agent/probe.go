@@ -23,6 +23,8 @@ const (
 	// flushTimeout bounds the last sending at exit. What is left stays in the spool.
 	flushTimeout = 10 * time.Second
 	minSweep     = time.Second
+	// Progress may trail by a sweep, and calls to the machine's published ports by two. Their probes must not seem stuck.
+	maxSweep = 30 * time.Second
 	// batchDelay is short, as a call has already waited for its outcome.
 	batchDelay = 500 * time.Millisecond
 	// heapLimit makes the collector work harder before the process outgrows its manifest.
@@ -76,15 +78,15 @@ their windows.`,
 	flags.StringVar(&o.probed, "probed", cmp.Or(os.Getenv("LEASEMAP_PROBED"), privateRanges), "`CIDR,...` of the machines that have a probe, and of their containers (or $LEASEMAP_PROBED)")
 	flags.StringVar(&o.unprobed, "unprobed", os.Getenv("LEASEMAP_UNPROBED"), "`CIDR,...` inside --probed that have none (or $LEASEMAP_UNPROBED)")
 	flags.StringVar(&o.Namespace, "netns", "", "watch the network namespace at this `PATH`, and not the probe's own")
-	flags.DurationVar(&o.Sweep, "sweep", probe.DefaultSweep, "how often a busy connection is reported again")
+	flags.DurationVar(&o.Sweep, "sweep", probe.DefaultSweep, "how often a busy connection is reported again, from 1s to 30s")
 	flags.IntVar(&o.Buffer, "buffer", probe.DefaultBuffer, "`BYTES` of packet headers that the kernel may queue")
 	flags.Int64Var(&o.spoolBytes, "spool", 1<<30, "`BYTES` of flows that may wait in DIR")
 	return cmd
 }
 
 func (o *probeOptions) report(ctx context.Context, c *client.Client) (err error) {
-	if o.Sweep < minSweep || o.Buffer <= 0 {
-		return errors.New("--sweep must be at least 1s, and --buffer above 0")
+	if o.Sweep < minSweep || o.Sweep > maxSweep || o.Buffer <= 0 {
+		return errors.New("--sweep must be from 1s to 30s, and --buffer above 0")
 	}
 	if o.Fleet.Probed, err = parseRanges("--probed", o.probed); err != nil {
 		return err

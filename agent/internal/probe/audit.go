@@ -122,7 +122,10 @@ func newAudit(cfg Config, since time.Time) *audit {
 	changed := make(chan struct{}, 1)
 	return &audit{
 		Config: cfg, since: since, every: probed.MinEvery, changed: changed, awaited: make(chan struct{}, 1),
-		ranges:    statedRanges{changed: changed, machine: &machine{}, used: map[netip.Prefix]time.Time{}, departed: map[netip.Prefix]time.Time{}, ports: map[netip.Prefix]uint32{}},
+		ranges: statedRanges{
+			changed: changed, machine: &machine{}, used: map[netip.Prefix]time.Time{}, departed: map[netip.Prefix]time.Time{},
+			ports: map[netip.Prefix]uint32{}, unrouted: map[netip.Addr]unroutedGuest{},
+		},
 		publisher: newPublisher(cfg, since), follower: newFollower(cfg, since), nested: nestedProbes{counted: periods{}, left: periods{}, former: map[key]uint32{}},
 		passages: newPassages(), unjudged: [assumptions]periods{{}, {}, {}, {}},
 	}
@@ -322,8 +325,12 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 	a.publisher.setLagging(every == probed.MinEvery)
 	forgetBefore := a.forgetBefore()
 	a.follower.hear(answer.PublishedDigest, every, forgetBefore)
-	for guest, calls := range a.nested.hear(answer.Machines, a.ranges.newestLink(), now) {
+	for guest, calls := range a.nested.hear(&answer, a.ranges.currentMachine(), now) {
 		a.note(calls, fmt.Sprintf(guestHasProbe, guest.addr()))
+	}
+	lacksNested := !q.WantsNested && !a.nested.isEmpty()
+	if lacksNested {
+		signal(a.changed)
 	}
 	for guest, calls := range a.nested.takeUnwatched(now.Add(-age).UnixNano()) {
 		a.note(calls, fmt.Sprintf(guestStopped, guest.addr()))
@@ -336,7 +343,7 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 		a.answeredSince = now
 	}
 	if now.Sub(a.answeredSince) > stateFor { // The others have had time to ask, too.
-		a.ranges.expire(now)
+		a.ranges.expire(now, a.nested.knows)
 	}
 	known, due := now.Add(-age), now.Add(-age-stateWithin)
 	switch {
@@ -346,7 +353,9 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 		due = a.since.Add(-1)
 	}
 	a.judge(asked, answer, known.UnixNano(), due.UnixNano(), last)
-	a.asking, a.guests = period{}, a.guests.from(known.UnixNano())
+	if a.asking = (period{}); !lacksNested {
+		a.guests = a.guests.from(known.UnixNano())
+	}
 	if !last && a.lag.stored(every, now.Sub(a.uncheckedFrom(now))) {
 		signal(a.awaited)
 	}
@@ -401,7 +410,7 @@ func (a *audit) query() (q *wire.ProbedQuery, asked [assumptions]periods, sent n
 		Source: a.Source, Scope: wire.ScopeFrom(a.Scope), WatchingSince: a.since.UnixNano(), Since: all.first, Number: number,
 		Machine: a.ranges.describe(a.Scope, a.passages.stated()...).WithForwarding(&forwarding),
 		Left:    asked[hasProbe].addresses(), Reported: asked[hasNoProbe].addresses(), Called: asked[isNoStoppedMachine].addresses(),
-		Unshared: asked[isUnshared].addresses(), CheckLag: lag.stated, Restated: lag.isNew,
+		Unshared: asked[isUnshared].addresses(), CheckLag: lag.stated, Restated: lag.isNew, WantsNested: !a.nested.isEmpty(),
 	}
 	if sent != (notice{}) {
 		q.MissedFrom, q.MissedUntil, q.Reason = sent.calls.first, sent.calls.last+1, sent.reason

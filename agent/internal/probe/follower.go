@@ -25,11 +25,13 @@ const (
 	maxHeld = 1 << 17
 	// holdFor is how long a call waits for another probe, while the cluster answers.
 	holdFor = time.Minute
-	// maxSockets bounds those whose calls may yet be checked, at about 5 MB.
+	// maxSockets bounds those whose calls may yet be checked, at about 5 MB. One whose call must wait may exceed it.
 	maxSockets = 1 << 16
 	// rememberFor is how much longer than other sockets a port, or a machine's socket, is known after its last call.
 	rememberFor = 15 * time.Minute
 )
+
+const tooManyHeld = "too many calls wait to learn where it leads"
 
 // A follower finds where a call led that this machine made to another's published port. Only this
 // machine knows who is behind its masquerade, and only that one knows the backend, so its
@@ -58,7 +60,7 @@ type follower struct {
 	released []followedCall
 	// behindOthers says that calls may be waiting for other probes, and not only for time to pass.
 	behindOthers bool
-	// digest is that of the fleet's published ports as ports last had them, and every the time between an audit's queries.
+	// digest is that of the fleet's published ports in the last answer, and every the time between an audit's queries.
 	digest uint32
 	every  time.Duration
 	// failed says that the last query had no answer, and away that the one before had none either.
@@ -85,6 +87,8 @@ type port struct {
 	unchecked period
 	// published stays set, since a port is no longer forwarded while its service has no pods.
 	known, published bool
+	// stale says that the cluster has not been asked about it since the fleet's published ports last changed.
+	stale bool
 }
 
 type socketKey struct {
@@ -125,17 +129,22 @@ func (f *follower) hold(c *call, likely bool) bool {
 	defer f.mu.Unlock()
 	p, at := f.ports[c.callee.Port()], socketKeyOf(c)
 	if p == nil {
-		p = &port{}
+		p = &port{stale: true}
 		f.ports[c.callee.Port()] = p
 	}
 	s, found := f.sockets[at]
 	p.called, s.called = max(p.called, c.nanos), max(s.called, c.nanos)
-	if !found && len(f.sockets) >= maxSockets {
-		p.unchecked = p.unchecked.with(period{c.nanos, c.nanos})
-		return false
-	}
 	s.likely = s.likely || !found && likely
 	waits := !p.known || s.forwarded || !s.direct && (p.published || s.likely || s.waits)
+	switch {
+	case found || len(f.sockets) < maxSockets:
+	case !waits:
+		p.unchecked = p.unchecked.with(period{c.nanos, c.nanos})
+		return false
+	case len(f.sockets) >= maxSockets+maxHeld:
+		f.abandon(c, tooManyHeld)
+		return true
+	}
 	if waits && c.opens {
 		f.opened.begin(c)
 	}
@@ -143,7 +152,7 @@ func (f *follower) hold(c *call, likely bool) bool {
 	case !waits:
 		s.unchecked = s.unchecked.with(period{c.nanos, c.nanos})
 	case len(f.held) >= maxHeld:
-		f.abandon(c, "too many calls wait to learn where it leads")
+		f.abandon(c, tooManyHeld)
 	default:
 		if len(f.held) == 0 {
 			signal(f.woken)
@@ -222,7 +231,8 @@ func (f *follower) hear(digest uint32, every time.Duration, forgetBefore int64) 
 		}
 	}
 	f.every, f.heard = every, now
-	due := digest != f.digest && len(f.ports) > 0
+	f.setDigest(digest)
+	due := f.hasStalePort()
 	if due || f.failed {
 		forgetBefore = 0
 	} else {
@@ -233,6 +243,7 @@ func (f *follower) hear(digest uint32, every time.Duration, forgetBefore int64) 
 			return len(f.held) == 0 && p.called < forgetBefore-int64(rememberFor)
 		})
 	}
+	crowded := len(f.sockets) > maxSockets*3/4
 	for at, s := range f.sockets {
 		p, before := f.ports[at.port], forgetBefore
 		if s.likely || s.forwarded {
@@ -241,6 +252,8 @@ func (f *follower) hear(digest uint32, every time.Duration, forgetBefore int64) 
 		switch {
 		case p == nil || !s.waits && !s.unheard && s.called < before:
 			delete(f.sockets, at)
+		case crowded && !s.waits && !s.unheard && !s.forwarded && s.unchecked == period{}: // Its next call only waits again.
+			delete(f.sockets, at)
 		case f.needsCheck(p, s):
 			due = true
 		}
@@ -248,6 +261,24 @@ func (f *follower) hear(digest uint32, every time.Duration, forgetBefore int64) 
 	if due {
 		signal(f.woken)
 	}
+}
+
+func (f *follower) setDigest(digest uint32) {
+	if digest != f.digest {
+		for _, p := range f.ports {
+			p.stale = true
+		}
+	}
+	f.digest = digest
+}
+
+func (f *follower) hasStalePort() bool {
+	for _, p := range f.ports {
+		if p.stale {
+			return true
+		}
+	}
+	return false
 }
 
 func (f *follower) needsCheck(p *port, s callee) bool {
@@ -302,7 +333,7 @@ func (f *follower) ask(ctx context.Context, cluster Cluster, missed func(period,
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	began := time.Now()
-	q, asked, whole := f.query(began)
+	q, asked := f.query(began)
 	answer, err := cluster.Forwards(ctx, q)
 	if err == nil && answer.Stale {
 		err = errors.New("the nodes can't read what the probes have said")
@@ -321,8 +352,11 @@ func (f *follower) ask(ctx context.Context, cluster Cluster, missed func(period,
 	if f.renewed = known.Add(round); f.renewed.Before(began) { // A node that is behind is not pressed.
 		f.renewed = began.Add(round / 3)
 	}
-	if whole {
-		f.digest = answer.PublishedDigest
+	f.setDigest(answer.PublishedDigest)
+	for _, number := range q.Ports {
+		if p := f.ports[number]; p != nil {
+			p.stale = false
+		}
 	}
 	for _, number := range answer.Published {
 		if p := f.ports[number]; p != nil {
@@ -355,16 +389,15 @@ func (f *follower) ask(ctx context.Context, cluster Cluster, missed func(period,
 	}
 	f.release(heard, len(q.Marks)/api.MarkBytes, known, began)
 	f.behindOthers = len(f.held) > 0 && len(answer.Sockets) > 0
-	return again || len(f.held) > 0, nil
+	return again || len(f.held) > 0 || f.hasStalePort(), nil
 }
 
 // query asks about as much as fits, with the marks of the first calls that are held. It reports
-// which sockets those are, and whether that is all the ports.
-func (f *follower) query(now time.Time) (q *api.ForwardsQuery, asked []socketKey, whole bool) {
+// which sockets those are.
+func (f *follower) query(now time.Time) (q *api.ForwardsQuery, asked []socketKey) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	q = &api.ForwardsQuery{Scope: f.scope, Ports: slices.Collect(maps.Keys(f.ports))}
-	q.Ports, whole = q.Ports[:min(len(q.Ports), api.MaxForwardsAsked)], len(q.Ports) <= api.MaxForwardsAsked
+	q = &api.ForwardsQuery{Scope: f.scope, Ports: f.portsToAsk()}
 	since := min(cmp.Or(f.heldFrom, math.MaxInt64), now.UnixNano())
 	unheard := false
 	for _, waits := range []bool{true, false} {
@@ -387,7 +420,19 @@ func (f *follower) query(now time.Time) (q *api.ForwardsQuery, asked []socketKey
 	for i := range min(len(f.held), api.MaxMarksAsked) {
 		q.Marks = binary.LittleEndian.AppendUint32(q.Marks, f.held[i].mark)
 	}
-	return q, asked, whole
+	return q, asked
+}
+
+// portsToAsk returns as many as fit. First come the stale ones, and the published ones that have unchecked calls.
+func (f *follower) portsToAsk() (numbers []uint16) {
+	for _, urgent := range []bool{true, false} {
+		for number, p := range f.ports {
+			if len(numbers) < api.MaxForwardsAsked && urgent == (p.stale || p.published && p.unchecked != period{}) {
+				numbers = append(numbers, number)
+			}
+		}
+	}
+	return numbers
 }
 
 // check judges the calls to a socket that were reported as dialled, by what the cluster knew at a time.
@@ -437,7 +482,6 @@ func (p period) within(from, to time.Time) (_ period, some bool) {
 // release concludes the calls whose way is known, and those that have waited too long. The
 // cluster was asked about the first few, and had read the machines at the time known.
 func (f *follower) release(heard map[netip.AddrPort]*testimony, asked int, known, now time.Time) {
-	overdue := now.Add(-holdFor)
 	f.held = slices.DeleteFunc(f.held, func(c call) bool {
 		at, t := socketKeyOf(&c), heard[c.callee]
 		s, p := f.sockets[at], f.ports[at.port]
@@ -455,7 +499,9 @@ func (f *follower) release(heard map[netip.AddrPort]*testimony, asked int, known
 		case f.wouldBeListed(&c, s, known, now):
 			found.way, unchecked = direct, true
 		}
-		down := c.failed && !c.wasAnswered() && t != nil && t.isQuiet() // People need to see that soon.
+		// People need to see soon that a machine is down. But every probe is quiet as the cluster comes back.
+		down := c.failed && !c.wasAnswered() && t != nil && t.isQuiet() && now.Sub(f.returned) >= returnWithin
+		overdue := now.Add(-holdFor - t.extraLag())
 		waits := found.way == awaited && !down && (c.time().After(overdue) || f.returned.After(overdue))
 		switch {
 		case waits:

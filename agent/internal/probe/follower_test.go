@@ -227,3 +227,82 @@ func TestAPortMayBeTheMachinesOwnForTCPAndPublishedForUDP(t *testing.T) {
 		p.want("192.168.0.2")
 	}
 }
+
+func TestCallIsFollowedAfterAScanOfAllPorts(t *testing.T) {
+	p := newScene(t, api.Scope{})
+	for i := range maxSockets {
+		at := netip.AddrPortFrom(socket("192.168.0.9").Addr(), uint16(i))
+		p.ports[at.Port()] = &port{known: true, called: p.at(40).UnixNano()}
+		p.sockets[socketKeyOf(&call{callee: at, protocol: protoTCP})] = callee{called: p.at(40).UnixNano(), likely: true}
+	}
+	p.call(50, "172.17.0.2")
+	p.state(55)
+	p.want("172.17.0.2")
+
+	// Every port is asked about, though they are more than one query holds.
+	p.hear(p.digest, probed.MinEvery, 0)
+	for range maxSockets / api.MaxForwardsAsked {
+		p.want("")
+	}
+	if p.hasStalePort() || !p.ports[socket(published).Port()].published || len(p.sockets) > 1 {
+		t.Errorf("it has %d sockets, and a stale port: %v", len(p.sockets), p.hasStalePort())
+	}
+}
+
+func TestCallThatDidNotWaitIsCheckedThoughItsMachinesProbeHasStopped(t *testing.T) {
+	p := newScene(t, api.Scope{})
+	p.likely, p.ports[socket(published).Port()] = false, &port{known: true}
+	p.call(50, "172.17.0.2")
+	p.state(52)
+	p.probe.Stopped = true
+	p.want("192.168.0.2")
+	p.want("notice 50")
+}
+
+func TestFailedCallWaitsForAProbeThatOnlyWaitsForAThird(t *testing.T) {
+	p := newScene(t, api.Scope{})
+	p.call(85, "172.17.0.2")
+	p.state(90)
+	p.state(91)
+	p.want("172.17.0.2")
+	hung := p.made(95, published)
+	hung.failed = true
+	p.leave(hung)
+	probes := []probed.Probe{p.probe}
+	probes[0].Quiet = true
+	probed.ExcuseWaiting(probes, hop.At(p.at(100)))
+	p.probe = probes[0]
+	p.want("waits 95")
+
+	probes[0].Quiet = true
+	probed.ExcuseWaiting(probes, hop.At(p.at(120)))
+	p.probe, p.returned = probes[0], time.Now()
+	p.want("waits 95") // The cluster has only just come back.
+	p.returned = time.Time{}
+	p.want("192.168.0.2, blind")
+}
+
+func TestCallWaitsLongerForAMachineWithALongSweep(t *testing.T) {
+	p := newScene(t, api.Scope{})
+	p.other.sweep = 30 * time.Second
+	p.state(29)
+	p.call(30, "172.17.0.2")
+	p.want("waits 30")
+	p.state(35)
+	p.want("172.17.0.2")
+}
+
+func TestFailedCallKeepsItsMarkBesideABusyPort(t *testing.T) {
+	p := newScene(t, api.Scope{})
+	refused := p.made(50, published)
+	refused.failed, refused.reach = true, resetThere
+	p.arrive(*refused, 50.01, "172.17.0.2")
+	p.leave(refused)
+	for i := range 3 * maxSightings {
+		busy := p.made(40+float64(i)/1e3, published)
+		busy.dialled = socket("192.168.0.2:30080")
+		p.arrive(*busy, 40+float64(i)/1e3, []string{"172.17.0.3", "172.17.0.4"}[i%2])
+	}
+	p.state(80)
+	p.want("172.17.0.2")
+}

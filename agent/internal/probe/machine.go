@@ -56,6 +56,14 @@ func (m *machine) guestRange(a netip.Addr) netip.Prefix { return narrowest(m.gue
 
 func (m *machine) hosts(a netip.Addr) bool { return m.owns(a) || m.guestRange(a).IsValid() }
 
+// newestLink returns the greatest index of its links.
+func (m *machine) newestLink() (newest uint32) {
+	for link := range m.bridgeOf {
+		newest = max(newest, link)
+	}
+	return newest
+}
+
 // isNeighbour reports whether no router lies between this machine and an address.
 func (m *machine) isNeighbour(a netip.Addr) bool {
 	return narrowest(m.neighbours, a).Bits() > narrowest(m.routed, a).Bits()

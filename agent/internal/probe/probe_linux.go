@@ -251,7 +251,7 @@ func (p *Probe) read() error {
 				p.lookForStation(packet, m)
 				p.noteTenant(packet, m)
 			}
-		case m.isGuestsTunnel(packet):
+		case m.isGuestsTunnel(packet) && !p.audit.nested.runs(packet.src.Addr()) && !p.audit.nested.runs(packet.dst.Addr()):
 			p.found.doubt.say("the calls inside a tunnel on UDP port %d are missed, since its link is in another network namespace", packet.dst.Port())
 		}
 	}

@@ -75,6 +75,8 @@ type backend struct {
 	sightings []wire.Sighting
 	// unmarked has those whose marks found no room.
 	unmarked period
+	// failed is the time of the last call that failed. Only its mark shows that such a call got here.
+	failed int64
 }
 
 func newPublisher(cfg Config, since time.Time) *publisher {
@@ -104,6 +106,9 @@ func (p *publisher) note(c *call) {
 		p.forwards++
 	}
 	b.sightings, p.sightings = append(b.sightings, wire.Sighting{Mark: c.markFrom(c.opener), Time: c.nanos}), p.sightings+1
+	if c.failed {
+		b.failed = max(b.failed, c.nanos)
+	}
 	if port := p.ports[at]; !port.told {
 		port.untold = port.untold.with(when)
 	}
@@ -174,23 +179,27 @@ func (p *publisher) fit() wire.Forwarding {
 	}
 }
 
-// unmark drops some of the oldest marks. It takes those of ports with one backend first, as their calls can do without.
+// unmark drops some of the oldest marks, of lists that are in order. It takes those of ports with one backend and
+// no failure first, as their calls can do without, and then those of the busiest port.
 func (p *publisher) unmark(count int) {
 	var (
-		from  []*backend
-		times []int64
+		from, busiest []*backend
+		most          int
+		times         []int64
 	)
-	for _, all := range []bool{false, true} {
-		for _, port := range p.ports {
-			for _, b := range port.backends {
-				if len(b.sightings) > 0 && (all || len(port.backends) == 1) {
-					from = append(from, b)
-				}
+	for _, port := range p.ports {
+		marks := 0
+		for _, b := range port.backends {
+			if marks += len(b.sightings); len(b.sightings) > 0 && len(port.backends) == 1 && b.failed < b.sightings[0].Time {
+				from = append(from, b)
 			}
 		}
-		if len(from) > 0 {
-			break
+		if marks > most {
+			busiest, most = slices.Collect(maps.Values(port.backends)), marks
 		}
+	}
+	if len(from) == 0 {
+		from, count = busiest, min(count, most/2+1)
 	}
 	for _, b := range from {
 		for _, s := range b.sightings {

@@ -26,6 +26,13 @@ type statedRanges struct {
 	used, departed map[netip.Prefix]time.Time
 	// ports has the link of each stated guest that has no route of its own, as on a bridge with a network card.
 	ports map[netip.Prefix]uint32
+	// unrouted has all such guests, stated or not. One with a probe stays for as long as its link does.
+	unrouted map[netip.Addr]unroutedGuest
+}
+
+type unroutedGuest struct {
+	link   uint32
+	called time.Time
 }
 
 // setMachine notes which ranges have left the machine. Their addresses may go to one that has no probe.
@@ -94,14 +101,26 @@ func (s *statedRanges) stateGuest(guest netip.Addr, link uint32, m *machine) {
 	}
 }
 
-// newestLink returns the greatest index of the machine's links.
-func (s *statedRanges) newestLink() (newest uint32) {
+// noteGuest takes any call of a guest that a link leads to. The cluster says whether it has a probe only if the description has its address.
+func (s *statedRanges) noteGuest(guest netip.Addr, link uint32, m *machine) {
+	if link == 0 || m.guestRange(guest).IsValid() {
+		return
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for link := range s.machine.bridgeOf {
-		newest = max(newest, link)
+	if _, found := s.unrouted[guest]; !found {
+		if len(s.unrouted) >= wire.MaxMachineRanges {
+			return
+		}
+		signal(s.changed)
 	}
-	return newest
+	s.unrouted[guest] = unroutedGuest{link, time.Now()}
+}
+
+func (s *statedRanges) currentMachine() *machine {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.machine
 }
 
 // state notes that this probe has counted a call of a range.
@@ -119,9 +138,13 @@ func (s *statedRanges) state(p netip.Prefix) {
 }
 
 // expire drops the ranges that have had no call for stateFor.
-func (s *statedRanges) expire(now time.Time) {
+func (s *statedRanges) expire(now time.Time, hasProbe func(guest netip.Addr) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	maps.DeleteFunc(s.unrouted, func(a netip.Addr, g unroutedGuest) bool {
+		_, linked := s.machine.bridgeOf[g.link]
+		return now.Sub(g.called) > stateFor && (!linked || !hasProbe(a))
+	})
 	maps.DeleteFunc(s.used, func(_ netip.Prefix, used time.Time) bool { return now.Sub(used) > stateFor })
 	maps.DeleteFunc(s.ports, func(p netip.Prefix, _ uint32) bool { return s.used[p].IsZero() })
 }
@@ -149,7 +172,13 @@ func (s *statedRanges) describe(scope api.Scope, passing ...netip.Addr) wire.Mac
 	for _, name := range passing {
 		add(wire.MachineRange{Prefix: api.Range(name), Routed: true, Passing: true})
 	}
-	for _, p := range slices.SortedFunc(slices.Values(slices.Concat(s.machine.guests, s.machine.behindGuests)), netip.Prefix.Compare) {
+	routed := slices.Concat(s.machine.guests, s.machine.behindGuests)
+	for guest, g := range s.unrouted {
+		if _, linked := s.machine.bridgeOf[g.link]; linked {
+			routed = append(routed, api.Range(guest))
+		}
+	}
+	for _, p := range slices.SortedFunc(slices.Values(routed), netip.Prefix.Compare) {
 		if s.used[p].IsZero() {
 			add(wire.MachineRange{Prefix: p, Routed: true})
 		}

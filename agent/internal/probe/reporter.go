@@ -71,6 +71,9 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 			r.audit.awaitGuests(c.nanos)
 		}
 	}
+	if c.isMasqueraded() && !r.staysHere(c, m) { // The next probe leaves the call to that address's.
+		r.audit.ranges.state(api.Range(c.exit.Addr()))
+	}
 	held := false
 	if c.uncounted = c.direction != directed || !r.counts(c, m); !c.uncounted {
 		r.noteSent(c, m)
@@ -93,13 +96,16 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 		failure.direction = directed
 		dst = r.witnesses.appendSeen(dst, &failure)
 	}
+	if !senderHasProbe && c.direction == directed && c.dialled.Addr() != c.callee.Addr() && m.isBeyond(c.link, opener) { // A router before this machine has seen it as dialled.
+		dst = r.witnesses.appendTranslated(dst, c, opener, c.dialled, 0)
+	}
 	return r.appendExit(dst, c)
 }
 
 // holds offers the follower a call that may be to another machine's published port, and reports whether it has taken it.
 func (r *reporter) holds(c *call, m *machine) bool {
 	callee := c.callee.Addr()
-	nested := r.audit.nested.has(callee)
+	nested := r.audit.nested.runs(callee)
 	if !nested && m.hosts(callee) || !r.fleet.hasProbe(callee) {
 		return false
 	}
@@ -122,7 +128,9 @@ func (r *reporter) appendExit(dst []api.Flow, c *call) []api.Flow {
 // appendFollowed appends the records of a call that the follower has released.
 func (r *reporter) appendFollowed(dst []api.Flow, c *followedCall) []api.Flow {
 	if c.backend != c.callee {
-		dst = r.witnesses.appendTranslated(dst, &c.call, c.opener.Addr(), c.callee, usualHold)
+		if !c.uncounted { // Otherwise its witness must stand unless a flow shows the call.
+			dst = r.witnesses.appendTranslated(dst, &c.call, c.opener.Addr(), c.callee, usualHold)
+		}
 		dst = r.witnesses.appendTranslated(dst, &c.call, c.exit.Addr(), c.backend, usualHold)
 		c.callee = c.backend
 	}
@@ -155,6 +163,7 @@ func (r *reporter) counts(c *call, m *machine) bool {
 		return false
 	case hosted:
 		r.audit.countForGuest(callee, c.nanos)
+		r.audit.ranges.noteGuest(callee, c.calleeLink, m)
 	case r.fleet.hasProbe(callee):
 		r.audit.assume(hasProbe, callee, c.nanos)
 		return false
@@ -165,6 +174,9 @@ func (r *reporter) counts(c *call, m *machine) bool {
 		r.noteRouted(c, true)
 	default:
 		return false
+	}
+	if (hosted || r.fleet.hasProbe(callee)) && len(r.fleet.Probed) > 0 && !r.fleet.hasProbe(c.dialled.Addr()) {
+		r.askIfRouted(c) // To a router before this machine, the call was between two with no probe.
 	}
 	// A router that passed it on checks that the callee has a probe.
 	if hosted && !m.owns(callee) && c.dialled == c.callee && r.fleet.hasProbe(callee) {
@@ -199,7 +211,7 @@ func (r *reporter) noteForward(c *call, m *machine) {
 	}
 }
 
-// noteOwn states the address by which other machines know a call from this one.
+// noteOwn states a guest's address if other machines know its call by that.
 // So a range that is always masqueraded, as Docker's default bridge is, is never stated,
 // and another machine can have it too.
 func (r *reporter) noteOwn(c *call, m *machine) {
@@ -207,11 +219,14 @@ func (r *reporter) noteOwn(c *call, m *machine) {
 	if m.owns(opener) {
 		return
 	}
-	switch r.audit.countForGuest(opener, c.nanos); {
-	case m.hosts(c.callee.Addr()) && !r.audit.nested.has(c.callee.Addr()):
-	case c.isMasqueraded():
-		r.audit.ranges.state(api.Range(c.exit.Addr()))
-	default:
+	r.audit.countForGuest(opener, c.nanos)
+	r.audit.ranges.noteGuest(opener, c.link, m)
+	if !c.isMasqueraded() && !r.staysHere(c, m) {
 		r.audit.ranges.stateGuest(opener, c.link, m)
 	}
+}
+
+// staysHere reports whether no other probe sees a call from this machine.
+func (r *reporter) staysHere(c *call, m *machine) bool {
+	return m.hosts(c.callee.Addr()) && !r.audit.nested.has(c.callee.Addr())
 }

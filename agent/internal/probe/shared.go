@@ -175,13 +175,19 @@ func (ps *passages) stated() []netip.Addr {
 // noteRouted takes a call between two machines with no probe, which this one counts. It is the only router to count
 // the call if all go by the addresses alone. One that counts it for another reason asks.
 func (r *reporter) noteRouted(c *call, byAddresses bool) {
-	names := namesOf(c.opener.Addr(), r.audit.Scope)
 	// No later router sees a masqueraded call as its opener's.
-	if !c.isMasqueraded() && !c.wasStoppedHere() && r.audit.passages.route(names) {
+	if !c.isMasqueraded() && !c.wasStoppedHere() && r.audit.passages.route(namesOf(c.opener.Addr(), r.audit.Scope)) {
 		signal(r.audit.changed)
 	}
-	for i := 0; i < len(names) && !byAddresses; i++ {
-		r.audit.assume(isUnshared, names[i], c.nanos)
+	if !byAddresses {
+		r.askIfRouted(c)
+	}
+}
+
+// askIfRouted has the audit check that no other probe has counted a call as its router.
+func (r *reporter) askIfRouted(c *call) {
+	for _, name := range namesOf(c.opener.Addr(), r.audit.Scope) {
+		r.audit.assume(isUnshared, name, c.nanos)
 	}
 }
 

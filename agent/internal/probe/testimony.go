@@ -53,6 +53,17 @@ func (t *testimony) isQuiet() bool {
 	return len(t.machines) > 0 && t.machines[len(t.machines)-1].Quiet
 }
 
+// extraLag returns how much later than usual the machines may speak of a call. One may sample it a sweep later, and trail by another.
+func (t *testimony) extraLag() (lag time.Duration) {
+	if t == nil {
+		return 0
+	}
+	for _, m := range t.machines {
+		lag = max(lag, 2*(seconds(m.SweepSeconds)-DefaultSweep))
+	}
+	return lag
+}
+
 // isDirectAtTheRest reports whether a call's address has machines that are quiet, and others that have spoken
 // since the call, and none has forwarded its socket. The address has probably moved to those others.
 func (t *testimony) isDirectAtTheRest(c *call) bool {

@@ -209,7 +209,7 @@ func TestOutageGivesNoNoticeForCallsToManyPods(t *testing.T) {
 	p.hear(0, probed.MinEvery, 0)
 	p.want("")
 	p.want("")
-	if q, _, _ := p.query(time.Now()); len(q.Sockets) > 0 {
+	if q, _ := p.query(time.Now()); len(q.Sockets) > 0 {
 		t.Errorf("%d sockets are still to be checked", len(q.Sockets))
 	}
 }

@@ -92,7 +92,7 @@ func playCall(r *rand.Rand) (records []api.Flow, firstSeenAs netip.Addr, exact, 
 	return records, firstSeenAs, right && !unknown, running[0] || running[3] && stopsAt >= 3
 }
 
-func TestNoProbeHidesACall(t *testing.T) {
+func TestRoutersCountAHandshakeAtMostOnce(t *testing.T) {
 	for seed := range uint64(5000) {
 		records, firstSeenAs, exact, seenAtAnEnd := playCall(rand.New(rand.NewPCG(seed, 0)))
 		flows := slices.DeleteFunc(slices.Clone(records), func(f api.Flow) bool { return f.Kind == api.KindWitness })
@@ -159,5 +159,14 @@ func TestUndirectedDatagramThatFailsIsAFailedPossibleCall(t *testing.T) {
 		if slices.ContainsFunc(records, func(f api.Flow) bool { return f.Failed && !f.Undirected && f.Kind == api.KindWitness }) != want {
 			t.Errorf("direction %d: got %+v", way, records)
 		}
+	}
+}
+
+func TestAddressFromAGatewaysPoolIsKnownToHaveAProbe(t *testing.T) {
+	for _, opener := range []string{"203.0.113.2", "10.3.0.2"} {
+		gateway, next, called := newSeat("10.0.0.1/32", "", ""), settledAudit(), ago(20)
+		gateway.see(uplink, opener, "10.2.0.2", "10.2.0.2", "10.7.0.5", called)
+		next.assumeAt(hasProbe, "10.7.0.5", called)
+		wantNotice(t, opener, next.after(clusterOf(gateway.audit.probe())), called, "")
 	}
 }

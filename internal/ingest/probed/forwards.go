@@ -31,10 +31,9 @@ func NewForwards(probes []Probe) *Forwards {
 	f := &Forwards{published: map[uint16]bool{}, machines: sync.OnceValue(func() map[netRange][]*Probe { return byOwnAddress(probes) })}
 	f.forwarders = sync.OnceValue(func() map[netip.AddrPort][]*Probe { return byForwardedSocket(probes) })
 	for i := range probes {
-		if p := &probes[i]; !p.Stopped {
-			for _, w := range p.Machine.Forwarding().Forwards {
-				f.published[w.Socket.Port()] = true
-			}
+		// A stopped probe's count too, since their callers may have yet to check the last calls.
+		for _, w := range probes[i].Machine.Forwarding().Forwards {
+			f.published[w.Socket.Port()] = true
 		}
 	}
 	for _, port := range slices.Sorted(maps.Keys(f.published)) {

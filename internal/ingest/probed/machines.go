@@ -32,22 +32,45 @@ func newMachineIndex(probes []Probe) machineIndex {
 	return index
 }
 
-// nested lists the first running machines whose addresses are in the ranges of a query's guests.
-func (index machineIndex) nested(q *wire.ProbedQuery) (list []api.ProbedAddress) {
-	for r := range q.Machine.Ranges() {
-		if r.Own || r.Passing || r.Until != 0 {
-			continue
-		}
-		for _, at := range rangeOf(q.Machine, r).among(index.running) {
-			if p := index.owners[at][0]; p.Source != q.Source {
-				list = append(list, span{p.Since, hop.Forever}.of(at.prefix.Addr()))
-			}
-			if len(list) == wire.MaxMachineRanges {
-				return list
-			}
+// guestsOf lists the first running machines whose addresses are in the ranges of a machine's guests.
+func (index machineIndex) guestsOf(m wire.Machine) (list []netRange) {
+	for r := range m.Ranges() {
+		if isGuestRange(r) && len(list) < wire.MaxMachineRanges {
+			list = append(list, rangeOf(m, r).among(index.running)...)
 		}
 	}
 	return list
+}
+
+func isGuestRange(r wire.MachineRange) bool { return !r.Own && !r.Passing && r.Until == 0 }
+
+// nested lists the first running machines among a query's guests. If the query wants that, it also lists
+// their own guests' ranges, and goes on to the machines in those.
+func (index machineIndex) nested(q *wire.ProbedQuery) (machines []api.ProbedAddress, ranges []api.NestedRange) {
+	isAsker := func(at netRange) bool { return index.owners[at][0].Source == q.Source }
+	listed, entered := map[netRange]bool{}, map[*Probe]bool{}
+	for queue := index.guestsOf(q.Machine); len(queue) > 0 && len(machines) < wire.MaxMachineRanges; queue = queue[1:] {
+		at, p := queue[0], index.owners[queue[0]][0]
+		if listed[at] || isAsker(at) {
+			continue
+		}
+		listed[at], machines = true, append(machines, span{p.Since, hop.Forever}.of(at.prefix.Addr()))
+		if !q.WantsNested || entered[p] {
+			continue
+		}
+		entered[p] = true
+		further := index.guestsOf(p.Machine)
+		if slices.ContainsFunc(further, isAsker) { // Each would leave its calls to the other.
+			continue
+		}
+		queue = append(queue, further...)
+		for r := range p.Machine.Ranges() {
+			if isGuestRange(r) && len(ranges) < wire.MaxMachineRanges {
+				ranges = append(ranges, api.NestedRange{Range: r.Prefix, Machine: at.prefix.Addr(), Unstated: r.Routed})
+			}
+		}
+	}
+	return machines, ranges
 }
 
 // stoppedAmong lists the first addresses that are a machine's whose probe has stopped.

@@ -45,3 +45,11 @@ func AppendList(dst []Probe, list []byte) ([]Probe, error) {
 	}
 	return dst, nil
 }
+
+// ExcuseWaiting takes Quiet from the probes that still say where their ports lead. Their progress only waits for another probe.
+func ExcuseWaiting(probes []Probe, clock hop.Time) {
+	for i := range probes {
+		p := &probes[i]
+		p.Quiet = p.Quiet && hop.Time(p.Machine.Forwarding().Through) < clock.Add(-Slack)
+	}
+}

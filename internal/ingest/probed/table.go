@@ -117,11 +117,13 @@ func (t *Table) Answer(q *wire.ProbedQuery, scope api.Scope) api.ProbedAnswer {
 	}
 	s := newSearch(networks, scope, since)
 	steady := span{t.steadyBy, hop.Forever}
+	guests, nested := t.owners().nested(q)
 	return api.ProbedAnswer{
 		Left:     s.exceptions(q.Left, nil, func(found span) bool { return found.since > since || found.until != hop.Forever }),
 		Reported: s.exceptions(q.Reported, &steady, func(found span) bool { return found.until > max(since, 0) }),
-		Machines: slices.Concat(t.owners().nested(q), t.owners().stoppedAmong(q.Called, scope)),
+		Machines: slices.Concat(guests, t.owners().stoppedAmong(q.Called, scope)),
 		Shared:   t.shared(q, scope),
+		Nested:   nested,
 	}
 }
 
