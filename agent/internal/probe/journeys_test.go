@@ -259,7 +259,7 @@ func (j *journey) check() string {
 
 func TestNoProbeHidesACall(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{2042, 2133} // A router masquerades a call that nobody counts, and follows it through a published port.
+	seeds := []uint64{2042, 2133, 9143} // These have found bugs.
 	for seed := range uint64(600) {
 		seeds = append(seeds, seed)
 	}

@@ -154,6 +154,11 @@ func (r *reporter) counts(c *call, m *machine) bool {
 	case r.fleet.hasProbe(opener):
 		r.audit.assume(hasProbe, opener, c.nanos)
 		return false
+	}
+	if (hosted || r.fleet.hasProbe(callee)) && len(r.fleet.Probed) > 0 && !r.fleet.hasProbe(c.dialled.Addr()) {
+		r.askIfRouted(c) // To a router before this machine, the call was between two with no probe.
+	}
+	switch {
 	case m.owns(callee):
 	case c.wasStoppedHere(), c.isMasqueraded():
 		if !hosted && !r.fleet.hasProbe(callee) {
@@ -174,9 +179,6 @@ func (r *reporter) counts(c *call, m *machine) bool {
 		r.noteRouted(c, true)
 	default:
 		return false
-	}
-	if (hosted || r.fleet.hasProbe(callee)) && len(r.fleet.Probed) > 0 && !r.fleet.hasProbe(c.dialled.Addr()) {
-		r.askIfRouted(c) // To a router before this machine, the call was between two with no probe.
 	}
 	// A router that passed it on checks that the callee has a probe.
 	if hosted && !m.owns(callee) && c.dialled == c.callee && r.fleet.hasProbe(callee) {
