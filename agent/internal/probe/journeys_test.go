@@ -180,10 +180,10 @@ func (j *journey) stop(of fate) {
 	}
 }
 
-// play makes the call. Any machine may masquerade it or stop it. Its opener may dial a Service, or a published port.
-func (j *journey) play(r *rand.Rand, opener, pod netip.AddrPort) {
-	leadsTo, dialled, last := map[*stage]netip.AddrPort{}, pod, len(j.way)-1
-	for i := last; j.way[i].out == guestLink; i-- {
+// pickFronts returns what the opener dials: the pod, a Service or a published port. It also returns where each machine's NAT leads that.
+func (j *journey) pickFronts(r *rand.Rand, pod netip.AddrPort) (dialled netip.AddrPort, leadsTo map[*stage]netip.AddrPort) {
+	dialled, leadsTo = pod, map[*stage]netip.AddrPort{}
+	for i := len(j.way) - 1; j.way[i].out == guestLink; i-- {
 		if r.IntN(3) == 0 {
 			leadsTo[j.way[i]], dialled, j.unfollowable = dialled, netip.AddrPortFrom(j.way[i].own[0].Addr(), 30080), dialled != pod
 		}
@@ -191,7 +191,13 @@ func (j *journey) play(r *rand.Rand, opener, pod netip.AddrPort) {
 	if dialled == pod && r.IntN(3) == 0 {
 		leadsTo[j.way[0]], dialled = pod, socket("10.96.0.1")
 	}
-	kind, stopsAt := r.IntN(5), r.IntN(20)
+	return dialled, leadsTo
+}
+
+// play makes the call. Any machine may masquerade it or stop it.
+func (j *journey) play(r *rand.Rand, opener, pod netip.AddrPort) {
+	dialled, leadsTo := j.pickFronts(r, pod)
+	kind, stopsAt, last := r.IntN(5), r.IntN(20), len(j.way)-1
 	j.undirected = kind == 4
 	j.story += fmt.Sprintf("%v dials %v with a call of the kind %d, which stops at stage %d\n", opener, dialled, kind, stopsAt)
 	changed, published, fromOutside := false, dialled.Port() == 30080, true
