@@ -11,3 +11,6 @@
 **Cost.** A server that speaks first after all three have forgotten is taken for the client.
 
 **Test.** `TestDatagramsDirection`, `TestDatagramsCountWhateverTheirPorts` and `TestUndirectedDatagramThatFailsIsAFailedPossibleCall`.
+
+**What stays of hosts-13.** A translated witness still drops an undirected flow between the same services, since a shard keeps both without their protocol. Another kind of row would
+break the corrections of rows that were counted before an upgrade. A probe that sends both for one pair of addresses gives `probe_blind`, as `TestUndirectedFlowThatATranslatedWitnessDropsHasANotice` shows.

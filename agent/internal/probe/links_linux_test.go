@@ -79,3 +79,17 @@ func TestBridgeThatLosesItsCardStaysForeign(t *testing.T) {
 		}
 	}
 }
+
+func TestRouteThroughSeveralContainersLeavesTheirBridgeTheMachines(t *testing.T) {
+	t.Parallel()
+	m := rig.NewMachine(t)
+	m.Track()
+	m.Set("bridge/bridge-nf-call-iptables", "1")
+	m.Serve("0.0.0.0:8080")
+	bridge := m.Bridge("10.1.0.1/24")
+	caller := bridge.Join("10.1.0.7")
+	m.Run("ip route add 10.7.0.0/24 nexthop via 10.1.0.8 nexthop via 10.1.0.9")
+	s := watchInFleet(t, m)
+	caller.Call("10.1.0.1:8080", 1)
+	s.want(map[string]int{"10.1.0.7 -> 10.1.0.1:8080": 1})
+}

@@ -204,7 +204,7 @@ func isMainDefault(r rtnetlink.RouteMessage) bool {
 func (m *machine) addRoute(r rtnetlink.RouteMessage, links map[uint32]*link, wayOut *link) {
 	for _, hop := range r.Attributes.Multipath {
 		if l := links[hop.Hop.IfIndex]; l != nil {
-			l.uplink = true
+			l.addGateway(r, wayOut)
 		}
 	}
 	l := links[r.Attributes.OutIface]
@@ -219,16 +219,7 @@ func (m *machine) addRoute(r rtnetlink.RouteMessage, links map[uint32]*link, way
 		if l.kind == "veth" && prefix.IsSingleIP() {
 			m.behindGuests = append(m.behindGuests, prefix)
 		}
-		// Another table's default route is only for some packets, unless the main table has none.
-		forSome := r.DstLength > 1 || wayOut != nil && !isMainDefault(r)
-		// A machine that is itself a container has veths for its cards.
-		if forSome && l.hasOnlyVeths() && (l.kind == "bridge" || wayOut != nil && !wayOut.hasOnlyVeths()) {
-			if l.relays = true; r.DstLength <= 1 {
-				l.tables = append(l.tables, r.Attributes.Table)
-			}
-		} else {
-			l.uplink = true
-		}
+		l.addGateway(r, wayOut)
 	case !dst.IsGlobalUnicast():
 	case r.Type == unix.RTN_UNICAST:
 		l.ranges = append(l.ranges, prefix)
@@ -238,6 +229,20 @@ func (m *machine) addRoute(r rtnetlink.RouteMessage, links map[uint32]*link, way
 		}
 	case r.Type == unix.RTN_BROADCAST:
 		m.broadcasts = append(m.broadcasts, dst)
+	}
+}
+
+// addGateway takes a route that leads through l to a gateway.
+func (l *link) addGateway(r rtnetlink.RouteMessage, wayOut *link) {
+	// Another table's default route is only for some packets, unless the main table has none.
+	forSome := r.DstLength > 1 || wayOut != nil && !isMainDefault(r)
+	// A machine that is itself a container has veths for its cards.
+	if forSome && l.hasOnlyVeths() && (l.kind == "bridge" || wayOut != nil && !wayOut.hasOnlyVeths()) {
+		if l.relays = true; r.DstLength <= 1 {
+			l.tables = append(l.tables, r.Attributes.Table)
+		}
+	} else {
+		l.uplink = true
 	}
 }
 

@@ -381,7 +381,7 @@ func (p *Probe) pass(ctx context.Context, sink Sink, flows []api.Flow, complete 
 func (p *Probe) advance(sink Sink, complete time.Time) error {
 	progress := p.audit.checkedBefore(earlier(p.followed, p.audit.publisher.advance(complete)))
 	p.audit.hurry()
-	if err := p.setBlind(sink, cmp.Or(p.audit.blindness(), p.reporter.hidden.at(progress), p.found.doubt.at(progress), p.audit.follower.blindness(progress), p.unseen)); err != nil {
+	if err := p.setBlind(sink, cmp.Or(p.audit.blindness(), p.reporter.hidden.at(progress), p.reporter.witnesses.shadowed.at(progress), p.found.doubt.at(progress), p.audit.follower.blindness(progress), p.unseen)); err != nil {
 		return err
 	}
 	if progress.After(p.reporter.witnesses.progress) {

@@ -91,6 +91,9 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 	default:
 		dst = r.witnesses.appendSeen(dst, c)
 	}
+	if c.direction == maybeCall && !senderHasProbe {
+		r.witnesses.notePair(keyOf(opener), keyOf(c.callee.Addr()), c.time(), false)
+	}
 	if c.direction == maybeCall && c.failed { // An undirected record has no outcome.
 		failure := *c
 		failure.direction = directed

@@ -33,6 +33,10 @@ type witnesses struct {
 	progress time.Time
 
 	sent memory[windowWitness]
+	// pairs has the addresses of each window's translated witnesses and undirected flows. The cluster matches
+	// records by service, so the one drops the other, and shadowed then says so.
+	pairs    memory[windowWitness]
+	shadowed hidden
 	// window is the present one.
 	window hop.Window
 	// translations has the time until which other probes may date the calls of each translated witness.
@@ -81,6 +85,7 @@ func (ws *witnesses) appendDue(dst []api.Flow, now time.Time) []api.Flow {
 	}
 	ws.window = hop.At(now).Window()
 	ws.sent.age(now, time.Minute)
+	ws.pairs.age(now, time.Minute)
 	for w, until := range ws.translations {
 		if start := ws.window.Start().UTC(); start.UnixNano() > until {
 			delete(ws.translations, w)
@@ -97,8 +102,20 @@ func (ws *witnesses) append(dst []api.Flow, w witness, at time.Time) []api.Flow 
 		return dst
 	}
 	ws.sent.add(sent)
+	if w.translated {
+		ws.notePair(w.src, w.dst, at, true)
+	}
 	return append(dst, api.Flow{
 		Time: at, Src: netip.AddrPortFrom(w.src.addr(), 0), Dst: netip.AddrPortFrom(w.dst.addr(), w.port),
 		Kind: api.KindWitness, Failed: w.failed, Undirected: w.undirected, Translated: w.translated,
 	})
+}
+
+// notePair takes a translated witness, or else an undirected flow.
+func (ws *witnesses) notePair(src, dst key, at time.Time, translated bool) {
+	pair := windowWitness{witness{src: src, dst: dst, translated: translated}, hop.At(at).Window()}
+	ws.pairs.add(pair)
+	if pair.translated = !translated; ws.pairs.has(pair) {
+		ws.shadowed.say("datagrams from %s to %s have no direction, and are hidden by calls that NAT gave those addresses", src.addr(), dst.addr())
+	}
 }

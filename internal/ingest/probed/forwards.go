@@ -82,7 +82,7 @@ func (f *Forwards) Answer(q *api.ForwardsQuery) api.ForwardsAnswer {
 		network, ip := q.NetworkOf(api.Range(socket.Addr())), socket.Addr().Unmap()
 		owners, others := f.machines()[netRange{network, api.Range(ip)}], f.forwarders()[netip.AddrPortFrom(ip, socket.Port())]
 		for _, p := range others {
-			if room > 0 && !slices.Contains(owners, p) && (network == "" || network == p.Machine.Network()) {
+			if room > 0 && !slices.Contains(owners, p) && p.mayMean(network, ip) {
 				if s := describe(p, socket); len(s.Forwards) > 0 {
 					answer.Sockets = append(answer.Sockets, s)
 				}
@@ -100,6 +100,19 @@ func (f *Forwards) Answer(q *api.ForwardsQuery) api.ForwardsAnswer {
 		}
 	}
 	return answer
+}
+
+// mayMean reports whether an address that a probe has forwarded may be the one in a network.
+func (p *Probe) mayMean(network string, ip netip.Addr) bool {
+	if network != "" {
+		return network == p.Machine.Network()
+	}
+	for r := range p.Machine.Ranges() {
+		if r.Local && r.Prefix.Contains(ip) {
+			return false
+		}
+	}
+	return true
 }
 
 func (p *Probe) socket(socket netip.AddrPort, said wire.Forwarding, q *api.ForwardsQuery, marks map[uint32]bool) api.MachineSocket {

@@ -38,3 +38,14 @@ func TestEveryMachineThatMayHaveAnAddressIsHeard(t *testing.T) {
 		}
 	}
 }
+
+func TestMachineInAnotherNetworkDoesNotSpeakForASharedAddress(t *testing.T) {
+	socket := netip.MustParseAddrPort("10.0.0.3:443")
+	said := wire.Forwarding{Sweep: 1, Forwards: []wire.Forward{{Socket: socket, Protocol: 6, Backend: netip.MustParseAddrPort("10.1.0.2:443"), First: 1, Last: 2}}}
+	for local, want := range map[bool]int{false: 1, true: 0} {
+		machine := wire.NewMachine("other", []wire.MachineRange{{Prefix: api.Range(socket.Addr()), Own: true, Local: local}}).WithForwarding(&said)
+		if got := NewForwards([]Probe{{Machine: machine}}).Answer(&api.ForwardsQuery{Sockets: []netip.AddrPort{socket}}).Sockets; len(got) != want {
+			t.Errorf("its address is local: %v, and the answer has %+v", local, got)
+		}
+	}
+}
