@@ -104,7 +104,7 @@ func (c *core) followEpoch(s *leaseSource, r *leaseRequest, newest hop.Time) {
 // endListing ends all that a stale source has left out. That may have ended at any time since its progress.
 func (c *core) endListing(s *leaseSource, r *leaseRequest) {
 	if s.Epoch.Number != 0 {
-		c.table.EndUnlisted(c.Position, s.Name, s.Epoch.Listed, s.reached(), r.Arrived, c.FixedBefore)
+		c.noteTooLate(s.Name, c.table.EndUnlisted(c.Position, s.Name, s.Epoch.Listed, s.reached(), r.Arrived, c.FixedBefore))
 		s.Epoch.Listed = nil
 	}
 	if s.stale() || c.firstClaims() {

@@ -166,3 +166,35 @@ func TestAClaimThatWasLeftOutMayStillBeGivenItsEnd(t *testing.T) {
 	s.wantHolders(919, "job")
 	s.wantHolders(950, "db")
 }
+
+func TestAListingsNewsOfSettledTimeIsTooLate(t *testing.T) {
+	s, cart := newScenario(t), claimed(100, 0, "cart")
+	cart.Yields = api.YieldForGood
+	s.listClaims("a", 900, cart)
+	search := claimed(500, 0, "search")
+	search.Sure.Until = at(600)
+	if answer := s.listClaims("a", 900, cart, search); len(answer.TooLateClaims) != 1 || answer.TooLateClaims[0].Index != 1 {
+		t.Errorf("the listing gets %+v", answer)
+	}
+	s.wantNotices(Notice{Code: LeaseTooLate, Source: "a", From: sec(500), To: sec(900)})
+}
+
+func TestWhatAJobLeavesOutIsTooLateUnlessItEndedInSettledTime(t *testing.T) {
+	for until, want := range map[int][]Notice{700: nil, 950: {{Code: LeaseTooLate, Source: "job", From: sec(500), To: sec(900)}}} {
+		s, cart := newScenario(t), claimed(100, 0, "cart")
+		cart.Sure.Until, s.now = at(until), 500
+		s.send(api.LeaseRequest{Source: "job", Open: true, Run: "1", CompleteBefore: at(500), Last: true, Claims: []api.Claim{cart}})
+		s.now = 1001
+		s.states("other", 900)
+		s.listClaims("job", 900)
+		s.wantNotices(want...)
+	}
+}
+
+func TestAWrongClockMarksTheWindowsOfItsClaims(t *testing.T) {
+	s := newScenario(t)
+	s.send(api.LeaseRequest{Source: "a", Open: true, Run: "1", Clock: at(s.now + 25), Claims: []api.Claim{claimed(905, 0, "cart")}})
+	if got := s.view().NoticesIn(sec(900), sec(910)); len(got) != 1 || got[0].Code != ClockSkew {
+		t.Errorf("the notices are %+v", s.Notices)
+	}
+}

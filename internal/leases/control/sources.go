@@ -217,7 +217,10 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	if r.Clock != 0 {
 		reading := progress.Reading{Offset: time.Duration(r.Clock - r.Arrived), Records: Span{From: outcome.Oldest, To: outcome.Newest + 1}}
 		reading.HeldUp, reading.Measured = r.Clock == hop.At(HeldUpClock) && !c.replaying(), r.ClockSlow
-		if len(r.Batch.Events) == 0 {
+		switch {
+		case len(r.Batch.Claims) > 0 && outcome.Oldest <= newest && !c.firstClaims():
+			reading.Records.To = newest + 1
+		case len(r.Batch.Events) == 0:
 			reading.Records = Span{From: r.Arrived, To: r.Arrived + 1}
 		}
 		readClock(s, reading)
@@ -276,6 +279,7 @@ func (c *core) noteTooLate(source string, o lease.Outcome) {
 	if o.Added > 0 {
 		c.note(Notice{Code: LeaseTooLate, Source: source, From: o.Oldest, To: c.FixedBefore})
 	}
+	c.note(Notice{Code: LeaseTooLate, Source: source, From: o.Altered.From, To: o.Altered.Until})
 }
 
 func (c *core) readClock(s *leaseSource, r progress.Reading) {

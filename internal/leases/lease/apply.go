@@ -25,6 +25,8 @@ type Outcome struct {
 	// in [Oldest, Newest].
 	Added          int
 	Oldest, Newest hop.Time
+	// Altered has the fixed times that the other claims which are too late would have changed.
+	Altered period
 	// Statements counts the new ones on readiness.
 	Statements int
 	// Handovers counts the new acquires of an address whose previous event named
@@ -48,6 +50,10 @@ type Verdict struct {
 func (t *Table) Apply(at Position, b Batch, fixedBefore hop.Time) (Outcome, *api.Error) {
 	var named namings
 	room, refusal := t.admit(&b, &named)
+	if refusal != nil {
+		return Outcome{}, refusal
+	}
+	alters, refusal := t.try(&b, fixedBefore)
 	if refusal != nil {
 		return Outcome{}, refusal
 	}
@@ -78,7 +84,7 @@ func (t *Table) Apply(at Position, b Batch, fixedBefore hop.Time) (Outcome, *api
 	}
 	for i := range b.Claims {
 		t.pause(i)
-		if from, late := t.addClaim(&b, &b.Claims[i], arrival{at, fixedBefore, b.VouchedBefore}, ports, &out); late {
+		if from, late := t.addClaim(&b, &b.Claims[i], arrival{at, fixedBefore, b.VouchedBefore, alters[i], b.Claims[i].Subject.Retracts}, ports, &out); late {
 			out.TooLateClaims = append(out.TooLateClaims, Verdict{Index: i, From: from})
 		}
 	}
@@ -229,18 +235,8 @@ func (t *Table) noteHandover(r *record, out *Outcome) {
 
 // noteOwner records the size of r's range, and its service's role.
 func (t *Table) noteOwner(r *record) {
-	if t.widths = t.widths.with(r.addr); !r.party.Middlebox() {
-		return
-	}
-	since, known := t.middleboxes[r.party.Service()]
-	if !known {
-		since = neverLeased
-	}
-	if r.from < since[r.party.Role()] {
-		since[r.party.Role()] = r.from
-		t.middleboxes[r.party.Service()] = since
-		t.routes.invalidate(r.from)
-	}
+	t.widths = t.widths.with(r.addr)
+	t.noteRole(r.party, r.from)
 }
 
 // inheritedVerdict returns the verdict of an earlier copy, if a new copy of that acquire
@@ -274,9 +270,10 @@ func (t *Table) inheritedVerdict(walk *pass, r *record, copies []record) (verdic
 	return verdict, true
 }
 
-// derive brings the checkpoints and the conflicts up to date with the events from index
+// derive brings the roles, the checkpoints and the conflicts up to date with the events from index
 // first on.
 func (t *Table) derive(first int) {
+	t.reviewRoles()
 	touched := map[address.Address]hop.Time{}
 	for i := first; i < len(t.store.events); i++ {
 		e := &t.store.events[i]

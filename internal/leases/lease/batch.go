@@ -24,6 +24,8 @@ type Batch struct {
 	// Network is that of the events that are Local.
 	Network string  `cbor:"4,keyasint,omitempty"`
 	Claims  []Claim `cbor:"5,keyasint,omitempty"`
+	// Horizon is the one before which claims were tried.
+	Horizon hop.Time `cbor:"6,keyasint,omitempty"`
 	// VouchedBefore is set as the batch is applied, to the progress of a source that is listing.
 	VouchedBefore hop.Time `cbor:"-"`
 }
@@ -73,6 +75,11 @@ type Event struct {
 	Sighted bool     `cbor:"21,keyasint,omitempty"`
 	// Lapsed says that the archive releases or renews the workload by End.
 	Lapsed bool `cbor:"22,keyasint,omitempty"`
+	// Tried says of a claim that Alters has the times that it would have changed, by the archive and the memory of that node.
+	Tried  bool   `cbor:"23,keyasint,omitempty"`
+	Alters period `cbor:"24,keyasint,omitzero"`
+	// Retracts says of a claim with no period that the table has had it, if only in the archive.
+	Retracts bool `cbor:"25,keyasint,omitempty"`
 }
 
 // newEvent converts a valid event. The scope must be normal.

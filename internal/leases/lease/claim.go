@@ -69,6 +69,14 @@ func (p period) within(from, until hop.Time) period {
 	return newPeriod(max(p.From, from), min(p.Until, until))
 }
 
+// hull returns the least period that has both.
+func (p period) hull(o period) period {
+	if p.isEmpty() || o.isEmpty() {
+		return cmp.Or(p, o)
+	}
+	return newPeriod(min(p.From, o.From), max(p.Until, o.Until))
+}
+
 // firstDifference returns the first instant that only one of the periods has, or hop.Forever.
 func (p period) firstDifference(o period) hop.Time {
 	switch {

@@ -23,10 +23,12 @@ func (t *Table) PrepareRequest(req *api.LeaseRequest) (Batch, error) {
 		}
 		firsts := foldRepeats(b.Events)
 		t.mu.RLock()
-		b.Cuts = t.cuts
+		if b.Cuts = t.cuts; len(b.Claims) > 0 {
+			b.Horizon = t.horizon
+		}
 		segments := t.segments
 		t.mu.RUnlock()
-		err := t.consultArchive(t.questions(&b, firsts), segments)
+		err := errors.Join(t.consultArchive(t.questions(&b, firsts), segments), t.tryInArchive(&b))
 		if t.isCurrent(segments) {
 			for i, first := range firsts { // Once the first is in memory, a repeat needs no more.
 				b.Events[i].Archived, b.Events[i].From = b.Events[first].Archived, b.Events[first].From
@@ -47,6 +49,8 @@ type question struct {
 	succeeded map[sourceID]bool
 	// emptied says that a release ends any copy that has no term, though perhaps not this one.
 	emptied bool
+	// outlasted says that an earlier lease is until released, and may have come too late to mark the copies as contested.
+	outlasted bool
 }
 
 // questions returns those of the batch's first copies, sorted.
@@ -124,8 +128,10 @@ func (q *question) hear(archived []record, e ending) {
 	first, _ := slices.BinarySearchFunc(archived, q, func(r record, q *question) int { return compareEvents(&r, &q.record) })
 	if q.marks |= e.marks(&q.record); q.is(isClaim) {
 		for i, said := first, q.terms(); i < len(archived) && sameEvent(&archived[i], &q.record); i++ {
-			repeats := said.firstDifference(new(archived[i].terms()), archived[i].party == q.party, 0) == hop.Forever
-			q.event.Archived = q.event.Archived || repeats && said.Possible.Until <= archived[i].terms().Replaced
+			old := archived[i].terms()
+			if said.firstDifference(&old, archived[i].party == q.party, 0) == hop.Forever && said.Possible.Until <= old.Replaced {
+				q.event.Archived, q.event.Tried = true, q.event.Tried || said.ranksAs(&old)
+			}
 		}
 		return
 	}
@@ -136,6 +142,7 @@ func (q *question) hear(archived []record, e ending) {
 	}
 	q.event.From, q.event.Archived = repeated(&q.record, q.copies)
 	q.event.Lapsed = q.event.Lapsed || lapsed(&q.record, archived)
+	q.outlasted = q.outlasted || slices.ContainsFunc(e.latePromises, func(missed period) bool { return missed.From < q.time && q.time < missed.Until })
 	q.emptied = q.emptied || e.releases(&record{fact: fact{time: q.time}, workload: q.workload})
 	for source, latest := range e.acquiredBy {
 		if latest > q.time && source != unknownSource {
@@ -154,6 +161,7 @@ func (q *question) conclude() {
 	q.event.Superseded, q.event.Ended = q.marks&superseded != 0, q.marks&ended != 0
 	listed := map[copyKind]bool{}
 	for _, c := range q.copies {
+		c.flags |= contested * flags(bit(q.outlasted))
 		if c.workload = nil; !listed[c.kind()] {
 			listed[c.kind()], q.event.Copies = true, c.append(q.event.Copies)
 		}

@@ -317,6 +317,8 @@ type ending struct {
 	acquiredBy map[sourceID]hop.Time
 	// released has the releases, in order.
 	released []*record
+	// latePromises has, of each acquire that is until released and came too late, the time that it missed.
+	latePromises []period
 }
 
 // newEnding goes by what the records have done before a time.
@@ -331,6 +333,9 @@ func newEnding(sorted []record, before hop.Time) ending {
 	for i := range sorted {
 		if r := &sorted[i]; !r.is(isRelease) {
 			e.acquired, e.acquiredBy[r.source] = max(e.acquired, r.time), max(e.acquiredBy[r.source], r.time)
+			if r.is(promised) && r.time < r.from {
+				e.latePromises = append(e.latePromises, newPeriod(r.time, r.from))
+			}
 		} else {
 			e.released = append(e.released, r)
 		}

@@ -15,22 +15,30 @@ import (
 type arrival struct {
 	at          Position
 	fixedBefore hop.Time
-	// vouchedBefore is the progress of a source that is listing. It has spoken of the time before that, and is
-	// not told that it is late with whatever it says of it now.
+	// vouchedBefore is the progress of a source that is listing. It has spoken of the time before that, and
+	// what it says of it now is too late only if it alters some of it.
 	vouchedBefore hop.Time
+	alters        period
+	// retracts says that a revision with no period is news even if memory has no other.
+	retracts bool
+}
+
+// unjudged is the arrival of revisions that are never too late.
+func unjudged(at Position, fixedBefore hop.Time) arrival {
+	return arrival{at: at, fixedBefore: fixedBefore, vouchedBefore: hop.Forever}
 }
 
 // judge sets a revision's Late, given the one before it.
 func (a arrival) judge(c, before *terms, sameOwner bool, out *Outcome) {
 	differs := c.firstDifference(before, sameOwner, a.vouchedBefore)
-	if c.Late = differs < a.fixedBefore; differs != hop.Forever {
+	if c.Late = differs < a.fixedBefore || !a.alters.isEmpty(); differs != hop.Forever {
 		out.add(differs)
 	}
 }
 
 // start returns from when a revision counts. That is as late as gives the same owners, so that few flows are looked at again.
 func (a arrival) start(c, before *terms, sameSubject bool) hop.Time {
-	same := sameSubject && c.Since == before.Since && c.rank() == before.rank() && c.Yields == before.Yields && c.Unvouched == before.Unvouched
+	same := sameSubject && c.ranksAs(before) && c.Unvouched == before.Unvouched
 	return max(c.firstDifference(before, same, 0), a.fixedBefore)
 }
 
@@ -74,7 +82,11 @@ func (t *Table) addClaim(b *Batch, c *Claim, a arrival, ports map[port]hop.Time,
 	}
 	v := revise(c, a)
 	// That also replaces whatever stood for its unknown end.
-	revise(&Claim{Subject: c.Subject, Terms: terms{ID: c.Terms.ID + leftOutSuffix}}, arrival{a.at, a.fixedBefore, hop.Forever})
+	revise(&Claim{Subject: c.Subject, Terms: terms{ID: c.Terms.ID + leftOutSuffix}}, unjudged(a.at, a.fixedBefore))
+	if !a.alters.isEmpty() {
+		out.Altered = out.Altered.hull(a.alters)
+		return max(v.from, a.fixedBefore), true
+	}
 	return v.from, v.Late
 }
 
@@ -83,17 +95,25 @@ func (t *Table) revise(r record, a arrival, out *Outcome) revision {
 	old, before := t.store.newestRevision(&r)
 	v := revision{terms: r.terms()}
 	same := old.party == r.party && bytes.Equal(old.labels(), r.labels())
-	if before.repeats(v.terms) && (same || v.Possible.isEmpty()) {
+	ofArchived := a.retracts && old.ref == 0
+	if before.repeats(v.terms) && (same || v.Possible.isEmpty()) && !ofArchived {
 		return before
 	}
 	a.judge(&v.terms, &before.terms, old.party == r.party, out)
-	v.from = a.start(&v.terms, &before.terms, same)
+	if v.from = a.start(&v.terms, &before.terms, same); ofArchived {
+		v.from = a.fixedBefore
+	}
 	r = r.withTerms(v.terms)
 	r.time, r.from, r.verdict = v.from, v.from, v.from
 	if old.ref == 0 {
 		t.noteHandover(&r, out)
 	}
-	t.noteOwner(&r)
+	if t.FirstClaims {
+		t.noteOwner(&r)
+	} else {
+		t.widths = t.widths.with(r.addr)
+		t.noteClaimedRole(&old, &r, &v)
+	}
 	t.store.add(&r, a.at)
 	return v
 }
@@ -161,9 +181,15 @@ const leftOutSuffix = "\x00"
 
 // EndUnlisted ends a source's claims that its listing has left out. Each has ended at some time between the source's
 // progress and now. For that time it is only possible, and yields to any tenant that is known to have come since.
-func (t *Table) EndUnlisted(at Position, source string, listed Listing, progress, now, fixedBefore hop.Time) {
-	t.rewrite(arrival{at, fixedBefore, hop.Forever}, t.oneOf([]string{source}), listed, func(c terms) []terms {
-		if c.Sure.Until <= progress && c.Possible.Until <= now || strings.HasSuffix(c.ID, leftOutSuffix) {
+// If the source had stopped, some of that time may be fixed. A claim that ends in fixed time need not be listed.
+func (t *Table) EndUnlisted(at Position, source string, listed Listing, progress, now, fixedBefore hop.Time) Outcome {
+	a := unjudged(at, fixedBefore)
+	if !t.FirstClaims {
+		a.vouchedBefore = progress
+	}
+	out := t.rewrite(a, t.oneOf([]string{source}), listed, func(c terms) []terms {
+		over := c.Sure.Until <= progress && c.Possible.Until <= now || c.Possible.Until <= fixedBefore && !t.FirstClaims
+		if over || strings.HasSuffix(c.ID, leftOutSuffix) {
 			return nil
 		}
 		from := max(progress, fixedBefore, 1)
@@ -174,6 +200,7 @@ func (t *Table) EndUnlisted(at Position, source string, listed Listing, progress
 		return []terms{c.until(progress), rest}
 	})
 	t.adopt(at, t.sources.lookup(source), max(progress, fixedBefore))
+	return out
 }
 
 // adopt ends the events that name no source, as early releases stored them, where a source now claims the same.
@@ -201,7 +228,7 @@ func (t *Table) adopt(at Position, source sourceID, end hop.Time) {
 // Their claims are only possible from a time on, until they are listed again.
 func (t *Table) Unvouch(at Position, awaited []string, from hop.Time) {
 	isAwaited := t.oneOf(awaited)
-	t.rewrite(arrival{at, from, hop.Forever}, func(s sourceID) bool { return !isAwaited(s) }, nil, func(c terms) []terms {
+	t.rewrite(unjudged(at, from), func(s sourceID) bool { return !isAwaited(s) }, nil, func(c terms) []terms {
 		if c.Sure.Until <= from {
 			return nil
 		}

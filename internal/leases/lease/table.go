@@ -22,6 +22,8 @@ type Table struct {
 	maxServices, maxNetworks int
 	// Replaying is the writer's to set while it applies the entries of releases up to 0.4.0, and FirstClaims for those up to 0.5.0.
 	Replaying, FirstClaims bool
+	// doubtedRoles has the parties whose first claim the writer has just replaced.
+	doubtedRoles map[hop.Party]bool
 
 	mu sync.RWMutex
 	contents
@@ -66,7 +68,7 @@ type contents struct {
 func NewTable(fs platform.FS, dir string) *Table {
 	empty, _ := new(snapshotHeader).contents(nil) // An empty header is sound.
 	empty.store = newStore()
-	t := &Table{fs: fs, dir: dir, maxServices: hop.MaxServices, maxNetworks: address.MaxNetworks}
+	t := &Table{fs: fs, dir: dir, maxServices: hop.MaxServices, maxNetworks: address.MaxNetworks, doubtedRoles: map[hop.Party]bool{}}
 	t.replace(empty)
 	return t
 }

@@ -145,8 +145,15 @@ func (m *Map) AddClaimFrom(source string, scope api.Scope, c api.Claim, settledB
 	}
 	h := m.historyOf(placeOf(scope, c.Address))
 	r.workload = c.Workload
-	if h.revisions = h.revisions.with(r); r.possible.from < r.possible.until {
-		m.noteRole(r.party, time.Unix(0, max(r.from, r.possible.from)))
+	h.revisions = h.revisions.with(r)
+}
+
+// noteClaimedRoles gives each service the roles of the revisions that count at some time at which they are possible.
+func (m *Map) noteClaimedRoles(all revisions) {
+	for _, r := range all {
+		if first := max(r.from, r.possible.from); r.middlebox() && r.possible.has(first) && slices.Contains(all.at(first), r) {
+			m.noteRole(r.party, time.Unix(0, first))
+		}
 	}
 }
 
@@ -180,6 +187,7 @@ func (r revision) until(end int64) revision {
 
 // OpenEpoch says that a source has opened an epoch, and so has begun to list its claims.
 func (m *Map) OpenEpoch(source string) {
+	m.claimants[source] = true
 	m.editClaims(func(all revisions) revisions {
 		for i := range all {
 			all[i].unlisted = all[i].unlisted || all[i].source == source
@@ -193,7 +201,7 @@ func (m *Map) OpenEpoch(source string) {
 func (m *Map) EndListing(source string, progress, now, settledBefore time.Time) {
 	end, from := nanosOr(progress, 0), nanosOr(later(progress, settledBefore), 1)
 	m.revise(source, settledBefore, func(r revision) revisions {
-		if sure := r.sure.until > max(end, r.sure.from); !r.unlisted || !sure && r.possible.until <= now.UnixNano() {
+		if sure := r.sure.until > max(end, r.sure.from); !r.unlisted || !sure && r.possible.until <= now.UnixNano() || r.possible.until <= r.from {
 			return nil
 		}
 		rest := r.until(now.UnixNano())

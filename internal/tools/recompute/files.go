@@ -24,6 +24,9 @@ func (m *Map) ResultWith(ctx context.Context, set *records.Set) (Result, error) 
 			m.AddEventFrom(e.Source, scope, e.Event, e.EffectiveFrom)
 		}
 	}
+	if err := m.checkSwitches(); err != nil {
+		return nil, err
+	}
 	m.LeasesComplete()
 
 	var mu sync.Mutex // Guards m.hops.

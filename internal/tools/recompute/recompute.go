@@ -78,6 +78,7 @@ type Map struct {
 	routes        map[listener][]route
 	routeClaims   map[listener]revisions
 	roles         map[party]time.Time // When each service first had each middlebox role.
+	claimants     map[string]bool     // The sources that have opened an epoch.
 
 	leasesComplete bool
 	waiting        []scopedFlow
@@ -91,6 +92,7 @@ func New() *Map {
 		routes:      map[listener][]route{},
 		routeClaims: map[listener]revisions{},
 		roles:       map[party]time.Time{},
+		claimants:   map[string]bool{},
 		hops:        tally{},
 	}
 }
@@ -195,6 +197,7 @@ func (m *Map) LeasesComplete() {
 	m.leasesComplete = true
 	for at, h := range m.leases {
 		h.complete()
+		m.noteClaimedRoles(h.revisions)
 		if !slices.Contains(m.prefixLengths, at.prefix.Bits()) {
 			m.prefixLengths = append(m.prefixLengths, at.prefix.Bits())
 		}

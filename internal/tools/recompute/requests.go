@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"golang.org/x/text/encoding/unicode"
@@ -17,36 +18,116 @@ import (
 // A takenRequest is the body of a request of an epoch that a cluster has acknowledged.
 type takenRequest struct {
 	api.LeaseRequest
-	// SettledBefore is the effective_from of its claims, if any was too late.
+	// SettledBefore is the time that had settled as it arrived, if that is known.
 	SettledBefore time.Time `json:"settled_before"`
+	// verdicts has one for each claim.
+	verdicts []verdict
+}
+
+type verdict struct {
+	EffectiveFrom time.Time `json:"effective_from"`
+}
+
+func readRequest(in *json.Decoder) (req takenRequest, err error) {
+	var body json.RawMessage
+	if err := in.Decode(&body); err != nil {
+		return req, err
+	}
+	var added struct{ Claims []verdict }
+	err = cmp.Or(json.Unmarshal(body, &req), json.Unmarshal(body, &added))
+	req.verdicts = added.Claims
+	return req, err
+}
+
+// A claimant is how far a source has got.
+type claimant struct {
+	progress, newest time.Time
+	listing          bool
 }
 
 // ReadClaims adds a series of JSON bodies of requests of epochs, in the order in which they were acknowledged.
 func (m *Map) ReadClaims(r io.Reader) error {
 	in := json.NewDecoder(transform.NewReader(r, unicode.BOMOverride(unicode.UTF8.NewDecoder())))
-	progress, listing := map[string]time.Time{}, map[string]bool{}
+	sources := map[string]claimant{}
 	for n := 1; ; n++ {
-		var req takenRequest
-		err := in.Decode(&req)
+		req, err := readRequest(in)
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
-		if err = cmp.Or(err, req.check(progress[req.Source], listing[req.Source])); err != nil {
+		s := sources[req.Source]
+		if err = cmp.Or(err, req.check(s.progress, s.listing)); err != nil {
 			return fmt.Errorf("request %d: %w", n, err)
 		}
-		if req.Open {
-			listing[req.Source] = true
-			m.OpenEpoch(req.Source)
-		}
-		for _, c := range req.Claims {
-			m.AddClaimFrom(req.Source, req.Scope, c, req.SettledBefore)
-		}
-		if listing[req.Source] && req.endsListing() {
-			listing[req.Source] = false
-			m.EndListing(req.Source, progress[req.Source], req.Clock, req.SettledBefore)
-		}
-		progress[req.Source] = later(progress[req.Source], req.CompleteBefore)
+		sources[req.Source] = m.take(&req, s)
 	}
+}
+
+// take adds a request, and returns how its source then stands.
+func (m *Map) take(req *takenRequest, s claimant) claimant {
+	if req.Open {
+		s.listing = true
+		m.OpenEpoch(req.Source)
+	}
+	for i, c := range req.Claims {
+		settled := later(req.SettledBefore, req.verdicts[i].EffectiveFrom)
+		if start := cmp.Or(c.Possible, c.Sure).From; s.listing && settled.IsZero() {
+			// A listing need not repeat the beginning of a claim, as far as the source had vouched for that.
+			settled = slices.MinFunc([]time.Time{start, s.progress.Truncate(WindowLength)}, time.Time.Compare)
+		}
+		m.AddClaimFrom(req.Source, req.Scope, c, settled)
+		s.newest = later(s.newest, newestOf(c, req.Clock))
+	}
+	for _, e := range req.Events {
+		s.newest = later(s.newest, e.Time)
+	}
+	if s.listing && req.endsListing() {
+		s.listing = false
+		m.EndListing(req.Source, s.progress, req.Clock, req.SettledBefore)
+	}
+	if s.progress = later(s.progress, req.CompleteBefore); req.Last && !s.newest.IsZero() {
+		s.progress = later(s.progress, s.newest.Truncate(WindowLength).Add(WindowLength))
+	}
+	return s
+}
+
+// newestOf returns a claim's latest start, or end that was past as it was sent.
+func newestOf(c api.Claim, sentAt time.Time) time.Time {
+	newest := later(c.Since, later(c.Sure.From, c.Possible.From))
+	for _, end := range []time.Time{c.Sure.Until, c.Possible.Until} {
+		if sentAt.IsZero() || !end.After(sentAt) {
+			newest = later(newest, end)
+		}
+	}
+	return newest
+}
+
+// checkSwitches refuses a source's events that its first listing has ended, since no file says at which progress.
+func (m *Map) checkSwitches() error {
+	var open []string
+	for _, h := range m.leases {
+		if !slices.ContainsFunc(h.events, func(e leaseEvent) bool { return m.claimants[e.source] }) {
+			continue
+		}
+		holding := (&history{events: h.events}).claims(never - 1)
+		for _, e := range h.events {
+			if m.claimants[e.source] && !e.release && slices.Contains(holding, e.Claim) {
+				open = append(open, e.source)
+			}
+		}
+	}
+	for _, events := range m.routes {
+		for _, e := range events {
+			ends := func(o route) bool { return o.Time.After(e.Time) && (!e.UntilReleased || o.source == e.source) }
+			if m.claimants[e.source] && e.Backend != "" && !slices.ContainsFunc(events, ends) {
+				open = append(open, e.source)
+			}
+		}
+	}
+	if len(open) > 0 {
+		return fmt.Errorf("source %q has sent events and then claims, which ended the events at its progress; "+
+			"add a release at that time for each of its leases, and a route with no backend for each of its routes", slices.Min(open))
+	}
+	return nil
 }
 
 func (r *takenRequest) endsListing() bool { return r.Last || !r.CompleteBefore.IsZero() }

@@ -54,7 +54,8 @@ func (p *parser) readEnd(acquire *Event, r *row) error {
 		return fmt.Errorf("end %q is before the lease's start", first.text)
 	}
 	acquire.Event.End, acquire.Actual = first.at.UTC(), first.isActualEnd()
-	return acquire.Event.Check()
+	acquire.Event.Sighted, err = parseBool(fieldSighted, r.take(fieldSighted))
+	return cmp.Or(err, acquire.Event.Check())
 }
 
 // checkNoEnd refuses an acquire with no end if a column that may be one has a time.

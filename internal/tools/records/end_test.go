@@ -94,3 +94,10 @@ func TestRequestBodiesAreReadWithAllTheirStatements(t *testing.T) {
 		`{"source":"p","lost":3}`: "it has no flows to show when that was",
 	})
 }
+
+func TestASightingIsReadAndMayBeExtended(t *testing.T) {
+	set := mustLoad(t, "start,address,workload,service,end,sighted\n1714532400,10.0.0.1,w,s,1714532405,true\n1714532400,10.0.0.1,w,s,1714532409,true\n", Options{})
+	if _, events := contents(t, set); len(events) != 2 || !events[0].Event.Sighted || !events[1].Event.Sighted {
+		t.Errorf("the events are %+v", events)
+	}
+}

@@ -41,6 +41,7 @@ const (
 	fieldEnd
 	// fieldMaybeEnd has no names of its own; see doubtfulField.
 	fieldMaybeEnd
+	fieldSighted
 	fieldAddress
 	fieldWorkload
 	fieldService
@@ -91,6 +92,7 @@ var fieldNames = [fieldCount][]string{
 	fieldEnd: {"end", "end_time", "ended_at", "until", "released_at", "stopped_at", "finished_at", "deleted_at", "expires", "expires_at",
 		"expire", "expiry", "valid_to", "valid_until", "ends", "lease_end", "stop_time", "terminated_at"},
 	fieldMaybeEnd:      nil,
+	fieldSighted:       {"sighted"},
 	fieldAddress:       {"address", "ip", "ip_address", "addr", "prefix", "cidr"},
 	fieldWorkload:      {"workload", "workload_id"},
 	fieldService:       {"service", "service_name"},

@@ -48,7 +48,7 @@ func (s *Set) findEarlyEnds() error {
 		}
 		for _, e := range events {
 			end := e.Event.End
-			if end.IsZero() || end.Equal(Endless) {
+			if end.IsZero() || end.Equal(Endless) || e.Event.Sighted { // A later sighting extends an earlier one.
 				continue
 			}
 			all, known := terms[termOf(&e)]
@@ -78,7 +78,7 @@ func (s *Set) findEarlyEnds() error {
 // isCutShort reports whether another row ends an acquire's term earlier.
 func (s *Set) isCutShort(e *Event) bool {
 	end, early := s.earlyEnds[termOf(e)]
-	return early && e.Event.End.After(end)
+	return early && e.Event.End.After(end) && !e.Event.Sighted
 }
 
 func stamp(t int64) string { return time.Unix(0, t).UTC().Format(time.RFC3339Nano) }

@@ -1,0 +1,64 @@
+package recompute
+
+import (
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// claimsOf reads some requests of one source, in which each @ is followed by minutes and seconds.
+func claimsOf(t *testing.T, requests ...string) *Map {
+	t.Helper()
+	m, text := New(), ""
+	for _, r := range requests {
+		text += `{"source": "a", "clock": "@59:00Z", ` + r + "}\n"
+	}
+	text = strings.NewReplacer(`"cart",`, `"address": "10.0.0.7", "workload": "cart", "service": "cart",`, "@", "2027-01-01T00:").Replace(text)
+	if err := m.ReadClaims(strings.NewReader(text)); err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+var (
+	claimedIP    = netip.MustParseAddr("10.0.0.7")
+	secondMinute = time.Date(2027, 1, 1, 0, 1, 40, 0, time.UTC)
+)
+
+func TestClaimsAreReadAsAClusterTookThem(t *testing.T) {
+	const opening = `"open": true, "run": "1", "complete_before": "@05:00Z", "claims": [{"cart", "sure": {"from": "@00:00Z"}}]`
+	for name, requests := range map[string][]string{
+		"a bare last gives progress": {
+			`"open": true, "run": "1", "claims": [{"cart", "sure": {"from": "@00:00Z", "until": "@02:30Z"}}]`,
+			`"epoch": 1, "last": true`, `"open": true, "run": "2", "complete_before": "@05:00Z"`,
+		},
+		"a verdict":                        {opening, `"epoch": 1, "claims": [{"cart", "effective_from": "@05:00Z"}]`},
+		"a listing leaves out a beginning": {opening, `"open": true, "run": "2", "claims": [{"cart", "sure": {"from": "@04:00Z"}}]`},
+	} {
+		if got := claimsOf(t, requests...).Claims("", claimedIP, secondMinute); len(got) != 1 || got[0].Service != "cart" {
+			t.Errorf("%s, and the claims are %+v", name, got)
+		}
+	}
+}
+
+func TestAReplacedClaimLeavesNoRole(t *testing.T) {
+	m := claimsOf(t, `"open": true, "run": "1", "claims": [{"cart", "role": "proxy", "sure": {"from": "@00:00Z"}}, {"cart", "sure": {"from": "@00:00Z"}}]`)
+	if m.LeasesComplete(); len(m.roles) > 0 {
+		t.Errorf("the roles are %v", m.roles)
+	}
+}
+
+func TestEventsThatAListingHasEndedNeedTheirReleases(t *testing.T) {
+	m := claimsOf(t, `"open": true, "run": "1", "complete_before": "@05:00Z"`)
+	e := api.Event{Kind: api.Acquire, Time: secondMinute, Address: claimedIP, Workload: "cart", Service: "cart"}
+	if m.AddEventFrom("a", api.Scope{}, e, time.Time{}); m.checkSwitches() == nil {
+		t.Error("a lease with no end is taken")
+	}
+	e.Kind = api.Release
+	if m.AddEventFrom("a", api.Scope{}, e, time.Time{}); m.checkSwitches() != nil {
+		t.Error("a lease with its release is refused")
+	}
+}
