@@ -143,8 +143,8 @@ func (r *LeaseRequest) Records() int { return len(r.Events) + len(r.Claims) }
 // checkEpoch keeps a source's claims and its events apart, so that all it says of owners is in one place.
 func (r *LeaseRequest) checkEpoch() error {
 	switch {
-	case !r.InEpoch() && (len(r.Claims) > 0 || r.Revision != 0):
-		return errors.New(`claims and revision need an epoch; begin one with "open": true and a run, and repeat the answer's epoch`)
+	case !r.InEpoch() && (len(r.Claims) > 0 || r.Revision != 0 || !r.Unwatched.IsZero()):
+		return errors.New(`claims, unwatched and revision need an epoch; begin one with "open": true and a run, and repeat the answer's epoch`)
 	case !r.InEpoch():
 		return nil
 	case r.Open && (r.Run == "" || r.Epoch != 0):
@@ -153,13 +153,15 @@ func (r *LeaseRequest) checkEpoch() error {
 		return errors.New("open and last in one request need complete_before, which tells it from a delayed one")
 	case r.Open && r.Clock.IsZero() && r.CompleteBefore.IsZero():
 		return errors.New("open needs clock or complete_before, which tells it from a delayed request")
-	case r.EventsOnly || r.Relist || r.ClusterID != "" || !r.Listed.IsZero() || !r.Now.IsZero():
-		return errors.New("an epoch has no use for events_only, relist, cluster_id, listed or now")
+	case r.Unwatched.From.IsZero() != r.Unwatched.Until.IsZero():
+		return errors.New("unwatched needs from and until")
+	case r.EventsOnly || r.ClusterID != "" || !r.Listed.IsZero() || !r.Now.IsZero():
+		return errors.New("an epoch has no use for events_only, cluster_id, listed or now")
 	}
 	for i, e := range r.Events {
 		if e.Kind != Ready && e.Kind != Unready {
 			return fmt.Errorf("events[%d]: in an epoch, leases and routes are sent as claims, and only ready and unready as events", i)
 		}
 	}
-	return nil
+	return r.Unwatched.check("unwatched")
 }

@@ -127,6 +127,8 @@ type LeaseRequest struct {
 	Relist bool `json:"relist,omitempty"`
 	// ReleaseOnRetire says that retiring the source releases all its leases, and not only those that are UntilReleased.
 	ReleaseOnRetire bool `json:"release_on_retire,omitempty"`
+	// Unwatched is a time in which the source may have missed changes that left no trace. Its windows get a notice. It needs an epoch.
+	Unwatched Period `json:"unwatched,omitzero"`
 	// Probes announces flow sources. They are awaited before this request's progress counts.
 	Probes []ExpectedProbe `json:"probes,omitempty"`
 	// Open begins a new epoch of the source, which ends any earlier one. It needs a new Run. The source then

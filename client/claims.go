@@ -19,6 +19,9 @@ type ClaimSource struct {
 	Instance string
 	// Probes goes in each request of an epoch while it is set.
 	Probes []api.ExpectedProbe
+	// Relist and Unwatched go in each request of an epoch, until one is taken. See [api.LeaseRequest].
+	Relist    bool
+	Unwatched api.Period
 
 	client *Client
 	name   string
@@ -86,7 +89,11 @@ func (s *ClaimSource) post(ctx context.Context, req api.LeaseRequest) (api.Lease
 	s.revision++
 	req.Source, req.Scope, req.Instance, req.Clock = s.name, s.Scope, s.Instance, time.Now()
 	req.Epoch, req.Revision, req.Probes = s.epoch, s.revision, s.Probes
+	req.Relist, req.Unwatched = s.Relist, s.Unwatched
 	answer, err := s.client.SendLeases(ctx, req)
+	if err == nil {
+		s.Relist, s.Unwatched = false, api.Period{}
+	}
 	if api.CodeOf(err) == api.CodeStaleEpoch {
 		s.epoch = 0
 	}

@@ -15,3 +15,5 @@ A restore no longer guesses that such a route holds, nor withdraws one that disa
 **Cost.** A copy for each source that sends a route. 0.4.0's entries replay as before: `Table.Replaying` keeps their routes without a source.
 
 **Test.** `TestListingEndsItsOwnRoutesWhoeverLeasesTheGateway` in `internal/leases/control`, and `TestRouteOfAnEarlierReleaseBelongsToWhoeverRepeatsIt` and `TestListingDoesNotEndTheRouteOfAnEarlierReleaseThatOverrodeItsOwn` in `internal/leases/lease`.
+
+**Its remainder.** A source that had lost its record could not remove a route that 0.4.0 stored with no source, which then held for good. Once a source of its middlebox says `relist`, such a route is unknown until somebody sends it again (`TestARouteWithNoSourceIsUnknownOnceItsGatewaysSourceHasLostItsRecord`). Doing so at every first listing was rejected, since the upgrade would leave all hand-sent routes unresolved. That came from the work that was set aside.

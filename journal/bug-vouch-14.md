@@ -12,6 +12,6 @@ and for their routes. Only what such rows add is kept, since the listing would o
 
 **Cost.** A request with `events_only` is no part of a listing, unless it has `listed`.
 
-**What stays.** An import's own copy of a route holds once it is imported again, since a listing withdraws only its source's copies.
+**The rest.** An import's own copy of a route held once it was imported again, since a listing withdrew only its source's copies. An import now keeps no route that a live source's listing has left out, in either order (`TestAnImportKeepsNoRouteThatAListingLeavesOut`). That came from the work that was set aside.
 
 **Test.** `TestAnImportKeepsNothingThatAListingLeavesOut` and `TestAnImportUnderAStaleSourcesNameKeepsOnlyWhatItAdds` in `internal/leases/control`.

@@ -79,7 +79,9 @@ func restoreBackup(t *testing.T, dir string, r *record) {
 	c.up()
 	c.checkEveryNode()
 	c.checkLeaseRepeats() // That is a listing too.
-	c.sendLeases(api.LeaseRequest{Source: scheduler, Listed: c.sendLeases(api.LeaseRequest{Source: scheduler, Events: []api.Event{}}).RestoredAt, Events: []api.Event{}})
+	// Its progress says that the scheduler will send all later events, so ranges keep that time.
+	restoredAt := c.sendLeases(api.LeaseRequest{Source: scheduler, Events: []api.Event{}}).RestoredAt
+	c.sendLeases(api.LeaseRequest{Source: scheduler, Listed: restoredAt, CompleteBefore: c.Said.SettledBefore, Events: []api.Event{}})
 	if c.Epoch != 0 {
 		c.listClaims(standingClaims(), c.Said.SettledBefore)
 	}

@@ -96,6 +96,7 @@ type leaseRequest struct {
 	Open            bool
 	Epoch, Revision uint64
 	ClockSlow       bool
+	Unwatched       Span
 }
 
 // UnmarshalCBOR also reads the requests of earlier releases, which end at Batch, Refused or Listed.
@@ -159,6 +160,7 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time) (
 		Now: optionalTime(req.Now), CompleteBefore: optionalTime(req.CompleteBefore), Clock: optionalTime(req.Clock),
 		Listed: optionalTime(req.Listed), Relist: req.Relist, EventsOnly: req.EventsOnly,
 		ReleaseOnRetire: req.ReleaseOnRetire, Open: req.Open, Epoch: req.Epoch, Revision: req.Revision, ClockSlow: req.ClockSlow,
+		Unwatched: Span{From: optionalTime(req.Unwatched.From), To: optionalTime(req.Unwatched.Until)},
 	}}.encode(), nil
 }
 

@@ -83,6 +83,9 @@ func (c *core) followEpoch(s *leaseSource, r *leaseRequest, newest hop.Time) {
 		*e = sourceEpoch{Number: max(e.Number+1, uint64(time.Duration(r.Arrived).Microseconds())), Open: true, Runs: runs, Listed: lease.Listing{}}
 		e.Clock, e.FirstHand = min(r.Clock, r.Arrived), !c.firstClaims()
 	}
+	if r.Relist && e.Listed != nil {
+		c.unvouchSourceless(s)
+	}
 	c.vouch(&r.Batch)
 	if e.Revision = r.Revision; e.Listed != nil {
 		if c.Listed != nil { // Release 0.5.0 could end the wait for a source in the middle of its listing.
@@ -107,7 +110,11 @@ func (c *core) endListing(s *leaseSource, r *leaseRequest) {
 		c.noteTooLate(s.Name, c.table.EndUnlisted(c.Position, s.Name, s.Epoch.Listed, s.reached(), r.Arrived, c.FixedBefore))
 		s.Epoch.Listed = nil
 	}
-	if s.stale() || c.firstClaims() {
-		c.endStale(s, s.reached())
+	if !s.stale() && !c.firstClaims() {
+		return
 	}
+	if replays := r.CompleteBefore != 0 && r.CompleteBefore <= s.reached(); !replays {
+		c.doubtRanges(s)
+	}
+	c.endUnlisted(s, s.reached())
 }

@@ -77,6 +77,7 @@ func (c *core) followListing(s *leaseSource, r *leaseRequest, listing *lease.Bat
 	case r.Relist && (!s.Unlisted || s.stale()):
 		s.Unlisted = false
 		c.doubt(s)
+		c.unvouchSourceless(s)
 	case s.Unlisted && (r.Relist || !r.EventsOnly):
 		c.followReturn(s, r, newest)
 	}
@@ -85,6 +86,9 @@ func (c *core) followListing(s *leaseSource, r *leaseRequest, listing *lease.Bat
 	}
 	c.table.Strike(s.LeftOut, listing)
 	c.vouch(&r.Batch)
+	if r.isImported() {
+		c.withdrawSecondHand()
+	}
 	if c.Unvouched.Deferred && !r.isImported() { // No request shows that its source was not at work before the restore.
 		c.unvouch()
 	}
@@ -130,10 +134,17 @@ func (c *core) staleSources() (names []string) {
 	return names
 }
 
-// endStale ends the wait for a stale source, and all that it has not listed.
+// endStale gives up the wait for a stale source.
 func (c *core) endStale(s *leaseSource, end hop.Time) {
+	c.doubtRanges(s)
+	c.endUnlisted(s, end)
+}
+
+// endUnlisted ends the wait for a stale source, and all that it has not listed.
+func (c *core) endUnlisted(s *leaseSource, end hop.Time) {
 	s.BackedUpAt, s.Unlisted, s.Vouched = 0, false, 0
 	s.LeftOut = c.table.EndStale(c.Position, c.Listed, s.Name, c.staleSources(), end, c.FixedBefore)
+	c.withdrawSecondHand()
 	c.stopAwaiting(s, end)
 }
 

@@ -193,9 +193,11 @@ func TestAListingEndsNoRouteThatNamesNoSourceUntilItIsClaimed(t *testing.T) {
 		t.Fatal(refusal)
 	}
 	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{door()}})
+	s.listClaims("sched", s.now)
+	s.wantBackends(1500, "checkout")
 	s.send(api.LeaseRequest{Source: "sched", Relist: true})
 	s.list("sched", door())
-	s.wantBackends(1500, "checkout")
+	s.wantBackends(1500) // It is unknown, and the claim brings it back.
 	s.listClaims("sched", s.now, claimed(100, 1, "db"), api.Claim{Service: "door", Port: 1, Backend: "checkout", Sure: api.Period{From: at(100)}})
 	s.wantBackends(1500, "checkout")
 	s.listClaims("sched", s.now)

@@ -22,6 +22,7 @@ const (
 
 	ProbeBlind        NoticeCode = "probe_blind"        // A probe said that it could not see all calls.
 	ConflictingLeases NoticeCode = "conflicting_leases" // Two sources held one address at once.
+	LeasesUnwatched   NoticeCode = "leases_unwatched"   // A lease source may have missed changes that left no trace.
 )
 
 // A Notice marks the windows that touch [From, To).
@@ -57,6 +58,8 @@ func (n Notice) Message() string {
 		return "closed without waiting for silent flow sources, whose callers may be missing"
 	case LeaseTooLate:
 		return fmt.Sprintf("lease events from %s came after settling, so flows may be charged to the wrong service", who)
+	case LeasesUnwatched:
+		return fmt.Sprintf("%s was not watching, and can't know of workloads or labels that came and went, so flows may be charged to the wrong service", who)
 	case ClockSkew:
 		return fmt.Sprintf("the clock of %s was off, so flows near a change of owner may be charged to the wrong service", who)
 	case Restored:

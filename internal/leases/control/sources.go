@@ -181,6 +181,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	c.Overdue = c.Overdue || r.Arrived > c.Clock.Add(outageGap)
 	c.Churn.add(max(c.Clock, r.Arrived), outcome)
 	c.noteTooLate(r.Source, outcome)
+	c.note(NewNotice(LeasesUnwatched, r.Source, Span{From: r.Unwatched.From, To: min(r.Unwatched.To, r.Arrived)}))
 
 	_, known := c.findSource(r.Source)
 	s := c.source(r.Source)

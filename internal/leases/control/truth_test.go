@@ -76,8 +76,9 @@ type fleetRun struct {
 
 func (r *fleetRun) deliver(req api.LeaseRequest) (api.LeaseResponse, *api.Error) {
 	before, fixed, now := *r.source(req.Source), givenTime(r.FixedBefore), at(r.now)
+	lost, restored := api.Period{From: max(before.reached(), r.FixedBefore, 1).UTC()}, r.FixedBefore < r.RestoredAt
 	answer, refusal := r.try(req)
-	if refusal == nil {
+	if lost.Until = r.Clock.UTC(); refusal == nil {
 		r.taken = append(r.taken, func(m *recompute.Map) {
 			if answer.Epoch != before.Epoch.Number {
 				m.OpenEpoch(req.Source)
@@ -87,6 +88,10 @@ func (r *fleetRun) deliver(req api.LeaseRequest) (api.LeaseResponse, *api.Error)
 			}
 			if before.stale() && !answer.MustList {
 				m.EndListing(req.Source, givenTime(before.reached()), now, fixed)
+				if restored && hop.At(req.CompleteBefore) > before.reached() {
+					doubt := api.Claim{Address: netip.MustParsePrefix("10.0.0.0/24"), Workload: "lost", ID: fmt.Sprint(lost), Possible: lost}
+					m.AddClaimFrom("restore", api.Scope{}, doubt, fixed)
+				}
 			}
 		})
 	}

@@ -83,14 +83,16 @@ func TestAStoppedSourcesLeaseNamesNobodyAfterARestoreUntilItIsSentAgain(t *testi
 		s.want(2030, 800)
 		s.wantHolders(899, "prompt", "later", "never", "goes", "term")
 		s.wantHolders(900, "prompt", "", "", "", "")
-		s.wantHolders(1000, "prompt", "", "", "office", "office")
+		s.wantHolders(1000, "prompt", "", "", "", "") // No range has the time until the listing.
+		s.wantHolders(2040, "prompt", "", "", "office", "office")
 
 		s = s.startFrom(bytes.NewBuffer(snapshotOf(t, s.core)), s.now)
 		s.table.Archive(sec(1800), s.Position)
 		s.sendOnly("file", events[1])
-		s.wantHolders(2029, "prompt", "", "", "office", "office")
-		s.wantHolders(2030, "prompt", "later", "", "office", "office")
-		s.wantNotices(Notice{Code: Restored, From: sec(800), To: sec(2010)})
+		s.wantHolders(2029, "prompt", "", "", "", "")
+		s.wantHolders(2030, "prompt", "later", "", "", "")
+		s.wantHolders(2040, "prompt", "later", "", "office", "office")
+		s.wantNotices(Notice{Code: Restored, From: sec(800), To: sec(2040)})
 	}
 }
 

@@ -91,13 +91,13 @@ type routeStep struct {
 	sure, possible int
 }
 
-// appendClaimSteps appends the steps of a port's claims, in no order.
+// appendClaimSteps appends the steps of a port's claims, in no order, and works out what they displace.
 func (h *portHistory) appendClaimSteps(steps []routeStep) []routeStep {
 	revisions := routeRevisions(h.claims)
-	displaced := newDisplacements(nil, revisions)
+	h.displaced = newDisplacements(nil, revisions)
 	for i, v := range revisions {
 		if v.Yields == yieldForGood {
-			v.until = min(v.until, displaced.of(v.rank()))
+			v.until = min(v.until, h.displaced.of(v.rank()))
 		}
 		add := func(at, since hop.Time, sure, possible int) {
 			if at != hop.Forever {

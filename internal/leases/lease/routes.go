@@ -90,6 +90,8 @@ type portHistory struct {
 	spans  []RouteSpan
 	// claimants has, in order, the sources that have claimed each route.
 	claimants map[Route][]sourceID
+	// displaced is what the claims do to plain routes, as of the last resolve.
+	displaced displacements
 	// promising has the sources that have promised some event.
 	promising map[sourceID]bool
 	senders

@@ -102,7 +102,7 @@ func (t *Table) Unvouched(former, listed Listing, awaited []string, from hop.Tim
 	for _, r := range t.routes.records {
 		// A listing ends only its own source's copy of a route.
 		decided := isAwaited(r.Source) || r.Source == unknownSource && listed != nil && !listed[r.fingerprint()]
-		if !decided && t.routes.standsUntil(&r) > max(from, r.From) {
+		if !decided && t.standsUntil(&r) > max(from, r.From) {
 			unvouched[r.Event.fingerprint()] = true
 		}
 	}
@@ -131,7 +131,7 @@ func (t *Table) Rival(at Position, unvouched Listing, from hop.Time) {
 
 	starts := map[port]hop.Time{}
 	for _, r := range t.routes.records {
-		if unvouched[r.Event.fingerprint()] && t.routes.standsUntil(&r) > max(from, r.From) {
+		if unvouched[r.Event.fingerprint()] && t.standsUntil(&r) > max(from, r.From) {
 			noteChange(starts, r.Event.port(), max(from, r.From))
 		}
 	}
@@ -145,17 +145,20 @@ func releaseOf(r *record, at hop.Time) record {
 	return record{fact: fact{addr: r.addr, time: at, from: at, flags: isRelease}, workload: r.workload, verdict: at}
 }
 
-// standsUntil returns when a record's route is replaced or taken back, or 0 if it has none.
-func (t *routeTable) standsUntil(r *routeRecord) hop.Time {
+// standsUntil returns when a record's route is replaced, displaced by a claim or taken back, or 0 if it has none.
+func (t *Table) standsUntil(r *routeRecord) hop.Time {
 	if r.Withdrawn || r.Event.Route.Backend == hop.Unattributed {
 		return 0
 	}
-	until, withdrawn := t.withdrawn[r.routeCopy]
+	until, withdrawn := t.routes.withdrawn[r.routeCopy]
 	if !withdrawn {
 		until = hop.Forever
 	}
-	events := t.ports[r.Event.port()].events
-	for _, e := range events[firstFrom(events, r.Event.Time):] {
+	h := t.routes.ports[r.Event.port()]
+	if !r.Promised && !t.FirstClaims {
+		until = min(until, h.displaced.of(r.Event.Time))
+	}
+	for _, e := range h.events[firstFrom(h.events, r.Event.Time):] {
 		if e.ends(r.routeCopy) {
 			return min(until, e.From)
 		}
@@ -200,7 +203,7 @@ func (t *Table) liftRoutes(ports []port, unvouched Listing, fixedBefore hop.Time
 		if h == nil || !h.promising[doubtSource] {
 			continue
 		}
-		if needed := t.routes.neededDoubts(h, unvouched, fixedBefore); !slices.Equal(needed, h.doubts(fixedBefore)) {
+		if needed := t.neededDoubts(h, unvouched, fixedBefore); !slices.Equal(needed, h.doubts(fixedBefore)) {
 			if len(needed) == 0 || needed[0] > fixedBefore {
 				t.sayDoubt(p, fixedBefore, false)
 			}
@@ -213,7 +216,7 @@ func (t *Table) liftRoutes(ports []port, unvouched Listing, fixedBefore hop.Time
 
 // neededDoubts returns when a port's rival must begin and end in turn, from a time on. It stands
 // while an unvouched route does, unless a sure claim or another copy gives the same route.
-func (t *routeTable) neededDoubts(h *portHistory, unvouched Listing, from hop.Time) []hop.Time {
+func (t *Table) neededDoubts(h *portHistory, unvouched Listing, from hop.Time) []hop.Time {
 	type span struct {
 		from, until hop.Time
 		unvouched   bool
@@ -376,7 +379,7 @@ func (t *Table) StillUnvouched(unvouched Listing, at hop.Time) (Listing, map[Hel
 		}
 	}
 	for _, r := range t.routes.records {
-		if unvouched[r.Event.fingerprint()] && t.routes.standsUntil(&r) > at {
+		if unvouched[r.Event.fingerprint()] && t.standsUntil(&r) > at {
 			still[r.Event.fingerprint()] = true
 			held[Held{t.sources.name(r.Source), names.Name(r.Event.Route.Service)}] = true
 		}

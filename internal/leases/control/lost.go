@@ -1,0 +1,47 @@
+package control
+
+import (
+	"maps"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+// A listing says what holds now. This file deals with what no listing can say.
+
+// doubtRanges follows the end of the wait for a source, unless that will send again all that came after its progress. If the time
+// that a restore has lost is still open, the source's tenants may have come and gone since then, and a range must not get their flows.
+//
+// Invariant: a window in which a restore has taken a range's owner has the notice Restored, since that owner's callers are hidden there.
+func (c *core) doubtRanges(s *leaseSource) {
+	if from := max(s.reached(), c.FixedBefore, 1); !c.firstClaims() && c.FixedBefore < c.RestoredAt && c.table.DoubtRanges(c.Position, from, c.Clock) {
+		c.note(Notice{Code: Restored, From: from, To: c.Clock})
+	}
+}
+
+// withdrawSecondHand follows a listing or an import, so that their order makes no difference.
+func (c *core) withdrawSecondHand() {
+	if c.firstClaims() {
+		return
+	}
+	var live []string
+	for i := range c.Sources {
+		if s := &c.Sources[i]; s.isLive() && s.State != api.SourceRetired {
+			live = append(live, s.Name)
+		}
+	}
+	c.table.WithdrawSecondHand(live, c.FixedBefore)
+}
+
+// unvouchSourceless is for a source that has lost its record, and so can't remove the routes that it sent
+// before routes named their sources. Any of its middleboxes' may be such a one.
+func (c *core) unvouchSourceless(s *leaseSource) {
+	if routes := c.table.SourcelessRoutes(s.Name, c.FixedBefore); len(routes) > 0 && !c.firstClaims() {
+		all := lease.Listing{}
+		maps.Copy(all, c.Unvouched.Leases)
+		if maps.Copy(all, routes); len(all) > len(c.Unvouched.Leases) {
+			c.Unvouched.Leases = all
+			c.unvouch()
+		}
+	}
+}

@@ -1,0 +1,160 @@
+package control
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+func TestNoRangeOwnsTheTimeWhoseTenantsARestoreHasLost(t *testing.T) {
+	pods := netip.MustParsePrefix("10.0.0.0/24")
+	ranged, db := api.Event{Kind: api.Acquire, Time: at(100), Prefix: pods, Workload: "office", Service: "office"}, leased(100, 0, "db")
+	office := claimed(100, 0, "office")
+	office.Address = pods
+	for name, comesBack := range map[string]func(*scenario){
+		"events":  func(s *scenario) { s.list("sched", db) },
+		"claims":  func(s *scenario) { s.listClaims("sched", s.now, claimed(100, 0, "db")) },
+		"retired": func(s *scenario) { s.change(api.Retire, "sched"); s.sendOnly("import", leased(1200, 0, "db")) },
+	} {
+		for _, asClaim := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				s := newScenario(t)
+				s.change(api.Declare, "sched")
+				s.change(api.Declare, "static")
+				listRange := func(progress int) {
+					switch {
+					case asClaim:
+						s.listClaims("static", progress, office)
+					case s.RestoredAt == 0:
+						s.send(api.LeaseRequest{Source: "static", CompleteBefore: at(progress), Events: []api.Event{ranged}})
+					default:
+						s.list("static", ranged)
+					}
+				}
+				listRange(990)
+				s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{db}})
+				s = s.restoreAt(800, 2000)
+				listRange(s.now)
+				s.run(5)
+				comesBack(s)
+				s.wantHolders(899, "db", "office")
+				s.wantHolders(1500, "db", "") // A job may have come and gone at the second address.
+				s.wantHolders(s.now+1, "db", "office")
+				if slices.ContainsFunc(s.Notices, func(n Notice) bool { return n.Code != Restored }) {
+					t.Errorf("the notices are %+v", s.Notices)
+				}
+			})
+		}
+	}
+}
+
+func TestARangeKeepsItsTimeThroughListingsThatFollowNoRestore(t *testing.T) {
+	s, office := newScenario(t), claimed(100, 0, "office")
+	office.Address = netip.MustParsePrefix("10.0.0.0/24")
+	s.listClaims("static", 500, office)
+	s.listClaims("static", 900, office)
+	s.wantHolders(700, "office")
+}
+
+func TestAnImportKeepsNoRouteThatAListingLeavesOut(t *testing.T) {
+	for _, imported := range []string{"before the backup", "before the listing", "after the listing"} {
+		t.Run(imported, func(t *testing.T) {
+			s, routes := newScenario(t), []api.Event{doorRoute(1, "former"), doorRoute(2, "listed"), doorRoute(3, "others")}
+			s.change(api.Declare, "sched")
+			again := api.LeaseRequest{Source: "import", EventsOnly: true, Events: routes}
+			if imported == "before the backup" {
+				s.send(again)
+			}
+			s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{door(), routes[0], routes[1]}})
+			s = s.restoreAt(800, 2000)
+			if imported != "after the listing" {
+				s.send(again)
+			}
+			s.list("sched", door(), routes[1])
+			s.send(again)
+			s.wantBackends(1500, "listed", "others")
+		})
+	}
+}
+
+// withSourcelessRoutes returns a cluster in which release 0.4.0 has stored a gateway of "kube" and three of its routes.
+func withSourcelessRoutes(t *testing.T) *scenario {
+	s := newScenario(t)
+	req := api.LeaseRequest{Source: "kube", CompleteBefore: at(900), Events: []api.Event{door(), doorRoute(1, "gone"), doorRoute(2, "stays"), doorRoute(3, "hand")}}
+	batch, err := s.table.PrepareRequest(&req)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.table.Replaying = true
+	if _, refusal := s.table.Apply(s.Position, batch, 0); refusal != nil {
+		t.Fatal(refusal)
+	}
+	s.table.Replaying = false
+	s.states("kube", 900)
+	return s
+}
+
+func TestARouteWithNoSourceIsUnknownOnceItsGatewaysSourceHasLostItsRecord(t *testing.T) {
+	gateway, stays := claimed(100, 0, "door"), api.Claim{Service: "door", Port: 2, Backend: "stays", Sure: api.Period{From: at(900)}}
+	gateway.Role = api.RoleGateway
+	for name, list := range map[string]func(s *scenario, lost bool){
+		"events": func(s *scenario, lost bool) {
+			if lost {
+				s.send(api.LeaseRequest{Source: "kube", Relist: true})
+			}
+			s.list("kube", door(), doorRoute(2, "stays"))
+		},
+		"claims": func(s *scenario, lost bool) {
+			s.send(api.LeaseRequest{Source: "kube", Open: true, Run: "a", Relist: lost, Claims: []api.Claim{gateway, stays}, CompleteBefore: at(950)})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := withSourcelessRoutes(t)
+			list(s, false)
+			s.wantBackends(950, "gone", "stays", "hand")
+
+			s = withSourcelessRoutes(t)
+			list(s, true)
+			s.wantBackends(950, "stays")
+			if got := s.view().Unvouched; len(got) != 1 || got[0].Service != "door" || got[0].To != hop.Forever {
+				t.Errorf("the spells are %+v", got)
+			}
+			s.sendOnly("deploy", doorRoute(3, "hand"))
+			s.wantBackends(1500, "stays", "hand")
+		})
+	}
+}
+
+func TestTimeThatASourceDidNotWatchGetsANotice(t *testing.T) {
+	s := newScenario(t)
+	epoch := s.listClaims("kube", 500).Epoch
+	s.send(api.LeaseRequest{Source: "kube", Epoch: epoch, Revision: 1, Unwatched: api.Period{From: at(605), Until: at(701)}})
+	s.wantNotices(Notice{Code: LeasesUnwatched, Source: "kube", From: sec(600), To: sec(710)})
+}
+
+func TestTimeThatARestoreTakesFromRangesHasItsNotice(t *testing.T) {
+	for ranged, until := range map[bool]int{false: 2010, true: 2050} {
+		s, held := newScenario(t), []api.Event{leased(100, 0, "db")}
+		if ranged {
+			held = append(held, api.Event{Kind: api.Acquire, Time: at(100), Prefix: netip.MustParsePrefix("10.0.0.0/24"), Workload: "office", Service: "office"})
+		}
+		s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: held})
+		s = s.restoreAt(800, 2000)
+		s.run(42)
+		s.list("sched", held...)
+		s.wantNotices(Notice{Code: Restored, From: sec(800), To: sec(until)})
+	}
+}
+
+func TestARouteThatAClaimHadReplacedStaysReplacedAfterARestore(t *testing.T) {
+	s := newScenario(t)
+	s.sendOnly("import", door(), doorRoute(1, "legacy"))
+	route := api.Claim{Service: "door", Port: 1, Backend: "checkout", Sure: api.Period{From: at(500)}, Since: at(500)}
+	s.listClaims("static", 900, route)
+	s = s.restoreAt(800, 2000)
+	s.listClaims("static", s.now, route)
+	s.wantBackends(1500, "checkout")
+}

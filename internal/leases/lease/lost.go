@@ -1,0 +1,49 @@
+package lease
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// This file says "unknown" where a source's record, or the cluster's, has been lost.
+
+// DoubtRanges leaves the addresses in ranges no owner but their own for a time, in which tenants may have come and gone
+// unrecorded. Each range gets a claim that is only possible, and that names no source, so that no listing ends it.
+// It reports whether there was any.
+func (t *Table) DoubtRanges(at Position, from, until hop.Time) bool {
+	doubt := terms{ID: fmt.Sprintf("%x-%x%s", at, from, leftOutSuffix), Possible: newPeriod(from, until)}
+	var claims []record
+	for records := range t.recordsWhere(func(e *event) bool { return e.addr.IsRange() && e.party != 0 }) {
+		claims = append(claims, record{fact: fact{addr: records[0].addr, flags: isClaim}, workload: []byte("(restored)"), details: doubt.pack()})
+	}
+	t.addEach(claims, func(r *record) { t.revise(*r, unjudged(at, from), new(Outcome)) })
+	return len(claims) > 0 && from < until
+}
+
+// WithdrawSecondHand takes back the routes that a listing has left out, where only the files of imports still
+// have them. A file may be older than the removal that was lost. Live names the sources that speak for themselves.
+func (t *Table) WithdrawSecondHand(live []string, from hop.Time) {
+	isLive, leftOut := t.oneOf(live), map[routeEvent]bool{}
+	for c := range t.routes.withdrawn {
+		if isLive(c.Source) {
+			leftOut[c.Event] = true
+		}
+	}
+	if len(leftOut) > 0 {
+		t.withdrawRoutes(from, func(r *routeRecord) bool { return leftOut[r.Event] && !isLive(r.Source) && r.Source != unknownSource })
+	}
+}
+
+// SourcelessRoutes returns the routes that may be a source's: they are of its middleboxes, and name no source, as release 0.4.0 stored them.
+func (t *Table) SourcelessRoutes(source string, from hop.Time) Listing {
+	routes := Listing{}
+	for r := range t.sourcelessRoutesOf(source) {
+		named := func(o routeRecord) bool { return o.Event == r.Event && o.Source != unknownSource }
+		if t.standsUntil(&r) > from && !slices.ContainsFunc(t.routes.ports[r.Event.port()].events, named) {
+			routes[r.Event.fingerprint()] = true
+		}
+	}
+	return routes
+}
