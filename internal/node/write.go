@@ -210,7 +210,11 @@ func (n *Node) submitLeases(req api.LeaseRequest, done func(api.LeaseResponse, *
 		return
 	}
 	id := clusterID(members)
-	req.Relist = req.Relist || req.ClusterID != "" && req.ClusterID != id
+	if req.ClusterID != "" && req.ClusterID != id {
+		req.Relist = true
+	} else if req.Relist && !req.InEpoch() {
+		req.ClusterID = "" // With both, it would be taken for another cluster's.
+	}
 	entry, refusal := n.leaseEntry(&req)
 	if refusal != nil {
 		done(api.LeaseResponse{}, refusal)
@@ -225,6 +229,11 @@ func (n *Node) submitLeases(req api.LeaseRequest, done func(api.LeaseResponse, *
 		answer.ClusterID = id
 		done(answer, refusal)
 	})
+}
+
+// RefuseRun has the rest of a lease sender's run refused as outdated. If that is lost, its next such request does it.
+func (n *Node) RefuseRun(source, run string) {
+	n.submit(controlGroup, control.EncodeOutdated(source, run), func([]byte, *api.Error) {})
 }
 
 func (n *Node) leaseEntry(req *api.LeaseRequest) ([]byte, *api.Error) {

@@ -54,7 +54,9 @@ func (c *core) resume(t *tick) {
 // to report. That holds a new cluster's every window, so it also holds those that a backup had settled.
 func (c *core) awaitsDeclared() bool {
 	return c.BeganAt != 0 && c.CloseBefore == c.BeganAt &&
-		slices.ContainsFunc(c.Sources, func(s leaseSource) bool { return s.State == api.SourceDeclared && !s.stale() })
+		slices.ContainsFunc(c.Sources, func(s leaseSource) bool {
+			return s.State == api.SourceDeclared && (!s.stale() || s.reached() == 0 && !c.firstClaims())
+		})
 }
 
 // awaitListings makes every source stale that was at work when the backup was taken. The

@@ -97,6 +97,8 @@ type leaseRequest struct {
 	Epoch, Revision uint64
 	ClockSlow       bool
 	Unwatched       Span
+	// Stray says that it was meant for another cluster, and so is no part of a listing.
+	Stray bool
 }
 
 // UnmarshalCBOR also reads the requests of earlier releases, which end at Batch, Refused or Listed.
@@ -160,7 +162,7 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time) (
 		Now: optionalTime(req.Now), CompleteBefore: optionalTime(req.CompleteBefore), Clock: optionalTime(req.Clock),
 		Listed: optionalTime(req.Listed), Relist: req.Relist, EventsOnly: req.EventsOnly,
 		ReleaseOnRetire: req.ReleaseOnRetire, Open: req.Open, Epoch: req.Epoch, Revision: req.Revision, ClockSlow: req.ClockSlow,
-		Unwatched: Span{From: optionalTime(req.Unwatched.From), To: optionalTime(req.Unwatched.Until)},
+		Unwatched: Span{From: optionalTime(req.Unwatched.From), To: optionalTime(req.Unwatched.Until)}, Stray: req.Relist && req.ClusterID != "",
 	}}.encode(), nil
 }
 

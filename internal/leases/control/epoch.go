@@ -114,7 +114,10 @@ func (c *core) endListing(s *leaseSource, r *leaseRequest) {
 		return
 	}
 	if replays := r.CompleteBefore != 0 && r.CompleteBefore <= s.reached(); !replays {
-		c.doubtRanges(s)
+		c.doubtLostTime(s)
+	}
+	if !r.inEpoch() && !c.firstClaims() && !c.lostTimeIsOpen() {
+		c.table.ListReleased(c.Listed, s.Name)
 	}
 	c.endUnlisted(s, s.reached())
 }

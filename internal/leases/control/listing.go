@@ -30,7 +30,10 @@ func (r *leaseRequest) isImported() bool {
 
 // firstHand returns what counts of a request in a listing. It comes before the request is applied.
 func (c *core) firstHand(r *leaseRequest) *lease.Batch {
-	if c.replaying() || !r.isImported() {
+	switch {
+	case r.Stray && !r.isImported(): // What ended its leases may have gone to the other cluster.
+		return &lease.Batch{}
+	case c.replaying() || !r.isImported():
 		return &r.Batch
 	}
 	i, known := c.findSource(r.Source)
@@ -136,7 +139,7 @@ func (c *core) staleSources() (names []string) {
 
 // endStale gives up the wait for a stale source.
 func (c *core) endStale(s *leaseSource, end hop.Time) {
-	c.doubtRanges(s)
+	c.doubtLostTime(s)
 	c.endUnlisted(s, end)
 }
 

@@ -9,12 +9,19 @@ import (
 
 // A listing says what holds now. This file deals with what no listing can say.
 
-// doubtRanges follows the end of the wait for a source, unless that will send again all that came after its progress. If the time
+// lostTimeIsOpen reports whether a restore has lost events of time that is not yet fixed.
+func (c *core) lostTimeIsOpen() bool { return !c.firstClaims() && c.FixedBefore < c.RestoredAt }
+
+// doubtLostTime follows the end of the wait for a source, unless that will send again all that came after its progress. If the time
 // that a restore has lost is still open, the source's tenants may have come and gone since then, and a range must not get their flows.
 //
 // Invariant: a window in which a restore has taken a range's owner has the notice Restored, since that owner's callers are hidden there.
-func (c *core) doubtRanges(s *leaseSource) {
-	if from := max(s.reached(), c.FixedBefore, 1); !c.firstClaims() && c.FixedBefore < c.RestoredAt && c.table.DoubtRanges(c.Position, from, c.Clock) {
+func (c *core) doubtLostTime(s *leaseSource) {
+	if !c.lostTimeIsOpen() {
+		return
+	}
+	c.table.DoubtReadiness(c.Listed, s.Name, s.reached())
+	if from := max(s.reached(), c.FixedBefore, 1); c.table.DoubtRanges(c.Position, from, c.Clock) {
 		c.note(Notice{Code: Restored, From: from, To: c.Clock})
 	}
 }

@@ -158,3 +158,62 @@ func TestARouteThatAClaimHadReplacedStaysReplacedAfterARestore(t *testing.T) {
 	s.listClaims("static", s.now, route)
 	s.wantBackends(1500, "checkout")
 }
+
+func TestARouteWithNoSourceStandsUntilItsClaimBegins(t *testing.T) {
+	s := withSourcelessRoutes(t)
+	s.listClaims("kube", 900, api.Claim{Service: "door", Port: 2, Backend: "stays", Sure: api.Period{From: at(950), Until: at(980)}})
+	s.wantBackends(920, "gone", "stays", "hand")
+	s.wantBackends(990, "gone", "hand")
+}
+
+func TestARequestThatWasMeantForTheOldClusterIsNoPartOfAListing(t *testing.T) {
+	s, db := newScenario(t), leased(100, 0, "db")
+	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{db}})
+	s = s.restoreAt(800, 2000)
+	s.send(api.LeaseRequest{Source: "sched", Relist: true, ClusterID: "old", Events: []api.Event{leased(950, 1, "job")}})
+	s.list("sched", db)
+	s.wantHolders(1500, "db", "")
+}
+
+func TestAListingThatFollowsNoRestoreKeepsTheLeasesThatHaveTheirReleases(t *testing.T) {
+	s, release := newScenario(t), leased(980, 0, "cart")
+	release.Kind = api.Release
+	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{leased(910, 0, "cart"), release, leased(910, 1, "job")}})
+	s.send(api.LeaseRequest{Source: "sched", Relist: true})
+	s.list("sched")
+	s.wantHolders(950, "cart", "")
+}
+
+func TestAnOutageOfBeforeABackupEndsThoughTheListingHasALaterOne(t *testing.T) {
+	s := newScenario(t)
+	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{{Kind: api.Unready, Time: at(890), Service: "db"}}})
+	s = s.restoreAt(800, 2000)
+	s.list("sched", api.Event{Kind: api.Unready, Time: at(1900), Service: "db"})
+	db, _ := s.table.Service("db")
+	if _, between := s.table.UnreadySince(db, sec(1500)); between {
+		t.Error("the lost time is unready")
+	}
+	if since, _ := s.table.UnreadySince(db, sec(1950)); since != sec(1900) {
+		t.Errorf("the outage began at %v", since.UTC())
+	}
+}
+
+func TestASourceThatWasOnlyDeclaredAtABackupHoldsItsSettledWindows(t *testing.T) {
+	s := newScenario(t)
+	s.states("sched", 900)
+	s.run(2)
+	s.change(api.Declare, "hold")
+	s = s.restoreAt(800, 2000).endPause()
+	s.probes(0, 1, 2000)
+	s.run(40)
+	s.want(900, 800)
+	s.change(api.Retire, "hold")
+	s.want(900, 900)
+}
+
+func TestGivingUpTheImportOfAnEarlierReleaseLeavesANotice(t *testing.T) {
+	s := newScenario(t)
+	s.states(likeAnImport, 500)
+	s.change(api.Retire, likeAnImport)
+	s.wantNotices(Notice{Code: LeaseTooLate, Source: likeAnImport, From: sec(500), To: sec(1010)})
+}

@@ -47,6 +47,8 @@ type leaseSource struct {
 	Vouched  hop.Time        `cbor:",omitempty"`
 	// LeftOut has the leases that its last listing left out, and that hold on another source's word.
 	LeftOut lease.Listing `cbor:",omitempty"`
+	// OutdatedRun is the last that was refused for good.
+	OutdatedRun string `cbor:",omitempty"`
 	// Former is the progress that it had when that was last taken back.
 	Former hop.Time    `cbor:",omitempty"`
 	Order  order       `cbor:",omitzero"`
@@ -126,6 +128,9 @@ func (c *core) retire(name string) *api.Error {
 	}
 	s := c.source(name)
 	end := s.reached()
+	if s.isImport() && s.State == api.SourceActive && !c.firstClaims() { // Release 0.4.1 held settling so, until all an import's events were in.
+		c.note(Notice{Code: LeaseTooLate, Source: name, From: max(end, c.FixedBefore), To: c.Clock})
+	}
 	if s.stale() {
 		end = max(s.BackedUpAt, c.FixedBefore)
 		c.endStale(s, end)
@@ -162,6 +167,9 @@ func (c *core) releasedSources() (names []string) {
 // leases applies a request. Its events go in before its progress counts, so that they
 // are never too late by its own statement.
 func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Reading)) *result {
+	if refusal := c.checkOutdated(r); refusal != nil {
+		return &result{Refusal: refusal}
+	}
 	if r.Refused != "" {
 		return c.refuse(r)
 	}

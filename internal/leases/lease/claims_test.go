@@ -213,3 +213,19 @@ func TestAWholeRequestOfClaimsMayOverlapAtOneAddress(t *testing.T) {
 		t.Errorf("there are %d spans, %v", len(spans), err)
 	}
 }
+
+func TestARenewalThatAnEarlierReleaseShiftedGetsItsEnd(t *testing.T) {
+	s, shifted, term := newScenario(t), acquired(30, pod, "cart-1"), acquired(30, pod, "cart-1")
+	shifted.Time, term.End = shifted.Time.Add(1), sec(120).UTC()
+	s.send(acquired(10, pod, "cart-1"), released(30, pod, "cart-1"), acquired(30, pod, "cart-1"), acquired(30, pod, "cart-stand-in"), shifted)
+	s.archive(100)
+	for range 2 {
+		batch, err := s.PrepareRequest(&api.LeaseRequest{Source: s.source, EventsOnly: true, Events: []api.Event{term}})
+		s.must(err)
+		s.at++
+		if got, refusal := s.Apply(s.at, batch, s.fixed); refusal != nil || got.Added+len(got.TooLate) > 0 {
+			t.Errorf("the end gets %+v, %v", got, refusal)
+		}
+	}
+	s.wantHistory(pod, "0 never leased", "10 cart-1", "30 cart-stand-in", "30 cart-1", "120 between tenants")
+}

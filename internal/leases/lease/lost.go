@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -46,4 +47,40 @@ func (t *Table) SourcelessRoutes(source string, from hop.Time) Listing {
 		}
 	}
 	return routes
+}
+
+// ListReleased adds a source's leases that have their releases. Those are no longer held, so a listing need not have them.
+func (t *Table) ListReleased(listed Listing, source string) {
+	id := t.sources.lookup(source)
+	for records := range t.recordsWhere(func(e *event) bool { return e.source == id && !e.is(isRelease|isClaim) }) {
+		events, _ := revisionsOf(records)
+		var released *record
+		for i := range slices.Backward(events) {
+			switch r := &events[i]; {
+			case r.is(isRelease):
+				released = r
+			case r.source == id && released != nil && bytes.Equal(released.workload, r.workload) && (released.time > r.time || !r.is(hasEnd)):
+				listed[r.fingerprint()], listed[r.copyFingerprint()] = true, true
+			}
+		}
+	}
+}
+
+// DoubtReadiness ends what a source had said by its progress and has not listed, though it has listed a later word. Those between may be lost.
+func (t *Table) DoubtReadiness(listed Listing, source string, progress hop.Time) {
+	var ends []statement
+	id := t.sources.lookup(source)
+	for service, all := range t.readiness.byService {
+		said := saidBy(all, id, hop.Forever)
+		last := len(said) - 1
+		for last >= 0 && listed[said[last].fingerprint()] {
+			last--
+		}
+		if last >= 0 && last+1 < len(said) && said[last].State < saysNothing && max(progress, said[last].Time) < said[last+1].Time {
+			ends = append(ends, statement{Service: service, Source: id, Time: max(progress, said[last].Time), State: leftOut})
+		}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.readiness.add(ends)
 }

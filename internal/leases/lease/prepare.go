@@ -21,6 +21,9 @@ func (t *Table) PrepareRequest(req *api.LeaseRequest) (Batch, error) {
 		for i := range req.Claims {
 			b.Claims = append(b.Claims, newClaim(&req.Claims[i], scope))
 		}
+		if req.EventsOnly {
+			t.findShiftedRenewals(&b)
+		}
 		firsts := foldRepeats(b.Events)
 		t.mu.RLock()
 		if b.Cuts = t.cuts; len(b.Claims) > 0 {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -162,63 +163,90 @@ func (t *readinessTable) less(needless func(statement) bool) *readinessTable {
 // the given time. Every source that has spoken of it must agree, and no other source may
 // hold a lease for it. That last check sees only the leases that are in memory.
 func (t *Table) UnreadySince(service hop.ServiceID, at hop.Time) (since hop.Time, ok bool) {
+	since, ok, _ = t.unreadiness(service, at)
+	return since, ok
+}
+
+// unreadiness is UnreadySince, and also returns the first later time at which that may change.
+func (t *Table) unreadiness(service hop.ServiceID, at hop.Time) (since hop.Time, ok bool, change hop.Time) {
 	t.mu.RLock()
 	rest, s := slices.Clone(t.readiness.byService[service]), t.store
 	t.mu.RUnlock()
-	spoken := map[sourceID]bool{unknownSource: true}
-	for len(rest) > 0 {
+	// A source's word stands for its leases up to this time. One that was retired may have acquired more.
+	spoken, ready := map[sourceID]hop.Time{unknownSource: hop.Forever}, false
+	for change = hop.Forever; len(rest) > 0; {
 		source := rest[0].Source
-		run := lastRun(saidBy(rest, source, at))
-		rest = rest[len(saidBy(rest, source, hop.Forever)):]
-		if len(run) == 0 {
-			continue
+		said, all := saidBy(rest, source, at), saidBy(rest, source, hop.Forever)
+		if rest = rest[len(all):]; len(said) < len(all) {
+			change = min(change, all[len(said)].Time)
 		}
-		spoken[source] = spoken[source] || run[0].State != leftOut
-		switch run[0].State {
-		case saysReady:
-			return 0, false
-		case saysUnready:
-			since, ok = max(since, run[0].Time), true
-		case saysNothing, leftOut:
-		}
-	}
-	for i := 0; ok && i < len(s.events); i++ {
-		if e := &s.events[i]; e.party.Service() == service && !spoken[e.source] && e.from <= at && t.holdsAt(s.record(ref(i+1)), at) {
-			return 0, false
+		switch run := lastRun(said); {
+		case len(run) == 0 || run[0].State == leftOut:
+		case run[0].State == saysNothing:
+			spoken[source] = run[len(run)-1].Time
+		case run[0].State == saysUnready:
+			since, ok, spoken[source] = max(since, run[0].Time), true, hop.Forever
+		default:
+			ready = true
 		}
 	}
-	return since, ok
+	if ready || !ok {
+		return 0, false, change
+	}
+	for _, held := range t.heldUnspoken(&s, service, spoken) {
+		switch {
+		case held.has(at):
+			return 0, false, min(change, held.Until)
+		case held.From > at:
+			change = min(change, held.From)
+		default:
+			since = max(since, held.Until)
+		}
+	}
+	return since, true, change
 }
 
 // UnreadyIn reports whether a service had no ready workloads at some time in a window, and returns the first
 // later window that may differ.
 func (t *Table) UnreadyIn(service hop.ServiceID, w hop.Window) (unready bool, until hop.Window) {
-	times, change := []hop.Time{w.Start()}, hop.Forever
-	t.mu.RLock()
-	for _, s := range t.readiness.byService[service] {
-		if s.Time > w.Start() {
-			if change = min(change, s.Time); s.Time < w.End() {
-				times = append(times, s.Time)
+	_, unready, change := t.unreadiness(service, w.Start())
+	for at := change; !unready && at < w.End(); {
+		_, unready, at = t.unreadiness(service, at)
+	}
+	return unready, max(w+1, change.Window())
+}
+
+// heldUnspoken returns when a service's acquires hold, or its claims may, but for those that their sources' words stand for.
+func (t *Table) heldUnspoken(s *store, service hop.ServiceID, spoken map[sourceID]hop.Time) (held []period) {
+	unspoken := func(f *fact) bool {
+		if f.party.Service() != service {
+			return false
+		}
+		upTo, ok := spoken[f.source]
+		return !ok || f.time > upTo
+	}
+	read := map[address.Address]bool{}
+	for i := range s.events {
+		e := &s.events[i]
+		if !unspoken(&e.fact) || read[e.addr] {
+			continue
+		}
+		read[e.addr] = true
+		t.mu.RLock()
+		records := t.store.appendRecords(nil, e.addr, newest, 0, hop.Forever)
+		t.mu.RUnlock()
+		slices.SortFunc(records, record.compare)
+		_, revisions := revisionsOf(records)
+		for _, v := range revisions {
+			if unspoken(&records[v.record].fact) {
+				held = append(held, v.possible())
+			}
+		}
+		for _, c := range appendTenures(nil, records) {
+			if slices.ContainsFunc(copiesOf(records, c), func(r record) bool { return unspoken(&r.fact) }) {
+				held = append(held, newPeriod(c.from, c.until))
 			}
 		}
 	}
-	t.mu.RUnlock()
-	return slices.ContainsFunc(times, func(at hop.Time) bool {
-		_, unready := t.UnreadySince(service, at)
-		return unready
-	}), max(w+1, change.Window())
-}
-
-// holdsAt reports whether an acquire holds at a time, or a claim may, as far as memory shows.
-func (t *Table) holdsAt(r record, at hop.Time) bool {
-	t.mu.RLock()
-	records := t.store.appendRecords(nil, r.addr, newest, at, at+1)
-	t.mu.RUnlock()
-	slices.SortFunc(records, record.compare)
-	if _, revisions := revisionsOf(records); r.is(isClaim) {
-		return slices.ContainsFunc(revisions, func(v revision) bool { return v.possible().has(at) && sameEvent(&records[v.record], &r) })
-	}
-	return slices.ContainsFunc(appendTenures(nil, records), func(c tenure) bool {
-		return c.from <= at && at < c.until && sameEvent(&records[c.first], &r)
-	})
+	return held
 }

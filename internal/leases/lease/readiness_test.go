@@ -40,7 +40,7 @@ func TestSilentSourcesLeaseKeepsAServiceReady(t *testing.T) {
 	s := newScenario(t)
 	s.from("a").send(acquired(1, pod, "db-1"), said(api.Unready, 10))
 	s.from("b").send(acquired(20, "10.0.0.8", "db-2"), released(30, "10.0.0.8", "db-2"))
-	s.wantUnready(map[int]int{15: 10, 25: -1, 35: 10})
+	s.wantUnready(map[int]int{15: 10, 25: -1, 35: 30})
 }
 
 func TestOnlyTheStartOfAnOutageOutlivesRetention(t *testing.T) {
@@ -69,4 +69,26 @@ func TestRepeatOfAnOutageThatHasLeftRetentionChangesNothing(t *testing.T) {
 	s.restart()
 	s.send(said(api.Unready, 10))
 	s.wantUnready(map[int]int{2 * day: -1})
+}
+
+func TestAServiceIsUnreadyFromWhenASilentSourcesLeaseEnds(t *testing.T) {
+	s := newScenario(t)
+	s.from("kube").send(said(api.Unready, 20))
+	s.from("machines").send(acquired(10, pod, "db-1"), released(50, pod, "db-1"), acquired(80, pod, "db-2"))
+	s.wantUnready(map[int]int{40: -1, 60: 50, 90: -1})
+	db, _ := s.Service("db")
+	for at, want := range map[int]int{30: 50, 50: 80} {
+		if unready, until := s.UnreadyIn(db, sec(at).Window()); unready != (at == 50) || until != sec(want).Window() {
+			t.Errorf("at %d s unready is %v, until %d s", at, unready, until.Start()/second)
+		}
+	}
+}
+
+func TestALeaseFromAfterItsSourcesRetirementKeepsAServiceReady(t *testing.T) {
+	s := newScenario(t)
+	s.from("east").send(acquired(1, "10.9.9.9", "db-0"), said(api.Ready, 1))
+	s.retire("east", 10)
+	s.from("west").send(said(api.Unready, 20))
+	s.from("east").send(acquired(30, pod, "db-1"), said(api.Ready, 1))
+	s.wantUnready(map[int]int{25: 20, 35: -1})
 }

@@ -217,11 +217,21 @@ func (t *Table) adopt(at Position, source sourceID, end hop.Time) {
 		}
 	}
 	t.addRecords(at, releases)
-	claimed := map[Route]bool{}
+	// The source would have said if a route had ended before its claim begins.
+	ends := map[Route]hop.Time{}
 	for _, c := range t.routes.claims {
-		claimed[c.Route] = claimed[c.Route] || c.Source == source
+		from := end
+		if !t.FirstClaims {
+			from = max(end, c.Terms.Possible.From)
+		}
+		if first, ok := ends[c.Route]; c.Source == source && (!ok || from < first) {
+			ends[c.Route] = from
+		}
 	}
-	t.withdrawRoutes(end, func(r *routeRecord) bool { return r.Source == unknownSource && claimed[r.Event.Route] })
+	t.withdrawRoutesAt(func(r *routeRecord) (hop.Time, bool) {
+		at, claimed := ends[r.Event.Route]
+		return at, claimed && r.Source == unknownSource
+	})
 }
 
 // Unvouch follows a restore, which may have lost revisions from sources that had stopped, and so are not awaited.

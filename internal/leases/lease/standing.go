@@ -180,11 +180,16 @@ func (t *routeTable) harmless(c routeCopy) (verdict hop.Time, ok bool) {
 // withdrawRoutes takes back, from end on, the copies that match and would still stand then.
 // A copy that names no source goes with any other of its event.
 func (t *Table) withdrawRoutes(end hop.Time, match func(*routeRecord) bool) {
+	t.withdrawRoutesAt(func(r *routeRecord) (hop.Time, bool) { return end, match(r) })
+}
+
+// withdrawRoutesAt is withdrawRoutes with an end for each copy.
+func (t *Table) withdrawRoutesAt(endOf func(*routeRecord) (end hop.Time, matches bool)) {
 	// They are all found first, since a port's events are out of order from an add until it is resolved.
 	var ending []routeRecord
 	for _, r := range t.routes.records {
-		from := max(end, r.From)
-		if !r.Withdrawn && !r.saysNothing() && match(&r) && !t.routes.ports[r.Event.port()].replaced(r.routeCopy, from) {
+		end, matches := endOf(&r)
+		if from := max(end, r.From); !r.Withdrawn && !r.saysNothing() && matches && !t.routes.ports[r.Event.port()].replaced(r.routeCopy, from) {
 			for _, c := range []routeCopy{r.routeCopy, {Event: r.Event}} {
 				ending = append(ending, routeRecord{routeCopy: c, From: from, Withdrawn: true})
 			}

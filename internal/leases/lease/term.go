@@ -67,3 +67,20 @@ func (p *pass) needlessEnd(s *store, r *record, copies []record, lapsedInArchive
 	}
 	return copies[i].verdict, lapsedInArchive || lapsed(r, p.sorted[r.addr])
 }
+
+// findShiftedRenewals gives the ends of an import's terms to the acquires that release 0.4.1 stored for them. If a
+// term began at the instant of its workload's release, that acquire is a nanosecond later, and has no end.
+func (t *Table) findShiftedRenewals(b *Batch) {
+	var walk pass
+	for i := range b.Events {
+		if e := &b.Events[i]; e.Kind == acquire && e.End > e.Time+1 {
+			t.mu.RLock()
+			shifted := t.record(b, e)
+			shifted.time++
+			if slices.ContainsFunc(walk.appendCopies(nil, &t.store, &shifted), func(c record) bool { return !c.is(hasEnd) }) {
+				e.Time++
+			}
+			t.mu.RUnlock()
+		}
+	}
+}

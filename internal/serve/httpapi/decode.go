@@ -16,6 +16,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/leases/control"
 )
 
 // decodeOptions read times with parseTime.
@@ -66,7 +67,7 @@ func decodeLeases(data []byte) (*api.LeaseRequest, *api.Error) {
 		return nil, err
 	}
 	if len(in.AskVacant)+len(in.AskRanges) > 0 {
-		return nil, api.Errorf(api.CodeInvalid, "claims that yield have replaced ask_vacant and ask_ranges; send those, or upgrade the agent")
+		return &in.LeaseRequest, control.ErrOutdated
 	}
 	if err := in.Events.checkSpelling(data, &in); err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -53,6 +54,9 @@ func (s *server) postFlows(w http.ResponseWriter, r *http.Request, b *body) repl
 
 func (s *server) postLeases(_ http.ResponseWriter, r *http.Request, b *body) reply {
 	request, refusal := decodeLeases(b.data)
+	if refusal == control.ErrOutdated && request.Run != "" && request.Check() == nil {
+		s.Node.RefuseRun(request.Source, request.Run)
+	}
 	if refusal != nil {
 		return refuse(refusal)
 	}

@@ -23,3 +23,11 @@ func TestATicketIsForExactlyOneOrder(t *testing.T) {
 	f.want(400, "override", "POST /v1/tickets", `{"node":{"name":"a","action":"override"}}`)
 	f.want(400, "kind", "POST /v1/tickets", `{"source":{"name":"a","action":"retire"}}`)
 }
+
+func TestARequestOfAnOutdatedSenderHasItsRunRefused(t *testing.T) {
+	f := newFixture(t, nil)
+	f.want(400, "upgrade the agent", "POST /v1/leases", `{"source":"agent","run":"old","ask_vacant":["10.0.0.7"]}`)
+	if got := f.node.told(); got != "agent is refused in old" {
+		t.Errorf("the node was told %q", got)
+	}
+}

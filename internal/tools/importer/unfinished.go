@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
@@ -25,6 +26,9 @@ func Abandon(ctx context.Context, c *client.Client, name string) (held bool, err
 	}
 	for _, s := range earlier.Sources {
 		if s.Kind == api.FlowSource && holds(s) && (s.Name == name || own[importOf(s.Name)]) {
+			if err := markLegacyHold(ctx, c, s); err != nil {
+				return true, err
+			}
 			if err := c.ChangeSource(ctx, api.SourceChange{Name: s.Name, Kind: s.Kind, Action: api.Retire}); err != nil {
 				return true, err
 			}
@@ -37,6 +41,17 @@ func Abandon(ctx context.Context, c *client.Client, name string) (held bool, err
 		return held, nil
 	}
 	return true, err
+}
+
+// markLegacyHold says that the flows which a hold of release 0.4.1 was waiting for are lost. It has no
+// batch of its own to date them by, so they may be of any time since.
+func markLegacyHold(ctx context.Context, c *client.Client, s api.Source) error {
+	if !strings.Contains(s.Name, "-hold-") || s.Progress.IsZero() {
+		return nil
+	}
+	gap := api.ImportGap{Source: api.ImportPrefix + importOf(s.Name), First: s.Progress, Lost: 1}
+	gap.Last = slices.MaxFunc([]time.Time{s.Progress, time.Now()}, time.Time.Compare)
+	return c.Post(ctx, api.ImportsPath, api.ImportRequest{Source: s.Name, Feed: api.DefaultFeed, HoldAt: s.Progress, Finish: true, Gaps: []api.ImportGap{gap}}, nil)
 }
 
 func holds(s api.Source) bool { return s.State != api.SourceEnded && s.State != api.SourceRetired }

@@ -1,8 +1,11 @@
 package importer
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +15,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
 )
 
@@ -190,4 +194,28 @@ func TestLeasesThatExpireAsTheirHoldIsPlacedSendNothingUntilTheyAreMended(t *tes
 		t.Fatal(err)
 	}
 	wantAllEnded(t, cluster, 10)
+}
+
+func TestAbandoningAFlowHoldOfAnEarlierReleaseMarksItsWindows(t *testing.T) {
+	hold := api.Source{Name: "import-0123456789ab-hold-30-ff", Kind: api.FlowSource, State: api.SourceActive, Progress: time.Unix(1714532400, 0)}
+	gaps := make(chan []api.ImportGap, 1)
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var req api.ImportRequest
+		if r.Method == http.MethodPost && r.URL.Path == api.ImportsPath && json.NewDecoder(r.Body).Decode(&req) == nil && req.Check() == nil {
+			gaps <- req.Gaps
+		}
+		_ = json.NewEncoder(w).Encode(api.ImportsAnswer{Sources: []api.Source{hold}})
+	}))
+	defer node.Close()
+	c, err := client.New(client.Config{Nodes: []string{node.Listener.Addr().String()}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if _, err := Abandon(t.Context(), c, hold.Name); err != nil || len(gaps) == 0 {
+		t.Fatalf("nothing was marked: %v", err)
+	}
+	if got := <-gaps; len(got) != 1 || !got[0].First.Equal(hold.Progress) || got[0].Lost == 0 {
+		t.Errorf("the gaps are %+v", got)
+	}
 }

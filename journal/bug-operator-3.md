@@ -1,0 +1,13 @@
+# operator-3: settling did not wait for a refused agent of 0.4.1
+
+**Found by** a tester, as operator-3.
+
+**Showed.** Between the upgrade of the nodes and that of the agent, a borrowed address was released. Its line's calls became final under a range's name.
+
+**Cause.** Only the requests with `ask_vacant` were refused, and the others stated progress.
+
+**Fix.** The first such request has the rest of its run refused. A new run, or an epoch, is taken.
+
+**Cost.** The progress of the few seconds before that request still counts. A sender that names no run is not held.
+
+**Test.** `TestAnOutdatedRunStatesNoMoreProgress` in `internal/leases/control`.
