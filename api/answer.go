@@ -116,4 +116,5 @@ const (
 	WarnSeveralNetworks   WarningCode = "several_networks"
 	WarnNoReadyWorkloads  WarningCode = "no_ready_workloads"
 	WarnCountedElsewhere  WarningCode = "counted_elsewhere"
+	WarnNotRelayed        WarningCode = "not_relayed"
 )

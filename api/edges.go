@@ -42,6 +42,8 @@ type EdgesAnswer struct {
 	Failures
 	// UnreadySince is set if the callee had no ready workloads at the end of the range.
 	UnreadySince time.Time `json:"unready_since,omitzero"`
+	// Backends names the services that the callee leads to, if it is a front. Its calls that get through are counted there.
+	Backends []string `json:"backends,omitempty"`
 	// Late holds the flows that came after their windows closed. They are in no total.
 	Late []LateHop `json:"late"`
 	// Suggestions are services with similar names, if no lease names the one asked for.
@@ -73,6 +75,8 @@ type Edge struct {
 	LastSeen  time.Time `json:"last_seen"`
 	// Failed is the part of Flows that was refused, or had no answer.
 	Failed int64 `json:"failed"`
+	// UnrelayedSince is set if the last of Via has sent the callee nothing since then, while such calls went on. The caller is hit.
+	UnrelayedSince time.Time `json:"unrelayed_since,omitzero"`
 	// Latest is given if it was asked for, unless the answer is stale.
 	Latest *Latest `json:"latest,omitempty"`
 }
@@ -84,8 +88,8 @@ type Latest struct {
 	// Stopped is true if there were no flows, and settled windows lack at least ten that were due
 	// at the earlier rate.
 	Stopped bool `json:"stopped"`
-	// Doubtful is true if the rate has fallen by half or more, and that lies in open windows. The
-	// missing flows may be charged to a ghost, so don't show the fall as sure.
+	// Doubtful is true if the rate has fallen by half or more, and that lies in open windows, or flows are late, uncounted or
+	// yet to be sent. The missing flows may be charged to a ghost, so don't show the fall as sure.
 	Doubtful bool `json:"doubtful,omitempty"`
 }
 

@@ -39,7 +39,8 @@ type Failing struct {
 	RecentFailed int64 `json:"recent_failed"`
 	// Ongoing is true if at least 5% of the RecentFlows failed, and at least five. Fewer are
 	// enough if they are most of the RecentFlows. They must also be more than chance would give: alone,
-	// with the failures that they go on from, or with those of the callee's other callers.
+	// with the failures that they go on from, or with those of the callee's other callers. Any number are enough
+	// if they go on from five minutes of failures that are more than chance.
 	Ongoing bool `json:"ongoing"`
 	// Inconclusive is true if the failures are too few to tell from chance, or the later flows too few to
 	// tell that they are over. It is no all-clear, and no alarm.

@@ -197,3 +197,9 @@ func TestRemovingADeadNodeWaitsUntilTheClusterKnowsItIsDead(t *testing.T) {
 		t.Errorf("sent %v and ended with %v after:\n%s", node.changes, err, out)
 	}
 }
+
+func TestANameWhoseFirstLeaseMayBeOnItsWayIsNoAllClear(t *testing.T) {
+	if doubtOf(api.Coverage{Warnings: []api.Warning{{Code: api.WarnUnknownService}, {Code: api.WarnLeasesPending}}}, true) == nil {
+		t.Error("an empty list under leases_pending exits with 0")
+	}
+}

@@ -27,10 +27,10 @@ func (d doubt) Error() string {
 const incompleteHelp = "\n\nThe exit code is 3 if the answer is stale or partial, or if it finds nothing while a warning\nsays that something could be hidden."
 
 // doubtOf keeps a script from taking an empty answer under a warning for an all-clear.
-// A name that no lease has used is an answer in itself.
+// A name that no lease has used is an answer in itself, unless its first lease may be on its way.
 func doubtOf(c api.Coverage, empty bool) error {
-	unknown := slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return w.Code == api.WarnUnknownService })
-	return doubtIf(c.Stale || c.Partial || empty && len(c.Warnings) > 0 && !unknown, errIncomplete)
+	hidden := slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return w.Code != api.WarnUnknownService })
+	return doubtIf(c.Stale || c.Partial || empty && hidden, errIncomplete)
 }
 
 func doubtIf(cond bool, d doubt) error {

@@ -52,9 +52,17 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.caller }} calls {{ $labels.callee }} through {{ $labels.behind }}, which is failing"
+      # No flow fails if the service has lost its addresses, or the middlebox has stopped trying. Only final windows show this.
+      - alert: LeasemapCallsNotRelayed
+        expr: max by (job, callee, behind) (leasemap_edge_unrelayed)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Calls for {{ $labels.callee }} go into {{ $labels.behind }}, and none comes out"
       - alert: LeasemapWatchBlind
         expr: |
           max by (job, callee) (leasemap_watch_known or leasemap_watch_up) == 0
+            or min by (job, callee) (leasemap_watch_counted_elsewhere) == 1
             or max by (job) (up{job="leasemap-edges"}) == 0
         for: 10m
         labels: { severity: warning }

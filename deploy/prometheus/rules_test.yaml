@@ -67,6 +67,24 @@ tests:
           - exp_labels: { severity: critical, caller: new, callee: db }
             exp_annotations: { summary: "Flows from new to db fail. Leases are behind, so either may be a previous tenant" }
 
+  - name: calls that a gateway no longer relays page, and a name whose calls are counted elsewhere is blind
+    interval: 1m
+    input_series:
+      - { series: 'leasemap_edge_unrelayed{callee="db",caller="web",behind="gw"}', values: 1x15 }
+      - { series: 'leasemap_watch_counted_elsewhere{callee="db"}', values: 0x15 }
+      - { series: 'leasemap_watch_counted_elsewhere{callee="host-network"}', values: 1x15 }
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: LeasemapCallsNotRelayed
+        exp_alerts:
+          - exp_labels: { severity: critical, callee: db, behind: gw }
+            exp_annotations: { summary: "Calls for db go into gw, and none comes out" }
+      - eval_time: 11m
+        alertname: LeasemapWatchBlind
+        exp_alerts:
+          - exp_labels: { severity: warning, callee: host-network }
+            exp_annotations: { summary: No node reports the callers of host-network }
+
   - name: rare callers that fail by turns fire for their service, and a short outage does not
     interval: 30s
     input_series:

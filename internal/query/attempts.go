@@ -132,6 +132,9 @@ func (a *attemptReader) readAttempts(places []hop.ServiceID, done func()) {
 		at.eachUnmatched(func(e *shard.Edge, reason api.Possibility) {
 			a.unmatched = append(a.unmatched, unmatchedRow{*e, reason})
 		})
+		for _, row := range at.lateEdges() {
+			a.unmatched = append(a.unmatched, unmatchedRow{Edge: row})
+		}
 		for i := range at.parts {
 			part := &at.parts[i]
 			for _, way := range slices.Concat(part.Vouched, part.VouchedRelays) {

@@ -71,3 +71,12 @@ func TestAGatewaysOwnCallIsHitBehindAFailingProxy(t *testing.T) {
 		want(t, d.Service+string(d.Trouble), "gw"+trouble)
 	}
 }
+
+func TestACallerIsSparedInItsOwnViewOnlyIfAllAre(t *testing.T) {
+	for good, spared := range map[int64]string{10: "false", 20: "true"} {
+		n := newProxied(func(int) (int64, int64) { return good + 10, 10 })
+		for _, f := range []Filter{{Callee: "checkout"}, {Caller: "web"}, {Caller: "web", Callee: "checkout"}, {}} {
+			want(t, edgesOf(t, n, f).Failing[0].Spared, spared)
+		}
+	}
+}

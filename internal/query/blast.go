@@ -50,7 +50,7 @@ func (e *Engine) Blast(f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
 
 func (e *Engine) blastFrom(r *reading, first []call, found []*stops, failed []failure, f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
 	uncounted := r.uncounted(found)
-	first = slices.Concat(first, r.possibleCalls(uncounted), r.lateCalls())
+	first = slices.Concat(first, r.possibleCalls(uncounted, r.troublesOf(failed)), r.lateCalls())
 	e.readFurther(r, len(first)+len(found) > 0, func(g *graph) {
 		b := &blast{graph: g, root: r, asked: f.Callee, first: first, depth: f.Depth}
 		b.first = append(b.first, b.firstOwnCalls(found)...)
@@ -58,13 +58,13 @@ func (e *Engine) blastFrom(r *reading, first []call, found []*stops, failed []fa
 		a := b.answer(&ranked.best, f.Limit)
 		r.late = append(r.late, b.lateCallers(&ranked.best)...)
 		a.Ranked = ranked.ranking(f, r.matcher())
-		a.Coverage, a.Service, a.UnreadySince, a.Suggestions = e.coverage(r), f.Callee, r.unreadySince(r.question.Callee), e.suggestions(r)
-		a.Warnings = r.appendUncounted(a.Warnings, uncounted, !a.HasCallers())
-		if !a.HasCallers() {
-			a.Warnings = r.appendPending(a.Warnings)
-		}
+		a.Service, a.UnreadySince, a.Suggestions = f.Callee, r.unreadySince(r.question.Callee), e.suggestions(r)
 		r.match = "" // It narrows only the ranking.
 		e.listFailures(r, failed, f.Limit, func(failures api.Failures) {
+			a.Coverage = e.coverage(r)
+			if a.Warnings = r.appendUncounted(a.Warnings, uncounted, !a.HasCallers()); !a.HasCallers() {
+				a.Warnings = r.appendPending(a.Warnings)
+			}
 			a.Failures = failures
 			done(a, nil)
 		})
@@ -150,8 +150,8 @@ func (r *reading) firstCalls(edges []shard.Edge, found []*stops, troubled map[sh
 }
 
 // rejectedCalls returns the calls to the services asked about that failed before they got there, or are behind a relay that did.
-func (p *plan) rejectedCalls(found []failure) (calls []call) {
-	troubled := p.troublesOf(found)
+func (r *reading) rejectedCalls(found []failure) (calls []call) {
+	p, troubled := &r.plan, r.troublesOf(found)
 	add := func(f *failure, rows []shard.Edge, courses []course) {
 		sum, e, first := sumRows(rows), &rows[0], len(calls)
 		for _, way := range courses {
@@ -301,7 +301,7 @@ func (b *blast) appendPossible(dst []call, callee hop.ServiceID, expanded map[ho
 // It also appends those whose calls to next are uncounted.
 func (b *blast) appendStopped(dst []call, next, callee hop.ServiceID, expanded map[hop.ServiceID]bool) []call {
 	for _, caller := range b.detours.unmatched[next] {
-		dst = append(dst, call{caller: caller, callee: callee, doubt: possible})
+		dst = append(dst, call{caller: caller, callee: callee, doubt: possible, trouble: b.troubles[shard.NewPair(caller, callee)]})
 	}
 	for _, relay := range b.into(next) {
 		m := relay.Caller

@@ -50,6 +50,9 @@ func isOngoing(recent hop.Count) bool {
 // isListed reports whether a pair has a row. Chance decides the row's verdict, and never hides it.
 func isListed(all, recent hop.Count) bool { return isFailing(all) || isOngoing(recent) }
 
+// mayBeListed is true of those too whose few recent failures may prove to be part of an outage.
+func mayBeListed(all, recent hop.Count) bool { return isFailing(all) || isFailing(recent) }
+
 // failsBeyond reports whether flows are failing, by so many deviations more than a usual share.
 func failsBeyond(c hop.Count, usual, least float64) bool {
 	return isFailing(c) && deviations(c.Failed, c.Flows, usual) >= least
@@ -119,6 +122,11 @@ func (e evidence) ongoingAt(usual float64) bool {
 		usual = minUsualShare // The earlier failures were an outage too, and so excuse nothing.
 	}
 	return e.continues() && failsBeyond(e.spell, usual, conclusive)
+}
+
+// sustained reports whether recent failures that are too few for an alarm go on from five minutes that are enough.
+func (e evidence) sustained() bool {
+	return isFailing(e.lately) && e.continues() && failsBeyond(e.spell, maxUsualShare, conclusive)
 }
 
 // continues reports whether the recent failures go on from those before them, and are not just strays after an outage.

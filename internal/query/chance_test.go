@@ -196,7 +196,7 @@ func TestADeadServiceWithSparseCallersIsAnOutageUntilItRecovers(t *testing.T) {
 	for end := from + 1; end <= hubWindows; end++ {
 		a, due, strays := h.failures(t, end, 0), 0, 0
 		for _, tr := range h.callers {
-			if recent := tr.total(end-3, end).Count; isOngoing(recent) && end < to+3 {
+			if recent := tr.total(end-3, end).Count; (isOngoing(recent) || isFailing(recent) && tr.total(end-30, end).Failed > 1) && end < to+3 {
 				due++
 			} else if isFailing(recent) {
 				strays++
@@ -346,7 +346,7 @@ func TestFailuresThatGoOnAreNeverCalledOver(t *testing.T) {
 	}
 	steady(n, "cart", 1500, 0, 3, 1)
 	a := edgesOf(t, n, Filter{Range: Range{Since: time.Hour}})
-	want(t, []any{a.TotalOngoing, a.Failing[0].Caller, a.TotalInconclusive}, "[1 web 2]")
+	want(t, []any{a.TotalOngoing, a.Failing[0].Caller, a.Failing[1].Caller, a.TotalInconclusive}, "[2 cart web 1]")
 }
 
 func TestSinceIsFoundToTheWindowHalfAnHourBack(t *testing.T) {

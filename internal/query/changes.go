@@ -54,12 +54,10 @@ func (e *Engine) Changes(c Comparison, done func(*api.ChangesAnswer, *api.Error)
 			e.readHints(&r.reading, func() {
 				e.findStops(&r.reading, func(stopped []*stops) {
 					e.findFailures(&r.reading, r.edges, r.relays, stopped, func(failed []failure) {
-						e.readPassed(base, r, func(passed map[hop.ServiceID]passed) {
-							r.miss(base.missing)
-							sure, doubtful := compare(base, r, passed, c.Factor)
-							e.doubtBursts(&base.reading, &r.reading, &sure, &doubtful, func() {
-								a := e.changesAnswer(base, r, sure, doubtful, end, c)
-								e.listFailures(&r.reading, failed, c.Limit, func(failures api.Failures) {
+						e.listFailures(&r.reading, failed, c.Limit, func(failures api.Failures) {
+							e.readPassed(base, r, func(passed map[hop.ServiceID]passed) {
+								e.compareRanges(base, r, passed, c.Factor, func(sure, doubtful differences) {
+									a := e.changesAnswer(base, r, sure, doubtful, end, c)
 									a.Failures = failures
 									done(a, nil)
 								})
@@ -69,6 +67,15 @@ func (e *Engine) Changes(c Comparison, done func(*api.ChangesAnswer, *api.Error)
 				})
 			})
 		})
+	})
+}
+
+// compareRanges is compare, and then reads what may put a sure change in doubt.
+func (e *Engine) compareRanges(base, r *graph, passed map[hop.ServiceID]passed, factor float64, done func(sure, doubtful differences)) {
+	r.miss(base.missing)
+	sure, doubtful := compare(base, r, passed, factor)
+	e.doubtUnseen(base, r, &sure, &doubtful, func() {
+		e.doubtBursts(&base.reading, &r.reading, &sure, &doubtful, func() { done(sure, doubtful) })
 	})
 }
 
@@ -96,6 +103,9 @@ func (e *Engine) changesAnswer(base, r *graph, sure, doubtful differences, end *
 		dropLatest(func(change *api.Change) { change.Latest = nil }, a.New, a.Vanished, a.Changed, d.New, d.Vanished, d.Changed)
 	}
 	a.Warnings = withBaseWarnings(r.appendNewUncounted(a.Warnings, base), &earlier, base.totals.Flows)
+	if len(r.links)+len(base.links)+len(r.relays) == 0 { // Between steady pairs, no changes are a plain answer.
+		a.Warnings = r.appendPending(a.Warnings)
+	}
 	return a
 }
 

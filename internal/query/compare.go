@@ -3,7 +3,6 @@ package query
 import (
 	"iter"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -37,7 +36,7 @@ func sideOf(r *reading) side { return sideIn(r, r.question.From, r.question.To) 
 // sideIn returns the side of a reading's windows [from, to).
 func sideIn(r *reading, from, to hop.Window) side {
 	s := side{seconds: r.watchedSeconds(from, to), settledSeconds: r.watchedSeconds(from, min(to, r.question.Settled))}
-	s.open = s.settledSeconds < s.seconds || r.missing != nil
+	s.open = r.watchedSeconds(from, min(to, r.complete())) < s.seconds || r.missing != nil
 	if s.seconds < time.Duration(min(to.Start(), r.reach())-from.Start()).Seconds() {
 		s.margin = hop.WindowLength.Seconds()
 	}
@@ -180,11 +179,6 @@ func firstCallee(links []shard.Link) hop.ServiceID {
 	return links[0].Callee
 }
 
-// isUncounted reports whether only witnesses or undirected flows show a pair in g, given its links there and in the other range.
-func (g *graph) isUncounted(own, other shard.Link) bool {
-	return own.Flows == 0 && slices.Contains(g.detours.unmatched[other.Callee], other.Caller)
-}
-
 // differences are the pairs that are new, vanished or sharply changed.
 type differences struct{ added, vanished, changed []difference }
 
@@ -202,9 +196,6 @@ func compare(base, r *graph, passed map[hop.ServiceID]passed, factor float64) (s
 		var endRate *float64
 		if atEnd, rate := ends.judge(&was, &is); atEnd == certain || atEnd != unchanged && v != certain {
 			v, endRate = max(v, atEnd), new(rate)
-		}
-		if v == certain && (base.isUncounted(was.Link, is.Link) || r.isUncounted(is.Link, was.Link)) {
-			v = inSettledWindowsToo
 		}
 		if v == unchanged || !m.path(shard.NewPair(more.Caller, more.Callee), "") {
 			continue

@@ -58,9 +58,9 @@ func (e *Engine) Edges(f EdgeFilter, done func(*api.EdgesAnswer, *api.Error)) {
 			relays := r.relays()
 			e.findFailures(r, *space, relays, found, func(failed []failure) {
 				e.readEnding(r, f.Latest, func(end *ending) {
-					a := e.edgesAnswer(r, *space, relays, found, end, f)
-					mergeSpace.Put(space)
 					e.listFailures(r, slices.DeleteFunc(failed, f.Failing.excludes), f.Limit, func(failures api.Failures) {
+						a := e.edgesAnswer(r, *space, relays, found, end, f) // Its labels cover every reading.
+						mergeSpace.Put(space)
 						a.Failures = failures
 						done(a, nil)
 					})
@@ -76,7 +76,7 @@ var mergeSpace = sync.Pool{New: func() any { return new([]shard.Edge) }}
 func (e *Engine) edgesAnswer(r *reading, edges, relays []shard.Edge, found []*stops, end *ending, f EdgeFilter) *api.EdgesAnswer {
 	m, found := r.matcher(), r.withoutFollowed(found, edges)
 	edges = m.edges(edges)
-	a := &api.EdgesAnswer{Total: len(edges), UnreadySince: r.unreadySince(r.question.Callee), Suggestions: e.suggestions(r)}
+	a := &api.EdgesAnswer{Total: len(edges), UnreadySince: r.unreadySince(r.question.Callee), Backends: r.backendsOfFronts(), Suggestions: e.suggestions(r)}
 	for i := range edges {
 		edge := &edges[i]
 		a.Flows += edge.Flows
@@ -107,6 +107,9 @@ func (e *Engine) edgesAnswer(r *reading, edges, relays []shard.Edge, found []*st
 		dropLatest(func(edge *api.Edge) { edge.Latest = nil }, a.Edges, a.LikelyReal)
 	}
 	a.Warnings = r.appendOwnShare(r.appendUncounted(a.Warnings, uncounted, a.Total == 0), a.UnattributedFlows, a.Flows)
+	if a.Total == 0 && (len(relays) > 0 || f.Caller != "") {
+		a.Warnings = appendOnlyPossible(a.Warnings, a.PossibleCallers)
+	}
 	if a.Total == 0 && (f.Callee != "" || len(a.Relays) == 0) { // A middlebox's callees are its relays.
 		a.Warnings = r.appendPending(a.Warnings)
 	}
@@ -130,6 +133,7 @@ func (r *reading) listEdges(edges []shard.Edge, end *ending, limit int) []api.Ed
 			Flows: e.Flows, Failed: e.Failed, ProvisionalFlows: provisional, Provisional: provisional > 0,
 			Confirmed: e.Confirmed, Likely: r.likelyEdge(e), Unresolved: e.Unresolved,
 			FirstSeen: e.First.Start().UTC(), LastSeen: e.Last.End().UTC(), Latest: end.ofEdge(e),
+			UnrelayedSince: r.unrelayedSince(e),
 		}
 	}
 	return list

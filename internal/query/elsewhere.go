@@ -47,5 +47,24 @@ func (w *warnings) ofFronts(r *reading) {
 	}
 }
 
+// backendsOfFronts returns, in order, the other services that the callees' ports lead to as the range ends, if those are fronts.
+func (r *reading) backendsOfFronts() (names []string) {
+	if r.view == nil || r.empty {
+		return nil
+	}
+	for _, s := range r.callees() {
+		if r.roleOf(s) != hop.Plain || !slices.Contains(r.table.RouteOwners(s), s) {
+			continue
+		}
+		routes, _ := r.table.RoutesIn(s, 0, r.question.To-1)
+		for _, route := range routes {
+			if route.Service == s && !r.question.AsksCallee(route.Backend) {
+				names = append(names, r.names.Again().Name(route.Backend))
+			}
+		}
+	}
+	return union([][]string{names})
+}
+
 // namedBackends is how many of a front's backends a warning names.
 const namedBackends = 8

@@ -50,6 +50,9 @@ func (e *Engine) ExplainBy(f Filter, by api.By, shares int, done func(*api.Expla
 					e.listFailures(r, failed, api.DefaultLimit, func(failures api.Failures) {
 						a.Failures, a.Coverage = failures, e.coverage(r)
 						a.Warnings = append(r.appendUncounted(a.Warnings, uncounted, len(edges) == 0), sampled...)
+						if len(edges)+len(relays) == 0 {
+							a.Warnings = r.appendPending(appendOnlyPossible(a.Warnings, a.PossibleCallers))
+						}
 						done(a, nil)
 					})
 				})

@@ -40,12 +40,19 @@ type failure struct {
 	exact bool
 	// mayBeChance is about its recent failures, and inconclusive about all. Weigh sets them.
 	mayBeChance, inconclusive bool
+	// sustained means that it is ongoing, though its recent failures are too few to show that.
+	sustained bool
+	// byPort, unless nil, has the routes that a relay into a gateway is narrowed to.
+	byPort []collapse.Via
 	// unrecovered and spared are as in api.Failing.
 	unrecovered, spared bool
 	rejection
 }
 
-func (f *failure) ongoing() bool { return isOngoing(f.recent()) && !f.mayBeChance }
+func (f *failure) ongoing() bool { return isOngoing(f.recent()) && !f.mayBeChance || f.sustained }
+
+// mayBeSustained leaves out rejections, which have no partial outages: a front rejects only while it has no backend.
+func (f *failure) mayBeSustained() bool { return isFailing(f.Recent) && len(f.among.courses) == 0 }
 
 // recent returns the counts that say whether it is ongoing.
 func (f *failure) recent() hop.Count {
@@ -56,14 +63,14 @@ func (f *failure) recent() hop.Count {
 }
 
 func (f *failure) listed() bool {
-	return isFailing(f.Count) || isFailing(f.together.all) || f.ongoing() || f.undecided
+	return isFailing(f.Count) || isFailing(f.together.all) || isOngoing(f.recent()) || f.sustained || f.undecided
 }
 
 // appendFailures appends those of sorted edges. It leaves the failures at fronts and proxies to findRejections.
 func (p *plan) appendFailures(dst []failure, edges []shard.Edge) []failure {
 	for len(edges) > 0 {
 		ways := leadingPair(edges)
-		if edges = edges[len(ways):]; (len(ways) > 1 || isListed(ways[0].Count, ways[0].Recent)) && !p.mayReject(ways[0].Pair.Callee()) {
+		if edges = edges[len(ways):]; (len(ways) > 1 || mayBeListed(ways[0].Count, ways[0].Recent)) && !p.mayReject(ways[0].Pair.Callee()) {
 			dst = appendFailure(appendFailure(dst, ways, true), ways, false)
 		}
 	}
@@ -72,7 +79,7 @@ func (p *plan) appendFailures(dst []failure, edges []shard.Edge) []failure {
 
 // appendFailure judges those of one pair's ways that are confirmed, or those that are not.
 func appendFailure(dst []failure, ways []shard.Edge, confirmed bool) []failure {
-	if sum := sumOfWays(ways, confirmed); !isListed(sum.Count, sum.Recent) {
+	if sum := sumOfWays(ways, confirmed); !mayBeListed(sum.Count, sum.Recent) {
 		return dst
 	}
 	return append(dst, sumFailure(ways, confirmed))
@@ -103,20 +110,26 @@ func relayOf(e *shard.Edge, i int) shard.Pair {
 // findBehindRelays passes on the failures among sorted relays, each with the edges that went on by it
 // during its latest spell. An edge that may be a ghost is left out of a confirmed row.
 func (e *Engine) findBehindRelays(r *reading, relays, edges []shard.Edge, done func([]failure)) {
-	found := r.appendFailures(nil, relays)
-	rows := map[shard.Pair]*failure{}
-	for i := range slices.Backward(found) {
-		rows[found[i].Pair] = &found[i]
-	}
-	for n := 0; n < len(edges) && len(found) > 0; n++ {
+	e.findByPort(r, relays, func(found []failure) {
+		rows := map[shard.Pair]*failure{}
+		for i := range slices.Backward(found) {
+			rows[found[i].Pair] = &found[i]
+		}
+		r.putBehind(rows, edges)
+		e.dateBehind(r, found, func() { done(found) })
+	})
+}
+
+// putBehind gives the failures of some relays the edges that go on by them.
+func (p *plan) putBehind(rows map[shard.Pair]*failure, edges []shard.Edge) {
+	for n := 0; n < len(edges) && len(rows) > 0; n++ {
 		edge := &edges[n]
 		for i := range edge.Via.Len() {
-			if f := rows[relayOf(edge, i)]; f != nil && (edge.Confirmed || !f.Confirmed) {
+			if f := rows[relayOf(edge, i)]; f != nil && (edge.Confirmed || !f.Confirmed) && p.takesPorts(edge, i, f) {
 				f.behind = append(f.behind, *edge)
 			}
 		}
 	}
-	e.dateBehind(r, found, func() { done(found) })
 }
 
 // dateBehind leaves behind each failure only the edges of its latest spell.
@@ -174,7 +187,7 @@ func (e *Engine) dropBystanders(r *reading, found []*failure, done func()) {
 	e.readEach(r, plans, func(all []*reading) {
 		for i, during := range all {
 			called := map[shard.Way]bool{}
-			for _, edge := range during.edges(nil) {
+			for _, edge := range append(during.edges(nil), r.pastFronts...) { // No reading shows those.
 				called[edge.Way()] = true
 			}
 			for _, f := range found {
@@ -196,7 +209,9 @@ func (e *Engine) findFailures(r *reading, edges, relays []shard.Edge, stopped []
 		e.findOnPaths(r, edges, relays, func(found []failure) {
 			found = withBeside(found, r.pick(rejected))
 			r.markUncertain(found)
-			e.weigh(r, found, func() { done(found) })
+			e.weigh(r, found, func(found []failure) {
+				e.findUnrelayed(r, edges, slices.Concat(relays, r.carrying), found, func() { done(found) })
+			})
 		})
 	})
 }
@@ -207,6 +222,8 @@ func (e *Engine) findOnPaths(r *reading, edges, relays []shard.Edge, done func([
 	q := &r.question
 	asked := func(pair shard.Pair) bool { return q.AsksCaller(pair.Caller()) && q.AsksCallee(pair.Callee()) }
 	var carrying, carried ends
+	own := edges
+	edges = r.withPastFronts(edges)
 	for n := range edges {
 		for i := range edges[n].Via.Len() {
 			if relay := relayOf(&edges[n], i); !asked(relay) {
@@ -215,22 +232,47 @@ func (e *Engine) findOnPaths(r *reading, edges, relays []shard.Edge, done func([
 		}
 	}
 	if !q.AllCallers() {
-		for _, f := range r.appendFailures(nil, relays) {
-			carried.callees = append(carried.callees, f.Pair.Callee())
+		for i := range relays {
+			if relay := &relays[i]; mayBeListed(relay.Count, relay.Recent) && !r.mayReject(relay.Pair.Callee()) || r.mayFailByPort(relay.Pair, relay.Count) {
+				carried.callees = append(carried.callees, relay.Pair.Callee())
+			}
 		}
 	}
 	e.readBetween(r, carrying, func(onward *reading) {
-		e.findBehindRelays(r, onward.relays(), edges, func(others []failure) {
+		r.carrying = onward.relays()
+		r.noteUnseen(onward)
+		e.findBehindRelays(r, r.carrying, edges, func(others []failure) {
 			others = slices.DeleteFunc(others, func(f failure) bool { return len(f.behind) == 0 || asked(f.Pair) })
-			e.readBetween(r, carried, func(more *reading) {
-				behind := edges
-				if !q.AllCallers() {
-					behind = more.edges(nil)
+			for i := range others {
+				if others[i].spared {
+					carried.callees = append(carried.callees, others[i].Pair.Callee())
 				}
-				e.findBehindRelays(r, relays, behind, func(own []failure) { done(r.appendFailures(append(own, others...), edges)) })
+			}
+			e.readBetween(r, carried, func(more *reading) {
+				all, behind := more.edges(nil), edges
+				if r.spareAmongAll(others, all); !q.AllCallers() {
+					behind = all
+				}
+				e.findBehindRelays(r, relays, behind, func(found []failure) { done(r.appendFailures(append(found, others...), own)) })
 			})
 		})
 	})
+}
+
+// spareAmongAll judges again the failures that spare a question's edges. Their relays must be enough for every caller, in any view.
+func (p *plan) spareAmongAll(found []failure, all []shard.Edge) {
+	rows := map[shard.Pair]*failure{}
+	for _, f := range found {
+		if f.behind = nil; f.spared {
+			rows[f.Pair] = &f
+		}
+	}
+	p.putBehind(rows, all)
+	for i := range found {
+		if f := rows[found[i].Pair]; f != nil && len(f.behind) > 0 {
+			found[i].spared = f.carriesAll()
+		}
+	}
 }
 
 // ends are the callers and the callees of some pairs.
@@ -380,10 +422,10 @@ type trouble struct {
 
 // troublesOf has those of the confirmed failures that are ongoing, by the pair of each edge, and by its
 // caller and each target. A caller's own failures come before those that hit it.
-func (p *plan) troublesOf(found []failure) map[shard.Pair]*trouble {
+func (r *reading) troublesOf(found []failure) map[shard.Pair]*trouble {
 	all := map[shard.Pair]*trouble{}
 	mark := func(t *trouble, pair shard.Pair, courses []course) {
-		if len(courses) == 0 || !p.question.AllCallees() { // Further out in a radius, a front is only there for its own calls.
+		if len(courses) == 0 || !r.question.AllCallees() { // Further out in a radius, a front is only there for its own calls.
 			courses = append(slices.Clip(courses), course{target: pair.Callee()})
 		}
 		for _, c := range courses {
@@ -401,6 +443,11 @@ func (p *plan) troublesOf(found []failure) map[shard.Pair]*trouble {
 		hit := &trouble{kind: api.CallHit, behind: f.Pair.Caller()}
 		for n := 0; n < len(f.behind) && !f.spared; n++ {
 			mark(hit, f.behind[n].Pair, f.onward[f.behind[n].Series()])
+		}
+	}
+	for _, u := range r.unrelayed {
+		for _, way := range u.ways {
+			mark(&trouble{kind: api.CallHit, behind: u.relay.Caller()}, way.Pair, nil)
 		}
 	}
 	return all

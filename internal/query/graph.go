@@ -42,21 +42,23 @@ func (e *Engine) wholeGraph(r *reading, done func(graph)) {
 	g.edges, g.relays = r.telling(direct, indirect)
 	g.carriers = carriersOf(indirect)
 	g.quietOwn = r.quietOwnCalls(direct, g.carriers)
-	served := func(e shard.Edge) bool { return e.Failed == 0 }
+	served := func(e shard.Edge) bool { return e.Failed == 0 && !r.endsAtFront(&e) }
 	e.findRejections(r, nil, slices.DeleteFunc(slices.Concat(g.edges, g.relays), served), nil, func(rejected []failure) {
-		e.findBehindRelays(r, g.relays, g.edges, func(found []failure) {
+		e.findBehindRelays(r, g.relays, r.withPastFronts(g.edges), func(found []failure) {
 			found, r.summed = withBeside(r.appendFailures(found, g.edges), rejected), sumsOf(g.edges, nil, direct, false)
-			found = slices.DeleteFunc(found, func(f failure) bool { return !f.Confirmed || !isOngoing(f.recent()) })
-			e.weigh(r, found, func() {
-				g.troubles, g.rejected = r.troublesOf(found), map[hop.ServiceID][]call{}
-				for _, c := range r.rejectedCalls(found) {
-					if c.trouble != nil {
-						g.rejected[c.callee] = append(g.rejected[c.callee], c)
+			found = slices.DeleteFunc(found, func(f failure) bool { return !f.Confirmed || !isOngoing(f.recent()) && !f.mayBeSustained() })
+			e.weigh(r, found, func(found []failure) {
+				e.findUnrelayed(r, indirect, recentRelays(direct, r.question.Recent), found, func() {
+					g.troubles, g.rejected = r.troublesOf(found), map[hop.ServiceID][]call{}
+					for _, c := range r.rejectedCalls(found) {
+						if c.trouble != nil {
+							g.rejected[c.callee] = append(g.rejected[c.callee], c)
+						}
 					}
-				}
-				g.detours = r.detours()
-				g.link(r, direct, shard.LinksOf(indirect), g.flag())
-				done(g)
+					g.detours = r.detours()
+					g.link(r, direct, shard.LinksOf(indirect), g.flag())
+					done(g)
+				})
 			})
 		})
 	})
@@ -86,8 +88,8 @@ func (p *plan) telling(direct []shard.Link, indirect []shard.Edge) (edges, relay
 		for ; len(rest) > 0 && rest[0].Pair.Callee() <= l.Callee; rest = rest[1:] {
 			*alsoCalls.At(rest[0].Pair.Caller()) = rest[0].Pair.Callee() + 1
 		}
-		switch failing := isListed(l.Count, l.Recent) || l.Failed > 0 && p.mayReject(l.Callee); {
-		case !isEdge(*l) && failing:
+		switch failing := mayBeListed(l.Count, l.Recent) || l.Failed > 0 && p.mayReject(l.Callee); {
+		case !isEdge(*l) && (failing || p.mayFailByPort(shard.NewPair(l.Caller, l.Callee), l.Count)):
 			relays = append(relays, l.Edge())
 		case isEdge(*l) && (failing || alsoCalls.Get(l.Caller) == l.Callee+1):
 			edges = append(edges, l.Edge())
@@ -103,6 +105,10 @@ func (p *plan) telling(direct []shard.Link, indirect []shard.Edge) (edges, relay
 func (g *graph) link(r *reading, lists ...[]shard.Link) {
 	g.reading, g.links = *r, shard.SumLinks(lists...)
 	g.parts = []shard.Part{{Late: slices.Concat(collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Late })...), Relayers: r.relayers()}}
+	if r.question.Kind != shard.Graph { // These have yet to be followed past fronts.
+		g.parts[0].Witnessed = slices.Concat(collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Witnessed })...)
+		g.parts[0].Undirected = slices.Concat(collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Undirected })...)
+	}
 	for first, end := 0, 0; first < len(g.links); first = end {
 		for end < len(g.links) && g.links[end].Callee == g.links[first].Callee {
 			end++
@@ -154,6 +160,7 @@ func (e *Engine) readGraph(p plan, done func(graph)) {
 		g.turn = p.turn
 		g.turn.note(g.missing)
 		g.view, g.now, g.asked, g.clipped = p.view, p.now, p.asked, g.clipped || p.clipped // Its warnings are as of now.
+		g.unseen, g.late = maps.Clone(g.unseen), slices.Clip(g.late)                       // Its asker adds to them.
 		g.match, g.patterns, g.unknown = p.match, p.patterns, p.unknown
 		done(g)
 	})

@@ -29,6 +29,7 @@ func (e *Engine) Hops(f Filter, done func(*api.HopsAnswer, *api.Error)) {
 			Coverage: e.coverage(r), Total: len(hops), Hops: r.listHops(hops, f.Limit), Late: []api.LateHop{}, Suggestions: e.suggestions(r),
 		}
 		var unattributed int64
+		shared := len(a.Warnings)
 		for i := range r.parts {
 			u := &r.parts[i].Unlisted
 			a.Total, a.Flows, a.Failed, unattributed = a.Total+int(u.Hops), a.Flows+u.Flows, a.Failed+u.Failed, unattributed+u.Unattributed
@@ -47,7 +48,18 @@ func (e *Engine) Hops(f Filter, done func(*api.HopsAnswer, *api.Error)) {
 		for _, h := range r.listHops(late, f.Limit) {
 			a.Late = append(a.Late, api.LateHop{Caller: h.Caller, Callee: h.Callee, Via: []string{}, Port: h.Port, Flows: h.Flows, Failed: h.Failed})
 		}
-		done(a, nil)
+		if q := &r.question; q.AllCallers() && q.AllCallees() && r.totals.Flows > 0 { // To read every edge as well would double the cost.
+			done(a, nil)
+			return
+		}
+		p := r.plan
+		p.question.Kind, p.question.Limit, p.question.Whole = shard.Edges, 0, nil
+		e.readMore(r, []plan{p}, func(edges *reading) {
+			own := a.Warnings[shared:]
+			a.Coverage = e.coverage(r)
+			a.Warnings = r.appendUncounted(append(a.Warnings, own...), edges.uncounted(nil), a.Total == 0)
+			done(a, nil)
+		})
 	})
 }
 

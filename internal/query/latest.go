@@ -30,6 +30,7 @@ type ending struct {
 	edges, relays []shard.Edge
 	seconds       float64
 	whole         *reading // Of all the range.
+	unmatched     map[hop.ServiceID][]hop.ServiceID
 }
 
 // readEnding passes on nil if the ending is not wanted, or can't be told. A missing rate
@@ -47,7 +48,7 @@ func (e *Engine) readEnding(r *reading, wanted bool, done func(*ending)) {
 			done(nil)
 			return
 		}
-		done(&ending{end.edges(nil), end.relays(), seconds, r})
+		done(&ending{end.edges(nil), end.relays(), seconds, r, r.withLateCallers(r.unmatchedCallers())})
 	})
 }
 
@@ -62,7 +63,8 @@ func (e *ending) ofEdge(edge *shard.Edge) *api.Latest {
 			flows = ways[0].Flows
 		}
 	}
-	return e.latest(flows, float64(edge.Flows)/(edge.Last.End().UTC().Sub(edge.First.Start().UTC())).Seconds(), edge.Last)
+	return e.latest(flows, float64(edge.Flows)/(edge.Last.End().UTC().Sub(edge.First.Start().UTC())).Seconds(), edge.Last,
+		e.whole.mayLack(edge.Pair, []shard.Edge{*edge}, e.unmatched))
 }
 
 // ofPair returns the latest rate of all ways of a pair, which has had the usual rate in a graph.
@@ -75,7 +77,7 @@ func (e *ending) ofPair(pair shard.Pair, usual float64, g *graph) *api.Latest {
 		end.Add(sumPair(e.relays, pair))
 		all.Add(sumPair(g.relays, pair))
 	}
-	return e.latest(end.Flows, usual, all.Last)
+	return e.latest(end.Flows, usual, all.Last, g.mayLack(pair, waysOf(g.edges, pair), e.unmatched))
 }
 
 // waysOf returns those of the sorted edges that are of a pair.
@@ -94,14 +96,14 @@ func sumPair(edges []shard.Edge, pair shard.Pair) (sum shard.Counts) {
 	return sum
 }
 
-// latest trusts a fall only in settled windows. Until its lease has come, nothing need show that a
-// caller has gone on from a new address.
-func (e *ending) latest(flows int64, usual float64, last hop.Window) *api.Latest {
-	q, due := &e.whole.question, usual*e.seconds
+// latest trusts a fall only in complete windows, of a pair that lacks no flows. Until its lease has come, nothing
+// need show that a caller has gone on from a new address.
+func (e *ending) latest(flows int64, usual float64, last hop.Window, lacking bool) *api.Latest {
+	q, due, complete := &e.whole.question, usual*e.seconds, e.whole.complete()
 	l := &api.Latest{Rate: float64(flows) / e.seconds}
 	if due >= minMissedFlows && DefaultFactor*float64(flows) <= due {
-		l.Stopped = flows == 0 && usual*e.whole.watchedSeconds(last+1, min(q.Settled, q.To)) >= minMissedFlows
-		l.Doubtful = !l.Stopped && q.Settled < q.To
+		l.Stopped = flows == 0 && !lacking && usual*e.whole.watchedSeconds(last+1, min(complete, q.To)) >= minMissedFlows
+		l.Doubtful = !l.Stopped && (complete < q.To || lacking)
 	}
 	return l
 }

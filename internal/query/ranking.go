@@ -66,9 +66,10 @@ func (t *trail) compare(u *trail) int {
 }
 
 // replaces reports whether t is a better trail for a service than the one that it has. A
-// confirmed direct call stays, since that is what the service's list of callers shows.
+// confirmed direct call stays, since that is what the service's list of callers shows, unless it would hide a confirmed trouble.
 func (t *trail) replaces(had *trail) bool {
-	return had == nil || t.compare(had) < 0 && (had.depth > 1 || had.worst != confirmed || t.depth == 1)
+	return had == nil || t.compare(had) < 0 && (had.depth > 1 || had.worst != confirmed || t.depth == 1 ||
+		t.urgency == failingCall && t.worst == confirmed && had.trouble == nil)
 }
 
 func (t *trail) passes(s hop.ServiceID) bool {

@@ -146,3 +146,13 @@ func TestBlastRadiusRanksALikelyRealCallerByItsShareAndFoldsLikelyGhosts(t *test
 	f.Ghosts = true
 	want(t, ranked(radiusOf(t, n, f)), "[thumbnails>db:100% tv>thumbnails>db:100%]")
 }
+
+func TestAGoodDirectCallHidesNoTroubleFurtherOut(t *testing.T) {
+	n := newShop()
+	for _, at := range []int{200, 10} {
+		n.Add(0, ago(at), 100, "cart", "checkout").Fail(100)
+		n.Add(0, ago(at), 100, "web", "cart").Fail(100)
+		n.Add(0, ago(at), 1, "web", "checkout")
+	}
+	want(t, troubleIn(t, n, "checkout"), "failing")
+}

@@ -67,6 +67,12 @@ type reading struct {
 	late []hop.ServiceID
 	// beyondFronts has the uncounted calls to fronts, by the services that they were meant for.
 	beyondFronts uncountedCalls
+	// unseen has the pairs that late or uncounted calls show, beyond fronts or among the relays on its edges' ways.
+	unseen map[shard.Pair]bool
+	// pastFronts has, in order, how its edges that reach a front through a middlebox go on. Carrying has the relays on its edges that it does not pick.
+	pastFronts, carrying []shard.Edge
+	// unrelayed is nil until findUnrelayed.
+	unrelayed []unrelayed
 	// uncertain means that it lists failures which may have been meant for other services.
 	uncertain bool
 	// guessed has the edges whose failures at a proxy may have been meant for another service, and refusing the

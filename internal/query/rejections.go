@@ -77,7 +77,9 @@ func (a *attemptReader) judgeBearing(relayers map[hop.ServiceID]bool, done func(
 	a.findCandidates(failed, func() {
 		a.judge(func(row *attempt) bool {
 			return failed(&row.Edge) && (row.Relay && relayers[row.Pair.Caller()] || slices.ContainsFunc(row.candidates.joined().courses, r.asksAbout))
-		}, func(found []failure) { a.withProxies(a.followUnmatched, func() { done(found) }) })
+		}, func(found []failure) {
+			a.withProxies(func() { a.followUnmatched(); a.followPastFronts() }, func() { done(found) })
+		})
 	})
 }
 
@@ -95,6 +97,7 @@ func (a *attemptReader) readOnward(edges []shard.Edge, relayers map[hop.ServiceI
 		return
 	}
 	a.readMore(a.r, []plan{a.r.between(proxies)}, func(at *reading) {
+		a.r.noteUnseen(at)
 		places, _ := a.r.placesOn(nil, at.relays())
 		done(places)
 	})
@@ -437,6 +440,8 @@ func withBeside(found, beside []failure) []failure {
 			found = append(found, f)
 		case !has && f.listed():
 			rows[subjectOf(&f.Edge)], found = len(found), append(found, f)
+		case has && !found[i].listed() && f.listed():
+			found[i] = f
 		case has && isOngoing(f.recent()) && f.recent().Failed > found[i].recent().Failed:
 			g := &found[i]
 			g.among, g.along, g.together, g.dated = f.among, f.along, f.together, false

@@ -44,6 +44,7 @@ func (e *Engine) Series(f Filter, points int, done func(*api.SeriesAnswer, *api.
 			r.include(overTime.asOf, overTime.missing)
 			a := r.series(overTime, shown, points)
 			a.Total, a.Coverage = total, e.coverage(r)
+			a.Warnings = r.appendUncounted(a.Warnings, r.uncounted(nil), total == 0)
 			if total == 0 && len(r.relays()) == 0 {
 				a.Warnings = r.appendPending(a.Warnings)
 			}

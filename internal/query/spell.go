@@ -145,7 +145,7 @@ func (e *Engine) findLastFailed(r *reading, found []*failure, done func()) {
 }
 
 // searchSpells sets each failure's since. The rows' own windows are enough for most, and the rest
-// need their series. If that can't be read, since is early and never late.
+// need their series. If that can't be read, since is early and never late, and the answer is partial.
 func (e *Engine) searchSpells(r *reading, found []*failure, done func()) {
 	q := &r.question
 	var searches []*spellSearch
@@ -170,11 +170,12 @@ func (e *Engine) searchSpells(r *reading, found []*failure, done func()) {
 			searches = append(searches, &spellSearch{failure: f, counted: counted, before: end})
 		}
 	}
-	e.searchBack(r.plan, searches, firstSearch, done)
+	e.searchBack(r, searches, firstSearch, done)
 }
 
 // searchBack reads a span of the series, from where the search that has got least far is.
-func (e *Engine) searchBack(p plan, searches []*spellSearch, span hop.Window, done func()) {
+func (e *Engine) searchBack(r *reading, searches []*spellSearch, span hop.Window, done func()) {
+	p := r.plan
 	if len(searches) == 0 {
 		done()
 		return
@@ -206,12 +207,13 @@ func (e *Engine) searchBack(p plan, searches []*spellSearch, span hop.Window, do
 		return
 	}
 	e.readSeries(round, nil, func(series *reading) {
-		if series.missing != nil || series.question.From != from {
+		series.mustBeAsFinal(round)
+		if r.miss(series.missing); series.missing != nil || series.question.From != from {
 			done()
 			return
 		}
 		searches = slices.DeleteFunc(searches, func(s *spellSearch) bool { return s.before > from && s.take(series, p.question.From) })
-		e.searchBack(p, searches, history.Floor(span, history.Minute)*searchGrowth, done)
+		e.searchBack(r, searches, history.Floor(span, history.Minute)*searchGrowth, done)
 	})
 }
 

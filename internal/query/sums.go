@@ -78,7 +78,7 @@ func (s *summer) addRows(rows []shard.Edge) {
 // add takes the sum of one subject. Direct means that some of it passed no middlebox.
 func (s *summer) add(sum *shard.Edge, direct bool) {
 	of := subjectOf(sum)
-	if s.everyPair || isOngoing(sum.Recent) {
+	if s.everyPair || isFailing(sum.Recent) {
 		s.sums[of] = sum.Counts
 	}
 	if !direct && sum.Failed == 0 { // That a middlebox took a call says nothing of the service behind it.

@@ -50,7 +50,7 @@ func (r *reading) eachUnmatched(use func(*shard.Edge, api.Possibility)) {
 	}
 }
 
-// An unmatchedRow is one that ended at a front or a proxy, with its Target.
+// An unmatchedRow is one that ended at a front or a proxy, with its Target. A late one has no reason.
 type unmatchedRow struct {
 	shard.Edge
 	reason api.Possibility
@@ -68,6 +68,11 @@ func (r *reading) unmatchedPlaces() (places []hop.ServiceID) {
 			places = append(places, e.Pair.Callee())
 		}
 	})
+	for _, e := range r.lateEdges() {
+		if !r.listsEveryEdge() && r.mayReject(e.Pair.Callee()) {
+			places = append(places, e.Pair.Callee())
+		}
+	}
 	return places
 }
 
@@ -85,8 +90,12 @@ func (a *attemptReader) followUnmatched() {
 			break
 		}
 		for _, c := range newAttempt(row.Edge, found).candidates.joined().courses {
-			if c.fronts != "" && a.r.asksAbout(c) {
-				calls.add(callOf(&shard.Edge{Pair: shard.NewPair(row.Pair.Caller(), c.target), Via: c.via}, row.reason), row.Total)
+			if c.fronts == "" || !a.r.asksAbout(c) {
+				continue
+			}
+			pair := shard.NewPair(row.Pair.Caller(), c.target)
+			if a.r.markUnseen(pair, row.reason == ""); row.reason != "" {
+				calls.add(callOf(&shard.Edge{Pair: pair, Via: c.via}, row.reason), row.Total)
 			}
 		}
 	}
@@ -134,7 +143,7 @@ func (r *reading) uncounted(found []*stops) uncountedCalls {
 }
 
 func (u uncountedCalls) dropShownBy(e *shard.Edge) {
-	for _, reason := range [...]api.Possibility{api.Witnessed, api.Undirected} {
+	for _, reason := range [...]api.Possibility{api.Witnessed, api.Undirected, api.Unresolved} {
 		if c := callOf(e, reason); e.Failed > 0 || u[c].Failed == 0 {
 			delete(u, c)
 		}
@@ -176,20 +185,23 @@ func (r *reading) appendUncounted(w warnings, calls uncountedCalls, empty bool) 
 			return w
 		}
 	}
-	if empty && len(calls) > 0 {
-		w.add(api.WarnUncountedCalls, "Traffic was seen whose direction is unknown. Its ends are listed as possible callers.")
+	for c := range calls {
+		if empty && c.reason == api.Undirected {
+			w.add(api.WarnUncountedCalls, "Traffic was seen whose direction is unknown. Its ends are listed as possible callers.")
+			break
+		}
 	}
 	return w
 }
 
 // possibleCalls returns the calls as the first of a blast radius.
-func (r *reading) possibleCalls(calls uncountedCalls) (first []call) {
+func (r *reading) possibleCalls(calls uncountedCalls, troubled map[shard.Pair]*trouble) (first []call) {
 	for _, c := range slices.SortedFunc(maps.Keys(calls), func(a, b uncountedCall) int { return cmp.Compare(a.pair, b.pair) }) {
 		callee := c.pair.Callee()
 		if callee == shard.Any || !r.question.AsksCallee(callee) { // It may have passed through.
 			callee = r.question.Callee
 		}
-		first = append(first, call{caller: c.pair.Caller(), callee: callee, doubt: possible})
+		first = append(first, call{caller: c.pair.Caller(), callee: callee, doubt: possible, trouble: troubled[c.pair]})
 	}
 	return first
 }

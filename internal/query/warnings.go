@@ -74,13 +74,9 @@ func (w *warnings) ofProbes(view *control.View, to, now hop.Time) {
 	f, due := &view.Fleet, min(to, now.Add(-sourceLag))
 	var silent, behind []api.Source
 	for _, s := range f.Behind {
-		reach := hop.At(s.Progress)
-		if !s.Stated && reach > 0 {
-			reach = reach.Add(view.Settings.Slack)
-		}
 		if s.State == api.SourceSilent {
 			silent = append(silent, s)
-		} else if reach < due {
+		} else if reachOf(s, view) < due {
 			behind = append(behind, s)
 		}
 	}
@@ -96,6 +92,15 @@ func (w *warnings) ofProbes(view *control.View, to, now hop.Time) {
 	case f.Unheard != 0 && f.Unheard < due:
 		w.add(api.WarnSourcesBehind, "A node's machine can't be reached, or lately could not, so the callers of probes that started beyond it may be missing.")
 	}
+}
+
+// reachOf returns how far a flow source has sent its flows. Inferred progress trails that by the slack.
+func reachOf(s api.Source, view *control.View) hop.Time {
+	reach := hop.At(s.Progress)
+	if !s.Stated && reach > 0 {
+		return reach.Add(view.Settings.Slack)
+	}
+	return reach
 }
 
 // ofLeaseSources warns of the lease sources that may hold events from before to.
@@ -183,6 +188,7 @@ func (w *warnings) ofReading(r *reading) {
 			100*r.totals.Unattributed/r.totals.Flows, unattributedAdvice)
 	}
 	r.warnOfLateFlows(w)
+	r.warnOfUnrelayed(w)
 	if len(r.refusing) > 0 {
 		w.add(api.WarnTargetUnknown, "%s has relayed to this service, and refused calls while it relayed to another. They are listed for that one, but may have been meant for this one. Ask about the proxy.", r.names.Name(r.refusing[0]))
 	}
@@ -237,6 +243,14 @@ func (r *reading) appendPending(w warnings) []api.Warning {
 	}
 	w.add(api.WarnLeasesPending, "Nothing was found, but a late lease may still move flows here from %s on. That will be known %s.",
 		stamp(max(q.From, q.Settled).Start()), when)
+	return w
+}
+
+// appendOnlyPossible is for an answer with no edge. It warns if calls went into a middlebox, and may have come out here.
+func appendOnlyPossible(w warnings, possible []api.PossibleCaller) []api.Warning {
+	if i := slices.IndexFunc(possible, func(c api.PossibleCaller) bool { return c.Reason == api.Unresolved }); i >= 0 {
+		w.add(api.WarnTargetUnknown, "No edge is known, but calls went into %s, which leads here. Their callers are listed as possible. A route from its port to this service would make them edges.", possible[i].Via)
+	}
 	return w
 }
 

@@ -51,8 +51,8 @@ func (f *failure) judged() (subject, shard.Counts) {
 	return subjectOf(&f.Edge), sum
 }
 
-// weigh decides which failures may be no more than chance. It reads only what some verdict depends on.
-func (e *Engine) weigh(r *reading, found []failure, done func()) {
+// weigh decides which failures may be no more than chance, and passes on those that are listed. It reads only what some verdict depends on.
+func (e *Engine) weigh(r *reading, found []failure, done func([]failure)) {
 	var unsure []*failure
 	for i := range found {
 		f := &found[i]
@@ -63,7 +63,11 @@ func (e *Engine) weigh(r *reading, found []failure, done func()) {
 		}
 	}
 	s := &sumReader{Engine: e, r: r}
-	s.weighRecent(unsure, func() { s.weighRange(slices.DeleteFunc(unsure, (*failure).ongoing), done) })
+	s.weighRecent(unsure, func() {
+		s.weighRange(slices.DeleteFunc(unsure, func(f *failure) bool { return f.ongoing() || !f.listed() }), func() {
+			done(slices.DeleteFunc(found, func(f failure) bool { return !f.listed() }))
+		})
+	})
 }
 
 func endsOfFailures(found []*failure) (all ends) {
@@ -141,7 +145,7 @@ func (p *plan) lately() hop.Window {
 
 // weighRecent finds which of some failures are ongoing, though their last 30 s alone do not show it.
 func (s *sumReader) weighRecent(unsure []*failure, done func()) {
-	unsure = slices.DeleteFunc(slices.Clone(unsure), func(f *failure) bool { return !isOngoing(f.recent()) })
+	unsure = slices.DeleteFunc(slices.Clone(unsure), func(f *failure) bool { return !isOngoing(f.recent()) && !f.mayBeSustained() })
 	if len(unsure) == 0 {
 		done()
 		return
@@ -153,8 +157,12 @@ func (s *sumReader) weighRecent(unsure []*failure, done func()) {
 		}
 		unsure = slices.DeleteFunc(unsure, func(f *failure) bool {
 			of, sum := f.judged()
-			own := evidenceOf(of, sum.Recent)
-			f.mayBeChance = !own.ongoing() && !evidenceOf(of.peers(), lately[of.peers()].Recent).ongoing()
+			own, withPeers := evidenceOf(of, sum.Recent), evidenceOf(of.peers(), lately[of.peers()].Recent).ongoing()
+			if !isOngoing(sum.Recent) { // One stray is no part of its peers' outage.
+				f.sustained = own.sustained() || withPeers && isFailing(own.lately) && own.lately.Failed > 1
+				return true
+			}
+			f.mayBeChance = !own.ongoing() && !withPeers
 			return !f.mayBeChance || !own.needsEarlier()
 		})
 		s.sums(s.r.back(from, earlierWindows), from, unsure, false, func(earlier map[subject]shard.Counts) {

@@ -286,6 +286,8 @@ func (r chainRange) recomputed(path string, rows []api.Failing, caller, callee s
 	}
 	for _, f := range rows {
 		beside := slices.ContainsFunc(r.verdicts, func(v recompute.Verdict) bool { return v.Caller == f.Caller && slices.Contains(v.Targets, f.Callee) })
+		// A few recent failures go on from five minutes of them, which a long range may dilute.
+		beside = beside || f.Ongoing && f.Failed >= api.MinRecentFailed && recompute.Share{Failed: f.RecentFailed, Flows: f.RecentFlows}.Failing() && r.to.Sub(r.from) != api.DefaultRange
 		if len(f.Behind) == 0 && (f.Front || !beside && strings.HasPrefix(f.Callee, callee)) || caller+callee == "" && f.Front {
 			r.t.Errorf("%s has %s, which is not due", path, describeRow(f))
 		}
@@ -348,7 +350,9 @@ func (r chainRange) checkMetrics(c *chain) {
 				return slices.ContainsFunc(r.verdicts, func(v recompute.Verdict) bool { return picks(v, caller, backend) && test(v) })
 			}
 			pages := strings.Contains(string(text), fmt.Sprintf("leasemap_edge_failing_ratio{callee=%q,caller=%q}", backend, caller))
-			if pages && !has(func(v recompute.Verdict) bool { return v.Sum.Recent.Alarming() || v.Sum.Recent.Flows == 0 }) ||
+			if pages && !has(func(v recompute.Verdict) bool {
+				return v.Sum.Recent.Alarming() || v.Targets == nil && v.Sum.Recent.Failing() || v.Sum.Recent.Flows == 0
+			}) ||
 				!pages && has(func(v recompute.Verdict) bool { return isOutage(v) && !v.Uncertain }) {
 				r.t.Errorf("that %s fails at %s is %v in the metrics", caller, backend, pages)
 			}

@@ -34,6 +34,10 @@ func (s trials) beyond(share float64) bool {
 	return fails(int(s.failed), int(s.flows)) && s.sigmas(share) >= 5
 }
 
+func (s trials) alarming() bool {
+	return row{RecentFlows: int(s.flows), RecentFailed: int(s.failed)}.failsNow()
+}
+
 func (s trials) usual() float64 {
 	return min(mostUsual, max(leastUsual, (s.failed+2*math.Sqrt(s.failed)+3)/max(1, s.flows)))
 }
@@ -73,17 +77,21 @@ func (c *checker) coursesInto(callee string, meant bool, starts []time.Time, sin
 }
 
 // beyondChance reports whether a pair's failures in the recent windows are more than chance, alone or with its peers'.
-func (c *checker) beyondChance(h rowName, meant purpose, recent []time.Time) bool {
+// If they are too few for an alarm, that takes five minutes of them, or its peers' outage and more than one.
+func (c *checker) beyondChance(h rowName, meant purpose, recent []time.Time, few bool) bool {
 	const lately, end = earlierWindows, earlierWindows + latelyWindows
 	starts, first := make([]time.Time, end), end-len(recent)
 	for i := range starts {
 		starts[i] = recent[0].Add(time.Duration(i-first) * windowLength)
 	}
-	judge := func(s course, now, five, earlier trials) bool {
+	spellOf := func(s course, now, five trials) (during trials, goesOn bool) {
 		spell, _ := course{s.flows[lately:], s.failed[lately:]}.row(h, starts[lately:], 0)
-		during := trials{five.failed + math.Round((five.flows-five.failed)*s.failingPart(lately)), five.failed}
-		goesOn := spell.Since.Before(recent[0]) && now.sigmas(mostUsual) >= min(3, -now.sigmas(five.failed/five.flows))
-		return row{RecentFlows: int(now.flows), RecentFailed: int(now.failed)}.failsNow() &&
+		return trials{five.failed + math.Round((five.flows-five.failed)*s.failingPart(lately)), five.failed},
+			spell.Since.Before(recent[0]) && now.sigmas(mostUsual) >= min(3, -now.sigmas(five.failed/five.flows))
+	}
+	judge := func(s course, now, five, earlier trials) bool {
+		during, goesOn := spellOf(s, now, five)
+		return now.alarming() &&
 			(now.beyond(earlier.usual()) || now.beyond(five.plus(trials{-now.flows, -min(now.failed, five.failed)}).usual()) ||
 				five.plus(earlier).beyond(mostUsual) && five.failed+earlier.failed == five.flows+earlier.flows ||
 				goesOn && (during.beyond(earlier.usual()) || during.beyond(leastUsual) && five.plus(earlier).beyond(mostUsual)))
@@ -105,5 +113,9 @@ func (c *checker) beyondChance(h rowName, meant purpose, recent []time.Time) boo
 	if meant.targets != "" {
 		own = c.courseOf(meant, starts)
 	}
-	return judge(own, own.trials(first, end), own.trials(lately, end), own.trials(0, lately)) || judge(all, pools[0], pools[1], trials{})
+	now, five, withPeers := own.trials(first, end), own.trials(lately, end), judge(all, pools[0], pools[1], trials{})
+	if during, goesOn := spellOf(own, now, five); few {
+		return fails(int(five.failed), int(five.flows)) && (goesOn && during.beyond(mostUsual) || withPeers && five.failed > 1)
+	}
+	return judge(own, now, five, own.trials(0, lately)) || withPeers
 }

@@ -179,6 +179,24 @@ func (p *pairing) hit(r row) (callers []string) {
 	return slices.Compact(slices.Sorted(slices.Values(callers)))
 }
 
+// isConclusive reports whether recent failures that are enough for an alarm are more than chance.
+func (c *checker) isConclusive(h rowName, p *pairing, recent []time.Time) bool {
+	sure := c.beyondChance(h, p.purpose, recent, false)
+	if !sure {
+		c.counts["failing pairs due that may be chance"]++
+	}
+	return sure
+}
+
+// isSustained reports whether a row is ongoing, though its recent failures are too few for that. None is that is judged with refusals.
+func (c *checker) isSustained(h rowName, p *pairing, due row, recent []time.Time) bool {
+	if due.Ongoing || !fails(due.RecentFailed, due.RecentFlows) || p.sum.flows != nil || c.model.roles[h.callee] == "proxy" || !c.beyondChance(h, purpose{}, recent, true) {
+		return false
+	}
+	c.counts["failing pairs due by their last five minutes"]++
+	return true
+}
+
 // checkFailing holds the failing pairs of a final answer to the recomputation.
 func (c *checker) checkFailing(a answer) {
 	q, listed, recent := a.Question, map[rowName]row{}, max(0, len(a.all)-recentWindows)
@@ -198,7 +216,8 @@ func (c *checker) checkFailing(a answer) {
 	for h, p := range c.pairings(a, recent) {
 		due, failing := p.due(h, a.all, recent)
 		got, shown := listed[h]
-		if !failing {
+		sustained := c.isSustained(h, p, due, a.all[recent:])
+		if !failing && !sustained {
 			continue
 		}
 		switch {
@@ -212,10 +231,7 @@ func (c *checker) checkFailing(a answer) {
 		if due.Behind = p.hit(due); !p.asked && len(due.Behind) == 0 {
 			continue
 		}
-		if due.Ongoing && !c.beyondChance(h, p.purpose, a.all[recent:]) {
-			due.Ongoing = false
-			c.counts["failing pairs due that may be chance"]++
-		}
+		due.Ongoing = sustained || due.Ongoing && c.isConclusive(h, p, a.all[recent:])
 		c.counts["failing pairs due"]++
 		c.counts["callers due behind failing middleboxes"] += len(due.Behind)
 		if due.Front {
@@ -297,5 +313,5 @@ func (r row) beliesItsCounts(summed bool) bool {
 	over := !lately && (!summed || r.RecentFailed == 0) && all.beyond(mostUsual) && recent.sigmas(all.failed/(all.flows+1)) <= -3
 	calledOver := !r.Ongoing && !r.Inconclusive
 	return sureNow && !r.Ongoing || (r.Ongoing || over) && r.Inconclusive || calledOver && (lately || r.Failed == r.Flows && all.beyond(mostUsual)) ||
-		!summed && !r.failsNow() && (r.Ongoing || !fails(r.Failed, r.Flows))
+		!summed && !r.failsNow() && (r.Ongoing && !lately || !r.Ongoing && !fails(r.Failed, r.Flows))
 }

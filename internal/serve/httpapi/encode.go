@@ -53,6 +53,9 @@ func encodeEdges(a *api.EdgesAnswer) []byte {
 	if !a.UnreadySince.IsZero() {
 		out = times.append(append(out, `,"unready_since":`...), a.UnreadySince)
 	}
+	if len(a.Backends) > 0 {
+		out = appendList(out, `,"backends":`, a.Backends, appendName)
+	}
 	out = appendList(out, `,"late":`, a.Late, appendMarshaled)
 	if len(a.Suggestions) > 0 {
 		out = appendList(out, `,"suggestions":`, a.Suggestions, appendName)
@@ -155,6 +158,9 @@ func appendEdge(out []byte, e *api.Edge, times *timeCache) []byte {
 	out = times.append(append(out, `,"first_seen":`...), e.FirstSeen)
 	out = times.append(append(out, `,"last_seen":`...), e.LastSeen)
 	out = appendInt(out, `,"failed":`, e.Failed)
+	if !e.UnrelayedSince.IsZero() {
+		out = times.append(append(out, `,"unrelayed_since":`...), e.UnrelayedSince)
+	}
 	if e.Latest != nil {
 		out = append(append(out, `,"latest":`...), marshal(e.Latest)...)
 	}

@@ -5,13 +5,11 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 const (
@@ -71,11 +69,12 @@ type service struct {
 	unconfirmed, possible int
 	callers               []*caller
 	omitted               int
-	// failing has the confirmed rows that are ongoing, by caller, and hit the middlebox that each caller is behind.
-	failing map[string]api.Failing
-	hit     map[string]string
+	victims
 	// unsettled is failing for the unconfirmed rows, while settling is stalled.
 	unsettled map[string]api.Failing
+	// elsewhere means that its calls are counted under other names. Backends has them, if it is a front.
+	elsewhere bool
+	backends  []string
 }
 
 // A part of the windows could hide a caller's first flows, and so make an old caller look new.
@@ -94,13 +93,18 @@ func (w *Watch) read(callee string) (*service, error) {
 	}
 	s := &service{
 		finalBefore: live.FinalBefore, unconfirmed: live.Unconfirmed, possible: live.TotalPossible,
-		known: !warns(live, api.WarnUnknownService),
+		known: !warns(live, api.WarnUnknownService), elsewhere: warns(live, api.WarnCountedElsewhere), backends: live.Backends,
 	}
-	s.failing, s.hit = victims(callee, live, true)
-	addBetweenCalls(s.failing, live)
+	dead, err := w.isDead(callee, live)
+	if err != nil {
+		return nil, err
+	}
+	s.victims = victimsOf(callee, live, alarming(live, dead))
 	// Nothing new is confirmed during a stall, so to wait for that would silence a new caller's outage for as long.
 	if warns(live, api.WarnLeaseSourceBehind, api.WarnLeasesStale, api.WarnRivalLeaseSource, api.WarnNoLeaseSource) {
-		s.unsettled, _ = victims(callee, live, false)
+		s.unsettled = victimsOf(callee, live, slices.DeleteFunc(slices.Clone(live.Failing), func(f api.Failing) bool {
+			return f.Confirmed || !f.Ongoing || f.Likely == api.LikelyGhost
+		})).failing
 	}
 	if !live.SettledBefore.After(beginning) {
 		return s, nil
@@ -170,73 +174,6 @@ func tally(firstSeen map[string]time.Time, settledRelays []api.Relay, live *api.
 		count(r.Caller, r.Flows, r.Failed)
 	}
 	return slices.Collect(maps.Values(callers))
-}
-
-// picks reports whether a watched name, which may be a pattern, stands for a service.
-func picks(name, service string) bool {
-	return name == service || strings.Contains(name, api.Wildcard) && lease.NewPattern(name).Matches(service)
-}
-
-// isOnlyPossible reports whether all that ties a caller to the service is a middlebox that they share.
-func isOnlyPossible(caller string, live *api.EdgesAnswer) bool {
-	return slices.ContainsFunc(live.PossibleCallers, func(c api.PossibleCaller) bool { return c.Caller == caller }) &&
-		!slices.ContainsFunc(live.Edges, func(e api.Edge) bool { return e.Caller == caller }) &&
-		!slices.ContainsFunc(live.QuietCallers, func(c api.QuietCaller) bool { return c.Caller == caller })
-}
-
-// victims keeps up to maxCallers of each kind. A caller's rows are summed, since it may have failed at
-// the service's fronts too, or a pattern may match several callees. A front's row repeats the flows that got through.
-func victims(callee string, live *api.EdgesAnswer, confirmed bool) (failing map[string]api.Failing, hit map[string]string) {
-	failing, hit = map[string]api.Failing{}, map[string]string{}
-	served := map[[2]string]int64{} // By caller and target.
-	for _, f := range live.Failing {
-		if f.Confirmed != confirmed || f.Likely == api.LikelyGhost || !f.Ongoing || f.Uncertain && isOnlyPossible(f.Caller, live) {
-			continue
-		}
-		if proxy := f.RefusedAt(); proxy != "" && !picks(callee, proxy) { // The alarm is the proxy's.
-			if len(hit) < maxCallers {
-				hit[f.Caller] = proxy
-			}
-			continue
-		}
-		good, repeated, targets := f.RecentFlows-f.RecentFailed, int64(0), f.Targets
-		if !f.Front {
-			targets = []string{f.Callee}
-		}
-		for _, target := range targets {
-			pair := [2]string{f.Caller, target}
-			repeated, served[pair] = max(repeated, min(good, served[pair])), max(good, served[pair])
-		}
-		if sum, has := failing[f.Caller]; has {
-			sum.RecentFlows, sum.RecentFailed = sum.RecentFlows+f.RecentFlows-repeated, sum.RecentFailed+f.RecentFailed
-			failing[f.Caller] = sum
-		} else if len(failing) < maxCallers {
-			failing[f.Caller] = f
-		}
-		for _, caller := range f.Behind {
-			if !f.Spared && hit[caller] == "" && len(hit) < maxCallers {
-				hit[caller] = f.Caller
-			}
-		}
-	}
-	return failing, hit
-}
-
-// addBetweenCalls adds the callers none of whose five or more flows got through, which is always more
-// than chance. A rare caller is not ongoing between its calls, and an alert must not start over each time.
-func addBetweenCalls(failing map[string]api.Failing, live *api.EdgesAnswer) {
-	served := map[string]bool{}
-	for _, e := range live.Edges {
-		served[e.Caller] = served[e.Caller] || e.Failed < e.Flows
-	}
-	for _, r := range live.Relays {
-		served[r.Caller] = served[r.Caller] || r.Failed < r.Flows
-	}
-	for _, f := range live.Failing {
-		if _, has := failing[f.Caller]; !has && f.Confirmed && f.RefusedAt() == "" && !served[f.Caller] && f.Failed == f.Flows && f.Failed >= api.MinRecentFailed && len(failing) < maxCallers {
-			failing[f.Caller] = api.Failing{Since: f.Since, RecentFlows: f.Flows, RecentFailed: f.Failed}
-		}
-	}
 }
 
 // choose keeps up to maxCallers. The newest and the most failing each have a quarter of the

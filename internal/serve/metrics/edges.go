@@ -2,11 +2,15 @@ package metrics
 
 import (
 	"context"
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/leasemap/leasemap/api"
 )
 
 const (
@@ -30,9 +34,11 @@ var (
 	edgeUnsettled = describe("edge_failing_ratio", failingHelp, "caller", "unconfirmed")
 	edgeSince     = describe("edge_failing_since_timestamp_seconds", "When that spell of failures began, or 5 minutes ago if it was earlier.", "caller")
 	edgeHit       = describe("edge_hit", "1 for a confirmed caller whose calls go through a middlebox that is failing now.", "caller", "behind")
+	edgeUnrelayed = describe("edge_unrelayed", "1 for a confirmed caller whose calls go on into a middlebox that has stopped sending any to the service.", "caller", "behind")
 
 	watchUp          = describe("watch_up", "1 if this node had a fresh and whole answer. If not, it has no other series of the service.")
 	watchKnown       = describe("watch_known", "1 if a lease names the service.")
+	watchElsewhere   = describe("watch_counted_elsewhere", "1 if calls to the service are counted under other names, which the scrape does not have.")
 	watchSince       = describe("watch_since_timestamp_seconds", "The start of the first window in history that had a probe.")
 	watchFinal       = describe("watch_final_before_timestamp_seconds", "No caller can still turn up before this time.")
 	watchUnconfirmed = describe("watch_unconfirmed_edges", "Edges of the last 5 minutes that are new or are ghosts. They have no series.")
@@ -50,15 +56,38 @@ func (w *Watch) Serve(to http.ResponseWriter, r *http.Request, callees []string)
 // A scrape has each watched service, or nil if it could not be read in time.
 type scrape map[string]*service
 
-// scrape lets a reading that is late go on, so that the next scrape finds its history at hand.
+// scrape also has the backends of the watched fronts, as far as MaxWatched allows. Only rejected calls end at a front.
 func (w *Watch) scrape(ctx context.Context, callees []string) scrape {
 	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
 	defer cancel()
+	services := scrape{}
+	for len(callees) > 0 {
+		w.readAll(ctx, services, callees)
+		var backends []string
+		for _, callee := range callees {
+			if s := services[callee]; s != nil {
+				backends = append(backends, slices.DeleteFunc(slices.Clone(s.backends), services.has)...)
+			}
+		}
+		slices.Sort(backends)
+		backends = slices.Compact(backends)
+		callees = backends[:max(0, min(len(backends), MaxWatched-len(services)))]
+	}
+	return services
+}
+
+func (services scrape) has(callee string) bool {
+	_, has := services[callee]
+	return has
+}
+
+// readAll lets a reading that is late go on, so that the next scrape finds its history at hand.
+func (w *Watch) readAll(ctx context.Context, services scrape, callees []string) {
 	type reading struct {
 		callee string
 		*service
 	}
-	services, waiting, readings := scrape{}, make(chan string, len(callees)), make(chan reading, len(callees))
+	waiting, readings := make(chan string, len(callees)), make(chan reading, len(callees))
 	for _, callee := range callees {
 		services[callee] = nil
 		waiting <- callee
@@ -79,16 +108,17 @@ func (w *Watch) scrape(ctx context.Context, callees []string) scrape {
 		case r := <-readings:
 			services[r.callee] = r.service
 		case <-ctx.Done():
-			return services
+			return
 		}
 	}
-	return services
 }
 
 func (scrape) Describe(chan<- *prometheus.Desc) {}
 
 func (services scrape) Collect(to chan<- prometheus.Metric) {
-	for callee, s := range services {
+	beyond := map[[2]string]api.Failing{}
+	for _, callee := range slices.Sorted(maps.Keys(services)) {
+		s := services[callee]
 		gauge := func(desc *prometheus.Desc, value float64, labels ...string) {
 			to <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value, append(labels, callee)...)
 		}
@@ -96,6 +126,7 @@ func (services scrape) Collect(to chan<- prometheus.Metric) {
 			continue
 		}
 		gauge(watchKnown, flag(s.known))
+		gauge(watchElsewhere, flag(s.elsewhere && (len(s.backends) == 0 || slices.ContainsFunc(s.backends, func(b string) bool { return !services.has(b) }))))
 		gauge(watchFinal, float64(s.finalBefore.Unix()))
 		gauge(watchUnconfirmed, float64(s.unconfirmed))
 		gauge(watchPossible, float64(s.possible))
@@ -103,22 +134,37 @@ func (services scrape) Collect(to chan<- prometheus.Metric) {
 		if !s.since.IsZero() {
 			gauge(watchSince, float64(s.since.Unix()))
 		}
-		for name, f := range s.failing {
-			gauge(edgeFailing, float64(f.RecentFailed)/float64(f.RecentFlows), name)
-			gauge(edgeSince, float64(f.Since.Unix()), name)
+		s.collectCallers(gauge)
+		maps.Copy(beyond, s.beyond)
+	}
+	for pair, f := range beyond { // These have their own callee, unless that is watched and so has them already.
+		if !services.has(pair[1]) {
+			to <- prometheus.MustNewConstMetric(edgeFailing, prometheus.GaugeValue, ratio(f), pair[:]...)
 		}
-		for name, f := range s.unsettled {
-			gauge(edgeUnsettled, float64(f.RecentFailed)/float64(f.RecentFlows), name, "true")
-		}
-		for name, middlebox := range s.hit {
-			gauge(edgeHit, 1, name, middlebox)
-		}
-		for _, c := range s.callers {
-			gauge(edgeFlows, float64(c.flows), c.name)
-			gauge(edgeFailed, float64(c.failed), c.name)
-			if !c.firstSeen.IsZero() {
-				gauge(edgeFirstSeen, float64(c.firstSeen.Unix()), c.name)
-			}
+	}
+}
+
+func ratio(f api.Failing) float64 { return float64(f.RecentFailed) / float64(f.RecentFlows) }
+
+func (s *service) collectCallers(gauge func(desc *prometheus.Desc, value float64, labels ...string)) {
+	for name, f := range s.failing {
+		gauge(edgeFailing, ratio(f), name)
+		gauge(edgeSince, float64(f.Since.Unix()), name)
+	}
+	for name, f := range s.unsettled {
+		gauge(edgeUnsettled, ratio(f), name, "true")
+	}
+	for pair := range s.hit {
+		gauge(edgeHit, 1, pair[0], pair[1])
+	}
+	for pair := range s.unrelayed {
+		gauge(edgeUnrelayed, 1, pair[0], pair[1])
+	}
+	for _, c := range s.callers {
+		gauge(edgeFlows, float64(c.flows), c.name)
+		gauge(edgeFailed, float64(c.failed), c.name)
+		if !c.firstSeen.IsZero() {
+			gauge(edgeFirstSeen, float64(c.firstSeen.Unix()), c.name)
 		}
 	}
 }

@@ -20,6 +20,7 @@ func TestFailuresBeyondTheLimitAndWithTwoNodesDown(t *testing.T) {
 func (f *fleet) writeCrowdedOutage() {
 	events := []api.Event{f.deploy("db", api.RoleService), f.deploy("recovered", api.RoleService), f.deploy("newcomer", api.RoleService)}
 	flows := failed(f.calls(20, f.settled.Add(-time.Minute), "recovered", "db", 80))
+	flows = append(flows, f.calls(20, f.settled.Add(-time.Second), "recovered", "db", 80)...)
 	for i := range 200 {
 		events = append(events, f.deploy(fmt.Sprint("job-", i), api.RoleService))
 		flows = append(flows, failed(f.calls(5, f.settled.Add(-time.Second), fmt.Sprint("job-", i), "db", 80))...)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,18 +18,20 @@ type Share struct{ Failed, Flows int64 }
 
 func (s Share) plus(t Share) Share { return Share{s.Failed + t.Failed, s.Flows + t.Flows} }
 func (s Share) served() Share      { return Share{0, s.Flows - s.Failed} }
-func (s Share) failing() bool      { return s.Failed > 0 && 100*s.Failed >= api.FailingPercent*s.Flows }
+
+// Failing reports whether 5% of the flows failed.
+func (s Share) Failing() bool { return s.Failed > 0 && 100*s.Failed >= api.FailingPercent*s.Flows }
 
 // Alarming reports whether so many recent flows have enough failures to be ongoing, unless those are chance.
 func (s Share) Alarming() bool {
-	return s.failing() && (s.Failed >= api.MinRecentFailed || 2*s.Failed > s.Flows)
+	return s.Failing() && (s.Failed >= api.MinRecentFailed || 2*s.Failed > s.Flows)
 }
 
 // Shares has the Share of a range, and that of its last 30 s.
 type Shares struct{ All, Recent Share }
 
 func (s Shares) plus(t Shares) Shares { return Shares{s.All.plus(t.All), s.Recent.plus(t.Recent)} }
-func (s Shares) listed() bool         { return s.All.failing() || s.Recent.Alarming() }
+func (s Shares) listed() bool         { return s.All.Failing() || s.Recent.Alarming() }
 func (s Shares) served() Shares       { return Shares{s.All.served(), s.Recent.served()} }
 
 // A Verdict is a row that every answer about its pair must list as failing.
@@ -73,6 +76,8 @@ type flowSet struct {
 	guessed bool
 	// proxy is the one that its flows entered by a port with no route, if they were followed from there.
 	proxy string
+	// route has, for a relay into a gateway, the stops that gateways' routes lead it to.
+	route string
 }
 
 // Verdicts returns the failing rows of the windows [from, to). It follows only fronts that have that
@@ -101,12 +106,15 @@ func (m *Map) Verdicts(from, to time.Time) (verdicts []Verdict) {
 		if s.arrived {
 			v.Targets, v.Passes = nil, []string{v.Callee}
 		}
+		if ports, narrowed := failingPorts(s, byCaller[s.Caller]); narrowed {
+			v.Row, v.Sum = ports, ports
+		}
 		repeated := s.arrived && slices.ContainsFunc(verdicts, func(w Verdict) bool {
 			return w.Targets == nil && w.Caller == v.Caller && w.Callee == v.Callee && w.Relay == v.Relay
 		})
 		undecided := s.twins && s.Row.listed() && !v.Sum.listed()
 		v.Uncertain = v.Uncertain || undecided || s.arrived && s.guessed
-		if !repeated && v.Row.All.Failed > 0 && (undecided || v.Sum.All.failing() || v.Sum.Recent.Alarming() && v.Row.Recent.Failed > 0) {
+		if !repeated && v.Row.All.Failed > 0 && (undecided || v.Sum.All.Failing() || v.Sum.Recent.Alarming() && v.Row.Recent.Failed > 0) {
 			if s.arrived || v.Uncertain {
 				verdicts = append(verdicts, v)
 			} else {
@@ -116,6 +124,41 @@ func (m *Map) Verdicts(from, to time.Time) (verdicts []Verdict) {
 		}
 	}
 	return append(verdicts, byTarget(rejections)...)
+}
+
+// failingPorts returns the sum of the routes of a relay into a gateway that are failing beyond chance, now or else in the range, if its others are well.
+func failingPorts(relay *flowSet, sets []*flowSet) (ports Shares, narrowed bool) {
+	routes := map[string]Shares{}
+	for _, s := range sets {
+		if s.route != "" && s.Callee == relay.Callee && relay.route != "" {
+			routes[s.route] = routes[s.route].plus(s.Row)
+		}
+	}
+	for _, part := range []func(Shares) Share{func(s Shares) Share { return s.Recent }, func(s Shares) Share { return s.All }} {
+		var rest Share
+		for _, route := range routes {
+			if part(route).beyondChance() {
+				ports = ports.plus(route)
+			} else {
+				rest = rest.plus(part(route))
+			}
+		}
+		if ports.All.Flows > 0 {
+			return ports, rest.Flows > 0 && !rest.Failing()
+		}
+	}
+	return ports, false
+}
+
+// beyondChance reports whether flows are failing, by five standard deviations more than 2%.
+func (s Share) beyondChance() bool {
+	g := 0.0
+	for share, n := range map[float64]int64{0.02: s.Failed, 0.98: s.Flows - s.Failed} {
+		if n > 0 {
+			g += 2 * float64(n) * math.Log(float64(n)/(share*float64(s.Flows)))
+		}
+	}
+	return s.Failing() && g >= 25
 }
 
 // byTarget gives each way of a pair one verdict, with the failures of all the sets that have it, and the
@@ -167,7 +210,7 @@ func (m *Map) flowSets(from, to time.Time) (list []*flowSet) {
 		}
 		for h, flows := range hops {
 			s := c.flowSet(h)
-			key := fmt.Sprintf("%q %q %v %q", s.Caller, s.Callee, []bool{s.Relay, s.Uncertain}, s.ways)
+			key := fmt.Sprintf("%q %q %v %q %q", s.Caller, s.Callee, []bool{s.Relay, s.Uncertain}, s.ways, s.route)
 			sum, share := cmp.Or(sets[key], s), Share{Flows: flows}
 			if sets[key] = sum; h.failed {
 				sum.twins, sum.guessed = c.hasTwins(s), s.guessed
@@ -183,10 +226,10 @@ func (m *Map) flowSets(from, to time.Time) (list []*flowSet) {
 	for _, key := range slices.Sorted(maps.Keys(sets)) {
 		s, failing := sets[key], map[bool]bool{}
 		for port, share := range byPort {
-			failing[share.failing()] = failing[share.failing()] || port.service == s.proxy
+			failing[share.Failing()] = failing[share.Failing()] || port.service == s.proxy
 		}
 		// The ports that fail may be the proxy's own.
-		s.guessed = s.guessed || failing[true] && failing[false] && s.Row.All.failing() && s.Row.All.Failed >= api.MinRecentFailed
+		s.guessed = s.guessed || failing[true] && failing[false] && s.Row.All.Failing() && s.Row.All.Failed >= api.MinRecentFailed
 		list = append(list, s)
 	}
 	return list
@@ -255,6 +298,12 @@ func (c collapser) flowSet(h wireHop) *flowSet {
 		}
 	}
 	s := &flowSet{Verdict: Verdict{Caller: h.caller.service, Callee: end.service, Relay: h.caller.middlebox()}}
+	for at, routed := end, s.Relay && end.role == api.RoleGateway; routed; {
+		if s.route += fmt.Sprintf("%q", at.service); at.role != api.RoleGateway || strings.Count(s.route, `"`) > 100 { // A loop ends too.
+			break
+		}
+		at, routed = c.routed(at)
+	}
 	var last party
 	if len(before) > 0 {
 		_, routed := c.routed(stop{h.callee, h.port})

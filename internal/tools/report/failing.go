@@ -93,11 +93,16 @@ func callersBehind(rows []api.Failing, state string) table {
 	return t
 }
 
-// A victims has the confirmed rows that are ongoing, by caller and callee.
+// A victims has the confirmed rows that are ongoing, by caller and callee, and by caller and target.
 type victims map[[2]string]api.Failing
 
 func victimsOf(a *api.Failures) victims {
 	v := victims{}
+	for _, f := range a.Failing {
+		for i := 0; i < len(f.Targets) && f.Confirmed && f.Ongoing && !f.Uncertain; i++ {
+			v[[2]string{f.Caller, f.Targets[i]}] = f
+		}
+	}
 	for _, f := range a.Failing {
 		if f.Confirmed && f.Ongoing {
 			v[[2]string{f.Caller, f.Callee}] = f
@@ -111,7 +116,7 @@ func (v victims) of(e api.Edge) string {
 	if !e.Confirmed {
 		return ""
 	}
-	if f, ok := v[[2]string{e.Caller, e.Callee}]; ok && e.Failed > 0 {
+	if f, ok := v[[2]string{e.Caller, e.Callee}]; ok && (f.Callee == e.Callee && e.Failed > 0 || f.Callee != e.Callee && len(e.Via) == 0 && len(f.Via) == 0) {
 		return failingNow(f.RecentFailed, f.RecentFlows)
 	}
 	stops := append(slices.Clone(e.Via), e.Callee)
@@ -119,6 +124,9 @@ func (v victims) of(e api.Edge) string {
 		if f := v[[2]string{middlebox, stops[i+1]}]; !f.Spared && (slices.Contains(f.Behind, e.Caller) || f.TotalBehind > len(f.Behind)) {
 			return hitBehind(middlebox)
 		}
+	}
+	if !e.UnrelayedSince.IsZero() {
+		return hitBehind(e.Via[len(e.Via)-1])
 	}
 	return ""
 }

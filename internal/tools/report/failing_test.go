@@ -28,3 +28,14 @@ func TestARelayIsExplained(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestCallersThatAFrontRejectsAreMarkedOnTheirEdges(t *testing.T) {
+	rejected := api.Failing{Callee: "vip", Front: true, Targets: []string{"db"}, Confirmed: true, Ongoing: true, RecentFlows: 9, RecentFailed: 9}
+	direct, relay := rejected, rejected
+	direct.Caller, relay.Caller, relay.Behind = "cart", "gw", []string{"web"}
+	v := victimsOf(&api.Failures{Failing: []api.Failing{direct, relay}})
+	own, behind := v.of(api.Edge{Caller: "cart", Callee: "db", Confirmed: true}), v.of(api.Edge{Caller: "web", Callee: "db", Via: []string{"gw"}, Confirmed: true})
+	if !strings.Contains(own, "failing now") || behind != "hit behind gw" {
+		t.Errorf("the notes are %q and %q", own, behind)
+	}
+}

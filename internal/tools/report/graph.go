@@ -159,7 +159,7 @@ func (g *Graph) addFailing(rows []api.Failing) {
 	for _, f := range rows {
 		sureness := state(f.Confirmed, g.provisional())
 		add(link{caller: f.Caller, callee: f.Callee, kind: kindOf(f), state: sureness, flows: f.Flows, failed: f.Failed, lastSeen: f.LastFailed})
-		for i := 0; i < len(f.Behind) && !f.Spared; i++ {
+		for i := 0; i < len(f.Behind) && !f.Spared && (!f.Inconclusive || f.Unrecovered); i++ {
 			add(link{caller: f.Behind[i], callee: f.Callee, kind: "hit", state: sureness, via: []string{f.Caller}})
 		}
 	}

@@ -32,3 +32,10 @@ func TestExportsShowAnOutageBehindAProxyOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportCallsNobodyHitForFailuresThatMayBeChance(t *testing.T) {
+	stray := api.Failing{Caller: "px", Callee: "checkout", Flows: 10, Failed: 1, Confirmed: true, Inconclusive: true, Relay: true, Behind: []string{"mobile"}}
+	if g := EdgeGraph("checkout", &api.EdgesAnswer{Failures: api.Failures{Failing: []api.Failing{stray}}}); slices.ContainsFunc(g.links, func(l link) bool { return l.kind == "hit" }) {
+		t.Error(g.links)
+	}
+}

@@ -66,7 +66,7 @@ func (p *Page) heading(t tone, format string, args ...any) {
 func (p *Page) Warnings(warnings []api.Warning) {
 	for _, w := range warnings {
 		t := notice
-		if w.Code == api.WarnStale || w.Code == api.WarnPartial || w.Code == api.WarnNoReadyWorkloads {
+		if w.Code == api.WarnStale || w.Code == api.WarnPartial || w.Code == api.WarnNoReadyWorkloads || w.Code == api.WarnNotRelayed {
 			t = alarm
 		}
 		p.line(t, "WARNING %s: %s", w.Code, w.Message)

@@ -12,7 +12,7 @@ import { isOpen, rowLimit, rowsWanted, table } from "./table.js";
 /** @typedef {"caller" | "callee"} Side The end that the rows name. */
 /** @typedef {api.Coverage & api.Failures} Answer */
 /** @typedef {Pick<api.Dependent, "trouble" | "recent_flows" | "recent_failed" | "behind">} Trouble */
-/** @typedef {{caller: string, callee: string, via?: string[], confirmed?: boolean, flows: number, failed: number}} Call Without via, it is a pair by any path. */
+/** @typedef {{caller: string, callee: string, via?: string[], confirmed?: boolean, flows: number, failed: number, unrelayed_since?: string}} Call Without via, it is a pair by any path. */
 
 /** Fewer than this say nothing of the rest, as in the API. */
 const fewFailures = 5;
@@ -56,7 +56,7 @@ function callsBehind(relays) {
 }
 
 /** Says what is wrong with a call now, as a blast radius does. @param {Call} call @param {api.Failures} answer @returns {Trouble} */
-export function troubleOf({ caller, callee, via, confirmed = true, failed }, answer) {
+export function troubleOf({ caller, callee, via, confirmed = true, failed, unrelayed_since: unrelayed }, answer) {
   const rows = confirmed ? failingNow(answer) : [];
   const own = failed > 0 && rows.find((f) => f.caller === caller && f.callee === callee);
   if (own) return { trouble: "failing", recent_flows: own.recent_flows, recent_failed: own.recent_failed };
@@ -64,7 +64,8 @@ export function troubleOf({ caller, callee, via, confirmed = true, failed }, ans
   const relay = rows.find((f) => f.relay && !f.spared && carried(f) && (via
     ? via.some((middlebox, i) => f.caller === middlebox && f.callee === (via[i + 1] ?? callee))
     : f.callee === callee));
-  return relay ? { trouble: "hit", behind: relay.caller } : {};
+  const behind = relay?.caller ?? (unrelayed && via?.at(-1));
+  return behind ? { trouble: "hit", behind } : {};
 }
 
 /** @param {number} failed @param {number} flows */

@@ -7,7 +7,7 @@ import { complaints } from "./route.js";
 /** @import {standing} from "./store.js" */
 
 const list = new Intl.ListFormat("en");
-const grave = ["stale", "partial", "ingest_refusing", "no_ready_workloads"];
+const grave = ["stale", "partial", "ingest_refusing", "no_ready_workloads", "not_relayed"];
 
 /**
  * A service that calls nothing always has this warning. At the top of its page it would

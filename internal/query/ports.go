@@ -1,0 +1,101 @@
+package query
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/shard"
+)
+
+// A relay into a gateway carries the calls for all of that one's ports. Invariant: if the ports of some routes are
+// failing beyond chance and the others are well, the row is of those alone. So a busy port neither hides nor shares their outage.
+
+func (p *plan) mayFailByPort(relay shard.Pair, c hop.Count) bool {
+	return c.Failed > maxPooledFlows && p.roleOf(relay.Callee()) == hop.Gateway && len(p.table.RouteOwners(relay.Callee())) > 0 && !p.mayReject(relay.Callee())
+}
+
+// routeOf returns some stops, from a gateway on, as far as gateways' routes lead.
+func (p *plan) routeOf(stops collapse.Via) collapse.Via {
+	for i := range stops.Len() {
+		if p.roleOf(stops.At(i)) != hop.Gateway {
+			return stops[:len(stops)-len(stops.From(i+1))]
+		}
+	}
+	return stops
+}
+
+// takesPorts reports whether an edge that leaves its i'th middlebox by a failure's relay takes one of its ports.
+func (p *plan) takesPorts(e *shard.Edge, i int, f *failure) bool {
+	return f.byPort == nil || slices.Contains(f.byPort, p.routeOf(e.Via.From(i+1)+collapse.NewVia(e.Pair.Callee())))
+}
+
+// findByPort passes on the failures among sorted relays.
+func (e *Engine) findByPort(r *reading, relays []shard.Edge, done func([]failure)) {
+	var at ends
+	routes := map[shard.Pair]map[collapse.Via][]shard.Edge{}
+	for i := range relays {
+		if relay := &relays[i]; r.mayFailByPort(relay.Pair, relay.Count) {
+			at.add(relay.Pair)
+			routes[relay.Pair] = map[collapse.Via][]shard.Edge{}
+		}
+	}
+	if len(routes) == 0 {
+		done(r.appendFailures(nil, relays))
+		return
+	}
+	p := r.between(at)
+	p.question.Targets = true
+	e.readMore(r, []plan{p}, func(more *reading) {
+		for _, row := range more.relays() {
+			if rows := routes[row.Pair]; rows != nil {
+				route := r.routeOf(stopsOf(&row))
+				rows[route] = append(rows[route], row)
+			}
+		}
+		var found []failure
+		for i := range relays {
+			if f := narrowed(routes[relays[i].Pair]); f.byPort != nil {
+				f.Confirmed = relays[i].Confirmed
+				found = append(found, f)
+			} else {
+				found = r.appendFailures(found, relays[i:i+1])
+			}
+		}
+		done(found)
+	})
+}
+
+// stopsOf returns those of a row's Target.
+func stopsOf(row *shard.Edge) (stops collapse.Via) {
+	passed, end := row.Target.Unpack(row.Pair.Callee())
+	for _, p := range append(passed, end.Party) {
+		stops += collapse.NewVia(p.Service())
+	}
+	return stops
+}
+
+// narrowed returns the failure of those of one relay's routes that are failing now, or else were. It has no byPort if the whole relay says as much.
+func narrowed(routes map[collapse.Via][]shard.Edge) (f failure) {
+	for _, part := range [...]func(shard.Counts) hop.Count{func(c shard.Counts) hop.Count { return c.Recent }, func(c shard.Counts) hop.Count { return c.Count }} {
+		var rest hop.Count
+		for _, route := range slices.Sorted(maps.Keys(routes)) {
+			if c := part(sumRows(routes[route])); failsBeyond(c, maxUsualShare, conclusive) {
+				f.byPort, f.ways = append(f.byPort, route), append(f.ways, routes[route]...)
+			} else {
+				rest = rest.Plus(c)
+			}
+		}
+		if f.byPort == nil {
+			continue
+		}
+		if rest.Flows == 0 || isFailing(rest) {
+			break
+		}
+		slices.SortFunc(f.ways, func(a, b shard.Edge) int { return a.Compare(&b) })
+		f.Edge = shard.Edge{Pair: f.ways[0].Pair, Relay: true, Counts: sumRows(f.ways)}
+		return f
+	}
+	return failure{}
+}

@@ -1,0 +1,117 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/shard"
+)
+
+// Calls that are late, only witnessed or still with their probe are in no total. Invariant: their absence is no sure fall.
+
+// complete returns the first window to which late leases or a probe that is behind may still add flows.
+func (r *reading) complete() hop.Window {
+	before := r.question.Settled
+	if r.view != nil {
+		for _, s := range r.view.Fleet.Behind {
+			before = min(before, reachOf(s, r.view).Window())
+		}
+	}
+	return max(before, r.final())
+}
+
+func (r *reading) markUnseen(pair shard.Pair, late bool) {
+	if r.unseen == nil {
+		r.unseen = map[shard.Pair]bool{}
+	}
+	if r.unseen[pair] = true; late {
+		r.late = append(r.late, pair.Caller())
+	}
+}
+
+// noteUnseen takes the late and the unmatched relays of a reading that is on the way of r's edges.
+func (r *reading) noteUnseen(more *reading) {
+	for _, e := range more.lateEdges() {
+		if e.Relay {
+			r.markUnseen(e.Pair, true)
+		}
+	}
+	more.eachUnmatched(func(e *shard.Edge, _ api.Possibility) {
+		if e.Relay {
+			r.markUnseen(e.Pair, false)
+		}
+	})
+}
+
+// mayLack reports whether a range may lack flows of a pair that has had some ways. Unmatched is from its detours.
+func (r *reading) mayLack(pair shard.Pair, ways []shard.Edge, unmatched map[hop.ServiceID][]hop.ServiceID) bool {
+	lacks := func(pair shard.Pair) bool {
+		return r.unseen[pair] || slices.Contains(unmatched[pair.Callee()], pair.Caller())
+	}
+	for n := range ways {
+		for i := range ways[n].Via.Len() {
+			if r.table.HasBeenProxy(ways[n].Via.At(i)) && lacks(relayOf(&ways[n], i)) { // Only a proxy is followed by its relays.
+				return true
+			}
+		}
+	}
+	return lacks(pair)
+}
+
+// doubtUnseen moves to the doubtful changes those whose quieter range may lack flows of their pair.
+func (e *Engine) doubtUnseen(base, r *graph, sure, doubtful *differences, done func()) {
+	was, is := sideOf(&base.reading), sideOf(&r.reading)
+	sides := func(d *difference) (more, less *graph) {
+		if d.endRate != nil && *d.endRate < was.rate(d.baseFlows) || d.endRate == nil && is.rate(d.flows) < was.rate(d.baseFlows) {
+			return base, r
+		}
+		return r, base
+	}
+	relays := map[*graph]ends{}
+	for _, d := range slices.Concat(sure.added, sure.vanished, sure.changed) {
+		more, less := sides(&d)
+		at := relays[less]
+		for _, way := range waysOf(more.edges, d.pair) {
+			for i := range way.Via.Len() {
+				if r.table.HasBeenProxy(way.Via.At(i)) {
+					at.add(relayOf(&way, i))
+				}
+			}
+		}
+		relays[less] = at
+	}
+	e.readUnseen(r, relays, false, func() {
+		e.readUnseen(base, relays, true, func() {
+			r.miss(base.missing)
+			for from, to := range map[*[]difference]*[]difference{&sure.added: &doubtful.added, &sure.vanished: &doubtful.vanished, &sure.changed: &doubtful.changed} {
+				*from = slices.DeleteFunc(*from, func(d difference) bool {
+					more, less := sides(&d)
+					unsure := r.missing != nil || less.mayLack(d.pair, waysOf(more.edges, d.pair), less.detours.unmatched)
+					if d.provisional = d.provisional || r.missing != nil; unsure {
+						*to = append(*to, d)
+					}
+					return unsure
+				})
+			}
+			done()
+		})
+	})
+}
+
+// readUnseen reads what one range of a comparison lacks to know its unseen pairs: those among some relays,
+// and those at fronts. The whole graph has both, and a range with no entry in relays needs neither.
+func (e *Engine) readUnseen(g *graph, relays map[*graph]ends, atFronts bool, done func()) {
+	at, needed := relays[g]
+	if !needed || g.question.Kind == shard.Graph {
+		done()
+		return
+	}
+	e.readBetween(&g.reading, at, func(more *reading) {
+		if g.noteUnseen(more); atFronts {
+			e.findRejections(&g.reading, nil, nil, nil, func([]failure) { done() })
+		} else {
+			done()
+		}
+	})
+}

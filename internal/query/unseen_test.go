@@ -1,0 +1,96 @@
+package query
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/query/querytest"
+)
+
+func hasCode(c api.Coverage, code api.WarningCode) bool {
+	return slices.Contains(codes(c.Warnings), code)
+}
+
+func TestFlowsThatAProbeHasYetToSendAreNoSureFall(t *testing.T) {
+	for reached, sure := range map[int]string{1: "[1 true]", 160: "[0 false]"} {
+		n := newShop()
+		n.Control.FinalBefore = ago(200)
+		n.Control.Fleet.Behind = []api.Source{{Name: "probe", State: api.SourceActive, Stated: true, Progress: ago(reached).UTC()}}
+		steady(n, "cart", 700, 160, 100, 0)
+		f := Filter{Callee: "checkout", Range: Range{To: ago(100).UTC()}, Latest: true}
+		want(t, []any{changesOf(t, n, f).TotalChanged, edgesOf(t, n, f).Edges[0].Latest.Stopped}, sure)
+	}
+}
+
+func TestLateCallsThatAFrontRejectedAreNamedAtItsBackend(t *testing.T) {
+	n := newFronted()
+	n.Add(0, ago(500), 100, "web", "shop/orders")
+	late := on(80, n.Add(0, ago(200), 100, "web", "shop/vip"))
+	late.Fail(100)
+	late.Late = true
+	f := Filter{Callee: "shop/orders", Range: Range{To: ago(120).UTC()}}
+	changes := changesOf(t, n, f)
+	want(t, []any{hasCode(edgesOf(t, n, f).Coverage, api.WarnLateFlows), hasCode(blastOf(t, n, f).Coverage, api.WarnLateFlows), changes.TotalVanished, changes.Doubtful.TotalVanished},
+		"[true true 0 1]")
+}
+
+func TestAPairWithNoFlowsInOpenWindowsHasNoAllClearInAnyView(t *testing.T) {
+	n := newShop()
+	steady(n, "web", 700, 0, 10, 0)
+	for caller, pending := range map[string]string{"cart": "[true true]", "web": "[false false]"} {
+		f := Filter{Caller: caller, Callee: "checkout"}
+		why := ask(t, func(done func(*api.ExplainAnswer, *api.Error)) { engineOf(n).Explain(f, done) })
+		want(t, []bool{hasCode(why.Coverage, api.WarnLeasesPending), hasCode(changesOf(t, n, f).Coverage, api.WarnLeasesPending)}, pending)
+	}
+}
+
+func TestAServiceWhoseCallersAreAllPossibleHasNoAllClear(t *testing.T) {
+	n := newShop()
+	n.Add(0, ago(200), 10, "web", "gw").Unresolved = true
+	relayed(n, 200, 10, "gw", "checkout")
+	f := Filter{Callee: "checkout", Range: Range{To: ago(120).UTC()}}
+	want(t, codes(edgesOf(t, n, f).Warnings), "[target_unknown]")
+	n.Add(0, ago(200), 10, "cart", "checkout")
+	want(t, codes(edgesOf(t, n, f).Warnings), "[]")
+}
+
+// newUnrelayed has web call checkout through gw for two hours. The relay has flows at some times.
+func newUnrelayed(relays func(at int) bool) *querytest.Node {
+	n := newShop()
+	giveRole(n, "gw", api.RoleGateway)
+	for at := 7000; at > 0; at -= 10 {
+		if n.Add(0, ago(at), 10, "web", "gw", "checkout"); relays(at) {
+			relayed(n, at, 10, "gw", "checkout")
+		}
+	}
+	n.Add(0, ago(200), 10, "checkout", "search")
+	return n
+}
+
+func TestCallersAreHitOnceTheirRelayHasStoppedThroughFinalWindows(t *testing.T) {
+	for name, c := range map[string]struct {
+		relays func(at int) bool
+		since  time.Duration
+	}{
+		"it goes on":                       {func(int) bool { return true }, 0},
+		"it stopped":                       {func(at int) bool { return at > 400 }, 400 * time.Second},
+		"it stopped over an hour ago":      {func(at int) bool { return at > 5000 }, 5000 * time.Second},
+		"a late lease may still bring it":  {func(at int) bool { return at > 140 }, 0},
+		"it is back":                       {func(at int) bool { return at > 400 || at < 20 }, 0},
+		"no probe has ever seen it":        {func(int) bool { return false }, 0},
+		"it is seen only as it reconnects": {func(at int) bool { return at%600 == 0 }, 0},
+	} {
+		n, trouble := newUnrelayed(c.relays), map[bool]api.Trouble{true: api.CallHit}[c.since > 0]
+		for _, f := range []Filter{{Callee: "checkout"}, {Caller: "web"}, {Callee: "gw"}, {Callee: "checkout", Range: Range{Since: 30 * time.Second}}, {}} {
+			a := edgesOf(t, n, f)
+			if since := a.Edges[0].UnrelayedSince; hasCode(a.Coverage, api.WarnNotRelayed) != (c.since > 0) || c.since > 0 && querytest.Now.Sub(since) != c.since {
+				t.Errorf("%s: %+v has %v and %v", name, f, since, a.Warnings)
+			}
+		}
+		if troubleIn(t, n, "checkout") != trouble || troubleIn(t, n, "search") != trouble {
+			t.Errorf("%s: a radius does not have web as %q", name, trouble)
+		}
+	}
+}

@@ -1,0 +1,152 @@
+package metrics
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+// An alert starts over whenever its series is absent. Invariant: a series lasts as long as its outage, through the
+// time between a rare caller's calls and the time that its flows may be missing, and its labels stay the same.
+
+// minSpell is how long failures must have gone on to keep their series without newer ones. A shorter burst pages nobody.
+const minSpell = time.Minute
+
+// alarming returns the confirmed rows that are ongoing. A caller with none has those that only lack recent flows, with the range's counts as recent.
+func alarming(live *api.EdgesAnswer, dead bool) (rows []api.Failing) {
+	served, ongoing := map[string]bool{}, map[string]bool{}
+	for _, e := range live.Edges {
+		served[e.Caller] = served[e.Caller] || e.Failed < e.Flows
+	}
+	for _, r := range live.Relays {
+		served[r.Caller] = served[r.Caller] || r.Failed < r.Flows
+	}
+	for _, f := range live.Failing {
+		if f.Confirmed && f.Ongoing {
+			rows, ongoing[f.Caller] = append(rows, f), true
+		}
+	}
+	for _, f := range live.Failing {
+		neverServed := !served[f.Caller] && f.Failed == f.Flows && (f.Failed >= api.MinRecentFailed || dead) // Five such are always more than chance.
+		// Until its silence is final, its calls may be going to an address whose lease is late, or be with a probe that is behind.
+		unseen := f.Unrecovered && f.RecentFlows == 0 && f.LastFailed.Sub(f.Since) >= minSpell && live.FinalBefore.Before(f.LastFailed.Add(api.RecentSpan))
+		if f.Confirmed && !ongoing[f.Caller] && (neverServed || unseen) {
+			f.RecentFlows, f.RecentFailed = f.Flows, f.Failed
+			rows = append(rows, f)
+		}
+	}
+	return rows
+}
+
+// isDead reports whether no call has got through to a service, and its last ones were an outage. Its callers may all be rare.
+func (w *Watch) isDead(callee string, live *api.EdgesAnswer) (bool, error) {
+	if slices.ContainsFunc(live.Edges, func(e api.Edge) bool { return len(e.Via) == 0 && e.Failed < e.Flows }) ||
+		slices.ContainsFunc(live.Relays, func(r api.Relay) bool { return r.Failed < r.Flows }) {
+		return false, nil
+	}
+	first, last := live.To, live.From
+	for _, f := range live.Failing {
+		if f.Confirmed && f.Since.Before(first) {
+			first = f.Since
+		}
+		if f.Confirmed && f.LastFailed.After(last) {
+			last = f.LastFailed
+		}
+	}
+	if long := last.Sub(first) >= minSpell; !long || live.TotalOngoing > 0 {
+		return long, nil
+	}
+	then, err := w.ask(callee, last.Add(-api.DefaultRange), last)
+	if err == nil && then.Partial {
+		err = errNotWhole
+	}
+	return err == nil && then.TotalOngoing > 0, err
+}
+
+// victims has up to maxCallers of each kind.
+type victims struct {
+	failing map[string]api.Failing // By caller.
+	// beyond has, by caller and callee, the relays that fail after their calls have passed the service.
+	beyond map[[2]string]api.Failing
+	// hit and unrelayed have pairs of a caller and a middlebox that it is behind.
+	hit, unrelayed map[[2]string]bool
+}
+
+// victimsOf sums a caller's rows, since it may have failed at the service's fronts too, or a pattern
+// may match several callees. A front's row repeats the flows that got through.
+func victimsOf(callee string, live *api.EdgesAnswer, rows []api.Failing) victims {
+	v := victims{map[string]api.Failing{}, map[[2]string]api.Failing{}, map[[2]string]bool{}, map[[2]string]bool{}}
+	served := map[[2]string]int64{} // By caller and target.
+	for _, f := range rows {
+		switch proxy := f.RefusedAt(); {
+		case f.Uncertain && isOnlyPossible(f.Caller, live):
+			continue
+		case proxy != "" && !picks(callee, proxy): // The alarm is the proxy's.
+			note(v.hit, f.Caller, proxy)
+		case isBeyond(callee, live, f):
+			addRow(v.beyond, [2]string{f.Caller, f.Callee}, f, repeated(served, f))
+		default:
+			addRow(v.failing, f.Caller, f, repeated(served, f))
+		}
+		for i := 0; i < len(f.Behind) && !f.Spared; i++ {
+			note(v.hit, f.Behind[i], f.Caller)
+		}
+	}
+	for _, e := range live.Edges {
+		if !e.UnrelayedSince.IsZero() {
+			note(v.unrelayed, e.Caller, e.Via[len(e.Via)-1])
+		}
+	}
+	return v
+}
+
+func note(pairs map[[2]string]bool, caller, middlebox string) {
+	if len(pairs) < maxCallers {
+		pairs[[2]string{caller, middlebox}] = true
+	}
+}
+
+// repeated returns how many of a row's good flows earlier rows have had, and adds them to served.
+func repeated(served map[[2]string]int64, f api.Failing) (flows int64) {
+	good, targets := f.RecentFlows-f.RecentFailed, f.Targets
+	if !f.Front {
+		targets = []string{f.Callee}
+	}
+	for _, target := range targets {
+		pair := [2]string{f.Caller, target}
+		flows, served[pair] = max(flows, min(good, served[pair])), max(good, served[pair])
+	}
+	return flows
+}
+
+func addRow[K comparable](sums map[K]api.Failing, key K, f api.Failing, repeated int64) {
+	if sum, has := sums[key]; has {
+		sum.RecentFlows, sum.RecentFailed = sum.RecentFlows+f.RecentFlows-repeated, sum.RecentFailed+f.RecentFailed
+		sums[key] = sum
+	} else if len(sums) < maxCallers {
+		sums[key] = f
+	}
+}
+
+// isBeyond reports whether a row is of a relay that a watched middlebox makes, or one after it.
+func isBeyond(callee string, live *api.EdgesAnswer, f api.Failing) bool {
+	watched := func(s string) bool { return picks(callee, s) }
+	return f.Relay && !watched(f.Callee) && !slices.ContainsFunc(f.Targets, watched) && (watched(f.Caller) || slices.ContainsFunc(live.Edges, func(e api.Edge) bool {
+		return slices.ContainsFunc(e.Via[:slices.Index(e.Via, f.Caller)+1], watched)
+	}))
+}
+
+// picks reports whether a watched name, which may be a pattern, stands for a service.
+func picks(name, service string) bool {
+	return name == service || strings.Contains(name, api.Wildcard) && lease.NewPattern(name).Matches(service)
+}
+
+// isOnlyPossible reports whether all that ties a caller to the service is a middlebox that they share.
+func isOnlyPossible(caller string, live *api.EdgesAnswer) bool {
+	return slices.ContainsFunc(live.PossibleCallers, func(c api.PossibleCaller) bool { return c.Caller == caller }) &&
+		!slices.ContainsFunc(live.Edges, func(e api.Edge) bool { return e.Caller == caller }) &&
+		!slices.ContainsFunc(live.QuietCallers, func(c api.QuietCaller) bool { return c.Caller == caller })
+}

@@ -1,0 +1,13 @@
+# oncall-24: a partial outage among quiet callers never raised an alarm
+
+**Found by** a tester, as oncall-24.
+
+**Showed.** One pod of four was dead for 20 minutes. Each of 40 callers had one or two failures in 30 s, so none was ongoing.
+
+**Cause.** A row needed five recent failures, or most, before any other evidence was read.
+
+**Fix.** If 5% of its recent flows failed, its own last 5 minutes decide, at the highest usual share. So does its peers' outage, if it has failed more than once.
+
+**Cost.** A pair with one stray among under 20 recent flows now needs its last 5 minutes, which the default range has already.
+
+**Test.** `TestGeneratedIncidentsAreToldAsTheyHappened` in `test/e2e`, which fails without the fix.

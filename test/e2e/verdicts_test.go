@@ -1,0 +1,278 @@
+package e2e
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/serve/metrics"
+)
+
+func TestGeneratedIncidentsAreToldAsTheyHappened(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	for i := range uint64(*incidentCount) {
+		h.add(*incidentSeed + i)
+	}
+	c, wrong := h.play(t), map[string]int{}
+	for _, incident := range h.incidents {
+		v := &verdicts{cluster: c, episode: incident, broken: map[string]bool{}}
+		v.check()
+		for rule := range v.broken {
+			wrong[rule]++
+		}
+	}
+	t.Logf("of %d incidents, so many broke each rule: %v", len(h.incidents), wrong)
+}
+
+func (h *incidentHistory) play(t *testing.T) *cluster {
+	t.Helper()
+	c := startCluster(t)
+	send := func(source string, flows []api.Flow, complete float64) {
+		for i, flows := range slices.Collect(slices.Chunk(flows, 20_000)) {
+			ok[api.FlowResponse](c, "/v1/flows", api.FlowRequest{Source: source, Run: "r", Seq: uint64(i + 1), CompleteBefore: h.start, Flows: flows})
+		}
+		ok[api.FlowResponse](c, "/v1/flows", api.FlowRequest{Source: source, Run: "r", CompleteBefore: h.at(complete)})
+	}
+	send("live", h.live, historyEnd)
+	send("slow", h.slow, slowEnd)
+	// Nothing settles before the leases come, so no window can close without a probe.
+	for events := range slices.Chunk(h.events, 10_000) {
+		ok[api.LeaseResponse](c, "/v1/leases", api.LeaseRequest{Source: "scheduler", CompleteBefore: h.at(-60), Events: events})
+	}
+	ok[api.LeaseResponse](c, "/v1/leases", api.LeaseRequest{Source: "scheduler", CompleteBefore: h.at(settledEnd), Events: []api.Event{}})
+	c.edges(h.start, h.at(settledEnd), final)
+	if status, text := c.call("/v1/flows", api.FlowRequest{Source: "straggler", Run: "r", Seq: 1, Last: true, Flows: h.late}); len(h.late) > 0 && status != http.StatusAccepted {
+		t.Fatalf("the late batch got %d %s", status, text)
+	}
+	for sent, node := time.Now(), 0; node < c.Nodes(); node++ {
+		c.edges(h.start, h.at(settledEnd), func(a api.EdgesAnswer) bool {
+			return final(a) && a.AsOf.After(sent) && len(a.Late) >= min(1, len(h.late))
+		})
+	}
+	return c
+}
+
+// verdicts holds the answers about an incident to what happened.
+type verdicts struct {
+	*cluster
+	*episode
+	broken map[string]bool
+}
+
+func (v *verdicts) breach(rule, format string, args ...any) {
+	if !v.broken[rule] {
+		v.t.Errorf("%v: %s: %.900s", v.episode, rule, fmt.Sprintf(format, args...))
+	}
+	v.broken[rule] = true
+}
+
+// fresh asks until the answer is not stale.
+func fresh[T any](c *cluster, view string, from, to time.Time, pairs ...string) (answer T) {
+	c.t.Helper()
+	eventually(c.t, func() error {
+		text, labels := ok[json.RawMessage](c, viewer{begin: from, to: to}.asking(view, pairs...), nil), api.Coverage{}
+		if err := json.Unmarshal(text, &labels); err != nil || labels.Stale {
+			return fmt.Errorf("%s is stale: %.300s", view, text)
+		}
+		return json.Unmarshal(text, &answer)
+	})
+	return answer
+}
+
+func lastMinutes[T any](v *verdicts, view string, end float64, pairs ...string) T {
+	return fresh[T](v.cluster, view, v.history.at(end-300), v.history.at(end), pairs...)
+}
+
+func (v *verdicts) check() {
+	app := v.name("app")
+	if v.down(historyEnd - 1) {
+		v.checkShown(settledEnd)
+		v.checkGoesOn(historyEnd)
+		for _, end := range []float64{settledEnd, historyEnd} {
+			if !v.pages(app, end) {
+				v.breach("missed page", "at %v", end)
+			}
+		}
+	} else {
+		v.checkCalm(app)
+	}
+	if v.layout == byGatewayChain {
+		v.checkCalm(v.name("search"))
+	}
+	if v.fault == noFault {
+		v.checkSteady()
+	}
+}
+
+// inTrouble reports whether an answer's rows have a caller as failing or hit now.
+func inTrouble(a api.Failures, caller string) bool {
+	return slices.ContainsFunc(a.Failing, func(f api.Failing) bool {
+		return f.Confirmed && f.Ongoing && (f.Caller == caller || !f.Spared && slices.Contains(f.Behind, caller))
+	})
+}
+
+// checkShown wants each victim in trouble in the service's answer, in its own, in the whole graph and in the blast radius.
+func (v *verdicts) checkShown(end float64) {
+	radius := lastMinutes[api.BlastAnswer](v, "blast", end, "service", v.name("app"))
+	for i := 0; i < v.callers && !v.rare(); i++ {
+		caller := v.caller(i)
+		for _, question := range [][]string{{"callee", v.name("app")}, {"caller", caller}, {"match", v.name("")}} {
+			if question[0] == "match" && i > 0 {
+				continue
+			}
+			a := lastMinutes[api.EdgesAnswer](v, "edges", end, question...)
+			// No flow of a crashed service fails, since its addresses are nobody's.
+			if !inTrouble(a.Failures, caller) && (v.fault != crash || !slices.ContainsFunc(a.Warnings, func(w api.Warning) bool { return w.Code == "not_relayed" })) {
+				v.breach("hidden outage", "%v does not have %s in trouble: %+v", question, caller, a.Failing)
+			}
+		}
+		if !slices.ContainsFunc(radius.Ranked.Services, func(d api.Dependent) bool {
+			return d.Service == caller && (d.Trouble == api.CallFailing || d.Trouble == api.CallHit)
+		}) {
+			v.breach("hidden outage", "the radius does not have %s in trouble: %+v", caller, radius.Ranked.Services)
+		}
+	}
+}
+
+func (v *verdicts) checkGoesOn(end float64) {
+	for _, f := range lastMinutes[api.EdgesAnswer](v, "edges", end, "callee", v.name("app")).Failing {
+		if !f.Ongoing && !f.Inconclusive {
+			v.breach("false end", "%+v", f)
+		}
+	}
+}
+
+// checkCalm is for a service that serves its callers as the history ends.
+func (v *verdicts) checkCalm(service string) {
+	a := lastMinutes[api.EdgesAnswer](v, "edges", settledEnd, "callee", service)
+	if a.TotalOngoing > 0 {
+		v.breach("false alarm", "%s has %+v", service, a.Failing)
+	}
+	if v.pages(service, settledEnd) || v.pages(service, historyEnd) {
+		v.breach("needless page", "for %s", service)
+	}
+	warnings := slices.DeleteFunc(a.Warnings, func(w api.Warning) bool { return w.Code == api.WarnUnattributed }) // Those of other incidents count.
+	if v.gap != lateBatch && v.gap != onlyWitness && v.layout != byGatewayFront && len(warnings) > 0 {
+		v.breach("needless warning", "%s has %v", service, warnings)
+	}
+}
+
+// checkSteady wants no sure fall, and no empty answer without a warning, whatever flows are missing.
+func (v *verdicts) checkSteady() {
+	for _, question := range [][]string{{"callee", v.name("app")}, {"caller", v.caller(0)}, {"caller", v.caller(0), "callee", v.name("app")}, {"match", v.name("caller")}} {
+		for _, length := range []float64{120, 300} {
+			from, to := v.history.at(settledEnd-length), v.history.at(settledEnd)
+			a := fresh[api.ChangesAnswer](v.cluster, "changes", from, to, question...)
+			for _, change := range slices.Concat(a.Vanished, a.Changed) {
+				if strings.Contains(change.Caller, "caller") {
+					v.breach("sure fall", "%v has %+v", question, change)
+				}
+			}
+			for _, e := range fresh[api.EdgesAnswer](v.cluster, "edges", from, to, append(question, "latest", "true")...).Edges {
+				if e.Latest != nil && e.Latest.Stopped && e.Caller != v.name("tv") {
+					v.breach("sure fall", "%v has %s stopped", question, e.Caller)
+				}
+			}
+		}
+	}
+	for _, view := range []string{"edges", "hops", "series"} {
+		a := fresh[struct {
+			Total    int
+			Warnings []api.Warning
+		}](v.cluster, view, v.history.at(settledEnd-120), v.history.at(settledEnd), "callee", v.name("app"))
+		onlyRelays := view == "series" && v.layout == byGatewayFront // A series has none.
+		if a.Total == 0 && !onlyRelays && !slices.ContainsFunc(a.Warnings, func(w api.Warning) bool { return w.Code != api.WarnUnattributed }) {
+			v.breach("false all-clear", "%s is empty, with no warning", view)
+		}
+	}
+}
+
+var alarmSeries = regexp.MustCompile(`(?m)^leasemap_edge_(failing_ratio|unrelayed)\{.*\}`)
+
+// pages reports whether a critical rule of deploy/prometheus/edges.yaml fires at a time, with a scrape every 30 s.
+func (v *verdicts) pages(service string, end float64) bool {
+	scrapes, several := map[string]int{}, 0
+	for ago := range 7 {
+		series := alarmSeries.FindAllString(v.scrape(service, end-30*float64(ago)), -1)
+		if len(series) > 1 {
+			several++
+		}
+		for _, s := range series {
+			if ago < 5 {
+				scrapes[s]++
+			}
+			if scrapes[s] == 5 {
+				return true
+			}
+		}
+		if len(series) == 0 {
+			return false
+		}
+	}
+	return several == 7
+}
+
+// scrape returns the series that a node would have given at a time.
+func (v *verdicts) scrape(service string, at float64) (text string) {
+	answers := map[string]*api.EdgesAnswer{}
+	key := func(callee string, from, to time.Time) string {
+		return fmt.Sprint(url.QueryEscape(callee), from.Unix(), " ", to.Unix())
+	}
+	// The watch asks on goroutines of its own, and has a timeout. So it only says what it lacks, and is run again.
+	for lacking := true; lacking; {
+		var ask func()
+		got := httptest.NewRecorder()
+		metrics.NewWatch(func(callee string, from, to time.Time) (*api.EdgesAnswer, error) {
+			if to.IsZero() {
+				from, to = v.history.at(at-300), v.history.at(at)
+			}
+			if a := answers[key(callee, from, to)]; a != nil {
+				return new(*a), nil
+			}
+			ask = func() {
+				answers[key(callee, from, to)] = new(fresh[api.EdgesAnswer](v.cluster, "edges", from, to, "callee", callee, "confirmed", "true", "limit", "0"))
+			}
+			return nil, errNotAsked
+		}).Serve(got, httptest.NewRequest(http.MethodGet, "/", nil), []string{service})
+		if text, lacking = got.Body.String(), ask != nil; lacking {
+			ask()
+		}
+	}
+	return text
+}
+
+var errNotAsked = errors.New("the cluster has yet to be asked")
+
+func TestCallsThatAreWitnessedAtAFrontAreNotSurelyGoneAndAProxysOwnPortPagesForNobodyElse(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	c := &episode{layout: byFront, gap: onlyWitness, callers: 2, history: h, addresses: map[string]netip.Addr{}}
+	c.lease()
+	h.events = append(h.events, api.Event{Kind: api.Route, Time: h.at(-60), Service: c.name("lb"), Port: 80, Backend: c.name("search")})
+	for at := 0.0; at < historyEnd; at++ {
+		rejected := at >= settledEnd-120
+		c.flow(at, 80, "caller0", map[bool]string{false: "pod0", true: "vip"}[rejected], rejected, true)
+		c.relay(at, 80, "tv", "lb", "search")
+		c.flow(at, 9100, "caller1", "lb", true, false)
+	}
+	v := &verdicts{cluster: h.play(t), episode: c, broken: map[string]bool{}}
+	for _, question := range [][]string{{"callee", c.name("app")}, {"caller", c.caller(0)}, nil} {
+		if a := fresh[api.ChangesAnswer](v.cluster, "changes", h.at(settledEnd-120), h.at(settledEnd), question...); a.TotalVanished != 0 || a.Doubtful.TotalVanished != 1 {
+			t.Errorf("%v has %+v as surely gone, and %+v as perhaps", question, a.Vanished, a.Doubtful.Vanished)
+		}
+	}
+	if v.pages(c.name("search"), settledEnd) || !v.pages(c.name("lb"), settledEnd) {
+		t.Error("the refusals at the proxy's port with no route must page for it alone")
+	}
+}
