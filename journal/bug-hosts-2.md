@@ -8,6 +8,8 @@
 
 **Fix.** The bridge's rules copy ARP and neighbour solicitations. A guest's question that has no answer in 3 s gives a failed witness. None is sent if that address is known only as the guest's client.
 
+**A first attempt** had only the witness. The default answer still said that the outage was over, with no warning, since the first failures in its range accounted for the witness. So a question that follows failed calls between the same addresses gives `probe_blind` too.
+
 **Why no flow.** Ten new calls, or one retransmission of an old connection, give the same solicitations. So the answer lists a possible caller that has failed, and claims no count.
 
 **Cost.** Six more rules on bridges, and up to 5 MB for who called whom. A guest that still sends to a removed neighbour is a possible caller of that address.

@@ -69,6 +69,16 @@ func TestCallsToADeadNeighbourOnABridgeAreWitnessed(t *testing.T) {
 	app6.Datagram("[fd01::8]:8125")
 	s.want(map[string]int{})
 	s.wantWitnesses("10.1.0.7 -> 10.1.0.8:0 failed", "fd01::7 -> [fd01::8]:0 failed")
+	s.awaitBlind("")
+
+	// The first failures of an outage are seen, and would account for the witness in a range.
+	db.Unplug()
+	app.Run("ip neighbour add 10.1.0.9 lladdr 02:00:00:00:00:09 dev eth0")
+	app.Query("10.1.0.9:53")
+	s.want(map[string]int{"10.1.0.7 -> 10.1.0.9:53 failed": 1})
+	app.Run("ip neighbour delete 10.1.0.9 dev eth0")
+	app.Query("10.1.0.9:53")
+	s.awaitBlind("10.1.0.9 go on failing")
 }
 
 func TestMachinesCallToAServicesAddressOnItsOwnLinkIsTheMachines(t *testing.T) {

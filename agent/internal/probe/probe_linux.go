@@ -350,7 +350,9 @@ func (p *Probe) report(ctx context.Context, sink Sink) (complete time.Time, err 
 	for i := range p.solicitations.unanswered {
 		// A guest's own probe sees the calls themselves.
 		if c := &p.solicitations.unanswered[i]; p.watches(c) && !p.audit.nested.has(c.opener.Addr()) {
-			p.flows = p.reporter.witnesses.appendSeen(p.flows, c)
+			if p.flows = p.reporter.witnesses.appendSeen(p.flows, c); p.solicitations.continuesOutage(c) {
+				p.found.doubt.say(deadNeighbour, c.callee.Addr())
+			}
 		}
 	}
 	p.found.calls, p.solicitations.unanswered = p.found.calls[:0], p.solicitations.unanswered[:0]

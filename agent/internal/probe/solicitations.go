@@ -7,10 +7,13 @@ import (
 
 // A guest sends nothing to a neighbour on its bridge until it has that one's hardware address. So once a dead callee's
 // has been forgotten, calls to it fail inside their caller, and only ARP or neighbour solicitations reach this machine.
-// Those show neither how many calls there were, nor to which port. So they give a failed witness, and no flow.
+// Those show neither how many calls there were, nor to which port. So they give a failed witness, and no flow. In a range
+// that has the outage's first failures those account for the witness, so its window then gets a notice too.
 
 // ICMPv6's types for a neighbour solicitation and its answer.
 const icmpv6Solicit, icmpv6Advertise = 135, 136
+
+const deadNeighbour = "calls to %s go on failing, and can't be counted: it does not answer its neighbours on a bridge"
 
 type addressPair struct{ from, to key }
 
@@ -20,8 +23,8 @@ type solicitations struct {
 	// waiting has the first question of each guest, by the address that it asks about.
 	waiting map[key]map[key]*packet
 	count   int
-	// called has the openers and callees of the calls that went to a guest on a bridge, or came from one.
-	called memory[addressPair]
+	// called has the openers and callees of recent calls, and failed those of the ones that failed.
+	called, failed memory[addressPair]
 	// unanswered has those that got no answer, as calls.
 	unanswered []call
 }
@@ -71,8 +74,16 @@ func (ss *solicitations) take(p *packet, m *machine) {
 // noteCall takes any call that has been concluded.
 func (ss *solicitations) noteCall(c *call, m *machine) {
 	if len(m.bridges) > 0 && c.direction == directed {
-		ss.called.add(addressPair{keyOf(c.opener.Addr()), keyOf(c.callee.Addr())})
+		pair := addressPair{keyOf(c.opener.Addr()), keyOf(c.callee.Addr())}
+		if ss.called.add(pair); c.failed {
+			ss.failed.add(pair)
+		}
 	}
+}
+
+// continuesOutage reports whether an unanswered question follows failed calls between its addresses.
+func (ss *solicitations) continuesOutage(c *call) bool {
+	return ss.failed.has(addressPair{keyOf(c.opener.Addr()), keyOf(c.callee.Addr())})
 }
 
 // expire is as that of handshakes.
@@ -100,5 +111,6 @@ func (ss *solicitations) expire(read time.Time) time.Time {
 		}
 	}
 	ss.called.age(read, exchangeLasts)
+	ss.failed.age(read, exchangeLasts)
 	return complete
 }
