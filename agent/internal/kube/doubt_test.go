@@ -201,3 +201,14 @@ func TestPodWithNoServiceLabelGetsNoUnwatchedTimeInWhichItMayHaveHadOne(t *testi
 	p.wantDoubt(one, 20, 59)
 	p.want(one, "debug", 60)
 }
+
+func TestLastRunThatIsReportedWithNoAddressIsNotTakenToHaveHadTheOneBefore(t *testing.T) {
+	p := newPlay(t)
+	p.see(-100)
+	p.see(1, podOf("job", one, runs(0)))
+	p.see(29)
+	p.see(31, succeeded(podOf("job", "", again(ran(0, 10), ran(20, 30))))) // It may have had a new sandbox.
+	p.see(32)
+	p.want(one, "job", 5, 10.9)
+	p.wantDoubt(one, 11, 25)
+}

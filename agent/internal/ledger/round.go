@@ -347,7 +347,7 @@ func (r *round) unlist(t placed, h *Holder) {
 		r.interrupt(t, h) // It may have had another owner before it left.
 	}
 	switch {
-	case h != nil && h.Finished != 0 && len(h.Addresses) == 0:
+	case h != nil && h.Finished != 0 && len(h.Addresses) == 0 && !h.restartedSince(max(t.Started, t.Proven)):
 		r.date(t, h) // Some kubelets leave the address out of a final status.
 		return
 	case h != nil:

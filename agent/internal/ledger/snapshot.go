@@ -120,6 +120,9 @@ type Front struct {
 // proven returns the last time at which one of h's runs is known to have gone on.
 func (h *Holder) proven() hop.Time { return max(h.Started, h.Running, h.LastRun.Until-1) }
 
+// restartedSince reports whether h's last run began after a time, and so may have had other addresses than h had then.
+func (h *Holder) restartedSince(at hop.Time) bool { return h.Earliest != 0 && h.LastRun.From > at }
+
 func (h *Holder) awaitsAddress() bool { return h.Member && len(h.Addresses) == 0 && h.Finished == 0 }
 
 // An Address is one address or a range, and how a Holder came by it.
