@@ -212,3 +212,21 @@ func TestLastRunThatIsReportedWithNoAddressIsNotTakenToHaveHadTheOneBefore(t *te
 	p.want(one, "job", 5, 10.9)
 	p.wantDoubt(one, 11, 25)
 }
+
+func TestFirstRunThatIsReportedTooLateIsClaimedSoThatTheMapSaysSo(t *testing.T) {
+	for _, placedBefore := range []bool{false, true} {
+		p := newPlay(t)
+		p.see(-100)
+		if p.see(1, podOf("report", "")); placedBefore {
+			p.see(11, podOf("report", two, runs(10)))
+			p.see(20, withoutSandbox(podOf("report", two, ran(10, 19))))
+		}
+		for _, n := range []float64{100, 101, 102} {
+			p.see(n)
+		}
+		p.see(103, podOf("report", one, again(ran(10, 19), runs(95))))
+		if late := p.Late(); (len(late) == 0) != placedBefore {
+			t.Errorf("with an earlier address: %v, these are too late: %+v", placedBefore, late)
+		}
+	}
+}

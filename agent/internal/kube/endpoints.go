@@ -72,9 +72,9 @@ type lister struct {
 	written hop.Time
 }
 
-// means reports whether the slice can be meant for a pod. One that is older may list a former tenant.
+// means reports whether the slice can be meant for a pod. One that is older, or of the same second, may list a former tenant.
 func (l lister) means(pod *ledger.Holder) bool {
-	return pod == nil || pod.Created <= l.written || slices.Contains(l.targets, pod.Workload)
+	return pod == nil || pod.Created < l.written || slices.Contains(l.targets, pod.Workload)
 }
 
 // addEndpoints gives each endpoint one owner: whoever in the fleet holds its address, or the one Service

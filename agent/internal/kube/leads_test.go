@@ -46,6 +46,12 @@ func listing(namespace, name string, endpoints ...string) []runtime.Object {
 	return []runtime.Object{s, slice}
 }
 
+// newerThanPods dates a listing's slice. The pods of most tests have no date.
+func newerThanPods(listing []runtime.Object) []runtime.Object {
+	madeAt(-1000, listing[1].(*discoveryv1.EndpointSlice))
+	return listing
+}
+
 func TestHostNetworkServiceLeadsToItsNodes(t *testing.T) {
 	p := newPlay(t)
 	p.see(10, onHost(podOf("agent-0", one, runs(0))), serviceOf("agent", two, "agent", corev1.ServicePort{Port: 80}),
@@ -69,7 +75,7 @@ func TestServiceLeadsToWhoeverHoldsItsEndpoints(t *testing.T) {
 	node.Status.Addresses = []corev1.NodeAddress{{Type: corev1.NodeInternalIP, Address: one}}
 	ignored := listing("ns", "west", "172.20.0.8")
 	ignored[0].(*corev1.Service).Annotations = map[string]string{endpointsAnnotation: "ignore"}
-	p.put(slices.Concat(listing("ns", "control", one, two, "172.20.0.9"), ignored)...)
+	p.put(slices.Concat(newerThanPods(listing("ns", "control", one, two, "172.20.0.9")), ignored)...)
 	p.see(10, node, podOf("api", two, runs(0)))
 	p.wantBackends("ns/control.svc", 80, "control.svc@172.20.0.9 ns/api", 15)
 	p.wantBackends("ns/control.svc", 9187, "", 15)

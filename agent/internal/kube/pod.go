@@ -51,6 +51,8 @@ type pod struct {
 	generated bool
 	// hostNetwork is true if it uses its node's addresses.
 	hostNetwork bool
+	// unstarted is true if no status has shown an address or a run.
+	unstarted bool
 	// exited is true if it has finished, and each of its containers has a dated exit.
 	exited bool
 }
@@ -90,6 +92,7 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 	if object.Spec.NodeName != "" && !object.Spec.HostNetwork {
 		p.Unseen = ledger.Span{From: p.Created, Until: min(p.seen, endedBy(object)).Add(ledger.KilledWithin)}
 	}
+	p.unstarted = len(object.Status.PodIPs) == 0 && p.Running == 0 && p.LastRun.Until == 0 && p.Earliest == 0
 	p.readReadiness(object)
 	p.probe = s.expectedProbe(object)
 	s.readAnnotations(p, object.Annotations)
@@ -100,6 +103,7 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 // succeed has p keep the end of its earlier version, as a change to a pod that has ended is no sign of life.
 func (p *pod) succeed(earlier *pod, watched bool) {
 	p.noteEdits(earlier, watched)
+	p.FirstPlaced = watched && (earlier.unstarted || earlier.FirstPlaced && !addresses(p.Addresses).lacksAny(earlier.Addresses))
 	// The kubelet's last delete moves the deadline to the present, so only an earlier version says when deletion began.
 	if earlier.DeletionAsked != 0 && earlier.DeletionAsked < p.DeletionAsked {
 		p.DeletionAsked = earlier.DeletionAsked

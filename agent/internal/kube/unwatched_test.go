@@ -46,7 +46,7 @@ func TestSliceThatIsOlderThanThePodAtItsAddressDoesNotLeadToIt(t *testing.T) {
 	p, next := newPlay(t), podOf("mail", two, runs(30))
 	next.CreationTimestamp = stamp(30)
 	p.see(10, podOf("db", two, runs(0)))
-	p.see(11, slices.Clone(listing("ns", "legacy", two))...)
+	p.see(11, newerThanPods(listing("ns", "legacy", two))...)
 	p.remove("db")
 	p.see(20)
 	p.see(31, next)

@@ -201,6 +201,9 @@ func (r *round) follow(h *Holder, owner Owner) (complete bool) {
 	complete = true
 	for _, a := range h.Addresses {
 		t := placed{a.Range, r.addresses[a.Range].listed(h.Workload)}
+		if t.tenancy != nil && t.becomesFront(h, owner) && !r.interrupted(t.tenancy, h, a) {
+			t = r.makeFront(t)
+		}
 		switch {
 		case t.tenancy == nil:
 			complete = false
@@ -441,6 +444,9 @@ func (r *round) admit(n newcomer) {
 		if n.Earliest != 0 {
 			t.Earliest = min(t.Earliest, earliest)
 			r.noteEarlierRuns(n, Span{earliest, t.From})
+		}
+		if n.FirstPlaced && len(others) == 0 { // Its runs are news even if their time has settled, and the map then says so.
+			t.Earliest = min(t.Earliest, n.firstRun())
 		}
 		if n.Finished != 0 {
 			t.Until, t.Latest = r.after(n.Finished), r.after(n.Finished)

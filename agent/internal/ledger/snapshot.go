@@ -4,6 +4,7 @@
 package ledger
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -95,6 +96,8 @@ type Holder struct {
 	Unsure bool
 	// Unlabelled says that a label would give it another Owner. One that is taken off leaves no time behind.
 	Unlabelled bool
+	// FirstPlaced says that it was watched from before its first run, and that no other addresses were reported.
+	FirstPlaced bool
 	// Kept says that the Owner is the one on record, which the scheduler no longer gives.
 	Kept bool
 	// Wait puts off new leases, for an Owner that will soon be known.
@@ -119,6 +122,15 @@ type Front struct {
 
 // proven returns the last time at which one of h's runs is known to have gone on.
 func (h *Holder) proven() hop.Time { return max(h.Started, h.Running, h.LastRun.Until-1) }
+
+// firstRun returns the start of the earliest run that has ended, or hop.Forever.
+func (h *Holder) firstRun() hop.Time {
+	first := cmp.Or(h.LastRun.From, hop.Forever)
+	for _, run := range h.OtherRuns {
+		first = min(first, cmp.Or(run.From, hop.Forever))
+	}
+	return first
+}
 
 // restartedSince reports whether h's last run began after a time, and so may have had other addresses than h had then.
 func (h *Holder) restartedSince(at hop.Time) bool { return h.Earliest != 0 && h.LastRun.From > at }

@@ -146,6 +146,21 @@ func (o *oldBook) upgradeAddress(address netip.Prefix) {
 	o.revise(address, max(o.Floor, cmp.Or(lastAcquired, o.Stated)))
 }
 
+// becomesFront reports whether t differs from what h is now only by the role that nodes and Services lacked up to release 0.4.1.
+func (t *tenancy) becomesFront(h *Holder, owner Owner) bool {
+	return t.lasts() && (h.Machine || h.Front != nil) && t.Role != api.RoleFront && owner == Owner{t.Service, api.RoleFront}
+}
+
+// makeFront has t go on as a front from the last snapshot. Its holder has not changed, so no time is in doubt.
+func (r *round) makeFront(t placed) placed {
+	next := *t.tenancy
+	r.end(t, r.Known, r.Known)
+	next.Role, next.Claims, next.Earliest, next.From = api.RoleFront, nil, max(t.Earliest, t.Latest), max(t.From, t.Latest)
+	t.Listed = false
+	r.add(t.address, &next)
+	return placed{t.address, &next}
+}
+
 // upgradeKept takes the owners that release 0.5.0 repeated in each commit.
 func (b *book) upgradeKept(commit []byte) {
 	var r struct {

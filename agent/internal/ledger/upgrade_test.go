@@ -152,3 +152,19 @@ func TestDirectoryOfVersion4OpensWhole(t *testing.T) {
 		t.Errorf("the routes are %+v, and then %+v", both, one)
 	}
 }
+
+// Up to release 0.4.1 no node or Service was a front.
+func TestStopInWhichHoldersBecameFrontsIsStillTheirs(t *testing.T) {
+	b, node, service := newBench(t), holder("n1"), holder("db.svc").at(ip(5), Heard)
+	node.Machine, service.Front = true, &Front{Version: 1}
+	b.seeEach(10, 20, node, service)
+	b.restart()
+	node.Role, service.Role = api.RoleFront, api.RoleFront
+	b.seeEach(60, 62, node, service)
+	b.want("n1", 18.9, 19, 40, 60)
+	b.wantAt("", ip(5), "db.svc", 18.9, 19, 40, 60)
+	if before, after := b.Owner(address, second(18)), b.Owner(address, second(19)); before.Role == api.RoleFront || after.Role != api.RoleFront {
+		t.Errorf("the claims are %+v and %+v", before, after)
+	}
+	b.wantNoneLate()
+}
