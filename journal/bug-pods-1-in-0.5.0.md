@@ -17,4 +17,4 @@
 
 **Cost.** One route claim for each node. Nodes of two clusters that have one name are still one service, with both clusters' node ports.
 
-**Test.** `TestAPatternsRoutesAreNotThoseOfAnotherFleetsMachines` in `internal/leases/lease`, and `TestNodeIsSaidToBeOfThisFleet` in `agent/internal/kube`.
+**Test.** `TestAPatternsRoutesAreNotThoseOfAnotherFleetsMachines` in `internal/leases/lease`, `TestANodePortLeadsOnlyFromItsOwnFleetsNodes` in `internal/tools/recompute`, and `TestNodeIsSaidToBeOfThisFleet` in `agent/internal/kube`.

@@ -161,6 +161,9 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 	f := fleet{namer: names, controllersKnown: controllersKnown, recorded: s.recorded}
 	f.Relisted, f.Missed = pods.relisted || services.relisted, pods.relisted
 	f.Known, f.Taken = earliest(pods.known, nodes.known, cilium.known, services.known, outside.known, controllersKnown), time.Now()
+	if nodes.relisted || services.relisted || outside.relisted {
+		f.Rewritten = f.Taken
+	}
 	f.Holders = make([]*ledger.Holder, 0, len(pods.objects)+2*len(nodes.objects)+len(services.objects))
 	f.addNodes(nodes, s.unreachable, pods.objects, deleted)
 	s.unreachable = f.unreachable

@@ -87,3 +87,25 @@ func TestQuickRestoreIsFoundOutByTheWatchThatItBreaks(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestTimeWhosePodsWentUnseenIsMarked(t *testing.T) {
+	p := newPlay(t)
+	marked := func() (periods []api.Period) {
+		for _, r := range p.Requests() {
+			if !r.Unwatched.IsZero() {
+				periods = append(periods, r.Unwatched)
+			}
+		}
+		return periods
+	}
+	p.see(10, podOf("blue", one, runs(0)))
+	if p.see(19); len(marked()) > 0 {
+		t.Fatalf("%v are marked", marked())
+	}
+	p.stop()
+	p.start() // It lists afresh, and a label may have come and gone.
+	p.see(60)
+	if p.see(61); len(marked()) != 1 || !marked()[0].From.Equal(at(19)) || !marked()[0].Until.Equal(at(60)) {
+		t.Errorf("%v are marked", marked())
+	}
+}

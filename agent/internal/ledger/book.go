@@ -44,6 +44,8 @@ type summary struct {
 	// Strays are the book's, unless they are many. Strayed holds the times of all, and then stands in for them after a restart.
 	Strays  []stray `json:"strays,omitempty"`
 	Strayed Span    `json:"strayed,omitzero"`
+	// Unwatched holds the times in which holders may have changed unseen, until the map has been told.
+	Unwatched Span `json:"unwatched,omitzero"`
 	// Unannounced has the probes that a snapshot has had, until the map has been told.
 	Unannounced []api.ExpectedProbe `json:"unannounced,omitempty"`
 	// Reserved is that of the last snapshot.

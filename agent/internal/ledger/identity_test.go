@@ -112,3 +112,13 @@ func TestServicesThatHaveVanishedAreBounded(t *testing.T) {
 		t.Errorf("the book has %d services, and the newest: %v", len(b.statuses), newest)
 	}
 }
+
+func TestSourceThatHasLostItsDirectorySaysSo(t *testing.T) {
+	b := newBench(t)
+	b.answer(api.LeaseResponse{Progress: second(5)})
+	b.see(10, holder("cart").started(0))
+	b.see(11, holder("cart").started(0))
+	if r := b.Requests(); !r[1].Relist || r[len(r)-1].Relist {
+		t.Errorf("the requests are %+v", r)
+	}
+}

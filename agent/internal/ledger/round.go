@@ -61,6 +61,7 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 	if r.blind {
 		r.noteStray(stray{Span: Span{r.Known.Add(-r.Unplaced), r.now}})
 	}
+	r.noteUnwatched(hop.At(s.Rewritten))
 	for _, h := range s.Skipped {
 		r.replay(h)
 	}

@@ -178,6 +178,7 @@ func (s *source) connect(ctx context.Context) error {
 	progress, settled := hop.At(standing.Progress), hop.At(standing.SettledBefore)
 	if progress > max(s.book.Stated, s.book.Floor) || progress != 0 && s.book.Known == 0 {
 		s.startAfresh(progress)
+		s.sender.Relist = true
 	}
 	if s.book.Known == 0 {
 		s.book.Floor = max(s.book.Floor, settled)

@@ -92,9 +92,13 @@ func (s *source) send(ctx context.Context) error {
 	if err := s.announceProbes(ctx); err != nil {
 		return err
 	}
-	events := len(b.pending)
+	events, unwatched := len(b.pending), b.Unwatched
+	s.sender.Unwatched = unwatched.period()
 	if err := s.sendPart(ctx, s.sender, nil, v.readiness(b.pending), complete); err != nil {
 		return err
+	}
+	if b.Unwatched == unwatched {
+		b.Unwatched = Span{}
 	}
 	b.pending, b.acknowledged, b.backlog = slices.Clone(b.pending[events:]), complete, 0
 	return nil

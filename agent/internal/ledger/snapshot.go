@@ -35,7 +35,9 @@ type Snapshot struct {
 	Probes []api.ExpectedProbe
 	// Relisted says that holders may have come and gone unseen since the last snapshot, and Missed that members may have.
 	Relisted, Missed bool
-	Cursor           Cursor
+	// Rewritten is when a whole part of the scheduler's record was last written unseen. If that is after the last snapshot, any holder may have changed.
+	Rewritten time.Time
+	Cursor    Cursor
 	// Stale says why Known is that of an earlier snapshot, if it is. Only the Resolved holders are then up to date.
 	Stale error
 }

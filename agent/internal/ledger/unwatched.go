@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -49,4 +50,11 @@ func (r *round) interrupted(t *tenancy, h *Holder, a Address) bool {
 		return a.Written != hop.Forever
 	}
 	return r.unwatched(h, r.ownerWritten(t, h, a)).meets(Span{t.From, t.Until})
+}
+
+// noteUnwatched records the time since the last snapshot, if holders may have come, gone or been edited in it without a trace.
+func (r *round) noteUnwatched(rewritten hop.Time) {
+	if from := max(r.Known, r.start); (r.blind || rewritten > r.Known) && from < r.now {
+		r.Unwatched = Span{cmp.Or(r.Unwatched.From, from), r.now}
+	}
 }

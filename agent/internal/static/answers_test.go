@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -112,6 +113,12 @@ func TestFileThatWasWrittenDuringAStopVouchesForNoneOfIt(t *testing.T) {
 	s.run(time.Hour, "203.0.113.1", func() {})
 	s.want("10.0.0.5", untouched, "db")
 	s.want("10.0.0.5", changed, api.Unattributed)
+	for at, want := range map[time.Time]bool{untouched: false, changed: true} {
+		marks := func(r api.LeaseRequest) bool { return !r.Unwatched.From.After(at) && r.Unwatched.Until.After(at) }
+		if slices.ContainsFunc(s.Requests(), marks) != want {
+			t.Errorf("%v should be marked as unwatched: %v", at, want)
+		}
+	}
 }
 
 func TestLineThatIsChangedAndPutBackBesideAMistakeLosesThatTime(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 
 // dateEdits dates the lines of f, which was read at a time. If the file was written while it
 // was not being read, any line may have changed. If it had a mistake, those that it contradicted have.
-func (s *Source) dateEdits(f *file, at time.Time, good bool) {
-	var written time.Time
+// It returns when the file was written, unless it was being read all along.
+func (s *Source) dateEdits(f *file, at time.Time, good bool) (written time.Time) {
 	if at.Sub(s.readAt) > ledger.WatchedWithin {
 		written = at
 		if placed, err := placedAt(s.path); err == nil && placed.Before(at) {
@@ -30,6 +30,7 @@ func (s *Source) dateEdits(f *file, at time.Time, good bool) {
 	if s.readAt = at; good {
 		clear(s.disowned)
 	}
+	return written
 }
 
 // placedAt returns a time by which a path has had its present text. A file that is moved keeps its modification

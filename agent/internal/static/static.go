@@ -90,6 +90,6 @@ func (s *Source) snapshot(ctx context.Context) (ledger.Snapshot, error) {
 			}
 		}
 	}
-	s.dateEdits(f, began, mistake == nil)
-	return ledger.Snapshot{Known: s.goodAt, Taken: time.Now(), Holders: f.holders, Routes: f.routes, Stale: mistake}, nil
+	written := s.dateEdits(f, began, mistake == nil)
+	return ledger.Snapshot{Known: s.goodAt, Taken: time.Now(), Rewritten: written, Holders: f.holders, Routes: f.routes, Stale: mistake}, nil
 }

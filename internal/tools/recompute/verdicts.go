@@ -397,9 +397,10 @@ func (c collapser) nextStops(at stop, uncertain *bool) (next []stop) {
 	}
 	for _, from := range c.frontListeners(at) {
 		backends, _ := c.backends(from)
-		if len(backends) == 0 { // Those of a part of the window count.
+		foreign := func(b listener) bool { return from.service != at.service && c.isForeign(at.service, from, b) }
+		if backends = slices.DeleteFunc(backends, foreign); len(backends) == 0 { // Those of a part of the window count.
 			c.eachRouting(from, func(standing map[listener]bool, _ bool) { backends = slices.AppendSeq(backends, maps.Keys(standing)) })
-			backends = slices.DeleteFunc(backends, func(b listener) bool { return b.service == "" })
+			backends = slices.DeleteFunc(backends, func(b listener) bool { return b.service == "" || foreign(b) })
 			*uncertain = *uncertain || len(backends) > 0
 		}
 		for _, backend := range backends {
@@ -409,6 +410,20 @@ func (c collapser) nextStops(at stop, uncertain *bool) (next []stop) {
 		}
 	}
 	return next
+}
+
+// isForeign reports whether a pattern's route to a backend is claimed, but by no source that has said a service is its own, if any has.
+func (m *Map) isForeign(service string, pattern, backend listener) bool {
+	claimants := func(from, to listener) (sources []string) {
+		for _, r := range m.routeClaims[from] {
+			if r.backend == to {
+				sources = append(sources, r.source)
+			}
+		}
+		return sources
+	}
+	fleets, sources := claimants(listener{service, api.SharedPort}, listener{service, 0}), claimants(pattern, backend)
+	return len(fleets) > 0 && len(sources) > 0 && !slices.ContainsFunc(sources, func(s string) bool { return slices.Contains(fleets, s) })
 }
 
 // frontListeners returns those whose routes are a stop's: its own, and those of the patterns that match it.
