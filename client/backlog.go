@@ -51,6 +51,13 @@ func newParcel(b wire.Batch, bytes int) *parcel {
 	return p
 }
 
+// hopeless reports whether the cluster will never take p. Only this probe has used its name, so after
+// a conflict the cluster has the batch itself, or the report of its loss.
+func (p *parcel) hopeless() bool {
+	code := api.CodeOf(p.outcome.Err)
+	return code == api.CodeExpired || code == api.CodeConflict
+}
+
 // loss is what the cluster lacks if it never stores p.
 func (p *parcel) loss() loss { return loss{uint64(p.flows) + p.lost, p.earliest, p.blind} }
 
@@ -217,7 +224,7 @@ func (b *backlog) progress(sending *parcel) int64 {
 		}
 	}
 	for _, p := range b.kept {
-		if api.CodeOf(p.outcome.Err) != api.CodeExpired {
+		if !p.hopeless() {
 			earliest = min(earliest, p.earliest)
 		}
 	}

@@ -25,12 +25,13 @@ const (
 // save again with a new archive. Any other error of save ends it.
 func (c *Client) Backup(ctx context.Context, save func(io.Reader) error) error {
 	nodes := c.router.inOrder()
+	var refused refusals
 	for attempt := 1; ; attempt++ {
 		saveErr, err := c.backupFrom(ctx, nodes[(attempt-1)%len(nodes)], save)
 		if err == nil {
 			return saveErr
 		}
-		if attempt == backupAttempts || !retryable(err) {
+		if attempt == backupAttempts || refused.firm(err) {
 			return err
 		}
 		if !wait.For(ctx, backupRetry) {

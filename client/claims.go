@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -22,6 +23,9 @@ type ClaimSource struct {
 	// Relist and Unwatched go in each request of an epoch, until one is taken. See [api.LeaseRequest].
 	Relist    bool
 	Unwatched api.Period
+	// Resumes promises that the claims of a Send that fails during a listing are sent again before any progress is stated.
+	// The listing then goes on, and need not begin again.
+	Resumes bool
 
 	client *Client
 	name   string
@@ -29,6 +33,9 @@ type ClaimSource struct {
 	run string
 	// epoch is 0 while none is open, and revision counts the epoch's requests.
 	epoch, revision uint64
+	// listing says that the epoch has yet to state progress.
+	listing bool
+	chunks  chunking
 }
 
 // NewClaimSource returns the sender for a source of claims.
@@ -38,6 +45,7 @@ func (c *Client) NewClaimSource(name string) *ClaimSource {
 
 // IsOpen reports whether the source has an epoch. It loses that when Send or Close fails with
 // api.CodeStaleEpoch: the source was retired or opened elsewhere, or the cluster was restored or is another.
+// It also does when a Send fails during the listing, whose end would otherwise end the claims that are missing.
 func (s *ClaimSource) IsOpen() bool { return s.epoch != 0 }
 
 // Open begins an epoch, and with it a listing. Settling waits until Send states progress, which ends the
@@ -48,7 +56,7 @@ func (s *ClaimSource) Open(ctx context.Context) (api.LeaseResponse, error) {
 	}
 	answer, err := s.client.SendLeases(ctx, api.LeaseRequest{Source: s.name, Instance: s.Instance, Open: true, Run: s.run, Clock: time.Now()})
 	if err == nil || api.CodeOf(err) == api.CodeStaleEpoch {
-		s.epoch, s.run = answer.Epoch, ""
+		s.epoch, s.run, s.listing = answer.Epoch, "", true
 	}
 	return answer, err
 }
@@ -58,22 +66,30 @@ func (s *ClaimSource) Open(ctx context.Context) (api.LeaseResponse, error) {
 // of them may have been taken: send them all again, as they stand by then.
 func (s *ClaimSource) Send(ctx context.Context, claims []api.Claim, events []api.Event, completeBefore time.Time) (api.LeaseResponse, error) {
 	var lateClaims, lateEvents []api.TooLate
-	for sent := 0; ; sent += leaseChunk {
-		req := api.LeaseRequest{Claims: chunkAt(claims, sent), Events: chunkAt(events, sent)}
-		done := sent+leaseChunk >= max(len(claims), len(events))
+	for sent := 0; ; {
+		size := s.chunks.size()
+		req := api.LeaseRequest{Claims: chunkAt(claims, sent, size), Events: chunkAt(events, sent, size)}
+		done := sent+size >= max(len(claims), len(events))
 		if done {
 			req.CompleteBefore = completeBefore
 		}
 		answer, err := s.post(ctx, req)
+		if errors.Is(err, errTooSlow) {
+			continue
+		}
 		lateClaims, lateEvents = appendShifted(lateClaims, answer.TooLateClaims, sent), appendShifted(lateEvents, answer.TooLate, sent)
-		if err != nil || done {
+		if sent += size; err != nil || done {
+			if err != nil && s.listing && !s.Resumes {
+				s.epoch = 0
+			}
+			s.listing = s.listing && (err != nil || completeBefore.IsZero())
 			answer.TooLateClaims, answer.TooLate = lateClaims, lateEvents
 			return answer, err
 		}
 	}
 }
 
-// Close ends the epoch, its listing, and the source's hold on the watermarks. The claims stand.
+// Close ends the epoch, its listing, and the source's hold on the watermarks. The claims that it has sent stand.
 func (s *ClaimSource) Close(ctx context.Context) error {
 	_, err := s.post(ctx, api.LeaseRequest{Last: true})
 	if err == nil {
@@ -90,7 +106,7 @@ func (s *ClaimSource) post(ctx context.Context, req api.LeaseRequest) (api.Lease
 	req.Source, req.Scope, req.Instance, req.Clock = s.name, s.Scope, s.Instance, time.Now()
 	req.Epoch, req.Revision, req.Probes = s.epoch, s.revision, s.Probes
 	req.Relist, req.Unwatched = s.Relist, s.Unwatched
-	answer, err := s.client.SendLeases(ctx, req)
+	answer, err := s.client.sendLeases(ctx, req, &s.chunks)
 	if err == nil {
 		s.Relist, s.Unwatched = false, api.Period{}
 	}
@@ -100,8 +116,8 @@ func (s *ClaimSource) post(ctx context.Context, req api.LeaseRequest) (api.Lease
 	return answer, err
 }
 
-func chunkAt[T any](all []T, first int) []T {
-	return all[min(first, len(all)):min(first+leaseChunk, len(all))]
+func chunkAt[T any](all []T, first, size int) []T {
+	return all[min(first, len(all)):min(first+size, len(all))]
 }
 
 // appendShifted appends the verdicts on a chunk, with indexes into the whole list.

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/wait"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -24,7 +23,7 @@ const unreadFor = time.Minute
 type voice struct {
 	name    string
 	heard   int64 // The greatest progress that the cluster has taken.
-	spoke   bool  // It has sent a batch since the last tick.
+	spoke   bool  // It has sent a batch since the last tick, which was not refused.
 	beating bool  // A heartbeat is in flight.
 }
 
@@ -120,7 +119,9 @@ func (d *delivery) load() (batch []byte, err error) {
 	if o := d.o; d.parcel == nil {
 		o.mu.Lock()
 		if d.parcel = o.launch(d.source, d.claim.Kind); d.parcel != nil {
-			d.progress, d.outcome, o.voiceOf(d.source).spoke = o.progressLocked(d.parcel), d.parcel.outcome, true
+			d.progress, d.outcome = o.progressLocked(d.parcel), d.parcel.outcome
+			v := o.voiceOf(d.source)
+			v.spoke = v.spoke || !d.parcel.refused
 		}
 		o.mu.Unlock()
 	}
@@ -165,11 +166,11 @@ func (o *outbox) settle(p *parcel, batch []byte, progress int64) {
 			o.giveUp(p)
 		}
 	case refused:
-		p.refused, p.retryAt = true, time.Now().Add(retryRefused)
+		p.refused, p.retryAt, o.voiceOf(p.source).spoke = true, time.Now().Add(retryRefused), false
 		if errors.Is(p.outcome.Err, errUnread) {
 			p.unreadSince = cmp.Or(p.unreadSince, time.Now())
 			p.givenUp = time.Since(p.unreadSince) >= unreadFor
-		} else if api.CodeOf(p.outcome.Err) == api.CodeExpired {
+		} else if p.hopeless() {
 			o.lost.add(loss{p.lost, p.earliest, p.blind}) // Another request must report those.
 			p.retryAt, p.lost = time.Time{}, 0
 		}
@@ -271,5 +272,8 @@ func (o *outbox) end(ctx context.Context) error {
 	for i, v := range o.voices {
 		err = errors.Join(err, o.beat(ctx, v, senders[i], headers[i], loss{}))
 	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.ended = err == nil
 	return err
 }

@@ -14,18 +14,58 @@ import (
 // SendLeases sends a request until the cluster acknowledges it or firmly refuses
 // it, or ctx ends. A Clock in the request is moved on for each retry.
 func (c *Client) SendLeases(ctx context.Context, req api.LeaseRequest) (api.LeaseResponse, error) {
+	return c.sendLeases(ctx, req, nil)
+}
+
+// errTooSlow means that a request's records are to be sent again in smaller chunks.
+var errTooSlow = errors.New("the link is too slow for a request of this size")
+
+// A chunking has the size of a source's requests, which is halved while they fail slowly.
+type chunking struct {
+	halvings int
+	// wait is that of the last request, if it was slow.
+	wait patience
+}
+
+func (k *chunking) size() int { return leaseChunk >> k.halvings }
+
+// learn follows an attempt at a large request, and reports whether it has halved the size.
+func (k *chunking) learn(wait patience, took time.Duration, err error) (halved bool) {
+	switch {
+	case err == nil && took < minPatience/2:
+		*k = chunking{halvings: max(0, k.halvings-1)}
+	case err == nil:
+		k.wait = wait
+	case took > slowRequest && retryable(err) && k.halvings < maxChunkHalvings:
+		k.halvings, k.wait = k.halvings+1, wait
+		return true
+	}
+	return false
+}
+
+// sendLeases returns errTooSlow if it has made the chunks smaller, which may be nil.
+func (c *Client) sendLeases(ctx context.Context, req api.LeaseRequest, chunks *chunking) (api.LeaseResponse, error) {
 	var answer api.LeaseResponse
 	if refusal := req.Check(); refusal != nil {
 		return answer, refusal
 	}
 	var wait patience
+	var refused refusals
+	large := chunks != nil && req.Records() > chunks.size()/2
+	if large {
+		wait = chunks.wait
+	}
 	node, clock, began := c.router.inOrder()[0], req.Clock, time.Now()
 	for failures := 1; ; failures++ {
 		if !clock.IsZero() {
 			req.Clock, req.ClockSlow = clock.Add(time.Since(began)), req.ClockSlow || c.router.clockIsSlow()
 		}
+		start := time.Now()
 		err := c.postLeases(ctx, node, &req, &wait, &answer)
-		if err == nil || !retryable(err) {
+		if large && chunks.learn(wait, time.Since(start), err) && ctx.Err() == nil {
+			return answer, errTooSlow
+		}
+		if err == nil || refused.firm(err) {
 			return answer, err
 		}
 		if !pause(ctx, failures, err) {
@@ -55,6 +95,16 @@ func (c *Client) postLeases(ctx context.Context, node string, req *api.LeaseRequ
 // 150 bytes each, a request stays near 1.5 MB and does not hold up other sources.
 const leaseChunk = 10_000
 
+const (
+	// slowRequest is longer than a node takes to refuse a request that it has.
+	slowRequest = 5 * time.Second
+	// maxChunkHalvings leaves about 50 kB, which a node takes at 10 kB/s.
+	maxChunkHalvings = 5
+)
+
+// noProgress is stated in place of none, or the cluster would infer some from the events' times.
+var noProgress = time.Unix(0, 1)
+
 // A LeaseSource sends the lease events of one source, and states its progress only
 // when every event before it is acknowledged. It is safe for concurrent use.
 //
@@ -79,7 +129,14 @@ type LeaseSource struct {
 	// List was last called.
 	restoredAt, listed time.Time
 	answered, mustList bool
-	clusterID          string // From the last answer.
+	// relist says that List was called unasked, and that the cluster has yet to hear of it.
+	relist bool
+	// promised says that it has sent an event that retiring it would take back, and released that one has been.
+	promised, released bool
+	// These are from the last answer.
+	clusterID string
+	retiredAt time.Time
+	chunks    chunking
 }
 
 // A TooLate event is from before the settled time. It counts only for flows from
@@ -104,15 +161,15 @@ func (s *LeaseSource) Send(ctx context.Context, events []api.Event, completeBefo
 }
 
 // MustList reports whether the cluster lacks events of this source, since it was restored from
-// a backup or is another than before. Its progress then counts for nothing until List has been called.
+// a backup or is another than before, or has retired the source. Its progress then counts for nothing until List has been called.
 func (s *LeaseSource) MustList() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.mustList
+	return s.mustList || s.released
 }
 
 // List is Send for the acquire of every lease that still holds and the event of every route,
-// as they were first sent. The cluster ends those that are left out.
+// as they were first sent. The cluster ends those that are left out. Call it first after a restart that may have lost events.
 func (s *LeaseSource) List(ctx context.Context, events []api.Event, completeBefore time.Time) ([]TooLate, error) {
 	return s.send(ctx, events, api.LeaseRequest{CompleteBefore: completeBefore}, true)
 }
@@ -121,7 +178,51 @@ func (s *LeaseSource) List(ctx context.Context, events []api.Event, completeBefo
 // cluster lacks its leases all the same.
 func (s *LeaseSource) hear(answer api.LeaseResponse) {
 	s.mustList = s.mustList || s.answered && !answer.RestoredAt.Equal(s.restoredAt) || answer.MustList && !answer.RestoredAt.Equal(s.listed)
-	s.restoredAt, s.clusterID, s.answered = answer.RestoredAt, answer.ClusterID, true
+	s.released = s.released || s.answered && s.promised && answer.RetiredAt.After(s.retiredAt)
+	s.restoredAt, s.retiredAt, s.clusterID, s.answered = answer.RestoredAt, answer.RetiredAt, answer.ClusterID, true
+}
+
+// beginListing has the cluster await a listing, unless it does, and makes the pending events one.
+func (s *LeaseSource) beginListing(ctx context.Context) error {
+	if !s.mustList {
+		req := api.LeaseRequest{Source: s.name, Scope: s.Scope, Instance: s.Instance, Relist: true, Clock: time.Now()}
+		s.place(&req)
+		answer, err := s.client.SendLeases(ctx, req)
+		if err != nil {
+			return err
+		}
+		s.hear(answer)
+	}
+	s.listed, s.mustList, s.released, s.relist = s.restoredAt, false, false, false
+	renewReleased(s.pending, s.retiredAt)
+	return nil
+}
+
+// renewReleased dates the events that retiring their source took back by the time of that, since a repeat would not bring them back.
+// They have held all along, unless a later one of the list is about the same thing.
+func renewReleased(events []api.Event, retiredAt time.Time) {
+	subjectOf := func(e api.Event) api.Event {
+		if e.Kind == api.Acquire || e.Kind == api.Release {
+			return api.Event{Address: e.Address, Prefix: e.Prefix}
+		}
+		return api.Event{Service: e.Service, Port: e.Port}
+	}
+	latest := map[api.Event]time.Time{}
+	for _, e := range events {
+		if !e.Time.After(retiredAt) && e.Time.After(latest[subjectOf(e)]) {
+			latest[subjectOf(e)] = e.Time
+		}
+	}
+	for i, e := range events {
+		if isPromise(e) && e.Time.Equal(latest[subjectOf(e)]) && (e.End.IsZero() || e.End.After(retiredAt)) {
+			events[i].Time = retiredAt
+		}
+	}
+}
+
+// isPromise reports whether retiring an event's source takes it back.
+func isPromise(e api.Event) bool {
+	return e.UntilReleased || e.Kind == api.Ready || e.Kind == api.Unready
 }
 
 // TakeKept returns the kept events, and forgets them. Use it when the cluster will
@@ -129,7 +230,7 @@ func (s *LeaseSource) hear(answer api.LeaseResponse) {
 func (s *LeaseSource) TakeKept() (events []api.Event) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	events, s.pending, s.listed = s.pending, nil, time.Time{}
+	events, s.pending, s.listed, s.relist = s.pending, nil, time.Time{}, false
 	return events
 }
 
@@ -151,30 +252,36 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.pending = append(s.pending, events...)
-	if listing {
-		s.listed, s.mustList = s.restoredAt, false
+	s.promised = s.promised || slices.ContainsFunc(events, func(e api.Event) bool { return e.UntilReleased })
+	if s.relist = s.relist || listing; s.relist {
+		if err := s.beginListing(ctx); err != nil {
+			return nil, err
+		}
 	}
-	final.Listed = s.listed
+	if final.Listed = s.listed; s.released {
+		final.CompleteBefore = time.Time{}
+	}
 	s.place(&final)
-	if len(s.pending) > leaseChunk {
-		slices.SortStableFunc(s.pending, func(a, b api.Event) int { return a.Time.Compare(b.Time) })
-	}
 	var tooLate []TooLate
-	awaited := false
+	awaited, sorted := false, false
 	for done := false; !done; {
-		req := final
+		req, chunk := final, s.chunks.size()
+		if len(s.pending) > chunk && !sorted {
+			slices.SortStableFunc(s.pending, func(a, b api.Event) int { return a.Time.Compare(b.Time) })
+			sorted = true
+		}
 		req.Source, req.Scope, req.Instance, req.ClusterID = s.name, s.Scope, s.Instance, s.clusterID
-		req.Clock, req.Events = time.Now(), s.pending[:min(len(s.pending), leaseChunk)]
-		done = len(s.pending) <= leaseChunk
+		req.Clock, req.Events = time.Now(), s.pending[:min(len(s.pending), chunk)]
+		done = len(s.pending) <= chunk
 		if !done {
 			req.Last, req.Listed = false, time.Time{}
-			req.CompleteBefore = slices.MinFunc([]time.Time{final.CompleteBefore, s.pending[leaseChunk].Time}, time.Time.Compare)
+			req.CompleteBefore = slices.MinFunc([]time.Time{final.CompleteBefore, s.pending[chunk].Time}, time.Time.Compare)
 		}
-		answer, err := s.client.SendLeases(ctx, req)
-		if req.CompleteBefore.After(s.stated) && api.CodeOf(err) != api.CodeFutureTime {
-			s.stated = req.CompleteBefore
-		}
-		if err != nil {
+		answer, err := s.post(ctx, req)
+		if errors.Is(err, errTooSlow) {
+			done = false
+			continue
+		} else if err != nil {
 			return tooLate, err
 		}
 		s.hear(answer)
@@ -192,6 +299,19 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 		s.run = ""
 	}
 	return tooLate, nil
+}
+
+// post sends one chunk.
+func (s *LeaseSource) post(ctx context.Context, req api.LeaseRequest) (api.LeaseResponse, error) {
+	stated := req.CompleteBefore
+	if stated.IsZero() && len(req.Events) > 0 && !req.Last {
+		req.CompleteBefore = noProgress
+	}
+	answer, err := s.client.sendLeases(ctx, req, &s.chunks)
+	if stated.After(s.stated) && api.CodeOf(err) != api.CodeFutureTime {
+		s.stated = stated
+	}
+	return answer, err
 }
 
 // place lets the cluster tell a request from delayed ones. It names the run, and a "last"

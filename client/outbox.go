@@ -34,7 +34,8 @@ type outbox struct {
 	trouble error // The latest failure, until a batch is stored.
 	// givenUp names the batches that will never be stored. An end waits for every seq, so they are sent empty.
 	givenUp []wire.Header
-	ending  bool
+	// ending is set as an end is begun, and ended once that has reported every loss.
+	ending, ended bool
 	// mustBeat says that batches have left without the waiting loss.
 	mustBeat bool
 }
@@ -247,10 +248,20 @@ func (o *outbox) unspool(p *parcel) {
 	}
 }
 
-// close follows cancel. It reports the batches that have had no report.
-func (o *outbox) close() error {
+// unreported follows cancel. It waits for all work, and takes the loss that no request has reported.
+func (o *outbox) unreported() loss {
 	o.wake() // Whoever holds mu now may still start work; nobody after will.
 	o.work.Wait()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.ended {
+		return loss{}
+	}
+	return o.lost.take()
+}
+
+// close follows unreported. It reports the batches that have had no report.
+func (o *outbox) close() error {
 	o.mu.Lock()
 	left, senders := o.all(), o.senders
 	o.backlog, o.senders = backlog{}, nil

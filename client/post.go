@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -20,15 +21,29 @@ const (
 type httpLink struct {
 	client *Client
 	http   *http.Client
+	// While narrow is set, only the holder of turn sends a large body. A node refuses bodies that share too little.
+	narrow atomic.Bool
+	turn   chan struct{}
 }
+
+// A node's head start for a body covers less than largeBodyBytes on any link. As JSON, a batch of largeBatchBytes may take that.
+const largeBodyBytes, largeBatchBytes = 64 << 10, 2 << 10
 
 func newHTTPLink(c *Client) *httpLink {
 	transport := c.newHTTPTransport(wire.MaxInFlight)
 	transport.MaxIdleConns = wire.MaxInFlight
-	return &httpLink{c, c.newHTTPClient(transport)}
+	return &httpLink{client: c, http: c.newHTTPClient(transport), turn: make(chan struct{}, 1)}
 }
 
 func (l *httpLink) exchange(ctx context.Context, t try) (wire.Reply, error) {
+	if t.Bytes > largeBatchBytes && l.narrow.Load() {
+		select {
+		case l.turn <- struct{}{}:
+			defer func() { <-l.turn }()
+		case <-ctx.Done():
+			return wire.Reply{}, unsent{context.Cause(ctx)}
+		}
+	}
 	batch := t.batch()
 	if batch == nil {
 		return wire.Reply{}, errNoBatch
@@ -39,7 +54,11 @@ func (l *httpLink) exchange(ctx context.Context, t try) (wire.Reply, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, t.timeoutFor(batch))
 	defer cancel()
+	began := time.Now()
 	body, header, err := l.client.roundTrip(ctx, l.http, t.node, r)
+	if slow := time.Since(began) >= minPatience; len(r.body) > largeBodyBytes && slow == (err != nil) {
+		l.narrow.Store(slow) // By a slow failure, and until a quick success.
+	}
 	var answer api.FlowResponse
 	if err == nil {
 		err = decodeAnswer(body, &answer)

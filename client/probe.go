@@ -23,7 +23,7 @@ type ProbeConfig struct {
 	Scope api.Scope
 	// WatchingSince is when this run began to watch. The time since the source's last
 	// run stopped gets a notice. The default is the probe's start, or the earliest flow
-	// of its first batch if that is older.
+	// of its first batch if all of that is older.
 	WatchingSince time.Time
 	// Spread shares the batches among this many source names, so that a hot probe
 	// loads several flow logs. They are Source, Source#2, Source#3 and so on.
@@ -239,7 +239,28 @@ func (p *Probe) Stop() error {
 	p.refuseFlows()
 	p.outbox.cancel()
 	p.ticker.Wait()
+	p.spoolLoss()
 	return p.outbox.close()
+}
+
+// spoolLoss leaves a loss that the cluster has yet to hear of in the spool, as a batch with no flows.
+func (p *Probe) spoolLoss() {
+	p.cutting.Lock()
+	defer p.cutting.Unlock()
+	if taken := p.outbox.unreported(); taken.flows > 0 && p.outbox.spool != nil {
+		h := p.nextHeader()
+		taken.report(&h)
+		p.outbox.push([][]byte{p.encoder.Append(nil, h, nil)}, taken, taken.since)
+	}
+}
+
+// nextHeader starts the next batch.
+func (p *Probe) nextHeader() wire.Header {
+	names := uint64(len(p.names))
+	h := p.outbox.run.header(p.names[p.cuts%names])
+	h.Seq, h.Scope = p.cuts/names+1, p.scope
+	p.cuts++
+	return h
 }
 
 func (p *Probe) refuseFlows() {
@@ -277,16 +298,15 @@ func (p *Probe) handOver(open []wire.Flow, complete int64) {
 	groups, main := setApart(open, p.outbox.statedProgress(), time.Now().Add(strayAhead).UnixNano())
 	var batches [][]byte
 	if len(groups) > 0 && p.cuts == 0 && p.cfg.WatchingSince.IsZero() {
-		p.outbox.run.beganBy(slices.MinFunc(groups[max(0, main)], byTime).Time)
+		first := groups[max(0, main)]
+		p.outbox.run.beganBy(slices.MinFunc(first, byTime).Time, slices.MaxFunc(first, byTime).Time)
 	}
 	if len(groups) > 0 && main < 0 {
 		p.outbox.beatSoon()
 	}
 	var taken loss
 	for i, flows := range groups {
-		names := uint64(len(p.names))
-		h := p.outbox.run.header(p.names[p.cuts%names])
-		h.Seq, h.Scope = p.cuts/names+1, p.scope
+		h := p.nextHeader()
 		if i == main {
 			taken = p.outbox.takeLost()
 			taken.report(&h)
@@ -294,7 +314,6 @@ func (p *Probe) handOver(open []wire.Flow, complete int64) {
 			h.Blind = "" // It would be taken to be about the strays' time.
 		}
 		batches = append(batches, p.encoder.Append(nil, h, flows))
-		p.cuts++
 	}
 	p.outbox.push(batches, taken, complete)
 }

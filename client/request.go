@@ -87,6 +87,7 @@ func (c *Client) askInTurn(ctx context.Context, nodes []string, r request, answe
 	replies := make(chan reply, len(nodes))
 	var failures []error
 	var stale opinions
+	var refused refusals
 	for asked := 0; len(failures) < len(nodes); {
 		var hedge <-chan time.Time
 		if stale.best.body != nil {
@@ -114,7 +115,7 @@ func (c *Client) askInTurn(ctx context.Context, nodes []string, r request, answe
 				}
 			case got.err == nil:
 				return decodeAnswer(got.body, answer)
-			case stale.best.body == nil && (ctx.Err() != nil || !retryable(got.err) && !untrusted(got.err)):
+			case stale.best.body == nil && (ctx.Err() != nil || !untrusted(got.err) && (refused.firm(got.err) || len(nodes) == 1 && !retryable(got.err))):
 				return got.err
 			}
 			failures = append(failures, got.err)
@@ -229,6 +230,20 @@ func retryable(err error) bool {
 	code := api.CodeOf(err)
 	return code == "" || code.Status() == http.StatusTooManyRequests || code.Status() == http.StatusServiceUnavailable
 }
+
+// refusals counts those that may be one node's own, as when it has missed a change of credentials.
+type refusals int
+
+// firm reports whether a failure is the last word. That kind is, only once a second try has met it too.
+func (n *refusals) firm(err error) bool {
+	if turnedAway(err) && !retryable(err) {
+		*n++
+		return *n > 1
+	}
+	return !retryable(err)
+}
+
+func turnedAway(err error) bool { return untrusted(err) || api.CodeOf(err) == api.CodeUnauthenticated }
 
 func untrusted(err error) bool {
 	_, is := errors.AsType[*tls.CertificateVerificationError](err)

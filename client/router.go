@@ -208,7 +208,7 @@ func (r *router) suspectLocked(node string) bool {
 }
 
 // clusterFor returns the cluster that node must belong to, or "" for any. From beyond a tunnel, an advertised
-// address may lead to another. Once it has led here it is as good as a seed, and so is followed through a restore.
+// address may lead to another. Once it has led here it is followed through a restore, if no other node is left to ask.
 func (r *router) clusterFor(node string) string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -230,13 +230,20 @@ func (c *Client) Pin(clusterID string) {
 
 // meantFor returns the cluster that a request to node names, or "".
 func (r *router) meantFor(node string, req request) string {
+	unconfirmed := r.clusterFor(node)
 	r.mu.Lock()
-	pinned := r.pinned
-	r.mu.Unlock()
-	if pinned == "" || req.target == routingPath {
-		return r.clusterFor(node)
+	defer r.mu.Unlock()
+	stands := func(other string) bool {
+		_, failed := r.failedAt[other]
+		return other != node && !failed && !r.strangeAt[other].After(r.answeredAt[other])
 	}
-	return pinned
+	switch {
+	case r.pinned != "" && req.target != routingPath:
+		return r.pinned
+	case !slices.Contains(r.seeds, node) && slices.ContainsFunc(r.nodes, stands): // A dead node's address may have gone to another cluster.
+		return r.routing.ClusterID
+	}
+	return unconfirmed
 }
 
 // heard records what a response says of its node: that it has given up its work to the others, or whose it is.
@@ -252,6 +259,7 @@ func (r *router) heard(node string, req *http.Request, resp *http.Response) erro
 	}
 	if other {
 		r.strangeAt[node] = time.Now()
+		r.refreshLocked()
 		return unsent{api.Errorf(api.CodeUnavailable, "%s is not a node of the cluster that the request is for", node)}
 	}
 	if own && (meant != "" || resp.StatusCode < http.StatusMultipleChoices) {
@@ -271,7 +279,7 @@ func (r *router) note(ctx context.Context, node string, err error) {
 	switch {
 	case err == nil:
 		r.answered(node)
-	case api.CodeOf(err) == "" && !errors.Is(ctx.Err(), context.Canceled):
+	case turnedAway(err), api.CodeOf(err) == "" && !errors.Is(ctx.Err(), context.Canceled):
 		r.failed(node)
 	}
 }
@@ -350,6 +358,12 @@ func (r *router) adopt(from string, routing api.Routing, err error) {
 	// A node that is starting knows no others. Without an ID, nothing shows where an advertised address leads.
 	if len(routing.Nodes) == 0 || routing.ClusterID == "" {
 		return
+	}
+	if routing.ClusterID != r.routing.ClusterID { // Those that were not of the former one may be of this.
+		for node := range r.strangeAt {
+			delete(r.slowAt, node)
+		}
+		clear(r.strangeAt)
 	}
 	r.routing, r.nodes, r.adopted = routing, slices.Clone(r.seeds), r.refreshed
 	for _, node := range routing.Nodes {

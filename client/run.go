@@ -29,11 +29,12 @@ func newRun(watchingSince time.Time) *run {
 	return &run{name: rand.Text()[:16], watchingSince: max(1, watchingSince.UnixNano()), delivered: map[string]int64{}}
 }
 
-// beganBy says that the run was already watching at t, as one that replays old flows was.
-func (r *run) beganBy(t int64) {
+// beganBy takes the times of the run's first flows. If they are all from before it began it is a replay, which
+// was already watching at t. An old flow among live ones does not show that anybody watched since.
+func (r *run) beganBy(t, newest int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if t < r.watchingSince {
+	if newest < r.watchingSince {
 		r.watchingSince = max(1, t)
 		clear(r.delivered)
 	}

@@ -150,6 +150,7 @@ func (s *Sender) send(ctx context.Context, e errand, outcome *Outcome) {
 		return
 	}
 	s.router.awaitFirst(ctx)
+	var refused refusals
 	for failures, avoid := 1, ""; ; failures++ {
 		node, reply, err := s.attempt(ctx, &e, avoid)
 		if errors.Is(err, errNoBatch) {
@@ -161,7 +162,7 @@ func (s *Sender) send(ctx context.Context, e errand, outcome *Outcome) {
 			outcome.Err = gaveUp(ctx, last)
 			return
 		}
-		if err == nil || !retryable(err) || e.again != nil && !e.again(err) {
+		if err == nil || refused.firm(err) || e.again != nil && !e.again(err) {
 			return
 		}
 		alive := s.router.isAlive(node)

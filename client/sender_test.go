@@ -94,7 +94,8 @@ func TestFateTellsWhatTheClusterHolds(t *testing.T) {
 		"the node pauses":            {[]fault{{Save: true, Hang: true}}, Duplicate, "", 1},
 		"the window has closed":      {[]fault{{Late: true}}, Late, "", 0},
 		"from the future":            {[]fault{{Refuse: api.CodeFutureTime}}, Refused, api.CodeFutureTime, 0},
-		"saved unseen, then refused": {[]fault{{Save: true, Cut: true}, {Refuse: api.CodeUnauthenticated}}, Unknown, api.CodeUnauthenticated, 1},
+		"saved unseen, then refused": {[]fault{{Save: true, Cut: true}, {Refuse: api.CodeUnauthenticated}, {Refuse: api.CodeUnauthenticated}}, Unknown, api.CodeUnauthenticated, 1},
+		"one node lacks the token":   {[]fault{{Refuse: api.CodeUnauthenticated}}, Saved, "", 1},
 		"overloaded, then refused":   {[]fault{{Refuse: api.CodeOverloaded}, {Refuse: api.CodeForbidden}}, Refused, api.CodeForbidden, 0},
 	} {
 		for _, transport := range transports {

@@ -23,6 +23,7 @@ const (
 	spoolBatchAt   = spoolVersionAt + 1
 
 	spoolName     = "%016x-%d.batch" // The file's place in the spool, and its count of flows.
+	lockName      = "lock"
 	partialSuffix = ".partial"
 	damagedSuffix = ".damaged"
 	// diskBlock is the least that a file takes on disk, and so of the spool's bound.
@@ -49,8 +50,9 @@ type spool struct {
 
 // openSpool locks a directory, and returns the parcels in it, oldest first.
 func openSpool(dir string, sync func(*os.File) error) (*spool, []*parcel, error) {
-	s := &spool{dir: dir, lock: flock.New(filepath.Join(dir, "lock")), sync: sync}
+	s := &spool{dir: dir, lock: flock.New(filepath.Join(dir, lockName)), sync: sync}
 	s.writes.patience, s.reads.patience = diskPatience, diskPatience
+	s.reads.spare = spareReads
 	if err := s.makeDir(dir); err != nil {
 		return nil, nil, err
 	}
@@ -118,6 +120,9 @@ func describe(file string, flows int) (*parcel, error) {
 
 // put returns once the parcel's batch would outlast a power cut.
 func (s *spool) put(p *parcel, batch []byte) error {
+	if s.reads.isHung() { // It could not be read to be sent.
+		return errHung
+	}
 	file := filepath.Join(s.dir, fmt.Sprintf(spoolName, s.next, p.flows)+p.label())
 	s.next++
 	data := encodeSpoolFile(batch)
@@ -198,7 +203,10 @@ func decodeSpoolFile(data []byte) ([]byte, wire.Batch, error) {
 
 func readSpoolFile(file string) ([]byte, wire.Batch, error) {
 	data, err := os.ReadFile(file)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) { // It was deleted, unless its whole volume is away.
+		_, err = os.Stat(filepath.Join(filepath.Dir(file), lockName))
+	}
+	if err != nil {
 		return nil, wire.Batch{}, fmt.Errorf("%w: %w", errUnread, err)
 	}
 	batch, parsed, err := decodeSpoolFile(data)

@@ -9,11 +9,15 @@ import (
 // diskPatience is how long a spool waits for its disk, before it goes on as if that had failed.
 const diskPatience = 10 * time.Second
 
+// spareReads is how many reads may hang before no other is begun. One bad file takes four or five, until it is given up.
+const spareReads = 16
+
 var errHung = errors.New("the disk does not answer")
 
-// A diskLane runs calls that may never return. While one is overdue it starts no other, since each would keep a thread.
+// A diskLane runs calls that may never return. While more than spare are overdue it starts no other, since each keeps a thread.
 type diskLane struct {
 	patience time.Duration
+	spare    int
 
 	mu      sync.Mutex
 	overdue int
@@ -21,12 +25,15 @@ type diskLane struct {
 	owed []func()
 }
 
+func (l *diskLane) isHung() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.overdue > l.spare
+}
+
 // do returns call's error, or errHung. If call was begun but returns too late, undo follows it, unless that is nil.
 func (l *diskLane) do(call func() error, undo func()) error {
-	l.mu.Lock()
-	hung := l.overdue > 0
-	l.mu.Unlock()
-	if hung {
+	if l.isHung() {
 		return errHung
 	}
 	var err error

@@ -11,3 +11,5 @@
 **Since 0.5.0** a closing probe gives up the kept batches that no spool has. With a spool, [`Close`](../docs/sending.md#flows) returns `ErrKept`, and the hold lasts for up to `silence`.
 
 **Fixed in 0.5.1**, from the work that was set aside. `Close` gives up every kept or unreadable batch with one that has nothing but its name. The log marks that `seq` as vacant, so the real batch may still take its place. The cost is a `flows_lost` notice that stays even then. The tests are `TestASeqThatWasGivenUpHoldsNothingAndItsBatchStillCountsOnce` in `internal/ingest/flowlog`, and `TestCloseGivesUpTheSeqOfABatchThatStaysInTheSpool` in `client`.
+
+A tester found the unreadable file's case again on 0.5.0, as spools-17.

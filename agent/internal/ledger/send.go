@@ -58,7 +58,7 @@ func (s *source) keepWatch() {
 
 func (s *source) newSender(id identity) *client.ClaimSource {
 	sender := s.Client.NewClaimSource(id.Source)
-	sender.Scope, sender.Instance = id.Scope, s.book.Instance
+	sender.Scope, sender.Instance, sender.Resumes = id.Scope, s.book.Instance, true
 	return sender
 }
 
