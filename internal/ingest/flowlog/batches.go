@@ -130,7 +130,7 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 			r.touch(b.Seq, s.Uptime)
 		}
 		hearBatch(src, r, b, f.isNew(), s.Uptime)
-		if !wasBroken && r.broken() {
+		if r.broken() && (!wasBroken || ordered && f.isNew()) { // Each gap has its own wait, which bounds this one.
 			src.AwaitMissing(s.Uptime)
 		}
 	}
@@ -220,7 +220,12 @@ func (s *state) noteMissed(src *source, b *wire.Batch, reached, clock hop.Time) 
 		since.To = max(last, min(clock, clock.Add(time.Duration(b.Clock-zeroOffset)))) + 1
 	}
 	if b.Lost > 0 {
-		n := control.NewNotice(control.FlowsLost, src.Name, since)
+		lost := since
+		if b.Seq != 0 && b.Flows == 0 && src.Stated == 0 && reached > 1 && s.Version >= version6 {
+			// It stands for a batch, whose flows may have been out of order by the slack.
+			lost.From = min(since.From, max(reached.Add(-s.Settings.Slack), s.Closed))
+		}
+		n := control.NewNotice(control.FlowsLost, src.Name, lost)
 		n.Lost = b.Lost
 		s.note(n)
 	}

@@ -20,6 +20,9 @@ const (
 	maxExpectedBytes = 4 << 20
 	// expectedBytes is more than one takes beside its name.
 	expectedBytes = 16
+	// foundedWithin is how long after a cluster's start it is told of the fleet that was running then. Later, an
+	// announcement with no time may be that of a new probe.
+	foundedWithin = 5 * time.Minute
 	// startsEarly is how long before its time an announced run may seem to begin, by rounding or by its clock.
 	startsEarly = 10 * time.Second
 )
@@ -56,6 +59,9 @@ func (s *state) expect(p control.ExpectedProbe) {
 			s.declareExpected(src, s.Uptime)
 		}
 		return
+	}
+	if p.Since <= s.StartedAt && s.Clock < s.StartedAt.Add(foundedWithin) {
+		src.RanAt = s.StartedAt
 	}
 	src.Due, src.DueAt = !s.hasHeardExpected(src), s.Uptime
 	if src.Due && (!known || src.Stopped()) {

@@ -140,3 +140,25 @@ func TestAnnouncementsThatFitNoOneCountAreAllDeclaredBeforeAnythingCloses(t *tes
 		t.Errorf("closed before %v, with position %d", c.Closed.UTC(), c.oldestPosition())
 	}
 }
+
+func TestTheTimeUntilARunningProbeMovesHereByARestartIsMarked(t *testing.T) {
+	for name, tc := range map[string]struct {
+		announced, since int
+		want             string
+	}{
+		"it was sending elsewhere": {500, 1040, "flows_lost a 1000-1040"},
+		"it has spooled":           {500, 990, ""},
+		"it is new":                {1030, 1040, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newIncident(t, 0)
+			c.view.StartedAt = at(1000)
+			c.announce(tc.announced)
+			c.pass(50, false)
+			c.play(request{run: "x", seq: 1, since: tc.since, flows: []int{1045}, states: 1050})
+			c.closeTo(1020, 1020)
+			c.closeTo(1050, 1050)
+			c.wantNotices(tc.want)
+		})
+	}
+}

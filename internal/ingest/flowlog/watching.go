@@ -83,9 +83,9 @@ func (s *source) beganWatching() (began hop.Time) {
 	return began
 }
 
-func (s *source) mayHaveGaps() bool { return len(s.Runs)+len(s.Accounted) > 1 }
+func (s *source) mayHaveGaps() bool { return len(s.Runs)+len(s.Accounted) > 1 || s.RanAt != 0 }
 
-// gaps returns the times between the source's runs that are not accounted for.
+// gaps returns the times between the source's runs that are not accounted for. One at another cluster reached RanAt.
 func (s *source) gaps() (gaps []progress.Span) {
 	if !s.mayHaveGaps() {
 		return nil
@@ -98,6 +98,9 @@ func (s *source) gaps() (gaps []progress.Span) {
 	}
 	slices.SortFunc(spans, func(a, b progress.Span) int { return cmp.Compare(a.From, b.From) })
 	var reach hop.Time
+	if len(spans) > 0 && s.RanAt < spans[0].From {
+		reach = s.RanAt
+	}
 	for _, span := range spans {
 		if reach != 0 && reach < span.From {
 			gaps = append(gaps, progress.Span{From: reach, To: span.From})
@@ -114,6 +117,9 @@ func (s *state) markGaps(src *source) {
 		gap.To = min(gap.To, s.Closed)
 		s.note(control.NewNotice(control.FlowsLost, src.Name, gap))
 		src.Accounted = src.Accounted.With(gap)
+	}
+	if began := src.beganWatching(); began != 0 && began <= max(src.RanAt, s.Closed) {
+		src.RanAt = 0
 	}
 }
 
