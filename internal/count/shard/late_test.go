@@ -52,3 +52,20 @@ func TestNothingGrowsOnceHistoryHasReachedItsRetention(t *testing.T) {
 		t.Fatalf("late windows, rows, sightings and files after each day: %v", sizes)
 	}
 }
+
+func TestRollingUpLateRowsChangesNoAnswer(t *testing.T) {
+	s := newScenario(t, Config{})
+	end := day + 2*history.Hour
+	s.advance(end+2*history.Day, end+2*history.Day)
+	for i, backend := range []hop.ServiceID{checkout, payments} {
+		s.step(hop.Delta{Window: day + hop.Window(100*i), Late: true, Rows: sortedRows(flows{hop.NewKey(plain(cart), proxy, 80): 1, hop.NewKey(proxy, plain(backend), 80): 1})})
+	}
+	for piles := 2; piles > 0; piles-- {
+		if got := len(s.a.state.Load().late); got != piles {
+			t.Fatalf("there are %d late piles, want %d", got, piles)
+		}
+		s.wantEdges(s.read(callersOf(checkout, day, end)).Late, "proxy > checkout 1")
+		s.a.lateFrom = 0
+		s.world.Run(time.Minute)
+	}
+}

@@ -153,7 +153,8 @@ func addPile(dst *collapse.Sum, p *pile, f collapse.Forwarding, filter collapse.
 }
 
 // lateRows returns the matching late rows, if q lists any. They are followed on the
-// evidence of their window's hops and its late hops together.
+// evidence of their window's hops and its late hops together. Where only hours are kept that is their
+// hour's, so the answer is the same however far this replica has rolled them up.
 func (r *reading) lateRows(q Question) (collapse.Table, error) {
 	late, filter := r.late.in(max(q.From, r.start), q.To), q.filter()
 	if len(late) == 0 || q.Kind == Sources {
@@ -161,8 +162,19 @@ func (r *reading) lateRows(q Question) (collapse.Table, error) {
 	}
 	from, to := max(late[0].window, q.From, r.start), min(late[len(late)-1].last()+1, q.To)
 	return r.sumLate(filter, from, to, late.stamp(), func() error {
+		hours := map[hop.Window][]hop.Key{}
+		if err := late.each(from, max(from, min(to, r.catalog.Fine)), func(p *pile) error {
+			hour := history.Floor(p.window, history.Hour)
+			hops := slices.AppendSeq(hours[hour], p.evidence.Hops())
+			slices.Sort(hops)
+			hours[hour] = slices.Compact(hops)
+			return nil
+		}); err != nil {
+			return err
+		}
 		return late.each(from, to, func(p *pile) error {
-			evidence, err := r.appendEvidence(slices.Collect(p.evidence.Hops()), p.window)
+			own := slices.AppendSeq(slices.Clone(hours[history.Floor(p.window, history.Hour)]), p.evidence.Hops())
+			evidence, err := r.appendEvidence(own, p.window)
 			if err != nil {
 				return err
 			}
