@@ -13,11 +13,11 @@ import (
 )
 
 // retryRefused is how long a probe waits to try again after a refusal that time or
-// an operator can cure: a time in the future, a wrong token, an unreadable file.
+// an operator can cure: a time in the future, a wrong token.
 const retryRefused = 5 * time.Second
 
-// unreadFor is how long a spool file is tried before its flows are reported as lost.
-const unreadFor = time.Minute
+// A spool file that can't be read is tried each retryUnread. After unreadFor its flows are reported as lost.
+const retryUnread, unreadFor = time.Second, time.Minute
 
 // A voice is one of a probe's source names. The cluster waits for each on its own.
 type voice struct {
@@ -168,7 +168,7 @@ func (o *outbox) settle(p *parcel, batch []byte, progress int64) {
 	case refused:
 		p.refused, p.retryAt, o.voiceOf(p.source).spoke = true, time.Now().Add(retryRefused), false
 		if errors.Is(p.outcome.Err, errUnread) {
-			p.unreadSince = cmp.Or(p.unreadSince, time.Now())
+			p.unreadSince, p.retryAt = cmp.Or(p.unreadSince, time.Now()), time.Now().Add(retryUnread)
 			p.givenUp = time.Since(p.unreadSince) >= unreadFor
 		} else if p.hopeless() {
 			o.lost.add(loss{p.lost, p.earliest, p.blind}) // Another request must report those.

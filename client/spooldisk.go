@@ -9,7 +9,7 @@ import (
 // diskPatience is how long a spool waits for its disk, before it goes on as if that had failed.
 const diskPatience = 10 * time.Second
 
-// spareReads is how many reads may hang before no other is begun. One bad file takes four or five, until it is given up.
+// spareReads is how many reads may hang before no other is begun. One bad file takes up to six, until it is given up.
 const spareReads = 16
 
 var errHung = errors.New("the disk does not answer")
