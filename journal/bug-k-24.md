@@ -13,3 +13,11 @@
 **Cost.** Such a delayed request holds settling for up to a minute. Senders that name neither `run` nor `instance` are the same requests as one sender, and one that is quiet for over a minute is the same as one that has died.
 
 **Test.** `TestNeitherOfTwoRunsAtWorkSettlesTheOthersTime` in `internal/leases/control`.
+
+## Two fleets that lease one address with plain acquires
+
+The same tester showed that each fleet's acquire ends the other's lease, with no notice. That is not fixed, and the owner can't be.
+
+West acquires an address at 0 s, east acquires it at 10 s, and both state progress past 20 s. In one history the address moved from west to east, whose acquire is all that a plain lease needs to end. In the other the fleets overlap, and west releases it at 50 s. The window at 10 s settles on the same requests in both. Leaving every such handover to nobody would take the owner from all fleets that hand addresses on without releases. West's release could only add a notice afterwards, and that was not built.
+
+A sender records the missing fact with `until_released`, with claims, or with a network. The agents do.
