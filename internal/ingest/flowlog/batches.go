@@ -138,8 +138,8 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 	case !ordered:
 	case ended && src.wasDelayed(r, &was, b):
 		src.Hear(progress.Request{Last: src.ends(true, false)}, s.Uptime)
-	case before.State == api.SourceDeclared && !src.Resumable && src.addsNothing(r, &was, b):
-		src.Source, src.Ending = before, false // It is the next run that was declared.
+	case src.awaitsNextRun(&before, r, &was, b):
+		src.Source, src.Ending = before, false
 	}
 	if r != nil && r.CheckLag|src.CheckLag != 0 {
 		s.followChecks(src, r, hadEnded)

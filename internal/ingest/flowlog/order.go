@@ -70,9 +70,10 @@ func (s *source) wasDelayed(r *run, was *watch, b *wire.Batch) bool {
 	})
 }
 
-// addsNothing reports whether a request may be a delayed one of a run that is over, even if that stated no progress.
-func (s *source) addsNothing(r *run, was *watch, b *wire.Batch) bool {
-	return was.Ended && r.Watch.watched().To == was.watched().To || s.wasDelayed(r, was, b)
+// awaitsNextRun reports whether a source that was declared before a request still is. It is if the request may
+// be a delayed one of a run that is over, even if that stated no progress. An import goes on with its one run.
+func (s *source) awaitsNextRun(before *progress.Source, r *run, was *watch, b *wire.Batch) bool {
+	return before.State == api.SourceDeclared && !s.Resumable && (was.Ended && r.Watch.watched().To == was.watched().To || s.wasDelayed(r, was, b))
 }
 
 // noticeImport makes the source Resumable if the run is an import's.
