@@ -6,8 +6,10 @@
 
 **Cause.** Only the requests with `ask_vacant` were refused, and the others stated progress.
 
-**Fix.** The first such request has the rest of its run refused. A new run, or an epoch, is taken.
+**Fix.** The first such request has all others of its run and instance refused. Another run or instance, or an epoch, is taken.
 
-**Cost.** The progress of the few seconds before that request still counts. A sender that names no run is not held.
+**Tried.** Going by the run alone. That agent names only its instance.
 
-**Test.** `TestAnOutdatedRunStatesNoMoreProgress` in `internal/leases/control`.
+**Cost.** The progress of the few seconds before that request still counts. A sender that names neither is not held.
+
+**Test.** `TestAnOutdatedSenderStatesNoMoreProgress` in `internal/leases/control`.

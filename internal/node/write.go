@@ -231,9 +231,11 @@ func (n *Node) submitLeases(req api.LeaseRequest, done func(api.LeaseResponse, *
 	})
 }
 
-// RefuseRun has the rest of a lease sender's run refused as outdated. If that is lost, its next such request does it.
-func (n *Node) RefuseRun(source, run string) {
-	n.submit(controlGroup, control.EncodeOutdated(source, run), func([]byte, *api.Error) {})
+// RefuseOutdated has the later requests of a request's sender refused too. If that is lost, its next such request does it.
+func (n *Node) RefuseOutdated(r *api.LeaseRequest) {
+	if entry := control.EncodeOutdated(r); entry != nil {
+		n.submit(controlGroup, entry, func([]byte, *api.Error) {})
+	}
 }
 
 func (n *Node) leaseEntry(req *api.LeaseRequest) ([]byte, *api.Error) {

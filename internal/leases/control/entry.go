@@ -99,6 +99,8 @@ type leaseRequest struct {
 	Unwatched       Span
 	// Stray says that it was meant for another cluster, and so is no part of a listing.
 	Stray bool
+	// Outdated says only that its sender is. See checkOutdated.
+	Outdated bool
 }
 
 // UnmarshalCBOR also reads the requests of earlier releases, which end at Batch, Refused or Listed.

@@ -6,12 +6,16 @@ import (
 	"github.com/leasemap/leasemap/api"
 )
 
-func TestAnOutdatedRunStatesNoMoreProgress(t *testing.T) {
-	s := newScenario(t)
-	s.send(api.LeaseRequest{Source: "agent", Run: "old", CompleteBefore: at(500)})
-	s.commit(EncodeOutdated("agent", "old"))
-	s.wantCode(api.LeaseRequest{Source: "agent", Run: "old", CompleteBefore: at(900)}, api.CodeInvalid)
-	s.want(500, unset)
-	s.send(api.LeaseRequest{Source: "agent", Run: "new", CompleteBefore: at(900)})
-	s.want(900, unset)
+func TestAnOutdatedSenderStatesNoMoreProgress(t *testing.T) {
+	for _, from := range []sender{{Run: "old"}, {Instance: "one"}} {
+		s, req := newScenario(t), api.LeaseRequest{Source: "agent", Run: from.Run, Instance: from.Instance, CompleteBefore: at(500)}
+		s.send(req)
+		s.commit(EncodeOutdated(&req))
+		req.CompleteBefore = at(900)
+		s.wantCode(req, api.CodeInvalid)
+		s.want(500, unset)
+		req.Run, req.Open = "new", from.Run == ""
+		s.send(req)
+		s.want(900, unset)
+	}
 }

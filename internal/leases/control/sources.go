@@ -47,8 +47,8 @@ type leaseSource struct {
 	Vouched  hop.Time        `cbor:",omitempty"`
 	// LeftOut has the leases that its last listing left out, and that hold on another source's word.
 	LeftOut lease.Listing `cbor:",omitempty"`
-	// OutdatedRun is the last that was refused for good.
-	OutdatedRun string `cbor:",omitempty"`
+	// Outdated is the last sender that was refused for good.
+	Outdated sender `cbor:",omitzero"`
 	// Former is the progress that it had when that was last taken back.
 	Former hop.Time    `cbor:",omitempty"`
 	Order  order       `cbor:",omitzero"`

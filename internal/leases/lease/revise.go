@@ -2,6 +2,7 @@ package lease
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"slices"
 	"strings"
@@ -217,20 +218,17 @@ func (t *Table) adopt(at Position, source sourceID, end hop.Time) {
 		}
 	}
 	t.addRecords(at, releases)
-	// The source would have said if a route had ended before its claim begins.
-	ends := map[Route]hop.Time{}
+	// The source would have said if a route had ended before its claim is sure.
+	claimed, sureFrom := map[Route]bool{}, map[Route]hop.Time{}
 	for _, c := range t.routes.claims {
-		from := end
-		if !t.FirstClaims {
-			from = max(end, c.Terms.Possible.From)
-		}
-		if first, ok := ends[c.Route]; c.Source == source && (!ok || from < first) {
-			ends[c.Route] = from
+		if sure := c.Terms.Sure; c.Source == source {
+			if claimed[c.Route] = true; !sure.isEmpty() && !t.FirstClaims {
+				sureFrom[c.Route] = min(cmp.Or(sureFrom[c.Route], hop.Forever), max(sure.From, 1))
+			}
 		}
 	}
 	t.withdrawRoutesAt(func(r *routeRecord) (hop.Time, bool) {
-		at, claimed := ends[r.Event.Route]
-		return at, claimed && r.Source == unknownSource
+		return max(end, sureFrom[r.Event.Route]), r.Source == unknownSource && claimed[r.Event.Route]
 	})
 }
 

@@ -54,8 +54,8 @@ func (s *server) postFlows(w http.ResponseWriter, r *http.Request, b *body) repl
 
 func (s *server) postLeases(_ http.ResponseWriter, r *http.Request, b *body) reply {
 	request, refusal := decodeLeases(b.data)
-	if refusal == control.ErrOutdated && request.Run != "" && request.Check() == nil {
-		s.Node.RefuseRun(request.Source, request.Run)
+	if refusal == control.ErrOutdated && request.Check() == nil {
+		s.Node.RefuseOutdated(request)
 	}
 	if refusal != nil {
 		return refuse(refusal)

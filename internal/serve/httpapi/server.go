@@ -31,7 +31,7 @@ type Node interface {
 	Stalled() bool
 	Behind() time.Duration
 	Crowded(control.Crowding)
-	RefuseRun(source, run string)
+	RefuseOutdated(*api.LeaseRequest)
 	SubmitImport(api.ImportRequest, func(*api.Error))
 	ChangeSource(api.SourceChange, func(*api.Error))
 	ChangeNode(api.NodeChange, func(*api.Error))
