@@ -4,10 +4,12 @@
 
 **Showed.** The windows of the agent's last `--delay` were final with calls unresolved at their gateway.
 
-**Cause.** A route with no source was ended at the source's progress, though its claim began later.
+**Cause.** A route with no source was ended at the source's progress, though its claim began later. For the time between, the agent said that the backend was not known.
 
-**Fix.** It ends where its claim begins, if that is later.
+**Fix.** It ends where its claim is first sure, if that is later. Until then the agent claims the route as possible, which the old event makes sure if it agrees.
+
+**Tried.** The first half alone. The script still failed.
 
 **Cost.** None.
 
-**Test.** `TestARouteWithNoSourceStandsUntilItsClaimBegins` in `internal/leases/control`.
+**Test.** `TestARouteWithNoSourceStandsUntilItsClaimBegins` in `internal/leases/control`, and `TestAnUndatedRouteIsPossibleUntilTheLastChangeOfAny` in `agent/internal/ledger`.

@@ -21,6 +21,8 @@ type routeClaim struct {
 	To Backend `json:"to,omitzero"`
 	// Since is as a tenancy's.
 	Since hop.Time `json:"since,omitempty"`
+	// Unsure says that the listener only may have forwarded there. Such a claim has ended.
+	Unsure bool `json:"unsure,omitempty"`
 }
 
 func (c routeClaim) lasts() bool { return c.Until == hop.Forever }
@@ -33,7 +35,7 @@ func anyRouteClaim(routeClaim) bool { return true }
 func (v view) appendRoutes(dst []api.Claim, l Listener, claims []routeClaim) []api.Claim {
 	for _, c := range claims {
 		times := claim{ID: c.ID, Possible: c.Span}
-		if c.known() {
+		if c.known() && !c.Unsure {
 			times.Sure = c.Span
 		}
 		dst = append(dst, v.claim(api.Claim{Service: l.Service, Port: l.Port, Backend: c.To.Service, BackendPort: c.To.Port}, times, c.Since))

@@ -140,6 +140,21 @@ func TestUpgradeSaysARouteAgainWithNoGap(t *testing.T) {
 	b.wantSaid("edge", "search", 102)
 }
 
+func TestAnUndatedRouteIsPossibleUntilTheLastChangeOfAny(t *testing.T) {
+	b := newBench(t)
+	rig.Check(t, os.WriteFile(filepath.Join(b.Dir, headerFile), []byte(`{"version": 3}`), 0o600))
+	rig.Check(t, os.WriteFile(filepath.Join(b.Dir, logFile), atOrigin([]byte(`{"routes":[{"from":{"service":"edge","port":443},"to":{"backend":"cart","backend_port":80}}]}
+{"commit":{"source":"old","instance":"i","known":1800000100000000000,"complete_before":1800000090000000000,"routes_since":1800000099000000000}}
+`)), 0o600))
+	b.restart()
+	b.routes = edgeTo("cart")
+	b.see(101, gateway("edge-1", address, "cart").started(0))
+	if got := b.Routes("edge", 443, second(95)); len(got) != 1 || got[0].Backend != "cart" || !got[0].Sure.IsZero() {
+		t.Errorf("the claims are %+v", got)
+	}
+	b.wantSaid("edge", "cart", 99, 101)
+}
+
 func TestNewSettingsDateRoutesAsLeases(t *testing.T) {
 	b, edge := newBench(t), gateway("edge-1", address, "cart").started(0)
 	b.routes = edgeTo("cart")

@@ -105,6 +105,10 @@ func (o *oldBook) upgrade() *book {
 	for l, past := range o.routes {
 		until := hop.Forever
 		for _, c := range slices.Backward(past) {
+			// Only the map's own event says whether an undated route is older than the last change of any.
+			if before := (Span{b.Stated, cmp.Or(o.routesSince, b.Known)}); c.At == 0 && before.From < before.Until {
+				b.addRouteClaim(l, routeClaim{Span: before, To: c.To, Unsure: true})
+			}
 			if c.At = cmp.Or(c.At, o.routesSince, b.Known, 1); !c.Silent && c.At < until {
 				b.addRouteClaim(l, routeClaim{Span: Span{c.At, until}, To: c.To})
 			}

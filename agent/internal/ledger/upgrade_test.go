@@ -85,7 +85,7 @@ func TestDirectoryOfVersion1OpensWhole(t *testing.T) {
 		t.Errorf("the lease has not got its name: %+v, %v", got, err)
 	}
 	b := s.source.book
-	if kept, removed := b.routes[Listener{"edge", 443}], b.routes[Listener{"edge", 80}]; len(kept) != 1 || !kept[0].has(mark(100)) || slices.ContainsFunc(removed, routeClaim.lasts) || b.Source != "kubernetes" {
+	if kept, removed := b.routes[Listener{"edge", 443}], b.routes[Listener{"edge", 80}]; len(kept) != 2 || !kept[0].Unsure || !kept[1].has(mark(100)) || slices.ContainsFunc(removed, routeClaim.lasts) || b.Source != "kubernetes" {
 		t.Errorf("%s has the routes %+v and %+v", b.Source, kept, removed)
 	}
 	if header, _ := os.ReadFile(filepath.Join(s.Dir, headerFile)); string(header) != "{\"version\": 5}\n" {
