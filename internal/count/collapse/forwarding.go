@@ -23,6 +23,8 @@ type Forwarding struct {
 	// Leases has the routes of fronts in Window. Only a Target needs those.
 	Leases *lease.Table
 	Window hop.Window
+	// Untargeted says that no path gets a Target, as in the history of earlier releases.
+	Untargeted bool
 
 	unfollowed hop.Party // A proxy whose hops are ignored, or zero.
 	met        lastProxy // The last that a Target met.

@@ -216,7 +216,7 @@ func (s *Sum) addDoor(w hop.Window, keys []hop.Key, counts []hop.Count, f *Forwa
 	if direct.Unresolved {
 		followed, end = f.follow(keys[0], met)
 	}
-	if filter.Targets && direct.Entry.KeepsPort() {
+	if filter.Targets && !f.Untargeted && direct.Entry.KeepsPort() {
 		if direct.Target = f.target(entry); followed.Via != "" {
 			followed.Target = f.target(end)
 		}

@@ -166,14 +166,18 @@ func NewRouteCache() *RouteCache {
 // A routing gives the routes of one lease table.
 type routing struct {
 	*RouteCache
-	table *lease.Table
+	table       *lease.Table
+	targetsFrom hop.Time
 }
 
 // control returns the node's view and then its routes, or false if it lacks either. A node that
 // stops or rejoins can lose them at any moment, so a read or a job takes them once.
 func (m *Machine) control() (*control.View, routing, bool) {
 	view, table := m.config.View(), m.config.Leases()
-	return view, routing{m.routes, table}, view != nil && table != nil
+	if view == nil || table == nil {
+		return view, routing{}, false
+	}
+	return view, routing{m.routes, table, view.TargetsFrom}, true
 }
 
 // version returns a value that changes whenever a middlebox's route does in any window up to w.

@@ -18,7 +18,7 @@ import (
 
 // forwarding returns how the flows of a settled window are followed.
 func (c routing) forwarding(w hop.Window, evidence collapse.Evidence) collapse.Forwarding {
-	return collapse.Forwarding{Routes: c.at(w), Evidence: evidence, Leases: c.table, Window: w}
+	return collapse.Forwarding{Routes: c.at(w), Evidence: evidence, Leases: c.table, Window: w, Untargeted: w.Start() < c.targetsFrom}
 }
 
 // forwarding returns how the flows of one of the reading's live piles are followed.

@@ -57,6 +57,8 @@ type fakeControl struct {
 	logs     int
 	layout   hop.Layout
 	view     atomic.Pointer[control.View]
+
+	targetsFrom hop.Time
 }
 
 func serviceName(s hop.ServiceID) string { return fmt.Sprintf("service-%d", s) }
@@ -85,7 +87,7 @@ func (c *fakeControl) route(at hop.Time, from hop.ServiceID, port uint16, to hop
 }
 
 func (c *fakeControl) publish(settled, final hop.Window) {
-	view := &control.View{Settings: c.settings, Layout: c.layout, SettledBefore: settled.Start(), FinalBefore: final.Start()}
+	view := &control.View{Settings: c.settings, Layout: c.layout, SettledBefore: settled.Start(), FinalBefore: final.Start(), TargetsFrom: c.targetsFrom}
 	for range c.logs {
 		view.Active = append(view.Active, true)
 	}

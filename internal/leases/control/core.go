@@ -81,6 +81,8 @@ type state struct {
 	Restored bool `cbor:",omitempty"`
 	// StartedAt is the clock at the cluster's first tick, or 0 if an earlier release made that.
 	StartedAt hop.Time `cbor:",omitempty"`
+	// TargetsFrom is what CloseBefore was as the cluster was upgraded from release 0.4.1 or earlier.
+	TargetsFrom hop.Time `cbor:",omitempty"`
 	// BeganAt is the CloseBefore that a restored cluster began with.
 	BeganAt hop.Time `cbor:",omitempty"`
 	// RestoredAt is the clock at that tick. Listed is kept from then on while a source is stale.
@@ -120,6 +122,9 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	records := c.table.Records()
 	if e.Rules > 0 && c.replaying() {
 		c.adoptRules()
+	}
+	if c.beforeClaims() && e.Rules >= 7 {
+		c.TargetsFrom = c.CloseBefore
 	}
 	c.Rules = max(c.Rules, e.Rules)
 	c.table.Replaying, c.table.FirstClaims = c.replaying(), c.firstClaims()
@@ -232,7 +237,7 @@ func (c *core) view() *View {
 		Imports: c.Imports, ImportHolds: c.Imports.Sources(c.Uptime),
 		WatchedSpans: c.Watched, WatchingFrom: c.Fleet.WatchingFrom,
 		LeaseSources: c.sourceList, Notices: c.Notices, Handovers: c.Churn.total(c.Clock), Names: c.table.NameCount(),
-		Alarms: c.Alarms, Unvouched: c.Unvouched.Spells,
+		TargetsFrom: c.targetsFrom(), Alarms: c.Alarms, Unvouched: c.Unvouched.Spells,
 	}
 }
 

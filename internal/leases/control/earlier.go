@@ -69,6 +69,14 @@ func (s *state) beforeClaims() bool { return s.Rules < 6 }
 // firstClaims reports whether it is of release 0.5.0 or earlier.
 func (s *state) firstClaims() bool { return s.Rules < 7 }
 
+// targetsFrom is View.TargetsFrom. While the entries of those releases are replayed, it is past all that is final.
+func (s *state) targetsFrom() hop.Time {
+	if s.beforeClaims() {
+		return s.CloseBefore
+	}
+	return s.TargetsFrom
+}
+
 // adoptRules comes before the first entry of a release after 0.4.0. Replicas began the replay at different
 // snapshots, so whatever version 4 did not store is worked out here from what it did.
 func (c *core) adoptRules() { c.table.AdoptNetworks() }

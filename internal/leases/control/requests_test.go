@@ -12,6 +12,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
@@ -259,5 +260,20 @@ func TestALeaseSourceIsRetiredThoughAnImportHasHadItsName(t *testing.T) {
 	s.submitImport(r, true)
 	if s.change(api.Retire, "a"); s.Sources[0].State != api.SourceRetired {
 		t.Errorf("the source is %s", s.Sources[0].State)
+	}
+}
+
+func TestWindowsThatClosedBeforeTheUpgradeToTargetsGetNone(t *testing.T) {
+	for rules, want := range map[int]hop.Time{5: sec(500), 6: 0} {
+		s := newScenario(t)
+		s.states("a", 500)
+		s.probes(0, 1, 900)
+		s.want(500, 500)
+		s.Rules = rules
+		before := s.view().TargetsFrom
+		s.states("a", 900)
+		if s.want(900, 900); before != want || s.view().TargetsFrom != want {
+			t.Errorf("from version %d, targets begin at %d and then at %d", rules, before, s.view().TargetsFrom)
+		}
 	}
 }

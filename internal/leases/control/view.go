@@ -39,6 +39,9 @@ type View struct {
 	StartedAt hop.Time
 	// BeganAt is what CloseBefore is until the cluster first closes a window: 0, unless it was restored.
 	BeganAt hop.Time
+	// TargetsFrom is the time from which rows have targets. Some replicas may have sealed earlier windows under
+	// a release that had none, so all must do without.
+	TargetsFrom hop.Time
 	// FinalBefore is the least that the active logs have closed.
 	FinalBefore hop.Time
 	// PausedFor is what is left of the pause that follows an outage of the control group.
