@@ -63,7 +63,9 @@ func (n *fakeNode) SubmitLeases(r api.LeaseRequest, done func(api.LeaseResponse,
 	done(api.LeaseResponse{}, nil)
 }
 
-func (n *fakeNode) RefuseOutdated(r *api.LeaseRequest) { n.record("%s is refused in %s", r.Source, r.Run) }
+func (n *fakeNode) RefuseOutdated(r *api.LeaseRequest) {
+	n.record("%s is refused in %s", r.Source, r.Run)
+}
 
 func (n *fakeNode) Forwards(*api.ForwardsQuery) (api.ForwardsAnswer, *api.Error) {
 	return api.ForwardsAnswer{}, nil
