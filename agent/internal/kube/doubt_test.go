@@ -230,3 +230,16 @@ func TestFirstRunThatIsReportedTooLateIsClaimedSoThatTheMapSaysSo(t *testing.T) 
 		}
 	}
 }
+
+func TestEndpointAtTheAddressOfAPodWhoseExitIsReportedLateGoesToNoRange(t *testing.T) {
+	p := newPlay(t)
+	p.put(listing("ns", "db")...)
+	p.see(1, podOf("job", two, runs(0)))
+	p.see(14)
+	p.see(15, listing("ns", "db", two)...)
+	p.see(29)
+	p.see(30, succeeded(podOf("job", two, ran(0, 10))))
+	p.want(two, "job", 5, 10.9)
+	p.wantDoubt(two, 15, 29.9)
+	p.want(two, "db.svc", 30)
+}

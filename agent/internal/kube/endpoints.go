@@ -99,6 +99,8 @@ func (f *fleet) addEndpoints(services []*service, holders map[*service]*ledger.H
 	}
 	for _, e := range list {
 		switch {
+		case e.pod != nil && len(e.claimedBy) > 0:
+			f.Holders = append(f.Holders, e.standby())
 		case e.owner != "":
 		case len(e.claimedBy) == 0:
 			e.owner, e.shared = api.Wildcard, true
@@ -113,6 +115,13 @@ func (f *fleet) addEndpoints(services []*service, holders map[*service]*ledger.H
 		}
 		e.addRoutes(f.leads)
 	}
+}
+
+// standby returns a holder that may have e whenever its pod has not. The pod may have gone already, and be reported late.
+func (e *endpoint) standby() *ledger.Holder {
+	name, possible := e.sharedName(), e.Address
+	possible.Written = hop.Forever
+	return &ledger.Holder{Workload: name + "/listed", Owner: ledger.Owner{Service: name}, Addresses: addresses{possible}}
 }
 
 // addRoutes leads to e those ports of each Service that its slice names.
