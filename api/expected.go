@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"net/netip"
 	"time"
 )
 
@@ -14,9 +15,15 @@ type ExpectedProbe struct {
 	Source string `json:"source"`
 	// Since is when the probe was due to start. Earlier windows don't wait for it.
 	Since time.Time `json:"since,omitzero"`
+	// Address is one of its machine's own. If the probe never reports, the end of that address's lease shows that the machine is gone.
+	Address netip.Addr `json:"address,omitzero"`
 }
 
 // Check reports what is wrong with the announcement's form.
 func (p ExpectedProbe) Check() error {
-	return cmp.Or(CheckName("source", p.Source), checkOptionalTime("since", p.Since))
+	err := cmp.Or(CheckName("source", p.Source), checkOptionalTime("since", p.Since))
+	if err == nil && p.Address.IsValid() {
+		err = checkAddress("address", p.Address)
+	}
+	return err
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -172,4 +173,30 @@ func TestAnUnreadListStopsOnlyAClusterThatHasYetToStart(t *testing.T) {
 	if c.wait(time.Minute); !slices.ContainsFunc(c.hosts, func(h *sim.Node) bool { return errors.Is(h.Failure(), fs.ErrNotExist) }) {
 		t.Error("a cluster was founded without its list")
 	}
+}
+
+func TestAnAnnouncedProbeThatNeverReportsIsRetiredOnceItsMachineIsReleased(t *testing.T) {
+	c := start(t)
+	scheduler := c.scheduler()
+	c.probes(1, false)
+	c.waitUntil(15)
+	for _, name := range []string{"silence", "mass-silence"} {
+		c.doors[0].Do(func() {
+			c.nodes[0].ChangeSetting(api.SettingChange{Name: name, Value: "20s"}, func(api.SettingChanged, *api.Error) {})
+		})
+	}
+	scope := api.Scope{Network: "east", Local: []netip.Prefix{netip.MustParsePrefix("10.9.0.0/16")}}
+	gone, kept := netip.MustParseAddr("10.9.0.1"), netip.MustParseAddr("10.9.0.2")
+	for _, req := range []api.LeaseRequest{
+		{Probes: []api.ExpectedProbe{{Source: "gone", Since: at(15)}, {Source: "kept", Since: at(15), Address: kept}}, Events: []api.Event{
+			{Kind: api.Acquire, Time: at(15), Address: gone, Workload: "n1", Service: "node"}, {Kind: api.Acquire, Time: at(15), Address: kept, Workload: "n2", Service: "node"},
+		}},
+		{Probes: []api.ExpectedProbe{{Source: "gone", Since: at(15), Address: gone}}, Events: []api.Event{{Kind: api.Release, Time: at(20), Address: gone, Workload: "n1"}}},
+	} {
+		req.Scope = scope
+		scheduler.sendLeases(req, func(api.LeaseResponse, *api.Error) {})
+		c.wait(5 * time.Second)
+	}
+	c.waitUntil(150)
+	c.wantRetired("gone")
 }

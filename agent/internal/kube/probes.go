@@ -1,6 +1,8 @@
 package kube
 
 import (
+	"net/netip"
+
 	corev1 "k8s.io/api/core/v1"
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
@@ -36,6 +38,7 @@ func (s *Source) expectedProbe(p *corev1.Pod) *api.ExpectedProbe {
 	}
 	// The time is rounded up, since the machine's last probe may have ended in the same second.
 	probe := api.ExpectedProbe{Source: ProbeSource(s.cluster, p.Spec.NodeName, p.Status.HostIP), Since: since.Add(ledger.Rounding)}
+	probe.Address, _ = netip.ParseAddr(p.Status.HostIP) // A pod that no kubelet has seen has none.
 	if probe.Check() != nil {
 		return nil
 	}

@@ -16,10 +16,10 @@ import (
 // reported or the source is retired. That holds whenever the announcement comes, and whatever earlier runs still send.
 
 const (
-	// maxExpectedBytes bounds the announcements in one count. It holds 100,000 usual ones.
+	// maxExpectedBytes bounds the announcements in one count. It holds 50,000 usual ones.
 	maxExpectedBytes = 4 << 20
-	// expectedBytes is more than one takes beside its name.
-	expectedBytes = 16
+	// expectedBytes is more than one takes beside its name and its machine.
+	expectedBytes = 20
 	// foundedWithin is how long after a cluster's start it is told of the fleet that was running then. Later, an
 	// announcement with no time may be that of a new probe.
 	foundedWithin = 5 * time.Minute
@@ -35,8 +35,8 @@ func (s *state) undeclared(announcements []control.Announcement, limit int) (pro
 	for _, a := range announcements {
 		for _, p := range a.Probes {
 			src, known := s.byName[p.Source]
-			if s.Owned[wire.Slot(p.Source)] && (known && p.Since > src.ExpectedSince || !known && len(s.Sources)+len(probes) < limit) {
-				if size += len(p.Source) + expectedBytes; size > maxExpectedBytes {
+			if s.Owned[wire.Slot(p.Source)] && (known && src.learnsFrom(p) || !known && len(s.Sources)+len(probes) < limit) {
+				if size += len(p.Source) + len(p.Machine) + expectedBytes; size > maxExpectedBytes {
 					return probes, a.At
 				}
 				probes = append(probes, p)
@@ -46,11 +46,22 @@ func (s *state) undeclared(announcements []control.Announcement, limit int) (pro
 	return probes, 0
 }
 
+// learnsFrom reports whether an announcement is a later one, or the first to give the source's machine.
+func (s *source) learnsFrom(p control.ExpectedProbe) bool {
+	return p.Since > s.ExpectedSince || len(s.ExpectedOn) == 0 && len(p.Machine) > 0
+}
+
 // expect begins the wait for an announced run, unless that has reported.
 func (s *state) expect(p control.ExpectedProbe) {
 	_, known := s.byName[p.Source]
 	src := s.source([]byte(p.Source))
-	if src == nil || p.Since <= src.ExpectedSince {
+	if src == nil || !src.learnsFrom(p) {
+		return
+	}
+	if len(p.Machine) > 0 {
+		src.ExpectedOn = p.Machine
+	}
+	if p.Since <= src.ExpectedSince {
 		return
 	}
 	src.ExpectedSince = p.Since

@@ -35,7 +35,7 @@ func (l *leader) released(leases join.Leases) (names []string) {
 	l.lookedAt = l.now()
 	for left, rest := lookSources, len(s.Sources); left > 0 && rest > 0; rest-- {
 		l.looked++
-		if src := s.Sources[l.looked%len(s.Sources)]; s.overdue(src) && src.Machine != nil {
+		if src := s.Sources[l.looked%len(s.Sources)]; s.overdue(src) && len(src.Machine)+len(src.ExpectedOn) > 0 {
 			if left--; src.isReleased(leases, s.Closed) {
 				names = append(names, src.Name)
 			}
@@ -44,23 +44,27 @@ func (l *leader) released(leases join.Leases) (names []string) {
 	return names
 }
 
-// isReleased reports whether an address of the source's machine has lost a lease since the probe began, and has no tenant or another one by a time.
+// isReleased reports whether an address of the source's machine has lost a lease since the probe began or was due, and has no tenant or another one by a time.
 func (s *source) isReleased(leases join.Leases, by hop.Time) bool {
+	machine, since := s.Machine, s.ProbedSince
+	if len(machine) == 0 {
+		machine, since = s.ExpectedOn, s.ExpectedSince
+	}
 	left := lookAddresses
-	for r := range s.Machine.Ranges() {
+	for r := range machine.Ranges() {
 		if !r.Own || !r.Prefix.IsSingleIP() {
 			continue
 		}
 		a := address.From(address.Shared, r.Prefix.Addr())
 		if r.Local {
-			a.Network = leases.Network(s.Machine.Network())
+			a.Network = leases.Network(machine.Network())
 		}
 		switch now, err := leases.Holder(a, by); {
-		case err != nil || now.From <= s.ProbedSince:
+		case err != nil || now.From <= since:
 		case now.Reason == lease.BetweenTenants:
 			return true
 		case now.Reason == lease.Owned:
-			then, err := leases.Holder(a, max(s.Progress, s.ProbedSince))
+			then, err := leases.Holder(a, max(s.Progress, since))
 			if err == nil && then.Workload != now.Workload && (then.Reason == lease.Owned || then.Reason == lease.BetweenTenants) {
 				return true
 			}

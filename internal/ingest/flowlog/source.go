@@ -27,6 +27,8 @@ type source struct {
 	Accounted progress.Spans `cbor:",omitempty"`
 	// ExpectedSince is that of the latest announcement of the source.
 	ExpectedSince hop.Time `cbor:",omitempty"`
+	// ExpectedOn is the machine that it was announced with, if any.
+	ExpectedOn wire.Machine `cbor:",omitempty"`
 	// Due says that the announced run has yet to report, and DueAt is the uptime of its announcement.
 	Due   bool          `cbor:",omitempty"`
 	DueAt time.Duration `cbor:",omitempty"`

@@ -159,7 +159,7 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time) (
 	if err != nil {
 		return nil, api.Errorf(api.CodeOverloaded, "this node can't check old events until it has repaired a file; try another: %v", err)
 	}
-	return entry{Expected: Expect(nil, req.Probes), Leases: &leaseRequest{
+	return entry{Expected: expectIn(req.Scope, nil, req.Probes), Leases: &leaseRequest{
 		Source: req.Source, Run: req.Run, Arrived: arrived, Last: req.Last, Instance: req.Instance, Batch: batch,
 		Now: optionalTime(req.Now), CompleteBefore: optionalTime(req.CompleteBefore), Clock: optionalTime(req.Clock),
 		Listed: optionalTime(req.Listed), Relist: req.Relist, EventsOnly: req.EventsOnly,

@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/wire"
 )
 
 // MaxExpectedLeaseSources is as many as a cluster takes.
@@ -30,7 +32,24 @@ type ExpectedProbe struct {
 	_      struct{} `cbor:",toarray"`
 	Source string
 	Since  hop.Time
+	// Machine is a wire.Machine with its address, or empty.
+	Machine []byte
 }
+
+// UnmarshalCBOR also reads those of release 0.5.0, which have no Machine.
+func (p *ExpectedProbe) UnmarshalCBOR(data []byte) error {
+	type fields ExpectedProbe
+	return codec.DecodeGrown(data, (*fields)(p))
+}
+
+// A probeKey tells an announcement from those that would add nothing to it.
+type probeKey struct {
+	source  string
+	since   hop.Time
+	located bool
+}
+
+func (p *ExpectedProbe) key() probeKey { return probeKey{p.Source, p.Since, len(p.Machine) > 0} }
 
 // An Announcement has the probes that one entry announced, until the flow logs have counted past At.
 type Announcement struct {
@@ -40,12 +59,23 @@ type Announcement struct {
 
 // Expect returns the announcement of some senders, or nil if there are none.
 func Expect(leaseSources []string, probes []api.ExpectedProbe) *Expected {
+	return expectIn(api.Scope{}, leaseSources, probes)
+}
+
+// expectIn is Expect for probes whose addresses are in a scope.
+func expectIn(scope api.Scope, leaseSources []string, probes []api.ExpectedProbe) *Expected {
 	if len(leaseSources)+len(probes) == 0 {
 		return nil
 	}
 	e := &Expected{LeaseSources: leaseSources}
 	for _, p := range probes {
-		e.Probes = append(e.Probes, ExpectedProbe{Source: p.Source, Since: max(1, optionalTime(p.Since))})
+		probe := ExpectedProbe{Source: p.Source, Since: max(1, optionalTime(p.Since))}
+		if p.Address.IsValid() {
+			own := api.Range(p.Address.Unmap())
+			network := scope.NetworkOf(own)
+			probe.Machine = wire.NewMachine(network, []wire.MachineRange{{Prefix: own, Own: true, Local: network != ""}})
+		}
+		e.Probes = append(e.Probes, probe)
 	}
 	return e
 }
@@ -55,13 +85,13 @@ func (c *core) expect(e *Expected) {
 		_ = c.changeSource(api.SourceChange{Name: name, Action: api.Declare}) // A source without room can't send either.
 	}
 	// A sender may repeat its announcements in every request, also while a flow log is down.
-	pending := map[ExpectedProbe]bool{}
+	pending := map[probeKey]bool{}
 	for _, a := range c.Announcements {
 		for _, p := range a.Probes {
-			pending[p] = true
+			pending[p.key()] = true
 		}
 	}
-	if news := slices.DeleteFunc(e.Probes, func(p ExpectedProbe) bool { return pending[p] }); len(news) > 0 {
+	if news := slices.DeleteFunc(e.Probes, func(p ExpectedProbe) bool { return pending[p.key()] }); len(news) > 0 {
 		c.Announcements = append(slices.Clip(c.Announcements), Announcement{At: c.Position, Probes: news})
 	}
 }
