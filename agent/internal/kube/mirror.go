@@ -199,7 +199,8 @@ func (m *mirror[T]) run(ctx context.Context) {
 				continue // What is deleted before the list goes unseen.
 			}
 		}
-		if m.optional && (apierrors.IsNotFound(err) || apierrors.IsForbidden(err)) {
+		// An API server that is starting refuses for a moment what it has just served.
+		if m.optional && (apierrors.IsNotFound(err) || apierrors.IsForbidden(err)) && time.Since(m.asked) > absentPause {
 			m.doWithout(ctx, err)
 			continue
 		}

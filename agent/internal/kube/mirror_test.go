@@ -218,3 +218,29 @@ func TestForbiddenOptionalResourceHoldsNothingUp(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestPassingRefusalOfAnOptionalResourceDropsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, began := &history{}, time.Now()
+		h.add(watch.Added, "n1")
+		m := &mirror[string]{optional: true, log: slog.New(slog.DiscardHandler), reduce: func(runtime.Object) string { return "" }, resource: resource{
+			watch: h.watch,
+			list: func(ctx context.Context, o metav1.ListOptions) (runtime.Object, error) {
+				if time.Since(began) > 10*time.Second {
+					return nil, apierrors.NewForbidden(ciliumNodes.GroupResource(), "", errors.New("no role is loaded"))
+				}
+				return h.list(ctx, o)
+			},
+		}}
+		ctx, cancel := context.WithCancel(t.Context())
+		go m.run(ctx)
+		if time.Sleep(20 * time.Second); len(m.take().objects) != 1 || m.problem() == nil {
+			t.Errorf("the view is %+v, with the problem %v", m.take(), m.problem())
+		}
+		if time.Sleep(time.Minute); m.problem() != nil {
+			t.Errorf("a refusal that lasts holds progress up: %v", m.problem())
+		}
+		cancel()
+		time.Sleep(time.Minute)
+	})
+}
