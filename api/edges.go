@@ -33,7 +33,9 @@ type EdgesAnswer struct {
 	Edges           []Edge           `json:"edges"`
 	Relays          []Relay          `json:"relays"`
 	PossibleCallers []PossibleCaller `json:"possible_callers"`
-	// TotalPossible counts the possible callers before the limit.
+	// These count the relays, the late rows and the possible callers before the limit.
+	TotalRelays   int `json:"total_relays"`
+	TotalLate     int `json:"total_late"`
 	TotalPossible int `json:"total_possible"`
 	// QuietCallers are given in an answer about one callee, last seen first. TotalQuiet
 	// counts them before the limit.
@@ -158,12 +160,14 @@ type LateHop struct {
 type HopsAnswer struct {
 	Coverage
 	// Total, Flows and Failed count the hops and their flows before the limit.
-	Total       int       `json:"total"`
-	Flows       int64     `json:"flows"`
-	Failed      int64     `json:"failed"`
-	Hops        []Hop     `json:"hops"`
-	Late        []LateHop `json:"late"`
-	Suggestions []string  `json:"suggestions,omitempty"`
+	Total  int       `json:"total"`
+	Flows  int64     `json:"flows"`
+	Failed int64     `json:"failed"`
+	Hops   []Hop     `json:"hops"`
+	Late   []LateHop `json:"late"`
+	// TotalLate counts the late rows before the limit.
+	TotalLate   int      `json:"total_late"`
+	Suggestions []string `json:"suggestions,omitempty"`
 }
 
 // A Hop is the flows from one service to another, as seen on the wire.

@@ -52,7 +52,11 @@ type Failing struct {
 	// window with a failure.
 	Since      time.Time `json:"since"`
 	LastFailed time.Time `json:"last_failed,omitzero"`
-	// OrEarlier is true if the range has no flows of the pair just before Since, so the trouble may have begun earlier.
+	// Ended is set if the row's outage is over, and only strays have failed since. Since and Behind are then that outage's.
+	Ended time.Time `json:"ended,omitzero"`
+	// Brief is true if under 5% of the range's flows failed, and the row is listed for an outage that is over.
+	Brief bool `json:"brief,omitempty"`
+	// OrEarlier is true if the range has no flows of the pair just before Since, or a lull that may be chance, so the trouble may have begun earlier.
 	OrEarlier bool `json:"or_earlier,omitempty"`
 	// Confirmed is true if the row counts confirmed paths. Likely is as in an Edge.
 	Confirmed bool   `json:"confirmed"`
@@ -77,6 +81,14 @@ type Failing struct {
 	// Spared is true if the spell is over 30 s old, and as many recent relays got through as those callers
 	// had flows. The failures may then all be health checks or retried attempts, so the callers only may be hit.
 	Spared bool `json:"spared,omitempty"`
+}
+
+// Until returns the end of the row's latest outage, or else of its last failure's window.
+func (f Failing) Until() time.Time {
+	if f.Ended.IsZero() {
+		return f.LastFailed
+	}
+	return f.Ended
 }
 
 // RefusedAt returns the proxy whose refusals the row has, if nothing shows which service they are about.

@@ -13,8 +13,9 @@ const (
 	NeverLeased    Reason = "never_leased"
 	BetweenTenants Reason = "between_tenants"
 	TwoClaims      Reason = "two_claims"
-	Unsure         Reason = "unsure"   // It is claimed, but no claim is sure.
-	Reserved       Reason = "reserved" // Its range is leased to (unattributed).
+	Unsure         Reason = "unsure"    // It is claimed, but no claim is sure.
+	Reserved       Reason = "reserved"  // Its range is leased to (unattributed).
+	Forgotten      Reason = "forgotten" // The time is older than all history.
 )
 
 // A Holder is who held an address, or why nobody did.

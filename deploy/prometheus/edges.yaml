@@ -13,11 +13,17 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.caller }} is a new caller of {{ $labels.callee }}"
+      # Each late lease takes a ghost's failures away, so a series of ghosts has a start that stays recent and keeps moving.
+      - record: leasemap:edge_failing:moving
+        expr: |
+          max by (job, caller, callee) (
+            leasemap_edge_failing_since_timestamp_seconds > min_over_time(leasemap_edge_failing_since_timestamp_seconds[1m])
+              and leasemap_edge_failing_since_timestamp_seconds > time() - 120)
       - record: leasemap:edge_failing:ratio
         expr: max by (job, caller, callee) (leasemap_edge_failing_ratio{unconfirmed=""})
       # Late leases can move failed flows to another caller for 100 s, so this waits for longer.
       - alert: LeasemapCallersFailing
-        expr: leasemap:edge_failing:ratio{caller!~".*node:.*"}
+        expr: leasemap:edge_failing:ratio{caller!~".*node:.*"} unless leasemap:edge_failing:moving
         for: 2m
         labels: { severity: critical }
         annotations:
@@ -32,7 +38,8 @@ groups:
       # A service's rare callers fail by turns, and none of them for long enough.
       - alert: LeasemapServiceFailing
         expr: |
-          count by (job, callee) (max by (job, caller, callee) (max_over_time(leasemap_edge_failing_ratio{caller!~".*node:.*",unconfirmed=""}[45s]))) > 1
+          count by (job, callee) (max by (job, caller, callee) (max_over_time(leasemap_edge_failing_ratio{caller!~".*node:.*",unconfirmed=""}[45s]))
+            unless leasemap:edge_failing:moving) > 1
             unless on (job, callee) ALERTS{alertname="LeasemapCallersFailing", alertstate="firing"}
         for: 3m
         labels: { severity: critical }

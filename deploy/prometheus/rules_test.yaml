@@ -85,6 +85,23 @@ tests:
           - exp_labels: { severity: warning, callee: host-network }
             exp_annotations: { summary: No node reports the callers of host-network }
 
+  - name: a series of ghosts pages nobody, and an outage that is older than its range does
+    interval: 30s
+    input_series:
+      - { series: 'leasemap_edge_failing_ratio{callee="healthy",caller="a"}', values: 0.2x20 }
+      - { series: 'leasemap_edge_failing_since_timestamp_seconds{callee="healthy",caller="a"}', values: -70+30x20 }
+      - { series: 'leasemap_edge_failing_ratio{callee="healthy",caller="b"}', values: 0.2x20 }
+      - { series: 'leasemap_edge_failing_since_timestamp_seconds{callee="healthy",caller="b"}', values: -70+30x20 }
+      - { series: 'leasemap_edge_failing_ratio{callee="down",caller="a"}', values: 1x20 }
+      - { series: 'leasemap_edge_failing_since_timestamp_seconds{callee="down",caller="a"}', values: -300+30x20 }
+    alert_rule_test:
+      - { eval_time: 5m, alertname: LeasemapServiceFailing }
+      - eval_time: 5m
+        alertname: LeasemapCallersFailing
+        exp_alerts:
+          - exp_labels: { severity: critical, caller: a, callee: down }
+            exp_annotations: { summary: 100% of the flows from a to down fail }
+
   - name: rare callers that fail by turns fire for their service, and a short outage does not
     interval: 30s
     input_series:

@@ -125,6 +125,7 @@ func (r *reading) labelled(c call, pair shard.Pair) call {
 
 // firstCalls returns the calls into, or through, the services asked about.
 func (r *reading) firstCalls(edges []shard.Edge, found []*stops, troubled map[shard.Pair]*trouble) (calls []call) {
+	through := map[call]int{} // A middlebox has an edge for each of a caller's backends, and those are one call.
 	for len(edges) > 0 {
 		e, ways := &edges[0], leadingPair(edges)
 		edges = edges[len(ways):]
@@ -135,7 +136,14 @@ func (r *reading) firstCalls(edges []shard.Edge, found []*stops, troubled map[sh
 				c.doubt = unconfirmed
 			}
 		}
-		c.flows, c.failed = sum.Flows, sum.Failed
+		key := call{caller: c.caller, callee: c.callee}
+		if i, has := through[key]; has && c.doubt == confirmed {
+			calls[i].flows, calls[i].failed, calls[i].trouble = calls[i].flows+sum.Flows, calls[i].failed+sum.Failed, worse(calls[i].trouble, c.trouble)
+			continue
+		}
+		if c.flows, c.failed = sum.Flows, sum.Failed; c.doubt == confirmed {
+			through[key] = len(calls)
+		}
 		calls = append(calls, r.labelled(c, e.Pair))
 	}
 	for _, s := range r.quiet() {
@@ -147,6 +155,14 @@ func (r *reading) firstCalls(edges []shard.Edge, found []*stops, troubled map[sh
 		}
 	}
 	return calls
+}
+
+// worse returns the trouble with more failures of its own. Either may be nil.
+func worse(t, u *trouble) *trouble {
+	if t == nil || u != nil && u.recent.Failed > t.recent.Failed {
+		return u
+	}
+	return t
 }
 
 // rejectedCalls returns the calls to the services asked about that failed before they got there, or are behind a relay that did.

@@ -103,7 +103,7 @@ func (e *Engine) changesAnswer(base, r *graph, sure, doubtful differences, end *
 		dropLatest(func(change *api.Change) { change.Latest = nil }, a.New, a.Vanished, a.Changed, d.New, d.Vanished, d.Changed)
 	}
 	a.Warnings = withBaseWarnings(r.appendNewUncounted(a.Warnings, base), &earlier, base.totals.Flows)
-	if len(r.links)+len(base.links)+len(r.relays) == 0 { // Between steady pairs, no changes are a plain answer.
+	if len(r.links)+len(base.links) == 0 { // Between steady pairs, no changes are a plain answer.
 		a.Warnings = r.appendPending(a.Warnings)
 	}
 	return a

@@ -128,14 +128,14 @@ type difference struct {
 	endRate                              *float64
 }
 
-// pairs yields the edges of each pair in both graphs, and the calls that are a gateway's own in both.
+// pairs yields the edges of each pair in both graphs, and the relays that both compare.
 // One that lacks the pair gives a zero.
 func pairs(base, r *graph) iter.Seq2[shard.Link, shard.Link] {
 	return func(yield func(was, is shard.Link) bool) {
 		var earlier, later linkSums
 		counts := func(l shard.Link) bool {
 			pair := shard.NewPair(l.Caller, l.Callee)
-			return isEdge(l) || r.isOwnCall(pair, r.carriers) && base.isOwnCall(pair, base.carriers)
+			return isEdge(l) || r.compares(pair) && base.compares(pair)
 		}
 		for before, now := base.links, r.links; len(before)+len(now) > 0; {
 			callee := min(firstCallee(before), firstCallee(now))

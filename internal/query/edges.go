@@ -97,11 +97,12 @@ func (e *Engine) edgesAnswer(r *reading, edges, relays []shard.Edge, found []*st
 		edges = slices.DeleteFunc(edges, func(e shard.Edge) bool { return e.Confirmed || r.likelyEdge(&e) != *f.Likely })
 	}
 	a.Edges = r.listEdges(edges, end, f.Limit)
-	a.Relays = r.listRelays(m.edges(relays), f.Limit)
+	picked := m.edges(relays)
+	a.Relays, a.TotalRelays = r.listRelays(picked, f.Limit), len(picked)
 	uncounted := r.uncounted(found)
 	a.PossibleCallers, a.TotalPossible = r.listPossible(uncounted, found, f.Limit)
-	late := mergeEdges(nil, collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Late }))
-	a.Late = r.listLate(m.edges(late), f.Limit)
+	late := m.edges(mergeEdges(nil, collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Late })))
+	a.Late, a.TotalLate = r.listLate(late, f.Limit), len(late)
 	a.Coverage = e.coverage(r)
 	if a.Stale {
 		dropLatest(func(edge *api.Edge) { edge.Latest = nil }, a.Edges, a.LikelyReal)

@@ -42,6 +42,9 @@ type failure struct {
 	mayBeChance, inconclusive bool
 	// sustained means that it is ongoing, though its recent failures are too few to show that.
 	sustained bool
+	// ended, unless empty, is its latest outage, and brief means that it is listed only for that.
+	ended stretch
+	brief bool
 	// byPort, unless nil, has the routes that a relay into a gateway is narrowed to.
 	byPort []collapse.Via
 	// unrecovered and spared are as in api.Failing.
@@ -63,26 +66,38 @@ func (f *failure) recent() hop.Count {
 }
 
 func (f *failure) listed() bool {
-	return isFailing(f.Count) || isFailing(f.together.all) || isOngoing(f.recent()) || f.sustained || f.undecided
+	return isFailing(f.Count) || isFailing(f.together.all) || isOngoing(f.recent()) || f.sustained || f.undecided || f.brief
 }
 
 // appendFailures appends those of sorted edges. It leaves the failures at fronts and proxies to findRejections.
-func (p *plan) appendFailures(dst []failure, edges []shard.Edge) []failure {
+func (r *reading) appendFailures(dst []failure, edges []shard.Edge) []failure {
 	for len(edges) > 0 {
 		ways := leadingPair(edges)
-		if edges = edges[len(ways):]; (len(ways) > 1 || mayBeListed(ways[0].Count, ways[0].Recent)) && !p.mayReject(ways[0].Pair.Callee()) {
-			dst = appendFailure(appendFailure(dst, ways, true), ways, false)
+		if edges = edges[len(ways):]; (len(ways) > 1 || r.mayList(&ways[0])) && !r.mayReject(ways[0].Pair.Callee()) {
+			dst = r.appendFailure(r.appendFailure(dst, ways, true), ways, false)
 		}
 	}
 	return dst
 }
 
 // appendFailure judges those of one pair's ways that are confirmed, or those that are not.
-func appendFailure(dst []failure, ways []shard.Edge, confirmed bool) []failure {
-	if sum := sumOfWays(ways, confirmed); !mayBeListed(sum.Count, sum.Recent) {
+func (r *reading) appendFailure(dst []failure, ways []shard.Edge, confirmed bool) []failure {
+	if sum := sumOfWays(ways, confirmed); !r.mayList(&sum) {
 		return dst
 	}
-	return append(dst, sumFailure(ways, confirmed))
+	f := sumFailure(ways, confirmed)
+	f.ended = r.ended[subjectOf(&f.Edge)]
+	f.brief = f.ended.to > 0 && !f.listed()
+	return append(dst, f)
+}
+
+func (r *reading) mayList(sum *shard.Edge) bool {
+	return mayBeListed(sum.Count, sum.Recent) || sum.Failed > 0 && r.ended[subjectOf(sum)].to > 0
+}
+
+// datedByOutage reports whether its latest failures say nothing of its outage: they are strays, or all were too few to list.
+func (f *failure) datedByOutage() bool {
+	return f.ended.to > 0 && (f.brief || f.ended.to <= f.LastFailed)
 }
 
 func sumOfWays(ways []shard.Edge, confirmed bool) shard.Edge {
@@ -166,8 +181,8 @@ func (e *Engine) dropBystanders(r *reading, found []*failure, done func()) {
 	var spells []stretch
 	var callees [][]hop.ServiceID
 	for _, f := range found {
-		f.behind = slices.DeleteFunc(f.behind, func(e shard.Edge) bool { return e.Last < f.since || e.First > f.LastFailed && !f.ongoing() })
-		if f.ongoing() || !slices.ContainsFunc(f.behind, func(e shard.Edge) bool { return e.First < f.since && e.Last > f.LastFailed }) {
+		f.behind = slices.DeleteFunc(f.behind, func(e shard.Edge) bool { return e.Last < f.since || e.First >= f.spell().to && !f.ongoing() })
+		if f.ongoing() || !slices.ContainsFunc(f.behind, func(e shard.Edge) bool { return e.First < f.since && e.Last >= f.spell().to }) {
 			continue
 		}
 		if !slices.Contains(spells, f.spell()) && len(spells) < maxPieces {
@@ -200,7 +215,12 @@ func (e *Engine) dropBystanders(r *reading, found []*failure, done func()) {
 	})
 }
 
-func (f *failure) spell() stretch { return stretch{f.since, f.LastFailed + 1} }
+func (f *failure) spell() stretch {
+	if f.datedByOutage() {
+		return stretch{f.since, min(f.ended.to, f.LastFailed+1)}
+	}
+	return stretch{f.since, f.LastFailed + 1}
+}
 
 // findFailures finds them for any question: among its sorted edges and relays, on their paths, and
 // in front of its callees. Stopped is from findStops.
@@ -221,7 +241,7 @@ func (e *Engine) findFailures(r *reading, edges, relays []shard.Edge, stopped []
 func (e *Engine) findOnPaths(r *reading, edges, relays []shard.Edge, done func([]failure)) {
 	q := &r.question
 	asked := func(pair shard.Pair) bool { return q.AsksCaller(pair.Caller()) && q.AsksCallee(pair.Callee()) }
-	var carrying, carried ends
+	var carrying ends
 	own := edges
 	edges = r.withPastFronts(edges)
 	for n := range edges {
@@ -231,32 +251,37 @@ func (e *Engine) findOnPaths(r *reading, edges, relays []shard.Edge, done func([
 			}
 		}
 	}
-	if !q.AllCallers() {
-		for i := range relays {
-			if relay := &relays[i]; mayBeListed(relay.Count, relay.Recent) && !r.mayReject(relay.Pair.Callee()) || r.mayFailByPort(relay.Pair, relay.Count) {
-				carried.callees = append(carried.callees, relay.Pair.Callee())
-			}
-		}
-	}
 	e.readBetween(r, carrying, func(onward *reading) {
 		r.carrying = onward.relays()
 		r.noteUnseen(onward)
-		e.findBehindRelays(r, r.carrying, edges, func(others []failure) {
-			others = slices.DeleteFunc(others, func(f failure) bool { return len(f.behind) == 0 || asked(f.Pair) })
-			for i := range others {
-				if others[i].spared {
-					carried.callees = append(carried.callees, others[i].Pair.Callee())
-				}
-			}
-			e.readBetween(r, carried, func(more *reading) {
-				all, behind := more.edges(nil), edges
-				if r.spareAmongAll(others, all); !q.AllCallers() {
-					behind = all
-				}
-				e.findBehindRelays(r, relays, behind, func(found []failure) { done(r.appendFailures(append(found, others...), own)) })
+		e.findEnded(r, [][]shard.Edge{own, relays, r.carrying}, func() {
+			e.findBehindRelays(r, r.carrying, edges, func(others []failure) {
+				others = slices.DeleteFunc(others, func(f failure) bool { return len(f.behind) == 0 || asked(f.Pair) })
+				e.readBetween(r, r.carriedBy(relays, others), func(more *reading) {
+					all, behind := more.edges(nil), edges
+					if r.spareAmongAll(others, all); !q.AllCallers() {
+						behind = all
+					}
+					e.findBehindRelays(r, relays, behind, func(found []failure) { done(r.appendFailures(append(found, others...), own)) })
+				})
 			})
 		})
 	})
+}
+
+// carriedBy returns the callees whose edges a question lacks: those of its own relays that may be failing, and of the others that spare its edges.
+func (r *reading) carriedBy(relays []shard.Edge, others []failure) (carried ends) {
+	for i := 0; i < len(relays) && !r.question.AllCallers(); i++ {
+		if relay := &relays[i]; r.mayList(relay) && !r.mayReject(relay.Pair.Callee()) || r.mayFailByPort(relay.Pair, relay.Count) {
+			carried.callees = append(carried.callees, relay.Pair.Callee())
+		}
+	}
+	for i := range others {
+		if others[i].spared {
+			carried.callees = append(carried.callees, others[i].Pair.Callee())
+		}
+	}
+	return carried
 }
 
 // spareAmongAll judges again the failures that spare a question's edges. Their relays must be enough for every caller, in any view.
@@ -393,6 +418,9 @@ func (r *reading) describeFailure(f *failure, m *matcher, limit int) api.Failing
 	if f.LastFailed != 0 {
 		row.LastFailed = f.LastFailed.End().UTC()
 	}
+	if row.Brief = f.brief; f.datedByOutage() && f.ended.to <= f.LastFailed {
+		row.Ended = f.ended.to.Start().UTC()
+	}
 	if len(f.behind) == 0 {
 		return row
 	}
@@ -429,9 +457,8 @@ func (r *reading) troublesOf(found []failure) map[shard.Pair]*trouble {
 			courses = append(slices.Clip(courses), course{target: pair.Callee()})
 		}
 		for _, c := range courses {
-			if to := shard.NewPair(pair.Caller(), c.target); all[to] == nil || all[to].recent.Failed < t.recent.Failed {
-				all[to] = t
-			}
+			to := shard.NewPair(pair.Caller(), c.target)
+			all[to] = worse(all[to], t)
 		}
 	}
 	for i := range found {

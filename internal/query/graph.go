@@ -26,11 +26,16 @@ type graph struct {
 	// Only the whole graph has these.
 	quiet, quietOwn []shard.Sighting
 	detours         detours
-	// rejected has, by target, the calls that are failing now at fronts and proxies, or are hit by those.
+	// rejected has, by target, the calls that failed at fronts and proxies, or were behind a relay that did.
 	rejected map[hop.ServiceID][]call
 	// A link is shard.Flagged if it has a trouble, or has confirmed ways beside the unconfirmed.
 	troubles    map[shard.Pair]*trouble
 	unconfirmed map[shard.Pair]hop.Count
+}
+
+// compares reports whether a comparison counts a relay: it is a gateway's own call, or its middlebox is asked about.
+func (g *graph) compares(relay shard.Pair) bool {
+	return !g.question.AllCallers() || g.isOwnCall(relay, g.carriers)
 }
 
 func isEdge(l shard.Link) bool { return l.Marks&shard.Relay == 0 }
@@ -46,14 +51,13 @@ func (e *Engine) wholeGraph(r *reading, done func(graph)) {
 	e.findRejections(r, nil, slices.DeleteFunc(slices.Concat(g.edges, g.relays), served), nil, func(rejected []failure) {
 		e.findBehindRelays(r, g.relays, r.withPastFronts(g.edges), func(found []failure) {
 			found, r.summed = withBeside(r.appendFailures(found, g.edges), rejected), sumsOf(g.edges, nil, direct, false)
-			found = slices.DeleteFunc(found, func(f failure) bool { return !f.Confirmed || !isOngoing(f.recent()) && !f.mayBeSustained() })
-			e.weigh(r, found, func(found []failure) {
+			calm := func(f failure) bool { return !f.Confirmed || !isOngoing(f.recent()) && !f.mayBeSustained() }
+			earlier := slices.DeleteFunc(slices.Clone(found), func(f failure) bool { return !f.front || !calm(f) })
+			e.weigh(r, slices.DeleteFunc(found, calm), func(found []failure) {
 				e.findUnrelayed(r, indirect, recentRelays(direct, r.question.Recent), found, func() {
 					g.troubles, g.rejected = r.troublesOf(found), map[hop.ServiceID][]call{}
-					for _, c := range r.rejectedCalls(found) {
-						if c.trouble != nil {
-							g.rejected[c.callee] = append(g.rejected[c.callee], c)
-						}
+					for _, c := range r.rejectedCalls(append(found, earlier...)) {
+						g.rejected[c.callee] = append(g.rejected[c.callee], c)
 					}
 					g.detours = r.detours()
 					g.link(r, direct, shard.LinksOf(indirect), g.flag())
@@ -135,12 +139,8 @@ func (e *Engine) readGraph(p plan, done func(graph)) {
 	if q := p.question; p.view == nil || p.empty || !q.AllCallers() || !q.AllCallees() {
 		e.read(p, func(r *reading) {
 			g := graph{edges: r.edges(nil), relays: r.relays(), detours: r.detours()}
-			var relays []shard.Link
-			if g.carriers = carriersOf(g.edges); r.question.AllCallers() {
-				relays = shard.LinksOf(g.relays)
-			}
-			r.summed = sumsOf(g.edges, g.relays, nil, false)
-			g.link(r, shard.LinksOf(g.edges), relays)
+			g.carriers, r.summed = carriersOf(g.edges), sumsOf(g.edges, g.relays, nil, false)
+			g.link(r, shard.LinksOf(g.edges), shard.LinksOf(g.relays))
 			done(g)
 		})
 		return

@@ -26,7 +26,7 @@ func (e *Engine) Hops(f Filter, done func(*api.HopsAnswer, *api.Error)) {
 		matches := func(h hopRow) bool { return m.path(h.pair, "") }
 		hops, late = matching(m, hops, matches), matching(m, late, matches)
 		a := &api.HopsAnswer{
-			Coverage: e.coverage(r), Total: len(hops), Hops: r.listHops(hops, f.Limit), Late: []api.LateHop{}, Suggestions: e.suggestions(r),
+			Coverage: e.coverage(r), Total: len(hops), Hops: r.listHops(hops, f.Limit), Late: []api.LateHop{}, TotalLate: len(late), Suggestions: e.suggestions(r),
 		}
 		var unattributed int64
 		shared := len(a.Warnings)

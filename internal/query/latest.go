@@ -73,7 +73,7 @@ func (e *ending) ofPair(pair shard.Pair, usual float64, g *graph) *api.Latest {
 		return nil
 	}
 	end, all := sumPair(e.edges, pair), sumPair(g.edges, pair)
-	if g.question.AllCallers() && g.isOwnCall(pair, g.carriers) {
+	if g.compares(pair) {
 		end.Add(sumPair(e.relays, pair))
 		all.Add(sumPair(g.relays, pair))
 	}

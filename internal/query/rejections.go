@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
@@ -376,6 +377,9 @@ func (x attemptIndex) sum(f *failure, key rowKey, all candidates) (beside []fail
 	if len(listed) == 0 && isListed(f.Count, f.Recent) && x.r.hasTwinPorts(f) {
 		listed = routed
 	}
+	if f.brief = len(listed) == 0 && !f.uncertain && x.r.wasBriefOutage(x.along(&f.Edge, f.among).Counts) && f.Failed >= api.MinRecentFailed; f.brief {
+		listed = routed
+	}
 	if len(listed) == 0 {
 		*f = failure{}
 		return nil
@@ -384,7 +388,7 @@ func (x attemptIndex) sum(f *failure, key rowKey, all candidates) (beside []fail
 	f.courses = slices.DeleteFunc(f.courses, func(c course) bool { return !c.isAmong(shown) })
 	total := x.along(&f.Edge, f.among)
 	f.along, f.together = total, sum{total.Count, total.Recent}
-	f.undecided = !isListed(total.Count, total.Recent)
+	f.undecided = !f.brief && !isListed(total.Count, total.Recent)
 	f.uncertain = f.uncertain || f.undecided || f.among.unrouted
 	f.Flows, f.Recent.Flows = f.Failed, f.Recent.Failed
 	f.Add(served(total.Counts))
@@ -440,11 +444,12 @@ func withBeside(found, beside []failure) []failure {
 			found = append(found, f)
 		case !has && f.listed():
 			rows[subjectOf(&f.Edge)], found = len(found), append(found, f)
-		case has && !found[i].listed() && f.listed():
+		case has && (!found[i].listed() || found[i].brief) && f.listed():
 			found[i] = f
 		case has && isOngoing(f.recent()) && f.recent().Failed > found[i].recent().Failed:
 			g := &found[i]
 			g.among, g.along, g.together, g.dated = f.among, f.along, f.together, false
+			g.ended = stretch{}
 			g.behind = append(g.behind, f.behind...)
 		}
 	}
@@ -503,7 +508,7 @@ func (e *Engine) sumRejections(r *reading, from, to hop.Window, found []*failure
 		courses[false] = append(courses[false], course{target: s})
 	}
 	a.readAlong(courses[false], courses[true], func() {
-		a.findCandidates(func(*shard.Edge) bool { return true }, func() {
+		a.findAllCandidates(func() {
 			r.include(during.asOf, during.missing)
 			x := a.index()
 			for _, f := range found {
@@ -529,6 +534,22 @@ func (e *Engine) sumRejections(r *reading, from, to hop.Window, found []*failure
 			}
 			done()
 		})
+	})
+}
+
+// findAllCandidates also reads the other targets of the unconfirmed attempts that failed, since any of those may confirm a peer.
+func (a *attemptReader) findAllCandidates(done func()) {
+	all := func(*shard.Edge) bool { return true }
+	a.findCandidates(all, func() {
+		var firsts []hop.ServiceID
+		for i := range a.attempts {
+			if row := &a.attempts[i]; row.Failed > 0 && !a.confirmed[row.Way()] && !row.arrived() {
+				for _, c := range row.candidates.joined().courses {
+					firsts = append(firsts, c.wayOf(0, row.Relay).Pair.Callee())
+				}
+			}
+		}
+		a.readAttempts(firsts, func() { a.findCandidates(all, done) })
 	})
 }
 

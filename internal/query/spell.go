@@ -36,7 +36,7 @@ func spellStart(points []point) (first int, sure bool) {
 }
 
 // upToCalm cuts points after the minute that ends their latest spell, if they have one. It has flows and no
-// failures. Some pairs always have a few, so after conclusive failures it need only not be failing.
+// failures. Some pairs always have a few, so after conclusive failures it need only be too good to be part of them.
 func upToCalm(points []point) (spell []point, found bool) {
 	var later, minute hop.Count // Of points[:from], and of the rest so far.
 	from, strong := 0, false
@@ -47,11 +47,18 @@ func upToCalm(points []point) (spell []point, found bool) {
 			later, minute = later.Plus(points[from].Count), minute.Minus(points[from].Count)
 			strong = strong || failsBeyond(later, maxUsualShare, conclusive)
 		}
-		if later.Failed > 0 && minute.Flows > 0 && (minute.Failed == 0 || strong && !isFailing(minute)) {
+		if later.Failed > 0 && minute.Flows > 0 && (minute.Failed == 0 || strong && fallsShort(minute, later)) {
 			return points[:i+1], true
 		}
 	}
 	return points, false
+}
+
+// mayBeLull reports whether the calm before the spell that starts at a point may be chance, since it was failing before that too.
+func mayBeLull(points []point, first int) bool {
+	spell, _ := upToCalm(points)
+	calm := sumPoints(spell[first+1:])
+	return isFailing(sumPoints(points[len(spell):])) && -deviations(calm.Failed, calm.Flows, shareOf(sumPoints(spell[:first+1]).Plus(hop.Count{Flows: 1}))) < conclusive
 }
 
 func oldestFailure(points []point) (i int) {
@@ -150,7 +157,10 @@ func (e *Engine) searchSpells(r *reading, found []*failure, done func()) {
 	q := &r.question
 	var searches []*spellSearch
 	for _, f := range found {
-		f.since, f.dated = f.FirstFailed, true
+		if f.since, f.dated = f.FirstFailed, true; f.datedByOutage() {
+			f.since, f.exact = f.ended.from, f.ended.from > max(q.From, f.First)
+			continue
+		}
 		short := q.To-q.From <= hop.WindowSetSpan
 		if short {
 			f.since, _ = spellInWindows(&f.Total, q.From)
@@ -217,8 +227,8 @@ func (e *Engine) searchBack(r *reading, searches []*spellSearch, span hop.Window
 	})
 }
 
-// take adds a reading's points, and reports whether the search is over. Start is the range's.
-func (s *spellSearch) take(series *reading, start hop.Window) bool {
+// pointsIn returns the counted rows' points in a reading, newest first.
+func (s *spellSearch) pointsIn(series *reading) (points []point) {
 	q := &series.question
 	n := q.Points()
 	counts := make([]hop.Count, n)
@@ -245,15 +255,24 @@ func (s *spellSearch) take(series *reading, start hop.Window) bool {
 		}
 	}
 	for i, c := range slices.Backward(counts) {
-		if from, to := q.Point(i); from < s.before && to > s.since-firstSearch { // How far others read changes nothing.
-			s.points = append(s.points, point{from, min(to, s.before), c})
+		from, to := q.Point(i)
+		points = append(points, point{from, to, c})
+	}
+	return points
+}
+
+// take adds a reading's points, and reports whether the search is over. Start is the range's.
+func (s *spellSearch) take(series *reading, start hop.Window) bool {
+	for _, p := range s.pointsIn(series) {
+		if p.from < s.before && p.to > s.since-firstSearch { // How far others read changes nothing.
+			s.points = append(s.points, point{p.from, min(p.to, s.before), p.Count})
 		}
 	}
-	s.before = q.From
+	s.before = series.question.From
 	first, sure := spellStart(s.points)
 	if sure = sure || s.before <= s.since-firstSearch || s.before == start; sure && first >= 0 {
 		s.since = max(s.since, min(s.points[first].from, s.LastFailed))
-		s.exact = first+1 < len(s.points) && s.points[first+1].Flows > 0
+		s.exact = first+1 < len(s.points) && s.points[first+1].Flows > 0 && !mayBeLull(s.points, first)
 	}
 	return sure
 }

@@ -183,7 +183,7 @@ func (s *sumReader) weighRange(over []*failure, done func()) {
 	q := &s.r.question
 	over = slices.DeleteFunc(over, func(f *failure) bool {
 		f.inconclusive = isFailing(f.recent()) // Too few for an alarm are also too many to call it over.
-		return f.inconclusive
+		return f.inconclusive || f.ended.to > 0
 	})
 	// Only those that would be conclusive if they had come all at once need their times.
 	timed := slices.DeleteFunc(slices.Clone(over), func(f *failure) bool {

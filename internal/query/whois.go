@@ -49,10 +49,22 @@ func (e *Engine) Whois(asked Address, at time.Time) (*api.WhoisAnswer, *api.Erro
 	a.Warnings, a.Stale = e.leaseWarnings(view, t+1)
 	if t < view.ExpiredBefore() {
 		a.Warnings, a.Settled = append(a.Warnings, expired(view)), false
+		a.Holder = forgotten(a.Holder)
+		for i := range a.Networks {
+			a.Networks[i] = forgotten(a.Networks[i])
+		}
 	}
 	found.warnings.ofHolders(view, t, t+1, found.networks)
 	a.Warnings = append(append(a.Warnings, found.warnings...), leaseNotices(view, t, t+1)...)
 	return a, nil
+}
+
+// forgotten is for a time before retention. Its leases may be gone, so nothing shows that it had none.
+func forgotten(h api.Holder) api.Holder {
+	if h.Reason == api.NeverLeased || h.Reason == api.BetweenTenants {
+		h.Reason = api.Forgotten
+	}
+	return h
 }
 
 // History answers GET /v1/whois/history.
@@ -186,7 +198,7 @@ func leaseNotices(view *control.View, from, to hop.Time) []api.Warning {
 
 var reasons = map[lease.Reason]api.Reason{
 	lease.NeverLeased: api.NeverLeased, lease.BetweenTenants: api.BetweenTenants, lease.TwoClaims: api.TwoClaims, lease.Reserved: api.Reserved,
-	lease.Unsure: api.Unsure,
+	lease.Unsure: api.Unsure, lease.Forgotten: api.Forgotten,
 }
 
 func describeHolder(h lease.Holder, network string) api.Holder {

@@ -197,7 +197,7 @@ func (c *episode) call(at float64, caller string, n int) {
 		byProxy: {"lb"}, byGateway: {"gw0"}, byTwoGateways: {fmt.Sprint("gw", n%2)}, byGatewayChain: {"gw0", "gw1"}, byGatewayFront: {"gw0"},
 	}[c.layout]...)
 	switch {
-	case !c.down(at) || c.fault != refusedOnWay:
+	case !c.down(at) || c.fault != refusedOnWay && (c.fault != briefOutage || c.layout != byFront):
 		stops = append(stops, pod)
 	case c.layout == byFront:
 		stops = append(stops, "vip")

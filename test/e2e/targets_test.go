@@ -204,7 +204,15 @@ func (r chainRange) path(view string, pairs ...string) string {
 }
 
 func (r chainRange) rows(view string, pairs ...string) []api.Failing {
-	return ok[api.Failures](r.cluster, r.path(view, pairs...), nil).Failing
+	return slices.DeleteFunc(ok[api.Failures](r.cluster, r.path(view, pairs...), nil).Failing, r.isBrief)
+}
+
+// isBrief is true of a row that is listed only for an outage within the range. The generated incidents judge those.
+func (r chainRange) isBrief(f api.Failing) bool {
+	if f.Brief && (f.Ongoing || f.Failed < api.MinRecentFailed || recompute.Share{Failed: f.Failed, Flows: f.Flows}.Failing()) {
+		r.t.Errorf("%s is no brief outage", describeRow(f))
+	}
+	return f.Brief
 }
 
 // eachView passes on the rows of every kind of question about a chain, and the ends that it picks.
@@ -326,6 +334,11 @@ func (r chainRange) checkExport(c *chain) {
 	for _, v := range r.verdicts {
 		if v.Targets != nil && picks(v, c.name+"web", c.name+"app") {
 			failed[[2]string{v.Caller, v.Callee}] -= v.Row.All.Failed
+		}
+	}
+	for _, f := range ok[api.Failures](r.cluster, r.path("edges", "callee", c.name+"app*"), nil).Failing {
+		if f.Brief && f.Front && strings.Contains(f.Caller, "/web") {
+			failed[[2]string{f.Caller, f.Callee}] -= f.Failed
 		}
 	}
 	for pair, more := range failed {

@@ -112,6 +112,26 @@ func (v *verdicts) check() {
 	}
 	if v.fault == noFault {
 		v.checkSteady()
+	} else if v.ended < historyEnd {
+		v.checkEnded()
+	}
+}
+
+// checkEnded wants each victim of an outage that is over listed with its times, in a range of all the history.
+func (v *verdicts) checkEnded() {
+	near := func(t time.Time, second int) bool {
+		return t.Sub(v.history.at(float64(second))).Abs() <= 30*time.Second
+	}
+	for i := range v.callers {
+		for _, question := range [][]string{{"callee", v.name("app")}, {"caller", v.caller(i)}} {
+			rows := fresh[api.EdgesAnswer](v.cluster, "edges", v.history.start, v.history.at(settledEnd), question...).Failing
+			n := slices.IndexFunc(rows, func(f api.Failing) bool { return f.Caller == v.caller(i) || slices.Contains(f.Behind, v.caller(i)) })
+			if n < 0 {
+				v.breach("hidden outage", "%v does not have %s as a victim earlier: %+v", question, v.caller(i), rows)
+			} else if f := rows[n]; f.Inconclusive || !near(f.Since, v.began) || !near(f.Until(), v.ended) {
+				v.breach("wrong times", "%v has %+v, and the history starts at %v", question, f, v.history.start)
+			}
+		}
 	}
 }
 

@@ -128,6 +128,16 @@ func (p *pairing) mayBegin(at time.Time, due row, starts []time.Time) bool {
 	return !at.Before(sum.Since) && (at.Before(due.Since) || p.sum.risesAt(i))
 }
 
+// hadOutage reports whether a row's own times are those of an outage that is over: it was failing beyond chance, and has not been since.
+func (p *pairing) hadOutage(r row, starts []time.Time) bool {
+	from, to := int(r.Since.Sub(starts[0])/windowLength), int(cmp.Or(r.Ended, r.LastFailed).Sub(starts[0])/windowLength)
+	if from < 0 || to <= from || to > len(starts) {
+		return false
+	}
+	during, after := p.trials(from, to), p.trials(to, len(starts))
+	return during.failed >= recentFailures && during.sigmas(mostUsual) >= 3 && !fails(int(after.failed), int(after.flows))
+}
+
 // pairings gathers the pairs that a final answer may list.
 func (c *checker) pairings(a answer, recent int) map[rowName]*pairing {
 	q, all := a.Question, map[rowName]*pairing{}
@@ -167,7 +177,7 @@ func (c *checker) pairings(a answer, recent int) map[rowName]*pairing {
 // hit returns the callers whose edges went by the relay during the spell of r. Of an edge that
 // spans more than exactSpan, the cluster knows only the first and the last window.
 func (p *pairing) hit(r row) (callers []string) {
-	from, to := r.Since, r.LastFailed
+	from, to := r.Since, cmp.Or(r.Ended, r.LastFailed)
 	for e, windows := range p.behind {
 		first, last := windows[0], windows[len(windows)-1]
 		during := func(start time.Time) bool { return !start.Before(from) && (r.Ongoing || start.Before(to)) }
@@ -217,10 +227,12 @@ func (c *checker) checkFailing(a answer) {
 		due, failing := p.due(h, a.all, recent)
 		got, shown := listed[h]
 		sustained := c.isSustained(h, p, due, a.all[recent:])
-		if !failing && !sustained {
+		if !failing && !sustained && (!got.Brief || !p.hadOutage(got, a.all)) {
 			continue
 		}
 		switch {
+		case (got.Brief || !got.Ended.IsZero()) && p.hadOutage(got, a.all):
+			due.Since, due.Ended = got.Since, got.Ended
 		case !shown && due.Failed >= backgroundFrom:
 			due.Since = due.LastFailed.Add(-windowLength) // Its spell may be this short, and have hit nobody.
 		case !shown:
@@ -301,8 +313,8 @@ func (c *checker) checkFailingAgrees(a answer) {
 }
 
 func describeFailing(r row) string {
-	return fmt.Sprintf("{%s > %s %d/%d, lately %d/%d, ongoing %v, confirmed %v, front %v %v, %s to %s, behind %v}",
-		r.Caller, r.Callee, r.Failed, r.Flows, r.RecentFailed, r.RecentFlows, r.Ongoing, r.Confirmed, r.Front, r.Targets, stamp(r.Since), stamp(r.LastFailed), r.Behind)
+	return fmt.Sprintf("{%s > %s %d/%d, lately %d/%d, ongoing %v, confirmed %v, front %v %v, %s to %s, ended %s, behind %v}",
+		r.Caller, r.Callee, r.Failed, r.Flows, r.RecentFailed, r.RecentFlows, r.Ongoing, r.Confirmed, r.Front, r.Targets, stamp(r.Since), stamp(r.LastFailed), stamp(r.Ended), r.Behind)
 }
 
 // beliesItsCounts reports whether a verdict is impossible. A row that is summed with others may be worse than its counts.
@@ -313,5 +325,5 @@ func (r row) beliesItsCounts(summed bool) bool {
 	over := !lately && (!summed || r.RecentFailed == 0) && all.beyond(mostUsual) && recent.sigmas(all.failed/(all.flows+1)) <= -3
 	calledOver := !r.Ongoing && !r.Inconclusive
 	return sureNow && !r.Ongoing || (r.Ongoing || over) && r.Inconclusive || calledOver && (lately || r.Failed == r.Flows && all.beyond(mostUsual)) ||
-		!summed && !r.failsNow() && (r.Ongoing && !lately || !r.Ongoing && !fails(r.Failed, r.Flows))
+		!summed && !r.failsNow() && (r.Ongoing && !lately || !r.Ongoing && !fails(r.Failed, r.Flows) && !r.Brief)
 }

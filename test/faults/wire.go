@@ -89,6 +89,8 @@ type row struct {
 	Uncertain    bool      `json:"uncertain,omitempty"`
 	Since        time.Time `json:"since,omitzero"`
 	LastFailed   time.Time `json:"last_failed,omitzero"`
+	Ended        time.Time `json:"ended,omitzero"`
+	Brief        bool      `json:"brief,omitempty"`
 	Front        bool      `json:"front,omitempty"`
 	Targets      []string  `json:"targets,omitempty"`
 	Behind       []string  `json:"behind,omitempty"`

@@ -42,6 +42,8 @@ func encodeEdges(a *api.EdgesAnswer) []byte {
 	out = appendList(out, `,"edges":`, a.Edges, edge)
 	out = appendList(out, `,"relays":`, a.Relays, appendRelay)
 	out = appendList(out, `,"possible_callers":`, a.PossibleCallers, appendPossible)
+	out = appendInt(out, `,"total_relays":`, a.TotalRelays)
+	out = appendInt(out, `,"total_late":`, a.TotalLate)
 	out = appendInt(out, `,"total_possible":`, a.TotalPossible)
 	out = appendList(out, `,"quiet_callers":`, a.QuietCallers, func(out []byte, c *api.QuietCaller) []byte { return appendQuiet(out, c, &times) })
 	out = appendInt(out, `,"total_quiet":`, a.TotalQuiet)

@@ -24,12 +24,18 @@ func alarming(live *api.EdgesAnswer, dead bool) (rows []api.Failing) {
 	for _, r := range live.Relays {
 		served[r.Caller] = served[r.Caller] || r.Failed < r.Flows
 	}
-	for _, f := range live.Failing {
+	all := slices.Clone(live.Failing)
+	for i := 0; i < len(all) && dead; i++ {
+		if all[i].OrEarlier { // Else a rare caller's start would move with each call that leaves the range, as a ghost's does.
+			all[i].Since = live.From
+		}
+	}
+	for _, f := range all {
 		if f.Confirmed && f.Ongoing {
 			rows, ongoing[f.Caller] = append(rows, f), true
 		}
 	}
-	for _, f := range live.Failing {
+	for _, f := range all {
 		neverServed := !served[f.Caller] && f.Failed == f.Flows && (f.Failed >= api.MinRecentFailed || dead) // Five such are always more than chance.
 		// Until its silence is final, its calls may be going to an address whose lease is late, or be with a probe that is behind.
 		unseen := f.Unrecovered && f.RecentFlows == 0 && f.LastFailed.Sub(f.Since) >= minSpell && live.FinalBefore.Before(f.LastFailed.Add(api.RecentSpan))

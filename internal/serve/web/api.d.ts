@@ -6,7 +6,7 @@ declare namespace api {
   type Likely = "real" | "ghost";
   type Character = "in_character" | "new_service" | "in_range" | "out_of_character" | "released" | "unclear";
   type By = "workload" | "node" | "port" | "address";
-  type Reason = "never_leased" | "between_tenants" | "two_claims" | "unsure" | "reserved";
+  type Reason = "never_leased" | "between_tenants" | "two_claims" | "unsure" | "reserved" | "forgotten";
 
   interface Warning { code: string; message: string }
   interface Window { start: string; end: string; state: WindowState; unwatched?: boolean; notices: Warning[] }
@@ -30,13 +30,13 @@ declare namespace api {
     caller: string; callee: string; flows: number; failed: number; recent_flows: number; recent_failed: number; ongoing: boolean;
     since: string; last_failed?: string; confirmed: boolean; front?: boolean; relay?: boolean; behind?: string[]; total_behind?: number;
     inconclusive?: boolean;
-    unrecovered?: boolean; or_earlier?: boolean; spared?: boolean; targets?: string[]; via?: string[]; uncertain?: boolean;
+    unrecovered?: boolean; ended?: string; or_earlier?: boolean; spared?: boolean; targets?: string[]; via?: string[]; uncertain?: boolean;
   }
   interface Failures { failing: Failing[]; total_failing: number; total_ongoing: number; total_inconclusive: number; total_failing_unconfirmed: number }
   interface LateHop { caller: string; callee: string; flows: number; failed: number }
   interface EdgesAnswer extends Coverage, Failures {
     likely_real: Edge[]; total_likely_real: number; total_likely_ghosts: number;
-    total: number; flows: number; unconfirmed: number; unattributed_flows: number; total_possible: number;
+    total: number; flows: number; unconfirmed: number; unattributed_flows: number; total_possible: number; total_relays: number; total_late: number;
     edges: Edge[]; relays: Relay[]; possible_callers: PossibleCaller[]; late: LateHop[]; suggestions?: string[];
     quiet_callers: QuietCaller[]; total_quiet: number;
   }

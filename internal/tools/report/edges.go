@@ -68,8 +68,8 @@ func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.
 	}
 	p.quietCallers(a)
 	p.possibleCalls(service, side, a.PossibleCallers, a.TotalPossible)
-	p.relays(a.Relays)
-	p.late(a.Late)
+	p.relays(a.Relays, a.TotalRelays)
+	p.late(a.Late, a.TotalLate)
 }
 
 // latest is empty if the answer does not give the rate, so that the table loses the column.
@@ -153,20 +153,20 @@ func whyUncounted(c api.PossibleCaller) string {
 	return "no probe counted its calls"
 }
 
-func (p *Page) relays(relays []api.Relay) {
+func (p *Page) relays(relays []api.Relay, total int) {
 	row := func(r api.Relay) []string {
 		return []string{r.Caller, r.Callee, count(r.Flows), failures(r.Failed), state(r.Confirmed, r.Provisional)}
 	}
 	headers := []string{"MIDDLEBOX", "TO", ">FLOWS", ">FAILED", "STATE"}
 	confirmed, unconfirmed := partition(relays, func(r api.Relay) bool { return r.Confirmed })
-	p.section(tabulate(confirmed, headers, row), "Relays: what middleboxes sent on, never added to the edges")
+	p.section(tabulate(confirmed, headers, row).of(max(total, len(relays))-len(unconfirmed)), "Relays: what middleboxes sent on, never added to the edges")
 	p.section(tabulate(unconfirmed, headers, row).doubted(), "Unconfirmed relays: new calls, or the ghosts of a middlebox's former addresses")
 }
 
-func (p *Page) late(hops []api.LateHop) {
+func (p *Page) late(hops []api.LateHop, total int) {
 	p.section(tabulate(hops, []string{"CALLER", "CALLEE", ">PORT", ">FLOWS", ">FAILED", "VIA"}, func(h api.LateHop) []string {
 		return []string{h.Caller, h.Callee, port(h.Port), count(h.Flows), failures(h.Failed), path(h.Via)}
-	}), "Late: flows that came after their windows closed, in no total above")
+	}).of(max(total, len(hops))), "Late: flows that came after their windows closed, in no total above")
 }
 
 func port(n uint16) string {
@@ -185,7 +185,7 @@ func (p *Page) Hops(caller, callee string, a *api.HopsAnswer) {
 	p.section(tabulate(a.Hops, []string{"CALLER", "CALLEE", ">PORT", ">FLOWS", ">AVG/S", ">FAILED", "STATE"}, func(h api.Hop) []string {
 		return []string{h.Caller, h.Callee, port(h.Port), count(h.Flows), averageRate(h.Flows, a.Coverage), failures(h.Failed), state(true, h.Provisional)}
 	}).of(a.Total), "%s in %s. A provisional hop may be a ghost; only edges are confirmed.", several(a.Flows, "flow"), several(a.Total, "hop"))
-	p.late(a.Late)
+	p.late(a.Late, a.TotalLate)
 }
 
 // between words a question's ends, either of which may be missing.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 )
@@ -18,13 +19,21 @@ func failures(failed int64) string {
 
 // failing says who is failing to reach whom, and since when.
 func (p *Page) failing(a *api.Failures, c api.Coverage) {
-	headers := []string{"CALLER", "CALLEE", ">LAST 30S", ">FAILED", ">OF FLOWS", "SINCE", "LAST FAILED", "NOTE"}
+	headers := []string{"CALLER", "CALLEE", ">LAST 30S", ">FAILED", ">OF FLOWS", "SINCE", "UNTIL", "NOTE"}
+	// Old history is kept by the hour, and probes may have fallen silent. The last flows seen are then not those of the last 30 s.
+	now, past := "Failing now", !slices.ContainsFunc(a.Failing, func(f api.Failing) bool {
+		return f.Ongoing && (f.LastFailed.IsZero() || c.To.Sub(f.LastFailed) <= time.Minute || c.AsOf.Sub(f.LastFailed) <= time.Minute)
+	})
+	if past {
+		now, headers[2] = "Failing among the last flows seen", ">OF THOSE"
+	}
 	row := func(f api.Failing) []string {
 		var recent, last string
 		if f.Ongoing {
 			recent = percent(f.RecentFailed, f.RecentFlows)
-		} else if !f.LastFailed.IsZero() {
-			last = clock(f.LastFailed, c.To)
+		}
+		if (!f.Ongoing || past) && !f.LastFailed.IsZero() {
+			last = clock(f.Until(), c.To)
 		}
 		since := clock(f.Since, c.To)
 		if f.OrEarlier {
@@ -36,7 +45,7 @@ func (p *Page) failing(a *api.Failures, c api.Coverage) {
 	ongoing, over := partition(confirmed, func(f api.Failing) bool { return f.Ongoing })
 	t := tabulate(ongoing, headers, row).of(a.TotalOngoing)
 	t.mark = failingMark
-	p.section(t, "Failing now (%s): calls that are refused or have no answer", count(t.total))
+	p.section(t, "%s (%s): calls that are refused or have no answer", now, count(t.total))
 	spared, hitting := partition(ongoing, func(f api.Failing) bool { return f.Spared })
 	t = callersBehind(hitting, string(api.CallHit))
 	t.mark = failingMark
@@ -71,6 +80,9 @@ func failingNote(f api.Failing) string {
 		notes = append(notes, "relays for "+strings.Join(named, ", "))
 	case f.Relay:
 		notes = append(notes, "relays")
+	}
+	if !f.Ended.IsZero() {
+		notes = append(notes, "only strays since")
 	}
 	if f.Unrecovered {
 		notes = append(notes, "an outage, and nothing shows that it is over")

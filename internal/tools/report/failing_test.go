@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 )
@@ -37,5 +38,15 @@ func TestCallersThatAFrontRejectsAreMarkedOnTheirEdges(t *testing.T) {
 	own, behind := v.of(api.Edge{Caller: "cart", Callee: "db", Confirmed: true}), v.of(api.Edge{Caller: "web", Callee: "db", Via: []string{"gw"}, Confirmed: true})
 	if !strings.Contains(own, "failing now") || behind != "hit behind gw" {
 		t.Errorf("the notes are %q and %q", own, behind)
+	}
+}
+
+func TestAnOutageInAnOldHourIsNotFailingNow(t *testing.T) {
+	p, end := NewPage(Options{}), at(0).Add(time.Hour)
+	p.failing(&api.Failures{TotalFailing: 1, TotalOngoing: 1, Failing: []api.Failing{
+		{Caller: "cart", Confirmed: true, Ongoing: true, RecentFlows: 6, RecentFailed: 1, Since: at(300), LastFailed: at(900)},
+	}}, api.Coverage{To: end, AsOf: end.Add(48 * time.Hour)})
+	if got := p.String(); strings.Contains(got, "now") || strings.Contains(got, "30S") || !strings.Contains(got, "03:15:00") {
+		t.Error(got)
 	}
 }

@@ -82,7 +82,7 @@ func (p *Page) Explain(caller, callee string, a *api.ExplainAnswer) {
 		stops := append(append([]string{e.Caller}, e.Via...), e.Callee)
 		return []string{path(stops), count(e.Flows), failures(e.Failed), count(e.ProvisionalFlows), edgeState(e), span(e.FirstSeen, e.LastSeen), troubled.of(e)}
 	}), a.Edges), "Paths")
-	p.relays(a.Relays)
+	p.relays(a.Relays, len(a.Relays))
 	p.possibleCalls(callee, Callers, a.PossibleCallers, len(a.PossibleCallers))
 	p.hint(a.Hint, a.Coverage)
 	p.breakdown(a.Breakdown)

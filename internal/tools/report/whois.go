@@ -23,7 +23,7 @@ func (p *Page) Whois(a *api.WhoisAnswer) {
 	}
 	if a.Settled {
 		p.line(faint, "Settled: no late lease can change this.")
-	} else {
+	} else if !slices.ContainsFunc(a.Warnings, func(w api.Warning) bool { return w.Code == api.WarnOutsideRetention }) {
 		p.line(notice, "Not settled: a late lease may still change this.")
 	}
 }
@@ -111,6 +111,8 @@ func reason(r api.Reason) string {
 		return "two workloads claimed it at once"
 	case api.Unsure:
 		return "a workload may have had it, but no source is sure"
+	case api.Forgotten:
+		return "older than all history"
 	case api.Reserved:
 		return "no lease of its own, and its range is kept unnamed"
 	}

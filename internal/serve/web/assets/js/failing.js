@@ -139,7 +139,7 @@ const recentShare = (answer) => ({
 });
 
 /** @type {Column<api.Failing>} */
-const until = { title: "Until", kind: "since", cell: (f) => !f.ongoing && f.last_failed && clock(f.last_failed) };
+const until = { title: "Until", kind: "since", cell: (f) => !f.ongoing && f.last_failed && clock(f.ended ?? f.last_failed) };
 
 /** @type {Column<api.Failing>} */
 const sinceColumn = { title: "Since", kind: "since", cell: since };

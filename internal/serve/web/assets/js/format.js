@@ -68,6 +68,7 @@ export function duration(seconds) {
 /** @type {Record<api.Reason, string>} */
 export const reasons = {
   never_leased: "never leased",
+  forgotten: "older than all history",
   between_tenants: "between tenants",
   two_claims: "two workloads claimed it at once",
   unsure: "a workload may have had it, but no source is sure",

@@ -25,8 +25,8 @@ export function addressView(address) {
         route.network && h("a.why", { href: link({ address, at: route.at }) }, "Show every network")),
       owner?.networks.map((holder) => h("p.verdict", {}, h("span", {},
         `At ${clock(owner.at, 3)} UTC${where(holder, owner.networks)} `,
-        holder.reason ? `nobody held it: ${workload(holder)}.` : ["it was held by ", serviceLink(holder.service), `, workload ${workload(holder)}.`],
-        owner.settled ? " No late lease can change that." : " A late lease may still change that."))),
+        holder.reason ? `${holder.reason === "forgotten" ? "its holder is not known" : "nobody held it"}: ${workload(holder)}.` : ["it was held by ", serviceLink(holder.service), `, workload ${workload(holder)}.`],
+        owner.settled ? " No late lease can change that." : !owner.warnings.some((w) => w.code === "outside_retention") && " A late lease may still change that."))),
       history?.networks.map((network, i) => [
         tenancy(history, network),
         h("section.panel", {}, h("div.top", {}, h("h2", {}, `Who held this address${where(network, history.networks)}`)), holders(network.holders, i)),

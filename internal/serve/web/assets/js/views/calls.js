@@ -197,7 +197,7 @@ function besideEdges(side, answer) {
   const name = (note) => ({ title: "Service", kind: "subject", cell: (r) => [serviceLink(r[side]), member(side, r, answer), note(r)] });
   return [
     table({
-      ...shared, id: `relayed-${side}s`, title: "Relays", note: "sent on by middleboxes; not added to the edges", rows: answer.relays,
+      ...shared, id: `relayed-${side}s`, title: "Relays", note: "sent on by middleboxes; not added to the edges", rows: answer.relays, total: answer.total_relays,
       // A middlebox has no callees but these.
       ...(answer.total === 0 && { first: firstRows.confirmed, props: (r) => wired(troubleOf(r, answer).trouble ?? stateOf(r), r.flows / answer.relays[0].flows) }),
       columns: [
@@ -208,7 +208,7 @@ function besideEdges(side, answer) {
       ],
     }),
     table({
-      ...shared, id: `late-${side}s`, title: "Late", note: "came after their windows closed; in no total", rows: answer.late,
+      ...shared, id: `late-${side}s`, title: "Late", note: "came after their windows closed; in no total", rows: answer.late, total: answer.total_late,
       columns: [name(failedShare), { title: "Flows", kind: "number wide", cell: (r) => several(r.flows, "flow") }],
     }),
   ];
