@@ -122,8 +122,11 @@ func worstStretch(points []point, share float64) (from, to int) {
 	return from, to
 }
 
-// wasBriefOutage reports whether most of a sum's calls were rejected for a while. A front has no strays, so no series is needed.
-func (p *plan) wasBriefOutage(c shard.Counts) bool {
+// wasBriefOutage reports whether most of a sum's calls were rejected for a while, by one of its rows. A front has no strays, so no series is needed.
+func (p *plan) wasBriefOutage(row, sum shard.Counts) bool {
+	c := served(sum)
+	row.Count, row.Recent = hop.Count{Flows: row.Failed, Failed: row.Failed}, hop.Count{Flows: row.Recent.Failed, Failed: row.Recent.Failed}
+	c.Add(row)
 	spell := spellOf(&c, &p.question)
 	return mayHaveEnded(c) && !isFailing(c.Count) && 2*spell.Failed > spell.Flows
 }

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
@@ -377,7 +376,7 @@ func (x attemptIndex) sum(f *failure, key rowKey, all candidates) (beside []fail
 	if len(listed) == 0 && isListed(f.Count, f.Recent) && x.r.hasTwinPorts(f) {
 		listed = routed
 	}
-	if f.brief = len(listed) == 0 && !f.uncertain && x.r.wasBriefOutage(x.along(&f.Edge, f.among).Counts) && f.Failed >= api.MinRecentFailed; f.brief {
+	if f.brief = len(listed) == 0 && !f.uncertain && x.r.wasBriefOutage(f.Counts, x.along(&f.Edge, f.among).Counts); f.brief {
 		listed = routed
 	}
 	if len(listed) == 0 {

@@ -128,10 +128,10 @@ func (p *pairing) mayBegin(at time.Time, due row, starts []time.Time) bool {
 	return !at.Before(sum.Since) && (at.Before(due.Since) || p.sum.risesAt(i))
 }
 
-// hadOutage reports whether a row's own times are those of an outage that is over: it was failing beyond chance, and has not been since.
+// hadOutage reports whether a row is about an outage that is over, and rightly: between its own times it was failing beyond chance, and has not been since.
 func (p *pairing) hadOutage(r row, starts []time.Time) bool {
 	from, to := int(r.Since.Sub(starts[0])/windowLength), int(cmp.Or(r.Ended, r.LastFailed).Sub(starts[0])/windowLength)
-	if from < 0 || to <= from || to > len(starts) {
+	if !r.Brief && r.Ended.IsZero() || from < 0 || to <= from || to > len(starts) {
 		return false
 	}
 	during, after := p.trials(from, to), p.trials(to, len(starts))
@@ -227,11 +227,12 @@ func (c *checker) checkFailing(a answer) {
 		due, failing := p.due(h, a.all, recent)
 		got, shown := listed[h]
 		sustained := c.isSustained(h, p, due, a.all[recent:])
-		if !failing && !sustained && (!got.Brief || !p.hadOutage(got, a.all)) {
+		ended := p.hadOutage(got, a.all)
+		if !failing && !sustained && !ended {
 			continue
 		}
 		switch {
-		case (got.Brief || !got.Ended.IsZero()) && p.hadOutage(got, a.all):
+		case ended:
 			due.Since, due.Ended = got.Since, got.Ended
 		case !shown && due.Failed >= backgroundFrom:
 			due.Since = due.LastFailed.Add(-windowLength) // Its spell may be this short, and have hit nobody.

@@ -327,7 +327,7 @@ func quietCallerInCrowd(s scene) {
 	page.Click("#callers .filter")
 	page.Press("job-8999")
 	page.WantRows("confirmed-callers", "job-8999")
-	page.WantAll("#callers .matched", "1 of 9,001 match")
+	page.WantAll("#callers .matched", "1 of 9,001 edges match")
 	if most := browsertest.Evaluate[int](page, `Math.max(...performance.getEntriesByType("resource").map(r => r.decodedBodySize))`); most > 200_000 {
 		s.Errorf("an answer of %d bytes was fetched", most)
 	}

@@ -188,7 +188,7 @@ func timesAsLogsWriteThem(s scene) {
 		"00:27:00.000000 IP 10.2.3.4.44321 > 10.2.3.5.80: Flags [S], seq 1798763111": meant,
 		"dial [2001:db8::10:20:30]:80 or 10.2.3.4:80 for order 9876543210":           "",
 	} {
-		if got := read("times.timeIn(text, now)?.time", line); got != want {
+		if got := read("times.timesIn(text, now)[0]?.time", line); got != want {
 			s.Errorf("%q has the time %q, want %q", line, got, want)
 		}
 	}

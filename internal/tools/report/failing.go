@@ -129,6 +129,9 @@ func (v victims) of(e api.Edge) string {
 		return ""
 	}
 	if f, ok := v[[2]string{e.Caller, e.Callee}]; ok && (f.Callee == e.Callee && e.Failed > 0 || f.Callee != e.Callee && len(e.Via) == 0 && len(f.Via) == 0) {
+		if f.Callee == e.Callee && f.Flows > e.Flows { // The row's share is that of all the pair's paths.
+			return "failing now"
+		}
 		return failingNow(f.RecentFailed, f.RecentFlows)
 	}
 	stops := append(slices.Clone(e.Via), e.Callee)

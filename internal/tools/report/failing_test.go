@@ -50,3 +50,10 @@ func TestAnOutageInAnOldHourIsNotFailingNow(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestADeadPathDoesNotHaveItsPairsShare(t *testing.T) {
+	v := victimsOf(&api.Failures{Failing: []api.Failing{{Caller: "cart", Callee: "db", Confirmed: true, Ongoing: true, Flows: 100, Failed: 10, RecentFlows: 100, RecentFailed: 10}}})
+	if got := v.of(api.Edge{Caller: "cart", Callee: "db", Confirmed: true, Flows: 10, Failed: 10}); got != "failing now" {
+		t.Error(got)
+	}
+}

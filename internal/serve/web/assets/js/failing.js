@@ -43,8 +43,14 @@ function pastEnd(answer) {
 }
 
 /** Lists the calls that go through a middlebox whose relays are failing. @param {api.Failures} answer */
-export function hitCalls(answer) {
+function hitCalls(answer) {
   return callsBehind(failingNow(answer).filter((f) => !f.spared));
+}
+
+/** Counts the callers among those, as far as the rows show that some have several. @param {api.Failures} answer */
+export function hitCallers(answer) {
+  const { rows, total } = hitCalls(answer);
+  return total - rows.length + new Set(rows.map((call) => call.caller)).size;
 }
 
 /** @param {api.Failing[]} relays */
@@ -56,9 +62,10 @@ function callsBehind(relays) {
 }
 
 /** Says what is wrong with a call now, as a blast radius does. @param {Call} call @param {api.Failures} answer @returns {Trouble} */
-export function troubleOf({ caller, callee, via, confirmed = true, failed, unrelayed_since: unrelayed }, answer) {
+export function troubleOf({ caller, callee, via, confirmed = true, flows, failed, unrelayed_since: unrelayed }, answer) {
   const rows = confirmed ? failingNow(answer) : [];
   const own = failed > 0 && rows.find((f) => f.caller === caller && f.callee === callee);
+  if (own && via && own.flows > flows) return { trouble: "failing" }; // The row's share is that of all the pair's paths.
   if (own) return { trouble: "failing", recent_flows: own.recent_flows, recent_failed: own.recent_failed };
   const carried = (/** @type {api.Failing} */ f) => f.behind?.includes(caller) || (via && (f.total_behind ?? 0) > (f.behind?.length ?? 0));
   const relay = rows.find((f) => f.relay && !f.spared && carried(f) && (via
@@ -78,6 +85,7 @@ export function failedShare({ flows, failed }) {
 
 /** @param {Trouble} row @param {boolean} [viaShown] The row names its middleboxes already. */
 export function troubleNote({ trouble, recent_failed: failed = 0, recent_flows: flows = 0, behind }, viaShown) {
+  if (trouble === "failing" && flows === 0) return h("span.via.failure", {}, "failing");
   if (trouble === "failing") return h("span.via.failure", { title: `${tally(failed, flows)} in the last 30 s seen` }, `${percent(failed, flows)} failing`);
   return trouble === "hit" && h("span.via.failure", { title: `The calls that ${behind} sends on are failing.` }, viaShown ? "hit" : `hit behind ${behind}`);
 }

@@ -6,8 +6,8 @@ import { clock, count } from "./format.js";
 import { breakable } from "./parts.js";
 import { go, link } from "./route.js";
 import { ask, failureOf, slow } from "./store.js";
-import { atInstant, now } from "./time.js";
-import { timeIn } from "./times.js";
+import { atInstant, clusterClock, now } from "./time.js";
+import { timesIn } from "./times.js";
 
 /** @typedef {{text: string, note: string, href: string}} Match */
 /** @typedef {{matches: Match[], footer: string, refused?: boolean}} Found */
@@ -32,19 +32,22 @@ function setText(value) {
 /** @param {string} name @param {string} note @returns {Match} */
 const serviceMatch = (name, note) => ({ text: name, note, href: link({ service: name }) });
 
-/** Offers the addresses in a text, at its time if it has one. @param {string} query @returns {Found} */
+/** Offers the addresses in a text, at each of its times. @param {string} query @returns {Found} */
 function addressMatches(query) {
   const addresses = addressesIn(query).slice(0, maxMatches);
-  const logged = addresses.length > 0 && timeIn(query, now());
+  const times = addresses.length > 0 ? timesIn(query, clusterClock()) : [];
+  const past = times.filter((t) => !t.unread && t.time <= now());
+  const logged = times.find((t) => t.unread) ?? past.at(0) ?? times.at(0);
   const offer = (/** @type {string} */ note, when = {}) => addresses.map((address) => ({ text: address, note, href: link({ address, ...when }) }));
   if (!logged) {
-    const more = addresses.length > 0 && query.length > addresses[0].length + "[]:65535".length;
+    const more = addresses.length > 0 && (/\s/.test(query) || query.length > addresses[0].length + "[]:65535".length);
     return { matches: offer("who held this address"), footer: more ? "No time was found in this text, so the answer is for the end of the range." : "" };
   }
   if (logged.unread) return { matches: [], footer: `“${logged.unread}” can be read in several ways. Write the line's time as 2027-01-06 15:04:05 -05:00.`, refused: true };
   const time = `${clock(logged.time)} UTC`;
   if (logged.time > now()) return { matches: [], footer: `The line's time, ${time}, is yet to come. Put its offset after it, such as +02:00.`, refused: true };
-  return { matches: offer(`who held it at ${time}`, atInstant(logged.time)), footer: logged.zoned ? "" : "The line names no zone, so its time is read as UTC." };
+  const notes = [times.length > 1 && "The line has several times. Choose that of the call.", past.some((t) => !t.zoned) && "The line names no zone, so its time is read as UTC."];
+  return { matches: past.flatMap((t) => offer(`who held it at ${clock(t.time)} UTC`, atInstant(t.time))).slice(0, 2 * maxMatches), footer: notes.filter(Boolean).join(" ") };
 }
 
 /** Offers the namespace that several matches share. @param {string} query @param {string[]} names */
@@ -59,7 +62,7 @@ function find(query) {
   const pasted = addressMatches(query);
   const addresses = pasted.matches;
   // A service's name may have an address in it, but a bare address or a line of text is no name.
-  if (!query || pasted.refused || (addresses.length > 0 && (/\s|^[\d.:]+$/.test(query) || query.length > longestName))) return pasted;
+  if (!query || pasted.refused || (addresses.length > 0 && (/[\s"]|^[\d.:]+$/.test(query) || query.length > longestName))) return pasted;
   if (query.includes("*")) return { matches: [serviceMatch(query, "every service that matches"), ...addresses], footer: "" };
   const answer = ask("services", { q: query, limit: maxMatches }, { every: slow, aside: "search" });
   if (!answer) {

@@ -11,7 +11,8 @@ import { route } from "./route.js";
  * @property {boolean} pausable
  * @property {boolean} heavy The node computes few such questions at once, and refuses those that wait long.
  * @property {number} every The least milliseconds from one answer to the next request.
- * @property {number} cost How many milliseconds its last answer took, if it is heavy.
+ * @property {number} cost How many milliseconds the quicker of its last two answers took, if it is heavy. One stall says nothing of the next.
+ * @property {number} [took] Those of the last.
  * @property {any} [answer]
  * @property {string} [answered] The url that the answer is to.
  * @property {number} answeredAt
@@ -121,7 +122,8 @@ async function load(slot) {
   let busy = false;
   try {
     slot.answer = await get(url, AbortSignal.any([request.signal, AbortSignal.timeout(requestTimeout)]));
-    Object.assign(slot, { answered: url, answeredAt: performance.now(), error: undefined, cost: slot.heavy ? performance.now() - began : 0 });
+    const took = performance.now() - began;
+    Object.assign(slot, { answered: url, answeredAt: performance.now(), error: undefined, took, cost: slot.heavy ? Math.min(took, slot.took ?? took) : 0 });
   } catch (error) {
     busy = error instanceof Refusal && error.busy;
     // A busy node is no news while the answer on show is still fresh.

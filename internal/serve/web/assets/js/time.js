@@ -23,7 +23,7 @@ export function clusterStatus() {
   return status;
 }
 
-const clusterClock = () => Date.now() + skew;
+export const clusterClock = () => Date.now() + skew;
 
 /** Returns the end of the window that the cluster's clock is in. */
 export const now = () => Math.ceil(clusterClock() / windowMillis) * windowMillis;
@@ -75,8 +75,8 @@ export function step(share) {
  */
 export function togglePause(shown) {
   if (isPaused()) {
-    if (pausedFromLive) goLive();
-    else setPaused(false);
+    setPaused(false);
+    if (pausedFromLive) adjust({ to: null, at: undefined });
     return;
   }
   pausedFromLive = route.to === null;

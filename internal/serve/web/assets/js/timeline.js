@@ -53,7 +53,7 @@ export function timeline(title, ends) {
   const points = answer && !answer.partial ? rates(answer, answer.points.map((p) => p.flows), answer.points.map((p) => p.failed)) : [];
   return h("section.timeline", {},
     h("div.caption", {},
-      h("span", {}, title, points.length > 0 && ` · peak ${rate(Math.max(...points.map((p) => p.rate)))}/s`,
+      h("span", {}, title, points.some((p) => p.rate > 0) && ` · peak ${rate(Math.max(...points.map((p) => p.rate)))}/s`,
         points.some((p) => p.failed > 0) && h("span.failure", {}, " · filled: failed"),
         answer?.partial && " · not drawn, as some data can't be reached"),
       h("span.key", {}, Object.entries(meanings).map(([state, meaning]) => h("span", { title: meaning }, h("i", { class: state }), state))),

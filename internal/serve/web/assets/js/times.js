@@ -29,8 +29,8 @@ const zone = String.raw`(?<zone> ?(?:UTC|GMT)?(?<offset>[+-]\d\d:?\d\d|(?<! )[+-
 /** The abbreviations in the time zone database, and common ones that it has dropped. */
 const zoneNames = "A[CEW][DS]T|(?:[ACEHIMNP]|AK|NZ)[DS]T|[CEMP]T|[CEMW]ES?T|[CEW]AT|[BGJKS]ST|SAST|MSK|WIB|WITA?|(?:A[CFMRZ]|B[OT]|BRS?|CLS?|CO|EC|FJ|HK|IC|IR[DS]|M[MUVY]|NP|P[EGHKY]|S[BG]|TR|U[YZ]|VE)T";
 /** A zone's name may stand for several offsets, and a date of numbers alone for two days. */
-const zoneName = new RegExp(String.raw`^ (?:${zoneNames}|(?:Africa|America|Asia|Atlantic|Australia|Etc|Europe|Indian|Pacific|US)/\w+)\b`);
-const unreadSuffix = /^(?:[+-]\d| ?[ap]\.m\.)/i;
+const zoneName = new RegExp(String.raw`^ \(?(?:${zoneNames}|(?:Africa|America|Asia|Atlantic|Australia|Etc|Europe|Indian|Pacific|US)/\w+)\b`);
+const unreadSuffix = /^(?:[+-]\d| [+-][01]\d(?![\w.:]| ?(?:[mnuµ]?s|[a-z]+b)\b)| ?[ap]\.m\.)/i;
 const unreadDate = new RegExp(String.raw`(?:(?<![\d.])\d{1,4}(?<mark>[-/.])\d\d?\k<mark>\d{1,4}|(?<![\w.])\d{8}|${monthName}[a-z]*[ ,\d-]*\d(?:st|nd|rd|th)?)(?:T|[\s,@|;-]+(?:at )?)$`, "i");
 /** Seconds since 1970, or their thousandths, millionths or billionths. */
 const unix = String.raw`(?<unix>\d{10})(?<fraction>\.\d+|(?:\d{3}){0,3})`;
@@ -83,18 +83,21 @@ function unreadAround(parts, before, after) {
 }
 
 /**
- * Finds the time of a log line, and whether it names its zone. Unread is the part of it that can't be read for sure.
+ * Finds the times of a log line in their order, and whether each names its zone. Unread is the part of one that can't be read for sure.
  * @param {string} line @param {number} now
  */
-export function timeIn(line, now) {
+export function timesIn(line, now) {
   const found = forms.flatMap((form) => [...line.matchAll(form)]).flatMap(({ groups = {}, index, 0: text }) => {
     const time = toMillis(groups, now, now);
     const zoned = Boolean(groups.zone ?? groups.unix);
     const unread = unreadAround(groups, line.slice(0, index), line.slice(index + text.length));
     // Among other text, 12:30 or ten digits may be anything.
     const likely = groups.unix ? time <= now && time > now - 366 * dayMillis : time > 0 && (groups.second ?? groups.day ?? groups.half ?? unread);
-    return likely ? { time, zoned, unread: unread ? unread[0].trim() : "" } : [];
+    return likely ? { time, zoned, unread: unread ? unread[0].trim().replace("(", "") : "", index, end: index + text.length } : [];
   });
+  // A later form may match a part of what an earlier one has read whole.
+  const whole = found.filter((t, i) => !found.slice(0, i).some((other) => other.index < t.end && t.index < other.end)).sort((a, b) => a.index - b.index);
   const ago = /(?<![\w.:])(?:\d+(?:\.\d+)?[dhms])+ ago\b/.exec(shortUnits(line));
-  return found.at(0) ?? (ago && parseLength(ago[0].slice(0, -4)) > 0 && { time: parseTime(ago[0], now), zoned: true, unread: "" });
+  if (whole.length === 0 && ago && parseLength(ago[0].slice(0, -4)) > 0) return [{ time: parseTime(ago[0], now), zoned: true, unread: "" }];
+  return whole.filter((t, i) => whole.findIndex((other) => other.time === t.time) === i);
 }

@@ -71,7 +71,8 @@ function dependents(answer, filtered, failures) {
   const ghosts = isOpen("blast-ghosts") ? askBlast(answer.service, { likely: "ghost" }) : undefined;
   return [
     !called && nothing("callers", answer),
-    filtered ? ranked.total === 0 && h("p.empty", {}, "No path matches.") : failingTables("caller", failures),
+    failingTables("caller", failures),
+    filtered && ranked.total === 0 && h("p.empty", {}, "No path matches."),
     paths(answer),
     table({
       ...shared, id: "blast-ranked", title: filtered ? "Matching" : "Ranked", rows: ranked.services, total: ranked.total, first: 10,

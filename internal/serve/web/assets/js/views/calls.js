@@ -51,7 +51,7 @@ export function map(service, askSide, groups) {
     const filtered = match && askSide(side, match);
     return h("section.side.panel", { key: side, id: `${side}s` },
       h("div.top", {}, h("h2", {}, title),
-        filtered && whole ? h("small.matched", {}, `${count(filtered.total)} of ${count(whole.total)} match`) : unattributedShare(whole),
+        filtered && whole ? h("small.matched", {}, `${count(filtered.total)} of ${count(whole.total)} edges match`) : unattributedShare(whole),
         filterBox(`match_${side}`, `Filter ${side}s`)),
       filtered ? groups(side, filtered, match) : whole ? groups(side, whole) : waiting());
   };
@@ -204,7 +204,7 @@ function besideEdges(side, answer) {
         name((r) => failureNote(r, answer)),
         { title: "Avg/s", kind: "number", cell: (r) => averageRate(r.flows, answer) },
         { title: "State", kind: "state", cell: (r) => badge(stateOf(r)) },
-        { title: "", kind: "actions", cell: (r) => hideButton(r[side]) },
+        { title: "", kind: "actions", cell: (r) => [whyLink(r.caller, r.callee), hideButton(r[side])] },
       ],
     }),
     table({

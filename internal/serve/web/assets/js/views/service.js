@@ -2,7 +2,7 @@
 // screen says who calls it, how sure that is, what changed and what else breaks.
 
 import { h } from "../dom.js";
-import { hitCalls } from "../failing.js";
+import { hitCallers } from "../failing.js";
 import { averageRate, count, percent, several } from "../format.js";
 import { breakable, figure, serviceLink } from "../parts.js";
 import { adjust, link, range, route } from "../route.js";
@@ -74,7 +74,7 @@ const doubt = (n, what) => n > 0 && h("span.doubt", {}, `+ ${count(n)} ${what}`)
 const alarm = (n, what) => n > 0 && h("span.caveat", {}, `${count(n)} ${what}`);
 
 /** Counts the callers in trouble now. Every tab takes them from the one answer, so that all agree. @param {api.EdgesAnswer} [inbound] */
-const victims = (inbound) => (inbound ? [alarm(inbound.total_ongoing, "failing"), alarm(hitCalls(inbound).total, "hit")] : []);
+const victims = (inbound) => (inbound ? [alarm(inbound.total_ongoing, "failing"), alarm(hitCallers(inbound), "hit")] : []);
 
 /**
  * Marks figures that may be too low, even while their own tab is not the one open.

@@ -75,7 +75,8 @@ function sources(status) {
   // A source's idle time leaves outages out, and stands still itself while this node has no news.
   const timed = !status.paused && !status.warnings.some((w) => w.code === "stale" || w.code === "partial");
   return table({
-    id: "holding-back", title: timed ? "Finality waits for" : "Sources", note: "furthest behind first", rows: status.holding_back, first: 6, key: (s) => s.kind + s.name,
+    id: "holding-back", title: timed ? "Finality waits longest for" : "Sources", note: "up to ten of each kind, furthest behind first", first: 6,
+    rows: status.holding_back.toSorted((a, b) => Number(a.kind === "flows") - Number(b.kind === "flows")), key: (s) => s.kind + s.name,
     columns: [
       { title: "Source", cell: (s) => s.name },
       { title: "Sends", kind: "minor", cell: (s) => s.kind },

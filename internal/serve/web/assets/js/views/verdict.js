@@ -18,7 +18,7 @@ export function verdict(caller, callee, answer) {
   const { edges, hint } = answer;
   const [sure, unsure] = [edges.filter((e) => e.confirmed), edges.filter((e) => !e.confirmed)];
   if (unsure.length > 0) noteFlow(callee, hint?.via ?? unsure[0].via, answer.samples);
-  const gone = unsure.length === 0 && !answer.partial && ghostGone(caller, callee);
+  const gone = unsure.length === 0 && !answer.partial && ghostGone(caller, callee, sure.length > 0);
   const others = withoutEdge(caller, callee);
   if (edges.length === 0) return [failures(answer), gone, others ?? (!gone && noEdge(answer))];
   // Each path is confirmed on its own, so nothing is said of the pair unless it holds for all.
@@ -86,8 +86,11 @@ function noteFlow(callee, via, samples) {
   amend({ flow: sample.time, src: end(sample.src, sample.src_holder), dst: via.length === 0 ? end(sample.dst, sample.dst_holder) : undefined });
 }
 
-/** Says whose the noted flow was, if one of its ends now has another owner. @param {string} caller @param {string} callee */
-function ghostGone(caller, callee) {
+/**
+ * Says whose the noted flow was, if one of its ends now has another owner. One flow does not speak for a pair that has others.
+ * @param {string} caller @param {string} callee @param {boolean} real
+ */
+function ghostGone(caller, callee, real) {
   const at = route.flow;
   const moved = [[route.src, caller], [route.dst, callee]].flatMap(([end, was]) => {
     if (!at || !end) return [];
@@ -96,7 +99,7 @@ function ghostGone(caller, callee) {
     if (!owner || owner.service === was) return [];
     return [[" At ", clock(owner.at, 3), ", ", addressLink(address, network, at), " belonged to ", serviceLink(owner.service), ` (${workload(owner)}), and not to ${was}.`]];
   });
-  return moved.length > 0 && line(badge("gone"), ["It was a ghost, and a late lease has moved its flows.", moved]);
+  return moved.length > 0 && line(badge("gone"), [real ? "A late lease has moved some flows that it had." : "It was a ghost, and a late lease has moved its flows.", moved]);
 }
 
 /** @param {api.PossibleCaller} p @param {string} callee */
