@@ -192,6 +192,7 @@ func bulk(seed uint64, n int) api.LeaseRequest {
 			c = api.Claim{ID: c.ID, Sure: c.Sure, Since: from, Address: api.Range(host(0)), Workload: fmt.Sprint(field()), Service: c.Backend, Role: api.RoleProxy}
 			c.Yields = []api.Yield{api.YieldNever, api.YieldMeanwhile, api.YieldForGood}[rng.IntN(3)]
 			e = api.Event{Kind: api.Acquire, Time: from, Address: host(0), Workload: c.Workload, Service: c.Service, UntilReleased: e.UntilReleased}
+			e.End, e.Sighted = c.Sure.Until, !c.Sure.Until.IsZero() && rng.IntN(2) == 0
 		}
 		if req.Open {
 			req.Claims = append(req.Claims, c)

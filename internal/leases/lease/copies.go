@@ -38,13 +38,19 @@ type copyKind struct {
 
 func (r *record) kind() copyKind { return copyKind{r.source, r.flags, r.verdict, r.end()} }
 
-// A crowd has the copies of an event that has over usualEvents.
+// A crowd sums up the copies of an event that has over usualEvents, so that a further one costs the same however many there are.
 type crowd struct {
-	// firsts has the first copy of each kind.
+	// firsts has the first copy of each source with each set of flags, and extremes is beside it.
 	firsts   []record
-	kinds    map[copyKind]bool
+	extremes []extremes
+	places   map[copyKind]int
+	// byEnd has the first copy with each end, and labelled the copy with each end and labels.
+	byEnd    map[copyKind]record
 	labelled map[labelledCopy]record
 }
+
+// extremes are the copies with the first end, the last end and the first verdict. No other decides a term or a verdict.
+type extremes [3]record
 
 type labelledCopy struct {
 	source  sourceID
@@ -52,14 +58,54 @@ type labelledCopy struct {
 	details string
 }
 
-func (c *crowd) add(r record) {
-	if !c.kinds[r.kind()] {
-		c.kinds[r.kind()], c.firsts = true, append(c.firsts, r)
+func newCrowd(copies []record) *crowd {
+	c := &crowd{places: map[copyKind]int{}, byEnd: map[copyKind]record{}, labelled: map[labelledCopy]record{}}
+	for _, r := range copies {
+		c.add(r)
 	}
-	c.labelled[labelledCopy{r.source, r.flags & (copyFlags | recalled), string(r.details)}] = r
+	return c
 }
 
-// appendCopies appends the copies of r's event. It may leave out those that only add other labels than r's.
+func (c *crowd) add(r record) {
+	i, known := c.places[copyKind{source: r.source, flags: r.flags}]
+	if !known {
+		i, c.firsts, c.extremes = len(c.firsts), append(c.firsts, r), append(c.extremes, extremes{r, r, r})
+		c.places[copyKind{source: r.source, flags: r.flags}] = i
+	}
+	most := &c.extremes[i]
+	for j, beats := range [...]bool{r.end() < most[0].end(), r.end() > most[1].end(), r.verdict < most[2].verdict} {
+		if beats {
+			most[j] = r
+		}
+	}
+	sent := copyKind{source: r.source, flags: r.flags & (copyFlags | recalled), end: r.end()}
+	if _, known := c.byEnd[sent]; !known {
+		c.byEnd[sent] = r
+	}
+	c.labelled[labelledCopy{r.source, sent.flags, string(r.details)}] = r
+}
+
+// appendFor appends the copy that r repeats, if there is one, and then those that decide what becomes of it.
+func (c *crowd) appendFor(dst []record, r *record) []record {
+	same, repeats := c.labelled[labelledCopy{r.source, r.flags & copyFlags, string(r.details)}]
+	if len(r.labels()) == 0 {
+		same, repeats = c.byEnd[copyKind{source: r.source, flags: r.flags & copyFlags, end: r.end()}]
+	}
+	if repeats {
+		dst = append(dst, same)
+	}
+	dst = append(dst, c.firsts...)
+	for i := range c.extremes {
+		for j := range c.extremes[i] {
+			if other := &c.extremes[i][j]; other.kind() != c.firsts[i].kind() {
+				dst = append(dst, *other)
+			}
+		}
+	}
+	return dst
+}
+
+// appendCopies appends the copies of r's event. Of a crowd it leaves out those that make no difference to r.
 func (p *pass) appendCopies(dst []record, s *store, r *record) []record {
 	c := p.crowdOf(r)
 	if c == nil {
@@ -67,20 +113,12 @@ func (p *pass) appendCopies(dst []record, s *store, r *record) []record {
 		if len(all)-len(dst) <= usualEvents {
 			return all
 		}
-		c = &crowd{kinds: map[copyKind]bool{}, labelled: map[labelledCopy]record{}}
-		for _, found := range all[len(dst):] {
-			c.add(found)
-		}
-		if p.crowds == nil {
+		if c = newCrowd(all[len(dst):]); p.crowds == nil {
 			p.crowds = map[eventKey]*crowd{}
 		}
 		p.crowds[r.key()] = c
 	}
-	dst = append(dst, c.firsts...)
-	if same, ok := c.labelled[labelledCopy{r.source, r.flags & copyFlags, string(r.details)}]; ok {
-		dst = append(dst, same)
-	}
-	return dst
+	return c.appendFor(dst, r)
 }
 
 func (p *pass) crowdOf(r *record) *crowd {

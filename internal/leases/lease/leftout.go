@@ -10,11 +10,12 @@ import (
 // applied. A file may be older than the end of a lease, so it answers for nothing that a stale source has sent.
 // It keeps only what it adds under that source's name, which the listing would otherwise end unheard.
 func (t *Table) SecondHand(b Batch, stale bool) *Batch {
+	var walk pass
 	b.Events = slices.DeleteFunc(slices.Clone(b.Events), func(e Event) bool {
 		switch e.Kind {
 		case acquire:
 			r := t.record(&b, &e)
-			return !stale || sentBy(t.store.appendCopies(nil, &r), func(s sourceID) bool { return s == r.source })
+			return !stale || sentBy(walk.appendCopies(nil, &t.store, &r), func(s sourceID) bool { return s == r.source })
 		case route:
 			_, repeat := t.routes.verdicts[t.routeCopy(&b, &e)]
 			return stale && repeat

@@ -60,12 +60,13 @@ type question struct {
 func (t *Table) questions(b *Batch, firsts []int) []*question {
 	var questions []*question
 	var copies []record
+	var walk pass
 	for start := 0; start < len(firsts); start += lockedEvents {
 		t.mu.RLock()
 		for i := start; i < min(start+lockedEvents, len(firsts)); i++ {
 			if e := &b.Events[i]; firsts[i] == i && e.isLease() && e.Time < t.horizon {
 				r := t.record(b, e)
-				copies = t.store.appendCopies(copies[:0], &r)
+				copies = walk.appendCopies(copies[:0], &t.store, &r)
 				_, repeat := repeated(&r, copies)
 				if !repeat && t.needsArchive(&r, copies) && (len(copies) > 0 || e.Time >= t.expired) {
 					questions = append(questions, &question{record: r, event: e})
@@ -112,10 +113,10 @@ func (t *Table) consultArchive(questions []*question, segments []*segment) error
 			addresses[i] = q.addr
 		}
 		errs = append(errs, t.readSegment(s, slices.Compact(addresses), func(archived []record) {
-			ending := newEnding(archived, hop.Forever)
+			ending, crowds := newEnding(archived, hop.Forever), map[int]*crowd{}
 			for ; len(open) > 0 && open[0].addr.Compare(archived[0].addr) <= 0; open = open[1:] {
 				if open[0].addr == archived[0].addr {
-					open[0].hear(archived, ending)
+					open[0].hear(archived, ending, crowds)
 				}
 			}
 		}))
@@ -126,8 +127,8 @@ func (t *Table) consultArchive(questions []*question, segments []*segment) error
 	return errors.Join(errs...)
 }
 
-// hear takes in one segment's sorted records of the question's address.
-func (q *question) hear(archived []record, e ending) {
+// hear takes in one segment's sorted records of the question's address. Crowds has those among them by their first indexes.
+func (q *question) hear(archived []record, e ending, crowds map[int]*crowd) {
 	first, _ := slices.BinarySearchFunc(archived, q, func(r record, q *question) int { return compareEvents(&r, &q.record) })
 	if q.marks |= e.marks(&q.record); q.is(isClaim) {
 		for i, said := first, q.terms(); i < len(archived) && sameEvent(&archived[i], &q.record); i++ {
@@ -138,8 +139,14 @@ func (q *question) hear(archived []record, e ending) {
 		}
 		return
 	}
-	for i := first; i < len(archived) && sameEvent(&archived[i], &q.record); i++ {
-		found := archived[i]
+	copies := copiesFrom(archived[first:], &q.record)
+	if len(copies) > usualEvents {
+		if crowds[first] == nil {
+			crowds[first] = newCrowd(copies)
+		}
+		copies = crowds[first].appendFor(nil, &q.record)
+	}
+	for _, found := range copies {
 		found.workload, found.details = q.workload, slices.Clone(found.details) // Or they would pin the block.
 		q.copies = append(q.copies, found)
 	}

@@ -121,11 +121,14 @@ func appendAcquire(dst []tenure, copies []record, next []succession, first int32
 			plainEnd = min(plainEnd, c.from)
 		}
 	}
-	plainUntil := hop.Time(0)
+	plainUntil, sighting := hop.Time(0), -1
 	for i := range copies {
 		c := &copies[i]
 		if c.is(sighted) && c.from < c.end() { // Its holder was seen there, so nothing ends it early.
-			dst = append(dst, tenure{c.from, c.end(), first, first, false})
+			if sighting < 0 || dst[sighting].from != c.from {
+				sighting, dst = len(dst), append(dst, tenure{c.from, c.from, first, first, false})
+			}
+			dst[sighting].until = max(dst[sighting].until, c.end())
 		}
 		until := min(end, c.end())
 		if from := max(c.from, plainUntil); from < min(until, plainEnd) {

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sort"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -68,11 +69,12 @@ func (t *Table) held(at hop.Time, wanted func(*event) bool) iter.Seq2[[]record, 
 
 // copiesOf returns the copies of a tenure's acquire.
 func copiesOf(records []record, c tenure) []record {
-	end := int(c.first)
-	for end < len(records) && sameEvent(&records[end], &records[c.first]) {
-		end++
-	}
-	return records[c.first:end]
+	return copiesFrom(records[c.first:], &records[c.first])
+}
+
+// copiesFrom returns the copies of r's event that some sorted records begin with.
+func copiesFrom(sorted []record, r *record) []record {
+	return sorted[:sort.Search(len(sorted), func(i int) bool { return !sameEvent(&sorted[i], r) })]
 }
 
 func sentBy(copies []record, match func(sourceID) bool) bool {

@@ -3,6 +3,7 @@ package lease
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -217,5 +218,31 @@ func TestArchivedCopiesAddLittleToAnEntry(t *testing.T) {
 	s.must(err)
 	if first, repeat := len(b.Events[0].Copies), len(b.Events[1].Copies); first == 0 || first > 64 || repeat > 0 {
 		t.Errorf("the copies take %d and %d bytes", first, repeat)
+	}
+}
+
+func TestATermCostsNoMoreForTheEndsThatItHasHad(t *testing.T) {
+	cost := func(n int, sighted bool) uint64 {
+		s, events := newScenario(t), make([]api.Event, n)
+		for i := range events {
+			events[i] = acquired(10, oneIP, "db-1")
+			events[i].End, events[i].Sighted = sec(20+i).UTC(), sighted
+		}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for _, horizon := range []int{15, 1e5, 2e5} { // They are repeated in memory, and in the archive.
+			if got := s.send(events...); horizon > 15 && got.Added > 0 {
+				t.Errorf("%d repeats are new", got.Added)
+			}
+			s.archive(horizon)
+		}
+		runtime.ReadMemStats(&after)
+		s.wantHistory(oneIP, "0 never leased", "10 db-1", fmt.Sprint(20+(n-1)*int(bit(sighted)), " between tenants"))
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	for _, sighted := range []bool{false, true} {
+		if few, many := cost(125, sighted), cost(1000, sighted); many > 20*few {
+			t.Errorf("125 ends take %d bytes, and 1,000 take %d", few, many)
+		}
 	}
 }
