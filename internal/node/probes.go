@@ -13,6 +13,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/ingest/flowlog"
 	"github.com/leasemap/leasemap/internal/ingest/probed"
+	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -133,6 +134,10 @@ func (n *Node) Forwards(q *api.ForwardsQuery) (api.ForwardsAnswer, *api.Error) {
 }
 
 func (n *Node) describe(d flowlog.Description, done func(*api.Error)) {
+	if n.starving() { // A flow log keeps every entry until its flows have settled.
+		done(api.Errorf(api.CodeOverloaded, "%s", control.StarvingReason))
+		return
+	}
 	if n.probes.unstored == nil {
 		n.probes.unstored = map[replica.GroupID]*descriptions{}
 	}

@@ -66,6 +66,12 @@ func outlastFullDisks(t *testing.T, segmentBytes int64, filling time.Duration, s
 			leases(api.LeaseRequest{Source: "away", CompleteBefore: began})(n, func(bool) {})
 			leases(api.LeaseRequest{Source: "away"})(n, func(bool) {}) // As an agent that is stuck greets.
 			leases(api.LeaseRequest{Source: "job", Run: "1", CompleteBefore: began, Last: true})(n, func(bool) {})
+			news := wire.ProbedQuery{Source: "probe-0", WatchingSince: began.UnixNano(), Machine: wire.NewMachine("", nil), Restated: true}
+			n.Probed(news.Append(nil), func(_ api.ProbedAnswer, refusal *api.Error) {
+				if refusal != nil && refusal.Code == api.CodeInvalid {
+					t.Error(refusal)
+				}
+			})
 			if j.Elapsed()/time.Second%90 == 0 { // Two instances that take turns.
 				leases(api.LeaseRequest{Source: "present", Instance: fmt.Sprint(j.Elapsed() / time.Second % 180)})(n, func(bool) {})
 			}
