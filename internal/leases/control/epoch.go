@@ -119,5 +119,10 @@ func (c *core) endListing(s *leaseSource, r *leaseRequest) {
 	if !r.inEpoch() && !c.firstClaims() && !c.lostTimeIsOpen() {
 		c.table.ListReleased(c.Listed, s.Name)
 	}
-	c.endUnlisted(s, s.reached())
+	// The events of a source that had stopped may have ended in fixed time. After a restore, those name nobody already.
+	late := Notice{Code: LeaseTooLate, Source: s.Name, From: s.reached(), To: c.FixedBefore}
+	judged, before := !r.inEpoch() && !c.firstClaims() && s.Vouched == 0 && s.reached() != 0, c.table.Owning()
+	if c.endUnlisted(s, s.reached()); judged && c.table.Owning() > before {
+		c.note(late)
+	}
 }

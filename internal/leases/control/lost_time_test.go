@@ -217,3 +217,15 @@ func TestGivingUpTheImportOfAnEarlierReleaseLeavesANotice(t *testing.T) {
 	s.change(api.Retire, likeAnImport)
 	s.wantNotices(Notice{Code: LeaseTooLate, Source: likeAnImport, From: sec(500), To: sec(1010)})
 }
+
+func TestTheEventsThatAnEndedJobLeavesOutAreTooLate(t *testing.T) {
+	held := []api.Event{leased(100, 0, "db"), leased(100, 1, "cart")}
+	for listed, want := range map[int][]Notice{1: {{Code: LeaseTooLate, Source: "job", From: sec(500), To: sec(900)}}, 2: nil} {
+		s := newScenario(t)
+		s.send(api.LeaseRequest{Source: "job", Run: "1", CompleteBefore: at(500), Last: true, Events: held})
+		s.states("other", 900)
+		s.send(api.LeaseRequest{Source: "job", Run: "2", Relist: true})
+		s.list("job", held[:listed]...)
+		s.wantNotices(want...)
+	}
+}

@@ -236,7 +236,12 @@ func (t *Table) Size() (addresses, events, files int) {
 
 // Records returns how many a snapshot would have. It is for the writer.
 func (t *Table) Records() int {
-	return len(t.store.events) + len(t.routes.records) + len(t.routes.claims) + len(t.readiness.all)
+	return t.Owning() + len(t.readiness.all)
+}
+
+// Owning is Records for those that bear on owners and routes.
+func (t *Table) Owning() int {
+	return len(t.store.events) + len(t.routes.records) + len(t.routes.claims)
 }
 
 // Waiting counts the events that are in memory only for now.
