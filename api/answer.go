@@ -105,6 +105,7 @@ const (
 	WarnOutsideRetention  WarningCode = "outside_retention"
 	WarnLateFlows         WarningCode = "late_flows"
 	WarnUncountedCalls    WarningCode = "uncounted_calls"
+	WarnCalleeUnprobed    WarningCode = "callee_unprobed"
 	WarnEmptyBase         WarningCode = "empty_base"
 	WarnSamplesMissing    WarningCode = "samples_missing"
 	WarnTargetUnknown     WarningCode = "target_unknown"

@@ -6,11 +6,13 @@
 
 **Cause.** A datagram had a direction only if conntrack had its entry and the ports agreed with that.
 
-**Fix.** The probe weighs conntrack, the ports and the calls that it remembers. A datagram is undirected only where they say nothing or cancel out. If it fails, it also gives a failed witness. No flow accounts for an undirected record. [The design](probe-checks.md) has what else was tried.
+**Fix.** The probe weighs conntrack, the ports and the calls that it remembers. A datagram is undirected only where they say nothing or cancel out. If it fails, it also gives a failed witness. No flow of another window accounts for an undirected record. [The design](probe-checks.md) has what else was tried.
 
 **Cost.** A server that speaks first after all three have forgotten is taken for the client.
 
 **Test.** `TestDatagramsDirection`, `TestDatagramsCountWhateverTheirPorts` and `TestUndirectedDatagramThatFailsIsAFailedPossibleCall`.
 
-**What stays of hosts-13.** A translated witness still drops an undirected flow between the same services, since a shard keeps both without their protocol. Another kind of row would
-break the corrections of rows that were counted before an upgrade. A probe that sends both for one pair of addresses gives `probe_blind`, as `TestUndirectedFlowThatATranslatedWitnessDropsHasANotice` shows.
+**What stays of paths-4 and hosts-13.** A flow or a translated witness still drops an undirected flow between the same services in its own window. A probe that sends both for one pair of addresses
+gives `probe_blind`, as `TestUndirectedFlowThatAnotherRecordDropsHasANotice` shows.
+
+**Tried.** Letting no flow drop an undirected one in a shard. History keeps only the unmatched rows, so after an upgrade the windows that 0.5.0 had stored differed from their recomputation, in 28 rows of its fixture.

@@ -24,7 +24,7 @@ tenant that calls a gossip peer would have that peer's replies counted as calls 
 
 A server that pushes after all three have forgotten sends the same packets as a one-way client. The probe calls that a new exchange, as 0.4.1 did.
 
-Some of a pair's datagrams can still be undirected. A flow of that pair used to account for them, which hid the short count and any failure. Now none does, and the probe sends a failed witness beside an undirected call that fails.
+Some of a pair's datagrams can still be undirected. A flow of that pair used to account for them, which hid the short count and any failure. Now only one in the same window does, for which the probe gives a notice. It also sends a failed witness beside an undirected call that fails.
 A failed measure for undirected rows was not taken: after an upgrade, a correction would subtract failures that were never added, which stops a shard.
 
 ## Counts

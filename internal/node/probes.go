@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -59,6 +60,10 @@ type gathered struct {
 	every time.Duration
 	// settledBefore is the time from which windows waited for a lease source, or 0 if there was none.
 	settledBefore hop.Time
+	// unprobedMachine names a machine that has a lease and no probe, if there is one.
+	unprobedMachine func() string
+	// presences has the presence of each service that was asked about, by its name.
+	presences sync.Map
 }
 
 // Probed answers a wire.ProbedQuery from memory, and stores its machine if that is news.
@@ -197,7 +202,11 @@ func (n *Node) gatherProbes() {
 			if len(view.LeaseSources) > 0 {
 				settledBefore = max(view.SettledBefore, 1)
 			}
-			n.probes.gathered.Store(&gathered{probed.NewTable(all, clock.Add(-every-probed.Slack)), probed.NewForwards(all), asked, every, settledBefore})
+			table := probed.NewTable(all, clock.Add(-every-probed.Slack))
+			n.probes.gathered.Store(&gathered{
+				Table: table, forwards: probed.NewForwards(all), at: asked, every: every, settledBefore: settledBefore,
+				unprobedMachine: sync.OnceValue(func() string { return n.findUnprobedMachine(table) }),
+			})
 			n.probes.lane.After(probed.Round(every), n.gatherProbes)
 		})
 	})

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
@@ -26,6 +27,9 @@ type Node interface {
 	Leases() *lease.Table
 	// Unled is non-nil, and says why, if the node has no leader to pass some batches to.
 	Unled() error
+	// Unprobed says whether all of a service's addresses are on no machine with a probe, in a fleet that has some, or one was in the
+	// asked time. It need not if the service has callers. If any address is now, it names a machine that has a lease and no probe, if there is one.
+	Unprobed(service string, hasCallers bool, asked progress.Span) (hidden bool, machine string)
 	// HoldsShard reports whether the node has a replica, which it will probably read in place.
 	HoldsShard(shard int) bool
 	ReadShard(shard int, q shard.Question, done func(shard.Part, error))

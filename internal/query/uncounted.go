@@ -13,7 +13,7 @@ import (
 )
 
 // An uncountedCall is a call that only witnesses or undirected flows show. The shards list
-// those that no flow of the same window matches. An answer lists one as possible unless a flow
+// those that no flow of the same window matches. An answer lists one as possible. Unless it is undirected, it does not if a flow
 // anywhere in its range shows the same call, so the two ends' probes need not agree on the window.
 type uncountedCall struct {
 	pair   shard.Pair
@@ -143,7 +143,7 @@ func (r *reading) uncounted(found []*stops) uncountedCalls {
 }
 
 func (u uncountedCalls) dropShownBy(e *shard.Edge) {
-	for _, reason := range [...]api.Possibility{api.Witnessed, api.Undirected, api.Unresolved} {
+	for _, reason := range [...]api.Possibility{api.Witnessed, api.Unresolved} {
 		if c := callOf(e, reason); e.Failed > 0 || u[c].Failed == 0 {
 			delete(u, c)
 		}

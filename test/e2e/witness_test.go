@@ -15,7 +15,7 @@ import (
 func TestUncountedCallsArePossibleAndNoAllClear(t *testing.T) {
 	t.Parallel()
 	c, start := startCluster(t), hoursAgo(2)
-	end, names := start.Add(time.Minute), strings.Fields("mesh hidden db api cache pod node outsider ntp-a ntp-b behind slow fading vip app stray")
+	end, names := start.Add(time.Minute), strings.Fields("mesh hidden db api cache pod node outsider ntp-a ntp-b behind slow fading vip app stray peer vpn")
 	address := func(s string) netip.AddrPort {
 		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(1 + slices.Index(names, s))}), 80)
 	}
@@ -39,15 +39,16 @@ func TestUncountedCallsArePossibleAndNoAllClear(t *testing.T) {
 		record(25, "outsider", "pod", ""), record(25, "outsider", "pod", "failed witness"),
 		record(25, "app", "vip", "failed witness"),
 		record(25, "ntp-a", "ntp-b", "undirected"),
+		record(5, "peer", "vpn", ""), record(25, "peer", "vpn", "undirected"), // Only some of its datagrams have a direction.
 		record(25, "behind", "mesh", "witness"), record(25, "mesh", "db", ""),
 		record(5, "fading", "cache", ""), record(45, "fading", "cache", "witness"),
 	}})
-	if a := c.edges(start, end, final); a.Flows != 4 {
+	if a := c.edges(start, end, final); a.Flows != 5 {
 		t.Errorf("the edges have %d flows", a.Flows)
 	}
 	c.call("/v1/flows", api.FlowRequest{Source: "slow", Run: "r", Seq: 1, Last: true, Flows: []api.Flow{record(25, "slow", "hidden", "witness")}})
 	for range c.Nodes() {
-		c.edges(start, end, func(a api.EdgesAnswer) bool { return a.TotalPossible == 7 })
+		c.edges(start, end, func(a api.EdgesAnswer) bool { return a.TotalPossible == 9 })
 	}
 	during := "&from=" + stamp(start) + "&to=" + stamp(end)
 	for question, want := range map[string]string{
@@ -70,6 +71,9 @@ func TestUncountedCallsArePossibleAndNoAllClear(t *testing.T) {
 		if warns := slices.ContainsFunc(a.Warnings, func(w api.Warning) bool { return w.Code == api.WarnUncountedCalls }); got != want || warns != (want != "") {
 			t.Errorf("%s gives %q and warns %v; want %q", question, got, a.Warnings, want)
 		}
+	}
+	if a := ok[api.EdgesAnswer](c, "/v1/edges?callee=vpn"+during, nil); len(a.Edges) != 1 || len(a.PossibleCallers) != 1 {
+		t.Errorf("the datagram that is in no total is hidden by the edge: %+v", a.PossibleCallers)
 	}
 	var paths []string
 	for _, d := range ok[api.BlastAnswer](c, "/v1/blast?service=cache"+during, nil).Doubtful {

@@ -1,14 +1,19 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/leasemap/leasemap/agent/internal/rig"
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
 )
 
 func TestDatagramsCountWhateverTheirPorts(t *testing.T) {
@@ -128,4 +133,48 @@ func TestCallsThatAKilledProbeHadYetToCheckAreNoticed(t *testing.T) {
 	_ = f.b.probe.Stop(syscall.SIGKILL)
 	f.startProbes(f.b)
 	wantLossNoticed(t, f.Final(t, f.began), called)
+}
+
+// The caller's probe sees what it would if legacy were the server.
+func TestServiceBehindAMachineWithNoProbeGetsNoAllClear(t *testing.T) {
+	f := newFleet(t)
+	f.place(f.legacy.Bridge("172.17.5.1/24"), "registry", "172.17.5.5").Serve("172.17.5.5:5000")
+	f.legacy.Nft(`table ip docker { chain before { type nat hook prerouting priority -100; tcp dport 5000 dnat to 172.17.5.5; }; }`)
+	f.call(f.cart, "192.168.0.9:5000", "legacy", 2)
+	ended := time.Now()
+	f.wantMap()
+	for callee, want := range map[string]bool{"registry": true, "legacy": false, "checkout": false, "node:b": false} {
+		answer, err := f.Edges(t.Context(), client.Query{From: f.began, To: ended, Callee: callee})
+		if err != nil || slices.ContainsFunc(answer.Warnings, func(w api.Warning) bool { return w.Code == api.WarnCalleeUnprobed }) != want {
+			t.Errorf("%s: got %v and %+v", callee, err, answer.Warnings)
+		}
+	}
+}
+
+func TestServiceThatMayBeBehindANodeWithNoProbeSaysSoBesideItsCallers(t *testing.T) {
+	for name, nested := range map[string]bool{"a node": false, "a guest of a probed node": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t)
+			on, address := f.lan, "192.168.0.3"
+			if nested {
+				on, address = f.b.pods, "10.244.2.20"
+			}
+			c := &host{workload: f.place(on, "node:c", address), name: "c", dir: t.TempDir()}
+			f.place(c.Bridge("172.17.5.1/24"), "checkout", "172.17.5.5").Serve("172.17.5.5:8080")
+			c.Nft(`table ip docker { chain before { type nat hook prerouting priority -100; tcp dport 30080 dnat to 172.17.5.5:8080; }; }`)
+			f.call(f.cart, address+":30080", "node:c", 2)
+			f.call(f.web, "10.244.2.9:8080", "checkout", 2)
+			ended := time.Now()
+			f.wantMap()
+			warns := func(callee string, want bool) error {
+				answer, err := f.Edges(t.Context(), client.Query{From: f.began, To: ended, Callee: callee})
+				return errors.Join(err, rig.Unless(slices.ContainsFunc(answer.Warnings, func(w api.Warning) bool {
+					return w.Code == api.WarnCalleeUnprobed && strings.Contains(w.Message, "node:c")
+				}) == want, "%s has the warnings %+v", callee, answer.Warnings))
+			}
+			rig.Check(t, errors.Join(warns("checkout", true), warns("web", false), warns("node:b", false)))
+			f.startProbes(c)
+			rig.Eventually(t, func() error { return warns("checkout", false) })
+		})
+	}
 }

@@ -84,15 +84,12 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 	}
 	switch {
 	case c.direction != directed && !senderHasProbe, !c.uncounted && !held:
-		dst = append(dst, c.flow())
+		dst = r.appendFlow(dst, c)
 	case c.protocol == protoUDP && c.reach == leftHere: // A query's answer may have gone back another way.
 		c.failed = false
 		fallthrough
 	default:
 		dst = r.witnesses.appendSeen(dst, c)
-	}
-	if c.direction == maybeCall && !senderHasProbe {
-		r.witnesses.notePair(keyOf(opener), keyOf(c.callee.Addr()), c.time(), false)
 	}
 	if c.direction == maybeCall && c.failed { // An undirected record has no outcome.
 		failure := *c
@@ -139,6 +136,13 @@ func (r *reporter) appendFollowed(dst []api.Flow, c *followedCall) []api.Flow {
 	}
 	if c.uncounted {
 		return dst
+	}
+	return r.appendFlow(dst, &c.call)
+}
+
+func (r *reporter) appendFlow(dst []api.Flow, c *call) []api.Flow {
+	if c.direction != maybeReply {
+		r.witnesses.notePair(keyOf(c.opener.Addr()), keyOf(c.callee.Addr()), c.time(), c.direction == maybeCall)
 	}
 	return append(dst, c.flow())
 }

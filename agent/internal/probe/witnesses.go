@@ -33,8 +33,8 @@ type witnesses struct {
 	progress time.Time
 
 	sent memory[windowWitness]
-	// pairs has the addresses of each window's translated witnesses and undirected flows. The cluster matches
-	// records by service, so the one drops the other, and shadowed then says so.
+	// pairs has the addresses of each window's flows and translated witnesses, and those of its undirected flows. The cluster
+	// matches records by service, so the former drop the latter, and shadowed then says so.
 	pairs    memory[windowWitness]
 	shadowed hidden
 	// window is the present one.
@@ -103,7 +103,7 @@ func (ws *witnesses) append(dst []api.Flow, w witness, at time.Time) []api.Flow 
 	}
 	ws.sent.add(sent)
 	if w.translated {
-		ws.notePair(w.src, w.dst, at, true)
+		ws.notePair(w.src, w.dst, at, false)
 	}
 	return append(dst, api.Flow{
 		Time: at, Src: netip.AddrPortFrom(w.src.addr(), 0), Dst: netip.AddrPortFrom(w.dst.addr(), w.port),
@@ -111,11 +111,11 @@ func (ws *witnesses) append(dst []api.Flow, w witness, at time.Time) []api.Flow 
 	})
 }
 
-// notePair takes a translated witness, or else an undirected flow.
-func (ws *witnesses) notePair(src, dst key, at time.Time, translated bool) {
-	pair := windowWitness{witness{src: src, dst: dst, translated: translated}, hop.At(at).Window()}
+// notePair takes an undirected flow, or else a record that would drop one.
+func (ws *witnesses) notePair(src, dst key, at time.Time, undirected bool) {
+	pair := windowWitness{witness{src: src, dst: dst, undirected: undirected}, hop.At(at).Window()}
 	ws.pairs.add(pair)
-	if pair.translated = !translated; ws.pairs.has(pair) {
-		ws.shadowed.say("datagrams from %s to %s have no direction, and are hidden by calls that NAT gave those addresses", src.addr(), dst.addr())
+	if pair.undirected = !undirected; ws.pairs.has(pair) {
+		ws.shadowed.say("some datagrams from %s to %s have no direction, and other calls between those addresses hide them", src.addr(), dst.addr())
 	}
 }

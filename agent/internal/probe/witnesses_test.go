@@ -171,13 +171,17 @@ func TestAddressFromAGatewaysPoolIsKnownToHaveAProbe(t *testing.T) {
 	}
 }
 
-func TestUndirectedFlowThatATranslatedWitnessDropsHasANotice(t *testing.T) {
-	for dialled, want := range map[string]bool{"10.0.0.2:8080": true, "10.0.0.3:8080": false} {
+func TestUndirectedFlowThatAnotherRecordDropsHasANotice(t *testing.T) {
+	for dialled, want := range map[string]bool{"10.0.0.2:8080": true, "10.0.0.2:22": true, "10.0.0.3:8080": false} {
 		s, to := newSeat("10.0.0.1/32", "10.1.0.0/24", ""), socket("10.0.0.2:40000")
 		datagram := call{opener: socket("10.1.0.5:5000"), dialled: to, callee: to, link: guestLink, protocol: protoUDP, direction: maybeCall, nanos: 1.8e18}
 		s.appendRecords(nil, &datagram, s.machine)
 		published := call{opener: socket("10.1.0.5"), exit: socket("10.1.0.5"), callee: socket(dialled), protocol: protoTCP, opens: true, nanos: 1.8e18 + 2e9}
-		s.appendFollowed(nil, &followedCall{published, socket("10.2.0.2")})
+		backend := published.callee
+		if backend.Port() == 8080 {
+			backend = socket("10.2.0.2")
+		}
+		s.appendFollowed(nil, &followedCall{published, backend})
 		if reason := s.witnesses.shadowed.reason; (reason != "") != want || api.CheckBlind(reason) != nil {
 			t.Errorf("beside a call to %s it says %q", dialled, reason)
 		}

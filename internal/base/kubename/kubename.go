@@ -1,7 +1,10 @@
 // Package kubename has the rules for naming services that the Kubernetes source and the Hubble reader share.
 package kubename
 
-import "regexp"
+import (
+	"regexp"
+	"strings"
+)
 
 // scheduledRun matches the name that an Argo CronWorkflow gives each Workflow: its own, and the Unix second.
 var scheduledRun = regexp.MustCompile(`^(.+)-\d{10}$`)
@@ -21,3 +24,6 @@ func Service(name string) string { return name + ".svc" }
 
 // Node returns the service of a node's addresses.
 func Node(name string) string { return "node:" + name }
+
+// IsNode reports whether a service is a node's.
+func IsNode(service string) bool { return strings.HasPrefix(service, Node("")) }

@@ -2,8 +2,11 @@ package probed
 
 import (
 	"net/netip"
+	"slices"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
 )
 
 // sites has, by network, the addresses of the machines whose probes have not stopped, and the ranges of their guests.
@@ -29,8 +32,29 @@ func newSites(probes []Probe) sites {
 	return all
 }
 
+// IsEmpty reports whether no probe has described its machine, as in a fleet with other senders.
+func (t *Table) IsEmpty() bool { return len(t.probes) == 0 }
+
 // Watches reports whether an address is on a machine with a probe. A guest that has no route there is known only while it makes calls.
-func (t *Table) Watches(network string, a netip.Addr) bool {
-	rs := t.sites()[network]
-	return rs != nil && (&finder{ranges: rs}).find(keyOf(a)) != span{}
+func (t *Table) Watches(network string, a netip.Addr) bool { return t.siteOf(network, a) != span{} }
+
+func (t *Table) siteOf(network string, a netip.Addr) span {
+	if rs := t.sites()[network]; rs != nil {
+		return (&finder{ranges: rs}).find(keyOf(a))
+	}
+	return span{}
+}
+
+// BeforeProbe returns the part of a lease in which the fleet had probes, and the machine that now has its address had none yet.
+// Those that start within Slack of each other count as starting together.
+func (t *Table) BeforeProbe(network string, a netip.Addr, heldSince hop.Time) progress.Span {
+	if from, to := max(heldSince, t.firstSince), t.siteOf(network, a).since; to.Add(-Slack) > from {
+		return progress.Span{From: from, To: to}
+	}
+	return progress.Span{}
+}
+
+// RunsAt reports whether an address is that of a machine whose probe has not stopped. A guest's host does not count.
+func (t *Table) RunsAt(network string, a netip.Addr) bool {
+	return slices.ContainsFunc(t.owners().owners[netRange{network, api.Range(a)}], func(p *Probe) bool { return !p.Stopped })
 }

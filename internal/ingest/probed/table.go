@@ -19,6 +19,8 @@ import (
 // bits, which need no sorting and fit the processor's cache.
 type Table struct {
 	probes map[string]*Probe
+	// firstSince is when the first of them began.
+	firstSince hop.Time
 	// recent answers for calls from steadyBy on. Few queries reach further back, so the exact
 	// index is made only for them.
 	steadyBy hop.Time
@@ -32,13 +34,13 @@ type Table struct {
 // NewTable indexes the probes. Queries about calls from steadyBy on are the fastest.
 func NewTable(probes []Probe, steadyBy hop.Time) *Table {
 	t := &Table{
-		probes: make(map[string]*Probe, len(probes)), steadyBy: steadyBy,
+		probes: make(map[string]*Probe, len(probes)), firstSince: hop.Forever, steadyBy: steadyBy,
 		recent: newIndex(probes, steadyBy), exact: sync.OnceValue(func() index { return newIndex(probes, 0) }),
 		owners: sync.OnceValue(func() machineIndex { return newMachineIndex(probes) }), passages: sync.OnceValue(func() passages { return newPassages(probes) }),
 		sites: sync.OnceValue(func() sites { return newSites(probes) }),
 	}
 	for i := range probes {
-		t.probes[probes[i].Source] = &probes[i]
+		t.probes[probes[i].Source], t.firstSince = &probes[i], min(t.firstSince, probes[i].Since)
 	}
 	return t
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/count/collapse"
@@ -222,6 +223,9 @@ func (n *Node) Clock() (time.Time, bool) { return Now, !n.ClockUnknown }
 
 // Unled implements query.Node.
 func (n *Node) Unled() error { return n.NoLeader }
+
+// Unprobed implements query.Node.
+func (*Node) Unprobed(string, bool, progress.Span) (hidden bool, machine string) { return false, "" }
 
 // Pressure implements query.Host.
 func (n *Node) Pressure() error { return n.Full }

@@ -12,7 +12,7 @@ import (
 //     show a failure. A translated witness matches everything on its hop.
 //  2. An unmatched hop is followed through middleboxes as a flow would be, but is no evidence of
 //     where a proxy forwards to.
-//  3. In a range, it is a possible call, unless flows of the range show the same call. If it
+//  3. In a range, it is a possible call, unless it is directed and flows of the range show the same call. If it
 //     failed, some of those must have failed too.
 
 // A recordKind says what a record can show.
@@ -102,7 +102,7 @@ func (c Counts) Possible() map[Sighting]int64 {
 		failed[Sighting{Caller: r.Caller, Callee: r.Callee}] += c.FailedRelays[r]
 	}
 	for s := range c.Unmatched {
-		if n, shown := failed[Sighting{s.Caller, s.Callee, s.Via, ""}]; !shown || n == 0 && c.FailedUnmatched[s] > 0 {
+		if n, shown := failed[Sighting{s.Caller, s.Callee, s.Via, ""}]; !shown || s.Reason == api.Undirected || n == 0 && c.FailedUnmatched[s] > 0 {
 			possible[s] = min(c.FailedUnmatched[s], 1)
 		}
 	}

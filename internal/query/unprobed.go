@@ -1,0 +1,23 @@
+package query
+
+import (
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/progress"
+	"github.com/leasemap/leasemap/internal/count/shard"
+)
+
+// appendUnprobed warns if a service may be behind a machine with no probe, since its callers' probes can't tell a machine that serves a port from one that
+// forwards it. Where leases show no such machine, a service with no probe may as well be a managed database. Only its all-clear then gets the warning.
+func (e *Engine) appendUnprobed(w warnings, r *reading, hasCallers bool) []api.Warning {
+	q := &r.question
+	if r.empty || r.view == nil || !q.AllCallers() || q.Callee == shard.Any {
+		return w
+	}
+	switch hidden, machine := e.cfg.Node.Unprobed(r.names.Name(q.Callee), hasCallers, progress.Span{From: q.From.Start(), To: q.To.Start()}); {
+	case machine != "":
+		w.add(api.WarnCalleeUnprobed, "No probe runs on %s, and this service has an address on no machine that has one. Calls that reach it through a published port there show as ending at that machine, so callers may be missing.", machine)
+	case hidden && !hasCallers:
+		w.add(api.WarnCalleeUnprobed, "No probe runs on this service's machines, or one got its probe only during or after this range. Calls that reach it through a published port there show as ending at that machine, and callers with no probe don't show.")
+	}
+	return w
+}
