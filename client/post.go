@@ -52,9 +52,9 @@ func (l *httpLink) exchange(ctx context.Context, t try) (wire.Reply, error) {
 	if err != nil {
 		return wire.Reply{}, api.Errorf(api.CodeInvalid, "%v", err)
 	}
+	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, t.timeoutFor(batch))
 	defer cancel()
-	began := time.Now()
 	body, header, err := l.client.roundTrip(ctx, l.http, t.node, r)
 	if slow := time.Since(began) >= minPatience; len(r.body) > largeBodyBytes && slow == (err != nil) {
 		l.narrow.Store(slow) // By a slow failure, and until a quick success.
