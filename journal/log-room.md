@@ -29,6 +29,7 @@ A flow log needs every entry since its oldest unsettled flow, so it still has to
 - A lone full disk that was freed to just over the limit took its backlog at full speed, and had 4 MiB left when it was next looked at. What it takes between two looks now counts against its room.
 - The reserve was worked out from segment numbers, which now run on without taking room. It counts bytes.
 - Quiet logs were still carried forward, and each copy put the others behind it. In a simulation that wrote 16 MB and lost 28 KB every 7 minutes. An exhausted disk no longer carries. Free room was then level for the last 23 minutes of that run.
+- A node that led in its first 30 s did not rest, so a tester's restarts took about 10 MiB of each disk in 90 s. Only a watermark's move now starts that time.
 
 ## A full disk beside an empty one
 

@@ -10,10 +10,10 @@ import (
 // restAfter is how long a starving log goes on writing after a watermark has moved.
 const restAfter = 30 * time.Second
 
-// rest has the watermarks as a leader last saw them, and when they moved.
+// rest has the watermarks as a leader last saw them, and the uptime until which their last move keeps it writing.
 type rest struct {
-	marks     [4]hop.Time
-	stirredAt time.Duration
+	marks [4]hop.Time
+	until time.Duration
 }
 
 // rests reports whether the log should write nothing. It keeps every entry since its oldest
@@ -23,8 +23,8 @@ func (l *leader) rests(view *control.View) bool {
 	marks := [...]hop.Time{view.FixedBefore, view.SettledBefore, view.CloseBefore, view.FinalBefore}
 	// Each entry keeps a segment, so neither a new leader nor a moment of room starts that time again.
 	if marks != r.marks && (r.marks != [4]hop.Time{} || view.FinalBefore < view.CloseBefore) {
-		r.stirredAt = l.now()
+		r.until = l.now() + restAfter
 	}
 	r.marks = marks
-	return l.m.cfg.starving() && s.Open.First == 0 && !s.replaying() && view.SettledBefore >= view.FixedBefore && l.now() > r.stirredAt+restAfter
+	return l.m.cfg.starving() && s.Open.First == 0 && !s.replaying() && view.SettledBefore >= view.FixedBefore && l.now() > r.until
 }
