@@ -8,6 +8,6 @@
 
 **Fix.** A TCP window with no handshake makes no flow if one end only resets the other's packets, or if only one end speaks and an address has another pod than before. Dropping every one-sided window, as the probe does, was rejected: a filtered capture has only those.
 
-**Cost.** A real request on a connection that its server has forgotten is no flow. Each window of a connection takes 12 more bytes.
+**Cost.** See [twins-2](bug-twins-2.md) for a server that resets. Each window of a connection takes 12 more bytes.
 
 **Test.** `TestAConnectionThatAnEndHasLostMakesNoFlow` in `internal/tools/records`.

@@ -29,7 +29,7 @@ func newGuardCommand() *cobra.Command {
 		Short: "Be ready only while the cluster can spare a node",
 		Long: `Answers GET /readyz with 200 while the cluster is healthy, and otherwise with 503.
 In the nodes' disruption budget, its pod keeps Kubernetes from evicting a node while
-another is down, cut off or catching up, or a link is broken. It needs the read token.`,
+another is down, slow, cut off or catching up, or a link is broken. It needs the read token.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			c, err := cluster.connect()
@@ -93,6 +93,9 @@ func whyNoSpare(status *api.Status) error {
 	for _, n := range status.Nodes {
 		if !n.Up && n.Copies > 0 {
 			return fmt.Errorf("node %s does not reach node %s", status.Node, n.Name)
+		}
+		if n.Up && n.Slow != "" { // Status names no link of such a node, since that may only seem broken.
+			return fmt.Errorf("node %s is slow", n.Name)
 		}
 	}
 	// The node to be evicted may be the one that carries the link's traffic.

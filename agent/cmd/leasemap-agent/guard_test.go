@@ -15,6 +15,7 @@ func TestTheGuardSparesANodeOnlyIfTheRestCanServe(t *testing.T) {
 	}{
 		"a drained node is stopped":  {api.Status{Nodes: []api.NodeStatus{{Up: true, Copies: 5}, {}}}, true},
 		"a node with copies is away": {api.Status{Nodes: []api.NodeStatus{{Up: true, Copies: 5}, {Copies: 5}}}, false},
+		"a node is slow":             {api.Status{Nodes: []api.NodeStatus{{Up: true, Copies: 5, Slow: "cpu"}}}, false},
 		"a link is broken":           {api.Status{Troubles: detour.Troubles()}, false},
 		"a certificate expires soon": {api.Status{Troubles: []string{"the certificate of node a expires"}}, true},
 	} {

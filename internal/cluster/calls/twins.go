@@ -11,13 +11,14 @@ import (
 
 // errTwin is the reason for dropping a frame whose lineage may be another cluster's.
 var errTwin = errors.New("its disk or this node's may be from another restore of the same backup; " +
-	"put back the right disk, or empty the data directory of the node that the others refuse")
+	"put back the right disk, or empty the data directory of the node that the others refuse, or override this node if both disks are right")
 
 // kinship is this store's lineage, and the last peer that was refused for its own.
 type kinship struct {
 	store.Lineage
 	refused   string
 	refusedAt loop.Tick
+	theirs    store.Lineage
 	// others has the lineages that were refused while this store was not running, by address.
 	others map[string]store.Lineage
 }
@@ -28,7 +29,7 @@ func (ps *Peers) checkLineage(addr string, head header) error {
 		delete(ps.kin.others, addr)
 		return nil
 	}
-	ps.kin.refused, ps.kin.refusedAt = addr, ps.Now
+	ps.kin.refused, ps.kin.refusedAt, ps.kin.theirs = addr, ps.Now, head.lineage
 	if (ps.Stage == loop.Joining || ps.Stage == loop.Checking) && ps.View != nil && ps.node.Knows(head.cluster, &Peer{Store: head.store, Addr: addr}) {
 		if ps.kin.others[addr] = head.lineage; ps.standsAlone(head.lineage) {
 			for _, p := range ps.known {
@@ -72,4 +73,16 @@ func (ps *Peers) Twin() error {
 		return nil
 	}
 	return fmt.Errorf("refusing %s: %w", ps.kin.refused, errTwin)
+}
+
+// AcceptTwin takes an operator's word that the refused peer is of this cluster. It reports whether one was being refused.
+func (ps *Peers) AcceptTwin() bool {
+	if ps.Twin() == nil {
+		return false
+	}
+	ps.Log.Warn("an operator has overridden the refusal of a peer", "peer", ps.kin.refused)
+	ps.kin.Merge(ps.kin.theirs)
+	ps.kin.refused = ""
+	ps.Store.SaveLineage(ps.kin.Lineage)
+	return true
 }

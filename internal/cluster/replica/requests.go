@@ -34,7 +34,7 @@ func (h *Host) Call(g GroupID, to Target, method uint8, body []byte, timeout tim
 func (h *Host) Override(name string, done func(error)) {
 	h.loop.Post(func() {
 		err := h.member.Upgrade()
-		if err == nil {
+		if err == nil && !h.peers.AcceptTwin() {
 			err = h.check.Override(name)
 		}
 		done(err)

@@ -25,6 +25,8 @@ type published struct {
 	awaited []string
 	// skipped has a problem for each peer that this node started without, until the roster has it as silent.
 	skipped []string
+	// twin is why a running node refuses a peer for its lineage.
+	twin error
 }
 
 // heldOut is what a peer last said of why it does not count this node.
@@ -85,6 +87,9 @@ func (h *Host) Health() []string {
 	if p.status.Disk.Pressure != "" {
 		problems = append(problems, fmt.Sprintf("node %s: %s", p.status.Name, p.status.Disk.Pressure))
 	}
+	if p.twin != nil {
+		problems = append(problems, fmt.Sprintf("node %s is %v", p.status.Name, p.twin))
+	}
 	problems = append(problems, h.clockProblems(&p.status)...)
 	known := p.view.Problems()
 	if p.back != "" { // The roster may be unable to record that.
@@ -116,6 +121,8 @@ func (h *Host) publish() {
 		} else if err := h.peers.Twin(); err != nil {
 			p.status.Waiting = err.Error()
 		}
+	} else {
+		p.twin = h.peers.Twin()
 	}
 	if err := h.peers.Dispute(); err != nil {
 		p.status.Waiting = err.Error()

@@ -154,3 +154,28 @@ func TestAFounderThatMissedARestartAndTheUpgradeKeepsItsStore(t *testing.T) {
 		t.Errorf("the stores were %x, and are %x", before, c.stores())
 	}
 }
+
+func TestAnOverrideJoinsTwoDisksThatShareNoBoot(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.restore(5)
+	a, gone, late := c.nodes[0], c.nodes[1], c.nodes[2]
+	late.Kill()
+	c.Run(20 * time.Second)
+	gone.Kill()
+	c.start(gone)
+	c.write(a, keeper, 5)
+	c.stopAsEarlierRelease()
+	c.start(a)
+	c.start(late)
+	c.Run(10 * time.Second)
+	if health := strings.Join(a.host.Health(), "\n"); !strings.Contains(health, "another restore") {
+		t.Fatalf("it says:\n%s", health)
+	}
+	for range 3 { // For the refusal, and then for each wait for the node that is gone.
+		for _, n := range []*node{a, late} {
+			_ = c.await(func(done func(error)) { n.host.Override("", done) })
+			c.Run(10 * time.Second)
+		}
+	}
+	c.write(late, keeper, 1)
+}

@@ -72,7 +72,7 @@ func (im *importer) plan(ctx context.Context) error {
 			return err
 		}
 	}
-	return cmp.Or(p.checkUnfinished(), p.checkShortened())
+	return cmp.Or(p.checkUnfinished(), p.checkReadAgain())
 }
 
 func (im *importer) newPlanner() *planner {
@@ -140,7 +140,7 @@ func (p *planner) add(c *piece) {
 // recognize adds the earlier imports that some of a file's flows begin with, one after another. It returns the rest, if any.
 func (p *planner) recognize(ctx context.Context, file, flows *records.File) (*piece, error) {
 	parts := []*records.File{flows}
-	ends, digests, err := p.leadingImports(ctx, flows)
+	ends, digests, err := p.leadingImports(ctx, file, flows)
 	if len(ends) > 0 && ends[0] < flows.Flows && err == nil {
 		n := 0
 		_, parts, err = records.Split(ctx, p.set, flows, func(*wire.Flow, wire.Scope) int {
@@ -171,7 +171,7 @@ func chained(before []string, id string) string {
 }
 
 // leadingImports returns the digests of those imports, and after how many flows each ends.
-func (p *planner) leadingImports(ctx context.Context, flows *records.File) (ends []int, digests []string, err error) {
+func (p *planner) leadingImports(ctx context.Context, file, flows *records.File) (ends []int, digests []string, err error) {
 	switch {
 	case len(p.byDigest) == 0:
 		return nil, nil, nil
@@ -201,14 +201,34 @@ func (p *planner) leadingImports(ctx context.Context, flows *records.File) (ends
 			if p.byDigest[digest] != nil && !slices.Contains(digests, digest) {
 				ends, digests, run = append(ends, n), append(digests, digest), new(records.Digest)
 				// A log that was cut within a second may begin with other calls that look like all of that second's.
-				if !oneSecond || p.SkipCovered || digest != id && (runBegan != began || n == flows.Flows) {
+				if !oneSecond || p.SkipCovered || readFrom(p.byDigest[digest], file) && !p.hasWhole(digest) || digest != id && (runBegan != began || n == flows.Flows) {
 					proven = len(ends)
 				}
 				return
 			}
 		}
 	})
-	return ends[:proven], digests[:proven], err
+	return ends[:proven], digests[:proven], cmp.Or(err, p.checkUnproven(file, digests[proven:]))
+}
+
+// checkUnproven refuses to call a file distinct from imports that it may have grown from, unless those are at hand.
+func (p *planner) checkUnproven(file *records.File, digests []string) error {
+	if !p.Distinct || len(digests) == 0 || p.hasWhole(digests[0]) {
+		return nil
+	}
+	return fmt.Errorf("%s begins with the rows of %s, which are too few to show whether it is that file, and %w; "+
+		"if it is, give --skip-covered in place of --distinct, and otherwise give that file to this command too", file.Name, title(p.byDigest[digests[0]]), errMayRepeat)
+}
+
+// hasWhole reports whether one of the command's files has just the flows with a digest.
+func (p *planner) hasWhole(digest string) bool {
+	return slices.ContainsFunc(p.set.Files, func(f *records.File) bool { return f.ID == digest })
+}
+
+// readFrom reports whether an import was read from the path that a file has now.
+func readFrom(i *api.Import, file *records.File) bool {
+	place, lasting := locate(file)
+	return lasting && i.File == label(place)
 }
 
 // place cuts unknown flows at the bounds of the imports that are not at hand, and adds those that lie between them.
@@ -382,13 +402,16 @@ func (p *planner) checkUnfinished() error {
 	return nil
 }
 
-// checkShortened refuses a piece that may be the start of a longer import, as when two runs of a job overtake
-// each other. Distinct is a word on different files, and not on one file read twice.
-func (p *planner) checkShortened() error {
-	for _, other := range p.byDigest {
-		for _, c := range p.pieces {
-			if c.Distinct && !c.known && !p.named[other.Name] && other.File == c.File && other.First.Equal(c.First) && other.Flows > c.Flows {
-				return fmt.Errorf("%s may be the start of %s, which has more flows, and %w; run the command again once the file is as long", c.file.Name, title(other), errMayRepeat)
+// checkReadAgain refuses a piece that may be another reading of an import from its own path: a shorter one, as when two runs
+// of a job overtake each other, or one with the same start. Distinct is a word on different files, and not on one file read twice.
+func (p *planner) checkReadAgain() error {
+	for _, c := range p.pieces {
+		for n := 0; c.Distinct && !c.known && n < len(p.imports); n++ {
+			other := &p.imports[n]
+			within := other.Flows > c.Flows && !c.First.Before(other.First) && !c.Last.After(other.Last)
+			if (within || other.First.Equal(c.First)) && c.SameObserver(other) && !p.named[other.Name] && readFrom(other, c.file) {
+				return fmt.Errorf("%s may repeat %s, and %w; if it is an older copy, run the command again with the whole file, "+
+					"and if it has changed, give --skip-covered in place of --distinct", c.file.Name, title(other), errMayRepeat)
 			}
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
+	"github.com/leasemap/leasemap/internal/tools/records"
 )
 
 func TestAFileIsKnownWhateverRangesItsNetworkHas(t *testing.T) {
@@ -382,4 +383,56 @@ func TestACaptureThatGoesOnInAnAbsentOnesWindowIsRefusedAndNotSkipped(t *testing
 	}
 	mustImportWith(t, cluster, skip, captures...)
 	wantAllEnded(t, cluster, 12)
+}
+
+// importAt writes a file's text at a path, and imports it.
+func importAt(t *testing.T, cluster *ingesttest.Cluster, opts Options, path, text string) error {
+	t.Helper()
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	opts.Patience = time.Minute
+	_, err := importPaths(t, cluster, opts, path)
+	return err
+}
+
+func TestALogMayGrowAtItsPathFromOneSecondByEqualRows(t *testing.T) {
+	for _, opts := range []Options{{}, {Distinct: true}} {
+		cluster, path, rows := ingesttest.Start(t), filepath.Join(t.TempDir(), "log"), log(0, 10, noPort)
+		for _, more := range [][]string{nil, rows[:2], rows[:1], rows[:1], {rows[0], rows[0]}, rows[:10], log(10, 30, noPort)} {
+			rows = append(rows, more...)
+			for range 2 {
+				if err := importAt(t, cluster, opts, path, file(rows)); err != nil {
+					t.Fatal(err)
+				}
+				wantAllEnded(t, cluster, len(rows))
+			}
+		}
+	}
+}
+
+func TestAnotherReadingOfAnImportedPathIsNotDistinct(t *testing.T) {
+	late, early := log(50, 80, noPort), log(0, 30, noPort)
+	for name, again := range map[string]string{"shorter and unsorted": file(late), "with a row left out": file(late[1:], early, log(90, 99, noPort))} {
+		cluster, path, opts := ingesttest.Start(t), filepath.Join(t.TempDir(), "log"), Options{Distinct: true}
+		if err := importAt(t, cluster, opts, path, file(late, early)); err != nil {
+			t.Fatal(err)
+		}
+		if err := importAt(t, cluster, opts, path, again); !errors.Is(err, errMayRepeat) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestALogThatIsRotatedOnTheMinuteHasNoRoundedTimes(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	mustImport(t, cluster, file(log(50, 310, noPort)), file(log(600, 603, noPort)))
+	wantAllEnded(t, cluster, 263)
+}
+
+func TestPipedLogsShareNoPath(t *testing.T) {
+	piped := &records.File{Name: records.Stdin}
+	if place, _ := locate(piped); readFrom(&api.Import{File: label(place)}, piped) {
+		t.Errorf("%s passes for one file", place)
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -48,7 +49,11 @@ func (im *importer) checkEqualRows(ctx context.Context) error {
 	}
 	unit := map[*piece]int64{}
 	for _, p := range im.pieces {
-		unit[p] = unitOf(p.First.UnixNano(), unitOf(p.Last.UnixNano(), units[0]))
+		// A unit is a file's, and one instant on the minute does not show that its seconds were cut.
+		first, last := records.FlowSpan(p.file)
+		if unit[p] = unitOf(first.UnixNano(), unitOf(last.UnixNano(), units[0])); first.Equal(last) {
+			unit[p] = min(unit[p], int64(time.Second))
+		}
 	}
 	// meeting returns the pieces that may have the same row as another, where the coarser one's unit is wanted.
 	meeting := func(wanted func(unit int64) bool) []*piece {
@@ -61,7 +66,7 @@ func (im *importer) checkEqualRows(ctx context.Context) error {
 	}
 	for _, p := range meeting(func(int64) bool { return true }) {
 		if u := unit[p]; u > 1 {
-			if err := im.set.EachFlow(ctx, p.flows, func(flow *wire.Flow, _ wire.Scope) { u = unitOf(flow.Time, u) }); err != nil {
+			if err := im.set.EachFlow(ctx, p.file, func(flow *wire.Flow, _ wire.Scope) { u = unitOf(flow.Time, u) }); err != nil {
 				return err
 			}
 			unit[p] = u

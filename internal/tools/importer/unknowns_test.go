@@ -78,6 +78,12 @@ func TestALogThatBeginsWithTheFewRowsOfOneSecondNeedsTheUsersWord(t *testing.T) 
 		cluster := ingesttest.Start(t)
 		mustImport(t, cluster, few)
 		wantRefused(t, cluster, next)
+		if _, err := importWith(t, cluster, Options{Patience: time.Minute, Distinct: true}, next); !errors.Is(err, errMayRepeat) {
+			t.Fatalf("alone and distinct, it gets %v", err)
+		}
+		if opts.Distinct {
+			mustImportWith(t, cluster, opts, few, next)
+		}
 		mustImportWith(t, cluster, opts, next)
 		mustImport(t, cluster, next)
 		wantAllEnded(t, cluster, flows)
@@ -128,6 +134,9 @@ func TestAnImportSaysWhenItsCaptureIsMarked(t *testing.T) {
 func TestAHandshakeThatMayGoOnInTheNextWindowMarksBoth(t *testing.T) {
 	syn := func(second time.Duration) string { return capture(1, 2, second*time.Second) }
 	if got := blindness(t, Options{Unfiltered: true}, syn(8)+syn(9)); len(got) != 1 || !strings.HasPrefix(got[0], "0-19 ") || !strings.Contains(got[0], "handshake") {
+		t.Errorf("got %q", got)
+	}
+	if got := blindness(t, Options{Unfiltered: true}, syn(1)+syn(2)); len(got) != 1 { // Its next SYN may show at 11 s.
 		t.Errorf("got %q", got)
 	}
 	for _, over := range []string{syn(1), syn(9) + pooled(20, 21, 1)} {

@@ -184,6 +184,7 @@ func (f *csvFormat) parse(b block) (parsed, error) {
 	}
 	var r row
 	for reader := f.reader(text); ; {
+		began := reader.InputOffset()
 		values, err := reader.Read()
 		if errors.Is(err, io.EOF) {
 			return p.parsed, nil
@@ -197,7 +198,7 @@ func (f *csvFormat) parse(b block) (parsed, error) {
 			err = errors.New("the file seems cut short, since its last row has no line end; if it is whole, end it with a line break or give --whole")
 		case err == nil && f.mayBeCommentedOut(values):
 			err = errors.New(`this may be a record or a comment; start the line itself with "# ", or take the # out`)
-		case err == nil && slices.ContainsFunc(values, f.hidesRecord):
+		case err == nil && f.hidesRecord(text[began:reader.InputOffset()]):
 			err = errors.New("a quoted value goes on over a line that looks like a record; if its quote is a lone one, take it out")
 		case err != nil && f.isAside(values):
 			continue
@@ -209,16 +210,19 @@ func (f *csvFormat) parse(b block) (parsed, error) {
 	}
 }
 
-// hidesRecord reports whether a value has a further line that is a row of this table.
-func (f *csvFormat) hidesRecord(value string) bool {
-	_, rest, _ := strings.Cut(value, "\n")
-	for line := range strings.Lines(rest) {
-		values, _ := f.reader([]byte(line)).Read()
+// hidesRecord reports whether a record has two lines that, but for their quotes, are rows of this table.
+func (f *csvFormat) hidesRecord(record []byte) bool {
+	if record = bytes.Trim(record, "\r\n"); !bytes.Contains(record, newline) {
+		return false
+	}
+	rows := 0
+	for line := range bytes.Lines(record) {
+		values, _ := f.reader(bytes.ReplaceAll(line, []byte(`"`), nil)).Read()
 		if p := (parser{Options: f.opts}); f.addRow(&p, new(row), values) == nil && len(p.flows)+len(p.events)+len(p.reports) > 0 {
-			return true
+			rows++
 		}
 	}
-	return false
+	return rows > 1
 }
 
 // mayBeCut reports whether a text's last row could be the start of one that means something else.

@@ -118,6 +118,9 @@ func (f field) readsAll() bool {
 // that holds a name has only SQL's, and one that every row needs has none.
 func (f field) cell(value string) cell {
 	value = strings.TrimSpace(value)
+	if f == fieldEnd && strings.HasPrefix(value, "9999-") { // A warehouse's date for "never".
+		return ""
+	}
 	switch f {
 	case fieldEnd, fieldEffectiveFrom, fieldPort, fieldSrcPort, fieldBackendPort, fieldFailed, fieldUndirected, fieldTranslated, fieldUntilReleased, fieldRole, fieldLocal, fieldLimit, fieldReply, fieldVerdict:
 		if len(value) <= len("infinity") && slices.ContainsFunc(noValue, func(word string) bool { return strings.EqualFold(word, value) }) {

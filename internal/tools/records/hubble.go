@@ -130,7 +130,7 @@ var hubbleOptions = json.JoinOptions(append([]json.Options{json.MatchCaseInsensi
 type hubbleEvents struct {
 	packets  []packet
 	sockets  []socketEvent
-	errors   []wire.Flow // ICMP's "unreachable", with no ports.
+	errors   []icmpError
 	tenures  tenures
 	skipped  Skipped
 	lost     uint64
@@ -208,7 +208,7 @@ func (p *parser) addHubbleFlow(f *hubbleFlow) error {
 	}
 	flow := wire.FlowFrom(checked)
 	if f.saysUnreachable() {
-		p.hubble.errors = append(p.hubble.errors, flow)
+		p.hubble.errors = append(p.hubble.errors, icmpError{flow, xxhash.Sum64String(f.Node + " " + f.TracePoint)})
 		p.hubble.skipped[unreachable]++
 		return nil
 	}

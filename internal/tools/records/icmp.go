@@ -2,6 +2,7 @@ package records
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,6 +18,32 @@ type hubbleICMP struct {
 // saysUnreachable leaves out "fragmentation needed", which refuses nothing.
 func (f *hubbleFlow) saysUnreachable() bool {
 	return f.L4 != nil && (f.L4.ICMPv4 != nil && f.L4.ICMPv4.Type == 3 && f.L4.ICMPv4.Code != 4 || f.L4.ICMPv6 != nil && f.L4.ICMPv6.Type == 1)
+}
+
+// An icmpError is an "unreachable", with no ports. Its point is a hash of the node and the place where it was seen.
+type icmpError struct {
+	wire.Flow
+	point uint64
+}
+
+// onceEach returns the errors in order. Several points may see one error, so between two addresses only the point that saw most counts.
+func onceEach(all []icmpError) (errors []wire.Flow) {
+	type way [2]wire.Addr
+	seen := map[way]map[uint64][]wire.Flow{}
+	for _, e := range all {
+		w := way{e.Src, e.Dst}
+		if seen[w] == nil {
+			seen[w] = map[uint64][]wire.Flow{}
+		}
+		seen[w][e.point] = append(seen[w][e.point], e.Flow)
+	}
+	for _, byPoint := range seen {
+		errors = append(errors, byPoint[slices.MaxFunc(slices.Collect(maps.Keys(byPoint)), func(a, b uint64) int {
+			return cmp.Or(cmp.Compare(len(byPoint[a]), len(byPoint[b])), cmp.Compare(a, b))
+		})]...)
+	}
+	slices.SortFunc(errors, compareFlows)
+	return slices.Compact(errors)
 }
 
 // errorDelay bounds the time from a SYN to the ICMP error that refuses it.
@@ -50,8 +77,7 @@ func (c *capture) tieErrors() {
 			return cmp.Or(cmp.Compare(a.at, b.at), compareFlows(a.call.Flow, b.call.Flow), cmp.Compare(a.call.protocol, b.call.protocol))
 		})
 	}
-	slices.SortFunc(c.errors, compareFlows)
-	for _, e := range slices.Compact(c.errors) {
+	for _, e := range onceEach(c.errors) {
 		calls := byCaller[e.Dst]
 		end, _ := slices.BinarySearchFunc(calls, e.Time+1, func(w waiting, t int64) int { return cmp.Compare(w.at, t) })
 		var refused *waiting

@@ -141,6 +141,9 @@ func (r *objectReader) read(o *object) error {
 
 func (o *object) set(c *column, value string) error {
 	rival := o.from[c.field]
+	if c.rank == doubtfulRank && value != "null" { // It is checked, but never read.
+		o.others = append(o.others, member{c, value})
+	}
 	switch structured := value[0] == '{' || value[0] == '[' && c.field != fieldLocal; {
 	case value == "null":
 		return nil
@@ -254,10 +257,11 @@ func (o *object) liftStart(columns map[string]*column) error {
 	return nil
 }
 
-// hingesOn reports whether a field, under any of its names, decides a row's outcome, direction or end.
-func (o *object) hingesOn(f field) bool {
+// hingesOn reports whether a column decides a row's outcome, direction or end.
+func (o *object) hingesOn(c *column) bool {
+	f := c.field
 	if o.isFlow() {
-		return f == fieldFailed || f == fieldVerdict || f == fieldUndirected || f == fieldReply
+		return f == fieldFailed || f == fieldVerdict || f == fieldUndirected || c.plain == "isreply" || c.plain == "action"
 	}
 	return f == fieldEnd || f == fieldUntilReleased || f == fieldRole
 }
@@ -266,7 +270,7 @@ func (o *object) hingesOn(f field) bool {
 // they may be its cause.
 func (p *parser) noteOthers(o *object, err error) error {
 	for _, m := range o.others {
-		if err == nil && m.rank != 0 && m.rank != doubtfulRank && m.plain != "reply" && o.hingesOn(m.field) && strings.ContainsRune("{[", rune(m.text[0])) {
+		if err == nil && m.rank != 0 && m.rank != doubtfulRank && o.hingesOn(m.column) && strings.ContainsRune("{[", rune(m.text[0])) {
 			err = fmt.Errorf("%s has an object or a list, and would change what the row means; give it a plain value", m.name)
 		}
 	}

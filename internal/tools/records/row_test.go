@@ -237,15 +237,19 @@ func TestWhatWouldSilentlyChangeOrHideARowIsRefused(t *testing.T) {
 	const lease, flow = `"address":"10.0.0.1","workload":"w","service":"s","start":1714532400`, `"time":1714532400,"src":"10.0.0.1:1","dst":"10.0.0.2:80"`
 	const table, call = "time\tsrc\tdst\tnote\n", "1714532400\t10.0.0.1:1\t10.0.0.2:80\t"
 	for text, want := range map[string]string{
-		`{` + lease + `,"End":{"Time":"2024-05-01T03:01:00Z","Valid":true}}`: "End has an object",
-		`{` + flow + `,"failed":{"Bool":true}}`:                              "failed has an object",
-		`{` + flow + `,"is_reply":[true]}`:                                   "is_reply has an object",
-		`{` + flow + `,"end":{"reason":"idle"},"reply":{"bytes":7}}`:         "",
-		"time,src,dst\n02.28.2024 03:00:00Z,10.0.0.1:1,10.0.0.2:80\n":        "--date-order",
-		"time,src,dst\n28.02.2024 03:00:00Z,10.0.0.1:1,10.0.0.2:80\n":        "",
-		table + call + "\"\n" + call + "x\n" + call + "\"\n":                 "looks like a record",
-		table + call + "\"\n" + call + "\"\n":                                "looks like a record",
-		table + call + "\"two\nlines\"\n":                                    "",
+		`{` + lease + `,"End":{"Time":"2024-05-01T03:01:00Z","Valid":true}}`:                                     "End has an object",
+		`{` + flow + `,"failed":{"Bool":true}}`:                                                                  "failed has an object",
+		`{` + flow + `,"action":{"type":"deny"}}`:                                                                "action has an object",
+		`{` + lease + `,"valid_to":"9999-12-31"}`:                                                                "",
+		`{"kind":"route","time":1714532400,"service":"gw","port":80,"upstream":"checkout"}`:                      "needs a backend",
+		"start,address,team,workload,service\n1714532400,10.0.0.1,\",w,cart\n1714532400,10.0.0.2,\",v,billing\n": "looks like a record",
+		`{` + flow + `,"is_reply":[true]}`:                                                                       "is_reply has an object",
+		`{` + flow + `,"end":{"reason":"idle"},"reply":{"bytes":7}}`:                                             "",
+		"time,src,dst\n02.28.2024 03:00:00Z,10.0.0.1:1,10.0.0.2:80\n":                                            "--date-order",
+		"time,src,dst\n28.02.2024 03:00:00Z,10.0.0.1:1,10.0.0.2:80\n":                                            "",
+		table + call + "\"\n" + call + "x\n" + call + "\"\n":                                                     "looks like a record",
+		table + call + "\"\n" + call + "\"\n":                                                                    "looks like a record",
+		table + call + "\"two\nlines\"\n":                                                                        "",
 	} {
 		set, err := loadText(text, Options{})
 		if err == nil {

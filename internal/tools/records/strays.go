@@ -1,39 +1,50 @@
 package records
 
-import "slices"
+import "cmp"
 
 // dropStrays removes the windows in which a TCP connection has only packets that one end knows nothing of,
 // as when a dead pod's peer sends a keepalive to the address's next tenant.
 //
-// Invariant: a window without a handshake makes a flow only if nothing shows that an end has lost the connection.
+// Invariant: a window without a handshake makes a good flow only if nothing shows that an end has lost the
+// connection, and a failed one only if that is the callee, and no pod is known to have changed.
 func (c *capture) dropStrays() {
 	for key, conn := range c.connections {
 		if key.protocol != tcp {
 			continue
 		}
-		var pods [2]uint32 // Of the last window that was kept.
-		conn.windows = slices.DeleteFunc(conn.windows, func(a activity) bool {
-			stray := a.isStray(pods)
-			if !stray {
-				pods = a.pods
+		var pods [2]uint32 // The last that the kept windows named.
+		kept := conn.windows[:0]
+		for _, a := range conn.windows {
+			switch end, lost := a.lostBy(pods); {
+			case !lost:
+			case !a.changes(pods) && (conn.forward == conn.backward || conn.forward == (end == 1)):
+				a.signs |= sawDenied // The same pod, as far as is known, has turned its caller down.
+			default:
+				continue
 			}
-			return stray
-		})
+			kept, pods = append(kept, a), [2]uint32{cmp.Or(a.pods[0], pods[0]), cmp.Or(a.pods[1], pods[1])}
+		}
+		conn.windows = kept
 		if len(conn.windows) == 0 {
 			delete(c.connections, key)
 		}
 	}
 }
 
-func (a activity) isStray(pods [2]uint32) bool {
+// lostBy reports whether a window shows that an end has lost the connection, and which.
+func (a activity) lostBy(pods [2]uint32) (end int, lost bool) {
 	if a.signs&(sawSYN|sawAnswer|sawLostAnswer|sawProxy) != 0 || a.sent[0]&a.sent[1]&sawTraffic != 0 {
-		return false
+		return 0, false
 	}
 	for end, sent := range a.sent {
-		disowned := sent&(sawRefusal|sawTraffic) == sawRefusal && a.signs&sawTraffic != 0
-		if disowned || pods[end] != 0 && a.pods[end] != 0 && pods[end] != a.pods[end] {
-			return true
+		if sent&(sawRefusal|sawTraffic) == sawRefusal && a.signs&sawTraffic != 0 {
+			return end, true
 		}
 	}
-	return false
+	return 0, a.changes(pods)
+}
+
+func (a activity) changes(pods [2]uint32) bool {
+	differs := func(end int) bool { return pods[end] != 0 && a.pods[end] != 0 && pods[end] != a.pods[end] }
+	return differs(0) || differs(1)
 }

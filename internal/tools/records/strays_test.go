@@ -22,6 +22,8 @@ func TestAConnectionThatAnEndHasLostMakesNoFlow(t *testing.T) {
 		"only the reset is seen":           {opened(hubbleEvent(45, heir, server, call, "RST")), "1 10.0.0.2"},
 		"the capture begins after the pod": {[]string{keepalive(45, heir), hubbleEvent(45, heir, server, call, "RST")}, ""},
 		"the server has a next tenant":     {opened(hubbleEvent(45, client, side{server.address, "mail-5f6b"}, call, "ACK")), "1 10.0.0.2"},
+		"the address is vacant in between": {opened(keepalive(25, side{client.address, ""}), keepalive(45, heir)), "1 10.0.0.2, 25 10.0.0.2"},
+		"the same server resets a request": {opened(hubbleEvent(45, client, server, call, "ACK"), hubbleEvent(45, server, client, reply, "RST")), "1 10.0.0.2, 45 10.0.0.2!"},
 		"one end speaks to the same pod":   {opened(keepalive(45, client)), "1 10.0.0.2, 45 10.0.0.2"},
 		"the next tenant has its own":      {opened(keepalive(45, heir), hubbleEvent(45, heir, server, call, "ACK")), "1 10.0.0.2, 45 10.0.0.2"},
 		"an end speaks and then resets":    {opened(keepalive(45, client), hubbleEvent(45, client, server, call, "ACK"), hubbleEvent(46, client, server, call, "RST")), "1 10.0.0.2, 45 10.0.0.2"},
@@ -69,11 +71,13 @@ func TestAnICMPErrorFailsTheUnansweredCallBeforeIt(t *testing.T) {
 		events []string
 		want   string
 	}{
-		"from the callee":         {[]string{syn, icmp(1, server, refusal)}, "1 10.0.0.2!"},
-		"from a router":           {[]string{syn, icmp(1, router, refusal)}, "1 10.0.0.2!"},
-		"for IPv6":                {[]string{syn, icmp(1, server, `"ICMPv6":{"type":1,"code":4}`)}, "1 10.0.0.2!"},
-		"of a datagram":           {[]string{datagram, icmp(1, server, refusal)}, "1 10.0.0.2!"},
-		"beside another call":     {[]string{syn, hubbleEvent(1, client, elsewhere, call, "SYN"), icmp(1, server, refusal)}, "1 10.0.0.2!, 1 10.0.0.3"},
+		"from the callee":     {[]string{syn, icmp(1, server, refusal)}, "1 10.0.0.2!"},
+		"from a router":       {[]string{syn, icmp(1, router, refusal)}, "1 10.0.0.2!"},
+		"for IPv6":            {[]string{syn, icmp(1, server, `"ICMPv6":{"type":1,"code":4}`)}, "1 10.0.0.2!"},
+		"of a datagram":       {[]string{datagram, icmp(1, server, refusal)}, "1 10.0.0.2!"},
+		"beside another call": {[]string{syn, hubbleEvent(1, client, elsewhere, call, "SYN"), icmp(1, server, refusal)}, "1 10.0.0.2!, 1 10.0.0.3"},
+		"seen at two points": {[]string{syn, hubbleEvent(1, client, elsewhere, call, "SYN"), icmp(1, server, refusal),
+			strings.Replace(icmp(2, server, refusal), `"l4"`, `"trace_observation_point":"TO_ENDPOINT","l4"`, 1)}, "1 10.0.0.2!, 1 10.0.0.3"},
 		"after an answer":         {[]string{syn, hubbleEvent(1, server, client, reply, "SYN", "ACK"), icmp(1, server, refusal)}, "1 10.0.0.2"},
 		"long after":              {[]string{syn, icmp(5, server, refusal)}, "1 10.0.0.2"},
 		"asking for less at once": {[]string{syn, icmp(1, server, `"ICMPv4":{"type":3,"code":4}`)}, "1 10.0.0.2"},
