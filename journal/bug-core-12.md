@@ -17,3 +17,5 @@ A clock that is slow but inside history did the same. So a request is refused as
 **Since 0.5.1.** A tester showed both remainders on 0.5.0. A source whose clock is known to be slow, and that is over `silence` behind the closed windows, no longer advances by its requests. So it is passed over, and later windows have `sources_silent`. One that is less far behind catches up within its wait, and still holds finality by what its clock is slow. A backlog from a right clock is awaited as before.
 
 A request that is refused for its clock now marks the present windows with `flows_lost` and `probe_blind`, under the source's name. The source is still not listed, since that would hold finality for a machine that has only just booted. The tests are `TestAProbeWhoseSlowClockKeepsItInClosedWindowsIsPassedOver` in `internal/ingest/flowlog`, and `TestThePresentWindowsAreMarkedWhileAProbeIsRefusedForItsClock` in `test/finality`.
+
+**A regression,** which a tester found as waits-4: a probe whose clock was only 2 s slow was not awaited as it drained an old backlog, and its flows were late. The clock itself must now be that far behind. The first test above covers it.

@@ -13,3 +13,5 @@
 **Fixed in 0.5.1**, from the work that was set aside. `Close` gives up every kept or unreadable batch with one that has nothing but its name. The log marks that `seq` as vacant, so the real batch may still take its place. The cost is a `flows_lost` notice that stays even then. The tests are `TestASeqThatWasGivenUpHoldsNothingAndItsBatchStillCountsOnce` in `internal/ingest/flowlog`, and `TestCloseGivesUpTheSeqOfABatchThatStaysInTheSpool` in `client`.
 
 A tester found the unreadable file's case again on 0.5.0, as spools-17.
+
+Another found, as waits-7, that only 1,024 `seq`s could be vacant, and that the real batches of further ones got 409. They are now kept as up to 1,024 ranges. The test is `TestEverySeqOfALongGapThatWasGivenUpCountsOnce`.

@@ -11,3 +11,5 @@
 **Cost.** After an overlap, a run that is killed costs one such wait and notice. Two replays of old times under one name are not noticed, and nor is a run that stops within a second of its namesake's start: those are the requests of a restart. A token is still for a role, and not for a source.
 
 **Test.** `TestNoRunsProgressClosesTheWindowsOfItsNamesake`, on generated histories, and `TestAKilledRunsSpoolMakesItNoNamesake`, in `internal/ingest/flowlog`.
+
+**Many namesakes.** A tester found, as waits-6, that only the newest 16 runs were awaited, which bounds the comparisons. If those show a namesake, all earlier runs at work are now awaited too. The test is `TestTheFirstOfManyNamesakesHoldsItsWindows`.

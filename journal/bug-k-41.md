@@ -13,3 +13,5 @@
 **Cost.** Up to about 2.5 MB in each log's state and snapshot, and three pages for each run in place of one. A sound repeat from beyond that room gets 409, which the Go client reports as lost flows. Checksums that an earlier release dropped can't come back, so those names are judged as before, or a file could not be imported again after the upgrade.
 
 **Test.** `TestOtherFlowsUnderAFinalBatchsNameAreNeverAcknowledged` in `internal/ingest/flowlog`.
+
+**A regression,** which a tester found as waits-3: at first each run got an equal share, used or not, so beside 6,000 short jobs sound repeats got 409 while the room was nearly empty. What one run leaves now goes to the others. The test is `TestRunsShareTheRoomForChecksumsThatOthersLeave`.

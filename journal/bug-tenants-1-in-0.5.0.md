@@ -13,3 +13,5 @@
 **Cost.** Version 6 of the flow log's format. A run that began over 10 s before its own announcement's `since`, and ends within `silence` of it, is taken for the predecessor: the source is awaited, and then gets a notice. A probe that keeps restarting without reporting keeps finality about `silence` behind.
 
 **Tests.** `TestAnAnnouncedRunIsAwaitedWhateverItsPredecessorSends`, on 500 generated orders, and the others in `internal/ingest/flowlog/expected_test.go`.
+
+**Two announcements.** A tester found, as waits-5, that the earlier of two held nothing if the `last` came after both, or if they came in the other order. The source now keeps the earliest time that is still due. An overtaken one counts only within `silence` of the latest, or repeating it would hold windows for ever. The tests are `TestTheEarlierOfTwoAnnouncedRunsIsAwaitedInEveryOrder` and `TestRepeatingEveryAnnouncementHoldsNoWindowForGood`.

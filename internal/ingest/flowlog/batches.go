@@ -147,7 +147,7 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 	src.Infer(s.Clock, s.Settings.Slack)
 	s.watch(src, &before, r, b)
 	s.readClock(src, b, f)
-	if s.lagsForGood(src) && before.State == api.SourceActive { // Its progress is no advance.
+	if s.lagsForGood(src, b, clock) && before.State == api.SourceActive { // Its progress is no advance.
 		src.AdvancedAt, src.RetireAt, src.Grace = before.AdvancedAt, before.RetireAt, before.Grace
 	}
 	if f.isNew() {
@@ -162,8 +162,10 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 }
 
 // lagsForGood reports whether a slow clock keeps a source in closed windows for longer than it would be awaited.
-func (s *state) lagsForGood(src *source) bool {
-	return src.Skew.Slow && s.Version >= version6 && src.State == api.SourceActive && src.reached() < s.Closed.Add(-s.Settings.Silence)
+// A backlog is as far behind, but its clock is not.
+func (s *state) lagsForGood(src *source, b *wire.Batch, clock hop.Time) bool {
+	return src.Skew.Slow && s.Version >= version6 && src.State == api.SourceActive && b.Clock < HeldUpClock &&
+		max(src.reached(), clock.Add(time.Duration(b.Clock-zeroOffset))) < s.Closed.Add(-s.Settings.Silence)
 }
 
 // reachedBefore returns how far a run with missing seqs is known to have got before a batch, or 0.

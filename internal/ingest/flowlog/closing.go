@@ -3,6 +3,7 @@ package flowlog
 import (
 	"time"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/leases/control"
@@ -145,16 +146,21 @@ func (s *state) passOverMissing(src *source) {
 func (s *state) forget(expiry hop.Time) {
 	longAgo := s.Uptime - s.Settings.DuplicateMemory
 	s.Watched = s.Watched.Since(s.Final)
-	runs := 1
+	var pages []int
 	for _, src := range s.Sources {
-		runs += len(src.Runs)
+		for i := range src.Runs {
+			if r := &src.Runs[i]; len(r.Pages) > leastFinalPages && r.Name != api.ImportRun {
+				pages = append(pages, len(r.Pages))
+			}
+		}
 	}
+	share := pageShare(pages)
 	s.dropSources(func(src *source) bool {
 		for i := range src.Runs {
 			if s.Version < version6 {
 				src.Runs[i].dropSumsV5(s.Final)
 			} else {
-				src.Runs[i].dropSums(s.Final, max(leastFinalPages, finalPages/runs))
+				src.Runs[i].dropSums(s.Final, share)
 			}
 		}
 		src.forget(s.Final, expiry, longAgo)

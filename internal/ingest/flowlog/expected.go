@@ -35,7 +35,7 @@ func (s *state) undeclared(announcements []control.Announcement, limit int) (pro
 	for _, a := range announcements {
 		for _, p := range a.Probes {
 			src, known := s.byName[p.Source]
-			if s.Owned[wire.Slot(p.Source)] && (known && src.learnsFrom(p) || !known && len(s.Sources)+len(probes) < limit) {
+			if s.Owned[wire.Slot(p.Source)] && (known && s.learnsFrom(src.source, p) || !known && len(s.Sources)+len(probes) < limit) {
 				if size += len(p.Source) + len(p.Machine) + expectedBytes; size > maxExpectedBytes {
 					return probes, a.At
 				}
@@ -46,25 +46,39 @@ func (s *state) undeclared(announcements []control.Announcement, limit int) (pro
 	return probes, 0
 }
 
-// learnsFrom reports whether an announcement is a later one, or the first to give the source's machine.
-func (s *source) learnsFrom(p control.ExpectedProbe) bool {
-	return p.Since > s.ExpectedSince || len(s.ExpectedOn) == 0 && len(p.Machine) > 0
+// learnsFrom reports whether an announcement is a later one, was overtaken, or is the first to give the source's machine.
+func (s *state) learnsFrom(src *source, p control.ExpectedProbe) bool {
+	return p.Since > src.ExpectedSince || s.wasOvertaken(src, p.Since) || len(src.ExpectedOn) == 0 && len(p.Machine) > 0
+}
+
+// wasOvertaken reports whether a run that was due at some time is yet to report, and comes before those that are awaited. One
+// from over a silence period before the latest has had its wait, or repeating it would hold windows for ever.
+func (s *state) wasOvertaken(src *source, since hop.Time) bool {
+	return src.Due && since < src.DueFrom && since >= src.ExpectedSince.Add(-s.Settings.Silence) && src.reached() < since &&
+		!slices.ContainsFunc(src.Runs, func(r run) bool { return r.Watch.watched().To >= since })
 }
 
 // expect begins the wait for an announced run, unless that has reported.
 func (s *state) expect(p control.ExpectedProbe) {
 	_, known := s.byName[p.Source]
 	src := s.source([]byte(p.Source))
-	if src == nil || !src.learnsFrom(p) {
+	if src == nil || !s.learnsFrom(src, p) {
 		return
 	}
 	if len(p.Machine) > 0 {
 		src.ExpectedOn = p.Machine
 	}
+	if s.wasOvertaken(src, p.Since) {
+		if src.DueFrom = p.Since; src.State == api.SourceDeclared {
+			src.Progress = min(src.Progress, s.heldFrom(p.Since))
+		}
+	}
 	if p.Since <= src.ExpectedSince {
 		return
 	}
-	src.ExpectedSince = p.Since
+	if src.ExpectedSince = p.Since; !src.Due && s.Version >= version6 {
+		src.DueFrom = p.Since
+	}
 	if s.Version < version6 {
 		if !known || src.Stopped() && src.reached() < p.Since {
 			s.declareExpected(src, s.Uptime)
@@ -80,13 +94,23 @@ func (s *state) expect(p control.ExpectedProbe) {
 	}
 }
 
-// declareExpected starts a source afresh at the time of its announcement, and awaits it from an uptime on.
+// declareExpected starts a source afresh at the first announced time that it has not reached, and awaits it from an uptime on.
 func (s *state) declareExpected(src *source, since time.Duration) {
-	src.Source = progress.New(since)
-	// A probe that is older than this cluster may have spooled flows from before it was last started.
-	if src.ExpectedSince > max(1, s.StartedAt) {
-		src.Progress = min(src.ExpectedSince, s.Clock).Add(-s.Settings.ClockTolerance)
+	from := src.ExpectedSince
+	if src.DueFrom != 0 {
+		from = min(from, max(src.DueFrom, src.reached()))
+		src.DueFrom = from
 	}
+	src.Source = progress.New(since)
+	src.Progress = s.heldFrom(from)
+}
+
+// heldFrom returns the progress of a source that is announced for a time.
+func (s *state) heldFrom(since hop.Time) hop.Time {
+	if since <= max(1, s.StartedAt) { // A probe that is older than this cluster may have spooled flows from before it was last started.
+		return 0
+	}
+	return min(since, s.Clock).Add(-s.Settings.ClockTolerance)
 }
 
 // hasHeardExpected reports whether the run of the latest announcement has reported. One that began well
@@ -117,6 +141,9 @@ func (s *state) followExpected(src *source, r *run) {
 func (s *state) awaitSuccessor(src *source, sharedFault bool) {
 	if src.Due && src.DueAt > src.AdvancedAt && !src.Awaited(s.Uptime, s.patience(), sharedFault) {
 		from := max(src.Progress, s.Closed)
+		if src.State == api.SourceDeclared { // The earlier runs have had their wait.
+			src.DueFrom = src.ExpectedSince
+		}
 		s.noteUnchecked(src, progress.Span{From: s.Closed, To: hop.Forever})
 		s.declareExpected(src, src.DueAt)
 		s.note(control.NewNotice(control.SourcesSilent, "", progress.Span{From: from, To: src.Progress}))
@@ -127,7 +154,7 @@ func (s *state) awaitSuccessor(src *source, sharedFault bool) {
 func (s *state) resumeExpected() {
 	for _, src := range s.Sources {
 		if src.reached() < src.ExpectedSince && (!src.Stopped() || src.State == api.SourceEnded && src.reached() > 0) {
-			if src.Due, src.DueAt = true, src.AdvancedAt; src.Stopped() {
+			if src.Due, src.DueAt, src.DueFrom = true, src.AdvancedAt, src.ExpectedSince; src.Stopped() {
 				s.declareExpected(src, src.DueAt)
 			}
 		}

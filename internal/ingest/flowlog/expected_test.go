@@ -162,3 +162,33 @@ func TestTheTimeUntilARunningProbeMovesHereByARestartIsMarked(t *testing.T) {
 		})
 	}
 }
+
+func TestTheEarlierOfTwoAnnouncedRunsIsAwaitedInEveryOrder(t *testing.T) {
+	for _, order := range []string{"12e", "21e", "1e2", "2e1", "e12", "e21"} {
+		c := newIncident(t, 0)
+		c.play(request{run: "old", since: 900, states: 990})
+		c.closeAll(60)
+		for _, step := range order {
+			if step == 'e' {
+				c.play(request{run: "old", states: 995, last: true})
+			} else {
+				c.announce(1002 + 20*int(step-'1'))
+			}
+		}
+		if c.closeAll(100); c.Closed != at(1000) {
+			t.Errorf("in the order %s, windows close before %d", order, (c.Closed-at(0))/1e9)
+		}
+	}
+}
+
+func TestRepeatingEveryAnnouncementHoldsNoWindowForGood(t *testing.T) {
+	c := newIncident(t, 0)
+	for began := c.clock; c.clock < 2500; c.closeAll(100) {
+		for since := c.clock; since >= began; since -= 50 {
+			c.announce(since)
+		}
+	}
+	if c.Closed < at(c.clock-900) {
+		t.Errorf("at %d it is closed before %d", c.clock, (c.Closed-at(0))/1e9)
+	}
+}

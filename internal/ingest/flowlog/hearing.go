@@ -68,17 +68,24 @@ func (s *source) maySucceed(i, j int) bool {
 	return i > j || a.Overlaps || a.Clock == clockBehind && b.Clock != clockInTime
 }
 
-// maxOwing bounds the runs of a source that are awaited on their own, since each is compared with all the others.
-const maxOwing = 16
+// maxCompared bounds the runs of a source that are each compared with all the others.
+const maxCompared = 16
 
-// unfinished yields the runs that have not said "last", and have got further within some uptime, if the source has several.
-func (s *state) unfinished(src *source, within time.Duration) iter.Seq[*run] {
+// owing yields the runs that may owe flows whatever their source's progress, and have got further within some uptime.
+// If a source with more of them than can be compared has had namesakes, all the earlier ones are taken for such.
+func (s *state) owing(src *source, within time.Duration, owes func(*run) bool) iter.Seq[*run] {
 	return func(yield func(*run) bool) {
-		for i, left := len(src.Runs)-1, maxOwing; i >= 0 && left > 0 && len(src.Runs) > 1; i-- {
-			if r := &src.Runs[i]; !r.Watch.Ended && r.Heard.FirstOn != 0 && s.Uptime-r.Heard.AdvancedAt < within {
-				if left--; !yield(r) {
-					return
-				}
+		compared, cloned := 0, false
+		for i := len(src.Runs) - 1; i >= 0 && len(src.Runs) > 1 && (compared < maxCompared || cloned); i-- {
+			r := &src.Runs[i]
+			if r.Watch.Ended || r.Heard.FirstOn == 0 || s.Uptime-r.Heard.AdvancedAt >= within {
+				continue
+			}
+			if compared++; compared <= maxCompared {
+				cloned = cloned || len(src.Runs) > maxCompared && s.hasNamesake(src, r, 0)
+			}
+			if (compared > maxCompared || owes(r)) && !yield(r) {
+				return
 			}
 		}
 	}
@@ -98,23 +105,24 @@ func (s *source) mayGoOn(r *run) bool {
 	return s.State == api.SourceEnded && s.anyRun(r, unplaced) && !s.anyRun(r, placed)
 }
 
-// hasNamesake reports whether another run has got further than r, and was at work at the same time, as on a cloned
+// hasNamesake reports whether another run has got past a time, and was at work together with r, as on a cloned
 // machine. Each has then spoken of a time after the other was first heard, which no delayed request and no spool can.
-func (s *state) hasNamesake(src *source, r *run) bool {
+func (s *state) hasNamesake(src *source, r *run, past hop.Time) bool {
 	outlived := func(a, b *hearing) bool {
 		return b.FirstOn != 0 && a.Clock != clockAhead && a.AliveOn > b.FirstOn.Add(s.Settings.ClockTolerance)
 	}
 	return src.State != api.SourceRetired && src.anyRun(r, func(other, _ int) bool {
 		o := &src.Runs[other]
-		return outlived(&r.Heard, &o.Heard) && outlived(&o.Heard, &r.Heard) && o.Watch.watched().To > r.Watch.vouched().To
+		return outlived(&r.Heard, &o.Heard) && outlived(&o.Heard, &r.Heard) && o.Watch.watched().To > past
 	})
 }
 
 // noteNamesakes marks the windows that close without a run that has a namesake. No operator can retire
 // a run, so that ends after the mass silence period.
 func (s *state) noteNamesakes(src *source, closing progress.Span) {
-	for r := range s.unfinished(src, s.Settings.Silence+s.Settings.MassSilence) {
-		if from := s.progressOfRun(r); from < closing.To && s.hasNamesake(src, r) {
+	behind := func(r *run) bool { return s.hasNamesake(src, r, r.Watch.vouched().To) }
+	for r := range s.owing(src, s.Settings.Silence+s.Settings.MassSilence, behind) {
+		if from := s.progressOfRun(r); from < closing.To {
 			s.note(control.NewNotice(control.SourcesSilent, "", progress.Span{From: max(from, closing.From), To: closing.To}))
 		}
 	}
@@ -126,10 +134,9 @@ func (s *state) noteNamesakes(src *source, closing progress.Span) {
 // a namesake. So does one that overlaps the run that said "last", unless a clock that was in time puts it first.
 func (s *state) owedFrom(src *source) hop.Time {
 	from := hop.Forever
-	for r := range s.unfinished(src, s.Settings.Silence) {
-		if src.mayGoOn(r) || s.hasNamesake(src, r) {
-			from = min(from, s.progressOfRun(r))
-		}
+	owes := func(r *run) bool { return src.mayGoOn(r) || s.hasNamesake(src, r, r.Watch.vouched().To) }
+	for r := range s.owing(src, s.Settings.Silence, owes) {
+		from = min(from, s.progressOfRun(r))
 	}
 	return from
 }

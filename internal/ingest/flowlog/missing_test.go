@@ -1,6 +1,7 @@
 package flowlog
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/leasemap/leasemap/wire"
@@ -24,4 +25,16 @@ func TestLostFlowsOfASourceThatStatesNothingMayBeAsOldAsItsProgress(t *testing.T
 	c.send(batch("a", 1), saved, 905)
 	c.send(wire.Header{Source: "a", Run: "r", Seq: 2, Lost: 5}, saved)
 	c.wantNotices("flows_lost a 800-1010")
+}
+
+func TestEverySeqOfALongGapThatWasGivenUpCountsOnce(t *testing.T) {
+	c := newIncident(t, 0)
+	for seq := range uint64(2 * maxVacant) {
+		c.send(batch("a", seq+1), saved)
+	}
+	c.pass(1, false)
+	for _, i := range rand.New(rand.NewPCG(1, 0)).Perm(2 * maxVacant) {
+		c.send(batch("a", uint64(i+1)), saved, 5)
+		c.send(batch("a", uint64(i+1)), duplicate, 5)
+	}
 }

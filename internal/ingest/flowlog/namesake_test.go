@@ -63,8 +63,8 @@ func TestAProbeWhoseSlowClockKeepsItInClosedWindowsIsPassedOver(t *testing.T) {
 		c := closedAt(t, 1000)
 		for seq := range uint64(7) {
 			h := stating(batch("slow", 1+seq), c.clock-1200)
-			if h.Clock = ClockOffset(1, 1); slow { // Otherwise it sends a backlog.
-				h.Clock, h.ClockSlow = ClockOffset(1, hop.Time(20*time.Minute)), true
+			if h.Clock, h.ClockSlow = ClockOffset(1, hop.Time(2*time.Second)), true; slow { // Otherwise it sends a backlog.
+				h.Clock = ClockOffset(1, hop.Time(20*time.Minute))
 			}
 			c.apply(h, c.clock-1200)
 			c.send(stating(wire.Header{Source: "a"}, c.clock), saved)
@@ -73,5 +73,18 @@ func TestAProbeWhoseSlowClockKeepsItInClosedWindowsIsPassedOver(t *testing.T) {
 		if got := c.describe(c.byName["slow"].source).State; got != want || (c.Closed > at(1000)) != slow {
 			t.Errorf("slow %v: it is %s, and windows close before %d", slow, got, (c.Closed-at(0))/1e9)
 		}
+	}
+}
+
+func TestTheFirstOfManyNamesakesHoldsItsWindows(t *testing.T) {
+	c := newIncident(t, 0)
+	for round := range 10 {
+		for clone := min(1, round/3); clone < 3*maxCompared; clone++ {
+			c.play(request{run: fmt.Sprint(clone), since: 1000, states: c.clock})
+		}
+		c.closeAll(10)
+	}
+	if c.Closed != at(1020) {
+		t.Errorf("windows close before %d", (c.Closed-at(0))/1e9)
 	}
 }

@@ -2,6 +2,7 @@ package flowlog
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
@@ -12,7 +13,7 @@ func TestOtherFlowsUnderAFinalBatchsNameAreNeverAcknowledged(t *testing.T) {
 	const batches = 10 * pageSeqs
 	for _, crowded := range []bool{false, true} {
 		c := newIncident(t, 0)
-		for i := 0; crowded && i < finalPages/leastFinalPages; i++ {
+		for i := range finalPages / leastFinalPages { // These use none of the room.
 			c.send(wire.Header{Source: fmt.Sprint(i), Run: "r", Seq: 1, Last: true}, saved, 5)
 		}
 		imported := func(seq uint64) wire.Header { return wire.Header{Source: "import-x", Run: api.ImportRun, Seq: seq} }
@@ -23,7 +24,10 @@ func TestOtherFlowsUnderAFinalBatchsNameAreNeverAcknowledged(t *testing.T) {
 			}
 		}
 		c.view.Final = at(50)
-		c.pass(1, false)
+		if c.pass(1, false); crowded {
+			c.byName["a"].Runs[0].dropSums(c.Final, leastFinalPages)
+			c.byName["import-x"].Runs[0].dropSums(c.Final, leastFinalPages)
+		}
 		c.pass(0, false)
 		for seq := uint64(1); seq <= batches; seq++ {
 			c.send(batch("a", seq), conflict, 4)
@@ -46,4 +50,19 @@ func TestABatchWhoseChecksumVersion5DroppedIsStillARepeat(t *testing.T) {
 	c.pass(1, false)
 	c.version5 = false
 	c.send(batch("a", 1), duplicate, 5)
+}
+
+func TestRunsShareTheRoomForChecksumsThatOthersLeave(t *testing.T) {
+	for _, tc := range []struct {
+		pages []int
+		want  int
+	}{
+		{[]int{10, finalPages - 10}, finalPages},
+		{[]int{finalPages, 10, finalPages}, (finalPages - 10) / 2},
+		{slices.Repeat([]int{10}, finalPages), leastFinalPages},
+	} {
+		if got := pageShare(tc.pages); got != tc.want {
+			t.Errorf("each of %d runs keeps %d pages, want %d", len(tc.pages), got, tc.want)
+		}
+	}
 }

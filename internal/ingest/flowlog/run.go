@@ -31,23 +31,55 @@ type run struct {
 	CheckLag time.Duration
 	Heard    hearing
 	// Vacant has the stored seqs that the sender has given up. Their own batches may still take their place.
-	Vacant []uint64
+	Vacant vacancies
 }
 
-// maxVacant is as many seqs as the Go client gives up at once.
+// vacancies are ranges of seqs, each with both its ends, in the order of their first use. Snapshots share them.
+type vacancies [][2]uint64
+
+// maxVacant is as many as the Go client gives up at once. Beyond it the oldest range is forgotten.
 const maxVacant = 1024
+
+func (v vacancies) find(seq uint64) int {
+	return slices.IndexFunc(v, func(r [2]uint64) bool { return r[0] <= seq && seq <= r[1] })
+}
+
+func (v vacancies) with(seq uint64) vacancies {
+	i := slices.IndexFunc(v, func(r [2]uint64) bool { return r[1] == seq-1 || r[0]-1 == seq })
+	if i < 0 {
+		return slices.Concat(v[max(0, len(v)-maxVacant+1):], vacancies{{seq, seq}})
+	}
+	v = slices.Clone(v)
+	v[i] = [2]uint64{min(v[i][0], seq), max(v[i][1], seq)}
+	return v
+}
+
+func (v vacancies) without(seq uint64) vacancies {
+	i := v.find(seq)
+	if i < 0 {
+		return v
+	}
+	var rest vacancies
+	if v[i][0] < seq {
+		rest = append(rest, [2]uint64{v[i][0], seq - 1})
+	}
+	if seq < v[i][1] {
+		rest = append(rest, [2]uint64{seq + 1, v[i][1]})
+	}
+	return slices.Concat(v[:i], rest, v[i+1:])
+}
 
 // vacate notes a new batch that has nothing but its name.
 func (r *run) vacate(b *wire.Batch) {
 	bare := b.Flows == 0 && b.CompleteBefore == 0 && b.WatchingSince == 0 && b.Lost == 0 && !b.Last
-	if bare && b.Seq != 0 && !r.Stored.has(b.Seq) && len(r.Vacant) < maxVacant {
-		r.Vacant = append(slices.Clip(r.Vacant), b.Seq)
+	if bare && b.Seq != 0 && !r.Stored.has(b.Seq) {
+		r.Vacant = r.Vacant.with(b.Seq)
 	}
 }
 
 // isNew reports whether a batch is the first under its seq, or the first with flows under a vacant one.
 func (r *run) isNew(b *wire.Batch) bool {
-	return !r.Stored.has(b.Seq) || b.Flows > 0 && slices.Contains(r.Vacant, b.Seq)
+	return !r.Stored.has(b.Seq) || b.Flows > 0 && r.Vacant.find(b.Seq) >= 0
 }
 
 // pageSeqs makes a batch cost under 5 bytes. An hour of 20,000 batches a second,
@@ -205,7 +237,7 @@ func (r *run) store(b *wire.Batch, sum uint32, f fate, doubtful progress.Span, n
 		r.Stored = r.Stored.with(stretch{First: b.Seq, Last: b.Seq, Latest: latest, StoredAt: now, AwaitedAt: now, Doubtful: doubtful})
 	}
 	if len(r.Vacant) > 0 && b.Flows > 0 {
-		r.Vacant = slices.DeleteFunc(slices.Clone(r.Vacant), func(seq uint64) bool { return seq == b.Seq })
+		r.Vacant = r.Vacant.without(b.Seq)
 	}
 	if f.verdict == late {
 		r.Late = r.Late.with(stretch{First: b.Seq, Last: b.Seq, Closed: f.closed})
@@ -226,6 +258,20 @@ func (r *run) store(b *wire.Batch, sum uint32, f fate, doubtful progress.Span, n
 func (r *run) touch(seq uint64, now time.Duration) {
 	i, _ := r.findPage(seq)
 	r.Pages[i].StoredAt = now
+}
+
+// pageShare returns how many pages each run may keep, given those of the runs with more than their least. What one
+// does not use goes to the others, so none is dropped until finalPages are taken.
+func pageShare(pages []int) int {
+	slices.Sort(pages)
+	room := finalPages
+	for i, n := range pages {
+		if share := room / (len(pages) - i); n > share {
+			return max(share, leastFinalPages)
+		}
+		room -= n
+	}
+	return finalPages
 }
 
 // dropSums keeps only so many pages of final batches: those that grew last, whose answers may have been lost.

@@ -32,6 +32,8 @@ type source struct {
 	// Due says that the announced run has yet to report, and DueAt is the uptime of its announcement.
 	Due   bool          `cbor:",omitempty"`
 	DueAt time.Duration `cbor:",omitempty"`
+	// DueFrom is the time of the earliest announced run that may have yet to report.
+	DueFrom hop.Time `cbor:",omitempty"`
 	// RanAt is the cluster's start, if the source was announced as at work before that, until its runs reach back so far.
 	RanAt hop.Time `cbor:",omitempty"`
 	// CutBy names the nodes whose going gave it its Grace. Sources share it.
