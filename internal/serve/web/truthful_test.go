@@ -120,8 +120,8 @@ func timelineGoesOn(s scene) {
 			time.Sleep(8 * time.Second)
 		}
 		node.ServeHTTP(w, r)
-	})+"?service=pay&view=hops")
-	page.WantText("h1", "pay")
+	})+"?service=promo&view=hops")
+	page.WantText("h1", "promo")
 	for _, times := range []int64{2, 3} {
 		for deadline := time.Now().Add(85 * time.Second); asked.Load() < times; time.Sleep(50 * time.Millisecond) {
 			if time.Now().After(deadline) { // The stall, and a rest of ten times that, would be longer.
