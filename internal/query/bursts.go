@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -29,60 +30,81 @@ func (v *variation) add(series []int64) {
 // burst returns about how many flows come at a time. It is 1 for independent flows.
 func (v variation) burst() float64 { return max(1, v.squares/max(1, v.flows)) }
 
-// doubtBursts moves the sure changes that bursts could have given to the doubtful ones.
+// One round reads roundCells points of each range from every shard, and a comparison has up to maxRounds, one after the other.
+const roundCells, maxRounds = shard.MaxSeriesCells / 4, 16
+
+// doubtBursts moves the sure changes that bursts could have given to the doubtful ones. If they are too many to check, so go the smallest.
 func (e *Engine) doubtBursts(base, r *reading, sure, doubtful *differences, done func()) {
-	var plans []plan
 	points := max(base.overTime().question.Points(), r.overTime().question.Points(), 1)
-	chunks := slices.Collect(slices.Chunk(sure.changed, max(1, shard.MaxSeriesCells/2/points)))
-	for _, ds := range chunks {
-		var at ends
-		var pairs []shard.Pair
-		var relays []shard.Way // A gateway's own calls.
-		for _, d := range ds {
-			at.add(d.pair)
-			pairs, relays = append(pairs, d.pair), append(relays, shard.Way{Pair: d.pair, Relay: true})
-		}
-		slices.Sort(pairs)
-		slices.SortFunc(relays, shard.Way.Compare)
-		for _, side := range [...]*reading{base, r} {
-			p := side.between(at).during(stretch{side.question.From, max(side.question.From, side.question.Settled)}).overTime() // Late leases must not undo it.
-			p.question.Pairs, p.question.Ways = pairs, relays
-			plans = append(plans, p)
-		}
-	}
-	was, is, all := sideOf(base).settled(), sideOf(r).settled(), make([]*reading, len(plans))
-	e.gather(len(plans), func(i int, finish func()) {
-		e.readSeries(plans[i], plans[i].question.Pairs, func(series *reading) {
-			all[i] = series
-			finish()
+	size, unchecked := max(1, roundCells/2/points), sure.changed
+	if len(unchecked) > maxRounds*size {
+		slices.SortFunc(unchecked, func(a, b difference) int {
+			return cmp.Or(cmp.Compare(b.flows+b.baseFlows, a.flows+a.baseFlows), r.comparePairs(a.pair, b.pair))
 		})
-	}, func() {
-		for _, series := range all {
-			r.miss(series.missing)
+	}
+	sure.changed = nil
+	var round func(left int)
+	round = func(left int) {
+		if len(unchecked) == 0 || left == 0 || r.missing != nil || !r.goesOn() {
+			doubtful.changed = append(doubtful.changed, unchecked...)
+			done()
+			return
 		}
-		sure.changed = nil
-		for i, ds := range chunks {
-			earlier, later := all[2*i], all[2*i+1]
+		ds := head(unchecked, size)
+		unchecked = unchecked[len(ds):]
+		e.readCallSeries(base, r, ds, func(earlier, later *reading) {
+			was, is := sideOf(base).settled(), sideOf(r).settled()
 			for _, d := range ds {
-				var v variation
-				before, now := earlier.callSeries(d.pair), later.callSeries(d.pair)
-				flows, seconds := sumOf(now), is.seconds
-				if v.add(before); d.endRate == nil {
-					v.add(now)
-				} else {
-					seconds = max(api.RecentSpan.Seconds(), later.secondsSinceLast(d.pair))
-					flows = int64(*d.endRate * seconds)
-				}
-				apart := math.Abs(deviations(flows, flows+sumOf(before), seconds/(seconds+was.seconds)))
-				if d.provisional = d.provisional || r.missing != nil; r.missing != nil || v.burst() > maxSteadyBurst && apart < conclusive*math.Sqrt(v.burst()) {
+				if d.provisional = d.provisional || r.missing != nil; r.missing != nil || d.mayBeBursts(earlier, later, was, is) {
 					doubtful.changed = append(doubtful.changed, d)
 				} else {
 					sure.changed = append(sure.changed, d)
 				}
 			}
-		}
-		done()
+			round(left - 1)
+		})
+	}
+	round(maxRounds)
+}
+
+// readCallSeries passes on the series of some pairs in the settled windows of both ranges. Late leases must not undo a sure change.
+func (e *Engine) readCallSeries(base, r *reading, ds []difference, done func(earlier, later *reading)) {
+	var at ends
+	var pairs []shard.Pair
+	var relays []shard.Way // A gateway's own calls.
+	for _, d := range ds {
+		at.add(d.pair)
+		pairs, relays = append(pairs, d.pair), append(relays, shard.Way{Pair: d.pair, Relay: true})
+	}
+	slices.SortFunc(relays, shard.Way.Compare)
+	sides := [...]*reading{base, r}
+	e.gather(len(sides), func(i int, finish func()) {
+		q := &sides[i].question
+		p := sides[i].between(at).during(stretch{q.From, max(q.From, q.Settled)})
+		p.question.Ways = relays
+		e.readSeries(p, pairs, func(series *reading) {
+			sides[i] = series
+			finish()
+		})
+	}, func() {
+		r.miss(cmp.Or(sides[0].missing, sides[1].missing))
+		done(sides[0], sides[1])
 	})
+}
+
+// mayBeBursts reports whether a change is within its pair's own variation, given the series and the settled sides.
+func (d *difference) mayBeBursts(earlier, later *reading, was, is side) bool {
+	var v variation
+	before, now := earlier.callSeries(d.pair), later.callSeries(d.pair)
+	flows, seconds := sumOf(now), is.seconds
+	if v.add(before); d.endRate == nil {
+		v.add(now)
+	} else {
+		seconds = max(api.RecentSpan.Seconds(), later.secondsSinceLast(d.pair))
+		flows = int64(*d.endRate * seconds)
+	}
+	apart := math.Abs(deviations(flows, flows+sumOf(before), seconds/(seconds+was.seconds)))
+	return v.burst() > maxSteadyBurst && apart < conclusive*math.Sqrt(v.burst())
 }
 
 // maxSteadyBurst is the most that a series of independent flows often measures.

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 )
 
@@ -181,4 +183,31 @@ func TestBurstsAtOneSteadyRateAreNoSureChange(t *testing.T) {
 			t.Fail()
 		}
 	}
+}
+
+// A cellCountingNode notes the most points of series that a shard is asked for at once.
+type cellCountingNode struct {
+	*querytest.Node
+	most int
+}
+
+func (n *cellCountingNode) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
+	n.most = max(n.most, q.Points()*(len(q.Pairs)+len(q.Ways)))
+	n.Node.ReadShard(i, q, done)
+}
+
+func TestManySureChangesAreCheckedInRoundsOfBoundedSize(t *testing.T) {
+	n := &cellCountingNode{Node: querytest.New(1, jobs(40)...)}
+	for _, caller := range jobs(40) {
+		for _, callee := range jobs(40) {
+			n.Add(0, ago(3000), 400, caller, callee)
+			n.Add(0, ago(130), 1, caller, callee)
+		}
+	}
+	e := New(Config{Node: n, Host: n, Now: func() time.Time { return querytest.Now }})
+	f := Filter{Range: Range{To: ago(120).UTC(), Since: 30 * time.Minute}, Limit: 1}
+	a := ask(t, func(done func(*api.ChangesAnswer, *api.Error)) {
+		e.Changes(Comparison{Filter: f, Factor: DefaultFactor}, done)
+	})
+	want(t, []any{a.TotalChanged, n.most <= shard.MaxSeriesCells/4}, "[1600 true]")
 }

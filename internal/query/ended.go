@@ -12,9 +12,9 @@ import (
 // A long range dilutes an outage, and strays before and after it blur its times. Invariant: a pair that is well
 // now has a row for its latest outage, with that one's own start and end, however few of the range's flows failed.
 
-// mayHaveEnded reports whether a sum has enough failures for an outage, and good flows as it ends.
+// mayHaveEnded reports whether a sum has enough failures for an outage, and too few for an alarm as it ends.
 func mayHaveEnded(c shard.Counts) bool {
-	return c.Failed >= api.MinRecentFailed && c.Failed < c.Flows && !isFailing(c.Recent)
+	return c.Failed >= api.MinRecentFailed && c.Failed < c.Flows && !isOngoing(c.Recent)
 }
 
 // findEnded adds to the reading's ended the latest outage of each subject among some sorted lists. Among all
@@ -128,5 +128,5 @@ func (p *plan) wasBriefOutage(row, sum shard.Counts) bool {
 	row.Count, row.Recent = hop.Count{Flows: row.Failed, Failed: row.Failed}, hop.Count{Flows: row.Recent.Failed, Failed: row.Recent.Failed}
 	c.Add(row)
 	spell := spellOf(&c, &p.question)
-	return mayHaveEnded(c) && !isFailing(c.Count) && 2*spell.Failed > spell.Flows
+	return mayHaveEnded(c) && !mayBeListed(c.Count, c.Recent) && 2*spell.Failed > spell.Flows
 }

@@ -9,10 +9,8 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
-	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
 	"github.com/leasemap/leasemap/internal/count/shard"
-	"github.com/leasemap/leasemap/internal/leases/control"
 )
 
 // A route takes an edge to its backend whether or not the call got there. If the backend's addresses are released, or
@@ -32,6 +30,8 @@ type unrelayed struct {
 	relay shard.Pair
 	since hop.Window
 	ways  []shard.Way
+	// unseen means that no flow at all of its middlebox is seen, whose probe may have stopped. It then has no ways.
+	unseen bool
 }
 
 func lastRelayOf(e *shard.Edge) shard.Pair { return relayOf(e, e.Via.Len()-1) }
@@ -66,10 +66,12 @@ func (e *Engine) findUnrelayed(r *reading, edges, relays []shard.Edge, found []f
 	s.keepSilent(func() {
 		s.findLastFlows(func() {
 			s.keepSteady(func() {
-				for _, relay := range slices.Sorted(maps.Keys(s.suspects)) {
-					r.unrelayed = append(r.unrelayed, *s.suspects[relay])
-				}
-				done()
+				s.findUnseen(func() {
+					for _, relay := range slices.Sorted(maps.Keys(s.suspects)) {
+						r.unrelayed = append(r.unrelayed, *s.suspects[relay])
+					}
+					done()
+				})
 			})
 		})
 	})
@@ -137,30 +139,15 @@ func (r *reading) relayWindows() (relayed, called map[shard.Pair]uint32) {
 	return relayed, called
 }
 
-// keepSilent keeps the suspects whose edges went on alone through the last final windows. A probe may have missed a
-// relay that is late or witnessed, or all those of a middlebox in windows with such a notice.
+// keepSilent keeps the suspects whose edges went on alone through the last final windows. A relay that is late or witnessed was made.
 func (s *relaySearcher) keepSilent(done func()) {
-	plans := []plan{s.plan(s.r.back(s.final, hop.WindowSetSpan), s.final, false)}
-	if from := s.final - minUnrelayed; slices.ContainsFunc(s.r.view.NoticesIn(from.Start(), s.final.Start()), mayHideFlows) {
-		all := s.plan(from, s.final, true)
-		all.question.Callee, all.question.Callees = shard.Any, collapse.Group{}
-		plans = append(plans, all)
-	}
-	s.read(plans, func(all []*reading) {
+	s.read([]plan{s.plan(s.r.back(s.final, hop.WindowSetSpan), s.final, false)}, func(all []*reading) {
 		relayed, called := all[0].relayWindows()
-		unseen, seen := all[0].withLateCallers(all[0].unmatchedCallers()), map[hop.ServiceID]bool{}
-		for _, relay := range all[len(all)-1].relays() {
-			seen[relay.Pair.Caller()] = true
-		}
+		uncounted := all[0].withLateCallers(all[0].unmatchedCallers())
 		maps.DeleteFunc(s.suspects, func(relay shard.Pair, _ *unrelayed) bool {
-			return bits.OnesCount32(called[relay]>>bits.Len32(relayed[relay])) < minUnrelayed ||
-				slices.Contains(unseen[relay.Callee()], relay.Caller()) || len(all) > 1 && !seen[relay.Caller()]
+			return bits.OnesCount32(called[relay]>>bits.Len32(relayed[relay])) < minUnrelayed || slices.Contains(uncounted[relay.Callee()], relay.Caller())
 		})
 	}, done)
-}
-
-func mayHideFlows(n control.Notice) bool {
-	return slices.Contains([]control.NoticeCode{control.SourcesSilent, control.FlowsLost, control.ProbeBlind}, n.Code)
 }
 
 // findLastFlows dates the suspects. It drops those that have come back, and those that no probe has seen.
@@ -207,11 +194,32 @@ func (s *relaySearcher) keepSteady(done func()) {
 	}, done)
 }
 
+// findUnseen marks the suspects whose middlebox made no flow at all in the last final windows.
+func (s *relaySearcher) findUnseen(done func()) {
+	var all ends
+	for relay := range s.suspects {
+		all.callers = append(all.callers, relay.Caller())
+	}
+	p := s.r.between(all)
+	p.question.From, p.question.To = s.r.back(s.final, 2*minUnrelayed), s.final
+	s.read([]plan{p}, func(all []*reading) {
+		last := map[hop.ServiceID]hop.Window{}
+		for _, relay := range all[0].relays() {
+			last[relay.Pair.Caller()] = max(last[relay.Pair.Caller()], relay.Last)
+		}
+		for relay, u := range s.suspects {
+			if u.unseen = last[relay.Caller()] <= u.since; u.unseen {
+				u.ways = nil
+			}
+		}
+	}, done)
+}
+
 // unrelayedSince returns the zero time unless an edge's last relay has stopped.
 func (r *reading) unrelayedSince(e *shard.Edge) time.Time {
 	if len(r.unrelayed) > 0 && e.Via != "" && e.Confirmed {
 		i, found := slices.BinarySearchFunc(r.unrelayed, lastRelayOf(e), func(u unrelayed, relay shard.Pair) int { return cmp.Compare(u.relay, relay) })
-		if found && e.Last >= r.unrelayed[i].since {
+		if found && !r.unrelayed[i].unseen && e.Last >= r.unrelayed[i].since {
 			return r.unrelayed[i].since.Start().UTC()
 		}
 	}
@@ -220,6 +228,11 @@ func (r *reading) unrelayedSince(e *shard.Edge) time.Time {
 
 func (r *reading) warnOfUnrelayed(w *warnings) {
 	for _, u := range head(r.unrelayed, namedSources) {
+		if u.unseen {
+			w.add(api.WarnNotRelayed, "Calls for %q still go into %s, but none has been seen to come out since %s, to any service. It has stopped relaying, or its probe has stopped.",
+				r.names.Name(u.relay.Callee()), r.names.Name(u.relay.Caller()), stamp(u.since.Start()))
+			continue
+		}
 		w.add(api.WarnNotRelayed, "Calls for %q still go into %s, but none has come out since %s. The service may have lost its addresses, or the middlebox has stopped trying. Those callers are hit.",
 			r.names.Name(u.relay.Callee()), r.names.Name(u.relay.Caller()), stamp(u.since.Start()))
 	}

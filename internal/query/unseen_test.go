@@ -56,13 +56,15 @@ func TestAServiceWhoseCallersAreAllPossibleHasNoAllClear(t *testing.T) {
 	want(t, codes(edgesOf(t, n, f).Warnings), "[]")
 }
 
-// newUnrelayed has web call checkout through gw for two hours. The relay has flows at some times.
+// newUnrelayed has web call checkout through gw for two hours. The relay has flows at some times, and at the others gw calls cart.
 func newUnrelayed(relays func(at int) bool) *querytest.Node {
 	n := newShop()
 	giveRole(n, "gw", api.RoleGateway)
 	for at := 7000; at > 0; at -= 10 {
 		if n.Add(0, ago(at), 10, "web", "gw", "checkout"); relays(at) {
 			relayed(n, at, 10, "gw", "checkout")
+		} else {
+			relayed(n, at, 1, "gw", "cart")
 		}
 	}
 	n.Add(0, ago(200), 10, "checkout", "search")
@@ -93,4 +95,11 @@ func TestCallersAreHitOnceTheirRelayHasStoppedThroughFinalWindows(t *testing.T) 
 			t.Errorf("%s: a radius does not have web as %q", name, trouble)
 		}
 	}
+}
+
+func TestAGatewayWhoseProbeMayHaveStoppedGivesAWarningAndHitsNobody(t *testing.T) {
+	n := newUnrelayed(func(at int) bool { return at > 400 })
+	n.Parts[0].Rows = slices.DeleteFunc(n.Parts[0].Rows, func(row querytest.Row) bool { return row.Pair.Callee() == n.ID("cart") })
+	a := edgesOf(t, n, Filter{Callee: "checkout"})
+	want(t, []any{hasCode(a.Coverage, api.WarnNotRelayed), a.Edges[0].UnrelayedSince.IsZero(), troubleIn(t, n, "checkout")}, "[true true ]")
 }

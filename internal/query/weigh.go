@@ -159,7 +159,9 @@ func (s *sumReader) weighRecent(unsure []*failure, done func()) {
 			of, sum := f.judged()
 			own, withPeers := evidenceOf(of, sum.Recent), evidenceOf(of.peers(), lately[of.peers()].Recent).ongoing()
 			if !isOngoing(sum.Recent) { // One stray is no part of its peers' outage.
-				f.sustained = own.sustained() || withPeers && isFailing(own.lately) && own.lately.Failed > 1
+				if f.sustained = own.sustained() || withPeers && isFailing(own.lately) && own.lately.Failed > 1; f.sustained && f.ended.to > 0 {
+					f.ended, f.brief, f.dated = stretch{}, false, false
+				}
 				return true
 			}
 			f.mayBeChance = !own.ongoing() && !withPeers

@@ -128,7 +128,7 @@ func (v *verdicts) checkEnded() {
 			n := slices.IndexFunc(rows, func(f api.Failing) bool { return f.Caller == v.caller(i) || slices.Contains(f.Behind, v.caller(i)) })
 			if n < 0 {
 				v.breach("hidden outage", "%v does not have %s as a victim earlier: %+v", question, v.caller(i), rows)
-			} else if f := rows[n]; f.Inconclusive || !near(f.Since, v.began) || !near(f.Until(), v.ended) {
+			} else if f := rows[n]; f.Ongoing || f.Inconclusive && f.RecentFailed == 0 || !near(f.Since, v.began) || !near(f.Until(), v.ended) {
 				v.breach("wrong times", "%v has %+v, and the history starts at %v", question, f, v.history.start)
 			}
 		}

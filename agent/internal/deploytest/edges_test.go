@@ -61,9 +61,17 @@ func TestPrometheusFiresOnANewCallerAndNotOnGhosts(t *testing.T) {
 	call := func(at time.Time, host byte, flows int, failed bool) { callTo(1, at, host, flows, failed) }
 	proxy := acquire(longAgo, 6, "proxy")
 	proxy.Role = api.RoleProxy
-	lease(redeploy, proxy, acquire(longAgo, 7, "behind"), acquire(longAgo, 1, "db"), acquire(longAgo, 2, "cart"), acquire(longAgo, 3, "ghost"), acquire(longAgo, 4, newcomer), acquire(longAgo, 5, "nightly"))
+	gateway, route := acquire(longAgo, 8, "gateway"), api.Event{Kind: api.Route, Time: longAgo, Service: "gateway", Port: 5432, Backend: "db"}
+	gateway.Role = api.RoleGateway
+	lease(redeploy, gateway, route, acquire(longAgo, 9, "routed"), proxy, acquire(longAgo, 7, "behind"), acquire(longAgo, 1, "db"), acquire(longAgo, 2, "cart"), acquire(longAgo, 3, "ghost"), acquire(longAgo, 4, newcomer), acquire(longAgo, 5, "nightly"))
 	call(longAgo, 2, 1, false)
 	call(longAgo, 5, 1, false)
+	callTo(8, longAgo, 9, 1, false)
+	// The gateway's relays come to go to an address that nobody has.
+	for ago := 200 * time.Second; ago > 0; ago -= 10 * time.Second {
+		callTo(8, redeploy.Add(-ago), 9, 1, false)
+		callTo(map[bool]byte{true: 1, false: 99}[ago > 100*time.Second], redeploy.Add(-ago), 8, 1, false)
+	}
 	call(redeploy.Add(-time.Second), 2, 10, false)
 	p := startPrometheus(t, "edges.yaml", "job_name: leasemap-edges, metrics_path: /metrics/edges, params: {callee: [db]}", cluster.Addresses)
 	p.await(t, fmt.Sprint("leasemap_watch_final_before_timestamp_seconds > ", longAgo.Unix()), 3)
@@ -81,11 +89,11 @@ func TestPrometheusFiresOnANewCallerAndNotOnGhosts(t *testing.T) {
 	cluster.StartNode(t, 0)
 	p.await(t, `leasemap_edge_flows{caller="cart"} == 40 and leasemap_edge_failed_flows == 30`, 3)
 	p.await(t, fmt.Sprintf("leasemap_edge_first_seen_timestamp_seconds == %d", redeploy.Unix()), 3)
-	p.await(t, fmt.Sprintf("leasemap_edge_first_seen_timestamp_seconds == %d", longAgo.Unix()), 6)
+	p.await(t, fmt.Sprintf("leasemap_edge_first_seen_timestamp_seconds == %d", longAgo.Unix()), 9)
 	for query, want := range map[string][]string{
 		`count_over_time(ALERTS{alertname="LeasemapNewCaller"}[1h])`:      {newcomer},
 		`count_over_time(ALERTS{alertname="LeasemapCallersFailing"}[1h])`: {"cart"},
-		`count_over_time(leasemap_edge_flows[1h])`:                        {"cart", newcomer, "nightly"},
+		`count_over_time(leasemap_edge_flows[1h])`:                        {"cart", "gateway", newcomer, "nightly", "routed"},
 	} {
 		if got := p.callers(t, query); !slices.Equal(got, want) {
 			t.Errorf("%s gives %q, want %q", query, got, want)
@@ -94,6 +102,7 @@ func TestPrometheusFiresOnANewCallerAndNotOnGhosts(t *testing.T) {
 	callTo(6, redeploy.Add(4*time.Second), 7, 10, false)
 	call(redeploy.Add(5*time.Second), 6, 10, true)
 	p.await(t, `ALERTS{alertname="LeasemapCallersHit",caller="behind",behind="proxy"}`, 1)
+	p.await(t, `ALERTS{alertname="LeasemapCallsNotRelayed",behind="gateway"}`, 1)
 	p.checkRules(t)
 
 	var dashboard struct {
