@@ -57,7 +57,7 @@ type story struct {
 }
 
 // playAll plays stories in turn on a new fleet. They must end while its history is still in a
-// live page's five minutes.
+// live page's five minutes, even on a crowded machine, so no list has more than about ten.
 func playAll(t *testing.T, writeHistory func(*fleet), stories []story) {
 	t.Helper()
 	browser := browsertest.Start(t)
@@ -83,6 +83,12 @@ func TestInBrowser(t *testing.T) {
 		{"a ghost comes, is explained and goes", ghostComesAndGoes},
 		{"near equals keep their places", rowsHoldStill},
 		{"a shared link pins the time", sharedLinkPinsTime},
+	})
+}
+
+func TestInBrowserAmongCrowdsAndFaults(t *testing.T) {
+	t.Parallel()
+	playAll(t, (*fleet).writeShop, []story{
 		{"the timeline scrubs into the past", timelineScrubs},
 		{"a quiet new caller shows among 9,000", quietCallerInCrowd},
 		{"a noisy service can be hidden", hideService},
@@ -106,6 +112,12 @@ func TestReadingAndHandling(t *testing.T) {
 		{"the tiles agree with their pages", tilesAgreeWithPages},
 		{"a blast radius folds a hub", blastRadiusFoldsHub},
 		{"a pattern shows a group", patternShowsGroup},
+	})
+}
+
+func TestHandlingAndLostNodes(t *testing.T) {
+	t.Parallel()
+	playAll(t, (*fleet).writeShop, []story{
 		{"long names fit every screen", longNamesFit},
 		{"Back undoes each step", backUndoesEachStep},
 		{"search takes what is pasted", searchTakesWhatIsPasted},
