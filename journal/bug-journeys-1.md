@@ -6,7 +6,7 @@
 
 **A doubled call with no notice.** An outside caller dialled a probed machine at an address that is not in `--probed`. A router counted the call, and so did that machine. The machine now asks whether a router has counted that caller, as a second router does.
 
-**Cost.** Such a machine asks about up to three more names for each outside caller. The names are by caller, so one whose other calls a router counts gets a needless notice.
+**Cost.** Such a machine asks about a few more names for each outside caller.
 
 **What stays.** The test leaves out these, and says so:
 

@@ -17,10 +17,9 @@ with a wide port range and all gossip outside the totals (paths-1, 2, 4). It als
 | Keep the rule, and list every undirected datagram as a possible call | No wrong edge, but ordinary services have no count, which 0.4.1 gave them |
 | Go back to 0.4.1's | It hid a call that looks like a reply (agents-9), drew a late reply as a call (agents-5), and called its doubts losses (wires-11) |
 | Believe conntrack, the ports or memory unless another contradicts it | Once a server speaks first after a flush, its client's stream is undirected for as long as it lasts. 0.4.1's test requires that flow |
-| **Weigh the three. Drop a reply only if nothing calls it a call** | Built. All of 0.4.1's tests of direction pass with their counts, and a doubt is still undirected |
+| **Weigh the three. Drop a reply only if nothing calls it a call** | Built. A doubt is still undirected |
 
-Conntrack weighs 1, and the ports as much as their classes differ. A remembered call weighs 2 from an ephemeral port and 1 from a fixed one. With 2 for a fixed port, an address's next
-tenant that calls a gossip peer would have that peer's replies counted as calls to it.
+Each of the three has one vote. At first the ports and a remembered call could weigh 2, which [turned some edges round](bug-lanes.md).
 
 A server that pushes after all three have forgotten sends the same packets as a one-way client. The probe calls that a new exchange, as 0.4.1 did.
 

@@ -93,6 +93,8 @@ type audit struct {
 	// After returnWithin, one failure does not end that: a node may have died since the last query. Failed says that there was one.
 	answeredSince time.Time
 	failed        bool
+	// answers has the times of the latest fresh answers, whatever failures lay between them.
+	answers []time.Time
 	// every is the time between queries, and doubtful says that the next should come sooner.
 	every    time.Duration
 	doubtful bool
@@ -341,7 +343,10 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 	a.answeredSince, a.every, a.doubtful, a.failed = cmp.Or(a.answeredSince, now), every, false, false
 	if age > staleAfter+every/4 { // The node can't read some log, and so nobody can write it.
 		a.answeredSince = now
+	} else {
+		a.answers = append(a.answers, now)
 	}
+	reachable := a.reachableSince()
 	if now.Sub(a.answeredSince) > stateFor { // The others have had time to ask, too.
 		a.ranges.expire(now, a.nested.knows)
 	}
@@ -350,7 +355,7 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 	case last:
 		known, due = now, now
 	case now.Sub(a.answeredSince) < returnWithin: // The others may be starting or retrying too.
-		due = a.since.Add(-1)
+		due = earlier(due, reachable.Add(-stateWithin))
 	}
 	a.judge(asked, answer, known.UnixNano(), due.UnixNano(), last)
 	if a.asking = (period{}); !lacksNested {
@@ -361,6 +366,19 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 	}
 	a.passages.expire(due.UnixNano(), forgetBefore, now)
 	return nil
+}
+
+// reachableSince returns the latest time since which the cluster has answered for returnWithin in all, or else the
+// probe's start. A link that keeps failing must not keep calls from being judged, since progress waits for that.
+func (a *audit) reachableSince() time.Time {
+	var answered time.Duration
+	for i := len(a.answers) - 1; i > 0; i-- {
+		if answered += min(a.answers[i].Sub(a.answers[i-1]), probed.MinEvery); answered >= returnWithin {
+			a.answers = a.answers[i-1:]
+			return a.answers[0]
+		}
+	}
+	return a.since
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

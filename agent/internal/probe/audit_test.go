@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -448,10 +449,29 @@ func TestReasonsFitWithTheLongestAddresses(t *testing.T) {
 	longest := socket("[fd00" + strings.Repeat(":abcd", 7) + "]:30080")
 	h.note(longest, notOwn)
 	err := errors.Join(api.CheckBlind(h.reason), api.CheckBlind(fmt.Sprintf(throughBalancer, longest)))
-	for _, format := range []string{leftToNobody, outsideProbed, guestHasProbe, calleeStopped, sameTenant, secondRouter, guestStopped} {
+	err = errors.Join(err, api.CheckBlind(fmt.Sprintf(undirectedHidden, longest.Addr(), longest.Addr())))
+	for _, format := range []string{leftToNobody, outsideProbed, guestHasProbe, calleeStopped, sameTenant, secondRouter, guestStopped, deadNeighbour} {
 		err = errors.Join(err, api.CheckBlind(fmt.Sprintf(format, longest.Addr())))
 	}
 	if err != nil {
 		t.Error(err)
 	}
+}
+
+func TestProgressGoesOnThoughTheLinkKeepsFailing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAudit(Config{Source: "this"}, time.Now())
+		for cycle := range 10 {
+			// It is away for 20 s in every 45 s, and has an outside caller and one whose probe is missing.
+			for _, cluster := range []fakeCluster{away, away, {}, {}, {}} {
+				time.Sleep(9 * time.Second)
+				a.assumeAt(hasNoProbe, "203.0.113.7", time.Now())
+				a.assumeAt(hasProbe, "10.0.0.7", time.Now())
+				a.after(cluster)
+			}
+			if lag := time.Since(a.checkedBefore(time.Now())); lag > lateWithin {
+				t.Fatalf("after cycle %d progress trails by %v", cycle, lag)
+			}
+		}
+	})
 }

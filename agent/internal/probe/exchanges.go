@@ -34,7 +34,7 @@ func (es *exchanges) note(c *call) {
 // Conntrack has the sender of the first packet, but that may be the server once an entry is deleted. A client's port is mostly
 // in a higher class than its server's. The probe remembers calls for longer than conntrack does, but two fixed ports may take turns.
 //
-// A datagram is a call if more speaks for that than against it. It is a reply only if nothing says that it is a call, so no call is hidden.
+// Each has one vote, so none outweighs conntrack alone. A datagram is a call if more speaks for that than against it. It is a reply only if nothing says that it is a call, so no call is hidden.
 // Any other is undirected.
 func (es *exchanges) direct(c *call, e entry, tracked bool) (isReply bool) {
 	if !tracked {
@@ -46,15 +46,15 @@ func (es *exchanges) direct(c *call, e entry, tracked bool) (isReply bool) {
 	if c.exit = e.reply.dst; !first {
 		c.exit, forOriginal, forOther = c.opener, &asReply, &asCall
 	}
-	*forOriginal, *forOther = max(ports, 0), max(-ports, 0)
+	*forOriginal, *forOther = min(max(ports, 0), 1), min(max(-ports, 0), 1)
 	if tracked {
 		*forOriginal++
 	}
 	if es.has(exchange{c.opener, c.callee}) {
-		asCall += max(1, portRank(c.opener))
+		asCall++
 	}
 	if es.has(exchange{c.callee, withAnyPort(c.opener)}) {
-		asReply += max(1, portRank(c.callee))
+		asReply++
 	}
 	switch {
 	case asCall > asReply:

@@ -18,7 +18,10 @@ func TestDatagramsDirection(t *testing.T) {
 		"a late reply to a fixed port":    {"a5062 b5060 began call", "b5060 a5062 began undirected"},
 		"peers that take turns":           {"a7946 b7946 began call", "b7946 a7946 began undirected", "a7946 b7946 answers undirected"},
 		"a call to a socket that called":  {"a50000 b7000 began call", "b40000 a50000 began undirected", "a50000 b40000 answers reply"},
-		"a server that spoke first":       {"a40000 b51820 began call", "b51820 a40000 began undirected", "a40000 b51820 answers call"},
+		"a server that spoke first":       {"a40000 b51820 began call", "b51820 a40000 began undirected", "a40000 b51820 answers undirected"},
+		"that, with the ports against it": {"a40000 b9000 began call", "b9000 a40000 began undirected", "a40000 b9000 answers call"},
+		"a client on a reserved port":     {"a700 b45000 began undirected", "b45000 a700 answers undirected"},
+		"high ports that take turns":      {"a51820 b51820 began call", "b51820 a51820 began undirected", "a51820 b51820 answers undirected"},
 		"a client of a socket that calls": {"a7946 b7000 began call", "b40000 a7946 began call"},
 	} {
 		var es exchanges

@@ -500,7 +500,7 @@ func (f *follower) release(heard map[netip.AddrPort]*testimony, asked int, known
 			found.way, unchecked = direct, true
 		}
 		// People need to see soon that a machine is down. But every probe is quiet as the cluster comes back.
-		down := c.failed && !c.wasAnswered() && t != nil && t.isQuiet() && now.Sub(f.returned) >= returnWithin
+		down := c.failed && !c.wasAnswered() && t != nil && t.isQuiet() && (now.Sub(f.returned) >= returnWithin || now.Sub(c.time()) > lateWithin)
 		overdue := now.Add(-holdFor - t.extraLag())
 		waits := found.way == awaited && !down && (c.time().After(overdue) || f.returned.After(overdue))
 		switch {

@@ -49,7 +49,10 @@ type bridge struct {
 
 func (m *machine) owns(a netip.Addr) bool { return slices.Contains(m.own, api.Range(a)) }
 
-func (m *machine) isBroadcast(a netip.Addr) bool { return slices.Contains(m.broadcasts, a) }
+// isBroadcast reports whether a call is a datagram to a link's broadcast address. A /32 may be its own.
+func (m *machine) isBroadcast(c *call) bool {
+	return c.protocol == protoUDP && slices.Contains(m.broadcasts, c.callee.Addr()) && !m.owns(c.callee.Addr())
+}
 
 // guestRange returns the zero Prefix unless a is a guest's.
 func (m *machine) guestRange(a netip.Addr) netip.Prefix { return narrowest(m.guests, a) }

@@ -26,8 +26,10 @@ type nestedProbes struct {
 	counted periods
 	// left has the calls from and to the running ones that no answer has yet vouched for.
 	left periods
-	// former has the guests whose probes have stopped or gone quiet, with the newest link that the machine then had.
-	former map[key]uint32
+	// former has the guests whose probes have stopped or gone quiet, with the newest link that the machine had
+	// as they last ran. NewestLink is that at the last answer.
+	former     map[key]uint32
+	newestLink uint32
 }
 
 // has reports whether a guest's probe counts the calls of an address: that guest's own, or one of its guests'.
@@ -65,6 +67,13 @@ func (n *nestedProbes) knows(guest netip.Addr) bool {
 	_, running := n.running[keyOf(guest)]
 	_, former := n.former[keyOf(guest)]
 	return running || former
+}
+
+func (n *nestedProbes) isFormer(guest netip.Addr) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	_, found := n.former[keyOf(guest)]
+	return found
 }
 
 func (n *nestedProbes) isEmpty() bool {
@@ -125,12 +134,12 @@ func (n *nestedProbes) count(guest netip.Addr, nanos int64) {
 func (n *nestedProbes) hear(answer *api.ProbedAnswer, m *machine, now time.Time) (doubled periods) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	newestLink := m.newestLink()
 	for guest := range n.running {
 		if len(n.former) < maxAudited {
-			n.former[guest] = newestLink
+			n.former[guest] = n.newestLink
 		}
 	}
+	n.newestLink = m.newestLink()
 	n.running, n.behind, n.lengths, doubled = map[key]int64{}, map[netip.Prefix]key{}, nil, periods{}
 	for _, e := range answer.Machines {
 		if guest := keyOf(e.Address); e.Until.IsZero() {

@@ -71,3 +71,12 @@ func TestHostKnowsTheProbeOfAGuestWithNoRouteWhileItsLinkLasts(t *testing.T) {
 		}
 	}
 }
+
+func TestOutsiderInAProbedGuestsIdleRangeIsCounted(t *testing.T) {
+	host, cluster := newSeat("10.0.0.1/32", "10.9.0.0/24", ""), clusterOf(guestWith("10.9.0.11/32", "10.244.1.0/24", "172.17.0.0/16"))
+	host.audit.after(cluster, cluster)
+	c := call{opener: socket("172.17.5.2"), dialled: socket("10.9.0.4"), callee: socket("10.9.0.4"), link: uplink, protocol: protoTCP, nanos: ago(20).UnixNano()}
+	if records := host.records(c); len(records) != 1 || !records[0].Counts() {
+		t.Errorf("got %+v", records)
+	}
+}

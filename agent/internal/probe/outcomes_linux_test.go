@@ -126,3 +126,18 @@ func TestCallByALinkThatHasGoneOrIsNewIsStillAnotherMachines(t *testing.T) {
 	}
 	s.wantWitnesses("10.8.0.2 -> 10.0.0.9:8125", "10.8.0.2 -> 10.0.0.9:8126 failed")
 }
+
+func TestNextTenantOfAProbedGuestsAddressHasNoNotice(t *testing.T) {
+	router, caller := pair(t)
+	bridge := router.Bridge("10.1.0.1/24")
+	p, err := Open(configFor(router, DefaultBuffer))
+	rig.Check(t, err)
+	p.audit.nested.former[keyOf(socket("10.1.0.9").Addr())] = p.machine.Load().newestLink()
+	bridge.Join("10.1.0.9").ServeUDP("10.1.0.9:53")
+	s := run(t, p)
+	caller.Query("10.1.0.9:53")
+	s.want(map[string]int{"10.0.0.7 -> 10.1.0.9:53": 1})
+	if p.audit.nested.isFormer(socket("10.1.0.9").Addr()) {
+		t.Error("it is still taken for the guest whose probe has stopped")
+	}
+}

@@ -95,3 +95,15 @@ func TestUnusedTapLeavesABridgeToItsGuests(t *testing.T) {
 		})
 	})
 }
+
+func TestAddressThatIsItsOwnBroadcastAddressTakesCalls(t *testing.T) {
+	router, caller := pair(t)
+	router.Bridge("10.1.0.1/24")
+	router.Run("ip address add 10.2.0.1/32 brd 10.2.0.1 dev br0")
+	router.Serve("0.0.0.0:8080")
+	router.Sink("0.0.0.0:8125")
+	s := watch(t, router, DefaultBuffer)
+	caller.Call("10.2.0.1:8080", 1)
+	caller.Datagram("10.2.0.1:8125")
+	s.want(map[string]int{"10.0.0.7 -> 10.2.0.1:8080": 1, "10.0.0.7 -> 10.2.0.1:8125": 1})
+}

@@ -512,8 +512,8 @@ func TestServersDatagramIsNeverACall(t *testing.T) {
 		flows        int
 	}{
 		{"a server that has been called", "10.0.0.8:9000", true, 1},
-		{"one on an ephemeral port", "10.0.0.8:51820", true, 1},
-		{"a well-known port", "10.0.0.8:123", false, 1},
+		{"one on an ephemeral port", "10.0.0.8:51820", true, 0},
+		{"a well-known port", "10.0.0.8:123", false, 0},
 		{"nothing but the ports to go by", "10.0.0.8:9000", false, 0},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -55,7 +55,7 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 		e, _ := r.lookup(c.dialledEnds())
 		c.exit = cmp.Or(e.reply.dst, c.opener)
 	}
-	senderHasProbe := m.isBeyond(c.link, opener) && r.fleet.hasProbe(opener) || r.audit.nested.has(opener)
+	senderHasProbe := m.isBeyond(c.link, opener) && r.fleet.hasProbe(opener) || r.isNested(opener, c.link, m)
 	if senderHasProbe && c.direction != maybeReply {
 		r.noteForward(c, m)
 		r.noteTaken(c)
@@ -66,11 +66,8 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 	if (!c.failed || c.wasAnswered()) && c.direction != maybeReply && m.hosts(c.callee.Addr()) && r.audit.nested.had(c.callee.Addr(), c.calleeLink) {
 		r.hidden.say(guestStopped, c.callee.Addr())
 	}
-	for _, end := range [...]netip.Addr{opener, c.callee.Addr()} {
-		if r.audit.nested.leave(end, c.nanos) {
-			r.audit.awaitGuests(c.nanos)
-		}
-	}
+	r.leaveIfNested(c, opener, c.link, m)
+	r.leaveIfNested(c, c.callee.Addr(), c.calleeLink, m)
 	if c.isMasqueraded() && !r.staysHere(c, m) { // The next probe leaves the call to that address's.
 		r.audit.ranges.state(api.Range(c.exit.Addr()))
 	}
@@ -102,6 +99,20 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 	return r.appendExit(dst, c)
 }
 
+// isNested reports whether an end of a call is a probed guest's. Other machines may have addresses in the ranges behind such a guest.
+func (r *reporter) isNested(end netip.Addr, link uint32, m *machine) bool {
+	if m.foreignLinks[link] {
+		return r.audit.nested.runs(end)
+	}
+	return r.audit.nested.has(end)
+}
+
+func (r *reporter) leaveIfNested(c *call, end netip.Addr, link uint32, m *machine) {
+	if r.isNested(end, link, m) && r.audit.nested.leave(end, c.nanos) {
+		r.audit.awaitGuests(c.nanos)
+	}
+}
+
 // holds offers the follower a call that may be to another machine's published port, and reports whether it has taken it.
 func (r *reporter) holds(c *call, m *machine) bool {
 	callee := c.callee.Addr()
@@ -131,7 +142,9 @@ func (r *reporter) appendFollowed(dst []api.Flow, c *followedCall) []api.Flow {
 		if !c.uncounted { // Otherwise its witness must stand unless a flow shows the call.
 			dst = r.witnesses.appendTranslated(dst, &c.call, c.opener.Addr(), c.callee, usualHold)
 		}
-		dst = r.witnesses.appendTranslated(dst, &c.call, c.exit.Addr(), c.backend, usualHold)
+		if c.isMasqueraded() { // Otherwise the flow accounts for the backend's witness, unless that alone shows a failure.
+			dst = r.witnesses.appendTranslated(dst, &c.call, c.exit.Addr(), c.backend, usualHold)
+		}
 		c.callee = c.backend
 	}
 	if c.uncounted {
@@ -153,7 +166,7 @@ func (r *reporter) counts(c *call, m *machine) bool {
 	// A guest may be in no range, or be gone.
 	hosted := m.hosts(callee) || c.calleeLink != 0 && !m.isBeyond(c.calleeLink, callee)
 	switch {
-	case r.audit.nested.has(opener):
+	case r.isNested(opener, c.link, m):
 		return false
 	case !m.isBeyond(c.link, opener):
 		r.noteOwn(c, m)
@@ -171,7 +184,7 @@ func (r *reporter) counts(c *call, m *machine) bool {
 		if !hosted && !r.fleet.hasProbe(callee) {
 			r.noteRouted(c, false)
 		}
-	case r.audit.nested.has(callee):
+	case r.isNested(callee, c.calleeLink, m):
 		return false
 	case hosted:
 		r.audit.countForGuest(callee, c.nanos)

@@ -20,16 +20,16 @@ import (
 // the call states a name for it, and one that may be seeing it for a second time asks about that name. A match gets a notice.
 
 const (
-	// A router states up to maxPassing openers. It states the blocks of further ones until it has
+	// A router states up to maxPassingPairs pairs of ends, and then openers until it has maxPassing names. It states the blocks of further ones until it has
 	// maxPassingBlocks in all, and anyOpener for the rest.
-	maxPassing, maxPassingBlocks = 256, 1024
+	maxPassingPairs, maxPassing, maxPassingBlocks = 128, 256, 1024
 	// maxSent is room for 64 sockets that are called in every window, and maxTaken for some 5,000 callers.
 	maxSent, maxTaken = 512, 1 << 14
 	// balancedFor is how long a connection that came through a balancer is known while it is idle.
 	balancedFor = 15 * time.Minute
 
 	secondRouter    = "the calls of %s may count twice, since another router's probe counts them too"
-	throughBalancer = "calls to %s come through a load balancer with no probe, and show as ending at that balancer"
+	throughBalancer = "calls to %s come through a load balancer with no probe, and end at that balancer unless it has a route"
 )
 
 var (
@@ -43,10 +43,15 @@ func standIn(what []byte) netip.Addr {
 	return key{keyOf(standIns.Addr()).high, xxhash.Sum64(what)}.addr()
 }
 
-// namesOf returns the names that a router may have for an opener's calls: its address, its /24 or /64, and anyOpener.
-func namesOf(opener netip.Addr, scope api.Scope) [3]netip.Addr {
-	block := netip.PrefixFrom(opener, min(opener.BitLen()-8, 64)).Masked()
-	return [...]netip.Addr{opener, standIn(append(block.Addr().AsSlice(), scope.NetworkOf(api.Range(opener))...)), anyOpener}
+// namesOf returns the names that a router may have for an opener's calls to an address: the pair, the opener, its /24 or /64, and anyOpener.
+func namesOf(opener, to netip.Addr, scope api.Scope) [4]netip.Addr {
+	block, network := netip.PrefixFrom(opener, min(opener.BitLen()-8, 64)).Masked(), []byte(scope.NetworkOf(api.Range(opener)))
+	return [...]netip.Addr{standIn(slices.Concat(opener.AsSlice(), []byte{0}, to.AsSlice(), network)), opener, standIn(append(block.Addr().AsSlice(), network...)), anyOpener}
+}
+
+// destinations returns where a call was going as it came and as it left. The routers on either side see one each.
+func (c *call) destinations() []netip.Addr {
+	return slices.Compact([]netip.Addr{c.dialled.Addr(), c.callee.Addr()})
 }
 
 // passages has the names that this probe states, and what it needs to ask about those of handshakes. It is safe for concurrent use.
@@ -61,6 +66,8 @@ type passages struct {
 	sent, taken map[sampleKey]netip.Addr
 	// asked has the connection of each name that has been the least.
 	asked map[netip.Addr]askedHandshake
+	// pairs has the last call of each pair that is asked about.
+	pairs map[netip.Addr]askedHandshake
 	// balanced has the connections that came through a balancer, and when each last carried packets.
 	balanced map[ends]time.Time
 }
@@ -79,17 +86,17 @@ type askedHandshake struct {
 
 func newPassages() *passages {
 	return &passages{
-		routed: map[netip.Addr]time.Time{}, balanced: map[ends]time.Time{},
+		routed: map[netip.Addr]time.Time{}, balanced: map[ends]time.Time{}, pairs: map[netip.Addr]askedHandshake{},
 		sent: map[sampleKey]netip.Addr{}, taken: map[sampleKey]netip.Addr{}, asked: map[netip.Addr]askedHandshake{},
 	}
 }
 
 // route states the narrowest of a call's names for which there is room, and reports whether that is new.
-func (ps *passages) route(names [3]netip.Addr) (isNew bool) {
+func (ps *passages) route(names [4]netip.Addr) (isNew bool) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	name := anyOpener
-	for i, room := range [...]int{maxPassing, maxPassingBlocks} {
+	for i, room := range [...]int{maxPassingPairs, maxPassing, maxPassingBlocks} {
 		if _, found := ps.routed[names[i]]; found || len(ps.routed) < room {
 			name = names[i]
 			break
@@ -97,6 +104,15 @@ func (ps *passages) route(names [3]netip.Addr) (isNew bool) {
 	}
 	isNew, ps.routed[name] = ps.routed[name].IsZero(), time.Now()
 	return isNew
+}
+
+// askPair keeps the opener of a pair's name, for its notice.
+func (ps *passages) askPair(name netip.Addr, c *call) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if len(ps.pairs) < maxTaken {
+		ps.pairs[name] = askedHandshake{c.dialledEnds(), c.nanos}
+	}
 }
 
 // keepLeast returns a handshake's name if it is the least so far. Its opener's address is as it is between the two machines.
@@ -141,6 +157,9 @@ func (ps *passages) take(c *call) (name netip.Addr, balanced bool) {
 func (ps *passages) found(name netip.Addr, now time.Time) (reason string, balanced bool) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
+	if pair, found := ps.pairs[name]; found {
+		name = pair.src.Addr()
+	}
 	if name != anyOpener && !standIns.Contains(name) {
 		return fmt.Sprintf(secondRouter, name), false
 	}
@@ -159,6 +178,7 @@ func (ps *passages) expire(judged, asked int64, now time.Time) {
 	defer ps.mu.Unlock()
 	maps.DeleteFunc(ps.taken, func(at sampleKey, _ netip.Addr) bool { return int64(at.window.End()) <= judged })
 	maps.DeleteFunc(ps.asked, func(_ netip.Addr, h askedHandshake) bool { return h.nanos < judged })
+	maps.DeleteFunc(ps.pairs, func(_ netip.Addr, h askedHandshake) bool { return h.nanos < judged })
 	maps.DeleteFunc(ps.sent, func(at sampleKey, _ netip.Addr) bool { return int64(at.window.End()) <= asked })
 	maps.DeleteFunc(ps.routed, func(_ netip.Addr, used time.Time) bool { return used.UnixNano() < asked })
 	maps.DeleteFunc(ps.balanced, func(_ ends, used time.Time) bool { return now.Sub(used) > balancedFor })
@@ -176,8 +196,10 @@ func (ps *passages) stated() []netip.Addr {
 // the call if all go by the addresses alone. One that counts it for another reason asks.
 func (r *reporter) noteRouted(c *call, byAddresses bool) {
 	// No later router sees a masqueraded call as its opener's.
-	if !c.isMasqueraded() && !c.wasStoppedHere() && r.audit.passages.route(namesOf(c.opener.Addr(), r.audit.Scope)) {
-		signal(r.audit.changed)
+	for _, to := range c.destinations() {
+		if !c.isMasqueraded() && !c.wasStoppedHere() && r.audit.passages.route(namesOf(c.opener.Addr(), to, r.audit.Scope)) {
+			signal(r.audit.changed)
+		}
 	}
 	if !byAddresses {
 		r.askIfRouted(c)
@@ -186,8 +208,12 @@ func (r *reporter) noteRouted(c *call, byAddresses bool) {
 
 // askIfRouted has the audit check that no other probe has counted a call as its router.
 func (r *reporter) askIfRouted(c *call) {
-	for _, name := range namesOf(c.opener.Addr(), r.audit.Scope) {
-		r.audit.assume(isUnshared, name, c.nanos)
+	for _, to := range c.destinations() {
+		names := namesOf(c.opener.Addr(), to, r.audit.Scope)
+		r.audit.passages.askPair(names[0], c)
+		for _, name := range names {
+			r.audit.assume(isUnshared, name, c.nanos)
+		}
 	}
 }
 

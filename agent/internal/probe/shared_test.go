@@ -27,6 +27,7 @@ func TestCallsThatASecondRouterCountsAreNoticed(t *testing.T) {
 	stop := func(s *seat, opener string) {
 		s.records(call{opener: socket(opener), dialled: socket(server), callee: socket(server), link: uplink, nanos: called.UnixNano(), failed: true, reach: stoppedHere})
 	}
+	elsewhere := func(s *seat, opener string) { s.see(uplink, opener, "192.0.2.7", "192.0.2.7", opener, called) }
 	visit := func(s *seat, opener string) { s.see(uplink, opener, "10.0.0.1", "10.0.0.1", opener, called) }
 	crowd := func(s *seat, block int) {
 		for i := range maxPassing + 1 {
@@ -52,6 +53,7 @@ func TestCallsThatASecondRouterCountsAreNoticed(t *testing.T) {
 		"one masquerades it":                    {masquerade, pass, none, none, false, outsider + " may count twice"},
 		"one stops it":                          {stop, pass, none, none, false, outsider + " may count twice"},
 		"two first routers share a caller":      {pass, pass, none, none, false, ""},
+		"two take different calls of one":       {masquerade, elsewhere, none, none, false, ""},
 		"two gateways masquerade one":           {masquerade, masquerade, none, none, false, ""},
 		"a standby has a dead router's caller":  {redirect, redirect, none, none, true, ""},
 		"a caller passes one and calls another": {visit, pass, none, none, false, ""},

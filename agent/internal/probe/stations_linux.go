@@ -133,10 +133,11 @@ func (ns *neighbours) reread(conn *rtnetlink.Conn) {
 }
 
 // findPort names the port by which an outsider's call left, if it was routed to a bridge that leads to
-// other machines too. The hooks see only the bridge. The call was concluded by a time.
+// other machines too. So it does for a call to a guest whose probe has stopped, as its port shows a new tenant. The hooks see only the bridge. The call was concluded by a time.
 func (p *Probe) findPort(c *call, m *machine, concluded time.Time) {
 	opener, callee := c.opener.Addr(), c.callee.Addr()
-	if !m.mixedLinks[c.calleeLink] || !m.isBeyond(c.link, opener) || p.Fleet.hasProbe(opener) || !m.isNeighbour(callee) {
+	outsiders := m.mixedLinks[c.calleeLink] && m.isBeyond(c.link, opener) && !p.Fleet.hasProbe(opener)
+	if !outsiders && !p.audit.nested.isFormer(callee) || !m.isNeighbour(callee) {
 		return
 	}
 	port := func() uint32 {

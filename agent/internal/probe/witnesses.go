@@ -11,6 +11,8 @@ import (
 // usualHold is about how long the follower holds a call to a published port.
 const usualHold = 10 * time.Second
 
+const undirectedHidden = "some datagrams from %s to %s have no direction, and other calls between those addresses hide them"
+
 // A witness is a record that is in no total, less its time and its opener's port.
 type witness struct {
 	src, dst                       key
@@ -116,6 +118,6 @@ func (ws *witnesses) notePair(src, dst key, at time.Time, undirected bool) {
 	pair := windowWitness{witness{src: src, dst: dst, undirected: undirected}, hop.At(at).Window()}
 	ws.pairs.add(pair)
 	if pair.undirected = !undirected; ws.pairs.has(pair) {
-		ws.shadowed.say("some datagrams from %s to %s have no direction, and other calls between those addresses hide them", src.addr(), dst.addr())
+		ws.shadowed.say(undirectedHidden, src.addr(), dst.addr())
 	}
 }

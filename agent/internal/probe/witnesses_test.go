@@ -111,8 +111,9 @@ func TestRoutersCountAHandshakeAtMostOnce(t *testing.T) {
 func TestBusyMachineSendsEachWitnessOnceInEachWindow(t *testing.T) {
 	const callers, callsEach, length = 3500, 250, 600
 	var (
-		ws   witnesses
-		last = map[netip.Addr]hop.Window{}
+		ws    witnesses
+		last  = map[netip.Addr]hop.Window{}
+		count int
 	)
 	r := rand.New(rand.NewPCG(1, 0))
 	for i := range callsEach * length {
@@ -122,11 +123,14 @@ func TestBusyMachineSendsEachWitnessOnceInEachWindow(t *testing.T) {
 			if last[w.Src.Addr()] == hop.At(w.Time).Window() {
 				t.Fatalf("call %d has a second witness in its window", i)
 			}
-			last[w.Src.Addr()] = hop.At(w.Time).Window()
+			last[w.Src.Addr()], count = hop.At(w.Time).Window(), count+1
 		}
 		if last[c.opener.Addr()] != hop.At(now).Window() {
 			t.Fatalf("call %d has no witness in its window", i)
 		}
+	}
+	if share := float64(count) / (callsEach * length); share > 0.75 {
+		t.Errorf("there are %.2f witnesses for each call", share)
 	}
 }
 
@@ -185,5 +189,14 @@ func TestUndirectedFlowThatAnotherRecordDropsHasANotice(t *testing.T) {
 		if reason := s.witnesses.shadowed.reason; (reason != "") != want || api.CheckBlind(reason) != nil {
 			t.Errorf("beside a call to %s it says %q", dialled, reason)
 		}
+	}
+}
+
+func TestFailureAtAPublishedPortsBackendIsNotTranslatedAway(t *testing.T) {
+	opener, backend := socket("10.1.0.5:40000"), socket("10.2.0.2:8125")
+	sent := call{opener: opener, exit: opener, callee: socket("10.0.0.2:9125"), protocol: protoUDP, nanos: 1.8e18}
+	records := newSeat("10.0.0.1/32", "10.1.0.0/24", "").appendFollowed(nil, &followedCall{sent, backend})
+	if slices.ContainsFunc(records, func(f api.Flow) bool { return f.Translated && f.Dst == backend }) {
+		t.Errorf("got %+v", records)
 	}
 }
