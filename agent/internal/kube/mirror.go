@@ -245,6 +245,9 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 	for ; ; options.ResourceVersion, options.ResourceVersionMatch = "", "" {
 		list, err := m.list(ctx, options)
 		if err != nil {
+			if seamless || stalled != "" { // So the watch goes on first, and brings what happens until the next.
+				m.version, m.idle, m.unbroken = m.cursor, 0, false
+			}
 			return err
 		}
 		if err := meta.EachListItem(list, func(o runtime.Object) error {
@@ -276,7 +279,7 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 		}
 	}
 	// Nothing differs, so the watch goes on where it was, and brings whatever came and went meanwhile.
-	if stalled != "" && len(changed) == 0 && len(m.objects) == had && m.doubted.IsZero() && atLeast(m.version, stalled) {
+	if stalled != "" && len(changed) == 0 && len(m.objects) == had && atLeast(m.version, stalled) {
 		m.version, seamless = stalled, true
 		m.noteNeedless()
 	}
@@ -332,8 +335,12 @@ func (m *mirror[T]) keep(uid types.UID, version uint64) bool {
 
 // follow sets a mark, and then watches for a few seconds.
 func (m *mirror[T]) follow(ctx context.Context) error {
+	watching := m.unbroken && time.Since(m.asked) <= blindLimit
+	if !watching && m.doubted.IsZero() {
+		m.idle = 0 // The watch has yet to be asked for what happened in the break.
+	}
 	if m.idle >= 2 && len(m.marks) > 0 && time.Since(m.marks[0].at) > stallLimit {
-		if m.unbroken && time.Since(m.asked) <= blindLimit {
+		if watching {
 			m.stalled = m.version
 		}
 		return errRelist

@@ -244,3 +244,30 @@ func TestPassingRefusalOfAnOptionalResourceDropsNothing(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestQuietResourceWithNoBookmarksIsNotUnwatchedAfterACut(t *testing.T) {
+	for _, begins := range []time.Duration{2, 6, 10, 14} {
+		synctest.Test(t, func(t *testing.T) {
+			version, cut := 0, time.Now().Add(begins*time.Second) // Other resources raise the version.
+			m := &mirror[string]{log: slog.New(slog.DiscardHandler), resource: resource{
+				watch: (&history{}).watch,
+				list: func(context.Context, metav1.ListOptions) (runtime.Object, error) {
+					if version++; time.Since(cut) > 0 && time.Since(cut) < 20*time.Second {
+						return nil, errors.New("cut")
+					}
+					return &corev1.PodList{ListMeta: metav1.ListMeta{ResourceVersion: strconv.Itoa(version)}}, nil
+				},
+			}}
+			ctx, cancel := context.WithCancel(t.Context())
+			go m.run(ctx)
+			time.Sleep(time.Second)
+			m.take()
+			time.Sleep(time.Minute)
+			if v := m.take(); v.relisted || v.known.Before(cut.Add(20*time.Second)) {
+				t.Errorf("after a cut at %d s the view is %+v", begins, v)
+			}
+			cancel()
+			time.Sleep(time.Minute)
+		})
+	}
+}
