@@ -15,3 +15,4 @@
 **Test.** `TestTimeWhosePodsWentUnseenIsMarked` in `agent/internal/kube`, `TestSourceThatHasLostItsDirectorySaysSo` in `agent/internal/ledger`, and `TestFileThatWasWrittenDuringAStopVouchesForNoneOfIt` in `agent/internal/static`.
 
 **A needless notice.** A random play then got it with no history lost. A kind with no changes gets few bookmarks, so after a break its watch was given up for a list, which counted as a gap. Now the watch is first asked twice, also after a list has failed, and a list that finds nothing new leaves it to go on. The test is `TestQuietResourceWithNoBookmarksIsNotUnwatchedAfterACut`.
+That play had the notice in two of two runs before this, and in neither of two after.
