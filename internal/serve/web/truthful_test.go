@@ -24,8 +24,8 @@ func TestThePageSaysNothingFalse(t *testing.T) {
 		{"a line with two times offers both", twoTimes},
 		{"search takes the address and not a version", rightAddress},
 		{"a pause keeps the range's length", pauseKeepsLength},
-		{"one slow answer does not freeze the timeline", timelineGoesOn},
 		{"one moved flow makes no real caller a ghost", realCallerIsNoGhost},
+		{"one slow answer does not freeze the timeline", timelineGoesOn},
 	})
 }
 
