@@ -1,0 +1,24 @@
+# Judging verdicts by what happened
+
+## The problem
+
+The tests of verdicts compared the product with a second copy of its own rules. Both agreed that a crashed service behind a gateway was healthy.
+
+## The test
+
+`TestGeneratedIncidentsAreToldAsTheyHappened`, in `test/e2e`, plays seeded incidents on a real cluster. Each has a layout of middleboxes, a fault, a background of failures, and perhaps a gap in the data: a late lease, a slow probe, a late batch, or calls that are only witnessed. It asks only what the incident's own story implies. Victims are in trouble in every view, an outage that goes on pages and is never over, one that has ended has its times, a healthy service has no page and no warning, and steady calls never surely fall. Pages are worked out from scrapes every 30 s, with the shipped rules' waits.
+
+## Measured
+
+Incidents that broke each rule:
+
+| | Hidden outage | Missed page | False end | False all-clear | Sure fall | Needless page | False alarm | Wrong times |
+|---|---|---|---|---|---|---|---|---|
+| c097749f, seeds 1000 to 1249 | 116 | 46 | 40 | 23 | 15 | 3 | 3 | 1 |
+| aabd359b, seeds 1000 to 1999 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+
+An earlier run of seeds 1000 to 1499 failed on seed 1276: three strays in the last 30 s hid a brief outage. That was fixed before the run above. The 80 seeds of the default run found two more mistakes in the fixes: a field that the encoder left out, and strays at a backend that hid a brief outage at its front.
+
+## What it lacks
+
+Two outages in one range, ghosts, exports, and faults of nodes. It does not run Prometheus, so it does not cover the rule that leaves out a series of ghosts.
