@@ -43,16 +43,16 @@ func (f *fleet) shareOutsideAddresses(services []*service, holders map[*service]
 		if !slices.ContainsFunc(sharing, func(s *service) bool { return owner(s) != owner(sharing[0]) }) {
 			continue
 		}
-		shared := ledger.Address{Range: address, Basis: ledger.Heard, Written: hop.Forever}
+		shared, created := ledger.Address{Range: address, Basis: ledger.Heard, Written: hop.Forever}, hop.Forever
 		for _, s := range sharing {
 			h := holders[s]
 			i := slices.IndexFunc(h.Addresses, func(a ledger.Address) bool { return a.Range == address })
-			shared.Written = min(shared.Written, max(h.Addresses[i].Written, h.Created))
+			shared.Written, created = min(shared.Written, max(h.Addresses[i].Written, h.Created)), min(created, h.Created)
 			h.Addresses = slices.Delete(slices.Clone(h.Addresses), i, i+1)
 		}
 		name := "svc@" + address.Addr().String()
 		f.Holders = append(f.Holders, &ledger.Holder{
-			Workload: name, Owner: ledger.Owner{Service: name, Role: api.RoleFront}, Addresses: addresses{shared}, Front: &ledger.Front{},
+			Workload: name, Owner: ledger.Owner{Service: name, Role: api.RoleFront}, Addresses: addresses{shared}, Front: &ledger.Front{}, Created: created,
 		})
 		lead(address, name)
 	}

@@ -6,6 +6,7 @@ import (
 
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/util/intstr"
 
 	"github.com/leasemap/leasemap/api"
 )
@@ -242,4 +243,55 @@ func TestEndpointAtTheAddressOfAPodWhoseExitIsReportedLateGoesToNoRange(t *testi
 	p.want(two, "job", 5, 10.9)
 	p.wantDoubt(two, 15, 29.9)
 	p.want(two, "db.svc", 30)
+}
+
+func TestPodThatWasNeverBehindAServiceTakesNoTimeFromIt(t *testing.T) {
+	p, server := newPlay(t), listening(podOf("shop", one, runs(0)), corev1.ContainerPort{Name: "http", ContainerPort: 80})
+	shop, hook := serviceOf("shop", two, "", corev1.ServicePort{Port: 80, TargetPort: intstr.FromString("http")}), succeeded(podOf("hook", three, ran(15, 19)))
+	shop.Spec.Selector, server.Labels["chart"], hook.Labels["chart"] = map[string]string{"chart": "shop"}, "shop", "shop"
+	p.see(10, server, shop)
+	p.see(14)
+	p.see(20, hook)
+	p.want(two, "shop", 17)
+}
+
+func TestOldSliceTakesNothingFromAPodWhoseNodeFlaps(t *testing.T) {
+	p := newPlay(t)
+	p.put(listing("ns", "db")...)
+	p.see(1, nodeOf("cart", corev1.ConditionTrue), podOf("cart", two, runs(0)))
+	p.see(2, listing("ns", "db", two)...)
+	p.see(99)
+	for i, ready := range []corev1.ConditionStatus{corev1.ConditionUnknown, corev1.ConditionTrue, corev1.ConditionUnknown} {
+		p.see(float64(100+5*i), nodeOf("cart", ready))
+	}
+	p.want(two, "cart", 102, 107, 112)
+}
+
+func TestDeletedServiceTakesNoTimeFromAnEndpointThatOthersList(t *testing.T) {
+	const host = "172.20.0.9"
+	p := newPlay(t)
+	p.see(10, slices.Concat(listing("a", "db", host), listing("b", "db", host), listing("c", "db", host))...)
+	p.see(19)
+	p.remove("c/db")
+	p.see(25)
+	p.want(host, "db.svc@"+host, 22)
+}
+
+func TestSharedAddressIsAsOldAsItsServices(t *testing.T) {
+	p, shop, mail := newPlay(t), madeAt(-50, serviceOf("shop", one, "shop")), madeAt(-40, serviceOf("mail", two, "mail"))
+	shop.Spec.ExternalIPs, mail.Spec.ExternalIPs = []string{three}, []string{three}
+	if p.see(10, shop, mail); !p.Owner(three, at(10)).Since.Equal(at(-50)) {
+		t.Errorf("the claim is %+v", p.Owner(three, at(10)))
+	}
+}
+
+func TestListedSliceIsNoNewerThanAPodForALaterEdit(t *testing.T) {
+	p, objects := newPlay(t), listing("ns", "legacy", two)
+	objects[1].(metav1.Object).SetManagedFields(nil) // It may have been written just now.
+	p.put(append(objects, madeAt(-1e8, podOf("cart", two, runs(0))))...)
+	madeAt(-2e8, p.objects["ns/legacy/slice"].(metav1.Object))
+	p.stop()
+	p.start()
+	p.see(10)
+	p.wantBackends("ns/legacy.svc", 80, "", 10)
 }

@@ -101,6 +101,12 @@ func (s *Source) noteNodeEdits(next, earlier []*ledger.Holder, watched bool) {
 
 func (s *Source) noteEndpointEdits(next, earlier *endpoints, watched bool) {
 	s.noteAddressEdits(next.addresses, earlier.addresses, watched)
+	next.added = map[netip.Prefix]hop.Time{}
+	for _, a := range next.addresses {
+		if next.added[a.Range] = earlier.added[a.Range]; watched && !earlier.addresses.has(a.Range) {
+			next.added[a.Range] = a.Written
+		}
+	}
 }
 
 // noteServiceEdits needs no record of the Service's own: the ledger sees by a front's version what a list may hide.
@@ -140,7 +146,7 @@ func (s *service) dateByFormerPods(h *ledger.Holder, former map[label][]*pod) {
 	}
 	for _, p := range former[s.selector[0]] {
 		lacks := func(l label) bool { return !slices.Contains(p.labels, l) && !slices.Contains(p.dropped, l) }
-		if p.Owner != h.Owner && !slices.ContainsFunc(s.selector, lacks) {
+		if p.Owner != h.Owner && !p.unstarted && s.reaches(p) && !slices.ContainsFunc(s.selector, lacks) {
 			h.Edited = max(h.Edited, p.leftAt())
 		}
 	}

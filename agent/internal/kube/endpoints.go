@@ -27,11 +27,14 @@ type endpoints struct {
 	ports []string
 	// targets holds the UIDs of the objects that it names.
 	targets []string
+	// created is when it was made, and added when the watch brought each address that came later. A list dates none from below.
+	created hop.Time
+	added   map[netip.Prefix]hop.Time
 }
 
 func reduceEndpoints(o runtime.Object) *endpoints {
 	slice := o.(*discoveryv1.EndpointSlice)
-	e := &endpoints{service: qualifiedName{slice.Namespace, slice.Labels[discoveryv1.LabelServiceName]}}
+	e := &endpoints{service: qualifiedName{slice.Namespace, slice.Labels[discoveryv1.LabelServiceName]}, created: created(slice)}
 	for _, endpoint := range slice.Endpoints {
 		if e.addresses.add(ledger.Heard, endpoint.Addresses...); endpoint.TargetRef == nil {
 			e.outside.add(ledger.Heard, endpoint.Addresses...)
@@ -65,7 +68,7 @@ type endpoint struct {
 	pod *ledger.Holder
 }
 
-// A lister is a Service, one of its slices, and a time by which that got the address.
+// A lister is a Service, one of its slices, and a time before which that did not have the address.
 type lister struct {
 	service *service
 	*endpoints
@@ -121,7 +124,7 @@ func (f *fleet) addEndpoints(services []*service, holders map[*service]*ledger.H
 func (e *endpoint) standby() *ledger.Holder {
 	name, possible := e.sharedName(), e.Address
 	possible.Written = hop.Forever
-	return &ledger.Holder{Workload: name + "/listed", Owner: ledger.Owner{Service: name}, Addresses: addresses{possible}}
+	return &ledger.Holder{Workload: name + "/listed", Owner: ledger.Owner{Service: name}, Addresses: addresses{possible}, Created: e.Written}
 }
 
 // addRoutes leads to e those ports of each Service that its slice names.
@@ -162,7 +165,7 @@ func listEndpoints(services []*service, all []*endpoints) (list []*endpoint, byA
 					list, byAddress[a.Range] = append(list, e), e
 				}
 				e.Written = min(e.Written, a.Written)
-				e.listedBy = append(e.listedBy, lister{s, slice, a.Written})
+				e.listedBy = append(e.listedBy, lister{s, slice, max(slice.created, slice.added[a.Range])})
 			}
 			for i := 0; i < len(slice.outside) && s.leadsOutside; i++ {
 				e := byAddress[slice.outside[i].Range]

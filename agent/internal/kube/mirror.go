@@ -109,6 +109,8 @@ type mirror[T any] struct {
 	stalled string
 	// needless counts the lists after a stall that found nothing new.
 	needless int
+	// refused is when an unbroken run of refusals of an optional resource began.
+	refused time.Time
 	// forbidden is true once the refusal of an optional resource has been logged.
 	forbidden bool
 	// restored is true if the store may have given out its versions again.
@@ -199,8 +201,7 @@ func (m *mirror[T]) run(ctx context.Context) {
 				continue // What is deleted before the list goes unseen.
 			}
 		}
-		// An API server that is starting refuses for a moment what it has just served.
-		if m.optional && (apierrors.IsNotFound(err) || apierrors.IsForbidden(err)) && time.Since(m.asked) > absentPause {
+		if m.isAbsent(err) {
 			m.doWithout(ctx, err)
 			continue
 		}
@@ -209,6 +210,19 @@ func (m *mirror[T]) run(ctx context.Context) {
 		m.mu.Unlock()
 		wait.For(ctx, retryPause-time.Since(began))
 	}
+}
+
+// isAbsent takes in a request's outcome, and reports whether an optional resource is to be done without.
+// An API server that is starting refuses for a moment what it has served before.
+func (m *mirror[T]) isAbsent(err error) bool {
+	if !m.optional || !apierrors.IsNotFound(err) && !apierrors.IsForbidden(err) {
+		m.refused = time.Time{}
+		return false
+	}
+	if m.refused.IsZero() {
+		m.refused = time.Now()
+	}
+	return m.asked.IsZero() || time.Since(m.refused) > absentPause
 }
 
 // doWithout takes the resource to be empty for absentPause.

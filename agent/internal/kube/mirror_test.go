@@ -226,15 +226,17 @@ func TestPassingRefusalOfAnOptionalResourceDropsNothing(t *testing.T) {
 		m := &mirror[string]{optional: true, log: slog.New(slog.DiscardHandler), reduce: func(runtime.Object) string { return "" }, resource: resource{
 			watch: h.watch,
 			list: func(ctx context.Context, o metav1.ListOptions) (runtime.Object, error) {
-				if time.Since(began) > 10*time.Second {
+				if time.Since(began) > 50*time.Second {
 					return nil, apierrors.NewForbidden(ciliumNodes.GroupResource(), "", errors.New("no role is loaded"))
+				} else if time.Since(began) > 10*time.Second {
+					return nil, errors.New("down")
 				}
 				return h.list(ctx, o)
 			},
 		}}
 		ctx, cancel := context.WithCancel(t.Context())
 		go m.run(ctx)
-		if time.Sleep(20 * time.Second); len(m.take().objects) != 1 || m.problem() == nil {
+		if time.Sleep(time.Minute); len(m.take().objects) != 1 || m.problem() == nil {
 			t.Errorf("the view is %+v, with the problem %v", m.take(), m.problem())
 		}
 		if time.Sleep(time.Minute); m.problem() != nil {

@@ -141,6 +141,11 @@ func newNamer(controllers map[types.UID]*controller, pods []*pod, reserved map[s
 		top, _, _ := n.programOf(p)
 		n.note(top)
 	}
+	for _, c := range controllers { // One that has no pods yet must not get the name later.
+		if _, taken := n.bare[c.qualifiedName]; taken && precedence[c.kind] > 0 && (!c.passing || c.controller == noController) {
+			n.name(c.program)
+		}
+	}
 	return n
 }
 

@@ -10,6 +10,8 @@ import (
 	batchv1 "k8s.io/api/batch/v1"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/types"
 
 	"github.com/leasemap/leasemap/agent/internal/rig"
@@ -153,4 +155,16 @@ func TestReplicaSetKeepsItsCustomControllersName(t *testing.T) {
 	p.followReplicaSets()
 	p.see(10, &metav1.PartialObjectMetadata{ObjectMeta: set}, controlled("batch/v1", "CronJob", "web", podOf("run", two, runs(0))))
 	p.want(two, "web.cronjob", 10)
+}
+
+func TestCronJobThatHasYetToRunLeavesACustomControllerItsName(t *testing.T) {
+	p := newPlay(t)
+	p.source.controllers[0].reduce = func(o runtime.Object) *controller {
+		return reduceController(schema.GroupKind{Group: "batch", Kind: "CronJob"}, o.(metav1.Object))
+	}
+	p.see(10, &metav1.PartialObjectMetadata{ObjectMeta: metaOf("web")}, controlled("argoproj.io/v1alpha1", "Rollout", "web", podOf("server", one, runs(0))))
+	p.remove("server")
+	p.see(11)
+	p.see(21, controlled("batch/v1", "CronJob", "web", podOf("run", two, runs(20))))
+	p.want(two, "web.cronjob", 21)
 }

@@ -100,9 +100,12 @@ func (s *service) selected(labelled map[label][]*pod) []*pod {
 	}
 	rarest := slices.MinFunc(s.selector, func(a, b label) int { return len(labelled[a]) - len(labelled[b]) })
 	return slices.DeleteFunc(slices.Clone(labelled[rarest]), func(p *pod) bool {
-		return slices.ContainsFunc(s.selector, func(l label) bool { return !slices.Contains(p.labels, l) }) ||
-			len(s.ports) > 0 && !slices.ContainsFunc(s.ports, func(port servicePort) bool { return port.reaches(p) })
+		return slices.ContainsFunc(s.selector, func(l label) bool { return !slices.Contains(p.labels, l) }) || !s.reaches(p)
 	})
+}
+
+func (s *service) reaches(p *pod) bool {
+	return len(s.ports) == 0 || slices.ContainsFunc(s.ports, func(port servicePort) bool { return port.reaches(p) })
 }
 
 func (s *service) ownName() string { return kubename.Service(s.namespace + "/" + s.name) }

@@ -44,7 +44,8 @@ func (f *fleet) addPastServices(services view[*service], outside view[*endpoints
 	}
 	add := func(s *service, own addresses, behind []*endpoints) {
 		for i := 0; i < len(behind) && s.leadsOutside; i++ {
-			own = slices.Concat(own, behind[i].outside)
+			dated := slices.Clone(behind[i].addresses)
+			own = slices.Concat(own, slices.DeleteFunc(dated, func(a ledger.Address) bool { return !behind[i].outside.has(a.Range) }))
 		}
 		if len(own) > 0 {
 			h := s.holder(nil)

@@ -471,8 +471,7 @@ func (r *round) add(address netip.Prefix, t *tenancy) {
 // seniority returns the Since of t, which is new at a, and which h dates if arrival is not 0. A holder that has only
 // changed its owner or its name makes no new claim against another source. Nor does a front that had listed a already.
 func (r *round) seniority(t *tenancy, h *Holder, arrival hop.Time, a Address) hop.Time {
-	listed := max(a.Written, h.Created)
-	relists := h.Front != nil && t.Basis == Heard && listed.Add(Rounding) <= r.Known
+	relists := r.hadListed(h, a)
 	for _, old := range r.addresses[a.Range] {
 		continues := t.Basis == Heard && old.Basis == Heard && (old.Owner == t.Owner || relists && !old.Machine)
 		if old.Latest >= r.now && (old.Workload == t.Workload || continues) {
@@ -480,12 +479,17 @@ func (r *round) seniority(t *tenancy, h *Holder, arrival hop.Time, a Address) ho
 		}
 	}
 	switch {
-	case arrival == 0 && r.Known == 0 && (r.lost || h.Created != 0):
-		return h.Created // It was there before the book.
+	case arrival == 0 && r.Known == 0 && (r.lost || h.Created != 0), a.Written == hop.Forever && h.Created != 0:
+		return h.Created // It was there before the book, or stands by for what was listed then.
 	case relists && a.Written != 0:
-		return listed
+		return max(a.Written, h.Created)
 	}
 	return t.Earliest
+}
+
+// hadListed reports whether h is a front that had heard of a before the last snapshot.
+func (r *round) hadListed(h *Holder, a Address) bool {
+	return h.Front != nil && a.Basis == Heard && max(a.Written, h.Created).Add(Rounding) <= r.Known
 }
 
 // takesOver returns where t begins if it only continues one of ts under another workload. That is so for a

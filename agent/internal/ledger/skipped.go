@@ -25,6 +25,9 @@ func (r *round) replay(h *Holder) {
 // notePassing records that h may have had its addresses at any time since the last snapshot. Nothing dates them better.
 func (r *round) notePassing(h *Holder) {
 	for _, a := range h.Addresses {
+		if r.hadListed(h, a) {
+			continue // The last snapshot has given it a tenancy, perhaps under a name that several share.
+		}
 		t := &tenancy{
 			Workload: h.Workload, Owner: h.Owner, Name: h.Name, Node: h.Node, Basis: a.Basis, Machine: h.Machine,
 			Earliest: max(r.lastSeen(h), h.Created), From: r.now, Until: r.now, Latest: r.now,
