@@ -11,3 +11,5 @@
 **Cost.** A change of the file's mode or owner during a stop also costs that stop. A directory that is moved back with the file in it still leaves no time.
 
 **Test.** `TestFileThatWasMovedBackDuringAStopVouchesForNoneOfIt` in `agent/internal/static`.
+
+**Later.** A tester rolled the file back by a link that another link leads through, as doubts-4. Those count now too. The test is `TestLinkThatAnotherLeadsThroughDatesTheFile`. The moved directory stays: its change time also moves with any entry in it.

@@ -172,3 +172,17 @@ func TestFileThatWasMovedBackDuringAStopVouchesForNoneOfIt(t *testing.T) {
 		s.want("10.0.0.5", changed, api.Unattributed)
 	}
 }
+
+func TestLinkThatAnotherLeadsThroughDatesTheFile(t *testing.T) {
+	dir := t.TempDir()
+	at := func(name string) string { return filepath.Join(dir, name) }
+	rig.Check(t, os.Mkdir(at("release"), 0o700))
+	rig.Check(t, os.WriteFile(at("release/machines"), nil, 0o600))
+	rig.Check(t, os.Symlink("current/machines", at("machines")))
+	stopped := time.Now()
+	time.Sleep(50 * time.Millisecond) // The kernel's own time is coarse.
+	rig.Check(t, os.Symlink("release", at("current")))
+	if placed, err := placedAt(at("machines")); !placed.After(stopped) {
+		t.Errorf("the file passes for unchanged since %v, %v", placed, err)
+	}
+}

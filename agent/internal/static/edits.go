@@ -1,6 +1,7 @@
 package static
 
 import (
+	"os"
 	"path/filepath"
 	"time"
 
@@ -40,13 +41,26 @@ func placedAt(path string) (time.Time, error) {
 	if err := unix.Stat(path, &stat); err != nil {
 		return time.Time{}, err
 	}
-	placed := max(stat.Mtim.Nano(), stat.Ctim.Nano())
-	for ; path != filepath.Dir(path); path = filepath.Dir(path) {
-		if unix.Lstat(path, &stat) == nil && stat.Mode&unix.S_IFMT == unix.S_IFLNK {
-			placed = max(placed, stat.Ctim.Nano())
+	return time.Unix(0, max(stat.Mtim.Nano(), stat.Ctim.Nano(), linkedAt(path, maxLinks))), nil
+}
+
+// maxLinks bounds a chain of symbolic links, which may have been made a loop just now.
+const maxLinks = 8
+
+// linkedAt returns the last change time of the links in a path, and of those that they lead through.
+func linkedAt(path string, depth int) (changed int64) {
+	for ; depth > 0 && path != filepath.Dir(path); path = filepath.Dir(path) {
+		var stat unix.Stat_t
+		target, err := os.Readlink(path)
+		if err != nil || unix.Lstat(path, &stat) != nil {
+			continue
 		}
+		if dir, err := filepath.EvalSymlinks(filepath.Dir(path)); err == nil && !filepath.IsAbs(target) {
+			target = filepath.Join(dir, target)
+		}
+		changed = max(changed, stat.Ctim.Nano(), linkedAt(target, depth-1))
 	}
-	return time.Unix(0, placed), nil
+	return changed
 }
 
 // noteContradictions notes the good lines that a file with a mistake has given another service or another route.
