@@ -6,8 +6,8 @@
 
 **Cause.** An empty last 30 s was taken for a recovery.
 
-**Fix.** Such a row is [unrecovered](bug-known-answers-4.md). Its series stays until the 30 s after its last failure are final, if its spell lasted a minute.
+**Fix.** Such a row is [unrecovered](bug-known-answers-4.md). Its series stays until the 30 s after its last failure are final, if its spell lasted as long as the alert waits.
 
-**Cost.** A caller that fails for a minute and then stops calling keeps its series for about two minutes more, and so may page.
+**Cost.** An alert whose caller stops calling lasts about two minutes more.
 
 **Test.** `TestGeneratedIncidentsAreToldAsTheyHappened` in `test/e2e`, and `TestAnOutageKeepsItsSeriesUntilItsCallersSilenceIsFinal` in `internal/serve/metrics`. Each fails without the fix.

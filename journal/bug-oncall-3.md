@@ -10,6 +10,6 @@
 
 **Not chosen.** A row for each target, as at a proxy. A gateway that is down altogether would have thousands of rows, each too small to judge.
 
-**Cost.** One more reading. An earlier outage at another port has no row while one goes on.
+**Cost.** One more reading.
 
 **Test.** `TestGeneratedIncidentsAreToldAsTheyHappened` in `test/e2e`, which fails without the fix.

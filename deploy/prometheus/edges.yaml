@@ -61,7 +61,7 @@ groups:
           summary: "{{ $labels.caller }} calls {{ $labels.callee }} through {{ $labels.behind }}, which is failing"
       # No flow fails if the service has lost its addresses, or the middlebox has stopped trying. Only final windows show this.
       - alert: LeasemapCallsNotRelayed
-        expr: max by (job, callee, behind) (leasemap_edge_unrelayed)
+        expr: max by (job, callee, behind) (leasemap_edge_unrelayed{caller!~".*node:.*"})
         for: 1m
         labels: { severity: critical }
         annotations:

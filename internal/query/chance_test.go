@@ -203,7 +203,12 @@ func TestADeadServiceWithSparseCallersIsAnOutageUntilItRecovers(t *testing.T) {
 			}
 		}
 		if end < to+3 { // Nothing shows yet that anybody's failures are over.
-			strays = a.TotalFailing - due
+			strays = -due
+			for _, tr := range h.callers {
+				if isListed(tr.total(end-30, end).Count, tr.total(end-3, end).Count) {
+					strays++
+				}
+			}
 		}
 		if a.TotalOngoing != due || due == 0 && end <= to || a.TotalInconclusive != strays && end >= from+4 {
 			t.Errorf("%d s after the start: %d ongoing and %d inconclusive, want %d and %d", 10*(end-from), a.TotalOngoing, a.TotalInconclusive, due, strays)

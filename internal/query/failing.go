@@ -126,11 +126,16 @@ func relayOf(e *shard.Edge, i int) shard.Pair {
 // during its latest spell. An edge that may be a ghost is left out of a confirmed row.
 func (e *Engine) findBehindRelays(r *reading, relays, edges []shard.Edge, done func([]failure)) {
 	e.findByPort(r, relays, func(found []failure) {
-		rows := map[shard.Pair]*failure{}
-		for i := range slices.Backward(found) {
-			rows[found[i].Pair] = &found[i]
+		rows, earlier := map[shard.Pair]*failure{}, map[shard.Pair]*failure{} // A relay may have a row for other ports too.
+		for i := range found {
+			if rows[found[i].Pair] == nil {
+				rows[found[i].Pair] = &found[i]
+			} else if found[i].byPort != nil {
+				earlier[found[i].Pair] = &found[i]
+			}
 		}
 		r.putBehind(rows, edges)
+		r.putBehind(earlier, edges)
 		e.dateBehind(r, found, func() { done(found) })
 	})
 }
@@ -294,7 +299,7 @@ func (p *plan) spareAmongAll(found []failure, all []shard.Edge) {
 	}
 	p.putBehind(rows, all)
 	for i := range found {
-		if f := rows[found[i].Pair]; f != nil && len(f.behind) > 0 {
+		if f := rows[found[i].Pair]; f != nil && found[i].spared && len(f.behind) > 0 {
 			found[i].spared = f.carriesAll()
 		}
 	}

@@ -56,11 +56,13 @@ func (e *Engine) findByPort(r *reading, relays []shard.Edge, done func([]failure
 		}
 		var found []failure
 		for i := range relays {
-			if f := narrowed(routes[relays[i].Pair]); f.byPort != nil {
+			rows := narrowed(routes[relays[i].Pair])
+			if rows == nil {
+				found = r.appendFailures(found, relays[i:i+1])
+			}
+			for _, f := range rows {
 				f.Confirmed = relays[i].Confirmed
 				found = append(found, f)
-			} else {
-				found = r.appendFailures(found, relays[i:i+1])
 			}
 		}
 		done(found)
@@ -76,26 +78,30 @@ func stopsOf(row *shard.Edge) (stops collapse.Via) {
 	return stops
 }
 
-// narrowed returns the failure of those of one relay's routes that are failing now, or else were. It has no byPort if the whole relay says as much.
-func narrowed(routes map[collapse.Via][]shard.Edge) (f failure) {
+// narrowed returns a failure for those of one relay's routes that are failing now, and one for the others that were. It returns none if the whole relay says as much.
+func narrowed(routes map[collapse.Via][]shard.Edge) (found []failure) {
+	left := slices.Sorted(maps.Keys(routes))
 	for _, part := range [...]func(shard.Counts) hop.Count{func(c shard.Counts) hop.Count { return c.Recent }, func(c shard.Counts) hop.Count { return c.Count }} {
+		var f failure
 		var rest hop.Count
-		for _, route := range slices.Sorted(maps.Keys(routes)) {
-			if c := part(sumRows(routes[route])); failsBeyond(c, maxUsualShare, conclusive) {
-				f.byPort, f.ways = append(f.byPort, route), append(f.ways, routes[route]...)
-			} else {
+		left = slices.DeleteFunc(left, func(route collapse.Via) bool {
+			c := part(sumRows(routes[route]))
+			if !failsBeyond(c, maxUsualShare, conclusive) {
 				rest = rest.Plus(c)
+				return false
 			}
-		}
+			f.byPort, f.ways = append(f.byPort, route), append(f.ways, routes[route]...)
+			return true
+		})
 		if f.byPort == nil {
 			continue
 		}
-		if rest.Flows == 0 || isFailing(rest) {
-			break
+		if found == nil && (rest.Flows == 0 || isFailing(rest)) {
+			return nil
 		}
 		slices.SortFunc(f.ways, func(a, b shard.Edge) int { return a.Compare(&b) })
 		f.Edge = shard.Edge{Pair: f.ways[0].Pair, Relay: true, Counts: sumRows(f.ways)}
-		return f
+		found = append(found, f)
 	}
-	return failure{}
+	return found
 }

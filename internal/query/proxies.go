@@ -276,7 +276,7 @@ func (p *plan) isRouted(e *shard.Edge) bool {
 	return slices.Contains(p.table.Routers([]hop.ServiceID{relayOf(e, 0).Callee()}), e.Via.At(0))
 }
 
-// findOwnPorts also notes the edges that are failing at a proxy of which only some ports are. Those
+// findOwnPorts also notes the edges that are failing at a proxy of which only lesser ports are. Those
 // ports may be its own, as that of its metrics is, and no hop tells them from the ones that it forwards. A route does.
 func (a *attemptReader) findOwnPorts(edges []shard.Edge, done func()) {
 	var refused []*shard.Edge
@@ -302,12 +302,12 @@ func (a *attemptReader) findOwnPorts(edges []shard.Edge, done func()) {
 				onRoute[pair] = onRoute[pair].Plus(h.Count)
 			}
 		}
-		has := map[bool]map[hop.ServiceID]bool{false: {}, true: {}}
+		flows := map[bool]map[hop.ServiceID]int64{false: {}, true: {}} // By whether their port is failing.
 		for door, c := range ports {
-			has[isFailing(c)][door.Party.Service()] = true
+			flows[isFailing(c)][door.Party.Service()] += c.Flows
 		}
 		for _, e := range refused {
-			if proxy := e.Via.At(0); has[true][proxy] && has[false][proxy] && !isFailing(onRoute[shard.NewPair(e.Pair.Caller(), proxy)]) {
+			if proxy := e.Via.At(0); 0 < flows[true][proxy] && flows[true][proxy] < flows[false][proxy] && !isFailing(onRoute[shard.NewPair(e.Pair.Caller(), proxy)]) {
 				a.r.guessed[e.Way()] = true
 			}
 		}

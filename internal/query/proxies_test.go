@@ -46,7 +46,7 @@ func TestAProxysRefusalsAreForWhatItHasRelayedToSinceItLastCarriedACall(t *testi
 			f := edgesOf(t, n, Filter{Callee: backend}).Failing
 			want(t, []any{len(f), f[0].Failed, f[0].Uncertain, f[0].Targets, warnsOfTarget(t, n, backend)}, "[1 10 true [checkout search] true]")
 		}
-		want(t, []any{edgesOf(t, n, Filter{Callee: "cart"}).TotalFailing, warnsOfTarget(t, n, "cart")}, "[0 false]")
+		want(t, []any{edgesOf(t, n, Filter{Callee: "cart"}).TotalFailing, warnsOfTarget(t, n, "cart")}, fmt.Sprint([]any{0, carried < 3600}))
 	}
 }
 

@@ -55,6 +55,7 @@ func (e *Engine) findRejections(r *reading, edges, relays []shard.Edge, stopped 
 	}
 	e.readBackends(r, func() {
 		a := e.newAttemptReader(r)
+		a.relays = relays
 		places, relayers := r.placesOn(edges, relays)
 		followed := edges
 		if edges == nil { // The whole graph's failed edges are among its relays.
@@ -62,21 +63,28 @@ func (e *Engine) findRejections(r *reading, edges, relays []shard.Edge, stopped 
 		}
 		a.readOnward(edges, relayers, func(relayedTo []hop.ServiceID) {
 			a.readUpstream(r.upstream(take(a.walked, r.callees())), slices.Concat(places, relayedTo, r.unmatchedPlaces()), stopped, func() {
-				a.findGuesses(followed, slices.Sorted(maps.Keys(a.walked)), func() { a.judgeBearing(relayers, done) })
+				a.findGuesses(followed, slices.Sorted(maps.Keys(a.walked)), func() { a.judgeBearing(relayers, stopped, done) })
 			})
 		})
 	})
 }
 
 // judgeBearing judges the failed attempts that bear on the question. Relayers are the middleboxes on its edges.
-func (a *attemptReader) judgeBearing(relayers map[hop.ServiceID]bool, done func([]failure)) {
+func (a *attemptReader) judgeBearing(relayers map[hop.ServiceID]bool, stopped []*stops, done func([]failure)) {
 	r := a.r
 	failed := func(row *shard.Edge) bool {
 		return row.Failed > 0 && (row.Relay || r.question.AsksCaller(row.Pair.Caller())) && r.mayReject(row.Pair.Callee())
 	}
 	a.findCandidates(failed, func() {
 		a.judge(func(row *attempt) bool {
-			return failed(&row.Edge) && (row.Relay && relayers[row.Pair.Caller()] || slices.ContainsFunc(row.candidates.joined().courses, r.asksAbout))
+			if !failed(&row.Edge) {
+				return false
+			}
+			bears, at := row.Relay && relayers[row.Pair.Caller()] || slices.ContainsFunc(row.candidates.joined().courses, r.asksAbout), row.Pair.Callee()
+			if !bears && isFailing(row.Count) && r.stopsAtProxy(row.Edge) && slices.ContainsFunc(stopped, func(s *stops) bool { return s.at == at }) {
+				r.refusing = append(r.refusing, at) // The call that it last carried may have been to a port of its own.
+			}
+			return bears
 		}, func(found []failure) {
 			a.withProxies(func() { a.followUnmatched(); a.followPastFronts() }, func() { done(found) })
 		})

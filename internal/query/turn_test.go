@@ -156,3 +156,19 @@ func TestAQuestionStopsJudgingWhenItsAskerLeaves(t *testing.T) {
 		t.Errorf("the question went on for %d bytes", bytes)
 	}
 }
+
+func TestHealthyEdgesToAFrontWithManyBackendsFitInLittleMemory(t *testing.T) {
+	n := querytest.New(1, append(jobs(500), "gw", "vip")...)
+	var routes []api.Event
+	for _, job := range jobs(500) {
+		routes = append(routes, api.Event{Kind: api.Route, Time: ago(7200).UTC(), Service: "vip", Port: 80, Backend: job})
+		n.Add(0, ago(200), 1, job, "gw", "vip")
+	}
+	n.Lease(routes...)
+	e := New(Config{Node: n, Host: n, Now: func() time.Time { return querytest.Now }, Memory: func() platform.Memory { return platform.Memory{Limit: 32 << 20} }})
+	for _, f := range []Filter{{Limit: 10}, {Callee: jobs(1)[0], Limit: 10}} {
+		turn := edgesInTurn(e, f, nil)
+		want(t, turn.Refusal(), "<nil>")
+		turn.End()
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -30,6 +31,8 @@ type unrelayed struct {
 	relay shard.Pair
 	since hop.Window
 	ways  []shard.Way
+	// callers has those whose calls go on, in any question.
+	callers map[hop.ServiceID]bool
 	// unseen means that no flow at all of its middlebox is seen, whose probe may have stopped. It then has no ways.
 	unseen bool
 }
@@ -91,7 +94,7 @@ func (s *relaySearcher) suspect(edges, relays []shard.Edge, found []failure) {
 		}
 		relay := lastRelayOf(e)
 		if s.suspects[relay] == nil {
-			s.suspects[relay] = &unrelayed{relay: relay}
+			s.suspects[relay] = &unrelayed{relay: relay, callers: map[hop.ServiceID]bool{}}
 		}
 		s.suspects[relay].ways = append(s.suspects[relay].ways, e.Way())
 	}
@@ -143,6 +146,11 @@ func (r *reading) relayWindows() (relayed, called map[shard.Pair]uint32) {
 func (s *relaySearcher) keepSilent(done func()) {
 	s.read([]plan{s.plan(s.r.back(s.final, hop.WindowSetSpan), s.final, false)}, func(all []*reading) {
 		relayed, called := all[0].relayWindows()
+		for _, e := range all[0].edges(nil) {
+			if e.Via != "" && s.suspects[lastRelayOf(&e)] != nil && e.Last >= s.final-2*minUnrelayed {
+				s.suspects[lastRelayOf(&e)].callers[e.Pair.Caller()] = true
+			}
+		}
 		uncounted := all[0].withLateCallers(all[0].unmatchedCallers())
 		maps.DeleteFunc(s.suspects, func(relay shard.Pair, _ *unrelayed) bool {
 			return bits.OnesCount32(called[relay]>>bits.Len32(relayed[relay])) < minUnrelayed || slices.Contains(uncounted[relay.Callee()], relay.Caller())
@@ -184,14 +192,37 @@ func (s *relaySearcher) keepSteady(done func()) {
 		steady := map[shard.Pair]bool{}
 		for i, before := range all {
 			relayed, called := before.relayWindows()
+			edges := before.edges(nil)
 			for relay, windows := range relayed {
 				if u := s.suspects[relay]; u != nil && u.since == times[i] {
-					steady[relay] = bits.OnesCount32(windows) >= max(minKeptUp, (bits.OnesCount32(called[relay])+1)/2)
+					steady[relay] = bits.OnesCount32(windows) >= max(minKeptUp, (bits.OnesCount32(called[relay])+1)/2) && u.isNeeded(edges)
 				}
 			}
 		}
 		maps.DeleteFunc(s.suspects, func(relay shard.Pair, _ *unrelayed) bool { return !steady[relay] })
 	}, done)
+}
+
+// isNeeded reports whether the callers that go on made a third of the calls that were relayed. A few may be
+// health checks, which the middlebox answers itself.
+func (u *unrelayed) isNeeded(before []shard.Edge) bool {
+	var theirs, all int64
+	for _, e := range into(before, u.relay.Callee()) {
+		if e.Via != "" && lastRelayOf(&e) == u.relay {
+			if all += e.Flows; u.callers[e.Pair.Caller()] {
+				theirs += e.Flows
+			}
+		}
+	}
+	return 3*theirs >= all
+}
+
+// into returns those of some sorted edges that end at a callee.
+func into(edges []shard.Edge, callee hop.ServiceID) []shard.Edge {
+	find := func(callee hop.ServiceID) int {
+		return sort.Search(len(edges), func(i int) bool { return edges[i].Pair.Callee() >= callee })
+	}
+	return edges[find(callee):find(callee+1)]
 }
 
 // findUnseen marks the suspects whose middlebox made no flow at all in the last final windows.

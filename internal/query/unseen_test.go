@@ -103,3 +103,16 @@ func TestAGatewayWhoseProbeMayHaveStoppedGivesAWarningAndHitsNobody(t *testing.T
 	a := edgesOf(t, n, Filter{Callee: "checkout"})
 	want(t, []any{hasCode(a.Coverage, api.WarnNotRelayed), a.Edges[0].UnrelayedSince.IsZero(), troubleIn(t, n, "checkout")}, "[true true ]")
 }
+
+func TestHealthChecksOfAnIdleRouteHitNobody(t *testing.T) {
+	n := newShop()
+	giveRole(n, "gw", api.RoleGateway)
+	for at := 2000; at > 0; at -= 10 {
+		n.Add(0, ago(at), 1, "mobile", "gw", "checkout")
+		if relayed(n, at, 1, "gw", "cart"); at > 600 {
+			n.Add(0, ago(at), 10, "web", "gw", "checkout")
+			relayed(n, at, 10, "gw", "checkout")
+		}
+	}
+	want(t, hasCode(edgesOf(t, n, Filter{Callee: "checkout"}).Coverage, api.WarnNotRelayed), "false")
+}

@@ -186,6 +186,7 @@ type chainRange struct {
 	random   *rand.Rand
 	from, to time.Time
 	verdicts []recompute.Verdict
+	lately   []recompute.Verdict // Those of the five minutes up to its end.
 	whole    []api.Failing
 }
 
@@ -194,6 +195,7 @@ func (h *chainHistory) ranges(c *cluster, truth *recompute.Map) (all []chainRang
 	for _, windows := range [][2]int{{chainWindows - 30, chainWindows}, {0, chainWindows}, {first, first + 3 + h.random.IntN(45)}} {
 		r := chainRange{cluster: c, random: h.random, from: h.at(windows[0]), to: h.at(windows[1])}
 		r.verdicts, r.whole = truth.Verdicts(r.from, r.to), r.rows("edges")
+		r.lately = truth.Verdicts(r.to.Add(-api.DefaultRange), r.to)
 		all = append(all, r)
 	}
 	return all
@@ -295,7 +297,9 @@ func (r chainRange) recomputed(path string, rows []api.Failing, caller, callee s
 	for _, f := range rows {
 		beside := slices.ContainsFunc(r.verdicts, func(v recompute.Verdict) bool { return v.Caller == f.Caller && slices.Contains(v.Targets, f.Callee) })
 		// A few recent failures go on from five minutes of them, which a long range may dilute.
-		beside = beside || f.Ongoing && f.Failed >= api.MinRecentFailed && recompute.Share{Failed: f.RecentFailed, Flows: f.RecentFlows}.Failing() && r.to.Sub(r.from) != api.DefaultRange
+		beside = beside || f.Ongoing && slices.ContainsFunc(r.lately, func(v recompute.Verdict) bool {
+			return v.Caller == f.Caller && v.Callee == f.Callee && v.Row.Recent == recompute.Share{Failed: f.RecentFailed, Flows: f.RecentFlows} && v.Row.Recent.Failing()
+		})
 		if len(f.Behind) == 0 && (f.Front || !beside && strings.HasPrefix(f.Callee, callee)) || caller+callee == "" && f.Front {
 			r.t.Errorf("%s has %s, which is not due", path, describeRow(f))
 		}
@@ -364,7 +368,7 @@ func (r chainRange) checkMetrics(c *chain) {
 			}
 			pages := strings.Contains(string(text), fmt.Sprintf("leasemap_edge_failing_ratio{callee=%q,caller=%q}", backend, caller))
 			if pages && !has(func(v recompute.Verdict) bool {
-				return v.Sum.Recent.Alarming() || v.Targets == nil && v.Sum.Recent.Failing() || v.Sum.Recent.Flows == 0
+				return v.Sum.Recent.Alarming() || v.Targets == nil && v.Sum.Recent.Failing() && v.Sum.All.Failing() && v.Sum.All.Failed > 1 || v.Sum.Recent.Flows == 0
 			}) ||
 				!pages && has(func(v recompute.Verdict) bool { return isOutage(v) && !v.Uncertain }) {
 				r.t.Errorf("that %s fails at %s is %v in the metrics", caller, backend, pages)

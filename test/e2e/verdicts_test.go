@@ -284,6 +284,7 @@ func TestCallsThatAreWitnessedAtAFrontAreNotSurelyGoneAndAProxysOwnPortPagesForN
 		rejected := at >= settledEnd-120
 		c.flow(at, 80, "caller0", map[bool]string{false: "pod0", true: "vip"}[rejected], rejected, true)
 		c.relay(at, 80, "tv", "lb", "search")
+		c.relay(at, 80, "tv", "lb", "search")
 		c.flow(at, 9100, "caller1", "lb", true, false)
 	}
 	v := &verdicts{cluster: h.play(t), episode: c, broken: map[string]bool{}}
@@ -294,5 +295,30 @@ func TestCallsThatAreWitnessedAtAFrontAreNotSurelyGoneAndAProxysOwnPortPagesForN
 	}
 	if v.pages(c.name("search"), settledEnd) || !v.pages(c.name("lb"), settledEnd) {
 		t.Error("the refusals at the proxy's port with no route must page for it alone")
+	}
+}
+
+func TestNoOutageIsLostAmongTheOtherPortsOfAMiddlebox(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	c := &episode{layout: byGatewayChain, callers: 2, history: h, addresses: map[string]netip.Addr{}}
+	c.lease()
+	for at := 1200.0; at < historyEnd; at++ {
+		c.relay(at, 80, "caller0", "gw0")
+		c.flow(at, 80, "gw0", "gw1", settledEnd-240 <= at && at < settledEnd-120, false)
+		c.relay(at, 81, "tv", "gw0")
+		c.flow(at, 81, "gw0", "gw1", at >= settledEnd-60, false)
+		// A proxy refuses half of its calls, and is scraped at a port of its own.
+		c.flow(at, 80, "caller1", "lb", int(at)%2 == 0, false)
+		if c.relay(at, 80, "lb", "search"); int(at)%10 == 0 {
+			c.relay(at, 9100, "tv", "lb")
+		}
+	}
+	v := &verdicts{cluster: h.play(t), episode: c}
+	if rows := lastMinutes[api.EdgesAnswer](v, "edges", settledEnd, "callee", c.name("app")).Failing; len(rows) != 1 || rows[0].Failed != 120 || rows[0].Ongoing {
+		t.Errorf("the earlier outage has %+v", rows)
+	}
+	if !v.pages(c.name("search"), settledEnd) {
+		t.Error("the refusals at the proxy's busiest port do not page for its backend")
 	}
 }

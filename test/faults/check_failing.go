@@ -292,6 +292,7 @@ func (c *checker) checkFailingAgrees(a answer) {
 		if got.Front && !atProxy(got.hop()) {
 			c.breach("failing-agrees", a.entry, "%s is not at a proxy in front", describeFailing(got))
 		}
+		c.checkUncertain(a, got)
 		summed := slices.ContainsFunc(r.Failing, func(other row) bool {
 			return other.Caller == got.Caller && (slices.Contains(other.Targets, got.Callee) || slices.Contains(got.Targets, other.Callee))
 		})
@@ -316,6 +317,14 @@ func (c *checker) checkFailingAgrees(a answer) {
 func describeFailing(r row) string {
 	return fmt.Sprintf("{%s > %s %d/%d, lately %d/%d, ongoing %v, confirmed %v, front %v %v, %s to %s, ended %s, behind %v}",
 		r.Caller, r.Callee, r.Failed, r.Flows, r.RecentFailed, r.RecentFlows, r.Ongoing, r.Confirmed, r.Front, r.Targets, stamp(r.Since), stamp(r.LastFailed), stamp(r.Ended), r.Behind)
+}
+
+// checkUncertain wants a row that is not at a proxy to name one just if it is uncertain, and a warning for any that is.
+func (c *checker) checkUncertain(a answer, r row) {
+	named := len(r.Via) > 0 && c.model.roles[r.Via[0]] == "proxy"
+	if !r.Front && (r.Uncertain != named || !named && len(r.Via) > 0) || r.Uncertain && !a.Reply.warns("target_unknown") {
+		c.breach("failing-agrees", a.entry, "%s by %v has uncertain %v, and the warnings %v", describeFailing(r), r.Via, r.Uncertain, a.Reply.Warnings)
+	}
 }
 
 // beliesItsCounts reports whether a verdict is impossible. A row that is summed with others may be worse than its counts.

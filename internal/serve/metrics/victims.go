@@ -15,6 +15,9 @@ import (
 // minSpell is how long failures must have gone on to keep their series without newer ones. A shorter burst pages nobody.
 const minSpell = time.Minute
 
+// alertWait is the wait of the shipped rule. A series that is kept for a shorter spell could start an alert, and not only hold one.
+const alertWait = 2 * time.Minute
+
 // alarming returns the confirmed rows that are ongoing. A caller with none has those that only lack recent flows, with the range's counts as recent.
 func alarming(live *api.EdgesAnswer, dead bool) (rows []api.Failing) {
 	served, ongoing := map[string]bool{}, map[string]bool{}
@@ -38,7 +41,7 @@ func alarming(live *api.EdgesAnswer, dead bool) (rows []api.Failing) {
 	for _, f := range all {
 		neverServed := !served[f.Caller] && f.Failed == f.Flows && (f.Failed >= api.MinRecentFailed || dead) // Five such are always more than chance.
 		// Until its silence is final, its calls may be going to an address whose lease is late, or be with a probe that is behind.
-		unseen := f.Unrecovered && f.RecentFlows == 0 && f.LastFailed.Sub(f.Since) >= minSpell && live.FinalBefore.Before(f.LastFailed.Add(api.RecentSpan))
+		unseen := f.Unrecovered && f.RecentFlows == 0 && f.LastFailed.Sub(f.Since) >= alertWait && live.FinalBefore.Before(f.LastFailed.Add(api.RecentSpan))
 		if f.Confirmed && !ongoing[f.Caller] && (neverServed || unseen) {
 			f.RecentFlows, f.RecentFailed = f.Flows, f.Failed
 			rows = append(rows, f)

@@ -54,7 +54,7 @@ func TestAnOutageKeepsItsSeriesUntilItsCallersSilenceIsFinal(t *testing.T) {
 	for name, c := range map[string]struct {
 		lasted, sinceFinal time.Duration
 		kept               bool
-	}{"it may be unseen": {3 * time.Minute, 0, true}, "it has stopped": {3 * time.Minute, -time.Minute, false}, "a burst": {20 * time.Second, 0, false}} {
+	}{"it may be unseen": {3 * time.Minute, 0, true}, "it has stopped": {3 * time.Minute, -time.Minute, false}, "a blip": {70 * time.Second, 0, false}} {
 		live, last := api.EdgesAnswer{Edges: []api.Edge{{Caller: "cart", Flows: 200, Failed: 100}}}, final.Add(c.sinceFinal)
 		live.Failing = []api.Failing{{Caller: "cart", Confirmed: true, Inconclusive: true, Unrecovered: true, Flows: 200, Failed: 100, Since: last.Add(-c.lasted), LastFailed: last}}
 		t.Run(name, func(t *testing.T) {

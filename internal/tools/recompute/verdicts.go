@@ -89,29 +89,17 @@ func (m *Map) Verdicts(from, to time.Time) (verdicts []Verdict) {
 	}
 	var rejections []flowSet
 	for _, s := range sets {
-		v := s.Verdict
-		v.Sum, v.Uncertain = v.Row, v.Uncertain && !s.arrived
-		for _, other := range byCaller[s.Caller] {
-			switch {
-			case other == s || other.Relay != s.Relay:
-			case s.arrived && other.arrived && other.Callee == s.Callee:
-				v.Row, v.Sum, v.Uncertain = v.Row.plus(other.Row), v.Sum.plus(other.Row), v.Uncertain || other.guessed
-			case s.arrived:
-			case slices.Equal(other.ways, s.ways):
-				v.Row, v.Sum = v.Row.plus(other.Row.served()), v.Sum.plus(other.Row)
-			case !slices.ContainsFunc(other.ways, func(way string) bool { return !slices.Contains(s.ways, way) }):
-				v.Row, v.Sum = v.Row.plus(other.Row.served()), v.Sum.plus(other.Row.served())
-			}
-		}
-		if s.arrived {
-			v.Targets, v.Passes = nil, []string{v.Callee}
-		}
-		if ports, narrowed := failingPorts(s, byCaller[s.Caller]); narrowed {
-			v.Row, v.Sum = ports, ports
-		}
+		v := s.among(byCaller[s.Caller])
 		repeated := s.arrived && slices.ContainsFunc(verdicts, func(w Verdict) bool {
 			return w.Targets == nil && w.Caller == v.Caller && w.Callee == v.Callee && w.Relay == v.Relay
 		})
+		if ports := failingPorts(s, byCaller[s.Caller]); ports != nil {
+			for i := 0; i < len(ports) && !repeated; i++ {
+				v.Row, v.Sum = ports[i], ports[i]
+				verdicts = append(verdicts, v)
+			}
+			continue
+		}
 		undecided := s.twins && s.Row.listed() && !v.Sum.listed()
 		v.Uncertain = v.Uncertain || undecided || s.arrived && s.guessed
 		if !repeated && v.Row.All.Failed > 0 && (undecided || v.Sum.All.Failing() || v.Sum.Recent.Alarming() && v.Row.Recent.Failed > 0) {
@@ -126,8 +114,30 @@ func (m *Map) Verdicts(from, to time.Time) (verdicts []Verdict) {
 	return append(verdicts, byTarget(rejections)...)
 }
 
-// failingPorts returns the sum of the routes of a relay into a gateway that are failing beyond chance, now or else in the range, if its others are well.
-func failingPorts(relay *flowSet, sets []*flowSet) (ports Shares, narrowed bool) {
+// among returns a set's verdict, with the flows of its caller's other sets that count for it.
+func (s *flowSet) among(others []*flowSet) Verdict {
+	v := s.Verdict
+	v.Sum, v.Uncertain = v.Row, v.Uncertain && !s.arrived
+	for _, other := range others {
+		switch {
+		case other == s || other.Relay != s.Relay:
+		case s.arrived && other.arrived && other.Callee == s.Callee:
+			v.Row, v.Sum, v.Uncertain = v.Row.plus(other.Row), v.Sum.plus(other.Row), v.Uncertain || other.guessed
+		case s.arrived:
+		case slices.Equal(other.ways, s.ways):
+			v.Row, v.Sum = v.Row.plus(other.Row.served()), v.Sum.plus(other.Row)
+		case !slices.ContainsFunc(other.ways, func(way string) bool { return !slices.Contains(s.ways, way) }):
+			v.Row, v.Sum = v.Row.plus(other.Row.served()), v.Sum.plus(other.Row.served())
+		}
+	}
+	if s.arrived {
+		v.Targets, v.Passes = nil, []string{v.Callee}
+	}
+	return v
+}
+
+// failingPorts returns the sum of the routes of a relay into a gateway that are failing beyond chance now, and that of the others that were, if the rest are well.
+func failingPorts(relay *flowSet, sets []*flowSet) (all []Shares) {
 	routes := map[string]Shares{}
 	for _, s := range sets {
 		if s.route != "" && s.Callee == relay.Callee && relay.route != "" {
@@ -135,19 +145,25 @@ func failingPorts(relay *flowSet, sets []*flowSet) (ports Shares, narrowed bool)
 		}
 	}
 	for _, part := range []func(Shares) Share{func(s Shares) Share { return s.Recent }, func(s Shares) Share { return s.All }} {
+		var ports Shares
 		var rest Share
-		for _, route := range routes {
+		for name, route := range routes {
 			if part(route).beyondChance() {
 				ports = ports.plus(route)
+				delete(routes, name)
 			} else {
 				rest = rest.plus(part(route))
 			}
 		}
-		if ports.All.Flows > 0 {
-			return ports, rest.Flows > 0 && !rest.Failing()
+		if ports.All.Flows == 0 {
+			continue
 		}
+		if all == nil && (rest.Flows == 0 || rest.Failing()) {
+			return nil
+		}
+		all = append(all, ports)
 	}
-	return ports, false
+	return all
 }
 
 // beyondChance reports whether flows are failing, by five standard deviations more than 2%.
@@ -224,12 +240,14 @@ func (m *Map) flowSets(from, to time.Time) (list []*flowSet) {
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(sets)) {
-		s, failing := sets[key], map[bool]bool{}
+		s, failing := sets[key], map[bool]int64{}
 		for port, share := range byPort {
-			failing[share.Failing()] = failing[share.Failing()] || port.service == s.proxy
+			if port.service == s.proxy {
+				failing[share.Failing()] += share.Flows
+			}
 		}
 		// The ports that fail may be the proxy's own.
-		s.guessed = s.guessed || failing[true] && failing[false] && s.Row.All.Failing() && s.Row.All.Failed >= api.MinRecentFailed
+		s.guessed = s.guessed || 0 < failing[true] && failing[true] < failing[false] && s.Row.All.Failing() && s.Row.All.Failed >= api.MinRecentFailed
 		list = append(list, s)
 	}
 	return list
