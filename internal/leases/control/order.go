@@ -82,6 +82,9 @@ func (c *core) checkProven(s *leaseSource, r *leaseRequest) *api.Error {
 	if i < 0 || c.lateAt(s.Order.Runs, i, r) == 0 || c.firstClaims() || r.inEpoch() || r.EventsOnly || s.stale() {
 		return nil
 	}
+	s.Order.Runs = slices.Clone(s.Order.Runs)
+	run := &s.Order.Runs[i]
+	run.FirstClock, run.LastClock = cmp.Or(run.FirstClock, r.Clock), r.Clock
 	return api.Errorf(api.CodeUnavailable, "run %q is new and its clock is behind, so this may be a delayed request of a run "+
 		"that has died; send it again in %v, or with clock_slow", r.Run, provenAfter)
 }
@@ -92,7 +95,7 @@ func (c *core) lateAt(runs []leaseRun, i int, r *leaseRequest) hop.Time {
 	case r.Clock == 0 || r.Clock >= r.Arrived.Add(-c.Settings.ClockTolerance) || r.ClockSlow && !c.firstClaims() || i >= 0 && runs[i].LateAt == 0:
 	case c.firstClaims(), i < 0 && slices.ContainsFunc(runs, func(other leaseRun) bool { return other.EndedAt == 0 }):
 		return r.Arrived
-	case i >= 0 && r.Arrived < runs[i].LateAt.Add(provenAfter):
+	case i >= 0 && (r.Arrived < runs[i].LateAt.Add(provenAfter) || !runs[i].hasLivedOn(r.Clock)):
 		return runs[i].LateAt
 	}
 	return 0
@@ -147,10 +150,18 @@ type leaseRun struct {
 	EndedAt hop.Time `cbor:",omitempty"`
 	// LateAt is when it was first heard, until it is proven; see checkProven. Release 0.5.0 proved no run, and kept the last time.
 	LateAt hop.Time `cbor:",omitempty"`
+	// FirstClock and LastClock are those of the first and the last of its requests that were refused meanwhile.
+	FirstClock, LastClock hop.Time `cbor:",omitempty"`
 	// The rest is from its own requests alone. AwaitedUntil is an uptime.
 	Stated, Newest hop.Time      `cbor:",omitempty"`
 	SaidLast       bool          `cbor:",omitempty"`
 	AwaitedUntil   time.Duration `cbor:",omitempty"`
+}
+
+// hasLivedOn reports whether a request's clock allows that the run outlived its refusal, since delays alone can set arrivals apart.
+// A retry with its clock unchanged shows nothing either way, and must get through in the end.
+func (r leaseRun) hasLivedOn(clock hop.Time) bool {
+	return clock >= r.FirstClock.Add(provenAfter) || clock == r.LastClock
 }
 
 // diedBefore reports whether the run came before one that sent a request at a time, though that one was heard

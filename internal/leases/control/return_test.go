@@ -195,3 +195,19 @@ func TestASuccessorWhoseClockIsSlowIsNotTooLateThoughItNeverSaysSo(t *testing.T)
 		}
 	}
 }
+
+func TestRequestsThatOnlyArriveFarApartProveNoRun(t *testing.T) {
+	s := newScenario(t)
+	late := func(clock int) api.LeaseRequest {
+		return api.LeaseRequest{Source: "a", Run: "late", CompleteBefore: at(clock), Clock: at(clock)}
+	}
+	s.send(api.LeaseRequest{Source: "a", Run: "next", CompleteBefore: at(994), Clock: at(s.now)})
+	s.wantCode(late(980), api.CodeUnavailable)
+	s.run(2)
+	s.send(api.LeaseRequest{Source: "a", Run: "next", CompleteBefore: at(994), Clock: at(s.now), Last: true})
+	s.run(4)
+	s.wantCode(late(981), api.CodeUnavailable)
+	s.wantState(api.SourceEnded)
+	s.send(late(986))
+	s.wantState(api.SourceActive)
+}
