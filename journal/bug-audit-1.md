@@ -8,6 +8,6 @@
 
 **Fix.** A request that names another cluster is no part of a listing. Its events are stored, and end unless they are listed.
 
-**Cost.** None. Such an acquire still holds if it comes after the listing, or with no `cluster_id`: a late acquire of a lease that does hold is the same request.
+**Cost.** It caused [relists-1](bug-relists-1.md). Such an acquire still holds if it comes after the listing, or with no `cluster_id`: a late acquire of a lease that does hold is the same request.
 
 **Test.** `TestARequestThatWasMeantForTheOldClusterIsNoPartOfAListing` in `internal/leases/control`.

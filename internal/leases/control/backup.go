@@ -65,6 +65,9 @@ func (c *core) awaitsDeclared() bool {
 // stopped is made stale if it comes back. An import has nothing to list.
 func (c *core) awaitListings(now hop.Time) {
 	c.RestoredAt, c.Listed = max(now, c.RestoredAt+1), nil
+	if c.RestoredPosition = 0; !c.firstClaims() {
+		c.RestoredPosition = c.Position
+	}
 	for i := range c.Sources {
 		s := &c.Sources[i]
 		s.Holder, s.Rival = instance{}, instance{} // They may have been replaced since.

@@ -86,8 +86,10 @@ type state struct {
 	// BeganAt is the CloseBefore that a restored cluster began with.
 	BeganAt hop.Time `cbor:",omitempty"`
 	// RestoredAt is the clock at that tick. Listed is kept from then on while a source is stale.
-	RestoredAt hop.Time      `cbor:",omitempty"`
-	Listed     lease.Listing `cbor:",omitzero"`
+	RestoredAt hop.Time `cbor:",omitempty"`
+	// RestoredPosition is that of the entry that resumed the cluster, or 0 if release 0.5.0 or an earlier one logged it.
+	RestoredPosition lease.Position `cbor:",omitempty"`
+	Listed           lease.Listing  `cbor:",omitzero"`
 	// HeldUntil is the uptime before which a restored cluster settles nothing.
 	HeldUntil time.Duration `cbor:",omitempty"`
 	// PausedUntil is when its first pause ends at the latest. It settles nothing in that either.

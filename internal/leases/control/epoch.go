@@ -104,6 +104,9 @@ func (c *core) followEpoch(s *leaseSource, r *leaseRequest, newest hop.Time) {
 	}
 }
 
+// noProgress is stated by a sender that vouches for nothing, so that none is inferred. It promises no replay.
+const noProgress hop.Time = 1
+
 // endListing ends all that a stale source has left out. That may have ended at any time since its progress.
 func (c *core) endListing(s *leaseSource, r *leaseRequest) {
 	if s.Epoch.Number != 0 {
@@ -113,11 +116,15 @@ func (c *core) endListing(s *leaseSource, r *leaseRequest) {
 	if !s.stale() && !c.firstClaims() {
 		return
 	}
-	if replays := r.CompleteBefore != 0 && r.CompleteBefore <= s.reached(); !replays {
+	if replays := r.CompleteBefore > noProgress && r.CompleteBefore <= s.reached(); !replays {
 		c.doubtLostTime(s)
 	}
-	if !r.inEpoch() && !c.firstClaims() && !c.lostTimeIsOpen() {
-		c.table.ListReleased(c.Listed, s.Name)
+	switch {
+	case r.inEpoch() || c.firstClaims():
+	case !c.lostTimeIsOpen():
+		c.table.ListEnded(c.Listed, s.Name, 0, s.ListingFrom)
+	case c.RestoredPosition != 0: // What is from the backup may have ended earlier, in the time that is lost.
+		c.table.ListEnded(c.Listed, s.Name, c.RestoredPosition, s.ListingFrom)
 	}
 	// The events of a source that had stopped may have ended in fixed time. After a restore, those name nobody already.
 	late := Notice{Code: LeaseTooLate, Source: s.Name, From: s.reached(), To: c.FixedBefore}

@@ -79,6 +79,11 @@ func (c *core) followListing(s *leaseSource, r *leaseRequest, listing *lease.Bat
 	case s.Order.isOver(r.Run, max(r.CompleteBefore, newest)):
 	case r.Relist && (!s.Unlisted || s.stale()):
 		s.Unlisted = false
+		if r.Stray && !c.firstClaims() {
+			s.ListingFrom = c.Position + 1
+		} else if !s.stale() && !c.firstClaims() {
+			s.ListingFrom = c.Position
+		}
 		c.doubt(s)
 		c.unvouchSourceless(s)
 	case s.Unlisted && (r.Relist || !r.EventsOnly):

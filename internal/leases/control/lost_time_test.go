@@ -1,9 +1,11 @@
 package control
 
 import (
+	"bytes"
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -228,4 +230,46 @@ func TestTheEventsThatAnEndedJobLeavesOutAreTooLate(t *testing.T) {
 		s.list("job", held[:listed]...)
 		s.wantNotices(want...)
 	}
+}
+
+func TestAListingKeepsWhatARestoredClusterHasSeenBeginAndEnd(t *testing.T) {
+	s, release, next := newScenario(t), leased(1600, 0, "job"), leased(1600, 1, "next")
+	release.Kind = api.Release
+	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{leased(100, 3, "old")}})
+	s = s.restoreAt(800, 2000)
+	s.send(api.LeaseRequest{Source: "sched", Relist: true, ClusterID: "old", Events: []api.Event{
+		leased(1400, 0, "job"), release, leased(1400, 1, "cron"), next, leased(1400, 2, "lost"), leased(1600, 3, "new"),
+	}})
+	s = s.startFrom(bytes.NewBuffer(snapshotOf(s, s.core)), s.now)
+	s.list("sched", next, leased(1600, 2, "listed"), leased(1600, 3, "new"))
+	s.wantHolders(1500, "job", "cron", "", "")
+	s.wantHolders(1700, "", "next", "listed", "new")
+}
+
+func TestAListingKeepsTheLeasesThatALaterAcquireHadEnded(t *testing.T) {
+	s, search := newScenario(t), leased(980, 0, "search")
+	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{
+		leased(910, 0, "cart"), search,
+		leased(910, 1, "release-lost"),
+		leased(910, 2, "renewed"), leased(980, 2, "renewed"),
+		leased(905, 3, "back"), leased(910, 3, "between"), leased(980, 3, "back"),
+		leased(910, 4, "tied"), leased(980, 4, "tied"), leased(980, 4, "other"),
+	}})
+	for range 2 {
+		s.send(api.LeaseRequest{Source: "sched", Relist: true, Events: []api.Event{leased(980, 1, "listed")}})
+	}
+	s = s.startFrom(bytes.NewBuffer(snapshotOf(s, s.core)), s.now)
+	s.list("sched", search)
+	s.wantHolders(950, "cart", "", "", "between", "")
+	s.wantHolders(990, "search", "listed", "", "", "")
+}
+
+func TestAListingThatVouchesForNothingLeavesARangeNoLostTime(t *testing.T) {
+	s, office := newScenario(t), api.Event{Kind: api.Acquire, Time: at(100), Prefix: netip.PrefixFrom(host(0), 24).Masked(), Workload: "office", Service: "office"}
+	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{office}})
+	s = s.restoreAt(800, 2000)
+	answer, _ := s.try(api.LeaseRequest{Source: "sched"})
+	s.send(api.LeaseRequest{Source: "sched", Events: []api.Event{office}, Listed: answer.RestoredAt, CompleteBefore: time.Unix(0, 1)})
+	s.wantHolders(850, "office")
+	s.wantHolders(1500, "")
 }

@@ -28,6 +28,9 @@ func (c *core) checkOutdated(r *leaseRequest) *api.Error {
 	case r.Outdated:
 	case !known || r.inEpoch() || from == sender{} || from != c.Sources[i].Outdated:
 		return nil
+	default:
+		return api.Errorf(api.CodeInvalid, "this sender has used ask_vacant or ask_ranges, which claims that yield have replaced; upgrade the agent, "+
+			"or do without them under a new run or instance, or after source %q is declared again or retired", r.Source)
 	}
 	return ErrOutdated
 }

@@ -19,3 +19,14 @@ func TestAnOutdatedSenderStatesNoMoreProgress(t *testing.T) {
 		s.want(900, unset)
 	}
 }
+
+func TestRetiringOrDeclaringASourceForgetsItsOutdatedSender(t *testing.T) {
+	s, req := newScenario(t), api.LeaseRequest{Source: "agent", Instance: "one", CompleteBefore: at(500)}
+	for _, forget := range []func(){func() { s.change(api.Declare, "agent") }, func() { s.change(api.Retire, "agent") }} {
+		s.send(req)
+		s.commit(EncodeOutdated(&req))
+		s.wantCode(req, api.CodeInvalid)
+		forget()
+		s.send(req)
+	}
+}

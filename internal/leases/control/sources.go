@@ -40,6 +40,8 @@ type leaseSource struct {
 	BackedUpAt hop.Time `cbor:",omitempty"`
 	// DoubtedAt is when it was last told to list for a reason of its own, unless a restore has come since.
 	DoubtedAt hop.Time `cbor:",omitempty"`
+	// ListingFrom is the position from which its events may be of the last listing that a request of its own began.
+	ListingFrom lease.Position `cbor:",omitempty"`
 	// Unlisted says that it had stopped before a restore, and has not listed since. While such a
 	// source is stale, Aside is how it would stand otherwise. Vouched is how far it had got at the backup.
 	Unlisted bool            `cbor:",omitempty"`
@@ -47,7 +49,7 @@ type leaseSource struct {
 	Vouched  hop.Time        `cbor:",omitempty"`
 	// LeftOut has the leases that its last listing left out, and that hold on another source's word.
 	LeftOut lease.Listing `cbor:",omitempty"`
-	// Outdated is the last sender that was refused for good.
+	// Outdated is the last sender that was refused, until the source is retired or declared.
 	Outdated sender `cbor:",omitzero"`
 	// Former is the progress that it had when that was last taken back.
 	Former hop.Time    `cbor:",omitempty"`
@@ -114,6 +116,7 @@ func (c *core) changeSource(change api.SourceChange) *api.Error {
 		return refusal
 	}
 	s := c.source(change.Name)
+	s.Outdated = sender{}
 	if s.Stopped() && !c.replaying() {
 		s.Former, s.Order.Now = s.reached(), 0
 	}
@@ -150,7 +153,7 @@ func (c *core) retire(name string) *api.Error {
 	}
 	s.Retire()
 	s.Epoch.close()
-	s.Holder, s.Rival = instance{}, instance{}
+	s.Holder, s.Rival, s.Outdated = instance{}, instance{}, sender{}
 	return nil
 }
 

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -49,21 +50,49 @@ func (t *Table) SourcelessRoutes(source string, from hop.Time) Listing {
 	return routes
 }
 
-// ListReleased adds a source's leases that have their releases. Those are no longer held, so a listing need not have them.
-func (t *Table) ListReleased(listed Listing, source string) {
+// ListEnded adds the leases that a source has sent after a position, and has ended itself. Those are no longer held, so a listing
+// need not have them. A later acquire counts only from before the listing began, since a release may be lost before one of the listing.
+func (t *Table) ListEnded(listed Listing, source string, after, began Position) {
 	id := t.sources.lookup(source)
 	for records := range t.recordsWhere(func(e *event) bool { return e.source == id && !e.is(isRelease|isClaim) }) {
 		events, _ := revisionsOf(records)
 		var released *record
+		var unbroken []*record
 		for i := range slices.Backward(events) {
 			switch r := &events[i]; {
 			case r.is(isRelease):
 				released = r
-			case r.source == id && released != nil && bytes.Equal(released.workload, r.workload) && (released.time > r.time || !r.is(hasEnd)):
-				listed[r.fingerprint()], listed[r.copyFingerprint()] = true, true
+			case r.source == id && (after == 0 || t.store.event(r.ref).at > after):
+				if released != nil && bytes.Equal(released.workload, r.workload) && (released.time > r.time || !r.is(hasEnd)) {
+					listed[r.fingerprint()], listed[r.copyFingerprint()] = true, true
+				}
+				if t.store.event(r.ref).at < began && !r.is(sighted) {
+					unbroken = append(unbroken, r)
+				}
 			}
 		}
+		for _, r := range succeeded(unbroken) {
+			listed[r.fingerprint()], listed[r.copyFingerprint()] = true, true
+		}
 	}
+}
+
+// succeeded returns those of a source's acquires of one address that came before its last tenant. It has none if that is in doubt.
+//
+// Invariant: they alone never leave the address to that tenant, whose own acquires would then pass for renewals of a listed one.
+func succeeded(acquires []*record) []*record {
+	if len(acquires) < 2 {
+		return nil
+	}
+	last, before := slices.MaxFunc(acquires, func(a, b *record) int { return cmp.Compare(a.time, b.time) }), hop.Time(-1)
+	for _, r := range acquires {
+		if !bytes.Equal(r.workload, last.workload) {
+			before = max(before, r.time)
+		}
+	}
+	return slices.DeleteFunc(acquires, func(r *record) bool {
+		return before == last.time || r.time >= before && bytes.Equal(r.workload, last.workload)
+	})
 }
 
 // DoubtReadiness ends what a source had said by its progress and has not listed, though it has listed a later word. Those between may be lost.
