@@ -216,6 +216,9 @@ func renewReleased(events []api.Event, retiredAt time.Time) {
 	for i, e := range events {
 		if isPromise(e) && e.Time.Equal(latest[subjectOf(e)]) && (e.End.IsZero() || e.End.After(retiredAt)) {
 			events[i].Time = retiredAt
+			if e.Kind == api.Ready || e.Kind == api.Unready { // The retirement wins at its own instant.
+				events[i].Time = retiredAt.Add(time.Nanosecond)
+			}
 		}
 	}
 }

@@ -151,3 +151,11 @@ func TestAKnownAddressIsToldItsClusterWhileAnotherNodeStands(t *testing.T) {
 		t.Errorf("requests name %q", got)
 	}
 }
+
+func TestReadinessIsListedAfterTheRetirementThatTookItBack(t *testing.T) {
+	desk := &leaseDesk{answer: api.LeaseResponse{RetiredAt: at(20)}}
+	_, err := desk.client(t).NewLeaseSource("a").List(t.Context(), []api.Event{{Kind: api.Unready, Time: at(1), Service: "s"}}, at(40))
+	if check(t, err); !desk.last().Events[0].Time.Equal(at(20).Add(1)) {
+		t.Errorf("it listed %+v", desk.last())
+	}
+}
