@@ -13,6 +13,7 @@ containers, with leases up to 90 s late.
 | The whole | [Copy leases to every node, attribute at once, and retract](shape.md) |
 | | [The baseline, and the gain over it](baseline.md) |
 | | [The ratio to ClickHouse, measured](against-clickhouse.md) |
+| | [The work that was set aside after 0.5.0](set-aside.md) |
 | | [Settings are replicated state](settings.md) |
 | | [What could be deleted for 0.5.0, and what could not](code-size.md) |
 | | [Where a flow's cost is left](cost-of-a-flow.md) |
@@ -75,6 +76,8 @@ containers, with leases up to 90 s late.
 | | [What a node's death costs](losing-a-node.md) |
 | | [A slow node steps aside](slow-nodes.md) |
 | | [Followers replace a slow leader](one-rule-for-slow-nodes.md) |
+| | [A node that is kept from its cores](starved-nodes.md) |
+| | [Room for control on a full disk](log-room.md) |
 | | [Restore by preparing the founders' disks](backup.md) |
 | | [Stale leases after a restore](stale-leases.md) |
 | Real inputs | [Knowing that a Kubernetes watch is current](kubernetes-leases.md) |
@@ -84,6 +87,7 @@ containers, with leases up to 90 s late.
 | | [Rollouts and drains on Kubernetes](kubernetes-rollout.md) |
 | | [What the probe reads, and which probe reports](probe.md) |
 | | [No probe hides a call](probe-witnesses.md) |
+| | [What the probe checks, and what it can't know](probe-checks.md) |
 | | [Calls through another machine's published port](published-ports.md) |
 | | [Staging and naming an import's records](import.md) |
 | | [An import is a feed, a span and a digest](import-feeds.md) |
@@ -93,5 +97,7 @@ containers, with leases up to 90 s late.
 | | [Edges for Prometheus](edge-metrics.md) |
 | Testing | [A fleet whose truth is arithmetic](fleet.md) |
 | | [Simulating the whole cluster](simulation.md) |
+| | [Incidents whose truth is known](generated-incidents.md) |
+| | [Random fleets on a real API server](random-fleets-of-0.5.1.md) |
 | | [CI in four lanes](ci-lanes.md) |
 | | [Runs of the fault test](fault-runs.md) |

@@ -11,3 +11,5 @@
 **Cost.** Such a log needs `--skip-covered`. If the skipped row was its only earliest one, the start differs and the file is not noticed.
 
 **Test.** `TestAnotherReadingOfAnImportedPathIsNotDistinct` in `internal/tools/importer`.
+
+**Left.** The tester's script wants the log to be known again, so it is expected to fail on the refusal.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAnICMPErrorFailsTheUnansweredCallBeforeIt` in `internal/tools/records`.
+
+**Left.** Two sightings whose events name neither a node nor an observation point that differs are still two errors, as in the tester's script. It is expected to fail.

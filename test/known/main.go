@@ -125,8 +125,8 @@ func build(dir string) ([]string, error) {
 	return []string{"LEASEMAP=" + program, "LEASEMAP_AGENT=" + agent, "SRC=" + root, "PYTHONDONTWRITEBYTECODE=1"}, err
 }
 
-// lastRelease is the commit of release 0.4.0.
-const lastRelease = "66138be"
+// lastRelease is the commit of release 0.5.0.
+const lastRelease = "c097749f"
 
 // buildLastRelease is as build, for the scripts that upgrade. It needs the repository's history.
 func buildLastRelease(dir string) ([]string, error) {

@@ -1,0 +1,43 @@
+#!/usr/bin/env python3
+"""The static file is a link into current/, itself a link to a release. While the source is stopped, a release gives an address to another service, and is rolled back.
+
+DIR=1: no links; the file's directory is moved away and back. CONTROL=1: the source is given current/static.txt, so the link is on its path."""
+
+from rig import *
+
+X, APP, DIR = "10.0.0.7", "10.0.0.6", os.environ.get("DIR") == "1" and not CONTROL
+for release, service in ("1", "db"), ("2", "cache"):
+    os.mkdir(f"{D}/{release}")
+    write_file(f"{APP} web\n{X} {service}\n", release + "/static")
+
+
+def deploy(release):
+    if DIR:
+        if os.path.exists(f"{D}/current"):
+            os.rename(f"{D}/current", f"{D}/{3 - int(release)}")
+        os.rename(f"{D}/{release}", f"{D}/current")
+    else:
+        os.symlink(release, f"{D}/next")
+        os.rename(f"{D}/next", f"{D}/current")
+
+
+def source():
+    return start("agent-static", AGENT, "static", "--dir", f"{D}/dir", "--to", TO, f"{D}/current/static.txt" if CONTROL or DIR else f"{D}/static.txt")
+
+
+deploy("1")
+os.symlink("current/static.txt", f"{D}/static.txt")
+start_map()
+a = source()
+await_owner(X, "db")
+time.sleep(3)
+stop(a)
+deploy("2")
+t0 = next_window()
+calls(9, (APP, X + ":443"))
+time.sleep(2)
+deploy("1")
+source()
+edges, notices = final(t0, t0 + 9)
+assert sum(edges.values()) == 18
+verdict(edges["web", "db"], f"{edges['web', 'db']} of 18 calls to cache are final as calls to db, with the notices {notices}")
