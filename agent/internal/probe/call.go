@@ -28,6 +28,8 @@ type call struct {
 	direction  direction
 	// confirmed says that only the opener's ACK showed that there was an answer.
 	confirmed bool
+	// follows says that a datagram came after one the other way, which has yet to be concluded.
+	follows bool
 	// uncounted says that another probe counts it. The follower holds it only for its translated witnesses.
 	uncounted bool
 	// sentTo is as in the opener's packet.

@@ -239,6 +239,7 @@ func (ds *datagrams) expire(read time.Time) time.Time {
 		ds.giveUp(d, hurried)
 	}
 	ds.exchanges.age(read, exchangeLasts)
+	ds.exchanges.begun.age(read, exchangeLasts)
 	ds.crossings.prune(read, ds.sweep)
 	return complete
 }
@@ -280,6 +281,9 @@ func (ds *datagrams) conclude(d *datagram, sure bool) {
 	if !d.passed && d.rerouted.IsValid() {
 		d.callee = d.rerouted
 	}
+	if d.query && d.callee.Port() != dnsPort { // Its answer is sampled as any datagram is.
+		ds.exchanges.begun.add(exchange{d.opener, d.callee})
+	}
 	if d.query || !ds.isReply(d) {
 		ds.add(d.call, sure && !d.vague)
 	}
@@ -292,6 +296,9 @@ func (ds *datagrams) isReply(d *datagram) bool {
 	if !tracked && (!d.passed || d.opener.Addr().IsLoopback()) {
 		e, tracked = entry{original: d.dialledEnds(), reply: ends{d.protocol, d.callee, d.opener}}, true
 	}
+	back := datagramKey{ends: ends{d.protocol, d.callee, d.opener}}
+	other := cmp.Or(ds.translated[back], ds.waiting[back])
+	d.follows = other != nil && other.place < d.place
 	return ds.exchanges.direct(&d.call, e, tracked)
 }
 

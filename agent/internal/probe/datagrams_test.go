@@ -2,7 +2,9 @@ package probe
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 )
@@ -179,5 +181,62 @@ func TestAnswerThatComesBeforeItsQueryHasPassedIsAnEarlierOnes(t *testing.T) {
 		if got := outcomes(&found, query.src); got != want {
 			t.Errorf("with an answer of its own: %v, got %s", own, got)
 		}
+	}
+}
+
+// Conntrack has none of these exchanges, or loses them midway. A refusal concludes a datagram before those that it follows.
+func TestUntrackedExchangeIsNeitherTurnedRoundNorHidden(t *testing.T) {
+	ports := []uint16{700, 800, 2049, 5060, 40000, 51820}
+	for seed := range uint64(3000) {
+		var found findings
+		r := rand.New(rand.NewPCG(seed, 0))
+		end := func(address string) netip.AddrPort {
+			return netip.AddrPortFrom(socket(address).Addr(), ports[r.IntN(len(ports))])
+		}
+		asks, trackedFor, rounds := ends{protoUDP, end("10.0.0.7"), end("10.0.0.8")}, r.IntN(3), 1+r.IntN(4)
+		ds := newDatagrams(&found, func(ends) (entry, bool) { return entry{asks, asks.reversed(), true}, trackedFor > 0 }, DefaultSweep)
+		at := time.Now().Add(time.Hour)
+		for round := range rounds {
+			sent := []ends{asks, asks.reversed()}[:1+r.IntN(2)]
+			if round > 0 && r.IntN(2) == 0 {
+				slices.Reverse(sent)
+			}
+			for _, e := range sent {
+				p := packet{at: at, after: at, fingerprint: r.Uint32(), ends: e}
+				ds.arrive(&p)
+				if ds.pass(&p); r.IntN(4) == 0 {
+					ds.answer(&packet{at: at, after: at, link: 3, unreachable: true, fromCallee: true, ends: e})
+				}
+			}
+			at = at.Add(2 * DefaultSweep)
+			ds.expire(at)
+			trackedFor--
+		}
+		shown := 0
+		for _, c := range found.calls {
+			if c.opener == asks.src && (c.direction == directed || portRank(asks.src) <= portRank(asks.dst)) {
+				shown++
+			} else if c.direction == directed || portRank(asks.src) > portRank(asks.dst) {
+				t.Fatalf("seed %d: %v calls %v, and one from %v has the direction %d", seed, asks.src, asks.dst, c.opener, c.direction)
+			}
+		}
+		if shown != rounds {
+			t.Fatalf("seed %d: %d of %d datagrams from %v to %v show", seed, shown, rounds, asks.src, asks.dst)
+		}
+	}
+}
+
+func TestUntrackedAnswerFromAResolversOtherPortIsAReply(t *testing.T) {
+	var found findings
+	ds, at := newDatagrams(&found, func(ends) (entry, bool) { return entry{}, false }, DefaultSweep), time.Now().Add(time.Hour)
+	client, service, backend := socket("10.0.0.7:40000"), socket("10.96.0.10:53"), socket("10.0.0.8:5353")
+	ds.arrive(&packet{at: at, after: at, query: true, id: 7, ends: ends{protoUDP, client, service}})
+	ds.pass(&packet{at: at, after: at, id: 7, ends: ends{protoUDP, client, backend}})
+	reply := packet{at: at, after: at, id: 7, ends: ends{protoUDP, backend, client}}
+	ds.arrive(&reply)
+	ds.pass(&reply)
+	ds.answer(&packet{at: at, after: at, id: 7, ends: ends{protoUDP, service, client}})
+	if ds.expire(at.Add(time.Minute)); len(found.calls) != 1 || found.calls[0].opener != client {
+		t.Errorf("got %+v", found.calls)
 	}
 }

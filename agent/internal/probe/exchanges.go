@@ -21,7 +21,11 @@ type exchange struct{ client, server netip.AddrPort }
 func withAnyPort(socket netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(socket.Addr(), 0) }
 
 // exchanges has those whose calls the probe has lately seen.
-type exchanges struct{ memory[exchange] }
+type exchanges struct {
+	memory[exchange]
+	// begun has those that some other datagram may have begun, and shows only who spoke first.
+	begun memory[exchange]
+}
 
 func (es *exchanges) note(c *call) {
 	es.add(exchange{c.opener, c.callee})
@@ -36,6 +40,9 @@ func (es *exchanges) note(c *call) {
 //
 // Each has one vote, so none outweighs conntrack alone. A datagram is a call if more speaks for that than against it. It is a reply only if nothing says that it is a call, so no call is hidden.
 // Any other is undirected.
+//
+// Invariant: the ports alone give no direction. With no entry, the order in which the probe saw the two ends speak must agree with them.
+// That order decides nothing itself, since the probe may have joined an exchange midway.
 func (es *exchanges) direct(c *call, e entry, tracked bool) (isReply bool) {
 	if !tracked {
 		e = entry{original: c.dialledEnds(), reply: ends{c.protocol, c.callee, c.opener}}
@@ -47,13 +54,20 @@ func (es *exchanges) direct(c *call, e entry, tracked bool) (isReply bool) {
 		c.exit, forOriginal, forOther = c.opener, &asReply, &asCall
 	}
 	*forOriginal, *forOther = min(max(ports, 0), 1), min(max(-ports, 0), 1)
-	if tracked {
+	this, wasCalled := exchange{c.opener, c.callee}, es.has(exchange{c.callee, withAnyPort(c.opener)})
+	follows := (c.follows || es.begun.has(exchange{c.callee, c.opener})) && !es.begun.has(this)
+	switch {
+	case tracked:
 		*forOriginal++
-	}
-	if es.has(exchange{c.opener, c.callee}) {
+	case ports > 0 && follows:
+		asReply, first = asReply+1, false
+	case ports < 0 && !follows && !wasCalled:
 		asCall++
 	}
-	if es.has(exchange{c.callee, withAnyPort(c.opener)}) {
+	if es.has(this) {
+		asCall++
+	}
+	if wasCalled {
 		asReply++
 	}
 	switch {
@@ -67,6 +81,8 @@ func (es *exchanges) direct(c *call, e entry, tracked bool) (isReply bool) {
 	}
 	if c.direction == directed && !c.failed {
 		es.note(c)
+	} else if c.direction != maybeReply && ports != 0 {
+		es.begun.add(this)
 	}
 	return false
 }

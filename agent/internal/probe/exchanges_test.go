@@ -14,6 +14,8 @@ func TestDatagramsDirection(t *testing.T) {
 		"a client on a low port":          {"a2000 b8125 began call", "b8125 a2000 answers reply"},
 		"no entry":                        {"a40000 b9000 untracked call", "b9000 a40000 untracked reply"},
 		"no entry, and ports alike":       {"a2000 b9000 untracked undirected", "b9000 a2000 untracked undirected"},
+		"no entry, and a low client":      {"a800 b2049 untracked undirected", "b2049 a800 untracked undirected"},
+		"no entry, and joined midway":     {"b9000 a40000 untracked undirected", "a40001 b9000 untracked call", "b9000 a40001 untracked reply"},
 		"the ports against conntrack":     {"a2000 b51820 began undirected", "b51820 a2000 answers undirected"},
 		"a late reply to a fixed port":    {"a5062 b5060 began call", "b5060 a5062 began undirected"},
 		"peers that take turns":           {"a7946 b7946 began call", "b7946 a7946 began undirected", "a7946 b7946 answers undirected"},
