@@ -1,14 +1,15 @@
-# doubts-4: a static file that is rolled back by a link or a directory passes for unwritten
+# doubts-4: a static file that was rolled back by a link or a directory passed for unwritten
 
-**Found by** a tester, as doubts-4. It is open, and the account is the tester's. A fix that it suggests has not been tried.
+**Found by** a tester, as doubts-4. A part is open.
 
-0.5.0 has it too; 78f5cea8 is **incomplete**. Wrong owner, no notice, needs a stop. Breaks K13 ("written, moved or otherwise changed").
+**Showed.** During a stop of the source, `current` led to another release and then back. 18 of 18 calls to cache were final as db's, with no notice. It was the same with a directory that was moved away and back.
 
-The file is a link to `current/static.txt`. During a stop, `current` points to another release, and then back. 18 of 18 calls to cache are final as db's.
-With `DIR=1` there are no links, and the directory is moved away and back: the same. Two runs with links, and one without.
+**Cause.** `placedAt` dated only the file, and the links in the path as it was given.
 
-Cause: `placedAt` (static/edits.go) looks only at links in the path as it was given. Follow each link's target too. A directory's change time also moves with its entries, so that case needs care, or a line in the manual.
+**Fix.** It also dates the links that those lead through, and each directory whose last change was not to its entries, if its parent changed too.
 
-Script: `link-rolled-back.py`.
+**Cost.** A change of a directory's owner or mode during a stop counts as a move, if its parent changed in that stop as well.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Still open.** A directory that is moved back and then gets a new file has the same times as one that stayed, and got a new file as its parent did. Taking both for moved was not built: it would blank the stops of every source whose file lies beside its logs.
+
+**Test.** `TestLinkThatAnotherLeadsThroughDatesTheFile` and `TestDirectoryThatWasMovedDatesTheFileAndOneThatWasWrittenInDoesNot` in `agent/internal/static`. The open part has a script in `test/known`.

@@ -186,3 +186,30 @@ func TestLinkThatAnotherLeadsThroughDatesTheFile(t *testing.T) {
 		t.Errorf("the file passes for unchanged since %v, %v", placed, err)
 	}
 }
+
+func TestDirectoryThatWasMovedDatesTheFileAndOneThatWasWrittenInDoesNot(t *testing.T) {
+	dir := t.TempDir()
+	at := func(name string) string { return filepath.Join(dir, name) }
+	rig.Check(t, os.MkdirAll(at("current/etc"), 0o700))
+	rig.Check(t, os.WriteFile(at("current/etc/machines"), nil, 0o600))
+	rig.Check(t, os.Symlink("current/etc/machines", at("link")))
+	stopped := time.Now()
+	want := func(changed bool) {
+		t.Helper()
+		for _, path := range []string{at("current/etc/machines"), at("link"), "machines"} {
+			if placed, err := placedAt(path); err != nil || placed.After(stopped) != changed {
+				t.Errorf("%s is dated %v after the stop, %v", path, placed.Sub(stopped), err)
+			}
+		}
+	}
+	t.Chdir(at("current/etc"))
+	time.Sleep(50 * time.Millisecond) // The kernel's own time is coarse.
+	for _, name := range []string{"log", "current/log", "current/etc/log"} {
+		rig.Check(t, os.WriteFile(at(name), nil, 0o600))
+	}
+	want(false)
+	time.Sleep(50 * time.Millisecond)
+	rig.Check(t, os.Rename(at("current"), at("previous")))
+	rig.Check(t, os.Rename(at("previous"), at("current")))
+	want(true)
+}

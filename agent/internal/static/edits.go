@@ -35,32 +35,47 @@ func (s *Source) dateEdits(f *file, at time.Time, good bool) (written time.Time)
 }
 
 // placedAt returns a time by which a path has had its present text. A file that is moved keeps its modification
-// time, so its change time counts too, and so does that of each link on the way to it.
+// time, so its change time counts too, and so does that of each link and moved directory on the way to it.
 func placedAt(path string) (time.Time, error) {
+	whole, err := filepath.Abs(path)
+	if err != nil {
+		return time.Time{}, err
+	}
 	var stat unix.Stat_t
 	if err := unix.Stat(path, &stat); err != nil {
 		return time.Time{}, err
 	}
-	return time.Unix(0, max(stat.Mtim.Nano(), stat.Ctim.Nano(), linkedAt(path, maxLinks))), nil
+	return time.Unix(0, max(stat.Mtim.Nano(), stat.Ctim.Nano(), linkedAt(whole, &stat, maxLinks))), nil
 }
 
 // maxLinks bounds a chain of symbolic links, which may have been made a loop just now.
 const maxLinks = 8
 
-// linkedAt returns the last change time of the links in a path, and of those that they lead through.
-func linkedAt(path string, depth int) (changed int64) {
+// linkedAt returns the last change time of the links and moved directories in a path to a file, and of those that the links lead through.
+func linkedAt(path string, file *unix.Stat_t, depth int) (changed int64) {
 	for ; depth > 0 && path != filepath.Dir(path); path = filepath.Dir(path) {
 		var stat unix.Stat_t
 		target, err := os.Readlink(path)
 		if err != nil || unix.Lstat(path, &stat) != nil {
+			changed = max(changed, movedAt(path, file))
 			continue
 		}
 		if dir, err := filepath.EvalSymlinks(filepath.Dir(path)); err == nil && !filepath.IsAbs(target) {
 			target = filepath.Join(dir, target)
 		}
-		changed = max(changed, stat.Ctim.Nano(), linkedAt(target, depth-1))
+		changed = max(changed, stat.Ctim.Nano(), linkedAt(target, file, depth-1))
 	}
 	return changed
+}
+
+// movedAt returns when a directory of a file's own file system may have been moved into place, or 0. A move changes
+// both it and its parent. A change to its entries, such as a new log, is told apart by setting its modification time too.
+func movedAt(path string, file *unix.Stat_t) int64 {
+	var dir, parent unix.Stat_t
+	if unix.Stat(path, &dir) != nil || unix.Stat(filepath.Dir(path), &parent) != nil || dir.Dev != file.Dev || parent.Dev != file.Dev || dir.Ctim == dir.Mtim {
+		return 0
+	}
+	return min(dir.Ctim.Nano(), parent.Ctim.Nano())
 }
 
 // noteContradictions notes the good lines that a file with a mistake has given another service or another route.

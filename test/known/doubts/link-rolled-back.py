@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The static file is a link into current/, itself a link to a release. While the source is stopped, a release gives an address to another service, and is rolled back.
 
-DIR=1: no links; the file's directory is moved away and back. CONTROL=1: the source is given current/static.txt, so the link is on its path."""
+DIR=1: no links; the file's directory is moved away and back, and with LOG=1 then gets a new file. CONTROL=1: the source is given current/static.txt, so the link is on its path."""
 
 from rig import *
 
@@ -37,6 +37,8 @@ t0 = next_window()
 calls(9, (APP, X + ":443"))
 time.sleep(2)
 deploy("1")
+if os.environ.get("LOG") == "1":
+    write_file("", "current/log")
 source()
 edges, notices = final(t0, t0 + 9)
 assert sum(edges.values()) == 18
