@@ -5,7 +5,7 @@
 | Id | Showed | Cause | Fix | Test |
 |---|---|---|---|---|
 | doubts-1, a regression | A hook's pod that ended took seconds from a Service that it was never behind | Former pods were matched by labels alone | One must have started, and have a port of the Service | `TestPodThatWasNeverBehindAServiceTakesNoTimeFromIt` |
-| doubts-2 | After a long outage, one refusal still dropped CiliumNodes | The 30 s ran from the last answer | They run from the first refusal. A source that starts in that moment still does without | `TestPassingRefusalOfAnOptionalResourceDropsNothing` |
+| doubts-2 | After a long outage, one refusal still dropped CiliumNodes | The 30 s ran from the last answer | They run from the first refusal. A restarted source knows from its cursor that it was served them, and waits too | `TestPassingRefusalOfAnOptionalResourceDropsNothing`, `TestRestartedSourceWaitsOutARefusalOfWhatItHadBeenServed` |
 | doubts-3, a regression | An old slice took a pod's calls when its node flapped | The endpoint's standby claim was dated anew | It is as old as its entry | `TestOldSliceTakesNothingFromAPodWhoseNodeFlaps` |
 | doubts-5, a regression | Deleting one Service blanked an endpoint that others list | Its endpoints passed for skipped | What was listed before the last snapshot is not | `TestDeletedServiceTakesNoTimeFromAnEndpointThatOthersList` |
 | doubts-6, a regression | A shared external IP took its address from a later line | It had no creation time | It has its oldest Service's | `TestSharedAddressIsAsOldAsItsServices` |

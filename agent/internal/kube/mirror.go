@@ -111,6 +111,8 @@ type mirror[T any] struct {
 	needless int
 	// refused is when an unbroken run of refusals of an optional resource began.
 	refused time.Time
+	// served is true if an earlier process was following the resource when it stopped.
+	served bool
 	// forbidden is true once the refusal of an optional resource has been logged.
 	forbidden bool
 	// restored is true if the store may have given out its versions again.
@@ -178,6 +180,7 @@ func (m *mirror[T]) problem() error {
 // resume is run, but first goes through what has happened since a cursor, if the API server still has that.
 func (m *mirror[T]) resume(ctx context.Context, cursor ledger.Cursor) {
 	if m.resumed = cursor[m.name]; m.resumed != "" {
+		m.served = true
 		if err := m.relist(ctx); err != nil {
 			m.log.Debug("listing afresh", "resource", m.name, "reason", err)
 		}
@@ -222,7 +225,7 @@ func (m *mirror[T]) isAbsent(err error) bool {
 	if m.refused.IsZero() {
 		m.refused = time.Now()
 	}
-	return m.asked.IsZero() || time.Since(m.refused) > absentPause
+	return m.asked.IsZero() && !m.served || time.Since(m.refused) > absentPause
 }
 
 // doWithout takes the resource to be empty for absentPause.
@@ -232,7 +235,7 @@ func (m *mirror[T]) doWithout(ctx context.Context, reason error) {
 		m.forbidden = true
 	}
 	m.mu.Lock()
-	m.version, m.objects, m.failure, m.known = "", nil, nil, time.Now().Add(absentPause)
+	m.version, m.cursor, m.objects, m.failure, m.known = "", "", nil, nil, time.Now().Add(absentPause)
 	m.mu.Unlock()
 	wait.For(ctx, absentPause)
 }

@@ -273,3 +273,24 @@ func TestQuietResourceWithNoBookmarksIsNotUnwatchedAfterACut(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartedSourceWaitsOutARefusalOfWhatItHadBeenServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &mirror[string]{optional: true, log: slog.New(slog.DiscardHandler), resource: resource{
+			name: ciliumNodes.Resource,
+			list: func(context.Context, metav1.ListOptions) (runtime.Object, error) {
+				return nil, apierrors.NewForbidden(ciliumNodes.GroupResource(), "", errors.New("no role is loaded"))
+			},
+		}}
+		ctx, cancel := context.WithCancel(t.Context())
+		go m.resume(ctx, ledger.Cursor{m.name: "7"})
+		if time.Sleep(absentPause / 2); m.problem() == nil {
+			t.Errorf("the view %+v passes for whole", m.take())
+		}
+		if time.Sleep(absentPause); m.problem() != nil || m.take().cursor != "" {
+			t.Errorf("after a refusal that lasts, the problem is %v and the view %+v", m.problem(), m.take())
+		}
+		cancel()
+		time.Sleep(time.Minute)
+	})
+}

@@ -168,8 +168,11 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 	f.addNodes(nodes, s.unreachable, pods.objects, deleted)
 	s.unreachable = f.unreachable
 	s.unnamed = f.addPods(pods.objects, deleted)
-	if s.skipped = f.addSkippedPods(skipped); len(s.unnamed)+len(s.skipped) == 0 { // A restart would lose those.
-		f.Cursor = cursor
+	if s.skipped = f.addSkippedPods(skipped); len(s.unnamed)+len(s.skipped) > 0 { // A restart would lose those.
+		clear(cursor)
+	}
+	if f.Cursor = cursor; cilium.cursor != "" {
+		cursor[s.ciliumNodes.name] = cilium.cursor
 	}
 	f.addServices(services.objects, outside.objects)
 	f.addPastServices(services, outside)
