@@ -79,6 +79,14 @@ spec:
         fsGroup: 65532
         fsGroupChangePolicy: OnRootMismatch
         seccompProfile: { type: RuntimeDefault }
+      topologySpreadConstraints:
+        # Two copies in one zone would be lost together, but a cluster may have no other.
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels:
+              app.kubernetes.io/name: leasemap
       affinity:
         podAntiAffinity:
           # Two copies on one machine would be lost together.

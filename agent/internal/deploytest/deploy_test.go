@@ -34,14 +34,18 @@ func TestManifestsGiveOnlyFlagsThatExist(t *testing.T) {
 	}
 }
 
-// commandOf returns what a manifest's first container runs. As a kubelet does, it fills in the variables
-// of the ConfigMaps that exist: those of the manifests, and the further ones.
-func commandOf(t *testing.T, k *rig.Kubernetes, name string, further map[string]map[string]string) (command string, args []string) {
+func podOf(t *testing.T, k *rig.Kubernetes, name string) corev1.PodTemplateSpec {
 	template, _, err := unstructured.NestedMap(k.Manifests[name].Object, "spec", "template")
 	rig.Check(t, err)
 	var pod corev1.PodTemplateSpec
 	rig.Check(t, runtime.DefaultUnstructuredConverter.FromUnstructured(template, &pod))
-	container, variables := pod.Spec.Containers[0], map[string]string{}
+	return pod
+}
+
+// commandOf returns what a manifest's first container runs. As a kubelet does, it fills in the variables
+// of the ConfigMaps that exist: those of the manifests, and the further ones.
+func commandOf(t *testing.T, k *rig.Kubernetes, name string, further map[string]map[string]string) (command string, args []string) {
+	container, variables := podOf(t, k, name).Spec.Containers[0], map[string]string{}
 	for _, from := range container.EnvFrom {
 		if shipped, ok := k.Manifests["ConfigMap/"+from.ConfigMapRef.Name]; ok {
 			data, _, _ := unstructured.NestedStringMap(shipped.Object, "data")
@@ -70,6 +74,17 @@ func TestNodesFoundAClusterOnlyDuringTheInstall(t *testing.T) {
 		if given := slices.DeleteFunc(args, func(arg string) bool { return !strings.HasPrefix(arg, "--create") }); !slices.Equal(given, []string{want}) {
 			t.Errorf("with the ConfigMaps %v, a node gets %q", further, given)
 		}
+	}
+}
+
+func TestNodesAskToBeSpreadOverZonesAndRunWithoutAny(t *testing.T) {
+	t.Parallel()
+	pod := podOf(t, rig.StartKubernetes(t), "StatefulSet/leasemap")
+	if !slices.ContainsFunc(pod.Spec.TopologySpreadConstraints, func(c corev1.TopologySpreadConstraint) bool {
+		return c.TopologyKey == corev1.LabelTopologyZone && c.MaxSkew == 1 && c.WhenUnsatisfiable == corev1.ScheduleAnyway &&
+			maps.Equal(c.LabelSelector.MatchLabels, pod.Labels)
+	}) {
+		t.Errorf("the nodes are spread by %+v", pod.Spec.TopologySpreadConstraints)
 	}
 }
 
