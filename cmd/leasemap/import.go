@@ -28,7 +28,7 @@ time with an earlier import of its feed is refused, unless that one's file comes
 
 ` + fileFormatsHelp,
 		Example: `  leasemap import --to 127.0.0.1:7400 leases.csv flows-*.jsonl.gz
-  hubble observe -o jsonpb --last 10000 | leasemap import --hubble-leases -`,
+  hubble observe -o jsonpb --last 10000 2>&1 | grep '^{' | leasemap import --hubble-leases -`,
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			c, err := cluster.connect()
 			if err != nil {
