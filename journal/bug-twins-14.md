@@ -1,8 +1,19 @@
-# twins-14: a stopped second cluster acknowledges writes again at a restart (lost data; operating.md "and then stops"; rare; 8376c8da)
+# twins-14: a second cluster that had stopped acknowledged writes again
 
-**Found by** a tester, as twins-14. It is open, and the account is the tester's. A fix that it suggests has not been tried.
+**Found by** a tester of the fix of [upgrade-4](bug-upgrade-4.md), as twins-14.
 
-After the dispute, restart the three founders. They answer 200 for up to a second, in 4 of 9 restarts (2 runs of 3). The control had none. On 0.5.0 the second cluster never stops.
-**Cause.** The dispute is only in memory (`calls/dispute.go`). **Fix.** Save it, and wait `disputeLasts` at the next start.
+**Showed.** The first cluster had reached the second's founders, which stopped. After a restart they answered 200 for up to a second, in 4 of 9 restarts.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Cause.** The first cluster's claim was only in memory, and lapsed 10 s after its last greeting. So another cut, or an outage of the first cluster, let the second run for any length of time.
+
+**Fix.** A node saves the claim in its identity, and takes no frame from then on. Silence proves nothing, so only an operator ends that: by emptying the directory, or by an override once the claims have stopped for 10 s.
+
+Rejected: saving it and waiting 10 s at each start, as the tester suggested. That leaves the second cut.
+
+**Noticed** by a reading, and shown by a test: a stray node of a lost cluster did stop a restored one, if it had run on with those founders as silent. It was taken to have a leader because it had once caught up with one. Now only a voter of the roster that has a leader makes a claim.
+
+**Cost.** If the other cluster is the wrong one, stopping it is no longer enough: each claimed node needs an override. And it is one of the first cluster's voters that must reach the founders.
+
+**Left.** What the second cluster acknowledges before the first has reached it is only there. Three empty founders with `--create` and no other node in reach have the same disks, flags and messages as at their first start, where they must found a cluster and take writes. Only leaving the flag out tells the two apart.
+
+**Tests.** `TestNoFaultMakesAStoppedSecondClusterTakeWritesAgain`, `TestAnOverrideEndsADisputeOnceTheOtherClusterIsSilent` and `TestAStrayNodeOfALostClusterStopsNobody` in `internal/cluster/replica`.

@@ -223,6 +223,7 @@ func newOverrideCommand() *cobra.Command {
 		Short: "Make a restarted node trust its own disk",
 		Long: `A node that restarts while another holder of its data is unreachable can't prove that
 its disk is current, so it waits. If that other node is gone for good, this ends the wait.
+It also starts a node again that stopped as a member of two clusters.
 NAME and --to are those of the node that waits.
 
 If its disk is older than what it once acknowledged, that data may be lost.`,

@@ -53,8 +53,10 @@ type Node interface {
 	Greet(*Peer)
 	// Claimed follows each frame from a cluster's member to a store that is not yet one.
 	Claimed(by *Peer)
-	// Disputes reports whether a greeting from another cluster shows that this node is a member of that too.
-	Disputes(greeting []byte) bool
+	// Overhear takes a greeting from another cluster, which may show that this node is a member of that too.
+	Overhear(addr string, greeting []byte)
+	// Dispute says why this node must take no frame, or returns nil.
+	Dispute() error
 	// Met comes before each frame is taken, which is dropped on an error.
 	Met() error
 	// Knows reports whether a peer of the given cluster is no stranger.
@@ -71,7 +73,6 @@ type Peers struct {
 	node   Node
 
 	kin      kinship
-	dispute  dispute
 	known    map[roster.StoreID]*Peer
 	outboxes []*outbox
 	filling  map[connection]*outbox // The last of each connection's outboxes.
@@ -144,9 +145,13 @@ func (ps *Peers) receive(addr string, class mesh.Class, frame []byte) {
 	ps.Post(func() {
 		if err == nil && ps.View != nil && head.cluster != 0 && head.cluster != ps.View.Cluster {
 			err = errors.New("it belongs to another cluster")
-			ps.noteDispute(addr, items)
+			for _, it := range items {
+				if it.typ == itemRequest && it.request.Service == Greet {
+					ps.node.Overhear(addr, it.request.Body)
+				}
+			}
 		} else if err == nil {
-			err = cmp.Or(ps.Dispute(), ps.checkLineage(addr, head))
+			err = cmp.Or(ps.node.Dispute(), ps.checkLineage(addr, head))
 		}
 		if err != nil {
 			ps.Warn("refusing a peer", fmt.Errorf("%s: %w", addr, err))

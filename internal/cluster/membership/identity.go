@@ -15,7 +15,10 @@ import (
 
 // saveIdentity makes a store the directory's current one.
 func (mb *Member) saveIdentity(id roster.StoreID, view *roster.View) error {
-	identity := store.Identity{Name: mb.Name, Store: id, View: view, Member: mb.identity.Member, Lineage: mb.identity.Lineage}
+	return mb.save(store.Identity{Name: mb.Name, Store: id, View: view, Member: mb.identity.Member, Lineage: mb.identity.Lineage, Rival: mb.identity.Rival})
+}
+
+func (mb *Member) save(identity store.Identity) error {
 	if err := identity.Save(mb.Env.FS()); err != nil {
 		return err
 	}

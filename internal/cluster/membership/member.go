@@ -56,6 +56,9 @@ type Member struct {
 	ledAt      loop.Tick // When the roster last had a leader.
 	retiredFor error
 	sweptFor   roster.StoreID
+	// rivalAt is when another cluster last claimed this node, or 0. RivalUnsaved says that the disk lacks the identity's Rival.
+	rivalAt      loop.Tick
+	rivalUnsaved bool
 	// reporting has the members whose presence is on its way to the roster.
 	reporting map[roster.StoreID]bool
 }

@@ -48,7 +48,7 @@ func (h *Host) greet(to *calls.Peer, addr string, g greeting, answered func(*wel
 	l := h.loop
 	if l.View != nil {
 		g.View = l.View.Index + 1
-		if i := slices.IndexFunc(l.View.Members, func(m roster.Member) bool { return m.Silent && m.State != roster.Removed && m.PeerAddr == addr }); i >= 0 {
+		if i := slices.IndexFunc(l.View.Members, func(m roster.Member) bool { return m.Silent && m.State != roster.Removed && m.PeerAddr == addr }); i >= 0 && h.speaksForCluster() {
 			g.Missed = l.View.Members[i].Name
 		}
 	}
@@ -70,6 +70,13 @@ func (h *Host) greet(to *calls.Peer, addr string, g greeting, answered func(*wel
 			answered(w)
 		}
 	})
+}
+
+// speaksForCluster reports whether this node is sure that its roster has a leader, which a stray node of a lost cluster
+// is not. Only voters notice that a leader has gone.
+func (h *Host) speaksForCluster() bool {
+	p, _ := h.loop.View.Group(roster.Group)
+	return h.driver.InTouch() && slices.Contains(p.Voters, h.loop.Store.ID) && h.member.Dispute() == nil
 }
 
 func (h *Host) serveGreeting(from *calls.Peer, body []byte) ([]byte, error) {

@@ -31,10 +31,13 @@ func (h *Host) Call(g GroupID, to Target, method uint8, body []byte, timeout tim
 // Override makes this node stop waiting for the named peer to vouch for its disk or to
 // record another's return, or for all silent peers if the name is empty. If the disk is in
 // fact old, entries that were acknowledged can be lost. It lasts until the node restarts.
+// In a node that another cluster has claimed, it only ends that dispute, for good.
 func (h *Host) Override(name string, done func(error)) {
 	h.loop.Post(func() {
 		err := h.member.Upgrade()
-		if err == nil && !h.peers.AcceptTwin() {
+		if err == nil && h.member.Dispute() != nil {
+			err = h.member.EndDispute()
+		} else if err == nil && !h.peers.AcceptTwin() {
 			err = h.check.Override(name)
 		}
 		done(err)

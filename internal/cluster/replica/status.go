@@ -124,7 +124,7 @@ func (h *Host) publish() {
 	} else {
 		p.twin = h.peers.Twin()
 	}
-	if err := h.peers.Dispute(); err != nil {
+	if err := h.member.Dispute(); err != nil {
 		p.status.Waiting = err.Error()
 	}
 	if old := h.published.Load(); old != nil {

@@ -41,11 +41,15 @@ func (w wiring) Knows(cluster uint64, p *calls.Peer) bool {
 	return w.h.member.Knows(cluster, p.Store, p.Addr)
 }
 
-// Disputes heeds no urgent greeting, since a stray node of a lost cluster sends only those.
-func (w wiring) Disputes(body []byte) bool {
+// Overhear heeds no urgent greeting, since its sender's view may be old.
+func (w wiring) Overhear(addr string, body []byte) {
 	var g greeting
-	return codec.Decode(body, &g) == nil && !g.Urgent && g.Missed == w.h.loop.Name
+	if codec.Decode(body, &g) == nil && !g.Urgent && g.Missed == w.h.loop.Name {
+		w.h.member.NoteRival(addr)
+	}
 }
+
+func (w wiring) Dispute() error { return w.h.member.Dispute() }
 
 func (w wiring) Greet(p *calls.Peer) { w.h.greet(p, p.Addr, greeting{}, func(*welcome) {}) }
 

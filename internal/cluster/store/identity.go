@@ -33,6 +33,8 @@ type Identity struct {
 	Seed *Seed `cbor:",omitempty"`
 	// Lineage is what the directory had as it was upgraded. The store adds what its peers have.
 	Lineage Lineage `cbor:",omitzero"`
+	// Rival is the address from which another cluster has claimed this node, until an operator overrides that.
+	Rival string `cbor:",omitempty"`
 }
 
 // A Seed is what a restored store was filled for.
