@@ -55,7 +55,7 @@ so that it is checked before anything is restored.`,
 	f := cmd.Flags()
 	f.StringVar(&o.data, "data", "", "this node's data directory")
 	f.StringVar(&o.name, "name", "", "this node's name")
-	f.StringSliceVar(&o.founders, "founders", nil, "every node of the new cluster, as `NAME=HOST:PORT` with its peer address")
+	f.StringSliceVar(&o.founders, "founders", nil, "every node of the new cluster, as `NAME=HOST:PORT` with its peer address, and then @ZONE if it has a --zone")
 	f.StringVar(&o.local.Dir, "dir", "", "directory for a cluster on this machine")
 	f.IntVar(&o.local.Nodes, "nodes", 0, fmt.Sprintf("with --dir: number of nodes (default %d)", local.MinNodes))
 	f.IntVar(&o.local.Port, "port", 0, fmt.Sprintf("with --dir: HTTP port of node 0 (default %d)", local.DefaultPort))
@@ -108,10 +108,11 @@ func (o *restoreOptions) restoreOne() error {
 	var founders []roster.Member
 	for _, text := range o.founders {
 		name, addr, _ := strings.Cut(text, "=")
-		if _, _, err := net.SplitHostPort(addr); err != nil || name == "" {
-			return fmt.Errorf("--founders: %q is not NAME=HOST:PORT", text)
+		addr, zone, zoned := strings.Cut(addr, "@")
+		if _, _, err := net.SplitHostPort(addr); err != nil || name == "" || zoned && zone == "" {
+			return fmt.Errorf("--founders: %q is not NAME=HOST:PORT or NAME=HOST:PORT@ZONE", text)
 		}
-		founders = append(founders, roster.Member{Name: name, PeerAddr: addr})
+		founders = append(founders, roster.Member{Name: name, PeerAddr: addr, Zone: zone})
 	}
 	if err := o.fill(o.data, o.name, founders); err != nil {
 		return err

@@ -96,15 +96,23 @@ func (r *replica) nextChange() (pb.ConfChangeType, roster.StoreID) {
 		if !r.conf.Has(id) || !slices.Contains(p.Learners, id) || !r.keepsUp(id) || !r.hasQuorum(append(slices.Clone(r.conf.Voters), id)) {
 			continue
 		}
-		if r.mayPromote(r.follower(id)) {
+		if !r.wouldWaitOnOneZone(id, voters) && r.mayPromote(r.follower(id)) {
 			return pb.ConfChangeAddNode, id
 		}
 	}
-	surplus := r.surplusVoter(voters)
+	surplus := r.surplusVoter(r.conf.Voters, voters)
 	if slices.Contains(wanted, surplus) {
 		return pb.ConfChangeAddLearnerNode, surplus
 	}
 	return pb.ConfChangeRemoveNode, surplus
+}
+
+// wouldWaitOnOneZone reports whether a learner's vote would make a zone vital, with no voter that could go at once.
+// The move can't end either way, and is safer where it is.
+func (r *replica) wouldWaitOnOneZone(learner roster.StoreID, wanted []roster.StoreID) bool {
+	view, next := r.driver.View, append(slices.Clone(r.conf.Voters), learner)
+	return len(next) > len(wanted) && view.CanSpareAZone() && view.VitalZone(r.conf.Voters) == "" && view.VitalZone(next) != "" &&
+		r.surplusVoter(next, wanted) == 0
 }
 
 // mayPromote reports whether a learner that keeps up may get its vote now. While a voter is away, the group then
@@ -126,13 +134,13 @@ func (r *replica) noteAnswer(f *follower) {
 
 // surplusVoter returns a voter that the group can now do without, or zero. One that
 // doesn't keep up goes first, and this replica last.
-func (r *replica) surplusVoter(wanted []roster.StoreID) roster.StoreID {
-	if len(r.conf.Voters) <= len(wanted) {
+func (r *replica) surplusVoter(voters, wanted []roster.StoreID) roster.StoreID {
+	if len(voters) <= len(wanted) {
 		return 0
 	}
 	rank := func(s roster.StoreID) int { return int(packed.Bit(r.keepsUp(s)) + packed.Bit(s == r.driver.Store.ID)) }
-	surplus := slices.MinFunc(without(r.conf.Voters, wanted...), func(a, b roster.StoreID) int { return rank(a) - rank(b) })
-	rest := without(r.conf.Voters, surplus)
+	surplus := slices.MinFunc(without(voters, wanted...), func(a, b roster.StoreID) int { return rank(a) - rank(b) })
+	rest := without(voters, surplus)
 	if !r.hasQuorum(rest) || (r.keepsUp(surplus) && r.keepingUp(rest) < len(wanted)) {
 		return 0
 	}

@@ -136,17 +136,21 @@ func (mb *Member) found() {
 	for _, addr := range addrs {
 		founders = append(founders, mb.join.founders[addr])
 	}
-	kinds := mb.cfg.Kinds
+	kinds, placed := mb.cfg.Kinds, founders
 	if seed := mb.identity.Seed; seed != nil {
-		// The groups must be placed as the disks were filled, which took no zone into account.
-		kinds = seed.Kinds
-		for i, m := range seed.Founders {
-			m.Store = founders[i].Store
-			founders[i] = m
+		// The groups must be placed as the disks were filled, by the zones that the restore was told.
+		kinds, placed = seed.Kinds, slices.Clone(seed.Founders)
+		for i := range placed {
+			placed[i].Store = founders[i].Store
 		}
 	}
-	v, err := roster.Found(mb.Env.Random()|1, founders, kinds)
+	v, err := roster.Found(mb.Env.Random()|1, placed, kinds)
 	if err == nil {
+		// Even the first view has the real zones, so that no placement passes for safer than it is.
+		for _, f := range founders {
+			m, _ := v.Holder(f.Store)
+			v.Members[m.ID-1].Zone = f.Zone
+		}
 		// Saved before anyone hears of it, or a restart could found another.
 		err = mb.saveIdentity(mb.Store.ID, v)
 	}

@@ -30,7 +30,7 @@ type Founding struct {
 	store *store.Store
 }
 
-// NewFounding plans the disk of the named founder. Founders need a Name and a PeerAddr.
+// NewFounding plans the disk of the named founder. Founders need a Name and a PeerAddr, and may have a Zone.
 // Origin must differ wherever the groups' states do.
 func NewFounding(env platform.Env, origin, name string, founders []roster.Member, kinds []KindSpec) (*Founding, error) {
 	if used, err := store.InUse(env.FS()); used || err != nil {
@@ -39,6 +39,9 @@ func NewFounding(env platform.Env, origin, name string, founders []roster.Member
 	founders = slices.SortedFunc(slices.Values(founders), func(a, b roster.Member) int { return strings.Compare(a.Name, b.Name) })
 	for _, m := range founders {
 		origin += fmt.Sprintf(" %q %q", m.Name, m.PeerAddr)
+		if m.Zone != "" {
+			origin += fmt.Sprintf("@%q", m.Zone)
+		}
 	}
 	seed := store.Seed{Origin: xxhash.Sum64String(origin)&^1 | 2, Founders: founders, Kinds: kindInfos(kinds)}
 	// Where groups are placed follows from the names alone, so any IDs will do for the plan.

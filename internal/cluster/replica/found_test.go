@@ -18,6 +18,11 @@ func (c *cluster) seed(n *node, origin string) {
 	for _, f := range c.nodes[:3] {
 		founders = append(founders, roster.Member{Name: f.Addr, PeerAddr: f.Addr})
 	}
+	c.seedFor(n, origin, founders)
+}
+
+func (c *cluster) seedFor(n *node, origin string, founders []roster.Member) {
+	c.t.Helper()
 	n.Kill()
 	n.SetDisk(sim.NewDisk())
 	env, _ := n.Boot()

@@ -37,7 +37,7 @@ func (v *View) Problems() []string {
 			problems = append(problems, fmt.Sprintf("%s has %d of %d copies current", v.Name(p.ID), current, len(p.Replicas)))
 		}
 	}
-	return problems
+	return append(problems, v.zoneProblems()...)
 }
 
 // absent returns the members that are down, and how many members there are.

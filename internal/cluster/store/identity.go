@@ -41,7 +41,7 @@ type Identity struct {
 type Seed struct {
 	// Origin is even and not zero. It follows from the groups' states and the founders.
 	Origin   uint64
-	Founders []roster.Member // With only a Name and a PeerAddr, in order of name.
+	Founders []roster.Member // With only a Name, a PeerAddr and perhaps a Zone, in order of name.
 	Kinds    []roster.KindInfo
 }
 
