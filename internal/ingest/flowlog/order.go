@@ -76,9 +76,14 @@ func (s *source) awaitsNextRun(before *progress.Source, r *run, was *watch, b *w
 	return before.State == api.SourceDeclared && !s.Resumable && (was.Ended && r.Watch.watched().To == was.watched().To || s.wasDelayed(r, was, b))
 }
 
+// imports reports whether one of the source's runs is an import's.
+func (s *source) imports(r *run) bool {
+	return r.Name == api.ImportRun && strings.HasPrefix(s.Name, api.ImportPrefix)
+}
+
 // noticeImport makes the source Resumable if the run is an import's.
 func (s *source) noticeImport(r *run) {
-	if r.Name == api.ImportRun && strings.HasPrefix(s.Name, api.ImportPrefix) {
+	if s.imports(r) {
 		s.Resumable, s.RetireAt = true, 0
 	}
 }

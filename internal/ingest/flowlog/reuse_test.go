@@ -42,14 +42,23 @@ func TestOtherFlowsUnderAFinalBatchsNameAreNeverAcknowledged(t *testing.T) {
 	}
 }
 
-func TestABatchWhoseChecksumVersion5DroppedIsStillARepeat(t *testing.T) {
+func TestABatchWhoseChecksumVersion5DroppedIsARepeatOnlyInAnImport(t *testing.T) {
 	c := &incident{T: t, state: newState(0, 1), clock: 1000, version5: true}
 	c.view.Settings, c.view.Final = c.Settings, at(50)
-	c.send(batch("a", 1), saved, 5)
-	c.send(batch("a", 100), saved, 6)
+	imported := func(seq uint64) wire.Header { return wire.Header{Source: "import-x", Run: api.ImportRun, Seq: seq} }
+	namesake := func(seq uint64) wire.Header { return wire.Header{Source: "b", Run: api.ImportRun, Seq: seq} }
+	for _, seq := range []uint64{1, 100} {
+		c.send(batch("a", seq), saved, 5)
+		c.send(imported(seq), saved, 5)
+		c.send(namesake(seq), saved, 5)
+	}
 	c.pass(1, false)
+	c.send(batch("a", 1), duplicate, 4) // An entry of version 5 is applied as it was.
 	c.version5 = false
-	c.send(batch("a", 1), duplicate, 5)
+	c.send(batch("a", 1), conflict, 4)
+	c.send(namesake(1), conflict, 4)
+	c.send(batch("a", 100), duplicate, 5)
+	c.send(imported(1), duplicate, 5)
 }
 
 func TestRunsShareTheRoomForChecksumsThatOthersLeave(t *testing.T) {

@@ -28,6 +28,19 @@ func (s *state) meet(kind byte) {
 	if kind >= commandEntry && s.Version < version6 {
 		s.Version = version6
 		s.resumeExpected()
+		s.doubtUncompared()
+	}
+}
+
+// doubtUncompared ends the trust in repeats of the batches whose checksums earlier versions dropped, since their flows
+// may be others. An import's names follow from its file, so those keep it.
+func (s *state) doubtUncompared() {
+	for _, src := range s.Sources {
+		for i := range src.Runs {
+			if r := &src.Runs[i]; !src.imports(r) {
+				r.Forgotten = 0
+			}
+		}
 	}
 }
 
