@@ -64,6 +64,7 @@ type Config struct {
 type Node struct {
 	cfg       Config
 	env       platform.Env
+	disk      *watchedDisk
 	timers    platform.Lane
 	confirmed platform.Lane // Takes the requests that waited for the clock to be confirmed.
 	surveys   platform.Lane
@@ -95,16 +96,18 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 		cfg.ShardsFor = shardsFor
 	}
 	cfg.Shards = cmp.Or(cfg.Shards, cfg.ShardsFor(len(cfg.Replica.Peers)))
-	for _, dir := range []string{flowlog.IndexDir, backup.ScratchDir} {
+	for _, dir := range []string{flowlog.IndexDir, backup.ScratchDir, trialDir} {
 		if err := env.FS().Remove(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 	}
-	n := &Node{cfg: cfg, env: env, timers: env.NewLane("retry"), surveys: env.NewLane("survey"), reading: platform.NewTurns(max(2, env.Cores()/2))}
+	disk := &watchedDisk{FS: env.FS(), lane: env.NewLane("trial")}
+	env = watchedEnv{env, disk}
+	n := &Node{cfg: cfg, env: env, disk: disk, timers: env.NewLane("retry"), surveys: env.NewLane("survey"), reading: platform.NewTurns(max(2, env.Cores()/2))}
 	n.rooms.byLog, n.routes = map[int]heardRoom{}, shard.NewRouteCache()
 	n.confirmed = env.NewLane("confirmed")
 	n.probes.lane, n.labels.lane = env.NewLane("probes"), env.NewLane("labels")
-	cfg.Replica.Lag = n.lag
+	cfg.Replica.Lag, cfg.Replica.Unwritable = n.lag, disk.unwritable
 	host, err := replica.Start(env, net, cfg.Replica, n.kinds())
 	if err != nil {
 		return nil, err
@@ -131,6 +134,7 @@ func (n *Node) Stop(done func()) {
 		n.timers.Close()
 		n.confirmed.Close()
 		n.surveys.Close()
+		n.disk.lane.Close()
 		n.probes.lane.Close()
 		n.labels.lane.Close()
 		done()

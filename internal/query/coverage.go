@@ -83,6 +83,8 @@ func (e *Engine) whyStale(view *control.View, asOf hop.Time) string {
 		return fmt.Sprintf("Flows from the last %s may be missing.", age(hop.At(now), asOf))
 	case e.cfg.Host.Status().ClockUnconfirmed:
 		return "This node can't reach another to check the time, so it can't tell how old its data is."
+	case e.cfg.Host.Status().ClockInDoubt:
+		return "Most nodes' clocks have lost time together, so this node can't tell how old its data is."
 	}
 	return ""
 }

@@ -28,6 +28,8 @@ type Node interface {
 	ForgetFloor(roster.GroupID)
 	// Trails reports whether this node has fallen far behind with a group that is everywhere, while most have not.
 	Trails() bool
+	// Unwritable reports whether this node can't create files.
+	Unwritable() bool
 }
 
 // A Kind says how to run a family of groups.

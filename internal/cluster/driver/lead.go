@@ -187,7 +187,7 @@ func (r *replica) squeezed() bool {
 // unfit reports whether this replica had better not lead.
 func (r *replica) unfit() bool {
 	d := r.driver
-	return d.Stopping || !r.current || d.disk.exhausted || r.hindered() || r.uninformed()
+	return d.Stopping || !r.current || d.disk.exhausted || d.node.Unwritable() || r.hindered() || r.uninformed()
 }
 
 // uninformed reports whether this node is catching up with a group that is everywhere, which

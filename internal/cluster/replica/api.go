@@ -110,6 +110,8 @@ type Config struct {
 	OnSlow func()
 	// Lag gives what the roster should record of this node. It too runs on the loop's lane.
 	Lag func() roster.Lag
+	// Unwritable says why the node can't create files, or "". It then leads only what no other can.
+	Unwritable func() string
 }
 
 // Status describes one node.
@@ -127,6 +129,8 @@ type Status struct {
 	Trails bool
 	// ClockUnconfirmed is true from a failure of ConfirmClock until most voters bear out the time.
 	ClockUnconfirmed bool
+	// ClockInDoubt is true while a member that has seen the cluster's clock lose time is still ahead of it.
+	ClockInDoubt bool
 	// Resumptions counts the times that the machine was found to have been suspended.
 	Resumptions int
 	// Slow is why the node is much slower than its peers, or "".

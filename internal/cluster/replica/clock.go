@@ -113,6 +113,9 @@ func (h *Host) noteClock(w *welcome, sent time.Duration) {
 	l, before := h.loop, h.clock.Resumptions()
 	h.clock.Note(w.Member.Store, clock.Reading{Own: w.Clock, Cluster: w.Cluster, Skew: w.Skew, Ran: w.Ran, Sent: sent, Received: l.Env.Uptime()})
 	h.clock.Update(h.rosterVoters(), l.Name, h.booted(), h.savedSkew())
+	if now, known := h.Clock(); known {
+		h.witness.Note(now, l.Env.Now(), time.Unix(0, w.Clock), h.ran())
+	}
 	if h.clock.Resumptions() != before {
 		l.Log.Warn("this machine's clocks have stood still, as when it is suspended")
 		h.publish()
@@ -121,6 +124,9 @@ func (h *Host) noteClock(w *welcome, sent time.Duration) {
 		h.setUnconfirmed(false)
 	}
 }
+
+// ran returns how long this node has run, by its count of ticks.
+func (h *Host) ran() time.Duration { return time.Duration(h.loop.Now) * loop.TickEvery }
 
 func (h *Host) savedSkew() (skew time.Duration) {
 	if note := h.Note(skewNote); note != nil {

@@ -87,7 +87,7 @@ func (h *Host) serveGreeting(from *calls.Peer, body []byte) ([]byte, error) {
 	l := h.loop
 	w := welcome{
 		Member: h.member.Me(), Origin: h.member.Origin(), Clock: l.Env.Now().UnixNano(), Skew: h.savedSkew(),
-		Ran: time.Duration(l.Now) * loop.TickEvery,
+		Ran: h.ran(),
 	}
 	if g.Check != nil {
 		w.Check = h.check.Answer(from.Store, *g.Check)

@@ -28,13 +28,14 @@ type Host struct {
 	cfg   Config
 	kinds []KindSpec
 
-	peers  *calls.Peers
-	router *calls.Router
-	member *membership.Member
-	check  *diskcheck.Check // Of the current store.
-	driver *driver.Driver
-	clock  clock.Clock
-	gauge  gauge
+	peers   *calls.Peers
+	router  *calls.Router
+	member  *membership.Member
+	check   *diskcheck.Check // Of the current store.
+	driver  *driver.Driver
+	clock   clock.Clock
+	witness clock.Witness
+	gauge   gauge
 
 	heldOut       heldOut
 	confirmations confirmations
@@ -84,6 +85,9 @@ func (c *Config) complete() error {
 	}
 	if c.Lag == nil {
 		c.Lag = func() roster.Lag { return 0 }
+	}
+	if c.Unwritable == nil {
+		c.Unwritable = func() string { return "" }
 	}
 	c.Peers = slices.Compact(slices.Sorted(slices.Values(c.Peers)))
 	switch {

@@ -160,6 +160,8 @@ func (h *Host) describeCluster(p *published) {
 	} else if h.heldOut.at != 0 && h.loop.Now-h.heldOut.at < health.GoneAfter && (!h.driver.InTouch() || !h.Current(roster.Group)) {
 		p.back, p.awaited = h.loop.Name, h.heldOut.awaited
 	}
+	_, doubted := p.view.ClockDoubter()
+	p.status.ClockInDoubt = doubted || h.witness.Doubts(false)
 	booted := h.booted()
 	for _, m := range p.view.Members {
 		if m.ID == h.loop.Self {

@@ -82,6 +82,7 @@ func (h *Host) reportTrouble() {
 		}
 	}
 	me, _ := h.loop.View.Member(h.loop.Self)
+	now.Unwritable, now.TimeLost = h.cfg.Unwritable(), h.witness.Doubts(me.Trouble.TimeLost)
 	if h.gauge.reporting || now.Equal(me.Trouble) {
 		return
 	}

@@ -101,6 +101,7 @@ func (w wiring) Command(c roster.Command, done func(error)) { w.h.command(c, don
 func (w wiring) Publish()                                   { w.h.publish() }
 func (w wiring) Waiting() string                            { return w.h.member.Waiting() }
 func (w wiring) IsSlow() bool                               { return w.h.gauge.slow != "" }
+func (w wiring) Unwritable() bool                           { return w.h.cfg.Unwritable() != "" }
 func (w wiring) Trails() bool                               { return w.h.gauge.trails }
 func (w wiring) Floor(g GroupID) store.Position             { return w.h.check.Floor(g) }
 func (w wiring) ForgetFloor(g GroupID)                      { w.h.check.ForgetFloor(g) }

@@ -26,6 +26,9 @@ func (v *View) Problems() []string {
 			problems = append(problems, fmt.Sprintf("node %s is not answering", m.Name))
 		}
 	}
+	if m, ok := v.ClockDoubter(); ok {
+		problems = append(problems, fmt.Sprintf("most clocks have lost time together, and are behind that of node %s: set those that are wrong", m.Name))
+	}
 	if absent, members := v.absent(); len(absent) > 1 && 3*len(absent) >= members {
 		problems = append(problems, fmt.Sprintf("%d of %d nodes are gone%s: bring them back, or remove them", len(absent), members, zonesOf(absent)))
 	}
@@ -38,6 +41,11 @@ func (v *View) Problems() []string {
 		}
 	}
 	return append(problems, v.zoneProblems()...)
+}
+
+// ClockDoubter returns a member that answers and reports TimeLost.
+func (v *View) ClockDoubter() (Member, bool) {
+	return v.find(func(m *Member) bool { return m.Trouble.TimeLost && !m.Silent })
 }
 
 // absent returns the members that are down, and how many members there are.
@@ -75,6 +83,9 @@ func (m Member) diskProblems() (problems []string) {
 	}
 	if m.Trouble.Disk != 0 {
 		problems = append(problems, fmt.Sprintf("node %s is short of disk", m.Name))
+	}
+	if m.Trouble.Unwritable != "" {
+		problems = append(problems, fmt.Sprintf("node %s is unable to create files: %s", m.Name, m.Trouble.Unwritable))
 	}
 	return problems
 }

@@ -76,6 +76,10 @@ type Trouble struct {
 	Lacks string    `cbor:",omitempty"`
 	Disk  DiskLevel `cbor:",omitempty"`
 	Lag   Lag       `cbor:",omitempty"`
+	// Unwritable is why it can't create files, or "".
+	Unwritable string `cbor:",omitempty"`
+	// TimeLost says that it has seen the cluster's clock lose time, and that its own is still ahead.
+	TimeLost bool `cbor:",omitempty"`
 }
 
 // A Lag says whether a member is too far behind to serve its clients.
@@ -93,7 +97,7 @@ func (l Lag) Far() bool { return l == Trailing || l == OutOfDate }
 
 // Equal reports whether two troubles are the same.
 func (t Trouble) Equal(other Trouble) bool {
-	return t.Slow == other.Slow && slices.Equal(t.Detours, other.Detours) &&
+	return t.Slow == other.Slow && slices.Equal(t.Detours, other.Detours) && t.Unwritable == other.Unwritable && t.TimeLost == other.TimeLost &&
 		t.Damage == other.Damage && slices.Equal(t.Damaged, other.Damaged) && t.Lacks == other.Lacks && t.Disk == other.Disk && t.Lag == other.Lag
 }
 
