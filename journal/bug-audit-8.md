@@ -1,13 +1,15 @@
-# audit-8: a node that can't create files is called healthy, and stops every backup
+# audit-8: a node that could create no files was called healthy, and stopped every backup
 
-**Found by** a tester, as audit-8. It is open, and the account is the tester's. A fix that it suggests has not been tried.
+**Found by** a tester, as audit-8.
 
-Another broken promise. It breaks H10 and R10 ("status names the node"), and Z1 under one node's fault. It takes an ordinary fault: one disk runs out of inodes.
+**Showed.** One disk ran out of inodes. That node sealed no history, and `leasemap backup` failed through all three nodes, while each status was healthy.
 
-After that the node can seal no history, and logs so. A minute later every node's status is healthy, with no problem or trouble. `leasemap backup` fails through each of the three nodes, since that one keeps its leads. Status names the node only once its log's spare files are used up; under heavy load the cluster then worked round it, and it recovered when inodes were freed. With inodes to spare, the backups succeed. In a fault run, EIO on one node's `openat` stopped a backup too.
+**Cause.** A disk was judged only by its free bytes. Each writer logged its own failure, and the node kept its leads, on which a backup needs a file.
 
-`Machine.warn` in `internal/count/shard/keeper.go` only logs, `FS.Space` counts only bytes, and `Donor.cut` in `internal/node/backup/donor.go` needs a file on the leader. I would report lasting write errors as the node's `Trouble`, and have it hand over its leads.
+**Fix.** All of a node's files are created through one place. After any failure there, it tries to create 16 empty files each second. While that fails, whatever the error, status names the node and the error, and the node hands over its leads.
 
-Script: `no-inodes.py`, which needs root.
+Rejected: counting inodes as space, which misses quotas and permissions. Trying a sound disk too would add writes to every node for the sake of a few seconds.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Cost.** A field in the roster. The fault is known only from the first file that the node needs, so if that is a backup's, that backup may fail.
+
+**Test.** `TestANodeThatCannotCreateFilesIsNamedAndLeadsNothing` in `internal/node`.

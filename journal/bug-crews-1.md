@@ -1,15 +1,17 @@
-# crews-1: a zone that is lost while a copy moves stops that group, for good if the zone's disks are gone
+# crews-1: a zone that is lost while a copy moves stops that group
 
-**Found by** a tester, as crews-1. It is open, and the account is the tester's. A fix that it suggests has not been tried.
+**Found by** a tester, as crews-1. The long exposure is fixed, and a short one is open.
 
-Kind: hang, and lost data if the zone does not come back.
+**Showed.** Six nodes ran in three zones. One of zone a was drained, and zone a was killed within 1.5 s. About one try in ten left a flow log with no leader for as long as the zone was away, though two of its three copies were up and current. With a node of another zone paused until the loss, it showed at the second try.
 
-It breaks R12 ("With three zones or more, the cluster survives the loss of one") and U5. It takes the loss of one zone during any move of copies: a drain, a new node, a replacement, or the moves back after a zone's return. The moment is short for each group, but every move on three zones passes through it.
+**Cause.** A move promotes the new copy, and removes the old one in a second change. With three zones those two share one, which so has two of four votes. The second change waits for as long as any other voter does not keep up.
 
-Run six nodes in three zones. Drain n0 of zone a, and kill zone a 0.05 to 1.5 s later. Every group should have a leader in seconds. Instead one flow log has none for as long as the zone is away, though two of its three copies are up and current. Ingest refuses that log's probes, recent flows are missing from answers, and nothing becomes final. `nodes override` says that no node waits. `nodes remove` of the dead n3 is taken, though the group needs its vote. It showed in 3 of 3 runs with a random delay: at the 9th and 10th try on plain links, and at the 13th with 20 ms links. If a node of another zone was paused until the loss (`HICCUP=1`), it showed at the second try. With the drain finished first, 25 tries of 25 passed.
+**Fix.** A promotion that would make a zone vital waits until the removal can follow at once. That only puts off a step, so the searches have all its orders of events already.
 
-`replica.nextChange` in `internal/cluster/driver/conf.go` promotes the new copy, and removes the old one in a second change. With three zones the two are in one zone, so it has two of four votes meanwhile, and a quorum needs three. `surplusVoter` keeps that state for as long as any other voter does not keep up. I would swap the two in one joint change (`ConfChangeV2`), since both of its majorities survive the zone.
+**Left.** The time between the two changes, which is a commit or two. No order of single changes avoids it: from three voters in three zones, four have two in one zone, and two need both.
 
-Script: `zone-lost-in-a-move.py` (up to 5 minutes; it depends on chance).
+A joint change (`ConfChangeV2`) has no such moment. It was read through, and not built, since the check of a restarted node's disk rests on single changes. `voteless` in `internal/cluster/diskcheck` excuses a node that has no vote under a leader with an odd number of voters, because one change makes that number even, and any two quorums then share a second node. A joint change leads from three voters to three others, where they need not. The search of moves has only single changes too. So it needs a new rule there, a search of it, and both sets of voters in snapshots and in the roster.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Cost.** Of two moves of one group, both may now wait for a lagging voter where one did.
+
+**Tests.** `TestAMoveThatWaitsForAVoterSurvivesAZone` in `internal/cluster/replica`. The script, which depends on chance, is expected to fail.

@@ -1,15 +1,15 @@
-# crews-4: a restored cluster ignores zones at first, and says healthy
+# crews-4: a restored cluster ignored zones at first, and said that it was healthy
 
-**Found by** a tester, as crews-4. It is open, and the account is the tester's. A fix that it suggests has not been tried.
+**Found by** a tester, as crews-4.
 
-Kind: hang, and lost data if the zone does not come back.
+**Showed.** Six founders in the zones a, a, b, b, c, c were restored, and zone a was killed at the first healthy status. Up to four groups had no leader from then on, in 3 runs of 3.
 
-It breaks R12, and "A group's copies go to as many different zones as there are". It takes a plain restore onto several nodes a zone, and the loss of one before the copies have moved. That is a second or two for an empty backup; for a real one it is as long as the shards take to copy.
+**Cause.** `restore` filled the disks without knowing any zone, so every flow log and shard began with two copies in one. And status never looked at zones. The same gap follows a change of `--zone`, a third zone's arrival, and a zone's return after its copies were rebuilt.
 
-Restore onto six founders in the zones a, a, b, b, c, c. At first all twelve flow logs and shards have two copies in one zone, while status says healthy with no trouble. Kill zone a at the first healthy status. One to four groups had no leader for 40 s, and ingest refused. It showed in 3 of 3 runs with 20 ms links. A new cluster on the same nodes passes.
+**Fix.** `--founders` takes each node's zone, and the disks are then filled as a new cluster's would be. Whatever the cause, a cluster whose serving nodes are in three zones or more is healthy only if each group's own voters have a quorum without any one of them. The first view has the nodes' real zones.
 
-`Member.found` in `internal/cluster/membership/found.go` drops the founders' zones, since `restore` filled the disks without them. `View.Problems` and `Troubles` never look at zones. I would let `--founders` name each zone, and have status name any group that a zone's loss would stop. That would also cover the time after a zone returns from a rebuild.
+Rejected: filling every disk with the whole backup, and placing the groups at the founding. A restore onto 33 nodes would need 11 times the disk. Refusing to found a cluster whose zones the restore was not told would stop a recovery that follows the manual of 0.5.0.
 
-Script: `restore-ignores-zones.py`.
+**Cost.** Such a cluster is unhealthy for as long as those copies take to move, so the guard allows no eviction meanwhile. A restore that is told no zones is exposed for that time, and says so.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Tests.** `TestARestoredClusterThatIsHealthySurvivesAZone` in `internal/cluster/replica`, and `TestWithThreeZonesHealthMeansThatAnyMayBeLost` in `internal/cluster/roster`, on generated changes of zone.

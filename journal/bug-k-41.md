@@ -10,7 +10,9 @@
 
 **Rejected.** Keeping all checksums for 25 hours takes 9 GB at 20,000 batches a second, by arithmetic. Listing such a batch as late would call flows missing that are in the totals.
 
-**Cost.** Up to about 2.5 MB in each log's state and snapshot, and three pages for each run in place of one. A sound repeat from beyond that room gets 409, which the Go client reports as lost flows. Checksums that an earlier release dropped can't come back, so those names are judged as before, or a file could not be imported again after the upgrade.
+**Cost.** Up to about 2.5 MB in each log's state and snapshot, and three pages for each run in place of one. A sound repeat from beyond that room gets 409, which the Go client reports as lost flows.
+
+**After an upgrade.** Checksums that an earlier release dropped can't come back. At first all those names were judged as before, so other flows under them still got 200. Now the first entry of the new version ends that, and they get 409. Only an import's names are still trusted, since they follow from its file, which could otherwise not be imported again. The test is `TestABatchWhoseChecksumVersion5DroppedIsARepeatOnlyInAnImport`.
 
 **Test.** `TestOtherFlowsUnderAFinalBatchsNameAreNeverAcknowledged` in `internal/ingest/flowlog`.
 
