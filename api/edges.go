@@ -42,6 +42,8 @@ type EdgesAnswer struct {
 	QuietCallers []QuietCaller `json:"quiet_callers"`
 	TotalQuiet   int           `json:"total_quiet"`
 	Failures
+	// Unrelayed lists the calls that go into a middlebox and get no further, also those whose edges end before their callee.
+	Unrelayed []Unrelayed `json:"unrelayed,omitempty"`
 	// UnreadySince is set if the callee had no ready workloads at the end of the range.
 	UnreadySince time.Time `json:"unready_since,omitzero"`
 	// Backends names the services that the callee leads to, if it is a front. Its calls that get through are counted there.
@@ -50,6 +52,14 @@ type EdgesAnswer struct {
 	Late []LateHop `json:"late"`
 	// Suggestions are services with similar names, if no lease names the one asked for.
 	Suggestions []string `json:"suggestions,omitempty"`
+}
+
+// Unrelayed says that a caller's calls for a callee go on, and that none has got past the middlebox Behind since a time.
+type Unrelayed struct {
+	Caller string    `json:"caller"`
+	Callee string    `json:"callee"`
+	Behind string    `json:"behind"`
+	Since  time.Time `json:"since"`
 }
 
 // An Edge is the flows from a caller to the service that it really called.
@@ -77,8 +87,9 @@ type Edge struct {
 	LastSeen  time.Time `json:"last_seen"`
 	// Failed is the part of Flows that was refused, or had no answer.
 	Failed int64 `json:"failed"`
-	// UnrelayedSince is set if the last of Via has sent the callee nothing since then, while such calls went on. The caller is hit.
+	// UnrelayedSince is set if no call has got past the middlebox UnrelayedBy since then, while such calls went on. The caller is hit.
 	UnrelayedSince time.Time `json:"unrelayed_since,omitzero"`
+	UnrelayedBy    string    `json:"unrelayed_by,omitempty"`
 	// Latest is given if it was asked for, unless the answer is stale.
 	Latest *Latest `json:"latest,omitempty"`
 }

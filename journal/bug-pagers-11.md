@@ -1,10 +1,13 @@
-# pagers-11: A quiet port's total outage between gateways is never "failing now" (wrong answer, minor; 0.5.0 hid it altogether)
+# pagers-11: a quiet port's outage between two gateways was never ongoing
 
-**Found by** a tester, as pagers-11. It is open, and the account is the tester's. A fix that it suggests has not been tried.
+**Found by** a tester, as pagers-11.
 
-- Breaks A13 and T2's idea. `mesh` has refused every call for `billing`, one in 20 s, for 15 minutes, beside a busy healthy port.
-- Got "Too few calls to judge" for 16 of 16, in all looks of 3 runs, and a `not_relayed` that blames `mesh`'s relay. With no busy port it is ongoing. It does page.
-- Cause: `weigh.go` `judged` gives a `byPort` failure the whole relay as its subject, so its five minutes are diluted by the busy port. Fix: sum by its ways.
-- `stories.py quiet-port`
+**Showed.** All 16 calls of five minutes were refused, beside a busy port, and the row said that they were too few to judge.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Cause.** The row was narrowed to its port, but its last five minutes were those of the whole relay.
+
+**Fix.** Such a row has a subject of its own, and all its evidence is summed by its routes. The generated incidents also showed that it had nobody behind it if its route named a front, and that a caller's own answer lacked the refusals of a proxy behind a front.
+
+**Cost.** One or two more readings for such a row. A range with under four of its failures does not narrow the relay, and has `not_relayed` instead.
+
+**Test.** `TestGeneratedIncidentsAlongChainsAreToldAsTheyHappened` in `test/e2e`, which fails without the fix.

@@ -1,13 +1,13 @@
-# pagers-5: A refusing proxy that is scraped pages for DNS, and not for its dead backend (wrong answer; 0.5.0 too, but its warning is now LOST)
+# pagers-5: a refusing proxy that was scraped paged for DNS
 
-**Found by** a tester, as pagers-5. It is open, and the account is the tester's. A fix that it suggests has not been tried.
+**Found by** a tester, as pagers-5.
 
-- Breaks T1, T4, and the manual's new "The others get the warning". An ordinary fault.
-- `db` died 10 minutes ago. Its proxy refuses `web`, and asks DNS once a minute. Its metrics port is scraped every 10 s.
-- Got: `callers db` has no failing row and no `target_unknown` (0.5.0 gave that warning), only quiet and possible callers. The refusals are listed for `dns`, not `uncertain`,
-  and the critical page is for `dns` alone; 3 of 3. With no scrape `db` has the row and pages, and so does the healthy `dns`.
-- Cause: `proxies.go` `notePast` takes any caller's clean window as "carried", also one at the proxy's own port. `relayings` then forgets `db`.
-- Fix: count a window as carried only for the port, or the caller, that is now refused.
-- `stories.py scraped-proxy`
+**Showed.** A proxy refused its callers after its backend died, and looked the backend up. Its refusals were listed for DNS alone, as certain, and paged for it.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Cause.** A window in which any caller's flows were taken showed the proxy's backends, also a scraper's at another port. And an uncertain row paged for each target to which its caller had an edge, which a lookup in the same window gives it.
+
+**Fix.** While a port refuses, the backends are all those since that port last carried a call. An uncertain row pages for no target that the proxy has reached since the refusals began, with no failure. A first try took only the port with the most refusals. The generated chains showed that it made a shared proxy's row certain.
+
+**Cost.** A proxy with several backends and a port that has always refused is read back to the start of history. A backend that passes its proxy's connection checks, while that refuses calls and has other hops, gets the warning alert and the proxy the page.
+
+**Test.** `TestGeneratedIncidentsAlongChainsAreToldAsTheyHappened` in `test/e2e`, which fails without the fix.

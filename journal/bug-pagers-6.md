@@ -1,12 +1,13 @@
-# pagers-6: One failed retry of an ejected backend ends `not_relayed`, and nothing pages (missed page; 0.5.0 too: the fix of oncall-1 is incomplete)
+# pagers-6: a gateway's failed retry ended `not_relayed`
 
-**Found by** a tester, as pagers-6. It is open, and the account is the tester's. A fix that it suggests has not been tried.
+**Found by** a tester, as pagers-6.
 
-- Breaks M1 and a7b8d612's invariant. An ordinary fault: gateways retry ejected hosts.
-- `checkout` died 12 minutes ago, and `web` calls it once a second through `gw`. `gw` retries after 30, 60, 90... s, or once in 5 minutes. Every retry fails.
-- Got no warning, no ongoing row ("Too few calls to judge", exit 0) and no alert in 200 s; 2 of 2 and 3 of 3. If `gw` never retries, it pages. More evidence of death gives less alarm.
-- Cause: `unrelayed.go` counts a failed relay as a flow that came out (`suspect`, `findLastFlows`), and `keepSteady` then judges the five minutes before that retry.
-- Fix: date the stop from the last relay that got through.
-- `stories.py ejection-backoff`, `one-retry`
+**Showed.** A gateway tried an ejected backend again every few minutes, and failed. There was no warning, no ongoing row and no page.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Cause.** A failed relay counted as a flow that came out, and the five minutes before it were then judged.
+
+**Fix.** The stop dates from the last flow that got through, which the relay's series shows. Only windows with no attempt count towards the verdict, so a minute of plain failures does not become a page. If the relay kept up only by its failures, the stop dates from the last of those, as before.
+
+**Cost.** Up to three readings of series for a relay that has stopped and is retried.
+
+**Test.** `TestGeneratedIncidentsAlongChainsAreToldAsTheyHappened` in `test/e2e`, which fails without the fix.

@@ -1,13 +1,15 @@
-# pagers-7: A crashed service still pages nobody if the route is one step longer (missed page; 0.5.0 too: the fix of oncall-1 is incomplete)
+# pagers-7: a crashed service paged nobody if its route was one step longer
 
-**Found by** a tester, as pagers-7. It is open, and the account is the tester's. A fix that it suggests has not been tried.
+**Found by** a tester, as pagers-7.
 
-- Breaks M1. An ordinary fault. Each variant showed in 2 of 2 surveys, and each control pages.
-- `crash-behind-front`: `gw`'s route names `checkout`'s front, and `gw` has stopped trying. No row, no quiet caller, no alert; only `leases_pending`.
-- `crash-behind-sidecar`: the route leads to `checkout`'s proxy, which goes on failing at the released addresses. `web` is a quiet caller; no alert.
-- `first-relay`: of two gateways, the first stops relaying, while a cron job still reaches `checkout` by the second. No warning at all, and `web` has a healthy edge.
-  The manual does say "its last relay".
-- Cause: `unrelayed.go` `suspect` skips callees that `mayReject`, never sees `pastFronts`, and looks only at `lastRelayOf`.
-- Fix: judge each relay on the way, and the edges past fronts.
+**Showed.** A gateway's route named the service's front or its proxy, or the first of two gateways gave up. The callers were quiet or looked healthy, and nothing paged.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Cause.** Only an edge's last relay was judged, and only if the edge reached the service. A middlebox with no flows left gave only a warning, since its probe might have stopped.
+
+**Fix.** Every leg of a call's way is judged, also beyond the front or proxy at which its edge ends. A leg into a front has stopped only if no backend is reached, so an idle canary pages nobody. Such callers have no edge to the service, so answers list them under `unrelayed`, and the metric comes from that list. The list of flow sources shows whether any probe stopped at about that time. If none did, the middlebox's silence is its own.
+
+At a proxy with no route, a scraper looks like a caller. So the leg counts only if next to none of the earlier callers have left.
+
+**Cost.** While a middlebox is wholly silent, answers that need it read the list of sources. A fleet whose probes end every few minutes still gets only the warning for it. A sender that leaves out one middlebox's flows, and goes on stating progress, now pages. A proxy with no route that goes on reaching DNS, and a gateway that gives up on only one port of the next, are not seen to stop.
+
+**Test.** `TestGeneratedIncidentsAlongChainsAreToldAsTheyHappened` in `test/e2e`, which fails without the fix.

@@ -49,8 +49,8 @@ func (e *Engine) Blast(f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
 }
 
 func (e *Engine) blastFrom(r *reading, first []call, found []*stops, failed []failure, f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
-	uncounted := r.uncounted(found)
-	first = slices.Concat(first, r.possibleCalls(uncounted, r.troublesOf(failed)), r.lateCalls())
+	uncounted, troubled := r.uncounted(found), r.troublesOf(failed)
+	first = slices.Concat(first, r.possibleCalls(uncounted, troubled), r.lateCalls(), r.unrelayedCalls(troubled))
 	e.readFurther(r, len(first)+len(found) > 0, func(g *graph) {
 		b := &blast{graph: g, root: r, asked: f.Callee, first: first, depth: f.Depth}
 		b.first = append(b.first, b.firstOwnCalls(found)...)

@@ -89,6 +89,7 @@ func (e *Engine) edgesAnswer(r *reading, edges, relays []shard.Edge, found []*st
 		}
 	}
 	a.QuietCallers, a.TotalQuiet = r.listQuiet(f.Limit)
+	a.Unrelayed = r.listUnrelayed(f.Limit)
 	r.countLikely(a, edges, end, f.Limit)
 	if f.Confirmed != nil {
 		edges = slices.DeleteFunc(edges, func(e shard.Edge) bool { return e.Confirmed != *f.Confirmed })
@@ -135,8 +136,8 @@ func (r *reading) listEdges(edges []shard.Edge, end *ending, limit int) []api.Ed
 			Flows: e.Flows, Failed: e.Failed, ProvisionalFlows: provisional, Provisional: provisional > 0,
 			Confirmed: e.Confirmed, Likely: r.likelyEdge(e), Unresolved: e.Unresolved,
 			FirstSeen: e.First.Start().UTC(), LastSeen: e.Last.End().UTC(), Latest: end.ofEdge(e),
-			UnrelayedSince: r.unrelayedSince(e),
 		}
+		r.markUnrelayed(&list[i], e)
 	}
 	return list
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
@@ -30,6 +31,7 @@ type Node interface {
 	// Unprobed says whether all of a service's addresses are on no machine with a probe, in a fleet that has some, or one was in the
 	// asked time. It need not if the service has callers. If any address is now, it names a machine that has a lease and no probe, if there is one.
 	Unprobed(service string, hasCallers bool, asked progress.Span) (hidden bool, machine string)
+	FlowSources(done func([]api.Source, *api.Error))
 	// HoldsShard reports whether the node has a replica, which it will probably read in place.
 	HoldsShard(shard int) bool
 	ReadShard(shard int, q shard.Question, done func(shard.Part, error))
@@ -75,6 +77,8 @@ type Engine struct {
 	graphs    *recent[graph]
 	habits    *recent[lent]
 	backends  *recent[*backends]
+
+	stoppedProbes *recent[*stoppedProbes]
 	// held is about how many bytes the turns under way take.
 	held atomic.Int64
 }
@@ -88,6 +92,7 @@ func New(cfg Config) *Engine {
 		cfg: cfg, leased: leasedNames{index: &search.Index{}},
 		stops: newRecent[*stops](maxRecentStops, cfg.Resume), graphs: newRecent[graph](maxRecentGraphs, nil),
 		habits: newRecent[lent](maxRecentHabits, nil), backends: newRecent[*backends](maxRecentBackends, nil),
+		stoppedProbes: newRecent[*stoppedProbes](1, nil),
 	}
 }
 

@@ -235,7 +235,7 @@ func (e *Engine) findFailures(r *reading, edges, relays []shard.Edge, stopped []
 			found = withBeside(found, r.pick(rejected))
 			r.markUncertain(found)
 			e.weigh(r, found, func(found []failure) {
-				e.findUnrelayed(r, edges, slices.Concat(relays, r.carrying), found, func() { done(found) })
+				e.findUnrelayed(r, [][]shard.Edge{edges, r.shortOfCallee}, slices.Concat(relays, r.carrying), found, func() { done(found) })
 			})
 		})
 	})
@@ -478,8 +478,8 @@ func (r *reading) troublesOf(found []failure) map[shard.Pair]*trouble {
 		}
 	}
 	for _, u := range r.unrelayed {
-		for _, way := range u.ways {
-			mark(&trouble{kind: api.CallHit, behind: u.relay.Caller()}, way.Pair, nil)
+		if !u.unseen {
+			mark(&trouble{kind: api.CallHit, behind: u.behind}, u.way.Pair, []course{{target: u.target}})
 		}
 	}
 	return all

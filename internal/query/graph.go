@@ -54,7 +54,8 @@ func (e *Engine) wholeGraph(r *reading, done func(graph)) {
 			calm := func(f failure) bool { return !f.Confirmed || !isOngoing(f.recent()) && !f.mayBeSustained() }
 			earlier := slices.DeleteFunc(slices.Clone(found), func(f failure) bool { return !f.front || !calm(f) })
 			e.weigh(r, slices.DeleteFunc(found, calm), func(found []failure) {
-				e.findUnrelayed(r, indirect, recentRelays(direct, r.question.Recent), found, func() {
+				atProxies, relays := r.recentLinks(direct)
+				e.findUnrelayed(r, [][]shard.Edge{indirect, atProxies}, relays, found, func() {
 					g.troubles, g.rejected = r.troublesOf(found), map[hop.ServiceID][]call{}
 					for _, c := range r.rejectedCalls(append(found, earlier...)) {
 						g.rejected[c.callee] = append(g.rejected[c.callee], c)

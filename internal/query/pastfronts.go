@@ -15,13 +15,18 @@ func (p *plan) endsAtFront(e *shard.Edge) bool {
 	return e.Via != "" && !e.Unresolved && e.Failed < e.Flows && p.mayReject(e.Pair.Callee()) && p.roleOf(e.Pair.Callee()) == hop.Plain
 }
 
-// followPastFronts fills in the reading's pastFronts, and adds to its beyondFronts.
+// followPastFronts fills in the reading's pastFronts and shortOfCallee, and adds to its beyondFronts.
 func (a *attemptReader) followPastFronts() {
 	r, q := a.r, &a.r.question
-	r.pastFronts = nil
+	r.pastFronts, r.shortOfCallee = nil, nil
 	wanted := map[shard.Edge][]course{}
 	for i := range a.attempts {
 		row := &a.attempts[i].Edge
+		if !row.Relay && (row.Unresolved || r.endsAtFront(row)) && q.AsksCaller(row.Pair.Caller()) && !r.reaches(row) {
+			short := *row
+			short.Confirmed = a.confirmed[row.Way()]
+			r.shortOfCallee = append(r.shortOfCallee, short)
+		}
 		if !r.endsAtFront(row) || !q.AsksCaller(row.Pair.Caller()) {
 			continue
 		}

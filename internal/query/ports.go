@@ -3,6 +3,7 @@ package query
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
@@ -28,7 +29,16 @@ func (p *plan) routeOf(stops collapse.Via) collapse.Via {
 
 // takesPorts reports whether an edge that leaves its i'th middlebox by a failure's relay takes one of its ports.
 func (p *plan) takesPorts(e *shard.Edge, i int, f *failure) bool {
-	return f.byPort == nil || slices.Contains(f.byPort, p.routeOf(e.Via.From(i+1)+collapse.NewVia(e.Pair.Callee())))
+	if f.byPort == nil {
+		return true
+	}
+	stops := e.Via.From(i+1) + collapse.NewVia(e.Pair.Callee())
+	return slices.Contains(f.byPort, p.routeOf(stops)) || slices.ContainsFunc(f.byPort, func(route collapse.Via) bool {
+		// An edge that has been followed past a front has the backend in its place.
+		last := route.Len() - 1
+		return last < stops.Len() && strings.HasPrefix(string(stops), strings.TrimSuffix(string(route), string(route.From(last)))) &&
+			p.roleOf(route.At(last)) == hop.Plain && slices.Contains(p.routers([]hop.ServiceID{stops.At(last)}), route.At(last))
+	})
 }
 
 // findByPort passes on the failures among sorted relays.
@@ -66,6 +76,26 @@ func (e *Engine) findByPort(r *reading, relays []shard.Edge, done func([]failure
 			}
 		}
 		done(found)
+	})
+}
+
+// sumPorts adds to sums those of some failures by port, in the windows [from, to).
+func (e *Engine) sumPorts(r *reading, from, to hop.Window, found []*failure, sums map[subject]shard.Counts, done func()) {
+	if len(found) == 0 {
+		done()
+		return
+	}
+	p := r.between(endsOfFailures(found))
+	p.question.From, p.question.To, p.question.Targets = from, to, true
+	e.readMore(r, []plan{p}, func(more *reading) {
+		relays := more.relays()
+		for _, f := range found {
+			of, _ := f.judged()
+			sums[of] = sumRows(slices.DeleteFunc(slices.Clone(waysOf(relays, f.Pair)), func(row shard.Edge) bool {
+				return !slices.Contains(f.byPort, r.routeOf(stopsOf(&row)))
+			}))
+		}
+		done()
 	})
 }
 

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,7 +17,8 @@ import (
 // A call that a proxy refuses is never relayed, so no hop shows what it was meant for. Only a window in which
 // the proxy carried calls shows its backends, since in others its hops may be its own. Invariant: a refusal may
 // have been meant for any service that the proxy relayed to in the last such window or since, however long
-// ago that was. journal/targets-of-rejected-calls.md has the reasons.
+// ago that was. While a port refuses, that window is no later than its own last one, since any other port may be
+// the proxy's own, as that of its metrics is. journal/targets-of-rejected-calls.md has the reasons.
 
 const (
 	// maxRecentBackends covers the ends of the ranges that many people look at.
@@ -127,7 +129,14 @@ func (t *targetFinder) doorsOf(proxy hop.ServiceID, s *stretch) []collapse.Door 
 type proxyPast struct {
 	hops    []hopStretch
 	carried []hop.Window
+	ports   map[uint16]*portPast
 }
+
+// A portPast has the windows in which one of a proxy's ports took all of some caller's flows, and those in which it refused some.
+// It counts as refusing for refusingFor windows after each of the latter.
+type portPast struct{ carried, refused []hop.Window }
+
+const refusingFor = hop.WindowSetSpan
 
 // A hopStretch is some windows that had a hop.
 type hopStretch struct {
@@ -140,7 +149,7 @@ type hopStretch struct {
 func (e *Engine) readProxies(r *reading, t *targetFinder, done func()) {
 	q, past := &r.question, map[hop.ServiceID]*proxyPast{}
 	for _, proxy := range t.unread {
-		past[proxy] = &proxyPast{}
+		past[proxy] = &proxyPast{ports: map[uint16]*portPast{}}
 	}
 	start, to := r.back(q.To, q.To), min(q.To, r.now.Window()+1)
 	exact := min(to, max(start, to-maxPieces*hop.WindowSetSpan, shard.RetentionOf(r.view).Fine))
@@ -158,7 +167,7 @@ func (e *Engine) readProxies(r *reading, t *targetFinder, done func()) {
 		var plans []plan
 		for from := max(start, stops[0]); to > from; to = plans[len(plans)-1].question.From {
 			out, in := r.between(ends{callers: proxies}), r.between(ends{callees: proxies})
-			if out.question.Kind = shard.Hops; to > exact && len(stops) > 1 {
+			if out.question.Kind, in.question.Kind = shard.Hops, shard.Hops; to > exact && len(stops) > 1 {
 				out.question.From = max(exact, from, to-hop.WindowSetSpan)
 			} else {
 				out.question.From = start
@@ -176,7 +185,7 @@ func (e *Engine) readProxies(r *reading, t *targetFinder, done func()) {
 	goBack(slices.Sorted(maps.Keys(past)), to, q.From-hop.WindowSetSpan, q.From-shard.LookBack, start)
 }
 
-// notePast takes a piece's hops from proxies, and its rows into them. In a piece that is too long to
+// notePast takes a piece's hops from proxies, and those into them. In a piece that is too long to
 // show single windows, a hop counts from its first window to its last.
 func notePast(past map[hop.ServiceID]*proxyPast, out, in *reading) {
 	byWindows := out.question.To-out.question.From <= hop.WindowSetSpan
@@ -189,44 +198,99 @@ func notePast(past map[hop.ServiceID]*proxyPast, out, in *reading) {
 			p.hops = append(p.hops, hopStretch{h.Key, stretch{h.First, h.Last + 1}})
 		}
 	}
-	for _, row := range append(in.edges(nil), in.relays()...) {
-		p := past[entryOf(&row)]
-		switch {
-		case p == nil:
-		case byWindows:
-			for w, clean := row.First, row.Windows[0].From(row.First)&^row.Windows[1].From(row.First); clean != 0; w, clean = w+1, clean>>1 {
-				if clean&1 != 0 {
-					p.carried = append(p.carried, w)
-				}
-			}
-		case row.Failed == 0 || row.LastFailed < row.Last:
-			p.carried = append(p.carried, row.Last)
-		case row.First < row.FirstFailed:
-			p.carried = append(p.carried, row.First)
+	pairs := map[shard.Pair]shard.Counts{}
+	for _, h := range in.hops() {
+		pair := shard.NewPair(h.Key.Caller().Service(), h.Key.Callee().Service())
+		p, sum := past[pair.Callee()], pairs[pair]
+		if p == nil {
+			continue
 		}
+		sum.Add(h.Counts)
+		port := cmp.Or(p.ports[h.Key.Port()], &portPast{})
+		pairs[pair], p.ports[h.Key.Port()], port.carried = sum, port, appendCarried(port.carried, &h.Total, byWindows)
+		if byWindows {
+			port.refused = appendWindows(port.refused, h.First, h.Windows[1])
+		} else if h.Failed > 0 {
+			port.refused = append(port.refused, h.LastFailed)
+		}
+	}
+	for pair, sum := range pairs {
+		past[pair.Callee()].carried = appendCarried(past[pair.Callee()].carried, &sum.Total, byWindows)
 	}
 }
 
+// appendCarried appends the windows that are known to have had flows, and no failures.
+func appendCarried(dst []hop.Window, t *hop.Total, byWindows bool) []hop.Window {
+	switch {
+	case byWindows:
+		return appendWindows(dst, t.First, t.Windows[0]&^t.Windows[1])
+	case t.Failed == 0 || t.LastFailed < t.Last:
+		return append(dst, t.Last)
+	case t.First < t.FirstFailed:
+		return append(dst, t.First)
+	}
+	return dst
+}
+
+func appendWindows(dst []hop.Window, first hop.Window, set hop.WindowSet) []hop.Window {
+	for w, left := first, set.From(first); left != 0; w, left = w+1, left>>1 {
+		if left&1 != 0 {
+			dst = append(dst, w)
+		}
+	}
+	return dst
+}
+
+// carriedBefore reports whether the proxy did, and so did each port that refuses from then on.
 func (p *proxyPast) carriedBefore(end hop.Window) bool {
-	return slices.ContainsFunc(p.hops, func(h hopStretch) bool {
-		return h.from < end && slices.ContainsFunc(p.carried, func(w hop.Window) bool { return h.from <= w && w < min(end, h.to) })
-	})
+	relayed := func(carried []hop.Window) bool {
+		return len(carried) > 0 && slices.ContainsFunc(p.hops, func(h hopStretch) bool {
+			return h.from < end && slices.ContainsFunc(carried, func(w hop.Window) bool { return h.from <= w && w < min(end, h.to) })
+		})
+	}
+	for _, port := range p.ports {
+		if len(port.refused) > 0 && slices.Max(port.refused)+refusingFor > end && !relayed(port.carried) {
+			return false
+		}
+	}
+	return relayed(p.carried)
 }
 
 // relayings returns them in order. Only the hops to known doors count, since the others may be ghosts.
 func (p *proxyPast) relayings(known []collapse.Door) (all []relaying) {
-	carried, starts := union([][]hop.Window{p.carried}), map[hop.Window][]hopStretch{}
+	starts, carried, refused := map[hop.Window][]hopStretch{}, map[hop.Window][]*portPast{}, map[hop.Window][]*portPast{}
 	for _, h := range p.hops {
 		starts[h.from] = append(starts[h.from], h)
 	}
-	until, since := map[collapse.Door]hop.Window{}, hop.Window(0)
-	for _, w := range union([][]hop.Window{carried, slices.Collect(maps.Keys(starts))}) {
+	whole, times := &portPast{carried: p.carried}, slices.Collect(maps.Keys(starts))
+	for _, port := range append(slices.Collect(maps.Values(p.ports)), whole) {
+		for _, w := range port.carried {
+			carried[w], times = append(carried[w], port), append(times, w)
+		}
+		for i := 0; i < len(port.refused) && len(port.carried) > 0; i++ {
+			w := port.refused[i]
+			refused[w], times = append(refused[w], port), append(times, w, w+refusingFor)
+		}
+	}
+	until, lastCarried, refusing := map[collapse.Door]hop.Window{}, map[*portPast]hop.Window{}, map[*portPast]hop.Window{}
+	for _, w := range union([][]hop.Window{times}) {
 		for _, h := range starts[w] {
 			door := collapse.Door{Party: h.key.Callee(), Port: h.key.Port()}
 			until[door] = max(until[door], h.to)
 		}
-		if _, carries := slices.BinarySearch(carried, w); carries && slices.ContainsFunc(known, func(d collapse.Door) bool { return until[d] > w }) {
-			since = w
+		if slices.ContainsFunc(known, func(d collapse.Door) bool { return until[d] > w }) {
+			for _, port := range carried[w] {
+				lastCarried[port] = w
+			}
+		}
+		for _, port := range refused[w] {
+			refusing[port] = w + refusingFor
+		}
+		since := lastCarried[whole]
+		for port, end := range refusing {
+			if last, has := lastCarried[port]; has && w < end {
+				since = min(since, last)
+			}
 		}
 		doors := slices.DeleteFunc(slices.Clone(known), func(d collapse.Door) bool { return until[d] <= since })
 		if len(doors) > 0 && (len(all) == 0 || !slices.Equal(doors, all[len(all)-1].doors)) {

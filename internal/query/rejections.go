@@ -115,6 +115,7 @@ func (a *attemptReader) readOnward(edges []shard.Edge, relayers map[hop.ServiceI
 // their relays may have. Relayers has the middleboxes that the edges pass.
 func (p *plan) placesOn(edges, relays []shard.Edge) (places []hop.ServiceID, relayers map[hop.ServiceID]bool) {
 	var relayed []hop.ServiceID
+	legs := newLegFinder(p.table, p.question.To-1)
 	places, relayers = p.callees(), map[hop.ServiceID]bool{}
 	for _, rows := range [...][]shard.Edge{edges, relays} {
 		for n := range rows {
@@ -127,6 +128,9 @@ func (p *plan) placesOn(edges, relays []shard.Edge) (places []hop.ServiceID, rel
 			}
 			for i := range row.Via.Len() {
 				relayers[row.Via.At(i)], relayed = true, append(relayed, relayOf(row, i).Callee())
+			}
+			if row.Via != "" && p.mayReject(row.Pair.Callee()) {
+				relayed = append(relayed, legs.endsOf(row.Pair.Callee())...)
 			}
 		}
 	}

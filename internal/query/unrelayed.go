@@ -1,220 +1,387 @@
 package query
 
 import (
-	"cmp"
 	"maps"
 	"math/bits"
 	"slices"
 	"sort"
-	"time"
 
-	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/history"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
-// A route takes an edge to its backend whether or not the call got there. If the backend's addresses are released, or
-// the gateway stops trying, no flow to it fails. Invariant: a relay that kept up with its edges, and has had no flow
-// through final windows in which they went on, leaves their callers hit. Only final windows count, since in others a late lease or probe may bring it.
+// A call may go into a middlebox and get no further. If the backend's addresses are released, or the middlebox stops trying,
+// no flow to the backend fails. Invariant: any leg that kept up with its edges, and has got no flow through while they went on
+// alone in final windows, leaves their callers hit. Only final windows count, since in others a late lease or probe may bring one.
 
 const (
-	// A relay kept up if it had flows in minKeptUp windows of its last five minutes, and in half as many as its edges.
+	// A leg kept up if it had flows in minKeptUp windows of its last five minutes, and in half as many as its edges.
 	// One that is seen only as a pool reconnects does not. It has stopped after minUnrelayed windows of edges alone.
 	minKeptUp, minUnrelayed = 5, 5
-	// relaySearch is how far back a relay's last flow is sought.
+	// relaySearch is how far back a leg's last flow is sought.
 	relaySearch = 24 * history.Hour
 )
 
-// An unrelayed is a relay that has had no flows since a window, and the ways of the edges that need it.
-type unrelayed struct {
-	relay shard.Pair
-	since hop.Window
-	ways  []shard.Way
-	// callers has those whose calls go on, in any question.
+// A suspect is a leg that may have stopped.
+type suspect struct {
+	// edges are the question's that need it, and callers has those whose calls go on, in any question.
+	edges   []*shard.Edge
 	callers map[hop.ServiceID]bool
-	// unseen means that no flow at all of its middlebox is seen, whose probe may have stopped. It then has no ways.
+	// alone has a bit for each of the last final windows that had such edges, and none of its relays.
+	alone uint32
+	// served is the window after its last flow that got through, and tried that after its last of all. Since is the one at which it stopped.
+	served, tried, since hop.Window
+	// targets are the services that its calls reached until then.
+	targets []hop.ServiceID
+	// unseen means that its middlebox's probe may have stopped.
 	unseen bool
 }
 
-func lastRelayOf(e *shard.Edge) shard.Pair { return relayOf(e, e.Via.Len()-1) }
-
-// recentRelays returns those among some links that have had flows since a window.
-func recentRelays(links []shard.Link, since hop.Window) (relays []shard.Edge) {
-	for i := range links {
-		if l := &links[i]; !isEdge(*l) && l.Recent.Flows > 0 {
-			relays = append(relays, shard.Edge{Pair: shard.NewPair(l.Caller, l.Callee), Counts: shard.Counts{Total: hop.Total{Last: since}}})
-		}
-	}
-	return relays
-}
-
-// A relaySearcher narrows down the relays that may have stopped. Final is the end of the range's final windows.
+// A relaySearcher narrows down the legs that may have stopped. Final is the end of the range's final windows.
 type relaySearcher struct {
 	*Engine
+	legFinder
 	r        *reading
 	final    hop.Window
-	suspects map[shard.Pair]*unrelayed
+	troubled map[shard.Pair]*trouble
+	suspects map[shard.Pair]*suspect
 }
 
-// findUnrelayed fills in the reading's unrelayed, once. It leaves out the edges whose trouble some failures show.
-func (e *Engine) findUnrelayed(r *reading, edges, relays []shard.Edge, found []failure, done func()) {
-	s := &relaySearcher{e, r, min(r.final(), r.question.To), map[shard.Pair]*unrelayed{}}
-	if r.unrelayed != nil || r.view == nil || s.final < r.question.From-shard.LookBack || s.final-hop.WindowSetSpan < shard.RetentionOf(r.view).Fine {
+// recentLinks returns the relays among some links, and the edges that end at proxies, if they have recent flows.
+func (p *plan) recentLinks(links []shard.Link) (edges, relays []shard.Edge) {
+	for i := range links {
+		l := &links[i]
+		switch {
+		case l.Recent.Flows == 0:
+		case !isEdge(*l):
+			relays = append(relays, l.Edge())
+		case l.Marks&shard.Unresolved != 0 && p.roleOf(l.Callee) == hop.Proxy:
+			e := l.Edge()
+			e.Unresolved, e.Last = true, p.question.Recent
+			edges = append(edges, e)
+		}
+	}
+	return edges, relays
+}
+
+// findUnrelayed fills in the reading's unrelayed, once, for some lists of edges.
+func (e *Engine) findUnrelayed(r *reading, edges [][]shard.Edge, relays []shard.Edge, found []failure, done func()) {
+	final := min(r.final(), r.question.To)
+	if r.unrelayed != nil || r.view == nil || final < r.question.From-shard.LookBack || final-hop.WindowSetSpan < shard.RetentionOf(r.view).Fine {
 		done()
 		return
 	}
+	s := &relaySearcher{e, newLegFinder(r.table, final-1), r, final, r.troublesOf(found), map[shard.Pair]*suspect{}}
 	r.unrelayed = []unrelayed{}
-	s.suspect(edges, relays, found)
-	s.keepSilent(func() {
-		s.findLastFlows(func() {
-			s.keepSteady(func() {
-				s.findUnseen(func() {
-					for _, relay := range slices.Sorted(maps.Keys(s.suspects)) {
-						r.unrelayed = append(r.unrelayed, *s.suspects[relay])
-					}
-					done()
-				})
-			})
-		})
-	})
+	s.suspect(edges, relays)
+	s.inTurn(func() {
+		s.listVictims()
+		done()
+	}, s.keepSilent, s.findLastFlows, s.keepSteady, s.findUnseen)
 }
 
-// suspect starts with the relays that some edges need, and that are not known to go on.
-func (s *relaySearcher) suspect(edges, relays []shard.Edge, found []failure) {
-	known, troubled := map[shard.Pair]bool{}, s.r.troublesOf(found)
-	for i := range relays {
-		known[relays[i].Pair] = known[relays[i].Pair] || relays[i].Last >= s.final-minUnrelayed
+// inTurn takes some steps for as long as there are suspects. Nobody is one if anything is missing.
+func (s *relaySearcher) inTurn(done func(), steps ...func(done func())) {
+	if s.r.missing != nil {
+		clear(s.suspects)
 	}
-	for i := range edges {
-		e := &edges[i]
-		if e.Via == "" || e.Unresolved || !e.Confirmed || e.Last < s.final-2*minUnrelayed || known[lastRelayOf(e)] || troubled[e.Pair] != nil ||
-			troubled[lastRelayOf(e)] != nil || s.r.mayReject(e.Pair.Callee()) {
-			continue
-		}
-		relay := lastRelayOf(e)
-		if s.suspects[relay] == nil {
-			s.suspects[relay] = &unrelayed{relay: relay, callers: map[hop.ServiceID]bool{}}
-		}
-		s.suspects[relay].ways = append(s.suspects[relay].ways, e.Way())
-	}
-}
-
-// plan returns that of the windows [from, to) for the suspects' edges and relays, or only for the relays.
-func (s *relaySearcher) plan(from, to hop.Window, onlyRelays bool) plan {
-	var at ends
-	for relay := range s.suspects {
-		at.add(relay)
-	}
-	if !onlyRelays {
-		at.callers = nil
-	}
-	p := s.r.between(at)
-	p.question.From, p.question.To = from, to
-	return p
-}
-
-// read is readEach, and clears the suspects if anything is missing.
-func (s *relaySearcher) read(plans []plan, use func([]*reading), done func()) {
-	if len(s.suspects) == 0 {
+	if len(s.suspects) == 0 || len(steps) == 0 {
 		done()
 		return
 	}
-	s.readEach(s.r, plans, func(all []*reading) {
-		if use(all); s.r.missing != nil {
-			clear(s.suspects)
+	steps[0](func() { s.inTurn(done, steps[1:]...) })
+}
+
+// suspect starts with the legs that some edges need, and that are not known to go on.
+func (s *relaySearcher) suspect(lists [][]shard.Edge, relays []shard.Edge) {
+	serving := map[shard.Pair]bool{}
+	for i := range relays {
+		if e := &relays[i]; e.Recent.Failed < e.Recent.Flows && s.r.question.Recent >= s.final-minUnrelayed || e.LastFailed < e.Last && e.Last >= s.final-minUnrelayed {
+			serving[e.Pair], serving[shard.NewPair(e.Pair.Caller(), shard.Any)] = true, true
+		}
+	}
+	var legs []shard.Pair
+	for _, edges := range lists {
+		for i := range edges {
+			e := &edges[i]
+			if !e.Confirmed || e.Last < s.final-2*minUnrelayed {
+				continue
+			}
+			legs = s.appendLegs(legs[:0], e)
+			for _, leg := range legs {
+				serves, known := serving[leg]
+				if !known && leg.Callee() != shard.Any {
+					serves = slices.ContainsFunc(s.endsOf(leg.Callee()), func(end hop.ServiceID) bool { return serving[shard.NewPair(leg.Caller(), end)] })
+					serving[leg] = serves
+				}
+				if serves || s.failsElsewhere(e.Pair, leg) {
+					continue
+				}
+				if s.suspects[leg] == nil {
+					s.suspects[leg] = &suspect{callers: map[hop.ServiceID]bool{}}
+				}
+				s.suspects[leg].edges = append(s.suspects[leg].edges, e)
+			}
+		}
+	}
+}
+
+// failsElsewhere reports whether failures other than a leg's own show what is wrong with a call.
+func (s *relaySearcher) failsElsewhere(call, leg shard.Pair) bool {
+	return s.troubled[call] != nil && s.troubled[call].behind != leg.Caller()
+}
+
+// A legReading has a leg's relays, and the edges that need it, in some windows.
+type legReading struct {
+	from   hop.Window
+	relays []shard.Edge
+	edges  []*shard.Edge
+	// uncounted means that it has relays that are late or witnessed.
+	uncounted bool
+}
+
+// plans returns those of some legs in the windows [from, to), for their relays and, if asked, their edges.
+func (s *relaySearcher) plans(legs []shard.Pair, from, to hop.Window, withEdges bool) (plans []plan) {
+	var routed, proxies ends
+	for _, leg := range legs {
+		stop := leg.Callee()
+		if stop == shard.Any {
+			stop, proxies.callers = leg.Caller(), append(proxies.callers, leg.Caller())
+		} else {
+			routed.callers, routed.callees = append(routed.callers, leg.Caller()), append(routed.callees, s.endsOf(stop)...)
+		}
+		for i, edges := 0, s.suspects[leg].edges; withEdges && i < len(edges); i++ {
+			routed.callers, routed.callees = nil, append(routed.callees, stop, edges[i].Pair.Callee())
+		}
+	}
+	for _, at := range [...]ends{routed, proxies} {
+		if p := s.r.between(at); len(at.callers)+len(at.callees) > 0 {
+			p.question.From, p.question.To = from, to
+			plans = append(plans, p)
+		}
+	}
+	return plans
+}
+
+// byLeg sorts out the readings of the plans of some legs.
+func (s *relaySearcher) byLeg(legs []shard.Pair, all []*reading) map[shard.Pair]*legReading {
+	found := map[shard.Pair]*legReading{}
+	for _, r := range all {
+		made, uncounted := map[hop.ServiceID][]shard.Edge{}, map[hop.ServiceID][]shard.Edge{}
+		for _, relay := range r.relays() {
+			made[relay.Pair.Caller()] = append(made[relay.Pair.Caller()], relay)
+		}
+		callers := r.withLateCallers(r.unmatchedCallers())
+		for _, callee := range slices.Sorted(maps.Keys(callers)) {
+			for _, caller := range callers[callee] {
+				uncounted[caller] = append(uncounted[caller], shard.Edge{Pair: shard.NewPair(caller, callee)})
+			}
+		}
+		for _, leg := range legs {
+			if (leg.Callee() == shard.Any) == r.question.AllCallees() {
+				found[leg] = &legReading{from: r.question.From, relays: s.relaysOf(leg, made[leg.Caller()]), uncounted: len(s.relaysOf(leg, uncounted[leg.Caller()])) > 0}
+			}
+		}
+	}
+	var needed []shard.Pair
+	edges := all[0].edges(nil)
+	for i := range edges {
+		needed = s.appendLegs(needed[:0], &edges[i])
+		for _, leg := range needed {
+			if l := found[leg]; l != nil {
+				l.edges = append(l.edges, &edges[i])
+			}
+		}
+	}
+	return found
+}
+
+// called returns a bit for each of a short reading's windows in which the edges' calls were taken.
+func (l *legReading) called() (windows uint32) {
+	for _, e := range l.edges {
+		taken := e.Windows[0]
+		if isFailing(e.Count) {
+			taken &^= e.Windows[1]
+		}
+		windows |= taken.From(l.from)
+	}
+	return windows
+}
+
+// keepSilent keeps the suspects whose edges went on alone through the last final windows.
+func (s *relaySearcher) keepSilent(done func()) {
+	legs := slices.Collect(maps.Keys(s.suspects))
+	s.readEach(s.r, s.plans(legs, s.r.back(s.final, hop.WindowSetSpan), s.final, true), func(all []*reading) {
+		for leg, l := range s.byLeg(legs, all) {
+			u, served := s.suspects[leg], uint32(0)
+			l.from = s.final - hop.WindowSetSpan
+			u.alone = l.called()
+			for _, relay := range l.relays {
+				if served |= (relay.Windows[0] &^ relay.Windows[1]).From(l.from); relay.Pair.Callee() != hop.Unattributed {
+					u.alone &^= relay.Windows[0].From(l.from)
+				}
+			}
+			for _, e := range l.edges {
+				u.callers[e.Pair.Caller()] = u.callers[e.Pair.Caller()] || e.Last >= s.final-2*minUnrelayed
+			}
+			if l.uncounted || !s.isAloneSince(u, l.from+hop.Window(bits.Len32(served))) {
+				delete(s.suspects, leg)
+			}
 		}
 		done()
 	})
 }
 
-// relayWindows returns, by relay, a bit for each of a short reading's windows in which it had flows, and the same for the edges that need it.
-func (r *reading) relayWindows() (relayed, called map[shard.Pair]uint32) {
-	relayed, called = map[shard.Pair]uint32{}, map[shard.Pair]uint32{}
-	for _, relay := range r.relays() {
-		relayed[relay.Pair] |= relay.Windows[0].From(r.question.From)
-	}
-	for _, e := range r.edges(nil) {
-		if e.Via != "" && e.Failed < e.Flows {
-			called[lastRelayOf(&e)] |= e.Windows[0].From(r.question.From)
-		}
-	}
-	return relayed, called
+func (s *relaySearcher) isAloneSince(u *suspect, since hop.Window) bool {
+	return bits.OnesCount32(u.alone>>max(0, since-(s.final-hop.WindowSetSpan))) >= minUnrelayed
 }
 
-// keepSilent keeps the suspects whose edges went on alone through the last final windows. A relay that is late or witnessed was made.
-func (s *relaySearcher) keepSilent(done func()) {
-	s.read([]plan{s.plan(s.r.back(s.final, hop.WindowSetSpan), s.final, false)}, func(all []*reading) {
-		relayed, called := all[0].relayWindows()
-		for _, e := range all[0].edges(nil) {
-			if e.Via != "" && s.suspects[lastRelayOf(&e)] != nil && e.Last >= s.final-2*minUnrelayed {
-				s.suspects[lastRelayOf(&e)].callers[e.Pair.Caller()] = true
-			}
-		}
-		uncounted := all[0].withLateCallers(all[0].unmatchedCallers())
-		maps.DeleteFunc(s.suspects, func(relay shard.Pair, _ *unrelayed) bool {
-			return bits.OnesCount32(called[relay]>>bits.Len32(relayed[relay])) < minUnrelayed || slices.Contains(uncounted[relay.Callee()], relay.Caller())
-		})
-	}, done)
-}
-
-// findLastFlows dates the suspects. It drops those that have come back, and those that no probe has seen.
+// findLastFlows sets the suspects' served and tried.
 func (s *relaySearcher) findLastFlows(done func()) {
-	s.read([]plan{s.plan(s.r.back(s.final, relaySearch), s.r.question.To, true)}, func(all []*reading) {
-		for _, relay := range all[0].relays() {
-			if u := s.suspects[relay.Pair]; u != nil {
-				u.since = relay.Last + 1
-			}
-		}
-		fine := shard.RetentionOf(s.r.view).Fine
-		maps.DeleteFunc(s.suspects, func(_ shard.Pair, u *unrelayed) bool {
-			return u.since-hop.WindowSetSpan < fine || u.since > s.final-minUnrelayed
-		})
-	}, done)
-}
-
-// keepSteady keeps the suspects that kept up with their edges until they stopped. It judges the newest maxPieces times.
-func (s *relaySearcher) keepSteady(done func()) {
-	var times []hop.Window
-	for _, u := range s.suspects {
-		times = append(times, u.since)
-	}
-	times = union([][]hop.Window{times})
-	times = times[max(0, len(times)-maxPieces):]
-	plans := make([]plan, len(times))
-	for i, since := range times {
-		of := *s
-		of.suspects = maps.Clone(s.suspects)
-		maps.DeleteFunc(of.suspects, func(_ shard.Pair, u *unrelayed) bool { return u.since != since })
-		plans[i] = of.plan(s.r.back(since, hop.WindowSetSpan), since, false)
-	}
-	s.read(plans, func(all []*reading) {
-		steady := map[shard.Pair]bool{}
-		for i, before := range all {
-			relayed, called := before.relayWindows()
-			edges := before.edges(nil)
-			for relay, windows := range relayed {
-				if u := s.suspects[relay]; u != nil && u.since == times[i] {
-					steady[relay] = bits.OnesCount32(windows) >= max(minKeptUp, (bits.OnesCount32(called[relay])+1)/2) && u.isNeeded(edges)
+	legs := slices.Sorted(maps.Keys(s.suspects))
+	s.readEach(s.r, s.plans(legs, s.r.back(s.final, relaySearch), s.r.question.To, false), func(all []*reading) {
+		var retried []retriedRelay
+		found, within := s.byLeg(legs, all), stretch{from: s.final}
+		for _, leg := range legs {
+			u := s.suspects[leg]
+			for _, relay := range found[leg].relays {
+				if relay.Pair.Callee() != hop.Unattributed {
+					u.tried = max(u.tried, relay.Last+1)
+				}
+				if relay.LastFailed < relay.Last {
+					u.served = max(u.served, relay.Last+1)
+				} else if relay.Failed < relay.Flows {
+					retried, within = append(retried, retriedRelay{u, relay.Way()}), stretch{min(within.from, relay.First), max(within.to, relay.Last+1)}
 				}
 			}
 		}
-		maps.DeleteFunc(s.suspects, func(relay shard.Pair, _ *unrelayed) bool { return !steady[relay] })
-	}, done)
+		within.from = max(within.from, shard.RetentionOf(s.r.view).Fine)
+		parts := slices.Collect(slices.Chunk(retried, maxSearchedWays))
+		s.findServed(parts, slices.Repeat([]stretch{within}, len(parts)), done)
+	})
 }
 
-// isNeeded reports whether the callers that go on made a third of the calls that were relayed. A few may be
-// health checks, which the middlebox answers itself.
-func (u *unrelayed) isNeeded(before []shard.Edge) bool {
-	var theirs, all int64
-	for _, e := range into(before, u.relay.Callee()) {
-		if e.Via != "" && lastRelayOf(&e) == u.relay {
-			if all += e.Flows; u.callers[e.Pair.Caller()] {
-				theirs += e.Flows
+// A retriedRelay is one of a suspect's whose last window had failures.
+type retriedRelay struct {
+	*suspect
+	way shard.Way
+}
+
+// findServed seeks the last good flows of each list of relays in its stretch, by ever finer series.
+func (s *relaySearcher) findServed(lists [][]retriedRelay, stretches []stretch, done func()) {
+	if len(lists) == 0 || stretches[0].from >= stretches[0].to {
+		done()
+		return
+	}
+	plans := make([]plan, len(lists))
+	for i, relays := range lists {
+		var at ends
+		var ways []shard.Way
+		for _, relay := range relays {
+			at.add(relay.way.Pair)
+			ways = append(ways, relay.way)
+		}
+		slices.SortFunc(ways, shard.Way.Compare)
+		p := s.r.between(at)
+		p.question.From, p.question.To, p.question.Ways = stretches[i].from, stretches[i].to, slices.Compact(ways)
+		plans[i] = p.overTime()
+	}
+	s.readEach(s.r, plans, func(all []*reading) {
+		var finer [][]retriedRelay
+		var within []stretch
+		for i := 0; i < len(all) && s.r.missing == nil; i++ {
+			for _, relay := range lists[i] {
+				point := lastServed(all[i].parts, &plans[i].question, relay.way)
+				if point.to-point.from <= 1 {
+					relay.served = max(relay.served, point.to)
+					continue
+				}
+				if !slices.Contains(within, point) {
+					finer, within = append(finer, nil), append(within, point)
+				}
+				n := slices.Index(within, point)
+				finer[n] = append(finer[n], relay)
+			}
+		}
+		s.findServed(finer, within, done)
+	})
+}
+
+// lastServed returns the last point of a way's series in which a flow got through, if there is one.
+func lastServed(parts []shard.Part, q *shard.Question, way shard.Way) (point stretch) {
+	at, _ := slices.BinarySearchFunc(q.Ways, way, shard.Way.Compare)
+	for i := q.Points() - 1; i >= 0 && point.to == 0; i-- {
+		if slices.ContainsFunc(parts, func(p shard.Part) bool {
+			return len(p.Points) == q.Points() && p.PairPoints[at*q.Points()+i].Failed < p.PairPoints[at*q.Points()+i].Flows
+		}) {
+			point.from, point.to = q.Point(i)
+		}
+	}
+	return point
+}
+
+// keepSteady keeps the suspects that kept up with their edges until their last good flow, or else until their last attempt.
+// It drops those that have come back, and those that no probe has seen. It judges the newest maxPieces times.
+func (s *relaySearcher) keepSteady(done func()) {
+	legs := map[hop.Window][]shard.Pair{}
+	for leg, u := range s.suspects {
+		for _, since := range [...]hop.Window{u.served, max(u.served, u.tried)} {
+			if since-hop.WindowSetSpan >= shard.RetentionOf(s.r.view).Fine && s.isAloneSince(u, since) {
+				legs[since] = append(legs[since], leg)
 			}
 		}
 	}
-	return 3*theirs >= all
+	times := slices.Sorted(maps.Keys(legs))
+	times = times[max(0, len(times)-maxPieces):]
+	plans := make([][]plan, len(times))
+	for i, since := range times {
+		plans[i] = s.plans(legs[since], s.r.back(since, hop.WindowSetSpan), since, true)
+	}
+	s.readEach(s.r, slices.Concat(plans...), func(all []*reading) {
+		for i, since := range times {
+			for leg, before := range s.byLeg(legs[since], all[:len(plans[i])]) {
+				if u := s.suspects[leg]; len(u.targets) == 0 && u.isNeeded(leg, before) {
+					u.since, u.targets = since, s.keptUpWith(leg, before)
+				}
+			}
+			all = all[len(plans[i]):]
+		}
+		maps.DeleteFunc(s.suspects, func(_ shard.Pair, u *suspect) bool { return len(u.targets) == 0 })
+		done()
+	})
+}
+
+// keptUpWith returns the services that those of a leg's relays which kept up led to.
+func (s *relaySearcher) keptUpWith(leg shard.Pair, before *legReading) (targets []hop.ServiceID) {
+	least := max(minKeptUp, (bits.OnesCount32(before.called())+1)/2)
+	for _, relay := range before.relays {
+		next, known := relay.Pair.Callee(), len(targets)
+		if next == hop.Unattributed || bits.OnesCount32(uint32(relay.Windows[0])) < least {
+			continue
+		}
+		for _, e := range before.edges { // Once a proxy has stopped, its edges end there. Only the earlier ones show the rest of the way.
+			if leg.Callee() == shard.Any && e.Via.Contains(next) {
+				targets = append(targets, s.endsOf(e.Pair.Callee())...)
+			}
+		}
+		if len(targets) == known {
+			targets = append(targets, s.endsOf(next)...)
+		}
+	}
+	return union([][]hop.ServiceID{targets})
+}
+
+// isNeeded reports whether the callers that go on made a third of the calls that were relayed. A few may be health checks,
+// which the middlebox answers itself. With no route, any number may be to a port of its own, so the others must have made next to none.
+func (u *suspect) isNeeded(leg shard.Pair, before *legReading) bool {
+	var theirs, all int64
+	for _, e := range before.edges {
+		if all += e.Flows; u.callers[e.Pair.Caller()] {
+			theirs += e.Flows
+		}
+	}
+	return 3*theirs >= all && (leg.Callee() != shard.Any || 10*(all-theirs) < sumRows(before.relays).Flows)
 }
 
 // into returns those of some sorted edges that end at a callee.
@@ -225,49 +392,29 @@ func into(edges []shard.Edge, callee hop.ServiceID) []shard.Edge {
 	return edges[find(callee):find(callee+1)]
 }
 
-// findUnseen marks the suspects whose middlebox made no flow at all in the last final windows.
+// findUnseen marks the suspects whose middlebox made no flow at all in the last final windows, and may have lost its probe.
 func (s *relaySearcher) findUnseen(done func()) {
 	var all ends
-	for relay := range s.suspects {
-		all.callers = append(all.callers, relay.Caller())
+	for leg := range s.suspects {
+		all.callers = append(all.callers, leg.Caller())
 	}
 	p := s.r.between(all)
 	p.question.From, p.question.To = s.r.back(s.final, 2*minUnrelayed), s.final
-	s.read([]plan{p}, func(all []*reading) {
+	s.readMore(s.r, []plan{p}, func(lately *reading) {
 		last := map[hop.ServiceID]hop.Window{}
-		for _, relay := range all[0].relays() {
+		for _, relay := range lately.relays() {
 			last[relay.Pair.Caller()] = max(last[relay.Pair.Caller()], relay.Last)
 		}
-		for relay, u := range s.suspects {
-			if u.unseen = last[relay.Caller()] <= u.since; u.unseen {
-				u.ways = nil
+		silent := maps.Clone(s.suspects)
+		if maps.DeleteFunc(silent, func(leg shard.Pair, u *suspect) bool { return last[leg.Caller()] > u.since }); len(silent) == 0 {
+			done()
+			return
+		}
+		s.readStoppedProbes(func(probes *stoppedProbes) {
+			for leg, u := range silent {
+				u.unseen = s.mayBeUnwatched(leg.Caller(), max(u.since, u.tried), probes)
 			}
-		}
-	}, done)
-}
-
-// unrelayedSince returns the zero time unless an edge's last relay has stopped.
-func (r *reading) unrelayedSince(e *shard.Edge) time.Time {
-	if len(r.unrelayed) > 0 && e.Via != "" && e.Confirmed {
-		i, found := slices.BinarySearchFunc(r.unrelayed, lastRelayOf(e), func(u unrelayed, relay shard.Pair) int { return cmp.Compare(u.relay, relay) })
-		if found && !r.unrelayed[i].unseen && e.Last >= r.unrelayed[i].since {
-			return r.unrelayed[i].since.Start().UTC()
-		}
-	}
-	return time.Time{}
-}
-
-func (r *reading) warnOfUnrelayed(w *warnings) {
-	for _, u := range head(r.unrelayed, namedSources) {
-		if u.unseen {
-			w.add(api.WarnNotRelayed, "Calls for %q still go into %s, but none has been seen to come out since %s, to any service. It has stopped relaying, or its probe has stopped.",
-				r.names.Name(u.relay.Callee()), r.names.Name(u.relay.Caller()), stamp(u.since.Start()))
-			continue
-		}
-		w.add(api.WarnNotRelayed, "Calls for %q still go into %s, but none has come out since %s. The service may have lost its addresses, or the middlebox has stopped trying. Those callers are hit.",
-			r.names.Name(u.relay.Callee()), r.names.Name(u.relay.Caller()), stamp(u.since.Start()))
-	}
-	if more := len(r.unrelayed) - namedSources; more > 0 {
-		w.add(api.WarnNotRelayed, "%d more relays have stopped while their calls go on.", more)
-	}
+			done()
+		})
+	})
 }

@@ -100,6 +100,9 @@ func TestCallersAreHitOnceTheirRelayHasStoppedThroughFinalWindows(t *testing.T) 
 func TestAGatewayWhoseProbeMayHaveStoppedGivesAWarningAndHitsNobody(t *testing.T) {
 	n := newUnrelayed(func(at int) bool { return at > 400 })
 	n.Parts[0].Rows = slices.DeleteFunc(n.Parts[0].Rows, func(row querytest.Row) bool { return row.Pair.Callee() == n.ID("cart") })
+	n.Sources = []api.Source{{State: api.SourceActive, Progress: ago(1).UTC()}, {State: api.SourceEnded, Progress: ago(3000).UTC()}}
+	want(t, troubleIn(t, n, "checkout"), "hit")
+	n.Sources[1].Progress = ago(395).UTC()
 	a := edgesOf(t, n, Filter{Callee: "checkout"})
 	want(t, []any{hasCode(a.Coverage, api.WarnNotRelayed), a.Edges[0].UnrelayedSince.IsZero(), troubleIn(t, n, "checkout")}, "[true true ]")
 }

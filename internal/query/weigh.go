@@ -1,6 +1,7 @@
 package query
 
 import (
+	"fmt"
 	"math/bits"
 	"slices"
 
@@ -21,6 +22,7 @@ type subject struct {
 	pair             shard.Pair
 	relay, confirmed bool
 	// ways is set for a rejection, whose subject is all the flows that were meant to go those ways. The pair ends at their first target.
+	// It is also set for a relay that is narrowed to some ports.
 	ways string
 }
 
@@ -48,7 +50,11 @@ func (f *failure) judged() (subject, shard.Counts) {
 	if len(f.among.courses) > 0 {
 		return f.among.subjectOf(&f.Edge), sum
 	}
-	return subjectOf(&f.Edge), sum
+	of := subjectOf(&f.Edge)
+	if f.byPort != nil {
+		of.ways = fmt.Sprintf("%q", f.byPort)
+	}
+	return of, sum
 }
 
 // weigh decides which failures may be no more than chance, and passes on those that are listed. It reads only what some verdict depends on.
@@ -87,12 +93,16 @@ type sumReader struct {
 
 // sums passes on those of some failures in the windows [from, to), and those of their peers if asked.
 func (s *sumReader) sums(from, to hop.Window, found []*failure, peers bool, done func(map[subject]shard.Counts)) {
-	var pairs, rejections []*failure
+	var pairs, ports, rejections []*failure
 	for _, f := range found {
-		if len(f.among.courses) == 0 {
-			pairs = append(pairs, f)
-		} else if from < to {
+		switch {
+		case from >= to:
+		case len(f.among.courses) > 0:
 			rejections = append(rejections, f)
+		case f.byPort != nil:
+			ports = append(ports, f)
+		default:
+			pairs = append(pairs, f)
 		}
 	}
 	of := endsOfFailures(pairs)
@@ -104,7 +114,9 @@ func (s *sumReader) sums(from, to hop.Window, found []*failure, peers bool, done
 		})
 	}
 	s.sumPairs(from, to, of, func(sums map[subject]shard.Counts) {
-		s.sumRejections(s.r, from, to, rejections, fronted, sums, func() { done(sums) })
+		s.sumPorts(s.r, from, to, ports, sums, func() {
+			s.sumRejections(s.r, from, to, rejections, fronted, sums, func() { done(sums) })
+		})
 	})
 }
 

@@ -98,7 +98,9 @@ type incidentHistory struct {
 	incidents        []*episode
 	events           []api.Event
 	live, slow, late []api.Flow
-	leased           int
+	// stopped has the flows of a probe that ends at probeEnd.
+	stopped []api.Flow
+	leased  int
 }
 
 func (h *incidentHistory) at(second float64) time.Time {
@@ -172,19 +174,21 @@ func (c *episode) lease() {
 			h.events = append(h.events, api.Event{Kind: api.Release, Time: h.at(float64(c.began)), Address: c.addresses[pod], Workload: c.name(pod)})
 		}
 	}
-	route := func(service string, port uint16, backend string) {
-		h.events = append(h.events, api.Event{Kind: api.Route, Time: h.at(-60), Service: c.name(service), Port: port, Backend: c.name(backend), BackendPort: port})
-	}
 	for _, step := range map[layout][][2]string{
 		byGateway: {{"gw0", "app"}}, byTwoGateways: {{"gw0", "app"}, {"gw1", "app"}}, byGatewayChain: {{"gw0", "gw1"}, {"gw1", "app"}},
 		byFront: {{"vip", "app"}}, byGatewayFront: {{"gw0", "vip"}, {"vip", "app"}},
 	}[c.layout] {
-		route(step[0], 80, step[1])
+		c.route(step[0], 80, step[1])
 	}
 	if c.layout == byGatewayChain {
-		route("gw0", 81, "gw1")
-		route("gw1", 81, "search")
+		c.route("gw0", 81, "gw1")
+		c.route("gw1", 81, "search")
 	}
+}
+
+func (c *episode) route(service string, port uint16, backend string) {
+	h := c.history
+	h.events = append(h.events, api.Event{Kind: api.Route, Time: h.at(-60), Service: c.name(service), Port: port, Backend: c.name(backend), BackendPort: port})
 }
 
 // call adds the flows of a caller's n'th call. A front shows only if the call ends there.
@@ -214,10 +218,13 @@ func (c *episode) relay(at float64, port uint16, stops ...string) {
 	}
 }
 
+func (c *episode) record(at float64, port uint16, from, to string, failed bool) api.Flow {
+	return api.Flow{Time: c.history.at(at), Src: netip.AddrPortFrom(c.addresses[from], 5000), Dst: netip.AddrPortFrom(c.addresses[to], port), Failed: failed}
+}
+
 // flow hands a flow to its sender. A late batch or a missing probe is that of the last hop's caller.
 func (c *episode) flow(at float64, port uint16, from, to string, failed, last bool) {
-	h := c.history
-	f := api.Flow{Time: h.at(at), Src: netip.AddrPortFrom(c.addresses[from], 5000), Dst: netip.AddrPortFrom(c.addresses[to], port), Failed: failed}
+	h, f := c.history, c.record(at, port, from, to, failed)
 	switch hidden := last && at >= settledEnd-120; {
 	case c.gap == slowProbe && at >= slowEnd:
 	case c.gap == slowProbe:

@@ -24,10 +24,16 @@ func TestGeneratedIncidentsAreToldAsTheyHappened(t *testing.T) {
 	for i := range uint64(*incidentCount) {
 		h.add(*incidentSeed + i)
 	}
+	h.judge(t, func(_ int, v *verdicts) { v.check() })
+}
+
+// judge plays the history, and checks each incident.
+func (h *incidentHistory) judge(t *testing.T, check func(i int, v *verdicts)) {
+	t.Helper()
 	c, wrong := h.play(t), map[string]int{}
-	for _, incident := range h.incidents {
+	for i, incident := range h.incidents {
 		v := &verdicts{cluster: c, episode: incident, broken: map[string]bool{}}
-		v.check()
+		check(i, v)
 		for rule := range v.broken {
 			wrong[rule]++
 		}
@@ -46,6 +52,10 @@ func (h *incidentHistory) play(t *testing.T) *cluster {
 	}
 	send("live", h.live, historyEnd)
 	send("slow", h.slow, slowEnd)
+	if len(h.stopped) > 0 {
+		send("stopped", h.stopped, probeEnd)
+		ok[api.FlowResponse](c, "/v1/flows", api.FlowRequest{Source: "stopped", Run: "r", CompleteBefore: h.at(probeEnd), Last: true})
+	}
 	// Nothing settles before the leases come, so no window can close without a probe.
 	for events := range slices.Chunk(h.events, 10_000) {
 		ok[api.LeaseResponse](c, "/v1/leases", api.LeaseRequest{Source: "scheduler", CompleteBefore: h.at(-60), Events: events})

@@ -32,6 +32,7 @@ type Node struct {
 	Control  *control.View
 	Table    *lease.Table
 	Parts    []Shard
+	Sources  []api.Source
 	Raw      join.Samples
 	Verdicts character.Verdicts
 
@@ -131,6 +132,9 @@ func (n *Node) View() *control.View { return n.Control }
 
 // Leases implements query.Node.
 func (n *Node) Leases() *lease.Table { return n.Table }
+
+// FlowSources implements query.Node.
+func (n *Node) FlowSources(done func([]api.Source, *api.Error)) { done(n.Sources, nil) }
 
 // HoldsShard is true of every shard.
 func (*Node) HoldsShard(int) bool { return true }

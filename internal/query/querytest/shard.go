@@ -107,6 +107,8 @@ func count(p *shard.Part, q shard.Question, row Row) {
 	case !q.AsksCaller(caller):
 	case q.Kind == shard.Series:
 		countPoint(p, q, row)
+	case q.Kind == shard.Hops && row.Via != "" && q.AsksCallee(row.Via.At(0)):
+		p.Hops = append(p.Hops, shard.Hop{Key: row.firstHop, Via: row.Via, Counts: row.Counts})
 	case !q.AsksCallee(callee):
 		if q.Kind == shard.Edges && reaches(q, row) {
 			p.Through = add(p.Through, row.Edge)

@@ -52,6 +52,9 @@ func encodeEdges(a *api.EdgesAnswer) []byte {
 	out = appendInt(out, `,"total_ongoing":`, a.TotalOngoing)
 	out = appendInt(out, `,"total_inconclusive":`, a.TotalInconclusive)
 	out = appendInt(out, `,"total_failing_unconfirmed":`, a.TotalFailingUnconfirmed)
+	if len(a.Unrelayed) > 0 {
+		out = appendList(out, `,"unrelayed":`, a.Unrelayed, appendMarshaled)
+	}
 	if !a.UnreadySince.IsZero() {
 		out = times.append(append(out, `,"unready_since":`...), a.UnreadySince)
 	}
@@ -162,6 +165,9 @@ func appendEdge(out []byte, e *api.Edge, times *timeCache) []byte {
 	out = appendInt(out, `,"failed":`, e.Failed)
 	if !e.UnrelayedSince.IsZero() {
 		out = times.append(append(out, `,"unrelayed_since":`...), e.UnrelayedSince)
+	}
+	if e.UnrelayedBy != "" {
+		out = appendString(append(out, `,"unrelayed_by":`...), e.UnrelayedBy)
 	}
 	if e.Latest != nil {
 		out = append(append(out, `,"latest":`...), marshal(e.Latest)...)

@@ -95,6 +95,8 @@ func victimsOf(callee string, live *api.EdgesAnswer, rows []api.Failing) victims
 			continue
 		case proxy != "" && !picks(callee, proxy): // The alarm is the proxy's.
 			note(v.hit, f.Caller, proxy)
+		case f.Uncertain && f.Front && !picks(callee, f.Callee) && isReachedSince(callee, live, f):
+			note(v.hit, f.Caller, f.Callee)
 		case isBeyond(callee, live, f):
 			addRow(v.beyond, [2]string{f.Caller, f.Callee}, f, repeated(served, f))
 		default:
@@ -104,10 +106,8 @@ func victimsOf(callee string, live *api.EdgesAnswer, rows []api.Failing) victims
 			note(v.hit, f.Behind[i], f.Caller)
 		}
 	}
-	for _, e := range live.Edges {
-		if !e.UnrelayedSince.IsZero() {
-			note(v.unrelayed, e.Caller, e.Via[len(e.Via)-1])
-		}
+	for _, u := range live.Unrelayed {
+		note(v.unrelayed, u.Caller, u.Behind)
 	}
 	return v
 }
@@ -151,6 +151,18 @@ func isBeyond(callee string, live *api.EdgesAnswer, f api.Failing) bool {
 // picks reports whether a watched name, which may be a pattern, stands for a service.
 func picks(name, service string) bool {
 	return name == service || strings.Contains(name, api.Wildcard) && lease.NewPattern(name).Matches(service)
+}
+
+// isReachedSince reports whether the proxy that refuses a row's calls has reached each watched target since that began, with no failure.
+// Such a target may be its DNS server, and is not the backend whose death the refusals show.
+func isReachedSince(callee string, live *api.EdgesAnswer, f api.Failing) bool {
+	watched := slices.DeleteFunc(slices.Clone(f.Targets), func(target string) bool { return !picks(callee, target) })
+	return len(watched) > 0 && !slices.ContainsFunc(watched, func(target string) bool {
+		return !slices.ContainsFunc(live.Relays, func(r api.Relay) bool { return r.Caller == f.Callee && r.Callee == target && r.Failed == 0 }) ||
+			!slices.ContainsFunc(live.Edges, func(e api.Edge) bool {
+				return e.Callee == target && slices.Contains(e.Via, f.Callee) && e.LastSeen.Sub(f.Since) > api.RecentSpan
+			})
+	})
 }
 
 // isOnlyPossible reports whether all that ties a caller to the service is a middlebox that they share.

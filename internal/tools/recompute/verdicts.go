@@ -216,12 +216,12 @@ func (m *Map) flowSets(from, to time.Time) (list []*flowSet) {
 	m.LeasesComplete()
 	sets, backends := map[string]*flowSet{}, m.backendsBefore(to)
 	patterns, ports := m.patternsAndPorts()
-	lastSent, byPort := map[string][]stop{}, map[listener]Share{}
+	pasts, byPort := map[string]*proxyPast{}, map[listener]Share{}
 	for _, second := range slices.Sorted(maps.Keys(m.hops)) {
 		start, hops := time.Unix(second, 0), m.hops[second]
 		c := m.collapser(start, hops)
-		c.patterns, c.ports, c.everSent, c.lastSent = patterns, ports, backends, lastSent
-		if c.noteSent(hops); start.Before(from) || !start.Before(to) {
+		c.patterns, c.ports, c.everSent, c.lastSent = patterns, ports, backends, c.noteSent(hops, pasts)
+		if start.Before(from) || !start.Before(to) {
 			continue
 		}
 		for h, flows := range hops {
@@ -253,26 +253,57 @@ func (m *Map) flowSets(from, to time.Time) (list []*flowSet) {
 	return list
 }
 
-// noteSent adds the window's hops to lastSent. They replace those of a proxy that took all of some caller's flows.
-func (c collapser) noteSent(hops map[wireHop]int64) {
-	refused := map[[2]party]bool{}
+// A proxyPast has the last window in which a proxy sent to each stop, took all of some caller's flows at each port, and refused any there.
+// Port 0 stands for all together.
+type proxyPast struct {
+	stops            []stop
+	sent             map[stop]time.Time
+	carried, refused map[uint16]time.Time
+}
+
+// noteSent adds the window's hops to pasts. It returns where each proxy has sent to since it last carried a caller's
+// flows, and since each port did that has refused any in the last 32 windows.
+func (c collapser) noteSent(hops map[wireHop]int64, pasts map[string]*proxyPast) map[string][]stop {
+	of := func(proxy string) *proxyPast {
+		if pasts[proxy] == nil {
+			pasts[proxy] = &proxyPast{nil, map[stop]time.Time{}, map[uint16]time.Time{}, map[uint16]time.Time{}}
+		}
+		return pasts[proxy]
+	}
+	refused := map[wireHop]bool{}
 	for h := range hops {
-		if pair := [2]party{h.caller, h.callee}; h.kind == counted {
-			refused[pair] = refused[pair] || h.failed
+		for _, port := range []uint16{0, h.port} {
+			if call := (wireHop{caller: h.caller, callee: h.callee, port: port}); h.kind == counted {
+				refused[call] = refused[call] || h.failed
+			}
 		}
 	}
-	for pair, some := range refused {
-		if !some && len(c.sent[pair[1].service]) > 0 {
-			delete(c.lastSent, pair[1].service)
+	for call, some := range refused {
+		if some && call.port != 0 {
+			of(call.callee.service).refused[call.port] = c.start
+		} else if !some && len(c.sent[call.callee.service]) > 0 {
+			of(call.callee.service).carried[call.port] = c.start
 		}
 	}
 	for proxy, sent := range c.sent {
 		for _, to := range sent {
-			if !slices.Contains(c.lastSent[proxy], to) {
-				c.lastSent[proxy] = append(c.lastSent[proxy], to)
+			if p := of(proxy); p.sent[to].IsZero() {
+				p.stops = append(p.stops, to)
 			}
+			of(proxy).sent[to] = c.start
 		}
 	}
+	lastSent := map[string][]stop{}
+	for proxy, p := range pasts {
+		since := p.carried[0]
+		for port, last := range p.carried {
+			if c.start.Sub(p.refused[port]) < 32*WindowLength && last.Before(since) {
+				since = last
+			}
+		}
+		lastSent[proxy] = slices.DeleteFunc(slices.Clone(p.stops), func(to stop) bool { return p.sent[to].Before(since) })
+	}
+	return lastSent
 }
 
 // backendsBefore returns, for each proxy, every stop that it relayed to before a time.

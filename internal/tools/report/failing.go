@@ -141,7 +141,7 @@ func (v victims) of(e api.Edge) string {
 		}
 	}
 	if !e.UnrelayedSince.IsZero() {
-		return hitBehind(e.Via[len(e.Via)-1])
+		return hitBehind(e.UnrelayedBy)
 	}
 	return ""
 }

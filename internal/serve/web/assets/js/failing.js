@@ -12,7 +12,7 @@ import { isOpen, rowLimit, rowsWanted, table } from "./table.js";
 /** @typedef {"caller" | "callee"} Side The end that the rows name. */
 /** @typedef {api.Coverage & api.Failures} Answer */
 /** @typedef {Pick<api.Dependent, "trouble" | "recent_flows" | "recent_failed" | "behind">} Trouble */
-/** @typedef {{caller: string, callee: string, via?: string[], confirmed?: boolean, flows: number, failed: number, unrelayed_since?: string}} Call Without via, it is a pair by any path. */
+/** @typedef {{caller: string, callee: string, via?: string[], confirmed?: boolean, flows: number, failed: number, unrelayed_by?: string}} Call Without via, it is a pair by any path. */
 
 /** Fewer than this say nothing of the rest, as in the API. */
 const fewFailures = 5;
@@ -62,7 +62,7 @@ function callsBehind(relays) {
 }
 
 /** Says what is wrong with a call now, as a blast radius does. @param {Call} call @param {api.Failures} answer @returns {Trouble} */
-export function troubleOf({ caller, callee, via, confirmed = true, flows, failed, unrelayed_since: unrelayed }, answer) {
+export function troubleOf({ caller, callee, via, confirmed = true, flows, failed, unrelayed_by: unrelayed }, answer) {
   const rows = confirmed ? failingNow(answer) : [];
   const own = failed > 0 && rows.find((f) => f.caller === caller && f.callee === callee);
   if (own && via && own.flows > flows) return { trouble: "failing" }; // The row's share is that of all the pair's paths.
@@ -71,7 +71,7 @@ export function troubleOf({ caller, callee, via, confirmed = true, flows, failed
   const relay = rows.find((f) => f.relay && !f.spared && carried(f) && (via
     ? via.some((middlebox, i) => f.caller === middlebox && f.callee === (via[i + 1] ?? callee))
     : f.callee === callee));
-  const behind = relay?.caller ?? (unrelayed && via?.at(-1));
+  const behind = relay?.caller ?? unrelayed;
   return behind ? { trouble: "hit", behind } : {};
 }
 

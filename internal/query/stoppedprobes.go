@@ -1,0 +1,55 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/leases/control"
+)
+
+// A middlebox whose probe has stopped has the same flows as one that has given up on its only backend. The flow
+// sources tell them apart. Invariant: silence counts against a middlebox only if whoever reported it is still reporting.
+
+// stoppedProbes has how far each flow source that is not at work had got. It is immutable.
+type stoppedProbes struct {
+	reached []hop.Window
+	missing error
+}
+
+func (e *Engine) readStoppedProbes(done func(*stoppedProbes)) {
+	const keepFromSources = 256 // A shorter list is cheap, and better fresh.
+	now, _ := e.now()
+	e.stoppedProbes.get(shard.Question{}, now, func(loaded func(*stoppedProbes, bool)) {
+		found, listed := &stoppedProbes{}, 0
+		e.gather(1, func(_ int, finish func()) {
+			e.cfg.Node.FlowSources(func(sources []api.Source, refusal *api.Error) {
+				if listed = len(sources); refusal != nil {
+					found.missing = refusal
+				}
+				for _, s := range sources {
+					if s.State != api.SourceActive {
+						found.reached = append(found.reached, hop.At(s.Progress).Window())
+					}
+				}
+				finish()
+			})
+		}, func() { loaded(found, listed >= keepFromSources) })
+	}, done)
+}
+
+// mayBeUnwatched reports whether a middlebox's flows may have gone unreported from a window on.
+func (s *relaySearcher) mayBeUnwatched(middlebox hop.ServiceID, since hop.Window, probes *stoppedProbes) bool {
+	settings := s.r.view.Settings.WithDefaults()
+	near := func(w hop.Window) bool { // A source's progress may be behind its newest flow.
+		return (since-1).Start().Add(-settings.Slack).Window() <= w && w < since+hop.WindowSetSpan
+	}
+	hides := func(n control.Notice) bool {
+		return n.From.Window() < since+hop.WindowSetSpan && slices.Contains([]control.NoticeCode{control.SourcesSilent, control.FlowsLost, control.ProbeBlind, control.Restored}, n.Code) &&
+			(n.Code == control.Restored || n.To.Window() > s.final-2*minUnrelayed)
+	}
+	unprobed, _ := s.cfg.Node.Unprobed(s.r.names.Name(middlebox), false, control.Span{From: since.Start(), To: s.final.Start()})
+	forgotten := since.Start() < s.r.now.Add(-settings.DuplicateMemory)
+	return unprobed || forgotten || probes.missing != nil || slices.ContainsFunc(probes.reached, near) || slices.ContainsFunc(s.r.view.NoticesIn(since.Start(), s.final.Start()), hides)
+}

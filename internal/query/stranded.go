@@ -1,0 +1,118 @@
+package query
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/shard"
+)
+
+// This file tells whom the stopped legs leave stranded. Invariant: a call is behind the first middlebox
+// on its way that has stopped, in every view, also if its edge ends before its target.
+
+// An unrelayed is an edge's calls for one target, which have not got past a middlebox since a window.
+type unrelayed struct {
+	way            shard.Way
+	target, behind hop.ServiceID
+	since          hop.Window
+	// unseen means that the middlebox's probe may have stopped instead, so that nobody is hit.
+	unseen bool
+}
+
+// listVictims fills in the reading's unrelayed, sorted by way, from the suspects that are left.
+func (s *relaySearcher) listVictims() {
+	r := s.r
+	for leg, u := range s.suspects {
+		for _, e := range u.edges {
+			legs := s.appendLegs(nil, e)
+			if s.firstStopped(legs) != leg || e.Last < u.since {
+				continue
+			}
+			passes := r.reaches(e) || slices.ContainsFunc(legs, func(l shard.Pair) bool { return r.question.AsksCallee(l.Caller()) })
+			for _, target := range s.targetsOf(legs[len(legs)-1]) {
+				if (passes || r.question.AsksCallee(target)) && !s.failsElsewhere(shard.NewPair(e.Pair.Caller(), target), leg) {
+					r.unrelayed = append(r.unrelayed, unrelayed{e.Way(), target, leg.Caller(), u.since, u.unseen})
+				}
+			}
+		}
+	}
+	slices.SortFunc(r.unrelayed, func(a, b unrelayed) int { return cmp.Or(a.way.Compare(b.way), cmp.Compare(a.target, b.target)) })
+	r.unrelayed = slices.Compact(r.unrelayed)
+}
+
+// firstStopped returns the first of some legs that has stopped, or else the first that may have.
+func (s *relaySearcher) firstStopped(legs []shard.Pair) shard.Pair {
+	legs = slices.DeleteFunc(slices.Clone(legs), func(leg shard.Pair) bool { return s.suspects[leg] == nil })
+	return legs[max(0, slices.IndexFunc(legs, func(leg shard.Pair) bool { return !s.suspects[leg].unseen }))]
+}
+
+// targetsOf returns the services that a call's last leg leads to. A front counts only if it has no backend.
+func (s *relaySearcher) targetsOf(last shard.Pair) (targets []hop.ServiceID) {
+	switch u := s.suspects[last]; {
+	case u != nil:
+		targets = u.targets
+	case last.Callee() != shard.Any:
+		targets = s.endsOf(last.Callee())
+	default:
+		targets = []hop.ServiceID{last.Caller()}
+		if doors := s.r.backends.doors[last.Caller()]; len(doors) > 0 && !isShared(doors) {
+			targets = s.endsOf(doors[0].Party.Service())
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(targets), func(target hop.ServiceID) bool { return len(s.endsOf(target)) > 1 })
+}
+
+// markUnrelayed says so on an edge if one of its legs has stopped.
+func (r *reading) markUnrelayed(edge *api.Edge, e *shard.Edge) {
+	i, found := slices.BinarySearchFunc(r.unrelayed, e.Way(), func(u unrelayed, way shard.Way) int { return u.way.Compare(way) })
+	if found && !r.unrelayed[i].unseen {
+		edge.UnrelayedSince, edge.UnrelayedBy = r.unrelayed[i].since.Start().UTC(), r.names.Name(r.unrelayed[i].behind)
+	}
+}
+
+func (r *reading) listUnrelayed(limit int) (list []api.Unrelayed) {
+	m := r.matcher()
+	for _, u := range r.unrelayed {
+		if !u.unseen && (m.path(u.way.Pair, u.way.Via) || m.service(u.target)) {
+			list = append(list, api.Unrelayed{Caller: r.names.Name(u.way.Pair.Caller()), Callee: r.names.Name(u.target), Behind: r.names.Name(u.behind), Since: u.since.Start().UTC()})
+		}
+	}
+	slices.SortFunc(list, func(a, b api.Unrelayed) int {
+		return cmp.Or(strings.Compare(a.Caller, b.Caller), strings.Compare(a.Callee, b.Callee), strings.Compare(a.Behind, b.Behind), a.Since.Compare(b.Since))
+	})
+	return head(slices.Compact(list), limit)
+}
+
+// unrelayedCalls returns those to the services asked about whose edges end before them.
+func (r *reading) unrelayedCalls(troubled map[shard.Pair]*trouble) (calls []call) {
+	for _, u := range r.unrelayed {
+		if pair := shard.NewPair(u.way.Pair.Caller(), u.target); !u.unseen && !r.reaches(&shard.Edge{Pair: u.way.Pair, Via: u.way.Via}) {
+			calls = append(calls, call{caller: pair.Caller(), callee: r.question.Callee, doubt: possible, trouble: troubled[pair]})
+		}
+	}
+	return calls
+}
+
+func (r *reading) warnOfUnrelayed(w *warnings) {
+	stops := map[shard.Pair]unrelayed{}
+	for _, u := range r.unrelayed {
+		stops[shard.NewPair(u.behind, u.target)] = u
+	}
+	for _, stop := range head(slices.Sorted(maps.Keys(stops)), namedSources) {
+		u := stops[stop]
+		if u.unseen {
+			w.add(api.WarnNotRelayed, "Calls for %q still go into %s, but none has been seen to come out since %s, to any service. It has stopped relaying, or its probe has stopped.",
+				r.names.Name(u.target), r.names.Name(u.behind), stamp(u.since.Start()))
+			continue
+		}
+		w.add(api.WarnNotRelayed, "Calls for %q still go into %s, but none has got through since %s. The service may have lost its addresses, or the middlebox has stopped trying. Those callers are hit.",
+			r.names.Name(u.target), r.names.Name(u.behind), stamp(u.since.Start()))
+	}
+	if more := len(stops) - namedSources; more > 0 {
+		w.add(api.WarnNotRelayed, "%d more relays have stopped while their calls go on.", more)
+	}
+}
