@@ -20,7 +20,7 @@ const ImportsPath = "/v1/imports"
 // DefaultFeed is the feed of the imports that name none.
 const DefaultFeed = "default"
 
-// MaxImports is how many imports a cluster remembers, which is about 10 MB of them. At the limit
+// MaxImports is how many imports a cluster remembers, which is about 15 MB of them. At the limit
 // it forgets those whose windows are final, and refuses new ones if that is not enough.
 const MaxImports = 50_000
 
@@ -58,10 +58,24 @@ type Import struct {
 	Distinct bool `json:"distinct,omitempty"`
 	// File says where the records came from, for people.
 	File string `json:"file,omitempty"`
+	// Origin finds the flows in that file once it has grown. A cluster keeps the first that it is given.
+	Origin ImportOrigin `json:"origin,omitzero"`
 
 	// The cluster sets State, and Source to that of the request which last began the import.
 	State  ImportState `json:"state,omitempty"`
 	Source string      `json:"source,omitempty"`
+}
+
+// An ImportOrigin says which of a file's rows an import has. It is zero for the imports of release 0.5.0.
+type ImportOrigin struct {
+	// Rows is how many rows of the flows' scope the file had, and Sum a hash of them.
+	Rows int    `json:"rows"`
+	Sum  string `json:"sum"`
+	// The import has those from Start up to End whose times are from its First to its Last.
+	Start int `json:"start"`
+	End   int `json:"end"`
+	// Inode is a hash that tells the file from its successor at the same path, if it is known.
+	Inode string `json:"inode,omitempty"`
 }
 
 // SameObserver reports whether one call may be in both imports, if their times allow.
@@ -120,7 +134,8 @@ func (r *ImportRequest) Check() *Error {
 	names := map[string]bool{}
 	for n, i := range r.Imports {
 		err = cmp.Or(err, CheckName("name", i.Name), CheckName("digest", i.Digest),
-			checkOptionalLabel("network", i.Network), checkOptionalLabel("file", i.File))
+			checkOptionalLabel("network", i.Network), checkOptionalLabel("file", i.File),
+			checkOptionalLabel("sum", i.Origin.Sum), checkOptionalLabel("inode", i.Origin.Inode))
 		switch {
 		case names[i.Name] || i.Feed != r.Feed:
 			return Errorf(CodeInvalid, "imports[%d] needs a name of its own, and the request's feed", n)

@@ -1,13 +1,13 @@
 # loads-7: after a restore from a backup that was taken during an import, the grown log is refused
 
-**Found by** a tester, as loads-7. It is open, and the account is the tester's. A fix that it suggests has not been tried.
+**Found by** a tester, as loads-7.
 
-A hang, and rows left out, with notices. It breaks I3 and Z4, and "after a restore run the later commands again". It takes a backup that overlaps a routine import. It is near the known "import that is at work during a restore", but here the import ended well before the restore.
+**Showed.** After a restore from a backup that was taken during a grown log's import, the log was refused and the open import held finality. Of 500,065 rows, 60 were in.
 
-A log is imported with `--more`, grows, and is imported again. A backup is taken during the second run, which succeeds. After a restore, the same log is refused: "finish that one first". The open import holds finality. After `imports abandon` the log is still refused, since the abandoned import covers its time. Of 500,065 rows, 60 were in, in 4 of 4 runs. With a backup taken just after the run, all are.
+**Cause.** The backup drops the finished import whose last window was open. The open one's digest is chained to that.
 
-`Table.Forget`, called from `control/backup.go`, drops the finished import whose last window was open. It keeps the open one, whose digest is chained to the dropped one, so no file can match it. Mark such imports as to be sent again, and keep their digests.
+**Fix.** The open import is found by its [origin](import-origins.md), and the rows of the dropped one are new.
 
-Script: `backup-during-import.py`.
+**Cost.** None. As after any restore, the dropped import's rows of final windows are also listed as late.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Test.** `TestAGrowingLogCountsOnceThroughInterruptionsExpiryAndRestores` in `internal/tools/importer`.

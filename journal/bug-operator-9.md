@@ -1,15 +1,13 @@
 # operator-9: an unfinished 0.4.1 import of a log that names its exporters can't be finished
 
-**Found by** a tester, as operator-9. It is open, and the account is the tester's. A fix that it suggests has not been tried.
+**Found by** a tester, as operator-9.
 
-Kind: hang. The command refuses, and answers warn that sources are behind.
+**Showed.** A 0.4.1 import of a log in which two exporters report one connection was killed. After the upgrade the same command was refused, and finality was held.
 
-It breaks I3 (a rerun finishes an import) and V1. It takes an import that was interrupted before the upgrade. The changelog, like reruns-4, warns only of Hubble captures, and this is a CSV file.
+**Cause.** 0.4.1 did not fold such rows, so the file had another ID.
 
-Kill a 0.4.1 import of a flow log with an `exporter` column, in which two exporters report one connection. Upgrade, and run the same command. It should finish. It exits with 1, since it takes the file for another that shares time with the first, and lists seven sources to run again or abandon. Finality is held for the whole cluster meanwhile. It showed in 3 of 3 runs. Without that one repeated row, the rerun finishes.
+**Fix.** The file is also [planned as 0.4.1 read it](import-origins.md), and its holds are looked for in that reading. They are now hashed in each batch's order of time, as 0.4.1 did, and not in the file's.
 
-`foldReports` in `internal/tools/records/observers.go` is new, so the file has another ID. `planner.recognize` and `hasSentFor` in `internal/tools/importer` then don't know it. I would read the file unfolded if that ID matches an earlier release's import. If only the changelog is to change, it should say to finish all imports first, and this script can go.
+**Cost.** The import is finished as it began, with a flow for each exporter's row, since its stored batches can't change. A file of several networks is not found so.
 
-Script: `unfinished-exporters-log.py`.
-
-**Test.** Its script in `test/known`, which is expected to fail.
+**Test.** `TestALogIsKnownAsAnEarlierReleaseReadIt` in `internal/tools/importer`, whose digests are from the released programs.

@@ -2,12 +2,14 @@
 
 **Found by** a tester of the fix of [loads-known-equal-start](bug-loads-known-equal-start.md), as twins-1. That fix caused it.
 
-**Showed.** 5 flows were final as 8. With no flag, every later run was refused.
+**Showed.** 5 flows were final as 8.
 
 **Cause.** A match with an import of one second was forgotten, and the flag then called all rows new.
 
-**Fix.** Such a match counts at the import's own path, unless the command has that import as another file. Elsewhere it is refused under `--distinct` too, unless the command has that file.
+**Fix.** Such a match counts in the very file that was imported, which is known by its machine, inode and time of birth. Any other is refused under `--distinct` too, unless the command has that file. A first fix went by the path, so a rotated log's successor that began with the same rows lost them.
 
-**Cost.** A log that is rotated within its only second, and whose successor begins with the same rows, passes for grown unless both files are given.
+**Cost.** A log of one second that is replaced by a longer copy, or that 0.5.0 imported, needs `--skip-covered` once.
 
-**Test.** `TestALogMayGrowAtItsPathFromOneSecondByEqualRows` in `internal/tools/importer`.
+**Test.** `TestALogMayGrowAtItsPathFromOneSecondByEqualRows` and `TestALogsSuccessorAtItsPathDoesNotPassForGrown` in `internal/tools/importer`.
+
+**Left.** A log that is truncated in place within its only second, and written again with the same rows and more, has the bytes and the inode of one that was appended to. No rule can tell those two histories apart.

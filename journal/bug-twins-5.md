@@ -6,10 +6,8 @@
 
 **Cause.** The row is now skipped, so the file was not known again.
 
-**Fix.** Under `--distinct`, a file is refused if an import from its own path has the same start, and is not among its rows.
+**Fix.** The file is also [planned as 0.5.0 read it](import-origins.md). That covers Zeek's `OTH`, which had changed too. A first fix only refused, under `--distinct`, a file with the start of an import from its own path. That check stays.
 
-**Cost.** Such a log needs `--skip-covered`. If the skipped row was its only earliest one, the start differs and the file is not noticed.
+**Cost.** Rows of ICMP, `OTH` and observers are kept in the temporary file. Such a log is staged again while an import of 0.5.0 has some of them.
 
-**Test.** `TestAnotherReadingOfAnImportedPathIsNotDistinct` in `internal/tools/importer`.
-
-**Left.** The tester's script wants the log to be known again, so it is expected to fail on the refusal.
+**Test.** `TestALogIsKnownAsAnEarlierReleaseReadIt` in `internal/tools/importer`, whose digests are from the released programs, and `TestAnotherReadingOfAnImportedPathIsNotDistinct`.

@@ -3,11 +3,13 @@
 package imports
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -42,12 +44,19 @@ type Record struct {
 	File                        string
 	State                       api.ImportState
 	Source                      string
+	Origin                      api.ImportOrigin
+}
+
+// UnmarshalCBOR also reads those of release 0.5.0, which end at Source.
+func (r *Record) UnmarshalCBOR(data []byte) error {
+	type fields Record
+	return codec.DecodeGrown(data, (*fields)(r))
 }
 
 func (r *Record) api() *api.Import {
 	i := &api.Import{
 		Name: r.Name, Feed: r.Feed, Network: r.Network, Digest: r.Digest, Flows: r.Flows, Uncounted: r.Uncounted,
-		Distinct: r.Distinct, File: r.File, State: r.State, Source: r.Source,
+		Distinct: r.Distinct, File: r.File, State: r.State, Source: r.Source, Origin: r.Origin,
 	}
 	if r.Flows > 0 {
 		i.From, i.First, i.Last, i.To = r.From.UTC(), r.First.UTC(), r.Last.UTC(), r.To.UTC()
@@ -80,7 +89,7 @@ func NewRequest(r *api.ImportRequest) Request {
 	for _, i := range r.Imports {
 		record := Record{
 			Name: i.Name, Feed: i.Feed, Network: i.Network, Digest: i.Digest, Flows: i.Flows, Uncounted: i.Uncounted,
-			Distinct: i.Distinct, File: i.File, State: api.ImportOpen, Source: r.Source,
+			Distinct: i.Distinct, File: i.File, State: api.ImportOpen, Source: r.Source, Origin: i.Origin,
 		}
 		if i.Flows > 0 {
 			record.From, record.First, record.Last, record.To = hop.At(i.From), hop.At(i.First), hop.At(i.Last), hop.At(i.To)
@@ -119,6 +128,9 @@ func (t *Table) begin(r Request, named map[string]*Record, final hop.Time) *api.
 		again := named[old.Name] != nil || old.Flows == 0 && leaseDigests[old.Digest]
 		if again && old.State == api.ImportOpen {
 			hold.At = min(hold.At, t.hold(old.Source).At)
+		}
+		if sent := named[old.Name]; sent != nil {
+			old.Origin = cmp.Or(old.Origin, sent.Origin)
 		}
 		switch {
 		case again && old.Flows == 0:

@@ -3,6 +3,7 @@ package ingesttest
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,6 +26,23 @@ func (c *Cluster) postImport(w http.ResponseWriter, r *http.Request) {
 		refusal = c.imports.Apply(imports.NewRequest(&req), hop.Time(max(0, c.FinalBefore.Unix())*1e9), 0)
 	}
 	answer(w, wire.Reply{Err: refusal}, true, api.Done{})
+}
+
+// Expire moves the start of history, and forgets the imports that were over by then.
+func (c *Cluster) Expire(before time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ExpiredBefore, c.FinalBefore = before, slices.MaxFunc([]time.Time{c.FinalBefore, before}, time.Time.Compare)
+	c.imports.Forget(0, hop.At(before))
+}
+
+// Restore leaves what a backup has, if the windows before a time were final.
+func (c *Cluster) Restore(final time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	kept := slices.DeleteFunc(c.state.Flows, func(f wire.Flow) bool { return f.Time >= final.UnixNano() })
+	c.FinalBefore, c.batches, c.state = final, map[batchName][]wire.Flow{}, State{Flows: kept, Sources: map[string]Source{}}
+	c.imports.Forget(hop.At(final), hop.Forever)
 }
 
 // Imports returns what the cluster tells an import.

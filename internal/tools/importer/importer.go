@@ -65,6 +65,8 @@ type Result struct {
 	EffectiveFrom   time.Time
 	// Past counts the lease events from before all history that were left out.
 	Past int
+	// Expired counts the flows from before all history that an earlier command has dealt with.
+	Expired int
 	// Skipped counts the flows that SkipCovered left out. Marked says that some may be in no import.
 	Skipped int
 	Marked  bool
@@ -298,7 +300,7 @@ func (im *importer) sendFlows(ctx context.Context) error {
 			due, sources = append(due, p), append(sources, sourcesOf(p)...)
 		}
 	}
-	im.sent(im.tooOld + im.result.Skipped + im.result.Flows[client.Duplicate])
+	im.sent(im.tooOld + im.result.Expired + im.result.Skipped + im.result.Flows[client.Duplicate])
 	if err := im.state(ctx, sources, false); err != nil {
 		return err
 	}

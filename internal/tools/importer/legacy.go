@@ -67,7 +67,9 @@ func legacyImports(earlier *api.ImportsAnswer) (imports []api.Import, lengths ma
 		default:
 			i.Flows, i.First, i.Last = cmp.Or(i.Flows, math.MaxInt32), time.Unix(0, slices.Min(saved)), time.Unix(0, slices.Max(saved))
 		}
-		imports = append(imports, i)
+		if i.State != api.ImportDone || !i.Last.Before(earlier.ExpiredBefore) { // Sources outlast the record of an import that has expired.
+			imports = append(imports, i)
+		}
 	}
 	return imports, lengths
 }
@@ -142,24 +144,54 @@ func (im *importer) hasSentFor(ctx context.Context, s api.Source) (bool, error) 
 	return im.hasOpening(ctx, opening)
 }
 
-// hasOpening reports whether a file's flows of one scope begin with those that have a FLOWS-CHECKSUM.
-func (im *importer) hasOpening(ctx context.Context, opening string) (found bool, err error) {
+// hasOpening reports whether a file's flows of one scope, as some release read them, begin with those that have a FLOWS-CHECKSUM.
+func (im *importer) hasOpening(ctx context.Context, opening string) (bool, error) {
+	for _, p := range im.pieces { // Such a one has the very batches that the file had before it grew.
+		if found, err := im.opensWith(ctx, p.flows, opening); found || err != nil {
+			return found, err
+		}
+	}
+	for _, f := range im.set.Files {
+		found, err := im.opensWith(ctx, f, opening)
+		for _, b := range slices.CompactFunc(slices.Clone(f.Batches), func(a, b *records.Batch) bool { return a.Scope == b.Scope }) {
+			var former *records.File
+			if !found && err == nil {
+				former, err = im.set.AsReadBy(ctx, records.Release041, f, b.Scope)
+			}
+			if former != nil && err == nil {
+				found, err = im.opensWith(ctx, former, opening)
+			}
+		}
+		if found || err != nil {
+			return found, err
+		}
+	}
+	return false, nil
+}
+
+// opensWith takes each batch in the order of its times, as release 0.4.1 did.
+func (im *importer) opensWith(ctx context.Context, f *records.File, opening string) (found bool, err error) {
 	var length int
 	var want uint64
 	_, _ = fmt.Sscanf(opening, "%d-%x", &length, &want)
 	var data []byte
-	for _, f := range im.set.Files {
-		sum, n, stream, scope := xxhash.New(), 0, wire.Scope(""), api.Scope{}
-		err = cmp.Or(err, im.set.EachFlow(ctx, f, func(flow *wire.Flow, of wire.Scope) {
-			if of != stream {
-				sum, n, stream = xxhash.New(), 0, of
-				scope, _ = of.API()
-			}
-			data = append(records.AppendForHash(data[:0], []wire.Flow{*flow}), networkOf(flow, scope)...)
+	var flows []wire.Flow
+	sum, n := xxhash.New(), 0
+	for i, b := range f.Batches {
+		if i > 0 && b.Scope != f.Batches[i-1].Scope {
+			sum, n = xxhash.New(), 0
+		}
+		flows, err = im.set.Flows(flows[:0], b)
+		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+			return false, err
+		}
+		scope, _ := b.Scope.API()
+		for j := range flows {
+			data = append(records.AppendForHash(data[:0], flows[j:j+1]), networkOf(&flows[j], scope)...)
 			_, _ = sum.Write(data)
 			n++
 			found = found || n == length && sum.Sum64() == want
-		}))
+		}
 	}
-	return found, err
+	return found, nil
 }

@@ -16,7 +16,8 @@ import (
 
 // Equal rows may be different calls, so rows can't show what a file repeats. A plan uses two facts instead:
 //
-//  1. A run of flows with the digest of an earlier import of the feed is that import.
+//  1. A run of flows with the digest of an earlier import of the feed is that import. So are the
+//     rows that an import's origin names, in a file that begins as the import's did.
 //  2. Any other flow is new only if no earlier import of the feed covers its time, apart
 //     from those of the first kind, whose rows are at hand for checkEqualRows.
 
@@ -32,6 +33,10 @@ type piece struct {
 	watched span
 	// known says that the cluster has accepted the import before, and counted that all its flows are in.
 	known, counted bool
+	// handled says that a command which had these rows has finished.
+	handled bool
+	// before has the digests of the file's other imports, the last of which this one's is chained to.
+	before []string
 }
 
 // A planner cuts the files of a command into pieces.
@@ -49,18 +54,16 @@ type planner struct {
 
 // plan fills in pieces, or refuses the files.
 func (im *importer) plan(ctx context.Context) error {
-	im.pieces, im.gaps, im.tooOld, im.result.Skipped, im.result.Marked = nil, im.gapsOfFiles(), 0, 0, false
+	im.pieces, im.gaps, im.tooOld, im.result.Expired, im.result.Skipped, im.result.Marked = nil, im.gapsOfFiles(), 0, 0, 0, false
 	p := im.newPlanner()
 	var unknown []*piece
 	for _, f := range im.set.Files {
 		streams, err := p.streamsOf(ctx, f)
 		for i := 0; i < len(streams) && err == nil; i++ {
-			var rest *piece
-			if rest, err = p.recognize(ctx, f, streams[i]); rest != nil {
-				unknown = append(unknown, rest)
-			}
-			if rest != nil && rest.flows == streams[i] {
-				err = p.checkOtherObservers(ctx, rest)
+			var rest []*piece
+			rest, err = p.recognizeStream(ctx, f, streams[i])
+			if unknown = append(unknown, rest...); len(rest) == 1 && rest[0].flows == streams[i] && err == nil {
+				err = p.checkOtherObservers(ctx, rest[0])
 			}
 		}
 		if err != nil {
@@ -101,7 +104,7 @@ func (p *planner) streamsOf(ctx context.Context, f *records.File) ([]*records.Fi
 	case f.Batches[0].Scope == f.Batches[len(f.Batches)-1].Scope || p.byDigest[f.ID] != nil:
 		return []*records.File{f}, nil
 	}
-	_, streams, err := records.Split(ctx, p.set, f, func(_ *wire.Flow, scope wire.Scope) wire.Scope { return scope })
+	_, streams, err := records.Split(ctx, p.set, f, func(_ *wire.Flow, scope wire.Scope, _ records.Position) wire.Scope { return scope })
 	return streams, err
 }
 
@@ -115,7 +118,7 @@ func (p *planner) newPiece(file, flows *records.File, digest string) *piece {
 	i.From, i.To = i.First, i.Last
 	scope, _ := flows.Batches[0].Scope.API()
 	if flows.Batches[0].Scope == flows.Batches[len(flows.Batches)-1].Scope {
-		i.Network = scope.Network
+		i.Network, i.Origin = scope.Network, originOf(file, flows)
 	}
 	watched := spanOf(file)
 	if watched.first < p.expiredBefore() {
@@ -129,7 +132,8 @@ func (p *planner) add(c *piece) {
 		c.known = earlier.State == api.ImportDone
 		c.Distinct = c.Distinct || c.known // It has counted, whatever it shares time with.
 	} else if earlier != nil {
-		c.known, c.counted = true, earlier.State == api.ImportDone && earlier.Uncounted == 0
+		expiring := c.First.UnixNano() < p.expiredBefore() // The cluster would refuse batches that it has counted.
+		c.known, c.counted = true, earlier.State == api.ImportDone && (earlier.Uncounted == 0 || expiring)
 	}
 	if p.named[c.Name] {
 		return
@@ -138,12 +142,13 @@ func (p *planner) add(c *piece) {
 }
 
 // recognize adds the earlier imports that some of a file's flows begin with, one after another. It returns the rest, if any.
-func (p *planner) recognize(ctx context.Context, file, flows *records.File) (*piece, error) {
+// The file's other flows have the imports with the digests before.
+func (p *planner) recognize(ctx context.Context, file, flows *records.File, before []string) (*piece, error) {
 	parts := []*records.File{flows}
-	ends, digests, err := p.leadingImports(ctx, file, flows)
+	ends, digests, err := p.leadingImports(ctx, file, flows, before)
 	if len(ends) > 0 && ends[0] < flows.Flows && err == nil {
 		n := 0
-		_, parts, err = records.Split(ctx, p.set, flows, func(*wire.Flow, wire.Scope) int {
+		_, parts, err = records.Split(ctx, p.set, flows, func(*wire.Flow, wire.Scope, records.Position) int {
 			n++
 			part, _ := slices.BinarySearch(ends, n)
 			return part
@@ -158,24 +163,34 @@ func (p *planner) recognize(ctx context.Context, file, flows *records.File) (*pi
 	if len(parts) == len(digests) {
 		return nil, nil
 	}
-	rest := parts[len(digests)]
-	return p.newPiece(file, rest, chained(digests, rest.ID)), nil
+	flows, before = parts[len(digests)], slices.Concat(before, digests)
+	digest := chained(before, flows.ID)
+	for slices.Contains(before, digest) { // Equal rows of one file are different calls.
+		digest = nameAfter(digest, flows.ID)
+	}
+	rest := p.newPiece(file, flows, digest)
+	rest.before = before
+	return rest, nil
 }
 
 // chained returns the digest of the flows with an ID, as they go on from some imports. A file may grow twice by equal rows.
 func chained(before []string, id string) string {
-	if len(before) == 0 {
+	if len(before) == 0 || before[len(before)-1] == unchained {
 		return id
 	}
 	return nameAfter(before[len(before)-1], id)
 }
 
+// unchained ends a list of digests, for flows that go on from none of them.
+const unchained = ""
+
 // leadingImports returns the digests of those imports, and after how many flows each ends.
-func (p *planner) leadingImports(ctx context.Context, file, flows *records.File) (ends []int, digests []string, err error) {
+func (p *planner) leadingImports(ctx context.Context, file, flows *records.File, before []string) (ends []int, digests []string, err error) {
+	isImport := func(digest string) bool { return p.byDigest[digest] != nil && !slices.Contains(before, digest) }
 	switch {
 	case len(p.byDigest) == 0:
 		return nil, nil, nil
-	case p.byDigest[flows.ID] != nil:
+	case isImport(flows.ID):
 		return []int{flows.Flows}, []string{flows.ID}, nil
 	}
 	// whole is of the flows from the start, so that a longer import takes the place of shorter ones that it begins with.
@@ -188,7 +203,7 @@ func (p *planner) leadingImports(ctx context.Context, file, flows *records.File)
 		}
 		oneSecond = oneSecond && flow.Time == runBegan && flow.SrcPort == 0
 		if run.Add(flow); run != whole && n <= longest {
-			if whole.Add(flow); p.lengths[n] && p.byDigest[whole.ID(scope)] != nil {
+			if whole.Add(flow); p.lengths[n] && isImport(whole.ID(scope)) {
 				ends, digests, proven, run, runBegan = nil, nil, 0, whole, began
 				oneSecond = oneSecond && flow.Time == began
 			}
@@ -196,12 +211,15 @@ func (p *planner) leadingImports(ctx context.Context, file, flows *records.File)
 		if !p.lengths[run.Flows] {
 			return
 		}
-		id := run.ID(scope)
-		for _, digest := range []string{chained(digests, id), id} { // The second is of a run that came as a file of its own.
-			if p.byDigest[digest] != nil && !slices.Contains(digests, digest) {
+		id, after := run.ID(scope), digests
+		if len(after) == 0 {
+			after = before
+		}
+		for _, digest := range []string{chained(after, id), id} { // The second is of a run that came as a file of its own.
+			if isImport(digest) && !slices.Contains(digests, digest) {
 				ends, digests, run = append(ends, n), append(digests, digest), new(records.Digest)
 				// A log that was cut within a second may begin with other calls that look like all of that second's.
-				if !oneSecond || p.SkipCovered || readFrom(p.byDigest[digest], file) && !p.hasWhole(digest) || digest != id && (runBegan != began || n == flows.Flows) {
+				if !oneSecond || p.SkipCovered || sameInode(p.byDigest[digest], file) && !p.hasWhole(digest) || digest != id && (runBegan != began || n == flows.Flows) {
 					proven = len(ends)
 				}
 				return
@@ -247,17 +265,19 @@ func (p *planner) place(ctx context.Context, c *piece) (err error) {
 	}
 	keys, parts := []key{keyAt(c.First.UnixNano())}, []*records.File{c.flows}
 	if keys[0] != keyAt(c.Last.UnixNano()) {
-		keys, parts, err = records.Split(ctx, p.set, c.flows, func(flow *wire.Flow, _ wire.Scope) key { return keyAt(flow.Time) })
+		keys, parts, err = records.Split(ctx, p.set, c.flows, func(flow *wire.Flow, _ wire.Scope, _ records.Position) key { return keyAt(flow.Time) })
 	}
 	for i := 0; i < len(keys) && err == nil; i++ {
 		rest, named := c, len(p.named)
 		if len(parts) > 1 { // An earlier command may have cut the file alike.
-			rest, err = p.recognize(ctx, c.file, parts[i])
+			rest, err = p.recognize(ctx, c.file, parts[i], append(slices.Clip(c.before), unchained))
 		}
 		switch {
 		case rest == nil:
 		case rest.flows != parts[i] && len(p.named) > named: // The imports that it begins with are at hand, and cover nothing.
 			err = p.place(ctx, rest)
+		case keys[i].tooOld && c.handled:
+			p.result.Expired += rest.Flows
 		case keys[i].tooOld:
 			p.tooOld += rest.Flows
 		case !keys[i].covered:

@@ -35,6 +35,7 @@ func (r Result) Print(w io.Writer) {
 	line(r.TooLate > 0, "TOO LATE: %d of the lease events are from before the settled time, and count only for flows from %s on.",
 		r.TooLate, r.EffectiveFrom.UTC().Format(time.RFC3339))
 	line(r.Past > 0, "%d more lease events are from before all history and would change nothing, so they were left out.", r.Past)
+	line(r.Expired > 0, "%d more flows, which an earlier command had, are from before all history, so they were left out.", r.Expired)
 	line(refused > 0, "REFUSED: %d flows were not saved, since they are from before the cluster's history.", refused)
 	for _, file := range r.Replaced {
 		line(true, "This took over an unfinished import of %s, which had other lease events. Those that it had sent still count.", file)

@@ -33,6 +33,8 @@ type collector struct {
 	set     *Set
 	file    *File
 	streams map[wire.Scope]*stream
+	// rows counts each scope's so far.
+	rows    map[wire.Scope]int
 	scratch []byte
 	mirrors mirrors
 	// reports holds the flows that name their observer until all are read, and reported counts them.
@@ -52,12 +54,14 @@ type collector struct {
 type stream struct {
 	scope   wire.Scope
 	open    []wire.Flow
+	at      []Position // Of the open flows.
 	batches []*Batch
 	digest  hash.Hash
 }
 
 func newCollector(s *Set, name string) *collector {
-	c := &collector{set: s, file: &File{Name: name, requests: map[batchName]uint64{}}, streams: map[wire.Scope]*stream{}, reports: map[wire.Scope][]report{}}
+	file := &File{Name: name, requests: map[batchName]uint64{}, former: map[wire.Scope][]*extent{}}
+	c := &collector{set: s, file: file, streams: map[wire.Scope]*stream{}, rows: map[wire.Scope]int{}, reports: map[wire.Scope][]report{}}
 	c.staging.SetLimit(maxParsers)
 	return c
 }
@@ -67,15 +71,16 @@ func (c *collector) take(p parsed) error {
 	c.file.Missed.add(p.missed)
 	c.file.ICMPRows += p.icmpRows
 	for scope, flows := range p.flows {
-		c.mirrors.add(*flows)
-		c.addFlows(scope, *flows)
+		if c.mirrors.add(*flows); p.apart[scope] == nil {
+			c.addFlows(scope, *flows)
+		}
 	}
-	for scope, reports := range p.reports {
-		c.mirrors.add(mapped(reports, func(r report) wire.Flow { return r.Flow }))
-		if c.reported += len(reports); c.reported > maxReports {
+	for scope, apart := range p.apart {
+		c.mirrors.add(mapped(apart.reports, func(r report) wire.Flow { return r.Flow }))
+		if c.reported += len(apart.reports); c.reported > maxReports {
 			return errTooManyReports
 		}
-		c.reports[scope] = append(c.reports[scope], reports...)
+		c.addAmong(scope, *cmp.Or(p.flows[scope], new([]wire.Flow)), apart)
 	}
 	for _, r := range p.requests {
 		if err := c.addRequest(r); err != nil {
@@ -90,14 +95,37 @@ func (c *collector) take(p parsed) error {
 	return c.set.addLeases(&p)
 }
 
+// addAmong adds a block's rows of one scope. Its flows have the numbers that the unlisted rows leave.
+func (c *collector) addAmong(scope wire.Scope, flows []wire.Flow, apart *rowsApart) {
+	base := c.rows[scope]
+	for _, row := range apart.unlisted {
+		n := base + row - c.rows[scope]
+		c.addFlows(scope, flows[:n])
+		flows = flows[n:]
+		c.rows[scope]++
+	}
+	c.addFlows(scope, flows)
+	for _, r := range apart.reports {
+		r.Row += base
+		c.reports[scope] = append(c.reports[scope], r)
+	}
+	c.shelveFormer(scope, apart.former, base)
+}
+
+func (c *collector) addFolded(scope wire.Scope, reports []report, witnessDenials bool) {
+	records, repeats := foldReports(reports, witnessDenials)
+	for i := range records {
+		c.addAt(c.stream(scope), &records[i].Flow, records[i].Position)
+	}
+	c.file.RepeatedRows += repeats
+}
+
 func (c *collector) addReports() error {
 	for scope, reports := range c.reports {
 		if err := c.set.compareReports(c.file, scope, reports); err != nil {
 			return err
 		}
-		records, repeats := foldReports(reports)
-		c.addFlows(scope, records)
-		c.file.RepeatedRows += repeats
+		c.addFolded(scope, reports, true)
 	}
 	c.reports = nil
 	return nil
@@ -124,26 +152,37 @@ func (c *collector) addRequest(r namedBatch) error {
 	return nil
 }
 
+// addFlows adds the next rows of a scope.
 func (c *collector) addFlows(scope wire.Scope, flows []wire.Flow) {
-	c.file.Flows += len(flows)
-	for len(flows) > 0 {
-		s := c.streams[scope]
-		if s == nil {
-			s = &stream{scope: scope, digest: sha256.New()}
-			c.streams[scope] = s
-		}
-		n := min(len(flows), batchFlows-len(s.open))
-		s.open, flows = append(s.open, flows[:n]...), flows[n:]
-		if len(s.open) == batchFlows {
-			c.cut(s)
-			s.open = make([]wire.Flow, 0, batchFlows)
-		}
+	if len(flows) == 0 {
+		return
+	}
+	s, base := c.stream(scope), c.rows[scope]
+	for i := range flows {
+		c.addAt(s, &flows[i], Position{Row: base + i})
+	}
+	c.rows[scope] += len(flows)
+}
+
+// stream returns that of a scope, to which a flow must then be added.
+func (c *collector) stream(scope wire.Scope) *stream {
+	if c.streams[scope] == nil {
+		c.streams[scope] = &stream{scope: scope, digest: sha256.New()}
+	}
+	return c.streams[scope]
+}
+
+func (c *collector) addAt(s *stream, flow *wire.Flow, at Position) {
+	c.file.Flows++
+	if s.open, s.at = append(s.open, *flow), append(s.at, at); len(s.open) == batchFlows {
+		c.cut(s)
+		s.open, s.at = make([]wire.Flow, 0, batchFlows), make([]Position, 0, batchFlows)
 	}
 }
 
 // cut stages a stream's open flows, and gives up their slice.
 func (c *collector) cut(s *stream) {
-	flows, b := s.open, &Batch{Scope: s.scope}
+	flows, positions, b := s.open, s.at, &Batch{Scope: s.scope}
 	s.batches = append(s.batches, b)
 	s.digest.Write(c.bytesOf(flows))
 	c.staging.Go(func() error {
@@ -157,6 +196,10 @@ func (c *collector) cut(s *stream) {
 		}
 		if places := placesOf(flows); err == nil && places != nil {
 			b.places, err = c.set.put(places, batch.Earliest)
+		}
+		b.rows = rowsOf(flows, positions)
+		if data := encodePositions(positions, b.rows.Start); err == nil && data != nil {
+			b.positions, err = c.set.put(data, batch.Earliest)
 		}
 		return err
 	})

@@ -218,7 +218,7 @@ func (f *csvFormat) hidesRecord(record []byte) bool {
 	rows := 0
 	for line := range bytes.Lines(record) {
 		values, _ := f.reader(bytes.ReplaceAll(line, []byte(`"`), nil)).Read()
-		if p := (parser{Options: f.opts}); f.addRow(&p, new(row), values) == nil && len(p.flows)+len(p.events)+len(p.reports) > 0 {
+		if p := (parser{Options: f.opts}); f.addRow(&p, new(row), values) == nil && len(p.flows)+len(p.events)+len(p.apart) > 0 {
 			rows++
 		}
 	}

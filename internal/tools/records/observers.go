@@ -23,8 +23,7 @@ var errTooManyReports = fmt.Errorf("over %d rows name their observer, and must b
 type report struct {
 	wire.Flow
 	observer uint64
-	// place is its row among the reports, once they are all read.
-	place int
+	Position
 }
 
 func (r report) connection() wire.Flow {
@@ -34,33 +33,36 @@ func (r report) connection() wire.Flow {
 // foldReports makes one flow of each run of a connection's reports that are by different observers, and
 // within observerSkew. The flow is the first in the file, and failed if any did. The others stay
 // as witnesses, since they may be of another call, or another tenant's. The file's order is kept,
-// so that a log which has grown begins with the same records.
-func foldReports(reports []report) (records []wire.Flow, repeats int) {
-	for i := range reports {
-		reports[i].place = i
-	}
+// so that a log which has grown begins with the same records. A report at the flow's very instant is left
+// out, unless witnessDenials is set and it is what fails the flow, which may have been imported before it.
+func foldReports(reports []report, witnessDenials bool) (records []report, repeats int) {
 	slices.SortFunc(reports, func(a, b report) int {
 		if order := compareFlows(a.connection(), b.connection()); order != 0 {
 			return order
 		}
-		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.place, b.place))
+		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Row, b.Row))
 	})
-	byPlace, kept := func(a, b report) int { return cmp.Compare(a.place, b.place) }, reports[:0]
+	byPlace, kept := func(a, b report) int { return cmp.Compare(a.Row, b.Row) }, reports[:0]
 	for len(reports) > 0 {
 		n := 1
 		for n < len(reports) && reports[n].repeats(reports[:n]) {
 			n++
 		}
-		first := slices.MinFunc(reports[:n], byPlace)
-		for _, r := range reports[:n] {
-			if first.Failed, r.Witness = first.Failed || r.Failed, true; r.Time != first.Time {
+		slices.SortFunc(reports[:n], byPlace)
+		first := reports[0]
+		for _, r := range reports[1:n] {
+			denies := r.Failed && !first.Failed
+			if denies {
+				first.Failed, first.FailedBy = true, r.Row
+			}
+			if r.Witness = true; r.Time != first.Time || denies && witnessDenials {
 				kept = append(kept, r)
 			}
 		}
 		kept, reports, repeats = append(kept, first), reports[n:], repeats+n-1
 	}
 	slices.SortFunc(kept, byPlace)
-	return mapped(kept, func(r report) wire.Flow { return r.Flow }), repeats
+	return kept, repeats
 }
 
 // maxCompared connections and minutes take about 200 MB. Later ones are only looked up.

@@ -23,7 +23,7 @@ func TestAConnectionThatSeveralObserversReportCountsOnce(t *testing.T) {
 		"two connections":           {row(1, "leaf", 41000, "accept") + row(1, "spine", 41001, "accept"), "1 1"},
 		"no source ports":           {row(1, "leaf", 0, "accept") + row(1, "spine", 0, "accept"), "1 1"},
 		"a failover":                {row(1, "a", 41000, "accept") + row(11, "a", 41000, "accept") + row(21, "b", 41000, "accept") + row(31, "b", 41000, "accept"), "1 11 21? 31"},
-		"only one saw it fail":      {row(1, "leaf", 41000, "accept") + row(1, "spine", 41000, "reject"), "1!"},
+		"only one saw it fail":      {row(1, "leaf", 41000, "accept") + row(1, "spine", 41000, "reject"), "1! 1!?"},
 	} {
 		for _, column := range []string{"exporter", "interface-id", "SamplerAddress"} {
 			set := mustLoad(t, "time,"+column+",src_ip,src_port,dst,action\n"+tc.rows, Options{})

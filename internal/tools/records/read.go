@@ -82,12 +82,20 @@ type parsed struct {
 	flows    scopedFlows
 	events   []Event
 	requests []namedBatch
-	reports  map[wire.Scope][]report
+	apart    map[wire.Scope]*rowsApart
 	hubble   hubbleEvents
 	ignored  ignored
 	icmpRows int
 	// missed is what the bodies without flows say.
 	missed Missed
+}
+
+// rowsApart has a block's rows of one scope that are not just flows.
+type rowsApart struct {
+	reports []report
+	former  []formerRow
+	// unlisted has the numbers of those that are not among the block's flows.
+	unlisted []int
 }
 
 // A parser reads one block.

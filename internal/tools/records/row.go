@@ -122,10 +122,6 @@ func (p *parser) noteUnread(r *row) {
 }
 
 func (p *parser) addFlow(to *scopedFlows, r *row, o origin) error {
-	if isICMP[strings.ToLower(string(r.cells[fieldProtocol]))] { // Its ports are a type and a code, and an error's sender calls nobody.
-		p.icmpRows++
-		return nil
-	}
 	at, timeErr := p.timeOf(r, true)
 	// The source port never matters, so it may be left out.
 	src, srcErr := endpoint("src", r.takeFirst(fieldSrc, fieldSrcIP, fieldSource), r.take(fieldSrcPort), r.read&(1<<fieldSrcIP) != 0, "0")
@@ -138,15 +134,28 @@ func (p *parser) addFlow(to *scopedFlows, r *row, o origin) error {
 	scope, scopeErr := p.scopeOf(r, o)
 	f := api.Flow{Time: at, Src: src, Dst: dst, Failed: failed}
 	kindErr := r.takeRecordKind(&f)
-	if err := cmp.Or(timeErr, srcErr, dstErr, failedErr, kindErr, scopeErr, f.Check(), r.checkEnds(f)); err != nil {
-		return err
-	}
-	if r.has(fieldObserver) && src.Port() != 0 && f.Counts() && to == &p.flows {
-		if p.reports == nil {
-			p.reports = map[wire.Scope][]report{}
+	err, inBody := cmp.Or(timeErr, srcErr, dstErr, failedErr, kindErr, scopeErr, f.Check(), r.checkEnds(f)), to != &p.flows
+	switch {
+	case isICMP[strings.ToLower(string(r.cells[fieldProtocol]))]: // Its ports are a type and a code, and an error's sender calls nobody.
+		if p.icmpRows++; err == nil && !inBody {
+			apart, skipped := p.setApart(scope, r, f)
+			apart.unlisted = append(apart.unlisted, skipped.Row)
 		}
-		p.reports[scope] = append(p.reports[scope], report{Flow: wire.FlowFrom(f), observer: xxhash.Sum64String(string(r.take(fieldObserver)))})
-	} else {
+		return nil
+	case err != nil:
+		return err
+	// Zeek's OTH says that no opener was seen, and takes whoever spoke first. That needs the ports' support.
+	case f.Counts() && !f.Failed && portClass(f.Src.Port()) <= portClass(f.Dst.Port()) && r.saysMidstream():
+		if !inBody {
+			p.setApart(scope, r, f)
+		}
+		f.Undirected = true
+		to.add(scope, wire.FlowFrom(f))
+	case r.isReport(f) && !inBody:
+		r.take(fieldObserver)
+		apart, report := p.setApart(scope, r, f)
+		apart.reports, apart.unlisted = append(apart.reports, report), append(apart.unlisted, report.Row)
+	default:
 		to.add(scope, wire.FlowFrom(f))
 	}
 	if r.has(fieldSampling) {
@@ -154,6 +163,29 @@ func (p *parser) addFlow(to *scopedFlows, r *row, o origin) error {
 	}
 	p.noteUnread(r)
 	return nil
+}
+
+func (r *row) isReport(f api.Flow) bool {
+	return r.has(fieldObserver) && f.Src.Port() != 0 && f.Counts()
+}
+
+// setApart keeps the next row of a scope for the readings of earlier releases, and returns it with its number in the block.
+func (p *parser) setApart(scope wire.Scope, r *row, f api.Flow) (*rowsApart, report) {
+	if p.apart == nil {
+		p.apart = map[wire.Scope]*rowsApart{}
+	}
+	if p.apart[scope] == nil {
+		p.apart[scope] = new(rowsApart)
+	}
+	apart, next := p.apart[scope], report{Flow: wire.FlowFrom(f)}
+	if next.Row = len(apart.unlisted); p.flows[scope] != nil {
+		next.Row += len(*p.flows[scope])
+	}
+	if r.isReport(f) {
+		next.observer = xxhash.Sum64String(string(r.cells[fieldObserver]))
+	}
+	apart.former = append(apart.former, formerRow{next.Flow, next.observer, next.Row})
+	return apart, next
 }
 
 // takeRecordKind marks a witness or an undirected flow. Other tools have kinds of their own, and those are flows.
@@ -169,10 +201,6 @@ func (r *row) takeRecordKind(f *api.Flow) (err error) {
 		}
 	}
 	f.Undirected, err = parseBool(fieldUndirected, r.take(fieldUndirected))
-	// Zeek's OTH says that no opener was seen, and takes whoever spoke first. That needs the ports' support.
-	if f.Counts() && !f.Failed && portClass(f.Src.Port()) <= portClass(f.Dst.Port()) && r.saysMidstream() {
-		f.Undirected = true
-	}
 	return err
 }
 

@@ -61,6 +61,8 @@ type File struct {
 	// ID depends only on the file's flows, their scopes and their order, not on its name
 	// or format. It is empty if there are none.
 	ID string
+	// Inode tells the file from the others that its machine has had, whatever their names. It is empty if unknown.
+	Inode string
 	// SameAs names an earlier file with the same flows. If it is set, this one has no batches.
 	SameAs  string
 	Batches []*Batch
@@ -85,6 +87,8 @@ type File struct {
 	JoinedTo string
 
 	requests map[batchName]uint64 // The checksum of each request body, while the set loads.
+	// former has the rows that earlier releases read otherwise.
+	former map[wire.Scope][]*extent
 }
 
 // Missed tells of calls that a probe did not record: how many, or why it could not count them.
@@ -111,6 +115,9 @@ type Batch struct {
 	earliest, latest int64
 	// places has the place in the file of each flow, unless that is the order of their times, in which they are staged.
 	places extent
+	rows   Rows
+	// positions has that of each flow in the file's order, unless they are all of rows.
+	positions extent
 }
 
 type extent struct{ offset, size int64 }
@@ -174,17 +181,22 @@ func (s *Set) Close() {
 }
 
 func (s *Set) load(ctx context.Context, path string, input io.Reader, opts *Options) (*collector, error) {
+	var inode string
 	if path != Stdin {
 		f, err := os.Open(path)
 		if err != nil {
 			return nil, err
 		}
 		defer f.Close()
+		if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
+			inode = identify(f)
+		}
 		input = f
 	} else if path = "standard input"; input == nil {
 		return nil, errors.New("standard input can be read only once")
 	}
 	c := newCollector(s, path)
+	c.file.Inode = inode
 	if err := read(ctx, &meteredReader{ctx, input, opts.OnRead}, opts, c.take); err != nil {
 		return nil, c.end(err)
 	}

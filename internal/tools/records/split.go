@@ -13,15 +13,23 @@ import (
 )
 
 // EachFlow visits a file's flows in the file's order, with the scope of each. A flow is valid during its visit.
-func (s *Set) EachFlow(ctx context.Context, f *File, visit func(*wire.Flow, wire.Scope)) (err error) {
+func (s *Set) EachFlow(ctx context.Context, f *File, visit func(*wire.Flow, wire.Scope)) error {
+	return s.EachRow(ctx, f, func(flow *wire.Flow, scope wire.Scope, _ Position) { visit(flow, scope) })
+}
+
+// EachRow is EachFlow with positions.
+func (s *Set) EachRow(ctx context.Context, f *File, visit func(*wire.Flow, wire.Scope, Position)) (err error) {
 	var flows []wire.Flow
 	for _, b := range f.Batches {
 		flows, err = s.flowsInFileOrder(flows[:0], b)
-		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+		positions, positionsErr := s.get(b.positions)
+		if err = cmp.Or(err, positionsErr, context.Cause(ctx)); err != nil {
 			return err
 		}
+		at := Position{Row: b.rows.Start - 1}
 		for i := range flows {
-			visit(&flows[i], b.Scope)
+			at, positions = cutPosition(positions, at)
+			visit(&flows[i], b.Scope, at)
 		}
 	}
 	return nil
@@ -58,15 +66,16 @@ func (s *Set) flowsInFileOrder(buf []wire.Flow, b *Batch) ([]wire.Flow, error) {
 }
 
 // Split deals a file's flows out by their keys, which it returns in the order in which they came.
-// Each part has the ID and the batches that a file of just its flows would have.
-func Split[K comparable](ctx context.Context, s *Set, f *File, keyOf func(*wire.Flow, wire.Scope) K) (keys []K, parts []*File, err error) {
+// Each part has the ID and the batches that a file of just its flows would have, and they keep their positions. keyOf may change a flow.
+func Split[K comparable](ctx context.Context, s *Set, f *File, keyOf func(*wire.Flow, wire.Scope, Position) K) (keys []K, parts []*File, err error) {
 	collectors := map[K]*collector{}
-	err = s.EachFlow(ctx, f, func(flow *wire.Flow, scope wire.Scope) {
-		key := keyOf(flow, scope)
+	err = s.EachRow(ctx, f, func(flow *wire.Flow, scope wire.Scope, at Position) {
+		key := keyOf(flow, scope, at)
 		if collectors[key] == nil {
 			keys, collectors[key] = append(keys, key), newCollector(s, f.Name)
 		}
-		collectors[key].addFlows(scope, []wire.Flow{*flow})
+		c := collectors[key]
+		c.addAt(c.stream(scope), flow, at)
 	})
 	for _, key := range keys {
 		parts, err = append(parts, collectors[key].file), cmp.Or(err, collectors[key].seal())

@@ -1,0 +1,224 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"sort"
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/tools/records"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// A digest finds an import only after all those before it in its file, and only while its flows read the same. But a cluster
+// forgets imports, a later row may fail a flow, and releases differ. An origin finds each import by itself, whatever was appended.
+
+func originOf(file, flows *records.File) api.ImportOrigin {
+	scope := flows.Batches[0].Scope
+	all, own := file.Rows(scope), flows.Rows(scope)
+	return api.ImportOrigin{Rows: all.End, Sum: sumText(all.Sum, scope), Start: own.Start, End: own.End, Inode: inodeOf(file)}
+}
+
+func sumText(sum uint64, scope wire.Scope) string {
+	return strconv.FormatUint(sum+xxhash.Sum64String(string(scope)), 16)
+}
+
+func inodeOf(file *records.File) string {
+	if file.Inode == "" {
+		return ""
+	}
+	host, _ := os.Hostname()
+	return nameAfter(host, file.Inode)
+}
+
+func sameInode(i *api.Import, file *records.File) bool {
+	return i.Origin.Inode != "" && i.Origin.Inode == inodeOf(file)
+}
+
+// A claim is an import that has some of a file's rows.
+type claim struct {
+	*api.Import
+	// former has its flows, if an earlier release made others of those rows.
+	former *piece
+}
+
+// recognizeStream adds the earlier imports that are among a file's flows of one scope, and returns the rest.
+func (p *planner) recognizeStream(ctx context.Context, file, stream *records.File) ([]*piece, error) {
+	rest, err := p.recognize(ctx, file, stream, nil)
+	if rest == nil {
+		return nil, err
+	}
+	claims, err := p.claimsByOrigin(ctx, rest, stream)
+	if err == nil {
+		claims, err = p.completeClaims(ctx, rest, claims)
+	}
+	for _, release := range records.Releases {
+		if err == nil && len(p.absentWithin(rest)) > len(claims) {
+			claims, err = p.addFormerClaims(ctx, release, rest, claims)
+		}
+	}
+	if err != nil || len(claims) == 0 {
+		return []*piece{rest}, err
+	}
+	return p.deal(ctx, rest, claims)
+}
+
+// absentWithin returns the imports that are not at hand, and whose times allow them to be among a piece's flows.
+func (p *planner) absentWithin(c *piece) (absent []*api.Import) {
+	for n := range p.imports {
+		if i := &p.imports[n]; !p.named[i.Name] && c.Overlaps(i) {
+			absent = append(absent, i)
+		}
+	}
+	return absent
+}
+
+// claimsByOrigin returns the imports that may be among rest, and were read from a file with which its stream begins.
+func (p *planner) claimsByOrigin(ctx context.Context, rest *piece, stream *records.File) (claims []claim, err error) {
+	absent := slices.DeleteFunc(p.absentWithin(rest), func(i *api.Import) bool { return i.Origin.Rows <= 0 })
+	if len(absent) == 0 {
+		return nil, nil
+	}
+	var lengths []int
+	for _, i := range absent {
+		lengths = append(lengths, i.Origin.Rows)
+	}
+	slices.Sort(lengths)
+	// The rows before telling are of one whole second and have no source ports, so the next log may well begin alike.
+	sums, telling, began := make([]uint64, len(lengths)+1), rest.Origin.Rows, int64(0)
+	err = p.set.EachRow(ctx, stream, func(flow *wire.Flow, _ wire.Scope, at records.Position) {
+		sums[sort.SearchInts(lengths, at.Row+1)] += at.Sum(flow)
+		if began = cmp.Or(began, flow.Time); flow.Time != began || began%1e9 != 0 || flow.SrcPort != 0 {
+			telling = min(telling, at.Row)
+		}
+	})
+	for n := range lengths {
+		sums[n+1] += sums[n]
+	}
+	for _, i := range absent {
+		begins := i.Origin.Sum == sumText(sums[sort.SearchInts(lengths, i.Origin.Rows)], stream.Batches[0].Scope)
+		if begins && (i.Origin.Rows > telling || p.SkipCovered || sameInode(i, rest.file) && !p.hasWhole(i.Digest)) {
+			claims = append(claims, claim{Import: i})
+		}
+	}
+	return claims, err
+}
+
+// unclaimed is the index of no claim.
+const unclaimed = -1
+
+// claimant returns a function that gives the index of the first claim on a flow.
+func claimant(claims []claim) func(*wire.Flow, records.Position) int {
+	var bounds []int
+	for _, c := range claims {
+		bounds = append(bounds, c.Origin.Start, c.Origin.End)
+	}
+	slices.Sort(bounds)
+	bounds = slices.Compact(bounds)
+	before := make([][]int, len(bounds)+1) // The claims on the rows just before each bound.
+	for i, c := range claims {
+		for n := sort.SearchInts(bounds, c.Origin.Start) + 1; n < len(bounds) && bounds[n] <= c.Origin.End; n++ {
+			before[n] = append(before[n], i)
+		}
+	}
+	return func(flow *wire.Flow, at records.Position) int {
+		for _, i := range before[sort.SearchInts(bounds, at.Row+1)] {
+			if timesOf(claims[i].Import).meets(span{flow.Time, flow.Time}) {
+				return i
+			}
+		}
+		return unclaimed
+	}
+}
+
+// completeClaims returns those that get all their flows from rest. Some rows of the others are another import's.
+func (p *planner) completeClaims(ctx context.Context, rest *piece, claims []claim) (complete []claim, err error) {
+	if len(claims) == 0 {
+		return nil, nil
+	}
+	counts, claimOn := map[int]int{}, claimant(claims)
+	err = p.set.EachRow(ctx, rest.flows, func(flow *wire.Flow, _ wire.Scope, at records.Position) { counts[claimOn(flow, at)]++ })
+	for i, c := range claims {
+		if counts[i] == c.Flows {
+			complete = append(complete, c)
+		}
+	}
+	if err != nil || len(complete) == len(claims) {
+		return complete, err
+	}
+	return p.completeClaims(ctx, rest, complete)
+}
+
+// addFormerClaims adds the further imports that a plan finds in rest's file as an earlier release read it.
+func (p *planner) addFormerClaims(ctx context.Context, release records.Release, rest *piece, claims []claim) ([]claim, error) {
+	former, err := p.set.AsReadBy(ctx, release, rest.file, rest.flows.Batches[0].Scope)
+	if former == nil || err != nil {
+		return claims, err
+	}
+	trial := (&importer{Options: Options{Feed: p.Feed, SkipCovered: p.SkipCovered}, set: p.set, earlier: p.earlier}).newPlanner()
+	unknown, err := trial.recognizeStream(ctx, former, former)
+	for _, c := range unknown {
+		if placeErr := trial.place(ctx, c); !errors.Is(placeErr, errMayRepeat) {
+			err = cmp.Or(err, placeErr)
+		}
+	}
+	claimed := map[string]bool{}
+	for _, c := range claims {
+		claimed[c.Name] = true
+	}
+	for _, c := range trial.pieces {
+		if p.byDigest[c.Digest] != nil && !p.named[c.Name] && !claimed[c.Name] {
+			c.file, c.Distinct = rest.file, c.Distinct || p.Distinct
+			claims = append(claims, claim{&c.Import, c})
+		}
+	}
+	return claims, err
+}
+
+// deal gives the claims their flows, and returns the others: the rows that were appended, and the earlier ones that no import has now.
+func (p *planner) deal(ctx context.Context, rest *piece, claims []claim) (unknown []*piece, err error) {
+	const handled, appended = unclaimed - 1, unclaimed - 2
+	read, finished, before, claimOn := 0, 0, slices.Clone(rest.before), claimant(claims)
+	for _, c := range slices.SortedStableFunc(slices.Values(claims), func(a, b claim) int { return cmp.Compare(a.Origin.End, b.Origin.End) }) {
+		read, before = max(read, c.Origin.End), append(before, c.Digest)
+		if p.byDigest[c.Digest].State == api.ImportDone {
+			finished = max(finished, c.Origin.End)
+		}
+		if c.former != nil {
+			p.add(c.former)
+		}
+	}
+	keys, parts, err := records.Split(ctx, p.set, rest.flows, func(flow *wire.Flow, _ wire.Scope, at records.Position) int {
+		switch i := claimOn(flow, at); {
+		case i != unclaimed:
+			flow.Failed = flow.Failed && at.FailedBy < claims[i].Origin.Rows // An import's batches never change.
+			return i
+		case at.Row >= read:
+			return appended
+		case at.Row < finished:
+			return handled
+		}
+		return unclaimed
+	})
+	for n := 0; n < len(keys) && err == nil; n++ {
+		if keys[n] > unclaimed {
+			p.add(p.newPiece(rest.file, parts[n], claims[keys[n]].Digest))
+		}
+	}
+	for _, key := range []int{appended, unclaimed, handled} {
+		var c *piece
+		if n := slices.Index(keys, key); n >= 0 && err == nil {
+			c, err = p.recognize(ctx, rest.file, parts[n], before)
+		}
+		if c != nil {
+			c.handled, unknown, before = key == handled, append(unknown, c), append(slices.Clip(c.before), c.Digest)
+		}
+	}
+	return unknown, err
+}

@@ -1,0 +1,175 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
+	"github.com/leasemap/leasemap/wire"
+)
+
+const firewallHeader = "time,exporter,src_ip,src_port,dst,proto,action\n"
+
+func firewallRow(second int, exporter string, port int, rest string) string {
+	return fmt.Sprintf("%d,%s,10.0.0.1,%d,10.0.0.2:443,%s\n", start+second, exporter, port, rest)
+}
+
+// A loggedCall is a second and a source port.
+type loggedCall [2]int
+
+// A firewallLog has whole seconds, and rows that are out of order, have no port, are of ICMP, or deny an earlier call.
+type firewallLog struct {
+	*rand.Rand
+	text        string
+	now, port   int
+	unconfirmed []loggedCall
+	calls       map[loggedCall]int
+}
+
+func (l *firewallLog) grow() {
+	for range 1 + l.IntN(8) {
+		l.now += l.IntN(3)
+		c := loggedCall{l.now - l.IntN(2)*l.IntN(4), 0}
+		switch kind := l.IntN(6); {
+		case kind == 0:
+			l.text += firewallRow(c[0], "a", 0, "icmp,allow")
+			continue
+		case kind <= 2 && len(l.unconfirmed) > 0:
+			c, l.unconfirmed = l.unconfirmed[0], l.unconfirmed[1:]
+			l.text += firewallRow(max(c[0], l.now-3), "b", c[1], []string{"tcp,allow", "tcp,deny"}[l.IntN(2)])
+			continue
+		case kind != 3:
+			l.port++
+			c[1] = l.port
+			l.unconfirmed = append(l.unconfirmed, c)
+		}
+		l.text += firewallRow(c[0], "a", c[1], "tcp,allow")
+		l.calls[c]++
+	}
+}
+
+func countedCalls(cluster *ingesttest.Cluster) map[loggedCall]int {
+	calls := map[loggedCall]int{}
+	for _, f := range cluster.State().Flows {
+		if f.Counts() {
+			calls[loggedCall{int(f.Time/1e9 - start), int(f.SrcPort)}]++
+		}
+	}
+	return calls
+}
+
+// failAfterSaving has each import fail at its first batch, which is saved.
+func failAfterSaving(a ingesttest.Attempt) ingesttest.Fault {
+	if carriesData(a) {
+		return ingesttest.Fault{Save: true, Refuse: api.CodeForbidden}
+	}
+	return ingesttest.Fault{}
+}
+
+func TestAGrowingLogCountsOnceThroughInterruptionsExpiryAndRestores(t *testing.T) {
+	for seed := range uint64(16) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			l := firewallLog{Rand: rand.New(rand.NewPCG(seed, 0)), text: firewallHeader, now: 5, port: 40000, calls: map[loggedCall]int{}}
+			cluster, opts, final, restored := ingesttest.Start(t), Options{Patience: time.Minute, Distinct: seed%2 == 0}, 0, 0
+			path := filepath.Join(t.TempDir(), "log")
+			for range 12 {
+				held := l.now - 3
+				if l.grow(); l.IntN(3) == 0 {
+					cluster.Inject(failAfterSaving)
+					if err := importAt(t, cluster, opts, path, l.text); err != nil && api.CodeOf(err) != api.CodeForbidden {
+						t.Fatal(err)
+					}
+					cluster.Inject(nil)
+					l.grow()
+				}
+				if final = max(final, held-l.IntN(8)); seed%4 < 2 {
+					cluster.Expire(time.Unix(int64(start+final), 0))
+				} else if l.IntN(3) == 0 {
+					restored = final
+					cluster.Restore(time.Unix(int64(start+final), 0))
+				}
+				if err := importAt(t, cluster, opts, path, l.text); err != nil {
+					t.Fatalf("%v\n%s", err, l.text)
+				}
+				got, isLate := countedCalls(cluster), func(c loggedCall, _ int) bool { return c[0] < restored }
+				maps.DeleteFunc(got, isLate)
+				if maps.DeleteFunc(l.calls, isLate); !maps.Equal(got, l.calls) {
+					t.Fatalf("the cluster has %v, want %v, of\n%s", got, l.calls, l.text)
+				}
+			}
+			if result, err := importPaths(t, cluster, opts, path); err != nil || result.Refusal != nil || result.Flows[client.Saved] > 0 || len(result.Holding) > 0 {
+				t.Errorf("the same log again gives %+v and %v", result, err)
+			}
+		})
+	}
+}
+
+func TestADenialOfAnImportedCallIsAFailedWitness(t *testing.T) {
+	cluster, allowed := ingesttest.Start(t), firewallHeader+firewallRow(1, "a", 40000, "tcp,allow")
+	mustImport(t, cluster, allowed)
+	for range 2 {
+		mustImport(t, cluster, allowed+firewallRow(1, "b", 40000, "tcp,deny"))
+	}
+	if got := cluster.State().Flows; len(got) != 2 || !got[1].Witness || !got[1].Failed {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestALogsSuccessorAtItsPathDoesNotPassForGrown(t *testing.T) {
+	cluster, path, rows := ingesttest.Start(t), filepath.Join(t.TempDir(), "log"), log(0, 20, noPort)
+	if err := errors.Join(importAt(t, cluster, Options{}, path, file(rows[:2])), os.Rename(path, path+".1")); err != nil {
+		t.Fatal(err)
+	}
+	for _, opts := range []Options{{}, {Distinct: true}} {
+		if err := importAt(t, cluster, opts, path, file(rows)); !errors.Is(err, errMayRepeat) {
+			t.Fatalf("got %v", err)
+		}
+	}
+	if _, err := importPaths(t, cluster, Options{Patience: time.Minute, Distinct: true}, path+".1", path); err != nil {
+		t.Fatal(err)
+	}
+	wantAllEnded(t, cluster, 22)
+}
+
+// formerLog has each kind of row that an earlier release read otherwise.
+var formerLog = firewallHeader + firewallRow(1, "a", 40001, "tcp,allow") + firewallRow(1, "b", 40001, "tcp,deny") +
+	firewallRow(0, "a", 0, "icmp,allow") + firewallRow(2, "a", 53, "tcp,OTH") + firewallRow(3, "a", 8, "icmp,allow") + firewallRow(3, "a", 40003, "tcp,allow")
+
+func TestALogIsKnownAsAnEarlierReleaseReadIt(t *testing.T) {
+	// Those releases gave formerLog these digests.
+	for digest, flows := range map[string]int{"8840a42724655e4d262360ab": 5, "21e1d1e1cc99c215165be4ed": 6} {
+		for _, done := range []bool{false, true} {
+			cluster, first, last := ingesttest.Start(t), time.Unix(start, 0), time.Unix(start+3, 0)
+			c, err := client.New(client.Config{Nodes: cluster.Nodes})
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(c.Close)
+			for _, finish := range []bool{false, done} {
+				i := api.Import{Name: digest, Digest: digest, Feed: api.DefaultFeed, From: first, First: first, Last: last, To: last, Flows: flows}
+				if err := c.Post(t.Context(), api.ImportsPath, api.ImportRequest{Source: commandPrefix + "old", Feed: i.Feed, HoldAt: first, Imports: []api.Import{i}, Finish: finish}, nil); err != nil {
+					t.Fatal(err)
+				}
+			}
+			for n := range 4 {
+				mustImport(t, cluster, formerLog+strings.Repeat(firewallRow(3, "a", 8, "icmp,allow")+firewallRow(3, "a", 50000, "tcp,allow"), n+1))
+				got := cluster.State().Flows
+				old := len(slices.DeleteFunc(slices.Clone(got), func(f wire.Flow) bool { return f.SrcPort == 50000 }))
+				if len(got)-old != n+1 || old != map[bool]int{false: flows}[done] || len(holding(cluster)) > 0 {
+					t.Fatalf("%s, done: %v, step %d: got %+v, and %q hold", digest, done, n, got, holding(cluster))
+				}
+			}
+		}
+	}
+}

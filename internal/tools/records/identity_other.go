@@ -1,0 +1,7 @@
+//go:build !linux && !darwin
+
+package records
+
+import "os"
+
+func identify(*os.File) string { return "" }
