@@ -6,10 +6,8 @@
 
 **Cause.** Each sighting counted as an error.
 
-**Fix.** Between two addresses, only the observation point that saw most errors counts.
+**Fix.** Between two addresses, only the observation point that saw most errors counts. An error that names no point, within 50 ms of the one before it, may be that one again. Two real errors are as far apart as their calls, so it refuses only a call within 50 ms of the one that the first refused.
 
-**Cost.** None.
+**Cost.** Without observation points, one error that is seen twice still fails two unanswered calls to one host that began within 50 ms. Two refused calls give the very same events.
 
-**Test.** `TestAnICMPErrorFailsTheUnansweredCallBeforeIt` in `internal/tools/records`.
-
-**Left.** Two sightings whose events name neither a node nor an observation point that differs are still two errors, as in the tester's script. It is expected to fail.
+**Test.** `TestAnICMPErrorFailsTheUnansweredCallBeforeIt` and `TestAnICMPErrorThatNamesNoPointFailsOneCallHoweverOftenItIsSeen` in `internal/tools/records`.

@@ -208,7 +208,7 @@ func (p *parser) addHubbleFlow(f *hubbleFlow) error {
 	}
 	flow := wire.FlowFrom(checked)
 	if f.saysUnreachable() {
-		p.hubble.errors = append(p.hubble.errors, icmpError{flow, xxhash.Sum64String(f.Node + " " + f.TracePoint)})
+		p.hubble.errors = append(p.hubble.errors, icmpError{flow, xxhash.Sum64String(f.Node + " " + f.TracePoint), f.TracePoint != ""})
 		p.hubble.skipped[unreachable]++
 		return nil
 	}

@@ -24,25 +24,29 @@ func (f *hubbleFlow) saysUnreachable() bool {
 type icmpError struct {
 	wire.Flow
 	point uint64
+	// placed says that its event names that place, so that no other error of its point is the same one.
+	placed bool
 }
 
+// A way is a sender and a receiver.
+type way [2]wire.Addr
+
 // onceEach returns the errors in order. Several points may see one error, so between two addresses only the point that saw most counts.
-func onceEach(all []icmpError) (errors []wire.Flow) {
-	type way [2]wire.Addr
-	seen := map[way]map[uint64][]wire.Flow{}
+func onceEach(all []icmpError) (errors []icmpError) {
+	seen := map[way]map[uint64][]icmpError{}
 	for _, e := range all {
 		w := way{e.Src, e.Dst}
 		if seen[w] == nil {
-			seen[w] = map[uint64][]wire.Flow{}
+			seen[w] = map[uint64][]icmpError{}
 		}
-		seen[w][e.point] = append(seen[w][e.point], e.Flow)
+		seen[w][e.point] = append(seen[w][e.point], e)
 	}
 	for _, byPoint := range seen {
 		errors = append(errors, byPoint[slices.MaxFunc(slices.Collect(maps.Keys(byPoint)), func(a, b uint64) int {
 			return cmp.Or(cmp.Compare(len(byPoint[a]), len(byPoint[b])), cmp.Compare(a, b))
 		})]...)
 	}
-	slices.SortFunc(errors, compareFlows)
+	slices.SortFunc(errors, func(a, b icmpError) int { return compareFlows(a.Flow, b.Flow) })
 	return slices.Compact(errors)
 }
 
@@ -77,11 +81,17 @@ func (c *capture) tieErrors() {
 			return cmp.Or(cmp.Compare(a.at, b.at), compareFlows(a.call.Flow, b.call.Flow), cmp.Compare(a.call.protocol, b.call.protocol))
 		})
 	}
+	type refusal struct{ at, call int64 }
+	latest := map[way]refusal{}
 	for _, e := range onceEach(c.errors) {
-		calls := byCaller[e.Dst]
+		calls, since := byCaller[e.Dst], e.Time-errorDelay
+		// It may be the last one again. If it is another, their calls were as close together as they are.
+		if last := latest[way{e.Src, e.Dst}]; !e.placed && e.Time-last.at <= nodeDelay {
+			since = max(since, last.call-nodeDelay)
+		}
 		end, _ := slices.BinarySearchFunc(calls, e.Time+1, func(w waiting, t int64) int { return cmp.Compare(w.at, t) })
 		var refused *waiting
-		for i := end - 1; i >= max(0, end-maxCandidates) && e.Time-calls[i].at <= errorDelay; i-- {
+		for i := end - 1; i >= max(0, end-maxCandidates) && calls[i].at >= since; i-- {
 			if w := &calls[i]; w.signs&(sawRefusal|sawDrop) != 0 {
 				continue
 			} else if w.call.Dst == e.Src {
@@ -91,9 +101,12 @@ func (c *capture) tieErrors() {
 				refused = w
 			}
 		}
-		if refused != nil && refused.call.protocol == udp {
+		if refused == nil {
+			continue
+		}
+		if latest[way{e.Src, e.Dst}] = (refusal{e.Time, refused.at}); refused.call.protocol == udp {
 			refused.signs |= sawDrop
-		} else if refused != nil {
+		} else {
 			refused.signs |= sawRefusal
 		}
 	}
