@@ -53,6 +53,13 @@ func (r *Record) UnmarshalCBOR(data []byte) error {
 	return codec.DecodeGrown(data, (*fields)(r))
 }
 
+// complete takes what release 0.5.0 did not record from a later copy, if there is one.
+func (r *Record) complete(again *Record) {
+	if again != nil {
+		r.Origin = cmp.Or(r.Origin, again.Origin)
+	}
+}
+
 func (r *Record) api() *api.Import {
 	i := &api.Import{
 		Name: r.Name, Feed: r.Feed, Network: r.Network, Digest: r.Digest, Flows: r.Flows, Uncounted: r.Uncounted,
@@ -129,9 +136,7 @@ func (t *Table) begin(r Request, named map[string]*Record, final hop.Time) *api.
 		if again && old.State == api.ImportOpen {
 			hold.At = min(hold.At, t.hold(old.Source).At)
 		}
-		if sent := named[old.Name]; sent != nil {
-			old.Origin = cmp.Or(old.Origin, sent.Origin)
-		}
+		old.complete(named[old.Name])
 		switch {
 		case again && old.Flows == 0:
 			continue // The request's lease events take the place of these.

@@ -68,12 +68,19 @@ func countedCalls(cluster *ingesttest.Cluster) map[loggedCall]int {
 	return calls
 }
 
-// failAfterSaving has each import fail at its first batch, which is saved.
-func failAfterSaving(a ingesttest.Attempt) ingesttest.Fault {
-	if carriesData(a) {
-		return ingesttest.Fault{Save: true, Refuse: api.CodeForbidden}
+// interruptAt has an import fail at its first batch, which is saved.
+func interruptAt(t *testing.T, cluster *ingesttest.Cluster, opts Options, path, text string) {
+	t.Helper()
+	cluster.Inject(func(a ingesttest.Attempt) (f ingesttest.Fault) {
+		if carriesData(a) {
+			f.Save, f.Refuse = true, api.CodeForbidden
+		}
+		return f
+	})
+	if err := importAt(t, cluster, opts, path, text); err != nil && api.CodeOf(err) != api.CodeForbidden {
+		t.Fatal(err)
 	}
-	return ingesttest.Fault{}
+	cluster.Inject(nil)
 }
 
 func TestAGrowingLogCountsOnceThroughInterruptionsExpiryAndRestores(t *testing.T) {
@@ -86,11 +93,7 @@ func TestAGrowingLogCountsOnceThroughInterruptionsExpiryAndRestores(t *testing.T
 			for range 12 {
 				held := l.now - 3
 				if l.grow(); l.IntN(3) == 0 {
-					cluster.Inject(failAfterSaving)
-					if err := importAt(t, cluster, opts, path, l.text); err != nil && api.CodeOf(err) != api.CodeForbidden {
-						t.Fatal(err)
-					}
-					cluster.Inject(nil)
+					interruptAt(t, cluster, opts, path, l.text)
 					l.grow()
 				}
 				if final = max(final, held-l.IntN(8)); seed%4 < 2 {

@@ -164,7 +164,7 @@ func (p *planner) recognize(ctx context.Context, file, flows *records.File, befo
 		return nil, nil
 	}
 	flows, before = parts[len(digests)], slices.Concat(before, digests)
-	digest := chained(before, flows.ID)
+	digest := chained(flows.ID, before)
 	for slices.Contains(before, digest) { // Equal rows of one file are different calls.
 		digest = nameAfter(digest, flows.ID)
 	}
@@ -173,12 +173,14 @@ func (p *planner) recognize(ctx context.Context, file, flows *records.File, befo
 	return rest, nil
 }
 
-// chained returns the digest of the flows with an ID, as they go on from some imports. A file may grow twice by equal rows.
-func chained(before []string, id string) string {
-	if len(before) == 0 || before[len(before)-1] == unchained {
-		return id
+// chained returns the digest of the flows with an ID, as they go on from the first list of imports that has any. A file may grow twice by equal rows.
+func chained(id string, lists ...[]string) string {
+	for _, before := range lists {
+		if len(before) > 0 && before[len(before)-1] != unchained {
+			return nameAfter(before[len(before)-1], id)
+		}
 	}
-	return nameAfter(before[len(before)-1], id)
+	return id
 }
 
 // unchained ends a list of digests, for flows that go on from none of them.
@@ -186,11 +188,10 @@ const unchained = ""
 
 // leadingImports returns the digests of those imports, and after how many flows each ends.
 func (p *planner) leadingImports(ctx context.Context, file, flows *records.File, before []string) (ends []int, digests []string, err error) {
-	isImport := func(digest string) bool { return p.byDigest[digest] != nil && !slices.Contains(before, digest) }
 	switch {
 	case len(p.byDigest) == 0:
 		return nil, nil, nil
-	case isImport(flows.ID):
+	case p.isOtherImport(flows.ID, before):
 		return []int{flows.Flows}, []string{flows.ID}, nil
 	}
 	// whole is of the flows from the start, so that a longer import takes the place of shorter ones that it begins with.
@@ -203,7 +204,7 @@ func (p *planner) leadingImports(ctx context.Context, file, flows *records.File,
 		}
 		oneSecond = oneSecond && flow.Time == runBegan && flow.SrcPort == 0
 		if run.Add(flow); run != whole && n <= longest {
-			if whole.Add(flow); p.lengths[n] && isImport(whole.ID(scope)) {
+			if whole.Add(flow); p.lengths[n] && p.isOtherImport(whole.ID(scope), before) {
 				ends, digests, proven, run, runBegan = nil, nil, 0, whole, began
 				oneSecond = oneSecond && flow.Time == began
 			}
@@ -211,12 +212,9 @@ func (p *planner) leadingImports(ctx context.Context, file, flows *records.File,
 		if !p.lengths[run.Flows] {
 			return
 		}
-		id, after := run.ID(scope), digests
-		if len(after) == 0 {
-			after = before
-		}
-		for _, digest := range []string{chained(after, id), id} { // The second is of a run that came as a file of its own.
-			if isImport(digest) && !slices.Contains(digests, digest) {
+		id := run.ID(scope)
+		for _, digest := range []string{chained(id, digests, before), id} { // The second is of a run that came as a file of its own.
+			if p.isOtherImport(digest, before) && !slices.Contains(digests, digest) {
 				ends, digests, run = append(ends, n), append(digests, digest), new(records.Digest)
 				// A log that was cut within a second may begin with other calls that look like all of that second's.
 				if !oneSecond || p.SkipCovered || sameInode(p.byDigest[digest], file) && !p.hasWhole(digest) || digest != id && (runBegan != began || n == flows.Flows) {
@@ -227,6 +225,11 @@ func (p *planner) leadingImports(ctx context.Context, file, flows *records.File,
 		}
 	})
 	return ends[:proven], digests[:proven], cmp.Or(err, p.checkUnproven(file, digests[proven:]))
+}
+
+// isOtherImport reports whether a digest is that of an import of the feed, other than some.
+func (p *planner) isOtherImport(digest string, than []string) bool {
+	return p.byDigest[digest] != nil && !slices.Contains(than, digest)
 }
 
 // checkUnproven refuses to call a file distinct from imports that it may have grown from, unless those are at hand.

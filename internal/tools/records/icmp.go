@@ -101,16 +101,19 @@ func (c *capture) tieErrors() {
 				refused = w
 			}
 		}
-		if refused == nil {
-			continue
-		}
-		if latest[way{e.Src, e.Dst}] = (refusal{e.Time, refused.at}); refused.call.protocol == udp {
-			refused.signs |= sawDrop
-		} else {
-			refused.signs |= sawRefusal
+		if refused != nil {
+			refused.signs |= signOfRefusal(refused.call.protocol)
+			latest[way{e.Src, e.Dst}] = refusal{e.Time, refused.at}
 		}
 	}
 	c.errors = nil
+}
+
+func signOfRefusal(protocol uint8) signs {
+	if protocol == udp {
+		return sawDrop
+	}
+	return sawRefusal
 }
 
 // maxCandidates bounds the calls that one error is compared with. It comes within a round trip of its own.
