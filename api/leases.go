@@ -125,6 +125,9 @@ type LeaseRequest struct {
 	ClusterID string `json:"cluster_id,omitempty"`
 	// Relist asks for MustList, for a sender that has lost track of what it has sent.
 	Relist bool `json:"relist,omitempty"`
+	// Fresh says that the Run knows nothing of earlier ones, and so not what they left unsent. If the source has
+	// had any, it gets MustList.
+	Fresh bool `json:"fresh,omitempty"`
 	// ReleaseOnRetire says that retiring the source releases all its leases, and not only those that are UntilReleased.
 	ReleaseOnRetire bool `json:"release_on_retire,omitempty"`
 	// Unwatched is a time in which the source may have missed changes that left no trace. Its windows get a notice. It needs an epoch.
@@ -160,6 +163,10 @@ type LeaseResponse struct {
 	// RetiredAt is the time at which retiring the source last released its leases, if ever.
 	// It stays set after the source is back. A sender that sees it change acquires them again.
 	RetiredAt time.Time `json:"retired_at,omitzero"`
+	// RetiredThrough is the time of the newest event that has been taken back so, and Retirements how often that was done.
+	// An event between RetiredAt and that time comes back if it is dated that many nanoseconds later.
+	RetiredThrough time.Time `json:"retired_through,omitzero"`
+	Retirements    int       `json:"retirements,omitempty"`
 	// RestoredAt is when the cluster was last restored from a backup, or else found that it
 	// lacks events of this source, if ever. A sender that sees it change lists its leases again.
 	RestoredAt time.Time `json:"restored_at,omitzero"`

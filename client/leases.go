@@ -115,6 +115,9 @@ type LeaseSource struct {
 	// Scope and Instance go in each request. Set them before the first.
 	Scope    api.Scope
 	Instance string
+	// Resumes promises that the program sends every event that earlier senders under this name left unacknowledged, as one that
+	// goes on from a durable cursor does. It need then not list when it starts. Set it before the first request.
+	Resumes bool
 
 	client *Client
 	name   string
@@ -129,13 +132,15 @@ type LeaseSource struct {
 	// List was last called.
 	restoredAt, listed time.Time
 	answered, mustList bool
-	// relist says that List was called unasked, and that the cluster has yet to hear of it.
-	relist bool
+	// relist says that List was called, and that its listing has yet to begin. Until then listing has its events.
+	// anew says that a listing which the cluster has asked for won't do: it may have other events, or be awaited no more.
+	relist, anew bool
+	listing          []api.Event
 	// promised says that it has sent an event that retiring it would take back, and released that one has been.
 	promised, released bool
 	// These are from the last answer.
 	clusterID string
-	retiredAt time.Time
+	retired   retirements
 	chunks    chunking
 }
 
@@ -161,7 +166,8 @@ func (s *LeaseSource) Send(ctx context.Context, events []api.Event, completeBefo
 }
 
 // MustList reports whether the cluster lacks events of this source, since it was restored from
-// a backup or is another than before, or has retired the source. Its progress then counts for nothing until List has been called.
+// a backup or is another than before, or has retired the source. It may also lack some of an earlier
+// sender under this name, unless Resumes is set. The source's progress then counts for nothing until List has been called.
 func (s *LeaseSource) MustList() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -178,47 +184,89 @@ func (s *LeaseSource) List(ctx context.Context, events []api.Event, completeBefo
 // cluster lacks its leases all the same.
 func (s *LeaseSource) hear(answer api.LeaseResponse) {
 	s.mustList = s.mustList || s.answered && !answer.RestoredAt.Equal(s.restoredAt) || answer.MustList && !answer.RestoredAt.Equal(s.listed)
-	s.released = s.released || s.answered && s.promised && answer.RetiredAt.After(s.retiredAt)
-	s.restoredAt, s.retiredAt, s.clusterID, s.answered = answer.RestoredAt, answer.RetiredAt, answer.ClusterID, true
+	s.released = s.released || s.answered && s.promised && answer.RetiredAt.After(s.retired.at)
+	s.restoredAt, s.clusterID, s.answered = answer.RestoredAt, answer.ClusterID, true
+	s.retired = retirements{answer.RetiredAt, answer.RetiredThrough, answer.Retirements}
 }
 
-// beginListing has the cluster await a listing, unless it does, and makes the pending events one.
-func (s *LeaseSource) beginListing(ctx context.Context) error {
-	if !s.mustList {
+// beginListing has the cluster await a listing, unless it does, and makes its events the pending ones.
+//
+// Invariant: a listing has only what was given to the last List, and to Send since. What earlier calls
+// have left may have ended meanwhile, so it goes first, and the listing begins anew after it.
+func (s *LeaseSource) beginListing(ctx context.Context) (tooLate []TooLate, err error) {
+	if len(s.pending) > 0 {
+		s.anew, s.pending = true, without(s.pending, s.listing)
+	}
+	if len(s.pending) > 0 {
+		if tooLate, err = s.flush(ctx, api.LeaseRequest{}); err != nil {
+			return tooLate, err
+		}
+	}
+	if !s.mustList || s.anew {
 		req := api.LeaseRequest{Source: s.name, Scope: s.Scope, Instance: s.Instance, Relist: true, Clock: time.Now()}
 		s.place(&req)
 		answer, err := s.client.SendLeases(ctx, req)
 		if err != nil {
-			return err
+			return tooLate, err
 		}
 		s.hear(answer)
 	}
-	s.listed, s.mustList, s.released, s.relist = s.restoredAt, false, false, false
-	renewReleased(s.pending, s.retiredAt)
-	return nil
+	s.listed, s.mustList, s.released, s.relist, s.anew = s.restoredAt, false, false, false, false
+	s.pending, s.listing = s.listing, nil
+	s.retired.renew(s.pending)
+	return tooLate, nil
 }
 
-// renewReleased dates the events that retiring their source took back by the time of that, since a repeat would not bring them back.
-// They have held all along, unless a later one of the list is about the same thing.
-func renewReleased(events []api.Event, retiredAt time.Time) {
+// without deletes the events that are among others.
+func without(events, others []api.Event) []api.Event {
+	among := make(map[api.Event]bool, len(others))
+	for _, e := range others {
+		among[e] = true
+	}
+	return slices.DeleteFunc(events, func(e api.Event) bool { return among[e] })
+}
+
+// retirements is what an answer says of a source's.
+type retirements struct {
+	at, through time.Time
+	count       int
+}
+
+// renew gives new times to the events that retiring their source took back, since a repeat would not bring them back.
+// Those from before the retirement have held all along, unless a later one of the list is about the same thing.
+func (r retirements) renew(events []api.Event) {
 	subjectOf := func(e api.Event) api.Event {
 		if e.Kind == api.Acquire || e.Kind == api.Release {
 			return api.Event{Address: e.Address, Prefix: e.Prefix}
 		}
 		return api.Event{Service: e.Service, Port: e.Port}
 	}
-	latest := map[api.Event]time.Time{}
+	releaseOf := func(e api.Event) api.Event {
+		return api.Event{Time: e.Time.UTC(), Address: e.Address, Prefix: e.Prefix, Workload: e.Workload}
+	}
+	latest, releases := map[api.Event]time.Time{}, map[api.Event]bool{}
 	for _, e := range events {
-		if !e.Time.After(retiredAt) && e.Time.After(latest[subjectOf(e)]) {
+		if !e.Time.After(r.at) && e.Time.After(latest[subjectOf(e)]) {
 			latest[subjectOf(e)] = e.Time
+		}
+		if e.Kind == api.Release {
+			releases[releaseOf(e)] = true
 		}
 	}
 	for i, e := range events {
-		if isPromise(e) && e.Time.Equal(latest[subjectOf(e)]) && (e.End.IsZero() || e.End.After(retiredAt)) {
-			events[i].Time = retiredAt
-			if e.Kind == api.Ready || e.Kind == api.Unready { // The retirement wins at its own instant.
-				events[i].Time = retiredAt.Add(time.Nanosecond)
-			}
+		renewed := e.Time
+		switch {
+		case !isPromise(e) || releases[releaseOf(e)]: // An empty lease must not pass its release.
+		case !e.Time.Before(r.at) && !e.Time.After(r.through):
+			renewed = e.Time.Add(time.Duration(r.count))
+		case !e.Time.Equal(latest[subjectOf(e)]):
+		case e.Kind == api.Ready || e.Kind == api.Unready: // The retirement wins at its own instant.
+			renewed = r.at.Add(time.Nanosecond)
+		default:
+			renewed = r.at
+		}
+		if e.End.IsZero() || e.End.After(renewed) {
+			events[i].Time = renewed
 		}
 	}
 }
@@ -233,7 +281,8 @@ func isPromise(e api.Event) bool {
 func (s *LeaseSource) TakeKept() (events []api.Event) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	events, s.pending, s.listed, s.relist = s.pending, nil, time.Time{}, false
+	events = slices.Concat(s.pending, s.listing)
+	s.pending, s.listing, s.listed, s.relist, s.anew = nil, nil, time.Time{}, false, s.anew || len(events) > 0
 	return events
 }
 
@@ -242,10 +291,7 @@ func (s *LeaseSource) Close(ctx context.Context) ([]TooLate, error) {
 	return s.send(ctx, nil, api.LeaseRequest{Last: true}, false)
 }
 
-// send sends the pending events in chunks, the last of them with final's statement.
-//
-// The oldest go first, and no chunk states progress past the next one's first event. So
-// no chunk makes a later one too late, whether the progress is stated or inferred.
+// send takes some events, which may be a listing, and sends all that it has with final's statement.
 func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.LeaseRequest, listing bool) ([]TooLate, error) {
 	for i, e := range events {
 		if err := e.Check(); err != nil {
@@ -254,16 +300,34 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.pending = append(s.pending, events...)
+	switch {
+	case listing:
+		s.pending, s.listing, s.relist = append(s.pending, s.listing...), slices.Clone(events), true
+	case s.relist:
+		s.listing = append(s.listing, events...)
+	default:
+		s.pending = append(s.pending, events...)
+	}
 	s.promised = s.promised || slices.ContainsFunc(events, func(e api.Event) bool { return e.UntilReleased })
-	if s.relist = s.relist || listing; s.relist {
-		if err := s.beginListing(ctx); err != nil {
-			return nil, err
+	var earlier []TooLate
+	if s.relist {
+		var err error
+		if earlier, err = s.beginListing(ctx); err != nil {
+			return earlier, err
 		}
 	}
 	if final.Listed = s.listed; s.released {
 		final.CompleteBefore = time.Time{}
 	}
+	tooLate, err := s.flush(ctx, final)
+	return append(earlier, tooLate...), err
+}
+
+// flush sends the pending events in chunks, the last of them with final's statement.
+//
+// The oldest go first, and no chunk states progress past the next one's first event. So
+// no chunk makes a later one too late, whether the progress is stated or inferred.
+func (s *LeaseSource) flush(ctx context.Context, final api.LeaseRequest) ([]TooLate, error) {
 	s.place(&final)
 	var tooLate []TooLate
 	awaited, sorted := false, false
@@ -275,7 +339,7 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 		}
 		req.Source, req.Scope, req.Instance, req.ClusterID = s.name, s.Scope, s.Instance, s.clusterID
 		req.Clock, req.Events = time.Now(), s.pending[:min(len(s.pending), chunk)]
-		done = len(s.pending) <= chunk
+		req.Fresh, done = !s.answered && !s.Resumes, len(s.pending) <= chunk
 		if !done {
 			req.Last, req.Listed = false, time.Time{}
 			req.CompleteBefore = slices.MinFunc([]time.Time{final.CompleteBefore, s.pending[chunk].Time}, time.Time.Compare)
@@ -299,7 +363,7 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 	if s.pending = nil; final.Last && awaited {
 		return tooLate, errors.New("the source has not ended, since the cluster lacks its leases; call List, and then Close again")
 	} else if final.Last {
-		s.run = ""
+		s.run, s.anew = "", true
 	}
 	return tooLate, nil
 }

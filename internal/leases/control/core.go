@@ -180,6 +180,7 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 		c.stored = newStored(e.Leases, len(data), c.table.Records()-records)
 		answer.Fixed, answer.Progress, answer.RetiredAt = c.FixedBefore, s.Progress, s.RetiredAt
 		answer.RestoredAt, answer.Stale = c.listingDue(s), s.stale()
+		answer.RetiredThrough, answer.Retirements = s.RetiredThrough, s.Retirements
 		if e.Leases.inEpoch() {
 			answer.Progress, answer.Epoch, answer.RestoredAt = s.reached(), s.Epoch.Number, c.RestoredAt
 		}

@@ -101,6 +101,7 @@ type leaseRequest struct {
 	Stray bool
 	// Outdated says only that its sender is. See checkOutdated.
 	Outdated bool
+	Fresh    bool
 }
 
 // UnmarshalCBOR also reads the requests of earlier releases, which end at Batch, Refused or Listed.
@@ -122,6 +123,9 @@ type result struct {
 	Epoch      uint64   `cbor:"12,keyasint,omitempty"`
 
 	TooLateClaims []lease.Verdict `cbor:"13,keyasint,omitempty"`
+
+	RetiredThrough hop.Time `cbor:"14,keyasint,omitempty"`
+	Retirements    int      `cbor:"15,keyasint,omitempty"`
 }
 
 func (e entry) encode() []byte {
@@ -162,7 +166,7 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time) (
 	return entry{Expected: expectIn(req.Scope, nil, req.Probes), Leases: &leaseRequest{
 		Source: req.Source, Run: req.Run, Arrived: arrived, Last: req.Last, Instance: req.Instance, Batch: batch,
 		Now: optionalTime(req.Now), CompleteBefore: optionalTime(req.CompleteBefore), Clock: optionalTime(req.Clock),
-		Listed: optionalTime(req.Listed), Relist: req.Relist, EventsOnly: req.EventsOnly,
+		Listed: optionalTime(req.Listed), Relist: req.Relist, Fresh: req.Fresh, EventsOnly: req.EventsOnly,
 		ReleaseOnRetire: req.ReleaseOnRetire, Open: req.Open, Epoch: req.Epoch, Revision: req.Revision, ClockSlow: req.ClockSlow,
 		Unwatched: Span{From: optionalTime(req.Unwatched.From), To: optionalTime(req.Unwatched.Until)}, Stray: req.Relist && req.ClusterID != "",
 	}}.encode(), nil
@@ -193,6 +197,7 @@ func DecodeLeaseResult(data []byte) (api.LeaseResponse, *api.Error) {
 	response := api.LeaseResponse{TooLate: describeVerdicts(r.TooLate), Epoch: r.Epoch}
 	response.SettledBefore, response.Progress, response.RetiredAt = givenTime(r.Fixed), givenTime(r.Progress), givenTime(r.RetiredAt)
 	response.RestoredAt, response.MustList = givenTime(r.RestoredAt), r.Stale
+	response.RetiredThrough, response.Retirements = givenTime(r.RetiredThrough), r.Retirements
 	if len(r.TooLateClaims) > 0 {
 		response.TooLateClaims = describeVerdicts(r.TooLateClaims)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"regexp"
+	"slices"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -38,6 +39,25 @@ func (c *core) firstHand(r *leaseRequest) *lease.Batch {
 	}
 	i, known := c.findSource(r.Source)
 	return c.table.SecondHand(r.Batch, r.Relist || known && c.Sources[i].stale())
+}
+
+// followFreshRun comes before a request is applied.
+//
+// Invariant: a run that knows nothing of its source's earlier ones states no progress over their leases until it has
+// listed. If they all ended, nothing was left unsent, so it may also end without a listing.
+func (c *core) followFreshRun(r *leaseRequest) {
+	i, known := c.findSource(r.Source)
+	if !r.Fresh || r.Relist || !known || r.Run == "" || r.inEpoch() || r.EventsOnly {
+		return
+	}
+	switch s := &c.Sources[i]; {
+	case !s.isLive() || slices.ContainsFunc(s.Order.Runs, func(run leaseRun) bool { return run.Name == r.Run }):
+	case s.stale() || s.State == api.SourceActive,
+		s.State != api.SourceEnded && slices.ContainsFunc(s.Order.Runs, func(run leaseRun) bool { return run.EndedAt == 0 }):
+		r.Relist = true
+	case s.reached() != 0 && !r.Last:
+		s.Unlisted = true
+	}
 }
 
 // doubt makes one source stale as a restore would, since it has been sending to another cluster

@@ -31,6 +31,9 @@ type leaseSource struct {
 	Holder, Rival instance `cbor:",omitzero"`
 	// RetiredAt is the time at which retiring it last released its leases.
 	RetiredAt hop.Time `cbor:",omitempty"`
+	// RetiredThrough and Retirements are as in api.LeaseResponse. They leave out the retirements of releases up to 0.5.0.
+	RetiredThrough hop.Time `cbor:",omitempty"`
+	Retirements    int      `cbor:",omitempty"`
 	// ReleaseOnRetire is true once a request has said so.
 	ReleaseOnRetire bool `cbor:",omitempty"`
 	// RefusedAt is the uptime as its events were last refused for the backlog. No progress is
@@ -148,7 +151,11 @@ func (c *core) retire(name string) *api.Error {
 		}
 		c.followEnds()
 		if first || released.Added > 0 {
-			s.RetiredAt = max(end, s.RetiredAt+1) // Its sender looks for a change.
+			// Its sender looks for a change, and needs a time that it has not yet acquired again at.
+			s.RetiredAt = max(end, s.RetiredAt+1+hop.Time(s.Retirements))
+			if !c.firstClaims() {
+				s.RetiredThrough, s.Retirements = max(s.RetiredThrough, c.table.NewestPromise(name)), s.Retirements+1
+			}
 		}
 	}
 	s.Retire()
@@ -184,6 +191,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	if answer := c.admitToEpoch(r); answer != nil {
 		return answer
 	}
+	c.followFreshRun(r)
 	listing := c.firstHand(r)
 	outcome, refusal := c.table.Apply(c.Position, r.Batch, c.FixedBefore)
 	if refusal != nil {

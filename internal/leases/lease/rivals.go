@@ -152,6 +152,27 @@ func (t *Table) Retire(at Position, source string, progress, fixedBefore hop.Tim
 	return out
 }
 
+// NewestPromise returns the greatest time among a source's events of the kinds that Retire takes back, or 0.
+func (t *Table) NewestPromise(source string) (latest hop.Time) {
+	id := t.sources.lookup(source)
+	for i := range t.store.events {
+		if e := &t.store.events[i]; e.source == id && e.is(promised) {
+			latest = max(latest, e.time)
+		}
+	}
+	for _, r := range t.routes.records {
+		if r.Source == id && r.Promised {
+			latest = max(latest, r.Event.Time)
+		}
+	}
+	for _, s := range t.readiness.all {
+		if s.Source == id {
+			latest = max(latest, s.Time)
+		}
+	}
+	return latest
+}
+
 // recordsWhere yields, in one buffer, the sorted records of each address that has an event that matches.
 func (t *Table) recordsWhere(match func(*event) bool) iter.Seq[[]record] {
 	return func(yield func([]record) bool) {

@@ -1,0 +1,228 @@
+package control
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/base/address"
+)
+
+// A desk serves a scenario to the Go client. The test holds its lock, except during a call.
+type desk struct {
+	sync.Mutex
+	*scenario
+	client *client.Client
+	// cut, if set, is asked before and after each request is applied whether it is to fail there.
+	cut func() bool
+}
+
+func newDesk(t *testing.T) *desk {
+	d := &desk{scenario: newScenario(t)}
+	server := httptest.NewServer(d)
+	t.Cleanup(server.Close)
+	var err error
+	if d.client, err = client.New(client.Config{Nodes: []string{server.Listener.Addr().String()}, OnlyNodes: true}); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { d.client.Close() })
+	d.Lock()
+	return d
+}
+
+func (d *desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var req api.LeaseRequest
+	if r.URL.Path != "/v1/leases" || json.NewDecoder(r.Body).Decode(&req) != nil {
+		http.NotFound(w, r)
+		return
+	}
+	d.Lock()
+	defer d.Unlock()
+	id := fmt.Sprint(d.StartedAt)
+	req.Relist, req.Clock = req.Relist || req.ClusterID != "" && req.ClusterID != id, at(d.now)
+	if d.cut == nil || !d.cut() {
+		if answer, refusal := d.try(req); refusal == nil && (d.cut == nil || !d.cut()) {
+			answer.ClusterID = id
+			_ = json.NewEncoder(w).Encode(answer)
+			return
+		}
+	}
+	w.WriteHeader(http.StatusBadRequest) // The client gives up at once.
+	_ = json.NewEncoder(w).Encode(map[string]any{"error": api.Errorf(api.CodeInvalid, "cut")})
+}
+
+// call makes a call of the client, and reports whether it succeeded.
+func (d *desk) call(f func() ([]client.TooLate, error)) bool {
+	d.Unlock()
+	defer d.Lock()
+	_, err := f()
+	return err == nil
+}
+
+// report does as the manual says: it sends some news, and lists what holds if it must.
+func (d *desk) report(s *client.LeaseSource, news, holding []api.Event, progress int) bool {
+	ok := d.call(func() ([]client.TooLate, error) { return s.Send(d.Context(), news, at(progress)) })
+	if s.MustList() {
+		return d.call(func() ([]client.TooLate, error) { return s.List(d.Context(), holding, at(progress)) })
+	}
+	return ok
+}
+
+func (d *desk) closes(s *client.LeaseSource) bool {
+	return d.call(func() ([]client.TooLate, error) { return s.Close(d.Context()) })
+}
+
+func (d *desk) program() *client.LeaseSource { return d.client.NewLeaseSource("sched") }
+
+func TestARestartedProgramVouchesForNoLeaseUntilItHasListed(t *testing.T) {
+	held := []api.Event{leased(100, 0, "db"), leased(100, 1, "cart")}
+	for _, how := range []string{"killed", "closed", "retired", "declared"} {
+		t.Run(how, func(t *testing.T) {
+			d := newDesk(t)
+			first := d.program()
+			if d.report(first, held, nil, 500); how == "closed" || how == "declared" {
+				d.closes(first)
+			}
+			if action, ok := map[string]api.SourceAction{"retired": api.Retire, "declared": api.Declare}[how]; ok {
+				d.change(action, "sched")
+			}
+			d.report(d.program(), held[:1], held[:1], 900)
+			d.wantHolders(499, "db", "cart")
+			d.wantHolders(500, "db", "")
+			d.want(900, unset)
+		})
+	}
+}
+
+func TestAProgramThatOwesNothingNeedNotList(t *testing.T) {
+	for _, c := range []struct{ closed, resumes bool }{{true, false}, {false, true}, {false, false}} {
+		d := newDesk(t)
+		first, next := d.program(), d.program()
+		if d.report(first, []api.Event{leased(100, 0, "db")}, nil, 500); c.closed {
+			d.closes(first)
+		}
+		next.Resumes = c.resumes
+		d.call(func() ([]client.TooLate, error) {
+			return next.Send(t.Context(), []api.Event{leased(600, 1, "cart")}, at(900))
+		})
+		if ended := d.closes(next); ended != (c.closed || c.resumes) || ended != d.source("sched").Stopped() {
+			t.Errorf("%+v: Close succeeds: %v, and the source is %s", c, ended, d.source("sched").State)
+		} else if ended {
+			d.want(900, unset)
+		}
+		d.wantHolders(800, "db", "cart")
+	}
+}
+
+func TestAListHasNothingOfACallThatFailed(t *testing.T) {
+	held := []api.Event{leased(100, 0, "db"), leased(100, 1, "cart")}
+	for _, failed := range []string{"Send", "List"} {
+		for cutAt := range map[string]int{"Send": 2, "List": 4}[failed] {
+			d, steps := newDesk(t), 0
+			d.report(d.program(), held, nil, 500)
+			s := d.program()
+			d.cut = func() bool { steps++; return steps == cutAt+1 }
+			try := s.Send
+			if failed == "List" {
+				try = s.List
+			}
+			if d.call(func() ([]client.TooLate, error) { return try(t.Context(), held, at(600)) }) ||
+				!d.call(func() ([]client.TooLate, error) { return s.List(t.Context(), held[:1], at(700)) }) {
+				t.Fatalf("a %s that is cut at step %d succeeds, or the List after it fails", failed, cutAt)
+			}
+			d.wantHolders(650, "db", "")
+		}
+	}
+}
+
+func TestAListBringsBackWhatBeganAfterTheProgressAtARetirement(t *testing.T) {
+	d, route := newDesk(t), doorRoute(1, "db")
+	route.Time = at(550)
+	held := []api.Event{door(), leased(500, 1, "db"), leased(550, 2, "cart"), route}
+	for i := range held {
+		held[i].UntilReleased = true
+	}
+	held = append(held, api.Event{Kind: api.Unready, Time: at(560), Service: "db"})
+	s := d.program()
+	d.report(s, held, nil, 500)
+	for range 2 {
+		d.change(api.Retire, "sched")
+		d.wantHolders(600, "", "", "")
+		d.report(s, nil, held, 500)
+	}
+	later := leased(600, 3, "later")
+	later.UntilReleased = true
+	d.report(s, []api.Event{later}, nil, 900)
+	d.want(900, unset)
+	d.report(d.program(), nil, append(held, later), 950) // A later listing repeats the renewals.
+	for _, second := range []int{610, 960} {
+		d.wantHolders(second, "door", "db", "cart", "later")
+		d.wantBackends(second, "db")
+	}
+	db, _ := d.table.Service("db")
+	if _, unready := d.table.UnreadySince(db, sec(960)); !unready {
+		t.Error("db is not unready")
+	}
+	d.wantNotices()
+}
+
+// A program that does as the manual says is killed, cut off and restored under, while its tenants come and go.
+func TestAProgramsAddressesHaveTheirTrueOwnersOrNone(t *testing.T) {
+	const addresses, start, faultsEnd, end = 4, 1002, 1100, 1110
+	d, named, all := newDesk(t), 0, 0
+	for seed := range uint64(16) {
+		d.scenario, d.cut = newScenario(t), nil
+		rng, s := rand.New(rand.NewPCG(seed, 2)), d.program()
+		d.report(s, nil, nil, 990)
+		backup := d.backUp(0)
+		d.cut = func() bool { return d.now < faultsEnd && rng.IntN(6) == 0 }
+		var tenants [addresses]api.Event
+		truth := map[int][addresses]api.Event{}
+		for d.now < end {
+			var news []api.Event
+			if d.run(1); d.now < faultsEnd && rng.IntN(2) == 0 {
+				n := rng.IntN(addresses)
+				if e := tenants[n]; e.Workload != "" {
+					news, tenants[n] = []api.Event{{Kind: api.Release, Time: at(d.now), Address: e.Address, Workload: e.Workload}}, api.Event{}
+				} else {
+					tenants[n] = leased(d.now, byte(n), fmt.Sprint("w", d.now))
+					tenants[n].UntilReleased = seed%2 == 0
+					news = []api.Event{tenants[n]}
+				}
+			}
+			truth[d.now] = tenants
+			holding := slices.DeleteFunc(slices.Clone(tenants[:]), func(e api.Event) bool { return e.Workload == "" })
+			switch fault := rng.IntN(50); {
+			case d.now >= faultsEnd:
+			case fault < 4:
+				s, news = d.program(), holding
+			case fault == 4 && backup != nil:
+				d.scenario, backup = d.startFrom(backup, d.now).endPause(), nil
+				d.sendTick()
+			}
+			d.report(s, news, holding, d.now-3)
+		}
+		for second := start; second < end; second++ {
+			for n, tenant := range truth[second] {
+				got, err := d.table.Holder(address.From(address.Shared, host(byte(n))), sec(second).Add(time.Millisecond))
+				if err != nil || got.Workload != tenant.Workload && (got.Workload != "" || second >= faultsEnd) {
+					t.Fatalf("seed %d: at %d s address %d has %+v, %v, and truly %q", seed, second, n, got, err, tenant.Workload)
+				}
+				if all++; got.Workload == tenant.Workload {
+					named++
+				}
+			}
+		}
+	}
+	if t.Logf("%d of %d seconds are exact", named, all); named < all*3/4 {
+		t.Error("too many are left to nobody")
+	}
+}
