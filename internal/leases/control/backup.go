@@ -50,6 +50,11 @@ func (c *core) resume(t *tick) {
 	c.note(Notice{Code: Restored, From: c.FinalBefore, To: t.Clock})
 }
 
+// awaitsNewcomers reports whether a restored cluster is too young to settle anything.
+func (c *core) awaitsNewcomers() bool {
+	return c.Uptime < c.HeldUntil || c.Paused > 0 && c.Uptime < c.PausedUntil
+}
+
 // awaitsDeclared reports whether a restored cluster has closed nothing, and a declared source has yet
 // to report. That holds a new cluster's every window, so it also holds those that a backup had settled.
 func (c *core) awaitsDeclared() bool {
@@ -72,6 +77,7 @@ func (c *core) awaitListings(now hop.Time) {
 		s := &c.Sources[i]
 		s.Holder, s.Rival = instance{}, instance{} // They may have been replaced since.
 		s.Epoch.close()
+		s.Relisted, s.Replaced = false, nil
 		if s.DoubtedAt = 0; s.Stopped() && !s.Unlisted && !c.replaying() {
 			s.Unlisted, s.Vouched = true, max(s.reached(), 1)
 		}

@@ -90,6 +90,8 @@ type state struct {
 	// RestoredPosition is that of the entry that resumed the cluster, or 0 if release 0.5.0 or an earlier one logged it.
 	RestoredPosition lease.Position `cbor:",omitempty"`
 	Listed           lease.Listing  `cbor:",omitzero"`
+	// LostTime has the times in which that restore leaves ranges no owner. Snapshots share it.
+	LostTime progress.Spans `cbor:",omitempty"`
 	// HeldUntil is the uptime before which a restored cluster settles nothing.
 	HeldUntil time.Duration `cbor:",omitempty"`
 	// PausedUntil is when its first pause ends at the latest. It settles nothing in that either.
@@ -178,7 +180,7 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	if e.Leases != nil && answer.Refusal == nil {
 		s := c.source(e.Leases.Source)
 		c.stored = newStored(e.Leases, len(data), c.table.Records()-records)
-		answer.Fixed, answer.Progress, answer.RetiredAt = c.FixedBefore, s.Progress, s.RetiredAt
+		answer.Fixed, answer.Progress, answer.RetiredAt = c.FixedBefore, min(s.Progress, s.Unconfirmed.holdsFrom()), s.RetiredAt
 		answer.RestoredAt, answer.Stale = c.listingDue(s), s.stale()
 		answer.RetiredThrough, answer.Retirements = s.RetiredThrough, s.Retirements
 		if e.Leases.inEpoch() {
@@ -251,6 +253,7 @@ func (c *core) snapshot() (write func(io.Writer) error, files []string) {
 	s.Unvouched.Leases = maps.Clone(s.Unvouched.Leases)
 	for i := range s.Sources {
 		s.Sources[i].Epoch.Listed = maps.Clone(s.Sources[i].Epoch.Listed)
+		s.Sources[i].Unconfirmed.Events = maps.Clone(s.Sources[i].Unconfirmed.Events)
 		s.Sources[i].LeftOut = maps.Clone(s.Sources[i].LeftOut)
 	}
 	writeTable, files := c.table.Snapshot()

@@ -116,20 +116,26 @@ func (c *core) endListing(s *leaseSource, r *leaseRequest) {
 	if !s.stale() && !c.firstClaims() {
 		return
 	}
-	if replays := r.CompleteBefore > noProgress && r.CompleteBefore <= s.reached(); !replays {
+	replays := r.CompleteBefore > noProgress && r.CompleteBefore <= s.reached()
+	if !replays {
 		c.doubtLostTime(s)
 	}
+	before := c.table.Extent()
+	c.endUnconfirmed(s, c.Listed)
+	ofEvents, afterRestore := !r.inEpoch() && !c.firstClaims(), c.lostTimeIsOpen() && !s.Relisted
 	switch {
-	case r.inEpoch() || c.firstClaims():
-	case !c.lostTimeIsOpen():
+	case ofEvents && !afterRestore:
 		c.table.ListEnded(c.Listed, s.Name, 0, s.ListingFrom)
-	case c.RestoredPosition != 0: // What is from the backup may have ended earlier, in the time that is lost.
+	case ofEvents && c.RestoredPosition != 0: // What is from the backup may have ended earlier, in the time that is lost.
 		c.table.ListEnded(c.Listed, s.Name, c.RestoredPosition, s.ListingFrom)
 	}
 	// The events of a source that had stopped may have ended in fixed time. After a restore, those name nobody already.
-	late := Notice{Code: LeaseTooLate, Source: s.Name, From: s.reached(), To: c.FixedBefore}
-	judged, before := !r.inEpoch() && !c.firstClaims() && s.Vouched == 0 && s.reached() != 0, c.table.Owning()
-	if c.endUnlisted(s, s.reached()); judged && c.table.Owning() > before {
-		c.note(late)
+	judged := !c.firstClaims() && s.Vouched == 0 && s.reached() != 0 && s.reached() < c.FixedBefore
+	if c.endUnlisted(s, s.reached()); judged && c.table.Extent() != before {
+		c.note(Notice{Code: LeaseTooLate, Source: s.Name, From: s.reached(), To: c.FixedBefore})
 	}
+	if ofEvents && !afterRestore {
+		c.table.DoubtLeftOut(c.Position, before, r.Arrived, c.FixedBefore)
+	}
+	s.Relisted = s.Relisted || ofEvents && afterRestore && !replays
 }

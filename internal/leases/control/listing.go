@@ -90,7 +90,7 @@ func (c *core) vouchers() map[string]lease.Listing {
 }
 
 // followListing takes a request's part in its source's listing.
-func (c *core) followListing(s *leaseSource, r *leaseRequest, listing *lease.Batch, newest hop.Time) {
+func (c *core) followListing(s *leaseSource, r *leaseRequest, listing *lease.Batch, before lease.Extent, newest hop.Time) {
 	switch {
 	case s.isImport() && !c.replaying():
 		if s.stale() { // An earlier release restored it.
@@ -103,6 +103,9 @@ func (c *core) followListing(s *leaseSource, r *leaseRequest, listing *lease.Bat
 			s.ListingFrom = c.Position + 1
 		} else if !s.stale() && !c.firstClaims() {
 			s.ListingFrom = c.Position
+		}
+		if !s.stale() && !c.firstClaims() {
+			s.Replaced = c.table.ReplacedRoutes(s.Name, before, s.reached())
 		}
 		c.doubt(s)
 		c.unvouchSourceless(s)
@@ -123,6 +126,7 @@ func (c *core) followListing(s *leaseSource, r *leaseRequest, listing *lease.Bat
 	if s.stale() && !r.Relist && r.Listed == c.listingDue(s) {
 		c.endListing(s, r)
 	}
+	c.askToConfirm(s, r)
 }
 
 // followReturn hears a source that had stopped before a restore. It is stale only while it would be awaited
@@ -171,7 +175,7 @@ func (c *core) endStale(s *leaseSource, end hop.Time) {
 // endUnlisted ends the wait for a stale source, and all that it has not listed.
 func (c *core) endUnlisted(s *leaseSource, end hop.Time) {
 	s.BackedUpAt, s.Unlisted, s.Vouched = 0, false, 0
-	s.LeftOut = c.table.EndStale(c.Position, c.Listed, s.Name, c.staleSources(), end, c.FixedBefore)
+	s.LeftOut = c.table.EndStale(c.Position, c.Listed, s.Replaced, s.Name, c.staleSources(), end, c.FixedBefore)
 	c.withdrawSecondHand()
 	c.stopAwaiting(s, end)
 }
@@ -183,7 +187,7 @@ func (c *core) excuse(s *leaseSource) {
 }
 
 func (c *core) stopAwaiting(s *leaseSource, end hop.Time) {
-	s.BackedUpAt, s.Aside = 0, progress.Source{}
+	s.BackedUpAt, s.Aside, s.Replaced = 0, progress.Source{}, nil
 	awaited, leftOut := c.staleSources(), lease.Listing{}
 	for i := range c.Sources {
 		if other := &c.Sources[i]; other != s {

@@ -17,12 +17,23 @@ func (c *core) lostTimeIsOpen() bool { return !c.firstClaims() && c.FixedBefore 
 //
 // Invariant: a window in which a restore has taken a range's owner has the notice Restored, since that owner's callers are hidden there.
 func (c *core) doubtLostTime(s *leaseSource) {
-	if !c.lostTimeIsOpen() {
+	if !c.lostTimeIsOpen() || s.Relisted {
 		return
 	}
 	c.table.DoubtReadiness(c.Listed, s.Name, s.reached())
-	if from := max(s.reached(), c.FixedBefore, 1); c.table.DoubtRanges(c.Position, from, c.Clock) {
+	from := max(s.reached(), c.FixedBefore, 1)
+	if c.LostTime = c.LostTime.With(Span{From: from, To: c.Clock}); c.table.DoubtRanges(c.Position, from, c.Clock) {
 		c.note(Notice{Code: Restored, From: from, To: c.Clock})
+	}
+}
+
+// doubtNewRanges follows a request, so that it makes no difference whether a range comes before a listing or after it.
+func (c *core) doubtNewRanges(since lease.Extent) {
+	c.LostTime = c.LostTime.Since(c.FixedBefore)
+	for _, lost := range c.LostTime {
+		if from := max(lost.From, c.FixedBefore); c.table.DoubtNewRanges(c.Position, since, from, lost.To) {
+			c.note(Notice{Code: Restored, From: from, To: lost.To})
+		}
 	}
 }
 

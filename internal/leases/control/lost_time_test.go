@@ -273,3 +273,74 @@ func TestAListingThatVouchesForNothingLeavesARangeNoLostTime(t *testing.T) {
 	s.wantHolders(850, "office")
 	s.wantHolders(1500, "")
 }
+
+func officeRange(second int) api.Event {
+	return api.Event{Kind: api.Acquire, Time: at(second), Prefix: netip.MustParsePrefix("10.0.0.0/24"), Workload: "office", Service: "office"}
+}
+
+func TestARangeThatComesAfterTheListingOwnsNoLostTime(t *testing.T) {
+	office := claimed(950, 0, "office")
+	office.Address = officeRange(950).Prefix
+	for name, send := range map[string]func(*scenario){
+		"an event": func(s *scenario) { s.sendOnly("ranges", officeRange(950)) },
+		"a claim":  func(s *scenario) { s.listClaims("ranges", 950, office) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, db := newScenario(t), leased(100, 0, "db")
+			s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{db}})
+			s = s.restoreAt(800, 2000)
+			s.run(20)
+			s.list("sched", db)
+			s = s.startFrom(bytes.NewBuffer(snapshotOf(s, s.core)), s.now)
+			send(s)
+			s.wantHolders(1500, "db", "")
+			s.wantHolders(s.now+1, "db", "office")
+			s.wantNotices(Notice{Code: Restored, From: sec(800), To: sec(2030)})
+		})
+	}
+}
+
+func TestTheAddressOfALeaseThatAListingLeavesOutGoesToNoRangeUntilThen(t *testing.T) {
+	s := newScenario(t)
+	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{
+		officeRange(100), leased(100, 0, "old"), leased(920, 1, "new"), leased(100, 2, "followed"),
+	}})
+	s.states("other", 900)
+	s.send(api.LeaseRequest{Source: "sched", Relist: true})
+	s.list("sched", officeRange(100))
+	s.sendOnly("other", leased(900, 2, "next"))
+	s.wantHolders(910, "", "office", "next", "office")
+	s.wantHolders(950, "", "", "next", "office")
+	s.wantHolders(s.now, "office", "office", "next", "office")
+}
+
+func routed(second int, port uint16, backend string) api.Event {
+	e := doorRoute(port, backend)
+	e.Time = at(second)
+	return e
+}
+
+func TestAListingKeepsTheRoutesThatTheirSourceHadReplaced(t *testing.T) {
+	s := newScenario(t)
+	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{
+		door(), routed(100, 1, "replaced"), routed(980, 1, "next"), routed(100, 2, "removed"), routed(980, 2, ""),
+		routed(100, 3, "end-lost"), routed(100, 4, "renewed"), routed(980, 4, "renewed"),
+	}})
+	for range 2 {
+		s.send(api.LeaseRequest{Source: "sched", Relist: true, Events: []api.Event{routed(980, 3, "listed")}})
+	}
+	s = s.startFrom(bytes.NewBuffer(snapshotOf(s, s.core)), s.now)
+	s.list("sched", door(), routed(980, 1, "next"))
+	s.wantBackends(950, "replaced", "removed", "renewed")
+	s.wantBackends(990, "next", "listed")
+}
+
+func TestTheEventsThatASourceLeavesOutOfItsFirstClaimsAreTooLateIfItHadEnded(t *testing.T) {
+	for ended, want := range map[bool][]Notice{true: {{Code: LeaseTooLate, Source: "job", From: sec(500), To: sec(900)}}, false: nil} {
+		s := newScenario(t)
+		s.send(api.LeaseRequest{Source: "job", Run: "1", CompleteBefore: at(505), Last: ended, Events: []api.Event{leased(100, 1, "cart")}})
+		s.states("other", 900)
+		s.listClaims("job", 950, claimed(920, 2, "new"))
+		s.wantNotices(want...)
+	}
+}

@@ -52,6 +52,11 @@ type leaseSource struct {
 	Vouched  hop.Time        `cbor:",omitempty"`
 	// LeftOut has the leases that its last listing left out, and that hold on another source's word.
 	LeftOut lease.Listing `cbor:",omitempty"`
+	// Replaced has the routes that it had itself ended as the listing began that it is stale for.
+	Replaced lease.Listing `cbor:",omitempty"`
+	// Relisted says that it has listed its events since the last restore, and promised no replay of the lost time.
+	Relisted    bool        `cbor:",omitempty"`
+	Unconfirmed unconfirmed `cbor:",omitzero"`
 	// Outdated is the last sender that was refused, until the source is retired or declared.
 	Outdated sender `cbor:",omitzero"`
 	// Former is the progress that it had when that was last taken back.
@@ -141,6 +146,7 @@ func (c *core) retire(name string) *api.Error {
 		end = max(s.BackedUpAt, c.FixedBefore)
 		c.endStale(s, end)
 	}
+	c.endUnconfirmed(s, nil)
 	// A retired source's events are still taken, so it may have new leases.
 	if first := s.State != api.SourceRetired; c.Upgraded && (first || !c.replaying()) {
 		released := c.table.Retire(c.Position, name, end, c.FixedBefore)
@@ -192,7 +198,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 		return answer
 	}
 	c.followFreshRun(r)
-	listing := c.firstHand(r)
+	listing, before := c.firstHand(r), c.table.Extent()
 	outcome, refusal := c.table.Apply(c.Position, r.Batch, c.FixedBefore)
 	if refusal != nil {
 		return &result{Refusal: refusal}
@@ -222,9 +228,11 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	if r.EventsOnly && s.State == api.SourceEnded && s.Progress == 0 && newest > 0 {
 		s.Former = max(s.Former, newest.Window().End()) // Retiring it releases no earlier.
 	}
+	c.noteUnconfirmed(s, r, before)
+	c.doubtNewRanges(before)
 	if r.inEpoch() {
 		c.followEpoch(s, r, newest)
-	} else if c.followListing(s, r, listing, newest); !s.stale() && !r.EventsOnly {
+	} else if c.followListing(s, r, listing, before, newest); !s.stale() && !r.EventsOnly {
 		c.hear(s, r, newest)
 	}
 	s.ReleaseOnRetire = s.ReleaseOnRetire || r.ReleaseOnRetire
@@ -333,7 +341,7 @@ func (c *core) inferProgress() {
 // have ended no more will come, so that is as far as the flows go. If all were retired another
 // is expected, but only for as long as the disks have room to wait for it.
 func (c *core) leasesCompleteBefore() hop.Time {
-	if c.Uptime < c.HeldUntil || c.Paused > 0 && c.Uptime < c.PausedUntil {
+	if c.awaitsNewcomers() {
 		return 0
 	}
 	held, ended := hop.Forever, hop.Time(-1)
@@ -343,7 +351,7 @@ func (c *core) leasesCompleteBefore() hop.Time {
 		case s.Rival.live(c.Uptime):
 			return 0 // Its events are being refused, whatever their times.
 		case !s.Stopped():
-			held = min(held, s.Progress)
+			held = min(held, s.Progress, s.Unconfirmed.holdsFrom())
 		case s.State == api.SourceEnded:
 			ended = max(ended, s.Progress)
 		}

@@ -1,8 +1,12 @@
 package lease
 
 import (
+	"iter"
+	"maps"
 	"slices"
+	"sort"
 
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -34,4 +38,42 @@ func (t *Table) EndLeftOut(at Position, listed, leftOut Listing, source string, 
 			return leftOut[copies[0].fingerprint()]
 		})
 	}
+}
+
+// releasedSince yields each address's releases since an extent, with its sorted records.
+func (t *Table) releasedSince(since Extent) iter.Seq2[[]record, []record] {
+	return func(yield func(releases, records []record) bool) {
+		releases := map[address.Address][]record{}
+		for r := range t.recordsSince(since) {
+			if r.is(isRelease) && !r.isRival() {
+				releases[r.addr] = append(releases[r.addr], r)
+			}
+		}
+		for _, a := range slices.SortedFunc(maps.Keys(releases), address.Address.Compare) {
+			records := t.store.appendRecords(nil, a, newest, 0, hop.Forever)
+			if slices.SortFunc(records, record.compare); !yield(releases[a], records) {
+				return
+			}
+		}
+	}
+}
+
+// DoubtLeftOut follows the releases that a listing has made since an extent. Each of those leases may have lasted
+// until now, so its address goes to no range before then, unless a later tenant is known to have come.
+func (t *Table) DoubtLeftOut(at Position, since Extent, now, fixedBefore hop.Time) {
+	var claims []record
+	for releases, records := range t.releasedSince(since) {
+		turns, acquired := append(appendTurns(nil, records), turn{at: hop.Forever}), map[hop.Time]bool{}
+		for _, r := range records {
+			acquired[r.time] = acquired[r.time] || !r.is(isRelease|isClaim)
+		}
+		for _, r := range releases {
+			next := sort.Search(len(turns), func(i int) bool { return turns[i].at > r.time })
+			if unknown := newPeriod(r.time, min(now, turns[next].at)); next > 0 && turns[next-1].owner == nobody && !unknown.isEmpty() {
+				rank := max(r.time-hop.Time(bit(!acquired[r.time])), 1) // It must not yield to the lease that it stands for.
+				claims = append(claims, doubtOf(r.addr, "(left out)", terms{Possible: unknown, Since: rank, Yields: yieldForGood}))
+			}
+		}
+	}
+	t.addDoubts(at, claims, fixedBefore)
 }

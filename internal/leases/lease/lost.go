@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -15,13 +16,38 @@ import (
 // unrecorded. Each range gets a claim that is only possible, and that names no source, so that no listing ends it.
 // It reports whether there was any.
 func (t *Table) DoubtRanges(at Position, from, until hop.Time) bool {
-	doubt := terms{ID: fmt.Sprintf("%x-%x%s", at, from, leftOutSuffix), Possible: newPeriod(from, until)}
 	var claims []record
 	for records := range t.recordsWhere(func(e *event) bool { return e.addr.IsRange() && e.party != 0 }) {
-		claims = append(claims, record{fact: fact{addr: records[0].addr, flags: isClaim}, workload: []byte("(restored)"), details: doubt.pack()})
+		claims = append(claims, lostTime(records[0].addr, from, until))
 	}
-	t.addEach(claims, func(r *record) { t.revise(*r, unjudged(at, from), new(Outcome)) })
+	t.addDoubts(at, claims, from)
 	return len(claims) > 0 && from < until
+}
+
+// DoubtNewRanges is DoubtRanges for those that have news of that time since an extent.
+func (t *Table) DoubtNewRanges(at Position, since Extent, from, until hop.Time) bool {
+	var claims []record
+	for r := range t.recordsSince(since) {
+		if r.addr.IsRange() && r.party != 0 && r.from < until {
+			claims = append(claims, lostTime(r.addr, from, until))
+		}
+	}
+	t.addDoubts(at, claims, from)
+	return len(claims) > 0
+}
+
+func lostTime(a address.Address, from, until hop.Time) record {
+	return doubtOf(a, "(restored)", terms{Possible: newPeriod(from, until)})
+}
+
+// doubtOf returns a claim for nobody. It is named by its time, so that a repeat adds nothing.
+func doubtOf(a address.Address, why string, doubt terms) record {
+	doubt.ID = fmt.Sprintf("%x-%x%s", doubt.Possible.From, doubt.Possible.Until, leftOutSuffix)
+	return record{fact: fact{addr: a, flags: isClaim}, workload: []byte(why), details: doubt.pack()}
+}
+
+func (t *Table) addDoubts(at Position, claims []record, from hop.Time) {
+	t.addEach(claims, func(r *record) { t.revise(*r, unjudged(at, from), new(Outcome)) })
 }
 
 // WithdrawSecondHand takes back the routes that a listing has left out, where only the files of imports still
@@ -75,6 +101,21 @@ func (t *Table) ListEnded(listed Listing, source string, after, began Position) 
 			listed[r.fingerprint()], listed[r.copyFingerprint()] = true, true
 		}
 	}
+}
+
+// ReplacedRoutes returns the routes that a source had itself replaced or removed by an extent, and after a time.
+func (t *Table) ReplacedRoutes(source string, by Extent, after hop.Time) Listing {
+	id, latest, replaced := t.sources.lookup(source), map[port]hop.Time{}, Listing{}
+	own := slices.DeleteFunc(slices.Clone(t.routes.records[:by.routes]), func(r routeRecord) bool { return r.Source != id })
+	for _, r := range own {
+		latest[r.Event.port()] = max(latest[r.Event.port()], r.Event.Time)
+	}
+	for _, r := range own {
+		if latest[r.Event.port()] > max(after, r.Event.Time) {
+			replaced[r.fingerprint()] = true
+		}
+	}
+	return replaced
 }
 
 // succeeded returns those of a source's acquires of one address that came before its last tenant. It has none if that is in doubt.

@@ -47,7 +47,7 @@ func TestListedVetoOutlastsItsSourcesStaleRoutes(t *testing.T) {
 	batch, err := s.prepare(events...)
 	s.must(err)
 	s.List(listed, &batch)
-	s.EndStale(s.at, listed, "east", nil, sec(20), s.fixed)
+	s.EndStale(s.at, listed, nil, "east", nil, sec(20), s.fixed)
 	s.restart()
 	s.wantBackends(map[int]string{30: "", 50: "", 70: "", 80: "west"})
 }
@@ -64,7 +64,7 @@ func TestListingDoesNotEndTheRouteOfAnEarlierReleaseThatOverrodeItsOwn(t *testin
 	batch, err := s.prepare(gateway, saidAgain(40, "legacy"))
 	s.must(err)
 	s.List(listed, &batch)
-	s.EndStale(s.at, listed, "agent", nil, sec(50), sec(50))
+	s.EndStale(s.at, listed, nil, "agent", nil, sec(50), sec(50))
 	s.EndListing(s.at, listed, sec(50))
 	s.wantBackends(map[int]string{30: "checkout", 60: ""})
 }
@@ -77,7 +77,7 @@ func TestListingSparesARenewalOfTheRouteThatItLists(t *testing.T) {
 		batch, err := s.prepare(routed(10, "gw", 80, "checkout"))
 		s.must(err)
 		s.List(listed, &batch)
-		s.EndStale(s.at, listed, "agent", nil, sec(20), s.fixed)
+		s.EndStale(s.at, listed, nil, "agent", nil, sec(20), s.fixed)
 		s.wantBackends(map[int]string{30: "checkout", 50: want})
 	}
 }

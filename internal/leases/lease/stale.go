@@ -104,14 +104,14 @@ func (t *Table) Strike(leases Listing, b *Batch) {
 
 // EndStale ends a source's stale leases, routes and statements on readiness at end, or as they
 // begin if that is later. It spares the leases that a source that is still awaited has sent too.
-// It returns those that this one has left out, and that hold all the same.
-func (t *Table) EndStale(at Position, listed Listing, source string, awaited []string, end, fixedBefore hop.Time) Listing {
+// It returns those that this one has left out, and that hold all the same. The routes that it had replaced need no listing.
+func (t *Table) EndStale(at Position, listed, replaced Listing, source string, awaited []string, end, fixedBefore hop.Time) Listing {
 	id := t.sources.lookup(source)
 	spared := t.releaseStale(at, listed, id, t.oneOf(awaited), max(end, fixedBefore))
 	if t.Replaying {
 		return nil
 	}
-	t.withdrawStaleRoutes(listed, id, max(end, fixedBefore))
+	t.withdrawStaleRoutes(listed, id, max(end, fixedBefore), func(c routeCopy) bool { return !replaced[c.fingerprint()] })
 	t.keepVetoes(listed, id, max(end, fixedBefore))
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -133,14 +133,14 @@ func (t *Table) EndListing(at Position, listed Listing, fixedBefore hop.Time) {
 	if t.Replaying {
 		t.removeStaleRoutes(listed, fixedBefore)
 	} else {
-		t.withdrawStaleRoutes(listed, unknownSource, fixedBefore)
+		t.withdrawStaleRoutes(listed, unknownSource, fixedBefore, func(routeCopy) bool { return true })
 	}
 }
 
-func (t *Table) withdrawStaleRoutes(listed Listing, source sourceID, end hop.Time) {
+func (t *Table) withdrawStaleRoutes(listed Listing, source sourceID, end hop.Time, doubted func(routeCopy) bool) {
 	renewals := t.routes.renewals(listed, source)
 	t.withdrawRoutes(end, func(r *routeRecord) bool {
-		return r.Source == source && !listed[r.fingerprint()] && !renewals[r.routeCopy]
+		return r.Source == source && !listed[r.fingerprint()] && !renewals[r.routeCopy] && doubted(r.routeCopy)
 	})
 }
 

@@ -78,9 +78,9 @@ func TestRouteOfAnEarlierReleaseBelongsToWhoeverRepeatsIt(t *testing.T) {
 	if s.Replaying, s.fixed = false, sec(50); len(s.sources.list) > 0 {
 		t.Errorf("the replay has named the sources %v", s.sources.list)
 	}
-	s.EndStale(s.at, Listing{}, "a", nil, sec(50), s.fixed)
+	s.EndStale(s.at, Listing{}, nil, "a", nil, sec(50), s.fixed)
 	s.wantVerdicts(s.from("b").send(routed(10, "gw", 80, "web")))
-	s.EndStale(s.at, Listing{}, "b", nil, sec(60), s.fixed)
+	s.EndStale(s.at, Listing{}, nil, "b", nil, sec(60), s.fixed)
 	s.wantBackends(map[int]string{50: "web", 60: ""})
 
 	s.fixed = sec(80)
@@ -164,7 +164,7 @@ func TestListingEndsEveryBackendOfAFrontBeforeItsNextRoute(t *testing.T) {
 		s.send(kept(10, backend))
 	}
 	s.send(kept(90, "next"))
-	s.EndStale(s.at, Listing{}, s.source, nil, sec(50), sec(50))
+	s.EndStale(s.at, Listing{}, nil, s.source, nil, sec(50), sec(50))
 	for _, backend := range backends {
 		if !s.isFrontOf(backend, 49) || s.isFrontOf(backend, 50) {
 			t.Errorf("the route to %s does not end at 50 s", backend)

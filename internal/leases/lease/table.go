@@ -236,12 +236,23 @@ func (t *Table) Size() (addresses, events, files int) {
 
 // Records returns how many a snapshot would have. It is for the writer.
 func (t *Table) Records() int {
-	return t.Owning() + len(t.readiness.all)
+	return len(t.store.events) + len(t.routes.records) + len(t.routes.claims) + len(t.readiness.all)
 }
 
-// Owning is Records for those that bear on owners and routes.
-func (t *Table) Owning() int {
-	return len(t.store.events) + len(t.routes.records) + len(t.routes.claims)
+// An Extent is how much the table has had at some point in the entry that the writer is applying.
+type Extent struct{ events, routes int }
+
+// Extent returns the present one.
+func (t *Table) Extent() Extent { return Extent{len(t.store.events), len(t.routes.records)} }
+
+func (t *Table) recordsSince(since Extent) iter.Seq[record] {
+	return func(yield func(record) bool) {
+		for i := since.events; i < len(t.store.events); i++ {
+			if !yield(t.store.record(ref(i + 1))) {
+				return
+			}
+		}
+	}
 }
 
 // Waiting counts the events that are in memory only for now.

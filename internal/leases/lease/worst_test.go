@@ -110,7 +110,7 @@ func TestNoRequestCostsTheSquareOfItsEvents(t *testing.T) {
 				s.send(fullRequest(func(i int) api.Event { return routed(round*api.MaxEvents+i, "gateway", 80, "checkout") })...)
 			}
 			s.at++
-			s.EndStale(s.at, Listing{}, "a", nil, sec(1e6), sec(1e6))
+			s.EndStale(s.at, Listing{}, nil, "a", nil, sec(1e6), sec(1e6))
 			s.EndListing(s.at, Listing{}, sec(1e6))
 		},
 		"routes to one backend": func(s *scenario) {

@@ -1,0 +1,57 @@
+package control
+
+import (
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+// unconfirmed has the acquires and routes from before a restore that a source has first sent after its listing. Either
+// it had yet to hear of them then, or they were over, and their ends went to the old cluster.
+//
+// Invariant: nothing settles from the first of them on, until they have their releases or the source has listed once more.
+type unconfirmed struct {
+	Events lease.Listing
+	From   hop.Time
+}
+
+func (u unconfirmed) holdsFrom() hop.Time {
+	if len(u.Events) == 0 {
+		return hop.Forever
+	}
+	return u.From
+}
+
+// noteUnconfirmed follows a request whose events are in the table since an extent.
+func (c *core) noteUnconfirmed(s *leaseSource, r *leaseRequest, since lease.Extent) {
+	if !s.Relisted || s.stale() || !c.lostTimeIsOpen() || r.inEpoch() || r.isImported() {
+		return
+	}
+	events := s.Unconfirmed.Events
+	if events == nil {
+		events = lease.Listing{}
+	}
+	if from := min(s.Unconfirmed.holdsFrom(), c.table.NoteUnconfirmed(events, since, c.RestoredAt)); len(events) > 0 {
+		s.Unconfirmed = unconfirmed{Events: events, From: from}
+	}
+}
+
+// askToConfirm makes a source stale once its unconfirmed events are all that it holds settling for, so that one listing does for many.
+func (c *core) askToConfirm(s *leaseSource, r *leaseRequest) {
+	u := &s.Unconfirmed
+	due := r.Last || max(s.Progress, r.CompleteBefore) > u.From && !c.awaitsNewcomers()
+	if len(u.Events) == 0 || !due || s.stale() || s.Stopped() || r.EventsOnly {
+		return
+	}
+	if u.Events = c.table.StillUnconfirmed(u.Events, s.Name); len(u.Events) > 0 {
+		s.ListingFrom, s.Replaced = c.Position+1, c.table.ReplacedRoutes(s.Name, c.table.Extent(), s.reached())
+		c.doubt(s)
+	}
+}
+
+// endUnconfirmed leaves to nobody those that a source has not listed.
+func (c *core) endUnconfirmed(s *leaseSource, listed lease.Listing) {
+	if len(s.Unconfirmed.Events) > 0 {
+		c.table.EndUnconfirmed(c.Position, s.Unconfirmed.Events, listed, s.Name, c.FixedBefore)
+	}
+	s.Unconfirmed = unconfirmed{}
+}
