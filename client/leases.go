@@ -135,7 +135,7 @@ type LeaseSource struct {
 	// relist says that List was called, and that its listing has yet to begin. Until then listing has its events.
 	// anew says that a listing which the cluster has asked for won't do: it may have other events, or be awaited no more.
 	relist, anew bool
-	listing          []api.Event
+	listing      []api.Event
 	// promised says that it has sent an event that retiring it would take back, and released that one has been.
 	promised, released bool
 	// These are from the last answer.

@@ -1,13 +1,19 @@
-# audit-1: an acquire that was waiting at a restore counted as listed
+# audit-1: an acquire whose release had gone to the old cluster held for good
 
 **Found by** a tester, as audit-1.
 
-**Showed.** A late acquire, whose release the old cluster had taken, reached the restored one with the old `cluster_id`. Its dead workload kept the address for good.
+**Showed.** A late acquire, whose release the old cluster had taken, reached the restored one. Its dead workload kept the address for good, whether it came before its source's listing or after it.
 
-**Cause.** Every request of a stale source counted as part of its listing, even the one that made it stale.
+**Cause.** Every request of a stale source counted as part of its listing, even the one that made it stale. Whatever came after the listing was trusted.
 
-**Fix.** A request that names another cluster is no part of a listing. Its events are stored, and end unless they are listed.
+**Fix.** A request that names another cluster is no part of a listing. An acquire or a route from before the restore that first comes after the listing is unconfirmed, and holds settling at its time. Once the restored cluster is ready to settle, the source must list again, unless all have their releases. Those that it leaves out never hold.
 
-**Cost.** It caused [relists-1](bug-relists-1.md). Such an acquire still holds if it comes after the listing, or with no `cluster_id`: a late acquire of a lease that does hold is the same request.
+Two histories send the same requests: the sender had yet to hear of a lease that holds, or had already sent its release. Only the sender knows which, so it is asked.
 
-**Test.** `TestARequestThatWasMeantForTheOldClusterIsNoPartOfAListing` in `internal/leases/control`.
+**Rejected.** Giving each such lease a rival, as a stopped source's get. Nearly all of them do hold, and would have no owner for life. Asking at once: a fleet's late events would have it list after every request, for 90 s.
+
+**Cost.** The first part caused [relists-1](bug-relists-1.md). The second costs most senders of late events another listing, and more if the cluster's first pause is shorter than their lateness. One that ignores the second `must_list` holds settling. Such a lease that only a later acquire has ended by then goes to nobody.
+
+**Left open.** Such an acquire still holds if it comes while the listing is awaited and without the old `cluster_id`, or from a source that has ended and stays so.
+
+**Test.** `TestARequestThatWasMeantForTheOldClusterIsNoPartOfAListing`, `TestWhatMayHaveEndedAtTheOldClusterCountsOnlyOnceItIsListed` and the generated `TestNoOrderOfEventsAcrossARestoreGivesAnAddressAWrongOwner` in `internal/leases/control`. The tester's script sent nothing after the late acquire, so its window now never settles. It passes once it goes on, and obeys `must_list`.

@@ -6,8 +6,8 @@
 
 **Cause.** A listing spared only leases with a release.
 
-**Fix.** It also spares those that the source had followed with another workload's acquire before the listing began. An acquire of the listing itself does not count: the release before it may be lost.
+**Fix.** It also spares those that the source had followed with another workload's acquire before the listing began. An acquire of the listing itself does not count: the release before it may be lost. Routes that the source had replaced or removed by then are spared in the same way.
 
-**Cost.** The state keeps the position at which each source's listing began. By reading, a route that was replaced since the progress is still withdrawn from then, since routes are stored with no position.
+**Cost.** The state keeps the position at which each source's listing began, and the routes that it had replaced by then. After a restore no replaced route is spared, so its port has no backend for that time.
 
-**Test.** `TestAListingKeepsTheLeasesThatALaterAcquireHadEnded` in `internal/leases/control`.
+**Test.** `TestAListingKeepsTheLeasesThatALaterAcquireHadEnded` and `TestAListingKeepsTheRoutesThatTheirSourceHadReplaced` in `internal/leases/control`.

@@ -1,12 +1,17 @@
-# relists-6: After a retirement, `List` does not bring back the leases that began after the source's progress
+# relists-6: after a retirement, `List` did not bring back the leases that began after the source's progress
 
-**Found by** a tester, as relists-6. It is open, and the account is the tester's. A fix that it suggests has not been tried.
+**Found by** a tester, as relists-6.
 
-- **Kind:** wrong answer, with no warning, for the life of the workload. bc74cbbd's fix of spools-9 is incomplete; 0.5.0 brings back none.
-- **Promise:** sending.md ("`List` dates what a retirement took back by the time of that"), B1. It takes a retirement of a source whose progress trails its events, as most do.
-- **Steps:** Progress is 200, and `cart` has an `until_released` acquire at 250. Retire; `MustList`; `List` everything. **Got:** it is acknowledged, nothing is too late, `MustList` is false, older leases are back, and `cart`'s flows are final as unattributed. 2 of 2. The control acquires at 190.
-- **Cause:** `Table.Retire` withdraws later leases too ("One with a later time never holds"), but `renewReleased` (client/leases.go) moves only those up to `retiredAt`. The rest go as repeats.
-- **Fix to try:** Move those by 1 ns, or let a listing's copy lift the withdrawal.
-- **Script:** `retired-newest-leases.py`
+**Showed.** Progress was 200, and `cart` had an `until_released` acquire at 250. After a retirement and a `List`, its flows were final as unattributed, with no warning.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Cause.** A retirement takes back later events too, and the client gave new times only to those up to `retired_at`. The rest went as repeats. So did routes and statements on readiness.
+
+**Fix.** Answers have `retired_through` and `retirements`. The client dates the events up to the first later by the second, in nanoseconds.
+
+**Rejected.** Moving every later event by 1 ns: each listing for ever after would be too late, and a second retirement would take back the moved copy. Lifting the withdrawal in the cluster: it is archived within minutes, and applying an entry reads no file.
+
+**Wrong guess.** Two retirements at one progress were 1 ns apart, so a lease from that very instant got the same time twice. The test found it.
+
+**Cost.** Two fields in an answer, and a pass over the table at a retirement. A retirement by release 0.5.0 has neither field.
+
+**Test.** `TestAListBringsBackWhatBeganAfterTheProgressAtARetirement` in `internal/leases/control`.

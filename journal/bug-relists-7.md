@@ -1,12 +1,15 @@
-# relists-7: A `List` that is tried again also lists what the failed one had
+# relists-7: a `List` that was tried again also listed what the failed one had
 
-**Found by** a tester, as relists-7. It is open, and the account is the tester's. A fix that it suggests has not been tried.
+**Found by** a tester, as relists-7.
 
-- **Kind:** wrong answer, with no warning. 0.5.0 has the same result, since its unasked `List` ended nothing. It is a hole in the fix of spools-3.
-- **Promise:** B2; `List` ("The cluster ends those that are left out"). It takes a cut link as a restarted program lists, and a program that retries with a fresh snapshot and sends no release for the difference.
-- **Steps:** `List` with `cart` times out. `cart` goes. `List` without it succeeds. **Got:** `cart` keeps the address, and is a final caller. 2 of 2. The control has no failed call.
-- **Cause:** `send` (client/leases.go) appends the new listing to `pending`, which still has the old one.
-- **Fix to try:** A new `List` replaces what an earlier one left, or sends that before its own `relist`.
-- **Script:** `list-again.py`
+**Showed.** `List` with `cart` timed out, `cart` went, and `List` without it succeeded. `cart` kept the address, and was a final caller.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Cause.** The client added a listing to the events that it had kept. By reading, a failed `Send` did the same.
+
+**Fix.** A listing has only what was given to the last `List`, and to `Send` since. Kept events go first, with no progress, and `relist` then begins the listing anew.
+
+**Rejected.** Dropping the failed call's events. They may have the only copy of a lease that began and ended.
+
+**Cost.** Up to two more requests after a failure.
+
+**Test.** `TestAListHasNothingOfACallThatFailed` in `internal/leases/control`, which cuts the call before and after each request.

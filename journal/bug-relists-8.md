@@ -1,11 +1,15 @@
-# relists-8: A lease that a job's `List` leaves out stays in settled windows with no notice
+# relists-8: a lease that a job's listing left out stayed in settled windows with no notice
 
-**Found by** a tester, as relists-8. It is open, and the account is the tester's. A fix that it suggests has not been tried.
+**Found by** a tester, as relists-8. It is [tenants-10](bug-tenants-10.md) for events.
 
-- **Kind:** wrong answer. 0.5.0 has it too. It is tenants-10 for events, which 92df82b2 mended only for claims. Plain use: `List`, `Close`, and again later.
-- **Promise:** B2, A2; sending.md ("the leases that it leaves out end where the source had got").
-- **Steps:** A job lists `cart` at 100 and closes. Windows settle past 400. Its next `List` leaves `cart` out. **Got:** `cart` is the final caller at 350, with no warning. With claims (the control) that window has `lease_too_late`. 2 of 2.
-- **Cause:** `EndStale` (lease/stale.go) ends it at `max(end, fixedBefore)`, and `endUnlisted` notes nothing. **Fix to try:** return an `Outcome`, as `EndUnlisted` does.
-- **Script:** `job-leaves-out-event.py`
+**Showed.** A job listed `cart` and closed, windows settled, and its next `List` left `cart` out. `cart` stayed a final caller, with no warning. By reading, so it did if the job's next listing was of claims.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Cause.** The lease was ended at the settled time, and nothing noted that this was later than the job's progress.
+
+**Fix.** A listing of either kind that ends any event marks the time from its source's progress to the settled time with `lease_too_late`.
+
+**Tried.** Sparing the notice where a claim takes the event's place. Such a claim is itself too late, so that changed nothing.
+
+**Cost.** The windows stay as they were settled, since the job had said `last`.
+
+**Test.** `TestTheEventsThatAnEndedJobLeavesOutAreTooLate` and `TestTheEventsThatASourceLeavesOutOfItsFirstClaimsAreTooLateIfItHadEnded` in `internal/leases/control`.

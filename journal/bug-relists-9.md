@@ -8,6 +8,6 @@
 
 **Fix.** It dates it 1 ns later.
 
-**Cost.** None measured. A statement from after the source's progress at the retirement is still sent as a repeat, by reading.
+**Cost.** None measured. A statement from after the source's progress at the retirement comes back with the fix of [relists-6](bug-relists-6.md).
 
 **Test.** `TestReadinessIsListedAfterTheRetirementThatTookItBack` in `client`.

@@ -4,10 +4,14 @@
 
 **Showed.** The previous tenant kept a job's calls in final windows, whether the program sent its current leases with `Send` or with `List`.
 
-**Cause.** `List` was a listing only if the cluster had asked for one, and the manual called `Send` safe.
+**Cause.** `List` was a listing only if the cluster had asked for one, and nothing asked after a restart. The new run's progress then vouched for events that only its predecessor had had.
 
-**Fix.** An unasked `List` first sends `relist`. The manual now says to call it after a restart.
+**Fix.** An unasked `List` first sends `relist`. A new `LeaseSource` sends `fresh` until it is answered. If the source has had other runs, the cluster takes no progress until it has listed, and `MustList` is true. Release 0.5.0's manual has programs check that after each `Send`, so they come right unchanged. If the earlier runs all ended, `Close` does in place of a listing, so a job that sends and closes goes on as before.
 
-**Cost.** One more request. `Send` can't be mended: a program that sends what holds now, and one that goes on from a durable cursor, make the same calls, and ending what is left out would end all the second one's leases. Its progress is its word that nothing is missing.
+**Failed attempt.** Only telling programs, in the manual, to call `List` first.
 
-**Test.** `TestAListThatNobodyAskedForIsStillAListing` in `client`.
+**Rejected.** Taking the first `Send` for a listing. A program that sends what holds now, and one that goes on from a durable cursor, make the same calls, and that would end all the second one's leases.
+
+**Cost.** One listing for each restart, unless the program sets `Resumes`. A program that never checks `MustList` holds settling after a restart, with the warning `leases_stale`, as it does after a restore. Two fleets' programs that share a name and set no `Instance` now end each other's leases as they list. A sender over HTTP that sends neither `fresh` nor `relist` is still taken at its word.
+
+**Test.** `TestARestartedProgramVouchesForNoLeaseUntilItHasListed`, `TestAProgramThatOwesNothingNeedNotList` and the generated `TestAProgramsAddressesHaveTheirTrueOwnersOrNone` in `internal/leases/control`, and `TestAListThatNobodyAskedForIsStillAListing` in `client`. The tester's script printed `MustList` and ignored it, so its window now never settles. It passes once it obeys.

@@ -68,12 +68,11 @@ func (d *desk) call(f func() ([]client.TooLate, error)) bool {
 }
 
 // report does as the manual says: it sends some news, and lists what holds if it must.
-func (d *desk) report(s *client.LeaseSource, news, holding []api.Event, progress int) bool {
-	ok := d.call(func() ([]client.TooLate, error) { return s.Send(d.Context(), news, at(progress)) })
+func (d *desk) report(s *client.LeaseSource, news, holding []api.Event, progress int) {
+	d.call(func() ([]client.TooLate, error) { return s.Send(d.Context(), news, at(progress)) })
 	if s.MustList() {
-		return d.call(func() ([]client.TooLate, error) { return s.List(d.Context(), holding, at(progress)) })
+		d.call(func() ([]client.TooLate, error) { return s.List(d.Context(), holding, at(progress)) })
 	}
-	return ok
 }
 
 func (d *desk) closes(s *client.LeaseSource) bool {
@@ -174,6 +173,17 @@ func TestAListBringsBackWhatBeganAfterTheProgressAtARetirement(t *testing.T) {
 	d.wantNotices()
 }
 
+// turnOver releases an address's tenant, or else gives it one, and returns that event.
+func turnOver(tenant *api.Event, n byte, now int, promised bool) api.Event {
+	if gone := *tenant; gone.Workload != "" {
+		*tenant = api.Event{}
+		return releaseOf(gone, now)
+	}
+	*tenant = leased(now, n, fmt.Sprint("w", now))
+	tenant.UntilReleased = promised
+	return *tenant
+}
+
 // A program that does as the manual says is killed, cut off and restored under, while its tenants come and go.
 func TestAProgramsAddressesHaveTheirTrueOwnersOrNone(t *testing.T) {
 	const addresses, start, faultsEnd, end = 4, 1002, 1100, 1110
@@ -190,13 +200,7 @@ func TestAProgramsAddressesHaveTheirTrueOwnersOrNone(t *testing.T) {
 			var news []api.Event
 			if d.run(1); d.now < faultsEnd && rng.IntN(2) == 0 {
 				n := rng.IntN(addresses)
-				if e := tenants[n]; e.Workload != "" {
-					news, tenants[n] = []api.Event{{Kind: api.Release, Time: at(d.now), Address: e.Address, Workload: e.Workload}}, api.Event{}
-				} else {
-					tenants[n] = leased(d.now, byte(n), fmt.Sprint("w", d.now))
-					tenants[n].UntilReleased = seed%2 == 0
-					news = []api.Event{tenants[n]}
-				}
+				news = []api.Event{turnOver(&tenants[n], byte(n), d.now, seed%2 == 0)}
 			}
 			truth[d.now] = tenants
 			holding := slices.DeleteFunc(slices.Clone(tenants[:]), func(e api.Event) bool { return e.Workload == "" })

@@ -56,47 +56,60 @@ func TestRetiringASourceEndsWhatItHadYetToConfirm(t *testing.T) {
 	s.wantHolders(1950, "door", "")
 }
 
-// Events reach a sender late and in any order. It passes each on once, and lists what it takes to hold.
+const lateAddresses, lateStart, lateEnd, lateness = 3, 1005, 1120, 30
+
+// generateLateEvents returns events by the second in which they reach their sender, and the workloads by address and second.
+func generateLateEvents(rng *rand.Rand) (map[int][]api.Event, map[[2]int]string) {
+	arriving, truth := map[int][]api.Event{}, map[[2]int]string{}
+	for n := range lateAddresses {
+		for from, until := lateStart, 0; from < lateEnd; from = until + rng.IntN(3) {
+			until = from + 1 + rng.IntN(20)
+			e := leased(from, byte(n), fmt.Sprint("w", n, "-", from))
+			first, second := from+rng.IntN(lateness), until+rng.IntN(lateness)
+			arriving[first] = append(arriving[first], e)
+			arriving[second] = append(arriving[second], releaseOf(e, until))
+			for held := from; held < until; held++ {
+				truth[[2]int{n, held}] = e.Workload
+			}
+		}
+	}
+	return arriving, truth
+}
+
+// playLateEvents passes each event on once, and lists what it takes to hold. It also returns the second of the restore.
+func playLateEvents(t *testing.T, rng *rand.Rand, arriving map[int][]api.Event) (*scenario, int) {
+	s := newScenario(t)
+	s.states("sched", 970)
+	backup, restoreAt := s.backUp(0), 1040+rng.IntN(40)
+	holding, released := map[string]api.Event{}, map[string]bool{}
+	for s.FixedBefore < sec(lateEnd) {
+		if s.run(1); s.now > 2*lateEnd {
+			t.Fatal("settling is stuck")
+		}
+		req := api.LeaseRequest{Source: "sched", Events: arriving[s.now], CompleteBefore: at(s.now - lateness)}
+		if s.now == restoreAt {
+			s, req.Relist, req.ClusterID = s.startFrom(backup, s.now).endPause(), true, "old"
+			s.sendTick()
+		}
+		for _, e := range req.Events {
+			if holding[e.Workload], released[e.Workload] = e, released[e.Workload] || e.Kind == api.Release; released[e.Workload] {
+				delete(holding, e.Workload)
+			}
+		}
+		if answer, _ := s.try(req); answer.MustList {
+			s.send(api.LeaseRequest{Source: "sched", Events: slices.Collect(maps.Values(holding)), Listed: answer.RestoredAt, CompleteBefore: req.CompleteBefore})
+		}
+	}
+	return s, restoreAt
+}
+
 func TestNoOrderOfEventsAcrossARestoreGivesAnAddressAWrongOwner(t *testing.T) {
-	const addresses, start, quiet, lateness = 3, 1005, 1120, 30
 	for seed := range uint64(30) {
-		s, rng := newScenario(t), rand.New(rand.NewPCG(seed, 3))
-		arriving, truth := map[int][]api.Event{}, map[[2]int]string{}
-		for n := range addresses {
-			for from, until := start, 0; from < quiet; from = until + rng.IntN(3) {
-				until = from + 1 + rng.IntN(20)
-				e := leased(from, byte(n), fmt.Sprint("w", n, "-", from))
-				first, second := from+rng.IntN(lateness), until+rng.IntN(lateness)
-				arriving[first] = append(arriving[first], e)
-				arriving[second] = append(arriving[second], releaseOf(e, until))
-				for held := from; held < until; held++ {
-					truth[[2]int{n, held}] = e.Workload
-				}
-			}
-		}
-		s.states("sched", 970)
-		backup, restoreAt := s.backUp(0), 1040+rng.IntN(40)
-		holding, released := map[string]api.Event{}, map[string]bool{}
-		for s.FixedBefore < sec(quiet) {
-			if s.run(1); s.now > 2*quiet {
-				t.Fatalf("seed %d: settling is stuck", seed)
-			}
-			req := api.LeaseRequest{Source: "sched", Events: arriving[s.now], CompleteBefore: at(s.now - lateness)}
-			if s.now == restoreAt {
-				s, req.Relist, req.ClusterID = s.startFrom(backup, s.now).endPause(), true, "old"
-				s.sendTick()
-			}
-			for _, e := range req.Events {
-				if holding[e.Workload], released[e.Workload] = e, released[e.Workload] || e.Kind == api.Release; released[e.Workload] {
-					delete(holding, e.Workload)
-				}
-			}
-			if answer, _ := s.try(req); answer.MustList {
-				s.send(api.LeaseRequest{Source: "sched", Events: slices.Collect(maps.Values(holding)), Listed: answer.RestoredAt, CompleteBefore: req.CompleteBefore})
-			}
-		}
-		for second := start; second < quiet; second++ {
-			for n := range addresses {
+		rng := rand.New(rand.NewPCG(seed, 3))
+		arriving, truth := generateLateEvents(rng)
+		s, restoreAt := playLateEvents(t, rng, arriving)
+		for second := lateStart; second < lateEnd; second++ {
+			for n := range lateAddresses {
 				got, err := s.table.Holder(address.From(address.Shared, host(byte(n))), sec(second))
 				if want := truth[[2]int{n, second}]; err != nil || got.Workload != want && (got.Workload != "" || second >= restoreAt) {
 					t.Fatalf("seed %d: at %d s address %d has %+v, %v, and truly %q", seed, second, n, got, err, want)
