@@ -40,6 +40,8 @@ type SeriesAnswer struct {
 	// Total counts the pairs before the limit.
 	Total  int      `json:"total"`
 	Series []Series `json:"series"`
+	// Relays is given if one middlebox and one callee were asked about. Its flows are in no point.
+	Relays *Series `json:"relays,omitempty"`
 }
 
 // A Point is a stretch of time, with the flows of all matching edges in it.

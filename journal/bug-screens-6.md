@@ -17,4 +17,4 @@
 
 **Cost.** None.
 
-**Left.** A relay's timeline is still empty. screens-16's banners around a fault, and screens-15, 17 and 18, were not tried.
+The [rest](bug-screens-11.md) were fixed later.

@@ -75,7 +75,9 @@ func (e *Engine) compareRanges(base, r *graph, passed map[hop.ServiceID]passed, 
 	r.miss(base.missing)
 	sure, doubtful := compare(base, r, passed, factor)
 	e.doubtUnseen(base, r, &sure, &doubtful, func() {
-		e.doubtBursts(&base.reading, &r.reading, &sure, &doubtful, func() { done(sure, doubtful) })
+		e.doubtRare(&base.reading, &r.reading, &sure, &doubtful, func() {
+			e.doubtBursts(&base.reading, &r.reading, &sure, &doubtful, func() { done(sure, doubtful) })
+		})
 	})
 }
 

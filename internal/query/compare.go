@@ -126,6 +126,8 @@ type difference struct {
 	provisional, confirmed, inSettled    bool
 	likely                               api.Likely
 	endRate                              *float64
+	// settled is how many of the flows of both ranges no late lease can move.
+	settled int64
 }
 
 // pairs yields the edges of each pair in both graphs, and the relays that both compare.
@@ -203,7 +205,7 @@ func compare(base, r *graph, passed map[hop.ServiceID]passed, factor float64) (s
 		marks := was.Marks | is.Marks
 		d := difference{
 			pair:  shard.NewPair(more.Caller, more.Callee),
-			flows: is.Flows, baseFlows: was.Flows, failed: is.Failed, baseFailed: was.Failed, endRate: endRate,
+			flows: is.Flows, baseFlows: was.Flows, failed: is.Failed, baseFailed: was.Failed, endRate: endRate, settled: was.settledFlows() + is.settledFlows(),
 			provisional: marks&shard.Provisional != 0 || r.missing != nil, confirmed: marks&shard.Confirmed != 0, inSettled: v >= inSettledWindowsToo,
 		}
 		lists := &doubtful

@@ -39,6 +39,9 @@ func (e *Engine) Series(f Filter, points int, done func(*api.SeriesAnswer, *api.
 			shown = append(shown, pairs[rank.row].Pair)
 		}
 		total := len(pairs)
+		if q := &r.question; q.Caller != shard.Any && q.Callee != shard.Any && len(r.relays()) > 0 {
+			q.Ways = []shard.Way{{Pair: shard.NewPair(q.Caller, q.Callee), Relay: true}}
+		}
 		e.readSeries(r.plan, shown, func(overTime *reading) {
 			r.plan, r.overBudget = overTime.plan, r.overBudget || overTime.overBudget
 			r.include(overTime.asOf, overTime.missing)
@@ -90,6 +93,10 @@ func (r *reading) series(overTime *reading, pairs []shard.Pair, points int) *api
 		s := api.Series{Caller: r.names.Name(pair.Caller()), Callee: r.names.Name(pair.Callee())}
 		s.Flows, s.Failed = overTime.pairSeries(pair, per)
 		a.Series = append(a.Series, s)
+	}
+	for _, way := range overTime.question.Ways {
+		a.Relays = &api.Series{Caller: r.names.Name(way.Pair.Caller()), Callee: r.names.Name(way.Pair.Callee())}
+		a.Relays.Flows, a.Relays.Failed = overTime.sumPoints(per, func(p *shard.Part) []hop.Count { return p.PairPoints[len(pairs)*n:][:n] })
 	}
 	// Flows may have come since the pairs were ranked.
 	slices.SortStableFunc(a.Series, func(x, y api.Series) int { return cmp.Compare(sumOf(y.Flows), sumOf(x.Flows)) })

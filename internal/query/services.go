@@ -101,12 +101,17 @@ const (
 	stemSuggestions = 3
 )
 
-// suggest returns names like typed or, if there are none, those that have its start in them:
+// suggest returns names like typed or, if there are none, itself without its namespace and those that have its start in them:
 // first its whole words, and then as many letters as any name has.
 func suggest(index *search.Index, typed string) []string {
 	names := index.Suggest(typed)
 	if len(names) > 0 {
 		return names
+	}
+	if _, rest, has := strings.Cut(typed, "/"); has {
+		if found, _ := index.Find(rest, 1); len(found) > 0 && found[0].Name == rest {
+			names = append(names, rest)
+		}
 	}
 	letters := []rune(typed)
 	n := sort.Search(len(letters), func(i int) bool {

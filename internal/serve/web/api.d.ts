@@ -20,7 +20,7 @@ declare namespace api {
   interface Edge {
     likely?: Likely;
     caller: string; callee: string; via: string[]; flows: number; failed: number; provisional_flows: number;
-    provisional: boolean; confirmed: boolean; unresolved: boolean; first_seen: string; last_seen: string; unrelayed_since?: string; latest?: Latest;
+    provisional: boolean; confirmed: boolean; unresolved: boolean; first_seen: string; last_seen: string; unrelayed_by?: string; latest?: Latest;
   }
   interface Relay { caller: string; callee: string; flows: number; failed: number; provisional: boolean; confirmed: boolean }
   interface PossibleCaller { caller: string; callee?: string; via: string; reason: "unresolved" | "witnessed" | "undirected"; failed?: boolean }
@@ -34,7 +34,9 @@ declare namespace api {
   }
   interface Failures { failing: Failing[]; total_failing: number; total_ongoing: number; total_inconclusive: number; total_failing_unconfirmed: number }
   interface LateHop { caller: string; callee: string; flows: number; failed: number }
+  interface Unrelayed { caller: string; callee: string; behind: string; since: string }
   interface EdgesAnswer extends Coverage, Failures {
+    unrelayed?: Unrelayed[];
     likely_real: Edge[]; total_likely_real: number; total_likely_ghosts: number;
     total: number; flows: number; unconfirmed: number; unattributed_flows: number; total_possible: number; total_relays: number; total_late: number;
     edges: Edge[]; relays: Relay[]; possible_callers: PossibleCaller[]; late: LateHop[]; suggestions?: string[];
@@ -48,7 +50,7 @@ declare namespace api {
 
   interface Point { start: string; end: string; state: WindowState; flows: number; failed: number; watched_seconds: number }
   interface Series { caller: string; callee: string; flows: number[]; failed: number[] }
-  interface SeriesAnswer extends Coverage { points: Point[]; series: Series[] }
+  interface SeriesAnswer extends Coverage { points: Point[]; series: Series[]; relays?: Series }
 
   interface Depth { depth: number; confirmed: number; doubtful: number }
   interface Dependent {

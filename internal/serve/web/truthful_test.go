@@ -20,7 +20,7 @@ func TestThePageSaysNothingFalse(t *testing.T) {
 		{"a dead path does not have its pair's share", deadPathHasNoShare},
 		{"a caller behind two gateways is hit once", hitOnce},
 		{"a filter leaves the failures of a radius", filterLeavesFailures},
-		{"a relay's page has no peak of zero", relayHasNoPeak},
+		{"a relay's page draws its flows", relayHasTimeline},
 		{"a line with two times offers both", twoTimes},
 		{"search takes the address and not a version", rightAddress},
 		{"a pause keeps the range's length", pauseKeepsLength},
@@ -64,11 +64,11 @@ func filterLeavesFailures(s scene) {
 	page.WantText("#failing-callers", "east")
 }
 
-func relayHasNoPeak(s scene) {
+func relayHasTimeline(s scene) {
 	page := s.open("?service=pay")
 	page.Click("#relayed-callers .why")
 	page.WantText(".verdict", "east is a middlebox")
-	page.WantTrue(`document.querySelector(".stretches").children.length > 0 && !document.querySelector(".caption").textContent.includes("peak")`)
+	page.WantText(".caption", "peak 9/s")
 }
 
 func twoTimes(s scene) {

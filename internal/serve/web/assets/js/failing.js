@@ -42,9 +42,11 @@ function pastEnd(answer) {
   return last > 0 && (answer.stale || Date.parse(answer.as_of) - last > currentMillis) && clock(last);
 }
 
-/** Lists the calls that go through a middlebox whose relays are failing. @param {api.Failures} answer */
+/** Lists the calls that go through a middlebox whose relays are failing, or have stopped. @param {api.Failures & {unrelayed?: api.Unrelayed[]}} answer @returns {Behind} */
 function hitCalls(answer) {
-  return callsBehind(failingNow(answer).filter((f) => !f.spared));
+  const { rows, total } = callsBehind(failingNow(answer).filter((f) => !f.spared));
+  const stranded = (answer.unrelayed ?? []).filter((u) => !rows.some((call) => call.caller === u.caller && call.relay.caller === u.behind));
+  return { rows: [...rows, ...stranded.map((u) => ({ ...u, relay: { caller: u.behind, since: u.since } }))], total: total + stranded.length };
 }
 
 /** Counts the callers among those, as far as the rows show that some have several. @param {api.Failures} answer */
@@ -93,7 +95,7 @@ export function troubleNote({ trouble, recent_failed: failed = 0, recent_flows: 
 /** Gives a call's trouble now, or else what failed in the range. @param {Call} call @param {api.Failures} answer */
 export const failureNote = (call, answer) => troubleNote(troubleOf(call, answer), Boolean(call.via)) || failedShare(call);
 
-/** Gives the start of the latest spell of failures. @param {api.Failing} row */
+/** Gives the start of the latest spell of failures. @param {{since: string, or_earlier?: boolean}} row */
 export const since = (row) => `${row.or_earlier ? "≤ " : ""}${clock(row.since)}`;
 
 /**
@@ -115,6 +117,12 @@ function relayNote(side, row, answer) {
   return row.total_behind && h("span.via", {}, `relays for ${several(row.total_behind, "caller")}`);
 }
 
+/** A machine's port may have hundreds. @param {string[]} targets */
+function targetLinks(targets) {
+  const named = targets.slice(0, 3);
+  return [named.map((target, i) => [i > 0 && ", ", serviceLink(target)]), targets.length > named.length && ` and ${count(targets.length - named.length)} more`];
+}
+
 /**
  * Describes what the tables of failures have in common.
  * @param {Side} side @param {Answer} answer @param {Column<api.Failing>[]} figures
@@ -122,7 +130,7 @@ function relayNote(side, row, answer) {
 function shared(side, answer, figures) {
   /** @param {api.Failing} f */
   const subject = (f) => [
-    serviceLink(f[side]), member(side, f, answer), f.relay && relayNote(side, f, answer),
+    side === "callee" && f.targets?.length ? targetLinks(f.targets) : serviceLink(f[side]), member(side, f, answer), f.relay && relayNote(side, f, answer),
     f.front && h("span.via", {}, "rejected at ", serviceLink(f.callee), f.uncertain && ", perhaps for another service"),
     isTotal(f, side === "caller" ? { callee: route.service } : { caller: route.service }) && h("strong.via.failure", {}, "all of its newest calls"),
     !f.confirmed && h("span.via.doubt", {}, wordFor(f.likely ?? "unconfirmed")),
@@ -146,11 +154,14 @@ const recentShare = (answer) => ({
   cell: (f) => f.ongoing && h("span", { title: `${tally(f.recent_failed, f.recent_flows)}; ${tally(f.failed, f.flows)} in the range` }, percent(f.recent_failed, f.recent_flows)),
 });
 
-/** @type {Column<api.Failing>} */
-const until = { title: "Until", kind: "since", cell: (f) => !f.ongoing && f.last_failed && clock(f.ended ?? f.last_failed) };
+/** Lets a time break only after its day. @param {string} time */
+const unbroken = (time) => time.split(/(?<=\d) /).map((part, i) => [i > 0 && " ", h("span.unbroken", {}, part)]);
 
 /** @type {Column<api.Failing>} */
-const sinceColumn = { title: "Since", kind: "since", cell: since };
+const until = { title: "Until", kind: "since", cell: (f) => !f.ongoing && f.last_failed && unbroken(clock(f.ended ?? f.last_failed)) };
+
+/** @type {Column<api.Failing>} */
+const sinceColumn = { title: "Since", kind: "since", cell: (f) => unbroken(since(f)) };
 
 /** Lists who is failing now and since when, whom that hits, and who failed earlier. @param {Side} side @param {Answer} answer @param {string} [match] */
 export function failingTables(side, answer, match) {
@@ -175,7 +186,7 @@ export function failingTables(side, answer, match) {
   ];
 }
 
-/** @typedef {ReturnType<typeof callsBehind>} Behind */
+/** @typedef {{rows: {caller: string, callee: string, relay: {caller: string, since: string, or_earlier?: boolean}}[], total: number}} Behind */
 
 /** @param {Behind} calls @param {Pick<import("./table.js").Table<never>, "id" | "title" | "note" | "first" | "alarming" | "doubtful">} look @param {Answer} answer */
 function hitTable(calls, look, answer) {
@@ -183,7 +194,7 @@ function hitTable(calls, look, answer) {
     ...calls, ...look, key: (call) => JSON.stringify([call.caller, call.relay.caller, call.callee]), service: (call) => call.caller,
     columns: [
       { title: "Service", kind: "subject", cell: (call) => [serviceLink(call.caller), member("caller", call, answer), h("span.via", {}, "behind ", serviceLink(call.relay.caller))] },
-      { title: "Relays failing since", kind: "since", cell: (call) => since(call.relay) },
+      { title: "Relays failing since", kind: "since", cell: (call) => unbroken(since(call.relay)) },
       { title: "", kind: "actions", cell: (call) => [whyLink(call.caller, call.callee), hideButton(call.caller)] },
     ],
   });

@@ -46,7 +46,7 @@ function draw() {
   // A pause holds a pinned range. Where there is none, as after the Back button, it ends.
   if (isPaused() && (route.to === null || !ranged)) setPaused(false);
   const page = standing();
-  const cutOff = page.errors.length > 0 || page.age > 0;
+  const cutOff = page.errors.length > 0 || page.age > 0 || page.hung;
   const focus = document.activeElement;
   const nearby = neighbours(focus);
   render(app, [

@@ -78,6 +78,13 @@ function parseRange(params) {
   return length > 0 ? { seconds: Math.min(Math.ceil(length / step) * step, maxSeconds), to } : { seconds: defaultSeconds, to: end };
 }
 
+/** Keeps RFC 3339 as it is, since it may have nanoseconds. @param {URLSearchParams} params */
+function instantOf(params) {
+  const [text, time] = [withPlus(params.get("at") ?? ""), timeOf(params, "at")];
+  if (time === null) return undefined;
+  return /^[\d-]{10}T[\d:]{8}(\.\d+)?(Z|[+-]\d\d:\d\d)$/.test(text) ? text : iso(time);
+}
+
 /** @returns {Route} */
 function parse() {
   const params = new URLSearchParams(location.search);
@@ -85,7 +92,7 @@ function parse() {
   /** @type {Route} */
   const parsed = { ...parseRange(params), hide: params.getAll("hide") };
   for (const key of keys) parsed[key] = params.get(key) || undefined;
-  parsed.at &&= withPlus(parsed.at);
+  parsed.at = instantOf(params);
   parsed.base = lengthOf(params, "base")?.toString();
   [parsed.depth, parsed.distance] = ["depth", "distance"].map((name) => depthOf(params, name)?.toString());
   return parsed;

@@ -122,6 +122,7 @@ async function load(slot) {
   let busy = false;
   try {
     slot.answer = await get(url, AbortSignal.any([request.signal, AbortSignal.timeout(requestTimeout)]));
+    if (slot.error === noAnswer) askAgainAfterSilence();
     const took = performance.now() - began;
     Object.assign(slot, { answered: url, answeredAt: performance.now(), error: undefined, took, cost: slot.heavy ? Math.min(took, slot.took ?? took) : 0 });
   } catch (error) {
@@ -136,6 +137,13 @@ async function load(slot) {
   slot.request = undefined;
   if (slot.url === url) slot.dueAt = performance.now() + (busy ? busyRetry : restOf(slot));
   redraw();
+}
+
+/** The node is back, so what it left unanswered is no longer news of it. */
+function askAgainAfterSilence() {
+  for (const slot of slots.values()) {
+    if (slot.error === noAnswer) Object.assign(slot, { error: undefined, dueAt: Math.min(slot.dueAt, performance.now()) });
+  }
 }
 
 class Refusal extends Error {
@@ -183,7 +191,7 @@ export function setPaused(pause) {
 
 /** Sums up the questions of the drawing under way, for the top of the page. */
 export function standing() {
-  const all = [...asked.values()];
+  const all = tokenWanted ? [] : [...asked.values()];
   const main = all.filter((slot) => !slot.aside);
   const shown = main.filter((slot) => slot.answer);
   const overdue = shown.filter((slot) => !paused && isOverdue(slot));
@@ -193,6 +201,8 @@ export function standing() {
     /** @type {Partial<api.Coverage>[]} */
     answers: shown.map((slot) => slot.answer),
     errors,
+    /** The question that no pause stops has waited too long. */
+    hung: all.some((slot) => !slot.pausable && slot.answer && isOverdue(slot)),
     /** The asides that failed for some other reason. The search box tells of its own. */
     missing: all.flatMap(({ aside, error }) => (error && !errors.includes(error) && aside !== "search" ? { aside, error } : [])),
     /** The age in seconds of the oldest answer that should have been replaced by now, or 0. */

@@ -88,7 +88,7 @@ export function togglePause(shown) {
  * A field for a time. It acts only on Enter or on leaving it, so half a time is never taken.
  * Once left, it shows the time in use and not one that was refused.
  * @param {import("./dom.js").Props & {value: string}} props
- * @param {number} near A time on the day that is meant if none is typed.
+ * @param {number} near A time that lacks its day is the nearest to this.
  * @param {(time: number | null) => void} choose Gets null for an empty field, or "now".
  */
 export function timeField(props, near, choose) {

@@ -50,7 +50,8 @@ export function timeline(title, ends) {
   const from = answer ? Date.parse(answer.from) : to - scale.seconds * 1000;
   const end = route.to ?? to;
   const start = end - route.seconds * 1000;
-  const points = answer && !answer.partial ? rates(answer, answer.points.map((p) => p.flows), answer.points.map((p) => p.failed)) : [];
+  const counts = (/** @type {"flows" | "failed"} */ measure) => answer?.points.map((p, i) => p[measure] + (answer.relays?.[measure][i] ?? 0)) ?? [];
+  const points = answer && !answer.partial ? rates(answer, counts("flows"), counts("failed")) : [];
   return h("section.timeline", {},
     h("div.caption", {},
       h("span", {}, title, points.some((p) => p.rate > 0) && ` · peak ${rate(Math.max(...points.map((p) => p.rate)))}/s`,

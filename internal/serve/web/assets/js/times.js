@@ -67,14 +67,18 @@ function toMillis(parts, near, now) {
  * Reads a time as Unix milliseconds, or NaN. It is in UTC unless it has an offset.
  * @param {string} text
  * @param {number} [now] If it is given, the time may be a length ago, or lack its day.
- * @param {number} [near] A time on the day that is then meant.
+ * @param {number} [near] A time of day is then the past one that is nearest to this.
  */
 export function parseTime(text, now = NaN, near = now) {
   const whole = text.trim().replace(/^\[(.*)]$/, "$1");
   const ago = /^-?(.*[dhms])(?: ago)?$/.exec(shortUnits(whole));
   if (ago && parseLength(ago[1]) > 0) return Math.floor(now / 1000 - parseLength(ago[1])) * 1000;
   const match = forms.flatMap((form) => [...whole.matchAll(form)]).find(([found]) => found === whole);
-  return match?.groups ? toMillis(match.groups, near, now) : NaN;
+  if (!match?.groups) return NaN;
+  const time = toMillis(match.groups, near, now);
+  if (match.groups.month || match.groups.unix) return time;
+  const nearest = time + Math.round((near - time) / dayMillis) * dayMillis;
+  return nearest <= now ? nearest : time;
 }
 
 /** Finds what belongs to a time, but is not part of any form. @param {Record<string, string | undefined>} parts @param {string} before @param {string} after */

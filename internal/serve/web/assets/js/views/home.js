@@ -42,7 +42,7 @@ export function homeView() {
 export function tokenView() {
   const onsubmit = (/** @type {SubmitEvent} */ event) => {
     event.preventDefault();
-    useToken(String(new FormData(/** @type {HTMLFormElement} */ (event.target)).get("token")).trim());
+    useToken(String(new FormData(/** @type {HTMLFormElement} */ (event.target)).get("token")).trim().replace(/^Bearer +/, ""));
   };
   return {
     title: "Token",
@@ -50,7 +50,9 @@ export function tokenView() {
     body: h("form.door", { onsubmit },
       h("h1", {}, tokenWanted),
       h("div.search", {}, h("input", {
-        name: "token", type: "password", required: true, pattern: " *[!-~]+ *", autocomplete: "off", placeholder: "Read token", "aria-label": "Read token",
+        name: "token", type: "password", required: true, autocomplete: "off", placeholder: "Read token", "aria-label": "Read token",
+        // A node takes 16 KiB of headers.
+        pattern: " *(Bearer +)?[!-~]{1,15000} *", title: "A token is one word, of at most 15,000 characters.",
       })),
       h("p.hint", {}, "It is kept in this tab only, and is never put in a link."),
       h("button", { type: "submit" }, "Open the map")),
