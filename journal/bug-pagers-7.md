@@ -6,7 +6,7 @@
 
 **Cause.** Only an edge's last relay was judged, and only if the edge reached the service. A middlebox with no flows left gave only a warning, since its probe might have stopped.
 
-**Fix.** Every leg of a call's way is judged, also beyond the front or proxy at which its edge ends. A leg into a front has stopped only if no backend is reached, so an idle canary pages nobody. Such callers have no edge to the service, so answers list them under `unrelayed`, and the metric comes from that list. The list of flow sources shows whether any probe stopped at about that time. If none did, the middlebox's silence is its own.
+**Fix.** Every leg of a call's way is judged, also beyond the front or proxy at which its edge ends. A leg into a front has stopped only if no backend is reached, so an idle canary pages nobody. Such callers have no edge to the service, so answers list them under `unrelayed`, and the metric comes from that list. The list of flow sources shows whether any probe stopped at about that time. If none did, the middlebox's silence is its own. A front whose ports have different backends stands for itself where no relay shows which was meant (`TestAStoppedRelayHitsNoBackendOfAFrontsOtherPort`).
 
 At a proxy with no route, a scraper looks like a caller. So the leg counts only if next to none of the earlier callers have left.
 

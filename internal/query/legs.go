@@ -92,6 +92,25 @@ func (f *legFinder) endsOf(stop hop.ServiceID) []hop.ServiceID {
 	return f.ends[stop]
 }
 
+// meantBy returns the services that all calls to a stop were meant for. A front whose ports differ, and a machine, stand for themselves.
+func (f *legFinder) meantBy(stop hop.ServiceID) (targets []hop.ServiceID) {
+	for _, end := range f.endsOf(stop) {
+		if len(f.endsOf(end)) == 1 {
+			targets = append(targets, end)
+			continue
+		}
+		routes, _ := f.table.RoutesIn(end, 0, f.window)
+		ports, backends := map[uint16]bool{}, map[hop.ServiceID]bool{}
+		for _, r := range routes {
+			ports[r.Port], backends[r.Backend] = true, true
+		}
+		if len(routes) < len(ports)*len(backends) || slices.ContainsFunc(routes, func(r lease.WindowRoute) bool { return r.Service != end }) {
+			return []hop.ServiceID{stop}
+		}
+	}
+	return targets
+}
+
 // relaysOf returns those of a middlebox's relays that may be of one of its legs.
 func (f *legFinder) relaysOf(leg shard.Pair, made []shard.Edge) (relays []shard.Edge) {
 	if leg.Callee() == shard.Any {

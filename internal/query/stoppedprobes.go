@@ -42,8 +42,8 @@ func (e *Engine) readStoppedProbes(done func(*stoppedProbes)) {
 // mayBeUnwatched reports whether a middlebox's flows may have gone unreported from a window on.
 func (s *relaySearcher) mayBeUnwatched(middlebox hop.ServiceID, since hop.Window, probes *stoppedProbes) bool {
 	settings := s.r.view.Settings.WithDefaults()
-	near := func(w hop.Window) bool { // A source's progress may be behind its newest flow.
-		return (since-1).Start().Add(-settings.Slack).Window() <= w && w < since+hop.WindowSetSpan
+	near := func(w hop.Window) bool { // A source's progress may be behind its newest flow, and it has none once it is declared again.
+		return w == 0 || (since-1).Start().Add(-settings.Slack).Window() <= w && w < since+hop.WindowSetSpan
 	}
 	hides := func(n control.Notice) bool {
 		return n.From.Window() < since+hop.WindowSetSpan && slices.Contains([]control.NoticeCode{control.SourcesSilent, control.FlowsLost, control.ProbeBlind, control.Restored}, n.Code) &&

@@ -50,20 +50,17 @@ func (s *relaySearcher) firstStopped(legs []shard.Pair) shard.Pair {
 	return legs[max(0, slices.IndexFunc(legs, func(leg shard.Pair) bool { return !s.suspects[leg].unseen }))]
 }
 
-// targetsOf returns the services that a call's last leg leads to. A front counts only if it has no backend.
-func (s *relaySearcher) targetsOf(last shard.Pair) (targets []hop.ServiceID) {
-	switch u := s.suspects[last]; {
-	case u != nil:
-		targets = u.targets
+// targetsOf returns the services that a call's last leg leads to.
+func (s *relaySearcher) targetsOf(last shard.Pair) []hop.ServiceID {
+	switch doors := s.r.backends.doors[last.Caller()]; {
+	case s.suspects[last] != nil:
+		return s.suspects[last].targets
 	case last.Callee() != shard.Any:
-		targets = s.endsOf(last.Callee())
-	default:
-		targets = []hop.ServiceID{last.Caller()}
-		if doors := s.r.backends.doors[last.Caller()]; len(doors) > 0 && !isShared(doors) {
-			targets = s.endsOf(doors[0].Party.Service())
-		}
+		return s.meantBy(last.Callee())
+	case len(doors) > 0 && !isShared(doors):
+		return s.meantBy(doors[0].Party.Service())
 	}
-	return slices.DeleteFunc(slices.Clone(targets), func(target hop.ServiceID) bool { return len(s.endsOf(target)) > 1 })
+	return []hop.ServiceID{last.Caller()}
 }
 
 // markUnrelayed says so on an edge if one of its legs has stopped.

@@ -362,11 +362,11 @@ func (s *relaySearcher) keptUpWith(leg shard.Pair, before *legReading) (targets 
 		}
 		for _, e := range before.edges { // Once a proxy has stopped, its edges end there. Only the earlier ones show the rest of the way.
 			if leg.Callee() == shard.Any && e.Via.Contains(next) {
-				targets = append(targets, s.endsOf(e.Pair.Callee())...)
+				targets = append(targets, s.meantBy(e.Pair.Callee())...)
 			}
 		}
 		if len(targets) == known {
-			targets = append(targets, s.endsOf(next)...)
+			targets = append(targets, s.meantBy(next)...)
 		}
 	}
 	return union([][]hop.ServiceID{targets})

@@ -119,3 +119,25 @@ func TestHealthChecksOfAnIdleRouteHitNobody(t *testing.T) {
 	}
 	want(t, hasCode(edgesOf(t, n, Filter{Callee: "checkout"}).Coverage, api.WarnNotRelayed), "false")
 }
+
+func TestAStoppedRelayHitsNoBackendOfAFrontsOtherPort(t *testing.T) {
+	n := newFronted()
+	giveRole(n, "gw", api.RoleGateway)
+	lead(n, "shop/vip", 81, "shop/search")
+	for at := 2000; at > 0; at -= 10 {
+		if on(80, n.Add(0, ago(at), 10, "web", "gw", "shop/vip")); at > 600 {
+			on(80, relayed(n, at, 10, "gw", "shop/vip"))
+		}
+	}
+	want(t, []api.Trouble{troubleIn(t, n, "shop/vip")}, "[hit]")
+	for _, u := range edgesOf(t, n, Filter{Caller: "web"}).Unrelayed {
+		want(t, u.Callee, "shop/vip")
+	}
+}
+
+func TestAProbeThatIsAwaitedAgainMayHaveBeenTheGateways(t *testing.T) {
+	n := newUnrelayed(func(at int) bool { return at > 400 })
+	n.Parts[0].Rows = slices.DeleteFunc(n.Parts[0].Rows, func(row querytest.Row) bool { return row.Pair.Callee() == n.ID("cart") })
+	n.Sources = []api.Source{{State: api.SourceSilent, Progress: time.Unix(0, 0)}}
+	want(t, len(edgesOf(t, n, Filter{Callee: "checkout"}).Unrelayed), "0")
+}
