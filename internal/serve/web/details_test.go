@@ -100,9 +100,10 @@ func bannerEndsWithFault(s scene) {
 		if back.Load() && statuses.Load() > 0 && edges.Load() > 0 {
 			return r.URL.Path == "/v1/status" || s.hang(r)
 		}
-		if r.URL.Path == "/v1/status" {
+		switch r.URL.Path {
+		case "/v1/status":
 			statuses.Add(1)
-		} else if r.URL.Path == "/v1/edges" {
+		case "/v1/edges":
 			edges.Add(1)
 		}
 		return false
