@@ -32,6 +32,17 @@ type ProbedAnswer struct {
 	Shared []ProbedAddress `json:"shared,omitempty"`
 	// Nested has the ranges behind the running Machines, if the query wants them.
 	Nested []NestedRange `json:"nested,omitempty"`
+	// Unrouted has the calls asked about whose load balancer had no route. Unsettled has those whose
+	// route a late lease may yet take away, and which the probe should ask about again.
+	Unrouted  []BalancedCalls `json:"unrouted,omitempty"`
+	Unsettled []BalancedCalls `json:"unsettled,omitempty"`
+}
+
+// BalancedCalls came through a socket of a load balancer with no probe, at the times First and Last.
+type BalancedCalls struct {
+	Balancer netip.AddrPort `json:"balancer"`
+	First    time.Time      `json:"first"`
+	Last     time.Time      `json:"last"`
 }
 
 // A NestedRange has the guests of a machine that is itself a guest, and whose probe counts their calls.
@@ -51,4 +62,6 @@ type ProbedAddress struct {
 	Until   time.Time  `json:"until,omitzero"`
 	// Routed comes with such an Until. It says that a probed machine routes the address to a guest, so its probe may yet state it.
 	Routed bool `json:"routed,omitempty"`
+	// Balancer is the socket that a Shared call was sent to, if that is in a network of the asker's.
+	Balancer netip.AddrPort `json:"balancer,omitzero"`
 }

@@ -1,10 +1,19 @@
-# lanes-8: the manual's remedy for the load balancer's notice does not end it (needless notices)
+# lanes-8: a load balancer's notices went on though it had a route
 
-**Found by** a tester, as lanes-8. It is open, and the account is the tester's. A fix that it suggests has not been tried.
+**Found by** a tester, as lanes-8. It came with [the fix of paths-7](bug-paths-7.md).
 
-- **Promise:** docs/probe.md, "Give it a role and a route". **Needs:** plain use, set up as the manual says.
-- **Steps:** a balancer in `--unprobed` keeps callers' addresses, and has `gateway 443=checkout:80`. `app` calls it 20 times.
-- **Got** the right edge `app -> checkout` 20, with `flows_lost` and `probe_blind`: calls "show as ending at that balancer", which is false. Only a wrong `--unprobed` ends them.
-- **Cause (f7953fbc):** `noteSent` and `noteTaken` know nothing of routes. **Fix:** have the answer say that the socket has a route, or correct the manual. **Script:** `routed-balancer.py`
+**Showed.** A balancer in `--unprobed` kept its callers' addresses, and had a role and a route. The edge was exact, and its windows had `flows_lost` and `probe_blind`.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Cause.** The backend's probe gave the notice for any call that had come through a balancer. It knew neither which balancer that was, nor its routes.
+
+**Fix.** The caller's probe states the socket beside the call's name. The backend's probe then asks whether that socket had a route at the calls' times, and again until leases have settled them.
+
+| Other option | Verdict |
+|---|---|
+| Have the caller state no name while the socket has a route | A pooled connection has only one name. It would keep its notice after a route came, and get none after one went |
+| Hold progress until the route is settled | Under the Kubernetes source, each backend's probe would be 95 s behind |
+
+**Cost.** One more query for each window's match. A route that is itself late leaves its first windows their notice. The notice for a late removal can follow finality by one query, and is lost if the probe has stopped by then.
+The caller is still listed as possible beside its edge, with no warning, as in 0.5.0.
+
+**Test.** `TestCallsThroughABalancerWithARouteHaveNoNotice`, `TestBalancerGivesANoticeOnlyWhereItHasNoRoute`, and `TestUnroutedCoversTheTimesAtWhichNoHopIsFollowed` on generated leases.

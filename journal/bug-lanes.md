@@ -14,5 +14,4 @@
 
 **Cost.** If a server on a well-known or an ephemeral port speaks first after conntrack has lost the entry, its client's stream is undirected, as in 0.5.0. Its packets are those of lanes-2 or lanes-3.
 
-**What stays.** lanes-8: a balancer in `--unprobed` that keeps its callers' addresses gives [the notice of paths-7](bug-paths-7.md) even with a route, since probes know no routes. The silent short count was worse, so the check stays.
-The cluster could tell a caller's probe which addresses have a role, which was not tried. A masqueraded caller's datagrams that are dropped behind a published port still look good, as in 0.5.0.
+**What stays.** [lanes-8](bug-lanes-8.md) has a file of its own. A masqueraded caller's datagrams that are dropped behind a published port still look good, as in 0.5.0.

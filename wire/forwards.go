@@ -93,9 +93,7 @@ func (f *Forwarding) Append(dst []byte) []byte {
 	}
 	dst = varint.Append(dst, uint64(len(f.Forwards)))
 	for _, w := range f.Forwards {
-		for _, s := range []netip.AddrPort{w.Socket, w.Backend} {
-			dst = varint.Append(varint.AppendString(dst, string(s.Addr().AsSlice())), uint64(s.Port()))
-		}
+		dst = appendSocket(appendSocket(dst, w.Socket), w.Backend)
 		dst = append(varint.Append(dst, uint64(w.First), uint64(w.Last-w.First)), w.Protocol, byte(varint.Bit(w.Local)))
 	}
 	if f.Sweep > 0 {
@@ -122,11 +120,11 @@ func ParseForwarding(data []byte) (f Forwarding, _ error) {
 		return int64(n)
 	}
 	socket := func() netip.AddrPort {
-		ip, ok := netip.AddrFromSlice(r.Bytes(r.Count(1)))
-		if !ok {
+		s := readSocket(&r)
+		if !s.IsValid() {
 			r.Fail()
 		}
-		return netip.AddrPortFrom(ip, uint16(upTo(math.MaxUint16)))
+		return s
 	}
 	f.Through = upTo(Forever)
 	for range upTo(MaxUnseen) {

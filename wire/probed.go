@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -37,6 +38,12 @@ const (
 	passingFlag
 )
 
+// These are the flags of the entries that give the Until and the Port of the range before them.
+const (
+	untilEntry = endFlag | routedFlag | ipv6Flag
+	portEntry  = untilEntry | passingFlag
+)
+
 var errProbed = errors.New("the query is malformed")
 
 // A ProbedQuery says whose calls a probe reports, and asks whether it was right about
@@ -67,6 +74,8 @@ type ProbedQuery struct {
 	Restated bool
 	// WantsNested asks for the answer's Nested, which a probe of 0.5.0 can't read.
 	WantsNested bool
+	// It took the balancers of these calls to have routes. There are up to api.MaxProbedExceptions.
+	Balanced []api.BalancedCalls
 }
 
 // Append appends the encoded query to dst.
@@ -77,7 +86,7 @@ func (q *ProbedQuery) Append(dst []byte) []byte {
 		dst = le.AppendUint64(dst, uint64(t))
 	}
 	parts := [][]byte{q.Machine, q.Left.four, q.Left.six, q.Reported.four, q.Reported.six}
-	lags := q.CheckLag != 0 || q.Restated || q.WantsNested
+	lags := q.CheckLag != 0 || q.Restated || q.WantsNested || len(q.Balanced) > 0
 	numbered := q.Number != 0 || q.Unshared.Size() > 0 || lags
 	if q.Called.Size() > 0 || q.Reason != "" || numbered {
 		parts = append(parts, q.Called.four, q.Called.six)
@@ -94,7 +103,43 @@ func (q *ProbedQuery) Append(dst []byte) []byte {
 	if lags {
 		dst = append(dst, byte(q.CheckLag/time.Second), byte(varint.Bit(q.Restated)|varint.Bit(q.WantsNested)<<1))
 	}
+	if len(q.Balanced) > 0 {
+		dst = appendBalanced(dst, q.Balanced)
+	}
 	return dst
+}
+
+func appendSocket(dst []byte, s netip.AddrPort) []byte {
+	return varint.Append(varint.AppendString(dst, string(s.Addr().AsSlice())), uint64(s.Port()))
+}
+
+// readSocket returns one that is not valid if it is empty or malformed.
+func readSocket(r *varint.Reader) netip.AddrPort {
+	ip, _ := netip.AddrFromSlice(r.Bytes(r.Count(1)))
+	if port := r.Uint(); ip.IsValid() && port <= math.MaxUint16 {
+		return netip.AddrPortFrom(ip, uint16(port))
+	}
+	return netip.AddrPort{}
+}
+
+func appendBalanced(dst []byte, list []api.BalancedCalls) []byte {
+	dst = varint.Append(dst, uint64(len(list)))
+	for _, b := range list {
+		dst = varint.Append(appendSocket(dst, b.Balancer), uint64(b.First.UnixNano()), uint64(b.Last.UnixNano()))
+	}
+	return dst
+}
+
+func readBalanced(r *varint.Reader) (list []api.BalancedCalls) {
+	for range r.Count(1) {
+		socket, first, last := readSocket(r), r.Uint(), r.Uint()
+		if !socket.IsValid() || first > last || last >= Forever/2 || len(list) == api.MaxProbedExceptions {
+			r.Fail()
+			return nil
+		}
+		list = append(list, api.BalancedCalls{Balancer: socket, First: time.Unix(0, int64(first)).UTC(), Last: time.Unix(0, int64(last)).UTC()})
+	}
+	return list
 }
 
 func appendParts(dst []byte, parts ...[]byte) []byte {
@@ -133,7 +178,11 @@ func ParseProbedQuery(data []byte) (ProbedQuery, error) {
 		if len(r.rest) > 0 {
 			lag, flags := r.number(1), r.number(1)
 			q.CheckLag, q.Restated, q.WantsNested = time.Duration(lag)*time.Second, flags&1 != 0, flags&2 != 0
-			empty = lag+flags == 0 || flags > 3
+			empty, r.short = lag+flags == 0, r.short || flags > 3
+		}
+		if len(r.rest) > 0 {
+			q.Balanced = readBalanced(&varint.Reader{Rest: r.rest})
+			empty, r.rest = len(q.Balanced) == 0 || !bytes.Equal(appendBalanced(nil, q.Balanced), r.rest), nil
 		}
 		if empty { // Empty parts at the end are left out.
 			return ProbedQuery{}, errProbed
@@ -148,13 +197,17 @@ func ParseProbedQuery(data []byte) (ProbedQuery, error) {
 	return q, errors.Join(api.CheckName("source", q.Source), api.CheckBlind(q.Reason), q.Machine.check())
 }
 
+// sharedList is the place of Shared among an answer's lists.
+const sharedList = 3
+
 func appendAnswer(dst []byte, a *api.ProbedAnswer) []byte {
 	dst = varint.Append(dst, uint64(a.AgeSeconds*1e9), uint64(a.EverySeconds*1e9), uint64(a.PublishedDigest))
 	lists := [][]api.ProbedAddress{a.Left, a.Reported, a.Machines, a.Shared}
-	for len(a.Nested) == 0 && len(lists) > 2 && len(lists[len(lists)-1]) == 0 {
+	extended := len(a.Nested)+len(a.Unrouted)+len(a.Unsettled) > 0
+	for !extended && len(lists) > 2 && len(lists[len(lists)-1]) == 0 {
 		lists = lists[:len(lists)-1]
 	}
-	for _, list := range lists {
+	for i, list := range lists {
 		dst = varint.Append(dst, uint64(len(list)))
 		for _, e := range list {
 			dst = varint.AppendString(dst, string(e.Address.AsSlice()))
@@ -165,7 +218,13 @@ func appendAnswer(dst []byte, a *api.ProbedAnswer) []byte {
 				}
 			}
 			dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, since), until)
+			if i == sharedList {
+				dst = appendSocket(dst, e.Balancer)
+			}
 		}
+	}
+	if extended {
+		dst = appendBalanced(appendBalanced(dst, a.Unrouted), a.Unsettled)
 	}
 	for _, n := range a.Nested {
 		dst = varint.AppendString(varint.AppendString(dst, string(n.Machine.AsSlice())), string(n.Range.Addr().AsSlice()))
@@ -203,8 +262,14 @@ func parseAnswer(data []byte) (*api.ProbedAnswer, error) {
 			if e.Routed = e.Since.IsZero() && e.Until.Nanosecond()&1 == 1; e.Routed {
 				e.Until = e.Until.Add(-1)
 			}
+			if i == sharedList {
+				e.Balancer = readSocket(&r)
+			}
 			*list = append(*list, e)
 		}
+	}
+	if len(r.Rest) > 0 {
+		a.Unrouted, a.Unsettled = readBalanced(&r), readBalanced(&r)
 	}
 	for len(r.Rest) > 0 {
 		machine, _ := netip.AddrFromSlice([]byte(r.Text()))
@@ -309,6 +374,8 @@ type MachineRange struct {
 	Until int64
 	// Passing marks a Routed entry that is no range, but the name of some calls that the probe counted on their way to a machine with no probe.
 	Passing bool
+	// Port, unless 0, makes a Passing entry the socket that the calls named after it were sent to. It counts twice too.
+	Port uint16
 }
 
 // NewMachine packs ranges. Network names the one that the Local ones are in.
@@ -333,10 +400,25 @@ func NewMachine(network string, ranges []MachineRange) Machine {
 		}
 		m = append(append(m, flags, byte(r.Prefix.Bits())), r.Prefix.Addr().AsSlice()...)
 		if r.Until != 0 {
-			m = binary.BigEndian.AppendUint64(append(m, endFlag|routedFlag|ipv6Flag, 128, 1, 0, 0, 0, 0, 0, 0, 0), uint64(r.Until))
+			m = appendNumberEntry(m, untilEntry, uint64(r.Until))
+		}
+		if r.Port != 0 {
+			m = appendNumberEntry(m, portEntry, uint64(r.Port))
 		}
 	}
 	return m
+}
+
+func appendNumberEntry(m []byte, flags byte, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(m, flags, 128, 1, 0, 0, 0, 0, 0, 0, 0), number)
+}
+
+// numberEntry takes the next entry if it has these flags, and otherwise returns 0.
+func (r *cursor) numberEntry(flags byte) uint64 {
+	if len(r.rest) < 18 || r.rest[0] != flags {
+		return 0
+	}
+	return binary.BigEndian.Uint64(r.take(18)[10:])
 }
 
 func (m Machine) split() (network, forwarding []byte, ranges cursor) {
@@ -378,11 +460,8 @@ func (m Machine) Ranges() iter.Seq[MachineRange] {
 			if !prefix.IsSingleIP() {
 				prefix = prefix.Masked()
 			}
-			var until int64
-			if len(r.rest) >= 18 && r.rest[0] == endFlag|routedFlag|ipv6Flag {
-				until, r.rest = int64(binary.BigEndian.Uint64(r.rest[10:])), r.rest[18:]
-			}
-			if !yield(MachineRange{prefix, flags&ownFlag != 0, flags&localFlag != 0, flags&routedFlag != 0, until, flags&passingFlag != 0}) {
+			until, port := int64(r.numberEntry(untilEntry)), uint16(r.numberEntry(portEntry))
+			if !yield(MachineRange{prefix, flags&ownFlag != 0, flags&localFlag != 0, flags&routedFlag != 0, until, flags&passingFlag != 0, port}) {
 				return
 			}
 		}

@@ -121,6 +121,21 @@ func TestCallsThroughABalancerAreNoticedBesideDirectOnes(t *testing.T) {
 	f.wantAudited(called, "10.244.2.9:8080 come through a load balancer")
 }
 
+func TestCallsThroughABalancerWithARouteHaveNoNotice(t *testing.T) {
+	f := newUnprobedFleet(t)
+	f.addBalancer()
+	rig.Check(t, f.send(
+		api.Event{Kind: api.Acquire, Address: f.legacy.address, Workload: "edge-1", Service: "edge", Role: api.RoleGateway},
+		api.Event{Kind: api.Route, Service: "edge", Port: 443, Backend: "checkout", BackendPort: 8080},
+	))
+	routed := time.Now().Truncate(10 * time.Second).Add(10 * time.Second)
+	f.begin(probedRanges, "--unprobed=192.168.0.9")
+	time.Sleep(time.Until(routed))
+	f.call(f.cart, "192.168.0.9:443", "edge -> checkout", 3)
+	f.call(f.cart, "10.244.2.9:8080", "checkout", 3)
+	wantNoNotice(t, f.wantMap())
+}
+
 func TestCallsThatAKilledProbeHadYetToCheckAreNoticed(t *testing.T) {
 	f := newUnprobedFleet(t)
 	f.begin("--probed=192.168.0.0/29")

@@ -82,7 +82,8 @@ type audit struct {
 
 	mu sync.Mutex
 	// unjudged has the calls that rest on each assumption, but for those of a query that is under way.
-	unjudged [assumptions]periods
+	unjudged  [assumptions]periods
+	balancers balancers
 	// waiting has the calls that progress waits for, and asking those of a query that is under way.
 	// guests has the calls of guests, which may just have started or stopped a probe.
 	waiting, asking, guests period
@@ -298,7 +299,7 @@ func (a *audit) run(ctx context.Context, cluster Cluster) {
 func (a *audit) finish(ctx context.Context, cluster Cluster) error {
 	a.resume = [assumptions]netip.Addr{}
 	err := a.ask(ctx, cluster, true)
-	for err == nil && (a.resume != [assumptions]netip.Addr{} || a.unsent != notice{}) {
+	for err == nil && (a.resume != [assumptions]netip.Addr{} || a.unsent != notice{} || a.balancers.unasked) {
 		err = a.ask(ctx, cluster, true)
 	}
 	if err == nil && a.lag.stated != 0 {
@@ -364,7 +365,7 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 	if !last && a.lag.stored(every, now.Sub(a.uncheckedFrom(now))) {
 		signal(a.awaited)
 	}
-	a.passages.expire(due.UnixNano(), forgetBefore, now)
+	a.passages.expire(due.UnixNano(), a.unjudged[isUnshared], forgetBefore, now)
 	return nil
 }
 
@@ -421,14 +422,14 @@ func (a *audit) query() (q *wire.ProbedQuery, asked [assumptions]periods, sent n
 	}
 	sent, a.unsent = a.unsent, notice{}
 	a.queries++
-	number, lag := a.queries, a.lag
+	number, lag, balanced := a.queries, a.lag, a.balancers.ask()
 	a.mu.Unlock()
 
 	q = &wire.ProbedQuery{
 		Source: a.Source, Scope: wire.ScopeFrom(a.Scope), WatchingSince: a.since.UnixNano(), Since: all.first, Number: number,
 		Machine: a.ranges.describe(a.Scope, a.passages.stated()...).WithForwarding(&forwarding),
 		Left:    asked[hasProbe].addresses(), Reported: asked[hasNoProbe].addresses(), Called: asked[isNoStoppedMachine].addresses(),
-		Unshared: asked[isUnshared].addresses(), CheckLag: lag.stated, Restated: lag.isNew, WantsNested: !a.nested.isEmpty(),
+		Unshared: asked[isUnshared].addresses(), CheckLag: lag.stated, Restated: lag.isNew, WantsNested: !a.nested.isEmpty(), Balanced: balanced,
 	}
 	if sent != (notice{}) {
 		q.MissedFrom, q.MissedUntil, q.Reason = sent.calls.first, sent.calls.last+1, sent.reason
@@ -445,6 +446,7 @@ func (a *audit) takeBack(asked [assumptions]periods, sent notice, now time.Time)
 			a.keep(what, address, calls)
 		}
 	}
+	a.balancers.takeBack()
 	if a.failed || now.Sub(a.answeredSince) < returnWithin {
 		a.answeredSince = time.Time{}
 	}
@@ -461,13 +463,19 @@ func (a *audit) judge(asked [assumptions]periods, answer api.ProbedAnswer, known
 			delete(asked[hasNoProbe], keyOf(e.Address))
 		}
 	}
+	unrouted := a.balancers.hear(&answer)
+	a.noteLocked(unrouted.calls, unrouted.reason)
 	for _, e := range answer.Shared {
 		if calls := asked[isUnshared][keyOf(e.Address)].from(e.Since.UnixNano()); calls != (period{}) && (e.Until.IsZero() || calls.first < e.Until.UnixNano()) {
-			reason, balanced := a.passages.found(e.Address, time.Now())
-			if balanced { // Its connection may have been busy since.
-				calls.last = max(calls.last, time.Now().UnixNano())
+			backend, reason := a.passages.found(e, time.Now())
+			if backend.IsValid() { // Its connection may have been busy since.
+				calls.last, reason = max(calls.last, time.Now().UnixNano()), fmt.Sprintf(throughBalancer, backend)
 			}
-			a.noteLocked(calls, reason)
+			if backend.IsValid() && a.assumeRouteLocked(e.Balancer, backend, calls) {
+				signal(a.changed)
+			} else {
+				a.noteLocked(calls, reason)
+			}
 			delete(asked[isUnshared], keyOf(e.Address))
 		}
 	}

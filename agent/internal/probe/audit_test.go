@@ -24,7 +24,9 @@ type fakeCluster struct {
 	settled time.Time
 	// routed says that a probed machine routes the addresses that have no probe.
 	routed bool
-	err    error
+	// withRoute is the one socket of a balancer that has a route.
+	withRoute netip.AddrPort
+	err       error
 }
 
 func (c fakeCluster) Probed(_ context.Context, q *wire.ProbedQuery) (api.ProbedAnswer, error) {
@@ -36,6 +38,13 @@ func (c fakeCluster) Probed(_ context.Context, q *wire.ProbedQuery) (api.ProbedA
 	for i, e := range answer.Left {
 		if e.Since.IsZero() {
 			answer.Left[i].Until, answer.Left[i].Routed = c.settled, c.routed
+		}
+	}
+	for _, b := range parsed.Balanced {
+		if b.Balancer != c.withRoute {
+			answer.Unrouted = append(answer.Unrouted, b)
+		} else if !b.Last.Before(c.settled) {
+			answer.Unsettled = append(answer.Unsettled, b)
 		}
 	}
 	answer.AgeSeconds, answer.EverySeconds = c.age.Seconds(), c.every.Seconds()

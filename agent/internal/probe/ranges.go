@@ -150,13 +150,13 @@ func (s *statedRanges) expire(now time.Time, hasProbe func(guest netip.Addr) boo
 }
 
 // describe lists the machine's own addresses, the stated ranges, the names of passing calls and the other routes to guests, as far as they fit.
-func (s *statedRanges) describe(scope api.Scope, passing ...netip.Addr) wire.Machine {
+func (s *statedRanges) describe(scope api.Scope, passing ...wire.MachineRange) wire.Machine {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var list []wire.MachineRange
 	room := wire.MaxMachineRanges
 	add := func(r wire.MachineRange) {
-		if room--; r.Until != 0 {
+		if room--; r.Until != 0 || r.Port != 0 {
 			room--
 		}
 		if r.Local = scope.NetworkOf(r.Prefix) != ""; room >= 0 {
@@ -170,7 +170,7 @@ func (s *statedRanges) describe(scope api.Scope, passing ...netip.Addr) wire.Mac
 		add(wire.MachineRange{Prefix: p, Until: s.endOf(p)})
 	}
 	for _, name := range passing {
-		add(wire.MachineRange{Prefix: api.Range(name), Routed: true, Passing: true})
+		add(name)
 	}
 	routed := slices.Concat(s.machine.guests, s.machine.behindGuests)
 	for guest, g := range s.unrouted {

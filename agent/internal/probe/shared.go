@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -13,11 +14,13 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/wire"
 )
 
 // The fleet's ranges say nothing of what happens to a call once it has left for an address with no probe. A further router may
 // count it again, or a load balancer may pass it on to a probed machine. Neither probe can tell alone. So the one that has counted
-// the call states a name for it, and one that may be seeing it for a second time asks about that name. A match gets a notice.
+// the call states a name for it, and one that may be seeing it for a second time asks about that name. A match gets a notice,
+// unless the cluster says that the balancer had a route then, which leads the call to its backend.
 
 const (
 	// A router states up to maxPassingPairs pairs of ends, and then openers until it has maxPassing names. It states the blocks of further ones until it has
@@ -25,11 +28,14 @@ const (
 	maxPassingPairs, maxPassing, maxPassingBlocks = 128, 256, 1024
 	// maxSent is room for 64 sockets that are called in every window, and maxTaken for some 5,000 callers.
 	maxSent, maxTaken = 512, 1 << 14
-	// balancedFor is how long a connection that came through a balancer is known while it is idle.
-	balancedFor = 15 * time.Minute
+	// Up to maxAskedInFull calls that wait to be judged are all asked about, in 128 KB.
+	maxAskedInFull = maxTaken / 2
+	// balancedFor is how long a connection that came through a balancer is known while it is idle. No
+	// handshake shows that a UDP port has a new socket, so an exchange is known for exchangeIdle.
+	balancedFor, exchangeIdle = 15 * time.Minute, time.Minute
 
 	secondRouter    = "the calls of %s may count twice, since another router's probe counts them too"
-	throughBalancer = "calls to %s come through a load balancer with no probe, and end at that balancer unless it has a route"
+	throughBalancer = "calls to %s come through a load balancer with no probe, and end there unless it has a role and a route"
 )
 
 var (
@@ -56,20 +62,26 @@ func (c *call) destinations() []netip.Addr {
 
 // passages has the names that this probe states, and what it needs to ask about those of handshakes. It is safe for concurrent use.
 //
-// A balancer changes the callee, so the name of a call to one is a hash of its opener and its sequence number. The caller's probe states
-// the least of each window and socket. The callee's asks about the least that it took from each opener at each socket, so one
-// backend asks about the same one. Notices are on whole windows, so that is enough.
+// A balancer changes the callee, so the name of a call to one is a hash of its opener and its mark. The caller's probe states the least
+// of each window and socket. Notices are on whole windows, so that is enough. The callee's asks about every call that it took, since a
+// direct one may have a lesser name. In a crowd it asks only about the least from each opener at each socket.
 type passages struct {
 	mu sync.Mutex
 	// routed has the names of the calls that this probe counted as a router, and when each last had one.
 	routed      map[netip.Addr]time.Time
 	sent, taken map[sampleKey]netip.Addr
-	// asked has the connection of each name that has been the least.
+	// asked has the connection of each name that is asked about.
 	asked map[netip.Addr]askedHandshake
 	// pairs has the last call of each pair that is asked about.
 	pairs map[netip.Addr]askedHandshake
-	// balanced has the connections that came through a balancer, and when each last carried packets.
-	balanced map[ends]time.Time
+	// balanced has the connections that came through a balancer.
+	balanced map[ends]balancedConnection
+}
+
+type balancedConnection struct {
+	// balancer is zero if it is in a network that this probe can't name.
+	balancer netip.AddrPort
+	used     time.Time
 }
 
 type sampleKey struct {
@@ -86,7 +98,7 @@ type askedHandshake struct {
 
 func newPassages() *passages {
 	return &passages{
-		routed: map[netip.Addr]time.Time{}, balanced: map[ends]time.Time{}, pairs: map[netip.Addr]askedHandshake{},
+		routed: map[netip.Addr]time.Time{}, balanced: map[ends]balancedConnection{}, pairs: map[netip.Addr]askedHandshake{},
 		sent: map[sampleKey]netip.Addr{}, taken: map[sampleKey]netip.Addr{}, asked: map[netip.Addr]askedHandshake{},
 	}
 }
@@ -115,81 +127,118 @@ func (ps *passages) askPair(name netip.Addr, c *call) {
 	}
 }
 
-// keepLeast returns a handshake's name if it is the least so far. Its opener's address is as it is between the two machines.
-func keepLeast(samples map[sampleKey]netip.Addr, limit int, at sampleKey, c *call, opener netip.Addr) netip.Addr {
-	at.window = hop.Time(c.nanos).Window()
-	name := standIn(binary.LittleEndian.AppendUint32(opener.AsSlice(), c.mark))
-	if least, found := samples[at]; found && !name.Less(least) || !found && len(samples) >= limit {
-		return netip.Addr{}
+// hasName reports whether two machines can know a call by its packet: a SYN, or a datagram that is like no other.
+func (c *call) hasName() bool { return c.opens || c.protocol == protoUDP && c.mark != 0 }
+
+// nameFrom returns that name, given the opener as it is between them.
+func (c *call) nameFrom(opener netip.AddrPort) netip.Addr {
+	name := binary.LittleEndian.AppendUint32(opener.Addr().AsSlice(), c.mark)
+	if !c.opens { // Datagrams with the same bytes have only 65,536 marks.
+		name = binary.LittleEndian.AppendUint16(name, opener.Port())
 	}
-	samples[at] = name
-	return name
+	return standIn(name)
 }
 
-// send notes a handshake that left for a machine with no probe, and reports whether it has a new name to state.
+// keepLeast reports whether a call's name is the least so far.
+func keepLeast(samples map[sampleKey]netip.Addr, limit int, at sampleKey, c *call, name netip.Addr) bool {
+	at.window = hop.Time(c.nanos).Window()
+	if least, found := samples[at]; found && !name.Less(least) || !found && len(samples) >= limit {
+		return false
+	}
+	samples[at] = name
+	return true
+}
+
+// send notes a call that left for a machine with no probe, and reports whether it has a new name to state.
 func (ps *passages) send(c *call) (isNew bool) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	return keepLeast(ps.sent, maxSent, sampleKey{socket: c.callee}, c, c.exit.Addr()).IsValid()
+	return keepLeast(ps.sent, maxSent, sampleKey{socket: c.callee}, c, c.nameFrom(c.exit))
 }
 
-// take notes a call that was left to its opener's probe. It returns any name to ask about, and whether its connection is known to be balanced.
-func (ps *passages) take(c *call) (name netip.Addr, balanced bool) {
+// take notes a call that was left to its opener's probe, and returns any name to ask about.
+func (ps *passages) take(c *call) netip.Addr {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	if c.opens {
+	if !c.hasName() || len(ps.asked) >= 2*maxTaken {
+		return netip.Addr{}
+	}
+	name := c.nameFrom(c.opener)
+	if !keepLeast(ps.taken, maxTaken, sampleKey{opener: c.opener.Addr(), socket: c.dialled}, c, name) && len(ps.asked) >= maxAskedInFull {
+		return netip.Addr{}
+	}
+	ps.asked[name] = askedHandshake{c.dialledEnds(), c.nanos}
+	return name
+}
+
+// balancerOf reports whether a call's connection is known to come through a balancer.
+func (ps *passages) balancerOf(c *call) (balancer netip.AddrPort, balanced bool) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	known, balanced := ps.balanced[c.dialledEnds()]
+	if !balanced || c.opens || c.protocol != protoTCP && c.time().Sub(known.used) > exchangeIdle {
 		delete(ps.balanced, c.dialledEnds())
-		if len(ps.asked) < 2*maxTaken {
-			name = keepLeast(ps.taken, maxTaken, sampleKey{opener: c.opener.Addr(), socket: c.dialled}, c, c.opener.Addr())
-		}
-		if name.IsValid() {
-			ps.asked[name] = askedHandshake{c.dialledEnds(), c.nanos}
-		}
-		return name, false
+		return netip.AddrPort{}, false
 	}
-	if _, balanced = ps.balanced[c.dialledEnds()]; balanced {
-		ps.balanced[c.dialledEnds()] = c.time()
-	}
-	return name, balanced
+	ps.balanced[c.dialledEnds()] = balancedConnection{known.balancer, c.time()}
+	return known.balancer, true
 }
 
-// found takes a name that another probe has stated, and returns the reason for its notice.
-func (ps *passages) found(name netip.Addr, now time.Time) (reason string, balanced bool) {
+// found takes a name that another probe has stated. It returns the socket that took the call if that came
+// through a balancer, and otherwise the reason for its notice.
+func (ps *passages) found(e api.ProbedAddress, now time.Time) (backend netip.AddrPort, reason string) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
+	name := e.Address
 	if pair, found := ps.pairs[name]; found {
 		name = pair.src.Addr()
 	}
 	if name != anyOpener && !standIns.Contains(name) {
-		return fmt.Sprintf(secondRouter, name), false
+		return backend, fmt.Sprintf(secondRouter, name)
 	}
 	if h, found := ps.asked[name]; found {
 		if len(ps.balanced) < maxTaken {
-			ps.balanced[h.ends] = now
+			ps.balanced[h.ends] = balancedConnection{e.Balancer, now}
 		}
-		return fmt.Sprintf(throughBalancer, h.dst), true
+		return h.dst, ""
 	}
-	return fmt.Sprintf(secondRouter, "machines with no probe"), false
+	return backend, fmt.Sprintf(secondRouter, "machines with no probe")
 }
 
-// expire forgets the handshakes that were taken before judged, and the names that all probes have had time to ask about by asked.
-func (ps *passages) expire(judged, asked int64, now time.Time) {
+// expire forgets the handshakes that were taken before judged but for those that were read late, and the names that all probes have had time to ask about by asked.
+func (ps *passages) expire(judged int64, late periods, asked int64, now time.Time) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	maps.DeleteFunc(ps.taken, func(at sampleKey, _ netip.Addr) bool { return int64(at.window.End()) <= judged })
-	maps.DeleteFunc(ps.asked, func(_ netip.Addr, h askedHandshake) bool { return h.nanos < judged })
-	maps.DeleteFunc(ps.pairs, func(_ netip.Addr, h askedHandshake) bool { return h.nanos < judged })
+	isJudged := func(name netip.Addr, h askedHandshake) bool { return h.nanos < judged && late[keyOf(name)] == period{} }
+	maps.DeleteFunc(ps.asked, isJudged)
+	maps.DeleteFunc(ps.pairs, isJudged)
 	maps.DeleteFunc(ps.sent, func(at sampleKey, _ netip.Addr) bool { return int64(at.window.End()) <= asked })
 	maps.DeleteFunc(ps.routed, func(_ netip.Addr, used time.Time) bool { return used.UnixNano() < asked })
-	maps.DeleteFunc(ps.balanced, func(_ ends, used time.Time) bool { return now.Sub(used) > balancedFor })
+	maps.DeleteFunc(ps.balanced, func(_ ends, b balancedConnection) bool { return now.Sub(b.used) > balancedFor })
 }
 
-// stated returns the names, those of routed calls first.
-func (ps *passages) stated() []netip.Addr {
+// stated returns the names, those of routed calls first. The others follow their socket.
+func (ps *passages) stated() (list []wire.MachineRange) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	names := slices.SortedFunc(maps.Keys(ps.routed), netip.Addr.Compare)
-	return append(names, slices.SortedFunc(maps.Values(ps.sent), netip.Addr.Compare)...)
+	add := func(name netip.Addr, port uint16) {
+		list = append(list, wire.MachineRange{Prefix: api.Range(name), Routed: true, Passing: true, Port: port})
+	}
+	for _, name := range slices.SortedFunc(maps.Keys(ps.routed), netip.Addr.Compare) {
+		add(name, 0)
+	}
+	var socket netip.AddrPort
+	for _, at := range slices.SortedFunc(maps.Keys(ps.sent), func(a, b sampleKey) int {
+		return cmp.Or(a.socket.Compare(b.socket), cmp.Compare(a.window, b.window))
+	}) {
+		if at.socket != socket {
+			socket = at.socket
+			add(socket.Addr(), socket.Port())
+		}
+		add(ps.sent[at], 0)
+	}
+	return list
 }
 
 // noteRouted takes a call between two machines with no probe, which this one counts. It is the only router to count
@@ -222,7 +271,7 @@ func (r *reporter) checksBalancers() bool { return len(r.fleet.Unprobed) > 0 && 
 
 // noteSent takes a call that this probe counts, and whose callee may be a load balancer.
 func (r *reporter) noteSent(c *call, m *machine) {
-	if callee := c.callee.Addr(); c.opens && r.checksBalancers() && r.fleet.isUnprobed(callee) && !m.hosts(callee) && r.audit.passages.send(c) {
+	if callee := c.callee.Addr(); c.hasName() && c.callee.Port() != 0 && r.checksBalancers() && r.fleet.isUnprobed(callee) && !m.hosts(callee) && r.audit.passages.send(c) {
 		signal(r.audit.awaited)
 	}
 }
@@ -232,9 +281,10 @@ func (r *reporter) noteTaken(c *call) {
 	if !r.checksBalancers() || !r.fleet.hasProbe(c.dialled.Addr()) {
 		return
 	}
-	if name, balanced := r.audit.passages.take(c); balanced {
+	if balancer, balanced := r.audit.passages.balancerOf(c); balanced && !r.audit.assumeRoute(balancer, c.dialled, period{c.nanos, c.nanos}) {
 		r.hidden.say(throughBalancer, c.dialled)
-	} else if name.IsValid() {
+	}
+	if name := r.audit.passages.take(c); name.IsValid() {
 		r.audit.assume(isUnshared, name, c.nanos)
 	}
 }

@@ -102,7 +102,7 @@ func TestCallsThroughABalancerThatKeepsTheirAddressAreNoticed(t *testing.T) {
 				callee.shake(uplink, opener, behindBalancer, seq, at)
 			}
 		}
-		got := callee.audit.after(clusterOf(caller.audit.probe()))
+		got := callee.audit.after(clusterOf(caller.audit.probe()), clusterOf())
 		if strings.Contains(got.reason, behindBalancer) && got.calls.first == at.UnixNano() && api.CheckBlind(got.reason) == nil && callee.audit.holdsAt(at) {
 			noticed++
 		}
@@ -130,15 +130,63 @@ func TestConnectionThroughABalancerIsNoticedWhileItIsBusy(t *testing.T) {
 	opened := ago(30)
 	caller.shake(guestLink, "10.1.0.2:40000", balancer, 1, opened)
 	callee.shake(uplink, "10.1.0.2:40000", behindBalancer, 1, opened)
-	callee.audit.after(clusterOf(caller.audit.probe()))
+	callee.audit.after(clusterOf(caller.audit.probe()), clusterOf())
 	for i, step := range []struct {
 		opener  string
 		seq     uint32
 		noticed bool
 	}{{"10.1.0.2:40001", 0, false}, {"10.1.0.2:40000", 0, true}, {"10.1.0.2:40000", 2, false}, {"10.1.0.2:40000", 0, false}} {
-		callee.hidden = hidden{}
-		if callee.shake(uplink, step.opener, behindBalancer, step.seq, time.Now()); (callee.hidden.reason != "") != step.noticed {
-			t.Errorf("step %d: got %q", i, callee.hidden.reason)
+		at, want := time.Now(), ""
+		if callee.shake(uplink, step.opener, behindBalancer, step.seq, at); step.noticed {
+			want = behindBalancer
+		}
+		wantNotice(t, fmt.Sprint("step ", i), callee.audit.after(clusterOf(caller.audit.probe())), at, want)
+	}
+}
+
+func TestBalancerGivesANoticeOnlyWhereItHasNoRoute(t *testing.T) {
+	for name, c := range map[string]struct {
+		then    []fakeCluster
+		noticed bool
+	}{
+		"it has a route":                  {[]fakeCluster{{withRoute: socket(balancer)}, {withRoute: socket(balancer)}}, false},
+		"another port has":                {[]fakeCluster{{withRoute: socket("10.9.0.1:80")}}, true},
+		"a query is lost":                 {[]fakeCluster{away, {}}, true},
+		"a late lease takes it away":      {[]fakeCluster{{withRoute: socket(balancer)}, away, {}}, true},
+		"it goes once the calls are sure": {[]fakeCluster{{withRoute: socket(balancer), settled: ago(-3600)}, {}}, false},
+	} {
+		caller, callee := newBalancedSeats()
+		at := ago(30)
+		caller.shake(guestLink, "10.1.0.2:40001", "10.9.0.1:80", 2, at)
+		caller.shake(guestLink, "10.1.0.2:40000", balancer, 1, at)
+		caller.shake(guestLink, "10.1.0.2:40002", "10.9.0.2:443", 3, at)
+		callee.shake(uplink, "10.1.0.2:40000", behindBalancer, 1, at)
+		if got := callee.audit.after(clusterOf(caller.audit.probe())); got != (notice{}) || !callee.audit.holdsAt(at) {
+			t.Errorf("%s: before it has asked, progress goes on or it says %+v", name, got)
+		}
+		if got := callee.audit.after(c.then...); (got != notice{}) != c.noticed || callee.audit.holdsAt(at) != c.noticed {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}
+
+func TestOneCallThroughABalancerIsNoticedAmongManyDirectOnes(t *testing.T) {
+	for _, protocol := range []uint8{protoTCP, protoUDP} {
+		for balanced := range uint32(50) {
+			caller, callee := newBalancedSeats()
+			for i := range uint32(50) {
+				sent := call{opener: socket("10.1.0.2:40000"), link: guestLink, nanos: ago(30).UnixNano(), protocol: protocol, opens: protocol == protoTCP, mark: 1 + i}
+				sent.dialled, sent.callee = socket(behindBalancer), socket(behindBalancer)
+				taken := sent
+				if taken.link = uplink; i == balanced {
+					sent.dialled, sent.callee = socket(balancer), socket(balancer)
+				}
+				caller.appendRecords(nil, &sent, caller.machine)
+				callee.appendRecords(nil, &taken, callee.machine)
+			}
+			if got := callee.audit.after(clusterOf(caller.audit.probe()), clusterOf()); !strings.Contains(got.reason, behindBalancer) {
+				t.Errorf("protocol %d, call %d: got %+v", protocol, balanced, got)
+			}
 		}
 	}
 }
