@@ -14,4 +14,4 @@
 
 **Cost.** If a server on a well-known or an ephemeral port speaks first after conntrack has lost the entry, its client's stream is undirected, as in 0.5.0. Its packets are those of lanes-2 or lanes-3.
 
-**What stays.** [lanes-8](bug-lanes-8.md) has a file of its own. A masqueraded caller's datagrams that are dropped behind a published port still look good, as in 0.5.0.
+**What stays.** See [lanes-8](bug-lanes-8.md) and [masqueraded datagrams that are dropped](bug-masqueraded-drops.md).

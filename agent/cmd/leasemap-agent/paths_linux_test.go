@@ -54,6 +54,29 @@ func TestDatagramsCountWhateverTheirPorts(t *testing.T) {
 	f.wantPossible(f.wantMap())
 }
 
+func TestMasqueradedDatagramsThatTheirCalleesMachineDropsAreFailedPossibleCalls(t *testing.T) {
+	f := newFleet(t)
+	f.b.Nft(`table ip ports {
+		chain before { type nat hook prerouting priority -100; udp dport 9125 dnat to 10.244.2.9:8125; }
+		chain forward { type filter hook forward priority 0; udp dport 8125 drop; }
+		chain input { type filter hook input priority 0; udp dport 8125 drop; }
+	}`)
+	for range 20 { // So in some window, b's probe has had seconds to spare.
+		f.cart.Datagram("192.168.0.2:9125")
+		f.expect("cart -> checkout", 1, 0)
+		f.place(f.a.pods, "job", "10.244.1.30").Datagram("192.168.0.2:8125")
+		f.expect("job -> node:b", 1, 0)
+		time.Sleep(time.Second)
+	}
+	answer := f.wantMap()
+	f.wantPossible(answer, "cart -> checkout", "job -> node:b")
+	for _, p := range answer.PossibleCallers {
+		if !p.Failed {
+			t.Errorf("%+v has not failed", p)
+		}
+	}
+}
+
 func TestCallsAreFollowedThroughPublishedPortsOfAndFromProbedGuests(t *testing.T) {
 	f := newUnprobedFleet(t)
 	vm := &host{workload: f.place(f.b.pods, "vm", "10.244.2.20"), name: "vm", dir: t.TempDir()}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/wait"
 	"github.com/leasemap/leasemap/internal/ingest/probed"
 	"github.com/leasemap/leasemap/wire"
@@ -84,6 +85,7 @@ type audit struct {
 	// unjudged has the calls that rest on each assumption, but for those of a query that is under way.
 	unjudged  [assumptions]periods
 	balancers balancers
+	drops     drops
 	// waiting has the calls that progress waits for, and asking those of a query that is under way.
 	// guests has the calls of guests, which may just have started or stopped a probe.
 	waiting, asking, guests period
@@ -131,6 +133,7 @@ func newAudit(cfg Config, since time.Time) *audit {
 		},
 		publisher: newPublisher(cfg, since), follower: newFollower(cfg, since), nested: nestedProbes{counted: periods{}, left: periods{}, former: map[key]uint32{}},
 		passages: newPassages(), unjudged: [assumptions]periods{{}, {}, {}, {}},
+		drops: drops{stated: map[netip.Addr]hop.Window{}, masked: map[netip.Addr]maskedCalls{}},
 	}
 }
 
@@ -178,7 +181,7 @@ func (a *audit) checkedBefore(limit time.Time) time.Time {
 
 // uncheckedFrom returns the time of the oldest call that is not judged, or whose notice is not stored, or else limit.
 func (a *audit) uncheckedFrom(limit time.Time) time.Time {
-	if calls := a.waiting.with(a.asking).with(a.guests).with(a.unsent.calls); calls != (period{}) {
+	if calls := a.waiting.with(a.asking).with(a.guests).with(a.unsent.calls).with(a.drops.foundAt); calls != (period{}) {
 		return time.Unix(0, calls.first)
 	}
 	return limit
@@ -365,6 +368,7 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 	if !last && a.lag.stored(every, now.Sub(a.uncheckedFrom(now))) {
 		signal(a.awaited)
 	}
+	a.drops.expire(a.unjudged[isUnshared], forgetBefore)
 	a.passages.expire(due.UnixNano(), a.unjudged[isUnshared], forgetBefore, now)
 	return nil
 }
@@ -427,7 +431,7 @@ func (a *audit) query() (q *wire.ProbedQuery, asked [assumptions]periods, sent n
 
 	q = &wire.ProbedQuery{
 		Source: a.Source, Scope: wire.ScopeFrom(a.Scope), WatchingSince: a.since.UnixNano(), Since: all.first, Number: number,
-		Machine: a.ranges.describe(a.Scope, a.passages.stated()...).WithForwarding(&forwarding),
+		Machine: a.ranges.describe(a.Scope, a.names()...).WithForwarding(&forwarding),
 		Left:    asked[hasProbe].addresses(), Reported: asked[hasNoProbe].addresses(), Called: asked[isNoStoppedMachine].addresses(),
 		Unshared: asked[isUnshared].addresses(), CheckLag: lag.stated, Restated: lag.isNew, WantsNested: !a.nested.isEmpty(), Balanced: balanced,
 	}
@@ -435,6 +439,13 @@ func (a *audit) query() (q *wire.ProbedQuery, asked [assumptions]periods, sent n
 		q.MissedFrom, q.MissedUntil, q.Reason = sent.calls.first, sent.calls.last+1, sent.reason
 	}
 	return q, asked, sent
+}
+
+// names returns those that this probe states for calls.
+func (a *audit) names() []wire.MachineRange {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return append(a.drops.names(), a.passages.stated()...)
 }
 
 // takeBack keeps all of a query that had no answer.
@@ -463,6 +474,7 @@ func (a *audit) judge(asked [assumptions]periods, answer api.ProbedAnswer, known
 			delete(asked[hasNoProbe], keyOf(e.Address))
 		}
 	}
+	a.drops.judge(asked[isUnshared], answer.Shared, known)
 	unrouted := a.balancers.hear(&answer)
 	a.noteLocked(unrouted.calls, unrouted.reason)
 	for _, e := range answer.Shared {

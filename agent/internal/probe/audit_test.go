@@ -90,7 +90,7 @@ func (a *audit) after(clusters ...fakeCluster) notice {
 func (a *audit) holdsAt(at time.Time) bool { return !a.checkedBefore(at.Add(time.Hour)).After(at) }
 
 func (a *audit) probe() probed.Probe {
-	return probed.Probe{Source: "host", Machine: a.ranges.describe(api.Scope{}, a.passages.stated()...), Since: hop.At(a.since)}
+	return probed.Probe{Source: "host", Machine: a.ranges.describe(api.Scope{}, a.names()...), Since: hop.At(a.since)}
 }
 
 func wantNotice(t *testing.T, name string, got notice, at time.Time, words string) {

@@ -170,6 +170,9 @@ func (p *Probe) Run(ctx context.Context, sink Sink, cluster Cluster) error {
 	if unchecked != nil {
 		p.Log.Warn("can't ask which callers have a probe, so the last windows get a notice", "reason", unchecked)
 	}
+	if witnesses := p.reporter.appendDropped(nil); len(witnesses) > 0 {
+		unchecked = errors.Join(unchecked, p.add(running, sink, witnesses))
+	}
 	if unchecked != nil || complete.Before(p.until) { // Or it leaves packets unread.
 		sink.Lost(1)
 	}
@@ -370,7 +373,7 @@ func (p *Probe) pass(ctx context.Context, sink Sink, flows []api.Flow, complete 
 	for i := range released {
 		flows = p.reporter.appendFollowed(flows, &released[i])
 	}
-	p.flows, p.followed = flows, followed
+	p.flows, p.followed = p.reporter.appendDropped(flows), followed
 	if p.found.lost > 0 {
 		sink.Lost(p.found.lost)
 	}

@@ -59,6 +59,7 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 	if senderHasProbe && c.direction != maybeReply {
 		r.noteForward(c, m)
 		r.noteTaken(c)
+		r.noteDropped(c)
 	}
 	if c.direction == maybeCall && !senderHasProbe && !m.isBeyond(c.link, opener) { // A later NAT may give it a direction.
 		r.noteOwn(c, m)
@@ -78,6 +79,9 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 	// Only the machine that masquerades a call can say that its witness at a published port's backend is no further caller.
 	if !c.uncounted || c.direction == directed && c.isMasqueraded() {
 		held = r.holds(c, m)
+	}
+	if !held && c.isMasqueraded() && !r.staysHere(c, m) {
+		r.askIfDropped(c, c.callee)
 	}
 	switch {
 	case c.direction != directed && !senderHasProbe, !c.uncounted && !held:
@@ -138,6 +142,7 @@ func (r *reporter) appendExit(dst []api.Flow, c *call) []api.Flow {
 
 // appendFollowed appends the records of a call that the follower has released.
 func (r *reporter) appendFollowed(dst []api.Flow, c *followedCall) []api.Flow {
+	sentTo := c.callee
 	if c.backend != c.callee {
 		if !c.uncounted { // Otherwise its witness must stand unless a flow shows the call.
 			dst = r.witnesses.appendTranslated(dst, &c.call, c.opener.Addr(), c.callee, usualHold)
@@ -147,7 +152,7 @@ func (r *reporter) appendFollowed(dst []api.Flow, c *followedCall) []api.Flow {
 		}
 		c.callee = c.backend
 	}
-	if c.uncounted {
+	if r.askIfDropped(&c.call, sentTo); c.uncounted {
 		return dst
 	}
 	return r.appendFlow(dst, &c.call)

@@ -218,15 +218,16 @@ func (ps *passages) expire(judged int64, late periods, asked int64, now time.Tim
 	maps.DeleteFunc(ps.balanced, func(_ ends, b balancedConnection) bool { return now.Sub(b.used) > balancedFor })
 }
 
+func passingEntry(name netip.Addr, port uint16) wire.MachineRange {
+	return wire.MachineRange{Prefix: api.Range(name), Routed: true, Passing: true, Port: port}
+}
+
 // stated returns the names, those of routed calls first. The others follow their socket.
 func (ps *passages) stated() (list []wire.MachineRange) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	add := func(name netip.Addr, port uint16) {
-		list = append(list, wire.MachineRange{Prefix: api.Range(name), Routed: true, Passing: true, Port: port})
-	}
 	for _, name := range slices.SortedFunc(maps.Keys(ps.routed), netip.Addr.Compare) {
-		add(name, 0)
+		list = append(list, passingEntry(name, 0))
 	}
 	var socket netip.AddrPort
 	for _, at := range slices.SortedFunc(maps.Keys(ps.sent), func(a, b sampleKey) int {
@@ -234,9 +235,9 @@ func (ps *passages) stated() (list []wire.MachineRange) {
 	}) {
 		if at.socket != socket {
 			socket = at.socket
-			add(socket.Addr(), socket.Port())
+			list = append(list, passingEntry(socket.Addr(), socket.Port()))
 		}
-		add(ps.sent[at], 0)
+		list = append(list, passingEntry(ps.sent[at], 0))
 	}
 	return list
 }
