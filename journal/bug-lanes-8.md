@@ -14,6 +14,9 @@
 | Hold progress until the route is settled | Under the Kubernetes source, each backend's probe would be 95 s behind |
 
 **Cost.** One more query for each window's match. A route that is itself late leaves its first windows their notice. The notice for a late removal can follow finality by one query, and is lost if the probe has stopped by then.
-The caller is still listed as possible beside its edge, with no warning, as in 0.5.0.
+The caller is still listed as possible beside its edge, as in 0.5.0.
+
+**The same mistake elsewhere.** A mixed fleet then showed that the backend's witness gave `uncounted_calls` in any range of three windows. A witness no longer warns if its caller has an edge to that callee through a middlebox.
+`TestWitnessBehindABalancerWithARouteGivesNoWarning` shows it.
 
 **Test.** `TestCallsThroughABalancerWithARouteHaveNoNotice`, `TestBalancerGivesANoticeOnlyWhereItHasNoRoute`, and `TestUnroutedCoversTheTimesAtWhichNoHopIsFollowed` on generated leases.

@@ -10,6 +10,6 @@
 
 **Cost.** A host with such guests trails by one query.
 
-**What stays.** A port of a machine that never had a probe. Its caller's probe sees the same packets whether the machine serves or forwards it. So the caller's answer and the whole map still end at the machine. The backend's answer warns with `callee_unprobed` if it has no caller and no address on a probed machine, or while a machine that leases name has no probe. It goes by the service's present addresses, so one that has since moved to a probed machine can still get an all-clear. The work that was set aside logged such stays, which was not taken: it made a service with a virtual IP warn for good.
+**What stays.** A port of a machine that never had a probe. Its caller's probe sees the same packets whether the machine serves or forwards it. So the caller's answer and the whole map still end at the machine. They warn with `callee_unprobed` if its lease says that it is one, as `node:NAME`. Under any other name, it has the flows and leases of a managed database beside an idle service. The backend's answer warns with `callee_unprobed` if it has no caller and no address on a probed machine, or while a machine that leases name has no probe. It goes by the service's present addresses, so one that has since moved to a probed machine can still get an all-clear. The work that was set aside logged such stays, which was not taken: it made a service with a virtual IP warn for good.
 
 **Test.** `TestServiceBehindAMachineWithNoProbeGetsNoAllClear`, `TestCallsBeforeAHostHearsThatAGuestsProbeStoppedAreNoticed` and `TestCallsAreFollowedThroughPublishedPortsOfAndFromProbedGuests`.

@@ -60,8 +60,8 @@ type gathered struct {
 	every time.Duration
 	// settledBefore is the time from which windows waited for a lease source, or 0 if there was none.
 	settledBefore hop.Time
-	// unprobedMachine names a machine that has a lease and no probe, if there is one.
-	unprobedMachine func() string
+	// unprobed finds the machines that have a lease and no probe.
+	unprobed func() unprobedMachines
 	// presences has the presence of each service that was asked about, by its name.
 	presences sync.Map
 }
@@ -209,7 +209,7 @@ func (n *Node) gatherProbes() {
 			table := probed.NewTable(all, clock.Add(-every-probed.Slack))
 			n.probes.gathered.Store(&gathered{
 				Table: table, forwards: probed.NewForwards(all), at: asked, every: every, settledBefore: settledBefore,
-				unprobedMachine: sync.OnceValue(func() string { return n.findUnprobedMachine(table) }),
+				unprobed: sync.OnceValue(func() unprobedMachines { return n.findUnprobedMachines(table) }),
 			})
 			n.probes.lane.After(probed.Round(every), n.gatherProbes)
 		})

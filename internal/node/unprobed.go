@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/kubename"
 	"github.com/leasemap/leasemap/internal/base/progress"
@@ -17,7 +19,7 @@ type presence struct {
 // Unprobed is as in query.Node.
 func (n *Node) Unprobed(service string, hasCallers bool, asked progress.Span) (hidden bool, machine string) {
 	known, leases := n.probes.gathered.Load(), n.Leases()
-	if known == nil || leases == nil || known.IsEmpty() || hasCallers && known.unprobedMachine() == "" {
+	if known == nil || leases == nil || known.IsEmpty() || hasCallers && known.unprobed().first == "" {
 		return false, ""
 	}
 	id, leased := leases.Service(service)
@@ -36,24 +38,45 @@ func (n *Node) Unprobed(service string, hasCallers bool, asked progress.Span) (h
 	if !p.unwatched {
 		return hidden, ""
 	}
-	return hidden || !p.watched, known.unprobedMachine()
+	return hidden || !p.watched, known.unprobed().first
 }
 
-// findUnprobedMachine returns the first by name of the machines that leases show, and at none of whose addresses a probe runs.
-func (n *Node) findUnprobedMachine(probes *probed.Table) (first string) {
+// NeverProbed is as in query.Node.
+func (n *Node) NeverProbed() []string {
+	known := n.probes.gathered.Load()
+	if known == nil || known.IsEmpty() {
+		return nil
+	}
+	return known.unprobed().never
+}
+
+// unprobedMachines are those that leases show, and at none of whose addresses a probe runs.
+type unprobedMachines struct {
+	// first is the first by name, and never has those at which none has stopped either.
+	first string
+	never []string
+}
+
+func (n *Node) findUnprobedMachines(probes *probed.Table) (found unprobedMachines) {
 	leases := n.Leases()
 	if leases == nil {
-		return ""
+		return found
 	}
-	names, hasProbe := leases.Names(), map[hop.ServiceID]bool{}
+	names, hasProbe, hadProbe := leases.Names(), map[hop.ServiceID]bool{}, map[hop.ServiceID]bool{}
 	clock, _ := cluster{n}.Clock()
 	for a, machine := range leases.HeldBy(func(s hop.ServiceID) bool { return kubename.IsNode(names.Name(s)) }, clock) {
-		hasProbe[machine] = hasProbe[machine] || probes.RunsAt(leases.NetworkName(a.Network), a.IP.Netip())
+		network, ip := leases.NetworkName(a.Network), a.IP.Netip()
+		hasProbe[machine], hadProbe[machine] = hasProbe[machine] || probes.RunsAt(network, ip), hadProbe[machine] || probes.HasRunAt(network, ip)
 	}
 	for machine, has := range hasProbe {
-		if name := names.Name(machine); !has && (first == "" || name < first) {
-			first = name
+		name := names.Name(machine)
+		if !has && (found.first == "" || name < found.first) {
+			found.first = name
+		}
+		if !hadProbe[machine] {
+			found.never = append(found.never, name)
 		}
 	}
-	return first
+	slices.Sort(found.never)
+	return found
 }

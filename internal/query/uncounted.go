@@ -176,14 +176,24 @@ func (r *reading) listUncounted(calls uncountedCalls) []api.PossibleCaller {
 // appendUncounted warns of an answer's possible calls if it has no other, or if a probe has missed some.
 //
 // A witness at either end of the range is no sign of that, since its flow may lie just
-// outside. Nor is one of the last two windows, whose flow may be on its way.
+// outside. Nor is one of the last two windows, whose flow may be on its way. Nor is one whose
+// caller has an edge through a middlebox, since a load balancer may keep that caller's address.
 func (r *reading) appendUncounted(w warnings, calls uncountedCalls, empty bool) []api.Warning {
 	end := min(r.question.To, r.now.Window()) - 1
-	for c, seen := range calls {
-		if c.reason == api.Witnessed && (empty || seen.Last > r.question.From && seen.First < end) {
-			w.add(api.WarnUncountedCalls, "Calls were seen that no sender counted. Their callers are listed as possible. If you run probes, check that every address in --probed has one.")
-			return w
+	missed := maps.Clone(calls)
+	maps.DeleteFunc(missed, func(c uncountedCall, seen hop.Total) bool {
+		return c.reason != api.Witnessed || !empty && (seen.Last <= r.question.From || seen.First >= end)
+	})
+	for i := 0; i < len(r.parts) && len(missed) > 0 && !empty; i++ {
+		for j := range r.parts[i].Edges {
+			direct := r.parts[i].Edges[j]
+			direct.Via = ""
+			missed.dropShownBy(&direct)
 		}
+	}
+	if len(missed) > 0 {
+		w.add(api.WarnUncountedCalls, "Calls were seen that no sender counted. Their callers are listed as possible. If you run probes, check that every address in --probed has one.")
+		return w
 	}
 	for c := range calls {
 		if empty && c.reason == api.Undirected {

@@ -1,6 +1,8 @@
 package query
 
 import (
+	"slices"
+
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/count/shard"
@@ -10,6 +12,9 @@ import (
 // forwards it. Where leases show no such machine, a service with no probe may as well be a managed database. Only its all-clear then gets the warning.
 func (e *Engine) appendUnprobed(w warnings, r *reading, hasCallers bool) []api.Warning {
 	q := &r.question
+	if q.AllCallees() {
+		return e.appendUnprobedCallee(w, r)
+	}
 	if r.empty || r.view == nil || !q.AllCallers() || q.Callee == shard.Any {
 		return w
 	}
@@ -18,6 +23,23 @@ func (e *Engine) appendUnprobed(w warnings, r *reading, hasCallers bool) []api.W
 		w.add(api.WarnCalleeUnprobed, "No probe runs on %s, and this service has an address on no machine that has one. Calls that reach it through a published port there show as ending at that machine, so callers may be missing.", machine)
 	case hidden && !hasCallers:
 		w.add(api.WarnCalleeUnprobed, "No probe runs on this service's machines, or one got its probe only during or after this range. Calls that reach it through a published port there show as ending at that machine, and callers with no probe don't show.")
+	}
+	return w
+}
+
+// appendUnprobedCallee warns if an edge ends at a machine that never had a probe. One whose probe has stopped gives a notice instead.
+func (e *Engine) appendUnprobedCallee(w warnings, r *reading) []api.Warning {
+	machines := e.cfg.Node.NeverProbed()
+	first := len(machines)
+	for i := 0; i < len(r.parts) && first > 0; i++ {
+		for j := range r.parts[i].Edges {
+			if at, found := slices.BinarySearch(machines, r.names.Name(r.parts[i].Edges[j].Pair.Callee())); found {
+				first = min(first, at)
+			}
+		}
+	}
+	if first < len(machines) {
+		w.add(api.WarnCalleeUnprobed, "No probe runs on %s. Calls that end there may have gone on through a published port, so their real callees may be missing.", machines[first])
 	}
 	return w
 }

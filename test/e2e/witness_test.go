@@ -12,6 +12,36 @@ import (
 	"github.com/leasemap/leasemap/api"
 )
 
+func TestWitnessBehindABalancerWithARouteGivesNoWarning(t *testing.T) {
+	t.Parallel()
+	c, start := startCluster(t), hoursAgo(2)
+	end, at := start.Add(time.Minute), map[string]netip.AddrPort{}
+	events := []api.Event{{Kind: api.Route, Time: start, Service: "edge", Port: 80, Backend: "db"}}
+	for i, s := range strings.Fields("edge db good failing hidden") {
+		at[s] = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(1 + i)}), 80)
+		events = append(events, api.Event{Kind: api.Acquire, Time: start, Address: at[s].Addr(), Workload: s, Service: s, Role: map[string]api.Role{"edge": api.RoleGateway}[s]})
+	}
+	ok[api.LeaseResponse](c, "/v1/leases", api.LeaseRequest{Source: "scheduler", CompleteBefore: end, Events: events})
+	var flows []api.Flow
+	warns := map[string]bool{"good": false, "failing": true, "hidden": true}
+	for caller := range warns {
+		called := start.Add(25 * time.Second)
+		if flows = append(flows, api.Flow{Time: called, Src: at[caller], Dst: at["db"], Kind: api.KindWitness, Failed: caller == "failing"}); caller != "hidden" {
+			flows = append(flows, api.Flow{Time: called, Src: at[caller], Dst: at["edge"]})
+		}
+	}
+	ok[api.FlowResponse](c, "/v1/flows", api.FlowRequest{Source: "probe", Run: "r", Seq: 1, WatchingSince: start, CompleteBefore: end, Flows: flows})
+	for range c.Nodes() {
+		c.edges(start, end, final)
+	}
+	for caller, want := range warns {
+		a := ok[api.EdgesAnswer](c, "/v1/edges?callee=db&caller="+caller+"&from="+stamp(start)+"&to="+stamp(end), nil)
+		if slices.ContainsFunc(a.Warnings, func(w api.Warning) bool { return w.Code == api.WarnUncountedCalls }) != want {
+			t.Errorf("%s has the warnings %v", caller, a.Warnings)
+		}
+	}
+}
+
 func TestUncountedCallsArePossibleAndNoAllClear(t *testing.T) {
 	t.Parallel()
 	c, start := startCluster(t), hoursAgo(2)

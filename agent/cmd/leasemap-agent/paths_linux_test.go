@@ -204,15 +204,17 @@ func TestServiceThatMayBeBehindANodeWithNoProbeSaysSoBesideItsCallers(t *testing
 			f.call(f.web, "10.244.2.9:8080", "checkout", 2)
 			ended := time.Now()
 			f.wantMap()
-			warns := func(callee string, want bool) error {
-				answer, err := f.Edges(t.Context(), client.Query{From: f.began, To: ended, Callee: callee})
+			warnsOf := func(caller, callee string, want bool) error {
+				answer, err := f.Edges(t.Context(), client.Query{From: f.began, To: ended, Caller: caller, Callee: callee})
 				return errors.Join(err, rig.Unless(slices.ContainsFunc(answer.Warnings, func(w api.Warning) bool {
 					return w.Code == api.WarnCalleeUnprobed && strings.Contains(w.Message, "node:c")
-				}) == want, "%s has the warnings %+v", callee, answer.Warnings))
+				}) == want, "%q to %q has the warnings %+v", caller, callee, answer.Warnings))
 			}
+			warns := func(callee string, want bool) error { return warnsOf("", callee, want) }
+			rig.Check(t, errors.Join(warnsOf("", "", true), warnsOf("cart", "", true), warnsOf("web", "", false)))
 			rig.Check(t, errors.Join(warns("checkout", true), warns("web", false), warns("node:b", false)))
 			f.startProbes(c)
-			rig.Eventually(t, func() error { return warns("checkout", false) })
+			rig.Eventually(t, func() error { return errors.Join(warns("checkout", false), warnsOf("", "", false)) })
 		})
 	}
 }

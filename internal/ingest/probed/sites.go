@@ -58,3 +58,8 @@ func (t *Table) BeforeProbe(network string, a netip.Addr, heldSince hop.Time) pr
 func (t *Table) RunsAt(network string, a netip.Addr) bool {
 	return slices.ContainsFunc(t.owners().owners[netRange{network, api.Range(a)}], func(p *Probe) bool { return !p.Stopped })
 }
+
+// HasRunAt is RunsAt for a probe that may have stopped.
+func (t *Table) HasRunAt(network string, a netip.Addr) bool {
+	return len(t.owners().owners[netRange{network, api.Range(a)}]) > 0
+}

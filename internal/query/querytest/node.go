@@ -228,6 +228,9 @@ func (n *Node) Clock() (time.Time, bool) { return Now, !n.ClockUnknown }
 // Unled implements query.Node.
 func (n *Node) Unled() error { return n.NoLeader }
 
+// NeverProbed implements query.Node.
+func (*Node) NeverProbed() []string { return nil }
+
 // Unprobed implements query.Node.
 func (*Node) Unprobed(string, bool, progress.Span) (hidden bool, machine string) { return false, "" }
 
