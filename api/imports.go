@@ -76,6 +76,12 @@ type ImportOrigin struct {
 	End   int `json:"end"`
 	// Inode is a hash that tells the file from its successor at the same path, if it is known.
 	Inode string `json:"inode,omitempty"`
+	// Observers stands for those that the file's rows name, and Handshakes for those that a capture ends within.
+	Observers  string `json:"observers,omitempty"`
+	Handshakes string `json:"handshakes,omitempty"`
+	// Head and Tail are hashes of the import's first and last two flows that have source ports.
+	Head string `json:"head,omitempty"`
+	Tail string `json:"tail,omitempty"`
 }
 
 // SameObserver reports whether one call may be in both imports, if their times allow.
@@ -134,8 +140,10 @@ func (r *ImportRequest) Check() *Error {
 	names := map[string]bool{}
 	for n, i := range r.Imports {
 		err = cmp.Or(err, CheckName("name", i.Name), CheckName("digest", i.Digest),
-			checkOptionalLabel("network", i.Network), checkOptionalLabel("file", i.File),
-			checkOptionalLabel("sum", i.Origin.Sum), checkOptionalLabel("inode", i.Origin.Inode))
+			checkOptionalLabel("network", i.Network), checkOptionalLabel("file", i.File))
+		for _, text := range []string{i.Origin.Sum, i.Origin.Inode, i.Origin.Observers, i.Origin.Handshakes, i.Origin.Head, i.Origin.Tail} {
+			err = cmp.Or(err, checkOptionalLabel("origin", text))
+		}
 		switch {
 		case names[i.Name] || i.Feed != r.Feed:
 			return Errorf(CodeInvalid, "imports[%d] needs a name of its own, and the request's feed", n)

@@ -80,7 +80,10 @@ func (im *importer) sendEvents(ctx context.Context) error {
 	if err := inOrder(ctx, im.askEarlier, im.tryOldEvents); err != nil {
 		return err
 	}
-	return im.sendSome(ctx, func(time.Time) bool { return true }, im.recordEvents)
+	if err := im.sendSome(ctx, func(time.Time) bool { return true }, im.recordEvents); err != nil {
+		return err
+	}
+	return im.checkRenewals(ctx)
 }
 
 // sendSome sends the events whose times are wanted, and tells of each request that was taken.

@@ -22,7 +22,10 @@ import (
 func originOf(file, flows *records.File) api.ImportOrigin {
 	scope := flows.Batches[0].Scope
 	all, own := file.Rows(scope), flows.Rows(scope)
-	return api.ImportOrigin{Rows: all.End, Sum: sumText(all.Sum, scope), Start: own.Start, End: own.End, Inode: inodeOf(file)}
+	return api.ImportOrigin{
+		Rows: all.End, Sum: sumText(all.Sum, scope), Start: own.Start, End: own.End,
+		Inode: inodeOf(file), Observers: file.Observers, Handshakes: file.Handshakes,
+	}
 }
 
 func sumText(sum uint64, scope wire.Scope) string {
@@ -174,7 +177,7 @@ func (p *planner) addFormerClaims(ctx context.Context, release records.Release, 
 	}
 	for _, c := range trial.pieces {
 		if p.byDigest[c.Digest] != nil && !p.named[c.Name] && !claimed[c.Name] {
-			c.file, c.Distinct = rest.file, c.Distinct || p.Distinct
+			c.file, c.Distinct, c.Origin.Observers = rest.file, c.Distinct || p.Distinct, rest.file.Observers
 			claims = append(claims, claim{&c.Import, c})
 		}
 	}

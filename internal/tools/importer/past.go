@@ -59,14 +59,7 @@ func (im *importer) findPast(ctx context.Context, history time.Time) error {
 			break
 		}
 		group.Go(func() error {
-			var answer api.HistoryAnswer
-			err := im.insist(asking, "ask who held "+p.prefix.String(), func(ctx context.Context) (err error) {
-				query := client.Query{Network: p.network, From: history, To: time.Now()}
-				if answer, err = im.client.History(ctx, p.prefix.Addr(), query); err == nil && answer.Stale {
-					return errors.New("the node is behind")
-				}
-				return err
-			})
+			answer, err := im.askHolders(asking, p, history)
 			im.mu.Lock()
 			defer im.mu.Unlock()
 			for _, e := range p.past(events, answer, history) {
@@ -80,6 +73,17 @@ func (im *importer) findPast(ctx context.Context, history time.Time) error {
 		im.past, im.result.Past = past, count
 	}
 	return err
+}
+
+func (im *importer) askHolders(ctx context.Context, p place, since time.Time) (answer api.HistoryAnswer, err error) {
+	err = im.insist(ctx, "ask who held "+p.prefix.String(), func(ctx context.Context) (err error) {
+		query := client.Query{Network: p.network, From: since, To: time.Now()}
+		if answer, err = im.client.History(ctx, p.prefix.Addr(), query); err == nil && answer.Stale {
+			return errors.New("the node is behind")
+		}
+		return err
+	})
+	return answer, err
 }
 
 // past returns those of a place's events from before all history that its holders since then have no need of.

@@ -63,7 +63,7 @@ func (im *importer) plan(ctx context.Context) error {
 			var rest []*piece
 			rest, err = p.recognizeStream(ctx, f, streams[i])
 			if unknown = append(unknown, rest...); len(rest) == 1 && rest[0].flows == streams[i] && err == nil {
-				err = p.checkOtherObservers(ctx, rest[0])
+				err = cmp.Or(p.checkOtherObservers(ctx, rest[0]), p.checkOtherFeedsEnds(ctx, rest[0]))
 			}
 		}
 		if err != nil {
@@ -75,7 +75,7 @@ func (im *importer) plan(ctx context.Context) error {
 			return err
 		}
 	}
-	return cmp.Or(p.checkUnfinished(), p.checkReadAgain())
+	return cmp.Or(p.checkUnfinished(), p.checkReadAgain(), p.checkCuts(), p.noteEnds(ctx))
 }
 
 func (im *importer) newPlanner() *planner {
@@ -346,6 +346,9 @@ func reachOf(c *piece) span {
 	reach := timesOf(&c.Import)
 	if c.file.LastSeen != 0 {
 		reach = span{windowOf(reach.first).first, windowOf(reach.last).last}
+	}
+	if c.file.Observers == records.SeveralObservers && !c.Distinct {
+		reach = span{reach.first - records.ObserverSkew, reach.last + records.ObserverSkew}
 	}
 	return reach
 }

@@ -1,8 +1,16 @@
 package records
 
 import (
+	"fmt"
 	"maps"
 	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/leasemap/leasemap/wire"
 )
 
 // attempts has the handshakes that were unanswered when their captures ended.
@@ -12,7 +20,9 @@ type attempts map[connectionKey]attempt
 type attempt struct{ began, last int64 }
 
 // reaches reports whether its next SYN may come as late as t. The wait before each at most doubles.
-func (a attempt) reaches(t int64) bool { return t-a.last <= a.last-a.began+firstRetry }
+func (a attempt) reaches(t int64) bool { return t <= a.until() }
+
+func (a attempt) until() int64 { return a.last + a.last - a.began + firstRetry }
 
 func (open attempts) add(c *capture) {
 	for key, conn := range c.connections {
@@ -42,7 +52,54 @@ func (open attempts) reach(t int64) bool {
 // goOnIn reports whether a capture has one of them repeated or turned down.
 func (open attempts) goOnIn(next shelved) bool {
 	for key, a := range open {
-		if conn := next.capture.connections[key]; conn != nil && conn.windows[0].signs&(sawSYN|sawRefusal|sawLostAnswer) != 0 && a.reaches(conn.windows[0].first) {
+		if conn := next.capture.connections[key]; conn != nil && conn.beginsInHandshake() && a.reaches(conn.windows[0].first) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *connection) beginsInHandshake() bool {
+	return c.windows[0].signs&(sawSYN|sawRefusal|sawLostAnswer) != 0
+}
+
+func (k connectionKey) hash() uint32 {
+	return uint32(xxhash.Sum64(AppendForHash(nil, []wire.Flow{k.Flow})))
+}
+
+const (
+	// namedAttempts fit in a label. More stand for any connection.
+	namedAttempts = 16
+	// longestRetry is above the 64 s that Linux waits at most before it repeats a SYN.
+	longestRetry = int64(2 * time.Minute)
+)
+
+// label gives the times between which the attempts may go on, and a hash of each. Clusters keep it.
+func (open attempts) label(from int64) string {
+	var hashes []string
+	until := from
+	for key, a := range open {
+		hashes, until = append(hashes, fmt.Sprintf(" %08x", key.hash())), max(until, a.until())
+	}
+	if slices.Sort(hashes); len(hashes) > namedAttempts {
+		hashes = nil
+	}
+	return fmt.Sprint(from, until) + strings.Join(hashes, "")
+}
+
+// Resumes reports whether a capture may repeat or turn down one of another's Handshakes.
+func (f *File) Resumes(handshakes string) bool {
+	var from, until int64
+	if len(f.opened) == 0 || handshakes == "" {
+		return false
+	}
+	_, _ = fmt.Sscan(handshakes, &from, &until)
+	if until < f.FirstSeen {
+		return false
+	}
+	words := strings.Fields(handshakes)
+	for hash, at := range f.opened {
+		if from <= at && at <= until && (len(words) == 2 || slices.Contains(words, fmt.Sprintf("%08x", hash))) {
 			return true
 		}
 	}
@@ -50,15 +107,22 @@ func (open attempts) goOnIn(next shelved) bool {
 }
 
 // cutHandshakes marks the windows of the handshakes that may be repeated in a window after the capture's last. The capture
-// can't show whether such a call failed, and the next capture, if it comes in another command, counts it again.
-func (c *capture) cutHandshakes() []Gap {
-	_, last := c.span()
+// can't show whether such a call failed. It notes in the file what Resumes needs.
+func (c *capture) cutHandshakes(file *File) []Gap {
+	first, last := c.span()
+	file.opened = map[uint32]int64{}
+	for key, conn := range c.connections {
+		if at := conn.windows[0].first; conn.beginsInHandshake() && at-first <= longestRetry {
+			file.opened[key.hash()] = at
+		}
+	}
 	open, cut := attempts{}, stretch{first: math.MaxInt64, last: last/reportEvery + 1}
 	if open.add(c); !open.reach(cut.last * reportEvery) {
 		return nil
 	}
+	file.Handshakes = open.label(cut.last * reportEvery)
 	for _, a := range open {
 		cut.first = min(cut.first, a.began/reportEvery)
 	}
-	return []Gap{cut.gap(Missed{Blind: "the capture ends within a handshake, which may have failed, and which the next capture may count again"})}
+	return []Gap{cut.gap(Missed{Blind: "the capture ends within a handshake, which may have failed"})}
 }

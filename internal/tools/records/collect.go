@@ -125,6 +125,7 @@ func (c *collector) addReports() error {
 		if err := c.set.compareReports(c.file, scope, reports); err != nil {
 			return err
 		}
+		c.file.noteObservers(reports)
 		c.addFolded(scope, reports, true)
 	}
 	c.reports = nil
@@ -246,7 +247,7 @@ func (c *collector) finish(opts *Options) error {
 
 func (c *collector) addCapture(opts *Options) {
 	c.file.FirstSeen, c.file.LastSeen = c.capture.span()
-	ties, cut := map[tie]bool{}, c.capture.cutHandshakes()
+	ties, cut := map[tie]bool{}, c.capture.cutHandshakes(c.file)
 	var answeredBy int64
 	if opts.Unfiltered {
 		answeredBy = c.file.LastSeen

@@ -24,6 +24,7 @@ const (
 // It adds to ties the backends that calls to Services are seen to reach.
 func foldTranslations(calls []directed, ties map[tie]bool) (folded int) {
 	foldProxyLegs(calls)
+	unmaskHairpins(calls)
 	byKey, byCaller, byService := map[connectionKey]*connection{}, map[end][]directed{}, map[serviceCall][]directed{}
 	for _, call := range calls {
 		byKey[call.key], byCaller[call.key.src()] = call.connection, append(byCaller[call.key.src()], call)

@@ -5,14 +5,15 @@ import (
 	"fmt"
 	"hash/maphash"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/leasemap/leasemap/wire"
 )
 
 const (
-	// observerSkew is how far apart two observers may date one connection. AWS's times may be a minute off.
-	observerSkew = int64(time.Minute)
+	// ObserverSkew is how far apart two observers may date one connection. AWS's times may be a minute off.
+	ObserverSkew = int64(time.Minute)
 	// maxReports take about 1 GB.
 	maxReports = 1 << 24
 )
@@ -31,7 +32,7 @@ func (r report) connection() wire.Flow {
 }
 
 // foldReports makes one flow of each run of a connection's reports that are by different observers, and
-// within observerSkew. The flow is the first in the file, and failed if any did. The others stay
+// within ObserverSkew. The flow is the first in the file, and failed if any did. The others stay
 // as witnesses, since they may be of another call, or another tenant's. The file's order is kept,
 // so that a log which has grown begins with the same records. A report at the flow's very instant is left
 // out, unless witnessDenials is set and it is what fails the flow, which may have been imported before it.
@@ -65,6 +66,19 @@ func foldReports(reports []report, witnessDenials bool) (records []report, repea
 	return kept, repeats
 }
 
+// SeveralObservers is a value of File.Observers.
+const SeveralObservers = "several"
+
+func (f *File) noteObservers(reports []report) {
+	if len(reports) == 0 {
+		return
+	}
+	one := strconv.FormatUint(reports[0].observer, 16)
+	if f.Observers = cmp.Or(f.Observers, one); f.Observers != one || slices.ContainsFunc(reports, func(r report) bool { return r.observer != reports[0].observer }) {
+		f.Observers = SeveralObservers
+	}
+}
+
 // maxCompared connections and minutes take about 200 MB. Later ones are only looked up.
 const maxCompared = 1 << 22
 
@@ -91,7 +105,7 @@ func (all reporters) add(file *File, scope wire.Scope, reports []report) error {
 	for _, r := range reports {
 		var key uint64
 		for _, off := range [...]int64{-1, 1, 0} {
-			key = maphash.Comparable(reporterSeed, sighting{scope, r.connection(), r.Time/observerSkew + off})
+			key = maphash.Comparable(reporterSeed, sighting{scope, r.connection(), r.Time/ObserverSkew + off})
 			if other, seen := all[key]; seen && other.file != file && (other.several || other.observer != r.observer) {
 				return fmt.Errorf("another observer reports the call from %v to %v in %s; join the files into one, in which it counts once", r.API().Src, r.API().Dst, other.file.Name)
 			}
@@ -107,6 +121,6 @@ func (all reporters) add(file *File, scope wire.Scope, reports []report) error {
 const maxObservers = 255
 
 func (r report) repeats(run []report) bool {
-	return r.connection() == run[0].connection() && r.Time-run[0].Time <= observerSkew && len(run) < maxObservers &&
+	return r.connection() == run[0].connection() && r.Time-run[0].Time <= ObserverSkew && len(run) < maxObservers &&
 		!slices.ContainsFunc(run, func(earlier report) bool { return earlier.observer == r.observer })
 }

@@ -70,6 +70,10 @@ type File struct {
 	RepeatedRequests int
 	// RepeatedRows counts the rows left out because another observer reported their connection.
 	RepeatedRows int
+	// Observers is a hash of the one that the reports name, or SeveralObservers. It is empty if there are no reports.
+	Observers string
+	// Handshakes names those that may go on after a capture's last window; see Resumes.
+	Handshakes string
 	// ICMPRows counts the rows that were left out for being ICMP.
 	ICMPRows int
 	// Ignored names the fields that had no effect.
@@ -87,6 +91,8 @@ type File struct {
 	JoinedTo string
 
 	requests map[batchName]uint64 // The checksum of each request body, while the set loads.
+	// opened has the time of each handshake that may have begun before a capture did.
+	opened map[uint32]int64
 	// former has the rows that earlier releases read otherwise.
 	former map[wire.Scope][]*extent
 }

@@ -80,6 +80,7 @@ func join(group []shelved, opts *Options) error {
 	for i, p := range parts {
 		f := group[i].file
 		f.ID, f.Flows, f.Batches, f.Hubble, f.Missed, f.JoinedTo = p.ID, p.Flows, p.Batches, p.Hubble, p.Missed, ""
+		f.Handshakes, f.opened = p.Handshakes, p.opened
 		if f.FirstSeen, f.LastSeen = p.FirstSeen, p.LastSeen; p.Hubble.Forwarded > 0 {
 			f.LastSeen = lastSeen // What was left out may go on in the later captures.
 		}

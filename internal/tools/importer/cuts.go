@@ -1,0 +1,108 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/tools/records"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// One call may have rows on both sides of the cut between two files, whose times or feeds then don't show it. So an
+// import's origin says what may go on beyond it, and a file that may have the rest is refused unless both are at hand.
+
+// checkCuts refuses a new piece that may go on with a call of an import that is not at hand.
+func (p *planner) checkCuts() error {
+	for _, c := range p.pieces {
+		for n := 0; !c.known && !c.Distinct && n < len(p.imports); n++ {
+			switch other := &p.imports[n]; {
+			case !c.SameObserver(other) || p.named[other.Name]:
+			case p.mayShareReports(c, other):
+				return fmt.Errorf("%s has rows within a minute of other observers' rows in %s, and %w; give both to one command, or join them into one file. "+
+					"If no call passes two observers, give --distinct", c.file.Name, title(other), errMayRepeat)
+			case c.file.Resumes(other.Origin.Handshakes) && !stretchAt(p.captured, other.Last.UnixNano()).covered && !c.Last.Before(p.earlier.FinalBefore):
+				return fmt.Errorf("%s may go on with a handshake of %s, and %w; give that capture to this command too, with --skip-covered", c.file.Name, title(other), errMayRepeat)
+			}
+		}
+	}
+	return nil
+}
+
+// mayShareReports reports whether one observer's row of a call may be in a piece, and another's in an import but not in the piece's file.
+func (p *planner) mayShareReports(c *piece, other *api.Import) bool {
+	ours, theirs := c.file.Observers, other.Origin.Observers
+	if other.Origin.Rows == 0 { // Its release did not record them.
+		theirs = ours
+	}
+	if ours == "" || theirs == "" || ours == theirs && ours != records.SeveralObservers {
+		return false
+	}
+	own, its, file := timesOf(&c.Import), timesOf(other), spanOf(c.file)
+	own.first = max(own.first, max(0, p.earlier.FinalBefore.Unix())*1e9) // Earlier ones add to no total.
+	near := span{max(its.first, own.first-records.ObserverSkew), min(its.last, own.last+records.ObserverSkew)}
+	repeated := p.SkipCovered && file.first <= near.first && near.last <= file.last
+	return own.first <= own.last && near.first <= near.last && !repeated
+}
+
+// eachPair visits a hash of each two flows in a row that have source ports. No other observer has such a pair by chance.
+func (im *importer) eachPair(ctx context.Context, flows *records.File, scope api.Scope, visit func(uint64)) error {
+	var pair [2]wire.Flow
+	var data []byte
+	return im.set.EachFlow(ctx, flows, func(flow *wire.Flow, _ wire.Scope) {
+		if pair = [2]wire.Flow{pair[1], *flow}; pair[0].SrcPort != 0 && pair[1].SrcPort != 0 && pair[0].SrcPort != pair[1].SrcPort {
+			data = append(records.AppendForHash(data[:0], pair[:]), cmp.Or(networkOf(&pair[0], scope), networkOf(&pair[1], scope))...)
+			visit(xxhash.Sum64(data))
+		}
+	})
+}
+
+// noteEnds gives each new piece the first pair of its first batch, and the last of its last two.
+func (p *planner) noteEnds(ctx context.Context) error {
+	for _, c := range p.pieces {
+		if earlier := p.byDigest[c.Digest]; c.Origin.Rows == 0 || earlier != nil && earlier.Origin.Rows > 0 {
+			c.Origin = api.ImportOrigin{} // The cluster keeps its own, and a long log's request stays small.
+			continue
+		}
+		var head, tail uint64
+		all := c.flows.Batches
+		ends := &records.File{Batches: slices.Concat(all[:1], all[max(1, len(all)-2):])}
+		if err := p.eachPair(ctx, ends, c.scope, func(sum uint64) { head, tail = cmp.Or(head, sum), sum }); err != nil {
+			return err
+		}
+		if head != 0 {
+			c.Origin.Head, c.Origin.Tail = strconv.FormatUint(head, 16), strconv.FormatUint(tail, 16)
+		}
+	}
+	return nil
+}
+
+// checkOtherFeedsEnds refuses a file that has the flows with which an import of another feed begins or ends.
+func (p *planner) checkOtherFeedsEnds(ctx context.Context, c *piece) error {
+	ends := map[uint64]*api.Import{}
+	for n := range p.imports {
+		other := &p.imports[n]
+		if p.Distinct || other.Feed == c.Feed || !timesOf(other).meets(timesOf(&c.Import)) {
+			continue
+		}
+		for _, text := range []string{other.Origin.Head, other.Origin.Tail} {
+			if sum, err := strconv.ParseUint(text, 16, 64); err == nil {
+				ends[sum] = other
+			}
+		}
+	}
+	if len(ends) == 0 {
+		return nil
+	}
+	var same *api.Import
+	if err := p.eachPair(ctx, c.flows, c.scope, func(sum uint64) { same = cmp.Or(same, ends[sum]) }); same == nil {
+		return err
+	}
+	return fmt.Errorf("%s has flows that the feed %q has from %s, and %w; give that --feed, or --distinct if they are different calls",
+		c.file.Name, same.Feed, title(same), errMayRepeat)
+}

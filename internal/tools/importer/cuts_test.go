@@ -1,0 +1,71 @@
+package importer
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
+)
+
+func TestALogOfSeveralObserversCountsEachCallOnceWhereverItIsCut(t *testing.T) {
+	var rows []string
+	for call, second := range []int{0, 30, 200} {
+		rows = append(rows, firewallRow(second, "a", 40000+call, "tcp,allow"), firewallRow(second+1, "b", 40000+call, "tcp,allow"))
+	}
+	text := func(rows []string) string { return firewallHeader + file(rows)[len(file()):] }
+	for cut := 1; cut < len(rows); cut++ {
+		for _, opts := range []Options{{Patience: time.Minute}, {Patience: time.Minute, SkipCovered: true}} {
+			cluster := ingesttest.Start(t)
+			mustImport(t, cluster, text(rows[:cut]))
+			if _, err := importWith(t, cluster, opts, text(rows[cut:])); errors.Is(err, errMayRepeat) != (cut != 4) {
+				t.Errorf("cut at %d: got %v", cut, err)
+			}
+			if cut%2 == 0 {
+				mustImport(t, cluster, text(rows[:cut]), text(rows[cut:]))
+			} else {
+				mustImportWith(t, cluster, opts, text(rows))
+			}
+			if got := countedCalls(cluster); len(got) != 3 {
+				t.Errorf("cut at %d: got %v", cut, got)
+			}
+		}
+	}
+}
+
+func TestOneObserversLogMayBeCutAnywhere(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	for second := range 3 {
+		mustImport(t, cluster, firewallHeader+firewallRow(second, "a", 40000, "tcp,allow"))
+	}
+	wantAllEnded(t, cluster, 3)
+}
+
+func TestACaptureThatRepeatsAnImportedOnesHandshakeIsRefusedAlone(t *testing.T) {
+	for _, open := range []int{1, 100} {
+		cluster, first := ingesttest.Start(t), capture(0, open, 8*time.Second)+capture(0, open, 9*time.Second)
+		next := capture(0, open, 11*time.Second) + capture(500, 501, 12*time.Second)
+		mustImport(t, cluster, first)
+		wantRefused(t, cluster, next)
+		for range 2 {
+			mustImportWith(t, cluster, Options{SkipCovered: true}, first, next)
+		}
+		mustImport(t, cluster, capture(0, open, time.Minute))
+		wantAllEnded(t, cluster, 2*open+1)
+	}
+	cluster := ingesttest.Start(t)
+	mustImport(t, cluster, capture(0, 1, 9*time.Second))
+	mustImport(t, cluster, capture(1, 2, 11*time.Second))
+}
+
+func TestAnOverlappingCutOfALogIsRefusedUnderAnotherFeed(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	mustImport(t, cluster, file(log(100, 200, withPort)))
+	for _, rows := range [][2]int{{198, 300}, {0, 102}, {0, 300}} {
+		if _, err := importWith(t, cluster, Options{Patience: time.Minute, Feed: "other"}, file(log(rows[0], rows[1], withPort))); !errors.Is(err, errMayRepeat) {
+			t.Errorf("rows %v: got %v", rows, err)
+		}
+	}
+	mustImportWith(t, cluster, Options{Feed: "other"}, file(log(100, 200, amidPorts)))
+	wantAllEnded(t, cluster, 200)
+}
