@@ -21,7 +21,7 @@ func TestARenewalThatAnEarlierReleasesEndWouldCutOffStopsItsImport(t *testing.T)
 		t.Fatal(err)
 	}
 	s.wantFailure("if the row is a renewal, start it then", leaseTable+"@5,@20,10.0.0.7,cart-1,cart\n", callsAt(6, 15))
-	s.load(leaseTable+"@5,@20,10.0.0.7,cart-1,cart\n@10,@20,10.0.0.7,cart-1,cart\n@15,@30,10.0.0.7,cart-1,cart\n")
+	s.load(leaseTable + "@5,@20,10.0.0.7,cart-1,cart\n@10,@20,10.0.0.7,cart-1,cart\n@15,@30,10.0.0.7,cart-1,cart\n")
 	s.load(leaseTable+"@5,@20,10.0.0.7,cart-1,cart\n", callsAt(6, 15))
 	s.want(1, 15, "[cart:3] []")
 }
