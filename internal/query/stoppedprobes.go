@@ -29,7 +29,7 @@ func (e *Engine) readStoppedProbes(done func(*stoppedProbes)) {
 					found.missing = refusal
 				}
 				for _, s := range sources {
-					if s.State != api.SourceActive {
+					if hadNothing := s.State == api.SourceEnded && hop.At(s.Progress) == 0; s.State != api.SourceActive && !hadNothing {
 						found.reached = append(found.reached, hop.At(s.Progress).Window())
 					}
 				}
