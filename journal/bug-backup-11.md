@@ -16,6 +16,6 @@ Rejected: comparing values, since a setting may be changed and changed back. A r
 
 **That lost history,** as a tester showed on 0.5.0: a proxy held a request for 2d until after an order for 90d, and eight days were deleted. Such a request can't be told from a new order.
 So since 0.5.1 one that would delete history is refused without its sender's own ticket. That breaks a `curl` command with `"yes": true` and no ticket. Refusing every order without a ticket was rejected, since the others can be undone by the next order.
-A delayed lower value that deletes nothing yet still takes effect, and its sender is told the value that it replaced.
+A delayed lower value that deletes nothing yet still takes effect, and its sender is told the value that it replaced. No node can do better while it takes such orders: "2d, then 90d" with the first delayed, and "90d, then 2d", bring it the same bytes at the same times.
 
 **Test.** `TestALateCopyOfAnOrderChangesNothing` in `test/e2e` delivers each kind of order again, and `TestAnOrderWithoutATicketDeletesNoHistory` there has the request without one. Also `internal/base/once`, and `TestANodeThatWasPausedTakesOnlyOrdersWithTickets` in `httpapi`.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -39,8 +40,9 @@ func (c *cluster) loseZone(zone string) {
 
 func (c *cluster) wantEveryGroupToWrite() {
 	c.t.Helper()
+	via := c.live()[0] // A storm may yet restart a node of the lost zone.
 	for _, g := range c.groups() {
-		c.write(c.live()[0], g, 1)
+		c.write(via, g, 1)
 	}
 }
 
@@ -80,5 +82,28 @@ func TestAMoveThatWaitsForAVoterSurvivesAZone(t *testing.T) {
 		c.start(c.nodes[0])
 		c.start(c.nodes[3])
 		c.verify()
+	}
+}
+
+// The storm starts while the copies move to their zones.
+func TestSimulationInZones(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+max(1, *seeds/4); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := newStorm(t, seed)
+			for len(s.nodes) < 6 {
+				s.start(s.newNode())
+			}
+			s.settle()
+			for i, n := range s.nodes {
+				n.zone = fmt.Sprint(i / 2 % 3)
+			}
+			s.restart(s.nodes...)
+			s.rage(25)
+			s.verify()
+			s.loseZone(fmt.Sprint(seed % 3))
+			if s.view().CanSpareAZone() {
+				s.wantEveryGroupToWrite()
+			}
+		})
 	}
 }
