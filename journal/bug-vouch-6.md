@@ -8,12 +8,13 @@
 
 **Fix.** After that refusal the import asks who has held each such address since history began (`past.go`). It leaves out the old events
 of leases that had ended by then, and the old acquire of a lease that the cluster has as over, and says how many.
+So it does with a route that a later row of its source replaced before history began.
 
 **Rejected.** Skipping them unasked. If the cluster had a row's start and lacked its end, the previous tenant would hold on in silence.
 That file is still refused, and so is one whose address is contested as history begins.
 
 **Cost.** One question for each address with an old event, only after a refusal. It takes a token that can read.
 
-**What stays.** An old route that has been replaced still refuses the file, and so does an old row that only holds by a renewal.
+**What stays.** An old route that was removed, or that no row of the command replaces, still refuses the file, and so does an old row that only holds by a renewal.
 
-**Test.** `TestRowsFromBeforeAllHistoryAreLeftOutIfTheyWouldChangeNothing` in `internal/tools/importer`.
+**Test.** `TestRowsFromBeforeAllHistoryAreLeftOutIfTheyWouldChangeNothing` and `TestARouteThatWasReplacedBeforeAllHistoryIsLeftOut` in `internal/tools/importer`.

@@ -18,16 +18,26 @@ import (
 // A cluster takes an event from before all history only if it is the acquire of a lease that still runs. A
 // file that is imported again has others too, so an import leaves out those that would change nothing.
 
-// A leaseEvent names an acquire or a release.
+// A leaseEvent names an acquire, a release or a route.
 type leaseEvent struct {
 	place
+	routed
 	kind     api.EventKind
 	workload string
 	at       int64
 }
 
+// routed is a port as one source routes it. Each of its routes replaces the one before.
+type routed struct {
+	source, service string
+	port            uint16
+}
+
 func nameOfEvent(e *records.Event) leaseEvent {
-	return leaseEvent{placeOf(e), e.Event.Kind, e.Event.Workload, e.Event.Time.UnixNano()}
+	if e.Event.Kind == api.Route {
+		return leaseEvent{routed: routed{e.Source, e.Event.Service, e.Event.Port}, kind: api.Route, at: e.Event.Time.UnixNano()}
+	}
+	return leaseEvent{placeOf(e), routed{}, e.Event.Kind, e.Event.Workload, e.Event.Time.UnixNano()}
 }
 
 func isLease(e *records.Event) bool {
@@ -35,12 +45,13 @@ func isLease(e *records.Event) bool {
 }
 
 func (im *importer) isPast(e *records.Event) bool {
-	return len(im.past) > 0 && isLease(e) && im.past[nameOfEvent(e)]
+	return len(im.past) > 0 && (isLease(e) || e.Event.Kind == api.Route) && im.past[nameOfEvent(e)]
 }
 
 // findPast fills in past, unless that would leave the files no event.
 func (im *importer) findPast(ctx context.Context, history time.Time) error {
 	places, all := map[place][]records.Event{}, 0
+	var routes []leaseEvent
 	for events, err := range im.set.Events() {
 		if err != nil {
 			return err
@@ -48,10 +59,12 @@ func (im *importer) findPast(ctx context.Context, history time.Time) error {
 		for _, e := range events {
 			if all++; isLease(&e) && e.Event.Time.Before(history) {
 				places[placeOf(&e)] = append(places[placeOf(&e)], e)
+			} else if e.Event.Kind == api.Route && e.Event.Time.Before(history) {
+				routes = append(routes, nameOfEvent(&e))
 			}
 		}
 	}
-	past, count := map[leaseEvent]bool{}, 0
+	past, count := replacedAmong(routes)
 	group, asking := errgroup.WithContext(ctx)
 	group.SetLimit(inFlight)
 	for p, events := range places {
@@ -73,6 +86,20 @@ func (im *importer) findPast(ctx context.Context, history time.Time) error {
 		im.past, im.result.Past = past, count
 	}
 	return err
+}
+
+// replacedAmong returns the routes that later ones replace. Those are still sent, so the cluster must have them.
+func replacedAmong(routes []leaseEvent) (replaced map[leaseEvent]bool, count int) {
+	latest, replaced := map[routed]int64{}, map[leaseEvent]bool{}
+	for _, r := range routes {
+		latest[r.routed] = max(latest[r.routed], r.at)
+	}
+	for _, r := range routes {
+		if r.at < latest[r.routed] {
+			replaced[r], count = true, count+1
+		}
+	}
+	return replaced, count
 }
 
 func (im *importer) askHolders(ctx context.Context, p place, since time.Time) (answer api.HistoryAnswer, err error) {

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,5 +44,32 @@ func TestRowsFromBeforeAllHistoryAreLeftOutIfTheyWouldChangeNothing(t *testing.T
 				t.Errorf("got %+v and %v", result, err)
 			}
 		})
+	}
+}
+
+func TestARouteThatWasReplacedBeforeAllHistoryIsLeftOut(t *testing.T) {
+	route := func(ago int, backend, rest string) string {
+		return fmt.Sprintf("route,%d,gate,%s,%s\n", start-ago, backend, rest)
+	}
+	for rows, taken := range map[string]bool{
+		route(900, "old", "80,,") + route(800, "kept", "80,,"):            true,
+		route(900, "old", "80,a,true") + route(800, "kept", "80,a,true"):  true,
+		route(900, "old", "80,a,true") + route(800, "kept", "80,b,"):      false,
+		route(900, "old", "81,,") + route(800, "kept", "80,,"):            false,
+		route(900, "old", "80,,") + route(50, "kept", "80,,"):             false,
+		route(900, "kept", "80,,") + route(800, "never-imported", "80,,"): false,
+	} {
+		cluster := ingesttest.Start(t)
+		cluster.ExpiredBefore = time.Unix(start-100, 0)
+		cluster.Inject(func(a ingesttest.Attempt) (f ingesttest.Fault) {
+			if slices.ContainsFunc(a.Events, func(e api.Event) bool { return e.Backend != "kept" }) {
+				f.Refuse = api.CodeExpired
+			}
+			return f
+		})
+		result, err := importTexts(t, cluster, "kind,time,service,backend,port,source,until_released\n"+rows)
+		if taken && (err != nil || result.Past != 1) || !taken && api.CodeOf(err) != api.CodeExpired {
+			t.Errorf("%s give %+v and %v", rows, result, err)
+		}
 	}
 }
