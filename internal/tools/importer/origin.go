@@ -62,7 +62,7 @@ func (p *planner) recognizeStream(ctx context.Context, file, stream *records.Fil
 		claims, err = p.completeClaims(ctx, rest, claims)
 	}
 	for _, release := range records.Releases {
-		if err == nil && len(p.absentWithin(rest)) > len(claims) {
+		if err == nil && p.mayHaveMore(rest, claims) {
 			claims, err = p.addFormerClaims(ctx, release, rest, claims)
 		}
 	}
@@ -72,24 +72,38 @@ func (p *planner) recognizeStream(ctx context.Context, file, stream *records.Fil
 	return p.deal(ctx, rest, claims)
 }
 
-// absentWithin returns the imports that are not at hand, and whose times allow them to be among a piece's flows.
-func (p *planner) absentWithin(c *piece) (absent []*api.Import) {
+// within returns the imports whose times allow them to be among a piece's flows, apart from those that its file has elsewhere.
+func (p *planner) within(c *piece) (imports []*api.Import) {
 	for n := range p.imports {
-		if i := &p.imports[n]; !p.named[i.Name] && c.Overlaps(i) {
-			absent = append(absent, i)
+		if i := &p.imports[n]; c.Overlaps(i) && !slices.Contains(c.before, i.Digest) {
+			imports = append(imports, i)
 		}
 	}
-	return absent
+	return imports
+}
+
+// mayHaveMore reports whether an import that is neither at hand nor claimed may be among a piece's flows.
+func (p *planner) mayHaveMore(c *piece, claims []claim) bool {
+	claimed := namesOf(claims)
+	return slices.ContainsFunc(p.within(c), func(i *api.Import) bool { return !p.named[i.Name] && !claimed[i.Name] })
+}
+
+func namesOf(claims []claim) map[string]bool {
+	names := map[string]bool{}
+	for _, c := range claims {
+		names[c.Name] = true
+	}
+	return names
 }
 
 // claimsByOrigin returns the imports that may be among rest, and were read from a file with which its stream begins.
 func (p *planner) claimsByOrigin(ctx context.Context, rest *piece, stream *records.File) (claims []claim, err error) {
-	absent := slices.DeleteFunc(p.absentWithin(rest), func(i *api.Import) bool { return i.Origin.Rows <= 0 })
-	if len(absent) == 0 {
+	possible := slices.DeleteFunc(p.within(rest), func(i *api.Import) bool { return i.Origin.Rows <= 0 })
+	if len(possible) == 0 {
 		return nil, nil
 	}
 	var lengths []int
-	for _, i := range absent {
+	for _, i := range possible {
 		lengths = append(lengths, i.Origin.Rows)
 	}
 	slices.Sort(lengths)
@@ -104,7 +118,7 @@ func (p *planner) claimsByOrigin(ctx context.Context, rest *piece, stream *recor
 	for n := range lengths {
 		sums[n+1] += sums[n]
 	}
-	for _, i := range absent {
+	for _, i := range possible {
 		begins := i.Origin.Sum == sumText(sums[sort.SearchInts(lengths, i.Origin.Rows)], stream.Batches[0].Scope)
 		if begins && (i.Origin.Rows > telling || p.SkipCovered || sameInode(i, rest.file) && !p.hasWhole(i.Digest)) {
 			claims = append(claims, claim{Import: i})
@@ -171,10 +185,7 @@ func (p *planner) addFormerClaims(ctx context.Context, release records.Release, 
 			err = cmp.Or(err, placeErr)
 		}
 	}
-	claimed := map[string]bool{}
-	for _, c := range claims {
-		claimed[c.Name] = true
-	}
+	claimed := namesOf(claims)
 	for _, c := range trial.pieces {
 		if p.byDigest[c.Digest] != nil && !p.named[c.Name] && !claimed[c.Name] {
 			c.file, c.Distinct, c.Origin.Observers = rest.file, c.Distinct || p.Distinct, rest.file.Observers

@@ -176,3 +176,14 @@ func TestALogIsKnownAsAnEarlierReleaseReadIt(t *testing.T) {
 		}
 	}
 }
+
+func TestALogAndItsOlderCopyCountOnceAfterTheirStartHasExpired(t *testing.T) {
+	for _, opts := range []Options{{}, {Distinct: true}} {
+		cluster := ingesttest.Start(t)
+		mustImport(t, cluster, file(log(0, 100, withPort)))
+		mustImport(t, cluster, file(log(0, 200, withPort)))
+		cluster.Expire(time.Unix(start+10, 0))
+		mustImportWith(t, cluster, opts, file(log(0, 200, withPort)), file(log(0, 300, withPort)))
+		wantAllEnded(t, cluster, 300)
+	}
+}
