@@ -230,3 +230,20 @@ func TestAProgramsAddressesHaveTheirTrueOwnersOrNone(t *testing.T) {
 		t.Error("too many are left to nobody")
 	}
 }
+
+func TestAListBringsBackThePromisesThatRetiringAStaleSourceEnded(t *testing.T) {
+	d, held := newDesk(t), []api.Event{door(), leased(100, 1, "db"), leased(1020, 2, "cart"), doorRoute(1, "db")}
+	for i := range held {
+		held[i].UntilReleased = true
+	}
+	s := d.program()
+	d.report(s, held, nil, 900)
+	d.scenario = d.restoreAt(800, 2000)
+	d.change(api.Retire, "sched")
+	d.wantHolders(1500, "", "", "")
+	for _, sender := range []*client.LeaseSource{s, d.program()} {
+		d.report(sender, nil, held, 1900)
+		d.wantHolders(1950, "door", "db", "cart")
+		d.wantBackends(1950, "db")
+	}
+}

@@ -138,7 +138,7 @@ func (c *core) retire(name string) *api.Error {
 		return api.Errorf(api.CodeNotFound, "no lease source is named %q", name)
 	}
 	s := c.source(name)
-	end := s.reached()
+	end, wasStale := s.reached(), s.stale()
 	if s.isImport() && s.State == api.SourceActive && !c.firstClaims() { // Release 0.4.1 held settling so, until all an import's events were in.
 		c.note(Notice{Code: LeaseTooLate, Source: name, From: max(end, c.FixedBefore), To: c.Clock})
 	}
@@ -157,17 +157,26 @@ func (c *core) retire(name string) *api.Error {
 		}
 		c.followEnds()
 		if first || released.Added > 0 {
-			// Its sender looks for a change, and needs a time that it has not yet acquired again at.
-			s.RetiredAt = max(end, s.RetiredAt+1+hop.Time(s.Retirements))
-			if !c.firstClaims() {
-				s.RetiredThrough, s.Retirements = max(s.RetiredThrough, c.table.NewestPromise(name)), s.Retirements+1
-			}
+			c.dateRetirement(s, end, wasStale)
 		}
 	}
 	s.Retire()
 	s.Epoch.close()
 	s.Holder, s.Rival, s.Outdated = instance{}, instance{}, sender{}
 	return nil
+}
+
+// dateRetirement follows one that has ended a source's leases at a time. Those of a stale source end with releases.
+//
+// Invariant: RetiredAt changes, which its sender looks for, and an acquire of that time is no repeat, and comes after those releases.
+func (c *core) dateRetirement(s *leaseSource, end hop.Time, wasStale bool) {
+	if s.RetiredAt = max(end, s.RetiredAt+1+hop.Time(s.Retirements)); c.firstClaims() {
+		return
+	}
+	if wasStale {
+		s.RetiredAt = max(s.RetiredAt, end+1)
+	}
+	s.RetiredThrough, s.Retirements = max(s.RetiredThrough, c.table.NewestPromise(s.Name)), s.Retirements+1
 }
 
 // releasedSources returns those whose retirement has taken back all their leases.
