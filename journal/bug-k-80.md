@@ -8,7 +8,7 @@
 
 **Fix.** If a range starts over 10 minutes past the settled mark, the last settled hour confirms too. While an answer warns that leases are behind, stale or missing, an unconfirmed row that is ongoing and no likely ghost has the ratio with `unconfirmed="true"`, and an alert whose text says that the names may change.
 
-**Left.** After an hour's stall no caller is listed as quiet, since that takes a settled sighting in the hour before the range. Those answers warn of the stall.
+That hour also confirms the sightings from before the range, so a caller that stops in a long stall is quiet (`TestAnOldCallerThatStopsInALongStallIsQuietAndAGhostIsNot`).
 
 **Cost.** One more cached hour is read in a stall, and none in a healthy cluster.
 

@@ -8,6 +8,8 @@
 
 **Fix.** If 5% of its recent flows failed, its own last 5 minutes decide, at the highest usual share. So does its peers' outage, if it has failed more than once.
 
+Rejections at a front were left out at first, since a front was thought to reject all calls or none. One machine's stale rules reject some. They now count if their target is certain (`TestAPartialOutageAmongQuietCallersShowsAtAFrontAndAtAProxy`). A proxy's refusals were already on its edges, in any window in which it relayed.
+
 **Cost.** A pair with one stray among under 20 recent flows now needs its last 5 minutes, which the default range has already.
 
 **Test.** `TestGeneratedIncidentsAreToldAsTheyHappened` in `test/e2e`, which fails without the fix.

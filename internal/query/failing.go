@@ -54,8 +54,10 @@ type failure struct {
 
 func (f *failure) ongoing() bool { return isOngoing(f.recent()) && !f.mayBeChance || f.sustained }
 
-// mayBeSustained leaves out rejections, which have no partial outages: a front rejects only while it has no backend.
-func (f *failure) mayBeSustained() bool { return isFailing(f.Recent) && len(f.among.courses) == 0 }
+// mayBeSustained leaves out the rejections whose target or sum is in doubt.
+func (f *failure) mayBeSustained() bool {
+	return isFailing(f.Recent) && (len(f.among.courses) == 0 || f.atFront && !f.uncertain)
+}
 
 // recent returns the counts that say whether it is ongoing.
 func (f *failure) recent() hop.Count {

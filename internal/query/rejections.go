@@ -22,6 +22,8 @@ type rejection struct {
 	// include the caller's flows that were served on the same ways.
 	front   bool
 	courses []course
+	// atFront means that the callee is no proxy. One that relays some calls in a window has its refusals on their edges.
+	atFront bool
 	// wayCount is the number of ways of all its candidates, listed or not.
 	wayCount int
 	// along has all the caller's flows that were meant for among. Together is their sum, which is judged.
@@ -367,7 +369,7 @@ func (x attemptIndex) sum(f *failure, key rowKey, all candidates) (beside []fail
 		routed = all
 	}
 	var listed candidates
-	f.front, f.among = true, routed.joined()
+	f.front, f.atFront, f.among = true, !x.r.table.HasBeenProxy(f.Pair.Callee()), routed.joined()
 	f.uncertain = f.among.uncertain || len(routed) > 1
 	f.unknown = slices.ContainsFunc(f.ways, x.r.stopsAtProxy) && !x.isKnownAt(&f.Edge, f.among)
 	least := x.along(&f.Edge, f.among).Recent.Flows

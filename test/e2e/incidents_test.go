@@ -46,6 +46,7 @@ const (
 	deadPod      fault = "one pod of four refuses"
 	crash        fault = "the service's addresses are released"
 	refusedOnWay fault = "the last stop before the service refuses"
+	someRefused  fault = "the last stop before the service refuses a quarter of the calls"
 	briefOutage  fault = "the service refuses for a minute"
 )
 
@@ -118,10 +119,13 @@ func (h *incidentHistory) add(seed uint64) {
 	}[c.layout]
 	faults = append(faults, noFault, briefOutage)
 	c.fault, c.began, c.background = faults[seed/8%uint64(len(faults))], 300+10*random.IntN(30), oneOf(random, 0, 0, 0.01)
+	if seed/32%4 == 3 && c.fault == refusedOnWay && c.layout != byGatewayChain {
+		c.fault = someRefused
+	}
 	switch c.callers, c.period = 2, 1; {
 	case c.fault == briefOutage:
 		c.ended = c.began + 60
-	case c.fault == deadPod:
+	case c.fault == deadPod, c.fault == someRefused:
 		c.callers, c.period = 12, 5
 	case c.fault == noFault:
 		c.gap = oneOf(random, noGap, slowProbe, lateBatch, lateBatch, onlyWitness, onlyWitness)
@@ -201,13 +205,13 @@ func (c *episode) call(at float64, caller string, n int) {
 		byProxy: {"lb"}, byGateway: {"gw0"}, byTwoGateways: {fmt.Sprint("gw", n%2)}, byGatewayChain: {"gw0", "gw1"}, byGatewayFront: {"gw0"},
 	}[c.layout]...)
 	switch {
-	case !c.down(at) || c.fault != refusedOnWay && (c.fault != briefOutage || c.layout != byFront):
+	case !c.down(at) || c.fault != refusedOnWay && (c.fault != someRefused || n%4 != 0) && (c.fault != briefOutage || c.layout != byFront):
 		stops = append(stops, pod)
 	case c.layout == byFront:
 		stops = append(stops, "vip")
 	}
 	c.relay(at, 80, stops[:len(stops)-1]...)
-	failed := c.down(at) && (c.fault != deadPod || n%4 == 0) || c.random.Float64() < c.background
+	failed := c.down(at) && (c.fault != deadPod && c.fault != someRefused || n%4 == 0) || c.random.Float64() < c.background
 	c.flow(at, 80, stops[len(stops)-2], stops[len(stops)-1], failed, true)
 }
 

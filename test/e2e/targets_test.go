@@ -263,6 +263,13 @@ func isOutage(v recompute.Verdict) bool {
 	return v.Row.Recent.Failed >= 10 && 2*v.Row.Recent.Failed > v.Sum.Recent.Flows
 }
 
+// goesOnAtFront reports whether a few recent rejections at a front go on from five minutes of them.
+func (r chainRange) goesOnAtFront(v recompute.Verdict) bool {
+	return v.Targets != nil && !v.Uncertain && !strings.Contains(v.Callee, "/lb") && v.Row.Recent.Failing() && slices.ContainsFunc(r.lately, func(l recompute.Verdict) bool {
+		return l.Caller == v.Caller && l.Callee == v.Callee && l.Row.Recent == v.Row.Recent && l.Sum.All.Failing() && l.Sum.All.Failed > 1
+	})
+}
+
 // agree holds a view's rows to those of the whole graph. A question about a middlebox has only the ways through it.
 func (r chainRange) agree(path string, rows []api.Failing, _, callee string) {
 	for _, f := range rows {
@@ -289,7 +296,7 @@ func (r chainRange) recomputed(path string, rows []api.Failing, caller, callee s
 			r.t.Errorf("%s lacks %s", path, describeCounts(rowOf(v)))
 			continue
 		}
-		if f := rows[i]; !f.Confirmed || isOutage(v) && !f.Ongoing || f.Front && f.Ongoing && !v.Sum.Recent.Alarming() {
+		if f := rows[i]; !f.Confirmed || isOutage(v) && !f.Ongoing || f.Front && f.Ongoing && !v.Sum.Recent.Alarming() && !r.goesOnAtFront(v) {
 			r.t.Errorf("%s has %s, of a sum of %+v", path, describeRow(f), v.Sum)
 		}
 		rows = slices.Delete(rows, i, i+1)
@@ -368,7 +375,7 @@ func (r chainRange) checkMetrics(c *chain) {
 			}
 			pages := strings.Contains(string(text), fmt.Sprintf("leasemap_edge_failing_ratio{callee=%q,caller=%q}", backend, caller))
 			if pages && !has(func(v recompute.Verdict) bool {
-				return v.Sum.Recent.Alarming() || v.Targets == nil && v.Sum.Recent.Failing() && v.Sum.All.Failing() && v.Sum.All.Failed > 1 || v.Sum.Recent.Flows == 0
+				return v.Sum.Recent.Alarming() || r.goesOnAtFront(v) || v.Targets == nil && v.Sum.Recent.Failing() && v.Sum.All.Failing() && v.Sum.All.Failed > 1 || v.Sum.Recent.Flows == 0
 			}) ||
 				!pages && has(func(v recompute.Verdict) bool { return isOutage(v) && !v.Uncertain }) {
 				r.t.Errorf("that %s fails at %s is %v in the metrics", caller, backend, pages)

@@ -27,6 +27,17 @@ func TestGeneratedIncidentsAreToldAsTheyHappened(t *testing.T) {
 	h.judge(t, func(_ int, v *verdicts) { v.check() })
 }
 
+func TestAPartialOutageAmongQuietCallersShowsAtAFrontAndAtAProxy(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	for _, seed := range []uint64{101, 105, 229, 233, 357, 361} {
+		if h.add(seed); h.incidents[len(h.incidents)-1].fault != someRefused {
+			t.Fatalf("seed %d gives another fault", seed)
+		}
+	}
+	h.judge(t, func(_ int, v *verdicts) { v.check() })
+}
+
 // judge plays the history, and checks each incident.
 func (h *incidentHistory) judge(t *testing.T, check func(i int, v *verdicts)) {
 	t.Helper()

@@ -87,7 +87,17 @@ func (r *reading) vouchThroughStall(l *look, filter collapse.Filter) error {
 		}
 		l.edges, l.relays = union(l.edges, d.pairs, since, false), union(l.relays, d.relayers, since, true)
 	}
+	vouchFor(l.part.Earlier, l.edges, false)
+	vouchFor(l.part.EarlierRelays, l.relays, true)
 	return nil
+}
+
+// vouchFor confirms the sightings of some sorted ways.
+func vouchFor(seen []Sighting, ways []Way, relays bool) {
+	for i := range seen {
+		_, vouched := slices.BinarySearchFunc(ways, Way{Pair: seen[i].Pair, Via: seen[i].Via, Relay: relays}, Way.Compare)
+		seen[i].Confirmed = seen[i].Confirmed || vouched
+	}
 }
 
 // asked returns those of an index's sightings that the question is about.

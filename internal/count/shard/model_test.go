@@ -165,6 +165,7 @@ func (m *model) quiet(q Question, start hop.Window) (quiet []Sighting) {
 		return pair
 	}
 	var earlier []Sighting
+	beforeStall := m.seenBeforeStall(q, start)
 	calling, confirmed := map[Pair]bool{}, map[Pair]bool{}
 	met := map[Pair]bool{} // Pairs of a caller and a member of the group that it reaches.
 	members := func(pair Pair, via collapse.Via) (reached []Pair) {
@@ -184,7 +185,7 @@ func (m *model) quiet(q Question, start hop.Window) (quiet []Sighting) {
 		for _, to := range members(e.Pair, e.Via) {
 			met[to] = met[to] || f.window >= q.From
 		}
-		confirmed[e.Pair] = confirmed[e.Pair] || f.window < q.Settled
+		confirmed[e.Pair] = confirmed[e.Pair] || f.window < q.Settled || f.window < q.From && beforeStall[e.Way()]
 		earlier = append(earlier, Sighting{e.Pair, e.Via, f.window, true})
 	}
 	slices.SortFunc(earlier, func(a, b Sighting) int {

@@ -121,3 +121,11 @@ func TestTheGraphListsAWayThroughAGatewayThatItsCallerHasLeft(t *testing.T) {
 		s.wantQuiet(callersOf(checkout, q.From, q.To))
 	}
 }
+
+func TestAnOldCallerThatStopsInALongStallIsQuietAndAGhostIsNot(t *testing.T) {
+	s := newScenario(t, Config{})
+	s.count(day, flows{direct(cart, checkout): 1})
+	s.advance(day+1, day+1)
+	s.count(day+700, flows{direct(cart, checkout): 1, direct(search, checkout): 1})
+	s.wantQuiet(callersOf(checkout, day+730, day+760), "cart > checkout in 700")
+}
