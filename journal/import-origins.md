@@ -11,7 +11,16 @@
 | Fold observers' rows in the file's order, so that no appended row regroups them | Not built. The count of a shuffled file would then depend on its order. A log whose rows are regrouped is refused instead |
 | **An origin beside the digest** | Chosen. A log whose imports are all remembered takes the same path as before. Imports of 0.5.0 get their origins when a command next names them |
 
-If an import of the file's time is still not found, the file is planned again as each earlier release read it. The rows that this needs wait in the temporary file.
+If an import of the file's time is still not found, the file is planned again as each earlier release read it: whole, and cut to the number of flows that 0.5.0 imported from it. The rows that this needs wait in the temporary file.
+
+## Cost
+
+`recompute` of 2 million rows on 4 cores of a busy machine, in three alternating runs:
+
+| Log | Before | After |
+|---|---|---|
+| No exporter column | 1.57 to 1.64 s | 1.59 to 1.78 s |
+| One exporter | 3.14 to 3.93 s | 3.59 to 4.37 s |
 
 ## Wrong guesses
 

@@ -3,7 +3,6 @@ package importer
 import (
 	"cmp"
 	"context"
-	"errors"
 	"os"
 	"slices"
 	"sort"
@@ -172,29 +171,6 @@ func (p *planner) completeClaims(ctx context.Context, rest *piece, claims []clai
 	return p.completeClaims(ctx, rest, complete)
 }
 
-// addFormerClaims adds the further imports that a plan finds in rest's file as an earlier release read it.
-func (p *planner) addFormerClaims(ctx context.Context, release records.Release, rest *piece, claims []claim) ([]claim, error) {
-	former, err := p.set.AsReadBy(ctx, release, rest.file, rest.flows.Batches[0].Scope)
-	if former == nil || err != nil {
-		return claims, err
-	}
-	trial := (&importer{Options: Options{Feed: p.Feed, SkipCovered: p.SkipCovered}, set: p.set, earlier: p.earlier}).newPlanner()
-	unknown, err := trial.recognizeStream(ctx, former, former)
-	for _, c := range unknown {
-		if placeErr := trial.place(ctx, c); !errors.Is(placeErr, errMayRepeat) {
-			err = cmp.Or(err, placeErr)
-		}
-	}
-	claimed := namesOf(claims)
-	for _, c := range trial.pieces {
-		if p.byDigest[c.Digest] != nil && !p.named[c.Name] && !claimed[c.Name] {
-			c.file, c.Distinct, c.Origin.Observers = rest.file, c.Distinct || p.Distinct, rest.file.Observers
-			claims = append(claims, claim{&c.Import, c})
-		}
-	}
-	return claims, err
-}
-
 // deal gives the claims their flows, and returns the others: the rows that were appended, and the earlier ones that no import has now.
 func (p *planner) deal(ctx context.Context, rest *piece, claims []claim) (unknown []*piece, err error) {
 	const handled, appended = unclaimed - 1, unclaimed - 2
@@ -211,7 +187,7 @@ func (p *planner) deal(ctx context.Context, rest *piece, claims []claim) (unknow
 	keys, parts, err := records.Split(ctx, p.set, rest.flows, func(flow *wire.Flow, _ wire.Scope, at records.Position) int {
 		switch i := claimOn(flow, at); {
 		case i != unclaimed:
-			flow.Failed = flow.Failed && at.FailedBy < claims[i].Origin.Rows // An import's batches never change.
+			at.Rewind(flow, claims[i].Origin.Rows) // An import's batches never change.
 			return i
 		case at.Row >= read:
 			return appended

@@ -152,7 +152,9 @@ var formerLog = firewallHeader + firewallRow(1, "a", 40001, "tcp,allow") + firew
 func TestALogIsKnownAsAnEarlierReleaseReadIt(t *testing.T) {
 	// Those releases gave formerLog these digests.
 	for digest, flows := range map[string]int{"8840a42724655e4d262360ab": 5, "21e1d1e1cc99c215165be4ed": 6} {
-		for _, done := range []bool{false, true} {
+		for variant := range 4 {
+			// That release would not have known the log again itself, after a denial or a row with no port.
+			done, more := variant%2 == 1, strings.Repeat(firewallRow(3, "a", 0, "icmp,allow")+firewallRow(3, "b", 40003, "tcp,deny"), variant/2)
 			cluster, first, last := ingesttest.Start(t), time.Unix(start, 0), time.Unix(start+3, 0)
 			c, err := client.New(client.Config{Nodes: cluster.Nodes})
 			if err != nil {
@@ -166,8 +168,8 @@ func TestALogIsKnownAsAnEarlierReleaseReadIt(t *testing.T) {
 				}
 			}
 			for n := range 4 {
-				mustImport(t, cluster, formerLog+strings.Repeat(firewallRow(3, "a", 8, "icmp,allow")+firewallRow(3, "a", 50000, "tcp,allow"), n+1))
-				got := cluster.State().Flows
+				mustImport(t, cluster, formerLog+more+strings.Repeat(firewallRow(3, "a", 8, "icmp,allow")+firewallRow(3, "a", 50000, "tcp,allow"), n+1))
+				got := slices.DeleteFunc(cluster.State().Flows, func(f wire.Flow) bool { return f.Witness })
 				old := len(slices.DeleteFunc(slices.Clone(got), func(f wire.Flow) bool { return f.SrcPort == 50000 }))
 				if len(got)-old != n+1 || old != map[bool]int{false: flows}[done] || len(holding(cluster)) > 0 {
 					t.Fatalf("%s, done: %v, step %d: got %+v, and %q hold", digest, done, n, got, holding(cluster))

@@ -25,6 +25,9 @@ func (p Position) Sum(flow *wire.Flow) uint64 {
 	return xxhash.Sum64(binary.LittleEndian.AppendUint64(AppendForHash(buf[:0], own[:]), uint64(p.Row)))
 }
 
+// Rewind gives a flow the outcome that it had when its file had so many rows.
+func (p Position) Rewind(flow *wire.Flow, rows int) { flow.Failed = flow.Failed && p.FailedBy < rows }
+
 // Rows bound the positions of some flows, and add up their sums. End is not included.
 type Rows struct {
 	Start, End int
