@@ -10,6 +10,6 @@
 
 At a proxy with no route, a scraper looks like a caller. So the leg counts only if next to none of the earlier callers have left.
 
-**Cost.** While a middlebox is wholly silent, answers that need it read the list of sources. A fleet whose probes end every few minutes still gets only the warning for it. A sender that leaves out one middlebox's flows, and goes on stating progress, now pages. A proxy with no route that goes on reaching DNS, and a gateway that gives up on only one port of the next, are not seen to stop.
+**Cost.** While a middlebox is wholly silent, answers that need it read the list of sources. A fleet whose probes end every few minutes still gets only the warning for it. A sender that leaves out one middlebox's flows, and goes on stating progress, now pages. A proxy with no route that stops trying and goes on reaching DNS, and a gateway that gives up on only one port of the next, are not seen to stop.
 
 **Test.** `TestGeneratedIncidentsAlongChainsAreToldAsTheyHappened` in `test/e2e`, which fails without the fix.

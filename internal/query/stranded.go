@@ -33,7 +33,12 @@ func (s *relaySearcher) listVictims() {
 				continue
 			}
 			passes := r.reaches(e) || slices.ContainsFunc(legs, func(l shard.Pair) bool { return r.question.AsksCallee(l.Caller()) })
-			for _, target := range s.targetsOf(legs[len(legs)-1]) {
+			last := legs[len(legs)-1]
+			for _, target := range s.targetsOf(last) {
+				// A proxy's edges are followed to whatever it calls in their window, as to its DNS server.
+				if e.Via.Contains(last.Caller()) && !slices.Contains(s.endsOf(e.Pair.Callee()), target) {
+					continue
+				}
 				if (passes || r.question.AsksCallee(target)) && !s.failsElsewhere(shard.NewPair(e.Pair.Caller(), target), leg) {
 					r.unrelayed = append(r.unrelayed, unrelayed{e.Way(), target, leg.Caller(), u.since, u.unseen})
 				}

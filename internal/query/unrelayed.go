@@ -30,6 +30,8 @@ type suspect struct {
 	callers map[hop.ServiceID]bool
 	// alone has a bit for each of the last final windows that had such edges, and none of its relays.
 	alone uint32
+	// aside has the services that a proxy only calls now and then, while its calls are seen to fail at addresses that nobody has.
+	aside []hop.ServiceID
 	// served is the window after its last flow that got through, and tried that after its last of all. Since is the one at which it stopped.
 	served, tried, since hop.Window
 	// targets are the services that its calls reached until then.
@@ -93,14 +95,20 @@ func (s *relaySearcher) inTurn(done func(), steps ...func(done func())) {
 	steps[0](func() { s.inTurn(done, steps[1:]...) })
 }
 
-// suspect starts with the legs that some edges need, and that are not known to go on.
-func (s *relaySearcher) suspect(lists [][]shard.Edge, relays []shard.Edge) {
+// serving has those of some relays that got a flow through lately, and the legs of the proxies among them that have only ever had one backend.
+func (s *relaySearcher) serving(relays []shard.Edge) map[shard.Pair]bool {
 	serving := map[shard.Pair]bool{}
 	for i := range relays {
 		if e := &relays[i]; e.Recent.Failed < e.Recent.Flows && s.r.question.Recent >= s.final-minUnrelayed || e.LastFailed < e.Last && e.Last >= s.final-minUnrelayed {
-			serving[e.Pair], serving[shard.NewPair(e.Pair.Caller(), shard.Any)] = true, true
+			serving[e.Pair], serving[shard.NewPair(e.Pair.Caller(), shard.Any)] = true, !isShared(s.r.backends.doors[e.Pair.Caller()])
 		}
 	}
+	return serving
+}
+
+// suspect starts with the legs that some edges need, and that are not known to go on.
+func (s *relaySearcher) suspect(lists [][]shard.Edge, relays []shard.Edge) {
+	serving := s.serving(relays)
 	var legs []shard.Pair
 	for _, edges := range lists {
 		for i := range edges {
@@ -109,13 +117,13 @@ func (s *relaySearcher) suspect(lists [][]shard.Edge, relays []shard.Edge) {
 				continue
 			}
 			legs = s.appendLegs(legs[:0], e)
-			for _, leg := range legs {
+			for n, leg := range legs {
 				serves, known := serving[leg]
 				if !known && leg.Callee() != shard.Any {
 					serves = slices.ContainsFunc(s.endsOf(leg.Callee()), func(end hop.ServiceID) bool { return serving[shard.NewPair(leg.Caller(), end)] })
 					serving[leg] = serves
 				}
-				if serves || s.failsElsewhere(e.Pair, leg) {
+				if serves || n < e.Via.Len() && serving[relayOf(e, n)] || s.failsElsewhere(e.Pair, leg) {
 					continue
 				}
 				if s.suspects[leg] == nil {
@@ -180,7 +188,7 @@ func (s *relaySearcher) byLeg(legs []shard.Pair, all []*reading) map[shard.Pair]
 		}
 		for _, leg := range legs {
 			if (leg.Callee() == shard.Any) == r.question.AllCallees() {
-				found[leg] = &legReading{from: r.question.From, relays: s.relaysOf(leg, made[leg.Caller()]), uncounted: len(s.relaysOf(leg, uncounted[leg.Caller()])) > 0}
+				found[leg] = &legReading{from: r.question.From, relays: s.suspects[leg].withoutAside(s.relaysOf(leg, made[leg.Caller()])), uncounted: len(s.relaysOf(leg, uncounted[leg.Caller()])) > 0}
 			}
 		}
 	}
@@ -209,6 +217,28 @@ func (l *legReading) called() (windows uint32) {
 	return windows
 }
 
+// aside returns a suspect's. Without those failures, any service that a proxy reaches may be a new backend with pooled connections.
+func (l *legReading) aside() (services []hop.ServiceID) {
+	if lost := into(l.relays, hop.Unattributed); len(lost) == 0 || lost[0].Failed < lost[0].Flows || bits.OnesCount32(uint32(lost[0].Windows[0])) < minUnrelayed {
+		return nil
+	}
+	for _, relay := range l.relays {
+		had := relay.Windows[0].From(l.from)
+		if untilLast := uint32(1<<bits.Len32(had) - 1); relay.Pair.Callee() != hop.Unattributed && !keepsUp(had, l.called()&untilLast) {
+			services = append(services, relay.Pair.Callee())
+		}
+	}
+	return services
+}
+
+func keepsUp(relayed, called uint32) bool {
+	return 2*bits.OnesCount32(relayed) >= bits.OnesCount32(called)
+}
+
+func (u *suspect) withoutAside(relays []shard.Edge) []shard.Edge {
+	return slices.DeleteFunc(slices.Clone(relays), func(e shard.Edge) bool { return slices.Contains(u.aside, e.Pair.Callee()) })
+}
+
 // keepSilent keeps the suspects whose edges went on alone through the last final windows.
 func (s *relaySearcher) keepSilent(done func()) {
 	legs := slices.Collect(maps.Keys(s.suspects))
@@ -217,7 +247,8 @@ func (s *relaySearcher) keepSilent(done func()) {
 			u, served := s.suspects[leg], uint32(0)
 			l.from = s.final - hop.WindowSetSpan
 			u.alone = l.called()
-			for _, relay := range l.relays {
+			u.aside = l.aside()
+			for _, relay := range u.withoutAside(l.relays) {
 				if served |= (relay.Windows[0] &^ relay.Windows[1]).From(l.from); relay.Pair.Callee() != hop.Unattributed {
 					u.alone &^= relay.Windows[0].From(l.from)
 				}
@@ -354,10 +385,9 @@ func (s *relaySearcher) keepSteady(done func()) {
 
 // keptUpWith returns the services that those of a leg's relays which kept up led to.
 func (s *relaySearcher) keptUpWith(leg shard.Pair, before *legReading) (targets []hop.ServiceID) {
-	least := max(minKeptUp, (bits.OnesCount32(before.called())+1)/2)
 	for _, relay := range before.relays {
 		next, known := relay.Pair.Callee(), len(targets)
-		if next == hop.Unattributed || bits.OnesCount32(uint32(relay.Windows[0])) < least {
+		if had := uint32(relay.Windows[0]); next == hop.Unattributed || bits.OnesCount32(had) < minKeptUp || !keepsUp(had, before.called()) {
 			continue
 		}
 		for _, e := range before.edges { // Once a proxy has stopped, its edges end there. Only the earlier ones show the rest of the way.

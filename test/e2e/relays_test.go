@@ -33,7 +33,7 @@ type chainEpisode struct {
 	// culprit is the middlebox that gives up, or whose probe stops. It tries again after retry seconds, unless that is 0.
 	culprit string
 	retry   int
-	// bystander means that a job calls the last middlebox, and busy that the gateways have other calls.
+	// bystander means that a job calls the last middlebox, and busy that the gateways have other calls. So has a proxy whose backend crashes.
 	bystander, busy bool
 }
 
@@ -112,6 +112,9 @@ func (c *chainEpisode) second(at float64) {
 	}
 	if c.fault == refusedOnWay {
 		c.besideRefusals(at, every)
+	}
+	if c.fault == crash && c.busy && boxes[len(boxes)-1] == "lb" && every(40) {
+		c.relay(at, 53, "lb", "search")
 	}
 	for i, next := range append(slices.Clone(boxes[1:]), "pod0") {
 		if boxes[i] == c.culprit && c.down(at) && every(c.retry) {
