@@ -79,7 +79,7 @@ type ImportOrigin struct {
 	// Observers stands for those that the file's rows name, and Handshakes for those that a capture ends within.
 	Observers  string `json:"observers,omitempty"`
 	Handshakes string `json:"handshakes,omitempty"`
-	// Head and Tail are hashes of the import's first and last two flows that have source ports.
+	// Head and Tail are hashes of the import's first and last two flows that differ in source port, or else in time.
 	Head string `json:"head,omitempty"`
 	Tail string `json:"tail,omitempty"`
 }

@@ -50,44 +50,56 @@ func (p *planner) mayShareReports(c *piece, other *api.Import) bool {
 	return own.first <= own.last && near.first <= near.last && !repeated
 }
 
-// eachPair visits a hash of each two flows in a row that have source ports. No other observer has such a pair by chance.
-func (im *importer) eachPair(ctx context.Context, flows *records.File, scope api.Scope, visit func(uint64)) error {
+// eachPair visits a hash of each two flows in a row that have two source ports, or else two times. No other observer has
+// the first kind by chance, and the next file of a log that is in order of time has neither.
+func (im *importer) eachPair(ctx context.Context, flows *records.File, scope api.Scope, visit func(sum uint64, ports bool)) error {
 	var pair [2]wire.Flow
 	var data []byte
 	return im.set.EachFlow(ctx, flows, func(flow *wire.Flow, _ wire.Scope) {
-		if pair = [2]wire.Flow{pair[1], *flow}; pair[0].SrcPort != 0 && pair[1].SrcPort != 0 && pair[0].SrcPort != pair[1].SrcPort {
+		pair = [2]wire.Flow{pair[1], *flow}
+		ports := pair[0].SrcPort != 0 && pair[1].SrcPort != 0 && pair[0].SrcPort != pair[1].SrcPort
+		if ports || pair[0].Time != 0 && pair[0].Time != pair[1].Time {
 			data = append(records.AppendForHash(data[:0], pair[:]), cmp.Or(networkOf(&pair[0], scope), networkOf(&pair[1], scope))...)
-			visit(xxhash.Sum64(data))
+			visit(xxhash.Sum64(data), ports)
 		}
 	})
 }
 
-// noteEnds gives each new piece the first pair of its first batch, and the last of its last two.
+// noteEnds gives each new piece the first pair of its first batch, and the last of its last two, with ports if it has any.
 func (p *planner) noteEnds(ctx context.Context) error {
 	for _, c := range p.pieces {
 		if earlier := p.byDigest[c.Digest]; c.Origin.Rows == 0 || earlier != nil && earlier.Origin.Rows > 0 {
 			c.Origin = api.ImportOrigin{} // The cluster keeps its own, and a long log's request stays small.
 			continue
 		}
-		var head, tail uint64
+		var head, tail, bareHead, bareTail uint64
 		all := c.flows.Batches
 		ends := &records.File{Batches: slices.Concat(all[:1], all[max(1, len(all)-2):])}
-		if err := p.eachPair(ctx, ends, c.scope, func(sum uint64) { head, tail = cmp.Or(head, sum), sum }); err != nil {
+		if err := p.eachPair(ctx, ends, c.scope, func(sum uint64, ports bool) {
+			if bareHead, bareTail = cmp.Or(bareHead, sum), sum; ports {
+				head, tail = cmp.Or(head, sum), sum
+			}
+		}); err != nil {
 			return err
 		}
-		if head != 0 {
+		if head, tail = cmp.Or(head, bareHead), cmp.Or(tail, bareTail); head != 0 {
 			c.Origin.Head, c.Origin.Tail = strconv.FormatUint(head, 16), strconv.FormatUint(tail, 16)
 		}
 	}
 	return nil
 }
 
-// checkOtherFeedsEnds refuses a file that has the flows with which an import of another feed begins or ends.
-func (p *planner) checkOtherFeedsEnds(ctx context.Context, c *piece) error {
+// checkEnds refuses a file that has the flows with which an import begins or ends: one of another
+// feed or, if the file is called distinct, one from its own path that is not at hand.
+func (p *planner) checkEnds(ctx context.Context, c *piece) error {
 	ends := map[uint64]*api.Import{}
 	for n := range p.imports {
 		other := &p.imports[n]
-		if p.Distinct || other.Feed == c.Feed || !timesOf(other).meets(timesOf(&c.Import)) {
+		suspect := other.Feed != c.Feed
+		if p.Distinct {
+			suspect = !p.named[other.Name] && c.Overlaps(other) && readFrom(other, c.file)
+		}
+		if !suspect || !timesOf(other).meets(timesOf(&c.Import)) {
 			continue
 		}
 		for _, text := range []string{other.Origin.Head, other.Origin.Tail} {
@@ -100,8 +112,15 @@ func (p *planner) checkOtherFeedsEnds(ctx context.Context, c *piece) error {
 		return nil
 	}
 	var same *api.Import
-	if err := p.eachPair(ctx, c.flows, c.scope, func(sum uint64) { same = cmp.Or(same, ends[sum]) }); same == nil {
+	if err := p.eachPair(ctx, c.flows, c.scope, func(sum uint64, ports bool) {
+		if ports || p.Distinct {
+			same = cmp.Or(same, ends[sum])
+		}
+	}); same == nil {
 		return err
+	}
+	if p.Distinct {
+		return errReadAgain(c, same)
 	}
 	return fmt.Errorf("%s has flows that the feed %q has from %s, and %w; give that --feed, or --distinct if they are different calls",
 		c.file.Name, same.Feed, title(same), errMayRepeat)

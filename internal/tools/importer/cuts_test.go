@@ -2,6 +2,7 @@ package importer
 
 import (
 	"errors"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -68,4 +69,16 @@ func TestAnOverlappingCutOfALogIsRefusedUnderAnotherFeed(t *testing.T) {
 	}
 	mustImportWith(t, cluster, Options{Feed: "other"}, file(log(100, 200, amidPorts)))
 	wantAllEnded(t, cluster, 200)
+}
+
+func TestALogThatHasLostItsFirstRowsIsNotDistinctButItsSuccessorIs(t *testing.T) {
+	for _, row := range []func(int) string{withPort, noPort, onePort} {
+		cluster, path, opts := ingesttest.Start(t), filepath.Join(t.TempDir(), "log"), Options{Distinct: true}
+		for _, rows := range [][2]int{{0, 105}, {10, 120}, {105, 200}} {
+			if err := importAt(t, cluster, opts, path, file(log(rows[0], rows[1], row))); errors.Is(err, errMayRepeat) != (rows[0] == 10) {
+				t.Errorf("rows %v: got %v", rows, err)
+			}
+		}
+		wantAllEnded(t, cluster, 200)
+	}
 }

@@ -63,7 +63,7 @@ func (im *importer) plan(ctx context.Context) error {
 			var rest []*piece
 			rest, err = p.recognizeStream(ctx, f, streams[i])
 			if unknown = append(unknown, rest...); len(rest) == 1 && rest[0].flows == streams[i] && err == nil {
-				err = cmp.Or(p.checkOtherObservers(ctx, rest[0]), p.checkOtherFeedsEnds(ctx, rest[0]))
+				err = p.checkOtherObservers(ctx, rest[0])
 			}
 		}
 		if err != nil {
@@ -72,6 +72,11 @@ func (im *importer) plan(ctx context.Context) error {
 	}
 	for _, rest := range unknown {
 		if err := p.place(ctx, rest); err != nil {
+			return err
+		}
+	}
+	for _, whole := range slices.DeleteFunc(unknown, func(c *piece) bool { return len(c.before) > 0 }) {
+		if err := p.checkEnds(ctx, whole); err != nil {
 			return err
 		}
 	}
@@ -436,10 +441,14 @@ func (p *planner) checkReadAgain() error {
 			other := &p.imports[n]
 			within := other.Flows > c.Flows && !c.First.Before(other.First) && !c.Last.After(other.Last)
 			if (within || other.First.Equal(c.First)) && c.SameObserver(other) && !p.named[other.Name] && readFrom(other, c.file) {
-				return fmt.Errorf("%s may repeat %s, and %w; if it is an older copy, run the command again with the whole file, "+
-					"and if it has changed, give --skip-covered in place of --distinct", c.file.Name, title(other), errMayRepeat)
+				return errReadAgain(c, other)
 			}
 		}
 	}
 	return nil
+}
+
+func errReadAgain(c *piece, other *api.Import) error {
+	return fmt.Errorf("%s may repeat %s, and %w; if it is an older copy, run the command again with the whole file, "+
+		"and if it has changed, give --skip-covered in place of --distinct", c.file.Name, title(other), errMayRepeat)
 }

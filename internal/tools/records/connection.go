@@ -77,6 +77,7 @@ const (
 	sawAllowed          // The proxy passed a request on.
 	sawDenied           // The proxy's policy turned one down.
 	sawDelivery         // It reached a pod with the addresses that it has here.
+	sawClose            // A FIN.
 )
 
 // A connectionKey is a flow with no time, from the lesser end to the greater.

@@ -61,9 +61,9 @@ type hubbleFlow struct {
 }
 
 type hubblePorts struct {
-	Source      hubblePort                   `json:"source_port"`
-	Destination hubblePort                   `json:"destination_port"`
-	Flags       struct{ SYN, ACK, RST bool } `json:"flags"`
+	Source      hubblePort                        `json:"source_port"`
+	Destination hubblePort                        `json:"destination_port"`
+	Flags       struct{ SYN, ACK, RST, FIN bool } `json:"flags"`
 }
 
 // A hubblePort is read as a row's is, since tools such as pandas rewrite numbers.
@@ -309,6 +309,8 @@ func (f *hubbleFlow) signs(protocol uint8, ports *hubblePorts, reply bool) signs
 		return sawLostAnswer
 	case flags.SYN:
 		return sawAnswer
+	case flags.FIN:
+		return sawTraffic | sawClose
 	}
 	return sawTraffic
 }

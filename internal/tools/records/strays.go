@@ -6,18 +6,19 @@ import "cmp"
 // as when a dead pod's peer sends a keepalive to the address's next tenant.
 //
 // Invariant: a window without a handshake makes a good flow only if nothing shows that an end has lost the
-// connection, and a failed one only if that is the callee, and no pod is known to have changed.
+// connection, and a failed one only if that is the callee, neither end had closed it, and no pod is known to have changed.
 func (c *capture) dropStrays() {
 	for key, conn := range c.connections {
 		if key.protocol != tcp {
 			continue
 		}
 		var pods [2]uint32 // The last that the kept windows named.
-		kept := conn.windows[:0]
+		kept, closed := conn.windows[:0], false
 		for _, a := range conn.windows {
+			closed = a.signs&sawClose != 0 || closed && !a.showsOpen()
 			switch end, lost := a.lostBy(pods); {
 			case !lost:
-			case !a.changes(pods) && (conn.forward == conn.backward || conn.forward == (end == 1)):
+			case !closed && !a.changes(pods) && (conn.forward == conn.backward || conn.forward == (end == 1)):
 				a.signs |= sawDenied // The same pod, as far as is known, has turned its caller down.
 			default:
 				continue
@@ -33,7 +34,7 @@ func (c *capture) dropStrays() {
 
 // lostBy reports whether a window shows that an end has lost the connection, and which.
 func (a activity) lostBy(pods [2]uint32) (end int, lost bool) {
-	if a.signs&(sawSYN|sawAnswer|sawLostAnswer|sawProxy) != 0 || a.sent[0]&a.sent[1]&sawTraffic != 0 {
+	if a.showsOpen() || a.signs&sawProxy != 0 {
 		return 0, false
 	}
 	for end, sent := range a.sent {
@@ -42,6 +43,11 @@ func (a activity) lostBy(pods [2]uint32) (end int, lost bool) {
 		}
 	}
 	return 0, a.changes(pods)
+}
+
+// showsOpen reports whether a window has a handshake, or traffic from both ends.
+func (a activity) showsOpen() bool {
+	return a.signs&(sawSYN|sawAnswer|sawLostAnswer) != 0 || a.sent[0]&a.sent[1]&sawTraffic != 0
 }
 
 func (a activity) changes(pods [2]uint32) bool {

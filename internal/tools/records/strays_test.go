@@ -34,6 +34,23 @@ func TestAConnectionThatAnEndHasLostMakesNoFlow(t *testing.T) {
 	}
 }
 
+func TestAResetOfAConnectionThatWasClosedFailsNothing(t *testing.T) {
+	from := func(second int, flags ...string) string { return hubbleEvent(second, client, server, call, flags...) }
+	back := func(second int, flags ...string) string { return hubbleEvent(second, server, client, reply, flags...) }
+	for name, tc := range map[string]struct {
+		events []string
+		want   string
+	}{
+		"by its callee":    {[]string{back(6, "FIN", "ACK"), from(45, "ACK")}, "1 10.0.0.2"},
+		"by its caller":    {[]string{from(45, "FIN", "ACK")}, "1 10.0.0.2"},
+		"and opened again": {[]string{back(6, "FIN", "ACK"), from(21, "SYN"), back(21, "SYN", "ACK"), from(21, "ACK"), from(45, "ACK")}, "1 10.0.0.2, 21 10.0.0.2, 45 10.0.0.2!"},
+	} {
+		if got := describe(t, append(tc.events, from(1, "SYN"), back(1, "SYN", "ACK"), from(2, "ACK"), back(45, "RST"))); got != tc.want {
+			t.Errorf("%s: got %q, want %q", name, got, tc.want)
+		}
+	}
+}
+
 func TestAnUnansweredSYNFailsUnderCiliumsAggregation(t *testing.T) {
 	for first := range 10 {
 		events := []string{hubbleEvent(first, client, server, call, "SYN"), hubbleEvent(first+7, client, server, call, "SYN")}
