@@ -12,7 +12,7 @@
 | screens-18 | `at=3m` gave the API's error | A link's `at` was not read | It is read as `to` is |
 | screens-18 | A row named a front twice | It named the callee | It names the targets |
 | screens-18 | `prod/checkout` did not suggest `checkout` | Only a name's start was sought | So is the part after its namespace |
-| screens-18 | A date took three lines on a phone | It broke at hyphens | It breaks only before its time |
+| screens-18 | A date took three lines on a phone | It broke at hyphens | It breaks only before its time. The test also showed that a date in the timeline's last tick widened the page, so close ticks have none |
 
 **Cost.** None.
 

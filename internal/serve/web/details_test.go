@@ -160,5 +160,6 @@ func dateStaysWhole(s scene) {
 		text.selectNodeContents(cell);
 		return new Set([...text.getClientRects()].map(line => line.top)).size <= 2 && cell.scrollWidth <= cell.clientWidth;
 	})(document.querySelector("#failing-callers td.since"))`)
+	page.WantTrue(`/^[\d:]+$/.test(document.querySelector(".ticks").textContent)`)
 	page.WantNothingCutOff("an outage of another day")
 }

@@ -72,9 +72,11 @@ export function timeline(title, ends) {
 /** Labels round times. @param {number} from @param {number} to */
 function ticks(from, to) {
   const gap = 1000 * (tickGaps.find((seconds) => to - from <= seconds * 1000 * maxTicks) ?? 180 * 86400);
+  // The caption has the day, and ticks within an hour of each other have no room for it.
+  const label = (/** @type {number} */ time) => clock(time).slice(gap > 3600_000 ? 0 : -8, gap < 60_000 ? undefined : -3);
   const first = Math.ceil(from / gap) * gap;
   return Array.from({ length: Math.floor((to - first) / gap) + 1 }, (_, i) => first + i * gap).map((time) =>
-    h("span", { key: time, style: { left: extent(time, time, from, to).left } }, gap < 60_000 ? clock(time) : clock(time).slice(0, -3)));
+    h("span", { key: time, style: { left: extent(time, time, from, to).left } }, label(time)));
 }
 
 /** @param {api.Window[]} windows @param {number} from @param {number} to */
