@@ -19,6 +19,18 @@ Incidents that broke each rule:
 
 An earlier run of seeds 1000 to 1499 failed on seed 1276: three strays in the last 30 s hid a brief outage. That was fixed before the run above. The 80 seeds of the default run found two more mistakes in the fixes: a field that the encoder left out, and strays at a backend that hid a brief outage at its front.
 
+## Along chains
+
+`TestGeneratedIncidentsAlongChainsAreToldAsTheyHappened` has ten chains of gateways, proxies and fronts. A middlebox gives up, retries or refuses, or the service crashes. Or nothing is wrong: a job ends while health checks go on, a probe stops, or a canary goes idle.
+
+| Missed pages, and needless ones | The first test | Along chains |
+|---|---|---|
+| c097749f, seeds 2000 to 2249 | 50, 4 | 151, 12 |
+| af2c83e2, the same seeds | 2, 0 | 127, 12 |
+| 6ec08734, seeds 2000 to 2999 | 0, 0 | 0, 0 |
+
+The last run broke no other rule either.
+
 ## What it lacks
 
 Two outages in one range, ghosts, exports, and faults of nodes. It does not run Prometheus, so it does not cover the rule that leaves out a series of ghosts.

@@ -48,7 +48,7 @@ groups:
       # A node's health checks fail until each new pod listens, which is no outage. Host-network pods and
       # masqueraded callers have their node's name too, so a long spell is still told.
       - alert: LeasemapNodeCallsFailing
-        expr: leasemap:edge_failing:ratio{caller=~".*node:.*"}
+        expr: leasemap:edge_failing:ratio{caller=~".*node:.*"} or max by (job, caller, callee) (leasemap_edge_unrelayed{caller=~".*node:.*"})
         for: 10m
         labels: { severity: warning }
         annotations:

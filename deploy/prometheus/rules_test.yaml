@@ -85,6 +85,19 @@ tests:
           - exp_labels: { severity: warning, callee: host-network }
             exp_annotations: { summary: No node reports the callers of host-network }
 
+  - name: a node's calls that are not relayed are told after a long spell
+    interval: 1m
+    input_series:
+      - { series: 'leasemap_edge_unrelayed{callee="db",caller="node:n1",behind="gw"}', values: 1x15 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: LeasemapNodeCallsFailing }
+      - { eval_time: 11m, alertname: LeasemapCallsNotRelayed }
+      - eval_time: 11m
+        alertname: LeasemapNodeCallsFailing
+        exp_alerts:
+          - exp_labels: { severity: warning, caller: "node:n1", callee: db }
+            exp_annotations: { summary: "100% of the flows from node:n1 to db fail" }
+
   - name: a series of ghosts pages nobody, and an outage that is older than its range does
     interval: 30s
     input_series:
