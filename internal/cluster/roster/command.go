@@ -22,8 +22,10 @@ const (
 	// mindMajorities gives no zone of three most of the votes, leaves a group where it is
 	// while most of its voters are silent, and keeps VotersSince.
 	mindMajorities Rules = 2
+	// mindDisks sends no copy to a member that is short of disk while one with room would do as well for the zones.
+	mindDisks Rules = 3
 	// CurrentRules is for new commands.
-	CurrentRules = mindMajorities
+	CurrentRules = mindDisks
 )
 
 // A Command changes the roster. Beside Rules and Ticket, exactly one of its fields is set.

@@ -75,6 +75,14 @@ func (pl *planner) serving(id NodeID) bool {
 	return m.State == Active && !m.Silent
 }
 
+// fullness is zero for a member that has room for a copy.
+func (pl *planner) fullness(id NodeID) int {
+	if pl.rules < mindDisks {
+		return 0
+	}
+	return int(pl.Members[id-1].Trouble.Disk)
+}
+
 // tally adds a group's copies to the members' loads, or takes them off.
 func (pl *planner) tally(p Placement, sign int) {
 	clear(pl.shortlists)
@@ -154,7 +162,7 @@ func (pl *planner) best(kind Kind, others []NodeID) NodeID {
 	return best
 }
 
-// shortlist returns the least loaded spare members of each zone, the lightest first. It has more
+// shortlist returns the least loaded spare members of each zone, the lightest of those with room first. It has more
 // of a zone than a group has other copies, so the best member for any group is among them.
 func (pl *planner) shortlist(kind Kind) []NodeID {
 	if list, ok := pl.shortlists[kind]; ok {
@@ -162,7 +170,7 @@ func (pl *planner) shortlist(kind Kind) []NodeID {
 	}
 	load, list, inZone := pl.ofKind[kind], slices.Clone(pl.spare), map[string]int{}
 	slices.SortFunc(list, func(a, b NodeID) int {
-		return cmp.Or(load[a]-load[b], max(1, pl.burdens[a][0])-max(1, pl.burdens[b][0]), pl.total[a]-pl.total[b], cmp.Compare(a, b))
+		return cmp.Or(pl.fullness(a)-pl.fullness(b), load[a]-load[b], max(1, pl.burdens[a][0])-max(1, pl.burdens[b][0]), pl.total[a]-pl.total[b], cmp.Compare(a, b))
 	})
 	pl.shortlists[kind] = slices.DeleteFunc(list, func(id NodeID) bool {
 		zone := pl.Members[id-1].Zone
@@ -250,10 +258,13 @@ func (pl *planner) placeWide() {
 	}
 }
 
-// repair moves a group's copies off members that are down, draining or removed.
+// repair moves a group's copies off members that are down, draining or removed, and those that can't arrive on a full disk.
 func (pl *planner) repair(p *Placement) {
 	gone := func(id NodeID) bool { return pl.Members[id-1].State != Active }
-	if !slices.ContainsFunc(p.Replicas, gone) {
+	blocked := func(id NodeID) bool {
+		return pl.fullness(id) == int(DiskExhausted) && !slices.Contains(p.Voters, pl.Members[id-1].Store)
+	}
+	if !slices.ContainsFunc(p.Replicas, gone) && !slices.ContainsFunc(p.Replicas, blocked) {
 		return
 	}
 	// No move could begin, and a stopped voter could not renew its fence for it.
@@ -261,8 +272,12 @@ func (pl *planner) repair(p *Placement) {
 		return
 	}
 	for _, from := range p.Replicas {
-		if gone(from) {
-			pl.move(p, from, pl.best(p.ID.Kind, without(p.Replicas, from)))
+		if !gone(from) && !blocked(from) {
+			continue
+		}
+		rest := without(p.Replicas, from)
+		if to := pl.best(p.ID.Kind, rest); gone(from) || to != 0 && pl.fullness(to) == 0 && pl.crowding(to, rest) <= pl.crowding(from, rest) {
+			pl.move(p, from, to)
 		}
 	}
 }
@@ -278,7 +293,7 @@ func (pl *planner) improve(p *Placement) {
 	most := [2]int{0, 1} // A move must gain more than this: a difference of one only swaps places.
 	for _, id := range slices.Backward(p.Replicas) {
 		rest := without(p.Replicas, id)
-		if candidate := pl.best(p.ID.Kind, rest); candidate != 0 && candidate != id {
+		if candidate := pl.best(p.ID.Kind, rest); candidate != 0 && candidate != id && pl.fullness(candidate) == 0 {
 			gain := [2]int{pl.crowding(id, rest) - pl.crowding(candidate, rest), load[id] - load[candidate]}
 			if slices.Compare(gain[:], most[:]) > 0 {
 				from, to, most = id, candidate, gain

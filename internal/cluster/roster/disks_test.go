@@ -1,0 +1,37 @@
+package roster
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestNoCopyWaitsForAFullDiskWhileAnotherHasRoom(t *testing.T) {
+	for seed := range uint64(60) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		c := newCluster(t, 5+r.IntN(5), 0)
+		order := r.Perm(len(c.Members))
+		full, dead := c.Members[order[0]], c.Members[order[1]]
+		events := []Command{
+			{Trouble: &TroubleReport{full.Store, Trouble{Disk: DiskExhausted}}},
+			{Presence: &Presence{Store: dead.Store, Silent: true, Down: true}},
+		}
+		for _, i := range r.Perm(len(events)) {
+			c.do(events[i])
+		}
+		stuck := func(p Placement) bool {
+			return slices.Contains(p.Replicas, full.ID) && !slices.Contains(p.Voters, full.Store)
+		}
+		for range 200 {
+			if i := slices.IndexFunc(c.Groups, func(p Placement) bool { return !c.Settled(p) && !stuck(p) }); i >= 0 {
+				p := c.Groups[i]
+				c.do(Command{Report: &GroupReport{p.ID, Report{Leader: p.Replicas[0], Voters: c.Stores(p.Replicas), ConfIndex: p.ConfIndex + 1, Seen: p.Changed}}})
+			}
+		}
+		for _, p := range c.Groups {
+			if !c.Kind(p.ID.Kind).Everywhere && (!c.Settled(p) || p.Holds(dead)) {
+				t.Fatalf("seed %d: with node %d full and %d dead, %s is placed on %v, and votes on %v", seed, full.ID, dead.ID, c.Name(p.ID), p.Replicas, p.Voters)
+			}
+		}
+	}
+}
