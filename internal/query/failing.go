@@ -45,8 +45,8 @@ type failure struct {
 	// ended, unless empty, is its latest outage, and brief means that it is listed only for that.
 	ended stretch
 	brief bool
-	// byPort, unless nil, has the routes that a relay into a gateway is narrowed to.
-	byPort []collapse.Via
+	// byPort, unless nil, has the routes that a relay into a gateway is narrowed to. Otherwise nobody on wellPorts is behind it.
+	byPort, wellPorts []collapse.Via
 	// unrecovered and spared are as in api.Failing.
 	unrecovered, spared bool
 	rejection

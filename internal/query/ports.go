@@ -30,10 +30,14 @@ func (p *plan) routeOf(stops collapse.Via) collapse.Via {
 // takesPorts reports whether an edge that leaves its i'th middlebox by a failure's relay takes one of its ports.
 func (p *plan) takesPorts(e *shard.Edge, i int, f *failure) bool {
 	if f.byPort == nil {
-		return true
+		return f.wellPorts == nil || !p.takesRoute(e, i, f.wellPorts)
 	}
+	return p.takesRoute(e, i, f.byPort)
+}
+
+func (p *plan) takesRoute(e *shard.Edge, i int, routes []collapse.Via) bool {
 	stops := e.Via.From(i+1) + collapse.NewVia(e.Pair.Callee())
-	return slices.Contains(f.byPort, p.routeOf(stops)) || slices.ContainsFunc(f.byPort, func(route collapse.Via) bool {
+	return slices.Contains(routes, p.routeOf(stops)) || slices.ContainsFunc(routes, func(route collapse.Via) bool {
 		// An edge that has been followed past a front has the backend in its place.
 		last := route.Len() - 1
 		return last < stops.Len() && strings.HasPrefix(string(stops), strings.TrimSuffix(string(route), string(route.From(last)))) &&
@@ -68,7 +72,10 @@ func (e *Engine) findByPort(r *reading, relays []shard.Edge, done func([]failure
 		for i := range relays {
 			rows := narrowed(routes[relays[i].Pair])
 			if rows == nil {
-				found = r.appendFailures(found, relays[i:i+1])
+				for _, f := range r.appendFailures(nil, relays[i:i+1]) {
+					f.wellPorts = wellRoutes(routes[f.Pair])
+					found = append(found, f)
+				}
 			}
 			for _, f := range rows {
 				f.Confirmed = relays[i].Confirmed
@@ -77,6 +84,16 @@ func (e *Engine) findByPort(r *reading, relays []shard.Edge, done func([]failure
 		}
 		done(found)
 	})
+}
+
+// wellRoutes returns those that had flows, and no failure.
+func wellRoutes(routes map[collapse.Via][]shard.Edge) (well []collapse.Via) {
+	for route, rows := range routes {
+		if sumRows(rows).Failed == 0 {
+			well = append(well, route)
+		}
+	}
+	return well
 }
 
 // sumPorts adds to sums those of some failures by port, in the windows [from, to).

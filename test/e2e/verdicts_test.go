@@ -343,3 +343,25 @@ func TestNoOutageIsLostAmongTheOtherPortsOfAMiddlebox(t *testing.T) {
 		t.Error("the refusals at the proxy's busiest port do not page for its backend")
 	}
 }
+
+func TestALongRangePutsNobodyBehindTheOutageOfAnotherPort(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	c := &episode{layout: byGatewayChain, callers: 1, history: h, addresses: map[string]netip.Addr{}}
+	c.lease()
+	for at := 0.0; at < historyEnd; at++ {
+		c.relay(at, 80, "caller0", "gw0")
+		c.flow(at, 80, "gw0", "gw1", 1200 <= at && at < 1240, false)
+		c.relay(at, 81, "tv", "gw0", "gw1", "search")
+	}
+	cluster := h.play(t)
+	for service, want := range map[string][]string{"app": {c.caller(0)}, "search": nil} {
+		var behind []string
+		for _, f := range fresh[api.EdgesAnswer](cluster, "edges", h.start, h.at(settledEnd), "callee", c.name(service)).Failing {
+			behind = append(behind, f.Behind...)
+		}
+		if !slices.Equal(behind, want) {
+			t.Errorf("%s has %v as hit, want %v", service, behind, want)
+		}
+	}
+}
