@@ -20,13 +20,14 @@ import (
 // checkCuts refuses a new piece that may go on with a call of an import that is not at hand.
 func (p *planner) checkCuts() error {
 	for _, c := range p.pieces {
+		reach := reachOf(c)
 		for n := 0; !c.known && !c.Distinct && n < len(p.imports); n++ {
 			switch other := &p.imports[n]; {
 			case !c.SameObserver(other) || p.named[other.Name]:
 			case p.mayShareReports(c, other):
 				return fmt.Errorf("%s has rows within a minute of other observers' rows in %s, and %w; give both to one command, or join them into one file. "+
 					"If no call passes two observers, give --distinct", c.file.Name, title(other), errMayRepeat)
-			case c.file.Resumes(other.Origin.Handshakes) && !stretchAt(p.captured, other.Last.UnixNano()).covered && !c.Last.Before(p.earlier.FinalBefore):
+			case c.file.Resumes(other.Origin.Handshakes, reach.first, reach.last) && !stretchAt(p.captured, other.Last.UnixNano()).covered && !c.Last.Before(p.earlier.FinalBefore):
 				return fmt.Errorf("%s may go on with a handshake of %s, and %w; give that capture to this command too, with --skip-covered", c.file.Name, title(other), errMayRepeat)
 			}
 		}
@@ -44,11 +45,45 @@ func (p *planner) mayShareReports(c *piece, other *api.Import) bool {
 		return false
 	}
 	own, its, file := timesOf(&c.Import), timesOf(other), spanOf(c.file)
-	own.first = max(own.first, max(0, p.earlier.FinalBefore.Unix())*1e9) // Earlier ones add to no total.
+	own.first = max(own.first, p.finalBefore()) // Earlier ones add to no total.
 	near := span{max(its.first, own.first-records.ObserverSkew), min(its.last, own.last+records.ObserverSkew)}
 	repeated := p.SkipCovered && file.first <= near.first && near.last <= file.last
 	return own.first <= own.last && near.first <= near.last && !repeated
 }
+
+// checkSkippedWitnesses refuses a new flow if another observer's row of it is skipped, since the covering import has counted that row.
+func (p *planner) checkSkippedWitnesses(ctx context.Context) (err error) {
+	type fileRow struct {
+		file  *records.File
+		scope wire.Scope
+		row   int
+	}
+	counted, final := map[fileRow]bool{}, p.finalBefore()
+	for _, c := range p.skipped {
+		if c.file.RepeatedRows > 0 && err == nil {
+			err = p.set.EachRow(ctx, c.flows, func(flow *wire.Flow, scope wire.Scope, at records.Position) {
+				if at.Back > 0 && min(flow.Time-c.First.UnixNano(), c.Last.UnixNano()-flow.Time) <= records.ObserverSkew {
+					counted[fileRow{c.file, scope, at.Row - at.Back}] = true
+				}
+			})
+		}
+	}
+	for _, c := range p.pieces {
+		twice := false
+		if len(counted) > 0 && !c.known && err == nil {
+			err = p.set.EachRow(ctx, c.flows, func(flow *wire.Flow, scope wire.Scope, at records.Position) {
+				twice = twice || flow.Time >= final && counted[fileRow{c.file, scope, at.Row}]
+			})
+		}
+		if twice {
+			return fmt.Errorf("%s has a call whose first row is new, while another observer's row of it lies at a covered time, and %w; "+
+				"sort the rows by time, and import files oldest first", c.file.Name, errMayRepeat)
+		}
+	}
+	return err
+}
+
+func (p *planner) finalBefore() int64 { return max(0, p.earlier.FinalBefore.Unix()) * 1e9 }
 
 // eachPair visits a hash of each two flows in a row that have two source ports, or else two times. No other observer has
 // the first kind by chance, and the next file of a log that is in order of time has neither.

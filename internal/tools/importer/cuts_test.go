@@ -3,6 +3,8 @@ package importer
 import (
 	"errors"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -80,5 +82,38 @@ func TestALogThatHasLostItsFirstRowsIsNotDistinctButItsSuccessorIs(t *testing.T)
 			}
 		}
 		wantAllEnded(t, cluster, 200)
+	}
+}
+
+func TestACaptureNeedsOnlyTheOneBeforeItThoughEachCutHasAHandshake(t *testing.T) {
+	cluster, before := ingesttest.Start(t), []string(nil)
+	for n := range 4 {
+		at := time.Duration(n) * time.Minute
+		next := capture(n, n+1, at+time.Second) + capture(100+n, 101+n, at) + capture(n+1, n+2, at+56*time.Second)
+		mustImportWith(t, cluster, Options{SkipCovered: true}, append(before, next)...)
+		before = []string{next}
+	}
+	wantAllEnded(t, cluster, 9)
+}
+
+func TestNoCallCountsIfAnotherObserversRowOfItIsSkipped(t *testing.T) {
+	export := func(first, end int, newestFirst bool) string {
+		var rows []string
+		for second := first; second < end; second++ {
+			rows = append(rows, firewallRow(second, "a", 40005+second, "tcp,allow"), firewallRow(second, "b", 40000+second, "tcp,allow"))
+		}
+		if newestFirst {
+			slices.Reverse(rows)
+		}
+		return firewallHeader + strings.Join(rows, "")
+	}
+	cluster, skip := ingesttest.Start(t), Options{Patience: time.Minute, SkipCovered: true}
+	mustImport(t, cluster, export(0, 180, true))
+	if _, err := importWith(t, cluster, skip, export(60, 300, true)); !errors.Is(err, errMayRepeat) {
+		t.Fatalf("got %v", err)
+	}
+	mustImportWith(t, cluster, skip, export(60, 300, false))
+	if got := len(countedCalls(cluster)); got != 305 {
+		t.Errorf("%d calls count", got)
 	}
 }

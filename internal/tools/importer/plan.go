@@ -50,6 +50,8 @@ type planner struct {
 	named map[string]bool
 	// captured has the times that the command's captures show, joined where they share a window.
 	captured []span
+	// skipped has what SkipCovered leaves out.
+	skipped []*piece
 }
 
 // plan fills in pieces, or refuses the files.
@@ -80,7 +82,7 @@ func (im *importer) plan(ctx context.Context) error {
 			return err
 		}
 	}
-	return cmp.Or(p.checkUnfinished(), p.checkReadAgain(), p.checkCuts(), p.noteEnds(ctx))
+	return cmp.Or(p.checkUnfinished(), p.checkReadAgain(), p.checkCuts(), p.checkSkippedWitnesses(ctx), p.noteEnds(ctx))
 }
 
 func (im *importer) newPlanner() *planner {
@@ -307,7 +309,7 @@ func (p *planner) place(ctx context.Context, c *piece) (err error) {
 // more than the imports that cover them have, or if a capture's lie before those imports' own times.
 // A capture's flows after those times can be counted, given the capture before them, so they are refused.
 func (p *planner) skip(c *piece, covered span, others []*api.Import) error {
-	p.result.Skipped += c.Flows
+	p.result.Skipped, p.skipped = p.result.Skipped+c.Flows, append(p.skipped, c)
 	lost, times, known := c.Flows, timesOf(&c.Import), span{covered.last, covered.first}
 	var latest *api.Import
 	for _, other := range others {

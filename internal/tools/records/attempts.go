@@ -87,14 +87,14 @@ func (open attempts) label(from int64) string {
 	return fmt.Sprint(from, until) + strings.Join(hashes, "")
 }
 
-// Resumes reports whether a capture may repeat or turn down one of another's Handshakes.
-func (f *File) Resumes(handshakes string) bool {
+// Resumes reports whether a capture may repeat or turn down one of another's Handshakes, between two times.
+func (f *File) Resumes(handshakes string, first, last int64) bool {
 	var from, until int64
 	if len(f.opened) == 0 || handshakes == "" {
 		return false
 	}
 	_, _ = fmt.Sscan(handshakes, &from, &until)
-	if until < f.FirstSeen {
+	if from, until = max(from, first), min(until, last); until < from {
 		return false
 	}
 	words := strings.Fields(handshakes)

@@ -56,7 +56,7 @@ func foldReports(reports []report, witnessDenials bool) (records []report, repea
 			if denies {
 				first.Failed, first.FailedBy = true, r.Row
 			}
-			if r.Witness = true; r.Time != first.Time || denies && witnessDenials {
+			if r.Witness, r.Back = true, r.Row-first.Row; r.Time != first.Time || denies && witnessDenials {
 				kept = append(kept, r)
 			}
 		}

@@ -14,6 +14,8 @@ type Position struct {
 	Row int
 	// FailedBy is the later row, of another observer, that made the flow a failed one, or 0.
 	FailedBy int
+	// Back is how many rows earlier the flow is of which this is another observer's witness, or 0.
+	Back int
 }
 
 // Sum hashes a flow as its own row has it, in a form that never changes. The sums of a file's first rows add
@@ -64,6 +66,7 @@ func encodePositions(positions []Position, start int) (data []byte) {
 	for _, p := range positions {
 		plain = plain && p == Position{Row: start}
 		data, start = binary.AppendUvarint(binary.AppendVarint(data, int64(p.Row-start)), uint64(p.FailedBy)), p.Row+1
+		data = binary.AppendUvarint(data, uint64(p.Back))
 	}
 	if plain {
 		return nil
@@ -75,5 +78,6 @@ func encodePositions(positions []Position, start int) (data []byte) {
 func cutPosition(data []byte, after Position) (_ Position, rest []byte) {
 	skipped, n := binary.Varint(data) // No data gives zeros.
 	failedBy, m := binary.Uvarint(data[n:])
-	return Position{after.Row + 1 + int(skipped), int(failedBy)}, data[n+m:]
+	back, k := binary.Uvarint(data[n+m:])
+	return Position{after.Row + 1 + int(skipped), int(failedBy), int(back)}, data[n+m+k:]
 }
