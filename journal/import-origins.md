@@ -24,7 +24,8 @@ If an import of the file's time is still not found, the file is planned again as
 
 ## Wrong guesses
 
-Generated histories found both before the change was merged.
+Generated histories found the first two before the change was merged.
 
 - The appended rows were first chained to whichever import was found last. A log that grew twice by an equal row then gave one digest twice, and lost the second row.
 - An expired import's flow sources outlast its record, and passed for an import of 0.4.1. It was opened again, which moved the start of history back for the whole plan.
+- The limit on a request's items was raised for the new fields, though it counts only each list's. A hostile list then took 2.3 GiB, which `TestLongListsAreRefusedBeforeTheyTakeMemory` showed. The limit is now that on imports.

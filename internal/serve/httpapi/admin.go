@@ -61,9 +61,8 @@ func (s *server) askImports(p *params) (*gate, func() reply) {
 }
 
 func (s *server) postImport(_ http.ResponseWriter, r *http.Request, b *body) reply {
-	const itemsPerImport = 28
 	var request api.ImportRequest
-	refusal := decode(b.data, &request, itemsPerImport*api.MaxImports)
+	refusal := decode(b.data, &request, api.MaxImports)
 	return carryOut(r, cmp.Or(refusal, request.Check(), s.checkMayFinish(r, request.Imports)), request, s.Node.SubmitImport)
 }
 
