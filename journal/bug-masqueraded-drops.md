@@ -15,6 +15,8 @@
 
 **A first version** waited for late probes as the other checks do. By reading, every machine that masquerades UDP would then be 30 s behind as it starts.
 
+**A regression,** which a tester found as sheafs-3: the name had no network, so one network's drops marked another's healthy caller at the same addresses. It now has those of both ends, as `TestDatagramsThatAreStoppedInOneNetworkDoNotFailInAnother` shows.
+
 **Cost.** Such a machine's progress trails by up to 5 s more, and a machine that drops datagrams stores a description in each window.
 All guests that sent to the socket in that window are possible failed callers, even if only some of the datagrams were dropped.
 

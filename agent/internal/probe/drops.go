@@ -36,9 +36,12 @@ type drops struct {
 // maskedCalls has the time of each sender's latest call with one name.
 type maskedCalls map[exchange]int64
 
-func dropName(w hop.Window, sender netip.Addr, to netip.AddrPort) netip.Addr {
-	le := binary.LittleEndian
-	return standIn(le.AppendUint64(le.AppendUint16(slices.Concat(sender.AsSlice(), to.Addr().AsSlice()), to.Port()), uint64(w)))
+func dropName(w hop.Window, sender netip.Addr, to netip.AddrPort, scope api.Scope) netip.Addr {
+	name := binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint64(nil, uint64(w)), to.Port())
+	for _, end := range [...]netip.Addr{sender, to.Addr()} {
+		name = slices.Concat(name, end.AsSlice(), []byte(scope.NetworkOf(api.Range(end))), []byte{0})
+	}
+	return standIn(name)
 }
 
 func (ds *drops) names() (list []wire.MachineRange) {
@@ -83,7 +86,7 @@ func (r *reporter) noteDropped(c *call) {
 	defer a.mu.Unlock()
 	for _, off := range []time.Duration{-skew, skew} { // The other probe may date it in the next window.
 		w := hop.At(c.time().Add(off)).Window()
-		if name := dropName(w, c.opener.Addr(), c.dialled); a.drops.stated[name] == 0 && len(a.drops.stated) < maxDropNames {
+		if name := dropName(w, c.opener.Addr(), c.dialled, a.Scope); a.drops.stated[name] == 0 && len(a.drops.stated) < maxDropNames {
 			a.drops.stated[name] = w
 			signal(a.changed)
 		}
@@ -97,7 +100,7 @@ func (r *reporter) askIfDropped(c *call, to netip.AddrPort) {
 		return
 	}
 	w := hop.Time(c.nanos).Window()
-	name, e := dropName(w, c.exit.Addr(), to), exchange{withAnyPort(c.opener), c.callee}
+	name, e := dropName(w, c.exit.Addr(), to, a.Scope), exchange{withAnyPort(c.opener), c.callee}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	calls, known := a.drops.masked[name]

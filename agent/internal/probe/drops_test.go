@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/leasemap/leasemap/api"
 )
 
 func TestMasqueradedDatagramsThatAnotherMachineStopsAreWitnessedAsFailed(t *testing.T) {
@@ -39,6 +41,20 @@ func TestMasqueradedDatagramsThatAnotherMachineStopsAreWitnessedAsFailed(t *test
 		}
 		if !maps.Equal(got, want) || caller.audit.holdsAt(time.Now()) || len(caller.audit.drops.masked) > 0 {
 			t.Fatalf("seed %d: got %v, want %v, and %d names stay", seed, got, want, len(caller.audit.drops.masked))
+		}
+	}
+}
+
+func TestDatagramsThatAreStoppedInOneNetworkDoNotFailInAnother(t *testing.T) {
+	for network, want := range map[string]int{"east": 1, "west": 0} {
+		caller, callee := newSeat("10.0.0.1/32", "172.17.0.0/24", ""), newSeat("10.0.0.2/32", "10.2.0.0/24", "")
+		caller.audit.Scope, callee.audit.Scope = api.Scope{Network: network, Local: prefixes("10.0.0.0/8")}, api.Scope{Network: "east", Local: prefixes("10.0.0.0/8")}
+		to, exit, at := socket("10.2.0.2:8125"), socket("10.0.0.1:40000"), ago(30).UnixNano()
+		caller.records(call{opener: socket("172.17.0.2"), dialled: to, callee: to, exit: exit, link: guestLink, nanos: at, protocol: protoUDP})
+		callee.records(call{opener: exit, dialled: to, callee: to, link: uplink, nanos: at, protocol: protoUDP, failed: true, reach: stoppedHere})
+		caller.audit.after(clusterOf(callee.audit.probe()))
+		if got := caller.appendDropped(nil); len(got) != want {
+			t.Errorf("%s has the failed witnesses %+v", network, got)
 		}
 	}
 }
