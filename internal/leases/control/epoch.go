@@ -123,18 +123,22 @@ func (c *core) endListing(s *leaseSource, r *leaseRequest) {
 	before := c.table.Extent()
 	c.endUnconfirmed(s, c.Listed)
 	ofEvents, afterRestore := !r.inEpoch() && !c.firstClaims(), c.lostTimeIsOpen() && !s.Relisted
+	ends := lease.OwnEnds{UnbrokenFrom: s.UnbrokenFrom, ListingFrom: s.ListingFrom, Progress: s.reached(), Now: r.Arrived}
 	switch {
 	case ofEvents && !afterRestore:
-		c.table.ListEnded(c.Listed, s.Name, 0, s.ListingFrom)
+		if c.table.ListEnded(c.Listed, s.Name, ends); s.UnbrokenFrom != 0 && !replays {
+			c.table.DoubtReadiness(c.Listed, s.Name, s.reached())
+		}
 	case ofEvents && c.RestoredPosition != 0: // What is from the backup may have ended earlier, in the time that is lost.
-		c.table.ListEnded(c.Listed, s.Name, c.RestoredPosition, s.ListingFrom)
+		ends.After = c.RestoredPosition
+		c.table.ListEnded(c.Listed, s.Name, ends)
 	}
 	// The events of a source that had stopped may have ended in fixed time. After a restore, those name nobody already.
 	judged := !c.firstClaims() && s.Vouched == 0 && s.reached() != 0 && s.reached() < c.FixedBefore
 	if c.endUnlisted(s, s.reached()); judged && c.table.Extent() != before {
 		c.note(Notice{Code: LeaseTooLate, Source: s.Name, From: s.reached(), To: c.FixedBefore})
 	}
-	if ofEvents && !afterRestore {
+	if ofEvents {
 		c.table.DoubtLeftOut(c.Position, before, r.Arrived, c.FixedBefore)
 	}
 	s.Relisted = s.Relisted || ofEvents && afterRestore && !replays

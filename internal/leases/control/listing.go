@@ -90,7 +90,7 @@ func (c *core) vouchers() map[string]lease.Listing {
 }
 
 // followListing takes a request's part in its source's listing.
-func (c *core) followListing(s *leaseSource, r *leaseRequest, listing *lease.Batch, before lease.Extent, newest hop.Time) {
+func (c *core) followListing(s *leaseSource, r *leaseRequest, listing *lease.Batch, newest hop.Time) {
 	switch {
 	case s.isImport() && !c.replaying():
 		if s.stale() { // An earlier release restored it.
@@ -104,8 +104,8 @@ func (c *core) followListing(s *leaseSource, r *leaseRequest, listing *lease.Bat
 		} else if !s.stale() && !c.firstClaims() {
 			s.ListingFrom = c.Position
 		}
-		if !s.stale() && !c.firstClaims() {
-			s.Replaced = c.table.ReplacedRoutes(s.Name, before, s.reached())
+		if (!s.stale() || s.Relisted) && !c.firstClaims() {
+			s.UnbrokenFrom, s.Replaced = c.Position, nil
 		}
 		c.doubt(s)
 		c.unvouchSourceless(s)

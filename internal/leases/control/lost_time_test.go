@@ -246,7 +246,7 @@ func TestAListingKeepsWhatARestoredClusterHasSeenBeginAndEnd(t *testing.T) {
 	s.wantHolders(1700, "", "next", "listed", "new")
 }
 
-func TestAListingKeepsTheLeasesThatALaterAcquireHadEnded(t *testing.T) {
+func TestAnAcquireFromAfterTheProgressVouchesForNoEarlierTenant(t *testing.T) {
 	s, search := newScenario(t), leased(980, 0, "search")
 	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{
 		leased(910, 0, "cart"), search,
@@ -260,7 +260,7 @@ func TestAListingKeepsTheLeasesThatALaterAcquireHadEnded(t *testing.T) {
 	}
 	s = s.startFrom(bytes.NewBuffer(snapshotOf(s, s.core)), s.now)
 	s.list("sched", search)
-	s.wantHolders(950, "cart", "", "", "between", "")
+	s.wantHolders(950, "", "", "", "", "")
 	s.wantHolders(990, "search", "listed", "", "", "")
 }
 
@@ -320,7 +320,7 @@ func routed(second int, port uint16, backend string) api.Event {
 	return e
 }
 
-func TestAListingKeepsTheRoutesThatTheirSourceHadReplaced(t *testing.T) {
+func TestARouteFromAfterTheProgressVouchesForNoEarlierOne(t *testing.T) {
 	s := newScenario(t)
 	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{
 		door(), routed(100, 1, "replaced"), routed(980, 1, "next"), routed(100, 2, "removed"), routed(980, 2, ""),
@@ -331,7 +331,7 @@ func TestAListingKeepsTheRoutesThatTheirSourceHadReplaced(t *testing.T) {
 	}
 	s = s.startFrom(bytes.NewBuffer(snapshotOf(s, s.core)), s.now)
 	s.list("sched", door(), routed(980, 1, "next"))
-	s.wantBackends(950, "replaced", "removed", "renewed")
+	s.wantBackends(950)
 	s.wantBackends(990, "next", "listed")
 }
 
@@ -342,5 +342,76 @@ func TestTheEventsThatASourceLeavesOutOfItsFirstClaimsAreTooLateIfItHadEnded(t *
 		s.states("other", 900)
 		s.listClaims("job", 950, claimed(920, 2, "new"))
 		s.wantNotices(want...)
+	}
+}
+
+func TestABacklogFromAnotherClusterVouchesOnlyForItsOwnTenants(t *testing.T) {
+	s, search, next := newScenario(t), leased(980, 0, "search"), leased(980, 1, "next")
+	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{leased(100, 0, "job")}})
+	for range 2 {
+		s.send(api.LeaseRequest{Source: "sched", Relist: true, ClusterID: "other", Events: []api.Event{search, leased(940, 1, "cron"), next}})
+	}
+	s.list("sched", search, next)
+	s.wantHolders(950, "", "cron")
+}
+
+func termed(from, until int, n byte, workload string) api.Event {
+	e := leased(from, n, workload)
+	e.End = at(until)
+	return e
+}
+
+func TestATermFromAfterTheProgressIsEndedAsAnyLeaseIs(t *testing.T) {
+	for _, retired := range []bool{false, true} {
+		s := newScenario(t)
+		s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), ReleaseOnRetire: true, Events: []api.Event{
+			termed(910, 9000, 0, "job"), termed(910, 960, 1, "over"),
+		}})
+		if retired {
+			s.change(api.Retire, "sched")
+			s.wantHolders(950, "", "")
+			continue
+		}
+		s.send(api.LeaseRequest{Source: "sched", Relist: true})
+		s.list("sched")
+		s.wantHolders(950, "", "over")
+	}
+}
+
+func TestATermThatIsImportedAgainAfterARestoreHolds(t *testing.T) {
+	s, cart := newScenario(t), termed(910, 9000, 0, "cart")
+	s.states("sched", 900)
+	s.sendOnly("import", cart)
+	s = s.restoreAt(800, 2000)
+	s.wantHolders(950, "")
+	s.sendOnly("import", cart)
+	s.wantHolders(950, "cart")
+}
+
+func TestNothingBehindALeftOutLeaseGetsTheTimeThatARestoreHasLost(t *testing.T) {
+	printer := claimed(50, 0, "printer")
+	printer.Yields = api.YieldMeanwhile
+	for _, stated := range []int{900, 2000} {
+		s := newScenario(t)
+		s.change(api.Declare, "sched")
+		s.listClaims("static", 900, printer)
+		s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{officeRange(100), leased(100, 0, "cart"), leased(100, 1, "job")}})
+		s = s.restoreAt(800, 2000)
+		s.send(api.LeaseRequest{Source: "sched", Listed: s.RestoredAt.UTC(), CompleteBefore: at(stated), Events: []api.Event{officeRange(100)}})
+		s.wantHolders(1500, "", "")
+		s.wantHolders(2010, "printer", "office")
+	}
+}
+
+func TestAnOutageEndsAtTheProgressOfASenderThatHasLostTrack(t *testing.T) {
+	s := newScenario(t)
+	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{{Kind: api.Unready, Time: at(890), Service: "db"}}})
+	s.send(api.LeaseRequest{Source: "sched", Relist: true})
+	s.list("sched", api.Event{Kind: api.Ready, Time: at(990), Service: "db"})
+	db, _ := s.table.Service("db")
+	for second, want := range map[int]bool{895: true, 950: false} {
+		if _, unready := s.table.UnreadySince(db, sec(second)); unready != want {
+			t.Errorf("at %d s it is unready: %v", second, unready)
+		}
 	}
 }

@@ -45,6 +45,8 @@ type leaseSource struct {
 	DoubtedAt hop.Time `cbor:",omitempty"`
 	// ListingFrom is the position from which its events may be of the last listing that a request of its own began.
 	ListingFrom lease.Position `cbor:",omitempty"`
+	// UnbrokenFrom is the position from which none of its events before that listing can have been lost in between.
+	UnbrokenFrom lease.Position `cbor:",omitempty"`
 	// Unlisted says that it had stopped before a restore, and has not listed since. While such a
 	// source is stale, Aside is how it would stand otherwise. Vouched is how far it had got at the backup.
 	Unlisted bool            `cbor:",omitempty"`
@@ -52,7 +54,7 @@ type leaseSource struct {
 	Vouched  hop.Time        `cbor:",omitempty"`
 	// LeftOut has the leases that its last listing left out, and that hold on another source's word.
 	LeftOut lease.Listing `cbor:",omitempty"`
-	// Replaced has the routes that it had itself ended as the listing began that it is stale for.
+	// Replaced has the routes that it had itself ended as it was asked to confirm some events, while it is stale for that.
 	Replaced lease.Listing `cbor:",omitempty"`
 	// Relisted says that it has listed its events since the last restore, and promised no replay of the lost time.
 	Relisted    bool        `cbor:",omitempty"`
@@ -241,7 +243,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	c.doubtNewRanges(before)
 	if r.inEpoch() {
 		c.followEpoch(s, r, newest)
-	} else if c.followListing(s, r, listing, before, newest); !s.stale() && !r.EventsOnly {
+	} else if c.followListing(s, r, listing, newest); !s.stale() && !r.EventsOnly {
 		c.hear(s, r, newest)
 	}
 	s.ReleaseOnRetire = s.ReleaseOnRetire || r.ReleaseOnRetire

@@ -43,7 +43,7 @@ func (c *core) askToConfirm(s *leaseSource, r *leaseRequest) {
 		return
 	}
 	if u.Events = c.table.StillUnconfirmed(u.Events, s.Name); len(u.Events) > 0 {
-		s.ListingFrom, s.Replaced = c.Position+1, c.table.ReplacedRoutes(s.Name, c.table.Extent(), s.reached())
+		s.UnbrokenFrom, s.ListingFrom, s.Replaced = 0, c.Position+1, c.table.ReplacedRoutes(s.Name, s.reached())
 		c.doubt(s)
 	}
 }

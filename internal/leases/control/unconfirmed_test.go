@@ -118,3 +118,11 @@ func TestNoOrderOfEventsAcrossARestoreGivesAnAddressAWrongOwner(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSecondListingKeepsWhatItsSenderHasReplacedSinceTheRestore(t *testing.T) {
+	next := []api.Event{door(), leased(2030, 1, "next"), routed(2030, 1, "next")}
+	s := relisted(t, append(next, leased(2005, 1, "first"), routed(2005, 1, "first"), leased(1920, 2, "overtaken"))...)
+	s.list("sched", next...)
+	s.wantHolders(2015, "door", "first", "")
+	s.wantBackends(2015, "first")
+}

@@ -59,7 +59,7 @@ func (t *Table) releasedSince(since Extent) iter.Seq2[[]record, []record] {
 }
 
 // DoubtLeftOut follows the releases that a listing has made since an extent. Each of those leases may have lasted
-// until now, so its address goes to no range before then, unless a later tenant is known to have come.
+// until now, so its address goes to no range or hidden claim before then, unless a later tenant is known to have come.
 func (t *Table) DoubtLeftOut(at Position, since Extent, now, fixedBefore hop.Time) {
 	var claims []record
 	for releases, records := range t.releasedSince(since) {
@@ -69,11 +69,16 @@ func (t *Table) DoubtLeftOut(at Position, since Extent, now, fixedBefore hop.Tim
 		}
 		for _, r := range releases {
 			next := sort.Search(len(turns), func(i int) bool { return turns[i].at > r.time })
-			if unknown := newPeriod(r.time, min(now, turns[next].at)); next > 0 && turns[next-1].owner == nobody && !unknown.isEmpty() {
+			if unknown := newPeriod(r.time, min(now, turns[next].at)); next > 0 && turns[next-1].givesWay(records) && !unknown.isEmpty() {
 				rank := max(r.time-hop.Time(bit(!acquired[r.time])), 1) // It must not yield to the lease that it stands for.
 				claims = append(claims, doubtOf(r.addr, "(left out)", terms{Possible: unknown, Since: rank, Yields: yieldForGood}))
 			}
 		}
 	}
 	t.addDoubts(at, claims, fixedBefore)
+}
+
+// givesWay reports whether a tenant would have had the address to itself.
+func (t turn) givesWay(records []record) bool {
+	return t.owner == nobody || t.owner >= 0 && records[t.owner].is(isClaim) && records[t.owner].terms().Yields == yieldMeanwhile
 }

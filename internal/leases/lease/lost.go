@@ -76,9 +76,18 @@ func (t *Table) SourcelessRoutes(source string, from hop.Time) Listing {
 	return routes
 }
 
-// ListEnded adds the leases that a source has sent after a position, and has ended itself. Those are no longer held, so a listing
-// need not have them. A later acquire counts only from before the listing began, since a release may be lost before one of the listing.
-func (t *Table) ListEnded(listed Listing, source string, after, began Position) {
+// OwnEnds says which of the ends that a source has given its leases can be trusted.
+type OwnEnds struct {
+	// After is the position after which their acquires must have come.
+	After Position
+	// A later acquire is one only if both came in [UnbrokenFrom, ListingFrom). Otherwise it may have overtaken a release that is lost.
+	UnbrokenFrom, ListingFrom Position
+	// The end of a term is one if all the term lies in [Progress, Now).
+	Progress, Now hop.Time
+}
+
+// ListEnded adds the leases that a source has ended itself. Those are no longer held, so a listing need not have them.
+func (t *Table) ListEnded(listed Listing, source string, ends OwnEnds) {
 	id := t.sources.lookup(source)
 	for records := range t.recordsWhere(func(e *event) bool { return e.source == id && !e.is(isRelease|isClaim) }) {
 		events, _ := revisionsOf(records)
@@ -88,11 +97,12 @@ func (t *Table) ListEnded(listed Listing, source string, after, began Position) 
 			switch r := &events[i]; {
 			case r.is(isRelease):
 				released = r
-			case r.source == id && (after == 0 || t.store.event(r.ref).at > after):
-				if released != nil && bytes.Equal(released.workload, r.workload) && (released.time > r.time || !r.is(hasEnd)) {
+			case r.source == id && (ends.After == 0 || t.store.event(r.ref).at > ends.After):
+				ranOut := ends.Progress <= r.time && r.end() <= ends.Now
+				if ranOut || released != nil && bytes.Equal(released.workload, r.workload) && (released.time > r.time || !r.is(hasEnd)) {
 					listed[r.fingerprint()], listed[r.copyFingerprint()] = true, true
 				}
-				if t.store.event(r.ref).at < began && !r.is(sighted) {
+				if at := t.store.event(r.ref).at; ends.UnbrokenFrom <= at && at < ends.ListingFrom && !r.is(sighted) {
 					unbroken = append(unbroken, r)
 				}
 			}
@@ -103,10 +113,10 @@ func (t *Table) ListEnded(listed Listing, source string, after, began Position) 
 	}
 }
 
-// ReplacedRoutes returns the routes that a source had itself replaced or removed by an extent, and after a time.
-func (t *Table) ReplacedRoutes(source string, by Extent, after hop.Time) Listing {
+// ReplacedRoutes returns the routes that a source had itself replaced or removed after a time.
+func (t *Table) ReplacedRoutes(source string, after hop.Time) Listing {
 	id, latest, replaced := t.sources.lookup(source), map[port]hop.Time{}, Listing{}
-	own := slices.DeleteFunc(slices.Clone(t.routes.records[:by.routes]), func(r routeRecord) bool { return r.Source != id })
+	own := slices.DeleteFunc(slices.Clone(t.routes.records), func(r routeRecord) bool { return r.Source != id })
 	for _, r := range own {
 		latest[r.Event.port()] = max(latest[r.Event.port()], r.Event.Time)
 	}

@@ -203,7 +203,7 @@ func (t *Table) releaseUnsound(at Position, listed Listing, source sourceID, oth
 			if until > from {
 				spared[r.fingerprint()] = true
 			}
-			if release := releaseOf(r, until); until < c.until && (until == from || endsLater) && !made[release.key()] {
+			if release := releaseOf(r, t.releaseTime(copiesOf(records, c), until)); release.time < c.until && (until == from || endsLater) && !made[release.key()] {
 				releases, made[release.key()] = append(releases, release), true
 			}
 		}

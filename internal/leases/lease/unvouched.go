@@ -147,6 +147,14 @@ func releaseOf(r *record, at hop.Time) record {
 	return record{fact: fact{addr: r.addr, time: at, from: at, flags: isRelease}, workload: r.workload, verdict: at}
 }
 
+// releaseTime returns the first time from at on at which a release ends some copies of an acquire. None ends a term as that begins.
+func (t *Table) releaseTime(copies []record, at hop.Time) hop.Time {
+	if !t.FirstClaims && slices.ContainsFunc(copies, func(c record) bool { return c.time == at && c.flags&(hasEnd|sighted) == hasEnd }) {
+		return at + 1
+	}
+	return at
+}
+
 // standsUntil returns when a record's route is replaced, displaced by a claim or taken back, or 0 if it has none.
 func (t *Table) standsUntil(r *routeRecord) hop.Time {
 	if r.Withdrawn || r.Event.Route.Backend == hop.Unattributed {
@@ -344,21 +352,21 @@ func (t *Table) lifts(events []record, fixedBefore hop.Time) (releases []record)
 	for _, e := range events {
 		if key := (eventKey{addr: e.addr}); !read[key] {
 			read[key] = true
-			releases = appendLifts(releases, t.store.appendRecords(nil, e.addr, newest, 0, hop.Forever), byRival, fixedBefore)
+			releases = t.appendLifts(releases, t.store.appendRecords(nil, e.addr, newest, 0, hop.Forever), byRival, fixedBefore)
 		}
 	}
 	return releases
 }
 
 // appendLifts appends those among one address's records. byRival has the events under their rivalName.
-func appendLifts(dst, records []record, byRival map[string][]record, fixedBefore hop.Time) []record {
+func (t *Table) appendLifts(dst, records []record, byRival map[string][]record, fixedBefore hop.Time) []record {
 	slices.SortFunc(records, record.compare)
 	for _, c := range appendTenures(make([]tenure, 0, usualEvents), records) {
 		rival, end := &records[c.first], c.until
 		events := byRival[string(rival.workload[:bytes.LastIndexByte(rival.workload, '-')+1])]
 		for i := range events {
 			if e := &events[i]; e.time == rival.time || e.is(isRelease) && e.time > rival.time {
-				end = min(end, max(e.time, c.from, fixedBefore))
+				end = min(end, t.releaseTime(copiesOf(records, c), max(e.time, c.from, fixedBefore)))
 			}
 		}
 		if release := releaseOf(rival, end); end < c.until && (len(dst) == 0 || !sameEvent(&dst[len(dst)-1], &release)) {
