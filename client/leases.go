@@ -138,7 +138,8 @@ type LeaseSource struct {
 	listing      []api.Event
 	// promised says that it has sent an event that retiring it would take back, and released that one has been.
 	promised, released bool
-	// These are from the last answer.
+	// These are from the last answer. awaitedAt is its progress, if it awaits a listing.
+	awaitedAt time.Time
 	clusterID string
 	retired   retirements
 	chunks    chunking
@@ -174,8 +175,8 @@ func (s *LeaseSource) MustList() bool {
 	return s.mustList || s.released
 }
 
-// List is Send for the acquire of every lease that still holds and the event of every route,
-// as they were first sent. The cluster ends those that are left out. Call it first after a restart that may have lost events.
+// List is Send for the acquire of every lease that still holds, the event of every route, and the last word on each service's
+// readiness, as they were first sent. The cluster ends those that are left out, once this call or a later one states a time.
 func (s *LeaseSource) List(ctx context.Context, events []api.Event, completeBefore time.Time) ([]TooLate, error) {
 	return s.send(ctx, events, api.LeaseRequest{CompleteBefore: completeBefore}, true)
 }
@@ -184,7 +185,10 @@ func (s *LeaseSource) List(ctx context.Context, events []api.Event, completeBefo
 // cluster lacks its leases all the same.
 func (s *LeaseSource) hear(answer api.LeaseResponse) {
 	s.mustList = s.mustList || s.answered && !answer.RestoredAt.Equal(s.restoredAt) || answer.MustList && !answer.RestoredAt.Equal(s.listed)
-	s.released = s.released || s.answered && s.promised && answer.RetiredAt.After(s.retired.at)
+	if s.awaitedAt = (time.Time{}); answer.MustList {
+		s.awaitedAt = answer.Progress
+	}
+	s.released = s.released || (s.Resumes || s.answered && s.promised) && answer.RetiredAt.After(s.retired.at)
 	s.restoredAt, s.clusterID, s.answered = answer.RestoredAt, answer.ClusterID, true
 	s.retired = retirements{answer.RetiredAt, answer.RetiredThrough, answer.Retirements}
 }
@@ -316,7 +320,11 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 			return earlier, err
 		}
 	}
-	if final.Listed = s.listed; s.released {
+	if !final.CompleteBefore.IsZero() || final.Last { // A program that vouches for no time may have yet to learn of some leases.
+		final.Listed = s.listed
+	}
+	// To end a listing at the cluster's own progress would promise a replay.
+	if s.released || !s.Resumes && !final.CompleteBefore.After(s.awaitedAt) {
 		final.CompleteBefore = time.Time{}
 	}
 	tooLate, err := s.flush(ctx, final)
@@ -330,7 +338,7 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 func (s *LeaseSource) flush(ctx context.Context, final api.LeaseRequest) ([]TooLate, error) {
 	s.place(&final)
 	var tooLate []TooLate
-	awaited, sorted := false, false
+	awaited, sorted, beforeList := false, false, s.mustList || !s.answered
 	for done := false; !done; {
 		req, chunk := final, s.chunks.size()
 		if len(s.pending) > chunk && !sorted {
@@ -353,6 +361,7 @@ func (s *LeaseSource) flush(ctx context.Context, final api.LeaseRequest) ([]TooL
 		}
 		s.hear(answer)
 		awaited = answer.MustList
+		s.anew = s.anew || beforeList && awaited && len(req.Events) > 0 // The cluster has taken them for part of a listing.
 		for _, late := range answer.TooLate {
 			if late.Index >= 0 && late.Index < len(req.Events) {
 				tooLate = append(tooLate, TooLate{req.Events[late.Index], late.EffectiveFrom})

@@ -77,7 +77,7 @@ func (c *core) awaitListings(now hop.Time) {
 		s := &c.Sources[i]
 		s.Holder, s.Rival = instance{}, instance{} // They may have been replaced since.
 		s.Epoch.close()
-		s.Relisted, s.Replaced = false, nil
+		s.Relisted, s.Restarted, s.Replaced = false, false, nil
 		if s.DoubtedAt = 0; s.Stopped() && !s.Unlisted && !c.replaying() {
 			s.Unlisted, s.Vouched = true, max(s.reached(), 1)
 		}

@@ -121,7 +121,7 @@ func (c *core) endListing(s *leaseSource, r *leaseRequest) {
 		c.doubtLostTime(s)
 	}
 	before := c.table.Extent()
-	c.endUnconfirmed(s, c.Listed)
+	c.endUnconfirmed(s, r)
 	ofEvents, afterRestore := !r.inEpoch() && !c.firstClaims(), c.lostTimeIsOpen() && !s.Relisted
 	ends := lease.OwnEnds{UnbrokenFrom: s.UnbrokenFrom, ListingFrom: s.ListingFrom, Progress: s.reached(), Now: r.Arrived}
 	switch {

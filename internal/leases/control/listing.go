@@ -54,9 +54,9 @@ func (c *core) followFreshRun(r *leaseRequest) {
 	case !s.isLive() || slices.ContainsFunc(s.Order.Runs, func(run leaseRun) bool { return run.Name == r.Run }):
 	case s.stale() || s.State == api.SourceActive,
 		s.State != api.SourceEnded && slices.ContainsFunc(s.Order.Runs, func(run leaseRun) bool { return run.EndedAt == 0 }):
-		r.Relist = true
+		r.Relist, s.Restarted = true, s.Restarted || !s.stale() && !s.Unlisted
 	case s.reached() != 0 && !r.Last:
-		s.Unlisted = true
+		s.Unlisted, s.Restarted = true, s.Restarted || !s.Unlisted
 	}
 }
 
@@ -98,7 +98,7 @@ func (c *core) followListing(s *leaseSource, r *leaseRequest, listing *lease.Bat
 		}
 	case s.Order.isOver(r.Run, max(r.CompleteBefore, newest)):
 	case r.Relist && (!s.Unlisted || s.stale()):
-		s.Unlisted = false
+		s.Unlisted, s.Restarted = false, s.Restarted && !r.Stray
 		if r.Stray && !c.firstClaims() {
 			s.ListingFrom = c.Position + 1
 		} else if !s.stale() && !c.firstClaims() {
@@ -188,6 +188,7 @@ func (c *core) excuse(s *leaseSource) {
 
 func (c *core) stopAwaiting(s *leaseSource, end hop.Time) {
 	s.BackedUpAt, s.Aside, s.Replaced = 0, progress.Source{}, nil
+	s.Unlisted, s.Restarted = s.Unlisted && !s.Restarted, false
 	awaited, leftOut := c.staleSources(), lease.Listing{}
 	for i := range c.Sources {
 		if other := &c.Sources[i]; other != s {

@@ -247,3 +247,97 @@ func TestAListBringsBackThePromisesThatRetiringAStaleSourceEnded(t *testing.T) {
 		d.wantBackends(1950, "db")
 	}
 }
+
+func (d *desk) sends(s *client.LeaseSource, completeBefore time.Time, events ...api.Event) {
+	d.call(func() ([]client.TooLate, error) { return s.Send(d.Context(), events, completeBefore) })
+}
+
+// restarted returns the successor of a program that has sent some events, and has died.
+func restarted(t *testing.T, held ...api.Event) (*desk, *client.LeaseSource) {
+	d := newDesk(t)
+	d.sends(d.program(), at(500), held...)
+	return d, d.program()
+}
+
+func TestAfterARestartNoSendIsPartOfTheList(t *testing.T) {
+	held := []api.Event{leased(100, 0, "db"), leased(100, 1, "cart")}
+	d, s := restarted(t, held...)
+	d.report(s, held, held[:1], 900)
+	d.wantHolders(950, "db", "")
+}
+
+func TestAfterARestartARetirementLeavesPlainLeases(t *testing.T) {
+	d, s := restarted(t, leased(100, 0, "db"))
+	d.sends(s, at(600))
+	d.change(api.Retire, "sched")
+	d.wantHolders(950, "db")
+}
+
+func TestAfterARestartAListingLastsUntilATimeIsStated(t *testing.T) {
+	d, s := restarted(t, leased(100, 0, "db"), leased(100, 1, "cart"))
+	d.call(func() ([]client.TooLate, error) { return s.List(t.Context(), nil, time.Time{}) })
+	d.sends(s, at(900), leased(100, 0, "db"))
+	d.wantHolders(950, "db", "")
+	d.want(900, unset)
+}
+
+func TestAfterARestartAProgramThatResumesHearsOfARetirement(t *testing.T) {
+	db := leased(100, 0, "db")
+	db.UntilReleased = true
+	for _, live := range []bool{false, true} {
+		d, s := restarted(t, db)
+		if s.Resumes = true; live {
+			d.sends(s, at(600))
+		}
+		d.change(api.Retire, "sched")
+		d.report(s, nil, []api.Event{db}, 900)
+		d.wantHolders(950, "db")
+	}
+}
+
+func TestAfterARestartARangeOwnsWhatNoTermCanHaveHeld(t *testing.T) {
+	d, s := restarted(t, officeRange(100), termed(100, 600, 0, "cart"))
+	d.report(s, nil, []api.Event{officeRange(100)}, 900)
+	d.wantHolders(550, "")
+	d.wantHolders(600, "office")
+}
+
+func TestAfterARestartAJobThatClosesStandsBehindItsLeases(t *testing.T) {
+	d, db := newDesk(t), leased(100, 0, "db")
+	d.send(api.LeaseRequest{Source: "other", CompleteBefore: at(400), Events: []api.Event{db}})
+	for run := range 2 {
+		s := d.program()
+		d.sends(s, at(500+run), db)
+		d.closes(s)
+	}
+	d.send(api.LeaseRequest{Source: "other", Relist: true})
+	d.list("other")
+	d.wantHolders(950, "db")
+}
+
+func TestAProgramPromisesNoReplayByAnUnchangedTime(t *testing.T) {
+	for _, overtaken := range []api.Event{leased(600, 0, "job"), termed(600, 9000, 0, "job")} {
+		d := newDesk(t)
+		s := d.program()
+		d.sends(s, at(500))
+		d.scenario = d.restoreAt(400, 2000).endPause()
+		d.report(s, nil, nil, 500)
+		d.run(40)
+		d.report(s, []api.Event{overtaken}, nil, 2030)
+		d.wantHolders(700, "")
+	}
+}
+
+func TestAfterARestartAListDecidesNothingFromAfterItsTime(t *testing.T) {
+	held := []api.Event{door(), leased(550, 1, "cart"), routed(550, 1, "cart")}
+	for _, cursor := range []int{490, 510} {
+		d, s := restarted(t, append(held, leased(540, 2, "gone"), routed(560, 2, "gone"))...)
+		d.report(s, nil, held[:1], cursor)
+		d.report(s, nil, held[:1], 545)
+		d.want(540, unset)
+		d.report(s, held[1:], held, 900)
+		d.wantHolders(600, "door", "cart", "")
+		d.wantBackends(600, "cart")
+		d.want(900, unset)
+	}
+}

@@ -52,6 +52,8 @@ type leaseSource struct {
 	Unlisted bool            `cbor:",omitempty"`
 	Aside    progress.Source `cbor:",omitzero"`
 	Vouched  hop.Time        `cbor:",omitempty"`
+	// Restarted says that it is stale, or Unlisted, only because of a fresh run.
+	Restarted bool `cbor:",omitempty"`
 	// LeftOut has the leases that its last listing left out, and that hold on another source's word.
 	LeftOut lease.Listing `cbor:",omitempty"`
 	// Replaced has the routes that it had itself ended as it was asked to confirm some events, while it is stale for that.
@@ -140,6 +142,10 @@ func (c *core) retire(name string) *api.Error {
 		return api.Errorf(api.CodeNotFound, "no lease source is named %q", name)
 	}
 	s := c.source(name)
+	if s.Restarted && s.stale() { // It is retired as it would have been just before that run.
+		c.excuse(s)
+		s.Unlisted, s.Restarted = true, true // It still lists if it comes back.
+	}
 	end, wasStale := s.reached(), s.stale()
 	if s.isImport() && s.State == api.SourceActive && !c.firstClaims() { // Release 0.4.1 held settling so, until all an import's events were in.
 		c.note(Notice{Code: LeaseTooLate, Source: name, From: max(end, c.FixedBefore), To: c.Clock})
@@ -148,7 +154,6 @@ func (c *core) retire(name string) *api.Error {
 		end = max(s.BackedUpAt, c.FixedBefore)
 		c.endStale(s, end)
 	}
-	c.endUnconfirmed(s, nil)
 	// A retired source's events are still taken, so it may have new leases.
 	if first := s.State != api.SourceRetired; c.Upgraded && (first || !c.replaying()) {
 		released := c.table.Retire(c.Position, name, end, c.FixedBefore)

@@ -6,12 +6,15 @@ import (
 )
 
 // unconfirmed has the acquires and routes from before a restore that a source has first sent after its listing. Either
-// it had yet to hear of them then, or they were over, and their ends went to the old cluster.
+// it had yet to hear of them then, or they were over, and their ends went to the old cluster. It also has those that
+// a fresh run has left out, and that are from after the time for which it has listed.
 //
 // Invariant: nothing settles from the first of them on, until they have their releases or the source has listed once more.
 type unconfirmed struct {
 	Events lease.Listing
 	From   hop.Time
+	// AskAfter is the progress that the source must have passed to know of them all.
+	AskAfter hop.Time
 }
 
 func (u unconfirmed) holdsFrom() hop.Time {
@@ -31,14 +34,14 @@ func (c *core) noteUnconfirmed(s *leaseSource, r *leaseRequest, since lease.Exte
 		events = lease.Listing{}
 	}
 	if from := min(s.Unconfirmed.holdsFrom(), c.table.NoteUnconfirmed(events, since, c.RestoredAt)); len(events) > 0 {
-		s.Unconfirmed = unconfirmed{Events: events, From: from}
+		s.Unconfirmed.Events, s.Unconfirmed.From = events, from
 	}
 }
 
 // askToConfirm makes a source stale once its unconfirmed events are all that it holds settling for, so that one listing does for many.
 func (c *core) askToConfirm(s *leaseSource, r *leaseRequest) {
 	u := &s.Unconfirmed
-	due := r.Last || max(s.Progress, r.CompleteBefore) > u.From && !c.awaitsNewcomers()
+	due := r.Last || max(s.Progress, r.CompleteBefore) > max(u.From, u.AskAfter) && !c.awaitsNewcomers()
 	if len(u.Events) == 0 || !due || s.stale() || s.Stopped() || r.EventsOnly {
 		return
 	}
@@ -48,10 +51,14 @@ func (c *core) askToConfirm(s *leaseSource, r *leaseRequest) {
 	}
 }
 
-// endUnconfirmed leaves to nobody those that a source has not listed.
-func (c *core) endUnconfirmed(s *leaseSource, listed lease.Listing) {
-	if len(s.Unconfirmed.Events) > 0 {
-		c.table.EndUnconfirmed(c.Position, s.Unconfirmed.Events, listed, s.Name, c.FixedBefore)
+// endUnconfirmed leaves to nobody those that a source has not listed, given the request that ends its listing.
+func (c *core) endUnconfirmed(s *leaseSource, r *leaseRequest) {
+	var next unconfirmed
+	if s.Restarted && !r.Last && !r.inEpoch() {
+		next.Events, next.From, next.AskAfter = c.table.PutOff(c.Listed, s.Name, max(r.CompleteBefore, s.reached()))
 	}
-	s.Unconfirmed = unconfirmed{}
+	if len(s.Unconfirmed.Events) > 0 {
+		c.table.EndUnconfirmed(c.Position, s.Unconfirmed.Events, c.Listed, s.Name, c.FixedBefore)
+	}
+	s.Unconfirmed = next
 }

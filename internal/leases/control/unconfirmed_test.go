@@ -50,10 +50,12 @@ func TestNoSecondListingIsAskedForLeasesThatHaveEndedOrAreNew(t *testing.T) {
 	s.want(2040, 800)
 }
 
-func TestRetiringASourceEndsWhatItHadYetToConfirm(t *testing.T) {
-	s := relisted(t, leased(1920, 1, "overtaken"))
+func TestARetiredSourceConfirmsWhenItComesBack(t *testing.T) {
+	s := relisted(t, leased(1920, 1, "overtaken"), leased(1920, 2, "holds"))
 	s.change(api.Retire, "sched")
-	s.wantHolders(1950, "door", "")
+	s.states("sched", 2030)
+	s.list("sched", door(), leased(1920, 2, "holds"))
+	s.wantHolders(1950, "door", "", "holds")
 }
 
 const lateAddresses, lateStart, lateEnd, lateness = 3, 1005, 1120, 30

@@ -67,9 +67,15 @@ func (t *Table) DoubtLeftOut(at Position, since Extent, now, fixedBefore hop.Tim
 		for _, r := range records {
 			acquired[r.time] = acquired[r.time] || !r.is(isRelease|isClaim)
 		}
+		former := slices.DeleteFunc(slices.Clone(records), func(r record) bool { return int(r.ref) > since.events })
+		lasts := map[string]hop.Time{}
+		for _, c := range appendTenures(nil, former) {
+			workload := string(former[c.first].workload)
+			lasts[workload] = max(lasts[workload], c.until)
+		}
 		for _, r := range releases {
 			next := sort.Search(len(turns), func(i int) bool { return turns[i].at > r.time })
-			if unknown := newPeriod(r.time, min(now, turns[next].at)); next > 0 && turns[next-1].givesWay(records) && !unknown.isEmpty() {
+			if unknown := newPeriod(r.time, min(now, turns[next].at, lasts[string(r.workload)])); next > 0 && turns[next-1].givesWay(records) && !unknown.isEmpty() {
 				rank := max(r.time-hop.Time(bit(!acquired[r.time])), 1) // It must not yield to the lease that it stands for.
 				claims = append(claims, doubtOf(r.addr, "(left out)", terms{Possible: unknown, Since: rank, Yields: yieldForGood}))
 			}

@@ -15,7 +15,7 @@ import (
 func (t *Table) NoteUnconfirmed(unconfirmed Listing, since Extent, before hop.Time) hop.Time {
 	from := hop.Forever
 	for r := range t.recordsSince(since) {
-		if !r.is(isRelease|isClaim|hasEnd|recalled) && r.party != 0 && r.time < before {
+		if !r.is(isRelease|isClaim|sighted|recalled) && r.party != 0 && r.time < before && before < r.end() {
 			unconfirmed[r.fingerprint()], from = true, min(from, r.from)
 		}
 	}
@@ -25,6 +25,29 @@ func (t *Table) NoteUnconfirmed(unconfirmed Listing, since Extent, before hop.Ti
 		}
 	}
 	return from
+}
+
+// PutOff spares a source's acquires and routes from a time on that its listing has left out. It returns
+// those that are then unconfirmed, and bounds for their times.
+func (t *Table) PutOff(listed Listing, source string, from hop.Time) (unconfirmed Listing, first, last hop.Time) {
+	id := t.sources.lookup(source)
+	unconfirmed, first = Listing{}, hop.Forever
+	putOff := func(fingerprint uint64, at hop.Time) {
+		if !listed[fingerprint] {
+			listed[fingerprint], unconfirmed[fingerprint], first, last = true, true, min(first, at), max(last, at)
+		}
+	}
+	for r := range t.recordsSince(Extent{}) {
+		if r.source == id && r.time >= from && r.party != 0 && !r.is(isRelease|isClaim|sighted) {
+			putOff(r.fingerprint(), r.time)
+		}
+	}
+	for _, r := range t.routes.records {
+		if r.Source == id && r.Event.Time >= from && t.standsUntil(&r) > r.From {
+			putOff(r.fingerprint(), r.Event.Time)
+		}
+	}
+	return t.StillUnconfirmed(unconfirmed, source), first, last
 }
 
 // StillUnconfirmed returns those of a source's that have no release.
