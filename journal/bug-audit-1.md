@@ -14,6 +14,6 @@ Two histories send the same requests: the sender had yet to hear of a lease that
 
 **Cost.** The first part caused [relists-1](bug-relists-1.md). The second costs most senders of late events another listing, and more if the cluster's first pause is shorter than their lateness. One that ignores the second `must_list` holds settling. Such a lease that only a later acquire has ended by then goes to nobody.
 
-**Left open.** Such an acquire still holds if it comes while the listing is awaited and without the old `cluster_id`, or from a source that has ended and stays so.
+**Left open.** Such an acquire still holds if it comes over plain HTTP while the listing is awaited and without the old `cluster_id`, or from a source that has stopped and stays so.
 
 **Test.** `TestARequestThatWasMeantForTheOldClusterIsNoPartOfAListing`, `TestWhatMayHaveEndedAtTheOldClusterCountsOnlyOnceItIsListed` and the generated `TestNoOrderOfEventsAcrossARestoreGivesAnAddressAWrongOwner` in `internal/leases/control`. The tester's script sent nothing after the late acquire, so its window now never settles. It passes once it goes on, and obeys `must_list`.

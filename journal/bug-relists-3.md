@@ -6,8 +6,10 @@
 
 **Cause.** A listing spared only leases with a release.
 
-**Fix.** It also spares those that the source had followed with another workload's acquire before the listing began. An acquire of the listing itself does not count: the release before it may be lost. Routes that the source had replaced or removed by then are spared in the same way.
+**Fix.** The address goes [to no range](bug-listings-1.md) for that time.
 
-**Cost.** The state keeps the position at which each source's listing began, and the routes that it had replaced by then. After a restore no replaced route is spared, so its port has no backend for that time.
+**Failed attempt.** Sparing the leases and routes that a later one had ended. That one may have overtaken a lost release, so a previous tenant became final ([tapes-2](bug-tapes-2.md)).
 
-**Test.** `TestAListingKeepsTheLeasesThatALaterAcquireHadEnded` and `TestAListingKeepsTheRoutesThatTheirSourceHadReplaced` in `internal/leases/control`.
+**Cost.** The replaced tenant's calls since the progress are unattributed, and a replaced route's unresolved.
+
+**Test.** `TestTheAddressOfALeaseThatAListingLeavesOutGoesToNoRangeUntilThen` in `internal/leases/control`.

@@ -6,7 +6,7 @@
 
 **Cause.** `List` was a listing only if the cluster had asked for one, and nothing asked after a restart. The new run's progress then vouched for events that only its predecessor had had.
 
-**Fix.** An unasked `List` first sends `relist`. A new `LeaseSource` sends `fresh` until it is answered. If the source has had other runs, the cluster takes no progress until it has listed, and `MustList` is true. Release 0.5.0's manual has programs check that after each `Send`, so they come right unchanged. If the earlier runs all ended, `Close` does in place of a listing, so a job that sends and closes goes on as before.
+**Fix.** An unasked `List` first sends `relist`. A new `LeaseSource` sends `fresh` until it is answered. If the source has had other runs, the cluster takes no progress until it has listed, and `MustList` is true. Release 0.5.0's manual has programs check that after each `Send`, so their leases come right unchanged. If the earlier runs all ended, `Close` does in place of a listing, so a job that sends and closes goes on as before.
 
 **Failed attempt.** Only telling programs, in the manual, to call `List` first.
 
