@@ -6,7 +6,7 @@
 
 **Cause.** Two nodes share only the boot of a third.
 
-**Fix.** Status names the refusal in a running node too, and an override takes the operator's word that both disks are right. A store does not keep its own boots, and nothing on it says which release restored it, so the refusal itself can't be avoided.
+**Fix.** Status names the refusal in a running node too, and an override takes the operator's word that both disks are right. A store does not keep its own boots, so the refusal itself can't be avoided if 0.4.0 or earlier restored it. Later restores are [spared](bug-shifts-4.md).
 
 **Cost.** That case still waits for an override.
 

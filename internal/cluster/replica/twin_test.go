@@ -9,10 +9,30 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
+	"github.com/leasemap/leasemap/internal/cluster/store"
 )
 
-// stopAsEarlierRelease stops all nodes, and returns copies of their disks, marked as an earlier release's.
-func (c *cluster) stopAsEarlierRelease() (disks []*sim.Disk) {
+// stopAsEarlierRelease is stopForUpgrade in a cluster that release 0.4.0 founded.
+func (c *cluster) stopAsEarlierRelease() []*sim.Disk {
+	c.t.Helper()
+	for _, n := range c.nodes {
+		n.Kill()
+		identity, _, err := store.ReadIdentity(n.Disk)
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		for i := range identity.View.Groups {
+			identity.View.Groups[i].VotersSince = 0
+		}
+		if err := identity.Save(n.Disk); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+	return c.stopForUpgrade()
+}
+
+// stopForUpgrade stops all nodes, and returns copies of their disks, marked as an earlier release's.
+func (c *cluster) stopForUpgrade() (disks []*sim.Disk) {
 	c.t.Helper()
 	for _, n := range c.nodes {
 		n.Kill()
@@ -178,4 +198,32 @@ func TestAnOverrideJoinsTwoDisksThatShareNoBoot(t *testing.T) {
 		}
 	}
 	c.write(late, keeper, 1)
+}
+
+func TestARestoreWithItsOwnIDRefusesNobodyAfterTheUpgrade(t *testing.T) {
+	c := restoreInZones(t, 1, "abcde", false)
+	c.settle()
+	for _, n := range c.nodes[3:] {
+		if err := c.await(func(done func(error)) { c.nodes[0].host.Drain(n.Addr, done) }); err != nil {
+			t.Fatal(err)
+		}
+		c.settle()
+		n.Kill()
+		c.Run(10 * time.Second)
+	}
+	for _, n := range c.nodes[:3] {
+		c.restart(n)
+		c.settle()
+	}
+	c.stopForUpgrade()
+	for _, n := range c.nodes {
+		c.start(n)
+		c.Run(5 * time.Second)
+	}
+	c.verify()
+	for _, m := range c.view().Members {
+		if len(m.Former) > 0 {
+			t.Errorf("%s has given up its store", m.Name)
+		}
+	}
 }

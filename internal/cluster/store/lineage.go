@@ -18,7 +18,7 @@ var ErrOtherLineage = errors.New("the disk is old, or from another restore of th
 //
 // Invariant: Boots has only openings of stores of this very cluster, so two lineages with a boot in common are of one cluster.
 type Lineage struct {
-	// Restored says that an earlier release restored the cluster, so that it may have a twin.
+	// Restored says that a release up to 0.4.0 restored the cluster, so that it may have a twin.
 	Restored bool
 	// Boots has those that members remembered as they were upgraded.
 	Boots []uint64
@@ -29,8 +29,10 @@ func FirstLineage(id Identity, view *roster.View, peers map[roster.StoreID]Openi
 	if id.View == nil {
 		return l, nil
 	}
-	// Only a restore makes a view in which no founder has a client address.
-	l.Restored = !slices.ContainsFunc(id.View.Members, func(m roster.Member) bool { return m.ClientAddr != "" })
+	// Only a restore makes a view in which no founder has a client address. A first view has had
+	// VotersSince from release 0.4.1 on, which also began to draw each restore's IDs.
+	l.Restored = !slices.ContainsFunc(id.View.Members, func(m roster.Member) bool { return m.ClientAddr != "" }) &&
+		!slices.ContainsFunc(id.View.Groups, func(p roster.Placement) bool { return p.VotersSince == 1 })
 	members := slices.DeleteFunc(slices.Clone(view.Members), func(m roster.Member) bool { return m.State == roster.Removed })
 	for _, m := range members[:min(len(members), roster.Copies)] { // Any two nodes have one of these as a peer.
 		if opening, met := peers[m.Store]; met {
