@@ -111,9 +111,9 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 	hadEnded := r != nil && r.Watch.Ended
 	ended, was := src.State == api.SourceEnded || src.Ending, watch{}
 	ordered := r != nil && s.Version >= version6
-	givenUp := ordered && r.Vacant.find(b.Seq) >= 0 // It was numbered before any end that the log has heard of.
+	givenUp := false // Such a batch was numbered before any end that the log has heard of.
 	if ordered {
-		was, src.Unordered = r.Watch, true
+		was, src.Unordered, givenUp = r.Watch, true, r.Vacant.find(b.Seq) >= 0
 		s.noteHearing(src, r, b, clock)
 		r.vacate(b)
 	}
@@ -137,7 +137,7 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 	}
 	switch {
 	case !ordered:
-	case ended && (givenUp || src.wasDelayed(r, &was, b)):
+	case ended && cmp.Or(givenUp, src.wasDelayed(r, &was, b)):
 		src.Hear(progress.Request{Last: src.ends(true, false)}, s.Uptime)
 	case src.awaitsNextRun(&before, r, &was, b):
 		src.Source, src.Ending = before, false
