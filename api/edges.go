@@ -44,6 +44,8 @@ type EdgesAnswer struct {
 	Failures
 	// Unrelayed lists the calls that go into a middlebox and get no further, also those whose edges end before their callee.
 	Unrelayed []Unrelayed `json:"unrelayed,omitempty"`
+	// TotalUnrelayed counts them before the limit.
+	TotalUnrelayed int `json:"total_unrelayed,omitempty"`
 	// UnreadySince is set if the callee had no ready workloads at the end of the range.
 	UnreadySince time.Time `json:"unready_since,omitzero"`
 	// Backends names the services that the callee leads to, if it is a front. Its calls that get through are counted there.

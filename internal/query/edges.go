@@ -89,7 +89,7 @@ func (e *Engine) edgesAnswer(r *reading, edges, relays []shard.Edge, found []*st
 		}
 	}
 	a.QuietCallers, a.TotalQuiet = r.listQuiet(f.Limit)
-	a.Unrelayed = r.listUnrelayed(f.Limit)
+	a.Unrelayed, a.TotalUnrelayed = r.listUnrelayed(f.Limit)
 	r.countLikely(a, edges, end, f.Limit)
 	if f.Confirmed != nil {
 		edges = slices.DeleteFunc(edges, func(e shard.Edge) bool { return e.Confirmed != *f.Confirmed })

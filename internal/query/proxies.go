@@ -17,7 +17,7 @@ import (
 // A call that a proxy refuses is never relayed, so no hop shows what it was meant for. Only a window in which
 // the proxy carried calls shows its backends, since in others its hops may be its own. Invariant: a refusal may
 // have been meant for any service that the proxy relayed to in the last such window or since, however long
-// ago that was. While a port refuses, that window is no later than its own last one, since any other port may be
+// ago that was. While some ports refuse, that window is no later than their last one, since any other port may be
 // the proxy's own, as that of its metrics is. journal/targets-of-rejected-calls.md has the reasons.
 
 const (
@@ -286,12 +286,13 @@ func (p *proxyPast) relayings(known []collapse.Door) (all []relaying) {
 		for _, port := range refused[w] {
 			refusing[port] = w + refusingFor
 		}
-		since := lastCarried[whole]
+		var stopped hop.Window // The last that was carried by a port that has refused ever since.
 		for port, end := range refusing {
-			if last, has := lastCarried[port]; has && w < end {
-				since = min(since, last)
+			if w < end && lastCarried[port] < end-refusingFor {
+				stopped = max(stopped, lastCarried[port])
 			}
 		}
+		since := min(lastCarried[whole], cmp.Or(stopped, w))
 		doors := slices.DeleteFunc(slices.Clone(known), func(d collapse.Door) bool { return until[d] <= since })
 		if len(doors) > 0 && (len(all) == 0 || !slices.Equal(doors, all[len(all)-1].doors)) {
 			all = append(all, relaying{w, doors})

@@ -2,6 +2,7 @@ package query
 
 import (
 	"slices"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -15,6 +16,8 @@ import (
 // stoppedProbes has how far each flow source that is not at work had got. It is immutable.
 type stoppedProbes struct {
 	reached []hop.Window
+	// blank is when the last of those with no progress was heard of. Declaring a source again erases how far it had got by then.
+	blank   hop.Window
 	missing error
 }
 
@@ -29,8 +32,12 @@ func (e *Engine) readStoppedProbes(done func(*stoppedProbes)) {
 					found.missing = refusal
 				}
 				for _, s := range sources {
-					if hadNothing := s.State == api.SourceEnded && hop.At(s.Progress) == 0; s.State != api.SourceActive && !hadNothing {
-						found.reached = append(found.reached, hop.At(s.Progress).Window())
+					switch reached := hop.At(s.Progress); {
+					case s.State == api.SourceActive:
+					case reached > 0:
+						found.reached = append(found.reached, reached.Window())
+					default:
+						found.blank = max(found.blank, hop.At(now.Add(-time.Duration(s.IdleSeconds)*time.Second)).Window())
 					}
 				}
 				finish()
@@ -42,8 +49,8 @@ func (e *Engine) readStoppedProbes(done func(*stoppedProbes)) {
 // mayBeUnwatched reports whether a middlebox's flows may have gone unreported from a window on.
 func (s *relaySearcher) mayBeUnwatched(middlebox hop.ServiceID, since hop.Window, probes *stoppedProbes) bool {
 	settings := s.r.view.Settings.WithDefaults()
-	near := func(w hop.Window) bool { // A source's progress may be behind its newest flow, and it has none once it is declared again.
-		return w == 0 || (since-1).Start().Add(-settings.Slack).Window() <= w && w < since+hop.WindowSetSpan
+	near := func(w hop.Window) bool { // A source's progress may be behind its newest flow.
+		return (since-1).Start().Add(-settings.Slack).Window() <= w && w < since+hop.WindowSetSpan
 	}
 	hides := func(n control.Notice) bool {
 		return n.From.Window() < since+hop.WindowSetSpan && slices.Contains([]control.NoticeCode{control.SourcesSilent, control.FlowsLost, control.ProbeBlind, control.Restored}, n.Code) &&
@@ -51,5 +58,6 @@ func (s *relaySearcher) mayBeUnwatched(middlebox hop.ServiceID, since hop.Window
 	}
 	unprobed, _ := s.cfg.Node.Unprobed(s.r.names.Name(middlebox), false, control.Span{From: since.Start(), To: s.final.Start()})
 	forgotten := since.Start() < s.r.now.Add(-settings.DuplicateMemory)
-	return unprobed || forgotten || probes.missing != nil || slices.ContainsFunc(probes.reached, near) || slices.ContainsFunc(s.r.view.NoticesIn(since.Start(), s.final.Start()), hides)
+	return unprobed || forgotten || probes.blank >= since-1 ||
+		slices.ContainsFunc(probes.reached, near) || slices.ContainsFunc(s.r.view.NoticesIn(since.Start(), s.final.Start()), hides)
 }

@@ -76,7 +76,7 @@ func (r *reading) markUnrelayed(edge *api.Edge, e *shard.Edge) {
 	}
 }
 
-func (r *reading) listUnrelayed(limit int) (list []api.Unrelayed) {
+func (r *reading) listUnrelayed(limit int) (list []api.Unrelayed, total int) {
 	m := r.matcher()
 	for _, u := range r.unrelayed {
 		if !u.unseen && (m.path(u.way.Pair, u.way.Via) || m.service(u.target)) {
@@ -86,7 +86,8 @@ func (r *reading) listUnrelayed(limit int) (list []api.Unrelayed) {
 	slices.SortFunc(list, func(a, b api.Unrelayed) int {
 		return cmp.Or(strings.Compare(a.Caller, b.Caller), strings.Compare(a.Callee, b.Callee), strings.Compare(a.Behind, b.Behind), a.Since.Compare(b.Since))
 	})
-	return head(slices.Compact(list), limit)
+	list = slices.Compact(list)
+	return head(list, limit), len(list)
 }
 
 // unrelayedCalls returns those to the services asked about whose edges end before them.

@@ -145,6 +145,8 @@ type legReading struct {
 	from   hop.Window
 	relays []shard.Edge
 	edges  []*shard.Edge
+	// fed has the relays into a proxy from middleboxes that none of the edges passes. They are calls too.
+	fed []*shard.Edge
 	// uncounted means that it has relays that are late or witnessed.
 	uncounted bool
 }
@@ -202,7 +204,19 @@ func (s *relaySearcher) byLeg(legs []shard.Pair, all []*reading) map[shard.Pair]
 			}
 		}
 	}
+	relays := all[0].relays()
+	for leg, l := range found {
+		l.noteFed(leg, relays)
+	}
 	return found
+}
+
+func (l *legReading) noteFed(leg shard.Pair, relays []shard.Edge) {
+	for _, relay := range into(relays, leg.Caller()) {
+		if leg.Callee() == shard.Any && !slices.ContainsFunc(l.edges, func(e *shard.Edge) bool { return e.Via.Contains(relay.Pair.Caller()) }) {
+			l.fed = append(l.fed, &relay)
+		}
+	}
 }
 
 // called returns a bit for each of a short reading's windows in which the edges' calls were taken.
@@ -222,9 +236,12 @@ func (l *legReading) aside() (services []hop.ServiceID) {
 	if lost := into(l.relays, hop.Unattributed); len(lost) == 0 || lost[0].Failed < lost[0].Flows || bits.OnesCount32(uint32(lost[0].Windows[0])) < minUnrelayed {
 		return nil
 	}
+	const lately = hop.WindowSetSpan - minUnrelayed
 	for _, relay := range l.relays {
 		had := relay.Windows[0].From(l.from)
-		if untilLast := uint32(1<<bits.Len32(had) - 1); relay.Pair.Callee() != hop.Unattributed && !keepsUp(had, l.called()&untilLast) {
+		// An old backend kept up until its last flow, and a new one has since its first, or lately if it was a standby.
+		untilLast, fromFirst := l.called()&(1<<bits.Len32(had)-1), l.called()>>bits.TrailingZeros32(had)
+		if relay.Pair.Callee() != hop.Unattributed && !keepsUp(had, untilLast) && !keepsUp(had, fromFirst) && !keepsUp(had>>lately, l.called()>>lately) {
 			services = append(services, relay.Pair.Callee())
 		}
 	}
@@ -253,7 +270,7 @@ func (s *relaySearcher) keepSilent(done func()) {
 					u.alone &^= relay.Windows[0].From(l.from)
 				}
 			}
-			for _, e := range l.edges {
+			for _, e := range slices.Concat(l.edges, l.fed) {
 				u.callers[e.Pair.Caller()] = u.callers[e.Pair.Caller()] || e.Last >= s.final-2*minUnrelayed
 			}
 			if l.uncounted || !s.isAloneSince(u, l.from+hop.Window(bits.Len32(served))) {
@@ -406,7 +423,7 @@ func (s *relaySearcher) keptUpWith(leg shard.Pair, before *legReading) (targets 
 // which the middlebox answers itself. With no route, any number may be to a port of its own, so the others must have made next to none.
 func (u *suspect) isNeeded(leg shard.Pair, before *legReading) bool {
 	var theirs, all int64
-	for _, e := range before.edges {
+	for _, e := range slices.Concat(before.edges, before.fed) {
 		if all += e.Flows; u.callers[e.Pair.Caller()] {
 			theirs += e.Flows
 		}
@@ -441,6 +458,7 @@ func (s *relaySearcher) findUnseen(done func()) {
 			return
 		}
 		s.readStoppedProbes(func(probes *stoppedProbes) {
+			s.r.miss(probes.missing)
 			for leg, u := range silent {
 				u.unseen = s.mayBeUnwatched(leg.Caller(), max(u.since, u.tried), probes)
 			}

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -138,6 +139,19 @@ func TestAStoppedRelayHitsNoBackendOfAFrontsOtherPort(t *testing.T) {
 func TestAProbeThatIsAwaitedAgainMayHaveBeenTheGateways(t *testing.T) {
 	n := newUnrelayed(func(at int) bool { return at > 400 })
 	n.Parts[0].Rows = slices.DeleteFunc(n.Parts[0].Rows, func(row querytest.Row) bool { return row.Pair.Callee() == n.ID("cart") })
-	n.Sources = []api.Source{{State: api.SourceSilent, Progress: time.Unix(0, 0)}}
-	want(t, len(edgesOf(t, n, Filter{Callee: "checkout"}).Unrelayed), "0")
+	for _, state := range []api.SourceState{api.SourceSilent, api.SourceEnded, api.SourceRetired} {
+		for idle, stranded := range map[float64]string{100: "0", 3000: "1"} {
+			n.Sources = []api.Source{{State: state, Progress: time.Unix(0, 0), IdleSeconds: idle}}
+			want(t, len(edgesOf(t, n, Filter{Callee: "checkout"}).Unrelayed), stranded)
+		}
+	}
+	n.NoLeader = errors.New("an election")
+	want(t, edgesOf(t, n, Filter{Callee: "checkout"}).Partial, "true")
+}
+
+func TestStrandedCallsAreCountedBeforeTheLimit(t *testing.T) {
+	n := newUnrelayed(func(at int) bool { return at > 400 })
+	n.Add(0, ago(130), 1, "mobile", "gw", "checkout")
+	a := edgesOf(t, n, Filter{Callee: "checkout", Limit: 1})
+	want(t, []int{len(a.Unrelayed), a.TotalUnrelayed}, "[1 2]")
 }

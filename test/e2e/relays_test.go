@@ -189,3 +189,43 @@ func (c *chainEpisode) check(v *verdicts) {
 		v.breach("wrong victims", "the radius has %v", hit)
 	}
 }
+
+func TestAProxysFailoverIdlenessAndFormerBackendPageNobody(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	story := func(seed uint64) *episode {
+		c := &episode{seed: seed, layout: byProxy, callers: 2, history: h, addresses: map[string]netip.Addr{}}
+		c.lease()
+		return c
+	}
+	failover, idle, former := story(0), story(1), story(2)
+	for at := 0.0; at < historyEnd; at++ {
+		// A standby takes over after 20 s, and the proxy goes on checking an address that nobody has.
+		failover.relay(at, 80, "caller0", "lb")
+		died := at >= settledEnd-100
+		if failover.flow(at, 80, "lb", map[bool]string{false: "pod0", true: "moved"}[died], died, false); at >= settledEnd-80 {
+			failover.relay(at, 80, "lb", "search")
+		}
+		// Calls by a gateway with no route end.
+		if at < 900 {
+			idle.relay(at, 80, "caller0", "gw0", "lb", "pod0")
+		}
+		// A metrics port closes, the backend is replaced, and the new one dies.
+		if former.flow(at, 80, "caller0", "lb", at >= 1400, false); at < 1400 {
+			former.relay(at, 80, "lb", map[bool]string{false: "pod0", true: "search"}[at >= 600])
+		}
+		if int(at)%15 == 0 {
+			idle.relay(at, 9100, "tv", "lb")
+			former.flow(at, 9100, "tv", "lb", at >= 300, false)
+		}
+	}
+	v := &verdicts{cluster: h.play(t), episode: failover}
+	if a := lastMinutes[api.EdgesAnswer](v, "edges", settledEnd, "caller", failover.caller(0)); len(a.Unrelayed) > 0 {
+		t.Errorf("after the failover, %v are stranded", a.Unrelayed)
+	}
+	for service, due := range map[string]bool{idle.name("app"): false, former.name("app"): false, former.name("search"): true} {
+		if v.pages(service, settledEnd) != due {
+			t.Errorf("that %s pages is not %v", service, due)
+		}
+	}
+}

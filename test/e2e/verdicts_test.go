@@ -73,8 +73,10 @@ func (h *incidentHistory) play(t *testing.T) *cluster {
 	}
 	ok[api.LeaseResponse](c, "/v1/leases", api.LeaseRequest{Source: "scheduler", CompleteBefore: h.at(settledEnd), Events: []api.Event{}})
 	c.edges(h.start, h.at(settledEnd), final)
-	if status, text := c.call("/v1/flows", api.FlowRequest{Source: "straggler", Run: "r", Seq: 1, Last: true, Flows: h.late}); len(h.late) > 0 && status != http.StatusAccepted {
-		t.Fatalf("the late batch got %d %s", status, text)
+	if len(h.late) > 0 {
+		if status, text := c.call("/v1/flows", api.FlowRequest{Source: "straggler", Run: "r", Seq: 1, Last: true, Flows: h.late}); status != http.StatusAccepted {
+			t.Fatalf("the late batch got %d %s", status, text)
+		}
 	}
 	for sent, node := time.Now(), 0; node < c.Nodes(); node++ {
 		c.edges(h.start, h.at(settledEnd), func(a api.EdgesAnswer) bool {

@@ -134,7 +134,13 @@ func (n *Node) View() *control.View { return n.Control }
 func (n *Node) Leases() *lease.Table { return n.Table }
 
 // FlowSources implements query.Node.
-func (n *Node) FlowSources(done func([]api.Source, *api.Error)) { done(n.Sources, nil) }
+func (n *Node) FlowSources(done func([]api.Source, *api.Error)) {
+	if n.NoLeader != nil {
+		done(nil, api.Errorf(api.CodeUnavailable, "%v", n.NoLeader))
+		return
+	}
+	done(n.Sources, nil)
+}
 
 // HoldsShard is true of every shard.
 func (*Node) HoldsShard(int) bool { return true }

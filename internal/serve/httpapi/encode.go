@@ -55,6 +55,9 @@ func encodeEdges(a *api.EdgesAnswer) []byte {
 	if len(a.Unrelayed) > 0 {
 		out = appendList(out, `,"unrelayed":`, a.Unrelayed, appendMarshaled)
 	}
+	if a.TotalUnrelayed != 0 {
+		out = appendInt(out, `,"total_unrelayed":`, a.TotalUnrelayed)
+	}
 	if !a.UnreadySince.IsZero() {
 		out = times.append(append(out, `,"unready_since":`...), a.UnreadySince)
 	}

@@ -36,7 +36,7 @@ declare namespace api {
   interface LateHop { caller: string; callee: string; flows: number; failed: number }
   interface Unrelayed { caller: string; callee: string; behind: string; since: string }
   interface EdgesAnswer extends Coverage, Failures {
-    unrelayed?: Unrelayed[];
+    unrelayed?: Unrelayed[]; total_unrelayed?: number;
     likely_real: Edge[]; total_likely_real: number; total_likely_ghosts: number;
     total: number; flows: number; unconfirmed: number; unattributed_flows: number; total_possible: number; total_relays: number; total_late: number;
     edges: Edge[]; relays: Relay[]; possible_callers: PossibleCaller[]; late: LateHop[]; suggestions?: string[];

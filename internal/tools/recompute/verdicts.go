@@ -262,7 +262,7 @@ type proxyPast struct {
 }
 
 // noteSent adds the window's hops to pasts. It returns where each proxy has sent to since it last carried a caller's
-// flows, and since each port did that has refused any in the last 32 windows.
+// flows, and since any port did that has only refused after that, up to the last 32 windows.
 func (c collapser) noteSent(hops map[wireHop]int64, pasts map[string]*proxyPast) map[string][]stop {
 	of := func(proxy string) *proxyPast {
 		if pasts[proxy] == nil {
@@ -295,11 +295,14 @@ func (c collapser) noteSent(hops map[wireHop]int64, pasts map[string]*proxyPast)
 	}
 	lastSent := map[string][]stop{}
 	for proxy, p := range pasts {
-		since := p.carried[0]
+		var since time.Time
 		for port, last := range p.carried {
-			if c.start.Sub(p.refused[port]) < 32*WindowLength && last.Before(since) {
+			if c.start.Sub(p.refused[port]) < 32*WindowLength && last.Before(p.refused[port]) && last.After(since) {
 				since = last
 			}
+		}
+		if since.IsZero() || p.carried[0].Before(since) {
+			since = p.carried[0]
 		}
 		lastSent[proxy] = slices.DeleteFunc(slices.Clone(p.stops), func(to stop) bool { return p.sent[to].Before(since) })
 	}

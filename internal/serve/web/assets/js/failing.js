@@ -42,11 +42,12 @@ function pastEnd(answer) {
   return last > 0 && (answer.stale || Date.parse(answer.as_of) - last > currentMillis) && clock(last);
 }
 
-/** Lists the calls that go through a middlebox whose relays are failing, or have stopped. @param {api.Failures & {unrelayed?: api.Unrelayed[]}} answer @returns {Behind} */
+/** Lists the calls that go through a middlebox whose relays are failing, or have stopped. @param {api.Failures & Pick<api.EdgesAnswer, "unrelayed" | "total_unrelayed">} answer @returns {Behind} */
 function hitCalls(answer) {
   const { rows, total } = callsBehind(failingNow(answer).filter((f) => !f.spared));
   const stranded = (answer.unrelayed ?? []).filter((u) => !rows.some((call) => call.caller === u.caller && call.relay.caller === u.behind));
-  return { rows: [...rows, ...stranded.map((u) => ({ ...u, relay: { caller: u.behind, since: u.since } }))], total: total + stranded.length };
+  const unlisted = (answer.total_unrelayed ?? 0) - (answer.unrelayed?.length ?? 0);
+  return { rows: [...rows, ...stranded.map((u) => ({ ...u, relay: { caller: u.behind, since: u.since } }))], total: total + stranded.length + unlisted };
 }
 
 /** Counts the callers among those, as far as the rows show that some have several. @param {api.Failures} answer */
