@@ -10,6 +10,7 @@
 | A backend that was replaced long ago had a failing ratio (legs-5) | A closed metrics port kept the proxy's backends from then on | The port that stopped last decides |
 | The map undercounted the stranded callers (legs-7) | Their list had a limit and no total | `total_unrelayed` |
 | A scrape in an election had no outage (legs-8) | A list of sources that could not be read excused the gateway | The answer is partial |
+| A port to a service was taken for one to its front (legs-9) | The front of an edge was guessed from the routes | It is kept (`TestAPortToAServiceIsNotTakenForOneToItsFront`) |
 
 **Left.** A source with no progress that is retired during an outage still excuses it, since nothing records whether it once had some (legs-4). A proxy's dead backend is not told once its last other call is over 5 minutes old (legs-3).
 

@@ -1,13 +1,15 @@
-# wires-4: a dead service behind a gateway raised no alert if its callers were nodes
+# wires-4: restarting a static source gave an address back to its previous tenant
 
 **Found by** a tester, as wires-4.
 
-**Showed.** A node went on calling a dead service through a gateway for 20 minutes. The answer said that it was hit, and no alert fired.
+**Showed.** A second source had taken over a line's address. The static source was restarted with its file unchanged, and the calls went to the line again for good, with no notice.
 
-**Cause.** `LeasemapCallsNotRelayed` leaves nodes out, and their own alert read only the failing ratio.
+**Cause.** A static source acquired every line anew at each start, in case another source had ended its lease. That ended the other's.
 
-**Fix.** `LeasemapNodeCallsFailing` also takes their calls that are not relayed.
+**Fix.** It renews only at a map that does not know it, or that is of release 0.4.0 and so can't say which addresses are vacant. Elsewhere it takes back the vacant ones, as it does while it runs.
 
-**Cost.** None.
+**Cost.** A restart no longer takes an address from another source's lease that has no end. Release that lease, or take the line out and put it back.
 
-**Test.** "a node's calls that are not relayed are told after a long spell" in `deploy/prometheus/rules_test.yaml`, which fails without the fix.
+**Test.** `TestRestartedLineEndsNoLeaseOfItsSuccessor` in `agent/internal/ledger`.
+
+**Since 0.5.0** [the agents send claims](agent-claims.md). The fix and the tests above describe the code before that.

@@ -1,15 +1,13 @@
-# wires-6: a long range put one port's callers behind another's outage
+# wires-6: calls that NAT sent to 127.0.0.1 were missing
 
-**Found by** a tester, as wires-6. Release 0.5.0 did not name the wrong caller.
+**Found by** a tester, as wires-6.
 
-**Showed.** One port between two gateways was refused for 90 s. Over an hour, the callers of a healthy port "were hit".
+**Showed.** A machine published a process on loopback through `route_localnet`. The calls of an outsider and of its own container were missing, with no notice.
 
-**Cause.** The range diluted the port's failures, so the row was of the whole relay, and every edge on that was behind it.
+**Cause.** A call was left out if its callee after NAT was on loopback, whatever was dialled.
 
-**Fix.** Nobody is behind such a row whose route had flows and no failure.
+**Fix.** One that came in by a link is kept. It ends at the socket that was dialled if that is the machine's, as the caller's probe would have it, and otherwise at the machine's address, as after a redirect.
 
-**Left.** If the port is quiet, its brief outage has no row in a long range. A healthy port with a stray failure is still behind the row. Both need ended outages to be sought by route.
+**Cost.** A route lookup for each such call to an address that is not the machine's. The machine's own calls that NAT sends to loopback are still left out.
 
-**Cost.** None.
-
-**Test.** `TestALongRangePutsNobodyBehindTheOutageOfAnotherPort` in `test/e2e`, which fails without the fix.
+**Test.** `TestCallThatNATSendsToLoopbackEndsAtTheMachine` in `agent/internal/probe`.

@@ -45,8 +45,9 @@ type failure struct {
 	// ended, unless empty, is its latest outage, and brief means that it is listed only for that.
 	ended stretch
 	brief bool
-	// byPort, unless nil, has the routes that a relay into a gateway is narrowed to. Otherwise nobody on wellPorts is behind it.
-	byPort, wellPorts []collapse.Via
+	// byPort, unless nil, has the routes that a relay into a gateway is narrowed to. Routes has the rows of all. Nobody is behind one that had no failure.
+	byPort []collapse.Via
+	routes map[collapse.Via][]shard.Edge
 	// unrecovered and spared are as in api.Failing.
 	unrecovered, spared bool
 	rejection
@@ -143,11 +144,11 @@ func (e *Engine) findBehindRelays(r *reading, relays, edges []shard.Edge, done f
 }
 
 // putBehind gives the failures of some relays the edges that go on by them.
-func (p *plan) putBehind(rows map[shard.Pair]*failure, edges []shard.Edge) {
+func (r *reading) putBehind(rows map[shard.Pair]*failure, edges []shard.Edge) {
 	for n := 0; n < len(edges) && len(rows) > 0; n++ {
 		edge := &edges[n]
 		for i := range edge.Via.Len() {
-			if f := rows[relayOf(edge, i)]; f != nil && (edge.Confirmed || !f.Confirmed) && p.takesPorts(edge, i, f) {
+			if f := rows[relayOf(edge, i)]; f != nil && (edge.Confirmed || !f.Confirmed) && r.takesPorts(edge, i, f) {
 				f.behind = append(f.behind, *edge)
 			}
 		}
@@ -292,14 +293,14 @@ func (r *reading) carriedBy(relays []shard.Edge, others []failure) (carried ends
 }
 
 // spareAmongAll judges again the failures that spare a question's edges. Their relays must be enough for every caller, in any view.
-func (p *plan) spareAmongAll(found []failure, all []shard.Edge) {
+func (r *reading) spareAmongAll(found []failure, all []shard.Edge) {
 	rows := map[shard.Pair]*failure{}
 	for _, f := range found {
 		if f.behind = nil; f.spared {
 			rows[f.Pair] = &f
 		}
 	}
-	p.putBehind(rows, all)
+	r.putBehind(rows, all)
 	for i := range found {
 		if f := rows[found[i].Pair]; f != nil && found[i].spared && len(f.behind) > 0 {
 			found[i].spared = f.carriesAll()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
@@ -18,7 +19,7 @@ func (p *plan) endsAtFront(e *shard.Edge) bool {
 // followPastFronts fills in the reading's pastFronts and shortOfCallee, and adds to its beyondFronts.
 func (a *attemptReader) followPastFronts() {
 	r, q := a.r, &a.r.question
-	r.pastFronts, r.shortOfCallee = nil, nil
+	r.pastFronts, r.shortOfCallee, r.toFronts = nil, nil, map[shard.Edge]collapse.Via{}
 	wanted := map[shard.Edge][]course{}
 	for i := range a.attempts {
 		row := &a.attempts[i].Edge
@@ -41,6 +42,7 @@ func (a *attemptReader) followPastFronts() {
 		}
 		for _, c := range wanted[key] {
 			onward := shard.Edge{Pair: shard.NewPair(row.Pair.Caller(), c.target), Via: c.via, Counts: served(row.Counts), Confirmed: a.confirmed[row.Way()]}
+			r.toFronts[onward] = row.Via + collapse.NewVia(row.Pair.Callee())
 			if r.pastFronts = append(r.pastFronts, onward); !r.listsEveryEdge() && (q.AllCallees() || !r.reaches(row)) {
 				r.beyondFronts.add(callOf(&onward, api.Unresolved), onward.Total)
 			}

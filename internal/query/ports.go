@@ -3,7 +3,6 @@ package query
 import (
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
@@ -28,21 +27,19 @@ func (p *plan) routeOf(stops collapse.Via) collapse.Via {
 }
 
 // takesPorts reports whether an edge that leaves its i'th middlebox by a failure's relay takes one of its ports.
-func (p *plan) takesPorts(e *shard.Edge, i int, f *failure) bool {
-	if f.byPort == nil {
-		return f.wellPorts == nil || !p.takesRoute(e, i, f.wellPorts)
+func (r *reading) takesPorts(e *shard.Edge, i int, f *failure) bool {
+	if f.routes == nil {
+		return true
 	}
-	return p.takesRoute(e, i, f.byPort)
-}
-
-func (p *plan) takesRoute(e *shard.Edge, i int, routes []collapse.Via) bool {
-	stops := e.Via.From(i+1) + collapse.NewVia(e.Pair.Callee())
-	return slices.Contains(routes, p.routeOf(stops)) || slices.ContainsFunc(routes, func(route collapse.Via) bool {
-		// An edge that has been followed past a front has the backend in its place.
-		last := route.Len() - 1
-		return last < stops.Len() && strings.HasPrefix(string(stops), strings.TrimSuffix(string(route), string(route.From(last)))) &&
-			p.roleOf(route.At(last)) == hop.Plain && slices.Contains(p.routers([]hop.ServiceID{stops.At(last)}), route.At(last))
-	})
+	stops := e.Via + collapse.NewVia(e.Pair.Callee())
+	if toFront := r.toFronts[*e]; i+2 < toFront.Len() {
+		stops = toFront
+	}
+	route := r.routeOf(stops.From(i + 1))
+	if f.byPort != nil {
+		return slices.Contains(f.byPort, route)
+	}
+	return f.routes[route] == nil || sumRows(f.routes[route]).Failed > 0
 }
 
 // findByPort passes on the failures among sorted relays.
@@ -73,27 +70,17 @@ func (e *Engine) findByPort(r *reading, relays []shard.Edge, done func([]failure
 			rows := narrowed(routes[relays[i].Pair])
 			if rows == nil {
 				for _, f := range r.appendFailures(nil, relays[i:i+1]) {
-					f.wellPorts = wellRoutes(routes[f.Pair])
+					f.routes = routes[f.Pair]
 					found = append(found, f)
 				}
 			}
 			for _, f := range rows {
-				f.Confirmed = relays[i].Confirmed
+				f.Confirmed, f.routes = relays[i].Confirmed, routes[f.Pair]
 				found = append(found, f)
 			}
 		}
 		done(found)
 	})
-}
-
-// wellRoutes returns those that had flows, and no failure.
-func wellRoutes(routes map[collapse.Via][]shard.Edge) (well []collapse.Via) {
-	for route, rows := range routes {
-		if sumRows(rows).Failed == 0 {
-			well = append(well, route)
-		}
-	}
-	return well
 }
 
 // sumPorts adds to sums those of some failures by port, in the windows [from, to).

@@ -71,6 +71,8 @@ type reading struct {
 	unseen map[shard.Pair]bool
 	// pastFronts has, in order, how its edges that reach a front through a middlebox go on. Carrying has the relays on its edges that it does not pick.
 	pastFronts, carrying []shard.Edge
+	// toFronts has, for each of pastFronts, the stops of the edge that ended at the front.
+	toFronts map[shard.Edge]collapse.Via
 	// shortOfCallee has the edges that end at a front or a proxy which may lead to its callees.
 	shortOfCallee []shard.Edge
 	// ended has what findEnded has found.

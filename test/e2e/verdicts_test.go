@@ -367,3 +367,26 @@ func TestALongRangePutsNobodyBehindTheOutageOfAnotherPort(t *testing.T) {
 		}
 	}
 }
+
+func TestAPortToAServiceIsNotTakenForOneToItsFront(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	c := &episode{layout: byGatewayChain, callers: 2, history: h, addresses: map[string]netip.Addr{}}
+	c.lease()
+	for _, step := range [][2]string{{"gw0", "gw1"}, {"gw1", "vip"}, {"vip", "app"}} {
+		c.route(step[0], 82, step[1])
+	}
+	for at := 0.0; at < historyEnd; at++ {
+		for i, refused := range []bool{900 <= at && at < 920, at >= 1600} {
+			c.relay(at, uint16(80+2*i), fmt.Sprint("caller", i), "gw0")
+			c.flow(at, uint16(80+2*i), "gw0", "gw1", refused, false)
+		}
+	}
+	cluster := h.play(t)
+	for i, span := range [][2]float64{{0, 1500}, {1500, settledEnd}} {
+		rows := fresh[api.EdgesAnswer](cluster, "edges", h.at(span[0]), h.at(span[1]), "callee", c.name("app")).Failing
+		if len(rows) != 1 || !slices.Equal(rows[0].Behind, []string{c.caller(i)}) {
+			t.Errorf("the outage of %s has %+v", c.caller(i), rows)
+		}
+	}
+}

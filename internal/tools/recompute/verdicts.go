@@ -261,6 +261,19 @@ type proxyPast struct {
 	carried, refused map[uint16]time.Time
 }
 
+func (p *proxyPast) since(now time.Time) time.Time {
+	var since time.Time
+	for port, last := range p.carried {
+		if now.Sub(p.refused[port]) < 32*WindowLength && last.Before(p.refused[port]) && last.After(since) {
+			since = last
+		}
+	}
+	if since.IsZero() || p.carried[0].Before(since) {
+		since = p.carried[0]
+	}
+	return since
+}
+
 // noteSent adds the window's hops to pasts. It returns where each proxy has sent to since it last carried a caller's
 // flows, and since any port did that has only refused after that, up to the last 32 windows.
 func (c collapser) noteSent(hops map[wireHop]int64, pasts map[string]*proxyPast) map[string][]stop {
@@ -295,15 +308,7 @@ func (c collapser) noteSent(hops map[wireHop]int64, pasts map[string]*proxyPast)
 	}
 	lastSent := map[string][]stop{}
 	for proxy, p := range pasts {
-		var since time.Time
-		for port, last := range p.carried {
-			if c.start.Sub(p.refused[port]) < 32*WindowLength && last.Before(p.refused[port]) && last.After(since) {
-				since = last
-			}
-		}
-		if since.IsZero() || p.carried[0].Before(since) {
-			since = p.carried[0]
-		}
+		since := p.since(c.start)
 		lastSent[proxy] = slices.DeleteFunc(slices.Clone(p.stops), func(to stop) bool { return p.sent[to].Before(since) })
 	}
 	return lastSent
