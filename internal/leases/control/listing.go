@@ -51,7 +51,8 @@ func (c *core) followFreshRun(r *leaseRequest) {
 		return
 	}
 	switch s := &c.Sources[i]; {
-	case !s.isLive() || slices.ContainsFunc(s.Order.Runs, func(run leaseRun) bool { return run.Name == r.Run }):
+	case s.isImport(), !s.isLive() && len(s.Order.Runs) == 0:
+	case slices.ContainsFunc(s.Order.Runs, func(run leaseRun) bool { return run.Name == r.Run }):
 	case s.stale() || s.State == api.SourceActive,
 		s.State != api.SourceEnded && slices.ContainsFunc(s.Order.Runs, func(run leaseRun) bool { return run.EndedAt == 0 }):
 		r.Relist, s.Restarted = true, s.Restarted || !s.stale() && !s.Unlisted

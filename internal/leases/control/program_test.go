@@ -341,3 +341,16 @@ func TestAfterARestartAListDecidesNothingFromAfterItsTime(t *testing.T) {
 		d.want(900, unset)
 	}
 }
+
+func TestAfterARestartASourceThatWasRetiredAsItCameBackMustList(t *testing.T) {
+	db := leased(100, 0, "db")
+	db.UntilReleased = true
+	for _, relist := range []bool{false, true} {
+		d := newDesk(t)
+		d.send(api.LeaseRequest{Source: "sched", Run: "1", CompleteBefore: at(500), Last: true, Events: []api.Event{db}})
+		d.send(api.LeaseRequest{Source: "sched", Run: "2", Fresh: true, Relist: relist, CompleteBefore: at(510)})
+		d.change(api.Retire, "sched")
+		d.report(d.program(), nil, []api.Event{db}, 900)
+		d.wantHolders(950, "db")
+	}
+}
