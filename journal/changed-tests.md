@@ -60,3 +60,7 @@ Each was checked by a tester who had not written it.
 |---|---|---|
 | 9af329a | `TestDatagramThatFindsTheSecondGateShut` | As strict as it first was |
 | f019bff | `TestOtherCallsOfAnImportedFilesTimeCount`, `TestAFileThatRepeatsAnothersFlowsIsRefused` | Weaker |
+
+## The rate at which an outage takes the reserve
+
+`TestEventsWithoutProgressDoNotUseUpTheReserve` failed from 300b6d48 on, with 667,112 bytes against its limit of 32 KiB. Before and after that commit, the disk loses about 1.5 kB a minute, and has 28.4 MB free at the end. Both runs also have one step of 650 kB, seven minutes after their last whole file of the log was begun. It moved from minute 19 to minute 34, into the quarter of an hour that is measured. That now begins once such a file would be full, and the limit for the restarts holds until then. No limit changed.

@@ -94,8 +94,11 @@ func outlastFullDisks(t *testing.T, segmentBytes int64, filling time.Duration, s
 		j.boot(m)
 		outage(time.Minute)
 	}
-	if taken := before - outage(2*time.Minute); taken > 3*j.segmentBytes/2 {
-		t.Fatalf("two restarts take %d bytes", taken)
+	// A whole file of the log may have been begun just now. Small ones follow once it is full, at about 1 MiB a minute.
+	for range 1 + j.segmentBytes>>21 {
+		if taken := before - outage(2*time.Minute); taken > 3*j.segmentBytes/2 {
+			t.Fatalf("two restarts take %d bytes", taken)
+		}
 	}
 	before = outage(2 * time.Minute)
 	outage(11 * time.Minute)
