@@ -168,3 +168,20 @@ func TestACopyThatWouldHaveEndedAnArchivedLatePromiseIsTooLate(t *testing.T) {
 	s.archive(200)
 	s.wantVerdicts(s.send(acquired(10, pod, "cart-1")), Verdict{From: sec(200)})
 }
+
+func TestAClaimOfAnyRoleCanBeRevisedToAnyBesideAnyOfItsService(t *testing.T) {
+	roles := []api.Role{api.RoleService, api.RoleProxy, api.RoleGateway, api.RoleFront}
+	relays := func(r api.Role) bool { return r == api.RoleProxy || r == api.RoleGateway }
+	for i := range 64 {
+		s, c, other := newScenario(t), claimed("checkout-1", 10, 0, api.YieldNever), acquired(10, "10.9.9.9", "checkout-2")
+		other.Role, c.Role = roles[i/16], roles[i/4%4]
+		s.send(other)
+		s.claim(c)
+		c.Role, c.Sure = roles[i%4], during(10, 90)
+		s.claim(c)
+		id, _ := s.Service(c.Service)
+		if _, middlebox := s.middleboxes[id]; middlebox != (relays(other.Role) || relays(c.Role)) {
+			t.Errorf("a %s that is revised to a %s, beside a %s, leaves a middlebox: %v", roles[i/4%4], c.Role, other.Role, middlebox)
+		}
+	}
+}

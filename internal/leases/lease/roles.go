@@ -16,8 +16,9 @@ func (t *Table) noteRole(p hop.Party, from hop.Time) {
 	}
 }
 
+// roleSince is hop.Forever for any role but a middlebox's.
 func (t *Table) roleSince(p hop.Party) hop.Time {
-	if since, known := t.middleboxes[p.Service()]; known {
+	if since, known := t.middleboxes[p.Service()]; known && p.Middlebox() {
 		return since[p.Role()]
 	}
 	return hop.Forever
