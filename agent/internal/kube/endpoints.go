@@ -118,6 +118,9 @@ func (f *fleet) addEndpoints(services []*service, holders map[*service]*ledger.H
 		}
 		e.addRoutes(f.leads)
 	}
+	for s := range routed { // It has endpoints, so it leads only where they do.
+		f.leads.endKept(holders[s].Front.Listeners)
+	}
 }
 
 // standby returns a holder that may have e whenever its pod has not. The pod may have gone already, and be reported late.

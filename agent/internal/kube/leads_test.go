@@ -185,3 +185,21 @@ func TestNodeIsSaidToBeOfThisFleet(t *testing.T) {
 	p.see(10, nodeAt("n1", one))
 	p.wantBackends("node:n1", api.SharedPort, "node:n1", 10)
 }
+
+func TestSliceThatLeavesAPodEndsItsRouteThere(t *testing.T) {
+	for _, next := range []string{"172.20.0.9", two} { // A host outside, and a pod that an undated edit may not mean.
+		p := newPlay(t)
+		p.put(madeAt(-2000, podOf("db", one, runs(0))), madeAt(-500, podOf("newdb", two, runs(0))))
+		p.see(10, newerThanPods(listing("ns", "legacy", one))...)
+		p.see(30)
+		if next == two {
+			p.stop()
+		}
+		if p.put(newerThanPods(listing("ns", "legacy", next))...); next == two {
+			p.start()
+		}
+		p.see(40)
+		p.wantBackends("ns/legacy.svc", 80, "ns/db", 15)
+		p.wantBackends("ns/legacy.svc", 80, "", 50)
+	}
+}
