@@ -187,7 +187,7 @@ func (t *targetFinder) periodsOfTwin(at entry) []targetPeriod {
 	if at.Party.KeepsPort() || at.Port != 0 || at.proxy != 0 || len(owners) == 0 || owners[0] == machine || t.roleOf(machine) != hop.Plain {
 		return nil
 	}
-	key := fmt.Sprint(owners, t.table.Fleets(machine))
+	key := fmt.Sprint(owners, t.table.Fleets(machine, t.question.From, t.question.To))
 	twin := cmp.Or(t.machines[key], machine)
 	if t.machines[key] = twin; twin == machine {
 		return nil

@@ -23,9 +23,8 @@ type WindowRoute struct {
 func (t *Table) RoutesIn(s hop.ServiceID, number uint16, w hop.Window) (routes []WindowRoute, until hop.Window) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	change := hop.Forever
 	_, middlebox := t.middleboxes[s]
-	fleets := t.routes.fleetsOf(s)
+	fleets, change := sourcesIn(t.routes.fleetsOf(s), w)
 	for _, owner := range t.routeOwners(s) {
 		numbers := []uint16{number}
 		if number == 0 {
@@ -33,7 +32,11 @@ func (t *Table) RoutesIn(s hop.ServiceID, number uint16, w hop.Window) (routes [
 		}
 		for _, number := range numbers {
 			if h := t.routes.ports[newPort(owner, number)]; h != nil && (number != api.SharedPort || middlebox) {
-				standing, next := h.standingIn(w, func(r Route) bool { return owner != s && h.isForeign(r, fleets) })
+				standing, next := h.standingIn(w, func(r Route) bool {
+					foreign, next := h.isForeign(r, w, fleets)
+					change = min(change, next)
+					return foreign && owner != s
+				})
 				routes, change = append(routes, standing...), min(change, next)
 			}
 		}

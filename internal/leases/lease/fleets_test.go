@@ -31,3 +31,22 @@ func TestAPatternsRoutesAreNotThoseOfAnotherFleetsMachines(t *testing.T) {
 		}
 	}
 }
+
+func TestAWindowsFleetsAreThoseOfTheClaimsThatMayStandInIt(t *testing.T) {
+	s := newScenario(t)
+	port := api.Claim{Service: "node:*", Port: 30080, Backend: "checkout", Sure: during(10, 0)}
+	s.from("west").claim(port)
+	port.Sure = during(50, 70)
+	s.from("east").claim(port, api.Claim{Service: "node:e", Port: api.SharedPort, Backend: "node:e", Sure: during(30, 90)})
+	node, _ := s.Service("node:e")
+	var got []int
+	for w := sec(10).Window(); w < sec(110).Window(); {
+		routes, until := s.RoutesIn(node, 30080, w)
+		for ; w < min(until, sec(110).Window()); w++ {
+			got = append(got, len(routes))
+		}
+	}
+	if want := "[1 1 0 0 1 1 0 0 1 1]"; fmt.Sprint(got) != want {
+		t.Errorf("the windows have %v routes, want %s", got, want)
+	}
+}

@@ -54,7 +54,6 @@ func (t *routeTable) revise(c routeClaim, a arrival, changed map[port]hop.Time, 
 // addClaim stores a revision. It counts once its port has been resolved again.
 func (t *routeTable) addClaim(c routeClaim) {
 	h := t.index(c.Route)
-	h.noteClaimant(c)
 	t.newest[c.name()] = len(t.claims)
 	h.claims, t.claims = append(h.claims, c), append(t.claims, c)
 }
@@ -94,6 +93,7 @@ type routeStep struct {
 // appendClaimSteps appends the steps of a port's claims, in no order, and works out what they displace.
 func (h *portHistory) appendClaimSteps(steps []routeStep) []routeStep {
 	revisions := routeRevisions(h.claims)
+	h.noteClaimants(revisions)
 	h.displaced = newDisplacements(nil, revisions)
 	for i, v := range revisions {
 		if v.Yields == yieldForGood {

@@ -88,8 +88,8 @@ type portHistory struct {
 	// claims are in the order in which they came.
 	claims []routeClaim
 	spans  []RouteSpan
-	// claimants has, in order, the sources that have claimed each route.
-	claimants map[Route][]sourceID
+	// claimants has those of each route.
+	claimants map[Route][]claimant
 	// displaced is what the claims do to plain routes, as of the last resolve.
 	displaced displacements
 	// promising has the sources that have promised some event.

@@ -469,12 +469,18 @@ func (c collapser) nextStops(at stop, uncertain *bool) (next []stop) {
 	return next
 }
 
-// isForeign reports whether a pattern's route to a backend is claimed, but by no source that has said a service is its own, if any has.
-func (m *Map) isForeign(service string, pattern, backend listener) bool {
+// isForeign reports whether a pattern's route to a backend is claimed in the window, but by no source that has said a service is its own, if any has.
+func (c collapser) isForeign(service string, pattern, backend listener) bool {
 	claimants := func(from, to listener) (sources []string) {
-		for _, r := range m.routeClaims[from] {
-			if r.backend == to {
-				sources = append(sources, r.source)
+		window := span{c.start.UnixNano(), c.end.UnixNano()}
+		for _, t := range append(c.routeClaims[from].instants(), window.from) {
+			if !window.has(t) {
+				continue
+			}
+			for _, r := range c.routeClaims[from].at(t) {
+				if r.backend == to && r.possible.has(t) {
+					sources = append(sources, r.source)
+				}
 			}
 		}
 		return sources
