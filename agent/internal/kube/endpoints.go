@@ -68,11 +68,11 @@ type endpoint struct {
 	pod *ledger.Holder
 }
 
-// A lister is a Service, one of its slices, and a time before which that did not have the address.
+// A lister is a Service, one of its slices, a time before which that did not have the address, and one by which it did.
 type lister struct {
 	service *service
 	*endpoints
-	written hop.Time
+	written, writtenBy hop.Time
 }
 
 // means reports whether the slice can be meant for a pod. One that is older, or of the same second, may list a former tenant.
@@ -118,8 +118,15 @@ func (f *fleet) addEndpoints(services []*service, holders map[*service]*ledger.H
 		}
 		e.addRoutes(f.leads)
 	}
-	for s := range routed { // It has endpoints, so it leads only where they do.
-		f.leads.endKept(holders[s].Front.Listeners)
+	// A Service leads only where its endpoints do, unless they are all known to list former tenants.
+	current := map[*service]bool{}
+	for _, e := range list {
+		for _, l := range e.listedBy {
+			if !current[l.service] && (l.means(e.pod) || e.pod.Created < l.writtenBy) {
+				current[l.service] = true
+				f.leads.endKept(holders[l.service].Front.Listeners)
+			}
+		}
 	}
 }
 
@@ -168,7 +175,7 @@ func listEndpoints(services []*service, all []*endpoints) (list []*endpoint, byA
 					list, byAddress[a.Range] = append(list, e), e
 				}
 				e.Written = min(e.Written, a.Written)
-				e.listedBy = append(e.listedBy, lister{s, slice, max(slice.created, slice.added[a.Range])})
+				e.listedBy = append(e.listedBy, lister{s, slice, max(slice.created, slice.added[a.Range]), a.Written})
 			}
 			for i := 0; i < len(slice.outside) && s.leadsOutside; i++ {
 				e := byAddress[slice.outside[i].Range]

@@ -195,7 +195,9 @@ func TestSliceThatLeavesAPodEndsItsRouteThere(t *testing.T) {
 		if next == two {
 			p.stop()
 		}
-		if p.put(newerThanPods(listing("ns", "legacy", next))...); next == two {
+		edited := newerThanPods(listing("ns", "legacy", next))
+		edited[1].(*discoveryv1.EndpointSlice).ManagedFields = nil // It may have been written just now.
+		if p.put(edited...); next == two {
 			p.start()
 		}
 		p.see(40)
