@@ -1,13 +1,21 @@
-# wires-1: closing an idle connection was a failed call in a capture
+# wires-1: a pod's calls vanished for minutes after its address had left a probed machine
 
-**Found by** a tester, as wires-1. The fix of [twins-2](bug-twins-2.md) caused it.
+**Found by** a tester, as wires-1.
 
-**Showed.** A server closed idle connections, and its kernel reset its callers' later FINs. Every request was answered, and 42 of 87 flows failed.
+**Showed.** A pod with a route of its own made one call and was deleted. Its address went to a machine in `--probed` with no probe. Its 20 calls from there were missing, with no notice.
 
-**Cause.** Any window in which the callee only reset was failed, and FIN was not read.
+**Cause.** A range stayed stated for 200 s after its last call, for the probes that ask late, and a statement had no end.
 
-**Fix.** Once either end has sent a FIN, such a window makes no flow. A handshake, or a later window with traffic from both ends, shows that the connection is open again.
+**Fix.** A stated range whose route has gone carries an end: 4 s after that, or after its last call. Later calls that are left to it get `flows_lost`. The end is dropped when the route is back.
 
-**Cost.** A request into a connection that a dying server has closed is not failed. The caller's refused handshake after it is. A capture that begins after the server's FIN still fails a caller that sends data and no FIN.
+**Rejected.** Stating the range for a shorter time. A probe that asks late would take its true calls for missed.
 
-**Test.** `TestAResetOfAConnectionThatWasClosedFailsNothing` in `internal/tools/records`.
+**What stays.** A guest that has no route of its own, as on a bridge with a network card, is still stated for 200 s after it has moved. Ending its statement whenever it is idle would race with its next call.
+
+**Cost.** A new entry in a machine's description, which a node of 0.4.0 takes for an address that nobody has. One more query when a stated route goes or comes back.
+
+**Test.** `TestAuditFindsTheCallsOfAnAddressThatHasLeftItsProbe` in `agent/internal/probe`.
+
+**Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.
+
+**Since 0.5.1.** A guest with no route is stated only for as long as its link exists. `TestAuditFindsTheCallsOfABridgedGuestThatHasMoved` shows it.

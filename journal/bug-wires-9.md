@@ -1,13 +1,17 @@
-# wires-9: a log that had lost its first rows counted twice under `--distinct`
+# wires-9: a mistake in the static file took a host's address away, back to when it was made
 
 **Found by** a tester, as wires-9.
 
-**Showed.** Rows 0 to 99 and then 10 to 109 at one path gave 200 flows for 110 calls.
+**Showed.** A host's address rotated while another line had a typo. Once that was mended, the calls made to the old address while the name still had it went to `0.0.0.0/0`.
 
-**Cause.** `checkReadAgain` needed an equal start, or times wholly inside.
+**Cause.** No snapshot was taken during the mistake, so the address ended at the last good one, and the new one began only at the mending.
 
-**Fix.** An import [records its ends](bug-loads-known-two-feeds.md), now also without source ports, as two rows in a row with different times. A new file at its path that has either pair is refused. A limit on the overlap was rejected, since a log that dates rows by their start overlaps its successor by any time.
+**Fix.** The source goes on taking snapshots of the last good lines. They follow the hosts' addresses, but state no further progress, and a line still counts only until it was last read.
 
-**Cost.** Imports of 0.5.0 have no ends until a command names them. A successor with no ports and out of order may have the pair by chance, and then needs the file before it.
+**What stays.** If the source is stopped during the mistake, the addresses that a host gives up meanwhile still end where the mistake began.
 
-**Test.** `TestALogThatHasLostItsFirstRowsIsNotDistinctButItsSuccessorIs` in `internal/tools/importer`.
+**Cost.** None.
+
+**Test.** `TestHostIsFollowedWhileTheFileHasAMistake` in `agent/internal/static`.
+
+**Later.** [Claims](agent-claims.md) replaced this fix, and closed what it had left.
