@@ -65,6 +65,8 @@ func Open(browser context.Context, tb testing.TB, url string) Tab {
 			}
 			if message.IsException() || strings.Contains(message.Text, "Content Security Policy") {
 				tb.Errorf("in the page: %s", message.Text)
+			} else if strings.Contains(message.Text, "Failed to load") {
+				tb.Logf("in the page: %s", message.Text) // A script that is not loaded leaves the page blank.
 			}
 		}
 	}()
