@@ -354,3 +354,20 @@ func TestAfterARestartASourceThatWasRetiredAsItCameBackMustList(t *testing.T) {
 		d.wantHolders(950, "db")
 	}
 }
+
+func TestAfterARestartAListEndsOnlyTheReadinessThatItSpeaksFor(t *testing.T) {
+	other := []api.Event{{Kind: api.Ready, Time: at(100), Service: "cart"}}
+	for _, c := range []struct {
+		since  int
+		listed []api.Event
+		stands bool
+	}{{400, nil, true}, {950, other, true}, {400, other, false}} {
+		d, s := restarted(t, api.Event{Kind: api.Unready, Time: at(c.since), Service: "db"}, leased(600, 0, "unconfirmed"))
+		d.report(s, nil, c.listed, 510)
+		d.report(s, nil, c.listed, 900)
+		db, _ := d.table.Service("db")
+		if _, unready := d.table.UnreadySince(db, sec(990)); unready != c.stands {
+			t.Errorf("since %d s, with %d listed: it is unready: %v", c.since, len(c.listed), unready)
+		}
+	}
+}
