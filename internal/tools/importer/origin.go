@@ -58,6 +58,9 @@ func (p *planner) recognizeStream(ctx context.Context, file, stream *records.Fil
 	}
 	claims, err := p.claimsByOrigin(ctx, rest, stream)
 	if err == nil {
+		rest, err = p.widen(ctx, rest, stream, claims)
+	}
+	if err == nil {
 		claims, err = p.completeClaims(ctx, rest, claims)
 	}
 	for _, release := range records.Releases {
@@ -153,13 +156,33 @@ func claimant(claims []claim) func(*wire.Flow, records.Position) int {
 	}
 }
 
+func (p *planner) countClaimed(ctx context.Context, flows *records.File, claims []claim) (map[int]int, error) {
+	counts, claimOn := map[int]int{}, claimant(claims)
+	return counts, p.set.EachRow(ctx, flows, func(flow *wire.Flow, _ wire.Scope, at records.Position) { counts[claimOn(flow, at)]++ })
+}
+
+// widen returns the whole stream in place of rest if one claim has all the flows before rest too, since the longer import counts.
+func (p *planner) widen(ctx context.Context, rest *piece, stream *records.File, claims []claim) (*piece, error) {
+	i := slices.IndexFunc(claims, func(c claim) bool { return c.Origin.Start < rest.Origin.Start })
+	if i < 0 || rest.flows == stream {
+		return rest, nil
+	}
+	inAll, allErr := p.countClaimed(ctx, stream, claims)
+	inRest, err := p.countClaimed(ctx, rest.flows, claims)
+	if err = cmp.Or(allErr, err); err != nil || inAll[i] != claims[i].Flows || inAll[i]-inRest[i] != stream.Flows-rest.Flows {
+		return rest, err
+	}
+	whole := p.newPiece(rest.file, stream, stream.ID)
+	whole.before = rest.before
+	return whole, nil
+}
+
 // completeClaims returns those that get all their flows from rest. Some rows of the others are another import's.
 func (p *planner) completeClaims(ctx context.Context, rest *piece, claims []claim) (complete []claim, err error) {
 	if len(claims) == 0 {
 		return nil, nil
 	}
-	counts, claimOn := map[int]int{}, claimant(claims)
-	err = p.set.EachRow(ctx, rest.flows, func(flow *wire.Flow, _ wire.Scope, at records.Position) { counts[claimOn(flow, at)]++ })
+	counts, err := p.countClaimed(ctx, rest.flows, claims)
 	for i, c := range claims {
 		if counts[i] == c.Flows {
 			complete = append(complete, c)

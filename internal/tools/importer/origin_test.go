@@ -189,3 +189,14 @@ func TestALogAndItsOlderCopyCountOnceAfterTheirStartHasExpired(t *testing.T) {
 		wantAllEnded(t, cluster, 300)
 	}
 }
+
+func TestAnOriginTakesThePlaceOfAShorterImportThatItsFileBeginsWith(t *testing.T) {
+	cluster, texts := ingesttest.Start(t), []string{firewallHeader + firewallRow(0, "a", 0, "tcp,allow") + firewallRow(1, "a", 0, "tcp,allow")}
+	for n := range 3 {
+		texts = append(texts, texts[n]+firewallRow(2+n, "a", 40000+n, "tcp,allow")+firewallRow(2+n, "a", 0, "tcp,allow"))
+	}
+	for _, length := range []int{1, 0, 2, 3} {
+		mustImportWith(t, cluster, Options{Distinct: true}, texts[length])
+	}
+	wantAllEnded(t, cluster, 8+2)
+}

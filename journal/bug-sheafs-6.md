@@ -1,0 +1,15 @@
+# sheafs-6: a log that 0.5.0 had imported repeatedly was refused after the upgrade
+
+**Found by** a tester of [origins](import-origins.md), as sheafs-6.
+
+**Showed.** Through [loads-6](bug-loads-6.md), 0.5.0 had imported a log's start many times under `--distinct`. After the upgrade the log went in once, and was then refused for 11 days.
+
+**Cause.** The digests found the two short imports at its start. The long one then lacked their rows, so its origin was rejected, and its other rows passed for new.
+
+**Fix.** An origin that has all the rows of the imports before it takes their place, as a longer digest does.
+
+**Cost.** Two more passes over such a log.
+
+**Test.** `TestAnOriginTakesThePlaceOfAShorterImportThatItsFileBeginsWith` in `internal/tools/importer`.
+
+**Left.** While the first short import has expired and the second has not, the second's origin comes first, and the log is refused. That was one day of the tester's run.
