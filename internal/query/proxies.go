@@ -134,7 +134,12 @@ type proxyPast struct {
 
 // A portPast has the windows in which one of a proxy's ports took all of some caller's flows, and those in which it refused some.
 // It counts as refusing for refusingFor windows after each of the latter.
-type portPast struct{ carried, refused []hop.Window }
+type portPast struct {
+	carried, refused []hop.Window
+	// As relayings goes on, these are the last of carried in which the proxy relayed, and how many in a row it has.
+	lastCarried hop.Window
+	streak      int
+}
 
 const refusingFor = hop.WindowSetSpan
 
@@ -272,33 +277,44 @@ func (p *proxyPast) relayings(known []collapse.Door) (all []relaying) {
 			refused[w], times = append(refused[w], port), append(times, w, w+refusingFor)
 		}
 	}
-	until, lastCarried, refusing := map[collapse.Door]hop.Window{}, map[*portPast]hop.Window{}, map[*portPast]hop.Window{}
+	until, refusing := map[collapse.Door]hop.Window{}, map[*portPast]hop.Window{}
 	for _, w := range union([][]hop.Window{times}) {
 		for _, h := range starts[w] {
 			door := collapse.Door{Party: h.key.Callee(), Port: h.key.Port()}
 			until[door] = max(until[door], h.to)
 		}
-		if slices.ContainsFunc(known, func(d collapse.Door) bool { return until[d] > w }) {
-			for _, port := range carried[w] {
-				lastCarried[port] = w
+		relayed := slices.ContainsFunc(known, func(d collapse.Door) bool { return until[d] > w })
+		for _, port := range carried[w] {
+			if relayed {
+				port.lastCarried, port.streak = w, port.streak+1
+			} else {
+				port.streak = 0
 			}
 		}
 		for _, port := range refused[w] {
-			refusing[port] = w + refusingFor
+			refusing[port] = w
 		}
-		var stopped hop.Window // The last that was carried by a port that has refused ever since.
-		for port, end := range refusing {
-			if w < end && lastCarried[port] < end-refusingFor {
-				stopped = max(stopped, lastCarried[port])
-			}
-		}
-		since := min(lastCarried[whole], cmp.Or(stopped, w))
+		since := min(whole.lastCarried, stoppedAt(refusing, w))
 		doors := slices.DeleteFunc(slices.Clone(known), func(d collapse.Door) bool { return until[d] <= since })
 		if len(doors) > 0 && (len(all) == 0 || !slices.Equal(doors, all[len(all)-1].doors)) {
 			all = append(all, relaying{w, doors})
 		}
 	}
 	return all
+}
+
+// stoppedAt returns the window that the ports which only refuse now last carried, given their last refusals. It is the latest
+// among those whose calls were relayed each time until then. If there are none, any may be the proxy's own, so it is the earliest.
+func stoppedAt(refusing map[*portPast]hop.Window, now hop.Window) hop.Window {
+	earliest, forwarded := now, hop.Window(0)
+	for port, refused := range refusing {
+		if now < refused+refusingFor && 0 < port.lastCarried && port.lastCarried < refused {
+			if earliest = min(earliest, port.lastCarried); port.streak >= minKeptUp {
+				forwarded = max(forwarded, port.lastCarried)
+			}
+		}
+	}
+	return cmp.Or(forwarded, earliest)
 }
 
 // findGuesses notes the edges whose last refusal at a proxy was followed by that proxy's hop, though it may have been meant

@@ -145,7 +145,7 @@ type legReading struct {
 	from   hop.Window
 	relays []shard.Edge
 	edges  []*shard.Edge
-	// fed has the relays into a proxy from middleboxes that none of the edges passes. They are calls too.
+	// fed has the relays into a proxy from middleboxes that none of the edges passes. They may have been calls, and any that go on may be health checks.
 	fed []*shard.Edge
 	// uncounted means that it has relays that are late or witnessed.
 	uncounted bool
@@ -270,7 +270,7 @@ func (s *relaySearcher) keepSilent(done func()) {
 					u.alone &^= relay.Windows[0].From(l.from)
 				}
 			}
-			for _, e := range slices.Concat(l.edges, l.fed) {
+			for _, e := range l.edges {
 				u.callers[e.Pair.Caller()] = u.callers[e.Pair.Caller()] || e.Last >= s.final-2*minUnrelayed
 			}
 			if l.uncounted || !s.isAloneSince(u, l.from+hop.Window(bits.Len32(served))) {

@@ -198,7 +198,7 @@ func TestAProxysFailoverIdlenessAndFormerBackendPageNobody(t *testing.T) {
 		c.lease()
 		return c
 	}
-	failover, idle, former := story(0), story(1), story(2)
+	failover, idle, former, exited := story(0), story(1), story(2), story(3)
 	for at := 0.0; at < historyEnd; at++ {
 		// A standby takes over after 20 s, and the proxy goes on checking an address that nobody has.
 		failover.relay(at, 80, "caller0", "lb")
@@ -214,7 +214,15 @@ func TestAProxysFailoverIdlenessAndFormerBackendPageNobody(t *testing.T) {
 		if former.flow(at, 80, "caller0", "lb", at >= 1400, false); at < 1400 {
 			former.relay(at, 80, "lb", map[bool]string{false: "pod0", true: "search"}[at >= 600])
 		}
+		// A proxy refuses, looks its backend up, and at last exits.
+		if exited.flow(at, 80, "caller0", "lb", at >= 900, false); at < 900 {
+			exited.relay(at, 80, "lb", "pod0")
+		} else if at < 1300 && int(at)%60 == 0 {
+			exited.relay(at, 53, "lb", "search")
+		}
 		if int(at)%15 == 0 {
+			exited.flow(at, 9100, "tv", "lb", at >= 1300, false)
+			idle.relay(at, 9100, "gw0", "lb")
 			idle.relay(at, 9100, "tv", "lb")
 			former.flow(at, 9100, "tv", "lb", at >= 300, false)
 		}
@@ -223,7 +231,7 @@ func TestAProxysFailoverIdlenessAndFormerBackendPageNobody(t *testing.T) {
 	if a := lastMinutes[api.EdgesAnswer](v, "edges", settledEnd, "caller", failover.caller(0)); len(a.Unrelayed) > 0 {
 		t.Errorf("after the failover, %v are stranded", a.Unrelayed)
 	}
-	for service, due := range map[string]bool{idle.name("app"): false, former.name("app"): false, former.name("search"): true} {
+	for service, due := range map[string]bool{idle.name("app"): false, former.name("app"): false, former.name("search"): true, exited.name("app"): true} {
 		if v.pages(service, settledEnd) != due {
 			t.Errorf("that %s pages is not %v", service, due)
 		}

@@ -259,19 +259,32 @@ type proxyPast struct {
 	stops            []stop
 	sent             map[stop]time.Time
 	carried, refused map[uint16]time.Time
+	// streak counts the windows in a row in which it also relayed, of those that a port took.
+	streak map[uint16]int
 }
 
 func (p *proxyPast) since(now time.Time) time.Time {
-	var since time.Time
+	all, steady := []time.Time{p.carried[0]}, []time.Time{}
 	for port, last := range p.carried {
-		if now.Sub(p.refused[port]) < 32*WindowLength && last.Before(p.refused[port]) && last.After(since) {
-			since = last
+		if now.Sub(p.refused[port]) < 32*WindowLength && last.Before(p.refused[port]) {
+			if all = append(all, last); p.streak[port] >= 5 {
+				steady = append(steady, last)
+			}
 		}
 	}
-	if since.IsZero() || p.carried[0].Before(since) {
-		since = p.carried[0]
+	if len(steady) > 0 {
+		all = append(all[:1], slices.MaxFunc(steady, time.Time.Compare))
 	}
-	return since
+	return slices.MinFunc(all, time.Time.Compare)
+}
+
+// took notes that a port took all of a caller's flows in a window.
+func (p *proxyPast) took(port uint16, start time.Time, relayed bool) {
+	if !relayed {
+		p.streak[port] = 0
+	} else if !p.carried[port].Equal(start) {
+		p.carried[port], p.streak[port] = start, p.streak[port]+1
+	}
 }
 
 // noteSent adds the window's hops to pasts. It returns where each proxy has sent to since it last carried a caller's
@@ -279,7 +292,7 @@ func (p *proxyPast) since(now time.Time) time.Time {
 func (c collapser) noteSent(hops map[wireHop]int64, pasts map[string]*proxyPast) map[string][]stop {
 	of := func(proxy string) *proxyPast {
 		if pasts[proxy] == nil {
-			pasts[proxy] = &proxyPast{nil, map[stop]time.Time{}, map[uint16]time.Time{}, map[uint16]time.Time{}}
+			pasts[proxy] = &proxyPast{nil, map[stop]time.Time{}, map[uint16]time.Time{}, map[uint16]time.Time{}, map[uint16]int{}}
 		}
 		return pasts[proxy]
 	}
@@ -294,8 +307,8 @@ func (c collapser) noteSent(hops map[wireHop]int64, pasts map[string]*proxyPast)
 	for call, some := range refused {
 		if some && call.port != 0 {
 			of(call.callee.service).refused[call.port] = c.start
-		} else if !some && len(c.sent[call.callee.service]) > 0 {
-			of(call.callee.service).carried[call.port] = c.start
+		} else if !some {
+			of(call.callee.service).took(call.port, c.start, len(c.sent[call.callee.service]) > 0)
 		}
 	}
 	for proxy, sent := range c.sent {
