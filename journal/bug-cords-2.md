@@ -6,7 +6,7 @@
 
 **Cause.** A port with no backend keeps its route, so that a service whose pods have all died keeps its callers. That held too for a Service whose endpoints give no route.
 
-**Fix.** A Service that has endpoints leads only where they do, unless they are all older than the pods at their addresses. The first attempt lacked that exception, and took a dead backend's callers from it.
+**Fix.** A Service that gets a new endpoint keeps no route from before that. Two attempts that went only by the present endpoints failed: a dead pod's address looks like an outside host's, so a dead backend lost its callers.
 
 **Still open.** After a list, a slice that may not mean the pod at its address has no route, until it names that in `targetRef`. So in cords-2 the new backend has no failing row, and its script still fails.
 

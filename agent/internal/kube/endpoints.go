@@ -97,6 +97,8 @@ func (f *fleet) addEndpoints(services []*service, holders map[*service]*ledger.H
 	routed := map[*service]bool{}
 	for _, e := range list {
 		for _, l := range e.listedBy {
+			front := holders[l.service].Front
+			front.Redirected = max(front.Redirected, l.writtenBy)
 			routed[l.service] = routed[l.service] || len(l.ports) > 0 && !e.shared && (e.owner != "" || len(e.claimedBy) > 1)
 		}
 	}
@@ -117,16 +119,6 @@ func (f *fleet) addEndpoints(services []*service, holders map[*service]*ledger.H
 			})
 		}
 		e.addRoutes(f.leads)
-	}
-	// A Service leads only where its endpoints do, unless they are all known to list former tenants.
-	current := map[*service]bool{}
-	for _, e := range list {
-		for _, l := range e.listedBy {
-			if !current[l.service] && (l.means(e.pod) || e.pod.Created < l.writtenBy) {
-				current[l.service] = true
-				f.leads.endKept(holders[l.service].Front.Listeners)
-			}
-		}
 	}
 }
 

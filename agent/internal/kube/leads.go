@@ -33,15 +33,6 @@ func (l leads) add(from ledger.Listener, backends ...string) {
 	}
 }
 
-// endKept ends the routes on record of those listeners that have been given no backend.
-func (l leads) endKept(listeners []ledger.Listener) {
-	for _, from := range listeners {
-		if len(l[from]) == 0 {
-			delete(l, from)
-		}
-	}
-}
-
 func (l leads) addShared(service, countedUnder string) {
 	l.add(ledger.Listener{Service: service, Port: api.SharedPort}, countedUnder)
 }

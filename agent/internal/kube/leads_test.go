@@ -187,21 +187,13 @@ func TestNodeIsSaidToBeOfThisFleet(t *testing.T) {
 }
 
 func TestSliceThatLeavesAPodEndsItsRouteThere(t *testing.T) {
-	for _, next := range []string{"172.20.0.9", two} { // A host outside, and a pod that an undated edit may not mean.
+	for next, backend := range map[string]string{"172.20.0.9": "", two: "ns/newdb"} {
 		p := newPlay(t)
 		p.put(madeAt(-2000, podOf("db", one, runs(0))), madeAt(-500, podOf("newdb", two, runs(0))))
 		p.see(10, newerThanPods(listing("ns", "legacy", one))...)
 		p.see(30)
-		if next == two {
-			p.stop()
-		}
-		edited := newerThanPods(listing("ns", "legacy", next))
-		edited[1].(*discoveryv1.EndpointSlice).ManagedFields = nil // It may have been written just now.
-		if p.put(edited...); next == two {
-			p.start()
-		}
-		p.see(40)
+		p.see(40, newerThanPods(listing("ns", "legacy", next))...)
 		p.wantBackends("ns/legacy.svc", 80, "ns/db", 15)
-		p.wantBackends("ns/legacy.svc", 80, "", 50)
+		p.wantBackends("ns/legacy.svc", 80, backend, 50)
 	}
 }

@@ -72,10 +72,9 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 		owner, sure := r.ownerOf(h)
 		if sure {
 			r.count(h, owner)
-		} else if h.Front != nil {
-			for _, l := range h.Front.Listeners {
-				delete(r.wanted, l)
-			}
+		}
+		if h.Front != nil {
+			r.dropFormerRoutes(h.Front, sure)
 		}
 		if h.Kept || sure && h.awaitsAddress() {
 			kept[h.Workload] = owner
@@ -134,6 +133,15 @@ func (r *round) end(t placed, until, latest hop.Time) {
 
 // after returns the end of the second that a scheduler's time stands for.
 func (r *round) after(at hop.Time) hop.Time { return min(at, r.now).Add(Rounding) }
+
+// dropFormerRoutes wants no route of a front whose owner is not sure, and none that is only on record of one that has a new endpoint.
+func (r *round) dropFormerRoutes(f *Front, sure bool) {
+	for _, l := range f.Listeners {
+		if !sure || f.Redirected > r.Known && r.wanted[l] == (Backend{}) {
+			delete(r.wanted, l)
+		}
+	}
+}
 
 // ownerOf returns h's owner, or the one on record if h has only a fallback.
 func (r *round) ownerOf(h *Holder) (owner Owner, sure bool) {

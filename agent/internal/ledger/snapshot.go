@@ -118,6 +118,8 @@ type Front struct {
 	Version, Selector uint64
 	// Backed is when the oldest of the holders that it selects was made.
 	Backed hop.Time
+	// Redirected is a time by which it last got a new endpoint. It keeps no route from before that.
+	Redirected hop.Time
 	// Listeners are its own. They keep their routes only while it keeps its Owner.
 	Listeners []Listener
 }
