@@ -120,7 +120,7 @@ func TestCallsBesideABalancerAreNotNoticed(t *testing.T) {
 		caller.shake(guestLink, opener, behindBalancer, seq, at)
 		callee.shake(uplink, opener, behindBalancer, seq, at)
 	}
-	if got := callee.audit.after(clusterOf(caller.audit.probe())); got != (notice{}) || len(callee.audit.passages.taken) > 0 {
+	if got := callee.audit.after(clusterOf(caller.audit.probe()), clusterOf()); got != (notice{}) || len(callee.audit.passages.taken) > 0 {
 		t.Errorf("got %+v, and %d samples stay", got, len(callee.audit.passages.taken))
 	}
 }
