@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAnImportsHoldStarvesAClusterAsASourceDoes` in `internal/leases/control`.
+
+A reviewer who did not write the fix found the last check of the tester's script outdated: it should want the free room to stay level. It has not been replaced.

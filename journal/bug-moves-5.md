@@ -21,3 +21,5 @@ That costs a field in the roster, and stale answers while a fleet that was all a
 **Left.** Answers pass for fresh until that node's report is committed, and while it is down. If all nodes are suspended together, or start with clocks that are behind, each one's inputs are those of a sound cluster at an earlier time. Right batches still get `future_time` once the cluster is a minute behind.
 
 **Tests.** `TestAScrapeWaitsForTheClockToBeConfirmed` in `internal/serve/httpapi`, and `TestAVoterThatWasSuspendedTooDoesNotConfirmTheClock` and `TestNodesThatResumeTogetherGoByTheirWallClocks` in `internal/cluster/replica`. On simulated machines, `TestNoAnswerIsFreshWhileMostClocksAreBehindAfterASuspension` and `TestOneWrongClockAtATimeMakesNoAnswerStale` in `internal/node`.
+
+A tester then found, as zones-3, that a node whose clock has been 3 s off since its start notices no lost time. That is open, and has the script in `test/known`, which shifts its own nodes' clocks in their memory.

@@ -64,3 +64,32 @@ Each was checked by a tester who had not written it.
 ## The rate at which an outage takes the reserve
 
 `TestEventsWithoutProgressDoNotUseUpTheReserve` failed from 300b6d48 on, with 667,112 bytes against its limit of 32 KiB. Before and after that commit, the disk loses about 1.5 kB a minute, and has 28.4 MB free at the end. Both runs also have one step of 650 kB, seven minutes after their last whole file of the log was begun. It moved from minute 19 to minute 34, into the quarter of an hour that is measured. That now begins once such a file would be full, and the limit for the restarts holds until then. No limit changed.
+
+## From af2c83e2 to 8cdd54cb
+
+Reviewed by someone who wrote none of them. The first has since been mended.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestCallsBesideABalancerAreNotNoticed` | None. But a balancer's notice now takes two queries, and this test makes one. | **Weaker.** It no longer sees a false notice. With the sequence number left out of a call's name, it failed before and passes now. Three other tests catch that fault. A second query, `clusterOf()`, mends it. |
+| `TestCallsThroughABalancerThatKeepsTheirAddressAreNoticed` | It makes a second query before it wants the notice. | As strict. A new test wants progress held in between. |
+| `TestConnectionThroughABalancerIsNoticedWhileItIsBusy` | It reads the notice, and not an inner field. | Stricter. It checks the time and the socket too. |
+| `starving_test.go` (bb83abf3) | The measured quarter of an hour begins 8 minutes later, and 2 in the smaller test. No limit changed. | The test was wrong, and hides no growth. Over 175 minutes, the step of 650 kB comes once, and then 1.4 kB go each minute. The disk ends with 28.23 MB free, as at af2c83e2. **Slightly weaker:** the added minutes have only the restarts' limit, 12 MiB in the larger test. |
+| `test/e2e/targets_test.go` | A few recent rejections at a front may be ongoing and page, if five minutes of them were failing. | **Weaker, by design.** The manual has the new rule. The oracle allows such a page but does not demand it, so both outcomes pass. A new test has six partial outages at fronts and proxies. |
+| `test/known/doubts/link-rolled-back.py` | Its listed run adds `LOG=1`, for the part that is still open. | As strict. The mended case left the list, and has a unit test. |
+| `TestABatchWhoseChecksumVersion5Dropped…` | Renamed. Other flows under such a name must be refused. An import's repeat is still a duplicate. | Stricter on false acknowledgements. **It drops one promise, by design:** a probe's true repeat of such a batch was a duplicate. It is now refused, and the test no longer sends it. |
+| `TestAListingKeepsTheLeasesThatALaterAcquireHadEnded` | Now `TestAnAcquireFromAfterTheProgressVouchesForNoEarlierTenant`. Two owners become nobody. | As exact, but **it drops a promise, by design.** Those owners could be wrong (tapes-2). Right ones are lost with them. |
+| `query/unseen_test.go` | The test of a stopped probe now needs a source that ended near the gateway's last flow. With one that ended long before, it wants a hit. | As strict, for the manual's new rule. It checks both sides. A silent gateway alone no longer excuses the hit. |
+| `recompute/verdicts.go` | A proxy's backends are remembered by port. Fleets come from the window's claims. | As strict. It still gives one exact answer. It repeats the product's rule, with its counts of 32 and 5 windows, so it can't show that the rule is right. |
+| The model in `count/shard` | A caller seen before a long stall may be listed as quiet. | As strict. The answer is still exact. A new test leaves out a ghost. |
+| `web/truthful_test.go` | A relay's page must say "peak 9/s". It had to show no peak. | Stricter. The data has 90 flows in 10 s. The wait for the timeline's stretches is gone. |
+| `records/observers_test.go` | A second observer's denial also stays as a witness. | As strict. Exactly one failed flow still counts. |
+| `test/e2e/incidents_test.go`, `verdicts_test.go` | Some seeds from 96 on get a partial outage in place of a whole one. An empty late batch is not sent. | As strict. The default 80 seeds keep their faults and checks. |
+| `TestServiceThatMayBeBehindANodeWithNoProbeSaysSoBesideItsCallers` | It also asks by caller, and for all edges. | Stricter. |
+| `replica/twin_test.go` | An earlier release's disks now look as 0.4.0 founded them. | As strict for such clusters. The checks are the same. A new test covers a later restore. |
+| `TestDatagramsDirection`, `rules_test.yaml` | New cases. | Stricter. |
+| `restated_test.go`, `standing_test.go`, `worst_test.go`, `found_test.go`, `deploy_test.go` | A new argument, or a function split in two. | As strict. |
+| `probe/audit_test.go`, `querytest`, `ingesttest`, `browsertest` | The fakes answer new questions. Failed loads are logged. | As strict. |
+| `test/known/spools/lease-restart.py` | The replacement lists if `MustList` is true after its `Send`. | The old one was wrong by 0.5.0's manual: "After each `Send`, check `MustList`." But that manual also called a plain resend after a restart safe. A program that never checks now stalls settling, as the old script does. The replacement is as strict: it shows the bug at af2c83e2, and passes at 88a4c6ed. |
+| `test/known/audit/overtaken-acquire.py` | The replacement keeps sending for up to 45 s, and lists again if asked. | The old one did not ignore `must_list`. It listed, stated progress past the window, and stopped before the second came. 0.5.0's manual says to read each answer, but gives no such cause for a second listing. That duty is new. The replacement is as strict on owners: with `AFTER=1` it shows the bug at af2c83e2, and passes at 88a4c6ed. **Weaker on settling:** one listing need no longer be enough. The old script times out. |
+| `TestAProxysFailoverIdlenessAndFormerBackendPageNobody` (8cdd54cb) | It adds a proxy that exits, and checks by a gateway. | Stricter. |

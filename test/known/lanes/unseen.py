@@ -1,0 +1,199 @@
+#!/usr/bin/env python3
+"""Plays the scene that its argument names: calls that the probes can't see as they were. CONTROL=1 leaves the scene's trigger out."""
+
+from rig import *
+
+CALL = ("app", "server")
+
+
+def send(ns, address, port, count=10, gap=0.2):
+    run(ns, f"for s in [socket(type=SOCK_DGRAM) for _ in range({count})]: s.sendto(b'x',('{address}',{port})); time.sleep({gap})")
+
+
+def balanced():
+    a, b, lb = namespace(), namespace(), namespace()
+    lan("lan", {a: "192.168.0.1", b: "192.168.0.2", lb: "192.168.0.9"})
+    owners.extend(["192.168.0.1 app", "192.168.0.2 server", "192.168.0.9 edge"])
+    sh(
+        lb,
+        "sysctl -qw net.ipv4.conf.all.send_redirects=0 net.ipv4.conf.lan0.send_redirects=0",
+        "iptables -t nat -A PREROUTING -p tcp --dport 443 -j DNAT --to 192.168.0.2:80",
+    )
+    sh(b, "ip route add 192.168.0.1 via 192.168.0.9")
+    echo(b)
+    return a, b
+
+
+def is_short_in_silence(began, count):
+    edges, possible, warnings = final(began, time.time(), grace=0)
+    return edges.get(CALL, (0,))[0] < count and CALL not in possible and not warnings
+
+
+def pooled(ns, address, port):
+    return start(*python(ns, f"time.sleep(1); s=create_connection(('{address}',{port}))\nwhile True: s.send(b'x'); s.recv(9); time.sleep(.5)"))
+
+
+def unlisted_balancer():
+    "calls through a balancer outside --unprobed are missing from its backend's count, with no notice"
+    a, b = balanced()
+    watch(a, b, flags=("--unprobed", "192.168.0.9") if CONTROL else ())
+    began = next_window()
+    assert connect(a, "192.168.0.9", 443) + connect(a, "192.168.0.2") == 20
+    return is_short_in_silence(began, 20)
+
+
+def old_balanced_connection():
+    "a connection through a balancer that is older than the probes is missing from its backend's count, with no notice"
+    a, b = balanced()
+    if not CONTROL:
+        pooled(a, "192.168.0.9", 443)
+        time.sleep(3)
+    watch(a, b, flags=("--unprobed", "192.168.0.9"))
+    if CONTROL:
+        pooled(a, "192.168.0.9", 443)
+    began = next_window()
+    assert connect(a, "192.168.0.2", count=18, gap=1) == 18
+    return is_short_in_silence(began, 19)
+
+
+def two_routers():
+    "a router changes a call's destination, and the next counts it again"
+    a, b = two_machines()
+    app = neighbour(a, "10.1.0", "app")
+    echo(neighbour(b, "10.2.0", "server"))
+    sh(a, "iptables -t nat -A PREROUTING -d 10.1.0.1 -j DNAT --to 10.2.0.2")
+    watch(a, b, flags=["--unprobed", "10.1.0.2,10.2.0.2"])
+    began = next_window()
+    assert connect(app, "10.2.0.2" if CONTROL else "10.1.0.1") == 10
+    return final(began, time.time(), grace=0)[0] != {CALL: (10, 0)}
+
+
+def dead_neighbour():
+    "after a minute, failed calls to a dead neighbour on a bridge are on no edge"
+    a, _ = two_machines()
+    bridge(a, "10.1.0.1")
+    bridge(a, "10.3.0.1", "br1")
+    app = bridged(a, "10.3.0.2", "app", "br1") if CONTROL else bridged(a, "10.1.0.2", "app")
+    server = bridged(a, "10.1.0.3", "server")
+    echo(server)
+    watch(a)
+    assert connect(app, "10.1.0.3") == 10
+    sh(server, "ip link set eth0 down")
+    start(*python(app, connecting("10.1.0.3", 80, 999, 0.5)))
+    time.sleep(60)
+    began = next_window()
+    return not final(began, began + 19, grace=0)[0].get(CALL, (0, 0))[1]
+
+
+def undirected_beside_calls():
+    "datagrams with no direction are neither counted nor listed, since another workload of their service calls the same callee"
+    a, b = two_machines()
+    app, twin, server = guest(a, "10.1.0", "app"), guest(a, "10.3.0", "app"), guest(b, "10.2.0", "server")
+    echo(server)
+    sink(server, 2049)
+    watch(a, b)
+    began = next_window()
+    run(app, "for port in range(800,810): s=socket(type=SOCK_DGRAM); s.bind(('',port)); s.sendto(b'x',('10.2.0.2',2049))")
+    return is_short_in_silence(began, 10 + (0 if CONTROL else connect(twin, "10.2.0.2")))
+
+
+def older_than_conntrack():
+    "the client of a busy connection that is older than conntrack is not even a possible caller"
+    a, _ = two_machines()
+    app = guest(a, "10.1.0", "app")
+    echo(guest(a, "10.2.0", "server"))
+    if not CONTROL:
+        sh(a, "iptables -t raw -A PREROUTING -j CT --notrack")
+    pooled(app, "10.2.0.2", 80)
+    time.sleep(3)
+    sh(a, "iptables -t raw -F")
+    watch(a)
+    began = next_window()
+    edges, possible, _ = final(began, began + 19, grace=0)
+    return CALL not in {**edges, **possible}
+
+
+def crowded_gateways():
+    "two gateways count different calls of one machine to 150 addresses each, and the exact count gets a notice"
+    a, b, app = namespace(), namespace(), namespace()
+    lan("lan", {a: "192.168.0.1", b: "192.168.0.2", app: "192.168.0.9"})
+    owners.extend(["192.168.0.9 app"])
+    for n, gateway in enumerate([a, b], 1):
+        echo(neighbour(gateway, f"10.{n}.0", f"server{n}"))
+        sh(gateway, f"iptables -t nat -A PREROUTING -d 198.18.{n}.0/24 -j DNAT --to 10.{n}.0.2")
+        sh(app, f"ip route add 198.18.{n}.0/24 via 192.168.0.{n}")
+    watch(a, b, flags=["--unprobed", "192.168.0.9,10.1.0.2,10.2.0.2"])
+    began, count = next_window(), 50 if CONTROL else 150
+    run(app, f"for i in range({2 * count}): create_connection((f'198.18.{{1+i%2}}.{{1+i//2}}',80),4).close()")
+    edges, _, warnings = final(began, time.time(), grace=0)
+    assert edges == {("app", "server1"): (count, 0), ("app", "server2"): (count, 0)}
+    return warnings
+
+
+def old_untracked_stream():
+    "a server that pushes untracked datagrams to a client on port 800 is its counted caller, since the client spoke before the probes began"
+    a, _ = two_machines()
+    app, server = guest(a, "10.1.0", "app"), guest(a, "10.2.0", "server")
+    sh(a, "iptables -t raw -A PREROUTING -p udp -j CT --notrack")
+    start(*python(server, "s=socket(type=SOCK_DGRAM); s.bind(('',2049)); a=s.recvfrom(9)\nwhile True: s.sendto(*a); time.sleep(1)"))
+    if CONTROL:
+        watch(a)
+    start(*python(app, "time.sleep(2); s=socket(type=SOCK_DGRAM); s.bind(('',800)); s.sendto(b'x',('10.2.0.2',2049))\nwhile True: s.recv(9)"))
+    time.sleep(5)
+    if not CONTROL:
+        watch(a)
+    began = next_window()
+    return ("server", "app") in final(began, began + 9, grace=0)[0]
+
+
+def dropped_while_paused():
+    "a masqueraded caller's dropped datagrams look good, since their callee's probe was paused"
+    a, b = two_machines()
+    app = guest(a, "10.1.0", "app")
+    guest(b, "10.2.0", "server")
+    sh(a, "iptables -t nat -A POSTROUTING -o lan0 -j MASQUERADE")
+    sh(b, "iptables -A FORWARD -p udp -j DROP")
+    _, paused = watch(a, b)
+    began = next_window()
+    if not CONTROL:
+        paused.send_signal(signal.SIGSTOP)
+    send(app, "10.2.0.2", 8125)
+    time.sleep(25)
+    paused.send_signal(signal.SIGCONT)
+    edges, possible, _ = final(began, began + 9, grace=0)
+    return edges.get(CALL) != (10, 10) and not possible.get(CALL)
+
+
+def dropped_on_the_way_out():
+    "a masqueraded caller's datagrams to an outside address look good, though a router with a probe drops them"
+    a, b = two_machines()
+    app = guest(a, "10.1.0", "app")
+    neighbour(b, "203.0.113", "server")
+    sh(b, "iptables -A FORWARD -p udp -j DROP")
+    if not CONTROL:
+        sh(a, "iptables -t nat -A POSTROUTING -o lan0 -j MASQUERADE")
+    watch(a, b)
+    began = next_window()
+    send(app, "203.0.113.2", 8125)
+    edges, possible, _ = final(began, time.time(), grace=0)
+    return edges.get(CALL) != (10, 10) and not possible.get(CALL)
+
+
+def probed_later():
+    "a past edge that ends at a node with no probe loses its warning once that node gets one"
+    a, b = two_machines()
+    owners[:] = ["192.168.0.1 node:a", "192.168.0.2 node:b"]
+    app = guest(a, "10.1.0", "app")
+    echo(guest(b, "10.2.0", "server"))
+    sh(b, "iptables -t nat -A PREROUTING -p tcp --dport 80 -j DNAT --to 10.2.0.2")
+    watch(a)
+    began = next_window()
+    assert connect(app, "192.168.0.2") == 10
+    assert "callee_unprobed" in final(began, began + 9, grace=0)[2]
+    if not CONTROL:
+        probe(b)
+    time.sleep(15)
+    return not final(began, began + 9, grace=0)[2]
+
+
+play(globals()[sys.argv[1].replace("-", "_")])
