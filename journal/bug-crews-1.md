@@ -1,17 +1,19 @@
-# crews-1: a zone that is lost while a copy moves stops that group
+# crews-1: a zone that was lost while a copy moved stopped that group
 
-**Found by** a tester, as crews-1. The long exposure is fixed, and a short one is open.
+**Found by** a tester, as crews-1.
 
-**Showed.** Six nodes ran in three zones. One of zone a was drained, and zone a was killed within 1.5 s. About one try in ten left a flow log with no leader for as long as the zone was away, though two of its three copies were up and current. With a node of another zone paused until the loss, it showed at the second try.
+**Showed.** Six nodes ran in three zones. One of zone a was drained, and zone a was killed within 1.5 s. About one try in ten left a flow log with no leader for as long as the zone was away, though two of its three copies were up and current.
 
-**Cause.** A move promotes the new copy, and removes the old one in a second change. With three zones those two share one, which so has two of four votes. The second change waits for as long as any other voter does not keep up.
+**Cause.** A move promoted the new copy, and removed the old one in a second change. With three zones those two share one, which so had two of four votes.
 
-**Fix.** A promotion that would make a zone vital waits until the removal can follow at once. That only puts off a step, so the searches have all its orders of events already.
+**First attempt.** The promotion waited until the removal could follow at once. That left a commit or two. No order of single changes avoids it: from three voters in three zones, four have two in one zone, and two need both.
 
-**Left.** The time between the two changes, which is a commit or two. No order of single changes avoids it: from three voters in three zones, four have two in one zone, and two need both.
+**Fix.** Where every single change would make a zone vital, the votes change in one joint change, whose quorum is most of the old voters and most of the new. Neither set needs any one zone. Control and the roster go between three and five voters in the same way. Clusters without zones keep their single changes.
 
-A joint change (`ConfChangeV2`) has no such moment. It was read through, and not built, since the check of a restarted node's disk rests on single changes. `voteless` in `internal/cluster/diskcheck` excuses a node that has no vote under a leader with an odd number of voters, because one change makes that number even, and any two quorums then share a second node. A joint change leads from three voters to three others, where they need not. The search of moves has only single changes too. So it needs a new rule there, a search of it, and both sets of voters in snapshots and in the roster.
+The check of a restarted node's disk excuses a node with no vote under a leader with an odd number of voters. That still holds, since a joint change needs most of those very voters. During the change a leader names no voters, so it excuses nobody. The search of moves now has joint changes, in which two nodes can commit both steps alone. It finds no loss in 1,753,598 states.
 
-**Cost.** Of two moves of one group, both may now wait for a lagging voter where one did.
+**Noticed** by a reading, and shown by a test: the death of the leader alone could stop a group whose voters were changing, with single changes too. Raft applies a change when a leader says that it is committed. If the new voter had the longest log and had not heard that, it could not stand, and it refused the others the vote that they now needed. So requests for votes, and refusals, name the last change that their sender has applied.
 
-**Tests.** `TestAMoveThatWaitsForAVoterSurvivesAZone` in `internal/cluster/replica`. The script, which depends on chance, is expected to fail.
+**Cost.** A move within a zone takes one more entry. The log has a new type of entry, and a snapshot two more fields.
+
+**Tests.** `TestAnyZoneCanBeLostAtAnyStepOfAnyMove` and `TestALeaderThatDiesAsItsVotersChangeHasASuccessor` in `internal/cluster/replica`, and `TestAJointConfigurationOutlastsASnapshot` in `internal/cluster/driver`.

@@ -1,9 +1,13 @@
-# zones-4
+# zones-4: copies went to a node that could create no files
 
-**Found by** a tester, as zones-4. It is open, and no fix has been tried.
+**Found by** a tester, as zones-4.
 
-**Showed.** A dead node's copies can go to a node that can't create files, and then don't arrive (hang).
+**Showed.** One node of five had no inodes left, and another died. Two groups still had two copies a minute later, though three nodes had room.
 
-**Cause,** by reading. Placement reads `Trouble.Disk`, and not `Trouble.Unwritable`.
+**Cause.** Placement read `Trouble.Disk`, and not `Trouble.Unwritable`.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Fix.** It takes such a member for one whose disk is exhausted, as in [shifts-3](bug-shifts-3.md).
+
+**Cost.** Copies are uneven until the node can create files again.
+
+**Test.** `TestNoCopyWaitsForAFullDiskWhileAnotherHasRoom` in `internal/cluster/roster`.

@@ -78,6 +78,8 @@ type scene struct {
 type world struct {
 	scene
 	voters [2]set // The groups' own, which the roster hears of later.
+	joint  [2]set // The two of those that swap a vote in one change.
+	going  [2]set // The one of them that loses it.
 	moves  uint8  // That are left.
 
 	fenced, lifting     bool
@@ -88,6 +90,11 @@ type world struct {
 	imageView   uint8
 	imageCopies set
 	owed        set // The groups with a write that the image lacks, and only B has.
+}
+
+// bothSuffice reports whether A and B are a quorum of a group.
+func (w *world) bothSuffice(i int) bool {
+	return w.voters[i]&bothNodes == bothNodes && w.voters[i].size() <= roster.Copies || w.voters[i]&^w.joint[i] == bothNodes
 }
 
 // tidy numbers the views from 1, since only their order counts, and returns the next.
@@ -179,7 +186,7 @@ func (m *moves) passes(w world) bool {
 		answer := Answer{Vouched: uint64((w.vouching & one(to)).size())}
 		for i, voters := range w.voters {
 			at := store.Progress{Group: a.View.Groups[i].ID, Term: 1}
-			if slices.Index((voters&^bothNodes).stores(), to) == 0 {
+			if slices.Index((voters&^bothNodes).stores(), to) == 0 && w.joint[i] == 0 {
 				at.Voters = voters.stores()
 			}
 			answer.Positions = append(answer.Positions, at)
@@ -227,8 +234,8 @@ func (m *moves) successors(w world, yield func(world, string, ...any)) {
 		yield(next, "A's disk is imaged")
 	}
 	for i, g := range w.groups {
-		bit, voters := set(1)<<i, w.voters[i]
-		if next := w; w.imaged && w.fenceView == 0 && w.copies&bit != 0 && voters&bothNodes == bothNodes && voters.size() <= roster.Copies {
+		bit := set(1) << i
+		if next := w; w.imaged && w.fenceView == 0 && w.copies&bit != 0 && w.bothSuffice(i) {
 			next.owed |= bit
 			yield(next, "A and B commit a write to group %d", i)
 		}
@@ -259,12 +266,27 @@ func (m *moves) move(w world, i int, yield func(world, string, ...any)) {
 	}
 	yield(next, "group %d reports", i)
 
+	if w.joint[i] != 0 {
+		next := w
+		if next.voters[i], next.joint[i], next.going[i] = voters^w.going[i], 0, 0; !w.bothSuffice(i) {
+			next.owed &^= 1 << i
+		}
+		yield(next, "group %d ends its joint change with the voters %v", i, next.voters[i])
+		return
+	}
 	ready := g.replicas &^ voters
 	if !m.unlisted {
 		ready &= g.learners
 	}
 	if w.copies&(1<<i) == 0 {
 		ready &^= one(nodeA)
+	}
+	for _, in := range ready.stores() {
+		for _, out := range (voters &^ g.replicas).stores() {
+			next := w
+			next.voters[i], next.joint[i], next.going[i] = voters|one(in), one(in)|one(out), one(out)
+			yield(next, "group %d swaps %v for %v in a joint change", i, one(out), one(in))
+		}
 	}
 	changes := ready
 	if voters.size() > roster.Copies {

@@ -12,7 +12,7 @@ import (
 // has an odd number of voters, this node is not one, and most of them are still in that leader's term.
 //
 // The leader has all that was committed. A change that is under way may give this node a vote, but that makes
-// the voters even, so any two quorums share another node as well.
+// the voters even, or is joint and still needs most of these. So any two quorums share another node as well.
 func (c *Check) voteless(g roster.GroupID) bool {
 	voters := c.ledVoters(g)
 	return len(voters)%2 == 1 && !slices.Contains(voters, c.Store.ID)

@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -9,18 +8,27 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/leasemap/leasemap/internal/base/packed"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/cluster/store"
 	"github.com/leasemap/leasemap/internal/cluster/wal"
 )
 
-// fenceTime is about how long a node takes to put up a fence and have it vouched for.
-const fenceTime = loop.Second / 2
-
 func confState(c store.Conf) *pb.ConfState {
-	return &pb.ConfState{Voters: convert[uint64](c.Voters), Learners: convert[uint64](c.Learners)}
+	state := &pb.ConfState{Voters: convert[uint64](without(c.Voters, c.Leaving...)), Learners: convert[uint64](c.Learners)}
+	if c.Joint() {
+		state.VotersOutgoing, state.LearnersNext = convert[uint64](without(c.Voters, c.Joining...)), convert[uint64](c.Leaving)
+	}
+	return state
+}
+
+func confOf(state *pb.ConfState, index, view uint64) store.Conf {
+	c := store.Conf{Voters: convert[roster.StoreID](state.Voters), Learners: convert[roster.StoreID](state.Learners), Index: index, View: view}
+	if old := convert[roster.StoreID](state.VotersOutgoing); len(old) > 0 {
+		c.Joining, c.Leaving = without(c.Voters, old...), without(old, c.Voters...)
+		c.Voters = append(c.Voters, c.Leaving...)
+	}
+	return c
 }
 
 func convert[To, From ~uint64](from []From) []To {
@@ -46,27 +54,44 @@ func (r *replica) reconfigure() {
 	if l.placedAt == now {
 		return
 	}
-	typ, id := r.nextChange()
-	if id == 0 {
+	change := r.nextChange()
+	if change == nil {
 		if p, _ := d.View.Group(r.ID); d.View.Settled(p) && p.ConfIndex == r.conf.Index {
 			l.placedAt = now
 		}
 		return
 	}
-	if id == d.Store.ID {
-		if d.Now-l.handoverAt >= loop.Second {
-			r.handOver()
+	if r.ousts(change) {
+		// A joint configuration allows no other change, so it ends even if that takes an election.
+		if d.Now-l.handoverAt < loop.Second || r.handOver() || !r.conf.Joint() {
+			return
 		}
-		return
 	}
-	change := &pb.ConfChange{Type: &typ, NodeId: new(uint64(id)), Context: binary.AppendUvarint(nil, d.View.Index)}
+	change.Context = binary.AppendUvarint(nil, d.View.Index)
 	if r.raft.ProposeConfChange(change) == nil {
 		l.changeAt = d.Now
 	}
 }
 
-// nextChange returns a zero store if there is nothing to do for now.
-func (r *replica) nextChange() (pb.ConfChangeType, roster.StoreID) {
+// ousts reports whether a change would leave this replica without a vote.
+func (r *replica) ousts(change *pb.ConfChangeV2) bool {
+	self := r.driver.Store.ID
+	return slices.Contains(r.conf.Leaving, self) || len(change.Changes) == 1 && change.Changes[0].GetNodeId() == uint64(self)
+}
+
+func changeOf(typ pb.ConfChangeType, stores ...roster.StoreID) *pb.ConfChangeV2 {
+	change := new(pb.ConfChangeV2)
+	for _, id := range stores {
+		change.Changes = append(change.Changes, &pb.ConfChangeSingle{Type: &typ, NodeId: new(uint64(id))})
+	}
+	return change
+}
+
+// nextChange returns nil if there is nothing to do for now.
+func (r *replica) nextChange() *pb.ConfChangeV2 {
+	if r.conf.Joint() {
+		return new(pb.ConfChangeV2) // The empty change ends it.
+	}
 	view := r.driver.View
 	p, _ := view.Group(r.ID)
 	voters := view.Stores(p.Replicas)
@@ -81,70 +106,29 @@ func (r *replica) nextChange() (pb.ConfChangeType, roster.StoreID) {
 	// A retired voter goes before its successor comes: four voters of which one is gone
 	// would need all the other three, and be stuck for good if the new disk failed too.
 	if i := slices.IndexFunc(r.conf.Voters, view.Retired); i >= 0 && len(r.conf.Voters) >= roster.Copies {
-		return pb.ConfChangeRemoveNode, r.conf.Voters[i]
+		return changeOf(pb.ConfChangeRemoveNode, r.conf.Voters[i])
 	}
 	for _, id := range wanted {
 		if !r.conf.Has(id) {
-			return pb.ConfChangeAddLearnerNode, id
+			return changeOf(pb.ConfChangeAddLearnerNode, id)
 		}
 	}
 	if unwanted := without(r.conf.Learners, wanted...); len(unwanted) > 0 {
-		return pb.ConfChangeRemoveNode, unwanted[0]
+		return changeOf(pb.ConfChangeRemoveNode, unwanted[0])
 	}
-	for _, id := range without(voters, r.conf.Voters...) {
-		// A restarted node asks only those that the roster lists, so it must list every voter.
-		if !r.conf.Has(id) || !slices.Contains(p.Learners, id) || !r.keepsUp(id) || !r.hasQuorum(append(slices.Clone(r.conf.Voters), id)) {
-			continue
-		}
-		if !r.wouldWaitOnOneZone(id, voters) && r.mayPromote(r.follower(id)) {
-			return pb.ConfChangeAddNode, id
-		}
+	next := r.nextVoters(p, voters)
+	if next == nil {
+		return nil
 	}
-	surplus := r.surplusVoter(r.conf.Voters, voters)
-	if slices.Contains(wanted, surplus) {
-		return pb.ConfChangeAddLearnerNode, surplus
+	joining, leaving := without(next, r.conf.Voters...), without(r.conf.Voters, next...)
+	change := changeOf(pb.ConfChangeAddNode, joining...)
+	change.Changes = append(change.Changes, changeOf(pb.ConfChangeAddLearnerNode, leaving...).Changes...)
+	if len(change.Changes) > 1 {
+		change.Transition = pb.ConfChangeTransitionJointExplicit.Enum()
+	} else if len(without(leaving, wanted...)) > 0 {
+		return changeOf(pb.ConfChangeRemoveNode, leaving...)
 	}
-	return pb.ConfChangeRemoveNode, surplus
-}
-
-// wouldWaitOnOneZone reports whether a learner's vote would make a zone vital, with no voter that could go at once.
-// The move can't end either way, and is safer where it is.
-func (r *replica) wouldWaitOnOneZone(learner roster.StoreID, wanted []roster.StoreID) bool {
-	view, next := r.driver.View, append(slices.Clone(r.conf.Voters), learner)
-	return len(next) > len(wanted) && view.CanSpareAZone() && view.VitalZone(r.conf.Voters) == "" && view.VitalZone(next) != "" &&
-		r.surplusVoter(next, wanted) == 0
-}
-
-// mayPromote reports whether a learner that keeps up may get its vote now. While a voter is away, the group then
-// needs the learner until that voter is removed. So it must be answering this very moment, and have had time
-// to put up a fence, without which it could not restart.
-func (r *replica) mayPromote(f *follower) bool {
-	f.readyAt = cmp.Or(f.readyAt, r.driver.Now)
-	return r.keepingUp(r.conf.Voters) == len(r.conf.Voters) || f.answering && r.driver.Now-f.readyAt >= fenceTime
-}
-
-// noteAnswer follows the answer to a heartbeat.
-func (r *replica) noteAnswer(f *follower) {
-	if f.readyAt != 0 && r.lead.settled && !r.driver.Stopping && !r.damage.broken {
-		f.answering = true
-		r.reconfigure()
-		f.answering = false
-	}
-}
-
-// surplusVoter returns a voter that the group can now do without, or zero. One that
-// doesn't keep up goes first, and this replica last.
-func (r *replica) surplusVoter(voters, wanted []roster.StoreID) roster.StoreID {
-	if len(voters) <= len(wanted) {
-		return 0
-	}
-	rank := func(s roster.StoreID) int { return int(packed.Bit(r.keepsUp(s)) + packed.Bit(s == r.driver.Store.ID)) }
-	surplus := slices.MinFunc(without(voters, wanted...), func(a, b roster.StoreID) int { return rank(a) - rank(b) })
-	rest := without(voters, surplus)
-	if !r.hasQuorum(rest) || (r.keepsUp(surplus) && r.keepingUp(rest) < len(wanted)) {
-		return 0
-	}
-	return surplus
+	return change
 }
 
 // confSaved reports whether every voter would find the present configuration after a
@@ -155,16 +139,6 @@ func (r *replica) confSaved() bool {
 	})
 }
 
-func (r *replica) keepingUp(stores []roster.StoreID) int {
-	n := 0
-	for _, id := range stores {
-		n += int(packed.Bit(r.keepsUp(id)))
-	}
-	return n
-}
-
-func (r *replica) hasQuorum(voters []roster.StoreID) bool { return r.keepingUp(voters) > len(voters)/2 }
-
 // without takes linear time, since a snapshot may list a hundred thousand files.
 func without[T comparable](list []T, unwanted ...T) []T {
 	set := make(map[T]bool, len(unwanted))
@@ -174,29 +148,38 @@ func without[T comparable](list []T, unwanted ...T) []T {
 	return slices.DeleteFunc(slices.Clone(list), func(v T) bool { return set[v] })
 }
 
+// decodeChange also reads the type of entry that releases up to 0.5.0 wrote.
+func decodeChange(e *pb.Entry) (*pb.ConfChangeV2, error) {
+	if e.GetType() == pb.EntryConfChange {
+		single := new(pb.ConfChange)
+		err := proto.Unmarshal(e.Data, single)
+		return single.AsV2(), err
+	}
+	change := new(pb.ConfChangeV2)
+	return change, proto.Unmarshal(e.Data, change)
+}
+
 func (r *replica) applyConfChange(e *pb.Entry) {
 	r.advance() // A snapshot that Raft has just taken in brings a later configuration.
 	if e.GetIndex() <= r.conf.Index {
 		return
 	}
-	change := new(pb.ConfChange)
-	if err := proto.Unmarshal(e.Data, change); err != nil {
+	change, err := decodeChange(e)
+	if err != nil {
 		panic(fmt.Sprintf("BUG: entry %d of group %v: %v", e.GetIndex(), r.ID, err))
 	}
-	state := r.raft.ApplyConfChange(change)
 	view, _ := binary.Uvarint(change.Context)
-	r.conf = store.Conf{
-		Voters: convert[roster.StoreID](state.Voters), Learners: convert[roster.StoreID](state.Learners),
-		Index: e.GetIndex(), View: max(view, r.conf.View),
-	}
+	r.conf = confOf(r.raft.ApplyConfChange(change), e.GetIndex(), max(view, r.conf.View))
 	r.dirty = true
 	r.unsavedConfs++
 	r.write(nil, []wal.Value{r.HardValue()}, func([]wal.Location) { r.unsavedConfs-- })
 	if l := r.lead; l != nil {
-		if id := roster.StoreID(change.GetNodeId()); !r.conf.Has(id) {
-			delete(l.followers, id)
-		} else {
-			r.follower(id).readyAt = 0
+		for _, c := range change.Changes {
+			if id := roster.StoreID(c.GetNodeId()); !r.conf.Has(id) {
+				delete(l.followers, id)
+			} else {
+				r.follower(id).readyAt = 0
+			}
 		}
 		l.changeAt = 0
 		// Raft allows the next change once it has heard that this one is applied.

@@ -217,9 +217,13 @@ func (r *replica) passLead() {
 }
 
 func (r *replica) canTakeOver(id roster.StoreID) bool {
+	return slices.Contains(r.conf.Voters, id) && r.fitToLead(id)
+}
+
+func (r *replica) fitToLead(id roster.StoreID) bool {
 	d, p := r.driver, r.driver.peers.Get(id)
 	ailing := p.Late(d.Now) || p.Behind(d.Now) || p.WasSlow(d.Now)
-	return id != d.Store.ID && slices.Contains(r.conf.Voters, id) && r.keepsUp(id) && !r.follower(id).unfit && !ailing
+	return id != d.Store.ID && r.keepsUp(id) && !r.follower(id).unfit && !ailing
 }
 
 // handOver passes the lead to the first voter that can take it, if there is one.
@@ -255,7 +259,7 @@ func (r *replica) report() {
 	}
 	p, _ := d.View.Group(r.ID)
 	now := roster.Report{Leader: d.Self, Term: l.term, Voters: r.conf.Voters, ConfIndex: r.conf.Index, Lagging: r.lagging()}
-	if r.confSaved() || (p.ConfIndex == r.conf.Index && p.Seen == p.Changed) {
+	if !r.conf.Joint() && r.confSaved() || (p.ConfIndex == r.conf.Index && p.Seen == p.Changed) {
 		now.Seen = p.Changed
 	}
 	if now.Learners = r.conf.Learners; r.everywhere {

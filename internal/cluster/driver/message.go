@@ -62,9 +62,11 @@ func (r *replica) receive(from *calls.Peer, m *pb.Message, note []byte) {
 	r.watch(from.Store, m)
 	switch m.GetType() {
 	case pb.MsgVote, pb.MsgPreVote:
-		if r.belowFloor(m) {
+		if r.hearConfNote(from.Store, note); r.belowFloor(m) {
 			return
 		}
+	case pb.MsgVoteResp, pb.MsgPreVoteResp:
+		r.hearConfNote(from.Store, note)
 	case pb.MsgHeartbeat:
 		if !r.checkHeartbeat(from, m, decodeHeartbeatNote(note).index) {
 			return
@@ -76,7 +78,7 @@ func (r *replica) receive(from *calls.Peer, m *pb.Message, note []byte) {
 	case pb.MsgSnap:
 		r.receiveOffer(from, m, note)
 		return
-	case pb.MsgAppResp, pb.MsgVoteResp, pb.MsgPreVoteResp, pb.MsgHeartbeatResp, pb.MsgTimeoutNow:
+	case pb.MsgAppResp, pb.MsgHeartbeatResp, pb.MsgTimeoutNow:
 	default:
 		return
 	}
@@ -125,6 +127,11 @@ func (r *replica) send(m *pb.Message) {
 	case pb.MsgVote, pb.MsgPreVote:
 		if r.belowFloor(m) || r.yields() || d.Stopping || (m.GetType() == pb.MsgPreVote && r.defersToHeir()) {
 			return
+		}
+		note = r.confNote()
+	case pb.MsgVoteResp, pb.MsgPreVoteResp:
+		if m.GetReject() {
+			note = r.confNote()
 		}
 	case pb.MsgHeartbeatResp:
 		if r.unsavedConfs == 0 {

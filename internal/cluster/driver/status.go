@@ -135,7 +135,7 @@ func (d *Driver) Progress() []store.Progress {
 			last = r.Log.Position(max(r.Hard.Commit, min(r.damage.passed, r.Log.Last().Index)))
 		}
 		at := store.Progress{Group: s.ID, Term: s.Hard.Term, Last: last}
-		if r != nil && r.lead != nil && r.lead.settled {
+		if r != nil && r.lead != nil && r.lead.settled && !r.conf.Joint() {
 			at.Voters = r.conf.Voters
 		}
 		positions = append(positions, at)

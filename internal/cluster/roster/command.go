@@ -23,6 +23,7 @@ const (
 	// while most of its voters are silent, and keeps VotersSince.
 	mindMajorities Rules = 2
 	// mindDisks sends no copy to a member that is short of disk while one with room would do as well for the zones.
+	// It also turns back a move that would make a zone vital.
 	mindDisks Rules = 3
 	// CurrentRules is for new commands.
 	CurrentRules = mindDisks

@@ -7,13 +7,13 @@ import (
 )
 
 func TestNoCopyWaitsForAFullDiskWhileAnotherHasRoom(t *testing.T) {
-	for seed := range uint64(60) {
+	for seed := range uint64(120) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		c := newCluster(t, 5+r.IntN(5), 0)
 		order := r.Perm(len(c.Members))
 		full, dead := c.Members[order[0]], c.Members[order[1]]
 		events := []Command{
-			{Trouble: &TroubleReport{full.Store, Trouble{Disk: DiskExhausted}}},
+			{Trouble: &TroubleReport{full.Store, []Trouble{{Disk: DiskExhausted}, {Unwritable: "no inodes"}}[seed/60]}},
 			{Presence: &Presence{Store: dead.Store, Silent: true, Down: true}},
 		}
 		for _, i := range r.Perm(len(events)) {

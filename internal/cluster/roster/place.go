@@ -54,6 +54,7 @@ func (v *View) place(rules Rules) {
 	pl.grow()
 	pl.placeWide()
 	pl.each(pl.repair)
+	pl.each(pl.turnBack)
 	// A silent member may be about to need repairs, and those go first.
 	if len(pl.spare) == pl.active {
 		pl.each(pl.improve)
@@ -80,7 +81,11 @@ func (pl *planner) fullness(id NodeID) int {
 	if pl.rules < mindDisks {
 		return 0
 	}
-	return int(pl.Members[id-1].Trouble.Disk)
+	trouble := &pl.Members[id-1].Trouble
+	if trouble.Unwritable != "" {
+		return int(DiskExhausted)
+	}
+	return int(trouble.Disk)
 }
 
 // tally adds a group's copies to the members' loads, or takes them off.
@@ -111,8 +116,11 @@ func (pl *planner) assign(p *Placement, replicas []NodeID) {
 }
 
 // grow makes the groups that are missing: all at founding, and later one of each
-// PerNode kind for each new member.
+// PerNode kind for each new member. It waits for a silent zone that they would need.
 func (pl *planner) grow() {
+	if pl.rules >= mindDisks && !pl.CanSpareAZone() && pl.inEnoughZones(true) {
+		return
+	}
 	for i := range pl.Kinds {
 		kind := &pl.Kinds[i]
 		want := max(kind.Founding, kind.Wanted)
@@ -208,15 +216,37 @@ func (pl *planner) wideReplicas() []NodeID {
 	if kept = pl.fill(Group.Kind, kept, n); len(kept) < n {
 		return current.Replicas
 	}
-	if !pl.Settled(current) {
+	if !pl.Settled(current) && !pl.barred(current, kept) {
 		return kept
 	}
-	crowded := pl.mostCrowded(kept)
-	rest := without(kept, crowded)
-	if to := pl.best(Group.Kind, rest); to != 0 && pl.crowding(to, rest) < pl.crowding(crowded, rest) {
+	return pl.spreadOne(Group.Kind, kept)
+}
+
+// spreadOne returns the replicas with the most crowded one in a better zone, if there is one.
+func (pl *planner) spreadOne(kind Kind, replicas []NodeID) []NodeID {
+	crowded := pl.mostCrowded(replicas)
+	rest := without(replicas, crowded)
+	if to := pl.best(kind, rest); to != 0 && pl.crowding(to, rest) < pl.crowding(crowded, rest) {
 		return append(rest, to)
 	}
-	return kept
+	return replicas
+}
+
+// barred reports whether a group will not move to the given replicas, since that would make a zone vital.
+func (pl *planner) barred(p Placement, replicas []NodeID) bool {
+	most := 1 + pl.crowding(pl.mostCrowded(replicas), replicas)
+	return pl.rules >= mindDisks && 2*most >= len(replicas) && pl.MustStaySpread(p.Voters)
+}
+
+// turnBack places a group anew if its move is barred. It heeds no arrivalsMax, since barred moves could wait for each other's places.
+func (pl *planner) turnBack(p *Placement) {
+	for pl.barred(*p, p.Replicas) {
+		replicas := pl.spreadOne(p.ID.Kind, p.Replicas)
+		if slices.Equal(replicas, p.Replicas) {
+			return
+		}
+		pl.assign(p, replicas)
+	}
 }
 
 // lopsided reports whether one zone would have most of wideCopies votes, though none need have most of Copies.

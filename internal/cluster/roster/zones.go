@@ -19,11 +19,20 @@ func (v *View) VitalZone(voters []StoreID) string {
 }
 
 // CanSpareAZone reports whether the serving members are in so many zones that none need be vital.
-// A member without a zone shares it with nobody.
-func (v *View) CanSpareAZone() bool {
+func (v *View) CanSpareAZone() bool { return v.inEnoughZones(false) }
+
+// MustStaySpread reports whether no zone is vital to a group's voters, and none may become so. A silent
+// member's zone counts until it is down, so that a restart costs no group its spread.
+func (v *View) MustStaySpread(voters []StoreID) bool {
+	zoned := slices.ContainsFunc(v.Members, func(m Member) bool { return m.Zone != "" })
+	return zoned && v.VitalZone(voters) == "" && v.inEnoughZones(true)
+}
+
+// inEnoughZones goes by the active members. One without a zone shares it with nobody.
+func (v *View) inEnoughZones(silentToo bool) bool {
 	seen, zones := map[string]bool{}, 0
 	for _, m := range v.Members {
-		if m.State == Active && !m.Silent && (m.Zone == "" || !seen[m.Zone]) {
+		if m.State == Active && (silentToo || !m.Silent) && (m.Zone == "" || !seen[m.Zone]) {
 			seen[m.Zone] = true
 			zones++
 		}

@@ -40,7 +40,13 @@ type Conf struct {
 	Voters, Learners []roster.StoreID
 	Index            uint64 // Of the entry that made it.
 	View             uint64 // The Index of the view that asked for it.
+	// Joining and Leaving are among the Voters while several votes change at once. A quorum is then
+	// most of those that are not joining, together with most of those that are not leaving.
+	Joining, Leaving []roster.StoreID `cbor:",omitempty"`
 }
+
+// Joint reports whether several votes are changing at once.
+func (c Conf) Joint() bool { return len(c.Joining)+len(c.Leaving) > 0 }
 
 // A Snapshot describes a snapshot file. The zero value is a machine's initial state.
 type Snapshot struct {
@@ -191,7 +197,7 @@ type Progress struct {
 	Group roster.GroupID
 	Term  uint64
 	Last  Position
-	// Voters are the group's, if the store leads it and has applied an entry of its own term.
+	// Voters are the group's, if the store leads it, has applied an entry of its own term, and its Conf is not joint.
 	Voters []roster.StoreID `cbor:",omitempty"`
 }
 
