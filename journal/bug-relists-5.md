@@ -13,3 +13,13 @@
 **Cost.** Two clocks for each run. A dead run still looks like a live one with a slow clock if its delayed requests have one clock, or clocks 3 s apart or more.
 
 **Test.** `TestRequestsThatOnlyArriveFarApartProveNoRun` in `internal/leases/control`.
+
+## A regression: an unchanged retry was refused for ever
+
+**Found by** the script of [holds-4](bug-holds-4.md), which timed out. It was in no release.
+
+**Cause.** A node moves a request's `clock` on by the time that it took to read the body. So two copies never had one clock, which the test in control could not see.
+
+**Fix.** Clocks within 100 ms of each other count as one. That widens the dead run's likeness by as much.
+
+**Test.** `TestASlowSuccessorThatRetriesOneBodyIsAcknowledged` in `test/e2e`, which fails without it.

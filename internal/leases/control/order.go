@@ -161,8 +161,11 @@ type leaseRun struct {
 // hasLivedOn reports whether a request's clock allows that the run outlived its refusal, since delays alone can set arrivals apart.
 // A retry with its clock unchanged shows nothing either way, and must get through in the end.
 func (r leaseRun) hasLivedOn(clock hop.Time) bool {
-	return clock >= r.FirstClock.Add(provenAfter) || clock == r.LastClock
+	return clock >= r.FirstClock.Add(provenAfter) || time.Duration(clock-r.LastClock).Abs() <= readingJitter
 }
+
+// readingJitter is how far apart two copies of one clock may be, since a node moves each on by the time that its request took to read.
+const readingJitter = 100 * time.Millisecond
 
 // diedBefore reports whether the run came before one that sent a request at a time, though that one was heard
 // first. All that came of this run was delayed, and the other has been at work since.
