@@ -42,6 +42,7 @@ type direction uint8
 const (
 	directed direction = iota
 	// These are datagrams whose sender may be either. That of a maybeReply did not send first, as far as conntrack knows.
+	// A TCP connection whose handshake conntrack missed is a maybeReply too, and is only witnessed.
 	maybeCall
 	maybeReply
 )

@@ -339,6 +339,7 @@ func TestConnectionJoinedMidwayIsNotGivenADirection(t *testing.T) {
 			t.Errorf("round %d: got %v and %d lost, want just 1 lost", round, flows, lost)
 		}
 	}
+	s.wantWitnesses("10.0.0.7 -- 10.0.0.9")
 }
 
 func TestEveryEventThatTheKernelDropsIsCounted(t *testing.T) {

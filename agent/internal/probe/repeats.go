@@ -56,7 +56,7 @@ func newRepeats(f *findings, l lookup, sweep time.Duration) *repeats {
 // sample takes a segment as it leaves. Its ends, reversed, are those with which the other end's packets come in.
 func (rs *repeats) sample(p *packet) {
 	e, found := rs.lookup(p.reversed())
-	if !found { // Either end will do for the opener, since the call is only counted as lost.
+	if !found { // Either end will do for the opener, since the call gets no direction.
 		if e.original = p.ends; p.src.Compare(p.dst) > 0 {
 			e.original = p.reversed()
 		}
@@ -93,7 +93,11 @@ func (rs *repeats) pair(reply ends, h half) {
 			}
 			c.nanos, timed = h.nanos, h.timed
 		}
-		rs.add(c, timed && h.sure && other.sure)
+		sure := h.sure && other.sure
+		if rs.add(c, timed && sure); timed && !sure { // It is in no total, but its ends are known.
+			c.direction = maybeReply
+			rs.add(c, true)
+		}
 	case found || len(rs.halves) < maxHalves:
 		rs.halves[reply] = h
 	default:
