@@ -1,8 +1,6 @@
 package node
 
 import (
-	"slices"
-
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/kubename"
 	"github.com/leasemap/leasemap/internal/base/progress"
@@ -41,20 +39,21 @@ func (n *Node) Unprobed(service string, hasCallers bool, asked progress.Span) (h
 	return hidden || !p.watched, known.unprobed().first
 }
 
-// NeverProbed is as in query.Node.
-func (n *Node) NeverProbed() []string {
+// BeforeProbes is as in query.Node.
+func (n *Node) BeforeProbes() map[string]progress.Span {
 	known := n.probes.gathered.Load()
 	if known == nil || known.IsEmpty() {
 		return nil
 	}
-	return known.unprobed().never
+	return known.unprobed().beforeProbes
 }
 
 // unprobedMachines are those that leases show, and at none of whose addresses a probe runs.
 type unprobedMachines struct {
-	// first is the first by name, and never has those at which none has stopped either.
+	// first is the first by name.
 	first string
-	never []string
+	// beforeProbes is as in query.Node, and so has machines that have a probe by now.
+	beforeProbes map[string]progress.Span
 }
 
 func (n *Node) findUnprobedMachines(probes *probed.Table) (found unprobedMachines) {
@@ -62,21 +61,25 @@ func (n *Node) findUnprobedMachines(probes *probed.Table) (found unprobedMachine
 	if leases == nil {
 		return found
 	}
-	names, hasProbe, hadProbe := leases.Names(), map[hop.ServiceID]bool{}, map[hop.ServiceID]bool{}
+	names, hasProbe, before := leases.Names(), map[hop.ServiceID]bool{}, map[hop.ServiceID]progress.Span{}
 	clock, _ := cluster{n}.Clock()
 	for a, machine := range leases.HeldBy(func(s hop.ServiceID) bool { return kubename.IsNode(names.Name(s)) }, clock) {
 		network, ip := leases.NetworkName(a.Network), a.IP.Netip()
-		hasProbe[machine], hadProbe[machine] = hasProbe[machine] || probes.RunsAt(network, ip), hadProbe[machine] || probes.HasRunAt(network, ip)
+		hasProbe[machine] = hasProbe[machine] || probes.RunsAt(network, ip)
+		span := probes.BeforeOwnProbe(network, ip)
+		if other, seen := before[machine]; !seen || span.To < other.To {
+			before[machine] = span
+		}
 	}
+	found.beforeProbes = map[string]progress.Span{}
 	for machine, has := range hasProbe {
 		name := names.Name(machine)
 		if !has && (found.first == "" || name < found.first) {
 			found.first = name
 		}
-		if !hadProbe[machine] {
-			found.never = append(found.never, name)
+		if !before[machine].Empty() {
+			found.beforeProbes[name] = before[machine]
 		}
 	}
-	slices.Sort(found.never)
 	return found
 }

@@ -31,8 +31,8 @@ type Node interface {
 	// Unprobed says whether all of a service's addresses are on no machine with a probe, in a fleet that has some, or one was in the
 	// asked time. It need not if the service has callers. If any address is now, it names a machine that has a lease and no probe, if there is one.
 	Unprobed(service string, hasCallers bool, asked progress.Span) (hidden bool, machine string)
-	// NeverProbed returns, in order, the machines that have a lease and of which no probe is known, in a fleet that has some.
-	NeverProbed() []string
+	// BeforeProbes returns, for the machines that have a lease, any time before the first probe of each, in a fleet that had some.
+	BeforeProbes() map[string]progress.Span
 	FlowSources(done func([]api.Source, *api.Error))
 	// HoldsShard reports whether the node has a replica, which it will probably read in place.
 	HoldsShard(shard int) bool

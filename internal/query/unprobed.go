@@ -1,8 +1,6 @@
 package query
 
 import (
-	"slices"
-
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/count/shard"
@@ -27,19 +25,20 @@ func (e *Engine) appendUnprobed(w warnings, r *reading, hasCallers bool) []api.W
 	return w
 }
 
-// appendUnprobedCallee warns if an edge ends at a machine that never had a probe. One whose probe has stopped gives a notice instead.
+// appendUnprobedCallee warns if an edge ended at a machine that had yet to get a probe. One whose probe has stopped gives a notice instead.
 func (e *Engine) appendUnprobedCallee(w warnings, r *reading) []api.Warning {
-	machines := e.cfg.Node.NeverProbed()
-	first := len(machines)
-	for i := 0; i < len(r.parts) && first > 0; i++ {
+	machines, first := e.cfg.Node.BeforeProbes(), ""
+	for i := 0; i < len(r.parts) && len(machines) > 0; i++ {
 		for j := range r.parts[i].Edges {
-			if at, found := slices.BinarySearch(machines, r.names.Name(r.parts[i].Edges[j].Pair.Callee())); found {
-				first = min(first, at)
+			edge := &r.parts[i].Edges[j]
+			name := r.names.Name(edge.Pair.Callee())
+			if before, found := machines[name]; found && edge.First.Start() < before.To && before.From < edge.Last.End() && (first == "" || name < first) {
+				first = name
 			}
 		}
 	}
-	if first < len(machines) {
-		w.add(api.WarnCalleeUnprobed, "No probe runs on %s. Calls that end there may have gone on through a published port, so their real callees may be missing.", machines[first])
+	if first != "" {
+		w.add(api.WarnCalleeUnprobed, "No probe ran on %s when it was called. Calls that end there may have gone on through a published port, so their real callees may be missing.", first)
 	}
 	return w
 }

@@ -213,8 +213,9 @@ func TestServiceThatMayBeBehindANodeWithNoProbeSaysSoBesideItsCallers(t *testing
 			warns := func(callee string, want bool) error { return warnsOf("", callee, want) }
 			rig.Check(t, errors.Join(warnsOf("", "", true), warnsOf("cart", "", true), warnsOf("web", "", false)))
 			rig.Check(t, errors.Join(warns("checkout", true), warns("web", false), warns("node:b", false)))
+			time.Sleep(time.Until(ended.Add(21 * time.Second))) // Probes that start within 20 s count as starting together.
 			f.startProbes(c)
-			rig.Eventually(t, func() error { return errors.Join(warns("checkout", false), warnsOf("", "", false)) })
+			rig.Eventually(t, func() error { return errors.Join(warns("checkout", false), warnsOf("", "", true), warnsOf("web", "", false)) })
 		})
 	}
 }

@@ -48,8 +48,12 @@ func (t *Table) siteOf(network string, a netip.Addr) span {
 // BeforeProbe returns the part of a lease in which the fleet had probes, and the machine that now has its address had none yet.
 // Those that start within Slack of each other count as starting together.
 func (t *Table) BeforeProbe(network string, a netip.Addr, heldSince hop.Time) progress.Span {
-	if from, to := max(heldSince, t.firstSince), t.siteOf(network, a).since; to.Add(-Slack) > from {
-		return progress.Span{From: from, To: to}
+	return t.before(t.siteOf(network, a).since, heldSince)
+}
+
+func (t *Table) before(probedSince, heldSince hop.Time) progress.Span {
+	if from := max(heldSince, t.firstSince); probedSince.Add(-Slack) > from {
+		return progress.Span{From: from, To: probedSince}
 	}
 	return progress.Span{}
 }
@@ -59,7 +63,14 @@ func (t *Table) RunsAt(network string, a netip.Addr) bool {
 	return slices.ContainsFunc(t.owners().owners[netRange{network, api.Range(a)}], func(p *Probe) bool { return !p.Stopped })
 }
 
-// HasRunAt is RunsAt for a probe that may have stopped.
-func (t *Table) HasRunAt(network string, a netip.Addr) bool {
-	return len(t.owners().owners[netRange{network, api.Range(a)}]) > 0
+// BeforeOwnProbe returns the time in which the fleet had probes, and none had yet run on the machine with this address. A guest's host does not count.
+func (t *Table) BeforeOwnProbe(network string, a netip.Addr) progress.Span {
+	since := hop.Forever
+	for _, p := range t.owners().owners[netRange{network, api.Range(a)}] {
+		since = min(since, p.Since)
+	}
+	if since == hop.Forever {
+		return progress.Span{To: since}
+	}
+	return t.before(since, 0)
 }

@@ -234,8 +234,8 @@ func (n *Node) Clock() (time.Time, bool) { return Now, !n.ClockUnknown }
 // Unled implements query.Node.
 func (n *Node) Unled() error { return n.NoLeader }
 
-// NeverProbed implements query.Node.
-func (*Node) NeverProbed() []string { return nil }
+// BeforeProbes implements query.Node.
+func (*Node) BeforeProbes() map[string]progress.Span { return nil }
 
 // Unprobed implements query.Node.
 func (*Node) Unprobed(string, bool, progress.Span) (hidden bool, machine string) { return false, "" }

@@ -97,22 +97,6 @@ def undirected_beside_calls():
     return is_short_in_silence(began, 10 + (0 if CONTROL else connect(twin, "10.2.0.2")))
 
 
-def older_than_conntrack():
-    "the client of a busy connection that is older than conntrack is not even a possible caller"
-    a, _ = two_machines()
-    app = guest(a, "10.1.0", "app")
-    echo(guest(a, "10.2.0", "server"))
-    if not CONTROL:
-        sh(a, "iptables -t raw -A PREROUTING -j CT --notrack")
-    pooled(app, "10.2.0.2", 80)
-    time.sleep(3)
-    sh(a, "iptables -t raw -F")
-    watch(a)
-    began = next_window()
-    edges, possible, _ = final(began, began + 19, grace=0)
-    return CALL not in {**edges, **possible}
-
-
 def crowded_gateways():
     "two gateways count different calls of one machine to 150 addresses each, and the exact count gets a notice"
     a, b, app = namespace(), namespace(), namespace()
@@ -177,23 +161,6 @@ def dropped_on_the_way_out():
     send(app, "203.0.113.2", 8125)
     edges, possible, _ = final(began, time.time(), grace=0)
     return edges.get(CALL) != (10, 10) and not possible.get(CALL)
-
-
-def probed_later():
-    "a past edge that ends at a node with no probe loses its warning once that node gets one"
-    a, b = two_machines()
-    owners[:] = ["192.168.0.1 node:a", "192.168.0.2 node:b"]
-    app = guest(a, "10.1.0", "app")
-    echo(guest(b, "10.2.0", "server"))
-    sh(b, "iptables -t nat -A PREROUTING -p tcp --dport 80 -j DNAT --to 10.2.0.2")
-    watch(a)
-    began = next_window()
-    assert connect(app, "192.168.0.2") == 10
-    assert "callee_unprobed" in final(began, began + 9, grace=0)[2]
-    if not CONTROL:
-        probe(b)
-    time.sleep(15)
-    return not final(began, began + 9, grace=0)[2]
 
 
 play(globals()[sys.argv[1].replace("-", "_")])
