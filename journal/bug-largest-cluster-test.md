@@ -20,6 +20,6 @@ Fewer threads were a wrong guess, since the collector then falls behind sooner. 
 
 **Fix.** The limit is 384 MiB, and the manifest requests 512. The work that was set aside had also raised both, to 320 and 448.
 
-**Cost.** 128 MiB more are requested, and the test reads its bound from the manifest. A further run at 384 still missed the test's two minutes, as the load average passed 350.
+**Cost.** 128 MiB more are requested, and the test reads its bound from the manifest. A further run at 384 still missed the test's two minutes, as the load average passed 350, and so did one at 250.
 
 **Test.** That one. No test counts the collections.
