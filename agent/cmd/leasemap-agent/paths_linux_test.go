@@ -215,7 +215,9 @@ func TestServiceThatMayBeBehindANodeWithNoProbeSaysSoBesideItsCallers(t *testing
 			rig.Check(t, errors.Join(warns("checkout", true), warns("web", false), warns("node:b", false)))
 			time.Sleep(time.Until(ended.Add(21 * time.Second))) // Probes that start within 20 s count as starting together.
 			f.startProbes(c)
-			rig.Eventually(t, func() error { return errors.Join(warns("checkout", false), warnsOf("", "", true), warnsOf("web", "", false)) })
+			rig.Eventually(t, func() error {
+				return errors.Join(warns("checkout", false), warnsOf("", "", true), warnsOf("web", "", false))
+			})
 		})
 	}
 }
