@@ -1,0 +1,48 @@
+# Verdicts on what 0.5.0 admitted
+
+A model read the journal and the manual at c097749f, and listed the faults that they admit outside the README. These are the verdicts, which are model-labelled.
+An id such as `moves-5` means what [that bug's](bug-moves-5.md) fix had left. Unless a line says otherwise, its verdict is from reading, and no run was made for it.
+
+## Fixed, with a test
+
+[admin-11](bug-admin-11.md), [core-12](bug-core-12.md), [faults-1](bug-faults-1.md), [members-1](bug-members-1.md), [k-29](bug-k-29.md), [k-35](bug-k-35.md), [k-80](bug-k-80.md), [k-83](bug-k-83.md) and [k-85](bug-k-85.md).
+Each file has what its fix leaves. The flaky tests overtaken-query, nflog-1, nodeport-test-1, fleet-test-1, faults-2, k-68, k-71 and k-78 were fixed before 0.5.0.
+
+## Taken up under their own ids
+
+The README has those that are still open: upgrade-4 (as twins-14), moves-5, backup-11, core-7, groups-1 (as keepers-2), tally-4, old-9 with history-6 and k-69, k-1, k-9 and k-73 (as pods-21), k-24, k-41, k-43, k-79 and k-90.
+[The review of changed tests](changed-tests.md) is the place for k-52, k-56 to k-66, k-96 and k-97.
+
+## No bug
+
+| Ids | What happens | Why it breaks no promise |
+|---|---|---|
+| sim-417, storage-3, k-3, k-17 | A group loses entries or stops after two or three of its disks are damaged or put back | An acknowledged batch is on two nodes, so one failed disk is what it survives |
+| k-32 | An override can lose data | The operator gives `--accept-data-loss` |
+| k-18 | A backup lacks windows that are not final | It says so, and the restored cluster marks that time |
+| k-30 | The history budget deletes old hours | It is the operator's setting, and answers warn |
+| k-31 | A client that crashes loses what it had not sent | None of it was acknowledged |
+| k-19, k-20, k-51, history-3, backup-13, old-1, holds-10 | A flow or lease that comes after its wait is late, and final windows stay as they were | A window can't both become final and wait without limit. The late input is kept and marked |
+| k-22, k-33, k-81, ops-8, clients-2, join-2 | A source that has stopped holds finality until it is retired, and disks may fill | Going on would settle on a guess. Ingest refuses and drops nothing |
+| core-5, moves-4, members-4, k-2 | Writes wait after two faults at once, or when no peer that a node was given is left | No quorum, or no trusted clock, is there |
+| k-46, k-47, limits-3, ops-6, clients-8, bounds-3 | Input past a stated limit, or on a failing disk, is refused | The sender is told |
+| bounds-12, old-10 | A half-closed question gets 503; an empty node's labelled status is behind | Their files show that the node can't tell |
+| k-21, k-82, k-91 | Nothing shows of eBPF datapaths or of HTTP statuses, and counts are of connections | Flows name only addresses and ports, and come from the probe that is installed |
+| k-23, k-28, k-93, probe-19, probe-26, wires-3, feeds-6, feeds-22, excerpts-1 | Calls that no probe or capture could count are missing, with a notice or a warning | The data lacks them, and the answer says so |
+| k-95, kube-27 | Time that no source watched, or in which an unseen pod may have run, goes to nobody | The data does not show its owner |
+| k-14 | A lone rare caller's outage takes several failures to alarm | Fewer can't be told from chance |
+| k-40, k-42 | A wrong flag miscounts, and unknown fields of a request are ignored | Both are documented, and programs rely on the second |
+| admin-8 | `recompute` does not compare an hour that its files cover in part | It reports that hour as not compared |
+| k-34, k-36, k-37, k-38 | Nodes share credentials, keep old ones while new ones are bad, need none on loopback, and don't encrypt backups | These are the documented bounds of trust |
+| k-50 | An upgrade needs all nodes stopped | The changelog's steps say so |
+
+## Open, with no test and no attempt yet
+
+| Kind | Ids |
+|---|---|
+| Wrong owner | backup-5 (a sender with no `cluster_id` is never asked to list), strays-4 (a pod between two lists), kube-7 (another cluster's route), kube-2 (an orphan's name), k-25 (a default range between tenants) |
+| Wrong counts | packets-1 (an unprobed caller's failures are only witnessed), packets-7 and packets-14 (false failed datagrams), probe-15 and wires-6 (calls by loopback), k-26 (unprobed NAT), k-27 (one-sided connections), k-94 (UDP between ports of one class), k-15 (one lost event of Hubble's), views-1 (a node port counts twice), k-39 (replies in a log with no source ports), reruns-4 (an old import's hold is inferred) |
+| Wrong verdicts | k-11 (a late witness), k-12 (a front with no role), k-13 (a shared proxy's refusals), k-16 and k-44 (the label `likely`), k-45 (the blast radius stops early), k-84 (an ingress that routes by path), k-86 and k-87 (regions), k-92 (the order in a cascade), views-5 (over 64 ended outages), answers-12 (new shards), old-13 (a reused network), k-10 (needless notices) |
+| Suspected loss or crash | moves-1 (a roster that trails a whole move), k-4 (memory with no bound), k-8 (`final_before` once went back) |
+| Hangs and delays | storage-4, record2-5, record2-8, old-7, keepers-5, agents-10, packets-10, probe-20, k-5, k-6, k-7, k-48, k-49, k-53, k-54, k-55, k-88, k-89, k-98 |
+| Tests that have failed on a busy machine, or rarely | k-67, k-70, k-72, k-74, k-75, k-76, k-77 |
