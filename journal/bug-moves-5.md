@@ -22,4 +22,4 @@ That costs a field in the roster, and stale answers while a fleet that was all a
 
 **Tests.** `TestAScrapeWaitsForTheClockToBeConfirmed` in `internal/serve/httpapi`, and `TestAVoterThatWasSuspendedTooDoesNotConfirmTheClock` and `TestNodesThatResumeTogetherGoByTheirWallClocks` in `internal/cluster/replica`. On simulated machines, `TestNoAnswerIsFreshWhileMostClocksAreBehindAfterASuspension` and `TestOneWrongClockAtATimeMakesNoAnswerStale` in `internal/node`.
 
-A tester then found, as zones-3, that a node whose clock has been 3 s off since its start notices no lost time. That is open, and has the script in `test/known`, which shifts its own nodes' clocks in their memory.
+**A witness whose own clock is off.** A tester then found, as zones-3, that a node whose clock had been 3 s fast since its start noticed no lost time. It measured from the last moment at which its clock agreed with the cluster's, and there was none. It now measures from the last at which its clock had its usual skew, which it learns anew when its own clock is set. If such a node restarts while it doubts, it has forgotten that skew, so answers stay stale until its own clock is right too. `TestANodeNoticesLostTimeWhateverItsOwnClockWasSetToBefore` in `internal/cluster/clock` has generated histories of it.

@@ -7,25 +7,36 @@ import "time"
 //
 // Invariant: one wrong clock can't raise the doubt, not even this node's, since it does not move the median.
 type Witness struct {
-	// agreed is the last time that the cluster's clock, this node's and a peer's all gave. The node had then run for ran.
-	agreed time.Time
-	ran    time.Duration
+	// agreed is the last time that a peer's clock bore out the cluster's, while this node's was ahead of it by
+	// skew, give or take Agreement. This node's then gave own, and it had run for ran.
+	agreed, own time.Time
+	skew, ran   time.Duration
 
-	fell, caughtUp bool
+	// level says that this node's clock is not ahead, and mended that it has seen a fall made good.
+	fell, level, mended bool
 }
 
 // Note takes three clocks of one moment, and how long this node has run by its count of ticks.
 func (w *Witness) Note(cluster, own, peer time.Time, ran time.Duration) {
-	ahead := own.Sub(cluster)
-	if ahead.Abs() <= Agreement && peer.Sub(cluster).Abs() <= Agreement {
-		w.agreed, w.ran = cluster, ran
-	}
+	ahead, since := own.Sub(cluster), ran-w.ran
 	// The ticks may drift, and either reading of the cluster's clock may be off by Agreement.
-	least := w.agreed.Add((ran-w.ran)/10*9 - 2*Agreement)
-	w.caughtUp = ahead <= Agreement
-	w.fell = !w.caughtUp && (w.fell || cluster.Before(least))
+	lost := cluster.Before(w.agreed.Add(since/10*9 - 2*Agreement))
+	caughtUp := ahead <= max(0, w.skew)+Agreement
+	w.level, w.mended = ahead <= Agreement, w.mended || w.fell && caughtUp
+	if w.fell = !caughtUp && (w.fell || lost); w.fell || peer.Sub(cluster).Abs() > Agreement {
+		return
+	}
+	switch {
+	case ahead.Abs() <= Agreement:
+		w.skew = 0
+	case own.Sub(w.own.Add(since)).Abs() > Agreement: // This node has just started, or its clock was set.
+		w.skew = ahead
+	case (ahead - w.skew).Abs() > Agreement:
+		return
+	}
+	w.agreed, w.own, w.ran = cluster, own, ran
 }
 
-// Doubts reports whether the cluster's clock has lost time, and is still behind this node's. Recorded is
-// what the roster has of that, which outlasts a restart.
-func (w *Witness) Doubts(recorded bool) bool { return !w.caughtUp && (w.fell || recorded) }
+// Doubts reports whether the cluster's clock has lost time, and is still behind this node's by more than before.
+// Recorded is what the roster has of that, which outlasts a restart.
+func (w *Witness) Doubts(recorded bool) bool { return w.fell || recorded && !w.level && !w.mended }
