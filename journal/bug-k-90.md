@@ -4,8 +4,12 @@
 
 **Showed.** It was not run. The StatefulSet kept its pods apart only by machine.
 
-**Fix.** It asks for a spread over zones too. That is a preference, since a rule would leave the pods of a cluster with no zones unscheduled.
+**Cause.** The nodes also got no `--zone`, so with more than three the copies of a group could share one.
 
-**Still open.** The nodes get no `--zone`, so with more than three the copies of a group can share one.
+**Fix.** The StatefulSet asks for a spread over zones. That is a preference, since a rule would leave the pods of a cluster with no zones unscheduled. An init container writes its machine's zone to a file, which `--zone @FILE` reads.
 
-**Test.** `TestNodesAskToBeSpreadOverZonesAndRunWithoutAny` in `agent/internal/deploytest`. It reads the manifest that a real API server has taken, and runs no scheduler.
+Rejected: the downward API. A pod has its machine's zone as a label only from Kubernetes 1.35, so on earlier ones the nodes would silently have none.
+
+**Cost.** A pod starts only while the API server answers, and the manifests have an account that may get nodes. Only the init container has its token. After the upgrade, a cluster of over three nodes moves some copies.
+
+**Tests.** `TestNodesAskToBeSpreadOverZonesAndRunWithoutAny` and `TestNodesHaveTheZonesOfTheirMachines` in `agent/internal/deploytest`. The second runs the manifest's commands with its account against a real API server. Neither runs a scheduler or a kubelet.

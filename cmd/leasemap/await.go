@@ -5,9 +5,6 @@ import (
 	"os"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/leases/control"
 )
@@ -41,14 +38,8 @@ func awaitedSenders(leases, flows string) (*control.Expected, error) {
 
 // sourceNames reads a list of names, or "@FILE", with commas or line ends between the names.
 func sourceNames(list string, limit int) (names []string, err error) {
-	if path, isFile := strings.CutPrefix(list, "@"); isFile {
-		data, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
-		}
-		if list, _, err = transform.String(unicode.BOMOverride(unicode.UTF8.NewDecoder()), string(data)); err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
+	if list, err = flagText(list); err != nil {
+		return nil, err
 	}
 	for name := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ',' || r == '\n' || r == '\r' }) {
 		if name = strings.TrimSpace(name); name == "" {

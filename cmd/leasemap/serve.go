@@ -62,7 +62,7 @@ A node that listens anywhere but on loopback needs --credentials, which
 	f.StringVar(&o.listen, "listen", "127.0.0.1:7400", "address for clients")
 	f.StringVar(&o.peerListen, "peer-listen", "127.0.0.1:7500", "address for the other nodes")
 	f.StringVar(&o.advertise, "advertise", "", "host name at which others reach this node (default: the one it listens on)")
-	f.StringVar(&r.Zone, "zone", "", "the node's zone; copies are spread over zones")
+	f.StringVar(&r.Zone, "zone", "", "the node's zone, as `NAME` or @FILE; copies are spread over zones")
 	f.StringSliceVar(&r.Peers, "peers", nil, "peer addresses of the founders, or of members to join through")
 	f.BoolVar(&r.Create, "create", false, "found a cluster with --peers, unless it exists")
 	f.StringVar(&o.credentials, "credentials", "", "directory with this host's certificate and the tokens")
@@ -80,6 +80,9 @@ A node that listens anywhere but on loopback needs --credentials, which
 func (o *serveOptions) serve(ctx context.Context) (err error) {
 	if o.node.Expected, err = o.awaited(); err != nil {
 		return err
+	}
+	if o.node.Replica.Zone, err = zoneOf(o.node.Replica.Zone); err != nil {
+		return fmt.Errorf("--zone: %w", err)
 	}
 	platform.MapLess()
 	platform.PaceHeap(ctx)

@@ -50,6 +50,33 @@ metadata:
 data:
   LEASEMAP_CREATE: "false"
 ---
+# A node's pod reads its machine's zone as it starts. The node itself has no API token.
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  name: leasemap-zone
+  namespace: leasemap
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata:
+  name: leasemap-zone
+rules:
+  - apiGroups: [""]
+    resources: [nodes]
+    verbs: [get]
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata:
+  name: leasemap-zone
+roleRef:
+  apiGroup: rbac.authorization.k8s.io
+  kind: ClusterRole
+  name: leasemap-zone
+subjects:
+  - { kind: ServiceAccount, name: leasemap-zone, namespace: leasemap }
+---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -95,6 +122,25 @@ spec:
               labelSelector:
                 matchLabels:
                   app.kubernetes.io/name: leasemap
+      serviceAccountName: leasemap-zone
+      initContainers:
+        - name: zone
+          image: leasemap:local
+          command: [/leasemap-agent]
+          args: [zone, $(NODE_NAME), /zone/name]
+          env:
+            - name: NODE_NAME
+              valueFrom:
+                fieldRef: { fieldPath: spec.nodeName }
+          resources:
+            requests: { cpu: 10m, memory: 48Mi }
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: zone, mountPath: /zone }
+            - { name: account, mountPath: /var/run/secrets/kubernetes.io/serviceaccount, readOnly: true }
       containers:
         - name: leasemap
           image: leasemap:local
@@ -103,6 +149,7 @@ spec:
             - serve
             - --data=/data/node
             - --name=$(POD_NAME)
+            - --zone=@/zone/name
             - --listen=:7400
             - --peer-listen=:7500
             - --advertise=$(POD_NAME).leasemap.leasemap.svc
@@ -135,10 +182,18 @@ spec:
             capabilities: { drop: [ALL] }
           volumeMounts:
             - { name: data, mountPath: /data }
+            - { name: zone, mountPath: /zone, readOnly: true }
             - { name: credentials, mountPath: /credentials, readOnly: true }
       volumes:
         - name: credentials
           secret: { secretName: leasemap-node }
+        - name: zone
+          emptyDir: {}
+        - name: account
+          projected:
+            sources:
+              - serviceAccountToken: { path: token }
+              - configMap: { name: kube-root-ca.crt }
   volumeClaimTemplates:
     - metadata:
         name: data

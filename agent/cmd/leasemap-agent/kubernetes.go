@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"k8s.io/client-go/tools/clientcmd"
 
 	"github.com/leasemap/leasemap/agent/internal/kube"
 	"github.com/leasemap/leasemap/api"
@@ -32,9 +31,8 @@ func newKubernetesCommand() *cobra.Command {
 		serviceLabel string
 		prefix       string
 		delay        time.Duration
-		overrides    clientcmd.ConfigOverrides
+		account      kubeconfigFlags
 	)
-	rules := clientcmd.NewDefaultClientConfigLoadingRules()
 	cmd := &cobra.Command{
 		Use:   "kubernetes --dir DIR",
 		Short: "Send the leases of a Kubernetes cluster's pods, nodes and Services",
@@ -59,11 +57,9 @@ settles.`,
 			if prefix != "" && (api.CheckName("prefix", prefix) != nil || len(prefix) > kube.MaxPrefixBytes) {
 				return fmt.Errorf("--service-prefix must be plain text of up to %d bytes that does not start with \"(\"", kube.MaxPrefixBytes)
 			}
-			config, err := clientcmd.NewNonInteractiveDeferredLoadingClientConfig(rules, &overrides).ClientConfig()
-			if clientcmd.IsEmptyConfig(err) {
-				return errors.New("no Kubernetes cluster is named; run in a pod, or give --kubeconfig")
-			} else if err != nil {
-				return fmt.Errorf("load the Kubernetes configuration: %w", err)
+			config, err := account.load()
+			if err != nil {
+				return err
 			}
 			cluster, err := kube.New(config, serviceLabel, slog.Default())
 			if err != nil {
@@ -81,9 +77,8 @@ settles.`,
 		}),
 	}
 	source.register(cmd, "")
+	account.register(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&rules.ExplicitPath, "kubeconfig", "", "kubeconfig `FILE` (default: as for kubectl, or the pod's own account)")
-	flags.StringVar(&overrides.CurrentContext, "context", "", "the kubeconfig's context to use")
 	flags.StringVar(&serviceLabel, "service-label", "", "name a pod that has this `LABEL` by its value, and not by its controller")
 	flags.StringVar(&prefix, "service-prefix", os.Getenv("LEASEMAP_SERVICE_PREFIX"), "`TEXT`, such as east/, to put before the name of every service (or $LEASEMAP_SERVICE_PREFIX)")
 	flags.DurationVar(&delay, "delay", defaultDelay, "how late a kubelet may report a pod's start or end; settling trails by it")

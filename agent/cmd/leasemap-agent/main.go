@@ -38,6 +38,6 @@ func run() error {
 	if info, ok := debug.ReadBuildInfo(); ok {
 		root.Version = cmp.Or(version, info.Main.Version)
 	}
-	root.AddCommand(newKubernetesCommand(), newStaticCommand(), newGuardCommand(), newProbeCommand())
+	root.AddCommand(newKubernetesCommand(), newStaticCommand(), newGuardCommand(), newZoneCommand(), newProbeCommand())
 	return root.ExecuteContext(ctx)
 }

@@ -74,10 +74,14 @@ func StartKubernetes(t *testing.T) *Kubernetes {
 	Check(t, err)
 	Eventually(t, func() error { return k.RESTClient().Get().AbsPath("/readyz").Do(t.Context()).Error() })
 	k.applyManifests(t, admin)
-	account, err := k.CoreV1().ServiceAccounts("leasemap").CreateToken(t.Context(), "leasemap-leases", &authenticationv1.TokenRequest{}, metav1.CreateOptions{})
-	Check(t, err)
-	k.Agent = &rest.Config{Host: admin.Host, TLSClientConfig: admin.TLSClientConfig, BearerToken: account.Status.Token}
+	k.Agent = k.account(t, "leasemap-leases")
 	return k
+}
+
+func (k *Kubernetes) account(t *testing.T, name string) *rest.Config {
+	account, err := k.CoreV1().ServiceAccounts("leasemap").CreateToken(t.Context(), name, &authenticationv1.TokenRequest{}, metav1.CreateOptions{})
+	Check(t, err)
+	return &rest.Config{Host: k.Admin.Host, TLSClientConfig: k.Admin.TLSClientConfig, BearerToken: account.Status.Token}
 }
 
 // Kubeconfig returns the path of a file that gives the Agent's account.
@@ -85,6 +89,11 @@ func (k *Kubernetes) Kubeconfig(t *testing.T) string { return writeKubeconfig(t,
 
 // AdminKubeconfig does the same for the Admin.
 func (k *Kubernetes) AdminKubeconfig(t *testing.T) string { return writeKubeconfig(t, k.Admin) }
+
+// KubeconfigOf does the same for any account of the manifests.
+func (k *Kubernetes) KubeconfigOf(t *testing.T, account string) string {
+	return writeKubeconfig(t, k.account(t, account))
+}
 
 func writeKubeconfig(t *testing.T, account *rest.Config) string {
 	config, path := clientcmdapi.NewConfig(), filepath.Join(t.TempDir(), "kubeconfig")
