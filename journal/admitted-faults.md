@@ -44,5 +44,5 @@ The README has those that are still open: upgrade-4 (as twins-14), moves-5, back
 | Wrong counts | packets-1 (an unprobed caller's failures are only witnessed), packets-7 and packets-14 (false failed datagrams), probe-15 and wires-6 (calls by loopback), k-26 (unprobed NAT), k-27 (one-sided connections), k-94 (UDP between ports of one class), k-15 (one lost event of Hubble's), views-1 (a node port counts twice), k-39 (replies in a log with no source ports), reruns-4 (an old import's hold is inferred) |
 | Wrong verdicts | k-11 (a late witness), k-12 (a front with no role), k-13 (a shared proxy's refusals), k-16 and k-44 (the label `likely`), k-45 (the blast radius stops early), k-84 (an ingress that routes by path), k-86 and k-87 (regions), k-92 (the order in a cascade), views-5 (over 64 ended outages), answers-12 (new shards), old-13 (a reused network), k-10 (needless notices) |
 | Suspected loss or crash | moves-1 (a roster that trails a whole move), k-4 (memory with no bound), k-8 (`final_before` once went back) |
-| Hangs and delays | storage-4, record2-5, record2-8, old-7, keepers-5, agents-10, packets-10, probe-20, k-5, k-6, k-7, k-48, k-49, k-53, k-54, k-55, k-88, k-89, k-98 |
+| Hangs and delays | views-9, storage-4, record2-5, record2-8, old-7, keepers-5, agents-10, packets-10, probe-20, k-5, k-6, k-7, k-48, k-49, k-53, k-54, k-55, k-88, k-89, k-98 |
 | Tests that have failed on a busy machine, or rarely | k-67, k-70, k-72, k-74, k-75, k-76, k-77 |

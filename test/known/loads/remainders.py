@@ -1,0 +1,97 @@
+#!/usr/bin/env python3
+"""Plays the scene that its argument names: files or requests that are taken for others. CONTROL=1 leaves the scene's trigger out."""
+
+from rig import *
+
+T, CALL = hours_ago(3), ("cart", "checkout")
+
+
+def row(second, port=0):
+    return f"{ts(T + second)},10.0.0.7:{port},10.0.0.9:80"
+
+
+def begin():
+    start()
+    lease_file(T)
+
+
+def truncated():
+    "a log that is truncated within its only second, and begins again with the same rows, loses them"
+    begin()
+    write("log.csv", "time,src,dst", row(5), row(5))
+    cli("import", "--more", "--distinct", "leases.csv", "log.csv")
+    write("log.csv", "time,src,dst", *[row(5 + CONTROL)] * 2, row(7))
+    return imp("--distinct", "log.csv").returncode == 0 and counts(final(T, T + 10)["edges"]) != {CALL: 5}
+
+
+def two_feeds():
+    "an excerpt from the middle of a log counts again under another feed's name"
+    begin()
+    rows = [row(i, 40000 + i) for i in range(30)]
+    write("log.csv", "time,src,dst", *rows)
+    cli("import", "--more", "--feed", "a", "leases.csv", "log.csv")
+    write("cut.csv", "time,src,dst", *rows[22 : 30 if CONTROL else 26])
+    imp("--feed", "b", "cut.csv")
+    cli("import", "--feed", "a", "log.csv")
+    answer = final(T, T + 30)
+    return total(answer["edges"]) + total(answer["late"]) != 30
+
+
+def packet(second, flag, reply=False):
+    ends = [("10.0.0.7", 40000), ("10.0.0.9", 80)][:: -1 if reply else 1]
+    ports = dict(source_port=ends[0][1], destination_port=ends[1][1], flags=dict.fromkeys(flag.split(), True))
+    addresses = dict(source=ends[0][0], destination=ends[1][0], ipVersion="IPv4")
+    return json.dumps(dict(flow=dict(time=ts(T + second), verdict="FORWARDED", IP=addresses, l4=dict(TCP=ports), Type="L3_L4", node_name="n", is_reply=reply)))
+
+
+def refused_later():
+    "a call that one capture had imported as good stays so, though the next shows its refusal"
+    begin()
+    write("1.json", packet(9.9, "SYN"))
+    write("2.json", packet(10.1, "RST ACK", reply=True))
+    if not CONTROL:
+        cli("import", "--more", "--unfiltered", "leases.csv", "1.json")
+    cli("import", "--unfiltered", "--skip-covered", "leases.csv", "1.json", "2.json")
+    return [(e["flows"], e.get("failed")) for e in final(T, T + 10)["edges"]] != [(1, 1)]
+
+
+def removed_route():
+    "a lease file is refused once a route that it had removed is older than all history"
+    start("--retention", "2d")
+    old = T - (1 if CONTROL else 5) * 86400
+    write("routes.csv", "kind,time,service,port,backend", f"route,{ts(old)},gateway,443,checkout", f"route,{ts(old + 60)},gateway,443,")
+    lease_file(old)
+    write("log.csv", "time,src,dst", row(5))
+    cli("import", "leases.csv", "routes.csv", "log.csv")
+    final(T, T + 10)
+    time.sleep(20)  # Until the old history is deleted.
+    return imp("routes.csv").returncode != 0
+
+
+def earlier_run():
+    "the last request of a run that lies wholly before a dead run's time leaves their source awaited"
+    start()
+    call("/v1/flows", dict(source="probe", run="dead", watching_since=ts(T + 100), complete_before=ts(T + 110)))
+    since = T + (200 if CONTROL else 0)
+    call("/v1/flows", dict(source="probe", run="next", watching_since=ts(since), complete_before=ts(since + 10), last=True))
+    time.sleep(3)
+    return call("/v1/sources?kind=flows")["sources"][0]["state"] != "ended"
+
+
+def gone_without_last():
+    "a sender that went without saying so marks every later window"
+    start("--silence", "5s", "--mass-silence", "5s", "--close-delay", "2s")
+    began = time.time()
+    call("/v1/flows", dict(source="job", run="r", watching_since=ts(began - 1), complete_before=ts(began), last=CONTROL))
+    later = (began + 30) // 10 * 10
+
+    def answer():
+        call("/v1/leases", dict(source="scheduler", complete_before=ts(time.time())))
+        call("/v1/flows", dict(source="probe", run="r", watching_since=ts(began - 1), complete_before=ts(time.time())))
+        return time.time() > later + 10 and (a := edges(later, later + 10))["windows"][0]["state"] == "final" and a
+
+    return "sources_silent" in codes(until(answer, 110))
+
+
+scene = globals()[sys.argv[1].replace("-", "_")]
+main(scene, scene.__doc__, "the bug did not show")
