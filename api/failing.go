@@ -71,6 +71,9 @@ type Failing struct {
 	// several backends, or a front's port is not known. The front itself may be among them. Without
 	// Front, the first of Via refused the calls, and they may not have been meant for the callee.
 	Uncertain bool `json:"uncertain,omitempty"`
+	// Reached has those of an uncertain row's Targets that the proxy still reached, with no failure, over 30 s after it last carried a call.
+	// It is empty if that is so of them all.
+	Reached []string `json:"reached,omitempty"`
 	// Relay is true if the caller is a middlebox, and the flows are its relays.
 	Relay bool `json:"relay,omitempty"`
 	// Behind names the callers whose edges went through that middlebox during its latest spell, busiest first.
@@ -78,6 +81,9 @@ type Failing struct {
 	// confirmed edges. TotalBehind counts them before the limit.
 	Behind      []string `json:"behind,omitempty"`
 	TotalBehind int      `json:"total_behind,omitempty"`
+	// Onward has the rest of each of those edges' paths, from the callee to its end. The callers' edges by other paths use
+	// other ports, and are not hit. It may be left out if they all end at the callee.
+	Onward [][]string `json:"onward,omitempty"`
 	// Spared is true if the spell is over 30 s old, and as many recent relays got through as those callers
 	// had flows. The failures may then all be health checks or retried attempts, so the callers only may be hit.
 	Spared bool `json:"spared,omitempty"`

@@ -1,9 +1,17 @@
-# cords-5
+# cords-5: an outage ended when its busiest caller gave up
 
-**Found by** a tester, as cords-5. It is open, and no fix has been tried.
+**Found by** a tester, as cords-5.
 
-**Showed.** A dead service behind a gateway looks healthy once callers with over two thirds of its calls have given up (a missed page, with no warning).
+**Showed.** A service died behind a gateway. A job with three quarters of its calls stopped 30 s later, and the other caller looked healthy.
 
-**Cause,** by reading. `isNeeded` in `internal/query/unrelayed.go` wants the callers that go on to have had a third of the calls.
+**Cause.** To tell an outage from a job that ends beside health checks, `isNeeded` wanted the callers that *still* call to have made a third of the calls. So the evidence expired while the outage went on.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Fix.** A caller also counts if it kept its pace for 30 s after the relay stopped. And if the relays had matched the calls one for one, those of the callers that stay were relayed too, however few they are.
+
+**Found on the way.** The generated incidents showed the reverse mistake. A job that had ended in the last 100 s, or had closed its connections then, counted as going on, and its idle service was briefly `not_relayed`. A busy caller now needs two windows after the stop.
+
+**Left.** Two histories have the same flows if the relay is pooled, and the busy callers leave within 30 s. In one the service died, and the caller that stays is a victim. In the other a job ended, and the middlebox answers that caller itself. Nothing pages.
+
+**Cost.** One more reading of three windows for each leg that has stopped. A dead service goes on paging while only a health check of its middlebox is left.
+
+**Test.** `TestGeneratedOutagesLastWhileCallersGiveUpAndLookupsEnd` in `test/e2e`, which fails without the fix.

@@ -1,9 +1,13 @@
-# cords-8
+# cords-8: a healthy edge was hit if its caller also used a failing port
 
-**Found by** a tester, as cords-8. It is open, and no fix has been tried.
+**Found by** a tester, as cords-8.
 
-**Showed.** `callees` marks a healthy edge as hit if its caller also uses a failing port of that relay (wrong answer).
+**Showed.** `callees` and the map marked both of a caller's edges through two gateways, and only one port was refused.
 
-**Cause,** by reading. `victims.of` in `internal/tools/report` matches by relay and caller, since the row does not name its routes.
+**Cause.** They matched a row by its relay and callers, since it did not name its routes.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Fix.** The row has `onward`, the rest of the path of each edge behind it, and both match by that.
+
+**Cost.** One more field.
+
+**Test.** `TestGeneratedOutagesOfOneRelaysPortsKeepTheirOwnTimesAndVictims` in `test/e2e`, and `TestThePageKeepsARelaysPortsApart` in `internal/serve/web`. Both fail without the fix.

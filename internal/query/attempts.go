@@ -49,7 +49,7 @@ type attemptReader struct {
 func (e *Engine) newAttemptReader(r *reading) *attemptReader {
 	return &attemptReader{
 		Engine: e, r: r, confirmed: map[shard.Way]bool{}, walked: map[hop.ServiceID]bool{}, read: map[hop.ServiceID]bool{},
-		finder: targetFinder{reading: r, proxies: map[hop.ServiceID][]relaying{}, periods: map[entry][]targetPeriod{}, machines: map[string]hop.ServiceID{}},
+		finder: targetFinder{reading: r, proxies: map[hop.ServiceID][]relaying{}, pasts: map[hop.ServiceID]*proxyPast{}, periods: map[entry][]targetPeriod{}, machines: map[string]hop.ServiceID{}},
 	}
 }
 

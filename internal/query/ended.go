@@ -20,26 +20,38 @@ func mayHaveEnded(c shard.Counts) bool {
 // findEnded adds to the reading's ended the latest outage of each subject among some sorted lists. Among all
 // pairs most have strays, so there it reads only the series of those that are listed or have no strays to hide one.
 func (e *Engine) findEnded(r *reading, lists [][]shard.Edge, done func()) {
-	var found []failure
+	var found []*failure
 	for _, edges := range lists {
 		for len(edges) > 0 {
 			ways := leadingPair(edges)
 			edges = edges[len(ways):]
 			for _, confirmed := range [...]bool{true, false} {
 				if sum := sumOfWays(ways, confirmed); mayHaveEnded(sum.Counts) && r.mayShowOutage(&sum) && !r.mayReject(sum.Pair.Callee()) {
-					found = append(found, sumFailure(ways, confirmed))
+					found = append(found, new(sumFailure(ways, confirmed)))
 				}
 			}
 		}
 	}
-	slices.SortStableFunc(found, func(f, g failure) int { return cmp.Compare(g.Failed, f.Failed) })
+	e.readEnded(r, found, func() {
+		for _, f := range found {
+			if f.ended.to > 0 {
+				r.noteEnded(subjectOf(&f.Edge), f.ended)
+			}
+		}
+		done()
+	})
+}
+
+// readEnded sets the ended of those failures whose series show one.
+func (e *Engine) readEnded(r *reading, found []*failure, done func()) {
+	slices.SortStableFunc(found, func(f, g *failure) int { return cmp.Compare(g.Failed, f.Failed) })
 	var (
 		at       ends
 		ways     []shard.Way
 		searches []*spellSearch
 	)
 	for i := 0; i < len(found) && len(ways)+len(found[i].ways) <= maxSearchedWays; i++ {
-		searches = append(searches, &spellSearch{failure: &found[i], counted: found[i].ways})
+		searches = append(searches, &spellSearch{failure: found[i], counted: found[i].ways})
 		for _, way := range found[i].ways {
 			at.add(way.Pair)
 			ways = append(ways, way.Series())
@@ -59,9 +71,7 @@ func (e *Engine) findEnded(r *reading, lists [][]shard.Edge, done func()) {
 		series.mustBeAsFinal(p)
 		r.miss(series.missing)
 		for i := 0; i < len(searches) && series.missing == nil && series.question.From == p.question.From; i++ {
-			if outage, has := latestEnded(searches[i].pointsIn(series)); has {
-				r.noteEnded(subjectOf(&searches[i].Edge), outage)
-			}
+			searches[i].ended, _ = latestEnded(searches[i].pointsIn(series))
 		}
 		done()
 	})
@@ -95,8 +105,11 @@ func latestEnded(points []point) (outage stretch, has bool) {
 	if end == 0 || !fallsShort(sumPoints(points[:first]), sumPoints(points[first:end])) {
 		return stretch{}, false
 	}
-	// Its milder start, and failures less than a minute before it, are part of it.
 	start, _ := spellStart(points[first:])
+	if latest := sumPoints(points[first:][:start+1]); latest.Failed >= api.MinRecentFailed && failsBeyond(latest, maxUsualShare, conclusive) && followsCalm(points[first:], start) {
+		end = min(end, first+start+1) // The worst stretch may hold two outages.
+	}
+	// Its milder start, and failures less than a minute before it, are part of it.
 	for i := first + start; i >= end; i-- {
 		if isFailing(points[i].Count) && failsBeyond(sumPoints(points[end:i+1]), maxUsualShare, suggestive) {
 			end = i + 1

@@ -129,27 +129,24 @@ func relayOf(e *shard.Edge, i int) shard.Pair {
 // during its latest spell. An edge that may be a ghost is left out of a confirmed row.
 func (e *Engine) findBehindRelays(r *reading, relays, edges []shard.Edge, done func([]failure)) {
 	e.findByPort(r, relays, func(found []failure) {
-		rows, earlier := map[shard.Pair]*failure{}, map[shard.Pair]*failure{} // A relay may have a row for other ports too.
-		for i := range found {
-			if rows[found[i].Pair] == nil {
-				rows[found[i].Pair] = &found[i]
-			} else if found[i].byPort != nil {
-				earlier[found[i].Pair] = &found[i]
-			}
-		}
-		r.putBehind(rows, edges)
-		r.putBehind(earlier, edges)
+		r.putBehind(found, edges)
 		e.dateBehind(r, found, func() { done(found) })
 	})
 }
 
 // putBehind gives the failures of some relays the edges that go on by them.
-func (r *reading) putBehind(rows map[shard.Pair]*failure, edges []shard.Edge) {
+func (r *reading) putBehind(found []failure, edges []shard.Edge) {
+	rows := map[shard.Pair][]*failure{} // A relay has a row for each outage of its ports.
+	for i := range found {
+		rows[found[i].Pair] = append(rows[found[i].Pair], &found[i])
+	}
 	for n := 0; n < len(edges) && len(rows) > 0; n++ {
 		edge := &edges[n]
 		for i := range edge.Via.Len() {
-			if f := rows[relayOf(edge, i)]; f != nil && (edge.Confirmed || !f.Confirmed) && r.takesPorts(edge, i, f) {
-				f.behind = append(f.behind, *edge)
+			for _, f := range rows[relayOf(edge, i)] {
+				if (edge.Confirmed || !f.Confirmed) && r.takesPorts(edge, i, f) {
+					f.behind = append(f.behind, *edge)
+				}
 			}
 		}
 	}
@@ -294,15 +291,13 @@ func (r *reading) carriedBy(relays []shard.Edge, others []failure) (carried ends
 
 // spareAmongAll judges again the failures that spare a question's edges. Their relays must be enough for every caller, in any view.
 func (r *reading) spareAmongAll(found []failure, all []shard.Edge) {
-	rows := map[shard.Pair]*failure{}
-	for _, f := range found {
-		if f.behind = nil; f.spared {
-			rows[f.Pair] = &f
-		}
+	rows := slices.Clone(found)
+	for i := range rows {
+		rows[i].behind = nil
 	}
 	r.putBehind(rows, all)
 	for i := range found {
-		if f := rows[found[i].Pair]; f != nil && found[i].spared && len(f.behind) > 0 {
+		if f := &rows[i]; f.spared && len(f.behind) > 0 {
 			found[i].spared = f.carriesAll()
 		}
 	}
@@ -418,6 +413,10 @@ func (r *reading) describeFailure(f *failure, m *matcher, limit int) api.Failing
 	for _, target := range f.targets() {
 		row.Targets = append(row.Targets, r.names.Name(target))
 	}
+	for _, target := range f.reached {
+		row.Reached = append(row.Reached, r.names.Name(target))
+	}
+	slices.Sort(row.Reached)
 	if slices.Sort(row.Targets); f.front {
 		row.Via = r.via(f.ways[0].Via)
 	} else if i := slices.IndexFunc(f.ways, func(e shard.Edge) bool { return r.guessed[e.Way()] }); i >= 0 {
@@ -445,6 +444,7 @@ func (r *reading) describeFailure(f *failure, m *matcher, limit int) api.Failing
 	}
 	slices.SortFunc(row.Behind, func(a, b string) int { return cmp.Or(cmp.Compare(flows[b], flows[a]), strings.Compare(a, b)) })
 	row.Behind, row.TotalBehind = head(row.Behind, limit), len(row.Behind)
+	row.Onward = r.listOnward(f)
 	return row
 }
 

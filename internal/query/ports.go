@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -9,8 +10,8 @@ import (
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
-// A relay into a gateway carries the calls for all of that one's ports. Invariant: if the ports of some routes are
-// failing beyond chance and the others are well, the row is of those alone. So a busy port neither hides nor shares their outage.
+// A relay into a gateway carries the calls for all of that one's ports. Invariant: each route is judged and dated as a pair
+// is, and routes share a row only if they failed at the same times. So no port hides another's outage, or lends it times or victims.
 
 func (p *plan) mayFailByPort(relay shard.Pair, c hop.Count) bool {
 	return c.Failed > maxPooledFlows && p.roleOf(relay.Callee()) == hop.Gateway && len(p.table.RouteOwners(relay.Callee())) > 0 && !p.mayReject(relay.Callee())
@@ -31,15 +32,35 @@ func (r *reading) takesPorts(e *shard.Edge, i int, f *failure) bool {
 	if f.routes == nil {
 		return true
 	}
-	stops := e.Via + collapse.NewVia(e.Pair.Callee())
+	route := r.routeOf(r.stopsAfter(e, i))
+	return (f.byPort == nil || slices.Contains(f.byPort, route)) && (f.routes[route] == nil || sumRows(f.routes[route]).Failed > 0)
+}
+
+// stopsAfter returns those of an edge after its i'th middlebox.
+func (r *reading) stopsAfter(e *shard.Edge, i int) collapse.Via {
 	if toFront := r.toFronts[*e]; i+2 < toFront.Len() {
-		stops = toFront
+		return toFront.From(i + 1)
 	}
-	route := r.routeOf(stops.From(i + 1))
-	if f.byPort != nil {
-		return slices.Contains(f.byPort, route)
+	return e.Via.From(i+1) + collapse.NewVia(e.Pair.Callee())
+}
+
+// listOnward returns a failure's api.Failing.Onward.
+func (r *reading) listOnward(f *failure) (list [][]string) {
+	paths := map[collapse.Via]bool{}
+	for n := range f.behind {
+		for i, e := 0, &f.behind[n]; i < e.Via.Len(); i++ {
+			if relayOf(e, i) == f.Pair {
+				paths[r.stopsAfter(e, i)] = true
+			}
+		}
 	}
-	return f.routes[route] == nil || sumRows(f.routes[route]).Failed > 0
+	for path := range paths {
+		if len(paths) > 1 || path.Len() > 1 || f.routes != nil {
+			list = append(list, r.via(path))
+		}
+	}
+	slices.SortFunc(list, slices.Compare)
+	return list
 }
 
 // findByPort passes on the failures among sorted relays.
@@ -65,21 +86,41 @@ func (e *Engine) findByPort(r *reading, relays []shard.Edge, done func([]failure
 				rows[route] = append(rows[route], row)
 			}
 		}
-		var found []failure
-		for i := range relays {
-			rows := narrowed(routes[relays[i].Pair])
-			if rows == nil {
-				for _, f := range r.appendFailures(nil, relays[i:i+1]) {
+		e.dateRoutes(r, relays, routes, func(dated map[shard.Pair][]*failure) {
+			var found []failure
+			for i := range relays {
+				for _, f := range byOutage(r.appendFailures(nil, relays[i:i+1]), dated[relays[i].Pair]) {
 					f.routes = routes[f.Pair]
 					found = append(found, f)
 				}
 			}
-			for _, f := range rows {
-				f.Confirmed, f.routes = relays[i].Confirmed, routes[f.Pair]
-				found = append(found, f)
+			done(found)
+		})
+	})
+}
+
+// dateRoutes passes on a failure for each route of the relays that have several. Those that had an outage have its times.
+func (e *Engine) dateRoutes(r *reading, relays []shard.Edge, routes map[shard.Pair]map[collapse.Via][]shard.Edge, done func(map[shard.Pair][]*failure)) {
+	var all, over []*failure
+	byRelay := map[shard.Pair][]*failure{}
+	for i := range relays {
+		pair := relays[i].Pair
+		if len(routes[pair]) < 2 {
+			continue
+		}
+		for _, route := range slices.Sorted(maps.Keys(routes[pair])) {
+			rows := routes[pair][route]
+			f := &failure{Edge: shard.Edge{Pair: pair, Relay: true, Confirmed: relays[i].Confirmed, Counts: sumRows(rows)}, ways: rows, byPort: []collapse.Via{route}}
+			if all, byRelay[pair] = append(all, f), append(byRelay[pair], f); mayHaveEnded(f.Counts) && r.mayShowOutage(&f.Edge) {
+				over = append(over, f)
 			}
 		}
-		done(found)
+	}
+	e.readEnded(r, over, func() {
+		for _, f := range over {
+			f.brief = f.ended.to > 0 && !f.listed()
+		}
+		e.findSpells(r, slices.DeleteFunc(all, func(f *failure) bool { return !f.hadOutage() }), func() { done(byRelay) })
 	})
 }
 
@@ -112,30 +153,84 @@ func stopsOf(row *shard.Edge) (stops collapse.Via) {
 	return stops
 }
 
-// narrowed returns a failure for those of one relay's routes that are failing now, and one for the others that were. It returns none if the whole relay says as much.
-func narrowed(routes map[collapse.Via][]shard.Edge) (found []failure) {
-	left := slices.Sorted(maps.Keys(routes))
-	for _, part := range [...]func(shard.Counts) hop.Count{func(c shard.Counts) hop.Count { return c.Recent }, func(c shard.Counts) hop.Count { return c.Count }} {
-		var f failure
-		var rest hop.Count
-		left = slices.DeleteFunc(left, func(route collapse.Via) bool {
-			c := part(sumRows(routes[route]))
-			if !failsBeyond(c, maxUsualShare, conclusive) {
-				rest = rest.Plus(c)
-				return false
+// isDown and hadOutage report whether a route's own flows show an outage: now, and at any time of the range.
+func (f *failure) isDown() bool { return failsBeyond(f.Recent, maxUsualShare, conclusive) }
+
+func (f *failure) hadOutage() bool {
+	return f.isDown() || failsBeyond(f.Count, maxUsualShare, conclusive) || f.ended.to > 0
+}
+
+// byOutage returns a failure for each outage among one relay's dated routes. It returns those of the whole relay if they say as much.
+func byOutage(whole []failure, routes []*failure) []failure {
+	var outages [][]*failure // The first of each had the most failures, and stands for its times.
+	var rest []*failure
+	slices.SortStableFunc(routes, func(f, g *failure) int { return cmp.Compare(g.Failed, f.Failed) })
+	for _, own := range [...]bool{true, false} {
+		for _, f := range routes {
+			if f.hadOutage() != own {
+				continue
 			}
-			f.byPort, f.ways = append(f.byPort, route), append(f.ways, routes[route]...)
-			return true
-		})
-		if f.byPort == nil {
-			continue
+			switch i := slices.IndexFunc(outages, func(o []*failure) bool { return f.isPartOf(o[0]) }); {
+			case i >= 0:
+				outages[i] = append(outages[i], f)
+			case own:
+				outages = append(outages, []*failure{f})
+			case f.Failed > 0:
+				rest = append(rest, f)
+			}
 		}
-		if found == nil && (rest.Flows == 0 || isFailing(rest)) {
-			return nil
+	}
+	if outages == nil {
+		return whole
+	}
+	var found []failure
+	for _, o := range outages {
+		found = append(found, joinRoutes(o))
+	}
+	if rest != nil { // Quiet routes may show an outage only together.
+		if f := joinRoutes(rest); mayBeListed(f.Count, f.Recent) {
+			found = append(found, f)
 		}
-		slices.SortFunc(f.ways, func(a, b shard.Edge) int { return a.Compare(&b) })
-		f.Edge = shard.Edge{Pair: f.ways[0].Pair, Relay: true, Counts: sumRows(f.ways)}
-		found = append(found, f)
 	}
 	return found
+}
+
+// isPartOf reports whether a route failed at the times of another's outage, as far as the gaps between its calls can show.
+// One with too few failures for an outage of its own must have had them then, and about as many as were due.
+func (f *failure) isPartOf(o *failure) bool {
+	if f.Failed == 0 {
+		return false
+	}
+	spell, span := o.spell(), int64(f.Last+1-f.First)
+	near := func(a, b hop.Window) bool { return int64(max(a-b, b-a)) < int64(recentWindows)+span/f.Flows }
+	if f.hadOutage() {
+		// A route shows nothing of the time before its first call, or after its last.
+		return near(f.since, max(spell.from, f.First)) && near(f.spell().to, min(spell.to, f.Last+1)) && (isFailing(f.Recent) == isFailing(o.Recent) || f.Recent.Flows == 0)
+	}
+	during := int64(min(spell.to, f.Last+1) - max(spell.from, f.First))
+	if isFailing(f.Recent) {
+		return isFailing(o.Recent) && (2*f.Recent.Failed > f.Recent.Flows || 2*shareOf(f.Recent) >= shareOf(o.Recent))
+	}
+	return f.FirstFailed < spell.to && f.LastFailed >= spell.from && during > 0 && 2*shareOf(f.Count) >= shareOf(o.Count)
+}
+
+// joinRoutes returns the failure of some routes together.
+func joinRoutes(routes []*failure) failure {
+	f := *routes[0]
+	f.ways, f.byPort = slices.Clone(f.ways), slices.Clone(f.byPort)
+	for _, g := range routes[1:] {
+		f.Add(g.Counts)
+		f.ways, f.byPort = append(f.ways, g.ways...), append(f.byPort, g.byPort...)
+		if g.dated && g.since < f.since {
+			f.since, f.exact = g.since, g.exact
+		}
+		if f.ended.to > 0 && g.dated {
+			f.ended.to = max(f.ended.to, g.spell().to)
+		}
+	}
+	slices.SortFunc(f.ways, func(a, b shard.Edge) int { return a.Compare(&b) })
+	slices.Sort(f.byPort)
+	f.brief = false
+	f.brief = f.ended.to > 0 && !f.listed()
+	return f
 }

@@ -130,6 +130,8 @@ type proxyPast struct {
 	hops    []hopStretch
 	carried []hop.Window
 	ports   map[uint16]*portPast
+	// stalls has, in order, each stretch after a window that relayings took for the last to carry calls.
+	stalls []stretch
 }
 
 // A portPast has the windows in which one of a proxy's ports took all of some caller's flows, and those in which it refused some.
@@ -147,6 +149,7 @@ const refusingFor = hop.WindowSetSpan
 type hopStretch struct {
 	key hop.Key
 	stretch
+	lastFailed hop.Window
 }
 
 // readProxies reads the range of the unread proxies, and goes back until each has carried a call. It
@@ -162,7 +165,7 @@ func (e *Engine) readProxies(r *reading, t *targetFinder, done func()) {
 	goBack = func(proxies []hop.ServiceID, to hop.Window, stops ...hop.Window) {
 		if len(proxies) == 0 || len(stops) == 0 {
 			for proxy, p := range past {
-				t.proxies[proxy] = p.relayings(t.backends.doors[proxy])
+				t.proxies[proxy], t.pasts[proxy] = p.relayings(t.backends.doors[proxy]), p
 			}
 			t.unread = nil
 			clear(t.periods)
@@ -200,7 +203,7 @@ func notePast(past map[hop.ServiceID]*proxyPast, out, in *reading) {
 	}
 	for _, h := range hops {
 		if p := past[h.Key.Caller().Service()]; p != nil && h.Key.Evidence() {
-			p.hops = append(p.hops, hopStretch{h.Key, stretch{h.First, h.Last + 1}})
+			p.hops = append(p.hops, hopStretch{h.Key, stretch{h.First, h.Last + 1}, h.LastFailed})
 		}
 	}
 	pairs := map[shard.Pair]shard.Counts{}
@@ -295,6 +298,11 @@ func (p *proxyPast) relayings(known []collapse.Door) (all []relaying) {
 			refusing[port] = w
 		}
 		since := min(whole.lastCarried, stoppedAt(refusing, w))
+		if n := len(p.stalls); n > 0 && p.stalls[n-1].from == since+1 {
+			p.stalls[n-1].to = w + 1
+		} else if 0 < since && since < w {
+			p.stalls = append(p.stalls, stretch{since + 1, w + 1})
+		}
 		doors := slices.DeleteFunc(slices.Clone(known), func(d collapse.Door) bool { return until[d] <= since })
 		if len(doors) > 0 && (len(all) == 0 || !slices.Equal(doors, all[len(all)-1].doors)) {
 			all = append(all, relaying{w, doors})
@@ -315,6 +323,26 @@ func stoppedAt(refusing map[*portPast]hop.Window, now hop.Window) hop.Window {
 		}
 	}
 	return cmp.Or(forwarded, earliest)
+}
+
+// reachedOf returns those targets of a proxy's refusals that it still reached, with no failure, over 30 s after it last carried a
+// call. Such a one may be its DNS server, and is not the backend whose death the refusals show. That holds only if some target is left.
+func (t *targetFinder) reachedOf(f *failure) (reached []hop.ServiceID) {
+	p := cmp.Or(t.pasts[f.Pair.Callee()], &proxyPast{})
+	i := slices.IndexFunc(p.stalls, func(s stretch) bool { return s.from <= f.LastFailed && f.LastFailed < s.to })
+	if i < 0 {
+		return nil
+	}
+	later, failed, began := map[hop.ServiceID]bool{}, map[hop.ServiceID]bool{}, p.stalls[i].from
+	for _, h := range p.hops {
+		s := h.key.Callee().Service()
+		later[s], failed[s] = later[s] || h.to > began+recentWindows, failed[s] || h.lastFailed >= began
+	}
+	targets := f.targets()
+	if reached = slices.DeleteFunc(slices.Clone(targets), func(s hop.ServiceID) bool { return !later[s] || failed[s] }); len(reached) == len(targets) {
+		return nil
+	}
+	return reached
 }
 
 // findGuesses notes the edges whose last refusal at a proxy was followed by that proxy's hop, though it may have been meant

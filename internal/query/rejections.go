@@ -32,6 +32,8 @@ type rejection struct {
 	together sum
 	// uncertain is as in api.Failing. Undecided means that it is failing only if the calls were meant for one candidate and not another.
 	uncertain, undecided bool
+	// reached is as in api.Failing.
+	reached []hop.ServiceID
 	// unknown means that the caller has no confirmed way to a target, and only a proxy's relays show that it was meant for one.
 	unknown bool
 	// onward has the courses of each edge behind it, by the edge's Series.
@@ -403,6 +405,9 @@ func (x attemptIndex) sum(f *failure, key rowKey, all candidates) (beside []fail
 	f.along, f.together = total, sum{total.Count, total.Recent}
 	f.undecided = !f.brief && !isListed(total.Count, total.Recent)
 	f.uncertain = f.uncertain || f.undecided || f.among.unrouted
+	if f.uncertain {
+		f.reached = x.finder.reachedOf(f)
+	}
 	f.Flows, f.Recent.Flows = f.Failed, f.Recent.Failed
 	f.Add(served(total.Counts))
 	return f.atTargets()

@@ -57,8 +57,14 @@ func upToCalm(points []point) (spell []point, found bool) {
 // mayBeLull reports whether the calm before the spell that starts at a point may be chance, since it was failing before that too.
 func mayBeLull(points []point, first int) bool {
 	spell, _ := upToCalm(points)
+	return isFailing(sumPoints(points[len(spell):])) && !followsCalm(points, first)
+}
+
+// followsCalm reports whether the minute before the spell that starts at a point is too good to be part of it, beyond chance.
+func followsCalm(points []point, first int) bool {
+	spell, _ := upToCalm(points)
 	calm := sumPoints(spell[first+1:])
-	return isFailing(sumPoints(points[len(spell):])) && -deviations(calm.Failed, calm.Flows, shareOf(sumPoints(spell[:first+1]).Plus(hop.Count{Flows: 1}))) < conclusive
+	return -deviations(calm.Failed, calm.Flows, shareOf(sumPoints(spell[:first+1]).Plus(hop.Count{Flows: 1}))) >= conclusive
 }
 
 func oldestFailure(points []point) (i int) {

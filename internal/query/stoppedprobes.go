@@ -16,7 +16,7 @@ import (
 // stoppedProbes has how far each flow source that is not at work had got. It is immutable.
 type stoppedProbes struct {
 	reached []hop.Window
-	// blank is when the last of those with no progress was heard of. Declaring a source again erases how far it had got by then.
+	// blank is when the last of the others was heard of. Those are still awaited, or were listed by release 0.5.0.
 	blank   hop.Window
 	missing error
 }
@@ -36,6 +36,8 @@ func (e *Engine) readStoppedProbes(done func(*stoppedProbes)) {
 					case s.State == api.SourceActive:
 					case reached > 0:
 						found.reached = append(found.reached, reached.Window())
+					case !s.Reached.IsZero():
+						found.reached = append(found.reached, hop.At(s.Reached).Window())
 					default:
 						found.blank = max(found.blank, hop.At(now.Add(-time.Duration(s.IdleSeconds)*time.Second)).Window())
 					}

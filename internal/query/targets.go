@@ -152,6 +152,7 @@ type targetFinder struct {
 	// met, and no result is whole while it has any.
 	proxies map[hop.ServiceID][]relaying
 	unread  []hop.ServiceID
+	pasts   map[hop.ServiceID]*proxyPast
 	periods map[entry][]targetPeriod
 	// machines has, for each set of patterns, the first machine with only their routes whose periods were found.
 	machines map[string]hop.ServiceID

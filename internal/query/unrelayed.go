@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"maps"
 	"math/bits"
 	"slices"
@@ -19,25 +20,36 @@ const (
 	// A leg kept up if it had flows in minKeptUp windows of its last five minutes, and in half as many as its edges.
 	// One that is seen only as a pool reconnects does not. It has stopped after minUnrelayed windows of edges alone.
 	minKeptUp, minUnrelayed = 5, 5
+	// A caller that went on for minOutlasted windows after a leg stopped shows that it was needed, even once that caller has given up.
+	minOutlasted = 3
 	// relaySearch is how far back a leg's last flow is sought.
 	relaySearch = 24 * history.Hour
 )
 
 // A suspect is a leg that may have stopped.
 type suspect struct {
-	// edges are the question's that need it, and callers has those whose calls go on, in any question.
+	// edges are the question's that need it, and callers has a bit for each of the last final windows that had a caller's, in any question.
 	edges   []*shard.Edge
-	callers map[hop.ServiceID]bool
+	callers map[hop.ServiceID]uint32
 	// alone has a bit for each of the last final windows that had such edges, and none of its relays.
 	alone uint32
-	// aside has the services that a proxy only calls now and then, while its calls are seen to fail at addresses that nobody has.
+	// lost means that a proxy's calls are seen to fail at addresses that nobody has. Aside then has the services that it only calls now and then.
+	lost  bool
 	aside []hop.ServiceID
-	// served is the window after its last flow that got through, and tried that after its last of all. Since is the one at which it stopped.
-	served, tried, since hop.Window
+	// halts has when its relays fell silent, and since is the window at which it stopped.
+	halts []*halt
+	since hop.Window
 	// targets are the services that its calls reached until then.
 	targets []hop.ServiceID
 	// unseen means that its middlebox's probe may have stopped.
 	unseen bool
+}
+
+// A halt is the end of a suspect's relays to one service, or to shard.Any. Served is the window
+// after their last flow that got through, and tried that after their last of all.
+type halt struct {
+	callee        hop.ServiceID
+	served, tried hop.Window
 }
 
 // A relaySearcher narrows down the legs that may have stopped. Final is the end of the range's final windows.
@@ -127,7 +139,7 @@ func (s *relaySearcher) suspect(lists [][]shard.Edge, relays []shard.Edge) {
 					continue
 				}
 				if s.suspects[leg] == nil {
-					s.suspects[leg] = &suspect{callers: map[hop.ServiceID]bool{}}
+					s.suspects[leg] = &suspect{callers: map[hop.ServiceID]uint32{}}
 				}
 				s.suspects[leg].edges = append(s.suspects[leg].edges, e)
 			}
@@ -231,17 +243,21 @@ func (l *legReading) called() (windows uint32) {
 	return windows
 }
 
-// aside returns a suspect's. Without those failures, any service that a proxy reaches may be a new backend with pooled connections.
+// isLost returns a suspect's lost. Without those failures, any service that a proxy reaches may be a new backend with pooled connections.
+func (l *legReading) isLost() bool {
+	lost := into(l.relays, hop.Unattributed)
+	return len(lost) > 0 && lost[0].Failed == lost[0].Flows && bits.OnesCount32(uint32(lost[0].Windows[0])) >= minUnrelayed
+}
+
+// aside returns that of a suspect which is lost.
 func (l *legReading) aside() (services []hop.ServiceID) {
-	if lost := into(l.relays, hop.Unattributed); len(lost) == 0 || lost[0].Failed < lost[0].Flows || bits.OnesCount32(uint32(lost[0].Windows[0])) < minUnrelayed {
-		return nil
-	}
 	const lately = hop.WindowSetSpan - minUnrelayed
 	for _, relay := range l.relays {
 		had := relay.Windows[0].From(l.from)
 		// An old backend kept up until its last flow, and a new one has since its first, or lately if it was a standby.
 		untilLast, fromFirst := l.called()&(1<<bits.Len32(had)-1), l.called()>>bits.TrailingZeros32(had)
-		if relay.Pair.Callee() != hop.Unattributed && !keepsUp(had, untilLast) && !keepsUp(had, fromFirst) && !keepsUp(had>>lately, l.called()>>lately) {
+		isNew := bits.OnesCount32(had) > 1 && keepsUp(had, fromFirst)
+		if relay.Pair.Callee() != hop.Unattributed && !keepsUp(had, untilLast) && !isNew && !keepsUp(had>>lately, l.called()>>lately) {
 			services = append(services, relay.Pair.Callee())
 		}
 	}
@@ -264,14 +280,16 @@ func (s *relaySearcher) keepSilent(done func()) {
 			u, served := s.suspects[leg], uint32(0)
 			l.from = s.final - hop.WindowSetSpan
 			u.alone = l.called()
-			u.aside = l.aside()
+			if u.lost = l.isLost(); u.lost {
+				u.aside = l.aside()
+			}
 			for _, relay := range u.withoutAside(l.relays) {
 				if served |= (relay.Windows[0] &^ relay.Windows[1]).From(l.from); relay.Pair.Callee() != hop.Unattributed {
 					u.alone &^= relay.Windows[0].From(l.from)
 				}
 			}
 			for _, e := range l.edges {
-				u.callers[e.Pair.Caller()] = u.callers[e.Pair.Caller()] || e.Last >= s.final-2*minUnrelayed
+				u.callers[e.Pair.Caller()] |= e.Windows[0].From(l.from)
 			}
 			if l.uncounted || !s.isAloneSince(u, l.from+hop.Window(bits.Len32(served))) {
 				delete(s.suspects, leg)
@@ -282,10 +300,15 @@ func (s *relaySearcher) keepSilent(done func()) {
 }
 
 func (s *relaySearcher) isAloneSince(u *suspect, since hop.Window) bool {
-	return bits.OnesCount32(u.alone>>max(0, since-(s.final-hop.WindowSetSpan))) >= minUnrelayed
+	return s.countSince(u.alone, since) >= minUnrelayed
 }
 
-// findLastFlows sets the suspects' served and tried.
+// countSince returns how many of some of the last final windows are from one on.
+func (s *relaySearcher) countSince(windows uint32, since hop.Window) int {
+	return bits.OnesCount32(windows >> max(0, since-(s.final-hop.WindowSetSpan)))
+}
+
+// findLastFlows sets the suspects' halts.
 func (s *relaySearcher) findLastFlows(done func()) {
 	legs := slices.Sorted(maps.Keys(s.suspects))
 	s.readEach(s.r, s.plans(legs, s.r.back(s.final, relaySearch), s.r.question.To, false), func(all []*reading) {
@@ -293,14 +316,19 @@ func (s *relaySearcher) findLastFlows(done func()) {
 		found, within := s.byLeg(legs, all), stretch{from: s.final}
 		for _, leg := range legs {
 			u := s.suspects[leg]
-			for _, relay := range found[leg].relays {
+			relays := found[leg].relays
+			if u.lost {
+				relays = s.mayBeLost(relays)
+			}
+			for _, relay := range relays {
+				h := u.haltOf(relay.Pair.Callee())
 				if relay.Pair.Callee() != hop.Unattributed {
-					u.tried = max(u.tried, relay.Last+1)
+					h.tried = max(h.tried, relay.Last+1)
 				}
 				if relay.LastFailed < relay.Last {
-					u.served = max(u.served, relay.Last+1)
+					h.served = max(h.served, relay.Last+1)
 				} else if relay.Failed < relay.Flows {
-					retried, within = append(retried, retriedRelay{u, relay.Way()}), stretch{min(within.from, relay.First), max(within.to, relay.Last+1)}
+					retried, within = append(retried, retriedRelay{h, relay.Way()}), stretch{min(within.from, relay.First), max(within.to, relay.Last+1)}
 				}
 			}
 		}
@@ -310,9 +338,34 @@ func (s *relaySearcher) findLastFlows(done func()) {
 	})
 }
 
+// haltOf returns the halt that a relay counts for. Each relay of a proxy that is lost has its own, so that a rare call hides no backend.
+func (u *suspect) haltOf(callee hop.ServiceID) *halt {
+	if u.lost {
+		u.halts = append(u.halts, &halt{callee: callee})
+	} else if u.halts == nil {
+		u.halts = []*halt{{callee: shard.Any}}
+	}
+	return u.halts[len(u.halts)-1]
+}
+
+// mayBeLost returns those of a lost proxy's relays that may have kept up, and had not ended long before its failures
+// began. It returns none if a steady one gets through after the final windows, since that is a recovery or a failover.
+func (s *relaySearcher) mayBeLost(relays []shard.Edge) []shard.Edge {
+	lost := sumRows(into(relays, hop.Unattributed))
+	relays = slices.DeleteFunc(slices.Clone(relays), func(e shard.Edge) bool {
+		return e.Pair.Callee() == hop.Unattributed || e.First == e.Last || e.Last < lost.FirstFailed-shard.LookBack
+	})
+	if lost.LastFailed < lost.Last || slices.ContainsFunc(relays, func(e shard.Edge) bool {
+		return e.Last >= s.final && e.LastFailed < e.Last && 2*(e.Flows-e.Failed) > int64(e.Last-e.First)
+	}) {
+		return nil
+	}
+	return slices.DeleteFunc(relays, func(e shard.Edge) bool { return e.Flows < minKeptUp })
+}
+
 // A retriedRelay is one of a suspect's whose last window had failures.
 type retriedRelay struct {
-	*suspect
+	*halt
 	way shard.Way
 }
 
@@ -374,30 +427,58 @@ func lastServed(parts []shard.Part, q *shard.Question, way shard.Way) (point str
 func (s *relaySearcher) keepSteady(done func()) {
 	legs := map[hop.Window][]shard.Pair{}
 	for leg, u := range s.suspects {
-		for _, since := range [...]hop.Window{u.served, max(u.served, u.tried)} {
-			if since-hop.WindowSetSpan >= shard.RetentionOf(s.r.view).Fine && s.isAloneSince(u, since) {
-				legs[since] = append(legs[since], leg)
+		for _, since := range u.stops() {
+			if since.at-hop.WindowSetSpan >= shard.RetentionOf(s.r.view).Fine && s.isAloneSince(u, since.at) {
+				legs[since.at] = append(legs[since.at], leg)
 			}
 		}
 	}
 	times := slices.Sorted(maps.Keys(legs))
 	times = times[max(0, len(times)-maxPieces):]
-	plans := make([][]plan, len(times))
-	for i, since := range times {
-		plans[i] = s.plans(legs[since], s.r.back(since, hop.WindowSetSpan), since, true)
+	var plans [][]plan
+	for _, since := range times {
+		plans = append(plans, s.plans(legs[since], s.r.back(since, hop.WindowSetSpan), since, true), s.plans(legs[since], since, since+minOutlasted, true))
 	}
 	s.readEach(s.r, slices.Concat(plans...), func(all []*reading) {
-		for i, since := range times {
-			for leg, before := range s.byLeg(legs[since], all[:len(plans[i])]) {
-				if u := s.suspects[leg]; len(u.targets) == 0 && u.isNeeded(leg, before) {
-					u.since, u.targets = since, s.keptUpWith(leg, before)
+		around := map[hop.Window][]map[shard.Pair]*legReading{} // Before, and after.
+		for i, some := range plans {
+			since := times[i/2]
+			around[since], all = append(around[since], s.byLeg(legs[since], all[:len(some)])), all[len(some):]
+		}
+		for leg, u := range s.suspects {
+			for _, since := range u.stops() {
+				if l := around[since.at]; len(u.targets) == 0 && l != nil && l[0][leg] != nil {
+					if before := l[0][leg].only(since.callee); s.isNeeded(leg, before, l[1][leg]) {
+						u.since, u.targets = since.at, s.keptUpWith(leg, before)
+					}
 				}
 			}
-			all = all[len(plans[i]):]
 		}
 		maps.DeleteFunc(s.suspects, func(_ shard.Pair, u *suspect) bool { return len(u.targets) == 0 })
 		done()
 	})
+}
+
+// A possibleStop is a window at which the relays of a halt may have stopped.
+type possibleStop struct {
+	callee hop.ServiceID
+	at     hop.Window
+}
+
+// stops returns a suspect's in the order in which they are judged. A later backend comes before the one that it replaced.
+func (u *suspect) stops() (all []possibleStop) {
+	for _, h := range slices.SortedStableFunc(slices.Values(u.halts), func(a, b *halt) int { return cmp.Compare(b.served, a.served) }) {
+		all = append(all, possibleStop{h.callee, h.served}, possibleStop{h.callee, max(h.served, h.tried)})
+	}
+	return slices.Compact(all)
+}
+
+// only returns the reading with just the relays to a callee, which may be shard.Any.
+func (l legReading) only(callee hop.ServiceID) *legReading {
+	if callee != shard.Any {
+		l.relays = into(l.relays, callee)
+	}
+	return &l
 }
 
 // keptUpWith returns the services that those of a leg's relays which kept up led to.
@@ -419,16 +500,41 @@ func (s *relaySearcher) keptUpWith(leg shard.Pair, before *legReading) (targets 
 	return union([][]hop.ServiceID{targets})
 }
 
-// isNeeded reports whether the callers that go on made a third of the calls that were relayed. A few may be health checks,
-// which the middlebox answers itself. With no route, any number may be to a port of its own, so the others must have made next to none.
-func (u *suspect) isNeeded(leg shard.Pair, before *legReading) bool {
-	var theirs, all int64
+// isNeeded reports whether a leg stopped while calls for it went on. Callers that end with it may be a job that is done, and a few
+// that stay may be health checks, which the middlebox answers itself. So those that outlasted it must have made a third of its calls, or
+// its relays must have matched the calls one for one, theirs too. With no route, any number may be to a port of the proxy's own.
+func (s *relaySearcher) isNeeded(leg shard.Pair, before, after *legReading) bool {
+	then := map[hop.ServiceID]shard.Counts{}
+	for _, e := range after.edges {
+		sum := then[e.Pair.Caller()]
+		sum.Add(e.Counts)
+		then[e.Pair.Caller()] = sum
+	}
+	var theirs, others int64
 	for _, e := range slices.Concat(before.edges, before.fed) {
-		if all += e.Flows; u.callers[e.Pair.Caller()] {
+		if s.goesOn(s.suspects[leg], e, after.from) || keptPace(e.Counts, then[e.Pair.Caller()]) {
 			theirs += e.Flows
+		} else {
+			others += e.Flows
 		}
 	}
-	return 3*theirs >= all && (leg.Callee() != shard.Any || 10*(all-theirs) < sumRows(before.relays).Flows)
+	relayed, all := sumRows(before.relays).Flows, theirs+others
+	// The leg may have stopped early in its last window.
+	matched := relayed-others >= max(minKeptUp, theirs/2) && all-all/hop.WindowSetSpan-theirs/10 <= relayed && relayed <= all+theirs/10
+	return matched || 3*theirs >= all && (leg.Callee() != shard.Any || 10*others < relayed)
+}
+
+// goesOn reports whether the caller of an earlier edge has called lately, and since a stop. One window of a busy caller may only close its connections.
+func (s *relaySearcher) goesOn(u *suspect, before *shard.Edge, since hop.Window) bool {
+	called := u.callers[before.Pair.Caller()]
+	return s.countSince(called, max(since, s.final-2*minUnrelayed)) > 0 && (s.countSince(called, since) > 1 || 2*countWindows(before.Counts) < hop.WindowSetSpan)
+}
+
+func countWindows(c shard.Counts) int64 { return int64(bits.OnesCount32(uint32(c.Windows[0]))) }
+
+// keptPace reports whether a caller had flows in each of minOutlasted windows, at half of its earlier rate. Connections that only close do not.
+func keptPace(before, after shard.Counts) bool {
+	return countWindows(after) == minOutlasted && 2*after.Flows*countWindows(before) >= before.Flows*minOutlasted
 }
 
 // into returns those of some sorted edges that end at a callee.
@@ -460,7 +566,7 @@ func (s *relaySearcher) findUnseen(done func()) {
 		s.readStoppedProbes(func(probes *stoppedProbes) {
 			s.r.miss(probes.missing)
 			for leg, u := range silent {
-				u.unseen = s.mayBeUnwatched(leg.Caller(), max(u.since, u.tried), probes)
+				u.unseen = s.mayBeUnwatched(leg.Caller(), max(u.since, u.halts[0].tried), probes) // One that is silent is not lost.
 			}
 			done()
 		})

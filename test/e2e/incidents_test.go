@@ -56,6 +56,7 @@ type gap string
 const (
 	noGap       gap = "nothing is missing"
 	redeployed  gap = "the service has moved, and its lease has not come"
+	ghostly     gap = "an address has a new tenant, whose lease has not come"
 	slowProbe   gap = "the probe is behind"
 	lateBatch   gap = "a batch comes late"
 	onlyWitness gap = "calls are only witnessed"

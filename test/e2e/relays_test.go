@@ -231,7 +231,7 @@ func TestAProxysFailoverIdlenessAndFormerBackendPageNobody(t *testing.T) {
 	if a := lastMinutes[api.EdgesAnswer](v, "edges", settledEnd, "caller", failover.caller(0)); len(a.Unrelayed) > 0 {
 		t.Errorf("after the failover, %v are stranded", a.Unrelayed)
 	}
-	for service, due := range map[string]bool{idle.name("app"): false, former.name("app"): false, former.name("search"): true, exited.name("app"): true} {
+	for service, due := range map[string]bool{idle.name("app"): false, former.name("app"): false, former.name("search"): true, exited.name("app"): true, exited.name("search"): false} {
 		if v.pages(service, settledEnd) != due {
 			t.Errorf("that %s pages is not %v", service, due)
 		}

@@ -289,6 +289,10 @@ func (r chainRange) recomputed(path string, rows []api.Failing, caller, callee s
 		if !picks(v, caller, callee) {
 			continue
 		}
+		if v.Routes != nil {
+			rows = r.withoutRoutes(path, rows, v)
+			continue
+		}
 		i := slices.IndexFunc(rows, func(f api.Failing) bool {
 			return f.Caller == v.Caller && describeCounts(f) == describeCounts(rowOf(v))
 		})
@@ -311,6 +315,28 @@ func (r chainRange) recomputed(path string, rows []api.Failing, caller, callee s
 			r.t.Errorf("%s has %s, which is not due", path, describeRow(f))
 		}
 	}
+}
+
+// withoutRoutes takes out the rows of a relay's routes. Each must count whole routes that no other does, and no outage may be left.
+// Which routes share a row depends on their times, and the generated outages of ports judge those.
+func (r chainRange) withoutRoutes(path string, rows []api.Failing, v recompute.Verdict) []api.Failing {
+	rows = slices.DeleteFunc(rows, func(f api.Failing) bool {
+		if f.Caller != v.Caller || f.Callee != v.Callee {
+			return false
+		}
+		parts := v.Parts()
+		i := slices.IndexFunc(parts, func(part recompute.Verdict) bool { return describeCounts(f) == describeCounts(rowOf(part)) })
+		if i < 0 || !f.Confirmed || isOutage(parts[i]) && !f.Ongoing {
+			r.t.Errorf("%s has %s, of the routes %+v", path, describeRow(f), v.Routes)
+		} else {
+			v = parts[i]
+		}
+		return true
+	})
+	if slices.ContainsFunc(v.Routes, recompute.Shares.HadOutage) {
+		r.t.Errorf("%s lacks an outage among the routes %+v from %s to %s", path, v.Routes, v.Caller, v.Callee)
+	}
+	return rows
 }
 
 // checkRadius holds the troubles of a chain's callers to the rows, one and two calls from the root.
@@ -359,7 +385,7 @@ func (r chainRange) checkExport(c *chain) {
 	}
 }
 
-// checkMetrics wants a ratio for every outage at a chain's backends, and for no caller whose recent calls are well.
+// checkMetrics wants a ratio for every outage at a chain's backends, and for no caller without recent failures.
 func (r chainRange) checkMetrics(c *chain) {
 	for _, backend := range c.services[len(c.services)-4:][:3] {
 		var text []byte
@@ -375,7 +401,7 @@ func (r chainRange) checkMetrics(c *chain) {
 			}
 			pages := strings.Contains(string(text), fmt.Sprintf("leasemap_edge_failing_ratio{callee=%q,caller=%q}", backend, caller))
 			if pages && !has(func(v recompute.Verdict) bool {
-				return v.Sum.Recent.Alarming() || r.goesOnAtFront(v) || v.Targets == nil && v.Sum.Recent.Failing() && v.Sum.All.Failing() && v.Sum.All.Failed > 1 || v.Sum.Recent.Flows == 0
+				return v.Sum.Recent.Alarming() || r.goesOnAtFront(v) || v.Targets == nil && v.Sum.Recent.Failing() && v.Sum.All.Failing() && v.Sum.All.Failed > 1
 			}) ||
 				!pages && has(func(v recompute.Verdict) bool { return isOutage(v) && !v.Uncertain }) {
 				r.t.Errorf("that %s fails at %s is %v in the metrics", caller, backend, pages)

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -24,9 +25,24 @@ func (s *state) list() Listing {
 				d.Stored.Newest = src.Newest.UTC()
 			}
 		}
+		if src.Stopped() && src.Progress == 0 {
+			d.Reached = src.watchedUntil().UTC()
+		}
 		l.Sources = append(l.Sources, d)
 	}
 	return l
+}
+
+// watchedUntil returns the latest time that any of a source's runs watched, or 0. Declaring the source again does not erase that.
+func (s *source) watchedUntil() hop.Time {
+	latest := s.Newest
+	for i := range s.Runs {
+		latest = max(latest, s.Runs[i].Watch.watched().To)
+	}
+	for _, span := range s.Accounted {
+		latest = max(latest, span.To)
+	}
+	return latest
 }
 
 // listedSlots includes those being given, whose sources the taker may still lack.

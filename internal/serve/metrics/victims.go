@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -124,6 +125,9 @@ func repeated(served map[[2]string]int64, f api.Failing) (flows int64) {
 	if !f.Front {
 		targets = []string{f.Callee}
 	}
+	if !f.Front && f.Onward != nil { // The rows of a relay's ports share no flows.
+		targets = []string{fmt.Sprintf("%q", f.Onward)}
+	}
 	for _, target := range targets {
 		pair := [2]string{f.Caller, target}
 		flows, served[pair] = max(flows, min(good, served[pair])), max(good, served[pair])
@@ -158,6 +162,9 @@ func picks(name, service string) bool {
 func isReachedSince(callee string, live *api.EdgesAnswer, f api.Failing) bool {
 	watched := slices.DeleteFunc(slices.Clone(f.Targets), func(target string) bool { return !picks(callee, target) })
 	return len(watched) > 0 && !slices.ContainsFunc(watched, func(target string) bool {
+		if slices.Contains(f.Reached, target) {
+			return false
+		}
 		return !slices.ContainsFunc(live.Relays, func(r api.Relay) bool { return r.Caller == f.Callee && r.Callee == target && r.Failed == 0 }) ||
 			!slices.ContainsFunc(live.Edges, func(e api.Edge) bool {
 				return e.Callee == target && slices.Contains(e.Via, f.Callee) && e.LastSeen.Sub(f.Since) > api.RecentSpan

@@ -29,7 +29,7 @@ declare namespace api {
     likely?: Likely;
     caller: string; callee: string; flows: number; failed: number; recent_flows: number; recent_failed: number; ongoing: boolean;
     since: string; last_failed?: string; confirmed: boolean; front?: boolean; relay?: boolean; behind?: string[]; total_behind?: number;
-    inconclusive?: boolean;
+    inconclusive?: boolean; onward?: string[][]; reached?: string[];
     unrecovered?: boolean; ended?: string; or_earlier?: boolean; spared?: boolean; targets?: string[]; via?: string[]; uncertain?: boolean;
   }
   interface Failures { failing: Failing[]; total_failing: number; total_ongoing: number; total_inconclusive: number; total_failing_unconfirmed: number }

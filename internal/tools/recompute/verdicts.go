@@ -46,6 +46,8 @@ type Verdict struct {
 	// Row counts the failures at Callee, and the flows that were served. Sum, which is judged, also
 	// has the failures elsewhere of the caller's flows for the same targets.
 	Row, Sum Shares
+	// Routes has each route of a relay into a gateway, if it has several and one HadOutage. Its rows then count some of those each.
+	Routes []Shares
 }
 
 // A meaning is the parties that a call was meant to pass, and then its target.
@@ -93,9 +95,8 @@ func (m *Map) Verdicts(from, to time.Time) (verdicts []Verdict) {
 		repeated := s.arrived && slices.ContainsFunc(verdicts, func(w Verdict) bool {
 			return w.Targets == nil && w.Caller == v.Caller && w.Callee == v.Callee && w.Relay == v.Relay
 		})
-		if ports := failingPorts(s, byCaller[s.Caller]); ports != nil {
-			for i := 0; i < len(ports) && !repeated; i++ {
-				v.Row, v.Sum = ports[i], ports[i]
+		if v.Routes = routesOf(s, byCaller[s.Caller]); v.Routes != nil {
+			if !repeated {
 				verdicts = append(verdicts, v)
 			}
 			continue
@@ -136,34 +137,43 @@ func (s *flowSet) among(others []*flowSet) Verdict {
 	return v
 }
 
-// failingPorts returns the sum of the routes of a relay into a gateway that are failing beyond chance now, and that of the others that were, if the rest are well.
-func failingPorts(relay *flowSet, sets []*flowSet) (all []Shares) {
+// routesOf returns the Routes of a set's verdict.
+func routesOf(relay *flowSet, sets []*flowSet) (all []Shares) {
 	routes := map[string]Shares{}
 	for _, s := range sets {
 		if s.route != "" && s.Callee == relay.Callee && relay.route != "" {
 			routes[s.route] = routes[s.route].plus(s.Row)
 		}
 	}
-	for _, part := range []func(Shares) Share{func(s Shares) Share { return s.Recent }, func(s Shares) Share { return s.All }} {
-		var ports Shares
-		var rest Share
-		for name, route := range routes {
-			if part(route).beyondChance() {
-				ports = ports.plus(route)
-				delete(routes, name)
-			} else {
-				rest = rest.plus(part(route))
-			}
-		}
-		if ports.All.Flows == 0 {
-			continue
-		}
-		if all == nil && (rest.Flows == 0 || rest.Failing()) {
-			return nil
-		}
-		all = append(all, ports)
+	for _, name := range slices.Sorted(maps.Keys(routes)) {
+		all = append(all, routes[name])
+	}
+	if len(all) < 2 || !slices.ContainsFunc(all, Shares.HadOutage) {
+		return nil
 	}
 	return all
+}
+
+// HadOutage reports whether the range, or its last 30 s, is failing beyond chance.
+func (s Shares) HadOutage() bool { return s.All.beyondChance() || s.Recent.beyondChance() }
+
+// Parts returns a verdict for each set of v's Routes that all had failures. Its own Routes are those that are left.
+func (v Verdict) Parts() (parts []Verdict) {
+	for set := 1; set < 1<<len(v.Routes); set++ {
+		part, failed := v, true
+		part.Row, part.Routes = Shares{}, nil
+		for i, route := range v.Routes {
+			if set>>i&1 == 0 {
+				part.Routes = append(part.Routes, route)
+			} else {
+				part.Row, failed = part.Row.plus(route), failed && route.All.Failed > 0
+			}
+		}
+		if part.Sum = part.Row; failed {
+			parts = append(parts, part)
+		}
+	}
+	return parts
 }
 
 // beyondChance reports whether flows are failing, by five standard deviations more than 2%.

@@ -105,19 +105,19 @@ func callersBehind(rows []api.Failing, state string) table {
 	return t
 }
 
-// A victims has the confirmed rows that are ongoing, by caller and callee, and by caller and target.
-type victims map[[2]string]api.Failing
+// A victims has the confirmed rows that are ongoing, by caller and callee, and by caller and target. A pair's own rows come last.
+type victims map[[2]string][]api.Failing
 
 func victimsOf(a *api.Failures) victims {
 	v := victims{}
 	for _, f := range a.Failing {
 		for i := 0; i < len(f.Targets) && f.Confirmed && f.Ongoing && !f.Uncertain; i++ {
-			v[[2]string{f.Caller, f.Targets[i]}] = f
+			v[[2]string{f.Caller, f.Targets[i]}] = []api.Failing{f}
 		}
 	}
 	for _, f := range a.Failing {
-		if f.Confirmed && f.Ongoing {
-			v[[2]string{f.Caller, f.Callee}] = f
+		if pair := [2]string{f.Caller, f.Callee}; f.Confirmed && f.Ongoing {
+			v[pair] = append(v[pair], f)
 		}
 	}
 	return v
@@ -128,15 +128,17 @@ func (v victims) of(e api.Edge) string {
 	if !e.Confirmed {
 		return ""
 	}
-	if f, ok := v[[2]string{e.Caller, e.Callee}]; ok && (f.Callee == e.Callee && e.Failed > 0 || f.Callee != e.Callee && len(e.Via) == 0 && len(f.Via) == 0) {
-		if f.Callee == e.Callee && f.Flows > e.Flows { // The row's share is that of all the pair's paths.
+	if rows := v[[2]string{e.Caller, e.Callee}]; rows != nil {
+		switch f := rows[len(rows)-1]; {
+		case f.Callee == e.Callee && e.Failed > 0 && f.Flows > e.Flows: // The row's share is that of all the pair's paths.
 			return "failing now"
+		case f.Callee == e.Callee && e.Failed > 0, f.Callee != e.Callee && len(e.Via) == 0 && len(f.Via) == 0:
+			return failingNow(f.RecentFailed, f.RecentFlows)
 		}
-		return failingNow(f.RecentFailed, f.RecentFlows)
 	}
 	stops := append(slices.Clone(e.Via), e.Callee)
 	for i, middlebox := range e.Via {
-		if f := v[[2]string{middlebox, stops[i+1]}]; !f.Spared && (slices.Contains(f.Behind, e.Caller) || f.TotalBehind > len(f.Behind)) {
+		if slices.ContainsFunc(v[[2]string{middlebox, stops[i+1]}], func(f api.Failing) bool { return hits(f, e.Caller, stops[i+1:]) }) {
 			return hitBehind(middlebox)
 		}
 	}
@@ -144,6 +146,12 @@ func (v victims) of(e api.Edge) string {
 		return hitBehind(e.UnrelayedBy)
 	}
 	return ""
+}
+
+// hits reports whether a relay's row hits a caller's edge that goes on by some stops.
+func hits(f api.Failing, caller string, stops []string) bool {
+	return !f.Spared && (slices.Contains(f.Behind, caller) || f.TotalBehind > len(f.Behind)) &&
+		(f.Onward == nil || f.Callee != stops[0] || slices.ContainsFunc(f.Onward, func(path []string) bool { return slices.Equal(path, stops) }))
 }
 
 func failingNow(failed, flows int64) string { return percent(failed, flows) + " failing now" }

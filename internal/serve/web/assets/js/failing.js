@@ -18,7 +18,7 @@ import { isOpen, rowLimit, rowsWanted, table } from "./table.js";
 const fewFailures = 5;
 
 /** @param {api.Failing} row */
-const keyOf = (row) => JSON.stringify([row.caller, row.callee, row.relay]);
+const keyOf = (row) => JSON.stringify([row.caller, row.callee, row.relay, row.onward]);
 
 /** @param {Pick<api.Failures, "failing">} answer */
 export const failingNow = (answer) => answer.failing.filter((f) => f.confirmed && f.ongoing);
@@ -64,6 +64,9 @@ function callsBehind(relays) {
   };
 }
 
+/** Reports whether a relay's row is of the calls that go on by some stops. @param {api.Failing} relay @param {string[]} stops */
+const leadsOn = (relay, stops) => relay.onward?.some((path) => JSON.stringify(path) === JSON.stringify(stops)) ?? relay.callee === stops[0];
+
 /** Says what is wrong with a call now, as a blast radius does. @param {Call} call @param {api.Failures} answer @returns {Trouble} */
 export function troubleOf({ caller, callee, via, confirmed = true, flows, failed, unrelayed_by: unrelayed }, answer) {
   const rows = confirmed ? failingNow(answer) : [];
@@ -72,7 +75,7 @@ export function troubleOf({ caller, callee, via, confirmed = true, flows, failed
   if (own) return { trouble: "failing", recent_flows: own.recent_flows, recent_failed: own.recent_failed };
   const carried = (/** @type {api.Failing} */ f) => f.behind?.includes(caller) || (via && (f.total_behind ?? 0) > (f.behind?.length ?? 0));
   const relay = rows.find((f) => f.relay && !f.spared && carried(f) && (via
-    ? via.some((middlebox, i) => f.caller === middlebox && f.callee === (via[i + 1] ?? callee))
+    ? via.some((middlebox, i) => f.caller === middlebox && leadsOn(f, [...via.slice(i + 1), callee]))
     : f.callee === callee));
   const behind = relay?.caller ?? unrelayed;
   return behind ? { trouble: "hit", behind } : {};

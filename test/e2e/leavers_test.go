@@ -1,0 +1,122 @@
+package e2e
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// In these generated incidents the evidence of an outage grows old: callers give up, and a proxy's lookups become rare or end.
+
+// An agingEpisode has a busy caller and a quiet one behind one middlebox.
+type agingEpisode struct {
+	*episode
+	middlebox string
+	// The busy caller goes on for patience seconds of the fault. A proxy looks its backend up once in lookups seconds, for lookingFor of the fault.
+	patience, lookups, lookingFor int
+	// pooled means that the middlebox has one flow a second to the service, however many calls that carries.
+	pooled bool
+}
+
+func TestGeneratedOutagesLastWhileCallersGiveUpAndLookupsEnd(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	var all []*agingEpisode
+	for i := range uint64(*incidentCount) {
+		all = append(all, h.addAging(*incidentSeed+i))
+	}
+	h.judge(t, func(i int, v *verdicts) { all[i].check(v) })
+}
+
+func (h *incidentHistory) addAging(seed uint64) *agingEpisode {
+	random := rand.New(rand.NewPCG(seed, 58))
+	c := &agingEpisode{middlebox: []string{"gw0", "lb"}[seed%2], patience: oneOf(random, 0, 40, 200, historyEnd), lookups: oneOf(random, 60, 400, 600), lookingFor: oneOf(random, 700, historyEnd)}
+	c.episode = &episode{
+		seed: seed, layout: map[string]layout{"gw0": byGateway, "lb": byProxy}[c.middlebox], fault: []fault{crash, jobEnded, crash, refusedOnWay}[seed/2%4], gap: noGap,
+		began: 400 + random.IntN(200), ended: historyEnd, callers: 2, period: oneOf(random, 2.0, 5, 10), history: h, addresses: map[string]netip.Addr{},
+	}
+	// A caller that leaves at once, beside one whose calls no relay shows, has the flows of a job that ends beside a health check.
+	c.pooled = random.IntN(2) == 0 && (c.patience > 0 || c.fault == jobEnded)
+	if c.fault != crash {
+		c.patience = map[fault]int{refusedOnWay: historyEnd}[c.fault]
+	}
+	c.lease()
+	c.layout += layout(fmt.Sprintf(", pooled %v, with patience for %d s, and lookups every %d s for %d s", c.pooled, c.patience, c.lookups, c.lookingFor))
+	h.incidents = append(h.incidents, c.episode)
+	for second := range historyEnd {
+		c.second(second)
+	}
+	return c
+}
+
+func (c *agingEpisode) second(second int) {
+	at, calls := float64(second), 0
+	refused := c.fault == refusedOnWay && c.down(at)
+	// The busy caller's connections close a minute after its last call.
+	for end := c.began + c.patience; calls < 2 && (second < end || second == end+60); calls++ {
+		c.flow(at, 80, "caller0", c.middlebox, refused, false)
+	}
+	if second%int(c.period) == 0 {
+		if c.flow(at, 80, "caller1", c.middlebox, refused, false); c.fault != jobEnded {
+			calls++
+		}
+	}
+	for i := 0; i < calls && (i == 0 || !c.pooled) && !c.down(at); i++ {
+		c.relay(at, 80, c.middlebox, "pod0")
+	}
+	if c.middlebox == "lb" && c.fault == crash && c.down(at) && second%2 == 0 {
+		c.flow(at, 80, "lb", "pod0", true, false)
+	}
+	if c.middlebox == "gw0" && second%10 == 0 || second%c.lookups == 0 && second < c.began+c.lookingFor {
+		c.relay(at, 53, c.middlebox, "search")
+	}
+}
+
+func (c *agingEpisode) check(v *verdicts) {
+	app, outage := c.name("app"), c.fault != jobEnded
+	for _, end := range []float64{1400, settledEnd, historyEnd} {
+		if pages := v.pages(app, end); pages != outage {
+			v.breach(map[bool]string{false: "missed page", true: "needless page"}[pages], "at %v", end)
+		}
+		if v.pages(c.name("search"), end) {
+			v.breach("needless page", "for the lookups at %v", end)
+		}
+	}
+	for end := float64(c.began/10*10 + 70); end < historyEnd && c.fault != refusedOnWay; end += 170 {
+		for _, question := range [][]string{{"callee", app}, {"caller", c.caller(1)}} {
+			a := lastMinutes[api.EdgesAnswer](v, "edges", end, question...)
+			if told := slices.ContainsFunc(a.Unrelayed, func(u api.Unrelayed) bool { return u.Caller == c.caller(1) && u.Callee == app }); told != outage {
+				v.breach(map[bool]string{false: "hidden outage", true: "false alarm"}[told], "%v has %+v at %v", question, a.Unrelayed, end)
+			}
+		}
+	}
+}
+
+func TestARetiredProbeExcusesASilentGatewayOnlyIfItEverReported(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	story := func(seed uint64, f fault, began int) *chainEpisode {
+		c := &chainEpisode{stops: []string{"gw0"}, culprit: "gw0", episode: &episode{
+			seed: seed, fault: f, began: began, ended: historyEnd, callers: 1, period: 2, random: rand.New(rand.NewPCG(seed, 0)), history: h, addresses: map[string]netip.Addr{},
+		}}
+		c.leaseChain()
+		for at := range historyEnd {
+			c.second(float64(at))
+		}
+		return c
+	}
+	dead, unwatched := story(0, givenUp, 400), story(1, probeEnded, probeEnd)
+	v := &verdicts{cluster: h.play(t), episode: dead.episode}
+	for _, name := range []string{"never-came", "stopped"} {
+		for _, action := range []api.SourceAction{api.Declare, api.Retire} {
+			ok[any](v.cluster, "/v1/sources", api.SourceChange{Name: name, Kind: api.FlowSource, Action: action})
+		}
+	}
+	if !v.pages(dead.name("app"), settledEnd) || v.pages(unwatched.name("app"), settledEnd) {
+		t.Error("the gateway that gave up must page, and the one whose probe stopped must not")
+	}
+}

@@ -1,0 +1,135 @@
+package e2e
+
+import (
+	"encoding/csv"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// These generated incidents share a relay: two gateways have a port for each of several services, and each port has outages of its own.
+
+// A sharedPort leads a caller to a service. The second gateway refuses it in each outage, from one second up to another.
+type sharedPort struct {
+	caller, service string
+	period          int
+	outages         [][2]int
+}
+
+func (p sharedPort) down(at int) bool {
+	return slices.ContainsFunc(p.outages, func(o [2]int) bool { return o[0] <= at && at < o[1] })
+}
+
+func TestGeneratedOutagesOfOneRelaysPortsKeepTheirOwnTimesAndVictims(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	var all [][]sharedPort
+	for i := range uint64(*incidentCount) {
+		all = append(all, h.addPorts(*incidentSeed+i))
+	}
+	h.judge(t, func(i int, v *verdicts) {
+		for _, p := range all[i] {
+			p.checkNow(v)
+			p.checkTimes(v)
+		}
+	})
+}
+
+func (h *incidentHistory) addPorts(seed uint64) (ports []sharedPort) {
+	random := rand.New(rand.NewPCG(seed, 57))
+	c := &episode{seed: seed, callers: 3, fault: refusedOnWay, gap: oneOf(random, noGap, ghostly), background: oneOf(random, 0, 0, 0.002), history: h, addresses: map[string]netip.Addr{}}
+	c.lease()
+	for i := range 3 {
+		p := sharedPort{caller: fmt.Sprint("caller", random.IntN(c.callers)), service: fmt.Sprint("backend", i), period: oneOf(random, 1, 3, 5)}
+		early, late := 200+10*random.IntN(30), 900+10*random.IntN(20)
+		for _, o := range [][2]int{{early, early + oneOf(random, 60, 180)}, oneOf(random, [2]int{late, late + 60}, [2]int{late, late + 180}, [2]int{late + 300, historyEnd})} {
+			if random.IntN(2) == 0 {
+				p.outages = append(p.outages, o)
+			}
+		}
+		if i > 0 && random.IntN(4) == 0 {
+			p.outages = ports[0].outages
+		}
+		ports = append(ports, p)
+		p.play(c, uint16(80+i), random)
+	}
+	c.layout = layout(fmt.Sprint("by the ports ", ports))
+	h.incidents = append(h.incidents, c)
+	return ports
+}
+
+func (p sharedPort) play(c *episode, port uint16, random *rand.Rand) {
+	c.acquire(p.service, p.service, "")
+	c.route("gw0", port, "gw1")
+	c.route("gw1", port, p.service)
+	for second := 0; second < historyEnd; second += p.period {
+		// Nothing tells a stray from an outage that it is next to.
+		at, failed := float64(second), p.down(second) || random.Float64() < c.background && !slices.ContainsFunc(p.outages, func(o [2]int) bool { return o[0]-90 < second && second < o[1]+90 })
+		c.relay(at, port, p.caller, "gw0")
+		if c.flow(at, port, "gw0", "gw1", failed, false); !failed {
+			c.relay(at, port, "gw1", p.service)
+		}
+		if c.gap == ghostly && at >= settledEnd {
+			c.relay(at, port, "tv", "gw0")
+			c.flow(at, port, "tv", p.service, true, false)
+		}
+	}
+}
+
+// checkNow wants the port's caller hit, in every view, only if the port is down as the history ends. A ghost never is.
+func (p sharedPort) checkNow(v *verdicts) {
+	caller, service, down := v.name(p.caller), v.name(p.service), p.down(historyEnd-1)
+	if pages := v.pages(service, historyEnd); pages != down {
+		v.breach(map[bool]string{false: "missed page", true: "needless page"}[pages], "for %s", service)
+	}
+	command := func(args ...string) string {
+		return run(v.t, append(args, "--to", v.Addr(0), "--from", stamp(v.history.at(historyEnd-300)), "--to-time", stamp(v.history.at(historyEnd)))...)
+	}
+	a, radius := lastMinutes[api.EdgesAnswer](v, "edges", historyEnd, "callee", service), lastMinutes[api.BlastAnswer](v, "blast", historyEnd, "service", service)
+	exported := must(csv.NewReader(strings.NewReader(command("export", "--callee", service))).ReadAll())
+	for who, due := range map[string]bool{caller: down, v.name("tv"): false} {
+		for view, hit := range map[string]bool{
+			"answer": inTrouble(a.Failures, who),
+			"radius": slices.ContainsFunc(radius.Ranked.Services, func(d api.Dependent) bool { return d.Service == who && d.Trouble == api.CallHit }),
+			"export": slices.ContainsFunc(exported, func(row []string) bool { return row[0] == who && row[2] == "hit" }),
+			"command": who == caller && slices.ContainsFunc(strings.Split(command("callees", who), "\n"), func(line string) bool {
+				return strings.Contains(line, service) && strings.Contains(line, "hit behind")
+			}),
+		} {
+			if hit != due {
+				v.breach("wrong victims", "that %s is hit at %s is %v in the %s", who, service, hit, view)
+			}
+		}
+	}
+}
+
+// checkTimes wants the port's latest outage, and no other's, in a range of all the history.
+func (p sharedPort) checkTimes(v *verdicts) {
+	near := func(t time.Time, second int) bool {
+		return t.Sub(v.history.at(float64(min(second, settledEnd)))).Abs() <= 30*time.Second
+	}
+	rows := fresh[api.EdgesAnswer](v.cluster, "edges", v.history.start, v.history.at(settledEnd), "callee", v.name(p.service)).Failing
+	if len(rows) != min(1, len(p.outages)) {
+		v.breach(map[bool]string{true: "hidden outage", false: "false alarm"}[len(rows) == 0], "%s has %+v", p.service, rows)
+		return
+	}
+	for _, f := range rows {
+		if o := p.outages[len(p.outages)-1]; f.Ongoing != p.down(settledEnd) || f.Inconclusive || !near(f.Since, o[0]) || !near(f.Until(), o[1]) {
+			v.breach("wrong times", "%s has %+v, and the history starts at %v", p.service, f, v.history.start)
+		}
+		for _, question := range [][]string{{"caller", v.name(p.caller)}, {"callee", v.name("gw1")}} {
+			others := fresh[api.EdgesAnswer](v.cluster, "edges", v.history.start, v.history.at(settledEnd), question...).Failing
+			if !slices.ContainsFunc(others, func(g api.Failing) bool {
+				return describeRow(g) == describeRow(f) && slices.Contains(g.Behind, v.name(p.caller))
+			}) {
+				v.breach("views differ", "%s has %+v, and %v has %+v", p.service, f, question, others)
+			}
+		}
+	}
+}
