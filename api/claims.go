@@ -143,8 +143,8 @@ func (r *LeaseRequest) Records() int { return len(r.Events) + len(r.Claims) }
 // checkEpoch keeps a source's claims and its events apart, so that all it says of owners is in one place.
 func (r *LeaseRequest) checkEpoch() error {
 	switch {
-	case !r.InEpoch() && (len(r.Claims) > 0 || r.Revision != 0 || !r.Unwatched.IsZero()):
-		return errors.New(`claims, unwatched and revision need an epoch; begin one with "open": true and a run, and repeat the answer's epoch`)
+	case !r.InEpoch() && (len(r.Claims) > 0 || r.Revision != 0 || !r.Unwatched.IsZero() || !r.Forgotten.IsZero()):
+		return errors.New(`claims, forgotten, unwatched and revision need an epoch; begin one with "open": true and a run, and repeat the answer's epoch`)
 	case !r.InEpoch():
 		return nil
 	case r.Open && (r.Run == "" || r.Epoch != 0):
@@ -155,6 +155,8 @@ func (r *LeaseRequest) checkEpoch() error {
 		return errors.New("open needs clock or complete_before, which tells it from a delayed request")
 	case r.Unwatched.From.IsZero() != r.Unwatched.Until.IsZero():
 		return errors.New("unwatched needs from and until")
+	case r.Forgotten.From.IsZero() != r.Forgotten.Until.IsZero():
+		return errors.New("forgotten needs from and until")
 	case r.EventsOnly || r.ClusterID != "" || !r.Listed.IsZero() || !r.Now.IsZero():
 		return errors.New("an epoch has no use for events_only, cluster_id, listed or now")
 	}
@@ -163,5 +165,5 @@ func (r *LeaseRequest) checkEpoch() error {
 			return fmt.Errorf("events[%d]: in an epoch, leases and routes are sent as claims, and only ready and unready as events", i)
 		}
 	}
-	return r.Unwatched.check("unwatched")
+	return cmp.Or(r.Unwatched.check("unwatched"), r.Forgotten.check("forgotten"))
 }

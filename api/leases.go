@@ -132,6 +132,9 @@ type LeaseRequest struct {
 	ReleaseOnRetire bool `json:"release_on_retire,omitempty"`
 	// Unwatched is a time in which the source may have missed changes that left no trace. Its windows get a notice. It needs an epoch.
 	Unwatched Period `json:"unwatched,omitzero"`
+	// Forgotten goes with the end of an epoch's listing. It runs from the first progress that any cluster has acknowledged to the last, and says
+	// that the listing may lack claims that ended in that time, but has all later ones. A cluster that lacks some of that time gives it to no range.
+	Forgotten Period `json:"forgotten,omitzero"`
 	// Probes announces flow sources. They are awaited before this request's progress counts.
 	Probes []ExpectedProbe `json:"probes,omitempty"`
 	// Open begins a new epoch of the source, which ends any earlier one. It needs a new Run. The source then

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -23,6 +24,9 @@ type ClaimSource struct {
 	// Relist and Unwatched go in each request of an epoch, until one is taken. See [api.LeaseRequest].
 	Relist    bool
 	Unwatched api.Period
+	// Forgotten is for a program that keeps each claim until a progress past its end is acknowledged. See [api.LeaseRequest].
+	// If it is zero, a cluster that lacks some of this ClaimSource's progress is told that any claim that has ended may be missing.
+	Forgotten api.Period
 	// Resumes promises that the claims of a Send that fails during a listing are sent again before any progress is stated.
 	// The listing then goes on, and need not begin again.
 	Resumes bool
@@ -35,7 +39,10 @@ type ClaimSource struct {
 	epoch, revision uint64
 	// listing says that the epoch has yet to state progress.
 	listing bool
-	chunks  chunking
+	// acknowledged runs from the first progress that any cluster has taken to the last. lacking says that this epoch's had less.
+	acknowledged api.Period
+	lacking      bool
+	chunks       chunking
 }
 
 // NewClaimSource returns the sender for a source of claims.
@@ -57,6 +64,7 @@ func (s *ClaimSource) Open(ctx context.Context) (api.LeaseResponse, error) {
 	answer, err := s.client.SendLeases(ctx, api.LeaseRequest{Source: s.name, Instance: s.Instance, Open: true, Run: s.run, Clock: time.Now()})
 	if err == nil || api.CodeOf(err) == api.CodeStaleEpoch {
 		s.epoch, s.run, s.listing = answer.Epoch, "", true
+		s.lacking = answer.Progress.Before(s.acknowledged.Until)
 	}
 	return answer, err
 }
@@ -106,14 +114,32 @@ func (s *ClaimSource) post(ctx context.Context, req api.LeaseRequest) (api.Lease
 	req.Source, req.Scope, req.Instance, req.Clock = s.name, s.Scope, s.Instance, time.Now()
 	req.Epoch, req.Revision, req.Probes = s.epoch, s.revision, s.Probes
 	req.Relist, req.Unwatched = s.Relist, s.Unwatched
+	if s.listing && (req.Last || !req.CompleteBefore.IsZero()) {
+		req.Forgotten = s.forgotten(&req)
+	}
 	answer, err := s.client.sendLeases(ctx, req, &s.chunks)
 	if err == nil {
-		s.Relist, s.Unwatched = false, api.Period{}
+		s.Relist, s.Unwatched, s.acknowledged = false, api.Period{}, extended(s.acknowledged, req.CompleteBefore)
 	}
 	if api.CodeOf(err) == api.CodeStaleEpoch {
 		s.epoch = 0
 	}
 	return answer, err
+}
+
+func (s *ClaimSource) forgotten(req *api.LeaseRequest) api.Period {
+	if s.Forgotten.IsZero() && s.lacking {
+		return extended(extended(s.acknowledged, req.CompleteBefore), req.Clock)
+	}
+	return s.Forgotten
+}
+
+// extended returns a period that reaches a time, and begins there if it was zero.
+func extended(p api.Period, to time.Time) api.Period {
+	if to.After(p.Until) {
+		return api.Period{From: cmp.Or(p.From, to), Until: to}
+	}
+	return p
 }
 
 func chunkAt[T any](all []T, first, size int) []T {

@@ -31,6 +31,8 @@ type summary struct {
 	Complete hop.Time `json:"complete_before"`
 	// Stated is the greatest progress that the map may have been told. It is on disk before the map is told.
 	Stated hop.Time `json:"stated,omitempty"`
+	// Forgotten runs from the first progress that any map has taken under this name to the last. What ended in it may be gone from the book.
+	Forgotten Span `json:"forgotten,omitzero"`
 	// Floor is the time before which the book claims nothing, as that time had settled or was vouched for
 	// before the book was begun. Complete may be earlier: progress that stood still at Floor would look stuck.
 	Floor  hop.Time `json:"floor,omitempty"`

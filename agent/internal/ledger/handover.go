@@ -21,6 +21,9 @@ func (s *source) handOver(ctx context.Context, now hop.Time) error {
 	case err != nil:
 		return err
 	}
+	if b.Source != s.Source {
+		b.Forgotten = Span{}
+	}
 	b.identity, b.Floor, s.sender = s.identity(), max(b.Floor, b.Stated), nil
 	rest := Span{b.Floor, hop.Forever}
 	for address, ts := range b.addresses {

@@ -90,8 +90,6 @@ type state struct {
 	// RestoredPosition is that of the entry that resumed the cluster, or 0 if release 0.5.0 or an earlier one logged it.
 	RestoredPosition lease.Position `cbor:",omitempty"`
 	Listed           lease.Listing  `cbor:",omitzero"`
-	// LostTime has the times in which that restore leaves ranges no owner. Snapshots share it.
-	LostTime progress.Spans `cbor:",omitempty"`
 	// HeldUntil is the uptime before which a restored cluster settles nothing.
 	HeldUntil time.Duration `cbor:",omitempty"`
 	// PausedUntil is when its first pause ends at the latest. It settles nothing in that either.

@@ -100,8 +100,9 @@ type leaseRequest struct {
 	// Stray says that it was meant for another cluster, and so is no part of a listing.
 	Stray bool
 	// Outdated says only that its sender is. See checkOutdated.
-	Outdated bool
-	Fresh    bool
+	Outdated  bool
+	Fresh     bool
+	Forgotten Span
 }
 
 // UnmarshalCBOR also reads the requests of earlier releases, which end at Batch, Refused or Listed.
@@ -168,7 +169,8 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time) (
 		Now: optionalTime(req.Now), CompleteBefore: optionalTime(req.CompleteBefore), Clock: optionalTime(req.Clock),
 		Listed: optionalTime(req.Listed), Relist: req.Relist, Fresh: req.Fresh, EventsOnly: req.EventsOnly,
 		ReleaseOnRetire: req.ReleaseOnRetire, Open: req.Open, Epoch: req.Epoch, Revision: req.Revision, ClockSlow: req.ClockSlow,
-		Unwatched: Span{From: optionalTime(req.Unwatched.From), To: optionalTime(req.Unwatched.Until)}, Stray: req.Relist && req.ClusterID != "",
+		Unwatched: optionalSpan(req.Unwatched), Stray: req.Relist && req.ClusterID != "",
+		Forgotten: optionalSpan(req.Forgotten),
 	}}.encode(), nil
 }
 
@@ -178,6 +180,10 @@ func optionalTime(t time.Time) hop.Time {
 		return 0
 	}
 	return max(1, hop.At(t))
+}
+
+func optionalSpan(p api.Period) Span {
+	return Span{From: optionalTime(p.From), To: optionalTime(p.Until)}
 }
 
 // givenTime undoes optionalTime.

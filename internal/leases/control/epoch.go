@@ -118,7 +118,7 @@ func (c *core) endListing(s *leaseSource, r *leaseRequest) {
 	}
 	replays := r.CompleteBefore > noProgress && r.CompleteBefore <= s.reached()
 	if !replays {
-		c.doubtLostTime(s)
+		c.doubtLostTime(s, r)
 	}
 	before := c.table.Extent()
 	ofEvents, afterRestore := !r.inEpoch() && !c.firstClaims(), c.lostTimeIsOpen() && !s.Relisted

@@ -169,7 +169,7 @@ func (c *core) staleSources() (names []string) {
 
 // endStale gives up the wait for a stale source.
 func (c *core) endStale(s *leaseSource, end hop.Time) {
-	c.doubtLostTime(s)
+	c.doubtLostTime(s, &leaseRequest{})
 	c.endUnlisted(s, end)
 }
 
@@ -189,7 +189,7 @@ func (c *core) excuse(s *leaseSource) {
 
 func (c *core) stopAwaiting(s *leaseSource, end hop.Time) {
 	s.BackedUpAt, s.Aside, s.Replaced = 0, progress.Source{}, nil
-	s.Unlisted, s.Restarted = s.Unlisted && !s.Restarted, false
+	s.Unlisted, s.Restarted, s.Strayed = s.Unlisted && !s.Restarted, false, false
 	awaited, leftOut := c.staleSources(), lease.Listing{}
 	for i := range c.Sources {
 		if other := &c.Sources[i]; other != s {

@@ -4,6 +4,7 @@ import (
 	"maps"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
@@ -12,29 +13,71 @@ import (
 // lostTimeIsOpen reports whether a restore has lost events of time that is not yet fixed.
 func (c *core) lostTimeIsOpen() bool { return !c.firstClaims() && c.FixedBefore < c.RestoredAt }
 
-// doubtLostTime follows the end of the wait for a source, unless that will send again all that came after its progress. If the time
-// that a restore has lost is still open, the source's tenants may have come and gone since then, and a range must not get their flows.
+// lostTime returns the open time in which a source may have had tenants that only another cluster has heard of, given
+// the request that ends its listing. A sender that says what it has forgotten has listed all the rest, as far as it watched.
+func (c *core) lostTime(s *leaseSource, r *leaseRequest) Span {
+	lost := Span{From: max(s.reached(), c.FixedBefore, 1), To: c.Clock}
+	if s.reached() == 0 {
+		lost.From = max(lost.From, r.Forgotten.From)
+	}
+	switch {
+	case !s.Strayed && r.Forgotten.To <= s.reached() && (s.Relisted || !c.lostTimeIsOpen()):
+		return Span{}
+	case r.Forgotten.To != 0 && r.Unwatched.Empty():
+		lost.To = min(lost.To, r.Forgotten.To)
+	}
+	return lost
+}
+
+// doubtLostTime follows the end of the wait for a source, unless that will send again all that came after its progress.
 //
-// Invariant: a window in which a restore has taken a range's owner has the notice Restored, since that owner's callers are hidden there.
-func (c *core) doubtLostTime(s *leaseSource) {
-	if !c.lostTimeIsOpen() || s.Relisted {
+// Invariant: no range, and no claim that a tenant would have hidden, owns a source's lost time.
+func (c *core) doubtLostTime(s *leaseSource, r *leaseRequest) {
+	if c.firstClaims() {
 		return
 	}
-	c.table.DoubtReadiness(c.Listed, s.Name, s.reached())
-	from := max(s.reached(), c.FixedBefore, 1)
-	if c.LostTime = c.LostTime.With(Span{From: from, To: c.Clock}); c.table.DoubtRanges(c.Position, from, c.Clock) {
-		c.note(Notice{Code: Restored, From: from, To: c.Clock})
+	if c.lostTimeIsOpen() && !s.Relisted {
+		c.table.DoubtReadiness(c.Listed, s.Name, s.reached())
+	}
+	if lost := c.lostTime(s, r); !lost.Empty() {
+		s.LostTime = s.LostTime.With(lost)
+		c.doubtSince(lease.Extent{}, s, lost)
 	}
 }
 
-// doubtNewRanges follows a request, so that it makes no difference whether a range comes before a listing or after it.
-func (c *core) doubtNewRanges(since lease.Extent) {
-	c.LostTime = c.LostTime.Since(c.FixedBefore)
-	for _, lost := range c.LostTime {
-		if from := max(lost.From, c.FixedBefore); c.table.DoubtNewRanges(c.Position, since, from, lost.To) {
-			c.note(Notice{Code: Restored, From: from, To: lost.To})
+// doubtNews follows a request, so that it makes no difference whether a range or a claim comes before a listing or after it.
+func (c *core) doubtNews(since lease.Extent) {
+	for i := range c.Sources {
+		s := &c.Sources[i]
+		s.LostTime = s.LostTime.Within(c.FixedBefore, hop.Forever)
+		for _, lost := range s.LostTime {
+			c.doubtSince(since, s, lost)
 		}
 	}
+}
+
+// doubtSince takes a source's lost time from the records since an extent.
+//
+// Invariant: a window in which that takes an owner has a notice, since that owner's callers are hidden there.
+func (c *core) doubtSince(since lease.Extent, s *leaseSource, lost Span) {
+	switch {
+	case !c.table.DoubtLostTime(c.Position, since, s.Name, lost.From, lost.To):
+	case c.lostTimeIsOpen():
+		c.note(NewNotice(Restored, "", lost))
+	default:
+		c.note(Notice{Code: LeasesUnwatched, Source: s.Name, From: lost.From, To: lost.To, Detail: "was sending to another cluster"})
+	}
+}
+
+// followStray follows a request that was meant for another cluster. A source that only leaves will never list.
+func (c *core) followStray(s *leaseSource, r *leaseRequest, known bool) {
+	if !r.Stray || r.isImported() {
+		return
+	}
+	if s.Strayed = true; !s.stale() && !known {
+		c.doubtLostTime(s, r)
+	}
+	s.Strayed = s.stale()
 }
 
 // withdrawSecondHand follows a listing or an import, so that their order makes no difference.

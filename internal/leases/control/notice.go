@@ -59,6 +59,9 @@ func (n Notice) Message() string {
 	case LeaseTooLate:
 		return fmt.Sprintf("lease events from %s came after settling, so flows may be charged to the wrong service", who)
 	case LeasesUnwatched:
+		if n.Detail != "" {
+			return fmt.Sprintf("%s %s, so workloads may have come and gone unrecorded, and addresses that they may have had are unattributed", who, n.Detail)
+		}
 		return fmt.Sprintf("%s was not watching, and can't know of workloads or labels that came and went, so flows may be charged to the wrong service", who)
 	case ClockSkew:
 		return fmt.Sprintf("the clock of %s was off, so flows near a change of owner may be charged to the wrong service", who)

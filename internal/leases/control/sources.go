@@ -54,6 +54,10 @@ type leaseSource struct {
 	Vouched  hop.Time        `cbor:",omitempty"`
 	// Restarted says that it is stale, or Unlisted, only because of a fresh run.
 	Restarted bool `cbor:",omitempty"`
+	// Strayed says that it is stale, and has been sending to another cluster.
+	Strayed bool `cbor:",omitempty"`
+	// LostTime has the open times in which it may have had tenants that only another cluster has heard of. Snapshots share it.
+	LostTime progress.Spans `cbor:",omitempty"`
 	// LeftOut has the leases that its last listing left out, and that hold on another source's word.
 	LeftOut lease.Listing `cbor:",omitempty"`
 	// Replaced has the routes that it had itself ended as it was asked to confirm some events, while it is stale for that.
@@ -245,12 +249,13 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 		s.Former = max(s.Former, newest.Window().End()) // Retiring it releases no earlier.
 	}
 	c.noteUnconfirmed(s, r, before)
-	c.doubtNewRanges(before)
+	c.doubtNews(before)
 	if r.inEpoch() {
 		c.followEpoch(s, r, newest)
 	} else if c.followListing(s, r, listing, newest); !s.stale() && !r.EventsOnly {
 		c.hear(s, r, newest)
 	}
+	c.followStray(s, r, known)
 	s.ReleaseOnRetire = s.ReleaseOnRetire || r.ReleaseOnRetire
 	if r.Instance != "" {
 		s.Holder = instance{Name: r.Instance, HeardAt: c.Uptime}

@@ -91,6 +91,10 @@ func (r *fleetRun) deliver(req api.LeaseRequest) (api.LeaseResponse, *api.Error)
 				if restored && hop.At(req.CompleteBefore) > before.reached() {
 					doubt := api.Claim{Address: netip.MustParsePrefix("10.0.0.0/24"), Workload: "lost", ID: fmt.Sprint(lost), Possible: lost}
 					m.AddClaimFrom("restore", api.Scope{}, doubt, fixed)
+					for n := byte(0); n < fleetAddresses && req.Source != "file"; n += 2 {
+						doubt.Address, doubt.Since, doubt.Yields = api.Range(host(n)), at(fleetStart), api.YieldMeanwhile
+						m.AddClaimFrom("restore", api.Scope{}, doubt, fixed)
+					}
 				}
 			}
 		})

@@ -12,33 +12,30 @@ import (
 
 // This file says "unknown" where a source's record, or the cluster's, has been lost.
 
-// DoubtRanges leaves the addresses in ranges no owner but their own for a time, in which tenants may have come and gone
-// unrecorded. Each range gets a claim that is only possible, and that names no source, so that no listing ends it.
-// It reports whether there was any.
-func (t *Table) DoubtRanges(at Position, from, until hop.Time) bool {
+// DoubtLostTime follows a time in which a source's tenants may have come and gone unrecorded. What would have stood behind
+// them gets a claim that is only possible, and that names no source, so that no listing ends it. That is each range, and each
+// claim of another source that yields meanwhile, among the records since an extent. It reports whether there was any.
+func (t *Table) DoubtLostTime(at Position, since Extent, source string, from, until hop.Time) bool {
 	var claims []record
-	for records := range t.recordsWhere(func(e *event) bool { return e.addr.IsRange() && e.party != 0 }) {
-		claims = append(claims, lostTime(records[0].addr, from, until))
-	}
-	t.addDoubts(at, claims, from)
-	return len(claims) > 0 && from < until
-}
-
-// DoubtNewRanges is DoubtRanges for those that have news of that time since an extent.
-func (t *Table) DoubtNewRanges(at Position, since Extent, from, until hop.Time) bool {
-	var claims []record
+	id, lost := t.sources.lookup(source), newPeriod(from, until)
 	for r := range t.recordsSince(since) {
-		if r.addr.IsRange() && r.party != 0 && r.from < until {
-			claims = append(claims, lostTime(r.addr, from, until))
+		switch {
+		case r.party == 0 || r.from >= until:
+		case r.addr.IsRange():
+			claims = append(claims, doubtOf(r.addr, lostWorkload, terms{Possible: lost}))
+		case r.is(isClaim) && r.source != id:
+			// The doubt ranks as the claim does, so a tenant that is known hides both.
+			if last, c := t.store.newestRevision(&r); last.ref == r.ref && c.Yields == yieldMeanwhile && !c.Sure.within(from, until).isEmpty() {
+				doubt := terms{Possible: c.Sure.within(from, until), Since: c.rank(), Yields: yieldMeanwhile}
+				claims = append(claims, doubtOf(r.addr, fmt.Sprintf("%s %x", lostWorkload, doubt.Since), doubt))
+			}
 		}
 	}
 	t.addDoubts(at, claims, from)
 	return len(claims) > 0
 }
 
-func lostTime(a address.Address, from, until hop.Time) record {
-	return doubtOf(a, "(restored)", terms{Possible: newPeriod(from, until)})
-}
+const lostWorkload = "(lost)"
 
 // doubtOf returns a claim for nobody. It is named by its time, so that a repeat adds nothing.
 func doubtOf(a address.Address, why string, doubt terms) record {

@@ -1,0 +1,183 @@
+package control
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/base/address"
+)
+
+// staticLines returns a range, and a line in it for each of some hosts.
+func staticLines(hosts ...byte) []api.Claim {
+	lines := []api.Claim{{Address: officeRange(0).Prefix, Workload: "office", Service: "office", Sure: api.Period{From: at(50)}}}
+	for _, n := range hosts {
+		line := claimed(50, n, "spare")
+		line.Yields = api.YieldMeanwhile
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+// emptyCluster returns one that is founded at a time, and awaits some sources.
+func emptyCluster(tb testing.TB, now int, awaited ...string) *scenario {
+	s := newScenario(tb)
+	s.now, s.StartedAt = now, sec(now)
+	s.endPause().sendTick()
+	for _, name := range awaited {
+		s.change(api.Declare, name)
+	}
+	return s
+}
+
+func TestNothingBehindATenantOwnsTheTimeThatItsSourceSpentAtAnotherCluster(t *testing.T) {
+	stray, db := api.LeaseRequest{Source: "sched", Relist: true, ClusterID: "old"}, leased(100, 0, "db")
+	for name, comes := range map[string]func(*scenario){
+		"lists":   func(s *scenario) { s.send(stray); s.list("sched") },
+		"retired": func(s *scenario) { s.send(stray); s.change(api.Retire, "sched") },
+		"leaves":  func(s *scenario) { last := stray; last.Last = true; s.send(last) },
+	} {
+		for _, linesFirst := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				s := emptyCluster(t, 2000, "hold")
+				if s.sendOnly("import", db); linesFirst {
+					s.listClaims("static", 2000, staticLines(0, 1)...)
+				}
+				comes(s)
+				s = s.startFrom(bytes.NewBuffer(snapshotOf(s, s.core)), s.now)
+				s.listClaims("static", 2000, staticLines(0, 1)...)
+				s.wantHolders(1500, "db", "", "")
+				s.wantHolders(2000, "db", "spare", "office")
+				s.wantNotices(Notice{Code: LeasesUnwatched, Source: "sched", To: sec(2000), Detail: "was sending to another cluster"})
+			})
+		}
+	}
+}
+
+func TestASourceLosesOnlyTheTimeThatItHasForgotten(t *testing.T) {
+	forgets := func(s *scenario, source string, until int, unwatched api.Period, claims ...api.Claim) {
+		s.send(api.LeaseRequest{
+			Source: source, Open: true, Run: "again", CompleteBefore: at(s.now), Claims: claims, Forgotten: between([2]int{200, until}), Unwatched: unwatched,
+		})
+	}
+	for _, c := range []struct {
+		cluster, forgetful string
+		unwatched          api.Period
+		// These are the holders of a line's address and of the range's, at 150, 500, 950 and 1500 s.
+		want [4][2]string
+	}{
+		{"same", "", api.Period{}, [4][2]string{{"spare", "office"}, {"spare", "office"}, {"spare", "office"}, {"spare", "office"}}},
+		{"empty", "kube", api.Period{}, [4][2]string{{"spare", "office"}, {}, {}, {"spare", "office"}}},
+		{"restored", "kube", api.Period{}, [4][2]string{{"spare", "office"}, {"spare", "office"}, {}, {"spare", "office"}}},
+		{"restored", "kube", between([2]int{1300, 2000}), [4][2]string{{"spare", "office"}, {"spare", "office"}, {}, {}}},
+		{"restored", "static", api.Period{}, [4][2]string{{"spare", "office"}, {"spare", "office"}, {"spare", ""}, {"spare", "office"}}},
+	} {
+		t.Run(c.cluster+"/"+c.forgetful, func(t *testing.T) {
+			s := emptyCluster(t, 1002, "kube")
+			s.listClaims("static", 900, staticLines(0)...)
+			s.listClaims("kube", 900)
+			switch c.cluster {
+			case "empty":
+				s = emptyCluster(t, 2000, "kube")
+			case "restored":
+				s = s.restoreAt(800, 2000)
+			}
+			until := map[string]int{"static": 900, "kube": 900}
+			until[c.forgetful] = 1200
+			forgets(s, "static", until["static"], api.Period{}, staticLines(0)...)
+			forgets(s, "kube", until["kube"], c.unwatched)
+			for i, second := range []int{150, 500, 950, 1500} {
+				s.wantHolders(second, c.want[i][:]...)
+			}
+		})
+	}
+}
+
+// reportClaims is report for a sender of claims.
+func (d *desk) reportClaims(s *client.ClaimSource, changed, holding []api.Claim, progress int) {
+	d.Unlock()
+	defer d.Lock()
+	if !s.IsOpen() {
+		_, _ = s.Open(d.Context()) // Send then fails too.
+		changed = holding
+	}
+	if _, err := s.Send(d.Context(), changed, nil, at(progress)); err != nil {
+		_, _ = s.Open(d.Context())
+		_, _ = s.Send(d.Context(), holding, nil, at(progress))
+	}
+}
+
+// Tenants come and go in front of lines and a range, while the cluster is lost and then restored or replaced.
+func TestNoNewClusterGivesATenantsTimeToWhatStoodBehindIt(t *testing.T) {
+	const addresses, start, end = 4, 1010, 1070
+	d := newDesk(t)
+	for seed := range uint64(24) {
+		rng, events, claims := rand.New(rand.NewPCG(seed, 3)), d.program(), d.client.NewClaimSource("sched")
+		lostAt := start + 10 + rng.IntN(20)
+		backAt := lostAt + rng.IntN(15)
+		linesAt := backAt + rng.IntN(2)*3
+		d.scenario = emptyCluster(t, 1002, "sched")
+		d.listClaims("static", 1000, staticLines(0, 1)...)
+		var tenants [addresses]api.Event
+		d.states("sched", 1000)
+		backup := d.backUp(0)
+		truth := map[int][addresses]api.Event{}
+		claimOf := func(e api.Event) api.Claim {
+			return claimed(int(e.Time.Unix()-at(0).Unix()), e.Address.As4()[3], e.Workload)
+		}
+		for d.now < end {
+			d.run(1)
+			var news, holding []api.Event
+			var changed, all []api.Claim
+			if n := rng.IntN(addresses); d.now > start {
+				former := tenants[n]
+				if news = []api.Event{turnOver(&tenants[n], byte(n), d.now, false)}; former.Workload == "" {
+					changed = []api.Claim{claimOf(news[0])}
+				} else {
+					changed = []api.Claim{claimOf(former)}
+					changed[0].Sure.Until = at(d.now)
+				}
+			}
+			for _, e := range slices.DeleteFunc(slices.Clone(tenants[:]), func(e api.Event) bool { return e.Workload == "" }) {
+				holding, all = append(holding, e), append(all, claimOf(e))
+			}
+			switch truth[d.now] = tenants; {
+			case d.now == backAt && seed%2 == 0:
+				d.scenario = emptyCluster(t, d.now, "sched", "static")
+			case d.now == backAt:
+				d.scenario = d.startFrom(backup, d.now).endPause()
+				d.sendTick()
+			case lostAt <= d.now && d.now < backAt:
+				continue
+			}
+			if d.now == linesAt {
+				d.listClaims("static", 1000, staticLines(0, 1)...)
+			}
+			if seed%4 < 2 {
+				d.report(events, news, holding, d.now)
+			} else {
+				claims.Forgotten = api.Period{}
+				if d.now == backAt && seed%8 >= 4 {
+					claims.Forgotten = between([2]int{1003, backAt})
+				}
+				d.reportClaims(claims, changed, all, d.now)
+			}
+		}
+		for second := start; second < end; second++ {
+			for n, tenant := range truth[second] {
+				want := tenant.Workload
+				if want == "" {
+					want = []string{"spare", "office"}[n/2]
+				}
+				got, err := d.table.Holder(address.From(address.Shared, host(byte(n))), sec(second).Add(time.Millisecond))
+				if err != nil || got.Workload != want && (got.Workload != "" || second >= backAt) {
+					t.Fatalf("seed %d: at %d s address %d has %+v, %v, and truly %q", seed, second, n, got, err, want)
+				}
+			}
+		}
+	}
+}
