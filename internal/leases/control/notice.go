@@ -75,7 +75,7 @@ func (n Notice) Message() string {
 	case ProbeBlind:
 		return fmt.Sprintf("%s could not see all calls, so callers may be missing: %s", who, cmp.Or(n.Detail, "the list of sources gives the reasons"))
 	case ConflictingLeases:
-		return fmt.Sprintf("%s and %s leased the same addresses at once, so those have no owner; if they are clusters whose "+
+		return fmt.Sprintf("%s and %s leased the same addresses at once, so those have no owner, or may have the wrong one; if they are clusters whose "+
 			"ranges overlap, give each its own network (the agents' --cluster NAME with --local CIDR)", who, cmp.Or(n.Detail, "another"))
 	}
 	return fmt.Sprintf("%s: %s", n.Code, who)

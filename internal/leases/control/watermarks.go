@@ -83,7 +83,7 @@ func (c *core) fix(before hop.Time) {
 	if before <= c.FixedBefore {
 		return
 	}
-	for _, conflict := range c.table.Conflicts(c.FixedBefore, before) {
+	for _, conflict := range append(c.table.Conflicts(c.FixedBefore, before), c.table.Overruled(c.FixedBefore, before, c.Settings.ClockTolerance)...) {
 		c.note(Notice{Code: ConflictingLeases, Source: conflict.Sources[0], Detail: conflict.Sources[1], From: conflict.From, To: conflict.To})
 	}
 	c.FixedBefore = before

@@ -139,7 +139,9 @@ func (t *Table) rewrite(a arrival, sources func(sourceID) bool, listed Listing, 
 	for r := range t.store.newestRevisions(sources) {
 		if old := r.terms(); !listed[r.fingerprint()] {
 			for _, c := range edit(old) {
-				r.flags &^= recalled
+				if r.flags &^= recalled; c.ID == old.ID && !t.FirstClaims {
+					c = c.withStartOf(old)
+				}
 				records = append(records, r.withTerms(c))
 			}
 		}
@@ -163,6 +165,17 @@ func (t *Table) rewrite(a arrival, sources func(sourceID) bool, listed Listing, 
 func (c terms) until(end hop.Time) terms {
 	c.Possible = c.Possible.within(0, end)
 	return c.sureUntil(end)
+}
+
+// withStartOf returns the terms with the first sure instant of a dated claim that they replace.
+//
+// Invariant: only its own source takes back that a tenancy began. What has yielded to it for good does not come back by that source's silence.
+func (c terms) withStartOf(old terms) terms {
+	if old.Since != 0 && !old.Sure.isEmpty() && c.Sure.isEmpty() {
+		c.Sure = newPeriod(old.Sure.From, old.Sure.From+1)
+		c.Possible = c.Possible.hull(old.Possible.within(0, c.Sure.Until))
+	}
+	return c
 }
 
 // ListClaims adds the claims of a batch that has been applied.
@@ -189,7 +202,8 @@ func (t *Table) EndUnlisted(at Position, source string, listed Listing, progress
 		a.vouchedBefore = progress
 	}
 	out := t.rewrite(a, t.oneOf([]string{source}), listed, func(c terms) []terms {
-		over := c.Sure.Until <= progress && c.Possible.Until <= now || c.Possible.Until <= fixedBefore && !t.FirstClaims
+		vouched := c.Sure.Until <= progress || c.Sure.Until == c.Sure.From+1 && !t.FirstClaims
+		over := vouched && c.Possible.Until <= now || c.Possible.Until <= fixedBefore && !t.FirstClaims
 		if over || strings.HasSuffix(c.ID, leftOutSuffix) {
 			return nil
 		}

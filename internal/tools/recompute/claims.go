@@ -173,11 +173,22 @@ func (m *Map) revise(source string, settledBefore time.Time, edit func(revision)
 	m.editClaims(func(all revisions) revisions {
 		for _, r := range all.at(never) {
 			if r.from = nanosOr(settledBefore, 0); r.source == source {
-				all = append(all, edit(r)...)
+				for _, edited := range edit(r) {
+					all = append(all, edited.begunAs(r))
+				}
 			}
 		}
 		return all
 	})
+}
+
+// begunAs gives a revision that no source has sent the first sure instant of the dated tenancy that it replaces.
+func (r revision) begunAs(old revision) revision {
+	if r.claimName == old.claimName && old.workload != "" && old.since != 0 && old.sure.from < old.sure.until {
+		r.sure.until = max(r.sure.until, old.sure.from+1)
+		r.possible.until = max(r.possible.until, r.sure.until)
+	}
+	return r
 }
 
 func (r revision) until(end int64) revision {
@@ -201,7 +212,7 @@ func (m *Map) OpenEpoch(source string) {
 func (m *Map) EndListing(source string, progress, now, settledBefore time.Time) {
 	end, from := nanosOr(progress, 0), nanosOr(later(progress, settledBefore), 1)
 	m.revise(source, settledBefore, func(r revision) revisions {
-		if sure := r.sure.until > max(end, r.sure.from); !r.unlisted || !sure && r.possible.until <= now.UnixNano() || r.possible.until <= r.from {
+		if sure := r.sure.until > end && r.sure.until-1 > r.sure.from; !r.unlisted || !sure && r.possible.until <= now.UnixNano() || r.possible.until <= r.from {
 			return nil
 		}
 		rest := r.until(now.UnixNano())
