@@ -13,7 +13,7 @@ type Status struct {
 	// Troubles are what the cluster is working around. They leave it healthy.
 	Troubles []string `json:"troubles"`
 	// Warnings are those that an answer about the last 5 minutes would carry, but for not_observed.
-	// They also have a lease_too_late, conflicting_leases or flows_lost that older windows got in that time.
+	// They also have a lease_too_late, conflicting_leases, overlapping_leases or flows_lost that older windows got in that time.
 	Warnings []Warning `json:"warnings"`
 	// Node is the name of the node that answered.
 	Node string `json:"node"`

@@ -16,8 +16,12 @@
 
 ## Two fleets that lease one address with plain acquires
 
-The same tester showed that each fleet's acquire ends the other's lease, with no notice. That is not fixed, and the owner can't be.
+The same tester showed that each fleet's acquire ends the other's lease, with no notice. The owner can't be put right.
 
-West acquires an address at 0 s, east acquires it at 10 s, and both state progress past 20 s. In one history the address moved from west to east, whose acquire is all that a plain lease needs to end. In the other the fleets overlap, and west releases it at 50 s. The window at 10 s settles on the same requests in both. Leaving every such handover to nobody would take the owner from all fleets that hand addresses on without releases. West's release could only add a notice afterwards, and that was not built.
+West acquires an address at 0 s, east acquires it at 10 s, and both state progress past 20 s. In one history the address moved from west to east, whose acquire is all that a plain lease needs to end. In the other the fleets overlap, and west releases it at 50 s. The window at 10 s settles on the same requests in both. Leaving every such handover to nobody would take the owner from all fleets that hand addresses on without releases.
+
+West's release does tell the two apart, afterwards. As its time becomes fixed, the overlap gets the notice `overlapping_leases` and raises the alert for conflicts, so the missing network is found at the first such release. It changes no owner even if it comes in time, or final windows would depend on the order of arrival. The code is not `conflicting_leases`, which promises that the address has no owner.
+
+That takes a pass over the events in memory for each window that is fixed, if they are of several sources: 60 to 71 ms for 2.1 million events with 17,500 releases in the window, on a busy machine. An overlap whose start has been archived gets no notice. The test is `TestAReleaseRevealsThatTwoSourcesHeldOneAddress` in `internal/leases/control`.
 
 A sender records the missing fact with `until_released`, with claims, or with a network. The agents do.

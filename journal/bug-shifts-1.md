@@ -6,4 +6,12 @@
 
 **Cause.** Only a restore puts ranges in doubt.
 
-**Open.** No fix was tried. An empty cluster does not know when the lost time began, and an agent's opening does not say that it was at another.
+**Fix.** Lost time belongs to a source, and not to a restore. A sender of events shows it by naming another cluster. A sender of claims had no way to, so it now states `forgotten`, which the agents keep on disk. From the source's progress at this cluster to its listing, or to the end of what it has forgotten, nothing that stood behind its tenants has an owner. `forgotten` also narrows a restore's doubt: an agent keeps all that no cluster has acknowledged, so the outage itself keeps its ranges.
+
+**Rejected.** Having an opening name its last cluster. That says that time was lost, but not which, so every spooled call to a range would have gone to nobody.
+
+**Cost.** One field in a request, a log entry and an agent's state. After a sender of events has moved, an empty cluster's ranges and static lines own no time before its listing, and a running cluster's lose the time that had not settled. Those windows have `leases_unwatched`.
+
+**Left open.** A program that restarts between the two clusters, or an agent that also loses its directory, sends the same requests as a source that never ran before. So does a source that is retired unheard.
+
+**Test.** `TestNothingBehindATenantOwnsTheTimeThatItsSourceSpentAtAnotherCluster`, `TestASourceLosesOnlyTheTimeThatItHasForgotten` and the generated `TestNoNewClusterGivesATenantsTimeToWhatStoodBehindIt` in `internal/leases/control`.

@@ -6,4 +6,12 @@
 
 **Cause.** Only ranges are put in doubt, and [the addresses of known tenants](bug-tapes-4.md).
 
-**Open.** No fix was tried. With that job and without it the restored cluster gets the same requests, so the doubt would take the lost time from every static line.
+**Fix.** With that job and without it the restored cluster gets the same requests, so the answer claims neither. Another source's claim that yields `meanwhile` is put in doubt as a range is, for the [time that is lost](bug-shifts-1.md). The doubt ranks as the claim does, so a known tenant keeps the address.
+
+**Failed attempt.** Doubting them for every source's lost time. One static agent with no directory then took the outage from every other file's lines, which `TestRestoreBesideAgentsDrawsNoFalseEdge` caught. A source whose claims all yield `meanwhile` has said that it hands out no addresses, so its lost time takes only ranges.
+
+**Cost.** Static lines, external IPs and outside endpoints have no owner in a scheduler's lost time, also where no tenant was lost. For a sender of events that includes the outage, unless it replays. One record for each such claim and source.
+
+**Left open.** A line of one static file that took another file's address, and came and went in the lost time.
+
+**Test.** `TestASourceLosesOnlyTheTimeThatItHasForgotten` and the generated `TestNoNewClusterGivesATenantsTimeToWhatStoodBehindIt` in `internal/leases/control`.

@@ -6,4 +6,8 @@
 
 **Cause.** The left-out claim has no sure time left, and so displaces nothing.
 
-**Open.** No fix was tried. It changes the rule for claims, in `recompute` too.
+**Fix.** A dated claim keeps its first sure instant when the cluster ends it, as a left-out acquire still ends earlier leases. A retirement and a restore made the same mistake, and share the rule. So does `recompute`.
+
+**Cost.** Such a claim owns one nanosecond past its source's progress. A source that wants it gone must retract it.
+
+**Test.** `TestWhatHasYieldedForGoodDoesNotComeBackByASourcesSilence` in `internal/leases/control`.

@@ -68,7 +68,7 @@ groups:
         annotations:
           summary: "A lease came after its windows had settled, so they may name a previous tenant"
       - alert: LeasemapConflictingLeases
-        expr: max by (job) (leasemap_warning{code=~"conflicting_leases|rival_lease_source"}) == 1
+        expr: max by (job) (leasemap_warning{code=~"conflicting_leases|overlapping_leases|rival_lease_source"}) == 1
         labels: { severity: warning }
         annotations:
           summary: "Two lease sources claim the same addresses, or the same name"

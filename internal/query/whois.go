@@ -189,7 +189,7 @@ func expired(view *control.View) api.Warning {
 func leaseNotices(view *control.View, from, to hop.Time) []api.Warning {
 	var notices []control.Notice
 	for _, n := range view.NoticesIn(from, to) {
-		if n.Code == control.LeaseTooLate || n.Code == control.ConflictingLeases || n.Code == control.Restored || n.Code == control.LeasesUnwatched {
+		if slices.Contains([]control.NoticeCode{control.LeaseTooLate, control.ConflictingLeases, control.OverlappingLeases, control.Restored, control.LeasesUnwatched}, n.Code) {
 			notices = append(notices, n)
 		}
 	}

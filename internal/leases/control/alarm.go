@@ -21,7 +21,7 @@ type Alarm struct {
 func (s *state) note(n Notice) {
 	before := s.Notices
 	s.Notices = before.With(n)
-	if (n.Code == LeaseTooLate || n.Code == ConflictingLeases || n.Code == FlowsLost) && !slices.Equal(before, s.Notices) {
+	if (n.Code == LeaseTooLate || n.Code == ConflictingLeases || n.Code == OverlappingLeases || n.Code == FlowsLost) && !slices.Equal(before, s.Notices) {
 		s.Alarms = slices.DeleteFunc(slices.Clone(s.Alarms), func(a Alarm) bool { return a.Notice.Code == n.Code })
 		s.Alarms = append(s.Alarms, Alarm{Notice: n, At: s.Clock})
 	}

@@ -36,7 +36,7 @@ func TestAReleaseRevealsThatTwoSourcesHeldOneAddress(t *testing.T) {
 	}
 	cart, job, moved := leased(100, 0, "cart"), leased(200, 0, "job"), leased(200, 0, "cart-2")
 	moved.Service = "cart"
-	overlap := []Notice{{Code: ConflictingLeases, Source: "east", Detail: "west", From: sec(200), To: sec(500)}}
+	overlap := []Notice{{Code: OverlappingLeases, Source: "east", Detail: "west", From: sec(200), To: sec(500)}}
 	for name, c := range map[string]struct {
 		events []sent
 		want   []Notice

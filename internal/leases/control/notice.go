@@ -22,6 +22,7 @@ const (
 
 	ProbeBlind        NoticeCode = "probe_blind"        // A probe said that it could not see all calls.
 	ConflictingLeases NoticeCode = "conflicting_leases" // Two sources held one address at once.
+	OverlappingLeases NoticeCode = "overlapping_leases" // One source's acquire ended a lease that another still held.
 	LeasesUnwatched   NoticeCode = "leases_unwatched"   // A lease source may have missed changes that left no trace.
 )
 
@@ -74,8 +75,11 @@ func (n Notice) Message() string {
 		return fmt.Sprintf("%s missed flows, so callers may be missing", who)
 	case ProbeBlind:
 		return fmt.Sprintf("%s could not see all calls, so callers may be missing: %s", who, cmp.Or(n.Detail, "the list of sources gives the reasons"))
+	case OverlappingLeases:
+		return fmt.Sprintf("%s and %s leased the same addresses at once, and each acquire ended the other's lease, so flows may be charged to the "+
+			"wrong service; give each its own network, or send until_released", who, cmp.Or(n.Detail, "another"))
 	case ConflictingLeases:
-		return fmt.Sprintf("%s and %s leased the same addresses at once, so those have no owner, or may have the wrong one; if they are clusters whose "+
+		return fmt.Sprintf("%s and %s leased the same addresses at once, so those have no owner; if they are clusters whose "+
 			"ranges overlap, give each its own network (the agents' --cluster NAME with --local CIDR)", who, cmp.Or(n.Detail, "another"))
 	}
 	return fmt.Sprintf("%s: %s", n.Code, who)

@@ -83,9 +83,13 @@ func (c *core) fix(before hop.Time) {
 	if before <= c.FixedBefore {
 		return
 	}
-	for _, conflict := range append(c.table.Conflicts(c.FixedBefore, before), c.table.Overruled(c.FixedBefore, before, c.Settings.ClockTolerance)...) {
-		c.note(Notice{Code: ConflictingLeases, Source: conflict.Sources[0], Detail: conflict.Sources[1], From: conflict.From, To: conflict.To})
+	note := func(code NoticeCode, conflicts []lease.Conflict) {
+		for _, conflict := range conflicts {
+			c.note(Notice{Code: code, Source: conflict.Sources[0], Detail: conflict.Sources[1], From: conflict.From, To: conflict.To})
+		}
 	}
+	note(ConflictingLeases, c.table.Conflicts(c.FixedBefore, before))
+	note(OverlappingLeases, c.table.Overruled(c.FixedBefore, before, c.Settings.ClockTolerance))
 	c.FixedBefore = before
 }
 

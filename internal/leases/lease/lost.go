@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -14,10 +15,11 @@ import (
 
 // DoubtLostTime follows a time in which a source's tenants may have come and gone unrecorded. What would have stood behind
 // them gets a claim that is only possible, and that names no source, so that no listing ends it. That is each range, and each
-// claim of another source that yields meanwhile, among the records since an extent. It reports whether there was any.
+// claim of another source that yields meanwhile if this one hands out addresses, among the records since an extent. It reports whether there was any.
 func (t *Table) DoubtLostTime(at Position, since Extent, source string, from, until hop.Time) bool {
 	var claims []record
 	id, lost := t.sources.lookup(source), newPeriod(from, until)
+	handsOut := sync.OnceValue(func() bool { return !t.onlyNames(id) })
 	for r := range t.recordsSince(since) {
 		switch {
 		case r.party == 0 || r.from >= until:
@@ -25,7 +27,7 @@ func (t *Table) DoubtLostTime(at Position, since Extent, source string, from, un
 			claims = append(claims, doubtOf(r.addr, lostWorkload, terms{Possible: lost}))
 		case r.is(isClaim) && r.source != id:
 			// The doubt ranks as the claim does, so a tenant that is known hides both.
-			if last, c := t.store.newestRevision(&r); last.ref == r.ref && c.Yields == yieldMeanwhile && !c.Sure.within(from, until).isEmpty() {
+			if last, c := t.store.newestRevision(&r); last.ref == r.ref && c.Yields == yieldMeanwhile && !c.Sure.within(from, until).isEmpty() && handsOut() {
 				doubt := terms{Possible: c.Sure.within(from, until), Since: c.rank(), Yields: yieldMeanwhile}
 				claims = append(claims, doubtOf(r.addr, fmt.Sprintf("%s %x", lostWorkload, doubt.Since), doubt))
 			}
@@ -36,6 +38,20 @@ func (t *Table) DoubtLostTime(at Position, since Extent, source string, from, un
 }
 
 const lostWorkload = "(lost)"
+
+// onlyNames reports whether a source has said of all its addresses, as a static file does, that they are handed out elsewhere.
+func (t *Table) onlyNames(source sourceID) (names bool) {
+	for r := range t.recordsSince(Extent{}) {
+		switch {
+		case r.source != source || r.is(isClaim) && r.terms().Possible.isEmpty():
+		case r.is(isClaim) && r.terms().Yields == yieldMeanwhile:
+			names = true
+		default:
+			return false
+		}
+	}
+	return names
+}
 
 // doubtOf returns a claim for nobody. It is named by its time, so that a repeat adds nothing.
 func doubtOf(a address.Address, why string, doubt terms) record {

@@ -34,6 +34,7 @@ var alertable = []api.WarningCode{
 	api.WarnSourcesSilent, api.WarnSourcesBehind, api.WarnNoLeaseSource, api.WarnLeaseSourceBehind,
 	api.WarnCorrectionsQueued, api.WarnAddressChurn, api.WarnUnattributed, api.WarnRivalLeaseSource,
 	api.WarningCode(control.ProbeBlind), api.WarningCode(control.FlowsLost), api.WarningCode(control.LeaseTooLate), api.WarningCode(control.ConflictingLeases),
+	api.WarningCode(control.OverlappingLeases),
 }
 
 type collector func() Snapshot
