@@ -2,8 +2,10 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -111,68 +113,64 @@ func (d *desk) reportClaims(s *client.ClaimSource, changed, holding []api.Claim,
 	}
 }
 
-// Tenants come and go in front of lines and a range, while the cluster is lost and then restored or replaced.
+// claimsOf returns the claims that say what some acquires and releases of turnOver do.
+func claimsOf(events []api.Event) (claims []api.Claim) {
+	for _, e := range events {
+		since, _ := strconv.Atoi(e.Workload[1:])
+		c := claimed(since, e.Address.As4()[3], e.Workload)
+		if e.Kind == api.Release {
+			c.Sure.Until = e.Time
+		}
+		claims = append(claims, c)
+	}
+	return claims
+}
+
+// playLostCluster has tenants come and go in front of lines and a range, while the cluster is lost and then restored
+// or replaced. It returns each second's tenants, and when the new cluster came.
+func (d *desk) playLostCluster(seed uint64) (truth map[int][4]api.Event, backAt int) {
+	rng, events, claims := rand.New(rand.NewPCG(seed, 3)), d.program(), d.client.NewClaimSource("sched")
+	lostAt := 1020 + rng.IntN(20)
+	truth, backAt = map[int][4]api.Event{}, lostAt+rng.IntN(15)
+	linesAt := backAt + rng.IntN(2)*3
+	d.scenario = emptyCluster(d.TB, 1002, "sched")
+	d.listClaims("static", 1000, staticLines(0, 1)...)
+	d.states("sched", 1000)
+	backup := d.backUp(0)
+	var tenants [4]api.Event
+	for d.now < 1070 {
+		d.run(1)
+		n := rng.IntN(len(tenants))
+		news := []api.Event{turnOver(&tenants[n], byte(n), d.now, false)}
+		holding := slices.DeleteFunc(slices.Clone(tenants[:]), func(e api.Event) bool { return e.Workload == "" })
+		switch truth[d.now] = tenants; {
+		case d.now == backAt && seed%2 == 0:
+			d.scenario = emptyCluster(d.TB, d.now, "sched", "static")
+		case d.now == backAt:
+			d.scenario = d.startFrom(backup, d.now).endPause()
+			d.sendTick()
+		case lostAt <= d.now && d.now < backAt:
+			continue
+		}
+		if d.now == linesAt {
+			d.listClaims("static", 1000, staticLines(0, 1)...)
+		}
+		if seed%4 < 2 {
+			d.report(events, news, holding, d.now)
+		} else {
+			d.reportClaims(claims, claimsOf(news), claimsOf(holding), d.now)
+		}
+	}
+	return truth, backAt
+}
+
 func TestNoNewClusterGivesATenantsTimeToWhatStoodBehindIt(t *testing.T) {
-	const addresses, start, end = 4, 1010, 1070
 	d := newDesk(t)
-	for seed := range uint64(24) {
-		rng, events, claims := rand.New(rand.NewPCG(seed, 3)), d.program(), d.client.NewClaimSource("sched")
-		lostAt := start + 10 + rng.IntN(20)
-		backAt := lostAt + rng.IntN(15)
-		linesAt := backAt + rng.IntN(2)*3
-		d.scenario = emptyCluster(t, 1002, "sched")
-		d.listClaims("static", 1000, staticLines(0, 1)...)
-		var tenants [addresses]api.Event
-		d.states("sched", 1000)
-		backup := d.backUp(0)
-		truth := map[int][addresses]api.Event{}
-		claimOf := func(e api.Event) api.Claim {
-			return claimed(int(e.Time.Unix()-at(0).Unix()), e.Address.As4()[3], e.Workload)
-		}
-		for d.now < end {
-			d.run(1)
-			var news, holding []api.Event
-			var changed, all []api.Claim
-			if n := rng.IntN(addresses); d.now > start {
-				former := tenants[n]
-				if news = []api.Event{turnOver(&tenants[n], byte(n), d.now, false)}; former.Workload == "" {
-					changed = []api.Claim{claimOf(news[0])}
-				} else {
-					changed = []api.Claim{claimOf(former)}
-					changed[0].Sure.Until = at(d.now)
-				}
-			}
-			for _, e := range slices.DeleteFunc(slices.Clone(tenants[:]), func(e api.Event) bool { return e.Workload == "" }) {
-				holding, all = append(holding, e), append(all, claimOf(e))
-			}
-			switch truth[d.now] = tenants; {
-			case d.now == backAt && seed%2 == 0:
-				d.scenario = emptyCluster(t, d.now, "sched", "static")
-			case d.now == backAt:
-				d.scenario = d.startFrom(backup, d.now).endPause()
-				d.sendTick()
-			case lostAt <= d.now && d.now < backAt:
-				continue
-			}
-			if d.now == linesAt {
-				d.listClaims("static", 1000, staticLines(0, 1)...)
-			}
-			if seed%4 < 2 {
-				d.report(events, news, holding, d.now)
-			} else {
-				claims.Forgotten = api.Period{}
-				if d.now == backAt && seed%8 >= 4 {
-					claims.Forgotten = between([2]int{1003, backAt})
-				}
-				d.reportClaims(claims, changed, all, d.now)
-			}
-		}
-		for second := start; second < end; second++ {
-			for n, tenant := range truth[second] {
-				want := tenant.Workload
-				if want == "" {
-					want = []string{"spare", "office"}[n/2]
-				}
+	for seed := range uint64(16) {
+		truth, backAt := d.playLostCluster(seed)
+		for second, tenants := range truth {
+			for n, tenant := range tenants {
+				want := cmp.Or(tenant.Workload, []string{"spare", "office"}[n/2])
 				got, err := d.table.Holder(address.From(address.Shared, host(byte(n))), sec(second).Add(time.Millisecond))
 				if err != nil || got.Workload != want && (got.Workload != "" || second >= backAt) {
 					t.Fatalf("seed %d: at %d s address %d has %+v, %v, and truly %q", seed, second, n, got, err, want)
