@@ -21,7 +21,7 @@ func (p *plan) mayFailByPort(relay shard.Pair, c hop.Count) bool {
 func (p *plan) routeOf(stops collapse.Via) collapse.Via {
 	for i := range stops.Len() {
 		if p.roleOf(stops.At(i)) != hop.Gateway {
-			return stops[:len(stops)-len(stops.From(i+1))]
+			return stops.Before(i + 1)
 		}
 	}
 	return stops

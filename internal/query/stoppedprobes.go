@@ -48,11 +48,12 @@ func (e *Engine) readStoppedProbes(done func(*stoppedProbes)) {
 	}, done)
 }
 
-// mayBeUnwatched reports whether a middlebox's flows may have gone unreported from a window on.
-func (s *relaySearcher) mayBeUnwatched(middlebox hop.ServiceID, since hop.Window, probes *stoppedProbes) bool {
-	settings := s.r.view.Settings.WithDefaults()
+// mayBeUnwatched reports whether a middlebox's flows may have gone unreported since a suspect's last one.
+// A probe that was still there once the stop had shown is no excuse.
+func (s *relaySearcher) mayBeUnwatched(middlebox hop.ServiceID, u *suspect, probes *stoppedProbes) bool {
+	settings, since := s.r.view.Settings.WithDefaults(), max(u.since, u.halts[0].tried) // One that is silent is not lost.
 	near := func(w hop.Window) bool { // A source's progress may be behind its newest flow.
-		return (since-1).Start().Add(-settings.Slack).Window() <= w && w < since+hop.WindowSetSpan
+		return (since-1).Start().Add(-settings.Slack).Window() <= w && w < u.shown
 	}
 	hides := func(n control.Notice) bool {
 		return n.From.Window() < since+hop.WindowSetSpan && slices.Contains([]control.NoticeCode{control.SourcesSilent, control.FlowsLost, control.ProbeBlind, control.Restored}, n.Code) &&

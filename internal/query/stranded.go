@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
@@ -21,32 +22,46 @@ type unrelayed struct {
 	since          hop.Window
 	// unseen means that the middlebox's probe may have stopped instead, so that nobody is hit.
 	unseen bool
+	// step is the middlebox's place on the way.
+	step int
 }
 
-// listVictims fills in the reading's unrelayed, sorted by way, from the suspects that are left.
+// listVictims adds those of the suspects that are left to the reading's unrelayed, which it keeps sorted by way.
 func (s *relaySearcher) listVictims() {
-	r := s.r
+	r, passed := s.r, map[shard.Way][]hop.ServiceID{}
 	for leg, u := range s.suspects {
 		for _, e := range u.edges {
-			legs := s.appendLegs(nil, e)
+			legs, way := s.appendNeeded(nil, e), r.wayOf(e)
 			if s.firstStopped(legs) != leg || e.Last < u.since {
 				continue
 			}
-			passes := r.reaches(e) || slices.ContainsFunc(legs, func(l shard.Pair) bool { return r.question.AsksCallee(l.Caller()) })
+			passes := r.reaches(e) || r.question.AsksCallee(way.Pair.Callee()) || slices.ContainsFunc(legs, func(l shard.Pair) bool { return r.question.AsksCallee(l.Caller()) })
 			last := legs[len(legs)-1]
 			for _, target := range s.targetsOf(last) {
 				// A proxy's edges are followed to whatever it calls in their window, as to its DNS server.
-				if e.Via.Contains(last.Caller()) && !slices.Contains(s.endsOf(e.Pair.Callee()), target) {
+				if e.Via.Contains(last.Caller()) && !slices.Contains(s.endsOf(e.Pair.Callee()), target) || s.isOtherPorts(e, target) {
 					continue
 				}
 				if (passes || r.question.AsksCallee(target)) && !s.failsElsewhere(shard.NewPair(e.Pair.Caller(), target), leg) {
-					r.unrelayed = append(r.unrelayed, unrelayed{e.Way(), target, leg.Caller(), u.since, u.unseen})
+					r.unrelayed = append(r.unrelayed, unrelayed{way, target, leg.Caller(), u.since, u.unseen, slices.Index(legs, leg)})
+					passed[way] = append(passed[way], slices.DeleteFunc(r.stopsOn(e), func(stop hop.ServiceID) bool { return !s.byPort || stop == target })...)
 				}
 			}
 		}
 	}
-	slices.SortFunc(r.unrelayed, func(a, b unrelayed) int { return cmp.Or(a.way.Compare(b.way), cmp.Compare(a.target, b.target)) })
-	r.unrelayed = slices.Compact(r.unrelayed)
+	// The first search may have taken a stop for the target.
+	r.unrelayed = slices.DeleteFunc(r.unrelayed, func(u unrelayed) bool { return slices.Contains(passed[u.way], u.target) })
+	slices.SortFunc(r.unrelayed, func(a, b unrelayed) int {
+		return cmp.Or(a.way.Compare(b.way), cmp.Compare(a.target, b.target), collapse.CompareFlags(a.unseen, b.unseen), cmp.Compare(a.step, b.step), cmp.Compare(a.since, b.since))
+	})
+	r.unrelayed = slices.CompactFunc(r.unrelayed, func(a, b unrelayed) bool { return a.way == b.way && a.target == b.target })
+}
+
+// isOtherPorts reports whether an edge ends at a front, and a backend of that is one only of ports that it did not call.
+func (s *relaySearcher) isOtherPorts(e *shard.Edge, target hop.ServiceID) bool {
+	front := e.Pair.Callee()
+	return target != front && s.r.endsAtFront(e) && s.portsDiffer(front) && s.role(target) == hop.Plain &&
+		len(waysOf(s.r.pastFronts, shard.NewPair(e.Pair.Caller(), target))) == 0
 }
 
 // firstStopped returns the first of some legs that has stopped, or else the first that may have.

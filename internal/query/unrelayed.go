@@ -36,9 +36,9 @@ type suspect struct {
 	// lost means that a proxy's calls are seen to fail at addresses that nobody has. Aside then has the services that it only calls now and then.
 	lost  bool
 	aside []hop.ServiceID
-	// halts has when its relays fell silent, and since is the window at which it stopped.
-	halts []*halt
-	since hop.Window
+	// halts has when its relays fell silent, and since is the window at which it stopped. By shown, more than minUnrelayed windows of them were due.
+	halts        []*halt
+	since, shown hop.Window
 	// targets are the services that its calls reached until then.
 	targets []hop.ServiceID
 	// unseen means that its middlebox's probe may have stopped.
@@ -60,6 +60,9 @@ type relaySearcher struct {
 	final    hop.Window
 	troubled map[shard.Pair]*trouble
 	suspects map[shard.Pair]*suspect
+	// byPort is set for the second search, and differing keeps what portsDiffer has found.
+	byPort    bool
+	differing map[hop.ServiceID]bool
 }
 
 // recentLinks returns the relays among some links, and the edges that end at proxies, if they have recent flows.
@@ -86,8 +89,13 @@ func (e *Engine) findUnrelayed(r *reading, edges [][]shard.Edge, relays []shard.
 		done()
 		return
 	}
-	s := &relaySearcher{e, newLegFinder(r.table, final-1), r, final, r.troublesOf(found), map[shard.Pair]*suspect{}}
+	s := &relaySearcher{e, newLegFinder(r.table, final-1), r, final, r.troublesOf(found), map[shard.Pair]*suspect{}, false, map[hop.ServiceID]bool{}}
 	r.unrelayed = []unrelayed{}
+	s.search(edges, relays, func() { s.searchByPort(edges, done) })
+}
+
+// search adds to the reading's unrelayed those among some lists of edges. The relays spare it the legs that they show to go on.
+func (s *relaySearcher) search(edges [][]shard.Edge, relays []shard.Edge, done func()) {
 	s.suspect(edges, relays)
 	s.inTurn(func() {
 		s.listVictims()
@@ -128,14 +136,19 @@ func (s *relaySearcher) suspect(lists [][]shard.Edge, relays []shard.Edge) {
 			if !e.Confirmed || e.Last < s.final-2*minUnrelayed {
 				continue
 			}
-			legs = s.appendLegs(legs[:0], e)
+			legs = s.appendNeeded(legs[:0], e)
 			for n, leg := range legs {
 				serves, known := serving[leg]
 				if !known && leg.Callee() != shard.Any {
 					serves = slices.ContainsFunc(s.endsOf(leg.Callee()), func(end hop.ServiceID) bool { return serving[shard.NewPair(leg.Caller(), end)] })
 					serving[leg] = serves
 				}
-				if serves || n < e.Via.Len() && serving[relayOf(e, n)] || s.failsElsewhere(e.Pair, leg) {
+				if s.byPort { // The first search has judged the others.
+					serves = serves || n >= e.Via.Len() || leg.Callee() == shard.Any || leg == relayOf(e, n) && s.r.wayOf(e) == e.Way()
+				} else {
+					serves = serves || n < e.Via.Len() && serving[relayOf(e, n)]
+				}
+				if serves || s.failsElsewhere(e.Pair, leg) {
 					continue
 				}
 				if s.suspects[leg] == nil {
@@ -173,13 +186,16 @@ func (s *relaySearcher) plans(legs []shard.Pair, from, to hop.Window, withEdges 
 		} else {
 			routed.callers, routed.callees = append(routed.callers, leg.Caller()), append(routed.callees, s.endsOf(stop)...)
 		}
+		for i, edges := 0, s.suspects[leg].edges; s.byPort && i < len(edges); i++ {
+			routed.callees = append(routed.callees, s.r.stopsOn(edges[i])...)
+		}
 		for i, edges := 0, s.suspects[leg].edges; withEdges && i < len(edges); i++ {
 			routed.callers, routed.callees = nil, append(routed.callees, stop, edges[i].Pair.Callee())
 		}
 	}
 	for _, at := range [...]ends{routed, proxies} {
 		if p := s.r.between(at); len(at.callers)+len(at.callees) > 0 {
-			p.question.From, p.question.To = from, to
+			p.question.From, p.question.To, p.question.Targets = from, to, s.byPort
 			plans = append(plans, p)
 		}
 	}
@@ -191,7 +207,7 @@ func (s *relaySearcher) byLeg(legs []shard.Pair, all []*reading) map[shard.Pair]
 	found := map[shard.Pair]*legReading{}
 	for _, r := range all {
 		made, uncounted := map[hop.ServiceID][]shard.Edge{}, map[hop.ServiceID][]shard.Edge{}
-		for _, relay := range r.relays() {
+		for _, relay := range s.relaysIn(r) {
 			made[relay.Pair.Caller()] = append(made[relay.Pair.Caller()], relay)
 		}
 		callers := r.withLateCallers(r.unmatchedCallers())
@@ -202,14 +218,14 @@ func (s *relaySearcher) byLeg(legs []shard.Pair, all []*reading) map[shard.Pair]
 		}
 		for _, leg := range legs {
 			if (leg.Callee() == shard.Any) == r.question.AllCallees() {
-				found[leg] = &legReading{from: r.question.From, relays: s.suspects[leg].withoutAside(s.relaysOf(leg, made[leg.Caller()])), uncounted: len(s.relaysOf(leg, uncounted[leg.Caller()])) > 0}
+				found[leg] = &legReading{from: r.question.From, relays: s.suspects[leg].withoutAside(s.relaysOf(leg, made[leg.Caller()])), uncounted: s.mayCarry(leg, uncounted[leg.Caller()])}
 			}
 		}
 	}
 	var needed []shard.Pair
-	edges := all[0].edges(nil)
+	edges := s.edgesIn(all[0])
 	for i := range edges {
-		needed = s.appendLegs(needed[:0], &edges[i])
+		needed = s.appendNeeded(needed[:0], &edges[i])
 		for _, leg := range needed {
 			if l := found[leg]; l != nil {
 				l.edges = append(l.edges, &edges[i])
@@ -221,6 +237,13 @@ func (s *relaySearcher) byLeg(legs []shard.Pair, all []*reading) map[shard.Pair]
 		l.noteFed(leg, relays)
 	}
 	return found
+}
+
+// mayCarry reports whether any of a middlebox's sorted relays, whose ports are not known, may be of a leg.
+func (s *relaySearcher) mayCarry(leg shard.Pair, relays []shard.Edge) bool {
+	return len(s.relaysOf(leg, relays)) > 0 || s.byPort && slices.ContainsFunc(s.suspects[leg].edges, func(e *shard.Edge) bool {
+		return slices.ContainsFunc(s.r.stopsOn(e), func(stop hop.ServiceID) bool { return len(into(relays, stop)) > 0 })
+	})
 }
 
 func (l *legReading) noteFed(leg shard.Pair, relays []shard.Edge) {
@@ -328,7 +351,7 @@ func (s *relaySearcher) findLastFlows(done func()) {
 				if relay.LastFailed < relay.Last {
 					h.served = max(h.served, relay.Last+1)
 				} else if relay.Failed < relay.Flows {
-					retried, within = append(retried, retriedRelay{h, relay.Way()}), stretch{min(within.from, relay.First), max(within.to, relay.Last+1)}
+					retried, within = append(retried, retriedRelay{h, seriesOf(relay)}), stretch{min(within.from, relay.First), max(within.to, relay.Last+1)}
 				}
 			}
 		}
@@ -450,6 +473,7 @@ func (s *relaySearcher) keepSteady(done func()) {
 				if l := around[since.at]; len(u.targets) == 0 && l != nil && l[0][leg] != nil {
 					if before := l[0][leg].only(since.callee); s.isNeeded(leg, before, l[1][leg]) {
 						u.since, u.targets = since.at, s.keptUpWith(leg, before)
+						u.shown = u.since + (minUnrelayed+1)*hop.WindowSetSpan/hop.Window(max(minKeptUp, countWindows(sumRows(before.relays))))
 					}
 				}
 			}
@@ -566,7 +590,7 @@ func (s *relaySearcher) findUnseen(done func()) {
 		s.readStoppedProbes(func(probes *stoppedProbes) {
 			s.r.miss(probes.missing)
 			for leg, u := range silent {
-				u.unseen = s.mayBeUnwatched(leg.Caller(), max(u.since, u.halts[0].tried), probes) // One that is silent is not lost.
+				u.unseen = s.mayBeUnwatched(leg.Caller(), u, probes)
 			}
 			done()
 		})

@@ -155,3 +155,12 @@ func TestStrandedCallsAreCountedBeforeTheLimit(t *testing.T) {
 	a := edgesOf(t, n, Filter{Callee: "checkout", Limit: 1})
 	want(t, []int{len(a.Unrelayed), a.TotalUnrelayed}, "[1 2]")
 }
+
+func TestAProbeThatStopsOnceAGatewaysSilenceHasShownExcusesNothing(t *testing.T) {
+	n := newUnrelayed(func(at int) bool { return at > 400 })
+	n.Parts[0].Rows = slices.DeleteFunc(n.Parts[0].Rows, func(row querytest.Row) bool { return row.Pair.Callee() == n.ID("cart") })
+	for stopped, stranded := range map[int]string{400: "0", 360: "0", 300: "1", 200: "1"} {
+		n.Sources = []api.Source{{State: api.SourceEnded, Progress: ago(stopped).UTC()}}
+		want(t, len(edgesOf(t, n, Filter{Callee: "checkout"}).Unrelayed), stranded)
+	}
+}

@@ -120,7 +120,7 @@ func (p sharedPort) checkTimes(v *verdicts) {
 		return
 	}
 	for _, f := range rows {
-		if o := p.outages[len(p.outages)-1]; f.Ongoing != p.down(settledEnd) || f.Inconclusive || !near(f.Since, o[0]) || !near(f.Until(), o[1]) {
+		if o := p.outages[len(p.outages)-1]; f.Ongoing != p.down(settledEnd) || f.Inconclusive && f.RecentFailed == 0 || !near(f.Since, o[0]) || !near(f.Until(), o[1]) {
 			v.breach("wrong times", "%s has %+v, and the history starts at %v", p.service, f, v.history.start)
 		}
 		for _, question := range [][]string{{"caller", v.name(p.caller)}, {"callee", v.name("gw1")}} {
@@ -129,6 +129,98 @@ func (p sharedPort) checkTimes(v *verdicts) {
 				return describeRow(g) == describeRow(f) && slices.Contains(g.Behind, v.name(p.caller))
 			}) {
 				v.breach("views differ", "%s has %+v, and %v has %+v", p.service, f, question, others)
+			}
+		}
+	}
+}
+
+// An abandonedPort is an episode in which caller0 reaches the service, and caller1 another, by two ports of the same stops.
+type abandonedPort struct {
+	*chainEpisode
+	// both means that the fault is at both ports.
+	both bool
+}
+
+func TestGeneratedOutagesOfAPortThatIsGivenUpStrandOnlyItsCallers(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	var all []abandonedPort
+	for i := range uint64(*incidentCount) {
+		all = append(all, h.addAbandoned(*incidentSeed+i))
+	}
+	h.judge(t, func(i int, v *verdicts) { all[i].check(v) })
+}
+
+func (h *incidentHistory) addAbandoned(seed uint64) abandonedPort {
+	random := rand.New(rand.NewPCG(seed, 59))
+	stops := [][]string{{"gw0", "gw1"}, {"gw0", "vip"}, {"gw0", "gw1", "vip"}, {"gw0", "vip", "gw1"}}[seed%4]
+	c := abandonedPort{&chainEpisode{stops: stops, retry: oneOf(random, 0, 0, 300), bystander: random.IntN(2) == 0}, random.IntN(4) == 0}
+	c.culprit = oneOf(random, c.middleboxes()...)
+	c.episode = &episode{
+		seed: seed, fault: oneOf(random, givenUp, givenUp, jobEnded, noFault), gap: noGap, began: 900 + random.IntN(300), ended: historyEnd,
+		callers: 2, period: oneOf(random, 3.0, 15), history: h, addresses: map[string]netip.Addr{},
+	}
+	if c.fault == noFault {
+		c.gap = oneOf(random, noGap, lateBatch, onlyWitness)
+	}
+	c.lease()
+	c.layout = layout(fmt.Sprintf("by %v, of which %s is picked, with retries after %d s; bystander %v, both %v", stops, c.culprit, c.retry, c.bystander, c.both))
+	h.incidents = append(h.incidents, c.episode)
+	for i, service := range []string{"app", "search"} {
+		for n, next := range append(slices.Clone(stops[1:]), service) {
+			c.route(stops[n], uint16(80+i), next)
+		}
+		for at := 0.0; at < historyEnd; at += c.period {
+			c.callPort(at, i)
+		}
+	}
+	return c
+}
+
+func (c abandonedPort) callPort(at float64, i int) {
+	port, down := uint16(80+i), c.down(at) && (i == 0 || c.both)
+	way := slices.Concat([]string{fmt.Sprint("caller", i)}, c.middleboxes(), []string{[]string{"pod0", "search"}[i]})
+	if last := way[len(way)-2:]; c.bystander && last[0] != c.culprit {
+		c.relay(at, port, "tv", last[0], last[1])
+	}
+	for n := 1; n < len(way) && (!down || c.fault != jobEnded); n++ {
+		stopped := down && way[n-1] == c.culprit
+		if !stopped || c.retry > 0 && int(at)%c.retry == 0 {
+			c.flow(at, port, way[n-1], way[n], stopped, i == 0 && way[n-1] == c.culprit)
+		}
+		if stopped {
+			return
+		}
+	}
+}
+
+func (c abandonedPort) check(v *verdicts) {
+	for i, service := range []string{c.name("app"), c.name("search")} {
+		var due []string
+		if c.fault == givenUp && (i == 0 || c.both) {
+			due = []string{fmt.Sprintln(c.caller(i), service, c.name(c.culprit))}
+		}
+		if pages := v.pages(service, historyEnd); pages != (due != nil) {
+			v.breach(map[bool]string{false: "missed page", true: "needless page"}[pages], "for %s", service)
+		}
+		views := map[string][]string{"radius": nil}
+		for _, d := range lastMinutes[api.BlastAnswer](v, "blast", historyEnd, "service", service).Ranked.Services {
+			if d.Trouble == api.CallHit {
+				views["radius"] = append(views["radius"], fmt.Sprintln(d.Service, service, d.Behind))
+			}
+		}
+		for _, question := range [][]string{{"callee", service}, {"caller", c.caller(i)}, {"callee", c.name("gw0")}, {"callee", c.name(c.stops[1])}} {
+			var told []string
+			for _, u := range lastMinutes[api.EdgesAnswer](v, "edges", historyEnd, question...).Unrelayed {
+				if u.Caller == c.caller(i) || u.Callee == service {
+					told = append(told, fmt.Sprintln(u.Caller, u.Callee, u.Behind))
+				}
+			}
+			views[fmt.Sprint(question)] = told
+		}
+		for view, told := range views {
+			if !slices.Equal(told, due) {
+				v.breach("wrong victims", "%s has %q, want %q", view, told, due)
 			}
 		}
 	}

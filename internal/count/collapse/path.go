@@ -35,6 +35,9 @@ func (v Via) At(i int) hop.ServiceID {
 // From returns the middleboxes from the i'th on.
 func (v Via) From(i int) Via { return v[i*viaStride:] }
 
+// Before returns the middleboxes up to the i'th, without it.
+func (v Via) Before(i int) Via { return v[:i*viaStride] }
+
 // Contains reports whether s is one of the middleboxes.
 func (v Via) Contains(s hop.ServiceID) bool {
 	for i := range v.Len() {
