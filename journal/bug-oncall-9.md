@@ -1,17 +1,17 @@
-# oncall-9: Whoever scrapes a proxy is a confirmed caller of its backend
+# oncall-9: whoever scrapes a proxy is a confirmed caller of its backend
 
-**Found by** a tester, as oncall-9. It is open, and the account is the tester's.
+**Found by** a tester, as oncall-9. It is partly fixed.
 
-Wrong answer, a false confirmed caller, with no warning. It follows O9, but breaks "A `confirmed` edge is a real caller" and "Nothing is guessed", so it needs a decision. It takes plain use. 0.4.1 has it. The README admits this only of refusals.
+**Showed.** A pooler has a route from port 5432 to db, and a scraper reads its metrics on port 9100. The scraper is a confirmed caller of db, and its own callers were in db's confirmed blast radius.
 
-A pooler with the role `proxy` has a route from port 5432 to db. A scraper reads its metrics on port 9100, as a kubelet would check its health. The scraper is a confirmed, final caller of db, and the scraper's own callers are in db's confirmed blast radius. In the control the pooler is a gateway.
+**Cause.** Step 2 of following applies to every port of a proxy.
 
-Cause: step 2 of following, in `count/collapse`, applies to every port of a proxy. I would leave a port with no route unresolved once the proxy has a route for another.
+**Fix.** Once a proxy has a route to its backend, an edge that uses only other ports is `unrouted`, unless the relays match its calls too, one for one. Its caller is only possible in a blast radius.
 
-**Why it stays.** Two histories have the same flows. In one, port 9100 serves metrics. In the other it is a second way to db that nobody gave a route, and its calls share the pool's connections. Release 0.5.0 promises the edge of the second.
+**Left.** The edge itself stays, and is `confirmed`. Programs rely on step 2 and on that field's meaning, which is that the path was seen in a settled window. Its caller is still hit when the relay fails. A proxy with no route at all has two histories with the same flows: in one, port 9100 serves metrics, and in the other it is a second way to db, whose calls share the pool's connections.
 
-**Tried.** Step 2 was left out for a proxy that has any route. `TestCallsThatAreWitnessedAtAFrontAreNotSurelyGoneAndAProxysOwnPortPagesForNobodyElse` then failed: a row that ends at a proxy keeps no port, so its refusals count for the backend. That could be mended. But the rule takes real edges from proxies that are partly routed, and does nothing for one with no route. It also changes what a final window holds, so it needs a start time in the control log, which an offline recomputation does not have. It belongs in a release that may change the rules of following.
+**Tried.** Step 2 was left out for a proxy that has any route. That takes real edges from proxies that are partly routed. It also changes what a final window holds, so it needs a start time in the control log, which an offline recomputation does not have.
 
-Script: `gateways.py scraper-is-a-caller`.
+**Cost.** Two more readings for an answer with an edge through a proxy that has a route. A real caller of a pooled proxy's port with no route is only possible in a radius.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Test.** `TestOnlyCallersThatARouteOrTheRelaysTieToAProxysBackendAreSurelyInItsRadius` in `test/e2e`, which fails without the fix.

@@ -137,6 +137,9 @@ func (r *reading) firstCalls(edges []shard.Edge, found []*stops, troubled map[sh
 				c.doubt = unconfirmed
 			}
 		}
+		if r.isUnrouted(ways) && !slices.ContainsFunc(ways, func(w shard.Edge) bool { return w.Via != "" && r.question.AsksCallee(w.Via.At(0)) }) {
+			c.doubt, sum = possible, hop.Count{}
+		}
 		key := call{caller: c.caller, callee: c.callee}
 		if i, has := through[key]; has && c.doubt == confirmed {
 			calls[i].flows, calls[i].failed, calls[i].trouble = calls[i].flows+sum.Flows, calls[i].failed+sum.Failed, worse(calls[i].trouble, c.trouble)
@@ -241,6 +244,9 @@ func (b *blast) appendCallers(dst []call, callee hop.ServiceID) []call {
 				pair := shard.NewPair(l.Caller, callee)
 				sure := l.Minus(b.unconfirmed[pair])
 				c.flows, c.failed, c.trouble = sure.Flows, sure.Failed, b.troubles[pair]
+			}
+			if len(b.unrouted) > 0 && b.isUnrouted(waysOf(b.edges, shard.NewPair(l.Caller, callee))) {
+				c.doubt, c.flows, c.failed = possible, 0, 0
 			}
 			dst = append(dst, c)
 		}

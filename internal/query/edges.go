@@ -134,7 +134,7 @@ func (r *reading) listEdges(edges []shard.Edge, end *ending, limit int) []api.Ed
 		list[i] = api.Edge{
 			Caller: r.names.Name(e.Pair.Caller()), Callee: r.names.Name(e.Pair.Callee()), Via: via,
 			Flows: e.Flows, Failed: e.Failed, ProvisionalFlows: provisional, Provisional: provisional > 0,
-			Confirmed: e.Confirmed, Likely: r.likelyEdge(e), Unresolved: e.Unresolved,
+			Confirmed: e.Confirmed, Likely: r.likelyEdge(e), Unresolved: e.Unresolved, Unrouted: r.unrouted[e.Way()],
 			FirstSeen: e.First.Start().UTC(), LastSeen: e.Last.End().UTC(), Latest: end.ofEdge(e),
 		}
 		r.markUnrelayed(&list[i], e)

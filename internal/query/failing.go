@@ -235,7 +235,9 @@ func (e *Engine) findFailures(r *reading, edges, relays []shard.Edge, stopped []
 			found = withBeside(found, r.pick(rejected))
 			r.markUncertain(found)
 			e.weigh(r, found, func(found []failure) {
-				e.findUnrelayed(r, [][]shard.Edge{edges, r.shortOfCallee}, slices.Concat(relays, r.carrying), found, func() { done(found) })
+				e.findUnrelayed(r, [][]shard.Edge{edges, r.shortOfCallee}, slices.Concat(relays, r.carrying), found, func() {
+					e.findUnrouted(r, edges, func() { done(found) })
+				})
 			})
 		})
 	})

@@ -61,8 +61,10 @@ func (e *Engine) wholeGraph(r *reading, done func(graph)) {
 						g.rejected[c.callee] = append(g.rejected[c.callee], c)
 					}
 					g.detours = r.detours()
-					g.link(r, direct, shard.LinksOf(indirect), g.flag())
-					done(g)
+					e.findUnrouted(r, indirect, func() {
+						g.link(r, direct, shard.LinksOf(indirect), g.flag())
+						done(g)
+					})
 				})
 			})
 		})

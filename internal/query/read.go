@@ -77,6 +77,8 @@ type reading struct {
 	shortOfCallee []shard.Edge
 	// ended has what findEnded has found.
 	ended map[subject]stretch
+	// unrouted has the edges that are so, as in api.Edge.
+	unrouted map[shard.Way]bool
 	// unrelayed is nil until findUnrelayed.
 	unrelayed []unrelayed
 	// uncertain means that it lists failures which may have been meant for other services.

@@ -52,7 +52,7 @@ func (e *Engine) readStoppedProbes(done func(*stoppedProbes)) {
 // A probe that was still there once the stop had shown is no excuse.
 func (s *relaySearcher) mayBeUnwatched(middlebox hop.ServiceID, u *suspect, probes *stoppedProbes) bool {
 	settings, since := s.r.view.Settings.WithDefaults(), max(u.since, u.halts[0].tried) // One that is silent is not lost.
-	near := func(w hop.Window) bool { // A source's progress may be behind its newest flow.
+	near := func(w hop.Window) bool {                                                   // A source's progress may be behind its newest flow.
 		return (since-1).Start().Add(-settings.Slack).Window() <= w && w < u.shown
 	}
 	hides := func(n control.Notice) bool {

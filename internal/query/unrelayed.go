@@ -544,7 +544,7 @@ func (s *relaySearcher) isNeeded(leg shard.Pair, before, after *legReading) bool
 	}
 	relayed, all := sumRows(before.relays).Flows, theirs+others
 	// The leg may have stopped early in its last window.
-	matched := relayed-others >= max(minKeptUp, theirs/2) && all-all/hop.WindowSetSpan-theirs/10 <= relayed && relayed <= all+theirs/10
+	matched := relayed-others >= minKeptUp && relaysMatch(relayed, theirs, others, all/hop.WindowSetSpan)
 	return matched || 3*theirs >= all && (leg.Callee() != shard.Any || 10*others < relayed)
 }
 

@@ -225,3 +225,33 @@ func (c abandonedPort) check(v *verdicts) {
 		}
 	}
 }
+
+func TestOnlyCallersThatARouteOrTheRelaysTieToAProxysBackendAreSurelyInItsRadius(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	c := &episode{layout: byProxy, callers: 3, history: h, addresses: map[string]netip.Addr{}}
+	c.lease()
+	c.route("lb", 80, "app")
+	for at := 1200.0; at < historyEnd; at++ {
+		c.relay(at, 80, "caller0", "lb", "pod0", "search")
+		if c.relay(at, 81, "caller1", "lb", "pod0"); int(at)%15 == 0 {
+			c.relay(at, 9100, "caller2", "tv", "lb")
+		}
+	}
+	v := &verdicts{cluster: h.play(t), episode: c}
+	for root, want := range map[string]string{"app": "[caller0 caller1]", "search": "[app caller0 caller1]", "lb": "[caller0 caller1 caller2 tv]"} {
+		var sure []string
+		for _, d := range lastMinutes[api.BlastAnswer](v, "blast", settledEnd, "service", c.name(root)).Confirmed {
+			sure = append(sure, strings.TrimPrefix(d.Service, c.name("")))
+		}
+		if slices.Sort(sure); fmt.Sprint(sure) != want {
+			t.Errorf("the radius of %s confirms %v, want %s", root, sure, want)
+		}
+	}
+	for _, question := range [][]string{{"callee", c.name("app")}, {"caller", c.name("tv")}, nil} {
+		marked := slices.DeleteFunc(lastMinutes[api.EdgesAnswer](v, "edges", settledEnd, question...).Edges, func(e api.Edge) bool { return !e.Unrouted })
+		if len(marked) != 1 || marked[0].Caller != c.name("tv") {
+			t.Errorf("%v has %+v as unrouted", question, marked)
+		}
+	}
+}

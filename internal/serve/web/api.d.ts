@@ -20,7 +20,7 @@ declare namespace api {
   interface Edge {
     likely?: Likely;
     caller: string; callee: string; via: string[]; flows: number; failed: number; provisional_flows: number;
-    provisional: boolean; confirmed: boolean; unresolved: boolean; first_seen: string; last_seen: string; unrelayed_by?: string; latest?: Latest;
+    provisional: boolean; confirmed: boolean; unresolved: boolean; unrouted?: boolean; first_seen: string; last_seen: string; unrelayed_by?: string; latest?: Latest;
   }
   interface Relay { caller: string; callee: string; flows: number; failed: number; provisional: boolean; confirmed: boolean }
   interface PossibleCaller { caller: string; callee?: string; via: string; reason: "unresolved" | "witnessed" | "undirected"; failed?: boolean }

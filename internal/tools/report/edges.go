@@ -111,6 +111,8 @@ func edgeState(e api.Edge) string { return labelled(state(e.Confirmed, e.Provisi
 // edgeNote says where an edge ends, if that is not at the expected service or is not known.
 func edgeNote(e api.Edge, expected string) string {
 	switch {
+	case e.Unrouted:
+		return "unrouted: perhaps only for " + e.Via[0] + " itself, and not for " + e.Callee
 	case e.Callee != expected:
 		return "passes through to " + e.Callee
 	case e.Unresolved:
