@@ -138,17 +138,7 @@ func (s *relaySearcher) suspect(lists [][]shard.Edge, relays []shard.Edge) {
 			}
 			legs = s.appendNeeded(legs[:0], e)
 			for n, leg := range legs {
-				serves, known := serving[leg]
-				if !known && leg.Callee() != shard.Any {
-					serves = slices.ContainsFunc(s.endsOf(leg.Callee()), func(end hop.ServiceID) bool { return serving[shard.NewPair(leg.Caller(), end)] })
-					serving[leg] = serves
-				}
-				if s.byPort { // The first search has judged the others.
-					serves = serves || n >= e.Via.Len() || leg.Callee() == shard.Any || leg == relayOf(e, n) && s.r.wayOf(e) == e.Way()
-				} else {
-					serves = serves || n < e.Via.Len() && serving[relayOf(e, n)]
-				}
-				if serves || s.failsElsewhere(e.Pair, leg) {
+				if s.isCleared(serving, e, n, leg) || s.failsElsewhere(e.Pair, leg) {
 					continue
 				}
 				if s.suspects[leg] == nil {
@@ -158,6 +148,17 @@ func (s *relaySearcher) suspect(lists [][]shard.Edge, relays []shard.Edge) {
 			}
 		}
 	}
+}
+
+// isCleared reports whether an edge's n'th leg is known to go on, or was judged by the first search. It adds to serving.
+func (s *relaySearcher) isCleared(serving map[shard.Pair]bool, e *shard.Edge, n int, leg shard.Pair) bool {
+	if _, known := serving[leg]; !known && leg.Callee() != shard.Any {
+		serving[leg] = slices.ContainsFunc(s.endsOf(leg.Callee()), func(end hop.ServiceID) bool { return serving[shard.NewPair(leg.Caller(), end)] })
+	}
+	if s.byPort {
+		return serving[leg] || n >= e.Via.Len() || leg.Callee() == shard.Any || leg == relayOf(e, n) && s.r.wayOf(e) == e.Way()
+	}
+	return serving[leg] || n < e.Via.Len() && serving[relayOf(e, n)]
 }
 
 // failsElsewhere reports whether failures other than a leg's own show what is wrong with a call.
