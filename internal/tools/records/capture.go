@@ -117,7 +117,7 @@ func (c *capture) calls() (calls []directed, undirected []wire.Flow) {
 			calls = append(calls, directed{opened, conn})
 		} else {
 			unknown = append(unknown, key.Flow)
-			for _, a := range conn.windows {
+			for _, a := range conn.shown() {
 				key.Time, key.Undirected = a.first, true
 				undirected = append(undirected, key.Flow)
 			}

@@ -67,17 +67,18 @@ const (
 type signs uint16
 
 const (
-	sawSYN        signs = 1 << iota
-	sawRefusal          // A reset, or a dropped SYN.
-	sawAnswer           // A SYN-ACK left the callee, which does not show that it arrived.
-	sawLostAnswer       // One was dropped.
-	sawTraffic          // Anything else, so the connection was open. Without TCP, only a reply shows that.
-	sawDrop             // A datagram from the caller was dropped.
-	sawProxy            // It went into Cilium's layer 7 proxy.
-	sawAllowed          // The proxy passed a request on.
-	sawDenied           // The proxy's policy turned one down.
-	sawDelivery         // It reached a pod with the addresses that it has here.
-	sawClose            // A FIN.
+	sawSYN         signs = 1 << iota
+	sawRefusal           // A reset, or a dropped SYN.
+	sawAnswer            // A SYN-ACK left the callee, which does not show that it arrived.
+	sawLostAnswer        // One was dropped.
+	sawTraffic           // Anything else, so the connection was open. Without TCP, only a reply shows that.
+	sawDrop              // A datagram from the caller was dropped.
+	sawProxy             // It went into Cilium's layer 7 proxy.
+	sawAllowed           // The proxy passed a request on.
+	sawDenied            // The proxy's policy turned one down.
+	sawDelivery          // It reached a pod with the addresses that it has here.
+	sawClose             // A FIN.
+	sawLostSegment       // Traffic was dropped.
 )
 
 // A connectionKey is a flow with no time, from the lesser end to the greater.
@@ -134,6 +135,9 @@ func (c *connection) add(p *packet, sender int) {
 	forward, known := p.reply == (sender == 1), p.evidence != noEvidence
 	seen := [1]activity{{first: p.Time, firstTraffic: math.MaxInt64, signs: p.signs}}
 	seen[0].sent[sender], seen[0].pods[sender], seen[0].pods[1-sender] = p.signs, p.pods[0], p.pods[1]
+	if p.signs&sawLostSegment != 0 {
+		seen[0].sent[sender] = sawLostSegment
+	}
 	if p.signs&sawSYN != 0 {
 		seen[0].lastSYN = p.Time
 	}
@@ -234,7 +238,7 @@ func portClass(port uint16) int {
 func (c *connection) appendFlows(dst []wire.Flow, call wire.Flow, answeredBy int64) []wire.Flow {
 	call.Witness = c.doubtful
 	hung := false // The last attempt ends in the next window, and has been judged.
-	for rest := c.windows; len(rest) > 0; {
+	for rest := c.shown(); len(rest) > 0; {
 		n, failed := 1, rest[0].turnedDown()
 		switch a := rest[0]; {
 		case a.signs&(sawSYN|sawTraffic) == sawSYN:

@@ -311,6 +311,8 @@ func (f *hubbleFlow) signs(protocol uint8, ports *hubblePorts, reply bool) signs
 		return sawAnswer
 	case flags.FIN:
 		return sawTraffic | sawClose
+	case protocol == tcp && dropped && f.L7 == nil:
+		return sawTraffic | sawLostSegment
 	}
 	return sawTraffic
 }

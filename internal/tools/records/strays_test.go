@@ -115,3 +115,37 @@ func TestAPodsNameLosesOnlyWhatKubernetesAdds(t *testing.T) {
 		}
 	}
 }
+
+func TestDroppedTrafficAndLoneResetsAreNoGoodCalls(t *testing.T) {
+	from := func(second int, flags ...string) string { return hubbleEvent(second, client, server, call, flags...) }
+	back := func(second int, flags ...string) string { return hubbleEvent(second, server, client, reply, flags...) }
+	dropped := func(event string) string { return strings.Replace(event, `"l4"`, `"verdict":"DROPPED","l4"`, 1) }
+	for name, tc := range map[string]struct {
+		events []string
+		want   string
+	}{
+		"requests are dropped":       {[]string{dropped(from(45, "ACK")), dropped(from(55, "ACK"))}, ", 45 10.0.0.2!, 55 10.0.0.2!"},
+		"on the callee's node":       {[]string{from(45, "ACK"), dropped(from(45, "ACK"))}, ", 45 10.0.0.2!"},
+		"while the callee pushes":    {[]string{back(45, "ACK"), dropped(from(45, "ACK"))}, ", 45 10.0.0.2!"},
+		"both ways":                  {[]string{dropped(back(45, "ACK")), dropped(from(45, "ACK"))}, ", 45 10.0.0.2!"},
+		"one of many":                {[]string{dropped(from(45, "ACK")), from(46, "ACK"), back(46, "ACK")}, ", 45 10.0.0.2"},
+		"a keepalive to a gone pod":  {[]string{dropped(back(45, "ACK"))}, ""},
+		"a reset answers a late SYN": {[]string{from(49, "SYN"), back(50, "RST", "ACK")}, ", 49 10.0.0.2!"},
+	} {
+		if got := describe(t, append(tc.events, from(1, "SYN"), back(1, "SYN", "ACK"), from(2, "ACK"))); got != "1 10.0.0.2"+tc.want {
+			t.Errorf("%s: got %q, want %q after the first", name, got, tc.want)
+		}
+	}
+	if got := describe(t, []string{back(45, "RST", "ACK")}); got != "" {
+		t.Errorf("a lone reset gives %q", got)
+	}
+}
+
+func TestANextTenantIsKnownAcrossACutAtAWindowsEdge(t *testing.T) {
+	heir := side{server.address, "mail-5f6b"}
+	opened := hubbleEvent(1, client, server, call, "SYN") + hubbleEvent(1, server, client, reply, "SYN", "ACK") + hubbleEvent(2, client, server, call, "ACK")
+	want, _ := readingTogether(t, opened)
+	if got, _ := readingTogether(t, opened, hubbleEvent(45, client, heir, call, "ACK")+hubbleEvent(45, heir, client, reply, "RST")); got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
