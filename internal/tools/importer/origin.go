@@ -226,6 +226,9 @@ func (p *planner) deal(ctx context.Context, rest *piece, claims []claim) (unknow
 	}
 	for _, key := range []int{appended, unclaimed, handled} {
 		var c *piece
+		if key == handled { // They follow no import, so their digest stays whatever is appended.
+			before = append(slices.Clip(before), unchained)
+		}
 		if n := slices.Index(keys, key); n >= 0 && err == nil {
 			c, err = p.recognize(ctx, rest.file, parts[n], before)
 		}

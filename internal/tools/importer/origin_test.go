@@ -200,3 +200,57 @@ func TestAnOriginTakesThePlaceOfAShorterImportThatItsFileBeginsWith(t *testing.T
 	}
 	wantAllEnded(t, cluster, 8+2)
 }
+
+func TestWitnessesOfRowsThatAnEarlierReleaseImportedAreKnownAgain(t *testing.T) {
+	grown := func(parts int, allowed bool) string {
+		text := firewallHeader
+		for n := range 2 * parts {
+			if allowed {
+				text += firewallRow(100*n, "a", 40000+n, "tcp,allow")
+			}
+			text += firewallRow(100*n, "b", 40000+n, "tcp,deny")
+		}
+		return text
+	}
+	// Release 0.5.0 made one failed flow of each two rows, and recorded no origin.
+	scratch, cluster := ingesttest.Start(t), ingesttest.Start(t)
+	for parts := range 3 {
+		mustImport(t, scratch, grown(parts+1, false))
+	}
+	c, err := client.New(client.Config{Nodes: cluster.Nodes})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	for _, old := range scratch.Imports().Imports {
+		old.Origin, old.State = api.ImportOrigin{}, ""
+		for _, finish := range []bool{false, true} {
+			if err := c.Post(t.Context(), api.ImportsPath, api.ImportRequest{Source: commandPrefix + old.Name[:8], Feed: old.Feed, HoldAt: old.First, Imports: []api.Import{old}, Finish: finish}, nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	for parts := 4; parts < 8; parts++ {
+		mustImport(t, cluster, grown(parts, true))
+		if got := slices.DeleteFunc(cluster.State().Flows, func(f wire.Flow) bool { return f.Witness }); len(got) != 2*(parts-3) {
+			t.Fatalf("%d parts give %d new flows, and the imports %+v", parts, len(got), cluster.Imports().Imports)
+		}
+	}
+}
+
+func TestExportsOfTwoPrecisionsThatShareASecondAreRefused(t *testing.T) {
+	export := func(from, to int, fraction string) string {
+		text := "time,src,dst\n"
+		for n := from; n < to; n++ {
+			text += fmt.Sprintf("%d%s,10.0.0.1:%d,10.0.0.2:443\n", start+n, fraction, 40000+n)
+		}
+		return text
+	}
+	cluster := ingesttest.Start(t)
+	mustImport(t, cluster, export(0, 10, ""))
+	if _, err := importWith(t, cluster, Options{SkipCovered: true, Patience: time.Minute}, export(5, 20, ".4")); err == nil || !strings.Contains(err.Error(), "one precision") {
+		t.Errorf("got %v", err)
+	}
+	mustImport(t, cluster, export(10, 20, ".4"))
+	wantAllEnded(t, cluster, 20)
+}

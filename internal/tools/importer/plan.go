@@ -321,6 +321,9 @@ func (p *planner) skip(c *piece, covered span, others []*api.Import) error {
 		}
 	}
 	if latest != nil && times.last > known.last {
+		if c.file.LastSeen == 0 {
+			return fmt.Errorf("%s goes on in the last second of %s, whose times may be rounded, and %w; give both files times of one precision", c.file.Name, title(latest), errMayRepeat)
+		}
 		return fmt.Errorf("%s goes on in the last window of %s, and %w; give that capture to this command too", c.file.Name, title(latest), errMayRepeat)
 	}
 	mark := func(when bool, s span, lost int) {
@@ -374,10 +377,16 @@ func (p *planner) covering(c *piece) (others []*api.Import, covered []span) {
 				times.last = windowOf(times.last).last
 			}
 			times.first = windowStart(times.first)
+		} else if hasWholeSeconds(other) != hasWholeSeconds(&c.Import) { // One file may have cut short the times of the other's calls.
+			times = span{other.First.Truncate(time.Second).UnixNano(), other.Last.Truncate(time.Second).Add(time.Second - 1).UnixNano()}
 		}
 		others, covered = append(others, other), append(covered, times)
 	}
 	return others, merged(covered, func(last int64) int64 { return last })
+}
+
+func hasWholeSeconds(i *api.Import) bool {
+	return i.First.Nanosecond() == 0 && i.Last.Nanosecond() == 0
 }
 
 func errCovered(c *piece, other *api.Import) error {
