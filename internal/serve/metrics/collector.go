@@ -113,8 +113,10 @@ func (out sink) cluster(s *api.Status) {
 	lag("answer_lag_seconds", "How far this node's answers trail what was acknowledged.", s.AsOf)
 	lag("settled_lag_seconds", "How far settled_before trails the clock. Absent until a window settles.", s.SettledBefore)
 	lag("final_lag_seconds", "How far final_before trails the clock. Absent until a window is final.", s.FinalBefore)
-	out.send(prometheus.CounterValue, "cluster_flows_total", "Flows that the whole cluster has acknowledged.", float64(s.Flows), nil)
-	out.send(prometheus.CounterValue, "cluster_late_flows_total", "Flows in the whole cluster's late ledger.", float64(s.LateFlows), nil)
+	if s.Healthy || s.Flows > 0 { // A node that has yet to learn them must not seem to reset them.
+		out.send(prometheus.CounterValue, "cluster_flows_total", "Flows that the whole cluster has acknowledged.", float64(s.Flows), nil)
+		out.send(prometheus.CounterValue, "cluster_late_flows_total", "Flows in the whole cluster's late ledger.", float64(s.LateFlows), nil)
+	}
 	out.gauge("flow_sources", "Probes that the watermarks wait for, silent ones included.", float64(s.FlowSources))
 	out.gauge("silent_sources", "Probes whose progress has stopped.", float64(s.SilentSources))
 	out.gauge("correction_lag_seconds", "Age of the oldest lease change that is not yet applied.", s.CorrectionLagSeconds)

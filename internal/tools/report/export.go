@@ -67,7 +67,7 @@ func (l link) label() string {
 		words = append(words, "("+count(l.failed)+" failed)")
 	}
 	switch l.kind {
-	case "relay":
+	case "relay", "late_relay":
 		words = append(words, "relayed")
 	case "front":
 		words = append(words, "rejected at a front")
@@ -106,7 +106,7 @@ func (g *Graph) writeDOT(w io.Writer) error {
 			style = "dashed, arrowhead=empty"
 		case l.doubtful():
 			style = "dotted, arrowhead=empty"
-		case l.kind == "relay" || l.kind == "late":
+		case l.kind == "relay" || l.state == "late":
 			style = "solid, color=gray"
 		}
 		fmt.Fprintf(&out, "  \"%s\" -> \"%s\" [label=\"%s\", style=%s];\n", dotText(l.caller), dotText(l.callee), dotText(l.label()), style)

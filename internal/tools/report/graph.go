@@ -18,7 +18,7 @@ type Graph struct {
 // A link is an arrow between two services.
 type link struct {
 	caller, callee string
-	// kind is edge, hop, relay, front, hit, possible, quiet or late. Only edges add up with edges, and
+	// kind is edge, hop, relay, front, hit, possible, quiet, late or late_relay. Only edges add up with edges, and
 	// hops with hops.
 	kind       string
 	state      string
@@ -50,7 +50,8 @@ func newGraph(c api.Coverage, hidden int) *Graph {
 
 // EdgeGraph holds an answer's edges, with its relays, failures at fronts, hit, quiet and possible callers, and late flows.
 func EdgeGraph(callee string, a *api.EdgesAnswer) *Graph {
-	g := newGraph(a.Coverage, a.Total-len(a.Edges)+max(a.TotalPossible-len(a.PossibleCallers), 0)+a.TotalQuiet-len(a.QuietCallers)+a.TotalFailing-len(a.Failing))
+	g := newGraph(a.Coverage, a.Total-len(a.Edges)+max(a.TotalPossible-len(a.PossibleCallers), 0)+a.TotalQuiet-len(a.QuietCallers)+a.TotalFailing-len(a.Failing)+
+		max(a.TotalUnrelayed-len(a.Unrelayed), 0)+max(a.TotalLate-len(a.Late), 0)+max(a.TotalRelays-len(a.Relays), 0))
 	for _, e := range a.Edges {
 		g.links = append(g.links, link{
 			caller: e.Caller, callee: e.Callee, kind: "edge", state: edgeState(e), via: e.Via,
@@ -71,6 +72,9 @@ func EdgeGraph(callee string, a *api.EdgesAnswer) *Graph {
 		g.links = append(g.links, link{caller: r.Caller, callee: r.Callee, kind: "relay", state: state(r.Confirmed, r.Provisional), flows: r.Flows, failed: r.Failed})
 	}
 	g.addFailing(a.Failing)
+	for _, u := range a.Unrelayed {
+		g.links = append(g.links, link{caller: u.Caller, callee: u.Callee, kind: "hit", state: state(true, g.provisional()), via: []string{u.Behind}})
+	}
 	g.addLate(a.Late)
 	return g
 }
@@ -167,13 +171,17 @@ func (g *Graph) addFailing(rows []api.Failing) {
 
 func (g *Graph) addLate(hops []api.LateHop) {
 	for _, h := range hops {
-		g.links = append(g.links, link{caller: h.Caller, callee: h.Callee, kind: "late", state: "late", via: h.Via, port: h.Port, flows: h.Flows, failed: h.Failed})
+		kind := "late"
+		if h.Relay {
+			kind = "late_relay"
+		}
+		g.links = append(g.links, link{caller: h.Caller, callee: h.Callee, kind: kind, state: "late", via: h.Via, port: h.Port, flows: h.Flows, failed: h.Failed})
 	}
 }
 
 // Empty reports whether no link of the graph has flows in the range.
 func (g *Graph) Empty() bool {
-	return !slices.ContainsFunc(g.links, func(l link) bool { return l.flows > 0 && l.kind != "late" })
+	return !slices.ContainsFunc(g.links, func(l link) bool { return l.flows > 0 && l.state != "late" })
 }
 
 // services returns the ends of the links, sorted.
