@@ -205,7 +205,7 @@ func playChurn(t *testing.T, seed uint64, created bool, mostUnattributed float64
 					lostOfEnded++
 				}
 			}
-			if s.watched && len(p.Claims("", s.address, at(seconds))) == 0 {
+			if len(p.Claims("", s.address, at(seconds))) == 0 && (s.watched || c.created && len(p.Claims("", "10.0.0.0/24", at(seconds))) == 0) {
 				t.Errorf("at %.2f s a wider range would get the calls of %+v", seconds, *s)
 			}
 			switch calls++; {
@@ -239,10 +239,10 @@ func TestRandomPodsGetNoWrongOwnerOrRoute(t *testing.T) {
 	}
 }
 
-// In these seeds a pod's exit is never reported, and its successor is in no snapshot. In the last
+// In these seeds a pod's exit is never reported, and its successor is in no snapshot. In 30 and 42 a pod leaves and returns unseen. In the last
 // three, an address is only in versions that no snapshot has, or in one with an undated end.
 func TestRandomPodsThatGoUnreportedGetNoWrongOwner(t *testing.T) {
-	seeds := []uint64{15, 68, 70, 110, 132, 406, 433, 437}
+	seeds := []uint64{15, 30, 42, 68, 70, 110, 132, 406, 433, 437}
 	for seed := range *moreSeeds {
 		seeds = append(seeds, *firstSeed+seed)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/kubename"
 )
 
@@ -32,9 +33,12 @@ var tunnelAnnotations = []string{
 // to nobody, so that an address between tenants does not take a wider range's name.
 func reduceNode(o runtime.Object) []*ledger.Holder {
 	node := o.(*corev1.Node)
-	unreachable := slices.ContainsFunc(node.Status.Conditions, func(c corev1.NodeCondition) bool {
-		return c.Type == corev1.NodeReady && c.Status == corev1.ConditionUnknown
-	})
+	unreachable, since := false, hop.Time(0)
+	for _, c := range node.Status.Conditions {
+		if c.Type == corev1.NodeReady && c.Status == corev1.ConditionUnknown {
+			unreachable, since = true, hop.At(c.LastTransitionTime.Time)
+		}
+	}
 	basis := machineBasis(unreachable)
 	var own, podRanges addresses
 	for _, a := range node.Status.Addresses {
@@ -62,7 +66,7 @@ func reduceNode(o runtime.Object) []*ledger.Holder {
 	return []*ledger.Holder{
 		{
 			Workload: string(node.UID), Name: node.Name, Node: node.Name, Owner: ledger.Owner{Service: kubename.Node(node.Name), Role: api.RoleFront},
-			Addresses: own, Machine: true, Unreachable: unreachable, Created: created(node),
+			Addresses: own, Machine: true, Unreachable: unreachable, UnreachableSince: since, Created: created(node),
 		},
 		{Workload: string(node.UID) + "/pods", Node: node.Name, Owner: ledger.Owner{Service: api.Unattributed}, Addresses: podRanges, Created: created(node)},
 	}

@@ -99,6 +99,7 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 		r.endSucceeded(address)
 		b.revise(address, b.Floor)
 	}
+	r.doubtPool(s.Holders)
 	r.setRoutes(r.wanted)
 	r.doubtUnrouted()
 	b.setStatuses(r.statuses, r.now)
@@ -226,6 +227,7 @@ func (r *round) follow(h *Holder, owner Owner) (complete bool) {
 			t.Listed, complete = false, false
 			r.touch(a.Range)
 		default:
+			r.noteRunsBetween(t.tenancy, h)
 			r.date(t, h)
 			r.noteRoutes(h, t.Service, r.unwatched(h, h.RoutesEdited).within(Span{t.Earliest, t.Latest}))
 			if t.Basis != a.Basis || t.Machine != h.Machine || t.Name != h.Name || t.Node != h.Node {

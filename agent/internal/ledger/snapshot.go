@@ -85,6 +85,8 @@ type Holder struct {
 	Unseen Span
 	// DeletionAsked is when its deletion began, if it has.
 	DeletionAsked hop.Time
+	// UnreachableSince is when a Machine was found to be Unreachable.
+	UnreachableSince hop.Time
 	// ReadinessSince is when Readiness last changed.
 	ReadinessSince hop.Time
 	Readiness      Readiness

@@ -31,15 +31,16 @@ const (
 
 // A record is a line of the log. It replaces one part of the book.
 type record struct {
-	Address   netip.Prefix  `json:"address,omitzero"`
-	Tenancies tenancies     `json:"tenancies,omitempty"`
-	Service   string        `json:"service,omitempty"`
-	Status    status        `json:"status,omitzero"`
-	Listener  Listener      `json:"listener,omitzero"`
-	Claims    []routeClaim  `json:"claims,omitempty"`
-	Pending   *statusChange `json:"pending,omitempty"`
-	Workload  string        `json:"workload,omitempty"`
-	Owner     Owner         `json:"owner,omitzero"`
+	Address   netip.Prefix   `json:"address,omitzero"`
+	Tenancies tenancies      `json:"tenancies,omitempty"`
+	Service   string         `json:"service,omitempty"`
+	Status    status         `json:"status,omitzero"`
+	Listener  Listener       `json:"listener,omitzero"`
+	Claims    []routeClaim   `json:"claims,omitempty"`
+	Pending   *statusChange  `json:"pending,omitempty"`
+	Workload  string         `json:"workload,omitempty"`
+	Owner     Owner          `json:"owner,omitzero"`
+	Pool      []netip.Prefix `json:"pool,omitempty"`
 	// Commit ends a round. Records count only once one follows them.
 	Commit *summary `json:"commit,omitempty"`
 }
@@ -162,6 +163,11 @@ func (b *book) apply(line []byte, inLastRound bool, texts sharedTexts) bool {
 		delete(b.kept, r.Workload)
 	case r.Workload != "":
 		b.kept[r.Workload] = r.Owner
+	case len(r.Pool) > 0:
+		clear(b.pool)
+		for _, p := range r.Pool {
+			b.pool[p] = true
+		}
 	case r.Commit != nil:
 		b.summary = *r.Commit
 		b.upgradeKept(line)
@@ -198,6 +204,7 @@ func (s *store) append(b *book) error {
 // rewrite replaces the log by one round that holds the whole book. The header comes
 // last, so a directory of an older version stays whole until then.
 func (s *store) rewrite(b *book) error {
+	b.unsaved.pool = len(b.pool) > 0
 	if err := s.replace(logFile, func(file *os.File) error {
 		return s.writeRound(file, b, maps.Keys(b.addresses), maps.Keys(b.statuses), maps.Keys(b.routes), maps.Keys(b.kept))
 	}); err != nil {
@@ -259,6 +266,9 @@ func (s *store) writeRound(
 	}
 	for workload := range workloads {
 		write(record{Workload: workload, Owner: b.kept[workload]})
+	}
+	if b.unsaved.pool {
+		write(record{Pool: slices.Collect(maps.Keys(b.pool))})
 	}
 	for i := range b.pending {
 		write(record{Pending: &b.pending[i]})

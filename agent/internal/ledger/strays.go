@@ -49,11 +49,33 @@ func (r *round) noteOnce(s stray) {
 // noteUnplacedRuns notes the runs of a holder that has finished, if no status has said where they were.
 func (r *round) noteUnplacedRuns(h *Holder, owner Owner) {
 	if h.Finished == 0 || len(h.Addresses) > 0 || h.Unseen == (Span{}) || h.proven() <= 0 || r.after(h.Finished) <= r.Complete ||
-		slices.ContainsFunc(r.staysOf(h.Workload), func(t placed) bool { return t.Listed }) {
+		slices.ContainsFunc(r.staysOf(h.Workload), func(t placed) bool { return t.Listed && !h.restartedSince(max(t.Started, t.Proven)) }) {
 		return
 	}
 	from := cmp.Or(h.Earliest, h.Started, h.Unseen.From)
 	r.noteOnce(stray{Span{from, r.after(h.Finished)}, h.Workload, owner.Service, h.Node})
+}
+
+// silenced returns the members whose machines have stopped reporting, as strays. Any may have moved just before
+// that was noticed, and one that had no address by then may run at any for as long as it is listed.
+func silenced(holders []*Holder) (strays []stray) {
+	noticed := map[string]hop.Time{}
+	for _, h := range holders {
+		if h.UnreachableSince != 0 {
+			noticed[h.Node] = h.UnreachableSince.Add(Rounding)
+		}
+	}
+	for _, h := range holders {
+		if !h.Unreachable || h.Finished != 0 || h.Deleted || h.Unseen == (Span{}) {
+			continue
+		}
+		s := Span{max(h.Unseen.From, h.proven()), cmp.Or(noticed[h.Node], hop.Forever)}
+		if !s.isEmpty() && h.awaitsAddress() {
+			s.Until = hop.Forever
+		}
+		strays = append(strays, stray{Span: s, Node: h.Node})
+	}
+	return strays
 }
 
 func (b *book) straysToSave() []stray {
@@ -74,6 +96,15 @@ func (r *round) noteEarlierRuns(n newcomer, s Span) {
 		}
 	}
 	r.noteStray(stray{s, n.Workload, n.owner.Service, n.Node})
+}
+
+// noteRunsBetween notes the time from t's last proof to h's last start, if a whole run lies in it. That h is back at t's address says nothing of that run.
+func (r *round) noteRunsBetween(t *tenancy, h *Holder) {
+	between := Span{max(t.Started, t.Proven, t.Earliest) + 1, min(max(h.Running, h.LastRun.From), r.now)}
+	inside := func(run Span) bool { return between.From < run.From && run.From < between.Until && run.Until <= between.Until }
+	if h.Earliest != 0 && (inside(h.LastRun) || slices.ContainsFunc(h.OtherRuns, inside)) {
+		r.noteOnce(stray{between, h.Workload, t.Service, h.Node})
+	}
 }
 
 // firstUnplaced returns the time from which any workload that is then found to be gone may have been a stray.
@@ -107,10 +138,12 @@ type fences struct {
 	ranges map[string][]netip.Prefix
 	// used has the nodes at which a pod has an address of those.
 	used map[string]bool
+	// ignored is true if a pod has an address outside its node's ranges.
+	ignored bool
 }
 
 func fencesOf(holders []*Holder) fences {
-	f := fences{map[string][]netip.Prefix{}, map[string]bool{}}
+	f := fences{ranges: map[string][]netip.Prefix{}, used: map[string]bool{}}
 	for _, h := range holders {
 		if !h.Member && !h.Machine && h.Node != "" {
 			for _, a := range h.Addresses {
@@ -122,9 +155,14 @@ func fencesOf(holders []*Holder) fences {
 		if h.Member && len(h.Addresses) > 0 && f.has(h.Node, h.Addresses[0].Range) {
 			f.used[h.Node] = true
 		}
+		outside := func(a Address) bool { return a.Basis == Assigned && !f.has(h.Node, a.Range) }
+		f.ignored = f.ignored || h.Member && len(f.ranges[h.Node]) > 0 && slices.ContainsFunc(h.Addresses, outside)
 	}
 	return f
 }
+
+// confine reports whether a node's pods have only addresses of its ranges.
+func (f fences) confine(node string) bool { return len(f.ranges[node]) > 0 && !f.ignored }
 
 func (f fences) has(node string, address netip.Prefix) bool {
 	return slices.ContainsFunc(f.ranges[node], address.Overlaps)
