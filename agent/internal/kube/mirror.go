@@ -113,6 +113,8 @@ type mirror[T any] struct {
 	refused time.Time
 	// served is true if an earlier process was following the resource when it stopped.
 	served bool
+	// first is true if no earlier process has left word of what it was served.
+	first bool
 	// forbidden is true once the refusal of an optional resource has been logged.
 	forbidden bool
 	// restored is true if the store may have given out its versions again.
@@ -179,6 +181,7 @@ func (m *mirror[T]) problem() error {
 
 // resume is run, but first goes through what has happened since a cursor, if the API server still has that.
 func (m *mirror[T]) resume(ctx context.Context, cursor ledger.Cursor) {
+	m.first = len(cursor) == 0
 	if m.resumed = cursor[m.name]; m.resumed != "" {
 		m.served = true
 		if err := m.relist(ctx); err != nil {
@@ -216,7 +219,7 @@ func (m *mirror[T]) run(ctx context.Context) {
 }
 
 // isAbsent takes in a request's outcome, and reports whether an optional resource is to be done without.
-// An API server that is starting refuses for a moment what it has served before.
+// An API server that is starting refuses for a moment what it will serve.
 func (m *mirror[T]) isAbsent(err error) bool {
 	if !m.optional || !apierrors.IsNotFound(err) && !apierrors.IsForbidden(err) {
 		m.refused = time.Time{}
@@ -225,7 +228,8 @@ func (m *mirror[T]) isAbsent(err error) bool {
 	if m.refused.IsZero() {
 		m.refused = time.Now()
 	}
-	return m.asked.IsZero() && !m.served || time.Since(m.refused) > absentPause
+	mayPass := !m.asked.IsZero() || m.served || m.first && apierrors.IsForbidden(err)
+	return !mayPass || time.Since(m.refused) > absentPause
 }
 
 // doWithout takes the resource to be empty for absentPause.
@@ -234,6 +238,7 @@ func (m *mirror[T]) doWithout(ctx context.Context, reason error) {
 		m.log.Warn("going on without a resource; apply this release's ClusterRole", "resource", m.name, "reason", reason)
 		m.forbidden = true
 	}
+	m.first = false
 	m.mu.Lock()
 	m.version, m.cursor, m.objects, m.failure, m.known = "", "", nil, nil, time.Now().Add(absentPause)
 	m.mu.Unlock()

@@ -294,3 +294,24 @@ func TestRestartedSourceWaitsOutARefusalOfWhatItHadBeenServed(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestNewSourceWaitsOutARefusalButNotAnAbsence(t *testing.T) {
+	kind := ciliumNodes.GroupResource()
+	for refusal, waits := range map[error]bool{apierrors.NewForbidden(kind, "", errors.New("no role is loaded")): true, apierrors.NewNotFound(kind, ""): false} {
+		synctest.Test(t, func(t *testing.T) {
+			m := &mirror[string]{optional: true, log: slog.New(slog.DiscardHandler), resource: resource{
+				list: func(context.Context, metav1.ListOptions) (runtime.Object, error) { return nil, refusal },
+			}}
+			ctx, cancel := context.WithCancel(t.Context())
+			go m.resume(ctx, nil)
+			if time.Sleep(absentPause / 2); (m.problem() != nil) != waits {
+				t.Errorf("after %q, the problem is %v", refusal, m.problem())
+			}
+			if time.Sleep(absentPause); m.problem() != nil {
+				t.Errorf("a refusal that lasts holds progress up: %v", m.problem())
+			}
+			cancel()
+			time.Sleep(time.Minute)
+		})
+	}
+}
