@@ -1,6 +1,7 @@
 package kube
 
 import (
+	"cmp"
 	"maps"
 	"net/netip"
 	"slices"
@@ -47,6 +48,17 @@ func (p *pod) dateEdits(o metav1.Object, serviceLabel string) {
 	p.Edited, p.RoutesEdited = min(lastWritten(o, namedBy, roleAnnotation), p.seen), min(lastWritten(o, routesAnnotation), p.seen)
 }
 
+// noteMissedChange takes in that p has a version which no watch brought.
+func (p *pod) noteMissedChange(o metav1.Object) {
+	written := max(p.Created, p.DeletionAsked)
+	for _, entry := range o.GetManagedFields() {
+		if entry.Time != nil {
+			written = max(written, hop.At(entry.Time.Time))
+		}
+	}
+	p.Changed = ledger.Span{From: written.Add(ledger.Rounding), Until: p.seen}
+}
+
 // noteEdits takes in what an earlier version shows. It is the only trace of a field that was removed.
 func (p *pod) noteEdits(earlier *pod, watched bool) {
 	if watched {
@@ -55,7 +67,7 @@ func (p *pod) noteEdits(earlier *pod, watched bool) {
 	if p.relabelled = max(p.relabelled, earlier.relabelled); slices.ContainsFunc(p.labels, func(l label) bool { return !slices.Contains(earlier.labels, l) }) {
 		p.relabelled = p.seen
 	}
-	p.dropped, p.droppedAt = earlier.dropped, earlier.droppedAt
+	p.dropped, p.droppedAt, p.Changed = earlier.dropped, earlier.droppedAt, cmp.Or(p.Changed, earlier.Changed)
 	for _, l := range earlier.labels {
 		if !slices.Contains(p.labels, l) {
 			all := append(slices.DeleteFunc(slices.Clone(p.dropped), func(o label) bool { return o == l }), l)

@@ -89,7 +89,9 @@ type mirror[T any] struct {
 	succeed func(next, earlier T, watched bool)
 	// loses, if set, reports whether a new version lacks an address or a probe of the one before.
 	loses func(next, earlier T) bool
-	log   *slog.Logger
+	// missed, if set, is given each object that a list shows to have changed in time that no watch had.
+	missed func(T, metav1.Object)
+	log    *slog.Logger
 	// optional is true for a resource that the cluster may lack, or that the account may not be allowed to read.
 	optional bool
 
@@ -183,7 +185,9 @@ func (m *mirror[T]) problem() error {
 func (m *mirror[T]) resume(ctx context.Context, cursor ledger.Cursor) {
 	m.first = len(cursor) == 0
 	if m.resumed = cursor[m.name]; m.resumed != "" {
-		m.served = true
+		m.mu.Lock()
+		m.served, m.cursor = true, m.resumed
+		m.mu.Unlock()
 		if err := m.relist(ctx); err != nil {
 			m.log.Debug("listing afresh", "resource", m.name, "reason", err)
 		}
@@ -275,6 +279,9 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 		if err := meta.EachListItem(list, func(o runtime.Object) error {
 			if uid, version := identify(o); !m.keep(uid, version) {
 				changed[uid] = &entry[T]{object: m.reduce(o), version: version, list: m.lists}
+				if o := o.(metav1.Object); m.missed != nil && !seamless && m.cursor != "" && !atLeast(m.cursor, o.GetResourceVersion()) {
+					m.missed(changed[uid].object, o)
+				}
 			}
 			return nil
 		}); err != nil {

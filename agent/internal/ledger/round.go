@@ -357,7 +357,7 @@ func (r *round) endUnlisted(holders []*Holder) {
 
 // unlist ends t, whose holder no longer has its address, or is nil if it has vanished.
 func (r *round) unlist(t placed, h *Holder) {
-	if h != nil && h.Member && r.unwatched(h, h.Edited).meets(Span{t.From, t.Until}) {
+	if h != nil && h.Member && r.unwatched(h, r.edited(h)).meets(Span{t.From, t.Until}) {
 		r.interrupt(t, h) // It may have had another owner before it left.
 	}
 	switch {
@@ -420,7 +420,7 @@ func (r *round) endDeleted(holders []*Holder) {
 // admit begins a tenancy for each address at which n has none.
 func (r *round) admit(n newcomer) {
 	others := r.tenanciesOf(n.Holder)
-	since, named := r.arrivalOf(n.Holder, others), r.unwatched(n.Holder, n.Edited).Until
+	since, named := r.arrivalOf(n.Holder, others), r.unwatched(n.Holder, r.edited(n.Holder)).Until
 	if n.Unlabelled && r.blind && (r.Known != 0 || r.lost) {
 		named = r.now
 	}

@@ -83,6 +83,8 @@ type Holder struct {
 	Front *Front
 	// Unseen is a time in which it may have run at other addresses, if its end was never reported.
 	Unseen Span
+	// Changed is set if a list has shown that it changed unseen. It goes from its last write on record to that list.
+	Changed Span
 	// DeletionAsked is when its deletion began, if it has.
 	DeletionAsked hop.Time
 	// UnreachableSince is when a Machine was found to be Unreachable.

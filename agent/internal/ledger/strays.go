@@ -101,7 +101,9 @@ func (r *round) noteEarlierRuns(n newcomer, s Span) {
 // noteRunsBetween notes the time from t's last proof to h's last start, if a whole run lies in it. That h is back at t's address says nothing of that run.
 func (r *round) noteRunsBetween(t *tenancy, h *Holder) {
 	between := Span{max(t.Started, t.Proven, t.Earliest) + 1, min(max(h.Running, h.LastRun.From), r.now)}
-	inside := func(run Span) bool { return between.From < run.From && run.From < between.Until && run.Until <= between.Until }
+	inside := func(run Span) bool {
+		return between.From < run.From && run.From < between.Until && run.Until <= between.Until
+	}
 	if h.Earliest != 0 && (inside(h.LastRun) || slices.ContainsFunc(h.OtherRuns, inside)) {
 		r.noteOnce(stray{between, h.Workload, t.Service, h.Node})
 	}

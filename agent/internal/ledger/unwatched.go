@@ -30,10 +30,19 @@ func (r *round) lastSeen(h *Holder) hop.Time {
 	return max(r.Known, r.start)
 }
 
+// edited returns a time by which h's owner was last written. What is removed leaves no time behind, so a change
+// that was not watched may be any that was undone, unless a write on record accounts for it and no label could have renamed h.
+func (r *round) edited(h *Holder) hop.Time {
+	if r.blind && (h.Unlabelled || h.Changed.From <= r.Known) {
+		return max(h.Edited, h.Changed.Until)
+	}
+	return h.Edited
+}
+
 // ownerWritten returns a time by which the owner of t's address was last written. Nothing dates that if a front
 // has changed in a time with no snapshot, or if h's machine is dead, and so has kept nobody off the address.
 func (r *round) ownerWritten(t *tenancy, h *Holder, a Address) hop.Time {
-	written, gap := max(h.Edited, a.Written), r.relisted || r.now > r.Known.Add(WatchedWithin)
+	written, gap := max(r.edited(h), a.Written), r.relisted || r.now > r.Known.Add(WatchedWithin)
 	switch {
 	case h.Front != nil && gap && t.Version != 0 && t.Version != h.Front.Version,
 		r.relisted && h.Unreachable && !h.Machine && h.Finished == 0:

@@ -1,0 +1,54 @@
+package kube
+
+import (
+	"fmt"
+	"testing"
+
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+)
+
+// missPods has the source find new versions of pods by a list, at a time.
+func (p *play) missPods(seconds float64, pods ...*corev1.Pod) {
+	for _, pod := range pods {
+		p.version++
+		pod.ResourceVersion, p.objects[pod.UID] = fmt.Sprint(p.version), pod
+	}
+	p.now = at(seconds)
+	listAs(p, p.source.pods, &corev1.Pod{})
+	p.see(seconds)
+}
+
+func TestPodWhoseChangeInAGapMayHaveBeenUndoneIsNobodysForIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		labelled, changed, reported bool
+		owner                       string
+	}{
+		"it did not change":                  {true, false, false, "web"},
+		"it has no label and did not change": {false, false, false, "web"},
+		"its kubelet wrote":                  {true, true, true, "web"},
+		"no write is on record":              {true, true, false, nobody},
+		"a label may have come and gone":     {false, true, true, nobody},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, pod := newPlay(t), podOf("web", one, runs(0))
+			if !c.labelled {
+				pod.Labels = nil
+			}
+			p.see(-100)
+			p.see(10, pod)
+			if c.reported {
+				pod.ManagedFields = append(pod.ManagedFields, metav1.ManagedFieldsEntry{Subresource: "status", Time: new(stamp(200))})
+			}
+			if c.changed {
+				p.missPods(500, pod)
+			} else {
+				p.missPods(500)
+			}
+			p.see(501)
+			p.missPods(900)
+			p.want(one, c.owner, 10, 499)
+			p.want(one, "web", 5, 9.9, 501, 899, 901)
+		})
+	}
+}
