@@ -20,6 +20,7 @@ const maxSharedNames = 2
 
 // endpoints is what matters here of an EndpointSlice that was not made from a selector.
 type endpoints struct {
+	uid     string
 	service qualifiedName
 	// addresses holds them all, and outside those that are not said to be Kubernetes objects'.
 	addresses, outside addresses
@@ -27,14 +28,14 @@ type endpoints struct {
 	ports []string
 	// targets holds the UIDs of the objects that it names.
 	targets []string
-	// created is when it was made, and added when the watch brought each address that came later. A list dates none from below.
+	// created is when it was made, and added when the watch brought each address that came later.
 	created hop.Time
 	added   map[netip.Prefix]hop.Time
 }
 
 func reduceEndpoints(o runtime.Object) *endpoints {
 	slice := o.(*discoveryv1.EndpointSlice)
-	e := &endpoints{service: qualifiedName{slice.Namespace, slice.Labels[discoveryv1.LabelServiceName]}, created: created(slice)}
+	e := &endpoints{uid: string(slice.UID), service: qualifiedName{slice.Namespace, slice.Labels[discoveryv1.LabelServiceName]}, created: created(slice)}
 	for _, endpoint := range slice.Endpoints {
 		if e.addresses.add(ledger.Heard, endpoint.Addresses...); endpoint.TargetRef == nil {
 			e.outside.add(ledger.Heard, endpoint.Addresses...)
@@ -52,6 +53,18 @@ func reduceEndpoints(o runtime.Object) *endpoints {
 		}
 	}
 	return e
+}
+
+// rostersOf dates each slice's addresses from below. A list can't, so the ledger keeps those times, and knows what a slice lacked.
+func rostersOf(all []*endpoints, listedAfter func(string, netip.Prefix) hop.Time) map[string]ledger.Roster {
+	rosters := make(map[string]ledger.Roster, len(all))
+	for _, e := range all {
+		rosters[e.uid] = make(ledger.Roster, len(e.addresses))
+		for _, a := range e.addresses {
+			rosters[e.uid][a.Range] = max(e.created, e.added[a.Range], listedAfter(e.uid, a.Range))
+		}
+	}
+	return rosters
 }
 
 // An endpoint is one address that Services with no selector list.
@@ -83,7 +96,7 @@ func (l lister) means(pod *ledger.Holder) bool {
 // addEndpoints gives each endpoint one owner: whoever in the fleet holds its address, or the one Service
 // that claims it, or else a service of its own. Every other Service that lists it gets a route there.
 func (f *fleet) addEndpoints(services []*service, holders map[*service]*ledger.Holder, all []*endpoints) {
-	list, byAddress := listEndpoints(services, all)
+	list, byAddress := listEndpoints(services, all, f.Rosters)
 	for _, h := range f.Holders {
 		for _, a := range h.Addresses {
 			if e := byAddress[a.Range]; e != nil && h.Finished == 0 && !h.Deleted && !h.Unreachable {
@@ -149,7 +162,7 @@ func (e *endpoint) addRoutes(to leads) {
 }
 
 // listEndpoints returns the endpoints of the Services that have no selector.
-func listEndpoints(services []*service, all []*endpoints) (list []*endpoint, byAddress map[netip.Prefix]*endpoint) {
+func listEndpoints(services []*service, all []*endpoints, rosters map[string]ledger.Roster) (list []*endpoint, byAddress map[netip.Prefix]*endpoint) {
 	behind := map[qualifiedName][]*endpoints{}
 	for _, slice := range all {
 		behind[slice.service] = append(behind[slice.service], slice)
@@ -167,7 +180,7 @@ func listEndpoints(services []*service, all []*endpoints) (list []*endpoint, byA
 					list, byAddress[a.Range] = append(list, e), e
 				}
 				e.Written = min(e.Written, a.Written)
-				e.listedBy = append(e.listedBy, lister{s, slice, max(slice.created, slice.added[a.Range]), a.Written})
+				e.listedBy = append(e.listedBy, lister{s, slice, rosters[slice.uid][a.Range], a.Written})
 			}
 			for i := 0; i < len(slice.outside) && s.leadsOutside; i++ {
 				e := byAddress[slice.outside[i].Range]

@@ -52,3 +52,31 @@ func TestPodWhoseChangeInAGapMayHaveBeenUndoneIsNobodysForIt(t *testing.T) {
 		})
 	}
 }
+
+func TestEndpointThatCameAfterItsPodLeadsToItAcrossStops(t *testing.T) {
+	for name, c := range map[string]struct {
+		before  string
+		made    float64
+		backend string
+	}{
+		"it was switched in the stop":  {one, 5, "ns/newdb"},
+		"it was there before the pod":  {two, 15, ""},
+		"the pod was made in the stop": {one, 40, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, pod := newPlay(t), madeAt(c.made, podOf("newdb", two, runs(c.made)))
+			p.see(10, newerThanPods(listing("ns", "legacy", c.before))...)
+			if c.made < 30 {
+				p.put(pod)
+			}
+			p.see(30)
+			for _, seconds := range []float64{500, 900} {
+				p.stop()
+				p.put(append(newerThanPods(listing("ns", "legacy", two)), pod)...)
+				p.start()
+				p.see(seconds)
+				p.wantBackends("ns/legacy.svc", 80, c.backend, seconds)
+			}
+		})
+	}
+}

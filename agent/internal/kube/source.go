@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -56,7 +57,8 @@ type Source struct {
 	unreachable map[string]bool
 	reserved    map[string]hop.Time
 	// recorded returns the owner that a holder has on record.
-	recorded func(*ledger.Holder) (ledger.Owner, bool)
+	recorded    func(*ledger.Holder) (ledger.Owner, bool)
+	listedAfter func(string, netip.Prefix) hop.Time
 }
 
 type follower interface {
@@ -141,7 +143,7 @@ func (s *Source) Run(ctx context.Context, cfg ledger.Config) error {
 }
 
 func (s *Source) recall(r ledger.Record) {
-	s.recorded, s.unreachable, s.reserved = r.Owner, r.Unreachable, r.Reserved
+	s.recorded, s.listedAfter, s.unreachable, s.reserved = r.Owner, r.ListedAfter, r.Unreachable, r.Reserved
 }
 
 // snapshot's holders are good until its next call.
@@ -174,6 +176,7 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 	if f.Cursor = cursor; cilium.cursor != "" {
 		cursor[s.ciliumNodes.name] = cilium.cursor
 	}
+	f.Rosters = rostersOf(outside.objects, s.listedAfter)
 	f.addServices(services.objects, outside.objects)
 	f.addPastServices(services, outside)
 	f.addRoutes()

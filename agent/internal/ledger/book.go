@@ -61,8 +61,9 @@ type book struct {
 	routes    map[Listener][]routeClaim
 	statuses  map[string]status
 	// kept holds the owners of the workloads that are Kept, and of the members that have no address to be on record by.
-	kept map[string]Owner
-	pool pool
+	kept    map[string]Owner
+	pool    pool
+	rosters map[string]Roster
 	// unsaved has the parts that differ from what is stored.
 	unsaved parts
 	// unsent and pending have what the map has not acknowledged in this epoch, and backlog counts the revisions in that.
@@ -88,17 +89,18 @@ type parts struct {
 	listeners map[Listener]bool
 	services  map[string]bool
 	workloads map[string]bool
+	rosters   map[string]bool
 	pool      bool
 }
 
 func noParts() parts {
-	return parts{map[netip.Prefix]bool{}, map[Listener]bool{}, map[string]bool{}, map[string]bool{}, false}
+	return parts{map[netip.Prefix]bool{}, map[Listener]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}, false}
 }
 
 func newBook() *book {
 	return &book{
 		addresses: map[netip.Prefix]tenancies{}, routes: map[Listener][]routeClaim{}, statuses: map[string]status{},
-		kept: map[string]Owner{}, pool: pool{}, unsaved: noParts(), unsent: noParts(),
+		kept: map[string]Owner{}, pool: pool{}, rosters: map[string]Roster{}, unsaved: noParts(), unsent: noParts(),
 	}
 }
 

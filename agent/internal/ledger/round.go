@@ -106,6 +106,7 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 	b.Known, b.Complete = max(b.Known, hop.At(s.Known)), max(b.Complete, hop.At(s.Known.Add(-delay)))
 	b.Unplaced, b.Strays, b.Strayed = time.Duration(b.Known-b.firstUnplaced(s.Holders)), b.straysToSave(), b.hull()
 	b.setKept(kept)
+	b.setRosters(s.Rosters)
 	b.acknowledged, b.lost, b.stays, b.Reserved = 0, false, nil, s.Reserved
 	if b.Resolved = 0; s.Stale != nil {
 		b.Resolved = r.now

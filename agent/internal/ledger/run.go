@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -64,7 +65,11 @@ func Run(ctx context.Context, cfg Config, look func() (Snapshot, error)) error {
 		return err
 	}
 	if cfg.Recall != nil {
-		cfg.Recall(Record{func(h *Holder) (Owner, bool) { return s.book.recorded(h) }, s.book.unreachable(), s.book.Reserved})
+		cfg.Recall(Record{
+			Owner:       func(h *Holder) (Owner, bool) { return s.book.recorded(h) },
+			ListedAfter: func(roster string, address netip.Prefix) hop.Time { return s.book.listedAfter(roster, address) },
+			Unreachable: s.book.unreachable(), Reserved: s.book.Reserved,
+		})
 	}
 	if cfg.Resume != nil {
 		cfg.Resume(s.book.Cursor)

@@ -31,6 +31,8 @@ type Snapshot struct {
 	Routes  map[Listener]Backend
 	// Reserved are names that the scheduler's own objects may not take, each with when that was last needed.
 	Reserved map[string]hop.Time
+	// Rosters are by name, and none is nil.
+	Rosters map[string]Roster
 	// Probes are those that the fleet should have, or should have had since the last snapshot, for the map to await.
 	Probes []api.ExpectedProbe
 	// Relisted says that holders may have come and gone unseen since the last snapshot, and Missed that members may have.
@@ -46,6 +48,8 @@ type Snapshot struct {
 type Record struct {
 	// Owner returns the one that a holder has on record. It may be called only while a snapshot is taken.
 	Owner func(*Holder) (Owner, bool)
+	// ListedAfter returns the time for an address in a Roster. It may be called only when Owner may.
+	ListedAfter func(roster string, address netip.Prefix) hop.Time
 	// Unreachable has the machines that had stopped reporting.
 	Unreachable map[string]bool
 	// Reserved is that of the last snapshot.

@@ -41,6 +41,8 @@ type record struct {
 	Workload  string         `json:"workload,omitempty"`
 	Owner     Owner          `json:"owner,omitzero"`
 	Pool      []netip.Prefix `json:"pool,omitempty"`
+	Roster    string         `json:"roster,omitempty"`
+	Listed    Roster         `json:"listed,omitzero"`
 	// Commit ends a round. Records count only once one follows them.
 	Commit *summary `json:"commit,omitempty"`
 }
@@ -163,6 +165,10 @@ func (b *book) apply(line []byte, inLastRound bool, texts sharedTexts) bool {
 		delete(b.kept, r.Workload)
 	case r.Workload != "":
 		b.kept[r.Workload] = r.Owner
+	case r.Roster != "" && r.Listed == nil:
+		delete(b.rosters, r.Roster)
+	case r.Roster != "":
+		b.rosters[r.Roster] = r.Listed
 	case len(r.Pool) > 0:
 		clear(b.pool)
 		for _, p := range r.Pool {
@@ -195,7 +201,9 @@ func (s *store) append(b *book) error {
 		return err
 	}
 	defer file.Close()
-	if err := s.writeRound(file, b, maps.Keys(b.unsaved.addresses), maps.Keys(b.unsaved.services), maps.Keys(b.unsaved.listeners), maps.Keys(b.unsaved.workloads)); err != nil {
+	if err := s.writeRound(
+		file, b, maps.Keys(b.unsaved.addresses), maps.Keys(b.unsaved.services), maps.Keys(b.unsaved.listeners), maps.Keys(b.unsaved.workloads), maps.Keys(b.unsaved.rosters),
+	); err != nil {
 		return err
 	}
 	return file.Sync()
@@ -206,7 +214,7 @@ func (s *store) append(b *book) error {
 func (s *store) rewrite(b *book) error {
 	b.unsaved.pool = len(b.pool) > 0
 	if err := s.replace(logFile, func(file *os.File) error {
-		return s.writeRound(file, b, maps.Keys(b.addresses), maps.Keys(b.statuses), maps.Keys(b.routes), maps.Keys(b.kept))
+		return s.writeRound(file, b, maps.Keys(b.addresses), maps.Keys(b.statuses), maps.Keys(b.routes), maps.Keys(b.kept), maps.Keys(b.rosters))
 	}); err != nil {
 		return err
 	}
@@ -246,7 +254,7 @@ func (s *store) replace(name string, write func(*os.File) error) error {
 
 // writeRound writes some parts of the book, and then its pending readiness and a commit.
 func (s *store) writeRound(
-	file *os.File, b *book, addresses iter.Seq[netip.Prefix], services iter.Seq[string], listeners iter.Seq[Listener], workloads iter.Seq[string],
+	file *os.File, b *book, addresses iter.Seq[netip.Prefix], services iter.Seq[string], listeners iter.Seq[Listener], workloads, rosters iter.Seq[string],
 ) (err error) {
 	buffer := bufio.NewWriterSize(file, 64<<10)
 	encoder := json.NewEncoder(buffer)
@@ -266,6 +274,9 @@ func (s *store) writeRound(
 	}
 	for workload := range workloads {
 		write(record{Workload: workload, Owner: b.kept[workload]})
+	}
+	for name := range rosters {
+		write(record{Roster: name, Listed: b.rosters[name]})
 	}
 	if b.unsaved.pool {
 		write(record{Pool: slices.Collect(maps.Keys(b.pool))})
