@@ -204,7 +204,7 @@ func TestDirectoryThatWasMovedDatesTheFileAndOneThatWasWrittenInDoesNot(t *testi
 	}
 	t.Chdir(at("current/etc"))
 	time.Sleep(50 * time.Millisecond) // The kernel's own time is coarse.
-	for _, name := range []string{"log", "current/log", "current/etc/log"} {
+	for _, name := range []string{"log", "current/etc/log"} {
 		rig.Check(t, os.WriteFile(at(name), nil, 0o600))
 	}
 	want(false)
@@ -212,4 +212,8 @@ func TestDirectoryThatWasMovedDatesTheFileAndOneThatWasWrittenInDoesNot(t *testi
 	rig.Check(t, os.Rename(at("current"), at("previous")))
 	rig.Check(t, os.Rename(at("previous"), at("current")))
 	want(true)
+	for _, name := range []string{"current/log", "other"} { // The times are then those of directories that stayed.
+		rig.Check(t, os.WriteFile(at(name), nil, 0o600))
+		want(true)
+	}
 }

@@ -69,10 +69,14 @@ func linkedAt(path string, file *unix.Stat_t, depth int) (changed int64) {
 }
 
 // movedAt returns when a directory of a file's own file system may have been moved into place, or 0. A move changes
-// both it and its parent. A change to its entries, such as a new log, is told apart by setting its modification time too.
+// both it and its parent. A later change to its entries, such as a new log, hides that, so it counts too. But a parent
+// that everybody shares, such as /tmp, always changes, and there only a change that left the entries alone counts.
 func movedAt(path string, file *unix.Stat_t) int64 {
 	var dir, parent unix.Stat_t
-	if unix.Stat(path, &dir) != nil || unix.Stat(filepath.Dir(path), &parent) != nil || dir.Dev != file.Dev || parent.Dev != file.Dev || dir.Ctim == dir.Mtim {
+	if unix.Stat(path, &dir) != nil || unix.Stat(filepath.Dir(path), &parent) != nil || dir.Dev != file.Dev || parent.Dev != file.Dev {
+		return 0
+	}
+	if parent.Mode&unix.S_ISVTX != 0 && dir.Ctim == dir.Mtim {
 		return 0
 	}
 	return min(dir.Ctim.Nano(), parent.Ctim.Nano())
