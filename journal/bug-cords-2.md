@@ -8,6 +8,10 @@
 
 **Fix.** A Service that gets a new endpoint keeps no route from before that. Two attempts that went only by the present endpoints failed: a dead pod's address looks like an outside host's, so a dead backend lost its callers.
 
-**Still open.** After a list, a slice that may not mean the pod at its address has no route, until it names that in `targetRef`. So in cords-2 the new backend has no failing row, and its script still fails.
+**Second cause.** The new backend then had no route either. A list dates an endpoint only from above, so it might have been meant for a former tenant of the pod's address.
 
-**Test.** `TestSliceThatLeavesAPodEndsItsRouteThere` in `agent/internal/kube`.
+**Second fix.** The directory records each slice's addresses, with a time before which each was not listed. One that the last snapshot lacked is newer than any pod of that snapshot. A watched edit now outlasts a restart too.
+
+**Cost.** One record for each hand-written slice. If the pod was also made in the gap, nothing orders the two, and the port has no route until the slice names it in `targetRef`.
+
+**Test.** `TestSliceThatLeavesAPodEndsItsRouteThere` and `TestEndpointThatCameAfterItsPodLeadsToItAcrossStops` in `agent/internal/kube`.

@@ -1,7 +1,17 @@
-# pods-21: a pod whose address is never reported has its calls given to a range
+# pods-21: a pod whose address was never reported had its calls given to a range
 
-**Found by** a tester's random fleets. It is open.
+**Found by** a tester's random fleets. [The runs](random-fleets-of-0.5.1.md) have the counts and the options.
 
-[The runs](random-fleets-of-0.5.1.md) have the counts, and two histories with the same inputs and different truths.
+**Cause.** The source knew when such a pod may have run, but doubted only other pods' leases for that time. A vacant address fell through to any range.
 
-**Test.** Those fleets, in `test/known`, which are expected to fail.
+**Fix.** The source records the prefixes around its pods' addresses. While a pod may have run outside a node's own range, it claims them all as only possible. Three kinds of such time were not noted at all:
+
+- A node that stops reporting. Its pods were noted only once they were deleted, when the time may have settled.
+- A last run after a restart, whose final status has no address.
+- A run between two statuses that show the same address. The generated histories found this one.
+
+**Cost.** A machine that only a range names, in the same /24 as pods or between such subnets, has no owner for those times. In a large cluster with no pod ranges that may be nearly always. Each such time revises up to 512 claims for each family of addresses. The pool never shrinks.
+
+**Still open.** A pod that is the first outside the known pool, and a machine that uses the same address while a pod never starts, give the same inputs. The range gets both. Further networks in a pod's `network-status` are not in the pool.
+
+**Test.** `pool_test.go` in `agent/internal/kube` and `agent/internal/ledger`, and `TestRandomPodsThatGoUnreportedGetNoWrongOwner`, which now allows no call to a range.

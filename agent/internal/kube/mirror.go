@@ -279,9 +279,7 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 		if err := meta.EachListItem(list, func(o runtime.Object) error {
 			if uid, version := identify(o); !m.keep(uid, version) {
 				changed[uid] = &entry[T]{object: m.reduce(o), version: version, list: m.lists}
-				if o := o.(metav1.Object); m.missed != nil && !seamless && m.cursor != "" && !atLeast(m.cursor, o.GetResourceVersion()) {
-					m.missed(changed[uid].object, o)
-				}
+				m.noteListed(changed[uid].object, o.(metav1.Object), seamless)
 			}
 			return nil
 		}); err != nil {
@@ -325,6 +323,13 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 	m.known, m.relisted = began, m.relisted || !seamless
 	m.idle, m.asked, m.doubted, m.unbroken = 0, time.Now().Round(0), time.Time{}, true
 	return nil
+}
+
+// noteListed passes a listed object to missed if it is newer than the cursor, unless a watch ran up to the list.
+func (m *mirror[T]) noteListed(reduced T, o metav1.Object, seamless bool) {
+	if m.missed != nil && !seamless && m.cursor != "" && !atLeast(m.cursor, o.GetResourceVersion()) {
+		m.missed(reduced, o)
+	}
 }
 
 // successor returns next, which has been told of the version that it replaces. The caller holds mu.

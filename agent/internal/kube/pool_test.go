@@ -22,8 +22,8 @@ func (p *play) wantRange(named, address string, gets bool, seconds ...float64) {
 	}
 }
 
-func bound(node string, seconds float64, pod *corev1.Pod) *corev1.Pod {
-	pod.Spec.NodeName, pod.CreationTimestamp = node, stamp(seconds)
+func bound(seconds float64, pod *corev1.Pod) *corev1.Pod {
+	pod.Spec.NodeName, pod.CreationTimestamp = "n1", stamp(seconds)
 	return pod
 }
 
@@ -36,7 +36,7 @@ func TestPodWithNoReportedAddressKeepsRangesOffThePoolForItsTime(t *testing.T) {
 	p.stop()
 	p.start()
 	p.see(-100)
-	p.see(10, bound("n1", 10, podOf("job", "")))
+	p.see(10, bound(10, podOf("job", "")))
 	p.deleteByForce("job", 20)
 	p.see(21)
 	p.see(30, podOf("new", "10.7.0.5", runs(29)))
@@ -59,8 +59,8 @@ func TestPodThatItsNodesRangeHoldsDoubtsNoPool(t *testing.T) {
 	for neighbour, held := range map[string]bool{"10.1.0.5": true, "10.1.0.70": false} {
 		p, node := newPlay(t), nodeOf("n1", corev1.ConditionTrue)
 		node.Spec.PodCIDRs = []string{"10.1.0.0/26"}
-		p.see(-100, node, bound("n1", -200, podOf("web", neighbour, runs(-200))))
-		p.see(10, bound("n1", 10, podOf("job", "")))
+		p.see(-100, node, bound(-200, podOf("web", neighbour, runs(-200))))
+		p.see(10, bound(10, podOf("job", "")))
 		p.deleteByForce("job", 20)
 		p.see(21)
 		p.wantRange("10.1.0.0/16", "10.1.0.200", held, 15)
@@ -83,9 +83,9 @@ func TestSilentNodeKeepsRangesOffThePoolBeforeItsTimeSettles(t *testing.T) {
 		p, silent := newPlay(t), nodeOf("n1", corev1.ConditionUnknown)
 		silent.Status.Conditions[0].LastTransitionTime = stamp(30)
 		p.see(-100, nodeOf("n1", corev1.ConditionTrue), podOf("web", "10.1.0.5", runs(-200)))
-		p.see(10, bound("n1", 10, podOf("job", address)))
+		p.see(10, bound(10, podOf("job", address)))
 		p.see(31, silent)
-		p.see(50, bound("n1", 50, podOf("later", "")))
+		p.see(50, bound(50, podOf("later", "")))
 		p.see(200)
 		p.see(201, nodeOf("n1", corev1.ConditionTrue))
 		p.wantRange("10.1.0.0/16", "10.1.0.9", false, 10, 30)
