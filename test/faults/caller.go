@@ -117,15 +117,17 @@ func (c *caller) exchange(ctx context.Context, e *entry, path string, body any) 
 
 // sendLeases repeats a request until it is acknowledged, or ctx ends.
 func (c *caller) sendLeases(ctx context.Context, r leaseRequest, why intent) {
-	for ctx.Err() == nil {
-		e := c.do(c.anyNode(), "/v1/leases", r, writeTimeout)
-		e.Leases, e.Intent = &r, why
-		c.record.add(e)
-		if e.Status == http.StatusOK {
-			return
-		}
+	for ctx.Err() == nil && c.offerLeases(r, why, writeTimeout).Status != http.StatusOK {
 		sleep(ctx, retryPause)
 	}
+}
+
+// offerLeases makes one attempt.
+func (c *caller) offerLeases(r leaseRequest, why intent, timeout time.Duration) entry {
+	e := c.do(c.anyNode(), "/v1/leases", r, timeout)
+	e.Leases, e.Intent = &r, why
+	c.record.add(e)
+	return e
 }
 
 func (c *caller) ask(node string, q question) entry {

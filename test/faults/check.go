@@ -40,10 +40,12 @@ type checker struct {
 type window struct {
 	shares []share
 	totals
-	failed    totals
-	paths     map[edge]int // See everyPath.
-	notices   []string
-	contested bool // An address had two claims.
+	failed       totals
+	paths        map[edge]int // See everyPath.
+	notices      []string
+	unmatched    []glimpse
+	lateGlimpses []glimpse
+	contested    bool // An address had two claims.
 }
 
 type totals struct {
@@ -88,10 +90,11 @@ func check(entries []entry) report {
 			c.counts["faults"]++
 		}
 	}
-	c.model = newModel(c.checkLeases(entries))
+	c.model = newModel(c.checkLeases(entries), c.checkClaims(entries))
 	c.checkBatches(entries)
 	c.recompute()
 	c.expectGaps()
+	c.allowRivalClaimants()
 	c.expectConflicts(slices.MaxFunc(entries, func(a, b entry) int { return a.Sent.Compare(b.Sent) }).Sent.Add(time.Minute))
 	c.progress = c.followSources(entries)
 	c.checkStatuses(entries)
@@ -134,6 +137,7 @@ func (c *checker) recompute() {
 	for start, w := range c.windows {
 		w.edges, w.relays = c.model.collapse(start, w.hops, w.hops)
 		w.failed.edges, w.failed.relays = c.model.collapse(start, w.failed.hops, w.hops)
+		w.matchGlimpses(start)
 	}
 }
 

@@ -130,6 +130,7 @@ func (c *checker) checkFinal(a answer) {
 		}
 		wrong = append(outside(got, edges, edges), finalPart(a, r.Relays, relays)...)
 		c.checkPossible(a)
+		c.checkWitnessed(a)
 		c.checkQuiet(a)
 	}
 	if len(wrong) > 0 {

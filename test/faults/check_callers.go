@@ -73,12 +73,14 @@ func (c *checker) checkPossible(a answer) {
 	for _, start := range a.all {
 		for e := range c.window(start).edges {
 			if e.unresolved && leads[e.callee] {
-				want[possibleCaller{e.caller, e.callee}] = 1
+				want[possibleCaller{Caller: e.caller, Via: e.callee, Reason: unresolved}] = 1
 			}
 		}
 	}
 	for _, p := range a.Reply.Possible {
-		got[p]++
+		if p.Reason == unresolved {
+			got[p]++
+		}
 	}
 	if wrong := outside(got, want, want); len(wrong) > 0 {
 		c.breach("possible-callers", a.entry, "%v", wrong)

@@ -86,6 +86,11 @@ func (s course) risesAt(at int) bool {
 	return false
 }
 
+// mayRiseAt reports whether a spell may begin later than is due, since its first failures were a background.
+func (s course) mayRiseAt(at time.Time, due row, starts []time.Time) bool {
+	return at.After(due.Since) && at.Before(due.LastFailed) && s.risesAt(int(at.Sub(starts[0])/windowLength))
+}
+
 // relays returns those that carry an edge on.
 func (e edge) relays() (relays []hop) {
 	stops := append(strings.Split(e.via, ">"), e.callee)
@@ -148,6 +153,9 @@ func (c *checker) pairings(a answer, recent int) map[rowName]*pairing {
 		return all[name]
 	}
 	c.eachPurpose(a.all, func(i int, e edge, meant purpose, flows, failed int) {
+		if e.callee == c.front() {
+			return // checkFront has those.
+		}
 		reaches := func(caller, way string) bool {
 			return slices.ContainsFunc(strings.Fields(meant.targets), func(s string) bool { return q.wantsEdge(edge{caller: caller, callee: s, via: way}) })
 		}
@@ -216,13 +224,19 @@ func (c *checker) checkFailing(a answer) {
 		}
 	}
 	var wrong []string
+	var atFront []row
 	for _, got := range a.Reply.Failing {
+		if got.Callee == c.front() {
+			atFront = append(atFront, got)
+			continue
+		}
 		if _, twice := listed[got.name()]; twice {
 			wrong = append(wrong, describeFailing(got)+" is there twice")
 		}
 		got.Behind = slices.Sorted(slices.Values(got.Behind))
 		listed[got.name()] = got
 	}
+	c.checkFront(a, atFront, recent)
 	for h, p := range c.pairings(a, recent) {
 		due, failing := p.due(h, a.all, recent)
 		got, shown := listed[h]
@@ -237,7 +251,7 @@ func (c *checker) checkFailing(a answer) {
 		case !shown && due.Failed >= backgroundFrom:
 			due.Since = due.LastFailed.Add(-windowLength) // Its spell may be this short, and have hit nobody.
 		case !shown:
-		case got.Since.After(due.Since) && got.Since.Before(got.LastFailed) && p.risesAt(int(got.Since.Sub(a.all[0])/windowLength)),
+		case p.mayRiseAt(got.Since, due, a.all),
 			q.To.Sub(due.Since) > exactFor && got.Since.Before(due.Since), p.mayBegin(got.Since, due, a.all):
 			due.Since = got.Since
 		}
@@ -275,7 +289,7 @@ func (c *checker) checkFailingAgrees(a answer) {
 		hop
 		confirmed bool
 	}
-	atProxy := func(h hop) bool { return c.model.roles[h.callee] == "proxy" } // Such a pair is judged with other flows.
+	c.checkRejectionsAgree(a)
 	r, sums, ongoing := &a.Reply, map[paths]row{}, 0
 	for _, e := range r.Edges {
 		key := paths{e.hop(), e.Confirmed}
@@ -289,14 +303,14 @@ func (c *checker) checkFailingAgrees(a answer) {
 			c.counts["failing pairs unconfirmed"]++
 		}
 		key := paths{got.hop(), got.Confirmed}
-		if got.Front && !atProxy(got.hop()) {
+		if got.Front && !c.rejects(got.Callee) {
 			c.breach("failing-agrees", a.entry, "%s is not at a proxy in front", describeFailing(got))
 		}
 		c.checkUncertain(a, got)
 		summed := slices.ContainsFunc(r.Failing, func(other row) bool {
 			return other.Caller == got.Caller && (slices.Contains(other.Targets, got.Callee) || slices.Contains(got.Targets, other.Callee))
 		})
-		if due := sums[key]; !atProxy(got.hop()) && (!summed || fails(due.Failed, due.Flows)) && !c.model.middlebox(got.Caller) && (got.Flows != due.Flows || got.Failed != due.Failed) {
+		if due := sums[key]; !c.rejects(got.Callee) && (!summed || fails(due.Failed, due.Flows)) && !c.model.middlebox(got.Caller) && (got.Flows != due.Flows || got.Failed != due.Failed) {
 			c.breach("failing-agrees", a.entry, "%s, but such edges have %d/%d", describeFailing(got), due.Failed, due.Flows)
 		}
 		if got.beliesItsCounts(summed) {
@@ -305,7 +319,7 @@ func (c *checker) checkFailingAgrees(a answer) {
 		delete(sums, key)
 	}
 	for key, sum := range sums {
-		if fails(sum.Failed, sum.Flows) && !atProxy(key.hop) {
+		if fails(sum.Failed, sum.Flows) && !c.rejects(key.callee) {
 			c.breach("failing-agrees", a.entry, "%v has %d/%d, and is not listed", key, sum.Failed, sum.Flows)
 		}
 	}

@@ -25,6 +25,7 @@ const (
 type story struct {
 	attempts     []*entry
 	hops, failed map[time.Time]map[hop]int // By window.
+	glimpses     map[time.Time][]glimpse
 	firstSent    time.Time
 	stored       time.Time // When it was first answered 200 or 202.
 	saved        bool      // Then all of it is in the totals or in the late ledger.
@@ -109,7 +110,7 @@ func (c *checker) checkBatches(entries []entry) {
 		if b := e.Batch; b != nil && len(b.Flows) > 0 {
 			id := batchID{b.Source, b.Run, b.Seq, b.Flows[0].Dst}
 			if c.batches[id] == nil {
-				c.batches[id] = &story{hops: c.hopsOf(b, false), failed: c.hopsOf(b, true), firstSent: e.Sent}
+				c.batches[id] = &story{hops: c.hopsOf(b, false), failed: c.hopsOf(b, true), glimpses: c.glimpsesOf(b), firstSent: e.Sent}
 			}
 			s := c.batches[id]
 			s.attempts, s.firstSent = append(s.attempts, e), earlier(s.firstSent, e.Sent)
@@ -128,7 +129,7 @@ func (c *checker) checkBatches(entries []entry) {
 func (c *checker) hopsOf(b *batch, onlyFailed bool) map[time.Time]map[hop]int {
 	hops := map[time.Time]map[hop]int{}
 	for _, f := range b.Flows {
-		if onlyFailed && !f.Failed {
+		if onlyFailed && !f.Failed || f.sort() != "" {
 			continue
 		}
 		if h, ok := c.model.hop(b.site, f); ok {
@@ -165,7 +166,7 @@ func (c *checker) judge(s *story, seen map[hop]time.Time) {
 		c.counts["batches refused"]++
 	}
 	for _, f := range first.Batch.Flows {
-		if s.fateIn(windowOf(f.Time)) == counted {
+		if s.fateIn(windowOf(f.Time)) == counted && f.sort() == "" {
 			c.counts["flows counted"] += max(first.Batch.Copies, 1)
 			c.newestFlow = later(c.newestFlow, f.Time)
 		}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"slices"
@@ -73,11 +74,12 @@ func (e entry) clone() entry {
 	}
 	if e.Leases != nil {
 		l := *e.Leases
-		l.Events, e.Leases = slices.Clone(l.Events), &l
+		l.Events, l.Claims, e.Leases = slices.Clone(l.Events), slices.Clone(l.Claims), &l
 	}
 	r := &e.Reply
 	r.Late, r.Warnings, r.Failing = slices.Clone(r.Late), slices.Clone(r.Warnings), slices.Clone(r.Failing)
 	r.Hops, r.Edges, r.Sources, r.Windows = slices.Clone(r.Hops), slices.Clone(r.Edges), slices.Clone(r.Sources), slices.Clone(r.Windows)
+	r.Possible = slices.Clone(r.Possible)
 	for i := range r.Windows {
 		r.Windows[i].Notices = slices.Clone(r.Windows[i].Notices)
 	}
@@ -179,7 +181,81 @@ func eachEvent(change func(*event)) func(*entry) bool {
 	})
 }
 
+func eachClaim(change func(*sentClaim)) func(*entry) bool {
+	return when(func(e *entry) bool { return e.Leases != nil }, func(e *entry) {
+		for i := range e.Leases.Claims {
+			change(&e.Leases.Claims[i])
+		}
+	})
+}
+
+func eachRecord(change func(*flow)) func(*entry) bool {
+	return when(func(e *entry) bool { return e.Batch != nil }, func(e *entry) {
+		for i := range e.Batch.Flows {
+			change(&e.Batch.Flows[i])
+		}
+	})
+}
+
+// eachRejection changes some answers' rows at the proxy or the front, and drops those that are left with no failure.
+func eachRejection(in func(*entry) bool, place string, change func(*row)) func(*entry) bool {
+	return when(in, func(e *entry) {
+		r := &e.Reply
+		for i := range r.Failing {
+			if got := &r.Failing[i]; strings.HasSuffix(got.Callee, place) {
+				if change(got); got.Failed == 0 && got.Confirmed && got.Ongoing {
+					r.TotalOngoing--
+				}
+			}
+		}
+		r.Failing = slices.DeleteFunc(r.Failing, func(got row) bool { return got.Failed == 0 })
+	})
+}
+
+// atProxy gives open answers about all edges one that failed at the proxy, and some rows for it.
+func atProxy(rows ...row) func(*entry) bool {
+	return when(func(e *entry) bool { return openEdges(e) && e.Question.Caller+e.Question.Callee == "" }, func(e *entry) {
+		i := slices.IndexFunc(e.Reply.Relays, func(r row) bool { return strings.HasSuffix(r.Caller, "proxy") })
+		if i < 0 {
+			return
+		}
+		proxy := e.Reply.Relays[i].Caller
+		e.Reply.Edges = append(e.Reply.Edges, row{Caller: "x", Callee: proxy, Flows: 4, Failed: 2, Unresolved: true})
+		for _, r := range rows {
+			r.Caller, r.Callee, r.Inconclusive = "x", proxy, true
+			e.Reply.Failing = append(e.Reply.Failing, r)
+		}
+	})
+}
+
 var plants = []plant{
+	{"a claim that is not retracted", "final-exact", when(func(e *entry) bool { return e.Leases != nil }, func(e *entry) {
+		e.Leases.Claims = slices.DeleteFunc(e.Leases.Claims, func(c sentClaim) bool { return c.Sure.From.IsZero() })
+	})},
+	{"a possible claim that is taken for sure", "final-exact", eachClaim(func(c *sentClaim) { c.Sure = cmp.Or(c.Possible, c.Sure) })},
+	{"a claim that does not yield", "final-exact", eachClaim(func(c *sentClaim) { c.Yields = "" })},
+	{"a front whose port is not kept", "final-exact", eachClaim(func(c *sentClaim) { c.Role = "" })},
+	{"a prompt claim called too late", "nothing-early", when(
+		func(e *entry) bool { return e.Leases != nil && len(e.Leases.Claims) > 0 },
+		func(e *entry) { e.Reply.TooLateClaims = []verdict{{}} })},
+	{"a witness that is counted", "final-exact", eachRecord(func(f *flow) { f.Kind = "" })},
+	{"hidden witnesses", "witnessed-callers", when(finalEdges, func(e *entry) { e.Reply.Possible = nil })},
+	{"a translated witness that names a caller", "witnessed-callers", eachRecord(func(f *flow) { f.Translated = false })},
+	{"a failed witness that a good flow matches", "witnessed-callers", eachRecord(func(f *flow) { f.Failed = f.Failed && f.Kind == "" })},
+	{"an undirected flow with a direction", "witnessed-callers", when(finalEdges, func(e *entry) {
+		e.Reply.Possible = slices.DeleteFunc(e.Reply.Possible, func(p possibleCaller) bool { return p.Reason == undirected && p.Caller < p.Callee })
+	})},
+	{"a witness that stops at the front", "witnessed-callers", when(finalEdges, func(e *entry) {
+		e.Reply.Possible = slices.DeleteFunc(e.Reply.Possible, func(p possibleCaller) bool { return strings.HasSuffix(p.Callee, "backend") })
+	})},
+	{"an outage that the front hides", "fronts", eachRejection(finalEdges, "front", func(r *row) { r.Failed = 0 })},
+	{"rejections for the wrong target", "fronts", eachRejection(finalEdges, "front", func(r *row) { r.Targets = []string{"x"} })},
+	{"rejections without the calls that got through", "fronts", eachRejection(finalEdges, "front", func(r *row) { r.Flows = r.Failed })},
+	{"rejections that open windows hide", "failing-agrees", eachRejection(openEdges, "front", func(r *row) { r.Failed = 0 })},
+	{"refusals that open windows hide", "failing-agrees", atProxy()},
+	{"too many refusals in open windows", "failing-agrees", atProxy(row{Flows: 5, Failed: 3})},
+	{"too few refusals in open windows", "failing-agrees", atProxy(row{Flows: 3, Failed: 1})},
+	{"refusals among too many calls in open windows", "failing-agrees", atProxy(row{Flows: 5, Failed: 2})},
 	{"a lost flow", "final-exact", when(finalHops, func(e *entry) { e.Reply.Hops[0].Flows-- })},
 	{"a flow counted twice", "final-exact", when(finalEdges, func(e *entry) { e.Reply.Edges[0].Flows++ })},
 	{"a wrong middlebox", "final-exact", when(finalEdges, func(e *entry) { e.Reply.Edges[0].Via = []string{"x"} })},

@@ -62,7 +62,10 @@ func (f *fleet) service(i int) string { return fmt.Sprintf("%ss%d", f.Prefix, i%
 func (f *fleet) marker(i int) string  { return fmt.Sprintf("%smark%d", f.Prefix, i) }
 
 func (f *fleet) services() []string {
-	names := []string{f.Prefix + "gateway", f.Prefix + "proxy", f.Prefix + "db", f.tally()}
+	names := []string{f.Prefix + "gateway", f.Prefix + "proxy", f.Prefix + "db", f.tally(), f.front()}
+	for _, name := range frontBackends {
+		names = append(names, f.Prefix+name)
+	}
 	for i := range serviceCount {
 		names = append(names, f.service(i))
 	}
@@ -109,6 +112,7 @@ func (f *fleet) listing(at time.Time) []event {
 		f.acquire(at, sinkAddress, f.sink(), "gateway"),
 		f.acquire(at, perchAddress, f.perch(), "gateway"),
 		f.acquire(at, cronAddress, f.Prefix+"cron", ""),
+		f.lease(at, claimedRange, f.Prefix+"vacant", ""),
 		f.route(at, steadyPort, f.service(1)),
 		f.route(at, changingPort, f.service(2)),
 		f.route(at, proxiedPort, f.Prefix+"proxy"),

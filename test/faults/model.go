@@ -11,6 +11,8 @@ import (
 // A model works out owners, hops and edges the slow way, straight from the rules.
 type model struct {
 	leases  map[place][]fact
+	claimed map[place][]heldClaim
+	fronts  map[string]bool
 	lengths []int // Of the prefixes, longest first.
 	routes  []fact
 	roles   map[string]string // No service of the fleet changes its role.
@@ -26,8 +28,8 @@ type edge struct {
 	unresolved          bool
 }
 
-func newModel(verdicts map[statement]time.Time) *model {
-	m := &model{leases: map[place][]fact{}, roles: map[string]string{}}
+func newModel(verdicts map[statement]time.Time, claimed map[place][]heldClaim) *model {
+	m := &model{leases: map[place][]fact{}, claimed: claimed, fronts: map[string]bool{}, roles: map[string]string{}}
 	for s, effective := range verdicts {
 		if s.Kind == "route" {
 			m.routes = append(m.routes, fact{s, effective})
@@ -41,6 +43,12 @@ func newModel(verdicts map[statement]time.Time) *model {
 	for at, facts := range m.leases {
 		slices.SortFunc(facts, func(a, b fact) int { return cmp.Or(b.Time.Compare(a.Time), strings.Compare(a.Workload, b.Workload)) })
 		m.lengths = append(m.lengths, at.prefix.Bits())
+	}
+	for at, all := range claimed {
+		m.lengths = append(m.lengths, at.prefix.Bits())
+		for _, h := range all {
+			m.fronts[h.Service] = h.Role == "front"
+		}
 	}
 	slices.SortFunc(m.lengths, func(a, b int) int { return b - a })
 	m.lengths = slices.Compact(m.lengths)
@@ -74,7 +82,7 @@ func (m *model) hop(from site, f flow) (hop, bool) {
 	var h hop
 	h.caller, _ = m.owner(from.place(src.Addr().String()), f.Time)
 	h.callee, _ = m.owner(from.place(dst.Addr().String()), f.Time)
-	if m.middlebox(h.callee) {
+	if m.middlebox(h.callee) || m.fronts[h.callee] {
 		h.port = int(dst.Port())
 	}
 	return h, true

@@ -96,6 +96,9 @@ func (m *model) owner(address place, t time.Time) (service, workload string) {
 		if err != nil {
 			continue
 		}
+		if left := m.contenders(place{address.network, prefix}, t); len(left) > 0 {
+			return agreedService(left, t), ""
+		}
 		switch claims := m.claims(place{address.network, prefix}, t); {
 		case len(claims) == 0:
 		case len(claims) > 1 || claims[0].Service == unattributed:

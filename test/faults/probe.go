@@ -73,7 +73,12 @@ func (p *probe) content(from, to time.Time) []flow {
 	if p.isTwin() {
 		return flows[:1]
 	}
-	return append(flows, p.fleet.flows(from, to, flowsPerBatch)...)
+	flows = append(flows, p.fleet.flows(from, to, flowsPerBatch)...)
+	flows = append(flows, uncountedRecord(from.Add(rand.N(to.Sub(from)))))
+	for range frontCallsPerBatch {
+		flows = append(flows, p.frontCall(from.Add(rand.N(to.Sub(from)))))
+	}
+	return flows
 }
 
 func (p *probe) pack(from, to time.Time) *parcel {

@@ -120,8 +120,11 @@ func (w *workload) readEverything(ctx context.Context, end time.Time, closing bo
 		}
 		for at := windowOf(w.Start); at.Before(end); at = at.Add(windowLength) {
 			database := question{Path: "edges", Callee: w.Prefix + "db", Closing: closing}
-			if !w.readFinal(ctx, node, whole, at, at.Add(windowLength)) || !w.readFinal(ctx, node, database, at, at.Add(windowLength)) {
-				return
+			backend := question{Path: "edges", Callee: w.frontTarget(firstFrontPort + 1), Closing: closing}
+			for _, q := range []question{whole, database, backend} {
+				if !w.readFinal(ctx, node, q, at, at.Add(windowLength)) {
+					return
+				}
 			}
 			for range 10 {
 				w.record.add(w.ask(node, w.whoisInEstate(at.Add(rand.N(windowLength)))))

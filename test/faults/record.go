@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-const recordVersion = 4
+const recordVersion = 5
 
 // Statuses of requests that had no HTTP answer.
 const (
@@ -74,6 +74,7 @@ type entry struct {
 	Status     int    `json:",omitempty"`
 	RetryAfter string `json:",omitempty"`
 	Reply      reply  `json:",omitzero"`
+	Again      *reply `json:",omitempty"` // See checkRejectionsAgree.
 	Failure    string `json:",omitempty"` // Why there was no answer.
 	text       []byte // The whole answer, which is not recorded.
 

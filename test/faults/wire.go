@@ -13,10 +13,13 @@ const (
 )
 
 type flow struct {
-	Time   time.Time `json:"time"`
-	Src    string    `json:"src"`
-	Dst    string    `json:"dst"`
-	Failed bool      `json:"failed,omitempty"`
+	Time       time.Time `json:"time"`
+	Src        string    `json:"src"`
+	Dst        string    `json:"dst"`
+	Failed     bool      `json:"failed,omitempty"`
+	Kind       string    `json:"kind,omitempty"`
+	Undirected bool      `json:"undirected,omitempty"`
+	Translated bool      `json:"translated,omitempty"`
 }
 
 type batch struct {
@@ -47,14 +50,39 @@ type event struct {
 	UntilReleased bool      `json:"until_released,omitempty"`
 }
 
+type period struct {
+	From  time.Time `json:"from,omitzero"`
+	Until time.Time `json:"until,omitzero"`
+}
+
+type sentClaim struct {
+	Address     string    `json:"address,omitempty"`
+	Workload    string    `json:"workload,omitempty"`
+	Service     string    `json:"service,omitempty"`
+	Role        string    `json:"role,omitempty"`
+	Port        int       `json:"port,omitempty"`
+	Backend     string    `json:"backend,omitempty"`
+	BackendPort int       `json:"backend_port,omitempty"`
+	Sure        period    `json:"sure,omitzero"`
+	Possible    period    `json:"possible,omitzero"`
+	Since       time.Time `json:"since,omitzero"`
+	Yields      string    `json:"yields,omitempty"`
+}
+
 type leaseRequest struct {
 	site
-	Source         string    `json:"source"`
-	Now            time.Time `json:"now,omitzero"`
-	CompleteBefore time.Time `json:"complete_before,omitzero"`
-	Last           bool      `json:"last,omitempty"`
-	Listed         time.Time `json:"listed,omitzero"`
-	Events         []event   `json:"events"`
+	Source         string      `json:"source"`
+	Now            time.Time   `json:"now,omitzero"`
+	CompleteBefore time.Time   `json:"complete_before,omitzero"`
+	Last           bool        `json:"last,omitempty"`
+	Listed         time.Time   `json:"listed,omitzero"`
+	Events         []event     `json:"events"`
+	Claims         []sentClaim `json:"claims,omitempty"`
+	Open           bool        `json:"open,omitempty"`
+	Run            string      `json:"run,omitempty"`
+	Clock          time.Time   `json:"clock,omitzero"`
+	Epoch          uint64      `json:"epoch,omitempty"`
+	Revision       uint64      `json:"revision,omitempty"`
 }
 
 type verdict struct {
@@ -105,8 +133,12 @@ type windowLabel struct {
 }
 
 type possibleCaller struct {
-	Caller string `json:"caller"`
-	Via    string `json:"via"`
+	Caller   string    `json:"caller"`
+	Via      string    `json:"via"`
+	Reason   string    `json:"reason"`
+	Callee   string    `json:"callee,omitempty"`
+	LastSeen time.Time `json:"last_seen,omitzero"`
+	Failed   bool      `json:"failed,omitempty"`
 }
 
 type quietCaller struct {
@@ -116,12 +148,14 @@ type quietCaller struct {
 
 // A reply has the fields of every answer that the test reads.
 type reply struct {
-	Status       string    `json:"status,omitempty"`
-	ClosedBefore time.Time `json:"closed_before,omitzero"`
-	TooLate      []verdict `json:"too_late,omitempty"`
-	MustList     bool      `json:"must_list,omitempty"`
-	RestoredAt   time.Time `json:"restored_at,omitzero"`
-	Error        coded     `json:"error,omitzero"`
+	Status        string    `json:"status,omitempty"`
+	ClosedBefore  time.Time `json:"closed_before,omitzero"`
+	TooLate       []verdict `json:"too_late,omitempty"`
+	TooLateClaims []verdict `json:"too_late_claims,omitempty"`
+	Epoch         uint64    `json:"epoch,omitempty"`
+	MustList      bool      `json:"must_list,omitempty"`
+	RestoredAt    time.Time `json:"restored_at,omitzero"`
+	Error         coded     `json:"error,omitzero"`
 
 	From          time.Time        `json:"from,omitzero"`
 	To            time.Time        `json:"to,omitzero"`

@@ -61,6 +61,7 @@ func (w *workload) play(patience time.Duration, during func()) bool {
 		sources = append(sources, &scheduler{workload: w, name: fmt.Sprint("site", i), site: w.site(i), states: true, lateness: stated.lateness / 2})
 	}
 	deadline := time.AfterFunc(patience, giveUp)
+	claimants := w.beginClaims(ctx)
 	probes, resume := w.begin(ctx, sources)
 	goClient, err := client.New(client.Config{Nodes: w.allNodes(), TLS: w.tls, Token: w.token})
 	must(err)
@@ -83,6 +84,9 @@ func (w *workload) play(patience time.Duration, during func()) bool {
 	churner.Go(func() { w.churn(churning, sources) })
 	for _, s := range sources {
 		senders.Go(func() { s.play(ctx, running) })
+	}
+	for _, c := range claimants {
+		senders.Go(func() { c.play(ctx, running) })
 	}
 	senders.Go(func() { w.straggle(ctx, running, sources) })
 	senders.Go(func() { w.echo(running) })
@@ -116,6 +120,9 @@ func (w *workload) play(patience time.Duration, during func()) bool {
 	for _, s := range append(sources, &scheduler{name: "straggler"}) {
 		w.sendLeases(ctx, leaseRequest{Source: w.Prefix + s.name, CompleteBefore: end, Last: true, Events: []event{}}, "")
 	}
+	for _, c := range claimants {
+		c.send(ctx, leaseRequest{CompleteBefore: end, Last: true})
+	}
 	w.readEverything(ctx, end, true)
 	w.finalBefore.raise(end)
 	finished := ctx.Err() == nil
@@ -138,6 +145,20 @@ func (w *workload) begin(ctx context.Context, sources []*scheduler) (probes []*p
 		probes, resume = append(probes, p), append(resume, p.announce(ctx))
 	}
 	return probes, resume
+}
+
+// beginClaims opens each claimant's first epoch. The first one has the front.
+func (w *workload) beginClaims(ctx context.Context) (claimants []*claimant) {
+	listed := earlier(now(), w.Start)
+	for i := range claimantCount {
+		c := &claimant{workload: w, index: i}
+		if i == 0 {
+			c.standing = w.frontClaims(listed)
+		}
+		c.list(ctx, listed)
+		claimants = append(claimants, c)
+	}
+	return claimants
 }
 
 // echo repeats batches that were stored at any time in the run.

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// checkRejectionsAgree holds the rows that are judged with other flows, in any answer, to its own edges.
+// A node reads those rows after the edges, so a flow or a correction may come in between. Asking again
+// tells that from a wrong row, since only a wrong one disagrees twice in the very same way.
+func (c *checker) checkRejectionsAgree(a answer) {
+	for _, wrong := range c.disagreements(a.Question, &a.Reply) {
+		if a.Again != nil && !slices.Contains(c.disagreements(a.Question, a.Again), wrong) {
+			c.counts["failing pairs that changed as they were read"]++
+		} else {
+			c.breach("failing-agrees", a.entry, "%s", wrong)
+		}
+	}
+}
+
+// ask also asks again if an answer that is not final disagrees with itself.
+func (w *workload) ask(node string, q question) entry {
+	e := w.caller.ask(node, q)
+	if e.Reply.FinalBefore.Before(q.To) && len(w.disagreements(&q, &e.Reply)) > 0 {
+		q.unshared = true
+		again := w.caller.ask(node, q).Reply
+		e.Again = &again
+	}
+	return e
+}
+
+// rejects reports whether the failures at a service are judged with the flows that got past it.
+func (p plan) rejects(service string) bool {
+	return service == p.Prefix+"proxy" || service == p.front()
+}
+
+// disagreements lists the rows that have more than their edges, and the edges whose rejections are not listed.
+func (p plan) disagreements(q *question, r *reply) (wrong []string) {
+	sums, rejections := map[hop]row{}, map[edge][]row{}
+	for _, e := range r.Edges {
+		sums[e.hop()] = row{Flows: sums[e.hop()].Flows + e.Flows, Failed: sums[e.hop()].Failed + e.Failed}
+	}
+	for _, got := range r.Failing {
+		switch sum := sums[got.hop()]; {
+		case got.Caller == p.Prefix+"proxy" || got.Caller == p.Prefix+"gateway" || !q.wantsEdge(got.edge()):
+		case p.rejects(got.Callee):
+			rejections[got.edge()] = append(rejections[got.edge()], got)
+		case got.Failed > sum.Failed || got.Flows-got.Failed > sum.Flows-sum.Failed:
+			wrong = append(wrong, fmt.Sprintf("%s, but its edges have %d/%d", describeFailing(got), sum.Failed, sum.Flows))
+		}
+	}
+	for _, end := range r.Edges {
+		if end.Unresolved = false; p.rejects(end.Callee) {
+			wrong = append(wrong, p.shareOut(q, end, rejections[end.edge()], r.Edges)...)
+			delete(rejections, end.edge())
+		}
+	}
+	for way, rows := range rejections {
+		wrong = append(wrong, fmt.Sprintf("%s has no edge %v", describeFailing(rows[0]), way))
+	}
+	return wrong
+}
+
+// shareOut checks that some rows share out an edge's failures by target, and that only a target with too few has no row.
+func (p plan) shareOut(q *question, end row, rows, edges []row) (wrong []string) {
+	served, unlisted := end.Flows-end.Failed+p.gotPast(end, edges), end.Failed
+	targets, hasServed := int(q.To.Sub(q.From)/windowLength), true // A proxy's may differ in each window.
+	if end.Callee == p.front() {
+		targets, hasServed = len(frontBackends), q.Callee == ""
+	}
+	for _, got := range rows {
+		if unlisted -= got.Failed; hasServed && got.Flows-got.Failed > served || targets == 1 && (got.Flows != end.Flows || got.Failed != end.Failed) {
+			wrong = append(wrong, fmt.Sprintf("%s, but its edge has %d/%d, and %d were served", describeFailing(got), end.Failed, end.Flows, served))
+		}
+	}
+	if most := (unlisted + targets - 1) / targets; unlisted < 0 || hasServed && fails(most, most+served) {
+		wrong = append(wrong, fmt.Sprintf("%v has %d/%d, and %d were served, but its rows have %d failures", end.edge(), end.Failed, end.Flows, served, end.Failed-unlisted))
+	}
+	return wrong
+}
+
+// gotPast gives the flows of an answer that went the way of an edge, and on from where it ended.
+func (p plan) gotPast(end row, edges []row) (flows int) {
+	way := append(slices.Clip(end.Via), end.Callee)
+	for _, e := range edges {
+		behindFront := end.Callee == p.front() && slices.Contains(frontBackends, strings.TrimPrefix(e.Callee, p.Prefix))
+		if e.Caller == end.Caller && (behindFront || slices.Equal(e.Via, way)) {
+			flows += e.Flows
+		}
+	}
+	return flows
+}
