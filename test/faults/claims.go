@@ -47,19 +47,27 @@ func (c *checker) checkClaims(entries []entry) map[place][]heldClaim {
 	return held
 }
 
-// yieldsTo reports whether another claim hides or has ended this one at t.
-func (h *heldClaim) yieldsTo(other *heldClaim, t time.Time) bool {
-	if !other.Since.After(cmp.Or(h.Since, h.Sure.From)) {
-		return false
-	}
-	return h.Yields == "meanwhile" && other.Sure.has(t) || h.Yields == "for_good" && !t.Before(other.Sure.From)
+func (h *heldClaim) precedes(other *heldClaim) bool {
+	return other.Since.After(cmp.Or(h.Since, h.Sure.From))
+}
+
+// hasYielded reports whether a later claim has ended this one for good by t.
+func (h *heldClaim) hasYielded(all []heldClaim, t time.Time) bool {
+	return h.Yields == "for_good" && slices.ContainsFunc(all, func(other heldClaim) bool { return h.precedes(&other) && !t.Before(other.Sure.From) })
+}
+
+// isHidden reports whether it gives way to a later claim at t. One that has been ended hides none.
+func (h *heldClaim) isHidden(all []heldClaim, t time.Time) bool {
+	return h.Yields == "meanwhile" && slices.ContainsFunc(all, func(other heldClaim) bool {
+		return h.precedes(&other) && other.Sure.has(t) && !other.hasYielded(all, t)
+	})
 }
 
 // contenders gives the claims on a place that are possible at t, and do not yield. No event has such a place.
 func (m *model) contenders(at place, t time.Time) (left []heldClaim) {
 	all := m.claimed[at]
 	for i := range all {
-		if h := &all[i]; (h.Possible.has(t) || h.Sure.has(t)) && !slices.ContainsFunc(all, func(other heldClaim) bool { return h.yieldsTo(&other, t) }) {
+		if h := &all[i]; (h.Possible.has(t) || h.Sure.has(t)) && !h.hasYielded(all, t) && !h.isHidden(all, t) {
 			left = append(left, *h)
 		}
 	}

@@ -197,12 +197,12 @@ func eachRecord(change func(*flow)) func(*entry) bool {
 	})
 }
 
-// eachRejection changes some answers' rows at the proxy or the front, and drops those that are left with no failure.
-func eachRejection(in func(*entry) bool, place string, change func(*row)) func(*entry) bool {
+// eachRejection changes some answers' rows at the front, and drops those that are left with no failure.
+func eachRejection(in func(*entry) bool, change func(*row)) func(*entry) bool {
 	return when(in, func(e *entry) {
 		r := &e.Reply
 		for i := range r.Failing {
-			if got := &r.Failing[i]; strings.HasSuffix(got.Callee, place) {
+			if got := &r.Failing[i]; strings.HasSuffix(got.Callee, "front") {
 				if change(got); got.Failed == 0 && got.Confirmed && got.Ongoing {
 					r.TotalOngoing--
 				}
@@ -248,10 +248,10 @@ var plants = []plant{
 	{"a witness that stops at the front", "witnessed-callers", when(finalEdges, func(e *entry) {
 		e.Reply.Possible = slices.DeleteFunc(e.Reply.Possible, func(p possibleCaller) bool { return strings.HasSuffix(p.Callee, "backend") })
 	})},
-	{"an outage that the front hides", "fronts", eachRejection(finalEdges, "front", func(r *row) { r.Failed = 0 })},
-	{"rejections for the wrong target", "fronts", eachRejection(finalEdges, "front", func(r *row) { r.Targets = []string{"x"} })},
-	{"rejections without the calls that got through", "fronts", eachRejection(finalEdges, "front", func(r *row) { r.Flows = r.Failed })},
-	{"rejections that open windows hide", "failing-agrees", eachRejection(openEdges, "front", func(r *row) { r.Failed = 0 })},
+	{"an outage that the front hides", "fronts", eachRejection(finalEdges, func(r *row) { r.Failed = 0 })},
+	{"rejections for the wrong target", "fronts", eachRejection(finalEdges, func(r *row) { r.Targets = []string{"x"} })},
+	{"rejections without the calls that got through", "fronts", eachRejection(finalEdges, func(r *row) { r.Flows = r.Failed })},
+	{"rejections that open windows hide", "failing-agrees", eachRejection(openEdges, func(r *row) { r.Failed = 0 })},
 	{"refusals that open windows hide", "failing-agrees", atProxy()},
 	{"too many refusals in open windows", "failing-agrees", atProxy(row{Flows: 5, Failed: 3})},
 	{"too few refusals in open windows", "failing-agrees", atProxy(row{Flows: 3, Failed: 1})},

@@ -11,6 +11,8 @@ import (
 // A model works out owners, hops and edges the slow way, straight from the rules.
 type model struct {
 	leases  map[place][]fact
+	changes map[place][]time.Time // When each of its facts began to count, in order.
+	held    map[placeState][]claim
 	claimed map[place][]heldClaim
 	fronts  map[string]bool
 	lengths []int // Of the prefixes, longest first.
@@ -29,7 +31,10 @@ type edge struct {
 }
 
 func newModel(verdicts map[statement]time.Time, claimed map[place][]heldClaim) *model {
-	m := &model{leases: map[place][]fact{}, claimed: claimed, fronts: map[string]bool{}, roles: map[string]string{}}
+	m := &model{
+		leases: map[place][]fact{}, changes: map[place][]time.Time{}, held: map[placeState][]claim{},
+		claimed: claimed, fronts: map[string]bool{}, roles: map[string]string{},
+	}
 	for s, effective := range verdicts {
 		if s.Kind == "route" {
 			m.routes = append(m.routes, fact{s, effective})
@@ -42,6 +47,10 @@ func newModel(verdicts map[statement]time.Time, claimed map[place][]heldClaim) *
 	}
 	for at, facts := range m.leases {
 		slices.SortFunc(facts, func(a, b fact) int { return cmp.Or(b.Time.Compare(a.Time), strings.Compare(a.Workload, b.Workload)) })
+		for _, f := range facts {
+			m.changes[at] = append(m.changes[at], later(f.Time, f.effective))
+		}
+		slices.SortFunc(m.changes[at], time.Time.Compare)
 		m.lengths = append(m.lengths, at.prefix.Bits())
 	}
 	for at, all := range claimed {

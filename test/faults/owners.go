@@ -3,6 +3,7 @@ package main
 import (
 	"net/netip"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -59,8 +60,28 @@ type claim struct {
 	sources []string
 }
 
+// A placeState is a place while so many of its facts count. Its claims depend on nothing else.
+type placeState struct {
+	place
+	facts int
+}
+
 // claims gives those on a place at t, one for each workload, latest first.
-func (m *model) claims(at place, t time.Time) (held []claim) {
+func (m *model) claims(at place, t time.Time) []claim {
+	changes := m.changes[at]
+	state := placeState{at, sort.Search(len(changes), func(i int) bool { return changes[i].After(t) })}
+	if state.facts == 0 {
+		return nil
+	}
+	held, known := m.held[state]
+	if !known {
+		held = m.workOutClaims(at, t)
+		m.held[state] = held
+	}
+	return held
+}
+
+func (m *model) workOutClaims(at place, t time.Time) (held []claim) {
 	var acquires []claim
 	released := map[string]time.Time{} // Each workload's latest release.
 	for i := range m.leases[at] {      // Latest first, and copies together.
