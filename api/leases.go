@@ -170,6 +170,8 @@ type LeaseResponse struct {
 	// An event between RetiredAt and that time comes back if it is dated that many nanoseconds later.
 	RetiredThrough time.Time `json:"retired_through,omitzero"`
 	Retirements    int       `json:"retirements,omitempty"`
+	// RetirementListed says that the source has listed since RetiredAt, so a new run that goes on from there has nothing to bring back.
+	RetirementListed bool `json:"retirement_listed,omitempty"`
 	// RestoredAt is when the cluster was last restored from a backup, or else found that it
 	// lacks events of this source, if ever. A sender that sees it change lists its leases again.
 	RestoredAt time.Time `json:"restored_at,omitzero"`

@@ -188,7 +188,8 @@ func (s *LeaseSource) hear(answer api.LeaseResponse) {
 	if s.awaitedAt = (time.Time{}); answer.MustList {
 		s.awaitedAt = answer.Progress
 	}
-	s.released = s.released || (s.Resumes || s.answered && s.promised) && answer.RetiredAt.After(s.retired.at)
+	mayHavePromised := s.answered && (s.Resumes || s.promised) || s.Resumes && !answer.RetirementListed
+	s.released = s.released || mayHavePromised && answer.RetiredAt.After(s.retired.at)
 	s.restoredAt, s.clusterID, s.answered = answer.RestoredAt, answer.ClusterID, true
 	s.retired = retirements{answer.RetiredAt, answer.RetiredThrough, answer.Retirements}
 }
@@ -207,7 +208,7 @@ func (s *LeaseSource) beginListing(ctx context.Context) (tooLate []TooLate, err 
 		}
 	}
 	if !s.mustList || s.anew {
-		req := api.LeaseRequest{Source: s.name, Scope: s.Scope, Instance: s.Instance, Relist: true, Clock: time.Now()}
+		req := api.LeaseRequest{Source: s.name, Scope: s.Scope, Instance: s.Instance, Relist: true, Fresh: s.isFresh(), Clock: time.Now()}
 		s.place(&req)
 		answer, err := s.client.SendLeases(ctx, req)
 		if err != nil {
@@ -220,6 +221,8 @@ func (s *LeaseSource) beginListing(ctx context.Context) (tooLate []TooLate, err 
 	s.retired.renew(s.pending)
 	return tooLate, nil
 }
+
+func (s *LeaseSource) isFresh() bool { return !s.answered && !s.Resumes }
 
 // without deletes the events that are among others.
 func without(events, others []api.Event) []api.Event {
@@ -347,7 +350,7 @@ func (s *LeaseSource) flush(ctx context.Context, final api.LeaseRequest) ([]TooL
 		}
 		req.Source, req.Scope, req.Instance, req.ClusterID = s.name, s.Scope, s.Instance, s.clusterID
 		req.Clock, req.Events = time.Now(), s.pending[:min(len(s.pending), chunk)]
-		req.Fresh, done = !s.answered && !s.Resumes, len(s.pending) <= chunk
+		req.Fresh, done = s.isFresh(), len(s.pending) <= chunk
 		if !done {
 			req.Last, req.Listed = false, time.Time{}
 			req.CompleteBefore = slices.MinFunc([]time.Time{final.CompleteBefore, s.pending[chunk].Time}, time.Time.Compare)

@@ -10,4 +10,4 @@
 
 **Cost.** Each such address is resolved once more.
 
-**Test.** `TestAfterARestartARangeOwnsWhatNoTermCanHaveHeld` in `internal/leases/control`.
+**Test.** `TestAfterAListARangeOwnsWhatNoTermCanHaveHeld` in `internal/leases/control`.

@@ -125,8 +125,9 @@ type result struct {
 
 	TooLateClaims []lease.Verdict `cbor:"13,keyasint,omitempty"`
 
-	RetiredThrough hop.Time `cbor:"14,keyasint,omitempty"`
-	Retirements    int      `cbor:"15,keyasint,omitempty"`
+	RetiredThrough   hop.Time `cbor:"14,keyasint,omitempty"`
+	Retirements      int      `cbor:"15,keyasint,omitempty"`
+	RetirementListed bool     `cbor:"16,keyasint,omitempty"`
 }
 
 func (e entry) encode() []byte {
@@ -203,7 +204,7 @@ func DecodeLeaseResult(data []byte) (api.LeaseResponse, *api.Error) {
 	response := api.LeaseResponse{TooLate: describeVerdicts(r.TooLate), Epoch: r.Epoch}
 	response.SettledBefore, response.Progress, response.RetiredAt = givenTime(r.Fixed), givenTime(r.Progress), givenTime(r.RetiredAt)
 	response.RestoredAt, response.MustList = givenTime(r.RestoredAt), r.Stale
-	response.RetiredThrough, response.Retirements = givenTime(r.RetiredThrough), r.Retirements
+	response.RetiredThrough, response.Retirements, response.RetirementListed = givenTime(r.RetiredThrough), r.Retirements, r.RetirementListed
 	if len(r.TooLateClaims) > 0 {
 		response.TooLateClaims = describeVerdicts(r.TooLateClaims)
 	}

@@ -119,6 +119,7 @@ func (c *core) endListing(s *leaseSource, r *leaseRequest) {
 	replays := r.CompleteBefore > noProgress && r.CompleteBefore <= s.reached()
 	if !replays {
 		c.doubtLostTime(s, r)
+		c.doubtUnsentTime(s)
 	}
 	before := c.table.Extent()
 	ofEvents, afterRestore := !r.inEpoch() && !c.firstClaims(), c.lostTimeIsOpen() && !s.Relisted
@@ -144,5 +145,6 @@ func (c *core) endListing(s *leaseSource, r *leaseRequest) {
 	if ofEvents {
 		c.table.DoubtLeftOut(c.Position, before, r.Arrived, c.FixedBefore)
 	}
+	s.RetirementListed = s.RetiredAt != 0
 	s.Relisted = s.Relisted || ofEvents && afterRestore && !replays
 }

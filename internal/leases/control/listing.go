@@ -47,12 +47,18 @@ func (c *core) firstHand(r *leaseRequest) *lease.Batch {
 // listed. If they all ended, nothing was left unsent, so it may also end without a listing.
 func (c *core) followFreshRun(r *leaseRequest) {
 	i, known := c.findSource(r.Source)
-	if !r.Fresh || r.Relist || !known || r.Run == "" || r.inEpoch() || r.EventsOnly {
+	if !r.Fresh || !known || r.Run == "" || r.inEpoch() || r.EventsOnly {
 		return
 	}
-	switch s := &c.Sources[i]; {
-	case s.isImport(), !s.isLive() && len(s.Order.Runs) == 0:
-	case slices.ContainsFunc(s.Order.Runs, func(run leaseRun) bool { return run.Name == r.Run }):
+	s := &c.Sources[i]
+	if s.isImport() || !s.isLive() && len(s.Order.Runs) == 0 || slices.ContainsFunc(s.Order.Runs, func(run leaseRun) bool { return run.Name == r.Run }) {
+		return
+	}
+	if !s.Stopped() && s.reached() != 0 {
+		s.UnsentBefore = r.Arrived
+	}
+	switch {
+	case r.Relist:
 	case s.stale() || s.State == api.SourceActive,
 		s.State != api.SourceEnded && slices.ContainsFunc(s.Order.Runs, func(run leaseRun) bool { return run.EndedAt == 0 }):
 		r.Relist, s.Restarted = true, s.Restarted || !s.stale() && !s.Unlisted
@@ -188,7 +194,7 @@ func (c *core) excuse(s *leaseSource) {
 }
 
 func (c *core) stopAwaiting(s *leaseSource, end hop.Time) {
-	s.BackedUpAt, s.Aside, s.Replaced = 0, progress.Source{}, nil
+	s.BackedUpAt, s.UnsentBefore, s.Aside, s.Replaced = 0, 0, progress.Source{}, nil
 	s.Unlisted, s.Restarted, s.Strayed = s.Unlisted && !s.Restarted, false, false
 	awaited, leftOut := c.staleSources(), lease.Listing{}
 	for i := range c.Sources {

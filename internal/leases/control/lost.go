@@ -45,6 +45,13 @@ func (c *core) doubtLostTime(s *leaseSource, r *leaseRequest) {
 	}
 }
 
+// doubtUnsentTime follows the listing of a fresh run, whose predecessor may have left whole tenancies unsent.
+func (c *core) doubtUnsentTime(s *leaseSource) {
+	if from := max(s.reached(), c.FixedBefore); from < s.UnsentBefore && c.table.DoubtPools(c.Position, s.Name, from, s.UnsentBefore) {
+		c.note(Notice{Code: LeasesUnwatched, Source: s.Name, From: from, To: s.UnsentBefore, Detail: "restarted"})
+	}
+}
+
 // doubtNews follows a request, so that it makes no difference whether a range or a claim comes before a listing or after it.
 func (c *core) doubtNews(since lease.Extent) {
 	for i := range c.Sources {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"slices"
 	"sync"
 	"testing"
@@ -295,9 +296,78 @@ func TestAfterARestartAProgramThatResumesHearsOfARetirement(t *testing.T) {
 	}
 }
 
-func TestAfterARestartARangeOwnsWhatNoTermCanHaveHeld(t *testing.T) {
+func (d *desk) lists(s *client.LeaseSource, progress int, events ...api.Event) {
+	d.call(func() ([]client.TooLate, error) { return s.List(d.Context(), events, at(progress)) })
+}
+
+func TestAfterARestartTheRangeOfAProgramsTenantsOwnsNoUnsentTime(t *testing.T) {
+	ranged := func(prefix, service string) api.Event {
+		return api.Event{Kind: api.Acquire, Time: at(100), Prefix: netip.MustParsePrefix(prefix), Workload: service, Service: service}
+	}
+	held := []api.Event{leased(100, 0, "db"), ranged("10.0.0.0/31", "pool"), ranged("10.0.0.2/31", "outside"), officeRange(100)}
+	for how, want := range map[string]string{"sends": "", "lists": "", "resumes": "pool", "closed": "pool", "goes on": "pool"} {
+		t.Run(how, func(t *testing.T) {
+			d := newDesk(t)
+			s := d.program()
+			if d.sends(s, at(500), held...); how == "closed" {
+				d.closes(s)
+			}
+			if how != "goes on" {
+				s = d.program()
+			}
+			if s.Resumes = how == "resumes"; how == "sends" {
+				d.sends(s, at(900))
+			}
+			d.lists(s, 900, held...)
+			d.wantHolders(499, "db", "pool")
+			d.wantHolders(950, "db", want, "outside", "outside", "office")
+			d.wantHolders(d.now, "db", "pool")
+			if (len(d.Notices) > 0) != (want == "") {
+				t.Errorf("the notices are %v", d.Notices)
+			}
+		})
+	}
+}
+
+func TestAProgramThatResumesAnswersEachRetirementOnce(t *testing.T) {
+	db := leased(100, 0, "db")
+	db.UntilReleased = true
+	d, _ := restarted(t, db)
+	for start := range 4 {
+		if start%2 == 0 {
+			d.change(api.Retire, "sched")
+		}
+		s := d.program()
+		s.Resumes = true
+		if d.sends(s, at(600+10*start)); s.MustList() != (start%2 == 0) {
+			t.Errorf("at start %d it must list: %v", start, s.MustList())
+		}
+		d.report(s, nil, []api.Event{db}, 605+10*start)
+		d.wantHolders(950, "db")
+	}
+}
+
+func TestAListOnlyRepeatsWhatFirstCameAfterARetirement(t *testing.T) {
+	d, held := newDesk(t), []api.Event{door(), leased(580, 1, "db"), leased(550, 2, "late"), routed(550, 1, "late")}
+	for i := range held {
+		held[i].UntilReleased = true
+	}
+	s := d.program()
+	d.report(s, held[:2], nil, 500)
+	d.change(api.Retire, "sched")
+	d.report(s, nil, held[:2], 500)
+	d.report(s, held[2:], nil, 900)
+	d.want(900, unset)
+	d.report(d.program(), nil, held, 950)
+	d.wantHolders(960, "door", "db", "late")
+	d.wantBackends(960, "late")
+	d.wantNotices()
+}
+
+func TestAfterAListARangeOwnsWhatNoTermCanHaveHeld(t *testing.T) {
 	d, s := restarted(t, officeRange(100), termed(100, 600, 0, "cart"))
-	d.report(s, nil, []api.Event{officeRange(100)}, 900)
+	s.Resumes = true
+	d.lists(s, 900, officeRange(100))
 	d.wantHolders(550, "")
 	d.wantHolders(600, "office")
 }

@@ -34,6 +34,8 @@ type leaseSource struct {
 	// RetiredThrough and Retirements are as in api.LeaseResponse. They leave out the retirements of releases up to 0.5.0.
 	RetiredThrough hop.Time `cbor:",omitempty"`
 	Retirements    int      `cbor:",omitempty"`
+	// RetirementListed says that it has listed since RetiredAt last changed.
+	RetirementListed bool `cbor:",omitempty"`
 	// ReleaseOnRetire is true once a request has said so.
 	ReleaseOnRetire bool `cbor:",omitempty"`
 	// RefusedAt is the uptime as its events were last refused for the backlog. No progress is
@@ -54,6 +56,8 @@ type leaseSource struct {
 	Vouched  hop.Time        `cbor:",omitempty"`
 	// Restarted says that it is stale, or Unlisted, only because of a fresh run.
 	Restarted bool `cbor:",omitempty"`
+	// UnsentBefore is when the run that is to list was first heard, if that followed one which did not end.
+	UnsentBefore hop.Time `cbor:",omitempty"`
 	// Strayed says that it is stale, and has been sending to another cluster.
 	Strayed bool `cbor:",omitempty"`
 	// LostTime has the open times in which it may have had tenants that only another cluster has heard of. Snapshots share it.
@@ -181,6 +185,7 @@ func (c *core) retire(name string) *api.Error {
 //
 // Invariant: RetiredAt changes, which its sender looks for, and an acquire of that time is no repeat, and comes after those releases.
 func (c *core) dateRetirement(s *leaseSource, end hop.Time, wasStale bool) {
+	s.RetirementListed = false
 	if s.RetiredAt = max(end, s.RetiredAt+1+hop.Time(s.Retirements)); c.firstClaims() {
 		return
 	}
@@ -188,6 +193,15 @@ func (c *core) dateRetirement(s *leaseSource, end hop.Time, wasStale bool) {
 		s.RetiredAt = max(s.RetiredAt, end+1)
 	}
 	s.RetiredThrough, s.Retirements = max(s.RetiredThrough, c.table.NewestPromise(s.Name)), s.Retirements+1
+}
+
+// undoNeedlessRenewals comes before a request is applied. A sender that lists has moved all events of the time that a retirement
+// took back, since it can't know which of them came only afterwards.
+func (c *core) undoNeedlessRenewals(r *leaseRequest) {
+	if i, known := c.findSource(r.Source); known && c.Sources[i].Retirements > 0 {
+		s := &c.Sources[i]
+		c.table.Unshift(&r.Batch, s.RetiredAt, s.RetiredThrough, hop.Time(s.Retirements))
+	}
 }
 
 // releasedSources returns those whose retirement has taken back all their leases.
@@ -218,6 +232,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 		return answer
 	}
 	c.followFreshRun(r)
+	c.undoNeedlessRenewals(r)
 	listing, before := c.firstHand(r), c.table.Extent()
 	outcome, refusal := c.table.Apply(c.Position, r.Batch, c.FixedBefore)
 	if refusal != nil {

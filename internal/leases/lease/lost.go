@@ -37,6 +37,34 @@ func (t *Table) DoubtLostTime(at Position, since Extent, source string, from, un
 	return len(claims) > 0
 }
 
+// DoubtPools is DoubtLostTime for only the narrowest range around each address that memory has a source's acquire of.
+func (t *Table) DoubtPools(at Position, source string, from, until hop.Time) bool {
+	named := map[address.Address]bool{}
+	for records := range t.recordsWhere(func(e *event) bool { return e.addr.IsRange() }) {
+		turns := append(appendTurns(nil, records), turn{at: hop.Forever})
+		for i, now := range turns[:len(turns)-1] {
+			if now.owner != nobody && now.at < until && turns[i+1].at > from {
+				named[records[0].addr] = named[records[0].addr] || now.party(records) != 0
+			}
+		}
+	}
+	var claims []record
+	var around []address.Address
+	id := t.sources.lookup(source)
+	for i := 0; i < len(t.store.events) && len(named) > 0; i++ {
+		e := &t.store.events[i]
+		if e.source != id || e.is(isRelease|isClaim) || e.addr.IsRange() {
+			continue
+		}
+		around = t.widths.appendSearch(around[:0], e.addr)
+		if n := slices.IndexFunc(around, func(a address.Address) bool { _, held := named[a]; return held }); n >= 0 && named[around[n]] {
+			claims, named[around[n]] = append(claims, doubtOf(around[n], lostWorkload, terms{Possible: newPeriod(from, until)})), false
+		}
+	}
+	t.addDoubts(at, claims, from)
+	return len(claims) > 0
+}
+
 const lostWorkload = "(lost)"
 
 // onlyNames reports whether a source has said of all its addresses, as a static file does, that they are handed out elsewhere.

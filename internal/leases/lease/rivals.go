@@ -173,6 +173,34 @@ func (t *Table) NewestPromise(source string) (latest hop.Time) {
 	return latest
 }
 
+// Unshift moves back each promise of a batch that only repeats, a shift later, one from within [first, last] that has not been taken back.
+func (t *Table) Unshift(b *Batch, first, last, shift hop.Time) {
+	var walk pass
+	for i, e := range b.Events {
+		if e.Time -= shift; !e.UntilReleased || e.Time < first || e.Time > last {
+			continue
+		}
+		if t.promiseStands(&walk, b, &e) {
+			b.Events[i] = e
+		}
+	}
+}
+
+func (t *Table) promiseStands(walk *pass, b *Batch, e *Event) bool {
+	if e.Kind == route {
+		_, stored := t.routes.verdicts[t.routeCopy(b, e)]
+		_, takenBack := t.routes.withdrawn[t.routeCopy(b, e)]
+		return stored && !takenBack
+	}
+	r := t.record(b, e)
+	copies := walk.appendCopies(nil, &t.store, &r)
+	if _, repeat := repeated(&r, copies); !repeat || slices.ContainsFunc(copies, func(c record) bool { return c.is(withdrawn) }) {
+		return false
+	}
+	release := releaseOf(&r, r.time) // Retiring a stale source ends its later leases so.
+	return len(walk.appendCopies(nil, &t.store, &release)) == 0
+}
+
 // recordsWhere yields, in one buffer, the sorted records of each address that has an event that matches.
 func (t *Table) recordsWhere(match func(*event) bool) iter.Seq[[]record] {
 	return func(yield func([]record) bool) {
