@@ -68,13 +68,7 @@ func restoreBackup(t *testing.T, dir string, r *record) {
 	c := openCluster(t, local.Options{
 		Dir: filepath.Join(dir, clusterDir), Binary: today(), Port: r.Port, Settings: otherFlags,
 	}, r)
-	var founders []string
-	for _, m := range c.Members() {
-		founders = append(founders, m.Name+"="+m.PeerAddr)
-	}
-	for node, m := range c.Members() {
-		c.run("restore", filepath.Join(dir, backupFile), "--data", c.DataDir(node), "--name", m.Name, "--founders", strings.Join(founders, ","))
-	}
+	c.restore(filepath.Join(dir, backupFile))
 	delete(r.Said.Sources, api.FlowSource) // A backup has none.
 	c.up()
 	c.checkEveryNode()
@@ -87,6 +81,17 @@ func restoreBackup(t *testing.T, dir string, r *record) {
 	}
 	c.carryOn()
 	c.checkEveryNode()
+}
+
+// restore gives each node its data from a backup.
+func (c *cluster) restore(archive string) {
+	var founders []string
+	for _, m := range c.Members() {
+		founders = append(founders, m.Name+"="+m.PeerAddr)
+	}
+	for node, m := range c.Members() {
+		c.run("restore", archive, "--data", c.DataDir(node), "--name", m.Name, "--founders", strings.Join(founders, ","))
+	}
 }
 
 func (c *cluster) checkEveryNode() {
