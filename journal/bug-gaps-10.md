@@ -6,4 +6,10 @@
 
 **Cause.** The client goes by the event's time alone.
 
-**Open.** Moving such events in `Send` too could take an empty lease's acquire past a release in another call. It was not tried.
+**Fix.** The cluster knows what it took back. It takes a moved promise for a repeat if it has the unmoved one, and that stands.
+
+**Rejected.** Moving such events in `Send` too. That could take an empty lease's acquire past a release in another call.
+
+**Cost.** One more look-up for each promise of that time.
+
+**Test.** `TestAListOnlyRepeatsWhatFirstCameAfterARetirement` in `internal/leases/control`.

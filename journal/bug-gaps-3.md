@@ -11,3 +11,5 @@
 **Cost.** If the restart lost a `ready`, and the program lists no readiness, the `unready` stands, as it did in 0.5.0.
 
 **Test.** `TestAfterARestartAListEndsOnlyTheReadinessThatItSpeaksFor` in `internal/leases/control`.
+
+**Two histories.** A program sends `unready`, restarts, and lists no readiness, as 0.5.0's manual has it. In one the service is still down, and in the other the restart lost its `ready`. The requests are the same. Ending the word was this bug, so the label is wrong in the second.

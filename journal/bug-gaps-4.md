@@ -8,6 +8,6 @@
 
 **Fix.** With `Resumes`, any retirement that it has not seen makes `MustList` true.
 
-**Cost.** Once its source has been retired, it lists at each start.
+**Cost.** Once its source has been retired, it listed at each start, until [gaps-15](bug-gaps-15.md).
 
 **Test.** `TestAfterARestartAProgramThatResumesHearsOfARetirement` in `internal/leases/control`.

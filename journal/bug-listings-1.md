@@ -8,6 +8,20 @@
 
 **Fix.** The address has no owner from that release until the listing, unless a later tenant is known to have come.
 
-**Cost.** One more record for each such lease, and `whois` says `unsure` of that time. A tenant that came and went unsent, at an address that was vacant, still gives its calls to a range.
+**Cost.** One more record for each such lease, and `whois` says `unsure` of that time.
 
 **Test.** `TestTheAddressOfALeaseThatAListingLeavesOutGoesToNoRangeUntilThen` in `internal/leases/control`.
+
+## A tenant that came and went unsent
+
+Its address was vacant at the progress, so no lease was left out, and a range got its calls. With that tenant and without it, the cluster gets the same requests.
+
+**Fix.** When a `fresh` run follows one that did not end, the narrowest range around each of the source's acquires in memory has no owner from the progress until that run came.
+
+**Rejected.** Doubting every range, as a restore does. Each restart of any program would take the whole map's databases and outside services for over 90 s.
+
+**Cost.** That range's own callers are unattributed for the restart, with `leases_unwatched`. A program with `Resumes`, or whose range is leased to `(unattributed)`, pays nothing. One pass over the events in memory at such a listing.
+
+**Left open.** Such a tenant in a range where its source has had no lease for some minutes, or on a static line's address.
+
+**Test.** `TestAfterARestartTheRangeOfAProgramsTenantsOwnsNoUnsentTime` in `internal/leases/control`.

@@ -13,3 +13,5 @@
 **Cost.** The replaced tenant's calls since the progress are unattributed, and a replaced route's unresolved.
 
 **Test.** `TestTheAddressOfALeaseThatAListingLeavesOutGoesToNoRangeUntilThen` in `internal/leases/control`.
+
+**Two histories.** A tenant holds at the progress, 200, and the listing has only its successor, from 280. In one it held until 280. In the other it was released at 220, and the restart lost that. The requests are the same, and the answer names nobody.
