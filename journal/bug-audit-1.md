@@ -17,3 +17,5 @@ Two histories send the same requests: the sender had yet to hear of a lease that
 **Left open.** Such an acquire still holds if it comes over plain HTTP while the listing is awaited and without the old `cluster_id`, or from a source that has stopped and stays so.
 
 **Test.** `TestARequestThatWasMeantForTheOldClusterIsNoPartOfAListing`, `TestWhatMayHaveEndedAtTheOldClusterCountsOnlyOnceItIsListed` and the generated `TestNoOrderOfEventsAcrossARestoreGivesAnAddressAWrongOwner` in `internal/leases/control`. The tester's script sent nothing after the late acquire, so its window now never settles. It passes once it goes on, and obeys `must_list`.
+
+**Two histories for what is left.** The restored cluster gets an acquire with no `cluster_id`, and then `listed`. In one the acquire is the listing, as the manual allows. In the other it was delayed, and its release went to the old cluster. Leaving both to nobody would end every listing that takes two requests.

@@ -1,0 +1,157 @@
+"""What the fixes to listings and restores leave open. The argument names the story, and CONTROL=1 leaves its trigger out."""
+
+from typing import Any
+
+from program import *
+
+CART, OFFICE = acquire(IP, "cart", 10), acquire("10.0.0.0/24", "office")
+
+
+def say(c: Cluster, events: list[Any], t: float | None = None, **more: Any) -> Any:
+    return c.post("/v1/leases", {"source": "scheduler", "run": "r", "events": events, **({"complete_before": at(t)} if t else {}), **more})
+
+
+def claims(c: Cluster, source: str, t: float, *listed: Any) -> Any:
+    return c.post("/v1/leases", {"source": source, "open": True, "run": str(t), "claims": listed, "complete_before": at(t)})
+
+
+def claim(address: str, service: str, start: float, end: float | None = None, **more: Any) -> Any:
+    sure = {"from": at(start), **({"until": at(end)} if end else {})}
+    return {"address": address, "workload": service, "service": service, "since": at(start), "sure": sure, **more}
+
+
+def owner(c: Cluster, t: float) -> str:
+    return c.ask(0, "/v1/whois", address=IP, at=BASE + t)["service"]
+
+
+def office(port: int = PORT) -> Cluster:
+    c = Cluster(flags=["--outage-pause", "1s", "--await-leases", "scheduler"], port=port).up()
+    other(c, [OFFICE], 400)
+    return c
+
+
+def restarted_elsewhere() -> str:
+    """shifts-1: the program restarts between the lost cluster and the empty one."""
+    old, p = office(), Program()
+    p.step([CART, release(IP, "cart", 150)], [], 200)
+    for n in old.running():
+        old.stop(n)
+    if not CONTROL:
+        p.kill()
+        p = Program()
+    c = office(PORT + 10)
+    p.step([], [], 400)
+    return "the range has the lost tenant's time" if owner(c, 100) == "office" else ""
+
+
+def borrowed_line() -> str:
+    """shifts-2: the lost tenant was a line of another file. In the control that source hands out its addresses."""
+    old, line = Cluster(flags=["--await-leases", "a,b"]).up(), claim(IP, "spare", 0, yields="meanwhile")
+    own = claim("10.0.0.1", "db", 0, yields="never" if CONTROL else "meanwhile")
+    claims(old, "a", 100, line), claims(old, "b", 100, own)
+    archive = backup(old)
+    claims(old, "b", 300, own, claim(IP, "cart", 150, 250, yields="meanwhile"))
+    c = restore(old, archive)
+    claims(c, "a", 400, line), claims(c, "b", 400, own)
+    return "one file's line has the time of another's" if owner(c, 200) == "spare" else ""
+
+
+def overruled() -> str:
+    """k-24: both fleets hold the address at 30 s. The control has until_released."""
+    c = office()
+    other(c, [acquire(IP, "job", 20), release(IP, "job", 40)], 400)
+    say(c, [dict(CART, until_released=CONTROL), release(IP, "cart", 60)], 400)
+    return "the later fleet has the address that both held" if owner(c, 30) == "job" else ""
+
+
+def archived_name() -> str:
+    """tenants-2: a claim's name is used again, which takes back its settled period. In the control that is not yet archived."""
+    c, end = Cluster().up(), 100 if CONTROL else 5000
+    epoch = claims(c, "a", end, *(claim(f"10.0.0.{n}", "cart", 10, 20) for n in range(20)))["epoch"]
+    c.post("/v1/flows", {"source": "probe", "run": "r", "seq": 1, "complete_before": at(end), "flows": [flow(15, IP, "10.0.0.1")]})
+    final(c, end)
+    for n in range(3 if CONTROL else 20):
+        again = {"source": "a", "epoch": epoch, "revision": n + 1, "claims": [claim(f"10.0.0.{n}", "cart", end + 10)]}
+        if not c.post("/v1/leases", again).get("too_late_claims"):
+            return "a revision that takes back settled time got no verdict"
+        time.sleep(3)
+    return ""
+
+
+def overtaken() -> str:
+    """audit-1: the release went to the old cluster, and its acquire reaches the restored one. The control names the old cluster."""
+    old = Cluster().up()
+    say(old, [], 100)
+    archive = backup(old)
+    named = {"cluster_id": say(old, [release(IP, "cart", 200)])["cluster_id"]}
+    c = restore(old, archive)
+    due = say(c, [acquire(IP, "cart", 150)], **(named if CONTROL else {}))
+    say(c, [], 400, listed=due["restored_at"])
+    return "a lease that was released still holds" if owner(c, 300) == "cart" else ""
+
+
+def unsent() -> str:
+    """listings-1: a tenant comes and goes at 300 s, while the program is down. In the control it has another lease in that range."""
+    c, p, held = office(), Program(), [acquire("10.0.0.1" if CONTROL else "10.1.0.1", "db")]
+    p.step(held, held, 200)
+    p.kill()
+    Program().step(held, held, 400)
+    return "the range has time that the program did not watch" if owner(c, 300) == "office" else ""
+
+
+def retired_stale() -> str:
+    """listings-2: the source is retired before it has listed at a restored cluster. The control has until_released."""
+    old, p, held = Cluster().up(), Program(), [dict(CART, until_released=CONTROL)]
+    p.step(held, held, 200)
+    c = restore(old, backup(old))
+    retire(c)
+    p.step([], held, 400)
+    return "" if owner(c, time.time() - BASE + 5) == "cart" else "a lease that was listed has no owner"
+
+
+def lost_ready() -> str:
+    """gaps-3: the restart loses a ready of 250 s. The control lists it."""
+    c, p = office(), Program()
+    p.step([DB, CART, word("unready", "db", 100)], [], 200)
+    p.kill()
+    Program().step([], [DB, CART, *[word("ready", "db", 250)] * CONTROL], 400)
+    caller(c)
+    return "a service that is ready counts as unready" if "no_ready_workloads" in codes(view(c, "edges", 350, 360, callee="db")) else ""
+
+
+def succeeded() -> str:
+    """relists-3: only a later acquire ends the lease. The control has Resumes."""
+    c, p, later = office(), Program(), [acquire(IP, "job", 300)]
+    p.step([CART], [CART], 200)
+    p.kill()
+    Program(resumes=CONTROL).step(later, later, 400)
+    return "" if owner(c, 250) == "cart" else "a lease that held until the next has no owner"
+
+
+def replayed() -> str:
+    """tapes-4: a lease of the backup is left out of the listing, and replayed after it. The control lists it."""
+    old, lease = Cluster().up(), [CART, release(IP, "cart", 300)]
+    say(old, [CART], 200)
+    c = restore(old, backup(old))
+    say(c, lease * CONTROL, 200, listed=say(c, [])["restored_at"])
+    say(c, lease, 400)
+    return "" if owner(c, 250) == "cart" else "a lease that was replayed has no owner"
+
+
+def dead_run() -> str:
+    """relists-5: two requests of a dead run have one clock, and come on both sides of its successor's end. The control's clocks are 1 s apart."""
+    c, sent = Cluster().up(), time.time() - 60
+
+    def delayed(t: float, clock: float) -> None:
+        call(c.port(0), "/v1/leases", {"source": "scheduler", "run": "dead", "events": [], "complete_before": at(t), "clock": iso(clock)})
+
+    say(c, [], 200)
+    delayed(100, sent)
+    say(c, [], 200, last=True, clock=iso(time.time()))
+    time.sleep(4)
+    delayed(110, sent + CONTROL)
+    state = next(s["state"] for s in c.ask(0, "/v1/sources")["sources"] if s["name"] == "scheduler")
+    return "" if state == "ended" else "a source that has ended is " + state
+
+
+run(globals()[sys.argv[1].replace("-", "_")])
