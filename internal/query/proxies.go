@@ -45,7 +45,7 @@ func newBackends(hops []collapse.Habit) *backends {
 
 // readBackends gives a reading its backends, from shard 0, which has every proxy's hops of all time.
 func (e *Engine) readBackends(r *reading, done func()) {
-	if r.backends == nil && (!r.table.HasProxies() || r.turn.over() != nil) {
+	if r.backends == nil && (!r.table.HasProxies() || r.turn.over() != nil || r.back(r.question.To, r.question.To) >= r.question.To) {
 		r.backends = &backends{}
 	}
 	if r.backends != nil {
@@ -138,6 +138,9 @@ type proxyPast struct {
 // It counts as refusing for refusingFor windows after each of the latter.
 type portPast struct {
 	carried, refused []hop.Window
+	// taken counts its good flows where single windows were read, and rate is how many of those a window of carried had.
+	taken int64
+	rate  float64
 	// As relayings goes on, these are the last of carried in which the proxy relayed, and how many in a row it has.
 	lastCarried hop.Window
 	streak      int
@@ -217,6 +220,7 @@ func notePast(past map[hop.ServiceID]*proxyPast, out, in *reading) {
 		port := cmp.Or(p.ports[h.Key.Port()], &portPast{})
 		pairs[pair], p.ports[h.Key.Port()], port.carried = sum, port, appendCarried(port.carried, &h.Total, byWindows)
 		if byWindows {
+			port.taken += h.Flows - h.Failed
 			port.refused = appendWindows(port.refused, h.First, h.Windows[1])
 		} else if h.Failed > 0 {
 			port.refused = append(port.refused, h.LastFailed)
@@ -272,6 +276,7 @@ func (p *proxyPast) relayings(known []collapse.Door) (all []relaying) {
 	}
 	whole, times := &portPast{carried: p.carried}, slices.Collect(maps.Keys(starts))
 	for _, port := range append(slices.Collect(maps.Values(p.ports)), whole) {
+		port.rate = float64(port.taken) / float64(max(1, len(union([][]hop.Window{port.carried}))))
 		for _, w := range port.carried {
 			carried[w], times = append(carried[w], port), append(times, w)
 		}
@@ -311,15 +316,22 @@ func (p *proxyPast) relayings(known []collapse.Door) (all []relaying) {
 	return all
 }
 
-// stoppedAt returns the window that the ports which only refuse now last carried, given their last refusals. It is the latest
-// among those whose calls were relayed each time until then. If there are none, any may be the proxy's own, so it is the earliest.
+// stoppedAt returns the window that the ports which only refuse now last carried, given their last refusals. It is the latest among
+// the busy ones whose calls were relayed each time until then, since a proxy's lookups can keep pace with a scraper. If there are
+// none, any may be the proxy's own, so it is the earliest.
 func stoppedAt(refusing map[*portPast]hop.Window, now hop.Window) hop.Window {
-	earliest, forwarded := now, hop.Window(0)
+	earliest, forwarded, most := now, hop.Window(0), 0.0
+	var steady []*portPast
 	for port, refused := range refusing {
 		if now < refused+refusingFor && 0 < port.lastCarried && port.lastCarried < refused {
 			if earliest = min(earliest, port.lastCarried); port.streak >= minKeptUp {
-				forwarded = max(forwarded, port.lastCarried)
+				steady, most = append(steady, port), max(most, port.rate)
 			}
+		}
+	}
+	for _, port := range steady {
+		if 3*port.rate >= most {
+			forwarded = max(forwarded, port.lastCarried)
 		}
 	}
 	return cmp.Or(forwarded, earliest)

@@ -56,11 +56,12 @@ func (s *relaySearcher) mayBeUnwatched(middlebox hop.ServiceID, u *suspect, prob
 		return (since-1).Start().Add(-settings.Slack).Window() <= w && w < u.shown
 	}
 	hides := func(n control.Notice) bool {
-		return n.From.Window() < since+hop.WindowSetSpan && slices.Contains([]control.NoticeCode{control.SourcesSilent, control.FlowsLost, control.ProbeBlind, control.Restored}, n.Code) &&
-			(n.Code == control.Restored || n.To.Window() > s.final-2*minUnrelayed)
+		return n.From.Window() < since+hop.WindowSetSpan && n.To.Window() > s.final-2*minUnrelayed &&
+			slices.Contains([]control.NoticeCode{control.SourcesSilent, control.FlowsLost, control.ProbeBlind}, n.Code)
 	}
 	unprobed, _ := s.cfg.Node.Unprobed(s.r.names.Name(middlebox), false, control.Span{From: since.Start(), To: s.final.Start()})
-	forgotten := since.Start() < s.r.now.Add(-settings.DuplicateMemory)
+	forgotten := since.Start() < s.r.now.Add(-settings.DuplicateMemory) || // A backup has no flow sources either.
+		slices.ContainsFunc(s.r.view.NoticesIn(since.Start(), hop.Forever), func(n control.Notice) bool { return n.Code == control.Restored })
 	return unprobed || forgotten || probes.blank >= since-1 ||
 		slices.ContainsFunc(probes.reached, near) || slices.ContainsFunc(s.r.view.NoticesIn(since.Start(), s.final.Start()), hides)
 }

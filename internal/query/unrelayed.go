@@ -356,7 +356,7 @@ func (s *relaySearcher) findLastFlows(done func()) {
 				}
 			}
 		}
-		within.from = max(within.from, shard.RetentionOf(s.r.view).Fine)
+		within.from, within.to = shard.RetentionOf(s.r.view).Cover(within.from.Start(), within.to.Start())
 		parts := slices.Collect(slices.Chunk(retried, maxSearchedWays))
 		s.findServed(parts, slices.Repeat([]stretch{within}, len(parts)), done)
 	})
@@ -418,7 +418,7 @@ func (s *relaySearcher) findServed(lists [][]retriedRelay, stretches []stretch, 
 		for i := 0; i < len(all) && s.r.missing == nil; i++ {
 			for _, relay := range lists[i] {
 				point := lastServed(all[i].parts, &plans[i].question, relay.way)
-				if point.to-point.from <= 1 {
+				if point.to-point.from <= 1 || point.from < shard.RetentionOf(s.r.view).Fine {
 					relay.served = max(relay.served, point.to)
 					continue
 				}
@@ -452,7 +452,7 @@ func (s *relaySearcher) keepSteady(done func()) {
 	legs := map[hop.Window][]shard.Pair{}
 	for leg, u := range s.suspects {
 		for _, since := range u.stops() {
-			if since.at-hop.WindowSetSpan >= shard.RetentionOf(s.r.view).Fine && s.isAloneSince(u, since.at) {
+			if since.at-hop.WindowSetSpan >= shard.RetentionOf(s.r.view).Start && s.isAloneSince(u, since.at) {
 				legs[since.at] = append(legs[since.at], leg)
 			}
 		}
@@ -461,7 +461,9 @@ func (s *relaySearcher) keepSteady(done func()) {
 	times = times[max(0, len(times)-maxPieces):]
 	var plans [][]plan
 	for _, since := range times {
-		plans = append(plans, s.plans(legs[since], s.r.back(since, hop.WindowSetSpan), since, true), s.plans(legs[since], since, since+minOutlasted, true))
+		for _, part := range s.around(since) {
+			plans = append(plans, s.plans(legs[since], part.from, part.to, true))
+		}
 	}
 	s.readEach(s.r, slices.Concat(plans...), func(all []*reading) {
 		around := map[hop.Window][]map[shard.Pair]*legReading{} // Before, and after.
@@ -472,16 +474,57 @@ func (s *relaySearcher) keepSteady(done func()) {
 		for leg, u := range s.suspects {
 			for _, since := range u.stops() {
 				if l := around[since.at]; len(u.targets) == 0 && l != nil && l[0][leg] != nil {
-					if before := l[0][leg].only(since.callee); s.isNeeded(leg, before, l[1][leg]) {
-						u.since, u.targets = since.at, s.keptUpWith(leg, before)
-						u.shown = u.since + (minUnrelayed+1)*hop.WindowSetSpan/hop.Window(max(minKeptUp, countWindows(sumRows(before.relays))))
-					}
+					s.judgeStop(leg, since.at, l[0][leg].only(since.callee), l[1][leg])
 				}
 			}
 		}
 		maps.DeleteFunc(s.suspects, func(_ shard.Pair, u *suspect) bool { return len(u.targets) == 0 })
 		done()
 	})
+}
+
+// isCoarse reports whether some of the windows just before a stop are kept only as whole hours.
+func (s *relaySearcher) isCoarse(since hop.Window) bool {
+	return since-hop.WindowSetSpan < shard.RetentionOf(s.r.view).Fine
+}
+
+// around returns the windows by which a stop is judged: those before it, and those after. One that is known only to the hour needs the hour before that.
+func (s *relaySearcher) around(since hop.Window) [2]stretch {
+	if !s.isCoarse(since) {
+		return [...]stretch{{s.r.back(since, hop.WindowSetSpan), since}, {since, since + minOutlasted}}
+	}
+	_, end := shard.RetentionOf(s.r.view).Cover(since.Start(), since.Start())
+	return [...]stretch{{s.r.back(since, history.Hour+1), end}, {end, end}}
+}
+
+// judgeStop gives a suspect its targets if it kept up until a window, and was needed after that.
+func (s *relaySearcher) judgeStop(leg shard.Pair, since hop.Window, before, after *legReading) {
+	if s.isCoarse(since) {
+		before = before.asWindows()
+	}
+	if u := s.suspects[leg]; s.isNeeded(leg, since, before, after) {
+		u.since, u.targets = since, s.keptUpWith(leg, before)
+		u.shown = since + (minUnrelayed+1)*hop.WindowSetSpan/hop.Window(max(minKeptUp, countWindows(sumRows(before.relays))))
+	}
+}
+
+// asWindows returns a reading of whole hours as a short one, in which each row has as many windows as its good flows were enough for.
+func (l legReading) asWindows() *legReading {
+	spread := func(e shard.Edge) *shard.Edge {
+		e.Windows = [hop.Measures]hop.WindowSet{}
+		if span := int64(e.Last + 1 - e.First); span >= hop.WindowSetSpan {
+			e.Windows[0] = hop.WindowSet(uint64(1)<<min(hop.WindowSetSpan, (e.Flows-e.Failed)*hop.WindowSetSpan/span) - 1)
+		}
+		return &e
+	}
+	l.relays, l.edges = slices.Clone(l.relays), slices.Clone(l.edges)
+	for i := range l.relays {
+		l.relays[i] = *spread(l.relays[i])
+	}
+	for i := range l.edges {
+		l.edges[i] = spread(*l.edges[i])
+	}
+	return &l
 }
 
 // A possibleStop is a window at which the relays of a halt may have stopped.
@@ -528,7 +571,7 @@ func (s *relaySearcher) keptUpWith(leg shard.Pair, before *legReading) (targets 
 // isNeeded reports whether a leg stopped while calls for it went on. Callers that end with it may be a job that is done, and a few
 // that stay may be health checks, which the middlebox answers itself. So those that outlasted it must have made a third of its calls, or
 // its relays must have matched the calls one for one, theirs too. With no route, any number may be to a port of the proxy's own.
-func (s *relaySearcher) isNeeded(leg shard.Pair, before, after *legReading) bool {
+func (s *relaySearcher) isNeeded(leg shard.Pair, since hop.Window, before, after *legReading) bool {
 	then := map[hop.ServiceID]shard.Counts{}
 	for _, e := range after.edges {
 		sum := then[e.Pair.Caller()]
@@ -537,13 +580,16 @@ func (s *relaySearcher) isNeeded(leg shard.Pair, before, after *legReading) bool
 	}
 	var theirs, others int64
 	for _, e := range slices.Concat(before.edges, before.fed) {
-		if s.goesOn(s.suspects[leg], e, after.from) || keptPace(e.Counts, then[e.Pair.Caller()]) {
+		if s.goesOn(s.suspects[leg], e, since) || keptPace(e.Counts, then[e.Pair.Caller()]) {
 			theirs += e.Flows
 		} else {
 			others += e.Flows
 		}
 	}
 	relayed, all := sumRows(before.relays).Flows, theirs+others
+	if s.isCoarse(since) { // Hours don't show who called just before it.
+		return 10*others < min(theirs, relayed)
+	}
 	// The leg may have stopped early in its last window.
 	matched := relayed-others >= minKeptUp && relaysMatch(relayed, theirs, others, all/hop.WindowSetSpan)
 	return matched || 3*theirs >= all && (leg.Callee() != shard.Any || 10*others < relayed)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 )
 
@@ -162,5 +163,15 @@ func TestAProbeThatStopsOnceAGatewaysSilenceHasShownExcusesNothing(t *testing.T)
 	for stopped, stranded := range map[int]string{400: "0", 360: "0", 300: "1", 200: "1"} {
 		n.Sources = []api.Source{{State: api.SourceEnded, Progress: ago(stopped).UTC()}}
 		want(t, len(edgesOf(t, n, Filter{Callee: "checkout"}).Unrelayed), stranded)
+	}
+}
+
+func TestARestoreLeavesItUnknownWhetherASilentGatewaysProbeHadStopped(t *testing.T) {
+	n := newUnrelayed(func(at int) bool { return at > 3000 })
+	n.Parts[0].Rows = slices.DeleteFunc(n.Parts[0].Rows, func(row querytest.Row) bool { return row.Pair.Callee() == n.ID("cart") })
+	for restored, stranded := range map[int]string{1000: "0", 4000: "1"} {
+		n.Control.Notices = control.Notices{}.With(control.Notice{Code: control.Restored, From: ago(restored + 100), To: ago(restored)})
+		a := edgesOf(t, n, Filter{Callee: "checkout"})
+		want(t, []any{len(a.Unrelayed), codes(a.Warnings)}, "["+stranded+" [not_relayed]]")
 	}
 }

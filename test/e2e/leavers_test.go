@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 )
@@ -118,5 +119,72 @@ func TestARetiredProbeExcusesASilentGatewayOnlyIfItEverReported(t *testing.T) {
 	}
 	if !v.pages(dead.name("app"), settledEnd) || v.pages(unwatched.name("app"), settledEnd) {
 		t.Error("the gateway that gave up must page, and the one whose probe stopped must not")
+	}
+}
+
+func TestAProxysFrequentLookupsDoNotTakeItsBackendsOutage(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	c := &episode{layout: byProxy, callers: 1, history: h, addresses: map[string]netip.Addr{}}
+	c.lease()
+	for at := 0.0; at < historyEnd; at++ {
+		dead, exited := at >= 1200, at >= 1320
+		if c.flow(at, 80, "caller0", "lb", dead, false); !dead {
+			c.relay(at, 80, "lb", "pod0")
+		} else if !exited && int(at)%5 == 0 {
+			c.relay(at, 53, "lb", "search")
+		}
+		if int(at)%10 == 0 {
+			c.flow(at, 9100, "tv", "lb", exited, false)
+		}
+	}
+	v := &verdicts{cluster: h.play(t), episode: c}
+	if !v.pages(c.name("app"), settledEnd) || v.pages(c.name("search"), settledEnd) {
+		t.Error("the backend must page, and the service that the proxy looked it up in must not")
+	}
+}
+
+func TestOldHistoryOfMiddleboxesEndsNoOutageAndMakesNoAnswerPartial(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(5)}
+	const died = 5000
+	stories := []struct {
+		name    string
+		jobEnds bool
+		retries bool
+		*episode
+	}{{name: "a gateway that gave up"}, {name: "one that tries again", retries: true}, {name: "a job that ended beside a health check", jobEnds: true}}
+	for i, s := range stories {
+		c := &episode{seed: uint64(i), layout: byGateway, callers: 2, history: h, addresses: map[string]netip.Addr{}}
+		stories[i].episode = c
+		c.lease()
+		for at := 0.0; at < 4*3600+historyEnd; at += 5 {
+			if c.relay(at, 53, "gw0", "search"); at < died && (!s.jobEnds || at > died-600) {
+				c.relay(at, 80, "caller0", "gw0", "pod0")
+			} else if !s.jobEnds {
+				c.relay(at, 80, "caller0", "gw0")
+			}
+			if int(at)%20 == 0 {
+				c.relay(at, 80, "caller1", "gw0")
+			}
+			if s.retries && at >= died && int(at)%700 == 0 {
+				c.flow(at, 80, "gw0", "pod0", true, false)
+			}
+		}
+	}
+	h.start = h.start.Add(4 * time.Hour)
+	v := &verdicts{cluster: h.play(t), episode: stories[0].episode}
+	run(t, "settings", "set", "fine-retention", "1h", "--yes", "--to", v.Addr(0))
+	for range v.Nodes() {
+		v.edges(h.at(-9000), h.at(-8990), func(a api.EdgesAnswer) bool { return a.To.Sub(a.From) == time.Hour })
+	}
+	for _, s := range stories {
+		if v.pages(s.episode.name("app"), settledEnd) == s.jobEnds {
+			t.Errorf("that %s pages is %v", s.name, s.jobEnds)
+		}
+	}
+	long := h.start.AddDate(0, -2, 0)
+	if a := fresh[api.EdgesAnswer](v.cluster, "edges", long, long.Add(time.Hour)); a.Partial {
+		t.Errorf("a range before history has %v", a.Warnings)
 	}
 }

@@ -271,15 +271,23 @@ type proxyPast struct {
 	carried, refused map[uint16]time.Time
 	// streak counts the windows in a row in which it also relayed, of those that a port took.
 	streak map[uint16]int
+	// taken counts each port's good flows, and windows has those in which it took all of some caller's.
+	taken   map[uint16]int64
+	windows map[uint16][]time.Time
 }
 
 func (p *proxyPast) since(now time.Time) time.Time {
-	all, steady := []time.Time{p.carried[0]}, []time.Time{}
+	all, steady, rates := []time.Time{p.carried[0]}, []time.Time{}, map[uint16]float64{}
 	for port, last := range p.carried {
 		if now.Sub(p.refused[port]) < 32*WindowLength && last.Before(p.refused[port]) {
 			if all = append(all, last); p.streak[port] >= 5 {
-				steady = append(steady, last)
+				rates[port] = float64(p.taken[port]) / float64(len(p.windows[port]))
 			}
+		}
+	}
+	for port, rate := range rates {
+		if 3*rate >= slices.Max(slices.Collect(maps.Values(rates))) {
+			steady = append(steady, p.carried[port])
 		}
 	}
 	if len(steady) > 0 {
@@ -290,7 +298,7 @@ func (p *proxyPast) since(now time.Time) time.Time {
 
 // took notes that a port took all of a caller's flows in a window.
 func (p *proxyPast) took(port uint16, start time.Time, relayed bool) {
-	if !relayed {
+	if p.windows[port] = slices.Compact(append(p.windows[port], start)); !relayed {
 		p.streak[port] = 0
 	} else if !p.carried[port].Equal(start) {
 		p.carried[port], p.streak[port] = start, p.streak[port]+1
@@ -302,12 +310,15 @@ func (p *proxyPast) took(port uint16, start time.Time, relayed bool) {
 func (c collapser) noteSent(hops map[wireHop]int64, pasts map[string]*proxyPast) map[string][]stop {
 	of := func(proxy string) *proxyPast {
 		if pasts[proxy] == nil {
-			pasts[proxy] = &proxyPast{nil, map[stop]time.Time{}, map[uint16]time.Time{}, map[uint16]time.Time{}, map[uint16]int{}}
+			pasts[proxy] = &proxyPast{nil, map[stop]time.Time{}, map[uint16]time.Time{}, map[uint16]time.Time{}, map[uint16]int{}, map[uint16]int64{}, map[uint16][]time.Time{}}
 		}
 		return pasts[proxy]
 	}
 	refused := map[wireHop]bool{}
-	for h := range hops {
+	for h, flows := range hops {
+		if h.kind == counted && !h.failed {
+			of(h.callee.service).taken[h.port] += flows
+		}
 		for _, port := range []uint16{0, h.port} {
 			if call := (wireHop{caller: h.caller, callee: h.callee, port: port}); h.kind == counted {
 				refused[call] = refused[call] || h.failed
