@@ -138,6 +138,25 @@ def replayed() -> str:
     return "" if owner(c, 250) == "cart" else "a lease that was replayed has no owner"
 
 
+def lost_range() -> str:
+    """restore-range: no tenant was lost. The control promises a replay."""
+    old = office()
+    say(old, [], 200)
+    c = restore(old, backup(old))
+    say(c, [], 200 if CONTROL else 400, listed=say(c, [])["restored_at"])
+    return "" if owner(c, 300) == "office" else "a range has no owner, though no tenant was lost"
+
+
+def contested() -> str:
+    """vouch-2: an import has promised a lease that a live source renews in unsettled time. The control renews it earlier."""
+    old, renewal = Cluster().up(), acquire(IP, "cart", 50 if CONTROL else 250)
+    old.post("/v1/leases", {"source": "file", "events_only": True, "events": [dict(CART, until_released=True)]})
+    say(old, [renewal], 200)
+    c = restore(old, backup(old))
+    say(c, [renewal], 400, listed=say(c, [])["restored_at"])
+    return "" if owner(c, 300) == "cart" else "a lease that was listed has no owner"
+
+
 def dead_run() -> str:
     """relists-5: two requests of a dead run have one clock, and come on both sides of its successor's end. The control's clocks are 1 s apart."""
     c, sent = Cluster().up(), time.time() - 60
