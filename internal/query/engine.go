@@ -32,6 +32,7 @@ type Node interface {
 	// asked time. It need not if the service has callers. If any address is now, it names a machine that has a lease and no probe, if there is one.
 	Unprobed(service string, hasCallers bool, asked progress.Span) (hidden bool, machine string)
 	// BeforeProbes returns, for the machines that have a lease, any time before the first probe of each, in a fleet that had some.
+	// It is nil only if the fleet has none.
 	BeforeProbes() map[string]progress.Span
 	FlowSources(done func([]api.Source, *api.Error))
 	// HoldsShard reports whether the node has a replica, which it will probably read in place.

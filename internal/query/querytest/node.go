@@ -35,6 +35,8 @@ type Node struct {
 	Sources  []api.Source
 	Raw      join.Samples
 	Verdicts character.Verdicts
+	// LateProbes is what BeforeProbes returns.
+	LateProbes map[string]progress.Span
 
 	ClockUnknown   bool
 	Full, NoLeader error
@@ -235,7 +237,7 @@ func (n *Node) Clock() (time.Time, bool) { return Now, !n.ClockUnknown }
 func (n *Node) Unled() error { return n.NoLeader }
 
 // BeforeProbes implements query.Node.
-func (*Node) BeforeProbes() map[string]progress.Span { return nil }
+func (n *Node) BeforeProbes() map[string]progress.Span { return n.LateProbes }
 
 // Unprobed implements query.Node.
 func (*Node) Unprobed(string, bool, progress.Span) (hidden bool, machine string) { return false, "" }
