@@ -108,7 +108,7 @@ func TestGateQueuesAFewAndRefusesTheRest(t *testing.T) {
 		var served atomic.Int64
 		var askers sync.WaitGroup
 		for range 10 { // One runs, one gets its turn, one waits too long, and seven find no place.
-			askers.Go(func() { g.pass(func() reply { time.Sleep(time.Second); served.Add(1); return reply{} }) })
+			askers.Go(func() { g.pass(t.Context(), func() reply { time.Sleep(time.Second); served.Add(1); return reply{} }) })
 		}
 		if askers.Wait(); served.Load() != 2 {
 			t.Errorf("%d were served", served.Load())

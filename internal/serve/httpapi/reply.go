@@ -35,6 +35,7 @@ const (
 
 // A reply is a status and a JSON body.
 type reply struct {
+	queued  time.Duration // How long it waited at a gate before its computing began.
 	status  int
 	body    []byte
 	gzipped bool

@@ -107,6 +107,7 @@ func newServer(cfg Config, p patience) *server {
 		scrapes:   newGate(4, 8, 2*time.Second),
 		scans:     newGate(2, 8, 2*time.Second),
 	}
+	s.heavy.favoursCrowds = true
 	s.heavy.maxRest, s.heavy.memory, s.scans.memory = 100*time.Millisecond, platform.ProcessMemory, platform.ProcessMemory
 	s.engine = query.New(query.Config{
 		Node: cfg.Node, Host: cfg.Host, Notes: cfg.Host, Now: time.Now, Resume: func(f func()) { go f() },
@@ -124,7 +125,7 @@ func newServer(cfg Config, p patience) *server {
 // coresForOne hurries a lone heavy question. A burst of them keeps to its slots. Each core
 // works in memory of its own, so a large machine gives no more than one of four cores does.
 func (s *server) coresForOne() int {
-	if s.heavy.waiting.Load() > 0 || len(s.heavy.slots) > 1 {
+	if s.heavy.load() > 1 {
 		return 1
 	}
 	return min(max(2, runtime.GOMAXPROCS(0)-1), 3)
@@ -232,13 +233,13 @@ func (s *server) question(r *http.Request, rt *route) reply {
 	// Ranges and labels go by the clock, which is behind if the machine has just been suspended.
 	_, _ = await(asker, func(done func(bool, *api.Error)) { s.Host.ConfirmClock(func(ok bool) { done(ok, nil) }) })
 	if p.wanted = asker; rt.unshared {
-		return g.pass(compute)
+		return g.pass(asker, compute)
 	}
 	local := s.Host.Status()
 	key := fmt.Sprint(rt.path, "?", r.URL.RawQuery, "#", local.Resumptions, local.ClockUnconfirmed)
 	a, reused := s.answers.get(asker, key, func(wanted context.Context) reply {
 		p.wanted = wanted
-		return g.pass(compute)
+		return g.pass(wanted, compute)
 	})
 	if reused {
 		s.metrics.Shared()

@@ -11,7 +11,6 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/query"
 )
 
@@ -46,17 +45,17 @@ type sharedAnswer struct {
 	gzipped func() reply
 	expires time.Time // A request that comes later may not have it.
 	// askers counts the requests that still wait. When the last leaves, the answer is abandoned for good.
-	askers  int
+	askers  atomic.Int64
 	abandon context.CancelFunc
 }
 
 // join counts a request among the askers, and returns the function that stops watching it. Its caller holds s.mu.
 func (s *shared) join(ctx context.Context, a *sharedAnswer) (stop func() bool) {
-	a.askers++
+	a.askers.Add(1)
 	return context.AfterFunc(ctx, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if a.askers--; a.askers == 0 && !a.done {
+		if a.askers.Add(-1) == 0 && !a.done {
 			a.expires = time.Time{}
 			a.abandon()
 		}
@@ -94,7 +93,7 @@ func (s *shared) get(ctx context.Context, key string, compute func(context.Conte
 
 	defer s.publish(key, a, began) // Even after a panic, so that nobody waits for ever.
 	a.plain = replyToPanic
-	a.plain = compute(wanted)
+	a.plain = compute(withAskers(wanted, a.askers.Load))
 	return a, false
 }
 
@@ -105,7 +104,9 @@ func (s *shared) publish(key string, a *sharedAnswer, began time.Time) {
 	costly := size >= keepFromBytes || time.Since(began) >= keepFromTime
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	a.done = true
+	if a.done = true; !a.expires.IsZero() {
+		a.expires = a.expires.Add(a.plain.queued) // So one place in a queue serves all who ask meanwhile.
+	}
 	close(a.ready)
 	if !costly || a.plain.status != http.StatusOK || s.bytes+size > maxSharedBytes {
 		delete(s.answers, key)
@@ -135,66 +136,4 @@ func compress(plain reply) reply {
 	_, _ = w.Write(plain.body) // A bytes.Buffer never fails.
 	_ = w.Close()
 	return reply{status: plain.status, body: out.Bytes(), gzipped: true}
-}
-
-// A gate bounds how many questions of one kind are computed at once.
-type gate struct {
-	slots   chan struct{}
-	waiting atomic.Int64
-	// A question is refused if maxWaiting others wait, or once it has waited maxWait.
-	maxWaiting int64
-	maxWait    time.Duration
-	// maxRest bounds how long a slot stays idle after a question that others waited for.
-	// It rests as long as it worked, so a burst takes half a core a slot.
-	maxRest time.Duration
-	// memory is set if the questions need so much that they are refused while it is short.
-	memory func() platform.Memory
-}
-
-func newGate(slots, maxWaiting int, maxWait time.Duration) *gate {
-	return &gate{slots: make(chan struct{}, slots), maxWaiting: int64(maxWaiting), maxWait: maxWait}
-}
-
-var errBusy = api.Errorf(api.CodeOverloaded, "this node is busy with questions of this kind; ask again, or ask another node")
-
-var errShort = api.Errorf(api.CodeOverloaded, "this node is too short of memory for a question of this kind; ask about one service, or ask another node")
-
-// pass runs compute in a slot, or refuses.
-func (g *gate) pass(compute func() reply) reply {
-	if !g.enter() {
-		return refuse(errBusy)
-	}
-	defer g.leave(time.Now())
-	if g.memory != nil && g.memory().Short() {
-		return refuse(errShort)
-	}
-	return compute()
-}
-
-func (g *gate) leave(entered time.Time) {
-	if g.maxRest == 0 || g.waiting.Load() == 0 {
-		<-g.slots
-		return
-	}
-	time.AfterFunc(min(time.Since(entered), g.maxRest), func() { <-g.slots })
-}
-
-func (g *gate) enter() bool {
-	select {
-	case g.slots <- struct{}{}:
-		return true
-	default:
-	}
-	defer g.waiting.Add(-1)
-	if g.waiting.Add(1) > g.maxWaiting {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), g.maxWait)
-	defer cancel()
-	select {
-	case g.slots <- struct{}{}:
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

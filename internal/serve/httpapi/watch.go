@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
 	"net/url"
 	"slices"
@@ -18,7 +19,7 @@ const watchLightRange = 3 * time.Hour
 // scrapeEdges serves the callers of the services that the request names.
 func (s *server) scrapeEdges(w http.ResponseWriter, r *http.Request) {
 	callees, refusal := watchedBy(r.URL.RawQuery)
-	if refusal == nil && !s.scrapes.enter() {
+	if refusal == nil && !s.scrapes.enter(r.Context()) {
 		refusal = errBusy
 	}
 	if refusal != nil {
@@ -52,7 +53,7 @@ func (s *server) askConfirmed(callee string, from, to time.Time) (*api.EdgesAnsw
 	if to.Sub(from) > watchLightRange {
 		g = s.heavy
 	}
-	if !g.enter() {
+	if !g.enter(context.Background()) {
 		return nil, errBusy
 	}
 	defer g.leave(time.Now())

@@ -1,0 +1,58 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// 400 questions a second come to a gate that can compute 10. Half are one of three, and the rest all differ.
+func TestACrowdShutsOutNeitherItselfNorEverybodyElse(t *testing.T) {
+	const asked, work = 8000, 50 * time.Millisecond
+	for seed := range uint64(3) {
+		synctest.Test(t, func(t *testing.T) {
+			s, g, r := &shared{keepFor: shareFor, answers: map[string]*sharedAnswer{}}, newGate(1, 32, 2*time.Second), rand.New(rand.NewPCG(seed, 0))
+			g.maxRest, g.favoursCrowds = 100*time.Millisecond, true
+			var running, crowd, lone atomic.Int64
+			compute := func() reply {
+				if running.Add(1) > 1 {
+					t.Error("two questions have one slot")
+				}
+				defer running.Add(-1)
+				began := time.Now().Format(time.RFC3339Nano)
+				time.Sleep(work)
+				return reply{status: http.StatusOK, body: []byte(began)}
+			}
+			var askers sync.WaitGroup
+			for i := range asked {
+				key, answered := fmt.Sprint("lone ", i), &lone
+				if i%2 == 0 {
+					key, answered = fmt.Sprint("crowd ", r.IntN(3)), &crowd
+				}
+				askers.Go(func() {
+					at := time.Now()
+					a, _ := s.get(t.Context(), key, func(wanted context.Context) reply { return g.pass(wanted, compute) })
+					if a.plain.status != http.StatusOK {
+						return
+					}
+					answered.Add(1)
+					if began, _ := time.Parse(time.RFC3339Nano, string(a.plain.body)); at.Sub(began) > shareFor {
+						t.Errorf("an answer began %v before its question", at.Sub(began))
+					}
+				})
+				time.Sleep(time.Duration(r.IntN(5000)) * time.Microsecond)
+			}
+			askers.Wait()
+			time.Sleep(time.Second)
+			if crowd.Load() < asked/2*95/100 || lone.Load() < 50 || g.load() != 0 {
+				t.Errorf("seed %d: %d of the crowd's %d were answered, and %d others; %d are left", seed, crowd.Load(), asked/2, lone.Load(), g.load())
+			}
+		})
+	}
+}
