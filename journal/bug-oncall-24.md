@@ -10,6 +10,8 @@
 
 Rejections at a front were left out at first, since a front was thought to reject all calls or none. One machine's stale rules reject some. They now count if their target is certain (`TestAPartialOutageAmongQuietCallersShowsAtAFrontAndAtAProxy`). A proxy's refusals were already on its edges, in any window in which it relayed.
 
+A range of which under 5% failed still had no row for them, since rejections were dropped before they were weighed. One with recent failures is now kept until then (`TestALongRangeHidesNoPartialOutageAtAFront`).
+
 **Cost.** A pair with one stray among under 20 recent flows now needs its last 5 minutes, which the default range has already.
 
 **Test.** `TestGeneratedIncidentsAreToldAsTheyHappened` in `test/e2e`, which fails without the fix.

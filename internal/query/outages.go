@@ -17,7 +17,7 @@ func byTarget(found []failure) []failure {
 	groups, order := map[subject][]failure{}, []subject{}
 	for _, f := range found {
 		s := subjectOf(&f.Edge)
-		if !f.front || f.uncertain || f.brief {
+		if !f.front || f.uncertain || f.brief || f.diluted {
 			all = append(all, f)
 		} else if groups[s] = append(groups[s], f); len(groups[s]) == 1 {
 			order = append(order, s)

@@ -32,6 +32,8 @@ type rejection struct {
 	together sum
 	// uncertain is as in api.Failing. Undecided means that it is failing only if the calls were meant for one candidate and not another.
 	uncertain, undecided bool
+	// diluted means that only a few recent failures speak for it, so that it is listed only if they prove to be sustained.
+	diluted bool
 	// reached is as in api.Failing.
 	reached []hop.ServiceID
 	// unknown means that the caller has no confirmed way to a target, and only a proxy's relays show that it was meant for one.
@@ -288,7 +290,7 @@ func (x attemptIndex) failures(wanted map[rowKey]bool) (found []failure) {
 		for _, confirmed := range [...]bool{true, false} {
 			f := sumFailure(rows[key], confirmed)
 			f.among = failed[key].joined()
-			if atTargets := x.sum(&f, key, sought[key]); f.listed() {
+			if atTargets := x.sum(&f, key, sought[key]); f.listed() || f.diluted {
 				found, beside = append(found, f), append(beside, atTargets...)
 			}
 		}
@@ -389,10 +391,7 @@ func (x attemptIndex) sum(f *failure, key rowKey, all candidates) (beside []fail
 			f.among, least = c, sum.Recent.Flows
 		}
 	}
-	if len(listed) == 0 && isListed(f.Count, f.Recent) && x.r.hasTwinPorts(f) {
-		listed = routed
-	}
-	if f.brief = len(listed) == 0 && !f.uncertain && x.r.wasBriefOutage(f.Counts, x.along(&f.Edge, f.among).Counts); f.brief {
+	if len(listed) == 0 && x.listsAllTheSame(f) {
 		listed = routed
 	}
 	if len(listed) == 0 {
@@ -403,7 +402,7 @@ func (x attemptIndex) sum(f *failure, key rowKey, all candidates) (beside []fail
 	f.courses = slices.DeleteFunc(f.courses, func(c course) bool { return !c.isAmong(shown) })
 	total := x.along(&f.Edge, f.among)
 	f.along, f.together = total, sum{total.Count, total.Recent}
-	f.undecided = !f.brief && !isListed(total.Count, total.Recent)
+	f.undecided = !f.brief && !f.diluted && !isListed(total.Count, total.Recent)
 	f.uncertain = f.uncertain || f.undecided || f.among.unrouted
 	if f.uncertain {
 		f.reached = x.finder.reachedOf(f)
@@ -411,6 +410,17 @@ func (x attemptIndex) sum(f *failure, key rowKey, all candidates) (beside []fail
 	f.Flows, f.Recent.Flows = f.Failed, f.Recent.Failed
 	f.Add(served(total.Counts))
 	return f.atTargets()
+}
+
+// listsAllTheSame reports whether a rejection may have a row though none of its sums is failing. It sets brief and diluted.
+func (x attemptIndex) listsAllTheSame(f *failure) bool {
+	if isListed(f.Count, f.Recent) && x.r.hasTwinPorts(f) {
+		return true
+	}
+	sum := x.along(&f.Edge, f.among).Counts
+	f.brief = !f.uncertain && x.r.wasBriefOutage(f.Counts, sum)
+	f.diluted = !f.uncertain && !f.brief && f.atFront && f.Recent.Failed > 0 && isFailing(sum.Recent)
+	return f.brief || f.diluted
 }
 
 // atTargets returns the failures at a rejection's targets that are failing as part of its sum.

@@ -385,10 +385,11 @@ func (r chainRange) checkExport(c *chain) {
 	}
 }
 
-// checkMetrics wants a ratio for every outage at a chain's backends, and for no caller without recent failures.
-func (r chainRange) checkMetrics(c *chain) {
+// checkMetrics wants a ratio for every outage at a chain's backends, and for no caller without recent failures, unless none of its calls got through.
+func (r chainRange) checkMetrics(c *chain, truth *recompute.Map) {
 	for _, backend := range c.services[len(c.services)-4:][:3] {
 		var text []byte
+		asked := time.Now()
 		eventually(r.t, func() error {
 			if _, text = r.call("/metrics/edges?callee="+url.QueryEscape(backend), nil); !regexp.MustCompile(`(?m)^leasemap_watch_up.* 1$`).Match(text) {
 				return fmt.Errorf("the scrape is not whole: %s", text)
@@ -402,7 +403,7 @@ func (r chainRange) checkMetrics(c *chain) {
 			pages := strings.Contains(string(text), fmt.Sprintf("leasemap_edge_failing_ratio{callee=%q,caller=%q}", backend, caller))
 			if pages && !has(func(v recompute.Verdict) bool {
 				return v.Sum.Recent.Alarming() || r.goesOnAtFront(v) || v.Targets == nil && v.Sum.Recent.Failing() && v.Sum.All.Failing() && v.Sum.All.Failed > 1
-			}) ||
+			}) && !r.neverServed(truth, asked, caller, backend) ||
 				!pages && has(func(v recompute.Verdict) bool { return isOutage(v) && !v.Uncertain }) {
 				r.t.Errorf("that %s fails at %s is %v in the metrics", caller, backend, pages)
 			}
@@ -410,12 +411,24 @@ func (r chainRange) checkMetrics(c *chain) {
 	}
 }
 
+// neverServed reports whether all of a caller's flows for a backend failed, in the range of a scrape that was made since a time.
+func (r chainRange) neverServed(truth *recompute.Map, asked time.Time, caller, backend string) bool {
+	for at, now := asked.Truncate(recompute.WindowLength), time.Now(); at.Before(now); at = at.Add(recompute.WindowLength) {
+		if slices.ContainsFunc(truth.Verdicts(at.Add(-api.DefaultRange), r.to), func(v recompute.Verdict) bool {
+			return picks(v, caller, backend) && v.Row.All.Failed == v.Row.All.Flows
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
 func TestEveryViewOfGeneratedChainsHasTheRecomputedVerdicts(t *testing.T) {
 	t.Parallel()
 	c, h, truth := playChains(t, api.RoleFront, 0)
 	ranges := h.ranges(c, truth)
 	for _, chain := range h.chains {
-		ranges[0].checkMetrics(chain)
+		ranges[0].checkMetrics(chain, truth)
 	}
 	for _, r := range ranges {
 		rejections := len(slices.DeleteFunc(slices.Clone(r.verdicts), func(v recompute.Verdict) bool { return v.Targets == nil }))

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
@@ -388,5 +389,28 @@ func TestAPortToAServiceIsNotTakenForOneToItsFront(t *testing.T) {
 		if len(rows) != 1 || !slices.Equal(rows[0].Behind, []string{c.caller(i)}) {
 			t.Errorf("the outage of %s has %+v", c.caller(i), rows)
 		}
+	}
+}
+
+func TestALongRangeHidesNoPartialOutageAtAFront(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	c := &episode{layout: byFront, fault: someRefused, began: settledEnd - 280, ended: historyEnd, callers: 3, random: rand.New(rand.NewPCG(0, 0)), history: h, addresses: map[string]netip.Addr{}}
+	c.lease()
+	for n := range historyEnd / 5 {
+		for i := range c.callers {
+			c.call(float64(5*n), fmt.Sprint("caller", i), n)
+		}
+	}
+	cluster := h.play(t)
+	for _, from := range []float64{settledEnd - 300, 0} {
+		for _, question := range [][]string{{"callee", c.name("app")}, {"caller", c.caller(0)}, nil} {
+			if a := fresh[api.EdgesAnswer](cluster, "edges", h.at(from), h.at(settledEnd), question...); !inTrouble(a.Failures, c.caller(0)) {
+				t.Errorf("from %v, %v has %+v", from, question, a.Failing)
+			}
+		}
+	}
+	if a := fresh[api.EdgesAnswer](cluster, "edges", h.start, h.at(float64(c.began+10)), "callee", c.name("app")); len(a.Failing) > 0 {
+		t.Errorf("one rejection each gives %+v", a.Failing)
 	}
 }
