@@ -27,10 +27,20 @@ type point struct {
 // spellStart returns the first point of the latest spell in points, which are newest first. If that is
 // sure, no older point can move it.
 func spellStart(points []point) (first int, sure bool) {
-	points, sure = upToCalm(points)
-	first = oldestFailure(points)
-	if rise := riseIn(points); rise >= 0 && rise+1 < first && !isFailing(sumPoints(points[rise+1:])) {
-		return rise, sure
+	spell, sure := upToCalm(points)
+	first = oldestFailure(spell)
+	if rise := riseIn(spell); rise >= 0 && rise+1 < first && !isFailing(sumPoints(spell[rise+1:])) {
+		first = rise
+	}
+	// A failure inside the calm minute starts the spell only if the minute before it is not failing either.
+	for ; first >= 0; first = oldestFailure(spell[:first]) {
+		end, from := len(spell), points[first].from-history.Minute
+		for end < len(points) && points[end-1].from > from {
+			end++
+		}
+		if sure = sure && points[end-1].from <= from; !isFailing(sumPoints(points[first+1 : end])) {
+			break
+		}
 	}
 	return first, sure
 }
