@@ -12,4 +12,8 @@
 
 **Test.** `TestRefusalsForBodyMemoryAreAnOutage` in `internal/leases/control`, and `TestControlHearsOfABodyThatFoundNoRoom` in `internal/serve/httpapi`.
 
-**Since 0.5.1.** A tester showed that cost on 0.5.0: one sender's eight stalling uploads refused each other, and stopped all finality. A body that finds no room is now dropped for up to a second first. If it stalls, it would not have been stored anyway, and is no outage. Such a refusal takes up to 2 s longer. A share for each sender was rejected, since senders behind one proxy have one address. While stalled uploads keep sound ones out, windows still wait for those. The test is `TestABodyThatFindsNoRoomAndThenStallsIsNoCrowding`.
+**Since 0.5.1.** A tester showed that cost on 0.5.0: one sender's eight stalling uploads refused each other, and stopped all finality. A body that finds no room is now dropped for up to a second first. If it stalls, it would not have been stored anyway, and is no outage. Such a refusal takes up to 2 s longer. A share for each sender was rejected, since senders behind one proxy have one address. The test is `TestABodyThatFindsNoRoomAndThenStallsIsNoCrowding`.
+
+Four stalled uploads could still take all the room, so that a probe's usual batches were refused, and windows waited for them. Bodies over 4 MiB now leave a seventeenth of a room, which is that much larger: 12 MiB more on a node. The test is `TestLargeBodiesThatStallKeepNoUsualOneOut`.
+
+**Left.** Stalled uploads can keep out a sound one of over 4 MiB, and dozens of smaller ones any. Windows must then wait for it. Taking the room of the body that has stood still for longest was rejected, by reading: stallers that retry would take it from each other, so a sound one would get in only by chance. The script in `test/known` is expected to fail.

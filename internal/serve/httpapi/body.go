@@ -28,10 +28,12 @@ const (
 	// what net/http already spends on a connection's read buffer.
 	freeBytes = 4 << 10
 	// flowRoomBytes and leaseRoomBytes bound the bodies in flight: four of the
-	// largest flow bodies, and two of the largest lease bodies. Once the room is
-	// taken, further bodies get 429.
-	flowRoomBytes  = 4 * maxBodyBytes
-	leaseRoomBytes = 2 * maxBodyBytes
+	// largest flow bodies, and two of the largest lease bodies, and the part that those can't take.
+	// Once the room is taken, further bodies get 429.
+	flowRoomBytes  = 4 * maxBodyBytes / (usualShare - 1) * usualShare
+	leaseRoomBytes = flowRoomBytes / 2
+	// Bodies over usualBytes leave one part in usualShare of a room, so that a few which stall keep no usual one out.
+	usualBytes, usualShare = 4 << 20, 17
 	// growth is how much larger than the bytes received a buffer may be, so that
 	// room is paid for by sending and can't be reserved by a Content-Length.
 	growth = 8
@@ -50,7 +52,8 @@ var defaultPatience = patience{stall: 5 * time.Second, perByte: 10 * time.Micros
 
 // A room is the memory for one kind of request's bodies.
 type room struct {
-	bytes *semaphore.Weighted
+	// large is the part of bytes that bodies over usualBytes may hold.
+	bytes, large *semaphore.Weighted
 	// smallGzips is the memory for unpacking bodies that need no room.
 	smallGzips *semaphore.Weighted
 	maxBody    int
@@ -60,8 +63,10 @@ type room struct {
 }
 
 func newRoom(size int64, maxBody int, p patience) *room {
-	size = max(min(size, int64(maxBody)), int64(platform.ProcessMemory().Scale(int(size))))
-	return &room{semaphore.NewWeighted(size), semaphore.NewWeighted(smallGzipsMax * gzipBytes), maxBody, p, 0}
+	large := size - size/usualShare
+	large = max(min(large, int64(maxBody)), int64(platform.ProcessMemory().Scale(int(large))))
+	size = large + large/(usualShare-1)
+	return &room{semaphore.NewWeighted(size), semaphore.NewWeighted(large), semaphore.NewWeighted(smallGzipsMax * gzipBytes), maxBody, p, 0}
 }
 
 func (m *room) of(kind control.Crowding) *room {
@@ -74,6 +79,7 @@ type body struct {
 	data  []byte
 	room  *room
 	held  int64
+	large int64 // What it holds of the room's large part.
 	began time.Time
 }
 
@@ -85,8 +91,11 @@ func (b *body) release() {
 	if b.held > 0 {
 		b.room.bytes.Release(b.held)
 	}
+	if b.large > 0 {
+		b.room.large.Release(b.large)
+	}
 	recycle(b.data)
-	b.data, b.held = nil, 0
+	b.data, b.held, b.large = nil, 0, 0
 }
 
 // The first two sizes of a body's buffer hold a probe's usual batch, and are used again.
@@ -119,16 +128,22 @@ func recycle(buffer []byte) {
 
 // grow makes the buffer hold size bytes, if the room has them.
 func (b *body) grow(size int) bool {
-	if more := int64(size-freeBytes-1) - b.held; more > 0 {
-		if !b.room.bytes.TryAcquire(more) {
-			return false
-		}
-		b.held += more
+	need := int64(size - freeBytes - 1)
+	if size > usualBytes && !holdOf(b.room.large, &b.large, need) || !holdOf(b.room.bytes, &b.held, need) {
+		return false
 	}
 	old := b.data
 	b.data = append(newBuffer(size), old...)
 	recycle(old)
 	return true
+}
+
+// holdOf raises what is held of a pool to need, if the pool has that.
+func holdOf(pool *semaphore.Weighted, held *int64, need int64) bool {
+	if need > *held && pool.TryAcquire(need-*held) {
+		*held = need
+	}
+	return need <= *held
 }
 
 // read returns the request's body, without its gzip. The caller releases it.
