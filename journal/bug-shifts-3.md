@@ -10,4 +10,6 @@
 
 **Cost.** Copies are uneven while a disk is short. Zones still come first, so a copy waits if all nodes of the zone that it needs are full.
 
+**Why that wait stays.** With zone a's copy dead, each write is on zones b and c. A third copy in b would let b acknowledge writes alone, and its loss would then lose them. So the shorter wait would cost saved data. Status names the full node and the groups that lack a copy. The script in `test/known` is expected to fail.
+
 **Test.** `TestNoCopyWaitsForAFullDiskWhileAnotherHasRoom` in `internal/cluster/roster`.
