@@ -233,7 +233,7 @@ func TestWhoIsFailingNowDoesNotDependOnTheQuestion(t *testing.T) {
 		return callers
 	}
 	byEarlier := 0
-	for seed := range uint64(60) {
+	for seed := range uint64(90) {
 		// Up to three callers of forty fail, which is too few to show in their pool.
 		rates := append([]float64{0.15, 1, 8}, slices.Repeat([]float64{0.2, 3}, 20)...)
 		h := newHub(seed, rates[:3+40*(seed%6/5)], func(caller int) func(int) float64 {
@@ -263,8 +263,8 @@ func TestWhoIsFailingNowDoesNotDependOnTheQuestion(t *testing.T) {
 			}
 		}
 	}
-	if byEarlier == 0 {
-		t.Fatal("no verdict needed the earlier flows")
+	if byEarlier < 5 {
+		t.Fatalf("only %d verdicts needed the earlier flows", byEarlier)
 	}
 }
 

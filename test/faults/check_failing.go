@@ -140,7 +140,19 @@ func (p *pairing) hadOutage(r row, starts []time.Time) bool {
 		return false
 	}
 	during, after := p.trials(from, to), p.trials(to, len(starts))
-	return during.failed >= recentFailures && during.sigmas(mostUsual) >= 3 && !fails(int(after.failed), int(after.flows))
+	return p.hasOutageIn(from, to) && during.sigmas(mostUsual) >= 3 && !fails(int(after.failed), int(after.flows))
+}
+
+// hasOutageIn reports whether a stretch of some windows has enough failures, beyond chance. The others may be its milder start.
+func (s course) hasOutageIn(from, to int) bool {
+	for ; from < to; from++ {
+		for end := to; end > from; end-- {
+			if worst := s.trials(from, end); worst.failed >= recentFailures && worst.beyond(mostUsual) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // pairings gathers the pairs that a final answer may list.
@@ -349,5 +361,5 @@ func (r row) beliesItsCounts(summed bool) bool {
 	over := !lately && (!summed || r.RecentFailed == 0) && all.beyond(mostUsual) && recent.sigmas(all.failed/(all.flows+1)) <= -3
 	calledOver := !r.Ongoing && !r.Inconclusive
 	return sureNow && !r.Ongoing || (r.Ongoing || over) && r.Inconclusive || calledOver && (lately || r.Failed == r.Flows && all.beyond(mostUsual)) ||
-		!summed && !r.failsNow() && (r.Ongoing && !lately || !r.Ongoing && !fails(r.Failed, r.Flows) && !r.Brief)
+		!summed && !r.failsNow() && (r.Ongoing && !lately || !r.Ongoing && !fails(r.Failed, r.Flows) && (!r.Brief || r.Failed < recentFailures))
 }

@@ -20,7 +20,11 @@ func (s *scenario) stir(rng *rand.Rand) {
 	case 0, 1:
 		s.states(source, recent)
 	case 2, 3:
-		s.insist(api.LeaseRequest{Source: source, Now: at(recent), Last: rng.IntN(4) == 0, Events: acquired(recent-rng.IntN(400), source)})
+		if req := (api.LeaseRequest{Source: source, Now: at(recent), Last: rng.IntN(4) == 0, Events: acquired(recent-rng.IntN(400), source)}); req.Last {
+			s.insist(req)
+		} else {
+			s.send(req)
+		}
 	case 4:
 		_ = s.tryChange([]api.SourceAction{api.Declare, api.Retire, api.Retire}[rng.IntN(3)], source)
 	case 5, 6, 7:

@@ -196,7 +196,7 @@ func playFleet(t *testing.T, seed uint64) *fleetRun {
 
 func TestTheOwnerIsTheTrueOneOrNobodyAndEqualsARecomputation(t *testing.T) {
 	var named, all int
-	for seed := range uint64(40) {
+	for seed := range uint64(60) {
 		r, m := playFleet(t, seed), recompute.New()
 		for _, tell := range r.taken {
 			tell(m)
