@@ -114,13 +114,14 @@ func (s *state) heldFrom(since hop.Time) hop.Time {
 }
 
 // hasHeardExpected reports whether the run of the latest announcement has reported. One that began well
-// before that is its predecessor, unless it has gone on for a whole silence period since.
+// before that, or was heard before it, is its predecessor, unless it has gone on for a whole silence period since.
 func (s *state) hasHeardExpected(src *source) bool {
 	due := src.ExpectedSince
 	unnamed := src.reached() >= due && !slices.ContainsFunc(src.Runs, func(r run) bool { return r.Watch.watched().To >= src.reached() })
 	return unnamed || slices.ContainsFunc(src.Runs, func(r run) bool {
 		reach := r.Watch.watched().To
-		return reach >= due && (r.began() >= due.Add(-startsEarly) || reach >= due.Add(s.Settings.Silence))
+		heardBefore := r.Heard.FirstOn != 0 && r.Heard.FirstOn < due.Add(-time.Second-s.Settings.ClockTolerance) // The time may be rounded.
+		return reach >= due && (r.began() >= due.Add(-startsEarly) && !heardBefore || reach >= due.Add(s.Settings.Silence))
 	})
 }
 

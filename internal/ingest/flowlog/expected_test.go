@@ -192,3 +192,17 @@ func TestRepeatingEveryAnnouncementHoldsNoWindowForGood(t *testing.T) {
 		t.Errorf("at %d it is closed before %d", c.clock, (c.Closed-at(0))/1e9)
 	}
 }
+
+func TestARunThatWasHeardBeforeAnAnnouncedTimeIsThePredecessor(t *testing.T) {
+	for age := 4; age < 15; age++ {
+		c := newIncident(t, 0)
+		began := c.clock
+		c.play(request{run: "old", since: began, states: began})
+		c.pass(age, false)
+		c.announce(began + age)
+		c.play(request{run: "old", since: began, states: c.clock, last: true})
+		c.pass(60, false)
+		c.closeAll(10)
+		c.send(request{run: "new", seq: 1, since: began + age}.header(), saved, began+age+10)
+	}
+}

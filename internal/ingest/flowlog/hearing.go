@@ -78,7 +78,7 @@ func (s *state) owing(src *source, within time.Duration, owes func(*run) bool) i
 		compared, cloned := 0, false
 		for i := len(src.Runs) - 1; i >= 0 && len(src.Runs) > 1 && (compared < maxCompared || cloned); i-- {
 			r := &src.Runs[i]
-			if r.Watch.Ended || r.Heard.FirstOn == 0 || s.Uptime-r.Heard.AdvancedAt >= within {
+			if r.Watch.Ended && !r.broken() || r.Heard.FirstOn == 0 || s.Uptime-r.Heard.AdvancedAt >= within {
 				continue
 			}
 			if compared++; compared <= maxCompared {
@@ -102,7 +102,7 @@ func (s *source) mayGoOn(r *run) bool {
 	placed := func(other, own int) bool {
 		return s.Runs[other].Watch.Ended && s.follows(other, own) && !s.maySucceed(own, other)
 	}
-	return s.State == api.SourceEnded && s.anyRun(r, unplaced) && !s.anyRun(r, placed)
+	return s.State == api.SourceEnded && !r.Watch.Ended && s.anyRun(r, unplaced) && !s.anyRun(r, placed)
 }
 
 // hasNamesake reports whether another run has got past a time, and was at work together with r, as on a cloned
@@ -120,7 +120,7 @@ func (s *state) hasNamesake(src *source, r *run, past hop.Time) bool {
 // noteNamesakes marks the windows that close without a run that has a namesake. No operator can retire
 // a run, so that ends after the mass silence period.
 func (s *state) noteNamesakes(src *source, closing progress.Span) {
-	behind := func(r *run) bool { return s.hasNamesake(src, r, r.Watch.vouched().To) }
+	behind := func(r *run) bool { return !r.Watch.Ended && s.hasNamesake(src, r, r.Watch.vouched().To) }
 	for r := range s.owing(src, s.Settings.Silence+s.Settings.MassSilence, behind) {
 		if from := s.progressOfRun(r); from < closing.To {
 			s.note(control.NewNotice(control.SourcesSilent, "", progress.Span{From: max(from, closing.From), To: closing.To}))

@@ -88,3 +88,29 @@ func TestTheFirstOfManyNamesakesHoldsItsWindows(t *testing.T) {
 		t.Errorf("windows close before %d", (c.Closed-at(0))/1e9)
 	}
 }
+
+func TestALossReachesBackToItsOwnRunsProgress(t *testing.T) {
+	c := newIncident(t, 0)
+	c.play(request{run: "old", seq: 1, since: 900, flows: []int{901}, states: 910}, request{run: "new", seq: 1, since: 946, flows: []int{947}, states: 948})
+	overtaken := request{run: "old", seq: 2, since: 900, states: 946, last: true}.header()
+	overtaken.Lost = 500
+	c.send(overtaken, saved, 945)
+	if !c.Notices.Cover(control.NewNotice(control.FlowsLost, "a", progress.Span{From: at(910), To: at(946)})) {
+		t.Errorf("the notices are %s", describe(c.Notices))
+	}
+}
+
+func TestANamesakesLastWaitsForItsMissingSeq(t *testing.T) {
+	c := newIncident(t, 0)
+	for seq := range uint64(5) {
+		c.pass(2, false)
+		c.play(request{run: "x", seq: seq + 1, flows: []int{c.clock}, states: c.clock}, request{run: "y", states: c.clock})
+	}
+	c.play(request{run: "x", seq: 7, flows: []int{1011}, states: 1010, last: true})
+	for range 5 {
+		c.play(request{run: "y", states: c.clock})
+		c.closeAll(10)
+	}
+	c.send(request{run: "x", seq: 6, states: 1010}.header(), saved, 1011)
+	c.closeTo(1040, 1040)
+}

@@ -78,9 +78,9 @@ func (r *run) vacate(b *wire.Batch) {
 	}
 }
 
-// isNew reports whether a batch is the first under its seq, or the first with flows under a vacant one.
+// isNew reports whether a batch is the first under its seq, or the first with flows or a loss under a vacant one.
 func (r *run) isNew(b *wire.Batch) bool {
-	return !r.Stored.has(b.Seq) || b.Flows > 0 && r.Vacant.find(b.Seq) >= 0
+	return !r.Stored.has(b.Seq) || (b.Flows > 0 || b.Lost > 0) && r.Vacant.find(b.Seq) >= 0
 }
 
 // pageSeqs makes a batch cost under 5 bytes. An hour of 20,000 batches a second,
@@ -237,7 +237,7 @@ func (r *run) store(b *wire.Batch, sum uint32, f fate, doubtful progress.Span, n
 	} else {
 		r.Stored = r.Stored.with(stretch{First: b.Seq, Last: b.Seq, Latest: latest, StoredAt: now, AwaitedAt: now, Doubtful: doubtful})
 	}
-	if len(r.Vacant) > 0 && b.Flows > 0 {
+	if len(r.Vacant) > 0 && (b.Flows > 0 || b.Lost > 0) {
 		r.Vacant = r.Vacant.without(b.Seq)
 	}
 	if f.verdict == late {

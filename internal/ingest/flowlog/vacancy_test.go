@@ -26,3 +26,13 @@ func TestABatchThatWasGivenUpBringsBackNoSource(t *testing.T) {
 		c.wantState(api.SourceActive)
 	}
 }
+
+func TestALossIsNotedOnceUnderASeqThatWasGivenUp(t *testing.T) {
+	c := newIncident(t, 0)
+	c.play(request{run: "x", seq: 1, flows: []int{105}}, request{run: "x", seq: 2})
+	report := request{run: "x", seq: 2, states: 130}.header()
+	report.Lost = 500
+	if c.send(report, saved); c.apply(report).isNew() || len(c.Notices) != 1 || c.Notices[0].Lost != 500 {
+		t.Errorf("the notices are %+v", c.Notices)
+	}
+}
