@@ -11,3 +11,5 @@
 **Cost.** A stray drop fails a window in which the capture has nothing from the callee. Packets that both ends send, and that are each dropped only on the other's node, still look good.
 
 **Test.** `TestDroppedTrafficAndLoneResetsAreNoGoodCalls` in `internal/tools/records`, which fails without the fix.
+
+**reels-2.** A tester of the fix found that a dropped FIN or reset still made a good flow. They are now judged as other segments are, in the same test.

@@ -13,3 +13,5 @@
 **Cost.** A capture that begins between a SYN and its refusal has no flow for that call, which the capture before it has.
 
 **Test.** `TestDroppedTrafficAndLoneResetsAreNoGoodCalls` in `internal/tools/records`.
+
+**reels-3.** A tester found that a capture with a lone reset, which 0.5.0 had imported, is not known again. The changelog's step for captures covers that.

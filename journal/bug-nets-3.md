@@ -6,8 +6,10 @@
 
 **Cause.** Captures that share no window were read apart.
 
-**Fix.** They are also read as one if the later goes on with a connection of the earlier, with another pod at an end.
+**Fix.** Each group of captures passes its connections' last pods on to the next.
 
-**Cost.** The next group of captures is always in memory beside the current one. A connection that is idle through a whole capture is not followed, and nor is one across two commands.
+**A first attempt** read such captures as one. A tester found, as reels-1, that the time between them then passed for watched, and that a node which one lacked lost its notice.
+
+**Cost.** About 100 bytes for each connection of a group. A capture with such strays has other flows alone, so it needs `--skip-covered` if it was imported in other company, and then gets a needless `flows_lost`. A connection that is idle through a whole capture is not followed, and nor is one across two commands.
 
 **Test.** `TestANextTenantIsKnownAcrossACutAtAWindowsEdge` in `internal/tools/records`, which fails without the fix.

@@ -11,3 +11,5 @@
 **Cost.** Such a file must be rewritten with the other's precision, or cut. The tester's script does not allow for a refusal, and so times out.
 
 **Test.** `TestExportsOfTwoPrecisionsThatShareASecondAreRefused` in `internal/tools/importer`, which fails without the fix.
+
+**reels-4.** A tester of the fix found that in the other order, the rest of the shared second was skipped in silence. That is refused too, in the same test.

@@ -252,5 +252,8 @@ func TestExportsOfTwoPrecisionsThatShareASecondAreRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	mustImport(t, cluster, export(10, 20, ".4"))
+	if _, err := importWith(t, cluster, Options{SkipCovered: true, Patience: time.Minute}, export(15, 30, "")); err == nil || !strings.Contains(err.Error(), "one precision") {
+		t.Errorf("with whole seconds last, got %v", err)
+	}
 	wantAllEnded(t, cluster, 20)
 }

@@ -320,10 +320,10 @@ func (p *planner) skip(c *piece, covered span, others []*api.Import) error {
 			lost, known = lost-other.Flows, span{min(known.first, o.first), max(known.last, o.last)}
 		}
 	}
+	if latest != nil && mayBeRounded(c, latest) && !c.Last.Before(latest.Last.Truncate(time.Second)) {
+		return fmt.Errorf("%s has the last second of %s, and one's times may be rounded, so %w; give both files times of one precision", c.file.Name, title(latest), errMayRepeat)
+	}
 	if latest != nil && times.last > known.last {
-		if c.file.LastSeen == 0 {
-			return fmt.Errorf("%s goes on in the last second of %s, whose times may be rounded, and %w; give both files times of one precision", c.file.Name, title(latest), errMayRepeat)
-		}
 		return fmt.Errorf("%s goes on in the last window of %s, and %w; give that capture to this command too", c.file.Name, title(latest), errMayRepeat)
 	}
 	mark := func(when bool, s span, lost int) {
@@ -377,7 +377,7 @@ func (p *planner) covering(c *piece) (others []*api.Import, covered []span) {
 				times.last = windowOf(times.last).last
 			}
 			times.first = windowStart(times.first)
-		} else if hasWholeSeconds(other) != hasWholeSeconds(&c.Import) { // One file may have cut short the times of the other's calls.
+		} else if mayBeRounded(c, other) {
 			times = span{other.First.Truncate(time.Second).UnixNano(), other.Last.Truncate(time.Second).Add(time.Second - 1).UnixNano()}
 		}
 		others, covered = append(others, other), append(covered, times)
@@ -385,8 +385,10 @@ func (p *planner) covering(c *piece) (others []*api.Import, covered []span) {
 	return others, merged(covered, func(last int64) int64 { return last })
 }
 
-func hasWholeSeconds(i *api.Import) bool {
-	return i.First.Nanosecond() == 0 && i.Last.Nanosecond() == 0
+// mayBeRounded reports whether only one of a log and an import begins and ends on whole seconds.
+func mayBeRounded(c *piece, other *api.Import) bool {
+	whole := func(first, last time.Time) bool { return first.Nanosecond() == 0 && last.Nanosecond() == 0 }
+	return c.file.LastSeen == 0 && whole(records.FlowSpan(c.file)) != whole(other.First, other.Last)
 }
 
 func errCovered(c *piece, other *api.Import) error {

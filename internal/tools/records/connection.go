@@ -78,7 +78,7 @@ const (
 	sawDenied            // The proxy's policy turned one down.
 	sawDelivery          // It reached a pod with the addresses that it has here.
 	sawClose             // A FIN.
-	sawLostSegment       // Traffic was dropped.
+	sawLostSegment       // A segment with no SYN was dropped.
 )
 
 // A connectionKey is a flow with no time, from the lesser end to the greater.
@@ -108,6 +108,8 @@ type connection struct {
 	identities [2]identity
 	// doubtful says that it may be another view of a pod's connection, so that its records are only witnesses.
 	doubtful bool
+	// formerPods are those that earlier captures of the command left at its ends.
+	formerPods [2]uint32
 }
 
 // activity is a connection's events in one window.
@@ -164,6 +166,7 @@ func (c *connection) merge(other *connection) {
 	}
 	c.answered, c.atService = c.answered || other.answered, c.atService || other.atService
 	c.served, c.plain = c.served || other.served, c.plain || other.plain
+	c.formerPods = cmp.Or(c.formerPods, other.formerPods)
 	for i := range c.ends {
 		c.identities[i] = c.identities[i].merge(other.identities[i])
 		if c.ends[i] = max(c.ends[i], other.ends[i]); slices.Compare(other.masks[i][:], c.masks[i][:]) > 0 {

@@ -221,6 +221,9 @@ func (p *parser) addHubbleFlow(f *hubbleFlow) error {
 		fromService := f.SourceService.Name != "" && f.Source.Pod == ""
 		evidence, reply := f.direction(ports)
 		seen := packet{Flow: flow, protocol: protocol, evidence: evidence, reply: reply, signs: f.signs(protocol, ports, reply) | f.passage(), atService: toService || fromService}
+		if protocol == tcp && f.dropped() && f.L7 == nil && !ports.Flags.SYN {
+			seen.signs |= sawLostSegment
+		}
 		seen.unserved, seen.ends, seen.reporter = toService && f.dropped(), [2]endKind{f.Source.kind(), f.Destination.kind()}, unique.Make(f.Node)
 		seen.pods = [2]uint32{f.Source.podHash(), f.Destination.podHash()}
 		seen.identities = [2]identity{f.Source.identity(), f.Destination.identity()}
@@ -311,8 +314,6 @@ func (f *hubbleFlow) signs(protocol uint8, ports *hubblePorts, reply bool) signs
 		return sawAnswer
 	case flags.FIN:
 		return sawTraffic | sawClose
-	case protocol == tcp && dropped && f.L7 == nil:
-		return sawTraffic | sawLostSegment
 	}
 	return sawTraffic
 }

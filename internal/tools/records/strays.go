@@ -16,7 +16,7 @@ func (c *capture) dropStrays() {
 		if key.protocol != tcp {
 			continue
 		}
-		var pods [2]uint32 // The last that the kept windows named.
+		pods := conn.formerPods // The last that the kept windows named.
 		kept, closed := conn.windows[:0], false
 		for _, a := range conn.windows {
 			closed = a.signs&sawClose != 0 || closed && !a.showsOpen()
@@ -51,26 +51,25 @@ func (a activity) podsAfter(pods [2]uint32) [2]uint32 {
 	return [2]uint32{cmp.Or(a.pods[0], pods[0]), cmp.Or(a.pods[1], pods[1])}
 }
 
-// hasStraysIn reports whether a later capture goes on with one of c's connections, with another pod at an end.
-func (c *capture) hasStraysIn(later *capture) bool {
-	for key, conn := range c.connections {
-		next := later.connections[key]
-		if next == nil || key.protocol != tcp {
-			continue
-		}
-		var pods [2]uint32
-		for _, a := range conn.windows {
-			if _, lost := a.lostBy(pods); !lost {
-				pods = a.podsAfter(pods)
+// lastPods has the pods that a group of captures left at the ends of its connections.
+type lastPods map[connectionKey][2]uint32
+
+// passTo tells them to the next group, and returns those that it leaves. Joining the groups would pass the time between them for watched.
+func (last lastPods) passTo(group []shelved) lastPods {
+	next := lastPods{}
+	for _, s := range group {
+		for key, conn := range s.capture.connections {
+			conn.formerPods = last[key]
+			pods := cmp.Or(next[key], last[key])
+			for _, a := range conn.windows {
+				if _, lost := a.lostBy(pods); !lost {
+					pods = a.podsAfter(pods)
+				}
 			}
-		}
-		for i := 0; i < len(next.windows) && !next.windows[i].showsOpen(); i++ {
-			if next.windows[i].changes(pods) {
-				return true
-			}
+			next[key] = pods
 		}
 	}
-	return false
+	return next
 }
 
 // showsOpen reports whether a window has a handshake, or traffic from both ends.
@@ -87,7 +86,7 @@ func (a activity) changes(pods [2]uint32) bool {
 // A call's refusal may be seen on the other side of a NAT, so this comes after folding.
 func (c *connection) shown() []activity {
 	rest := c.windows
-	for len(rest) > 0 && rest[0].signs&^(sawDelivery|sawProxy) == sawRefusal {
+	for len(rest) > 0 && rest[0].signs&^(sawDelivery|sawProxy|sawLostSegment|sawDenied) == sawRefusal {
 		rest = rest[1:]
 	}
 	return rest

@@ -128,6 +128,8 @@ func TestDroppedTrafficAndLoneResetsAreNoGoodCalls(t *testing.T) {
 		"on the callee's node":       {[]string{from(45, "ACK"), dropped(from(45, "ACK"))}, ", 45 10.0.0.2!"},
 		"while the callee pushes":    {[]string{back(45, "ACK"), dropped(from(45, "ACK"))}, ", 45 10.0.0.2!"},
 		"both ways":                  {[]string{dropped(back(45, "ACK")), dropped(from(45, "ACK"))}, ", 45 10.0.0.2!"},
+		"and then its FIN":           {[]string{dropped(from(45, "ACK")), dropped(from(55, "FIN", "ACK"))}, ", 45 10.0.0.2!"},
+		"and then its reset":         {[]string{dropped(from(45, "ACK")), dropped(from(55, "RST", "ACK"))}, ", 45 10.0.0.2!, 55 10.0.0.2!"},
 		"one of many":                {[]string{dropped(from(45, "ACK")), from(46, "ACK"), back(46, "ACK")}, ", 45 10.0.0.2"},
 		"a keepalive to a gone pod":  {[]string{dropped(back(45, "ACK"))}, ""},
 		"a reset answers a late SYN": {[]string{from(49, "SYN"), back(50, "RST", "ACK")}, ", 49 10.0.0.2!"},
@@ -144,8 +146,9 @@ func TestDroppedTrafficAndLoneResetsAreNoGoodCalls(t *testing.T) {
 func TestANextTenantIsKnownAcrossACutAtAWindowsEdge(t *testing.T) {
 	heir := side{server.address, "mail-5f6b"}
 	opened := hubbleEvent(1, client, server, call, "SYN") + hubbleEvent(1, server, client, reply, "SYN", "ACK") + hubbleEvent(2, client, server, call, "ACK")
-	want, _ := readingTogether(t, opened)
-	if got, _ := readingTogether(t, opened, hubbleEvent(45, client, heir, call, "ACK")+hubbleEvent(45, heir, client, reply, "RST")); got != want {
-		t.Errorf("got %s, want %s", got, want)
+	later := hubbleEvent(41, side{"10.0.0.1:50001", client.pod}, heir, call, "SYN")
+	want, apart := readingTogether(t, opened, later)
+	if got, ids := readingTogether(t, opened, later+hubbleEvent(45, client, heir, call, "ACK")+hubbleEvent(45, heir, client, reply, "RST")); got != want || fmt.Sprint(ids) != fmt.Sprint(apart) {
+		t.Errorf("got %s in %v, want %s in %v", got, ids, want, apart)
 	}
 }

@@ -9,14 +9,16 @@ import (
 )
 
 // finishCaptures makes one capture of those that reach into each other's windows, or go on with each
-// other's handshakes or strays. Several nodes report one connection, and each sees only a part of how it went.
+// other's handshakes. Several nodes report one connection, and each sees only a part of how it went.
 func finishCaptures(all []shelved, opts *Options) (failures []error) {
 	slices.SortStableFunc(all, func(a, b shelved) int { return cmp.Compare(a.first, b.first) })
+	var pods lastPods
 	for len(all) > 0 {
 		n, err := fetchGroup(all)
 		if err != nil {
 			return append(failures, err)
 		}
+		pods = pods.passTo(all[:n])
 		failures = append(failures, finishGroup(all[:n], opts))
 		clear(all[:n])
 		all = all[n:]
@@ -26,7 +28,7 @@ func finishCaptures(all []shelved, opts *Options) (failures []error) {
 
 // fetchGroup fetches the first so many captures, which are read as one. It may fetch the next group's too.
 func fetchGroup(all []shelved) (n int, err error) {
-	for open := (attempts{}); n < len(all); {
+	for open := (attempts{}); n == 0 || n < len(all) && open.reach(all[n].first); {
 		end := n
 		for last := all[n].first; end < len(all) && all[end].first/reportEvery <= last/reportEvery; end++ {
 			last = max(last, all[end].last)
@@ -34,10 +36,7 @@ func fetchGroup(all []shelved) (n int, err error) {
 				return 0, err
 			}
 		}
-		goesOn := func(next shelved) bool {
-			return open.goOnIn(next) || slices.ContainsFunc(all[:n], func(s shelved) bool { return s.capture.hasStraysIn(&next.capture) })
-		}
-		if n > 0 && !slices.ContainsFunc(all[n:end], goesOn) {
+		if n > 0 && !slices.ContainsFunc(all[n:end], open.goOnIn) {
 			break
 		}
 		for ; n < end; n++ {
