@@ -56,12 +56,14 @@ func reduceEndpoints(o runtime.Object) *endpoints {
 }
 
 // rostersOf dates each slice's addresses from below. A list can't, so the ledger keeps those times, and knows what a slice lacked.
-func rostersOf(all []*endpoints, listedAfter func(string, netip.Prefix) hop.Time) map[string]ledger.Roster {
+func rostersOf(all []*endpoints, recorded func(string, ledger.Address) ledger.Entry) map[string]ledger.Roster {
 	rosters := make(map[string]ledger.Roster, len(all))
 	for _, e := range all {
 		rosters[e.uid] = make(ledger.Roster, len(e.addresses))
 		for _, a := range e.addresses {
-			rosters[e.uid][a.Range] = max(e.created, e.added[a.Range], listedAfter(e.uid, a.Range))
+			entry := recorded(e.uid, a)
+			entry.After = max(entry.After, e.created, e.added[a.Range])
+			rosters[e.uid][a.Range] = entry
 		}
 	}
 	return rosters
@@ -81,16 +83,16 @@ type endpoint struct {
 	pod *ledger.Holder
 }
 
-// A lister is a Service, one of its slices, a time before which that did not have the address, and one by which it did.
+// A lister is a Service, one of its slices, and the roster of that.
 type lister struct {
 	service *service
 	*endpoints
-	written, writtenBy hop.Time
+	roster ledger.Roster
 }
 
-// means reports whether the slice can be meant for a pod. One that is older, or of the same second, may list a former tenant.
-func (l lister) means(pod *ledger.Holder) bool {
-	return pod == nil || pod.Created < l.written || slices.Contains(l.targets, pod.Workload)
+// means reports whether the slice can be meant for e's pod. One that is older, or of the same second, may list a former tenant.
+func (l lister) means(e *endpoint) bool {
+	return e.pod == nil || e.pod.Created < l.roster[e.Range].After || slices.Contains(l.targets, e.pod.Workload)
 }
 
 // addEndpoints gives each endpoint one owner: whoever in the fleet holds its address, or the one Service
@@ -110,8 +112,6 @@ func (f *fleet) addEndpoints(services []*service, holders map[*service]*ledger.H
 	routed := map[*service]bool{}
 	for _, e := range list {
 		for _, l := range e.listedBy {
-			front := holders[l.service].Front
-			front.Redirected = max(front.Redirected, l.writtenBy)
 			routed[l.service] = routed[l.service] || len(l.ports) > 0 && !e.shared && (e.owner != "" || len(e.claimedBy) > 1)
 		}
 	}
@@ -133,6 +133,9 @@ func (f *fleet) addEndpoints(services []*service, holders map[*service]*ledger.H
 		}
 		e.addRoutes(f.leads)
 	}
+	for _, e := range list {
+		e.dropFormerRoutes(f.leads, holders)
+	}
 }
 
 // standby returns a holder that may have e whenever its pod has not. The pod may have gone already, and be reported late.
@@ -142,23 +145,46 @@ func (e *endpoint) standby() *ledger.Holder {
 	return &ledger.Holder{Workload: name + "/listed", Owner: ledger.Owner{Service: name}, Addresses: addresses{possible}, Created: e.Written}
 }
 
-// addRoutes leads to e those ports of each Service that its slice names.
+// addRoutes leads to e those ports of each Service that its slice names. A dead pod's address looks
+// like an outside host's, so while it stays listed it also leads to the service that it last led to.
 func (e *endpoint) addRoutes(to leads) {
 	for _, l := range e.listedBy {
-		name, led := l.service.ownName(), false
-		if name == e.owner {
-			continue
-		}
-		for _, port := range l.service.ports {
-			if !e.shared && l.means(e.pod) && slices.Contains(l.ports, port.name) {
-				to.add(ledger.Listener{Service: name, Port: port.port}, e.owner)
-				led = true
-			}
-		}
-		if !led {
+		name, entry, ports := l.service.ownName(), l.roster[e.Range], l.namedPorts()
+		direct := name != e.owner && !e.shared && l.means(e) && len(ports) > 0
+		if direct && e.pod != nil {
+			entry.Led = e.owner
+			l.roster[e.Range] = entry
+		} else if !direct && name != e.owner {
 			to.addShared(name, e.owner)
 		}
+		for _, port := range ports {
+			from := ledger.Listener{Service: name, Port: port.port}
+			if direct {
+				to.add(from, e.owner)
+			}
+			if entry.Led != "" && entry.Led != api.Wildcard {
+				to.add(from, entry.Led)
+			}
+		}
 	}
+}
+
+// dropFormerRoutes has the ports that lead to e keep no route that is only on record. Only a port with no endpoints does.
+func (e *endpoint) dropFormerRoutes(to leads, holders map[*service]*ledger.Holder) {
+	for _, l := range e.listedBy {
+		for _, from := range holders[l.service].Front.Listeners {
+			listens := func(p servicePort) bool {
+				return from.Port == p.port || from.Service == everyNode && from.Port == p.nodePort
+			}
+			if len(to[from]) == 0 && l.roster[e.Range].Led != api.Wildcard && slices.ContainsFunc(l.namedPorts(), listens) {
+				delete(to, from)
+			}
+		}
+	}
+}
+
+func (l lister) namedPorts() []servicePort {
+	return slices.DeleteFunc(slices.Clone(l.service.ports), func(p servicePort) bool { return !slices.Contains(l.ports, p.name) })
 }
 
 // listEndpoints returns the endpoints of the Services that have no selector.
@@ -180,7 +206,7 @@ func listEndpoints(services []*service, all []*endpoints, rosters map[string]led
 					list, byAddress[a.Range] = append(list, e), e
 				}
 				e.Written = min(e.Written, a.Written)
-				e.listedBy = append(e.listedBy, lister{s, slice, rosters[slice.uid][a.Range], a.Written})
+				e.listedBy = append(e.listedBy, lister{s, slice, rosters[slice.uid]})
 			}
 			for i := 0; i < len(slice.outside) && s.leadsOutside; i++ {
 				e := byAddress[slice.outside[i].Range]

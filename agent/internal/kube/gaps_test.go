@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	corev1 "k8s.io/api/core/v1"
+	discoveryv1 "k8s.io/api/discovery/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 )
 
@@ -77,6 +78,42 @@ func TestEndpointThatCameAfterItsPodLeadsToItAcrossStops(t *testing.T) {
 				p.see(seconds)
 				p.wantBackends("ns/legacy.svc", 80, c.backend, seconds)
 			}
+		})
+	}
+}
+
+func TestPortLeadsToTheLastPodsOfTheEndpointsThatItLists(t *testing.T) {
+	const host = "172.20.0.9"
+	point := func(p *play, seconds float64, to ...string) {
+		p.see(seconds, newerThanPods(listing("ns", "legacy", to...))[1])
+	}
+	scrape := func(p *play) {
+		slice := madeAt(40, listing("ns", "legacy", three)[1].(*discoveryv1.EndpointSlice))
+		slice.UID, slice.Ports[0].Name = "metrics", new("metrics")
+		p.see(40, slice, podOf("exporter", three, runs(0)))
+	}
+	for name, c := range map[string]struct {
+		story   func(*play)
+		backend string
+	}{
+		"a move in two edits":           {func(p *play) { point(p, 30, one, host); point(p, 40, host) }, ""},
+		"another port gets an endpoint": {func(p *play) { p.remove("db"); point(p, 30); scrape(p) }, "ns/db"},
+		"and the dead one stays listed": {func(p *play) { p.remove("db"); scrape(p) }, "legacy.svc@" + one + " ns/db"},
+		"it is rewritten in a stop": {func(p *play) {
+			p.remove("db")
+			p.see(30)
+			p.stop()
+			p.objects["ns/legacy/slice"].(metav1.Object).SetManagedFields(nil)
+			p.start()
+		}, "ns/db"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPlay(t)
+			p.see(10, append(newerThanPods(listing("ns", "legacy", one)), madeAt(-2000, podOf("db", one, runs(0))))...)
+			p.see(20)
+			c.story(p)
+			p.see(50)
+			p.wantBackends("ns/legacy.svc", 80, c.backend, 50)
 		})
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -57,8 +56,8 @@ type Source struct {
 	unreachable map[string]bool
 	reserved    map[string]hop.Time
 	// recorded returns the owner that a holder has on record.
-	recorded    func(*ledger.Holder) (ledger.Owner, bool)
-	listedAfter func(string, netip.Prefix) hop.Time
+	recorded func(*ledger.Holder) (ledger.Owner, bool)
+	entry    func(string, ledger.Address) ledger.Entry
 }
 
 type follower interface {
@@ -143,7 +142,7 @@ func (s *Source) Run(ctx context.Context, cfg ledger.Config) error {
 }
 
 func (s *Source) recall(r ledger.Record) {
-	s.recorded, s.listedAfter, s.unreachable, s.reserved = r.Owner, r.ListedAfter, r.Unreachable, r.Reserved
+	s.recorded, s.entry, s.unreachable, s.reserved = r.Owner, r.Entry, r.Unreachable, r.Reserved
 }
 
 // snapshot's holders are good until its next call.
@@ -176,7 +175,7 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 	if f.Cursor = cursor; cilium.cursor != "" {
 		cursor[s.ciliumNodes.name] = cilium.cursor
 	}
-	f.Rosters = rostersOf(outside.objects, s.listedAfter)
+	f.Rosters = rostersOf(outside.objects, s.entry)
 	f.addServices(services.objects, outside.objects)
 	f.addPastServices(services, outside)
 	f.addRoutes()

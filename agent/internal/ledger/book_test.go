@@ -303,3 +303,15 @@ func BenchmarkRound(b *testing.B) {
 		round()
 	}
 }
+
+func TestProgressGoesOnAfterTheDelayIsRaised(t *testing.T) {
+	b := newBook()
+	b.update(Snapshot{Known: second(100), Taken: second(100)}, time.Second)
+	for _, known := range []float64{101, 102, 102} {
+		was, knew := b.Complete, b.Known
+		b.update(Snapshot{Known: second(known), Taken: second(102)}, time.Minute)
+		if b.Complete > was != (b.Known > knew) || b.Complete > mark(99.001) {
+			t.Errorf("at %v s, progress went from %v to %v", known, was, b.Complete)
+		}
+	}
+}

@@ -4,19 +4,33 @@ import (
 	"maps"
 	"net/netip"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// A Roster is a list of addresses that the scheduler does not date. It gives each a time before which it was not listed, or 0.
-type Roster map[netip.Prefix]hop.Time
+// A Roster is a list of addresses that the scheduler neither dates nor ties to their tenants.
+type Roster map[netip.Prefix]Entry
 
-// listedAfter returns a time before which a roster did not have an address that it has now, or 0.
-func (b *book) listedAfter(roster string, address netip.Prefix) hop.Time {
+// An Entry is what is known of one address of a Roster.
+type Entry struct {
+	// After is a time before which it was not listed, or 0.
+	After hop.Time `json:"after,omitempty"`
+	// Led is the service of the last member that it led to, if any. It is api.Wildcard if a book that kept no rosters may have known one.
+	Led string `json:"led,omitempty"`
+}
+
+// entry returns that of an address which a roster has now, and has had since written.
+func (b *book) entry(roster string, address netip.Prefix, written hop.Time) Entry {
 	had, seen := b.rosters[roster]
-	if after, ok := had[address]; ok || !seen {
-		return after
+	switch e, ok := had[address]; {
+	case ok:
+		return e
+	case seen:
+		return Entry{After: b.Known}
+	case len(b.rosters) == 0 && written.Add(Rounding) <= b.Known:
+		return Entry{Led: api.Wildcard}
 	}
-	return b.Known
+	return Entry{}
 }
 
 func (b *book) setRosters(rosters map[string]Roster) {

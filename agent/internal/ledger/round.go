@@ -73,8 +73,8 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 		if sure {
 			r.count(h, owner)
 		}
-		if h.Front != nil {
-			r.dropFormerRoutes(h.Front, sure)
+		if h.Front != nil && !sure {
+			r.dropRoutes(h.Front)
 		}
 		if h.Kept || sure && h.awaitsAddress() {
 			kept[h.Workload] = owner
@@ -103,7 +103,7 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 	r.setRoutes(r.wanted)
 	r.doubtUnrouted()
 	b.setStatuses(r.statuses, r.now)
-	b.Known, b.Complete = max(b.Known, hop.At(s.Known)), max(b.Complete, hop.At(s.Known.Add(-delay)))
+	b.advance(s.Known, delay)
 	b.Unplaced, b.Strays, b.Strayed = time.Duration(b.Known-b.firstUnplaced(s.Holders)), b.straysToSave(), b.hull()
 	b.setKept(kept)
 	b.setRosters(s.Rosters)
@@ -111,6 +111,14 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 	if b.Resolved = 0; s.Stale != nil {
 		b.Resolved = r.now
 	}
+}
+
+// advance has progress trail what is known by delay. After that was raised it still creeps on, since one that stood still would look stuck.
+func (b *book) advance(known time.Time, delay time.Duration) {
+	if hop.At(known) > b.Known && b.Complete != 0 {
+		b.Complete++
+	}
+	b.Known, b.Complete = max(b.Known, hop.At(known)), max(b.Complete, hop.At(known.Add(-delay)))
 }
 
 // bygone reports whether h ended unseen and undated, and so has nothing to claim unless it is known to have run of late.
@@ -136,12 +144,10 @@ func (r *round) end(t placed, until, latest hop.Time) {
 // after returns the end of the second that a scheduler's time stands for.
 func (r *round) after(at hop.Time) hop.Time { return min(at, r.now).Add(Rounding) }
 
-// dropFormerRoutes wants no route of a front whose owner is not sure, and none that is only on record of one that has a new endpoint.
-func (r *round) dropFormerRoutes(f *Front, sure bool) {
+// dropRoutes wants no route of a front.
+func (r *round) dropRoutes(f *Front) {
 	for _, l := range f.Listeners {
-		if !sure || f.Redirected > r.Known && r.wanted[l] == (Backend{}) {
-			delete(r.wanted, l)
-		}
+		delete(r.wanted, l)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"log/slog"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -67,7 +66,7 @@ func Run(ctx context.Context, cfg Config, look func() (Snapshot, error)) error {
 	if cfg.Recall != nil {
 		cfg.Recall(Record{
 			Owner:       func(h *Holder) (Owner, bool) { return s.book.recorded(h) },
-			ListedAfter: func(roster string, address netip.Prefix) hop.Time { return s.book.listedAfter(roster, address) },
+			Entry:       func(roster string, a Address) Entry { return s.book.entry(roster, a.Range, a.Written) },
 			Unreachable: s.book.unreachable(), Reserved: s.book.Reserved,
 		})
 	}

@@ -48,8 +48,8 @@ type Snapshot struct {
 type Record struct {
 	// Owner returns the one that a holder has on record. It may be called only while a snapshot is taken.
 	Owner func(*Holder) (Owner, bool)
-	// ListedAfter returns the time for an address in a Roster. It may be called only when Owner may.
-	ListedAfter func(roster string, address netip.Prefix) hop.Time
+	// Entry returns what is on record of an address in a Roster. It may be called only when Owner may.
+	Entry func(roster string, a Address) Entry
 	// Unreachable has the machines that had stopped reporting.
 	Unreachable map[string]bool
 	// Reserved is that of the last snapshot.
@@ -126,8 +126,6 @@ type Front struct {
 	Version, Selector uint64
 	// Backed is when the oldest of the holders that it selects was made.
 	Backed hop.Time
-	// Redirected is a time by which it last got a new endpoint. It keeps no route from before that.
-	Redirected hop.Time
 	// Listeners are its own. They keep their routes only while it keeps its Owner.
 	Listeners []Listener
 }
