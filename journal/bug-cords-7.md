@@ -10,6 +10,8 @@
 
 **Found on the way.** Any pair's two outages passed for one if the good calls between them were few. The worst stretch is now cut at a minute that is too good, beyond chance, to be part of it.
 
+A first version let each quiet route join an outage by its own few failures, so strays made victims. Those routes are now judged together (`TestQuietPortsArePartOfAnOutageOnlyIfTheyFailTogether`).
+
 **Cost.** Up to two more readings of series for a relay with several routes and failures. The recomputation no longer says which routes share a row. It holds each row to the exact sum of some routes, and each route's outage to one row.
 
 **Test.** `TestGeneratedOutagesOfOneRelaysPortsKeepTheirOwnTimesAndVictims` in `test/e2e`, which fails without the fix.

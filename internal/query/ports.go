@@ -165,53 +165,48 @@ func byOutage(whole []failure, routes []*failure) []failure {
 	var outages [][]*failure // The first of each had the most failures, and stands for its times.
 	var rest []*failure
 	slices.SortStableFunc(routes, func(f, g *failure) int { return cmp.Compare(g.Failed, f.Failed) })
-	for _, own := range [...]bool{true, false} {
-		for _, f := range routes {
-			if f.hadOutage() != own {
-				continue
-			}
-			switch i := slices.IndexFunc(outages, func(o []*failure) bool { return f.isPartOf(o[0]) }); {
-			case i >= 0:
-				outages[i] = append(outages[i], f)
-			case own:
-				outages = append(outages, []*failure{f})
-			case f.Failed > 0:
-				rest = append(rest, f)
-			}
+	add := func(f *failure) {
+		if i := slices.IndexFunc(outages, func(o []*failure) bool { return f.isPartOf(o[0]) }); i >= 0 {
+			outages[i] = append(outages[i], f)
+		} else if f.dated || mayBeListed(f.Count, f.Recent) {
+			outages = append(outages, []*failure{f})
+		}
+	}
+	for _, f := range routes {
+		if f.dated {
+			add(f)
+		} else {
+			rest = append(rest, f)
 		}
 	}
 	if outages == nil {
 		return whole
 	}
+	if rest != nil { // Quiet routes may show an outage only together. Picking those that had failures would make one of strays.
+		add(new(joinRoutes(rest)))
+	}
 	var found []failure
 	for _, o := range outages {
 		found = append(found, joinRoutes(o))
-	}
-	if rest != nil { // Quiet routes may show an outage only together.
-		if f := joinRoutes(rest); mayBeListed(f.Count, f.Recent) {
-			found = append(found, f)
-		}
 	}
 	return found
 }
 
 // isPartOf reports whether a route failed at the times of another's outage, as far as the gaps between its calls can show.
-// One with too few failures for an outage of its own must have had them then, and about as many as were due.
+// Routes with too few failures to be dated must have had them then, and about as many as were due.
 func (f *failure) isPartOf(o *failure) bool {
-	if f.Failed == 0 {
+	if f.Failed == 0 || isFailing(f.Recent) != isFailing(o.Recent) && f.Recent.Flows > 0 {
 		return false
 	}
 	spell, span := o.spell(), int64(f.Last+1-f.First)
 	near := func(a, b hop.Window) bool { return int64(max(a-b, b-a)) < int64(recentWindows)+span/f.Flows }
-	if f.hadOutage() {
-		// A route shows nothing of the time before its first call, or after its last.
-		return near(f.since, max(spell.from, f.First)) && near(f.spell().to, min(spell.to, f.Last+1)) && (isFailing(f.Recent) == isFailing(o.Recent) || f.Recent.Flows == 0)
+	switch {
+	case f.dated: // A route shows nothing of the time before its first call, or after its last.
+		return near(f.since, max(spell.from, f.First)) && near(f.spell().to, min(spell.to, f.Last+1))
+	case isFailing(f.Recent):
+		return 2*shareOf(f.Recent) >= shareOf(o.Recent)
 	}
-	during := int64(min(spell.to, f.Last+1) - max(spell.from, f.First))
-	if isFailing(f.Recent) {
-		return isFailing(o.Recent) && (2*f.Recent.Failed > f.Recent.Flows || 2*shareOf(f.Recent) >= shareOf(o.Recent))
-	}
-	return f.FirstFailed < spell.to && f.LastFailed >= spell.from && during > 0 && 2*shareOf(f.Count) >= shareOf(o.Count)
+	return spell.from-recentWindows <= f.FirstFailed && f.LastFailed < spell.to+recentWindows && 2*shareOf(f.Count) >= shareOf(o.Count)
 }
 
 // joinRoutes returns the failure of some routes together.

@@ -572,18 +572,13 @@ func (s *relaySearcher) keptUpWith(leg shard.Pair, before *legReading) (targets 
 // that stay may be health checks, which the middlebox answers itself. So those that outlasted it must have made a third of its calls, or
 // its relays must have matched the calls one for one, theirs too. With no route, any number may be to a port of the proxy's own.
 func (s *relaySearcher) isNeeded(leg shard.Pair, since hop.Window, before, after *legReading) bool {
-	then := map[hop.ServiceID]shard.Counts{}
-	for _, e := range after.edges {
-		sum := then[e.Pair.Caller()]
-		sum.Add(e.Counts)
-		then[e.Pair.Caller()] = sum
-	}
 	var theirs, others int64
-	for _, e := range slices.Concat(before.edges, before.fed) {
-		if s.goesOn(s.suspects[leg], e, since) || keptPace(e.Counts, then[e.Pair.Caller()]) {
-			theirs += e.Flows
+	then := sumByCaller(after.edges)
+	for caller, c := range sumByCaller(slices.Concat(before.edges, before.fed)) {
+		if s.goesOn(s.suspects[leg].callers[caller], c, since) || keptPace(c, then[caller]) {
+			theirs += c.Flows
 		} else {
-			others += e.Flows
+			others += c.Flows
 		}
 	}
 	relayed, all := sumRows(before.relays).Flows, theirs+others
@@ -595,10 +590,19 @@ func (s *relaySearcher) isNeeded(leg shard.Pair, since hop.Window, before, after
 	return matched || 3*theirs >= all && (leg.Callee() != shard.Any || 10*others < relayed)
 }
 
-// goesOn reports whether the caller of an earlier edge has called lately, and since a stop. One window of a busy caller may only close its connections.
-func (s *relaySearcher) goesOn(u *suspect, before *shard.Edge, since hop.Window) bool {
-	called := u.callers[before.Pair.Caller()]
-	return s.countSince(called, max(since, s.final-2*minUnrelayed)) > 0 && (s.countSince(called, since) > 1 || 2*countWindows(before.Counts) < hop.WindowSetSpan)
+func sumByCaller(edges []*shard.Edge) map[hop.ServiceID]shard.Counts {
+	sums := map[hop.ServiceID]shard.Counts{}
+	for _, e := range edges {
+		sum := sums[e.Pair.Caller()]
+		sum.Add(e.Counts)
+		sums[e.Pair.Caller()] = sum
+	}
+	return sums
+}
+
+// goesOn reports whether one of a suspect's callers has called lately, and since a stop. One window of a busy caller may only close its connections.
+func (s *relaySearcher) goesOn(called uint32, before shard.Counts, since hop.Window) bool {
+	return s.countSince(called, max(since, s.final-2*minUnrelayed)) > 0 && (s.countSince(called, since) > 1 || 2*countWindows(before) < hop.WindowSetSpan)
 }
 
 func countWindows(c shard.Counts) int64 { return int64(bits.OnesCount32(uint32(c.Windows[0]))) }

@@ -188,3 +188,10 @@ func TestOldHistoryOfMiddleboxesEndsNoOutageAndMakesNoAnswerPartial(t *testing.T
 		t.Errorf("a range before history has %v", a.Warnings)
 	}
 }
+
+func TestAJobThatClosesItsConnectionsToAProxyWithLookupsIsNotStranded(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	c := h.addAging(5499)
+	h.judge(t, func(_ int, v *verdicts) { c.check(v) })
+}

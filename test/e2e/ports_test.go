@@ -255,3 +255,30 @@ func TestOnlyCallersThatARouteOrTheRelaysTieToAProxysBackendAreSurelyInItsRadius
 		}
 	}
 }
+
+func TestQuietPortsArePartOfAnOutageOnlyIfTheyFailTogether(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	const quiet = 100
+	for seed, whole := range []bool{false, true} {
+		c := &episode{seed: uint64(seed), callers: 1 + quiet, history: h, addresses: map[string]netip.Addr{}}
+		c.lease()
+		for i := range c.callers {
+			p := sharedPort{fmt.Sprint("caller", i), fmt.Sprint("backend", i), 30, [][2]int{{settledEnd - 50, historyEnd}}}
+			if i == 0 {
+				p.period = 1
+			} else if stray := settledEnd - 30*(1+i%50); !whole {
+				p.outages = [][2]int{{stray, stray + 30}}
+			}
+			p.play(c, uint16(80+i), rand.New(rand.NewPCG(0, 0)))
+		}
+		h.incidents = append(h.incidents, c)
+	}
+	cluster := h.play(t)
+	for i, c := range h.incidents {
+		rows := fresh[api.EdgesAnswer](cluster, "edges", h.at(settledEnd-300), h.at(settledEnd), "callee", c.name("gw1")).Failing
+		if len(rows) != 1 || !rows[0].Ongoing || rows[0].TotalBehind != 1+i*quiet {
+			t.Errorf("%d callers are hit, and the rows are %.600s", 1+i*quiet, fmt.Sprintf("%+v", rows))
+		}
+	}
+}

@@ -157,19 +157,22 @@ func routesOf(relay *flowSet, sets []*flowSet) (all []Shares) {
 // HadOutage reports whether the range, or its last 30 s, is failing beyond chance.
 func (s Shares) HadOutage() bool { return s.All.beyondChance() || s.Recent.beyondChance() }
 
-// Parts returns a verdict for each set of v's Routes that all had failures. Its own Routes are those that are left.
+// Parts returns a verdict for each set of v's Routes that has all or none of those with no failure. Its own Routes are those that are left.
 func (v Verdict) Parts() (parts []Verdict) {
 	for set := 1; set < 1<<len(v.Routes); set++ {
-		part, failed := v, true
+		part, well := v, map[bool]bool{}
 		part.Row, part.Routes = Shares{}, nil
 		for i, route := range v.Routes {
+			if route.All.Failed == 0 {
+				well[set>>i&1 == 0] = true
+			}
 			if set>>i&1 == 0 {
 				part.Routes = append(part.Routes, route)
 			} else {
-				part.Row, failed = part.Row.plus(route), failed && route.All.Failed > 0
+				part.Row = part.Row.plus(route)
 			}
 		}
-		if part.Sum = part.Row; failed {
+		if part.Sum = part.Row; len(well) < 2 {
 			parts = append(parts, part)
 		}
 	}
