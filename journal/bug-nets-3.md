@@ -8,7 +8,7 @@
 
 **Fix.** Each group of captures passes its connections' last pods on to the next.
 
-**A first attempt** read such captures as one. A tester found, as reels-1, that the time between them then passed for watched, and that a node which one lacked lost its notice.
+**A first attempt** read such captures as one. A tester found, as reels-1 and reels-2, that it took ten times the memory, that the time between them then passed for watched, and that a node which one lacked lost its notice.
 
 **Cost.** About 100 bytes for each connection of a group. A capture with such strays has other flows alone, so it needs `--skip-covered` if it was imported in other company, and then gets a needless `flows_lost`. A connection that is idle through a whole capture is not followed, and nor is one across two commands.
 
