@@ -161,7 +161,7 @@ type leaseRun struct {
 // hasLivedOn reports whether a request's clock allows that the run outlived its refusal, since delays alone can set arrivals apart.
 // A retry with its clock unchanged shows nothing either way, and must get through in the end.
 func (r leaseRun) hasLivedOn(clock hop.Time) bool {
-	return clock >= r.FirstClock.Add(provenAfter) || time.Duration(clock-r.LastClock).Abs() <= readingJitter
+	return clock >= r.FirstClock.Add(provenAfter) || min(time.Duration(clock-r.FirstClock).Abs(), time.Duration(clock-r.LastClock).Abs()) <= readingJitter
 }
 
 // readingJitter is how far apart two copies of one clock may be, since a node moves each on by the time that its request took to read.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 )
@@ -210,4 +211,17 @@ func TestRequestsThatOnlyArriveFarApartProveNoRun(t *testing.T) {
 	s.wantState(api.SourceEnded)
 	s.send(late(986))
 	s.wantState(api.SourceActive)
+}
+
+func TestAnUnchangedRetryGetsThroughNodesThatReadItAtUnequalSpeeds(t *testing.T) {
+	s := newScenario(t)
+	s.send(api.LeaseRequest{Source: "a", Run: "old", CompleteBefore: at(900), Clock: at(s.now)})
+	retry := func(node time.Duration) api.LeaseRequest {
+		return api.LeaseRequest{Source: "a", Run: "new", CompleteBefore: at(910), Clock: at(920).Add(node * 150 * time.Millisecond)}
+	}
+	for node := range time.Duration(3) {
+		s.wantCode(retry(node), api.CodeUnavailable)
+		s.live(2)
+	}
+	s.send(retry(0))
 }

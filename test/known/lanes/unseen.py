@@ -163,4 +163,21 @@ def dropped_on_the_way_out():
     return edges.get(CALL) != (10, 10) and not possible.get(CALL)
 
 
+def server_is_possible_caller():
+    "a server whose machine missed a handshake is a possible caller of its client, whose own probe counts the connection"
+    a, b = two_machines()
+    app = guest(a, "10.1.0", "app")
+    echo(guest(b, "10.2.0", "server"))
+    if not CONTROL:
+        sh(b, "iptables -t raw -A PREROUTING -j CT --notrack")
+    pooled(app, "10.2.0.2", 80)
+    time.sleep(3)
+    sh(b, "iptables -t raw -F")
+    watch(a, b)
+    began = next_window()
+    edges, possible, _ = final(began, began + 19, grace=0)
+    assert CALL in edges
+    return CALL[::-1] in possible
+
+
 play(globals()[sys.argv[1].replace("-", "_")])

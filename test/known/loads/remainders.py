@@ -93,5 +93,61 @@ def gone_without_last():
     return "sources_silent" in codes(until(answer, 110))
 
 
+def later_observer():
+    "a call is the next tenant's if the later of two observers' rows comes first"
+    begin()
+    append("leases.csv", f"acquire,{ts(T + 6)},10.0.0.7,search-1,search")
+    write("log.csv", "exporter,time,src,dst", *["fw2," + row(7, 40000), "fw1," + row(5, 40000)][:: -1 if CONTROL else 1])
+    cli("import", "leases.csv", "log.csv")
+    return counts(final(T, T + 10)["edges"]) != {CALL: 1}
+
+
+def one_precision():
+    "a log is taken for rounded, since its only row falls on a whole second"
+    begin()
+    write("1.csv", "time,src,dst", row(5 + CONTROL / 100, 40000))
+    write("2.csv", "time,src,dst", row(5.7, 40001), row(9.1, 40002))
+    cli("import", "--more", "leases.csv", "1.csv")
+    return imp("2.csv").returncode != 0
+
+
+def idle_pod():
+    "a grown capture gets lease_too_late, since a pod was idle where it had ended"
+    start()
+
+    def event(second, host):
+        flow = json.loads(packet(second, "ACK"))["flow"]
+        flow["IP"]["source"], flow["source"] = f"10.0.0.{host}", dict(namespace="shop", pod_name=f"pod{host}")
+        return json.dumps(dict(flow=flow))
+
+    events = [event(t, host) for t in range(0, 120, 2) for host in (1, 2) if host == 1 or t % 60 == 4 or CONTROL]
+    write("c.json", *events[: len(events) // 2])
+    cli("import", "--more", "--hubble-leases", "--unfiltered", "c.json")
+    final(T, T + 40)
+    write("c.json", *events)
+    cli("import", "--hubble-leases", "--unfiltered", "c.json")
+    return "lease_too_late" in codes(final(T, T + 120))
+
+
+def announced_ahead():
+    "after one announcement that was dated a day ahead, windows close without the announced probe"
+    start("--close-delay", "1s")
+
+    def announce(since):
+        call("/v1/leases", dict(source="scheduler", probes=[dict(source="probe", since=ts(since))]))
+
+    announce(time.time() + (0 if CONTROL else 86400))
+    until(lambda: call("/v1/sources?kind=flows")["sources"])
+    cli("sources", "retire", "probe", "--kind", "flows")
+    time.sleep(2)
+    announce(due := time.time())
+    for _ in range(40):
+        call("/v1/flows", dict(source="other", run="r", complete_before=ts(time.time())))
+        call("/v1/leases", dict(source="scheduler", complete_before=ts(time.time())))
+        time.sleep(1)
+    flows = [dict(time=ts(due + 10), src="10.0.0.7:1", dst="10.0.0.9:80")]
+    return call("/v1/flows", dict(source="probe", run="r", seq=1, watching_since=ts(due), flows=flows))["status"] == "late"
+
+
 scene = globals()[sys.argv[1].replace("-", "_")]
 main(scene, scene.__doc__, "the bug did not show")
