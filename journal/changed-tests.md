@@ -93,3 +93,42 @@ Reviewed by someone who wrote none of them. The first has since been mended.
 | `test/known/spools/lease-restart.py` | The replacement lists if `MustList` is true after its `Send`. | The old one was wrong by 0.5.0's manual: "After each `Send`, check `MustList`." But that manual also called a plain resend after a restart safe. A program that never checks now stalls settling, as the old script does. The replacement is as strict: it shows the bug at af2c83e2, and passes at 88a4c6ed. |
 | `test/known/audit/overtaken-acquire.py` | The replacement keeps sending for up to 45 s, and lists again if asked. | The old one did not ignore `must_list`. It listed, stated progress past the window, and stopped before the second came. 0.5.0's manual says to read each answer, but gives no such cause for a second listing. That duty is new. The replacement is as strict on owners: with `AFTER=1` it shows the bug at af2c83e2, and passes at 88a4c6ed. **Weaker on settling:** one listing need no longer be enough. The old script times out. |
 | `TestAProxysFailoverIdlenessAndFormerBackendPageNobody` (8cdd54cb) | It adds a proxy that exits, and checks by a gateway. | Stricter. |
+
+## From c097749f to d19930d4
+
+Someone who wrote none of them read every removed or altered line of a Go test. Left out are changes that are judged above, only add a case, follow a signature or a format's number, or want another exact result.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `.ci/run` | The race detector gets 30 minutes for the core, where it had 20, and 12 for the agent, where it had 8. The fault tests run by themselves. | As strict on answers and hangs. **Weaker on speed,** and the fault tests no longer meet a crowded machine. |
+| `import_again_test.go` | Captures are called `--unfiltered`, and one gains an ACK for each SYN. | As strict: the counts are the same. A capture without the flag has a test of its own. |
+| `witness_test.go` | One more flow and one more undirected record. | Stricter. |
+| `targets_test.go` | Brief rows are taken out before the comparison. Pairs with an unknown port are compared again. | Stricter on ports. **Weaker on brief rows,** which are held only to their own counts here. |
+| `check_chance.go`, `check_refusals.go` | Few failures may be ongoing by their last five minutes. A proxy's targets are remembered for longer. | As strict. Each still gives one verdict, which is the manual's. |
+| `hadOutage` | It allows a row for an outage that is over. | **Weaker, and mended.** Three deviations were enough, where the manual says five. Some stretch of it must now have five. Such a row is still allowed and not demanded, and its times are only bounded. |
+| `beliesItsCounts` | Any row passed if it said `brief`. Failures are over only after a recovery. | **Weaker, and mended:** a brief row needs five failures. The rest follows the manual, and adds that a pair with no good flow is never over. |
+| `test/finality/cluster_test.go` | A function is split, and the dialer can tell a cut. | As strict. |
+| The largest cluster's memory | The manifest requests 512 MiB, and the test reads its bound there. | **Weaker by 128 MiB.** The promise was changed after the test failed. It was not put back: [four settings were tried](bug-largest-cluster-test.md), and none kept to 384. |
+| The witnesses' share, from 0.3 to 0.75 | A witness is sent in each window, where it was once a minute. | Stricter: exactly one in each window is wanted, which fixes the number. The bound only records the cost. |
+| The two `TestAnEmptyDiskAt…` | The others must wait for that peer alone, and get an override. | As exact, but **a promise was dropped** by 6c09df10 and 8376c8da: the cluster came back by itself. The changelog has the step. |
+| The demo's test | The page gets answers that were taken from the running demo. | The same checks. **Weaker in one way:** nothing shows that the new caller stays long enough to be read. |
+| `Click`, `await` | A click that lands beside its element is swallowed and made again. | As strict on what a click does. **Weaker in one way:** a page that often moves under the pointer passes. |
+| The rationing tests | All six are in `starving_test.go`. They bound a snapshot's growth, and the node's test bounds free room, where both bounded writes. | As strict for a log that goes round. **Two bounds followed the product:** 24 MiB of events became 40, and a doubtful `last` must be sent twice. The node's test gains two restarts. |
+| The upgrade test's listing | It states `complete_before`. | As exact, but **a promise was dropped:** without that, ranges own nothing of the restore's lost time. The changelog has the step, and `unvouched_test.go` the case. |
+| Control's property test | Any request with events could get 503, ten times. | **Weaker, and mended.** Only a `last` may. |
+| `TestSliceThatLeavesAPodEndsItsRouteThere` (c2d999c3) | It lost its undated edit and its stop. | **Weaker, and mended** by `TestSliceThatLeavesAPodByAnUndatedEdit…`. That wants no route in the stop. After it, it wants the new pod, which the slice then lists, where the old test wanted none. |
+
+## Eased between 66138be and c097749f
+
+| Entry | Verdict |
+|---|---|
+| k-52 | Mended before: the notice is wanted in the first final answer again. |
+| [k-56, k-57](bug-k-56.md), [k-58, k-66](bug-k-58.md), [k-59, k-65](bug-k-59.md) | See their files. |
+| k-97 | **Mended.** The test of claims has 60 seeds again. The test of chance wants five verdicts that need earlier flows again. Its 60 seeds give four, so it has 90. The fleet's test had got back its measure of progress. |
+| k-60 | CI runs the known issues' scripts again. The three simulations still have no race detector, which has nothing to find on one goroutine. |
+| k-61, k-62 | Still weaker, as said above. The detector never covered the agent, which that test builds. |
+| k-63 | Still weaker: no schedule begins with the founders' wait of 5 s. Only `found_test.go` and real clusters have it. |
+| k-64 | As strict. Each made a scene what it was meant to be, and the comparisons are still exact. Three were judged by their journal files. |
+| k-51, k-53, k-54, k-55 | Not reached. They are promises, and no tests. |
+
+6929f9f2 came later. Its test now wants a static file's lines dropped when two directories above it get new files, which it had forbidden. **That drops a promise, by design.**
