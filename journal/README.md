@@ -100,4 +100,4 @@ containers, with leases up to 90 s late.
 | | [Incidents whose truth is known](generated-incidents.md) |
 | | [Random fleets on a real API server](random-fleets-of-0.5.1.md) |
 | | [CI in four lanes](ci-lanes.md) |
-| | [Runs of the fault test](fault-runs.md) |
+| | [Runs of the fault test](fault-runs.md), and [with claims, a front and witnesses](fault-runs-0.5.1.md) |
