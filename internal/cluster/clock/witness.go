@@ -14,6 +14,10 @@ type Witness struct {
 
 	// level says that this node's clock is not ahead, and mended that it has seen a fall made good.
 	fell, level, mended bool
+	// inherited says that the doubt is from before this node's start, so that skew was never a sound one.
+	inherited bool
+	// booted is what this node's clock last made of the time at which it began to run.
+	booted time.Time
 }
 
 // Note takes three clocks of one moment, and how long this node has run by its count of ticks.
@@ -21,7 +25,12 @@ func (w *Witness) Note(cluster, own, peer time.Time, ran time.Duration) {
 	ahead, since := own.Sub(cluster), ran-w.ran
 	// The ticks may drift, and either reading of the cluster's clock may be off by Agreement.
 	lost := cluster.Before(w.agreed.Add(since/10*9 - 2*Agreement))
-	caughtUp := ahead <= max(0, w.skew)+Agreement
+	booted := own.Add(-ran)
+	if step := booted.Sub(w.booted); step < -Agreement { // Setting this clock back makes good nothing of the cluster's.
+		w.skew += step
+	}
+	w.booted = booted
+	caughtUp := ahead <= Agreement || ahead <= w.skew+Agreement && !lost
 	w.level, w.mended = ahead <= Agreement, w.mended || w.fell && caughtUp
 	if w.fell = !caughtUp && (w.fell || lost); w.fell || peer.Sub(cluster).Abs() > Agreement {
 		return
@@ -39,4 +48,7 @@ func (w *Witness) Note(cluster, own, peer time.Time, ran time.Duration) {
 
 // Doubts reports whether the cluster's clock has lost time, and is still behind this node's by more than before.
 // Recorded is what the roster has of that, which outlasts a restart.
-func (w *Witness) Doubts(recorded bool) bool { return w.fell || recorded && !w.level && !w.mended }
+func (w *Witness) Doubts(recorded bool) bool {
+	w.inherited = !w.level && (w.inherited || recorded && !w.fell && !w.mended)
+	return w.fell || w.inherited
+}

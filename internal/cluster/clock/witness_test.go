@@ -59,3 +59,25 @@ func TestTimeThatIsLostInSmallStepsIsNoticed(t *testing.T) {
 		}
 	}
 }
+
+func TestNothingButTheClustersClockOrALevelOneEndsADoubt(t *testing.T) {
+	for seed := range uint64(200) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		w := watch{own: time.Duration(r.IntN(200)) * time.Second}
+		w.run(10)
+		w.cluster = -70 * time.Second
+		for step := range 10 {
+			if ticks := 1 + r.IntN(5000); w.run(ticks) < ticks {
+				t.Fatalf("seed %d: after step %d, with its own clock %v ahead, it trusts one that is %v behind", seed, step, w.own, -w.cluster)
+			}
+			switch d := time.Duration(r.IntN(200)) * time.Second; r.IntN(5) {
+			case 0:
+				w.Witness, w.ran = Witness{}, 0
+			case 1, 2:
+				w.own = d
+			default:
+				w.cluster = -10*time.Second - d
+			}
+		}
+	}
+}
