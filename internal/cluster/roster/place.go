@@ -279,8 +279,25 @@ func (pl *planner) mostCrowded(replicas []NodeID) NodeID {
 	return worst
 }
 
+// replaceWhereSpread returns a group's replicas with successors for those that are not active, as far as no zone becomes vital.
+func (pl *planner) replaceWhereSpread(p Placement) []NodeID {
+	replicas := p.Replicas
+	for _, from := range p.Replicas {
+		if pl.Members[from-1].State == Active {
+			continue
+		}
+		if next := pl.fill(p.ID.Kind, without(replicas, from), len(replicas)); len(next) == len(replicas) && !pl.barred(p, next) {
+			replicas = next
+		}
+	}
+	return replicas
+}
+
 func (pl *planner) placeWide() {
 	replicas := pl.wideReplicas()
+	if current, _ := pl.Group(Group); pl.barred(current, replicas) && !pl.barred(current, current.Replicas) {
+		replicas = pl.replaceWhereSpread(current)
+	}
 	for i := range pl.Groups {
 		if p := &pl.Groups[i]; pl.Kind(p.ID.Kind).Everywhere && !slices.Equal(p.Replicas, replicas) {
 			pl.assign(p, replicas)
@@ -338,6 +355,9 @@ func (pl *planner) move(p *Placement, from, to NodeID) {
 		return
 	}
 	rest := without(p.Replicas, from)
+	if pl.barred(*p, append(slices.Clip(rest), to)) && !pl.barred(*p, p.Replicas) {
+		return
+	}
 	// A change of leader is costly, so one that stood in for the first replica succeeds it.
 	if pl.rules >= mindLeaders && from == p.Replicas[0] && slices.Contains(rest, p.Leader) {
 		rest = append([]NodeID{p.Leader}, without(rest, p.Leader)...)
