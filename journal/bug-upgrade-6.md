@@ -15,3 +15,5 @@ Comparing the voters as lists hung in 1 of 150 simulated restarts, since a group
 **Cost.** During a move, fewer keepers may vouch, but never fewer than on three nodes. A fence is still void if every shared group has changed both its placement and its voters since it was last renewed.
 
 **Test.** `TestARestartAcrossARebuildNeedsNoDeadNode` in `internal/cluster/replica` stops the node at 34 moments. In `internal/cluster/diskcheck`, `TestWhoeverMustVouchWasAKeeperAtAnyLifting` checks the rule over random histories of the roster, and [the search of moves](bug-fences-1.md) over every order.
+
+**The void fence** has not been shown. With one of five or six nodes dead, it and in half the runs a second node were drained, and a third was killed up to 3 s into the moves. That one came back in all of 500 simulated runs, and in 12 of 12 with real nodes and both drains.

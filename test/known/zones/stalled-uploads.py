@@ -1,4 +1,4 @@
-"""One sender's eight large uploads to a node stall again and again, beside a sound probe's batches of 5 MB. CONTROL=1 has two."""
+"""One sender's sixty large uploads to a node stall again and again, beside a sound probe's batches of 5 MB. CONTROL=1 has two."""
 
 from crig import *
 
@@ -10,7 +10,7 @@ def test():
     def upload(_):
         try:
             with socket.create_connection(("127.0.0.1", c.port), 10) as s:
-                s.sendall(b"POST /v1/flows HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n{" % (32 << 20) + b" " * 20_000_000)
+                s.sendall(b"POST /v1/flows HTTP/1.1\r\nHost: localhost\r\nContent-Length: 4300000\r\n\r\n{" + b" " * 2_500_000)
                 s.recv(100)
         except OSError:
             pass
@@ -18,7 +18,7 @@ def test():
     began = stamp(time.time())
     every(lambda n: c.flows(n, time.time(), *[flow(time.time(), CART)] * 60000, watching_since=began), pause=2)
     time.sleep(2)
-    for _ in range(2 if CONTROL else 8):
+    for _ in range(2 if CONTROL else 60):
         every(upload, pause=0.1)
     sleep_to((t := window() + 10) + 45)
     say(brief(got := a.ask(t, t + 10)), "paused:", a.status().get("paused"))
