@@ -1,0 +1,113 @@
+#!/usr/bin/env python3
+"""What the lease sources' fixes leave open. The argument names a story, and CONTROL=1 leaves its trigger out."""
+
+from rig import *
+
+WEB, POD, FRONT = "10.244.1.5", "10.244.1.9", "10.96.0.50"
+
+
+def two_pods():
+    k = begin()
+    k.node("n1", "192.168.0.1", "10.244.1.0/24")
+    k.run("web-0", "web", WEB, ago=600)
+    return k, k.run("cart-0", "cart", POD, ago=600, labels={"live": "yes"})
+
+
+def window_of(*pairs, failed=False):
+    t0 = next_window()
+    calls(9, *pairs, failed=failed)
+    return t0
+
+
+def end_gap(k):
+    if not CONTROL:
+        k.forget_history()
+        k.agent(delay="10s")
+
+
+def role():
+    "A pod is a gateway for a part of a long stop, in which its status is written too. The control has no stop."
+    k, began = two_pods()
+    k.run("db-0", "db", "10.244.1.7", ago=600)
+    agent = k.agent(delay="10s")
+    await_owner("10.244.1.7", "default/db")
+    CONTROL or stop(agent)
+    k("PATCH", "pods/cart-0?fieldManager=annotate", {"metadata": {"annotations": {"leasemap/role": "gateway", "leasemap/routes": "443=db:80"}}})
+    time.sleep(5)
+    t0 = window_of((WEB, POD + ":443"), (POD, "10.244.1.7:80"))
+    time.sleep(12)
+    k("PATCH", "pods/cart-0?fieldManager=annotate", {"metadata": {"annotations": None}})
+    k.status("cart-0", POD, container(running(began)))
+    end_gap(k)
+    verdict(final(t0, t0 + 9)[0]["web", "cart"], "calls that a gateway relayed to db end at it as a service")
+
+
+def selected():
+    "A Service also selects another service's pod, which comes and goes in a long stop. The control has no stop."
+    k, _ = two_pods()
+    k("POST", "services", {"metadata": {"name": "shop"}, "spec": {"clusterIP": FRONT, "selector": {"live": "yes"}, "ports": [{"port": 80}]}})
+    agent = k.agent(delay="10s")
+    await_owner(FRONT, "default/cart")
+    time.sleep(10)
+    CONTROL or stop(agent)
+    began = k.run("mail-0", "mail", "10.244.1.7", labels={"live": "yes"})
+    time.sleep(5)
+    t0 = window_of((WEB, FRONT + ":80"))
+    k.end("mail-0", "10.244.1.7", began)
+    end_gap(k)
+    verdict(final(t0, t0 + 9)[0]["web", "cart"], "calls to a Service over two services are all given to one")
+
+
+def outside_pool():
+    "A pod that is never reported is the first in its subnet. In the control it is beside the others."
+    k, stray = begin(), "10.1.0.9" if CONTROL else "10.1.7.9"
+    static("10.1.0.0/16 office\n")
+    k.node("n1", "192.168.0.1")
+    k.run("db-0", "db", "10.1.0.5", ago=600)
+    k.agent(delay="30s")
+    await_owner("10.1.0.5", "default/db")
+    await_owner(stray, "office")
+    k.create("job-0", "job")
+    t0 = window_of((stray, "10.1.0.5:80"))
+    k("DELETE", "pods/job-0?gracePeriodSeconds=0")
+    verdict(final(t0, t0 + 9)[0]["office", "db"], "a pod's calls are given to a range")
+
+
+def one_name():
+    "Two clusters have a node of one name, and one node port. East's node rejects calls. In the control the names differ."
+    east, west = Kube("east"), Kube("west", 1, "10.97.0.0/16")
+    start_map()
+    static("10.9.0.1 storefront\n")
+    for i, k, app in (1, east, "checkout"), (2, west, "search"):
+        node = k.name if CONTROL else "n1"
+        k.ready().node(node, f"10.0.{i}.1", f"10.{i}.0.0/24")
+        k.run(app, app, f"10.{i}.0.5", node, ago=600)
+        k("POST", "services", {"metadata": {"name": app}, "spec": {"type": "NodePort", "selector": {"name": app}, "ports": [{"port": 80, "nodePort": 30080}]}})
+        k.agent("--cluster", k.name, delay="10s")
+        await_owner(f"10.{i}.0.5", "default/" + app)
+    time.sleep(3)
+    t0 = window_of(("10.9.0.1", "10.0.1.1:30080"), failed=True)
+    rows = answer(t0, t0 + 9, "&callee=default/search")["failing"]
+    verdict(rows, f"west's service has the calls that east's node rejected: {rows}")
+
+
+def new_prefix():
+    "The map is restored from before the source got a --service-prefix. In the control it restarts with none."
+    k, _ = two_pods()
+    agent = k.agent(delay="5s")
+    await_owner(POD, "default/cart")
+    leasemap("backup", "--to", TO, D + "/backup.tar")
+    t0 = window_of((WEB, POD + ":80"))
+    time.sleep(16)
+    stop(agent)
+    prefix = "" if CONTROL else "east/"
+    k.agent("--service-prefix", prefix, delay="5s")
+    await_owner(POD, prefix + "default/cart")
+    down()
+    leasemap("restore", D + "/backup.tar", "--dir", D + "/map2", "--port", str(PORT))
+    await_owner(POD, prefix + "default/cart")
+    who = until("settling", lambda: (w := api(f"whois?address={POD}&at={iso(t0 + 5)}"))["settled"] and w)
+    verdict(who.get("service") != "default/cart", f"a pod that never changed has no owner between the backup and the new prefix: {who}")
+
+
+{"role": role, "selected": selected, "outside-pool": outside_pool, "one-name": one_name, "new-prefix": new_prefix}[sys.argv[1]]()
