@@ -4,4 +4,4 @@
 
 **Showed.** 18 of 18 calls were unattributed, with `leases_unwatched`, though the file was not touched.
 
-**No fix.** In one history the directory's times are set by a copy, and its parent changes. In the other the directory is moved away, another takes its place, and it is moved back. All their times can be the same, so the answer claims neither. The manual says to give the file a directory of its own.
+**No fix.** In one history the directory's times are set by a copy, and its parent changes. In the other the directory is moved away, another takes its place, and it is moved back. All their times can be the same, so the answer claims neither.

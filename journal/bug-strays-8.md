@@ -15,3 +15,5 @@
 **Test.** `test/known/strays/switched-static-marks-history.py`, which is expected to fail.
 
 **Since 0.5.0** the agents send claims. [That decision](agent-claims.md#options) says why this bug stays open.
+
+**Two histories.** In one, the source's lines were true of this map's fleet all along, and it is switched over late. In the other, they were of another fleet until the switch. The source and the map get the same requests and answers in both. The first needs the notice, so it stays.

@@ -83,11 +83,12 @@ type endpoint struct {
 	pod *ledger.Holder
 }
 
-// A lister is a Service, one of its slices, and the roster of that.
+// A lister is a Service, one of its slices, the roster of that, and a time by which it had the address.
 type lister struct {
 	service *service
 	*endpoints
-	roster ledger.Roster
+	roster    ledger.Roster
+	writtenBy hop.Time
 }
 
 // means reports whether the slice can be meant for e's pod. One that is older, or of the same second, may list a former tenant.
@@ -153,8 +154,10 @@ func (e *endpoint) addRoutes(to leads) {
 		direct := name != e.owner && !e.shared && l.means(e) && len(ports) > 0
 		if direct && e.pod != nil {
 			entry.Led = e.owner
-			l.roster[e.Range] = entry
-		} else if !direct && name != e.owner {
+		} else if e.pod != nil && e.owner != entry.Led && e.pod.Created < l.writtenBy {
+			entry.Led = "" // It may have been listed anew, for this pod.
+		}
+		if l.roster[e.Range] = entry; !direct && name != e.owner {
 			to.addShared(name, e.owner)
 		}
 		for _, port := range ports {
@@ -206,7 +209,7 @@ func listEndpoints(services []*service, all []*endpoints, rosters map[string]led
 					list, byAddress[a.Range] = append(list, e), e
 				}
 				e.Written = min(e.Written, a.Written)
-				e.listedBy = append(e.listedBy, lister{s, slice, rosters[slice.uid]})
+				e.listedBy = append(e.listedBy, lister{s, slice, rosters[slice.uid], a.Written})
 			}
 			for i := 0; i < len(slice.outside) && s.leadsOutside; i++ {
 				e := byAddress[slice.outside[i].Range]

@@ -117,3 +117,17 @@ func TestPortLeadsToTheLastPodsOfTheEndpointsThatItLists(t *testing.T) {
 		})
 	}
 }
+
+func TestEndpointThatMayHaveBeenListedAnewForgetsItsFormerPod(t *testing.T) {
+	p, objects := newPlay(t), listing("ns", "legacy", one)
+	slice := madeAt(-2e8, objects[1].(*discoveryv1.EndpointSlice))
+	p.see(10, append(objects, madeAt(-3e8, podOf("db", one, runs(0))))...)
+	p.wantBackends("ns/legacy.svc", 80, "ns/db", 10)
+	p.stop()
+	p.remove("db")
+	slice.ManagedFields = nil // It may have been written just now.
+	p.put(slice, madeAt(-1e8, podOf("newdb", one, runs(30))))
+	p.start()
+	p.see(50)
+	p.wantBackends("ns/legacy.svc", 80, "", 50)
+}

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """What the lease sources' fixes leave open. The argument names a story, and CONTROL=1 leaves its trigger out."""
 
+import rig
 from rig import *
 
 WEB, POD, FRONT = "10.244.1.5", "10.244.1.9", "10.96.0.50"
@@ -42,6 +43,30 @@ def role():
     verdict(final(t0, t0 + 9)[0]["web", "cart"], "calls that a gateway relayed to db end at it as a service")
 
 
+def last_routes():
+    "One of a gateway's two pods gets another route and ends, while a restarted source watches pods but waits for CiliumNodes. The control has no stop."
+    k, _ = two_pods()
+    kinds = "/apis/apiextensions.k8s.io/v1/customresourcedefinitions"
+    version = {"name": "v2", "served": True, "storage": True, "schema": {"openAPIV3Schema": {"type": "object"}}}
+    spec = {"group": "cilium.io", "scope": "Cluster", "names": {"plural": "ciliumnodes", "kind": "CiliumNode"}, "versions": [version]}
+    k("POST", kinds, {"metadata": {"name": "ciliumnodes.cilium.io"}, "spec": spec})
+    until("CiliumNodes", lambda: k("GET", "/apis/cilium.io/v2/ciliumnodes"))
+    for name, ip in ("gate-0", "10.244.1.7"), ("gate-1", "10.244.1.8"):
+        began = k.run(name, "gate", ip, ago=600, notes={"leasemap/role": "gateway", "leasemap/routes": "443=cart:80"})
+    agent = k.agent(delay="10s")
+    await_owner(ip, "default/gate")
+    time.sleep(5)
+    if not CONTROL:
+        stop(agent)
+        k("DELETE", kinds + "/ciliumnodes.cilium.io")
+        time.sleep(2)
+        k.agent(delay="10s")
+    k("PATCH", "pods/gate-1", {"metadata": {"annotations": {"leasemap/routes": "443=db:80"}}})
+    t0 = window_of((WEB, ip + ":443"))
+    k.status("gate-1", ip, container(exited(began, time.time())), phase="Succeeded")
+    verdict(final(t0, t0 + 9)[0]["web", "cart"], "calls that were relayed to db are given to cart")
+
+
 def selected():
     "A Service also selects another service's pod, which comes and goes in a long stop. The control has no stop."
     k, _ = two_pods()
@@ -60,8 +85,17 @@ def selected():
 
 def outside_pool():
     "A pod that is never reported is the first in its subnet. In the control it is beside the others."
-    k, stray = begin(), "10.1.0.9" if CONTROL else "10.1.7.9"
-    static("10.1.0.0/16 office\n")
+    unreported("10.1.0.9" if CONTROL else "10.1.7.9", "10.1.0.0/16")
+
+
+def narrow_range():
+    "A pod that is never reported is in a /29. In the control that is a /28."
+    unreported("10.1.0.6", "10.1.0.0/28" if CONTROL else "10.1.0.0/29")
+
+
+def unreported(stray, named):
+    k = begin()
+    static(named + " office\n")
     k.node("n1", "192.168.0.1")
     k.run("db-0", "db", "10.1.0.5", ago=600)
     k.agent(delay="30s")
@@ -91,6 +125,28 @@ def one_name():
     verdict(rows, f"west's service has the calls that east's node rejected: {rows}")
 
 
+def upgraded_slice():
+    "A slice lists a pod and a host as the source is upgraded from $LEASEMAP_AGENT_OLD, and then only the host. The control has no upgrade."
+    k, _ = two_pods()
+    slices, endpoints = "/apis/discovery.k8s.io/v1/namespaces/default/endpointslices", [{"addresses": [ip]} for ip in ("172.20.0.9", POD)]
+    time.sleep(3)
+    k("POST", "services", {"metadata": {"name": "shop"}, "spec": {"clusterIP": FRONT, "ports": [{"port": 80}]}})
+    metadata = {"name": "shop", "labels": {"kubernetes.io/service-name": "shop"}}
+    k("POST", slices, {"metadata": metadata, "addressType": "IPv4", "ports": [{"name": "", "port": 80}], "endpoints": endpoints})
+    rig.AGENT = AGENT if CONTROL else os.environ["LEASEMAP_AGENT_OLD"]
+    agent, rig.AGENT = k.agent(delay="10s"), AGENT
+    await_owner(POD, "default/cart")
+    time.sleep(10)
+    stop(agent)
+    k.run("mail-0", "mail", "10.244.1.7")
+    k.agent(delay="10s")
+    await_owner("10.244.1.7", "default/mail")
+    k("PATCH", slices + "/shop", {"endpoints": endpoints[:1]})
+    time.sleep(10)
+    t0 = window_of((WEB, FRONT + ":80"), failed=True)
+    verdict(answer(t0, t0 + 9, "&callee=default/cart")["failing"], "cart has left the Service, and gets its rejected calls")
+
+
 def new_prefix():
     "The map is restored from before the source got a --service-prefix. In the control it restarts with none."
     k, _ = two_pods()
@@ -110,4 +166,4 @@ def new_prefix():
     verdict(who.get("service") != "default/cart", f"a pod that never changed has no owner between the backup and the new prefix: {who}")
 
 
-{"role": role, "selected": selected, "outside-pool": outside_pool, "one-name": one_name, "new-prefix": new_prefix}[sys.argv[1]]()
+globals()[sys.argv[1].replace("-", "_")]()
