@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The static file is a link into current/, itself a link to a release. While the source is stopped, a release gives an address to another service, and is rolled back.
 
-DIR=1: no links; the file's directory is moved away and back, and with LOG=1 then gets a new file. CONTROL=1: the source is given current/static.txt, so the link is on its path."""
+DIR=1: no links; the file's directory is moved away and back, and with LOG=1 then gets a new file. STICKY=1: its parent is like /tmp. CONTROL=1: the source is given current/static.txt, so the link is on its path."""
 
 from rig import *
 
@@ -25,6 +25,8 @@ def source():
     return start("agent-static", AGENT, "static", "--dir", f"{D}/dir", "--to", TO, f"{D}/current/static.txt" if CONTROL or DIR else f"{D}/static.txt")
 
 
+if os.environ.get("STICKY") == "1":
+    os.chmod(D, 0o1700)
 deploy("1")
 os.symlink("current/static.txt", f"{D}/static.txt")
 start_map()

@@ -166,4 +166,20 @@ def new_prefix():
     verdict(who.get("service") != "default/cart", f"a pod that never changed has no owner between the backup and the new prefix: {who}")
 
 
+def busy_directories():
+    "Two directories on a static file's path get new files during a stop. In the control only one does."
+    os.makedirs(D + "/etc/map")
+    write_file(f"{WEB} web\n{POD} cart\n", "etc/map/static")
+    command = "agent-static", AGENT, "static", "--dir", D + "/dir", "--to", TO, D + "/etc/map/static.txt"
+    start_map()
+    agent = start(*command)
+    await_owner(POD, "cart")
+    stop(agent)
+    t0 = window_of((WEB, POD + ":80"))
+    for path in ["/etc/map/log"] + ["/etc/log"] * (not CONTROL):
+        open(D + path, "w").close()
+    start(*command)
+    verdict(not final(t0, t0 + 9)[0]["web", "cart"], "a file that was not touched names nobody during the stop")
+
+
 globals()[sys.argv[1].replace("-", "_")]()
