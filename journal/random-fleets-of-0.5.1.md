@@ -26,7 +26,7 @@ A node's own pod range is already leased to nobody. Where pods take addresses fr
 
 ## With the pool in doubt
 
-Twenty new seeds on d19930d4 gave 2,038 flows to the range. By the play's own record:
+The play is `LEAKS=1 SEED=7101 python3 test/known/pods/fleet-under-faults.py`. Twenty new seeds on d19930d4 gave 2,038 flows to the range. By the play's own record:
 
 | The address | Flows |
 |---|---|
