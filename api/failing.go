@@ -72,7 +72,7 @@ type Failing struct {
 	// Front, the first of Via refused the calls, and they may not have been meant for the callee.
 	Uncertain bool `json:"uncertain,omitempty"`
 	// Reached has those of an uncertain row's Targets that the proxy still reached, with no failure, over 30 s after it last carried a call.
-	// It is empty if that is so of them all.
+	// It had called them at most once a minute until then. Reached is empty if that is so of them all.
 	Reached []string `json:"reached,omitempty"`
 	// Relay is true if the caller is a middlebox, and the flows are its relays.
 	Relay bool `json:"relay,omitempty"`

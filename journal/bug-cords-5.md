@@ -6,12 +6,12 @@
 
 **Cause.** To tell an outage from a job that ends beside health checks, `isNeeded` wanted the callers that *still* call to have made a third of the calls. So the evidence expired while the outage went on.
 
-**Fix.** A caller also counts if it kept its pace for 30 s after the relay stopped. And if the relays had matched the calls one for one, those of the callers that stay were relayed too, however few they are.
+**Fix.** A caller also counts if it kept its pace for 30 s after the relay stopped, for as long as the service has no address or no ready workload. A [first version](bug-sirens-1.md) asked for less.
 
 **Found on the way.** The generated incidents showed the reverse mistake. A job that had ended in the last 100 s, or had closed its connections then, counted as going on, and its idle service was briefly `not_relayed`. A busy caller now needs two windows after the stop.
 
-**Left.** Two histories have the same flows if the relay is pooled, and the busy callers leave within 30 s. In one the service died, and the caller that stays is a victim. In the other a job ended, and the middlebox answers that caller itself. Nothing pages.
+**Left.** Two histories have the same flows if the busy callers leave within 30 s, or the service keeps its leases. In one the service died, and the caller that stays is a victim. In the other a job ended, and the middlebox answers that caller itself. Nothing pages.
 
-**Cost.** One more reading of three windows for each leg that has stopped. A dead service goes on paging while only a health check of its middlebox is left.
+**Cost.** One more reading of three windows for each leg that has stopped, and a pass over the leases in memory once its callers have left. A past range has no such verdict once the service has long been back. A dead service goes on paging while only a health check of its middlebox is left.
 
 **Test.** `TestGeneratedOutagesLastWhileCallersGiveUpAndLookupsEnd` in `test/e2e`, which fails without the fix.

@@ -8,7 +8,7 @@
 
 **Fix.** The same history that gives the targets says which were reached since, and the row has those as `reached`. If all were, it has none, so that the outage still pages.
 
-**Left.** A service whose only calls were within 30 s of the last carried one looks just like the backend, and both page.
+**Left.** A service whose only calls were within 30 s of the last carried one, or that was called more than once a minute before that, looks just like the backend, and both page.
 
 **Cost.** One more field.
 

@@ -10,6 +10,6 @@
 
 **Rejected.** Ending a port's streak when the proxy's hops change. The lookups build a new one within a minute.
 
-**Cost.** None. A proxy whose callers are as quiet as its scraper still has the flows of one whose port and backend were both replaced.
+**Cost.** Once two backends of one proxy are dead, each port's refusals may be for either. A proxy whose callers are as quiet as its scraper still has the flows of one whose port and backend were both replaced.
 
 **Test.** `TestAProxysFrequentLookupsDoNotTakeItsBackendsOutage` in `test/e2e`, which fails without the fix.

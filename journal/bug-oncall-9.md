@@ -8,7 +8,7 @@
 
 **Fix.** Once a proxy has a route to its backend, an edge that uses only other ports is `unrouted`, unless the relays match its calls too, one for one. Its caller is only possible in a blast radius.
 
-**Left.** The edge itself stays, and is `confirmed`. Programs rely on step 2 and on that field's meaning, which is that the path was seen in a settled window. Its caller is still hit when the relay fails. A proxy with no route at all has two histories with the same flows: in one, port 9100 serves metrics, and in the other it is a second way to db, whose calls share the pool's connections.
+**Left.** The edge itself stays, and is `confirmed`. Programs rely on step 2 and on that field's meaning, which is that the path was seen in a settled window. While the proxy or its relay fails, [no edge is marked](bug-sirens-1.md). A proxy with no route at all has two histories with the same flows: in one, port 9100 serves metrics, and in the other it is a second way to db, whose calls share the pool's connections.
 
 **Tried.** Step 2 was left out for a proxy that has any route. That takes real edges from proxies that are partly routed. It also changes what a final window holds, so it needs a start time in the control log, which an offline recomputation does not have.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Without those, it is judged by the counts of the hours before. Those don't show who called just before the stop, so the callers that have left must have made under a tenth of the calls.
 
-**Cost.** If the middlebox tried again, `unrelayed_since` moves to the end of its hour. An outage whose callers have partly given up still ends once its start is kept only by the hour.
+**Cost.** If the middlebox tried again, `unrelayed_since` moves to the end of its hour. An outage whose callers have partly given up, or whose relay was pooled, still ends once its start is kept only by the hour.
 
 **Test.** `TestOldHistoryOfMiddleboxesEndsNoOutageAndMakesNoAnswerPartial` in `test/e2e`, which fails without the fix.

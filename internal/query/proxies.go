@@ -338,7 +338,8 @@ func stoppedAt(refusing map[*portPast]hop.Window, now hop.Window) hop.Window {
 }
 
 // reachedOf returns those targets of a proxy's refusals that it still reached, with no failure, over 30 s after it last carried a
-// call. Such a one may be its DNS server, and is not the backend whose death the refusals show. That holds only if some target is left.
+// call, and had called at most once a minute until then. Such a one may be its DNS server, and is not the backend whose death
+// the refusals show. That holds only if some target is left.
 func (t *targetFinder) reachedOf(f *failure) (reached []hop.ServiceID) {
 	p := cmp.Or(t.pasts[f.Pair.Callee()], &proxyPast{})
 	i := slices.IndexFunc(p.stalls, func(s stretch) bool { return s.from <= f.LastFailed && f.LastFailed < s.to })
@@ -346,12 +347,14 @@ func (t *targetFinder) reachedOf(f *failure) (reached []hop.ServiceID) {
 		return nil
 	}
 	later, failed, began := map[hop.ServiceID]bool{}, map[hop.ServiceID]bool{}, p.stalls[i].from
+	earlier := map[hop.ServiceID]hop.Window{}
 	for _, h := range p.hops {
 		s := h.key.Callee().Service()
 		later[s], failed[s] = later[s] || h.to > began+recentWindows, failed[s] || h.lastFailed >= began
+		earlier[s] += max(0, min(h.to, began)-max(h.from, began-latelyWindows))
 	}
 	targets := f.targets()
-	if reached = slices.DeleteFunc(slices.Clone(targets), func(s hop.ServiceID) bool { return !later[s] || failed[s] }); len(reached) == len(targets) {
+	if reached = slices.DeleteFunc(slices.Clone(targets), func(s hop.ServiceID) bool { return !later[s] || failed[s] || earlier[s] > latelyWindows/history.Minute }); len(reached) == len(targets) {
 		return nil
 	}
 	return reached

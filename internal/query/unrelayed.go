@@ -36,6 +36,8 @@ type suspect struct {
 	// lost means that a proxy's calls are seen to fail at addresses that nobody has. Aside then has the services that it only calls now and then.
 	lost  bool
 	aside []hop.ServiceID
+	// newest is, for such a one, the last window in which it first reached some other service. That may have taken over from any before it.
+	newest hop.Window
 	// halts has when its relays fell silent, and since is the window at which it stopped. By shown, more than minUnrelayed windows of them were due.
 	halts        []*halt
 	since, shown hop.Window
@@ -342,7 +344,7 @@ func (s *relaySearcher) findLastFlows(done func()) {
 			u := s.suspects[leg]
 			relays := found[leg].relays
 			if u.lost {
-				relays = s.mayBeLost(relays)
+				relays, u.newest = s.mayBeLost(relays), newestOf(relays)
 			}
 			for _, relay := range relays {
 				h := u.haltOf(relay.Pair.Callee())
@@ -360,6 +362,15 @@ func (s *relaySearcher) findLastFlows(done func()) {
 		parts := slices.Collect(slices.Chunk(retried, maxSearchedWays))
 		s.findServed(parts, slices.Repeat([]stretch{within}, len(parts)), done)
 	})
+}
+
+func newestOf(relays []shard.Edge) (first hop.Window) {
+	for _, relay := range relays {
+		if relay.Pair.Callee() != hop.Unattributed && relay.Failed < relay.Flows {
+			first = max(first, relay.First)
+		}
+	}
+	return first
 }
 
 // haltOf returns the halt that a relay counts for. Each relay of a proxy that is lost has its own, so that a rare call hides no backend.
@@ -466,15 +477,15 @@ func (s *relaySearcher) keepSteady(done func()) {
 		}
 	}
 	s.readEach(s.r, slices.Concat(plans...), func(all []*reading) {
-		around := map[hop.Window][]map[shard.Pair]*legReading{} // Before, and after.
+		around := map[hop.Window][]map[shard.Pair]*legReading{}
 		for i, some := range plans {
-			since := times[i/2]
+			since := times[i*len(times)/len(plans)]
 			around[since], all = append(around[since], s.byLeg(legs[since], all[:len(some)])), all[len(some):]
 		}
 		for leg, u := range s.suspects {
 			for _, since := range u.stops() {
 				if l := around[since.at]; len(u.targets) == 0 && l != nil && l[0][leg] != nil {
-					s.judgeStop(leg, since.at, l[0][leg].only(since.callee), l[1][leg])
+					s.judgeStop(leg, since.at, l[0][leg].only(since.callee), l[1][leg], l[2][leg])
 				}
 			}
 		}
@@ -488,32 +499,45 @@ func (s *relaySearcher) isCoarse(since hop.Window) bool {
 	return since-hop.WindowSetSpan < shard.RetentionOf(s.r.view).Fine
 }
 
-// around returns the windows by which a stop is judged: those before it, and those after. One that is known only to the hour needs the hour before that.
-func (s *relaySearcher) around(since hop.Window) [2]stretch {
+// around returns the windows by which a stop is judged: those before it, the first few after, and more of those.
+// One that is known only to the hour needs the hour before that.
+func (s *relaySearcher) around(since hop.Window) [3]stretch {
 	if !s.isCoarse(since) {
-		return [...]stretch{{s.r.back(since, hop.WindowSetSpan), since}, {since, since + minOutlasted}}
+		return [...]stretch{{s.r.back(since, hop.WindowSetSpan), since}, {since, since + minOutlasted}, {since, min(since+hop.WindowSetSpan, s.final)}}
 	}
 	_, end := shard.RetentionOf(s.r.view).Cover(since.Start(), since.Start())
-	return [...]stretch{{s.r.back(since, history.Hour+1), end}, {end, end}}
+	return [...]stretch{{s.r.back(since, history.Hour+1), end}, {end, end}, {end, end}}
 }
 
-// judgeStop gives a suspect its targets if it kept up until a window, and was needed after that.
-func (s *relaySearcher) judgeStop(leg shard.Pair, since hop.Window, before, after *legReading) {
+// judgeStop gives a suspect its targets if it kept up until a window, and was needed after that. Callers
+// that have since given up count only while the targets are known to be gone, since no call of theirs would show a recovery.
+func (s *relaySearcher) judgeStop(leg shard.Pair, since hop.Window, before, justAfter, after *legReading) {
 	if s.isCoarse(since) {
 		before = before.asWindows()
 	}
-	if u := s.suspects[leg]; s.isNeeded(leg, since, before, after) {
-		u.since, u.targets = since, s.keptUpWith(leg, before)
-		u.shown = since + (minUnrelayed+1)*hop.WindowSetSpan/hop.Window(max(minKeptUp, countWindows(sumRows(before.relays))))
+	u, targets := s.suspects[leg], s.keptUpWith(leg, before)
+	if !s.isNeeded(leg, since, before, nil) && (!s.isNeeded(leg, since, before, justAfter.edges) || slices.ContainsFunc(targets, s.mayServe)) {
+		return
+	}
+	due := (minUnrelayed + 1) * max(1, bits.OnesCount32(before.called())/int(max(1, countWindows(sumRows(before.relays)))))
+	u.since, u.shown, u.targets = since, since, targets
+	for called := after.called(); due > 0 && u.shown < since+hop.WindowSetSpan; u.shown++ {
+		due, called = due-int(called&1), called>>1
 	}
 }
 
 // asWindows returns a reading of whole hours as a short one, in which each row has as many windows as its good flows were enough for.
+// A relay with under a third of the edges' flows has none, since it may be a pool that was opened in bursts.
 func (l legReading) asWindows() *legReading {
+	var calls shard.Counts
+	for _, e := range l.edges {
+		calls.Add(e.Counts)
+	}
 	spread := func(e shard.Edge) *shard.Edge {
 		e.Windows = [hop.Measures]hop.WindowSet{}
-		if span := int64(e.Last + 1 - e.First); span >= hop.WindowSetSpan {
-			e.Windows[0] = hop.WindowSet(uint64(1)<<min(hop.WindowSetSpan, (e.Flows-e.Failed)*hop.WindowSetSpan/span) - 1)
+		good, span := e.Flows-e.Failed, int64(e.Last+1-min(e.First, calls.First))
+		if span >= hop.WindowSetSpan && (!e.Relay || 3*good*int64(calls.Last+1-calls.First) >= calls.Flows*span) {
+			e.Windows[0] = hop.WindowSet(uint64(1)<<min(hop.WindowSetSpan, good*hop.WindowSetSpan/span) - 1)
 		}
 		return &e
 	}
@@ -538,7 +562,7 @@ func (u *suspect) stops() (all []possibleStop) {
 	for _, h := range slices.SortedStableFunc(slices.Values(u.halts), func(a, b *halt) int { return cmp.Compare(b.served, a.served) }) {
 		all = append(all, possibleStop{h.callee, h.served}, possibleStop{h.callee, max(h.served, h.tried)})
 	}
-	return slices.Compact(all)
+	return slices.DeleteFunc(slices.Compact(all), func(stop possibleStop) bool { return stop.at <= u.newest+1 })
 }
 
 // only returns the reading with just the relays to a callee, which may be shard.Any.
@@ -569,11 +593,11 @@ func (s *relaySearcher) keptUpWith(leg shard.Pair, before *legReading) (targets 
 }
 
 // isNeeded reports whether a leg stopped while calls for it went on. Callers that end with it may be a job that is done, and a few
-// that stay may be health checks, which the middlebox answers itself. So those that outlasted it must have made a third of its calls, or
-// its relays must have matched the calls one for one, theirs too. With no route, any number may be to a port of the proxy's own.
-func (s *relaySearcher) isNeeded(leg shard.Pair, since hop.Window, before, after *legReading) bool {
+// that stay may be health checks, which the middlebox answers itself. So those that go on must have made a third of its calls, with
+// those that kept their pace in some later edges. With no route, any number may be to a port of the proxy's own.
+func (s *relaySearcher) isNeeded(leg shard.Pair, since hop.Window, before *legReading, later []*shard.Edge) bool {
 	var theirs, others int64
-	then := sumByCaller(after.edges)
+	then := sumByCaller(later)
 	for caller, c := range sumByCaller(slices.Concat(before.edges, before.fed)) {
 		if s.goesOn(s.suspects[leg].callers[caller], c, since) || keptPace(c, then[caller]) {
 			theirs += c.Flows
@@ -581,13 +605,24 @@ func (s *relaySearcher) isNeeded(leg shard.Pair, since hop.Window, before, after
 			others += c.Flows
 		}
 	}
-	relayed, all := sumRows(before.relays).Flows, theirs+others
+	relayed := sumRows(before.relays).Flows
 	if s.isCoarse(since) { // Hours don't show who called just before it.
 		return 10*others < min(theirs, relayed)
 	}
-	// The leg may have stopped early in its last window.
-	matched := relayed-others >= minKeptUp && relaysMatch(relayed, theirs, others, all/hop.WindowSetSpan)
-	return matched || 3*theirs >= all && (leg.Callee() != shard.Any || 10*others < relayed)
+	return 2*theirs >= others && (leg.Callee() != shard.Any || 10*others < relayed)
+}
+
+// mayServe reports whether a service had an IP, and was not known to be unready, as the final windows ended.
+// The archive is not kept by service, so an older range goes by the earliest time in memory.
+func (s *relaySearcher) mayServe(service hop.ServiceID) bool {
+	at := max(s.final.Start()-1, s.table.Horizon())
+	if _, unready := s.table.UnreadySince(service, at); unready {
+		return false
+	}
+	for range s.table.HeldSince(service, at) {
+		return true
+	}
+	return false
 }
 
 func sumByCaller(edges []*shard.Edge) map[hop.ServiceID]shard.Counts {

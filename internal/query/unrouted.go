@@ -37,7 +37,7 @@ func (e *Engine) findUnrouted(r *reading, edges []shard.Edge, done func()) {
 		}
 		untied := map[shard.Pair]map[hop.ServiceID]bool{}
 		for _, relay := range routed {
-			untied[relay] = r.untiedCallers(relay, entries[relay.Caller()], sumRows(waysOf(relays, relay)).Flows)
+			untied[relay] = r.untiedCallers(relay, entries[relay.Caller()], sumRows(waysOf(relays, relay)))
 		}
 		r.unrouted = map[shard.Way]bool{}
 		for i := range edges {
@@ -50,22 +50,29 @@ func (e *Engine) findUnrouted(r *reading, edges []shard.Edge, done func()) {
 }
 
 // untiedCallers says, for the callers of some hops into a proxy, whether nothing ties them to one of its relays.
-func (p *plan) untiedCallers(relay shard.Pair, entries []shard.Hop, relayed int64) map[hop.ServiceID]bool {
+// An outage spoils the counts that would, so then it has none.
+func (p *plan) untiedCallers(relay shard.Pair, entries []shard.Hop, sent shard.Counts) map[hop.ServiceID]bool {
 	var tied int64
+	var calls shard.Counts
 	loose, all := map[uint16]int64{}, int64(0)
 	isLoose := make([]bool, len(entries))
 	for i, h := range entries {
+		calls.Add(h.Counts)
 		if isLoose[i] = p.routesBypass(relay, h.Key.Port(), h.First) && p.routesBypass(relay, h.Key.Port(), h.Last); isLoose[i] {
 			loose[h.Key.Port()], all = loose[h.Key.Port()]+h.Flows-h.Failed, all+h.Flows-h.Failed
 		} else {
 			tied += h.Flows - h.Failed
 		}
 	}
+	if mayBeListed(sent.Count, sent.Recent) || mayBeListed(calls.Count, calls.Recent) || sent.Last+1 < calls.Last {
+		return nil
+	}
+	relayed := min(max(tied+all, sent.Flows-sent.Failed), sent.Flows) // A failed one may have been made again.
 	// A port that accounts for the relays alone leaves none for the others.
 	alone := func(flows int64) bool {
-		return relaysMatch(relayed, flows, tied, 0) && relayed-tied-flows <= all+tied-relayed
+		return relaysMatch(relayed, flows, tied) && relayed-tied-flows <= all+tied-relayed
 	}
-	together := relaysMatch(relayed, all, tied, 0) && !slices.ContainsFunc(slices.Collect(maps.Values(loose)), alone)
+	together := relaysMatch(relayed, all, tied) && !slices.ContainsFunc(slices.Collect(maps.Values(loose)), alone)
 	untied := map[hop.ServiceID]bool{}
 	for i, h := range entries {
 		was, met := untied[h.Key.Caller().Service()]
@@ -81,9 +88,9 @@ func (p *plan) routesBypass(relay shard.Pair, port uint16, w hop.Window) bool {
 		!slices.ContainsFunc(routes, func(r lease.WindowRoute) bool { return r.Port == port })
 }
 
-// relaysMatch reports whether a middlebox made one flow for each of some callers' and of the others', but for so many that may be missing.
-func relaysMatch(relayed, theirs, others, missing int64) bool {
-	return 2*(relayed-others) > theirs && theirs-theirs/10-missing <= relayed-others && relayed-others <= theirs+theirs/10
+// relaysMatch reports whether a middlebox made one flow for each of some callers' and of the others'.
+func relaysMatch(relayed, theirs, others int64) bool {
+	return 2*(relayed-others) > theirs && theirs-theirs/10 <= relayed-others && relayed-others <= theirs+theirs/10
 }
 
 // isUnrouted reports whether a pair has such ways, and no other that is confirmed.

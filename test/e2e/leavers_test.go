@@ -40,8 +40,8 @@ func (h *incidentHistory) addAging(seed uint64) *agingEpisode {
 		seed: seed, layout: map[string]layout{"gw0": byGateway, "lb": byProxy}[c.middlebox], fault: []fault{crash, jobEnded, crash, refusedOnWay}[seed/2%4], gap: noGap,
 		began: 400 + random.IntN(200), ended: historyEnd, callers: 2, period: oneOf(random, 2.0, 5, 10), history: h, addresses: map[string]netip.Addr{},
 	}
-	// A caller that leaves at once, beside one whose calls no relay shows, has the flows of a job that ends beside a health check.
-	c.pooled = random.IntN(2) == 0 && (c.patience > 0 || c.fault == jobEnded)
+	// A caller that leaves at once has the flows of a job that ends beside a health check.
+	c.pooled, c.patience = random.IntN(2) == 0, max(c.patience, 40)
 	if c.fault != crash {
 		c.patience = map[fault]int{refusedOnWay: historyEnd}[c.fault]
 	}
@@ -172,6 +172,13 @@ func TestOldHistoryOfMiddleboxesEndsNoOutageAndMakesNoAnswerPartial(t *testing.T
 			}
 		}
 	}
+	pool := &episode{seed: 9, layout: byGateway, callers: 1, history: h, addresses: map[string]netip.Addr{}}
+	pool.lease()
+	for at := 0.0; at < 4*3600+historyEnd; at++ {
+		pool.relay(at, 80, "caller0", "gw0")
+		pool.relayIf(at < 400 && int(at)%360 < 20, at, 80, "gw0", "pod0")
+		pool.relayIf(int(at)%30 == 0, at, 53, "gw0", "search")
+	}
 	h.start = h.start.Add(4 * time.Hour)
 	v := &verdicts{cluster: h.play(t), episode: stories[0].episode}
 	run(t, "settings", "set", "fine-retention", "1h", "--yes", "--to", v.Addr(0))
@@ -182,6 +189,9 @@ func TestOldHistoryOfMiddleboxesEndsNoOutageAndMakesNoAnswerPartial(t *testing.T
 		if v.pages(s.episode.name("app"), settledEnd) == s.jobEnds {
 			t.Errorf("that %s pages is %v", s.name, s.jobEnds)
 		}
+	}
+	if v.pages(pool.name("app"), settledEnd) {
+		t.Error("a pool that was opened in two bursts pages")
 	}
 	long := h.start.AddDate(0, -2, 0)
 	if a := fresh[api.EdgesAnswer](v.cluster, "edges", long, long.Add(time.Hour)); a.Partial {

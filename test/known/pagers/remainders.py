@@ -65,12 +65,14 @@ def leaver(c, age, patience):
         f.call(t, "box", "dns", 53)
     for t in every(0.25, f.start, end if CONTROL else end - age + patience):
         f.call(t, "batch", "box")
+        if t < end - age:
+            f.call(t, "box", "db")
     c.replay(f, end)
     return end
 
 
-def pooled_caller_leaves_at_once(c):
-    """A gateway with pooled connections has lost db, and web goes on calling. Trigger: a busier caller gave up after 10 s."""
+def caller_leaves_at_once(c):
+    """A gateway has lost db, and web goes on calling. Trigger: a busier caller gave up after 10 s."""
     return missed(c, leaver(c, 600, 10))
 
 
@@ -138,7 +140,7 @@ choose(
         probe_stops_too,
         proxy_only_looks_up,
         proxy_behind_unrouted_gateway,
-        pooled_caller_leaves_at_once,
+        caller_leaves_at_once,
         leaver_in_coarse_history,
         scraper_has_an_edge,
         job_is_surely_new,

@@ -1,0 +1,94 @@
+package e2e
+
+import (
+	"net/netip"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// Each of these stories has nearly the flows of another with the opposite truth.
+var lookalikes = []struct {
+	name   string
+	layout layout
+	pages  bool
+	second func(c *episode, at float64, every func(int) bool)
+}{
+	{"a job ends behind a proxy whose lookups were as many as its scrapes", byProxy, false, func(c *episode, at float64, every func(int) bool) {
+		c.relayIf(at < 900, at, 80, "caller0", "lb", "pod0")
+		c.relayIf(at < 900 && every(30), at, 53, "lb", "search")
+		c.relayIf(every(30), at, 9100, "tv", "lb")
+	}},
+	{"a job's last calls need no relay, and health checks go on", byGateway, false, func(c *episode, at float64, every func(int) bool) {
+		c.relayIf(at < 940, at, 80, "caller0", "gw0")
+		c.relayIf(at < 900, at, 80, "gw0", "pod0")
+		c.relayIf(every(20), at, 80, "tv", "gw0")
+	}},
+	{"a proxy fails over to a pool, and goes on checking the old address", byProxy, false, func(c *episode, at float64, _ func(int) bool) {
+		c.relay(at, 80, "caller0", "lb")
+		c.flow(at, 80, "lb", map[bool]string{false: "pod0", true: "moved"}[at >= 400], at >= 400, false)
+		c.relayIf(at >= 400 && int(at-400)%800 < 10, at, 80, "lb", "search")
+	}},
+	{"a gateway's probe ends while its caller pauses", byGateway, false, func(c *episode, at float64, _ func(int) bool) {
+		if c.relayIf(at < probeEnd-90 || at >= probeEnd+90, at, 80, "caller0", "gw0"); at < probeEnd-90 {
+			c.history.stopped = append(c.history.stopped, c.record(at, 80, "gw0", "pod0", false))
+		}
+	}},
+	{"a proxy refuses some calls, and then its backend dies", byProxy, true, func(c *episode, at float64, every func(int) bool) {
+		refused := at >= 1000 || at >= 880 && every(5)
+		c.flow(at, 80, "caller0", "lb", refused, false)
+		if c.relayIf(!refused, at, 80, "lb", "pod0"); at == 900 {
+			c.flow(at, 53, "lb", "search", true, false)
+		}
+	}},
+	{"a proxy's quieter backend dies after its busy one", byProxy, true, func(c *episode, at float64, every func(int) bool) {
+		c.flow(at, 81, "tv", "lb", at >= 700, false)
+		if c.relayIf(at < 700, at, 81, "lb", "search"); every(5) {
+			c.flow(at, 80, "caller0", "lb", at >= 1000, false)
+			c.relayIf(at < 1000, at, 80, "lb", "pod0")
+		}
+	}},
+}
+
+func (c *episode) relayIf(due bool, at float64, port uint16, stops ...string) {
+	if due {
+		c.relay(at, port, stops...)
+	}
+}
+
+func TestStoriesThatLookAlikePageOnlyIfTheServiceIsDown(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	for i, story := range lookalikes {
+		c := &episode{seed: uint64(i), layout: story.layout, callers: 1, history: h, addresses: map[string]netip.Addr{}}
+		c.lease()
+		for second := range historyEnd {
+			story.second(c, float64(second), func(period int) bool { return second%period == 0 })
+		}
+		h.incidents = append(h.incidents, c)
+	}
+	h.judge(t, func(i int, v *verdicts) {
+		if story := lookalikes[i]; v.pages(v.name("app"), settledEnd) != story.pages {
+			t.Errorf("%s: that it pages is not %v", story.name, story.pages)
+		}
+	})
+}
+
+func TestAnOutageTakesNoCallerOfAnUnroutedPortOutOfTheRadius(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	c := &episode{layout: byProxy, callers: 2, history: h, addresses: map[string]netip.Addr{}}
+	c.lease()
+	c.route("lb", 80, "app")
+	for at := 1200.0; at < historyEnd; at++ {
+		c.relay(at, 80, "caller0", "lb")
+		c.relay(at, 81, "caller1", "lb")
+		for i, dead := 0, at >= settledEnd-100; i < 2 || dead && i < 4; i++ {
+			c.flow(at, 80, "lb", "pod0", dead, false)
+		}
+	}
+	v := &verdicts{cluster: h.play(t), episode: c}
+	if sure := lastMinutes[api.BlastAnswer](v, "blast", settledEnd, "service", c.name("app")).Confirmed; len(sure) != 2 {
+		t.Errorf("the radius confirms %+v", sure)
+	}
+}
