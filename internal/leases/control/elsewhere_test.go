@@ -99,6 +99,16 @@ func TestASourceLosesOnlyTheTimeThatItHasForgotten(t *testing.T) {
 	}
 }
 
+func TestARestoreLosesTheTimeThatASourceLaterSaysItDidNotWatch(t *testing.T) {
+	s := newScenario(t)
+	s.listClaims("kube", 900, staticLines()...)
+	s = s.restoreAt(800, 2000)
+	answer, _ := s.try(api.LeaseRequest{Source: "kube", Open: true, Run: "again", CompleteBefore: at(1200), Claims: staticLines(), Forgotten: between([2]int{200, 1200})})
+	s.send(api.LeaseRequest{Source: "kube", Epoch: answer.Epoch, Revision: 1, CompleteBefore: at(2000), Unwatched: between([2]int{1300, 2000})})
+	s.wantHolders(1250, "office")
+	s.wantHolders(1500, "")
+}
+
 // reportClaims is report for a sender of claims.
 func (d *desk) reportClaims(s *client.ClaimSource, changed, holding []api.Claim, progress int) {
 	d.Unlock()

@@ -1,10 +1,13 @@
 package control
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/tools/recompute"
 )
 
 func TestWhatHasYieldedForGoodDoesNotComeBackByASourcesSilence(t *testing.T) {
@@ -69,4 +72,33 @@ func TestAReleaseRevealsThatTwoSourcesHeldOneAddress(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestATenantThatIsListedAnewDoesNotYieldToItself(t *testing.T) {
+	s, again := newScenario(t), claimed(605, 0, "cart")
+	again.ID, again.Since, again.Yields = "again", time.Time{}, api.YieldForGood
+	s.listClaims("east", 605, claimed(610, 0, "cart"))
+	s.listClaims("east", 900, again)
+	s.wantHolders(s.now, "cart")
+
+	m := recompute.New()
+	m.AddClaimFrom("east", api.Scope{}, claimed(610, 0, "cart"), time.Time{})
+	m.OpenEpoch("east")
+	m.AddClaimFrom("east", api.Scope{}, again, time.Time{})
+	m.EndListing("east", at(605), at(s.now), time.Time{})
+	if got := m.Claims("", host(0), at(s.now)); len(got) != 1 {
+		t.Errorf("a recomputation has %v", got)
+	}
+}
+
+func TestAListingsOwnReleaseRevealsNoOverlap(t *testing.T) {
+	s := newScenario(t)
+	s.states("east", 150)
+	s.send(api.LeaseRequest{Source: "west", CompleteBefore: at(500), Events: []api.Event{leased(150, 0, "cart")}})
+	s.send(api.LeaseRequest{Source: "west", Relist: true})
+	s.list("west")
+	s = s.startFrom(bytes.NewBuffer(snapshotOf(s, s.core)), s.now)
+	s.send(api.LeaseRequest{Source: "east", CompleteBefore: at(900), Events: []api.Event{leased(200, 0, "job")}})
+	s.wantHolders(300, "job")
+	s.wantNotices()
 }

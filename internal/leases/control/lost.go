@@ -39,7 +39,18 @@ func (c *core) doubtLostTime(s *leaseSource, r *leaseRequest) {
 	if c.lostTimeIsOpen() && !s.Relisted {
 		c.table.DoubtReadiness(c.Listed, s.Name, s.reached())
 	}
-	if lost := c.lostTime(s, r); !lost.Empty() {
+	c.lose(s, c.lostTime(s, r))
+}
+
+// doubtUnwatched takes for lost what a source did not watch of the time that a restore has left open, in whichever request it says so.
+func (c *core) doubtUnwatched(s *leaseSource, r *leaseRequest) {
+	if c.lostTimeIsOpen() {
+		c.lose(s, Span{From: max(r.Unwatched.From, c.FixedBefore), To: min(r.Unwatched.To, r.Arrived)})
+	}
+}
+
+func (c *core) lose(s *leaseSource, lost Span) {
+	if !lost.Empty() {
 		s.LostTime = s.LostTime.With(lost)
 		c.doubtSince(lease.Extent{}, s, lost)
 	}

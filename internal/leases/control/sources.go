@@ -265,6 +265,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	}
 	c.noteUnconfirmed(s, r, before)
 	c.doubtNews(before)
+	c.doubtUnwatched(s, r)
 	if r.inEpoch() {
 		c.followEpoch(s, r, newest)
 	} else if c.followListing(s, r, listing, newest); !s.stale() && !r.EventsOnly {

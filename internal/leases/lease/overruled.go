@@ -20,7 +20,7 @@ func (t *Table) Overruled(from, to hop.Time, slack time.Duration) (found []Confl
 	if !t.store.mixed || t.FirstClaims {
 		return nil
 	}
-	due := func(f *fact) bool { return f.is(isRelease) && from <= f.from && f.from < to }
+	due := func(f *fact) bool { return f.is(isRelease) && !f.is(imposed) && from <= f.from && f.from < to }
 	mayBeShared := func(e *event) bool { h := t.store.histories[e.addr]; return h == nil || h.mixed }
 	for records := range t.recordsWhere(func(e *event) bool { return due(&e.fact) && mayBeShared(e) }) {
 		events, _ := revisionsOf(records)

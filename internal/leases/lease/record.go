@@ -40,6 +40,8 @@ const (
 	sighted
 	// isClaim marks a revision of a claim, whose details begin with its terms.
 	isClaim
+	// imposed marks a release that a listing or a retirement has made, and no source has sent. It changes no owner.
+	imposed
 
 	// copyFlags tell the copies of an acquire apart, with their sources and details.
 	copyFlags = promised | withdrawn | hasEnd | sighted

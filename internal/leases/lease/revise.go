@@ -139,8 +139,9 @@ func (t *Table) rewrite(a arrival, sources func(sourceID) bool, listed Listing, 
 	for r := range t.store.newestRevisions(sources) {
 		if old := r.terms(); !listed[r.fingerprint()] {
 			for _, c := range edit(old) {
-				if r.flags &^= recalled; c.ID == old.ID && !t.FirstClaims {
-					c = c.withStartOf(old)
+				r.flags &^= recalled
+				if begun := c.withStartOf(old); begun != c && c.ID == old.ID && !t.FirstClaims && !t.wouldEndItself(&r, listed) {
+					c = begun
 				}
 				records = append(records, r.withTerms(c))
 			}
@@ -176,6 +177,17 @@ func (c terms) withStartOf(old terms) terms {
 		c.Possible = c.Possible.hull(old.Possible.within(0, c.Sure.Until))
 	}
 	return c
+}
+
+// wouldEndItself reports whether a claim's source has listed the same tenant under another ID, as one that would yield to it for good.
+func (t *Table) wouldEndItself(r *record, listed Listing) bool {
+	return len(listed) > 0 && slices.ContainsFunc(t.store.appendRecords(nil, r.addr, newest, 0, hop.Forever), func(o record) bool {
+		if !o.is(isClaim) || o.source != r.source || !bytes.Equal(o.workload, r.workload) || !listed[o.fingerprint()] {
+			return false
+		}
+		_, c := t.store.newestRevision(&o)
+		return c.Yields == yieldForGood && !c.Possible.isEmpty() && c.rank() < r.terms().Since
+	})
 }
 
 // ListClaims adds the claims of a batch that has been applied.

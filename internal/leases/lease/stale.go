@@ -204,7 +204,9 @@ func (t *Table) releaseUnsound(at Position, listed Listing, source sourceID, oth
 				spared[r.fingerprint()] = true
 			}
 			if release := releaseOf(r, t.releaseTime(copiesOf(records, c), until)); release.time < c.until && (until == from || endsLater) && !made[release.key()] {
-				releases, made[release.key()] = append(releases, release), true
+				made[release.key()] = true
+				release.flags |= imposed * flags(bit(!t.FirstClaims))
+				releases = append(releases, release)
 			}
 		}
 	}

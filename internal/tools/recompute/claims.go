@@ -169,17 +169,25 @@ func (m *Map) editClaims(edit func(revisions) revisions) {
 }
 
 // revise adds the revisions that edit makes of each of a source's claims.
-func (m *Map) revise(source string, settledBefore time.Time, edit func(revision) revisions) {
+func (m *Map) revise(source string, settledBefore time.Time, listing bool, edit func(revision) revisions) {
 	m.editClaims(func(all revisions) revisions {
 		for _, r := range all.at(never) {
 			if r.from = nanosOr(settledBefore, 0); r.source == source {
 				for _, edited := range edit(r) {
-					all = append(all, edited.begunAs(r))
+					if !listing || !slices.ContainsFunc(all.at(never), r.endsOwn) {
+						edited = edited.begunAs(r)
+					}
+					all = append(all, edited)
 				}
 			}
 		}
 		return all
 	})
+}
+
+// endsOwn reports whether r's start would end a listed claim of its own source and workload.
+func (r revision) endsOwn(o revision) bool {
+	return !o.unlisted && o.source == r.source && o.workload == r.workload && o.yields == api.YieldForGood && o.possible.from < o.possible.until && o.rank() < r.since
 }
 
 // begunAs gives a revision that no source has sent the first sure instant of the dated tenancy that it replaces.
@@ -211,7 +219,7 @@ func (m *Map) OpenEpoch(source string) {
 // the progress that the source had before, and stays possible until now or until a later tenant is sure.
 func (m *Map) EndListing(source string, progress, now, settledBefore time.Time) {
 	end, from := nanosOr(progress, 0), nanosOr(later(progress, settledBefore), 1)
-	m.revise(source, settledBefore, func(r revision) revisions {
+	m.revise(source, settledBefore, true, func(r revision) revisions {
 		if sure := r.sure.until > end && r.sure.until-1 > r.sure.from; !r.unlisted || !sure && r.possible.until <= now.UnixNano() || r.possible.until <= r.from {
 			return nil
 		}
@@ -227,7 +235,7 @@ func (m *Map) EndListing(source string, progress, now, settledBefore time.Time) 
 // Unvouch says that the cluster was restored from a backup in which a source had stopped. From the
 // backup's settled time on, that source's claims are only possible until it sends them again.
 func (m *Map) Unvouch(source string, settledBefore time.Time) {
-	m.revise(source, settledBefore, func(r revision) revisions {
+	m.revise(source, settledBefore, false, func(r revision) revisions {
 		r.sure.until = min(r.sure.until, r.from)
 		return revisions{r}
 	})

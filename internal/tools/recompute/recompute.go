@@ -145,7 +145,7 @@ func (m *Map) noteRole(p party, from time.Time) {
 // such too. So it must come after those events, and before any that the source sent
 // later. effectiveFrom is as for an event.
 func (m *Map) Retire(source string, progress, effectiveFrom time.Time) {
-	m.revise(source, effectiveFrom, func(r revision) revisions { return revisions{r.until(nanosOr(progress, 0))} })
+	m.revise(source, effectiveFrom, false, func(r revision) revisions { return revisions{r.until(nanosOr(progress, 0))} })
 	for _, events := range m.routes {
 		for i := range events {
 			if e := &events[i]; e.source == source && e.UntilReleased && e.retired.IsZero() {
