@@ -175,6 +175,7 @@ func (c *cut) judgeRevision(r *record, v revision, marks flags) fate {
 
 func (c *cut) archive(r *record) {
 	stored := c.store.record(r.ref)
+	r.flags &^= imposed // A file has no room for a release's flags, and this one matters only until its time is fixed.
 	c.names.noteArchived(r, hourAfter(c.horizon))
 	c.packed, c.archived, c.textBytes = r.append(bulk.Grow(c.packed, maxRecordBytes)), c.archived+1, c.textBytes+stored.textBytes()
 }
