@@ -1,89 +1,99 @@
 #!/usr/bin/env python3
-"""Outages behind gateways. The argument names the story, and CONTROL=1 leaves its trigger out."""
+"""Calls by the ports of middleboxes and fronts. The argument names the story, and CONTROL=1 leaves its trigger out."""
 
-from typing import Any
-
-from rig import CONTROL, Cluster, Fleet, choose, codes, every, past, release, unix
+from rig import CONTROL, Fleet, choose, every, past
 
 
-def two_gateways(c: Cluster, end: int, *ports: tuple[str, str, float, int, int]) -> None:
-    """Each port has a caller, a backend, a period, and the seconds before the end between which mesh refused it."""
-    f = Fleet(end - 3600)
+def by_gateways(f, end, port, way, period=1, given_up=0, refused=0):
+    """A caller reaches a backend by edge and a second gateway. For the last seconds given, edge does not try, or is refused."""
+    caller, second, backend = way
     f.add("edge", "gateway")
-    f.add("mesh", "gateway")
-    for port, (caller, backend, period, down, up) in enumerate(ports, 1):
-        f.add(backend)
-        f.route("edge", port, "mesh", port)
-        f.route("mesh", port, backend)
-        for t in every(period, f.start, end):
-            refused = end - down <= t < end - up
-            f.call(t, caller, "edge", port)
-            f.call(t, "edge", "mesh", port, refused)
-            if not refused:
-                f.call(t, "mesh", backend)
+    f.add(second, "gateway")
+    f.route("edge", port, second, port)
+    f.route(second, port, backend, port)
+    for t in every(period, f.start, end):
+        f.call(t, caller, "edge", port)
+        if t < end - given_up:
+            f.call(t, "edge", second, port, t >= end - refused)
+        if t < end - given_up - refused:
+            f.call(t, second, backend, port)
+
+
+def by_front(f, end, port, way, role, given_up=0, fronted=True):
+    """A caller reaches a backend by edge, whose route names a front."""
+    caller, backend = way
+    f.add("edge", role)
+    f.add("svc", "front")
+    f.route("edge", port, "svc" if fronted else backend, port)
+    f.route("svc", port, backend)
+    for t in every(1, f.start, end):
+        f.call(t, caller, "edge", port)
+        if t < end - given_up:
+            f.call(t, "edge", backend)
+
+
+def blames_another(c, f, end):
     c.replay(f, end)
+    views = [[u["behind"] for u in c.ask("edges", end - 300, end, **q).get("unrelayed", [])] for q in ({"callee": "db"}, {"caller": "shop"})]
+    return views != [["edge"]] * 2 and f"edge gave up on shop's calls, and the answers about db and shop blame {views}"
 
 
-def rows(c: Cluster, callee: str, start: int, end: int) -> list[dict[str, Any]]:
-    c.show("callers", callee, start=start, end=end)
-    return c.ask("edges", start, end, callee=callee)["failing"]
-
-
-def long_range_quiet(c: Cluster) -> list[str]:
-    """The same, with billing called each 5 s. Trigger: the range is 30 minutes."""
+def twin_port(c):
+    """edge gives up on shop's port of mesh. Trigger: another port of mesh leads to db too."""
     end = past(120)
-    two_gateways(c, end, ("shop", "billing", 5, 210, 120), ("web", "search", 0.2, 0, 0))
-    return [] if rows(c, "billing", end - (300 if CONTROL else 1800), end) else ["billing's total outage of 90 s has no row"]
+    f = Fleet(end - 1200)
+    by_gateways(f, end, 1, ("shop", "mesh", "db"), given_up=600)
+    by_gateways(f, end, 2, ("web", "mesh", "search" if CONTROL else "db"))
+    return blames_another(c, f, end)
 
 
-def two_ended(c: Cluster) -> list[str]:
-    """billing's port was down from 13 to 10 minutes ago. Trigger: mail's was from 4 to 2 minutes ago."""
+def two_meshes(c):
+    """The same. Trigger: edge also reaches db by another gateway."""
     end = past(120)
-    two_gateways(c, end, ("shop", "billing", 1, 780, 600), ("web", "search", 1, 0, 0), ("crm", "mail", 1, 120 if CONTROL else 240, 120))
-    times = [(end - unix(r["since"]), end - unix(r["last_failed"])) for r in rows(c, "billing", end - 900, end) if "shop" in r["behind"]]
-    return [] if times == [(780, 600)] else [f"shop was hit from 780 to 600 s ago, and billing's answer says {times}"]
+    f = Fleet(end - 1200)
+    by_gateways(f, end, 1, ("shop", "mesh", "db"), given_up=600)
+    by_gateways(f, end, 2, ("web", "mesh", "search"))
+    by_gateways(f, end, 3, ("crm", "mesh2", "mail" if CONTROL else "db"))
+    return blames_another(c, f, end)
 
 
-def one_caller(c: Cluster) -> list[str]:
-    """mesh refuses billing's port now. Trigger: billing's caller also calls search, which is well."""
+def proxy_front(c):
+    """edge gives up on one of a front's two ports. Trigger: it is a proxy."""
     end = past(120)
-    two_gateways(c, end, ("shop" if CONTROL else "web", "billing", 1, 120, 0), ("web", "search", 1, 0, 0))
-    wrong = []
-    for command in (("callees", "web"), ("callers", "search"), ("blast", "search")):
-        text = c.show(*command, start=end - 300, end=end)[1]
-        wrong += [f"{command}: {line}" for line in text.splitlines() if "search" in line and "hit" in line]
-    return wrong
+    f, role = Fleet(end - 1200), "gateway" if CONTROL else "proxy"
+    by_front(f, end, 1, ("shop", "db"), role, given_up=600)
+    by_front(f, end, 2, ("web", "search"), role)
+    return blames_another(c, f, end)
 
 
-def dead_backend(f: Fleet, died: int) -> None:
-    f.add("gw", "gateway")
-    f.route("gw", 1, "checkout")
-    f.route("gw", 2, "search")
-    f.events.append(release(died, f.add("checkout"), "checkout-0"))
-
-
-def calls(f: Fleet, t0: int, t1: int, died: int, caller: str) -> None:
-    for t in every(1, t0, t1):
-        f.call(t, "app", "gw", 2)
-        f.call(t, "gw", "search")
-        f.call(t, caller, "gw", 1)
-        if t < died:
-            f.call(t, "gw", "checkout")
-
-
-def main_caller_gives_up(c: Cluster) -> list[str]:
-    """checkout died 10 minutes ago, and web still calls each second. Trigger: a batch job with 3 calls a second gave up after 30 s."""
+def quiet_port(c):
+    """A port that is called each 10 s, beside a busy one, has been refused for 3 minutes. Trigger: the range is an hour."""
     end = past(120)
-    f, died = Fleet(end - 1800), end - 600
-    dead_backend(f, died)
-    calls(f, f.start, end, died, "web")
-    for t in every(1 / 3, f.start, end if CONTROL else died + 30):
-        f.call(t, "batch", "gw", 1)
-        if t < died:
-            f.call(t, "gw", "checkout")
+    f = Fleet(end - 3600)
+    by_gateways(f, end, 1, ("shop", "mesh", "db"), period=10, refused=180)
+    by_gateways(f, end, 2, ("web", "mesh", "search"), period=0.2)
     c.replay(f, end)
-    c.show("callers", "checkout", start=end - 300, end=end)
-    return [] if "not_relayed" in codes(c.ask("edges", end - 300, end, callee="checkout")) else ["a dead service looks healthy"]
+    return not c.ask("edges", end - (300 if CONTROL else 3600), end, callee="db")["total_ongoing"] and "the outage has no ongoing row"
 
 
-choose([long_range_quiet, two_ended, one_caller, main_caller_gives_up])
+def scraper_front(c):
+    """A proxy with a route is scraped. Trigger: the route names db's front."""
+    end = past(120)
+    f = Fleet(end - 600)
+    by_front(f, end, 1, ("shop", "db"), "proxy", fronted=not CONTROL)
+    for t in every(15, f.start, end):
+        f.call(t, "scraper", "edge", 9100)
+    c.replay(f, end)
+    return any(d["service"] == "scraper" for d in c.ask("blast", end - 300, end, service="db")["confirmed"]) and "db's radius confirms the scraper"
+
+
+def own_caller(c):
+    """shop calls db through a gateway. Trigger: the route names db's front."""
+    end = past(120)
+    f = Fleet(end - 600)
+    by_front(f, end, 1, ("shop", "db"), "gateway", fronted=not CONTROL)
+    c.replay(f, end)
+    return "relays to shop" in c.show("callees", "shop", start=end - 300, end=end)[1] and "shop is listed as its own possible caller"
+
+
+choose([twin_port, two_meshes, proxy_front, quiet_port, scraper_front, own_caller])
