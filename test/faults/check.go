@@ -23,12 +23,13 @@ type report struct {
 type checker struct {
 	plan
 	report
-	model      *model
-	tallyName  string
-	batches    map[batchID]*story
-	windows    map[time.Time]*window
-	progress   []*source
-	newestFlow time.Time // That counts.
+	model       *model
+	tallyName   string
+	batches     map[batchID]*story
+	windows     map[time.Time]*window
+	progress    []*source
+	newestFlow  time.Time // That counts.
+	firstStored time.Time // When flows were first acknowledged.
 
 	errandsByWindow []map[string][]errand
 	lastBackends    map[string][]string

@@ -9,7 +9,7 @@ const futureAllowed = 10 * time.Second
 func (c *checker) checkDoubt(a answer) {
 	q, r := a.Question, &a.Reply
 	unwatched := q.To.After(a.Done.Add(futureAllowed+c.ClockError)) || c.Fresh && q.From.Before(c.Start.Add(-time.Minute))
-	watched := !q.From.Before(c.Start) && q.To.Before(a.Sent.Add(futureAllowed-c.ClockError)) && a.Sent.After(c.Start.Add(freshness)) && c.probing(q.To)
+	watched := !q.From.Before(c.Start) && q.To.Before(a.Sent.Add(futureAllowed-c.ClockError)) && a.Sent.After(c.firstStored.Add(freshness)) && c.probing(q.To)
 	switch warned := r.warns("not_observed"); {
 	case unwatched:
 		if c.counts["answers that had to say not_observed"]++; !warned {

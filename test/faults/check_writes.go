@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"time"
@@ -200,6 +201,7 @@ func (c *checker) noteStored(s *story, e *entry) {
 	}
 	if !s.saved {
 		s.saved, s.closedBefore, s.stored = true, closed, e.Done
+		c.firstStored = earlier(cmp.Or(c.firstStored, e.Done), e.Done)
 	}
 }
 
