@@ -11,8 +11,8 @@ def say(c: Cluster, events: list[Any], t: float | None = None, **more: Any) -> A
     return c.post("/v1/leases", {"source": "scheduler", "run": "r", "events": events, **({"complete_before": at(t)} if t else {}), **more})
 
 
-def claims(c: Cluster, source: str, t: float, *listed: Any) -> Any:
-    return c.post("/v1/leases", {"source": source, "open": True, "run": str(t), "claims": listed, "complete_before": at(t)})
+def claims(c: Cluster, source: str, t: float, *listed: Any, **more: Any) -> Any:
+    return c.post("/v1/leases", {"source": source, "open": True, "run": str(t), "claims": listed, "complete_before": at(t), **more})
 
 
 def claim(address: str, service: str, start: float, end: float | None = None, **more: Any) -> Any:
@@ -155,6 +155,51 @@ def contested() -> str:
     c = restore(old, backup(old))
     say(c, [renewal], 400, listed=say(c, [])["restored_at"])
     return "" if owner(c, 300) == "cart" else "a lease that was listed has no owner"
+
+
+def list_first() -> str:
+    """heirs-3: a running program's first call at the empty cluster is List. In the control it is Send."""
+    old, p = office(), Program()
+    p.step([CART, release(IP, "cart", 150)], [], 200)
+    for n in old.running():
+        old.stop(n)
+    c = office(PORT + 10)
+    if not CONTROL:
+        p.do("list", [], 390)
+    p.step([], [], 400)
+    return "the range has the lost tenant's time" if owner(c, 100) == "office" else ""
+
+
+def behind_lost_tenant(backed_up: Any, listed: Any) -> str:
+    old, db = Cluster(flags=["--await-leases", "a,b"]).up(), claim("10.0.0.1", "db", 0)
+    claims(old, "a", 100, backed_up), claims(old, "b", 100, db)
+    archive = backup(old)
+    claims(old, "b", 300, db, claim(IP, "cart", 150, 250))
+    c = restore(old, archive)
+    claims(c, "a", 400, listed), claims(c, "b", 400, db, forgotten={"from": at(100), "until": at(300)})
+    return "another source's claim has the lost tenant's time" if owner(c, 200) == "spare" else ""
+
+
+def ended_line() -> str:
+    """heirs-2: the line ends after the lost time, and its source lists first. In the control it does not end."""
+    return behind_lost_tenant(*(claim(IP, "spare", 0, end, yields="meanwhile") for end in (None, None if CONTROL else 350)))
+
+
+def for_good() -> str:
+    """heirs-6: the lost tenant had ended the claim for good. In the control that yields meanwhile."""
+    return behind_lost_tenant(*[claim(IP, "spare", 0, yields="meanwhile" if CONTROL else "for_good")] * 2)
+
+
+def closed() -> str:
+    """heirs-5: the program closes its source as it restarts. In the control it is killed."""
+    c, p = office(), Program()
+    other(c, [], 100, "slow")
+    p.step([DB], [DB], 200)
+    if not CONTROL:
+        p.do("close")
+    p.kill()
+    Program().step([], [DB], 400)
+    return "the range has time that the program did not watch" if owner(c, 300) == "office" else ""
 
 
 def dead_run() -> str:
