@@ -56,13 +56,19 @@ type story struct {
 	play func(scene)
 }
 
-// playAll plays stories in turn on a new fleet. They must end while its history is still in a
-// live page's five minutes, even on a crowded machine, so no list has more than about ten.
+// fleetLife is the greatest age at which a fleet starts a story. Its history is about a minute older.
+const fleetLife = 2 * time.Minute
+
+// playAll plays stories in turn. Each must end while its fleet's history is still in a live
+// page's five minutes, so on a crowded machine the later ones get another fleet.
 func playAll(t *testing.T, writeHistory func(*fleet), stories []story) {
 	t.Helper()
 	browser := browsertest.Start(t)
-	f := startFleet(t, writeHistory)
+	f, began := startFleet(t, writeHistory), time.Now()
 	for _, story := range stories {
+		if time.Since(began) > fleetLife {
+			f, began = startFleet(t, writeHistory), time.Now()
+		}
 		t.Run(story.name, func(t *testing.T) {
 			f.tb = t
 			story.play(scene{t, f, browser})
