@@ -44,7 +44,8 @@ The play is `LEAKS=1 SEED=7101 python3 test/known/pods/fleet-under-faults.py`. T
 | 7201 to 7210 | d19930d4 | 127,555 | 0 | 1,206 | 39.3% |
 | The same | The agent of 6929f9f2 | 124,036 | 0 | 0 | 38.1% |
 | 7301 to 7310 | afd0cd4c | 130,773 | 20, in seed 7309 | 0 | 38.5% |
+| 7401 to 7410 | The agent of 07ecba2d, with a fix for those 20 | 121,079 | 0 | 1, in seed 7407 | 38.3% |
 
 The machine was overloaded, and runs of one seed differ, so the lower unattributed share is no gain. The 20 flows went through a gateway to [its former backend](bug-last-routes-of-a-pod.md).
 
-The play has no machine that only the range names, so its unattributed share does not show the cost. In the last ten runs, `whois` gave the range a vacant address in the pods' /24 for 15 of 1,900 seconds, and one in another /24 for all of them.
+The play has no machine that only the range names, so its unattributed share does not show the cost. With seeds 7301 to 7310, `whois` gave the range a vacant address in the pods' /24 for 15 of 1,900 seconds, and one in another /24 for all of them.

@@ -93,7 +93,7 @@ def narrow_range():
     unreported("10.1.0.6", "10.1.0.0/28" if CONTROL else "10.1.0.0/29")
 
 
-def unreported(stray, named):
+def beside_a_range(stray, named):
     k = begin()
     static(named + " office\n")
     k.node("n1", "192.168.0.1")
@@ -102,6 +102,22 @@ def unreported(stray, named):
     await_owner("10.1.0.5", "default/db")
     await_owner(stray, "office")
     k.create("job-0", "job")
+    return k
+
+
+def same_second():
+    "A pod's unreported run ends in the second in which its next one starts, at another address. In the control that starts a second later."
+    k, t0 = beside_a_range("10.1.0.8", "10.1.0.0/16"), next_window()
+    time.sleep(2)
+    call("10.1.0.8", "10.1.0.5:80")
+    moved = time.time()
+    time.sleep(3)
+    k.status("job-0", "10.1.0.7", container(running(moved + CONTROL), restarts=1, last=exited(t0, moved)), startTime=second(t0))
+    verdict(final(t0, t0 + 9)[0]["office", "db"], "a pod's call is given to a range")
+
+
+def unreported(stray, named):
+    k = beside_a_range(stray, named)
     t0 = window_of((stray, "10.1.0.5:80"))
     k("DELETE", "pods/job-0?gracePeriodSeconds=0")
     verdict(final(t0, t0 + 9)[0]["office", "db"], "a pod's calls are given to a range")
