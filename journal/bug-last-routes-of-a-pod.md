@@ -6,4 +6,8 @@
 
 **Cause.** The route was doubted only until the edit arrived. From then on the next snapshot was to show the disagreement, but a pod that has ended or moved has no say in it.
 
-**Open.** `test/known/pods/left-open.py last-routes` shows it.
+**Fix.** An edit doubts the other routes for all of that pod's time up to the snapshot, also at an address that it has left.
+
+**Cost.** A pod that goes on running gets the same doubt, which the end of the former route already implied.
+
+**Test.** `TestPodThatIsReroutedAndLeavesBetweenTwoSnapshotsFollowsNoFormerRoute` in `agent/internal/kube`.

@@ -131,3 +131,23 @@ func TestEndpointThatMayHaveBeenListedAnewForgetsItsFormerPod(t *testing.T) {
 	p.see(50)
 	p.wantBackends("ns/legacy.svc", 80, "", 50)
 }
+
+func TestPodThatIsReroutedAndLeavesBetweenTwoSnapshotsFollowsNoFormerRoute(t *testing.T) {
+	for name, last := range map[string]*corev1.Pod{
+		"it finished":             succeeded(podOf("gate-1", two, ran(0, 30))),
+		"and showed no address":   succeeded(podOf("gate-1", "", ran(0, 30))),
+		"it has lost its sandbox": withoutSandbox(podOf("gate-1", two, ran(0, 30))),
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPlay(t)
+			p.see(1, routing("443=old", podOf("gate-0", one, runs(0))), routing("443=old", podOf("gate-1", two, runs(0))))
+			p.see(10)
+			p.now = at(20)
+			p.put(routing("443=new", podOf("gate-1", two, runs(0))))
+			p.see(35, routing("443=new", last))
+			p.see(36)
+			p.wantRoute("ns/gate", 443, "", 20, 25, 30.9)
+			p.wantRoute("ns/gate", 443, "old", 9, 35, 40)
+		})
+	}
+}

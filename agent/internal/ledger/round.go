@@ -236,7 +236,7 @@ func (r *round) follow(h *Holder, owner Owner) (complete bool) {
 		default:
 			r.noteRunsBetween(t.tenancy, h)
 			r.date(t, h)
-			r.noteRoutes(h, t.Service, r.unwatched(h, h.RoutesEdited).within(Span{t.Earliest, t.Latest}))
+			r.noteEditedRoutes(h, t.tenancy)
 			if t.Basis != a.Basis || t.Machine != h.Machine || t.Name != h.Name || t.Node != h.Node {
 				r.touch(a.Range)
 				r.markUnsent(a.Range)
@@ -364,6 +364,9 @@ func (r *round) endUnlisted(holders []*Holder) {
 
 // unlist ends t, whose holder no longer has its address, or is nil if it has vanished.
 func (r *round) unlist(t placed, h *Holder) {
+	if h != nil {
+		defer r.noteEditedRoutes(h, t.tenancy) // It needs t's end.
+	}
 	if h != nil && h.Member && r.unwatched(h, r.edited(h)).meets(Span{t.From, t.Until}) {
 		r.interrupt(t, h) // It may have had another owner before it left.
 	}

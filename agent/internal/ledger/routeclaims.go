@@ -93,6 +93,13 @@ func (r *round) noteRoutes(h *Holder, service string, s Span) {
 	}
 }
 
+// noteEditedRoutes notes all of t since the last snapshot if h's routes were edited in it. h may have no say in this snapshot's routes.
+func (r *round) noteEditedRoutes(h *Holder, t *tenancy) {
+	if edit := r.unwatched(h, h.RoutesEdited); !edit.isEmpty() {
+		r.noteRoutes(h, t.Service, Span{edit.From, r.now}.within(Span{t.Earliest, t.Latest}))
+	}
+}
+
 func (r *round) noteListeners(h *Holder, owner Owner) {
 	if len(h.Addresses) > 0 {
 		for port := range h.Routes {

@@ -43,30 +43,6 @@ def role():
     verdict(final(t0, t0 + 9)[0]["web", "cart"], "calls that a gateway relayed to db end at it as a service")
 
 
-def last_routes():
-    "One of a gateway's two pods gets another route and ends, while a restarted source watches pods but waits for CiliumNodes. The control has no stop."
-    k, _ = two_pods()
-    kinds = "/apis/apiextensions.k8s.io/v1/customresourcedefinitions"
-    version = {"name": "v2", "served": True, "storage": True, "schema": {"openAPIV3Schema": {"type": "object"}}}
-    spec = {"group": "cilium.io", "scope": "Cluster", "names": {"plural": "ciliumnodes", "kind": "CiliumNode"}, "versions": [version]}
-    k("POST", kinds, {"metadata": {"name": "ciliumnodes.cilium.io"}, "spec": spec})
-    until("CiliumNodes", lambda: k("GET", "/apis/cilium.io/v2/ciliumnodes"))
-    for name, ip in ("gate-0", "10.244.1.7"), ("gate-1", "10.244.1.8"):
-        began = k.run(name, "gate", ip, ago=600, notes={"leasemap/role": "gateway", "leasemap/routes": "443=cart:80"})
-    agent = k.agent(delay="10s")
-    await_owner(ip, "default/gate")
-    time.sleep(5)
-    if not CONTROL:
-        stop(agent)
-        k("DELETE", kinds + "/ciliumnodes.cilium.io")
-        time.sleep(2)
-        k.agent(delay="10s")
-    k("PATCH", "pods/gate-1", {"metadata": {"annotations": {"leasemap/routes": "443=db:80"}}})
-    t0 = window_of((WEB, ip + ":443"))
-    k.status("gate-1", ip, container(exited(began, time.time())), phase="Succeeded")
-    verdict(final(t0, t0 + 9)[0]["web", "cart"], "calls that were relayed to db are given to cart")
-
-
 def selected():
     "A Service also selects another service's pod, which comes and goes in a long stop. The control has no stop."
     k, _ = two_pods()
