@@ -116,7 +116,7 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 		was, src.Unordered, givenUp = r.Watch, true, r.Vacant.find(b.Seq) >= 0
 		s.noteHearing(src, r, b, clock)
 		r.vacate(b)
-		reached = src.reachedBy(r)
+		reached = src.reachedBy(r, b)
 	}
 	if b.Seq == 0 {
 		hearHeartbeat(src, r, b, s.Uptime)
@@ -170,12 +170,12 @@ func (s *state) lagsForGood(src *source, b *wire.Batch, clock hop.Time) bool {
 		max(src.reached(), clock.Add(time.Duration(b.Clock-zeroOffset))) < s.Closed.Add(-s.Settings.Silence)
 }
 
-// reachedBy returns the time up to which a run has reported. No other run's progress speaks for it.
-func (s *source) reachedBy(r *run) hop.Time {
+// reachedBy returns the time up to which a run had reported before a request. No other run's progress speaks for it.
+func (s *source) reachedBy(r *run, b *wire.Batch) hop.Time {
 	if len(s.Runs) == 1 {
 		return s.reached()
 	}
-	return earliest(s.reached(), cmp.Or(r.Watch.Stated, r.Watch.Newest))
+	return earliest(s.reached(), cmp.Or(r.Watch.Stated, r.Watch.Newest, r.Watch.Said, hop.Time(b.WatchingSince)))
 }
 
 // reachedBefore returns how far a run with missing seqs is known to have got before a batch, or 0.

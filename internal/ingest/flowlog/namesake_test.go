@@ -114,3 +114,14 @@ func TestANamesakesLastWaitsForItsMissingSeq(t *testing.T) {
 	c.send(request{run: "x", seq: 6, states: 1010}.header(), saved, 1011)
 	c.closeTo(1040, 1040)
 }
+
+func TestALossInARunsFirstBatchReachesBackToItsStart(t *testing.T) {
+	c := newIncident(t, 0)
+	c.play(request{run: "new", seq: 1, since: 946, flows: []int{947}, states: 948})
+	overtaken := request{run: "old", seq: 1, since: 900, states: 946, last: true}.header()
+	overtaken.Lost = 500
+	c.send(overtaken, saved, 945)
+	if !c.Notices.Cover(control.NewNotice(control.FlowsLost, "a", progress.Span{From: at(900), To: at(946)})) {
+		t.Errorf("the notices are %s", describe(c.Notices))
+	}
+}

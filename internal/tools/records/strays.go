@@ -62,7 +62,7 @@ func (last lastPods) passTo(group []shelved) lastPods {
 			conn.formerPods = last[key]
 			pods := cmp.Or(next[key], last[key])
 			for _, a := range conn.windows {
-				if _, lost := a.lostBy(pods); !lost {
+				if _, lost := a.lostBy(pods); !lost || !a.changes(pods) {
 					pods = a.podsAfter(pods)
 				}
 			}

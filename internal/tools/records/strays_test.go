@@ -152,3 +152,12 @@ func TestANextTenantIsKnownAcrossACutAtAWindowsEdge(t *testing.T) {
 		t.Errorf("got %s in %v, want %s in %v", got, ids, want, apart)
 	}
 }
+
+func TestAFailingConnectionsPodsAreKnownAcrossACut(t *testing.T) {
+	heir := side{server.address, "mail-5f6b"}
+	failing := hubbleEvent(5, client, server, `"verdict":"DROPPED",`+call, "ACK")
+	got, _ := readingTogether(t, failing, hubbleEvent(45, client, heir, call, "ACK")+hubbleEvent(45, heir, client, reply, "RST"))
+	if got != "5 10.0.0.2 true" {
+		t.Errorf("got %s", got)
+	}
+}
