@@ -149,5 +149,45 @@ def announced_ahead():
     return call("/v1/flows", dict(source="probe", run="r", seq=1, watching_since=ts(due), flows=flows))["status"] == "late"
 
 
+def send(run, seq, *times, **more):
+    flows = [dict(time=ts(t), src="10.0.0.7:1", dst="10.0.0.9:80") for t in times]
+    return call("/v1/flows", dict(source="probe", run=run, seq=seq, flows=flows) | more)
+
+
+def loss_under_vacant_seq():
+    "a loss under a seq that was given up marks only its own window, if the next batch came first"
+    start()
+    call("/v1/leases", dict(source="scheduler", complete_before=ts(T + 100)))
+    send("r", 1, T + 1)
+    send("r", 2)
+    for seq in (2, 3) if CONTROL else (3, 2):
+        send("r", seq, T + 43 + seq, lost=500 * (seq == 2))
+    send("r", 4, T + 90, complete_before=ts(T + 100))
+    return "flows_lost" not in codes(final(T + 10, T + 40))
+
+
+def namesakes_gap():
+    "the windows of a namesake's missing batch are final with no notice"
+    start("--close-delay", "1s", "--silence", "40s")
+    began, own = time.time(), dict(source="own") if CONTROL else {}
+    for second in range(1, 90):
+        now = time.time()
+        call("/v1/leases", dict(source="scheduler", complete_before=ts(now)))
+        send("b", second, now, complete_before=ts(now))
+        if second < 6 or second > 34:
+            send("a", second if second < 6 else second - 28, now, complete_before=ts(now), **own)
+        time.sleep(1)
+    return not {"flows_lost", "sources_silent"} & set(codes(final(began + 20, began + 20.01)))
+
+
+def dropped_fin():
+    "a request that is dropped fails nothing, since the FIN after it is dropped too"
+    begin()
+    dropped = [packet(25, flags).replace("FORWARDED", "DROPPED") for flags in ["ACK", "ACK" if CONTROL else "FIN ACK"]]
+    write("c.json", packet(1, "SYN"), packet(1, "SYN ACK", reply=True), packet(1, "ACK"), *dropped, packet(45, "SYN"))
+    cli("import", "--unfiltered", "leases.csv", "c.json")
+    return not any(e["failed"] for e in final(T + 20, T + 30)["edges"])
+
+
 scene = globals()[sys.argv[1].replace("-", "_")]
 main(scene, scene.__doc__, "the bug did not show")
