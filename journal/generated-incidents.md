@@ -31,6 +31,19 @@ An earlier run of seeds 1000 to 1499 failed on seed 1276: three strays in the la
 
 The last run broke no other rule either.
 
+## Ports, and evidence that grows old
+
+Three more tests, `TestGeneratedOutages…`, have callers that give up and lookups that end, several ports of one relay with up to two outages each, and one port that is given up. The second also has ghosts, and checks the export and the command.
+
+| Incidents of seeds 5000 to 5999 | d19930d4 | 5a2093e1 |
+|---|---|---|
+| Callers give up: missed pages, and needless ones | 427, 83 | 0, 0 |
+| A port is given up: the same | 376, 0 | 0, 0 |
+| Several ports: hidden outages, wrong times, wrong victims | 316, 372, 169 | 0, 0, 0 |
+| The first two tests: any rule | 0 | 0 |
+
+An earlier run had a false alarm on seed 5499, which was fixed. The generators leave out the histories that flows can't decide, such as a busy caller that leaves at once. They passed a version in which a tester then found [eight regressions](bug-sirens-1.md), so they need more healthy stories that look like outages.
+
 ## What it lacks
 
-Two outages in one range, ghosts, exports, and faults of nodes. It does not run Prometheus, so it does not cover the rule that leaves out a series of ghosts.
+Faults of nodes. It does not run Prometheus, so it does not cover the rule that leaves out a series of ghosts.
