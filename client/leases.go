@@ -208,7 +208,7 @@ func (s *LeaseSource) beginListing(ctx context.Context) (tooLate []TooLate, err 
 		}
 	}
 	if !s.mustList || s.anew {
-		req := api.LeaseRequest{Source: s.name, Scope: s.Scope, Instance: s.Instance, Relist: true, Fresh: s.isFresh(), Clock: time.Now()}
+		req := api.LeaseRequest{Source: s.name, Scope: s.Scope, Instance: s.Instance, ClusterID: s.clusterID, Relist: true, Fresh: s.isFresh(), Clock: time.Now()}
 		s.place(&req)
 		answer, err := s.client.SendLeases(ctx, req)
 		if err != nil {

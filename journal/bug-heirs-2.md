@@ -1,11 +1,11 @@
-# heirs-2: a static line that ends after the lost time gets a lost tenant's calls
+# heirs-2: a static line that ended after the lost time got a lost tenant's calls
 
-**Found by** a tester, as heirs-2.
+**Found by** a tester, as heirs-2, in the fix of [shifts-2](bug-shifts-2.md).
 
 **Showed.** A line was removed in the outage, and its source listed before the scheduler.
 
-**Cause.** Its newest revision counts only from its end, so `DoubtLostTime` passes it over.
+**Cause.** Its newest revision counted only from its end, and so was passed over.
 
-**Open.** Going by a claim's sure time alone makes the script pass. That came too late to be checked further.
+**Fix.** A claim is put in doubt by its sure time alone. That costs nothing more.
 
-**Test.** The story `ended-line` of `test/known/gaps/remainders.py`.
+**Test.** `TestALineThatEndsAfterTheLostTimeOwnsNoneOfIt` in `internal/leases/control`.

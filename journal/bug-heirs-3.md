@@ -1,11 +1,11 @@
-# heirs-3: a `List` that comes first at an empty cluster gives lost tenants to a range
+# heirs-3: a `List` that came first at an empty cluster gave lost tenants to a range
 
-**Found by** a tester, as heirs-3.
+**Found by** a tester, as heirs-3, in the fix of [shifts-1](bug-shifts-1.md).
 
 **Showed.** A lost tenant's 9 calls were final under a range's name, with no notice.
 
-**Cause.** The request that begins a listing names no cluster.
+**Cause.** The request that begins a listing named no cluster.
 
-**Open.** Naming it there makes the script pass. That came too late to be checked further.
+**Fix.** It names the last one, as all others do. That costs nothing more.
 
-**Test.** The story `list-first` of `test/known/gaps/remainders.py`.
+**Test.** `TestAListThatComesFirstAtAnEmptyClusterTellsOfTheLostTime` in `internal/leases/control`.

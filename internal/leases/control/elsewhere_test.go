@@ -109,6 +109,27 @@ func TestARestoreLosesTheTimeThatASourceLaterSaysItDidNotWatch(t *testing.T) {
 	s.wantHolders(1500, "")
 }
 
+func TestALineThatEndsAfterTheLostTimeOwnsNoneOfIt(t *testing.T) {
+	s, lines := emptyCluster(t, 2000, "kube"), staticLines(0)
+	s.listClaims("static", 900, lines...)
+	lines[1].Sure.Until = at(1500)
+	s.listClaims("static", 2000, lines...)
+	s.send(api.LeaseRequest{Source: "kube", Open: true, Run: "a", CompleteBefore: at(2000), Forgotten: between([2]int{200, 1200})})
+	s.wantHolders(1000, "")
+	s.wantHolders(1300, "spare")
+}
+
+func TestAListThatComesFirstAtAnEmptyClusterTellsOfTheLostTime(t *testing.T) {
+	d := newDesk(t)
+	s := d.program()
+	d.lists(s, 900, officeRange(100))
+	d.lists(s, 950, officeRange(100))
+	d.wantHolders(920, "office")
+	d.scenario = emptyCluster(t, 2000, "sched")
+	d.lists(s, 2000, officeRange(100))
+	d.wantHolders(920, "")
+}
+
 // reportClaims is report for a sender of claims.
 func (d *desk) reportClaims(s *client.ClaimSource, changed, holding []api.Claim, progress int) {
 	d.Unlock()

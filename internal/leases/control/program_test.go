@@ -49,6 +49,9 @@ func (d *desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer d.Unlock()
 	id := fmt.Sprint(d.StartedAt)
 	req.Relist, req.Clock = req.Relist || req.ClusterID != "" && req.ClusterID != id, at(d.now)
+	if req.ClusterID == id { // As a node does.
+		req.ClusterID = ""
+	}
 	if d.cut == nil || !d.cut() {
 		if answer, refusal := d.try(req); refusal == nil && (d.cut == nil || !d.cut()) {
 			answer.ClusterID = id

@@ -22,7 +22,7 @@ func (t *Table) DoubtLostTime(at Position, since Extent, source string, from, un
 	handsOut := sync.OnceValue(func() bool { return !t.onlyNames(id) })
 	for r := range t.recordsSince(since) {
 		switch {
-		case r.party == 0 || r.from >= until:
+		case r.party == 0 || r.addr.IsRange() && r.from >= until:
 		case r.addr.IsRange():
 			claims = append(claims, doubtOf(r.addr, lostWorkload, terms{Possible: lost}))
 		case r.is(isClaim) && r.source != id:
