@@ -11,3 +11,5 @@
 **Cost.** Each such address is resolved once more.
 
 **Test.** `TestAfterAListARangeOwnsWhatNoTermCanHaveHeld` in `internal/leases/control`.
+
+**Narrowed.** That test's program now sets `Resumes`. After a plain restart, [the fix of listings-1](bug-listings-1.md) gives such a range to nobody, so the test fails as it was first written.

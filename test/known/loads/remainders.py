@@ -189,5 +189,14 @@ def dropped_fin():
     return not any(e["failed"] for e in final(T + 20, T + 30)["edges"])
 
 
+def distinct_copy():
+    "under --distinct, a log and its longer copy in one command both count"
+    begin()
+    rows = [row(i / 10, 40000 + i) for i in range(101)]
+    write("log.csv", "time,src,dst", *rows[:100])
+    write("copy.csv", "time,src,dst", *rows)
+    return imp(*["--distinct"] * (not CONTROL), "leases.csv", "log.csv", "copy.csv").returncode == 0 and total(final(T, T + 11)["edges"]) != 101
+
+
 scene = globals()[sys.argv[1].replace("-", "_")]
 main(scene, scene.__doc__, "the bug did not show")
