@@ -132,3 +132,26 @@ Someone who wrote none of them read every removed or altered line of a Go test. 
 | k-51, k-53, k-54, k-55 | Not reached. They are promises, and no tests. |
 
 6929f9f2 came later. Its test now wants a static file's lines dropped when two directories above it get new files, which it had forbidden. **That drops a promise, by design.**
+
+## From d19930d4 to 50580bfe
+
+Someone who wrote none of them read the changes to existing Go tests, checkers and CI steps. Those that only add a case or follow a signature are left out.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `targets_test.go`, `recompute/verdicts.go` | A relay's row may be any sum of whole routes. | **Weaker.** It no longer says which routes share a row, or wants one for routes that fail only together. The old grouping was wrong (cords-7). Two planted faults, a row for the whole relay and none for quiet routes, both fail `TestQuietPorts…`. The first passes this test, and its old version had no new complaint either. |
+| `TestAfterAListARangeOwns…` | The program resumes, where it was only restarted. | **Weaker: 6be0c8ff dropped a promise.** Put back, the old test fails. After a plain restart the range now owns no unsent time, since a tenant may have come and gone in it. The manual says so, and a new test wants it. |
+| `leavers_test.go` | The busy caller stays for at least 40 s of a crash. | **Weaker.** A crash whose busy caller leaves at once is no longer played. The rule that passed it [paged falsely](bug-sirens-1.md), and the case is open as cords-5. |
+| `.ci/run` | Each package gets 30 minutes, where it had 10. | **Weaker on speed** only. |
+| `no-false-warning` | Its 5 s run from the first acknowledged flows. | Weaker only until those are due, and [the old rule was wrong](bug-faults-3.md) there. This is that change's second reading. |
+| The rest of `test/faults` | Claims, a front and witnesses are added, and owners are cached. | Stricter. No limit, fault or old request is gone. |
+| `truth_test.go`, `recompute/claims.go`, a proxy's steady ports | The truth follows new rules of the product. | As exact, but not independent on those rules. The true owner and the bound of two thirds stand. |
+| `checkMetrics` | A page is excused if no call got through, where having no recent flows was enough. | Stricter on quiet pairs. |
+| The random pods, control's property test, `chance_test.go`, `disks_test.go`, `moves_test.go`, `relays_test.go` | More seeds, states or assertions. | Stricter. |
+| `paths_linux_test.go` | The warning must stay, and the probe starts 21 s later. | The old result was wrong (sheafs-5). It no longer plays a probe that starts sooner. |
+| The static file's directories | One write is moved. | Weaker by design, as said of 6929f9f2 above. |
+| The browser's stories | Late ones get a new fleet. | As strict. |
+
+**A gap.** With `byOutage` keeping quiet routes that have any failure, the test of chains and both tests of a relay's ports still pass. It was not shown that this changes an answer.
+
+Eight of the scripts that left `test/known/scripts.txt` were run at 0480f670, and none shows its bug: cords-5 to cords-8, legs-3, legs-4, legs-10 and oncall-9. The others were not run.
