@@ -15,3 +15,5 @@
 **Left open.** A line of one static file that took another file's address, and came and went in the lost time.
 
 **Test.** `TestASourceLosesOnlyTheTimeThatItHasForgotten` and the generated `TestNoNewClusterGivesATenantsTimeToWhatStoodBehindIt` in `internal/leases/control`.
+
+**An independent verdict** on [old-1](bug-old-1.md)'s script, `known-b9-new-source.py`, which now fails: the script is wrong, and the product right. Its scheduler lists without saying that it replays, so a lost tenant may have held the line's address, and issue 54 gives such time to nobody. As written, the flow is unattributed with `restored`, even under `CONTROL=1`, where the agent is in the backup. A copy whose listing states the answer's `progress` as its `complete_before`, and then advances, gets the final edge from cart to checkout; if the agent never returns, the flow is unattributed. So old-1 is still fixed. `TestRestoredClusterWaitsForASourceThatBeganAfterTheBackup` holds that: it passes, and fails with `newcomerWait` at 0.
