@@ -13,7 +13,7 @@ import (
 	"github.com/leasemap/leasemap/internal/testkit/browsertest"
 )
 
-// These stories are about who is failing right now. Until the last one, the probe has got no
+// These stories are about who is failing right now. The probe has got no
 // further than the fleet's settled time, so "now" stands still there.
 func TestWhoIsFailing(t *testing.T) {
 	t.Parallel()
@@ -23,8 +23,12 @@ func TestWhoIsFailing(t *testing.T) {
 		{"strays, health checks and a past outage raise no alarm", noAlarmWithoutVictims},
 		{"a caller that stopped is one change of its group", stoppedCallerIsOneChange},
 		{"a ghost fails on a pair that another path confirms", ghostFailsBesideRealPath},
-		{"a total outage shows as such within 15 s", totalOutageShowsSoon},
 	})
+}
+
+// This one times the page, so no other browser of this package runs beside it.
+func TestAnOutageShowsInTime(t *testing.T) {
+	playAll(t, (*fleet).writeOutages, []story{{"a total outage shows as such within 15 s", totalOutageShowsSoon}})
 }
 
 func failed(flows []api.Flow) []api.Flow {
