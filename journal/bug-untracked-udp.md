@@ -10,8 +10,18 @@
 
 **A first attempt** remembered the first speaker for every port of the other address, as calls are. One reply just after the probe's start then left all later calls of that client undirected.
 
-**Cost.** An untracked stream that is older than the probe stays undirected if its server is heard first, as in 0.5.0. The memory takes up to 5 MB.
+**What that left,** by reading and then on the real programs. A stream that is older than the probe was still drawn backwards if its client is on the lower port and its server is heard first.
+So was a tracked one whose entry had gone as a paused probe read it.
 
-**What can't be known.** If such a stream's client is on the lower port and its server is heard first, the probe gets the very packets of a new call the other way.
+**The second fix.** Who speaks first counts only once the probe has missed no sample for 10 minutes, which is how long it takes an exchange to last. It need not wait if that address has called that socket before,
+or if it only witnesses the call. A sender that conntrack has shown answering, that spoke second, or that was heard too soon, stays undirected whatever becomes of its entry.
 
-**Test.** `TestUntrackedExchangeIsNeitherTurnedRoundNorHidden` plays 3,000 generated exchanges, and fails without the fix.
+**Failed attempt.** Waiting only 10 s for an ephemeral port left a server on port 45000, which pushed each 25 s, as its client's caller.
+
+**Cost.** An untracked exchange that is first heard in those 10 minutes stays undirected, as all did in 0.5.0. So does a stream whose server spoke first as the probe began, even if its client makes the next entry. The memories take up to 15 MB.
+
+**What stays.** A datagram from an ephemeral port that is read over 30 s late needs only 10 s of watching. Its entry has expired, so an ordinary call during a pause and a quiet old stream's push give the same inputs.
+Doubting both would take the former out of the totals again (hosts-9).
+
+**Test.** `TestUntrackedExchangeIsNeitherTurnedRoundNorHidden` plays 3,000 generated exchanges, and `TestServerThatPushesNeverBecomesTheCaller` 5,000. Each fails without its fix.
+The scenes `old-untracked-stream` and `stream-read-late` of `test/known/lanes/unseen.py` failed before the second, and now pass.

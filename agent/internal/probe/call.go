@@ -30,6 +30,8 @@ type call struct {
 	confirmed bool
 	// follows says that a datagram came after one the other way, which has yet to be concluded.
 	follows bool
+	// readLate says that a datagram's conntrack entry was sought over entryLasts after it.
+	readLate bool
 	// uncounted says that another probe counts it. The follower holds it only for its translated witnesses.
 	uncounted bool
 	// sentTo is as in the opener's packet.

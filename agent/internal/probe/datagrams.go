@@ -84,6 +84,8 @@ type datagrams struct {
 	*findings
 	lookup lookup
 	sweep  time.Duration
+	// senderHasProbe reports whether another probe counts a sender's calls.
+	senderHasProbe func(*call) bool
 	// ipvs says that a packet which this machine sends may be one that it has seen already.
 	ipvs bool
 	// queued says that a program has an NFQUEUE.
@@ -105,7 +107,7 @@ type datagrams struct {
 
 func newDatagrams(f *findings, l lookup, sweep time.Duration) *datagrams {
 	return &datagrams{
-		findings: f, lookup: l, sweep: sweep,
+		findings: f, lookup: l, sweep: sweep, senderHasProbe: func(*call) bool { return false },
 		waiting: map[datagramKey]*datagram{}, translated: map[datagramKey]*datagram{}, slow: map[likeness]*datagram{},
 	}
 }
@@ -238,8 +240,7 @@ func (ds *datagrams) expire(read time.Time) time.Time {
 	for _, d := range due {
 		ds.giveUp(d, hurried)
 	}
-	ds.exchanges.age(read, exchangeLasts)
-	ds.exchanges.begun.age(read, exchangeLasts)
+	ds.exchanges.age(read)
 	ds.crossings.prune(read, ds.sweep)
 	return complete
 }
@@ -298,14 +299,17 @@ func (ds *datagrams) isReply(d *datagram) bool {
 	}
 	back := datagramKey{ends: ends{d.protocol, d.callee, d.opener}}
 	other := cmp.Or(ds.translated[back], ds.waiting[back])
-	d.follows = other != nil && other.place < d.place
+	d.follows, d.uncounted = other != nil && other.place < d.place, !tracked && ds.senderHasProbe(&d.call)
+	if whole := ds.doubtBefore.Add(ds.sweep); whole.After(ds.exchanges.watched) { // A sample that was dropped has shut its gate.
+		ds.exchanges.watched = whole
+	}
 	return ds.exchanges.direct(&d.call, e, tracked)
 }
 
 func (ds *datagrams) entryOf(d *datagram) (entry, bool) {
 	if d.entry == nil {
 		e, found := ds.lookup(d.dialledEnds())
-		if !found {
+		if d.readLate = time.Since(d.after) > entryLasts; !found {
 			return e, false
 		}
 		d.entry = &e

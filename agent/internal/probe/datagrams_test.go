@@ -240,3 +240,85 @@ func TestUntrackedAnswerFromAResolversOtherPortIsAReply(t *testing.T) {
 		t.Errorf("got %+v", found.calls)
 	}
 }
+
+// A server pushes to its client, which may have called before the probe began or in a sample that the kernel dropped.
+// Conntrack has the client's entry, then none, and then one that a push has made. The probe may read it all late.
+func TestServerThatPushesNeverBecomesTheCaller(t *testing.T) {
+	ports := []uint16{700, 800, 2049, 5060, 40000, 51820}
+	for seed := range uint64(5000) {
+		var found findings
+		r := rand.New(rand.NewPCG(seed, 0))
+		end := func(address string) netip.AddrPort {
+			return netip.AddrPortFrom(socket(address).Addr(), ports[r.IntN(len(ports))])
+		}
+		asks, seen, late, round := ends{protoUDP, end("10.0.0.7"), end("10.0.0.8")}, r.IntN(2) == 0, r.IntN(2) == 0, 0
+		lostAt := r.IntN(3)
+		remadeAt := lostAt + r.IntN(5)
+		if !seen || !late { // Otherwise the probe has just what a call the other way gives it.
+			remadeAt = max(remadeAt, 1)
+		}
+		ds := newDatagrams(&found, func(ends) (entry, bool) {
+			if round >= remadeAt {
+				return entry{asks.reversed(), asks, true}, true
+			}
+			return entry{asks, asks.reversed(), true}, round < lostAt
+		}, DefaultSweep)
+		at, silence := time.Now().Add(time.Hour), exchangeLasts
+		if late {
+			at, silence = at.Add(-3*time.Hour), olderHeardWithin
+		}
+		if blind := at.Add(-time.Duration(r.Int64N(int64(silence)))); !seen && r.IntN(2) == 0 {
+			found.doubtBefore = blind
+		} else if !seen {
+			ds.exchanges.watched = blind
+		}
+		asked := 0
+		for ; round < 6; round++ {
+			sent := []ends{asks.reversed(), asks}[:1+r.IntN(2)]
+			if round == 0 && seen {
+				sent = []ends{asks, asks.reversed()}[:1+r.IntN(2)]
+			}
+			for _, e := range sent {
+				p := packet{at: at, after: at, fingerprint: r.Uint32(), ends: e}
+				ds.arrive(&p)
+				if ds.pass(&p); e == asks {
+					asked++
+				}
+			}
+			at = at.Add(time.Duration(5+r.IntN(95)) * time.Second)
+			ds.expire(at)
+		}
+		for _, c := range found.calls {
+			if c.opener == asks.src {
+				asked--
+			} else if c.direction == directed {
+				t.Fatalf("seed %d: %v is the caller of its client %v", seed, c.opener, c.callee)
+			}
+		}
+		if asked != 0 {
+			t.Fatalf("seed %d: %d datagrams from %v to its server %v are hidden", seed, asked, asks.src, asks.dst)
+		}
+	}
+}
+
+func TestUntrackedClientCountsOnceItsServerIsKnown(t *testing.T) {
+	var found findings
+	ds, start := newDatagrams(&found, func(ends) (entry, bool) { return entry{}, false }, DefaultSweep), time.Now().Add(time.Hour)
+	ds.exchanges.watched = start.Add(time.Second - exchangeLasts)
+	for i, step := range []struct {
+		client string
+		want   []direction
+	}{{"10.0.0.7:40000", []direction{maybeCall, maybeCall}}, {"10.0.0.7:40001", []direction{directed}}, {"10.0.0.7:40000", []direction{directed}}} {
+		at, asks := start.Add(time.Duration(i)*time.Minute), ends{protoUDP, socket(step.client), socket("10.0.0.8:8125")}
+		for _, e := range []ends{asks, asks.reversed()} {
+			p := packet{at: at, after: at, ends: e}
+			ds.arrive(&p)
+			ds.pass(&p)
+		}
+		ds.expire(at.Add(DefaultSweep))
+		if !slices.EqualFunc(found.calls, step.want, func(c call, d direction) bool { return c.direction == d }) {
+			t.Errorf("step %d: got %+v", i, found.calls)
+		}
+		found.calls = nil
+	}
+}

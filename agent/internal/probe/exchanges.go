@@ -8,6 +8,10 @@ import (
 const (
 	// exchangeLasts is how long an exchange goes on with no call. Conntrack forgets one after 30 s.
 	exchangeLasts = 10 * time.Minute
+	// entryLasts is how long conntrack keeps an idle entry by default. One that is read later may be a later datagram's.
+	entryLasts = 30 * time.Second
+	// olderHeardWithin is how soon after its start the probe has read the entries of the streams that are busy.
+	olderHeardWithin = 10 * time.Second
 	// No kernel gives a client a port below wellKnownPorts unless it is asked to. By default
 	// all give one from ephemeralPorts on.
 	wellKnownPorts = 1024
@@ -25,6 +29,28 @@ type exchanges struct {
 	memory[exchange]
 	// begun has those that some other datagram may have begun, and shows only who spoke first.
 	begun memory[exchange]
+	// joined has those whose sender was heard first, and yet may have been answering.
+	joined memory[exchange]
+	// served has the sockets that an address has called from a higher class of port, with port 0 for that.
+	served memory[exchange]
+	// watched is the time since which the probe has missed no sample.
+	watched time.Time
+}
+
+func (es *exchanges) age(now time.Time) {
+	for _, m := range [...]*memory[exchange]{&es.memory, &es.begun, &es.joined, &es.served} {
+		m.age(now, exchangeLasts)
+	}
+}
+
+// mayBeOlder reports whether a datagram's exchange may have begun out of the probe's sight. One from an ephemeral
+// port whose entry has expired unread was no busy stream's, and is taken for new as conntrack would take it.
+func (es *exchanges) mayBeOlder(c *call) bool {
+	silence := c.time().Sub(es.watched)
+	if c.readLate && c.opener.Port() >= ephemeralPorts {
+		return silence < olderHeardWithin
+	}
+	return silence < exchangeLasts
 }
 
 func (es *exchanges) note(c *call) {
@@ -43,6 +69,8 @@ func (es *exchanges) note(c *call) {
 //
 // Invariant: the ports alone give no direction. With no entry, the order in which the probe saw the two ends speak must agree with them.
 // That order decides nothing itself, since the probe may have joined an exchange midway.
+//
+// Invariant: a sender that may have been answering does not become the client by going on, whatever becomes of its entry.
 func (es *exchanges) direct(c *call, e entry, tracked bool) (isReply bool) {
 	if !tracked {
 		e = entry{original: c.dialledEnds(), reply: ends{c.protocol, c.callee, c.opener}}
@@ -55,33 +83,56 @@ func (es *exchanges) direct(c *call, e entry, tracked bool) (isReply bool) {
 	}
 	*forOriginal, *forOther = min(max(ports, 0), 1), min(max(-ports, 0), 1)
 	this, wasCalled := exchange{c.opener, c.callee}, es.has(exchange{c.callee, withAnyPort(c.opener)})
-	follows := (c.follows || es.begun.has(exchange{c.callee, c.opener})) && !es.begun.has(this)
+	back, service := exchange{c.callee, c.opener}, exchange{withAnyPort(c.opener), c.callee}
+	followed, isServed := es.begun.has(back) && !es.begun.has(this), es.served.has(service)
+	follows := followed || c.follows && !es.begun.has(this)
 	switch {
 	case tracked:
 		*forOriginal++
+		switch {
+		case first || wasCalled || es.has(this):
+		case es.begun.has(this): // The entry is not the exchange's first.
+			asCall = 1
+		case c.readLate && !follows: // It may not be.
+			asCall = 1
+			es.begun.add(this)
+			es.joined.add(this)
+		default:
+			es.begun.add(back)
+		}
+	case ports > 0 && isServed:
 	case ports > 0 && follows:
 		asReply, first = asReply+1, false
+	case ports > 0 && c.uncounted: // Its sender's probe may know more, and says so if it does not.
+	case ports >= 0 && es.mayBeOlder(c):
+		es.joined.add(this)
+	case ports == 0 && !follows && !wasCalled:
+		es.begun.add(this)
 	case ports < 0 && !follows && !wasCalled:
-		asCall++
-	}
-	if es.has(this) {
 		asCall++
 	}
 	if wasCalled {
 		asReply++
 	}
+	if es.has(this) {
+		asCall++
+	} else if !isServed && (es.joined.has(this) || followed) {
+		asReply = max(asReply, asCall)
+	}
 	switch {
 	case asCall > asReply:
-	case asCall == 0 && asReply > 0:
+	case asCall == 0 && asReply > 0 && (wasCalled || !es.joined.has(back)):
 		return true
-	case first && asCall == asReply:
+	case first && asCall == asReply && !followed:
 		c.direction = maybeCall
 	default:
 		c.direction = maybeReply
 	}
 	if c.direction == directed && !c.failed {
-		es.note(c)
-	} else if c.direction != maybeReply && ports != 0 {
+		if es.note(c); first && ports > 0 {
+			es.served.add(service)
+		}
+	} else if c.direction != maybeReply && ports != 0 && !es.joined.has(this) {
 		es.begun.add(this)
 	}
 	return false

@@ -118,8 +118,9 @@ func (p *Probe) open() error {
 
 	p.Since = time.Now().Round(0)
 	p.handshakes, p.repeats, p.datagrams = newHandshakes(&p.found), newRepeats(&p.found, p.tracker.lookUp, p.Sweep), newDatagrams(&p.found, p.tracker.lookUp, p.Sweep)
-	p.solicitations = newSolicitations(&p.found)
+	p.solicitations, p.datagrams.exchanges.watched = newSolicitations(&p.found), p.Since
 	p.repeats.owns = func(a netip.Addr) bool { return a.IsLoopback() || p.machine.Load().owns(a) }
+	p.datagrams.senderHasProbe = func(c *call) bool { return p.reporter.senderHasProbe(c, p.machine.Load()) }
 	p.audit = newAudit(p.Config, p.Since)
 	if err := p.audit.publisher.resume(p.ForwardsFile); err != nil {
 		p.Log.Warn("can't read where the last run's ports led", "reason", err)

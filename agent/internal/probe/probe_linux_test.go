@@ -187,6 +187,8 @@ func watch(t *testing.T, m *rig.Machine, buffer int) *tally {
 func run(t *testing.T, p *Probe) *tally {
 	s := &tally{t: t, hurry: p.audit.changed, flows: map[string]int{}, witnesses: map[string]bool{}}
 	p.audit.answeredSince = time.Now().Add(-returnWithin) // No other probe is starting.
+	// Nor is any untracked exchange older than this one.
+	p.datagrams.exchanges.watched = p.datagrams.exchanges.watched.Add(-exchangeLasts)
 	done := make(chan error, 1)
 	go func() { done <- p.Run(t.Context(), s, alone{s}) }()
 	t.Cleanup(func() { rig.Check(t, errors.Join(<-done, p.Close())) })
@@ -480,6 +482,19 @@ func TestDatagramsThatAFirewallStopsFailWithNoICMPError(t *testing.T) {
 	caller.Datagram("10.0.0.8:8125") // It has no entry either, and yet it passes.
 	s.want(map[string]int{"10.0.0.7 -> 10.96.0.2:9000 failed": 60, "10.0.0.254 -> 10.96.0.2:9000 failed": 1, "10.0.0.7 -> 10.0.0.8:8125": 1})
 	s.wantWitnesses()
+}
+
+func TestUntrackedDatagramIsUndirectedAsTheProbeStarts(t *testing.T) {
+	router, server := pair(t)
+	router.Guest("10.0.0.8").Sink("10.0.0.8:800")
+	router.Nft(`table inet firewall { chain raw { type filter hook prerouting priority -300; udp dport 800 notrack; }; }`)
+	p, err := Open(configFor(router, DefaultBuffer))
+	rig.Check(t, err)
+	p.datagrams.exchanges.watched = p.datagrams.exchanges.watched.Add(exchangeLasts) // Run takes that off again.
+	s := run(t, p)
+	server.Datagram("10.0.0.8:800")
+	s.want(map[string]int{})
+	s.wantWitnesses("10.0.0.7 -- 10.0.0.8")
 }
 
 func TestQueryWithNoAnswerFails(t *testing.T) {

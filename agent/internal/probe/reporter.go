@@ -55,7 +55,7 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 		e, _ := r.lookup(c.dialledEnds())
 		c.exit = cmp.Or(e.reply.dst, c.opener)
 	}
-	senderHasProbe := m.isBeyond(c.link, opener) && r.fleet.hasProbe(opener) || r.isNested(opener, c.link, m)
+	senderHasProbe := r.senderHasProbe(c, m)
 	if senderHasProbe && c.direction != maybeReply {
 		r.noteForward(c, m)
 		r.noteTaken(c)
@@ -101,6 +101,15 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 		dst = r.witnesses.appendTranslated(dst, c, opener, c.dialled, 0)
 	}
 	return r.appendExit(dst, c)
+}
+
+func (r *reporter) senderHasProbe(c *call, m *machine) bool {
+	return r.hasOtherProbe(c.opener.Addr(), c.link, m)
+}
+
+// hasOtherProbe reports whether another probe counts the calls of an end that a link leads to.
+func (r *reporter) hasOtherProbe(end netip.Addr, link uint32, m *machine) bool {
+	return m.isBeyond(link, end) && r.fleet.hasProbe(end) || r.isNested(end, link, m)
 }
 
 // isNested reports whether an end of a call is a probed guest's. Other machines may have addresses in the ranges behind such a guest.

@@ -130,6 +130,44 @@ def old_untracked_stream():
     return ("server", "app") in final(began, began + 9, grace=0)[0]
 
 
+def pushing(app, server, port, gap):
+    start(*python(server, f"s=socket(type=SOCK_DGRAM); s.bind(('',{port})); a=s.recvfrom(9)\nwhile True: time.sleep({gap}); s.sendto(*a)"))
+    time.sleep(2)
+    start(*python(app, f"s=socket(type=SOCK_DGRAM); s.bind(('',800)); s.sendto(b'x',('10.2.0.2',{port}))\nwhile True: s.recv(9)"))
+    time.sleep(2)
+
+
+def quiet_untracked_stream():
+    "a server on an ephemeral port, which pushes an untracked datagram each 25 s, is the counted caller of its client if a paused probe first hears it"
+    a, _ = two_machines()
+    app, server = guest(a, "10.1.0", "app"), guest(a, "10.2.0", "server")
+    sh(a, "iptables -t raw -A PREROUTING -p udp -j CT --notrack")
+    pushing(app, server, 45000, 25)
+    (paused,) = watch(a)
+    began = time.time()
+    if not CONTROL:
+        paused.send_signal(signal.SIGSTOP)
+    time.sleep(50)
+    paused.send_signal(signal.SIGCONT)
+    return ("server", "app") in final(began, began + 26, grace=0)[0]
+
+
+def stream_read_late():
+    "a server that pushes to a client on port 800 is its counted caller, since their entry went while the probe was paused"
+    a, _ = two_machines()
+    app, server = guest(a, "10.1.0", "app"), guest(a, "10.2.0", "server")
+    pushing(app, server, 2049, 1)
+    (paused,) = watch(a)
+    began = next_window()
+    if not CONTROL:
+        paused.send_signal(signal.SIGSTOP)
+    time.sleep(9)
+    sh(server, "ip link set eth0 down")
+    run(a, "s=socket(AF_NETLINK,SOCK_RAW,12); s.send(struct.pack('IHHII4x',20,0x102,5,0,0)); s.recv(99)")  # Flushes conntrack.
+    paused.send_signal(signal.SIGCONT)
+    return ("server", "app") in final(began, began + 9, grace=0)[0]
+
+
 def dropped_while_paused():
     "a masqueraded caller's dropped datagrams look good, since their callee's probe was paused"
     a, b = two_machines()
