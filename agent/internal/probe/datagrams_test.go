@@ -288,15 +288,9 @@ func TestServerThatPushesNeverBecomesTheCaller(t *testing.T) {
 			at = at.Add(time.Duration(5+r.IntN(95)) * time.Second)
 			ds.expire(at)
 		}
-		for _, c := range found.calls {
-			if c.opener == asks.src {
-				asked--
-			} else if c.direction == directed {
-				t.Fatalf("seed %d: %v is the caller of its client %v", seed, c.opener, c.callee)
-			}
-		}
-		if asked != 0 {
-			t.Fatalf("seed %d: %d datagrams from %v to its server %v are hidden", seed, asked, asks.src, asks.dst)
+		pushes := slices.DeleteFunc(slices.Clone(found.calls), func(c call) bool { return c.opener == asks.src })
+		if hidden := asked + len(pushes) - len(found.calls); hidden != 0 || slices.ContainsFunc(pushes, func(c call) bool { return c.direction == directed }) {
+			t.Fatalf("seed %d: %v is the caller of its client %v, or %d calls are hidden", seed, asks.dst, asks.src, hidden)
 		}
 	}
 }

@@ -53,9 +53,12 @@ func (es *exchanges) mayBeOlder(c *call) bool {
 	return silence < exchangeLasts
 }
 
-func (es *exchanges) note(c *call) {
+func (es *exchanges) note(c *call, fromHigherPort bool) {
 	es.add(exchange{c.opener, c.callee})
 	es.add(exchange{c.opener, withAnyPort(c.callee)})
+	if fromHigherPort {
+		es.served.add(exchange{withAnyPort(c.opener), c.callee})
+	}
 }
 
 // direct gives a datagram its direction, and reports whether it is a reply. E is its conntrack entry, if it is tracked.
@@ -89,16 +92,8 @@ func (es *exchanges) direct(c *call, e entry, tracked bool) (isReply bool) {
 	switch {
 	case tracked:
 		*forOriginal++
-		switch {
-		case first || wasCalled || es.has(this):
-		case es.begun.has(this): // The entry is not the exchange's first.
+		if !first && !wasCalled && !es.has(this) && es.doubtsEntry(this, c.readLate && !follows) {
 			asCall = 1
-		case c.readLate && !follows: // It may not be.
-			asCall = 1
-			es.begun.add(this)
-			es.joined.add(this)
-		default:
-			es.begun.add(back)
 		}
 	case ports > 0 && isServed:
 	case ports > 0 && follows:
@@ -128,14 +123,27 @@ func (es *exchanges) direct(c *call, e entry, tracked bool) (isReply bool) {
 	default:
 		c.direction = maybeReply
 	}
-	if c.direction == directed && !c.failed {
-		if es.note(c); first && ports > 0 {
-			es.served.add(service)
-		}
-	} else if c.direction != maybeReply && ports != 0 && !es.joined.has(this) {
+	switch {
+	case c.direction == directed && !c.failed:
+		es.note(c, first && ports > 0)
+	case c.direction != maybeReply && ports != 0 && !es.joined.has(this):
 		es.begun.add(this)
 	}
 	return false
+}
+
+// doubtsEntry takes a sender that only conntrack shows answering, and reports whether that entry may not be their exchange's first.
+func (es *exchanges) doubtsEntry(this exchange, mayBeLater bool) bool {
+	switch {
+	case es.begun.has(this):
+	case mayBeLater:
+		es.begun.add(this)
+		es.joined.add(this)
+	default:
+		es.begun.add(exchange{this.server, this.client})
+		return false
+	}
+	return true
 }
 
 // portRank is higher for a socket that is more likely to be a client's.
