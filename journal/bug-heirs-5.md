@@ -4,8 +4,10 @@
 
 **Showed.** The program had called `Close`, or the range came after the listing, or a narrower range held for part of the stop.
 
-**Cause.** The doubt of [listings-1](bug-listings-1.md) follows only a run that did not end, is made once, and stops at a range that holds at any time in it.
+**Cause.** The doubt of [listings-1](bug-listings-1.md) followed only a run that did not end, was made once, and stopped at a range that held at any time in it.
 
-**Open.** No fix was tried.
+**Fix.** That bug's present rule follows the listing of any fresh run, covers all ranges, and is kept for those that come later. Settling does not wait for a source that has closed, so the part of the stop that has settled by then can only get `leases_unwatched`.
 
-**Test.** The story `closed` of `test/known/gaps/remainders.py`.
+**Cost.** A job that starts, lists and closes again and again pays for a restart each time, unless it sets `Resumes`.
+
+**Test.** `TestNoRestartGivesATenantsTimeToWhatStoodBehindIt` and `TestTheSettledPartOfARestartGetsANotice` in `internal/leases/control`. The story `closed` of `test/known/gaps/remainders.py` passes.

@@ -4,8 +4,10 @@
 
 **Showed.** A removed line's spooled call was final under a range's name.
 
-**Cause.** Such a directory has no `forgotten` until a cluster has taken some progress.
+**Cause.** Such a directory had no `forgotten` until a cluster had taken some progress, and then none for the time before.
 
-**Open.** No fix was tried. Taking `stated` for it would doubt ranges at an ordinary upgrade, unless that is kept to clusters that don't know the source.
+**Fix.** It counts as having dropped all before `stated`, as does a book that replaces a lost one. It says so to a map that does not know the source, or once any has taken its progress. So an ordinary upgrade doubts nothing.
 
-**Test.** The story `old-directory` of `test/known/crews/empty-cluster-range.py`.
+**Cost.** At an empty cluster, ranges and other files' lines own nothing before the agent's last round under 0.5.0.
+
+**Test.** `TestDirectoryThatDoesNotSayWhatItDroppedHasForgottenItsPast` in `agent/internal/ledger`. The story `old-directory` of `test/known/crews/empty-cluster-range.py` passes.

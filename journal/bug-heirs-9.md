@@ -4,8 +4,12 @@
 
 **Showed.** A line that never ended had its spooled call final under a range's name.
 
-**Cause.** The handover drops all claims before `stated`, and `forgotten` ends at the last progress that was acknowledged.
+**Cause.** The handover drops all claims before `stated`, and `forgotten` ended at the last progress that was acknowledged.
 
-**Open.** No fix was tried.
+**Fix.** The book records the time of whatever it drops. A handover drops all that was stated, and says so to a map that it lists nothing to.
 
-**Test.** The story `renamed` of `test/known/crews/empty-cluster-range.py`.
+**Rejected.** Listing the old claims there. The map may be another fleet's, which would get the old names.
+
+**Cost.** That time has no owner at the empty cluster. One span in the agent's state.
+
+**Test.** The generated `TestEmptyMapIsToldOfEveryTenantOrThatItsTimeIsForgotten` in `agent/internal/ledger`. The story `renamed` of `test/known/crews/empty-cluster-range.py` passes.

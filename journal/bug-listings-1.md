@@ -16,12 +16,10 @@
 
 Its address was vacant at the progress, so no lease was left out, and a range got its calls. With that tenant and without it, the cluster gets the same requests.
 
-**Fix.** When a `fresh` run follows one that did not end, the narrowest range around each of the source's acquires in memory has no owner from the progress until that run came.
+**Fix.** A restart's time is lost time, as a restore's is. From the progress to the listing, no range has an owner, nor has another source's claim that yields. The cluster records what each source has ever spoken of, and spares what it can't have hidden: other networks, single addresses if it has sent only ranges, and everything if it has sent only routes and readiness.
 
-**Rejected.** Doubting every range, as a restore does. Each restart of any program would take the whole map's databases and outside services for over 90 s.
+**First attempt.** Doubting only the narrowest range around each of the source's acquires in memory. That cost less, but guessed where the source hands out addresses, and left static lines and other ranges the tenant's calls.
 
-**Cost.** That range's own callers are unattributed for the restart, with `leases_unwatched`. A program with `Resumes`, or whose range is leased to `(unattributed)`, pays nothing. One pass over the events in memory at such a listing.
+**Cost.** Each restart of a program without `Resumes` leaves ranges and static lines unattributed since its last progress, with `leases_unwatched`. One record for each of them, and a few bytes of state for each source.
 
-**Left open.** Such a tenant in a range where its source has had no lease for some minutes, or on a static line's address.
-
-**Test.** `TestAfterARestartTheRangeOfAProgramsTenantsOwnsNoUnsentTime` in `internal/leases/control`.
+**Test.** `TestAfterARestartNoRangeOwnsTheUnsentTime`, `TestARestartTakesOnlyWhatItsSourceCanHaveHidden` and the generated `TestNoRestartGivesATenantsTimeToWhatStoodBehindIt` in `internal/leases/control`. The story `unsent` of `test/known/gaps/remainders.py` passes.

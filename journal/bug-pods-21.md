@@ -12,6 +12,8 @@
 
 **Cost.** A machine that only a range names, in the same /24 as pods or between such subnets, has no owner for those times. In a large cluster with no pod ranges that may be nearly always. Each such time revises up to 512 claims for each family of addresses. The pool never shrinks.
 
-**Still open.** A pod that is the first outside the known pool, and a machine that uses the same address while a pod never starts, give the same inputs. The range gets both. Further networks in a pod's `network-status` are not in the pool, and a range that is narrower than a /28 keeps its name (heirs-11). The doubt over an earlier run ends at the next run's start, which is rounded down, so the rest of that second still goes to the range. Seed 7407 showed that with one flow.
+**Still open.** A pod that is the first outside the known pool, and a machine that uses the same address while a pod never starts, give the same inputs. The range gets both. Further networks in a pod's `network-status` are not in the pool, and a range that is narrower than a /28 keeps its name (heirs-11).
+
+**The same second.** The doubt over an earlier run ended at the next run's start, which is rounded down, so the rest of that second went to the range. Seed 7407 showed that with one flow. It now has all of the second in which the run ended, which costs up to a second more.
 
 **Test.** `pool_test.go` in `agent/internal/kube` and `agent/internal/ledger`, and `TestRandomPodsThatGoUnreportedGetNoWrongOwner`, which now allows no call to a range.

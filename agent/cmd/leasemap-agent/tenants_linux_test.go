@@ -52,6 +52,16 @@ func (in *installation) final(c caller, from, to time.Time) (answer api.EdgesAns
 // Two agents run throughout, one is restarted, one loses its directory, and one returns only once it is retired.
 func TestRestoreBesideAgentsDrawsNoFalseEdge(t *testing.T) {
 	t.Parallel()
+	restoreBesideAgents(t, true)
+}
+
+func TestRestoreBesideAgentsThatKeepTheirDirectoriesLosesNoOwner(t *testing.T) {
+	t.Parallel()
+	restoreBesideAgents(t, false)
+}
+
+// restoreBesideAgents only restarts the agents that are named wiped and retired, unless records are lost.
+func restoreBesideAgents(t *testing.T, recordsLost bool) {
 	in, k := install(t), rig.StartKubernetes(t)
 	statics := []string{"running", "restarted", "wiped", "retired"}
 	files, dirs, agents := t.TempDir(), map[string]string{}, map[string]*rig.Process{}
@@ -88,7 +98,7 @@ func TestRestoreBesideAgentsDrawsNoFalseEdge(t *testing.T) {
 	in.awaitProgress(api.LeaseSource, 6) // The agents have been told that they may forget the old tenants.
 
 	c, want := in.newCaller(), map[string]int64{}
-	calls := func() {
+	calls := func(linesKnown bool) {
 		for i := range 3 {
 			c.call(time.Now(), fmt.Sprint("10.0.0.", i+1), "10.0.0.4")
 			for net := range statics {
@@ -96,11 +106,21 @@ func TestRestoreBesideAgentsDrawsNoFalseEdge(t *testing.T) {
 			}
 		}
 		c.call(time.Now(), "10.0.0.3", "10.1.0.4")
-		for _, caller := range []string{"default/new", "default/steady", "running-new", "running-steady", "restarted-new", "restarted-steady"} {
+		c.call(time.Now(), "10.2.0.1", "10.0.0.4")
+		line := func(name string) string { // A lost record may have had a line that took any other's address.
+			if !linesKnown {
+				return api.Unattributed
+			}
+			return name
+		}
+		callers := []string{"default/new", api.Unattributed, "default/steady", line("newcomer")}
+		for _, name := range statics {
+			callers = append(callers, line(name+"-new"), api.Unattributed, line(name+"-steady"))
+		}
+		for _, caller := range callers {
 			want[caller+" -> default/db"]++
 		}
-		want["default/steady -> running-edge"]++
-		want[api.Unattributed+" -> default/db"] += 7
+		want["default/steady -> "+line("running-edge")]++
 	}
 	var lost time.Time
 	in.Restore(t, archive, func() {
@@ -108,10 +128,11 @@ func TestRestoreBesideAgentsDrawsNoFalseEdge(t *testing.T) {
 		for _, name := range statics[1:] {
 			rig.Check(t, agents[name].Stop(syscall.SIGTERM))
 		}
-		calls()                                      // These wait in the probe.
-		want[api.Unattributed+" -> default/db"] += 2 // With no directory, a file's lines count from when they are next read.
+		calls(!recordsLost) // These wait in the probe.
 	})
-	dirs["wiped"] = t.TempDir()
+	if recordsLost {
+		dirs["wiped"] = t.TempDir()
+	}
 	start("restarted")
 	start("wiped")
 	in.awaitProgress(api.LeaseSource, 5)
@@ -120,17 +141,29 @@ func TestRestoreBesideAgentsDrawsNoFalseEdge(t *testing.T) {
 	if message := warningOf(answer, api.WarnLeasesStale); !answer.SettledBefore.Before(lost) || !strings.Contains(message, "retired is") {
 		t.Errorf("with one source away, windows are settled before %v, and the warnings are %+v", answer.SettledBefore, answer.Warnings)
 	}
-	calls()
-	c.call(time.Now(), "10.2.0.1", "10.0.0.4")
-	want["wiped-new -> default/db"], want["wiped-steady -> default/db"], want["newcomer -> default/db"] = 1, 1, 1
-	in.changeSource("retired", api.Retire)
+	calls(!recordsLost)
+	if recordsLost {
+		in.awaitProgress(api.LeaseSource, 5) // The lost time ends at the last tick.
+		in.changeSource("retired", api.Retire)
+		for _, address := range []string{"10.1.0.1", "10.1.1.1", "10.1.2.1", "10.1.2.2", "10.1.2.3", "10.1.3.1", "10.1.3.2", "10.1.3.3", "10.2.0.1"} {
+			c.call(time.Now(), address, "10.1.0.4")
+		}
+		for _, caller := range []string{"running-new", "restarted-new", "wiped-new", "wiped-steady", "newcomer"} {
+			want[caller+" -> running-edge"]++
+		}
+		want[api.Unattributed+" -> running-edge"] = 4
+	} else {
+		start("retired")
+	}
 	answer = in.final(c, lost, time.Now())
 	rig.WantEdges(t, answer, want)
 	if message := warningOf(answer, "lease_too_late") + warningOf(answer, api.WarnLeasesStale); message != "" {
 		t.Error(message)
 	}
 
-	start("retired")
+	if recordsLost {
+		start("retired")
+	}
 	in.awaitProgress(api.LeaseSource, 6)
 	for i, service := range []string{"retired-new", api.Unattributed, "retired-steady"} {
 		in.wantOwner("", fmt.Sprint("10.1.3.", i+1), time.Now(), service)

@@ -106,3 +106,18 @@ func TestLastRunWithNoAddressMayHaveBeenAnywhereInThePool(t *testing.T) {
 	p.see(21)
 	p.wantRange("10.1.0.0/16", "10.1.0.9", false, 12, 18.9)
 }
+
+func TestUnreportedRunKeepsRangesOffTheSecondInWhichTheNextStarts(t *testing.T) {
+	for _, reportedBefore := range []bool{false, true} {
+		for _, from := range []float64{12, 15} {
+			p := newPlay(t)
+			if p.see(-100, podOf("web", "10.1.0.5", runs(-200))); reportedBefore {
+				p.see(11, podOf("job", "10.1.0.7", runs(10)))
+			}
+			p.see(17, podOf("job", "10.1.0.7", again(ran(from, 15), runs(15))))
+			p.wantRange("10.1.0.0/16", "10.1.0.9", false, from, 15.9)
+			p.wantRange("10.1.0.0/16", "10.1.0.9", true, 16)
+			p.want("10.1.0.7", "job", 16)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -33,6 +34,8 @@ type summary struct {
 	Stated hop.Time `json:"stated,omitempty"`
 	// Forgotten runs from the first progress that any map has taken under this name to the last. What ended in it may be gone from the book.
 	Forgotten Span `json:"forgotten,omitzero"`
+	// Dropped holds the times of all that is gone: claims on addresses, and unwatched times that a map has been told of.
+	Dropped Span `json:"dropped,omitzero"`
 	// Floor is the time before which the book claims nothing, as that time had settled or was vouched for
 	// before the book was begun. Complete may be earlier: progress that stood still at Floor would look stuck.
 	Floor  hop.Time `json:"floor,omitempty"`
@@ -116,6 +119,17 @@ func (b *book) listAll() {
 	for service, s := range b.statuses {
 		b.pending = append(b.pending, statusChange{service, s})
 	}
+}
+
+// forgotten returns the time of which a map may have been told more than a listing would now say. It is empty, and not zero, if there is known to be none.
+func (s summary) forgotten() api.Period {
+	return cmp.Or(s.Forgotten.within(s.Dropped), Span{s.Forgotten.From, s.Forgotten.From}).period()
+}
+
+// withoutPast returns the summary of a book that has dropped all that it may have stated.
+func (s summary) withoutPast() summary {
+	s.Forgotten, s.Dropped = s.Forgotten.hull(Span{1, s.Stated}), s.Dropped.hull(Span{1, s.Stated})
+	return s
 }
 
 func (b *book) unreachable() map[string]bool {

@@ -21,8 +21,8 @@ func (s *source) handOver(ctx context.Context, now hop.Time) error {
 	case err != nil:
 		return err
 	}
-	if b.Source != s.Source {
-		b.Forgotten = Span{}
+	if b.summary = b.withoutPast(); b.Source != s.Source {
+		b.Forgotten, b.Dropped = Span{}, Span{}
 	}
 	b.identity, b.Floor, s.sender = s.identity(), max(b.Floor, b.Stated), nil
 	rest := Span{b.Floor, hop.Forever}
@@ -54,6 +54,8 @@ func (s *source) endIdentity(ctx context.Context, now hop.Time) error {
 	// A map that knows nothing of this identity, or more than the book does, is listed nothing.
 	if progress := hop.At(standing.Progress); err == nil && progress != 0 && progress <= b.Stated {
 		err = s.listEnded(ctx, sender, now)
+	} else if progress == 0 {
+		sender.Forgotten = b.withoutPast().forgotten()
 	}
 	if err == nil && b.Source != s.Source {
 		_, err = s.ask(ctx, func(ctx context.Context) (api.LeaseResponse, error) { return api.LeaseResponse{}, sender.Close(ctx) })

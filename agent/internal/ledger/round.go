@@ -330,12 +330,16 @@ func (r *round) sweep() {
 
 // forget drops the claims and tenancies of an address that ended before the acknowledged progress. The map keeps them as they are.
 func (r *round) forget(address netip.Prefix, ts tenancies) {
+	isPast := func(t *tenancy) bool { return !t.Listed && t.Latest < r.acknowledged }
 	for _, t := range ts {
 		for len(t.Claims) > 1 && t.Claims[0].Possible.Until < r.acknowledged {
-			t.Claims = t.Claims[1:]
+			r.Dropped, t.Claims = r.Dropped.hull(t.Claims[0].Possible), t.Claims[1:]
+		}
+		if isPast(t) {
+			r.Dropped = r.Dropped.hull(t.extent())
 		}
 	}
-	kept := slices.DeleteFunc(ts, func(t *tenancy) bool { return !t.Listed && t.Latest < r.acknowledged })
+	kept := slices.DeleteFunc(ts, isPast)
 	if len(kept) < len(ts) {
 		r.addresses[address], r.unsaved.addresses[address] = kept, true
 	}

@@ -184,6 +184,9 @@ func (s *source) connect(ctx context.Context) error {
 		s.startAfresh(progress)
 		s.sender.Relist = true
 	}
+	if progress == 0 && s.book.Forgotten == (Span{}) { // The book does not say how much of what it has dropped a map has taken, but this one lacks it all.
+		s.book.Forgotten = s.book.Dropped
+	}
 	if s.book.Known == 0 {
 		s.book.Floor = max(s.book.Floor, settled)
 	}
@@ -225,6 +228,7 @@ func (s *source) startAfresh(progress hop.Time) {
 		"source", s.Source, "progress", progress.UTC())
 	b := newBook()
 	b.identity, b.Instance, b.Floor, b.lost = s.book.identity, s.book.Instance, progress, true
+	b.Dropped = Span{1, progress}
 	s.book, s.store = b, store{dir: s.Dir}
 }
 

@@ -60,7 +60,7 @@ func (s *source) keepWatch() {
 func (s *source) newSender(id identity) *client.ClaimSource {
 	sender := s.Client.NewClaimSource(id.Source)
 	sender.Scope, sender.Instance, sender.Resumes = id.Scope, s.book.Instance, true
-	sender.Forgotten = s.book.Forgotten.period()
+	sender.Forgotten = s.book.forgotten()
 	return sender
 }
 
@@ -95,7 +95,7 @@ func (s *source) send(ctx context.Context) error {
 		return err
 	}
 	events, unwatched := len(b.pending), b.Unwatched
-	s.sender.Unwatched, s.sender.Forgotten = unwatched.period(), b.Forgotten.period()
+	s.sender.Unwatched, s.sender.Forgotten = unwatched.period(), b.forgotten()
 	if err := s.sendPart(ctx, s.sender, nil, v.readiness(b.pending), complete); err != nil {
 		return err
 	}
@@ -103,7 +103,10 @@ func (s *source) send(ctx context.Context) error {
 		b.Unwatched = Span{}
 	}
 	b.pending, b.acknowledged, b.backlog = slices.Clone(b.pending[events:]), complete, 0
-	b.Forgotten = Span{cmp.Or(b.Forgotten.From, complete), complete}
+	if complete != 0 {
+		b.Forgotten = Span{cmp.Or(b.Forgotten.From, b.Dropped.From, complete), complete}
+	}
+	b.Dropped = b.Dropped.hull(unwatched)
 	return nil
 }
 

@@ -25,6 +25,17 @@ func (s Span) within(other Span) Span {
 	return s
 }
 
+// hull returns the least span that holds the times of both.
+func (s Span) hull(other Span) Span {
+	switch {
+	case other.isEmpty():
+		return s
+	case s.isEmpty():
+		return other
+	}
+	return Span{min(s.From, other.From), max(s.Until, other.Until)}
+}
+
 func (s Span) period() api.Period {
 	return api.Period{From: optionalTime(s.From), Until: optionalTime(s.Until)}
 }

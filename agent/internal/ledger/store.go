@@ -70,18 +70,23 @@ func (s *store) load() (*book, error) {
 		return nil, err
 	}
 	var header struct{ Version int }
-	switch err := json.Unmarshal(data, &header); {
+	b, texts := newBook(), sharedTexts{}
+	switch err = json.Unmarshal(data, &header); {
 	case err != nil || header.Version < 1:
 		return nil, damaged(s.path(headerFile))
 	case header.Version == 1:
-		return s.loadVersion1(data)
+		b, err = s.loadVersion1(data)
 	case header.Version > formatVersion:
 		return nil, fmt.Errorf("%s has format version %d, and this program reads up to %d", s.path(headerFile), header.Version, formatVersion)
 	case header.Version <= 3:
-		return s.loadVersion3()
+		b, err = s.loadVersion3()
+	default:
+		err = s.replay(func(line []byte, inLastRound bool) bool { return b.apply(line, inLastRound, texts) })
 	}
-	b, texts := newBook(), sharedTexts{}
-	return b, s.replay(func(line []byte, inLastRound bool) bool { return b.apply(line, inLastRound, texts) })
+	if err == nil && header.Version <= 4 { // Those did not record what they dropped.
+		b.Dropped = b.Dropped.hull(Span{1, b.Stated})
+	}
+	return b, err
 }
 
 // sharedTexts holds one copy of each text that many records repeat. A restart has the book beside a

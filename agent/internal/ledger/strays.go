@@ -85,27 +85,33 @@ func (b *book) straysToSave() []stray {
 	return slices.Clone(b.strays)
 }
 
-// noteEarlierRuns notes the time in which a newcomer may have run before, but for a last run whose address is known.
+// noteEarlierRuns notes the time in which a newcomer may have run before a start, but for a last run whose address is known.
+//
+// Invariant: a stray has all of the second in which its run ended, also if the next run starts in that second.
 func (r *round) noteEarlierRuns(n newcomer, s Span) {
-	if s.From >= s.Until {
+	ended := max(s.Until, r.after(min(cmp.Or(n.LastRun.Until, hop.Forever), s.Until)))
+	if s.From >= ended {
 		return
 	}
 	for _, t := range r.staysOf(n.Workload) {
 		if !t.Listed && t.Basis == Assigned && t.Started != 0 && t.Started <= n.LastRun.From && n.LastRun.From <= t.Proven {
-			s.From = max(s.From, min(n.LastRun.Until, t.Latest))
+			s.From, ended = max(s.From, min(n.LastRun.Until, t.Latest)), s.Until
 		}
 	}
-	r.noteStray(stray{s, n.Workload, n.owner.Service, n.Node})
+	r.noteStray(stray{Span{s.From, ended}, n.Workload, n.owner.Service, n.Node})
 }
 
 // noteRunsBetween notes the time from t's last proof to h's last start, if a whole run lies in it. That h is back at t's address says nothing of that run.
 func (r *round) noteRunsBetween(t *tenancy, h *Holder) {
 	between := Span{max(t.Started, t.Proven, t.Earliest) + 1, min(max(h.Running, h.LastRun.From), r.now)}
-	inside := func(run Span) bool {
-		return between.From < run.From && run.From < between.Until && run.Until <= between.Until
+	note := func(run Span) {
+		if h.Earliest != 0 && between.From < run.From && (run.From < between.Until || run.From == h.Running) && run.Until <= between.Until {
+			r.noteOnce(stray{Span{between.From, max(between.Until, r.after(run.Until))}, h.Workload, t.Service, h.Node})
+		}
 	}
-	if h.Earliest != 0 && (inside(h.LastRun) || slices.ContainsFunc(h.OtherRuns, inside)) {
-		r.noteOnce(stray{between, h.Workload, t.Service, h.Node})
+	note(h.LastRun)
+	for _, run := range h.OtherRuns {
+		note(run)
 	}
 }
 

@@ -116,10 +116,11 @@ func (c *core) endListing(s *leaseSource, r *leaseRequest) {
 	if !s.stale() && !c.firstClaims() {
 		return
 	}
-	replays := r.CompleteBefore > noProgress && r.CompleteBefore <= s.reached()
+	// A fresh run of a source that had stopped is told no progress, so it can't promise to go on from there.
+	replays := r.CompleteBefore > noProgress && r.CompleteBefore <= s.reached() && (!s.Interrupted || s.Progress != 0)
 	if !replays {
 		c.doubtLostTime(s, r)
-		c.doubtUnsentTime(s)
+		c.doubtUnsentTime(s, r)
 	}
 	before := c.table.Extent()
 	ofEvents, afterRestore := !r.inEpoch() && !c.firstClaims(), c.lostTimeIsOpen() && !s.Relisted

@@ -54,9 +54,7 @@ func (c *core) followFreshRun(r *leaseRequest) {
 	if s.isImport() || !s.isLive() && len(s.Order.Runs) == 0 || slices.ContainsFunc(s.Order.Runs, func(run leaseRun) bool { return run.Name == r.Run }) {
 		return
 	}
-	if !s.Stopped() && s.reached() != 0 {
-		s.UnsentBefore = r.Arrived
-	}
+	s.Interrupted = s.Interrupted || s.reached() != 0 && (!s.Stopped() || !r.Last)
 	switch {
 	case r.Relist:
 	case s.stale() || s.State == api.SourceActive,
@@ -74,6 +72,9 @@ func (c *core) doubt(s *leaseSource) {
 	s.Epoch.close()
 	if s.Stopped() {
 		s.Former, s.Order.Now = cmp.Or(s.Vouched, s.reached()), 0
+		if s.Interrupted && s.Stated > noProgress { // Ending gave it the rest of a window, which it did not watch.
+			s.Former = min(s.Former, max(s.Stated, s.Newest+1))
+		}
 		s.Declare(c.Uptime)
 	}
 	c.Listed = c.table.Doubt(c.Listed, s.Name, c.staleSources(), c.vouchers())
@@ -194,7 +195,7 @@ func (c *core) excuse(s *leaseSource) {
 }
 
 func (c *core) stopAwaiting(s *leaseSource, end hop.Time) {
-	s.BackedUpAt, s.UnsentBefore, s.Aside, s.Replaced = 0, 0, progress.Source{}, nil
+	s.BackedUpAt, s.Interrupted, s.Aside, s.Replaced = 0, false, progress.Source{}, nil
 	s.Unlisted, s.Restarted, s.Strayed = s.Unlisted && !s.Restarted, false, false
 	awaited, leftOut := c.staleSources(), lease.Listing{}
 	for i := range c.Sources {

@@ -56,11 +56,24 @@ func (c *core) lose(s *leaseSource, lost Span) {
 	}
 }
 
-// doubtUnsentTime follows the listing of a fresh run, whose predecessor may have left whole tenancies unsent.
-func (c *core) doubtUnsentTime(s *leaseSource) {
-	if from := max(s.reached(), c.FixedBefore); from < s.UnsentBefore && c.table.DoubtPools(c.Position, s.Name, from, s.UnsentBefore) {
-		c.note(Notice{Code: LeasesUnwatched, Source: s.Name, From: from, To: s.UnsentBefore, Detail: "restarted"})
+// doubtUnsentTime follows the listing of a fresh run. Tenants may have come and gone since its predecessor's progress, however that stopped.
+// If it had ended or been retired, some of that time may be fixed, and can only be marked.
+func (c *core) doubtUnsentTime(s *leaseSource, r *leaseRequest) {
+	unsent := Span{From: max(s.reached(), c.FixedBefore), To: r.Arrived}
+	if !s.Interrupted || unsent.Empty() {
+		return
 	}
+	if s.UnsentTime = s.UnsentTime.With(unsent); c.doubtUnsentSince(lease.Extent{}, s, unsent) {
+		c.note(NewNotice(LeasesUnwatched, s.Name, Span{From: s.reached(), To: c.FixedBefore}))
+	}
+}
+
+// doubtUnsentSince is doubtSince for a restart, in which the cluster has heard all that the source has ever sent, and so knows its reach.
+func (c *core) doubtUnsentSince(since lease.Extent, s *leaseSource, unsent Span) (doubted bool) {
+	if doubted = c.table.DoubtLostTime(c.Position, since, s.Name, s.Reach, unsent.From, unsent.To); doubted {
+		c.note(Notice{Code: LeasesUnwatched, Source: s.Name, From: unsent.From, To: unsent.To, Detail: "restarted"})
+	}
+	return doubted
 }
 
 // doubtNews follows a request, so that it makes no difference whether a range or a claim comes before a listing or after it.
@@ -71,6 +84,10 @@ func (c *core) doubtNews(since lease.Extent) {
 		for _, lost := range s.LostTime {
 			c.doubtSince(since, s, lost)
 		}
+		s.UnsentTime = s.UnsentTime.Within(c.FixedBefore, hop.Forever)
+		for _, unsent := range s.UnsentTime {
+			c.doubtUnsentSince(since, s, unsent)
+		}
 	}
 }
 
@@ -79,7 +96,7 @@ func (c *core) doubtNews(since lease.Extent) {
 // Invariant: a window in which that takes an owner has a notice, since that owner's callers are hidden there.
 func (c *core) doubtSince(since lease.Extent, s *leaseSource, lost Span) {
 	switch {
-	case !c.table.DoubtLostTime(c.Position, since, s.Name, lost.From, lost.To):
+	case !c.table.DoubtLostTime(c.Position, since, s.Name, lease.Reach{}, lost.From, lost.To):
 	case c.lostTimeIsOpen():
 		c.note(NewNotice(Restored, "", lost))
 	default:

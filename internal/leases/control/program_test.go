@@ -303,12 +303,13 @@ func (d *desk) lists(s *client.LeaseSource, progress int, events ...api.Event) {
 	d.call(func() ([]client.TooLate, error) { return s.List(d.Context(), events, at(progress)) })
 }
 
-func TestAfterARestartTheRangeOfAProgramsTenantsOwnsNoUnsentTime(t *testing.T) {
+func TestAfterARestartNoRangeOwnsTheUnsentTime(t *testing.T) {
 	ranged := func(prefix, service string) api.Event {
 		return api.Event{Kind: api.Acquire, Time: at(100), Prefix: netip.MustParsePrefix(prefix), Workload: service, Service: service}
 	}
 	held := []api.Event{leased(100, 0, "db"), ranged("10.0.0.0/31", "pool"), ranged("10.0.0.2/31", "outside"), officeRange(100)}
-	for how, want := range map[string]string{"sends": "", "lists": "", "resumes": "pool", "closed": "pool", "goes on": "pool"} {
+	all, none := []string{"db", "pool", "outside", "outside", "office"}, []string{"db", "", "", "", ""}
+	for how, want := range map[string][]string{"sends": none, "lists": none, "resumes": all, "closed": none, "goes on": all} {
 		t.Run(how, func(t *testing.T) {
 			d := newDesk(t)
 			s := d.program()
@@ -322,10 +323,10 @@ func TestAfterARestartTheRangeOfAProgramsTenantsOwnsNoUnsentTime(t *testing.T) {
 				d.sends(s, at(900))
 			}
 			d.lists(s, 900, held...)
-			d.wantHolders(499, "db", "pool")
-			d.wantHolders(950, "db", want, "outside", "outside", "office")
-			d.wantHolders(d.now, "db", "pool")
-			if (len(d.Notices) > 0) != (want == "") {
+			d.wantHolders(499, all...)
+			d.wantHolders(950, want...)
+			d.wantHolders(d.now, all...)
+			if (len(d.Notices) > 0) != (want[1] == "") {
 				t.Errorf("the notices are %v", d.Notices)
 			}
 		})

@@ -56,8 +56,11 @@ type leaseSource struct {
 	Vouched  hop.Time        `cbor:",omitempty"`
 	// Restarted says that it is stale, or Unlisted, only because of a fresh run.
 	Restarted bool `cbor:",omitempty"`
-	// UnsentBefore is when the run that is to list was first heard, if that followed one which did not end.
-	UnsentBefore hop.Time `cbor:",omitempty"`
+	// Interrupted says that the run that is to list is a fresh one, and follows another.
+	Interrupted bool `cbor:",omitempty"`
+	// UnsentTime has the open times between such runs, in which it may have had tenants within its Reach. Snapshots share it.
+	UnsentTime progress.Spans `cbor:",omitempty"`
+	Reach      lease.Reach    `cbor:",omitzero"`
 	// Strayed says that it is stale, and has been sending to another cluster.
 	Strayed bool `cbor:",omitempty"`
 	// LostTime has the open times in which it may have had tenants that only another cluster has heard of. Snapshots share it.
@@ -262,6 +265,9 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	}
 	if r.EventsOnly && s.State == api.SourceEnded && s.Progress == 0 && newest > 0 {
 		s.Former = max(s.Former, newest.Window().End()) // Retiring it releases no earlier.
+	}
+	if !c.firstClaims() && !r.inEpoch() {
+		s.Reach = s.Reach.With(&r.Batch)
 	}
 	c.noteUnconfirmed(s, r, before)
 	c.doubtNews(before)

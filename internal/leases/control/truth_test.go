@@ -2,11 +2,13 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
@@ -72,6 +74,26 @@ type fleetRun struct {
 	// backup has the first backedUp of taken.
 	backup   *bytes.Buffer
 	backedUp int
+	// As taken is played, these have each source's lost times, and its claims that yield for good.
+	lost     map[string][]api.Period
+	yielding map[string][]api.Claim
+}
+
+// doubtYielding takes each source's lost times from the others' claims that yield for good.
+func (r *fleetRun) doubtYielding(m *recompute.Map, fixed time.Time, lost map[string][]api.Period, yielding map[string][]api.Claim) {
+	for source, claims := range yielding {
+		for _, other := range slices.DeleteFunc(slices.Clone(fleetSources), func(s string) bool { return s == source }) {
+			for _, p := range lost[other] {
+				for _, c := range claims {
+					both := api.Period{From: max(hop.At(p.From), hop.At(c.Sure.From)).UTC(), Until: min(hop.At(p.Until), hop.At(c.Sure.Until)).UTC()}
+					doubt := api.Claim{Address: c.Address, Workload: c.Workload, ID: fmt.Sprint(both), Possible: both, Since: cmp.Or(c.Since, c.Sure.From), Yields: c.Yields}
+					if both.From.Before(both.Until) {
+						m.AddClaimFrom("restore", api.Scope{}, doubt, fixed)
+					}
+				}
+			}
+		}
+	}
 }
 
 func (r *fleetRun) deliver(req api.LeaseRequest) (api.LeaseResponse, *api.Error) {
@@ -85,10 +107,16 @@ func (r *fleetRun) deliver(req api.LeaseRequest) (api.LeaseResponse, *api.Error)
 			}
 			for _, c := range req.Claims {
 				m.AddClaimFrom(req.Source, api.Scope{}, c, fixed)
+				if c.Yields == api.YieldForGood {
+					r.yielding[req.Source] = append(r.yielding[req.Source], c)
+					r.doubtYielding(m, fixed, r.lost, map[string][]api.Claim{req.Source: {c}})
+				}
 			}
 			if before.stale() && !answer.MustList {
 				m.EndListing(req.Source, givenTime(before.reached()), now, fixed)
 				if restored && hop.At(req.CompleteBefore) > before.reached() {
+					r.lost[req.Source] = append(r.lost[req.Source], lost)
+					r.doubtYielding(m, fixed, map[string][]api.Period{req.Source: {lost}}, r.yielding)
 					doubt := api.Claim{Address: netip.MustParsePrefix("10.0.0.0/24"), Workload: "lost", ID: fmt.Sprint(lost), Possible: lost}
 					m.AddClaimFrom("restore", api.Scope{}, doubt, fixed)
 					for n := byte(0); n < fleetAddresses && req.Source != "file"; n += 2 {
@@ -171,7 +199,7 @@ func (r *fleetRun) fault() {
 
 func playFleet(t *testing.T, seed uint64) *fleetRun {
 	r := &fleetRun{scenario: newScenario(t), rng: rand.New(rand.NewPCG(seed, 1)), sources: map[string]*claimer{}}
-	r.fleet = generateFleet(r.rng)
+	r.fleet, r.lost, r.yielding = generateFleet(r.rng), map[string][]api.Period{}, map[string][]api.Claim{}
 	for _, name := range fleetSources {
 		r.sources[name] = &claimer{name: name, run: "first"}
 		r.change(api.Declare, name)

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -14,51 +13,22 @@ import (
 // This file says "unknown" where a source's record, or the cluster's, has been lost.
 
 // DoubtLostTime follows a time in which a source's tenants may have come and gone unrecorded. What would have stood behind
-// them gets a claim that is only possible, and that names no source, so that no listing ends it. That is each range, and each
-// claim of another source that yields meanwhile if this one hands out addresses, among the records since an extent. It reports whether there was any.
-func (t *Table) DoubtLostTime(at Position, since Extent, source string, from, until hop.Time) bool {
+// them gets a claim that is only possible, and that names no source, so that no listing ends it. That is each range in its reach, and each
+// claim of another source there that yields, among the records since an extent. It reports whether there was any.
+func (t *Table) DoubtLostTime(at Position, since Extent, source string, reach Reach, from, until hop.Time) bool {
 	var claims []record
 	id, lost := t.sources.lookup(source), newPeriod(from, until)
-	handsOut := sync.OnceValue(func() bool { return !t.onlyNames(id) })
 	for r := range t.recordsSince(since) {
 		switch {
-		case r.party == 0 || r.addr.IsRange() && r.from >= until:
+		case r.party == 0 || r.addr.IsRange() && r.from >= until || !t.reaches(reach, r.addr):
 		case r.addr.IsRange():
 			claims = append(claims, doubtOf(r.addr, lostWorkload, terms{Possible: lost}))
 		case r.is(isClaim) && r.source != id:
-			// The doubt ranks as the claim does, so a tenant that is known hides both.
-			if last, c := t.store.newestRevision(&r); last.ref == r.ref && c.Yields == yieldMeanwhile && !c.Sure.within(from, until).isEmpty() && handsOut() {
-				doubt := terms{Possible: c.Sure.within(from, until), Since: c.rank(), Yields: yieldMeanwhile}
-				claims = append(claims, doubtOf(r.addr, fmt.Sprintf("%s %x", lostWorkload, doubt.Since), doubt))
+			// The doubt ranks and yields as the claim does, so a tenant that is known hides or ends both.
+			if last, c := t.store.newestRevision(&r); last.ref == r.ref && c.Yields != yieldNever && !r.is(superseded) && !c.Sure.within(from, until).isEmpty() {
+				doubt := terms{Possible: c.Sure.within(from, until), Since: c.rank(), Yields: c.Yields}
+				claims = append(claims, doubtOf(r.addr, fmt.Sprintf("%s %x %d", lostWorkload, doubt.Since, doubt.Yields), doubt))
 			}
-		}
-	}
-	t.addDoubts(at, claims, from)
-	return len(claims) > 0
-}
-
-// DoubtPools is DoubtLostTime for only the narrowest range around each address that memory has a source's acquire of.
-func (t *Table) DoubtPools(at Position, source string, from, until hop.Time) bool {
-	named := map[address.Address]bool{}
-	for records := range t.recordsWhere(func(e *event) bool { return e.addr.IsRange() }) {
-		turns := append(appendTurns(nil, records), turn{at: hop.Forever})
-		for i, now := range turns[:len(turns)-1] {
-			if now.owner != nobody && now.at < until && turns[i+1].at > from {
-				named[records[0].addr] = named[records[0].addr] || now.party(records) != 0
-			}
-		}
-	}
-	var claims []record
-	var around []address.Address
-	id := t.sources.lookup(source)
-	for i := 0; i < len(t.store.events) && len(named) > 0; i++ {
-		e := &t.store.events[i]
-		if e.source != id || e.is(isRelease|isClaim) || e.addr.IsRange() {
-			continue
-		}
-		around = t.widths.appendSearch(around[:0], e.addr)
-		if n := slices.IndexFunc(around, func(a address.Address) bool { _, held := named[a]; return held }); n >= 0 && named[around[n]] {
-			claims, named[around[n]] = append(claims, doubtOf(around[n], lostWorkload, terms{Possible: newPeriod(from, until)})), false
 		}
 	}
 	t.addDoubts(at, claims, from)
@@ -66,20 +36,6 @@ func (t *Table) DoubtPools(at Position, source string, from, until hop.Time) boo
 }
 
 const lostWorkload = "(lost)"
-
-// onlyNames reports whether a source has said of all its addresses, as a static file does, that they are handed out elsewhere.
-func (t *Table) onlyNames(source sourceID) (names bool) {
-	for r := range t.recordsSince(Extent{}) {
-		switch {
-		case r.source != source || r.is(isClaim) && r.terms().Possible.isEmpty():
-		case r.is(isClaim) && r.terms().Yields == yieldMeanwhile:
-			names = true
-		default:
-			return false
-		}
-	}
-	return names
-}
 
 // doubtOf returns a claim for nobody. It is named by its time, so that a repeat adds nothing.
 func doubtOf(a address.Address, why string, doubt terms) record {

@@ -170,14 +170,14 @@ def list_first() -> str:
     return "the range has the lost tenant's time" if owner(c, 100) == "office" else ""
 
 
-def behind_lost_tenant(backed_up: Any, listed: Any) -> str:
+def behind_lost_tenant(backed_up: Any, listed: Any, t: float = 200) -> str:
     old, db = Cluster(flags=["--await-leases", "a,b"]).up(), claim("10.0.0.1", "db", 0)
     claims(old, "a", 100, backed_up), claims(old, "b", 100, db)
     archive = backup(old)
     claims(old, "b", 300, db, claim(IP, "cart", 150, 250))
     c = restore(old, archive)
     claims(c, "a", 400, listed), claims(c, "b", 400, db, forgotten={"from": at(100), "until": at(300)})
-    return "another source's claim has the lost tenant's time" if owner(c, 200) == "spare" else ""
+    return "another source's claim has an address that a lost tenant had taken" if owner(c, t) == "spare" else ""
 
 
 def ended_line() -> str:
@@ -188,6 +188,11 @@ def ended_line() -> str:
 def for_good() -> str:
     """heirs-6: the lost tenant had ended the claim for good. In the control that yields meanwhile."""
     return behind_lost_tenant(*[claim(IP, "spare", 0, yields="meanwhile" if CONTROL else "for_good")] * 2)
+
+
+def back_for_good() -> str:
+    """heirs-6: that claim is asked about after the lost time. In the control its own source knows of its end."""
+    return behind_lost_tenant(*[claim(IP, "spare", 0, 150 if CONTROL else None, yields="for_good")] * 2, 350)
 
 
 def closed() -> str:

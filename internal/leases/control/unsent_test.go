@@ -1,0 +1,134 @@
+package control
+
+import (
+	"bytes"
+	"cmp"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/address"
+)
+
+// playRestarts has tenants come and go in front of lines and a range, while their program is killed or closed, and is started again.
+// It returns each second's tenants, and the seconds that one run saw begin and end.
+func (d *desk) playRestarts(rng *rand.Rand) (truth map[int][4]api.Event, watched map[int]bool) {
+	const end = 1080
+	d.scenario = emptyCluster(d.TB, 1002, "sched", "static")
+	truth, watched = map[int][4]api.Event{}, map[int]bool{}
+	s, linesAt, backAt := d.program(), 1003+rng.IntN(end-1003), 0
+	d.report(s, nil, nil, d.now)
+	var tenants [4]api.Event
+	for d.now < end {
+		d.run(1)
+		n := rng.IntN(len(tenants))
+		news := []api.Event{turnOver(&tenants[n], byte(n), d.now, false)}
+		if truth[d.now] = tenants; d.now == linesAt {
+			d.scenario = d.startFrom(bytes.NewBuffer(snapshotOf(d.scenario, d.core)), d.now)
+			d.listClaims("static", 1000, staticLines(0, 1)...)
+		}
+		if d.now < backAt {
+			continue
+		}
+		d.report(s, news, slices.DeleteFunc(slices.Clone(tenants[:]), func(e api.Event) bool { return e.Workload == "" }), d.now)
+		if watched[d.now-1] = d.now > backAt; d.now < end-10 && rng.IntN(10) == 0 {
+			if rng.IntN(2) == 0 {
+				d.closes(s)
+			}
+			s, backAt = d.program(), d.now+1+rng.IntN(9)
+		}
+	}
+	return truth, watched
+}
+
+func TestNoRestartGivesATenantsTimeToWhatStoodBehindIt(t *testing.T) {
+	d := newDesk(t)
+	for seed := range uint64(16) {
+		truth, watched := d.playRestarts(rand.New(rand.NewPCG(seed, 4)))
+		for second, tenants := range truth {
+			for n, tenant := range tenants {
+				want := cmp.Or(tenant.Workload, []string{"spare", "office"}[n/2])
+				got, err := d.table.Holder(address.From(address.Shared, host(byte(n))), sec(second).Add(time.Millisecond))
+				if err != nil || got.Workload != want && (got.Workload != "" || watched[second]) {
+					t.Fatalf("seed %d: at %d s address %d has %+v, %v, and truly %q", seed, second, n, got, err, want)
+				}
+			}
+		}
+	}
+}
+
+func TestARestartTakesOnlyWhatItsSourceCanHaveHidden(t *testing.T) {
+	in := func(network string) api.Scope {
+		return api.Scope{Network: network, Local: []netip.Prefix{officeRange(0).Prefix}}
+	}
+	elsewhere := officeRange(100)
+	elsewhere.Prefix = netip.MustParsePrefix("192.0.2.0/24")
+	for name, c := range map[string]struct {
+		network string
+		sent    []api.Event
+		want    [2]string
+	}{
+		"addresses":       {"east", []api.Event{leased(100, 9, "db"), doorRoute(1, "db")}, [2]string{}},
+		"nothing yet":     {"east", nil, [2]string{}},
+		"ranges":          {"east", []api.Event{elsewhere}, [2]string{"spare", ""}},
+		"routes":          {"east", []api.Event{doorRoute(1, "db")}, [2]string{"spare", "office"}},
+		"another network": {"west", []api.Event{leased(100, 9, "db")}, [2]string{"spare", "office"}},
+	} {
+		d := newDesk(t)
+		d.send(api.LeaseRequest{Source: "static", Scope: in("east"), Open: true, Run: "a", CompleteBefore: at(50), Claims: staticLines(0)})
+		for _, progress := range []int{500, 900} {
+			s := d.program()
+			s.Scope = in(c.network)
+			d.report(s, c.sent, c.sent, progress)
+		}
+		for n, want := range c.want {
+			if got, err := d.table.Holder(address.From(d.table.Network("east"), host(byte(n))), sec(700)); err != nil || got.Workload != want {
+				t.Errorf("%s: address %d has %+v, %v, want %q", name, n, got, err, want)
+			}
+		}
+		if (len(d.Notices) == 0) != (c.want[1] != "") {
+			t.Errorf("%s: the notices are %v", name, d.Notices)
+		}
+	}
+}
+
+func TestAProgramThatHadClosedPromisesNoReplayByAnEarlyTime(t *testing.T) {
+	d, held := newDesk(t), []api.Event{officeRange(100), leased(990, 0, "db")}
+	s := d.program()
+	d.states("other", 900)
+	d.sends(s, at(960), held...)
+	d.closes(s)
+	d.report(d.program(), nil, held, 970)
+	d.wantHolders(995, "db", "")
+}
+
+func TestTheSettledPartOfARestartGetsANotice(t *testing.T) {
+	d := newDesk(t)
+	s := d.program()
+	d.sends(s, at(500), officeRange(100))
+	d.closes(s)
+	d.states("other", 800)
+	d.report(d.program(), nil, []api.Event{officeRange(100)}, 900)
+	d.wantHolders(799, "office")
+	d.wantHolders(800, "")
+	d.wantNotices(Notice{Code: LeasesUnwatched, Source: "sched", From: sec(500), To: sec(800)},
+		Notice{Code: LeasesUnwatched, Source: "sched", From: sec(800), To: sec(1010), Detail: "restarted"})
+}
+
+func TestNoClaimThatYieldsOwnsAnotherSourcesLostTime(t *testing.T) {
+	for yields, want := range map[api.Yield]string{api.YieldMeanwhile: "", api.YieldForGood: "", "": "spare"} {
+		s, line, followed, own := emptyCluster(t, 1002, "a", "b"), claimed(50, 0, "spare"), claimed(50, 1, "spare"), claimed(50, 2, "db")
+		line.Yields, followed.Yields, own.Yields = yields, api.YieldForGood, api.YieldMeanwhile
+		next := claimed(950, 1, "next")
+		next.Since = at(950)
+		s.listClaims("a", 900, line, followed)
+		s.listClaims("b", 900, own)
+		s = s.restoreAt(800, 2000)
+		s.send(api.LeaseRequest{Source: "a", Open: true, Run: "again", CompleteBefore: at(2000), Claims: []api.Claim{line, followed}, Forgotten: between([2]int{200, 200})})
+		s.listClaims("b", 2000, own, next)
+		s.wantHolders(1000, want, "next", "db")
+	}
+}
