@@ -163,6 +163,7 @@ func (e *Engine) dateBehind(r *reading, found []failure, done func()) {
 	e.findSpells(r, carrying, func() {
 		e.dropBystanders(r, carrying, func() {
 			for _, f := range carrying {
+				r.dropOtherPorts(f)
 				f.spared = f.since < r.question.Recent && f.carriesAll()
 			}
 			done()

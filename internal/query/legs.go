@@ -1,9 +1,11 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
@@ -11,29 +13,41 @@ import (
 // A leg is a step of a call's way: the pair of a middlebox, and the stop that its route names. A proxy with
 // no such route has shard.Any there. Invariant: a call that gets through shows among the relays of each of its legs.
 
+// A legName is a leg's pair, and what a finer search tells it from that pair's others by.
+type legName struct {
+	shard.Pair
+	// gateways are those between the two, and port is the callee's.
+	gateways collapse.Via
+	port     uint16
+}
+
+func (l legName) compare(m legName) int {
+	return cmp.Or(cmp.Compare(l.Pair, m.Pair), cmp.Compare(l.gateways, m.gateways), cmp.Compare(l.port, m.port))
+}
+
 // A legFinder follows the routes of one window.
 type legFinder struct {
 	table  *lease.Table
 	window hop.Window
 	// These keep what has been found.
 	legs   map[shard.Pair]shard.Pair
-	onward map[hop.ServiceID][]shard.Pair
+	onward map[hop.ServiceID][]legName
 	ends   map[hop.ServiceID][]hop.ServiceID
 }
 
 func newLegFinder(table *lease.Table, w hop.Window) legFinder {
-	return legFinder{table, w, map[shard.Pair]shard.Pair{}, map[hop.ServiceID][]shard.Pair{}, map[hop.ServiceID][]hop.ServiceID{}}
+	return legFinder{table, w, map[shard.Pair]shard.Pair{}, map[hop.ServiceID][]legName{}, map[hop.ServiceID][]hop.ServiceID{}}
 }
 
 func (f *legFinder) role(s hop.ServiceID) hop.Role { return f.table.MiddleboxRoutes(f.window).Role(s) }
 
 // appendLegs appends those of an edge in order, with any beyond the front or the proxy at which it ends.
-func (f *legFinder) appendLegs(dst []shard.Pair, e *shard.Edge) []shard.Pair {
+func (f *legFinder) appendLegs(dst []legName, e *shard.Edge) []legName {
 	if e.Via == "" && !e.Unresolved {
 		return dst
 	}
 	for i := range e.Via.Len() {
-		dst = append(dst, f.legOf(relayOf(e, i)))
+		dst = append(dst, legName{Pair: f.legOf(relayOf(e, i))})
 	}
 	onward, known := f.onward[e.Pair.Callee()]
 	if !known {
@@ -54,19 +68,27 @@ func (f *legFinder) legOf(relay shard.Pair) shard.Pair {
 	return leg
 }
 
+// routesTo reports whether, in a window, a middlebox has a route that leads to a relay's callee, if only by fronts.
+func (f *legFinder) routesTo(relay shard.Pair, w hop.Window) bool {
+	routes, _ := f.table.RoutesIn(relay.Caller(), 0, w)
+	return slices.ContainsFunc(routes, func(r lease.WindowRoute) bool {
+		return slices.Contains(f.endsAt(door{r.Backend, r.BackendPort}, w), relay.Callee())
+	})
+}
+
 // legsFrom returns those after an edge's end, for as long as there is one way on. A middlebox's port that lacks a route may be its own.
-func (f *legFinder) legsFrom(at hop.ServiceID) (legs []shard.Pair) {
+func (f *legFinder) legsFrom(at hop.ServiceID) (legs []legName) {
 	var port uint16
 	for range maxOnward {
 		routes, _ := f.table.RoutesIn(at, port, f.window)
 		differs := func(r lease.WindowRoute) bool { return r.Backend != routes[0].Backend }
 		switch role := f.role(at); {
 		case role == hop.Proxy && len(routes) == 0:
-			return append(legs, shard.NewPair(at, shard.Any))
+			return append(legs, legName{Pair: shard.NewPair(at, shard.Any)})
 		case len(routes) == 0 || slices.ContainsFunc(routes, differs) || role != hop.Plain && port == 0:
 			return legs
 		case role != hop.Plain:
-			legs = append(legs, shard.NewPair(at, routes[0].Backend))
+			legs = append(legs, legName{Pair: shard.NewPair(at, routes[0].Backend)})
 		}
 		at, port = routes[0].Backend, routes[0].BackendPort
 		if slices.ContainsFunc(routes, func(r lease.WindowRoute) bool { return r.BackendPort != port }) {
@@ -109,15 +131,4 @@ func (f *legFinder) meantBy(stop hop.ServiceID) (targets []hop.ServiceID) {
 		}
 	}
 	return targets
-}
-
-// relaysOf returns those of a middlebox's relays that may be of one of its legs.
-func (f *legFinder) relaysOf(leg shard.Pair, made []shard.Edge) (relays []shard.Edge) {
-	if leg.Callee() == shard.Any {
-		return made
-	}
-	for _, end := range f.endsOf(leg.Callee()) {
-		relays = append(relays, into(made, end)...)
-	}
-	return relays
 }

@@ -34,7 +34,10 @@ func appendByTarget(dst, rows []failure) []failure {
 	if len(rows) == 1 {
 		return append(dst, rows[0])
 	}
-	slices.SortStableFunc(rows, func(f, g failure) int { return cmp.Compare(g.LastFailed, f.LastFailed) })
+	// Of those that last failed together, the one with the fewest good flows has the fewest of other targets.
+	slices.SortStableFunc(rows, func(f, g failure) int {
+		return cmp.Or(cmp.Compare(g.LastFailed, f.LastFailed), cmp.Compare(f.Flows-f.Failed, g.Flows-g.Failed))
+	})
 	var sets [][]int
 	ways := make([][]course, len(rows))
 	for i := range rows {

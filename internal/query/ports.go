@@ -14,7 +14,7 @@ import (
 // is, and routes share a row only if they failed at the same times. So no port hides another's outage, or lends it times or victims.
 
 func (p *plan) mayFailByPort(relay shard.Pair, c hop.Count) bool {
-	return c.Failed > maxPooledFlows && p.roleOf(relay.Callee()) == hop.Gateway && len(p.table.RouteOwners(relay.Callee())) > 0 && !p.mayReject(relay.Callee())
+	return c.Failed > 0 && p.roleOf(relay.Callee()) == hop.Gateway && len(p.table.RouteOwners(relay.Callee())) > 0 && !p.mayReject(relay.Callee())
 }
 
 // routeOf returns some stops, from a gateway on, as far as gateways' routes lead.
@@ -28,12 +28,26 @@ func (p *plan) routeOf(stops collapse.Via) collapse.Via {
 }
 
 // takesPorts reports whether an edge that leaves its i'th middlebox by a failure's relay takes one of its ports.
+// Once it is dated, that must have failed in its latest spell.
 func (r *reading) takesPorts(e *shard.Edge, i int, f *failure) bool {
 	if f.routes == nil {
 		return true
 	}
 	route := r.routeOf(r.stopsAfter(e, i))
-	return (f.byPort == nil || slices.Contains(f.byPort, route)) && (f.routes[route] == nil || sumRows(f.routes[route]).Failed > 0)
+	sum := sumRows(f.routes[route])
+	return (f.byPort == nil || slices.Contains(f.byPort, route)) && (f.routes[route] == nil || sum.Failed > 0 && sum.LastFailed >= f.since)
+}
+
+// dropOtherPorts takes from behind a failure that has been dated the edges that take none of its ports.
+func (r *reading) dropOtherPorts(f *failure) {
+	f.behind = slices.DeleteFunc(f.behind, func(e shard.Edge) bool {
+		for i := range e.Via.Len() {
+			if relayOf(&e, i) == f.Pair && r.takesPorts(&e, i, f) {
+				return false
+			}
+		}
+		return len(f.routes) > 1
+	})
 }
 
 // stopsAfter returns those of an edge after its i'th middlebox.
@@ -111,7 +125,7 @@ func (e *Engine) dateRoutes(r *reading, relays []shard.Edge, routes map[shard.Pa
 		for _, route := range slices.Sorted(maps.Keys(routes[pair])) {
 			rows := routes[pair][route]
 			f := &failure{Edge: shard.Edge{Pair: pair, Relay: true, Confirmed: relays[i].Confirmed, Counts: sumRows(rows)}, ways: rows, byPort: []collapse.Via{route}}
-			if all, byRelay[pair] = append(all, f), append(byRelay[pair], f); mayHaveEnded(f.Counts) && r.mayShowOutage(&f.Edge) {
+			if all, byRelay[pair] = append(all, f), append(byRelay[pair], f); mayHaveEnded(f.Counts) {
 				over = append(over, f)
 			}
 		}
@@ -120,7 +134,13 @@ func (e *Engine) dateRoutes(r *reading, relays []shard.Edge, routes map[shard.Pa
 		for _, f := range over {
 			f.brief = f.ended.to > 0 && !f.listed()
 		}
-		e.findSpells(r, slices.DeleteFunc(all, func(f *failure) bool { return !f.hadOutage() }), func() { done(byRelay) })
+		unsure := slices.DeleteFunc(slices.Clone(all), (*failure).isDown)
+		for _, f := range unsure {
+			f.mayBeChance = true
+		}
+		(&sumReader{Engine: e, r: r}).weighRecent(unsure, func() {
+			e.findSpells(r, slices.DeleteFunc(all, func(f *failure) bool { return !f.hadOutage() }), func() { done(byRelay) })
+		})
 	})
 }
 
@@ -153,11 +173,11 @@ func stopsOf(row *shard.Edge) (stops collapse.Via) {
 	return stops
 }
 
-// isDown and hadOutage report whether a route's own flows show an outage: now, and at any time of the range.
+// isDown and hadOutage report whether a route's own flows show an outage: in its last 30 s alone, and at any time of the range.
 func (f *failure) isDown() bool { return failsBeyond(f.Recent, maxUsualShare, conclusive) }
 
 func (f *failure) hadOutage() bool {
-	return f.isDown() || failsBeyond(f.Count, maxUsualShare, conclusive) || f.ended.to > 0
+	return f.ongoing() || failsBeyond(f.Count, maxUsualShare, conclusive) || f.ended.to > 0
 }
 
 // byOutage returns a failure for each outage among one relay's dated routes. It returns those of the whole relay if they say as much.

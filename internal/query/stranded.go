@@ -35,7 +35,7 @@ func (s *relaySearcher) listVictims() {
 			if s.firstStopped(legs) != leg || e.Last < u.since {
 				continue
 			}
-			passes := r.reaches(e) || r.question.AsksCallee(way.Pair.Callee()) || slices.ContainsFunc(legs, func(l shard.Pair) bool { return r.question.AsksCallee(l.Caller()) })
+			passes := r.reaches(e) || r.question.AsksCallee(way.Pair.Callee()) || slices.ContainsFunc(legs, func(l legName) bool { return r.question.AsksCallee(l.Caller()) })
 			last := legs[len(legs)-1]
 			for _, target := range s.targetsOf(last) {
 				// A proxy's edges are followed to whatever it calls in their window, as to its DNS server.
@@ -44,7 +44,7 @@ func (s *relaySearcher) listVictims() {
 				}
 				if (passes || r.question.AsksCallee(target)) && !s.failsElsewhere(shard.NewPair(e.Pair.Caller(), target), leg) {
 					r.unrelayed = append(r.unrelayed, unrelayed{way, target, leg.Caller(), u.since, u.unseen, slices.Index(legs, leg)})
-					passed[way] = append(passed[way], slices.DeleteFunc(r.stopsOn(e), func(stop hop.ServiceID) bool { return !s.byPort || stop == target })...)
+					passed[way] = append(passed[way], slices.DeleteFunc(r.stopsOn(e), func(stop hop.ServiceID) bool { return s.by == byStop || stop == target })...)
 				}
 			}
 		}
@@ -65,13 +65,13 @@ func (s *relaySearcher) isOtherPorts(e *shard.Edge, target hop.ServiceID) bool {
 }
 
 // firstStopped returns the first of some legs that has stopped, or else the first that may have.
-func (s *relaySearcher) firstStopped(legs []shard.Pair) shard.Pair {
-	legs = slices.DeleteFunc(slices.Clone(legs), func(leg shard.Pair) bool { return s.suspects[leg] == nil })
-	return legs[max(0, slices.IndexFunc(legs, func(leg shard.Pair) bool { return !s.suspects[leg].unseen }))]
+func (s *relaySearcher) firstStopped(legs []legName) legName {
+	legs = slices.DeleteFunc(slices.Clone(legs), func(leg legName) bool { return s.suspects[leg] == nil })
+	return legs[max(0, slices.IndexFunc(legs, func(leg legName) bool { return !s.suspects[leg].unseen }))]
 }
 
 // targetsOf returns the services that a call's last leg leads to.
-func (s *relaySearcher) targetsOf(last shard.Pair) []hop.ServiceID {
+func (s *relaySearcher) targetsOf(last legName) []hop.ServiceID {
 	switch doors := s.r.backends.doors[last.Caller()]; {
 	case s.suspects[last] != nil:
 		return s.suspects[last].targets

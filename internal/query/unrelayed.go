@@ -61,10 +61,11 @@ type relaySearcher struct {
 	r        *reading
 	final    hop.Window
 	troubled map[shard.Pair]*trouble
-	suspects map[shard.Pair]*suspect
-	// byPort is set for the second search, and differing keeps what portsDiffer has found.
-	byPort    bool
-	differing map[hop.ServiceID]bool
+	suspects map[legName]*suspect
+	// by is how the search under way names legs.
+	by grain
+	// These keep what portsDiffer and isSplit have found.
+	differing, split map[hop.ServiceID]bool
 }
 
 // recentLinks returns the relays among some links, and the edges that end at proxies, if they have recent flows.
@@ -91,13 +92,14 @@ func (e *Engine) findUnrelayed(r *reading, edges [][]shard.Edge, relays []shard.
 		done()
 		return
 	}
-	s := &relaySearcher{e, newLegFinder(r.table, final-1), r, final, r.troublesOf(found), map[shard.Pair]*suspect{}, false, map[hop.ServiceID]bool{}}
+	s := &relaySearcher{e, newLegFinder(r.table, final-1), r, final, r.troublesOf(found), nil, byStop, map[hop.ServiceID]bool{}, map[hop.ServiceID]bool{}}
 	r.unrelayed = []unrelayed{}
-	s.search(edges, relays, func() { s.searchByPort(edges, done) })
+	s.search(edges, relays, func() { s.searchByRoute(edges, func() { s.searchByPort(edges, done) }) })
 }
 
 // search adds to the reading's unrelayed those among some lists of edges. The relays spare it the legs that they show to go on.
 func (s *relaySearcher) search(edges [][]shard.Edge, relays []shard.Edge, done func()) {
+	s.suspects = map[legName]*suspect{}
 	s.suspect(edges, relays)
 	s.inTurn(func() {
 		s.listVictims()
@@ -118,11 +120,12 @@ func (s *relaySearcher) inTurn(done func(), steps ...func(done func())) {
 }
 
 // serving has those of some relays that got a flow through lately, and the legs of the proxies among them that have only ever had one backend.
-func (s *relaySearcher) serving(relays []shard.Edge) map[shard.Pair]bool {
-	serving := map[shard.Pair]bool{}
+func (s *relaySearcher) serving(relays []shard.Edge) map[legName]bool {
+	serving := map[legName]bool{}
 	for i := range relays {
 		if e := &relays[i]; e.Recent.Failed < e.Recent.Flows && s.r.question.Recent >= s.final-minUnrelayed || e.LastFailed < e.Last && e.Last >= s.final-minUnrelayed {
-			serving[e.Pair], serving[shard.NewPair(e.Pair.Caller(), shard.Any)] = true, !isShared(s.r.backends.doors[e.Pair.Caller()])
+			serving[legName{e.Pair, e.Via, 0}], serving[legName{e.Pair, e.Via, e.Target.EntryPort()}] = true, true
+			serving[legName{Pair: shard.NewPair(e.Pair.Caller(), shard.Any)}] = !isShared(s.r.backends.doors[e.Pair.Caller()])
 		}
 	}
 	return serving
@@ -131,7 +134,7 @@ func (s *relaySearcher) serving(relays []shard.Edge) map[shard.Pair]bool {
 // suspect starts with the legs that some edges need, and that are not known to go on.
 func (s *relaySearcher) suspect(lists [][]shard.Edge, relays []shard.Edge) {
 	serving := s.serving(relays)
-	var legs []shard.Pair
+	var legs []legName
 	for _, edges := range lists {
 		for i := range edges {
 			e := &edges[i]
@@ -152,19 +155,25 @@ func (s *relaySearcher) suspect(lists [][]shard.Edge, relays []shard.Edge) {
 	}
 }
 
-// isCleared reports whether an edge's n'th leg is known to go on, or was judged by the first search. It adds to serving.
-func (s *relaySearcher) isCleared(serving map[shard.Pair]bool, e *shard.Edge, n int, leg shard.Pair) bool {
+// isCleared reports whether an edge's n'th leg is known to go on, or was judged by an earlier search. It adds to serving.
+func (s *relaySearcher) isCleared(serving map[legName]bool, e *shard.Edge, n int, leg legName) bool {
 	if _, known := serving[leg]; !known && leg.Callee() != shard.Any {
-		serving[leg] = slices.ContainsFunc(s.endsOf(leg.Callee()), func(end hop.ServiceID) bool { return serving[shard.NewPair(leg.Caller(), end)] })
+		serving[leg] = slices.ContainsFunc(s.endsAt(door{leg.Callee(), leg.port}, s.window), func(end hop.ServiceID) bool {
+			return end != leg.Callee() && serving[legName{shard.NewPair(leg.Caller(), end), leg.gateways, 0}]
+		})
 	}
-	if s.byPort {
-		return serving[leg] || n >= e.Via.Len() || leg.Callee() == shard.Any || leg == relayOf(e, n) && s.r.wayOf(e) == e.Way()
+	switch s.by {
+	case byRoute:
+		return serving[leg] || n >= e.Via.Len() || leg.Callee() == shard.Any || leg == legName{Pair: relayOf(e, n)} && s.r.wayOf(e) == e.Way()
+	case byPort:
+		return serving[leg] || leg.port == 0
+	default:
+		return serving[leg] || n < e.Via.Len() && serving[legName{Pair: relayOf(e, n)}]
 	}
-	return serving[leg] || n < e.Via.Len() && serving[relayOf(e, n)]
 }
 
 // failsElsewhere reports whether failures other than a leg's own show what is wrong with a call.
-func (s *relaySearcher) failsElsewhere(call, leg shard.Pair) bool {
+func (s *relaySearcher) failsElsewhere(call shard.Pair, leg legName) bool {
 	return s.troubled[call] != nil && s.troubled[call].behind != leg.Caller()
 }
 
@@ -173,14 +182,15 @@ type legReading struct {
 	from   hop.Window
 	relays []shard.Edge
 	edges  []*shard.Edge
-	// fed has the relays into a proxy from middleboxes that none of the edges passes. They may have been calls, and any that go on may be health checks.
+	// fed has the relays into a proxy from middleboxes that none of the edges passes or, for one port, the edges whose port is not known.
+	// They may have been calls, and any that go on may be health checks.
 	fed []*shard.Edge
 	// uncounted means that it has relays that are late or witnessed.
 	uncounted bool
 }
 
 // plans returns those of some legs in the windows [from, to), for their relays and, if asked, their edges.
-func (s *relaySearcher) plans(legs []shard.Pair, from, to hop.Window, withEdges bool) (plans []plan) {
+func (s *relaySearcher) plans(legs []legName, from, to hop.Window, withEdges bool) (plans []plan) {
 	var routed, proxies ends
 	for _, leg := range legs {
 		stop := leg.Callee()
@@ -189,8 +199,11 @@ func (s *relaySearcher) plans(legs []shard.Pair, from, to hop.Window, withEdges 
 		} else {
 			routed.callers, routed.callees = append(routed.callers, leg.Caller()), append(routed.callees, s.endsOf(stop)...)
 		}
-		for i, edges := 0, s.suspects[leg].edges; s.byPort && i < len(edges); i++ {
+		for i, edges := 0, s.suspects[leg].edges; s.by != byStop && i < len(edges); i++ {
 			routed.callees = append(routed.callees, s.r.stopsOn(edges[i])...)
+			if withEdges { // No edge that passes a callee is read with its target.
+				routed.callees = append(routed.callees, s.behindProxy(edges[i].Pair.Callee())...)
+			}
 		}
 		for i, edges := 0, s.suspects[leg].edges; withEdges && i < len(edges); i++ {
 			routed.callers, routed.callees = nil, append(routed.callees, stop, edges[i].Pair.Callee())
@@ -198,7 +211,7 @@ func (s *relaySearcher) plans(legs []shard.Pair, from, to hop.Window, withEdges 
 	}
 	for _, at := range [...]ends{routed, proxies} {
 		if p := s.r.between(at); len(at.callers)+len(at.callees) > 0 {
-			p.question.From, p.question.To, p.question.Targets = from, to, s.byPort
+			p.question.From, p.question.To, p.question.Targets, p.question.Ports = from, to, s.by != byStop, s.by == byPort
 			plans = append(plans, p)
 		}
 	}
@@ -206,8 +219,8 @@ func (s *relaySearcher) plans(legs []shard.Pair, from, to hop.Window, withEdges 
 }
 
 // byLeg sorts out the readings of the plans of some legs.
-func (s *relaySearcher) byLeg(legs []shard.Pair, all []*reading) map[shard.Pair]*legReading {
-	found := map[shard.Pair]*legReading{}
+func (s *relaySearcher) byLeg(legs []legName, all []*reading) map[legName]*legReading {
+	found := map[legName]*legReading{}
 	for _, r := range all {
 		made, uncounted := map[hop.ServiceID][]shard.Edge{}, map[hop.ServiceID][]shard.Edge{}
 		for _, relay := range s.relaysIn(r) {
@@ -225,31 +238,48 @@ func (s *relaySearcher) byLeg(legs []shard.Pair, all []*reading) map[shard.Pair]
 			}
 		}
 	}
-	var needed []shard.Pair
-	edges := s.edgesIn(all[0])
+	var needed []legName
+	edges, anyPort := s.edgesIn(all[0]), map[shard.Pair][]*shard.Edge{}
 	for i := range edges {
 		needed = s.appendNeeded(needed[:0], &edges[i])
 		for _, leg := range needed {
 			if l := found[leg]; l != nil {
 				l.edges = append(l.edges, &edges[i])
+			} else if s.by == byPort && leg.port == 0 {
+				anyPort[leg.Pair] = append(anyPort[leg.Pair], &edges[i])
 			}
 		}
 	}
 	relays := all[0].relays()
 	for leg, l := range found {
+		l.fed = anyPort[leg.Pair]
 		l.noteFed(leg, relays)
 	}
 	return found
 }
 
+// relaysOf returns those of a middlebox's sorted relays that may be of one of its legs.
+func (s *relaySearcher) relaysOf(leg legName, made []shard.Edge) (relays []shard.Edge) {
+	if leg.Callee() == shard.Any {
+		return made
+	}
+	for _, end := range s.endsAt(door{leg.Callee(), leg.port}, s.window) {
+		relays = append(relays, into(made, end)...)
+	}
+	return slices.DeleteFunc(relays, func(e shard.Edge) bool {
+		port := e.Target.EntryPort()
+		return e.Via != leg.gateways || e.Pair == leg.Pair && port != 0 && port != leg.port
+	})
+}
+
 // mayCarry reports whether any of a middlebox's sorted relays, whose ports are not known, may be of a leg.
-func (s *relaySearcher) mayCarry(leg shard.Pair, relays []shard.Edge) bool {
-	return len(s.relaysOf(leg, relays)) > 0 || s.byPort && slices.ContainsFunc(s.suspects[leg].edges, func(e *shard.Edge) bool {
+func (s *relaySearcher) mayCarry(leg legName, relays []shard.Edge) bool {
+	return len(s.relaysOf(leg, relays)) > 0 || s.by != byStop && slices.ContainsFunc(s.suspects[leg].edges, func(e *shard.Edge) bool {
 		return slices.ContainsFunc(s.r.stopsOn(e), func(stop hop.ServiceID) bool { return len(into(relays, stop)) > 0 })
 	})
 }
 
-func (l *legReading) noteFed(leg shard.Pair, relays []shard.Edge) {
+func (l *legReading) noteFed(leg legName, relays []shard.Edge) {
 	for _, relay := range into(relays, leg.Caller()) {
 		if leg.Callee() == shard.Any && !slices.ContainsFunc(l.edges, func(e *shard.Edge) bool { return e.Via.Contains(relay.Pair.Caller()) }) {
 			l.fed = append(l.fed, &relay)
@@ -336,7 +366,7 @@ func (s *relaySearcher) countSince(windows uint32, since hop.Window) int {
 
 // findLastFlows sets the suspects' halts.
 func (s *relaySearcher) findLastFlows(done func()) {
-	legs := slices.Sorted(maps.Keys(s.suspects))
+	legs := slices.SortedFunc(maps.Keys(s.suspects), legName.compare)
 	s.readEach(s.r, s.plans(legs, s.r.back(s.final, relaySearch), s.r.question.To, false), func(all []*reading) {
 		var retried []retriedRelay
 		found, within := s.byLeg(legs, all), stretch{from: s.final}
@@ -460,7 +490,7 @@ func lastServed(parts []shard.Part, q *shard.Question, way shard.Way) (point str
 // keepSteady keeps the suspects that kept up with their edges until their last good flow, or else until their last attempt.
 // It drops those that have come back, and those that no probe has seen. It judges the newest maxPieces times.
 func (s *relaySearcher) keepSteady(done func()) {
-	legs := map[hop.Window][]shard.Pair{}
+	legs := map[hop.Window][]legName{}
 	for leg, u := range s.suspects {
 		for _, since := range u.stops() {
 			if since.at-hop.WindowSetSpan >= shard.RetentionOf(s.r.view).Start && s.isAloneSince(u, since.at) {
@@ -477,7 +507,7 @@ func (s *relaySearcher) keepSteady(done func()) {
 		}
 	}
 	s.readEach(s.r, slices.Concat(plans...), func(all []*reading) {
-		around := map[hop.Window][]map[shard.Pair]*legReading{}
+		around := map[hop.Window][]map[legName]*legReading{}
 		for i, some := range plans {
 			since := times[i*len(times)/len(plans)]
 			around[since], all = append(around[since], s.byLeg(legs[since], all[:len(some)])), all[len(some):]
@@ -489,7 +519,7 @@ func (s *relaySearcher) keepSteady(done func()) {
 				}
 			}
 		}
-		maps.DeleteFunc(s.suspects, func(_ shard.Pair, u *suspect) bool { return len(u.targets) == 0 })
+		maps.DeleteFunc(s.suspects, func(_ legName, u *suspect) bool { return len(u.targets) == 0 })
 		done()
 	})
 }
@@ -511,7 +541,7 @@ func (s *relaySearcher) around(since hop.Window) [3]stretch {
 
 // judgeStop gives a suspect its targets if it kept up until a window, and was needed after that. Callers
 // that have since given up count only while the targets are known to be gone, since no call of theirs would show a recovery.
-func (s *relaySearcher) judgeStop(leg shard.Pair, since hop.Window, before, justAfter, after *legReading) {
+func (s *relaySearcher) judgeStop(leg legName, since hop.Window, before, justAfter, after *legReading) {
 	if s.isCoarse(since) {
 		before = before.asWindows()
 	}
@@ -574,7 +604,7 @@ func (l legReading) only(callee hop.ServiceID) *legReading {
 }
 
 // keptUpWith returns the services that those of a leg's relays which kept up led to.
-func (s *relaySearcher) keptUpWith(leg shard.Pair, before *legReading) (targets []hop.ServiceID) {
+func (s *relaySearcher) keptUpWith(leg legName, before *legReading) (targets []hop.ServiceID) {
 	for _, relay := range before.relays {
 		next, known := relay.Pair.Callee(), len(targets)
 		if had := uint32(relay.Windows[0]); next == hop.Unattributed || bits.OnesCount32(had) < minKeptUp || !keepsUp(had, before.called()) {
@@ -595,7 +625,7 @@ func (s *relaySearcher) keptUpWith(leg shard.Pair, before *legReading) (targets 
 // isNeeded reports whether a leg stopped while calls for it went on. Callers that end with it may be a job that is done, and a few
 // that stay may be health checks, which the middlebox answers itself. So those that go on must have made a third of its calls, with
 // those that kept their pace in some later edges. With no route, any number may be to a port of the proxy's own.
-func (s *relaySearcher) isNeeded(leg shard.Pair, since hop.Window, before *legReading, later []*shard.Edge) bool {
+func (s *relaySearcher) isNeeded(leg legName, since hop.Window, before *legReading, later []*shard.Edge) bool {
 	var theirs, others int64
 	then := sumByCaller(later)
 	for caller, c := range sumByCaller(slices.Concat(before.edges, before.fed)) {
@@ -669,7 +699,7 @@ func (s *relaySearcher) findUnseen(done func()) {
 			last[relay.Pair.Caller()] = max(last[relay.Pair.Caller()], relay.Last)
 		}
 		silent := maps.Clone(s.suspects)
-		if maps.DeleteFunc(silent, func(leg shard.Pair, u *suspect) bool { return last[leg.Caller()] > u.since }); len(silent) == 0 {
+		if maps.DeleteFunc(silent, func(leg legName, u *suspect) bool { return last[leg.Caller()] > u.since }); len(silent) == 0 {
 			done()
 			return
 		}

@@ -23,6 +23,8 @@ type Filter struct {
 	AnyPort bool
 	// Targets gives each path its Target, and so keeps apart the flows that were meant for different services.
 	Targets bool
+	// Ports adds to each Target of such a sum the port by which its path was entered.
+	Ports   bool
 	Records Records
 }
 
@@ -51,7 +53,9 @@ func (f Filter) Summed(p Path) Path {
 	if !f.Targets {
 		p.Target = ""
 	} else if f.AnyPort {
-		p.Target = p.target()
+		if p.Target = p.target(); f.Ports {
+			p.Target = p.Target.enteredBy(p.Port)
+		}
 	}
 	if f.AnyPort {
 		p.Port = 0

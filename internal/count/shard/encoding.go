@@ -20,7 +20,7 @@ const (
 func (q Question) Append(dst []byte) []byte {
 	dst = packed.Append(append(slices.Grow(dst, 48+4*len(q.Moves)), questionVersion), uint64(q.Kind), uint64(q.Caller), uint64(q.Callee),
 		uint64(q.From), uint64(q.To), uint64(q.Recent), uint64(q.Settled), uint64(q.Final), uint64(q.Step), uint64(q.Limit), packed.Bit(q.Quiet), uint64(q.Epoch), uint64(q.MaxRows),
-		packed.Bit(q.Targets))
+		packed.Bit(q.Targets)+packed.Bit(q.Targets && q.Ports))
 	dst = appendNumbers(appendNumbers(appendNumbers(dst, q.Moves, false), q.Pairs, true), q.Whole, true)
 	return appendHabits(packed.AppendString(packed.AppendString(appendWays(dst, q.Ways), q.Callers.Bits()), q.Callees.Bits()), q.Habits)
 }
@@ -35,10 +35,12 @@ func DecodeQuestion(data []byte) (Question, error) {
 	q := Question{
 		Kind: Kind(r.Uint()), Caller: hop.ServiceID(r.Uint()), Callee: hop.ServiceID(r.Uint()),
 		From: hop.Window(r.Uint()), To: hop.Window(r.Uint()), Recent: hop.Window(r.Uint()), Settled: hop.Window(r.Uint()), Final: hop.Window(r.Uint()),
-		Step: hop.Window(r.Uint()), Limit: int(r.Uint()), Quiet: r.Uint() == 1, Epoch: hop.Epoch(r.Uint()), MaxRows: int(r.Uint()), Targets: r.Uint() == 1, Moves: readMoves(r),
-		Pairs: readNumbers[Pair](r, true), Whole: readNumbers[hop.ServiceID](r, true), Ways: readWays(r),
-		Callers: collapse.GroupOf(r.Text()), Callees: collapse.GroupOf(r.Text()), Habits: readHabits(r),
+		Step: hop.Window(r.Uint()), Limit: int(r.Uint()), Quiet: r.Uint() == 1, Epoch: hop.Epoch(r.Uint()), MaxRows: int(r.Uint()),
 	}
+	targets := r.Uint()
+	q.Targets, q.Ports, q.Moves = targets >= 1, targets >= 2, readMoves(r)
+	q.Pairs, q.Whole, q.Ways = readNumbers[Pair](r, true), readNumbers[hop.ServiceID](r, true), readWays(r)
+	q.Callers, q.Callees, q.Habits = collapse.GroupOf(r.Text()), collapse.GroupOf(r.Text()), readHabits(r)
 	if !r.Done() {
 		return Question{}, errors.New("a question to a shard is malformed")
 	}

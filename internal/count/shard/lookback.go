@@ -29,7 +29,7 @@ func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
 		relaying: !q.AllCallees() && (q.Kind == Stops || q.AllCallers()),
 	}
 	from, filter := lookBackStart(q), q.filter()
-	filter.Targets = false
+	filter.Targets, filter.Ports = false, false
 	if index := r.lastSeen(&l); index != nil {
 		l.add(l.asked(index.pairs), l.asked(index.relayers), true)
 		l.add(l.asked(index.open), l.asked(index.openRelayers), false)

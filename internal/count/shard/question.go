@@ -80,6 +80,8 @@ type Question struct {
 	Quiet bool
 	// Targets asks an Edges question for a row for each Target, and for nothing in Through.
 	Targets bool
+	// Ports, beside Targets, keeps apart the ports of the first hops too. See collapse.Target.EntryPort.
+	Ports bool
 	// Habits, unless empty, replace the shard's own. See NeedsHabits.
 	Habits []collapse.Habit
 

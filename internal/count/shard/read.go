@@ -119,6 +119,7 @@ func (q Question) filter() collapse.Filter {
 		Caller: q.Caller, Callee: q.Callee, Callers: q.Callers, Callees: q.Callees,
 		Through: q.Kind != Stops && q.Kind != Graph && !q.Targets, AnyPort: q.Kind != Hops && q.Kind != Sources,
 		Targets: q.Targets || slices.ContainsFunc(q.Ways, func(w Way) bool { return w.Target != "" }),
+		Ports:   q.Ports || slices.ContainsFunc(q.Ways, func(w Way) bool { return w.Target.EntryPort() != 0 }),
 	}
 	if q.Kind == Stops {
 		f.Caller, f.Callers = Any, (collapse.Group{}) // For the relayers.

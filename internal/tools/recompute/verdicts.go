@@ -191,9 +191,11 @@ func (s Share) beyondChance() bool {
 }
 
 // byTarget gives each way of a pair one verdict, with the failures of all the sets that have it, and the
-// served flows of the last to fail. Ways that are in the same sets share theirs.
+// served flows of the last to fail, or the fewest if several were last. Ways that are in the same sets share theirs.
 func byTarget(sets []flowSet) []Verdict {
-	slices.SortStableFunc(sets, func(s, t flowSet) int { return t.lastFailed.Compare(s.lastFailed) })
+	slices.SortStableFunc(sets, func(s, t flowSet) int {
+		return cmp.Or(t.lastFailed.Compare(s.lastFailed), cmp.Compare(s.Row.All.served().Flows, t.Row.All.served().Flows))
+	})
 	verdicts := map[string]Verdict{}
 	for _, s := range sets {
 		for _, m := range s.meant {
