@@ -83,8 +83,8 @@ type Edge struct {
 	// Unresolved is true if the callee is a middlebox, and nothing shows where it
 	// sent these flows.
 	Unresolved bool `json:"unresolved"`
-	// Unrouted is true if the first of Via is a proxy whose routes name other ports than those that the caller used, and whose
-	// relays do not show that it sent these flows on. They may have been for the proxy itself, so the caller is only possible in a blast radius.
+	// Unrouted is true if the first of Via is a proxy whose routes name other ports than those that the caller used.
+	// These flows may have been for the proxy itself, so the caller is only possible in a blast radius.
 	Unrouted bool `json:"unrouted,omitempty"`
 	// FirstSeen is the start of the first window with flows, and LastSeen the end
 	// of the last.

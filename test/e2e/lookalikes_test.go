@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"net/netip"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
@@ -74,21 +76,43 @@ func TestStoriesThatLookAlikePageOnlyIfTheServiceIsDown(t *testing.T) {
 	})
 }
 
-func TestAnOutageTakesNoCallerOfAnUnroutedPortOutOfTheRadius(t *testing.T) {
+func TestNeitherAnOutageNorAFrontChangesHowSureACallerOfAnUnroutedPortIs(t *testing.T) {
 	t.Parallel()
 	h := &incidentHistory{start: hoursAgo(1)}
-	c := &episode{layout: byProxy, callers: 2, history: h, addresses: map[string]netip.Addr{}}
-	c.lease()
-	c.route("lb", 80, "app")
-	for at := 1200.0; at < historyEnd; at++ {
-		c.relay(at, 80, "caller0", "lb")
-		c.relay(at, 81, "caller1", "lb")
-		for i, dead := 0, at >= settledEnd-100; i < 2 || dead && i < 4; i++ {
-			c.flow(at, 80, "lb", "pod0", dead, false)
+	for i, next := range []string{"app", "vip"} {
+		c := &episode{seed: uint64(i), layout: byProxy, callers: 2, history: h, addresses: map[string]netip.Addr{}}
+		c.lease()
+		c.route("lb", 80, next)
+		c.route("vip", 80, "app")
+		for at := 1200.0; at < historyEnd; at++ {
+			c.relay(at, 80, "caller0", "lb")
+			c.relay(at, 81, "caller1", "lb")
+			for i, dead := 0, at >= settledEnd-100; i < 2 || dead && i < 4; i++ {
+				c.flow(at, 80, "lb", "pod0", dead, false)
+			}
 		}
+		h.incidents = append(h.incidents, c)
 	}
-	v := &verdicts{cluster: h.play(t), episode: c}
-	if sure := lastMinutes[api.BlastAnswer](v, "blast", settledEnd, "service", c.name("app")).Confirmed; len(sure) != 2 {
-		t.Errorf("the radius confirms %+v", sure)
+	h.judge(t, func(_ int, v *verdicts) {
+		for end, trouble := range map[float64]api.Trouble{settledEnd - 100: "", settledEnd: api.CallHit} {
+			a := lastMinutes[api.BlastAnswer](v, "blast", end, "service", v.name("app"))
+			if !slices.ContainsFunc(a.Doubtful, func(d api.Dependent) bool {
+				return d.Service == v.caller(1) && d.Certainty == api.Possible && d.Trouble == trouble
+			}) {
+				v.breach("wrong radius", "at %v it confirms %+v, and doubts %+v", end, a.Confirmed, a.Doubtful)
+			}
+		}
+	})
+}
+
+func TestAServiceBehindAFrontIsAPossibleCalleeOfItsCaller(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	c := &episode{layout: byGatewayFront, callers: 1, history: h, addresses: map[string]netip.Addr{}}
+	c.lease()
+	c.relay(1200, 80, "caller0", "gw0", "pod0")
+	page := run(t, "callees", c.caller(0), "--to", h.play(t).Addr(0), "--from", stamp(h.at(1200)), "--to-time", stamp(h.at(settledEnd)))
+	if _, rest, _ := strings.Cut(page, "Possible callees (1)"); !strings.Contains(rest, c.name("app")) || strings.Contains(page, "Possible callers") {
+		t.Error(page)
 	}
 }

@@ -226,16 +226,18 @@ func (c abandonedPort) check(v *verdicts) {
 	}
 }
 
-func TestOnlyCallersThatARouteOrTheRelaysTieToAProxysBackendAreSurelyInItsRadius(t *testing.T) {
+func TestOnlyCallersThatARouteTiesToAProxysBackendAreSurelyInItsRadius(t *testing.T) {
 	t.Parallel()
 	h := &incidentHistory{start: hoursAgo(1)}
 	c := &episode{layout: byProxy, callers: 3, history: h, addresses: map[string]netip.Addr{}}
 	c.lease()
 	c.route("lb", 80, "app")
+	c.route("lb", 81, "app")
 	for at := 1200.0; at < historyEnd; at++ {
 		c.relay(at, 80, "caller0", "lb", "pod0", "search")
 		if c.relay(at, 81, "caller1", "lb", "pod0"); int(at)%15 == 0 {
 			c.relay(at, 9100, "caller2", "tv", "lb")
+			c.relay(at, 80, "lb", "pod0") // A health check.
 		}
 	}
 	v := &verdicts{cluster: h.play(t), episode: c}

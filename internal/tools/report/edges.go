@@ -139,10 +139,15 @@ func (p *Page) possibleCalls(service string, side Side, calls []api.PossibleCall
 		return []string{c.Caller, cmp.Or(c.Callee, service), string(api.Possible), c.Via, whyUncounted(c)}
 	}).of(seen).doubted()
 	p.section(t, "Possible %ss (%s): seen on the wire, and in no total", side, count(t.total))
-	t = tabulate(stopped, []string{"CALLER", "STATE", "STOPPED AT"}, func(c api.PossibleCaller) []string {
-		return []string{c.Caller, string(api.Possible), c.Via}
+	t = tabulate(stopped, []string{strings.ToUpper(string(side)), "FROM", "STATE", side.pick("STOPPED AT", "VIA")}, func(c api.PossibleCaller) []string {
+		var member string
+		if c.Caller != service {
+			member = side.pick("", c.Caller)
+		}
+		return []string{side.pick(c.Caller, c.Callee), member, string(api.Possible), c.Via}
 	}).of(total - seen).doubted()
-	p.section(t, "Possible callers (%s): their flows stopped at a middlebox that relays to %s", count(t.total), service)
+	p.section(t, "Possible %ss (%s): %s", side, count(t.total),
+		side.pick("their flows stopped at a middlebox that relays to "+service, "they are behind a front that "+service+" reaches"))
 }
 
 func whyUncounted(c api.PossibleCaller) string {
