@@ -6,6 +6,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
@@ -17,8 +18,7 @@ func mayHaveEnded(c shard.Counts) bool {
 	return c.Failed >= api.MinRecentFailed && c.Failed < c.Flows && !isOngoing(c.Recent)
 }
 
-// findEnded adds to the reading's ended the latest outage of each subject among some sorted lists. Among all
-// pairs most have strays, so there it reads only the series of those that are listed or have no strays to hide one.
+// findEnded adds to the reading's ended the latest outage of each subject among some sorted lists.
 func (e *Engine) findEnded(r *reading, lists [][]shard.Edge, done func()) {
 	var found []*failure
 	for _, edges := range lists {
@@ -26,7 +26,7 @@ func (e *Engine) findEnded(r *reading, lists [][]shard.Edge, done func()) {
 			ways := leadingPair(edges)
 			edges = edges[len(ways):]
 			for _, confirmed := range [...]bool{true, false} {
-				if sum := sumOfWays(ways, confirmed); mayHaveEnded(sum.Counts) && r.mayShowOutage(&sum) && !r.mayReject(sum.Pair.Callee()) {
+				if sum := sumOfWays(ways, confirmed); mayHaveEnded(sum.Counts) && !r.mayReject(sum.Pair.Callee()) {
 					found = append(found, new(sumFailure(ways, confirmed)))
 				}
 			}
@@ -42,9 +42,15 @@ func (e *Engine) findEnded(r *reading, lists [][]shard.Edge, done func()) {
 	})
 }
 
-// readEnded sets the ended of those failures whose series show one.
+// readEnded sets the ended of those failures whose series show one. If one reading can't hold all, those whose sums suggest one come first.
 func (e *Engine) readEnded(r *reading, found []*failure, done func()) {
-	slices.SortStableFunc(found, func(f, g *failure) int { return cmp.Compare(g.Failed, f.Failed) })
+	likely := map[*failure]bool{}
+	for _, f := range found {
+		likely[f] = isFailing(f.Count) || f.LastFailed != 0 && failsBeyond(spellOf(&f.Counts, &r.question), maxUsualShare, conclusive)
+	}
+	slices.SortStableFunc(found, func(f, g *failure) int {
+		return cmp.Or(collapse.CompareFlags(likely[g], likely[f]), cmp.Compare(g.Failed, f.Failed))
+	})
 	var (
 		at       ends
 		ways     []shard.Way
@@ -82,11 +88,6 @@ func (r *reading) noteEnded(of subject, outage stretch) {
 		r.ended = map[subject]stretch{}
 	}
 	r.ended[of] = outage
-}
-
-func (p *plan) mayShowOutage(sum *shard.Edge) bool {
-	q := &p.question
-	return !q.AllCallers() || !q.AllCallees() || isFailing(sum.Count) || sum.LastFailed != 0 && failsBeyond(spellOf(&sum.Counts, q), maxUsualShare, conclusive)
 }
 
 // latestEnded returns the latest outage in points, which are newest first, if the flows since show that it is over.

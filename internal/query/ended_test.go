@@ -24,7 +24,7 @@ func TestAnOutageThatIsOverKeepsItsTimesAndVictimsInAnyRangeWhateverStraysFollow
 		}
 	}
 	for since, brief := range map[time.Duration]string{5 * time.Minute: "false", 45 * time.Minute: "true"} {
-		for _, f := range []Filter{{Callee: "checkout"}, {Caller: "gw"}} {
+		for _, f := range []Filter{{Callee: "checkout"}, {Caller: "gw"}, {}} {
 			f.Since = since
 			rows := edgesOf(t, n, f).Failing
 			if len(rows) != 1 {

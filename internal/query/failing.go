@@ -484,7 +484,7 @@ func (r *reading) troublesOf(found []failure) map[shard.Pair]*trouble {
 		}
 	}
 	for _, u := range r.unrelayed {
-		if !u.unseen {
+		if u.hits() {
 			mark(&trouble{kind: api.CallHit, behind: u.behind}, u.way.Pair, []course{{target: u.target}})
 		}
 	}

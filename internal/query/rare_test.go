@@ -28,3 +28,17 @@ func TestRareCallersAtASteadyRateAreNeverSurelyNewOrGone(t *testing.T) {
 		t.Error("no rare caller is listed as doubtful")
 	}
 }
+
+func TestAJobThatRunsAtLeastWeeklyIsNeverSurelyNewOrGone(t *testing.T) {
+	for _, period := range []int{7200, 86400, 7 * 86400} {
+		n := newShop()
+		for _, earlier := range []int{0, period} {
+			n.Add(0, ago(150+earlier), 1, "web", "checkout")
+			n.Add(0, ago(210+earlier), 1, "cart", "checkout")
+		}
+		for _, callee := range []string{"checkout", ""} {
+			a := changesOf(t, n, Filter{Callee: callee, Range: Range{From: ago(180).UTC(), To: ago(120).UTC()}})
+			want(t, []int{a.TotalNew, a.TotalVanished, a.Doubtful.TotalNew, a.Doubtful.TotalVanished}, "[0 0 1 1]")
+		}
+	}
+}

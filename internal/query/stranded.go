@@ -20,11 +20,13 @@ type unrelayed struct {
 	way            shard.Way
 	target, behind hop.ServiceID
 	since          hop.Window
-	// unseen means that the middlebox's probe may have stopped instead, so that nobody is hit.
-	unseen bool
+	// These are as in a suspect.
+	unseen, unsure bool
 	// step is the middlebox's place on the way.
 	step int
 }
+
+func (u unrelayed) hits() bool { return !u.unseen && !u.unsure }
 
 // listVictims adds those of the suspects that are left to the reading's unrelayed, which it keeps sorted by way.
 func (s *relaySearcher) listVictims() {
@@ -37,14 +39,14 @@ func (s *relaySearcher) listVictims() {
 			}
 			passes := r.reaches(e) || r.question.AsksCallee(way.Pair.Callee()) || slices.ContainsFunc(legs, func(l legName) bool { return r.question.AsksCallee(l.Caller()) })
 			last := legs[len(legs)-1]
-			for _, target := range s.targetsOf(last) {
+			for _, target := range s.targetsOf(last, u) {
 				// A proxy's edges are followed to whatever it calls in their window, as to its DNS server.
 				if e.Via.Contains(last.Caller()) && !slices.Contains(s.endsOf(e.Pair.Callee()), target) || s.isOtherPorts(e, target) {
 					continue
 				}
 				if (passes || r.question.AsksCallee(target)) && !s.failsElsewhere(shard.NewPair(e.Pair.Caller(), target), leg) {
-					r.unrelayed = append(r.unrelayed, unrelayed{way, target, leg.Caller(), u.since, u.unseen, slices.Index(legs, leg)})
-					passed[way] = append(passed[way], slices.DeleteFunc(r.stopsOn(e), func(stop hop.ServiceID) bool { return s.by == byStop || stop == target })...)
+					r.unrelayed = append(r.unrelayed, unrelayed{way, target, leg.Caller(), u.since, u.unseen, u.unsure, slices.Index(legs, leg)})
+					passed[way] = append(passed[way], slices.DeleteFunc(r.stopsOn(e), func(stop hop.ServiceID) bool { return s.by == byStop || u.unsure || stop == target })...)
 				}
 			}
 		}
@@ -52,7 +54,8 @@ func (s *relaySearcher) listVictims() {
 	// The first search may have taken a stop for the target.
 	r.unrelayed = slices.DeleteFunc(r.unrelayed, func(u unrelayed) bool { return slices.Contains(passed[u.way], u.target) })
 	slices.SortFunc(r.unrelayed, func(a, b unrelayed) int {
-		return cmp.Or(a.way.Compare(b.way), cmp.Compare(a.target, b.target), collapse.CompareFlags(a.unseen, b.unseen), cmp.Compare(a.step, b.step), cmp.Compare(a.since, b.since))
+		return cmp.Or(a.way.Compare(b.way), cmp.Compare(a.target, b.target), collapse.CompareFlags(a.unsure, b.unsure), collapse.CompareFlags(a.unseen, b.unseen),
+			cmp.Compare(a.step, b.step), cmp.Compare(a.since, b.since))
 	})
 	r.unrelayed = slices.CompactFunc(r.unrelayed, func(a, b unrelayed) bool { return a.way == b.way && a.target == b.target })
 }
@@ -67,14 +70,23 @@ func (s *relaySearcher) isOtherPorts(e *shard.Edge, target hop.ServiceID) bool {
 // firstStopped returns the first of some legs that has stopped, or else the first that may have.
 func (s *relaySearcher) firstStopped(legs []legName) legName {
 	legs = slices.DeleteFunc(slices.Clone(legs), func(leg legName) bool { return s.suspects[leg] == nil })
-	return legs[max(0, slices.IndexFunc(legs, func(leg legName) bool { return !s.suspects[leg].unseen }))]
+	return slices.MinFunc(legs, func(a, b legName) int {
+		u, v := s.suspects[a], s.suspects[b]
+		return cmp.Or(collapse.CompareFlags(u.unsure, v.unsure), collapse.CompareFlags(u.unseen, v.unseen))
+	})
 }
 
-// targetsOf returns the services that a call's last leg leads to.
-func (s *relaySearcher) targetsOf(last legName) []hop.ServiceID {
+// targetsOf returns the services that a call's last leg leads to, as surely as one of its legs has stopped.
+func (s *relaySearcher) targetsOf(last legName, stopped *suspect) []hop.ServiceID {
+	if u := s.suspects[last]; u != nil && (stopped.unsure || !u.unsure) {
+		return u.targets
+	}
+	return s.leadsTo(last)
+}
+
+// leadsTo returns those that its route names, or that its proxy has ever had.
+func (s *relaySearcher) leadsTo(last legName) []hop.ServiceID {
 	switch doors := s.r.backends.doors[last.Caller()]; {
-	case s.suspects[last] != nil:
-		return s.suspects[last].targets
 	case last.Callee() != shard.Any:
 		return s.meantBy(last.Callee())
 	case len(doors) > 0 && !isShared(doors):
@@ -85,16 +97,19 @@ func (s *relaySearcher) targetsOf(last legName) []hop.ServiceID {
 
 // markUnrelayed says so on an edge if one of its legs has stopped.
 func (r *reading) markUnrelayed(edge *api.Edge, e *shard.Edge) {
-	i, found := slices.BinarySearchFunc(r.unrelayed, e.Way(), func(u unrelayed, way shard.Way) int { return u.way.Compare(way) })
-	if found && !r.unrelayed[i].unseen {
-		edge.UnrelayedSince, edge.UnrelayedBy = r.unrelayed[i].since.Start().UTC(), r.names.Name(r.unrelayed[i].behind)
+	i, _ := slices.BinarySearchFunc(r.unrelayed, e.Way(), func(u unrelayed, way shard.Way) int { return u.way.Compare(way) })
+	for ; i < len(r.unrelayed) && r.unrelayed[i].way == e.Way(); i++ {
+		if u := r.unrelayed[i]; u.hits() {
+			edge.UnrelayedSince, edge.UnrelayedBy = u.since.Start().UTC(), r.names.Name(u.behind)
+			return
+		}
 	}
 }
 
 func (r *reading) listUnrelayed(limit int) (list []api.Unrelayed, total int) {
 	m := r.matcher()
 	for _, u := range r.unrelayed {
-		if !u.unseen && (m.path(u.way.Pair, u.way.Via) || m.service(u.target)) {
+		if u.hits() && (m.path(u.way.Pair, u.way.Via) || m.service(u.target)) {
 			list = append(list, api.Unrelayed{Caller: r.names.Name(u.way.Pair.Caller()), Callee: r.names.Name(u.target), Behind: r.names.Name(u.behind), Since: u.since.Start().UTC()})
 		}
 	}
@@ -108,7 +123,7 @@ func (r *reading) listUnrelayed(limit int) (list []api.Unrelayed, total int) {
 // unrelayedCalls returns those to the services asked about whose edges end before them.
 func (r *reading) unrelayedCalls(troubled map[shard.Pair]*trouble) (calls []call) {
 	for _, u := range r.unrelayed {
-		if pair := shard.NewPair(u.way.Pair.Caller(), u.target); !u.unseen && !r.reaches(&shard.Edge{Pair: u.way.Pair, Via: u.way.Via}) {
+		if pair := shard.NewPair(u.way.Pair.Caller(), u.target); u.hits() && !r.reaches(&shard.Edge{Pair: u.way.Pair, Via: u.way.Via}) {
 			calls = append(calls, call{caller: pair.Caller(), callee: r.question.Callee, doubt: possible, trouble: troubled[pair]})
 		}
 	}
@@ -118,10 +133,20 @@ func (r *reading) unrelayedCalls(troubled map[shard.Pair]*trouble) (calls []call
 func (r *reading) warnOfUnrelayed(w *warnings) {
 	stops := map[shard.Pair]unrelayed{}
 	for _, u := range r.unrelayed {
-		stops[shard.NewPair(u.behind, u.target)] = u
+		if stop := shard.NewPair(u.behind, u.target); !u.unsure || stops[stop].behind == 0 {
+			stops[stop] = u
+		}
 	}
-	for _, stop := range head(slices.Sorted(maps.Keys(stops)), namedSources) {
+	sureFirst := func(a, b shard.Pair) int {
+		return cmp.Or(collapse.CompareFlags(stops[a].unsure, stops[b].unsure), cmp.Compare(a, b))
+	}
+	for _, stop := range head(slices.SortedFunc(maps.Keys(stops), sureFirst), namedSources) {
 		u := stops[stop]
+		if u.unsure {
+			w.add(api.WarnNotRelayed, "Calls that may be for %q still go into %s, but none has been seen to reach it since %s. It may be down. Flows can't show whether those calls need it, or are only health checks.",
+				r.names.Name(u.target), r.names.Name(u.behind), stamp(u.since.Start()))
+			continue
+		}
 		if u.unseen {
 			w.add(api.WarnNotRelayed, "Calls for %q still go into %s, but none has been seen to come out since %s, to any service. It has stopped relaying, or its probe has stopped.",
 				r.names.Name(u.target), r.names.Name(u.behind), stamp(u.since.Start()))

@@ -43,8 +43,8 @@ type suspect struct {
 	since, shown hop.Window
 	// targets are the services that its calls reached until then.
 	targets []hop.ServiceID
-	// unseen means that its middlebox's probe may have stopped.
-	unseen bool
+	// unseen means that its middlebox's probe may have stopped, and unsure that the calls which go on may not need it.
+	unseen, unsure bool
 }
 
 // A halt is the end of a suspect's relays to one service, or to shard.Any. Served is the window
@@ -62,6 +62,8 @@ type relaySearcher struct {
 	final    hop.Window
 	troubled map[shard.Pair]*trouble
 	suspects map[legName]*suspect
+	// forsaken has the suspects of searchForsaken.
+	forsaken map[legName]*suspect
 	// by is how the search under way names legs.
 	by grain
 	// These keep what portsDiffer and isSplit have found.
@@ -92,9 +94,14 @@ func (e *Engine) findUnrelayed(r *reading, edges [][]shard.Edge, relays []shard.
 		done()
 		return
 	}
-	s := &relaySearcher{e, newLegFinder(r.table, final-1), r, final, r.troublesOf(found), nil, byStop, map[hop.ServiceID]bool{}, map[hop.ServiceID]bool{}}
+	s := &relaySearcher{
+		Engine: e, legFinder: newLegFinder(r.table, final-1), r: r, final: final, troubled: r.troublesOf(found),
+		forsaken: map[legName]*suspect{}, differing: map[hop.ServiceID]bool{}, split: map[hop.ServiceID]bool{},
+	}
 	r.unrelayed = []unrelayed{}
-	s.search(edges, relays, func() { s.searchByRoute(edges, func() { s.searchByPort(edges, done) }) })
+	s.search(edges, relays, func() {
+		s.searchForsaken(func() { s.searchByRoute(edges, func() { s.searchByPort(edges, done) }) })
+	})
 }
 
 // search adds to the reading's unrelayed those among some lists of edges. The relays spare it the legs that they show to go on.
@@ -333,26 +340,31 @@ func (s *relaySearcher) keepSilent(done func()) {
 	legs := slices.Collect(maps.Keys(s.suspects))
 	s.readEach(s.r, s.plans(legs, s.r.back(s.final, hop.WindowSetSpan), s.final, true), func(all []*reading) {
 		for leg, l := range s.byLeg(legs, all) {
-			u, served := s.suspects[leg], uint32(0)
-			l.from = s.final - hop.WindowSetSpan
-			u.alone = l.called()
-			if u.lost = l.isLost(); u.lost {
-				u.aside = l.aside()
-			}
-			for _, relay := range u.withoutAside(l.relays) {
-				if served |= (relay.Windows[0] &^ relay.Windows[1]).From(l.from); relay.Pair.Callee() != hop.Unattributed {
-					u.alone &^= relay.Windows[0].From(l.from)
-				}
-			}
-			for _, e := range l.edges {
-				u.callers[e.Pair.Caller()] |= e.Windows[0].From(l.from)
-			}
-			if l.uncounted || !s.isAloneSince(u, l.from+hop.Window(bits.Len32(served))) {
+			u := s.suspects[leg]
+			l.from, u.lost = s.final-hop.WindowSetSpan, l.isLost()
+			if s.noteForsaken(leg, l); !s.wentOnAlone(u, l) {
 				delete(s.suspects, leg)
 			}
 		}
 		done()
 	})
+}
+
+// wentOnAlone reports that of one suspect, and notes what the reading of those windows shows.
+func (s *relaySearcher) wentOnAlone(u *suspect, l *legReading) bool {
+	var served uint32
+	if u.alone = l.called(); u.lost {
+		u.aside = l.aside()
+	}
+	for _, relay := range u.withoutAside(l.relays) {
+		if served |= (relay.Windows[0] &^ relay.Windows[1]).From(l.from); relay.Pair.Callee() != hop.Unattributed {
+			u.alone &^= relay.Windows[0].From(l.from)
+		}
+	}
+	for _, e := range l.edges {
+		u.callers[e.Pair.Caller()] |= e.Windows[0].From(l.from)
+	}
+	return !l.uncounted && s.isAloneSince(u, l.from+hop.Window(bits.Len32(served)))
 }
 
 func (s *relaySearcher) isAloneSince(u *suspect, since hop.Window) bool {
@@ -514,7 +526,7 @@ func (s *relaySearcher) keepSteady(done func()) {
 		}
 		for leg, u := range s.suspects {
 			for _, since := range u.stops() {
-				if l := around[since.at]; len(u.targets) == 0 && l != nil && l[0][leg] != nil {
+				if l := around[since.at]; (len(u.targets) == 0 || u.unsure) && l != nil && l[0][leg] != nil {
 					s.judgeStop(leg, since.at, l[0][leg].only(since.callee), l[1][leg], l[2][leg])
 				}
 			}
@@ -546,11 +558,12 @@ func (s *relaySearcher) judgeStop(leg legName, since hop.Window, before, justAft
 		before = before.asWindows()
 	}
 	u, targets := s.suspects[leg], s.keptUpWith(leg, before)
-	if !s.isNeeded(leg, since, before, nil) && (!s.isNeeded(leg, since, before, justAfter.edges) || slices.ContainsFunc(targets, s.mayServe)) {
+	if !s.isNeeded(leg, since, before, nil) && (!s.isNeeded(leg, since, before, justAfter.edges) || slices.ContainsFunc(targets, s.mayServe)) || len(targets) == 0 {
+		s.doubtStop(leg, since, targets, before)
 		return
 	}
 	due := (minUnrelayed + 1) * max(1, bits.OnesCount32(before.called())/int(max(1, countWindows(sumRows(before.relays)))))
-	u.since, u.shown, u.targets = since, since, targets
+	u.since, u.shown, u.targets, u.unsure = since, since, targets, false
 	for called := after.called(); due > 0 && u.shown < since+hop.WindowSetSpan; u.shown++ {
 		due, called = due-int(called&1), called>>1
 	}
@@ -626,7 +639,16 @@ func (s *relaySearcher) keptUpWith(leg legName, before *legReading) (targets []h
 // that stay may be health checks, which the middlebox answers itself. So those that go on must have made a third of its calls, with
 // those that kept their pace in some later edges. With no route, any number may be to a port of the proxy's own.
 func (s *relaySearcher) isNeeded(leg legName, since hop.Window, before *legReading, later []*shard.Edge) bool {
-	var theirs, others int64
+	theirs, others := s.sumStaying(leg, since, before, later)
+	relayed := sumRows(before.relays).Flows
+	if s.isCoarse(since) { // Hours don't show who called just before it.
+		return 10*others < min(theirs, relayed)
+	}
+	return 2*theirs >= others && (leg.Callee() != shard.Any || 10*others < relayed)
+}
+
+// sumStaying returns the flows before a stop of the callers that go on or kept their pace, and those of the others.
+func (s *relaySearcher) sumStaying(leg legName, since hop.Window, before *legReading, later []*shard.Edge) (theirs, others int64) {
 	then := sumByCaller(later)
 	for caller, c := range sumByCaller(slices.Concat(before.edges, before.fed)) {
 		if s.goesOn(s.suspects[leg].callers[caller], c, since) || keptPace(c, then[caller]) {
@@ -635,11 +657,7 @@ func (s *relaySearcher) isNeeded(leg legName, since hop.Window, before *legReadi
 			others += c.Flows
 		}
 	}
-	relayed := sumRows(before.relays).Flows
-	if s.isCoarse(since) { // Hours don't show who called just before it.
-		return 10*others < min(theirs, relayed)
-	}
-	return 2*theirs >= others && (leg.Callee() != shard.Any || 10*others < relayed)
+	return theirs, others
 }
 
 // mayServe reports whether a service had an IP, and was not known to be unready, as the final windows ended.
@@ -699,7 +717,7 @@ func (s *relaySearcher) findUnseen(done func()) {
 			last[relay.Pair.Caller()] = max(last[relay.Pair.Caller()], relay.Last)
 		}
 		silent := maps.Clone(s.suspects)
-		if maps.DeleteFunc(silent, func(leg legName, u *suspect) bool { return last[leg.Caller()] > u.since }); len(silent) == 0 {
+		if maps.DeleteFunc(silent, func(leg legName, u *suspect) bool { return u.unsure || last[leg.Caller()] > u.since }); len(silent) == 0 {
 			done()
 			return
 		}

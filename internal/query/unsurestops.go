@@ -1,0 +1,58 @@
+package query
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/shard"
+)
+
+// Some outages have the flows of a job that has ended beside health checks, or of a pool that is in use. Invariant: such a stop
+// hits nobody and raises no alert. It gets a warning only with a sign of an outage: its targets are gone, or the relays had matched the calls that go on.
+
+// doubtStop makes a suspect unsure, if judgeStop can't be sure of it and there is such a sign. KeptUp has the targets that it kept up with.
+func (s *relaySearcher) doubtStop(leg legName, since hop.Window, keptUp []hop.ServiceID, before *legReading) {
+	u, targets := s.suspects[leg], keptUp
+	if len(u.targets) > 0 {
+		return
+	}
+	// A pool has only the leases to speak for it, and those in memory must be of the range's own time.
+	if len(keptUp) == 0 && len(before.relays) > 0 && s.final.Start() > s.table.Horizon() {
+		targets = s.leadsTo(leg)
+	}
+	theirs, others := s.sumStaying(leg, since, before, nil)
+	surplus := sumRows(before.relays).Flows - others
+	wereRelayed := leg.Callee() != shard.Any && theirs > 0 && 10*max(surplus-theirs, theirs-surplus) <= theirs
+	if !slices.ContainsFunc(targets, s.mayServe) || len(keptUp) > 0 && wereRelayed {
+		u.since, u.targets, u.unsure = since, targets, true
+	}
+}
+
+// noteForsaken keeps a proxy with no route for searchForsaken, if a service that it has called is gone, and it only calls others now and then.
+func (s *relaySearcher) noteForsaken(leg legName, l *legReading) {
+	doors := s.r.backends.doors[leg.Caller()]
+	if leg.Callee() != shard.Any || s.suspects[leg].lost || !isShared(doors) {
+		return
+	}
+	u := &suspect{edges: s.suspects[leg].edges, callers: map[hop.ServiceID]uint32{}, lost: true}
+	if s.wentOnAlone(u, l) && slices.ContainsFunc(doors, func(d collapse.Door) bool { return !s.mayServe(d.Party.Service()) }) {
+		s.forsaken[leg] = u
+	}
+}
+
+// searchForsaken judges those that the first search has cleared as if they were lost. Any service that they still reach may be a pooled backend.
+func (s *relaySearcher) searchForsaken(done func()) {
+	maps.DeleteFunc(s.forsaken, func(leg legName, _ *suspect) bool { return s.suspects[leg] != nil })
+	s.suspects = s.forsaken
+	s.inTurn(func() {
+		for leg, u := range s.suspects {
+			if u.unsure = true; slices.ContainsFunc(u.targets, s.mayServe) {
+				delete(s.suspects, leg)
+			}
+		}
+		s.listVictims()
+		done()
+	}, s.findLastFlows, s.keepSteady)
+}

@@ -1,0 +1,74 @@
+package e2e
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// In each of these, relays to the service stop and caller0 goes on. Its calls may or may not need the service.
+var unsureStops = []struct {
+	name   string
+	layout layout
+	// signed means that the counts are a sign of an outage, even if the service keeps its leases.
+	signed bool
+	second func(c *episode, at float64, up bool)
+}{
+	{"a busy caller leaves at once, and all calls had been relayed", byGateway, true, func(c *episode, at float64, up bool) {
+		c.relayIf(up, at, 80, "tv", "gw0", "pod0")
+		c.relayIf(int(at)%10 == 0, at, 80, "caller0", "gw0")
+		c.relayIf(up && int(at)%10 == 0, at, 80, "gw0", "pod0")
+	}},
+	{"a busy caller leaves at once, and only its calls had been relayed", byGateway, false, func(c *episode, at float64, up bool) {
+		c.relayIf(up, at, 80, "tv", "gw0", "pod0")
+		c.relayIf(int(at)%10 == 0, at, 80, "caller0", "gw0")
+	}},
+	{"a pool is not seen again", byGateway, false, func(c *episode, at float64, up bool) {
+		c.relay(at, 80, "caller0", "gw0")
+		c.relayIf(up && int(at)%200 == 0, at, 80, "gw0", "pod0")
+	}},
+	{"a proxy goes on with its lookups", byProxy, false, func(c *episode, at float64, up bool) {
+		c.relay(at, 80, "caller0", "lb")
+		c.relayIf(up, at, 80, "lb", "pod0")
+		c.relayIf(int(at)%30 == 0, at, 53, "lb", "search")
+	}},
+	{"a proxy has calls from a gateway with no route", byProxy, false, func(c *episode, at float64, up bool) {
+		c.relay(at, 80, "caller0", "lb")
+		c.relay(at, 80, "gw1", "lb")
+		c.relayIf(up, at, 80, "lb", "pod0")
+	}},
+}
+
+func TestGeneratedStopsThatFlowsCannotDecideWarnOnlyWithASignAndNeverPage(t *testing.T) {
+	t.Parallel()
+	h, n := &incidentHistory{start: hoursAgo(1)}, uint64(len(unsureStops))
+	for seed := *incidentSeed; seed < *incidentSeed+uint64(*incidentCount/4); seed++ {
+		story, random := unsureStops[seed%n], rand.New(rand.NewPCG(seed, 62))
+		c := &episode{
+			seed: seed, layout: story.layout, fault: []fault{crash, jobEnded}[seed/n%2], began: 900 + random.IntN(600), ended: historyEnd,
+			callers: 1, period: 2, history: h, addresses: map[string]netip.Addr{},
+		}
+		c.lease()
+		for at := 500.0; at < historyEnd; at += c.period {
+			story.second(c, at, !c.down(at))
+		}
+		c.layout = layout(fmt.Sprint(c.layout, ", where ", story.name))
+		h.incidents = append(h.incidents, c)
+	}
+	h.judge(t, func(_ int, v *verdicts) {
+		if v.pages(v.name("app"), historyEnd) {
+			v.breach("needless page", "for app")
+		}
+		due := v.fault == crash || unsureStops[v.seed%n].signed
+		for _, question := range [][]string{{"edges", "callee", v.name("app")}, {"edges", "caller", v.caller(0)}, {"blast", "service", v.name("app")}} {
+			a := lastMinutes[api.Coverage](v, question[0], historyEnd, question[1:]...)
+			if slices.ContainsFunc(a.Warnings, func(w api.Warning) bool { return w.Code == api.WarnNotRelayed }) != due {
+				v.breach(map[bool]string{true: "hidden outage", false: "false alarm"}[due], "%v has %v", question, a.Warnings)
+			}
+		}
+	})
+}
