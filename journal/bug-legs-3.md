@@ -8,6 +8,6 @@
 
 **Fix.** While a proxy fails at addresses with no owner, each of its relays has its own last flow. The latest one that had kept up is the backend. A single window no longer makes a service a new backend.
 
-**Cost.** Up to two more times to judge for each such relay. A service that is first reached after the stop may be a [new backend](bug-sirens-1.md), so a proxy's first lookup of the day still ends the page.
+**Cost.** Up to two more times to judge for each such relay. A service that is first reached after the stop may be a [new backend](bug-sirens-1.md), so a proxy's first lookup of the day still ends the page. It gets [a warning](bug-cords-5.md) if the backend has no address.
 
 **Test.** `TestGeneratedOutagesLastWhileCallersGiveUpAndLookupsEnd` in `test/e2e`, which fails without the fix.

@@ -6,12 +6,12 @@
 
 **Cause.** Step 2 of following applies to every port of a proxy.
 
-**Fix.** Once a proxy has a route to its backend, an edge that uses only other ports is `unrouted`, unless the relays match its calls too, one for one. Its caller is only possible in a blast radius.
+**Fix.** Once a proxy has a route to its backend, an edge that uses only other ports is `unrouted` ([whatever the counts](bug-sirens-5.md)). Its caller is only possible in a blast radius.
 
-**Left.** The edge itself stays, and is `confirmed`. Programs rely on step 2 and on that field's meaning, which is that the path was seen in a settled window. While the proxy or its relay fails, [no edge is marked](bug-sirens-1.md). A proxy with no route at all has two histories with the same flows: in one, port 9100 serves metrics, and in the other it is a second way to db, whose calls share the pool's connections.
+**Left.** The edge itself stays, and is `confirmed`. Programs rely on step 2 and on that field's meaning, which is that the path was seen in a settled window. A proxy with no route at all has two histories with the same flows: in one, port 9100 serves metrics, and in the other it is a second way to db, whose calls share the pool's connections.
 
 **Tried.** Step 2 was left out for a proxy that has any route. That takes real edges from proxies that are partly routed. It also changes what a final window holds, so it needs a start time in the control log, which an offline recomputation does not have.
 
-**Cost.** Two more readings for an answer with an edge through a proxy that has a route. A real caller of a pooled proxy's port with no route is only possible in a radius.
+**Cost.** One more reading for an answer with an edge through a proxy that has a route. A real caller of a proxy's port with no route is only possible in a radius.
 
-**Test.** `TestOnlyCallersThatARouteOrTheRelaysTieToAProxysBackendAreSurelyInItsRadius` in `test/e2e`, which fails without the fix.
+**Test.** `TestOnlyCallersThatARouteTiesToAProxysBackendAreSurelyInItsRadius` in `test/e2e`, which fails without the fix.

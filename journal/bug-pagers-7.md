@@ -12,6 +12,6 @@ At a proxy with no route, a scraper looks like a caller. So the leg counts only 
 
 **Cost.** While a middlebox is wholly silent, answers that need it read the list of sources. A fleet whose probes end every few minutes still gets only the warning for it. A sender that leaves out one middlebox's flows, and goes on stating progress, now pages. [Single ports](bug-one-port-given-up.md) came later.
 
-**Left.** A proxy with no route that stops trying, and goes on reaching DNS, is not seen to stop. It has the flows of a healthy one whose steady side call has ended, and whose pooled backend is seen only now and then. A probe that ends within a minute of a middlebox's last flow may have been its own, since nothing records which source reported a hop.
+**Left.** A proxy with no route that stops trying, and goes on reaching DNS, pages nobody. It has the flows of a healthy one whose steady side call has ended, and whose pooled backend is seen only now and then. It gets [a warning](bug-cords-5.md) if the backend has no address. A probe that ends within a minute of a middlebox's last flow may have been its own, since nothing records which source reported a hop.
 
 **Test.** `TestGeneratedIncidentsAlongChainsAreToldAsTheyHappened` in `test/e2e`, which fails without the fix.

@@ -7,11 +7,11 @@
 | A job that ended behind a scraped proxy paged (sirens-1) | Lookups or retries that were as many as the scrapes passed for their relays | Matching counts show nothing. The rule is gone |
 | A service that had recovered went on paging (sirens-2) | A caller that had left counted for a day | It counts only while the service has no address, or is unready |
 | A pool paged once it was older than `fine-retention` (sirens-3) | Two bursts were spread over the time between them | The relay needs a third of its edges' rate |
-| An outage made a real caller only possible (sirens-4) | Retries and refusals spoiled the counts that tied it | No edge is `unrouted` while those fail |
+| An outage made a real caller only possible (sirens-4) | Retries and refusals spoiled the counts that tied it | [Counts no longer tie it](bug-sirens-5.md), so an outage changes nothing |
 | A dead backend was `reached`, and did not page (sirens-9, sirens-10) | It had outlived some refusals, or another backend | Only a service that had been called at most once a minute can be |
 | A failover to a pooled backend paged (sirens-12) | The new backend never kept up, so the old one was judged | A service that is first reached after a stop may have taken over |
 | A probe that ended in a pause of the calls paged (sirens-13) | Relays were due by the clock | Only windows with calls count |
 
 **Cost.** Each gives back part of its fix, as those files say. A leg that has stopped takes one more reading.
 
-**Test.** `TestStoriesThatLookAlikePageOnlyIfTheServiceIsDown`, `TestAnOutageTakesNoCallerOfAnUnroutedPortOutOfTheRadius` and `TestOldHistoryOfMiddleboxesEndsNoOutageAndMakesNoAnswerPartial` in `test/e2e`. Each story fails without its fix.
+**Test.** `TestStoriesThatLookAlikePageOnlyIfTheServiceIsDown` and `TestOldHistoryOfMiddleboxesEndsNoOutageAndMakesNoAnswerPartial` in `test/e2e`. Each story fails without its fix.

@@ -1,13 +1,13 @@
-# sirens-5 and others: what the verdicts on ports still miss
+# sirens-5: a scraper was still in the confirmed radius of its proxy's backend
 
-**Found by** a tester. They are open, and no fix has been tried. The causes are from reading.
+**Found by** a tester, as sirens-5.
 
-| Showed | Cause |
-|---|---|
-| A scraper is in the confirmed radius if its proxy's route names a front, or the proxy checks its backend as often (sirens-5) | `routesBypass` wants the route to name the relay's callee, and checks pass for relays |
-| A gateway that gives up on a port is missed, or the next is blamed in some views, if another port leads to the same service (sirens-6) | `toRoutesEnd` names a leg by its last stop alone, and a question reads only its own stops |
-| A proxy that gives up on one port of a front pages nobody (sirens-7) | Past the front, `legOf` finds no route to the backend |
-| A quiet port's ongoing outage has no row in a range of an hour, and a busy one's partial outage hits other ports' callers (sirens-8, sirens-14) | `hadOutage` looks only at the last 30 s and at the whole range |
-| `callees` lists a caller as its own possible caller (sirens-11) | The report takes the calls past a front for calls to the service that was asked about |
+**Showed.** [oncall-9](bug-oncall-9.md) remained if the proxy's route named a front, if the proxy checked its backend as often as it was scraped, and during an outage.
 
-**Test.** Their scripts in `test/known`, which are expected to fail.
+**Cause.** The route had to name the relay's callee. Relays that were as many as a port's calls tied that port to the backend, and an outage tied all.
+
+**Fix.** A route is followed through fronts, and only a route ties a port. Two histories have the same flows: in one a port with no route is relayed one for one, and in the other it is the proxy's own, and the relays are health checks. So its caller is possible in both, and is hit in an outage.
+
+**Cost.** A real caller of such a port is only possible until the port has a route. One reading fewer.
+
+**Test.** `TestOnlyCallersThatARouteTiesToAProxysBackendAreSurelyInItsRadius` and `TestNeitherAnOutageNorAFrontChangesHowSureACallerOfAnUnroutedPortIs` in `test/e2e`. Both fail without the fix. They replace two that wanted such a caller confirmed.

@@ -558,7 +558,8 @@ func (s *relaySearcher) judgeStop(leg legName, since hop.Window, before, justAft
 		before = before.asWindows()
 	}
 	u, targets := s.suspects[leg], s.keptUpWith(leg, before)
-	if !s.isNeeded(leg, since, before, nil) && (!s.isNeeded(leg, since, before, justAfter.edges) || slices.ContainsFunc(targets, s.mayServe)) || len(targets) == 0 {
+	needed := s.isNeeded(leg, since, before, nil) || s.isNeeded(leg, since, before, justAfter.edges) && !slices.ContainsFunc(targets, s.mayServe)
+	if !needed || len(targets) == 0 || u.mayHaveFailedOver(since) {
 		s.doubtStop(leg, since, targets, before)
 		return
 	}
@@ -605,8 +606,11 @@ func (u *suspect) stops() (all []possibleStop) {
 	for _, h := range slices.SortedStableFunc(slices.Values(u.halts), func(a, b *halt) int { return cmp.Compare(b.served, a.served) }) {
 		all = append(all, possibleStop{h.callee, h.served}, possibleStop{h.callee, max(h.served, h.tried)})
 	}
-	return slices.DeleteFunc(slices.Compact(all), func(stop possibleStop) bool { return stop.at <= u.newest+1 })
+	return slices.Compact(all)
 }
+
+// mayHaveFailedOver reports whether a suspect first reached some service at or after a stop.
+func (u *suspect) mayHaveFailedOver(since hop.Window) bool { return since <= u.newest+1 }
 
 // only returns the reading with just the relays to a callee, which may be shard.Any.
 func (l legReading) only(callee hop.ServiceID) *legReading {

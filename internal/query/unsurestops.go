@@ -48,7 +48,7 @@ func (s *relaySearcher) searchForsaken(done func()) {
 	s.suspects = s.forsaken
 	s.inTurn(func() {
 		for leg, u := range s.suspects {
-			if u.unsure = true; slices.ContainsFunc(u.targets, s.mayServe) {
+			if u.unsure = true; u.mayHaveFailedOver(u.since) || slices.ContainsFunc(u.targets, s.mayServe) {
 				delete(s.suspects, leg)
 			}
 		}

@@ -36,6 +36,11 @@ var unsureStops = []struct {
 		c.relayIf(up, at, 80, "lb", "pod0")
 		c.relayIf(int(at)%30 == 0, at, 53, "lb", "search")
 	}},
+	{"a proxy fails at a released address, and makes its first lookup", byProxy, false, func(c *episode, at float64, up bool) {
+		c.relay(at, 80, "caller0", "lb")
+		c.flow(at, 80, "lb", "pod0", !up && c.fault == crash, false)
+		c.relayIf(at == 1600, at, 53, "lb", "search")
+	}},
 	{"a proxy has calls from a gateway with no route", byProxy, false, func(c *episode, at float64, up bool) {
 		c.relay(at, 80, "caller0", "lb")
 		c.relay(at, 80, "gw1", "lb")
