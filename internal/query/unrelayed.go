@@ -664,17 +664,12 @@ func (s *relaySearcher) sumStaying(leg legName, since hop.Window, before *legRea
 	return theirs, others
 }
 
-// mayServe reports whether a service had an IP, and was not known to be unready, as the final windows ended.
+// mayServe reports whether a service had an address, and was not known to be unready, as the final windows ended.
 // The archive is not kept by service, so an older range goes by the earliest time in memory.
 func (s *relaySearcher) mayServe(service hop.ServiceID) bool {
 	at := max(s.final.Start()-1, s.table.Horizon())
-	if _, unready := s.table.UnreadySince(service, at); unready {
-		return false
-	}
-	for range s.table.HeldSince(service, at) {
-		return true
-	}
-	return false
+	_, unready := s.table.UnreadySince(service, at)
+	return !unready && s.table.HoldsAny(service, at)
 }
 
 func sumByCaller(edges []*shard.Edge) map[hop.ServiceID]shard.Counts {

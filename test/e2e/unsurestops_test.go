@@ -39,7 +39,7 @@ var unsureStops = []struct {
 	{"a proxy fails at a released address, and makes its first lookup", byProxy, false, func(c *episode, at float64, up bool) {
 		c.relay(at, 80, "caller0", "lb")
 		c.flow(at, 80, "lb", "pod0", !up && c.fault == crash, false)
-		c.relayIf(at == 1600, at, 53, "lb", "search")
+		c.relayIf(at == 1360, at, 53, "lb", "search")
 	}},
 	{"a proxy has calls from a gateway with no route", byProxy, false, func(c *episode, at float64, up bool) {
 		c.relay(at, 80, "caller0", "lb")
@@ -54,7 +54,7 @@ func TestGeneratedStopsThatFlowsCannotDecideWarnOnlyWithASignAndNeverPage(t *tes
 	for seed := *incidentSeed; seed < *incidentSeed+uint64(*incidentCount/4); seed++ {
 		story, random := unsureStops[seed%n], rand.New(rand.NewPCG(seed, 62))
 		c := &episode{
-			seed: seed, layout: story.layout, fault: []fault{crash, jobEnded}[seed/n%2], began: 900 + random.IntN(600), ended: historyEnd,
+			seed: seed, layout: story.layout, fault: []fault{crash, jobEnded}[seed/n%2], began: 900 + random.IntN(400), ended: historyEnd,
 			callers: 1, period: 2, history: h, addresses: map[string]netip.Addr{},
 		}
 		c.lease()
@@ -71,9 +71,35 @@ func TestGeneratedStopsThatFlowsCannotDecideWarnOnlyWithASignAndNeverPage(t *tes
 		due := v.fault == crash || unsureStops[v.seed%n].signed
 		for _, question := range [][]string{{"edges", "callee", v.name("app")}, {"edges", "caller", v.caller(0)}, {"blast", "service", v.name("app")}} {
 			a := lastMinutes[api.Coverage](v, question[0], historyEnd, question[1:]...)
-			if slices.ContainsFunc(a.Warnings, func(w api.Warning) bool { return w.Code == api.WarnNotRelayed }) != due {
+			if warnsOfRelays(a) != due {
 				v.breach(map[bool]string{true: "hidden outage", false: "false alarm"}[due], "%v has %v", question, a.Warnings)
 			}
 		}
 	})
+}
+
+func TestAServiceThatIsLeasedAsARangeOrAFrontIsNotTakenForGone(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	for i, lease := range []api.Event{{Prefix: netip.MustParsePrefix("203.0.113.0/24")}, {Address: netip.MustParseAddr("198.51.100.7"), Role: api.RoleFront}} {
+		c := &episode{seed: uint64(i), layout: byProxy, callers: 1, history: h, addresses: map[string]netip.Addr{}}
+		c.lease()
+		lease.Kind, lease.Time, lease.Workload, lease.Service = api.Acquire, h.at(-60), c.name("db"), c.name("db")
+		h.events, c.addresses["db"] = append(h.events, lease), netip.MustParseAddr([]string{"203.0.113.7", "198.51.100.7"}[i])
+		for at := 500.0; at < historyEnd; at++ {
+			c.relayIf(at < 940, at, 80, "caller0", "lb")
+			c.relayIf(at < 900, at, 80, "lb", "db")
+			c.relayIf(int(at)%30 == 0, at, 9100, "tv", "lb")
+		}
+		h.incidents = append(h.incidents, c)
+	}
+	h.judge(t, func(_ int, v *verdicts) {
+		if a := lastMinutes[api.EdgesAnswer](v, "edges", settledEnd, "callee", v.name("db")); warnsOfRelays(a.Coverage) {
+			v.breach("false alarm", "%v", a.Warnings)
+		}
+	})
+}
+
+func warnsOfRelays(a api.Coverage) bool {
+	return slices.ContainsFunc(a.Warnings, func(w api.Warning) bool { return w.Code == api.WarnNotRelayed })
 }

@@ -9,7 +9,7 @@ import (
 
 // HeldBy yields the IPs that the chosen services hold at a time from Horizon on, other than as a front. It may repeat one, and reads all events in memory.
 func (t *Table) HeldBy(chosen func(hop.ServiceID) bool, at hop.Time) iter.Seq2[address.Address, hop.ServiceID] {
-	return t.heldIn(func(e *event) bool { return chosen(e.party.Service()) && e.party.Role() != hop.Front }, at)
+	return t.heldIn(func(e *event) bool { return chosen(e.party.Service()) && e.isOwnIP() }, at)
 }
 
 // HeldSince is HeldBy for one service, but yields the time from which it has held each IP.
@@ -18,7 +18,7 @@ func (t *Table) HeldSince(service hop.ServiceID, at hop.Time) iter.Seq2[address.
 		var since hop.Time
 		for a := range t.heldIn(func(e *event) bool {
 			since = e.from
-			return e.party.Service() == service && e.party.Role() != hop.Front
+			return e.party.Service() == service && e.isOwnIP()
 		}, at) {
 			if !yield(a, since) {
 				return
@@ -27,14 +27,24 @@ func (t *Table) HeldSince(service hop.ServiceID, at hop.Time) iter.Seq2[address.
 	}
 }
 
-// heldIn yields the IPs of the chosen events, if their parties hold them at a time.
+// HoldsAny reports whether a service holds an IP or a range, in any role, at a time from Horizon on.
+func (t *Table) HoldsAny(service hop.ServiceID, at hop.Time) bool {
+	for range t.heldIn(func(e *event) bool { return e.party.Service() == service }, at) {
+		return true
+	}
+	return false
+}
+
+func (e *event) isOwnIP() bool { return e.party.Role() != hop.Front && !e.addr.IsRange() }
+
+// heldIn yields the addresses of the chosen events, if their parties hold them at a time.
 func (t *Table) heldIn(chosen func(*event) bool, at hop.Time) iter.Seq2[address.Address, hop.ServiceID] {
 	events := t.currentEvents()
 	return func(yield func(address.Address, hop.ServiceID) bool) {
 		var spans []Span
 		for i := range events {
 			e := &events[i]
-			if !chosen(e) || e.addr.IsRange() {
+			if !chosen(e) {
 				continue
 			}
 			var err error
