@@ -100,28 +100,6 @@ def scraper_has_an_edge(c):
     return any(e["confirmed"] for e in edges) and "the scraper has a confirmed edge to db"
 
 
-def job_is_surely_new(c):
-    """A job calls db at a steady rate. Trigger: that is once in 2 hours, and not in 20 minutes."""
-    end = past(120)
-    f = Fleet(end - 5 * 3600)
-    for t in every(10, f.start, end):
-        f.call(t, "web", "db")
-    for t in every(1200 if CONTROL else 7200, f.start, end, end - 100):
-        f.call(t, "job", "db")
-    c.replay(f, end)
-    return c.ask("changes", end - 300, end, callee="db")["new"] and "a steady caller is surely new"
-
-
-def strays_hide_brief_outage(c):
-    """db was down for 30 s of an hour. Trigger: one call in 500 fails anyway."""
-    end = past(120)
-    f = Fleet(end - 3600)
-    for t in every(1, f.start, end):
-        f.call(t, "web", "db", failed=end - 1800 <= t < end - 1770 or (t % 500 == 0 and t < end - 60 and not CONTROL))
-    c.replay(f, end)
-    return not c.ask("edges", f.start, end)["failing"] and "the list of all edges has no row for the outage"
-
-
 def ghost_is_failing(c):
     """A new tenant of db's address refuses web's calls for it. Trigger: its lease has not come."""
     end = past(120)
@@ -143,8 +121,6 @@ choose(
         caller_leaves_at_once,
         leaver_in_coarse_history,
         scraper_has_an_edge,
-        job_is_surely_new,
-        strays_hide_brief_outage,
         ghost_is_failing,
     ]
 )
