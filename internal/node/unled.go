@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// Unled is non-nil, and says why, if this node knows no leader of some flow log.
+// Unled is non-nil, and says why, if this node knows no leader of some flow log, or only one that saves nothing.
 func (n *Node) Unled() error {
 	host := n.Host()
 	members := host.Roster()
@@ -20,6 +20,14 @@ func (n *Node) Unled() error {
 	}
 	if len(logs) > 0 {
 		return fmt.Errorf("this node reaches no leader of flow logs %v", logs)
+	}
+	for _, g := range host.Status().Groups {
+		if g.ID.Kind == logKind && g.Stalled {
+			logs = append(logs, int(g.ID.N))
+		}
+	}
+	if len(logs) > 0 {
+		return fmt.Errorf("flow logs %v can't save writes on most of their nodes' disks", logs)
 	}
 	return nil
 }

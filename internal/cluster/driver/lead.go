@@ -16,6 +16,9 @@ import (
 // steadyFor is how long a follower must have kept up before it is given back the lead.
 const steadyFor = 2 * loop.Second
 
+// stalledAfter is longer than a sender waits for its write.
+const stalledAfter = 5 * loop.Second
+
 // leadership is what a replica keeps for one term as leader.
 type leadership struct {
 	term      uint64
@@ -25,6 +28,7 @@ type leadership struct {
 	// pace is the commit index of half a second to a second ago, which a follower
 	// must have reached to count as keeping up. nextPace follows it.
 	pace, nextPace uint64
+	committedAt    loop.Tick // When the commit index last moved, or had no entry to move to.
 	handoverAt     loop.Tick
 	changeAt       loop.Tick // When the configuration change now under way was proposed, or 0.
 	reporting      bool
@@ -103,7 +107,7 @@ func (r *replica) noteRole() {
 			term: s.GetTerm(), since: r.driver.Now, followers: map[roster.StoreID]*follower{}, pace: r.Hard.Commit, nextPace: r.Hard.Commit,
 		}
 	}
-	r.state, r.leader = s.RaftState, roster.StoreID(s.Lead)
+	r.state, r.leader, r.stalled = s.RaftState, roster.StoreID(s.Lead), false
 	r.driver.node.Publish()
 }
 
@@ -122,6 +126,10 @@ func (r *replica) tickLeader() {
 	if d.Every(loop.Second / 2) {
 		l.pace, l.nextPace = l.nextPace, r.Hard.Commit
 	}
+	if r.Hard.Commit > l.pace || r.Hard.Commit >= r.Log.Last().Index {
+		l.committedAt = d.Now
+	}
+	r.stalled = d.Now-max(l.since, l.committedAt) >= stalledAfter
 	var snapshotting []roster.StoreID
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
 		r.follower(roster.StoreID(id)).match = pr.Match

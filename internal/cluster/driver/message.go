@@ -25,15 +25,17 @@ type heartbeatNote struct {
 	fetching bool
 	// pinned says that its disk is exhausted, and that it keeps entries which only later ones would release.
 	pinned bool
+	// stalled is the leader's word that the group commits nothing.
+	stalled bool
 }
 
 func (n heartbeatNote) encode() []byte {
-	return packed.Append(nil, n.index, packed.Bit(n.unfit), packed.Bit(n.squeezed), packed.Bit(n.fetching), packed.Bit(n.pinned))
+	return packed.Append(nil, n.index, packed.Bit(n.unfit), packed.Bit(n.squeezed), packed.Bit(n.fetching), packed.Bit(n.pinned), packed.Bit(n.stalled))
 }
 
 func decodeHeartbeatNote(data []byte) heartbeatNote {
 	r := packed.Reader{Rest: data}
-	return heartbeatNote{r.Uint(), r.Uint() != 0, r.Uint() != 0, r.Uint() != 0, r.Uint() != 0}
+	return heartbeatNote{r.Uint(), r.Uint() != 0, r.Uint() != 0, r.Uint() != 0, r.Uint() != 0, r.Uint() != 0}
 }
 
 // crowded reports whether the group is spared needless messages: proposals go out
@@ -68,8 +70,12 @@ func (r *replica) receive(from *calls.Peer, m *pb.Message, note []byte) {
 	case pb.MsgVoteResp, pb.MsgPreVoteResp:
 		r.hearConfNote(from.Store, note)
 	case pb.MsgHeartbeat:
-		if !r.checkHeartbeat(from, m, decodeHeartbeatNote(note).index) {
+		n := decodeHeartbeatNote(note)
+		if !r.checkHeartbeat(from, m, n.index) {
 			return
+		}
+		if from.Store == r.leader {
+			r.stalled = n.stalled
 		}
 	case pb.MsgApp:
 		if r.driver.refusesEntries(r, m.Entries, m.GetCommit()) {
@@ -137,7 +143,7 @@ func (r *replica) send(m *pb.Message) {
 		if r.unsavedConfs == 0 {
 			r.announced = r.applied
 		}
-		note = heartbeatNote{r.announced, r.unfit(), r.wal.Pressure() != nil, r.snapshots.receiving != nil, r.pinned()}.encode()
+		note = heartbeatNote{r.announced, r.unfit(), r.wal.Pressure() != nil, r.snapshots.receiving != nil, r.pinned(), false}.encode()
 	case pb.MsgHeartbeat, pb.MsgApp, pb.MsgSnap:
 		if r.lead != nil && m.GetTerm() == r.lead.term && !r.yields() {
 			r.sendAsLeader(r.follower(roster.StoreID(m.GetTo())), m)
@@ -159,7 +165,7 @@ func (r *replica) sendAsLeader(f *follower, m *pb.Message) {
 		if r.onlooker(f) && f.HeardAt != 0 && r.driver.Now-f.beatAt < loop.Second {
 			return
 		}
-		var note heartbeatNote
+		note := heartbeatNote{stalled: r.stalled}
 		if r.lead.settled {
 			note.index = r.Hard.Commit
 		}

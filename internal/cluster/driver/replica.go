@@ -61,6 +61,8 @@ type replica struct {
 	current bool
 	goal    uint64
 	goalAt  loop.Tick
+	// stalled is set while the present leader has had entries to commit for stalledAfter, and has committed none.
+	stalled bool
 
 	unsavedConfs int    // Changes that are applied, but whose commit is not yet durable.
 	announced    uint64 // What it last told the leader that it had applied.

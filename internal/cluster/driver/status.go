@@ -20,6 +20,7 @@ type GroupStatus struct {
 	Role    string // "leader", "follower", "candidate", "learner" or "waiting".
 	Leader  roster.NodeID
 	Current bool // It has caught up with a leader since it started.
+	Stalled bool // Its leader has committed none of its entries for seconds.
 	Term    uint64
 	Commit  uint64
 	Applied uint64
@@ -42,7 +43,7 @@ func (d *Driver) Status() []GroupStatus {
 func (r *replica) status() GroupStatus {
 	leader, _ := r.driver.View.Holder(r.leader)
 	s := GroupStatus{
-		ID: r.ID, Name: r.driver.View.Name(r.ID), Role: "follower", Leader: leader.ID, Current: r.current,
+		ID: r.ID, Name: r.driver.View.Name(r.ID), Role: "follower", Leader: leader.ID, Current: r.current, Stalled: r.stalled,
 		Term: r.Hard.Term, Commit: r.Hard.Commit, Applied: r.applied, Voters: len(r.conf.Voters),
 	}
 	switch {

@@ -101,6 +101,8 @@ func (h *Host) Health() []string {
 	for _, g := range p.status.Groups {
 		if leaderless := g.Name + " has no leader"; g.Leader == 0 && !slices.Contains(problems, leaderless) {
 			problems = append(problems, leaderless)
+		} else if g.Stalled {
+			problems = append(problems, g.Name+" can't save writes on most of its nodes' disks")
 		} else if g.Leader != 0 && !g.Current {
 			problems = append(problems, fmt.Sprintf("%s is catching up on node %s", g.Name, p.status.Name))
 		}
