@@ -14,7 +14,7 @@ import (
 // A gate bounds how many questions of one kind are computed at once.
 type gate struct {
 	slots int
-	// A question is refused once it has waited maxWait. If over maxWaiting wait, so is the oldest of those that fewest ask.
+	// A question is refused once it has waited maxWait. If over maxWaiting wait, so is the oldest of those that fewest ask, but never the newest.
 	maxWaiting int
 	maxWait    time.Duration
 	// favoursCrowds gives every other turn to the question that most people wait for. So a crowd shuts out
@@ -29,12 +29,14 @@ type gate struct {
 	mu         sync.Mutex
 	taken      int
 	queue      []*waiter
+	overflows  int
 	crowdsTurn bool
 }
 
 type waiter struct {
-	askers   func() int64
-	admitted chan bool // Gets one value, as the waiter leaves the queue.
+	askers    func() int64
+	overflows int       // The gate's, when it came.
+	admitted  chan bool // Gets one value, as the waiter leaves the queue.
 }
 
 func byAskers(a, b *waiter) int { return cmp.Compare(a.askers(), b.askers()) }
@@ -91,10 +93,12 @@ func (g *gate) enter(ctx context.Context) bool {
 		g.mu.Unlock()
 		return true
 	}
-	w := &waiter{askersOf(ctx), make(chan bool, 1)}
+	w := &waiter{askers: askersOf(ctx), admitted: make(chan bool, 1)}
 	if g.queue = append(g.queue, w); len(g.queue) > g.maxWaiting {
-		g.dismissLocked(slices.MinFunc(g.queue, byAskers), false)
+		g.overflows++
+		g.dismissLocked(slices.MinFunc(g.queue[:max(1, g.maxWaiting)], byAskers), false)
 	}
+	w.overflows = g.overflows
 	g.mu.Unlock()
 	defer time.AfterFunc(g.maxWait, func() {
 		g.mu.Lock()
@@ -121,6 +125,9 @@ func (g *gate) leave(entered time.Time) {
 }
 
 // handOn gives a slot to the question whose turn it is, or frees it.
+//
+// Invariant: a question's chance of every other turn does not depend on how many ask it. The oldest may have
+// outlasted an overflow only by its askers, so that turn then goes to the newest.
 func (g *gate) handOn() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -129,8 +136,11 @@ func (g *gate) handOn() {
 		return
 	}
 	next := g.queue[0]
-	if g.crowdsTurn = g.favoursCrowds && !g.crowdsTurn; g.crowdsTurn {
+	switch g.crowdsTurn = !g.crowdsTurn; {
+	case g.crowdsTurn && g.favoursCrowds:
 		next = slices.MaxFunc(g.queue, byAskers)
+	case !g.crowdsTurn && next.overflows != g.overflows:
+		next = g.queue[len(g.queue)-1]
 	}
 	g.dismissLocked(next, true)
 }

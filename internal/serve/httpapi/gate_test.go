@@ -56,3 +56,38 @@ func TestACrowdShutsOutNeitherItselfNorEverybodyElse(t *testing.T) {
 		})
 	}
 }
+
+// Many questions have three readers each, and ten have one. The gate can compute 10 a second.
+func TestManySmallCrowdsLeaveLoneReadersTheirShare(t *testing.T) {
+	const alone, lasts = 10, 200 * time.Second
+	for _, crowds := range []int{45, 60} {
+		synctest.Test(t, func(t *testing.T) {
+			s, g := &shared{keepFor: shareFor, answers: map[string]*sharedAnswer{}}, newGate(1, 32, 2*time.Second)
+			g.favoursCrowds = true
+			var turns, lone atomic.Int64
+			var readers sync.WaitGroup
+			for i := range alone + 3*crowds {
+				r, key := rand.New(rand.NewPCG(uint64(i), 0)), fmt.Sprint(min(i, alone+(i+3*crowds-alone)%crowds))
+				compute := func() reply {
+					if turns.Add(1); i < alone {
+						lone.Add(1)
+					}
+					time.Sleep(100 * time.Millisecond)
+					return reply{status: http.StatusOK}
+				}
+				readers.Go(func() {
+					for end := time.Now().Add(lasts); time.Now().Before(end); {
+						time.Sleep(time.Duration(r.IntN(600_000)) * time.Microsecond)
+						s.get(t.Context(), key, func(wanted context.Context) reply { return g.pass(wanted, compute) })
+					}
+				})
+			}
+			readers.Wait()
+			time.Sleep(time.Second)
+			// Half of the turns are shared among all readers alike.
+			if share := turns.Load() / 2 * alone / int64(alone+3*crowds); lone.Load() < share/2 {
+				t.Errorf("beside %d crowds, lone readers had %d of %d turns, and their share is %d", crowds, lone.Load(), turns.Load(), share)
+			}
+		})
+	}
+}
