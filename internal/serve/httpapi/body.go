@@ -60,13 +60,20 @@ type room struct {
 	patience   patience
 	// crowding is what control is told of its refusals, if anything.
 	crowding control.Crowding
+
+	mu sync.Mutex
+	// idle has the bodies that wait for bytes, and when each counts as stalled. The room owns them meanwhile.
+	idle map[*body]time.Time
 }
 
 func newRoom(size int64, maxBody int, p patience) *room {
 	large := size - size/usualShare
 	large = max(min(large, int64(maxBody)), int64(platform.ProcessMemory().Scale(int(large))))
 	size = large + large/(usualShare-1)
-	return &room{semaphore.NewWeighted(size), semaphore.NewWeighted(large), semaphore.NewWeighted(smallGzipsMax * gzipBytes), maxBody, p, 0}
+	return &room{
+		bytes: semaphore.NewWeighted(size), large: semaphore.NewWeighted(large), smallGzips: semaphore.NewWeighted(smallGzipsMax * gzipBytes),
+		maxBody: maxBody, patience: p, idle: map[*body]time.Time{},
+	}
 }
 
 func (m *room) of(kind control.Crowding) *room {
@@ -81,6 +88,8 @@ type body struct {
 	held  int64
 	large int64 // What it holds of the room's large part.
 	began time.Time
+
+	longestPause time.Duration
 }
 
 // arrived moves a sender's clock on by the time taken to read and decode its body, which
@@ -129,7 +138,7 @@ func recycle(buffer []byte) {
 // grow makes the buffer hold size bytes, if the room has them.
 func (b *body) grow(size int) bool {
 	need := int64(size - freeBytes - 1)
-	if size > usualBytes && !holdOf(b.room.large, &b.large, need) || !holdOf(b.room.bytes, &b.held, need) {
+	if size > usualBytes && !b.room.holdOf(b.room.large, &b.large, need) || !b.room.holdOf(b.room.bytes, &b.held, need) {
 		return false
 	}
 	old := b.data
@@ -139,8 +148,8 @@ func (b *body) grow(size int) bool {
 }
 
 // holdOf raises what is held of a pool to need, if the pool has that.
-func holdOf(pool *semaphore.Weighted, held *int64, need int64) bool {
-	if need > *held && pool.TryAcquire(need-*held) {
+func (m *room) holdOf(pool *semaphore.Weighted, held *int64, need int64) bool {
+	if need > *held && m.take(pool, need-*held) {
 		*held = need
 	}
 	return need <= *held
@@ -190,7 +199,7 @@ func (b *body) fillGzip(compressed io.Reader, length int64) *api.Error {
 		}
 		compressed, pool = bytes.NewReader(small), b.room.smallGzips
 	}
-	if !pool.TryAcquire(gzipBytes) {
+	if !b.room.take(pool, gzipBytes) {
 		return errNoRoom
 	}
 	defer pool.Release(gzipBytes)
@@ -208,9 +217,9 @@ func (b *body) fill(from io.Reader, limit int) *api.Error {
 		if len(b.data) == cap(b.data) && !b.grow(min(limit, max(freeBytes, growth*len(b.data)))+1) {
 			return errNoRoom
 		}
-		n, err := from.Read(b.data[len(b.data):cap(b.data)])
-		b.data = b.data[:len(b.data)+n]
-		switch {
+		switch kept, err := b.readMore(from); {
+		case !kept && (err == nil || err == io.EOF):
+			return errNoRoom
 		case len(b.data) > limit:
 			return b.room.tooLarge()
 		case err == io.EOF:
