@@ -35,3 +35,27 @@ func TestNoCopyWaitsForAFullDiskWhileAnotherHasRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestNoVoteInControlWaitsForAFullDiskWhileItsZoneHasRoom(t *testing.T) {
+	for seed := range uint64(60) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		c := newCluster(t, 4, []int{0, 3}[seed%2])
+		c.join()
+		full, dead := c.Members[4], c.Members[1] // They share a zone.
+		if p, _ := c.Group(Group); seed%3 == 0 { // The roster is small enough to arrive.
+			c.do(Command{Report: &GroupReport{p.ID, Report{Leader: p.Replicas[0], Voters: c.Stores(p.Replicas), ConfIndex: p.ConfIndex + 1, Seen: p.Changed}}})
+		}
+		events := []func(){c.join, c.join, c.join, func() {
+			c.do(Command{Trouble: &TroubleReport{full.Store, []Trouble{{Disk: DiskExhausted}, {Unwritable: "no inodes"}}[r.IntN(2)]}})
+		}, func() {
+			c.do(Command{Presence: &Presence{Store: dead.Store, Silent: true, Down: true}})
+		}}
+		for _, i := range r.Perm(len(events)) {
+			events[i]()
+		}
+		p, _ := c.Group(GroupID{control, 0})
+		if len(p.Replicas) != wideCopies || slices.Contains(p.Replicas, full.ID) || slices.Contains(p.Replicas, dead.ID) || c.VitalZone(c.Stores(p.Replicas)) != "" {
+			t.Fatalf("seed %d: with node %d full and %d dead, control is placed on %v", seed, full.ID, dead.ID, p.Replicas)
+		}
+	}
+}

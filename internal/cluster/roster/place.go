@@ -216,6 +216,14 @@ func (pl *planner) wideReplicas() []NodeID {
 	if kept = pl.fill(Group.Kind, kept, n); len(kept) < n {
 		return current.Replicas
 	}
+	for _, id := range kept {
+		blocked := func(p Placement) bool { return pl.blocked(p, id) && pl.Kind(p.ID.Kind).Everywhere }
+		if rest := without(kept, id); slices.ContainsFunc(pl.Groups, blocked) {
+			if to := pl.best(Group.Kind, rest); pl.relieves(to, id, rest) {
+				kept = append(rest, to)
+			}
+		}
+	}
 	if !pl.Settled(current) && !pl.barred(current, kept) {
 		return kept
 	}
@@ -305,12 +313,20 @@ func (pl *planner) placeWide() {
 	}
 }
 
+// blocked reports whether a member's copy of a group has yet to arrive, and its disk can't take it.
+func (pl *planner) blocked(p Placement, id NodeID) bool {
+	return pl.fullness(id) == int(DiskExhausted) && !slices.Contains(p.Voters, pl.Members[id-1].Store)
+}
+
+// relieves reports whether a member has room for a blocked one's copy, and does as well for the zones.
+func (pl *planner) relieves(to, from NodeID, rest []NodeID) bool {
+	return to != 0 && pl.fullness(to) == 0 && pl.crowding(to, rest) <= pl.crowding(from, rest)
+}
+
 // repair moves a group's copies off members that are down, draining or removed, and those that can't arrive on a full disk.
 func (pl *planner) repair(p *Placement) {
 	gone := func(id NodeID) bool { return pl.Members[id-1].State != Active }
-	blocked := func(id NodeID) bool {
-		return pl.fullness(id) == int(DiskExhausted) && !slices.Contains(p.Voters, pl.Members[id-1].Store)
-	}
+	blocked := func(id NodeID) bool { return pl.blocked(*p, id) }
 	if !slices.ContainsFunc(p.Replicas, gone) && !slices.ContainsFunc(p.Replicas, blocked) {
 		return
 	}
@@ -323,7 +339,7 @@ func (pl *planner) repair(p *Placement) {
 			continue
 		}
 		rest := without(p.Replicas, from)
-		if to := pl.best(p.ID.Kind, rest); gone(from) || to != 0 && pl.fullness(to) == 0 && pl.crowding(to, rest) <= pl.crowding(from, rest) {
+		if to := pl.best(p.ID.Kind, rest); gone(from) || pl.relieves(to, from, rest) {
 			pl.move(p, from, to)
 		}
 	}
