@@ -7,6 +7,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
@@ -27,10 +28,35 @@ type Backlog struct {
 	Passing int
 	// Held bounds those that wait for another lease source, or for the flows of their time.
 	Held int
+	// routes, unless 0, bounds the route events.
+	routes int
+}
+
+// routeBytes is about what a route event takes with its indexes.
+const routeBytes = 250
+
+// within returns the bounds for a node's memory, of which routes may have a third.
+func (b Backlog) within(m platform.Memory) Backlog {
+	b.Held, b.routes = m.Scale(b.Held), int(m.Limit/3/routeBytes)
+	return b
+}
+
+const tooManyRoutes = "route events take a third of this node's memory, and stay there for the whole retention; " +
+	"send a route only when it changes, or lower retention, or give the nodes more memory"
+
+// refusesRoutes spares no source, since settling frees no route.
+func (b Backlog) refusesRoutes(table *lease.Table, events []api.Event) bool {
+	isRoute := func(e api.Event) bool { return e.Kind == api.Route }
+	return b.routes > 0 && slices.ContainsFunc(events, isRoute) && table.RouteEvents() > b.routes
 }
 
 // DefaultBacklog passes 2.5 s of a replay at full speed, and holds eight hours of 300 events a second.
 var DefaultBacklog = Backlog{Passing: 750_000, Held: 8_000_000}
+
+// spills reports whether the events that have settled must leave memory, though their flows may yet come.
+func (b Backlog) spills(w lease.Waiting, m platform.Memory) bool {
+	return w.Recent > b.Held/2 && m.Limit > 0 && m.Used > m.Limit/2
+}
 
 // replaying reports whether no flow source is near the present.
 func (r *Report) replaying(clock hop.Time) bool { return r.Furthest < clock.Add(-awaitedLead) }

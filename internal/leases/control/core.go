@@ -170,7 +170,7 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	if e.tick() != nil {
 		c.reviewSources()
 		c.reviewUnvouched()
-		c.tidy()
+		c.tidy(e.Spill)
 	}
 	if answer == nil {
 		return nil, nil

@@ -13,7 +13,7 @@ import (
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
-// An entry of the control log has Rules, and exactly one other field but for Ticket and Expected. Those with
+// An entry of the control log has Rules, and exactly one other field but for Ticket, Expected and Spill. Those with
 // a version in their names were written by earlier releases, and are only replayed.
 type entry struct {
 	TickV1   *tick             `cbor:"1,keyasint,omitempty"`
@@ -36,6 +36,8 @@ type entry struct {
 	// Expected goes with Leases, or with a cluster's first Tick.
 	Expected *Expected    `cbor:"21,keyasint,omitempty"`
 	Import   *importEntry `cbor:"30,keyasint,omitempty"`
+	// Spill goes with a Tick whose leader has no memory for more lease events.
+	Spill bool `cbor:"22,keyasint,omitempty"`
 
 	// Rules is the version that the entry is applied by. Releases up to 0.4.0 left it out.
 	Rules int `cbor:"0,keyasint,omitempty"`

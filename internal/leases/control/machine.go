@@ -72,7 +72,7 @@ type Machine struct {
 // New returns an empty replica. Call it on the group's lane.
 func New(g Group, config Config) *Machine {
 	config.Settings, config.Backlog = config.Settings.WithDefaults(), cmp.Or(config.Backlog, DefaultBacklog)
-	config.Backlog.Held = config.Env.Memory().Scale(config.Backlog.Held)
+	config.Backlog = config.Backlog.within(config.Env.Memory())
 	table := lease.NewTable(config.Env.FS(), g.Dir())
 	return &Machine{group: g, config: config, core: newCore(table), archivist: newArchivist(g, config.Env, table)}
 }
@@ -91,7 +91,11 @@ func (m *Machine) EncodeLeases(req *api.LeaseRequest, clock hop.Time) ([]byte, *
 		if m.starves(req) {
 			return entry{Leases: &leaseRequest{Source: req.Source, Instance: req.Instance, Refused: StarvingReason}}.encode(), nil
 		}
-		if why := m.config.Backlog.refusal(view, m.Leases(), req.Source); why != "" {
+		why := m.config.Backlog.refusal(view, m.Leases(), req.Source)
+		if m.config.Backlog.refusesRoutes(m.Leases(), req.Events) {
+			why = tooManyRoutes
+		}
+		if why != "" {
 			return entry{Leases: &leaseRequest{Source: req.Source, Refused: why}}.encode(), nil
 		}
 	}

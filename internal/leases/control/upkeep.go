@@ -35,7 +35,7 @@ type reclaims struct {
 }
 
 // tidy expires and archives what has grown old.
-func (c *core) tidy() {
+func (c *core) tidy(spill bool) {
 	expired := c.Settings.ExpiredBefore(c.FinalBefore)
 	c.table.Expire(expired)
 	answered := hop.At(expired.UTC().Truncate(time.Hour)) // Counts are dropped by whole hours.
@@ -46,7 +46,7 @@ func (c *core) tidy() {
 	c.Watched = c.Watched.Since(answered)
 	c.Imports.Forget(0, expired)
 
-	oldest, horizon := c.oldestPosition(), c.horizon()
+	oldest, horizon := c.oldestPosition(), c.horizon(spill)
 	if c.cutIsDue(horizon) {
 		c.table.Archive(horizon, oldest)
 		c.ArchivedAt = c.Uptime
@@ -62,9 +62,13 @@ func (c *core) tidy() {
 // horizon returns how far the archive may reach. Closing can pause for minutes, in which a
 // replay brings days. So one that crowds memory is archived as far as it has settled and
 // some flows have come. The flows that are still behind that are attributed from the files.
-func (c *core) horizon() hop.Time {
+//
+// Invariant: however long closing waits, events that have settled don't fill a node's memory.
+func (c *core) horizon(spill bool) hop.Time {
 	before := c.FinalBefore
-	if c.Upgraded && c.Fleet.replaying(c.Clock) && c.table.Waiting(c.Position).Recent > c.crowded {
+	if spill {
+		before = max(before, c.SettledBefore)
+	} else if c.Upgraded && c.Fleet.replaying(c.Clock) && c.table.Waiting(c.Position).Recent > c.crowded {
 		before = max(before, min(c.SettledBefore, c.Fleet.Furthest))
 	}
 	return before.Add(-archiveLag)

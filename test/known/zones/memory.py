@@ -1,0 +1,40 @@
+"""Nodes with 600 MiB each, under ulimit -d, get more of one kind of record than that holds. CONTROL=1 sends a tenth.
+memory.py unprobed: hours of lease events, before any probe reports. This one passes.
+memory.py flood: millions of lease events within a minute.
+memory.py routes: the same routes again and again, with new times."""
+
+from crig import *
+
+COUNT = 10000
+
+
+def address(i):
+    return f"10.9.{i // 250}.{i % 250 + 1}"
+
+
+def events(n, t):
+    if MODE == "routes":
+        return [{"kind": "route", "time": t, "service": f"p{i % 100}", "port": i // 100 + 1, "backend": "cart"} for i in range(COUNT)]
+    return [{"kind": "acquire", "time": t, "address": address(i), "workload": f"w{n}-{i}", "service": f"s{n}-{i % 2}"} for i in range(COUNT)]
+
+
+def test():
+    limited = write("limited", f'#!/bin/sh\nulimit -d {600 << 10}\nexec {LEASEMAP} "$@"\n')
+    os.chmod(limited, 0o755)
+    ns = cluster(*FAST, program=limited)
+    a, first, rounds = ns[0], window() - 36000, 40 if CONTROL else 400
+    for n in range(rounds):
+        t = first + 60 * n if MODE == "unprobed" else time.time()
+        code, _ = a.post("/v1/leases", {"source": "sched", "complete_before": stamp(t), "events": events(n, stamp(t))}, limit=15)
+        if dead := [m.name for m in ns if m.process.poll() is not None]:
+            return f"{dead} died after {n * COUNT} events"
+        if code != 200:
+            say("refused after", n * COUNT)
+            return MODE == "unprobed" and f"leases get {code}"
+    if MODE == "unprobed":
+        a.flows(1, time.time(), *[flow(first + 60 * n + 5, address(0), address(1)) for n in range(rounds - 1)])
+        got = edges(a.final(first, t - 10))
+        return got != {(f"s{n}-0", f"s{n}-1"): 1 for n in range(rounds - 1)} and f"the edges are {got}"
+
+
+main(test)
