@@ -16,4 +16,8 @@
 
 Four stalled uploads could still take all the room, so that a probe's usual batches were refused, and windows waited for them. Bodies over 4 MiB now leave a seventeenth of a room, which is that much larger: 12 MiB more on a node. The test is `TestLargeBodiesThatStallKeepNoUsualOneOut`.
 
-**Left.** Stalled uploads can keep out a sound one of over 4 MiB, and dozens of smaller ones any. Windows must then wait for it. Taking the room of the body that has stood still for longest was rejected, by reading: stallers that retry would take it from each other, so a sound one would get in only by chance. The script in `test/known` is expected to fail.
+Dozens could still keep any body out. So one that finds no room now takes that of a body which has stood still for half a second, beyond twice its longest pause so far. Without that last part, senders that come in bursts could take it from each other without end.
+The loser is told only once it goes on or its time is up, so stallers retry no sooner than before. If it does go on, its refusal counts as an outage.
+That costs one more copy of each body over 32 KiB. The tests are `TestUploadsThatStallKeepNoMovingOneOut` and `TestUploadsThatComeInBurstsKeepTheirRoom`, and `test/known/zones/stalled-uploads.py` now passes.
+
+**A limit.** Uploads that keep moving keep their room, and so do stalled ones of under 32 KiB, of which about 4,800 fill it. Others are then refused, and windows wait for them.

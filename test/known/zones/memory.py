@@ -1,7 +1,8 @@
 """Nodes with 600 MiB each, under ulimit -d, get more of one kind of record than that holds. CONTROL=1 sends a tenth.
 memory.py unprobed: hours of lease events, before any probe reports. This one passes.
 memory.py flood: millions of lease events within a minute.
-memory.py routes: the same routes again and again, with new times."""
+memory.py routes: the same routes again and again, with new times. This one passes.
+memory.py pairs: millions of different pairs of services within a minute."""
 
 from crig import *
 
@@ -18,18 +19,28 @@ def events(n, t):
     return [{"kind": "acquire", "time": t, "address": address(i), "workload": f"w{n}-{i}", "service": f"s{n}-{i % 2}"} for i in range(COUNT)]
 
 
+def calls(n, t):
+    return [{"time": t, "src": address(n) + ":4000", "dst": address(i) + ":80"} for i in range(COUNT)]
+
+
 def test():
     limited = write("limited", f'#!/bin/sh\nulimit -d {600 << 10}\nexec {LEASEMAP} "$@"\n')
     os.chmod(limited, 0o755)
     ns = cluster(*FAST, program=limited)
-    a, first, rounds = ns[0], window() - 36000, 40 if CONTROL else 400
+    a, first, rounds = ns[0], window() - 36000, (1200 if MODE == "pairs" else 400) // (10 if CONTROL else 1)
+    if MODE == "pairs":
+        a.leases(None, *[acquire(first, address(i), f"s{i}") for i in range(COUNT)])
+        fleet(a)
     for n in range(rounds):
         t = first + 60 * n if MODE == "unprobed" else time.time()
-        code, _ = a.post("/v1/leases", {"source": "sched", "complete_before": stamp(t), "events": events(n, stamp(t))}, limit=15)
+        if MODE == "pairs":
+            code, answer = a.post("/v1/flows", batch(n + 1, t, *calls(n, stamp(t))), limit=40)
+        else:
+            code, answer = a.post("/v1/leases", {"source": "sched", "complete_before": stamp(t), "events": events(n, stamp(t))}, limit=15)
         if dead := [m.name for m in ns if m.process.poll() is not None]:
-            return f"{dead} died after {n * COUNT} events"
+            return f"{dead} died after {n * COUNT} records"
         if code != 200:
-            say("refused after", n * COUNT)
+            say("refused after", n * COUNT, answer)
             return MODE == "unprobed" and f"leases get {code}"
     if MODE == "unprobed":
         a.flows(1, time.time(), *[flow(first + 60 * n + 5, address(0), address(1)) for n in range(rounds - 1)])
