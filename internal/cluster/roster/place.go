@@ -220,7 +220,7 @@ func (pl *planner) wideReplicas() []NodeID {
 		blocked := func(p Placement) bool { return pl.blocked(p, id) && pl.Kind(p.ID.Kind).Everywhere }
 		if rest := without(kept, id); slices.ContainsFunc(pl.Groups, blocked) {
 			if to := pl.best(Group.Kind, rest); pl.relieves(to, id, rest) {
-				kept = append(rest, to)
+				kept = append(without(kept, id), to)
 			}
 		}
 	}

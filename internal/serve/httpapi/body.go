@@ -218,11 +218,11 @@ func (b *body) fill(from io.Reader, limit int) *api.Error {
 			return errNoRoom
 		}
 		switch kept, err := b.readMore(from); {
-		case !kept && (err == nil || err == io.EOF):
+		case !kept && (err == nil || errors.Is(err, io.EOF)):
 			return errNoRoom
 		case len(b.data) > limit:
 			return b.room.tooLarge()
-		case err == io.EOF:
+		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:
 			return b.room.unreadable(err)
