@@ -8,4 +8,6 @@
 
 **Fix.** An entry forgets its service if another's pod has the address, and the slice may have been written since that pod was made.
 
+**Cost.** A dead pod's service loses its route if the slice was only rewritten after the next tenant came.
+
 **Test.** `TestEndpointThatMayHaveBeenListedAnewForgetsItsFormerPod` in `agent/internal/kube`.

@@ -12,4 +12,4 @@
 
 **Test.** `TestDroppedTrafficAndLoneResetsAreNoGoodCalls` in `internal/tools/records`, which fails without the fix.
 
-**reels-5.** A tester of the fix found that a dropped FIN or reset still made a good flow. They are now judged as other segments are, in the same test.
+A tester of the fix found [reels-5](bug-reels-5.md).

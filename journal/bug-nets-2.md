@@ -14,4 +14,4 @@
 
 **Test.** `TestDroppedTrafficAndLoneResetsAreNoGoodCalls` in `internal/tools/records`.
 
-**reels-3.** A tester found that a capture with a lone reset, which 0.5.0 had imported, is not known again. The changelog's step for captures covers that.
+A tester of the fix found [reels-3](bug-reels-3.md).

@@ -12,4 +12,4 @@
 
 **Test.** `TestExportsOfTwoPrecisionsThatShareASecondAreRefused` in `internal/tools/importer`, which fails without the fix.
 
-**reels-6.** A tester of the fix found that in the other order, the rest of the shared second was skipped in silence. That is refused too, in the same test.
+A tester of the fix found [reels-6](bug-reels-6.md).

@@ -8,4 +8,6 @@
 
 **Fix.** It gains a nanosecond whenever the source knows more. It still stands while a watch is broken.
 
+**Cost.** Progress may be some nanoseconds ahead of the new delay.
+
 **Test.** `TestProgressGoesOnAfterTheDelayIsRaised` in `agent/internal/ledger`.
