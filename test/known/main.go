@@ -125,16 +125,11 @@ func build(dir string) ([]string, error) {
 	return []string{"LEASEMAP=" + program, "LEASEMAP_AGENT=" + agent, "SRC=" + root, "PYTHONDONTWRITEBYTECODE=1"}, err
 }
 
-// lastRelease is the commit of release 0.5.0.
-const lastRelease = "c097749f"
-
 // buildLastRelease is as build, for the scripts that upgrade. It needs the repository's history.
 func buildLastRelease(dir string) ([]string, error) {
-	const steps = `mkdir "$1" && git archive "$2" | tar -x -C "$1" && cd "$1" &&
-		go build -o leasemap ./cmd/leasemap && go build -C agent -o ../leasemap-agent ./cmd/leasemap-agent`
 	dir = filepath.Join(dir, "old")
-	if out, err := exec.Command("sh", "-c", steps, "sh", dir, lastRelease).CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("build %s: %w\n%s", lastRelease, err, out)
+	if out, err := exec.Command("scripts/last-release", dir).CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("build the last release: %w\n%s", err, out)
 	}
 	return []string{"LEASEMAP_OLD=" + filepath.Join(dir, "leasemap"), "LEASEMAP_AGENT_OLD=" + filepath.Join(dir, "leasemap-agent")}, nil
 }
