@@ -103,13 +103,24 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 	return r.appendExit(dst, c)
 }
 
-func (r *reporter) senderHasProbe(c *call, m *machine) bool {
-	return r.hasOtherProbe(c.opener.Addr(), c.link, m)
+// appendJoined appends the witness of a connection whose handshake conntrack missed.
+//
+// Invariant: each end that may be the client is named by some probe. If only one is on an ephemeral port and has another probe,
+// this one names just that. The other probe knows which is the client, or else names both.
+func (r *reporter) appendJoined(dst []api.Flow, c call, m *machine) []api.Flow {
+	if c.opener.Port() < ephemeralPorts && c.callee.Port() >= ephemeralPorts {
+		c.opener, c.callee, c.link = c.callee, c.opener, c.calleeLink
+	}
+	if c.opener.Port() >= ephemeralPorts && c.callee.Port() < ephemeralPorts && r.senderHasProbe(&c, m) {
+		c.direction = directed
+	}
+	return r.witnesses.appendSeen(dst, &c)
 }
 
-// hasOtherProbe reports whether another probe counts the calls of an end that a link leads to.
-func (r *reporter) hasOtherProbe(end netip.Addr, link uint32, m *machine) bool {
-	return m.isBeyond(link, end) && r.fleet.hasProbe(end) || r.isNested(end, link, m)
+// senderHasProbe reports whether another probe counts the calls of c's opener.
+func (r *reporter) senderHasProbe(c *call, m *machine) bool {
+	opener := c.opener.Addr()
+	return m.isBeyond(c.link, opener) && r.fleet.hasProbe(opener) || r.isNested(opener, c.link, m)
 }
 
 // isNested reports whether an end of a call is a probed guest's. Other machines may have addresses in the ranges behind such a guest.
