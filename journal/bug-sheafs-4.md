@@ -1,11 +1,20 @@
-# sheafs-4: masqueraded datagrams that a router drops on their way out look good
+# sheafs-4: masqueraded datagrams that a router dropped looked good
 
-**Found by** a tester of [the fix for dropped datagrams](bug-masqueraded-drops.md), which misses this. It is open.
+**Found by** a tester of [the fix for dropped datagrams](bug-masqueraded-drops.md), as sheafs-4.
 
-**Showed.** A router with a probe dropped 30 datagrams to an outside address. They were good flows, with no possible caller and no warning.
+**Showed.** A router with a probe dropped 30 datagrams to an outside address. They were good flows, with no possible caller and no warning. So were those that a machine dropped while its probe was paused.
 
-**Cause.** The router states their name, but `askIfDropped` asks only about callees that have a probe.
+**Cause.** The caller's probe asked only about callees that have a probe, and only for 5 s.
 
-**Left to try.** Ask about every callee. Then any machine that masquerades UDP to the internet trails by up to 5 s more, and outside sockets take up the room for names.
+**Fix.** It asks about every callee. A probe that states a name late knows that it does. It then states a second form of the name, about which the caller's probe asks for 6 minutes, and keeps the window open for 15 s more.
+The witness that follows is the one record that a probe dates before its own progress.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+That can still fail, as when the caller's probe has restarted. So a machine that masquerades datagrams says so, and a probe that stops some of that machine's gives a notice if it is late, has no room, or is in a fleet of over 2,500.
+
+**Rejected,** by reading. Having the caller's probe wait for the other's progress: it can't know which routers are on the way, and two that call each other would wait for ever.
+
+**Cost.** A machine that masquerades UDP to the internet trails by up to 5 s more. A query has up to 64 KB more of old names. The notice is needless if the datagrams were the masquerading machine's own.
+
+**What stays.** The caller's probe checks only some 1,000 sockets, and none after it has stopped. In a large fleet there is only the notice, and that needs the caller's machine to have said that it masquerades.
+
+**Test.** `TestStoppedDatagramNeverLooksGoodInSilence`, and the scenes `dropped-on-the-way-out` and `dropped-while-paused` of `test/known/lanes/unseen.py`.

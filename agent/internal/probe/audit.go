@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/wait"
 	"github.com/leasemap/leasemap/internal/ingest/probed"
 	"github.com/leasemap/leasemap/wire"
@@ -133,7 +132,7 @@ func newAudit(cfg Config, since time.Time) *audit {
 		},
 		publisher: newPublisher(cfg, since), follower: newFollower(cfg, since), nested: nestedProbes{counted: periods{}, left: periods{}, former: map[key]uint32{}},
 		passages: newPassages(), unjudged: [assumptions]periods{{}, {}, {}, {}},
-		drops: drops{stated: map[netip.Addr]hop.Window{}, masked: map[netip.Addr]maskedCalls{}},
+		drops: newDrops(),
 	}
 }
 
@@ -181,7 +180,7 @@ func (a *audit) checkedBefore(limit time.Time) time.Time {
 
 // uncheckedFrom returns the time of the oldest call that is not judged, or whose notice is not stored, or else limit.
 func (a *audit) uncheckedFrom(limit time.Time) time.Time {
-	if calls := a.waiting.with(a.asking).with(a.guests).with(a.unsent.calls).with(a.drops.foundAt); calls != (period{}) {
+	if calls := a.waiting.with(a.asking).with(a.guests).with(a.unsent.calls).with(a.drops.foundAt).with(a.drops.belated); calls != (period{}) {
 		return time.Unix(0, calls.first)
 	}
 	return limit
@@ -362,6 +361,10 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 		due = earlier(due, reachable.Add(-stateWithin))
 	}
 	a.judge(asked, answer, known.UnixNano(), due.UnixNano(), last)
+	untold, hasNewNames := a.drops.told(answer.Shared, now)
+	if a.noteLocked(untold.calls, untold.reason); hasNewNames {
+		signal(a.changed)
+	}
 	if a.asking = (period{}); !lacksNested {
 		a.guests = a.guests.from(known.UnixNano())
 	}
@@ -426,14 +429,14 @@ func (a *audit) query() (q *wire.ProbedQuery, asked [assumptions]periods, sent n
 	}
 	sent, a.unsent = a.unsent, notice{}
 	a.queries++
-	number, lag, balanced := a.queries, a.lag, a.balancers.ask()
+	number, lag, balanced, unshared := a.queries, a.lag, a.balancers.ask(), a.drops.ask(asked[isUnshared])
 	a.mu.Unlock()
 
 	q = &wire.ProbedQuery{
 		Source: a.Source, Scope: wire.ScopeFrom(a.Scope), WatchingSince: a.since.UnixNano(), Since: all.first, Number: number,
 		Machine: a.ranges.describe(a.Scope, a.names()...).WithForwarding(&forwarding),
 		Left:    asked[hasProbe].addresses(), Reported: asked[hasNoProbe].addresses(), Called: asked[isNoStoppedMachine].addresses(),
-		Unshared: asked[isUnshared].addresses(), CheckLag: lag.stated, Restated: lag.isNew, WantsNested: !a.nested.isEmpty(), Balanced: balanced,
+		Unshared: unshared, CheckLag: lag.stated, Restated: lag.isNew, WantsNested: !a.nested.isEmpty(), Balanced: balanced,
 	}
 	if sent != (notice{}) {
 		q.MissedFrom, q.MissedUntil, q.Reason = sent.calls.first, sent.calls.last+1, sent.reason
