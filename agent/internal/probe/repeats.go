@@ -64,6 +64,8 @@ func (rs *repeats) sample(p *packet) {
 	}
 	h := half{call: callOf(p), fromOpener: e.reply == p.reversed(), sure: e.directed}
 	h.opener, h.dialled, h.callee, h.exit, h.calleeLink = e.original.src, e.original.dst, e.reply.src, e.reply.dst, p.outLink
+	// Another probe's sample is a different packet, but mostly has the same top bytes in both numbers.
+	h.mark = 1<<16 | p.seq>>24<<8 | p.ack>>24
 	if h.calleeLink == loopbackIndex { // Both ends are this machine, so no link leads to either.
 		h.calleeLink = 0
 	}

@@ -70,6 +70,8 @@ type passages struct {
 	// routed has the names of the calls that this probe counted as a router, and when each last had one.
 	routed      map[netip.Addr]time.Time
 	sent, taken map[sampleKey]netip.Addr
+	// sentRepeats has room of its own, so that busy connections crowd out no other call.
+	sentRepeats map[sampleKey]netip.Addr
 	// asked has the connection of each name that is asked about.
 	asked map[netip.Addr]askedHandshake
 	// pairs has the last call of each pair that is asked about.
@@ -89,6 +91,8 @@ type sampleKey struct {
 	// opener is zero for what was sent.
 	opener netip.Addr
 	socket netip.AddrPort
+	// repeat keeps apart the names that may differ between two probes.
+	repeat bool
 }
 
 type askedHandshake struct {
@@ -99,7 +103,7 @@ type askedHandshake struct {
 func newPassages() *passages {
 	return &passages{
 		routed: map[netip.Addr]time.Time{}, balanced: map[ends]balancedConnection{}, pairs: map[netip.Addr]askedHandshake{},
-		sent: map[sampleKey]netip.Addr{}, taken: map[sampleKey]netip.Addr{}, asked: map[netip.Addr]askedHandshake{},
+		sent: map[sampleKey]netip.Addr{}, sentRepeats: map[sampleKey]netip.Addr{}, taken: map[sampleKey]netip.Addr{}, asked: map[netip.Addr]askedHandshake{},
 	}
 }
 
@@ -127,13 +131,15 @@ func (ps *passages) askPair(name netip.Addr, c *call) {
 	}
 }
 
-// hasName reports whether two machines can know a call by its packet: a SYN, or a datagram that is like no other.
-func (c *call) hasName() bool { return c.opens || c.protocol == protoUDP && c.mark != 0 }
+// hasName reports whether two machines can know a call by its packet: a SYN, a datagram that is like no other, or a sample of a busy connection.
+func (c *call) hasName() bool { return c.opens || c.mark != 0 }
+
+func (c *call) isRepeat() bool { return c.protocol == protoTCP && !c.opens }
 
 // nameFrom returns that name, given the opener as it is between them.
 func (c *call) nameFrom(opener netip.AddrPort) netip.Addr {
 	name := binary.LittleEndian.AppendUint32(opener.Addr().AsSlice(), c.mark)
-	if !c.opens { // Datagrams with the same bytes have only 65,536 marks.
+	if !c.opens { // Samples, and datagrams with the same bytes, have only 65,536 marks.
 		name = binary.LittleEndian.AppendUint16(name, opener.Port())
 	}
 	return standIn(name)
@@ -141,7 +147,7 @@ func (c *call) nameFrom(opener netip.AddrPort) netip.Addr {
 
 // keepLeast reports whether a call's name is the least so far.
 func keepLeast(samples map[sampleKey]netip.Addr, limit int, at sampleKey, c *call, name netip.Addr) bool {
-	at.window = hop.Time(c.nanos).Window()
+	at.window, at.repeat = hop.Time(c.nanos).Window(), c.isRepeat()
 	if least, found := samples[at]; found && !name.Less(least) || !found && len(samples) >= limit {
 		return false
 	}
@@ -153,14 +159,18 @@ func keepLeast(samples map[sampleKey]netip.Addr, limit int, at sampleKey, c *cal
 func (ps *passages) send(c *call) (isNew bool) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	return keepLeast(ps.sent, maxSent, sampleKey{socket: c.callee}, c, c.nameFrom(c.exit))
+	samples, room := ps.sent, maxSent
+	if c.isRepeat() {
+		samples, room = ps.sentRepeats, maxSent/2
+	}
+	return keepLeast(samples, room, sampleKey{socket: c.callee}, c, c.nameFrom(c.exit))
 }
 
 // take notes a call that was left to its opener's probe, and returns any name to ask about.
 func (ps *passages) take(c *call) netip.Addr {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	if !c.hasName() || len(ps.asked) >= 2*maxTaken {
+	if !c.hasName() || len(ps.asked) >= 2*maxTaken || c.isRepeat() && len(ps.asked) >= maxAskedInFull/2 {
 		return netip.Addr{}
 	}
 	name := c.nameFrom(c.opener)
@@ -213,7 +223,9 @@ func (ps *passages) expire(judged int64, late periods, asked int64, now time.Tim
 	isJudged := func(name netip.Addr, h askedHandshake) bool { return h.nanos < judged && late[keyOf(name)] == period{} }
 	maps.DeleteFunc(ps.asked, isJudged)
 	maps.DeleteFunc(ps.pairs, isJudged)
-	maps.DeleteFunc(ps.sent, func(at sampleKey, _ netip.Addr) bool { return int64(at.window.End()) <= asked })
+	wasAsked := func(at sampleKey, _ netip.Addr) bool { return int64(at.window.End()) <= asked }
+	maps.DeleteFunc(ps.sent, wasAsked)
+	maps.DeleteFunc(ps.sentRepeats, wasAsked)
 	maps.DeleteFunc(ps.routed, func(_ netip.Addr, used time.Time) bool { return used.UnixNano() < asked })
 	maps.DeleteFunc(ps.balanced, func(_ ends, b balancedConnection) bool { return now.Sub(b.used) > balancedFor })
 }
@@ -230,14 +242,16 @@ func (ps *passages) stated() (list []wire.MachineRange) {
 		list = append(list, passingEntry(name, 0))
 	}
 	var socket netip.AddrPort
-	for _, at := range slices.SortedFunc(maps.Keys(ps.sent), func(a, b sampleKey) int {
+	sent := maps.Clone(ps.sent)
+	maps.Copy(sent, ps.sentRepeats)
+	for _, at := range slices.SortedFunc(maps.Keys(sent), func(a, b sampleKey) int {
 		return cmp.Or(a.socket.Compare(b.socket), cmp.Compare(a.window, b.window))
 	}) {
 		if at.socket != socket {
 			socket = at.socket
 			list = append(list, passingEntry(socket.Addr(), socket.Port()))
 		}
-		list = append(list, passingEntry(ps.sent[at], 0))
+		list = append(list, passingEntry(sent[at], 0))
 	}
 	return list
 }
@@ -282,8 +296,12 @@ func (r *reporter) noteTaken(c *call) {
 	if !r.checksBalancers() || !r.fleet.hasProbe(c.dialled.Addr()) {
 		return
 	}
-	if balancer, balanced := r.audit.passages.balancerOf(c); balanced && !r.audit.assumeRoute(balancer, c.dialled, period{c.nanos, c.nanos}) {
+	balancer, balanced := r.audit.passages.balancerOf(c)
+	if balanced && !r.audit.assumeRoute(balancer, c.dialled, period{c.nanos, c.nanos}) {
 		r.hidden.say(throughBalancer, c.dialled)
+	}
+	if balanced && c.isRepeat() {
+		return
 	}
 	if name := r.audit.passages.take(c); name.IsValid() {
 		r.audit.assume(isUnshared, name, c.nanos)

@@ -205,3 +205,23 @@ func TestNamesOfCallsLeaveAQueryWithinItsLimits(t *testing.T) {
 		t.Errorf("got %v, with %d and %d samples", err, len(ps.sent), len(ps.taken))
 	}
 }
+
+// The two probes sample different packets. A second connection may have the same source port.
+func TestConnectionThroughABalancerIsNoticedThoughNoProbeSawItOpen(t *testing.T) {
+	for backendSeq, want := range map[uint32]bool{0x12340000: true, 0x56340000: false} {
+		caller, callee := newBalancedSeats()
+		sample := func(s *seat, link uint32, to string, seq uint32) {
+			var found findings
+			asks := ends{protoTCP, socket("10.1.0.2:40000"), socket(to)}
+			rs := newRepeats(&found, func(ends) (entry, bool) { return entry{asks, asks.reversed(), true}, true }, DefaultSweep)
+			rs.sample(&packet{after: ago(30), ends: asks, link: link, seq: seq, ack: 0x9a000000 + seq&0xffff})
+			rs.sample(&packet{after: ago(30), ends: asks.reversed()})
+			s.appendRecords(nil, &found.calls[0], s.machine)
+		}
+		sample(caller, guestLink, balancer, 0x12345678)
+		sample(callee, uplink, behindBalancer, backendSeq)
+		if got := callee.audit.after(clusterOf(caller.audit.probe()), clusterOf()); strings.Contains(got.reason, behindBalancer) != want {
+			t.Errorf("with the number %x, got %+v", backendSeq, got)
+		}
+	}
+}

@@ -201,14 +201,31 @@ def dropped_on_the_way_out():
     return edges.get(CALL) != (10, 10) and not possible.get(CALL)
 
 
+def dropped_in_a_crowd():
+    "a masqueraded caller's dropped datagram looks good, since its machine has just sent to 5,000 other sockets"
+    a, b = two_machines()
+    app = guest(a, "10.1.0", "app")
+    neighbour(b, "203.0.113", "server")
+    sh(neighbour(b, "198.51.100", "crowd"), "iptables -A INPUT -p udp -j DROP")
+    sh(a, "iptables -t nat -A POSTROUTING -o lan0 -j MASQUERADE")
+    sh(b, "iptables -A FORWARD -d 203.0.113.2 -j DROP")
+    watch(a, b)
+    began = next_window()
+    run(app, f"s=socket(type=SOCK_DGRAM)\nfor i in range({50 if CONTROL else 5000}): s.sendto(b'x',('198.51.100.2',10000+i)); time.sleep(.0001)")
+    send(app, "203.0.113.2", 8125, count=1)
+    edges, possible, warnings = final(began, time.time(), grace=0)
+    return edges.get(CALL) == (1, 0) and not possible.get(CALL) and not warnings
+
+
 def server_is_possible_caller():
     "a server whose machine missed a handshake is a possible caller of its client, whose own probe counts the connection"
     a, b = two_machines()
     app = guest(a, "10.1.0", "app")
-    echo(guest(b, "10.2.0", "server"))
+    port = int(os.environ.get("SERVER_PORT", "80"))
+    echo(guest(b, "10.2.0", "server"), port)
     if not CONTROL:
         sh(b, "iptables -t raw -A PREROUTING -j CT --notrack")
-    pooled(app, "10.2.0.2", 80)
+    pooled(app, "10.2.0.2", port)
     time.sleep(3)
     sh(b, "iptables -t raw -F")
     watch(a, b)
