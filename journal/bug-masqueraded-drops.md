@@ -20,7 +20,7 @@
 **Cost.** Such a machine's progress trails by up to 5 s more, and a machine that drops datagrams stores a description in each window.
 All guests that sent to the socket in that window are possible failed callers, even if only some of the datagrams were dropped.
 
-**What stays.** The failure is missed if the callee's probe is paused or cut off just then, in a fleet of over 2,500 probes, and beyond the room for names.
-One at a machine's own port is also hidden if its caller uses a published port of that machine in the same window, since witnesses are [matched by service](kinds-of-record.md). The fleet test's first version showed that.
+**What stays.** See [sheafs-4](bug-sheafs-4.md).
+A failure at a machine's own port is also hidden if its caller uses a published port of that machine in the same window, since witnesses are [matched by service](kinds-of-record.md). The fleet test's first version showed that.
 
 **Test.** `TestMasqueradedDatagramsThatTheirCalleesMachineDropsAreFailedPossibleCalls`, and `TestMasqueradedDatagramsThatAnotherMachineStopsAreWitnessedAsFailed` on generated calls.
