@@ -127,7 +127,7 @@ Someone who wrote none of them read every removed or altered line of a Go test. 
 | k-97 | **Mended.** The test of claims has 60 seeds again. The test of chance wants five verdicts that need earlier flows again. Its 60 seeds give four, so it has 90. The fleet's test had got back its measure of progress. |
 | k-60 | CI runs the known issues' scripts again. The three simulations still have no race detector, which has nothing to find on one goroutine. |
 | k-61, k-62 | Still weaker, as said above. The detector never covered the agent, which that test builds. |
-| k-63 | Still weaker: no schedule begins with the founders' wait of 5 s. Only `found_test.go` and real clusters have it. |
+| k-63 | **Mended** for the simulation: `TestRunsThatBeginWithTheFoundersWait` plays six schedules with the wait, seed 5 among them. Their senders start that much later. Of the replica tests, only `found_test.go` has it. |
 | k-64 | As strict. Each made a scene what it was meant to be, and the comparisons are still exact. Three were judged by their journal files. |
 | k-51, k-53, k-54, k-55 | Not reached. They are promises, and no tests. |
 

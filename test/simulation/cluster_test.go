@@ -40,7 +40,7 @@ func (s *schedule) start(m *member) {
 	env, net := m.Boot()
 	cfg := s.config
 	cfg.Replica.Name, cfg.Replica.Create = m.Addr, slices.Contains(cfg.Replica.Peers, m.Addr)
-	cfg.Replica.Unclaimed = s.Elapsed() == 0 // The first founding must be over by playFrom.
+	cfg.Replica.Unclaimed = s.Elapsed() == 0 && !s.listens
 	n, err := node.Start(env, net, cfg)
 	if err != nil {
 		m.Kill()

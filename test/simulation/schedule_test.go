@@ -22,6 +22,8 @@ import (
 const (
 	// playFrom leaves time to found the cluster and declare the sources.
 	playFrom = 5 * time.Second
+	// foundersListen is how long empty founders wait for a cluster that may still have them.
+	foundersListen = 5 * time.Second
 	// clientTimeout is how long a sender waits for an answer.
 	clientTimeout = 6 * time.Second
 )
@@ -32,8 +34,18 @@ type plan struct {
 	fleetSeed, seed uint64
 	// calm leaves out the faults, and all that may keep a record from counting.
 	calm bool
+	// listens has the first founders wait for a cluster that may still have them, as on real machines.
+	listens bool
 	// script, if set, plants faults of its own in three nodes that run in real time.
 	script func(*canaries)
+}
+
+// begins returns when the fleet starts to run.
+func (p plan) begins() time.Duration {
+	if p.listens {
+		return playFrom + foundersListen
+	}
+	return playFrom
 }
 
 // A schedule is one run of a cluster, its clients and its faults.
@@ -92,7 +104,7 @@ func play(t *testing.T, p plan) *schedule {
 	if p.script != nil {
 		s.playFor, s.speed = 50*time.Second, 1
 	}
-	s.fleet = newFleet(r, sim.Start.Add(playFrom+s.playFor-s.speed*s.playFor), s.speed*s.playFor)
+	s.fleet = newFleet(r, sim.Start.Add(s.begins()+s.playFor-s.speed*s.playFor), s.speed*s.playFor)
 	s.found()
 	var timer *canaries
 	if p.script != nil {
@@ -107,7 +119,7 @@ func play(t *testing.T, p plan) *schedule {
 		if trial {
 			s.trial()
 		}
-		s.storm(playFrom+s.playFor, lasting)
+		s.storm(s.begins()+s.playFor, lasting)
 	}
 	s.repair(nil)
 	s.await(0, s.unfinished)
@@ -235,10 +247,10 @@ func (s *schedule) declare(kind api.SourceKind, name string) {
 
 // eventTime is the fleet's own clock. A replay's slows down once it has caught up.
 func (s *schedule) eventTime() time.Time {
-	if late := s.Elapsed() - playFrom - s.playFor; late > 0 {
+	if late := s.Elapsed() - s.begins() - s.playFor; late > 0 {
 		return s.fleet.end.Add(late)
 	}
-	return s.fleet.start.Add((s.Elapsed() - playFrom) * s.speed)
+	return s.fleet.start.Add((s.Elapsed() - s.begins()) * s.speed)
 }
 
 // request runs send on a random node, and calls then once: on the answer or the timeout.
