@@ -29,15 +29,19 @@ type chunking struct {
 
 func (k *chunking) size() int { return leaseChunk >> k.halvings }
 
-// learn follows an attempt at a large request, and reports whether it has halved the size.
-func (k *chunking) learn(wait patience, took time.Duration, err error) (halved bool) {
+// learn follows an attempt at a large request of some records, and reports whether it has made the size less than that.
+func (k *chunking) learn(records int, wait patience, took time.Duration, err error) (halved bool) {
 	switch {
 	case err == nil && took < minPatience/2:
-		*k = chunking{halvings: max(0, k.halvings-1)}
+		if records > k.size()/2 {
+			*k = chunking{halvings: max(0, k.halvings-1)}
+		}
 	case err == nil:
 		k.wait = wait
-	case took > slowRequest && retryable(err) && k.halvings < maxChunkHalvings:
-		k.halvings, k.wait = k.halvings+1, wait
+	case took > slowRequest && retryable(err) && records > minLeaseChunk:
+		for k.wait = wait; k.size() >= records; {
+			k.halvings++
+		}
 		return true
 	}
 	return false
@@ -51,7 +55,7 @@ func (c *Client) sendLeases(ctx context.Context, req api.LeaseRequest, chunks *c
 	}
 	var wait patience
 	var refused refusals
-	large := chunks != nil && req.Records() > chunks.size()/2
+	large := chunks != nil && req.Records() > minLeaseChunk/2
 	if large {
 		wait = chunks.wait
 	}
@@ -62,7 +66,7 @@ func (c *Client) sendLeases(ctx context.Context, req api.LeaseRequest, chunks *c
 		}
 		start := time.Now()
 		err := c.postLeases(ctx, node, &req, &wait, &answer)
-		if large && chunks.learn(wait, time.Since(start), err) && ctx.Err() == nil {
+		if large && chunks.learn(max(len(req.Events), len(req.Claims)), wait, time.Since(start), err) && ctx.Err() == nil {
 			return answer, errTooSlow
 		}
 		if err == nil || refused.firm(err) {
@@ -98,8 +102,8 @@ const leaseChunk = 10_000
 const (
 	// slowRequest is longer than a node takes to refuse a request that it has.
 	slowRequest = 5 * time.Second
-	// maxChunkHalvings leaves about 50 kB, which a node takes at 10 kB/s.
-	maxChunkHalvings = 5
+	// minLeaseChunk is about 50 kB, which a node takes at 10 kB/s.
+	minLeaseChunk = leaseChunk >> 5
 )
 
 // noProgress is stated in place of none, or the cluster would infer some from the events' times.
@@ -315,7 +319,7 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 	default:
 		s.pending = append(s.pending, events...)
 	}
-	s.promised = s.promised || slices.ContainsFunc(events, func(e api.Event) bool { return e.UntilReleased })
+	s.promised = s.promised || slices.ContainsFunc(events, isPromise)
 	var earlier []TooLate
 	if s.relist {
 		var err error
@@ -327,7 +331,7 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 		final.Listed = s.listed
 	}
 	// To end a listing at the cluster's own progress would promise a replay.
-	if s.released || !s.Resumes && !final.CompleteBefore.After(s.awaitedAt) {
+	if s.released || !final.CompleteBefore.After(s.awaitedAt) {
 		final.CompleteBefore = time.Time{}
 	}
 	tooLate, err := s.flush(ctx, final)

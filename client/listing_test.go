@@ -133,10 +133,10 @@ func TestLeaseRequestsShrinkWhileTheyFailSlowly(t *testing.T) {
 	tooSlow := api.Errorf(api.CodeOverloaded, "the body arrived too slowly")
 	var sizes []int
 	for _, took := range []time.Duration{time.Second, 9 * time.Second, 9 * time.Second} {
-		k.learn(patience{}, took, tooSlow)
+		k.learn(k.size(), patience{}, took, tooSlow)
 		sizes = append(sizes, k.size())
 	}
-	if k.learn(patience{}, time.Millisecond, nil); sizes[0] != leaseChunk || sizes[2] != leaseChunk/4 || k.size() != leaseChunk/2 {
+	if k.learn(k.size(), patience{}, time.Millisecond, nil); sizes[0] != leaseChunk || sizes[2] != leaseChunk/4 || k.size() != leaseChunk/2 {
 		t.Errorf("the sizes are %v, and then %d", sizes, k.size())
 	}
 }

@@ -6,4 +6,8 @@
 
 **Cause.** 0.5.0 recorded no endpoint's pod, so the host might be a dead pod's address, and kept the port's routes for ever.
 
-**Open.** `test/known/pods/left-open.py upgraded-slice` shows it.
+**Fix.** An endpoint accounts for the record only until its port has a live backend beside it.
+
+**Cost.** If that endpoint was a dead pod's, its slice's other ports lose the route to that pod's service.
+
+**Test.** `TestHostOfAnUpgradedSliceKeepsNoRouteOfAPodThatWasBesideIt` in `agent/internal/kube`. `test/known/pods/left-open.py upgraded-slice` no longer shows it.

@@ -1,9 +1,13 @@
-# nets-11: a `List` with a zero time loses an `unready`
+# nets-11: a `List` with a zero time lost an `unready`
 
-**Found by** a tester, as nets-11. It is open, no fix was tried, and so nothing was paid for one.
+**Found by** a tester, as nets-11.
 
-**Cause.** `SpareReadiness` takes any word that came during the listing as part of it.
+**Showed.** The `Send` that ended a restart's listing had another service's `ready`.
 
-**Left to try.** Count only words from before the source's progress.
+**Cause.** `SpareReadiness` took any word that came during the listing as part of it.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Fix.** Only a word from before the source's progress shows that the listing has readiness.
+
+**Cost.** If all of a listing's words are newer than that, the ones that it leaves out stand.
+
+**Test.** `TestNewsOfReadinessDuringAListingEndsNoOtherWord` in `internal/leases/control`. The story `zero-time` of `test/known/gaps/ready.py` passes.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -121,6 +122,15 @@ func (o *probeOptions) report(ctx context.Context, c *client.Client) (err error)
 		return err
 	}
 	o.Log.Info("reporting calls", "source", o.Source)
+	renaming, stopRenaming := context.WithCancel(ctx)
+	var renamer sync.WaitGroup
+	defer renamer.Wait()
+	defer stopRenaming()
+	renamer.Go(func() {
+		if err := o.endFormerName(renaming, c, sender, watcher.Since); err != nil && renaming.Err() == nil {
+			o.Log.Warn("if --cluster has changed, retire this probe's former name", "reason", err)
+		}
+	})
 	if err := watcher.Run(ctx, sender, sender); err != nil {
 		return errors.Join(err, sender.Stop())
 	}

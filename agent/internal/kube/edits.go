@@ -116,7 +116,8 @@ func (s *Source) noteEndpointEdits(next, earlier *endpoints, watched bool) {
 	next.added = map[netip.Prefix]hop.Time{}
 	for _, a := range next.addresses {
 		if next.added[a.Range] = earlier.added[a.Range]; watched && !earlier.addresses.has(a.Range) {
-			next.added[a.Range] = a.Written
+			// A watch that catches up brings it long after the edit, so its arrival is no bound.
+			next.added[a.Range] = min(a.Written, max(next.edited, hop.At(s.endpoints.known)))
 		}
 	}
 }
@@ -151,15 +152,26 @@ func (p *pod) leftAt() hop.Time {
 	return p.droppedAt
 }
 
-// dateByFormerPods dates the owner of a Service by the pods of other services that it may have selected until then.
-func (s *service) dateByFormerPods(h *ledger.Holder, former map[label][]*pod) {
-	if len(s.selector) == 0 {
-		return
+// formerOwners returns, by owner, a time by which the pods that s may have selected had left.
+func (s *service) formerOwners(former map[label][]*pod) map[ledger.Owner]hop.Time {
+	if len(s.selector) == 0 || len(former[s.selector[0]]) == 0 {
+		return nil
 	}
+	left := map[ledger.Owner]hop.Time{}
 	for _, p := range former[s.selector[0]] {
 		lacks := func(l label) bool { return !slices.Contains(p.labels, l) && !slices.Contains(p.dropped, l) }
-		if p.Owner != h.Owner && !p.unstarted && s.reaches(p) && !slices.ContainsFunc(s.selector, lacks) {
-			h.Edited = max(h.Edited, p.leftAt())
+		if !p.unstarted && s.reaches(p) && !slices.ContainsFunc(s.selector, lacks) {
+			left[p.Owner] = max(left[p.Owner], p.leftAt())
+		}
+	}
+	return left
+}
+
+// dateByFormerPods dates the owner of a Service by the pods of other services that it may have selected until then.
+func (s *service) dateByFormerPods(h *ledger.Holder, former map[label][]*pod) {
+	for owner, at := range s.formerOwners(former) {
+		if owner != h.Owner {
+			h.Edited = max(h.Edited, at)
 		}
 	}
 }

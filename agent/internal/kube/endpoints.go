@@ -28,9 +28,9 @@ type endpoints struct {
 	ports []string
 	// targets holds the UIDs of the objects that it names.
 	targets []string
-	// created is when it was made, and added when the watch brought each address that came later.
-	created hop.Time
-	added   map[netip.Prefix]hop.Time
+	// created is when it was made. This version is from edited or later, and each address that a watch brought from its added or later.
+	created, edited hop.Time
+	added           map[netip.Prefix]hop.Time
 }
 
 func reduceEndpoints(o runtime.Object) *endpoints {
@@ -47,6 +47,9 @@ func reduceEndpoints(o runtime.Object) *endpoints {
 		e.ports = append(e.ports, *cmp.Or(port.Name, new("")))
 	}
 	e.addresses.dateBy(slice, "endpoints")
+	if written := lastWritten(slice, "endpoints"); written != hop.Forever {
+		e.edited = written.Add(-ledger.Rounding)
+	}
 	for key := range slice.Labels {
 		if strings.HasPrefix(key, "multicluster.kubernetes.io/") {
 			e.outside = nil // They are another cluster's pods, which its own source names.
@@ -134,8 +137,29 @@ func (f *fleet) addEndpoints(services []*service, holders map[*service]*ledger.H
 		}
 		e.addRoutes(f.leads)
 	}
+	endWildcards(list, f.leads)
 	for _, e := range list {
 		e.dropFormerRoutes(f.leads, holders)
+	}
+}
+
+// endWildcards finds the endpoints that can no longer account for a port's record, since that has had another backend beside them.
+func endWildcards(list []*endpoint, to leads) {
+	backed := map[ledger.Listener]bool{}
+	for _, e := range list {
+		for _, l := range e.listedBy {
+			for _, from := range l.listeners() {
+				backed[from] = backed[from] || e.pod != nil || len(to[from]) > 0
+			}
+		}
+	}
+	for _, e := range list {
+		for _, l := range e.listedBy {
+			entry := l.roster[e.Range]
+			if entry.Led == api.Wildcard && e.pod == nil && slices.ContainsFunc(l.listeners(), func(from ledger.Listener) bool { return backed[from] }) {
+				l.roster[e.Range] = ledger.Entry{After: entry.After}
+			}
+		}
 	}
 }
 
@@ -150,7 +174,7 @@ func (e *endpoint) standby() *ledger.Holder {
 // like an outside host's, so while it stays listed it also leads to the service that it last led to.
 func (e *endpoint) addRoutes(to leads) {
 	for _, l := range e.listedBy {
-		name, entry, ports := l.service.ownName(), l.roster[e.Range], l.namedPorts()
+		name, entry, ports := l.service.ownName(), l.roster[e.Range], l.listeners()
 		direct := name != e.owner && !e.shared && l.means(e) && len(ports) > 0
 		if direct && e.pod != nil {
 			entry.Led = e.owner
@@ -160,8 +184,7 @@ func (e *endpoint) addRoutes(to leads) {
 		if l.roster[e.Range] = entry; !direct && name != e.owner {
 			to.addShared(name, e.owner)
 		}
-		for _, port := range ports {
-			from := ledger.Listener{Service: name, Port: port.port}
+		for _, from := range ports {
 			if direct {
 				to.add(from, e.owner)
 			}
@@ -188,6 +211,14 @@ func (e *endpoint) dropFormerRoutes(to leads, holders map[*service]*ledger.Holde
 
 func (l lister) namedPorts() []servicePort {
 	return slices.DeleteFunc(slices.Clone(l.service.ports), func(p servicePort) bool { return !slices.Contains(l.ports, p.name) })
+}
+
+// listeners returns the ports at the Service's own addresses that its slice names.
+func (l lister) listeners() (all []ledger.Listener) {
+	for _, port := range l.namedPorts() {
+		all = append(all, ledger.Listener{Service: l.service.ownName(), Port: port.port})
+	}
+	return all
 }
 
 // listEndpoints returns the endpoints of the Services that have no selector.

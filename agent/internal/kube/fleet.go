@@ -7,6 +7,7 @@ import (
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/kubename"
 )
 
@@ -111,7 +112,7 @@ func byLabel(services []*service, pods []*pod, labels func(*pod) []label) map[la
 }
 
 // addServices gives each Service's addresses to the service behind it, and starts the routes.
-func (f *fleet) addServices(services []*service, outside []*endpoints) {
+func (f *fleet) addServices(services []*service, outside []*endpoints, rerouted map[qualifiedName]hop.Time) {
 	has := func(p *pod) []label { return p.labels }
 	live, coming := byLabel(services, f.live, has), byLabel(services, f.coming, has)
 	former := byLabel(services, f.former, func(p *pod) []label { return slices.Concat(p.labels, p.dropped) })
@@ -127,8 +128,13 @@ func (f *fleet) addServices(services []*service, outside []*endpoints) {
 	f.leads = leads{}
 	for i, s := range services {
 		h, pods := holders[s], selected[i]
-		if h.Role != api.RoleFront { // Its own name is true whatever it has selected.
+		switch {
+		case h.Role != api.RoleFront: // Its own name is true whatever it has selected.
 			s.dateByFormerPods(h, former)
+		case h.Unsure:
+			h.Front.Left = s.formerOwners(former)
+		case len(s.selector) == 0:
+			h.Front.Rerouted = rerouted[s.qualifiedName]
 		}
 		h.Front.Listeners = s.addFronts(f.leads, pods, hosts[s])
 		f.Holders, f.crossings = append(f.Holders, h), append(f.crossings, s.crossings(h.Service, pods)...)

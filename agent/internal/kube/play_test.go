@@ -66,6 +66,7 @@ func (p *play) start() {
 	listAs(p, source.nodes, &corev1.Node{})
 	listAs(p, source.services, &corev1.Service{})
 	listAs(p, source.endpoints, &discoveryv1.EndpointSlice{})
+	source.endpoints.known = time.Unix(1, 0) // It dates edits, and so goes by the play's clock.
 	listAs(p, source.ciliumNodes, nil)
 	for _, m := range source.controllers {
 		listAs(p, m, nil)
@@ -147,6 +148,7 @@ func (p *play) see(seconds float64, objects ...runtime.Object) {
 	p.put(objects...)
 	p.looks <- at(seconds)
 	<-p.idle
+	p.source.endpoints.known = at(seconds)
 }
 
 func (p *play) want(address, service string, seconds ...float64) {

@@ -43,6 +43,7 @@ func TestPodWithNoReportedAddressKeepsRangesOffThePoolForItsTime(t *testing.T) {
 	p.see(100)
 	for named, address := range map[string]string{
 		"10.1.0.0/26": "10.1.0.60", "10.1.3.0/24": "10.1.3.200", "10.1.0.0/16": "10.1.2.7", "0.0.0.0/0": "10.7.0.99", "fd00::/64": "fd00::1:0:9",
+		"10.1.0.4/31": "10.1.0.4", "fd00::/124": "fd00::9",
 	} {
 		p.wantRange(named, address, false, 10, 21.9)
 		p.wantRange(named, address, true, 9.9, 22, 100)

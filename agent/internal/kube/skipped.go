@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
+	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
 // This file passes on the addresses that objects had only between two snapshots, as when a watch catches up.
@@ -16,7 +17,23 @@ func (s *service) loses(earlier *service) bool {
 	return s.addresses.lacksAny(earlier.addresses) || earlier.leadsOutside && !s.leadsOutside
 }
 
-func (e *endpoints) loses(earlier *endpoints) bool { return e.outside.lacksAny(earlier.outside) }
+func (e *endpoints) loses(earlier *endpoints) bool {
+	return e.outside.lacksAny(earlier.outside) || e.addresses.lacksAny(earlier.addresses)
+}
+
+// reroutings returns, by Service, a time by which it last got an endpoint that no snapshot may show.
+func reroutings(outside view[*endpoints]) map[qualifiedName]hop.Time {
+	unseen, times := outside.past(), map[qualifiedName]hop.Time{}
+	if outside.relisted {
+		unseen = append(unseen, outside.objects...)
+	}
+	for _, e := range unseen {
+		for _, a := range e.addresses {
+			times[e.service] = max(times[e.service], a.Written)
+		}
+	}
+	return times
+}
 
 // past returns the versions that are not among a view's objects.
 func (v view[T]) past() []T { return slices.Concat(v.skipped, v.deleted) }

@@ -30,7 +30,7 @@ type pool map[netip.Prefix]bool
 // narrowest to subnet, and on as far as it takes to join the others in its region.
 type family struct{ bits, narrowest, subnet, region, step int }
 
-var families = []family{{32, 28, 24, 16, 1}, {128, 112, 64, 48, 4}}
+var families = []family{{32, 31, 24, 16, 1}, {128, 124, 64, 48, 4}}
 
 func around(a netip.Addr, bits int) netip.Prefix { return netip.PrefixFrom(a, bits).Masked() }
 

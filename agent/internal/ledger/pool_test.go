@@ -20,7 +20,7 @@ func TestPoolIsBoundedAndHasEveryRangeBetweenItsAddressesAndTheirHull(t *testing
 			hull = around(seen[0], hull.Bits()-1)
 		}
 		want := 0
-		for bits := hull.Bits(); bits <= 28; bits++ {
+		for bits := hull.Bits(); bits <= 31; bits++ {
 			level := pool{}
 			for _, a := range seen {
 				level[around(a, bits)] = true

@@ -100,7 +100,7 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 		b.revise(address, b.Floor)
 	}
 	r.doubtPool(s.Holders)
-	r.setRoutes(r.wanted)
+	r.setFrontedRoutes(s.Holders)
 	r.doubtUnrouted()
 	b.setStatuses(r.statuses, r.now)
 	b.advance(s.Known, delay)
@@ -164,7 +164,7 @@ func (r *round) ownerOf(h *Holder) (owner Owner, sure bool) {
 func (b *book) recorded(h *Holder) (owner Owner, ok bool) {
 	for _, a := range h.Addresses {
 		t := b.addresses[a.Range].listed(h.Workload)
-		if t != nil && (h.Front == nil || t.Selector == 0 || t.Selector == h.Front.Selector) {
+		if t != nil && (h.Front == nil || !h.Front.outdates(t, b.Known)) {
 			return t.Owner, true
 		}
 	}

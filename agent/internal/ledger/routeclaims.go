@@ -23,6 +23,8 @@ type routeClaim struct {
 	Since hop.Time `json:"since,omitempty"`
 	// Unsure says that the listener only may have forwarded there. Such a claim has ended.
 	Unsure bool `json:"unsure,omitempty"`
+	// Front is the workload whose listener it is, if any.
+	Front string `json:"front,omitempty"`
 }
 
 func (c routeClaim) lasts() bool { return c.Until == hop.Forever }
@@ -119,6 +121,32 @@ func (r *round) restateRoutes(listeners []Listener) {
 				}
 			}
 			r.wanted[l] = Backend{Service: strings.Join(backends, ",")}
+		}
+	}
+}
+
+// setFrontedRoutes sets the wanted routes.
+//
+// Invariant: a route goes on from the last snapshot only under the front that had it, and only if that has led nowhere else since.
+func (r *round) setFrontedRoutes(holders []*Holder) {
+	fronts := map[Listener][]string{}
+	for _, h := range holders {
+		for i := 0; h.Front != nil && i < len(h.Front.Listeners); i++ {
+			l := h.Front.Listeners[i]
+			if fronts[l] = append(fronts[l], h.Workload); h.Front.Rerouted > r.Known {
+				r.endRouteClaims(l, r.Known, routeClaim.known)
+			}
+		}
+	}
+	for l, own := range fronts {
+		r.endRouteClaims(l, r.Known, func(c routeClaim) bool { return c.Front != "" && !slices.Contains(own, c.Front) })
+	}
+	r.setRoutes(r.wanted)
+	for l, own := range fronts {
+		for i, c := range r.routes[l] {
+			if c.Front == "" && c.lasts() && c.known() {
+				r.routes[l][i].Front, r.unsaved.listeners[l] = own[0], true
+			}
 		}
 	}
 }

@@ -55,9 +55,11 @@ func (c *core) followFreshRun(r *leaseRequest) {
 		return
 	}
 	s.Interrupted = s.Interrupted || s.reached() != 0 && (!s.Stopped() || !r.Last)
+	if r.Clock == 0 || !s.Successor.overtook(r) {
+		s.Successor = successor{Run: r.Run, At: r.Arrived}
+	}
 	switch {
-	case r.Relist:
-	case s.stale() || s.State == api.SourceActive,
+	case r.Relist || s.stale() || s.State == api.SourceActive,
 		s.State != api.SourceEnded && slices.ContainsFunc(s.Order.Runs, func(run leaseRun) bool { return run.EndedAt == 0 }):
 		r.Relist, s.Restarted = true, s.Restarted || !s.stale() && !s.Unlisted
 	case s.reached() != 0 && !r.Last:
@@ -196,7 +198,7 @@ func (c *core) excuse(s *leaseSource) {
 
 func (c *core) stopAwaiting(s *leaseSource, end hop.Time) {
 	s.BackedUpAt, s.Interrupted, s.Aside, s.Replaced = 0, false, progress.Source{}, nil
-	s.Unlisted, s.Restarted, s.Strayed = s.Unlisted && !s.Restarted, false, false
+	s.Unlisted, s.Restarted, s.Strayed, s.Delayed = s.Unlisted && !s.Restarted, false, false, unconfirmed{}
 	awaited, leftOut := c.staleSources(), lease.Listing{}
 	for i := range c.Sources {
 		if other := &c.Sources[i]; other != s {

@@ -72,6 +72,9 @@ type leaseSource struct {
 	// Relisted says that it has listed its events since the last restore, and promised no replay of the lost time.
 	Relisted    bool        `cbor:",omitempty"`
 	Unconfirmed unconfirmed `cbor:",omitzero"`
+	// Delayed has the events that its Successor overtook, and that came during a listing. They are unconfirmed after that. Snapshots share it.
+	Delayed   unconfirmed `cbor:",omitzero"`
+	Successor successor   `cbor:",omitzero"`
 	// Outdated is the last sender that was refused, until the source is retired or declared.
 	Outdated sender `cbor:",omitzero"`
 	// Former is the progress that it had when that was last taken back.
@@ -270,6 +273,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 		s.Reach = s.Reach.With(&r.Batch)
 	}
 	c.noteUnconfirmed(s, r, before)
+	c.noteOvertaken(s, r, before, newest)
 	c.doubtNews(before)
 	c.doubtUnwatched(s, r)
 	if r.inEpoch() {

@@ -1,13 +1,15 @@
 package control
 
 import (
+	"maps"
+
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 // unconfirmed has the acquires and routes from before a restore that a source has first sent after its listing. Either
 // it had yet to hear of them then, or they were over, and their ends went to the old cluster. It also has those that
-// a fresh run has left out, and that are from after the time for which it has listed.
+// a fresh run has left out, and that are from after the time for which it has listed, and those that it has overtaken.
 //
 // Invariant: nothing settles from the first of them on, until they have their releases or the source has listed once more.
 type unconfirmed struct {
@@ -22,6 +24,38 @@ func (u unconfirmed) holdsFrom() hop.Time {
 		return hop.Forever
 	}
 	return u.From
+}
+
+// with returns the events of both, and changes neither.
+func (u unconfirmed) with(o unconfirmed) unconfirmed {
+	if len(o.Events) == 0 {
+		return u
+	}
+	both := unconfirmed{Events: maps.Clone(o.Events), From: min(u.holdsFrom(), o.From), AskAfter: max(u.AskAfter, o.AskAfter)}
+	maps.Copy(both.Events, u.Events)
+	return both
+}
+
+// A successor is a source's last fresh run, and when that was first heard.
+type successor struct {
+	Run string
+	At  hop.Time
+}
+
+// overtook reports whether a request may be one that an earlier run left on its way.
+func (s successor) overtook(r *leaseRequest) bool { return r.Run != s.Run && r.Clock < s.At }
+
+// noteOvertaken is noteUnconfirmed for such a request. Its leases may have ended before the successor began, which then sends no release.
+func (c *core) noteOvertaken(s *leaseSource, r *leaseRequest, since lease.Extent, newest hop.Time) {
+	if !s.Successor.overtook(r) || r.inEpoch() || r.isImported() {
+		return
+	}
+	u := unconfirmed{Events: lease.Listing{}, AskAfter: newest}
+	if u.From = c.table.NoteUnconfirmed(u.Events, since, s.Successor.At); s.stale() {
+		s.Delayed = s.Delayed.with(u)
+	} else {
+		s.Unconfirmed = s.Unconfirmed.with(u)
+	}
 }
 
 // noteUnconfirmed follows a request whose events are in the table since an extent.
@@ -60,5 +94,5 @@ func (c *core) endUnconfirmed(s *leaseSource, r *leaseRequest) {
 	if len(s.Unconfirmed.Events) > 0 {
 		c.table.EndUnconfirmed(c.Position, s.Unconfirmed.Events, c.Listed, s.Name, c.FixedBefore)
 	}
-	s.Unconfirmed = next
+	s.Unconfirmed = next.with(s.Delayed)
 }

@@ -10,10 +10,11 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/base/address"
 )
 
-// playRestarts has tenants come and go in front of lines and a range, while their program is killed or closed, and is started again.
+// playRestarts has tenants come and go in front of lines and a range, while their program is killed, retired or closed, and is started again.
 // It returns each second's tenants, and the seconds that one run saw begin and end.
 func (d *desk) playRestarts(rng *rand.Rand) (truth map[int][4]api.Event, watched map[int]bool) {
 	const end = 1080
@@ -37,6 +38,8 @@ func (d *desk) playRestarts(rng *rand.Rand) (truth map[int][4]api.Event, watched
 		if watched[d.now-1] = d.now > backAt; d.now < end-10 && rng.IntN(10) == 0 {
 			if rng.IntN(2) == 0 {
 				d.closes(s)
+			} else if rng.IntN(2) == 0 {
+				d.change(api.Retire, "sched")
 			}
 			s, backAt = d.program(), d.now+1+rng.IntN(9)
 		}
@@ -130,5 +133,71 @@ func TestNoClaimThatYieldsOwnsAnotherSourcesLostTime(t *testing.T) {
 		s.send(api.LeaseRequest{Source: "a", Open: true, Run: "again", CompleteBefore: at(2000), Claims: []api.Claim{line, followed}, Forgotten: between([2]int{200, 200})})
 		s.listClaims("b", 2000, own, next)
 		s.wantHolders(1000, want, "next", "db")
+	}
+}
+
+func TestAListThatComesFirstAfterARestartDecidesNothingFromAfterItsTime(t *testing.T) {
+	held := []api.Event{leased(100, 0, "db"), leased(550, 1, "cart")}
+	d, s := restarted(t, held...)
+	d.lists(s, 520, held[0])
+	d.report(s, held[1:], held, 900)
+	d.wantHolders(600, "db", "cart")
+	d.want(900, unset)
+}
+
+func TestADeadRunsDelayedEventsCountOnlyOnceTheyAreListed(t *testing.T) {
+	held := []api.Event{door(), leased(510, 1, "stays")}
+	for _, during := range []bool{false, true} {
+		d, s := restarted(t, held[0])
+		d.states("other", 400)
+		delayed := api.LeaseRequest{
+			Source: "sched", Run: d.source("sched").Order.Runs[0].Name, Clock: at(d.now - 1), CompleteBefore: at(505),
+			Events: []api.Event{held[1], leased(510, 2, "gone"), routed(510, 1, "gone")},
+		}
+		if d.sends(s, at(600)); during {
+			d.send(delayed)
+		}
+		d.scenario = d.startFrom(bytes.NewBuffer(snapshotOf(d.scenario, d.core)), d.now)
+		if d.lists(s, 600, held...); !during {
+			d.send(delayed)
+		}
+		d.report(s, nil, held, 900)
+		d.wantHolders(700, "door", "stays", "")
+		d.wantBackends(700)
+		d.states("other", 900)
+		d.run(61)
+		d.want(900, unset)
+	}
+}
+
+func TestNewsOfReadinessDuringAListingEndsNoOtherWord(t *testing.T) {
+	d, s := restarted(t, api.Event{Kind: api.Unready, Time: at(400), Service: "db"})
+	d.call(func() ([]client.TooLate, error) { return s.List(t.Context(), nil, time.Time{}) })
+	d.sends(s, at(900), api.Event{Kind: api.Ready, Time: at(600), Service: "cart"})
+	db, _ := d.table.Service("db")
+	if _, unready := d.table.UnreadySince(db, sec(990)); !unready {
+		t.Error("db is not unready")
+	}
+}
+
+func TestAProgramThatResumesPromisesNoReplayOfWhatWasAcknowledged(t *testing.T) {
+	d := newDesk(t)
+	s := d.program()
+	s.Resumes = true
+	d.sends(s, at(500), officeRange(100))
+	d.scenario = d.restoreAt(400, 2000)
+	d.report(s, nil, []api.Event{officeRange(100)}, 500)
+	d.wantHolders(700, "")
+}
+
+func TestAProgramListsAfterARetirementThatTookOnlyItsReadiness(t *testing.T) {
+	d, held := newDesk(t), []api.Event{leased(100, 0, "db"), {Kind: api.Unready, Time: at(400), Service: "db"}}
+	s := d.program()
+	d.sends(s, at(500), held...)
+	d.change(api.Retire, "sched")
+	d.report(s, nil, held, 900)
+	db, _ := d.table.Service("db")
+	if _, unready := d.table.UnreadySince(db, sec(990)); !unready {
+		t.Error("db is not unready")
 	}
 }

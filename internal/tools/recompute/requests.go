@@ -43,6 +43,28 @@ func readRequest(in *json.Decoder) (req takenRequest, err error) {
 type claimant struct {
 	progress, newest time.Time
 	listing          bool
+	// late has, by the names of its claims, the last verdict on each. No later revision counts from before that.
+	late map[lateClaim]time.Time
+}
+
+type lateClaim struct {
+	network string
+	name    api.Claim
+}
+
+// countsFrom returns the later of a revision's verdict and those on its claim so far.
+func (s *claimant) countsFrom(scope api.Scope, c api.Claim, verdict time.Time) time.Time {
+	key := lateClaim{name: api.Claim{ID: c.ID, Service: c.Service, Port: c.Port, Backend: c.Backend, BackendPort: c.BackendPort}}
+	if c.Address.IsValid() {
+		key = lateClaim{scope.NetworkOf(c.Address), api.Claim{ID: c.ID, Address: c.Address, Workload: c.Workload}}
+	}
+	if verdict.After(s.late[key]) {
+		if s.late == nil {
+			s.late = map[lateClaim]time.Time{}
+		}
+		s.late[key] = verdict
+	}
+	return s.late[key]
 }
 
 // ReadClaims adds a series of JSON bodies of requests of epochs, in the order in which they were acknowledged.
@@ -74,7 +96,7 @@ func (m *Map) take(req *takenRequest, s claimant) claimant {
 			// A listing need not repeat the beginning of a claim, as far as the source had vouched for that.
 			settled = slices.MinFunc([]time.Time{start, s.progress.Truncate(WindowLength)}, time.Time.Compare)
 		}
-		m.AddClaimFrom(req.Source, req.Scope, c, settled)
+		m.AddClaimFrom(req.Source, req.Scope, c, later(settled, s.countsFrom(req.Scope, c, req.verdicts[i].EffectiveFrom)))
 		s.newest = later(s.newest, newestOf(c, req.Clock))
 	}
 	for _, e := range req.Events {

@@ -44,6 +44,15 @@ func TestClaimsAreReadAsAClusterTookThem(t *testing.T) {
 	}
 }
 
+func TestAVerdictOutlastsItsRevision(t *testing.T) {
+	m := claimsOf(t, `"open": true, "run": "1", "complete_before": "@05:00Z"`,
+		`"epoch": 1, "claims": [{"cart", "sure": {"from": "@00:00Z"}, "effective_from": "@05:00Z"}]`,
+		`"epoch": 1, "claims": [{"cart", "sure": {"from": "@00:00Z", "until": "@09:00Z"}}]`)
+	if before, after := m.Claims("", claimedIP, secondMinute), m.Claims("", claimedIP, secondMinute.Add(5*time.Minute)); len(before) > 0 || len(after) != 1 {
+		t.Errorf("the claims are %+v, and then %+v", before, after)
+	}
+}
+
 func TestAReplacedClaimLeavesNoRole(t *testing.T) {
 	m := claimsOf(t, `"open": true, "run": "1", "claims": [{"cart", "role": "proxy", "sure": {"from": "@00:00Z"}}, {"cart", "sure": {"from": "@00:00Z"}}]`)
 	if m.LeasesComplete(); len(m.roles) > 0 {

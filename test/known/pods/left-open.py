@@ -69,6 +69,11 @@ def narrow_range():
     unreported("10.1.0.6", "10.1.0.0/28" if CONTROL else "10.1.0.0/29")
 
 
+def unseen_range():
+    "A pod that is never reported is in the pool, and in a /28 in which none has been seen. In the control that is a /27, in which one has."
+    unreported("10.1.0.17", "10.1.0.0/27" if CONTROL else "10.1.0.16/28")
+
+
 def beside_a_range(stray, named):
     k = begin()
     static(named + " office\n")
@@ -137,6 +142,21 @@ def upgraded_slice():
     time.sleep(10)
     t0 = window_of((WEB, FRONT + ":80"), failed=True)
     verdict(answer(t0, t0 + 9, "&callee=default/cart")["failing"], "cart has left the Service, and gets its rejected calls")
+
+
+def vanished():
+    "A service with no Service has lost its pods as the source is upgraded from $LEASEMAP_AGENT_OLD. The control has no upgrade."
+    k, began = two_pods()
+    rig.AGENT = AGENT if CONTROL else os.environ["LEASEMAP_AGENT_OLD"]
+    agent, rig.AGENT = k.agent(delay="10s"), AGENT
+    await_owner(POD, "default/cart")
+    k.end("cart-0", POD, began)
+    until("unready", lambda: api("edges?callee=default/cart").get("unready_since"))
+    time.sleep(20)
+    stop(agent)
+    k.agent(delay="10s")
+    time.sleep(20)
+    verdict(not api("edges?callee=default/cart").get("unready_since"), "a service with no pods is no longer said to have none")
 
 
 def new_prefix():

@@ -1,0 +1,69 @@
+package kube
+
+import (
+	"testing"
+
+	corev1 "k8s.io/api/core/v1"
+
+	"github.com/leasemap/leasemap/agent/internal/ledger"
+	"github.com/leasemap/leasemap/api"
+)
+
+// These tests are about a Service that goes by what is on record.
+
+func TestNodePortThatMovesLeavesItsRouteBehind(t *testing.T) {
+	p, plain, published := newPlay(t), corev1.ServicePort{Port: 80}, corev1.ServicePort{Port: 80, NodePort: 30080}
+	p.see(10, podOf("cart-0", one, runs(0)), podOf("mail-0", two, runs(0)), serviceOf("cart", "10.96.0.1", "cart", published), serviceOf("mail", "10.96.0.2", "mail", plain))
+	p.remove("mail-0")
+	p.remove("cart-0")
+	p.see(15)
+	p.see(20, serviceOf("cart", "10.96.0.1", "cart", plain), serviceOf("mail", "10.96.0.2", "mail", published))
+	p.wantBackends(everyNode, 30080, "ns/cart", 14)
+	p.wantBackends(everyNode, 30080, "", 25)
+}
+
+func TestEndpointThatAWatchBringsLateLeadsToNoLaterTenant(t *testing.T) {
+	p := newPlay(t)
+	p.see(10, newerThanPods(listing("ns", "legacy"))...)
+	p.see(30, newerThanPods(listing("ns", "legacy", one))[1], madeAt(20, podOf("mail", one, runs(20))))
+	p.wantBackends("ns/legacy.svc", 80, "", 35)
+}
+
+func TestSliceThatIsSwitchedAndPutBackBetweenTwoSnapshotsHasNoRouteThen(t *testing.T) {
+	p := newPlay(t)
+	p.put(madeAt(-2000, podOf("cart", one, runs(0))), madeAt(-2000, podOf("mail", two, runs(0))))
+	p.see(10, newerThanPods(listing("ns", "legacy", one))...)
+	p.see(20)
+	p.see(29, newerThanPods(listing("ns", "legacy", two))[1], newerThanPods(listing("ns", "legacy", one))[1])
+	for second, want := range map[float64]string{15: "ns/cart", 25: "", 29: "ns/cart"} {
+		p.wantBackends("ns/legacy.svc", 80, want, second)
+	}
+}
+
+func TestServiceWhoseLastPodsNoSnapshotHadLeavesItsFormerService(t *testing.T) {
+	live := func(pod *corev1.Pod) *corev1.Pod {
+		pod.Labels["live"] = "yes"
+		return pod
+	}
+	p, shop := newPlay(t), serviceOf("shop", three, "")
+	shop.Spec.Selector = map[string]string{"live": "yes"}
+	p.see(10, shop, live(podOf("cart", one, runs(0))))
+	p.now = at(19)
+	p.put(live(podOf("mail", two, runs(11))), podOf("cart", one, runs(0)), succeeded(live(podOf("mail", two, ran(11, 17)))))
+	p.remove("mail")
+	p.see(19)
+	p.see(25)
+	p.want(three, "shop.svc", 19, 30)
+}
+
+func TestHostOfAnUpgradedSliceKeepsNoRouteOfAPodThatWasBesideIt(t *testing.T) {
+	const host = "172.20.0.9"
+	p := newPlay(t)
+	recorded := p.source.entry
+	p.source.entry = func(string, ledger.Address) ledger.Entry { return ledger.Entry{Led: api.Wildcard} }
+	p.see(10, append(newerThanPods(listing("ns", "legacy", one, host)), madeAt(-2000, podOf("db", one, runs(0))))...)
+	p.source.entry = recorded
+	p.see(20)
+	p.see(21, newerThanPods(listing("ns", "legacy", host))[1])
+	p.wantBackends("ns/legacy.svc", 80, "", 25)
+}
