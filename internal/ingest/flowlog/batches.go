@@ -115,7 +115,6 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 	if ordered {
 		was, src.Unordered, givenUp = r.Watch, true, r.Vacant.find(b.Seq) >= 0
 		s.noteHearing(src, r, b, clock)
-		r.vacate(b)
 		reached = src.reachedBy(r, b)
 	}
 	if b.Seq == 0 {
@@ -125,11 +124,17 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 		if wasBroken { // Later batches may have overtaken this one.
 			reached = earliest(reached, s.reachedBefore(r, b))
 		}
-		if f = src.take(r, b, sum, s.Closed, s.doubtful(src, b, clock), s.Uptime); f.verdict == conflict {
+		if ordered {
+			reached = r.vacate(b, reached)
+		}
+		if f = src.take(r, b, sum, s.Closed, s.doubtful(src, r, b, clock), s.Uptime); f.verdict == conflict {
 			return f
 		}
 		if ordered && f.isNew() {
 			r.touch(b.Seq, s.Uptime)
+		}
+		if ordered && r.broken() && !wasBroken {
+			r.Heard.AdvancedAt = s.Uptime
 		}
 		hearBatch(src, r, b, f.isNew(), s.Uptime)
 		if r.broken() && (!wasBroken || ordered && f.isNew()) { // Each gap has its own wait, which bounds this one.
@@ -197,11 +202,15 @@ func newest(b *wire.Batch, clock hop.Time) hop.Time {
 }
 
 // doubtful returns where the flows of any batches missing before b can be. They were sent
-// before it, and the source's progress says that none is earlier.
-func (s *state) doubtful(src *source, b *wire.Batch, clock hop.Time) progress.Span {
+// before it, and their run's progress says that none is earlier. The source's may be another run's.
+func (s *state) doubtful(src *source, r *run, b *wire.Batch, clock hop.Time) progress.Span {
 	last := newest(b, clock)
 	first := cmp.Or(hop.Time(b.Earliest), last)
-	from := min(cmp.Or(src.Progress, hop.Time(b.WatchingSince), first.Add(-s.Settings.Slack)), first)
+	began := cmp.Or(hop.Time(b.WatchingSince), first.Add(-s.Settings.Slack))
+	from := min(cmp.Or(src.Progress, began), first)
+	if len(src.Runs) > 1 && s.Version >= version6 {
+		from = min(from, cmp.Or(s.progressOfRun(r), began))
+	}
 	return progress.Span{From: max(from, s.Closed), To: last + 1}
 }
 

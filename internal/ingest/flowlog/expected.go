@@ -25,6 +25,8 @@ const (
 	foundedWithin = 5 * time.Minute
 	// startsEarly is how long before its time an announced run may seem to begin, by rounding or by its clock.
 	startsEarly = 10 * time.Second
+	// maxAhead bounds a source's Ahead. A time that is dropped from it may be awaited again if it is repeated.
+	maxAhead = 16
 )
 
 // undeclared returns as many as a count takes of the announced probes of this log's slots that the log has yet to take.
@@ -46,9 +48,28 @@ func (s *state) undeclared(announcements []control.Announcement, limit int) (pro
 	return probes, 0
 }
 
-// learnsFrom reports whether an announcement is a later one, was overtaken, or is the first to give the source's machine.
+// learnsFrom reports whether an announcement is of another run, was overtaken, or is the first to give the source's machine.
 func (s *state) learnsFrom(src *source, p control.ExpectedProbe) bool {
-	return p.Since > src.ExpectedSince || s.wasOvertaken(src, p.Since) || len(src.ExpectedOn) == 0 && len(p.Machine) > 0
+	return s.announcesRun(src, p.Since) || s.wasOvertaken(src, p.Since) || len(src.ExpectedOn) == 0 && len(p.Machine) > 0
+}
+
+// announcesRun reports whether a time is new, and later than those announced. One that is still to come may be wrong, so it hides no other.
+func (s *state) announcesRun(src *source, since hop.Time) bool {
+	later := since > src.ExpectedSince || since < src.ExpectedSince && s.Clock < src.ExpectedSince && s.Version >= version6
+	return later && since > src.Timely && !slices.Contains(src.Ahead, since)
+}
+
+// noteAnnounced records the time of a new run. An earlier or later one that is awaited stays so.
+func (s *state) noteAnnounced(src *source, since hop.Time) {
+	if since > s.Clock {
+		src.Ahead = slices.Concat(src.Ahead[max(0, len(src.Ahead)-maxAhead+1):], []hop.Time{since})
+	} else {
+		src.Timely = since
+	}
+	if !src.Due {
+		src.DueFrom, src.ExpectedSince = since, since
+	}
+	src.ExpectedSince = max(src.ExpectedSince, since)
 }
 
 // wasOvertaken reports whether a run that was due at some time is yet to report, and comes before those that are awaited. One
@@ -68,23 +89,22 @@ func (s *state) expect(p control.ExpectedProbe) {
 	if len(p.Machine) > 0 {
 		src.ExpectedOn = p.Machine
 	}
-	if s.wasOvertaken(src, p.Since) {
+	isNew := s.announcesRun(src, p.Since)
+	if s.wasOvertaken(src, p.Since) || isNew && src.Due && p.Since < src.DueFrom {
 		if src.DueFrom = p.Since; src.State == api.SourceDeclared {
 			src.Progress = min(src.Progress, s.heldFrom(p.Since))
 		}
 	}
-	if p.Since <= src.ExpectedSince {
+	if !isNew {
 		return
 	}
-	if src.ExpectedSince = p.Since; !src.Due && s.Version >= version6 {
-		src.DueFrom = p.Since
-	}
 	if s.Version < version6 {
-		if !known || src.Stopped() && src.reached() < p.Since {
+		if src.ExpectedSince = p.Since; !known || src.Stopped() && src.reached() < p.Since {
 			s.declareExpected(src, s.Uptime)
 		}
 		return
 	}
+	s.noteAnnounced(src, p.Since)
 	if p.Since <= s.StartedAt && s.Clock < s.StartedAt.Add(foundedWithin) {
 		src.RanAt = s.StartedAt
 	}
@@ -113,16 +133,24 @@ func (s *state) heldFrom(since hop.Time) hop.Time {
 	return min(since, s.Clock).Add(-s.Settings.ClockTolerance)
 }
 
-// hasHeardExpected reports whether the run of the latest announcement has reported. One that began well
-// before that, or was heard before it, is its predecessor, unless it has gone on for a whole silence period since.
+// hasHeardExpected reports whether the run of the latest announcement has reported. One that was at work
+// before that is its predecessor, unless it has gone on for a whole silence period since.
 func (s *state) hasHeardExpected(src *source) bool {
 	due := src.ExpectedSince
 	unnamed := src.reached() >= due && !slices.ContainsFunc(src.Runs, func(r run) bool { return r.Watch.watched().To >= src.reached() })
 	return unnamed || slices.ContainsFunc(src.Runs, func(r run) bool {
 		reach := r.Watch.watched().To
-		heardBefore := r.Heard.FirstOn != 0 && r.Heard.FirstOn < due.Add(-time.Second-s.Settings.ClockTolerance) // The time may be rounded.
-		return reach >= due && (r.began() >= due.Add(-startsEarly) && !heardBefore || reach >= due.Add(s.Settings.Silence))
+		return reach >= due && (!s.ranBefore(src, &r, due) || reach >= due.Add(s.Settings.Silence))
 	})
+}
+
+// ranBefore reports whether a run was at work before a time. Its own word on that counts, unless its clock is proved slow.
+func (s *state) ranBefore(src *source, r *run, due hop.Time) bool {
+	known := r.Heard.FirstOn
+	if r.Heard.Clock != clockBehind || !src.Skew.Slow {
+		known = earliest(known, r.Watch.Said)
+	}
+	return r.began() < due.Add(-startsEarly) || known != 0 && known < due.Add(-time.Second-s.Settings.ClockTolerance) // The time may be rounded.
 }
 
 // followExpected ends the wait for an announced run after a request of run r, if that was its own, and

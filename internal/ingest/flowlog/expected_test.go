@@ -206,3 +206,61 @@ func TestARunThatWasHeardBeforeAnAnnouncedTimeIsThePredecessor(t *testing.T) {
 		c.send(request{run: "new", seq: 1, since: began + age}.header(), saved, began+age+10)
 	}
 }
+
+func TestARunThatBeganBeforeAnAnnouncedTimeIsThePredecessorHoweverLateItIsHeard(t *testing.T) {
+	for age := 3; age < 15; age++ {
+		for _, delay := range []int{-1, 0, 3} {
+			c := newIncident(t, 0)
+			began := c.clock
+			c.pass(age, false)
+			c.announce(began + age)
+			c.sendBy(request{run: "old", since: began, states: c.clock, last: true}, delay)
+			c.pass(60, false)
+			c.closeAll(10)
+			c.send(request{run: "new", seq: 1, since: began + age}.header(), saved, began+age+10)
+		}
+	}
+}
+
+func TestAnAnnouncedRunWhoseClockIsSlowEndsItsSource(t *testing.T) {
+	c := newIncident(t, 0)
+	c.announce(1000)
+	c.pass(20, false)
+	h := request{run: "x", seq: 1, since: 995, states: c.clock - 5, last: true}.header()
+	h.Clock, h.ClockSlow = ClockOffset(int64(at(995)), at(1000)), true
+	c.send(h, saved)
+	c.wantState(api.SourceEnded)
+}
+
+// Each listing repeats every announcement so far, in any order.
+func TestAnAnnouncementThatIsDatedAheadHidesNoOther(t *testing.T) {
+	for seed := range uint64(100) {
+		c, r := newIncident(t, 0), rand.New(rand.NewPCG(seed, 0))
+		var announced []int
+		for n := range 6 {
+			since := c.clock + []int{0, 0, 40, 3600, 86400}[r.IntN(5)]
+			timely := since == c.clock
+			announced = append(announced, since)
+			if c.announce(since); timely {
+				c.pass(60, false)
+				c.closeAll(10)
+				if c.apply(request{run: fmt.Sprint(n), seq: 1, since: since}.header(), since+10).verdict != saved {
+					t.Fatalf("seed %d: the last of %v is late", seed, announced)
+				}
+			}
+			_ = c.changeSource(&api.SourceChange{Name: "a", Action: api.Retire})
+			for _, i := range r.Perm(len(announced)) {
+				c.announce(announced[i])
+			}
+			c.wantState(api.SourceRetired)
+		}
+	}
+}
+
+func TestARunThatIsAnnouncedAheadIsAwaitedAfterAnEarlierOne(t *testing.T) {
+	c := newIncident(t, 0)
+	c.announce(1200)
+	c.announce(1000)
+	c.play(request{run: "x", since: 1000, states: 1003, last: true})
+	c.wantState(api.SourceDeclared)
+}

@@ -18,7 +18,7 @@ type hearing struct {
 	// FirstOn is the cluster's clock as the run was first heard, or 0 if that was before version 6. AliveOn is the
 	// latest time that it has spoken of, but no later than it did so.
 	FirstOn, AliveOn hop.Time
-	// AdvancedAt is the uptime at which it last got further.
+	// AdvancedAt is the uptime at which it last got further, or was found to lack a batch.
 	AdvancedAt time.Duration
 	// Overlaps says that it has sent something new since another run was first heard.
 	Overlaps bool
@@ -117,10 +117,19 @@ func (s *state) hasNamesake(src *source, r *run, past hop.Time) bool {
 	})
 }
 
+// trailsNamesake reports whether a namesake has got past the time up to which run r has sent all.
+func (s *state) trailsNamesake(src *source, r *run) bool {
+	sent := r.Watch.vouched().To
+	if r.broken() {
+		sent = min(sent, s.progressOfRun(r))
+	}
+	return s.hasNamesake(src, r, sent)
+}
+
 // noteNamesakes marks the windows that close without a run that has a namesake. No operator can retire
 // a run, so that ends after the mass silence period.
 func (s *state) noteNamesakes(src *source, closing progress.Span) {
-	behind := func(r *run) bool { return !r.Watch.Ended && s.hasNamesake(src, r, r.Watch.vouched().To) }
+	behind := func(r *run) bool { return s.trailsNamesake(src, r) }
 	for r := range s.owing(src, s.Settings.Silence+s.Settings.MassSilence, behind) {
 		if from := s.progressOfRun(r); from < closing.To {
 			s.note(control.NewNotice(control.SourcesSilent, "", progress.Span{From: max(from, closing.From), To: closing.To}))
@@ -134,7 +143,7 @@ func (s *state) noteNamesakes(src *source, closing progress.Span) {
 // a namesake. So does one that overlaps the run that said "last", unless a clock that was in time puts it first.
 func (s *state) owedFrom(src *source) hop.Time {
 	from := hop.Forever
-	owes := func(r *run) bool { return src.mayGoOn(r) || s.hasNamesake(src, r, r.Watch.vouched().To) }
+	owes := func(r *run) bool { return src.mayGoOn(r) || s.trailsNamesake(src, r) }
 	for r := range s.owing(src, s.Settings.Silence, owes) {
 		from = min(from, s.progressOfRun(r))
 	}

@@ -125,3 +125,29 @@ func TestALossInARunsFirstBatchReachesBackToItsStart(t *testing.T) {
 		t.Errorf("the notices are %s", describe(c.Notices))
 	}
 }
+
+func TestNoWindowOfANamesakesMissingBatchClosesWithoutANotice(t *testing.T) {
+	for variant := range 3 {
+		c := newIncident(t, 0)
+		goOn := func(seconds int) {
+			c.play(request{run: "y", states: c.clock})
+			c.closeAll(seconds)
+		}
+		for seq := range uint64(5) {
+			c.pass(2, false)
+			c.play(request{run: "x", seq: seq + 1, flows: []int{c.clock}, states: c.clock}, request{run: "y", states: c.clock})
+		}
+		c.pass(50, false)
+		c.play(request{run: "y", states: c.clock})
+		next := request{run: "x", seq: 7, flows: []int{c.clock}, states: 1011 + variant/2*50, last: variant == 1}
+		c.play(next)
+		for c.clock < 1400 {
+			if goOn(10); next.states == 1011 && c.Closed > at(1010) && len(c.Notices) == 0 {
+				t.Fatalf("%+v: windows close before %d with no notice", next, (c.Closed-at(0))/1e9)
+			}
+		}
+		if !c.Notices.Cover(control.NewNotice(control.FlowsLost, "a", progress.Span{From: at(1011), To: at(1061)})) {
+			t.Errorf("%+v: the notices are %s", next, describe(c.Notices))
+		}
+	}
+}

@@ -35,23 +35,31 @@ type run struct {
 	Vacant vacancies
 }
 
-// vacancies are ranges of seqs, each with both its ends, in the order of their first use. Snapshots share them.
-type vacancies [][2]uint64
+// A vacancy is the seqs from First to Last, both included.
+type vacancy struct {
+	_           struct{} `cbor:",toarray"`
+	First, Last uint64
+	// Reached is a time up to which the run had reported before them, or 0.
+	Reached hop.Time
+}
+
+// vacancies are in the order of their first use. Snapshots share them.
+type vacancies []vacancy
 
 // maxVacant is as many as the Go client gives up at once. Beyond it the oldest range is forgotten.
 const maxVacant = 1024
 
 func (v vacancies) find(seq uint64) int {
-	return slices.IndexFunc(v, func(r [2]uint64) bool { return r[0] <= seq && seq <= r[1] })
+	return slices.IndexFunc(v, func(r vacancy) bool { return r.First <= seq && seq <= r.Last })
 }
 
-func (v vacancies) with(seq uint64) vacancies {
-	i := slices.IndexFunc(v, func(r [2]uint64) bool { return r[1] == seq-1 || r[0]-1 == seq })
+func (v vacancies) with(seq uint64, reached hop.Time) vacancies {
+	i := slices.IndexFunc(v, func(r vacancy) bool { return r.Last == seq-1 || r.First-1 == seq })
 	if i < 0 {
-		return slices.Concat(v[max(0, len(v)-maxVacant+1):], vacancies{{seq, seq}})
+		return slices.Concat(v[max(0, len(v)-maxVacant+1):], vacancies{{First: seq, Last: seq, Reached: reached}})
 	}
 	v = slices.Clone(v)
-	v[i] = [2]uint64{min(v[i][0], seq), max(v[i][1], seq)}
+	v[i] = vacancy{First: min(v[i].First, seq), Last: max(v[i].Last, seq), Reached: min(v[i].Reached, reached)}
 	return v
 }
 
@@ -61,21 +69,26 @@ func (v vacancies) without(seq uint64) vacancies {
 		return v
 	}
 	var rest vacancies
-	if v[i][0] < seq {
-		rest = append(rest, [2]uint64{v[i][0], seq - 1})
+	if v[i].First < seq {
+		rest = append(rest, vacancy{First: v[i].First, Last: seq - 1, Reached: v[i].Reached})
 	}
-	if seq < v[i][1] {
-		rest = append(rest, [2]uint64{seq + 1, v[i][1]})
+	if seq < v[i].Last {
+		rest = append(rest, vacancy{First: seq + 1, Last: v[i].Last, Reached: v[i].Reached})
 	}
 	return slices.Concat(v[:i], rest, v[i+1:])
 }
 
-// vacate notes a new batch that has nothing but its name.
-func (r *run) vacate(b *wire.Batch) {
-	bare := b.Flows == 0 && b.CompleteBefore == 0 && b.WatchingSince == 0 && b.Lost == 0 && !b.Last
-	if bare && b.Seq != 0 && !r.Stored.has(b.Seq) {
-		r.Vacant = r.Vacant.with(b.Seq)
+// vacate notes a new batch that has nothing but its name, given how far the run has reported. It returns
+// how far that was before the batch, which for a vacant seq is before it was given up.
+func (r *run) vacate(b *wire.Batch, reached hop.Time) hop.Time {
+	if i := r.Vacant.find(b.Seq); i >= 0 {
+		return earliest(reached, cmp.Or(r.Vacant[i].Reached, earliest(r.Watch.Said, hop.Time(b.WatchingSince))))
 	}
+	bare := b.Flows == 0 && b.CompleteBefore == 0 && b.WatchingSince == 0 && b.Lost == 0 && !b.Last
+	if bare && !r.Stored.has(b.Seq) {
+		r.Vacant = r.Vacant.with(b.Seq, reached)
+	}
+	return reached
 }
 
 // isNew reports whether a batch is the first under its seq, or the first with flows or a loss under a vacant one.

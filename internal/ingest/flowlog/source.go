@@ -27,6 +27,9 @@ type source struct {
 	Accounted progress.Spans `cbor:",omitempty"`
 	// ExpectedSince is that of the latest announcement of the source.
 	ExpectedSince hop.Time `cbor:",omitempty"`
+	// Ahead has the last announced times that were in the future as they came, and Timely is the latest other. Snapshots share Ahead.
+	Ahead  []hop.Time `cbor:",omitempty"`
+	Timely hop.Time   `cbor:",omitempty"`
 	// ExpectedOn is the machine that it was announced with, if any.
 	ExpectedOn wire.Machine `cbor:",omitempty"`
 	// Due says that the announced run has yet to report, and DueAt is the uptime of its announcement.

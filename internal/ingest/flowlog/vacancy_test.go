@@ -1,9 +1,12 @@
 package flowlog
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/progress"
+	"github.com/leasemap/leasemap/internal/leases/control"
 )
 
 func TestABatchThatWasGivenUpBringsBackNoSource(t *testing.T) {
@@ -34,5 +37,33 @@ func TestALossIsNotedOnceUnderASeqThatWasGivenUp(t *testing.T) {
 	report.Lost = 500
 	if c.send(report, saved); c.apply(report).isNew() || len(c.Notices) != 1 || c.Notices[0].Lost != 500 {
 		t.Errorf("the notices are %+v", c.Notices)
+	}
+}
+
+func TestALossUnderAGivenUpSeqReachesBackToTheBatchBeforeIt(t *testing.T) {
+	for seed := range uint64(200) {
+		c, r := newIncident(t, 0), rand.New(rand.NewPCG(seed, 0))
+		sent := func(seq int) request {
+			return request{run: "x", seq: uint64(seq), since: 100, flows: []int{100 + 50*seq}}
+		}
+		first := 1 + r.IntN(2)
+		for seq := 1; seq < first+3; seq++ {
+			if seq < first {
+				c.play(sent(seq))
+			} else {
+				c.play(request{run: "x", seq: uint64(seq)})
+			}
+		}
+		lossy := first + r.IntN(3)
+		for _, n := range r.Perm(5) {
+			h := sent(first + n).header()
+			if first+n == lossy {
+				h.Lost = 500
+			}
+			c.send(h, saved, sent(first+n).flows...)
+		}
+		if !c.Notices.Cover(control.NewNotice(control.FlowsLost, "a", progress.Span{From: at(50 + 50*lossy), To: at(100 + 50*lossy)})) {
+			t.Fatalf("seed %d: a loss in batch %d gives %s", seed, lossy, describe(c.Notices))
+		}
 	}
 }
