@@ -82,6 +82,13 @@ type ImportOrigin struct {
 	// Head and Tail are hashes of the import's first and last two flows that differ in source port, or else in time.
 	Head string `json:"head,omitempty"`
 	Tail string `json:"tail,omitempty"`
+	// Fractions says that some time in the file is no whole second.
+	Fractions bool `json:"fractions,omitempty"`
+	// Redated says that a call which several observers report counts at its earliest row in the import, and not at its first.
+	Redated bool `json:"redated,omitempty"`
+	// Strays is how many of its flows were not sent, since earlier captures showed them to be no calls. StraySum is a hash of them.
+	Strays   int    `json:"strays,omitempty"`
+	StraySum string `json:"stray_sum,omitempty"`
 }
 
 // SameObserver reports whether one call may be in both imports, if their times allow.
@@ -141,7 +148,7 @@ func (r *ImportRequest) Check() *Error {
 	for n, i := range r.Imports {
 		err = cmp.Or(err, CheckName("name", i.Name), CheckName("digest", i.Digest),
 			checkOptionalLabel("network", i.Network), checkOptionalLabel("file", i.File))
-		for _, text := range []string{i.Origin.Sum, i.Origin.Inode, i.Origin.Observers, i.Origin.Handshakes, i.Origin.Head, i.Origin.Tail} {
+		for _, text := range []string{i.Origin.Sum, i.Origin.Inode, i.Origin.Observers, i.Origin.Handshakes, i.Origin.Head, i.Origin.Tail, i.Origin.StraySum} {
 			err = cmp.Or(err, checkOptionalLabel("origin", text))
 		}
 		switch {

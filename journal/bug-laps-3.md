@@ -1,9 +1,13 @@
-# laps-3: a loss under a given-up `seq` marks too little
+# laps-3: a loss under a given-up `seq` marked too little
 
-**Found by** a tester, as laps-3. It is open, no fix was tried, and so there is no cost.
+**Found by** a tester, as laps-3.
 
-**Cause.** A vacant `seq` is no gap, so nothing keeps the time of the batch before it.
+**Showed.** Batch 2 was given up, 3 came, and then the real 2 with `lost`. The windows since batch 1 had no notice.
 
-**Left to try.** Keep that time with the vacancy.
+**Cause.** A vacant `seq` is no gap, so nothing kept the time of the batch before it.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Fix.** A vacancy keeps how far its run had got, so its batch marks what it would have marked in its turn.
+
+**Cost.** 9 bytes for each range of vacant `seq`s in a snapshot. A range shares its earliest time.
+
+**Test.** `TestALossUnderAGivenUpSeqReachesBackToTheBatchBeforeIt` in `internal/ingest/flowlog`, which fails without the fix.

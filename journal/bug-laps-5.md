@@ -8,6 +8,6 @@
 
 **Fix.** It learns them from any window that changes none.
 
-**Cost.** None. A FIN is still not passed on, so a reset after the cut fails a connection that had been closed.
+**Cost.** None. For a FIN, see [laps-6](bug-laps-6.md).
 
 **Test.** `TestAFailingConnectionsPodsAreKnownAcrossACut` in `internal/tools/records`, which fails without the fix.

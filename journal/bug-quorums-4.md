@@ -1,9 +1,15 @@
-# quorums-4: an announcement that is dated far ahead hides later ones
+# quorums-4: an announcement that was dated far ahead hid later ones
 
-**Found by** a tester, as quorums-4. It is open, no fix was tried, and so nothing was paid for one.
+**Found by** a tester, as quorums-4.
 
-**Cause.** A flow log ignores any `since` up to the greatest that it has had, and nothing bounds that.
+**Showed.** A probe was announced a day ahead, retired, and announced at the right time. Its windows became final without it, with no notice.
 
-**Left to try.** Leave such an announcement out, and say so. Refusing its request would let one kubelet's clock stop a whole source.
+**Cause.** A flow log ignored any `since` up to the greatest that it had had.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Fix.** A time that is still to come hides no other. The log keeps such times apart, so that repeating one changes nothing.
+
+**Rejected.** Refusing the request would let one kubelet's clock stop a whole source. Leaving the announcement out would await nobody.
+
+**Cost.** One more time for each announced source, and up to 16 that were ahead. Beyond those, a repeat may be awaited again.
+
+**Test.** `TestAnAnnouncementThatIsDatedAheadHidesNoOther` in `internal/ingest/flowlog`, which fails without the fix.

@@ -100,6 +100,12 @@ func (im *importer) eachPair(ctx context.Context, flows *records.File, scope api
 	})
 }
 
+// endsOf returns the first batch of some flows, and their last two.
+func endsOf(flows *records.File) *records.File {
+	all := flows.Batches
+	return &records.File{Batches: slices.Concat(all[:1], all[max(1, len(all)-2):])}
+}
+
 // noteEnds gives each new piece the first pair of its first batch, and the last of its last two, with ports if it has any.
 func (p *planner) noteEnds(ctx context.Context) error {
 	for _, c := range p.pieces {
@@ -108,9 +114,7 @@ func (p *planner) noteEnds(ctx context.Context) error {
 			continue
 		}
 		var head, tail, bareHead, bareTail uint64
-		all := c.flows.Batches
-		ends := &records.File{Batches: slices.Concat(all[:1], all[max(1, len(all)-2):])}
-		if err := p.eachPair(ctx, ends, c.scope, func(sum uint64, ports bool) {
+		if err := p.eachPair(ctx, endsOf(c.flows), c.scope, func(sum uint64, ports bool) {
 			if bareHead, bareTail = cmp.Or(bareHead, sum), sum; ports {
 				head, tail = cmp.Or(head, sum), sum
 			}

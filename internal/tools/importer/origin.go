@@ -23,7 +23,7 @@ func originOf(file, flows *records.File) api.ImportOrigin {
 	all, own := file.Rows(scope), flows.Rows(scope)
 	return api.ImportOrigin{
 		Rows: all.End, Sum: sumText(all.Sum, scope), Start: own.Start, End: own.End,
-		Inode: inodeOf(file), Observers: file.Observers, Handshakes: file.Handshakes,
+		Inode: inodeOf(file), Observers: file.Observers, Handshakes: file.Handshakes, Fractions: file.Fractions,
 	}
 }
 

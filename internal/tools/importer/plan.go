@@ -33,6 +33,8 @@ type piece struct {
 	watched span
 	// known says that the cluster has accepted the import before, and counted that all its flows are in.
 	known, counted bool
+	// began is the origin with which the import was first begun, or now is.
+	began api.ImportOrigin
 	// handled says that a command which had these rows has finished.
 	handled bool
 	// before has the digests of the file's other imports, the last of which this one's is chained to.
@@ -52,6 +54,8 @@ type planner struct {
 	captured []span
 	// skipped has what SkipCovered leaves out.
 	skipped []*piece
+	// unlike has the imports whose only row no row of a file can have been rounded to.
+	unlike map[fileAndImport]bool
 }
 
 // plan fills in pieces, or refuses the files.
@@ -88,6 +92,7 @@ func (im *importer) plan(ctx context.Context) error {
 func (im *importer) newPlanner() *planner {
 	legacy, lengths := legacyImports(&im.earlier)
 	p := &planner{importer: im, imports: slices.Concat(im.earlier.Imports, legacy), byDigest: map[string]*api.Import{}, lengths: lengths, named: map[string]bool{}}
+	p.unlike = map[fileAndImport]bool{}
 	for n := range p.imports {
 		if i := &p.imports[n]; i.Feed == im.Feed {
 			p.byDigest[i.Digest], p.lengths[i.Flows] = i, true
@@ -141,6 +146,9 @@ func (p *planner) add(c *piece) {
 	} else if earlier != nil {
 		expiring := c.First.UnixNano() < p.expiredBefore() // The cluster would refuse batches that it has counted.
 		c.known, c.counted = true, earlier.State == api.ImportDone && (earlier.Uncounted == 0 || expiring)
+		c.began = earlier.Origin
+	} else {
+		c.noteAmendments()
 	}
 	if p.named[c.Name] {
 		return
@@ -265,6 +273,9 @@ func (p *planner) place(ctx context.Context, c *piece) (err error) {
 		stretch
 		tooOld bool
 	}
+	if err := p.compareLoneRows(ctx, c); err != nil {
+		return err
+	}
 	others, covered := p.covering(c)
 	history := p.historyStart()
 	keyAt := func(t int64) key {
@@ -320,7 +331,7 @@ func (p *planner) skip(c *piece, covered span, others []*api.Import) error {
 			lost, known = lost-other.Flows, span{min(known.first, o.first), max(known.last, o.last)}
 		}
 	}
-	if latest != nil && mayBeRounded(c, latest) && !c.Last.Before(latest.Last.Truncate(time.Second)) {
+	if latest != nil && p.mayBeRounded(c, latest) && !c.Last.Before(latest.Last.Truncate(time.Second)) {
 		return fmt.Errorf("%s has the last second of %s, and one's times may be rounded, so %w; give both files times of one precision", c.file.Name, title(latest), errMayRepeat)
 	}
 	if latest != nil && times.last > known.last {
@@ -377,18 +388,12 @@ func (p *planner) covering(c *piece) (others []*api.Import, covered []span) {
 				times.last = windowOf(times.last).last
 			}
 			times.first = windowStart(times.first)
-		} else if mayBeRounded(c, other) {
+		} else if p.mayBeRounded(c, other) {
 			times = span{other.First.Truncate(time.Second).UnixNano(), other.Last.Truncate(time.Second).Add(time.Second - 1).UnixNano()}
 		}
 		others, covered = append(others, other), append(covered, times)
 	}
 	return others, merged(covered, func(last int64) int64 { return last })
-}
-
-// mayBeRounded reports whether only one of a log and an import begins and ends on whole seconds.
-func mayBeRounded(c *piece, other *api.Import) bool {
-	whole := func(first, last time.Time) bool { return first.Nanosecond() == 0 && last.Nanosecond() == 0 }
-	return c.file.LastSeen == 0 && whole(records.FlowSpan(c.file)) != whole(other.First, other.Last)
 }
 
 func errCovered(c *piece, other *api.Import) error {

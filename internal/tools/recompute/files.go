@@ -3,6 +3,7 @@ package recompute
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -29,10 +30,19 @@ func (m *Map) ResultWith(ctx context.Context, set *records.Set) (Result, error) 
 	}
 	m.LeasesComplete()
 
+	files := slices.Clone(set.Files)
+	for i, file := range files {
+		if file.RepeatedRows > 0 {
+			var err error
+			if files[i], err = set.Redated(ctx, file); err != nil {
+				return nil, err
+			}
+		}
+	}
 	var mu sync.Mutex // Guards m.hops.
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, file := range set.Files {
+	for _, file := range files {
 		for _, batch := range file.Batches {
 			group.Go(func() error {
 				hops, err := m.countBatch(ctx, set, batch)

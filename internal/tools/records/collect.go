@@ -16,6 +16,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasemap/leasemap/internal/base/packed"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -175,6 +176,10 @@ func (c *collector) stream(scope wire.Scope) *stream {
 
 func (c *collector) addAt(s *stream, flow *wire.Flow, at Position) {
 	c.file.Flows++
+	if at.Stray {
+		c.file.Strays, c.file.StraySum = c.file.Strays+1, c.file.StraySum+Position{}.Sum(flow)
+	}
+	c.file.Fractions = c.file.Fractions || flow.Time%1e9 != 0
 	if s.open, s.at = append(s.open, *flow), append(s.at, at); len(s.open) == batchFlows {
 		c.cut(s)
 		s.open, s.at = make([]wire.Flow, 0, batchFlows), make([]Position, 0, batchFlows)
@@ -197,6 +202,9 @@ func (c *collector) cut(s *stream) {
 		}
 		if places := placesOf(flows); err == nil && places != nil {
 			b.places, err = c.set.put(places, batch.Earliest)
+		}
+		if err == nil && slices.ContainsFunc(positions, func(at Position) bool { return at.Stray }) {
+			b.calls, err = c.set.put(encoder.Append(nil, wire.Header{}, withoutStrays(flows, positions)), batch.Earliest)
 		}
 		b.rows = rowsOf(flows, positions)
 		if data := encodePositions(positions, b.rows.Start); err == nil && data != nil {
@@ -252,17 +260,19 @@ func (c *collector) addCapture(opts *Options) {
 	if opts.Unfiltered {
 		answeredBy = c.file.LastSeen
 	}
-	flows := c.capture.flows(ties, answeredBy)
+	rows, flows := c.capture.rows(ties, answeredBy)
 	if opts.HubbleLeases {
 		c.set.addCalls(ties, flows)
 	}
-	for i := range flows {
-		c.captureSum += xxhash.Sum64(c.bytesOf(flows[i : i+1]))
-	}
 	if c.rotations != nil {
-		slices.SortStableFunc(flows, func(a, b wire.Flow) int { return cmp.Compare(c.rotations[a.Time], c.rotations[b.Time]) })
+		slices.SortStableFunc(rows, func(a, b captureRow) int { return cmp.Compare(c.rotations[a.Time], c.rotations[b.Time]) })
 	}
-	c.addFlows(opts.scope(), flows)
+	scope := opts.scope()
+	for _, row := range rows {
+		c.captureSum += xxhash.Sum64(append(c.bytesOf([]wire.Flow{row.Flow}), byte(packed.Bit(row.stray))))
+		c.addAt(c.stream(scope), &row.Flow, Position{Row: c.rows[scope], Stray: row.stray})
+		c.rows[scope]++
+	}
 	c.file.Hubble, c.file.Gaps = c.capture.Capture, append(c.capture.coverage.gaps(c.set.nodeNames()), cut...)
 }
 

@@ -79,6 +79,8 @@ const (
 	sawDelivery          // It reached a pod with the addresses that it has here.
 	sawClose             // A FIN.
 	sawLostSegment       // A segment with no SYN was dropped.
+	sawLostClose         // It was a FIN.
+	sawLostData          // It was more than a FIN or a reset.
 )
 
 // A connectionKey is a flow with no time, from the lesser end to the greater.
@@ -108,8 +110,8 @@ type connection struct {
 	identities [2]identity
 	// doubtful says that it may be another view of a pod's connection, so that its records are only witnesses.
 	doubtful bool
-	// formerPods are those that earlier captures of the command left at its ends.
-	formerPods [2]uint32
+	// former is how earlier captures of the command left it.
+	former standing
 }
 
 // activity is a connection's events in one window.
@@ -138,7 +140,7 @@ func (c *connection) add(p *packet, sender int) {
 	seen := [1]activity{{first: p.Time, firstTraffic: math.MaxInt64, signs: p.signs}}
 	seen[0].sent[sender], seen[0].pods[sender], seen[0].pods[1-sender] = p.signs, p.pods[0], p.pods[1]
 	if p.signs&sawLostSegment != 0 {
-		seen[0].sent[sender] = sawLostSegment
+		seen[0].sent[sender] &= sawLostSegment | sawLostClose | sawLostData
 	}
 	if p.signs&sawSYN != 0 {
 		seen[0].lastSYN = p.Time
@@ -166,7 +168,7 @@ func (c *connection) merge(other *connection) {
 	}
 	c.answered, c.atService = c.answered || other.answered, c.atService || other.atService
 	c.served, c.plain = c.served || other.served, c.plain || other.plain
-	c.formerPods = cmp.Or(c.formerPods, other.formerPods)
+	c.former = cmp.Or(c.former, other.former)
 	for i := range c.ends {
 		c.identities[i] = c.identities[i].merge(other.identities[i])
 		if c.ends[i] = max(c.ends[i], other.ends[i]); slices.Compare(other.masks[i][:], c.masks[i][:]) > 0 {

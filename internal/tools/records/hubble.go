@@ -61,9 +61,9 @@ type hubbleFlow struct {
 }
 
 type hubblePorts struct {
-	Source      hubblePort                        `json:"source_port"`
-	Destination hubblePort                        `json:"destination_port"`
-	Flags       struct{ SYN, ACK, RST, FIN bool } `json:"flags"`
+	Source      hubblePort                             `json:"source_port"`
+	Destination hubblePort                             `json:"destination_port"`
+	Flags       struct{ SYN, ACK, RST, FIN, PSH bool } `json:"flags"`
 }
 
 // A hubblePort is read as a row's is, since tools such as pandas rewrite numbers.
@@ -222,7 +222,7 @@ func (p *parser) addHubbleFlow(f *hubbleFlow) error {
 		evidence, reply := f.direction(ports)
 		seen := packet{Flow: flow, protocol: protocol, evidence: evidence, reply: reply, signs: f.signs(protocol, ports, reply) | f.passage(), atService: toService || fromService}
 		if protocol == tcp && f.dropped() && f.L7 == nil && !ports.Flags.SYN {
-			seen.signs |= sawLostSegment
+			seen.signs |= ports.lossSigns()
 		}
 		seen.unserved, seen.ends, seen.reporter = toService && f.dropped(), [2]endKind{f.Source.kind(), f.Destination.kind()}, unique.Make(f.Node)
 		seen.pods = [2]uint32{f.Source.podHash(), f.Destination.podHash()}
@@ -316,4 +316,17 @@ func (f *hubbleFlow) signs(protocol uint8, ports *hubblePorts, reply bool) signs
 		return sawTraffic | sawClose
 	}
 	return sawTraffic
+}
+
+// lossSigns returns the further signs of a segment with no SYN that was dropped.
+func (p *hubblePorts) lossSigns() signs {
+	switch {
+	case p.Flags.RST:
+		return sawLostSegment
+	case p.Flags.FIN && p.Flags.PSH:
+		return sawLostSegment | sawLostClose | sawLostData
+	case p.Flags.FIN:
+		return sawLostSegment | sawLostClose
+	}
+	return sawLostSegment | sawLostData
 }

@@ -36,7 +36,7 @@ func (s *Set) Notes() []string {
 		note(f.ICMPRows > 0, "rows of ICMP, which are no calls, skipped: %d", f.ICMPRows)
 		note(f.Mirrored != "", "a few connections have rows in both directions, and each row counts as a call, such as between %s", f.Mirrored)
 		note(h.Events > 0, "%d Hubble events on %d connections; %d connections are counted, and all make %d records",
-			h.Events, h.Connections, h.Connections-h.Unknown-h.Translated, f.Flows-h.SocketOnly)
+			h.Events, h.Connections, h.Connections-h.Unknown-h.Translated, f.Flows-f.Strays-h.SocketOnly)
 		note(h.Unknown > 0, "connections of unknown direction, not counted, whose ends are possible callers of each other: %d, such as between %s", h.Unknown, strings.Join(h.Examples, "; "))
 		note(h.Translated > 0, "connections seen on both sides of a NAT or of Cilium's proxy, counted once: %d", h.Translated)
 		note(h.Masked > 0, "connections of a node that may be another's, masqueraded to a new port, so the node is only a possible caller: %d", h.Masked)

@@ -2,6 +2,7 @@ package records
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"hash/maphash"
 	"slices"
@@ -32,7 +33,7 @@ func (r report) connection() wire.Flow {
 }
 
 // foldReports makes one flow of each run of a connection's reports that are by different observers, and
-// within ObserverSkew. The flow is the first in the file, and failed if any did. The others stay
+// within ObserverSkew. The flow is the first in the file until it is Redated, and failed if any did. The others stay
 // as witnesses, since they may be of another call, or another tenant's. The file's order is kept,
 // so that a log which has grown begins with the same records. A report at the flow's very instant is left
 // out, unless witnessDenials is set and it is what fails the flow, which may have been imported before it.
@@ -64,6 +65,48 @@ func foldReports(reports []report, witnessDenials bool) (records []report, repea
 	}
 	slices.SortFunc(kept, byPlace)
 	return kept, repeats
+}
+
+// Redated returns a file's records with each call counted at its earliest row among them, and its other rows as witnesses.
+// A call whose first row is not among them has been counted with that. The batches keep their rows.
+func (s *Set) Redated(ctx context.Context, f *File) (*File, error) {
+	type call struct {
+		scope wire.Scope
+		row   int
+	}
+	type rival struct {
+		row            int
+		time           int64
+		counts, failed bool
+	}
+	earliest, changed := map[call]rival{}, false
+	witnessErr := s.EachRow(ctx, f, func(flow *wire.Flow, scope wire.Scope, at Position) {
+		if of := (call{scope, at.Row - at.Back}); at.Back > 0 && (earliest[of].row == 0 || flow.Time < earliest[of].time) {
+			earliest[of] = rival{row: at.Row, time: flow.Time}
+		}
+	})
+	err := s.EachRow(ctx, f, func(flow *wire.Flow, scope wire.Scope, at Position) {
+		if r, ok := earliest[call{scope, at.Row}]; ok && r.time < flow.Time {
+			earliest[call{scope, at.Row}], changed = rival{row: r.row, counts: true, failed: flow.Failed}, true
+		}
+	})
+	if err = cmp.Or(witnessErr, err); err != nil || !changed {
+		return f, err
+	}
+	_, parts, err := Split(ctx, s, f, func(flow *wire.Flow, scope wire.Scope, at Position) bool {
+		switch r := earliest[call{scope, at.Row - at.Back}]; {
+		case r.counts && at.Row == r.row:
+			flow.Witness, flow.Failed = false, r.failed
+		case r.counts && at.Back == 0:
+			at.Rewind(flow, at.Row+1)
+			flow.Witness = true
+		}
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	return parts[0], nil
 }
 
 // SeveralObservers is a value of File.Observers.

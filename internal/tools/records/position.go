@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/leasemap/leasemap/internal/base/packed"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -16,6 +17,8 @@ type Position struct {
 	FailedBy int
 	// Back is how many rows earlier the flow is of which this is another observer's witness, or 0.
 	Back int
+	// Stray says that earlier captures show it to be no call. It is then part of the file's ID, but of no batch.
+	Stray bool
 }
 
 // Sum hashes a flow as its own row has it, in a form that never changes. The sums of a file's first rows add
@@ -60,13 +63,33 @@ func rowsOf(flows []wire.Flow, positions []Position) (rows Rows) {
 	return rows
 }
 
+// WithStrays returns a copy of a file whose batches keep their strays.
+func (f *File) WithStrays() *File {
+	whole := *f
+	whole.Batches = mapped(f.Batches, func(b *Batch) *Batch {
+		all := *b
+		all.calls = extent{}
+		return &all
+	})
+	return &whole
+}
+
+func withoutStrays(flows []wire.Flow, positions []Position) (calls []wire.Flow) {
+	for i, p := range positions {
+		if !p.Stray {
+			calls = append(calls, flows[i])
+		}
+	}
+	return calls
+}
+
 // encodePositions returns nil if they are just the rows from start on.
 func encodePositions(positions []Position, start int) (data []byte) {
 	plain := true
 	for _, p := range positions {
 		plain = plain && p == Position{Row: start}
 		data, start = binary.AppendUvarint(binary.AppendVarint(data, int64(p.Row-start)), uint64(p.FailedBy)), p.Row+1
-		data = binary.AppendUvarint(data, uint64(p.Back))
+		data = binary.AppendUvarint(data, uint64(p.Back)<<1|uint64(packed.Bit(p.Stray)))
 	}
 	if plain {
 		return nil
@@ -79,5 +102,5 @@ func cutPosition(data []byte, after Position) (_ Position, rest []byte) {
 	skipped, n := binary.Varint(data) // No data gives zeros.
 	failedBy, m := binary.Uvarint(data[n:])
 	back, k := binary.Uvarint(data[n+m:])
-	return Position{after.Row + 1 + int(skipped), int(failedBy), int(back)}, data[n+m+k:]
+	return Position{after.Row + 1 + int(skipped), int(failedBy), int(back >> 1), back&1 == 1}, data[n+m+k:]
 }

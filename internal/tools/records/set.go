@@ -58,6 +58,11 @@ type Set struct {
 type File struct {
 	Name          string
 	Flows, Events int
+	// Strays counts the flows that are such, and StraySum adds up their hashes; see Position.
+	Strays   int
+	StraySum uint64
+	// Fractions says that some flow's time is no whole second.
+	Fractions bool
 	// ID depends only on the file's flows, their scopes and their order, not on its name
 	// or format. It is empty if there are none.
 	ID string
@@ -124,6 +129,8 @@ type Batch struct {
 	rows   Rows
 	// positions has that of each flow in the file's order, unless they are all of rows.
 	positions extent
+	// calls has the flows that are no strays, unless those are all.
+	calls extent
 }
 
 type extent struct{ offset, size int64 }
@@ -261,9 +268,13 @@ func (s *Set) Totals() (flows, events int) {
 	return flows, events + s.hubbleEvents
 }
 
-// Flows appends the flows of a batch to dst. It is safe for concurrent use.
+// Flows appends the flows of a batch to dst, without its strays. It is safe for concurrent use.
 func (s *Set) Flows(dst []wire.Flow, b *Batch) ([]wire.Flow, error) {
-	data, err := s.get(b.extent)
+	return s.flowsAt(dst, cmp.Or(b.calls, b.extent))
+}
+
+func (s *Set) flowsAt(dst []wire.Flow, at extent) ([]wire.Flow, error) {
+	data, err := s.get(at)
 	if err != nil {
 		return nil, err
 	}

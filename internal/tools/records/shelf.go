@@ -100,7 +100,7 @@ func (s *shelved) fetch() error {
 			n.Evidence, n.Forward, n.Backward, n.Answered, n.AtService, n.Served, n.Ends, mapped(n.Reporters, unique.Make[string]), n.Masks, n.Plain,
 			mapped(n.Windows, func(a shelvedActivity) activity {
 				return activity{a.First, a.LastSYN, a.FirstTraffic, a.Signs, a.Sent, a.Pods}
-			}), false, n.Identities, false, [2]uint32{},
+			}), false, n.Identities, false, standing{},
 		}
 	}
 	return err

@@ -51,7 +51,7 @@ func placesOf(flows []wire.Flow) (places []byte) {
 
 // flowsInFileOrder returns a batch's flows in buf, which must be empty.
 func (s *Set) flowsInFileOrder(buf []wire.Flow, b *Batch) ([]wire.Flow, error) {
-	flows, err := s.Flows(buf, b)
+	flows, err := s.flowsAt(buf, b.extent)
 	if err != nil || b.places.size == 0 {
 		return flows, err
 	}

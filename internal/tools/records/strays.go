@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/leasemap/leasemap/internal/base/packed"
+	"github.com/leasemap/leasemap/wire"
 )
 
 // dropStrays removes the windows in which a TCP connection has only packets that one end knows nothing of,
@@ -11,29 +12,55 @@ import (
 //
 // Invariant: a window without a handshake makes a good flow only if nothing shows that an end has lost the
 // connection or is cut off from it, and a failed one only if that is the callee, neither end had closed it, and no pod is known to have changed.
+// After a FIN that was dropped, only dropped data fails it, since a close whose peer has gone is no call.
 func (c *capture) dropStrays() {
 	for key, conn := range c.connections {
 		if key.protocol != tcp {
 			continue
 		}
-		pods := conn.formerPods // The last that the kept windows named.
-		kept, closed := conn.windows[:0], false
+		kept, was := conn.windows[:0], conn.former
 		for _, a := range conn.windows {
-			closed = a.signs&sawClose != 0 || closed && !a.showsOpen()
-			switch ends, lost := a.lostBy(pods); {
-			case !lost:
-			case !closed && !a.changes(pods) && (conn.forward == conn.backward || ends[packed.Bit(conn.forward)]):
-				a.signs |= sawDenied // The same pod, as far as is known, has turned its caller down.
-			default:
-				continue
+			if was.follow(conn, &a) {
+				kept = append(kept, a)
 			}
-			kept, pods = append(kept, a), a.podsAfter(pods)
 		}
 		conn.windows = kept
 		if len(conn.windows) == 0 {
 			delete(c.connections, key)
 		}
 	}
+}
+
+// A standing is what a connection's earlier windows say of its later ones.
+type standing struct {
+	// pods are the last that the kept windows named.
+	pods [2]uint32
+	// closing says that an end has sent a FIN, and closed that this was not dropped.
+	closing, closed bool
+}
+
+// follow takes a connection's next window, and reports whether that is kept. It fails one that the callee has turned down.
+func (s *standing) follow(conn *connection, a *activity) bool {
+	if a.showsOpen() {
+		s.closing, s.closed = false, false
+	}
+	for _, sent := range a.sent {
+		s.closing = s.closing || sent&(sawClose|sawLostClose) != 0
+		s.closed = s.closed || sent&(sawClose|sawLostClose) == sawClose
+	}
+	ends, lost := a.lostBy(s.pods)
+	turnsDown := func(callee int) bool {
+		return ends[callee] && (conn.forward == conn.backward || callee == int(packed.Bit(conn.forward))) && (!s.closing || a.sent[1-callee]&sawLostData != 0)
+	}
+	switch {
+	case !lost:
+	case !s.closed && !a.changes(s.pods) && (turnsDown(0) || turnsDown(1)):
+		a.signs |= sawDenied // It is the same pod, as far as is known.
+	default:
+		return false
+	}
+	s.pods = [2]uint32{cmp.Or(a.pods[0], s.pods[0]), cmp.Or(a.pods[1], s.pods[1])}
+	return true
 }
 
 // lostBy reports whether a window shows that an end has lost the connection, and which.
@@ -47,29 +74,76 @@ func (a activity) lostBy(pods [2]uint32) (ends [2]bool, lost bool) {
 	return ends, ends[0] || ends[1] || a.changes(pods)
 }
 
-func (a activity) podsAfter(pods [2]uint32) [2]uint32 {
-	return [2]uint32{cmp.Or(a.pods[0], pods[0]), cmp.Or(a.pods[1], pods[1])}
-}
-
-// lastPods has the pods that a group of captures left at the ends of its connections.
-type lastPods map[connectionKey][2]uint32
+// standings say how a group of captures left its connections.
+type standings map[connectionKey]standing
 
 // passTo tells them to the next group, and returns those that it leaves. Joining the groups would pass the time between them for watched.
-func (last lastPods) passTo(group []shelved) lastPods {
-	next := lastPods{}
+func (last standings) passTo(group []shelved) standings {
+	views := map[connectionKey][]*connection{}
 	for _, s := range group {
 		for key, conn := range s.capture.connections {
-			conn.formerPods = last[key]
-			pods := cmp.Or(next[key], last[key])
-			for _, a := range conn.windows {
-				if _, lost := a.lostBy(pods); !lost || !a.changes(pods) {
-					pods = a.podsAfter(pods)
-				}
-			}
-			next[key] = pods
+			conn.former, views[key] = last[key], append(views[key], conn)
 		}
 	}
+	next := make(standings, len(views))
+	for key, all := range views {
+		var whole connection // One node may forward a FIN that another drops.
+		for _, conn := range all {
+			whole.merge(conn)
+		}
+		was := last[key]
+		for _, a := range whole.windows {
+			was.follow(&whole, &a)
+		}
+		next[key] = was
+	}
 	return next
+}
+
+// dependsOnFormer reports whether earlier captures change what becomes of any window.
+func (c *capture) dependsOnFormer() bool {
+	for _, conn := range c.connections {
+		told, untold := conn.former, standing{}
+		for i := 0; i < len(conn.windows) && told != untold; i++ {
+			a, b := conn.windows[i], conn.windows[i]
+			if told.follow(conn, &a) != untold.follow(conn, &b) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// A captureRow is a flow that a capture gives by itself. It is a stray if earlier captures show that it was no call.
+type captureRow struct {
+	wire.Flow
+	stray bool
+}
+
+// rows returns the capture's flows among its strays, so that its ID does not depend on its company.
+// If earlier captures also add or change a flow, the strays are left out.
+func (c *capture) rows(ties map[tie]bool, answeredBy int64) (rows []captureRow, flows []wire.Flow) {
+	var own []wire.Flow
+	if c.dependsOnFormer() {
+		alone := capture{connections: map[connectionKey]*connection{}}
+		alone.merge(c)
+		for _, conn := range alone.connections {
+			conn.former = standing{}
+		}
+		own = alone.flows(map[tie]bool{}, answeredBy)
+	}
+	flows = c.flows(ties, answeredBy)
+	rest := flows
+	for _, flow := range own {
+		stray := len(rest) == 0 || rest[0] != flow
+		if rows = append(rows, captureRow{flow, stray}); !stray {
+			rest = rest[1:]
+		}
+	}
+	if len(rest) > 0 {
+		rows = mapped(flows, func(flow wire.Flow) captureRow { return captureRow{Flow: flow} })
+	}
+	return rows, flows
 }
 
 // showsOpen reports whether a window has a handshake, or traffic from both ends.

@@ -2,6 +2,7 @@ package records
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"regexp"
 	"strings"
 	"testing"
@@ -129,6 +130,11 @@ func TestDroppedTrafficAndLoneResetsAreNoGoodCalls(t *testing.T) {
 		"while the callee pushes":    {[]string{back(45, "ACK"), dropped(from(45, "ACK"))}, ", 45 10.0.0.2!"},
 		"both ways":                  {[]string{dropped(back(45, "ACK")), dropped(from(45, "ACK"))}, ", 45 10.0.0.2!"},
 		"and then its FIN":           {[]string{dropped(from(45, "ACK")), dropped(from(55, "FIN", "ACK"))}, ", 45 10.0.0.2!"},
+		"with its FIN":               {[]string{dropped(from(45, "ACK")), dropped(from(45, "FIN", "ACK")), dropped(from(55, "ACK"))}, ", 45 10.0.0.2!, 55 10.0.0.2!"},
+		"in one segment with it":     {[]string{dropped(from(45, "FIN", "PSH", "ACK"))}, ", 45 10.0.0.2!"},
+		"whose FIN left its node":    {[]string{from(45, "FIN", "ACK"), dropped(from(45, "FIN", "ACK")), dropped(from(55, "ACK"))}, ", 55 10.0.0.2!"},
+		"a close to a gone pod":      {[]string{dropped(from(45, "FIN", "ACK")), dropped(from(55, "RST", "ACK"))}, ""},
+		"that had closed first":      {[]string{back(45, "FIN", "ACK"), dropped(from(45, "ACK")), dropped(from(45, "FIN", "ACK"))}, ""},
 		"and then its reset":         {[]string{dropped(from(45, "ACK")), dropped(from(55, "RST", "ACK"))}, ", 45 10.0.0.2!, 55 10.0.0.2!"},
 		"one of many":                {[]string{dropped(from(45, "ACK")), from(46, "ACK"), back(46, "ACK")}, ", 45 10.0.0.2"},
 		"a keepalive to a gone pod":  {[]string{dropped(back(45, "ACK"))}, ""},
@@ -148,7 +154,9 @@ func TestANextTenantIsKnownAcrossACutAtAWindowsEdge(t *testing.T) {
 	opened := hubbleEvent(1, client, server, call, "SYN") + hubbleEvent(1, server, client, reply, "SYN", "ACK") + hubbleEvent(2, client, server, call, "ACK")
 	later := hubbleEvent(41, side{"10.0.0.1:50001", client.pod}, heir, call, "SYN")
 	want, apart := readingTogether(t, opened, later)
-	if got, ids := readingTogether(t, opened, later+hubbleEvent(45, client, heir, call, "ACK")+hubbleEvent(45, heir, client, reply, "RST")); got != want || fmt.Sprint(ids) != fmt.Sprint(apart) {
+	later += hubbleEvent(45, client, heir, call, "ACK") + hubbleEvent(45, heir, client, reply, "RST")
+	apart[1] = mustLoad(t, later, Options{}).Files[0].ID
+	if got, ids := readingTogether(t, opened, later); got != want || fmt.Sprint(ids) != fmt.Sprint(apart) {
 		t.Errorf("got %s in %v, want %s in %v", got, ids, want, apart)
 	}
 }
@@ -158,6 +166,37 @@ func TestAFailingConnectionsPodsAreKnownAcrossACut(t *testing.T) {
 	failing := hubbleEvent(5, client, server, `"verdict":"DROPPED",`+call, "ACK")
 	got, _ := readingTogether(t, failing, hubbleEvent(45, client, heir, call, "ACK")+hubbleEvent(45, heir, client, reply, "RST"))
 	if got != "5 10.0.0.2 true" {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestAnOpenConnectionGivesTheSameFlowsWhereverItsCaptureIsCut(t *testing.T) {
+	for seed := range uint64(150) {
+		r, peer := rand.New(rand.NewPCG(seed, 0)), server
+		windows := []string{hubbleEvent(1, client, server, call, "SYN") + hubbleEvent(1, server, client, reply, "SYN", "ACK") + hubbleEvent(2, client, server, call, "ACK")}
+		for second := 15; second < 50; second += 10 {
+			if r.IntN(6) == 0 {
+				peer.pod = "mail-5f6b"
+			}
+			verdict := []string{"", `"verdict":"DROPPED",`}[r.IntN(2)]
+			events := hubbleEvent(second, client, peer, verdict+call, []string{"ACK", "FIN"}[r.IntN(2)])
+			if answer := r.IntN(5); answer < 3 {
+				events += hubbleEvent(second, peer, client, reply, []string{"ACK", "FIN", "RST"}[answer])
+			}
+			windows = append(windows, events)
+		}
+		want, _ := readingTogether(t, strings.Join(windows, ""))
+		if got, _ := readingTogether(t, windows...); got != want {
+			t.Fatalf("seed %d: got %s, want %s", seed, got, want)
+		}
+	}
+}
+
+func TestAFINThatAnotherNodeDroppedClosesNothingAcrossACut(t *testing.T) {
+	const dropped = `"verdict":"DROPPED",` + call
+	sent := hubbleEvent(1, client, server, call, "ACK") + hubbleEvent(15, client, server, call, "FIN", "ACK")
+	got, _ := readingTogether(t, sent, hubbleEvent(15, client, server, dropped, "FIN", "ACK"), hubbleEvent(45, client, server, dropped, "ACK"))
+	if got != "1 10.0.0.2 false; 45 10.0.0.2 true" {
 		t.Errorf("got %s", got)
 	}
 }

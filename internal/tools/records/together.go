@@ -12,13 +12,13 @@ import (
 // other's handshakes. Several nodes report one connection, and each sees only a part of how it went.
 func finishCaptures(all []shelved, opts *Options) (failures []error) {
 	slices.SortStableFunc(all, func(a, b shelved) int { return cmp.Compare(a.first, b.first) })
-	var pods lastPods
+	var left standings
 	for len(all) > 0 {
 		n, err := fetchGroup(all)
 		if err != nil {
 			return append(failures, err)
 		}
-		pods = pods.passTo(all[:n])
+		left = left.passTo(all[:n])
 		failures = append(failures, finishGroup(all[:n], opts))
 		clear(all[:n])
 		all = all[n:]
