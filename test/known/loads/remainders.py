@@ -102,6 +102,18 @@ def later_observer():
     return counts(final(T, T + 10)["edges"]) != {CALL: 1}
 
 
+def earlier_row_appended():
+    "a call stays the next tenant's if the earlier of two observers' rows comes after its import"
+    begin()
+    append("leases.csv", f"acquire,{ts(T + 6)},10.0.0.7,search-1,search")
+    write("log.csv", "exporter,time,src,dst", "fw2," + row(7, 40000))
+    if not CONTROL:
+        cli("import", "--more", "leases.csv", "log.csv")
+    append("log.csv", "fw1," + row(5, 40000))
+    cli("import", "leases.csv", "log.csv")
+    return counts(final(T, T + 10)["edges"]) != {CALL: 1}
+
+
 def one_precision():
     "a log is taken for rounded, since its only row falls on a whole second"
     begin()
