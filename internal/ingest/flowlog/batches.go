@@ -121,20 +121,12 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 		hearHeartbeat(src, r, b, s.Uptime)
 	} else {
 		wasBroken := r.broken()
-		if wasBroken { // Later batches may have overtaken this one.
-			reached = earliest(reached, s.reachedBefore(r, b))
-		}
-		if ordered {
-			reached = r.vacate(b, reached)
-		}
+		reached = s.placeInRun(r, b, reached)
 		if f = src.take(r, b, sum, s.Closed, s.doubtful(src, r, b, clock), s.Uptime); f.verdict == conflict {
 			return f
 		}
 		if ordered && f.isNew() {
-			r.touch(b.Seq, s.Uptime)
-		}
-		if ordered && r.broken() && !wasBroken {
-			r.Heard.AdvancedAt = s.Uptime
+			r.touch(b.Seq, wasBroken, s.Uptime)
 		}
 		hearBatch(src, r, b, f.isNew(), s.Uptime)
 		if r.broken() && (!wasBroken || ordered && f.isNew()) { // Each gap has its own wait, which bounds this one.
@@ -181,6 +173,17 @@ func (s *source) reachedBy(r *run, b *wire.Batch) hop.Time {
 		return s.reached()
 	}
 	return earliest(s.reached(), cmp.Or(r.Watch.Stated, r.Watch.Newest, r.Watch.Said, hop.Time(b.WatchingSince)))
+}
+
+// placeInRun returns how far a run had got before a batch that is about to be stored, given how far it has by now.
+func (s *state) placeInRun(r *run, b *wire.Batch, reached hop.Time) hop.Time {
+	if r.broken() { // Later batches may have overtaken this one.
+		reached = earliest(reached, s.reachedBefore(r, b))
+	}
+	if s.Version < version6 {
+		return reached
+	}
+	return r.vacate(b, reached)
 }
 
 // reachedBefore returns how far a run with missing seqs is known to have got before a batch, or 0.

@@ -268,10 +268,13 @@ func (r *run) store(b *wire.Batch, sum uint32, f fate, doubtful progress.Span, n
 	p.Sums[b.Seq%pageSeqs], p.Latest = sum, max(p.Latest, latest)
 }
 
-// touch records that the page of a stored seq has grown.
-func (r *run) touch(seq uint64, now time.Duration) {
+// touch records that the page of a stored seq has grown. If that has opened the run's first gap, its wait starts again.
+func (r *run) touch(seq uint64, wasBroken bool, now time.Duration) {
 	i, _ := r.findPage(seq)
 	r.Pages[i].StoredAt = now
+	if r.broken() && !wasBroken {
+		r.Heard.AdvancedAt = now
+	}
 }
 
 // pageShare returns how many pages each run may keep, given those of the runs with more than their least. What one

@@ -89,7 +89,7 @@ func encodePositions(positions []Position, start int) (data []byte) {
 	for _, p := range positions {
 		plain = plain && p == Position{Row: start}
 		data, start = binary.AppendUvarint(binary.AppendVarint(data, int64(p.Row-start)), uint64(p.FailedBy)), p.Row+1
-		data = binary.AppendUvarint(data, uint64(p.Back)<<1|uint64(packed.Bit(p.Stray)))
+		data = binary.AppendUvarint(data, uint64(p.Back)<<1|packed.Bit(p.Stray))
 	}
 	if plain {
 		return nil
