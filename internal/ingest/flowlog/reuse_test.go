@@ -42,7 +42,7 @@ func TestOtherFlowsUnderAFinalBatchsNameAreNeverAcknowledged(t *testing.T) {
 	}
 }
 
-func TestABatchWhoseChecksumVersion5DroppedIsARepeatOnlyInAnImport(t *testing.T) {
+func TestABatchWhoseChecksumVersion5DroppedIsNoRepeat(t *testing.T) {
 	c := &incident{T: t, state: newState(0, 1), clock: 1000, version5: true}
 	c.view.Settings, c.view.Final = c.Settings, at(50)
 	imported := func(seq uint64) wire.Header { return wire.Header{Source: "import-x", Run: api.ImportRun, Seq: seq} }
@@ -58,7 +58,8 @@ func TestABatchWhoseChecksumVersion5DroppedIsARepeatOnlyInAnImport(t *testing.T)
 	c.send(batch("a", 1), conflict, 4)
 	c.send(namesake(1), conflict, 4)
 	c.send(batch("a", 100), duplicate, 5)
-	c.send(imported(1), duplicate, 5)
+	c.send(imported(1), conflict, 4)
+	c.send(imported(100), duplicate, 5)
 }
 
 func TestRunsShareTheRoomForChecksumsThatOthersLeave(t *testing.T) {

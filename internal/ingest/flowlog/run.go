@@ -20,7 +20,7 @@ type run struct {
 	Stored, Late stretches
 	// Pages has the checksums of the batches whose windows may not be final, and of as many others as there is room
 	// for, by rising First. The batches of the pages that releases up to 0.5.0 dropped had no flow after Forgotten,
-	// which only an import keeps beyond the upgrade.
+	// which the upgrade clears.
 	Pages     []page
 	Forgotten hop.Time
 	// LastSeq is the seq of the batch that said "last", if any.

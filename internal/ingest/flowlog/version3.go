@@ -32,14 +32,11 @@ func (s *state) meet(kind byte) {
 	}
 }
 
-// doubtUncompared ends the trust in repeats of the batches whose checksums earlier versions dropped, since their flows
-// may be others. An import's names follow from its file, so those keep it.
+// doubtUncompared ends the trust in repeats of the batches whose checksums earlier versions dropped, since their flows may be others.
 func (s *state) doubtUncompared() {
 	for _, src := range s.Sources {
 		for i := range src.Runs {
-			if r := &src.Runs[i]; !src.imports(r) {
-				r.Forgotten = 0
-			}
+			src.Runs[i].Forgotten = 0
 		}
 	}
 }

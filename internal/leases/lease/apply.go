@@ -128,6 +128,7 @@ func (t *Table) admit(b *Batch, named *namings) (store, *api.Error) {
 		case route:
 			c := t.routeCopy(b, e)
 			_, repeat = t.routes.verdicts[c]
+			repeat = repeat || t.isMoot(b, e)
 			_, mayBeOld = t.routes.firstVerdict[c.Event]
 		case unready, ready:
 		}
@@ -297,6 +298,9 @@ func (t *Table) derive(first int) {
 // addRoute adds a route event, unless it is a repeat, and returns its verdict. It notes in
 // changed from when its port must be resolved again.
 func (t *Table) addRoute(b *Batch, e *Event, from hop.Time, changed map[port]hop.Time, out *Outcome) hop.Time {
+	if _, known := t.routes.firstVerdict[t.routeCopy(b, e).Event]; !known && e.Time < t.expired && !t.FirstClaims {
+		return e.Time // It was admitted as moot.
+	}
 	if !t.Replaying {
 		t.sources.intern(b.Source)
 	}

@@ -83,7 +83,7 @@ func (p *planner) checkSkippedWitnesses(ctx context.Context) (err error) {
 	return err
 }
 
-func (p *planner) finalBefore() int64 { return max(0, p.earlier.FinalBefore.Unix()) * 1e9 }
+func (im *importer) finalBefore() int64 { return max(0, im.earlier.FinalBefore.Unix()) * 1e9 }
 
 // eachPair visits a hash of each two flows in a row that have two source ports, or else two times. No other observer has
 // the first kind by chance, and the next file of a log that is in order of time has neither.

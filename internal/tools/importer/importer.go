@@ -295,12 +295,15 @@ func (im *importer) sendFlows(ctx context.Context) error {
 	var sources []source
 	for _, p := range im.pieces {
 		if im.sent(p.began.Strays); p.counted {
-			im.result.Flows[client.Duplicate] += p.Flows - p.began.Strays
+			im.result.Flows[client.Duplicate] += p.Flows - p.began.Strays - p.Uncounted
+			if p.Uncounted > 0 {
+				im.result.Flows[client.Late], im.result.ClosedBefore = im.result.Flows[client.Late]+p.Uncounted, im.earlier.FinalBefore
+			}
 		} else {
 			due, sources = append(due, p), append(sources, sourcesOf(p)...)
 		}
 	}
-	im.sent(im.tooOld + im.result.Expired + im.result.Skipped + im.result.Flows[client.Duplicate])
+	im.sent(im.tooOld + im.result.Expired + im.result.Skipped + im.result.Flows[client.Duplicate] + im.result.Flows[client.Late])
 	if err := im.state(ctx, sources, false); err != nil {
 		return err
 	}
@@ -341,6 +344,10 @@ func (im *importer) sendEvery(ctx context.Context, p *piece, s source, first, st
 
 // record counts a batch's fate. It returns an error unless that is its last word.
 func (im *importer) record(p *piece, o client.Outcome, flows []wire.Flow) error {
+	if p.begun && api.CodeOf(o.Err) == api.CodeConflict && !slices.ContainsFunc(flows, func(f wire.Flow) bool { return f.Time >= im.finalBefore() }) {
+		// Releases up to 0.5.0 dropped the checksums of final batches. This one's name follows from its flows.
+		o = client.Outcome{Fate: client.Duplicate}
+	}
 	if o.Err != nil && api.CodeOf(o.Err) != api.CodeExpired {
 		return o.Err
 	}

@@ -58,6 +58,9 @@ func (p *planner) recognizeStream(ctx context.Context, file, stream *records.Fil
 	}
 	claims, err := p.claimsByOrigin(ctx, rest, stream)
 	if err == nil {
+		claims, err = p.withoutRepeated(ctx, stream, claims)
+	}
+	if err == nil {
 		rest, err = p.widen(ctx, rest, stream, claims)
 	}
 	if err == nil {
@@ -159,6 +162,25 @@ func claimant(claims []claim) func(*wire.Flow, records.Position) int {
 func (p *planner) countClaimed(ctx context.Context, flows *records.File, claims []claim) (map[int]int, error) {
 	counts, claimOn := map[int]int{}, claimant(claims)
 	return counts, p.set.EachRow(ctx, flows, func(flow *wire.Flow, _ wire.Scope, at records.Position) { counts[claimOn(flow, at)]++ })
+}
+
+// withoutRepeated leaves out the claims whose rows all lie in a longer one that has each row of its range. Release 0.5.0 could import a log twice.
+func (p *planner) withoutRepeated(ctx context.Context, stream *records.File, claims []claim) ([]claim, error) {
+	if len(claims) < 2 {
+		return claims, nil
+	}
+	long := slices.MaxFunc(claims, func(a, b claim) int { return cmp.Compare(a.Flows, b.Flows) })
+	inLong := func(c claim) bool {
+		return c.Flows < long.Flows && long.Origin.Start <= c.Origin.Start && c.Origin.End <= long.Origin.End && !c.First.Before(long.First) && !c.Last.After(long.Last)
+	}
+	if !slices.ContainsFunc(claims, inLong) {
+		return claims, nil
+	}
+	counts, err := p.countClaimed(ctx, stream, []claim{long})
+	if err != nil || counts[0] != long.Flows {
+		return claims, err
+	}
+	return slices.DeleteFunc(claims, inLong), nil
 }
 
 // widen returns the whole stream in place of rest if one claim has all the flows before rest too, since the longer import counts.

@@ -33,6 +33,8 @@ type piece struct {
 	watched span
 	// known says that the cluster has accepted the import before, and counted that all its flows are in.
 	known, counted bool
+	// begun says that some release may have sent its batches.
+	begun bool
 	// began is the origin with which the import was first begun, or now is.
 	began api.ImportOrigin
 	// handled says that a command which had these rows has finished.
@@ -50,6 +52,8 @@ type planner struct {
 	lengths  map[int]bool
 	// named has the pieces' names.
 	named map[string]bool
+	// sending has the names of the imports whose sources the cluster has.
+	sending map[string]bool
 	// captured has the times that the command's captures show, joined where they share a window.
 	captured []span
 	// skipped has what SkipCovered leaves out.
@@ -92,7 +96,10 @@ func (im *importer) plan(ctx context.Context) error {
 func (im *importer) newPlanner() *planner {
 	legacy, lengths := legacyImports(&im.earlier)
 	p := &planner{importer: im, imports: slices.Concat(im.earlier.Imports, legacy), byDigest: map[string]*api.Import{}, lengths: lengths, named: map[string]bool{}}
-	p.unlike = map[fileAndImport]bool{}
+	p.unlike, p.sending = map[fileAndImport]bool{}, map[string]bool{}
+	for _, s := range im.earlier.Sources {
+		p.sending[importOf(s.Name)] = true
+	}
 	for n := range p.imports {
 		if i := &p.imports[n]; i.Feed == im.Feed {
 			p.byDigest[i.Digest], p.lengths[i.Flows] = i, true
@@ -146,11 +153,13 @@ func (p *planner) add(c *piece) {
 	} else if earlier != nil {
 		expiring := c.First.UnixNano() < p.expiredBefore() // The cluster would refuse batches that it has counted.
 		c.known, c.counted = true, earlier.State == api.ImportDone && (earlier.Uncounted == 0 || expiring)
-		c.began = earlier.Origin
+		if c.began = earlier.Origin; earlier.State == api.ImportDone && !c.counted && !p.sending[c.Name] {
+			c.counted, c.Uncounted = true, earlier.Uncounted // A restored cluster would take all its batches for new, and so late.
+		}
 	} else {
 		c.noteAmendments()
 	}
-	if p.named[c.Name] {
+	if c.begun = p.byDigest[c.Digest] != nil; p.named[c.Name] {
 		return
 	}
 	p.named[c.Name], p.pieces = true, append(p.pieces, c)

@@ -32,7 +32,7 @@ class Log:
             kill=r.random() < 0.3,
             rsync=r.random() < 0.3,
         )
-        s.rows, s.log, s.n, s.held = [], [], 0, []
+        s.rows, s.log, s.n, s.held, s.late, s.sound_from = [], [], 0, [], 0, 15
 
     def step(s, day):
         r, o = s.r, s.o
@@ -73,7 +73,11 @@ class Log:
             p.kill()
             p.communicate()
         x = imp(*args, quiet=True)
-        if x.returncode or "LATE" in x.stdout or "SKIPPED" in x.stdout:
+        late = sum(int(l.split()[1].replace(",", "")) for l in x.stdout.splitlines() if l.startswith("LATE"))
+        if day < UP:  # What the earlier release counted twice or made late stays so.
+            s.late = max(s.late, late)
+            s.sound_from = UP if x.returncode or late else s.sound_from
+        elif x.returncode or late > s.late or "SKIPPED" in x.stdout:
             s.log.append(
                 (day, x.returncode, " | ".join(l[:260] for l in x.stdout.splitlines() if l.startswith(("leasemap:", "Imported", "LATE", "REFUSED", "SKIP"))))
             )
@@ -111,10 +115,12 @@ def test():
     for k in routes:
         imp("--more", k + ".csv")
     a = final(T + 15 * D, T + DAYS * D - 50)
-    got, bad = counts(a["edges"]), 0
+    bad = 0
     print(codes(a), counts(a["late"]))
     for l in logs:
-        write("x.csv", HEAD, *(r for r in l.rows if secs(r) >= T + 15 * D))
+        since = T + max(15, l.sound_from) * D
+        got = counts(edges(since, T + DAYS * D - 50)["edges"])
+        write("x.csv", HEAD, *(r for r in l.rows if secs(r) >= since))
         want = counts(json.loads(subprocess.run([NEW, "recompute", "--json", "leases.csv", "x.csv"], cwd=TMP, capture_output=True, text=True).stdout)["edges"])
         k = (f"s{l.seed}", "checkout")
         if l.log or got.get(k) != want[k]:
