@@ -32,6 +32,8 @@ type parcel struct {
 	// unreadSince is when the file first failed to be read, and givenUp says that this run tries no more.
 	unreadSince time.Time
 	givenUp     bool
+	// unread says that the last attempt failed so.
+	unread bool
 
 	number  uint64    // Its place among all parcels of the outbox.
 	outcome Outcome   // Of all attempts so far.
@@ -59,7 +61,16 @@ func (p *parcel) hopeless() bool {
 }
 
 // loss is what the cluster lacks if it never stores p.
-func (p *parcel) loss() loss { return loss{uint64(p.flows) + p.lost, p.earliest, p.blind} }
+func (p *parcel) loss() loss {
+	l := loss{flows: uint64(p.flows) + p.lost, since: p.earliest, blind: p.blind}
+	if !p.hopeless() {
+		l.first = p.first
+	}
+	return l
+}
+
+// inLine reports whether later runs must wait for p. One that the cluster refused may never go.
+func (p *parcel) inLine() bool { return !p.refused || p.unread }
 
 func (p *parcel) report(batch []byte, kept bool) Report {
 	return Report{p.source, p.run, p.seq, p.flows, p.outcome, kept, batch}
@@ -106,16 +117,16 @@ func (b *backlog) mustHold(p *parcel) bool {
 	return b.complete == 0 && busy && run != p.run
 }
 
-// runInLine returns the run whose parcels a source is sending, if any. Refused ones don't count.
+// runInLine returns the run whose parcels a source is sending, if any.
 func (b *backlog) runInLine(source string) (run string, busy bool) {
-	for _, p := range b.flying {
-		if p.source == source && !p.refused {
-			return p.run, true
+	for _, parcels := range [][]*parcel{b.flying, b.kept} {
+		if i := slices.IndexFunc(parcels, func(p *parcel) bool { return p.source == source && p.inLine() }); i >= 0 {
+			return parcels[i].run, true
 		}
 	}
 	if q := b.waiting[source]; q != nil {
 		for p := range q.All {
-			if !p.refused {
+			if p.inLine() {
 				return p.run, true
 			}
 		}
@@ -214,7 +225,15 @@ func (b *backlog) progress(sending *parcel) int64 {
 	if b.complete == 0 {
 		return 0
 	}
+	return max(1, min(b.complete, b.earliestBut(sending)))
+}
+
+// earliestBut returns the time at which the parcels other than one hold progress.
+func (b *backlog) earliestBut(sending *parcel) int64 {
 	earliest := int64(math.MaxInt64)
+	for _, p := range b.held {
+		earliest = min(earliest, p.earliest)
+	}
 	for _, q := range b.waiting {
 		earliest = min(earliest, q.Earliest())
 	}
@@ -228,7 +247,7 @@ func (b *backlog) progress(sending *parcel) int64 {
 			earliest = min(earliest, p.earliest)
 		}
 	}
-	return max(1, min(b.complete, earliest))
+	return earliest
 }
 
 // unanswered reports whether the cluster has yet to store or refuse a parcel, among
@@ -243,16 +262,6 @@ func (b *backlog) unanswered(upTo uint64, matches func(*parcel) bool) bool {
 		}
 	}
 	return slices.ContainsFunc(b.flying, open) || slices.ContainsFunc(b.held, open)
-}
-
-// refusedFlows counts the flows in parcels that the cluster has refused, and those that they report lost.
-func (b *backlog) refusedFlows() (flows uint64) {
-	for _, p := range b.all() {
-		if p.refused {
-			flows += p.loss().flows
-		}
-	}
-	return flows
 }
 
 // all returns the parcels in the order that they were added.

@@ -47,7 +47,9 @@ func (o *outbox) progressLocked(sending *parcel) int64 {
 	progress := o.lost.hold(o.progress(sending))
 	if sending != nil && sending.run != o.run.name {
 		// Progress also says how long a run watched, and this batch's run has stopped.
-		progress = min(progress, max(1, sending.vouched))
+		if progress = min(progress, 1); sending.vouched != 0 {
+			progress = max(1, o.lost.hold(min(sending.vouched, cmp.Or(o.complete, sending.vouched), o.earliestBut(sending))))
+		}
 	}
 	o.stated = max(o.stated, progress)
 	return progress
@@ -167,11 +169,11 @@ func (o *outbox) settle(p *parcel, batch []byte, progress int64) {
 		}
 	case refused:
 		p.refused, p.retryAt, o.voiceOf(p.source).spoke = true, time.Now().Add(retryRefused), false
-		if errors.Is(p.outcome.Err, errUnread) {
+		if p.unread = errors.Is(p.outcome.Err, errUnread); p.unread {
 			p.unreadSince, p.retryAt = cmp.Or(p.unreadSince, time.Now()), time.Now().Add(retryUnread)
 			p.givenUp = time.Since(p.unreadSince) >= unreadFor
 		} else if p.hopeless() {
-			o.lost.add(loss{p.lost, p.earliest, p.blind}) // Another request must report those.
+			o.lost.add(loss{flows: p.lost, since: p.earliest, blind: p.blind}) // Another request must report those.
 			p.retryAt, p.lost = time.Time{}, 0
 		}
 	}
@@ -212,7 +214,9 @@ func (o *outbox) tick() {
 // beat sends a request without flows.
 func (o *outbox) beat(ctx context.Context, v *voice, sender *Sender, h wire.Header, taken loss) error {
 	h.Clock = time.Now().UnixNano()
+	since := h.WatchingSince
 	taken.report(&h)
+	o.run.dateLoss(&h, taken.first)
 	var outcome Outcome
 	e := errandFor(new(wire.Encoder).Append(nil, h, nil))
 	e.again = o.persist
@@ -221,7 +225,7 @@ func (o *outbox) beat(ctx context.Context, v *voice, sender *Sender, h wire.Head
 	defer o.mu.Unlock()
 	if outcome.Err == nil {
 		v.heard = max(v.heard, h.CompleteBefore)
-		o.run.acknowledged(v.name, h.WatchingSince, h.CompleteBefore)
+		o.run.acknowledged(v.name, since, h.CompleteBefore)
 	} else {
 		o.lost.add(taken)
 	}
@@ -242,14 +246,17 @@ func (o *outbox) end(ctx context.Context) error {
 		if o.busy() || slices.ContainsFunc(o.voices, func(v *voice) bool { return v.beating }) {
 			return false
 		}
+		all := losses{waiting: o.lost.waiting}
 		for _, p := range o.kept {
+			all.add(p.loss())
 			o.giveUp(p) // If it stays in the spool, a later run can still deliver it.
 		}
 		empty, o.givenUp = o.givenUp, nil
-		lost := o.lost.waiting.flows + o.refusedFlows()
+		lost := all.waiting.flows
 		for _, v := range o.voices {
 			h := o.run.header(v.name)
-			h.CompleteBefore, h.Last, h.Lost, h.Blind = o.progress(nil), true, lost, cmp.Or(h.Blind, o.lost.waiting.blind)
+			h.CompleteBefore, h.Last, h.Lost, h.Blind = o.progress(nil), true, lost, cmp.Or(h.Blind, all.waiting.blind)
+			o.run.dateLoss(&h, all.waiting.first)
 			headers = append(headers, h)
 			senders, lost = append(senders, o.senderLocked(v.name)), 0
 		}
@@ -268,6 +275,13 @@ func (o *outbox) end(ctx context.Context) error {
 		h.Clock = time.Now().UnixNano()
 		sender.Send(ctx, new(wire.Encoder).Append(nil, h, nil)) // If it is refused, that name is taken and so not missing.
 		sender.Close()
+	}
+	if h := headers[0]; (h.Lost > 0 || h.Blind != "") && o.run.isLive() {
+		// A "last" marks nothing after the run's own times, and one that was stuck has missed flows until now.
+		h.Last, headers[0].Lost = false, 0
+		if err := o.beat(ctx, o.voices[0], senders[0], h, loss{}); err != nil {
+			return err
+		}
 	}
 	for i, v := range o.voices {
 		err = errors.Join(err, o.beat(ctx, v, senders[i], headers[i], loss{}))

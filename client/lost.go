@@ -14,7 +14,12 @@ type loss struct {
 	// since is the earliest that they can be, or 0 if that is not known.
 	since int64
 	blind string
+	// first, unless 0, is the time of a flow of a batch that was given up. Later batches may be stored, so only a heartbeat can date it.
+	first int64
 }
+
+// earlier returns the lesser of two times, of which 0 is none.
+func earlier(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 func (l loss) any() bool { return l.flows > 0 || l.blind != "" }
 
@@ -33,7 +38,7 @@ func (l *losses) add(more loss) {
 	case !l.waiting.any():
 		l.waiting = more
 	case more.any():
-		l.waiting = loss{l.waiting.flows + more.flows, min(l.waiting.since, more.since), cmp.Or(more.blind, l.waiting.blind)}
+		l.waiting = loss{l.waiting.flows + more.flows, min(l.waiting.since, more.since), cmp.Or(more.blind, l.waiting.blind), earlier(l.waiting.first, more.first)}
 	}
 }
 

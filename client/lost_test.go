@@ -1,6 +1,9 @@
 package client
 
 import (
+	"errors"
+	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -91,4 +94,98 @@ func TestALossInAnEarlierRunsSpoolHoldsOnlyItsOwnTime(t *testing.T) {
 	next := newRig(t, cluster, cfg)
 	next.Advance(at(100))
 	eventually(t, "progress reaches the loss", func() bool { return next.source().Progress == at(20).UnixNano() })
+}
+
+// reportOfLoss returns the first request that the cluster has taken with a loss.
+func reportOfLoss(t *testing.T, cluster *ingesttest.Cluster) (report attempt) {
+	eventually(t, "a loss is reported", func() bool {
+		return slices.ContainsFunc(cluster.State().Taken, func(a attempt) bool { report = a; return a.Lost > 0 })
+	})
+	return report
+}
+
+// A loss in a "last" is marked only up to the run's own times, and any other up to its clock.
+func TestOnlyAReplayReportsALossInItsLast(t *testing.T) {
+	for _, live := range []bool{false, true} {
+		cluster, f := ingesttest.Start(t), flow(0)
+		r := newRig(t, cluster, ProbeConfig{BatchDelay: time.Hour})
+		if f.Time = time.Now(); !live {
+			f.Time = f.Time.Add(-time.Hour)
+		}
+		check(t, errors.Join(r.Add(t.Context(), f), r.Flush(t.Context())))
+		r.Lost(500)
+		check(t, r.Close(t.Context()))
+		if got := reportOfLoss(t, cluster); got.Last == live || r.source().Lost != 500 || !r.source().Ended {
+			t.Errorf("live %v: got %+v and %+v", live, got, r.source())
+		}
+	}
+}
+
+func TestTheLossOfKeptBatchesIsReportedFromTheirTime(t *testing.T) {
+	for _, drop := range []bool{false, true} {
+		cluster, dir := ingesttest.Start(t), t.TempDir()
+		cluster.Inject(inTurn(fault{}, fault{Refuse: api.CodeFutureTime}))
+		r := newRig(t, cluster, ProbeConfig{SpoolDir: dir, BatchDelay: time.Hour})
+		for n := range 4 {
+			if n == 3 && drop {
+				r.DropKept()
+			}
+			check(t, r.Add(t.Context(), flow(n)))
+			_ = r.Flush(t.Context())
+		}
+		if drop {
+			r.outbox.tick()
+		} else if err := r.Close(t.Context()); !errors.Is(err, ErrKept) {
+			t.Fatal(err)
+		}
+		if got := reportOfLoss(t, cluster); got.Seq != 0 || got.WatchingSince != at(1).UnixNano() {
+			t.Errorf("drop %v: got %+v", drop, got)
+		}
+	}
+}
+
+func TestASpoolStatesItsRunsProgressBeforeTheNextHasAny(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	cluster.Inject(down)
+	cfg := ProbeConfig{SpoolDir: t.TempDir(), BatchFlows: 10, BatchDelay: time.Hour, InFlight: 1}
+	r := newRig(t, cluster, cfg)
+	for next := 0; next < 40; next += 10 {
+		r.add(next, next+10)
+	}
+	check(t, r.Stop())
+	cluster.Inject(nil)
+	next := newRig(t, cluster, cfg)
+	if check(t, next.Flush(t.Context())); next.source().Progress != at(20).UnixNano() {
+		t.Errorf("got %+v", next.source())
+	}
+	wantExactly(t, cluster, 40)
+}
+
+func TestNoRunOvertakesASpoolThatIsBrieflyUnreadable(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	cluster.Inject(down)
+	cfg := ProbeConfig{SpoolDir: t.TempDir(), BatchDelay: time.Hour}
+	r := newRig(t, cluster, cfg)
+	check(t, errors.Join(r.Add(t.Context(), flow(0)), r.Stop()))
+	cluster.Inject(inTurn(fault{Refuse: api.CodeFutureTime}))
+	next := newRig(t, cluster, cfg)
+	retry := func() {
+		o := next.outbox
+		o.mu.Lock()
+		o.retryKept(time.Now().Add(time.Hour))
+		o.dispatchLocked()
+		o.mu.Unlock()
+		check(t, o.await(t.Context(), func() bool { return !o.busy() }))
+	}
+	_ = next.Flush(t.Context())
+	check(t, os.Rename(cfg.SpoolDir, cfg.SpoolDir+"-away"))
+	retry()
+	check(t, next.Add(t.Context(), flow(1)))
+	next.cut()
+	if retry(); len(cluster.State().Flows) > 0 {
+		t.Error("the new run's flow came first")
+	}
+	check(t, os.Rename(cfg.SpoolDir+"-away", cfg.SpoolDir))
+	retry()
+	wantExactly(t, cluster, 2)
 }

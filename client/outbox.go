@@ -188,6 +188,10 @@ func (o *outbox) addLost(flows uint64) {
 func (o *outbox) takeLost() loss {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if o.lost.waiting.first != 0 {
+		o.mustBeat = true
+		return loss{}
+	}
 	return o.takeLostLocked()
 }
 

@@ -20,13 +20,16 @@ type run struct {
 	delivered map[string]int64
 	// blind is why the probe is missing calls now.
 	blind string
+	// started is by the clock, and caughtUp says that an acknowledged request has spoken of the present.
+	started  time.Time
+	caughtUp bool
 }
 
 func newRun(watchingSince time.Time) *run {
 	if watchingSince.IsZero() {
 		watchingSince = time.Now()
 	}
-	return &run{name: rand.Text()[:16], watchingSince: max(1, watchingSince.UnixNano()), delivered: map[string]int64{}}
+	return &run{name: rand.Text()[:16], started: time.Now(), watchingSince: max(1, watchingSince.UnixNano()), delivered: map[string]int64{}}
 }
 
 // beganBy takes the times of the run's first flows. If they are all from before it began it is a replay, which
@@ -44,8 +47,29 @@ func (r *run) beganBy(t, newest int64) {
 func (r *run) acknowledged(source string, since, upTo int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.caughtUp = r.caughtUp || time.Since(time.Unix(0, upTo)) < liveWithin
 	if since <= r.sinceLocked(source) { // Or else it was made before beganBy.
 		r.delivered[source] = max(r.delivered[source], upTo)
+	}
+}
+
+// liveWithin is how far behind the clock a run may be that is no replay. It is the cluster's default slack.
+const liveWithin = 100 * time.Second
+
+// isLive reports whether the run watches the present, so that it may have missed flows until now.
+func (r *run) isLive() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.caughtUp || r.started.Sub(time.Unix(0, r.watchingSince)) < liveWithin
+}
+
+// dateLoss has a heartbeat's watching_since say from when its flows were lost, where no stated progress
+// does. The cluster takes it so only if it is not the run's start.
+func (r *run) dateLoss(h *wire.Header, first int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if h.Lost > 0 && (first != 0 || h.CompleteBefore == 0) {
+		h.WatchingSince = max(earlier(h.WatchingSince, first), r.watchingSince+1)
 	}
 }
 

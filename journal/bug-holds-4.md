@@ -20,3 +20,5 @@
 - For flows, the source ends, and such a run holds its own windows for `silence`. Letting no `last` end it made the source's state depend on the order of its requests.
 
 That costs such a lease run 3 s as it starts. If a probe whose clock is slow is killed, starts again and sends `last`, finality waits until `silence` after the kill. The tests are in `successor_test.go` of `internal/leases/control` and of `internal/ingest/flowlog`, and `TestASourceStandsTheSameInEveryOrderOfItsRequests` there.
+
+`zones/senders.py slow-and-restarted` in `test/known` shows that wait, and is expected to fail.

@@ -12,7 +12,9 @@
 
 **Cost.** Up to about 2.5 MB in each log's state and snapshot, and three pages for each run in place of one. A sound repeat from beyond that room gets 409, which the Go client reports as lost flows.
 
-**After an upgrade.** Checksums that an earlier release dropped can't come back. At first all those names were judged as before, so other flows under them still got 200. Now the first entry of the new version ends that, and they get 409. Only an import's names are still trusted, since they follow from its file, which could otherwise not be imported again. The test is `TestABatchWhoseChecksumVersion5DroppedIsARepeatOnlyInAnImport`.
+**After an upgrade.** Checksums that an earlier release dropped can't come back. At first all those names were judged as before, so other flows under them still got 200. Now the first entry of the new version ends that, and they get 409. The test is `TestABatchWhoseChecksumVersion5DroppedIsNoRepeat`.
+
+**Imports** were first excepted, so that their files could be imported again. But only the command knows that its names follow from its flows. So the cluster refuses those too, and the command takes that refusal for a repeat if the import was begun before and the batch's windows are all final. 0.5.0's command fails there, and a batch that was late is then counted among those that were there already. The test is `TestAnImportIsFinishedThoughItsFinalBatchesCannotBeCompared` in `internal/tools/importer`, which fails without the fix.
 
 **Test.** `TestOtherFlowsUnderAFinalBatchsNameAreNeverAcknowledged` in `internal/ingest/flowlog`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** After a FIN that was dropped, the caller's dropped data still fails a window. A dropped FIN or reset alone does not, since its peer may have gone. One function follows a connection's windows, within a capture and from one to the next.
 
-**Cost.** None measured. A FIN is still unknown to a command that lacks its capture, or after a whole capture with no event of its connection.
+**Cost.** None measured. A FIN is still unknown to a command that lacks its capture.
 
 **Test.** `TestDroppedTrafficAndLoneResetsAreNoGoodCalls` and `TestAnOpenConnectionGivesTheSameFlowsWhereverItsCaptureIsCut` in `internal/tools/records`, which fail without the fix.

@@ -11,3 +11,5 @@
 **Cost.** About 100 bytes for each import, a hash of each row, and two more passes over such a log. A log whose first import had expired under 0.5.0 has no origins, and needs `--skip-covered` or a rotation.
 
 **Test.** `TestAGrowingLogCountsOnceThroughInterruptionsExpiryAndRestores` in `internal/tools/importer`.
+
+`loads/files.py start-expired-before-upgrade` in `test/known` shows that refusal, and is expected to fail.

@@ -10,6 +10,6 @@
 
 **A first attempt** read such captures as one. A tester found, as reels-1 and reels-2, that it took ten times the memory, that the time between them then passed for watched, and that a node which one lacked lost its notice.
 
-**Cost.** About 100 bytes for each connection of a group. It caused [reels-4](bug-reels-4.md). A connection that is idle through a whole capture is not followed, and nor is one across two commands.
+**Cost.** About 100 bytes for each connection of a group. It caused [reels-4](bug-reels-4.md). A connection is not followed across two commands. For one that is idle through a capture, see [wharfs-7](bug-wharfs-7.md).
 
 **Test.** `TestANextTenantIsKnownAcrossACutAtAWindowsEdge` in `internal/tools/records`, which fails without the fix.

@@ -11,3 +11,5 @@
 **Cost.** One question for each address with such a term, on upgraded clusters only. A token that can't read checks nothing, and neither is a range checked whose first address has a lease of its own.
 
 **Test.** `TestARenewalThatAnEarlierReleasesEndWouldCutOffStopsItsImport` in `test/e2e`.
+
+`zones/old-imports.py renewed-range` in `test/known` shows the range that is not checked, and is expected to fail.

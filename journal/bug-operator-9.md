@@ -11,3 +11,5 @@
 **Cost.** The import is finished as it began, with a flow for each exporter's row, since its stored batches can't change. A file of several networks is not found so.
 
 **Test.** `TestALogIsKnownAsAnEarlierReleaseReadIt` in `internal/tools/importer`, whose digests are from the released programs.
+
+`zones/old-imports.py two-exporters` in `test/known` shows the double count, and is expected to fail.

@@ -13,3 +13,5 @@ Finish imports before upgrading, or retire the sources that `leasemap sources` l
 **Test.** Its script in `test/known`, which is expected to fail.
 
 **Since 0.5.0** [imports have feeds](import-feeds.md). That decision says what became of this bug, and Go tests have replaced its script.
+
+What is left is the refusal, once some flows are in, since nothing says which. `zones/old-imports.py slow-handshake` in `test/known` shows it, and is expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** `Add` may wait 10 s, once. The kernel does not let a process go while one of its threads waits for a frozen disk. A probe that starts on such a disk still waits for it.
 
 **Test.** `TestAProbeSendsAndStopsWhileItsDiskHangs` in `client`.
+
+`zones/senders.py hung-spool` in `test/known` shows the wait at the start, with a named pipe for the file that hangs, and is expected to fail.

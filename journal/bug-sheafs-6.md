@@ -12,4 +12,6 @@
 
 **Test.** `TestAnOriginTakesThePlaceOfAShorterImportThatItsFileBeginsWith` in `internal/tools/importer`.
 
-**Left.** While the first short import has expired and the second has not, the second's origin comes first, and the log is refused. That was one day of the tester's run.
+**A remainder.** While the first short import had expired and the second had not, the second's origin came first, and the log was refused. Now an origin whose rows all lie in the longest one's is passed over, if that has each row of its range. That costs one more pass. The test is `TestALogThatWasImportedRepeatedlyIsKnownWhileItsImportsExpire` in `internal/tools/importer`, which fails without the fix.
+
+`loads/days.py` in `test/known` could not have passed, since it also blamed this release for what 0.5.0 had counted twice. It now judges such a log from the upgrade on.

@@ -17,3 +17,5 @@ Left: joined captures are held as a whole if one has no flows alone, or its file
 **Test.** `TestAnImportIsFinishedWithAnotherNodesCapture`.
 
 **Since 0.5.0** [imports have feeds](import-feeds.md). This rerun is now refused, and names the hold. The README lists that among the known issues.
+
+`loads/files.py second-node` in `test/known` shows it, and is expected to fail.

@@ -15,3 +15,5 @@
 **Since 0.5.1.** A tester showed that a firewall which rejects gave no warning at all. The majority then sees exactly what it sees of a killed node: no word, and refused connections. In one history a new probe is being turned away there, and in the other there is none. So answers, also about final windows, now warn while any node has been silent for over 15 s and under `outage-pause`, unless it was drained. No window is held, since that would cost 5 minutes of finality at each crash. The test is `TestAnswersWarnWhileANodeThatMayBeBehindAFirewallIsSilent` in `internal/ingest/flowlog`.
 
 After `outage-pause` there is still no warning of a probe that nobody has announced, as there is none of one that reaches no node at all.
+
+That is all that is left, and history-3's script shows it.

@@ -13,3 +13,5 @@
 **Test.** `TestALogMayGrowAtItsPathFromOneSecondByEqualRows` and `TestALogsSuccessorAtItsPathDoesNotPassForGrown` in `internal/tools/importer`.
 
 **Left.** A log that is truncated in place within its only second, and written again with the same rows and more, has the bytes and the inode of one that was appended to. No rule can tell those two histories apart.
+
+**Refusing it was weighed.** The command could ask for `--skip-covered` whenever a log of one second has grown. But a quiet log with no source ports has one row after each rotation, so a job that imports it every minute would be stopped daily. The loss takes an import, a truncation and an equal row, all within one second of the log's clock.

@@ -11,3 +11,5 @@
 **Cost.** Without observation points, one error that is seen twice still fails two unanswered calls to one host that began within 50 ms. Two refused calls give the very same events.
 
 **Test.** `TestAnICMPErrorFailsTheUnansweredCallBeforeIt` and `TestAnICMPErrorThatNamesNoPointFailsOneCallHoweverOftenItIsSeen` in `internal/tools/records`.
+
+Its script in `test/known` is expected to fail. Failing only the later call would draw a refused call as good whenever both were refused.

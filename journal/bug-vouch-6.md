@@ -15,6 +15,8 @@ That file is still refused, and so is one whose address is contested as history 
 
 **Cost.** One question for each address with an old event, only after a refusal. It takes a token that can read.
 
-**What stays.** An old route that was removed, or that no row of the command replaces, still refuses the file, and so does an old row that only holds by a renewal.
-
 **Test.** `TestRowsFromBeforeAllHistoryAreLeftOutIfTheyWouldChangeNothing` and `TestARouteThatWasReplacedBeforeAllHistoryIsLeftOut` in `internal/tools/importer`.
+
+**A remainder.** An old route that was removed, or that a row of another command had replaced, still refused its file, since no question shows a port's routes. The cluster now takes those two as it takes a repeat, if the port has no claim and nothing older that they could end. Entries of 0.5.0 are refused as they were. The test is `TestAnExpiredRouteIsTakenOnlyIfItWouldChangeNothing` in `internal/leases/lease`, which fails without the fix.
+
+An old route without its removal is still refused, and must be: the cluster has forgotten both, so it may as well be one that holds and was never imported.

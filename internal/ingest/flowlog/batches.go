@@ -169,10 +169,14 @@ func (s *state) lagsForGood(src *source, b *wire.Batch, clock hop.Time) bool {
 
 // reachedBy returns the time up to which a run had reported before a request. No other run's progress speaks for it.
 func (s *source) reachedBy(r *run, b *wire.Batch) hop.Time {
-	if len(s.Runs) == 1 {
-		return s.reached()
+	reached := s.reached()
+	if since := hop.Time(b.WatchingSince); b.Seq == 0 && r.Watch.Said != 0 && since != r.Watch.Said {
+		reached = earliest(reached, since) // Batches may have overtaken a heartbeat, and this is where its sender had got.
 	}
-	return earliest(s.reached(), cmp.Or(r.Watch.Stated, r.Watch.Newest, r.Watch.Said, hop.Time(b.WatchingSince)))
+	if len(s.Runs) == 1 {
+		return reached
+	}
+	return earliest(reached, cmp.Or(r.Watch.Stated, r.Watch.Newest, r.Watch.Said, hop.Time(b.WatchingSince)))
 }
 
 // placeInRun returns how far a run had got before a batch that is about to be stored, given how far it has by now.

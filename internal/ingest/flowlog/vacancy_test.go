@@ -67,3 +67,14 @@ func TestALossUnderAGivenUpSeqReachesBackToTheBatchBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAHeartbeatsLossReachesBackToWhereItsSenderHadGot(t *testing.T) {
+	for since, want := range map[int]string{920: "flows_lost a 920-1010", 100: "flows_lost a 990-1010"} {
+		c := newIncident(t, 0)
+		c.play(request{run: "x", seq: 1, since: 100, flows: []int{920}}, request{run: "x", seq: 2, since: since, flows: []int{990}})
+		overtaken := request{run: "x", since: since}.header()
+		overtaken.Lost = 500
+		c.send(overtaken, saved)
+		c.wantNotices(want)
+	}
+}

@@ -81,6 +81,7 @@ const (
 	sawLostSegment       // A segment with no SYN was dropped.
 	sawLostClose         // It was a FIN.
 	sawLostData          // It was more than a FIN or a reset.
+	sawTwoPods           // An end's address changed pods.
 )
 
 // A connectionKey is a flow with no time, from the lesser end to the greater.
@@ -118,11 +119,27 @@ type connection struct {
 type activity struct {
 	first, lastSYN, firstTraffic int64
 	signs                        signs
-	// sent has the signs of the lesser and the greater end's own packets, and pods a hash of each one's name.
+	// sent has the signs of the lesser and the greater end's own packets, and pods says whose each was.
 	// Folding mixes up the ends, so they are read before it.
 	sent [2]signs
-	pods [2]uint32
+	pods [2]namedPod
 }
+
+// A namedPod is a hash of a pod's name, below a rank. Of a window's, the greatest is the connection's own: that
+// of its last SYN, or else of its first event. It is 0 if there is none.
+type namedPod uint64
+
+func (p *packet) namedPod(end int) namedPod {
+	rank := p.Time % reportEvery / 8
+	if p.signs&sawSYN == 0 {
+		rank = -1 - rank
+	}
+	return namedPod(packed.Bit(p.pods[end] != 0)*uint64(1<<31+rank)<<32 | uint64(p.pods[end]))
+}
+
+func (n namedPod) hash() uint32 { return uint32(n) }
+
+func (n namedPod) differsFrom(hash uint32) bool { return n != 0 && hash != 0 && n.hash() != hash }
 
 // turnedDown reports whether all of a window's datagrams or requests were.
 func (a activity) turnedDown() bool {
@@ -138,7 +155,7 @@ func (a activity) opens() bool {
 func (c *connection) add(p *packet, sender int) {
 	forward, known := p.reply == (sender == 1), p.evidence != noEvidence
 	seen := [1]activity{{first: p.Time, firstTraffic: math.MaxInt64, signs: p.signs}}
-	seen[0].sent[sender], seen[0].pods[sender], seen[0].pods[1-sender] = p.signs, p.pods[0], p.pods[1]
+	seen[0].sent[sender], seen[0].pods[sender], seen[0].pods[1-sender] = p.signs, p.namedPod(0), p.namedPod(1)
 	if p.signs&sawLostSegment != 0 {
 		seen[0].sent[sender] &= sawLostSegment | sawLostClose | sawLostData
 	}
@@ -189,6 +206,9 @@ func (c *connection) merge(other *connection) {
 		a.first, a.lastSYN, a.signs = min(a.first, seen.first), max(a.lastSYN, seen.lastSYN), a.signs|seen.signs
 		a.firstTraffic = min(a.firstTraffic, seen.firstTraffic)
 		for end := range a.sent {
+			if a.pods[end].differsFrom(seen.pods[end].hash()) {
+				a.signs |= sawTwoPods
+			}
 			a.sent[end], a.pods[end] = a.sent[end]|seen.sent[end], max(a.pods[end], seen.pods[end])
 		}
 	}

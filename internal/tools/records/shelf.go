@@ -38,7 +38,7 @@ type (
 		First, LastSYN, FirstTraffic int64
 		Signs                        signs
 		Sent                         [2]signs
-		Pods                         [2]uint32
+		Pods                         [2]namedPod
 	}
 	shelvedSocket struct {
 		Flow       wire.Flow

@@ -54,12 +54,15 @@ func (s *standing) follow(conn *connection, a *activity) bool {
 	}
 	switch {
 	case !lost:
-	case !s.closed && !a.changes(s.pods) && (turnsDown(0) || turnsDown(1)):
+	case !s.closed && !a.changes(s.pods) && a.signs&sawTwoPods == 0 && (turnsDown(0) || turnsDown(1)):
 		a.signs |= sawDenied // It is the same pod, as far as is known.
 	default:
+		if a.signs&sawTwoPods != 0 {
+			s.pods = cmp.Or(s.pods, [2]uint32{a.pods[0].hash(), a.pods[1].hash()})
+		}
 		return false
 	}
-	s.pods = [2]uint32{cmp.Or(a.pods[0], s.pods[0]), cmp.Or(a.pods[1], s.pods[1])}
+	s.pods = [2]uint32{cmp.Or(a.pods[0].hash(), s.pods[0]), cmp.Or(a.pods[1].hash(), s.pods[1])}
 	return true
 }
 
@@ -74,30 +77,41 @@ func (a activity) lostBy(pods [2]uint32) (ends [2]bool, lost bool) {
 	return ends, ends[0] || ends[1] || a.changes(pods)
 }
 
-// standings say how a group of captures left its connections.
-type standings map[connectionKey]standing
+// keptStandings take about 100 MB, and up to twice as many are kept. A connection is forgotten once so many others have come since.
+const keptStandings = 1 << 20
 
-// passTo tells them to the next group, and returns those that it leaves. Joining the groups would pass the time between them for watched.
-func (last standings) passTo(group []shelved) standings {
+// standings say how the captures so far have left their connections.
+type standings struct{ recent, older map[connectionKey]standing }
+
+// passTo tells them to the next group, and learns from it. Joining the groups would pass the time between them for watched.
+func (all *standings) passTo(group []shelved) {
 	views := map[connectionKey][]*connection{}
 	for _, s := range group {
 		for key, conn := range s.capture.connections {
-			conn.former, views[key] = last[key], append(views[key], conn)
+			if key.protocol != tcp {
+				continue
+			}
+			was, recent := all.recent[key]
+			if !recent {
+				was = all.older[key]
+			}
+			conn.former, views[key] = was, append(views[key], conn)
 		}
 	}
-	next := make(standings, len(views))
-	for key, all := range views {
+	if all.recent == nil || len(all.recent) >= keptStandings {
+		all.recent, all.older = map[connectionKey]standing{}, all.recent
+	}
+	for key, conns := range views {
 		var whole connection // One node may forward a FIN that another drops.
-		for _, conn := range all {
+		for _, conn := range conns {
 			whole.merge(conn)
 		}
-		was := last[key]
+		was := whole.former
 		for _, a := range whole.windows {
 			was.follow(&whole, &a)
 		}
-		next[key] = was
+		all.recent[key] = was
 	}
-	return next
 }
 
 // dependsOnFormer reports whether earlier captures change what becomes of any window.
@@ -152,15 +166,14 @@ func (a activity) showsOpen() bool {
 }
 
 func (a activity) changes(pods [2]uint32) bool {
-	differs := func(end int) bool { return pods[end] != 0 && a.pods[end] != 0 && pods[end] != a.pods[end] }
-	return differs(0) || differs(1)
+	return a.pods[0].differsFrom(pods[0]) || a.pods[1].differsFrom(pods[1])
 }
 
 // shown returns the windows from the first that has more than resets. Until then nothing shows that their peer is still at its address.
 // A call's refusal may be seen on the other side of a NAT, so this comes after folding.
 func (c *connection) shown() []activity {
 	rest := c.windows
-	for len(rest) > 0 && rest[0].signs&^(sawDelivery|sawProxy|sawLostSegment|sawDenied) == sawRefusal {
+	for len(rest) > 0 && rest[0].signs&^(sawDelivery|sawProxy|sawLostSegment|sawDenied|sawTwoPods) == sawRefusal {
 		rest = rest[1:]
 	}
 	return rest

@@ -200,3 +200,30 @@ func TestAFINThatAnotherNodeDroppedClosesNothingAcrossACut(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+func TestANextTenantIsKnownAfterACaptureInWhichTheConnectionIsIdle(t *testing.T) {
+	heir, other := side{server.address, "mail-5f6b"}, side{"10.0.0.1:50001", client.pod}
+	got, _ := readingTogether(t, hubbleEvent(1, client, server, call, "ACK"), hubbleEvent(21, other, server, call, "ACK"),
+		hubbleEvent(45, client, heir, call, "ACK")+hubbleEvent(45, heir, client, reply, "RST"))
+	if got != "1 10.0.0.2 false; 21 10.0.0.2 false" {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestANextTenantIsKnownThoughItCameWithinAWindow(t *testing.T) {
+	const dropped = `"verdict":"DROPPED",` + call
+	for n := range 16 {
+		heir := side{server.address, fmt.Sprint("mail-", n)}
+		cutOff := []string{hubbleEvent(16, client, heir, dropped, "ACK"), hubbleEvent(25, client, heir, dropped, "ACK")}
+		for _, flag := range []string{"SYN", "ACK"} {
+			talk := []string{hubbleEvent(11, client, server, call, flag), hubbleEvent(12, client, server, call, "ACK"), hubbleEvent(12, server, client, reply, "ACK")}
+			if got := describe(t, append(talk, cutOff...)); got != "11 10.0.0.2" {
+				t.Errorf("%s after a %s: got %q", heir.pod, flag, got)
+			}
+		}
+		anew := []string{hubbleEvent(11, client, server, call, "ACK"), hubbleEvent(15, client, heir, call, "SYN")}
+		if got := describe(t, append(anew, cutOff...)); got != "11 10.0.0.2, 25 10.0.0.2!" {
+			t.Errorf("%s with its own handshake: got %q", heir.pod, got)
+		}
+	}
+}

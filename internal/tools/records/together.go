@@ -18,7 +18,7 @@ func finishCaptures(all []shelved, opts *Options) (failures []error) {
 		if err != nil {
 			return append(failures, err)
 		}
-		left = left.passTo(all[:n])
+		left.passTo(all[:n])
 		failures = append(failures, finishGroup(all[:n], opts))
 		clear(all[:n])
 		all = all[n:]
