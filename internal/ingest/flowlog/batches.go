@@ -247,6 +247,9 @@ func (s *state) noteMissed(src *source, b *wire.Batch, reached, clock hop.Time) 
 	if b.Clock < HeldUpClock && !b.Last { // A source that ends watched nothing later.
 		since.To = max(last, min(clock, clock.Add(time.Duration(b.Clock-zeroOffset)))) + 1
 	}
+	if b.Clock == HeldUpClock && !b.Last && s.Version >= version6 {
+		since.To = max(last, clock) + 1
+	}
 	if b.Lost > 0 {
 		lost := since
 		if b.Seq != 0 && b.Flows == 0 && src.Stated == 0 && reached > 1 && s.Version >= version6 {

@@ -78,3 +78,12 @@ func TestAHeartbeatsLossReachesBackToWhereItsSenderHadGot(t *testing.T) {
 		c.wantNotices(want)
 	}
 }
+
+func TestALossThatANodeHeldUpIsMarkedUntilItCame(t *testing.T) {
+	c := newIncident(t, 0)
+	c.play(request{run: "x", since: 900, states: 950})
+	held := request{run: "x", since: 900, states: 950}.header()
+	held.Lost, held.Clock = 500, HeldUpClock
+	c.send(held, saved)
+	c.wantNotices("flows_lost a 950-1010")
+}
