@@ -8,6 +8,6 @@
 
 **Fix.** A connection is remembered until a million others have come since.
 
-**Cost.** Up to about 200 MB for a command with that many, by arithmetic.
+**Cost.** 100 captures of 10,000 connections took 361 MiB, where they had taken 101. At most twice as many are kept, and one group more.
 
 **Test.** `TestANextTenantIsKnownAfterACaptureInWhichTheConnectionIsIdle` in `internal/tools/records`, which fails without the fix.

@@ -77,7 +77,7 @@ func (a activity) lostBy(pods [2]uint32) (ends [2]bool, lost bool) {
 	return ends, ends[0] || ends[1] || a.changes(pods)
 }
 
-// keptStandings take about 100 MB, and up to twice as many are kept. A connection is forgotten once so many others have come since.
+// keptStandings take about 250 MB, and up to twice as many are kept. A connection is forgotten once so many others have come since.
 const keptStandings = 1 << 20
 
 // standings say how the captures so far have left their connections.
