@@ -10,7 +10,7 @@ Each file has what its fix leaves. The flaky tests overtaken-query, nflog-1, nod
 
 ## Taken up under their own ids
 
-The README has those that are still open: upgrade-4 (as twins-14), moves-5, backup-11, core-7, groups-1 (as keepers-2), tally-4, old-9 with history-6 and k-69, k-1, k-9 and k-73 (as pods-21), k-24, k-41, k-43, k-79 and k-88.
+The README has those that are still open: upgrade-4 (as twins-14), moves-5, backup-11, core-7, groups-1 (as keepers-2), tally-4 (as history-3), old-9 with history-6 and k-69, k-1, k-9 and k-73 (as pods-21), k-24, k-15, k-39, reruns-4, k-43, k-79 and k-88.
 [The review of changed tests](changed-tests.md) is the place for k-52, k-56 to k-66, k-96 and k-97. It found old-11 still open, and put back the scripts of history-3, backup-13 and old-1. The three checks that k-96 had loosened are back. A caller with no recent flows may keep its ratio only if none of its calls got through.
 
 ## No bug
@@ -41,7 +41,7 @@ The README has those that are still open: upgrade-4 (as twins-14), moves-5, back
 | Kind | Ids |
 |---|---|
 | Wrong owner | backup-5 (a sender with no `cluster_id` is never asked to list), strays-4 (a pod between two lists), kube-7 (another cluster's route), kube-2 (an orphan's name), k-25 (a default range between tenants) |
-| Wrong counts | packets-1 (an unprobed caller's failures are only witnessed), packets-7 and packets-14 (false failed datagrams), probe-15 and wires-6 (calls by loopback), k-26 (unprobed NAT), k-27 (one-sided connections), k-94 (UDP between ports of one class), k-15 (one lost event of Hubble's), views-1 (a node port counts twice), k-39 (replies in a log with no source ports), reruns-4 (an old import's hold is inferred) |
+| Wrong counts | packets-1 (an unprobed caller's failures are only witnessed), packets-7 and packets-14 (false failed datagrams), probe-15 and wires-6 (calls by loopback), k-26 (unprobed NAT), k-27 (one-sided connections), k-94 (UDP between ports of one class), views-1 (a node port counts twice) |
 | Wrong verdicts | k-11 (a late witness), k-12 (a front with no role), k-13 (a shared proxy's refusals), k-16 and k-44 (the label `likely`), k-45 (the blast radius stops early), k-84 (an ingress that routes by path), k-86 and k-87 (regions), k-92 (the order in a cascade), views-5 (over 64 ended outages), answers-12 (new shards), old-13 (a reused network), k-10 (needless notices) |
 | Suspected loss or crash | moves-1 (a roster that trails a whole move), k-4 (memory with no bound), k-8 (`final_before` once went back) |
 | Hangs and delays | views-9, storage-4, record2-5, record2-8, old-7, keepers-5, agents-10, packets-10, probe-20, k-5, k-6, k-7, k-48, k-49, k-53, k-54, k-55, k-89, k-98 |
