@@ -221,3 +221,15 @@ func TestServiceThatMayBeBehindANodeWithNoProbeSaysSoBesideItsCallers(t *testing
 		})
 	}
 }
+
+// The Kubernetes source leases a node as a front, under any --service-prefix.
+func TestEdgeThatEndsAtAKubernetesNodeWithNoProbeSaysSo(t *testing.T) {
+	f := newFleet(t)
+	node := netip.MustParseAddr("192.168.0.3")
+	f.lan.Join(node.String()).Serve("192.168.0.3:30080")
+	rig.Check(t, f.send(api.Event{Kind: api.Acquire, Address: node, Workload: "c", Service: "east/node:c", Role: api.RoleFront}))
+	f.call(f.cart, "192.168.0.3:30080", "east/node:c", 2)
+	if answer := f.wantMap(); !slices.ContainsFunc(answer.Warnings, func(w api.Warning) bool { return w.Code == api.WarnCalleeUnprobed }) {
+		t.Errorf("got the warnings %+v", answer.Warnings)
+	}
+}

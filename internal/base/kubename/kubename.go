@@ -25,5 +25,5 @@ func Service(name string) string { return name + ".svc" }
 // Node returns the service of a node's addresses.
 func Node(name string) string { return "node:" + name }
 
-// IsNode reports whether a service is a node's.
-func IsNode(service string) bool { return strings.HasPrefix(service, Node("")) }
+// IsNode reports whether a service is a node's, under any prefix.
+func IsNode(service string) bool { return strings.Contains(service, Node("")) }

@@ -7,12 +7,12 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// HeldBy yields the IPs that the chosen services hold at a time from Horizon on, other than as a front. It may repeat one, and reads all events in memory.
+// HeldBy yields the IPs that the chosen services hold at a time from Horizon on, in any role. It may repeat one, and reads all events in memory.
 func (t *Table) HeldBy(chosen func(hop.ServiceID) bool, at hop.Time) iter.Seq2[address.Address, hop.ServiceID] {
-	return t.heldIn(func(e *event) bool { return chosen(e.party.Service()) && e.isOwnIP() }, at)
+	return t.heldIn(func(e *event) bool { return chosen(e.party.Service()) && !e.addr.IsRange() }, at)
 }
 
-// HeldSince is HeldBy for one service, but yields the time from which it has held each IP.
+// HeldSince is HeldBy for one service, but leaves out its fronts, and yields the time from which it has held each IP.
 func (t *Table) HeldSince(service hop.ServiceID, at hop.Time) iter.Seq2[address.Address, hop.Time] {
 	return func(yield func(address.Address, hop.Time) bool) {
 		var since hop.Time
