@@ -48,7 +48,8 @@ func TestQueryToLoopbackIsFromTheMachinesMainAddressAndCanFail(t *testing.T) {
 	machine.Set("ipv4/conf/all/route_localnet", "1")
 	machine.Nft(`table ip proxy {
 		chain output { type nat hook output priority -100; ip daddr 127.0.0.8 dnat to 10.1.0.8; ip daddr 127.0.0.9 dnat to 10.1.0.9;
-			ip daddr 127.0.0.6 udp dport 53 dnat to 10.1.0.6:5353; ip daddr 127.0.0.7 udp dport 53 dnat to 10.1.0.7:5353; }
+			ip daddr 127.0.0.6 udp dport 53 dnat to 10.1.0.6:5353; ip daddr 127.0.0.7 udp dport 53 dnat to 10.1.0.7:5353;
+			udp dport 30053 dnat to 10.1.0.8:53; udp dport 30054 dnat to 10.1.0.9:53; }
 		chain postrouting { type nat hook postrouting priority 100; ct status dnat masquerade fully-random; }
 	}`)
 	s := watch(t, machine, DefaultBuffer)
@@ -59,6 +60,9 @@ func TestQueryToLoopbackIsFromTheMachinesMainAddressAndCanFail(t *testing.T) {
 	s.want(map[string]int{
 		"10.0.0.1 -> 10.1.0.8:53": 1, "10.0.0.1 -> 10.1.0.9:53 failed": 1, "10.0.0.1 -> 10.1.0.6:5353": 1, "10.0.0.1 -> 10.1.0.7:5353 failed": 1,
 	})
+	machine.Query("127.0.0.1:30053")
+	machine.Query("127.0.0.1:30054")
+	s.want(map[string]int{"10.0.0.1 -> 10.1.0.8:53": 1, "10.0.0.1 -> 10.1.0.9:53 failed": 1})
 }
 
 func TestQueryThatNATSendsToLoopbackCanFail(t *testing.T) {

@@ -140,6 +140,7 @@ func (r *rules) addIP(v ipVersion, spare bool) error {
 	// NAT may send a query to another port, so it is then known by its sender.
 	datagrams.add(isQuery(), asked.shut)
 	datagrams.add(isQuery(), goTo(sampledDatagram.Name))
+	passing.add(isQuery(), v.loopbackSource(), asked.shut) // It may have been sent to another port.
 	passing.add(isQuery(), logAs(passed), accept())
 	passing.add(protocolIs(protoUDP), asked.isShut, hasQueryHeader(), v.loopbackSource(), logAs(passedQuery), accept())
 	passing.add(protocolIs(protoUDP), asked.isShut, hasQueryHeader(), logAs(passed), accept())
