@@ -8,6 +8,6 @@
 
 **Fix.** Direct ones are noted too, in room of their own, so that they push out no translated one.
 
-**Cost.** A conntrack lookup for each later sample of a direct stream, and up to 12,500 more entries. With more than that in the table, direct datagrams go unnoted and the bug can show again.
+**Cost.** A conntrack lookup for each later sample of a direct stream, and up to 12,500 more entries. With more than that in the table, direct datagrams go unnoted. A datagram that is then not seen passing counts as lost, and not as failed, if conntrack shows that its socket also sends straight to its backend.
 
-**Test.** `TestSocketMayCallAPodBothDirectlyAndByItsService` in `agent/internal/probe`.
+**Test.** `TestSocketMayCallAPodBothDirectlyAndByItsService` and `TestDirectDatagramThatFindsNoRoomFailsNoCallToItsService` in `agent/internal/probe`.

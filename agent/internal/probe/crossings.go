@@ -21,9 +21,9 @@ type crossings struct {
 	// byEnds has them by their real ends, and bySender the latest time for ends with no destination.
 	byEnds   map[ends]crossing
 	bySender map[ends]int64
-	// unnoted is the time of the latest that found no room.
-	unnoted int64
-	pruned  time.Time
+	// unnoted is the time of the latest that found no room, and unnotedUnchanged of the latest that NAT did not change.
+	unnoted, unnotedUnchanged int64
+	pruned                    time.Time
 	// outOfStep has the sockets that had a datagram copied only after NAT, and led the dialled
 	// ends of the exchanges whose last sample got through NAT.
 	outOfStep, led memory[ends]
@@ -57,6 +57,8 @@ func (cs *crossings) note(p *packet) {
 func (cs *crossings) noteUnchanged(p *packet) {
 	if _, known := cs.byEnds[p.ends]; known || len(cs.byEnds) < maxUnchanged {
 		cs.note(p)
+	} else {
+		cs.unnotedUnchanged = p.at.UnixNano()
 	}
 }
 
@@ -132,6 +134,8 @@ func (ds *datagrams) settlePassing(d *datagram) (sure bool) {
 	case d.foreseen.IsValid():
 		d.passed, d.callee = true, d.foreseen
 		return true
+	case ds.mayFollowAnUnnotedOne(d):
+		return false
 	case !ds.crossings.mayHaveShut(&d.call, d.shutSince):
 		return true
 	}
@@ -156,4 +160,17 @@ func (ds *datagrams) hasLostItsEntry(d *datagram) bool {
 	}
 	_, found := ds.lookup(d.dialledEnds())
 	return !found
+}
+
+// mayFollowAnUnnotedOne reports whether d's socket also sends straight to its backend, while such datagrams find no room.
+func (ds *datagrams) mayFollowAnUnnotedOne(d *datagram) bool {
+	if ds.crossings.unnotedUnchanged <= max(d.shutSince, 0) {
+		return false
+	}
+	e, found := ds.lookup(d.dialledEnds())
+	if !found || e.original != d.dialledEnds() || e.reply.src == d.dialled {
+		return false
+	}
+	_, found = ds.lookup(ends{d.protocol, d.opener, e.reply.src})
+	return found
 }

@@ -2,6 +2,7 @@ package probe
 
 import (
 	"fmt"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -85,5 +86,32 @@ func TestMasqueradedStreamOutOfStepHidesNoFailureOfItsSocket(t *testing.T) {
 	ds.expire(start.Add(time.Minute))
 	if got := outcomes(&found, client); got != strings.Repeat("10.0.0.9:80 false, 10.0.0.5:80 true, ", 4)+"0 lost" {
 		t.Error("got", got)
+	}
+}
+
+func TestDirectDatagramThatFindsNoRoomFailsNoCallToItsService(t *testing.T) {
+	client, service, backend := socket("10.0.0.7:40000"), socket("10.96.0.1"), socket("10.0.0.8")
+	for direct, want := range map[bool]string{true: "10.0.0.8:80 false, 1 lost", false: "10.96.0.1:80 true, 0 lost"} {
+		var found findings
+		ds := newDatagrams(&found, func(e ends) (entry, bool) {
+			return entry{e, ends{protoUDP, backend, e.src}, true}, direct || e != ends{protoUDP, client, backend}
+		}, DefaultSweep)
+		at := time.Now().Add(time.Hour)
+		send := func(from netip.AddrPort) {
+			p := packet{at: at, after: at, ends: ends{protoUDP, from, backend}}
+			ds.arrive(&p)
+			ds.pass(&p)
+		}
+		for i := range maxUnchanged {
+			send(netip.AddrPortFrom(socket("10.0.0.6").Addr(), uint16(ephemeralPorts+i)))
+		}
+		if direct {
+			send(client)
+		}
+		ds.arrive(&packet{at: at, after: at, fingerprint: 1, ends: ends{protoUDP, client, service}})
+		ds.expire(at.Add(time.Minute))
+		if got := outcomes(&found, client); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
 	}
 }
