@@ -125,7 +125,7 @@ func (p *Probe) open() error {
 	if err := p.audit.publisher.resume(p.ForwardsFile); err != nil {
 		p.Log.Warn("can't read where the last run's ports led", "reason", err)
 	}
-	p.reporter = reporter{fleet: p.Fleet, lookup: p.tracker.lookUp, audit: p.audit, witnesses: witnesses{sweep: p.Sweep, progress: p.Since}}
+	p.reporter = reporter{fleet: p.Fleet, lookup: p.tracker.lookUp, audit: p.audit, witnesses: witnesses{sweep: p.Sweep, since: p.Since, progress: p.Since}}
 	p.setMachine(m)
 	return nil
 }

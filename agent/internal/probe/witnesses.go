@@ -31,8 +31,8 @@ type windowWitness struct {
 // If it forgets one, that is only sent again.
 type witnesses struct {
 	sweep time.Duration
-	// progress is the time before which no record may be dated.
-	progress time.Time
+	// since is when this run began, and progress the time before which no record may be dated.
+	since, progress time.Time
 
 	sent memory[windowWitness]
 	// pairs has the addresses of each window's flows and translated witnesses, and those of its undirected flows. The cluster
@@ -71,7 +71,8 @@ func (ws *witnesses) appendTranslated(dst []api.Flow, c *call, from netip.Addr, 
 	w.adjacent = true
 	ws.translations[w] = max(ws.translations[w], until.UnixNano())
 	own := hop.Time(c.nanos).Window()
-	if before := (own.Start() - 1).UTC(); c.time().Sub(before) < skew && !before.Before(ws.progress) {
+	// In a window that this run has not watched whole, other probes' witnesses may be of calls that it missed.
+	if before := (own.Start() - 1).UTC(); c.time().Sub(before) < skew && !before.Before(ws.progress) && !ws.since.After((own - 1).Start().UTC()) {
 		dst = ws.append(dst, w, before)
 	}
 	for next := own + 1; next <= min(ws.window, hop.At(until).Window()); next++ {

@@ -233,3 +233,28 @@ func TestConnectionThatAMachineJoinedMidwayKeepsItsCaller(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartedProbeTranslatesNothingIntoTheWindowThatItMissed(t *testing.T) {
+	start := time.Unix(1.8e9, 0)
+	for watched, want := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
+		ws := witnesses{sweep: DefaultSweep, since: start.Add(-watched), progress: start.Add(-watched)}
+		c := call{callee: socket("10.2.0.1"), nanos: start.UnixNano() + 1e8}
+		sent := ws.appendTranslated(nil, &c, socket("10.0.0.1").Addr(), c.callee, 0)
+		if slices.ContainsFunc(sent, func(f api.Flow) bool { return f.Time.Before(start) }) != want {
+			t.Errorf("after %v of watching, got %+v", watched, sent)
+		}
+	}
+}
+
+func TestPortThatLeadsToAnotherMachinesPortIsNoticed(t *testing.T) {
+	for _, dialled := range []string{"10.0.0.2:80", "10.0.0.3:80"} {
+		for _, backend := range []string{"10.0.0.3:80", "10.3.0.2:80"} {
+			s := newSeat("10.0.0.2/32", "", "")
+			c := call{opener: socket("10.0.0.1"), dialled: socket(dialled), callee: socket("10.0.0.3:80"), exit: socket("10.0.0.2"), protocol: protoTCP, uncounted: true, nanos: 1.8e18}
+			s.appendFollowed(nil, &followedCall{c, socket(backend)})
+			if reason := s.hidden.reason; (reason != "") != (dialled == "10.0.0.2:80" && backend == "10.3.0.2:80") || api.CheckBlind(reason) != nil {
+				t.Errorf("from %s to %s, it says %q", dialled, backend, reason)
+			}
+		}
+	}
+}
