@@ -8,7 +8,7 @@
 
 **Fix.** It asks within a second, or at the node's next reading if it has just asked. An address that is no machine's own frees a pod's call at once, and is checked afterwards. The script's calls took 1.1, 2.4 and 2.9 s. Asking nothing would misdraw the first calls to every new NodePort, since a probe can't tell a machine's address from a pod's.
 
-The first call to a machine's own process still waits for that machine's progress. Only it knows that the port is not forwarded. Three such calls took 6.8 to 10 s; `go run ./test/known agents-10` shows it.
+The first call to a machine's own process still waits for that machine's progress. Only it knows that the port is not forwarded. Three such calls took 6.8 to 10 s.
 
 **Failed attempt.** The callee's probe stated the mark of each caller's first call to a socket that it does not forward, and both probes queried at once. Nine calls took 2.4 to 4.5 s. It was not kept. A server with new callers would store its description every second, its port number would count as published in the whole fleet, and its marks would crowd out those of forwarded calls, which then lose their backends. A caller whose probe had restarted would still wait, as the callee can't know of that.
 
@@ -17,3 +17,4 @@ The first call to a machine's own process still waits for that machine's progres
 **Test.** `TestFirstCallToAPodWaitsForOnePromptQuery` in `agent/internal/probe`.
 
 **Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.
+It stays in a large fleet, as the scene `first-call-in-a-large-fleet` of `test/known/lanes/limits.py` shows.

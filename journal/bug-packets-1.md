@@ -12,6 +12,6 @@
 
 **Test.** `TestResetFromBeyondAnotherRouterHidesNoFailure` in `agent/internal/probe`.
 
-**Still open.** `test/known/packets/packets-1-bridge-resets.py` shows the bridging firewall. Its reset has the callee's addresses, so the router has no fact that tells the two apart. Only the callee's probe knows that it saw nothing, and probes do not compare outsiders' calls. A notice for each reset would mark every refusal behind a gateway. No fix was tried.
+**Still open.** The scene `reset-on-the-way` of `test/known/lanes/limits.py` shows such a firewall, whose caller is now a failed possible one. Its reset has the callee's addresses, so the router has no fact that tells the two apart. Only the callee's probe knows that it saw nothing, and probes do not compare outsiders' calls. A notice for each reset would mark every refusal behind a gateway. No fix was tried.
 
 **Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.

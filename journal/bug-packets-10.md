@@ -11,3 +11,5 @@
 **Cost.** If a machine's probe was killed, the calls that it refuses show up to a minute late, as its good ones do.
 
 **Test.** `TestCallThatAQuietMachineRefusedWaitsForItsProbe` in `agent/internal/probe`.
+
+**Still open.** That delay, which the scene `killed-callee` of `test/known/lanes/limits.py` shows. A probe that is only paused may yet say that the port was forwarded.

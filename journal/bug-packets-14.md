@@ -11,3 +11,5 @@
 **Cost.** A datagram that the firewall drops in silence shows 2 s later, and progress waits as long. One that is held for over 3 s is failed.
 
 **Test.** `TestDatagramThatIsQueuedHasThreeSecondsToPass` and `TestDroppedStreamFailsInEachSweepThatIsShort` in `agent/internal/probe`. `TestDatagramThatFindsTheSecondGateShut` now waits out the longer time, and expects the same.
+
+**Still open.** After 3 s a held datagram and a dropped one have given the probe the same packets, and no wait is long enough for every queue. The scene `held-datagram` of `test/known/lanes/limits.py` shows it.

@@ -8,6 +8,6 @@
 
 **Fix.** A router states a name for the calls that it counts, and one that may be second asks about that name. A match gives a notice. [The design](probe-checks.md) has what else was tried.
 
-**Cost.** The count is still doubled. No rule was found that picks one router from what each can see.
+**Cost.** The count is still doubled. No rule was found that picks one router from what each can see. The one that asks could hold its flow until the answer, but then every new caller of any NAT gateway would show after more than 5 s.
 
 **Test.** `TestCallsThatASecondRouterCountsAreNoticed` and `TestCallThatTwoRoutersCountIsNoticed`.

@@ -14,6 +14,6 @@
 
 **Test.** `TestPacketsWaitOnInAQueueWhileProbesComeAndGo`.
 
-**Still open.** `test/known/probe/probe-20-queue-bound-later.py` shows the queue that is bound later. Changing a live table's flags was tried, on Linux 7.3: the kernel refuses both to take its owner off and to make it persist, with `EOPNOTSUPP`.
+**Still open.** The scene `busy-queue` of `test/known/lanes/limits.py` shows a queue that is bound later and never empty. Changing a live table's flags was tried, on Linux 7.3: the kernel refuses both to take its owner off and to make it persist, with `EOPNOTSUPP`.
 
 **Since 0.5.0.** [No probe hides a call](probe-witnesses.md) deals with what this left.

@@ -11,3 +11,5 @@
 **Cost.** A node port whose two sides no one node reported shows as two calls.
 
 **Test.** The case "another node's own call" of `TestACallThatANodePassesOnCountsOnceFromItsCaller`, which fails without the fix.
+
+**Still open.** That cost, which `test/known/loads/node-port.py` shows. A call to the node's own process, and another node's own call from that port number, give the same two events.
