@@ -36,13 +36,21 @@ The README has those that are still open: upgrade-4 (as twins-14), moves-5, back
 | k-34, k-36, k-37, k-38 | Nodes share credentials, keep old ones while new ones are bad, need none on loopback, and don't encrypt backups | These are the documented bounds of trust |
 | k-50 | An upgrade needs all nodes stopped | The changelog's steps say so |
 
+## The probe's, which were run
+
+| Ids | Verdict |
+|---|---|
+| [packets-7](bug-packets-7.md), [probe-15](bug-probe-15.md) | Fixed, with a test. The first was run only in that test |
+| k-94 | Fixed with [paths-1](bug-paths-1.md), where conntrack has the exchange. The scene `ports-of-one-class` of `test/known/lanes/limits.py` counts both its calls |
+| wires-6 | No bug. The call stays on its machine, and the proxy's onward call counts. The scene `own-call-to-loopback` has 10 flows for 10 calls |
+| k-26, k-27, packets-1, packets-10, packets-14, probe-20, agents-10, views-1 | Open. The README has each, with its script |
+
 ## Open, with no test and no attempt yet
 
 | Kind | Ids |
 |---|---|
 | Wrong owner | backup-5 (a sender with no `cluster_id` is never asked to list), strays-4 (a pod between two lists), kube-7 (another cluster's route), kube-2 (an orphan's name), k-25 (a default range between tenants) |
-| Wrong counts | packets-1 (an unprobed caller's failures are only witnessed), packets-7 and packets-14 (false failed datagrams), probe-15 and wires-6 (calls by loopback), k-26 (unprobed NAT), k-27 (one-sided connections), k-94 (UDP between ports of one class), views-1 (a node port counts twice) |
 | Wrong verdicts | k-11 (a late witness), k-12 (a front with no role), k-13 (a shared proxy's refusals), k-16 and k-44 (the label `likely`), k-45 (the blast radius stops early), k-84 (an ingress that routes by path), k-86 and k-87 (regions), k-92 (the order in a cascade), views-5 (over 64 ended outages), answers-12 (new shards), old-13 (a reused network), k-10 (needless notices) |
 | Suspected loss or crash | moves-1 (a roster that trails a whole move), k-4 (memory with no bound), k-8 (`final_before` once went back) |
-| Hangs and delays | views-9, storage-4, record2-5, record2-8, old-7, keepers-5, agents-10, packets-10, probe-20, k-5, k-6, k-7, k-48, k-49, k-53, k-54, k-55, k-89, k-98 |
+| Hangs and delays | views-9, storage-4, record2-5, record2-8, old-7, keepers-5, k-5, k-6, k-7, k-48, k-49, k-53, k-54, k-55, k-89, k-98 |
 | Tests that have failed on a busy machine, or rarely | k-67, k-70, k-72, k-74, k-75, k-76, k-77 |
