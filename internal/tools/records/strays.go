@@ -2,6 +2,8 @@ package records
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/packed"
 	"github.com/leasemap/leasemap/wire"
@@ -14,19 +16,41 @@ import (
 // connection or is cut off from it, and a failed one only if that is the callee, neither end had closed it, and no pod is known to have changed.
 // After a FIN that was dropped, only dropped data fails it, since a close whose peer has gone is no call.
 func (c *capture) dropStrays() {
+	byCaller := map[end][]directed{}
 	for key, conn := range c.connections {
 		if key.protocol != tcp {
 			continue
 		}
+		var strays []activity
 		kept, was := conn.windows[:0], conn.former
 		for _, a := range conn.windows {
 			if was.follow(conn, &a) {
 				kept = append(kept, a)
+			} else {
+				strays = append(strays, a)
 			}
 		}
 		conn.windows = kept
-		if len(conn.windows) == 0 {
-			delete(c.connections, key)
+		if call, known := conn.opened(key); known && len(strays) > 0 {
+			lost := *conn
+			lost.windows, byCaller[call.src()] = strays, append(byCaller[call.src()], directed{call, &lost})
+		}
+	}
+	c.dropServiceSides(byCaller)
+	maps.DeleteFunc(c.connections, func(_ connectionKey, conn *connection) bool { return len(conn.windows) == 0 })
+}
+
+// dropServiceSides removes the windows that show the same strays before a Service's translation, where no pod is named.
+func (c *capture) dropServiceSides(strays map[end][]directed) {
+	for key, conn := range c.connections {
+		call, known := conn.opened(key)
+		for _, lost := range strays[call.src()] {
+			if known && conn.atService && (directed{call, conn}).leadsTo(lost) {
+				conn.windows = slices.DeleteFunc(conn.windows, func(a activity) bool {
+					_, same := slices.BinarySearchFunc(lost.windows, a.first/reportEvery, compareWindow)
+					return same && !a.showsOpen()
+				})
+			}
 		}
 	}
 }

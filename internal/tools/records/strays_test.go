@@ -227,3 +227,16 @@ func TestANextTenantIsKnownThoughItCameWithinAWindow(t *testing.T) {
 		}
 	}
 }
+
+func TestAStrayIsNoCallOnEitherSideOfAService(t *testing.T) {
+	send := func(second int, to side, verdict, flag string) string {
+		return hubbleEvent(second, client, side{"10.96.0.5:80", ""}, `"destination_service":{"namespace":"shop","name":"db"},`+call, flag) +
+			hubbleEvent(second, client, to, verdict+call, flag)
+	}
+	for pod, want := range map[string]string{"mail-5f6b": "1 10.0.0.2", server.pod: "1 10.0.0.2, 45 10.0.0.2!"} {
+		events := []string{send(1, server, "", "SYN"), send(2, server, "", "ACK"), send(45, side{server.address, pod}, `"verdict":"DROPPED",`, "ACK")}
+		if got := describe(t, events); got != want {
+			t.Errorf("at %s: got %q, want %q", pod, got, want)
+		}
+	}
+}
