@@ -17,15 +17,22 @@ func (s *service) loses(earlier *service) bool {
 	return s.addresses.lacksAny(earlier.addresses) || earlier.leadsOutside && !s.leadsOutside
 }
 
+// loses is true of a gain too, since only the version before it shows that an address was taken out and put back.
 func (e *endpoints) loses(earlier *endpoints) bool {
-	return e.outside.lacksAny(earlier.outside) || e.addresses.lacksAny(earlier.addresses)
+	return e.outside.lacksAny(earlier.outside) || e.addresses.lacksAny(earlier.addresses) || earlier.addresses.lacksAny(e.addresses)
 }
 
 // reroutings returns, by Service, a time by which it last got an endpoint that no snapshot may show.
 func reroutings(outside view[*endpoints]) map[qualifiedName]hop.Time {
 	unseen, times := outside.past(), map[qualifiedName]hop.Time{}
-	if outside.relisted {
-		unseen = append(unseen, outside.objects...)
+	skipped := map[string]bool{}
+	for _, e := range outside.skipped {
+		skipped[e.uid] = true
+	}
+	for _, e := range outside.objects {
+		if outside.relisted || skipped[e.uid] {
+			unseen = append(unseen, e)
+		}
 	}
 	for _, e := range unseen {
 		for _, a := range e.addresses {
