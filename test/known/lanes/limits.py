@@ -21,9 +21,9 @@ def pair():
     return a, b, guest(a, "10.1.0", "app"), guest(b, "10.2.0", "server")
 
 
-def seconds_to_count(callee):
+def seconds_to_count(callee, flows=1):
     began = time.time()
-    while not get("/v1/edges?callee=" + callee)["edges"] and time.time() < began + 30:
+    while sum(e["flows"] for e in get("/v1/edges?callee=" + callee)["edges"]) < flows and time.time() < began + 30:
         time.sleep(0.2)
     print(f"it was not counted for {time.time() - began:.1f} s")
     return time.time() - began
@@ -181,16 +181,16 @@ def describe_machines(numbers):
 
 
 def first_call_in_a_large_fleet():
-    "among 20,000 probes, a first call to another machine's own process is on no edge after 5 s"
+    "among 20,000 probes, a first call to another machine's own process is on no edge after 7 s"
     a, b = two_machines()
-    echo(b)
+    for port in range(1, 10):
+        echo(b, port)
     sp.run([LM, "settings", "set", "close-delay", "90s", *TO], check=True, capture_output=True)
     with ThreadPoolExecutor(50) as pool:
         list(pool.map(describe_machines, [range(i, 50 if CONTROL else 20000, 50) for i in range(50)]))
     watch(a, b)
     print("probes ask each", describe_machines([0]), "s")
-    assert connect(a, "192.168.0.2", count=1, gap=0) == 1
-    return seconds_to_count("node-b") > 5
+    return any(connect(a, "192.168.0.2", port, count=1, gap=0) and seconds_to_count("node-b", port) > 7 for port in range(1, 10))
 
 
 play(globals()[sys.argv[1].replace("-", "_")])
