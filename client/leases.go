@@ -142,6 +142,9 @@ type LeaseSource struct {
 	listing      []api.Event
 	// promised says that it has sent an event that retiring it would take back, and released that one has been.
 	promised, released bool
+	// reached is the greatest progress that the program or its source has had. owed says that a listing came too early to bring all back.
+	reached time.Time
+	owed    bool
 	// These are from the last answer. awaitedAt is its progress, if it awaits a listing.
 	awaitedAt time.Time
 	clusterID string
@@ -192,10 +195,18 @@ func (s *LeaseSource) hear(answer api.LeaseResponse) {
 	if s.awaitedAt = (time.Time{}); answer.MustList {
 		s.awaitedAt = answer.Progress
 	}
-	mayHavePromised := s.answered && (s.Resumes || s.promised) || s.Resumes && !answer.RetirementListed
+	mayHavePromised := s.answered && (s.Resumes || s.promised || answer.RetiredPlain) || s.Resumes && !answer.RetirementListed
 	s.released = s.released || mayHavePromised && answer.RetiredAt.After(s.retired.at)
 	s.restoredAt, s.clusterID, s.answered = answer.RestoredAt, answer.ClusterID, true
-	s.retired = retirements{answer.RetiredAt, answer.RetiredThrough, answer.Retirements}
+	s.retired = retirements{answer.RetiredAt, answer.RetiredThrough, answer.Retirements, answer.RetiredPlain}
+	s.reach(answer.Progress)
+}
+
+func (s *LeaseSource) reach(progress time.Time) {
+	if progress.After(s.reached) {
+		s.reached = progress
+	}
+	s.released = s.released || s.owed && !s.reached.Before(s.retired.at)
 }
 
 // beginListing has the cluster await a listing, unless it does, and makes its events the pending ones.
@@ -221,8 +232,8 @@ func (s *LeaseSource) beginListing(ctx context.Context) (tooLate []TooLate, err 
 		s.hear(answer)
 	}
 	s.listed, s.mustList, s.released, s.relist, s.anew = s.restoredAt, false, false, false, false
-	s.pending, s.listing = s.listing, nil
-	s.retired.renew(s.pending)
+	s.owed = s.retired.plain && s.reached.Before(s.retired.at) // Until then, a plain lease may yet turn out to have ended before its renewal.
+	s.pending, s.listing = s.retired.renew(s.listing, s.retired.plain && !s.owed), nil
 	return tooLate, nil
 }
 
@@ -241,11 +252,13 @@ func without(events, others []api.Event) []api.Event {
 type retirements struct {
 	at, through time.Time
 	count       int
+	plain       bool
 }
 
 // renew gives new times to the events that retiring their source took back, since a repeat would not bring them back.
 // Those from before the retirement have held all along, unless a later one of the list is about the same thing.
-func (r retirements) renew(events []api.Event) {
+// Plain ones are kept too, since the cluster may turn down their renewals.
+func (r retirements) renew(events []api.Event, plain bool) []api.Event {
 	subjectOf := func(e api.Event) api.Event {
 		if e.Kind == api.Acquire || e.Kind == api.Release {
 			return api.Event{Address: e.Address, Prefix: e.Prefix}
@@ -267,7 +280,8 @@ func (r retirements) renew(events []api.Event) {
 	for i, e := range events {
 		renewed := e.Time
 		switch {
-		case !isPromise(e) || releases[releaseOf(e)]: // An empty lease must not pass its release.
+		case !isPromise(e) && (!plain || e.Kind != api.Acquire && e.Backend == "" || e.Sighted):
+		case releases[releaseOf(e)]: // An empty lease must not pass its release.
 		case !e.Time.Before(r.at) && !e.Time.After(r.through):
 			renewed = e.Time.Add(time.Duration(r.count))
 		case !e.Time.Equal(latest[subjectOf(e)]):
@@ -276,10 +290,13 @@ func (r retirements) renew(events []api.Event) {
 		default:
 			renewed = r.at
 		}
-		if e.End.IsZero() || e.End.After(renewed) {
-			events[i].Time = renewed
+		if renewed.After(e.Time) && (e.End.IsZero() || e.End.After(renewed)) {
+			if events[i].Time = renewed; !isPromise(e) {
+				events = append(events, e)
+			}
 		}
 	}
+	return events
 }
 
 // isPromise reports whether retiring an event's source takes it back.
@@ -311,7 +328,7 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch {
+	switch s.reach(final.CompleteBefore); {
 	case listing:
 		s.pending, s.listing, s.relist = append(s.pending, s.listing...), slices.Clone(events), true
 	case s.relist:

@@ -130,6 +130,7 @@ type result struct {
 	RetiredThrough   hop.Time `cbor:"14,keyasint,omitempty"`
 	Retirements      int      `cbor:"15,keyasint,omitempty"`
 	RetirementListed bool     `cbor:"16,keyasint,omitempty"`
+	RetiredPlain     bool     `cbor:"17,keyasint,omitempty"`
 }
 
 func (e entry) encode() []byte {
@@ -205,7 +206,7 @@ func DecodeLeaseResult(data []byte) (api.LeaseResponse, *api.Error) {
 	}
 	response := api.LeaseResponse{TooLate: describeVerdicts(r.TooLate), Epoch: r.Epoch}
 	response.SettledBefore, response.Progress, response.RetiredAt = givenTime(r.Fixed), givenTime(r.Progress), givenTime(r.RetiredAt)
-	response.RestoredAt, response.MustList = givenTime(r.RestoredAt), r.Stale
+	response.RestoredAt, response.MustList, response.RetiredPlain = givenTime(r.RestoredAt), r.Stale, r.RetiredPlain
 	response.RetiredThrough, response.Retirements, response.RetirementListed = givenTime(r.RetiredThrough), r.Retirements, r.RetirementListed
 	if len(r.TooLateClaims) > 0 {
 		response.TooLateClaims = describeVerdicts(r.TooLateClaims)

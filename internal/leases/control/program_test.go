@@ -252,6 +252,42 @@ func TestAListBringsBackThePromisesThatRetiringAStaleSourceEnded(t *testing.T) {
 	}
 }
 
+func TestAListBringsBackThePlainEventsThatRetiringAStaleSourceEnded(t *testing.T) {
+	for _, cursor := range []int{950, 1900} {
+		d, early := newDesk(t), leased(100, 4, "early")
+		held := []api.Event{leased(100, 3, "ousted"), door(), leased(100, 1, "db"), leased(1020, 2, "cart"), doorRoute(1, "db"), doorRoute(2, "ousted")}
+		s := d.program()
+		d.report(s, append(held, early), nil, 900)
+		theirs := []api.Event{leased(910, 3, "theirs"), routed(910, 2, "theirs")}
+		d.send(api.LeaseRequest{Source: "other", CompleteBefore: at(920), Events: theirs})
+		d.scenario = d.restoreAt(800, 2000)
+		d.list("other", theirs...)
+		d.change(api.Retire, "sched")
+		d.wantHolders(1500, "", "", "", "theirs", "")
+		if cursor < 960 {
+			d.report(s, nil, append(held, early), cursor)
+		}
+		for _, sender := range []*client.LeaseSource{s, d.program()} {
+			d.report(sender, []api.Event{releaseOf(early, 960)}, held, 1910)
+			d.wantHolders(1950, "door", "db", "cart", "theirs", "")
+			d.wantBackends(1950, "db", "theirs")
+		}
+	}
+}
+
+func TestARenewalThatIsTurnedDownMovesNoVerdict(t *testing.T) {
+	s := newScenario(t)
+	s.sendOnly("other", leased(200, 0, "theirs"))
+	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{leased(100, 0, "ousted")}})
+	s = s.restoreAt(800, 2000)
+	s.change(api.Retire, "sched")
+	renewal := leased(100, 0, "ousted")
+	renewal.Time = s.source("sched").RetiredAt.UTC()
+	if answer, _ := s.try(api.LeaseRequest{Source: "sched", Events: []api.Event{renewal, leased(300, 1, "late")}}); len(answer.TooLate) != 1 || answer.TooLate[0].Index != 1 {
+		t.Errorf("the verdicts are %+v", answer.TooLate)
+	}
+}
+
 func (d *desk) sends(s *client.LeaseSource, completeBefore time.Time, events ...api.Event) {
 	d.call(func() ([]client.TooLate, error) { return s.Send(d.Context(), events, completeBefore) })
 }

@@ -34,6 +34,8 @@ type leaseSource struct {
 	// RetiredThrough and Retirements are as in api.LeaseResponse. They leave out the retirements of releases up to 0.5.0.
 	RetiredThrough hop.Time `cbor:",omitempty"`
 	Retirements    int      `cbor:",omitempty"`
+	// RetiredPlain says that one of them came while it was stale, and so ended its other events too.
+	RetiredPlain bool `cbor:",omitempty"`
 	// RetirementListed says that it has listed since RetiredAt last changed.
 	RetirementListed bool `cbor:",omitempty"`
 	// ReleaseOnRetire is true once a request has said so.
@@ -196,18 +198,22 @@ func (c *core) dateRetirement(s *leaseSource, end hop.Time, wasStale bool) {
 		return
 	}
 	if wasStale {
-		s.RetiredAt = max(s.RetiredAt, end+1)
+		s.RetiredAt, s.RetiredPlain = max(s.RetiredAt, end+1), true
 	}
-	s.RetiredThrough, s.Retirements = max(s.RetiredThrough, c.table.NewestPromise(s.Name)), s.Retirements+1
+	s.RetiredThrough, s.Retirements = max(s.RetiredThrough, c.table.NewestPromise(s.Name, wasStale)), s.Retirements+1
 }
 
 // undoNeedlessRenewals comes before a request is applied. A sender that lists has moved all events of the time that a retirement
-// took back, since it can't know which of them came only afterwards.
-func (c *core) undoNeedlessRenewals(r *leaseRequest) {
+// took back, since it can't know which of them came only afterwards, or which plain ones another source had ended.
+// It returns the indexes of the events that it has removed.
+func (c *core) undoNeedlessRenewals(r *leaseRequest) (removed []int) {
 	if i, known := c.findSource(r.Source); known && c.Sources[i].Retirements > 0 {
 		s := &c.Sources[i]
-		c.table.Unshift(&r.Batch, s.RetiredAt, s.RetiredThrough, hop.Time(s.Retirements))
+		if c.table.Unshift(&r.Batch, s.RetiredAt, s.RetiredThrough, hop.Time(s.Retirements), s.RetiredPlain); s.RetiredPlain {
+			return c.table.RemoveOverruled(&r.Batch, s.RetiredAt)
+		}
 	}
+	return nil
 }
 
 // releasedSources returns those whose retirement has taken back all their leases.
@@ -238,7 +244,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 		return answer
 	}
 	c.followFreshRun(r)
-	c.undoNeedlessRenewals(r)
+	removed := c.undoNeedlessRenewals(r)
 	listing, before := c.firstHand(r), c.table.Extent()
 	outcome, refusal := c.table.Apply(c.Position, r.Batch, c.FixedBefore)
 	if refusal != nil {
@@ -303,7 +309,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	if refusal := c.checkProven(s, r); refusal != nil {
 		return &result{Refusal: refusal}
 	}
-	return &result{TooLate: outcome.TooLate, TooLateClaims: outcome.TooLateClaims}
+	return &result{TooLate: lease.Renumber(outcome.TooLate, removed), TooLateClaims: outcome.TooLateClaims}
 }
 
 // checkInstance refuses a second sender under one name, whose progress would vouch for the

@@ -152,16 +152,16 @@ func (t *Table) Retire(at Position, source string, progress, fixedBefore hop.Tim
 	return out
 }
 
-// NewestPromise returns the greatest time among a source's events of the kinds that Retire takes back, or 0.
-func (t *Table) NewestPromise(source string) (latest hop.Time) {
+// NewestPromise returns the greatest time among a source's events of the kinds that Retire takes back, and perhaps its plain ones, or 0.
+func (t *Table) NewestPromise(source string, plain bool) (latest hop.Time) {
 	id := t.sources.lookup(source)
 	for i := range t.store.events {
-		if e := &t.store.events[i]; e.source == id && e.is(promised) {
+		if e := &t.store.events[i]; e.source == id && (e.is(promised) || plain && !e.is(isClaim)) {
 			latest = max(latest, e.time)
 		}
 	}
 	for _, r := range t.routes.records {
-		if r.Source == id && r.Promised {
+		if r.Source == id && (r.Promised || plain) {
 			latest = max(latest, r.Event.Time)
 		}
 	}
@@ -174,10 +174,12 @@ func (t *Table) NewestPromise(source string) (latest hop.Time) {
 }
 
 // Unshift moves back each promise of a batch that only repeats, a shift later, one from within [first, last] that has not been taken back.
-func (t *Table) Unshift(b *Batch, first, last, shift hop.Time) {
+// It may do the same for plain acquires and routes.
+func (t *Table) Unshift(b *Batch, first, last, shift hop.Time, plain bool) {
 	var walk pass
 	for i, e := range b.Events {
-		if e.Time -= shift; !e.UntilReleased || e.Time < first || e.Time > last {
+		shifted := e.UntilReleased || plain && (e.Kind == acquire || e.Kind == route)
+		if e.Time -= shift; !shifted || e.Time < first || e.Time > last {
 			continue
 		}
 		if t.promiseStands(&walk, b, &e) {

@@ -106,6 +106,7 @@ def retired_stale() -> str:
     c = restore(old, backup(old))
     retire(c)
     p.step([], held, 400)
+    p.step([], held, time.time() - BASE)  # The backup is from now, and a lease may have ended before that.
     return "" if owner(c, time.time() - BASE + 5) == "cart" else "a lease that was listed has no owner"
 
 
