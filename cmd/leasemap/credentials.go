@@ -72,7 +72,10 @@ func rotationCommands() []*cobra.Command {
 			printIssued(w, issued)
 			return "Clients need no change.", err
 		}),
-		step("add-ca DIR", "Replace the authority, step 1: trust a new one as well", cobra.ExactArgs(1), func(_ io.Writer, dir string, _ []string) (string, error) {
+		step("add-ca DIR", "Replace the authority, step 1: trust a new one as well", cobra.ExactArgs(1), func(w io.Writer, dir string, _ []string) (string, error) {
+			if access.HasNextAuthority(dir) {
+				fmt.Fprintln(w, "No new key was made: an earlier add-ca left one. If this directory has leaked since, finish these steps, and then do all three again.")
+			}
 			return copyHosts + "Give every client the new " + access.CAFile + ". Only then run switch-ca.", access.AddAuthority(dir)
 		}),
 		step("switch-ca DIR", "Replace the authority, step 2: renew every host with the new one", cobra.ExactArgs(1), func(w io.Writer, dir string, _ []string) (string, error) {

@@ -45,12 +45,18 @@ func readSigner(dir, keyFile string) (*tls.Certificate, error) {
 	return nil, fmt.Errorf("load the authority from %s, which must be the directory that was first made: %w", dir, cmp.Or(keyErr, err))
 }
 
-// AddAuthority makes the next authority, and has CAFile trust it as well.
+// HasNextAuthority reports whether one was added, and not yet switched to.
+func HasNextAuthority(dir string) bool {
+	_, err := readSigner(dir, nextKeyFile)
+	return err == nil
+}
+
+// AddAuthority makes the next authority unless there is one, and has CAFile trust it as well.
 func AddAuthority(dir string) error {
 	if _, err := readSigner(dir, caKeyFile); err != nil {
 		return err
 	}
-	if _, err := readSigner(dir, nextKeyFile); err == nil {
+	if HasNextAuthority(dir) {
 		return share(dir)
 	}
 	trusted, err := os.ReadFile(filepath.Join(dir, CAFile))
