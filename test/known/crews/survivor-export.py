@@ -4,6 +4,7 @@ survivor-export.py NODES [restart]. CONTROL=1 has no late leases.
 """
 
 import csv
+
 from rig import *
 
 
