@@ -21,7 +21,7 @@ func (e *Engine) appendUnprobed(w warnings, r *reading, hasCallers bool) []api.W
 		w.add(api.WarnCalleeUnprobed, "No probe runs on %s, and this service has an address on no machine that has one. Calls that reach it through a published port there show as ending at that machine, so callers may be missing.", machine)
 	case hidden && !hasCallers:
 		w.add(api.WarnCalleeUnprobed, "No probe runs on this service's machines, or one got its probe only during or after this range. Calls that reach it through a published port there show as ending at that machine, and callers with no probe don't show.")
-	case !hasCallers && q.From.Start() < r.view.BeganAt && e.cfg.Node.BeforeProbes() != nil:
+	case !hasCallers && q.From.Start() < r.view.BeganAt && (e.cfg.Node.BeforeProbes() != nil || r.view.Fleet.Sources == 0): // Only its senders show whether a fleet has probes.
 		w.add(api.WarnCalleeUnprobed, "This range is from a backup, which does not say whether this service's machines had a probe. If they had none, callers may be missing.")
 	}
 	return w

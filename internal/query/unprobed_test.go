@@ -14,6 +14,9 @@ func TestAFleetOfProbesGetsNoAllClearFromBeforeARestore(t *testing.T) {
 	}
 	n.Control.BeganAt = ago(300)
 	want(t, ask(400), "[]")
+	n.Control.Fleet.Sources = 0
+	want(t, ask(400), "[callee_unprobed]")
+	n.Control.Fleet.Sources = 1
 	n.LateProbes = map[string]progress.Span{}
 	want(t, ask(400), "[callee_unprobed]")
 	want(t, ask(300), "[]")

@@ -238,7 +238,10 @@ func (r *reading) appendPending(w warnings) []api.Warning {
 	}
 	lag := min(time.Duration(r.now-q.Settled.Start()), r.view.Settings.Slack)
 	when := "once the lease sources have caught up"
-	if due := q.To.Start().Add(lag); due > r.now {
+	waits := slices.ContainsFunc(w, func(earlier api.Warning) bool {
+		return slices.Contains([]api.WarningCode{api.WarnLeaseSourceBehind, api.WarnLeasesStale, api.WarnRivalLeaseSource}, earlier.Code)
+	})
+	if due := q.To.Start().Add(lag); due > r.now && !waits {
 		when = "at about " + stamp(due)
 	}
 	w.add(api.WarnLeasesPending, "Nothing was found, but a late lease may still move flows here from %s on. That will be known %s.",

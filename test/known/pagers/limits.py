@@ -1,0 +1,262 @@
+"""Verdicts at the limits of what flows show. The argument names the story, and CONTROL=1 leaves its trigger out.
+
+Those that scripts.txt does not list pass: they show an answer that claims no more than is known.
+"""
+
+import http.server
+import subprocess
+import threading
+import time
+
+from rig import CONTROL, LEASEMAP, PORT, Fleet, choose, codes, every, need, past, release, stamp
+
+
+def quiet_at_proxy(c):
+    """A proxy refuses a quarter of its quiet callers' calls. Trigger: that is all of every fourth window, so it relays nothing then."""
+    end = past(120)
+    f = Fleet(end - 1800)
+    f.add("box", "proxy")
+    for i in range(12):
+        for t in every(10, f.start, end):
+            refused = t >= end - 900 and ((end - t) // 10 + (i if CONTROL else 0)) % 4 == 1
+            f.call(t, f"job-{i}", "box", failed=refused)
+            if not refused:
+                f.call(t, "box", "db")
+    c.replay(f, end)
+    return not c.ask("edges", end - 300, end, callee="db")["total_ongoing"] and "a quarter of the calls fail, and no row is ongoing"
+
+
+def first_lookup(c):
+    """A proxy fails at its backend's released address. Trigger: it then makes its first lookup."""
+    end = past(120)
+    f, died = Fleet(end - 1500), end - 900
+    f.add("box", "proxy")
+    f.events.append(release(died, f.add("db"), "db-0"))
+    for t in every(1, f.start, end):
+        f.call(t, "web", "box")
+        f.call(t, "box", "db", failed=t >= died)
+    f.call(died + (-60 if CONTROL else 60), "box", "dns", 53)
+    c.replay(f, end)
+    c.show("callers", "db", end=end)
+    return not c.ask("edges", end - 300, end, callee="db").get("unrelayed") and "db is dead, and nobody is hit"
+
+
+def paging(c, callee):
+    return [labels for name, labels, _ in c.gauges(callee) if name == "leasemap_edge_failing_ratio"]
+
+
+def lookups_page(c):
+    """A proxy refuses its callers, and looks its backend up once. Trigger: that is after 15 s, and not after a minute."""
+    end = int(time.time())
+    f, died = Fleet(end - 1500), end // 10 * 10 - 600
+    f.add("box", "proxy")
+    for t in every(1, f.start, end):
+        f.call(t, "web", "box", failed=t >= died)
+        if t < died:
+            f.call(t, "box", "db")
+    f.call(died + (60 if CONTROL else 15), "box", "dns", 53)
+    c.replay(f, end)
+    return paging(c, "dns") and "the healthy DNS server pages"
+
+
+def shared_proxy(c):
+    """A proxy refuses the calls for db, and goes on relaying those for search. Trigger: it has no routes."""
+    end = past(120)
+    f, died = Fleet(end - 1500), end - 200
+    f.add("box", "proxy")
+    for port, backend in enumerate(["db", "search"] if CONTROL else [], 1):
+        f.route("box", port, backend)
+    for t in every(1, f.start, end):
+        f.call(t, "web", "box", 1, t >= died)
+        f.call(t, "shop", "box", 2)
+        for backend in ["search"] + ["db"] * (t < died):
+            f.call(t, "box", backend)
+    c.replay(f, end)
+    c.show("callers", "search", end=end)
+    return c.ask("edges", end - 300, end, caller="web", callee="search")["edges"] and "web has a failing edge to search, which it never meant to call"
+
+
+def old_late_row(c):
+    """A call through a proxy comes 26 hours late. Trigger: the proxy's backend changed later in that hour."""
+    start = past(26 * 3600) // 3600 * 3600
+    f = Fleet(start)
+    f.add("box", "proxy")
+    f.add("job")
+    for t in every(5, start, start + 3600):
+        f.call(t, "web", "box")
+        f.call(t, "box", "db" if CONTROL or t < start + 1800 else "db2")
+    c.replay(f, past(120))
+    time.sleep(5)
+    f.call(start + 100, "job", "box")
+    c.text("/v1/flows", {"source": "straggler", "run": "r", "seq": 1, "last": True, "flows": f.flows})
+    time.sleep(3)
+    need(c.ask("edges", start, start + 3600, caller="job")["late"], "the call is late")
+    c.show("callers", "db", start=start, end=start + 3600)
+    return not c.ask("edges", start, start + 3600, callee="db")["late"] and "db has no late row for the job"
+
+
+def stale_on_its_way(c):
+    """The command gets a fresh answer. Trigger: that took 7 s on its way back."""
+
+    class Slow(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            body = c.text(self.path).encode()
+            time.sleep(0 if CONTROL or not self.path.startswith("/v1/edges") else 7)
+            self.send_response(200)
+            self.send_header("Content-Type", "application/json")
+            self.end_headers()
+            self.wfile.write(body)
+
+    end = int(time.time())
+    f = Fleet(end - 600)
+    for t in every(1, f.start, end):
+        f.call(t, "web", "db")
+    c.replay(f, end)
+    threading.Thread(target=http.server.ThreadingHTTPServer(("127.0.0.1", PORT + 150), Slow).serve_forever, daemon=True).start()
+    page = subprocess.run([LEASEMAP, "callers", "db", "--to", f"127.0.0.1:{PORT + 150}"], capture_output=True, text=True, timeout=60, check=False)
+    print(page.stdout, page.stderr)
+    return not CONTROL and "web" in page.stdout and "STALE" not in page.stdout and "an answer that is 7 s old is not marked stale"
+
+
+def front_with_no_role(c):
+    """A front rejects a third of web's calls for db, beside more for search that get through. Trigger: its lease lacks the role."""
+    end = int(time.time())
+    f = Fleet(end - 1500)
+    f.add("svc", "front" if CONTROL else "service")
+    f.route("svc", 1, "db")
+    f.route("svc", 2, "search")
+    for t in every(0.1, f.start, end):
+        f.call(t, "web", "search")
+    for t in every(1, f.start, end):
+        rejected = t >= end - 600 and t % 3 == 0
+        f.call(t, "web", "svc" if rejected else "db", 1, rejected)
+    c.replay(f, end)
+    c.show("callers", "db")
+    return not paging(c, "db") and "a third of the calls for db fail, and nothing pages"
+
+
+def radius_stops(c):
+    """web reaches app by a gateway with no route, and app calls db. Trigger: the gateway's pool has no flows in the range."""
+    end = past(120)
+    f = Fleet(end - 1200)
+    f.add("gw", "gateway")
+    for t in every(1, f.start, end):
+        f.call(t, "web", "gw")
+        f.call(t, "app", "db")
+        if CONTROL or t < end - 400:
+            f.call(t, "gw", "app")
+    c.replay(f, end)
+    app, db = ([d["service"] for d in c.ask("blast", end - 300, end, service=root, depth=depth)["doubtful"]] for root, depth in (("app", 1), ("db", 2)))
+    need("web" in app, "web is a possible caller of app")
+    return "web" not in db and "web is in app's radius, and not in db's"
+
+
+def ingress_by_path(c):
+    """An ingress with no route relays web's calls to db, which is down, and shop's to search."""
+    end = past(120)
+    f = Fleet(end - 900)
+    f.add("gw", "gateway")
+    for t in every(1, f.start, end):
+        for caller, backend in (("web", "db"), ("shop", "search")):
+            f.call(t, caller, "gw")
+            f.call(t, "gw", backend, failed=backend == "db" and t >= end - 120)
+    c.replay(f, end)
+    a = c.ask("blast", end - 300, end, service="db")
+    possible = {d["service"] for d in a["doubtful"] if d["certainty"] == "possible"}
+    return (not a["total_ongoing"] or possible != {"web", "shop"}) and f"the radius is {a}"
+
+
+def cascade(c):
+    """db fails, and then 40 busier services. The list of all failures is cut."""
+    end = past(120)
+    f = Fleet(end - 400)
+    for t in every(1, f.start, end):
+        if t % 3 == 0:
+            f.call(t, "app-0", "db", failed=t >= end - 150)
+        for i in range(40):
+            f.call(t, "web", f"app-{i}", failed=t >= end - 120)
+    c.replay(f, end)
+    cut, whole = (c.ask("edges", end - 300, end, callee="*", limit=limit) for limit in (20, 50))
+    return (cut["total_ongoing"] != 41 or min(whole["failing"], key=lambda row: row["since"])["callee"] != "db") and "a count or a start is wrong"
+
+
+def many_ended(c):
+    """A gateway's backends had an outage each, during which the job made no call. Trigger: there are 70, and not 60."""
+    end = past(120)
+    f = Fleet(end - 1500)
+    f.add("gw", "gateway")
+    for i in range(60 if CONTROL else 70):
+        f.route("gw", 1 + i, f"db-{i}")
+        for t in every(2, f.start, end):
+            f.call(t, "web", "gw", 1 + i)
+            f.call(t, "gw", f"db-{i}", failed=0 <= t - f.start - 200 - 10 * i < 120)
+        for t in (f.start, end - 1):
+            f.call(t, "job", "gw", 1 + i)
+    c.replay(f, end)
+    hit = [row["callee"] for row in c.ask("edges", f.start, end, limit=100)["failing"] if "job" in row["behind"]]
+    return hit and f"the job is behind the outages of {hit}"
+
+
+def late_witness(c):
+    """app's call is counted, and its machine masquerades it. Trigger: the callee's witness of it is late."""
+    end = past(120)
+    f = Fleet(end - 600)
+    for caller in ("app", "machine", "machine"):
+        f.call(end - 100, caller, "db")
+    f.flows[1].update(kind="witness", translated=True)
+    f.flows[2].update(kind="witness")
+    late = [] if CONTROL else [f.flows.pop()]
+    c.replay(f, end)
+    if late:
+        c.text("/v1/flows", {"source": "straggler", "run": "r", "seq": 1, "last": True, "flows": late})
+        time.sleep(3)
+    c.show("callers", "db", end=end)
+    return c.ask("edges", end - 300, end, callee="db")["possible_callers"] and "the machine is a possible caller"
+
+
+def region_cut_off(c):
+    """Half of 40 probes have sent nothing for 30 s."""
+    end = int(time.time())
+    f = Fleet(end - 700)
+    for i in range(40):
+        for t in every(1, f.start, end - 30 * (i % 2)):
+            f.call(t, "web", "db")
+        c.send_flows(f.flows, end - 30 * (i % 2), f"probe-{i}")
+        f.flows = []
+    c.send_leases(f.events, end)
+    c.wait("final_before", end // 10 * 10 - 60)
+    c.show("callers", "db")
+    a = c.ask("changes", callee="db")
+    return ("sources_behind" not in codes(a) or a["total_changed"]) and f"the comparison is {a}"
+
+
+def other_region(c):
+    """Only a witness shows a call from a region that has a cluster of its own."""
+    end = past(120)
+    f = Fleet(end - 600)
+    for t in every(1, f.start, end):
+        f.call(t, "web", "db")
+        f.call(t, "10.99.0.1", "db")
+        f.flows[-1]["kind"] = "witness"
+    c.replay(f, end)
+    return "uncounted_calls" not in codes(c.ask("edges", end - 300, end, callee="db")) and "the caller is missing, with no warning"
+
+
+choose(
+    [
+        quiet_at_proxy,
+        first_lookup,
+        lookups_page,
+        shared_proxy,
+        old_late_row,
+        stale_on_its_way,
+        front_with_no_role,
+        radius_stops,
+        ingress_by_path,
+        cascade,
+        many_ended,
+        late_witness,
+        region_cut_off,
+        other_region,
+    ]
+)
