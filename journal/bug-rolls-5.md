@@ -8,7 +8,7 @@
 
 **Fix.** In a fleet with probes, an answer with no caller says that this is unknown if its range is from a backup.
 
-**Not tried.** Carrying the probes in the backup, which would also keep the warning on edges that end at a node. Until the first probe is back, there is still no warning.
+**Not tried.** Carrying the probes in the backup, which would also keep the warning on edges that end at a node. There is still no warning while [only other senders](bug-vaults-6.md) are back.
 
 **Cost.** Such a fleet gets no all-clear about time before a restore.
 

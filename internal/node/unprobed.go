@@ -14,6 +14,9 @@ type presence struct {
 	beforeProbes progress.Span
 }
 
+// KnowsProbes is as in query.Node.
+func (n *Node) KnowsProbes() bool { return n.probes.gathered.Load() != nil }
+
 // Unprobed is as in query.Node.
 func (n *Node) Unprobed(service string, hasCallers bool, asked progress.Span) (hidden bool, machine string) {
 	known, leases := n.probes.gathered.Load(), n.Leases()

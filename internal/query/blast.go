@@ -65,7 +65,7 @@ func (e *Engine) blastFrom(r *reading, first []call, found []*stops, failed []fa
 			if a.Warnings = r.appendUncounted(a.Warnings, uncounted, !a.HasCallers()); !a.HasCallers() {
 				a.Warnings = r.appendPending(a.Warnings)
 			}
-			a.Warnings = e.appendUnprobed(a.Warnings, r, a.HasCallers())
+			e.warnOfUnprobed(&a.Coverage, r, a.HasCallers())
 			a.Failures = failures
 			done(a, nil)
 		})

@@ -109,7 +109,7 @@ func (e *Engine) edgesAnswer(r *reading, edges, relays []shard.Edge, found []*st
 		dropLatest(func(edge *api.Edge) { edge.Latest = nil }, a.Edges, a.LikelyReal)
 	}
 	a.Warnings = r.appendOwnShare(r.appendUncounted(a.Warnings, uncounted, a.Total == 0), a.UnattributedFlows, a.Flows)
-	a.Warnings = e.appendUnprobed(a.Warnings, r, a.Total > 0)
+	e.warnOfUnprobed(&a.Coverage, r, a.Total > 0)
 	if a.Total == 0 && (len(relays) > 0 || f.Caller != "") {
 		a.Warnings = appendOnlyPossible(a.Warnings, a.PossibleCallers)
 	}

@@ -28,6 +28,8 @@ type Node interface {
 	Leases() *lease.Table
 	// Unled is non-nil, and says why, if the node has no leader to pass some batches to.
 	Unled() error
+	// KnowsProbes is false until the node has first read the probes' machines. The next two then answer as for a fleet with none.
+	KnowsProbes() bool
 	// Unprobed says whether all of a service's addresses are on no machine with a probe, in a fleet that has some, or one was in the
 	// asked time. It need not if the service has callers. If any address is now, it names a machine that has a lease and no probe, if there is one.
 	Unprobed(service string, hasCallers bool, asked progress.Span) (hidden bool, machine string)

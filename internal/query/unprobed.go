@@ -6,6 +6,14 @@ import (
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
+// warnOfUnprobed adds appendUnprobed's warnings. A node that can't give them yet gives no all-clear about a callee.
+func (e *Engine) warnOfUnprobed(c *api.Coverage, r *reading, hasCallers bool) {
+	knows := e.cfg.Node.KnowsProbes()
+	if c.Warnings = e.appendUnprobed(c.Warnings, r, hasCallers); !knows && !hasCallers && len(c.Warnings) == 0 && r.question.Callee != shard.Any {
+		c.Stale, c.Warnings = true, []api.Warning{{Code: api.WarnStale, Message: "This node has just started, and has yet to learn which machines have a probe."}}
+	}
+}
+
 // appendUnprobed warns if a service may be behind a machine with no probe, since its callers' probes can't tell a machine that serves a port from one that
 // forwards it. Where leases show no such machine, a service with no probe may as well be a managed database. Only its all-clear then gets the warning.
 func (e *Engine) appendUnprobed(w warnings, r *reading, hasCallers bool) []api.Warning {

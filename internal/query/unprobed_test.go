@@ -23,3 +23,13 @@ func TestAFleetOfProbesGetsNoAllClearFromBeforeARestore(t *testing.T) {
 	n.Add(0, ago(200), 10, "cart", "checkout")
 	want(t, ask(400), "[]")
 }
+
+func TestANodeGivesNoAllClearUntilItKnowsTheProbes(t *testing.T) {
+	n := newShop()
+	n.Add(0, ago(200), 10, "checkout", "search")
+	for starting, text := range map[bool]string{true: "[true true false]", false: "[false false false]"} {
+		n.Starting = starting
+		f := Filter{Callee: "checkout", Range: Range{To: ago(120).UTC()}}
+		want(t, []bool{edgesOf(t, n, f).Stale, blastOf(t, n, f).Stale, edgesOf(t, n, Filter{Callee: "search", Range: f.Range}).Stale}, text)
+	}
+}

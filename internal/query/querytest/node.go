@@ -35,6 +35,8 @@ type Node struct {
 	Sources  []api.Source
 	Raw      join.Samples
 	Verdicts character.Verdicts
+	// Starting makes KnowsProbes false.
+	Starting bool
 	// LateProbes is what BeforeProbes returns.
 	LateProbes map[string]progress.Span
 
@@ -238,6 +240,9 @@ func (n *Node) Unled() error { return n.NoLeader }
 
 // BeforeProbes implements query.Node.
 func (n *Node) BeforeProbes() map[string]progress.Span { return n.LateProbes }
+
+// KnowsProbes implements query.Node.
+func (n *Node) KnowsProbes() bool { return !n.Starting }
 
 // Unprobed implements query.Node.
 func (*Node) Unprobed(string, bool, progress.Span) (hidden bool, machine string) { return false, "" }
