@@ -66,7 +66,8 @@ type relaySearcher struct {
 	forsaken map[legName]*suspect
 	// by is how the search under way names legs.
 	by grain
-	// These keep what portsDiffer and isSplit have found.
+	// These keep what mayServe, portsDiffer and isSplit have found.
+	holding          func(hop.ServiceID) bool
 	differing, split map[hop.ServiceID]bool
 }
 
@@ -668,8 +669,11 @@ func (s *relaySearcher) sumStaying(leg legName, since hop.Window, before *legRea
 // The archive is not kept by service, so an older range goes by the earliest time in memory.
 func (s *relaySearcher) mayServe(service hop.ServiceID) bool {
 	at := max(s.final.Start()-1, s.table.Horizon())
+	if s.holding == nil {
+		s.holding = s.table.Holding(at)
+	}
 	_, unready := s.table.UnreadySince(service, at)
-	return !unready && s.table.HoldsAny(service, at)
+	return !unready && s.holding(service)
 }
 
 func sumByCaller(edges []*shard.Edge) map[hop.ServiceID]shard.Counts {

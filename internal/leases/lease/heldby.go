@@ -27,12 +27,25 @@ func (t *Table) HeldSince(service hop.ServiceID, at hop.Time) iter.Seq2[address.
 	}
 }
 
-// HoldsAny reports whether a service holds an IP or a range, in any role, at a time from Horizon on.
-func (t *Table) HoldsAny(service hop.ServiceID, at hop.Time) bool {
-	for range t.heldIn(func(e *event) bool { return e.party.Service() == service }, at) {
-		return true
+// Holding returns a test of whether a service holds an IP or a range, in any role, at a time from Horizon on.
+// It reads all events in memory once, however many services are tested. The test is for one goroutine at a time.
+func (t *Table) Holding(at hop.Time) func(hop.ServiceID) bool {
+	events, holds := t.currentEvents(), map[hop.ServiceID]bool{}
+	// Each service has a chain of its untried events, newest first, by their places plus one.
+	var heads hop.PerService[int32]
+	before := make([]int32, len(events))
+	for i := range events {
+		head := heads.At(events[i].party.Service())
+		before[i], *head = *head, int32(i+1)
 	}
-	return false
+	return func(service hop.ServiceID) bool {
+		for head := heads.At(service); *head != 0 && !holds[service]; *head = before[*head-1] {
+			e := &events[*head-1]
+			spans, err := t.Spans(nil, e.addr, newest, at, at+1)
+			holds[service] = err == nil && spans[0].Party == e.party
+		}
+		return holds[service]
+	}
 }
 
 func (e *event) isOwnIP() bool { return e.party.Role() != hop.Front && !e.addr.IsRange() }

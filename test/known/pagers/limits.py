@@ -8,7 +8,7 @@ import subprocess
 import threading
 import time
 
-from rig import CONTROL, LEASEMAP, PORT, Fleet, choose, codes, every, need, past, release, stamp
+from rig import CONTROL, LEASEMAP, PORT, Fleet, choose, codes, every, need, past, release
 
 
 def quiet_at_proxy(c):
