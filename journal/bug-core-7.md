@@ -16,7 +16,7 @@
 
 Four stalled uploads could still take all the room, so that a probe's usual batches were refused, and windows waited for them. Bodies over 4 MiB now leave a seventeenth of a room, which is that much larger: 12 MiB more on a node. The test is `TestLargeBodiesThatStallKeepNoUsualOneOut`.
 
-Dozens could still keep any body out. So one that finds no room now takes that of a body which has stood still for half a second, beyond twice its longest pause so far. Without that last part, senders that come in bursts could take it from each other without end.
+Dozens could still keep any body out. So one that finds no room now takes that of a body which has stood still for half a second, beyond twice its longest pause so far. The oldest bodies are [spared](bug-hulls-1.md).
 The loser is told only once it goes on or its time is up, so stallers retry no sooner than before. If it does go on, its refusal counts as an outage.
 That costs one more copy of each body over 32 KiB. The tests are `TestUploadsThatStallKeepNoMovingOneOut` and `TestUploadsThatComeInBurstsKeepTheirRoom`, and `test/known/zones/stalled-uploads.py` now passes.
 

@@ -60,6 +60,8 @@ type room struct {
 	patience   patience
 	// crowding is what control is told of its refusals, if anything.
 	crowding control.Crowding
+	// spared is how much the oldest bodies may hold and lose to no other.
+	spared int64
 
 	mu sync.Mutex
 	// idle has the bodies that wait for bytes, and when each counts as stalled. The room owns them meanwhile.
@@ -72,7 +74,7 @@ func newRoom(size int64, maxBody int, p patience) *room {
 	size = large + large/(usualShare-1)
 	return &room{
 		bytes: semaphore.NewWeighted(size), large: semaphore.NewWeighted(large), smallGzips: semaphore.NewWeighted(smallGzipsMax * gzipBytes),
-		maxBody: maxBody, patience: p, idle: map[*body]time.Time{},
+		maxBody: maxBody, patience: p, spared: large / 2, idle: map[*body]time.Time{},
 	}
 }
 
@@ -214,7 +216,11 @@ func (b *body) fillGzip(compressed io.Reader, length int64) *api.Error {
 func (b *body) fill(from io.Reader, limit int) *api.Error {
 	for {
 		// One spare byte lets the last read see the end, or that there is too much.
-		if len(b.data) == cap(b.data) && !b.grow(min(limit, max(freeBytes, growth*len(b.data)))+1) {
+		size := min(limit, max(freeBytes, growth*len(b.data))) + 1
+		if limit == b.room.maxBody && len(b.data) < usualBytes { // Its length is unknown, and may be a usual one.
+			size = min(size, usualBytes)
+		}
+		if len(b.data) == cap(b.data) && !b.grow(size) {
 			return errNoRoom
 		}
 		switch kept, err := b.readMore(from); {

@@ -34,6 +34,7 @@ func TestLargeBodiesThatStallKeepNoUsualOneOut(t *testing.T) {
 		}
 		f.want(200, "saved", "POST /v1/flows", `{"source":"probe"}`+padding)
 		f.want(200, "too_late", "POST /v1/leases", gzipped(`{"source":"scheduler"}`+padding[:100_000]), "Content-Encoding", "gzip")
+		f.want(200, "saved", "POST /v1/flows", gzipped(`{"source":"probe"}`+strings.Repeat(padding, 10)), "Content-Encoding", "gzip")
 		for _, b := range stalled {
 			b.release()
 		}
@@ -104,13 +105,39 @@ func TestUploadsThatStallKeepNoMovingOneOut(t *testing.T) {
 func TestUploadsThatComeInBurstsKeepTheirRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const size = 1 << 20
-		m, bursts := newRoom(size, size, defaultPatience).of(control.CrowdedFlows), slices.Repeat([]int{size / 3}, 3)
+		m, bursts := newRoom(2*size+size/4, size, defaultPatience).of(control.CrowdedFlows), slices.Repeat([]int{size / 3}, 3)
 		// In its first pause nothing tells it from one that has stalled. If it then goes on, it was crowded out.
 		for after, want := range map[time.Duration]*api.Error{700 * time.Millisecond: errNoRoom, 1500 * time.Millisecond: nil} {
+			var oldest sync.WaitGroup
+			oldest.Go(func() { _ = upload(m, 4*time.Second, bursts...) })
+			time.Sleep(time.Millisecond)
 			time.AfterFunc(after, func() { _ = upload(m, 0, size) })
 			if got := upload(m, 800*time.Millisecond, bursts...); got != want {
 				t.Errorf("with another upload after %v, it got %v", after, got)
 			}
+			oldest.Wait()
 		}
 	})
+}
+
+func TestUploadsThatPauseAllGetInHoweverOftenTheyRetry(t *testing.T) {
+	const size, senders = 1 << 18, 60
+	for seed := range uint64(4) {
+		synctest.Test(t, func(t *testing.T) {
+			m, pause := newRoom(size<<seed+size/2, size, defaultPatience), time.Duration(2+seed%3)*time.Second
+			end := time.Now().Add(2 * senders * pause)
+			var all sync.WaitGroup
+			for i := range uint64(senders) {
+				all.Go(func() {
+					for r := rand.New(rand.NewPCG(seed, i)); time.Now().Before(end); {
+						if time.Sleep(time.Duration(r.IntN(3e9))); upload(m, pause, size-100, 100) == nil {
+							return
+						}
+					}
+					t.Errorf("seed %d: sender %d never got in", seed, i)
+				})
+			}
+			all.Wait()
+		})
+	}
 }

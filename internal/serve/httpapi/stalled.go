@@ -2,13 +2,14 @@ package httpapi
 
 import (
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 )
 
 // stillFor is how long a body must stand still, beyond twice its longest pause so far, to lose its room to another.
-// So senders that come in bursts don't take it from each other without end.
 const stillFor = 500 * time.Millisecond
 
 // readMore appends to the body, and reports whether that still has its room. A body that holds much
@@ -36,9 +37,7 @@ func (b *body) readMore(from io.Reader) (kept bool, err error) {
 	return kept, err
 }
 
-// take acquires bytes of one of the room's pools.
-//
-// Invariant: it fails only if no body that has stalled holds over secondBytes of that pool.
+// take acquires bytes of one of the room's pools, if need be from bodies that have stalled.
 func (m *room) take(pool *semaphore.Weighted, bytes int64) bool {
 	if pool.TryAcquire(bytes) {
 		return true
@@ -46,8 +45,8 @@ func (m *room) take(pool *semaphore.Weighted, bytes int64) bool {
 	now := time.Now()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for b, stalledAt := range m.idle {
-		if now.After(stalledAt) && (pool == m.bytes || pool == m.large && b.large > 0) {
+	for _, b := range slices.Backward(m.juniorsLocked(pool)) {
+		if now.After(m.idle[b]) {
 			delete(m.idle, b)
 			if b.release(); pool.TryAcquire(bytes) {
 				return true
@@ -55,4 +54,18 @@ func (m *room) take(pool *semaphore.Weighted, bytes int64) bool {
 		}
 	}
 	return false
+}
+
+// juniorsLocked returns the waiting bodies that may lose their part of a pool, oldest first.
+//
+// Invariant: the oldest never does, nor do the next that fit in half of the room with it. A pause looks like
+// a stall until it ends, so without that, uploads that pause could take each other's room without end.
+func (m *room) juniorsLocked(pool *semaphore.Weighted) (juniors []*body) {
+	held := int64(0)
+	for i, b := range slices.SortedFunc(maps.Keys(m.idle), func(a, b *body) int { return a.began.Compare(b.began) }) {
+		if held += b.held; i > 0 && held > m.spared && (pool == m.bytes || pool == m.large && b.large > 0) {
+			juniors = append(juniors, b)
+		}
+	}
+	return juniors
 }
