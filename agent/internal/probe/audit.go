@@ -477,7 +477,8 @@ func (a *audit) judge(asked [assumptions]periods, answer api.ProbedAnswer, known
 			delete(asked[hasNoProbe], keyOf(e.Address))
 		}
 	}
-	a.drops.judge(asked[isUnshared], answer.Shared, known)
+	unasked := a.drops.judge(asked[isUnshared], answer.Shared, known)
+	a.noteLocked(unasked.calls, unasked.reason)
 	unrouted := a.balancers.hear(&answer)
 	a.noteLocked(unrouted.calls, unrouted.reason)
 	for _, e := range answer.Shared {

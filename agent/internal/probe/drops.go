@@ -26,7 +26,8 @@ const (
 	// askedWithin is how soon every probe has asked about a name that is stored, and sent its witnesses.
 	askedWithin = probed.MinEvery + askTimeout
 
-	droppedUntold = "it stopped datagrams that %s may have masqueraded, and could not tell that machine's probe in time, so they may look good"
+	droppedUntold  = "it stopped datagrams that %s may have masqueraded, and could not tell that machine's probe in time, so they may look good"
+	droppedUnasked = "another machine stops some datagrams from %s, and this one masqueraded more than it could check, so they may look good"
 )
 
 // drops finds the senders of masqueraded datagrams that another machine has stopped. The audit's mutex guards it.
@@ -49,6 +50,8 @@ type drops struct {
 	masks map[netip.Addr]hop.Window
 	// masked has the calls that progress waits for by their name, and judged the earlier ones by its belated form.
 	masked, judged map[netip.Addr]maskedCalls
+	// crowded has the addresses whose datagrams found no room in masked, by their stopName.
+	crowded map[netip.Addr]netip.Addr
 	// found has the calls whose witnesses are yet to be sent, and foundAt their times. Progress waits for them.
 	found, foundLate []call
 	foundAt          period
@@ -69,7 +72,7 @@ func newDrops() drops {
 	return drops{
 		stated: map[netip.Addr]hop.Window{}, masks: map[netip.Addr]hop.Window{},
 		untold: map[netip.Addr]stoppedCalls{}, telling: map[netip.Addr]stoppedCalls{},
-		masked: map[netip.Addr]maskedCalls{}, judged: map[netip.Addr]maskedCalls{},
+		masked: map[netip.Addr]maskedCalls{}, judged: map[netip.Addr]maskedCalls{}, crowded: map[netip.Addr]netip.Addr{},
 	}
 }
 
@@ -91,6 +94,11 @@ func belatedName(name netip.Addr) netip.Addr { return standIn(append(name.AsSlic
 // maskName is stated by a machine that masquerades datagrams as an address.
 func maskName(exit netip.Addr, scope api.Scope) netip.Addr {
 	return standIn(appendEnd([]byte("mask"), exit, scope))
+}
+
+// stopName is stated by a machine that has lately stopped any datagram of a sender.
+func stopName(sender netip.Addr, scope api.Scope) netip.Addr {
+	return standIn(appendEnd([]byte("stop"), sender, scope))
 }
 
 func (ds *drops) names() (list []wire.MachineRange) {
@@ -145,8 +153,13 @@ func (ds *drops) told(shared []api.ProbedAddress, now time.Time) (untold notice,
 
 // judge takes out of asked the calls whose names are shared, and those whose names would have been stated by the time known.
 // It waits for no probe that is late, since every machine that masquerades would then be behind as it starts.
-func (ds *drops) judge(asked periods, shared []api.ProbedAddress, known int64) {
+func (ds *drops) judge(asked periods, shared []api.ProbedAddress, known int64) (unasked notice) {
 	for _, found := range shared {
+		if exit, calls := ds.crowded[found.Address], asked[keyOf(found.Address)]; exit.IsValid() && calls != (period{}) {
+			if delete(asked, keyOf(found.Address)); found.Until.IsZero() || calls.first < found.Until.Add(keepNamesFor).UnixNano() {
+				unasked = unasked.with(notice{calls, fmt.Sprintf(droppedUnasked, exit)})
+			}
+		}
 		if calls, masked := ds.masked[found.Address]; masked {
 			ds.found = ds.appendFound(ds.found, calls)
 			delete(asked, keyOf(found.Address))
@@ -158,6 +171,7 @@ func (ds *drops) judge(asked periods, shared []api.ProbedAddress, known int64) {
 			asked[keyOf(name)] = calls.from(known - int64(stateWithin))
 		}
 	}
+	return unasked
 }
 
 // appendFound empties calls.
@@ -185,6 +199,7 @@ func (ds *drops) expire(unjudged periods, asked int64) {
 			ds.judged[belatedName(name)] = calls
 		}
 	}
+	maps.DeleteFunc(ds.crowded, func(name, _ netip.Addr) bool { return unjudged[keyOf(name)] == period{} })
 	maps.DeleteFunc(ds.masks, func(_ netip.Addr, w hop.Window) bool { return len(ds.masks) > maxMasks/2 && int64(w.End()) <= before })
 	if len(ds.stated) > maxDropNames/2 {
 		before = asked
@@ -207,6 +222,7 @@ func (r *reporter) noteDropped(c *call) {
 		case a.drops.stated[name] != 0:
 		case prompt && len(a.drops.stated) < maxDropNames:
 			a.drops.stated[name], stopped.names = w, append(stopped.names, name)
+			a.drops.stated[stopName(stopped.sender, a.Scope)] = w + 1 // An earlier one may be concluded later.
 			signal(a.changed)
 		default:
 			stopped.unnamed = true
@@ -239,10 +255,14 @@ func (r *reporter) askIfDropped(c *call, to netip.AddrPort) {
 		signal(a.changed)
 	}
 	calls, known := a.drops.masked[name]
-	if !known {
-		if !prompt || len(a.drops.masked) >= room {
-			return
-		}
+	switch {
+	case known:
+	case !prompt:
+		return
+	case len(a.drops.masked) >= room:
+		calls, name = maskedCalls{}, stopName(c.exit.Addr(), a.Scope)
+		a.drops.crowded[name] = c.exit.Addr()
+	default:
 		calls = maskedCalls{}
 		a.drops.masked[name] = calls
 	}

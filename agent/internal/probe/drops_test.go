@@ -114,3 +114,18 @@ func playAudits(seats [2]*seat, unread [2]*call, back [2]time.Time, every time.D
 	}
 	return witnessed, noticed
 }
+
+func TestStoppedDatagramThatFindsNoRoomIsNoticed(t *testing.T) {
+	for _, stopped := range []bool{true, false} {
+		caller, router, at := newSeat("10.0.0.1/32", "10.1.0.0/24", ""), newSeat("10.0.0.2/32", "", ""), ago(30).UnixNano()
+		sent := call{opener: socket("10.1.0.2:40000"), exit: socket("10.0.0.1:40000"), link: guestLink, nanos: at, protocol: protoUDP}
+		for port := range maxMasked + 1 {
+			sent.callee = socket(fmt.Sprint("203.0.113.2:", 1000+port))
+			caller.askIfDropped(&sent, sent.callee)
+		}
+		router.records(call{opener: sent.exit, dialled: sent.callee, callee: sent.callee, link: uplink, nanos: at, protocol: protoUDP, failed: stopped, reach: stoppedHere})
+		if n := caller.audit.after(away, clusterOf(router.audit.probe())); strings.Contains(n.reason, "may look good") != stopped || api.CheckBlind(n.reason) != nil || len(caller.audit.drops.crowded) > 0 {
+			t.Errorf("stopped: %v, and it says %+v", stopped, n)
+		}
+	}
+}

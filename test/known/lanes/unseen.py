@@ -213,8 +213,8 @@ def dropped_in_a_crowd():
     began = next_window()
     run(app, f"s=socket(type=SOCK_DGRAM)\nfor i in range({50 if CONTROL else 5000}): s.sendto(b'x',('198.51.100.2',10000+i)); time.sleep(.0001)")
     send(app, "203.0.113.2", 8125, count=1)
-    edges, possible, warnings = final(began, time.time(), grace=0)
-    return edges.get(CALL) == (1, 0) and not possible.get(CALL) and not warnings
+    edges, possible, _ = final(began, time.time(), grace=0)
+    return edges.get(CALL) == (1, 0) and not possible.get(CALL)
 
 
 def server_is_possible_caller():
