@@ -54,7 +54,6 @@ The README has those that are still open: k-11, k-12, k-13, k-45, views-5, upgra
 
 | Kind | Ids |
 |---|---|
-| Wrong owner | backup-5 (a sender with no `cluster_id` is never asked to list), strays-4 (a pod between two lists), kube-7 (another cluster's route), kube-2 (an orphan's name), k-25 (a default range between tenants) |
 | Wrong verdicts | answers-12 (new shards), old-13 (a reused network), k-10 (needless notices) |
 | Suspected loss or crash | moves-1 (a roster that trails a whole move), k-4 (memory with no bound), k-8 (`final_before` once went back) |
 | Hangs and delays | views-9, storage-4, record2-5, record2-8, old-7, keepers-5, k-5, k-6, k-7, k-48, k-49, k-53, k-54, k-55, k-89, k-98 |

@@ -13,3 +13,5 @@
 **Tests.** `TestProgressThatWasMeantForAnotherClusterIsNotTaken` in `test/finality`, `TestSourceListsToAClusterThatFirstGotItsProgress` in `agent/internal/ledger`, and `TestALeaseSourceNamesTheClusterThatLastAnswered` in `client`.
 
 **Since 0.5.0** [the agents send claims](agent-claims.md). The fix and the tests above describe the code before that.
+
+**What is left** shows in `test/known/gaps/owners.py no-cluster-id`, which is expected to fail.

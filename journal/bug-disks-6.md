@@ -11,3 +11,5 @@
 **Cost.** The last minutes before the upgrade have no targets, like all before them. Files that 0.5.0 has sealed in this way stay as they are.
 
 **Test.** `TestWindowsThatClosedBeforeTheUpgradeToTargetsGetNone` in `internal/leases/control`, and `TestNoReplicaSealsTargetsIntoWindowsOfAnEarlierRelease` in `internal/count/shard`.
+
+**What is left** shows in `test/known/gaps/owners.py sealed-targets`, which is expected to fail.

@@ -13,3 +13,5 @@
 **Left open.** The start is already kept if the source was retired, or had stopped before a restore, and lists so only afterwards.
 
 **Test.** `TestATenantThatIsListedAnewDoesNotYieldToItself` in `internal/leases/control`.
+
+**What is left** shows in `test/known/gaps/owners.py own-start`, which is expected to fail.

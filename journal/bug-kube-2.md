@@ -11,3 +11,5 @@
 **Cost.** An orphan that the source never saw with its controller, or that is on its node's network, has no record and goes by its own name.
 
 **Test.** `TestOrphansKeepTheirNames` in `agent/internal/kube`, which the code without the fix does not pass.
+
+**What is left** shows in `test/known/pods/owners.py orphan`, which is expected to fail.

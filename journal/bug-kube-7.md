@@ -11,3 +11,5 @@
 **Cost.** No route holds while clusters are on different versions. A route sent by hand no longer overrides an agent's. Retiring an agent ends its routes. A cluster whose gateway has never had a route for a port still does not contradict another's.
 
 **Test.** `TestSourcesThatDisagreeGiveNoRoute` and `TestRoutesOfSeveralSourcesMatchTheModel` in `internal/leases/lease`, and `TestRemovedRouteBarsOtherSourcesOnlyWhileTheGatewayRuns` in `agent/internal/ledger`.
+
+**What is left** shows in `test/known/pods/owners.py unrouted-gateway`, which is expected to fail.

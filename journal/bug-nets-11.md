@@ -1,13 +1,13 @@
-# nets-11: a `List` with a zero time lost an `unready`
+# nets-11: a `List` with a zero time loses an `unready`
 
 **Found by** a tester, as nets-11.
 
-**Showed.** The `Send` that ended a restart's listing had another service's `ready`.
+**Showed.** The `List` had no readiness, and the `Send` that ended the listing had another service's `ready`.
 
-**Cause.** `SpareReadiness` took any word that came during the listing as part of it.
+**Cause.** `SpareReadiness` takes any word that came during the listing as part of it.
 
-**Fix.** Only a word from before the source's progress shows that the listing has readiness.
+**Fix.** None. Counting only words from before the source's progress caused [moors-1](bug-moors-1.md), and was undone. The requests are those of a `List` that has only that word.
 
-**Cost.** If all of a listing's words are newer than that, the ones that it leaves out stand.
+**Cost.** None.
 
-**Test.** `TestNewsOfReadinessDuringAListingEndsNoOtherWord` in `internal/leases/control`. The story `zero-time` of `test/known/gaps/ready.py` passes.
+**Test.** The story `zero-time` of `test/known/gaps/ready.py`, which is expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** The lists go on even if the store then falls still. A pod that came and went between two lists is missed if the watch never brings it.
 
 **Test.** `TestQuietWatchMissesNoPod` in `agent/internal/kube`.
+
+**What is left** shows in `test/known/pods/owners.py between-lists`, which is expected to fail.

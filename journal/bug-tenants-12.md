@@ -11,3 +11,5 @@
 **Cost.** Such a correction reads all the records in memory once. A role that 0.5.0 kept in this way stays.
 
 **Test.** `TestARoleThatIsTakenBackInTimeLeavesNoTrace` in `internal/leases/lease`, and `TestAReplacedClaimLeavesNoRole` in `internal/tools/recompute`.
+
+**What is left** shows in `test/known/gaps/owners.py kept-role`, which is expected to fail.

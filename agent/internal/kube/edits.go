@@ -160,7 +160,11 @@ func (s *service) formerOwners(former map[label][]*pod) map[ledger.Owner]hop.Tim
 	left := map[ledger.Owner]hop.Time{}
 	for _, p := range former[s.selector[0]] {
 		lacks := func(l label) bool { return !slices.Contains(p.labels, l) && !slices.Contains(p.dropped, l) }
-		if !p.unstarted && s.reaches(p) && !slices.ContainsFunc(s.selector, lacks) {
+		switch {
+		case p.unstarted || !s.reaches(p) || slices.ContainsFunc(s.selector, lacks):
+		case slices.ContainsFunc(s.selector, func(l label) bool { return !slices.Contains(p.labels, l) }): // Its end came after it had left.
+			left[p.Owner] = max(left[p.Owner], p.droppedAt)
+		default:
 			left[p.Owner] = max(left[p.Owner], p.leftAt())
 		}
 	}

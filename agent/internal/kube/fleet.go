@@ -112,7 +112,7 @@ func byLabel(services []*service, pods []*pod, labels func(*pod) []label) map[la
 }
 
 // addServices gives each Service's addresses to the service behind it, and starts the routes.
-func (f *fleet) addServices(services []*service, outside []*endpoints, rerouted map[qualifiedName]hop.Time) {
+func (f *fleet) addServices(services []*service, outside []*endpoints, rerouted map[qualifiedName]map[string]hop.Time) {
 	has := func(p *pod) []label { return p.labels }
 	live, coming := byLabel(services, f.live, has), byLabel(services, f.coming, has)
 	former := byLabel(services, f.former, func(p *pod) []label { return slices.Concat(p.labels, p.dropped) })

@@ -40,11 +40,12 @@ func TestSliceThatIsSwitchedAndPutBackBetweenTwoSnapshotsHasNoRouteThen(t *testi
 	}
 }
 
+func live(pod *corev1.Pod) *corev1.Pod {
+	pod.Labels["live"] = "yes"
+	return pod
+}
+
 func TestServiceWhoseLastPodsNoSnapshotHadLeavesItsFormerService(t *testing.T) {
-	live := func(pod *corev1.Pod) *corev1.Pod {
-		pod.Labels["live"] = "yes"
-		return pod
-	}
 	p, shop := newPlay(t), serviceOf("shop", three, "")
 	shop.Spec.Selector = map[string]string{"live": "yes"}
 	p.see(10, shop, live(podOf("cart", one, runs(0))))
@@ -66,4 +67,25 @@ func TestHostOfAnUpgradedSliceKeepsNoRouteOfAPodThatWasBesideIt(t *testing.T) {
 	p.see(20)
 	p.see(21, newerThanPods(listing("ns", "legacy", host))[1])
 	p.wantBackends("ns/legacy.svc", 80, "", 25)
+}
+
+func TestServiceWithNoPodsKeepsItsServiceWhenAPodThatHadLeftItGoes(t *testing.T) {
+	p, shop := newPlay(t), serviceOf("shop", three, "")
+	shop.Spec.Selector = map[string]string{"live": "yes"}
+	p.see(10, shop, live(podOf("mail", two, runs(0))))
+	p.see(15, live(podOf("cart", one, runs(14))), podOf("mail", two, runs(0)))
+	p.deleteByForce("cart", 20)
+	p.see(20)
+	p.see(25, succeeded(podOf("mail", two, ran(0, 24))))
+	p.want(three, "cart", 22, 30)
+}
+
+func TestSliceThatIsEmptiedBetweenTwoSnapshotsKeepsTheRouteOfItsOnlyService(t *testing.T) {
+	for last, want := range map[string]string{"cart-1": "ns/cart", "mail": ""} {
+		p := newPlay(t)
+		p.put(madeAt(-2000, podOf("cart-0", one, runs(0))), madeAt(-2000, podOf(last, two, runs(0))))
+		p.see(10, newerThanPods(listing("ns", "legacy", one))...)
+		p.see(19, newerThanPods(listing("ns", "legacy", two))[1], newerThanPods(listing("ns", "legacy"))[1])
+		p.wantBackends("ns/legacy.svc", 80, want, 25)
+	}
 }

@@ -1,6 +1,7 @@
 package kube
 
 import (
+	"net/netip"
 	"slices"
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
@@ -22,9 +23,9 @@ func (e *endpoints) loses(earlier *endpoints) bool {
 	return e.outside.lacksAny(earlier.outside) || e.addresses.lacksAny(earlier.addresses) || earlier.addresses.lacksAny(e.addresses)
 }
 
-// reroutings returns, by Service, a time by which it last got an endpoint that no snapshot may show.
-func reroutings(outside view[*endpoints]) map[qualifiedName]hop.Time {
-	unseen, times := outside.past(), map[qualifiedName]hop.Time{}
+// reroutings returns, by Service, its Front's Rerouted: when it last got endpoints that no snapshot may show.
+func (f *fleet) reroutings(outside view[*endpoints]) map[qualifiedName]map[string]hop.Time {
+	unseen, times := outside.past(), map[qualifiedName]map[string]hop.Time{}
 	skipped := map[string]bool{}
 	for _, e := range outside.skipped {
 		skipped[e.uid] = true
@@ -34,12 +35,41 @@ func reroutings(outside view[*endpoints]) map[qualifiedName]hop.Time {
 			unseen = append(unseen, e)
 		}
 	}
+	tenants := f.tenantsOf(unseen)
 	for _, e := range unseen {
+		if times[e.service] == nil {
+			times[e.service] = map[string]hop.Time{}
+		}
 		for _, a := range e.addresses {
-			times[e.service] = max(times[e.service], a.Written)
+			service := ""
+			if all := tenants[a.Range]; len(all) == 1 {
+				service = all[0]
+			}
+			times[e.service][service] = max(times[e.service][service], a.Written)
 		}
 	}
 	return times
+}
+
+// tenantsOf returns the services of the pods that have had some slices' addresses since the last snapshot.
+func (f *fleet) tenantsOf(all []*endpoints) map[netip.Prefix][]string {
+	tenants := map[netip.Prefix][]string{}
+	for _, e := range all {
+		for _, a := range e.addresses {
+			tenants[a.Range] = nil
+		}
+	}
+	if len(tenants) == 0 {
+		return nil
+	}
+	for _, h := range slices.Concat(f.Skipped, f.Holders) {
+		for _, a := range h.Addresses {
+			if services, listed := tenants[a.Range]; listed && h.Member && !slices.Contains(services, h.Service) {
+				tenants[a.Range] = append(services, h.Service)
+			}
+		}
+	}
+	return tenants
 }
 
 // past returns the versions that are not among a view's objects.

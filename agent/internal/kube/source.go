@@ -176,7 +176,7 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 		cursor[s.ciliumNodes.name] = cilium.cursor
 	}
 	f.Rosters = rostersOf(outside.objects, s.entry)
-	f.addServices(services.objects, outside.objects, reroutings(outside))
+	f.addServices(services.objects, outside.objects, f.reroutings(outside))
 	f.addPastServices(services, outside)
 	f.addRoutes()
 	f.Reserved, s.reserved = names.reserved, names.reserved

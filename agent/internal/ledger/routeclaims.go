@@ -133,9 +133,8 @@ func (r *round) setFrontedRoutes(holders []*Holder) {
 	for _, h := range holders {
 		for i := 0; h.Front != nil && i < len(h.Front.Listeners); i++ {
 			l := h.Front.Listeners[i]
-			if fronts[l] = append(fronts[l], h.Workload); h.Front.Rerouted > r.Known {
-				r.endRouteClaims(l, r.Known, routeClaim.known)
-			}
+			fronts[l] = append(fronts[l], h.Workload)
+			r.endRerouted(l, h.Front)
 		}
 	}
 	for l, own := range fronts {
@@ -149,6 +148,25 @@ func (r *round) setFrontedRoutes(holders []*Holder) {
 			}
 		}
 	}
+}
+
+// endRerouted ends a listener's routes at the last snapshot, if it has had backends since that this one may not show. If those were all
+// of the one service on record, that is still its last.
+func (r *round) endRerouted(l Listener, f *Front) {
+	rerouted, elsewhere := false, false
+	for service, at := range f.Rerouted {
+		if at > r.Known {
+			differs := func(c routeClaim) bool { return c.lasts() && c.To.Service != service }
+			rerouted, elsewhere = true, elsewhere || slices.ContainsFunc(r.routes[l], differs)
+		}
+	}
+	if !rerouted {
+		return
+	}
+	if !elsewhere {
+		r.restateRoutes([]Listener{l})
+	}
+	r.endRouteClaims(l, r.Known, routeClaim.known)
 }
 
 // setRoutes makes routes the only ones from now on. One that ends is sure only up to the last snapshot.

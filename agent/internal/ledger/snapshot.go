@@ -128,8 +128,8 @@ type Front struct {
 	Backed hop.Time
 	// Listeners are its own. They keep their routes only while it keeps its Owner.
 	Listeners []Listener
-	// Rerouted is a time by which they last got a backend that this snapshot may not show.
-	Rerouted hop.Time
+	// Rerouted has, by service, a time by which they last got a backend that this snapshot may not show. One that is no member is under "".
+	Rerouted map[string]hop.Time
 	// Left is set if it selects nothing. It has, by owner, a time by which the last of the holders that it selected had left.
 	Left map[Owner]hop.Time
 }
@@ -137,7 +137,7 @@ type Front struct {
 // outdates reports whether f has selected other holders since a time at which t had its owner.
 func (f *Front) outdates(t *tenancy, since hop.Time) bool {
 	for owner, at := range f.Left {
-		if at > since && owner != t.Owner && t.Role != api.RoleFront {
+		if at > since && at.Add(-Rounding) > t.From && owner != t.Owner && t.Role != api.RoleFront {
 			return true
 		}
 	}

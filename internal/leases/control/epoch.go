@@ -125,7 +125,7 @@ func (c *core) endListing(s *leaseSource, r *leaseRequest) {
 	before := c.table.Extent()
 	ofEvents, afterRestore := !r.inEpoch() && !c.firstClaims(), c.lostTimeIsOpen() && !s.Relisted
 	if ofEvents && !afterRestore && (s.Restarted || len(s.Unconfirmed.Events) > 0) {
-		c.table.SpareReadiness(c.Listed, s.Name, s.reached(), max(r.CompleteBefore, s.reached()))
+		c.table.SpareReadiness(c.Listed, s.Name, max(r.CompleteBefore, s.reached()))
 	}
 	c.endUnconfirmed(s, r)
 	ends := lease.OwnEnds{UnbrokenFrom: s.UnbrokenFrom, ListingFrom: s.ListingFrom, Progress: s.reached(), Now: r.Arrived}

@@ -31,13 +31,15 @@ func (r *leaseRequest) isImported() bool {
 
 // firstHand returns what counts of a request in a listing. It comes before the request is applied.
 func (c *core) firstHand(r *leaseRequest) *lease.Batch {
+	i, known := c.findSource(r.Source)
 	switch {
 	case r.Stray && !r.isImported(): // What ended its leases may have gone to the other cluster.
 		return &lease.Batch{}
+	case known && r.Clock != 0 && c.Sources[i].Successor.overtook(r) && r.Listed != 0 && r.Listed != c.listingDue(&c.Sources[i]):
+		return &lease.Batch{} // It is an earlier run's, and of an earlier listing.
 	case c.replaying() || !r.isImported():
 		return &r.Batch
 	}
-	i, known := c.findSource(r.Source)
 	return c.table.SecondHand(r.Batch, r.Relist || known && c.Sources[i].stale())
 }
 

@@ -159,8 +159,9 @@ func (c *core) retire(name string) *api.Error {
 	}
 	s := c.source(name)
 	if s.Restarted && s.stale() { // It is retired as it would have been just before that run.
+		interrupted := s.Interrupted
 		c.excuse(s)
-		s.Unlisted, s.Restarted = true, true // It still lists if it comes back.
+		s.Unlisted, s.Restarted, s.Interrupted = true, true, interrupted // It still lists if it comes back.
 	}
 	end, wasStale := s.reached(), s.stale()
 	if s.isImport() && s.State == api.SourceActive && !c.firstClaims() { // Release 0.4.1 held settling so, until all an import's events were in.

@@ -51,7 +51,7 @@ func (c *core) noteOvertaken(s *leaseSource, r *leaseRequest, since lease.Extent
 		return
 	}
 	u := unconfirmed{Events: lease.Listing{}, AskAfter: newest}
-	if u.From = c.table.NoteUnconfirmed(u.Events, since, s.Successor.At); s.stale() {
+	if u.From = c.table.NoteUnconfirmed(u.Events, since, s.Successor.At); s.stale() || r.Relist {
 		s.Delayed = s.Delayed.with(u)
 	} else {
 		s.Unconfirmed = s.Unconfirmed.with(u)

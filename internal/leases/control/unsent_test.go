@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/base/address"
 )
 
@@ -170,14 +169,41 @@ func TestADeadRunsDelayedEventsCountOnlyOnceTheyAreListed(t *testing.T) {
 	}
 }
 
-func TestNewsOfReadinessDuringAListingEndsNoOtherWord(t *testing.T) {
+func TestAListWhoseReadinessIsAllNewEndsWhatItLeavesOut(t *testing.T) {
 	d, s := restarted(t, api.Event{Kind: api.Unready, Time: at(400), Service: "db"})
-	d.call(func() ([]client.TooLate, error) { return s.List(t.Context(), nil, time.Time{}) })
-	d.sends(s, at(900), api.Event{Kind: api.Ready, Time: at(600), Service: "cart"})
+	d.report(s, nil, []api.Event{{Kind: api.Unready, Time: at(600), Service: "cart"}}, 900)
 	db, _ := d.table.Service("db")
-	if _, unready := d.table.UnreadySince(db, sec(990)); !unready {
-		t.Error("db is not unready")
+	if _, unready := d.table.UnreadySince(db, sec(990)); unready {
+		t.Error("db is unready")
 	}
+}
+
+func TestADeadRunsDelayedFirstRequestIsNoPartOfAListing(t *testing.T) {
+	d, s := restarted(t)
+	d.states("other", 400)
+	d.report(s, nil, nil, 600)
+	d.send(api.LeaseRequest{Source: "sched", Run: "dead", Fresh: true, Clock: at(d.now - 1), CompleteBefore: at(505), Events: []api.Event{leased(510, 0, "gone")}})
+	d.report(s, nil, nil, 900)
+	d.report(s, nil, nil, 901)
+	d.wantHolders(700, "")
+}
+
+func TestADeadRunsDelayedListIsNoPartOfTheNext(t *testing.T) {
+	gone := leased(100, 0, "gone")
+	d, s := restarted(t, gone)
+	answer, _ := d.try(api.LeaseRequest{Source: "sched", Run: "dead", Fresh: true})
+	d.sends(s, at(600))
+	d.send(api.LeaseRequest{Source: "sched", Run: "dead", Listed: answer.RestoredAt, Clock: at(d.now - 1), CompleteBefore: at(505), Events: []api.Event{gone}})
+	d.lists(s, 600)
+	d.wantHolders(700, "")
+}
+
+func TestARetirementBeforeARestartsListingLeavesItsTimeUnsent(t *testing.T) {
+	d, s := restarted(t, officeRange(100))
+	d.sends(s, at(900))
+	d.change(api.Retire, "sched")
+	d.report(s, nil, []api.Event{officeRange(100)}, 900)
+	d.wantHolders(700, "")
 }
 
 func TestAProgramThatResumesPromisesNoReplayOfWhatWasAcknowledged(t *testing.T) {

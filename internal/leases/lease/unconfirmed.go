@@ -83,11 +83,10 @@ func (t *Table) EndUnconfirmed(at Position, unconfirmed, listed Listing, source 
 	t.withdrawStaleRoutes(listed, id, fixedBefore, func(c routeCopy) bool { return still[c.fingerprint()] })
 }
 
-// SpareReadiness lists a source's words on readiness from a time on, or all of them if its listing has none from before
-// its progress. A later word may be news that only came during the listing.
-func (t *Table) SpareReadiness(listed Listing, source string, progress, from hop.Time) {
+// SpareReadiness lists a source's words on readiness from a time on, or all of them if its listing has none.
+func (t *Table) SpareReadiness(listed Listing, source string, from hop.Time) {
 	id := t.sources.lookup(source)
-	spoken := slices.ContainsFunc(t.readiness.all, func(s statement) bool { return s.Source == id && s.Time < progress && listed[s.fingerprint()] })
+	spoken := slices.ContainsFunc(t.readiness.all, func(s statement) bool { return s.Source == id && listed[s.fingerprint()] })
 	for _, s := range t.readiness.all {
 		if s.Source == id && (!spoken || s.Time >= from) {
 			listed[s.fingerprint()] = true

@@ -1,0 +1,114 @@
+"""More ways to a wrong owner. The argument names the story, and CONTROL=1 leaves its trigger out."""
+
+from typing import Any
+
+from program import *
+
+CART = acquire(IP, "cart", 10)
+
+
+def listing(c: Cluster, t: float, *claims: Any) -> Any:
+    return c.post("/v1/leases", {"source": "scheduler", "open": True, "run": str(t), "claims": claims, "complete_before": at(t)})
+
+
+def claim(address: str, service: str, start: float = 0, **more: Any) -> Any:
+    return {"address": address, "workload": service, "service": service, "sure": {"from": at(start)}, **more}
+
+
+def send_flows(c: Cluster, flows: list[Any], t: float) -> None:
+    c.post("/v1/flows", {"source": "probe", "run": "r", "seq": 1, "complete_before": at(t), "flows": flows})
+    final(c, t)
+
+
+def upgrade(c: Cluster, program: str) -> None:
+    for n in range(3):
+        c.stop(n, signal.SIGTERM)
+    c.program = program
+    for n in range(3):
+        c.start(n)
+    c.healthy()
+
+
+def own_start() -> str:
+    """heirs-8: a sender is retired, loses its record, and lists its tenant anew. In the control it is not retired."""
+    c = Cluster(flags=["--await-leases", "scheduler"]).up()
+    other(c, [DB, acquire("10.0.0.0/24", "office")], 400)
+    listing(c, 100, claim(IP, "cart", 110, since=at(110)))
+    if not CONTROL:
+        retire(c)
+    listing(c, 400, claim(IP, "cart", 100, id="again", yields="for_good"))
+    owner = c.ask(0, "/v1/whois", address=IP, at=time.time() + 5)["service"]
+    return "a range has the address of a tenant that is listed" if owner == "office" else ""
+
+
+def line_ended() -> str:
+    """moors-4: a line ends in the settled part of the stop of a program that has closed. In the control it goes on."""
+    c, p = Cluster().up(), Program("program")
+    p.do("send", [DB], 100)
+    listing(c, 400, claim(IP, "spare", yields="meanwhile", sure={"from": at(120)} | ({} if CONTROL else {"until": at(380)})))
+    p.do("close")
+    send_flows(c, [flow(350, IP, "10.0.0.1")], 400)
+    Program("program").step([], [DB], 410)
+    time.sleep(2)
+    return "" if "leases_unwatched" in codes(view(c, "edges", 350, 360)) else "the settled part of the stop has no notice"
+
+
+def no_cluster_id() -> str:
+    """backup-5: a sender goes on at an empty cluster. In the control it repeats cluster_id."""
+    old = Cluster().up()
+    named = {"cluster_id": other(old, [DB, CART], 200)["cluster_id"]} if CONTROL else {}
+    c, beat = Cluster(port=PORT + 10).up(), {"source": "network", "run": "r", "events": [], "complete_before": at(400)}
+    if (answer := c.post("/v1/leases", beat | named)).get("must_list"):
+        c.post("/v1/leases", beat | {"events": [DB, CART], "listed": answer["restored_at"]})
+    return "" if caller(c) == "cart" else "a live tenant's calls are final without it"
+
+
+def between_tenants() -> str:
+    """k-25: a dead tenant's address is called. In the control its pool is leased to (unattributed)."""
+    c, reserved = Cluster().up(), [acquire("10.0.0.0/24", "(unattributed)", workload="pool")] * CONTROL
+    other(c, [DB, CART, release(IP, "cart", 100), acquire("0.0.0.0/0", "internet"), *reserved], 400)
+    send_flows(c, [flow(105, "10.0.0.1", IP, failed=True)], 400)
+    return "a call to a scheduler's vacant address goes to the default range" if view(c, "edges", 100, 110)["edges"][0]["callee"] == "internet" else ""
+
+
+def kept_role() -> str:
+    """tenants-12: $LEASEMAP_OLD takes a role and its correction, and is then upgraded. In the control the cluster is new all along."""
+    c = Cluster(program=LEASEMAP if CONTROL else os.environ["LEASEMAP_OLD"]).up()
+    route = {"service": "edge", "port": 443, "backend": "checkout", "backend_port": 80, "sure": {"from": at(0)}}
+    epoch = listing(c, 0, claim(IP, "cart"), claim("10.0.0.2", "edge", role="gateway"), claim("10.0.0.3", "checkout", role="proxy"), route)["epoch"]
+    c.post("/v1/leases", {"source": "scheduler", "epoch": epoch, "revision": 1, "claims": [claim("10.0.0.3", "checkout")], "complete_before": at(200)})
+    upgrade(c, LEASEMAP)
+    send_flows(c, [flow(100, IP, "10.0.0.2", 443), flow(100, "10.0.0.2", "10.0.0.3")], 200)
+    return "a backend that was never a middlebox is taken for one" if any(e["unresolved"] for e in view(c, "edges", 100, 110)["edges"]) else ""
+
+
+def sealed_targets() -> str:
+    """disks-6: release 0.4.1, of which one node takes snapshots early, is upgraded by way of $LEASEMAP_OLD. The control skips that release."""
+    c = Cluster(flags=["--outage-pause", "3s"])
+    os.mkdir(c.dir + "/old")
+    subprocess.run('git -C "$SRC" archive b3e646f6 | tar -x && go build -trimpath -o leasemap ./cmd/leasemap', shell=True, check=True, cwd=c.dir + "/old")
+    c.program = c.dir + "/old/leasemap"
+    for n in range(3):
+        c.start(n, *["--disk-budget", "1"] * (n == 2), create=True)
+    c.healthy()
+    leases = [acquire(f"10.0.0.{n}", s, role="gateway" if s == "gw" else "service") for n, s in enumerate(["web", "gw", "shop.svc", "checkout", "search"], 1)]
+    routes = [
+        {"kind": "route", "time": at(0), "service": service, "port": port, "backend": backend, "backend_port": to}
+        for service, port, backend, to in [("gw", 443, "shop.svc", 80), ("shop.svc", 80, "checkout", 8080), ("shop.svc", 81, "search", 8080)]
+    ]
+    other(c, leases + routes, 960)
+    send_flows(c, [f for t in range(60, 180) for f in (flow(t, "10.0.0.1", "10.0.0.2", 443, failed=True), flow(t, "10.0.0.1", "10.0.0.5", 8080))], 360)
+    time.sleep(8)
+    far = [f"[2001:{os.urandom(14).hex(':', 2)}]" for _ in range(100000)]
+    padding = [flow(460, a, b) for a, b in zip(far[::2], far[1::2], strict=True)]
+    for seq in range(2, 55):  # Later flows, for two segments of the log.
+        c.post("/v1/flows", {"source": "probe", "run": "r", "seq": seq, "flows": padding})
+    for program in [os.environ["LEASEMAP_OLD"]] * (not CONTROL) + [LEASEMAP]:
+        time.sleep(8)
+        upgrade(c, program)
+    time.sleep(8)
+    failing = [[view(c, "edges", 60, 180, n, callee=callee)["failing"] for callee in ("checkout", "search")] for n in range(3)]
+    return "" if failing == [failing[0]] * 3 else f"the nodes disagree on who was failing in final windows: {failing}"
+
+
+run(globals()[sys.argv[1].replace("-", "_")])
