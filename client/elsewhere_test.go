@@ -121,3 +121,25 @@ func TestAddressesThatAClusterWithNoIDAdvertisesAreNotUsed(t *testing.T) {
 	wantExactly(t, near, 0)
 	wantExactly(t, far, 1)
 }
+
+func TestAMembersAddressLeadsToNoOtherClusterWhileItsOwnIsAtWork(t *testing.T) {
+	for name, c := range map[string]struct {
+		leaders, failed []string
+		seed, want      string
+	}{
+		"every log is led":           {[]string{"d", "e"}, nil, "a", "first"},
+		"one leader is left":         {[]string{"a", "d", "e"}, []string{"d"}, "a", "first"},
+		"no leader answers":          {[]string{"a", "d", "e"}, []string{"d", "e"}, "a", ""},
+		"strays of a lost cluster":   {[]string{"d", ""}, nil, "a", ""},
+		"a name that is no member's": {[]string{"d", "e"}, nil, "map.example", ""},
+	} {
+		r := newRouter([]string{c.seed}, true, nil)
+		r.adopt("d", api.Routing{Nodes: []string{"a", "d", "e"}, Leaders: c.leaders, ClusterID: "first"}, nil)
+		for _, node := range c.failed {
+			r.failed(node)
+		}
+		if got := r.meantFor(c.seed, request{}); got != c.want {
+			t.Errorf("%s: a request is meant for %q, want %q", name, got, c.want)
+		}
+	}
+}

@@ -242,6 +242,9 @@ func (r *router) meantFor(node string, req request) string {
 		return r.pinned
 	case !slices.Contains(r.seeds, node) && slices.ContainsFunc(r.nodes, stands): // A dead node's address may have gone to another cluster.
 		return r.routing.ClusterID
+	// While the cluster is at work, another at a member's address is one that founders with new disks have made by mistake.
+	case slices.Contains(r.routing.Nodes, node) && !slices.Contains(r.routing.Leaders, "") && slices.ContainsFunc(r.routing.Leaders, stands):
+		return r.routing.ClusterID
 	}
 	return unconfirmed
 }
