@@ -15,11 +15,11 @@ The evidence about proxies, and questions about names and addresses, were not tr
 **Cause.** Events were archived only behind `final_before`, and a source that settling waits for is never refused. So memory grew for as long as closing waited. Routes are never archived.
 
 **Fix.** Control's leader marks its ticks once it has half of the events that a node may hold, and has used half of its memory. The archive then follows `settled_before`. That is in the log, so all replicas cut alike.
-A request with route events gets 429 while those take a third of the node's memory.
+A source whose route events take a third of the node's memory gets 429 for [repeating](bug-hulls-2.md) one.
 
 Rejected: refusing the other events too, which would break the promise to the source that settling waits for.
 
-**Cost.** Flows of the archived time are attributed from the files, which is [slower](bug-owners-6.md). A source whose routes are refused holds settling until it stops restating them, or the operator acts.
+**Cost.** Flows of the archived time are attributed from the files, which is [slower](bug-owners-6.md). A source whose routes are refused holds settling until it stops repeating them or is retired, or the nodes have more memory.
 
 **Left.** The last 3 to 6 minutes of events stay in memory, however many. A node with far less memory than control's leader can still run out. Nothing bounds the pairs of a minute that is being sealed, though it was not proved that those ended the last run.
 

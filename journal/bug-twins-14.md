@@ -16,4 +16,15 @@ Rejected: saving it and waiting 10 s at each start, as the tester suggested. Tha
 
 **Left.** What the second cluster acknowledges before the first has reached it is only there. Three empty founders with `--create` and no other node in reach have the same disks, flags and messages as at their first start, where they must found a cluster and take writes. Only leaving the flag out tells the two apart.
 
-**Tests.** `TestNoFaultMakesAStoppedSecondClusterTakeWritesAgain`, `TestAnOverrideEndsADisputeOnceTheOtherClusterIsSilent` and `TestAStrayNodeOfALostClusterStopsNobody` in `internal/cluster/replica`.
+**A sender can tell,** if it knew the first cluster and still reaches it. The Go client took any cluster at a seed, so running probes moved to the second. It now names its cluster to a seed that is one of that cluster's members, while every flow log has a leader and one of those answers.
+These are single runs on real nodes, with the founders as the probes' seeds:
+
+| Flows that the new cluster took | Before | After |
+|---|---|---|
+| A second cluster; the probes still reach the first | 29,000 | 0 |
+| The same, but they don't | 79,250 | 79,250, by the first attempt |
+| A restore at those addresses, beside four strays of the lost cluster | | 35,500, and none by the first attempt |
+
+The first attempt did not ask that every log be led, so the strays kept the probes from the restored cluster. The second row is also what a replaced cluster looks like, which probes must follow. The cost is a refused request or two as a client follows a restore.
+
+**Tests.** `TestAMembersAddressLeadsToNoOtherClusterWhileItsOwnIsAtWork` in `client`. `TestNoFaultMakesAStoppedSecondClusterTakeWritesAgain`, `TestAnOverrideEndsADisputeOnceTheOtherClusterIsSilent` and `TestAStrayNodeOfALostClusterStopsNobody` in `internal/cluster/replica`.

@@ -82,8 +82,30 @@ func TestRestatedRoutesAreRefusedBeforeTheyFillMemory(t *testing.T) {
 		})
 		j.Run(time.Second)
 	}
-	if kept := j.members[0].node.Leases().RouteEvents(); kept != 1400 || !refused {
+	if kept := j.members[0].node.Leases().RouteEvents("routes"); kept != 1400 || !refused {
 		t.Errorf("%d routes are kept, and the last were refused: %v", kept, refused)
 	}
-	j.play(0) // Other events are still taken.
+	// It may still change a route, and another source may even repeat one.
+	for _, source := range []string{"routes", "scheduler"} {
+		j.sendLeases(api.LeaseRequest{Source: source, Events: []api.Event{{Kind: api.Route, Time: j.Now(), Service: "gateway", Port: 1, Backend: "search"}}})
+		j.Run(time.Second)
+	}
+}
+
+func TestEndedTermsLeaveMemoryThoughNoAddressIsUsedAgain(t *testing.T) {
+	j := newJobs(t, 1)
+	j.restartSmall()
+	for n := range 20 {
+		at := j.start.Add(time.Duration(n) * time.Minute)
+		r := api.LeaseRequest{Source: "scheduler", CompleteBefore: at.Add(time.Minute)}
+		for i := range 200 {
+			address := netip.AddrFrom4([4]byte{10, 0, byte(n), byte(i + 1)})
+			r.Events = append(r.Events, api.Event{Kind: api.Acquire, Time: at, End: at.Add(time.Second), Address: address, Workload: "job", Service: "jobs"})
+		}
+		j.sendLeases(r)
+		j.Run(10 * time.Second)
+	}
+	if _, events, _ := j.members[0].node.Leases().Size(); events > 2604 {
+		t.Errorf("%d events are in memory", events)
+	}
 }

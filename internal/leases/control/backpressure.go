@@ -28,7 +28,7 @@ type Backlog struct {
 	Passing int
 	// Held bounds those that wait for another lease source, or for the flows of their time.
 	Held int
-	// routes, unless 0, bounds the route events.
+	// routes, unless 0, bounds the route events of a source that repeats them.
 	routes int
 }
 
@@ -41,21 +41,23 @@ func (b Backlog) within(m platform.Memory) Backlog {
 	return b
 }
 
-const tooManyRoutes = "route events take a third of this node's memory, and stay there for the whole retention; " +
-	"send a route only when it changes, or lower retention, or give the nodes more memory"
+const tooManyRoutes = "this source's route events take a third of this node's memory, and this request repeats a route with a new time; " +
+	"send a route only when it changes, or give the nodes more memory"
 
-// refusesRoutes spares no source, since settling frees no route.
-func (b Backlog) refusesRoutes(table *lease.Table, events []api.Event) bool {
-	isRoute := func(e api.Event) bool { return e.Kind == api.Route }
-	return b.routes > 0 && slices.ContainsFunc(events, isRoute) && table.RouteEvents() > b.routes
+// refusesRoutes holds even if settling waits for the source, since that frees no route.
+//
+// Invariant: it stops no other source, and no request that has only news.
+func (b Backlog) refusesRoutes(table *lease.Table, req *api.LeaseRequest) bool {
+	return b.routes > 0 && table.RouteEvents(req.Source) > b.routes && slices.ContainsFunc(req.Events, table.RepeatsRoute)
 }
 
 // DefaultBacklog passes 2.5 s of a replay at full speed, and holds eight hours of 300 events a second.
 var DefaultBacklog = Backlog{Passing: 750_000, Held: 8_000_000}
 
 // spills reports whether the events that have settled must leave memory, though their flows may yet come.
-func (b Backlog) spills(w lease.Waiting, m platform.Memory) bool {
-	return w.Recent > b.Held/2 && m.Limit > 0 && m.Used > m.Limit/2
+func (b Backlog) spills(table *lease.Table, m platform.Memory) bool {
+	_, events, _ := table.Size()
+	return events > b.Held/2 && m.Limit > 0 && m.Used > m.Limit/2
 }
 
 // replaying reports whether no flow source is near the present.

@@ -79,7 +79,7 @@ func (l *leader) tick() {
 	l.ticking, l.tickedAt = true, now
 	shards := shardCounts{Count: uint16(config.Shards()), Founding: uint16(config.FoundingShards)}
 	e := entry{Tick: &tickEntry{Tick: t, Shards: shards, Digest: d}}
-	e.Spill = config.Backlog.spills(l.m.core.table.Waiting(l.m.core.Position), config.Env.Memory())
+	e.Spill = config.Backlog.spills(l.m.core.table, config.Env.Memory())
 	if !l.m.core.started() {
 		if e.Expected = config.Expected; e.Expected != nil && e.Expected.Unread != nil {
 			config.Env.Fail(e.Expected.Unread)

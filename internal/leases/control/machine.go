@@ -92,7 +92,7 @@ func (m *Machine) EncodeLeases(req *api.LeaseRequest, clock hop.Time) ([]byte, *
 			return entry{Leases: &leaseRequest{Source: req.Source, Instance: req.Instance, Refused: StarvingReason}}.encode(), nil
 		}
 		why := m.config.Backlog.refusal(view, m.Leases(), req.Source)
-		if m.config.Backlog.refusesRoutes(m.Leases(), req.Events) {
+		if m.config.Backlog.refusesRoutes(m.Leases(), req) {
 			why = tooManyRoutes
 		}
 		if why != "" {

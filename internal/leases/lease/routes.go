@@ -61,6 +61,8 @@ type routeTable struct {
 	// records and claims are only appended to, so a snapshot can share them.
 	records []routeRecord
 	claims  []routeClaim
+	// sent counts each source's records.
+	sent map[sourceID]int
 	// newest has the index of each claim's last revision.
 	newest map[routeClaimName]int
 	// verdicts has each copy's, and withdrawn the time from which it was taken back, if it was.
@@ -106,7 +108,7 @@ type cachedRoutes struct {
 
 func newRouteTable(records []routeRecord, claims []routeClaim) *routeTable {
 	t := &routeTable{
-		newest:   map[routeClaimName]int{},
+		newest: map[routeClaimName]int{}, sent: map[sourceID]int{},
 		verdicts: map[routeCopy]hop.Time{}, withdrawn: map[routeCopy]hop.Time{}, firstVerdict: map[routeEvent]hop.Time{},
 		ports: map[port]*portHistory{}, byBackend: map[hop.ServiceID]map[port]bool{}, byService: map[hop.ServiceID][]uint16{},
 	}
@@ -143,6 +145,7 @@ func (t *routeTable) index(r Route) *portHistory {
 func (t *routeTable) add(r routeRecord) {
 	t.index(r.Event.Route).add(r)
 	t.records = append(t.records, r)
+	t.sent[r.Source]++
 	if r.Withdrawn {
 		t.withdrawn[r.routeCopy], t.firstVerdict[r.Event] = r.From, hop.Forever
 		return

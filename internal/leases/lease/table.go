@@ -264,13 +264,6 @@ type Waiting struct {
 	Unwritten int
 }
 
-// RouteEvents counts those in memory, where they stay until they expire.
-func (t *Table) RouteEvents() int {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return len(t.routes.records)
-}
-
 // usualRecordBytes is the size of a packed record with a workload's name of 20 bytes.
 const usualRecordBytes = 40
 

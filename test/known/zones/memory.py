@@ -2,6 +2,7 @@
 memory.py unprobed: hours of lease events, before any probe reports. This one passes.
 memory.py flood: millions of lease events within a minute.
 memory.py routes: the same routes again and again, with new times. This one passes.
+memory.py route-claims: claims of routes, each for one minute.
 memory.py pairs: millions of different pairs of services within a minute."""
 
 from crig import *
@@ -19,6 +20,11 @@ def events(n, t):
     return [{"kind": "acquire", "time": t, "address": address(i), "workload": f"w{n}-{i}", "service": f"s{n}-{i % 2}"} for i in range(COUNT)]
 
 
+def claims(n, t):
+    sure = {"from": stamp(t), "until": stamp(t + 60)}
+    return [{"sure": sure, "id": str(n), "service": f"p{i % 100}", "port": i // 100 + 1, "backend": "cart"} for i in range(COUNT)]
+
+
 def calls(n, t):
     return [{"time": t, "src": address(n) + ":4000", "dst": address(i) + ":80"} for i in range(COUNT)]
 
@@ -31,10 +37,14 @@ def test():
     if MODE == "pairs":
         a.leases(None, *[acquire(first, address(i), f"s{i}") for i in range(COUNT)])
         fleet(a)
+    epoch = MODE == "route-claims" and a.leases(first, open=True, run="r")["epoch"]
     for n in range(rounds):
-        t = first + 60 * n if MODE == "unprobed" else time.time()
+        t = first + 60 * n if MODE == "unprobed" or epoch else time.time()
         if MODE == "pairs":
             code, answer = a.post("/v1/flows", batch(n + 1, t, *calls(n, stamp(t))), limit=40)
+        elif epoch:
+            request = {"source": "sched", "run": "r", "epoch": epoch, "revision": n + 1, "complete_before": stamp(t), "claims": claims(n, t)}
+            code, answer = a.post("/v1/leases", request, limit=15)
         else:
             code, answer = a.post("/v1/leases", {"source": "sched", "complete_before": stamp(t), "events": events(n, stamp(t))}, limit=15)
         if dead := [m.name for m in ns if m.process.poll() is not None]:
