@@ -69,9 +69,6 @@ func (p *parcel) loss() loss {
 	return l
 }
 
-// inLine reports whether later runs must wait for p. One that the cluster refused may never go.
-func (p *parcel) inLine() bool { return !p.refused || p.unread }
-
 func (p *parcel) report(batch []byte, kept bool) Report {
 	return Report{p.source, p.run, p.seq, p.flows, p.outcome, kept, batch}
 }
@@ -83,6 +80,8 @@ type backlog struct {
 	flying, kept []*parcel
 	// held are in line behind the parcels of an earlier run; see mustHold.
 	held []*parcel
+	// closing says that the kept parcels are about to be given up.
+	closing bool
 
 	added uint64
 	// complete is the time before which every flow is in a parcel or stored.
@@ -117,16 +116,19 @@ func (b *backlog) mustHold(p *parcel) bool {
 	return b.complete == 0 && busy && run != p.run
 }
 
+// inLine reports whether later runs must wait for p. One that the cluster refused may never go.
+func (b *backlog) inLine(p *parcel) bool { return !p.refused || p.unread && !b.closing }
+
 // runInLine returns the run whose parcels a source is sending, if any.
 func (b *backlog) runInLine(source string) (run string, busy bool) {
 	for _, parcels := range [][]*parcel{b.flying, b.kept} {
-		if i := slices.IndexFunc(parcels, func(p *parcel) bool { return p.source == source && p.inLine() }); i >= 0 {
+		if i := slices.IndexFunc(parcels, func(p *parcel) bool { return p.source == source && b.inLine(p) }); i >= 0 {
 			return parcels[i].run, true
 		}
 	}
 	if q := b.waiting[source]; q != nil {
 		for p := range q.All {
-			if p.inLine() {
+			if b.inLine(p) {
 				return p.run, true
 			}
 		}

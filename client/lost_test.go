@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"os"
 	"slices"
@@ -161,12 +162,12 @@ func TestASpoolStatesItsRunsProgressBeforeTheNextHasAny(t *testing.T) {
 	wantExactly(t, cluster, 40)
 }
 
-func TestNoRunOvertakesASpoolThatIsBrieflyUnreadable(t *testing.T) {
-	cluster := ingesttest.Start(t)
+// behindUnread returns a probe with one flow that waits behind its predecessor's, whose volume is away, and a call that has it try again.
+func behindUnread(t *testing.T, cluster *ingesttest.Cluster) (*rig, func()) {
 	cluster.Inject(down)
 	cfg := ProbeConfig{SpoolDir: t.TempDir(), BatchDelay: time.Hour}
 	r := newRig(t, cluster, cfg)
-	check(t, errors.Join(r.Add(t.Context(), flow(0)), r.Stop()))
+	check(t, errors.Join(r.Add(t.Context(), flow(1)), r.Stop()))
 	cluster.Inject(inTurn(fault{Refuse: api.CodeFutureTime}))
 	next := newRig(t, cluster, cfg)
 	retry := func() {
@@ -180,12 +181,34 @@ func TestNoRunOvertakesASpoolThatIsBrieflyUnreadable(t *testing.T) {
 	_ = next.Flush(t.Context())
 	check(t, os.Rename(cfg.SpoolDir, cfg.SpoolDir+"-away"))
 	retry()
-	check(t, next.Add(t.Context(), flow(1)))
+	check(t, next.Add(t.Context(), flow(0)))
 	next.cut()
 	if retry(); len(cluster.State().Flows) > 0 {
 		t.Error("the new run's flow came first")
 	}
-	check(t, os.Rename(cfg.SpoolDir+"-away", cfg.SpoolDir))
+	return next, retry
+}
+
+func TestNoRunOvertakesASpoolThatIsBrieflyUnreadable(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	r, retry := behindUnread(t, cluster)
+	check(t, os.Rename(r.cfg.SpoolDir+"-away", r.cfg.SpoolDir))
 	retry()
 	wantExactly(t, cluster, 2)
+}
+
+func TestNoRunWaitsBehindASpoolThatIsGivenUp(t *testing.T) {
+	for _, drop := range []bool{true, false} {
+		cluster := ingesttest.Start(t)
+		r, _ := behindUnread(t, cluster)
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		if drop {
+			r.DropKept()
+			check(t, r.Flush(ctx))
+		} else if err := r.Close(ctx); !errors.Is(err, ErrKept) {
+			t.Errorf("got %v", err)
+		}
+		cancel()
+		wantExactly(t, cluster, 1)
+	}
 }

@@ -226,12 +226,23 @@ func (o *outbox) dropKept() (flows int) {
 		o.giveUp(p)
 		flows += p.flows
 	}
+	o.release()
+	o.dispatchLocked()
 	o.changed.Broadcast()
 	o.mu.Unlock()
 	for _, p := range dropped {
 		o.unspool(p)
 	}
 	return flows
+}
+
+// beginClose lets go of the parcels that wait behind unread ones.
+func (o *outbox) beginClose() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.closing = true
+	o.release()
+	o.dispatchLocked()
 }
 
 // maxGivenUp bounds the requests of an end. The cluster passes over the rest in time.

@@ -225,6 +225,7 @@ func (p *Probe) DropKept() int { return p.outbox.dropKept() }
 // Those are reported as lost, though a later run may still deliver them from the spool.
 func (p *Probe) Close(ctx context.Context) error {
 	p.refuseFlows()
+	p.outbox.beginClose()
 	err := p.outbox.awaitSent(ctx)
 	if err == nil || errors.Is(err, ErrKept) {
 		err = errors.Join(err, p.outbox.end(ctx))

@@ -8,6 +8,6 @@
 
 **Fix.** It waits behind unread ones too, until they are sent or reported as lost.
 
-**Cost.** Such a run's live flows, and its `Close`, may wait for a minute.
+**Cost.** Such a run's live flows may wait for a minute, in memory if the volume is away.
 
 **Test.** `TestNoRunOvertakesASpoolThatIsBrieflyUnreadable` in `client`, which fails without the fix.

@@ -173,3 +173,24 @@ func TestALogThatEndsOnAWholeSecondByChanceIsNotTakenForRounded(t *testing.T) {
 		}
 	}
 }
+
+func TestDifferentLogsThatGrowAlikeAreDistinctButACopyOfOneIsNot(t *testing.T) {
+	for _, row := range []func(int) string{noPort, withPort} {
+		cluster, opts := ingesttest.Start(t), Options{Patience: time.Minute, Distinct: true}
+		a, b := log(0, 20, noPort), log(10, 40, onePort)
+		for n := range 3 {
+			mustImportWith(t, cluster, opts, file(a, log(40, 40+30*n, row)), file(b, log(40, 40+30*n, row)))
+		}
+		if _, err := importWith(t, cluster, opts, file(a, log(40, 100, row)), file(a, log(40, 90, row))); !errors.Is(err, errMayRepeat) {
+			t.Errorf("got %v", err)
+		}
+		wantAllEnded(t, cluster, 170)
+	}
+}
+
+func TestARotatedLogIsDistinctFromAnotherLogsNewRows(t *testing.T) {
+	cluster, opts := ingesttest.Start(t), Options{Distinct: true}
+	mustImportWith(t, cluster, opts, file(log(0, 40, noPort)))
+	mustImportWith(t, cluster, opts, file(log(0, 70, noPort)), file(log(40, 70, noPort)))
+	wantAllEnded(t, cluster, 100)
+}

@@ -6,8 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/leasemap/leasemap/internal/tools/records"
-	"github.com/leasemap/leasemap/wire"
+	"github.com/leasemap/leasemap/api"
 )
 
 // checkCopies refuses two files of a command that are called distinct, and share more than chance gives two logs: one begins
@@ -19,7 +18,7 @@ func (im *importer) checkCopies(ctx context.Context) error {
 	pieces := slices.DeleteFunc(slices.Clone(im.pieces), func(a *piece) bool {
 		return !slices.ContainsFunc(im.pieces, func(b *piece) bool { return mayBeCopies(a, b) })
 	})
-	byEnd, byID, lengths := map[uint64][]*piece{}, map[string][]*piece{}, map[int]bool{}
+	byEnd := map[uint64][]*piece{}
 	for _, c := range pieces {
 		var head, tail uint64
 		if err := im.eachPair(ctx, endsOf(c.flows), c.scope, func(sum uint64, ports bool) {
@@ -30,22 +29,14 @@ func (im *importer) checkCopies(ctx context.Context) error {
 			return err
 		}
 		byEnd[head], byEnd[tail] = append(byEnd[head], c), append(byEnd[tail], c)
-		byID[c.flows.ID], lengths[c.Flows] = append(byID[c.flows.ID], c), true
 	}
 	for _, c := range pieces {
-		var copied *piece
-		find := func(others []*piece) {
-			if i := slices.IndexFunc(others, func(other *piece) bool { return mayBeCopies(c, other) }); i >= 0 {
-				copied = others[i]
+		copied, startErr := im.shorterCopy(ctx, c, pieces)
+		if err := cmp.Or(startErr, im.eachPair(ctx, c.flows, c.scope, func(sum uint64, _ bool) {
+			if i := slices.IndexFunc(byEnd[sum], func(other *piece) bool { return mayBeCopies(c, other) }); i >= 0 {
+				copied = byEnd[sum][i]
 			}
-		}
-		var run records.Digest
-		startErr := im.set.EachFlow(ctx, c.flows, func(flow *wire.Flow, scope wire.Scope) {
-			if run.Add(flow); lengths[run.Flows] {
-				find(byID[run.ID(scope)])
-			}
-		})
-		if err := cmp.Or(startErr, im.eachPair(ctx, c.flows, c.scope, func(sum uint64, _ bool) { find(byEnd[sum]) })); err != nil {
+		})); err != nil {
 			return err
 		}
 		if copied != nil {
@@ -56,9 +47,32 @@ func (im *importer) checkCopies(ctx context.Context) error {
 	return nil
 }
 
+// shorterCopy returns a new piece among some with whose whole file c's begins, or nil.
+func (im *importer) shorterCopy(ctx context.Context, c *piece, pieces []*piece) (*piece, error) {
+	var others []*api.Import
+	for _, other := range pieces {
+		if !other.known && mayBeCopies(c, other) {
+			others = append(others, &other.Import)
+		}
+	}
+	if len(others) == 0 {
+		return nil, nil
+	}
+	begun, _, err := im.beginnings(ctx, c.file, c.flows.Batches[0].Scope, others)
+	if len(begun) == 0 {
+		return nil, err
+	}
+	return pieces[slices.IndexFunc(pieces, func(other *piece) bool { return &other.Import == begun[0] })], err
+}
+
 func mayBeCopies(a, b *piece) bool {
 	first, last := max(a.First.UnixNano(), b.First.UnixNano()), min(a.Last.UnixNano(), b.Last.UnixNano())
-	// Files that begin with the same import are one log's, however little they have grown.
-	grown := len(a.before) > 0 && len(b.before) > 0 && a.before[0] == b.before[0] && a.before[0] != unchained
-	return mayRepeat(a, b) && (first < last || first == last && (first%1e9 != 0 || grown))
+	if !mayRepeat(a, b) || first > last {
+		return false
+	}
+	grown := func(c *piece) bool { return len(c.before) > 0 && c.before[0] != unchained }
+	if grown(a) && grown(b) { // The imports that they begin with tell, however they have grown.
+		return a.before[0] == b.before[0]
+	}
+	return first < last || first%1e9 != 0
 }

@@ -107,14 +107,28 @@ func (p *planner) claimsByOrigin(ctx context.Context, rest *piece, stream *recor
 	if len(possible) == 0 {
 		return nil, nil
 	}
+	begun, telling, err := p.beginnings(ctx, stream, stream.Batches[0].Scope, possible)
+	for _, i := range begun {
+		if i.Origin.Rows > telling || p.SkipCovered || sameInode(i, rest.file) && !p.hasWhole(i.Digest) {
+			claims = append(claims, claim{Import: i})
+		}
+	}
+	return claims, err
+}
+
+// beginnings returns those of some imports that were read from a file with which another's rows of a scope begin.
+// The rows before telling are of one whole second and have no source ports, so the next log may well begin alike.
+func (im *importer) beginnings(ctx context.Context, file *records.File, scope wire.Scope, imports []*api.Import) (begun []*api.Import, telling int, err error) {
 	var lengths []int
-	for _, i := range possible {
+	for _, i := range imports {
 		lengths = append(lengths, i.Origin.Rows)
 	}
 	slices.Sort(lengths)
-	// The rows before telling are of one whole second and have no source ports, so the next log may well begin alike.
-	sums, telling, began := make([]uint64, len(lengths)+1), rest.Origin.Rows, int64(0)
-	err = p.set.EachRow(ctx, stream, func(flow *wire.Flow, _ wire.Scope, at records.Position) {
+	sums, telling, began := make([]uint64, len(lengths)+1), file.Rows(scope).End, int64(0)
+	err = im.set.EachRow(ctx, file, func(flow *wire.Flow, of wire.Scope, at records.Position) {
+		if of != scope {
+			return
+		}
 		sums[sort.SearchInts(lengths, at.Row+1)] += at.Sum(flow)
 		if began = cmp.Or(began, flow.Time); flow.Time != began || began%1e9 != 0 || flow.SrcPort != 0 {
 			telling = min(telling, at.Row)
@@ -123,13 +137,12 @@ func (p *planner) claimsByOrigin(ctx context.Context, rest *piece, stream *recor
 	for n := range lengths {
 		sums[n+1] += sums[n]
 	}
-	for _, i := range possible {
-		begins := i.Origin.Sum == sumText(sums[sort.SearchInts(lengths, i.Origin.Rows)], stream.Batches[0].Scope)
-		if begins && (i.Origin.Rows > telling || p.SkipCovered || sameInode(i, rest.file) && !p.hasWhole(i.Digest)) {
-			claims = append(claims, claim{Import: i})
+	for _, i := range imports {
+		if i.Origin.Sum == sumText(sums[sort.SearchInts(lengths, i.Origin.Rows)], scope) {
+			begun = append(begun, i)
 		}
 	}
-	return claims, err
+	return begun, telling, err
 }
 
 // unclaimed is the index of no claim.

@@ -105,25 +105,43 @@ func (a activity) lostBy(pods [2]uint32) (ends [2]bool, lost bool) {
 const keptStandings = 1 << 20
 
 // standings say how the captures so far have left their connections.
-type standings struct{ recent, older map[connectionKey]standing }
+type standings struct {
+	recent, older map[connectionKey]datedStanding
+	// The captures have every window from first to last.
+	first, last int64
+}
+
+type datedStanding struct {
+	standing
+	window int64
+}
+
+// of forgets a FIN from before a window that no capture has, in which the port may have been opened again.
+func (all *standings) of(key connectionKey) standing {
+	was := cmp.Or(all.recent[key], all.older[key])
+	if was.window < all.first {
+		return standing{pods: was.pods}
+	}
+	return was.standing
+}
 
 // passTo tells them to the next group, and learns from it. Joining the groups would pass the time between them for watched.
 func (all *standings) passTo(group []shelved) {
 	views := map[connectionKey][]*connection{}
+	if from := group[0].first / reportEvery; from > all.last+1 {
+		all.first = from
+	}
 	for _, s := range group {
+		all.last = max(all.last, s.last/reportEvery)
 		for key, conn := range s.capture.connections {
 			if key.protocol != tcp {
 				continue
 			}
-			was, recent := all.recent[key]
-			if !recent {
-				was = all.older[key]
-			}
-			conn.former, views[key] = was, append(views[key], conn)
+			conn.former, views[key] = all.of(key), append(views[key], conn)
 		}
 	}
 	if all.recent == nil || len(all.recent) >= keptStandings {
-		all.recent, all.older = map[connectionKey]standing{}, all.recent
+		all.recent, all.older = map[connectionKey]datedStanding{}, all.recent
 	}
 	for key, conns := range views {
 		var whole connection // One node may forward a FIN that another drops.
@@ -134,7 +152,7 @@ func (all *standings) passTo(group []shelved) {
 		for _, a := range whole.windows {
 			was.follow(&whole, &a)
 		}
-		all.recent[key] = was
+		all.recent[key] = datedStanding{was, all.last}
 	}
 }
 

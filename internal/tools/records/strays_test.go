@@ -195,8 +195,8 @@ func TestAnOpenConnectionGivesTheSameFlowsWhereverItsCaptureIsCut(t *testing.T) 
 func TestAFINThatAnotherNodeDroppedClosesNothingAcrossACut(t *testing.T) {
 	const dropped = `"verdict":"DROPPED",` + call
 	sent := hubbleEvent(1, client, server, call, "ACK") + hubbleEvent(15, client, server, call, "FIN", "ACK")
-	got, _ := readingTogether(t, sent, hubbleEvent(15, client, server, dropped, "FIN", "ACK"), hubbleEvent(45, client, server, dropped, "ACK"))
-	if got != "1 10.0.0.2 false; 45 10.0.0.2 true" {
+	got, _ := readingTogether(t, sent, hubbleEvent(15, client, server, dropped, "FIN", "ACK"), hubbleEvent(25, client, server, dropped, "ACK"))
+	if got != "1 10.0.0.2 false; 25 10.0.0.2 true" {
 		t.Errorf("got %s", got)
 	}
 }
@@ -237,6 +237,15 @@ func TestAStrayIsNoCallOnEitherSideOfAService(t *testing.T) {
 		events := []string{send(1, server, "", "SYN"), send(2, server, "", "ACK"), send(45, side{server.address, pod}, `"verdict":"DROPPED",`, "ACK")}
 		if got := describe(t, events); got != want {
 			t.Errorf("at %s: got %q, want %q", pod, got, want)
+		}
+	}
+}
+
+func TestAFINSaysNothingAcrossTimeThatNoCaptureHas(t *testing.T) {
+	for second, want := range map[int]string{15: "", 45: "; 45 10.0.0.2 true"} {
+		reset := hubbleEvent(second, client, server, call, "ACK") + hubbleEvent(second, server, client, reply, "RST")
+		if got, _ := readingTogether(t, hubbleEvent(1, client, server, call, "FIN", "ACK"), reset); got != "1 10.0.0.2 false"+want {
+			t.Errorf("got %s", got)
 		}
 	}
 }
