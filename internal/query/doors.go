@@ -66,3 +66,20 @@ func (f *legFinder) endsAt(at door, w hop.Window) []hop.ServiceID {
 	}
 	return union(ends)
 }
+
+// endsOfLeg returns the services at which a leg's relays are seen. One that is named by a door may be seen at a front before it, as at a load balancer.
+func (f *legFinder) endsOfLeg(leg legName) []hop.ServiceID {
+	if leg.port == 0 {
+		return f.endsOf(leg.Callee())
+	}
+	fronts, known := f.fronts[leg.Pair]
+	if !known {
+		routes, _ := f.table.RoutesIn(leg.Caller(), 0, f.window)
+		for _, r := range routes {
+			fronts = append(fronts, f.endsOf(r.Backend)...)
+		}
+		fronts = slices.DeleteFunc(union([][]hop.ServiceID{fronts}), func(s hop.ServiceID) bool { return !slices.Contains(f.endsOf(s), leg.Callee()) })
+		f.fronts[leg.Pair] = fronts
+	}
+	return union([][]hop.ServiceID{fronts, f.endsAt(door{leg.Callee(), leg.port}, f.window)})
+}

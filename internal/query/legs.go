@@ -33,10 +33,11 @@ type legFinder struct {
 	legs   map[shard.Pair]shard.Pair
 	onward map[hop.ServiceID][]legName
 	ends   map[hop.ServiceID][]hop.ServiceID
+	fronts map[shard.Pair][]hop.ServiceID
 }
 
 func newLegFinder(table *lease.Table, w hop.Window) legFinder {
-	return legFinder{table, w, map[shard.Pair]shard.Pair{}, map[hop.ServiceID][]legName{}, map[hop.ServiceID][]hop.ServiceID{}}
+	return legFinder{table, w, map[shard.Pair]shard.Pair{}, map[hop.ServiceID][]legName{}, map[hop.ServiceID][]hop.ServiceID{}, map[shard.Pair][]hop.ServiceID{}}
 }
 
 func (f *legFinder) role(s hop.ServiceID) hop.Role { return f.table.MiddleboxRoutes(f.window).Role(s) }

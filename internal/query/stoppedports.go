@@ -24,7 +24,7 @@ const (
 // searchByRoute adds to the reading's unrelayed those of single routes, for some lists of edges.
 func (s *relaySearcher) searchByRoute(lists [][]shard.Edge, done func()) {
 	s.by = byRoute
-	edges, at := s.pick(lists, s.passesGateways, s.portsDiffer)
+	edges, at := s.pick(lists, func(e *shard.Edge) bool { return s.passesGateways(e) || s.passesPorts(e) && s.r.wayOf(e) != e.Way() }, s.portsDiffer)
 	if len(edges) == 0 {
 		done()
 		return

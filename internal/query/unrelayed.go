@@ -41,6 +41,8 @@ type suspect struct {
 	// halts has when its relays fell silent, and since is the window at which it stopped. By shown, more than minUnrelayed windows of them were due.
 	halts        []*halt
 	since, shown hop.Window
+	// steadiness is the most that any of its relays can have had of the windows from its first flow to its last, up to 1.
+	steadiness float64
 	// targets are the services that its calls reached until then.
 	targets []hop.ServiceID
 	// unseen means that its middlebox's probe may have stopped, and unsure that the calls which go on may not need it.
@@ -166,7 +168,7 @@ func (s *relaySearcher) suspect(lists [][]shard.Edge, relays []shard.Edge) {
 // isCleared reports whether an edge's n'th leg is known to go on, or was judged by an earlier search. It adds to serving.
 func (s *relaySearcher) isCleared(serving map[legName]bool, e *shard.Edge, n int, leg legName) bool {
 	if _, known := serving[leg]; !known && leg.Callee() != shard.Any {
-		serving[leg] = slices.ContainsFunc(s.endsAt(door{leg.Callee(), leg.port}, s.window), func(end hop.ServiceID) bool {
+		serving[leg] = slices.ContainsFunc(s.endsOfLeg(leg), func(end hop.ServiceID) bool {
 			return end != leg.Callee() && serving[legName{shard.NewPair(leg.Caller(), end), leg.gateways, 0}]
 		})
 	}
@@ -205,7 +207,7 @@ func (s *relaySearcher) plans(legs []legName, from, to hop.Window, withEdges boo
 		if stop == shard.Any {
 			stop, proxies.callers = leg.Caller(), append(proxies.callers, leg.Caller())
 		} else {
-			routed.callers, routed.callees = append(routed.callers, leg.Caller()), append(routed.callees, s.endsOf(stop)...)
+			routed.callers, routed.callees = append(routed.callers, leg.Caller()), append(routed.callees, s.endsOfLeg(leg)...)
 		}
 		for i, edges := 0, s.suspects[leg].edges; s.by != byStop && i < len(edges); i++ {
 			routed.callees = append(routed.callees, s.r.stopsOn(edges[i])...)
@@ -271,7 +273,7 @@ func (s *relaySearcher) relaysOf(leg legName, made []shard.Edge) (relays []shard
 	if leg.Callee() == shard.Any {
 		return made
 	}
-	for _, end := range s.endsAt(door{leg.Callee(), leg.port}, s.window) {
+	for _, end := range s.endsOfLeg(leg) {
 		relays = append(relays, into(made, end)...)
 	}
 	return slices.DeleteFunc(relays, func(e shard.Edge) bool {
@@ -390,6 +392,7 @@ func (s *relaySearcher) findLastFlows(done func()) {
 				relays, u.newest = s.mayBeLost(relays), newestOf(relays)
 			}
 			for _, relay := range relays {
+				u.steadiness = max(u.steadiness, steadinessOf(relay.Counts))
 				h := u.haltOf(relay.Pair.Callee())
 				if relay.Pair.Callee() != hop.Unattributed {
 					h.tried = max(h.tried, relay.Last+1)
@@ -405,6 +408,11 @@ func (s *relaySearcher) findLastFlows(done func()) {
 		parts := slices.Collect(slices.Chunk(retried, maxSearchedWays))
 		s.findServed(parts, slices.Repeat([]stretch{within}, len(parts)), done)
 	})
+}
+
+func steadinessOf(c shard.Counts) float64 {
+	span := int64(c.Last + 1 - c.First)
+	return float64(min(c.Flows, span)) / float64(max(span, hop.WindowSetSpan))
 }
 
 func newestOf(relays []shard.Edge) (first hop.Window) {
@@ -501,7 +509,7 @@ func lastServed(parts []shard.Part, q *shard.Question, way shard.Way) (point str
 }
 
 // keepSteady keeps the suspects that kept up with their edges until their last good flow, or else until their last attempt.
-// It drops those that have come back, and those that no probe has seen. It judges the newest maxPieces times.
+// It drops those that have come back, and those that no probe has seen. It judges the likeliest maxPieces times.
 func (s *relaySearcher) keepSteady(done func()) {
 	legs := map[hop.Window][]legName{}
 	for leg, u := range s.suspects {
@@ -511,8 +519,7 @@ func (s *relaySearcher) keepSteady(done func()) {
 			}
 		}
 	}
-	times := slices.Sorted(maps.Keys(legs))
-	times = times[max(0, len(times)-maxPieces):]
+	times := s.likeliest(legs)
 	var plans [][]plan
 	for _, since := range times {
 		for _, part := range s.around(since) {
@@ -535,6 +542,23 @@ func (s *relaySearcher) keepSteady(done func()) {
 		maps.DeleteFunc(s.suspects, func(_ legName, u *suspect) bool { return len(u.targets) == 0 })
 		done()
 	})
+}
+
+// likeliest returns up to maxPieces of the times at which some legs may have stopped. Each healthy pool has one too,
+// so those of a service that is gone come first, and then those of the steadiest relays.
+func (s *relaySearcher) likeliest(legs map[hop.Window][]legName) []hop.Window {
+	times, weights := slices.Sorted(maps.Keys(legs)), map[hop.Window]float64{}
+	for i := 0; i < len(times) && len(times) > maxPieces; i++ {
+		for _, leg := range legs[times[i]] {
+			weight := s.suspects[leg].steadiness
+			if !slices.ContainsFunc(s.leadsTo(leg), s.mayServe) {
+				weight++
+			}
+			weights[times[i]] = max(weights[times[i]], weight)
+		}
+	}
+	slices.SortStableFunc(times, func(a, b hop.Window) int { return cmp.Compare(weights[a], weights[b]) })
+	return times[max(0, len(times)-maxPieces):]
 }
 
 // isCoarse reports whether some of the windows just before a stop are kept only as whole hours.

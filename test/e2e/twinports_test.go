@@ -29,6 +29,7 @@ var twinWays = [][2][]string{
 	{{"lb", "vip", "app"}, {"lb", "vip", "search"}},
 	{{"lb", "vip", "gw1", "app"}, {"lb", "vip", "gw1", "search"}},
 	{{"gw0", "lb", "app"}, {"gw0", "lb", "search"}},
+	{{"gw0", "vip", "lb", "app"}, {"gw0", "vip", "lb", "search"}},
 	{{"gw0", "vip", "app"}, {"gw0", "vip", "search"}},
 	{{"gw0", "gw1", "vip", "app"}, {"gw0", "gw1", "vip", "search"}},
 }
@@ -37,7 +38,7 @@ func TestGeneratedOutagesOfOnePortAreBehindTheSameMiddleboxInEveryView(t *testin
 	t.Parallel()
 	h := &incidentHistory{start: hoursAgo(1)}
 	var all []twinPorts
-	for i := range uint64(*incidentCount / 2) {
+	for i := range uint64(*incidentCount * len(twinWays) / 20) {
 		all = append(all, h.addTwins(*incidentSeed+i))
 	}
 	h.judge(t, func(i int, v *verdicts) { all[i].check(v) })
@@ -58,7 +59,7 @@ func (h *incidentHistory) addTwins(seed uint64) twinPorts {
 	if slices.Equal(c.ways[0], c.ways[1]) { // Hops into a plain service have no port.
 		boxes = boxes[:len(boxes)-1]
 	}
-	if c.culprit = oneOf(random, boxes...); c.fault == noFault {
+	if c.culprit = boxes[(seed/n+seed%n)%uint64(len(boxes))]; c.fault == noFault {
 		c.gap = oneOf(random, lateBatch, onlyWitness)
 	}
 	c.layout = layout(fmt.Sprintf("by %v, of which %s is picked, with retries after %d s; canary %v", c.ways, c.culprit, c.retry, c.canary))
@@ -172,4 +173,51 @@ func TestGeneratedQuietAndPartialOutagesOfAPortHaveTheSameVictimsInEveryRange(t 
 			}
 		}
 	})
+}
+
+func TestARouteThatMovesBehindABalancerStrandsNobody(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	c := &episode{layout: byGatewayChain, callers: 2, history: h, addresses: map[string]netip.Addr{}}
+	c.lease()
+	for i, end := range []string{"pod0", "search"} {
+		port := uint16(80 + i)
+		c.route("vip", port, "gw1")
+		c.route("gw0", port, "vip")
+		h.events[len(h.events)-1].Time = h.at(1200)
+		for at := 800.0; at < historyEnd; at += 2 {
+			c.relay(at, port, fmt.Sprint("caller", i), "gw0", map[bool]string{false: "gw1", true: "vip"}[at >= 1200])
+			c.relay(at, port, "gw1", end)
+		}
+	}
+	if v := (&verdicts{cluster: h.play(t), episode: c}); v.pages(c.name("app"), historyEnd) {
+		t.Error("every call gets through, and the service pages")
+	}
+}
+
+func TestManyPoolsHideNoStoppedRelay(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	c := &episode{layout: byGateway, callers: 1, history: h, addresses: map[string]netip.Addr{}}
+	c.lease()
+	for i := range uint16(100) {
+		pool := fmt.Sprint("pool", i)
+		c.acquire(pool, pool, "")
+		c.route("gw0", 81+i, pool)
+		for n := range 10 {
+			c.relay(float64(n%2*(600+10*int(i))), 81+i, "gw0", pool)
+		}
+	}
+	for at := 0.0; at < historyEnd; at += 10 {
+		for i := range uint16(101) {
+			c.relay(at, 80+i, "caller0", "gw0")
+		}
+		c.relayIf(at < 500, at, 80, "gw0", "pod0")
+	}
+	v := &verdicts{cluster: h.play(t), episode: c}
+	for _, question := range [][]string{{"callee", c.name("app")}, {"caller", c.caller(0)}, nil} {
+		if got := lastMinutes[api.EdgesAnswer](v, "edges", historyEnd, question...).Unrelayed; len(got) != 1 || got[0].Callee != c.name("app") {
+			t.Errorf("%v has %+v", question, got)
+		}
+	}
 }
