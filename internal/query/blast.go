@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -63,13 +64,22 @@ func (e *Engine) blastFrom(r *reading, first []call, found []*stops, failed []fa
 		e.listFailures(r, failed, f.Limit, func(failures api.Failures) {
 			a.Coverage = e.coverage(r)
 			if a.Warnings = r.appendUncounted(a.Warnings, uncounted, !a.HasCallers()); !a.HasCallers() {
-				a.Warnings = r.appendPending(a.Warnings)
+				a.Warnings = r.appendPending(r.appendOnlyPossibleCalls(a.Warnings, uncounted, found))
 			}
 			e.warnOfUnprobed(&a.Coverage, r, a.HasCallers())
 			a.Failures = failures
 			done(a, nil)
 		})
 	})
+}
+
+// appendOnlyPossibleCalls is appendOnlyPossible for a radius with no caller, in which an unrouted edge is only possible too.
+func (r *reading) appendOnlyPossibleCalls(w warnings, uncounted uncountedCalls, found []*stops) []api.Warning {
+	calls, _ := r.listPossible(uncounted, found, len(uncounted)+1)
+	for _, way := range head(slices.SortedFunc(maps.Keys(r.unrouted), shard.Way.Compare), 1) {
+		calls = append(calls, api.PossibleCaller{Via: r.names.Name(way.Via.At(0)), Reason: api.Unresolved})
+	}
+	return appendOnlyPossible(w, calls)
 }
 
 // readFurther reads the whole graph of r's range, or passes on an empty one if it is not

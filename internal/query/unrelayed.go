@@ -37,7 +37,8 @@ type suspect struct {
 	lost  bool
 	aside []hop.ServiceID
 	// newest is, for such a one, the last window in which it first reached some other service. That may have taken over from any before it.
-	newest hop.Window
+	// Warmed is the same with those that are set aside, if that was well after its first flow.
+	newest, warmed hop.Window
 	// halts has when its relays fell silent, and since is the window at which it stopped. By shown, more than minUnrelayed windows of them were due.
 	halts        []*halt
 	since, shown hop.Window
@@ -195,6 +196,8 @@ type legReading struct {
 	// fed has the relays into a proxy from middleboxes that none of the edges passes or, for one port, the edges whose port is not known.
 	// They may have been calls, and any that go on may be health checks.
 	fed []*shard.Edge
+	// newest is the last window in which the middlebox first reached a service, with those that are set aside.
+	newest hop.Window
 	// uncounted means that it has relays that are late or witnessed.
 	uncounted bool
 }
@@ -244,7 +247,8 @@ func (s *relaySearcher) byLeg(legs []legName, all []*reading) map[legName]*legRe
 		}
 		for _, leg := range legs {
 			if (leg.Callee() == shard.Any) == r.question.AllCallees() {
-				found[leg] = &legReading{from: r.question.From, relays: s.suspects[leg].withoutAside(s.relaysOf(leg, made[leg.Caller()])), uncounted: s.mayCarry(leg, uncounted[leg.Caller()])}
+				relays := s.relaysOf(leg, made[leg.Caller()])
+				found[leg] = &legReading{from: r.question.From, relays: s.suspects[leg].withoutAside(relays), newest: newestOf(relays), uncounted: s.mayCarry(leg, uncounted[leg.Caller()])}
 			}
 		}
 	}
@@ -389,6 +393,9 @@ func (s *relaySearcher) findLastFlows(done func()) {
 			u := s.suspects[leg]
 			relays := found[leg].relays
 			if u.lost {
+				if found[leg].newest > sumRows(relays).First+hop.WindowSetSpan {
+					u.warmed = found[leg].newest
+				}
 				relays, u.newest = s.mayBeLost(relays), newestOf(relays)
 			}
 			for _, relay := range relays {
@@ -689,15 +696,18 @@ func (s *relaySearcher) sumStaying(leg legName, since hop.Window, before *legRea
 	return theirs, others
 }
 
-// mayServe reports whether a service had an address, and was not known to be unready, as the final windows ended.
+// mayServe reports whether a service, or a backend of a front, had an address, and was not known to be unready, as the final windows ended.
 // The archive is not kept by service, so an older range goes by the earliest time in memory.
 func (s *relaySearcher) mayServe(service hop.ServiceID) bool {
 	at := max(s.final.Start()-1, s.table.Horizon())
 	if s.holding == nil {
 		s.holding = s.table.Holding(at)
 	}
-	_, unready := s.table.UnreadySince(service, at)
-	return !unready && s.holding(service)
+	ready := func(end hop.ServiceID) bool {
+		_, unready := s.table.UnreadySince(end, at)
+		return !unready
+	}
+	return ready(service) && slices.ContainsFunc(s.endsOf(service), func(end hop.ServiceID) bool { return ready(end) && s.holding(end) })
 }
 
 func sumByCaller(edges []*shard.Edge) map[hop.ServiceID]shard.Counts {

@@ -18,16 +18,20 @@ func (s *relaySearcher) doubtStop(leg legName, since hop.Window, keptUp []hop.Se
 	if len(u.targets) > 0 {
 		return
 	}
-	// A pool has only the leases to speak for it, and those in memory must be of the range's own time.
-	if len(keptUp) == 0 && len(before.relays) > 0 && s.final.Start() > s.table.Horizon() {
+	if len(keptUp) == 0 && len(before.relays) > 0 { // A pool has only the leases to speak for it.
 		targets = s.leadsTo(leg)
 	}
 	theirs, others := s.sumStaying(leg, since, before, nil)
 	surplus := sumRows(before.relays).Flows - others
 	wereRelayed := leg.Callee() != shard.Any && theirs > 0 && 10*max(surplus-theirs, theirs-surplus) <= theirs
-	if !slices.ContainsFunc(targets, s.mayServe) || len(keptUp) > 0 && wereRelayed {
+	if s.wereGone(targets) || len(keptUp) > 0 && wereRelayed {
 		u.since, u.targets, u.unsure = since, targets, true
 	}
+}
+
+// wereGone reports whether none of some services could serve, by leases of the range's own time.
+func (s *relaySearcher) wereGone(services []hop.ServiceID) bool {
+	return s.final.Start() > s.table.Horizon() && !slices.ContainsFunc(services, s.mayServe)
 }
 
 // noteForsaken keeps a proxy with no route for searchForsaken, if a service that it has called is gone, and it only calls others now and then.
@@ -43,12 +47,13 @@ func (s *relaySearcher) noteForsaken(leg legName, l *legReading) {
 }
 
 // searchForsaken judges those that the first search has cleared as if they were lost. Any service that they still reach may be a pooled backend.
+// One that was new since the hour before the stop is taken for its successor.
 func (s *relaySearcher) searchForsaken(done func()) {
 	maps.DeleteFunc(s.forsaken, func(leg legName, _ *suspect) bool { return s.suspects[leg] != nil })
 	s.suspects = s.forsaken
 	s.inTurn(func() {
 		for leg, u := range s.suspects {
-			if u.unsure = true; u.mayHaveFailedOver(u.since) || slices.ContainsFunc(u.targets, s.mayServe) {
+			if u.unsure = true; u.mayHaveFailedOver(u.since) || u.warmed > u.since-shard.LookBack || !s.wereGone(u.targets) {
 				delete(s.suspects, leg)
 			}
 		}

@@ -103,3 +103,36 @@ func TestAServiceThatIsLeasedAsARangeOrAFrontIsNotTakenForGone(t *testing.T) {
 func warnsOfRelays(a api.Coverage) bool {
 	return slices.ContainsFunc(a.Warnings, func(w api.Warning) bool { return w.Code == api.WarnNotRelayed })
 }
+
+func TestHealthyPoolsGetNoWarningBehindAFrontWithNoAddressOrAfterAMove(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	c := &episode{layout: byProxy, fault: crash, began: 1000, callers: 2, history: h, addresses: map[string]netip.Addr{}}
+	c.lease()
+	c.route("gw0", 80, "headless")
+	c.route("headless", 80, "search")
+	c.route("headless", 81, "tv")
+	for at := 0.0; at < historyEnd; at += 2 {
+		c.relay(at, 80, "caller0", "gw0")
+		c.relayIf(int(at)%400 == 0, at, 80, "gw0", "search")
+		c.relay(at, 80, "caller1", "lb")
+		c.relayIf(at < 1000, at, 80, "lb", "pod0")
+		c.relayIf(at >= 900 && int(at)%300 == 0, at, 80, "lb", "search")
+	}
+	if a := lastMinutes[api.Coverage](&verdicts{cluster: h.play(t), episode: c}, "edges", settledEnd); warnsOfRelays(a) {
+		t.Error(a.Warnings)
+	}
+}
+
+func TestARadiusWhoseCallersAreOnlyPossibleIsNoAllClear(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	c := &episode{layout: byProxy, callers: 1, history: h, addresses: map[string]netip.Addr{}}
+	c.lease()
+	c.route("lb", 80, "app")
+	c.relay(settledEnd-100, 81, "caller0", "lb", "pod0")
+	v := &verdicts{cluster: h.play(t), episode: c}
+	if w := lastMinutes[api.Coverage](v, "blast", settledEnd, "service", c.name("app")).Warnings; len(w) != 1 || w[0].Code != api.WarnTargetUnknown {
+		t.Errorf("the warnings are %v", w)
+	}
+}
