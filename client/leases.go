@@ -198,7 +198,7 @@ func (s *LeaseSource) hear(answer api.LeaseResponse) {
 	mayHavePromised := s.answered && (s.Resumes || s.promised || answer.RetiredPlain) || s.Resumes && !answer.RetirementListed
 	s.released = s.released || mayHavePromised && answer.RetiredAt.After(s.retired.at)
 	s.restoredAt, s.clusterID, s.answered = answer.RestoredAt, answer.ClusterID, true
-	s.retired = retirements{answer.RetiredAt, answer.RetiredThrough, answer.Retirements, answer.RetiredPlain}
+	s.retired = retirements{answer.RetiredAt, answer.RetiredThrough, answer.Retirements, answer.RetiredPlain, answer.RetirementListed}
 	s.reach(answer.Progress)
 }
 
@@ -232,7 +232,8 @@ func (s *LeaseSource) beginListing(ctx context.Context) (tooLate []TooLate, err 
 		s.hear(answer)
 	}
 	s.listed, s.mustList, s.released, s.relist, s.anew = s.restoredAt, false, false, false, false
-	s.owed = s.retired.plain && s.reached.Before(s.retired.at) // Until then, a plain lease may yet turn out to have ended before its renewal.
+	// Until then, a plain lease may yet turn out to have ended before its renewal. A run that knows no progress goes by an earlier one's listing.
+	s.owed = s.retired.plain && s.reached.Before(s.retired.at) && (s.reached.After(noProgress) || !s.retired.listed)
 	s.pending, s.listing = s.retired.renew(s.listing, s.retired.plain && !s.owed), nil
 	return tooLate, nil
 }
@@ -250,9 +251,9 @@ func without(events, others []api.Event) []api.Event {
 
 // retirements is what an answer says of a source's.
 type retirements struct {
-	at, through time.Time
-	count       int
-	plain       bool
+	at, through   time.Time
+	count         int
+	plain, listed bool
 }
 
 // renew gives new times to the events that retiring their source took back, since a repeat would not bring them back.

@@ -16,10 +16,14 @@
 
 Its address was vacant at the progress, so no lease was left out, and a range got its calls. With that tenant and without it, the cluster gets the same requests.
 
-**Fix.** A restart's time is lost time, as a restore's is. From the progress to the listing, no range has an owner, nor has another source's claim that yields. The cluster records what each source has ever spoken of, and spares what it can't have hidden: other networks, single addresses if it has sent only ranges, and everything if it has sent only routes and readiness.
+**Fix.** The cluster records the subnets in which each source has ever had a tenant. From the progress to the listing, no range that overlaps one has an owner, nor has another source's claim there that yields. A wider range loses only the /16 or /48 around them.
 
-**First attempt.** Doubting only the narrowest range around each of the source's acquires in memory. That cost less, but guessed where the source hands out addresses, and left static lines and other ranges the tenant's calls.
+**First attempt.** Doubting only the narrowest range around each of the source's acquires in memory. That missed static lines, and ranges in which it had had no lease for some minutes.
 
-**Cost.** Each restart of a program without `Resumes` leaves ranges and static lines unattributed since its last progress, with `leases_unwatched`. One record for each of them, and a few bytes of state for each source.
+**Second attempt.** Doubting all ranges and lines in its networks, as a restore does (6e49d007). No tenant's call then went astray, but each restart took the map's databases and outside services, and drew false edges through proxies ([moors-7](bug-moors-7.md)).
 
-**Test.** `TestAfterARestartNoRangeOwnsTheUnsentTime`, `TestARestartTakesOnlyWhatItsSourceCanHaveHidden` and the generated `TestNoRestartGivesATenantsTimeToWhatStoodBehindIt` in `internal/leases/control`. The story `unsent` of `test/known/gaps/remainders.py` passes.
+**Cost.** Each restart of a program without `Resumes` leaves those ranges and lines unattributed since its last progress, with `leases_unwatched`. One record for each of them, and up to 128 prefixes for each source.
+
+**Left open.** A source's first tenant in a subnet. A machine of the range at that address gives the same requests, and the range gets both.
+
+**Test.** `TestAfterARestartNoRangeOwnsTheUnsentTime`, `TestARestartTakesOnlyWhatItsSourceCanHaveHidden` and the generated `TestNoRestartGivesATenantsTimeToWhatStoodBehindIt` in `internal/leases/control`. The story `unsent` of `test/known/gaps/remainders.py` is expected to fail.

@@ -45,6 +45,7 @@ The play is `LEAKS=1 SEED=7101 python3 test/known/pods/fleet-under-faults.py`. T
 | The same | The agent of 6929f9f2 | 124,036 | 0 | 0 | 38.1% |
 | 7301 to 7310 | afd0cd4c | 130,773 | 20, in seed 7309 | 0 | 38.5% |
 | 7401 to 7410 | The agent of 07ecba2d, with a fix for those 20 | 121,079 | 0 | 1, in seed 7407 | 38.3% |
+| 8101 to 8110 | 95926b59 | 128,357 | 0 | 0 | 37.0% |
 
 The machine was overloaded, and runs of one seed differ, so the lower unattributed share is no gain. The 20 flows went through a gateway to [its former backend](bug-last-routes-of-a-pod.md).
 

@@ -25,7 +25,7 @@ func lists(endpoints ...string) func(*play) {
 // One source takes a snapshot after each edit of a slice, and another gets several edits at once.
 func TestSourceThatCatchesUpHasNoRouteThatAWatchingOneLacks(t *testing.T) {
 	all, routes := []string{one, two, "10.0.9.3"}, 0
-	for seed := range uint64(12) {
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 106, 132} {
 		rng, watching, lagging := rand.New(rand.NewPCG(seed, 0)), newPlay(t), newPlay(t)
 		for _, p := range []*play{watching, lagging} {
 			for i, address := range all {

@@ -113,6 +113,11 @@ func (s *Source) noteNodeEdits(next, earlier []*ledger.Holder, watched bool) {
 
 func (s *Source) noteEndpointEdits(next, earlier *endpoints, watched bool) {
 	s.noteAddressEdits(next.addresses, earlier.addresses, watched)
+	if len(next.addresses) > 0 && next.addresses.lacksAny(earlier.addresses) {
+		next.shrunk = hop.At(s.now())
+	} else if !next.loses(earlier) {
+		next.shrunk = earlier.shrunk
+	}
 	next.added = map[netip.Prefix]hop.Time{}
 	for _, a := range next.addresses {
 		if next.added[a.Range] = earlier.added[a.Range]; watched && !earlier.addresses.has(a.Range) {

@@ -31,6 +31,8 @@ type endpoints struct {
 	// created is when it was made. This version is from edited or later, and each address that a watch brought from its added or later.
 	created, edited hop.Time
 	added           map[netip.Prefix]hop.Time
+	// shrunk is when this version arrived, if it lacks some addresses of the one before, and still has others.
+	shrunk hop.Time
 }
 
 func reduceEndpoints(o runtime.Object) *endpoints {

@@ -40,6 +40,7 @@ func (f *fleet) reroutings(outside view[*endpoints]) map[qualifiedName]map[strin
 		if times[e.service] == nil {
 			times[e.service] = map[string]hop.Time{}
 		}
+		times[e.service][ledger.Fewer] = max(times[e.service][ledger.Fewer], e.shrunk)
 		for _, a := range e.addresses {
 			service := ""
 			if all := tenants[a.Range]; len(all) == 1 {

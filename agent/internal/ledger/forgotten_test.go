@@ -84,3 +84,17 @@ func TestDirectoryThatDoesNotSayWhatItDroppedHasForgottenItsPast(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeUnderAFormerNameIsForgottenOnlyAtALaterMap(t *testing.T) {
+	b, job := newBench(t), holder("job").started(0)
+	b.see(100, job)
+	b.Cluster = "east"
+	b.restart()
+	if b.see(105, job); b.saysLost(50) {
+		t.Error("a new name loses time")
+	}
+	b.Forget()
+	if b.see(110, job); !b.saysLost(50) {
+		t.Error("an empty map is not told of that time")
+	}
+}

@@ -22,7 +22,7 @@ func (s *source) handOver(ctx context.Context, now hop.Time) error {
 		return err
 	}
 	if b.summary = b.withoutPast(); b.Source != s.Source {
-		b.Forgotten, b.Dropped = Span{}, Span{}
+		b.Forgotten = Span{1, 1} // This map has had the past under the old name, but a later one may lack it.
 	}
 	b.identity, b.Floor, s.sender = s.identity(), max(b.Floor, b.Stated), nil
 	rest := Span{b.Floor, hop.Forever}

@@ -155,9 +155,9 @@ func (r *round) setFrontedRoutes(holders []*Holder) {
 func (r *round) endRerouted(l Listener, f *Front) {
 	rerouted, elsewhere := false, false
 	for service, at := range f.Rerouted {
-		if at > r.Known {
-			differs := func(c routeClaim) bool { return c.lasts() && c.To.Service != service }
-			rerouted, elsewhere = true, elsewhere || slices.ContainsFunc(r.routes[l], differs)
+		others := slices.DeleteFunc(slices.Clone(r.routes[l]), func(c routeClaim) bool { return !c.lasts() || c.To.Service == service })
+		if at > r.Known && (service != Fewer || len(others) > 1) {
+			rerouted, elsewhere = true, elsewhere || len(others) > 0
 		}
 	}
 	if !rerouted {

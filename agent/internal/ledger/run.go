@@ -99,6 +99,8 @@ type source struct {
 	first hop.Time
 	// connected is true once a map has taken progress since the start.
 	connected bool
+	// failedSends counts those since the last that was complete.
+	failedSends int
 	// problem is what was last logged, at loggedAt.
 	problem  string
 	loggedAt time.Time

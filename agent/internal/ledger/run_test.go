@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"net/netip"
 	"reflect"
 	"slices"
@@ -239,4 +240,18 @@ func TestListingAfterARestoreMakesNoClaimYounger(t *testing.T) {
 			t.Errorf("it lists %+v, and had said %+v", said(), first)
 		}
 	}
+}
+
+func TestPartsShrinkUntilTheyGetThrough(t *testing.T) {
+	b, holders := newBench(t), make([]*Holder, 400)
+	for i := range holders {
+		holders[i] = holder(fmt.Sprint("w", i)).at(fmt.Sprintf("10.0.%d.%d", i/200, i%200), Assigned)
+	}
+	b.refuse(api.CodeForbidden, func(r api.LeaseRequest) bool { return len(r.Claims) == len(holders) })
+	for range maxHalvings {
+		if b.try(second(100), holders...) == nil {
+			t.Fatal("the whole was taken")
+		}
+	}
+	b.see(101, holders...)
 }

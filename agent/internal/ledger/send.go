@@ -18,6 +18,8 @@ const (
 	sendTimeout = time.Minute
 	// keysPerSend bounds the addresses or listeners of a request, at about 1 MB, and what is sent again after a failure.
 	keysPerSend = 2500
+	// maxHalvings is how often failures halve that, so that a link of 5 kB/s carries a part within sendTimeout.
+	maxHalvings = 3
 	// maxBacklog bounds the revisions that pile up while the map takes none, at up to 300 bytes each.
 	// Past it, no snapshot is taken until they are sent.
 	maxBacklog = 200_000
@@ -73,7 +75,9 @@ func (s *source) send(ctx context.Context) error {
 		return err
 	}
 	v := view{b.identity, Span{s.first, hop.Forever}}
-	if err := drain(&b.unsent.addresses, func(addresses []netip.Prefix) error {
+	size := keysPerSend >> min(s.failedSends, maxHalvings)
+	s.failedSends++
+	if err := drain(&b.unsent.addresses, size, func(addresses []netip.Prefix) error {
 		claims := make([]api.Claim, 0, len(addresses))
 		for _, address := range addresses {
 			claims = v.appendAddress(claims, address, b.addresses[address])
@@ -82,7 +86,7 @@ func (s *source) send(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	if err := drain(&b.unsent.listeners, func(listeners []Listener) error {
+	if err := drain(&b.unsent.listeners, size, func(listeners []Listener) error {
 		var claims []api.Claim
 		for _, l := range listeners {
 			claims = v.appendRoutes(claims, l, b.routes[l])
@@ -99,7 +103,7 @@ func (s *source) send(ctx context.Context) error {
 	if err := s.sendPart(ctx, s.sender, nil, v.readiness(b.pending), complete); err != nil {
 		return err
 	}
-	if b.Unwatched == unwatched {
+	if s.failedSends = 0; b.Unwatched == unwatched {
 		b.Unwatched = Span{}
 	}
 	b.pending, b.acknowledged, b.backlog = slices.Clone(b.pending[events:]), complete, 0
@@ -128,10 +132,10 @@ func (s *source) announceProbes(ctx context.Context) (err error) {
 }
 
 // drain empties a set, and sends its keys in parts. It puts back those that it has failed to send.
-func drain[K comparable](set *map[K]bool, send func([]K) error) error {
+func drain[K comparable](set *map[K]bool, size int, send func([]K) error) error {
 	keys := slices.AppendSeq(make([]K, 0, len(*set)), maps.Keys(*set))
-	for *set = map[K]bool{}; len(keys) > 0; keys = keys[min(len(keys), keysPerSend):] {
-		if err := send(keys[:min(len(keys), keysPerSend)]); err != nil {
+	for *set = map[K]bool{}; len(keys) > 0; keys = keys[min(len(keys), size):] {
+		if err := send(keys[:min(len(keys), size)]); err != nil {
 			for _, key := range keys {
 				(*set)[key] = true
 			}

@@ -134,6 +134,9 @@ type Front struct {
 	Left map[Owner]hop.Time
 }
 
+// Fewer is the key in a Front's Rerouted for the loss of some of its backends. No service has that name.
+const Fewer = "(fewer)"
+
 // outdates reports whether f has selected other holders since a time at which t had its owner.
 func (f *Front) outdates(t *tenancy, since hop.Time) bool {
 	for owner, at := range f.Left {

@@ -275,6 +275,20 @@ func TestAListBringsBackThePlainEventsThatRetiringAStaleSourceEnded(t *testing.T
 	}
 }
 
+func TestAListWithNoTimeKeepsTheRenewalsOfAnEarlierRun(t *testing.T) {
+	d, held := newDesk(t), []api.Event{leased(100, 0, "db")}
+	s := d.program()
+	d.report(s, held, nil, 900)
+	d.scenario = d.restoreAt(800, 2000)
+	d.change(api.Retire, "sched")
+	d.report(s, nil, held, 1900)
+	d.closes(s)
+	s = d.program()
+	d.call(func() ([]client.TooLate, error) { return s.List(t.Context(), held, time.Time{}) })
+	d.report(s, nil, held, 1950)
+	d.wantHolders(1990, "db")
+}
+
 func TestARenewalThatIsTurnedDownMovesNoVerdict(t *testing.T) {
 	s := newScenario(t)
 	s.sendOnly("other", leased(200, 0, "theirs"))

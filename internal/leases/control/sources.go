@@ -276,7 +276,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	if r.EventsOnly && s.State == api.SourceEnded && s.Progress == 0 && newest > 0 {
 		s.Former = max(s.Former, newest.Window().End()) // Retiring it releases no earlier.
 	}
-	if !c.firstClaims() && !r.inEpoch() {
+	if !c.firstClaims() && !r.inEpoch() && !r.isImported() {
 		s.Reach = s.Reach.With(&r.Batch)
 	}
 	c.noteUnconfirmed(s, r, before)

@@ -64,10 +64,10 @@ func TestNoRestartGivesATenantsTimeToWhatStoodBehindIt(t *testing.T) {
 
 func TestARestartTakesOnlyWhatItsSourceCanHaveHidden(t *testing.T) {
 	in := func(network string) api.Scope {
-		return api.Scope{Network: network, Local: []netip.Prefix{officeRange(0).Prefix}}
+		return api.Scope{Network: network, Local: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}}
 	}
-	elsewhere := officeRange(100)
-	elsewhere.Prefix = netip.MustParsePrefix("192.0.2.0/24")
+	elsewhere := leased(100, 9, "db")
+	elsewhere.Address = netip.MustParseAddr("10.0.1.9")
 	for name, c := range map[string]struct {
 		network string
 		sent    []api.Event
@@ -75,7 +75,7 @@ func TestARestartTakesOnlyWhatItsSourceCanHaveHidden(t *testing.T) {
 	}{
 		"addresses":       {"east", []api.Event{leased(100, 9, "db"), doorRoute(1, "db")}, [2]string{}},
 		"nothing yet":     {"east", nil, [2]string{}},
-		"ranges":          {"east", []api.Event{elsewhere}, [2]string{"spare", ""}},
+		"another subnet":  {"east", []api.Event{elsewhere}, [2]string{"spare", "office"}},
 		"routes":          {"east", []api.Event{doorRoute(1, "db")}, [2]string{"spare", "office"}},
 		"another network": {"west", []api.Event{leased(100, 9, "db")}, [2]string{"spare", "office"}},
 	} {
@@ -97,6 +97,18 @@ func TestARestartTakesOnlyWhatItsSourceCanHaveHidden(t *testing.T) {
 	}
 }
 
+func TestARestartTakesOnlyItsSourcesRegionFromAWideRange(t *testing.T) {
+	held := []api.Event{leased(100, 0, "db"), officeRange(100)}
+	held[1].Prefix = netip.MustParsePrefix("0.0.0.0/0")
+	d, s := restarted(t, held...)
+	d.report(s, nil, held, 900)
+	for a, want := range map[string]string{"10.0.7.1": "", "192.0.2.1": "office"} {
+		if got, err := d.table.Holder(address.From(address.Shared, netip.MustParseAddr(a)), sec(700)); err != nil || got.Workload != want {
+			t.Errorf("%s has %+v, %v, want %q", a, got, err, want)
+		}
+	}
+}
+
 func TestAProgramThatHadClosedPromisesNoReplayByAnEarlyTime(t *testing.T) {
 	d, held := newDesk(t), []api.Event{officeRange(100), leased(990, 0, "db")}
 	s := d.program()
@@ -110,7 +122,7 @@ func TestAProgramThatHadClosedPromisesNoReplayByAnEarlyTime(t *testing.T) {
 func TestTheSettledPartOfARestartGetsANotice(t *testing.T) {
 	d := newDesk(t)
 	s := d.program()
-	d.sends(s, at(500), officeRange(100))
+	d.sends(s, at(500), officeRange(100), termed(100, 200, 0, "job"))
 	d.closes(s)
 	d.states("other", 800)
 	d.report(d.program(), nil, []api.Event{officeRange(100)}, 900)
@@ -199,7 +211,7 @@ func TestADeadRunsDelayedListIsNoPartOfTheNext(t *testing.T) {
 }
 
 func TestARetirementBeforeARestartsListingLeavesItsTimeUnsent(t *testing.T) {
-	d, s := restarted(t, officeRange(100))
+	d, s := restarted(t, officeRange(100), termed(100, 200, 0, "job"))
 	d.sends(s, at(900))
 	d.change(api.Retire, "sched")
 	d.report(s, nil, []api.Event{officeRange(100)}, 900)

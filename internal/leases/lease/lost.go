@@ -20,10 +20,12 @@ func (t *Table) DoubtLostTime(at Position, since Extent, source string, reach Re
 	id, lost := t.sources.lookup(source), newPeriod(from, until)
 	for r := range t.recordsSince(since) {
 		switch {
-		case r.party == 0 || r.addr.IsRange() && r.from >= until || !t.reaches(reach, r.addr):
+		case r.party == 0 || r.addr.IsRange() && r.from >= until:
 		case r.addr.IsRange():
-			claims = append(claims, doubtOf(r.addr, lostWorkload, terms{Possible: lost}))
-		case r.is(isClaim) && r.source != id:
+			for _, part := range t.reached(reach, r.addr) {
+				claims = append(claims, doubtOf(part, lostWorkload, terms{Possible: lost}))
+			}
+		case r.is(isClaim) && r.source != id && len(t.reached(reach, r.addr)) > 0:
 			// The doubt ranks and yields as the claim does, so a tenant that is known hides or ends both.
 			if last, c := t.store.newestRevision(&r); last.ref == r.ref && c.Yields != yieldNever && !r.is(superseded) && !c.Sure.within(from, until).isEmpty() {
 				doubt := terms{Possible: c.Sure.within(from, until), Since: c.rank(), Yields: c.Yields}

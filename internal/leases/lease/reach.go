@@ -1,46 +1,93 @@
 package lease
 
 import (
+	"cmp"
+	"net/netip"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/address"
 )
 
-// maxReachNetworks bounds what each source adds to a snapshot. A Reach that has this many covers all.
-const maxReachNetworks = 16
+// maxSubnets bounds what a source adds to a snapshot, at about 2 kB. Past it, its subnets are made wider.
+const maxSubnets = 128
 
-// A Reach is what a source has ever spoken of, and so where it may have had a tenant that it did not report.
+// A Reach is where a source has ever had tenants, and so where it is taken to have had any that it did not report.
 // The zero Reach covers every address.
 type Reach struct {
-	// Networks has those that its requests have named, with "" for none. Snapshots share it.
-	Networks []string `cbor:",omitempty"`
-	// These say what its events have been about.
-	Addresses, Ranges, Services bool `cbor:",omitempty"`
+	// Known says that the source has sent some event.
+	Known bool `cbor:",omitempty"`
+	// Subnets are sorted, and are Wider bits wider than a /24 or a /64. Snapshots share the slice.
+	Subnets []subnet `cbor:",omitempty"`
+	Wider   int      `cbor:",omitempty"`
+}
+
+type subnet struct {
+	_       struct{} `cbor:",toarray"`
+	Network string
+	Prefix  netip.Prefix
+}
+
+func (s subnet) compare(o subnet) int {
+	return cmp.Or(cmp.Compare(s.Network, o.Network), s.Prefix.Addr().Compare(o.Prefix.Addr()))
+}
+
+// widest is the Wider at which a Reach gives up, since its source has too many networks.
+const widest = 65
+
+// around returns the /24 or the /64 of an address, made some bits wider.
+func around(a netip.Addr, wider int) netip.Prefix {
+	bits := 64
+	if a.Is4() {
+		bits = 24
+	}
+	return netip.PrefixFrom(a, max(bits-wider, 0)).Masked()
 }
 
 // With returns the Reach of a source that has also sent a batch.
 func (r Reach) With(b *Batch) Reach {
-	if len(r.Networks) < maxReachNetworks && !slices.Contains(r.Networks, b.Network) {
-		r.Networks = append(slices.Clip(r.Networks), b.Network)
-	}
-	for i := range b.Events {
-		switch e := &b.Events[i]; {
-		case !e.isLease():
-			r.Services = true
-		case e.HostBits > 0:
-			r.Ranges = true
-		default:
-			r.Addresses = true
+	r.Known = r.Known || len(b.Events) > 0
+	for i := 0; i < len(b.Events) && r.Wider < widest; i++ {
+		e := &b.Events[i]
+		a, ok := netip.AddrFromSlice(e.Addr)
+		if !ok || e.HostBits > 0 {
+			continue
+		}
+		s := subnet{Prefix: around(a, r.Wider)}
+		if e.Local {
+			s.Network = b.Network
+		}
+		if at, found := slices.BinarySearchFunc(r.Subnets, s, subnet.compare); !found {
+			r.Subnets = slices.Insert(slices.Clip(r.Subnets), at, s)
+		}
+		for len(r.Subnets) > maxSubnets && r.Wider < widest { // The slice has just been copied.
+			r.Wider++
+			for j := range r.Subnets {
+				r.Subnets[j].Prefix = around(r.Subnets[j].Prefix.Addr(), r.Wider)
+			}
+			r.Subnets = slices.Compact(r.Subnets)
 		}
 	}
 	return r
 }
 
-// reaches reports whether a tenant within r can have hidden what holds an address.
-func (t *Table) reaches(r Reach, a address.Address) bool {
-	everywhere := len(r.Networks) == 0 || len(r.Networks) == maxReachNetworks
-	if a.Network != address.Shared && !everywhere && !slices.Contains(r.Networks, t.networks.name(a.Network)) {
-		return false
+// regionBits is how much wider than a /24 or a /64 the part of a wide range is that a subnet puts in doubt.
+const regionBits = 8
+
+// reached returns the parts of an address or a range that a tenant within r can have had.
+func (t *Table) reached(r Reach, a address.Address) (parts []address.Address) {
+	if !r.Known || r.Wider == widest {
+		return []address.Address{a}
 	}
-	return r.Addresses || r.Ranges && a.IsRange() || !r.Ranges && !r.Services
+	network, whole := t.networks.name(a.Network), a.Prefix()
+	for _, s := range r.Subnets {
+		if s.Network != network || !s.Prefix.Overlaps(whole) {
+			continue
+		}
+		region := around(s.Prefix.Addr(), max(r.Wider, regionBits))
+		if region.Bits() <= whole.Bits() {
+			return []address.Address{a}
+		}
+		parts = append(parts, address.FromPrefix(a.Network, region))
+	}
+	return slices.Compact(parts)
 }

@@ -172,7 +172,7 @@ func (m *Map) editClaims(edit func(revisions) revisions) {
 func (m *Map) revise(source string, settledBefore time.Time, listing bool, edit func(revision) revisions) {
 	m.editClaims(func(all revisions) revisions {
 		for _, r := range all.at(never) {
-			if r.from = nanosOr(settledBefore, 0); r.source == source {
+			if r.from = max(r.from, nanosOr(settledBefore, 0)); r.source == source {
 				for _, edited := range edit(r) {
 					if !listing || !slices.ContainsFunc(all.at(never), r.endsOwn) {
 						edited = edited.begunAs(r)

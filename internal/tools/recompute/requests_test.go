@@ -53,6 +53,15 @@ func TestAVerdictOutlastsItsRevision(t *testing.T) {
 	}
 }
 
+func TestAVerdictOutlastsAListingThatLeavesItsClaimOut(t *testing.T) {
+	m := claimsOf(t, `"open": true, "run": "1", "complete_before": "@05:00Z"`,
+		`"epoch": 1, "complete_before": "@09:00Z", "claims": [{"cart", "sure": {"from": "@00:00Z"}, "effective_from": "@05:00Z"}]`,
+		`"open": true, "run": "2", "complete_before": "@10:00Z"`)
+	if got := m.Claims("", claimedIP, secondMinute); len(got) > 0 {
+		t.Errorf("the claims are %+v", got)
+	}
+}
+
 func TestAReplacedClaimLeavesNoRole(t *testing.T) {
 	m := claimsOf(t, `"open": true, "run": "1", "claims": [{"cart", "role": "proxy", "sure": {"from": "@00:00Z"}}, {"cart", "sure": {"from": "@00:00Z"}}]`)
 	if m.LeasesComplete(); len(m.roles) > 0 {

@@ -53,6 +53,29 @@ def line_ended() -> str:
     return "" if "leases_unwatched" in codes(view(c, "edges", 350, 360)) else "the settled part of the stop has no notice"
 
 
+def hidden_backend() -> str:
+    """moors-7: a restart takes the range that a proxy's backend is in. In the control the program does not restart."""
+    c, p, held = Cluster(flags=["--await-leases", "scheduler"]).up(), Program(), [CART, acquire("10.0.0.3", "lb", role="proxy"), acquire("10.0.0.4", "dns")]
+    other(c, [acquire("10.0.0.128/25", "db")], 400)
+    p.step(held, held, 200)
+    (p if CONTROL else Program()).step([], held, 400)
+    send_flows(c, [flow(300, IP, "10.0.0.3"), flow(300, "10.0.0.3", "10.0.0.129"), flow(300, "10.0.0.3", "10.0.0.4", 53)], 400)
+    return "the proxy's caller has an edge to its DNS server" if view(c, "edges", 300, 310, callee="dns")["edges"] else ""
+
+
+def renewed_first() -> str:
+    """moors-9: a retired program lists a lease that another source's late acquire had ended. In the control that acquire comes first."""
+    old, p, later = Cluster().up(), Program(), [acquire(IP, "job", 300)]
+    other(old, [], 200)
+    p.step([CART], [CART], 200)
+    c = restore(old, backup(old))
+    retire(c)
+    due = other(c, later * CONTROL, 200)["restored_at"]
+    p.step([], [CART], time.time() - BASE)
+    c.post("/v1/leases", {"source": "network", "run": "r", "events": later, "complete_before": at(400), "listed": due})
+    return "the previous tenant has the address" if c.ask(0, "/v1/whois", address=IP, at=time.time() + 5)["service"] == "cart" else ""
+
+
 def no_cluster_id() -> str:
     """backup-5: a sender goes on at an empty cluster. In the control it repeats cluster_id."""
     old = Cluster().up()

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Older ways in which the Kubernetes source gives a wrong owner. The argument names a story, and CONTROL=1 leaves its trigger out."""
+"""More ways in which the Kubernetes source gives a wrong owner. The argument names a story, and CONTROL=1 leaves its trigger out."""
 
 import http.server
 
@@ -25,6 +25,30 @@ def orphan():
     t0 = next_window()
     calls(9, (WEB, DB + ":80"))
     verdict(final(t0, t0 + 9)[0]["web", "db-0"], "calls to db are final as calls to db-0")
+
+
+def front_in_a_stop():
+    "In a stop, a Service over two services goes to a third's pod, which is then deleted. The control has no stop."
+    k, live = begin(), {"live": "yes"}
+    k.node("n1", "192.168.0.1", "10.244.1.0/24")
+    k.run("web-0", "web", WEB, ago=600)
+    k.run("cart-0", "cart", POD, ago=600, labels=live)
+    k.run("canary-0", "canary", "10.244.1.8", ago=600, labels=live)
+    k("POST", "services", {"metadata": {"name": "shop"}, "spec": {"clusterIP": "10.96.0.50", "selector": live, "ports": [{"port": 80}]}})
+    agent = k.agent(delay="10s")
+    await_owner("10.96.0.50", "default/shop.svc")
+    time.sleep(10)
+    CONTROL or stop(agent)
+    began = k.run("mail-0", "mail", DB, labels=live)
+    for pod in "cart-0", "canary-0":
+        k("PATCH", "pods/" + pod, {"metadata": {"labels": {"live": None}}})
+    time.sleep(12)
+    k.end("mail-0", DB, began)
+    CONTROL or k.agent(delay="10s")
+    time.sleep(15)
+    t0 = next_window()
+    calls(9, (WEB, "10.96.0.50:80"), failed=True)
+    verdict(answer(t0, t0 + 9, "&callee=default/cart")["failing"], "healthy cart has the calls that are rejected for mail")
 
 
 def unrouted_gateway():

@@ -1,0 +1,15 @@
+# moors-7: a program's restart drew a false edge through a proxy
+
+**Found by** a tester, as moors-7.
+
+**Showed.** A proxy with no route called a database that a range named, and DNS. For a scheduler's restart, all its callers were confirmed callers of DNS. It was in no release.
+
+**Cause.** A proxy is followed to the one service that its hops go to, and `(unattributed)` does not count. The second attempt at [listings-1](bug-listings-1.md) left every range and line to nobody for a restart.
+
+**Fix.** A restart takes only those around its source's subnets.
+
+**Left open.** The false edge comes whenever such a backend has no owner, as in one of those ranges or after a restore. Counting `(unattributed)` as a service was not tried: any one such hop would cut off all of a proxy's callers, and stored windows would get other edges.
+
+**Cost.** A part of listings-1 is open again.
+
+**Test.** `TestARestartTakesOnlyWhatItsSourceCanHaveHidden` and `TestARestartTakesOnlyItsSourcesRegionFromAWideRange` in `internal/leases/control`. `test/known/gaps/owners.py hidden-backend` is expected to fail.
