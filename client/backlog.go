@@ -64,7 +64,7 @@ func (p *parcel) hopeless() bool {
 func (p *parcel) loss() loss {
 	l := loss{flows: uint64(p.flows) + p.lost, since: p.earliest, blind: p.blind}
 	if !p.hopeless() {
-		l.first = p.first
+		l.first = max(cmp.Or(p.first, p.watchingSince), p.watchingSince-int64(liveWithin)) // One stray must not mark all history.
 	}
 	return l
 }

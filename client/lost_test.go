@@ -212,3 +212,18 @@ func TestNoRunWaitsBehindASpoolThatIsGivenUp(t *testing.T) {
 		wantExactly(t, cluster, 1)
 	}
 }
+
+func TestTheLossOfAnEarlierRunsBatchIsReportedFromItsTime(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	cluster.Inject(down)
+	cfg := ProbeConfig{SpoolDir: t.TempDir(), BatchDelay: time.Hour}
+	r := newRig(t, cluster, cfg)
+	check(t, errors.Join(r.Add(t.Context(), flow(1)), r.Stop()))
+	file := spoolFiles(t, cfg.SpoolDir, "*.batch")[0]
+	check(t, errors.Join(os.Remove(file), os.Symlink(file, file)))
+	cluster.Inject(nil)
+	check(t, newRig(t, cluster, cfg).Close(t.Context()))
+	if got := reportOfLoss(t, cluster); got.WatchingSince != at(1).UnixNano() {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -68,7 +68,11 @@ func (r *run) isLive() bool {
 func (r *run) dateLoss(h *wire.Header, first int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if h.Lost > 0 && (first != 0 || h.CompleteBefore == 0) {
+	switch {
+	case h.Lost == 0, h.WatchingSince < r.watchingSince: // The second is dated already.
+	case h.CompleteBefore == 0 && first != 0 && first < r.watchingSince: // They are an earlier run's.
+		h.WatchingSince = first
+	case h.CompleteBefore == 0 || first != 0:
 		h.WatchingSince = max(earlier(h.WatchingSince, first), r.watchingSince+1)
 	}
 }

@@ -14,7 +14,7 @@
 
 **After an upgrade.** Checksums that an earlier release dropped can't come back. At first all those names were judged as before, so other flows under them still got 200. Now the first entry of the new version ends that, and they get 409. The test is `TestABatchWhoseChecksumVersion5DroppedIsNoRepeat`.
 
-**Imports** were first excepted, so that their files could be imported again. But only the command knows that its names follow from its flows. So the cluster refuses those too, and the command takes that refusal for a repeat if the import was begun before and the batch's windows are all final. 0.5.0's command fails there, and a batch that was late is then counted among those that were there already. The test is `TestAnImportIsFinishedThoughItsFinalBatchesCannotBeCompared` in `internal/tools/importer`, which fails without the fix.
+**Imports** were first excepted, so that their files could be imported again. But only the command knows that its names follow from its flows. So the cluster refuses those too, and the command takes that refusal for a repeat if the import was begun before and the batch's windows are all final. 0.5.0's command fails there. For late batches, see [crates-6](bug-crates-6.md). The test is `TestAnImportIsFinishedThoughItsFinalBatchesCannotBeCompared` in `internal/tools/importer`, which fails without the fix.
 
 **Test.** `TestOtherFlowsUnderAFinalBatchsNameAreNeverAcknowledged` in `internal/ingest/flowlog`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A finished import with late flows is sent again, so that the command can report them. A restored cluster has its record, but not its batches' names.
 
-**Fix.** If the cluster lacks the import's sources, the command reports the late flows from the record, and sends nothing.
+**Fix.** If the import has flows in final windows, the command reports the late flows from the record, and sends nothing.
 
 **Cost.** The time that it prints is then the final one, and not that at which the windows had closed.
 

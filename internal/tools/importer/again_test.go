@@ -11,15 +11,17 @@ import (
 	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
 )
 
+func uncompared(a ingesttest.Attempt) (f ingesttest.Fault) {
+	if carriesData(a) {
+		f.Refuse = api.CodeConflict
+	}
+	return f
+}
+
 func TestAnImportIsFinishedThoughItsFinalBatchesCannotBeCompared(t *testing.T) {
 	cluster, text := ingesttest.Start(t), file(log(0, 100, withPort))
 	interruptAt(t, cluster, Options{}, filepath.Join(t.TempDir(), "log"), text)
-	cluster.Inject(func(a ingesttest.Attempt) (f ingesttest.Fault) {
-		if carriesData(a) {
-			f.Refuse = api.CodeConflict
-		}
-		return f
-	})
+	cluster.Inject(uncompared)
 	if _, err := importTexts(t, cluster, text); api.CodeOf(err) != api.CodeConflict {
 		t.Fatalf("in open windows, got %v", err)
 	}
@@ -71,5 +73,16 @@ func TestALogThatWasImportedRepeatedlyIsKnownWhileItsImportsExpire(t *testing.T)
 			t.Fatal(err)
 		}
 		wantAllEnded(t, cluster, 100*n)
+	}
+}
+
+func TestLateRowsAreReportedAgainThoughTheirBatchesCannotBeCompared(t *testing.T) {
+	cluster, text := ingesttest.Start(t), file(log(0, 100, withPort))
+	cluster.Inject(func(a ingesttest.Attempt) ingesttest.Fault { return ingesttest.Fault{Late: carriesData(a)} })
+	mustImport(t, cluster, text)
+	cluster.FinalBefore = time.Unix(start+20, 0)
+	cluster.Inject(uncompared)
+	if got := mustImportWith(t, cluster, Options{}, text); got.Flows[client.Late] != 100 || got.Flows[client.Duplicate] != 0 {
+		t.Errorf("got %+v", got)
 	}
 }

@@ -52,8 +52,6 @@ type planner struct {
 	lengths  map[int]bool
 	// named has the pieces' names.
 	named map[string]bool
-	// sending has the names of the imports whose sources the cluster has.
-	sending map[string]bool
 	// captured has the times that the command's captures show, joined where they share a window.
 	captured []span
 	// skipped has what SkipCovered leaves out.
@@ -96,10 +94,7 @@ func (im *importer) plan(ctx context.Context) error {
 func (im *importer) newPlanner() *planner {
 	legacy, lengths := legacyImports(&im.earlier)
 	p := &planner{importer: im, imports: slices.Concat(im.earlier.Imports, legacy), byDigest: map[string]*api.Import{}, lengths: lengths, named: map[string]bool{}}
-	p.unlike, p.sending = map[fileAndImport]bool{}, map[string]bool{}
-	for _, s := range im.earlier.Sources {
-		p.sending[importOf(s.Name)] = true
-	}
+	p.unlike = map[fileAndImport]bool{}
 	for n := range p.imports {
 		if i := &p.imports[n]; i.Feed == im.Feed {
 			p.byDigest[i.Digest], p.lengths[i.Flows] = i, true
@@ -153,8 +148,8 @@ func (p *planner) add(c *piece) {
 	} else if earlier != nil {
 		expiring := c.First.UnixNano() < p.expiredBefore() // The cluster would refuse batches that it has counted.
 		c.known, c.counted = true, earlier.State == api.ImportDone && (earlier.Uncounted == 0 || expiring)
-		if c.began = earlier.Origin; earlier.State == api.ImportDone && !c.counted && !p.sending[c.Name] {
-			c.counted, c.Uncounted = true, earlier.Uncounted // A restored cluster would take all its batches for new, and so late.
+		if c.began = earlier.Origin; earlier.State == api.ImportDone && !c.counted && c.First.Before(p.earlier.FinalBefore) {
+			c.counted, c.Uncounted = true, earlier.Uncounted // After a restore or an upgrade, the cluster may not know its final batches again.
 		}
 	} else {
 		c.noteAmendments()

@@ -82,6 +82,25 @@ func foldServices(calls []directed, byCaller map[end][]directed, ties map[tie]bo
 	}
 }
 
+// directByServices gives a TCP connection with no evidence of its direction, as most drops have none, that of a call to a Service which leads to it.
+func (c *capture) directByServices() {
+	byEnd := map[end][]connectionKey{}
+	for key, conn := range c.connections {
+		if conn.evidence == noEvidence && key.protocol == tcp {
+			byEnd[key.src()], byEnd[key.dst()] = append(byEnd[key.src()], key), append(byEnd[key.dst()], key)
+		}
+	}
+	for key, conn := range c.connections {
+		call, known := conn.opened(key)
+		for _, other := range byEnd[call.src()] {
+			if backend := c.connections[other]; known && conn.atService && conn.served && !backend.atService && (directed{call, conn}).mayBe(directed{other, backend}) {
+				forward := other.src() == call.src()
+				backend.merge(&connection{evidence: byTracking, forward: forward, backward: !forward, answered: conn.answered})
+			}
+		}
+	}
+}
+
 // The ends of a directed connection.
 const (
 	callerEnd = iota

@@ -179,6 +179,7 @@ type captureRow struct {
 // rows returns the capture's flows among its strays, so that its ID does not depend on its company.
 // If earlier captures also add or change a flow, the strays are left out.
 func (c *capture) rows(ties map[tie]bool, answeredBy int64) (rows []captureRow, flows []wire.Flow) {
+	c.directByServices()
 	var own []wire.Flow
 	if c.dependsOnFormer() {
 		alone := capture{connections: map[connectionKey]*connection{}}

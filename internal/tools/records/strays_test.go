@@ -249,3 +249,14 @@ func TestAFINSaysNothingAcrossTimeThatNoCaptureHas(t *testing.T) {
 		}
 	}
 }
+
+func TestADropWithNoDirectionTakesThatOfItsServicesSide(t *testing.T) {
+	opened := hubbleEvent(1, client, server, call, "SYN") + hubbleEvent(2, client, server, call, "ACK")
+	for pod, want := range map[string]string{"mail-5f6b": "", server.pod: "; 45 10.0.0.2 true"} {
+		later := hubbleEvent(45, client, side{"10.96.0.5:80", ""}, `"destination_service":{"namespace":"shop","name":"db"},`+call, "ACK") +
+			hubbleEvent(45, client, side{server.address, pod}, `"verdict":"DROPPED"`, "ACK")
+		if got, _ := readingTogether(t, opened, later); got != "1 10.0.0.2 false"+want {
+			t.Errorf("at %s: got %s", pod, got)
+		}
+	}
+}
