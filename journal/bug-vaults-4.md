@@ -6,8 +6,8 @@
 
 **Cause.** Only reads that had ended [counted towards slowness](bug-whole-1.md).
 
-**Fix.** Once the disk has answered none of the log's waiting reads for 2 s, that whole time counts. The others then take the node's leads, and status names its disk.
+**Fix.** A read of any file counts once it has waited 5 s, by the node's own ticks. The others then take the node's leads, and status names its disk. A first fix watched [only the log's reads](bug-hulls-5.md).
 
-**Cost.** One read of over 2 s can cost a node its leads for a minute. Reads of other files are still not timed, so a hang shows only once the log is read too.
+**Cost.** Each read takes a lock twice. One read of over 5 s can cost a node its leads for a minute.
 
-**Test.** `TestAReadThatHangsCountsWhileNoOtherIsAnswered` in `internal/cluster/wal`, and `test/known/crews/hung-read.py`, which now passes.
+**Test.** `TestAHungReadOfAnyFileCountsThoughOthersAreAnswered` in `internal/node`, and `test/known/crews/hung-read.py`, which now passes.

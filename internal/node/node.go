@@ -101,13 +101,13 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 			return nil, err
 		}
 	}
-	disk := &watchedDisk{FS: env.FS(), lane: env.NewLane("trial")}
+	disk := newWatchedDisk(env.FS(), env.NewLane("trial"))
 	env = watchedEnv{env, disk}
 	n := &Node{cfg: cfg, env: env, disk: disk, timers: env.NewLane("retry"), surveys: env.NewLane("survey"), reading: platform.NewTurns(max(2, env.Cores()/2))}
 	n.rooms.byLog, n.routes = map[int]heardRoom{}, shard.NewRouteCache()
 	n.confirmed = env.NewLane("confirmed")
 	n.probes.lane, n.labels.lane = env.NewLane("probes"), env.NewLane("labels")
-	cfg.Replica.Lag, cfg.Replica.Unwritable = n.lag, disk.unwritable
+	cfg.Replica.Lag, cfg.Replica.Unwritable, cfg.Replica.HungRead = n.lag, disk.unwritable, disk.reads.tick
 	host, err := replica.Start(env, net, cfg.Replica, n.kinds())
 	if err != nil {
 		return nil, err

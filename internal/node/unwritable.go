@@ -17,7 +17,7 @@ const (
 	trialEvery = time.Second
 )
 
-// A watchedDisk knows whether it can create files, which its free space does not show.
+// A watchedDisk knows whether it can create files, which its free space does not show, and whether its reads hang.
 //
 // Invariant: from a failure to create any file, it is tried until a trial passes. A sound disk is never tried.
 type watchedDisk struct {
@@ -25,6 +25,11 @@ type watchedDisk struct {
 	lane    platform.Lane
 	suspect atomic.Bool
 	fault   atomic.Value // The string that unwritable returns.
+	reads   waitingReads
+}
+
+func newWatchedDisk(fsys platform.FS, lane platform.Lane) *watchedDisk {
+	return &watchedDisk{FS: fsys, lane: lane, reads: waitingReads{began: map[time.Duration]int{}}}
 }
 
 // A watchedEnv is a machine whose disk is watched.
@@ -40,7 +45,7 @@ func (d *watchedDisk) Create(name string) (platform.File, error) {
 	if err != nil && !d.suspect.Swap(true) {
 		d.lane.Do(d.try)
 	}
-	return f, err
+	return d.watch(f, err)
 }
 
 // unwritable says why the last trial failed, or is "".

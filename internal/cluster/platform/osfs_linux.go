@@ -19,6 +19,9 @@ func (f osFile) Sync() error { return f.call("fdatasync", unix.Fdatasync) }
 // StartWriting asks the kernel to write part of f to the disk, and does not wait for
 // that. It promises nothing, so it has no error.
 func StartWriting(f File, offset, n int64) {
+	if wrapper, ok := f.(interface{ Unwrap() File }); ok {
+		f = wrapper.Unwrap()
+	}
 	if f, ok := f.(osFile); ok {
 		_ = unix.SyncFileRange(int(f.Fd()), offset, n, unix.SYNC_FILE_RANGE_WRITE)
 	}

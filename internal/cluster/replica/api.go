@@ -112,6 +112,8 @@ type Config struct {
 	Lag func() roster.Lag
 	// Unwritable says why the node can't create files, or "". It then leads only what no other can.
 	Unwritable func() string
+	// HungRead is called once for each step of time that the node runs, and says how long a read of any file has hung, or 0.
+	HungRead func(step time.Duration) time.Duration
 }
 
 // Status describes one node.

@@ -86,6 +86,9 @@ func (c *Config) complete() error {
 	if c.Lag == nil {
 		c.Lag = func() roster.Lag { return 0 }
 	}
+	if c.HungRead == nil {
+		c.HungRead = func(time.Duration) time.Duration { return 0 }
+	}
 	if c.Unwritable == nil {
 		c.Unwritable = func() string { return "" }
 	}

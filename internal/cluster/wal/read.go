@@ -118,13 +118,11 @@ func (l *Log) readRun(run []Location, visit func(i int, payload []byte)) error {
 	blocks := readBuffers.Get().(*[]byte)
 	defer readBuffers.Put(blocks)
 	*blocks = platform.AlignedBuffer(*blocks, platform.WholeBlocks(run[len(run)-1].end()-start))
-	err = l.readTimes.time(l.env.Uptime, len(*blocks), func() error {
-		_, err := f.ReadAt(*blocks, start)
-		return err
-	})
-	if err != nil {
+	began := l.env.Uptime()
+	if _, err := f.ReadAt(*blocks, start); err != nil {
 		return err
 	}
+	l.readTimes.note(began, l.env.Uptime(), len(*blocks))
 	for i, at := range run {
 		if payload := (*blocks)[int64(at.Offset)-start:][:at.Size]; platform.Checksum(0, payload) == at.Sum {
 			visit(i, payload)

@@ -21,27 +21,6 @@ type readTimes struct {
 	mu    sync.Mutex
 	reads [timedReads]struct{ took, ended time.Duration } // A ring.
 	last  int
-	// unfinished counts the reads that the disk has yet to answer, and busySince is when there last began to be any.
-	unfinished int
-	busySince  time.Duration
-}
-
-// time runs a read of so many bytes.
-func (r *readTimes) time(uptime func() time.Duration, bytes int, read func() error) error {
-	began := uptime()
-	r.mu.Lock()
-	if r.unfinished++; r.unfinished == 1 {
-		r.busySince = began
-	}
-	r.mu.Unlock()
-	err := read()
-	if err == nil {
-		r.note(began, uptime(), bytes)
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.unfinished--
-	return err
 }
 
 func (r *readTimes) note(began, ended time.Duration, bytes int) {
@@ -57,9 +36,6 @@ func (r *readTimes) note(began, ended time.Duration, bytes int) {
 func (r *readTimes) sum(now time.Duration) (took time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if hung := now - max(r.busySince, r.reads[r.last].ended); r.unfinished > 0 && hung >= readWindow {
-		return hung
-	}
 	for _, read := range r.reads {
 		if now-read.ended < readWindow {
 			took += read.took
@@ -69,5 +45,4 @@ func (r *readTimes) sum(now time.Duration) (took time.Duration) {
 }
 
 // ReadWait is how long the disk has just taken to read a step's entries. It is less if fewer were read.
-// If the disk has answered none of its waiting reads for readWindow, it is that whole time.
 func (l *Log) ReadWait() time.Duration { return l.readTimes.sum(l.env.Uptime()) }

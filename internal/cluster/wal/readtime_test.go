@@ -28,26 +28,3 @@ func TestReadsAreTimedByTheDisksPaceAndNotByTheirQueue(t *testing.T) {
 		}
 	}
 }
-
-func TestAReadThatHangsCountsWhileNoOtherIsAnswered(t *testing.T) {
-	for _, outcome := range []error{nil, ErrCorrupt} {
-		var r readTimes
-		now := time.Hour
-		uptime := func() time.Duration { return now }
-		want := func(after, wait time.Duration) {
-			t.Helper()
-			if now += after; r.sum(now) != wait {
-				t.Errorf("got %v, want %v", r.sum(now), wait)
-			}
-		}
-		_ = r.time(uptime, 4096, func() error {
-			want(time.Second, 0)
-			want(time.Minute, time.Minute+time.Second)
-			_ = r.time(uptime, 4096, func() error { return nil })
-			want(time.Second, 0)
-			want(time.Second, readWindow)
-			return outcome
-		})
-		want(readWindow, 0)
-	}
-}

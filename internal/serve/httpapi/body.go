@@ -217,8 +217,11 @@ func (b *body) fill(from io.Reader, limit int) *api.Error {
 	for {
 		// One spare byte lets the last read see the end, or that there is too much.
 		size := min(limit, max(freeBytes, growth*len(b.data))) + 1
-		if limit == b.room.maxBody && len(b.data) < usualBytes { // Its length is unknown, and may be a usual one.
+		switch unknownLength := limit == b.room.maxBody; {
+		case unknownLength && len(b.data) < usualBytes:
 			size = min(size, usualBytes)
+		case unknownLength:
+			size = min(size, 2*len(b.data)+1)
 		}
 		if len(b.data) == cap(b.data) && !b.grow(size) {
 			return errNoRoom

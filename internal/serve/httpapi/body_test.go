@@ -141,3 +141,12 @@ func TestUploadsThatPauseAllGetInHoweverOftenTheyRetry(t *testing.T) {
 		})
 	}
 }
+
+func TestALargeBodyOfUnknownLengthHoldsAtMostTwiceItsSize(t *testing.T) {
+	for _, size := range []int{usualBytes, 5 << 20, 9 << 20, maxBodyBytes} {
+		b := &body{room: newRoom(flowRoomBytes, maxBodyBytes, defaultPatience)}
+		if refusal := b.fill(strings.NewReader(strings.Repeat(" ", size)), maxBodyBytes); refusal != nil || b.held > int64(2*size) {
+			t.Errorf("%d bytes hold %d: %v", size, b.held, refusal)
+		}
+	}
+}

@@ -1,6 +1,6 @@
-"""vaults-4: while one node's reads hang, corrections and finality stand still, and status says healthy. Needs strace.
+"""One node's reads hang, which passes, or are slow, which holds up corrections while status says healthy. Needs strace.
 
-Each pread64 of that node takes 100 s, and its writes are sound. CONTROL=1 attaches strace with no delay; DELAY=1s sets another.
+Each pread64 of that node takes 100 s, and its writes are sound. CONTROL=1 attaches strace with no delay; an argument such as 1s sets another.
 """
 
 from rig import *
@@ -21,7 +21,7 @@ def test():
     for i in range(9):
         Probe(c, f"p{i}", lambda t: [flow(t, f"10.0.1.{k % 20}", "10.0.0.1") for k in range(100)])
     c.wait_final(time.time())
-    fault = [] if CONTROL else ["-e", "inject=pread64:delay_enter=" + os.environ.get("DELAY", "100s")]
+    fault = [] if CONTROL else ["-e", "inject=pread64:delay_enter=" + ("".join(sys.argv[1:]) or "100s")]
     tracer = spawn("strace.log", "strace", "-qq", "-f", "-y", "-o", path("trace"), "-e", "trace=pread64", *fault, "-p", c.nodes[2].pid)  # All senders use n0.
     time.sleep(70)
     s, now = c.status(0), time.time()
@@ -34,7 +34,7 @@ def test():
         f"final lag {lag:.0f} s, corrections {s['correction_lag_seconds']:.0f} s; healthy {s['healthy']}, {s['problems']}, {s['troubles']}; n2 leads",
         [g["name"] for g in s["groups"] if g["leader"] == "n2"],
     )
-    return lag > 50 and "one node's hung reads hold up corrections and finality, and it keeps its leads"
+    return max(lag, s["correction_lag_seconds"]) > 50 and "one node's reads hold up corrections or finality"
 
 
 main(test)
