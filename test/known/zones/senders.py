@@ -30,6 +30,18 @@ def slow_and_restarted():
     return not a.final(window(), window() + 10, wait=60, must=False) and "finality waits for a run whose successor has ended"
 
 
+def lagging():
+    """An announced probe's feed lags by 3 s, so it watches from before it was due, as the Go client then says. The control's lags by 1 s."""
+    a, lag = cluster(*FAST)[0], 1 if CONTROL else 3
+    a.leases(None, probes=[{"source": "probe", "since": stamp(due := time.time())}])
+    for seq in range(1, 11):
+        now = time.time()
+        a.flows(seq, now - lag, flow(now - lag, CART), watching_since=stamp(due - lag), clock=stamp(now), last=seq == 10)
+        time.sleep(1)
+    time.sleep(2)
+    return a.sources(kind="flows")["probe"]["state"] != "ended" and "the announced run's `last` leaves it awaited"
+
+
 def hung_spool():
     """A probe starts while a file of its spool does not answer, for which a named pipe stands. Needs root and nft."""
     isolate()
