@@ -42,6 +42,38 @@ def lagging():
     return a.sources(kind="flows")["probe"]["state"] != "ended" and "the announced run's `last` leaves it awaited"
 
 
+def lost_then_killed():
+    """A Go probe misses 33 s, says so while its node is down, spools more flows and is killed. In the control its node is back first."""
+    run("go", "build", "-o", path("prober"), "./test/known/zones/prober", cwd=os.environ["SRC"])
+    nodes = a, _, own = cluster(*FAST)
+    fleet(a)
+
+    def start():
+        processes.append(subprocess.Popen([path("prober"), own.to, path("spool")], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
+        return processes[-1]
+
+    def tell(probe, *words):
+        for word in words:
+            print(word, file=probe.stdin, flush=True)
+            if not probe.stdout.readline():
+                raise HarnessError(word + " failed")
+            time.sleep(2.5)
+
+    tell(first := start(), "add")
+    t = window() + 10
+    time.sleep(33)
+    own.stop()
+    tell(first, "lost", "add")
+    CONTROL or first.kill()
+    own.start()
+    healthy(nodes)
+    time.sleep(10 * CONTROL)
+    stop(first, signal.SIGKILL)
+    tell(start(), "add", "close")
+    say(brief(got := a.final(t, t + 10)))
+    return "flows_lost" not in codes(got) and "a window whose loss was reported is final with no notice"
+
+
 def hung_spool():
     """A probe starts while a file of its spool does not answer, for which a named pipe stands. Needs root and nft."""
     isolate()
