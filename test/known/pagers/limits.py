@@ -3,12 +3,13 @@
 Those that scripts.txt does not list pass: they show an answer that claims no more than is known.
 """
 
+import concurrent.futures
 import http.server
 import subprocess
 import threading
 import time
 
-from rig import CONTROL, LEASEMAP, PORT, Fleet, choose, codes, every, need, past, release
+from rig import CONTROL, LEASEMAP, PORT, Fleet, acquire, choose, codes, every, need, past, release, stamp
 
 
 def quiet_at_proxy(c):
@@ -197,6 +198,46 @@ def many_ended(c):
     return hit and f"the job is behind the outages of {hit}"
 
 
+def busy_pools(c):
+    """A gateway gives up on db, which was called each 30 s. Trigger: it has 70 pools that reconnect in bursts, and not 50."""
+    end = past(120)
+    f = Fleet(end - 2400)
+    f.add("gw", "gateway")
+    f.route("gw", 443, "db")
+    for t in every(30, f.start, end):
+        f.call(t, "web", "gw", 443)
+        if t < end - 1500:
+            f.call(t, "gw", "db")
+    for i in range(50 if CONTROL else 70):
+        f.route("gw", 1 + i, f"pool-{i}")
+        for t in every(10, f.start, end):
+            f.call(t, "web", "gw", 1 + i)
+        for n in range(20):
+            f.call(end - 100 - 10 * i - 400 * (n % 2), "gw", f"pool-{i}")
+    c.replay(f, end)
+    need(c.ask("edges", end - 300, end, callee="db").get("unrelayed"), "db's own answer has the outage")
+    return not c.ask("edges", end - 300, end).get("unrelayed") and "the list of all edges lacks the outage"
+
+
+def reused_network(c):
+    """A new network is asked about an address that it never leased. Trigger: 33,000 others have expired, so that ids are freed."""
+    old, now = past(5 * 86400), int(time.time())
+
+    def lease_in(i):
+        events = [acquire(old, "10.0.0.1", f"w{i}", "app"), release(old + 10, "10.0.0.1", f"w{i}")]
+        c.text("/v1/leases", {"source": "scheduler", "network": f"n{i}", "local": ["10.0.0.0/8"], "complete_before": stamp(old), "events": events})
+
+    with concurrent.futures.ThreadPoolExecutor(16) as pool:
+        list(pool.map(lease_in, range(100 if CONTROL else 33000)))
+    c.replay(Fleet(old), now)
+    c.command("settings", "set", "retention", "48h", "--yes")
+    *_, now = c.live(Fleet(now), now, 50, lambda *_: None)
+    c.text("/v1/leases", {"source": "scheduler", "network": "new", "local": ["10.0.0.0/8"], "events": [acquire(now, "10.0.0.2", "new", "app")]})
+    time.sleep(2)
+    reason = c.ask("whois", address="10.0.0.1", network="new")["reason"]
+    return reason != "never_leased" and f"the reason is {reason}"
+
+
 def late_witness(c):
     """app's call is counted, and its machine masquerades it. Trigger: the callee's witness of it is late."""
     end = past(120)
@@ -255,6 +296,8 @@ choose(
         ingress_by_path,
         cascade,
         many_ended,
+        busy_pools,
+        reused_network,
         late_witness,
         region_cut_off,
         other_region,
