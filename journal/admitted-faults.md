@@ -10,7 +10,7 @@ Each file has what its fix leaves. The flaky tests overtaken-query, nflog-1, nod
 
 ## Taken up under their own ids
 
-The README has those that are still open: k-11, k-12, k-13, k-45, views-5, upgrade-4 (as twins-14), moves-5, backup-11, core-7, groups-1 (as keepers-2), tally-4 (as history-3), old-9 with history-6 and k-69, k-1, k-9 and k-73 (as pods-21), k-24, k-15, k-39, reruns-4, k-43, k-79 and k-88.
+The README has those that are still open: old-13, k-10, k-11, k-12, k-13, k-45, views-5, upgrade-4 (as twins-14), moves-5, backup-11, core-7, groups-1 (as keepers-2), tally-4 (as history-3), old-9 with history-6 and k-69, k-1, k-9 and k-73 (as pods-21), k-24, k-15, k-39, reruns-4, k-43, k-79 and k-88.
 [The review of changed tests](changed-tests.md) is the place for k-52, k-56 to k-66, k-96 and k-97. It found old-11 still open, and put back the scripts of history-3, backup-13 and old-1. The three checks that k-96 had loosened are back. A caller with no recent flows may keep its ratio only if none of its calls got through.
 
 ## No bug
@@ -31,6 +31,7 @@ The README has those that are still open: k-11, k-12, k-13, k-45, views-5, upgra
 | k-23, k-28, k-93, probe-19, probe-26, wires-3, feeds-6, feeds-22, excerpts-1 | Calls that no probe or capture could count are missing, with a notice or a warning | The data lacks them, and the answer says so |
 | k-95, kube-27 | Time that no source watched, or in which an unseen pod may have run, goes to nobody | The data does not show its owner |
 | k-14 | A lone rare caller's outage takes several failures to alarm | Fewer can't be told from chance |
+| answers-12 | After shards are added, a ghost cuts off a proxy's callers while shard 0 is out | In `growth.py no-first-shard` of `test/known/pagers`, which has no ghost, such an answer says that it is partial. A quiet caller's `via` and `last_seen` were not run |
 | k-84 | Behind an ingress that routes by path, victims and bystanders rank alike | Flows can't tell them apart. In `limits.py ingress-by-path` of `test/known/pagers`, the outage is ongoing and both are only possible |
 | k-86 | A region that is cut off lowers rates | In `limits.py region-cut-off`, answers warn after 30 s and no fall is sure. "At least 9" of 40 probes are behind, of 20. The long cut was not run |
 | k-87 | One cluster for each region lacks the others' callers | It was sent no such flows. In `limits.py other-region`, a witness gives a warning |
@@ -54,7 +55,7 @@ The README has those that are still open: k-11, k-12, k-13, k-45, views-5, upgra
 
 | Kind | Ids |
 |---|---|
-| Wrong verdicts | answers-12 (new shards), old-13 (a reused network), k-10 (needless notices) |
+| Needless notices | The parts of k-10 that are clients-9 (a refused batch in a spool) and packets-19 (a reply in another conntrack zone) |
 | Suspected loss or crash | moves-1 (a roster that trails a whole move), k-4 (memory with no bound), k-8 (`final_before` once went back) |
 | Hangs and delays | views-9, storage-4, record2-5, record2-8, old-7, keepers-5, k-5, k-6, k-7, k-48, k-49, k-53, k-54, k-55, k-89, k-98 |
 | Tests that have failed on a busy machine, or rarely | k-67, k-70, k-72, k-74, k-75, k-76, k-77 |
