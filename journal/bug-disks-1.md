@@ -11,3 +11,5 @@
 **Cost.** A full cluster goes on writing its control log, within a few small segments. A source that has sent over 40 MiB of news with no progress is still refused until it lists again, states progress in the same request, or is retired, or a disk is grown.
 
 **Test.** `TestAnAgentsReturnSettlesAStarvingCluster` in `internal/leases/control`.
+
+That refusal has a script in `test/known`, which is expected to fail. Some bound must stay, since the news is in every snapshot, and the disks are full.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Left.** Claims of routes. Each is news, so refusing one would [stop finality for good](bug-hulls-2.md).
+**Left.** Claims of routes, and route events that all differ, of which 570,000 killed such a node. Each is news, so refusing one would [stop finality for good](bug-hulls-2.md).
 
-**Test.** `TestEndedTermsLeaveMemoryThoughNoAddressIsUsedAgain` in `internal/node`. `test/known/zones/memory.py route-claims` is expected to fail.
+**Test.** `TestEndedTermsLeaveMemoryThoughNoAddressIsUsedAgain` in `internal/node`. `test/known/zones/memory.py route-claims` and `ports` are expected to fail.

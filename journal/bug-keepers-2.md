@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestAnExhaustedDiskMakesUpAllThatFits` in `internal/cluster/replica`.
+
+**Rejected, by reading.** The leader could swap the retired store for the new one with no quorum, since the old voters' only quorum meets every new one. But that holds only if the old disk never returns beside a node that has not heard of its retirement, and it would risk saved writes to shorten a wait that takes two faults. Status names the full disk.

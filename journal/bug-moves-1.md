@@ -19,3 +19,6 @@ So every node now asks the roster's holders in that way. Each later view was com
 **Assumed.** A witness gives the view that it has applied, which may trail its log. All the roster's voters would have to trail it for as long as a whole move takes. The searches do not model that.
 
 **Tests.** `TestADiskThatHoldsNothingDoesNotPassOnTheWordOfAVoterAsOutOfDate` and `TestAnOldDiskDoesNotPassOnTheWordOfWitnessesThatHaveMissedAMove` in `internal/cluster/replica`. Without the fix the node passes. `TestANodeThatHoldsNothingNeedsNoDeadVoter`, `TestARosterThatIsHeldInMidMoveHoldsUpNoRestart` and `TestANodeThatSharesNothingWithTheRostersVotersNeedsNoDeadOne` bound the cost.
+
+**An attempt to break that assumption** failed. In the simulator, a drained node of seven was resumed while one of the roster's five voters had a hung disk, and the others' syncs took up to 400 ms. All lost power as the node got its first vote.
+In all 60 runs, at least three voters came back with a view that named it. In 60 more, all five disks hung once it was listed as a learner, and it was not seen to get a vote. A voter saves each view in the same log as the entries after it, so by reading it would take all of them to stop applying while they go on writing. That is no proof.

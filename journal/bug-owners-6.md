@@ -13,3 +13,5 @@
 **Cost.** Old flows are decoded twice, and late batches are read twice.
 
 **Test.** `TestOldFlowsReadTheArchiveOnceForAllTheirAddresses` in `internal/ingest/join`.
+
+What is left has a script in `test/known`, which is expected to fail. With 4 million archived leases, one batch left answers 6.5 s old.

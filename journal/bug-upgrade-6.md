@@ -17,3 +17,5 @@ Comparing the voters as lists hung in 1 of 150 simulated restarts, since a group
 **Test.** `TestARestartAcrossARebuildNeedsNoDeadNode` in `internal/cluster/replica` stops the node at 34 moments. In `internal/cluster/diskcheck`, `TestWhoeverMustVouchWasAKeeperAtAnyLifting` checks the rule over random histories of the roster, and [the search of moves](bug-fences-1.md) over every order.
 
 **The void fence** has not been shown. With one of five or six nodes dead, it and in half the runs a second node were drained, and a third was killed up to 3 s into the moves. That one came back in all of 500 simulated runs, and in 12 of 12 with real nodes and both drains.
+
+A second attempt aimed at the one moment that reading leaves. The node was killed while every group that it still shared with the dead one had four voters, and another holder was drained within 2 s. It came back in all 59 simulated runs that reached that moment.

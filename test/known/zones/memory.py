@@ -2,6 +2,7 @@
 memory.py unprobed: hours of lease events, before any probe reports. This one passes.
 memory.py flood: millions of lease events within a minute.
 memory.py routes: the same routes again and again, with new times. This one passes.
+memory.py ports: routes on ever new ports.
 memory.py route-claims: claims of routes, each for one minute.
 memory.py pairs: millions of different pairs of services within a minute."""
 
@@ -15,8 +16,9 @@ def address(i):
 
 
 def events(n, t):
-    if MODE == "routes":
-        return [{"kind": "route", "time": t, "service": f"p{i % 100}", "port": i // 100 + 1, "backend": "cart"} for i in range(COUNT)]
+    if MODE in ("routes", "ports"):
+        first = 100 * n * (MODE == "ports") + 1
+        return [{"kind": "route", "time": t, "service": f"p{i % 100}", "port": first + i // 100, "backend": "cart"} for i in range(COUNT)]
     return [{"kind": "acquire", "time": t, "address": address(i), "workload": f"w{n}-{i}", "service": f"s{n}-{i % 2}"} for i in range(COUNT)]
 
 

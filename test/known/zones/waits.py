@@ -55,7 +55,7 @@ def backup():
 
 def archive():
     a, first, count = cluster(*FAST)[0], window() - 36000, 50000
-    for i in range(100):
+    for i in range(80):
         a.leases(first + 300 * i + 1, *acquires(first + 300 * i, count, 16))
         a.flows(0, first + 300 * i, source="steady")
     fleet(a)
