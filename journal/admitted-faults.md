@@ -10,8 +10,24 @@ Each file has what its fix leaves. The flaky tests overtaken-query, nflog-1, nod
 
 ## Taken up under their own ids
 
-The README has those that are still open: old-13, k-10, k-11, k-12, k-13, k-45, views-5, upgrade-4 (as twins-14), moves-5, backup-11, core-7, groups-1 (as keepers-2), tally-4 (as history-3), old-9 with history-6 and k-69, k-1, k-9 and k-73 (as pods-21), k-24, k-15, k-39, reruns-4, k-43, k-79 and k-88.
+The README has those that are still open: old-13, k-10, k-11, k-12, k-13, k-45, views-5, upgrade-4 (as twins-14), moves-5, backup-11, groups-1 (as keepers-2), tally-4 (as history-3), old-9 with history-6 and k-69, k-1, k-9 and k-73 (as pods-21), k-24, k-15, k-39, reruns-4, k-43, k-79 and k-88.
 [The review of changed tests](changed-tests.md) is the place for k-52, k-56 to k-66, k-96 and k-97. It found old-11 still open, and put back the scripts of history-3, backup-13 and old-1. The three checks that k-96 had loosened are back. A caller with no recent flows may keep its ratio only if none of its calls got through.
+
+## The cluster's suspected losses and hangs
+
+| Ids | Verdict |
+|---|---|
+| [core-7](bug-core-7.md) | Fixed |
+| [k-4](bug-k-4.md) | A real crash. It is partly fixed, and the README has the rest |
+| [k-8](bug-k-8.md), [moves-1](bug-moves-1.md), [old-7](bug-old-7.md) | They did not show in the runs that their files give |
+| record2-5 | It did not show. A probe's only node lost all packets over 1,200 bytes to and from its peers for 110 s, with `silence` at 40 s. All 160 batches counted in time, in one run |
+| storage-4 (as disks-1), k-5, [k-89](bug-k-89.md) | Open, each with a script |
+| k-7, k-48, k-49, k-55 (as k-48), k-53 (as old-8) | Open. They need the full load, and no new run was made |
+| k-54 | Its six limits are twins-14, moves-5, backup-11 and keepers-2, which are open, and members-4 and old-10, below |
+| record2-8 | No bug. `/readyz` promises a node that has caught up, and none has. A probe that stops near a hang can't be told from one that the node refuses |
+| keepers-5 | No bug. The promise is that leads move once a node is 10 s behind, and not while most are slow alike |
+| k-6 | No bug. Only the balance waits, for a source that closing awaits anyway, and that is passed over after `silence` |
+| k-98 | No bug. A log that refuses may be owed flows, so closing must wait. No run with hundreds of nodes was made |
 
 ## No bug
 
@@ -56,6 +72,5 @@ The README has those that are still open: old-13, k-10, k-11, k-12, k-13, k-45, 
 | Kind | Ids |
 |---|---|
 | Needless notices | The parts of k-10 that are clients-9 (a refused batch in a spool) and packets-19 (a reply in another conntrack zone) |
-| Suspected loss or crash | moves-1 (a roster that trails a whole move), k-4 (memory with no bound), k-8 (`final_before` once went back) |
-| Hangs and delays | views-9, storage-4, record2-5, record2-8, old-7, keepers-5, k-5, k-6, k-7, k-48, k-49, k-53, k-54, k-55, k-89, k-98 |
+| Hangs and delays | views-9 |
 | Tests that have failed on a busy machine, or rarely | k-67, k-70, k-72, k-74, k-75, k-76, k-77 |
