@@ -37,8 +37,9 @@ type suspect struct {
 	lost  bool
 	aside []hop.ServiceID
 	// newest is, for such a one, the last window in which it first reached some other service. That may have taken over from any before it.
-	// Warmed is the same with those that are set aside, if that was well after its first flow.
-	newest, warmed hop.Window
+	newest hop.Window
+	// made has all its relays of the last day, with those that are set aside.
+	made []shard.Edge
 	// halts has when its relays fell silent, and since is the window at which it stopped. By shown, more than minUnrelayed windows of them were due.
 	halts        []*halt
 	since, shown hop.Window
@@ -196,8 +197,8 @@ type legReading struct {
 	// fed has the relays into a proxy from middleboxes that none of the edges passes or, for one port, the edges whose port is not known.
 	// They may have been calls, and any that go on may be health checks.
 	fed []*shard.Edge
-	// newest is the last window in which the middlebox first reached a service, with those that are set aside.
-	newest hop.Window
+	// made has the relays with those that are set aside.
+	made []shard.Edge
 	// uncounted means that it has relays that are late or witnessed.
 	uncounted bool
 }
@@ -248,7 +249,7 @@ func (s *relaySearcher) byLeg(legs []legName, all []*reading) map[legName]*legRe
 		for _, leg := range legs {
 			if (leg.Callee() == shard.Any) == r.question.AllCallees() {
 				relays := s.relaysOf(leg, made[leg.Caller()])
-				found[leg] = &legReading{from: r.question.From, relays: s.suspects[leg].withoutAside(relays), newest: newestOf(relays), uncounted: s.mayCarry(leg, uncounted[leg.Caller()])}
+				found[leg] = &legReading{from: r.question.From, relays: s.suspects[leg].withoutAside(relays), made: relays, uncounted: s.mayCarry(leg, uncounted[leg.Caller()])}
 			}
 		}
 	}
@@ -393,10 +394,7 @@ func (s *relaySearcher) findLastFlows(done func()) {
 			u := s.suspects[leg]
 			relays := found[leg].relays
 			if u.lost {
-				if found[leg].newest > sumRows(relays).First+hop.WindowSetSpan {
-					u.warmed = found[leg].newest
-				}
-				relays, u.newest = s.mayBeLost(relays), newestOf(relays)
+				relays, u.newest, u.made = s.mayBeLost(relays), newestOf(relays), found[leg].made
 			}
 			for _, relay := range relays {
 				u.steadiness = max(u.steadiness, steadinessOf(relay.Counts))

@@ -47,17 +47,25 @@ func (s *relaySearcher) noteForsaken(leg legName, l *legReading) {
 }
 
 // searchForsaken judges those that the first search has cleared as if they were lost. Any service that they still reach may be a pooled backend.
-// One that was new since the hour before the stop is taken for its successor.
 func (s *relaySearcher) searchForsaken(done func()) {
 	maps.DeleteFunc(s.forsaken, func(leg legName, _ *suspect) bool { return s.suspects[leg] != nil })
 	s.suspects = s.forsaken
 	s.inTurn(func() {
 		for leg, u := range s.suspects {
-			if u.unsure = true; u.mayHaveFailedOver(u.since) || u.warmed > u.since-shard.LookBack || !s.wereGone(u.targets) {
+			if u.unsure = true; u.hasSuccessor() || !s.wereGone(u.targets) {
 				delete(s.suspects, leg)
 			}
 		}
 		s.listVictims()
 		done()
 	}, s.findLastFlows, s.keepSteady)
+}
+
+// hasSuccessor reports whether a proxy has reached a new service since the hour before it stopped, and opened a pool to it or called it again after the stop.
+func (u *suspect) hasSuccessor() bool {
+	newFrom := min(u.since-1, max(u.since-shard.LookBack, sumRows(u.made).First+hop.WindowSetSpan))
+	return slices.ContainsFunc(u.made, func(e shard.Edge) bool {
+		good := e.Flows - e.Failed
+		return e.Pair.Callee() != hop.Unattributed && e.First >= newFrom && (good >= minKeptUp || good > 0 && e.Last > max(e.First, u.since))
+	})
 }

@@ -35,6 +35,8 @@ var unsureStops = []struct {
 		c.relay(at, 80, "caller0", "lb")
 		c.relayIf(up, at, 80, "lb", "pod0")
 		c.relayIf(int(at)%30 == 0, at, 53, "lb", "search")
+		c.relayIf(at == 880, at, 80, "lb", "tv")
+		c.relayIf(at == 1360, at, 80, "lb", "vip")
 	}},
 	{"a proxy fails at a released address, and makes its first lookup", byProxy, false, func(c *episode, at float64, up bool) {
 		c.relay(at, 80, "caller0", "lb")
