@@ -1,6 +1,7 @@
 package deploytest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
@@ -62,6 +63,15 @@ func (r *rollout) awaitHealthy(pods int32) {
 	})
 }
 
+// awaitProblem waits until the cluster's status has a problem.
+func (r *rollout) awaitProblem(problem string) {
+	r.t.Helper()
+	r.await(func() error {
+		status, err := r.Status(r.t.Context())
+		return cmp.Or(err, rig.Unless(slices.Contains(status.Problems, problem), "the problems are %q", status.Problems))
+	})
+}
+
 // wantDrain checks whether a drain could take a pod.
 func (r *rollout) wantDrain(pod string, allowed bool) {
 	r.t.Helper()
@@ -89,6 +99,7 @@ func TestNoRolloutOrDrainTakesASecondNodeDown(t *testing.T) {
 	// A machine hangs, and Kubernetes goes on calling its pod ready. Only the guards know.
 	r.lost[0] = true
 	rig.Check(t, r.Nodes[0].Signal(syscall.SIGSTOP))
+	r.awaitProblem("node node-0 is not answering") // Until then, an election may make the guards unready for only a moment.
 	r.awaitHealthy(3)
 	r.wantDrain("leasemap-2", false)
 	for _, p := range r.sync() {
