@@ -93,12 +93,20 @@ func (c *capture) directByServices() {
 	for key, conn := range c.connections {
 		call, known := conn.opened(key)
 		for _, other := range byEnd[call.src()] {
-			if backend := c.connections[other]; known && conn.atService && conn.served && !backend.atService && (directed{call, conn}).mayBe(directed{other, backend}) {
+			if backend := c.connections[other]; known && conn.atService && conn.served && !backend.atService && conn.sharesAPacket(directed{other, backend}) {
 				forward := other.src() == call.src()
 				backend.merge(&connection{evidence: byTracking, forward: forward, backward: !forward, answered: conn.answered})
 			}
 		}
 	}
+}
+
+// sharesAPacket reports whether both begin some window at one moment.
+func (c *connection) sharesAPacket(other directed) bool {
+	return slices.ContainsFunc(c.windows, func(a activity) bool {
+		i := other.windowNear(a.first)
+		return i >= 0 && abs(a.first-other.windows[i].first) <= c.delayTo(other)
+	})
 }
 
 // The ends of a directed connection.

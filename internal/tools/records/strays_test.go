@@ -260,3 +260,13 @@ func TestADropWithNoDirectionTakesThatOfItsServicesSide(t *testing.T) {
 		}
 	}
 }
+
+func TestAServicesCallGivesNoDirectionToAnotherConnectionOfItsPort(t *testing.T) {
+	events := []string{
+		hubbleEvent(1, client, server, `"verdict":"DROPPED"`, "ACK"),
+		hubbleEvent(3, client, side{"10.96.0.5:80", ""}, `"destination_service":{"namespace":"shop","name":"cache"},`+call, "ACK"),
+	}
+	if got := describe(t, events); got != "1 10.0.0.2?, 3 10.96.0.5" {
+		t.Errorf("got %q", got)
+	}
+}
