@@ -155,3 +155,20 @@ Someone who wrote none of them read the changes to existing Go tests, checkers a
 **A gap.** With `byOutage` keeping quiet routes that have any failure, the test of chains and both tests of a relay's ports still pass. It was not shown that this changes an answer.
 
 Eight of the scripts that left `test/known/scripts.txt` were run at 0480f670, and none shows its bug: cords-5 to cords-8, legs-3, legs-4, legs-10 and oncall-9. The others were not run.
+
+## From d2b79eeb on
+
+Testers who wrote none of them read the changes in their parts. Those that only add a case or follow a signature are left out.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestAnOutageShowsInTime` | It runs by itself, on its own cluster. | The same limit and checks, in easier conditions. |
+| `.ci/run upgrade` | A new step. | Stricter. In a checkout with no history it only says that it tested nothing. |
+| `TestAnOutageTakesNoCallerOfAnUnroutedPort…`, `TestOnlyCallersThatARoute…` | The first was replaced by its opposite, and the second's port got a route. | **Weaker** for real callers, which let [bells-5](bug-bells-5.md) in. |
+| `TestAfterARestartNoRangeOwnsTheUnsentTime` | All ranges lose the time. | Exact for that rule, which caused [moors-7](bug-moors-7.md). |
+| Control's `truth_test.go` | The truth doubts `for_good` claims too. | As exact, but it copies the new rule. |
+| `remainders.py retired-stale` | The program catches up first. | **Eased,** for a sound reason. |
+| `loads/days.py` | It allows as many late rows as 0.5.0 gave, and judges some logs only from the upgrade on. | **Eased.** A new double count of those logs' earlier days would pass. |
+| `TestABatchWhoseChecksumVersion5Dropped…` | An import's batch conflicts too. | Stricter on other flows. **A true repeat is no longer taken,** as the changelog says. |
+| `TestUploadsThatComeInBurstsKeepTheirRoom` | A larger room and an older upload. | The same checks, fitted to the new rule. |
+| `crews/hung-read.py` | New. | Too weak: it passed beside [hulls-5](bug-hulls-5.md). |
