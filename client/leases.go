@@ -196,7 +196,7 @@ func (s *LeaseSource) hear(answer api.LeaseResponse) {
 		s.awaitedAt = answer.Progress
 	}
 	mayHavePromised := s.answered && (s.Resumes || s.promised || answer.RetiredPlain) || s.Resumes && !answer.RetirementListed
-	s.released = s.released || mayHavePromised && answer.RetiredAt.After(s.retired.at)
+	s.released = s.released || mayHavePromised && (answer.RetiredAt.After(s.retired.at) || answer.RetiredPlain && !s.retired.plain)
 	s.restoredAt, s.clusterID, s.answered = answer.RestoredAt, answer.ClusterID, true
 	s.retired = retirements{answer.RetiredAt, answer.RetiredThrough, answer.Retirements, answer.RetiredPlain, answer.RetirementListed}
 	s.reach(answer.Progress)

@@ -8,6 +8,6 @@
 
 **Fix.** Each failure halves the parts, down to 312 addresses, until a send is complete.
 
-**Cost.** The first send after an outage takes up to eight times as many requests.
+**Cost.** The first send after an outage takes up to eight times as many requests. On that link two parts still time out first, and settling began after 251 s.
 
 **Test.** `TestPartsShrinkUntilTheyGetThrough` in `agent/internal/ledger`.

@@ -6,8 +6,8 @@
 
 **Cause.** Only an endpoint that was added in such a version ended the record.
 
-**Fix.** So does one that is taken out, if the record has several backends.
+**Fix.** A version that takes some out ends the routes to the services that it no longer lists. Ending them all caused [darns-5](bug-darns-5.md).
 
-**Cost.** That port has no route until it has endpoints again.
+**Cost.** None.
 
-**Test.** Seeds 106 and 132 of `TestSourceThatCatchesUpHasNoRouteThatAWatchingOneLacks` in `agent/internal/kube`. Its first 300 seeds pass.
+**Test.** Seeds 106 and 132 of `TestSourceThatCatchesUpHasNoRouteThatAWatchingOneLacks` in `agent/internal/kube`. Its first 150 seeds pass.

@@ -70,8 +70,7 @@ func (p *pod) noteEdits(earlier *pod, watched bool) {
 	p.dropped, p.droppedAt, p.Changed = earlier.dropped, earlier.droppedAt, cmp.Or(p.Changed, earlier.Changed)
 	for _, l := range earlier.labels {
 		if !slices.Contains(p.labels, l) {
-			all := append(slices.DeleteFunc(slices.Clone(p.dropped), func(o label) bool { return o == l }), l)
-			p.dropped, p.droppedAt = all[max(0, len(all)-maxDropped):], p.seen
+			p.drop(l)
 		}
 	}
 	p.Edited, p.RoutesEdited = max(p.Edited, earlier.Edited), max(p.RoutesEdited, earlier.RoutesEdited)
@@ -82,6 +81,16 @@ func (p *pod) noteEdits(earlier *pod, watched bool) {
 	if !maps.Equal(p.Routes, earlier.Routes) {
 		p.RoutesEdited = p.seen
 	}
+}
+
+// drop notes a label that p has just lost. Its earlier versions share the record, so that is copied.
+func (p *pod) drop(l label) {
+	all := map[label]hop.Time{}
+	maps.Copy(all, p.dropped)
+	if all[l] = p.seen; len(all) > maxDropped {
+		delete(all, slices.MinFunc(slices.Collect(maps.Keys(all)), func(a, b label) int { return cmp.Compare(all[a], all[b]) }))
+	}
+	p.dropped, p.droppedAt = all, p.seen
 }
 
 // dateBy dates the addresses in a field of an object by its own record.
@@ -164,13 +173,14 @@ func (s *service) formerOwners(former map[label][]*pod) map[ledger.Owner]hop.Tim
 	}
 	left := map[ledger.Owner]hop.Time{}
 	for _, p := range former[s.selector[0]] {
-		lacks := func(l label) bool { return !slices.Contains(p.labels, l) && !slices.Contains(p.dropped, l) }
-		switch {
-		case p.unstarted || !s.reaches(p) || slices.ContainsFunc(s.selector, lacks):
-		case slices.ContainsFunc(s.selector, func(l label) bool { return !slices.Contains(p.labels, l) }): // Its end came after it had left.
-			left[p.Owner] = max(left[p.Owner], p.droppedAt)
-		default:
-			left[p.Owner] = max(left[p.Owner], p.leftAt())
+		at := p.leftAt()
+		for _, l := range s.selector {
+			if !slices.Contains(p.labels, l) {
+				at = min(at, p.dropped[l]) // That is 0 if it never had the label.
+			}
+		}
+		if at != 0 && !p.unstarted && s.reaches(p) {
+			left[p.Owner] = max(left[p.Owner], at)
 		}
 	}
 	return left

@@ -7,7 +7,6 @@ import (
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/kubename"
 )
 
@@ -112,10 +111,10 @@ func byLabel(services []*service, pods []*pod, labels func(*pod) []label) map[la
 }
 
 // addServices gives each Service's addresses to the service behind it, and starts the routes.
-func (f *fleet) addServices(services []*service, outside []*endpoints, rerouted map[qualifiedName]map[string]hop.Time) {
+func (f *fleet) addServices(services []*service, outside []*endpoints, rerouted map[qualifiedName]ledger.Rerouting) {
 	has := func(p *pod) []label { return p.labels }
 	live, coming := byLabel(services, f.live, has), byLabel(services, f.coming, has)
-	former := byLabel(services, f.former, func(p *pod) []label { return slices.Concat(p.labels, p.dropped) })
+	former := byLabel(services, f.former, func(p *pod) []label { return slices.AppendSeq(slices.Clip(p.labels), maps.Keys(p.dropped)) })
 	holders := make(map[*service]*ledger.Holder, len(services))
 	selected := make([][]*pod, len(services))
 	for i, s := range services {

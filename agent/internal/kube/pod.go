@@ -39,8 +39,8 @@ type pod struct {
 	probe *api.ExpectedProbe
 	// seen is when this version of it arrived, and relabelled a time by which it last got a new label.
 	seen, relabelled hop.Time
-	// dropped has the labels that it has lost, the last of them at droppedAt.
-	dropped   []label
+	// dropped has the labels that it has lost, and when. It lost the last of them at droppedAt.
+	dropped   map[label]hop.Time
 	droppedAt hop.Time
 	// attached is true if it has addresses, be they its node's.
 	attached        bool

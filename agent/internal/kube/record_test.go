@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	corev1 "k8s.io/api/core/v1"
+	discoveryv1 "k8s.io/api/discovery/v1"
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
 	"github.com/leasemap/leasemap/api"
@@ -76,6 +77,9 @@ func TestServiceWithNoPodsKeepsItsServiceWhenAPodThatHadLeftItGoes(t *testing.T)
 	p.see(15, live(podOf("cart", one, runs(14))), podOf("mail", two, runs(0)))
 	p.deleteByForce("cart", 20)
 	p.see(20)
+	tagged := podOf("mail", two, runs(0))
+	tagged.Labels["team"] = "post"
+	p.see(22, tagged)
 	p.see(25, succeeded(podOf("mail", two, ran(0, 24))))
 	p.want(three, "cart", 22, 30)
 }
@@ -88,4 +92,20 @@ func TestSliceThatIsEmptiedBetweenTwoSnapshotsKeepsTheRouteOfItsOnlyService(t *t
 		p.see(19, newerThanPods(listing("ns", "legacy", two))[1], newerThanPods(listing("ns", "legacy"))[1])
 		p.wantBackends("ns/legacy.svc", 80, want, 25)
 	}
+}
+
+func TestSliceThatIsDrainedBetweenTwoSnapshotsKeepsTheRoutesOfItsLastEndpoints(t *testing.T) {
+	p := newPlay(t)
+	p.put(madeAt(-2000, podOf("cart-0", one, runs(0))), madeAt(-2000, podOf("cart-1", two, runs(0))), madeAt(-2000, podOf("canary", three, runs(0))))
+	p.see(10, newerThanPods(listing("ns", "legacy", one, two, three))...)
+	p.catchUp(11, lists(two, three), lists())
+	p.wantBackends("ns/legacy.svc", 80, "ns/canary ns/cart", 25)
+}
+
+func TestUnseenEndpointIsThePodsThatItNames(t *testing.T) {
+	p, rolled := newPlay(t), newerThanPods(listing("ns", "legacy", two))[1].(*discoveryv1.EndpointSlice)
+	rolled.Endpoints[0].TargetRef = &corev1.ObjectReference{UID: "cart-1"}
+	p.see(10, append(newerThanPods(listing("ns", "legacy", one)), madeAt(-2000, podOf("cart-0", one, runs(0))))...)
+	p.see(19, succeeded(podOf("cart-1", two, ran(11, 14))), podOf("mail", two, runs(16)), rolled, newerThanPods(listing("ns", "legacy"))[1])
+	p.wantBackends("ns/legacy.svc", 80, "ns/cart", 25)
 }

@@ -23,9 +23,9 @@ func (e *endpoints) loses(earlier *endpoints) bool {
 	return e.outside.lacksAny(earlier.outside) || e.addresses.lacksAny(earlier.addresses) || earlier.addresses.lacksAny(e.addresses)
 }
 
-// reroutings returns, by Service, its Front's Rerouted: when it last got endpoints that no snapshot may show.
-func (f *fleet) reroutings(outside view[*endpoints]) map[qualifiedName]map[string]hop.Time {
-	unseen, times := outside.past(), map[qualifiedName]map[string]hop.Time{}
+// reroutings returns, by Service, the changes to its endpoints that no snapshot may show.
+func (f *fleet) reroutings(outside view[*endpoints]) map[qualifiedName]ledger.Rerouting {
+	unseen, found := outside.past(), map[qualifiedName]ledger.Rerouting{}
 	skipped := map[string]bool{}
 	for _, e := range outside.skipped {
 		skipped[e.uid] = true
@@ -37,24 +37,36 @@ func (f *fleet) reroutings(outside view[*endpoints]) map[qualifiedName]map[strin
 	}
 	tenants := f.tenantsOf(unseen)
 	for _, e := range unseen {
-		if times[e.service] == nil {
-			times[e.service] = map[string]hop.Time{}
+		r, services := found[e.service], []string(nil)
+		if r.Got == nil {
+			r.Got = map[string]hop.Time{}
 		}
-		times[e.service][ledger.Fewer] = max(times[e.service][ledger.Fewer], e.shrunk)
 		for _, a := range e.addresses {
-			service := ""
-			if all := tenants[a.Range]; len(all) == 1 {
-				service = all[0]
-			}
-			times[e.service][service] = max(times[e.service][service], a.Written)
+			service := e.serviceAmong(tenants[a.Range])
+			r.Got[service], services = max(r.Got[service], a.Written), append(services, service)
 		}
+		if e.shrunk != 0 && e.shrunk >= r.Shrunk {
+			r.Shrunk, r.Remaining = e.shrunk, services
+		}
+		found[e.service] = r
 	}
-	return times
+	return found
 }
 
-// tenantsOf returns the services of the pods that have had some slices' addresses since the last snapshot.
-func (f *fleet) tenantsOf(all []*endpoints) map[netip.Prefix][]string {
-	tenants := map[netip.Prefix][]string{}
+// serviceAmong returns the service that e means by an address, given the pods that have had it, or "" if that is not known.
+func (e *endpoints) serviceAmong(pods []*ledger.Holder) string {
+	if named := slices.DeleteFunc(slices.Clone(pods), func(h *ledger.Holder) bool { return !slices.Contains(e.targets, h.Workload) }); len(named) > 0 {
+		pods = named
+	}
+	if len(pods) == 0 || slices.ContainsFunc(pods, func(h *ledger.Holder) bool { return h.Service != pods[0].Service }) {
+		return ""
+	}
+	return pods[0].Service
+}
+
+// tenantsOf returns the pods that have had some slices' addresses since the last snapshot.
+func (f *fleet) tenantsOf(all []*endpoints) map[netip.Prefix][]*ledger.Holder {
+	tenants := map[netip.Prefix][]*ledger.Holder{}
 	for _, e := range all {
 		for _, a := range e.addresses {
 			tenants[a.Range] = nil
@@ -65,8 +77,8 @@ func (f *fleet) tenantsOf(all []*endpoints) map[netip.Prefix][]string {
 	}
 	for _, h := range slices.Concat(f.Skipped, f.Holders) {
 		for _, a := range h.Addresses {
-			if services, listed := tenants[a.Range]; listed && h.Member && !slices.Contains(services, h.Service) {
-				tenants[a.Range] = append(services, h.Service)
+			if pods, listed := tenants[a.Range]; listed && h.Member {
+				tenants[a.Range] = append(pods, h)
 			}
 		}
 	}

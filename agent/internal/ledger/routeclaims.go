@@ -153,11 +153,14 @@ func (r *round) setFrontedRoutes(holders []*Holder) {
 // endRerouted ends a listener's routes at the last snapshot, if it has had backends since that this one may not show. If those were all
 // of the one service on record, that is still its last.
 func (r *round) endRerouted(l Listener, f *Front) {
+	if rest := f.Rerouted.Remaining; f.Rerouted.Shrunk > r.Known && r.wanted[l].Service == "" && !slices.Contains(rest, "") {
+		r.endRouteClaims(l, r.Known, func(c routeClaim) bool { return c.known() && !slices.Contains(rest, c.To.Service) })
+	}
 	rerouted, elsewhere := false, false
-	for service, at := range f.Rerouted {
-		others := slices.DeleteFunc(slices.Clone(r.routes[l]), func(c routeClaim) bool { return !c.lasts() || c.To.Service == service })
-		if at > r.Known && (service != Fewer || len(others) > 1) {
-			rerouted, elsewhere = true, elsewhere || len(others) > 0
+	for service, at := range f.Rerouted.Got {
+		if at > r.Known {
+			differs := func(c routeClaim) bool { return c.lasts() && c.To.Service != service }
+			rerouted, elsewhere = true, elsewhere || slices.ContainsFunc(r.routes[l], differs)
 		}
 	}
 	if !rerouted {

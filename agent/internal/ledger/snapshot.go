@@ -128,14 +128,19 @@ type Front struct {
 	Backed hop.Time
 	// Listeners are its own. They keep their routes only while it keeps its Owner.
 	Listeners []Listener
-	// Rerouted has, by service, a time by which they last got a backend that this snapshot may not show. One that is no member is under "".
-	Rerouted map[string]hop.Time
+	Rerouted  Rerouting
 	// Left is set if it selects nothing. It has, by owner, a time by which the last of the holders that it selected had left.
 	Left map[Owner]hop.Time
 }
 
-// Fewer is the key in a Front's Rerouted for the loss of some of its backends. No service has that name.
-const Fewer = "(fewer)"
+// A Rerouting has the changes to a front's backends that a snapshot may not show. A backend whose service is not known has "".
+type Rerouting struct {
+	// Got has, by service, a time by which the front last got a backend.
+	Got map[string]hop.Time
+	// Shrunk is a time by which it last lost some, and Remaining has the services of the others.
+	Shrunk    hop.Time
+	Remaining []string
+}
 
 // outdates reports whether f has selected other holders since a time at which t had its owner.
 func (f *Front) outdates(t *tenancy, since hop.Time) bool {

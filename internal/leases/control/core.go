@@ -179,7 +179,7 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 		s := c.source(e.Leases.Source)
 		c.stored = newStored(e.Leases, len(data), c.table.Records()-records)
 		answer.Fixed, answer.Progress, answer.RetiredAt = c.FixedBefore, min(s.Progress, s.Unconfirmed.holdsFrom()), s.RetiredAt
-		answer.RestoredAt, answer.Stale, answer.RetiredPlain = c.listingDue(s), s.stale(), s.RetiredPlain
+		answer.RestoredAt, answer.Stale, answer.RetiredPlain = c.listingDue(s), s.stale(), s.Renewable
 		answer.RetiredThrough, answer.Retirements, answer.RetirementListed = s.RetiredThrough, s.Retirements, s.RetirementListed
 		if e.Leases.inEpoch() {
 			answer.Progress, answer.Epoch, answer.RestoredAt = s.reached(), s.Epoch.Number, c.RestoredAt

@@ -21,7 +21,7 @@ func (c *core) lostTime(s *leaseSource, r *leaseRequest) Span {
 		lost.From = max(lost.From, r.Forgotten.From)
 	}
 	switch {
-	case !s.Strayed && r.Forgotten.To <= s.reached() && (s.Relisted || !c.lostTimeIsOpen()):
+	case !s.Strayed && r.Forgotten.To <= max(s.reached(), 1) && (s.Relisted || !c.lostTimeIsOpen()):
 		return Span{}
 	case r.Forgotten.To != 0 && r.Unwatched.Empty():
 		lost.To = min(lost.To, r.Forgotten.To)
@@ -63,6 +63,7 @@ func (c *core) doubtUnsentTime(s *leaseSource, r *leaseRequest) {
 	if !s.Interrupted || unsent.Empty() {
 		return
 	}
+	s.Reach = c.table.WidenReach(s.Reach, s.Name)
 	if s.UnsentTime = s.UnsentTime.With(unsent); c.doubtUnsentSince(lease.Extent{}, s, unsent) {
 		c.note(NewNotice(LeasesUnwatched, s.Name, Span{From: s.reached(), To: c.FixedBefore}))
 	}

@@ -275,6 +275,19 @@ func TestAListBringsBackThePlainEventsThatRetiringAStaleSourceEnded(t *testing.T
 	}
 }
 
+func TestARenewalWaitsForWhatOtherSourcesHaveYetToSend(t *testing.T) {
+	d, held := newDesk(t), []api.Event{leased(100, 0, "db"), leased(100, 1, "ousted")}
+	s := d.program()
+	d.states("other", 900)
+	d.report(s, held, nil, 900)
+	d.scenario = d.restoreAt(800, 2000)
+	d.change(api.Retire, "sched")
+	d.report(s, nil, held, 1900)
+	d.list("other", leased(910, 1, "theirs"))
+	d.report(s, nil, held, 1910)
+	d.wantHolders(1950, "db", "theirs")
+}
+
 func TestAListWithNoTimeKeepsTheRenewalsOfAnEarlierRun(t *testing.T) {
 	d, held := newDesk(t), []api.Event{leased(100, 0, "db")}
 	s := d.program()

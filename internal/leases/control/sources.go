@@ -34,8 +34,8 @@ type leaseSource struct {
 	// RetiredThrough and Retirements are as in api.LeaseResponse. They leave out the retirements of releases up to 0.5.0.
 	RetiredThrough hop.Time `cbor:",omitempty"`
 	Retirements    int      `cbor:",omitempty"`
-	// RetiredPlain says that one of them came while it was stale, and so ended its other events too.
-	RetiredPlain bool `cbor:",omitempty"`
+	// RetiredPlain says that one of them came while it was stale, and so ended its other events too. Renewable says that it may renew those.
+	RetiredPlain, Renewable bool `cbor:",omitempty"`
 	// RetirementListed says that it has listed since RetiredAt last changed.
 	RetirementListed bool `cbor:",omitempty"`
 	// ReleaseOnRetire is true once a request has said so.
@@ -199,7 +199,7 @@ func (c *core) dateRetirement(s *leaseSource, end hop.Time, wasStale bool) {
 		return
 	}
 	if wasStale {
-		s.RetiredAt, s.RetiredPlain = max(s.RetiredAt, end+1), true
+		s.RetiredAt, s.RetiredPlain, s.Renewable = max(s.RetiredAt, end+1), true, false
 	}
 	s.RetiredThrough, s.Retirements = max(s.RetiredThrough, c.table.NewestPromise(s.Name, wasStale)), s.Retirements+1
 }
@@ -215,6 +215,18 @@ func (c *core) undoNeedlessRenewals(r *leaseRequest) (removed []int) {
 		}
 	}
 	return nil
+}
+
+// offerRenewal follows a request.
+//
+// Invariant: a source is asked to renew its plain events only once the cluster has all that other sources may have ended them with.
+func (c *core) offerRenewal(s *leaseSource) {
+	owes := func(o leaseSource) bool {
+		return o.Name != s.Name && !o.Stopped() && (o.stale() || o.Progress < s.RetiredAt)
+	}
+	if s.RetiredPlain && !s.Renewable && (c.FixedBefore >= s.RetiredAt || !slices.ContainsFunc(c.Sources, owes)) {
+		s.Renewable, s.RetirementListed = true, false
+	}
 }
 
 // releasedSources returns those whose retirement has taken back all their leases.
@@ -289,6 +301,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 		c.hear(s, r, newest)
 	}
 	c.followStray(s, r, known)
+	c.offerRenewal(s)
 	s.ReleaseOnRetire = s.ReleaseOnRetire || r.ReleaseOnRetire
 	if r.Instance != "" {
 		s.Holder = instance{Name: r.Instance, HeardAt: c.Uptime}

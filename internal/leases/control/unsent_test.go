@@ -239,3 +239,27 @@ func TestAProgramListsAfterARetirementThatTookOnlyItsReadiness(t *testing.T) {
 		t.Error("db is not unready")
 	}
 }
+
+func TestARestartTakesTheRangeAroundTenantsThatArePrefixesOrOfAnEarlierRelease(t *testing.T) {
+	wide, prefix := officeRange(100), termed(100, 200, 0, "job")
+	wide.Prefix = netip.MustParsePrefix("10.0.0.0/16")
+	prefix.Address, prefix.Prefix = netip.Addr{}, netip.MustParsePrefix("10.0.0.16/28")
+	for upgraded, tenant := range map[bool]api.Event{false: prefix, true: termed(100, 200, 0, "job")} {
+		d, s := restarted(t, wide, tenant)
+		if upgraded {
+			d.source("sched").Reach.Subnets = nil
+		}
+		d.report(s, nil, []api.Event{wide}, 900)
+		d.wantHolders(700, "", "")
+	}
+}
+
+func TestANewSourceThatHasForgottenNothingLosesNoUnwatchedTime(t *testing.T) {
+	s := emptyCluster(t, 1002, "renamed")
+	s.listClaims("static", 900, staticLines(0)...)
+	s.send(api.LeaseRequest{
+		Source: "renamed", Open: true, Run: "a", CompleteBefore: at(1000),
+		Forgotten: api.Period{From: time.Unix(0, 1), Until: time.Unix(0, 1)}, Unwatched: between([2]int{940, 960}),
+	})
+	s.wantHolders(950, "spare", "office")
+}

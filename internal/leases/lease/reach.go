@@ -46,28 +46,45 @@ func around(a netip.Addr, wider int) netip.Prefix {
 // With returns the Reach of a source that has also sent a batch.
 func (r Reach) With(b *Batch) Reach {
 	r.Known = r.Known || len(b.Events) > 0
-	for i := 0; i < len(b.Events) && r.Wider < widest; i++ {
-		e := &b.Events[i]
-		a, ok := netip.AddrFromSlice(e.Addr)
-		if !ok || e.HostBits > 0 {
-			continue
-		}
-		s := subnet{Prefix: around(a, r.Wider)}
+	for i := range b.Events {
+		e, network := &b.Events[i], ""
 		if e.Local {
-			s.Network = b.Network
+			network = b.Network
 		}
-		if at, found := slices.BinarySearchFunc(r.Subnets, s, subnet.compare); !found {
-			r.Subnets = slices.Insert(slices.Clip(r.Subnets), at, s)
-		}
-		for len(r.Subnets) > maxSubnets && r.Wider < widest { // The slice has just been copied.
-			r.Wider++
-			for j := range r.Subnets {
-				r.Subnets[j].Prefix = around(r.Subnets[j].Prefix.Addr(), r.Wider)
-			}
-			r.Subnets = slices.Compact(r.Subnets)
+		if a, ok := netip.AddrFromSlice(e.Addr); ok {
+			r.add(network, netip.PrefixFrom(a, a.BitLen()-int(e.HostBits)))
 		}
 	}
 	return r
+}
+
+// WidenReach adds a source's acquires in memory, of which release 0.5.0 kept no Reach.
+func (t *Table) WidenReach(r Reach, source string) Reach {
+	id := t.sources.lookup(source)
+	for i := range t.store.events {
+		if e := &t.store.events[i]; e.source == id && !e.is(isRelease|isClaim) {
+			r.add(t.networks.name(e.addr.Network), e.addr.Prefix())
+		}
+	}
+	return r
+}
+
+// add takes in a lease. A range may be a tenant's too, unless it is as wide as a region.
+func (r *Reach) add(network string, leased netip.Prefix) {
+	if r.Wider == widest || leased.Bits() <= around(leased.Addr(), regionBits).Bits() {
+		return
+	}
+	s := subnet{Network: network, Prefix: around(leased.Addr(), r.Wider)}
+	if at, found := slices.BinarySearchFunc(r.Subnets, s, subnet.compare); !found {
+		r.Subnets = slices.Insert(slices.Clip(r.Subnets), at, s)
+	}
+	for len(r.Subnets) > maxSubnets && r.Wider < widest { // The slice has just been copied.
+		r.Wider++
+		for i := range r.Subnets {
+			r.Subnets[i].Prefix = around(r.Subnets[i].Prefix.Addr(), r.Wider)
+		}
+		r.Subnets = slices.Compact(r.Subnets)
+	}
 }
 
 // regionBits is how much wider than a /24 or a /64 the part of a wide range is that a subnet puts in doubt.
