@@ -14,11 +14,11 @@
 So was a tracked one whose entry had gone as a paused probe read it.
 
 **The second fix.** Who speaks first counts only once the probe has missed no sample for 10 minutes, which is how long it takes an exchange to last. It need not wait if that address has called that socket before,
-or if it only witnesses the call. A sender that conntrack has shown answering, that spoke second, or that was heard too soon, stays undirected whatever becomes of its entry.
+or if it only witnesses the call. A sender that conntrack has shown answering, that spoke second, or that was heard too soon, stays undirected until it has an entry of its own that is read in time. At first not even that would do ([buoys-1](bug-buoys-1.md)).
 
 **Failed attempt.** Waiting only 10 s for an ephemeral port left a server on port 45000, which pushed each 25 s, as its client's caller.
 
-**Cost.** An untracked exchange that is first heard in those 10 minutes stays undirected, as all did in 0.5.0. So does a stream whose server spoke first as the probe began, even if its client makes the next entry. The memories take up to 15 MB.
+**Cost.** An untracked exchange that is first heard in those 10 minutes stays undirected, as all did in 0.5.0. The memories take up to 15 MB.
 
 **What stays.** A datagram from an ephemeral port that is read over 30 s late needs only 10 s of watching. Its entry has expired, so an ordinary call during a pause and a quiet old stream's push give the same inputs.
 Doubting both would take the former out of the totals again (hosts-9).

@@ -242,7 +242,7 @@ func TestUntrackedAnswerFromAResolversOtherPortIsAReply(t *testing.T) {
 }
 
 // A server pushes to its client, which may have called before the probe began or in a sample that the kernel dropped.
-// Conntrack has the client's entry, then none, and then one that a push has made. The probe may read it all late.
+// Conntrack has the client's entry, and then none. The probe may read it all late, and find one that a push has made.
 func TestServerThatPushesNeverBecomesTheCaller(t *testing.T) {
 	ports := []uint16{700, 800, 2049, 5060, 40000, 51820}
 	for seed := range uint64(5000) {
@@ -254,11 +254,11 @@ func TestServerThatPushesNeverBecomesTheCaller(t *testing.T) {
 		asks, seen, late, round := ends{protoUDP, end("10.0.0.7"), end("10.0.0.8")}, r.IntN(2) == 0, r.IntN(2) == 0, 0
 		lostAt := r.IntN(3)
 		remadeAt := lostAt + r.IntN(5)
-		if !seen || !late { // Otherwise the probe has just what a call the other way gives it.
+		if !seen { // Otherwise the probe has just what a call the other way gives it.
 			remadeAt = max(remadeAt, 1)
 		}
 		ds := newDatagrams(&found, func(ends) (entry, bool) {
-			if round >= remadeAt {
+			if late && round >= remadeAt {
 				return entry{asks.reversed(), asks, true}, true
 			}
 			return entry{asks, asks.reversed(), true}, round < lostAt

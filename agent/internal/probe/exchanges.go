@@ -73,7 +73,7 @@ func (es *exchanges) note(c *call, fromHigherPort bool) {
 // Invariant: the ports alone give no direction. With no entry, the order in which the probe saw the two ends speak must agree with them.
 // That order decides nothing itself, since the probe may have joined an exchange midway.
 //
-// Invariant: a sender that may have been answering does not become the client by going on, whatever becomes of its entry.
+// Invariant: a sender that may have been answering does not become the client by going on. That takes an entry of its own, read in time.
 func (es *exchanges) direct(c *call, e entry, tracked bool) (isReply bool) {
 	if !tracked {
 		e = entry{original: c.dialledEnds(), reply: ends{c.protocol, c.callee, c.opener}}
@@ -111,14 +111,14 @@ func (es *exchanges) direct(c *call, e entry, tracked bool) (isReply bool) {
 	}
 	if es.has(this) {
 		asCall++
-	} else if !isServed && (es.joined.has(this) || followed) {
+	} else if (!tracked || c.readLate) && !isServed && (es.joined.has(this) || followed) {
 		asReply = max(asReply, asCall)
 	}
 	switch {
 	case asCall > asReply:
 	case asCall == 0 && asReply > 0 && (wasCalled || !es.joined.has(back)):
 		return true
-	case first && asCall == asReply && !followed:
+	case first && asCall == asReply:
 		c.direction = maybeCall
 	default:
 		c.direction = maybeReply
@@ -126,7 +126,7 @@ func (es *exchanges) direct(c *call, e entry, tracked bool) (isReply bool) {
 	switch {
 	case c.direction == directed && !c.failed:
 		es.note(c, first && ports > 0)
-	case c.direction != maybeReply && ports != 0 && !es.joined.has(this):
+	case c.direction != maybeReply && ports != 0 && !followed && !es.joined.has(this):
 		es.begun.add(this)
 	}
 	return false

@@ -22,6 +22,8 @@ func TestDatagramsDirection(t *testing.T) {
 		"a call to a socket that called":  {"a50000 b7000 began call", "b40000 a50000 began undirected", "a50000 b40000 answers reply"},
 		"a server that spoke first":       {"a40000 b51820 began call", "b51820 a40000 began undirected", "a40000 b51820 answers undirected"},
 		"that, with the ports against it": {"a40000 b9000 began call", "b9000 a40000 began undirected", "a40000 b9000 answers call"},
+		"a client after a lone push":      {"b5683 a40000 began undirected", "a40000 b5683 began call"},
+		"an entry that comes back":        {"a40000 b51820 untracked undirected", "a40000 b51820 began call"},
 		"a client on a reserved port":     {"a700 b45000 began undirected", "b45000 a700 answers undirected"},
 		"high ports that take turns":      {"a51820 b51820 began call", "b51820 a51820 began undirected", "a51820 b51820 answers undirected"},
 		"a client of a socket that calls": {"a7946 b7000 began call", "b40000 a7946 began call"},
@@ -46,6 +48,29 @@ func TestDatagramsDirection(t *testing.T) {
 			if got != words[3] {
 				t.Errorf("%s: %s: got %s", name, step, got)
 			}
+		}
+	}
+}
+
+// Only a maybeCall gives a failed witness.
+func TestEitherOfTwoUntrackedPeersMayBeTheCaller(t *testing.T) {
+	var es exchanges
+	a, b := socket("10.0.0.7:7946"), socket("10.0.0.8:7946")
+	for range 4 {
+		c := call{opener: a, dialled: b, callee: b, protocol: protoUDP}
+		if a, b = b, a; es.direct(&c, entry{}, false) || c.direction != maybeCall {
+			t.Errorf("%v has the direction %d", c.opener, c.direction)
+		}
+	}
+}
+
+func TestStreamThatLostItsFirstEntryCountsWithTheNext(t *testing.T) {
+	var es exchanges
+	for _, want := range []direction{maybeCall, directed} {
+		c := call{opener: socket("10.0.0.7:40000"), dialled: socket("10.0.0.8"), callee: socket("10.0.0.8"), protocol: protoUDP}
+		es.watched = c.time()
+		if es.direct(&c, entry{original: c.dialledEnds(), reply: c.dialledEnds().reversed()}, want == directed) || c.direction != want {
+			t.Errorf("got the direction %d, want %d", c.direction, want)
 		}
 	}
 }

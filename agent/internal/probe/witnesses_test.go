@@ -248,7 +248,7 @@ func TestRestartedProbeTranslatesNothingIntoTheWindowThatItMissed(t *testing.T) 
 
 func TestPortThatLeadsToAnotherMachinesPortIsNoticed(t *testing.T) {
 	for _, dialled := range []string{"10.0.0.2:80", "10.0.0.3:80"} {
-		for _, backend := range []string{"10.0.0.3:80", "10.3.0.2:80"} {
+		for _, backend := range []string{"10.0.0.3:80", "10.0.0.3:8080", "10.3.0.2:80"} {
 			s := newSeat("10.0.0.2/32", "", "")
 			c := call{opener: socket("10.0.0.1"), dialled: socket(dialled), callee: socket("10.0.0.3:80"), exit: socket("10.0.0.2"), protocol: protoTCP, uncounted: true, nanos: 1.8e18}
 			s.appendFollowed(nil, &followedCall{c, socket(backend)})
