@@ -1,6 +1,7 @@
 package kube
 
 import (
+	"slices"
 	"testing"
 
 	corev1 "k8s.io/api/core/v1"
@@ -108,4 +109,20 @@ func TestUnseenEndpointIsThePodsThatItNames(t *testing.T) {
 	p.see(10, append(newerThanPods(listing("ns", "legacy", one)), madeAt(-2000, podOf("cart-0", one, runs(0))))...)
 	p.see(19, succeeded(podOf("cart-1", two, ran(11, 14))), podOf("mail", two, runs(16)), rolled, newerThanPods(listing("ns", "legacy"))[1])
 	p.wantBackends("ns/legacy.svc", 80, "ns/cart", 25)
+}
+
+func TestSliceThatIsDrainedEndsNoRouteOfAnother(t *testing.T) {
+	second := func(endpoints ...string) func(*play) {
+		slice := newerThanPods(listing("ns", "legacy", endpoints...))[1].(*discoveryv1.EndpointSlice)
+		slice.UID = "second"
+		return func(p *play) { p.put(slice) }
+	}
+	p := newPlay(t)
+	p.put(madeAt(-2000, podOf("cart-0", one, runs(0))), madeAt(-2000, podOf("cart-1", two, runs(0))), madeAt(-2000, podOf("mail", three, runs(0))))
+	second(three)(p)
+	p.see(10, newerThanPods(listing("ns", "legacy", one, two))...)
+	p.catchUp(11, lists(two), lists(), second())
+	if !slices.ContainsFunc(p.Routes("ns/legacy.svc", 80, at(25)), func(c api.Claim) bool { return c.Backend == "ns/mail" }) {
+		t.Error("the last backend has no route")
+	}
 }

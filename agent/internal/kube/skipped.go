@@ -35,7 +35,14 @@ func (f *fleet) reroutings(outside view[*endpoints]) map[qualifiedName]ledger.Re
 			unseen = append(unseen, e)
 		}
 	}
-	tenants := f.tenantsOf(unseen)
+	tenants, only := f.tenantsOf(unseen), map[qualifiedName]string{}
+	for _, e := range slices.Concat(outside.past(), outside.objects) {
+		if uid, seen := only[e.service]; !seen {
+			only[e.service] = e.uid
+		} else if uid != e.uid {
+			only[e.service] = "" // No version shows what the other slices had at its time.
+		}
+	}
 	for _, e := range unseen {
 		r, services := found[e.service], []string(nil)
 		if r.Got == nil {
@@ -45,7 +52,7 @@ func (f *fleet) reroutings(outside view[*endpoints]) map[qualifiedName]ledger.Re
 			service := e.serviceAmong(tenants[a.Range])
 			r.Got[service], services = max(r.Got[service], a.Written), append(services, service)
 		}
-		if e.shrunk != 0 && e.shrunk >= r.Shrunk {
+		if e.shrunk != 0 && e.shrunk >= r.Shrunk && only[e.service] == e.uid {
 			r.Shrunk, r.Remaining = e.shrunk, services
 		}
 		found[e.service] = r
