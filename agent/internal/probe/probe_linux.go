@@ -343,9 +343,7 @@ func (p *Probe) report(ctx context.Context, sink Sink) (complete time.Time, err 
 		p.solicitations.noteCall(c, m)
 		switch {
 		case !p.watches(c), p.OwnDials.failed(c), m.isBroadcast(c):
-		case c.protocol == protoTCP && c.direction != directed:
-			p.flows = p.reporter.appendJoined(p.flows, *c, m)
-		case p.isStray(c, m, now):
+		case c.protocol == protoTCP && c.direction != directed, p.isStray(c, m, now):
 			c.failed = false // Its callee may have answered out of this machine's sight.
 			p.flows = p.reporter.witnesses.appendSeen(p.flows, c)
 		default:

@@ -103,20 +103,6 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 	return r.appendExit(dst, c)
 }
 
-// appendJoined appends the witness of a connection whose handshake conntrack missed.
-//
-// Invariant: each end that may be the client is named by some probe. If only one is on an ephemeral port and has another probe,
-// this one names just that. The other probe knows which is the client, or else names both.
-func (r *reporter) appendJoined(dst []api.Flow, c call, m *machine) []api.Flow {
-	if c.opener.Port() < ephemeralPorts && c.callee.Port() >= ephemeralPorts {
-		c.opener, c.callee, c.link = c.callee, c.opener, c.calleeLink
-	}
-	if c.opener.Port() >= ephemeralPorts && c.callee.Port() < ephemeralPorts && r.senderHasProbe(&c, m) {
-		c.direction = directed
-	}
-	return r.witnesses.appendSeen(dst, &c)
-}
-
 // senderHasProbe reports whether another probe counts the calls of c's opener.
 func (r *reporter) senderHasProbe(c *call, m *machine) bool {
 	opener := c.opener.Addr()

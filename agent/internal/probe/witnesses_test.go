@@ -201,39 +201,6 @@ func TestFailureAtAPublishedPortsBackendIsNotTranslatedAway(t *testing.T) {
 	}
 }
 
-// Either machine of a busy connection may have missed its handshake, and then has its ends in any order.
-func TestConnectionThatAMachineJoinedMidwayKeepsItsCaller(t *testing.T) {
-	ports := []int{800, 8080, 40000, 50051}
-	for seed := range uint64(500) {
-		r := rand.New(rand.NewPCG(seed, 0))
-		client, server := socket(fmt.Sprint("10.1.0.2:", ports[r.IntN(4)])), socket(fmt.Sprint("10.2.0.2:", ports[r.IntN(4)]))
-		var records []api.Flow
-		counted := false
-		for i, s := range []*seat{newSeat("10.0.0.1/32", "10.1.0.0/24", ""), newSeat("10.0.0.2/32", "10.2.0.0/24", "")} {
-			c := call{opener: client, dialled: server, callee: server, link: guestLink, calleeLink: uplink, protocol: protoTCP, nanos: 1.8e18}
-			if i == 1 {
-				c.link, c.calleeLink = uplink, guestLink
-			}
-			switch r.IntN(3) {
-			case 0:
-				records, counted = append(records, s.records(c)...), counted || i == 0
-			case 1:
-				c.opener, c.dialled, c.callee, c.link, c.calleeLink = server, client, client, c.calleeLink, c.link
-				fallthrough
-			default:
-				c.direction = maybeReply
-				records = s.appendJoined(records, c, s.machine)
-			}
-		}
-		names := func(end netip.AddrPort) bool {
-			return slices.ContainsFunc(records, func(f api.Flow) bool { return f.Undirected || f.Src.Addr() == end.Addr() })
-		}
-		if !names(client) || names(server) && counted && client.Port() >= ephemeralPorts && server.Port() < ephemeralPorts {
-			t.Fatalf("seed %d: %v calls %v, and the records are:\n%s", seed, client, server, describeRecords(records))
-		}
-	}
-}
-
 func TestRestartedProbeTranslatesNothingIntoTheWindowThatItMissed(t *testing.T) {
 	start := time.Unix(1.8e9, 0)
 	for watched, want := range map[time.Duration]bool{time.Second: false, time.Minute: true} {

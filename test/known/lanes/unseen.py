@@ -221,11 +221,10 @@ def server_is_possible_caller():
     "a server whose machine missed a handshake is a possible caller of its client, whose own probe counts the connection"
     a, b = two_machines()
     app = guest(a, "10.1.0", "app")
-    port = int(os.environ.get("SERVER_PORT", "80"))
-    echo(guest(b, "10.2.0", "server"), port)
+    echo(guest(b, "10.2.0", "server"))
     if not CONTROL:
         sh(b, "iptables -t raw -A PREROUTING -j CT --notrack")
-    pooled(app, "10.2.0.2", port)
+    pooled(app, "10.2.0.2", 80)
     time.sleep(3)
     sh(b, "iptables -t raw -F")
     watch(a, b)
