@@ -179,7 +179,9 @@ def final(began, ended, more="", grace=50, quiet=False):
         a = get(f"/v1/edges?limit=0&from={stamp(began)}&to={stamp(ended)}{more}")
         if a["windows"] and all(w["state"] == "final" for w in a["windows"]) and not a.get("stale"):
             edges = {(e["caller"], e["callee"]): (e["flows"], e.get("failed", 0)) for e in a["edges"]}
-            possible = {(p["caller"], p.get("callee")): p.get("failed", False) for p in a.get("possible_callers") or []}
+            possible = {
+                (p["caller"], p.get("callee")): p.get("failed", False) for p in sorted(a.get("possible_callers") or [], key=lambda p: p.get("failed", False))
+            }
             warnings = [w["code"] for w in a.get("warnings") or []]
             if not quiet:
                 print(f"final edges{more} (flows, failed):", edges, "\n possible callers (failed):", possible, "\n warnings:", warnings)
