@@ -76,6 +76,25 @@ def renewed_first() -> str:
     return "the previous tenant has the address" if c.ask(0, "/v1/whois", address=IP, at=time.time() + 5)["service"] == "cart" else ""
 
 
+def renewal_waits() -> str:
+    """darns-11: a retired program lists before another source does. In the control it lists after that."""
+    old, p = Cluster().up(), Program()
+    other(old, [], 200)
+    p.step([CART], [CART], 200)
+    c = restore(old, backup(old))
+    retire(c)
+    due, t = other(c, [], 200)["restored_at"], time.time()
+    time.sleep(12)
+    if not CONTROL:
+        p.step([], [CART], time.time() - BASE)
+    c.post("/v1/leases", {"source": "network", "run": "r", "events": [], "complete_before": iso(time.time()), "listed": due})
+    if CONTROL:
+        p.step([], [CART], time.time() - BASE)
+    wait("settling", lambda: other(c, [], 200).get("settled_before", "") > iso(t), 90)
+    p.step([], [CART], time.time() - BASE)
+    return "" if c.ask(0, "/v1/whois", address=IP, at=t)["service"] == "cart" else "a lease that was listed in time has no owner"
+
+
 def no_cluster_id() -> str:
     """backup-5: a sender goes on at an empty cluster. In the control it repeats cluster_id."""
     old = Cluster().up()
