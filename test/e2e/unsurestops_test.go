@@ -111,6 +111,7 @@ func TestHealthyPoolsGetNoWarningBehindAFrontWithNoAddressOrAfterAMove(t *testin
 	h := &incidentHistory{start: hoursAgo(1)}
 	c := &episode{layout: byProxy, fault: crash, began: 1000, callers: 2, history: h, addresses: map[string]netip.Addr{}}
 	c.lease()
+	c.acquire("sidecar", "sidecar", api.RoleProxy)
 	c.route("gw0", 80, "headless")
 	c.route("headless", 80, "search")
 	c.route("headless", 81, "tv")
@@ -120,6 +121,10 @@ func TestHealthyPoolsGetNoWarningBehindAFrontWithNoAddressOrAfterAMove(t *testin
 		c.relay(at, 80, "caller1", "lb")
 		c.relayIf(at < 1000, at, 80, "lb", "pod0")
 		c.relayIf(at >= 900 && int(at)%300 == 0, at, 80, "lb", "search")
+		c.relay(at, 80, "caller1", "sidecar")
+		c.relayIf(at < 1000, at, 80, "sidecar", "pod0")
+		c.relayIf(at == 1000, at, 80, "sidecar", "search")
+		c.relayIf(int(at)%30 == 0, at, 53, "sidecar", "tv")
 	}
 	if a := lastMinutes[api.Coverage](&verdicts{cluster: h.play(t), episode: c}, "edges", settledEnd); warnsOfRelays(a) {
 		t.Error(a.Warnings)
