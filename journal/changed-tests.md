@@ -172,3 +172,11 @@ Testers who wrote none of them read the changes in their parts. Those that only 
 | `TestABatchWhoseChecksumVersion5Dropped…` | An import's batch conflicts too. | Stricter on other flows. **A true repeat is no longer taken,** as the changelog says. |
 | `TestUploadsThatComeInBurstsKeepTheirRoom` | A larger room and an older upload. | The same checks, fitted to the new rule. |
 | `crews/hung-read.py` | New. | Too weak: it passed beside [hulls-5](bug-hulls-5.md). |
+| `TestNewsOfReadinessDuringAListingEndsNoOtherWord` | Replaced by the opposite rule, for moors-1. | **Eased.** nets-11 is listed again. |
+| Control's `unsent_test.go` | Its case of ranges was replaced. | Eased, which let [darns-1](bug-darns-1.md) in. |
+| `lanes/limits.py first-call-in-a-large-fleet` | Any of nine calls over 7 s, for one over 5 s. | More tries, but **5 to 7 s now passes.** |
+| `TestServerThatPushesNeverBecomesTheCaller` | The case of an entry that is read in time is gone. | **Weaker.** buoys-1's fix gave that up, and the README lists it. |
+| `TestConnectionThatAMachineJoinedMidwayKeepsItsCaller` | It went with reels-8's fix. | **Weaker.** No test in CI holds buoys-7. |
+| `TestAReadThatHangsCounts…` | Replaced by `TestAHungReadOfAnyFileCounts…`. | Stricter on files. **Weaker** in that a hang counts after 5 s, not 2, and no read ends in an error. |
+| `TestNoRolloutOrDrainTakesASecondNodeDown` | It first waits until the node is missed. | The same assertions. The guards are no longer judged before that. |
+| `zones/waits.py archive` | 4 million leases, for 5. | The same check under a lighter load. |
