@@ -132,6 +132,11 @@ func (t *Table) try(b *Batch, fixedBefore hop.Time) (map[int]period, *api.Error)
 		}
 		note(suspects, cmp.Or(t.routes.ports[p], &portHistory{}).altered(revised, newPeriod(earliest(suspects), fixedBefore)))
 	}
+	for i := range b.Claims {
+		if dropped := t.dropped(b, &b.Claims[i], fixedBefore); !dropped.isEmpty() {
+			alters[i] = alters[i].hull(dropped)
+		}
+	}
 	return alters, nil
 }
 
@@ -166,13 +171,19 @@ func alteredOwners(records, revised []record, during period) period {
 	for i := range revised {
 		replaced[nameOf(&revised[i])] = true
 	}
-	inTime := map[uint64]bool{}
+	order := func(r *record) hop.Time {
+		if r.ref != 0 {
+			return hop.Forever
+		}
+		return r.terms().Replaced // That of a claim's last archived revision is the greatest.
+	}
+	inTime := map[uint64]hop.Time{}
 	for i := range backdated {
-		if r := &backdated[i]; r.is(isClaim) && r.ref != 0 && !r.is(recalled) && !r.terms().Late {
-			r.from, inTime[r.fingerprint()] = 0, true
+		if r := &backdated[i]; r.is(isClaim) && !r.is(recalled) && !r.terms().Late {
+			r.from, inTime[r.fingerprint()] = 0, max(inTime[r.fingerprint()], order(r))
 		}
 	}
-	backdated = slices.DeleteFunc(backdated, func(r record) bool { return r.ref == 0 && r.is(isClaim) && inTime[r.fingerprint()] })
+	backdated = slices.DeleteFunc(backdated, func(r record) bool { return r.is(isClaim) && order(&r) < inTime[r.fingerprint()] })
 	stands := func(records []record) (all []stand) {
 		slices.SortFunc(records, record.compare)
 		for _, t := range appendTurns(nil, records) {

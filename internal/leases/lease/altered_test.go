@@ -68,20 +68,28 @@ func TestAClaimIsTooLateIfItWouldHaveChangedAnOwnerOrARoute(t *testing.T) {
 }
 
 func TestRevisionsThatChangeAnOwnerOnlyTogetherAreTooLate(t *testing.T) {
-	s, cart, search := newScenario(t), claimed("cart-1", 10, 0, api.YieldNever), claimed("search-1", 50, 0, api.YieldNever)
-	search.Since = time.Time{}
-	s.claim(cart, search)
-	s.fixed, cart.Yields, search.Since = sec(100), api.YieldMeanwhile, sec(50).UTC()
-	if _, got := s.claim(cart); len(got.TooLateClaims) > 0 {
-		t.Errorf("the first gets %+v", got)
-	}
-	if _, got := s.claim(search); len(got.TooLateClaims) == 0 {
-		t.Errorf("the second gets %+v", got)
+	for _, try := range []struct{ end, horizon int }{{0, 0}, {90, 0}, {90, 200}} {
+		s, cart, search := newScenario(t), claimed("cart-1", 10, try.end, api.YieldNever), claimed("search-1", 50, try.end, api.YieldNever)
+		search.Since = time.Time{}
+		s.claim(cart, search)
+		s.fixed, cart.Yields, search.Since = sec(100), api.YieldMeanwhile, sec(50).UTC()
+		if _, got := s.claim(cart); len(got.TooLateClaims) > 0 {
+			t.Errorf("with %+v, the first gets %+v", try, got)
+		}
+		s.archive(try.horizon)
+		if _, got := s.claim(search); len(got.TooLateClaims) == 0 {
+			t.Errorf("with %+v, the second gets %+v", try, got)
+		}
 	}
 }
 
 // A revision that is told nothing is given to the recomputation as if it had come in time. Each trial stops at its first verdict.
 func TestFixedTimeEqualsARecomputationThatKnowsOnlyTheVerdicts(t *testing.T) {
+	t.Run("with one cut", func(t *testing.T) { reviseFixedTime(t, false) })
+	t.Run("with a cut after some revisions", func(t *testing.T) { reviseFixedTime(t, true) })
+}
+
+func reviseFixedTime(t *testing.T, cuts bool) {
 	spared := 0
 	for seed := range uint64(15 * *archiveSeeds) {
 		tr, sent := claimTrial{trial: newTrial(t, seed, 3)}, []api.Claim(nil)
@@ -120,6 +128,9 @@ func TestFixedTimeEqualsARecomputationThatKnowsOnlyTheVerdicts(t *testing.T) {
 				}
 			}}
 			tr.wantSame(fmt.Sprint("with seed ", seed, ", recomputed it is"), tr.owners(200), tr.recomputed(200))
+			if cuts && tr.rng.IntN(2) == 0 {
+				tr.archive(int(tr.fixed/second) + 10)
+			}
 		}
 	}
 	if spared < 2**archiveSeeds {

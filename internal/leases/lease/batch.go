@@ -80,6 +80,8 @@ type Event struct {
 	Alters period `cbor:"24,keyasint,omitzero"`
 	// Retracts says of a claim with no period that the table has had it, if only in the archive.
 	Retracts bool `cbor:"25,keyasint,omitempty"`
+	// Drops has the times that a claim's last revision had, and that it lacks. It counts only if that one is archived.
+	Drops period `cbor:"26,keyasint,omitzero"`
 }
 
 // newEvent converts a valid event. The scope must be normal.

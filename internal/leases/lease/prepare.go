@@ -31,6 +31,7 @@ func (t *Table) PrepareRequest(req *api.LeaseRequest) (Batch, error) {
 		}
 		segments := t.segments
 		t.mu.RUnlock()
+		t.findDropped(&b, segments)
 		err := errors.Join(t.consultArchive(t.questions(&b, firsts), segments), t.tryInArchive(&b))
 		if t.isCurrent(segments) {
 			for i, first := range firsts { // Once the first is in memory, a repeat needs no more.

@@ -58,6 +58,8 @@ type segment struct {
 	segmentInfo
 	// index is the file's, loaded on first use.
 	index atomic.Pointer[[]block]
+	// names is nil until a chore has read the whole file.
+	names atomic.Pointer[claimNames]
 	// damaged is set by whoever fails to read the file.
 	damaged atomic.Bool
 }

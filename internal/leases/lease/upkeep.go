@@ -19,6 +19,8 @@ type Chore struct {
 	inputs []*segment
 	// checked is the segment whose file is being scrubbed, or nil.
 	checked *segment
+	// names are those of the file, once it has been read.
+	names *claimNames
 }
 
 // File returns the name of the file that the chore writes or checks.
@@ -86,13 +88,18 @@ func (c *Chore) Run() error {
 			return err
 		}
 	}
-	for _, err := range c.table.records(&segment{segmentInfo: segmentInfo{cutRange: c.result}}, nil) {
+	c.names = newClaimNames()
+	for r, err := range c.table.records(&segment{segmentInfo: segmentInfo{cutRange: c.result}}, nil) {
 		if err != nil {
 			if c.checked != nil {
 				c.checked.damaged.Store(true)
 			}
 			return err
 		}
+		c.names.add(&r)
+	}
+	if c.names.shrink(); c.checked != nil {
+		c.checked.names.Store(c.names)
 	}
 	return nil
 }
@@ -131,6 +138,7 @@ func (c *Chore) Finish() {
 		return
 	}
 	whole := &segment{segmentInfo: segmentInfo{cutRange: c.result, Horizon: parts[len(parts)-1].Horizon}}
+	whole.names.Store(c.names)
 	i := slices.Index(t.segments, parts[0])
 	segments := slices.Replace(slices.Clone(t.segments), i, i+len(parts), whole)
 	t.mu.Lock()
