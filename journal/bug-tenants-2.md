@@ -10,6 +10,28 @@
 
 **Tried.** Trying a claim only against what was stored. The generated test then found two revisions that were each harmless and changed an owner together, and a claim that a replaced revision had displaced in the archive. So there is a second trial, by what senders were told.
 
-**Cost.** A claim that reaches back before the horizon, and repeats nothing, reads its address's archive once more. Two cases are still not seen: a new period under the name of a claim that has been archived, and two harmless revisions that matter only together if the first has been archived. Seeing the first would take a read of the archive for every new claim.
+**Cost.** A claim that reaches back before the horizon, and repeats nothing, reads its address's archive once more.
 
 **Test.** `TestAClaimIsTooLateIfItWouldHaveChangedAnOwnerOrARoute` and `TestFixedTimeEqualsARecomputationThatKnowsOnlyTheVerdicts` in `internal/leases/lease`, and `TestAListingsNewsOfSettledTimeIsTooLate` in `internal/leases/control`.
+
+## Revisions of what is archived
+
+The first fix left two cases: a new period under the name of an archived claim, and two harmless revisions that matter only together, if the first was archived.
+
+**Fix.** The node that takes a request looks for each new name in its archive, and logs the time that the claim drops. The second trial now backdates archived revisions too.
+
+To spare most reads, a node keeps each source's greatest `id` and a Bloom filter of names for each file. It makes them as it reads a new file back or checks an old one, so no file's format changes.
+
+**Cost.** One field in a log entry, and up to 512 KiB of memory for each file. Preparing 150 new claims beside 945,000 archived ones in 13 files took this long, as a mean of 10 on a busy machine:
+
+| Claims | Time |
+|---|---|
+| With counted ids | 0.3 ms |
+| With no ids | 3.8 ms |
+| After a restart, before any file is checked | 175 ms |
+
+A restarted node checks a file every 2 s. An archive of 30 days was not measured.
+
+**Rejected.** Refusing new claims while a file is damaged, as old events are. If no replica has that file whole, nothing would ever settle. A name that only such a file has gets no verdict from that node.
+
+**Test.** The generated `TestANameThatIsUsedAgainGetsTheSameVerdictWhetherOrNotItIsArchived`, and the cases with cuts of `TestRevisionsThatChangeAnOwnerOnlyTogetherAreTooLate` and `TestFixedTimeEqualsARecomputationThatKnowsOnlyTheVerdicts`.

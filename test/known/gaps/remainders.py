@@ -64,20 +64,6 @@ def overruled() -> str:
     return "the later fleet has the address that both held" if owner(c, 30) == "job" else ""
 
 
-def archived_name() -> str:
-    """tenants-2: a claim's name is used again, which takes back its settled period. In the control that is not yet archived."""
-    c, end = Cluster().up(), 100 if CONTROL else 5000
-    epoch = claims(c, "a", end, *(claim(f"10.0.0.{n}", "cart", 10, 20) for n in range(20)))["epoch"]
-    c.post("/v1/flows", {"source": "probe", "run": "r", "seq": 1, "complete_before": at(end), "flows": [flow(15, IP, "10.0.0.1")]})
-    final(c, end)
-    for n in range(3 if CONTROL else 20):
-        again = {"source": "a", "epoch": epoch, "revision": n + 1, "claims": [claim(f"10.0.0.{n}", "cart", end + 10)]}
-        if not c.post("/v1/leases", again).get("too_late_claims"):
-            return "a revision that takes back settled time got no verdict"
-        time.sleep(3)
-    return ""
-
-
 def overtaken() -> str:
     """audit-1: the release went to the old cluster, and its acquire reaches the restored one. The control names the old cluster."""
     old = Cluster().up()
