@@ -49,6 +49,9 @@ func (j *Judge) suspectOf(w witness) tenantID {
 }
 
 func (p *pair) explain(suspect tenantID, strays int) {
+	if p.suspect != suspect && p.suspect != untracked {
+		p.earlier |= bitOf(p.suspect)
+	}
 	p.explained, p.suspect = min(p.explained+uint32(strays), maxExplained), suspect
 }
 

@@ -312,16 +312,41 @@ func TestAGhostsLabelGoesWithTheLeaseThatMovesItsFlows(t *testing.T) {
 	w := newTown()
 	w.play(func(hop.Time) {})
 	j := w.judge(1)
-	label := func() api.Likely {
-		var v character.Verdicts
-		for range 4 { // A second.
-			v = j.Publish().Answer(character.Question{Caller: collapse.Any, Callee: collapse.Any})
-		}
-		return v.Of(w.ID("s0"), collapse.Any, w.ID("s22"), 15)
-	}
-	before := label()
+	before := labelInASecond(w, j, 15)
 	w.Lease(api.Event{Kind: api.Acquire, Time: querytest.Ago(15).UTC(), Address: ip(0), Workload: "next", Service: "s20"})
-	if after := label(); before != api.LikelyGhost || after != "" {
+	if after := labelInASecond(w, j, 15); before != api.LikelyGhost || after != "" {
 		t.Errorf("it was likely %q, and after the lease is %q", before, after)
 	}
+}
+
+func TestAGhostsLabelGoesWithTheLeaseOfAnyOfItsSuspects(t *testing.T) {
+	suspects := []int{0, 100, 101}
+	for _, moved := range append(suspects, 102) {
+		w := newTown()
+		for i := 100; i <= 102; i++ {
+			w.Lease(api.Event{Kind: api.Acquire, Time: querytest.Ago(7200).UTC(), Address: ip(i), Workload: fmt.Sprint("pod-", i), Service: "s0"})
+		}
+		w.play(func(at hop.Time) {
+			for callee := 21; callee <= 25; callee++ {
+				w.call(at, 100, callee, "s0", name(callee))
+				w.call(at, 101, callee, "s0", name(callee))
+				w.call(at, 102, callee+10, "s0", name(callee+10)) // It is a suspect of other pairs.
+			}
+		})
+		j := w.judge(1)
+		before := labelInASecond(w, j, 45)
+		w.Lease(api.Event{Kind: api.Acquire, Time: querytest.Ago(15).UTC(), Address: ip(moved), Workload: "next", Service: "s20"})
+		if after := labelInASecond(w, j, 45); before != api.LikelyGhost || (after == api.LikelyGhost) == slices.Contains(suspects, moved) {
+			t.Errorf("it was likely %q, and after the lease of address %d is %q", before, moved, after)
+		}
+	}
+}
+
+// labelInASecond returns that of so many flows from s0 to s22.
+func labelInASecond(w *town, j *character.Judge, flows int64) api.Likely {
+	var v character.Verdicts
+	for range 4 {
+		v = j.Publish().Answer(character.Question{Caller: collapse.Any, Callee: collapse.Any})
+	}
+	return v.Of(w.ID("s0"), collapse.Any, w.ID("s22"), flows)
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 )
 
-// maxPairs bounds the table at 128 MB. A Kestrel redeploy has a seventh as many, or over half
+// maxPairs bounds the table at 160 MB. A Kestrel redeploy has a seventh as many, or over half
 // if the gateway moves. The strays of further ones count as missed.
 const maxPairs = 3 << 20
 
@@ -25,7 +25,7 @@ func (k pairKey) compare(other pairKey) int {
 
 func endsOf(caller, callee hop.ServiceID) uint64 { return uint64(callee)<<32 | uint64(caller) }
 
-// A pair is the evidence on the strays of one pairKey. Two fill a cache line.
+// A pair is the evidence on the strays of one pairKey.
 type pair struct {
 	pairKey
 	// last is the interval of its newest stray, and zero in an empty place.
@@ -33,6 +33,8 @@ type pair struct {
 	// explained counts the strays that had a suspect at either end, and suspect is the last of those.
 	explained uint32
 	suspect   tenantID
+	// earlier has the bits of the suspects before the last.
+	earlier tenantBits
 	// inquiry is one more than its place in the judge's inquiries, or zero if it has none.
 	inquiry uint32
 	// published is its last record's value, or changed if it waits to be published.
