@@ -44,6 +44,8 @@ type attemptReader struct {
 	confirmed map[shard.Way]bool
 	// walked has the services whose fronts and proxies have been sought, and read those whose attempts have.
 	walked, read map[hop.ServiceID]bool
+	// failsAtMainPorts has the proxies that findMainPorts has found.
+	failsAtMainPorts map[hop.ServiceID]bool
 }
 
 func (e *Engine) newAttemptReader(r *reading) *attemptReader {

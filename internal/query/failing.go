@@ -57,7 +57,7 @@ func (f *failure) ongoing() bool { return isOngoing(f.recent()) && !f.mayBeChanc
 
 // mayBeSustained leaves out the rejections whose target or sum is in doubt.
 func (f *failure) mayBeSustained() bool {
-	return isFailing(f.Recent) && (len(f.among.courses) == 0 || f.atFront && !f.uncertain)
+	return isFailing(f.Recent) && (len(f.among.courses) == 0 || f.forwarded && !f.uncertain)
 }
 
 // recent returns the counts that say whether it is ongoing.
@@ -191,19 +191,27 @@ func (e *Engine) dropBystanders(r *reading, found []*failure, done func()) {
 		if f.ongoing() || !slices.ContainsFunc(f.behind, func(e shard.Edge) bool { return e.First < f.since && e.Last >= f.spell().to }) {
 			continue
 		}
-		if !slices.Contains(spells, f.spell()) && len(spells) < maxPieces {
+		if !slices.Contains(spells, f.spell()) {
 			spells, callees = append(spells, f.spell()), append(callees, nil)
 		}
-		if i := slices.Index(spells, f.spell()); i >= 0 {
-			callees[i] = append(callees[i], f.Pair.Callee())
-			for n := 0; f.front && n < len(f.behind); n++ {
-				callees[i] = append(callees[i], f.behind[n].Pair.Callee())
-			}
+		i := slices.Index(spells, f.spell())
+		callees[i] = append(callees[i], f.Pair.Callee())
+		for n := 0; f.front && n < len(f.behind); n++ {
+			callees[i] = append(callees[i], f.behind[n].Pair.Callee())
 		}
 	}
-	plans := make([]plan, len(spells))
-	for i, s := range spells {
-		plans[i] = r.between(ends{callees: callees[i]}).during(s)
+	e.keepCallersDuring(r, found, spells, callees, done)
+}
+
+// keepCallersDuring reads each spell's callees, maxPieces spells at a time, and leaves only those edges behind its failures.
+func (e *Engine) keepCallersDuring(r *reading, found []*failure, spells []stretch, callees [][]hop.ServiceID, done func()) {
+	if len(spells) == 0 {
+		done()
+		return
+	}
+	plans := make([]plan, min(len(spells), maxPieces))
+	for i := range plans {
+		plans[i] = r.between(ends{callees: callees[i]}).during(spells[i])
 	}
 	e.readEach(r, plans, func(all []*reading) {
 		for i, during := range all {
@@ -217,7 +225,7 @@ func (e *Engine) dropBystanders(r *reading, found []*failure, done func()) {
 				}
 			}
 		}
-		done()
+		e.keepCallersDuring(r, found, spells[len(plans):], callees[len(plans):], done)
 	})
 }
 

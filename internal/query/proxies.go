@@ -410,26 +410,16 @@ func (a *attemptReader) findOwnPorts(edges []shard.Edge, done func()) {
 			refused, proxies.callees = append(refused, e), append(proxies.callees, e.Via.At(0))
 		}
 	}
-	if len(refused) == 0 {
-		done()
-		return
-	}
-	p := a.r.between(proxies)
-	p.question.Kind = shard.Hops
-	a.readMore(a.r, []plan{p}, func(into *reading) {
-		ports, onRoute := map[collapse.Door]hop.Count{}, map[shard.Pair]hop.Count{}
-		for _, h := range into.hops() {
+	a.readHopsInto(proxies, a.r.question.From, func(hops []shard.Hop) {
+		onRoute := map[shard.Pair]hop.Count{}
+		for _, h := range hops {
 			door := collapse.Door{Party: h.Key.Callee(), Port: h.Key.Port()}
-			ports[door] = ports[door].Plus(h.Count)
 			if _, routed := a.r.table.MiddleboxRoutes(max(h.First, h.LastFailed)).Of(door.Party.Service(), door.Port); routed {
 				pair := shard.NewPair(h.Key.Caller().Service(), door.Party.Service())
 				onRoute[pair] = onRoute[pair].Plus(h.Count)
 			}
 		}
-		flows := map[bool]map[hop.ServiceID]int64{false: {}, true: {}} // By whether their port is failing.
-		for door, c := range ports {
-			flows[isFailing(c)][door.Party.Service()] += c.Flows
-		}
+		flows := flowsByPortState(hops)
 		for _, e := range refused {
 			if proxy := e.Via.At(0); 0 < flows[true][proxy] && flows[true][proxy] < flows[false][proxy] && !isFailing(onRoute[shard.NewPair(e.Pair.Caller(), proxy)]) {
 				a.r.guessed[e.Way()] = true
@@ -437,6 +427,48 @@ func (a *attemptReader) findOwnPorts(edges []shard.Edge, done func()) {
 		}
 		done()
 	})
+}
+
+// findMainPorts notes the proxies at which attempts have just failed, and whose failing ports had at least half of the last five minutes' flows.
+func (a *attemptReader) findMainPorts(done func()) {
+	var proxies ends
+	for i := range a.attempts {
+		if row := &a.attempts[i]; row.Recent.Failed > 0 && a.r.table.HasBeenProxy(row.Pair.Callee()) {
+			proxies.callees = append(proxies.callees, row.Pair.Callee())
+		}
+	}
+	a.readHopsInto(proxies, a.r.lately(), func(hops []shard.Hop) {
+		flows := flowsByPortState(hops)
+		a.failsAtMainPorts = map[hop.ServiceID]bool{}
+		for proxy, n := range flows[true] {
+			a.failsAtMainPorts[proxy] = n >= flows[false][proxy]
+		}
+		done()
+	})
+}
+
+func (a *attemptReader) readHopsInto(proxies ends, from hop.Window, done func([]shard.Hop)) {
+	if len(proxies.callees) == 0 {
+		done(nil)
+		return
+	}
+	p := a.r.between(proxies)
+	p.question.Kind, p.question.From = shard.Hops, from
+	a.readMore(a.r, []plan{p}, func(into *reading) { done(into.hops()) })
+}
+
+// flowsByPortState sums some hops' flows by whether their port is failing, and by callee.
+func flowsByPortState(hops []shard.Hop) map[bool]map[hop.ServiceID]int64 {
+	ports := map[collapse.Door]hop.Count{}
+	for _, h := range hops {
+		door := collapse.Door{Party: h.Key.Callee(), Port: h.Key.Port()}
+		ports[door] = ports[door].Plus(h.Count)
+	}
+	flows := map[bool]map[hop.ServiceID]int64{false: {}, true: {}}
+	for door, c := range ports {
+		flows[isFailing(c)][door.Party.Service()] += c.Flows
+	}
+	return flows
 }
 
 // withProxies runs find again until it has met no proxy that is unread.

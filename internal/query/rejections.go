@@ -22,8 +22,8 @@ type rejection struct {
 	// include the caller's flows that were served on the same ways.
 	front   bool
 	courses []course
-	// atFront means that the callee is no proxy. One that relays some calls in a window has its refusals on their edges.
-	atFront bool
+	// forwarded means that its recent failures are not at ports that may be the callee's own, as that of a proxy's metrics is.
+	forwarded bool
 	// wayCount is the number of ways of all its candidates, listed or not.
 	wayCount int
 	// along has all the caller's flows that were meant for among. Together is their sum, which is judged.
@@ -69,7 +69,9 @@ func (e *Engine) findRejections(r *reading, edges, relays []shard.Edge, stopped 
 		}
 		a.readOnward(edges, relayers, func(relayedTo []hop.ServiceID) {
 			a.readUpstream(r.upstream(take(a.walked, r.callees())), slices.Concat(places, relayedTo, r.unmatchedPlaces()), stopped, func() {
-				a.findGuesses(followed, slices.Sorted(maps.Keys(a.walked)), func() { a.judgeBearing(relayers, stopped, done) })
+				a.findGuesses(followed, slices.Sorted(maps.Keys(a.walked)), func() {
+					a.findMainPorts(func() { a.judgeBearing(relayers, stopped, done) })
+				})
 			})
 		})
 	})
@@ -373,7 +375,7 @@ func (x attemptIndex) sum(f *failure, key rowKey, all candidates) (beside []fail
 		routed = all
 	}
 	var listed candidates
-	f.front, f.atFront, f.among = true, !x.r.table.HasBeenProxy(f.Pair.Callee()), routed.joined()
+	f.front, f.forwarded, f.among = true, !x.r.table.HasBeenProxy(f.Pair.Callee()) || x.failsAtMainPorts[f.Pair.Callee()], routed.joined()
 	f.uncertain = f.among.uncertain || len(routed) > 1
 	f.unknown = slices.ContainsFunc(f.ways, x.r.stopsAtProxy) && !x.isKnownAt(&f.Edge, f.among)
 	least := x.along(&f.Edge, f.among).Recent.Flows
@@ -419,7 +421,7 @@ func (x attemptIndex) listsAllTheSame(f *failure) bool {
 	}
 	sum := x.along(&f.Edge, f.among).Counts
 	f.brief = !f.uncertain && x.r.wasBriefOutage(f.Counts, sum)
-	f.diluted = !f.uncertain && !f.brief && f.atFront && f.Recent.Failed > 0 && isFailing(sum.Recent)
+	f.diluted = !f.uncertain && !f.brief && f.forwarded && f.Recent.Failed > 0 && isFailing(sum.Recent)
 	return f.brief || f.diluted
 }
 

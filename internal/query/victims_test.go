@@ -125,3 +125,23 @@ func TestAProxysRefusalsAreListedThoughItLeadsOnLaterInTheRange(t *testing.T) {
 	refused.Fail(10)
 	want(t, edgesOf(t, n, Filter{Callee: "checkout", Range: Range{Since: 5 * time.Minute}}).TotalFailing, "1")
 }
+
+func TestACallerThatSkippedManyOutagesIsBehindNone(t *testing.T) {
+	const outages = 2*maxPieces + 5
+	names := []string{"job", "web", "gw"}
+	for i := range outages {
+		names = append(names, fmt.Sprint("db-", i))
+	}
+	n := querytest.New(1, names...)
+	for i, db := range names[3:] {
+		n.Add(0, ago(2000), 10, "job", "gw", db)
+		n.Add(0, ago(40), 10, "job", "gw", db)
+		n.Add(0, ago(400+10*i), 10, "web", "gw", db)
+		relayed(n, 400+10*i, 10, "gw", db).Fail(10)
+	}
+	rows := edgesOf(t, n, Filter{Range: Range{Since: time.Hour}}).Failing
+	want(t, len(rows), fmt.Sprint(outages))
+	for _, row := range rows {
+		want(t, row.Behind, "[web]")
+	}
+}
