@@ -147,7 +147,7 @@ func (r *reading) firstCalls(edges []shard.Edge, found []*stops, troubled map[sh
 				c.doubt = unconfirmed
 			}
 		}
-		if r.isUnrouted(ways) && !slices.ContainsFunc(ways, func(w shard.Edge) bool { return w.Via != "" && r.question.AsksCallee(w.Via.At(0)) }) {
+		if r.isOnlyPossible(ways) && !slices.ContainsFunc(ways, func(w shard.Edge) bool { return w.Via != "" && r.question.AsksCallee(w.Via.At(0)) }) {
 			c.doubt, sum = possible, hop.Count{}
 		}
 		key := call{caller: c.caller, callee: c.callee}
@@ -255,7 +255,7 @@ func (b *blast) appendCallers(dst []call, callee hop.ServiceID) []call {
 				sure := l.Minus(b.unconfirmed[pair])
 				c.flows, c.failed, c.trouble = sure.Flows, sure.Failed, b.troubles[pair]
 			}
-			if len(b.unrouted) > 0 && b.isUnrouted(waysOf(b.edges, shard.NewPair(l.Caller, callee))) {
+			if len(b.unrouted)+len(b.onlyRefused) > 0 && b.isOnlyPossible(waysOf(b.edges, shard.NewPair(l.Caller, callee))) {
 				c.doubt, c.flows, c.failed = possible, 0, 0
 			}
 			dst = append(dst, c)

@@ -380,8 +380,27 @@ func (a *attemptReader) findGuesses(edges []shard.Edge, walked []hop.ServiceID, 
 					r.refusing = append(r.refusing, others[i].Via.At(0))
 				}
 			}
-		}, func() { a.findOwnPorts(edges, done) })
+		}, func() {
+			a.findOwnPorts(edges, func() {
+				a.noteOnlyRefused(edges)
+				done()
+			})
+		})
 	})
+}
+
+// noteOnlyRefused fills in the reading's onlyRefused.
+func (a *attemptReader) noteOnlyRefused(edges []shard.Edge) {
+	a.r.onlyRefused = map[shard.Way]bool{}
+	for i := range edges {
+		if e := &edges[i]; e.Failed == e.Flows && a.r.guessed[e.Way()] {
+			relay := relayOf(e, 0)
+			failedToo := func(h hopStretch) bool { return h.key.Callee().Service() == relay.Callee() && h.lastFailed >= e.First }
+			if past := a.finder.pasts[relay.Caller()]; past == nil || !slices.ContainsFunc(past.hops, failedToo) {
+				a.r.onlyRefused[e.Way()] = true
+			}
+		}
+	}
 }
 
 // rivalDoors returns those of the proxy at which an edge last failed, if it had several backends then and no route.

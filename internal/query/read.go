@@ -87,6 +87,8 @@ type reading struct {
 	// proxies at which other services' edges have failures that may have been meant for its callees.
 	guessed  map[shard.Way]bool
 	refusing []hop.ServiceID
+	// onlyRefused has those of guessed of which the proxy took no flow, while none of its own to their next stop failed.
+	onlyRefused map[shard.Way]bool
 }
 
 func (r Range) resolve(now time.Time, fallback time.Duration) (from, to hop.Time, refusal *api.Error) {

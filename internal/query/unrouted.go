@@ -65,8 +65,8 @@ func (f *legFinder) untiedCallers(relay shard.Pair, entries []shard.Hop) map[hop
 	return untied
 }
 
-// isUnrouted reports whether a pair has such ways, and no other that is confirmed.
-func (r *reading) isUnrouted(ways []shard.Edge) bool {
-	return slices.ContainsFunc(ways, func(e shard.Edge) bool { return r.unrouted[e.Way()] }) &&
-		!slices.ContainsFunc(ways, func(e shard.Edge) bool { return e.Confirmed && !r.unrouted[e.Way()] })
+// isOnlyPossible reports whether a pair has ways that are unrouted or only refused, and no other that is confirmed.
+func (r *reading) isOnlyPossible(ways []shard.Edge) bool {
+	untied := func(e shard.Edge) bool { return r.unrouted[e.Way()] || r.onlyRefused[e.Way()] }
+	return slices.ContainsFunc(ways, untied) && !slices.ContainsFunc(ways, func(e shard.Edge) bool { return e.Confirmed && !untied(e) })
 }

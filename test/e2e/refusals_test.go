@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
+
+	"github.com/leasemap/leasemap/api"
 )
 
 // In each incident a proxy relays nothing in every third window, and refuses some quiet callers then. They call
@@ -36,6 +39,41 @@ func TestGeneratedRefusalsAtAnIdleProxyPageForItsBackendOnlyFromItsMainPort(t *t
 			v.checkCalm(v.name("app"))
 		} else {
 			v.check()
+		}
+	})
+}
+
+// A proxy with no route refuses all calls for app. It goes on relaying those for search or, in the second incident, only tries app.
+func TestRefusalsConfirmNoCallerInTheRadiusOfAServiceThatItsProxyStillReaches(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	for seed := range uint64(2) {
+		c := &episode{seed: seed, layout: byProxy, fault: refusedOnWay, began: 1000, ended: historyEnd, callers: 3, history: h, addresses: map[string]netip.Addr{}}
+		c.lease()
+		for at := 600.0; at < historyEnd; at++ {
+			c.relay(at, 80, "tv", "caller0")
+			c.flow(at, 80, "caller0", "lb", c.down(at), false)
+			if !c.down(at) || seed == 1 {
+				c.flow(at, 80, "lb", "pod0", c.down(at), false)
+			}
+			c.relayIf(seed == 0 || int(at)%60 == 0, at, 81, "caller1", "lb", "search", "caller2")
+		}
+		h.incidents = append(h.incidents, c)
+	}
+	h.judge(t, func(i int, v *verdicts) {
+		for _, end := range []float64{1200, settledEnd} {
+			for root, want := range []map[string]api.Certainty{{"search": api.Possible, "caller2": api.Possible, "lb": api.Confirmed}, {"app": api.Confirmed}}[i] {
+				a := lastMinutes[api.BlastAnswer](v, "blast", end, "service", v.name(root))
+				wanted := map[string]api.Certainty{"caller0": want, "tv": want}
+				if root != "app" {
+					wanted["caller1"] = api.Confirmed
+				}
+				for service, certainty := range wanted {
+					if !slices.ContainsFunc(slices.Concat(a.Confirmed, a.Doubtful), func(d api.Dependent) bool { return d.Service == v.name(service) && d.Certainty == certainty }) {
+						v.breach("wrong radius", "at %v, %s is not %s in that of %s", end, service, certainty, root)
+					}
+				}
+			}
 		}
 	})
 }
