@@ -10,7 +10,7 @@ Each file has what its fix leaves. The flaky tests overtaken-query, nflog-1, nod
 
 ## Taken up under their own ids
 
-The README has those that are still open: old-13, k-10, k-11, k-12, k-13, k-45, views-5, upgrade-4 (as twins-14), moves-5, backup-11, groups-1 (as keepers-2), tally-4 (as history-3), old-9 with history-6 and k-69, k-1, k-9 and k-73 (as pods-21), k-24, k-15, k-39, reruns-4, k-43, k-79 and k-88.
+The README has those that are still open: old-13, k-10, k-11, k-12, k-13, k-45, upgrade-4 (as twins-14), moves-5, backup-11, groups-1 (as keepers-2), tally-4 (as history-3), old-9 with history-6 and k-69, k-1, k-9 and k-73 (as pods-21), k-24, k-15, k-39, reruns-4, k-43, k-79 and k-88.
 [The review of changed tests](changed-tests.md) is the place for k-52, k-56 to k-66, k-96 and k-97. It found old-11 still open, and put back the scripts of history-3, backup-13 and old-1. The three checks that k-96 had loosened are back. A caller with no recent flows may keep its ratio only if none of its calls got through.
 
 ## The cluster's suspected losses and hangs

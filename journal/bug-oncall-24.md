@@ -12,6 +12,8 @@ Rejections at a front were left out at first, since a front was thought to rejec
 
 A range of which under 5% failed still had no row for them, since rejections were dropped before they were weighed. One with recent failures is now kept until then (`TestALongRangeHidesNoPartialOutageAtAFront`).
 
+A proxy's refusals in a window in which it relayed nothing were the last to be left out. They now count as a front's do, if its failing ports had half of its flows in the last 5 minutes. Lesser ports may be its own, and a scraper's refusals must not page for the backend. That takes one more reading when calls have just failed at a proxy (`TestGeneratedRefusalsAtAnIdleProxyPageForItsBackendOnlyFromItsMainPort`, in which all five outages missed their page before).
+
 **Cost.** A pair with one stray among under 20 recent flows now needs its last 5 minutes, which the default range has already.
 
 **Test.** `TestGeneratedIncidentsAreToldAsTheyHappened` in `test/e2e`, which fails without the fix.

@@ -8,6 +8,8 @@
 
 **Fix.** The spell itself is read.
 
-**Cost.** A reading for each such spell, up to 64. Beyond those, an edge that spans a spell counts as behind it.
+The first fix read only 64 spells, and beyond those an edge that spanned one counted as behind it. All are now read, 64 at a time.
 
-**Test.** `TestACallerThatSkippedAnOutageIsNotBehindIt` in `internal/query`, which fails without the fix.
+**Cost.** A reading for each such spell. With 2,000 of them, on four busy cores, four answers took 5.8, 1.0, 0.9 and 0.7 s, against 1.1, 1.6, 0.8 and 0.4 s. The wrong rows fell from 1,936 to none.
+
+**Test.** `TestACallerThatSkippedAnOutageIsNotBehindIt` and `TestACallerThatSkippedManyOutagesIsBehindNone` in `internal/query`, which fail without the fix.

@@ -12,21 +12,6 @@ import time
 from rig import CONTROL, LEASEMAP, PORT, Fleet, acquire, choose, codes, every, need, past, release, stamp
 
 
-def quiet_at_proxy(c):
-    """A proxy refuses a quarter of its quiet callers' calls. Trigger: that is all of every fourth window, so it relays nothing then."""
-    end = past(120)
-    f = Fleet(end - 1800)
-    f.add("box", "proxy")
-    for i in range(12):
-        for t in every(10, f.start, end):
-            refused = t >= end - 900 and ((end - t) // 10 + (i if CONTROL else 0)) % 4 == 1
-            f.call(t, f"job-{i}", "box", failed=refused)
-            if not refused:
-                f.call(t, "box", "db")
-    c.replay(f, end)
-    return not c.ask("edges", end - 300, end, callee="db")["total_ongoing"] and "a quarter of the calls fail, and no row is ongoing"
-
-
 def first_lookup(c):
     """A proxy fails at its backend's released address. Trigger: it then makes its first lookup."""
     end = past(120)
@@ -181,23 +166,6 @@ def cascade(c):
     return (cut["total_ongoing"] != 41 or min(whole["failing"], key=lambda row: row["since"])["callee"] != "db") and "a count or a start is wrong"
 
 
-def many_ended(c):
-    """A gateway's backends had an outage each, during which the job made no call. Trigger: there are 70, and not 60."""
-    end = past(120)
-    f = Fleet(end - 1500)
-    f.add("gw", "gateway")
-    for i in range(60 if CONTROL else 70):
-        f.route("gw", 1 + i, f"db-{i}")
-        for t in every(2, f.start, end):
-            f.call(t, "web", "gw", 1 + i)
-            f.call(t, "gw", f"db-{i}", failed=0 <= t - f.start - 200 - 10 * i < 120)
-        for t in (f.start, end - 1):
-            f.call(t, "job", "gw", 1 + i)
-    c.replay(f, end)
-    hit = [row["callee"] for row in c.ask("edges", f.start, end, limit=100)["failing"] if "job" in row["behind"]]
-    return hit and f"the job is behind the outages of {hit}"
-
-
 def busy_pools(c):
     """A gateway gives up on db, which was called each 30 s. Trigger: it has 70 pools that reconnect in bursts, and not 50."""
     end = past(120)
@@ -285,7 +253,6 @@ def other_region(c):
 
 choose(
     [
-        quiet_at_proxy,
         first_lookup,
         lookups_page,
         shared_proxy,
@@ -295,7 +262,6 @@ choose(
         radius_stops,
         ingress_by_path,
         cascade,
-        many_ended,
         busy_pools,
         reused_network,
         late_witness,
