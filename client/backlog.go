@@ -65,6 +65,7 @@ func (p *parcel) loss() loss {
 	l := loss{flows: uint64(p.flows) + p.lost, since: p.earliest, blind: p.blind}
 	if !p.hopeless() {
 		l.first = max(cmp.Or(p.first, p.watchingSince), p.watchingSince-int64(liveWithin)) // One stray must not mark all history.
+		l.dated = l.flows
 	}
 	return l
 }

@@ -25,6 +25,7 @@ type voice struct {
 	heard   int64 // The greatest progress that the cluster has taken.
 	spoke   bool  // It has sent a batch since the last tick, which was not refused.
 	beating bool  // A heartbeat is in flight.
+	unheard loss  // What that reports, and no batch does.
 }
 
 // dispatchLocked starts a delivery for each waiting parcel, as far as InFlight allows.
@@ -200,7 +201,7 @@ func (o *outbox) tick() {
 		if (!v.spoke || o.mustBeat) && !v.beating && (o.progressLocked(nil) > v.heard || o.lost.waiting.any()) {
 			h, sender := o.run.header(v.name), o.senderLocked(v.name)
 			taken := o.takeLostLocked()
-			h.CompleteBefore, v.beating = o.progressLocked(nil), true
+			h.CompleteBefore, v.beating, v.unheard = o.progressLocked(nil), true, taken.undated()
 			o.work.Go(func() {
 				if err := o.beat(o.ctx, v, sender, h, taken); err != nil && o.ctx.Err() == nil {
 					o.failed(err)
@@ -230,7 +231,7 @@ func (o *outbox) beat(ctx context.Context, v *voice, sender *Sender, h wire.Head
 		o.lost.add(taken)
 	}
 	o.lost.reported(taken)
-	v.beating = false
+	v.beating, v.unheard = false, loss{}
 	o.changed.Broadcast()
 	return outcome.Err
 }

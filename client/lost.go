@@ -16,12 +16,17 @@ type loss struct {
 	blind string
 	// first, unless 0, is the time of a flow of a batch that was given up. Later batches may be stored, so only a heartbeat can date it.
 	first int64
+	// dated counts those of the flows that first is about. No batch need report them.
+	dated uint64
 }
 
 // earlier returns the lesser of two times, of which 0 is none.
 func earlier(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 func (l loss) any() bool { return l.flows > 0 || l.blind != "" }
+
+// undated returns the part that a batch can report.
+func (l loss) undated() loss { return loss{flows: l.flows - l.dated, since: l.since, blind: l.blind} }
 
 // report puts the loss in a request.
 func (l loss) report(h *wire.Header) { h.Lost, h.Blind = h.Lost+l.flows, cmp.Or(h.Blind, l.blind) }
@@ -38,7 +43,8 @@ func (l *losses) add(more loss) {
 	case !l.waiting.any():
 		l.waiting = more
 	case more.any():
-		l.waiting = loss{l.waiting.flows + more.flows, min(l.waiting.since, more.since), cmp.Or(more.blind, l.waiting.blind), earlier(l.waiting.first, more.first)}
+		w := l.waiting
+		l.waiting = loss{w.flows + more.flows, min(w.since, more.since), cmp.Or(more.blind, w.blind), earlier(w.first, more.first), w.dated + more.dated}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -225,5 +226,64 @@ func TestTheLossOfAnEarlierRunsBatchIsReportedFromItsTime(t *testing.T) {
 	check(t, newRig(t, cluster, cfg).Close(t.Context()))
 	if got := reportOfLoss(t, cluster); got.WatchingSince != at(1).UnixNano() {
 		t.Errorf("got %+v", got)
+	}
+}
+
+// With no progress stated, a spooled batch lets earlier windows close, and a heartbeat dies with its process.
+func TestNoBatchIsSpooledPastALossThatOnlyAHeartbeatHas(t *testing.T) {
+	for _, steps := range []string{"Lt", "Bt", "LtB", "LtLt", "DL", "DLt", "LtD", "DBt"} {
+		for spread := 1; spread <= 2; spread++ {
+			cluster, dir := ingesttest.Start(t), t.TempDir()
+			cluster.Inject(inTurn(fault{Refuse: api.CodeFutureTime}))
+			r := newRig(t, cluster, ProbeConfig{SpoolDir: dir, BatchDelay: time.Hour, Spread: spread})
+			check(t, r.Add(t.Context(), flow(0)))
+			_ = r.Flush(t.Context())
+			cluster.Inject(down)
+			for _, step := range steps {
+				switch step {
+				case 'L':
+					r.Lost(500)
+				case 'B':
+					check(t, errors.Join(r.SetBlind("it can't see"), r.SetBlind("")))
+				case 'D':
+					r.DropKept()
+				case 't':
+					r.outbox.tick()
+				}
+			}
+			for n := 1; n <= 2; n++ {
+				check(t, errors.Join(r.Add(t.Context(), flow(n)), r.Sync(t.Context())))
+				lost, blind := 0, false
+				for _, file := range spoolFiles(t, dir, "*.batch") {
+					_, b, err := readSpoolFile(file)
+					check(t, err)
+					lost, blind = lost+int(b.Lost), blind || len(b.Blind) > 0
+				}
+				if lost != 500*strings.Count(steps, "L") || blind != strings.Contains(steps, "B") {
+					t.Errorf("after %s and %d batches under %d names, the spool has %d lost and blind %v", steps, n, spread, lost, blind)
+				}
+			}
+		}
+	}
+}
+
+func TestNoBatchRepeatsALossThatIsAcknowledgedOrHoldsProgress(t *testing.T) {
+	for _, states := range []bool{false, true} {
+		cluster := ingesttest.Start(t)
+		r := newRig(t, cluster, ProbeConfig{BatchDelay: time.Hour})
+		if states {
+			cluster.Inject(down)
+			r.Advance(at(0))
+			r.cut()
+		}
+		r.Lost(500)
+		r.outbox.tick()
+		check(t, r.outbox.await(t.Context(), func() bool { return states || !r.outbox.voices[0].beating }))
+		check(t, r.Add(t.Context(), flow(1)))
+		r.cut()
+		cluster.Inject(nil)
+		if check(t, r.Close(t.Context())); slices.ContainsFunc(cluster.State().Taken, func(a attempt) bool { return a.Lost > 0 && a.Seq != 0 }) {
+			t.Errorf("states progress %v: a batch has the loss too", states)
+		}
 	}
 }

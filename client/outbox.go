@@ -185,14 +185,28 @@ func (o *outbox) addLost(flows uint64) {
 }
 
 // takeLost returns the loss that the next batch is to report. It must then be pushed.
+//
+// Invariant: while no progress is stated, each loss is in the next batch unless the cluster has acknowledged it. The
+// cluster infers progress from that batch, which may outlast the process, as no heartbeat does. A repeat does no harm.
 func (o *outbox) takeLost() loss {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	inferred, kept := o.lost.hold(o.complete) == 0, loss{}
 	if o.lost.waiting.first != 0 {
-		o.mustBeat = true
-		return loss{}
+		kept, o.lost.waiting = o.lost.waiting, kept
 	}
-	return o.takeLostLocked()
+	if inferred {
+		o.lost.add(kept.undated())
+		kept.flows = kept.dated
+		for _, v := range o.voices {
+			o.lost.add(v.unheard)
+			v.unheard = loss{}
+		}
+	}
+	taken := o.takeLostLocked()
+	o.lost.add(kept)
+	o.mustBeat = kept.any()
+	return taken
 }
 
 func (o *outbox) takeLostLocked() loss {
