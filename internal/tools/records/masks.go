@@ -7,23 +7,26 @@ import (
 	"github.com/leasemap/leasemap/wire"
 )
 
-// An opening is a window of a call that a node may have passed on under its own address and another port.
+// An opening is a window of a call that a node may have passed on under its own address.
 type opening struct {
 	at int64
+	of *connection
 	// taken says that one of the node's connections is already set against it.
 	taken *bool
 }
 
 // A junction is where such a call would come out: at a node, and towards a callee if that is known.
+// Where no one node reports both views, the caller's port stands in for the node.
 type junction struct {
 	node   string
+	port   uint16
 	callee end
 	// handshake is false for a connection that was open before its first event.
 	handshake bool
 }
 
-// doubtPossibleMasks marks each of a node's connections that may be another's call, masqueraded to another port. Nothing
-// ties the two views, or tells the second from a call of the node's own, so the node is only a possible caller. A call
+// doubtPossibleMasks marks each of a node's connections that may be another's call, masqueraded to another port, or
+// to the same if no one node reports both. Nothing tells it from a call of the node's own, so the node is only a possible caller. A call
 // accounts for one such connection at most. Forwarded counts those whose first view would be a call to a node port or
 // a Service, so that their callee may lack a caller. Calls must be in the order that they began.
 func doubtPossibleMasks(calls []directed) (doubted, forwarded int) {
@@ -34,7 +37,7 @@ func doubtPossibleMasks(calls []directed) (doubted, forwarded int) {
 		}
 		if call.doubtful = call.takeOpening(openings, call.key.dst()); call.doubtful {
 			doubted++
-		} else if call.doubtful = call.kindOf(calleeEnd) == podEnd && call.takeOpening(openings, end{protocol: call.key.protocol}); call.doubtful {
+		} else if call.doubtful = call.takeOpening(openings, end{protocol: call.key.protocol}); call.doubtful {
 			doubted, forwarded = doubted+1, forwarded+1
 		}
 	}
@@ -59,11 +62,12 @@ func findOpenings(calls []directed) map[junction][]opening {
 			if i > 0 && a.signs&sawSYN == 0 { // A caller may use its port again.
 				continue
 			}
-			taken := new(bool)
+			o, byPort := opening{a.first, call.connection, new(bool)}, junction{"", call.key.SrcPort, callee, call.beginsIn(a)}
 			for _, node := range call.reporters {
-				at := junction{node.Value(), callee, call.beginsIn(a)}
-				openings[at] = append(openings[at], opening{a.first, taken})
+				at := junction{node.Value(), 0, callee, call.beginsIn(a)}
+				openings[at] = append(openings[at], o)
 			}
+			openings[byPort] = append(openings[byPort], o)
 		}
 	}
 	for _, all := range openings {
@@ -81,15 +85,22 @@ func (d directed) takeOpening(openings map[junction][]opening, callee end) bool 
 	if !d.beginsIn(first) {
 		from, to = first.first-reportEvery, first.first+reportEvery
 	}
-	for _, node := range d.reporters {
-		all := openings[junction{node.Value(), callee, d.beginsIn(first)}]
+	take := func(at junction, from, to int64) bool {
+		all := openings[at]
 		i, _ := slices.BinarySearchFunc(all, from, func(o opening, t int64) int { return cmp.Compare(o.at, t) })
 		for ; i < len(all) && all[i].at <= to; i++ {
-			if !*all[i].taken {
+			if !*all[i].taken && (at.port == 0 || !all[i].of.sharesReporter(d)) {
 				*all[i].taken = true
 				return true
 			}
 		}
+		return false
 	}
-	return false
+	mayBeBackend := callee.port != 0 || d.kindOf(calleeEnd) == podEnd // With no port in common, any call of a node would do.
+	for _, node := range d.reporters {
+		if mayBeBackend && take(junction{node.Value(), 0, callee, d.beginsIn(first)}, from, to) {
+			return true
+		}
+	}
+	return take(junction{"", d.key.SrcPort, callee, d.beginsIn(first)}, min(from, first.first-translationDelay), max(to, first.first+translationDelay))
 }
