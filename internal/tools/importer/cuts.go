@@ -35,6 +35,14 @@ func (p *planner) checkCuts() error {
 	return nil
 }
 
+// checkUntied refuses to begin an import if the files seem to have several rows for a call, which nothing ties together.
+func (im *importer) checkUntied(context.Context) error {
+	if im.Distinct || im.set.Untied == "" || !slices.ContainsFunc(im.pieces, func(c *piece) bool { return !c.begun }) {
+		return nil
+	}
+	return fmt.Errorf("%s; %w, so export the source ports, or keep one row of each call, or give --distinct if the rows are different calls", im.set.Untied, errMayRepeat)
+}
+
 // mayShareReports reports whether one observer's row of a call may be in a piece, and another's in an import but not in the piece's file.
 func (p *planner) mayShareReports(c *piece, other *api.Import) bool {
 	ours, theirs := c.file.Observers, other.Origin.Observers

@@ -173,7 +173,7 @@ const freshWithin = 5 * time.Second
 // cluster was asked, so it plans again, for as long as the cluster has news.
 func (im *importer) begin(ctx context.Context) error {
 	for seen, newsAt := -1, time.Now(); ; wait.For(ctx, freshWithin/50) {
-		if err := inOrder(ctx, im.askEarlier, im.plan, im.checkEqualRows, im.checkCopies, im.amend, im.tryOldEvents); err != nil {
+		if err := inOrder(ctx, im.askEarlier, im.plan, im.checkEqualRows, im.checkUntied, im.checkCopies, im.amend, im.tryOldEvents); err != nil {
 			im.result.Holding = im.otherHolds(nil)
 			for _, s := range im.legacyHolds() {
 				im.result.Holding = append(im.result.Holding, s.Name)

@@ -38,6 +38,7 @@ type collector struct {
 	rows    map[wire.Scope]int
 	scratch []byte
 	mirrors mirrors
+	echoes  echoes
 	// reports holds the flows that name their observer until all are read, and reported counts them.
 	reports  map[wire.Scope][]report
 	reported int
@@ -62,7 +63,7 @@ type stream struct {
 
 func newCollector(s *Set, name string) *collector {
 	file := &File{Name: name, requests: map[batchName]uint64{}, former: map[wire.Scope][]*extent{}}
-	c := &collector{set: s, file: file, streams: map[wire.Scope]*stream{}, rows: map[wire.Scope]int{}, reports: map[wire.Scope][]report{}}
+	c := &collector{set: s, file: file, streams: map[wire.Scope]*stream{}, rows: map[wire.Scope]int{}, reports: map[wire.Scope][]report{}, echoes: echoes{}}
 	c.staging.SetLimit(maxParsers)
 	return c
 }
@@ -72,11 +73,16 @@ func (c *collector) take(p parsed) error {
 	c.file.Missed.add(p.missed)
 	c.file.ICMPRows += p.icmpRows
 	for scope, flows := range p.flows {
+		c.echoes.add(*flows)
 		if c.mirrors.add(*flows); p.apart[scope] == nil {
 			c.addFlows(scope, *flows)
 		}
 	}
+	for scope, reports := range p.portless {
+		c.set.addToCrowds(c.file, scope, reports)
+	}
 	for scope, apart := range p.apart {
+		c.set.addToCrowds(c.file, scope, apart.reports)
 		c.mirrors.add(mapped(apart.reports, func(r report) wire.Flow { return r.Flow }))
 		if c.reported += len(apart.reports); c.reported > maxReports {
 			return errTooManyReports

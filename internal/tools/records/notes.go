@@ -39,7 +39,7 @@ func (s *Set) Notes() []string {
 			h.Events, h.Connections, h.Connections-h.Unknown-h.Translated, f.Flows-f.Strays-h.SocketOnly)
 		note(h.Unknown > 0, "connections of unknown direction, not counted, whose ends are possible callers of each other: %d, such as between %s", h.Unknown, strings.Join(h.Examples, "; "))
 		note(h.Translated > 0, "connections seen on both sides of a NAT or of Cilium's proxy, counted once: %d", h.Translated)
-		note(h.Masked > 0, "connections of a node that may be another's, masqueraded to a new port, so the node is only a possible caller: %d", h.Masked)
+		note(h.Masked > 0, "connections of a node that may be another's, masqueraded, so the node is only a possible caller: %d", h.Masked)
 		note(h.SocketOnly > 0, "calls to a Service that only a socket event shows, counted at the Service and not as failed: %d", h.SocketOnly)
 		note(h.Unsure > 0, "calls to a Service whose packets can't be told from others, so calls may be missing: %d", h.Unsure)
 		note(h.Denied > 0, "requests that a layer 7 policy denied, which make a flow failed if none beside them was allowed: %d", h.Denied)
@@ -53,6 +53,9 @@ func (s *Set) Notes() []string {
 		note(h.Lost > 0, "events that Hubble reports as lost, so calls may be missing: %d", h.Lost)
 		note(h.Events == 0 && f.Missed.Lost > h.Lost, "flows that its request bodies report as lost: %d", f.Missed.Lost)
 		note(f.Missed.Blind != "", "it says that its probe was blind to some calls: %q", f.Missed.Blind)
+	}
+	if s.Untied != "" {
+		notes = append(notes, s.Untied)
 	}
 	if unleased := s.unleasedNetworks(); len(unleased) > 0 {
 		notes = append(notes, fmt.Sprintf("networks that flows name and no lease event does (names are case-sensitive): %q", unleased))

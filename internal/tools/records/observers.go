@@ -135,16 +135,17 @@ type reporter struct {
 	several bool
 }
 
+type sighting struct {
+	wire.Scope
+	wire.Flow
+	minute int64
+}
+
 var reporterSeed = maphash.MakeSeed()
 
 // add refuses a connection that another observer reports in another file. Leaving it out would make
 // the file's ID depend on its company.
 func (all reporters) add(file *File, scope wire.Scope, reports []report) error {
-	type sighting struct {
-		wire.Scope
-		wire.Flow
-		minute int64
-	}
 	for _, r := range reports {
 		var key uint64
 		for _, off := range [...]int64{-1, 1, 0} {

@@ -86,6 +86,8 @@ type parsed struct {
 	hubble   hubbleEvents
 	ignored  ignored
 	icmpRows int
+	// portless repeats those of the flows that name their observer, and have no source port.
+	portless map[wire.Scope][]report
 	// missed is what the bodies without flows say.
 	missed Missed
 }

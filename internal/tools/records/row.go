@@ -155,6 +155,12 @@ func (p *parser) addFlow(to *scopedFlows, r *row, o origin) error {
 		r.take(fieldObserver)
 		apart, report := p.setApart(scope, r, f)
 		apart.reports, apart.unlisted = append(apart.reports, report), append(apart.unlisted, report.Row)
+	case r.has(fieldObserver) && f.Counts() && !inBody:
+		if p.portless == nil {
+			p.portless = map[wire.Scope][]report{}
+		}
+		p.portless[scope] = append(p.portless[scope], report{Flow: wire.FlowFrom(f), observer: xxhash.Sum64String(string(r.take(fieldObserver)))})
+		fallthrough
 	default:
 		to.add(scope, wire.FlowFrom(f))
 	}

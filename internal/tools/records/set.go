@@ -37,6 +37,8 @@ type Set struct {
 	// HubbleLeases counts the leases taken from Hubble's names, and Disputed the names
 	// that got none because another was seen at their address meanwhile.
 	HubbleLeases, Disputed int
+	// Untied says where two rows may be of one call, which both count for want of a source port.
+	Untied string
 
 	stage *os.File
 
@@ -49,6 +51,7 @@ type Set struct {
 	callers      map[wire.Addr]bool // Those in captures.
 	nodes        map[string]bool    // Those that report in captures, or are said to be down.
 	reporters    reporters
+	crowds       crowds
 	hubbleEvents int                 // The events of Hubble's leases, and of their routes.
 	earlyEnds    map[term]time.Time  // Of the terms that have several.
 	leased       map[wire.Scope]bool // The scopes that events have.
@@ -145,7 +148,7 @@ func Load(ctx context.Context, paths []string, stdin io.Reader, opts Options) (*
 	// Where an open file can be removed, nothing is left behind by a kill.
 	_ = os.Remove(stage.Name())
 	s := &Set{Files: make([]*File, len(paths)), stage: stage, earliest: math.MaxInt64, leased: map[wire.Scope]bool{}, nodes: map[string]bool{},
-		reporters: reporters{}, ties: map[tie]bool{}, callers: map[wire.Addr]bool{}}
+		reporters: reporters{}, crowds: newCrowds(), ties: map[tie]bool{}, callers: map[wire.Addr]bool{}}
 	failures, captures := make([]error, len(paths)), make([]shelved, len(paths))
 	var group errgroup.Group
 	group.SetLimit(parallelFiles)
@@ -214,6 +217,7 @@ func (s *Set) load(ctx context.Context, path string, input io.Reader, opts *Opti
 		return nil, c.end(err)
 	}
 	c.capture.tieErrors()
+	s.noteEchoes(c.file, c.echoes)
 	if err := c.addReports(); err != nil {
 		return nil, c.end(err)
 	}
@@ -221,6 +225,7 @@ func (s *Set) load(ctx context.Context, path string, input io.Reader, opts *Opti
 }
 
 func (s *Set) finish(opts *Options) error {
+	s.Untied, s.crowds = cmp.Or(s.Untied, s.crowds.check()), crowds{}
 	first := map[string]*File{}
 	for _, f := range s.Files {
 		if same := first[f.ID]; same != nil {
