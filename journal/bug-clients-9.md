@@ -11,3 +11,5 @@
 **Cost.** A refused batch that stays in a spool reports its loss again at each restart.
 
 **Test.** `TestALossOutlivesTheRefusalOfItsBatch` in `client`. Without the fix, 10 flows are reported in place of 15.
+
+`zones/senders.py refused-loss` in `test/known` shows the cost, and is expected to fail.

@@ -12,4 +12,12 @@
 
 **Test.** The case "another node's own call" of `TestACallThatANodePassesOnCountsOnceFromItsCaller`, which fails without the fix.
 
-**Still open.** That cost, which `test/known/loads/node-port.py` shows. A call to the node's own process, and another node's own call from that port number, give the same two events.
+## That cost, mended
+
+A call through a node port, and another node's own call from that port number, give the same two events. So neither one call nor two may be claimed.
+
+**Fix.** The rule for a port that a node has changed now covers this too. If no one node reports both, the node's connection has the source port of a call that is not seen to go on, and they begin within a second, it is a witness. The file's windows get `flows_lost`, since the backend may lack its caller.
+
+**Cost.** A node's own call that meets such a port by chance is only possible, and gives that notice.
+
+**Test.** `TestANodeIsOnlyAPossibleCallerFromThePortOfACallThatAnotherReports` in `internal/tools/records`, which fails without the fix.

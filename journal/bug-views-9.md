@@ -11,3 +11,5 @@
 **Cost.** Many pods and many nodes that all call from one port are still compared in pairs.
 
 **Test.** `TestAMeshOfNodesOnOnePortIsReadQuickly` in `internal/tools/records`, which fails without the fix.
+
+`loads/files.py one-port` in `test/known` shows the cost, and is expected to fail.

@@ -42,11 +42,29 @@ def one_lost_event():
 
 
 def replies_with_no_ports():
-    "a server is drawn as a caller, since its log lists replies and has no source ports"
+    "a server is drawn as a caller, since its log lists a few replies and has no source ports"
     begin()
-    ends = [pair[::way] for n in range(50) for pair in [((CART, 40000 + n), (CHECKOUT, 80))] for way in (1, -1)]
+    ends = [pair[::way] for n in range(10) for pair in [((CART, 40000 + n), (CHECKOUT, 80))] for way in (1, -1)]
     write("log.csv", "time,src,dst", *(f"{ts(T + n / 20)},{a}:{sport * CONTROL},{b}:{port}" for n, ((a, sport), (b, port)) in enumerate(ends)))
     return imp("leases.csv", "log.csv").returncode == 0 and ("checkout", "cart") in counts(final(T, T + 10)["edges"])
+
+
+def one_port() -> bool:
+    "a capture is read far more slowly, since its pods and its nodes call from one port"
+
+    def seconds(node_port: int) -> float:
+        def ask(n: int, port: int, source: dict[str, object]) -> str:
+            return event(1, dict(UDP=dict(source_port=port, destination_port=123)), (f"10.1.{n >> 8}.{n & 255}", f"10.2.0.{n // 30000}"), source=source)
+
+        pods = (ask(n, 40000, dict(namespace="shop", pod_name=f"pod{n}")) for n in range(30000))
+        write("c.json", *pods, *(ask(n, node_port, dict(labels=["reserved:host"])) for n in range(30000, 45000)))
+        began = time.monotonic()
+        run("recompute", "c.json")
+        return time.monotonic() - began
+
+    apart, together = seconds(40001), seconds(40000 + CONTROL)
+    print(f"{apart:.1f} s from two ports, and {together:.1f} s from one")
+    return together > 4 * apart
 
 
 def second_node():

@@ -42,14 +42,14 @@ def lagging():
     return a.sources(kind="flows")["probe"]["state"] != "ended" and "the announced run's `last` leaves it awaited"
 
 
-def lost_then_killed():
-    """A Go probe misses 33 s, says so while its node is down, spools more flows and is killed. In the control its node is back first."""
+def refused_loss() -> bool | str:
+    """A Go probe reports a loss in a batch that has expired, and restarts 30 s later. In the control a heartbeat has the loss."""
     run("go", "build", "-o", path("prober"), "./test/known/zones/prober", cwd=os.environ["SRC"])
-    nodes = a, _, own = cluster(*FAST)
+    a = cluster(*FAST)[0]
     fleet(a)
 
     def start():
-        processes.append(subprocess.Popen([path("prober"), own.to, path("spool")], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
+        processes.append(subprocess.Popen([path("prober"), a.to, path("spool")], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
         return processes[-1]
 
     def tell(probe, *words):
@@ -59,19 +59,14 @@ def lost_then_killed():
                 raise HarnessError(word + " failed")
             time.sleep(2.5)
 
-    tell(first := start(), "add")
-    t = window() + 10
-    time.sleep(33)
-    own.stop()
-    tell(first, "lost", "add")
-    CONTROL or first.kill()
-    own.start()
-    healthy(nodes)
-    time.sleep(10 * CONTROL)
+    tell(first := start(), "add", *(["lost", "old"] if CONTROL else ["lost-old"]))
+    time.sleep(30)
+    tell(first, "add")
     stop(first, signal.SIGKILL)
+    t = window()
     tell(start(), "add", "close")
     say(brief(got := a.final(t, t + 10)))
-    return "flows_lost" not in codes(got) and "a window whose loss was reported is final with no notice"
+    return "500 flows" in str(got["warnings"]) and "a loss of 30 s earlier is reported for the restart's window"
 
 
 def hung_spool():

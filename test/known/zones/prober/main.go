@@ -1,4 +1,4 @@
-// A user's probe on the Go client, given a node and a spool. Each line is "add", "lost" or "close", and is echoed once done.
+// A user's probe on the Go client, given a node and a spool. Each line is a command, and is echoed once done.
 package main
 
 import (
@@ -26,10 +26,18 @@ func main() {
 	p, err := c.NewProbe(client.ProbeConfig{Source: "probe", SpoolDir: os.Args[2]})
 	must(err)
 	for ctx, in := context.Background(), bufio.NewScanner(os.Stdin); in.Scan(); fmt.Println(in.Text()) {
+		add := func(age time.Duration) {
+			flow := api.Flow{Time: time.Now().Add(-age), Src: netip.MustParseAddrPort("10.4.0.1:40000"), Dst: netip.MustParseAddrPort("10.4.0.9:80")}
+			must(errors.Join(p.Add(ctx, flow), p.Sync(ctx)))
+		}
 		switch in.Text() {
 		case "add":
-			flow := api.Flow{Time: time.Now(), Src: netip.MustParseAddrPort("10.4.0.1:40000"), Dst: netip.MustParseAddrPort("10.4.0.9:80")}
-			must(errors.Join(p.Add(ctx, flow), p.Sync(ctx)))
+			add(0)
+		case "lost-old":
+			p.Lost(500)
+			fallthrough
+		case "old":
+			add(365 * 24 * time.Hour)
 		case "lost":
 			p.Lost(500)
 		case "close":
