@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"path/filepath"
@@ -165,12 +166,19 @@ func (f *fleet) sendLeasesIn(scope api.Scope, events ...api.Event) {
 }
 
 func (f *fleet) sendFlows(flows []api.Flow) {
+	if err := f.postFlows(flows); err != nil {
+		f.tb.Fatal(err)
+	}
+}
+
+func (f *fleet) postFlows(flows []api.Flow) error {
 	f.seq++
 	var response api.FlowResponse
 	err := f.client.Post(f.tb.Context(), "/v1/flows", api.FlowRequest{Source: "probe", Run: "1", Seq: f.seq, CompleteBefore: f.settled, Flows: flows}, &response)
 	if err != nil || response.Status == api.Late {
-		f.tb.Fatalf("send flows: %v, %+v", err, response)
+		return errors.Join(fmt.Errorf("send flows: %+v", response), err)
 	}
+	return nil
 }
 
 // url returns the address of the map on a node.

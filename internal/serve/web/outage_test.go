@@ -4,6 +4,8 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -187,11 +189,20 @@ func ghostFailsBesideRealPath(s scene) {
 func totalOutageShowsSoon(s scene) {
 	const promised, tick = 15 * time.Second, 500 * time.Millisecond
 	calls, blast := s.open("?service=auth&since=1h"), s.open("?service=auth&view=blast")
+	var earlier []api.Flow
+	for at := s.settled; at.Before(time.Now()); at = at.Add(time.Second) {
+		earlier = append(earlier, s.calls(20, at, "login", "auth", 80)...)
+	}
+	s.sendFlows(earlier)
 	// The outage begins early in a window, which then hides for longest that it is total.
 	begins := time.Now().Add(10 * time.Second).Truncate(10 * time.Second).Add(2 * time.Second)
-	for at := s.settled; at.Before(time.Now().Add(-time.Second)); at = at.Add(time.Second) {
-		s.sendFlows(s.calls(20, at, "login", "auth", 80))
-	}
+	defer s.keepSending(tick, func(now time.Time) []api.Flow {
+		flows := s.calls(10, now, "login", "auth", 80)
+		if now.After(begins) {
+			return failed(flows)
+		}
+		return flows
+	})()
 	type sign struct {
 		page           browsertest.Tab
 		selector, text string
@@ -200,12 +211,6 @@ func totalOutageShowsSoon(s scene) {
 		{calls, "#failing-callers td .name", "login"}, {calls, "#failing-callers .failure", "all of its newest calls"}, {blast, ".box.failing .name", "login"},
 	}
 	for ; len(awaited) > 0; time.Sleep(tick) {
-		now := time.Now()
-		flows := s.calls(10, now, "login", "auth", 80)
-		if now.After(begins) {
-			flows = failed(flows)
-		}
-		s.sendFlows(flows)
 		awaited = slices.DeleteFunc(awaited, func(want sign) bool {
 			shown, after := slices.Contains(want.page.Texts(want.selector), want.text), time.Since(begins)
 			if after > promised || shown && after < 0 {
@@ -216,5 +221,23 @@ func totalOutageShowsSoon(s scene) {
 			}
 			return shown
 		})
+	}
+}
+
+// keepSending is a probe, which waits for no browser.
+func (f *fleet) keepSending(every time.Duration, flows func(now time.Time) []api.Flow) (stop func()) {
+	var probe sync.WaitGroup
+	var stopped atomic.Bool
+	probe.Go(func() {
+		for ; !stopped.Load(); time.Sleep(every) {
+			if err := f.postFlows(flows(time.Now())); err != nil {
+				f.tb.Error(err)
+				return
+			}
+		}
+	})
+	return func() {
+		stopped.Store(true)
+		probe.Wait()
 	}
 }
