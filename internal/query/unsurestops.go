@@ -61,12 +61,11 @@ func (s *relaySearcher) searchForsaken(done func()) {
 	}, s.findLastFlows, s.keepSteady)
 }
 
-// hasSuccessor reports whether a proxy has reached a new service just as it stopped. From
-// the hour before on, one counts too if the proxy opened a pool to it, or called it again after the stop.
+// hasSuccessor reports whether a proxy has reached a new service since the hour before it stopped, and opened a pool to it or called it again after the stop.
 func (u *suspect) hasSuccessor() bool {
 	newFrom := min(u.since-1, max(u.since-shard.LookBack, sumRows(u.made).First+hop.WindowSetSpan))
 	return slices.ContainsFunc(u.made, func(e shard.Edge) bool {
-		good, atStop := e.Flows-e.Failed, u.since-1 <= e.First && e.First <= u.since
-		return e.Pair.Callee() != hop.Unattributed && e.First >= newFrom && (good >= minKeptUp || good > 0 && (atStop || e.Last > max(e.First, u.since)))
+		good := e.Flows - e.Failed
+		return e.Pair.Callee() != hop.Unattributed && e.First >= newFrom && (good >= minKeptUp || good > 0 && e.Last > max(e.First, u.since))
 	})
 }

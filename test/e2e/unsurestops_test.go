@@ -80,6 +80,27 @@ func TestGeneratedStopsThatFlowsCannotDecideWarnOnlyWithASignAndNeverPage(t *tes
 	})
 }
 
+func TestOneCallToANewServiceAsABackendDiesTakesNoWarningAway(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	for i, reported := range []float64{985, 995, 1002, 1015} {
+		c := &episode{seed: uint64(i), layout: byProxy, fault: crash, began: 1000, ended: historyEnd, callers: 1, history: h, addresses: map[string]netip.Addr{}}
+		c.lease()
+		for at := 500.0; at < historyEnd; at++ {
+			c.relay(at, 80, "caller0", "lb")
+			c.relayIf(!c.down(at), at, 80, "lb", "pod0")
+			c.relayIf(int(at)%30 == 0, at, 53, "lb", "search")
+			c.relayIf(at == reported, at, 443, "lb", "tv")
+		}
+		h.incidents = append(h.incidents, c)
+	}
+	h.judge(t, func(_ int, v *verdicts) {
+		if a := lastMinutes[api.Coverage](v, "edges", settledEnd, "callee", v.name("app")); !warnsOfRelays(a) {
+			v.breach("false all-clear", "%v", a.Warnings)
+		}
+	})
+}
+
 func TestAServiceThatIsLeasedAsARangeOrAFrontIsNotTakenForGone(t *testing.T) {
 	t.Parallel()
 	h := &incidentHistory{start: hoursAgo(1)}
@@ -111,7 +132,6 @@ func TestHealthyPoolsGetNoWarningBehindAFrontWithNoAddressOrAfterAMove(t *testin
 	h := &incidentHistory{start: hoursAgo(1)}
 	c := &episode{layout: byProxy, fault: crash, began: 1000, callers: 2, history: h, addresses: map[string]netip.Addr{}}
 	c.lease()
-	c.acquire("sidecar", "sidecar", api.RoleProxy)
 	c.route("gw0", 80, "headless")
 	c.route("headless", 80, "search")
 	c.route("headless", 81, "tv")
@@ -121,10 +141,6 @@ func TestHealthyPoolsGetNoWarningBehindAFrontWithNoAddressOrAfterAMove(t *testin
 		c.relay(at, 80, "caller1", "lb")
 		c.relayIf(at < 1000, at, 80, "lb", "pod0")
 		c.relayIf(at >= 900 && int(at)%300 == 0, at, 80, "lb", "search")
-		c.relay(at, 80, "caller1", "sidecar")
-		c.relayIf(at < 1000, at, 80, "sidecar", "pod0")
-		c.relayIf(at == 1000, at, 80, "sidecar", "search")
-		c.relayIf(int(at)%30 == 0, at, 53, "sidecar", "tv")
 	}
 	if a := lastMinutes[api.Coverage](&verdicts{cluster: h.play(t), episode: c}, "edges", settledEnd); warnsOfRelays(a) {
 		t.Error(a.Warnings)

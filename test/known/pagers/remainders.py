@@ -2,7 +2,7 @@
 
 import time
 
-from rig import CONTROL, Fleet, choose, every, past, release, stamp
+from rig import CONTROL, Fleet, choose, codes, every, past, release, stamp
 
 
 def missed(c, end):
@@ -113,6 +113,30 @@ def ghost_is_failing(c):
     return c.ask("edges", end - 300, end, callee="db")["total_ongoing"] and "db has a confirmed, ongoing row for its next tenant's failures"
 
 
+def moved(c, looks_up):
+    end = past(120)
+    f = dead_behind("proxy", end - 1200, end - 600)
+    for t in every(1, f.start, end):
+        f.call(t, "web", "box")
+        if t % 30 == 0 and looks_up:
+            f.call(t, "box", "dns", 53)
+        if t == end - 600 or t > end - 600 and CONTROL:
+            f.call(t, "box", "db2")
+    c.replay(f, end)
+    c.show("callers", "db", start=end - 300, end=end)
+    return c.ask("edges", end - 300, end, callee="db")
+
+
+def move_pages(c):
+    """A proxy with no route moves to a new backend. Trigger: it opens one lasting connection, and then has no flow at all."""
+    return moved(c, False).get("unrelayed") and "web is hit, for a backend that its proxy has left"
+
+
+def move_warns(c):
+    """The same, but it goes on calling DNS."""
+    return "not_relayed" in codes(moved(c, True)) and "the backend that the proxy has left 'may be down'"
+
+
 choose(
     [
         probe_stops_too,
@@ -122,5 +146,7 @@ choose(
         leaver_in_coarse_history,
         scraper_has_an_edge,
         ghost_is_failing,
+        move_pages,
+        move_warns,
     ]
 )
