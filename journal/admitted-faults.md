@@ -52,7 +52,7 @@ The README has those that are still open: old-13, k-10, k-11, k-12, k-13, k-45, 
 | k-86 | A region that is cut off lowers rates | In `limits.py region-cut-off`, answers warn after 30 s and no fall is sure. "At least 9" of 40 probes are behind, of 20. The long cut was not run |
 | k-87 | One cluster for each region lacks the others' callers | It was sent no such flows. In `limits.py other-region`, a witness gives a warning |
 | k-92 | A cascade's first failure may be below the cut | No order by time is promised. In `limits.py cascade`, the total counts it and its `since` is the earliest |
-| k-16, k-44 | `likely` can be wrong | It is a hint that hides no row. In one run of `labels.py one-real-call`, the label had gone 20 s after a single real call. What does show is core-10, in the README |
+| k-16, k-44 | `likely` can be wrong | It is a hint that hides no row. In one run of `labels.py one-real-call`, the label had gone 20 s after a single real call. What did show is [core-10](bug-core-10.md) |
 | k-40, k-42 | A wrong flag miscounts, and unknown fields of a request are ignored | Both are documented, and programs rely on the second |
 | admin-8 | `recompute` does not compare an hour that its files cover in part | It reports that hour as not compared |
 | k-34, k-36, k-37, k-38 | Nodes share credentials, keep old ones while new ones are bad, need none on loopback, and don't encrypt backups | These are the documented bounds of trust |

@@ -10,4 +10,4 @@
 
 **Cost.** With 3,000 pools, one run of the tester's script gave 0.06 to 0.15 s for wide answers, against 0.03 to 0.11 s before the warning.
 
-**Test.** None times it. Those of the warning check the results.
+**Test.** `TestOnePassOverTheLeasesServesAllOfASearchsServices` in `internal/query`, which fails if each service gets a pass of its own.

@@ -10,4 +10,4 @@
 
 **Cost.** A range loses the warning once its leases are archived.
 
-**Test.** `TestHealthyPoolsGetNoWarningBehindAFrontWithNoAddressOrAfterAMove` in `test/e2e`, which fails without the fix. The first has only the tester's script, which now passes.
+**Test.** `TestHealthyPoolsGetNoWarningBehindAFrontWithNoAddressOrAfterAMove` in `test/e2e`, which fails without the fix. So does `TestAServiceThatWasRetiredLaterIsNotGoneInAnArchivedRange` in `internal/query`, for the first.

@@ -10,4 +10,4 @@
 
 **Cost.** One with several, all emptied between two snapshots, keeps every route on record, as in [slices-2](bug-slices-2.md).
 
-**Test.** `TestSliceThatIsDrainedEndsNoRouteOfAnother` in `agent/internal/kube`.
+**Test.** `TestSliceThatIsDrainedEndsNoRouteOfAnother` in `agent/internal/kube`. `test/known/pods/two-slices.py` shows the cost, and is expected to fail. No fix for that was tried.

@@ -8,6 +8,6 @@
 
 **Fix.** A successor needs five good flows, or another call after the stop.
 
-**Cost.** A move to a pool of under five connections that is not seen again gets the warning, unless that was opened [at the stop](bug-darns-9.md).
+**Cost.** A move to a pool of under five connections that is not seen again gets the warning ([darns-9](bug-darns-9.md)).
 
 **Test.** `TestGeneratedStopsThatFlowsCannotDecideWarnOnlyWithASignAndNeverPage` in `test/e2e`, which has such calls now, and fails without the fix.

@@ -6,10 +6,8 @@
 
 **Cause.** The new one had under five flows, and was not seen again.
 
-**Fix.** A service that is first reached in the old one's last window, or the next, is its successor.
+**Tried.** A service that was first reached in the old one's last window, or the next, was taken for its successor. That hid a real outage, as [masts-1](bug-masts-1.md), and was undone.
 
-**Left.** A proxy that has no flow at all after such a move, not even a lookup, pages for the old backend. It has the flows of one that tried a spare once and gave up.
+**Why it stays.** Two histories have the same hops and leases. In one, the proxy opens one lasting connection to its new backend. In the other, it reports its backend's death once, or tries a spare once, and gives up. The warning says that flows can't tell. A proxy that has no flow at all afterwards, not even a lookup, also pages for the old backend. Without that page the second history would have none.
 
-**Cost.** A proxy whose first lookup of the day falls in those windows gets no warning. It has the same flows.
-
-**Test.** `TestHealthyPoolsGetNoWarningBehindAFrontWithNoAddressOrAfterAMove` in `test/e2e`, which has such a move now, and fails without the fix.
+**Test.** `test/known/pagers/remainders.py move-warns` and `move-pages`, which are expected to fail.

@@ -8,7 +8,9 @@
 
 **Fix.** A restart takes only those around its source's subnets.
 
-**Left open.** The false edge comes whenever such a backend has no owner, as in one of those ranges or after a restore. Counting `(unattributed)` as a service was not tried: any one such hop would cut off all of a proxy's callers, and stored windows would get other edges.
+**Left open.** The false edge comes whenever such a backend has no owner, as in one of those ranges or after a restore.
+
+**Tried.** Counting `(unattributed)` as a second service made the script pass. But a healthy proxy that asked an unleased DNS server every 5 s then gave its backend no edge at all, and a warning, and `TestFollow` failed. It was not kept. Nor can the hops tell the two apart: each proxy has one to a service and one to nobody, and a hop into a plain service has no port. Counting it only in a restart's windows was not tried. History does not keep such hops as evidence, and a recomputation would not know those windows.
 
 **Cost.** A part of listings-1 is open again.
 
