@@ -10,4 +10,6 @@
 
 **Cost.** Several sources that each repeat their routes can still fill memory together.
 
-**Test.** `TestRestatedRoutesAreRefusedBeforeTheyFillMemory` in `internal/node`.
+That bound has since been [replaced](bug-awaited-routes.md).
+
+**Test.** `TestAFloodFillsNoMemoryAndStopsNoOtherSource` in `internal/leases/control`.

@@ -5,9 +5,9 @@
 | Input | Showed | Now |
 |---|---|---|
 | Hours of lease events, before any probe reports | A node died after 1.47 million | 4 million are taken, and flows of that time then count exactly |
-| The same routes again, with new times | A node died after 1.41 million | Refused |
+| The same routes again, with new times | A node died after 1.41 million | 4 million are [taken](bug-awaited-routes.md) |
 | 13 million late flows among 9,000 services | Memory stayed near 200 MiB | |
-| 100,000 lease events a second | A node died after 15 s | Open |
+| 100,000 lease events a second | A node died after 15 s | 4 million are taken if they state progress. With none, the rest get 400 after 1.17 million |
 | 5.8 million different pairs within 3 minutes | A node died | Open |
 
 The evidence about proxies, and questions about names and addresses, were not tried.
@@ -15,12 +15,14 @@ The evidence about proxies, and questions about names and addresses, were not tr
 **Cause.** Events were archived only behind `final_before`, and a source that settling waits for is never refused. So memory grew for as long as closing waited. Routes are never archived.
 
 **Fix.** Control's leader marks its ticks once it has half of the events that a node may hold, and has used half of its memory. The archive then follows `settled_before`. That is in the log, so all replicas cut alike.
-A source whose route events take a third of the node's memory gets 429 for [repeating](bug-hulls-2.md) one.
 
-Rejected: refusing the other events too, which would break the promise to the source that settling waits for.
+That left the last 3 to 6 minutes of events in memory, however many. So the table now has a weight, and [limits](../docs/operating.md#room-for-leases) on it. Near them it is archived right up to `settled_before`, and a source that is ahead of settling gets 429.
+One that settling waits for has a reserve, of which it takes at most half in a window, or more with the request that completes the window. Past that it gets 400, since nothing would free memory while it waited.
 
-**Cost.** Flows of the archived time are attributed from the files, which is [slower](bug-owners-6.md). A source whose routes are refused holds settling until it stops repeating them or is retired, or the nodes have more memory.
+With only those limits a node still died, after 3.1 million events: the table's array grew by 115 MB while garbage filled the runtime's limit. An allocation of over an eighth of that limit now has the garbage freed first.
 
-**Left.** The last 3 to 6 minutes of events stay in memory, however many. A node with far less memory than control's leader can still run out. Nothing bounds the pairs of a minute that is being sealed, though it was not proved that those ended the last run.
+**Cost.** Flows of the archived time are attributed from the files, which is [slower](bug-owners-6.md). A node with 4 GiB holds about 5 million events of a source that is far ahead, in place of 8. Once memory is full, a source that is under 10 minutes ahead of settling can get 429 too. An import's events must fit in 35% of the memory for data, where a node died at about 47%.
 
-**Tests.** `TestLeasesLeaveMemoryWhileNoProbeReports` and `TestRestatedRoutesAreRefusedBeforeTheyFillMemory` in `internal/node`. `test/known/zones/memory.py` has the real runs, of which the open ones are expected to fail.
+**Left.** A node with far less memory than the others can still run out. Service names are not weighed. Nothing bounds the pairs of a minute that is being sealed, though it was not proved that those ended the last run.
+
+**Tests.** `TestLeasesLeaveMemoryWhileNoProbeReports` in `internal/node`, and `TestAFloodFillsNoMemoryAndStopsNoOtherSource` and `TestAFloodThatSendsNoHeartbeatStillSettles` in `internal/leases/control`. `test/known/zones/memory.py` has the real runs, of which the open one is expected to fail.

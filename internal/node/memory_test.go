@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +13,7 @@ import (
 	"github.com/leasemap/leasemap/internal/query"
 )
 
-// A smallMachine has room for 2,604 lease events or 1,398 routes, and has used over half of its memory.
+// A smallMachine has room for 2,604 lease events, and has used over half of its memory.
 type smallMachine struct{ platform.Env }
 
 func (smallMachine) Memory() platform.Memory { return platform.Memory{Used: 600 << 10, Limit: 1 << 20} }
@@ -65,30 +64,27 @@ func TestLeasesLeaveMemoryWhileNoProbeReports(t *testing.T) {
 	}
 }
 
-func TestRestatedRoutesAreRefusedBeforeTheyFillMemory(t *testing.T) {
+func TestRestatedRoutesAreTakenAndDoNotFillMemory(t *testing.T) {
 	j := newJobs(t, 1)
 	j.restartSmall()
-	refused := false
-	for range 30 {
+	j.sendLeases(api.LeaseRequest{Source: "routes"})
+	for n := range 100 {
 		r := api.LeaseRequest{Source: "routes", CompleteBefore: j.Now()}
-		for port := range uint16(100) {
+		for port := range uint16(50) {
 			r.Events = append(r.Events, api.Event{Kind: api.Route, Time: j.Now(), Service: "gateway", Port: port + 1, Backend: "cart"})
 		}
-		j.until(func(n *node.Node, done func(bool)) {
-			n.SubmitLeases(r, func(_ api.LeaseResponse, refusal *api.Error) {
-				refused = refusal != nil && strings.Contains(refusal.Message, "route events")
-				done(refusal == nil || refused)
+		j.until(func(node *node.Node, done func(bool)) {
+			node.SubmitLeases(r, func(_ api.LeaseResponse, refusal *api.Error) {
+				if refusal != nil {
+					t.Errorf("request %d got %v", n, refusal)
+				}
+				done(true)
 			})
 		})
-		j.Run(time.Second)
+		j.Run(2 * time.Second)
 	}
-	if kept := j.members[0].node.Leases().RouteEvents("routes"); kept != 1400 || !refused {
-		t.Errorf("%d routes are kept, and the last were refused: %v", kept, refused)
-	}
-	// It may still change a route, and another source may even repeat one.
-	for _, source := range []string{"routes", "scheduler"} {
-		j.sendLeases(api.LeaseRequest{Source: source, Events: []api.Event{{Kind: api.Route, Time: j.Now(), Service: "gateway", Port: 1, Backend: "search"}}})
-		j.Run(time.Second)
+	if kept := j.members[0].node.Leases().Records(); kept > 700 {
+		t.Errorf("%d routes are kept", kept)
 	}
 }
 

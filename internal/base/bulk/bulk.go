@@ -6,11 +6,16 @@
 package bulk
 
 import (
+	"runtime/debug"
 	"slices"
 	"unsafe"
 )
 
-const pieceBytes = 256 << 10
+const (
+	pieceBytes = 256 << 10
+	// hugeBytes is the least for which Make looks at the memory limit.
+	hugeBytes = 16 << 20
+)
 
 // Grow is slices.Grow. It keeps nothing that is past the length of s.
 func Grow[T any](s []T, n int) []T {
@@ -29,9 +34,18 @@ func grow[T any](s []T, n int) []T {
 
 func pieceOf[T any](s []T) int { return 1 + pieceBytes/int(max(1, unsafe.Sizeof(s[0]))) }
 
+// Make returns an empty slice with room for n. The runtime lets garbage fill its memory limit, and collects only
+// after an allocation. So one that might not fit in what a node keeps spare beyond that limit has the garbage freed first.
+func Make[T any](n int) []T {
+	if bytes := int64(n) * int64(unsafe.Sizeof(*new(T))); bytes > hugeBytes && bytes > debug.SetMemoryLimit(-1)/8 {
+		debug.FreeOSMemory()
+	}
+	return make([]T, 0, n)
+}
+
 // Clone returns a copy of s with room for n more.
 func Clone[T any](s []T, n int) []T {
-	clone := make([]T, len(s), len(s)+n)
+	clone := Make[T](len(s) + n)[:len(s)]
 	for at, piece := 0, pieceOf(s); at < len(s); at += piece {
 		copyPiece(clone[at:], s[at:min(len(s), at+piece)])
 	}

@@ -28,27 +28,6 @@ type Backlog struct {
 	Passing int
 	// Held bounds those that wait for another lease source, or for the flows of their time.
 	Held int
-	// routes, unless 0, bounds the route events of a source that repeats them.
-	routes int
-}
-
-// routeBytes is about what a route event takes with its indexes.
-const routeBytes = 250
-
-// within returns the bounds for a node's memory, of which routes may have a third.
-func (b Backlog) within(m platform.Memory) Backlog {
-	b.Held, b.routes = m.Scale(b.Held), int(m.Limit/3/routeBytes)
-	return b
-}
-
-const tooManyRoutes = "this source's route events take a third of this node's memory, and this request repeats a route with a new time; " +
-	"send a route only when it changes, or give the nodes more memory"
-
-// refusesRoutes holds even if settling waits for the source, since that frees no route.
-//
-// Invariant: it stops no other source, and no request that has only news.
-func (b Backlog) refusesRoutes(table *lease.Table, req *api.LeaseRequest) bool {
-	return b.routes > 0 && table.RouteEvents(req.Source) > b.routes && slices.ContainsFunc(req.Events, table.RepeatsRoute)
 }
 
 // DefaultBacklog passes 2.5 s of a replay at full speed, and holds eight hours of 300 events a second.

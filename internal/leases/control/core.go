@@ -70,6 +70,7 @@ type state struct {
 	Unsurveyed hop.Time `cbor:",omitempty"`
 
 	Crowding crowding `cbor:",omitzero"`
+	Pressure pressure `cbor:",omitzero"`
 
 	Notices Notices
 	Alarms  []Alarm `cbor:",omitempty"`
@@ -143,7 +144,9 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 		c.dropAnnouncements()
 		c.digestTick(e.Tick)
 	case e.Leases != nil:
-		answer = c.leases(e.Leases, c.readClock)
+		if answer = c.checkCapacity(e.Leases, e.Memory); answer == nil {
+			answer = c.leases(e.Leases, c.readClock)
+		}
 	case e.Import != nil:
 		answer = c.applyImport(e.Import)
 	case e.Crowding != 0:

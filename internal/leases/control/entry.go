@@ -13,7 +13,7 @@ import (
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
-// An entry of the control log has Rules, and exactly one other field but for Ticket, Expected and Spill. Those with
+// An entry of the control log has Rules, and exactly one other field but for Ticket, Expected, Spill and Memory. Those with
 // a version in their names were written by earlier releases, and are only replayed.
 type entry struct {
 	TickV1   *tick             `cbor:"1,keyasint,omitempty"`
@@ -38,6 +38,8 @@ type entry struct {
 	Import   *importEntry `cbor:"30,keyasint,omitempty"`
 	// Spill goes with a Tick whose leader has no memory for more lease events.
 	Spill bool `cbor:"22,keyasint,omitempty"`
+	// Memory goes with Leases, and is what the node that took them has for data. With 0 the table has no limit.
+	Memory int64 `cbor:"23,keyasint,omitempty"`
 
 	// Rules is the version that the entry is applied by. Releases up to 0.4.0 left it out.
 	Rules int `cbor:"0,keyasint,omitempty"`
@@ -160,7 +162,7 @@ func decodeEntry(data []byte) (entry, error) {
 }
 
 // encodeLeases returns the entry for a request.
-func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time) ([]byte, *api.Error) {
+func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time, memory int64) ([]byte, *api.Error) {
 	if refusal := req.Check(); refusal != nil {
 		return nil, refusal // An entry that can't be applied would stop every node.
 	}
@@ -168,7 +170,7 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time) (
 	if err != nil {
 		return nil, api.Errorf(api.CodeOverloaded, "this node can't check old events until it has repaired a file; try another: %v", err)
 	}
-	return entry{Expected: expectIn(req.Scope, nil, req.Probes), Leases: &leaseRequest{
+	return entry{Memory: memory, Expected: expectIn(req.Scope, nil, req.Probes), Leases: &leaseRequest{
 		Source: req.Source, Run: req.Run, Arrived: arrived, Last: req.Last, Instance: req.Instance, Batch: batch,
 		Now: optionalTime(req.Now), CompleteBefore: optionalTime(req.CompleteBefore), Clock: optionalTime(req.Clock),
 		Listed: optionalTime(req.Listed), Relist: req.Relist, Fresh: req.Fresh, EventsOnly: req.EventsOnly,

@@ -63,6 +63,8 @@ type Machine struct {
 	core      *core
 	archivist *archivist
 	view      atomic.Pointer[View]
+	// memory is what the node has for data, or 0 if that is not known.
+	memory int64
 	// awaitedBytes and jobBytes are what has been spent of those budgets.
 	awaitedBytes, jobBytes atomic.Int64
 	// leader is nil unless this replica leads.
@@ -72,9 +74,9 @@ type Machine struct {
 // New returns an empty replica. Call it on the group's lane.
 func New(g Group, config Config) *Machine {
 	config.Settings, config.Backlog = config.Settings.WithDefaults(), cmp.Or(config.Backlog, DefaultBacklog)
-	config.Backlog = config.Backlog.within(config.Env.Memory())
+	config.Backlog.Held = config.Env.Memory().Scale(config.Backlog.Held)
 	table := lease.NewTable(config.Env.FS(), g.Dir())
-	return &Machine{group: g, config: config, core: newCore(table), archivist: newArchivist(g, config.Env, table)}
+	return &Machine{group: g, config: config, memory: config.Env.Memory().Limit, core: newCore(table), archivist: newArchivist(g, config.Env, table)}
 }
 
 // View returns the newest state, or nil until the first tick has been applied.
@@ -91,15 +93,11 @@ func (m *Machine) EncodeLeases(req *api.LeaseRequest, clock hop.Time) ([]byte, *
 		if m.starves(req) {
 			return entry{Leases: &leaseRequest{Source: req.Source, Instance: req.Instance, Refused: StarvingReason}}.encode(), nil
 		}
-		why := m.config.Backlog.refusal(view, m.Leases(), req.Source)
-		if m.config.Backlog.refusesRoutes(m.Leases(), req) {
-			why = tooManyRoutes
-		}
-		if why != "" {
+		if why := m.config.Backlog.refusal(view, m.Leases(), req.Source); why != "" {
 			return entry{Leases: &leaseRequest{Source: req.Source, Refused: why}}.encode(), nil
 		}
 	}
-	return encodeLeases(m.Leases(), req, clock)
+	return encodeLeases(m.Leases(), req, clock, m.memory)
 }
 
 // Apply implements replica.Machine.

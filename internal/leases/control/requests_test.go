@@ -124,7 +124,7 @@ func (r *requester) step() {
 	switch n := r.IntN(100); {
 	case n < 75:
 		req := r.leaseRequest()
-		if data, refusal := encodeLeases(r.table, &req, sec(r.now)); refusal == nil {
+		if data, refusal := encodeLeases(r.table, &req, sec(r.now), 0); refusal == nil {
 			r.commitAs(r.rules, data)
 		}
 	case n < 82:
@@ -235,7 +235,7 @@ func TestAListingUnderAnImportsNameGoesOnAfterAHeartbeat(t *testing.T) {
 		s := newScenario(t)
 		send := func(req api.LeaseRequest) api.LeaseResponse {
 			req.Source = likeAnImport
-			data, _ := encodeLeases(s.table, &req, sec(s.now))
+			data, _ := encodeLeases(s.table, &req, sec(s.now), 0)
 			answer, refusal := DecodeLeaseResult(s.commitAs(rules, data))
 			if refusal != nil {
 				t.Fatal(refusal)

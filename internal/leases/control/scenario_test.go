@@ -39,6 +39,8 @@ type scenario struct {
 	cost func(node uint32, rate int64) float64
 	// capacity has the flows a second beyond which a node falls behind.
 	capacity map[uint32]int64
+	// memory is what the node that takes the requests has for data.
+	memory int64
 	// log is every entry so far.
 	log [][]byte
 }
@@ -153,7 +155,7 @@ func (s *scenario) silence(log, n, since int) {
 
 func (s *scenario) try(req api.LeaseRequest) (api.LeaseResponse, *api.Error) {
 	s.Helper()
-	data, refusal := encodeLeases(s.table, &req, sec(s.now))
+	data, refusal := encodeLeases(s.table, &req, sec(s.now), s.memory)
 	if refusal != nil {
 		s.Fatal(refusal)
 	}

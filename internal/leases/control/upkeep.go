@@ -46,6 +46,7 @@ func (c *core) tidy(spill bool) {
 	c.Watched = c.Watched.Since(answered)
 	c.Imports.Forget(0, expired)
 
+	c.relieve()
 	oldest, horizon := c.oldestPosition(), c.horizon(spill)
 	if c.cutIsDue(horizon) {
 		c.table.Archive(horizon, oldest)

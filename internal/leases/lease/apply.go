@@ -127,7 +127,7 @@ func (t *Table) admit(b *Batch, named *namings) (store, *api.Error) {
 			}
 		case route:
 			c := t.routeCopy(b, e)
-			_, repeat = t.routes.verdicts[c]
+			_, repeat = t.routes.verdict(c)
 			repeat = repeat || t.isMoot(b, e)
 			_, mayBeOld = t.routes.firstVerdict[c.Event]
 		case unready, ready:
@@ -305,7 +305,7 @@ func (t *Table) addRoute(b *Batch, e *Event, from hop.Time, changed map[port]hop
 		t.sources.intern(b.Source)
 	}
 	r := routeRecord{routeCopy: t.routeCopy(b, e), From: from}
-	if verdict, repeat := t.routes.verdicts[r.routeCopy]; repeat {
+	if verdict, repeat := t.routes.verdict(r.routeCopy); repeat {
 		return verdict
 	}
 	if verdict, ok := t.routes.harmless(r.routeCopy); ok {

@@ -42,6 +42,7 @@ type readinessTable struct {
 	all []statement
 	// byService has them sorted.
 	byService map[hop.ServiceID][]statement
+	weights   weights
 }
 
 func newReadinessTable(statements []statement) *readinessTable {
@@ -50,13 +51,18 @@ func newReadinessTable(statements []statement) *readinessTable {
 	return t
 }
 
+func (t *readinessTable) has(s statement) bool {
+	_, found := slices.BinarySearchFunc(t.byService[s.Service], s, statement.compare)
+	return found
+}
+
 // add takes over the statements, and keeps those that are new.
 func (t *readinessTable) add(said []statement) (added int) {
 	slices.SortFunc(said, func(a, b statement) int { return cmp.Or(cmp.Compare(a.Service, b.Service), a.compare(b)) })
-	said = slices.DeleteFunc(slices.Compact(said), func(s statement) bool {
-		_, repeat := slices.BinarySearchFunc(t.byService[s.Service], s, statement.compare)
-		return repeat
-	})
+	said = slices.DeleteFunc(slices.Compact(said), t.has)
+	for _, s := range said {
+		t.weights.charge(s.Source, statementBytes)
+	}
 	t.all, added = append(t.all, said...), len(said)
 	for len(said) > 0 {
 		service := said[0].Service
@@ -79,7 +85,11 @@ func merged(list, more []statement) []statement {
 }
 
 func (t *Table) statement(b *Batch, e *Event) statement {
-	s := statement{Service: t.services.lookup(e.Service), Source: t.sources.intern(b.Source), Time: e.Time}
+	return t.statementBy(t.sources.intern(b.Source), b, e)
+}
+
+func (t *Table) statementBy(source sourceID, b *Batch, e *Event) statement {
+	s := statement{Service: t.services.lookup(e.Service), Source: source, Time: e.Time}
 	if e.Kind == ready {
 		s.State = saysReady
 	}

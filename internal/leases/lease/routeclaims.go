@@ -35,12 +35,17 @@ func (t *Table) routeClaim(b *Batch, c *Claim) routeClaim {
 	return routeClaim{Route: said.Event.Route, Source: said.Source, Terms: c.Terms}
 }
 
+// newestRevision returns the last one of c's claim, or zeros.
+func (t *routeTable) newestRevision(c routeClaim) revision {
+	if i, ok := t.newest[c.name()]; ok {
+		return revision{terms: t.claims[i].Terms, from: t.claims[i].From}
+	}
+	return revision{}
+}
+
 // revise is Table.revise for a claim on a port. It notes in changed from when the port must be resolved again.
 func (t *routeTable) revise(c routeClaim, a arrival, changed map[port]hop.Time, out *Outcome) revision {
-	var before revision
-	if i, ok := t.newest[c.name()]; ok {
-		before = revision{terms: t.claims[i].Terms, from: t.claims[i].From}
-	}
+	before := t.newestRevision(c)
 	if before.repeats(c.Terms) {
 		return before
 	}
@@ -53,7 +58,8 @@ func (t *routeTable) revise(c routeClaim, a arrival, changed map[port]hop.Time, 
 
 // addClaim stores a revision. It counts once its port has been resolved again.
 func (t *routeTable) addClaim(c routeClaim) {
-	h := t.index(c.Route)
+	h := t.index(c.Route, c.Source)
+	t.weights.charge(c.Source, routeClaimBytes+len(c.Terms.ID))
 	t.newest[c.name()] = len(t.claims)
 	h.claims, t.claims = append(h.claims, c), append(t.claims, c)
 }

@@ -61,8 +61,11 @@ type routeTable struct {
 	// records and claims are only appended to, so a snapshot can share them.
 	records []routeRecord
 	claims  []routeClaim
-	// sent counts each source's records.
-	sent map[sourceID]int
+	weights weights
+	// speakers has the sources that have named each port.
+	speakers map[speaker]bool
+	// thinned has the times of the events that Thin has dropped, by their timeless copy.
+	thinned map[routeCopy][]period
 	// newest has the index of each claim's last revision.
 	newest map[routeClaimName]int
 	// verdicts has each copy's, and withdrawn the time from which it was taken back, if it was.
@@ -84,9 +87,16 @@ type routeTable struct {
 	cache   atomic.Pointer[[]cachedRoutes]
 }
 
+type speaker struct {
+	port
+	sourceID
+}
+
 type portHistory struct {
 	// events are in the order of their From, but for those added since the last resolve.
 	events []routeRecord
+	// newest is the index in the table's records of the event that came last.
+	newest int
 	// claims are in the order in which they came.
 	claims []routeClaim
 	spans  []RouteSpan
@@ -108,7 +118,7 @@ type cachedRoutes struct {
 
 func newRouteTable(records []routeRecord, claims []routeClaim) *routeTable {
 	t := &routeTable{
-		newest: map[routeClaimName]int{}, sent: map[sourceID]int{},
+		newest: map[routeClaimName]int{}, speakers: map[speaker]bool{}, thinned: map[routeCopy][]period{},
 		verdicts: map[routeCopy]hop.Time{}, withdrawn: map[routeCopy]hop.Time{}, firstVerdict: map[routeEvent]hop.Time{},
 		ports: map[port]*portHistory{}, byBackend: map[hop.ServiceID]map[port]bool{}, byService: map[hop.ServiceID][]uint16{},
 	}
@@ -125,9 +135,13 @@ func newRouteTable(records []routeRecord, claims []routeClaim) *routeTable {
 	return t
 }
 
-// index notes that something has named a route, and returns its port's history.
-func (t *routeTable) index(r Route) *portHistory {
+// index notes that a source has named a route, and returns its port's history.
+func (t *routeTable) index(r Route, source sourceID) *portHistory {
 	p := newPort(r.Service, r.Port)
+	if who := (speaker{p, source}); !t.speakers[who] {
+		t.speakers[who] = true
+		t.weights.charge(source, portBytes)
+	}
 	if t.ports[p] == nil {
 		t.ports[p], t.byService[r.Service] = &portHistory{}, append(t.byService[r.Service], r.Port)
 		t.patterns.Store(nil)
@@ -143,9 +157,17 @@ func (t *routeTable) index(r Route) *portHistory {
 
 // add stores a new event. It counts once its port has been resolved again.
 func (t *routeTable) add(r routeRecord) {
-	t.index(r.Event.Route).add(r)
-	t.records = append(t.records, r)
-	t.sent[r.Source]++
+	if t.restates(&r) {
+		t.weights.add(routeBytes, false)
+	} else {
+		t.weights.charge(r.Source, routeBytes)
+	}
+	h := t.index(r.Event.Route, r.Source)
+	h.add(r)
+	h.newest, t.records = len(t.records), append(t.records, r)
+	if r.Since != 0 {
+		t.thinned[r.timeless()] = append(t.thinned[r.timeless()], newPeriod(r.Since, r.From))
+	}
 	if r.Withdrawn {
 		t.withdrawn[r.routeCopy], t.firstVerdict[r.Event] = r.From, hop.Forever
 		return
@@ -250,10 +272,6 @@ func (t *routeTable) cached(w hop.Window, fronts bool) *Routes {
 
 // without returns the table less the events that no time from before on needs.
 func (t *routeTable) without(before hop.Time) *routeTable {
-	type speaker struct {
-		port
-		sourceID
-	}
 	latest, own := map[port]hop.Time{}, map[speaker]hop.Time{}
 	for _, r := range t.records {
 		if who := (speaker{r.Event.port(), r.Source}); r.From < before {

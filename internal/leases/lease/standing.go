@@ -30,6 +30,8 @@ type routeRecord struct {
 	Withdrawn bool `cbor:",omitempty"`
 	// Earlier is by how much the sender's verdict comes before From, for a late copy that changed nothing.
 	Earlier hop.Time `cbor:",omitempty"`
+	// Since, unless 0, says that it also stands for the same source's events from then on, which Thin has dropped.
+	Since hop.Time `cbor:",omitempty"`
 }
 
 func (r *routeRecord) verdict() hop.Time { return r.From - r.Earlier }

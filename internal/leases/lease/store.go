@@ -83,7 +83,7 @@ func (s *store) reserve(events, textBytes int) {
 // those for which keep, which may change its copy of the event, returns true.
 func (s *store) filter(events, textBytes int, keep func(i int, e *event) bool) store {
 	next := store{
-		events: make([]event, 0, (events+1)*5/4), depths: make([]uint8, 0, events*5/4), text: make([]byte, 0, textBytes*5/4),
+		events: bulk.Make[event]((events + 1) * 5 / 4), depths: make([]uint8, 0, events*5/4), text: make([]byte, 0, textBytes*5/4),
 		histories: map[address.Address]*history{},
 	}
 	// moved gives the new ref of each event, or of the last one kept before it at its address.

@@ -1,10 +1,12 @@
 """Nodes with 600 MiB each, under ulimit -d, get more of one kind of record than that holds. CONTROL=1 sends a tenth.
-memory.py unprobed: hours of lease events, before any probe reports. This one passes.
+memory.py unprobed: hours of lease events, before any probe reports.
 memory.py flood: millions of lease events within a minute.
-memory.py routes: the same routes again and again, with new times. This one passes.
+memory.py routes: the same routes again and again, with new times.
 memory.py ports: routes on ever new ports.
 memory.py route-claims: claims of routes, each for one minute.
-memory.py pairs: millions of different pairs of services within a minute."""
+memory.py pairs: millions of different pairs of services within a minute. Only this one fails."""
+
+import collections
 
 from crig import *
 
@@ -40,6 +42,7 @@ def test():
         a.leases(None, *[acquire(first, address(i), f"s{i}") for i in range(COUNT)])
         fleet(a)
     epoch = MODE == "route-claims" and a.leases(first, open=True, run="r")["epoch"]
+    refusals = collections.Counter()
     for n in range(rounds):
         t = first + 60 * n if MODE == "unprobed" or epoch else time.time()
         if MODE == "pairs":
@@ -52,12 +55,27 @@ def test():
         if dead := [m.name for m in ns if m.process.poll() is not None]:
             return f"{dead} died after {n * COUNT} records"
         if code != 200:
-            say("refused after", n * COUNT, answer)
-            return MODE == "unprobed" and f"leases get {code}"
+            if not refusals[code]:
+                say("refused after", n * COUNT, answer)
+            refusals[code] += 1
+            if MODE == "pairs":
+                break
+            if MODE == "unprobed" or code != 400:
+                return f"leases get {code}"
+    say("refusals:", dict(refusals))
     if MODE == "unprobed":
         a.flows(1, time.time(), *[flow(first + 60 * n + 5, address(0), address(1)) for n in range(rounds - 1)])
         got = edges(a.final(first, t - 10))
         return got != {(f"s{n}-0", f"s{n}-1"): 1 for n in range(rounds - 1)} and f"the edges are {got}"
+    ns[1].kill()
+    ns[1].start()
+    if MODE != "pairs":
+        fleet(a)
+    t = window() + 10
+    a.leases(None, {"kind": "route", "time": stamp(t), "service": "edge", "port": 80, "backend": "cart"}, source="job", events_only=True)
+    a.flows(1, t + 10, flow(t, CART), last=True, source="after")
+    got = [edges(m.final(t, t + 10, callee="checkout")) for m in ns]
+    return got != 3 * [{("cart", "checkout"): 1}] and f"the edges afterwards are {got}"
 
 
 main(test)
