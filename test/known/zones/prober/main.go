@@ -41,7 +41,9 @@ func main() {
 		case "lost":
 			p.Lost(500)
 		case "close":
-			must(p.Close(ctx))
+			if err := p.Close(ctx); !errors.Is(err, client.ErrKept) {
+				must(err)
+			}
 		}
 	}
 }
