@@ -83,8 +83,7 @@ func (c *core) checkProven(s *leaseSource, r *leaseRequest) *api.Error {
 		return nil
 	}
 	s.Order.Runs = slices.Clone(s.Order.Runs)
-	run := &s.Order.Runs[i]
-	run.FirstClock, run.LastClock = cmp.Or(run.FirstClock, r.Clock), r.Clock
+	s.Order.Runs[i].noteRefused(r)
 	return api.Errorf(api.CodeUnavailable, "run %q is new and its clock is behind, so this may be a delayed request of a run "+
 		"that has died; send it again in %v, or with clock_slow", r.Run, provenAfter)
 }
@@ -95,7 +94,7 @@ func (c *core) lateAt(runs []leaseRun, i int, r *leaseRequest) hop.Time {
 	case r.Clock == 0 || r.Clock >= r.Arrived.Add(-c.Settings.ClockTolerance) || r.ClockSlow && !c.firstClaims() || i >= 0 && runs[i].LateAt == 0:
 	case c.firstClaims(), i < 0 && slices.ContainsFunc(runs, func(other leaseRun) bool { return other.EndedAt == 0 }):
 		return r.Arrived
-	case i >= 0 && (r.Arrived < runs[i].LateAt.Add(provenAfter) || !runs[i].hasLivedOn(r.Clock)):
+	case i >= 0 && (r.Arrived < runs[i].LateAt.Add(provenAfter) || !runs[i].hasLivedOn(r)):
 		return runs[i].LateAt
 	}
 	return 0
@@ -150,8 +149,10 @@ type leaseRun struct {
 	EndedAt hop.Time `cbor:",omitempty"`
 	// LateAt is when it was first heard, until it is proven; see checkProven. Release 0.5.0 proved no run, and kept the last time.
 	LateAt hop.Time `cbor:",omitempty"`
-	// FirstClock and LastClock are those of the first and the last of its requests that were refused meanwhile.
-	FirstClock, LastClock hop.Time `cbor:",omitempty"`
+	// FirstClock and LastClock are those of the first and the last of its requests that were refused meanwhile,
+	// and FirstStated and LastStated what those stated. One that was held up has lost its clock, and gives way as the first.
+	FirstClock, LastClock   hop.Time `cbor:",omitempty"`
+	FirstStated, LastStated hop.Time `cbor:",omitempty"`
 	// The rest is from its own requests alone. AwaitedUntil is an uptime.
 	Stated, Newest hop.Time      `cbor:",omitempty"`
 	SaidLast       bool          `cbor:",omitempty"`
@@ -160,8 +161,18 @@ type leaseRun struct {
 
 // hasLivedOn reports whether a request's clock allows that the run outlived its refusal, since delays alone can set arrivals apart.
 // A retry with its clock unchanged shows nothing either way, and must get through in the end.
-func (r leaseRun) hasLivedOn(clock hop.Time) bool {
-	return clock >= r.FirstClock.Add(provenAfter) || min(time.Duration(clock-r.FirstClock).Abs(), time.Duration(clock-r.LastClock).Abs()) <= readingJitter
+func (r leaseRun) hasLivedOn(req *leaseRequest) bool {
+	repeats := func(clock, stated hop.Time) bool {
+		return req.CompleteBefore == stated && time.Duration(req.Clock-clock).Abs() <= readingJitter
+	}
+	movedOn := r.FirstClock != hop.At(HeldUpClock) && req.Clock >= r.FirstClock.Add(provenAfter)
+	return movedOn || repeats(r.FirstClock, r.FirstStated) || repeats(r.LastClock, r.LastStated)
+}
+
+func (r *leaseRun) noteRefused(req *leaseRequest) {
+	if r.LastClock, r.LastStated = req.Clock, req.CompleteBefore; r.FirstClock <= hop.At(HeldUpClock) {
+		r.FirstClock, r.FirstStated = req.Clock, req.CompleteBefore
+	}
 }
 
 // readingJitter is how far apart two copies of one clock may be, since a node moves each on by the time that its request took to read.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 )
@@ -102,5 +103,30 @@ func TestNeitherOfTwoRunsAtWorkSettlesTheOthersTime(t *testing.T) {
 		if late := s.send(api.LeaseRequest{Source: "a", Run: behind, Events: acquired(505, "job-1")}); len(late) > 0 {
 			t.Errorf("an event of %s is too late: %+v", behind, late)
 		}
+	}
+}
+
+func TestOneClockMakesNoRetryOfADeadRunsNextRequest(t *testing.T) {
+	late := func(stated int, clock time.Time) api.LeaseRequest {
+		return api.LeaseRequest{Source: "a", Run: "dead", CompleteBefore: at(stated), Clock: clock}
+	}
+	for name, sent := range map[string][2]api.LeaseRequest{
+		"it states more":        {late(970, at(980)), late(975, at(980))},
+		"it states less":        {late(975, at(980)), late(970, at(980))},
+		"both were held up":     {late(970, HeldUpClock), late(975, HeldUpClock)},
+		"the first was held up": {late(970, HeldUpClock), late(975, at(980))},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			s.send(api.LeaseRequest{Source: "a", Run: "next", CompleteBefore: at(994), Clock: at(s.now)})
+			s.wantCode(sent[0], api.CodeUnavailable)
+			s.run(2)
+			s.send(api.LeaseRequest{Source: "a", Run: "next", CompleteBefore: at(994), Clock: at(s.now), Last: true})
+			s.run(4)
+			s.wantCode(sent[1], api.CodeUnavailable)
+			s.wantState(api.SourceEnded)
+			s.insist(late(976, at(980))) // It was alive after all.
+			s.wantState(api.SourceActive)
+		})
 	}
 }
