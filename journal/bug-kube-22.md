@@ -14,4 +14,4 @@
 
 **Later.** [Cilium never sends this event for a refused call](capture-coverage.md). The calls are still counted at the Service, but not as failed: `TestCallsThatOnlySocketEventsShowAreCountedAndNotFailed`.
 
-The tester's script wants them failed, and so still fails. A reviewer who did not make that choice found the answer honest and the script wrong. It has no replacement but that test.
+The tester's script wants them failed, and so still fails. A reviewer who did not make that choice found the answer honest and the script wrong. It has [a replacement](changed-tests.md#testers-scripts-that-were-wrong).

@@ -23,3 +23,17 @@
 **Fix.** Clocks within 100 ms of each other count as one. That widens the dead run's likeness by as much.
 
 **Test.** `TestASlowSuccessorThatRetriesOneBodyIsAcknowledged` in `test/e2e`, which fails without it.
+
+## Two different requests with one clock
+
+**Found by** its script in `test/known`, and for a node that had stalled by a reading.
+
+**Cause.** Any request with a refused one's clock passed for its retry. A stalled node gives every request one mark for a clock, and any true clock was 3 s past that mark.
+
+**Fix.** A retry must also state what the refused request did, and no clock has moved on from the mark.
+
+**Cost.** Two more times for each run. A live run whose first request was held up needs one more retry, or 3 s.
+
+**Test.** `TestOneClockMakesNoRetryOfADeadRunsNextRequest` in `internal/leases/control`, which fails without it.
+
+**Why the rest stays.** The script now sends one request twice. That is also what the live successor of `TestASuccessorThatWasAcknowledgedIsAwaitedHoweverLongItIsQuiet` sends, whose events are too late unless it is awaited. A dead run's requests with clocks 3 s apart are likewise a slow successor's. A hold that `leasemap sources` shows, and that retiring ends, is the lesser harm.

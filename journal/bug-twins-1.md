@@ -15,3 +15,5 @@
 **Left.** A log that is truncated in place within its only second, and written again with the same rows and more, has the bytes and the inode of one that was appended to. No rule can tell those two histories apart.
 
 **Refusing it was weighed.** The command could ask for `--skip-covered` whenever a log of one second has grown. But a quiet log with no source ports has one row after each rotation, so a job that imports it every minute would be stopped daily. The loss takes an import, a truncation and an equal row, all within one second of the log's clock.
+
+**Refusing it was then tried,** by letting no inode vouch for such a log. The script passed. `TestALogMayGrowAtItsPathFromOneSecondByEqualRows` and `TestAGrowingLogCountsOnceThroughInterruptionsExpiryAndRestores` failed, since logs that had only grown were refused. The first gives the command the script's history in all that a file shows, so no rule passes both. It was undone. A command that has the rotated copy too, as the manual's does, loses nothing.

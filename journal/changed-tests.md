@@ -180,3 +180,12 @@ Testers who wrote none of them read the changes in their parts. Those that only 
 | `TestAReadThatHangsCounts…` | Replaced by `TestAHungReadOfAnyFileCounts…`. | Stricter on files. **Weaker** in that a hang counts after 5 s, not 2, and no read ends in an error. |
 | `TestNoRolloutOrDrainTakesASecondNodeDown` | It first waits until the node is missed. | The same assertions. The guards are no longer judged before that. |
 | `zones/waits.py archive` | 4 million leases, for 5. | The same check under a lighter load. |
+
+## Testers' scripts that were wrong
+
+Readers who had not made those choices judged both scripts wrong. Each now has a test in `test/e2e` that plays its scene on a real cluster, and compares every edge.
+
+| Script | It wanted | Test | It wants |
+|---|---|---|---|
+| [kube-22](bug-kube-22.md) | 30 failed calls, which no event shows | `TestABusyCallersOtherConnectionsHideNoCallThatOnlyItsSocketShows` | All 30 at the Service and none failed, all 250 others, and `probe_blind` on every window even with `--unfiltered` |
+| [backup-16](bug-backup-16.md) | An ended source's lease of the gateway to hold after a restore | `TestARouteThatWentAfterTheBackupEndsThoughAnEndedSourceLeasedItsGateway` | No call of the former backend. The gateway has the call where its lease was sent again, nobody has it elsewhere, and the answer warns with `restored` |

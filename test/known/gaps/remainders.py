@@ -195,7 +195,7 @@ def closed() -> str:
 
 
 def dead_run() -> str:
-    """relists-5: two requests of a dead run have one clock, and come on both sides of its successor's end. The control's clocks are 1 s apart."""
+    """relists-5: two copies of a dead run's request come on both sides of its successor's end. The control's clocks are 1 s apart."""
     c, sent = Cluster().up(), time.time() - 60
 
     def delayed(t: float, clock: float) -> None:
@@ -205,7 +205,7 @@ def dead_run() -> str:
     delayed(100, sent)
     say(c, [], 200, last=True, clock=iso(time.time()))
     time.sleep(4)
-    delayed(110, sent + CONTROL)
+    delayed(100, sent + CONTROL)
     state = next(s["state"] for s in c.ask(0, "/v1/sources")["sources"] if s["name"] == "scheduler")
     return "" if state == "ended" else "a source that has ended is " + state
 
