@@ -25,12 +25,14 @@ func possibleCallerIsExplained(s scene) {
 }
 
 func rateIsThatOfNow(s scene) {
+	// The rate falls from the moment that the flows end, so the page's load must not come after that.
+	page := s.open("?service=shop/db")
+	page.WantText("#confirmed-callers", "shop/")
 	var flows []api.Flow
 	for ago := range 20 {
 		flows = append(flows, s.calls(200, time.Now().Add(-time.Duration(ago)*time.Second), "promo", "shop/db", 80)...)
 	}
 	s.sendFlows(flows)
-	page := s.open("?service=shop/db")
 	page.WantRows("unconfirmed-callers", "promo")
 	rates := page.Texts("#unconfirmed-callers td.number")
 	now, _ := strconv.ParseFloat(rates[0], 64)
