@@ -7,4 +7,15 @@ Three more pairs, up to d2b79eeb, have 2% failed flows and 5% witnesses, and los
 The nodes took 37% more CPU at the median, and queries 2.6 times as long at p99. Up to 34 of 26,000 answers were stale or partial, where none had been.
 In one run a node's memory rose by 950 MiB within the first 40 s, before the fault. No profile was taken, so the causes are not known.
 
+Three whole cycles at 5M flows a second, with seed 2703, alternated c097749f with 15262c6a. All were exact, with no refusal. The third pair had a busy host.
+
+| | 0.5.0 | 15262c6a |
+|---|---|---|
+| Flows per CPU-second | 1.94M, 1.89M, 1.47M | 1.91M, 1.78M, 1.41M |
+| Acknowledgement, p99 | 76, 83 and 120 ms | 104, 80 and 185 ms |
+| New edge, worst | 0.96 s | 1.17 s |
+| Correction, p99 | 857, 809 and 962 ms | 857, 857 and 908 ms |
+| Query, p99 | 12.3, 12.6 and 23.2 ms | 13.4, 14.6 and 24.5 ms |
+| Peak memory of a node, MiB | 1,368, 1,384, 1,366 | 1,403, 1,422, 1,431 |
+
 Memory is still rising after 410 s in both releases; see [k-1](bug-k-1.md).
