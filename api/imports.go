@@ -20,7 +20,7 @@ const ImportsPath = "/v1/imports"
 // DefaultFeed is the feed of the imports that name none.
 const DefaultFeed = "default"
 
-// MaxImports is how many imports a cluster remembers, which is about 15 MB of them. At the limit
+// MaxImports is how many imports a cluster remembers, which is about 20 MB of them. At the limit
 // it forgets those whose windows are final, and refuses new ones if that is not enough.
 const MaxImports = 50_000
 
@@ -82,6 +82,8 @@ type ImportOrigin struct {
 	// Head and Tail are hashes of the import's first and last two flows that differ in source port, or else in time.
 	Head string `json:"head,omitempty"`
 	Tail string `json:"tail,omitempty"`
+	// Middle has such hashes of some flows between those, evenly spaced, that differ in source port.
+	Middle string `json:"middle,omitempty"`
 	// Fractions says that some time in the file is no whole second.
 	Fractions bool `json:"fractions,omitempty"`
 	// Redated says that a call which several observers report counts at its earliest row in the import, and not at its first.
@@ -148,7 +150,7 @@ func (r *ImportRequest) Check() *Error {
 	for n, i := range r.Imports {
 		err = cmp.Or(err, CheckName("name", i.Name), CheckName("digest", i.Digest),
 			checkOptionalLabel("network", i.Network), checkOptionalLabel("file", i.File))
-		for _, text := range []string{i.Origin.Sum, i.Origin.Inode, i.Origin.Observers, i.Origin.Handshakes, i.Origin.Head, i.Origin.Tail, i.Origin.StraySum} {
+		for _, text := range []string{i.Origin.Sum, i.Origin.Inode, i.Origin.Observers, i.Origin.Handshakes, i.Origin.Head, i.Origin.Tail, i.Origin.Middle, i.Origin.StraySum} {
 			err = cmp.Or(err, checkOptionalLabel("origin", text))
 		}
 		switch {
