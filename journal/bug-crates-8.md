@@ -11,3 +11,5 @@
 **Cost.** Windows wait for `silence`, and then get `sources_silent` until the source is retired. Announcing the time that it watches from avoids it.
 
 **Test.** Its script in `test/known` is expected to fail.
+
+**What a fix needs.** The requests would have to say when their process started, apart from what it watches. That is a new version of the batch format, whose flags are all in use, and of a run's stored state. It was not tried.

@@ -12,4 +12,6 @@
 
 **Test.** `TestAnOverlappingCutOfALogIsRefusedUnderAnotherFeed` in `internal/tools/importer`.
 
-**Left.** An excerpt from the middle of an import, or one shared row, would take a hash of every row. Rows with no source port allow no rule: a log that is cut in two overlapping files, and two machines behind one address that each log a call in the same second, give the same files and commands.
+**Excerpts from the middle.** An import now records 12 more pairs, evenly spaced, so a tenth of it is known wherever it lies. That costs 128 bytes for each import, and a pass over at most 12 batches. The test is `TestATenthOfALogIsRefusedUnderAnotherFeedWhereverItLies`, which fails without it. The script's 4 rows of 30 were then refused, so it now takes 4 of 300.
+
+**Left.** A shorter excerpt, or one shared row, would take a hash of every row. Rows with no source port allow no rule: a log that is cut in two overlapping files, and two machines behind one address that each log a call in the same second, give the same files and commands.

@@ -25,12 +25,12 @@ def truncated():
 
 
 def two_feeds():
-    "an excerpt from the middle of a log counts again under another feed's name"
+    "a short excerpt from the middle of a log counts again under another feed's name"
     begin()
-    rows = [row(i, 40000 + i) for i in range(30)]
+    rows = [row(i / 10, 40000 + i) for i in range(300)]
     write("log.csv", "time,src,dst", *rows)
     cli("import", "--more", "--feed", "a", "leases.csv", "log.csv")
-    write("cut.csv", "time,src,dst", *rows[22 : 30 if CONTROL else 26])
+    write("cut.csv", "time,src,dst", *rows[292 : 300 if CONTROL else 296])
     imp("--feed", "b", "cut.csv")
     cli("import", "--feed", "a", "log.csv")
     answer = final(T, T + 30)
