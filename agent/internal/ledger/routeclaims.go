@@ -33,6 +33,10 @@ func (c routeClaim) known() bool { return c.To != Backend{} }
 
 func anyRouteClaim(routeClaim) bool { return true }
 
+// everyPort is that of the listener whose claims say when the fleet runs a middlebox of the service. The map then
+// follows another fleet's route only on a port for which this one has the same.
+const everyPort = 0
+
 // appendRoutes appends the claims on a listener.
 func (v view) appendRoutes(dst []api.Claim, l Listener, claims []routeClaim) []api.Claim {
 	for _, c := range claims {
@@ -40,7 +44,11 @@ func (v view) appendRoutes(dst []api.Claim, l Listener, claims []routeClaim) []a
 		if c.known() && !c.Unsure {
 			times.Sure = c.Span
 		}
-		dst = append(dst, v.claim(api.Claim{Service: l.Service, Port: l.Port, Backend: c.To.Service, BackendPort: c.To.Port}, times, c.Since))
+		subject := api.Claim{Service: l.Service, Port: l.Port, Backend: c.To.Service, BackendPort: c.To.Port}
+		if l.Port == everyPort {
+			subject.Port, subject.Backend = api.SharedPort, l.Service
+		}
+		dst = append(dst, v.claim(subject, times, c.Since))
 	}
 	return dst
 }
@@ -107,8 +115,13 @@ func (r *round) noteListeners(h *Holder, owner Owner) {
 		for port := range h.Routes {
 			r.listeners[Listener{owner.Service, port}] = true
 		}
+		if h.Member && owner.forwards() {
+			r.listeners[Listener{owner.Service, everyPort}] = true
+		}
 	}
 }
+
+func (o Owner) forwards() bool { return o.Role == api.RoleProxy || o.Role == api.RoleGateway }
 
 // restateRoutes has the listeners that only keep what is on record want that by name, so that it begins again if it is interrupted.
 func (r *round) restateRoutes(listeners []Listener) {
@@ -215,7 +228,7 @@ func (b *book) middleboxes() map[string]tenancies {
 	found := map[string]tenancies{}
 	for _, ts := range b.addresses {
 		for _, t := range ts {
-			if t.Version == 0 && (t.Role == api.RoleProxy || t.Role == api.RoleGateway) {
+			if t.Version == 0 && t.forwards() {
 				found[t.Service] = append(found[t.Service], t)
 			}
 		}
@@ -244,15 +257,18 @@ func (r *round) doubtUnrouted() {
 	}
 	middleboxes := r.middleboxes()
 	for l := range r.listeners {
-		forwards := false
+		forwards, left := false, r.Complete
 		for _, t := range middleboxes[l.Service] {
 			s := Span{max(t.From, r.Complete), t.Latest}
-			if t.Latest > r.now {
+			if left = max(left, t.Latest); t.Latest > r.now {
 				s.Until, forwards = hop.Forever, true // Later snapshots end it.
 			}
 			r.doubt(l, s, anyRouteClaim)
 		}
-		r.endRouteClaims(l, r.now, func(c routeClaim) bool { return !c.known() && !forwards })
+		if l.Port != everyPort {
+			left = r.now
+		}
+		r.endRouteClaims(l, left, func(c routeClaim) bool { return !c.known() && !forwards })
 		if r.unsent.listeners[l] {
 			continue
 		}

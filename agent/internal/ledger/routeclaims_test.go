@@ -58,6 +58,22 @@ func TestPodsThatNeverAgreedBarOtherSources(t *testing.T) {
 	b.wantSaid("edge", vetoed, 12, 100)
 }
 
+func TestGatewayWithNoRouteIsSaidToBeOfThisFleetWhileItRuns(t *testing.T) {
+	b, edge := newBench(t), gateway("edge-1", address, "").started(12)
+	edge.Routes = nil
+	b.see(19)
+	b.see(20, edge)
+	b.see(30, edge)
+	b.see(31)
+	for n, want := range map[float64]int{11: 0, 12: 1, 30: 1, 31: 0} {
+		if got := b.Routes("edge", api.SharedPort, second(n)); len(got) != want || want > 0 && got[0].Backend != "edge" {
+			t.Errorf("at %v s it has %v", n, got)
+		}
+	}
+	b.wantSaid("edge", silent, 20)
+	b.wantNoneLate()
+}
+
 func TestServiceWithNoPodsBarsNoRoute(t *testing.T) {
 	b, front := newBench(t), holder("front").at("10.96.0.1", Assigned)
 	front.Owner, front.Front, b.routes = Owner{"edge", api.RoleGateway}, &Front{Version: 1}, edgeTo("cart")

@@ -16,6 +16,7 @@ func (r *round) replay(h *Holder) {
 			r.unlist(t, h)
 		}
 	}
+	r.noteListeners(h, owner)
 	if !r.follow(h, owner) && !r.bygone(h) {
 		r.admit(newcomer{h, owner})
 	}

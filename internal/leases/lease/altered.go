@@ -125,12 +125,13 @@ func (t *Table) try(b *Batch, fixedBefore hop.Time) (map[int]period, *api.Error)
 		records := t.store.appendRecords(nil, a, newest, 0, hop.Forever)
 		note(suspects, alteredOwners(records, t.recordsOfSuspects(b, suspects), newPeriod(earliest(suspects), fixedBefore)))
 	}
+	t.routes.shareSuspects(onPorts)
 	for p, suspects := range onPorts {
 		var revised []routeClaim
 		for _, s := range suspects {
 			revised = append(revised, t.routeClaim(b, &b.Claims[s.index]))
 		}
-		note(suspects, cmp.Or(t.routes.ports[p], &portHistory{}).altered(revised, newPeriod(earliest(suspects), fixedBefore)))
+		note(suspects, t.routes.altered(p, revised, newPeriod(earliest(suspects), fixedBefore)))
 	}
 	for i := range b.Claims {
 		if dropped := t.dropped(b, &b.Claims[i], fixedBefore); !dropped.isEmpty() {
@@ -207,9 +208,27 @@ func unmarked(records []record) []record {
 	return records
 }
 
+// shareSuspects adds the suspects that may name a service's fleets to those of its other ports.
+func (t *routeTable) shareSuspects(onPorts map[port][]suspect) {
+	for _, p := range slices.Collect(maps.Keys(onPorts)) {
+		if s := hop.ServiceID(p >> 16); uint16(p) == api.SharedPort && len(t.fleetsOf(s)) > 0 {
+			for _, number := range t.byService[s] {
+				if other := newPort(s, number); other != p {
+					onPorts[other] = append(onPorts[other], onPorts[p]...)
+				}
+			}
+		}
+	}
+}
+
 // altered is alteredOwners for a port.
-func (h *portHistory) altered(revised []routeClaim, during period) (altered period) {
-	replaced, backdated := map[routeClaimName]bool{}, slices.Clone(h.claims)
+func (t *routeTable) altered(p port, revised []routeClaim, during period) (altered period) {
+	h := cmp.Or(t.ports[p], &portHistory{})
+	stored := h.claims
+	if s := hop.ServiceID(p >> 16); uint16(p) != api.SharedPort && len(t.fleetsOf(s)) > 0 {
+		stored = slices.Concat(stored, t.ports[newPort(s, api.SharedPort)].claims)
+	}
+	replaced, backdated := map[routeClaimName]bool{}, slices.Clone(stored)
 	for _, c := range revised {
 		replaced[c.name()] = true
 	}
@@ -220,7 +239,7 @@ func (h *portHistory) altered(revised []routeClaim, during period) (altered peri
 	}
 	stands := func(claims []routeClaim) (all []stand) {
 		var routes uint64
-		for _, resolved := range newRouteTable(h.events, claims).ports { // There is at most one.
+		if resolved := newRouteTable(h.events, claims).ports[p]; resolved != nil {
 			for _, s := range resolved.spans {
 				for _, r := range s.changed {
 					routes ^= routeEvent{Route: r}.fingerprint()
@@ -230,7 +249,7 @@ func (h *portHistory) altered(revised []routeClaim, during period) (altered peri
 		}
 		return all
 	}
-	for _, before := range [][]routeClaim{h.claims, backdated} {
+	for _, before := range [][]routeClaim{stored, backdated} {
 		after := slices.DeleteFunc(slices.Clone(before), func(c routeClaim) bool {
 			c.Terms.ID = strings.TrimSuffix(c.Terms.ID, leftOutSuffix)
 			return replaced[c.name()]

@@ -12,6 +12,7 @@ import (
 )
 
 // A WindowRoute is a route of one window. Partial means that it stood for only a part of the window, and that none of its port's stood for all.
+// It also marks a pattern's routes of a port on which the service's fleets differ.
 type WindowRoute struct {
 	Route
 	Partial bool
@@ -33,10 +34,17 @@ func (t *Table) RoutesIn(s hop.ServiceID, number uint16, w hop.Window) (routes [
 		for _, number := range numbers {
 			if h := t.routes.ports[newPort(owner, number)]; h != nil && (number != api.SharedPort || middlebox) {
 				standing, next := h.standingIn(w, func(r Route) bool {
-					foreign, next := h.isForeign(r, w, fleets)
+					lacking, next := h.lackedBy(r, w, fleets)
 					change = min(change, next)
-					return foreign && owner != s
+					return lacking > 0 && lacking == len(fleets) && owner != s
 				})
+				unsure := len(fleets) > 1 && owner != s && slices.ContainsFunc(standing, func(r WindowRoute) bool {
+					lacking, _ := h.lackedBy(r.Route, w, fleets)
+					return lacking > 0
+				})
+				for i := 0; unsure && i < len(standing); i++ {
+					standing[i].Partial = true
+				}
 				routes, change = append(routes, standing...), min(change, next)
 			}
 		}

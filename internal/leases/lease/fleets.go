@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -10,7 +11,8 @@ import (
 
 // One pattern, such as node:*, may match the machines of several fleets, each with its own routes. So a source
 // may say that a service is of its fleet, by claiming the service's route to itself on api.SharedPort. The routes
-// that other sources claim for a pattern are then not the service's. All this follows from the claims, and is not stored.
+// that other sources claim for a pattern are then not the service's. If several fleets have one service, as when
+// each runs a gateway, no route of one speaks for the others. All this follows from the claims, and is not stored.
 // Invariant: only the claims that may stand in a window count for it, so no later one changes it.
 
 func fleetRoute(s hop.ServiceID) Route { return Route{Service: s, Port: api.SharedPort, Backend: s} }
@@ -62,14 +64,84 @@ func (t *routeTable) onlyNamesFleets(p port) bool {
 	return len(h.events) == 0 && len(h.claimants) == 1 && h.claimants[fleetRoute(hop.ServiceID(p>>16))] != nil
 }
 
-// isForeign reports whether a pattern's route is claimed in a window only by others than a service's fleets,
-// if it has any. It also returns the first change of its claimants after the window's start.
-func (h *portHistory) isForeign(r Route, w hop.Window, fleets []sourceID) (foreign bool, change hop.Time) {
+// lackedBy returns how many of a service's fleets do not claim a pattern's route in a window, if any
+// source does. It also returns the first change of its claimants after the window's start.
+func (h *portHistory) lackedBy(r Route, w hop.Window, fleets []sourceID) (lacking int, change hop.Time) {
 	if len(fleets) == 0 {
-		return false, hop.Forever
+		return 0, hop.Forever
 	}
 	sources, change := sourcesIn(h.claimants[r], w)
-	return len(sources) > 0 && !slices.ContainsFunc(sources, func(id sourceID) bool { return slices.Contains(fleets, id) }), change
+	for _, fleet := range fleets {
+		lacking += int(bit(len(sources) > 0 && !slices.Contains(sources, fleet)))
+	}
+	return lacking, change
+}
+
+// sharers returns the fleets that bear on a port. There are none unless its service has had several.
+func (t *routeTable) sharers(p port) []claimant {
+	fleets := t.fleetsOf(hop.ServiceID(p >> 16))
+	if uint16(p) == api.SharedPort || !slices.ContainsFunc(fleets, func(c claimant) bool { return c.source != fleets[0].source }) {
+		return nil
+	}
+	return fleets
+}
+
+// resolveShared follows the resolving of a port from a time on. If that names fleets, they bear on its service's other ports.
+func (t *routeTable) resolveShared(p port, from hop.Time) {
+	if uint16(p) != api.SharedPort {
+		return
+	}
+	s := hop.ServiceID(p >> 16)
+	for _, number := range t.byService[s] {
+		if other := newPort(s, number); len(t.ports[other].claims) > 0 && t.sharers(other) != nil {
+			t.resolve(other, from)
+		}
+	}
+}
+
+// A say counts one source's claims at some time: those that a service is its own, and the possible and sure ones on a port of that.
+type say struct{ own, possible, sure int }
+
+func (s say) silent() int { return int(bit(s.own > 0 && s.possible == 0)) }
+
+func (s say) sureOfOwn() int { return s.sure * int(bit(s.own > 0)) }
+
+// appendFleetSteps appends the steps that make the fleets' claims on a port unsure, for as long as one of those fleets has none.
+func (h *portHistory) appendFleetSteps(steps []routeStep, fleets []claimant) []routeStep {
+	if len(fleets) == 0 || len(h.claims) == 0 {
+		return steps
+	}
+	type change struct {
+		at     hop.Time
+		source sourceID
+		say
+	}
+	var changes []change
+	add := func(source sourceID, p period, s say) {
+		if !p.isEmpty() {
+			changes = append(changes, change{p.From, source, s}, change{p.Until, source, say{-s.own, -s.possible, -s.sure}})
+		}
+	}
+	for _, c := range fleets {
+		add(c.source, c.period, say{own: 1})
+	}
+	for i, v := range routeRevisions(h.claims) {
+		add(h.claims[i].Source, v.possible(), say{possible: 1})
+		add(h.claims[i].Source, v.sure(), say{sure: 1})
+	}
+	slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
+	says, silent, sure, doubted := map[sourceID]say{}, 0, 0, 0
+	for _, c := range changes {
+		was := says[c.source]
+		is := say{was.own + c.own, was.possible + c.possible, was.sure + c.sure}
+		says[c.source], silent, sure = is, silent+is.silent()-was.silent(), sure+is.sureOfOwn()-was.sureOfOwn()
+		if now := sure * int(bit(silent > 0)); now != doubted && c.at != hop.Forever {
+			step := routeStep{ofClaim: true, sure: doubted - now}
+			step.Event.Route, step.From, doubted = h.claims[0].Route, c.at, now
+			steps = append(steps, step)
+		}
+	}
+	return steps
 }
 
 // Fleets returns a text that is equal for services that have the same fleets in each window of [from, to).

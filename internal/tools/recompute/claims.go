@@ -75,6 +75,16 @@ func (all revisions) at(t int64) (counting revisions) {
 	return counting
 }
 
+// sourcesAt returns those of the claims that are possible at t.
+func (all revisions) sourcesAt(t int64) (sources []string) {
+	for _, r := range all.at(t) {
+		if r.possible.has(t) {
+			sources = append(sources, r.source)
+		}
+	}
+	return sources
+}
+
 // latestStart returns the greatest since of any claim whose sure time had begun, at t or before.
 func (all revisions) latestStart(t int64) (latest int64) {
 	for _, r := range all {

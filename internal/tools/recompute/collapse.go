@@ -91,14 +91,17 @@ func (c collapser) followToEnd(h wireHop) (Edge, stop) {
 // eachRouting passes on how a port's routes stand at the window's start, and whenever that may change within it.
 func (c collapser) eachRouting(at listener, use func(backends map[listener]bool, agreed bool)) {
 	events, claims := c.routes[at], c.routeClaims[at]
-	use(routesAt(events, claims, c.start))
-	instants := claims.instants()
+	fleets := slices.DeleteFunc(slices.Clone(c.routeClaims[listener{at.service, api.SharedPort}]), func(r revision) bool {
+		return r.backend != listener{at.service, 0}
+	})
+	use(routesAt(events, claims, fleets, c.start))
+	instants := append(claims.instants(), fleets.instants()...)
 	for _, e := range events {
 		instants = append(instants, e.from.UnixNano(), nanosOr(e.retired, never))
 	}
 	for _, n := range instants {
 		if t := time.Unix(0, n); t.After(c.start) && t.Before(c.end) {
-			use(routesAt(events, claims, t))
+			use(routesAt(events, claims, fleets, t))
 		}
 	}
 }
@@ -130,8 +133,9 @@ func (c collapser) stopAt(backend listener) stop {
 	return stop{party{backend.service, c.role(backend.service)}, backend.port}
 }
 
-// routesAt returns the backends that stand at t, and whether they are one that is sure.
-func routesAt(events []route, claims revisions, t time.Time) (map[listener]bool, bool) {
+// routesAt returns the backends that stand at t, and whether they are one that is sure. Fleets
+// has the claims that the service is a source's own. Their sources are sure of no route while one of them claims none.
+func routesAt(events []route, claims, fleets revisions, t time.Time) (map[listener]bool, bool) {
 	latest := time.Unix(0, claims.latestStart(t.UnixNano()))
 	ownLatest := map[string]time.Time{}
 	counting := slices.DeleteFunc(slices.Clone(events), func(e route) bool { return e.from.After(t) })
@@ -150,9 +154,10 @@ func routesAt(events []route, claims revisions, t time.Time) (map[listener]bool,
 		disputed = disputed || e.Backend == "" || slices.ContainsFunc(counting, e.tiesWith)
 		backends[listener{e.Backend, e.BackendPort}] = true
 	}
-	sure := len(backends) > 0
+	sure, owners, speakers := len(backends) > 0, fleets.sourcesAt(t.UnixNano()), claims.sourcesAt(t.UnixNano())
+	silence := slices.ContainsFunc(owners, func(source string) bool { return !slices.Contains(speakers, source) })
 	for _, r := range claims.standing(t.UnixNano(), 0, 0) {
-		backends[r.backend], sure = true, sure || r.sure.has(t.UnixNano())
+		backends[r.backend], sure = true, sure || r.sure.has(t.UnixNano()) && (!silence || !slices.Contains(owners, r.source))
 	}
 	return backends, len(backends) == 1 && sure && !disputed
 }

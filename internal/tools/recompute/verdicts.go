@@ -493,13 +493,18 @@ func (c collapser) nextStops(at stop, uncertain *bool) (next []stop) {
 	}
 	for _, from := range c.frontListeners(at) {
 		backends, _ := c.backends(from)
-		foreign := func(b listener) bool { return from.service != at.service && c.isForeign(at.service, from, b) }
+		foreign := func(b listener) bool {
+			_, all := c.lackedBy(at.service, from, b)
+			return all
+		}
 		if backends = slices.DeleteFunc(backends, foreign); len(backends) == 0 { // Those of a part of the window count.
 			c.eachRouting(from, func(standing map[listener]bool, _ bool) { backends = slices.AppendSeq(backends, maps.Keys(standing)) })
 			backends = slices.DeleteFunc(backends, func(b listener) bool { return b.service == "" || foreign(b) })
 			*uncertain = *uncertain || len(backends) > 0
 		}
 		for _, backend := range backends {
+			some, _ := c.lackedBy(at.service, from, backend)
+			*uncertain = *uncertain || some
 			if to := c.stopAt(backend); backend.service != at.service && !slices.Contains(next, to) {
 				next = append(next, to)
 			}
@@ -508,8 +513,8 @@ func (c collapser) nextStops(at stop, uncertain *bool) (next []stop) {
 	return next
 }
 
-// isForeign reports whether a pattern's route to a backend is claimed in the window, but by no source that has said a service is its own, if any has.
-func (c collapser) isForeign(service string, pattern, backend listener) bool {
+// lackedBy reports whether a pattern's route to a backend is claimed in the window, but not by some or all of the sources that have said a service is their own.
+func (c collapser) lackedBy(service string, pattern, backend listener) (some, all bool) {
 	claimants := func(from, to listener) (sources []string) {
 		window := span{c.start.UnixNano(), c.end.UnixNano()}
 		for _, t := range append(c.routeClaims[from].instants(), window.from) {
@@ -525,7 +530,10 @@ func (c collapser) isForeign(service string, pattern, backend listener) bool {
 		return sources
 	}
 	fleets, sources := claimants(listener{service, api.SharedPort}, listener{service, 0}), claimants(pattern, backend)
-	return len(fleets) > 0 && len(sources) > 0 && !slices.ContainsFunc(sources, func(s string) bool { return slices.Contains(fleets, s) })
+	claims := func(fleet string) bool { return slices.Contains(sources, fleet) }
+	lacking := slices.DeleteFunc(slices.Clone(fleets), claims)
+	some = pattern.service != service && len(sources) > 0 && len(lacking) > 0
+	return some, some && len(lacking) == len(fleets)
 }
 
 // frontListeners returns those whose routes are a stop's: its own, and those of the patterns that match it.
