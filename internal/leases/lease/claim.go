@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/packed"
@@ -200,6 +202,15 @@ type revision struct {
 	from, until hop.Time
 	// record is its index among the records that it was read from.
 	record int32
+	// startOf is its record's tenant if it has only one sure instant, as withStartOf leaves it. That ends no claim of the same tenant.
+	startOf tenant
+}
+
+// A tenant is a hash of a claim's source, workload and party. It is never 0.
+type tenant uint64
+
+func (r *record) tenant() tenant {
+	return tenant(mix(uint64(r.source)<<32|uint64(r.party), xxhash.Sum64(r.workload)) | 1)
 }
 
 func (v *revision) sure() period { return v.Sure.within(v.from, v.until) }
@@ -232,6 +243,9 @@ func revisionsOf(records []record) (events []record, revisions []revision) {
 		if r.ref == 0 {
 			v.until = v.Replaced
 		}
+		if min(v.Sure.Until, v.until) == v.Sure.From+1 {
+			v.startOf = r.tenant()
+		}
 		revisions, replaced = append(revisions, v), min(replaced, r.from)
 	}
 	slices.Reverse(revisions)
@@ -242,29 +256,57 @@ func revisionsOf(records []record) (events []record, revisions []revision) {
 // of since, and each at is the least from there on.
 type displacements []displacement
 
-type displacement struct{ since, at hop.Time }
+type displacement struct {
+	since hop.Time
+	at    earliestTime
+}
+
+// An earliestTime is the least of some times, each of which may spare a tenant.
+type earliestTime struct {
+	least hop.Time
+	// otherwise is the least for the tenant that is spared that one.
+	spared    tenant
+	otherwise hop.Time
+}
+
+func (e earliestTime) of(t tenant) hop.Time {
+	if t != 0 && t == e.spared {
+		return e.otherwise
+	}
+	return e.least
+}
+
+func (e earliestTime) with(o earliestTime) earliestTime {
+	if o.least < e.least {
+		e, o = o, e
+	}
+	e.otherwise = min(e.otherwise, o.of(e.spared))
+	return e
+}
 
 func newDisplacements(events []record, revisions []revision) (all displacements) {
 	for i := range events {
 		if !events[i].is(isRelease) {
-			all = append(all, displacement{events[i].time, events[i].from})
+			all = append(all, displacement{events[i].time, earliestTime{least: events[i].from}})
 		}
 	}
 	for i := range revisions {
-		all = append(all, displacement{revisions[i].Since, revisions[i].displacesFrom()})
+		all = append(all, displacement{revisions[i].Since, earliestTime{revisions[i].displacesFrom(), revisions[i].startOf, hop.Forever}})
 	}
 	slices.SortFunc(all, func(a, b displacement) int { return cmp.Compare(a.since, b.since) })
 	for i := len(all) - 2; i >= 0; i-- {
-		all[i].at = min(all[i].at, all[i+1].at)
+		all[i].at = all[i].at.with(all[i+1].at)
 	}
 	return all
 }
 
 // of returns when a tenancy of that rank is displaced, or hop.Forever.
-func (all displacements) of(rank hop.Time) hop.Time {
+func (all displacements) of(rank hop.Time) hop.Time { return all.ofTenant(rank, 0) }
+
+func (all displacements) ofTenant(rank hop.Time, t tenant) hop.Time {
 	later, _ := slices.BinarySearchFunc(all, rank+1, func(d displacement, since hop.Time) int { return cmp.Compare(d.since, since) })
 	if later == len(all) {
 		return hop.Forever
 	}
-	return all[later].at
+	return all[later].at.of(t)
 }

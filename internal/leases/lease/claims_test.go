@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/tools/recompute"
 )
 
 // claim sends claims as the current source.
@@ -228,4 +229,38 @@ func TestARenewalThatAnEarlierReleaseShiftedGetsItsEnd(t *testing.T) {
 		}
 	}
 	s.wantHistory(pod, "0 never leased", "10 cart-1", "30 cart-stand-in", "30 cart-1", "120 between tenants")
+}
+
+func TestAStartThatWasKeptEndsOtherTenantsButNotItsOwn(t *testing.T) {
+	for i := range 24 {
+		retired, workload, horizon := i%2 == 0, []string{"cart-1", "cart-2"}[i/2%2], []int{0, 105, 200}[i/4%3]
+		tr, first, again := claimTrial{trial: newTrial(t, 0, 3)}, claimed("cart-1", 110, 0, api.YieldNever), claimed(workload, 100, 0, api.YieldForGood)
+		first.Address = acquired(0, someIPs[0], "").Range()
+		again.Address, again.ID, again.Since = first.Address, "again", time.Time{}
+		tr.from("east").claim(first)
+		if tr.at++; retired {
+			tr.Retire(tr.at, "east", sec(100), 0)
+		} else {
+			tr.Unvouch(tr.at, nil, sec(100))
+		}
+		tr.archive(horizon)
+		source := []string{"east", "west"}[i/12]
+		tr.from(source).list(again)
+		tr.taken = append(tr.taken, func(m *recompute.Map) {
+			if m.AddClaimFrom("east", api.Scope{}, first, time.Time{}); retired {
+				m.Retire("east", sec(100).UTC(), time.Time{})
+			} else {
+				m.Unvouch("east", sec(100).UTC())
+			}
+			m.AddClaimFrom(source, api.Scope{}, again, sec(horizon).UTC())
+		})
+		for _, next := range []int{0, 250} {
+			tr.archive(next)
+			owners := tr.owners(400)
+			if got := owners[someIPs[0]+" at 300"]; (got == "cart") != (source == "east" && workload == "cart-1") {
+				t.Errorf("%s's %s, with horizons at %d and %d s, leaves the address to %s (retired: %v)", source, workload, horizon, next, got, retired)
+			}
+			tr.wantSame("recomputed it is", owners, tr.recomputed(400))
+		}
+	}
 }

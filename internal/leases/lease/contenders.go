@@ -46,7 +46,7 @@ func contendersOf(records []record, eventTurns []turn) (all []contender) {
 		case r.is(superseded):
 			continue
 		case v.Yields == yieldForGood:
-			v.until = min(v.until, displaced.of(v.rank()))
+			v.until = min(v.until, displaced.ofTenant(v.rank(), r.tenant()))
 		case v.Yields == yieldMeanwhile:
 			c.hiddenAfter = v.rank()
 		}

@@ -316,8 +316,9 @@ func stillHolding(records []record, tenures []tenure, before hop.Time) []bool {
 
 // An ending sums up archived records of one address, to say what they do to other acquires.
 type ending struct {
-	acquired   hop.Time
 	acquiredBy map[sourceID]hop.Time
+	// began has the start of the latest tenancy, negated.
+	began earliestTime
 	// released has the releases, in order.
 	released []*record
 	// latePromises has, of each acquire that is until released and came too late, the time that it missed.
@@ -330,12 +331,13 @@ func newEnding(sorted []record, before hop.Time) ending {
 	sorted, revisions := revisionsOf(sorted)
 	for _, v := range revisions {
 		if v.displacesFrom() < before {
-			e.acquired = max(e.acquired, v.Since)
+			e.began = e.began.with(earliestTime{least: -v.Since, spared: v.startOf})
 		}
 	}
 	for i := range sorted {
 		if r := &sorted[i]; !r.is(isRelease) {
-			e.acquired, e.acquiredBy[r.source] = max(e.acquired, r.time), max(e.acquiredBy[r.source], r.time)
+			e.acquiredBy[r.source] = max(e.acquiredBy[r.source], r.time)
+			e.began = e.began.with(earliestTime{least: -r.time})
 			if r.is(promised) && r.time < r.from {
 				e.latePromises = append(e.latePromises, newPeriod(r.time, r.from))
 			}
@@ -350,12 +352,12 @@ func newEnding(sorted []record, before hop.Time) ending {
 func (e ending) marks(r *record) (marks flags) {
 	if r.is(isClaim) {
 		c := r.terms()
-		return superseded * flags(bit(c.Yields == yieldForGood && c.rank() < e.acquired))
+		return superseded * flags(bit(c.Yields == yieldForGood && c.rank() < -e.began.of(r.tenant())))
 	}
 	if r.is(isRelease) {
 		return 0
 	}
-	if r.time < e.acquired {
+	if r.time < -e.began.least {
 		marks |= superseded
 	}
 	if e.releases(r) || r.source != unknownSource && r.time < e.acquiredBy[r.source] {

@@ -85,9 +85,12 @@ func (all revisions) sourcesAt(t int64) (sources []string) {
 	return sources
 }
 
-// latestStart returns the greatest since of any claim whose sure time had begun, at t or before.
-func (all revisions) latestStart(t int64) (latest int64) {
+// latestStart returns the greatest since of any claim whose sure time had begun, at t or before. It leaves out the mere starts of one tenant.
+func (all revisions) latestStart(t int64, spared revision) (latest int64) {
 	for _, r := range all {
+		if r.sure.until-1 == r.sure.from && r.workload != "" && r.workload == spared.workload && r.source == spared.source && r.party == spared.party {
+			continue
+		}
 		if began := max(r.from, r.sure.from); began <= t && r.since > latest && r.sure.from < r.sure.until && slices.Contains(all.at(began), r) {
 			latest = r.since
 		}
@@ -98,9 +101,9 @@ func (all revisions) latestStart(t int64) (latest int64) {
 // standing returns the claims that are possible at t and do not yield. The last acquire that counts has the time
 // acquired, and the last that holds has the time held.
 func (all revisions) standing(t, acquired, held int64) revisions {
-	acquired = max(acquired, all.latestStart(t))
+	latest := all.latestStart(t, revision{})
 	left := slices.DeleteFunc(all.at(t), func(r revision) bool {
-		return !r.possible.has(t) || r.yields == api.YieldForGood && r.rank() < acquired
+		return !r.possible.has(t) || r.yields == api.YieldForGood && (r.rank() < acquired || r.rank() < latest && r.rank() < all.latestStart(t, r))
 	})
 	for _, r := range left {
 		if r.sure.has(t) {

@@ -136,7 +136,7 @@ func (c collapser) stopAt(backend listener) stop {
 // routesAt returns the backends that stand at t, and whether they are one that is sure. Fleets
 // has the claims that the service is a source's own. Their sources are sure of no route while one of them claims none.
 func routesAt(events []route, claims, fleets revisions, t time.Time) (map[listener]bool, bool) {
-	latest := time.Unix(0, claims.latestStart(t.UnixNano()))
+	latest := time.Unix(0, claims.latestStart(t.UnixNano(), revision{}))
 	ownLatest := map[string]time.Time{}
 	counting := slices.DeleteFunc(slices.Clone(events), func(e route) bool { return e.from.After(t) })
 	for _, e := range counting {

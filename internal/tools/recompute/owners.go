@@ -169,7 +169,7 @@ func (h *history) claims(t int64) []Claim {
 	}
 
 	var holding []acquire
-	lastClaim := h.revisions.latestStart(t)
+	lastClaim := h.revisions.latestStart(t, revision{})
 	for a, sent := range copies {
 		// A sighting holds to its end whatever else has come.
 		seen := slices.ContainsFunc(sent, func(e leaseEvent) bool { return e.sighted && t < e.end })
