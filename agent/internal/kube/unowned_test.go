@@ -67,7 +67,9 @@ func TestPodThatNeverRanSaysNothingOfRoutes(t *testing.T) {
 	p := newPlay(t)
 	p.see(10, routing("", podOf("edge-1", one, runs(0))))
 	p.see(20, routing("443=cart", podOf("edge-2", "")))
-	if said := p.Sent(func(c api.Claim) bool { return c.Port != 0 }); len(said) > 0 {
+	// All that it says is that it ran the gateway, for as long as the first pod may have lived.
+	said, first := p.Sent(func(c api.Claim) bool { return c.Port != 0 }), p.Sent(func(c api.Claim) bool { return c.Name == "edge-1" })
+	if len(said) != 1 || said[0].Port != api.SharedPort || said[0].Backend != said[0].Service || !said[0].Possible.Until.Equal(first[0].Possible.Until) {
 		t.Errorf("the source says %+v", said)
 	}
 }

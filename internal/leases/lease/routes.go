@@ -204,7 +204,7 @@ func (t *routeTable) resolve(p port, from hop.Time) {
 	kept := sort.Search(len(h.spans), func(i int) bool { return h.spans[i].From >= from })
 	old, spans := slices.Clone(h.spans[kept:]), h.spans[:kept]
 	stood, unstored := h.standingAt(kept - 1)
-	steps, state := h.steps(first), standing{touched: stood.sorted()}
+	steps, state := h.steps(first, t.sharers(p)), standing{touched: stood.sorted()}
 	for i := range steps {
 		r := &steps[i].routeRecord
 		if state.take(&steps[i]); r.From < from || i+1 < len(steps) && steps[i+1].From == r.From {
@@ -225,14 +225,15 @@ func (t *routeTable) resolve(p port, from hop.Time) {
 	}
 	t.invalidate(min(spanStart(old, same), spanStart(spans, kept+same)))
 	h.spans = spans
+	t.resolveShared(p, from)
 }
 
-// steps returns, in order, those of a port's claims and of its events from an index on.
-func (h *portHistory) steps(first int) (steps []routeStep) {
+// steps returns, in order, those of a port's claims, of its fleets, and of its events from an index on.
+func (h *portHistory) steps(first int, fleets []claimant) (steps []routeStep) {
 	for _, r := range h.events[first:] {
 		steps = append(steps, routeStep{routeRecord: r})
 	}
-	steps = h.appendClaimSteps(steps)
+	steps = h.appendFleetSteps(h.appendClaimSteps(steps), fleets)
 	slices.SortStableFunc(steps, func(a, b routeStep) int { return cmp.Compare(a.From, b.From) })
 	return steps
 }

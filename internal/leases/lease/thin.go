@@ -52,7 +52,7 @@ func (t *Table) Thin(fixedBefore hop.Time) {
 		if len(h.events) < 3 {
 			continue
 		}
-		steps := (&portHistory{events: h.events, claims: h.claims}).steps(0) // That changes its history, which has readers.
+		steps := (&portHistory{events: h.events, claims: h.claims}).steps(0, nil) // That changes its history, which has readers.
 		// last has nil for a source that has had only its first event of the run.
 		last, after := map[routeCopy]*routeRecord{}, hop.Time(0)
 		for i := 0; i < len(steps) && steps[i].From < fixedBefore; i++ {

@@ -119,7 +119,7 @@ def one_name():
     time.sleep(3)
     t0 = window_of(("10.9.0.1", "10.0.1.1:30080"), failed=True)
     rows = answer(t0, t0 + 9, "&callee=default/search")["failing"]
-    verdict(rows, f"west's service has the calls that east's node rejected: {rows}")
+    verdict([r for r in rows if not r.get("uncertain")], f"west's service has the calls that east's node rejected: {rows}")
 
 
 def upgraded_slice():
