@@ -10,8 +10,14 @@
 
 **Rejected.** Letting no claim yield to its own workload. That would change the owners in what 0.5.0 has stored.
 
-**Left open.** The start is already kept if the source was retired, or had stopped before a restore, and lists so only afterwards.
-
 **Test.** `TestATenantThatIsListedAnewDoesNotYieldToItself` in `internal/leases/control`.
 
-**What is left** shows in `test/known/gaps/owners.py own-start`, which is expected to fail.
+## After a retirement or a restore
+
+The start was already kept, and perhaps fixed or archived, when the source listed its tenant anew.
+
+**Fix.** A revision with only one sure instant ends no claim of its own source, workload, service and role. It still ends everybody else's. `recompute` does the same.
+
+**Cost.** A claim that 0.5.0 stored with a sure period of exactly one nanosecond is read by this rule too.
+
+**Test.** `TestAStartThatWasKeptEndsOtherTenantsButNotItsOwn` in `internal/leases/lease`.

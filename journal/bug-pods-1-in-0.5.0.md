@@ -15,6 +15,18 @@
 | Store which sources have leased each service | Replicas that upgrade from different snapshots would know different nodes. It also breaks a sender whose routes and leases come from two sources |
 | **A claim that names the fleet** | It needs no new state, and holds for history too |
 
-**Cost.** One route claim for each node. Nodes of two clusters that have one name are still one service, with both clusters' node ports.
+**Cost.** One route claim for each node.
 
 **Test.** `TestAPatternsRoutesAreNotThoseOfAnotherFleetsMachines` in `internal/leases/lease`, `TestANodePortLeadsOnlyFromItsOwnFleetsNodes` in `internal/tools/recompute`, and `TestNodeIsSaidToBeOfThisFleet` in `agent/internal/kube`.
+
+## Nodes that share a name
+
+They are one service, which both fleets claim. The row for east's rejections named both clusters' services as its sure targets.
+
+**Fix.** A pattern's route is sure only if all of the machine's fleets claim it. Otherwise the row is `uncertain`, with `target_unknown`, and its caller is only possible in a blast radius.
+
+It can't be made sure. A call that east's node rejects and one that west's does are the same hop, since that keeps the callee's service and not its address.
+
+**Cost.** The true target's row is uncertain too, unless the sources have a `--service-prefix`.
+
+**Test.** `TestAMachineOfTwoFleetsIsSureOnlyOfThePortsOnWhichTheyAgree` in `internal/leases/lease`. The script took any row for the bug. Changed to take only a sure one, it failed before the fix and passed after it.

@@ -29,18 +29,6 @@ def upgrade(c: Cluster, program: str) -> None:
     c.healthy()
 
 
-def own_start() -> str:
-    """heirs-8: a sender is retired, loses its record, and lists its tenant anew. In the control it is not retired."""
-    c = Cluster(flags=["--await-leases", "scheduler"]).up()
-    other(c, [DB, acquire("10.0.0.0/24", "office")], 400)
-    listing(c, 100, claim(IP, "cart", 110, since=at(110)))
-    if not CONTROL:
-        retire(c)
-    listing(c, 400, claim(IP, "cart", 100, id="again", yields="for_good"))
-    owner = c.ask(0, "/v1/whois", address=IP, at=time.time() + 5)["service"]
-    return "a range has the address of a tenant that is listed" if owner == "office" else ""
-
-
 def line_ended() -> str:
     """moors-4: a line ends in the settled part of the stop of a program that has closed. In the control it goes on."""
     c, p = Cluster().up(), Program("program")

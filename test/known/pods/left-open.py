@@ -104,24 +104,6 @@ def unreported(stray, named):
     verdict(final(t0, t0 + 9)[0]["office", "db"], "a pod's calls are given to a range")
 
 
-def one_name():
-    "Two clusters have a node of one name, and one node port. East's node rejects calls. In the control the names differ."
-    east, west = Kube("east"), Kube("west", 1, "10.97.0.0/16")
-    start_map()
-    static("10.9.0.1 storefront\n")
-    for i, k, app in (1, east, "checkout"), (2, west, "search"):
-        node = k.name if CONTROL else "n1"
-        k.ready().node(node, f"10.0.{i}.1", f"10.{i}.0.0/24")
-        k.run(app, app, f"10.{i}.0.5", node, ago=600)
-        k("POST", "services", {"metadata": {"name": app}, "spec": {"type": "NodePort", "selector": {"name": app}, "ports": [{"port": 80, "nodePort": 30080}]}})
-        k.agent("--cluster", k.name, delay="10s")
-        await_owner(f"10.{i}.0.5", "default/" + app)
-    time.sleep(3)
-    t0 = window_of(("10.9.0.1", "10.0.1.1:30080"), failed=True)
-    rows = answer(t0, t0 + 9, "&callee=default/search")["failing"]
-    verdict([r for r in rows if not r.get("uncertain")], f"west's service has the calls that east's node rejected: {rows}")
-
-
 def upgraded_slice():
     "A slice lists a pod and a host as the source is upgraded from $LEASEMAP_AGENT_OLD, and then only the host. The control has no upgrade."
     k, _ = two_pods()
