@@ -34,7 +34,7 @@ def two_feeds():
     imp("--feed", "b", "cut.csv")
     cli("import", "--feed", "a", "log.csv")
     answer = final(T, T + 30)
-    return total(answer["edges"]) + total(answer["late"]) != 30
+    return total(answer["edges"]) + total(answer["late"]) != len(rows)
 
 
 def packet(second, flag, reply=False):
