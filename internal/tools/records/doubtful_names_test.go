@@ -58,3 +58,13 @@ func TestAColumnThatMayBeTheCalleeAfterANATIsRefusedIfItDiffers(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAKnownNameIsSaidToBeTheTrueCallee(t *testing.T) {
+	for name, doubtful := range map[string]bool{"upstream_router": true, "dns_upstream": true, "nat_dst_ip": false} {
+		for _, text := range bothForms("time,src,dst,"+name, "1714532400,10.0.0.1:50000,10.0.0.2:80,10.0.0.254") {
+			if _, err := loadText(text, Options{}); err == nil || strings.Contains(err.Error(), "otherwise take it out") != doubtful {
+				t.Errorf("got %v for:\n%s", err, text)
+			}
+		}
+	}
+}

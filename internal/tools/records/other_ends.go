@@ -37,6 +37,10 @@ func (r *row) checkEnds(f api.Flow) error {
 				named, err = both.Addr(), nil
 			}
 			if err == nil && !named.IsUnspecified() && named.Unmap() != address.Unmap() {
+				if c.rank == doubtfulRank {
+					return false, fmt.Errorf("%s is %v, and the %v address is %v; if %[1]s is the true callee, put its value in that one's place, and otherwise take it out",
+						c.name, named, own, address)
+				}
 				return false, fmt.Errorf("%s is %v, so the %v address %v is only a node's or a NAT's; put the value of %s in its place", c.name, named, own, address, c.name)
 			}
 			return err == nil, nil
