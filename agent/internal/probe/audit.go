@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/google/renameio/v2/maybe"
+
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/wait"
 	"github.com/leasemap/leasemap/internal/ingest/probed"
@@ -85,6 +87,7 @@ type audit struct {
 	unjudged  [assumptions]periods
 	balancers balancers
 	drops     drops
+	saver     nameSaver
 	// waiting has the calls that progress waits for, and asking those of a query that is under way.
 	// guests has the calls of guests, which may just have started or stopped a probe.
 	waiting, asking, guests period
@@ -132,7 +135,7 @@ func newAudit(cfg Config, since time.Time) *audit {
 		},
 		publisher: newPublisher(cfg, since), follower: newFollower(cfg, since), nested: nestedProbes{counted: periods{}, left: periods{}, former: map[key]uint32{}},
 		passages: newPassages(), unjudged: [assumptions]periods{{}, {}, {}, {}},
-		drops: newDrops(),
+		drops: newDrops(), saver: nameSaver{write: maybe.WriteFile},
 	}
 }
 
@@ -180,7 +183,7 @@ func (a *audit) checkedBefore(limit time.Time) time.Time {
 
 // uncheckedFrom returns the time of the oldest call that is not judged, or whose notice is not stored, or else limit.
 func (a *audit) uncheckedFrom(limit time.Time) time.Time {
-	if calls := a.waiting.with(a.asking).with(a.guests).with(a.unsent.calls).with(a.drops.foundAt).with(a.drops.belated); calls != (period{}) {
+	if calls := a.waiting.with(a.asking).with(a.guests).with(a.unsent.calls).with(a.drops.foundAt).with(a.drops.belated).with(a.saver.awaited()); calls != (period{}) {
 		return time.Unix(0, calls.first)
 	}
 	return limit
@@ -299,7 +302,10 @@ func (a *audit) run(ctx context.Context, cluster Cluster) {
 
 // finish judges the last calls, and stores the notice that they may need.
 func (a *audit) finish(ctx context.Context, cluster Cluster) error {
+	defer a.awaitSaved(ctx)
 	a.resume = [assumptions]netip.Addr{}
+	unchecked := a.drops.abandon(a.unjudged[isUnshared])
+	a.note(unchecked.calls, unchecked.reason)
 	err := a.ask(ctx, cluster, true)
 	for err == nil && (a.resume != [assumptions]netip.Addr{} || a.unsent != notice{} || a.balancers.unasked) {
 		err = a.ask(ctx, cluster, true)
@@ -429,7 +435,7 @@ func (a *audit) query() (q *wire.ProbedQuery, asked [assumptions]periods, sent n
 	}
 	sent, a.unsent = a.unsent, notice{}
 	a.queries++
-	number, lag, balanced, unshared := a.queries, a.lag, a.balancers.ask(), a.drops.ask(asked[isUnshared])
+	number, lag, balanced, unshared := a.queries, a.lag, a.balancers.ask(), a.drops.ask(asked[isUnshared], a.Scope)
 	a.mu.Unlock()
 
 	q = &wire.ProbedQuery{
@@ -448,7 +454,7 @@ func (a *audit) query() (q *wire.ProbedQuery, asked [assumptions]periods, sent n
 func (a *audit) names() []wire.MachineRange {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return append(a.drops.names(), a.passages.stated()...)
+	return append(a.drops.names(a.Scope), a.passages.stated()...)
 }
 
 // takeBack keeps all of a query that had no answer.
@@ -477,7 +483,10 @@ func (a *audit) judge(asked [assumptions]periods, answer api.ProbedAnswer, known
 			delete(asked[hasNoProbe], keyOf(e.Address))
 		}
 	}
-	unasked := a.drops.judge(asked[isUnshared], answer.Shared, known)
+	relayed, unasked := a.drops.judge(asked[isUnshared], answer.Shared, known, a.Scope)
+	for i := range relayed {
+		a.stateStoppedLocked(&relayed[i])
+	}
 	a.noteLocked(unasked.calls, unasked.reason)
 	unrouted := a.balancers.hear(&answer)
 	a.noteLocked(unrouted.calls, unrouted.reason)

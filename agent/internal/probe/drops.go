@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -19,6 +20,8 @@ const (
 	maxDropNames = 512
 	// maxMasks bounds the addresses that this machine says it masquerades as.
 	maxMasks = 128
+	// maxUnnamed bounds the senders of which it says that names are missing. Beyond that it says so of anyOpener.
+	maxUnnamed = 128
 	// maxMasked bounds the names that are asked about, at some 1,000 sockets. Those with a probe have twice that room. Further ones are not checked.
 	maxMasked = 4096
 	// keepNamesFor is how long names are kept for a probe that is paused or cut off, while there is room. By then its windows have closed with a notice.
@@ -28,6 +31,8 @@ const (
 
 	droppedUntold  = "it stopped datagrams that %s may have masqueraded, and could not tell that machine's probe in time, so they may look good"
 	droppedUnasked = "another machine stops some datagrams from %s, and this one masqueraded more than it could check, so they may look good"
+	droppedUnnamed = "another machine may have stopped datagrams from %s, and had no room to say which until this probe could ask, so they may look good"
+	droppedLast    = "it stopped before it could check the last datagrams that it masqueraded as %s, so they may look good"
 )
 
 // drops finds the senders of masqueraded datagrams that another machine has stopped. The audit's mutex guards it.
@@ -37,9 +42,14 @@ const (
 //
 // Invariant: a probe that states such a name late, or not at all, gives a notice if the sender masquerades. If it is late, it also states the name's
 // belated form, about which the other goes on asking. Only the witnesses for those can be dated before their probe's progress.
+//
+// Invariant: word of a stop is not lost on its way back to the first machine that masqueraded. A name lasts for keepNamesFor, also through a restart,
+// or leaves its sender's unnamedName. A probe that finds a name for another's datagrams states theirs. One that stops before it has asked gives a notice.
 type drops struct {
-	// stated has the window of each name whose datagrams this machine has stopped.
-	stated map[netip.Addr]hop.Window
+	// stated has the names of the datagrams that were stopped on this machine, or after it had masqueraded them.
+	stated map[netip.Addr]statedName
+	// unnamed has the latest window of each sender for which stated lacks a name.
+	unnamed map[netip.Addr]hop.Window
 	// untold has those datagrams, by the maskName of their sender, until a query takes them into telling.
 	untold, telling map[netip.Addr]stoppedCalls
 	// belated has the calls whose windows stay open until others have asked about them, at the time askedBy.
@@ -48,6 +58,9 @@ type drops struct {
 
 	// masks has the latest window of each maskName of this machine's.
 	masks map[netip.Addr]hop.Window
+	// Other probes may have found no maskName for the calls before maskedFrom. One is new until a query takes it, and then stating until the answer.
+	maskedFrom             int64
+	newMask, isStatingMask bool
 	// masked has the calls that progress waits for by their name, and judged the earlier ones by its belated form.
 	masked, judged map[netip.Addr]maskedCalls
 	// crowded has the addresses whose datagrams found no room in masked, by their stopName.
@@ -57,8 +70,21 @@ type drops struct {
 	foundAt          period
 }
 
-// maskedCalls has the time of each sender's latest call with one name.
-type maskedCalls map[exchange]int64
+type statedName struct {
+	window hop.Window
+	// sender is zero for the maskName of an earlier run.
+	sender netip.Addr
+}
+
+// maskedCalls has the times of each sender's calls with one name.
+type maskedCalls map[maskedSender]period
+
+type maskedSender struct {
+	exchange
+	exit netip.Addr
+	// dialled is the socket by which the client's own probe knows the calls, if that is another.
+	dialled netip.AddrPort
+}
 
 type stoppedCalls struct {
 	period
@@ -70,7 +96,7 @@ type stoppedCalls struct {
 
 func newDrops() drops {
 	return drops{
-		stated: map[netip.Addr]hop.Window{}, masks: map[netip.Addr]hop.Window{},
+		stated: map[netip.Addr]statedName{}, unnamed: map[netip.Addr]hop.Window{}, masks: map[netip.Addr]hop.Window{},
 		untold: map[netip.Addr]stoppedCalls{}, telling: map[netip.Addr]stoppedCalls{},
 		masked: map[netip.Addr]maskedCalls{}, judged: map[netip.Addr]maskedCalls{}, crowded: map[netip.Addr]netip.Addr{},
 	}
@@ -101,28 +127,69 @@ func stopName(sender netip.Addr, scope api.Scope) netip.Addr {
 	return standIn(appendEnd([]byte("stop"), sender, scope))
 }
 
-func (ds *drops) names() (list []wire.MachineRange) {
-	for _, names := range [...]map[netip.Addr]hop.Window{ds.masks, ds.stated} {
-		for _, name := range slices.SortedFunc(maps.Keys(names), netip.Addr.Compare) {
-			list = append(list, passingEntry(name, 0))
-		}
+// unnamedName is stated by a machine that has lately stopped a datagram of a sender, and does not state its name.
+func unnamedName(sender netip.Addr, scope api.Scope) netip.Addr {
+	return standIn(appendEnd([]byte("unnamed"), sender, scope))
+}
+
+func (ds *drops) names(scope api.Scope) (list []wire.MachineRange) {
+	names := slices.SortedFunc(maps.Keys(ds.masks), netip.Addr.Compare)
+	for _, sender := range slices.SortedFunc(maps.Keys(ds.unnamed), netip.Addr.Compare) {
+		names = append(names, unnamedName(sender, scope))
+	}
+	for _, name := range append(names, slices.SortedFunc(maps.Keys(ds.stated), netip.Addr.Compare)...) {
+		list = append(list, passingEntry(name, 0))
 	}
 	return list
 }
 
+// leaveUnnamed notes that a name is not stated, and reports whether that is news.
+func (ds *drops) leaveUnnamed(s statedName) bool {
+	if ds.unnamed[s.sender] == 0 && len(ds.unnamed) >= maxUnnamed {
+		s.sender = anyOpener
+	}
+	earlier := ds.unnamed[s.sender]
+	ds.unnamed[s.sender] = max(earlier, s.window)
+	return earlier < s.window
+}
+
+// exits returns the address that the calls of each unjudged name were masqueraded as.
+func (ds *drops) exits() map[netip.Addr]netip.Addr {
+	exits := maps.Clone(ds.crowded)
+	for name, calls := range ds.masked {
+		for sender := range calls {
+			exits[name] = sender.exit
+		}
+	}
+	return exits
+}
+
 // ask returns a query's names: those that progress waits for, and the rest.
-func (ds *drops) ask(awaited periods) wire.Addresses {
+func (ds *drops) ask(awaited periods, scope api.Scope) wire.Addresses {
 	all := maps.Clone(awaited)
+	ds.newMask, ds.isStatingMask = false, ds.isStatingMask || ds.newMask
 	for mask, calls := range ds.untold {
 		ds.telling[mask] = ds.telling[mask].with(calls)
 	}
 	clear(ds.untold)
-	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(ds.telling)), maps.Keys(ds.judged)) {
+	rest := slices.Collect(maps.Keys(ds.telling))
+	for _, exit := range slices.Compact(slices.SortedFunc(maps.Values(ds.exits()), netip.Addr.Compare)) {
+		rest = append(rest, unnamedName(exit, scope), unnamedName(anyOpener, scope))
+	}
+	for _, name := range slices.AppendSeq(rest, maps.Keys(ds.judged)) {
 		if len(all) < maxAudited {
 			all[keyOf(name)] = period{}
 		}
 	}
 	return all.addresses()
+}
+
+// mayList reports whether an answer has a name from a probe that had not stopped before a time, or was cut short before it.
+func mayList(shared []api.ProbedAddress, name netip.Addr, since int64) bool {
+	isCut := len(shared) >= api.MaxProbedExceptions && shared[len(shared)-1].Address.Less(name)
+	return isCut || slices.ContainsFunc(shared, func(e api.ProbedAddress) bool {
+		return e.Address == name && (e.Until.IsZero() || since < e.Until.UnixNano())
+	})
 }
 
 // told follows the answer to a query, and returns the notice for the datagrams that it stated too late or not at all.
@@ -133,12 +200,11 @@ func (ds *drops) told(shared []api.ProbedAddress, now time.Time) (untold notice,
 	for mask, calls := range ds.telling {
 		late := now.Sub(time.Unix(0, calls.first)) > stateWithin+skew
 		for _, name := range calls.names {
-			if w, stated := ds.stated[name]; late && stated && len(ds.stated) < maxDropNames {
-				ds.stated[belatedName(name)], hasNewNames = w, true
+			if s, stated := ds.stated[name]; late && stated && len(ds.stated) < maxDropNames {
+				ds.stated[belatedName(name)], hasNewNames = s, true
 			}
 		}
-		isCut := len(shared) >= api.MaxProbedExceptions && shared[len(shared)-1].Address.Less(mask)
-		if (late || calls.unnamed) && (isCut || slices.ContainsFunc(shared, func(e api.ProbedAddress) bool { return e.Address == mask })) {
+		if (late || calls.unnamed) && mayList(shared, mask, 0) {
 			if untold = untold.with(notice{calls.period, fmt.Sprintf(droppedUntold, calls.sender)}); late && len(calls.names) > 0 && ds.belated == (period{}) {
 				ds.askedBy = now.Add(askedWithin)
 			}
@@ -153,7 +219,9 @@ func (ds *drops) told(shared []api.ProbedAddress, now time.Time) (untold notice,
 
 // judge takes out of asked the calls whose names are shared, and those whose names would have been stated by the time known.
 // It waits for no probe that is late, since every machine that masquerades would then be behind as it starts.
-func (ds *drops) judge(asked periods, shared []api.ProbedAddress, known int64) (unasked notice) {
+// It returns the stopped calls that other probes ask about by other names.
+func (ds *drops) judge(asked periods, shared []api.ProbedAddress, known int64, scope api.Scope) (relayed []call, unasked notice) {
+	before, beforeLate := len(ds.found), len(ds.foundLate)
 	for _, found := range shared {
 		if exit, calls := ds.crowded[found.Address], asked[keyOf(found.Address)]; exit.IsValid() && calls != (period{}) {
 			if delete(asked, keyOf(found.Address)); found.Until.IsZero() || calls.first < found.Until.Add(keepNamesFor).UnixNano() {
@@ -166,18 +234,49 @@ func (ds *drops) judge(asked periods, shared []api.ProbedAddress, known int64) (
 		}
 		ds.foundLate = ds.appendFound(ds.foundLate, ds.judged[found.Address])
 	}
+	unasked = unasked.with(ds.judgeUnnamed(asked, shared, scope))
 	for name := range ds.masked {
 		if calls, found := asked[keyOf(name)]; found && len(shared) < api.MaxProbedExceptions {
 			asked[keyOf(name)] = calls.from(known - int64(stateWithin))
 		}
 	}
-	return unasked
+	return slices.DeleteFunc(slices.Concat(ds.found[before:], ds.foundLate[beforeLate:]), func(c call) bool { return !c.dialled.IsValid() }), unasked
+}
+
+// judgeUnnamed returns the notice for the calls whose names another probe may lack, without having given one itself.
+// It has either forgotten them since, or did not know then that this machine masquerades.
+func (ds *drops) judgeUnnamed(asked periods, shared []api.ProbedAddress, scope api.Scope) (unnamed notice) {
+	now := time.Now().UnixNano()
+	if ds.newMask || ds.isStatingMask {
+		ds.maskedFrom, ds.isStatingMask = now, false
+	}
+	for name, exit := range ds.exits() {
+		calls := asked[keyOf(name)]
+		if since := calls.first - int64(holdFor); calls != (period{}) && calls.first < max(ds.maskedFrom, now-int64(holdFor)) &&
+			(mayList(shared, unnamedName(exit, scope), since) || mayList(shared, unnamedName(anyOpener, scope), since)) {
+			unnamed = unnamed.with(notice{calls, fmt.Sprintf(droppedUnnamed, exit)})
+		}
+	}
+	return unnamed
+}
+
+// abandon takes out of unjudged the calls that no query will follow, and returns their notice.
+func (ds *drops) abandon(unjudged periods) (last notice) {
+	for name, exit := range ds.exits() {
+		last = last.with(notice{unjudged[keyOf(name)], fmt.Sprintf(droppedLast, exit)})
+		delete(unjudged, keyOf(name))
+	}
+	return last
 }
 
 // appendFound empties calls.
 func (ds *drops) appendFound(dst []call, calls maskedCalls) []call {
-	for e, nanos := range calls {
-		dst, ds.foundAt = append(dst, call{opener: e.client, callee: e.server, nanos: nanos, failed: true}), ds.foundAt.with(period{nanos, nanos})
+	for e, times := range calls {
+		c := call{opener: e.client, dialled: e.dialled, callee: e.server, nanos: times.last, failed: true}
+		dst, ds.foundAt = append(dst, c), ds.foundAt.with(period{c.nanos, c.nanos})
+		if c.nanos = times.first; e.dialled.IsValid() { // Its own probe may date the first in the window before.
+			dst = append(dst, c)
+		}
 	}
 	clear(calls)
 	return dst
@@ -187,7 +286,7 @@ func (ds *drops) appendFound(dst []call, calls maskedCalls) []call {
 func (ds *drops) expire(unjudged periods, asked int64) {
 	before := asked - int64(keepNamesFor-holdFor)
 	maps.DeleteFunc(ds.judged, func(_ netip.Addr, calls maskedCalls) bool {
-		maps.DeleteFunc(calls, func(_ exchange, nanos int64) bool { return nanos < before })
+		maps.DeleteFunc(calls, func(_ maskedSender, times period) bool { return times.last < before })
 		return len(calls) == 0
 	})
 	for name, calls := range ds.masked {
@@ -201,31 +300,55 @@ func (ds *drops) expire(unjudged periods, asked int64) {
 	}
 	maps.DeleteFunc(ds.crowded, func(name, _ netip.Addr) bool { return unjudged[keyOf(name)] == period{} })
 	maps.DeleteFunc(ds.masks, func(_ netip.Addr, w hop.Window) bool { return len(ds.masks) > maxMasks/2 && int64(w.End()) <= before })
-	if len(ds.stated) > maxDropNames/2 {
-		before = asked
+	maps.DeleteFunc(ds.unnamed, func(_ netip.Addr, w hop.Window) bool { return int64(w.End()) <= before })
+	maps.DeleteFunc(ds.stated, func(_ netip.Addr, s statedName) bool { return int64(s.window.End()) <= before })
+	ds.makeRoom(asked)
+}
+
+// makeRoom forgets names from before asked until half the room is free. It begins with the sender that has the most.
+func (ds *drops) makeRoom(asked int64) {
+	old := map[netip.Addr][]netip.Addr{}
+	for name, s := range ds.stated {
+		if int64(s.window.End()) <= asked && s.sender.IsValid() {
+			old[s.sender] = append(old[s.sender], name)
+		}
 	}
-	maps.DeleteFunc(ds.stated, func(_ netip.Addr, w hop.Window) bool { return int64(w.End()) <= before })
+	for _, sender := range slices.SortedFunc(maps.Keys(old), func(a, b netip.Addr) int { return cmp.Or(len(old[b])-len(old[a]), a.Compare(b)) }) {
+		if len(ds.stated) <= maxDropNames/2 {
+			return
+		}
+		for _, name := range old[sender] {
+			ds.leaveUnnamed(ds.stated[name])
+			delete(ds.stated, name)
+		}
+	}
 }
 
 // noteDropped takes a call that another probe counts.
 func (r *reporter) noteDropped(c *call) {
-	a := r.audit
 	if c.protocol == protoTCP || !c.wasStoppedHere() {
 		return
 	}
-	prompt, stopped := a.isPrompt(), stoppedCalls{period: period{c.nanos, c.nanos}, sender: c.opener.Addr()}
-	a.mu.Lock()
-	defer a.mu.Unlock()
+	r.audit.mu.Lock()
+	defer r.audit.mu.Unlock()
+	r.audit.stateStoppedLocked(c)
+}
+
+func (a *audit) stateStoppedLocked(c *call) {
+	prompt, stopped := a.every == probed.MinEvery, stoppedCalls{period: period{c.nanos, c.nanos}, sender: c.opener.Addr()}
 	for _, off := range []time.Duration{-skew, skew} { // The other probe may date it in the next window.
 		w := hop.At(c.time().Add(off)).Window()
 		switch name := dropName(w, stopped.sender, c.dialled, a.Scope); {
-		case a.drops.stated[name] != 0:
+		case a.drops.stated[name] != statedName{}:
 		case prompt && len(a.drops.stated) < maxDropNames:
-			a.drops.stated[name], stopped.names = w, append(stopped.names, name)
-			a.drops.stated[stopName(stopped.sender, a.Scope)] = w + 1 // An earlier one may be concluded later.
-			signal(a.changed)
+			a.drops.stated[name], stopped.names = statedName{w, stopped.sender}, append(stopped.names, name)
+			stop := stopName(stopped.sender, a.Scope)
+			a.drops.stated[stop] = statedName{max(w, a.drops.stated[stop].window), stopped.sender}
+			a.restateLocked(stopped.period)
 		default:
-			stopped.unnamed = true
+			if stopped.unnamed = true; prompt && a.drops.leaveUnnamed(statedName{w, stopped.sender}) {
+				a.restateLocked(stopped.period)
+			}
 		}
 	}
 	// A DNS query fails at its own machine too.
@@ -244,15 +367,18 @@ func (r *reporter) askIfDropped(c *call, to netip.AddrPort) {
 	if r.fleet.hasProbe(to.Addr()) {
 		room *= 2
 	}
-	name, e := dropName(w, c.exit.Addr(), to, a.Scope), exchange{withAnyPort(c.opener), c.callee}
+	name, e := dropName(w, c.exit.Addr(), to, a.Scope), maskedSender{exchange: exchange{withAnyPort(c.opener), c.callee}, exit: c.exit.Addr()}
+	if c.senderHasProbe {
+		e.dialled = c.dialled
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	switch mask := maskName(c.exit.Addr(), a.Scope); {
 	case a.drops.masks[mask] != 0:
 		a.drops.masks[mask] = w
 	case len(a.drops.masks) < maxMasks:
-		a.drops.masks[mask] = w
-		signal(a.changed)
+		a.drops.masks[mask], a.drops.newMask = w, true
+		a.restateLocked(period{c.nanos, c.nanos})
 	}
 	calls, known := a.drops.masked[name]
 	switch {
@@ -266,8 +392,19 @@ func (r *reporter) askIfDropped(c *call, to netip.AddrPort) {
 		calls = maskedCalls{}
 		a.drops.masked[name] = calls
 	}
-	calls[e] = max(calls[e], c.nanos)
+	calls[e] = calls[e].with(period{c.nanos, c.nanos})
 	a.keep(isUnshared, keyOf(name), period{c.nanos, c.nanos + int64(skew)})
+}
+
+// awaitsDrops reports whether an answer may yet show that a datagram was stopped, and brings the next query forward if so.
+func (a *audit) awaitsDrops() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.drops.masked)+len(a.drops.crowded) == 0 || a.failed {
+		return false
+	}
+	signal(a.changed)
+	return true
 }
 
 // appendDropped appends the failed witnesses that the audit has found.

@@ -1,9 +1,14 @@
 package probe
 
 import (
+	"context"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
+	"net/netip"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -11,6 +16,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/ingest/probed"
+	"github.com/leasemap/leasemap/wire"
 )
 
 func TestMasqueradedDatagramsThatAnotherMachineStopsAreWitnessedAsFailed(t *testing.T) {
@@ -128,4 +134,136 @@ func TestStoppedDatagramThatFindsNoRoomIsNoticed(t *testing.T) {
 			t.Errorf("stopped: %v, and it says %+v", stopped, n)
 		}
 	}
+}
+
+// A post is a probe on a datagram's way, which reads its call once it is back.
+type post struct {
+	*seat
+	unread         *call
+	back, restarts time.Time
+}
+
+// restart keeps only the probe's directory.
+func (s *post) restart(t *testing.T) {
+	a := newAudit(s.audit.Config, time.Now())
+	a.saver.write = os.WriteFile
+	if err := a.resumeNames(); err != nil {
+		t.Fatal(err)
+	}
+	a.ranges.setMachine(s.machine)
+	s.audit, s.restarts = a, time.Time{}
+}
+
+// stopOthers has a probe stop datagrams of a sender to so many further sockets.
+func (s *post) stopOthers(sender string, sockets int) {
+	for port := range sockets {
+		to := socket(fmt.Sprint("10.2.0.9:", 1000+port))
+		s.noteDropped(&call{opener: socket(sender), dialled: to, nanos: time.Now().UnixNano(), protocol: protoUDP, failed: true, reach: stoppedHere})
+	}
+}
+
+// playPosts reports whether the first probe witnessed a failure, and whether any gave a notice. The first learns that its call went to backend.
+func playPosts(t *testing.T, posts []*post, backend netip.AddrPort) (witnessed, noticed bool) {
+	for end := posts[0].back.Add(time.Minute); time.Now().Before(end); time.Sleep(askGap) {
+		for i, s := range posts {
+			if time.Now().Before(s.back) || s.unread == nil && len(s.audit.changed) == 0 && time.Now().Unix()%10 != 0 {
+				continue
+			}
+			switch {
+			case s.unread != nil && i == 0:
+				s.appendFollowed(nil, &followedCall{*s.unread, backend})
+			case s.unread != nil:
+				s.records(*s.unread)
+			}
+			var others fakeCluster
+			for _, o := range posts {
+				if o != s {
+					others.probes = append(others.probes, o.audit.probe())
+				}
+			}
+			n := s.audit.after(others)
+			noticed = noticed || strings.Contains(n.reason, "may look good") && api.CheckBlind(n.reason) == nil
+			s.unread, witnessed = nil, len(s.appendDropped(nil)) > 0 && i == 0 || witnessed
+			if synctest.Wait(); !s.restarts.IsZero() && !time.Now().Before(s.restarts) {
+				s.restart(t)
+			}
+		}
+	}
+	return witnessed, noticed
+}
+
+// A node port may lie on the way, with or without a masquerade. The last probe may restart or be short of room, and the first may be cut off.
+func TestWordOfAStoppedDatagramGetsBackToItsSender(t *testing.T) {
+	for seed := range uint64(150) {
+		synctest.Test(t, func(t *testing.T) {
+			r := rand.New(rand.NewPCG(seed, 1))
+			at, backend := time.Now().Add(time.Duration(r.Int64N(1e10))), socket("10.2.0.2:8125")
+			c := call{opener: socket("10.1.0.2:40000"), dialled: backend, callee: backend, exit: socket("10.0.0.1:40000"), link: guestLink, nanos: at.UnixNano(), protocol: protoUDP}
+			first := &post{seat: newSeat("10.0.0.1/32", "10.1.0.0/24", ""), unread: new(c), back: at.Add(refusalWait + time.Duration(r.IntN(2)*r.IntN(280))*time.Second)}
+			posts, way := []*post{first}, r.IntN(3)
+			if c.opener, c.link = c.exit, uplink; way > 0 {
+				c.dialled, c.exit = socket("10.0.0.2:30125"), socket(fmt.Sprintf("10.0.0.%d:40000", way))
+				first.unread.dialled, first.unread.callee = c.dialled, c.dialled
+				posts = append(posts, &post{seat: newSeat("10.0.0.2/32", "", ""), unread: new(c), back: at.Add(refusalWait)})
+			}
+			c.opener, c.dialled, c.failed, c.reach = c.exit, backend, r.IntN(4) > 0, stoppedHere
+			last := &post{seat: newSeat("10.0.0.3/32", "10.2.0.0/24", ""), unread: &c, back: at.Add(passWait)}
+			last.audit.NamesFile, last.audit.saver.write = filepath.Join(t.TempDir(), "names"), os.WriteFile
+			if r.IntN(2) == 0 {
+				last.restarts = last.back.Add(time.Duration(r.IntN(2)*r.IntN(200)) * time.Second)
+			}
+			crowd, crowder := []int{0, 0, maxDropNames / 3, maxDropNames}[r.IntN(4)], []string{"10.0.0.9", c.opener.Addr().String()}[r.IntN(2)]
+			last.stopOthers(crowder, crowd)
+
+			witnessed, noticed := playPosts(t, append(posts, last), backend)
+			spared := crowd == 0 || crowder == "10.0.0.9"
+			if c.failed && !witnessed && (!noticed || spared && crowd < maxDropNames) || !c.failed && (witnessed || noticed && spared) {
+				t.Errorf("seed %d: way %d, stopped %v, beside %d sockets of %s: witnessed %v, noticed %v", seed, way, c.failed, crowd, crowder, witnessed, noticed)
+			}
+		})
+	}
+}
+
+func TestProbeThatStopsChecksItsLastMasqueradedDatagramsOrSaysSo(t *testing.T) {
+	for _, patient := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			caller, to, began := newSeat("10.0.0.1/32", "10.1.0.0/24", ""), socket("203.0.113.2:8125"), time.Now()
+			caller.records(call{opener: socket("10.1.0.2:40000"), dialled: to, callee: to, exit: socket("10.0.0.1:40000"), link: guestLink, nanos: began.UnixNano(), protocol: protoUDP})
+			for ; patient && caller.audit.awaitsDrops(); time.Sleep(askGap) {
+				caller.audit.after(clusterOf())
+			}
+			var cluster noticeTaker
+			if err := caller.audit.finish(t.Context(), &cluster); err != nil || strings.Contains(cluster.reasons, "may look good") == patient {
+				t.Errorf("patient: %v, and it says %q, %v", patient, cluster.reasons, err)
+			}
+			if waited := time.Since(began); patient && (waited < stateWithin+skew || waited > 2*stateWithin) {
+				t.Errorf("it waited %v", waited)
+			}
+		})
+	}
+}
+
+type noticeTaker struct {
+	fakeCluster
+	reasons string
+}
+
+func (c *noticeTaker) Probed(ctx context.Context, q *wire.ProbedQuery) (api.ProbedAnswer, error) {
+	c.reasons += q.Reason
+	return c.fakeCluster.Probed(ctx, q)
+}
+
+func TestProgressWaitsForANameToBeSavedButNotForAFrozenDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, thaw, at := &post{seat: newSeat("10.0.0.3/32", "10.2.0.0/24", "")}, make(chan error), time.Now()
+		defer close(thaw)
+		s.audit.NamesFile, s.audit.saver.write = "names", func(string, []byte, fs.FileMode) error { return <-thaw }
+		s.stopOthers("10.0.0.1", 1)
+		if s.audit.after(clusterOf()); !s.audit.holdsAt(at) {
+			t.Error("progress passes a name that a kill would lose")
+		}
+		if s.audit.awaitSaved(t.Context()); s.audit.holdsAt(at) || time.Since(at) > 2*saveWithin {
+			t.Errorf("it still waits after %v", time.Since(at))
+		}
+	})
 }

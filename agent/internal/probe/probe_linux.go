@@ -125,6 +125,9 @@ func (p *Probe) open() error {
 	if err := p.audit.publisher.resume(p.ForwardsFile); err != nil {
 		p.Log.Warn("can't read where the last run's ports led", "reason", err)
 	}
+	if err := p.audit.resumeNames(); err != nil {
+		p.Log.Warn("can't read which datagrams the last run saw stopped", "reason", err)
+	}
 	p.reporter = reporter{fleet: p.Fleet, lookup: p.tracker.lookUp, audit: p.audit, witnesses: witnesses{sweep: p.Sweep, since: p.Since, progress: p.Since}}
 	p.setMachine(m)
 	return nil
@@ -212,7 +215,7 @@ func (p *Probe) watch(until, ctx context.Context, sink Sink) (time.Time, error) 
 }
 
 func (p *Probe) hasFinished(complete time.Time) bool {
-	if held, answered := p.audit.follower.waiting(); held && answered {
+	if held, answered := p.audit.follower.waiting(); p.audit.awaitsDrops() || held && answered {
 		return time.Since(p.until) > followWithin
 	}
 	return complete.Equal(p.until) || time.Since(p.until) > finishWithin

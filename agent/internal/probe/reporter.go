@@ -56,7 +56,7 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 		c.exit = cmp.Or(e.reply.dst, c.opener)
 	}
 	senderHasProbe := r.senderHasProbe(c, m)
-	if senderHasProbe && c.direction != maybeReply {
+	if c.senderHasProbe = senderHasProbe; senderHasProbe && c.direction != maybeReply {
 		r.noteForward(c, m)
 		r.noteTaken(c)
 		r.noteDropped(c)
@@ -159,6 +159,7 @@ func (r *reporter) appendFollowed(dst []api.Flow, c *followedCall) []api.Flow {
 			dst = r.witnesses.appendTranslated(dst, &c.call, c.exit.Addr(), c.backend, usualHold)
 		}
 		c.callee = c.backend
+		r.askIfDropped(&c.call, c.backend) // A machine beyond the port knows it by that.
 	}
 	if r.askIfDropped(&c.call, sentTo); c.uncounted {
 		return dst
