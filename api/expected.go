@@ -17,6 +17,8 @@ type ExpectedProbe struct {
 	Since time.Time `json:"since,omitzero"`
 	// Address is one of its machine's own. If the probe never reports, the end of that address's lease shows that the machine is gone.
 	Address netip.Addr `json:"address,omitzero"`
+	// Withdrawn takes back the source's announcements up to Since, as those runs report under another name.
+	Withdrawn bool `json:"withdrawn,omitempty"`
 }
 
 // Check reports what is wrong with the announcement's form.

@@ -106,6 +106,10 @@ func (o *probeOptions) report(ctx context.Context, c *client.Client) (err error)
 	if err != nil {
 		return err
 	}
+	absences := readAbsences(o.dir)
+	if err := absences.excuse(ctx, c, o.Source); err != nil {
+		o.Log.Warn("can't say that this probe has watched under another name, so that time gets a notice", "reason", err)
+	}
 	watcher, err := probe.Open(o.Config)
 	if err != nil {
 		return err
@@ -138,6 +142,8 @@ func (o *probeOptions) report(ctx context.Context, c *client.Client) (err error)
 	defer cancel()
 	if err := sender.Close(ctx); err != nil {
 		o.Log.Warn("the source has not ended; any flows stay in the spool until the next start", "reason", err)
+	} else if err := absences.record(o.dir, o.Source, watcher.Since, watcher.Until()); err != nil {
+		o.Log.Warn("can't save the name under which this probe has watched", "reason", err)
 	}
 	return nil
 }

@@ -71,12 +71,7 @@ func (o *probeOptions) endFormerName(ctx context.Context, c *client.Client, send
 	if err := sender.Flush(ctx); err != nil { // The spool may have batches of the former name.
 		return err
 	}
-	former, err := c.NewProbe(client.ProbeConfig{Source: kube.ProbeSource(cluster, o.node, address), WatchingSince: since})
-	if err != nil {
-		return err
-	}
-	former.Advance(time.Now())
-	if err := former.Close(ctx); err != nil {
+	if err := sendEmptyRun(ctx, c, kube.ProbeSource(cluster, o.node, address), since, time.Now()); err != nil {
 		return err
 	}
 	return record()

@@ -1,6 +1,7 @@
 package kube
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -46,5 +47,30 @@ func TestProbeThatHasGoneBeforeTheMapHeardOfItIsAnnounced(t *testing.T) {
 				t.Errorf("it has announced %q", announced)
 			}
 		})
+	}
+}
+
+func TestSourceWithANewClusterWithdrawsItsProbesFormerNames(t *testing.T) {
+	p, probe := newPlay(t), onHost(podOf("probe", one, runs(5)))
+	probe.Annotations, probe.Status.HostIP, probe.CreationTimestamp = map[string]string{probeAnnotation: "true"}, one, stamp(5)
+	p.put(probe)
+	p.see(10)
+	for i, cluster := range []string{"east", "east", ""} {
+		p.stop()
+		p.cluster = cluster
+		p.start()
+		for second := range 3 {
+			p.see(float64(20 + 10*i + second))
+		}
+	}
+	var got []string
+	for _, r := range p.Requests() {
+		for _, probe := range r.Probes {
+			got = append(got, fmt.Sprint(probe.Source, " ", probe.Withdrawn))
+		}
+	}
+	plain, east := "probe-probe-"+one, "probe-east-probe"
+	if want := []string{plain + " false", east + " false", plain + " true", east + " false", plain + " false", east + " true"}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
 	}
 }

@@ -30,6 +30,7 @@ type play struct {
 	*testing.T
 	*rig.Recorder
 	dir     string
+	cluster string
 	source  *Source
 	objects map[types.UID]runtime.Object
 	version int
@@ -74,7 +75,7 @@ func (p *play) start() {
 	p.source, p.looks, p.idle = source, make(chan time.Time), make(chan struct{})
 	ctx, cancel := context.WithCancel(context.Background())
 	cfg, done := ledger.Config{Source: "test", Dir: p.dir, Delay: playDelay, Client: p.Client, Log: log}, make(chan error)
-	cfg.Recall = source.recall
+	cfg.Recall, cfg.Cluster, source.cluster = source.recall, p.cluster, p.cluster
 	go func() {
 		done <- ledger.Run(ctx, cfg, func() (ledger.Snapshot, error) {
 			if ctx.Err() != nil {

@@ -45,10 +45,18 @@ func (s *Source) expectedProbe(p *corev1.Pod) *api.ExpectedProbe {
 	return &probe
 }
 
-func expectedProbes(pods []*pod) (probes []api.ExpectedProbe) {
+// expectedProbes names the pods' probes as those of a cluster.
+func expectedProbes(pods []*pod, cluster string) (probes []api.ExpectedProbe) {
 	for _, p := range pods {
-		if p.probe != nil {
-			probes = append(probes, *p.probe)
+		if p.probe == nil {
+			continue
+		}
+		probe, address := *p.probe, ""
+		if probe.Address.IsValid() {
+			address = probe.Address.String()
+		}
+		if probe.Source = ProbeSource(cluster, p.Node, address); probe.Check() == nil {
+			probes = append(probes, probe)
 		}
 	}
 	return probes

@@ -23,6 +23,7 @@ import (
 	"k8s.io/client-go/rest"
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -180,7 +181,10 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 	f.addPastServices(services, outside)
 	f.addRoutes()
 	f.Reserved, s.reserved = names.reserved, names.reserved
-	f.Probes = expectedProbes(slices.Concat(pods.skipped, pods.deleted, pods.objects))
+	f.ProbesIn = func(cluster string) []api.ExpectedProbe {
+		return expectedProbes(slices.Concat(pods.skipped, pods.deleted, pods.objects), cluster)
+	}
+	f.Probes = f.ProbesIn(s.cluster)
 	return f.Snapshot, nil
 }
 

@@ -12,8 +12,8 @@ import (
 
 // handOver gives the book the source's new identity, from the stated progress on. The book changes
 // only once the old identity has ended, so a handover is safe to repeat, and to give up.
-func (s *source) handOver(ctx context.Context, now hop.Time) error {
-	b := s.book
+func (s *source) handOver(ctx context.Context, snapshot *Snapshot) error {
+	b, now := s.book, hop.At(snapshot.Taken)
 	s.Log.Info("the settings have changed, so the claims are ended and made anew", "old", b.identity, "new", s.identity())
 	switch err := s.endIdentity(ctx, now); {
 	case api.CodeOf(err) == api.CodeConflict && b.Source != s.Source:
@@ -21,6 +21,7 @@ func (s *source) handOver(ctx context.Context, now hop.Time) error {
 	case err != nil:
 		return err
 	}
+	s.withdrawFormerProbes(snapshot)
 	if b.summary = b.withoutPast(); b.Source != s.Source {
 		b.Forgotten = Span{1, 1} // This map has had the past under the old name, but a later one may lack it.
 	}

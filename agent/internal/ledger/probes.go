@@ -27,6 +27,18 @@ func (b *book) expect(probes []api.ExpectedProbe) {
 	}
 }
 
+// withdrawFormerProbes takes back what was announced with the book's Cluster. The probes get a new one first, so theirs will never report by those names.
+func (s *source) withdrawFormerProbes(snapshot *Snapshot) {
+	if s.book.Cluster == s.Cluster || snapshot.ProbesIn == nil {
+		return
+	}
+	former := snapshot.ProbesIn(s.book.Cluster)
+	for i := range former {
+		former[i].Withdrawn = true
+	}
+	s.book.expect(slices.Concat(snapshot.Probes, former))
+}
+
 // forgetAnnounced drops the probes that the map has taken from those that are saved for it.
 func (s *source) forgetAnnounced() {
 	s.book.Unannounced = slices.DeleteFunc(s.book.Unannounced, func(p api.ExpectedProbe) bool { return s.announced[p] })

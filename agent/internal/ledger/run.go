@@ -147,7 +147,7 @@ func (s *source) step(ctx context.Context) error {
 		if problem != nil {
 			return problem
 		}
-		if err := s.handOver(ctx, hop.At(snapshot.Taken)); err != nil {
+		if err := s.handOver(ctx, &snapshot); err != nil {
 			return err
 		}
 	}

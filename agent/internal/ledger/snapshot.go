@@ -35,6 +35,8 @@ type Snapshot struct {
 	Rosters map[string]Roster
 	// Probes are those that the fleet should have, or should have had since the last snapshot, for the map to await.
 	Probes []api.ExpectedProbe
+	// ProbesIn, unless nil, returns them as they would be named with another Cluster.
+	ProbesIn func(cluster string) []api.ExpectedProbe
 	// Relisted says that holders may have come and gone unseen since the last snapshot, and Missed that members may have.
 	Relisted, Missed bool
 	// Rewritten is when a whole part of the scheduler's record was last written unseen. If that is after the last snapshot, any holder may have changed.

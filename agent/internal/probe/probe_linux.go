@@ -138,6 +138,9 @@ func (p *Probe) setMachine(m *machine) {
 	p.audit.ranges.setMachine(m)
 }
 
+// Until returns when it stopped watching, once Run has returned.
+func (p *Probe) Until() time.Time { return p.until }
+
 // Close removes the probe's rules.
 func (p *Probe) Close() error {
 	var errs []error

@@ -25,3 +25,6 @@ func (*OwnDials) Control(string, string, syscall.RawConn) error { return nil }
 
 // Close does nothing.
 func (*Probe) Close() error { return nil }
+
+// Until returns no time.
+func (*Probe) Until() time.Time { return time.Time{} }

@@ -33,15 +33,19 @@ const (
 // Rest is the position of the first announcement that it leaves for a later count, or 0.
 // It leaves out new sources beyond the limit, whose batches would be refused too.
 func (s *state) undeclared(announcements []control.Announcement, limit int) (probes []control.ExpectedProbe, rest lease.Position) {
-	size := 0
+	size, taken := 0, map[string]bool{}
 	for _, a := range announcements {
 		for _, p := range a.Probes {
 			src, known := s.byName[p.Source]
-			if s.Owned[wire.Slot(p.Source)] && (known && s.learnsFrom(src.source, p) || !known && len(s.Sources)+len(probes) < limit) {
+			isNews := known && s.learnsFrom(src.source, p) || !known && len(s.Sources)+len(probes) < limit
+			if p.Withdrawn {
+				isNews = taken[p.Source] || known && src.isDueBy(p.Since)
+			}
+			if s.Owned[wire.Slot(p.Source)] && isNews {
 				if size += len(p.Source) + len(p.Machine) + expectedBytes; size > maxExpectedBytes {
 					return probes, a.At
 				}
-				probes = append(probes, p)
+				probes, taken[p.Source] = append(probes, p), true
 			}
 		}
 	}
@@ -79,8 +83,24 @@ func (s *state) wasOvertaken(src *source, since hop.Time) bool {
 		!slices.ContainsFunc(src.Runs, func(r run) bool { return r.Watch.watched().To >= since })
 }
 
+// isDueBy reports whether an announced run is awaited, and none that is due after a time.
+func (s *source) isDueBy(since hop.Time) bool { return s.Due && s.ExpectedSince <= since }
+
+// withdraw ends the wait for announced runs. One that has reported is awaited as before.
+func (s *state) withdraw(p control.ExpectedProbe) {
+	if src, known := s.byName[p.Source]; known && src.isDueBy(p.Since) {
+		if src.Due, src.RanAt = false, 0; src.State == api.SourceDeclared {
+			src.Hear(progress.Request{Last: true}, s.Uptime)
+		}
+	}
+}
+
 // expect begins the wait for an announced run, unless that has reported.
 func (s *state) expect(p control.ExpectedProbe) {
+	if p.Withdrawn {
+		s.withdraw(p)
+		return
+	}
 	_, known := s.byName[p.Source]
 	src := s.source([]byte(p.Source))
 	if src == nil || !s.learnsFrom(src, p) {

@@ -3,6 +3,7 @@ package flowlog
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -263,4 +264,36 @@ func TestARunThatIsAnnouncedAheadIsAwaitedAfterAnEarlierOne(t *testing.T) {
 	c.announce(1000)
 	c.play(request{run: "x", since: 1000, states: 1003, last: true})
 	c.wantState(api.SourceDeclared)
+}
+
+// The source may have had a run. Announcements and withdrawals come in one count or in several, and views repeat them.
+func TestWithdrawalEndsOnlyTheWaitForTheRunsThatItNames(t *testing.T) {
+	for seed := range uint64(300) {
+		c, r := newIncident(t, 0), rand.New(rand.NewPCG(seed, 0))
+		ran, ended, later := r.IntN(2) == 0, r.IntN(3) > 0, r.IntN(3) == 0
+		if ran {
+			c.play(request{run: "old", since: 900, states: 1000, last: ended})
+		}
+		c.pass(40, false)
+		probes := []control.ExpectedProbe{{Source: "a", Since: at(1010)}, {Source: "a", Since: at(1020)}}[r.IntN(3):]
+		if probes = append(probes, control.ExpectedProbe{Source: "a", Since: at(1020), Withdrawn: true}); later {
+			probes = slices.Insert(probes, r.IntN(len(probes)+1), control.ExpectedProbe{Source: "a", Since: at(1030)})
+		}
+		var view []control.Announcement
+		for i := range len(probes) + 2 {
+			if i < len(probes) {
+				view = append(view, control.Announcement{Probes: probes[i : i+1]})
+			}
+			if r.IntN(2) == 0 || i == len(probes)-1 {
+				c.view.Expected, _ = c.undeclared(view, maxSources)
+				c.pass(1, false)
+			}
+		}
+		c.view.Expected = nil
+		c.closeAll(60)
+		if held := c.Closed < at(1040); held != (later || ran && !ended) {
+			t.Fatalf("seed %d: ran %v, ended %v, and after %+v it holds windows: %v", seed, ran, ended, probes, held)
+		}
+		c.wantNotices("")
+	}
 }

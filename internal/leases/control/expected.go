@@ -33,10 +33,11 @@ type ExpectedProbe struct {
 	Source string
 	Since  hop.Time
 	// Machine is a wire.Machine with its address, or empty.
-	Machine []byte
+	Machine   []byte
+	Withdrawn bool
 }
 
-// UnmarshalCBOR also reads those of release 0.5.0, which have no Machine.
+// UnmarshalCBOR also reads those of release 0.5.0, which end with Since.
 func (p *ExpectedProbe) UnmarshalCBOR(data []byte) error {
 	type fields ExpectedProbe
 	return codec.DecodeGrown(data, (*fields)(p))
@@ -44,12 +45,14 @@ func (p *ExpectedProbe) UnmarshalCBOR(data []byte) error {
 
 // A probeKey tells an announcement from those that would add nothing to it.
 type probeKey struct {
-	source  string
-	since   hop.Time
-	located bool
+	source             string
+	since              hop.Time
+	located, withdrawn bool
 }
 
-func (p *ExpectedProbe) key() probeKey { return probeKey{p.Source, p.Since, len(p.Machine) > 0} }
+func (p *ExpectedProbe) key() probeKey {
+	return probeKey{p.Source, p.Since, len(p.Machine) > 0, p.Withdrawn}
+}
 
 // An Announcement has the probes that one entry announced, until the flow logs have counted past At.
 type Announcement struct {
@@ -69,7 +72,7 @@ func expectIn(scope api.Scope, leaseSources []string, probes []api.ExpectedProbe
 	}
 	e := &Expected{LeaseSources: leaseSources}
 	for _, p := range probes {
-		probe := ExpectedProbe{Source: p.Source, Since: max(1, optionalTime(p.Since))}
+		probe := ExpectedProbe{Source: p.Source, Since: max(1, optionalTime(p.Since)), Withdrawn: p.Withdrawn}
 		if p.Address.IsValid() {
 			own := api.Range(p.Address.Unmap())
 			network := scope.NetworkOf(own)
