@@ -103,6 +103,11 @@ type datagrams struct {
 	// latest is the time of the latest.
 	latest    int64
 	exchanges exchanges
+	// expired is the time that expire last had.
+	expired time.Time
+	// presumed has the calls of the exchanges that are presumed, until the datagrams sent before presumedAt have been concluded.
+	presumed   []call
+	presumedAt time.Time
 }
 
 func newDatagrams(f *findings, l lookup, sweep time.Duration) *datagrams {
@@ -118,6 +123,7 @@ func (ds *datagrams) arrive(p *packet) {
 	if last := ds.waiting[p.key()]; last != nil && last.isSlow(p.at) { // The sweep is shorter than its wait.
 		ds.giveUp(last, true)
 	}
+	ds.catchUp(p)
 	switch last := ds.waiting[p.key()]; {
 	case last != nil && last.query && !last.passed:
 		ds.forgetSlow(last, last.resent)
@@ -134,6 +140,23 @@ func (ds *datagrams) arrive(p *packet) {
 		}
 		ds.waiting[p.key()], ds.recent[ds.seen%recentDatagrams] = d, d
 		ds.seen++
+	}
+}
+
+// catchUp concludes the datagram before p of its exchange, if that has had its wait. A probe that is behind reads many sweeps between two reports.
+func (ds *datagrams) catchUp(p *packet) {
+	last, wait := ds.waiting[p.key()], refusalWait
+	if p.query {
+		wait = handshakeWait
+	}
+	if last == nil || p.at.Sub(time.Unix(0, last.waitsFrom)) <= wait {
+		return
+	}
+	if p.after.Sub(ds.expired) > refusalWait { // A call goes before its reply.
+		ds.expire(p.after)
+	}
+	if ds.waiting[p.key()] == last {
+		ds.giveUp(last, false)
 	}
 }
 
@@ -242,7 +265,26 @@ func (ds *datagrams) expire(read time.Time) time.Time {
 	}
 	ds.exchanges.age(read)
 	ds.crossings.prune(read, ds.sweep)
-	return complete
+	ds.expired = read
+	return earlier(complete, ds.releasePresumed(read))
+}
+
+// releasePresumed returns the time before which no call is held. A probe that stays far behind does not wait to catch up.
+func (ds *datagrams) releasePresumed(read time.Time) time.Time {
+	if read.Sub(ds.presumedAt) <= refusalWait && time.Since(ds.presumedAt) < entryLasts {
+		for i := range ds.presumed {
+			read = earlier(read, ds.presumed[i].time())
+		}
+		return read
+	}
+	for _, c := range ds.presumed {
+		if ds.exchanges.joined.has(exchange{c.opener, c.callee}) {
+			c.direction = maybeCall
+		}
+		ds.add(c, true)
+	}
+	ds.presumed, ds.exchanges.presumed = nil, memory[exchange]{}
+	return read
 }
 
 // giveUp concludes a datagram that has had no answer. A firewall sends few ICMP errors in
@@ -285,8 +327,14 @@ func (ds *datagrams) conclude(d *datagram, sure bool) {
 	if d.query && d.callee.Port() != dnsPort { // Its answer is sampled as any datagram is.
 		ds.exchanges.begun.add(exchange{d.opener, d.callee})
 	}
-	if d.query || !ds.isReply(d) {
-		ds.add(d.call, sure && !d.vague)
+	switch sure = sure && !d.vague; {
+	case !d.query && ds.isReply(d):
+	case sure && !d.query && d.direction == directed && ds.exchanges.presumed.has(exchange{d.opener, d.callee}) && len(ds.presumed) < maxWaiting:
+		if ds.presumed = append(ds.presumed, d.call); len(ds.presumed) == 1 {
+			ds.presumedAt = time.Now()
+		}
+	default:
+		ds.add(d.call, sure)
 	}
 }
 

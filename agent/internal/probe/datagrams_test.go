@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -314,5 +315,73 @@ func TestUntrackedClientCountsOnceItsServerIsKnown(t *testing.T) {
 			t.Errorf("step %d: got %+v", i, found.calls)
 		}
 		found.calls = nil
+	}
+}
+
+// A paused probe reads many sweeps' samples with no expiry between them.
+func TestStreamsGiveTheSameCallsHoweverLateTheyAreRead(t *testing.T) {
+	for seed := range uint64(300) {
+		var got [2][]string
+		for paused := range got {
+			var found findings
+			r, entries := rand.New(rand.NewPCG(seed, 0)), map[ends]entry{}
+			sweep, at := time.Duration(1+r.IntN(6))*time.Second, time.Now().Add(time.Hour)
+			ds := newDatagrams(&found, func(e ends) (entry, bool) { return entries[e], true }, sweep)
+			start := at
+			for range 6 {
+				for i, server := range []string{"10.0.0.8:8125", "10.0.0.8:51820", "10.0.0.8:53"} {
+					asks := ends{protoUDP, socket(fmt.Sprint("10.0.0.7:", 40000+i)), socket(server)}
+					entries[asks], entries[asks.reversed()] = entry{asks, asks.reversed(), true}, entry{asks, asks.reversed(), true}
+					p, fate := packet{at: at, after: at, fingerprint: r.Uint32(), ends: asks, query: i == 2}, r.IntN(4)
+					if ds.arrive(&p); fate > 0 {
+						ds.pass(&p)
+					}
+					switch reply := (packet{at: at, after: at, link: 3, fingerprint: r.Uint32(), ends: asks.reversed()}); {
+					case fate == 1:
+						ds.answer(&packet{at: at, after: at, link: 3, unreachable: true, fromCallee: true, ends: asks})
+					case fate == 2 && p.query:
+						ds.answer(&reply)
+					case fate == 2:
+						ds.arrive(&reply)
+						ds.pass(&reply)
+					}
+				}
+				if at = at.Add(sweep + 2*overtakeWithin); paused == 0 {
+					ds.expire(at)
+				}
+			}
+			ds.expire(at.Add(time.Minute))
+			for _, c := range found.calls {
+				got[paused] = append(got[paused], fmt.Sprint(c.time().Sub(start.Round(0)), c.opener, c.failed, c.direction, found.lost))
+			}
+			slices.Sort(got[paused])
+		}
+		if len(got[0]) < 12 || !slices.Equal(got[0], got[1]) {
+			t.Fatalf("seed %d: read in time %q, and late %q", seed, got[0], got[1])
+		}
+	}
+}
+
+// A young probe is paused for 100 s. Only a sender whose entry would still be there shows that it never had one.
+func TestUntrackedPushesThatAPausedProbeHearsFirstGetNoDirection(t *testing.T) {
+	for lastSent, want := range map[time.Duration]direction{0: maybeCall, 20: maybeCall, 40: directed} {
+		synctest.Test(t, func(t *testing.T) {
+			var found findings
+			ds, sent := newDatagrams(&found, func(ends) (entry, bool) { return entry{}, false }, DefaultSweep), 0
+			ds.exchanges.watched = ago(200)
+			for age := time.Duration(100); age >= lastSent; age -= 20 {
+				p := packet{at: ago(age), after: ago(age), fingerprint: uint32(age), ends: ends{protoUDP, socket("10.0.0.8:45000"), socket("10.0.0.7:800")}}
+				ds.arrive(&p)
+				ds.pass(&p)
+				sent++
+			}
+			if complete := ds.expire(time.Now()); len(found.calls) == 0 && complete.After(ago(100)) {
+				t.Error("progress passes a call that is held")
+			}
+			time.Sleep(3 * refusalWait)
+			if ds.expire(time.Now()); len(found.calls) != sent || slices.ContainsFunc(found.calls, func(c call) bool { return c.direction != want }) {
+				t.Errorf("the last of %d was %d s ago, and they give %+v", sent, lastSent, found.calls)
+			}
+		})
 	}
 }

@@ -33,6 +33,8 @@ type exchanges struct {
 	joined memory[exchange]
 	// served has the sockets that an address has called from a higher class of port, with port 0 for that.
 	served memory[exchange]
+	// presumed has those that have a direction only because their entry is taken to have expired unread.
+	presumed memory[exchange]
 	// watched is the time since which the probe has missed no sample.
 	watched time.Time
 }
@@ -61,6 +63,15 @@ func (es *exchanges) note(c *call, fromHigherPort bool) {
 	}
 }
 
+// retract takes back the direction of an exchange that was presumed. A datagram that is read in time has no entry, so it may never have had one.
+func (es *exchanges) retract(this exchange) {
+	es.remove(this)
+	es.remove(exchange{this.client, withAnyPort(this.server)})
+	es.served.remove(exchange{withAnyPort(this.client), this.server})
+	es.presumed.remove(this)
+	es.joined.add(this)
+}
+
 // direct gives a datagram its direction, and reports whether it is a reply. E is its conntrack entry, if it is tracked.
 //
 // The client is the end that began the exchange. Three things can show which that was, and each can be wrong or say nothing.
@@ -77,6 +88,9 @@ func (es *exchanges) note(c *call, fromHigherPort bool) {
 func (es *exchanges) direct(c *call, e entry, tracked bool) (isReply bool) {
 	if !tracked {
 		e = entry{original: c.dialledEnds(), reply: ends{c.protocol, c.callee, c.opener}}
+		if this := (exchange{c.opener, c.callee}); !c.readLate && es.presumed.has(this) {
+			es.retract(this)
+		}
 	}
 	first, ports := e.original == c.dialledEnds(), portRank(e.original.src)-min(portRank(e.original.dst), portRank(e.reply.src))
 	var asCall, asReply int
@@ -101,6 +115,8 @@ func (es *exchanges) direct(c *call, e entry, tracked bool) (isReply bool) {
 	case ports > 0 && c.uncounted: // Its sender's probe may know more, and says so if it does not.
 	case ports >= 0 && es.mayBeOlder(c):
 		es.joined.add(this)
+	case ports > 0 && !es.has(this) && c.time().Sub(es.watched) < exchangeLasts:
+		es.presumed.add(this)
 	case ports == 0 && !follows && !wasCalled:
 		es.begun.add(this)
 	case ports < 0 && !follows && !wasCalled:
