@@ -78,3 +78,25 @@ func TestGuestsTunnelIsNamedWhateverLinksItsHostHas(t *testing.T) {
 		})
 	}
 }
+
+// The server's machine is in --probed, and has no probe that could name the client.
+func TestClientOnTheLowerPortOfAConnectionJoinedMidwayStaysAPossibleCaller(t *testing.T) {
+	t.Parallel()
+	router := rig.NewRouter(t)
+	router.Guest("10.0.0.9").Serve("10.0.0.9:50051")
+	router.Run("ip route replace default via 10.0.0.9") // So it is another machine.
+	caller := router.Guest("10.0.0.7")
+	caller.Set("ipv4/ip_local_port_range", "10240 30000")
+	conn, err := caller.Dial("10.0.0.9:50051")
+	rig.Check(t, err)
+	defer conn.Close()
+	router.FlushConntrack()
+	cfg := configFor(router, DefaultBuffer)
+	cfg.Fleet.Probed = prefixes("10.0.0.0/8")
+	p, err := Open(cfg)
+	rig.Check(t, err)
+	s := run(t, p)
+	rig.Echo(t, conn)
+	s.take()
+	s.wantWitnesses("10.0.0.7 -- 10.0.0.9")
+}
