@@ -8,6 +8,6 @@
 
 **Fix.** That doubt holds only for a datagram with no entry, or one that is read late. Its failure is then still witnessed.
 
-**Cost.** A server on the higher class of port that makes a new entry is taken for the client, as in 0.5.0.
+**Cost.** A server on the higher class of port that makes a new entry is taken for the client, as in 0.5.0. The script of that name in `test/known` shows it.
 
 **Test.** `TestDatagramsDirection` and `TestEitherOfTwoUntrackedPeersMayBeTheCaller`.

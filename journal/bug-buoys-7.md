@@ -10,4 +10,4 @@
 
 **Cost.** reels-8 is open again.
 
-**Test.** The scene `joined-high-port` of `test/known/lanes/remainders.py`.
+**Test.** `TestClientOnTheLowerPortOfAConnectionJoinedMidwayStaysAPossibleCaller`, which fails with that attempt's rule.

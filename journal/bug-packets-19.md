@@ -8,6 +8,6 @@
 
 **Fix.** A DNS answer, and a datagram that conntrack has as a reply, are no tunnel's, unless both ports are the same.
 
-**Cost.** A conntrack lookup for each sample of a tunnel. A reply that conntrack's default zone does not have can still give the notice.
+**Cost.** A conntrack lookup for each sample of a tunnel. A reply that conntrack's default zone does not have can still give the notice, as its script in `test/known` shows.
 
 **Test.** `TestReplyToAMasqueradedPortIsNoTunnel` in `agent/internal/probe`.

@@ -15,6 +15,9 @@ That can still fail, as when the caller's probe has restarted. So a machine that
 
 **Cost.** A machine that masquerades UDP to the internet trails by up to 5 s more. A query has up to 64 KB more of old names. The notice is needless if the datagrams were the masquerading machine's own.
 
-**What stays.** The caller's probe checks nothing after it has stopped. Beyond some 1,000 sockets it only gives a notice, if any machine has stopped its datagrams in the last 6 minutes. In a large fleet there is only the notice, and that needs the caller's machine to have said that it masquerades.
+**A second fix.** A probe that stopped a moment after a window's last datagram left that good, with no notice. It now waits until it has asked, or else gives a notice. In one run its stop took 3.2 s, from 1.4 s.
+`TestProbeThatStopsChecksItsLastMasqueradedDatagramsOrSaysSo` shows both.
+
+**What stays,** with no attempt. Beyond some 1,000 sockets it only gives a notice, if any machine has stopped its datagrams in the last 6 minutes. In a large fleet there is only the notice, and that needs the caller's machine to have said that it masquerades.
 
 **Test.** `TestStoppedDatagramNeverLooksGoodInSilence`, `TestStoppedDatagramThatFindsNoRoomIsNoticed`, and the scenes `dropped-on-the-way-out` and `dropped-while-paused` of `test/known/lanes/unseen.py`.

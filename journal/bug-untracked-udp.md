@@ -20,8 +20,11 @@ or if it only witnesses the call. A sender that conntrack has shown answering, t
 
 **Cost.** An untracked exchange that is first heard in those 10 minutes stays undirected, as all did in 0.5.0. The memories take up to 15 MB.
 
-**What stays.** A datagram from an ephemeral port that is read over 30 s late needs only 10 s of watching. Its entry has expired, so an ordinary call during a pause and a quiet old stream's push give the same inputs.
-Doubting both would take the former out of the totals again (hosts-9).
+**The third fix.** A call whose entry is taken to have expired unread is held until the probe has caught up. If a later datagram of its exchange is read in time and has no entry either, all of them are undirected.
+That delays such calls by about a second. `TestUntrackedPushesThatAPausedProbeHearsFirstGetNoDirection` shows it.
+
+**What stays** is an exchange with no such later datagram. A datagram from an ephemeral port that is read over 30 s late needs only 10 s of watching. Its entry has expired, so an ordinary call during a pause and a quiet old stream's push give the same inputs.
+Doubting both would take the former out of the totals again (hosts-9). NFLOG can attach conntrack's entry to each packet, which would tell them apart. That was not tried, as every packet would take more of the kernel's queue.
 
 **Test.** `TestUntrackedExchangeIsNeitherTurnedRoundNorHidden` plays 3,000 generated exchanges, and `TestServerThatPushesNeverBecomesTheCaller` 5,000. Each fails without its fix.
 The scenes `old-untracked-stream` and `stream-read-late` of `test/known/lanes/unseen.py` failed before the second, and now pass.

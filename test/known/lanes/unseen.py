@@ -137,21 +137,6 @@ def pushing(app, server, port, gap):
     time.sleep(2)
 
 
-def quiet_untracked_stream():
-    "a server on an ephemeral port, which pushes an untracked datagram each 25 s, is the counted caller of its client if a paused probe first hears it"
-    a, _ = two_machines()
-    app, server = guest(a, "10.1.0", "app"), guest(a, "10.2.0", "server")
-    sh(a, "iptables -t raw -A PREROUTING -p udp -j CT --notrack")
-    pushing(app, server, 45000, 25)
-    (paused,) = watch(a)
-    began = time.time()
-    if not CONTROL:
-        paused.send_signal(signal.SIGSTOP)
-    time.sleep(50)
-    paused.send_signal(signal.SIGCONT)
-    return ("server", "app") in final(began, began + 26, grace=0)[0]
-
-
 def stream_read_late():
     "a server that pushes to a client on port 800 is its counted caller, since their entry went while the probe was paused"
     a, _ = two_machines()
