@@ -318,6 +318,14 @@ func TestUntrackedClientCountsOnceItsServerIsKnown(t *testing.T) {
 	}
 }
 
+func callsSince(found *findings, start time.Time) (calls []string) {
+	for _, c := range found.calls {
+		calls = append(calls, fmt.Sprint(c.time().Sub(start), c.opener, c.failed, c.direction, found.lost))
+	}
+	slices.Sort(calls)
+	return calls
+}
+
 // A paused probe reads many sweeps' samples with no expiry between them.
 func TestStreamsGiveTheSameCallsHoweverLateTheyAreRead(t *testing.T) {
 	for seed := range uint64(300) {
@@ -351,10 +359,7 @@ func TestStreamsGiveTheSameCallsHoweverLateTheyAreRead(t *testing.T) {
 				}
 			}
 			ds.expire(at.Add(time.Minute))
-			for _, c := range found.calls {
-				got[paused] = append(got[paused], fmt.Sprint(c.time().Sub(start.Round(0)), c.opener, c.failed, c.direction, found.lost))
-			}
-			slices.Sort(got[paused])
+			got[paused] = callsSince(&found, start)
 		}
 		if len(got[0]) < 12 || !slices.Equal(got[0], got[1]) {
 			t.Fatalf("seed %d: read in time %q, and late %q", seed, got[0], got[1])

@@ -63,8 +63,18 @@ func (es *exchanges) note(c *call, fromHigherPort bool) {
 	}
 }
 
-// retract takes back the direction of an exchange that was presumed. A datagram that is read in time has no entry, so it may never have had one.
-func (es *exchanges) retract(this exchange) {
+func (es *exchanges) presumeIfEarly(c *call) {
+	if this := (exchange{c.opener, c.callee}); !es.has(this) && c.time().Sub(es.watched) < exchangeLasts {
+		es.presumed.add(this)
+	}
+}
+
+// retract takes a datagram with no entry. If that is read in time, its exchange may never have had one, and loses a direction that was presumed.
+func (es *exchanges) retract(c *call) {
+	this := exchange{c.opener, c.callee}
+	if c.readLate || !es.presumed.has(this) {
+		return
+	}
 	es.remove(this)
 	es.remove(exchange{this.client, withAnyPort(this.server)})
 	es.served.remove(exchange{withAnyPort(this.client), this.server})
@@ -88,9 +98,7 @@ func (es *exchanges) retract(this exchange) {
 func (es *exchanges) direct(c *call, e entry, tracked bool) (isReply bool) {
 	if !tracked {
 		e = entry{original: c.dialledEnds(), reply: ends{c.protocol, c.callee, c.opener}}
-		if this := (exchange{c.opener, c.callee}); !c.readLate && es.presumed.has(this) {
-			es.retract(this)
-		}
+		es.retract(c)
 	}
 	first, ports := e.original == c.dialledEnds(), portRank(e.original.src)-min(portRank(e.original.dst), portRank(e.reply.src))
 	var asCall, asReply int
@@ -115,8 +123,8 @@ func (es *exchanges) direct(c *call, e entry, tracked bool) (isReply bool) {
 	case ports > 0 && c.uncounted: // Its sender's probe may know more, and says so if it does not.
 	case ports >= 0 && es.mayBeOlder(c):
 		es.joined.add(this)
-	case ports > 0 && !es.has(this) && c.time().Sub(es.watched) < exchangeLasts:
-		es.presumed.add(this)
+	case ports > 0:
+		es.presumeIfEarly(c)
 	case ports == 0 && !follows && !wasCalled:
 		es.begun.add(this)
 	case ports < 0 && !follows && !wasCalled:
