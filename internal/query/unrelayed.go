@@ -589,7 +589,7 @@ func (s *relaySearcher) judgeStop(leg legName, since hop.Window, before, justAft
 	}
 	u, targets := s.suspects[leg], s.keptUpWith(leg, before)
 	needed := s.isNeeded(leg, since, before, nil) || s.isNeeded(leg, since, before, justAfter.edges) && !slices.ContainsFunc(targets, s.mayServe)
-	if !needed || len(targets) == 0 || u.mayHaveFailedOver(since) {
+	if !needed || len(targets) == 0 || u.mayHaveFailedOver(since) || s.mayBePause(u, since, before) && slices.ContainsFunc(targets, s.mayServe) {
 		s.doubtStop(leg, since, targets, before)
 		return
 	}

@@ -2,6 +2,7 @@ package query
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -28,6 +29,29 @@ func (s *relaySearcher) doubtStop(leg legName, since hop.Window, keptUp []hop.Se
 		u.since, u.targets, u.unsure = since, targets, true
 	}
 }
+
+// mayBePause reports whether a relay had far fewer flows than its calls, as a pool has, and has not been silent for longer than chance allows.
+// That chance is of all its windows coming before the stop, if they are drawn from those with calls. A stop that goes on always outlasts it.
+func (s *relaySearcher) mayBePause(u *suspect, since hop.Window, before *legReading) bool {
+	var calls int64
+	for _, e := range before.edges {
+		calls += e.Flows - e.Failed
+	}
+	relays := sumRows(before.relays)
+	endedFailing := u.lost || relays.LastFailed == relays.Last || slices.ContainsFunc(u.halts, func(h *halt) bool { return h.tried > h.served })
+	if endedFailing || 10*relays.Flows >= 9*calls {
+		return false
+	}
+	alone := float64(s.countSince(u.alone, since)) * max(1, float64(s.final-since)/float64(hop.WindowSetSpan))
+	called, chance := bits.OnesCount32(before.called()), 1.0
+	for i := range min(called, int(countWindows(relays))) {
+		chance *= float64(called-i) / (float64(called-i) + alone)
+	}
+	return chance > maxPauseChance
+}
+
+// maxPauseChance is over what minUnrelayed windows give after a relay in each of the last 32, so such a pool's verdict does not wait.
+const maxPauseChance = 1e-5
 
 // wereGone reports whether none of some services could serve, by leases of the range's own time.
 func (s *relaySearcher) wereGone(services []hop.ServiceID) bool {
