@@ -8,6 +8,6 @@
 
 **Fix.** If a relay had under nine tenths as many flows as its calls, its silence must be one that chance gives under once in 100,000 times, by Fisher's test on the windows. That does not apply if its last flows failed, or the service has no address or is unready. None of those 8,080 answers now has a caller hit.
 
-**Cost.** A pool that stops with no such sign pages later, and has no warning until then. Of 40 that stopped, the same 26 were found. Ten of those took longer, by 30 s to 10.5 minutes. The worst had a call every 20 s, and a relay for three in ten.
+**Cost.** A pool that stops with no such sign pages later, and has no warning until then. Of 40 that stopped, 25 were found within 20 minutes, against 26 before. Twelve of those took longer, by 30 s to 10.5 minutes. The worst had a call every 20 s, and a relay for three in ten.
 
 **Test.** `TestGeneratedPoolsHitNobodyInTheirPausesAndAllOnceTheyHaveStopped` in `internal/query`, in which all 20 seeds fail without the fix.
