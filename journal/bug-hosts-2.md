@@ -14,4 +14,7 @@
 
 **Cost.** Six more rules on bridges, and up to 5 MB for who called whom. A guest that still sends to a removed neighbour is a possible caller of that address.
 
+**Measured.** A guest made 10 calls a second to a dead neighbour, and then 50. In 30 s its bridge port carried 29 ARP requests with the same bytes each time, and no IP packet. So no count can be had from the machine's packets.
+The row can't be called ongoing either, since a server that only closes a connection sends the same requests ([masts-2](bug-masts-2.md)).
+
 **Test.** `TestCallsToADeadNeighbourOnABridgeAreWitnessed`.

@@ -8,6 +8,6 @@
 
 **Rejected,** by reading. Letting a flow match both directions would hide a real call the other way.
 
-**Left to try.** Have the client's probe say that it counts the connection.
+**Left to try.** Have the client's probe say that it counts the connection. It does not know which connections another machine has joined midway, so the server's probe would have to state them, and hold its witness for the reply. That was not built.
 
 **Test.** Its script in `test/known`, which is expected to fail.

@@ -152,7 +152,7 @@ func (r *reporter) appendFollowed(dst []api.Flow, c *followedCall) []api.Flow {
 	if c.backend != c.callee {
 		if !c.uncounted { // Otherwise its witness must stand unless a flow shows the call.
 			dst = r.witnesses.appendTranslated(dst, &c.call, c.opener.Addr(), c.callee, usualHold)
-		} else if c.dialled != sentTo && c.backend.Addr() != sentTo.Addr() { // The probe that counts it has been told only of this machine's part.
+		} else if c.dialled != sentTo { // The probe that counts it has been told only of this machine's part.
 			r.hidden.note(c.dialled, "it leads to another machine's published port")
 		}
 		if c.isMasqueraded() { // Otherwise the flow accounts for the backend's witness, unless that alone shows a failure.

@@ -219,7 +219,7 @@ func TestPortThatLeadsToAnotherMachinesPortIsNoticed(t *testing.T) {
 			s := newSeat("10.0.0.2/32", "", "")
 			c := call{opener: socket("10.0.0.1"), dialled: socket(dialled), callee: socket("10.0.0.3:80"), exit: socket("10.0.0.2"), protocol: protoTCP, uncounted: true, nanos: 1.8e18}
 			s.appendFollowed(nil, &followedCall{c, socket(backend)})
-			if reason := s.hidden.reason; (reason != "") != (dialled == "10.0.0.2:80" && backend == "10.3.0.2:80") || api.CheckBlind(reason) != nil {
+			if reason := s.hidden.reason; (reason != "") != (dialled == "10.0.0.2:80" && backend != "10.0.0.3:80") || api.CheckBlind(reason) != nil {
 				t.Errorf("from %s to %s, it says %q", dialled, backend, reason)
 			}
 		}
