@@ -128,7 +128,12 @@ func (c *core) followListing(s *leaseSource, r *leaseRequest, listing *lease.Bat
 		c.table.List(c.Listed, listing)
 	}
 	c.table.Strike(s.LeftOut, listing)
-	c.vouch(&r.Batch)
+	if c.wasForOldCluster(r) {
+		c.vouch(r.Batch.WithoutStartsBefore(c.RestoredAt))
+		c.followEnds()
+	} else {
+		c.vouch(&r.Batch)
+	}
 	if r.isImported() {
 		c.withdrawSecondHand()
 	}

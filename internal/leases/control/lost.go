@@ -1,8 +1,6 @@
 package control
 
 import (
-	"maps"
-
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/lease"
@@ -133,12 +131,5 @@ func (c *core) withdrawSecondHand() {
 // unvouchSourceless is for a source that has lost its record, and so can't remove the routes that it sent
 // before routes named their sources. Any of its middleboxes' may be such a one.
 func (c *core) unvouchSourceless(s *leaseSource) {
-	if routes := c.table.SourcelessRoutes(s.Name, c.FixedBefore); len(routes) > 0 && !c.firstClaims() {
-		all := lease.Listing{}
-		maps.Copy(all, c.Unvouched.Leases)
-		if maps.Copy(all, routes); len(all) > len(c.Unvouched.Leases) {
-			c.Unvouched.Leases = all
-			c.unvouch()
-		}
-	}
+	c.unvouchToo(c.table.SourcelessRoutes(s.Name, c.FixedBefore))
 }

@@ -184,6 +184,9 @@ func (c *core) retire(name string) *api.Error {
 			c.dateRetirement(s, end, wasStale)
 		}
 	}
+	if len(s.Unconfirmed.Events) > 0 && s.Relisted && c.lostTimeIsOpen() && !s.Stopped() {
+		c.unvouchToo(c.table.Unconfirmable(s.Unconfirmed.Events, name))
+	}
 	s.Retire()
 	s.Epoch.close()
 	s.Holder, s.Rival, s.Outdated = instance{}, instance{}, sender{}
@@ -301,6 +304,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 		c.hear(s, r, newest)
 	}
 	c.followStray(s, r, known)
+	c.unvouchStray(s, r, before)
 	c.offerRenewal(s)
 	s.ReleaseOnRetire = s.ReleaseOnRetire || r.ReleaseOnRetire
 	if r.Instance != "" {

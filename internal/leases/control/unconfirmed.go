@@ -72,6 +72,20 @@ func (c *core) noteUnconfirmed(s *leaseSource, r *leaseRequest, since lease.Exte
 	}
 }
 
+// wasForOldCluster reports whether a restored cluster has a source's own request that was meant for another.
+func (c *core) wasForOldCluster(r *leaseRequest) bool {
+	return r.Stray && c.RestoredAt != 0 && !r.inEpoch() && !r.isImported()
+}
+
+// unvouchStray follows a request whose events are in the table since an extent.
+//
+// Invariant: what may have ended at the old cluster gives no owner for want of a source to ask.
+func (c *core) unvouchStray(s *leaseSource, r *leaseRequest, since lease.Extent) {
+	if events := (lease.Listing{}); c.wasForOldCluster(r) && s.Stopped() && c.table.NoteUnconfirmed(events, since, c.RestoredAt) != hop.Forever {
+		c.unvouchToo(c.table.Unconfirmable(events, s.Name))
+	}
+}
+
 // askToConfirm makes a source stale once its unconfirmed events are all that it holds settling for, so that one listing does for many.
 func (c *core) askToConfirm(s *leaseSource, r *leaseRequest) {
 	u := &s.Unconfirmed

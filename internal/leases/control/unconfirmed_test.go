@@ -128,3 +128,33 @@ func TestTheSecondListingKeepsWhatItsSenderHasReplacedSinceTheRestore(t *testing
 	s.wantHolders(2015, "door", "first", "")
 	s.wantBackends(2015, "first")
 }
+
+func TestWhatASourceThatHasStoppedCannotConfirmCountsOnlyOnceItIsSentAgain(t *testing.T) {
+	holds, brief, route := leased(1920, 2, "holds"), leased(1930, 3, "brief"), routed(1930, 1, "holds")
+	late := []api.Event{door(), leased(1920, 1, "overtaken"), holds, brief, releaseOf(brief, 2005), leased(2001, 4, "new"), route, routed(1930, 2, "overtaken")}
+	for _, retired := range []bool{true, false} {
+		var s *scenario
+		if retired {
+			s = relisted(t, late...)
+			s.states("slow", 1920)
+			s.change(api.Retire, "sched")
+		} else {
+			s = newScenario(t)
+			s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{door()}})
+			s = s.restoreAt(800, 2000)
+			s.list("sched", door())
+			for range 2 {
+				s.send(api.LeaseRequest{Source: "job", Run: "r", Relist: true, ClusterID: "old", Last: true, CompleteBefore: at(2010), Events: late})
+			}
+		}
+		s = s.startFrom(bytes.NewBuffer(snapshotOf(s, s.core)), s.now)
+		s.wantHolders(2002, "door", "", "", "brief", "new")
+		s.wantBackends(2002)
+		if len(s.Unvouched.Spells) == 0 {
+			t.Errorf("no answer warns (retired: %v)", retired)
+		}
+		s.send(api.LeaseRequest{Source: "hand", Events: []api.Event{holds, route}})
+		s.wantHolders(2002, "door", "", "holds", "brief", "new")
+		s.wantBackends(2002, "holds")
+	}
+}

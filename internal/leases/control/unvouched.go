@@ -68,6 +68,17 @@ func (c *core) unvouch() {
 	}
 }
 
+// unvouchToo adds to the leases and routes that count only once they are sent again.
+func (c *core) unvouchToo(more lease.Listing) {
+	if len(more) == 0 || c.firstClaims() {
+		return
+	}
+	if maps.Copy(more, c.Unvouched.Leases); len(more) > len(c.Unvouched.Leases) {
+		c.Unvouched.Leases = more
+		c.unvouch()
+	}
+}
+
 // vouch follows a batch, whoever has sent it.
 func (c *core) vouch(b *lease.Batch) {
 	if c.table.Vouch(c.Position, c.Unvouched.Leases, b, c.FixedBefore) {

@@ -74,6 +74,36 @@ func (t *Table) StillUnconfirmed(unconfirmed Listing, source string) Listing {
 	return still
 }
 
+// Unconfirmable returns, as Unvouched does, those of a source's that nothing ends, and that no other source has sent.
+func (t *Table) Unconfirmable(unconfirmed Listing, source string) Listing {
+	id, unvouched := t.sources.lookup(source), Listing{}
+	isOthers := func(s sourceID) bool { return s != id }
+	for copies := range t.held(hop.Forever-1, func(e *event) bool { return e.source == id }) {
+		if r := &copies[0]; unconfirmed[r.fingerprint()] && !sentBy(copies, isOthers) {
+			unvouched[r.fingerprint()], unvouched[r.tenantKey()] = true, true
+		}
+	}
+	for _, r := range t.routes.records {
+		if unconfirmed[r.fingerprint()] && t.standsUntil(&r) == hop.Forever {
+			unvouched[r.Event.fingerprint()] = true
+		}
+	}
+	for _, r := range t.routes.records {
+		if isOthers(r.Source) {
+			delete(unvouched, r.Event.fingerprint())
+		}
+	}
+	return unvouched
+}
+
+// WithoutStartsBefore returns the batch less its acquires and routes from before a time.
+func (b Batch) WithoutStartsBefore(before hop.Time) *Batch {
+	b.Events = slices.DeleteFunc(slices.Clone(b.Events), func(e Event) bool {
+		return e.Time < before && (e.Kind == acquire || e.Backend != "")
+	})
+	return &b
+}
+
 // EndUnconfirmed ends those of a source's that are not listed, as they begin.
 func (t *Table) EndUnconfirmed(at Position, unconfirmed, listed Listing, source string, fixedBefore hop.Time) {
 	id, still := t.sources.lookup(source), t.StillUnconfirmed(unconfirmed, source)
