@@ -62,7 +62,7 @@ func (c *core) doubtUnsentTime(s *leaseSource, r *leaseRequest) {
 		return
 	}
 	s.Reach = c.table.WidenReach(s.Reach, s.Name)
-	if s.UnsentTime = s.UnsentTime.With(unsent); c.doubtUnsentSince(lease.Extent{}, s, unsent) {
+	if s.UnsentTime = s.UnsentTime.With(unsent); c.doubtUnsentSince(lease.Extent{}, s, unsent) || c.table.WouldDoubt(s.Name, s.Reach, s.reached(), c.FixedBefore) {
 		c.note(NewNotice(LeasesUnwatched, s.Name, Span{From: s.reached(), To: c.FixedBefore}))
 	}
 }

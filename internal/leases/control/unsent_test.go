@@ -132,6 +132,19 @@ func TestTheSettledPartOfARestartGetsANotice(t *testing.T) {
 		Notice{Code: LeasesUnwatched, Source: "sched", From: sec(800), To: sec(1010), Detail: "restarted"})
 }
 
+func TestALineThatEndedInTheSettledPartOfARestartGivesItANotice(t *testing.T) {
+	for yields, want := range map[api.Yield][]Notice{api.YieldNever: nil, api.YieldMeanwhile: {{Code: LeasesUnwatched, Source: "sched", From: sec(500), To: sec(800)}}} {
+		d, line := newDesk(t), claimed(600, 1, "spare")
+		line.Yields, line.Sure.Until = yields, at(700)
+		s := d.program()
+		d.sends(s, at(500), termed(100, 200, 0, "job"))
+		d.listClaims("file", 800, line)
+		d.closes(s)
+		d.report(d.program(), nil, nil, 900)
+		d.wantNotices(want...)
+	}
+}
+
 func TestNoClaimThatYieldsOwnsAnotherSourcesLostTime(t *testing.T) {
 	for yields, want := range map[api.Yield]string{api.YieldMeanwhile: "", api.YieldForGood: "", "": "spare"} {
 		s, line, followed, own := emptyCluster(t, 1002, "a", "b"), claimed(50, 0, "spare"), claimed(50, 1, "spare"), claimed(50, 2, "db")

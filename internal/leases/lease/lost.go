@@ -16,7 +16,17 @@ import (
 // them gets a claim that is only possible, and that names no source, so that no listing ends it. That is each range in its reach, and each
 // claim of another source there that yields, among the records since an extent. It reports whether there was any.
 func (t *Table) DoubtLostTime(at Position, since Extent, source string, reach Reach, from, until hop.Time) bool {
-	var claims []record
+	claims := t.doubtsOfLostTime(since, source, reach, from, until)
+	t.addDoubts(at, claims, from)
+	return len(claims) > 0
+}
+
+// WouldDoubt is DoubtLostTime for fixed time, and changes nothing.
+func (t *Table) WouldDoubt(source string, reach Reach, from, until hop.Time) bool {
+	return from < until && len(t.doubtsOfLostTime(Extent{}, source, reach, from, until)) > 0
+}
+
+func (t *Table) doubtsOfLostTime(since Extent, source string, reach Reach, from, until hop.Time) (claims []record) {
 	id, lost := t.sources.lookup(source), newPeriod(from, until)
 	for r := range t.recordsSince(since) {
 		switch {
@@ -33,8 +43,7 @@ func (t *Table) DoubtLostTime(at Position, since Extent, source string, reach Re
 			}
 		}
 	}
-	t.addDoubts(at, claims, from)
-	return len(claims) > 0
+	return claims
 }
 
 const lostWorkload = "(lost)"
