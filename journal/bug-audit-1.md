@@ -14,8 +14,22 @@ Two histories send the same requests: the sender had yet to hear of a lease that
 
 **Cost.** The first part caused [relists-1](bug-relists-1.md). The second costs most senders of late events another listing, and more if the cluster's first pause is shorter than their lateness. One that ignores the second `must_list` holds settling. Such a lease that only a later acquire has ended by then goes to nobody.
 
-**Left open.** Such an acquire still holds if it comes over plain HTTP while the listing is awaited and without the old `cluster_id`, or from a source that has stopped and stays so.
-
 **Test.** `TestARequestThatWasMeantForTheOldClusterIsNoPartOfAListing`, `TestWhatMayHaveEndedAtTheOldClusterCountsOnlyOnceItIsListed` and the generated `TestNoOrderOfEventsAcrossARestoreGivesAnAddressAWrongOwner` in `internal/leases/control`. The tester's script sent nothing after the late acquire, so its window now never settles. It passes once it goes on, and obeys `must_list`.
 
-**Two histories for what is left.** The restored cluster gets an acquire with no `cluster_id`, and then `listed`. In one the acquire is the listing, as the manual allows. In the other it was delayed, and its release went to the old cluster. Leaving both to nobody would end every listing that takes two requests.
+## A source that can't be asked
+
+**Fix.** Such an acquire or route gets a rival, as a stopped source's from the backup do, if its source is retired before confirming it. So does one in a request that names the old cluster and leaves its source stopped. Such a request no longer counts as sending anything again.
+
+**Cost.** Those that truly hold have no owner until somebody sends them again, and answers warn with `restored`.
+
+**Test.** `TestWhatASourceThatHasStoppedCannotConfirmCountsOnlyOnceItIsSentAgain` in `internal/leases/control`.
+
+## Left open
+
+By reading, the acquire holds if its request brings a stopped source back, and that then ends without a listing. No fix was tried.
+
+It also holds if it comes without the old `cluster_id`, from a source that has stopped or while the listing is awaited.
+
+**Two histories for a stopped source.** The restored cluster gets an acquire with `last` and no `cluster_id`. In one an operator sends a lost lease again, as the manual tells them to. In the other the request was delayed, and its release went to the old cluster.
+
+**Two histories for a listing.** The restored cluster gets an acquire with no `cluster_id`, and then `listed`. In one the acquire is the listing, as the manual allows. In the other it was delayed, and its release went to the old cluster. Leaving both to nobody would end every listing that takes two requests.

@@ -24,6 +24,8 @@ Its address was vacant at the progress, so no lease was left out, and a range go
 
 **Cost.** Each restart of a program without `Resumes` leaves those ranges and lines unattributed since its last progress, with `leases_unwatched`. One record for each of them, and up to 128 prefixes for each source.
 
-**Left open.** A source's first tenant in a subnet. A machine of the range at that address gives the same requests, and the range gets both.
+**Left open.** A source's first tenant in a subnet.
+
+**Two histories.** A source has leased only 10.1.0.1, states 200 s, restarts, and lists the same lease at 400 s. A call comes from 10.0.0.7 at 300 s, which is in another source's range. In one history a machine of that range made it. In the other a tenant did, which came and went during the stop. The second attempt claimed neither, at the cost above, so the range gets both.
 
 **Test.** `TestAfterARestartNoRangeOwnsTheUnsentTime`, `TestARestartTakesOnlyWhatItsSourceCanHaveHidden` and the generated `TestNoRestartGivesATenantsTimeToWhatStoodBehindIt` in `internal/leases/control`. The story `unsent` of `test/known/gaps/remainders.py` is expected to fail.

@@ -6,8 +6,10 @@
 
 **Cause.** [That notice](bug-heirs-5.md) comes only if a range or a line also lies in the part that is open.
 
-**Fix.** None. The line may be archived by then, and applying a request reads no archive. A notice in any case would be on every window of a job that starts and closes again and again, also where there are no ranges or lines.
+**Fix.** The settled part also gets it if memory has a line in that part.
 
-**Cost.** None.
+**Left open.** The line may be archived by then, and applying a request reads no archive. A notice in any case would be on every window of a job that starts and closes again and again, also where there are no ranges or lines. Recording the fact at each cut was not tried.
 
-**Test.** The story `line-ended` of `test/known/gaps/owners.py`, which is expected to fail.
+**Cost.** One more pass over the events in memory for such a listing.
+
+**Test.** `TestALineThatEndedInTheSettledPartOfARestartGivesItANotice` in `internal/leases/control`. The story `line-ended` of `test/known/gaps/owners.py` passed as it was. It now has a longer stop, and is expected to fail.

@@ -30,3 +30,5 @@ It can't be made sure. A call that east's node rejects and one that west's does 
 **Cost.** The true target's row is uncertain too, unless the sources have a `--service-prefix`.
 
 **Test.** `TestAMachineOfTwoFleetsIsSureOnlyOfThePortsOnWhichTheyAgree` in `internal/leases/lease`. The script took any row for the bug. Changed to take only a sure one, it failed before the fix and passed after it.
+
+In an hour that is kept only whole, a node that came or went in it still has the other clusters' backends among its targets. That row is uncertain, which `TestAnotherFleetsNodePortIsNoSureTargetOfANodeThatCameInAWholeHour` in `internal/query` holds.

@@ -14,4 +14,6 @@
 
 **Left open.** A program that restarts between the two clusters, or an agent that also loses its directory, sends the same requests as a source that never ran before. So does a source that is retired unheard.
 
+**Two histories for what is left.** An empty cluster gets a range from 0 s, a spooled call from one of its addresses at 100 s, and a new source's listing at 400 s, with no `cluster_id` or `forgotten`. In one that source has never run before, and a machine of the range made the call. In the other its tenant did, and only the lost cluster was told. To claim neither, no range could own any time before the first listing of a source that may yet come. That was not tried.
+
 **Test.** `TestNothingBehindATenantOwnsTheTimeThatItsSourceSpentAtAnotherCluster`, `TestASourceLosesOnlyTheTimeThatItHasForgotten` and the generated `TestNoNewClusterGivesATenantsTimeToWhatStoodBehindIt` in `internal/leases/control`.

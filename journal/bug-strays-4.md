@@ -12,4 +12,6 @@
 
 **Test.** `TestQuietWatchMissesNoPod` in `agent/internal/kube`.
 
+**Two histories for what is left.** Two lists have the same pods and a greater version, and the watches between them bring nothing and end on time. In one history other kinds of object raised the version. In the other a pod came and went, and something on the way swallowed its events. Claiming neither is the bug above. A list at each version in between would tell them apart, at the cost of a whole list for every write to the cluster. That was not tried.
+
 **What is left** shows in `test/known/pods/owners.py between-lists`, which is expected to fail.

@@ -30,13 +30,14 @@ def upgrade(c: Cluster, program: str) -> None:
 
 
 def line_ended() -> str:
-    """moors-4: a line ends in the settled part of the stop of a program that has closed. In the control it goes on."""
+    """moors-4: a line ends in the stop of a program that has closed, and is archived. In the control it goes on."""
     c, p = Cluster().up(), Program("program")
     p.do("send", [DB], 100)
-    listing(c, 400, claim(IP, "spare", yields="meanwhile", sure={"from": at(120)} | ({} if CONTROL else {"until": at(380)})))
+    listing(c, 5000, claim(IP, "spare", yields="meanwhile", sure={"from": at(120)} | ({} if CONTROL else {"until": at(380)})))
     p.do("close")
-    send_flows(c, [flow(350, IP, "10.0.0.1")], 400)
-    Program("program").step([], [DB], 410)
+    send_flows(c, [flow(350, IP, "10.0.0.1")], 5000)
+    time.sleep(5)
+    Program("program").step([], [DB], 5010)
     time.sleep(2)
     return "" if "leases_unwatched" in codes(view(c, "edges", 350, 360)) else "the settled part of the stop has no notice"
 
