@@ -126,7 +126,7 @@ type LeaseRequest struct {
 	// Relist asks for MustList, for a sender that has lost track of what it has sent.
 	Relist bool `json:"relist,omitempty"`
 	// Fresh says that the Run knows nothing of earlier ones, and so not what they left unsent. If the source has
-	// had any, it gets MustList.
+	// had any, it gets MustList. With Open, it says that the listing may lack tenants that have come and gone since the source's progress.
 	Fresh bool `json:"fresh,omitempty"`
 	// ReleaseOnRetire says that retiring the source releases all its leases, and not only those that are UntilReleased.
 	ReleaseOnRetire bool `json:"release_on_retire,omitempty"`

@@ -28,7 +28,8 @@ type ClaimSource struct {
 	// If it is zero, a cluster that lacks some of this ClaimSource's progress is told that any claim that has ended may be missing.
 	Forgotten api.Period
 	// Resumes promises that the claims of a Send that fails during a listing are sent again before any progress is stated.
-	// The listing then goes on, and need not begin again.
+	// The listing then goes on, and need not begin again. It also promises that the program answers for its own restarts, by its
+	// record or with Unwatched. Otherwise ranges and claims that yield have no owner in its subnets during a restart.
 	Resumes bool
 
 	client *Client
@@ -61,7 +62,8 @@ func (s *ClaimSource) Open(ctx context.Context) (api.LeaseResponse, error) {
 	if s.epoch, s.revision = 0, 0; s.run == "" {
 		s.run = rand.Text()[:16]
 	}
-	answer, err := s.client.SendLeases(ctx, api.LeaseRequest{Source: s.name, Instance: s.Instance, Open: true, Run: s.run, Clock: time.Now()})
+	fresh := !s.Resumes && s.acknowledged.IsZero()
+	answer, err := s.client.SendLeases(ctx, api.LeaseRequest{Source: s.name, Instance: s.Instance, Open: true, Run: s.run, Fresh: fresh, Clock: time.Now()})
 	if err == nil || api.CodeOf(err) == api.CodeStaleEpoch {
 		s.epoch, s.run, s.listing = answer.Epoch, "", true
 		s.lacking = answer.Progress.Before(s.acknowledged.Until)

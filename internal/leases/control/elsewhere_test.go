@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"strconv"
 	"testing"
@@ -207,6 +208,49 @@ func TestNoNewClusterGivesATenantsTimeToWhatStoodBehindIt(t *testing.T) {
 					t.Fatalf("seed %d: at %d s address %d has %+v, %v, and truly %q", seed, second, n, got, err, want)
 				}
 			}
+		}
+	}
+}
+
+func TestNothingBehindATenantOwnsTheRestartOfASenderOfClaims(t *testing.T) {
+	far := api.Claim{Address: netip.MustParsePrefix("192.0.2.0/24"), Workload: "far", Service: "far", Sure: api.Period{From: at(50)}}
+	d := newDesk(t)
+	for how, want := range map[string][]string{
+		"restarts":    {"db", "", ""},
+		"resumes":     {"db", "spare", "office"},
+		"opens again": {"db", "spare", "office"},
+		"had closed":  {"db", "spare", "office"},
+	} {
+		t.Log(how)
+		d.scenario = emptyCluster(t, 1002, "sched")
+		d.listClaims("static", 900, append(staticLines(1), far)...)
+		s, db := d.client.NewClaimSource("sched"), []api.Claim{claimed(100, 0, "db")}
+		d.reportClaims(s, nil, db, 900)
+		d.Unlock()
+		var err error
+		switch how {
+		case "opens again":
+			_, err = s.Open(t.Context())
+		case "had closed":
+			err = s.Close(t.Context())
+			fallthrough
+		default:
+			s = d.client.NewClaimSource("sched")
+			s.Resumes = how == "resumes"
+		}
+		if d.Lock(); err != nil {
+			t.Fatal(err)
+		}
+		d.scenario = d.startFrom(bytes.NewBuffer(snapshotOf(d.scenario, d.core)), d.now)
+		d.reportClaims(s, db, db, d.now)
+		d.wantHolders(899, "db", "spare", "office")
+		d.wantHolders(950, want...)
+		d.wantHolders(d.now, "db", "spare", "office")
+		if got, err := d.table.Holder(address.From(address.Shared, far.Address.Addr()), sec(950)); err != nil || got.Workload != "far" {
+			t.Errorf("%s: a range beyond its subnets has %+v, %v", how, got, err)
+		}
+		if marked := slices.ContainsFunc(d.Notices, func(n Notice) bool { return n.Code == LeasesUnwatched }); marked != (how == "restarts") {
+			t.Errorf("%s: the notices are %v", how, d.Notices)
 		}
 	}
 }

@@ -73,8 +73,11 @@ func errStaleEpoch(source string) *api.Error {
 // followEpoch learns from a request of an epoch, once its claims are in the table.
 func (c *core) followEpoch(s *leaseSource, r *leaseRequest, newest hop.Time) {
 	e := &s.Epoch
+	if !c.firstClaims() {
+		s.Reach = s.Reach.WithClaims(&r.Batch)
+	}
 	if e.isEndedBy(r) {
-		s.Unlisted = false
+		s.Unlisted, s.Interrupted = false, s.Interrupted || r.Fresh && s.reached() != 0 && s.State != api.SourceEnded
 		c.doubt(s)
 		if c.Unvouched.Deferred {
 			c.unvouch()

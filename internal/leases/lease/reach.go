@@ -14,7 +14,7 @@ const maxSubnets = 128
 // A Reach is where a source has ever had tenants, and so where it is taken to have had any that it did not report.
 // The zero Reach covers every address.
 type Reach struct {
-	// Known says that the source has sent some event.
+	// Known says that the source has sent some event or claim.
 	Known bool `cbor:",omitempty"`
 	// Subnets are sorted, and are Wider bits wider than a /24 or a /64. Snapshots share the slice.
 	Subnets []subnet `cbor:",omitempty"`
@@ -47,15 +47,28 @@ func around(a netip.Addr, wider int) netip.Prefix {
 func (r Reach) With(b *Batch) Reach {
 	r.Known = r.Known || len(b.Events) > 0
 	for i := range b.Events {
-		e, network := &b.Events[i], ""
-		if e.Local {
-			network = b.Network
-		}
-		if a, ok := netip.AddrFromSlice(e.Addr); ok {
-			r.add(network, netip.PrefixFrom(a, a.BitLen()-int(e.HostBits)))
-		}
+		r.addSent(b, &b.Events[i])
 	}
 	return r
+}
+
+// WithClaims is With for a batch of an epoch.
+func (r Reach) WithClaims(b *Batch) Reach {
+	r.Known = r.Known || len(b.Claims) > 0
+	for i := range b.Claims {
+		r.addSent(b, &b.Claims[i].Subject)
+	}
+	return r
+}
+
+func (r *Reach) addSent(b *Batch, e *Event) {
+	network := ""
+	if e.Local {
+		network = b.Network
+	}
+	if a, ok := netip.AddrFromSlice(e.Addr); ok {
+		r.add(network, netip.PrefixFrom(a, a.BitLen()-int(e.HostBits)))
+	}
 }
 
 // WidenReach adds a source's acquires in memory, of which release 0.5.0 kept no Reach.
