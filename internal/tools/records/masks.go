@@ -10,7 +10,7 @@ import (
 // An opening is a window of a call that a node may have passed on under its own address.
 type opening struct {
 	at int64
-	of *connection
+	of directed
 	// taken says that one of the node's connections is already set against it.
 	taken *bool
 }
@@ -62,7 +62,7 @@ func findOpenings(calls []directed) map[junction][]opening {
 			if i > 0 && a.signs&sawSYN == 0 { // A caller may use its port again.
 				continue
 			}
-			o, byPort := opening{a.first, call.connection, new(bool)}, junction{"", call.key.SrcPort, callee, call.beginsIn(a)}
+			o, byPort := opening{a.first, call, new(bool)}, junction{"", call.key.SrcPort, callee, call.beginsIn(a)}
 			for _, node := range call.reporters {
 				at := junction{node.Value(), 0, callee, call.beginsIn(a)}
 				openings[at] = append(openings[at], o)
@@ -89,7 +89,7 @@ func (d directed) takeOpening(openings map[junction][]opening, callee end) bool 
 		all := openings[at]
 		i, _ := slices.BinarySearchFunc(all, from, func(o opening, t int64) int { return cmp.Compare(o.at, t) })
 		for ; i < len(all) && all[i].at <= to; i++ {
-			if !*all[i].taken && (at.port == 0 || !all[i].of.sharesReporter(d)) {
+			if !*all[i].taken && (at.port == 0 || d.mayGoOnUnseenFrom(all[i].of)) {
 				*all[i].taken = true
 				return true
 			}
@@ -103,4 +103,10 @@ func (d directed) takeOpening(openings map[junction][]opening, callee end) bool 
 		}
 	}
 	return take(junction{"", d.key.SrcPort, callee, d.beginsIn(first)}, min(from, first.first-translationDelay), max(to, first.first+translationDelay))
+}
+
+// mayGoOnUnseenFrom reports whether d may be of a call that only other nodes report. A node that reports
+// d as its own can have passed that on only if it went to a node, and not to one of those that report it.
+func (d directed) mayGoOnUnseenFrom(call directed) bool {
+	return !call.sharesReporter(d) && (!d.onHost || call.kindOf(calleeEnd) == nodeEnd && !call.onHost)
 }

@@ -193,23 +193,29 @@ func TestAMeshOfNodesOnOnePortIsReadQuickly(t *testing.T) {
 
 func TestANodeIsOnlyAPossibleCallerFromThePortOfACallThatAnotherReports(t *testing.T) {
 	node, nodePort := side{"10.9.0.1:50000", ""}, side{"10.9.0.2:31299", ""}
-	on := func(reporter string, ms int, from, to side, flag string) string {
+	own := func(reporter string, ms int, from, to side, flag string) string {
 		return strings.Replace(after(ms%1000, onNode(hubbleEvent(1+ms/1000, from, to, call, flag))), `"time"`, `"node_name":"`+reporter+`","time"`, 1)
+	}
+	on := func(reporter string, ms int, from, to side, flag string) string {
+		return strings.ReplaceAll(own(reporter, ms, from, to, flag), "reserved:host", "reserved:remote-node")
 	}
 	first := on("a", 100, client, nodePort, "SYN")
 	for name, tc := range map[string]struct {
 		events          string
 		counted, doubts int
 	}{
-		"a node port":         {first + on("c", 101, node, server, "SYN"), 1, 1},
-		"by a slower clock":   {first + on("c", 0, node, server, "SYN"), 1, 1},
-		"that is open":        {on("a", 0, client, nodePort, "ACK") + on("c", 4000, node, server, "ACK"), 1, 1},
-		"a Service":           {hubbleEvent(1, client, clusterIP, toCheckout, "SYN") + on("c", 1, node, server, "SYN"), 1, 1},
-		"from another port":   {first + on("c", 101, side{"10.9.0.1:50001", ""}, server, "SYN"), 2, 0},
-		"seconds later":       {first + on("c", 2000, node, server, "SYN"), 2, 0},
-		"later by one clock":  {first + on("a", 600, node, server, "SYN"), 2, 0},
-		"a node's own server": {on("a", 100, client, side{"10.9.0.2:9100", ""}, "SYN") + on("c", 101, node, server, "SYN"), 2, 0},
-		"seen to go on":       {first + on("a", 101, client, side{"10.0.0.3:80", server.pod}, "SYN") + on("c", 101, node, server, "SYN"), 2, 0},
+		"a node port":              {first + on("c", 101, node, server, "SYN"), 1, 1},
+		"by a slower clock":        {first + on("c", 0, node, server, "SYN"), 1, 1},
+		"that is open":             {on("a", 0, client, nodePort, "ACK") + on("c", 4000, node, server, "ACK"), 1, 1},
+		"a Service":                {hubbleEvent(1, client, clusterIP, toCheckout, "SYN") + on("c", 1, node, server, "SYN"), 1, 1},
+		"the node says it went on": {first + own("b", 101, node, server, "SYN"), 1, 1},
+		"each on its own node":     {own("b", 100, client, nodePort, "SYN") + own("c", 101, node, server, "SYN"), 2, 0},
+		"another node's Service":   {hubbleEvent(1, client, clusterIP, toCheckout, "SYN") + own("c", 1, node, server, "SYN"), 2, 0},
+		"from another port":        {first + on("c", 101, side{"10.9.0.1:50001", ""}, server, "SYN"), 2, 0},
+		"seconds later":            {first + on("c", 2000, node, server, "SYN"), 2, 0},
+		"later by one clock":       {first + on("a", 600, node, server, "SYN"), 2, 0},
+		"a node's own server":      {on("a", 100, client, side{"10.9.0.2:9100", ""}, "SYN") + on("c", 101, node, server, "SYN"), 2, 0},
+		"seen to go on":            {first + on("a", 101, client, side{"10.0.0.3:80", server.pod}, "SYN") + on("c", 101, node, server, "SYN"), 2, 0},
 	} {
 		set := mustLoad(t, tc.events, Options{})
 		flows, _ := contents(t, set)
