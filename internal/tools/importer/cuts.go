@@ -39,10 +39,14 @@ func (p *planner) checkCuts() error {
 
 // checkUntied refuses to begin an import if the files seem to have several rows for a call, which nothing ties together.
 func (im *importer) checkUntied(context.Context) error {
-	if im.Distinct || im.set.Untied == "" || !slices.ContainsFunc(im.pieces, func(c *piece) bool { return !c.begun }) {
+	if im.rowsDiffer || im.set.Untied == "" || !slices.ContainsFunc(im.pieces, func(c *piece) bool { return !c.begun }) {
 		return nil
 	}
-	return fmt.Errorf("%s; %w, so export the source ports, or keep one row of each call, or give --distinct if the rows are different calls", im.set.Untied, errMayRepeat)
+	word := "give --distinct"
+	if im.SkipCovered {
+		word = "keep --skip-covered and add --distinct"
+	}
+	return fmt.Errorf("%s; %w, so export the source ports, or keep one row of each call, or %s if the rows are different calls", im.set.Untied, errMayRepeat, word)
 }
 
 // mayShareReports reports whether one observer's row of a call may be in a piece, and another's in an import but not in the piece's file.

@@ -42,6 +42,7 @@ type Options struct {
 	// Feed names the observer that recorded the files, and is api.DefaultFeed if empty.
 	Feed string
 	// Distinct says that no call is in two files, nor in a file and an earlier import that the file does not begin with.
+	// With SkipCovered it says only that rows with no source port are different calls.
 	Distinct bool
 	// SkipCovered leaves out the flows whose times earlier imports cover. Otherwise they are refused.
 	SkipCovered bool
@@ -113,6 +114,8 @@ type importer struct {
 	pieces  []*piece
 	// tooOld counts the flows from before all history.
 	tooOld int
+	// rowsDiffer is Distinct as it was given.
+	rowsDiffer bool
 
 	// These are zero if the set has no events.
 	leaseImports []api.Import
@@ -146,6 +149,7 @@ func Import(ctx context.Context, c *client.Client, set *records.Set, opts Option
 
 func importOnce(ctx context.Context, c *client.Client, set *records.Set, opts Options) (Result, error) {
 	im := &importer{Options: opts, client: c, set: set, name: commandPrefix + strings.ToLower(rand.Text()[:10])}
+	im.rowsDiffer, im.Distinct = opts.Distinct, opts.Distinct && !opts.SkipCovered
 	first, last := records.FlowSpan(set.Files...)
 	im.result = Result{Flows: map[client.Fate]int{}, From: first.Truncate(time.Second), To: last.Truncate(time.Second).Add(time.Second)}
 	// Any refusal shows that a node is there. A wrong address should not take Patience.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
 )
@@ -40,6 +41,9 @@ func TestRowsWithNoSourcePortThatMayBeOneCallNeedTheUsersWord(t *testing.T) {
 
 		"replies to one caller":     {many(func(i int) string { return both(i, 1, 40000+2*i) }), true},
 		"replies to many callers":   {many(func(i int) string { return both(i, i, 32768+r.IntN(28000)) }), true},
+		"replies from a high port":  {many(func(i int) string { return strings.Replace(both(i, 1, 40000+i), ":80", ":50051", 1) }), true},
+		"replies in another file":   {append(many(func(i int) string { return row(i, "", 1, 0, 250, 80) }), many(func(i int) string { return row(i, "", 250, 0, 1, 40000+i) })...), true},
+		"peers on many high ports":  {many(func(i int) string { return row(i, "", 250, 0, i, 40000+i) + row(i, "", i, 0, 250, 50000+i) }), false},
 		"servers that call back":    {many(func(i int) string { return both(i, i, 50051+i%3) }), false},
 		"servers on many low ports": {many(func(i int) string { return both(i, i, 20000+i) }), false},
 		"servers on many high ones": {many(func(i int) string { return row(i, "", 250, 0, i, 40000+i) }), false},
@@ -63,4 +67,21 @@ func TestRowsWithNoSourcePortThatMayBeOneCallNeedTheUsersWord(t *testing.T) {
 			wantAllEnded(t, cluster, rows)
 		})
 	}
+}
+
+func TestOverlappingExportsOfSeveralObserversWithNoPortsCountOnce(t *testing.T) {
+	export := func(from, to int64) string {
+		text := "time,exporter,src_ip,dst\n"
+		for i := from; i < to; i++ {
+			text += fmt.Sprintf("%d,fw%d,10.0.0.1,10.0.0.2:80\n", start+i, i%2)
+		}
+		return text
+	}
+	cluster := ingesttest.Start(t)
+	mustImportWith(t, cluster, Options{Distinct: true}, export(0, 330))
+	if _, err := importWith(t, cluster, Options{Patience: time.Minute, SkipCovered: true}, export(270, 600)); err == nil || !strings.Contains(err.Error(), "keep --skip-covered") {
+		t.Fatalf("got %v", err)
+	}
+	mustImportWith(t, cluster, Options{Distinct: true, SkipCovered: true}, export(270, 600))
+	wantAllEnded(t, cluster, 600)
 }

@@ -86,6 +86,8 @@ const (
 
 func (p *portSketch) add(port uint16) { p[port%sketchBits/64] |= 1 << (port % sketchBits % 64) }
 
+func (p *portSketch) with(o portSketch) portSketch { return portSketch{p[0] | o[0], p[1] | o[1]} }
+
 func (p *portSketch) count() int { return bits.OnesCount64(p[0]) + bits.OnesCount64(p[1]) }
 
 // echoes finds replies among the rows with no source port. They go back to a caller, at ever new ports of the highest range.
@@ -121,20 +123,27 @@ func (e echoes) add(flows []wire.Flow) {
 }
 
 // check names two addresses with replies, if one in mirroredOneIn of the rows seems to be such.
-func (e echoes) check() (example string) {
+func (e echoes) check(where string) string {
+	var example string
 	var ports portSketch
 	rows, replies, most := 0, 0, 0
 	for ends, t := range e {
 		rows += t.high + t.low
 		calls := e[[2]wire.Addr{ends[1], ends[0]}]
-		if calls == nil || calls.low == 0 {
+		if calls == nil {
 			continue
 		}
-		n := t.ports.count() // A port that is called again is a server's.
+		n, asked := t.ports.count(), calls.low // A port that is called again is a server's.
+		if n >= fewPorts*calls.ports.count() { // That may be a high one too.
+			asked += calls.high
+		}
+		if asked == 0 {
+			continue
+		}
 		if n >= manyPorts {
 			n = t.high
 		}
-		replies, ports = replies+min(n, calls.low), portSketch{ports[0] | t.ports[0], ports[1] | t.ports[1]}
+		replies, ports = replies+min(n, asked), ports.with(t.ports)
 		if n > most {
 			most, example = n, fmt.Sprintf("from %v to %v", ends[0].Netip(), ends[1].Netip())
 		}
@@ -142,13 +151,20 @@ func (e echoes) check() (example string) {
 	if ports.count() < fewPorts || replies*mirroredOneIn < rows {
 		return ""
 	}
-	return example
+	return fmt.Sprintf("%s: many rows look like replies, as %s, and no source port shows whether they are", where, example)
 }
 
+// noteEchoes checks a file alone, so that no other hides its replies, and adds it to the set's.
 func (s *Set) noteEchoes(file *File, e echoes) {
-	if example := e.check(); example != "" {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.Untied = fmt.Sprintf("%s: many rows look like replies, as %s, and no source port shows whether they are", file.Name, example)
+	untied := e.check(file.Name)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.Untied = cmp.Or(s.Untied, untied)
+	for ends, t := range e {
+		if all := s.echoes[ends]; all != nil {
+			*all = traffic{all.high + t.high, all.low + t.low, all.ports.with(t.ports)}
+		} else if len(s.echoes) < maxPorts {
+			s.echoes[ends] = t
+		}
 	}
 }

@@ -52,6 +52,7 @@ type Set struct {
 	nodes        map[string]bool    // Those that report in captures, or are said to be down.
 	reporters    reporters
 	crowds       crowds
+	echoes       echoes
 	hubbleEvents int                 // The events of Hubble's leases, and of their routes.
 	earlyEnds    map[term]time.Time  // Of the terms that have several.
 	leased       map[wire.Scope]bool // The scopes that events have.
@@ -148,7 +149,7 @@ func Load(ctx context.Context, paths []string, stdin io.Reader, opts Options) (*
 	// Where an open file can be removed, nothing is left behind by a kill.
 	_ = os.Remove(stage.Name())
 	s := &Set{Files: make([]*File, len(paths)), stage: stage, earliest: math.MaxInt64, leased: map[wire.Scope]bool{}, nodes: map[string]bool{},
-		reporters: reporters{}, crowds: newCrowds(), ties: map[tie]bool{}, callers: map[wire.Addr]bool{}}
+		reporters: reporters{}, crowds: newCrowds(), echoes: echoes{}, ties: map[tie]bool{}, callers: map[wire.Addr]bool{}}
 	failures, captures := make([]error, len(paths)), make([]shelved, len(paths))
 	var group errgroup.Group
 	group.SetLimit(parallelFiles)
@@ -225,7 +226,7 @@ func (s *Set) load(ctx context.Context, path string, input io.Reader, opts *Opti
 }
 
 func (s *Set) finish(opts *Options) error {
-	s.Untied, s.crowds = cmp.Or(s.Untied, s.crowds.check()), crowds{}
+	s.Untied, s.crowds, s.echoes = cmp.Or(s.Untied, s.echoes.check("the files together"), s.crowds.check()), crowds{}, nil
 	first := map[string]*File{}
 	for _, f := range s.Files {
 		if same := first[f.ID]; same != nil {
