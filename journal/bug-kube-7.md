@@ -16,8 +16,10 @@
 
 East's pods had no route for the port, so its source knew of no port to veto. Their calls were final on west's backend.
 
-**Fix.** The source records the missing fact: for as long as a pod of a proxy or gateway holds an address, it claims that service as its own, as it does [its nodes](bug-pods-1-in-0.5.0.md). While one such source claims nothing of a port, the others' routes on it are only possible. A route from a sender that does not claim the service still holds. `recompute` does the same, and a listing that would have changed this in fixed time is too late.
+**Fix.** The source records the missing fact: for as long as a pod of a gateway holds an address, it claims that service as its own, as it does [its nodes](bug-pods-1-in-0.5.0.md). While one such source claims nothing of a port, the others' routes on it are only possible. A route from a sender that does not claim the service still holds. `recompute` does the same, and a listing that would have changed this in fixed time is too late.
 
-**Cost.** One more route claim for each spell in which a middlebox has pods. A port that only one cluster's gateway listens on is unresolved too: a hop keeps its callee's service, and not its cluster. `--service-prefix` keeps them apart. An agent of 0.5.0 makes no such claim.
+**Cost.** One more route claim for each spell in which a gateway has pods. A port that only one cluster's gateway listens on is unresolved too: a hop keeps its callee's service, and not its cluster. `--service-prefix` keeps them apart. An agent of 0.5.0 makes no such claim.
 
 **Test.** `TestOneFleetsRouteIsNotFollowedWhileAnotherRunsTheGatewayWithNone` and the generated `TestRoutesOfSeveralFleetsEqualARecomputation` in `internal/leases/lease`, and `TestGatewayWithNoRouteIsSaidToBeOfThisFleetWhileItRuns` in `agent/internal/ledger`. On two real API servers, the 18 calls now end at the gateway.
+
+**What is left.** The same fix [failed for proxies](bug-cleats-1.md). `test/known/pods/owners.py unrouted-proxy` is expected to fail.

@@ -33,8 +33,9 @@ func (c routeClaim) known() bool { return c.To != Backend{} }
 
 func anyRouteClaim(routeClaim) bool { return true }
 
-// everyPort is that of the listener whose claims say when the fleet runs a middlebox of the service. The map then
-// follows another fleet's route only on a port for which this one has the same.
+// everyPort is that of the listener whose claims say when the fleet runs a gateway of the service. The map then
+// follows another fleet's route only on a port for which this one has the same. A proxy has no such claims: without
+// its route it would be followed to its one callee, which may be another fleet's.
 const everyPort = 0
 
 // appendRoutes appends the claims on a listener.
@@ -115,13 +116,11 @@ func (r *round) noteListeners(h *Holder, owner Owner) {
 		for port := range h.Routes {
 			r.listeners[Listener{owner.Service, port}] = true
 		}
-		if h.Member && owner.forwards() {
+		if h.Member && owner.Role == api.RoleGateway {
 			r.listeners[Listener{owner.Service, everyPort}] = true
 		}
 	}
 }
-
-func (o Owner) forwards() bool { return o.Role == api.RoleProxy || o.Role == api.RoleGateway }
 
 // restateRoutes has the listeners that only keep what is on record want that by name, so that it begins again if it is interrupted.
 func (r *round) restateRoutes(listeners []Listener) {
@@ -228,7 +227,7 @@ func (b *book) middleboxes() map[string]tenancies {
 	found := map[string]tenancies{}
 	for _, ts := range b.addresses {
 		for _, t := range ts {
-			if t.Version == 0 && t.forwards() {
+			if t.Version == 0 && (t.Role == api.RoleProxy || t.Role == api.RoleGateway) {
 				found[t.Service] = append(found[t.Service], t)
 			}
 		}
@@ -259,6 +258,9 @@ func (r *round) doubtUnrouted() {
 	for l := range r.listeners {
 		forwards, left := false, r.Complete
 		for _, t := range middleboxes[l.Service] {
+			if l.Port == everyPort && t.Role != api.RoleGateway {
+				continue
+			}
 			s := Span{max(t.From, r.Complete), t.Latest}
 			if left = max(left, t.Latest); t.Latest > r.now {
 				s.Until, forwards = hop.Forever, true // Later snapshots end it.

@@ -74,6 +74,16 @@ func TestGatewayWithNoRouteIsSaidToBeOfThisFleetWhileItRuns(t *testing.T) {
 	b.wantNoneLate()
 }
 
+func TestProxyIsNotSaidToBeOfThisFleetEvenIfItWasAGateway(t *testing.T) {
+	b, proxy := newBench(t), gateway("edge-2", "10.0.0.8", "db").started(0)
+	proxy.Role = api.RoleProxy
+	b.see(10, proxy, gateway("edge-1", address, "db").started(0))
+	b.see(11, proxy)
+	if got := b.Routes("edge", api.SharedPort, second(20)); len(got) > 0 {
+		t.Errorf("it has %v", got)
+	}
+}
+
 func TestServiceWithNoPodsBarsNoRoute(t *testing.T) {
 	b, front := newBench(t), holder("front").at("10.96.0.1", Assigned)
 	front.Owner, front.Front, b.routes = Owner{"edge", api.RoleGateway}, &Front{Version: 1}, edgeTo("cart")

@@ -51,6 +51,25 @@ def front_in_a_stop():
     verdict(answer(t0, t0 + 9, "&callee=default/cart")["failing"], "healthy cart has the calls that are rejected for mail")
 
 
+def unrouted_proxy():
+    "Two clusters run one proxy, and east's pod has never had a route. In the control it has its own."
+    east, west = Kube("east"), Kube("west", 1, "10.97.0.0/16")
+    start_map()
+    static("10.9.0.1 storefront\n")
+    for i, k, backend in (1, east, "checkout"), (2, west, "search"):
+        k.ready().node(k.name, f"10.0.{i}.1", f"10.{i}.0.0/24")
+        k.run(backend, backend, f"10.{i}.0.5", k.name, ago=600)
+        k.run("edge-0", "edge", f"10.{i}.0.6", k.name, ago=600)
+        routes = {"leasemap/routes": f"443={backend}:80"} if k is west or CONTROL else {}
+        k("PATCH", "pods/edge-0", {"metadata": {"annotations": {"leasemap/role": "proxy", **routes}}})
+        k.agent("--cluster", k.name, delay="5s")
+        await_owner(f"10.{i}.0.6", "default/edge")
+    time.sleep(3)
+    t0 = next_window()
+    calls(9, ("10.9.0.1", "10.1.0.6:443"), ("10.1.0.6", "10.1.0.5:80"))
+    verdict(final(t0, t0 + 9)[0]["storefront", "search"], "calls through east's proxy follow west's route")
+
+
 def mute_proxy(k, mute, listed):
     "Serves the API as the configuration named mute. While mute is set, watches of pods bring nothing. Each whole list of pods sets listed."
 
