@@ -7,6 +7,7 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/leases/control"
 )
@@ -60,6 +61,13 @@ func (c cluster) Report(r control.Report, load control.Load) {
 	r.DiskShort = c.n.Host().Roster().ShortOfDisk()
 	if load.Uptime < time.Duration(c.n.unlabelledUntil.Load()) {
 		r.Troubles = append(r.Troubles, status.Name+": memory is tight, so no edge is labelled likely real or likely ghost")
+	}
+	for i := range c.n.Shards() {
+		if m, ok := local[*shard.Machine](c.n, shardGroup(i)); ok && m.LacksMemory() {
+			r.Troubles = append(r.Troubles, status.Name+": some history has too many different pairs of services to be packed in its memory, "+
+				"so that and all later history takes more disk; give it more memory")
+			break
+		}
 	}
 	if c.n.cfg.Troubles != nil {
 		for _, trouble := range c.n.cfg.Troubles() {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -162,8 +163,9 @@ func (s *Store) NoteEvidence(last map[hop.Key]hop.Window, c *Catalog, from, to h
 }
 
 // RollUp writes the file of span, from the shorter ones in it.
-func (s *Store) RollUp(c *Catalog, span Span) (File, error) {
+func (s *Store) RollUp(c *Catalog, span Span, maxRows int) (File, error) {
 	b := NewBuilder(span, 0)
+	b.Sum.Bound(func(rows int) bool { return rows > maxRows })
 	err := s.each(c.appendCover(nil, levelOf(span)-1, span.Start, span.End()), func(r *reader) error {
 		r.addTotals(&b.totals[0], span.Start, span.End())
 		if err := r.visitEvidence(span.Start, span.End(), func(k hop.Key, _ hop.Window) { b.evidence[k] = 1 }); err != nil {
@@ -174,8 +176,14 @@ func (s *Store) RollUp(c *Catalog, span Span) (File, error) {
 	if err != nil {
 		return File{}, err
 	}
+	if b.Sum.GivenUp() {
+		return File{}, ErrTooLarge
+	}
 	return s.Write(b)
 }
+
+// ErrTooLarge means that a file has more rows than there is memory to build it in.
+var ErrTooLarge = errors.New("it has too many different pairs of services for the memory that is free")
 
 // Stat returns the catalog's entry for a file that came from a peer.
 func (s *Store) Stat(span Span) (File, error) {

@@ -76,7 +76,7 @@ func seal(store *Store, c *Catalog, b *Builder) *Catalog {
 
 func rollUp(store *Store, c *Catalog) *Catalog {
 	for span, ok := c.NextRollUp(); ok; span, ok = c.NextRollUp() {
-		c = c.With(must(store.RollUp(c, span)))
+		c = c.With(must(store.RollUp(c, span, 1<<30)))
 	}
 	return c
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"time"
 
@@ -22,7 +23,11 @@ const (
 	// them at once, and sealing together they would take every core for a moment. A shard
 	// that is over a minute behind does not wait for its turn.
 	sealTurns = 6
-	// A file is built in memory, at up to 400 bytes a row. So a node's shards take turns at
+	// A file is built in memory, at up to minuteRowBytes or rollUpRowBytes a row. One that does not fit is put off
+	// for putOffTicks, and what it is made from is read in its place.
+	minuteRowBytes, rollUpRowBytes = 400, 250
+	putOffTicks                    = 60
+	// A node's shards take turns at
 	// those of largeRows or more, and ask for theirs every turnPoll. The Kestrel load's
 	// minutes have 330,000 rows in their six windows, and 750,000 in a redeploy.
 	largeRows = 500_000
@@ -54,7 +59,9 @@ type keeper struct {
 	swept        Retention  // What the directory was last cleared up to.
 	repairing    map[history.Span]bool
 	summed       history.File // An hour that came from a peer, and is not in the catalog yet.
-	nextWarning  time.Duration
+	// nextSeal and nextRollUp are the first ticks at which those are tried again, or 0 if the last was not put off.
+	nextSeal, nextRollUp int
+	nextWarning          time.Duration
 }
 
 func (m *Machine) tick() {
@@ -98,9 +105,15 @@ func (m *Machine) keep() {
 	next := history.Span{Start: catalog.Sealed, Length: history.Minute}
 	turns := min(m.config.Shards, sealTurns)
 	sealable := next.End()+history.Minute <= final || next.End() <= final && m.ticks%turns == m.config.Shard%turns
-	if span, ok := catalog.NextRollUp(); ok && (!sealable || len(m.repairing) == 0) {
+	span, due := catalog.NextRollUp()
+	if !due {
+		m.nextRollUp = 0
+	}
+	m.metrics.putOff.Store(m.nextSeal > 0 || m.nextRollUp > 0)
+	sealable = sealable && m.ticks >= m.nextSeal
+	if due && m.ticks >= m.nextRollUp && (!sealable || len(m.repairing) == 0) {
 		if m.mayBuild(int(catalog.PartBytes(span) / fileRowBytes)) {
-			runJob(m, s, func() (history.File, error) { return m.store.RollUp(catalog, span) },
+			build(m, s, &m.nextRollUp, rollUpRowBytes, func(maxRows int) (history.File, error) { return m.store.RollUp(catalog, span, maxRows) },
 				func(file history.File) { s.setCatalog(s.catalog.With(file)) })
 		}
 	} else if sealable {
@@ -121,10 +134,10 @@ func (m *Machine) keep() {
 		if seen.to != next.Start || next.Start < catalog.Fine || next.Length != history.Minute || next.End()+history.Minute <= final {
 			seen = nil
 		}
-		runJob(m, s, func() (sealed, error) {
+		build(m, s, &m.nextSeal, minuteRowBytes, func(maxRows int) (sealed, error) {
 			defer windows.release()
 			defer others.release()
-			return m.seal(next, windows, others, routes, seen)
+			return m.seal(next, windows, others, routes, seen, maxRows)
 		}, func(done sealed) {
 			if s.setCatalog(add(s.catalog, done.File)); done.seen != nil {
 				s.setSeen(lastSeens{sealed: done.seen})
@@ -137,7 +150,7 @@ func (m *Machine) keep() {
 
 // mayBuild reports whether a file may be built from so many rows now. If not, keep runs again soon.
 func (m *Machine) mayBuild(rows int) bool {
-	if rows < largeRows {
+	if rows < m.config.Env.Memory().Scale(largeRows) {
 		return true
 	}
 	if m.hasTurn = m.config.Building.CompareAndSwap(false, true); !m.hasTurn {
@@ -179,6 +192,27 @@ func runJob[T any](m *Machine, s *state, job func() (T, error), take func(T)) {
 	})
 }
 
+// build is runJob for a file. It sets retry to the tick from which to try again if that does not fit, and else to 0.
+//
+// Invariant: however many pairs a span has, building its file does not run the node out of memory.
+func build[T any](m *Machine, s *state, retry *int, rowBytes int64, job func(maxRows int) (T, error), take func(T)) {
+	maxRows, fits := math.MaxInt, true
+	if memory := m.config.Env.Memory(); memory.Limit > 0 { // Sealing frees memory, so it may always have what is spare beyond the limit.
+		maxRows = RowsIn(max(memory.Limit-memory.Used, memory.Limit/4) / rowBytes)
+	}
+	runJob(m, s, func() (result T, err error) {
+		if result, err = job(maxRows); errors.Is(err, history.ErrTooLarge) {
+			fits, err = false, nil
+		}
+		return result, err
+	}, func(result T) {
+		if *retry = m.ticks + putOffTicks; fits {
+			*retry = 0
+			take(result)
+		}
+	})
+}
+
 type sealed struct {
 	history.File
 	seen *lastSeen
@@ -186,14 +220,18 @@ type sealed struct {
 
 // seal collapses the final windows of a span, and writes their file. It takes seen, unless that
 // is nil, on to the span's end.
-func (m *Machine) seal(span history.Span, windows piles, others classes, routes routing, seen *lastSeen) (sealed, error) {
+func (m *Machine) seal(span history.Span, windows piles, others classes, routes routing, seen *lastSeen, maxRows int) (sealed, error) {
 	rows := windows.longest()
-	b := history.NewBuilder(span, rows+rows/8) // The windows have mostly the same hops.
+	b := history.NewBuilder(span, min(rows+rows/8, maxRows)) // The windows have mostly the same hops.
+	b.Sum.Bound(func(rows int) bool { return rows > maxRows })
 	var counted history.Totals
 	uncounted, next := matcher{flows: windows, others: others, matchSpace: new(matchSpace)}, span.Start
 	add := func(p *pile) error {
 		f := routes.forwarding(p.window, p.evidence)
 		err := cmp.Or(addPile(&b.Sum, p, f, collapse.Everything), uncounted.seal(&b.Sum, p.window, f))
+		if b.Sum.GivenUp() {
+			return history.ErrTooLarge
+		}
 		b.EndWindow(p.window, p.evidence)
 		counted.Add(p.totals)
 		next = p.window + 1
@@ -214,7 +252,7 @@ func (m *Machine) seal(span history.Span, windows piles, others classes, routes 
 	}
 	if seen != nil {
 		s := scratches.Get().(*scratch)
-		seen = seen.withSealed(b.Sum.Table, span.End(), s)
+		seen = seen.withSealed(b.Sum.Table, span.End(), m.maxWays(), s)
 		scratches.Put(s)
 	}
 	file, err := m.store.Write(b)

@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 
@@ -26,6 +28,9 @@ const (
 	// shard. Questions then read those windows, as they do while late leases are changing them.
 	heldShare    = 4
 	crowdedTicks = 600
+	// The sealed windows' lastSeen starts anew once all shards' would take a sealedShare of the memory, at wayBytes each.
+	// Questions then read the files of the time that it lacks.
+	sealedShare, wayBytes = 8, 40
 )
 
 // A lastSeen says when each way was last seen in the windows [from, to), in 40 bytes a
@@ -87,7 +92,7 @@ type lastSeens struct{ sealed, held *lastSeen }
 func (m *Machine) keepLastSeen(s *state, view *control.View, routes routing, own marks) {
 	seen, catalog := s.seen, s.catalog
 	if seen.sealed.to < catalog.Sealed {
-		runJob(m, s, func() (*lastSeen, error) { return seen.sealed.withFiles(m.store, catalog) },
+		runJob(m, s, func() (*lastSeen, error) { return seen.sealed.withFiles(m.store, catalog, m.maxWays()) },
 			func(l *lastSeen) { s.setSeen(lastSeens{sealed: l}) })
 		return
 	}
@@ -107,7 +112,7 @@ func (m *Machine) keepLastSeen(s *state, view *control.View, routes routing, own
 		base, m.nextRestart = seen.sealed, m.ticks+restartTicks
 	}
 	todo := s.live.in(max(base.to, horizon(resting)), resting)
-	if len(todo) == 0 {
+	if len(todo) == 0 || todo[:1].length() > max(largeRows, m.maxWays()) {
 		return
 	}
 	// A short job holds up no sealing, and sums few rows.
@@ -134,35 +139,43 @@ func (m *Machine) keepLastSeen(s *state, view *control.View, routes routing, own
 		defer r.close()
 		return base.withPiles(r, next, first)
 	}, func(l *lastSeen) {
-		if len(l.open) > m.config.ResidentRows/m.config.Shards/heldShare {
+		if len(l.open) > m.config.ResidentRows/m.config.Shards/heldShare || len(l.pairs)+len(l.relayers) > m.maxWays() {
 			l, m.nextRestart = nil, m.ticks+crowdedTicks
 		}
 		s.setSeen(lastSeens{seen.sealed, l})
 	})
 }
 
+func (m *Machine) maxWays() int {
+	return RowsIn(cmp.Or(m.config.Env.Memory().Limit, math.MaxInt64) / sealedShare / wayBytes / int64(m.config.Shards))
+}
+
 // horizon is where a lastSeen that ends at to starts.
 func horizon(to hop.Window) hop.Window { return history.Floor(to-lastSeenFor, history.Hour) }
 
 // withFiles returns l brought up to all that the catalog has sealed.
-func (l *lastSeen) withFiles(store *history.Store, c *history.Catalog) (*lastSeen, error) {
+func (l *lastSeen) withFiles(store *history.Store, c *history.Catalog, maxWays int) (*lastSeen, error) {
 	from := max(horizon(c.Sealed), l.to)
 	if from < c.Fine {
 		from = history.Floor(from, history.Hour)
 	}
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
-	s.piece.Reset()
-	if _, err := store.Sum(&s.piece, c, collapse.AllEdges, from, c.Sealed); err != nil {
+	var sum collapse.Sum
+	sum.Bound(func(rows int) bool { return rows > maxWays })
+	if _, err := store.Sum(&sum, c, collapse.AllEdges, from, c.Sealed); err != nil {
 		return nil, err
 	}
-	return l.withSealed(s.piece.Table, c.Sealed, s), nil
+	return l.withSealed(sum.Table, c.Sealed, maxWays, s), nil
 }
 
-// withSealed returns l with the rows of the sealed windows from its end up to another.
-func (l *lastSeen) withSealed(rows collapse.Table, to hop.Window, s *scratch) *lastSeen {
-	next := lastSeen{from: horizon(to), to: to, sealed: to, settled: to}
-	next.fill(l, rows, s, true)
+// withSealed returns l with the rows of the sealed windows from its end up to another, or an empty one if those are too many.
+func (l *lastSeen) withSealed(rows collapse.Table, to hop.Window, maxWays int, s *scratch) *lastSeen {
+	next := lastSeen{from: to, to: to, sealed: to, settled: to}
+	if max(len(l.pairs)+len(l.relayers), len(rows.Rows)) <= maxWays {
+		next.from = max(horizon(to), l.from)
+		next.fill(l, rows, s, true)
+	}
 	return &next
 }
 

@@ -8,6 +8,7 @@ import (
 
 type metrics struct {
 	rowsApplied, reads, damaged atomic.Uint64
+	putOff                      atomic.Bool
 }
 
 // Stats describes a replica, for metrics and status.
@@ -33,6 +34,9 @@ func (m *Machine) Stats() Stats {
 	}
 	return stats
 }
+
+// LacksMemory reports whether a file of history has been put off for want of it. It is safe from any goroutine.
+func (m *Machine) LacksMemory() bool { return m.metrics.putOff.Load() }
 
 // AsOf returns how far the replica's data reaches, on the cluster's clock.
 func (m *Machine) AsOf() hop.Time { return m.state.Load().currentMarks(m.config.View()).asOf }

@@ -33,6 +33,10 @@ def calls(n, t):
     return [{"time": t, "src": address(n) + ":4000", "dst": address(i) + ":80"} for i in range(COUNT)]
 
 
+def dead(nodes):
+    return [n.name for n in nodes if n.process.poll() is not None]
+
+
 def test():
     limited = write("limited", f'#!/bin/sh\nulimit -d {600 << 10}\nexec {LEASEMAP} "$@"\n')
     os.chmod(limited, 0o755)
@@ -52,8 +56,8 @@ def test():
             code, answer = a.post("/v1/leases", request, limit=15)
         else:
             code, answer = a.post("/v1/leases", {"source": "sched", "complete_before": stamp(t), "events": events(n, stamp(t))}, limit=15)
-        if dead := [m.name for m in ns if m.process.poll() is not None]:
-            return f"{dead} died after {n * COUNT} records"
+        if dead(ns):
+            return f"{dead(ns)} died after {n * COUNT} records"
         if code != 200:
             if not refusals[code]:
                 say("refused after", n * COUNT, answer)
@@ -69,9 +73,15 @@ def test():
         return got != {(f"s{n}-0", f"s{n}-1"): 1 for n in range(rounds - 1)} and f"the edges are {got}"
     ns[1].kill()
     ns[1].start()
-    if MODE != "pairs":
-        fleet(a)
     t = window() + 10
+    if MODE == "pairs":
+        a.flows(0, time.time(), last=True)
+        t = t // 60 * 60 + 80  # By then the flood's last minute is sealed.
+        sleep_to(t)
+        if dead(ns):
+            return f"{dead(ns)} died after the flood"
+    else:
+        fleet(a)
     a.leases(None, {"kind": "route", "time": stamp(t), "service": "edge", "port": 80, "backend": "cart"}, source="job", events_only=True)
     a.flows(1, t + 10, flow(t, CART), last=True, source="after")
     got = [edges(m.final(t, t + 10, callee="checkout")) for m in ns]
