@@ -131,7 +131,7 @@ func TestAMembersAddressLeadsToNoOtherClusterWhileItsOwnIsAtWork(t *testing.T) {
 		"one leader is left":         {[]string{"a", "d", "e"}, []string{"d"}, "a", "first"},
 		"no leader answers":          {[]string{"a", "d", "e"}, []string{"d", "e"}, "a", ""},
 		"strays of a lost cluster":   {[]string{"d", ""}, nil, "a", ""},
-		"a name that is no member's": {[]string{"d", "e"}, nil, "map.example", ""},
+		"a name that is no member's": {[]string{"d", "e"}, nil, "map.example", "first"},
 	} {
 		r := newRouter([]string{c.seed}, true, nil)
 		r.adopt("d", api.Routing{Nodes: []string{"a", "d", "e"}, Leaders: c.leaders, ClusterID: "first"}, nil)
@@ -139,6 +139,30 @@ func TestAMembersAddressLeadsToNoOtherClusterWhileItsOwnIsAtWork(t *testing.T) {
 			r.failed(node)
 		}
 		if got := r.meantFor(c.seed, request{}); got != c.want {
+			t.Errorf("%s: a request is meant for %q, want %q", name, got, c.want)
+		}
+	}
+}
+
+func TestASeedLeadsToAnotherClusterOnlyOnceTheKnownOneHasStoppedWorking(t *testing.T) {
+	elect := func(r *router) {
+		r.adopt("e", api.Routing{Nodes: []string{"d", "e"}, Leaders: []string{"", "e"}, ClusterID: "first"}, nil)
+	}
+	wait := func(r *router) { r.workedAt = r.workedAt.Add(-loyalFor) }
+	for name, c := range map[string]struct {
+		then func(*router)
+		want string
+	}{
+		"an election":               {func(r *router) { r.failed("d"); elect(r) }, "first"},
+		"a stream that goes on":     {func(r *router) { wait(r); r.answered("d") }, "first"},
+		"every member is dead":      {func(r *router) { r.failed("d"); r.failed("e") }, ""},
+		"only a proxy has answered": {wait, ""},
+		"strays that go on unled":   {func(r *router) { wait(r); elect(r); r.answered("e") }, ""},
+	} {
+		r := newRouter([]string{"founder"}, true, nil)
+		r.adopt("d", api.Routing{Nodes: []string{"d", "e"}, Leaders: []string{"d", "e"}, ClusterID: "first"}, nil)
+		c.then(r)
+		if got := r.meantFor("founder", request{}); got != c.want {
 			t.Errorf("%s: a request is meant for %q, want %q", name, got, c.want)
 		}
 	}

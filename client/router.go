@@ -29,6 +29,8 @@ const (
 	shunned = time.Minute
 	// slowFor is how long a node that calls itself slow, or is another cluster's, is passed over.
 	slowFor = 15 * time.Second
+	// loyalFor is how long after its cluster was last seen at work a client takes no other at a seed. It outlasts an election.
+	loyalFor = 30 * time.Second
 	// A node that has answered any sender within alive is slow at worst.
 	alive = minPatience / 2
 	// A sender whose node forwards its batches moves to the leader with one attempt in
@@ -66,6 +68,8 @@ type router struct {
 	pinned string
 	// refreshed is when it last asked, and adopted when that last taught it the nodes.
 	refreshed, adopted time.Time
+	// workedAt is when a member last answered while every flow log had a leader.
+	workedAt time.Time
 	// turn starts anywhere, so that the clients of a fleet do not all ask the same seed first.
 	turn int
 }
@@ -243,10 +247,17 @@ func (r *router) meantFor(node string, req request) string {
 	case !slices.Contains(r.seeds, node) && slices.ContainsFunc(r.nodes, stands): // A dead node's address may have gone to another cluster.
 		return r.routing.ClusterID
 	// While the cluster is at work, another at a member's address is one that founders with new disks have made by mistake.
-	case slices.Contains(r.routing.Nodes, node) && !slices.Contains(r.routing.Leaders, "") && slices.ContainsFunc(r.routing.Leaders, stands):
+	case slices.Contains(r.routing.Nodes, node) && r.isLedLocked() && slices.ContainsFunc(r.routing.Leaders, stands):
+		return r.routing.ClusterID
+	// So is one at any seed, which may be a former member's address, or another name for a member's.
+	case time.Since(r.workedAt) < loyalFor && slices.ContainsFunc(r.routing.Nodes, stands):
 		return r.routing.ClusterID
 	}
 	return unconfirmed
+}
+
+func (r *router) isLedLocked() bool {
+	return len(r.routing.Leaders) > 0 && !slices.Contains(r.routing.Leaders, "")
 }
 
 // heard records what a response says of its node: that it has given up its work to the others, or whose it is.
@@ -321,6 +332,9 @@ func (r *router) answered(node string) {
 	defer r.mu.Unlock()
 	delete(r.failedAt, node)
 	r.answeredAt[node] = time.Now()
+	if r.isLedLocked() && slices.Contains(r.routing.Nodes, node) {
+		r.workedAt = r.answeredAt[node]
+	}
 	if r.adopted.IsZero() && time.Since(r.refreshed) > suspicion {
 		r.refreshLocked()
 	}
@@ -367,8 +381,12 @@ func (r *router) adopt(from string, routing api.Routing, err error) {
 			delete(r.slowAt, node)
 		}
 		clear(r.strangeAt)
+		r.workedAt = time.Time{}
 	}
 	r.routing, r.nodes, r.adopted = routing, slices.Clone(r.seeds), r.refreshed
+	if r.isLedLocked() {
+		r.workedAt = r.adopted
+	}
 	for _, node := range routing.Nodes {
 		if node != "" && !slices.Contains(r.nodes, node) {
 			r.nodes = append(r.nodes, node)
