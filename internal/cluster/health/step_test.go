@@ -20,3 +20,15 @@ func TestSlowReadsAreASymptomOnlyOnceThisNodesOwnAreForgotten(t *testing.T) {
 		t.Errorf("it blames the peer after %d ticks", after)
 	}
 }
+
+func TestHungReadsAreASymptomAsSoonAsThisNodesOwnAreAnswered(t *testing.T) {
+	s := newScene()
+	for _, own := range []time.Duration{30 * time.Second, 0} {
+		s.now++
+		s.NoteHung(own)
+		s.Note(s.a, Vitals{Sent: 1, StepWait: 30 * time.Second}, s.now, s.uptime())
+		if told := s.Tell(s.a, s.now, s.uptime()).StepWait; told != own || s.a.Behind(s.now) != (own == 0) {
+			t.Errorf("with a read that has hung for %v, it tells of %v, and blames the peer: %v", own, told, s.a.Behind(s.now))
+		}
+	}
+}

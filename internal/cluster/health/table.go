@@ -80,6 +80,8 @@ type Table struct {
 	// stepCPU and stepRead are the parts of this node's StepWait, and peaks is a ring by span.
 	stepCPU, stepRead time.Duration
 	peaks             [peakSpans]time.Duration
+	// hung is a part too, but leaves no peak: a hang comes of no load, so one that is over excuses no other node's.
+	hung time.Duration
 }
 
 // Add makes a row.
@@ -122,6 +124,9 @@ func (t *Table) NoteStep(now loop.Tick, cpu, read time.Duration) {
 	t.peaks[span%peakSpans], t.peaks[(span+1)%peakSpans] = max(t.peaks[span%peakSpans], cpu, read), 0
 }
 
+// NoteHung takes, on each tick, how long this node's oldest read has hung, or 0.
+func (t *Table) NoteHung(hung time.Duration) { t.hung = hung }
+
 // ownWrite errs on the long side, where Vitals err on the short: a slow disk's next write may
 // only just have begun.
 func (t *Table) ownWrite(uptime time.Duration) time.Duration {
@@ -130,7 +135,7 @@ func (t *Table) ownWrite(uptime time.Duration) time.Duration {
 
 // Tell returns the vitals for a frame to p.
 func (t *Table) Tell(p *Peer, now loop.Tick, uptime time.Duration) Vitals {
-	v := Vitals{Sent: uptime, Wait: max(t.unfinished(uptime), t.cpuWait()), StepWait: max(t.stepCPU, t.stepRead), FindsSlow: p.WasSlow(now)}
+	v := Vitals{Sent: uptime, Wait: max(t.unfinished(uptime), t.cpuWait()), StepWait: max(t.stepCPU, t.stepRead, t.hung), FindsSlow: p.WasSlow(now)}
 	if p.last.Sent != 0 {
 		v.Echo = p.last.Sent + uptime - p.lastAt
 	}
@@ -145,7 +150,7 @@ func (t *Table) Note(p *Peer, v Vitals, now loop.Tick, uptime time.Duration) {
 	// An echo of this node's last boot lies in the future, and counts as quick.
 	p.last, p.lastAt, p.roundTrip = v, uptime, uptime-cmp.Or(v.Echo, uptime)
 	own := max(t.ownWrite(uptime), t.cpuWait())
-	if MuchWorse(max(v.Wait, p.roundTrip), own) || MuchWorse(v.StepWait, max(own, slices.Max(t.peaks[:]))) {
+	if MuchWorse(max(v.Wait, p.roundTrip), own) || MuchWorse(v.StepWait, max(own, t.hung, slices.Max(t.peaks[:]))) {
 		p.behindSince, p.behindAt = cmp.Or(p.behindSince, now), now
 	} else {
 		p.behindSince, p.behindAt = 0, 0
@@ -214,7 +219,7 @@ func (t *Table) Verdict(now loop.Tick, uptime time.Duration) Cause {
 		return ""
 	case t.cpuWait() > tolerable/4 || t.stepCPU > max(tolerable/2, t.ownWrite(uptime)):
 		return CPU
-	case max(t.ownWrite(uptime), t.stepRead) > tolerable/2:
+	case max(t.ownWrite(uptime), t.stepRead, t.hung) > tolerable/2:
 		return Disk
 	}
 	return Network

@@ -32,7 +32,8 @@ func (h *Host) checkHealth() {
 	if l.Every(2) {
 		l.Lane.After(loop.TickEvery/2, func() { h.peers.Health.NoteTimer(l.Env.Uptime() - uptime - loop.TickEvery/2) })
 	}
-	h.peers.Health.NoteStep(l.Now, l.Env.CPUWait(stepWork), max(l.Store.WAL.ReadWait(), h.cfg.HungRead(loop.TickEvery)))
+	h.peers.Health.NoteStep(l.Now, l.Env.CPUWait(stepWork), l.Store.WAL.ReadWait())
+	h.peers.Health.NoteHung(h.cfg.HungRead(loop.TickEvery))
 	h.peers.Health.Tick(l.Now)
 	for _, m := range l.View.Members {
 		if m.Trouble.Lag.Far() && m.ID != l.Self && !m.Silent && m.State != roster.Removed && l.View.MostKeepUp(m.ID) {
