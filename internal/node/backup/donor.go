@@ -53,6 +53,7 @@ type cutReply struct {
 	Behind   bool // Ask again.
 	Position lease.Position
 	Settings control.Settings
+	Clock    hop.Time
 	Files    []string
 }
 
@@ -175,6 +176,7 @@ func (d *Donor) cut(m replica.Machine, l *loan, at *cut, answer func(any, error)
 			err = errors.New("shards have just been added")
 		} else {
 			state, reply.Position, reply.Settings = m.Cut(at.Final.Start()), view.Position, view.Settings
+			reply.Clock = view.Clock
 		}
 	default:
 		err = errors.New("this group is not backed up")

@@ -59,7 +59,7 @@ func Take(ctx context.Context, c Cluster) (*Backup, error) {
 	}
 	b := &Backup{
 		cluster: c, id: rand.Uint64(), files: map[Part][]string{},
-		manifest: Manifest{Version: version, TakenAt: view.Clock.UTC(), Shards: c.Shards()},
+		manifest: Manifest{Version: version, Shards: c.Shards()},
 	}
 	for p := Control; int(p) < b.manifest.Shards; p++ {
 		b.parts = append(b.parts, p)
@@ -130,6 +130,7 @@ func (b *Backup) cut(ctx context.Context, at cut) error {
 		if b.files[p] = reply.Files; p == Control {
 			m, s := &b.manifest, reply.Settings
 			m.Position, m.RetentionSeconds, m.FineRetentionSeconds = uint64(reply.Position), seconds(s.Retention), seconds(s.FineRetention)
+			m.TakenAt = reply.Clock.UTC() // This node may be behind.
 		}
 		return nil
 	})
