@@ -8,7 +8,7 @@
 | The same routes again, with new times | A node died after 1.41 million | 4 million are [taken](bug-awaited-routes.md) |
 | 13 million late flows among 9,000 services | Memory stayed near 200 MiB | |
 | 100,000 lease events a second | A node died after 15 s | 4 million are taken if they state progress. With none, the rest get 400 after 1.17 million |
-| 5.8 million different pairs within 3 minutes | A node died | Open |
+| 5.8 million different pairs within 3 minutes | A node died, in some runs | 12 million were taken |
 
 The evidence about proxies, and questions about names and addresses, were not tried.
 
@@ -23,6 +23,11 @@ With only those limits a node still died, after 3.1 million events: the table's 
 
 **Cost.** Flows of the archived time are attributed from the files, which is [slower](bug-owners-6.md). A node with 4 GiB holds about 5 million events of a source that is far ahead, in place of 8. Once memory is full, a source that is under 10 minutes ahead of settling can get 429 too. An import's events must fit in 35% of the memory for data, where a node died at about 47%.
 
-**Left.** A node with far less memory than the others can still run out. Service names are not weighed. Nothing bounds the pairs of a minute that is being sealed, though it was not proved that those ended the last run.
+**Pairs.** A profile had 139 MB of 223 in the look-back's index, which held every pair of two hours, and a node died as it built a minute's file. That index now starts anew past an eighth of the memory, and questions read the files in its place. Small nodes take turns at smaller files. A file that does not fit in free memory is put off, and status says so.
 
-**Tests.** `TestLeasesLeaveMemoryWhileNoProbeReports` in `internal/node`, and `TestAFloodFillsNoMemoryAndStopsNoOtherSource` and `TestAFloodThatSendsNoHeartbeatStillSettles` in `internal/leases/control`. `test/known/zones/memory.py` has the real runs, of which the open one is expected to fail.
+Refusing those flows was rejected. No wait makes their minute smaller, so their probe would hold finality for good. And an hour's file has the pairs of sixty minutes that each fit.
+The cost is that later history stays unpacked behind a file that is put off, until the node has more memory or that file's time expires.
+
+**Left.** A node with far less memory than the others can still run out. Service names are not weighed.
+
+**Tests.** `TestLeasesLeaveMemoryWhileNoProbeReports` in `internal/node`, and `TestAFloodFillsNoMemoryAndStopsNoOtherSource` and `TestAFloodThatSendsNoHeartbeatStillSettles` in `internal/leases/control`. `TestAFileThatDoesNotFitInMemoryWaitsAndLosesNothing` and `TestEverNewPairsDoNotFillTheLookBacksIndex` in `internal/count/shard`. `test/known/zones/memory.py` has the real runs.

@@ -4,7 +4,8 @@ memory.py flood: millions of lease events within a minute.
 memory.py routes: the same routes again and again, with new times.
 memory.py ports: routes on ever new ports.
 memory.py route-claims: claims of routes, each for one minute.
-memory.py pairs: millions of different pairs of services within a minute. Only this one fails."""
+memory.py pairs: millions of different pairs of services within a minute.
+All of these pass."""
 
 import collections
 
