@@ -111,12 +111,13 @@ func (m *Machine) keep() {
 	}
 	m.metrics.putOff.Store(m.nextSeal > 0 || m.nextRollUp > 0)
 	sealable = sealable && m.ticks >= m.nextSeal
-	if due && m.ticks >= m.nextRollUp && (!sealable || len(m.repairing) == 0) {
+	switch {
+	case due && m.ticks >= m.nextRollUp && (!sealable || len(m.repairing) == 0):
 		if m.mayBuild(int(catalog.PartBytes(span) / fileRowBytes)) {
 			build(m, s, &m.nextRollUp, rollUpRowBytes, func(maxRows int) (history.File, error) { return m.store.RollUp(catalog, span, maxRows) },
 				func(file history.File) { s.setCatalog(s.catalog.With(file)) })
 		}
-	} else if sealable {
+	case sealable:
 		// A replay can outrun sealing. Minutes that would expire at once then get no files.
 		add := (*history.Catalog).With
 		if hour, whole := catalog.UnsealedHour(); whole && hour.End() <= min(final, detailStart(view)) {
@@ -143,7 +144,7 @@ func (m *Machine) keep() {
 				s.setSeen(lastSeens{sealed: done.seen})
 			}
 		})
-	} else if len(m.repairing) == 0 {
+	case len(m.repairing) == 0:
 		m.keepLastSeen(s, view, routes, marks)
 	}
 }
