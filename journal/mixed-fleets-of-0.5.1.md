@@ -23,3 +23,20 @@ Seed 1 failed: its live answers had `uncounted_calls`, for the balancer's caller
 That caller is still listed as possible beside its edge, which the check has allowed since. It also no longer reads live answers before the first calls.
 
 Notices reach further than the differences do. With kills, 14 of the 15 exact windows had one, so those runs leave few windows in which a silent difference could show.
+
+## With kept UDP sockets
+
+`test/known/lanes/mixed-fleet.py SEED WINDOWS [FAULT...]` plays the plain fleet, and adds a UDP socket that each client uses once in every window. It has no caller without a probe, and no balancer.
+A paused probe can't date its machine's own datagrams, and that notice covers every difference in the pause. So some runs have only the guests' calls.
+
+| Agent | Callers | Faults | Seed | Calls | Windows | Exact | With a notice | Different in silence |
+|---|---|---|---|---|---|---|---|---|
+| Before [the fix for paused streams](bug-paused-streams.md) | All | Pause | 106 | 6,118 | 20 | 11 | 16 | 0 |
+| | Guests | Pause | 107 | 4,757 | 24 | 17 | 7 | **3** |
+| With that, and the fixes up to [quays-2](bug-quays-2.md) | Guests | Pause | 107 | 4,757 | 24 | 22 | 7 | 0 |
+| | All | None | 100 | 1,264 | 4 | 4 | 0 | 0 |
+| | All | None | 101 | 9,397 | 30 | 30 | 0 | 0 |
+| | All | Kill, pause, stop | 102 | 11,154 | 36 | 18 | 30 | 0 |
+| | All | Pause | 103 | 10,919 | 36 | 18 | 25 | 0 |
+| | All | Stop | 104 | 11,036 | 36 | 18 | 31 | 0 |
+| | All | One call left out of the record | 105 | 823 | 3 | 2 | 0 | 1, as planted |

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Compares each final window of three machines' mixed calls with what their clients recorded.
 
-The arguments are a seed, a number of windows, and any of the faults kill, pause and stop. CONTROL=1 leaves one call out of the record."""
+The arguments are a seed, a number of windows, and any of the faults kill, pause and stop. CONTROL=1 leaves one call out of the record.
+GUESTS=1 leaves out the machines' own calls, which give every pause a notice."""
 
 import collections
 import random
@@ -71,7 +72,7 @@ def build() -> tuple[list[int], list[tuple[int, str, int]]]:
             f"{publish} -p tcp --dport 30080:30081 -j DNAT --to 10.{i}.2.2:80",
             f"{publish} -p udp --dport 30900 -j DNAT --to 10.{i}.2.2:9000",
         )
-    return machines, clients
+    return machines, [c for c in clients if c[0] not in machines or not os.environ.get("GUESTS")]
 
 
 def disturb(machines: list[int], probes: list[sp.Popen], until: float) -> None:
