@@ -6,7 +6,7 @@
 
 **Cause.** Step 2 of following takes all of a window's hops into a proxy to the one service that it called. The radius went by the edge, and not by its row.
 
-**Fix.** An uncertain edge of which the proxy took no flow is only possible in a radius, at any depth. One stays confirmed if the proxy's own relays to that service failed too, as when it checks a dead backend and looks it up.
+**Fix.** An uncertain edge of which a proxy with several backends took no flow is only possible in a radius, at any depth. One stays confirmed if the proxy's own relays to that service failed too, as when it checks a dead backend and looks it up.
 
 **Left.** The edge itself. Two histories have the same flows and leases. In one, port 1 leads to db. In the other it leads to search by a listener that has broken, just as the proxy's own calls to db have ended. So the only right edge is an unresolved one, and step 2, on which programs and final windows rely, gives another. See [moors-7](bug-moors-7.md) for an attempt to change that step. A route for each port, or the role `gateway`, avoids it.
 

@@ -381,22 +381,20 @@ func (a *attemptReader) findGuesses(edges []shard.Edge, walked []hop.ServiceID, 
 				}
 			}
 		}, func() {
-			a.findOwnPorts(edges, func() {
-				a.noteOnlyRefused(edges)
-				done()
-			})
+			a.noteOnlyRefused(edges)
+			a.findOwnPorts(edges, done)
 		})
 	})
 }
 
-// noteOnlyRefused fills in the reading's onlyRefused.
+// noteOnlyRefused fills in the reading's onlyRefused, while its guessed has only the edges whose proxy had several backends.
 func (a *attemptReader) noteOnlyRefused(edges []shard.Edge) {
 	a.r.onlyRefused = map[shard.Way]bool{}
 	for i := range edges {
 		if e := &edges[i]; e.Failed == e.Flows && a.r.guessed[e.Way()] {
 			relay := relayOf(e, 0)
 			failedToo := func(h hopStretch) bool { return h.key.Callee().Service() == relay.Callee() && h.lastFailed >= e.First }
-			if past := a.finder.pasts[relay.Caller()]; past == nil || !slices.ContainsFunc(past.hops, failedToo) {
+			if past := a.finder.pasts[relay.Caller()]; past != nil && !slices.ContainsFunc(past.hops, failedToo) {
 				a.r.onlyRefused[e.Way()] = true
 			}
 		}
@@ -462,6 +460,37 @@ func (a *attemptReader) findMainPorts(done func()) {
 		for proxy, n := range flows[true] {
 			a.failsAtMainPorts[proxy] = n >= flows[false][proxy]
 		}
+		a.keepForwarding(proxies, done)
+	})
+}
+
+// keepForwarding leaves in failsAtMainPorts only the proxies that were followed for over nine tenths of the calls which they took
+// from their failing callers. The busiest port of an idle proxy may be its own, but that takes calls while nothing is relayed.
+func (a *attemptReader) keepForwarding(proxies ends, done func()) {
+	if len(a.failsAtMainPorts) == 0 {
+		done()
+		return
+	}
+	p := a.r.between(proxies)
+	p.question.From = a.r.lately()
+	a.readMore(a.r, []plan{p}, func(lately *reading) {
+		calls, stopped := map[shard.Pair]hop.Count{}, map[shard.Pair]int64{} // By their first hop.
+		for _, e := range lately.edges(nil) {
+			first := e.Pair
+			if e.Via == "" {
+				stopped[first] += e.Flows - e.Failed
+			} else {
+				first = shard.NewPair(first.Caller(), e.Via.At(0))
+			}
+			calls[first] = calls[first].Plus(e.Count)
+		}
+		margin := map[hop.ServiceID]int64{}
+		for first, c := range calls {
+			if isFailing(c) {
+				margin[first.Callee()] += c.Flows - c.Failed - 10*stopped[first]
+			}
+		}
+		maps.DeleteFunc(a.failsAtMainPorts, func(proxy hop.ServiceID, _ bool) bool { return margin[proxy] <= 0 })
 		done()
 	})
 }

@@ -77,3 +77,33 @@ func TestRefusalsConfirmNoCallerInTheRadiusOfAServiceThatItsProxyStillReaches(t 
 		}
 	})
 }
+
+func TestAProxysBusyOwnPortNeitherPagesForItsBackendNorHidesAVictim(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	for i, fault := range []fault{noFault, noFault, refusing} {
+		c := &episode{seed: uint64(i), layout: byProxy, fault: fault, began: 1000, ended: historyEnd, callers: 1, history: h, addresses: map[string]netip.Addr{}}
+		c.lease()
+		for at := 600.0; at < historyEnd; at += 5 {
+			if fault == noFault { // One of three replicas refuses its scrapes.
+				c.flow(at, 9100, "tv", "lb", int(at)%15 == 0, false)
+				c.relayIf(at < 1000 || i == 1 && int(at)%60 == 50, at, 80, "caller0", "lb", "pod0")
+				continue
+			}
+			c.flow(at, 80, "caller0", "lb", c.down(at), false)
+			c.flow(at, 80, "lb", "pod0", c.down(at), false)
+			c.relay(at, 9100, "tv", "lb")
+			c.relay(at+1, 9100, "tv", "lb")
+		}
+		h.incidents = append(h.incidents, c)
+	}
+	h.judge(t, func(_ int, v *verdicts) {
+		a := lastMinutes[api.BlastAnswer](v, "blast", settledEnd, "service", v.name("app"))
+		if v.fault == noFault && v.pages(v.name("app"), settledEnd) {
+			v.breach("needless page", "%+v", a.Failing)
+		}
+		if v.fault != noFault && !slices.ContainsFunc(a.Confirmed, func(d api.Dependent) bool { return d.Service == v.caller(0) }) {
+			v.breach("wrong radius", "it doubts %+v", a.Doubtful)
+		}
+	})
+}

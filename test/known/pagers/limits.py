@@ -12,6 +12,20 @@ import time
 from rig import CONTROL, LEASEMAP, PORT, Fleet, acquire, choose, codes, every, need, past, release, stamp
 
 
+def quiet_at_pool(c):
+    """A proxy refuses a sixth of a quiet caller's calls. Trigger: it pools its connections, and so has no relay in one window of nine."""
+    end = past(120)
+    f = Fleet(end - 1800)
+    f.add("box", "proxy")
+    for t in every(5, f.start, end):
+        f.call(t, "job", "box", failed=t >= end - 600 and t % 30 == 0)
+        if CONTROL or (end - t // 10 * 10) % 90:
+            f.call(t, "box", "db")
+    c.replay(f, end)
+    c.show("callers", "db", end=end)
+    return not c.ask("edges", end - 300, end, callee="db")["total_ongoing"] and "a sixth of the calls fail, and no row is ongoing"
+
+
 def first_lookup(c):
     """A proxy fails at its backend's released address. Trigger: it then makes its first lookup."""
     end = past(120)
@@ -253,6 +267,7 @@ def other_region(c):
 
 choose(
     [
+        quiet_at_pool,
         first_lookup,
         lookups_page,
         shared_proxy,
