@@ -8,6 +8,8 @@
 
 **Fix.** The failing callers' good calls must also have come with relays, over nine times in ten.
 
+**Left.** With one real call a minute, the scraper's refusals are on an edge to the backend. That was ongoing in 6 answers of 12, as before the fix for oncall-24 ([oncall-9](bug-oncall-9.md)).
+
 **Cost.** One more reading, and oncall-24 stays open for a proxy that pools its connections.
 
 **Test.** `TestAProxysBusyOwnPortNeitherPagesForItsBackendNorHidesAVictim` in `test/e2e`, which fails without the fix.

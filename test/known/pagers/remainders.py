@@ -33,16 +33,23 @@ def probe_stops_too(c):
     return missed(c, end)
 
 
-def proxy_only_looks_up(c):
+def proxy_only_looks_up(c, reports=()):
     """A proxy with no route stops trying its dead backend. Trigger: it calls DNS each 30 s."""
     end = past(120)
     f = dead_behind("proxy", end - 1200, end - 600)
     for t in every(1, f.start, end):
         f.call(t, "web", "box")
-        if t % 30 == 0 and not CONTROL:
+        if t % 30 == 0 and (reports or not CONTROL):
             f.call(t, "box", "dns", 53)
+    for after in reports:
+        f.call(end - 600 + after, "box", "tracker")
     c.replay(f, end)
-    return missed(c, end)
+    return missed(c, end) if not reports else "not_relayed" not in codes(c.ask("edges", end - 300, end, callee="db")) and "db is dead, with no warning"
+
+
+def proxy_reports_twice(c):
+    """The same, and it reports the death to a service that it had never called. Trigger: it does so twice."""
+    return proxy_only_looks_up(c, [2] if CONTROL else [2, 12])
 
 
 def proxy_behind_unrouted_gateway(c):
@@ -141,6 +148,7 @@ choose(
     [
         probe_stops_too,
         proxy_only_looks_up,
+        proxy_reports_twice,
         proxy_behind_unrouted_gateway,
         caller_leaves_at_once,
         leaver_in_coarse_history,
