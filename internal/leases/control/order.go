@@ -160,10 +160,10 @@ type leaseRun struct {
 }
 
 // hasLivedOn reports whether a request's clock allows that the run outlived its refusal, since delays alone can set arrivals apart.
-// A retry with its clock unchanged shows nothing either way, and must get through in the end.
+// A retry with its clock unchanged shows nothing either way, and must get through in the end. So must a run at a node that has stalled.
 func (r leaseRun) hasLivedOn(req *leaseRequest) bool {
 	repeats := func(clock, stated hop.Time) bool {
-		return req.CompleteBefore == stated && time.Duration(req.Clock-clock).Abs() <= readingJitter
+		return (req.CompleteBefore == stated || clock == hop.At(HeldUpClock)) && time.Duration(req.Clock-clock).Abs() <= readingJitter
 	}
 	movedOn := r.FirstClock != hop.At(HeldUpClock) && req.Clock >= r.FirstClock.Add(provenAfter)
 	return movedOn || repeats(r.FirstClock, r.FirstStated) || repeats(r.LastClock, r.LastStated)

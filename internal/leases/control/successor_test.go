@@ -113,7 +113,6 @@ func TestOneClockMakesNoRetryOfADeadRunsNextRequest(t *testing.T) {
 	for name, sent := range map[string][2]api.LeaseRequest{
 		"it states more":        {late(970, at(980)), late(975, at(980))},
 		"it states less":        {late(975, at(980)), late(970, at(980))},
-		"both were held up":     {late(970, HeldUpClock), late(975, HeldUpClock)},
 		"the first was held up": {late(970, HeldUpClock), late(975, at(980))},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -129,4 +128,12 @@ func TestOneClockMakesNoRetryOfADeadRunsNextRequest(t *testing.T) {
 			s.wantState(api.SourceActive)
 		})
 	}
+}
+
+func TestASlowRunGetsThroughANodeThatHasStalledWhateverItStates(t *testing.T) {
+	s := newScenario(t)
+	s.send(api.LeaseRequest{Source: "a", Run: "old", CompleteBefore: at(900), Clock: at(s.now)})
+	s.wantCode(api.LeaseRequest{Source: "a", Run: "new", CompleteBefore: at(910), Clock: HeldUpClock}, api.CodeUnavailable)
+	s.live(4)
+	s.send(api.LeaseRequest{Source: "a", Run: "new", CompleteBefore: at(914), Clock: HeldUpClock})
 }
