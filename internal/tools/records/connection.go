@@ -32,8 +32,8 @@ type packet struct {
 	atService bool
 	// unserved says that it was dropped on its way to that address.
 	unserved bool
-	// onHost says that one end is the reporting node itself.
-	onHost bool
+	// onHost says of its source and its destination whether that is the reporting node itself.
+	onHost [2]bool
 	// mask is what its source was translated to, or zero.
 	mask wire.Addr
 	// ends are its source and its destination.
@@ -100,7 +100,7 @@ type connection struct {
 	answered          bool // An event was a reply.
 	atService         bool
 	served            bool // Some event was not unserved.
-	onHost            bool
+	onHost            [2]bool
 	// ends are the lesser and the greater, and reporters the nodes that saw it.
 	ends      [2]endKind
 	reporters []unique.Handle[string]
@@ -170,11 +170,12 @@ func (c *connection) add(p *packet, sender int) {
 	}
 	one := connection{
 		evidence: p.evidence, forward: known && forward, backward: known && !forward,
-		answered: p.reply, atService: p.atService, served: !p.unserved, onHost: p.onHost, plain: p.mask == wire.Addr{},
+		answered: p.reply, atService: p.atService, served: !p.unserved, plain: p.mask == wire.Addr{},
 		reporters: []unique.Handle[string]{p.reporter}, windows: seen[:],
 	}
 	one.masks[sender], one.ends[sender], one.ends[1-sender] = p.mask, p.ends[0], p.ends[1]
 	one.identities[sender], one.identities[1-sender] = p.identities[0], p.identities[1]
+	one.onHost[sender], one.onHost[1-sender] = p.onHost[0], p.onHost[1]
 	c.merge(&one)
 }
 
@@ -187,9 +188,10 @@ func (c *connection) merge(other *connection) {
 		c.forward, c.backward = c.forward || other.forward, c.backward || other.backward
 	}
 	c.answered, c.atService = c.answered || other.answered, c.atService || other.atService
-	c.served, c.onHost, c.plain = c.served || other.served, c.onHost || other.onHost, c.plain || other.plain
+	c.served, c.plain = c.served || other.served, c.plain || other.plain
 	c.former = cmp.Or(c.former, other.former)
 	for i := range c.ends {
+		c.onHost[i] = c.onHost[i] || other.onHost[i]
 		c.identities[i] = c.identities[i].merge(other.identities[i])
 		if c.ends[i] = max(c.ends[i], other.ends[i]); slices.Compare(other.masks[i][:], c.masks[i][:]) > 0 {
 			c.masks[i] = other.masks[i]

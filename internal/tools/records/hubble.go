@@ -225,7 +225,7 @@ func (p *parser) addHubbleFlow(f *hubbleFlow) error {
 			seen.signs |= ports.lossSigns()
 		}
 		seen.unserved, seen.ends, seen.reporter = toService && f.dropped(), [2]endKind{f.Source.kind(), f.Destination.kind()}, unique.Make(f.Node)
-		seen.onHost = f.Source.hasLabel("reserved:host") || f.Destination.hasLabel("reserved:host")
+		seen.onHost = [2]bool{f.Source.hasLabel("reserved:host"), f.Destination.hasLabel("reserved:host")}
 		seen.pods = [2]uint32{f.Source.podHash(), f.Destination.podHash()}
 		seen.identities = [2]identity{f.Source.identity(), f.Destination.identity()}
 		if mask, err := parseAddress("", f.IP.Translated); err == nil && mask != src {

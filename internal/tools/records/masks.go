@@ -108,5 +108,5 @@ func (d directed) takeOpening(openings map[junction][]opening, callee end) bool 
 // mayGoOnUnseenFrom reports whether d may be of a call that only other nodes report. A node that reports
 // d as its own can have passed that on only if it went to a node, and not to one of those that report it.
 func (d directed) mayGoOnUnseenFrom(call directed) bool {
-	return !call.sharesReporter(d) && (!d.onHost || call.kindOf(calleeEnd) == nodeEnd && !call.onHost)
+	return !call.sharesReporter(d) && (!d.onHost[d.place(callerEnd)] || call.kindOf(calleeEnd) == nodeEnd && !call.onHost[call.place(calleeEnd)])
 }

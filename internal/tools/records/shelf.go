@@ -24,15 +24,16 @@ type (
 		Sockets     []shelvedSocket
 	}
 	shelvedConnection struct {
-		Flow                                                          wire.Flow
-		Protocol                                                      uint8
-		Evidence                                                      evidence
-		Forward, Backward, Answered, AtService, Served, OnHost, Plain bool
-		Ends                                                          [2]endKind
-		Masks                                                         [2]wire.Addr
-		Identities                                                    [2]identity
-		Reporters                                                     []string
-		Windows                                                       []shelvedActivity
+		Flow                                                  wire.Flow
+		Protocol                                              uint8
+		Evidence                                              evidence
+		Forward, Backward, Answered, AtService, Served, Plain bool
+		OnHost                                                [2]bool
+		Ends                                                  [2]endKind
+		Masks                                                 [2]wire.Addr
+		Identities                                            [2]identity
+		Reporters                                             []string
+		Windows                                               []shelvedActivity
 	}
 	shelvedActivity struct {
 		First, LastSYN, FirstTraffic int64
@@ -64,7 +65,7 @@ func (c *collector) shelve() (s shelved, err error) {
 	})}
 	for key, n := range c.capture.connections {
 		all.Connections = append(all.Connections, shelvedConnection{
-			key.Flow, key.protocol, n.evidence, n.forward, n.backward, n.answered, n.atService, n.served, n.onHost, n.plain, n.ends, n.masks, n.identities,
+			key.Flow, key.protocol, n.evidence, n.forward, n.backward, n.answered, n.atService, n.served, n.plain, n.onHost, n.ends, n.masks, n.identities,
 			mapped(n.reporters, unique.Handle[string].Value),
 			mapped(n.windows, func(a activity) shelvedActivity {
 				return shelvedActivity{a.first, a.lastSYN, a.firstTraffic, a.signs, a.sent, a.pods}
