@@ -30,7 +30,7 @@
 
 **Cause.** Any request with a refused one's clock passed for its retry. A stalled node gives every request one mark for a clock, and any true clock was 3 s past that mark.
 
-**Fix.** A retry must also state what the refused request did, and no clock has moved on from the mark.
+**Fix.** A retry must also have the `complete_before` of the refused request, [unless both have the mark](bug-davits-6.md), and no clock has moved on from the mark.
 
 **Cost.** Two more times for each run. A live run whose first request was held up needs one more retry, or 3 s.
 
