@@ -212,7 +212,7 @@ func TestANodeIsOnlyAPossibleCallerFromThePortOfACallThatAnotherReports(t *testi
 		"the node says it went on": {first + own("b", 101, node, server, "SYN"), 1, 1},
 		"each on its own node":     {own("b", 100, client, nodePort, "SYN") + own("c", 101, node, server, "SYN"), 2, 0},
 		"another node's Service":   {hubbleEvent(1, client, clusterIP, toCheckout, "SYN") + own("c", 1, node, server, "SYN"), 2, 0},
-		"a backend on a host":      {first + toOwnHost, 1, 1},
+		"a backend on a host":      {own("b", 100, client, nodePort, "SYN") + toOwnHost, 1, 1},
 		"from another port":        {first + on("c", 101, side{"10.9.0.1:50001", ""}, server, "SYN"), 2, 0},
 		"seconds later":            {first + on("c", 2000, node, server, "SYN"), 2, 0},
 		"later by one clock":       {first + on("a", 600, node, server, "SYN"), 2, 0},
