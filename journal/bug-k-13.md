@@ -10,6 +10,6 @@
 
 **Left.** The edge itself. Two histories have the same flows and leases. In one, port 1 leads to db. In the other it leads to search by a listener that has broken, just as the proxy's own calls to db have ended. So the only right edge is an unresolved one, and step 2, on which programs and final windows rely, gives another. See [moors-7](bug-moors-7.md) for an attempt to change that step. A route for each port, or the role `gateway`, avoids it.
 
-**Cost.** In the second history, a real caller is only possible once the range has none of its good flows.
+**Cost.** In the second history, a real caller is only possible once the range has none of its good flows. So it is in [davits-9](bug-davits-9.md).
 
 **Test.** `TestRefusalsConfirmNoCallerInTheRadiusOfAServiceThatItsProxyStillReaches` in `test/e2e`, which fails without the fix. `test/known/pagers/limits.py shared-proxy` is expected to fail.

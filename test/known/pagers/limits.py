@@ -76,6 +76,21 @@ def shared_proxy(c):
     return c.ask("edges", end - 300, end, caller="web", callee="search")["edges"] and "web has a failing edge to search, which it never meant to call"
 
 
+def checks_get_through(c):
+    """A proxy refuses web, since its only backend answers its health checks with an error. Trigger: it also calls DNS."""
+    end = past(120)
+    f, died = Fleet(end - 1500), end - 600
+    f.add("box", "proxy")
+    for t in every(1, f.start, end):
+        f.call(t, "web", "box", failed=t >= died)
+        f.call(t, "box", "db")
+        if t % 30 == 0 and not CONTROL:
+            f.call(t, "box", "dns", 53)
+    c.replay(f, end)
+    c.show("blast", "db", end=end)
+    return not c.ask("blast", end - 300, end, service="db")["confirmed"] and "db's real caller is only possible in its radius"
+
+
 def old_late_row(c):
     """A call through a proxy comes 26 hours late. Trigger: the proxy's backend changed later in that hour."""
     start = past(26 * 3600) // 3600 * 3600
@@ -271,6 +286,7 @@ choose(
         first_lookup,
         lookups_page,
         shared_proxy,
+        checks_get_through,
         old_late_row,
         stale_on_its_way,
         front_with_no_role,
