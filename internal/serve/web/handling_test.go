@@ -66,6 +66,8 @@ func linksTakeWhatTheAPITakes(s scene) {
 }
 
 func backUndoesEachStep(s scene) {
+	// The first key goes back a minute, and that range must still have the shop's calls.
+	time.Sleep(time.Until(s.settled.Add(time.Minute)))
 	page := s.open("?service=checkout")
 	page.WantText("#confirmed-callers", "cart")
 	var steps []string
