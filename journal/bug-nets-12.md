@@ -7,3 +7,5 @@
 **No fix.** In one history the directory's times are set by a copy, and its parent changes. In the other the directory is moved away, another takes its place, and it is moved back. All their times can be the same, so the answer claims neither.
 
 A tester then showed the same for two directories further up (heirs-12). `test/known/pods/left-open.py busy-directories` is expected to fail.
+
+`TestRestoreBesideAgentsThatKeepTheirDirectoriesLosesNoOwner` once left its static lines to nobody, under a busy `$TMPDIR` with no sticky bit. By reading, that is this bug, which `/tmp` does not bring about. It was not reproduced.

@@ -7,6 +7,9 @@ Three more pairs, up to d2b79eeb, have 2% failed flows and 5% witnesses, and los
 The nodes took 37% more CPU at the median, and queries 2.6 times as long at p99. Up to 34 of 26,000 answers were stale or partial, where none had been.
 In one run a node's memory rose by 950 MiB within the first 40 s, before the fault. No profile was taken, so the causes are not known.
 
+[The same runs at 91d416e2](../docs/performance.md#against-release-050), with another seed, cost more: 84% more CPU at the median, queries 3.6 times as long at p99, and 550 MiB more at the peak.
+Nearly all of the added CPU came from the 40th second to the 120th. Ingest and new edges were as available as in 0.5.0. The seed and the later fixes were not told apart.
+
 Three whole cycles at 5M flows a second, with seed 2703, alternated c097749f with 15262c6a. All were exact, with no refusal. The third pair had a busy host.
 
 | | 0.5.0 | 15262c6a |
