@@ -44,6 +44,24 @@ Three more tests, `TestGeneratedOutages…`, have callers that give up and looku
 
 An earlier run had a false alarm on seed 5499, which was fixed. The generators leave out the histories that flows can't decide, such as a busy caller that leaves at once. They passed a version in which a tester then found [eight regressions](bug-sirens-1.md), so they need more healthy stories that look like outages.
 
+## New seeds, after the last change to verdicts
+
+At e0a1b539, seeds 820000 to 820999 were run once, 200 to a cluster, with `-incident-seed N -incidents 200`. The last four tests take only a part of each 200.
+
+| Test | Incidents | Missed pages | Needless pages | Any other rule |
+|---|---|---|---|---|
+| The first | 1,000 | 0 | 0 | 0 |
+| Along chains | 1,000 | 0 | 0 | 0 |
+| Callers give up | 1,000 | 0 | 0 | 0 |
+| A port is given up | 1,000 | 0 | 0 | 0 |
+| Several ports | 1,000 | 0 | 0 | 0 |
+| One port, in every view | 550 | 0 | 0 | 0 |
+| Stops that flows can't decide | 250 | 0 | 0 | 0 |
+| Quiet and partial outages of a port | 125 | 0 | 0 | 0 |
+| Refusals at an idle proxy | 125 | 0 | 0 | 0 |
+
+That says nothing of the README's known issues, which the generators leave out. Their calls also come at steady rates. Calls at random times found [a needless page](bug-pool-pauses.md) that they had passed, and testers found [two](bug-davits-1.md) [regressions](bug-davits-2.md) in eedca8a9, which passed seeds 710000 to 710399.
+
 ## What it lacks
 
 Faults of nodes. It does not run Prometheus, so it does not cover the rule that leaves out a series of ghosts.
