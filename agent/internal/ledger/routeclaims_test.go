@@ -74,6 +74,20 @@ func TestGatewayWithNoRouteIsSaidToBeOfThisFleetWhileItRuns(t *testing.T) {
 	b.wantNoneLate()
 }
 
+func TestClaimOfAGatewayOutlastsARestart(t *testing.T) {
+	b, edge := newBench(t), gateway("edge-1", address, "db").started(0)
+	b.see(10, edge)
+	b.restart()
+	b.see(11, edge)
+	ids := map[string]bool{}
+	for _, c := range b.Sent(func(c api.Claim) bool { return c.Port == api.SharedPort }) {
+		ids[c.ID] = true
+	}
+	if len(ids) != 1 {
+		t.Errorf("it has the IDs %v", ids)
+	}
+}
+
 func TestProxyIsNotSaidToBeOfThisFleetEvenIfItWasAGateway(t *testing.T) {
 	b, proxy := newBench(t), gateway("edge-2", "10.0.0.8", "db").started(0)
 	proxy.Role = api.RoleProxy

@@ -160,9 +160,9 @@ func (b *book) apply(line []byte, inLastRound bool, texts sharedTexts) bool {
 		delete(b.statuses, r.Service)
 	case r.Service != "":
 		b.statuses[r.Service] = r.Status
-	case r.Listener.Port != 0 && len(r.Claims) == 0:
+	case r.Listener.Service != "" && len(r.Claims) == 0:
 		delete(b.routes, r.Listener)
-	case r.Listener.Port != 0:
+	case r.Listener.Service != "":
 		b.routes[r.Listener] = byBackend(r.Claims)
 	case r.Pending != nil && inLastRound: // Each round repeats all that is pending.
 		b.pending = append(b.pending, *r.Pending)
