@@ -11,6 +11,6 @@ Three real nodes with 600 MiB then took 4 million, where one had died after 1.41
 
 A first version began a run at the instant of the event before it. Generated histories showed that this kept a promised route of that instant standing for too long. Dropping repeats on arrival was rejected: a change that comes out of order must end at the next repeat.
 
-**Cost.** A field in a route's record, and a rebuild of the route table at each thinning. A route that was never sent, and lies inside such a run of its own source, gets no `too_late`; it changes nothing. Repeats that come too late are not dropped, and count towards the [limit on routes](bug-hulls-3.md).
+**Cost.** A field in a route's record, and a rebuild of the route table at each thinning. A route that was never sent, and lies inside such a run of its own source, gets no `too_late`; it changes nothing. Repeats that come too late are not dropped, and [can fill a node](bug-hulls-3.md).
 
 **Tests.** `TestRestatedRoutesAreTakenAndDoNotFillMemory` in `internal/node`, and `TestThinningChangesNoRouteAndNoRepeatsVerdict` in `internal/leases/lease`, which passed once with 6,000 seeds.

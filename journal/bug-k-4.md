@@ -7,7 +7,7 @@
 | Hours of lease events, before any probe reports | A node died after 1.47 million | 4 million are taken, and flows of that time then count exactly |
 | The same routes again, with new times | A node died after 1.41 million | 4 million are [taken](bug-awaited-routes.md) |
 | 13 million late flows among 9,000 services | Memory stayed near 200 MiB | |
-| 100,000 lease events a second | A node died after 15 s | 4 million are taken if they state progress. With none, the rest get 400 after 1.17 million |
+| 100,000 lease events a second | A node died after 15 s | Open |
 | 5.8 million different pairs within 3 minutes | A node died, in some runs | 12 million were taken |
 
 The evidence about proxies, and questions about names and addresses, were not tried.
@@ -17,11 +17,13 @@ The evidence about proxies, and questions about names and addresses, were not tr
 **Fix.** Control's leader marks its ticks once it has half of the events that a node may hold, and has used half of its memory. The archive then follows `settled_before`. That is in the log, so all replicas cut alike.
 
 That left the last 3 to 6 minutes of events in memory, however many. So the table now has a weight, and [limits](../docs/operating.md#room-for-leases) on it. Near them it is archived right up to `settled_before`, and a source that is ahead of settling gets 429.
-One that settling waits for has a reserve, of which it takes at most half in a window, or more with the request that completes the window. Past that it gets 400, since nothing would free memory while it waited.
+One that settling waited for had a reserve, and got 400 past that.
+
+**That limit was undone.** A tester showed five hangs, [berths-2](bug-berths-2.md) to [berths-6](bug-berths-6.md), some on input that had fitted before. A refusal of what settling waits for stops the settling that would make room. Only sources that are ahead of it are now refused, and the crash is open.
 
 With only those limits a node still died, after 3.1 million events: the table's array grew by 115 MB while garbage filled the runtime's limit. An allocation of over an eighth of that limit now has the garbage freed first.
 
-**Cost.** Flows of the archived time are attributed from the files, which is [slower](bug-owners-6.md). A node with 4 GiB holds about 5 million events of a source that is far ahead, in place of 8. Once memory is full, a source that is under 10 minutes ahead of settling can get 429 too. An import's events must fit in 35% of the memory for data, where a node died at about 47%.
+**Cost.** Flows of the archived time are attributed from the files, which is [slower](bug-owners-6.md). A node with 4 GiB holds about 5 million events of a source that is far ahead, in place of 8. Once memory is full, a source that is under 10 minutes ahead of settling can get 429 too.
 
 **Pairs.** A profile had 139 MB of 223 in the look-back's index, which held every pair of two hours, and a node died as it built a minute's file. That index now starts anew past an eighth of the memory, and questions read the files in its place. Small nodes take turns at smaller files. A file that does not fit in free memory is put off, and status says so.
 
@@ -30,4 +32,4 @@ The cost is that later history stays unpacked behind a file that is put off, unt
 
 **Left.** A node with far less memory than the others can still run out. Service names are not weighed.
 
-**Tests.** `TestLeasesLeaveMemoryWhileNoProbeReports` in `internal/node`, and `TestAFloodFillsNoMemoryAndStopsNoOtherSource` and `TestAFloodThatSendsNoHeartbeatStillSettles` in `internal/leases/control`. `TestAFileThatDoesNotFitInMemoryWaitsAndLosesNothing` and `TestEverNewPairsDoNotFillTheLookBacksIndex` in `internal/count/shard`. `test/known/zones/memory.py` has the real runs.
+**Tests.** `TestLeasesLeaveMemoryWhileNoProbeReports` in `internal/node`, and `TestAFloodIsRefusedOnlyAheadOfSettlingAndStopsNoOtherSource` and `TestAFloodThatSendsNoHeartbeatStillSettles` in `internal/leases/control`. `TestAFileThatDoesNotFitInMemoryWaitsAndLosesNothing` and `TestEverNewPairsDoNotFillTheLookBacksIndex` in `internal/count/shard`. `test/known/zones/memory.py` has the real runs.

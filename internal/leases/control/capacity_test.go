@@ -40,7 +40,7 @@ func (s *scenario) flood(kind string, first, count int) api.LeaseRequest {
 }
 
 // The other source is away at first, so that nothing settles.
-func TestAFloodFillsNoMemoryAndStopsNoOtherSource(t *testing.T) {
+func TestAFloodIsRefusedOnlyAheadOfSettlingAndStopsNoOtherSource(t *testing.T) {
 	for kind := range floods {
 		t.Run(kind, func(t *testing.T) {
 			s, rng, sent := newScenario(t), rand.New(rand.NewPCG(1, 0)), 0
@@ -52,7 +52,10 @@ func TestAFloodFillsNoMemoryAndStopsNoOtherSource(t *testing.T) {
 				awaited := s.holdOf("flood") < s.SettledBefore.Window().End()
 				if _, refusal := s.try(req); refusal == nil {
 					sent, taken = sent+len(req.Events), req
-				} else if s.states("flood", s.now); awaited && refusal.Code != api.CodeInvalid {
+					if w := s.table.Weight(); !awaited && w.All > smallMemory*commonShare/100 {
+						t.Fatalf("step %d: a source that is ahead took the table to %d bytes", step, w.All)
+					}
+				} else if s.states("flood", s.now); awaited {
 					t.Fatalf("step %d: the source that settling waits for got %v", step, refusal)
 				}
 				if step < 60 {
@@ -60,9 +63,6 @@ func TestAFloodFillsNoMemoryAndStopsNoOtherSource(t *testing.T) {
 				} else {
 					route := api.Event{Kind: api.Route, Time: at(s.now), Service: "proxy", Port: 80, Backend: fmt.Sprint("s", step)}
 					s.send(api.LeaseRequest{Source: "other", CompleteBefore: at(s.now), Events: append(acquired(s.now, fmt.Sprint("cart-", step)), route)})
-				}
-				if w, _ := s.table.Weight(""); w.All > smallMemory*2/5 {
-					t.Fatalf("step %d: the table takes %d bytes", step, w.All)
 				}
 				s.run(1)
 			}
@@ -90,22 +90,4 @@ func TestAFloodThatSendsNoHeartbeatStillSettles(t *testing.T) {
 	if refusals == 0 || s.SettledBefore < sec(s.now-20) {
 		t.Errorf("after %d refusals, settling is %v behind", refusals, at(s.now).Sub(s.SettledBefore.UTC()))
 	}
-}
-
-func TestRoutesCanBeRemovedAtTheirLimit(t *testing.T) {
-	s := newScenario(t)
-	s.memory = smallMemory
-	var refusal *api.Error
-	for n := 0; refusal == nil && n < 100; n++ {
-		_, refusal = s.try(s.flood("ports", n*50, 50))
-	}
-	if refusal == nil || refusal.Code != api.CodeInvalid {
-		t.Fatalf("the last routes got %v", refusal)
-	}
-	s.run(1)
-	req := s.flood("ports", 0, 500)
-	for i := range req.Events {
-		req.Events[i].Backend = ""
-	}
-	s.send(req)
 }

@@ -61,7 +61,7 @@ type routeTable struct {
 	// records and claims are only appended to, so a snapshot can share them.
 	records []routeRecord
 	claims  []routeClaim
-	weights weights
+	weights Weight
 	// speakers has the sources that have named each port.
 	speakers map[speaker]bool
 	// thinned has the times of the events that Thin has dropped, by their timeless copy.
@@ -140,7 +140,7 @@ func (t *routeTable) index(r Route, source sourceID) *portHistory {
 	p := newPort(r.Service, r.Port)
 	if who := (speaker{p, source}); !t.speakers[who] {
 		t.speakers[who] = true
-		t.weights.charge(source, portBytes)
+		t.weights.add(portBytes, true)
 	}
 	if t.ports[p] == nil {
 		t.ports[p], t.byService[r.Service] = &portHistory{}, append(t.byService[r.Service], r.Port)
@@ -160,7 +160,7 @@ func (t *routeTable) add(r routeRecord) {
 	if t.restates(&r) {
 		t.weights.add(routeBytes, false)
 	} else {
-		t.weights.charge(r.Source, routeBytes)
+		t.weights.add(routeBytes, true)
 	}
 	h := t.index(r.Event.Route, r.Source)
 	h.add(r)

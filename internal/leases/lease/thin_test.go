@@ -62,9 +62,9 @@ func TestThinningChangesNoRouteAndNoRepeatsVerdict(t *testing.T) {
 			}
 			switch rng.IntN(40) {
 			case 0:
-				before, own := thin.Weight(req.Source)
+				before := thin.Weight()
 				thin.restart()
-				if after, ownAfter := thin.Weight(req.Source); after != before || ownAfter != own {
+				if after := thin.Weight(); after != before {
 					t.Fatalf("seed %d: a restart took the weight from %v to %v", seed, before, after)
 				}
 			case 1:

@@ -26,25 +26,12 @@ func (w *Weight) add(bytes int, lasting bool) {
 	w.All, w.Lasting = w.All+int64(bytes), w.Lasting+int64(bytes)*int64(bit(lasting))
 }
 
-// weights has that of a part of the table, and each source's lasting share.
-type weights struct {
-	Weight
-	bySource map[sourceID]int64
-}
-
-func (w *weights) charge(source sourceID, bytes int) {
-	if w.add(bytes, true); w.bySource == nil {
-		w.bySource = map[sourceID]int64{}
-	}
-	w.bySource[source] += int64(bytes)
-}
-
-// Weight returns the table's, and a source's share of the lasting part. It is for the writer.
-func (t *Table) Weight(source string) (w Weight, own int64) {
-	routes, readiness, id := &t.routes.weights, &t.readiness.weights, t.sources.lookup(source)
-	w = Weight{routes.All + readiness.All, routes.Lasting + readiness.Lasting}
+// Weight returns the table's. It is for the writer.
+func (t *Table) Weight() Weight {
+	routes, readiness := t.routes.weights, t.readiness.weights
+	w := Weight{routes.All + readiness.All, routes.Lasting + readiness.Lasting}
 	w.add(len(t.store.events)*leaseBytes+len(t.store.text), false)
-	return w, routes.bySource[id] + readiness.bySource[id]
+	return w
 }
 
 // MostWeight is no less than what Weigh returns, and needs no look-up.
