@@ -35,11 +35,22 @@ type Coverage struct {
 	WatchedSeconds float64 `json:"watched_seconds"`
 	// Warnings name whatever could hide a caller. Show them first.
 	Warnings []Warning `json:"warnings"`
+	// Awaited lists the lease sources that have gone quiet or fallen behind. It only warns.
+	Awaited []Awaited `json:"awaited"`
 	// Windows cover the range, in order. In a long range, neighbours with the same
 	// state and notices are joined into one entry.
 	Windows []Window `json:"windows"`
+	// AsDialled says that the fleet has probes. They count a call at the last address that they see it go to, so one that
+	// a load balancer or machine with no probe and no route passes on is in that one's count, and not in its backend's.
+	AsDialled bool `json:"as_dialled,omitempty"`
+	// Parking is given if some of the range's flows may be parked.
+	Parking *Parking `json:"parking,omitempty"`
 	// Patterns lists the names asked about that stood for several services.
 	Patterns []Pattern `json:"patterns,omitempty"`
+	// Regions lists those that a region's answer is about. The answer's watermarks are the least of theirs.
+	Regions []RegionCoverage `json:"regions,omitempty"`
+	// Labels has, by name, the present team and tier of each service in the answer that has either. Where sources disagree, commas join their values.
+	Labels map[string]Labels `json:"service_labels,omitempty"`
 }
 
 // Wildcard stands for any run of characters, wherever a question names a service. A name
@@ -51,6 +62,9 @@ type Pattern struct {
 	Pattern  string `json:"pattern"`
 	Services int    `json:"services"`
 }
+
+// Covered returns the coverage of an answer of any kind.
+func (c *Coverage) Covered() *Coverage { return c }
 
 // IsFinal reports whether the answer is whole, and its totals will never change.
 func (c *Coverage) IsFinal() bool { return !c.Partial && !c.FinalBefore.Before(c.To) }
@@ -78,6 +92,53 @@ type Window struct {
 }
 
 // A Warning is a reason to doubt an answer or a window.
+//
+// Warnings about ingest and probes are left out if the whole range is final, and those about leases if the
+// whole range is settled. The codes are:
+//
+//	stale,               partial the answer has that label, and the message gives the reason
+//	not_observed         no flow source watched part of the range, or part lies in the future
+//	outside_retention    the range was cut to the history that is kept
+//	leases_pending       the list is empty, and a late lease may still move flows into it
+//	no_ready_workloads   the callee had none as the range ended, so calls may have been rejected unseen
+//	counted_elsewhere    the service's calls are counted under the names in the message
+//	region_added         the range begins before one region had another's leases
+//	ingest_refusing      a flow log refuses batches or has no leader, so flows are still with the probes
+//	recovering           ingest was lately down or refusing, and backlogs may be on their way
+//	no_flow_sources      no probe is reporting
+//	sources_silent       some probes are silent
+//	sources_behind       some probes are over 20 s behind
+//	no_lease_source      no lease source is reporting, so addresses keep their old owners
+//	lease_source_behind  a lease source has stood still for 20 s, or is over 20 s behind beyond the slack
+//	flows_parked         a lease source is passed over, and some of the range's flows wait for it
+//	leases_stale         a source has yet to list its leases again, as after a restore
+//	rival_lease_source   a second sender is being refused under a lease source's name
+//	corrections_queued   late leases have waited over 2 s to be applied
+//	address_churn        over 1% of the addresses, and at least 10, changed hands in about a minute
+//	unattributed_share   over 5% of the range's flows, or of the answer's, have an end with no owner
+//	late_flows           flows that bear on the answer came after their windows had closed
+//	callee_unprobed      the service may be behind a machine with no probe
+//	uncounted_calls      probes witnessed calls that none counted, or only other records than flows show them
+//	target_unknown       some rejected calls may have been meant for another service
+//	unknown_service      no lease names the service
+//	unknown_network      no lease names the network
+//	several_networks     no network was named, and several have leased the address
+//	empty_base           the earlier range of a comparison has no flows
+//	samples_missing      an explanation lacks raw flows, which changes no count
+//
+// A notice stays on its windows, may be added to a final one, and changes no count. Its codes are:
+//
+//	sources_silent      the window closed without a silent probe
+//	flows_lost          a sender reported lost flows, a batch never came, or no run of a source watched
+//	probe_blind         a probe could not see all calls
+//	refusals_unseen     Hubble can't see calls to a Service with no backend
+//	lease_too_late      a lease event came after the window had settled
+//	leases_unwatched    a lease source did not watch, so workloads may have come and gone
+//	conflicting_leases  two sources claimed one address, which then has no owner
+//	leases_ended        a source was retired while passed over, so its addresses have no owner
+//	park_overflow       parked flows went over their budget, and their ends in doubt are unattributed
+//	clock_skew          a source's clock was over a second off
+//	restored            the window lies between a backup and its restore, and lacks what was not sent again
 type Warning struct {
 	Code    WarningCode `json:"code"`
 	Message string      `json:"message"`
@@ -104,8 +165,8 @@ const (
 	WarnUnknownService    WarningCode = "unknown_service"
 	WarnOutsideRetention  WarningCode = "outside_retention"
 	WarnLateFlows         WarningCode = "late_flows"
-	WarnUncountedCalls    WarningCode = "uncounted_calls"
 	WarnCalleeUnprobed    WarningCode = "callee_unprobed"
+	WarnUncountedCalls    WarningCode = "uncounted_calls"
 	WarnEmptyBase         WarningCode = "empty_base"
 	WarnSamplesMissing    WarningCode = "samples_missing"
 	WarnTargetUnknown     WarningCode = "target_unknown"
@@ -116,6 +177,7 @@ const (
 	WarnUnknownNetwork    WarningCode = "unknown_network"
 	WarnSeveralNetworks   WarningCode = "several_networks"
 	WarnNoReadyWorkloads  WarningCode = "no_ready_workloads"
+	WarnRegionAdded       WarningCode = "region_added"
 	WarnCountedElsewhere  WarningCode = "counted_elsewhere"
 	WarnNotRelayed        WarningCode = "not_relayed"
 )

@@ -8,12 +8,16 @@ type By string
 // The breakdowns.
 const (
 	ByWorkload By = "workload"
-	ByNode     By = "node"    // The machine that the workload's lease names.
+	ByNode     By = "node" // The machine that the workload's lease names.
+	ByZone     By = "zone"
+	ByVersion  By = "version"
 	ByPort     By = "port"    // The destination port.
 	ByAddress  By = "address" // The IP, without a port.
 )
 
 // A Breakdown shares out an edge's newest raw flows.
+//
+// Each flow log reads for about a second at most, so the shares are exact only if Flows equals EdgeFlows.
 type Breakdown struct {
 	By By `json:"by"`
 	// Flows is how many of the edge's flows were read, and Failed how many of those failed.
@@ -33,10 +37,10 @@ type Breakdown struct {
 	TotalCallees int     `json:"total_callees"`
 }
 
-// A Share is the flows of one workload, node, port or address.
+// A Share is the flows of one workload, node, zone, version, port or address.
 type Share struct {
-	// Key is the workload's id, the node's name, the port or the IP. It is empty for
-	// the flows that have none: those with no owner, or whose lease names no node.
+	// Key is the workload's id, the node's name, the zone, the version, the port or the IP. It is empty for
+	// the flows that have none: those with no owner, or whose lease lacks that label.
 	Key string `json:"key"`
 	// Name is the name that a workload's lease gave it.
 	Name string `json:"name,omitempty"`

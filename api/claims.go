@@ -27,9 +27,11 @@ type Claim struct {
 	ID      string `json:"id,omitempty"`
 	Service string `json:"service"`
 	Role    Role   `json:"role,omitempty"`
-	// Name and Node are as in an Event.
-	Name string `json:"name,omitempty"`
-	Node string `json:"node,omitempty"`
+	// Name, Node, Zone and Version are as in an Event.
+	Name    string `json:"name,omitempty"`
+	Node    string `json:"node,omitempty"`
+	Zone    string `json:"zone,omitempty"`
+	Version string `json:"version,omitempty"`
 
 	Port uint16 `json:"port,omitempty"`
 	// Backend is empty to say that the port's backend is not known.
@@ -43,8 +45,10 @@ type Claim struct {
 	// Since is when the tenancy or route is known to have begun, which may be long before both periods.
 	// A claim yields only to one with a later Since. A claim that has no Since displaces no other,
 	// and itself yields as if it had begun at Sure.From, or else at Possible.From.
-	Since  time.Time `json:"since,omitzero"`
-	Yields Yield     `json:"yields,omitempty"`
+	Since time.Time `json:"since,omitzero"`
+	// Yields is never by default. With meanwhile, the claim is hidden while a later one is sure. With
+	// for_good, the claim ends once a later one has been sure. Routes never yield.
+	Yields Yield `json:"yields,omitempty"`
 }
 
 // A Period is the times in [From, Until). Until is zero while it lasts, and the zero Period is empty.
@@ -106,7 +110,7 @@ func (c Claim) checkSubject() error {
 		return CheckName("service", c.Service)
 	}
 	return Event{
-		Kind: Acquire, Time: earliest, Prefix: c.Address, Workload: c.Workload, Service: c.Service, Role: c.Role, Name: c.Name, Node: c.Node,
+		Kind: Acquire, Time: earliest, Prefix: c.Address, Workload: c.Workload, Service: c.Service, Role: c.Role, Name: c.Name, Node: c.Node, Zone: c.Zone, Version: c.Version,
 	}.Check()
 }
 

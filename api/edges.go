@@ -7,10 +7,12 @@ import "time"
 //	caller, callee  a service's name, a pattern or (unattributed); either or both may be left out
 //	limit           the most rows in each list; the default is 1000, and 0 means all
 //	confirmed       true or false lists only such edges; the totals still count all
-//	likely          real, ghost or none does the same for the unconfirmed edges with that label
+//	likely          real, ghost, last_known or none does the same for the unconfirmed edges with that label
 //	failing         earlier, inconclusive or unconfirmed keeps and counts only such rows of Failing
 //	match           text, in any case, that a name in each row must have; the totals count only such rows
 //	latest          true gives each edge its Latest
+//	caller_region, callee_region  in a region, keep only the rows whose end is in that one
+//	region          asks only what that region has counted
 type EdgesAnswer struct {
 	Coverage
 	// Total and Flows count the edges and their flows before the limit.
@@ -18,8 +20,12 @@ type EdgesAnswer struct {
 	Flows int64 `json:"flows"`
 	// Failed is how many of the Flows failed.
 	Failed int64 `json:"failed"`
+	// Logged sums the edges' requests.
+	Logged
 	// Unconfirmed is how many of the Total are not confirmed.
 	Unconfirmed int `json:"unconfirmed"`
+	// TotalLastKnown is how many of those are last known.
+	TotalLastKnown int `json:"total_last_known,omitempty"`
 	// LikelyReal repeats the unconfirmed edges that are likely real, so that the limit
 	// can't cut off a new caller with few flows. The two totals count the edges with
 	// each label before the limit.
@@ -28,7 +34,7 @@ type EdgesAnswer struct {
 	TotalLikelyGhosts int    `json:"total_likely_ghosts"`
 	// UnattributedFlows is how many of the Flows have an end that no lease claims.
 	UnattributedFlows int64 `json:"unattributed_flows"`
-	// Edges are sorted by flows, most first. Asked about a middlebox as callee, they
+	// Edges are sorted by flows or requests, whichever a row has more of. Asked about a middlebox as callee, they
 	// include the edges that pass through it.
 	Edges           []Edge           `json:"edges"`
 	Relays          []Relay          `json:"relays"`
@@ -37,6 +43,9 @@ type EdgesAnswer struct {
 	TotalRelays   int `json:"total_relays"`
 	TotalLate     int `json:"total_late"`
 	TotalPossible int `json:"total_possible"`
+	// TotalLogged and TotalUnlikely count those of them with each mark. They are listed last.
+	TotalLogged   int `json:"total_logged,omitempty"`
+	TotalUnlikely int `json:"total_unlikely,omitempty"`
 	// QuietCallers are given in an answer about one callee, last seen first. TotalQuiet
 	// counts them before the limit.
 	QuietCallers []QuietCaller `json:"quiet_callers"`
@@ -65,6 +74,12 @@ type Unrelayed struct {
 }
 
 // An Edge is the flows from a caller to the service that it really called.
+//
+// A hop into a middlebox is followed by its port's route, if that stood for the whole window. Otherwise it is
+// followed through a proxy whose relays in that window went to exactly one service. In an open window, a
+// proxy's relays that no settled window of the last hour had are set aside, if it has others. Following stops
+// after 8 middleboxes, or in a loop. An edge has the count of its first hop, so in each window the edges and
+// relays add up to the hops.
 type Edge struct {
 	Caller string `json:"caller"`
 	Callee string `json:"callee"`
@@ -78,6 +93,10 @@ type Edge struct {
 	// the range or the hour before it. If not, the path is new or is a ghost of an
 	// address's previous tenant.
 	Confirmed bool `json:"confirmed"`
+	// ParkedFlows is the part of Flows that a lease source which was passed over may still move. It confirms nothing.
+	ParkedFlows int64 `json:"parked_flows,omitempty"`
+	// LastKnown is true if the path was confirmed, and has had only parked flows for an hour.
+	LastKnown bool `json:"last_known,omitempty"`
 	// Likely says which of those an unconfirmed edge seems to be, once there is enough evidence.
 	Likely Likely `json:"likely,omitempty"`
 	// Unresolved is true if the callee is a middlebox, and nothing shows where it
@@ -92,11 +111,15 @@ type Edge struct {
 	LastSeen  time.Time `json:"last_seen"`
 	// Failed is the part of Flows that was refused, or had no answer.
 	Failed int64 `json:"failed"`
+	// An edge that only access logs show has no Flows. Requests count for Provisional, Confirmed and the times too.
+	Logged
 	// UnrelayedSince is set if no call has got past the middlebox UnrelayedBy since then, while such calls went on. The caller is hit.
 	UnrelayedSince time.Time `json:"unrelayed_since,omitzero"`
 	UnrelayedBy    string    `json:"unrelayed_by,omitempty"`
 	// Latest is given if it was asked for, unless the answer is stale.
 	Latest *Latest `json:"latest,omitempty"`
+	// Regions splits the flows by their ends' regions. It is given only by a region.
+	Regions []RegionFlows `json:"regions,omitempty"`
 }
 
 // Latest is about the end of a range: its last two windows, or its last hour in older history.
@@ -128,10 +151,15 @@ type Relay struct {
 	Callee      string `json:"callee"`
 	Flows       int64  `json:"flows"`
 	Provisional bool   `json:"provisional"`
-	// Confirmed is as in an Edge.
-	Confirmed bool `json:"confirmed"`
+	// Confirmed, ParkedFlows and LastKnown are as in an Edge.
+	Confirmed   bool  `json:"confirmed"`
+	ParkedFlows int64 `json:"parked_flows,omitempty"`
+	LastKnown   bool  `json:"last_known,omitempty"`
 	// Failed is the part of Flows that was refused, or had no answer.
 	Failed int64 `json:"failed"`
+	Logged
+	// Regions splits the flows by their ends' regions. It is given only by a region.
+	Regions []RegionFlows `json:"regions,omitempty"`
 }
 
 // A PossibleCaller may have called the callee, though no edge shows that it did.
@@ -146,6 +174,10 @@ type PossibleCaller struct {
 	LastSeen time.Time `json:"last_seen,omitzero"`
 	// Failed says that a witness saw such a call fail. The pair may then have an edge too, none of whose flows failed.
 	Failed bool `json:"failed,omitempty"`
+	// Logged says that the middlebox's access log shows an edge from the caller to the callee. Unlikely says that all its
+	// logged requests went to other backends. It is still possible, since an open WebSocket has no line yet.
+	Logged   bool `json:"logged,omitempty"`
+	Unlikely bool `json:"unlikely,omitempty"`
 }
 
 // A Possibility says why a caller is only possible.
@@ -170,6 +202,8 @@ type LateHop struct {
 	Relay bool `json:"relay,omitempty"`
 	// Failed is the part of Flows that was refused, or had no answer.
 	Failed int64 `json:"failed"`
+	// Late requests have rows of their own, in /v1/edges.
+	Logged
 }
 
 // HopsAnswer is the answer to GET /v1/hops, which takes the range, caller, callee, match and limit.
@@ -190,10 +224,12 @@ type HopsAnswer struct {
 type Hop struct {
 	Caller string `json:"caller"`
 	Callee string `json:"callee"`
-	// Port is 0 unless the callee is a middlebox.
+	// Port is 0 unless the callee is a middlebox or a front.
 	Port        uint16 `json:"port"`
 	Flows       int64  `json:"flows"`
 	Provisional bool   `json:"provisional"`
 	// Failed is the part of Flows that was refused, or had no answer.
 	Failed int64 `json:"failed"`
+	// Regions splits the flows by their ends' regions. It is given only by a region.
+	Regions []RegionFlows `json:"regions,omitempty"`
 }

@@ -11,6 +11,10 @@ import (
 // has the cause. The node still answers, but another would do so sooner.
 const SlowHeader = "Leasemap-Slow"
 
+// FreshHeader is on an answer whose [Coverage] is neither stale nor final. It has the milliseconds, from when the request
+// was sent, for which that surely stays true. An answer that takes longer to arrive is to be taken as stale.
+const FreshHeader = "Leasemap-Fresh-Ms"
+
 // ClusterHeader gives the [Routing.ClusterID] that a request is meant for. A node of any
 // other cluster, or of none yet, answers 421 and does nothing. One of that cluster repeats the header in its answer.
 const ClusterHeader = "Leasemap-Cluster"

@@ -19,11 +19,13 @@ type ExpectedProbe struct {
 	Address netip.Addr `json:"address,omitzero"`
 	// Withdrawn takes back the source's announcements up to Since, as those runs report under another name.
 	Withdrawn bool `json:"withdrawn,omitempty"`
+	// Zone is where the probe's machine is. Warnings count the probes that are behind or silent by zone.
+	Zone string `json:"zone,omitempty"`
 }
 
 // Check reports what is wrong with the announcement's form.
 func (p ExpectedProbe) Check() error {
-	err := cmp.Or(CheckName("source", p.Source), checkOptionalTime("since", p.Since))
+	err := cmp.Or(CheckName("source", p.Source), CheckName("zone", cmp.Or(p.Zone, "none")), checkOptionalTime("since", p.Since))
 	if err == nil && p.Address.IsValid() {
 		err = checkAddress("address", p.Address)
 	}

@@ -41,9 +41,6 @@ const (
 	KindWitness RecordKind = "witness"
 )
 
-// ErrRequests is why a batch with lines of an access log is refused.
-var ErrRequests = errors.New("this release can't count requests from access logs; send their connections as flows")
-
 // Counts reports whether the record is in the totals of flows.
 func (f Flow) Counts() bool { return f.Kind != KindWitness && !f.Undirected }
 
@@ -52,7 +49,7 @@ func (f Flow) checkKind() error {
 	case f.Kind == KindWitness:
 		return nil
 	case f.Kind == "request":
-		return ErrRequests
+		return errors.New(`a request goes in the list "requests" of a batch that has no flows`)
 	case f.Kind != "" && f.Kind != KindFlow:
 		return fmt.Errorf("kind %.40q is not flow or witness", f.Kind)
 	case f.Translated:
@@ -63,6 +60,13 @@ func (f Flow) checkKind() error {
 
 // FlowRequest is the body of POST /v1/flows. Source, Run and Seq name the batch.
 // A heartbeat has no flows, and may leave out Run and Seq.
+//
+// Batches may come in any order, and their flows need no sorting. A missing Seq holds back inferred progress
+// and Last for the setting silence, and its windows then get the notice flows_lost. The cluster can't know of
+// batches after the last that it has, so send Last in a heartbeat only once the run's newest batch is
+// acknowledged. Give Run and WatchingSince in heartbeats too.
+//
+// Unknown fields are ignored, unless the list of records is missing too. The body may be gzipped.
 type FlowRequest struct {
 	Source string `json:"source"`
 	Run    string `json:"run,omitempty"`
@@ -86,7 +90,13 @@ type FlowRequest struct {
 	Blind string `json:"blind,omitempty"`
 	Scope
 	Flows []Flow `json:"flows"`
+	// Requests are lines of an access log. A batch that has any has no flows. An empty list says that the source follows a log.
+	Requests []Request `json:"requests,omitzero"`
 }
+
+// BlindToRefusals is the Blind of a source that works as well as it can, and misses only the calls that are refused at
+// the caller's socket. Its windows get refusals_unseen in place of probe_blind, since there is nothing to repair.
+const BlindToRefusals = "calls that are refused at the socket leave no event"
 
 // A Verdict says where a stored batch went.
 type Verdict string
@@ -117,4 +127,6 @@ type Routing struct {
 	Nodes []string `json:"nodes"`
 	// ClusterID differs for each founding and each restore.
 	ClusterID string `json:"cluster_id,omitempty"`
+	// ClusterVersion tells a sender which formats and fields every node takes.
+	ClusterVersion int `json:"cluster_version,omitempty"`
 }

@@ -19,6 +19,7 @@ type ServicesAnswer struct {
 	Suggestions []string `json:"suggestions"`
 	// Warnings say why this node may not know every service.
 	Warnings []Warning `json:"warnings"`
+	Awaited  []Awaited `json:"awaited"`
 }
 
 // A Service is a name that a lease has used.
@@ -53,6 +54,7 @@ type Point struct {
 	Flows int64       `json:"flows"`
 	// Failed is the part of Flows that was refused, or had no answer.
 	Failed int64 `json:"failed"`
+	Logged
 	// WatchedSeconds is as in a Coverage.
 	WatchedSeconds float64 `json:"watched_seconds"`
 }
@@ -64,6 +66,9 @@ type Series struct {
 	Flows  []int64 `json:"flows"`
 	// Failed is the part of each of the Flows that failed.
 	Failed []int64 `json:"failed"`
+	// Requests and Errors are given for the pairs with most requests, up to the limit again.
+	Requests []int64 `json:"requests,omitempty"`
+	Errors   []int64 `json:"errors,omitempty"`
 }
 
 // BlastAnswer is the answer to GET /v1/blast: the services that call one, directly
@@ -106,6 +111,8 @@ type Ranking struct {
 	Faint int `json:"faint"`
 	// LikelyGhosts counts the folded services whose every path has a likely ghost on it.
 	LikelyGhosts int `json:"likely_ghosts"`
+	// Unlikely counts the folded services whose best path has an unlikely call on it.
+	Unlikely int `json:"unlikely,omitempty"`
 	// Hubs are sorted by how many beyond them fail, then by how many there are. TotalHubs
 	// counts them, and BeyondHubs the services that they fold, before the limit.
 	Hubs       []Hub `json:"hubs"`
@@ -139,7 +146,7 @@ const (
 // HasCallers reports whether anyone was seen to call the service in the range. Possible
 // and quiet callers were not.
 func (a *BlastAnswer) HasCallers() bool {
-	called := func(d Dependent) bool { return d.Depth == 1 && d.Flows > 0 }
+	called := func(d Dependent) bool { return d.Depth == 1 && d.Flows+d.Requests > 0 }
 	return slices.ContainsFunc(a.Confirmed, called) || slices.ContainsFunc(a.Doubtful, called)
 }
 
@@ -156,6 +163,7 @@ type Certainty string
 // The certainties, from most sure to least.
 const (
 	Confirmed   Certainty = "confirmed"
+	LastKnown   Certainty = "last_known" // Confirmed once, and with only parked flows for an hour.
 	Unconfirmed Certainty = "unconfirmed"
 	Quiet       Certainty = "quiet" // Confirmed in the hour before the range, and absent from it.
 	Possible    Certainty = "possible"
@@ -179,6 +187,10 @@ type Dependent struct {
 	Flows int64 `json:"flows"`
 	// Failed is the part of Flows that was refused, or had no answer.
 	Failed int64 `json:"failed"`
+	// Logged counts the first call's requests, in the same way.
+	Logged
+	// Unlikely is true if a possible call on the service's path in the Ranking is, as in a PossibleCaller.
+	Unlikely bool `json:"unlikely,omitempty"`
 	// Dependence, from 0 to 1, multiplies along the path each caller's share of its own flows
 	// that make the call. A path with a quiet or possible call has none. Only a Ranking gives this.
 	Dependence float64 `json:"dependence,omitempty"`
@@ -189,6 +201,9 @@ type Dependent struct {
 	RecentFlows  int64  `json:"recent_flows,omitempty"`
 	RecentFailed int64  `json:"recent_failed,omitempty"`
 	Behind       string `json:"behind,omitempty"`
+	// RecentRequests and RecentErrors are given instead if the row is ByRequests.
+	RecentRequests int64 `json:"recent_requests,omitempty"`
+	RecentErrors   int64 `json:"recent_errors,omitempty"`
 }
 
 // ChangesAnswer is the answer to GET /v1/changes: how the edges in a range differ
@@ -260,6 +275,9 @@ type Change struct {
 	InSettled bool `json:"in_settled"`
 	// Latest is as in an Edge. A comparison of the whole graph leaves it out.
 	Latest *Latest `json:"latest,omitempty"`
+	// Regions splits Flows, and BaseRegions BaseFlows, as in an Edge.
+	Regions     []RegionFlows `json:"regions,omitempty"`
+	BaseRegions []RegionFlows `json:"base_regions,omitempty"`
 }
 
 // ExplainAnswer is the answer to GET /v1/explain: the evidence for an edge. Its
@@ -267,7 +285,7 @@ type Change struct {
 //
 //	caller, callee  both are needed
 //	limit           the most samples and addresses; the default is 10, and the limit 100
-//	by              workload, node, port or address asks for a breakdown
+//	by              workload, node, zone, version, port or address asks for a breakdown
 //	shares          the most rows in each list of the breakdown; the default is limit, and 0 means all
 type ExplainAnswer struct {
 	Coverage
@@ -320,6 +338,8 @@ type Sample struct {
 	Source    string `json:"source"`
 	SrcHolder Holder `json:"src_holder"`
 	DstHolder Holder `json:"dst_holder"`
+	// Region is the one that has counted it, if any.
+	Region string `json:"region,omitempty"`
 }
 
 // An UnownedAddress is an end of sampled flows that no single lease claimed.

@@ -39,6 +39,22 @@ const (
 
 // An Event starts or ends a workload's lease on an address or a range, sets a route,
 // or says whether a service is ready.
+//
+// The owner of an address at a time is the workload with the latest acquire at or before that time, unless
+// that workload has released the address since. An earlier lease does not come back. Acquires at one instant
+// that differ in workload, service or role leave the address with no owner, and so does an acquire beside
+// another source's lease that is UntilReleased. A release counts whichever source sends it.
+//
+// An address with no lease of its own belongs to the owner of the longest range that covers it. Two rival
+// leases end that search, as does a lease to (unattributed). A range with bits set past its length is refused,
+// and no IPv6 range covers an IPv4 address.
+//
+// Of a port's routes the latest wins, and one with no Backend removes the route. Two that differ at one
+// instant leave the port without a route, unless the service is a front, which then has both backends. A
+// front's route may name a pattern of services, such as node:*.
+//
+// A service is unready when every source that has spoken of it says so, and no other source has a lease for
+// it. Readiness changes no owner, and is never too late.
 type Event struct {
 	Kind        EventKind  `json:"kind"`
 	Time        time.Time  `json:"time"`
@@ -66,6 +82,9 @@ type Event struct {
 	// machine do. They are no part of the event's identity.
 	Name string `json:"name,omitempty"`
 	Node string `json:"node,omitempty"`
+	// Zone and Version are labels too: where the workload runs, and what it runs.
+	Zone    string `json:"zone,omitempty"`
+	Version string `json:"version,omitempty"`
 }
 
 // eventFields is an Event without its methods.
@@ -98,6 +117,10 @@ func (e *Event) UnmarshalJSON(data []byte) error {
 }
 
 // LeaseRequest is the body of POST /v1/leases. It is safe to repeat.
+//
+// A request's own CompleteBefore or Now never makes its events too late, but can do so to those of the next
+// request. So send a large listing oldest first, and state no more progress than the time of the next event.
+// Once a source has stated progress, only its statements count.
 type LeaseRequest struct {
 	Source string `json:"source"`
 	// Run is new each time the sender starts, or goes on after Last. It tells a delayed
@@ -137,6 +160,8 @@ type LeaseRequest struct {
 	Forgotten Period `json:"forgotten,omitzero"`
 	// Probes announces flow sources. They are awaited before this request's progress counts.
 	Probes []ExpectedProbe `json:"probes,omitempty"`
+	// Services gives some services their teams and tiers.
+	Services []ServiceLabels `json:"services,omitempty"`
 	// Open begins a new epoch of the source, which ends any earlier one. It needs a new Run. The source then
 	// sends all its claims, and the epoch's first CompleteBefore or Last ends what that listing has left out.
 	Open bool `json:"open,omitempty"`
@@ -145,6 +170,7 @@ type LeaseRequest struct {
 	// Revision orders an epoch's requests. One is refused if a greater one has been taken.
 	Revision uint64 `json:"revision,omitempty"`
 	Scope
+	LeaseScope
 	Events []Event `json:"events"`
 	// Claims need Open or Epoch.
 	Claims []Claim `json:"claims,omitempty"`

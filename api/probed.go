@@ -23,7 +23,8 @@ type ProbedAnswer struct {
 	PublishedDigest uint32 `json:"published_digest"`
 	// Left has the addresses left to other probes that did not have one all the time.
 	Left []ProbedAddress `json:"left"`
-	// Reported has the addresses taken to have no probe that did have one.
+	// Reported has the addresses taken to have no probe that did have one. Those with no Since are the
+	// bounds of some whose region could not be asked, and their Until is the query's earliest call.
 	Reported []ProbedAddress `json:"reported"`
 	// Machines has other probes' own addresses. Those with no Until are in the asker's guests' ranges, and
 	// their probes are running. Those with one were called, and their probes have stopped.

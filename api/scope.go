@@ -16,8 +16,9 @@ const MaxLocal = 256
 // to Network, and all others to the network that everybody shares, whose name is
 // empty. The zero Scope has only shared addresses.
 type Scope struct {
-	Network string         `json:"network,omitempty"`
-	Local   []netip.Prefix `json:"local,omitempty"`
+	Network string `json:"network,omitempty"`
+	// Local has the ranges whose addresses are in Network. All other addresses are in the shared network.
+	Local []netip.Prefix `json:"local,omitempty"`
 }
 
 // Check returns why the scope can't be used.
@@ -32,12 +33,7 @@ func (s Scope) Check() error {
 	case len(s.Local) > MaxLocal:
 		return fmt.Errorf("local has %d ranges; the limit is %d", len(s.Local), MaxLocal)
 	}
-	for i, p := range s.Local {
-		if err := checkPrefix(fmt.Sprintf("local[%d]", i), p); err != nil {
-			return err
-		}
-	}
-	return CheckName("network", s.Network)
+	return cmp.Or(checkPrefixes("local", s.Local), CheckName("network", s.Network))
 }
 
 // Normal returns the same scope with the fewest ranges, in order. No two of them

@@ -44,8 +44,21 @@ type Source struct {
 	// MustList says that a lease source's leases are from a backup. Settling waits until it
 	// has listed them again, or is retired.
 	MustList bool `json:"must_list,omitempty"`
+	// PassedOver says that settling does not wait for a lease source, and parks the flows in its scope instead.
+	PassedOver bool `json:"passed_over,omitempty"`
 	// Stored is set for an import's flow source.
 	Stored *FlowTimes `json:"stored,omitempty"`
+	// LastBatch is a flow source's: the highest seq of the run that the cluster heard of last.
+	LastBatch BatchName `json:"last_batch,omitzero"`
+}
+
+// LastBatchPath answers a GET with the [BatchName] of a source's last batch.
+const LastBatchPath = "/v1/flows/last"
+
+// A BatchName names one of a source's batches. It is zero if the cluster remembers none.
+type BatchName struct {
+	Run string `json:"run"`
+	Seq uint64 `json:"seq"`
 }
 
 // SourceAction is what an operator does to a source.

@@ -5,8 +5,8 @@ import "time"
 // Status is the answer to GET /v1/status, which is 200 whether or not the cluster
 // is healthy. GET /livez and GET /readyz are about one node, and need no token.
 type Status struct {
-	// Healthy is true when every part has all its copies and takes writes. It says nothing of the
-	// sources: see Warnings for those.
+	// Healthy is true when every part has all its copies and takes writes, and no node has
+	// been too busy for a question in the last 10 s. It says nothing of the sources: see Warnings for those.
 	Healthy bool `json:"healthy"`
 	// Problems say why the cluster is not healthy.
 	Problems []string `json:"problems"`
@@ -15,15 +15,21 @@ type Status struct {
 	// Warnings are those that an answer about the last 5 minutes would carry, but for not_observed.
 	// They also have a lease_too_late, conflicting_leases, overlapping_leases or flows_lost that older windows got in that time.
 	Warnings []Warning `json:"warnings"`
+	// Awaited lists the lease sources that have gone quiet or fallen behind. It only warns.
+	Awaited []Awaited `json:"awaited"`
 	// Node is the name of the node that answered.
 	Node string `json:"node"`
+	// ClusterVersion names the formats and rules in use. It is left out until the node has joined.
+	ClusterVersion int `json:"cluster_version,omitempty"`
 	// Clock is the cluster's.
 	Clock         time.Time `json:"clock"`
 	SettledBefore time.Time `json:"settled_before"`
 	FinalBefore   time.Time `json:"final_before"`
 	AsOf          time.Time `json:"as_of"`
-	// Paused is true during the pause that follows an outage, in which no window becomes
-	// final, whatever the sources do. PausedUntil is about when it ends, if that is known.
+	// Holds keep windows open for senders that the cluster has turned away, or may have. The earliest comes first.
+	Holds []Hold `json:"holds"`
+	// Paused is true while one of them is for an outage, a refusal or the fleet of a
+	// replaced cluster. PausedUntil is about when that for an outage of control ends.
 	Paused      bool      `json:"paused"`
 	PausedUntil time.Time `json:"paused_until,omitzero"`
 	// HoldingBack lists the sources that the watermarks wait for, furthest behind first.
@@ -36,6 +42,9 @@ type Status struct {
 	// those among them that have stopped.
 	FlowSources   int `json:"flow_sources"`
 	SilentSources int `json:"silent_sources"`
+	// ProbeCapacity is how many probes the nodes have open files for with one node down. It goes by
+	// the node with the lowest limit, and is left out until all have reported.
+	ProbeCapacity int `json:"probe_capacity,omitempty"`
 	// CorrectionLagSeconds is the age of the oldest lease change that is not yet
 	// applied, and CorrectionBacklog the flows that wait to be checked against it.
 	CorrectionLagSeconds float64 `json:"correction_lag_seconds"`
@@ -47,6 +56,13 @@ type Status struct {
 	// DiskLastsSeconds is how long the fullest disk will go on taking flows, at its recent
 	// rate. It is given while a lease source holds settling back, since only that frees raw flows.
 	DiskLastsSeconds *float64 `json:"disk_lasts_seconds,omitempty"`
+
+	// Region is the cluster's name, and Regions are as in GET /v1/regions. Both are left out unless it is one.
+	Region  string         `json:"region,omitempty"`
+	Regions []RegionStatus `json:"regions,omitempty"`
+
+	// Parked is given while a lease source is passed over, and until its flows are counted again.
+	Parked *ParkedFlows `json:"parked,omitempty"`
 
 	// Credentials are the answering node's, if it has any.
 	Credentials *Credentials `json:"credentials,omitempty"`
@@ -64,6 +80,10 @@ type NodeStatus struct {
 	// State is its place in the cluster, such as active or draining.
 	State string `json:"state"`
 	Up    bool   `json:"up"`
+	// Build is the release that it last said it runs, which runs the cluster versions from OldestVersion to NewestVersion.
+	Build         string `json:"build,omitempty"`
+	OldestVersion int    `json:"oldest_version,omitempty"`
+	NewestVersion int    `json:"newest_version,omitempty"`
 	// Slow is why it has given up its work to the others for a while.
 	Slow string `json:"slow,omitempty"`
 	// Copies counts the groups that it holds, and Leads those that it leads.

@@ -8,17 +8,20 @@ type TicketRequest struct {
 	Setting *SettingChange `json:"setting,omitempty"`
 	Source  *SourceChange  `json:"source,omitempty"`
 	Node    *NodeChange    `json:"node,omitempty"`
+	Upgrade *Upgrade       `json:"upgrade,omitempty"`
 }
 
 // Check returns the refusal that the request earns by its form alone, or nil.
 func (r TicketRequest) Check() *Error {
 	switch {
-	case r.Setting != nil && r.Source == nil && r.Node == nil:
+	case r.Setting != nil && r == TicketRequest{Setting: r.Setting}:
 		return r.Setting.Check()
-	case r.Source != nil && r.Setting == nil && r.Node == nil:
+	case r.Source != nil && r == TicketRequest{Source: r.Source}:
 		return r.Source.Check()
-	case r.Node == nil || r.Setting != nil || r.Source != nil:
-		return Errorf(CodeInvalid, "a ticket is for exactly one of setting, source and node")
+	case r.Upgrade != nil && r == TicketRequest{Upgrade: r.Upgrade}:
+		return r.Upgrade.Check()
+	case r.Node == nil || r != TicketRequest{Node: r.Node}:
+		return Errorf(CodeInvalid, "a ticket is for exactly one of setting, source, node and upgrade")
 	case r.Node.Action == Override:
 		return Errorf(CodeInvalid, "an override takes no ticket")
 	}

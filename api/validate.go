@@ -70,7 +70,7 @@ func (e Event) Check() error {
 			return errors.New("end is earlier than time")
 		}
 		return cmp.Or(e.checkAddress(), CheckName("workload", e.Workload), e.checkOwner(), e.Role.check(),
-			checkOptionalLabel("name", e.Name), checkOptionalLabel("node", e.Node), checkOptionalTime("end", e.End))
+			checkOptionalLabel("name", e.Name), checkOptionalLabel("node", e.Node), CheckLabel("zone", e.Zone), CheckLabel("version", e.Version), checkOptionalTime("end", e.End))
 	case Release:
 		return cmp.Or(e.checkAddress(), CheckName("workload", e.Workload))
 	case Route:
@@ -110,10 +110,10 @@ func (r *FlowRequest) Check() *Error {
 	if len(r.Flows) > MaxFlows {
 		return Errorf(CodeTooLarge, "%d flows in one batch; the limit is %d", len(r.Flows), MaxFlows)
 	}
-	err := cmp.Or(CheckBatchName(r.Source, r.Run, r.Seq, len(r.Flows)),
+	err := cmp.Or(CheckBatchName(r.Source, r.Run, r.Seq, len(r.Flows)+len(r.Requests)),
 		checkOptionalTime("complete_before", r.CompleteBefore), checkOptionalTime("clock", r.Clock),
 		checkOptionalTime("watching_since", r.WatchingSince), CheckBlind(r.Blind), r.Scope.Check())
-	return checkRecords(err, "flows", r.Flows)
+	return cmp.Or(checkRecords(err, "flows", r.Flows), r.checkRequests())
 }
 
 // Check returns the refusal that the request earns by its form alone, or nil.
@@ -124,8 +124,9 @@ func (r *LeaseRequest) Check() *Error {
 	err := cmp.Or(CheckName("source", r.Source), checkOptionalTime("now", r.Now),
 		checkOptionalTime("complete_before", r.CompleteBefore), checkOptionalTime("clock", r.Clock),
 		checkOptionalTime("listed", r.Listed), checkOptionalLabel("instance", r.Instance), checkOptionalLabel("run", r.Run),
-		checkOptionalLabel("cluster_id", r.ClusterID), r.Scope.Check(), r.checkEpoch())
-	return cmp.Or(checkRecords(err, "events", r.Events), checkRecords(nil, "claims", r.Claims), checkRecords(nil, "probes", r.Probes))
+		checkOptionalLabel("cluster_id", r.ClusterID), r.Scope.Check(), r.checkLists(), r.checkEpoch())
+	return cmp.Or(checkRecords(err, "events", r.Events), checkRecords(nil, "claims", r.Claims), checkRecords(nil, "probes", r.Probes),
+		checkRecords(nil, "services", r.Services))
 }
 
 // Check returns the refusal that the request earns by its form alone, or nil.

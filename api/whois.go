@@ -16,6 +16,8 @@ const (
 	Unsure         Reason = "unsure"    // It is claimed, but no claim is sure.
 	Reserved       Reason = "reserved"  // Its range is leased to (unattributed).
 	Forgotten      Reason = "forgotten" // The time is older than all history.
+	// NoOwnerInRegion is for an address of another region, which can say why.
+	NoOwnerInRegion Reason = "no_owner_in_region"
 )
 
 // A Holder is who held an address, or why nobody did.
@@ -38,6 +40,11 @@ type Holder struct {
 	// Name and Node are the workload's labels, such as a pod's name and its machine.
 	Name string `json:"name,omitempty"`
 	Node string `json:"node,omitempty"`
+	// Zone and Version are the lease's too.
+	Zone    string `json:"zone,omitempty"`
+	Version string `json:"version,omitempty"`
+	// Region is the address's. It is given only by a region.
+	Region string `json:"region,omitempty"`
 }
 
 // SharedNetwork names, in a question, the network that everybody shares.
@@ -62,6 +69,7 @@ type WhoisAnswer struct {
 	// Stale is true unless the node has the leases acknowledged up to 5 s ago.
 	Stale    bool      `json:"stale"`
 	Warnings []Warning `json:"warnings"`
+	Awaited  []Awaited `json:"awaited"`
 }
 
 // HistoryAnswer is the answer to GET /v1/whois/history: who held an address over
@@ -73,6 +81,7 @@ type HistoryAnswer struct {
 	SettledBefore time.Time  `json:"settled_before"`
 	Stale         bool       `json:"stale"`
 	Warnings      []Warning  `json:"warnings"`
+	Awaited       []Awaited  `json:"awaited"`
 	// Holders are the tenures and the gaps between them, oldest first, in the network
 	// that a WhoisAnswer's Holder would be in.
 	Holders []Holder `json:"holders"`

@@ -21,7 +21,7 @@ const (
 )
 
 // Backup passes an archive of the cluster's history and leases to save, as it arrives.
-// It needs the admin token. If the download breaks, it turns to another node and calls
+// It needs a backup or admin token. If the download breaks, it turns to another node and calls
 // save again with a new archive. Any other error of save ends it.
 func (c *Client) Backup(ctx context.Context, save func(io.Reader) error) error {
 	nodes := c.router.inOrder()

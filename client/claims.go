@@ -19,8 +19,9 @@ type ClaimSource struct {
 	// Scope and Instance go in each request. Set them before Open.
 	Scope    api.Scope
 	Instance string
-	// Probes goes in each request of an epoch while it is set.
-	Probes []api.ExpectedProbe
+	// Probes and Services go in each request of an epoch while they are set.
+	Probes   []api.ExpectedProbe
+	Services []api.ServiceLabels
 	// Relist and Unwatched go in each request of an epoch, until one is taken. See [api.LeaseRequest].
 	Relist    bool
 	Unwatched api.Period
@@ -44,6 +45,7 @@ type ClaimSource struct {
 	acknowledged api.Period
 	lacking      bool
 	chunks       chunking
+	leased       standingScope
 }
 
 // NewClaimSource returns the sender for a source of claims.
@@ -62,8 +64,10 @@ func (s *ClaimSource) Open(ctx context.Context) (api.LeaseResponse, error) {
 	if s.epoch, s.revision = 0, 0; s.run == "" {
 		s.run = rand.Text()[:16]
 	}
-	fresh := !s.Resumes && s.acknowledged.IsZero()
-	answer, err := s.client.SendLeases(ctx, api.LeaseRequest{Source: s.name, Instance: s.Instance, Open: true, Run: s.run, Fresh: fresh, Clock: time.Now()})
+	answer, err := s.client.SendLeases(ctx, api.LeaseRequest{
+		Source: s.name, Instance: s.Instance, Open: true, Run: s.run, Fresh: !s.Resumes && s.acknowledged.IsZero(), Clock: time.Now(), Scope: s.Scope, LeaseScope: s.leased.scope,
+	})
+	s.leased.known = false // A repeat of an opening may have stated another.
 	if err == nil || api.CodeOf(err) == api.CodeStaleEpoch {
 		s.epoch, s.run, s.listing = answer.Epoch, "", true
 		s.lacking = answer.Progress.Before(s.acknowledged.Until)
@@ -114,8 +118,8 @@ func (s *ClaimSource) post(ctx context.Context, req api.LeaseRequest) (api.Lease
 	}
 	s.revision++
 	req.Source, req.Scope, req.Instance, req.Clock = s.name, s.Scope, s.Instance, time.Now()
-	req.Epoch, req.Revision, req.Probes = s.epoch, s.revision, s.Probes
-	req.Relist, req.Unwatched = s.Relist, s.Unwatched
+	req.Epoch, req.Revision, req.Probes, req.LeaseScope = s.epoch, s.revision, s.Probes, s.leased.due()
+	req.Services, req.Relist, req.Unwatched = s.Services, s.Relist, s.Unwatched
 	if s.listing && (req.Last || !req.CompleteBefore.IsZero()) {
 		req.Forgotten = s.forgotten(&req)
 	}
@@ -123,6 +127,7 @@ func (s *ClaimSource) post(ctx context.Context, req api.LeaseRequest) (api.Lease
 	if err == nil {
 		s.Relist, s.Unwatched, s.acknowledged = false, api.Period{}, extended(s.acknowledged, req.CompleteBefore)
 	}
+	s.leased.known = s.leased.known || err == nil
 	if api.CodeOf(err) == api.CodeStaleEpoch {
 		s.epoch = 0
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -78,6 +79,7 @@ func TestAStaleAnswerIsKnownHoweverFarInItSaysSo(t *testing.T) {
 }
 
 func TestALargeRequestSoonGetsTheTimeThatASlowLinkNeeds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		n, _ := io.Copy(io.Discard, r.Body)

@@ -150,6 +150,7 @@ type LeaseSource struct {
 	clusterID string
 	retired   retirements
 	chunks    chunking
+	leased    standingScope
 }
 
 // A TooLate event is from before the settled time. It counts only for flows from
@@ -191,6 +192,7 @@ func (s *LeaseSource) List(ctx context.Context, events []api.Event, completeBefo
 // hear takes in an answer. A source that began after the backup is not awaited, but the
 // cluster lacks its leases all the same.
 func (s *LeaseSource) hear(answer api.LeaseResponse) {
+	s.leased.known = !s.answered || answer.RestoredAt.Equal(s.restoredAt) && answer.ClusterID == s.clusterID
 	s.mustList = s.mustList || s.answered && !answer.RestoredAt.Equal(s.restoredAt) || answer.MustList && !answer.RestoredAt.Equal(s.listed)
 	if s.awaitedAt = (time.Time{}); answer.MustList {
 		s.awaitedAt = answer.Progress
@@ -372,7 +374,7 @@ func (s *LeaseSource) flush(ctx context.Context, final api.LeaseRequest) ([]TooL
 		}
 		req.Source, req.Scope, req.Instance, req.ClusterID = s.name, s.Scope, s.Instance, s.clusterID
 		req.Clock, req.Events = time.Now(), s.pending[:min(len(s.pending), chunk)]
-		req.Fresh, done = s.isFresh(), len(s.pending) <= chunk
+		req.Fresh, req.LeaseScope, done = s.isFresh(), s.leased.due(), len(s.pending) <= chunk
 		if !done {
 			req.Last, req.Listed = false, time.Time{}
 			req.CompleteBefore = slices.MinFunc([]time.Time{final.CompleteBefore, s.pending[chunk].Time}, time.Time.Compare)
@@ -419,7 +421,7 @@ func (s *LeaseSource) post(ctx context.Context, req api.LeaseRequest) (api.Lease
 // repeats all that the run has stated.
 func (s *LeaseSource) place(req *api.LeaseRequest) {
 	if s.run == "" || s.closing && !req.Last {
-		s.run, s.stated = rand.Text()[:16], time.Time{}
+		s.run, s.stated, s.leased.known = rand.Text()[:16], time.Time{}, false
 	}
 	if req.Run, s.closing = s.run, req.Last; req.Last {
 		req.CompleteBefore = s.stated

@@ -3,6 +3,8 @@ package client
 import (
 	"encoding/json"
 	"time"
+
+	"github.com/leasemap/leasemap/api"
 )
 
 // An opinion is a node's stale answer. The zero value is none.
@@ -16,15 +18,21 @@ func newOpinion(body []byte) opinion {
 	var labels struct {
 		AsOf    time.Time `json:"as_of"`
 		Partial bool
+		Regions []api.RegionCoverage
 	}
 	_ = json.Unmarshal(body, &labels) // Not every answer has them.
-	switch {
-	case !labels.Partial:
-		return opinion{body, 2}
-	case labels.AsOf.Unix() != 0:
-		return opinion{body, 1}
+	if labels.Regions == nil {
+		labels.Regions = []api.RegionCoverage{{Reached: !labels.Partial || labels.AsOf.Unix() != 0, Partial: labels.Partial}}
 	}
-	return opinion{body, 0}
+	o := opinion{body: body}
+	for _, r := range labels.Regions {
+		if r.Reached && r.Partial {
+			o.extent++
+		} else if r.Reached {
+			o.extent += 2
+		}
+	}
+	return o
 }
 
 // opinions gather the stale answers to one request.

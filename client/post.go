@@ -87,7 +87,7 @@ func (l *httpLink) request(batch []byte) (request, error) {
 	req := api.FlowRequest{
 		Source: h.Source, Run: h.Run, Seq: h.Seq, Last: h.Last, ClockSlow: h.ClockSlow, Lost: h.Lost,
 		WatchingSince: optionalTime(h.WatchingSince), Blind: h.Blind, Scope: scope,
-		CompleteBefore: optionalTime(h.CompleteBefore), Clock: optionalTime(h.Clock), Flows: apiFlows(batch),
+		CompleteBefore: optionalTime(h.CompleteBefore), Clock: optionalTime(h.Clock), Flows: apiFlows(batch), Requests: apiRequests(batch),
 	}
 	return jsonRequest(flowsPath, req)
 }
@@ -108,6 +108,17 @@ func apiFlows(batch []byte) []api.Flow {
 		}
 	}
 	return flows
+}
+
+// apiRequests is apiFlows for a batch of requests.
+func apiRequests(batch []byte) (requests []api.Request) {
+	if parsed, err := wire.Parse(batch); err == nil && parsed.Requests {
+		requests = make([]api.Request, 0, parsed.Flows)
+		for _, r := range parsed.AppendRequests(nil) {
+			requests = append(requests, r.API())
+		}
+	}
+	return requests
 }
 
 func optionalTime(nanos int64) time.Time {

@@ -65,6 +65,9 @@ type Report struct {
 // which happens only to one that stays in the spool or was damaged there.
 func (r Report) Flows() []api.Flow { return apiFlows(r.batch) }
 
+// Requests is Flows for a batch of requests.
+func (r Report) Requests() []api.Request { return apiRequests(r.batch) }
+
 // Errors of a probe.
 var (
 	// ErrStopped means that the probe has been closed or stopped.
@@ -94,13 +97,21 @@ type Probe struct {
 	cutting sync.Mutex
 	cuts    uint64
 	encoder wire.Encoder
-	spare   []wire.Flow
+	spare   records
 
 	mu       sync.Mutex
-	open     []wire.Flow
+	open     records
 	complete int64 // Every flow before this has been added.
 	closed   bool
 }
+
+// records are those that are in no batch yet.
+type records struct {
+	flows    []wire.Flow
+	requests []wire.Request
+}
+
+func (r records) emptied() records { return records{r.flows[:0], r.requests[:0]} }
 
 // NewProbe starts a probe. If its spool holds batches, it sends those too. The
 // caller must end it with [Probe.Close] or [Probe.Stop].
@@ -138,43 +149,41 @@ func (c *Client) NewProbe(cfg ProbeConfig) (*Probe, error) {
 // Add takes all of the flows or, with an error, none. It waits while the batches
 // that are not yet stored fill their bound.
 func (p *Probe) Add(ctx context.Context, flows ...api.Flow) error {
-	for i, f := range flows {
-		if err := f.Check(); err != nil {
-			return api.Errorf(api.CodeInvalid, "flows[%d]: %v", i, err)
+	return add(ctx, p, "flows", flows, wire.FlowFrom, &p.open.flows, p.cfg.BatchFlows)
+}
+
+// AddRequests is Add for the lines of an access log. All else that a probe does for flows, it does for these too.
+func (p *Probe) AddRequests(ctx context.Context, requests ...api.Request) error {
+	return add(ctx, p, "requests", requests, wire.RequestFrom, &p.open.requests, min(p.cfg.BatchFlows, api.MaxRequests))
+}
+
+// add puts records in one of the open lists, and cuts whenever that has most.
+func add[A interface{ Check() error }, R record](ctx context.Context, p *Probe, field string, given []A, convert func(A) R, open *[]R, most int) error {
+	for i, r := range given {
+		if err := r.Check(); err != nil {
+			return api.Errorf(api.CodeInvalid, "%s[%d]: %v", field, i, err)
 		}
 	}
 	if err := p.outbox.awaitRoom(ctx); err != nil {
 		return err
 	}
-	if p.addIfRoom(flows) {
-		return nil
-	}
-	p.cutting.Lock()
-	defer p.cutting.Unlock()
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if len(*open)+len(given) >= most { // Records that fill no batch need not wait for one that is being spooled.
+		p.mu.Unlock()
+		p.cutting.Lock()
+		defer p.cutting.Unlock()
+		p.mu.Lock()
+	}
 	if p.closed {
 		return ErrStopped
 	}
-	for _, f := range flows {
-		if p.open = append(p.open, wire.FlowFrom(f)); len(p.open) == p.cfg.BatchFlows {
+	for _, r := range given {
+		if *open = append(*open, convert(r)); len(*open) == most {
 			p.cutLocked()
 		}
 	}
 	return nil
-}
-
-// addIfRoom takes flows that fill no batch, and so need not wait for one that is being spooled.
-func (p *Probe) addIfRoom(flows []api.Flow) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.closed || len(p.open)+len(flows) >= p.cfg.BatchFlows {
-		return false
-	}
-	for _, f := range flows {
-		p.open = append(p.open, wire.FlowFrom(f))
-	}
-	return true
 }
 
 // Advance says that Add has taken every flow from before t. The probe tells the
@@ -278,7 +287,7 @@ func (p *Probe) cut() {
 	defer p.cutting.Unlock()
 	p.mu.Lock()
 	complete, closed := p.complete, p.closed
-	p.open, p.spare = p.spare[:0], p.open
+	p.open, p.spare = p.spare.emptied(), p.open
 	p.mu.Unlock()
 	if !closed {
 		p.handOver(p.spare, complete)
@@ -289,24 +298,50 @@ func (p *Probe) cut() {
 func (p *Probe) cutLocked() {
 	if !p.closed {
 		p.handOver(p.open, p.complete)
-		p.open = p.open[:0]
+		p.open = p.open.emptied()
 	}
 }
 
-// handOver gives the outbox the flows that were open. A batch is refused as a whole,
+// A draft is the records of one batch.
+type draft struct {
+	earliest, latest func() int64
+	encode           func(wire.Header) []byte
+}
+
+// drafts divides records as setApart does.
+func drafts[R record](open []R, from, until int64, encode func([]byte, wire.Header, []R) []byte) (all []draft, main int) {
+	groups, main := setApart(open, from, until)
+	for _, group := range groups {
+		all = append(all, draft{
+			func() int64 { return slices.MinFunc(group, byTime).UnixNano() },
+			func() int64 { return slices.MaxFunc(group, byTime).UnixNano() }, func(h wire.Header) []byte { return encode(nil, h, group) },
+		})
+	}
+	return all, main
+}
+
+// handOver gives the outbox the records that were open. A batch is refused as a whole,
 // so strays from the past or the future go in batches of their own, which report no loss.
-func (p *Probe) handOver(open []wire.Flow, complete int64) {
-	groups, main := setApart(open, p.outbox.statedProgress(), time.Now().Add(strayAhead).UnixNano())
-	var batches [][]byte
-	if len(groups) > 0 && p.cuts == 0 && p.cfg.WatchingSince.IsZero() {
-		first := groups[max(0, main)]
-		p.outbox.run.beganBy(slices.MinFunc(first, byTime).Time, slices.MaxFunc(first, byTime).Time)
+func (p *Probe) handOver(open records, complete int64) {
+	from, until := p.outbox.statedProgress(), time.Now().Add(strayAhead).UnixNano()
+	groups, main := drafts(open.flows, from, until, p.encoder.Append)
+	logged, mainLogged := drafts(open.requests, from, until, p.encoder.AppendLog)
+	if main < 0 && mainLogged >= 0 {
+		main = len(groups) + mainLogged
+	}
+	if groups = append(groups, logged...); len(groups) > 0 && p.cuts == 0 && p.cfg.WatchingSince.IsZero() {
+		began := groups[max(0, main)].earliest()
+		if mainLogged >= 0 {
+			began = min(began, logged[mainLogged].earliest())
+		}
+		p.outbox.run.beganBy(began, groups[max(0, main)].latest())
 	}
 	if len(groups) > 0 && main < 0 {
 		p.outbox.beatSoon()
 	}
+	var batches [][]byte
 	var taken loss
-	for i, flows := range groups {
+	for i, group := range groups {
 		h := p.nextHeader()
 		if i == main {
 			taken = p.outbox.takeLost()
@@ -314,7 +349,7 @@ func (p *Probe) handOver(open []wire.Flow, complete int64) {
 		} else {
 			h.Blind = "" // It would be taken to be about the strays' time.
 		}
-		batches = append(batches, p.encoder.Append(nil, h, flows))
+		batches = append(batches, group.encode(h))
 	}
 	p.outbox.push(batches, taken, complete)
 }

@@ -24,6 +24,10 @@ type Query struct {
 	Limit int
 	// Match keeps only the rows that have this text in a name.
 	Match string
+	// CallerRegion and CalleeRegion keep only the rows with an end in that region. Region asks only what that one has counted.
+	CallerRegion, CalleeRegion, Region string
+	// CallerLabels and CalleeLabels keep only the rows with an end of that team and tier. Labels does so for [Client.Failing] and [Client.Blast].
+	CallerLabels, CalleeLabels, Labels api.Labels
 	// Latest asks [Client.Edges] and [Client.Changes] for the rates at the end of the range.
 	Latest bool
 	// By asks [Client.Explain] for a breakdown, and Shares is the most rows in its lists, or [All].
@@ -52,6 +56,13 @@ func (q Query) Values() url.Values {
 	set(q.Callee != "", "callee", q.Callee)
 	set(q.Network != "", "network", q.Network)
 	set(q.Match != "", "match", q.Match)
+	set(q.CallerRegion != "", "caller_region", q.CallerRegion)
+	set(q.CalleeRegion != "", "callee_region", q.CalleeRegion)
+	set(q.Region != "", "region", q.Region)
+	for prefix, l := range map[string]api.Labels{"caller_": q.CallerLabels, "callee_": q.CalleeLabels, "": q.Labels} {
+		set(l.Team != "", prefix+"team", l.Team)
+		set(l.Tier != "", prefix+"tier", l.Tier)
+	}
 	set(q.Latest, "latest", "true")
 	set(q.Since != 0, "since", q.Since.String())
 	set(q.Limit != 0, "limit", strconv.Itoa(max(q.Limit, 0)))
@@ -155,4 +166,9 @@ func (c *Client) Routing(ctx context.Context) (api.Routing, error) {
 // Sources lists the sources of a kind in a state. Either may be empty, for any.
 func (c *Client) Sources(ctx context.Context, kind api.SourceKind, state api.SourceState, limit int) (api.SourcesAnswer, error) {
 	return get[api.SourcesAnswer](ctx, c, "/v1/sources", Query{Limit: limit}.with("kind", string(kind), "state", string(state)))
+}
+
+// LastBatch names the last batch that the cluster has from a flow source.
+func (c *Client) LastBatch(ctx context.Context, source string) (api.BatchName, error) {
+	return get[api.BatchName](ctx, c, api.LastBatchPath, url.Values{"source": {source}})
 }

@@ -12,11 +12,13 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/stale"
 )
 
 const (
@@ -147,9 +149,13 @@ func decodeAnswer(body []byte, answer any) error {
 
 // ask returns the body of one node's answer, and keeps the router informed.
 func (c *Client) ask(ctx context.Context, via *http.Client, node string, r request) ([]byte, error) {
-	body, _, err := c.roundTrip(ctx, via, node, r)
+	sent := time.Now()
+	body, header, err := c.roundTrip(ctx, via, node, r)
 	if c.router.note(ctx, node, err); err == nil {
 		c.router.renew()
+	}
+	if fresh, none := strconv.ParseInt(header.Get(api.FreshHeader), 10, 64); none == nil && time.Since(sent).Milliseconds() > fresh {
+		body = slices.Concat(stale.Mark(body, api.Warning{Code: api.WarnStale, Message: "This answer was slow to arrive, so flows from over 5 s ago may be missing."}))
 	}
 	return body, err
 }

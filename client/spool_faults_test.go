@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 func TestARestartedProbeVouchesOnlyForWhatItsLastRunDid(t *testing.T) {
@@ -58,6 +59,7 @@ func TestAProbeStartsWithAFileThatCannotBeRead(t *testing.T) {
 }
 
 func TestUnreadableFilesHoldUpNoOtherBatch(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cluster := ingesttest.Start(t)
 	cluster.Inject(down)
 	cfg := ProbeConfig{SpoolDir: t.TempDir(), BatchFlows: 10, InFlight: 1}

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/leasemap/leasemap/wire"
 )
 
 const (
@@ -18,29 +16,32 @@ const (
 	maxFutureGroups = 64
 )
 
-func byTime(a, b wire.Flow) int { return cmp.Compare(a.Time, b.Time) }
+// A record is a flow or a request.
+type record interface{ UnixNano() int64 }
+
+func byTime[R record](a, b R) int { return cmp.Compare(a.UnixNano(), b.UnixNano()) }
 
 // setApart divides flows, in place, so that those which may be refused for their time share no
 // batch with those between from and until. Main is the newest group of those, or -1 if there is none.
-func setApart(flows []wire.Flow, from, until int64) (groups [][]wire.Flow, main int) {
-	var past, future []wire.Flow
-	timely := slices.DeleteFunc(flows, func(f wire.Flow) bool {
-		if f.Time < from {
+func setApart[R record](flows []R, from, until int64) (groups [][]R, main int) {
+	var past, future []R
+	timely := slices.DeleteFunc(flows, func(f R) bool {
+		if f.UnixNano() < from {
 			past = append(past, f)
-		} else if f.Time > until {
+		} else if f.UnixNano() > until {
 			future = append(future, f)
 		}
-		return f.Time < from || f.Time > until
+		return f.UnixNano() < from || f.UnixNano() > until
 	})
 	groups = splitAtGaps(timely)
 	return slices.Concat(groups, splitAtGaps(past), splitFuture(future)), len(groups) - 1
 }
 
 // splitFuture keeps each group short. It is refused until its last flow is due, and holds progress at its first.
-func splitFuture(flows []wire.Flow) (groups [][]wire.Flow) {
+func splitFuture[R record](flows []R) (groups [][]R) {
 	slices.SortStableFunc(flows, byTime)
 	for len(flows) > 0 {
-		n := slices.IndexFunc(flows, func(f wire.Flow) bool { return f.Time-flows[0].Time > int64(strayAhead) })
+		n := slices.IndexFunc(flows, func(f R) bool { return f.UnixNano()-flows[0].UnixNano() > int64(strayAhead) })
 		if n < 0 || len(groups) == maxFutureGroups-1 {
 			n = len(flows)
 		}
@@ -51,14 +52,14 @@ func splitFuture(flows []wire.Flow) (groups [][]wire.Flow) {
 
 // splitAtGaps returns the oldest first, so that progress is not inferred past a later seq. A gap must also
 // be longer than all that follows it, which leaves an even replay whole, and bounds the number of groups.
-func splitAtGaps(flows []wire.Flow) (groups [][]wire.Flow) {
+func splitAtGaps[R record](flows []R) (groups [][]R) {
 	if len(flows) == 0 {
 		return nil
 	}
-	if newest := slices.MaxFunc(flows, byTime).Time; newest-slices.MinFunc(flows, byTime).Time > int64(strayBehind) {
+	if newest := slices.MaxFunc(flows, byTime).UnixNano(); newest-slices.MinFunc(flows, byTime).UnixNano() > int64(strayBehind) {
 		slices.SortStableFunc(flows, byTime)
 		for i := len(flows) - 1; i > 0; i-- {
-			if flows[i].Time-flows[i-1].Time > max(int64(strayBehind), newest-flows[i].Time) {
+			if flows[i].UnixNano()-flows[i-1].UnixNano() > max(int64(strayBehind), newest-flows[i].UnixNano()) {
 				groups, flows = append(groups, flows[i:]), flows[:i]
 			}
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 )
 
-// MaxBatchBytes fits api.MaxFlows flows at the widest, under 45 bytes each.
+// MaxBatchBytes fits api.MaxFlows flows at the widest, under 45 bytes each, and api.MaxRequests requests of under 90.
 const MaxBatchBytes = 5 << 20
 
 const (
@@ -100,7 +100,7 @@ type Batch struct {
 	// between Earliest and Latest, both included.
 	Flows            int
 	Earliest, Latest int64
-	// Uncounted is how many of the records are witnesses or undirected.
+	// Uncounted is how many of the records are witnesses, undirected or requests.
 	Uncounted int
 	// Requests says that each record is a [Request].
 	Requests bool
@@ -148,6 +148,9 @@ func Parse(data []byte) (Batch, error) {
 	}
 	b.body = r.rest
 	b.Flows = int(r.number(countBytes))
+	if b.Requests {
+		b.Uncounted = b.Flows
+	}
 	if b.Flows > 0 {
 		b.Earliest, b.Latest = r.time(), r.time()
 	}
@@ -168,10 +171,10 @@ func (b *Batch) Header() Header {
 // Checksum covers the flows and their scope. It tells a retry from a reuse of the name.
 func (b *Batch) Checksum() uint32 { return crc32.Checksum(b.content, castagnoli) }
 
-// AppendFlows appends the batch's flows in time order, or none if it is malformed.
+// AppendFlows appends the batch's flows in time order, or none if it is malformed or has requests.
 func (b *Batch) AppendFlows(dst []Flow) []Flow {
 	var c Columns
-	if c.Open(b) != nil {
+	if b.Requests || c.Open(b) != nil {
 		return dst
 	}
 	return c.AppendFlows(dst)
@@ -182,8 +185,8 @@ func (b *Batch) checkHeader() *api.Error {
 	if b.Flows > api.MaxFlows {
 		return api.Errorf(api.CodeTooLarge, "%d flows in one batch; the limit is %d", b.Flows, api.MaxFlows)
 	}
-	if b.Requests {
-		return api.Errorf(api.CodeInvalid, "%v", api.ErrRequests)
+	if b.Requests && b.Flows > api.MaxRequests {
+		return api.Errorf(api.CodeTooLarge, "%d requests in one batch; the limit is %d", b.Flows, api.MaxRequests)
 	}
 	if b.CompleteBefore < 0 || b.Clock < 0 || b.WatchingSince < 0 || b.Earliest < 0 {
 		return api.Errorf(api.CodeInvalid, "the batch has a time before 1970")

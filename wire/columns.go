@@ -21,6 +21,9 @@ type Columns struct {
 	srcs4, dsts4       []uint32
 	srcPorts, dstPorts []uint32
 	marks, words       []uint32
+	backends           []Addr
+	detailWords        [requestColumns][]uint32
+	details            Details
 	// checked has scopes that passed. A fleet's batches have few.
 	checked map[Scope]bool
 }
@@ -77,7 +80,7 @@ func (c *Columns) Check(b *Batch) *api.Error {
 	if refusal := b.checkHeader(); refusal != nil {
 		return refusal
 	}
-	if err := errors.Join(c.Open(b), c.checkTimes(b.Latest), c.checkMarks(b.Uncounted), c.checkScope(b.Scope)); err != nil {
+	if err := errors.Join(c.Open(b), c.checkTimes(b.Latest), c.checkKinds(b), c.checkScope(b.Scope)); err != nil {
 		return api.Errorf(api.CodeInvalid, "%v", err)
 	}
 	return nil
@@ -94,6 +97,13 @@ func (c *Columns) checkTimes(latest int64) error {
 		return errors.New("the batch's times don't run from its earliest to its latest")
 	}
 	return nil
+}
+
+func (c *Columns) checkKinds(b *Batch) error {
+	if b.Requests {
+		return c.checkRequests()
+	}
+	return c.checkMarks(b.Uncounted)
 }
 
 // checkMarks makes sure that the header's count can be trusted without decoding. It also keeps

@@ -16,10 +16,20 @@ type Encoder struct {
 	sorted  []Flow
 	columns [columnCount][]uint32
 	writer  columnWriter
+	// These serve requests.
+	order   []timed
+	details [requestColumns][]uint32
 }
 
 // AppendRequest appends r, which must have passed its Check, as a batch.
 func (e *Encoder) AppendRequest(dst []byte, r *api.FlowRequest) []byte {
+	if r.Requests != nil && len(r.Flows) == 0 {
+		requests := make([]Request, len(r.Requests))
+		for i := range requests {
+			requests[i] = RequestFrom(r.Requests[i])
+		}
+		return e.AppendLog(dst, HeaderFrom(r), requests)
+	}
 	e.sorted = resize(e.sorted, len(r.Flows))
 	for i, f := range r.Flows {
 		e.sorted[i] = FlowFrom(f)

@@ -57,6 +57,9 @@ type Flow struct {
 	Witness, Undirected, Translated bool
 }
 
+// UnixNano returns the flow's time.
+func (f Flow) UnixNano() int64 { return f.Time }
+
 // Counts reports whether the record is in the totals of flows.
 func (f Flow) Counts() bool { return !f.Witness && !f.Undirected }
 

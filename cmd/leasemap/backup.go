@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,7 +21,7 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup FILE",
 		Short: "Save a running cluster's history and leases",
 		Long: `Saves every final window, the late ledger's rows, the leases and the notices, as of
-one final watermark. The cluster keeps working meanwhile. It needs the admin token.
+one final watermark. The cluster keeps working meanwhile. It needs a backup or admin token.
 
 FILE is replaced only once the whole backup has arrived and passed its checks.
 Windows that are not yet final are left out, and so are raw flows.
@@ -28,7 +29,7 @@ Windows that are not yet final are left out, and so are raw flows.
 With - for FILE, the backup goes to standard output as it arrives. It can't start over
 there, so discard the output unless the exit status is 0.`,
 		Example: "  leasemap backup monday.tar --to a.example:7400 --ca ca.pem --token @admin.token\n  leasemap backup - | zstd >monday.tar.zst",
-		Args:    cobra.ExactArgs(1),
+		Args:    oneBackupFile,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if out, ok := cmd.OutOrStdout().(*os.File); ok && args[0] == "-" && term.IsTerminal(int(out.Fd())) {
 				return errors.New("standard output is a terminal; send the backup to a pipe or a file")
@@ -38,6 +39,13 @@ there, so discard the output unless the exit status is 0.`,
 	}
 	f.register(cmd)
 	return cmd
+}
+
+func oneBackupFile(cmd *cobra.Command, args []string) error {
+	if len(args) == 1 && strings.Contains(args[0], "://") {
+		return errors.New("FILE can't be a URL; the program leasemap-backup takes backups to a bucket, and fetches them")
+	}
+	return cobra.ExactArgs(1)(cmd, args)
 }
 
 // backupSaver returns what stores each attempt at a download.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/internal/tools/importer"
 	"github.com/leasemap/leasemap/internal/tools/local"
 	"github.com/leasemap/leasemap/internal/tools/records"
@@ -134,7 +135,7 @@ func (s *site) answers(end time.Time) map[string]any {
 		if err := s.client.Get(s.t.Context(), question, nil, &answer); err != nil {
 			s.t.Fatalf("%s: %v", question, err)
 		}
-		for _, live := range []string{"as_of", "stale", "warnings", "settled_before"} {
+		for _, live := range []string{"as_of", "stale", "warnings", "awaited", "settled_before"} {
 			delete(answer, live)
 		}
 		all[question] = answer
@@ -200,6 +201,7 @@ func lateFlows(a api.EdgesAnswer) (total int64) {
 }
 
 func TestRestoredClusterAnswersAsTheOriginalAndCarriesOn(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	final, archive := minutes(75.5), filepath.Join(t.TempDir(), "backup.tar")
 	old := planSite(t, 3).up()
 	old.playMorning(final)
@@ -297,6 +299,7 @@ func TestImportThatABackupCaughtUnfinishedEndsWhenItIsRunAgain(t *testing.T) {
 }
 
 func TestABackupGoesThroughAPipe(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	old, restored := planSite(t, 3).up(), planSite(t, 3)
 	old.leases(minutes(76), morningLeases()...)
 	old.flows(api.FlowRequest{Seq: 1, Flows: traffic(0, 10), CompleteBefore: minutes(10)})
@@ -320,5 +323,13 @@ func TestABackupGoesThroughAPipe(t *testing.T) {
 	restored.up().untilFinal(minutes(10))
 	if got, want := restored.edges(morning, minutes(10)).Edges, old.edges(morning, minutes(10)).Edges; len(want) == 0 || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v\nwant %v", got, want)
+	}
+}
+
+func TestBackupAndRestoreSendABucketsURLToItsProgram(t *testing.T) {
+	for _, args := range [][]string{{"backup", "s3://backups/east"}, {"restore", "s3://backups/east", "--check"}} {
+		if out, err := (&site{t: t}).run(args...); err == nil || !strings.Contains(out, "leasemap-backup") {
+			t.Errorf("%v gave %v: %s", args, err, out)
+		}
 	}
 }

@@ -53,11 +53,17 @@ Scenarios:
   gateway      the same, and the gateway is the first to be redeployed
   overload     refused batches are given up, so the offered --rate stays
 
-With --lease-outage the fleet has at least 290 lease events a second, and their source
-is down at first. The duration and the figures begin with its return.
+With --lease-outage the fleet has at least 290 lease events a second, and their sources
+are down at first. The duration and the figures begin with their return. With --silent
+the other --schedulers go on, and the figures cover the outage too: the share of flows
+that is parked, their disk, and how soon new callers elsewhere are confirmed.
 
 --surge and --cut-off leave the probes with backlogs. The report then gives the rate during
 the upset, when the backlogs were in, and the wait for new edges from 5 s after it.
+
+--pages ask the web map's own questions at its pace. The run fails unless 99.9% of those
+about callers are answered in 1 s and 99% of blast radii in 2 s, or if an answer confirms
+a false caller or is over 5 s old without saying so. Other flags override --bad-day's.
 
 Faults, with --fault:
   kill, pause                         one node is away
@@ -77,14 +83,13 @@ generate from n machines, give each the same flags and --start, and its own --pa
 Each prints one line, and "leasemap bench verify" makes the report from those.`
 
 type benchFlags struct {
-	cluster      clusterFlags
+	cluster      targetFlags
 	load         loadFlags
 	options      bench.Options
 	settings     func() map[string]string
 	scenario     string
 	upset        fleet.Upset
 	warmup       time.Duration
-	outage       fleet.Outage
 	memoryCapMiB int64
 	asJSON       bool
 }
@@ -94,13 +99,14 @@ func newBenchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bench",
 		Short: "Measure a cluster under a simulated fleet, and check its final windows",
-		Long:  benchHelp,
+		Long:  benchHelp + fleetHelp,
 		Example: "  leasemap bench --rate 5000000\n  leasemap bench --scenario corrections\n" +
 			"  leasemap bench --duration 5m --fault kill --fault-at 2m --fault-until 3m",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
 	}
 	f.cluster.register(cmd)
+	f.cluster.registerRegions(cmd.Flags())
 	cmd.Flag("to").Usage, cmd.Flag("to").DefValue = "use the running cluster with nodes at these `HOST:PORT`s", "[]"
 	f.load.register(cmd, 1_000_000, 3*time.Minute)
 	cmd.Flag("duration").DefValue += ", or " + bench.WholeCycle.String() + " for the steady load with no fault or upset"
@@ -111,11 +117,10 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&f.options.HeavyFrom, "heavy-from", 0, "from so far into the run, also time blast radius, changes and every other kind of question")
 	flags.StringVar(&f.scenario, "scenario", "steady", "steady, hot-key, memory, corrections, new-callers, gateway or overload")
 	flags.BoolVar(&f.options.Replay, "replay", false, "play the new-callers scenario as a replay of old data")
-	flags.DurationVar(&f.outage.Length, "lease-outage", 0, "first keep the lease source down for so long, and time the catching up")
-	flags.IntVar(&f.outage.Speed, "outage-speed", 1, "play the outage `N` times faster than the clock, which leaves fewer, larger blocks to correct")
 	flags.StringVar(&f.options.ProfileDir, "profiles", "", "save each node's CPU and heap profiles in `DIR`, and report ns a flow by stage")
 	flags.BoolVar(&f.asJSON, "json", false, "print the report as JSON")
 	registerRig(flags, rig)
+	registerCrowd(flags, &f.options.Crowd)
 	flags.StringVar(&rig.Cgroup, "cgroup", "", "cap each node's memory in a new cgroup inside this cgroup `DIR`")
 	flags.Int64Var(&f.memoryCapMiB, "memory-cap", 4096, "the cap with --cgroup, in `MiB`, page cache included")
 	flags.StringVar(&rig.Fault.Kind, "fault", "", "inject a fault of this `KIND`")
@@ -139,23 +144,29 @@ func newBenchCommand() *cobra.Command {
 
 // complete fills in the options that no flag sets directly.
 func (f *benchFlags) complete(cmd *cobra.Command) (err error) {
+	if err := stageBadDay(cmd.Flags()); err != nil {
+		return err
+	}
 	o := &f.options
 	if o.Plan, err = f.load.plan(); err != nil {
 		return err
 	}
 	o.Plan.Warmup = min(fleet.FirstRedeploy, o.Plan.Duration/4).Truncate(time.Second)
-	calm := f.scenario == "steady" && o.Local.Fault.Kind == "" && f.outage.Length == 0 && f.upset == fleet.Upset{}
-	if calm && !cmd.Flags().Changed("duration") {
+	calm := f.scenario == "steady" && o.Local.Fault.Kind == "" && f.load.outage.Length == 0 && f.upset == fleet.Upset{}
+	if i := o.Plan.Shape.Incident; i.Kind != "" {
+		o.Plan.Warmup = min(bench.SettledWarmup, i.At).Truncate(time.Second)
+	} else if calm && !cmd.Flags().Changed("duration") {
 		o.Plan.Warmup, o.Plan.Duration = bench.SettledWarmup, bench.WholeCycle
 	}
 	if cmd.Flags().Changed("warmup") {
 		o.Plan.Warmup = f.warmup
 	}
-	if f.outage.Length != 0 {
-		bench.StageOutage(o.Plan, f.outage)
+	if f.load.outage.Length != 0 {
+		bench.StageOutage(o.Plan, f.load.outage)
 	}
-	if cmd.Flags().Changed("to") {
-		if o.Target, err = benchTarget(&f.cluster); err != nil {
+	if cmd.Flags().Changed("to") || f.cluster.regionTo != nil {
+		o.Target, err = f.cluster.target()
+		if err = cmp.Or(f.cluster.checkShape(&o.Plan.Shape), err); err != nil {
 			return err
 		}
 	}
@@ -176,7 +187,7 @@ func (f *benchFlags) run(cmd *cobra.Command) error {
 	if err := f.complete(cmd); err != nil {
 		return err
 	}
-	if cmd.Flags().Changed("part") && cmd.Flags().Changed("to") {
+	if cmd.Flags().Changed("part") && f.options.Target.Nodes != nil {
 		result, err := bench.RunPart(cmd.Context(), f.options)
 		if err != nil {
 			return err
@@ -192,7 +203,7 @@ func (f *benchFlags) run(cmd *cobra.Command) error {
 
 func newBenchVerifyCommand() *cobra.Command {
 	var (
-		cluster clusterFlags
+		cluster targetFlags
 		asJSON  bool
 	)
 	cmd := &cobra.Command{
@@ -201,7 +212,7 @@ func newBenchVerifyCommand() *cobra.Command {
 		Example: "  cat part-*.json | leasemap bench verify --to 10.0.0.1:7400",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			target, err := benchTarget(&cluster)
+			target, err := cluster.target()
 			if err != nil {
 				return err
 			}
@@ -217,6 +228,7 @@ func newBenchVerifyCommand() *cobra.Command {
 		},
 	}
 	cluster.register(cmd)
+	cluster.registerRegions(cmd.Flags())
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
 	return cmd
 }
@@ -240,6 +252,9 @@ func printBenchReport(cmd *cobra.Command, report *bench.Report, asJSON bool) (er
 	}
 	if len(report.TooSlow) > 0 {
 		return errors.New("the waits during the fault were too long")
+	}
+	if len(report.Missed) > 0 {
+		return errors.New("the fleet's answers missed a goal")
 	}
 	return err
 }

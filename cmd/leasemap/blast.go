@@ -37,6 +37,7 @@ services beyond a hub such as DNS, are folded unless --match, --distance or --gh
 		},
 	}
 	f.register(cmd)
+	registerLabels(cmd, &f.labels.listed, "", "services")
 	takeServices(cmd, &f.clusterFlags, 1)
 	registerDepth(cmd, &depth)
 	cmd.Flags().IntVar(&distance, "distance", 0, "list only the paths of so many calls")

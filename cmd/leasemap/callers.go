@@ -16,8 +16,9 @@ const statesHelp = `
   provisional  the call is real, but late leases or flows may change its count
   unconfirmed  a new call, or the ghost of an address's previous tenant; marked "?".
                Those that are likely real come first, and likely ghosts share one line
-  failing      at least 5% of its flows in the last 30 s were refused or had no answer;
-               marked "!". Those that failed only earlier in the range are listed apart
+  failing      at least 5% of its flows in the last 30 s were refused or had no answer, or
+               of its logged requests had an error; marked "!". Those that failed only
+               earlier in the range are listed apart
   hit          it calls through a proxy or gateway that is failing; marked "!"`
 
 func newCallersCommand() *cobra.Command {
@@ -52,6 +53,11 @@ const (
 func sideCommand(side report.Side, cmd *cobra.Command) *cobra.Command {
 	var f viewFlags
 	f.register(cmd)
+	if side == report.Callers {
+		registerLabels(cmd, &f.labels.caller, "", "callers")
+	} else {
+		registerLabels(cmd, &f.labels.callee, "", "callees")
+	}
 	takeServices(cmd, &f.clusterFlags, 1)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return f.ask(cmd, func(ctx context.Context, c *client.Client) (reply, error) {
@@ -77,7 +83,10 @@ func trends(ctx context.Context, c *client.Client, q client.Query, of api.Covera
 	if of.Partial {
 		return nil
 	}
-	series, err := c.Series(ctx, client.Query{Caller: q.Caller, Callee: q.Callee, From: of.From, To: of.To, Points: trendPoints, Limit: trendRows})
+	series, err := c.Series(ctx, client.Query{
+		Caller: q.Caller, Callee: q.Callee, From: of.From, To: of.To, Points: trendPoints, Limit: trendRows,
+		CallerRegion: q.CallerRegion, CalleeRegion: q.CalleeRegion, Region: q.Region, CallerLabels: q.CallerLabels, CalleeLabels: q.CalleeLabels,
+	})
 	if err != nil || series.Partial {
 		return nil
 	}

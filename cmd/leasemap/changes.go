@@ -42,6 +42,7 @@ So are failing calls.` + patternHelp + incompleteHelp,
 		},
 	}
 	f.register(cmd)
+	f.labels.registerEnds(cmd)
 	ends.register(cmd, &f.clusterFlags)
 	cmd.Flags().Var(&baseFrom, "base-from", "the start of the earlier range")
 	cmd.Flags().Var(&baseTo, "base-to", "the end of the earlier range")

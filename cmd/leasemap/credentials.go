@@ -60,7 +60,7 @@ func rotationCommands() []*cobra.Command {
 	}
 	const copyHosts = "Copy each host's directory to it again.\n"
 	return []*cobra.Command{
-		step("add-token DIR ROLE NAME", "Add a named token to read, flows, leases or admin", cobra.ExactArgs(3), func(_ io.Writer, dir string, args []string) (string, error) {
+		step("add-token DIR ROLE NAME", "Add a named token to read, flows, leases, regions, backup or admin", cobra.ExactArgs(3), func(_ io.Writer, dir string, args []string) (string, error) {
 			file, err := access.AddToken(dir, access.Scope(args[0]), args[1])
 			return copyHosts + `When "leasemap status" lists the token on every node, give clients ` + file, err
 		}),

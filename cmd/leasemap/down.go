@@ -1,7 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -15,22 +18,33 @@ func newDownCommand() *cobra.Command {
 		Short: `Stop a cluster that "up" started, and keep its data`,
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			cluster, err := local.Open(local.Options{Dir: dir})
-			if err != nil {
-				return err
+			regions, err := readRegions(dir)
+			if err == nil && len(regions) == 0 {
+				return down(cmd.OutOrStdout(), dir)
 			}
-			if !cluster.Exists() {
-				return fmt.Errorf(`%s holds no cluster; give the --dir that "leasemap up" had`, dir)
+			for _, r := range regions {
+				err = errors.Join(err, down(cmd.OutOrStdout(), filepath.Join(dir, r.Name)))
 			}
-			stopped, err := cluster.Down()
-			if err != nil {
-				return err
-			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Stopped %d of %d nodes. The data stays in %s.\n", stopped, cluster.Nodes(), dir)
-			return nil
+			return err
 		},
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "directory of the nodes' files")
 	_ = cmd.MarkFlagRequired("dir")
 	return cmd
+}
+
+func down(out io.Writer, dir string) error {
+	cluster, err := local.Open(local.Options{Dir: dir})
+	if err != nil {
+		return err
+	}
+	if !cluster.Exists() {
+		return fmt.Errorf(`%s holds no cluster; give the --dir that "leasemap up" had`, dir)
+	}
+	stopped, err := cluster.Down()
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "Stopped %d of %d nodes. The data stays in %s.\n", stopped, cluster.Nodes(), dir)
+	return nil
 }

@@ -39,8 +39,9 @@ a new call or a ghost, and when settling will decide.
 	f.register(cmd)
 	f.registerLimit(cmd)
 	during.register(cmd, "5m")
+	during.regions.register(cmd)
 	takeServices(cmd, &f.clusterFlags, 2)
-	cmd.Flags().StringVar(&by, "by", "", "break the edge down by `workload`, node, port or address")
+	cmd.Flags().StringVar(&by, "by", "", "break the edge down by `workload`, node, zone, version, port or address")
 	cmd.Flags().IntVar(&samples, "samples", 10, "how many flows and addresses to show, up to 100")
 	return cmd
 }

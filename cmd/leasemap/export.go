@@ -26,7 +26,11 @@ func newExportCommand() *cobra.Command {
 		Use:   "export",
 		Short: "Write a view as CSV, Graphviz DOT or Grafana node graph JSON",
 		Long: `Write every row of a view to standard output, and its warnings to standard error.
-The view is the edges, unless --hops or --blast is given.` + patternHelp + incompleteHelp,
+The view is the edges, unless --hops or --blast is given.
+
+In CSV, add up the rows of only one kind. The kinds are edge, hop, relay, front (calls
+rejected in front of the callee), hit, quiet, possible and late. A name that a
+spreadsheet would run as a formula gets an apostrophe in front.` + patternHelp + incompleteHelp,
 		Example: `  leasemap export --callee checkout --since 1h > callers.csv
   leasemap export --blast checkout --format dot | dot -Tsvg > blast.svg`,
 		Args: cobra.NoArgs,
@@ -34,12 +38,14 @@ The view is the edges, unless --hops or --blast is given.` + patternHelp + incom
 	}
 	f.clusterFlags.register(cmd)
 	f.rangeFlags.register(cmd, "5m")
+	f.regions.register(cmd)
+	f.labels.registerEnds(cmd)
 	f.endFlags.register(cmd, &f.clusterFlags)
 	serviceFlag(cmd, &f.clusterFlags, &f.blast, "blast", "export the blast radius of this `SERVICE`")
 	registerDepth(cmd, &f.depth)
 	cmd.Flags().StringVar(&f.format, "format", "csv", "csv, dot or grafana")
 	cmd.Flags().BoolVar(&f.hops, "hops", false, "export the hops")
-	for _, other := range []string{"caller", "callee", "hops"} {
+	for _, other := range []string{"caller", "callee", "hops", "caller-team", "caller-tier", "callee-team", "callee-tier"} {
 		cmd.MarkFlagsMutuallyExclusive("blast", other)
 	}
 	return cmd

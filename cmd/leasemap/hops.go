@@ -27,6 +27,7 @@ func newHopsCommand() *cobra.Command {
 		},
 	}
 	f.register(cmd)
+	f.labels.registerEnds(cmd)
 	ends.register(cmd, &f.clusterFlags)
 	return cmd
 }

@@ -16,6 +16,9 @@ import (
 // loadFlags are the flags that simulate and bench share.
 type loadFlags struct {
 	rate, batch         int
+	schedulers          int
+	outage              fleet.Outage
+	incident            fleet.Incident
 	duration            time.Duration
 	scale               float64
 	seed                uint64
@@ -36,6 +39,12 @@ func (f *loadFlags) register(cmd *cobra.Command, rate int, duration time.Duratio
 	flags.Uint64Var(&f.seed, "seed", 1, "the same seed gives the same fleet")
 	flags.Float64Var(&f.scale, "scale", 1, "size of the fleet, as a multiple of Kestrel's")
 	flags.Float64Var(&f.witnesses, "witnesses", 0, "the share of flows, from 0 to 1, that a second probe also reports as a witness")
+	flags.IntVar(&f.schedulers, "schedulers", 1, "split each network's addresses among so many lease sources")
+	flags.DurationVar(&f.outage.Length, "lease-outage", 0, "first keep the lease sources down for so long, before the duration")
+	flags.IntVar(&f.outage.Silent, "silent", 0, "keep only `N` of the schedulers down")
+	flags.BoolVar(&f.outage.Relist, "relist", false, "have each send all its leases again as it returns")
+	flags.IntVar(&f.outage.Speed, "outage-speed", 1, "play the outage `N` times faster than the clock, which leaves fewer, larger blocks to correct")
+	registerIncident(flags, &f.incident)
 	flags.Var(&f.part, "part", "play only share i of n, counted from 0")
 	flags.StringVar(&f.start, "start", "", "the `TIME` of the first flows, in RFC 3339 or as Unix seconds (default: at once)")
 	flags.StringVar(&f.progress, "progress", "inferred", "inferred: leases come up to 90 s late; stated: they are prompt, and sources state their progress")
@@ -48,6 +57,9 @@ func (f *loadFlags) plan() (*fleet.Plan, error) {
 	if f.shape == "json" {
 		f.shape, f.transport = "kestrel", string(client.JSON)
 	}
+	if f.incident.Kind != "" && !f.flags.Changed("shape") {
+		f.shape = "fleet"
+	}
 	plan, err := fleet.Shaped(f.shape, f.seed)
 	if err != nil {
 		return nil, err
@@ -59,6 +71,14 @@ func (f *loadFlags) plan() (*fleet.Plan, error) {
 		plan.Shape = plan.Shape.Scaled(f.scale)
 	}
 	plan.Rate, plan.Duration, plan.Witnesses = f.rate, f.duration.Truncate(time.Second), f.witnesses
+	if f.schedulers != 1 || plan.Shape.Regional && f.flags.Changed("schedulers") {
+		if plan.Shape.Schedulers = f.schedulers; f.schedulers < 1 {
+			return nil, errors.New("--schedulers must be at least 1")
+		}
+	}
+	if f.outage.Length == 0 && f.outage != (fleet.Outage{Speed: 1}) {
+		return nil, errors.New("--silent, --relist and --outage-speed need --lease-outage")
+	}
 	if f.flags.Changed("batch") {
 		plan.Batch = f.batch
 	}
@@ -68,6 +88,9 @@ func (f *loadFlags) plan() (*fleet.Plan, error) {
 		plan.Stated, plan.MinLate, plan.MaxLate, plan.DeliverEvery = true, 0, time.Second, 0
 	default:
 		return nil, fmt.Errorf("--progress %q is not inferred or stated", f.progress)
+	}
+	if err := f.stageIncident(plan); err != nil {
+		return nil, err
 	}
 	if f.start == "" {
 		return plan, nil

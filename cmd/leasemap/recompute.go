@@ -23,7 +23,8 @@ func newRecomputeCommand() *cobra.Command {
 slowly and with none of the cluster's code.
 
 With --to, it compares them with a cluster's final windows instead. It fails if
-any row differs, or if no window is final.
+any row differs, or if no window is final. A region is compared with the flows that it
+has counted; give --claims what "leasemap leases export" writes there.
 
 ` + fileFormatsHelp,
 		Example: `  leasemap recompute leases.csv flows.csv
@@ -90,10 +91,18 @@ func compareWithCluster(cmd *cobra.Command, cluster *clusterFlags, result recomp
 		return err
 	}
 	defer c.Close()
-	if err := result.AwaitFinal(cmd.Context(), c, wait); err != nil {
+	status, err := c.Status(cmd.Context())
+	if err != nil {
 		return err
 	}
-	comparison, err := result.Compare(cmd.Context(), c)
+	var counter recompute.Cluster = c
+	if status.Region != "" {
+		counter, result = recompute.Region{Cluster: c, Name: status.Region}, result.ByFleetNames()
+	}
+	if err := result.AwaitFinal(cmd.Context(), counter, wait); err != nil {
+		return err
+	}
+	comparison, err := result.Compare(cmd.Context(), counter)
 	if err != nil {
 		return err
 	}

@@ -50,7 +50,7 @@ so that it is checked before anything is restored.`,
 		Example: `  leasemap restore monday.tar --data /var/lib/leasemap --name a \
     --founders a=a.example:7500,b=b.example:7500,c=c.example:7500
   leasemap restore monday.tar --dir ./cluster`,
-		Args: cobra.ExactArgs(1),
+		Args: oneBackupFile,
 	}
 	f := cmd.Flags()
 	f.StringVar(&o.data, "data", "", "this node's data directory")

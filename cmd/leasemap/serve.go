@@ -19,6 +19,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/node"
 	"github.com/leasemap/leasemap/internal/node/backup"
+	"github.com/leasemap/leasemap/internal/region"
 	"github.com/leasemap/leasemap/internal/serve/access"
 	"github.com/leasemap/leasemap/internal/serve/httpapi"
 	"github.com/leasemap/leasemap/internal/serve/metrics"
@@ -32,8 +33,10 @@ const stopTimeout = 5 * time.Second
 type serveOptions struct {
 	data, listen, peerListen, advertise, credentials string
 	awaitLeases, awaitFlows                          string
+	region, regionRanges                             string
 	insecure                                         bool
 	node                                             node.Config
+	signIn                                           signInFlags
 }
 
 func newServeCommand() *cobra.Command {
@@ -72,6 +75,9 @@ A node that listens anywhere but on loopback needs --credentials, which
 	f.DurationVar(&r.RebuildAfter, "rebuild-after", 5*time.Minute, "how long a node may be down before its copies are rebuilt elsewhere")
 	f.StringVar(&o.awaitLeases, "await-leases", "", "lease sources that a new or restored cluster waits for, as `NAME,...` or @FILE")
 	f.StringVar(&o.awaitFlows, "await-flows", "", "probes that a new or restored cluster waits for, as `NAME,...` or @FILE")
+	f.StringVar(&o.region, "region", "", "the `NAME` of a new cluster as a region")
+	f.StringVar(&o.regionRanges, "region-ranges", "", "that region's addresses, as `RANGE,...`")
+	o.signIn.register(f)
 	addSettingFlags(f, &o.node.Settings)
 	_ = cmd.MarkFlagRequired("data")
 	return cmd
@@ -79,6 +85,9 @@ A node that listens anywhere but on loopback needs --credentials, which
 
 func (o *serveOptions) serve(ctx context.Context) (err error) {
 	if o.node.Expected, err = o.awaited(); err != nil {
+		return err
+	}
+	if o.node.Region, err = seedRegion(o.region, o.regionRanges); err != nil {
 		return err
 	}
 	if o.node.Replica.Zone, err = zoneOf(o.node.Replica.Zone); err != nil {
@@ -104,7 +113,12 @@ func (o *serveOptions) serve(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	signIn, err := o.signIn.start(ctx, credentials, log)
+	if err != nil {
+		return err
+	}
 	r := &o.node.Replica
+	r.Build.Name = buildVersion()
 	r.Unclaimed = os.Getenv(local.UnclaimedVariable) != ""
 	if r.ClientAddr, err = o.advertised(o.listen, clients); err != nil {
 		return err
@@ -133,12 +147,14 @@ func (o *serveOptions) serve(ctx context.Context) (err error) {
 			streams.Shed()
 		}
 	}
+	var refusals httpapi.Refusals
 	o.node.Troubles = func() []string {
 		if streams := shedding.Load(); streams != nil {
-			return streams.Troubles()
+			return append(refusals.Troubles(), streams.Troubles()...)
 		}
 		return nil
 	}
+	o.node.MaxStreams = stream.MaxWorking()
 	n, err := node.Start(env, network, o.node)
 	if err != nil {
 		return err
@@ -149,14 +165,16 @@ func (o *serveOptions) serve(ctx context.Context) (err error) {
 	}
 	defer streams.Close()
 	shedding.Store(streams)
+	fleet := region.Start(ctx, n, credentials != nil, log)
+	n.AskRegionsWith(fleet.AskProbes)
 	server := httpapi.NewServer(httpapi.New(httpapi.Config{
-		Node: n, Host: n.Host(), Credentials: credentials, PeerChain: network.PeerChain,
+		Node: n, Host: n.Host(), Credentials: credentials, SignIn: signIn, Log: log, PeerChain: network.PeerChain, Fleet: fleet, Refusals: &refusals,
 		Stream: streams, Shed: streams.Shed, Backup: backup.Handler(n), Hosts: []string{host}, Stopped: ctx.Done(),
 		Counters: func() (counters []metrics.Counter) {
 			for _, total := range n.Totals() {
 				counters = append(counters, metrics.Counter(total))
 			}
-			return counters
+			return append(counters, regionCounters(fleet)...)
 		},
 	}), log)
 	server.TLSConfig = credentials.ServerTLS()

@@ -81,6 +81,9 @@ type settingFlag struct {
 }
 
 func (f settingFlag) Type() string {
+	if f.Choices != nil {
+		return "choice"
+	}
 	if f.IsSize {
 		return "size"
 	}

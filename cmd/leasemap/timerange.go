@@ -71,6 +71,8 @@ func (m *moment) Set(text string) (err error) {
 type rangeFlags struct {
 	since    period
 	from, to moment
+	regions  regionFlags
+	labels   labelFlags
 }
 
 // register adds the flags. The usual length is the cluster's default, for the help text.
@@ -83,7 +85,11 @@ func (f *rangeFlags) register(cmd *cobra.Command, usual string) {
 }
 
 func (f *rangeFlags) query(caller, callee string, limit int) client.Query {
-	return client.Query{Caller: caller, Callee: callee, From: f.from.Time, To: f.to.Time, Since: time.Duration(f.since), Limit: limit}
+	return client.Query{
+		Caller: caller, Callee: callee, From: f.from.Time, To: f.to.Time, Since: time.Duration(f.since), Limit: limit,
+		CallerRegion: f.regions.caller, CalleeRegion: f.regions.callee, Region: f.regions.counted,
+		CallerLabels: f.labels.caller, CalleeLabels: f.labels.callee, Labels: f.labels.listed,
+	}
 }
 
 // viewFlags are the flags of a command that lists rows about a range.
@@ -103,5 +109,6 @@ func (f *viewFlags) register(cmd *cobra.Command) {
 	f.askFlags.register(cmd)
 	f.registerLimit(cmd)
 	f.rangeFlags.register(cmd, "5m")
+	f.regions.register(cmd)
 	cmd.Flags().StringVar(&f.match, "match", "", "only rows with a name that has this `TEXT` or fits it as a pattern, in any case")
 }

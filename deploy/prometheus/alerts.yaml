@@ -32,12 +32,24 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Answers from {{ $labels.instance }} are {{ $labels.code }}"
+      - alert: LeasemapRegionUnreachable
+        expr: max by (job, peer) (leasemap_region_reached) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Answers lack the flows of region {{ $labels.peer }}, and calls to it keep their last known names"
       - alert: LeasemapLeasesBehind
         expr: max by (job) (leasemap_warning{code=~"lease_source_behind|no_lease_source"}) == 1
         for: 5m
         labels: { severity: critical }
         annotations:
           summary: "Leases are missing, so edges may belong to previous tenants"
+      - alert: LeasemapLeaseSourcePassedOver
+        expr: max by (job, source) (leasemap_lease_source_passed_over) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The lease source {{ $labels.source }} is passed over, so flows in its scope are parked"
       - alert: LeasemapProbesMissing
         expr: max by (job) (leasemap_warning{code=~"sources_silent|sources_behind|no_flow_sources"}) == 1
         for: 10m
@@ -108,6 +120,18 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Leases are missing, and unsettled flows will fill a disk in {{ $value | humanizeDuration }}"
+      - alert: LeasemapParkBudgetLow
+        expr: min by (job) (leasemap_park_budget_lasts_seconds) < 4 * 3600
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "A lease source is passed over, and its parked flows will use up park-budget in {{ $value | humanizeDuration }}"
+      - alert: LeasemapOpenFilesLow
+        expr: max by (job) (leasemap_flow_sources - leasemap_silent_sources - leasemap_probe_capacity) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "With one node down, the others would lack the open files for {{ $value | humanize }} probes"
       - alert: LeasemapNamesLow
         expr: max by (job) (leasemap_service_names) > 3.5e6
         for: 10m

@@ -66,6 +66,13 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Calls for {{ $labels.callee }} go into {{ $labels.behind }}, and none comes out"
+      # The callers of a parked path are only the last known, so this one names the lease source instead.
+      - alert: LeasemapParkedCallsFailing
+        expr: max by (job, callee, source) (leasemap_parked_failing_flows)
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Calls to {{ $labels.callee }} fail on paths that are in doubt while lease source {{ $labels.source }} is passed over"
       - alert: LeasemapWatchBlind
         expr: |
           max by (job, callee) (leasemap_watch_known or leasemap_watch_up) == 0

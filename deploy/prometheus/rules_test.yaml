@@ -20,6 +20,38 @@ tests:
       - { eval_time: 130m, alertname: LeasemapNewCaller, exp_alerts: *new }
       - { eval_time: 136m, alertname: LeasemapNewCaller }
 
+  - name: only a lease source that is passed over is named, and once
+    interval: 1m
+    input_series:
+      - { series: 'leasemap_lease_source_passed_over{job="leasemap",instance="a",source="east-a"}', values: 0x2 1x5 stale }
+      - { series: 'leasemap_lease_source_passed_over{job="leasemap",instance="b",source="east-a"}', values: 0x2 1x5 stale }
+      - { series: 'leasemap_lease_source_passed_over{job="leasemap",instance="a",source="east-b"}', values: 0x10 }
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: LeasemapLeaseSourcePassedOver
+        exp_alerts:
+          - exp_labels: { severity: warning, job: leasemap, source: east-a }
+            exp_annotations: { summary: "The lease source east-a is passed over, so flows in its scope are parked" }
+      - { eval_time: 10m, alertname: LeasemapLeaseSourcePassedOver }
+
+  - name: parked flows warn before they use up their budget, and their failures name the source
+    interval: 1m
+    input_series:
+      - { series: 'leasemap_park_budget_lasts_seconds{job="leasemap",instance="a"}', values: 36000x3 7200x5 }
+      - { series: 'leasemap_parked_failing_flows{job="leasemap",instance="a",callee="db",source="east-a"}', values: 40x8 }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: LeasemapParkBudgetLow }
+      - eval_time: 7m
+        alertname: LeasemapParkBudgetLow
+        exp_alerts:
+          - exp_labels: { severity: critical, job: leasemap }
+            exp_annotations: { summary: "A lease source is passed over, and its parked flows will use up park-budget in 2h 0m 0s" }
+      - eval_time: 3m
+        alertname: LeasemapParkedCallsFailing
+        exp_alerts:
+          - exp_labels: { severity: critical, job: leasemap, callee: db, source: east-a }
+            exp_annotations: { summary: "Calls to db fail on paths that are in doubt while lease source east-a is passed over" }
+
   - name: no caller is new in a new cluster
     interval: 1m
     input_series:
@@ -229,3 +261,30 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: soon }
             exp_annotations: { summary: "soon can't use its credential files, and would not start with them" }
+
+  - name: a region is out of reach once no node reaches it
+    interval: 30s
+    input_series:
+      - { series: 'leasemap_region_reached{peer="west",instance="a"}', values: 0x10 }
+      - { series: 'leasemap_region_reached{peer="west",instance="b"}', values: 1x4 0x5 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: LeasemapRegionUnreachable }
+      - eval_time: 4m
+        alertname: LeasemapRegionUnreachable
+        exp_alerts:
+          - exp_labels: { severity: critical, peer: west }
+            exp_annotations: { summary: "Answers lack the flows of region west, and calls to it keep their last known names" }
+
+  - name: more live probes than the nodes could hold with one down
+    interval: 1m
+    input_series:
+      - { series: 'leasemap_flow_sources{job="leasemap",instance="a"}', values: 5500x30 }
+      - { series: 'leasemap_silent_sources{job="leasemap",instance="a"}', values: 1000x14 0x15 }
+      - { series: 'leasemap_probe_capacity{job="leasemap",instance="a"}', values: 5040x30 }
+    alert_rule_test:
+      - { eval_time: 14m, alertname: LeasemapOpenFilesLow }
+      - eval_time: 26m
+        alertname: LeasemapOpenFilesLow
+        exp_alerts:
+          - exp_labels: { severity: warning, job: leasemap }
+            exp_annotations: { summary: "With one node down, the others would lack the open files for 460 probes" }

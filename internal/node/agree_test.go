@@ -11,6 +11,7 @@ import (
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/query"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // warns reports whether a node's status has a warning.
@@ -80,6 +81,7 @@ func TestWithoutAMajorityStatusSaysThatIngestIsRefusing(t *testing.T) {
 }
 
 func TestStatusHasANewNoticeForFiveMinutesHoweverOldItsWindows(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	j := newJobs(t, 1)
 	j.Run(10 * time.Second)
 	j.play(0)

@@ -7,10 +7,12 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/query"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/wire"
 )
 
 func TestANodeThatWasSuspendedDoesNotCallThePresentTheFuture(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, cutOff := range []bool{false, true} {
 		j := newJobs(t, 1)
 		j.sendFlows(api.FlowRequest{Source: "probe", CompleteBefore: j.Now()})

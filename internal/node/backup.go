@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
@@ -17,8 +18,14 @@ func groupOf(p backup.Part) replica.GroupID {
 	if p == backup.Control {
 		return controlGroup
 	}
+	if log, ok := p.Log(); ok {
+		return logGroup(log)
+	}
 	return shardGroup(int(p))
 }
+
+// Logs implements backup.Cluster.
+func (n *Node) Logs() int { return n.count(logKind) }
 
 // CallDonor implements backup.Cluster.
 func (n *Node) CallDonor(p backup.Part, request []byte, timeout time.Duration, done func([]byte, error)) {
@@ -47,6 +54,7 @@ func Restore(env platform.Env, r Restoration, archive io.Reader, done func(error
 		done(err)
 		return
 	}
+	f.Version = compat.Version(r.Backup.Version)
 	if err := r.fill(f, archive); err != nil {
 		f.Abandon()
 		done(err)
@@ -57,10 +65,28 @@ func Restore(env platform.Env, r Restoration, archive io.Reader, done func(error
 
 // fill starts every log at the backup's position, since leases are known by theirs.
 func (r Restoration) fill(f *replica.Founding, archive io.Reader) error {
+	logs := make([]flowlog.Restored, len(r.Founders))
+	for n := range logs {
+		logs[n] = flowlog.NewRestored(n, len(logs), hop.At(r.Backup.FinalBefore))
+	}
+	var renamed map[string]string
 	found, err := backup.Read(archive, func(item backup.Item, content io.Reader) error {
 		write := func(w io.Writer) error {
 			_, err := io.Copy(w, content)
 			return err
+		}
+		if log, parked := item.Part.Log(); parked {
+			// The new cluster may have fewer logs. A ledger belongs to no slot, so any can take it.
+			if log %= len(logs); item.File == "" {
+				ledger, err := io.ReadAll(content)
+				if err == nil {
+					renamed, err = logs[log].Adopt(ledger)
+				}
+				return err
+			}
+			if item = (backup.Item{Part: backup.Ledger(log), File: renamed[item.File]}); item.File == "" {
+				return nil
+			}
 		}
 		switch g := groupOf(item.Part); {
 		case !f.Holds(g):
@@ -77,7 +103,7 @@ func (r Restoration) fill(f *replica.Founding, archive io.Reader) error {
 	for log := 0; log < len(r.Founders) && err == nil; log++ {
 		if f.Holds(logGroup(log)) {
 			err = f.SetState(logGroup(log), r.Backup.Position, func(w io.Writer) error {
-				_, err := w.Write(flowlog.RestoredState(log, len(r.Founders), hop.At(r.Backup.FinalBefore)))
+				_, err := w.Write(logs[log].Snapshot())
 				return err
 			})
 		}

@@ -20,7 +20,7 @@ func (n *Node) deletedBy(setting control.Setting, to int64, view *control.View, 
 	*setting.In(&next.Settings) = to
 	was := *setting.In(&view.Settings)
 	lowered := setting.IsSize && was == 0 || to < was
-	if !lowered || setting.Name != control.RetentionSetting && setting.Name != control.FineRetentionSetting && !setting.IsSize {
+	if !lowered || setting.Name != control.RetentionSetting && setting.Name != control.FineRetentionSetting && setting.Name != control.HistoryBudgetSetting {
 		done("")
 		return
 	}
@@ -100,7 +100,7 @@ func (l *loss) describe() string {
 	for i, part := range l.shards {
 		start = max(start, part.HistoryStart)
 		if budget := shard.Budget(l.next, i, l.founding); budget < shard.Budget(l.view, i, l.founding) {
-			trimmed = max(trimmed, shard.StartWithin(part.Hours, budget, l.view.FinalBefore.Window()))
+			trimmed = max(trimmed, shard.StartWithin(part.Hours, budget, l.view.PublishedFinal().Window()))
 		}
 	}
 	end := max(nextKept.Start, trimmed)

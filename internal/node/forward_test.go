@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/wire"
 )
 
 func TestNoBatchIsRefusedAsSlotsMove(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	j := newJobs(t, 1)
 	j.sendFlows(api.FlowRequest{Source: "first", CompleteBefore: j.Now()})
 	j.Run(10 * time.Second)

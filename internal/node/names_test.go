@@ -16,6 +16,7 @@ import (
 	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/internal/node"
 	"github.com/leasemap/leasemap/internal/query"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -145,6 +146,7 @@ func (j *jobs) ask(n query.Node, host query.Host, h int) (final bool) {
 }
 
 func TestNoRowGetsTheNameOfALaterServiceWithItsID(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			j := newJobs(t, seed)

@@ -49,6 +49,8 @@ type Config struct {
 	Settings control.Settings
 	// Expected, unless nil, has the senders that a new or restored cluster awaits from its start.
 	Expected *control.Expected
+	// Region, unless nil, names a new cluster.
+	Region *control.RegionChange
 	// Shards is the number that a new cluster starts with. By default it depends on the founders.
 	Shards int
 	// FlowWeight is for simulations; see control.Config. So is ShardsFor, which replaces the
@@ -57,25 +59,28 @@ type Config struct {
 	ShardsFor  func(nodes int) int
 	// Troubles, unless nil, says which faults of its clients the node is working around.
 	Troubles func() []string
+	// MaxStreams is how many probes may stream to the node at once, or 0 if that is not known.
+	MaxStreams int
 }
 
 // A Node is a running member. Its methods are safe from any goroutine. Each done is
 // called once, on any lane, and must not block.
 type Node struct {
-	cfg       Config
-	env       platform.Env
-	disk      *watchedDisk
-	timers    platform.Lane
-	confirmed platform.Lane // Takes the requests that waited for the clock to be confirmed.
-	surveys   platform.Lane
-	probes    probes
-	labels    labelsCopy
-	stalls    stalls
-	crowdings crowdings
-	rooms     rooms
-	filling   filling
-	host      atomic.Pointer[replica.Host]
-	counters  flowlog.Counters
+	cfg        Config
+	env        platform.Env
+	disk       *watchedDisk
+	timers     platform.Lane
+	confirmed  platform.Lane // Takes the requests that waited for the clock to be confirmed.
+	surveys    platform.Lane
+	probes     probes
+	labels     labelsCopy
+	stalls     stalls
+	crowdings  crowdings
+	leaseTurns turns
+	rooms      rooms
+	filling    filling
+	host       atomic.Pointer[replica.Host]
+	counters   flowlog.Counters
 	// building is set while a shard builds a large history file.
 	building atomic.Bool
 	// unlabelledUntil is the uptime until which this node does without labels for lack of memory.
@@ -96,6 +101,9 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 		cfg.ShardsFor = shardsFor
 	}
 	cfg.Shards = cmp.Or(cfg.Shards, cfg.ShardsFor(len(cfg.Replica.Peers)))
+	if err := cfg.Replica.CheckStore(env.FS()); err != nil {
+		return nil, err
+	}
 	for _, dir := range []string{flowlog.IndexDir, backup.ScratchDir, trialDir} {
 		if err := env.FS().Remove(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
@@ -123,7 +131,7 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 func (n *Node) kinds() []replica.KindSpec {
 	return []replica.KindSpec{
 		{Kind: controlKind, Name: "control", Everywhere: true, Count: 1, New: n.withJudge(n.hosted(n.newControl)), CheckFile: lease.CheckFile},
-		{Kind: logKind, Name: "flow log", PerNode: true, New: n.hosted(n.newLog), Forgets: flowlog.HasBatches},
+		{Kind: logKind, Name: "flow log", PerNode: true, New: n.hosted(n.newLog), Forgets: flowlog.HasBatches, CheckFile: flowlog.CheckFile},
 		{Kind: shardKind, Name: "shard", Count: n.cfg.Shards, CountFor: n.cfg.ShardsFor, New: n.hosted(n.newShard), CheckFile: history.CheckFile},
 	}
 }
@@ -195,7 +203,8 @@ func (n *Node) newControl(g *backup.Donor) replica.Machine {
 		Clock:  func() (time.Time, bool) { return g.Host().Clock() },
 		Logs:   func() int { return n.count(logKind) },
 		Survey: n.survey, Starved: func() bool { return g.Host().Roster().Starved() },
-		Shards: n.Shards, FoundingShards: g.Host().Roster().Founding(shardKind), Expected: n.cfg.Expected,
+		Shards: n.Shards, FoundingShards: g.Host().Roster().Founding(shardKind), Expected: n.cfg.Expected, Region: n.cfg.Region,
+		Unprobed: func() *control.UnprobedSearch { return n.probes.past.news.Swap(nil) },
 	})
 	n.control.Store(m)
 	return m
@@ -203,7 +212,7 @@ func (n *Node) newControl(g *backup.Donor) replica.Machine {
 
 func (n *Node) newLog(g *backup.Donor) replica.Machine {
 	return flowlog.New(g, flowlog.Config{
-		Env: n.env, Cluster: cluster{n}, Counters: &n.counters, Starving: n.starving,
+		Env: n.env, Cluster: cluster{n}, Files: g, Counters: &n.counters, Starving: n.starving,
 		Starved: func() bool { return g.Host().Roster().Starved() },
 		Log:     int(g.ID().N), FoundingLogs: g.Host().Roster().Founding(logKind), FoundingShards: g.Host().Roster().Founding(shardKind),
 	})

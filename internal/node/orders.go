@@ -33,6 +33,8 @@ func describe(r api.TicketRequest) string {
 	switch {
 	case r.Setting != nil:
 		return fmt.Sprintf("set %q to %q", r.Setting.Name, r.Setting.Value)
+	case r.Upgrade != nil:
+		return fmt.Sprintf("finalize version %d", r.Upgrade.ClusterVersion)
 	case r.Source != nil:
 		return fmt.Sprintf("%s the source of %s %q", r.Source.Action, r.Source.Kind, r.Source.Name)
 	}
@@ -49,7 +51,7 @@ func (n *Node) Ticket(r api.TicketRequest, done func(api.TicketAnswer, *api.Erro
 	t := ticket{For: describe(r)}
 	group, look := controlGroup, control.EncodeLook("")
 	switch {
-	case r.Node != nil:
+	case r.Node != nil || r.Upgrade != nil:
 		group, look = roster.Group, codec.Append(nil, roster.Command{Look: true})
 	case r.Source != nil && r.Source.Kind == api.LeaseSource:
 		look = control.EncodeLook(r.Source.Name)

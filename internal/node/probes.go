@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,10 +35,13 @@ const (
 
 // probes is what a node knows of the probes' machines.
 type probes struct {
-	lane     platform.Lane
-	gathered atomic.Pointer[gathered]
+	lane       platform.Lane
+	gathered   atomic.Pointer[gathered]
+	askRegions atomic.Pointer[RegionAsker]
+	past       pastProbes
 	// The rest is the lane's own. Count is how many were last gathered.
-	count int
+	count      int
+	straddlers straddlers
 	// room is the weight of descriptions that this node may add before it next gathers.
 	room int64
 	// unstored has a log for as long as an entry is on its way there.
@@ -54,16 +58,18 @@ type descriptions struct {
 type gathered struct {
 	*probed.Table
 	forwards *probed.Forwards
-	// at is the uptime at which the logs were asked.
-	at time.Duration
+	// at is the uptime at which the logs were asked, and freshSince that since which no reading has gone stale.
+	at, freshSince time.Duration
 	// every is the time between a probe's queries.
 	every time.Duration
 	// settledBefore is the time from which windows waited for a lease source, or 0 if there was none.
 	settledBefore hop.Time
 	// unprobed finds the machines that have a lease and no probe.
 	unprobed func() unprobedMachines
-	// presences has the presence of each service that was asked about, by its name.
-	presences sync.Map
+	// strays is as in straddlers.
+	strays map[string]netip.Addr
+	// presences has the presence of each service that was asked about, by its name, and wasUnprobed its progress.Spans.
+	presences, wasUnprobed sync.Map
 }
 
 // Probed answers a wire.ProbedQuery from memory, and stores its machine if that is news.
@@ -83,20 +89,23 @@ func (n *Node) Probed(query []byte, done func(api.ProbedAnswer, *api.Error)) {
 		done(api.ProbedAnswer{}, errStarting)
 		return
 	}
-	answer := known.Answer(&q, scope)
-	answer.PublishedDigest = known.forwards.Digest
-	for i, e := range answer.Left {
-		if e.Since.IsZero() && known.settledBefore != 0 {
-			answer.Left[i].Until, answer.Left[i].Routed = known.settledBefore.UTC(), known.Watches(scope.NetworkOf(api.Range(e.Address)), e.Address)
-		}
-	}
+	answer, foreign := known.AnswerOwn(&q, scope)
 	if refusal := n.checkBalancers(&answer, q.Balanced, scope); refusal != nil {
 		done(api.ProbedAnswer{}, refusal)
 		return
 	}
 	finish := func(refusal *api.Error) {
-		answer.AgeSeconds, answer.EverySeconds = (n.env.Uptime() - known.at).Seconds(), known.every.Seconds()
-		done(answer, refusal)
+		answer.AgeSeconds, answer.EverySeconds, answer.PublishedDigest = (n.env.Uptime() - known.at).Seconds(), known.every.Seconds(), known.forwards.Digest
+		asked := n.env.Uptime()
+		n.askRegions(foreign, &answer, func() {
+			answer.AgeSeconds += (n.env.Uptime() - asked).Seconds()
+			for i, e := range answer.Left {
+				if answer.Left[i].Routed = false; e.Since.IsZero() && known.settledBefore != 0 {
+					answer.Left[i].Until, answer.Left[i].Routed = known.settledBefore.UTC(), e.Routed || known.Watches(scope.NetworkOf(api.Range(e.Address)), e.Address)
+				}
+			}
+			done(answer, refusal)
+		})
 	}
 	clock, _ := cluster{n}.Clock()
 	missed := progress.Span{From: hop.Time(q.MissedFrom), To: min(hop.Time(q.MissedUntil), clock)}
@@ -138,7 +147,7 @@ func (n *Node) Forwards(q *api.ForwardsQuery) (api.ForwardsAnswer, *api.Error) {
 		return api.ForwardsAnswer{}, errStarting
 	}
 	answer, age := known.forwards.Answer(q), n.env.Uptime()-known.at
-	answer.AgeSeconds, answer.Stale = age.Seconds(), age > gatherMisses*probed.Round(known.every)
+	answer.AgeSeconds, answer.Stale = age.Seconds(), known.isStale(n.env.Uptime())
 	return answer, nil
 }
 
@@ -207,9 +216,12 @@ func (n *Node) gatherProbes() {
 				settledBefore = max(view.SettledBefore, 1)
 			}
 			table := probed.NewTable(all, clock.Add(-every-probed.Slack))
+			table.Elsewhere = view.Regions.PeerRanges()
+			n.searchUnprobed(table, view, every, clock)
 			n.probes.gathered.Store(&gathered{
 				Table: table, forwards: probed.NewForwards(all), at: asked, every: every, settledBefore: settledBefore,
-				unprobed: sync.OnceValue(func() unprobedMachines { return n.findUnprobedMachines(table) }),
+				unprobed: sync.OnceValue(func() unprobedMachines { return n.findUnprobedMachines(table) }), freshSince: n.probes.gathered.Load().freshAt(asked),
+				strays: n.findStraddlers(table, every, clock, view.SettledBefore),
 			})
 			n.probes.lane.After(probed.Round(every), n.gatherProbes)
 		})

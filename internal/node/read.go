@@ -46,7 +46,18 @@ func (n *Node) ReadShard(i int, q shard.Question, done func(shard.Part, error)) 
 	case led && leader != n.Host().Status().Node && m.AsOf().Add(maxReplicaLag) < clock:
 		n.callShard(g, replica.Leader, q, orAnyReplica)
 	default:
-		orAnyReplica(m.Read(q))
+		own, err := m.Read(q)
+		if trails := own.Final < min(q.Final, q.To) || own.Settled < min(q.Settled, q.To); err != nil || own.GivenUp || !trails || !led || leader == n.Host().Status().Node {
+			orAnyReplica(own, err)
+			return
+		}
+		// After a restart a replica has every step well before it has sealed its drafts again, and would take the watermarks back.
+		n.callShard(g, replica.Leader, q, func(part shard.Part, err error) {
+			if err != nil {
+				part = own
+			}
+			done(part, nil)
+		})
 	}
 }
 
@@ -142,7 +153,7 @@ func (n *Node) Routing() api.Routing {
 	if view == nil || members == nil {
 		return r
 	}
-	r.Slots, r.ClusterID = view.Slots[:], clusterID(members)
+	r.Slots, r.ClusterID, r.ClusterVersion = view.Slots[:], clusterID(members), int(members.Version())
 	for i := range view.Active {
 		id, _ := n.Host().Leader(logGroup(i))
 		leader, _ := members.Member(id)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -38,9 +39,14 @@ func (n *Node) Settings() (api.SettingsAnswer, *api.Error) {
 
 // checkFlags logs each flag that the cluster overrules, once the node has caught up.
 func (n *Node) checkFlags() {
+	view := n.currentView()
 	a, refusal := n.Settings()
-	if refusal != nil {
+	if view == nil || refusal != nil {
 		n.timers.After(time.Second, n.checkFlags)
+		return
+	}
+	if seed, own := n.cfg.Region, view.Regions; seed != nil && (seed.Peer.Name != own.Name || !slices.Equal(api.Scope{Local: seed.Peer.Ranges}.Normal().Local, own.Ranges)) {
+		n.env.Log().Warn(`--region or --region-ranges differs from the cluster's, which counts; see "leasemap regions set"`, "region", own.Name, "ranges", own.Ranges)
 	}
 	for _, s := range a.Settings {
 		if s.Flag != "" {

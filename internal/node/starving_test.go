@@ -10,15 +10,18 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/node"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/wire"
 )
 
 func TestALeaseOutageThatFillsTheDisksEndsWithTheSourcesReturn(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	outlastFullDisks(t, 2<<20, 5*time.Minute, false)
 }
 
 // Such events are taken for a while, so this reserve is a quarter of the real one.
 func TestEventsWithoutProgressDoNotUseUpTheReserve(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	outlastFullDisks(t, 8<<20, 25*time.Minute, true)
 }
 

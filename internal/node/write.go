@@ -220,7 +220,7 @@ func (n *Node) submitLeases(req api.LeaseRequest, done func(api.LeaseResponse, *
 		done(api.LeaseResponse{}, refusal)
 		return
 	}
-	n.submit(controlGroup, entry, func(result []byte, refusal *api.Error) {
+	n.submitInTurn(&req, entry, func(result []byte, refusal *api.Error) {
 		if refusal != nil {
 			done(api.LeaseResponse{}, refusal)
 			return

@@ -54,7 +54,7 @@ func (p *poll) askAll(cut shard.Moves) {
 func (p *poll) ask(shards []int) {
 	p.asks++
 	gather := p.engine.gather
-	if q := p.question(); q.Kind == shard.Series || q.Caller == shard.Any && q.Callee == shard.Any {
+	if q := p.question(); q.Kind == shard.Series || q.Caller == shard.Any && q.Callee == shard.Any && !q.Callees.Few() {
 		gather = p.engine.gatherAtOnce
 	}
 	gather(len(shards), func(i int, finish func()) {
@@ -108,7 +108,7 @@ func (p *poll) review(askedAll bool) {
 	}
 	r := combine(p.plan, p.parts, p.failures)
 	was, is := p.plan.question, r.question
-	lowered := is.From != was.From || is.Settled != was.Settled || is.Final != was.Final
+	lowered := is.From != was.From || is.Settled != was.Settled || is.Final != was.Final || is.Fixed != was.Fixed
 	switch {
 	case !last && (lowered || len(ahead) > 0 && !askedAll):
 		p.plan = r.plan
@@ -126,14 +126,14 @@ func (p *poll) review(askedAll bool) {
 	}
 }
 
-// keepLargestAgreement gives up on all parts but the most that have the same moves. The
-// answer is then partial, but it counts no flow twice.
+// keepLargestAgreement gives up on all parts but the most that have the same moves and watermarks. The
+// answer is then partial, but it counts no flow twice, and no window that it calls open confirms an edge.
 func (p *poll) keepLargestAgreement() {
 	var kept []int
 	for i := range p.parts {
 		var alike []int
 		for j := range p.parts {
-			if a, b := p.parts[i].Moves, p.parts[j].Moves; p.failures[j] == nil && (a == nil) == (b == nil) && !a.Beyond(b) && !b.Beyond(a) {
+			if p.failures[j] == nil && addUp(&p.parts[i], &p.parts[j]) {
 				alike = append(alike, j)
 			}
 		}
@@ -146,4 +146,9 @@ func (p *poll) keepLargestAgreement() {
 			p.failures[i] = errApart
 		}
 	}
+}
+
+func addUp(a, b *shard.Part) bool {
+	sameMoves := (a.Moves == nil) == (b.Moves == nil) && !a.Moves.Beyond(b.Moves) && !b.Moves.Beyond(a.Moves)
+	return sameMoves && a.Settled == b.Settled && a.Fixed == b.Fixed
 }

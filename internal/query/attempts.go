@@ -1,8 +1,6 @@
 package query
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
@@ -35,11 +33,11 @@ func (p *plan) roleOf(s hop.ServiceID) hop.Role {
 // An attemptReader gathers the attempts that ended at some services, in the range of a reading. It reads each service once.
 type attemptReader struct {
 	*Engine
-	r         *reading
-	finder    targetFinder
-	attempts  []attempt
-	unmatched []unmatchedRow
-	relays    []shard.Edge // The question's own, or at least those that failed.
+	r             *reading
+	finder        targetFinder
+	attempts      []attempt
+	unmatched     []unmatchedRow
+	edges, relays []shard.Edge // The question's own, or at least those that failed.
 	// confirmed has the ways of the range and the hour before, and says whether a settled window had each.
 	confirmed map[shard.Way]bool
 	// walked has the services whose fronts and proxies have been sought, and read those whose attempts have.
@@ -115,7 +113,7 @@ func (a *attemptReader) readUpstream(targets, places []hop.ServiceID, stopped []
 // byTarget returns the plan for the edges and relays that end at some places, with their targets.
 func (p plan) byTarget(places []hop.ServiceID) plan {
 	p = p.between(ends{callees: places})
-	p.question.Targets = true
+	p.question.Targets, p.question.Ends = true, true
 	return p
 }
 
@@ -128,8 +126,8 @@ func (a *attemptReader) readAttempts(places []hop.ServiceID, done func()) {
 	p.question.Quiet = true
 	a.readMore(a.r, []plan{p}, func(at *reading) {
 		note := func(way shard.Way, confirmed bool) { a.confirmed[way] = a.confirmed[way] || confirmed }
-		for _, row := range append(at.edges(nil), at.relays()...) {
-			a.attempts = append(a.attempts, attempt{Edge: row})
+		rows := append(at.edges(nil), at.relays()...)
+		for _, row := range rows {
 			note(row.Way(), row.Confirmed)
 		}
 		at.eachUnmatched(func(e *shard.Edge, reason api.Possibility) {
@@ -146,6 +144,9 @@ func (a *attemptReader) readAttempts(places []hop.ServiceID, done func()) {
 			for n, s := range slices.Concat(part.Earlier, part.EarlierRelays) {
 				note(shard.Way{Pair: s.Pair, Via: s.Via, Relay: n >= len(part.Earlier)}, s.Confirmed)
 			}
+		}
+		for _, row := range a.withOwn(rows, places) {
+			a.attempts = append(a.attempts, attempt{Edge: row})
 		}
 		done()
 	})
@@ -193,7 +194,7 @@ func (a *attemptReader) findCandidates(wanted func(*shard.Edge) bool, done func(
 		a.readProxies(a.r, &a.finder, func() { a.findCandidates(wanted, done) })
 		return
 	}
-	cut, kept := map[stretch]map[shard.Way]candidates{}, a.attempts[:0]
+	cut, kept := []cutRow(nil), a.attempts[:0]
 	for i, row := range a.attempts {
 		during := slices.DeleteFunc(slices.Clone(periods[i]), func(p targetPeriod) bool { return p.to <= row.First || p.from > row.Last })
 		switch {
@@ -206,39 +207,11 @@ func (a *attemptReader) findCandidates(wanted func(*shard.Edge) bool, done func(
 		case len(during) == 1:
 			kept = append(kept, newAttempt(row.Edge, during[0].candidates))
 		default:
-			for _, p := range during {
-				if cut[p.stretch] == nil {
-					cut[p.stretch] = map[shard.Way]candidates{}
-				}
-				cut[p.stretch][row.Series()] = p.candidates
-			}
+			cut = append(cut, cutRow{row.Edge, during})
 		}
 	}
 	a.attempts = kept
-	a.readPeriods(cut, done)
-}
-
-// readPeriods adds the attempts of some rows in some stretches, given their candidates there.
-func (a *attemptReader) readPeriods(rows map[stretch]map[shard.Way]candidates, done func()) {
-	stretches := slices.SortedFunc(maps.Keys(rows), func(s, t stretch) int { return cmp.Or(cmp.Compare(s.from, t.from), cmp.Compare(s.to, t.to)) })
-	plans := make([]plan, len(stretches))
-	for i, s := range stretches {
-		var at ends
-		for way := range rows[s] {
-			at.add(way.Pair)
-		}
-		plans[i] = a.r.byTarget(at.callees).during(s)
-	}
-	a.readEach(a.r, plans, func(all []*reading) {
-		for i, during := range all {
-			for _, row := range append(during.edges(nil), during.relays()...) {
-				if found, wanted := rows[stretches[i]][row.Series()]; wanted {
-					a.attempts = append(a.attempts, newAttempt(row, found))
-				}
-			}
-		}
-		done()
-	})
+	a.readPieces(cut, done)
 }
 
 // newAttempt takes the candidates beyond the end of a row's Target. A loop has none, and leads nowhere.

@@ -37,13 +37,15 @@ func (e *Engine) Blast(f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
 		return
 	}
 	p.question.Quiet = true
+	e.prefetchGraph(p)
 	// The first level is read as /v1/edges reads it, so the two never disagree.
 	e.readWithHints(p, func(r *reading) {
 		e.findStops(r, func(found []*stops) {
 			edges, relays := r.edges(nil), r.relays()
 			e.findFailures(r, edges, relays, found, func(failed []failure) {
-				calls := slices.Concat(edges, r.ownCalls(relays, edges))
-				e.blastFrom(r, append(r.firstCalls(calls, found, r.troublesOf(failed)), r.rejectedCalls(failed)...), found, failed, f, done)
+				calls := slices.Concat(edges, slices.DeleteFunc(r.ownCalls(relays, edges), func(e shard.Edge) bool { return r.logs.carries(e.Pair) }))
+				troubled := r.troublesOf(failed)
+				e.blastFrom(r, append(r.withLoggedCalls(r.firstCalls(calls, found, troubled), troubled), r.rejectedCalls(failed)...), found, failed, f, done)
 			})
 		})
 	})
@@ -92,7 +94,7 @@ func (e *Engine) readFurther(r *reading, needed bool, done func(*graph)) {
 		done(&g)
 	}
 	if !needed {
-		withNames(graph{})
+		withNames(graph{calls: new(callIndex)})
 		return
 	}
 	p := r.about(shard.Any)
@@ -108,12 +110,13 @@ type doubt int
 
 const (
 	confirmed doubt = iota
+	lastKnown
 	unconfirmed
 	quiet
 	possible
 )
 
-var certainties = [...]api.Certainty{api.Confirmed, api.Unconfirmed, api.Quiet, api.Possible}
+var certainties = [...]api.Certainty{api.Confirmed, api.LastKnown, api.Unconfirmed, api.Quiet, api.Possible}
 
 // A call is from one service to another. A possible call to a group has Any as its callee.
 // A confirmed call counts only its confirmed ways.
@@ -124,6 +127,8 @@ type call struct {
 	likely         api.Likely
 	trouble        *trouble // Nil if it has none.
 	rejected       bool     // It failed in front of the callee.
+	requests       hop.Count
+	unlikely       bool // Of a possible call.
 }
 
 // labelled gives an unconfirmed call its label.
@@ -144,7 +149,7 @@ func (r *reading) firstCalls(edges []shard.Edge, found []*stops, troubled map[sh
 		c := call{caller: e.Pair.Caller(), callee: r.reached(e.Pair, e.Via), trouble: troubled[e.Pair]}
 		if sum.Flows == 0 {
 			if sum = others; c.trouble == nil { // Else it ends at a front, and the backend's edges have vouched for it.
-				c.doubt = unconfirmed
+				c.doubt = doubtOfUnconfirmed(ways)
 			}
 		}
 		if r.isOnlyPossible(ways) && !slices.ContainsFunc(ways, func(w shard.Edge) bool { return w.Via != "" && r.question.AsksCallee(w.Via.At(0)) }) {
@@ -163,9 +168,11 @@ func (r *reading) firstCalls(edges []shard.Edge, found []*stops, troubled map[sh
 	for _, s := range r.quiet() {
 		calls = append(calls, call{caller: s.Pair.Caller(), callee: r.reached(s.Pair, s.Via), doubt: quiet, trouble: troubled[s.Pair]})
 	}
-	for _, s := range found {
-		for _, caller := range s.callers.ids {
-			calls = append(calls, call{caller: caller, callee: r.question.Callee, doubt: possible})
+	for l, stopped := range r.byLikelihood(found) {
+		for _, s := range stopped {
+			for _, caller := range s.callers.ids {
+				calls = append(calls, call{caller: caller, callee: r.question.Callee, doubt: possible, unlikely: likelihood(l) == unlikely})
+			}
 		}
 	}
 	return calls
@@ -181,6 +188,9 @@ func worse(t, u *trouble) *trouble {
 
 // rejectedCalls returns the calls to the services asked about that failed before they got there, or are behind a relay that did.
 func (r *reading) rejectedCalls(found []failure) (calls []call) {
+	if r.merged != nil {
+		return r.merged.rejected
+	}
 	p, troubled := &r.plan, r.troublesOf(found)
 	add := func(f *failure, rows []shard.Edge, courses []course) {
 		sum, e, first := sumRows(rows), &rows[0], len(calls)
@@ -245,10 +255,12 @@ func (b *blast) appendCallers(dst []call, callee hop.ServiceID) []call {
 	for i := range links {
 		if l := &links[i]; gateway && l.Marks&shard.Unresolved != 0 {
 			dst = append(dst, call{caller: l.Caller, callee: callee, doubt: possible})
-		} else if isEdge(*l) || b.root.isOwnCall(shard.NewPair(l.Caller, callee), b.carriers) {
+		} else if relay := shard.NewPair(l.Caller, callee); isEdge(*l) || b.root.isOwnCall(relay, b.carriers) && !b.logs.carries(relay) {
 			c := call{caller: l.Caller, callee: callee, doubt: unconfirmed, flows: l.Flows, failed: l.Failed}
 			if l.Marks&shard.Confirmed != 0 {
 				c.doubt = confirmed
+			} else if l.Marks&shard.LastKnown != 0 {
+				c.doubt = lastKnown
 			}
 			if l.Marks&(shard.Flagged|shard.Relay) != 0 {
 				pair := shard.NewPair(l.Caller, callee)
@@ -266,7 +278,7 @@ func (b *blast) appendCallers(dst []call, callee hop.ServiceID) []call {
 			dst = append(dst, call{caller: s.Pair.Caller(), callee: callee, doubt: quiet, trouble: b.troubles[s.Pair]})
 		}
 	}
-	return dst
+	return b.withLoggedCallers(dst, callee)
 }
 
 // A reach says how a search got to a service. Its depth is 0 if it didn't.
@@ -275,6 +287,7 @@ type reach struct {
 	calls         hop.ServiceID
 	flows, failed int64
 	trouble       *trouble
+	requests      hop.Count
 }
 
 // join adds another part of the same call, and returns its trouble.
@@ -286,42 +299,94 @@ func (r *reach) join(c call) *trouble {
 	return r.trouble
 }
 
-// search finds a shortest path from each service over the calls with at most the given doubt.
-func (b *blast) search(most doubt) (reached hop.PerService[reach]) {
-	var next []hop.ServiceID
-	visit := func(calls []call, depth int) {
-		for _, c := range calls {
-			r := reached.At(c.caller)
-			if c.doubt <= most && r.depth == depth && r.calls == c.callee { // It is the same call, or its rejections.
-				if c.trouble = r.join(c); c.rejected {
-					continue
-				}
-			}
-			if c.doubt > most || (r.depth != 0 && (r.depth < depth || r.flows >= c.flows)) || b.isRoot(c.caller) {
-				continue
-			}
-			// (unattributed) is many services, so no path goes on through it.
-			if r.depth == 0 && c.caller != hop.Unattributed {
-				next = append(next, c.caller)
-			}
-			*r = reach{depth, c.callee, c.flows, c.failed, c.trouble}
-		}
+// A pathSearch finds a shortest path from each service over the calls with at most some doubt.
+type pathSearch struct {
+	*blast
+	most    doubt
+	reached hop.PerService[reach]
+	next    []hop.ServiceID
+	surer   *pathSearch // Nil if most is confirmed.
+	// placed has the services that this search or a surer one has reached. Rows counts those in this one's list.
+	placed *hop.PerService[bool]
+	rows   int
+	// unlisted means that no service of the present depth will be listed, or searched from.
+	unlisted bool
+}
+
+// search runs a pathSearch, given the one with one doubt less. At the greatest depth it may leave out a service
+// that a surer search reaches. There it also gives only the depth, if limit nearer rows fill its list.
+func (b *blast) search(most doubt, surer *pathSearch, limit int) *pathSearch {
+	s := &pathSearch{blast: b, most: most, surer: surer}
+	if s.placed = new(hop.PerService[bool]); surer != nil {
+		s.placed = surer.placed
 	}
-	visit(b.first, 1)
+	if most > lastKnown { // All doubtful rows are in one list.
+		s.rows = surer.rows
+	}
+	s.visit(b.first, 1)
 	expanded := map[hop.ServiceID]bool{}
 	var calls []call
 	for depth := 2; depth <= b.depth; depth++ {
-		level := next
+		level := s.next
 		slices.Sort(level) // A callee's links are in no order, and ties must not depend on that.
-		next = nil
+		s.next, s.unlisted = nil, depth == b.depth && limit > 0 && s.rows >= limit
 		for _, callee := range level {
-			if calls = append(b.appendCallers(calls[:0], callee), b.rejected[callee]...); most == possible {
-				calls = b.appendPossible(calls, callee, expanded)
+			in, repeated := b.inbound(callee), depth == b.depth && surer.searchedFrom(callee)
+			for kind, arcs := range in.arcs {
+				if d := arcDoubts[kind]; d == most || d < most && !repeated {
+					s.visitArcs(arcs, callee, d, depth)
+				}
 			}
-			visit(calls, depth)
+			s.visit(in.others, depth)
+			if s.visit(b.rejected[callee], depth); most == possible {
+				calls = b.appendPossible(calls[:0], callee, expanded)
+				s.visit(calls, depth)
+			}
 		}
 	}
-	return reached
+	return s
+}
+
+func (s *pathSearch) searchedFrom(callee hop.ServiceID) bool {
+	return s != nil && 0 < s.reached.At(callee).depth && s.reached.At(callee).depth < s.depth
+}
+
+func (s *pathSearch) visitArcs(arcs []arc, callee hop.ServiceID, d doubt, depth int) {
+	for i := range arcs {
+		if s.unlisted && s.placed.Get(arcs[i].caller) {
+			continue
+		}
+		if r := s.reached.At(arcs[i].caller); r.depth == 0 || r.flows < int64(arcs[i].flows) && r.depth == depth {
+			s.visit([]call{arcs[i].call(callee, d)}, depth)
+		}
+	}
+}
+
+func (s *pathSearch) visit(calls []call, depth int) {
+	for i := range calls {
+		placed := s.placed.At(calls[i].caller)
+		if s.unlisted && *placed {
+			continue
+		}
+		c := calls[i]
+		r := s.reached.At(c.caller)
+		if c.doubt <= s.most && r.depth == depth && r.calls == c.callee { // It is the same call, or its rejections.
+			if c.trouble = r.join(c); c.rejected {
+				continue
+			}
+		}
+		if c.doubt > s.most || (r.depth != 0 && (r.depth < depth || r.flows >= c.flows)) || s.isRoot(c.caller) {
+			continue
+		}
+		// (unattributed) is many services, so no path goes on through it.
+		if r.depth == 0 && c.caller != hop.Unattributed {
+			s.next = append(s.next, c.caller)
+		}
+		if !*placed {
+			*placed, s.rows = true, s.rows+1
+		}
+		*r = reach{depth, c.callee, c.flows, c.failed, c.trouble, c.requests}
+	}
 }
 
 // appendPossible appends the callee's possible callers, except those that stopped at
@@ -336,11 +401,7 @@ func (b *blast) appendStopped(dst []call, next, callee hop.ServiceID, expanded m
 	for _, caller := range b.detours.unmatched[next] {
 		dst = append(dst, call{caller: caller, callee: callee, doubt: possible, trouble: b.troubles[shard.NewPair(caller, callee)]})
 	}
-	for _, relay := range b.into(next) {
-		m := relay.Caller
-		if relay.Marks&shard.Relay == 0 {
-			continue
-		}
+	for _, m := range b.inbound(next).relayers {
 		for _, caller := range b.detours.callers(m, next) {
 			dst = append(dst, call{caller: caller, callee: callee, doubt: possible})
 		}
@@ -348,7 +409,7 @@ func (b *blast) appendStopped(dst []call, next, callee hop.ServiceID, expanded m
 			expanded[m] = true
 			for _, l := range b.into(m) {
 				if l.Marks&shard.Unresolved != 0 {
-					dst = append(dst, call{caller: l.Caller, callee: callee, doubt: possible})
+					dst = append(dst, call{caller: l.Caller, callee: callee, doubt: possible, unlikely: b.logs.isUnlikely(l.Caller, m, next)})
 				}
 			}
 			dst = b.appendStopped(b.appendOwnCallsAt(dst, m, callee), m, callee, expanded)
@@ -364,6 +425,9 @@ func (b *blast) describeTrouble(d *api.Dependent, t *trouble) {
 	if d.Trouble, d.RecentFlows, d.RecentFailed = t.kind, t.recent.Flows, t.recent.Failed; t.kind == api.CallHit {
 		d.Behind = b.name(t.behind)
 	}
+	if t.byRequests {
+		d.RecentRequests, d.RecentErrors, d.RecentFlows, d.RecentFailed = d.RecentFlows, d.RecentFailed, 0, 0
+	}
 }
 
 // answer lists each service of the radius under the least doubt with which a search reaches it.
@@ -371,23 +435,28 @@ func (b *blast) answer(radius *hop.PerService[*trail], limit int) *api.BlastAnsw
 	type row struct {
 		service hop.ServiceID
 		doubt   doubt
-		reach
+		*reach
 	}
 	a := &api.BlastAnswer{Depths: []api.Depth{}}
-	var searches [len(certainties)]func() *hop.PerService[reach] // The first often reaches all.
+	var searches [len(certainties)]func() *pathSearch // The first often reaches all.
 	for d := range searches {
-		searches[d] = sync.OnceValue(func() *hop.PerService[reach] { return new(b.search(doubt(d))) })
+		searches[d] = sync.OnceValue(func() *pathSearch {
+			if d == 0 {
+				return b.search(confirmed, nil, limit)
+			}
+			return b.search(doubt(d), searches[d-1](), limit)
+		})
 	}
 	var sure, doubtful []row
 	for s, t := range radius.All() {
 		if t == nil {
 			continue
 		}
-		d := slices.IndexFunc(searches[:], func(reached func() *hop.PerService[reach]) bool { return reached().Get(s).depth > 0 })
+		d := slices.IndexFunc(searches[:], func(search func() *pathSearch) bool { return search().reached.Get(s).depth > 0 })
 		if d < 0 {
 			continue
 		}
-		r := row{s, doubt(d), searches[d]().Get(s)}
+		r := row{s, doubt(d), searches[d]().reached.At(s)}
 		for len(a.Depths) < r.depth {
 			a.Depths = append(a.Depths, api.Depth{Depth: len(a.Depths) + 1})
 		}
@@ -398,20 +467,24 @@ func (b *blast) answer(radius *hop.PerService[*trail], limit int) *api.BlastAnsw
 		}
 	}
 	list := func(rows []row) []api.Dependent {
-		slices.SortFunc(rows, func(x, y row) int {
-			return cmp.Or(cmp.Compare(x.depth, y.depth), cmp.Compare(y.flows, x.flows), strings.Compare(b.name(x.service), b.name(y.service)))
+		rows = leading(rows, limit, func(x, y row) int {
+			if c := cmp.Or(cmp.Compare(x.depth, y.depth), cmp.Compare(y.flows, x.flows)); c != 0 {
+				return c
+			}
+			return strings.Compare(b.name(x.service), b.name(y.service))
 		})
 		dependents := []api.Dependent{}
-		for _, r := range head(rows, limit) {
+		for _, r := range rows {
 			path := []string{b.name(r.service)}
 			for s := r.service; !b.isRoot(s); {
-				s = searches[r.doubt]().Get(s).calls
+				s = searches[r.doubt]().reached.Get(s).calls
 				path = append(path, b.name(s))
 			}
 			d := api.Dependent{Service: path[0], Depth: r.depth, Path: path, Certainty: certainties[r.doubt], Flows: r.flows, Failed: r.failed}
 			if t := radius.Get(r.service); r.doubt == unconfirmed && t.worst == unconfirmed {
 				d.Likely = t.label // Its best path's: one that needs no ghost shows the service to be real.
 			}
+			d.Logged, d.Unlikely = loggedOf(r.requests), radius.Get(r.service).unlikely
 			b.describeTrouble(&d, r.trouble)
 			dependents = append(dependents, d)
 		}

@@ -113,6 +113,9 @@ const maxSteadyBurst = 1.5
 // callSeries returns the flows of a pair's edges, and of its relays.
 func (r *reading) callSeries(pair shard.Pair) []int64 {
 	flows, _ := r.pairSeries(pair, 1)
+	if len(r.question.Ways) == 0 {
+		return flows
+	}
 	at, _ := slices.BinarySearch(r.question.Pairs, pair)
 	n := r.question.Points()
 	relays, _ := r.sumPoints(1, func(p *shard.Part) []hop.Count { return p.PairPoints[(len(r.question.Pairs)+at)*n:][:n] })

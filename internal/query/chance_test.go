@@ -11,6 +11,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/query/querytest"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // These tests hold the rule in chance.go to generated traffic whose truth is known. With -v they print what they measure.
@@ -226,6 +227,7 @@ func TestOneBusyCallersOutageDoesNotMakeStraysOngoing(t *testing.T) {
 }
 
 func TestWhoIsFailingNowDoesNotDependOnTheQuestion(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	ongoing := func(a api.Failures) (callers []string) {
 		for _, f := range a.Failing[:a.TotalOngoing] {
 			callers = append(callers, f.Caller)

@@ -50,9 +50,16 @@ func (e *Engine) Changes(c Comparison, done func(*api.ChangesAnswer, *api.Error)
 		})
 	}, func() {
 		base, r := &sides[0], &sides[1]
+		if q := &r.question; r.merged != nil && (q.From < p.question.From || q.To > p.question.To) { // Another region has widened the range, which the base goes by.
+			c.Range = Range{From: q.From.Start().UTC(), To: q.To.Start().UTC()}
+			e.Changes(c, done)
+			return
+		}
+		r.comparable = lackTheSameRegions(base.merged, r.merged)
+		base.comparable = r.comparable
 		e.readEnding(&r.reading, c.Latest && (c.Caller != "" || c.Callee != ""), func(end *ending) {
 			e.readHints(&r.reading, func() {
-				e.findStops(&r.reading, func(stopped []*stops) {
+				e.findStopsBeside(base, r, func(stopped []*stops) {
 					e.findFailures(&r.reading, r.edges, r.relays, stopped, func(failed []failure) {
 						e.listFailures(&r.reading, failed, c.Limit, func(failures api.Failures) {
 							e.readPassed(base, r, func(passed map[hop.ServiceID]passed) {
@@ -81,12 +88,26 @@ func (e *Engine) compareRanges(base, r *graph, passed map[hop.ServiceID]passed, 
 	})
 }
 
+// findStopsBeside is findStops for a comparison. What its base lacks is read in the same round.
+func (e *Engine) findStopsBeside(base, r *graph, done func([]*stops)) {
+	var found []*stops
+	e.gather(2, func(i int, finish func()) {
+		if i == 0 {
+			e.readLandings(&base.reading, finish)
+		} else {
+			e.findStops(&r.reading, func(stopped []*stops) { found = stopped; finish() })
+		}
+	}, func() { done(found) })
+}
+
 func (e *Engine) changesAnswer(base, r *graph, sure, doubtful differences, end *ending, c Comparison) *api.ChangesAnswer {
 	if base.names.Len() > r.names.Len() {
 		r.names = base.names
 	}
 	was, is := sideOf(&base.reading), sideOf(&r.reading)
-	list := func(ds []difference) []api.Change { return r.listChanges(ds, was, is, end, c.Limit) }
+	list := func(ds []difference) []api.Change {
+		return r.withRegions(r.listChanges(ds, was, is, end, c.Limit), base)
+	}
 	likelyReal, likelyGhosts := r.labelNew(doubtful.added)
 	earlier := e.coverage(&base.reading)
 	a := &api.ChangesAnswer{
@@ -104,7 +125,7 @@ func (e *Engine) changesAnswer(base, r *graph, sure, doubtful differences, end *
 		d := &a.Doubtful
 		dropLatest(func(change *api.Change) { change.Latest = nil }, a.New, a.Vanished, a.Changed, d.New, d.Vanished, d.Changed)
 	}
-	a.Warnings = withBaseWarnings(r.appendNewUncounted(a.Warnings, base), &earlier, base.totals.Flows)
+	a.Warnings = withBaseWarnings(r.appendNewLogged(r.appendNewUncounted(a.Warnings, base), base), &earlier, base.totals.Flows)
 	if len(r.links)+len(base.links) == 0 { // Between steady pairs, no changes are a plain answer.
 		a.Warnings = r.appendPending(a.Warnings)
 	}

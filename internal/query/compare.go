@@ -35,13 +35,13 @@ func sideOf(r *reading) side { return sideIn(r, r.question.From, r.question.To) 
 
 // sideIn returns the side of a reading's windows [from, to).
 func sideIn(r *reading, from, to hop.Window) side {
-	s := side{seconds: r.watchedSeconds(from, to), settledSeconds: r.watchedSeconds(from, min(to, r.question.Settled))}
+	s := side{seconds: r.watchedSeconds(from, to), settledSeconds: r.watchedSeconds(from, min(to, r.question.FixedBefore()))}
 	s.open = r.watchedSeconds(from, min(to, r.complete())) < s.seconds || r.missing != nil
 	if s.seconds < time.Duration(min(to.Start(), r.reach())-from.Start()).Seconds() {
 		s.margin = hop.WindowLength.Seconds()
 	}
 	known := max(r.asOf, r.final().Start())
-	s.blind = r.missing != nil || known < min(to.Start(), from.End(), r.now.Add(-staleAfter))
+	s.blind = r.missing != nil && !r.comparable || known < min(to.Start(), from.End(), r.now.Add(-staleAfter))
 	return s
 }
 

@@ -17,12 +17,17 @@ const (
 	staleAfter = 5 * time.Second
 	// LabelMargin is how long an answer's "stale": false stays true after it is made.
 	LabelMargin = 400 * time.Millisecond
+	// awaitedSlack is what is left of the 10 s in which fresh answers list a silent lease source, once control does.
+	awaitedSlack = 3 * time.Second
 	// maxListedWindows is the longest range whose windows are listed one by one:
 	// six hours, or 200 kB of JSON.
 	maxListedWindows = 2160
 )
 
 func (e *Engine) coverage(r *reading) api.Coverage {
+	if r.merged != nil {
+		return e.fleetCoverage(r)
+	}
 	now, _ := e.now()
 	q := r.question
 	c := api.Coverage{
@@ -30,6 +35,7 @@ func (e *Engine) coverage(r *reading) api.Coverage {
 		SettledBefore: q.Settled.Start().UTC(), FinalBefore: r.final().Start().UTC(),
 		AsOf: r.asOf.UTC(), Partial: r.missing != nil, WatchedSeconds: r.watchedSeconds(q.From, q.To), Patterns: r.patterns,
 	}
+	c.Awaited, c.AsDialled = awaited(r.view), e.cfg.Node.HasProbes()
 	var w warnings
 	if c.Partial {
 		w.add(api.WarnPartial, "Some data could not be read, so callers may be missing: %v.", r.missing)
@@ -60,6 +66,7 @@ func (e *Engine) coverage(r *reading) api.Coverage {
 			w.ofCorrections(r.view, r.table)
 		}
 	}
+	c.Parking = r.parking(&w)
 	w.ofReading(r)
 	c.Warnings = append(append([]api.Warning{}, w...), summarize(notices)...)
 	c.Windows = r.windows(notices)
@@ -87,6 +94,33 @@ func (e *Engine) whyStale(view *control.View, asOf hop.Time) string {
 		return "Most nodes' clocks have lost time together, so this node can't tell how old its data is."
 	}
 	return ""
+}
+
+// Labels are those of an answer's that go out of date.
+type Labels struct {
+	AsOf    time.Time
+	Stale   bool
+	Awaited []api.Awaited
+	// Final means that no flow can change its counts.
+	Final bool
+}
+
+// FreshFor returns how much longer a fresh answer keeps its promise.
+func (e *Engine) FreshFor(l *Labels) time.Duration {
+	now, _ := e.now()
+	return l.AsOf.Add(staleAfter).Sub(now)
+}
+
+// StillFresh reports whether an answer that was made fresh may be sent as such after being kept for a while.
+// Only a busy node keeps one for long, and that may then take up to a second to deliver it.
+func (e *Engine) StillFresh(l *Labels, kept time.Duration) bool {
+	margin := min(max(kept, LabelMargin/2), time.Second)
+	now, known := e.now()
+	age, view := now.Sub(l.AsOf), e.cfg.Node.View()
+	unlisted := func(a api.Awaited) bool {
+		return !slices.ContainsFunc(l.Awaited, func(listed api.Awaited) bool { return listed.Source == a.Source })
+	}
+	return known && view != nil && age <= staleAfter-margin && (age <= awaitedSlack || !slices.ContainsFunc(view.Awaited, unlisted))
 }
 
 // state returns the state of the window before end.

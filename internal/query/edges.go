@@ -21,7 +21,7 @@ type EdgeFilter struct {
 	Failing FailureKind
 }
 
-// A FailureKind picks some of the failures that raise no alarm.
+// A FailureKind picks some of the failures.
 type FailureKind string
 
 // The first two kinds are confirmed.
@@ -31,8 +31,13 @@ const (
 	UnconfirmedFailures  FailureKind = "unconfirmed"
 )
 
+// ongoingFailures are the confirmed ones that are ongoing.
+const ongoingFailures FailureKind = "ongoing"
+
 func (k FailureKind) excludes(f failure) bool {
 	switch k {
+	case ongoingFailures:
+		return !f.Confirmed || !f.ongoing()
 	case EarlierFailures:
 		return !f.Confirmed || f.ongoing() || f.inconclusive
 	case InconclusiveFailures:
@@ -45,6 +50,7 @@ func (k FailureKind) excludes(f failure) bool {
 
 // Edges answers GET /v1/edges.
 func (e *Engine) Edges(f EdgeFilter, done func(*api.EdgesAnswer, *api.Error)) {
+	f.failing = f.Failing
 	p, refusal := e.plan(shard.Edges, f.Filter)
 	if refusal != nil {
 		done(nil, refusal)
@@ -53,6 +59,7 @@ func (e *Engine) Edges(f EdgeFilter, done func(*api.EdgesAnswer, *api.Error)) {
 	p.question.Quiet = f.Callee != ""
 	e.readWithHints(p, func(r *reading) {
 		e.findStops(r, func(found []*stops) {
+			r.takeArriving()
 			space := mergeSpace.Get().(*[]shard.Edge)
 			*space = r.edges((*space)[:0])
 			relays := r.relays()
@@ -75,14 +82,19 @@ var mergeSpace = sync.Pool{New: func() any { return new([]shard.Edge) }}
 
 func (e *Engine) edgesAnswer(r *reading, edges, relays []shard.Edge, found []*stops, end *ending, f EdgeFilter) *api.EdgesAnswer {
 	m, found := r.matcher(), r.withoutFollowed(found, edges)
-	edges = m.edges(edges)
+	edges, relays = m.edges(r.logs.withLogged(edges, false)), r.logs.withLogged(relays, true)
 	a := &api.EdgesAnswer{Total: len(edges), UnreadySince: r.unreadySince(r.question.Callee), Backends: r.backendsOfFronts(), Suggestions: e.suggestions(r)}
 	for i := range edges {
 		edge := &edges[i]
 		a.Flows += edge.Flows
 		a.Failed += edge.Failed
+		requests := r.logs.of(edge)
+		a.Requests, a.Errors = a.Requests+requests.Flows, a.Errors+requests.Failed
 		if !edge.Confirmed {
 			a.Unconfirmed++
+		}
+		if isLastKnown(edge) {
+			a.TotalLastKnown++
 		}
 		if edge.Pair.Caller() == hop.Unattributed || edge.Pair.Callee() == hop.Unattributed {
 			a.UnattributedFlows += edge.Flows
@@ -95,15 +107,17 @@ func (e *Engine) edgesAnswer(r *reading, edges, relays []shard.Edge, found []*st
 		edges = slices.DeleteFunc(edges, func(e shard.Edge) bool { return e.Confirmed != *f.Confirmed })
 	}
 	if f.Likely != nil {
-		edges = slices.DeleteFunc(edges, func(e shard.Edge) bool { return e.Confirmed || r.likelyEdge(&e) != *f.Likely })
+		edges = slices.DeleteFunc(edges, func(e shard.Edge) bool { return e.Confirmed || r.classOf(&e) != *f.Likely })
 	}
 	a.Edges = r.listEdges(edges, end, f.Limit)
 	picked := m.edges(relays)
 	a.Relays, a.TotalRelays = r.listRelays(picked, f.Limit), len(picked)
 	uncounted := r.uncounted(found)
-	a.PossibleCallers, a.TotalPossible = r.listPossible(uncounted, found, f.Limit)
+	var possible [likelihoods]int
+	a.PossibleCallers, possible = r.listByLikelihood(uncounted, found, f.Limit)
+	a.TotalPossible, a.TotalLogged, a.TotalUnlikely = possible[unlogged]+possible[logged]+possible[unlikely], possible[logged], possible[unlikely]
 	late := m.edges(mergeEdges(nil, collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Late })))
-	a.Late, a.TotalLate = r.listLate(late, f.Limit), len(late)
+	a.Late, a.TotalLate = append(r.listLate(late, f.Limit), r.listLateRequests(m, f.Limit)...), len(late)
 	a.Coverage = e.coverage(r)
 	if a.Stale {
 		dropLatest(func(edge *api.Edge) { edge.Latest = nil }, a.Edges, a.LikelyReal)
@@ -134,10 +148,11 @@ func (r *reading) listEdges(edges []shard.Edge, end *ending, limit int) []api.Ed
 		list[i] = api.Edge{
 			Caller: r.names.Name(e.Pair.Caller()), Callee: r.names.Name(e.Pair.Callee()), Via: via,
 			Flows: e.Flows, Failed: e.Failed, ProvisionalFlows: provisional, Provisional: provisional > 0,
-			Confirmed: e.Confirmed, Likely: r.likelyEdge(e), Unresolved: e.Unresolved, Unrouted: r.unrouted[e.Way()],
-			FirstSeen: e.First.Start().UTC(), LastSeen: e.Last.End().UTC(), Latest: end.ofEdge(e),
+			Confirmed: e.Confirmed, ParkedFlows: e.Parked, LastKnown: isLastKnown(e), Likely: r.likelyEdge(e), Unresolved: e.Unresolved, Unrouted: r.unrouted[e.Way()],
+			FirstSeen: e.First.Start().UTC(), LastSeen: e.Last.End().UTC(), Latest: end.ofEdge(e), Regions: r.merged.regionsOfEdge(e),
 		}
 		r.markUnrelayed(&list[i], e)
+		r.describeRequests(&list[i], e)
 	}
 	return list
 }
@@ -146,9 +161,12 @@ func (r *reading) listRelays(relays []shard.Edge, limit int) []api.Relay {
 	list := []api.Relay{}
 	for _, rank := range r.busiest(relays, limit) {
 		e := &relays[rank.row]
+		requests := r.logs.of(e)
 		list = append(list, api.Relay{
+			Logged: loggedOf(requests.Count),
 			Caller: r.names.Name(e.Pair.Caller()), Callee: r.names.Name(e.Pair.Callee()),
-			Flows: e.Flows, Failed: e.Failed, Provisional: r.provisional(e.Counts) > 0, Confirmed: e.Confirmed,
+			Flows: e.Flows, Failed: e.Failed, Provisional: r.provisional(e.Counts)+r.provisional(requests) > 0, Confirmed: e.Confirmed,
+			ParkedFlows: e.Parked, LastKnown: isLastKnown(e), Regions: r.merged.regionsOfEdge(e),
 		})
 	}
 	return list

@@ -179,7 +179,7 @@ func TestLateFlowsStayOutOfTheTotals(t *testing.T) {
 	n := newShop()
 	n.Add(0, ago(200), 4, "cart", "checkout").Late = true
 	a := edgesOf(t, n, Filter{Callee: "checkout"})
-	want(t, []any{a.Total, a.Flows, a.Late, codes(a.Warnings)}, "[0 0 [{cart checkout [] 0 4 false 0}] [late_flows leases_pending]]")
+	want(t, []any{a.Total, a.Flows, a.Late, codes(a.Warnings)}, "[0 0 [{cart checkout [] 0 4 false 0 {0 0}}] [late_flows leases_pending]]")
 }
 
 func TestMisspeltServiceIsNoAllClear(t *testing.T) {
@@ -196,7 +196,7 @@ func TestHopsAreSummedOverShards(t *testing.T) {
 	n.Add(1, ago(20), 1, "cart", "gw", "search")
 	n.Add(1, ago(200), 9, "cart", "web")
 	a := ask(t, func(done func(*api.HopsAnswer, *api.Error)) { engineOf(n).Hops(Filter{Caller: "cart"}, done) })
-	want(t, []any{a.Hops, a.Total, a.Flows}, "[[{cart web 0 9 false 0} {cart gw 443 5 true 0}] 2 14]")
+	want(t, []any{a.Hops, a.Total, a.Flows}, "[[{cart web 0 9 false 0 []} {cart gw 443 5 true 0 []}] 2 14]")
 }
 
 func TestMergeOfAnySplitEqualsThePlainSum(t *testing.T) {

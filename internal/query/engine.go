@@ -37,6 +37,8 @@ type Node interface {
 	// It is nil only if the fleet has none.
 	BeforeProbes() map[string]progress.Span
 	FlowSources(done func([]api.Source, *api.Error))
+	// HasProbes reports whether any probe has described its machine.
+	HasProbes() bool
 	// HoldsShard reports whether the node has a replica, which it will probably read in place.
 	HoldsShard(shard int) bool
 	ReadShard(shard int, q shard.Question, done func(shard.Part, error))
@@ -59,6 +61,8 @@ type Host interface {
 type Config struct {
 	Node Node
 	Host Host
+	// Fleet, unless nil, is the way to the other regions.
+	Fleet Fleet
 	// Notes, unless nil, keep the status's watermarks.
 	Notes Notes
 	// Now is this machine's clock, used while the cluster's is unknown.
@@ -84,6 +88,8 @@ type Engine struct {
 	backends  *recent[*backends]
 
 	stoppedProbes *recent[*stoppedProbes]
+	// directories has the fleet's names, if this is a region.
+	directories directories
 	// held is about how many bytes the turns under way take.
 	held atomic.Int64
 }
@@ -96,7 +102,7 @@ func New(cfg Config) *Engine {
 	return &Engine{
 		cfg: cfg, leased: leasedNames{index: &search.Index{}},
 		stops: newRecent[*stops](maxRecentStops, cfg.Resume), graphs: newRecent[graph](maxRecentGraphs, nil),
-		habits: newRecent[lent](maxRecentHabits, nil), backends: newRecent[*backends](maxRecentBackends, nil),
+		habits: newRecent[lent](maxRecentHabits, nil), backends: newRecent[*backends](maxRecentBackends, cfg.Resume),
 		stoppedProbes: newRecent[*stoppedProbes](1, nil),
 	}
 }
@@ -120,6 +126,14 @@ type Filter struct {
 	Latest bool
 	// Turn, unless nil, bounds the question.
 	Turn *Turn
+	RegionFilter
+	LabelFilter
+
+	// own asks a region about its own ids and flows, and failing is as in an EdgeFilter.
+	own     bool
+	failing FailureKind
+	// view, unless nil, is an earlier one to go by.
+	view *control.View
 }
 
 // View returns the control state, or nil until this node's copy has caught up. One

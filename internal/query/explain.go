@@ -35,18 +35,26 @@ func (e *Engine) ExplainBy(f Filter, by api.By, shares int, done func(*api.Expla
 		done(nil, refusal)
 		return
 	}
+	if p.fleet != nil {
+		e.explainFleet(p, f, by, shares, done)
+	} else {
+		e.explain(p, f, by, shares, done)
+	}
+}
+
+func (e *Engine) explain(p plan, f Filter, by api.By, shares int, done func(*api.ExplainAnswer, *api.Error)) {
 	p.explains = true
 	e.readWithHints(p, func(r *reading) {
 		edges, relays := r.edges(nil), r.relays()
 		e.findStops(r, func(stopped []*stops) {
 			e.findFailures(r, edges, relays, stopped, func(failed []failure) {
 				a := &api.ExplainAnswer{
-					Edges: r.listEdges(edges, nil, api.DefaultLimit), Samples: []api.Sample{}, Unattributed: []api.UnownedAddress{},
-					Suggestions: e.suggestions(r), Hint: r.hint(edges, f.Limit), Relays: r.listRelays(relays, api.DefaultLimit),
+					Edges: r.listEdges(r.logs.withLogged(edges, false), nil, api.DefaultLimit), Samples: []api.Sample{}, Unattributed: []api.UnownedAddress{},
+					Suggestions: e.suggestions(r), Hint: r.hint(edges, f.Limit), Relays: r.listRelays(r.logs.withLogged(relays, true), api.DefaultLimit),
 				}
 				e.explainSamples(r, a, edges, failed, r.sampleQuery(f.Limit, by), f.Limit, shares, func(sampled warnings) {
 					uncounted := r.uncounted(stopped)
-					a.PossibleCallers, _ = r.listPossible(uncounted, stopped, api.DefaultLimit)
+					a.PossibleCallers, _ = r.listByLikelihood(uncounted, stopped, api.DefaultLimit)
 					e.listFailures(r, failed, api.DefaultLimit, func(failures api.Failures) {
 						a.Failures, a.Coverage = failures, e.coverage(r)
 						a.Warnings = append(r.appendUncounted(a.Warnings, uncounted, len(edges) == 0), sampled...)

@@ -36,6 +36,9 @@ type failure struct {
 	behind []shard.Edge
 	since  hop.Window
 	dated  bool // Since has been found.
+	// points are those that dated it, if its series was read. Pooled asks for them even if its own date needs none.
+	points []point
+	pooled bool
 	// exact means that the window before since had flows, so that the trouble can't have begun earlier.
 	exact bool
 	// mayBeChance is about its recent failures, and inconclusive about all. Weigh sets them.
@@ -50,6 +53,9 @@ type failure struct {
 	routes map[collapse.Via][]shard.Edge
 	// unrecovered and spared are as in api.Failing.
 	unrecovered, spared bool
+	byRequests          bool
+	other               shard.Counts
+	returnedBy          collapse.Via
 	rejection
 }
 
@@ -125,8 +131,11 @@ func relayOf(e *shard.Edge, i int) shard.Pair {
 	return shard.NewPair(e.Via.At(i), e.Pair.Callee())
 }
 
+// mayHit leaves an edge that may be a ghost out of a confirmed row.
+func (f *failure) mayHit(e *shard.Edge) bool { return e.Confirmed || e.LastKnown || !f.Confirmed }
+
 // findBehindRelays passes on the failures among sorted relays, each with the edges that went on by it
-// during its latest spell. An edge that may be a ghost is left out of a confirmed row.
+// during its latest spell.
 func (e *Engine) findBehindRelays(r *reading, relays, edges []shard.Edge, done func([]failure)) {
 	e.findByPort(r, relays, func(found []failure) {
 		r.putBehind(found, edges)
@@ -144,7 +153,7 @@ func (r *reading) putBehind(found []failure, edges []shard.Edge) {
 		edge := &edges[n]
 		for i := range edge.Via.Len() {
 			for _, f := range rows[relayOf(edge, i)] {
-				if (edge.Confirmed || !f.Confirmed) && r.takesPorts(edge, i, f) {
+				if f.mayHit(edge) && r.takesPorts(edge, i, f) {
 					f.behind = append(f.behind, *edge)
 				}
 			}
@@ -164,7 +173,6 @@ func (e *Engine) dateBehind(r *reading, found []failure, done func()) {
 		e.dropBystanders(r, carrying, func() {
 			for _, f := range carrying {
 				r.dropOtherPorts(f)
-				f.spared = f.since < r.question.Recent && f.carriesAll()
 			}
 			done()
 		})
@@ -239,13 +247,19 @@ func (f *failure) spell() stretch {
 // findFailures finds them for any question: among its sorted edges and relays, on their paths, and
 // in front of its callees. Stopped is from findStops.
 func (e *Engine) findFailures(r *reading, edges, relays []shard.Edge, stopped []*stops, done func([]failure)) {
+	if r.merged != nil { // Each region has found its own.
+		done(nil)
+		return
+	}
 	e.findRejections(r, edges, relays, stopped, func(rejected []failure) {
 		e.findOnPaths(r, edges, relays, func(found []failure) {
 			found = withBeside(found, r.pick(rejected))
 			r.markUncertain(found)
 			e.weigh(r, found, func(found []failure) {
-				e.findUnrelayed(r, [][]shard.Edge{edges, r.shortOfCallee}, slices.Concat(relays, r.carrying), found, func() {
-					e.findUnrouted(r, edges, func() { done(found) })
+				e.findSpared(r, found, func() {
+					e.findUnrelayed(r, [][]shard.Edge{edges, r.shortOfCallee}, slices.Concat(relays, r.carrying), found, func() {
+						e.findUnrouted(r, edges, func() { done(r.withReturned(r.withErrors(found, edges, relays), edges, stopped)) })
+					})
 				})
 			})
 		})
@@ -346,34 +360,52 @@ func (e *Engine) readBetween(r *reading, s ends, done func(*reading)) {
 }
 
 // tier orders failures for the limit. A failing caller's ghosts fail too, and must not push off a victim.
-func (f *failure) tier(likely api.Likely) (tier int) {
+func (f *failure) tier(likely api.Likely) int {
+	return tierOf(likely, f.Confirmed || doubtOfUnconfirmed(f.ways) == lastKnown, f.inconclusive, f.ongoing())
+}
+
+func tierOf(likely api.Likely, confirmed, inconclusive, ongoing bool) (tier int) {
 	switch {
 	case likely == api.LikelyGhost:
 		tier = 6
-	case !f.Confirmed:
+	case !confirmed:
 		tier = 3
 	}
 	switch {
-	case f.inconclusive:
+	case inconclusive:
 		tier += 2
-	case !f.ongoing():
+	case !ongoing:
 		tier++
 	}
 	return tier
 }
 
+// listKind is listFailures for one kind. The ongoing ones are asked for only to be summed by service.
+func (e *Engine) listKind(r *reading, found []failure, kind FailureKind, limit int, done func(api.Failures)) {
+	if found = slices.DeleteFunc(found, kind.excludes); kind != ongoingFailures || r.merged != nil {
+		e.listFailures(r, found, limit, done)
+		return
+	}
+	e.dateByOnsets(r, found, func() { e.listFailures(r, found, limit, done) })
+}
+
 // listFailures ranks the failures that the reading's match picks, and says since when each has gone on.
 func (e *Engine) listFailures(r *reading, found []failure, limit int, done func(api.Failures)) {
+	if r.merged != nil {
+		done(r.listFleetFailures(limit))
+		return
+	}
 	m := r.matcher()
 	found = matching(m, found, func(f failure) bool {
 		picked := func(e shard.Edge) bool { return m.path(e.Pair, e.Via) }
 		return slices.ContainsFunc(f.ways, picked) || slices.ContainsFunc(f.behind, picked)
 	})
 	a := api.Failures{TotalFailing: len(found)}
+	r.describeUnlogged(&a, m, limit)
 	ranked := make([]rankedFailure, len(found))
 	for i := range found {
 		f := &found[i]
-		likely := r.likelyWays(f.ways)
+		likely := r.likelyFailure(f)
 		ranked[i] = rankedFailure{f, likely, f.tier(likely)}
 		switch {
 		case !f.Confirmed:
@@ -418,9 +450,11 @@ func (r *reading) describeFailure(f *failure, m *matcher, limit int) api.Failing
 	row := api.Failing{
 		Caller: r.names.Name(f.Pair.Caller()), Callee: r.names.Name(f.Pair.Callee()), Flows: f.Flows, Failed: f.Failed,
 		RecentFlows: f.Recent.Flows, RecentFailed: f.Recent.Failed, Ongoing: f.ongoing(), Since: f.since.Start().UTC(),
-		Confirmed: f.Confirmed, Likely: r.likelyWays(f.ways), Relay: f.Relay, Front: f.front,
+		Confirmed: f.Confirmed, Likely: r.likelyFailure(f), Relay: f.Relay, Front: f.front,
+		Parked: f.Parked > 0, LastKnown: !f.Confirmed && doubtOfUnconfirmed(f.ways) == lastKnown,
 		Inconclusive: f.inconclusive, Unrecovered: f.unrecovered, OrEarlier: !f.exact, Spared: f.spared, Uncertain: f.uncertain,
 	}
+	f.describeErrors(&row)
 	for _, target := range f.targets() {
 		row.Targets = append(row.Targets, r.names.Name(target))
 	}
@@ -430,6 +464,8 @@ func (r *reading) describeFailure(f *failure, m *matcher, limit int) api.Failing
 	slices.Sort(row.Reached)
 	if slices.Sort(row.Targets); f.front {
 		row.Via = r.via(f.ways[0].Via)
+	} else if f.returnedBy != "" {
+		row.Uncertain, row.Via = true, r.via(f.returnedBy)
 	} else if i := slices.IndexFunc(f.ways, func(e shard.Edge) bool { return r.guessed[e.Way()] }); i >= 0 {
 		row.Via = r.via(f.ways[i].Via)
 	}
@@ -465,11 +501,16 @@ type trouble struct {
 	recent hop.Count     // Of a call that is failing.
 	behind hop.ServiceID // The middlebox of one that is hit.
 	spared bool
+	// byRequests is as in a failure.
+	byRequests bool
 }
 
 // troublesOf has those of the confirmed failures that are ongoing, by the pair of each edge, and by its
 // caller and each target. A caller's own failures come before those that hit it.
 func (r *reading) troublesOf(found []failure) map[shard.Pair]*trouble {
+	if r.merged != nil {
+		return r.merged.troubles
+	}
 	all := map[shard.Pair]*trouble{}
 	mark := func(t *trouble, pair shard.Pair, courses []course) {
 		if len(courses) == 0 || !r.question.AllCallees() { // Further out in a radius, a front is only there for its own calls.
@@ -485,7 +526,7 @@ func (r *reading) troublesOf(found []failure) map[shard.Pair]*trouble {
 		if !f.Confirmed || !f.ongoing() {
 			continue
 		}
-		mark(&trouble{kind: api.CallFailing, recent: f.recent(), spared: f.spared}, f.Pair, f.courses)
+		mark(&trouble{kind: api.CallFailing, recent: f.recent(), spared: f.spared, byRequests: f.byRequests}, f.Pair, f.courses)
 		hit := &trouble{kind: api.CallHit, behind: f.Pair.Caller()}
 		for n := 0; n < len(f.behind) && !f.spared; n++ {
 			mark(hit, f.behind[n].Pair, f.onward[f.behind[n].Series()])

@@ -222,3 +222,16 @@ func TestAnOutageKeepsItsStartBesideTheCallsThatGotThroughBeforeItsPortGainedABa
 	}
 	want(t, edgesOf(t, n, Filter{Callee: "shop/orders"}).Failing[0].Since.Sub(querytest.Now), "-3m20s")
 }
+
+func TestRejectionsAreUncertainWhileAnyOfAPortsBackendsMayBeGone(t *testing.T) {
+	for _, unsure := range []bool{false, true} {
+		n, route := newFronted(), api.Event{Kind: api.Route, Time: ago(7200).UTC(), Service: "shop/vip", Port: 80}
+		if lead(n, "shop/vip", 80, "shop/search"); unsure {
+			n.Lease(route)
+		}
+		on(80, n.Add(0, ago(10), 10, "web", "shop/vip")).Fail(10)
+		if got := edgesOf(t, n, Filter{Callee: "shop/orders"}).Failing; len(got) != 1 || got[0].Uncertain != unsure {
+			t.Errorf("with a removal beside the routes: %v, the rows are %+v", unsure, got)
+		}
+	}
+}

@@ -86,15 +86,25 @@ func (b *blast) appendOwnCallsAt(dst []call, middlebox, callee hop.ServiceID) []
 
 // hitAt returns the trouble of a confirmed call into a proxy, if that or a proxy beyond it has one backend and fails to relay.
 func (b *blast) hitAt(proxy hop.ServiceID, into shard.Link) *trouble {
-	if into.Marks&shard.Confirmed == 0 || into.Recent.Flows == 0 || b.root.backends == nil {
+	switch {
+	case into.Marks&shard.Confirmed == 0 || into.Recent.Flows == 0:
+		return nil
+	case b.merged != nil:
+		return b.merged.hitAt[proxy]
+	}
+	if b.root.backends == nil {
 		return nil
 	}
+	return b.root.backends.hitAt(proxy, b.troubles)
+}
+
+func (b *backends) hitAt(proxy hop.ServiceID, troubles map[shard.Pair]*trouble) *trouble {
 	for range maxOnward {
-		doors := b.root.backends.doors[proxy]
+		doors := b.doors[proxy]
 		if len(doors) == 0 || isShared(doors) {
 			break
 		}
-		for pair, t := range b.troubles {
+		for pair, t := range troubles {
 			if pair.Caller() == proxy && t.kind == api.CallFailing && !t.spared {
 				return &trouble{kind: api.CallHit, behind: proxy}
 			}

@@ -20,12 +20,15 @@ type graph struct {
 	links []shard.Link
 	// callers has where each service's callers start and end in links.
 	callers hop.PerService[[2]int32]
+	calls   *callIndex
 	// edges and relays are sorted. The whole graph has only those that failures needs.
 	edges, relays []shard.Edge
 	carriers      carriers
 	// Only the whole graph has these.
 	quiet, quietOwn []shard.Sighting
 	detours         detours
+	// ongoing has the failures that give the troubles.
+	ongoing []failure
 	// rejected has, by target, the calls that failed at fronts and proxies, or were behind a relay that did.
 	rejected map[hop.ServiceID][]call
 	// A link is shard.Flagged if it has a trouble, or has confirmed ways beside the unconfirmed.
@@ -47,23 +50,35 @@ func (e *Engine) wholeGraph(r *reading, done func(graph)) {
 	g.edges, g.relays = r.telling(direct, indirect)
 	g.carriers = carriersOf(indirect)
 	g.quietOwn = r.quietOwnCalls(direct, g.carriers)
+	if r.merged != nil {
+		g.judgeFleet(r.merged)
+		g.detours = r.detours()
+		g.link(r, direct, shard.LinksOf(indirect), g.flag())
+		done(g)
+		return
+	}
 	served := func(e shard.Edge) bool { return e.Failed == 0 && !r.endsAtFront(&e) }
 	e.findRejections(r, nil, slices.DeleteFunc(slices.Concat(g.edges, g.relays), served), nil, func(rejected []failure) {
 		e.findBehindRelays(r, g.relays, r.withPastFronts(g.edges), func(found []failure) {
 			found, r.summed = withBeside(r.appendFailures(found, g.edges), rejected), sumsOf(g.edges, nil, direct, false)
 			calm := func(f failure) bool { return !f.Confirmed || !isOngoing(f.recent()) && !f.mayBeSustained() }
 			earlier := slices.DeleteFunc(slices.Clone(found), func(f failure) bool { return !f.front || !calm(f) })
+			r.markUncertain(found)
 			e.weigh(r, slices.DeleteFunc(found, calm), func(found []failure) {
 				atProxies, relays := r.recentLinks(direct)
-				e.findUnrelayed(r, [][]shard.Edge{indirect, atProxies}, relays, found, func() {
-					g.troubles, g.rejected = r.troublesOf(found), map[hop.ServiceID][]call{}
-					for _, c := range r.rejectedCalls(append(found, earlier...)) {
-						g.rejected[c.callee] = append(g.rejected[c.callee], c)
-					}
-					g.detours = r.detours()
-					e.findUnrouted(r, indirect, func() {
-						g.link(r, direct, shard.LinksOf(indirect), g.flag())
-						done(g)
+				e.findSpared(r, found, func() {
+					e.findUnrelayed(r, [][]shard.Edge{indirect, atProxies}, relays, found, func() {
+						found = r.withErrors(found, g.edges, g.relays)
+						g.ongoing = slices.DeleteFunc(slices.Clone(found), ongoingFailures.excludes)
+						g.troubles, g.rejected = r.troublesOf(found), map[hop.ServiceID][]call{}
+						for _, c := range r.rejectedCalls(append(found, earlier...)) {
+							g.rejected[c.callee] = append(g.rejected[c.callee], c)
+						}
+						g.detours = r.detours()
+						e.findUnrouted(r, indirect, func() {
+							g.link(r, direct, shard.LinksOf(indirect), g.flag())
+							done(g)
+						})
 					})
 				})
 			})
@@ -110,7 +125,7 @@ func (p *plan) telling(direct []shard.Link, indirect []shard.Edge) (edges, relay
 
 // link sums lists of links. The graph keeps of r's parts only what labels need.
 func (g *graph) link(r *reading, lists ...[]shard.Link) {
-	g.reading, g.links = *r, shard.SumLinks(lists...)
+	g.reading, g.links, g.calls = *r, shard.SumLinks(lists...), new(callIndex)
 	g.parts = []shard.Part{{Late: slices.Concat(collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Late })...), Relayers: r.relayers()}}
 	if r.question.Kind != shard.Graph { // These have yet to be followed past fronts.
 		g.parts[0].Witnessed = slices.Concat(collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Witnessed })...)
@@ -136,34 +151,46 @@ func sightingsInto(seen []shard.Sighting, s hop.ServiceID) []shard.Sighting {
 	return seen[first:end]
 }
 
+// narrowGraph sums the parts of an Edges question.
+func (r *reading) narrowGraph() graph {
+	g := graph{edges: r.edges(nil), relays: r.relays(), detours: r.detours()}
+	g.carriers = carriersOf(g.edges)
+	relays := shard.LinksOf(g.relays)
+	r.summed = sumsOf(g.edges, g.relays, nil, false)
+	g.link(r, shard.LinksOf(g.edges), relays)
+	return g
+}
+
 // readGraph reads the links that p picks. The whole graph is shared with those who ask
 // about the same range.
 func (e *Engine) readGraph(p plan, done func(graph)) {
 	if q := p.question; p.view == nil || p.empty || !q.AllCallers() || !q.AllCallees() {
-		e.read(p, func(r *reading) {
-			g := graph{edges: r.edges(nil), relays: r.relays(), detours: r.detours()}
-			g.carriers, r.summed = carriersOf(g.edges), sumsOf(g.edges, g.relays, nil, false)
-			g.link(r, shard.LinksOf(g.edges), shard.LinksOf(g.relays))
-			done(g)
-		})
+		p.judged = true
+		e.readWithLogs(p, func(r *reading) { e.readArriving(r, func() { done(r.narrowGraph()) }) })
 		return
 	}
 	p.question.Kind = shard.Graph
 	now, _ := e.now()
-	e.graphs.get(p.question, now, func(loaded func(graph, bool)) {
+	e.graphsOf(&p).getFor(p.turn, p.question, now, func(loaded func(graph, bool)) {
 		shared := p
+		if p.fleet != nil { // The graph serves any question, so it must not take on the ends of this one.
+			shared = p.unfiltered()
+		}
 		shared.turn = p.turn.forAll()
-		e.read(shared, func(r *reading) {
+		e.readWithLogs(shared, func(r *reading) {
 			e.wholeGraph(r, func(g graph) {
 				shared.turn.End()
-				loaded(g, r.worthKeeping() && r.asFinalAs(p))
+				loaded(g, (r.worthKeeping() || r.merged != nil) && r.asFinalAs(p))
 			})
 		})
 	}, func(g graph) {
 		g.turn = p.turn
 		g.turn.note(g.missing)
-		g.view, g.now, g.asked, g.clipped = p.view, p.now, p.asked, g.clipped || p.clipped // Its warnings are as of now.
-		g.unseen, g.late = maps.Clone(g.unseen), slices.Clip(g.late)                       // Its asker adds to them.
+		if g.fleet = p.fleet; p.fleet == nil { // The fleet's has the time that any region has watched.
+			g.view = p.view
+		}
+		g.now, g.asked, g.clipped = p.now, p.asked, g.clipped || p.clipped // Its warnings are as of now.
+		g.unseen, g.late = maps.Clone(g.unseen), slices.Clip(g.late)       // Its asker adds to them.
 		g.match, g.patterns, g.unknown = p.match, p.patterns, p.unknown
 		done(g)
 	})

@@ -26,7 +26,7 @@ func (e *Engine) withHabits(p plan, done func(plan)) {
 				part = read
 				finish()
 			})
-		}, func() { loaded(part.Habits, len(part.Habits) > 0 && part.Settled == q.Settled) })
+		}, func() { loaded(part.Habits, len(part.Habits) > 0 && part.FixedBefore() == q.To) })
 	}, func(habits lent) {
 		p.question.Habits = habits
 		done(p)

@@ -119,7 +119,7 @@ func (r *reading) listHops(hops []hopRow, limit int) []api.Hop {
 		h := &hops[rank.row]
 		list[i] = api.Hop{
 			Caller: r.names.Name(h.pair.Caller()), Callee: r.names.Name(h.pair.Callee()), Port: h.port,
-			Flows: h.Flows, Failed: h.Failed, Provisional: r.provisional(h.Counts) > 0,
+			Flows: h.Flows, Failed: h.Failed, Provisional: r.provisional(h.Counts) > 0, Regions: r.merged.regionsOfHop(h),
 		}
 	}
 	return list

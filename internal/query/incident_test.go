@@ -55,7 +55,7 @@ func TestSeriesSumsShardsAndWays(t *testing.T) {
 	a := ask(t, func(done func(*api.SeriesAnswer, *api.Error)) {
 		engineOf(n).Series(Filter{Callee: "checkout", Limit: 1}, 3, done)
 	})
-	want(t, []any{a.Total, a.Series}, "[2 [{cart checkout [3 0 8] [0 0 6]}]]")
+	want(t, []any{a.Total, a.Series}, "[2 [{cart checkout [3 0 8] [0 0 6] [] []}]]")
 	var points []any
 	for _, p := range a.Points {
 		points = append(points, p.End.Sub(p.Start), p.State, p.Flows, p.Failed)

@@ -52,9 +52,9 @@ func (e *Engine) readEnding(r *reading, wanted bool, done func(*ending)) {
 	})
 }
 
-// ofEdge returns the latest rate of one way.
+// ofEdge returns the latest rate of one way. An ending lacks the edges that are arriving.
 func (e *ending) ofEdge(edge *shard.Edge) *api.Latest {
-	if e == nil {
+	if e == nil || e.whole.merged.arrives(edge.Pair) {
 		return nil
 	}
 	var flows int64
@@ -69,7 +69,7 @@ func (e *ending) ofEdge(edge *shard.Edge) *api.Latest {
 
 // ofPair returns the latest rate of all ways of a pair, which has had the usual rate in a graph.
 func (e *ending) ofPair(pair shard.Pair, usual float64, g *graph) *api.Latest {
-	if e == nil {
+	if e == nil || e.whole.merged.arrives(pair) {
 		return nil
 	}
 	end, all := sumPair(e.edges, pair), sumPair(g.edges, pair)

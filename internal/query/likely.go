@@ -16,7 +16,7 @@ const maxSettlingLag = 5 * time.Minute
 
 // readHints gets the labels for the reading's unconfirmed pairs. A failure only leaves them off.
 func (e *Engine) readHints(r *reading, done func()) {
-	if r.view == nil || r.empty || r.question.To <= r.question.Settled {
+	if r.view == nil || r.empty || r.merged != nil || r.question.To <= r.question.FixedBefore() {
 		done()
 		return
 	}
@@ -44,21 +44,29 @@ func (e *Engine) readEdgeHints(r *reading, done func()) {
 	}
 }
 
-// readWithHints reads the edges that p picks, and their labels.
+// readWithHints reads the edges that p picks, their labels and their logs.
 func (e *Engine) readWithHints(p plan, done func(*reading)) {
-	e.read(p, func(r *reading) { e.readEdgeHints(r, func() { done(r) }) })
+	p.judged = true
+	e.readWithLogs(p, func(r *reading) { e.readEdgeHints(r, func() { done(r) }) })
 }
 
 // likely returns the label of an unconfirmed pair with so many flows.
 func (r *reading) likely(pair shard.Pair, flows int64) api.Likely {
-	return r.hints.Of(pair.Caller(), shard.Any, pair.Callee(), flows)
+	return r.label(pair, shard.Any, flows)
+}
+
+func (r *reading) label(pair shard.Pair, entry hop.ServiceID, flows int64) api.Likely {
+	if r.merged != nil {
+		return r.merged.likely(pair, entry, flows)
+	}
+	return r.hints.Of(pair.Caller(), entry, pair.Callee(), flows)
 }
 
 func (r *reading) likelyEdge(e *shard.Edge) api.Likely {
-	if e.Confirmed || e.Relay {
+	if e.Confirmed || e.Relay || e.Flows == 0 || e.Parked > 0 { // An address's conduct shows little once its leases are that old.
 		return ""
 	}
-	return r.hints.Of(e.Pair.Caller(), entryOf(e), e.Pair.Callee(), e.Flows)
+	return r.label(e.Pair, entryOf(e), e.Flows)
 }
 
 // entryOf returns the service that an edge's flows were sent to.
@@ -137,7 +145,7 @@ func (r *reading) hint(edges []shard.Edge, limit int) *api.Hint {
 	slices.SortStableFunc(h.Addresses, func(a, b api.Witness) int { return weightOf(a.Character) - weightOf(b.Character) })
 	h.Summary = inWords(h, &r.hints)
 	h.Addresses = head(h.Addresses, limit)
-	if lag := time.Duration(r.now - r.question.Settled.Start()); lag < maxSettlingLag {
+	if lag := time.Duration(r.now - r.question.FixedBefore().Start()); lag < maxSettlingLag && edge.Parked == 0 {
 		h.DecidedAt = edge.First.End().Add(lag).UTC().Round(time.Second)
 	}
 	return h

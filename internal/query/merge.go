@@ -44,7 +44,7 @@ func mergeEdges(dst []shard.Edge, lists [][]shard.Edge) []shard.Edge {
 		}
 		if last := len(dst) - 1; last >= 0 && dst[last].Pair == e.Pair && dst[last].Compare(e) == 0 {
 			dst[last].Add(e.Counts)
-			dst[last].Confirmed = dst[last].Confirmed || e.Confirmed
+			dst[last].Confirmed, dst[last].LastKnown = dst[last].Confirmed || e.Confirmed, dst[last].LastKnown || e.LastKnown
 		} else {
 			dst = append(dst, *e)
 		}
@@ -74,7 +74,9 @@ func confirm(edges []shard.Edge, vouched [][]shard.Way) []shard.Edge {
 			continue
 		}
 		way := e.Way() // Two edges have the same if only one is unresolved.
-		e.Confirmed = slices.ContainsFunc(edges[max(0, i-1):min(len(edges), i+2)], func(other shard.Edge) bool { return other.Confirmed && other.Way() == way })
+		for j := max(0, i-1); j < min(len(edges), i+2) && !e.Confirmed; j++ {
+			e.Confirmed = edges[j].Confirmed && edges[j].Way() == way
+		}
 		for n := 0; n < len(vouched) && !e.Confirmed; n++ {
 			_, e.Confirmed = slices.BinarySearchFunc(vouched[n], way, shard.Way.Compare)
 		}
@@ -158,10 +160,10 @@ func magnitude(weight int64) int {
 	return shift<<4 + int(weight>>shift)
 }
 
-// busiest ranks edges by flows. Ties go by name, so that the order doesn't depend
+// busiest ranks edges by flows, or by requests where those are more. Ties go by name, so that the order doesn't depend
 // on which lease arrived first.
 func (r *reading) busiest(edges []shard.Edge, limit int) []rank {
-	return heaviest(len(edges), limit, func(i int) int64 { return edges[i].Flows }, func(i, j int) int {
+	return heaviest(len(edges), limit, func(i int) int64 { return max(edges[i].Flows, r.logs.of(&edges[i]).Flows) }, func(i, j int) int {
 		a, b := &edges[i], &edges[j]
 		if a.Pair != b.Pair {
 			return r.comparePairs(a.Pair, b.Pair)

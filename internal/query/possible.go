@@ -27,7 +27,10 @@ type stops struct {
 	// uncounted has the unmatched rows that stopped there.
 	uncounted uncountedCalls
 	// late has those whose late flows stopped there.
-	late     []hop.ServiceID
+	late    []hop.ServiceID
+	clients clients
+	// returned has the failures of returnedErrors.
+	returned []failure
 	relayers []hop.ServiceID
 	detours  detours
 	names    lease.Names
@@ -119,8 +122,19 @@ func (r *reading) relayers() []hop.ServiceID {
 // findStops walks back from the reading's callee through the middleboxes that
 // relayed to it, and passes on the stops at each. The reading's labels then cover them.
 func (e *Engine) findStops(r *reading, done func([]*stops)) {
+	switch q := &r.question; {
+	case r.merged != nil:
+		e.joinVerdicts(r, done)
+	case !q.AllCallers() && !q.AllCallees() && len(r.parts) > 0: // A question about one caller lists no relayers.
+		e.walkBack(r, []hop.ServiceID{q.Callee}, map[hop.ServiceID]bool{}, done)
+	default:
+		e.walkBack(r, r.relayers(), map[hop.ServiceID]bool{q.Callee: true}, done)
+	}
+}
+
+// walkBack is findStops from some middleboxes on. It passes over those that have been seen.
+func (e *Engine) walkBack(r *reading, first []hop.ServiceID, seen map[hop.ServiceID]bool, done func([]*stops)) {
 	callee := r.question.Callee
-	seen := map[hop.ServiceID]bool{}
 	var found []*stops
 	var visit func(middleboxes []hop.ServiceID)
 	visit = func(middleboxes []hop.ServiceID) {
@@ -150,12 +164,7 @@ func (e *Engine) findStops(r *reading, done func([]*stops)) {
 			visit(next)
 		})
 	}
-	if !r.question.AllCallers() && !r.question.AllCallees() && len(r.parts) > 0 {
-		visit([]hop.ServiceID{callee}) // A question about one caller lists no relayers.
-		return
-	}
-	seen[callee] = true
-	visit(r.relayers())
+	visit(first)
 }
 
 // readEachStops passes on the stops at some middleboxes. The reading's labels then cover them.
@@ -183,15 +192,15 @@ func (e *Engine) readStops(p plan, middlebox hop.ServiceID, done func(*stops)) {
 		q.Callees = group
 	}
 	now, _ := e.now()
-	e.stops.get(*q, now, func(loaded func(*stops, bool)) { e.loadStops(p, loaded) }, done)
+	e.stops.getFor(p.turn, *q, now, func(loaded func(*stops, bool)) { e.loadStops(p, loaded) }, done)
 }
 
 func (e *Engine) loadStops(p plan, done func(s *stops, keep bool)) {
 	p.turn = p.turn.forAll()
-	e.read(p, func(r *reading) {
+	e.readWithClients(p, func(r *reading, logged clients, returned []failure) {
 		p.turn.End()
 		r.mustBeAsFinal(p)
-		s := &stops{at: p.question.Callee, relayers: r.relayers(), detours: r.detours(), names: r.names, asOf: r.asOf, missing: r.missing}
+		s := &stops{at: p.question.Callee, clients: logged, returned: returned, relayers: r.relayers(), detours: r.detours(), names: r.names, asOf: r.asOf, missing: r.missing}
 		var callers []hop.ServiceID
 		for i := range r.parts {
 			for j := range r.parts[i].Edges {

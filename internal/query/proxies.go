@@ -55,7 +55,7 @@ func (e *Engine) readBackends(r *reading, done func()) {
 	asked := &r.question
 	q := shard.Question{
 		Kind: shard.Backends, Caller: shard.Any, Callee: shard.Any, From: history.Floor(r.back(asked.To, asked.To), history.Hour), To: asked.To,
-		Settled: asked.Settled, Final: asked.Final, Epoch: asked.Epoch,
+		Settled: asked.Settled, Fixed: asked.Fixed, Final: asked.Final, Epoch: asked.Epoch,
 	}
 	now, _ := e.now()
 	e.backends.get(q, now, func(loaded func(*backends, bool)) {

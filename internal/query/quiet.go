@@ -7,7 +7,9 @@ import (
 
 // quiet returns the pairs that called in the hour before the range and not in it, if the
 // question asked for them.
-func (r *reading) quiet() []shard.Sighting { return shard.QuietCallers(r.question, r.parts) }
+func (r *reading) quiet() []shard.Sighting {
+	return shard.QuietCallers(r.question, r.withLoggedParts())
+}
 
 // listQuiet lists the quiet callers, last seen first.
 func (r *reading) listQuiet(limit int) (list []api.QuietCaller, total int) {

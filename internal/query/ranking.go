@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -31,8 +32,9 @@ const (
 	failingCall urgency = iota
 	quietCall
 	ordinaryCall
-	remoteCall // It is faint, or folded behind a hub.
-	ghostCall  // Some call on the path is likely a ghost.
+	remoteCall   // It is faint, or folded behind a hub.
+	unlikelyCall // Logs show that some call on the path most likely went elsewhere.
+	ghostCall    // Some call on the path is likely a ghost.
 )
 
 // A trail is a path from a service to the root: its first call, and the trail of that callee.
@@ -72,6 +74,11 @@ func (t *trail) replaces(had *trail) bool {
 		t.urgency == failingCall && t.worst == confirmed && had.trouble == nil)
 }
 
+// grade is a trail's score without its share. A trail with a lower score than another comes after it.
+func (t *trail) grade() float64 {
+	return float64(2 * (int(ghostCall-t.urgency)*len(certainties) + int(possible-t.worst)))
+}
+
 func (t *trail) passes(s hop.ServiceID) bool {
 	for ; t != nil; t = t.rest {
 		if t.caller == s {
@@ -85,23 +92,15 @@ func (t *trail) passes(s hop.ServiceID) bool {
 // searches do, since it goes on from each at the depth where it first meets it.
 type ranker struct {
 	*blast
-	sent       hop.PerService[int64] // Each service's flows to all its callees.
 	hubCallers int
 	best       hop.PerService[*trail]
+	// bars has the least score that may replace each of those.
+	bars hop.PerService[float64]
 }
 
 // rank returns a ranker that has done its search.
 func (b *blast) rank() *ranker {
-	r, calling := &ranker{blast: b}, 0
-	for i := range b.links {
-		l := &b.links[i]
-		sent := r.sent.At(l.Caller)
-		if *sent == 0 && isEdge(*l) {
-			calling++
-		}
-		*sent += l.Flows
-	}
-	r.hubCallers = max(minHubCallers, calling*hubPercent/100)
+	r := &ranker{blast: b, hubCallers: max(minHubCallers, b.index().calling*hubPercent/100)}
 	r.search()
 	return r
 }
@@ -109,11 +108,12 @@ func (b *blast) rank() *ranker {
 // extend returns the trail of a call to the start of rest, by which so many flows go.
 func (r *ranker) extend(c call, flows int64, rest, hub *trail) trail {
 	t := trail{call: c, rest: rest, depth: 1, worst: c.doubt, hub: hub, label: c.likely, share: 1, uncounted: flows == 0}
-	if flows > 0 { // The first level was read apart from the graph, and may be the newer.
-		t.share = float64(flows) / float64(max(flows, r.sent.Get(c.caller)))
+	if flows > 0 {
+		t.share = r.calls.shareOf(c.caller, flows)
 	}
 	if rest != nil {
 		t.depth, t.worst, t.share, t.uncounted = rest.depth+1, max(t.worst, rest.worst), t.share*rest.share, t.uncounted || rest.uncounted
+		t.unlikely = t.unlikely || rest.unlikely
 	}
 	if rest != nil && (rest.label == api.LikelyGhost || c.doubt == confirmed) {
 		t.label = rest.label
@@ -131,6 +131,8 @@ func (t *trail) judge() urgency {
 	switch {
 	case t.label == api.LikelyGhost:
 		return ghostCall
+	case t.unlikely:
+		return unlikelyCall
 	case t.folded():
 		return remoteCall
 	case t.trouble != nil:
@@ -149,12 +151,14 @@ func (r *ranker) offer(t *trail, level []*trail) []*trail {
 	best := r.best.At(t.caller)
 	switch {
 	case !t.replaces(*best) || r.isRoot(t.caller) || t.rest.passes(t.caller):
+		return level
 	case *best != nil && (*best).depth == t.depth:
 		**best = *t
 	default:
 		*best = new(*t)
-		return append(level, *best)
+		level = append(level, *best)
 	}
+	*r.bars.At(t.caller) = t.grade() + t.share
 	return level
 }
 
@@ -177,28 +181,75 @@ func (r *ranker) search() {
 			if rest.caller == hop.Unattributed {
 				continue
 			}
-			calls = r.appendPossible(r.appendCallers(calls[:0], rest.caller), rest.caller, expanded)
+			in := r.inbound(rest.caller)
+			calls = r.appendPossible(append(calls[:0], in.others...), rest.caller, expanded)
 			hub := rest.hub
-			if hub == nil && r.isHub(calls, min(rest.worst, unconfirmed)) {
+			if hub == nil && r.isHub(in, calls, min(rest.worst, unconfirmed)) {
 				hub = rest
 			}
-			calls = append(calls, r.rejected[rest.caller]...)
-			for _, c := range calls {
-				// This far out a label can only make a trail worse, so few need looking up.
-				if t := r.extend(c, c.flows, rest, hub); t.replaces(r.best.Get(c.caller)) {
-					t = r.extend(r.labelled(c, shard.NewPair(c.caller, c.callee)), c.flows, rest, hub)
-					next = r.offer(&t, next)
-				}
+			for kind, arcs := range in.arcs {
+				next = r.offerArcs(arcs, arcDoubts[kind], rest, hub, next)
 			}
+			calls = append(calls, r.rejected[rest.caller]...)
+			next = r.offerCalls(calls, rest, hub, next)
 		}
 		level = next
 	}
 }
 
+func (r *ranker) offerCall(c *call, rest, hub *trail, level []*trail) []*trail {
+	t := r.extend(*c, c.flows, rest, hub)
+	if t.grade()+t.share < r.bars.Get(c.caller) {
+		return level
+	}
+	if c.doubt == unconfirmed { // This far out a label can only make a trail worse, so few need looking up.
+		t = r.extend(r.labelled(*c, shard.NewPair(c.caller, c.callee)), c.flows, rest, hub)
+	}
+	return r.offer(&t, level)
+}
+
+// offerCalls passes over the possible calls that can't reach their caller's bar. A middlebox has thousands.
+func (r *ranker) offerCalls(calls []call, rest, hub *trail, level []*trail) []*trail {
+	t := r.extend(call{doubt: possible}, 0, rest, hub)
+	for i, score := 0, t.grade()+t.share; i < len(calls); i++ {
+		if c := &calls[i]; c.doubt != possible || c.trouble != nil || c.flows > 0 || score >= r.bars.Get(c.caller) {
+			level = r.offerCall(c, rest, hub, level)
+		}
+	}
+	return level
+}
+
+// offerArcs offers those whose score may reach their caller's bar. Its grade depends only on whether the share is slight.
+func (r *ranker) offerArcs(arcs []arc, d doubt, rest, hub *trail, level []*trail) []*trail {
+	t, slight := r.extend(call{doubt: d}, math.MaxInt64, rest, hub), faintShare
+	if hub != nil {
+		slight = strongShare
+	}
+	best := t.grade()
+	t.share = 0
+	t.urgency = t.judge()
+	weak := t.grade()
+	for i := range arcs {
+		grade, share := best, float64(arcs[i].share)*rest.share
+		if share < slight {
+			grade = weak
+		}
+		if grade+share >= r.bars.Get(arcs[i].caller) {
+			level = r.offerCall(new(arcs[i].call(rest.caller, d)), rest, hub, level)
+		}
+	}
+	return level
+}
+
 // isHub counts the calls that have at most the given doubt. Ghosts must not fold a confirmed
 // path, but a young cluster has only unconfirmed ones.
-func (r *ranker) isHub(calls []call, most doubt) bool {
+func (r *ranker) isHub(in *inbound, calls []call, most doubt) bool {
 	callers := 0
+	for kind, arcs := range in.arcs {
+		if arcDoubts[kind] <= most {
+			callers += len(arcs)
+		}
+	}
 	for i := range calls {
 		if calls[i].doubt <= most {
 			callers++
@@ -218,7 +269,7 @@ func (r *ranker) order(a, b *trail) int {
 // ghosts and the weak paths through a hub.
 func (r *ranker) ranking(f BlastFilter, m *matcher) api.Ranking {
 	a := api.Ranking{Services: []api.Dependent{}, Depths: []int{}}
-	filtered := m != nil || f.Distance > 0 || f.Ghosts
+	filtered := m != nil || f.Distance > 0 || f.Ghosts || f.Listed != api.Labels{}
 	var listed []*trail
 	folds := map[hop.ServiceID]*fold{}
 	for _, t := range r.best.All() {
@@ -231,6 +282,8 @@ func (r *ranker) ranking(f BlastFilter, m *matcher) api.Ranking {
 		case filtered && !r.picks(t, f, m):
 		case !filtered && t.urgency == ghostCall:
 			a.LikelyGhosts++
+		case !filtered && t.urgency == unlikelyCall:
+			a.Unlikely++
 		case filtered || !t.folded():
 			if listed = append(listed, t); t.urgency == remoteCall && !t.folded() {
 				a.Faint++
@@ -242,13 +295,13 @@ func (r *ranker) ranking(f BlastFilter, m *matcher) api.Ranking {
 			folds[t.hub.caller].add(t)
 		}
 	}
-	slices.SortFunc(listed, func(t, u *trail) int {
+	first := leading(listed, f.Limit, func(t, u *trail) int {
 		if c := cmp.Or(cmp.Compare(t.urgency, u.urgency), cmp.Compare(t.listedDoubt(), u.listedDoubt()), cmp.Compare(u.share, t.share)); c != 0 {
 			return c
 		}
 		return r.order(t, u)
 	})
-	for _, t := range head(listed, f.Limit) {
+	for _, t := range first {
 		a.Services = append(a.Services, r.describe(t))
 	}
 	a.Total = len(listed)
@@ -266,7 +319,7 @@ func (t *trail) listedDoubt() doubt {
 
 // picks reports whether a filter picks a trail, by its services or by the middleboxes between them.
 func (r *ranker) picks(t *trail, f BlastFilter, m *matcher) bool {
-	if f.Distance > 0 && t.depth != f.Distance || f.Ghosts && t.urgency != ghostCall {
+	if f.Distance > 0 && t.depth != f.Distance || f.Ghosts && t.urgency != ghostCall || !r.root.hasLabels(r.root.names.Name(t.caller), f.Listed) {
 		return false
 	}
 	for ; t != nil; t = t.rest {
@@ -311,6 +364,7 @@ func (r *ranker) listHubs(folds map[hop.ServiceID]*fold, limit int) (hubs []api.
 func (r *ranker) describe(t *trail) api.Dependent {
 	d := api.Dependent{
 		Service: r.name(t.caller), Depth: t.depth, Path: []string{r.name(t.caller)}, Certainty: certainties[t.worst], Flows: t.flows, Failed: t.failed,
+		Logged: loggedOf(t.requests), Unlikely: t.unlikely,
 	}
 	for step := t; step != nil; step = step.rest {
 		d.Path = append(d.Path, r.name(step.callee))

@@ -48,6 +48,12 @@ type plan struct {
 	turn     *Turn
 	// backends is nil until readBackends.
 	backends *backends
+	// fleet is nil unless the plan is about all regions. Judged then asks for their verdicts. Merged is from
+	// the last reading, and ending is that of the range's end if it came with that.
+	fleet  *fleetPlan
+	judged bool
+	merged *merger
+	ending *reading
 }
 
 // A reading is all shards' parts of one answer, drawn at the same watermarks.
@@ -61,8 +67,13 @@ type reading struct {
 	summed map[subject]shard.Counts
 	// hints are empty until readHints.
 	hints character.Verdicts
+	meant []meantList
+	// logs is nil until readLogs.
+	logs *logs
 	// missing is why some data could not be reached.
 	missing error
+	// comparable means that the other range of a comparison lacks just what this one does.
+	comparable bool
 	// late has the callers of the late flows that bear on its answer, and are in none of its parts.
 	late []hop.ServiceID
 	// beyondFronts has the uncounted calls to fronts, by the services that they were meant for.
@@ -89,9 +100,11 @@ type reading struct {
 	refusing []hop.ServiceID
 	// onlyRefused has those of guessed of which the proxy took no flow, while none of its own to their next stop failed.
 	onlyRefused map[shard.Way]bool
+	returning   hop.ServiceID
 }
 
-func (r Range) resolve(now time.Time, fallback time.Duration) (from, to hop.Time, refusal *api.Error) {
+// Resolve returns the range's times, given the clock and its length if it has none.
+func (r Range) Resolve(now time.Time, fallback time.Duration) (from, to hop.Time, refusal *api.Error) {
 	if r.To.IsZero() {
 		r.To = now
 	}
@@ -106,20 +119,28 @@ func (r Range) resolve(now time.Time, fallback time.Duration) (from, to hop.Time
 
 func (e *Engine) plan(kind shard.Kind, f Filter) (plan, *api.Error) {
 	now, _ := e.now()
-	from, to, refusal := f.resolve(now, api.DefaultRange)
+	from, to, refusal := f.Resolve(now, api.DefaultRange)
 	p := plan{question: shard.Question{Kind: kind}, asked: control.Span{From: from, To: to}, now: hop.At(now), match: f.Match, turn: f.Turn}
-	p.view, p.table = e.state()
+	if p.view, p.table = e.state(); p.view != nil {
+		p.view = cmp.Or(f.view, p.view)
+	}
 	retention := shard.RetentionOf(p.view)
 	p.question.From, p.question.To = retention.Cover(from, to)
 	p.clip(retention.Start)
 	if p.view != nil {
 		p.useNames(p.table.Names())
-		p.question.Settled, p.question.Final = p.view.SettledBefore.Window(), p.view.FinalBefore.Window()
-		p.question.Caller, p.question.Callers = p.lookUp(f.Caller)
-		p.question.Callee, p.question.Callees = p.lookUp(f.Callee)
-		p.question.Recent = p.recent()
+		settled, final := p.view.Published()
+		if p.question.Settled, p.question.Final = settled.Window(), final.Window(); settled < p.view.SettledBefore {
+			p.question.Fixed = p.view.SettledBefore.Window()
+		}
+		if p.question.Recent = p.recent(); isRegional(p.view) && !f.own {
+			e.planFleet(&p, f)
+		} else {
+			p.question.Caller, p.question.Callers = p.lookUpWith(f.Caller, f.CallerLabels)
+			p.question.Callee, p.question.Callees = p.lookUpWith(f.Callee, f.CalleeLabels)
+		}
 	}
-	return p, refusal
+	return p, cmp.Or(refusal, e.checkRegions(p.view, f.RegionFilter), f.check(p.view))
 }
 
 // about returns the plan of the same range for every caller of one callee, or of Any.
@@ -146,6 +167,10 @@ func (p *plan) clip(start hop.Window) {
 func (e *Engine) read(p plan, done func(*reading)) {
 	if p.view == nil {
 		done(&reading{plan: p, missing: errors.New(e.NotReady().Message)})
+		return
+	}
+	if p.fleet != nil {
+		e.readFleet(p, done)
 		return
 	}
 	e.withHabits(p, func(p plan) { e.ask(p, done) })
@@ -239,6 +264,7 @@ func combine(p plan, parts []shard.Part, failures []error) *reading {
 		}
 		r.asOf = min(r.asOf, part.AsOf)
 		r.question.Settled, r.question.Final = min(r.question.Settled, part.Settled), min(r.question.Final, part.Final)
+		r.question.Fixed = min(r.question.Fixed, part.Fixed)
 		r.clip(part.HistoryStart)
 		r.overBudget = r.overBudget || part.OverBudget
 		r.totals.Add(part.Totals)

@@ -16,6 +16,12 @@ const (
 	// It serves them for at most twice as long, and keeps its own as_of, so answers
 	// that draw on it stay truthfully labelled.
 	keepFor = time.Second
+	// keepIdleFor is how long it serves on a node that is not busy, if nobody has begun to read it again. A flow
+	// takes up to 0.7 s to reach the shards, and must be in an answer after 2 s.
+	keepIdleFor = keepFor * 5 / 4
+	// On a busy node a reading also serves until it is busyShare times as old as it took, up to busyKeep.
+	busyShare = 5
+	busyKeep  = 10 * time.Second
 	// keepFromFlows is how many flows a range must have for its readings to be kept.
 	// With fewer they are cheap, and better fresh.
 	keepFromFlows = 100_000
@@ -48,6 +54,7 @@ type recentKey struct {
 type recentEntry[V any] struct {
 	value   V
 	read    time.Time // When the reading of value began.
+	took    time.Duration
 	filled  bool
 	reading bool
 	waiting []func(V)
@@ -62,17 +69,23 @@ func newRecent[V any](most int, spawn func(func())) *recent[V] {
 
 // get passes done a recent value for q. One load runs for all who ask meanwhile.
 func (c *recent[V]) get(q shard.Question, now time.Time, load loader[V], done func(V)) {
+	c.getFor(nil, q, now, load, done)
+}
+
+// getFor is get for a question's turn, which may be nil.
+func (c *recent[V]) getFor(t *Turn, q shard.Question, now time.Time, load loader[V], done func(V)) {
 	key := recentKey{q.Callee, q.Callees, q.Epoch, q.From, q.Recent, q.To, q.Final >= q.To, q.Quiet}
+	busy := t != nil && t.Busy
 	c.mu.Lock()
-	e := c.entryLocked(key, now)
+	e := c.entryLocked(key, now, busy)
 	value, filled := e.value, e.filled
-	start := !e.reading && (!filled || now.Sub(e.read) > keepFor)
+	start := !e.reading && (!filled || now.Sub(e.read) > e.life(busy))
 	if e.reading = e.reading || start; !filled {
 		e.waiting = append(e.waiting, done)
 	}
 	c.mu.Unlock()
 
-	read := func() { load(func(value V, keep bool) { c.fill(key, e, value, now, keep) }) }
+	read := func() { load(func(value V, keep bool) { c.fill(key, e, value, now, t.since(now), keep) }) }
 	switch {
 	case start && filled:
 		c.refresh(read)
@@ -105,12 +118,27 @@ func (c *recent[V]) refresh(read func()) {
 	})
 }
 
-func (c *recent[V]) entryLocked(key recentKey, now time.Time) *recentEntry[V] {
-	life := keepFor
-	if c.spawn != nil {
-		life *= 2
+// life returns how long after its reading began the value is read again.
+func (e *recentEntry[V]) life(busy bool) time.Duration {
+	if busy {
+		return min(max(keepFor, busyShare*e.took), busyKeep)
 	}
-	expired := func(_ recentKey, e *recentEntry[V]) bool { return now.Sub(e.read).Abs() > life }
+	return keepFor
+}
+
+func (c *recent[V]) entryLocked(key recentKey, now time.Time, busy bool) *recentEntry[V] {
+	expired := func(_ recentKey, e *recentEntry[V]) bool {
+		life := e.life(busy)
+		switch {
+		case busy && !e.filled:
+			life = busyKeep
+		case c.spawn != nil && (busy || e.reading):
+			life += keepFor
+		case c.spawn != nil:
+			life = keepIdleFor
+		}
+		return now.Sub(e.read).Abs() > life
+	}
 	if e := c.entries[key]; e != nil && !expired(key, e) {
 		return e
 	}
@@ -122,10 +150,10 @@ func (c *recent[V]) entryLocked(key recentKey, now time.Time) *recentEntry[V] {
 	return e
 }
 
-func (c *recent[V]) fill(key recentKey, e *recentEntry[V], value V, read time.Time, keep bool) {
+func (c *recent[V]) fill(key recentKey, e *recentEntry[V], value V, read time.Time, took time.Duration, keep bool) {
 	c.mu.Lock()
 	waiting := e.waiting
-	*e = recentEntry[V]{value: value, read: read, filled: true}
+	*e = recentEntry[V]{value: value, read: read, took: took, filled: true}
 	if !keep && c.entries[key] == e {
 		delete(c.entries, key)
 	}

@@ -61,7 +61,7 @@ func (e *Engine) findRejections(r *reading, edges, relays []shard.Edge, stopped 
 	}
 	e.readBackends(r, func() {
 		a := e.newAttemptReader(r)
-		a.relays = relays
+		a.edges, a.relays = edges, relays
 		places, relayers := r.placesOn(edges, relays)
 		followed := edges
 		if edges == nil { // The whole graph's failed edges are among its relays.
@@ -512,7 +512,7 @@ func (x attemptIndex) findCarried(f *failure) {
 	seen := map[*attempt]bool{}
 	for _, c := range courses {
 		for _, edge := range x.carried[c.wholeWay(&f.Edge)] {
-			if f.own = false; (edge.Confirmed || !f.Confirmed) && (c.via == "" || c.via.At(0) != f.Pair.Callee() || edge.waysBy(f.Pair) == f.wayCount) {
+			if f.own = false; f.mayHit(&edge.Edge) && (c.via == "" || c.via.At(0) != f.Pair.Callee() || edge.waysBy(f.Pair) == f.wayCount) {
 				if f.onward[edge.Series()] = append(f.onward[edge.Series()], c); !seen[edge] {
 					seen[edge], f.behind = true, append(f.behind, edge.Edge)
 				}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
@@ -32,27 +33,70 @@ func (e *Engine) Series(f Filter, points int, done func(*api.SeriesAnswer, *api.
 		done(nil, refusal)
 		return
 	}
-	e.read(p, func(r *reading) {
+	e.readPairSeries(p, f.Limit, points, func(r *reading, a *api.SeriesAnswer, pairs []shard.Edge) {
+		e.addRequestSeries(r, a, pairs, f.Limit, points, func() {
+			a.Coverage = e.coverage(r)
+			if a.Warnings = r.appendUncounted(a.Warnings, r.uncounted(nil), a.Total == 0); a.Total == 0 && len(r.relays()) == 0 {
+				a.Warnings = r.appendPending(a.Warnings)
+			}
+			done(a, nil)
+		})
+	})
+}
+
+// readPairSeries passes on a reading of p's edges, an answer that lacks its coverage, and all the sorted pairs.
+func (e *Engine) readPairSeries(p plan, limit, points int, done func(*reading, *api.SeriesAnswer, []shard.Edge)) {
+	addSeries := func(r *reading) {
 		pairs := byPair(r.edges(nil))
 		var shown []shard.Pair
-		for _, rank := range r.busiest(pairs, f.Limit) {
+		for _, rank := range r.busiest(pairs, limit) {
 			shown = append(shown, pairs[rank.row].Pair)
 		}
-		total := len(pairs)
-		if q := &r.question; q.Caller != shard.Any && q.Callee != shard.Any && len(r.relays()) > 0 {
+		if q := &r.question; q.Caller != shard.Any && q.Callee != shard.Any && len(r.relays()) > 0 && r.fleet == nil {
 			q.Ways = []shard.Way{{Pair: shard.NewPair(q.Caller, q.Callee), Relay: true}}
 		}
 		e.readSeries(r.plan, shown, func(overTime *reading) {
 			r.plan, r.overBudget = overTime.plan, r.overBudget || overTime.overBudget
 			r.include(overTime.asOf, overTime.missing)
 			a := r.series(overTime, shown, points)
-			a.Total, a.Coverage = total, e.coverage(r)
-			a.Warnings = r.appendUncounted(a.Warnings, r.uncounted(nil), total == 0)
-			if total == 0 && len(r.relays()) == 0 {
-				a.Warnings = r.appendPending(a.Warnings)
-			}
-			done(a, nil)
+			a.Total = len(pairs)
+			done(r, a, pairs)
 		})
+	}
+	e.read(p, func(r *reading) { e.readArriving(r, func() { addSeries(r) }) })
+}
+
+// addRequestSeries adds the requests of r's range to its answer, if there may be any. Its labels then cover them.
+func (e *Engine) addRequestSeries(r *reading, a *api.SeriesAnswer, pairs []shard.Edge, limit, points int, done func()) {
+	if !r.hasLoggedPart() {
+		done()
+		return
+	}
+	p := r.plan
+	p.question.Kind, p.question.Records, p.question.Pairs, p.question.Step = shard.Edges, collapse.Requests, nil, 0
+	e.readPairSeries(p, limit, points, func(own *reading, requests *api.SeriesAnswer, logged []shard.Edge) {
+		defer done()
+		if r.include(own.asOf, own.missing); len(requests.Points) != len(a.Points) {
+			r.miss(errBehind)
+			return
+		}
+		for i, point := range requests.Points {
+			a.Points[i].Logged = api.Logged{Requests: point.Flows, Errors: point.Failed}
+		}
+		a.Total += len(slices.DeleteFunc(logged, func(e shard.Edge) bool { return len(waysOf(pairs, e.Pair)) > 0 }))
+		for _, s := range requests.Series {
+			at := slices.IndexFunc(a.Series, func(had api.Series) bool { return had.Caller == s.Caller && had.Callee == s.Callee })
+			if at < 0 && slices.ContainsFunc(pairs, func(e shard.Edge) bool {
+				return r.names.Name(e.Pair.Caller()) == s.Caller && r.names.Name(e.Pair.Callee()) == s.Callee
+			}) {
+				continue // Its flows are beyond the limit, and must not show as none.
+			}
+			if at < 0 {
+				none := make([]int64, len(a.Points))
+				at, a.Series = len(a.Series), append(a.Series, api.Series{Caller: s.Caller, Callee: s.Callee, Flows: none, Failed: none})
+			}
+			a.Series[at].Requests, a.Series[at].Errors = s.Flows, s.Failed
+		}
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/internal/query/search"
 )
@@ -17,12 +18,20 @@ type leasedNames struct {
 	mu    sync.Mutex
 	pages []*lease.NamePage // What the index was made from. It reads them, so they are replaced whole.
 	index *search.Index
+	// regional means that it leaves out the names that stand for other regions' services.
+	regional bool
 }
 
 // current brings the index up to date with the table, and returns it.
-func (l *leasedNames) current(table *lease.Table) *search.Index {
+func (l *leasedNames) current(view *control.View, table *lease.Table) *search.Index {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if isRegional(view) && !l.regional {
+		l.pages, l.index, l.regional = nil, &search.Index{}, true
+	}
+	listed := func(page *lease.NamePage, k int) bool {
+		return page.Leased(k) && (!l.regional || !strings.HasPrefix(page.Name(k), api.RegionPrefix))
+	}
 	names := table.Names()
 	var pages []*lease.NamePage
 	var removed, added []search.Name
@@ -42,10 +51,10 @@ func (l *leasedNames) current(table *lease.Table) *search.Index {
 		pages[i] = is
 		for k := range lease.PageNames {
 			id, same := hop.ServiceID(i*lease.PageNames+k), was.Leased(k) && is.Leased(k) && was.Name(k) == is.Name(k)
-			if was.Leased(k) && !same {
+			if listed(was, k) && !same {
 				removed = append(removed, search.Name{ID: id, Name: was.Name(k)})
 			}
-			if is.Leased(k) && !same {
+			if listed(is, k) && !same {
 				added = append(added, search.Name{ID: id, Name: is.Name(k)})
 			}
 		}
@@ -61,20 +70,20 @@ func (l *leasedNames) current(table *lease.Table) *search.Index {
 // IndexNames does now what the next search would have to: after a start, about a second's
 // work for each million names.
 func (e *Engine) IndexNames() {
-	if _, table := e.state(); table != nil {
-		e.leased.current(table)
+	if view, table := e.state(); table != nil {
+		e.leased.current(view, table)
 	}
 }
 
-// Services answers GET /v1/services.
+// Services searches this cluster's own names.
 func (e *Engine) Services(typed string, limit int) *api.ServicesAnswer {
 	view, table := e.state()
-	a := &api.ServicesAnswer{Services: []api.Service{}, Suggestions: []string{}}
+	a := &api.ServicesAnswer{Services: []api.Service{}, Suggestions: []string{}, Awaited: awaited(view)}
 	a.Warnings, _ = e.leaseWarnings(view, 0)
 	if view == nil {
 		return a
 	}
-	index, routes := e.leased.current(table), table.Routes(view.Clock.Window())
+	index, routes := e.leased.current(view, table), table.Routes(view.Clock.Window())
 	var found []search.Name
 	found, a.Total = index.Find(typed, limit)
 	for _, n := range found {
@@ -93,7 +102,10 @@ func (e *Engine) suggestions(r *reading) []string {
 	if len(r.unknown) == 0 {
 		return nil
 	}
-	return suggest(e.leased.current(r.table), strings.ReplaceAll(r.unknown[0], api.Wildcard, ""))
+	if r.merged != nil {
+		return r.merged.suggestions
+	}
+	return suggest(e.leased.current(r.view, r.table), strings.ReplaceAll(r.unknown[0], api.Wildcard, ""))
 }
 
 const (

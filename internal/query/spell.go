@@ -124,12 +124,11 @@ func spellInWindows(t *hop.Total, from hop.Window) (start, last hop.Window) {
 	return start, from + hop.Window(bits.Len32(failed)-1)
 }
 
-// A spellSearch goes back through a failure's series. It has the points from before on.
+// A spellSearch goes back through a failure's series. That has the points from before on.
 type spellSearch struct {
 	*failure
 	// counted has the sorted rows of the sum that is judged.
 	counted []shard.Edge
-	points  []point
 	before  hop.Window
 }
 
@@ -173,7 +172,7 @@ func (e *Engine) searchSpells(r *reading, found []*failure, done func()) {
 	q := &r.question
 	var searches []*spellSearch
 	for _, f := range found {
-		if f.since, f.dated = f.FirstFailed, true; f.datedByOutage() {
+		if f.since, f.dated, f.points = f.FirstFailed, true, nil; f.datedByOutage() {
 			f.since, f.exact = f.ended.from, f.ended.from > max(q.From, f.First)
 			continue
 		}
@@ -192,7 +191,7 @@ func (e *Engine) searchSpells(r *reading, found []*failure, done func()) {
 				end = sum.LastFailed + 1
 			}
 		}
-		if (mayRise && end-f.since > 2 && (!f.inconclusive || f.unrecovered) || !short) && f.Failed < f.Flows {
+		if (mayRise && end-f.since > 2 && (!f.inconclusive || f.unrecovered) || !short || f.pooled) && f.Failed < f.Flows {
 			searches = append(searches, &spellSearch{failure: f, counted: counted, before: end})
 		}
 	}

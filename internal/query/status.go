@@ -17,7 +17,7 @@ const maxHoldingBack = 10
 
 // Status answers GET /v1/status.
 func (e *Engine) Status(done func(*api.Status, *api.Error)) {
-	p, _ := e.plan(shard.Hops, Filter{}) // The default range is never refused.
+	p, _ := e.plan(shard.Hops, Filter{own: true}) // The default range is never refused.
 	p.empty = true
 	e.read(p, func(r *reading) {
 		s := e.status(r)
@@ -39,7 +39,7 @@ func (e *Engine) status(r *reading) *api.Status {
 	}
 	s := &api.Status{
 		Node: local.Name, Clock: now.UTC(), AsOf: c.AsOf, Warnings: c.Warnings, SettledBefore: c.SettledBefore, FinalBefore: c.FinalBefore,
-		HoldingBack: []api.Source{},
+		HoldingBack: []api.Source{}, Awaited: c.Awaited, Holds: []api.Hold{},
 	}
 	s.Nodes, s.Groups = e.layout(local)
 	s.Problems, s.Troubles = briefly(e.cfg.Host.Health(), s.Nodes, s.Groups), []string{}
@@ -60,6 +60,7 @@ func (e *Engine) status(r *reading) *api.Status {
 		s.FinalBefore = r.question.Final.Start().UTC()
 		s.Flows, s.LateFlows, s.AddressChurn = f.Flows, f.LateFlows, r.view.Handovers
 		s.Names, s.Paused = r.view.Names, f.Paused || r.view.PausedFor > 0
+		s.Parked = parkedFlows(r.view)
 		if r.view.PausedFor > 0 {
 			s.PausedUntil = r.view.Clock.Add(r.view.PausedFor).UTC()
 		}
@@ -69,6 +70,7 @@ func (e *Engine) status(r *reading) *api.Status {
 		}
 		s.FlowSources = f.Sources + f.Abandoned - f.Given.Sources
 		s.SilentSources = min(s.FlowSources, f.Silent+f.Abandoned)
+		noteProbeCapacity(s, f.MaxStreams)
 		s.CorrectionLagSeconds, s.CorrectionBacklog = f.CorrectionLag.Seconds(), f.CorrectionBacklog
 		s.HoldingBack = append(append(s.HoldingBack, head(holdingLeaseSources(r.view), maxHoldingBack)...), head(f.Behind, maxHoldingBack)...)
 		slices.SortStableFunc(s.HoldingBack, control.ByProgress)
@@ -116,6 +118,7 @@ func (e *Engine) layout(local replica.Status) ([]api.NodeStatus, []api.GroupStat
 		nodes = append(nodes, api.NodeStatus{
 			Name: m.Name, Address: m.ClientAddr, Zone: m.Zone, State: string(m.State), Up: up, Slow: m.Trouble.Slow,
 			Copies: len(view.Held(m)), Leads: leads[m.ID],
+			Build: m.Build.Name, OldestVersion: int(m.Build.Oldest), NewestVersion: int(m.Build.Newest),
 		})
 	}
 	return nodes, groups

@@ -32,6 +32,9 @@ var (
 // A Turn bounds one question's time and memory. Once it is over, the question reads no more and its
 // answer must be dropped. A nil Turn has no bounds.
 type Turn struct {
+	// Busy says that questions compete for the cores, so that this one makes do with older shared readings.
+	Busy bool
+
 	engine   *Engine
 	left     func() bool
 	deadline time.Time
@@ -87,6 +90,15 @@ func (t *Turn) forAll() *Turn {
 		return nil
 	}
 	return &Turn{engine: t.engine, deadline: t.engine.cfg.Now().Add(MaxTime), spare: t.spare}
+}
+
+// since returns how far the engine's clock has gone on, or 0 for a nil Turn.
+func (t *Turn) since(then time.Time) time.Duration {
+	if t == nil {
+		return 0
+	}
+	now, _ := t.engine.now()
+	return now.Sub(then)
 }
 
 // note ends the turn if some data is missing for the sake of a bound.
@@ -164,6 +176,6 @@ func (r *reading) goesOn() bool { return r.affords(nil) }
 
 func rowsOf(p *shard.Part) int64 {
 	small := len(p.Earlier) + len(p.EarlierRelays) + len(p.Vouched) + len(p.VouchedRelays)
-	unmatched := len(p.Witnessed) + len(p.Undirected) + len(p.UnmatchedHops)
+	unmatched := len(p.Witnessed) + len(p.Undirected) + len(p.UnmatchedHops) + len(p.Unserved)
 	return int64(len(p.Edges) + len(p.Through) + len(p.Relays) + len(p.Late) + len(p.Hops) + len(p.LateHops) + unmatched + small/4)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
@@ -131,6 +132,7 @@ func (r *reading) uncounted(found []*stops) uncountedCalls {
 			}
 		}
 	}
+	r.dropStoppedElsewhere(calls, found)
 	for i := 0; i < len(r.parts) && len(calls) > 0; i++ {
 		part := &r.parts[i]
 		for _, edges := range [...][]shard.Edge{part.Edges, part.Through, part.Relays, part.Late} {
@@ -180,6 +182,11 @@ func (r *reading) listUncounted(calls uncountedCalls) []api.PossibleCaller {
 // caller has an edge through a middlebox, since a load balancer may keep that caller's address.
 func (r *reading) appendUncounted(w warnings, calls uncountedCalls, empty bool) []api.Warning {
 	end := min(r.question.To, r.now.Window()) - 1
+	all := len(calls)
+	calls = r.merged.unexplained(calls)
+	if empty && all > 0 && len(calls) == 0 {
+		w.add(api.WarnCountedElsewhere, "Calls from another region are listed as possible. Those that came through a published port are counted as calls to its machine.")
+	}
 	missed := maps.Clone(calls)
 	maps.DeleteFunc(missed, func(c uncountedCall, seen hop.Total) bool {
 		return c.reason != api.Witnessed || !empty && (seen.Last <= r.question.From || seen.First >= end)
@@ -202,6 +209,22 @@ func (r *reading) appendUncounted(w warnings, calls uncountedCalls, empty bool) 
 		}
 	}
 	return w
+}
+
+func (r *reading) askedSpan() progress.Span {
+	return progress.Span{From: r.question.From.Start(), To: r.question.To.Start()}
+}
+
+func (e *Engine) unprobed(r *reading, hasCallers bool) (all bool, machine string) {
+	if r.merged == nil {
+		return e.cfg.Node.Unprobed(r.names.Name(r.question.Callee), hasCallers, r.askedSpan())
+	}
+	for _, from := range r.merged.replies {
+		if from.share != nil {
+			all, machine = all || from.share.Callees.Unprobed, cmp.Or(machine, from.share.Callees.UnprobedMachine)
+		}
+	}
+	return all, machine
 }
 
 // possibleCalls returns the calls as the first of a blast radius.

@@ -2,7 +2,6 @@ package query
 
 import (
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
@@ -24,7 +23,7 @@ func (e *Engine) appendUnprobed(w warnings, r *reading, hasCallers bool) []api.W
 	if r.empty || r.view == nil || !q.AllCallers() || q.Callee == shard.Any {
 		return w
 	}
-	switch hidden, machine := e.cfg.Node.Unprobed(r.names.Name(q.Callee), hasCallers, progress.Span{From: q.From.Start(), To: q.To.Start()}); {
+	switch hidden, machine := e.unprobed(r, hasCallers); {
 	case machine != "":
 		w.add(api.WarnCalleeUnprobed, "No probe runs on %s, and this service has an address on no machine that has one. Calls that reach it through a published port there show as ending at that machine, so callers may be missing.", machine)
 	case hidden && !hasCallers:

@@ -29,7 +29,7 @@ func (w *warnings) ofUnvouched(view *control.View, from, to hop.Time, names func
 	if len(services) > 1 {
 		more = fmt.Sprintf(" The same goes for %d more of these services.", len(services)-1)
 	}
-	w.add(api.WarningCode(control.Restored), "The service %q has leases or routes from %s that nobody had sent again since the cluster was restored, so their flows are "+
+	w.add(api.WarningCode(control.Restored), "The service %q has leases or routes from %s that nobody had sent again since the cluster was restored or a source lost its state, so their flows are "+
 		"unattributed or unresolved.%s Import or send those that still hold again, and release the others.", first.Service, first.Source, more)
 }
 

@@ -16,8 +16,6 @@ import (
 // A warning that is always on teaches people to ignore it, so each of these lies
 // just past what a healthy fleet does.
 const (
-	// sourceLag is how far a source may trail the clock, beyond any slack.
-	sourceLag = 20 * time.Second
 	// leaseSilence is how long a lease source may stand still and be called active.
 	leaseSilence = time.Minute
 	// correctionLag is how long a lease change may wait to be applied.
@@ -71,7 +69,7 @@ func (w *warnings) ofIngest(view *control.View, why string) {
 
 // ofProbes warns of the flow sources that may hold flows from before to.
 func (w *warnings) ofProbes(view *control.View, to, now hop.Time) {
-	f, due := &view.Fleet, min(to, now.Add(-sourceLag))
+	f, due := &view.Fleet, min(to, now.Add(-control.SourceLag))
 	var silent, behind []api.Source
 	for _, s := range f.Behind {
 		if s.State == api.SourceSilent {
@@ -81,12 +79,14 @@ func (w *warnings) ofProbes(view *control.View, to, now hop.Time) {
 		}
 	}
 	if n := f.Silent + f.Abandoned; n > 0 {
-		w.add(api.WarnSourcesSilent, "%d of %d probes are silent, so their callers are missing%s.", n, f.Sources+f.Abandoned, naming(silent))
+		_, zones := byZone(f.Lagging, func(z control.ZoneLag) int { return z.Silent })
+		w.add(api.WarnSourcesSilent, "%d of %d probes are silent%s, so their callers are missing%s.", n, f.Sources+f.Abandoned, zones, naming(silent))
 	}
 	switch quiet := f.Quiet - f.Silent; {
 	case len(behind) > 0 || quiet > 0:
-		w.add(api.WarnSourcesBehind, "At least %d of %d probes are behind, so their newer flows are missing%s.",
-			max(len(behind), quiet), f.Sources, naming(behind))
+		n, zones := byZone(f.Lagging, func(z control.ZoneLag) int { return z.Behind })
+		w.add(api.WarnSourcesBehind, "%d of %d probes are behind%s, so their newer flows are missing%s.",
+			max(n, len(behind)), f.Sources, zones, naming(behind))
 	case f.Sources == 0 && f.Furthest < to:
 		w.add(api.WarnNoFlowSources, "No probe is reporting, so no caller can show.")
 	case f.Unheard != 0 && f.Unheard < due:
@@ -122,8 +122,8 @@ func (w *warnings) ofLeaseSources(view *control.View, to, now hop.Time) {
 	}
 	behind := slices.DeleteFunc(holding, func(s api.Source) bool {
 		progress := hop.At(s.Progress)
-		stuck := s.IdleSeconds > sourceLag.Seconds() && progress < now.Add(-sourceLag)
-		return progress >= to || (!stuck && progress >= now.Add(-view.Settings.Slack-sourceLag))
+		stuck := s.IdleSeconds > control.SourceLag.Seconds() && progress < now.Add(-control.SourceLag)
+		return progress >= to || (!stuck && progress >= now.Add(-view.Settings.Slack-control.SourceLag))
 	})
 	if len(behind) > 0 {
 		w.add(api.WarnLeaseSourceBehind, "Leases are behind, so flows may be charged to previous tenants%s.", naming(behind))
@@ -163,7 +163,7 @@ func (w *warnings) ofCorrections(view *control.View, table *lease.Table) {
 	}
 }
 
-func (w *warnings) ofReading(r *reading) {
+func (w *warnings) ofUnknownServices(r *reading) {
 	for _, name := range r.unknown {
 		if strings.Contains(name, api.Wildcard) {
 			w.add(api.WarnUnknownService, "No lease names a service that matches %q.", name)
@@ -171,6 +171,22 @@ func (w *warnings) ofReading(r *reading) {
 			w.add(api.WarnUnknownService, "No lease names the service %q, so flows reach it only by a route, if at all.", name)
 		}
 	}
+}
+
+// ofReturnedErrors adds nothing that a region has said already.
+func (w *warnings) ofReturnedErrors(r *reading) {
+	if r.returning == hop.Unattributed {
+		return
+	}
+	why := fmt.Sprintf("%s has answered requests with errors, which may be its own or those of a service beyond it. Its own access log may show which.", r.names.Name(r.returning))
+	if !slices.ContainsFunc(*w, func(said api.Warning) bool { return strings.HasSuffix(said.Message, why) }) {
+		w.add(api.WarnTargetUnknown, "%s", why)
+	}
+}
+
+func (w *warnings) ofReading(r *reading) {
+	w.ofUnknownServices(r)
+	w.ofAddedRegions(r)
 	w.ofReadiness(r)
 	w.ofFronts(r)
 	if r.view != nil && !r.empty {
@@ -192,6 +208,7 @@ func (w *warnings) ofReading(r *reading) {
 	if len(r.refusing) > 0 {
 		w.add(api.WarnTargetUnknown, "%s has relayed to this service, and refused calls while it relayed to another. They are listed for that one, but may have been meant for this one. Ask about the proxy.", r.names.Name(r.refusing[0]))
 	}
+	w.ofReturnedErrors(r)
 	if r.uncertain {
 		w.add(api.WarnTargetUnknown, "Some calls failed at a proxy with several backends, or at a front whose port or route is in doubt, so they may have been meant for another service or port. Those rows are marked uncertain. A front's port is known only if its lease has the role front.")
 	}
@@ -219,6 +236,9 @@ func (p *plan) unreadySince(s hop.ServiceID) time.Time {
 		return time.Time{}
 	}
 	since, unready := p.table.UnreadySince(s, min(p.now, p.question.To.Start()-1))
+	if p.merged != nil {
+		since, unready = p.merged.unreadySince, p.merged.unreadySince != 0
+	}
 	if !unready {
 		return time.Time{}
 	}
@@ -241,7 +261,7 @@ func (r *reading) appendPending(w warnings) []api.Warning {
 	waits := slices.ContainsFunc(w, func(earlier api.Warning) bool {
 		return slices.Contains([]api.WarningCode{api.WarnLeaseSourceBehind, api.WarnLeasesStale, api.WarnRivalLeaseSource}, earlier.Code)
 	})
-	if due := q.To.Start().Add(lag); due > r.now && !waits {
+	if due := q.To.Start().Add(lag); due > r.now && !waits && len(r.passedOver()) == 0 {
 		when = "at about " + stamp(due)
 	}
 	w.add(api.WarnLeasesPending, "Nothing was found, but a late lease may still move flows here from %s on. That will be known %s.",
@@ -275,7 +295,7 @@ func naming(sources []api.Source) string {
 	}
 	var parts []string
 	for _, s := range head(sources, namedSources) {
-		if progress := hop.At(s.Progress); progress > 0 {
+		if progress := hop.At(s.Progress); progress > control.NoProgress {
 			parts = append(parts, fmt.Sprintf("%s is complete to %s", s.Name, stamp(progress)))
 		} else {
 			parts = append(parts, s.Name+" has yet to state any progress")

@@ -77,10 +77,14 @@ func (w *warnings) ofWatching(r *reading) {
 	if r.asked.To > r.now.Add(futureAllowed) {
 		causes = append(causes, "lies in the future")
 	}
+	spans := r.watched(from, to)
 	if len(causes) == 0 {
 		return
 	}
-	spans := r.watched(from, to)
+	if len(spans) == 0 && (r.hasLoggedPart() || !r.logs.empty()) {
+		w.add(api.WarnNotObserved, "No probe watched the range, so it has only the calls that access logs show.%s", describeRecord(r.watched(0, r.now)))
+		return
+	}
 	if len(spans) == 0 {
 		w.add(api.WarnNotObserved, "None of the range was watched, so it says nothing about who called: it %s.%s",
 			strings.Join(causes, ", or "), describeRecord(r.watched(0, r.now)))

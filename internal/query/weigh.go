@@ -110,7 +110,7 @@ func (s *sumReader) sums(from, to hop.Window, found []*failure, peers bool, done
 	if peers && from < to {
 		of.callers = nil
 		fronted = slices.DeleteFunc(union([][]hop.ServiceID{of.callees}), func(callee hop.ServiceID) bool {
-			return !slices.ContainsFunc(s.r.table.Routers([]hop.ServiceID{callee}), s.r.mayReject)
+			return s.r.question.Records.Logged() || !slices.ContainsFunc(s.r.table.Routers([]hop.ServiceID{callee}), s.r.mayReject)
 		})
 	}
 	s.sumPairs(from, to, of, func(sums map[subject]shard.Counts) {

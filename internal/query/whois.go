@@ -28,8 +28,8 @@ type Address struct {
 	Network string
 }
 
-// Whois answers GET /v1/whois. A zero at means now.
-func (e *Engine) Whois(asked Address, at time.Time) (*api.WhoisAnswer, *api.Error) {
+// Whois is FleetWhois from this cluster's leases, and the holders that other regions have given. A zero at means now.
+func (e *Engine) Whois(asked Address, at time.Time, elsewhere ...api.NetworkHistory) (*api.WhoisAnswer, *api.Error) {
 	view, table := e.state()
 	if view == nil { // "Nobody" would be a guess.
 		return nil, e.NotReady()
@@ -38,15 +38,21 @@ func (e *Engine) Whois(asked Address, at time.Time) (*api.WhoisAnswer, *api.Erro
 		at, _ = e.now()
 	}
 	t := min(hop.At(at), lastTime)
-	found, refusal := findHolders(table, asked, t, t+1)
+	found, refusal := findHolders(table, asked, t, t+1, elsewhere)
 	if refusal != nil {
 		return nil, refusal
 	}
-	a := &api.WhoisAnswer{Address: asked.IP, At: t.UTC(), Holder: found.main[0], Settled: t < view.SettledBefore}
+	found.locate(&view.Regions, asked.IP, t)
+	a := &api.WhoisAnswer{Address: asked.IP, At: t.UTC(), Holder: found.main[0], Awaited: awaited(view)}
+	a.Settled = t < view.SettledBefore && !inDoubt(view, table, asked.IP, found.networks, t)
 	for _, n := range found.networks {
 		a.Networks = append(a.Networks, n.Holders[0])
 	}
-	a.Warnings, a.Stale = e.leaseWarnings(view, t+1)
+	unsettled := t + 1
+	if a.Settled {
+		unsettled = 0
+	}
+	a.Warnings, a.Stale = e.leaseWarnings(view, unsettled)
 	if t < view.ExpiredBefore() {
 		a.Warnings, a.Settled = append(a.Warnings, expired(view)), false
 		a.Holder = forgotten(a.Holder)
@@ -67,26 +73,27 @@ func forgotten(h api.Holder) api.Holder {
 	return h
 }
 
-// History answers GET /v1/whois/history.
-func (e *Engine) History(asked Address, r Range) (*api.HistoryAnswer, *api.Error) {
+// History is FleetHistory from this cluster's leases, and the holders that other regions have given.
+func (e *Engine) History(asked Address, r Range, elsewhere ...api.NetworkHistory) (*api.HistoryAnswer, *api.Error) {
 	view, table := e.state()
 	if view == nil {
 		return nil, e.NotReady()
 	}
 	now, _ := e.now()
-	from, to, refusal := r.resolve(now, DefaultHistory)
+	from, to, refusal := r.Resolve(now, DefaultHistory)
 	if refusal != nil {
 		return nil, refusal
 	}
-	a := &api.HistoryAnswer{Address: asked.IP, To: to.UTC(), SettledBefore: view.SettledBefore.UTC()}
+	a := &api.HistoryAnswer{Address: asked.IP, To: to.UTC(), SettledBefore: view.PublishedSettled().UTC(), Awaited: awaited(view)}
 	a.Warnings, a.Stale = e.leaseWarnings(view, to)
 	if from < view.ExpiredBefore() {
 		a.Warnings, from = append(a.Warnings, expired(view)), min(to, view.ExpiredBefore())
 	}
-	found, refusal := findHolders(table, asked, from, to)
+	found, refusal := findHolders(table, asked, from, to, elsewhere)
 	if refusal != nil {
 		return nil, refusal
 	}
+	found.locate(&view.Regions, asked.IP, from)
 	a.From, a.Holders, a.Networks = from.UTC(), found.main, found.networks
 	found.warnings.ofHolders(view, from, to, found.networks)
 	a.Warnings = append(append(a.Warnings, found.warnings...), leaseNotices(view, from, to)...)
@@ -101,8 +108,8 @@ type holders struct {
 	warnings warnings
 }
 
-func findHolders(table *lease.Table, asked Address, from, to hop.Time) (holders, *api.Error) {
-	found, err := readHolders(table, asked, from, to)
+func findHolders(table *lease.Table, asked Address, from, to hop.Time, elsewhere []api.NetworkHistory) (holders, *api.Error) {
+	found, err := readHolders(table, asked, from, to, elsewhere)
 	if errors.Is(err, errManyHolders) {
 		return found, errManyHolders
 	}
@@ -112,7 +119,7 @@ func findHolders(table *lease.Table, asked Address, from, to hop.Time) (holders,
 	return found, nil
 }
 
-func readHolders(table *lease.Table, asked Address, from, to hop.Time) (found holders, err error) {
+func readHolders(table *lease.Table, asked Address, from, to hop.Time, elsewhere []api.NetworkHistory) (found holders, err error) {
 	names := []string{asked.Network}
 	switch {
 	case asked.Network == api.SharedNetwork:
@@ -135,6 +142,7 @@ func readHolders(table *lease.Table, asked Address, from, to hop.Time) (found ho
 		}
 		found.networks = append(found.networks, api.NetworkHistory{Network: name, Holders: list})
 	}
+	found.networks = append(found.networks, elsewhere...)
 	leasing := found.networks
 	if len(leasing) > 1 && leasing[0].Network == "" && !slices.ContainsFunc(leasing[0].Holders, isOwnLease) {
 		leasing = leasing[1:] // A range such as 0.0.0.0/0 covers every network's IPs, and means none of them.
@@ -174,7 +182,7 @@ func (e *Engine) leaseWarnings(view *control.View, to hop.Time) (list []api.Warn
 	if why != "" {
 		w.add(api.WarnStale, "%s", why)
 	}
-	if view != nil && to > view.SettledBefore {
+	if view != nil && to > view.PublishedSettled() {
 		now, _ := e.now()
 		w.ofLeaseSources(view, to, min(hop.At(now), view.Clock))
 	}
@@ -189,7 +197,7 @@ func expired(view *control.View) api.Warning {
 func leaseNotices(view *control.View, from, to hop.Time) []api.Warning {
 	var notices []control.Notice
 	for _, n := range view.NoticesIn(from, to) {
-		if slices.Contains([]control.NoticeCode{control.LeaseTooLate, control.ConflictingLeases, control.OverlappingLeases, control.Restored, control.LeasesUnwatched}, n.Code) {
+		if slices.Contains([]control.NoticeCode{control.LeaseTooLate, control.ConflictingLeases, control.OverlappingLeases, control.Restored, control.LeasesEnded, control.LeasesUnwatched}, n.Code) {
 			notices = append(notices, n)
 		}
 	}
@@ -204,6 +212,7 @@ var reasons = map[lease.Reason]api.Reason{
 func describeHolder(h lease.Holder, network string) api.Holder {
 	holder := api.Holder{
 		Service: h.Service, Workload: h.Workload, Reason: reasons[h.Reason], Network: network, Range: h.Prefix, Name: h.Name, Node: h.Node,
+		Zone: h.Zone, Version: h.Version,
 	}
 	if h.Reason == lease.Owned {
 		holder.Role, holder.Acquired = roleNames[h.Role], h.Acquired.UTC()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/query"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 var (
@@ -69,6 +70,7 @@ var troubles = []trouble{
 }
 
 func TestNoAnswerIsAFalseAllClear(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	mixed := trouble{"all at once", "not_observed", 3, 8 * time.Minute, 40 * time.Second, func(f *fleet) { troubles[f.Rand.IntN(len(troubles))].strike(f) }}
 	for _, kind := range append(slices.Clone(troubles), mixed) {
 		for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {

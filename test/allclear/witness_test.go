@@ -10,6 +10,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/query"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/internal/tools/recompute"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -109,6 +110,7 @@ func (c *cluster) edges(f query.Filter) *api.EdgesAnswer {
 }
 
 func TestEveryKindOfRecordEndsAsRecomputed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const length, windows = 3 * time.Minute, 18
 	for seed := *firstSeed; seed < *firstSeed+2**seeds; seed++ {
 		h, start := playHistory(t, seed, length)

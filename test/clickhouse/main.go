@@ -1,6 +1,6 @@
 // Command clickhouse plays one simulated fleet into a leasemap cluster and into ClickHouse at the same
 // time, checks the final windows of both against the truth, and compares the CPU time that they took.
-// docs/performance.md has the method.
+// journal/against-clickhouse.md has the method.
 //
 //	npm install --prefix /tmp/chdb --ignore-scripts chdb@3.4.0
 //	go run ./test/clickhouse --library /tmp/chdb/node_modules/@chdb/lib-linux-x64-gnu/libchdb.so

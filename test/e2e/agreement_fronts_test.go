@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // An approach is a cell whose path has fronts and proxies in any order, with one caller. The path leads to
@@ -175,6 +176,7 @@ func (a *approach) check(v viewer, edges, changes api.Failures) {
 }
 
 func TestEveryViewFollowsFrontsAndProxiesToTheirBackend(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c, start := startCluster(t), hoursAgo(1).Add(-time.Minute)
 	end := start.Add(cellWindows * 10 * time.Second)

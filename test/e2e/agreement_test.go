@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // A cell is some callers of two backends, blue and green, with a path between that leads to one at a time.
@@ -241,6 +242,7 @@ func (v viewer) checkGateway() {
 }
 
 func TestEveryViewAgreesOnWhoCallsFailsAndIsHit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	// The hour ends within the last 5 minutes, which is the only range that a scrape has.
 	c, start, random := startCluster(t), hoursAgo(1).Add(-time.Minute), rand.New(rand.NewPCG(1, 0))

@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 func TestRevisedClaimsMoveFlowsAsARecomputationDoes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c, start, dir := startCluster(t), hoursAgo(1), t.TempDir()
 	at := func(second int) string { return `"` + stamp(start.Add(time.Duration(second)*time.Second)) + `"` }
 	pod := `{"address": "10.0.0.7", "workload": "job-1", "service": "job", "since": ` + at(10)

@@ -9,9 +9,11 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 func TestAProbeThatClosesEndsItsHoldAndMarksAllThatItLost(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c, start := startCluster(t), hoursAgo(2)
 	state := func(before time.Time) {

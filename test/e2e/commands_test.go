@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/internal/tools/local"
 )
 
@@ -66,6 +67,7 @@ acquire,T0,10.0.0.2,mobile-1,mobile,service
 }
 
 func TestUpDoesNotWaitForANodeThatWasRemoved(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const nodes = 4
 	dir, port := filepath.Join(t.TempDir(), "cluster"), must(local.FreePort(0, nodes))

@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // The bodies here are written out, so that renaming a field in the api package fails.
 func TestStatusCodes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c, start := startCluster(t), hoursAgo(1)
 	at := func(seconds time.Duration) string { return stamp(start.Add(seconds * time.Second)) }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // An incident is an hour of steady calls that ended a while ago. Its last 100 s stay open.
@@ -65,6 +66,7 @@ func (in *incident) want(page string, patterns ...string) {
 }
 
 func TestCommandsSayWhoIsFailingNow(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	in := &incident{cluster: startCluster(t), end: hoursAgo(1), addresses: map[string]netip.Addr{}}
 	in.deploy(api.RoleProxy, "orders-proxy", "stock-proxy")

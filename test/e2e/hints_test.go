@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/internal/tools/bench"
 )
 
 func TestReplayTellsNewCallersFromGhosts(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	out := run(t, "bench", "--scenario", "new-callers", "--replay", "--scale", "0.02", "--rate", "20000", "--duration", "115s", "--dir", t.TempDir(), "--json")
 	var report bench.Report
@@ -30,6 +32,7 @@ func TestReplayTellsNewCallersFromGhosts(t *testing.T) {
 }
 
 func TestBreakdownSharesOutEveryFlowOfAnEdge(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c, at := startCluster(t), time.Now().Add(-10*time.Second)
 	lease := func(at time.Time, ip, workload, service, node string) api.Event {

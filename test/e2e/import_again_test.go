@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 func TestALongerCaptureRenewsItsLeases(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startSeries(t)
 	run(t, "sources", "declare", "hold", "--kind", "leases", "--to", s.Addr(0))
@@ -25,6 +27,7 @@ func TestALongerCaptureRenewsItsLeases(t *testing.T) {
 }
 
 func TestARangeIsRenewedThoughNarrowerLeasesBeginIt(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startSeries(t)
 	s.load(leaseTable+database+"@0,@10,10.0.0.0/24,office,office\n@0,,10.0.0.0/30,lab,lab\n@0,,10.0.0.4,gate,gate\n", callsAt(1))
@@ -33,6 +36,7 @@ func TestARangeIsRenewedThoughNarrowerLeasesBeginIt(t *testing.T) {
 }
 
 func TestARowWhoseSettledEndIsMovedLaterIsRefused(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startSeries(t)
 	s.load(leaseTable+"@0,@10,10.0.0.7,cart-1,cart\n@15,,10.0.0.9,db-1,db\n", callsAt(1, 15))
@@ -44,6 +48,7 @@ func TestARowWhoseSettledEndIsMovedLaterIsRefused(t *testing.T) {
 }
 
 func TestACaptureEndsNoLeaseThatAnotherCarriesOn(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startSeries(t)
 	run(t, "sources", "declare", "hold", "--kind", "leases", "--to", s.Addr(0))
@@ -61,6 +66,7 @@ func TestACaptureEndsNoLeaseThatAnotherCarriesOn(t *testing.T) {
 }
 
 func TestAnAbandonedImportsWindowsBecomeFinalWithANotice(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startSeries(t)
 	ok[api.Done](s.cluster, api.ImportsPath, api.ImportRequest{Source: "import-killed", Feed: "web-1", HoldAt: s.at(5), Imports: []api.Import{
@@ -80,6 +86,7 @@ func TestAnAbandonedImportsWindowsBecomeFinalWithANotice(t *testing.T) {
 }
 
 func TestRotatedCapturesKeepTheirOwnersIfEachSaysThatMoreFollows(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startSeries(t)
 	var captures []string

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // A logHistory is one observer's log, and the commands that import pieces of it.
@@ -157,6 +158,7 @@ func (h *logHistory) playRotations() {
 
 // Whichever commands are refused, the cluster must end with each line of the others once, and with no hold.
 func TestPiecesOfALogThatAreImportedSideBySideCountOnce(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(7) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

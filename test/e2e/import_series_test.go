@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // A series imports files in turn. In their text, @N stands for N minutes after its start.
@@ -79,6 +80,7 @@ func (s series) want(from, to int, want string) {
 }
 
 func TestALaterImportTakesOverALeaseThatIsUntilReleased(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startSeries(t)
 	s.load(leaseTable+database, "start,address,workload,service,until_released\n@0,10.0.0.7,cart-1,cart,true\n", callsAt(1))
@@ -87,6 +89,7 @@ func TestALaterImportTakesOverALeaseThatIsUntilReleased(t *testing.T) {
 }
 
 func TestALaterImportRenewsATerm(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startSeries(t)
 	s.load(leaseTable+database+"@0,@10,10.0.0.7,cart-1,cart\n@0,@10,10.0.0.0/24,office,office\n", callsAt(1))
@@ -98,6 +101,7 @@ func TestALaterImportRenewsATerm(t *testing.T) {
 }
 
 func TestARowMayRenewATermBeforeItsEnd(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startSeries(t)
 	s.load(leaseTable+database+"@0,@10,10.0.0.7,cart-1,cart\n", callsAt(1))
@@ -106,6 +110,7 @@ func TestARowMayRenewATermBeforeItsEnd(t *testing.T) {
 }
 
 func TestATermThatIsUntilReleasedEndsNoRenewalThatCameFirst(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startSeries(t)
 	const table = "start,end,address,workload,service,until_released\n"
@@ -115,6 +120,7 @@ func TestATermThatIsUntilReleasedEndsNoRenewalThatCameFirst(t *testing.T) {
 }
 
 func TestATermThatIsImportedAfterItsRenewalEndsNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for renewal, want := range map[string]string{"@10": "[cart:3] []", "@5": "[cart:3] []", "@15": "[(unattributed):1 cart:2] []"} {
 		t.Run(renewal, func(t *testing.T) {
@@ -130,6 +136,7 @@ func TestATermThatIsImportedAfterItsRenewalEndsNothing(t *testing.T) {
 }
 
 func TestALaterImportRenewsTheTermOfARange(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startSeries(t)
 	const first = leaseTable + database + "@0,@10,10.0.0.0/24,office,office\n"
@@ -139,6 +146,7 @@ func TestALaterImportRenewsTheTermOfARange(t *testing.T) {
 }
 
 func TestTheEndOfARowSettlesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startSeries(t)
 	s.load(leaseTable+database+"@0,,10.0.0.7,cart-1,cart\n@0,@50,10.0.0.50,job-1,job\n", callsAt(1))
@@ -148,6 +156,7 @@ func TestTheEndOfARowSettlesNothing(t *testing.T) {
 }
 
 func TestAnImportThatIsRefusedTouchesNoSource(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startSeries(t)
 	const leases = leaseTable + database + longAgo + ",,10.0.0.7,cart-1,cart\n"
@@ -170,6 +179,7 @@ func TestAnImportThatIsRefusedTouchesNoSource(t *testing.T) {
 }
 
 func TestWhatAnImportLacksIsMarkedOnItsWindowsAlone(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startSeries(t)
 	const leases = leaseTable + database + "@0,,10.0.0.7,cart-1,cart\n"
@@ -185,6 +195,7 @@ func TestWhatAnImportLacksIsMarkedOnItsWindowsAlone(t *testing.T) {
 }
 
 func TestTheTermsOfOneTableEndAsItsLatestRowSays(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startSeries(t)
 	table, calls, host := leaseTable+database, "time,src,dst\n", 0
@@ -211,6 +222,7 @@ func TestTheTermsOfOneTableEndAsItsLatestRowSays(t *testing.T) {
 }
 
 func TestARowWithNoEndRenewsATermThatAnEarlierReleaseImported(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startSeries(t)
 	s.load("kind,time,address,workload,service\nacquire,"+longAgo+",10.0.0.1,gate,gate\nacquire,@0,10.0.0.9,db-1,db\nacquire,@0,10.0.0.7,cart-1,cart\nrelease,@10,10.0.0.7,cart-1,\n", callsAt(1))

@@ -6,9 +6,12 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 func TestEventsThatHubbleLostMarkTheWindowsOfAllItsBatches(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c, start := startCluster(t), hoursAgo(2)
 	const calls = 25_000 // More than one batch has.

@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 func TestNoAnswerLacksALateCallerInSilence(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c, start := startCluster(t), hoursAgo(2)
 	end, names := start.Add(time.Minute), []string{"gw", "mesh", "checkout", "db", "api", "cache", "batch"}

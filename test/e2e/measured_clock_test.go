@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 func TestOneBatchFromAClockThatWasMeasuredSlowMarksItsWindow(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c, start := startCluster(t), hoursAgo(2)
 	end := start.Add(10 * time.Second)

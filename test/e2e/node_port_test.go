@@ -6,14 +6,17 @@ import (
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 func TestTheVictimsAtANodePortAreThoseThatFailedOnIt(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	wantNodePortVictims(t, api.RoleFront, "[shop flapped]")
 }
 
 func TestAllWhoFailedAtAMachineWithNoRoleMayBeVictims(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	wantNodePortVictims(t, api.RoleService, "[shop? gw? monitor? flapped?]")
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // A tap passes requests on to a node, and keeps a copy of each order, as a paused node's socket does.
@@ -45,6 +46,7 @@ func (p *tap) listen(t *testing.T, node string) string {
 }
 
 func TestALateCopyOfAnOrderChangesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c, p := planNodes(t, 4, nil).start(), new(tap)
 	tapped, direct := "--to="+p.listen(t, c.Addr(0)), "--to="+strings.Join(c.Addrs(), ",")
@@ -92,6 +94,7 @@ func TestALateCopyOfAnOrderChangesNothing(t *testing.T) {
 }
 
 func TestATicketServesOnlyItsOwnOrderAndItsOwnTime(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c := startCluster(t)
 	change := api.SettingChange{Name: "slack", Value: "2m"}

@@ -26,6 +26,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/serve/access"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/internal/tools/local"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -227,6 +228,7 @@ func (s *secured) awaitUse(name string) {
 }
 
 func TestEveryCredentialIsReplacedUnderLoad(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startSecured(t)
 	var pids []int
@@ -332,6 +334,7 @@ func (s *secured) expireSoon(node int, life time.Duration) {
 }
 
 func TestBadFilesAndAnExpiredCertificateAreShownAndSurvived(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startSecured(t)
 	s.await(0, healthy)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/internal/tools/local"
 )
 
@@ -32,7 +33,30 @@ func wantOutput(t *testing.T, succeeds bool, pattern string, args ...string) {
 	}
 }
 
+func TestNodeSaysThatItsRegionFlagsAreOverruled(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	c := planCluster(t, nil)
+	up := []string{"up", "--dir", c.dir, "--port", fmt.Sprint(c.port), "--region", "east", "--region-ranges"}
+	warned := func() bool {
+		return strings.Contains(string(must(os.ReadFile(filepath.Join(filepath.Dir(c.DataDir(0)), "log")))), "--region-ranges differs")
+	}
+	run(t, append(up, "10.1.0.0/16,10.0.0.0/16")...)
+	run(t, "down", "--dir", c.dir)
+	if warned() {
+		t.Fatal("the flags that founded the region are said to differ")
+	}
+	run(t, append(up, "10.2.0.0/16")...)
+	eventually(t, func() error {
+		if !warned() {
+			return fmt.Errorf("the log says nothing of the flag:\n%s", c.LogTail(0))
+		}
+		return nil
+	})
+}
+
 func TestOnlyAnOperatorsYesDeletesHistory(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c, old, recent := planCluster(t, nil), hoursAgo(40*24), hoursAgo(1)
 	up, to := []string{"up", "--dir", c.dir, "--port", fmt.Sprint(c.port)}, "--to="+strings.Join(c.Addrs(), ",")

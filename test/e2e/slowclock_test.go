@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 func TestAClockThatIsWeeksSlowIsRefusedOnceItsWindowsAreFinal(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c, start := startCluster(t), hoursAgo(2)
 	end, slow := start.Add(time.Minute), start.AddDate(0, 0, -14)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/internal/tools/recompute"
 )
 
@@ -424,6 +425,7 @@ func (r chainRange) neverServed(truth *recompute.Map, asked time.Time, caller, b
 }
 
 func TestEveryViewOfGeneratedChainsHasTheRecomputedVerdicts(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c, h, truth := playChains(t, api.RoleFront, 0)
 	ranges := h.ranges(c, truth)
@@ -451,6 +453,7 @@ func TestEveryViewOfGeneratedChainsHasTheRecomputedVerdicts(t *testing.T) {
 
 // Releases up to 0.4.1 had no role for a front, and so kept no port.
 func TestFrontsWithoutTheRoleHideNoOutage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c, h, truth := playChains(t, api.RoleService, 0)
 	for _, r := range h.ranges(c, truth) {
@@ -472,6 +475,7 @@ func TestFrontsWithoutTheRoleHideNoOutage(t *testing.T) {
 }
 
 func TestViewsOfGeneratedChainsAgreeInOpenWindows(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c, h, truth := playChains(t, api.RoleFront, 9)
 	live := h.ranges(c, truth)[0]

@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 func TestTimesFromBeforeAllHistoryNeitherHoldNorMarkIt(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c, start := startCluster(t), hoursAgo(2)
 	reach := func(end time.Time) api.EdgesAnswer {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 func TestWitnessBehindABalancerWithARouteGivesNoWarning(t *testing.T) {
@@ -43,6 +44,7 @@ func TestWitnessBehindABalancerWithARouteGivesNoWarning(t *testing.T) {
 }
 
 func TestUncountedCallsArePossibleAndNoAllClear(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c, start := startCluster(t), hoursAgo(2)
 	end, names := start.Add(time.Minute), strings.Fields("mesh hidden db api cache pod node outsider ntp-a ntp-b behind slow fading vip app stray peer vpn")
@@ -124,7 +126,7 @@ func TestUncountedCallsArePossibleAndNoAllClear(t *testing.T) {
 			t.Errorf("the changes to %s warn %v", callee, a.Warnings)
 		}
 	}
-	for refusal, f := range map[string]api.Flow{"can't count requests": {Kind: "request"}, "not flow or witness": {Kind: "witnes"}, "only a witness": {Translated: true}} {
+	for refusal, f := range map[string]api.Flow{"a request goes": {Kind: "request"}, "not flow or witness": {Kind: "witnes"}, "only a witness": {Translated: true}} {
 		f.Time, f.Src, f.Dst = time.Now(), address("api"), address("db")
 		if status, body := c.call("/v1/flows", api.FlowRequest{Source: "bad", Run: "r", Seq: 1, Flows: []api.Flow{f}}); status != http.StatusBadRequest || !strings.Contains(string(body), refusal) {
 			t.Errorf("%+v got %d %s", f, status, body)

@@ -13,6 +13,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/ingest/flowlog"
 	"github.com/leasemap/leasemap/internal/query"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -25,17 +26,18 @@ func (c *cluster) waitForCredit(node int, source string, flow, until int) {
 	}
 }
 
-func (c *cluster) problems(node int) (problems string) {
-	n, answered := c.nodes[node], false
-	query.New(query.Config{Node: n, Host: n.Host(), Now: c.Now}).Status(func(s *api.Status, _ *api.Error) {
-		problems, answered = fmt.Sprint(s.Problems), true
-	})
-	c.RunUntil(time.Minute, func() bool { return answered })
-	return problems
+func (c *cluster) problems(node int) string { return fmt.Sprint(c.status(node).Problems) }
+
+func (c *cluster) status(node int) (status *api.Status) {
+	n := c.nodes[node]
+	query.New(query.Config{Node: n, Host: n.Host(), Now: c.Now}).Status(func(s *api.Status, _ *api.Error) { status = s })
+	c.RunUntil(time.Minute, func() bool { return status != nil })
+	return status
 }
 
 // One of the nodes leads the source's log, and the others forward.
 func TestAStreamThatWaitsHoldsItsOwnWindowsAndPausesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for node := range names {
 		c := start(t)
 		c.scheduler()

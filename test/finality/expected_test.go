@@ -14,6 +14,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/node"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -36,6 +37,7 @@ func (c *cluster) wantFirstFlow(probe string, t time.Time, want api.Verdict) {
 }
 
 func TestAnnouncedProbeThatStartsBeyondALongPartitionIsNotLate(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := start(t)
 	scheduler := c.scheduler()
 	c.probes(1, false)
@@ -119,6 +121,7 @@ func TestProbesThatAreAnnouncedWhileSlotsMoveAreAwaited(t *testing.T) {
 }
 
 func TestNewClusterAwaitsTheProbesThatItIsGiven(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for probe, want := range map[string]api.Verdict{"spooled": api.Saved, "": api.Late} {
 		var probes []api.ExpectedProbe
 		if probe != "" {
@@ -133,6 +136,7 @@ func TestNewClusterAwaitsTheProbesThatItIsGiven(t *testing.T) {
 }
 
 func TestRestoredClusterAwaitsALeaseSourceThatItsBackupLacks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := start(t)
 	c.scheduler()
 	c.probes(1, false)

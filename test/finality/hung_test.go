@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // The node answers its peers all along, and refuses its probe once its news of control is too old.
 func TestAProbeThatKnowsOnlyANodeWhoseDiskHangsIsAwaited(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const hang = 12 * time.Minute
 	for _, node := range []int{0, 2} {
 		c := start(t)
@@ -26,6 +28,7 @@ func TestAProbeThatKnowsOnlyANodeWhoseDiskHangsIsAwaited(t *testing.T) {
 }
 
 func TestAProbeThatStopsLongAfterADiskHasHungIsPassedOver(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := start(t)
 	c.scheduler()
 	probes := c.probes(2, false)

@@ -11,6 +11,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/mesh"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -137,6 +138,7 @@ func (s *storm) keepUp() {
 }
 
 func TestNoProbeThatFaultsKeepOutIsLateWithoutANotice(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range *histories {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := &storm{cluster: start(t), rand: rand.New(rand.NewPCG(seed, 0))}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -69,6 +70,7 @@ func TestAStragglerLeavesTheRestOfItsBatchInTheTotals(t *testing.T) {
 }
 
 func TestADelayIsNotAWrongClock(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, delay := range map[string]func(c *cluster, senders []*sender){
 		"a node stalls with one-off requests waiting": func(c *cluster, _ []*sender) {
 			c.hosts[0].Pause()

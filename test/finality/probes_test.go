@@ -11,6 +11,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/query"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -142,6 +143,7 @@ func TestCallsFoundMissedMarkAFinalWindowAndLeaveItsRows(t *testing.T) {
 }
 
 func TestMachinesTooLargeForOneReplyAreAllKnown(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := start(t)
 	c.waitUntil(15)
 	var q api.ForwardsQuery

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -21,6 +22,7 @@ func (c *cluster) worstLag(d time.Duration) (worst time.Duration) {
 }
 
 func TestRemovingOneProbeOfFiveCostsFiveMinutes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := start(t)
 	c.scheduler()
 	probes := c.probes(5, false)
@@ -35,6 +37,7 @@ func TestRemovingOneProbeOfFiveCostsFiveMinutes(t *testing.T) {
 }
 
 func TestThreeProbesThatStopTogetherAreAwaited(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := start(t)
 	c.scheduler()
 	probes := c.probes(5, false)
@@ -50,6 +53,7 @@ func TestThreeProbesThatStopTogetherAreAwaited(t *testing.T) {
 }
 
 func TestFinalityKeepsUpWhileTwoThousandProbesLiveADayEach(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const probes, life, period = 2000, 24 * time.Hour, 30 * time.Second
 	c := start(t)
 	c.scheduler()
@@ -79,6 +83,7 @@ func TestFinalityKeepsUpWhileTwoThousandProbesLiveADayEach(t *testing.T) {
 }
 
 func TestFinalityResumesAfterARestoreForAProbeThatStatesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := start(t)
 	c.scheduler()
 	c.probes(1, true)
@@ -96,6 +101,7 @@ func TestFinalityResumesAfterARestoreForAProbeThatStatesNothing(t *testing.T) {
 }
 
 func TestAMissingSeqIsPassedOverWithANotice(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := start(t)
 	c.scheduler()
 	probes := c.probes(2, true)

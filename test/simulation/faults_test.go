@@ -274,6 +274,9 @@ func (s *schedule) rot(m *member) {
 	m = s.chooseVictim(m)
 	files := m.Disk.Files()
 	kind := pick(s.Rand, ".hist", ".hist", "leases-", "")
+	if s.silences {
+		kind = pick(s.Rand, kind, ".draft", ".parked")
+	}
 	if some := slices.DeleteFunc(slices.Clone(files), func(name string) bool { return !strings.Contains(name, kind) }); len(some) > 0 {
 		files = some
 	}

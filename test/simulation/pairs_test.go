@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // A hiccup is a short fault. It returns how long it lasts, and the node that can't serve meanwhile.
@@ -64,6 +66,7 @@ func (s *schedule) starve(m *member) {
 
 // A hiccup must not turn off the defences against the next fault, on another node.
 func TestEachPairOfFaultsKeepsNewEdgesPrompt(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for first := range hiccups {
 		for second := range lastingFaults {
 			t.Run(first+"+"+second, func(t *testing.T) {

@@ -36,6 +36,8 @@ type plan struct {
 	calm bool
 	// listens has the first founders wait for a cluster that may still have them, as on real machines.
 	listens bool
+	// silences has lease sources fall silent, and be passed over.
+	silences bool
 	// script, if set, plants faults of its own in three nodes that run in real time.
 	script func(*canaries)
 }
@@ -74,6 +76,7 @@ type schedule struct {
 	probes     []*probe
 	schedulers []*scheduler
 	record
+	silenceRecord
 }
 
 // play runs a schedule to its end, and checks all that its clients were told.
@@ -101,6 +104,9 @@ func play(t *testing.T, p plan) *schedule {
 	}
 	// The faster ones reach the lease archive, and then the roll-ups of history.
 	s.speed = pick[time.Duration](r, 1, 1, 1, 4, 20, 200)
+	if p.silences {
+		s.speed = pick[time.Duration](r, 1, 4, 20, 20, 200)
+	}
 	if p.script != nil {
 		s.playFor, s.speed = 50*time.Second, 1
 	}
@@ -150,6 +156,9 @@ func (s *schedule) found() {
 	if s.calm {
 		s.config.Settings.Silence, s.config.Settings.MassSilence, s.config.Settings.FineRetention = 0, 0, 0
 	}
+	if s.silences {
+		s.config.Settings.PassOver = 8 * time.Second * s.speed
+	}
 	nodes := pick(s.Rand, 3, 3, 3, 3, 4, 5)
 	if s.script != nil {
 		nodes, s.config.Replica.RebuildAfter = 3, time.Minute
@@ -187,11 +196,14 @@ func (s *schedule) hireSenders() {
 		s.probes = append(s.probes, p)
 	}
 	posts := slices.Clone(s.fleet.sources)
+	for len(posts) < 2 && s.silences {
+		posts = append(posts, posts[0])
+	}
 	for range s.Rand.IntN(2) {
 		posts = append(posts, pick(s.Rand, posts...))
 	}
 	for i, site := range posts {
-		c := &scheduler{schedule: s, name: fmt.Sprint("scheduler-", i), site: site, states: s.Chance(0.6), ends: s.speed > 1 || s.Chance(0.5)}
+		c := &scheduler{schedule: s, name: fmt.Sprint("scheduler-", i), site: site, states: s.Chance(0.6) || s.silences, ends: s.speed > 1 || s.Chance(0.5)}
 		s.declare(api.LeaseSource, c.name)
 		s.schedulers = append(s.schedulers, c)
 	}
@@ -208,13 +220,16 @@ func (s *schedule) hireSenders() {
 		p.feed.waiting = append(p.feed.waiting, delay(s, f.Flow, f.Time, 0.02))
 	}
 	for _, e := range s.fleet.events {
-		for range pick(s.Rand, 1, 1, 1, 2) {
+		for range pick(s.Rand, 1, 1, 1, 2-s.onlyOnce()) {
 			c := s.schedulers[e.source]
 			if other := pick(s.Rand, s.schedulers...); !e.contested && other.site == c.site {
 				c = other
 			}
 			c.feed.waiting = append(c.feed.waiting, delay(s, e, e.Time, 0.1))
 		}
+	}
+	if s.silences {
+		s.planSilences()
 	}
 	for _, p := range s.probes {
 		s.After(s.Between(0, pick(s.Rand, time.Second, time.Second, 20*time.Second)), p.tick)
@@ -277,7 +292,7 @@ func (s *schedule) unfinished() string {
 	case slices.ContainsFunc(s.schedulers, func(c *scheduler) bool { return !c.feed.exhausted() || len(c.unacked) > 0 }):
 		return "lease events are not acknowledged"
 	}
-	return unless(s.view().FinalBefore.UTC().After(s.newestStored()), "windows are not final")
+	return unless(s.view().PublishedFinal().UTC().After(s.newestStored()), "windows are not final")
 }
 
 func unless(ok bool, obstacle string) string {

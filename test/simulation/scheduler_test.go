@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -15,6 +16,9 @@ type scheduler struct {
 	feed         feed[event]
 	states, ends bool
 	unacked      []*report
+	// scope and ranges are what it says that it leases.
+	scope, ranges []netip.Prefix
+	silentUntil   time.Duration
 }
 
 // A report is one lease request.
@@ -28,6 +32,9 @@ type report struct {
 
 func (c *scheduler) tick() {
 	c.After(c.Between(0, 1500*time.Millisecond), c.tick)
+	if c.Elapsed() < c.silentUntil {
+		return
+	}
 	since := c.feed.takenAt
 	punctual, tardy := c.feed.take(c.eventTime())
 	c.submit(&report{events: punctual, since: since, punctual: true})
@@ -56,6 +63,7 @@ func (c *scheduler) frame(r *report) api.LeaseRequest {
 		}
 	}
 	req := api.LeaseRequest{Source: c.name, Scope: *c.site, Last: c.ends && alone && c.feed.exhausted()}
+	req.LeaseScope = api.LeaseScope{Prefixes: c.scope, Ranges: c.ranges}
 	for _, e := range r.events {
 		req.Events = append(req.Events, e.Event)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/query"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 var (
@@ -23,6 +24,7 @@ var (
 )
 
 func TestSchedules(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	if *processes > 1 {
 		shareOut(t)
 		return
@@ -58,6 +60,7 @@ func shareOut(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := *firstSeed; seed < *firstSeed+max(1, *seeds/8); seed++ {
 		first, second := play(t, plan{fleetSeed: seed, seed: seed}), play(t, plan{fleetSeed: seed, seed: seed})
 		if first.trace.Sum64() != second.trace.Sum64() || first.describe() != second.describe() {
@@ -69,6 +72,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 // One fleet reaches clusters of different shapes in different orders, in different
 // batches, and with different repeats.
 func TestDeliveryAndShapeNeverChangeAFinalWindow(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const deliveries = 3
 	for fleetSeed := *firstSeed; fleetSeed < *firstSeed+max(1, *seeds/8); fleetSeed++ {
 		var first []answer

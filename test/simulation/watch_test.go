@@ -95,7 +95,7 @@ func (s *schedule) askAndWait(m *member, f query.Filter, hops bool) (got answer,
 }
 
 func watermarks(v *control.View) []int64 {
-	return []int64{int64(v.FixedBefore), int64(v.SettledBefore), int64(v.CloseBefore), int64(v.FinalBefore)}
+	return []int64{int64(v.FixedBefore), int64(v.SettledBefore), int64(v.CloseBefore), int64(v.FinalBefore), int64(v.PublishedFinal())}
 }
 
 func (s *schedule) sawView(m *member, v *control.View) {

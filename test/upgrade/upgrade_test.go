@@ -8,10 +8,12 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/internal/tools/local"
 )
 
 func TestWhatReleasesStored(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	fixtures := must(filepath.Glob(filepath.Join("testdata", "*", "*"+fixtureSuffix)))
 	if len(fixtures) == 0 {
 		t.Fatal("there are no fixtures")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strings"
 	"testing"
 
 	corev1 "k8s.io/api/core/v1"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/leasemap/leasemap/agent/internal/rig"
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
 )
 
 func TestManifestsProbeIsAwaitedBeforeItReportsAndAgainAfterARestore(t *testing.T) {
@@ -36,9 +38,16 @@ func TestManifestsProbeIsAwaitedBeforeItReportsAndAgainAfterARestore(t *testing.
 		answer, err := in.Sources(t.Context(), api.FlowSource, api.SourceDeclared, 0)
 		return rig.Unless(len(answer.Sources) == 1 && answer.Sources[0].Name == name, "want %s declared: %v, %+v", name, err, answer)
 	}
+	worker := &corev1.Node{ObjectMeta: metav1.ObjectMeta{Name: "worker", Labels: map[string]string{corev1.LabelTopologyZone: "east-b"}}}
+	_, err = coreclient.NewForConfigOrDie(k.Admin).Nodes().Create(t.Context(), worker, metav1.CreateOptions{})
+	rig.Check(t, err)
 
 	in.start("kubernetes", t.TempDir(), "--kubeconfig", k.Kubeconfig(t))
 	rig.Eventually(t, isDeclared)
 	in.Restore(t, archive, func() {})
 	rig.Eventually(t, isDeclared)
+	rig.Eventually(t, func() error {
+		answer, err := in.Edges(t.Context(), client.Query{})
+		return rig.Unless(strings.Contains(warningOf(answer, api.WarnSourcesBehind), "(1 in zone east-b)"), "no warning has its zone: %v, %+v", err, answer.Warnings)
+	})
 }

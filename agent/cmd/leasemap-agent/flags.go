@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,39 +13,16 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/leasemap/leasemap/agent/internal/cli"
 	"github.com/leasemap/leasemap/agent/internal/ledger"
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 )
 
-// clientFlags say how to reach the cluster.
-type clientFlags struct {
-	to, token, ca string
-	dial          func(ctx context.Context, network, node string) (net.Conn, error)
-}
-
-func (f *clientFlags) register(cmd *cobra.Command) {
-	flags := cmd.Flags()
-	flags.StringVar(&f.to, "to", cmp.Or(os.Getenv("LEASEMAP_TO"), "127.0.0.1:7400"), "the `HOST:PORT` of one or more nodes, with commas between (or $LEASEMAP_TO)")
-	flags.StringVar(&f.token, "token", "", "the access `TOKEN`, or @FILE to read it from a file (or $LEASEMAP_TOKEN)")
-	flags.StringVar(&f.ca, "ca", os.Getenv("LEASEMAP_CA"), "turn TLS on, and trust the CA certificate in this `FILE` (or $LEASEMAP_CA)")
-}
-
-func (f *clientFlags) connect() (*client.Client, error) {
-	cfg := client.Config{Nodes: strings.Split(f.to, ","), Token: cmp.Or(f.token, os.Getenv("LEASEMAP_TOKEN")), CAFile: f.ca, Dial: f.dial}
-	if path, ok := strings.CutPrefix(cfg.Token, "@"); ok {
-		cfg.Token, cfg.TokenFile = "", path
-	}
-	c, err := client.New(cfg)
-	if errors.Is(err, client.ErrClearText) {
-		return nil, fmt.Errorf("%w; give --ca with the cluster's ca.pem, or put https:// before the node in --to", err)
-	}
-	return c, err
-}
-
 // sourceFlags are the flags of a command that is one source of a cluster.
 type sourceFlags struct {
-	clientFlags
+	cli.ClusterFlags
+	dial      func(ctx context.Context, network, node string) (net.Conn, error)
 	name, dir string
 	// cluster names the fleet, and local lists its ranges that another fleet may use too.
 	cluster, local string
@@ -57,10 +33,10 @@ type sourceFlags struct {
 	pulse  pulse
 }
 
-func (f *sourceFlags) register(cmd *cobra.Command, defaultName string) {
-	f.clientFlags.register(cmd)
+func (f *sourceFlags) register(cmd *cobra.Command) {
+	f.Register(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&f.name, "source", defaultName, "the source's `NAME`: unique in the cluster, and the same after a restart")
+	flags.StringVar(&f.name, "source", "", "the source's `NAME`: unique in the cluster, and the same after a restart")
 	flags.StringVar(&f.dir, "dir", "", "`DIR` for what must outlast a restart")
 	flags.StringVar(&f.cluster, "cluster", os.Getenv("LEASEMAP_CLUSTER"), "the `NAME` of this fleet, such as east; it goes into the default source name (or $LEASEMAP_CLUSTER)")
 	flags.StringVar(&f.local, "local", os.Getenv("LEASEMAP_LOCAL"), "`CIDR,...` that other fleets may use too; these addresses are in a network named by --cluster (or $LEASEMAP_LOCAL)")
@@ -81,7 +57,7 @@ func (f *sourceFlags) run(action func(*cobra.Command, *client.Client, []string) 
 				return err
 			}
 		}
-		c, err := f.connect()
+		c, err := f.Connect(client.Config{Dial: f.dial})
 		if err != nil {
 			return err
 		}

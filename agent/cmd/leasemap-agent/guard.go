@@ -12,31 +12,40 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/leasemap/leasemap/agent/internal/cli"
+	"github.com/leasemap/leasemap/agent/internal/rollout"
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 )
 
-// statusTimeout is under that of the manifest's readiness probe.
+// statusTimeout is under that of the chart's readiness probe.
 const statusTimeout = 1500 * time.Millisecond
 
 func newGuardCommand() *cobra.Command {
 	var (
-		cluster clientFlags
-		listen  string
+		cluster      cli.ClusterFlags
+		listen, roll string
 	)
 	cmd := &cobra.Command{
 		Use:   "guard",
 		Short: "Be ready only while the cluster can spare a node",
 		Long: `Answers GET /readyz with 200 while the cluster is healthy, and otherwise with 503.
 In the nodes' disruption budget, its pod keeps Kubernetes from evicting a node while
-another is down, slow, cut off or catching up, or a link is broken. It needs the read token.`,
+another is down, cut off or catching up. It needs the read token.
+
+With --roll it also evicts the nodes that are older than their StatefulSet, one at a time.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			c, err := cluster.connect()
+			c, err := cluster.Connect(client.Config{})
 			if err != nil {
 				return err
 			}
 			defer c.Close()
+			if roll != "" {
+				if err := startRolling(cmd.Context(), roll); err != nil {
+					return fmt.Errorf("--roll: %w", err)
+				}
+			}
 			routes := http.NewServeMux()
 			routes.Handle("GET /readyz", &guard{cluster: c})
 			server := &http.Server{Addr: listen, Handler: routes, ReadHeaderTimeout: statusTimeout}
@@ -47,9 +56,28 @@ another is down, slow, cut off or catching up, or a link is broken. It needs the
 			return nil
 		},
 	}
-	cluster.register(cmd)
+	cluster.Register(cmd)
 	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:7401", "the `HOST:PORT` to answer on")
+	cmd.Flags().StringVar(&roll, "roll", "", "replace the outdated pods of the StatefulSet `NAMESPACE/NAME`")
 	return cmd
+}
+
+// startRolling replaces a StatefulSet's outdated pods until ctx ends.
+func startRolling(ctx context.Context, set string) error {
+	namespace, name, _ := strings.Cut(set, "/")
+	if namespace == "" || name == "" {
+		return fmt.Errorf("%q is not NAMESPACE/NAME", set)
+	}
+	account, err := podAccount()
+	if err != nil {
+		return err
+	}
+	roller, err := rollout.New(account, namespace, name)
+	if err != nil {
+		return err
+	}
+	go roller.Run(ctx, slog.Default())
+	return nil
 }
 
 // A guard asks the cluster anew for each request. It only logs the reason, as its callers

@@ -3,10 +3,11 @@ package main
 import (
 	"context"
 	"fmt"
-	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/leasemap/leasemap/agent/internal/cli"
 )
 
 // stuckAfter is how long a loop that beats each second may go without.
@@ -30,14 +31,10 @@ func (p *pulse) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 
 // serve answers GET /livez on an address until ctx ends.
 func (p *pulse) serve(ctx context.Context, address string) error {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return fmt.Errorf("--health: %w", err)
-	}
 	routes := http.NewServeMux()
 	routes.Handle("GET /livez", p)
-	server := &http.Server{Handler: routes, ReadTimeout: statusTimeout}
-	context.AfterFunc(ctx, func() { _ = server.Close() })
-	go func() { _ = server.Serve(listener) }()
+	if err := cli.Serve(ctx, address, routes); err != nil {
+		return fmt.Errorf("--health: %w", err)
+	}
 	return nil
 }

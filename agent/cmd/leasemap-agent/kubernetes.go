@@ -27,11 +27,12 @@ const defaultDelay = 95 * time.Second
 
 func newKubernetesCommand() *cobra.Command {
 	var (
-		source       sourceFlags
-		serviceLabel string
-		prefix       string
-		delay        time.Duration
-		account      kubeconfigFlags
+		source        sourceFlags
+		serviceLabel  string
+		keys          kube.LabelKeys
+		prefix, pools string
+		delay         time.Duration
+		account       kubeconfigFlags
 	)
 	cmd := &cobra.Command{
 		Use:   "kubernetes --dir DIR",
@@ -46,8 +47,9 @@ Run one for each Kubernetes cluster. Where clusters use the same ranges, give ea
 --cluster and --local, here and on its probes. The source is named kubernetes-CLUSTER,
 or else after the cluster's own id, and DIR keeps that name.
 
-It only lists and watches. While it is stopped or can't reach the API server, no window
-settles.`,
+It only lists and watches. While it is stopped or can't reach the API server, the flows
+of its addresses stay provisional, and so do those of addresses that are no other source's.
+To spare those, give --scope every range that it leases from.`,
 		Example: "  leasemap-agent kubernetes --dir ./leases --to 127.0.0.1:7400 --service-label app.kubernetes.io/name",
 		Args:    cobra.NoArgs,
 		RunE: source.run(func(cmd *cobra.Command, c *client.Client, _ []string) error {
@@ -65,6 +67,10 @@ settles.`,
 			if err != nil {
 				return err
 			}
+			cluster.LabelKeys = keys
+			if cluster.Pools, err = parseRanges("--scope", pools); err != nil {
+				return err
+			}
 			cfg := source.leaseSource(c, "kubernetes", func(ctx context.Context) (string, error) {
 				id, err := cluster.ClusterID(ctx)
 				return "kubernetes-" + id, err
@@ -76,11 +82,15 @@ settles.`,
 			return cluster.Run(cmd.Context(), cfg)
 		}),
 	}
-	source.register(cmd, "")
+	source.register(cmd)
 	account.register(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&serviceLabel, "service-label", "", "name a pod that has this `LABEL` by its value, and not by its controller")
+	flags.StringSliceVar(&keys.Team, "team-label", kube.DefaultLabelKeys.Team, "a service's team is its pods' first `LABEL,...` of these")
+	flags.StringSliceVar(&keys.Tier, "tier-label", kube.DefaultLabelKeys.Tier, "a service's tier is its pods' first `LABEL,...` of these")
+	flags.StringSliceVar(&keys.Version, "version-label", kube.DefaultLabelKeys.Version, "a pod's version is its first `LABEL,...` of these")
 	flags.StringVar(&prefix, "service-prefix", os.Getenv("LEASEMAP_SERVICE_PREFIX"), "`TEXT`, such as east/, to put before the name of every service (or $LEASEMAP_SERVICE_PREFIX)")
+	flags.StringVar(&pools, "scope", os.Getenv("LEASEMAP_SCOPE"), "`CIDR,...` from which pods, nodes and Services may get addresses, beside the nodes' pod ranges (or $LEASEMAP_SCOPE)")
 	flags.DurationVar(&delay, "delay", defaultDelay, "how late a kubelet may report a pod's start or end; settling trails by it")
 	return cmd
 }

@@ -11,8 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"k8s.io/apimachinery/pkg/api/resource"
-	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
+	appsv1 "k8s.io/api/apps/v1"
 
 	"github.com/leasemap/leasemap/agent/internal/rig"
 	"github.com/leasemap/leasemap/api"
@@ -103,19 +102,16 @@ func TestLargestClusterIsListedOnTimeInTheMemoryThatItRequests(t *testing.T) {
 		peak, requested := agent.PeakMemory(t), requestedMemory(t)
 		t.Logf("%s: %d MiB at most", run, peak>>20)
 		if peak > requested {
-			t.Errorf("the manifest requests only %d MiB", requested>>20)
+			t.Errorf("the chart requests only %d MiB", requested>>20)
 		}
 		rig.Check(t, agent.Stop(syscall.SIGTERM))
 	}
 }
 
 func requestedMemory(t *testing.T) int64 {
-	objects := rig.ReadManifest(t, rig.Repo("deploy/kubernetes/2-leases.yaml"))
-	containers, _, err := unstructured.NestedSlice(objects[len(objects)-1].Object, "spec", "template", "spec", "containers")
-	rig.Check(t, err)
-	text, _, _ := unstructured.NestedString(containers[0].(map[string]any), "resources", "requests", "memory")
-	quantity := resource.MustParse(text)
-	return quantity.Value()
+	var source appsv1.Deployment
+	rig.Chart(t).Find(t, "Deployment/leasemap-leases", &source)
+	return source.Spec.Template.Spec.Containers[0].Resources.Requests.Memory().Value()
 }
 
 func TestLeasesOutlastChangesToTheirSource(t *testing.T) {

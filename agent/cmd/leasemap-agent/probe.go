@@ -73,7 +73,7 @@ their windows.`,
 		}),
 	}
 	host, _ := os.Hostname()
-	o.register(cmd, "")
+	o.register(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&o.node, "node", host, "this machine's `NAME`, which goes into the default source name")
 	flags.StringVar(&o.probed, "probed", cmp.Or(os.Getenv("LEASEMAP_PROBED"), privateRanges), "`CIDR,...` of the machines that have a probe, and of their containers (or $LEASEMAP_PROBED)")

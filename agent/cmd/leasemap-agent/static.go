@@ -23,8 +23,8 @@ func newStaticCommand() *cobra.Command {
 		Short: "Send leases from a file that names machines, ranges and outside hosts",
 		Long: `Names what has no scheduler. Each line of FILE is a machine, a range or a host name:
 
-  # ADDRESS[,ADDRESS]   SERVICE   [ROLE [PORT=BACKEND[:PORT] ...]]
-  10.0.0.5              db
+  # ADDRESS[,ADDRESS]   SERVICE   [ROLE [PORT=BACKEND[:PORT] ...]] [LABEL=VALUE ...]
+  10.0.0.5              db        team=data tier=1 zone=east-1a version=16.2
   10.0.0.6,2001:db8::6  checkout
   10.0.0.9              edge      gateway 443=checkout:8080
   api.example.com       payments
@@ -33,7 +33,7 @@ func newStaticCommand() *cobra.Command {
 
 The command keeps running, and follows changes to the file and to the hosts' addresses.
 A line counts from when it is first read. While the command is stopped or the file has
-a mistake, no window settles.
+a mistake, the flows of its addresses stay provisional.
 
 The source is named static, or static-CLUSTER. A second file needs its own --source.`,
 		Args: cobra.ExactArgs(1),
@@ -49,7 +49,7 @@ The source is named static, or static-CLUSTER. A second file needs its own --sou
 			return file.Run(cmd.Context(), source.leaseSource(c, "static", func(context.Context) (string, error) { return "static", nil }))
 		}),
 	}
-	source.register(cmd, "")
+	source.register(cmd)
 	cmd.Flags().StringVar(&server, "resolver", "", "ask the DNS server at `IP:PORT` for host names, and not this machine's")
 	return cmd
 }

@@ -19,7 +19,7 @@ import (
 func TestRulesPassTheirOwnTests(t *testing.T) {
 	t.Parallel()
 	rig.Need(t, "promtool")
-	rig.Run(t, "promtool", "test", "rules", rig.Repo("deploy/prometheus/rules_test.yaml"))
+	rig.Run(t, "promtool", "test", "rules", rig.Repo("deploy/prometheus/rules_test.yaml"), rig.Repo("deploy/prometheus/failing_test.yaml"))
 }
 
 // callers returns the caller label of each series that a query gives.

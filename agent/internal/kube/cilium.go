@@ -1,6 +1,7 @@
 package kube
 
 import (
+	"net/netip"
 	"slices"
 
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
@@ -12,15 +13,17 @@ import (
 
 var ciliumNodes = schema.GroupVersionResource{Group: "cilium.io", Version: "v2", Resource: "ciliumnodes"}
 
-// A ciliumNode has the addresses from which the node of its name calls pods. By default Cilium writes them nowhere else.
+// A ciliumNode has the addresses from which the node of its name calls pods, and its pods' ranges. By default Cilium writes them nowhere else.
 type ciliumNode struct {
 	name      string
 	addresses []string
+	ranges    []netip.Prefix
 }
 
 func reduceCiliumNode(o runtime.Object) ciliumNode {
 	object := o.(*unstructured.Unstructured)
-	node := ciliumNode{name: object.GetName()}
+	ranges, _, _ := unstructured.NestedStringSlice(object.Object, "spec", "ipam", "podCIDRs")
+	node := ciliumNode{name: object.GetName(), ranges: parseRanges(ranges)}
 	listed, _, _ := unstructured.NestedSlice(object.Object, "spec", "addresses")
 	for _, item := range listed {
 		fields, _ := item.(map[string]any)

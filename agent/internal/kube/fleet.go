@@ -17,6 +17,8 @@ type fleet struct {
 	controllersKnown time.Time
 	// unreachable holds the names of the nodes that have stopped reporting.
 	unreachable map[string]bool
+	// zones has each node's.
+	zones map[string]string
 	// live holds the pods that have an address and have not finished.
 	live []*pod
 	// coming holds those that have no address yet.
@@ -32,7 +34,7 @@ type fleet struct {
 
 // addNodes adds the nodes. One that was unreachable and has been deleted stays so while it has pods.
 func (f *fleet) addNodes(nodes view[[]*ledger.Holder], wasUnreachable map[string]bool, pods ...[]*pod) {
-	f.unreachable, f.Skipped = map[string]bool{}, slices.Concat(nodes.past()...)
+	f.unreachable, f.zones, f.Skipped = map[string]bool{}, map[string]string{}, slices.Concat(nodes.past()...)
 	for _, holders := range nodes.deleted {
 		f.unreachable[holders[0].Node] = holders[0].Unreachable
 	}
@@ -44,7 +46,7 @@ func (f *fleet) addNodes(nodes view[[]*ledger.Holder], wasUnreachable map[string
 		}
 	}
 	for _, holders := range nodes.objects {
-		f.Holders = append(f.Holders, holders...)
+		f.Holders, f.zones[holders[0].Node] = append(f.Holders, holders...), holders[0].Tags.Value().Zone
 		if holders[0].Unreachable {
 			f.unreachable[holders[0].Node] = true
 		} else {
@@ -72,7 +74,7 @@ func (f *fleet) namePod(p *pod) {
 			p.Service, p.Kept, sure = owner.Service, true, true
 		}
 	}
-	p.Unsure, p.Unreachable = !sure, f.unreachable[p.Node]
+	p.Unsure, p.Unreachable, p.Tags = !sure, f.unreachable[p.Node], p.Tags.In(f.zones[p.Node])
 	// A controller is made before its pods, so one that is missing is either deleted,
 	// or on its way through another watch.
 	p.Wait = !sure && f.controllersKnown.UnixNano() < int64(p.seen)

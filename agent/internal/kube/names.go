@@ -163,8 +163,8 @@ func (n *namer) expectParent(controller unique.Handle[reference]) {
 // programOf returns what p is a part of. It is not sure if a controller on the way is missing.
 // It is an orphan if it has no controller, and seems to have been made by one.
 func (n *namer) programOf(p *pod) (top program, sure, orphan bool) {
-	if p.labelled.Value() != "" {
-		return program{qualifiedName{p.namespace, p.labelled.Value()}, ""}, true, false
+	if name := p.labelled.Value(); name != "" {
+		return program{qualifiedName{p.namespace, name}, ""}, true, false
 	}
 	top, orphan = program{qualifiedName{p.namespace, p.Name}, podKind.Kind}, p.generated
 	for next, steps := p.controller, 0; next != noController && steps < maxOwners; steps++ {

@@ -66,7 +66,7 @@ func reduceNode(o runtime.Object) []*ledger.Holder {
 	return []*ledger.Holder{
 		{
 			Workload: string(node.UID), Name: node.Name, Node: node.Name, Owner: ledger.Owner{Service: kubename.Node(node.Name), Role: api.RoleFront},
-			Addresses: own, Machine: true, Unreachable: unreachable, UnreachableSince: since, Created: created(node),
+			Tags: ledger.Tags{Zone: node.Labels[corev1.LabelTopologyZone]}.Share(), Addresses: own, Machine: true, Unreachable: unreachable, UnreachableSince: since, Created: created(node),
 		},
 		{Workload: string(node.UID) + "/pods", Node: node.Name, Owner: ledger.Owner{Service: api.Unattributed}, Addresses: podRanges, Created: created(node)},
 	}

@@ -25,7 +25,7 @@ const (
 
 // A pod is what matters here of a Pod. There may be 150,000, so it is kept small.
 type pod struct {
-	// Holder's Service, Kept, Unsure, Unreachable, Wait and Deleted are set by each snapshot. Nothing else changes.
+	// Holder's Service, zone, Kept, Unsure, Unreachable, Wait and Deleted are set by each snapshot. Nothing else changes.
 	ledger.Holder
 	namespace string
 	// place holds the one copy of its namespace and node that pods share.
@@ -94,6 +94,7 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 	}
 	p.unstarted = len(object.Status.PodIPs) == 0 && p.Running == 0 && p.LastRun.Until == 0 && p.Earliest == 0
 	p.readReadiness(object)
+	p.Tags = s.LabelKeys.read(object.Labels)
 	p.probe = s.expectedProbe(object)
 	s.readAnnotations(p, object.Annotations)
 	p.dateEdits(object, s.serviceLabel)

@@ -46,13 +46,13 @@ func (s *Source) expectedProbe(p *corev1.Pod) *api.ExpectedProbe {
 }
 
 // expectedProbes names the pods' probes as those of a cluster.
-func expectedProbes(pods []*pod, cluster string) (probes []api.ExpectedProbe) {
+func expectedProbes(pods []*pod, cluster string, zones map[string]string) (probes []api.ExpectedProbe) {
 	for _, p := range pods {
 		if p.probe == nil {
 			continue
 		}
 		probe, address := *p.probe, ""
-		if probe.Address.IsValid() {
+		if probe.Zone = zones[p.Node]; probe.Address.IsValid() {
 			address = probe.Address.String()
 		}
 		if probe.Source = ProbeSource(cluster, p.Node, address); probe.Check() == nil {

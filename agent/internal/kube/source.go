@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -33,6 +34,13 @@ const keepDeleted = time.Minute
 
 // A Source follows one Kubernetes cluster. It only lists and watches.
 type Source struct {
+	// Pools are ranges that the cluster's workloads may get addresses from, beside its nodes' own. Set them before Run.
+	Pools []netip.Prefix
+	// LabelKeys are read from pods. Set them before Run.
+	LabelKeys LabelKeys
+	// unbounded is true while a pod has an address outside every known pool.
+	unbounded bool
+
 	serviceLabel string
 	log          *slog.Logger
 	core         coreclient.CoreV1Interface
@@ -182,9 +190,10 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 	f.addRoutes()
 	f.Reserved, s.reserved = names.reserved, names.reserved
 	f.ProbesIn = func(cluster string) []api.ExpectedProbe {
-		return expectedProbes(slices.Concat(pods.skipped, pods.deleted, pods.objects), cluster)
+		return expectedProbes(slices.Concat(pods.skipped, pods.deleted, pods.objects), cluster, f.zones)
 	}
-	f.Probes = f.ProbesIn(s.cluster)
+	f.Probes, f.Pools = f.ProbesIn(s.cluster), s.pools(nodes.objects, cilium.objects, f.live)
+	f.Unbounded = !s.bounds(f.Holders)
 	return f.Snapshot, nil
 }
 

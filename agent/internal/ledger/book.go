@@ -78,8 +78,12 @@ type book struct {
 	acknowledged hop.Time
 	rounds       uint32
 	strays       []stray
-	// probes are the last snapshot's, and those that were Unannounced then.
-	probes []api.ExpectedProbe
+	// probes, labels, pools and unbounded are the last snapshot's.
+	probes    []api.ExpectedProbe
+	labels    map[string]api.Labels
+	pools     Pools
+	unbounded bool
+	scope     scopeCache
 	// lost is true until the first round of a book that replaces a lost one.
 	lost bool
 	// stays has the tenancies by workload. It is made when needed, and dropped by each round.

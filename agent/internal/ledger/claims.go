@@ -111,6 +111,7 @@ func (v view) appendAddress(dst []api.Claim, address netip.Prefix, ts tenancies)
 		for _, c := range t.Claims {
 			dst = append(dst, v.claim(api.Claim{
 				Address: address, Workload: t.Workload, Service: t.Service, Role: t.Role, Name: t.Name, Node: t.Node,
+				Zone: t.Tags.Value().Zone, Version: t.Tags.Value().Version,
 			}, c, t.Since))
 		}
 	}

@@ -20,7 +20,7 @@ type scene struct {
 
 // playScenes runs scenes side by side on one cluster, in which nothing settles.
 func playScenes(t *testing.T, scenes map[string]func(scene)) {
-	cluster := rig.StartCluster(t)
+	cluster := rig.StartCluster(t, "--pass-over", "24h")
 	_, err := cluster.NewLeaseSource("slow").Send(t.Context(), nil, second(-60))
 	rig.Check(t, err)
 	for name, play := range scenes {

@@ -6,8 +6,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/leasemap/leasemap/agent/internal/rig"
 	"github.com/leasemap/leasemap/api"
+
+	"github.com/leasemap/leasemap/agent/internal/rig"
 )
 
 // wantListed checks the workloads that the last epoch has claims of, and that it has stated progress.

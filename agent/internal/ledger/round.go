@@ -46,7 +46,8 @@ type newcomer struct {
 // update brings the book to s. It then promises no more revisions
 // of the time before delay ago, which is how late the scheduler may learn of a change.
 func (b *book) update(s Snapshot, delay time.Duration) {
-	b.Cursor = s.Cursor
+	b.labels = labelsOf(s.Holders)
+	b.Cursor, b.pools, b.unbounded = s.Cursor, s.Pools, s.Unbounded
 	b.expect(s.Probes)
 	r := round{
 		book: b, now: max(hop.At(s.Taken), b.Floor), touched: map[netip.Prefix]bool{}, unlisted: map[string][]placed{},
@@ -237,13 +238,14 @@ func (r *round) follow(h *Holder, owner Owner) (complete bool) {
 			r.noteRunsBetween(t.tenancy, h)
 			r.date(t, h)
 			r.noteEditedRoutes(h, t.tenancy)
-			if t.Basis != a.Basis || t.Machine != h.Machine || t.Name != h.Name || t.Node != h.Node {
+			tags := h.claimedTags(t.Tags)
+			if t.Basis != a.Basis || t.Machine != h.Machine || t.Name != h.Name || t.Node != h.Node || t.Tags != tags {
 				r.touch(a.Range)
 				r.markUnsent(a.Range)
 			}
 			t.Basis, t.Machine = a.Basis, h.Machine
 			// Where these are equal, the book's own copies can be freed.
-			t.Workload, t.Name, t.Node = h.Workload, h.Name, h.Node
+			t.Workload, t.Name, t.Node, t.Tags = h.Workload, h.Name, h.Node, tags
 		}
 	}
 	return complete
@@ -253,6 +255,9 @@ func (r *round) follow(h *Holder, owner Owner) (complete bool) {
 func (r *round) interrupt(t placed, h *Holder) {
 	if h.Finished != 0 {
 		r.date(t, h)
+	}
+	if t.Machine && t.Role != h.Role { // Up to release 0.4.1 none was a front, so all lose this time at once.
+		r.noteUnwatched(r.now)
 	}
 	r.end(t, r.lastSeen(h), r.now)
 	if t.Listed = false; h.Front != nil {
@@ -450,7 +455,7 @@ func (r *round) admit(n newcomer) {
 			continue
 		}
 		t := &tenancy{
-			Workload: n.Workload, Owner: n.owner, Name: n.Name, Node: n.Node, Basis: a.Basis, Machine: n.Machine, Listed: true,
+			Workload: n.Workload, Owner: n.owner, Name: n.Name, Node: n.Node, Tags: n.claimedTags(SharedTags{}), Basis: a.Basis, Machine: n.Machine, Listed: true,
 			Started: min(n.Started, r.now), Earliest: min(max(r.lastSeen(n.Holder), n.Created), r.now), From: r.now, Until: hop.Forever, Latest: hop.Forever,
 			Doubtful: n.Unreachable || n.Undated, Unreachable: n.Unreachable,
 		}

@@ -6,14 +6,11 @@ import (
 	"crypto/rand"
 	"fmt"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"reflect"
 	"slices"
 	"time"
 
-	"github.com/gofrs/flock"
-
+	"github.com/leasemap/leasemap/agent/internal/spool"
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -49,14 +46,9 @@ type Config struct {
 // Run takes snapshots and sends their claims until ctx ends. While look fails, no
 // progress is stated.
 func Run(ctx context.Context, cfg Config, look func() (Snapshot, error)) error {
-	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
+	lock, err := spool.Lock(cfg.Dir)
+	if err != nil {
 		return err
-	}
-	lock := flock.New(filepath.Join(cfg.Dir, "lock"))
-	if got, err := lock.TryLock(); err != nil {
-		return err
-	} else if !got {
-		return fmt.Errorf("another process is using %s", cfg.Dir)
 	}
 	defer lock.Close()
 	s, err := open(cfg, look)
@@ -95,6 +87,8 @@ type source struct {
 	sender *client.ClaimSource
 	// announced has the probes that the map has been told of in the epoch.
 	announced map[api.ExpectedProbe]bool
+	// labelled has the services' labels likewise.
+	labelled map[string]api.Labels
 	// first is the first time that the epoch's claims speak of.
 	first hop.Time
 	// connected is true once a map has taken progress since the start.
@@ -197,7 +191,7 @@ func (s *source) connect(ctx context.Context) error {
 	if s.first = 0; progress == 0 && !s.connected {
 		s.first = settled
 	}
-	s.announced = nil
+	s.announced, s.labelled = nil, nil
 	if !s.changed() {
 		s.book.doubtForgotten(max(progress, settled))
 		s.book.listAll()

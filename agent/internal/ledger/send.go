@@ -98,6 +98,9 @@ func (s *source) send(ctx context.Context) error {
 	if err := s.announceProbes(ctx); err != nil {
 		return err
 	}
+	if err := s.sendLabels(ctx); err != nil {
+		return err
+	}
 	events, unwatched := len(b.pending), b.Unwatched
 	s.sender.Unwatched, s.sender.Forgotten = unwatched.period(), b.forgotten()
 	if err := s.sendPart(ctx, s.sender, nil, v.readiness(b.pending), complete); err != nil {
@@ -146,6 +149,9 @@ func drain[K comparable](set *map[K]bool, size int, send func([]K) error) error 
 }
 
 func (s *source) sendPart(ctx context.Context, sender *client.ClaimSource, claims []api.Claim, events []api.Event, complete hop.Time) error {
+	if scope := s.book.statedScope(); scope.IsStated() {
+		sender.SetLeaseScope(scope)
+	}
 	answer, err := s.ask(ctx, func(ctx context.Context) (api.LeaseResponse, error) {
 		return sender.Send(ctx, claims, events, optionalTime(complete))
 	})

@@ -30,7 +30,9 @@ type Snapshot struct {
 	Skipped []*Holder
 	Routes  map[Listener]Backend
 	// Reserved are names that the scheduler's own objects may not take, each with when that was last needed.
-	Reserved map[string]hop.Time
+	Reserved  map[string]hop.Time
+	Pools     Pools
+	Unbounded bool
 	// Rosters are by name, and none is nil.
 	Rosters map[string]Roster
 	// Probes are those that the fleet should have, or should have had since the last snapshot, for the map to await.
@@ -65,8 +67,9 @@ type Cursor map[string]string
 // scheduler's, and zero if they are not known.
 type Holder struct {
 	Workload string
-	// Name and Node label it for people.
+	// Name, Node and Tags label it for people.
 	Name, Node string
+	Tags       SharedTags
 	Owner
 	Addresses []Address
 	// Started is when it began to run with these addresses. Finished is set once it has

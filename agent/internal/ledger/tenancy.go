@@ -22,9 +22,10 @@ const silentWithin = time.Minute
 type tenancy struct {
 	Workload string `json:"workload"`
 	Owner
-	Name  string `json:"name,omitempty"`
-	Node  string `json:"node,omitempty"`
-	Basis Basis  `json:"basis,omitempty"`
+	Name  string     `json:"name,omitempty"`
+	Node  string     `json:"node,omitempty"`
+	Tags  SharedTags `json:"tags,omitzero"`
+	Basis Basis      `json:"basis,omitempty"`
 	// Machine and Unreachable are the holder's. Doubtful is true if the holder is unreachable, or its end undated.
 	Machine     bool `json:"machine,omitempty"`
 	Unreachable bool `json:"unreachable,omitempty"`

@@ -490,6 +490,7 @@ func (a *audit) judge(asked [assumptions]periods, answer api.ProbedAnswer, known
 	a.noteLocked(unasked.calls, unasked.reason)
 	unrouted := a.balancers.hear(&answer)
 	a.noteLocked(unrouted.calls, unrouted.reason)
+	a.keepUnchecked(asked[hasNoProbe], answer.Reported, last)
 	for _, e := range answer.Shared {
 		if calls := asked[isUnshared][keyOf(e.Address)].from(e.Since.UnixNano()); calls != (period{}) && (e.Until.IsZero() || calls.first < e.Until.UnixNano()) {
 			backend, reason := a.passages.found(e, time.Now())

@@ -26,8 +26,8 @@ type Cluster struct {
 	args    [][]string
 }
 
-// StartCluster builds leasemap, and returns a healthy cluster that closes windows soon.
-func StartCluster(t testing.TB) *Cluster {
+// StartCluster builds leasemap, and returns a healthy cluster that closes windows soon. Each node gets the flags too.
+func StartCluster(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
 	c := &Cluster{program: Build(t, ".", "leasemap"), Nodes: make([]*Process, 3)}
 	peers := []string{FreeAddress(t), FreeAddress(t), FreeAddress(t)}
@@ -37,6 +37,7 @@ func StartCluster(t testing.TB) *Cluster {
 			"serve", "--data", t.TempDir(), "--name", fmt.Sprint("node-", i), "--listen", c.Addresses[i], "--peer-listen", peer,
 			"--create", "--peers", strings.Join(peers, ","), "--close-delay", "2s", "--outage-pause", "2s",
 		})
+		c.args[i] = append(c.args[i], flags...)
 		c.StartNode(t, i)
 	}
 	var err error
@@ -57,6 +58,11 @@ func (c *Cluster) awaitHealth(t testing.TB) {
 
 // StartNode starts a node that is not running.
 func (c *Cluster) StartNode(t testing.TB, i int) { c.Nodes[i] = Start(t, c.program, c.args[i]...) }
+
+// AddRegion has the cluster follow and ask another.
+func (c *Cluster) AddRegion(t testing.TB, name string, other *Cluster) {
+	Run(t, c.program, "regions", "add", name, "--at", other.To(), "--to", c.To())
+}
 
 // BackUp returns the path of a backup.
 func (c *Cluster) BackUp(t testing.TB) string {

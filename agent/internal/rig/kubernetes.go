@@ -1,13 +1,10 @@
 package rig
 
 import (
-	"bytes"
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/x509"
 	"encoding/pem"
-	"errors"
-	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -17,30 +14,34 @@ import (
 	authenticationv1 "k8s.io/api/authentication/v1"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
-	"k8s.io/apimachinery/pkg/runtime"
-	"k8s.io/apimachinery/pkg/util/yaml"
-	"k8s.io/client-go/dynamic"
 	"k8s.io/client-go/kubernetes"
 	"k8s.io/client-go/rest"
-	"k8s.io/client-go/restmapper"
 	"k8s.io/client-go/tools/clientcmd"
 	clientcmdapi "k8s.io/client-go/tools/clientcmd/api"
 )
 
-// Kubernetes is a real API server and etcd, with deploy/kubernetes applied. It has
-// no kubelet or controller, so tests write what those would.
+// Kubernetes is a real API server and etcd. It has no kubelet or controller, so tests write what those would.
 type Kubernetes struct {
 	// Clientset may do anything.
 	*kubernetes.Clientset
-	// Admin is its account. Agent is the lease source's, with only what the manifests grant.
+	// Admin is its account. Agent is the lease source's, with only what the chart grants.
 	Admin, Agent *rest.Config
-	// Manifests are the objects as the API server stored them, by "Kind/name".
-	Manifests map[string]*unstructured.Unstructured
 }
 
-// StartKubernetes starts one for a test.
+// StartKubernetes starts one that has the chart's objects.
 func StartKubernetes(t *testing.T) *Kubernetes {
+	t.Helper()
+	objects, k := Chart(t, "--set", "hubble.enabled=true"), StartEmptyKubernetes(t)
+	k.CreateNamespace(t, "leasemap")
+	k.Create(t, objects)
+	account, err := k.CoreV1().ServiceAccounts("leasemap").CreateToken(t.Context(), "leasemap-leases", &authenticationv1.TokenRequest{}, metav1.CreateOptions{})
+	Check(t, err)
+	k.Agent = &rest.Config{Host: k.Admin.Host, TLSClientConfig: k.Admin.TLSClientConfig, BearerToken: account.Status.Token}
+	return k
+}
+
+// StartEmptyKubernetes starts one that has nothing of leasemap's, and so no Agent.
+func StartEmptyKubernetes(t *testing.T) *Kubernetes {
 	t.Helper()
 	Need(t, "etcd", "kube-apiserver")
 	dir, etcd, api, token := t.TempDir(), "http://"+FreeAddress(t), FreeAddress(t), rand.Text()
@@ -61,7 +62,7 @@ func StartKubernetes(t *testing.T) *Kubernetes {
 
 	admin := &rest.Config{Host: "https://" + api, BearerToken: token, QPS: -1}
 	admin.CAFile = filepath.Join(dir, "apiserver.crt")
-	k := &Kubernetes{Admin: admin, Manifests: map[string]*unstructured.Unstructured{}}
+	k := &Kubernetes{Admin: admin}
 	// Clients keep what they first read of the certificate, which is whole once the server listens.
 	Eventually(t, func() error {
 		conn, err := net.Dial("tcp", api)
@@ -73,8 +74,6 @@ func StartKubernetes(t *testing.T) *Kubernetes {
 	k.Clientset, err = kubernetes.NewForConfig(admin)
 	Check(t, err)
 	Eventually(t, func() error { return k.RESTClient().Get().AbsPath("/readyz").Do(t.Context()).Error() })
-	k.applyManifests(t, admin)
-	k.Agent = k.account(t, "leasemap-leases")
 	return k
 }
 
@@ -117,52 +116,4 @@ func (k *Kubernetes) RunPod(t *testing.T, name, address string, started time.Tim
 	}}
 	_, err = pods.UpdateStatus(t.Context(), pod, metav1.UpdateOptions{})
 	Check(t, err)
-}
-
-// warningsFail fails the test on a warning, such as for a broken pod security standard.
-type warningsFail struct{ t *testing.T }
-
-func (w warningsFail) HandleWarningHeader(_ int, _, text string) {
-	w.t.Error("the API server warns:", text)
-}
-
-func (k *Kubernetes) applyManifests(t *testing.T, admin *rest.Config) {
-	strict := rest.CopyConfig(admin)
-	strict.WarningHandler = warningsFail{t}
-	groups, err := restmapper.GetAPIGroupResources(k)
-	Check(t, err)
-	mapper, objects := restmapper.NewDiscoveryRESTMapper(groups), dynamic.NewForConfigOrDie(strict)
-	files, err := filepath.Glob(Repo("deploy/kubernetes/*.yaml"))
-	Check(t, err)
-	for _, file := range files {
-		for _, o := range ReadManifest(t, file) {
-			kind, err := mapper.RESTMapping(o.GroupVersionKind().GroupKind(), o.GroupVersionKind().Version)
-			Check(t, err)
-			k.Manifests[o.GetKind()+"/"+o.GetName()], err = objects.Resource(kind.Resource).Namespace(o.GetNamespace()).
-				Create(t.Context(), o, metav1.CreateOptions{FieldValidation: metav1.FieldValidationStrict})
-			Check(t, err)
-		}
-	}
-}
-
-// ReadManifest returns the objects in a file.
-func ReadManifest(t *testing.T, file string) (objects []*unstructured.Unstructured) {
-	text, err := os.ReadFile(file)
-	Check(t, err)
-	for documents := yaml.NewYAMLToJSONDecoder(bytes.NewReader(text)); ; {
-		o := &unstructured.Unstructured{}
-		if err := documents.Decode(o); errors.Is(err, io.EOF) {
-			return objects
-		} else if err != nil {
-			t.Fatalf("%s: %v", file, err)
-		}
-		if !o.IsList() {
-			objects = append(objects, o)
-			continue
-		}
-		Check(t, o.EachListItem(func(item runtime.Object) error {
-			objects = append(objects, item.(*unstructured.Unstructured))
-			return nil
-		}))
-	}
 }

@@ -30,13 +30,16 @@ type Recorder struct {
 	// claims has the newest revision of each claim, and late the revisions that broke a statement of progress.
 	claims map[subject]map[claimName]recordedClaim
 	late   []api.Claim
-	answer func(api.LeaseRequest) (api.LeaseResponse, *api.Error)
+	// unscoped has the claims that were outside their source's scope.
+	unscoped []api.Claim
+	answer   func(api.LeaseRequest) (api.LeaseResponse, *api.Error)
 }
 
 type recordedSource struct {
 	epoch    uint64
 	listing  bool
 	progress time.Time
+	scope    api.LeaseScope
 }
 
 // A subject is an address in a network, or a port of a service.
@@ -64,6 +67,13 @@ func NewRecorder(t *testing.T) *Recorder {
 	r.Client, err = client.New(client.Config{Nodes: []string{server.Listener.Addr().String()}, OnlyNodes: true})
 	Check(t, err)
 	t.Cleanup(r.Client.Close)
+	t.Cleanup(func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if len(r.unscoped) > 0 {
+			t.Errorf("%d claims were outside the stated scope, such as %+v", len(r.unscoped), r.unscoped[0])
+		}
+	})
 	return r
 }
 
@@ -101,12 +111,30 @@ func (r *Recorder) serve(w http.ResponseWriter, req *http.Request) {
 	_ = json.NewEncoder(w).Encode(response)
 }
 
+func inScope(scope api.LeaseScope, p netip.Prefix) bool {
+	return slices.Contains(scope.Ranges, p) ||
+		slices.ContainsFunc(scope.Prefixes, func(wider netip.Prefix) bool { return wider.Bits() <= p.Bits() && wider.Overlaps(p) })
+}
+
+// StatedScope returns the one that a source last stated.
+func (r *Recorder) StatedScope(source string) api.LeaseScope {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return cmp.Or(r.sources[source], &recordedSource{}).scope
+}
+
 func (r *Recorder) take(source *recordedSource, request api.LeaseRequest) {
 	if request.Open {
 		r.epoch++
 		source.epoch, source.listing = r.epoch, true
 	}
+	if request.IsStated() {
+		source.scope = request.LeaseScope
+	}
 	for _, c := range request.Claims {
+		if c.Port == 0 && !inScope(source.scope, c.Address) {
+			r.unscoped = append(r.unscoped, c)
+		}
 		about, name := subject{name: c.Service, port: c.Port}, claimName{request.Source, c.Workload, c.Backend, c.ID}
 		if c.Port == 0 {
 			about = subject{name: request.NetworkOf(c.Address), address: c.Address}

@@ -120,7 +120,7 @@ func (p *Process) Output() string {
 }
 
 // PeakMemory returns the most bytes that the running process has had resident, on Linux.
-func (p *Process) PeakMemory(t *testing.T) int64 {
+func (p *Process) PeakMemory(t testing.TB) int64 {
 	t.Helper()
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.cmd.Process.Pid))
 	Check(t, err)

@@ -26,6 +26,7 @@ type file struct {
 	lines     map[netip.Prefix]int
 	hostLines map[string]int
 	roles     map[string]api.Role
+	labels    map[string]*api.Labels
 }
 
 var (
@@ -37,7 +38,7 @@ var (
 	addressLike = regexp.MustCompile(`^(\d+(\.\d+){2,}|\[?[[:xdigit:]]*(:[[:xdigit:].]*){2,})([-/%:\]].*)?$`)
 )
 
-// parse reads lines of ADDRESS[,ADDRESS...] SERVICE [ROLE [ROUTE...]]. If some have a mistake, it returns the first, and also what the others say.
+// parse reads lines of ADDRESS[,ADDRESS...] SERVICE [ROLE [ROUTE...]] [LABEL=VALUE...]. If some have a mistake, it returns the first, and also what the others say.
 func parse(data []byte) (*file, error) {
 	data, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
 	if err != nil {
@@ -51,6 +52,7 @@ func parse(data []byte) (*file, error) {
 		return nil, errors.New("it is JSON, not lines of addresses and services; for pods, run leasemap-agent kubernetes")
 	}
 	f := &file{routes: map[ledger.Listener]ledger.Backend{}, lines: map[netip.Prefix]int{}, hostLines: map[string]int{}, roles: map[string]api.Role{}}
+	f.labels = map[string]*api.Labels{}
 	var mistake error
 	for i, line := range lineEnd.Split(text, -1) {
 		line, _, _ = strings.Cut(line, "#")
@@ -67,6 +69,7 @@ func parse(data []byte) (*file, error) {
 		// An editor empties a file before it writes it.
 		return nil, errors.New("no machine is listed")
 	}
+	f.shareLabels()
 	return f, mistake
 }
 
@@ -80,8 +83,12 @@ func (f *file) addLine(line int, text string, fields []string) error {
 		return errors.New("a line needs an address and a service")
 	}
 	h.Service = rest[0]
-	if len(rest) > 1 {
-		h.Role = api.Role(strings.ToLower(rest[1]))
+	unlabelled, err := f.readLabels(h, rest[1:])
+	if err != nil {
+		return err
+	}
+	if len(unlabelled) > 0 {
+		h.Role = api.Role(strings.ToLower(unlabelled[0]))
 	}
 	h.Workload = strings.Replace(h.Service, api.Unattributed, "nobody", 1) + "@" + firstOf(h)
 	if err := check(h); err != nil && hostName.MatchString(h.Service) && len(rest) > 1 {
@@ -96,7 +103,7 @@ func (f *file) addLine(line int, text string, fields []string) error {
 		return fmt.Errorf("%s has the role %s here, and %s on an earlier line", h.Service, h.Role, role)
 	}
 	f.roles[h.Service], f.holders = h.Role, append(f.holders, h)
-	return f.addRoutes(h.Owner, rest[min(2, len(rest)):])
+	return f.addRoutes(h.Owner, unlabelled[min(1, len(unlabelled)):])
 }
 
 // gapsBefore returns what comes before each of a line's fields.
@@ -116,7 +123,7 @@ func checkCell(gaps, fields []string) error {
 	if breaks(gaps[0]) > 1 && (role == api.RoleService || role == api.RoleProxy || role == api.RoleGateway) {
 		return fmt.Errorf("the cell before %q is empty, and a line needs a service", fields[0])
 	}
-	if len(fields) == 1 || strings.ContainsAny(gaps[1], ",;\"\t") {
+	if len(fields) == 1 || strings.Contains(fields[1], "=") || strings.ContainsAny(gaps[1], ",;\"\t") {
 		return nil
 	}
 	if breaks(gaps[0]) > 0 || strings.HasSuffix(gaps[0], `"`) || fields[1] != strings.ToLower(fields[1]) {

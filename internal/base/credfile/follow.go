@@ -3,7 +3,9 @@ package credfile
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"slices"
@@ -30,6 +32,14 @@ func Read(paths ...string) (Files, error) {
 	return files, nil
 }
 
+// ReadOptional adds a file, with nil contents if it does not exist. Follow then takes it up once it does.
+func (f Files) ReadOptional(path string) (err error) {
+	if f[path], err = os.ReadFile(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
 // A look is what reading a set of files gave.
 type look struct {
 	files Files
@@ -47,7 +57,7 @@ func (f Files) again() look {
 		if err == nil && info.Mode().IsRegular() { // A pipe can be read only once.
 			files[path], err = os.ReadFile(path)
 		}
-		if err != nil {
+		if err != nil && (f[path] != nil || !errors.Is(err, fs.ErrNotExist)) {
 			return look{err: err}
 		}
 	}

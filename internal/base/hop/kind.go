@@ -17,6 +17,10 @@ const (
 	// Request rows count the lines of a middlebox's access log, from client to backend, and
 	// their errors as failed. A line with no backend goes to the middlebox.
 	Request
+	// Served rows count the lines that named an upstream, by their backend and that. See UpstreamKey.
+	Served
+	// Unserved rows count the errors that named an upstream and had no backend, by their client and that.
+	Unserved
 
 	kinds
 )
@@ -25,5 +29,17 @@ const (
 func (k Kind) Known() bool { return k < kinds }
 
 // NeedsMatch reports whether a row of the kind shows only a possible call. Such a row is
-// dropped if its window has a row on the same hop of Flow or Translated.
+// dropped if its window has a row on the same hop of Translated or, for a Witness, of Flow.
 func (k Kind) NeedsMatch() bool { return k == Witness || k == Undirected }
+
+// Logged reports whether rows of the kind are from the access log of one middlebox.
+func (k Kind) Logged() bool { return k >= Request && k <= Unserved }
+
+// NoMiddlebox is the Via of the requests that a sidecar logged, and of those that ended at their middlebox.
+const NoMiddlebox = Party(Front)
+
+// UpstreamKey names a row of Served or Unserved. Its party is the key's callee.
+func UpstreamKey(p Party, upstream uint32) Key { return Key(p)<<doorBits | Key(upstream) }
+
+// Upstream returns that of an UpstreamKey.
+func (k Key) Upstream() uint32 { return uint32(k) }

@@ -9,12 +9,15 @@ import (
 
 // stepVersion 1 has neither First nor Layout, and up to 2 the deltas have no failed flows. Up to 3
 // their only Kind is Flow.
-const stepVersion = 4
+const stepVersion = 5
 
 // A flow log stores a move's deltas without their header, and may send them under a later
 // release's. So deltas have a version of their own, after a zero. Those of version 1 start
 // with their number instead, and a zero alone is no deltas in any version.
 const deltasVersion = 2
+
+// A delta's tag has its Shelf from this bit on, above its Kind and whether it is late.
+const shelfAt = 5
 
 // A Step is one shard's share of one numbered piece of a flow log's work. A shard
 // applies each log's steps whole, in order and once, so a reader never sees half
@@ -32,6 +35,8 @@ type Step struct {
 	// AsOf on the cluster's clock. No lease will move the log's flows in windows
 	// before Settled, and it will add none to windows before Closed.
 	AsOf, Settled, Closed Time
+	// Caps say how much of the last two holds for the parked records as well.
+	Caps Caps
 
 	// Epoch is that of the newest lease position that the log has used.
 	Epoch Epoch
@@ -49,8 +54,10 @@ type Delta struct {
 	// Late rows come from the late ledger. They are positive, and are kept apart
 	// from the window's totals.
 	Late bool
-	Kind Kind
-	// Via is the middlebox whose log has the rows, if the Kind is Request, and otherwise zero.
+	// Shelf is Main if the rows are late.
+	Shelf Shelf
+	Kind  Kind
+	// Via is the middlebox whose log has the rows, if the Kind is Logged, and otherwise zero.
 	Via  Party
 	Rows []Row // Strictly rising by key, and none has a zero Count.
 }
@@ -60,8 +67,9 @@ func (s *Step) Append(dst []byte) []byte { return AppendDeltas(s.AppendHeader(ds
 
 // AppendHeader appends the part of the encoding that comes before the deltas.
 func (s *Step) AppendHeader(dst []byte) []byte {
-	return s.Layout.appendTo(packed.Append(append(dst, stepVersion),
+	dst = s.Layout.appendTo(packed.Append(append(dst, stepVersion),
 		uint64(s.Log)<<1|packed.Bit(s.Move), s.Number, uint64(s.AsOf), uint64(s.Settled), uint64(s.Closed), uint64(s.Epoch)<<1|packed.Bit(s.First)))
+	return packed.Append(dst, uint64(s.Caps.Settled), uint64(s.Caps.Closed))
 }
 
 // AppendDeltas appends the rest of a step's encoding.
@@ -76,7 +84,7 @@ func AppendDeltas(dst []byte, deltas []Delta) []byte {
 	}
 	dst = packed.Append(slices.Grow(dst, 3*rows), deltasVersion, uint64(len(deltas)))
 	for _, d := range deltas {
-		if dst = packed.Append(dst, uint64(d.Window), uint64(d.Kind)<<1|packed.Bit(d.Late)); d.Kind == Request {
+		if dst = packed.Append(dst, uint64(d.Window), uint64(d.Shelf)<<shelfAt|uint64(d.Kind)<<1|packed.Bit(d.Late)); d.Kind.Logged() {
 			dst = packed.Append(dst, uint64(d.Via))
 		}
 		dst = AppendRows(dst, d.Rows)
@@ -104,11 +112,23 @@ func (s *Step) Decode(data []byte) error {
 		first := r.Uint()
 		s.First, s.Epoch, s.Layout = first&1 == 1, Epoch(first>>1), readLayout(r, s.Layout)
 	}
+	if s.Caps = (Caps{}); data[0] > 4 {
+		s.Caps.Settled, s.Caps.Closed = Cap(r.Uint()), Cap(r.Uint())
+	}
 	s.Deltas = readDeltas(r, s.Deltas)
 	if !r.Done() {
 		return ErrMalformed
 	}
 	return nil
+}
+
+// DecodeDeltas reads what AppendDeltas wrote.
+func DecodeDeltas(data []byte) ([]Delta, error) {
+	r := &packed.Reader{Rest: data}
+	if deltas := readDeltas(r, nil); r.Done() {
+		return deltas, nil
+	}
+	return nil, ErrMalformed
 }
 
 // readDeltas reads all that is left of r, into the memory of spare and of its rows.
@@ -129,11 +149,11 @@ func readDeltas(r *packed.Reader, spare []Delta) []Delta {
 
 func readDelta(r *packed.Reader, rows []Row) Delta {
 	w, tag := Window(r.Uint()), r.Uint()
-	if tag>>1 >= uint64(kinds) {
+	d := Delta{Window: w, Late: tag&1 == 1, Kind: Kind(tag % (1 << shelfAt) >> 1), Shelf: Shelf(tag >> shelfAt)}
+	if !d.Kind.Known() || tag>>shelfAt >= uint64(shelves) || d.Late && d.Shelf != Main {
 		r.Fail()
 	}
-	d := Delta{Window: w, Late: tag&1 == 1, Kind: Kind(tag >> 1)}
-	if d.Kind == Request {
+	if d.Kind.Logged() {
 		d.Via = Party(r.Uint())
 	}
 	d.Rows = ReadRows(r, rows)

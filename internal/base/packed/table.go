@@ -20,7 +20,7 @@ const ChunkRows = 128
 type Column [ChunkRows]uint64
 
 // maxColumns bounds the columns of a table.
-const maxColumns = 16
+const maxColumns = 17
 
 var chunks = sync.Pool{New: func() any { return new([maxColumns]Column) }}
 

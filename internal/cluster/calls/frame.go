@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/packed"
 	"github.com/leasemap/leasemap/internal/cluster/health"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
@@ -41,7 +42,8 @@ type header struct {
 	bootMark wal.Mark // What that opening found on disk.
 	mark     wal.Mark
 	vitals   health.Vitals
-	lineage  store.Lineage // It follows as an item, unless it is empty.
+	lineage  store.Lineage  // It follows as an item, unless it is empty.
+	version  compat.Version // Of the sender's data directory. No item is of a later one.
 }
 
 func (h header) append(dst []byte) []byte {
@@ -53,6 +55,7 @@ func (h header) append(dst []byte) []byte {
 	} {
 		dst = binary.LittleEndian.AppendUint64(dst, n)
 	}
+	dst = append(dst, byte(h.version))
 	if len(h.lineage.Boots) > 0 {
 		dst = h.lineage.Append(append(dst, itemLineage))
 	}
@@ -169,9 +172,12 @@ func (w *frameWriter) finish(h header) [][]byte {
 	return parts
 }
 
-const headerBytes = 1 + 10*8
+const headerBytes = 1 + 10*8 + 1
 
-var errBadFrame = errors.New("malformed frame")
+var (
+	errBadFrame = errors.New("malformed frame")
+	errBadItem  = errors.New("malformed item in a frame")
+)
 
 // A frameReader reads a frame's items.
 type frameReader struct{ packed.Reader }
@@ -184,7 +190,7 @@ func (r *frameReader) bytes() []byte {
 	return nil
 }
 
-// parseFrame decodes a frame. Payloads point into it.
+// parseFrame decodes a frame. Payloads point into it. With errBadItem, the header is good.
 func parseFrame(frame []byte) (header, []item, error) {
 	if len(frame) > 0 && frame[0] != frameVersion {
 		return header{}, nil, fmt.Errorf("frame has format version %d, and this release reads version %d", frame[0], frameVersion)
@@ -196,7 +202,7 @@ func parseFrame(frame []byte) (header, []item, error) {
 	vitals := health.Vitals{
 		Sent: time.Duration(word(5)), Echo: time.Duration(word(6)), Wait: time.Duration(word(7)), StepWait: time.Duration(word(8)), FindsSlow: word(9) != 0,
 	}
-	h := header{word(0), roster.StoreID(word(1)), word(2), wal.Mark(word(3)), wal.Mark(word(4)), vitals, store.Lineage{}}
+	h := header{word(0), roster.StoreID(word(1)), word(2), wal.Mark(word(3)), wal.Mark(word(4)), vitals, store.Lineage{}, compat.Version(frame[headerBytes-1])}
 	r := frameReader{packed.Reader{Rest: frame[headerBytes:]}}
 	if len(r.Rest) > 0 && r.Rest[0] == itemLineage {
 		r.Uint()
@@ -207,7 +213,7 @@ func parseFrame(frame []byte) (header, []item, error) {
 		items = append(items, r.item(h.store))
 	}
 	if r.Failed {
-		return header{}, nil, errBadFrame
+		return h, nil, errBadItem
 	}
 	return h, items, nil
 }

@@ -24,7 +24,7 @@ func encodeFrame(h header, items []item) []byte {
 func sampleFrame() []byte {
 	group := roster.GroupID{Kind: 2, N: 300}
 	entries := []*pb.Entry{store.NewEntry(store.Position{Term: 3, Index: 8}, pb.EntryNormal, bytes.Repeat([]byte("flow"), InlineBytes)), store.NewEntry(store.Position{Term: 4, Index: 9}, pb.EntryConfChange, []byte{1})}
-	return encodeFrame(header{1, 2, 3, 4, 5, health.Vitals{Sent: 6, Echo: 7, Wait: 8, StepWait: 9, FindsSlow: true}, store.Lineage{Restored: true, Boots: []uint64{12, 13}}}, []item{
+	return encodeFrame(header{1, 2, 3, 4, 5, health.Vitals{Sent: 6, Echo: 7, Wait: 8, StepWait: 9, FindsSlow: true}, store.Lineage{Restored: true, Boots: []uint64{12, 13}}, 14}, []item{
 		{typ: itemRaft, message: Message{Group: group, Raft: &pb.Message{Type: pb.MsgApp.Enum(), Index: new(uint64(7)), Entries: entries}, Note: []byte("note")}},
 		{typ: itemNote, message: Message{Group: group, Note: []byte{4}}},
 		{typ: itemRequest, request: Request{id: 6, Service: Submit, Group: group, boot: 9, Body: []byte("step")}},

@@ -60,7 +60,7 @@ func (ps *Peers) Flush() {
 	}
 	head := header{store: ps.Store.ID, boot: ps.Store.Boot, bootMark: ps.Store.BootMark, mark: ps.Store.WAL.Mark(), lineage: ps.kin.Lineage}
 	if ps.View != nil {
-		head.cluster = ps.View.Cluster
+		head.cluster, head.version = ps.View.Cluster, ps.node.Version()
 	}
 	uptime := ps.Env.Uptime()
 	for _, box := range boxes {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/cluster/detour"
 	"github.com/leasemap/leasemap/internal/cluster/health"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
@@ -57,8 +58,11 @@ type Node interface {
 	Overhear(addr string, greeting []byte)
 	// Dispute says why this node must take no frame, or returns nil.
 	Dispute() error
-	// Met comes before each frame is taken, which is dropped on an error.
-	Met() error
+	// Met comes before each frame is taken, which is dropped on an error. The version is
+	// one that this node's cluster has reached, or 0.
+	Met(compat.Version) error
+	// Version returns the cluster version that this node's frames carry.
+	Version() compat.Version
 	// Knows reports whether a peer of the given cluster is no stranger.
 	Knows(cluster uint64, p *Peer) bool
 	// Retire gives up this node's store.
@@ -139,6 +143,9 @@ func (p *Peer) slot(id uint64) *taken {
 // receive runs on the network's goroutines.
 func (ps *Peers) receive(addr string, class mesh.Class, frame []byte) {
 	head, items, err := parseFrame(frame)
+	if errors.Is(err, errBadItem) && head.version > compat.Newest {
+		err = nil // Its version is all that this node needs to know.
+	}
 	if len(items) == 1 {
 		items[0].message.Frame = frame
 	}
@@ -176,7 +183,10 @@ func (ps *Peers) receive(addr string, class mesh.Class, frame []byte) {
 // less than the mark is thus either delayed from an earlier one, which this fences
 // off, or comes from an old disk. Only the second is still there to be told.
 func (ps *Peers) admit(addr string, head header) *Peer {
-	if ps.Stage == loop.Retiring || head.store == ps.Store.ID && head.boot == ps.Store.Boot && ps.View != nil || ps.node.Met() != nil {
+	if ps.View == nil || head.cluster == 0 {
+		head.version = 0 // Only greetings pass between such nodes, and every release reads those.
+	}
+	if ps.Stage == loop.Retiring || head.store == ps.Store.ID && head.boot == ps.Store.Boot && ps.View != nil || ps.node.Met(head.version) != nil {
 		return nil
 	}
 	ps.learnLineage(head.lineage)

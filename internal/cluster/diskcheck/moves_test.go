@@ -11,6 +11,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/cluster/store"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // The search of moves has four members, or more, and two groups. It takes the real rules of one node, A,
@@ -361,6 +362,7 @@ func everyStart(members set) (starts [][2]set) {
 }
 
 func TestNoOrderOfEventsLosesAWriteAcrossMoves(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	m := &moves{starts: oneStart, members: 1<<*moveMembers - 1}
 	if thorough() {
 		m.starts = everyStart(m.members)
@@ -385,6 +387,7 @@ func anyUnchangedGroup(c *Check, f fence) (stores []roster.StoreID) {
 }
 
 func TestTheSearchOfMovesFindsPlantedFaults(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, m := range map[string]*moves{
 		"a lingering copy":  {starts: oneStart, members: fourNodes, standing: anyUnchangedGroup},
 		"an unlisted voter": {starts: [][2]set{{0b1101, 0b1110}}, members: fourNodes, unlisted: true},

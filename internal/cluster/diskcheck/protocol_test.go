@@ -7,6 +7,8 @@ import (
 	"runtime/debug"
 	"slices"
 	"testing"
+
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 var given = flag.String("bounds", "", "search only these, such as '2 AB 2 C 0': restarts, old disks, fences, who may be out, delayed messages")
@@ -67,6 +69,7 @@ func TestNoOrderOfEventsLosesAWrite(t *testing.T) {
 }
 
 func TestNoOrderOfEventsLeavesANodeStuck(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, b := range []bounds{{2, "A", 0, "-", 0}, {1, "B", 2, "C", 0}} {
 		s := newSearch(currentRules, b)
 		if story := s.stuck(); story != "" {
@@ -79,6 +82,7 @@ func TestNoOrderOfEventsLeavesANodeStuck(t *testing.T) {
 // The first loss is of a fence that was still being synced. The second is of a fence that an old
 // disk put up before it had reached its floor.
 func TestTheSearchFindsWhatAnEarlierReleaseLost(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for patched, b := range map[bool]bounds{false: {2, "A", 1, "B", 0}, true: {2, "B", 1, "A", 0}} {
 		s := newSearch(release3Rules(patched), b)
 		story := s.loss()

@@ -141,7 +141,7 @@ func (mb *Member) found() {
 		// The groups must be placed as the disks were filled, by the zones that the restore was told.
 		kinds, placed = seed.Kinds, slices.Clone(seed.Founders)
 		for i := range placed {
-			placed[i].Store = founders[i].Store
+			placed[i].Store, placed[i].Build = founders[i].Store, founders[i].Build
 		}
 	}
 	v, err := roster.Found(mb.Env.Random()|1, placed, kinds)
@@ -151,6 +151,9 @@ func (mb *Member) found() {
 			m, _ := v.Holder(f.Store)
 			v.Members[m.ID-1].Zone = f.Zone
 		}
+		err = mb.chooseVersion(v)
+	}
+	if err == nil {
 		// Saved before anyone hears of it, or a restart could found another.
 		err = mb.saveIdentity(mb.Store.ID, v)
 	}

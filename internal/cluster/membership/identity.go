@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
@@ -15,29 +16,11 @@ import (
 
 // saveIdentity makes a store the directory's current one.
 func (mb *Member) saveIdentity(id roster.StoreID, view *roster.View) error {
-	return mb.save(store.Identity{Name: mb.Name, Store: id, View: view, Member: mb.identity.Member, Lineage: mb.identity.Lineage, Rival: mb.identity.Rival})
-}
-
-func (mb *Member) save(identity store.Identity) error {
-	if err := identity.Save(mb.Env.FS()); err != nil {
-		return err
+	identity := store.Identity{Name: mb.Name, Store: id, View: view, Member: mb.identity.Member, Lineage: mb.identity.Lineage, Rival: mb.identity.Rival}
+	if view != nil {
+		identity.Version = max(mb.identity.Version, view.Version())
 	}
-	mb.identity, mb.earlier = identity, false
-	return nil
-}
-
-// Upgrade marks a directory as this release's, which must come before anything is added to its store.
-// It is put off until then, so that a node which meets only the earlier release can go back to that.
-func (mb *Member) Upgrade() error {
-	if !mb.earlier {
-		return nil
-	}
-	if err := mb.identity.Save(mb.Env.FS()); err != nil {
-		mb.NoteDiskError("upgrade the store's identity", err)
-		return err
-	}
-	mb.earlier = false
-	return nil
+	return mb.save(identity)
 }
 
 // Open opens the current store, or formats a new one if there is none fit for use.
@@ -55,7 +38,10 @@ func (mb *Member) Open() error {
 	if identity.Name != mb.Name {
 		return fmt.Errorf("the data directory belongs to node %q, not %q", identity.Name, mb.Name)
 	}
-	mb.identity, mb.earlier = identity, earlier
+	if identity.Blank() {
+		identity.Version = compat.First
+	}
+	mb.setIdentity(identity, earlier)
 	mb.identity.FindMember()
 	if identity.View != nil {
 		mb.setView(identity.View)

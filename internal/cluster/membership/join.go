@@ -98,10 +98,10 @@ func (mb *Member) askToJoin() {
 	}
 }
 
-// updateAddresses tells the roster if this node was restarted with other addresses or another zone.
-func (mb *Member) updateAddresses() {
+// updateRecord tells the roster if this node was restarted with other addresses, another zone or another build.
+func (mb *Member) updateRecord() {
 	was, _ := mb.View.Holder(mb.Store.ID)
-	if now := mb.Me(); was.PeerAddr != now.PeerAddr || was.ClientAddr != now.ClientAddr || was.Zone != now.Zone {
+	if now := mb.Me(); was.PeerAddr != now.PeerAddr || was.ClientAddr != now.ClientAddr || was.Zone != now.Zone || was.Build != now.Build {
 		mb.node.Command(roster.Command{Join: &roster.Join{Member: now, Replaces: now.Store}}, func(error) {})
 	}
 }

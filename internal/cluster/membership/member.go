@@ -5,6 +5,7 @@ package membership
 
 import (
 	"strings"
+	"sync/atomic"
 
 	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
@@ -49,7 +50,8 @@ type Member struct {
 	node Node
 
 	identity   store.Identity
-	earlier    bool // The identity on disk has an earlier release's version.
+	earlier    bool          // The identity on disk has an earlier release's version.
+	version    atomic.Uint32 // The identity's, for other lanes.
 	join       joinState
 	claim      claim
 	viewAt     loop.Tick
@@ -86,7 +88,7 @@ func (mb *Member) Tick() {
 	case mb.Stage == loop.Joining:
 		mb.tryJoining()
 	case mb.Stage == loop.Running && mb.Every(loop.Second):
-		mb.updateAddresses()
+		mb.updateRecord()
 		mb.removeRetiredStores()
 		if mb.Every(checkIdentityEvery) {
 			mb.checkIdentity()
@@ -98,6 +100,9 @@ func (mb *Member) Tick() {
 func (mb *Member) Learn(v *roster.View) {
 	if mb.View != nil && (v.Cluster != mb.View.Cluster || v.Index <= mb.View.Index) {
 		return
+	}
+	if mb.View == nil && mb.require(v.Version()) != nil || mb.Adopt(v.Version()) != nil {
+		return // A greeting brings the view again.
 	}
 	mb.setView(v)
 	if mb.Stage == loop.Joining {

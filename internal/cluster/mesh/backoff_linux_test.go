@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // dropLargePackets makes the connections that a listener accepts lose packets of over 1,400 bytes.
@@ -32,6 +34,7 @@ func filter(t *testing.T, l net.Listener, set func(fd int) error) {
 }
 
 func TestAPathThatDropsLargePacketsCarriesNoHeartbeatsUntilItIsMended(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	var plain net.ListenConfig
 	plain.SetMultipathTCP(false) // Such a socket takes no filter.

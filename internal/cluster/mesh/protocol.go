@@ -11,8 +11,8 @@ import (
 
 const (
 	magic = "LMPEER"
-	// version covers the framing, and everything that nodes put in frames.
-	version          = 7
+	// version covers the framing. Raising it rules out a rolling upgrade: what is in frames follows the cluster version.
+	version          = 8
 	maxAddrBytes     = 255
 	frameHeaderBytes = 12
 )

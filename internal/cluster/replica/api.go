@@ -8,6 +8,7 @@ package replica
 import (
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/cluster/calls"
 	"github.com/leasemap/leasemap/internal/cluster/driver"
 	"github.com/leasemap/leasemap/internal/cluster/health"
@@ -89,6 +90,8 @@ type Config struct {
 	PeerAddr   string // Where other nodes reach this one.
 	ClientAddr string
 	Zone       string
+	// Build names the program. Only a simulation sets its versions.
+	Build compat.Build
 	// Peers are peer addresses: with Create, those of all founders, this one's
 	// among them; otherwise some members to join through.
 	Peers  []string

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/cluster/store"
@@ -23,6 +24,9 @@ import (
 // The disk belongs to no cluster yet. Once the founders run, they find that they have the same
 // origin, and agree on a random ID. So two foundings from one origin are two clusters.
 type Founding struct {
+	// Version is that of the states. The cluster starts with it, or else with the oldest that this build runs.
+	Version compat.Version
+
 	env   platform.Env
 	seed  store.Seed
 	view  *roster.View // Only its placement is the cluster's.
@@ -60,7 +64,7 @@ func NewFounding(env platform.Env, origin, name string, founders []roster.Member
 	if !ok {
 		return nil, fmt.Errorf("%q is not among the new cluster's nodes", name)
 	}
-	return &Founding{env, seed, view, me, store.New(store.NewID(env))}, nil
+	return &Founding{env: env, seed: seed, view: view, me: me, store: store.New(store.NewID(env))}, nil
 }
 
 // Holds reports whether this founder starts with a replica of the group. Each such
@@ -112,7 +116,7 @@ func (f *Founding) Finish(done func(error)) {
 		lane.Do(func() {
 			log.Close()
 			lane.Close()
-			identity := store.Identity{Name: f.me.Name, Store: f.store.ID, Seed: &f.seed}
+			identity := store.Identity{Version: max(f.Version, compat.Oldest), Name: f.me.Name, Store: f.store.ID, Seed: &f.seed}
 			done(identity.Save(f.env.FS()))
 		})
 	})

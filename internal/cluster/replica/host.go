@@ -55,13 +55,16 @@ func Start(env platform.Env, net mesh.Network, cfg Config, kinds []KindSpec) (*H
 	if err := cfg.complete(); err != nil {
 		return nil, err
 	}
+	if err := cfg.CheckStore(env.FS()); err != nil {
+		return nil, err
+	}
 	h := &Host{loop: loop.New(env, cfg.Name), cfg: cfg, kinds: kinds}
 	w := wiring{h}
 	disk := driver.Config{DiskBudget: cfg.DiskBudget, SnapshotBytes: cfg.SnapshotBytes, SegmentBytes: cfg.SegmentBytes}
 	h.peers = calls.New(h.loop, net, w)
 	h.router = calls.NewRouter(h.peers, w)
 	h.member = membership.New(h.loop, membership.Config{
-		Me:    roster.Member{Name: cfg.Name, PeerAddr: cfg.PeerAddr, ClientAddr: cfg.ClientAddr, Zone: cfg.Zone},
+		Me:    roster.Member{Name: cfg.Name, PeerAddr: cfg.PeerAddr, ClientAddr: cfg.ClientAddr, Zone: cfg.Zone, Build: cfg.Build},
 		Peers: cfg.Peers, Create: cfg.Create, Unclaimed: cfg.Unclaimed, Kinds: kindInfos(kinds),
 		WAL: wal.Options{SegmentBytes: cfg.SegmentBytes, MinFreeBytes: disk.ReserveBytes(), Pace: syncPace},
 	}, w)
@@ -77,6 +80,7 @@ func Start(env platform.Env, net mesh.Network, cfg Config, kinds []KindSpec) (*H
 }
 
 func (c *Config) complete() error {
+	c.Build = c.build()
 	c.RebuildAfter = cmp.Or(c.RebuildAfter, 5*time.Minute)
 	c.SnapshotBytes = cmp.Or(c.SnapshotBytes, 128<<20)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 32<<20)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // voterAndSpare returns a node that votes in the roster without leading it, and the one of four that does not vote there.
@@ -24,6 +25,7 @@ func (c *cluster) wantReady(n *node) {
 }
 
 func TestARestartAsCopiesArriveNeedsNoDeadNodeAndStopsNoGroup(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for at := -2 * time.Second; at < 3*time.Second; at += 100 * time.Millisecond {
 		c := newCluster(t, 1, 4)
 		dead, spare := c.voterAndSpare()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/leasemap/leasemap/internal/cluster/mesh"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // A sink is a machine that keeps nothing.
@@ -92,6 +93,7 @@ func feed(tb testing.TB, hosts []*Host, n, size int, interval time.Duration) {
 }
 
 func TestRealNodesReplicate(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	hosts := startReal(t, Config{SegmentBytes: 1 << 20, SnapshotBytes: 1 << 20, DiskBudget: 1 << 20})
 	feed(t, hosts, 60, 50<<10, 20*time.Millisecond)
 	for _, host := range hosts {

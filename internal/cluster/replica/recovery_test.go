@@ -11,6 +11,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 func (c *cluster) order(command func(string, func(error)), n *node) {
@@ -95,6 +96,7 @@ func TestSnapshotsCrossASlowLink(t *testing.T) {
 }
 
 func TestARestartAcrossARebuildNeedsNoDeadNode(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	stops := []time.Duration{15 * time.Second, 18 * time.Second}
 	for at := 19900 * time.Millisecond; at < 21500*time.Millisecond; at += 50 * time.Millisecond {
 		stops = append(stops, at) // At each step of the rebuild.

@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // The entries are several times what the disks have room for.
@@ -34,6 +36,7 @@ func TestAGroupThatKeepsNoEntriesGoesOnBehindAPinnedLogOnExhaustedDisks(t *testi
 
 // Each election writes an entry that the keeper keeps, among many that nobody needs.
 func TestElectionsDoNotUseUpAnExhaustedDisk(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := newCluster(t, 1, 3, func(c *Config) { c.SegmentBytes, c.DiskBudget = 16<<20, 1<<30 })
 	c.keepLarge(10_000)
 	for _, n := range c.nodes {

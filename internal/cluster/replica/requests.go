@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/cluster/calls"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 )
@@ -34,7 +35,7 @@ func (h *Host) Call(g GroupID, to Target, method uint8, body []byte, timeout tim
 // In a node that another cluster has claimed, it only ends that dispute, for good.
 func (h *Host) Override(name string, done func(error)) {
 	h.loop.Post(func() {
-		err := h.member.Upgrade()
+		err := h.member.Adopt(compat.First)
 		if err == nil && h.member.Dispute() != nil {
 			err = h.member.EndDispute()
 		} else if err == nil && !h.peers.AcceptTwin() {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasemap/leasemap/internal/cluster/health"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 const writePause = 250 * time.Millisecond
@@ -79,6 +80,7 @@ var slowings = map[string]struct {
 }
 
 func TestWorkLeavesASlowNodeAndStaysAwayWhileItsFaultComesAndGoes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, slowing := range slowings {
 		for _, nodes := range []int{3, loop.Crowd + 2} {
 			t.Run(name, func(t *testing.T) {
@@ -141,6 +143,7 @@ func TestNoLeadMovesWhenAllDisksAreSlow(t *testing.T) {
 }
 
 func TestTrafficGoesRoundABrokenLink(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, nodes := range []int{3, loop.Crowd + 2} {
 		for _, ways := range []string{"there", "back", "there and back"} {
 			c := newCluster(t, 1, nodes)
@@ -192,6 +195,7 @@ func TestALostRequestOrReplyCostsLessThanASecond(t *testing.T) {
 
 // Each leader's commits are stuck during such a stall, while its peers' last word is that they are well.
 func TestAStallOfAllLinksMakesNobodySlowAndMovesNoLeadForGood(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	stalls := map[string]func(c *cluster, on time.Duration){
 		"cut": func(c *cluster, on time.Duration) {
 			if c.Heal(); on > 0 {

@@ -8,6 +8,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 func TestADiskThatHoldsNothingDoesNotPassOnTheWordOfAVoterAsOutOfDate(t *testing.T) {
@@ -143,6 +144,7 @@ func TestAVoterThatWasSuspendedTooDoesNotConfirmTheClock(t *testing.T) {
 }
 
 func TestAVoterThatRestartsAsAMoveBeginsNeedsNoDeadNode(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for at := time.Duration(0); at < 2*time.Second; at += 50 * time.Millisecond {
 		c := newCluster(t, 1, 4)
 		dead, spare := c.voterAndSpare()

@@ -6,10 +6,12 @@ import (
 
 	"github.com/leasemap/leasemap/internal/cluster/health"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // Its writes and round trips stay quick, as they do with a quarter of the CPU.
 func TestANodeThatIsKeptFromItsCoresLeadsNothingUntilThatEnds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := newCluster(t, 1, 3)
 	starved := c.leaderOf(everywhere)
 	w := startWriter(c, c.others(starved)[0])
@@ -28,6 +30,7 @@ func TestANodeThatIsKeptFromItsCoresLeadsNothingUntilThatEnds(t *testing.T) {
 
 // Under equal quotas, whichever node takes over is throttled in its turn, beside one that is now idle.
 func TestLeadsDoNotCircleAmongNodesThatAreSlowOnlyUnderLoad(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := newCluster(t, 1, 3)
 	startWriter(c, c.nodes[0])
 	loaded, moves := c.leaderOf(keeper), 0

@@ -90,6 +90,10 @@ func (h *Host) Health() []string {
 	if p.twin != nil {
 		problems = append(problems, fmt.Sprintf("node %s is %v", p.status.Name, p.twin))
 	}
+	// So a roll that waits for each node's health leaves the roster with every node's true build.
+	if me, _ := p.view.Member(p.status.Node); me.Build != h.cfg.Build {
+		problems = append(problems, fmt.Sprintf("node %s has yet to tell the cluster of its build", p.status.Name))
+	}
 	problems = append(problems, h.clockProblems(&p.status)...)
 	known := p.view.Problems()
 	if p.back != "" { // The roster may be unable to record that.

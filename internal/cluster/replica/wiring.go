@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/cluster/calls"
 	"github.com/leasemap/leasemap/internal/cluster/diskcheck"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
@@ -92,7 +93,8 @@ func (w wiring) Passed() {
 	w.h.driver.Place()
 }
 
-func (w wiring) Met() error                                 { return w.h.member.Upgrade() }
+func (w wiring) Met(v compat.Version) error                 { return w.h.member.Adopt(v) }
+func (w wiring) Version() compat.Version                    { return w.h.Version() }
 func (w wiring) Admitted()                                  { w.h.check.Tick() }
 func (w wiring) ViewChanged()                               { w.h.router.NoteView() }
 func (w wiring) Leader(g GroupID) NodeID                    { return w.h.router.Leader(g) }

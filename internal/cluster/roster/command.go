@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/once"
 )
 
@@ -39,12 +40,14 @@ type Command struct {
 	Grow     *Growth        `cbor:",omitempty"`
 	// These name a member. Resume undoes Drain.
 	Drain, Resume, Remove string `cbor:",omitempty"`
-	// Look changes nothing, and asks for the Ticket that one of those three may then carry.
+	// Finalize raises the cluster's version.
+	Finalize compat.Version `cbor:",omitempty"`
+	// Look changes nothing, and asks for the Ticket that one of those four may then carry.
 	Look   bool         `cbor:",omitempty"`
 	Ticket *once.Ticket `cbor:",omitempty"`
 }
 
-// A Join admits a new member, gives a member a new store, or changes its addresses.
+// A Join admits a new member, gives a member a new store, or changes its addresses or its build.
 type Join struct {
 	Member Member
 	// Replaces is the store that the sender believes the member has now, or zero.
@@ -102,6 +105,7 @@ func Found(cluster uint64, founders []Member, kinds []KindInfo) (*View, error) {
 		v.Kinds = append(v.Kinds, kind)
 	}
 	slices.SortFunc(v.Kinds, func(a, b KindInfo) int { return cmp.Compare(a.Kind, b.Kind) })
+	v.Finalized = v.newestCommon()
 	v.place(CurrentRules)
 	return v, nil
 }
@@ -109,7 +113,7 @@ func Found(cluster uint64, founders []Member, kinds []KindInfo) (*View, error) {
 // Apply returns the view after the command at the given index of the roster's log,
 // or why the command is refused.
 func (v *View) Apply(index uint64, c Command) (*View, error) {
-	next := &View{index, v.Cluster, slices.Clone(v.Members), slices.Clone(v.Kinds), slices.Clone(v.Groups), v.Orders}
+	next := &View{index, v.Cluster, slices.Clone(v.Members), slices.Clone(v.Kinds), slices.Clone(v.Groups), v.Orders, v.Finalized}
 	if err := next.obey(c); err != nil {
 		return nil, err
 	}
@@ -135,6 +139,8 @@ func (v *View) obey(c Command) error {
 		})
 	case c.Grow != nil:
 		return v.want(*c.Grow)
+	case c.Finalize != 0:
+		return v.finalize(c.Finalize)
 	case c.Drain != "":
 		return v.change(c.Drain, v.drain)
 	case c.Resume != "":
@@ -179,6 +185,9 @@ func (v *View) CanJoin(j Join) error {
 	case known && old.Store != j.Member.Store && old.PeerAddr != j.Member.PeerAddr && !old.Silent:
 		return fmt.Errorf("a node named %s is already running at %s", old.Name, old.PeerAddr)
 	}
+	if err := j.Member.Build.Check(v.Version()); err != nil {
+		return fmt.Errorf("the cluster %w", err)
+	}
 	return nil
 }
 
@@ -192,7 +201,7 @@ func (v *View) join(j Join) error {
 		return nil
 	}
 	m := &v.Members[old.ID-1]
-	m.PeerAddr, m.ClientAddr, m.Zone = j.Member.PeerAddr, j.Member.ClientAddr, j.Member.Zone
+	m.PeerAddr, m.ClientAddr, m.Zone, m.Build = j.Member.PeerAddr, j.Member.ClientAddr, j.Member.Zone, j.Member.Build
 	if m.Store != j.Member.Store {
 		m.Store, m.Former = j.Member.Store, append(slices.Clip(m.Former), m.Store)
 	}

@@ -8,12 +8,15 @@ import (
 	"github.com/leasemap/leasemap/internal/base/once"
 )
 
-// ApplyOrder is Apply for a Drain, Resume or Remove that has a ticket. A refused order
+// ApplyOrder is Apply for a Drain, Resume, Remove or Finalize that has a ticket. A refused order
 // gives a new view too, which records the refusal.
 func (v *View) ApplyOrder(index uint64, c Command) (*View, *api.Error) {
 	next := *v
 	next.Index = index
 	e := once.Entry{Ticket: c.Ticket, Index: index, Subject: "node " + cmp.Or(c.Drain, c.Resume, c.Remove)}
+	if c.Finalize != 0 {
+		e.Subject = "the cluster's version"
+	}
 	book, refusal := v.Orders.Once(e, func() *api.Error {
 		changed, err := v.Apply(index, c)
 		switch {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/once"
 )
 
@@ -61,6 +62,8 @@ type Member struct {
 	Former []StoreID
 	// Trouble is what it last said of itself.
 	Trouble Trouble
+	// Build is the one that it last said it runs.
+	Build compat.Build `cbor:",omitzero"`
 }
 
 // Trouble is what a member that answers may still have wrong.
@@ -156,6 +159,8 @@ type View struct {
 	Kinds   []KindInfo  // In order of Kind.
 	Groups  []Placement // In order of ID.
 	Orders  once.Book   `cbor:",omitzero"`
+	// Finalized is zero in a cluster that was founded before there were versions. Read it through Version.
+	Finalized compat.Version `cbor:",omitempty"`
 }
 
 // Member returns the member with the given ID.

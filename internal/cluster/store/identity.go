@@ -8,21 +8,19 @@ import (
 	"strings"
 
 	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 )
 
-const (
-	identityFile = "identity"
-	// version covers all that is in a data directory. It rises when a release writes
-	// anything that the one before would misread.
-	version = 7
-)
+const identityFile = "identity"
 
 // An Identity says which store in the data directory is the current one.
 type Identity struct {
-	Name  string
-	Store roster.StoreID
+	// Version covers all that is in the data directory. It is the file's first byte, and at least compat.First.
+	Version compat.Version `cbor:"-"`
+	Name    string
+	Store   roster.StoreID
 	// View is the one that admitted the store or, if it is not yet admitted, the
 	// last that an earlier store knew. It is nil until the node has met a cluster.
 	View *roster.View
@@ -59,25 +57,40 @@ func (id *Identity) FindMember() {
 // Save makes the store the directory's current one. It first calls FindMember.
 func (id *Identity) Save(fsys platform.FS) error {
 	id.FindMember()
-	return platform.WriteFile(fsys, identityFile, codec.Append([]byte{version}, id))
+	id.Version = max(id.Version, compat.First)
+	return platform.WriteFile(fsys, identityFile, codec.Append([]byte{byte(id.Version)}, id))
 }
 
-// ReadIdentity returns a directory's identity. If an earlier release wrote it, it must be
-// saved again before anything is added to the store.
+// ReadIdentity returns a directory's identity. If a release before cluster versions wrote it, it
+// must be saved again before anything is added to the store.
 func ReadIdentity(fsys platform.FS) (id Identity, earlier bool, err error) {
 	data, err := platform.ReadFile(fsys, identityFile)
 	if err != nil || len(data) == 0 {
 		return id, false, cmp.Or(err, errors.New("it is empty"))
 	}
-	found := data[0]
-	if found > version {
-		return id, false, fmt.Errorf("the store has format version %d, and this release reads up to version %d", found, version)
-	}
+	found := compat.Version(data[0])
+	id.Version = max(found, compat.First)
 	if found > 1 {
 		data = data[1:] // Version 1 starts with the codec's own byte.
 	}
 	err = codec.Decode(data, &id)
-	return id, found < version, err
+	return id, found < compat.First, err
+}
+
+// Blank reports whether the store holds nothing of any cluster, so that its Version binds no build.
+func (id *Identity) Blank() bool { return id.View == nil && id.Seed == nil }
+
+// CheckVersion refuses a directory whose version the build can't run. It changes nothing,
+// and leaves an identity that is missing or damaged to whoever opens the store.
+func CheckVersion(fsys platform.FS, build compat.Build) error {
+	id, _, err := ReadIdentity(fsys)
+	if id.Version == 0 || err == nil && id.Blank() {
+		return nil
+	}
+	if err := build.Check(id.Version); err != nil {
+		return fmt.Errorf("the data directory %w", err)
+	}
+	return nil
 }
 
 // InUse reports whether a directory holds any of a node's state.

@@ -28,11 +28,12 @@ type Log struct {
 	options Options
 	lane    platform.Lane
 
+	readTimes readTimes
+
 	busy      sync.Mutex // held by each step on lane, so that Close can wait for it
 	writer    *writer
 	nextBatch time.Duration // the uptime before which Pace allows no batch
 	closed    bool
-	readTimes readTimes
 
 	freeing bool // a Free is being saved or carried out
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 // Evidence is the hops that proxies made in one window. It is immutable, and the
@@ -17,6 +18,8 @@ type Evidence struct {
 	// late leases a service has ghost hops from hundreds of proxies, and is the backend of few.
 	sole     keySet
 	backends Sieve // Of the callees in sole.
+	// blind has the hops to (unattributed), apart from the others. They show nothing, unless they may yet get a callee.
+	blind keySet
 }
 
 // callerBits is the width of the caller, which is the low end of a hop.Key.
@@ -40,8 +43,18 @@ func NewEvidence(hops []hop.Key) Evidence {
 // Flip returns e with the sorted hops added where it lacks them, and taken out where it has
 // them. Over many calls that costs their number, not e's. It takes over the slice.
 func (e Evidence) Flip(hops []hop.Key) Evidence {
-	// A hop to (unattributed) shows nothing.
-	hops = slices.DeleteFunc(hops, func(k hop.Key) bool { return k.Callee().Service() == hop.Unattributed })
+	var blind []hop.Key
+	hops = slices.DeleteFunc(hops, func(k hop.Key) bool {
+		if k.Callee().Service() != hop.Unattributed {
+			return false
+		}
+		blind = append(blind, k)
+		return true
+	})
+	if len(blind) > 0 {
+		slices.Sort(blind)
+		e.blind = e.blind.flip(blind)
+	}
 	if len(hops) == 0 {
 		return e
 	}
@@ -50,7 +63,7 @@ func (e Evidence) Flip(hops []hop.Key) Evidence {
 		rotated[i] = callerFirst(k)
 	}
 	slices.Sort(rotated)
-	after := Evidence{e.hops.flip(hops), e.byProxy.flip(rotated), e.sole, e.backends}
+	after := Evidence{e.hops.flip(hops), e.byProxy.flip(rotated), e.sole, e.backends, e.blind}
 	var changed []hop.Key
 	for len(rotated) > 0 {
 		proxy := keyOf(rotated[0]).Caller()
@@ -71,7 +84,7 @@ func (e Evidence) Flip(hops []hop.Key) Evidence {
 
 // appendSole appends a proxy's key in sole, if it should have one.
 func (e Evidence) appendSole(dst []hop.Key, proxy hop.Party) []hop.Key {
-	if d := e.destination(proxy); d.single() {
+	if d := e.destination(proxy, nil); d.single() {
 		return append(dst, hop.NewKey(proxy, hop.NewParty(d.Party.Service(), hop.Plain), 0))
 	}
 	return dst
@@ -90,14 +103,22 @@ type destination struct {
 	Door
 	hops    int
 	several bool // They went to more than one service.
+	spread  bool // They went to one service in more than one region.
 }
 
-// add takes the next of the proxy's hops, in order.
-func (d *destination) add(k hop.Key) {
+// add takes the next of the proxy's hops, in order. Regions, unless nil, says which ids are one service in several regions.
+// Their middleboxes stay apart, since each has its own region's routes.
+func (d *destination) add(k hop.Key, regions *lease.Table) {
 	switch d.hops++; {
 	case d.hops == 1:
 		d.Door = Door{k.Callee(), k.Port()}
 	case k.Callee().Service() != d.Party.Service():
+		both, same := regions.OneService(d.Party.Service(), k.Callee().Service())
+		d.several, d.spread = d.several || !same || d.Party.Middlebox() || k.Callee().Middlebox(), true
+		if d.Port = 0; both == k.Callee().Service() {
+			d.Party = k.Callee()
+		}
+	case d.spread && k.Callee().Middlebox():
 		d.several = true
 	default:
 		if k.Port() != d.Port {
@@ -113,11 +134,25 @@ func (d *destination) add(k hop.Key) {
 func (d *destination) single() bool { return d.hops > 0 && !d.several }
 
 // destination returns where all of a proxy's hops went.
-func (e Evidence) destination(proxy hop.Party) (d destination) {
+func (e Evidence) destination(proxy hop.Party, regions *lease.Table) (d destination) {
 	for rotated := range e.byProxy.in(madeBy(proxy)) {
-		if d.add(keyOf(rotated)); d.several {
+		if d.add(keyOf(rotated), regions); d.several {
 			break
 		}
 	}
 	return d
+}
+
+// appendFollowedTo appends a hop from each proxy that may have no other backend than a service. Sole knows nothing of regions.
+func (e Evidence) appendFollowedTo(dst []hop.Key, s hop.ServiceID, regions *lease.Table) []hop.Key {
+	among := e.sole
+	if regions.HasCopies() {
+		among = e.hops
+	} else if !e.backends.MayHave(s) {
+		return dst
+	}
+	for k := range among.in(ServiceKeys(s)) {
+		dst = append(dst, k)
+	}
+	return dst
 }

@@ -26,6 +26,8 @@ type Filter struct {
 	// Ports adds to each Target of such a sum the port by which its path was entered.
 	Ports   bool
 	Records Records
+	// Parks makes every path Parked.
+	Parks bool
 }
 
 // Records says which kinds of row a Filter picks.
@@ -36,9 +38,20 @@ const (
 	Flows     Records = iota
 	Unmatched         // Witnesses and undirected flows.
 	AllRecords
+	// These pick the hop.Kind of the same name.
+	Requests
+	Served
+	Unserved
 )
 
-func (r Records) has(k hop.Kind) bool {
+// Logged reports whether the rows are from access logs.
+func (r Records) Logged() bool { return r >= Requests }
+
+// Has reports whether rows of a kind are among them.
+func (r Records) Has(k hop.Kind) bool {
+	if r.Logged() {
+		return k == hop.Request+hop.Kind(r-Requests)
+	}
 	return r == Flows && k == hop.Flow || r == Unmatched && k.NeedsMatch() || r == AllRecords
 }
 
@@ -60,12 +73,13 @@ func (f Filter) Summed(p Path) Path {
 	if f.AnyPort {
 		p.Port = 0
 	}
+	p.Parked = p.Parked || f.Parks
 	return p
 }
 
 // MatchesPath reports whether the filter picks rows of p, for some caller.
 func (f Filter) MatchesPath(p Path) bool {
-	if !f.Records.has(p.Kind) {
+	if !f.Records.Has(p.Kind) {
 		return false
 	}
 	if f.Callees.Narrows() {

@@ -10,8 +10,9 @@ import (
 // maxSteps is how many middleboxes a hop is followed through.
 const maxSteps = 8
 
-// maxLookedUp is the largest group of callees whose hops are looked up. Beyond it, all are read.
-const maxLookedUp = 32
+// maxLookedUp is the largest group of callees whose hops are looked up. Beyond it, all are read. Amid
+// late leases a question reads all the proxies that seem to relay to a service, and each has an id for every region.
+const maxLookedUp = 1024
 
 // Forwarding is all that is known of where middleboxes sent flows in one window.
 type Forwarding struct {
@@ -20,11 +21,13 @@ type Forwarding struct {
 	// Habits is set only for an open window. Those from window Since on count.
 	Habits *Habits
 	Since  hop.Window
-	// Leases has the routes of fronts in Window. Only a Target needs those.
+	// Leases has the routes of fronts in Window, which only a Target needs. It also says which ids are one service in several regions.
 	Leases *lease.Table
 	Window hop.Window
 	// Untargeted says that no path gets a Target, as in the history of earlier releases.
 	Untargeted bool
+	// Doubt is nil unless the window has parked records, or may get some.
+	Doubt *Doubt
 
 	unfollowed hop.Party // A proxy whose hops are ignored, or zero.
 	met        lastProxy // The last that a Target met.
@@ -54,7 +57,7 @@ func (f *Forwarding) follow(k hop.Key, met *trail) (Path, Door) {
 	at := Door{k.Callee(), k.Port()}
 	for steps := 0; at.Party.Middlebox() && steps < maxSteps; steps++ {
 		next, ok := f.next(at, &met[steps])
-		if !ok || slices.Contains(passed[:steps], at.listener()) {
+		if path.Parked = path.Parked || f.Doubt.doubts(at); !ok || slices.Contains(passed[:steps], at.listener()) {
 			break
 		}
 		passed[steps] = at.listener()
@@ -87,9 +90,13 @@ func (f Forwarding) backend(proxy hop.Party) (Door, bool) {
 	if proxy == f.unfollowed {
 		return Door{}, false
 	}
+	if f.Doubt.hasHopsOf(proxy) {
+		d := f.doubtedDestination(proxy)
+		return d.Door, d.single()
+	}
 	d := f.habitual(proxy)
 	if d.hops == 0 {
-		d = f.Evidence.destination(proxy)
+		d = f.Evidence.destination(proxy, f.Leases)
 	}
 	return d.Door, d.single()
 }
@@ -118,8 +125,9 @@ func (f Forwarding) Candidates(dst []KeyRange, filter Filter) []KeyRange {
 	for _, callee := range reached {
 		dst = append(dst, ServiceKeys(callee))
 	}
+	asked := len(reached)
 	reach := func(s hop.ServiceID) {
-		if !slices.Contains(reached, s) {
+		if known := s == filter.Callee || filter.Callee == Any && filter.Callees.Admits(s); !known && !slices.Contains(reached[asked:], s) {
 			reached = append(reached, s)
 		}
 	}
@@ -131,13 +139,8 @@ func (f Forwarding) Candidates(dst []KeyRange, filter Filter) []KeyRange {
 			reach(route.Service)
 		}
 		// A proxy is followed to its only backend, or to one of its habits.
-		hops := f.Habits.into(reached[i])
-		if f.Evidence.backends.MayHave(reached[i]) {
-			hops = append(make([]hop.Key, 0, 8), hops...)
-			for k := range f.Evidence.sole.in(ServiceKeys(reached[i])) {
-				hops = append(hops, k)
-			}
-		}
+		hops := append(make([]hop.Key, 0, 8), f.Habits.into(reached[i])...)
+		hops = f.Evidence.appendFollowedTo(f.Doubt.appendInto(hops, reached[i], f.Leases), reached[i], f.Leases)
 		for _, k := range hops {
 			if to, ok := f.backend(k.Caller()); ok && to.Party.Service() == reached[i] {
 				dst = append(dst, ServiceKeys(k.Caller().Service()))

@@ -1,9 +1,12 @@
 package collapse
 
 import (
+	"math"
 	mathbits "math/bits"
+	"strings"
 	"unique"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -60,11 +63,24 @@ func (g Group) FirstIn(via Via) (hop.ServiceID, bool) {
 }
 
 // Members lists the group's services, in order.
-func (g Group) Members() (members []hop.ServiceID) {
-	for i, b := range []byte(g.Bits()) {
-		for ; b != 0; b &= b - 1 {
+func (g Group) Members() []hop.ServiceID {
+	return g.first(math.MaxInt)
+}
+
+// first lists the group's services until it has at least n.
+func (g Group) first(n int) (members []hop.ServiceID) {
+	const none = "\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00"
+	bits := g.Bits()
+	for i := 0; i < len(bits) && len(members) < n; i++ {
+		if i%len(none) == 0 && strings.HasPrefix(bits[i:], none) {
+			i += len(none) - 1
+		}
+		for b := bits[i]; b != 0; b &= b - 1 {
 			members = append(members, hop.ServiceID(8*i+mathbits.TrailingZeros8(b)))
 		}
 	}
 	return members
 }
+
+// Few reports whether the group may be one service's ids in all regions. Such a group is read as that one service would be.
+func (g Group) Few() bool { return g.Narrows() && len(g.first(api.MaxRegions+1)) <= api.MaxRegions }

@@ -2,6 +2,7 @@ package collapse
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
@@ -16,11 +17,16 @@ type Habits struct {
 	last    []hop.Window // Beside byProxy.
 	hops    []hop.Key    // One from each proxy into each service, in their own order.
 	callees Sieve
+
+	evidence struct {
+		sync.Once
+		Evidence
+	}
 }
 
 // NewHabits takes the last window of each hop.
 func NewHabits(last map[hop.Key]hop.Window) *Habits {
-	h := &Habits{make([]hop.Key, 0, len(last)), make([]hop.Window, len(last)), make([]hop.Key, 0, len(last)), Sieve{}}
+	h := &Habits{byProxy: make([]hop.Key, 0, len(last)), last: make([]hop.Window, len(last)), hops: make([]hop.Key, 0, len(last))}
 	for k := range last {
 		h.hops = append(h.hops, hop.NewKey(k.Caller(), hop.NewParty(k.Callee().Service(), hop.Plain), 0))
 		h.byProxy = append(h.byProxy, callerFirst(k))
@@ -88,7 +94,7 @@ func (f *Forwarding) habitual(proxy hop.Party) (d destination) {
 	if i+manyHabits < len(h.byProxy) && h.byProxy[i+manyHabits] <= own.Last {
 		for rotated := range f.Evidence.byProxy.in(own) {
 			if at, usual := slices.BinarySearch(h.byProxy, rotated); usual && h.last[at] >= f.Since {
-				if d.add(keyOf(rotated)); d.several {
+				if d.add(keyOf(rotated), f.Leases); d.several {
 					break
 				}
 			}
@@ -97,7 +103,7 @@ func (f *Forwarding) habitual(proxy hop.Party) (d destination) {
 	}
 	for ; i < len(h.byProxy) && h.byProxy[i] <= own.Last && !d.several; i++ {
 		if h.last[i] >= f.Since && f.Evidence.byProxy.has(h.byProxy[i]) {
-			d.add(keyOf(h.byProxy[i]))
+			d.add(keyOf(h.byProxy[i]), f.Leases)
 		}
 	}
 	return d

@@ -59,6 +59,8 @@ type Path struct {
 	Port   uint16
 	// Unresolved means that Callee is a middlebox, and the evidence ends there.
 	Unresolved bool
+	// Parked means that a lease source which was passed over may still change the path or its ends.
+	Parked bool
 	// Kind says which records took the path.
 	Kind hop.Kind
 }
@@ -71,7 +73,7 @@ func Unfollowed(k hop.Key) Path {
 }
 
 // Direct reports whether p is the one path of the flows straight to a plain service.
-func (p Path) Direct() bool { return !p.Entry.KeepsPort() && p.Kind == hop.Flow }
+func (p Path) Direct() bool { return !p.Entry.KeepsPort() && p.Kind == hop.Flow && !p.Parked }
 
 // Hop returns the hop by which caller entered the path.
 func (p Path) Hop(caller hop.Party) hop.Key { return hop.NewKey(caller, p.Entry, p.Port) }
@@ -80,7 +82,7 @@ func (p Path) Hop(caller hop.Party) hop.Key { return hop.NewKey(caller, p.Entry,
 func (p Path) Compare(q Path) int {
 	return cmp.Or(
 		cmp.Compare(p.Callee, q.Callee), cmp.Compare(p.Kind, q.Kind), cmp.Compare(p.Via, q.Via), cmp.Compare(p.Entry, q.Entry),
-		cmp.Compare(p.Target, q.Target), cmp.Compare(p.Port, q.Port), CompareFlags(p.Unresolved, q.Unresolved))
+		cmp.Compare(p.Target, q.Target), cmp.Compare(p.Port, q.Port), CompareFlags(p.Unresolved, q.Unresolved), CompareFlags(p.Parked, q.Parked))
 }
 
 // CompareFlags sorts false before true.

@@ -222,8 +222,11 @@ func (s *Sum) addDoor(w hop.Window, keys []hop.Key, counts []hop.Count, f *Forwa
 		}
 	}
 	if followed.Via == "" {
-		s.addRun(w, keys, counts, direct, filter, edges|relays)
-		return
+		if !followed.Parked {
+			s.addRun(w, keys, counts, direct, filter, edges|relays)
+			return
+		}
+		followed.Target = direct.Target
 	}
 	s.addRun(w, keys, counts, direct, filter, relays)
 	s.addRun(w, keys, counts, followed, filter, edges)

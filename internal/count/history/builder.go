@@ -19,7 +19,9 @@ const fileEntryBytes = 12
 // order, so every replica makes the same file.
 type Builder struct {
 	// Sum has all the file's rows. Add one window's collapsed hops to it, and then call EndWindow.
-	Sum  collapse.Sum
+	Sum collapse.Sum
+	// Rows is kept as it is, in a draft.
+	Rows []byte
 	span Span
 	// Ended has, beside Sum.Rows, their counts when the last window ended. In a minute, windows
 	// has what each added, up to the last row that there was then.
@@ -121,7 +123,9 @@ func (b *Builder) Bytes() []byte {
 	}
 	start := len(file)
 	file = hop.AppendRows(file, evidence)
-	f.evidence = extentFrom(file, start)
+	f.evidence, start = extentFrom(file, start), len(file)
+	file = append(file, b.Rows...)
+	f.source = extentFrom(file, start)
 	return f.appendTo(file)
 }
 

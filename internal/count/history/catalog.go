@@ -28,6 +28,9 @@ type Catalog struct {
 	Start, Fine, Sealed hop.Window
 	// Trimmed is how far the disk budget has pushed Start, here or on a replica that this one is to follow.
 	Trimmed hop.Window
+	// While Drafting, the windows from Exact on are not final, and their files are drafts. Exact never retreats.
+	Drafting bool       `cbor:",omitempty"`
+	Exact    hop.Window `cbor:",omitempty"`
 	// Levels has the files of each of Lengths, oldest first.
 	Levels [len(Lengths)][]File
 }
@@ -61,14 +64,15 @@ func (c *Catalog) Has(s Span) bool {
 	return len(files) > 0 && files[0].Span == s
 }
 
-// With adds a file, which must be the newest of its length. A minute seals every
+// With adds a file, which must be the newest of its length, apart from any drafts. A minute seals every
 // window before its end.
 func (c *Catalog) With(f File) *Catalog {
 	next, level := *c, levelOf(f.Span)
-	if len(c.from(level, f.Start)) > 0 {
+	later := c.from(level, f.Start)
+	if len(later) > 0 && (later[0].Start < f.End() || later[0].Draft == 0) {
 		panic(fmt.Sprintf("BUG: history file %s is out of order", f.Name()))
 	}
-	next.Levels[level] = append(slices.Clip(c.Levels[level]), f)
+	next.Levels[level] = slices.Insert(slices.Clip(c.Levels[level]), len(c.Levels[level])-len(later), f)
 	next.Sealed = max(c.Sealed, f.End())
 	return &next
 }
@@ -76,9 +80,9 @@ func (c *Catalog) With(f File) *Catalog {
 // UnsealedHour returns the hour that is being sealed, and whether it can still be sealed whole:
 // none of its minutes has a file, and every earlier hour has its own.
 func (c *Catalog) UnsealedHour() (Span, bool) {
-	hour := Span{Floor(c.Sealed, Hour), Hour}
+	hour := Span{Start: Floor(c.Sealed, Hour), Length: Hour}
 	_, pending := c.NextRollUp()
-	return hour, !pending && len(c.from(0, hour.Start)) == 0
+	return hour, !pending && !c.Drafting && len(c.from(0, hour.Start)) == 0
 }
 
 // UnsummedHour returns the oldest hour that has flows and lacks its own file.
@@ -87,8 +91,8 @@ func (c *Catalog) UnsummedHour() (Span, bool) {
 	if hours := c.Levels[levelOf(Span{Length: Hour})]; len(hours) > 0 {
 		after = hours[len(hours)-1].End()
 	}
-	if minutes := c.from(0, after); len(minutes) > 0 {
-		return Span{Floor(minutes[0].Start, Hour), Hour}, true
+	if minutes := c.from(0, after); len(minutes) > 0 && !c.Drafting {
+		return Span{Start: Floor(minutes[0].Start, Hour), Length: Hour}, true
 	}
 	return Span{}, false
 }
@@ -113,16 +117,27 @@ func (c *Catalog) SealedTo(w hop.Window) *Catalog {
 func (c *Catalog) NextRollUp() (Span, bool) {
 	for level := 1; level < len(Lengths); level++ {
 		after := Ceil(c.Start, Lengths[level])
-		if files := c.Levels[level]; len(files) > 0 {
-			after = max(after, files[len(files)-1].End())
+		files := c.Levels[level]
+		if final := sort.Search(len(files), func(i int) bool { return files[i].Draft != 0 }); final > 0 {
+			after = max(after, files[final-1].End())
 		}
-		if parts := c.from(level-1, after); len(parts) > 0 {
-			if span := (Span{Floor(parts[0].Start, Lengths[level]), Lengths[level]}); span.End() <= c.Sealed {
-				return span, true
-			}
+		if span, ok := c.firstWithParts(level, after); ok && span.End() <= c.ExactBefore() {
+			return span, true
+		}
+		if span, ok := c.nextDraftRollUp(level); ok {
+			return span, true
 		}
 	}
 	return Span{}, false
+}
+
+// firstWithParts returns the first span of a level, from a window on, that has files of the level below.
+func (c *Catalog) firstWithParts(level int, from hop.Window) (Span, bool) {
+	parts := c.from(level-1, from)
+	if len(parts) == 0 {
+		return Span{}, false
+	}
+	return Span{Start: Floor(parts[0].Start, Lengths[level]), Length: Lengths[level]}, true
 }
 
 // PartBytes returns the size of the files that a roll-up is made from.
@@ -139,14 +154,14 @@ func (c *Catalog) PartBytes(s Span) (total int64) {
 // Expired reports whether the file of s is of no further use. A day that has lost
 // its first hours is: no range holds all of it.
 func (c *Catalog) Expired(s Span) bool {
-	return s.Start < c.Start || s.Length < Hour && s.Start < c.Fine
+	return s.Start < c.Start || s.Length < Hour && s.Start < c.Fine || s.Draft != 0 && s.Start < Floor(c.Exact, Minute)
 }
 
 // Expire drops the windows before start, the detail of those before fine, and then
 // the oldest hours until the files fit the budget. It never goes into the hour that
-// is being sealed, nor drops detail that is still to be rolled up.
+// is being sealed or has drafts, nor drops detail that is still to be rolled up.
 func (c *Catalog) Expire(start, fine hop.Window, budget int64) *Catalog {
-	next, limit := *c, Floor(c.Sealed, Hour)
+	next, limit := *c, Floor(c.ExactBefore(), Hour)
 	next.Start = max(c.Start, min(start, limit))
 	if span, pending := next.NextRollUp(); pending && span.Length <= Hour {
 		fine = c.Fine

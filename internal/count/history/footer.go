@@ -20,6 +20,9 @@ const (
 	trailerBytes = 4 + 4 + len(magic) + 1
 )
 
+// parkedFlag is added to the kind of a path that is Parked.
+const parkedFlag = 64
+
 var errFooter = fmt.Errorf("%w: its footer is malformed", platform.ErrDamaged)
 
 // An extent is a checksummed piece of a file.
@@ -42,6 +45,7 @@ type footer struct {
 	paths
 	byCallee, byCaller []block
 	evidence           extent
+	source             extent // Only a draft has the rows that it was made from.
 }
 
 // appendTo appends the footer and the trailer.
@@ -55,11 +59,11 @@ func (f *footer) appendTo(file []byte) []byte {
 	file = packed.Append(file, uint64(len(f.ports)))
 	var last collapse.Path
 	for p := range f.all() {
-		sameWay := p.Via == last.Via && p.Entry == last.Entry && p.Target == last.Target && p.Kind == last.Kind
+		sameWay := p.Via == last.Via && p.Entry == last.Entry && p.Target == last.Target && p.Kind == last.Kind && p.Parked == last.Parked
 		file = packed.Append(file, uint64(p.Callee-last.Callee)<<2|packed.Bit(sameWay)<<1|packed.Bit(p.Unresolved), uint64(p.Port))
 		if !sameWay {
 			file = packed.AppendString(packed.Append(file, uint64(p.Entry)), string(p.Via))
-			file = packed.Append(packed.AppendString(file, string(p.Target)), uint64(p.Kind))
+			file = packed.Append(packed.AppendString(file, string(p.Target)), packed.Bit(p.Parked)*parkedFlag|uint64(p.Kind))
 		}
 		last = p
 	}
@@ -72,6 +76,9 @@ func (f *footer) appendTo(file []byte) []byte {
 		}
 	}
 	file = packed.Append(file, uint64(f.evidence.size), uint64(f.evidence.sum))
+	if f.span.Draft != 0 {
+		file = packed.Append(file, uint64(f.source.size), uint64(f.source.sum))
+	}
 	body := file[start:]
 	file = binary.LittleEndian.AppendUint32(file, uint32(len(body)))
 	file = binary.LittleEndian.AppendUint32(file, platform.Checksum(0, body))
@@ -109,7 +116,7 @@ func parseFooter(body []byte, span Span, dataBytes int64, v byte) (*footer, erro
 	if v > 1 && r.Byte() != v {
 		return nil, errFooter
 	}
-	f := &footer{old: v == 1, span: Span{hop.Window(r.Uint()), hop.Window(r.Uint())}, totals: make([]Totals, span.cells())}
+	f := &footer{old: v == 1, span: Span{hop.Window(r.Uint()), hop.Window(r.Uint()), span.Draft}, totals: make([]Totals, span.cells())}
 	for i := range f.totals {
 		f.totals[i] = Totals{int64(r.Uint()), int64(r.Uint())}
 	}
@@ -128,7 +135,9 @@ func parseFooter(body []byte, span Span, dataBytes int64, v byte) (*footer, erro
 			(*index)[i] = block{first, next()}
 		}
 	}
-	f.evidence = next()
+	if f.evidence = next(); span.Draft != 0 {
+		f.source = next()
+	}
 	if !r.Done() || f.span != span || offset != dataBytes {
 		return nil, errFooter
 	}
@@ -146,6 +155,7 @@ func (f *footer) parsePaths(r *packed.Reader, v byte) {
 			p.Entry, p.Via = hop.Party(r.Uint()), collapse.Via(r.Text())
 			if v > 2 {
 				p.Target, p.Kind = collapse.Target(r.Text()), hop.Kind(r.Byte())
+				p.Kind, p.Parked = p.Kind&^parkedFlag, p.Kind&parkedFlag != 0
 			}
 			for j := range p.Via.Len() {
 				f.passed.Add(p.Via.At(j))

@@ -33,7 +33,7 @@ func (s *Store) VisitHops(c *Catalog, caller hop.ServiceID, keys collapse.KeyRan
 		rows := r.hops[:0]
 		var path collapse.Path
 		known := -1 // The target whose path that is.
-		err := r.visitRows(caller, func() []collapse.KeyRange { return r.entered(keys) }, from, to,
+		err := r.visitRows(caller, collapse.Group{}, func() []collapse.KeyRange { return r.entered(keys) }, from, to,
 			func(target uint32, caller hop.Party, total *hop.Total) {
 				if known != int(target) {
 					known, path = int(target), r.path(target, &r.way)

@@ -29,14 +29,21 @@ func Floor(w, length hop.Window) hop.Window { return max(0, w-w%length) }
 func Ceil(w, length hop.Window) hop.Window { return Floor(w+length-1, length) }
 
 // A Span is the windows that one file covers. Start is a multiple of Length.
-type Span struct{ Start, Length hop.Window }
+type Span struct {
+	Start, Length hop.Window
+	Draft         Draft `cbor:",omitempty"`
+}
 
 // End is the first window after the span.
 func (s Span) End() hop.Window { return s.Start + s.Length }
 
 // Name returns the file's name, which is the same on every replica.
 func (s Span) Name() string {
-	return fmt.Sprintf("%s-%ds.hist", s.Start.Start().UTC().Format(nameLayout), int64(s.Length.Start())/1e9)
+	var draft string
+	if s.Draft != 0 {
+		draft = fmt.Sprintf(".draft%d", s.Draft-1)
+	}
+	return fmt.Sprintf("%s-%ds%s.hist", s.Start.Start().UTC().Format(nameLayout), int64(s.Length.Start())/1e9, draft)
 }
 
 const nameLayout = "20060102T1504Z"
@@ -74,8 +81,10 @@ func ParseName(name string) (Span, bool) {
 	stamp, _, _ := strings.Cut(name, "-")
 	start, err := time.Parse(nameLayout, stamp)
 	for _, length := range Lengths {
-		if s := (Span{hop.At(start).Window(), length}); err == nil && strings.HasPrefix(name, s.Name()) {
-			return s, true
+		for draft := range Draft(Minute) + 1 {
+			if s := (Span{hop.At(start).Window(), length, draft}); err == nil && strings.HasPrefix(name, s.Name()) {
+				return s, true
+			}
 		}
 	}
 	return Span{}, false

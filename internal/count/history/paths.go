@@ -63,13 +63,21 @@ func (ps *paths) path(target uint32, hint *int) collapse.Path {
 
 // matching returns exactly the keys of the blocks by callee whose paths match the filter.
 func (ps *paths) matching(filter collapse.Filter) []collapse.KeyRange {
-	if filter.Callee == collapse.Any {
-		return []collapse.KeyRange{collapse.AllKeys}
+	var ranges []collapse.KeyRange
+	if filter.Records.Has(hop.Flow) { // Only flows have direct paths.
+		callees := filter.Callees.Members()
+		if filter.Callee != collapse.Any {
+			callees = append(callees, filter.Callee)
+		} else if callees == nil {
+			return []collapse.KeyRange{collapse.AllKeys}
+		}
+		for _, callee := range callees {
+			direct := len(ps.ports) + int(callee)
+			ranges = append(ranges, majors(direct, direct))
+		}
 	}
-	direct := len(ps.ports) + int(filter.Callee)
-	ranges := []collapse.KeyRange{majors(direct, direct)}
 	first, end := 0, len(ps.ways)
-	if !filter.Through || !ps.passed.MayHave(filter.Callee) {
+	if filter.Callee != collapse.Any && (!filter.Through || !ps.passed.MayHave(filter.Callee)) {
 		first = sort.Search(end, func(i int) bool { return ps.ways[i].Callee >= filter.Callee })
 		end = sort.Search(end, func(i int) bool { return ps.ways[i].Callee > filter.Callee })
 	}

@@ -45,7 +45,7 @@ func (r *reader) addRows(dst *collapse.Sum, filter collapse.Filter, from, to hop
 		matches bool
 	)
 	known := -1 // The target that those are about.
-	return r.visitRows(filter.Caller, func() []collapse.KeyRange { return r.matching(filter) }, from, to,
+	return r.visitRows(filter.Caller, filter.Callers, func() []collapse.KeyRange { return r.matching(filter) }, from, to,
 		func(target uint32, caller hop.Party, total *hop.Total) {
 			if known != int(target) {
 				path := r.path(target, &r.way)
@@ -53,15 +53,15 @@ func (r *reader) addRows(dst *collapse.Sum, filter collapse.Filter, from, to hop
 					id = dst.Intern(filter.Summed(path))
 				}
 			}
-			if matches && filter.Callers.Admits(caller.Service()) {
+			if matches {
 				dst.Add(id, caller, total)
 			}
 		})
 }
 
 // visitRows passes on the rows that have flows in the windows [from, to): all those of one
-// caller or, for Any, those in some ranges of the blocks by callee.
-func (r *reader) visitRows(caller hop.ServiceID, targets func() []collapse.KeyRange, from, to hop.Window,
+// caller or, for Any, those of a group in some ranges of the blocks by callee.
+func (r *reader) visitRows(caller hop.ServiceID, callers collapse.Group, targets func() []collapse.KeyRange, from, to hop.Window,
 	visit func(target uint32, caller hop.Party, total *hop.Total),
 ) error {
 	index, ranges, byCaller := r.byCallee, []collapse.KeyRange(nil), caller != collapse.Any
@@ -72,13 +72,15 @@ func (r *reader) visitRows(caller hop.ServiceID, targets func() []collapse.KeyRa
 		ranges = targets()
 	}
 	return r.scan(index, ranges, func(e *entry, excess []byte) {
-		r.total = hop.Total{}
-		e.sum(&r.total, r.span, excess, from, to)
 		target, caller := splitKey(e.key)
 		if byCaller {
 			target, caller = caller, target
 		}
-		if r.total.Flows > 0 {
+		if !callers.Admits(hop.Party(caller).Service()) {
+			return
+		}
+		r.total = hop.Total{}
+		if e.sum(&r.total, r.span, excess, from, to); r.total.Flows > 0 {
 			visit(target, hop.Party(caller), &r.total)
 		}
 	})
@@ -189,5 +191,8 @@ func (r *reader) verify() error {
 		}
 	}
 	_, err := r.evidence.read(r.file, r.buf)
+	if err == nil && r.span.Draft != 0 {
+		_, err = r.source.read(r.file, r.buf)
+	}
 	return err
 }

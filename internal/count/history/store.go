@@ -90,7 +90,7 @@ func (s *Store) Sum(dst *collapse.Sum, c *Catalog, filter collapse.Filter, from,
 		r.addTotals(&totals, from, to)
 		return r.addRows(dst, filter, from, to)
 	}
-	oneCallee := filter.Caller == collapse.Any && filter.Callee != collapse.Any
+	oneCallee := filter.Caller == collapse.Any && (filter.Callee != collapse.Any || filter.Callees.Few() && !filter.Callers.Narrows())
 	for i, span := range spans {
 		if oneCallee && span.Length == Minute && span.Start >= c.Sealed-heldMinutes*Minute {
 			err = s.readHeld(span, add)

@@ -87,7 +87,7 @@ func TestAnyRangeSumsToItsWindowsExactly(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		store, catalog, windows := NewStore(sim.NewDisk(), "history"), &Catalog{}, map[hop.Window]collapse.Table{}
 		for minute := day; minute < day+3*Day; minute += Minute * (1 + hop.Window(random.IntN(1<<random.IntN(10)))) {
-			b := NewBuilder(Span{minute, Minute}, 0)
+			b := NewBuilder(Span{Start: minute, Length: Minute}, 0)
 			for w := minute + hop.Window(random.IntN(6)); w < minute+Minute; w++ {
 				windows[w] = randomWindow(random, w, random.IntN(200), services)
 				addWindow(b, w, windows[w])
@@ -127,7 +127,7 @@ func TestAnyRangeSumsToItsWindowsExactly(t *testing.T) {
 func TestLongRangeReadsFewFiles(t *testing.T) {
 	c := &Catalog{}
 	for minute := day; minute < day+3*Day; minute += Minute {
-		c = c.With(File{Span: Span{minute, Minute}})
+		c = c.With(File{Span: Span{Start: minute, Length: Minute}})
 		for span, ok := c.NextRollUp(); ok; span, ok = c.NextRollUp() {
 			c = c.With(File{Span: span})
 		}
@@ -139,7 +139,7 @@ func TestLongRangeReadsFewFiles(t *testing.T) {
 }
 
 func sampleFile(length hop.Window, shuffle uint64) []byte {
-	random, b := rand.New(rand.NewPCG(1, 0)), NewBuilder(Span{day, length}, 0)
+	random, b := rand.New(rand.NewPCG(1, 0)), NewBuilder(Span{Start: day, Length: length}, 0)
 	var windows []collapse.Table
 	for w := range Minute {
 		windows = append(windows, randomWindow(random, day+w, 50, 10))
@@ -171,7 +171,7 @@ func verify(data []byte, span Span) error {
 }
 
 func TestEveryFlippedByteAndEveryCutIsNoticed(t *testing.T) {
-	span, data := Span{day, Minute}, sampleFile(Minute, 1)
+	span, data := Span{Start: day, Length: Minute}, sampleFile(Minute, 1)
 	if err := verify(data, span); err != nil {
 		t.Fatal(err)
 	}
@@ -183,7 +183,7 @@ func TestEveryFlippedByteAndEveryCutIsNoticed(t *testing.T) {
 			t.Fatalf("at byte %d of %d, a flip gives %v and a cut %v", i, len(data), flipped, cut)
 		}
 	}
-	if err := verify(data, Span{day + Minute, Minute}); err == nil {
+	if err := verify(data, Span{Start: day + Minute, Length: Minute}); err == nil {
 		t.Fatal("a file was taken for another minute's")
 	}
 	data[len(data)-1]++
@@ -194,7 +194,7 @@ func TestEveryFlippedByteAndEveryCutIsNoticed(t *testing.T) {
 
 func TestNamesParseBack(t *testing.T) {
 	for _, length := range Lengths {
-		span := Span{day + length, length}
+		span := Span{Start: day + length, Length: length}
 		if got, ok := ParseName(span.Name() + platform.TempSuffix); !ok || got != span {
 			t.Errorf("%s parses as %+v", span.Name(), got)
 		}
@@ -209,7 +209,7 @@ func TestNamesParseBack(t *testing.T) {
 func FuzzFile(f *testing.F) {
 	for _, length := range []hop.Window{Minute, Hour} {
 		data := sampleFile(length, 1)
-		r := must(open(data, Span{day, length}))
+		r := must(open(data, Span{Start: day, Length: length}))
 		end := r.evidence.offset + int64(r.evidence.size)
 		f.Add(data[:end], data[end:len(data)-trailerBytes], length == Minute)
 	}
@@ -218,7 +218,7 @@ func FuzzFile(f *testing.F) {
 		if bytes.HasPrefix(body, []byte{version}) {
 			v = version
 		}
-		span := Span{day, Hour}
+		span := Span{Start: day, Length: Hour}
 		if minute {
 			span.Length = Minute
 		}
@@ -247,7 +247,7 @@ func FuzzFile(f *testing.F) {
 }
 
 func TestDetailOutlivesItsRetentionUntilItIsRolledUp(t *testing.T) {
-	store, b := NewStore(sim.NewDisk(), "history"), NewBuilder(Span{day, Minute}, 0)
+	store, b := NewStore(sim.NewDisk(), "history"), NewBuilder(Span{Start: day, Length: Minute}, 0)
 	window := randomWindow(rand.New(rand.NewPCG(1, 0)), day, 20, 5)
 	addWindow(b, day, window)
 	c := (&Catalog{}).With(must(store.Write(b))).SealedTo(day + Day) // A replay jumps a day ahead.
@@ -255,7 +255,7 @@ func TestDetailOutlivesItsRetentionUntilItIsRolledUp(t *testing.T) {
 	c = rollUp(store, c.Expire(0, day+Day, 1<<30)).Expire(0, day+Day, 1<<30)
 	var sum collapse.Sum
 	must(store.Sum(&sum, c, collapse.Everything, day, day+Hour))
-	if c.Has(Span{day, Minute}) || !maps.Equal(byName(sum.Table, collapse.Everything), byName(window, collapse.Everything)) {
+	if c.Has(Span{Start: day, Length: Minute}) || !maps.Equal(byName(sum.Table, collapse.Everything), byName(window, collapse.Everything)) {
 		t.Fatalf("the catalog %+v has %d of %d rows", c, len(sum.Rows), len(window.Rows))
 	}
 }

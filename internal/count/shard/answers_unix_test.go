@@ -91,6 +91,11 @@ func BenchmarkAnswers(b *testing.B) {
 	run("blast/cold", k.Callees[1:2], true, func(e *query.Engine, f query.Filter) {
 		e.Blast(query.BlastFilter{Filter: f, Depth: query.DefaultDepth}, encoded[api.BlastAnswer](b))
 	})
+	for name, cold := range map[string]bool{"failing/cold": true, "failing/next": false} {
+		run(name, []string{""}, cold, func(_ *query.Engine, f query.Filter) { // The engine would keep the graph for a second.
+			query.New(query.Config{Node: node, Host: node}).Failing(f, encoded[api.FailingAnswer](b))
+		})
+	}
 	run("changes/cold", []string{""}, true, func(e *query.Engine, f query.Filter) {
 		e.Changes(query.Comparison{Filter: f, Factor: query.DefaultFactor}, encoded[api.ChangesAnswer](b))
 	})

@@ -12,7 +12,10 @@ import (
 // backends answers a Backends question. As in following, an open window's hops may be ghosts, so a
 // proxy's count only if none of them is also in a settled window.
 func (r *reading) backends(q Question, part *Part) error {
-	from, settled := max(q.From, r.start), min(q.To, part.Settled)
+	from, settled := max(q.From, r.start), min(q.To, part.FixedBefore())
+	if r.inDoubt(q.To) { // A proxy whose hops are parked keeps the backends that it had.
+		from = max(r.start, min(from, history.Floor(part.Settled-LookBack, history.Hour)))
+	}
 	known, err := r.settledBackends(from, settled)
 	if err != nil {
 		return err
@@ -42,7 +45,7 @@ func (r *reading) backends(q Question, part *Part) error {
 // settledBackends returns, in order, the hops that proxies made in the settled windows [from, to).
 func (r *reading) settledBackends(from, to hop.Window) ([]hop.Key, error) {
 	sealed, unsealed := max(from, min(to, r.catalog.Sealed)), r.live.in(from, to)
-	key := digestKey{of: ofBackends, stretch: stretch{from: from, to: to}, sealed: sealed}
+	key := digestKey{of: ofBackends, stretch: stretch{from: from, to: to}, sealed: sealed, exact: min(sealed, r.catalog.ExactBefore())}
 	for _, p := range unsealed {
 		key.stamp = max(key.stamp, p.evidenceStamp)
 	}
@@ -50,7 +53,7 @@ func (r *reading) settledBackends(from, to hop.Window) ([]hop.Key, error) {
 		var hops []hop.Key
 		hour := max(from, history.Floor(sealed, history.Hour)) // What lies before it stays cached.
 		for _, s := range [...]stretch{{from, hour, true, true}, {hour, sealed, true, true}} {
-			piece, err := r.cache.get(digestKey{of: ofBackends, stretch: s}, func() (*digest, error) {
+			piece, err := r.cache.get(r.filesKey(ofBackends, s.from, s.to), func() (*digest, error) {
 				hops, err := r.machine.store.Evidence(r.catalog, s.from, s.to)
 				return &digest{hops: hops}, err
 			})

@@ -204,7 +204,7 @@ func BenchmarkSealAMinute(b *testing.B) {
 	k.play(r, history.Minute, 0, 0)
 	var file history.File
 	for b.Loop() {
-		file = must(r.seal(history.Span{Start: day, Length: history.Minute}, r.state.Load().live, nil, routing{r.routes, k.table, 0}, nil, 1<<30)).File
+		file = must(r.seal(history.Span{Start: day, Length: history.Minute}, r.state.Load().live, nil, routing{r.routes, k.table, 0}.settled, nil, 1<<30)).File
 	}
 	b.ReportMetric(float64(file.Bytes), "file-bytes")
 }

@@ -59,8 +59,16 @@ type digestKey struct {
 	habits *collapse.Habits
 	// sealed is where the piles start, if the stretch has both those and files.
 	sealed hop.Window
+	// Windows in doubt also depend on where the drafts start, and on who is passed over.
+	exact, fixed hop.Window
+	doubts       *lease.Doubts
 	// A lagging key leaves out all that late leases change, and its digest is good for lagTicks.
 	lagging bool
+}
+
+// filesKey names what is read from the files of [from, to). Those that are drafts will be replaced.
+func (r *reading) filesKey(of digestKind, from, to hop.Window) digestKey {
+	return digestKey{of: of, stretch: stretch{from, to, true, true}, exact: max(from, min(to, r.catalog.ExactBefore()))}
 }
 
 type digestKind uint8
@@ -73,6 +81,7 @@ const (
 	ofLateRows
 	ofLinks
 	ofBackends
+	ofAsideSightings
 )
 
 type cache struct {

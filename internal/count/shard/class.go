@@ -4,18 +4,20 @@ import (
 	"iter"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 )
 
 // A class says which list of piles a delta adds to. The zero class has the flows that came in time.
 type class struct {
-	Kind hop.Kind
-	Late bool
-	Via  hop.Party
+	Kind  hop.Kind
+	Late  bool
+	Via   hop.Party
+	Shelf hop.Shelf `cbor:",omitempty"`
 }
 
 var lateFlows = class{Late: true}
 
-func classOf(d hop.Delta) class { return class{d.Kind, d.Late, d.Via} }
+func classOf(d hop.Delta) class { return class{d.Kind, d.Late, d.Via, d.Shelf} }
 
 // cutAt returns where the class's windows end in a snapshot that is cut at end. Late rows are never cut.
 func (c class) cutAt(end hop.Window) hop.Window {
@@ -45,9 +47,12 @@ func (cs *classes) of(c class) *piles {
 	return &(*cs)[len(*cs)-1].piles
 }
 
-// pin is piles.pin for the windows [from, to) of each class that has any.
-func (cs classes) pin(from, to hop.Window) (pinned classes) {
+// pin is piles.pin for the windows [from, to) of each class that has any, and may bear on some records.
+func (cs classes) pin(of collapse.Records, from, to hop.Window) (pinned classes) {
 	for _, list := range cs {
+		if of != collapse.AllRecords && of.Logged() != list.Kind.Logged() {
+			continue
+		}
 		if within := list.in(from, to); len(within) > 0 {
 			pinned = append(pinned, classPiles{list.class, within.pin()})
 		}
@@ -100,6 +105,9 @@ func (s *state) piles(c class) *piles {
 	case lateFlows:
 		return &s.late
 	}
+	if c.Shelf != hop.Main {
+		return s.aside.of(c)
+	}
 	return s.uncounted.of(c)
 }
 
@@ -107,8 +115,10 @@ func (s *state) piles(c class) *piles {
 func (s *state) lists() iter.Seq2[class, *piles] {
 	return func(yield func(class, *piles) bool) {
 		more := yield(class{}, &s.live) && yield(lateFlows, &s.late)
-		for i := 0; more && i < len(s.uncounted); i++ {
-			more = yield(s.uncounted[i].class, &s.uncounted[i].piles)
+		for _, others := range [...]classes{s.uncounted, s.aside} {
+			for i := 0; more && i < len(others); i++ {
+				more = yield(others[i].class, &others[i].piles)
+			}
 		}
 	}
 }

@@ -23,7 +23,7 @@ func RetentionOf(view *control.View) Retention {
 		return Retention{}
 	}
 	start := history.Floor(view.ExpiredBefore().Window(), history.Hour)
-	fine := history.Floor(view.Settings.CoarseBefore(view.FinalBefore).Window(), history.Hour)
+	fine := history.Floor(view.Settings.CoarseBefore(view.PublishedFinal()).Window(), history.Hour)
 	return Retention{Start: start, Fine: max(start, fine)}
 }
 

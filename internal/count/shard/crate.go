@@ -199,24 +199,29 @@ func (s *state) packLocked(limit int) error {
 		if len(*list) < limit {
 			continue
 		}
-		var err error
-		rest, kept := *list, (*list)[:0]
-		for newest := limit / newestShare; len(rest) > newest; {
-			n, first := rest[:len(rest)-newest].packable(), rest[0]
-			if n > 1 {
-				if first, err = s.crateLocked(rest[:n]); err != nil {
-					break
-				}
-			}
-			kept, rest = append(kept, first), rest[max(1, n):]
-		}
-		kept = append(kept, rest...)
-		clear((*list)[len(kept):])
-		if *list = kept; err != nil {
+		if err := s.packListLocked(list, limit/newestShare); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// packListLocked packs a list's small piles, but for some of the newest.
+func (s *state) packListLocked(list *piles, newest int) (err error) {
+	rest, kept := *list, (*list)[:0]
+	for len(rest) > newest {
+		n, first := rest[:len(rest)-newest].packable(), rest[0]
+		if n > 1 {
+			if first, err = s.crateLocked(rest[:n]); err != nil {
+				break
+			}
+		}
+		kept, rest = append(kept, first), rest[max(1, n):]
+	}
+	kept = append(kept, rest...)
+	clear((*list)[len(kept):])
+	*list = kept
+	return err
 }
 
 // packable returns how many of the first piles fit in a crate.

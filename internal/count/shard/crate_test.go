@@ -8,9 +8,11 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/history"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 func TestAMonthOfLightWindowsTakesLittleMemory(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const windows = 29 * history.Day
 	for _, late := range []bool{false, true} {
 		s, end := newScenario(t, Config{}), day+windows

@@ -20,7 +20,7 @@ const (
 func (q Question) Append(dst []byte) []byte {
 	dst = packed.Append(append(slices.Grow(dst, 48+4*len(q.Moves)), questionVersion), uint64(q.Kind), uint64(q.Caller), uint64(q.Callee),
 		uint64(q.From), uint64(q.To), uint64(q.Recent), uint64(q.Settled), uint64(q.Final), uint64(q.Step), uint64(q.Limit), packed.Bit(q.Quiet), uint64(q.Epoch), uint64(q.MaxRows),
-		packed.Bit(q.Targets)+packed.Bit(q.Targets && q.Ports))
+		packed.Bit(q.Targets)+packed.Bit(q.Targets && q.Ports), packed.Bit(q.Ends), uint64(q.Records), uint64(q.Fixed))
 	dst = appendNumbers(appendNumbers(appendNumbers(dst, q.Moves, false), q.Pairs, true), q.Whole, true)
 	return appendHabits(packed.AppendString(packed.AppendString(appendWays(dst, q.Ways), q.Callers.Bits()), q.Callees.Bits()), q.Habits)
 }
@@ -38,7 +38,8 @@ func DecodeQuestion(data []byte) (Question, error) {
 		Step: hop.Window(r.Uint()), Limit: int(r.Uint()), Quiet: r.Uint() == 1, Epoch: hop.Epoch(r.Uint()), MaxRows: int(r.Uint()),
 	}
 	targets := r.Uint()
-	q.Targets, q.Ports, q.Moves = targets >= 1, targets >= 2, readMoves(r)
+	q.Targets, q.Ports, q.Ends, q.Records, q.Fixed = targets >= 1, targets >= 2, r.Uint() == 1, collapse.Records(r.Uint()), hop.Window(r.Uint())
+	q.Moves = readMoves(r)
 	q.Pairs, q.Whole, q.Ways = readNumbers[Pair](r, true), readNumbers[hop.ServiceID](r, true), readWays(r)
 	q.Callers, q.Callees, q.Habits = collapse.GroupOf(r.Text()), collapse.GroupOf(r.Text()), readHabits(r)
 	if !r.Done() {
@@ -56,12 +57,12 @@ func readMoves(r *packed.Reader) Moves {
 
 // Append appends the part's encoding to dst. A row takes about 6 bytes.
 func (p *Part) Append(dst []byte) []byte {
-	dst = packed.Append(append(dst, partVersion), packed.Bit(p.GivenUp), uint64(p.AsOf), uint64(p.Settled), uint64(p.Final),
-		uint64(p.HistoryStart), packed.Bit(p.OverBudget), uint64(p.Totals.Flows), uint64(p.Totals.Unattributed), uint64(len(p.Hours)))
+	dst = packed.Append(append(dst, partVersion), packed.Bit(p.GivenUp), uint64(p.AsOf), uint64(p.Settled), uint64(p.Final), uint64(p.Fixed),
+		uint64(p.HistoryStart), packed.Bit(p.OverBudget), packed.Bit(p.Logged), uint64(p.Totals.Flows), uint64(p.Totals.Unattributed), uint64(len(p.Hours)))
 	for _, h := range p.Hours {
 		dst = packed.Append(dst, uint64(h.Start), uint64(h.Bytes), packed.Bit(h.Flows))
 	}
-	for _, edges := range [][]Edge{p.Edges, p.Through, p.Relays, p.Late, p.Witnessed, p.Undirected} {
+	for _, edges := range [][]Edge{p.Edges, p.Through, p.Relays, p.Late, p.Witnessed, p.Undirected, p.Unserved} {
 		dst = appendList(dst, edges, func(e *Edge) Edge { return *e })
 	}
 	for _, hops := range [][]Hop{p.Hops, p.LateHops, p.UnmatchedHops} {
@@ -97,14 +98,14 @@ func DecodePart(data []byte) (Part, error) {
 	r := &packed.Reader{Rest: data}
 	r.Bytes(1)
 	p := Part{
-		GivenUp: r.Uint() == 1, AsOf: hop.Time(r.Uint()), Settled: hop.Window(r.Uint()), Final: hop.Window(r.Uint()),
-		HistoryStart: hop.Window(r.Uint()), OverBudget: r.Uint() == 1,
+		GivenUp: r.Uint() == 1, AsOf: hop.Time(r.Uint()), Settled: hop.Window(r.Uint()), Final: hop.Window(r.Uint()), Fixed: hop.Window(r.Uint()),
+		HistoryStart: hop.Window(r.Uint()), OverBudget: r.Uint() == 1, Logged: r.Uint() == 1,
 		Totals: history.Totals{Flows: int64(r.Uint()), Unattributed: int64(r.Uint())},
 	}
 	for range r.Count(3) {
 		p.Hours = append(p.Hours, StoredHour{hop.Window(r.Uint()), int64(r.Uint()), r.Uint() == 1})
 	}
-	for _, edges := range []*[]Edge{&p.Edges, &p.Through, &p.Relays, &p.Late, &p.Witnessed, &p.Undirected} {
+	for _, edges := range []*[]Edge{&p.Edges, &p.Through, &p.Relays, &p.Late, &p.Witnessed, &p.Undirected, &p.Unserved} {
 		*edges = readList(r, func(e Edge) Edge { return e })
 	}
 	for _, hops := range []*[]Hop{&p.Hops, &p.LateHops, &p.UnmatchedHops} {

@@ -16,16 +16,17 @@ import (
 // The view may be an old one, on a node that is replaying the control log. Its retention
 // counts back from its own watermark, so it deletes only what was deleted then. Its budget
 // could cut into newer history, so that waits until the view has reached all that is sealed.
-func (m *Machine) expire(s *state, view *control.View, final hop.Window) {
+func (m *Machine) expire(s *state, view *control.View, final, resolved hop.Window) {
 	kept := RetentionOf(view)
 	// Minutes with no flows need no file, nor do the whole hours that are past retention.
-	kept.Start = min(max(kept.Start, s.catalog.Trimmed), history.Floor(final, history.Hour))
+	kept.Start = min(max(kept.Start, s.catalog.Trimmed), history.Floor(min(final, resolved), history.Hour))
 	through := min(final, s.uncounted.firstToSeal(kept.Start))
 	if wanted := s.live[s.live.search(kept.Start):]; len(wanted) > 0 {
 		through = min(through, wanted[0].window)
 	}
 	before := s.catalog
-	after := before.SealedTo(history.Floor(through, history.Minute)).Expire(kept.Start, detailStart(view), math.MaxInt64)
+	through = history.Floor(through, history.Minute)
+	after := s.sealingTo(through, resolved).SealedTo(through).Expire(kept.Start, detailStart(view), math.MaxInt64)
 	m.logExpiry(view.Settings, before, after, s.live.in(0, after.Sealed).windows()+s.late.in(0, after.Start).windows())
 	s.setCatalog(after)
 	m.sweep(after)

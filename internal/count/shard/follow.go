@@ -21,10 +21,12 @@ func (c routing) forwarding(w hop.Window, evidence collapse.Evidence) collapse.F
 	return collapse.Forwarding{Routes: c.at(w), Evidence: evidence, Leases: c.table, Window: w, Untargeted: w.Start() < c.targetsFrom}
 }
 
+func (c routing) settled(p *pile) collapse.Forwarding { return c.forwarding(p.window, p.evidence) }
+
 // forwarding returns how the flows of one of the reading's live piles are followed.
 func (r *reading) forwarding(p *pile) collapse.Forwarding {
 	f := r.routes.forwarding(p.window, p.evidence)
-	if p.window >= r.own.settled && r.habits != nil {
+	if f.Doubt = r.doubt(p.window); p.window >= r.own.settled && r.habits != nil {
 		if f.Habits, f.Since = r.habits, max(p.window-LookBack, r.start); !r.lent {
 			f.Since = max(f.Since, r.view.Layout.Since(p.window))
 		}
@@ -37,6 +39,9 @@ func (r *reading) forwarding(p *pile) collapse.Forwarding {
 func (r *reading) learnHabits(first, settled hop.Window) error {
 	from := history.Floor(max(first, settled)-LookBack, history.TenMinutes)
 	open := r.live[r.live.search(max(first, r.own.settled)):]
+	if r.inDoubt(allWindows) {
+		return r.readHabits(history.Floor(settled-LookBack, history.TenMinutes), settled)
+	}
 	if from >= settled || !slices.ContainsFunc(open, func(p *pile) bool { return !p.evidence.Unused() || p.crate != nil && p.crate.proxied }) {
 		return nil
 	}
@@ -46,7 +51,7 @@ func (r *reading) learnHabits(first, settled hop.Window) error {
 // readHabits sets the habits to those of the windows [from, settled).
 func (r *reading) readHabits(from, settled hop.Window) error {
 	sealed, unsealed := min(settled, r.catalog.Sealed), r.live.in(from, settled)
-	key := digestKey{of: ofHabits, stretch: stretch{from: from, to: settled}, sealed: sealed}
+	key := digestKey{of: ofHabits, stretch: stretch{from: from, to: settled}, sealed: sealed, exact: min(r.own.published.settled, settled)}
 	for _, p := range unsealed {
 		key.stamp = max(key.stamp, p.evidenceStamp)
 	}
@@ -55,7 +60,17 @@ func (r *reading) readHabits(from, settled hop.Window) error {
 		return nil
 	}
 	d, err := r.cache.get(key, func() (*digest, error) {
-		last := map[hop.Key]hop.Window{}
+		last, lasting := map[hop.Key]hop.Window{}, []hop.Key(nil)
+		// A proxy whose hops have been parked since keeps the habits that it had then.
+		for start := history.Floor(key.exact-LookBack, history.TenMinutes); key.exact < settled && start < min(key.exact, sealed); start += history.TenMinutes {
+			piece, err := r.sealedHabits(start, min(sealed, start+history.TenMinutes))
+			if err != nil {
+				return nil, err
+			}
+			for _, h := range piece.habits.List() {
+				lasting = append(lasting, h.Hop)
+			}
+		}
 		for start := from; start < sealed; start += history.TenMinutes {
 			piece, err := r.sealedHabits(start, min(sealed, start+history.TenMinutes))
 			if err != nil {
@@ -72,6 +87,9 @@ func (r *reading) readHabits(from, settled hop.Window) error {
 		if err != nil {
 			return nil, err
 		}
+		for _, k := range lasting {
+			last[k] = settled - 1
+		}
 		return &digest{habits: collapse.NewHabits(last)}, nil
 	})
 	if err == nil {
@@ -83,7 +101,7 @@ func (r *reading) readHabits(from, settled hop.Window) error {
 
 // sealedHabits reads the files of up to ten minutes, which stay the same as the hour moves on.
 func (r *reading) sealedHabits(from, to hop.Window) (*digest, error) {
-	return r.cache.get(digestKey{of: ofHabits, stretch: stretch{from, to, true, true}}, func() (*digest, error) {
+	return r.cache.get(r.filesKey(ofHabits, from, to), func() (*digest, error) {
 		last := map[hop.Key]hop.Window{}
 		err := r.machine.store.NoteEvidence(last, r.catalog, from, to)
 		return &digest{habits: collapse.NewHabits(last)}, err

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/bulk"
@@ -27,7 +28,9 @@ func (r *reading) graph(q Question, part *Part) error {
 	rows, err := r.sumRange(q, part, func(from, to hop.Window) error {
 		for s := range r.stretches(from, to) {
 			if !s.settled {
-				return r.addIndirect(s, middleboxes)
+				aside, err := r.addAside(&r.sum, collapse.AllEdges, s.from, s.to)
+				part.Totals.Add(aside)
+				return cmp.Or(err, r.addIndirect(s, middleboxes))
 			}
 			d, err := r.digest(ofLinks, collapse.AllEdges, s, r.linkDigest)
 			if err != nil {
@@ -35,7 +38,7 @@ func (r *reading) graph(q Question, part *Part) error {
 			}
 			part.Totals.Add(d.totals)
 			r.sum.AddTable(d.table)
-			sources = append(sources, linkSource{d.links, Provisional.when(from >= part.Final), from >= part.Settled, from >= q.recent()})
+			sources = append(sources, linkSource{d.links, Provisional.when(from >= part.Final), from >= part.FixedBefore(), from >= q.recent()})
 		}
 		return nil
 	})
@@ -43,12 +46,14 @@ func (r *reading) graph(q Question, part *Part) error {
 		return err
 	}
 	part.Edges, sources = r.edges(rows, hasVia), append(sources, linkSource{links: r.links(rows)})
-	if err := r.lookBack(q, part, nil); err != nil {
+	looked, err := r.look(q, part, nil)
+	if err != nil {
 		return err
 	}
 	r.merged.reset()
 	r.merged.merge(append(sources, r.vouchers(part)...))
 	part.Links = bulk.Clone(r.merged.links, 0)
+	looked.markLastKnownLinks(part.Links)
 	part.Earlier = ended(Graph, part, part.Earlier)
 	return r.setAside(q, part)
 }

@@ -19,7 +19,9 @@ const maxHeldRows = 4 << 20
 // watermark from Sealed to Final, and at any steps from Steps on.
 type Reach struct {
 	Sealed, Final hop.Window
-	Steps         []uint64 // The last applied, by log.
+	// Resolved is before Final if some windows have parked records.
+	Resolved hop.Window
+	Steps    []uint64 // The last applied, by log.
 }
 
 // A Hold is a shard's state at one moment, kept for a backup. Shards can't all be held
@@ -48,7 +50,9 @@ func (m *Machine) Hold() *Hold {
 	view, s := m.config.View(), m.state.Load()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	h := &Hold{machine: m, state: s, header: m.headerLocked(s), Reach: Reach{Sealed: s.catalog.Sealed, Final: s.marksLocked(view).final}}
+	h := &Hold{machine: m, state: s, header: m.headerLocked(s)}
+	own := s.marksLocked(view)
+	h.Reach = Reach{Sealed: max(s.catalog.Sealed, s.catalog.ExactBefore()), Final: own.final, Resolved: own.resolved}
 	h.pinned = s.pinLocked(h.Final)
 	for _, p := range s.logs {
 		h.Steps = append(h.Steps, p.Number)
@@ -57,7 +61,7 @@ func (m *Machine) Hold() *Hold {
 	return h
 }
 
-// noteLate gives the holds a copy of a step's late rows.
+// noteLate gives the holds a copy of a step's late rows, or of its changes to the other shelves.
 func (m *Machine) noteLate(step *hop.Step, d hop.Delta) {
 	for _, h := range m.holds {
 		if h.rows += len(d.Rows); h.rows <= maxHeldRows {
@@ -93,10 +97,10 @@ func (h *Hold) Cut(final hop.Window, steps []uint64) (replica.Snapshot, error) {
 	h.stopCollecting()
 	lists := slices.Clone(h.pinned)
 	for i := range lists {
-		lists[i].piles = slices.Clone(lists[i].piles)
+		lists[i].piles = slices.Clone(lists[i].in(0, lists[i].cutAt(final)))
 	}
 	for _, c := range h.since {
-		if int(c.log) < len(steps) && c.step <= steps[c.log] {
+		if int(c.log) < len(steps) && c.step <= steps[c.log] && c.pile.window < c.class.cutAt(final) {
 			late := lists.of(c.class)
 			*late = append(*late, c.pile) // Restore adds up the piles of one window.
 		}

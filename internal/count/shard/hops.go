@@ -23,11 +23,17 @@ func (r *reading) busiestHops(q Question, part *Part) error {
 		return err
 	}
 	live, late := r.live.in(from, q.To), r.late.in(from, q.To)
-	if err := live.each(from, q.To, func(p *pile) error { totals.Add(p.totals); return nil }); err != nil {
+	aside, err := r.asidePiles(from, q.To)
+	for _, list := range append(aside[:], live) {
+		err = cmp.Or(err, list.each(from, q.To, func(p *pile) error { totals.Add(p.totals); return nil }))
+	}
+	if err != nil {
 		return err
 	}
-	for _, p := range slices.Concat(live, late) {
-		samples = p.appendSamples(samples)
+	for _, p := range slices.Concat(live, late, aside[0], aside[1]) {
+		if q.Caller == Any { // One caller's rows are never sliced.
+			samples = p.appendSamples(samples, q.keys())
+		}
 	}
 	var parties partySet
 	hops, lateHops := r.newRanking(q, &parties), r.newRanking(q, &parties)
@@ -39,6 +45,7 @@ func (r *reading) busiestHops(q Question, part *Part) error {
 		err := cmp.Or(
 			r.sumSealed(&sums[0], q.Caller, keys, from, final), sumPiles(&sums[0], q.Caller, keys, live, from, final),
 			r.sumSealed(&sums[1], q.Caller, keys, final, q.To), sumPiles(&sums[1], q.Caller, keys, live, final, q.To),
+			sumPiles(&sums[1], q.Caller, keys, aside[0], from, q.To), sumPiles(&sums[1], q.Caller, keys, aside[1], from, q.To),
 			sumPiles(&sums[2], q.Caller, keys, late, from, q.To))
 		if err != nil {
 			return err
@@ -51,12 +58,16 @@ func (r *reading) busiestHops(q Question, part *Part) error {
 	return nil
 }
 
+func (q Question) keys() collapse.KeyRange {
+	if q.Callee == Any {
+		return collapse.AllKeys
+	}
+	return collapse.ServiceKeys(q.Callee)
+}
+
 // slices cuts the keys that q asks about into ranges that each have so many of the samples.
 func (q Question) slices(samples []hop.Key, each int) (ranges []collapse.KeyRange) {
-	rest := collapse.AllKeys
-	if q.Callee != Any {
-		rest = collapse.ServiceKeys(q.Callee)
-	}
+	rest := q.keys()
 	slices.Sort(samples)
 	for i := each; i < len(samples) && q.Caller == Any; i += each {
 		if cut := samples[i]; rest.First < cut && cut <= rest.Last {
@@ -66,13 +77,13 @@ func (q Question) slices(samples []hop.Key, each int) (ranges []collapse.KeyRang
 	return append(ranges, rest)
 }
 
-// appendSamples appends keys that are spread like the pile's rows, as history's are.
-func (p *pile) appendSamples(dst []hop.Key) []hop.Key {
+// appendSamples appends keys that are spread like the pile's rows, as history's are. It may leave out those beyond a range.
+func (p *pile) appendSamples(dst []hop.Key, keys collapse.KeyRange) []hop.Key {
 	if p.crate != nil {
 		return append(dst, p.crate.samples...)
 	}
 	for _, list := range append(amends{p.rows}, p.amends...) {
-		for i := 0; i < list.Len(); i += history.SampleRows {
+		for list, i := list.In(keys), 0; i < list.Len(); i += history.SampleRows {
 			dst = append(dst, list.Keys[i])
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
+	"github.com/leasemap/leasemap/internal/leases/control"
 )
 
 const (
@@ -53,12 +54,13 @@ type keeper struct {
 	announced    hop.Window // The furthest that this replica has applied.
 	spillFailed  bool       // Since the last tick.
 	ticks        int
-	nextRestart  int        // The first tick at which the held windows' lastSeen may start again.
-	heldStamp    uint64     // Theirs, when it last waited for them to rest.
-	lateFrom     hop.Window // Where the roll-up of late windows goes on.
-	swept        Retention  // What the directory was last cleared up to.
+	nextRestart  int           // The first tick at which the held windows' lastSeen may start again.
+	heldStamp    uint64        // Theirs, when it last waited for them to rest.
+	lateFrom     hop.Window    // Where the roll-up of late windows goes on.
+	swept        [3]hop.Window // What the directory was last cleared up to.
 	repairing    map[history.Span]bool
 	summed       history.File // An hour that came from a peer, and is not in the catalog yet.
+	resealed     history.File // Likewise a final minute, in place of its draft.
 	// nextSeal and nextRollUp are the first ticks at which those are tried again, or 0 if the last was not put off.
 	nextSeal, nextRollUp int
 	nextWarning          time.Duration
@@ -80,6 +82,9 @@ func (m *Machine) tick() {
 		m.warn("can't roll up late flows", err)
 		m.mend(s, err)
 	}
+	if !m.spillFailed {
+		m.noteSpill(s, s.stow())
+	}
 	m.shrink(s)
 }
 
@@ -92,19 +97,27 @@ func (m *Machine) keep() {
 	s := m.state.Load()
 	marks := s.currentMarks(view)
 	// Sealing goes by the first window that has flows, which a crate may not show.
-	if err := s.uncrateFirst(RetentionOf(view).Start, marks.final); err != nil {
+	if err := cmp.Or(s.foldResolved(marks.resolved), s.uncrateFirst(RetentionOf(view).Start, marks.final)); err != nil {
 		m.warn("can't tend history", err)
 		m.mend(s, err)
 		return
 	}
 	m.adoptSummed(s, detailStart(view))
-	m.expire(s, view, marks.final)
-	catalog, final := s.catalog, marks.final
+	m.expire(s, view, s.sealable(marks), marks.resolved)
+	catalog, final := s.catalog, s.sealable(marks)
 
 	// A roll-up may be waiting for a repair, and must not hold up sealing then.
 	next := history.Span{Start: catalog.Sealed, Length: history.Minute}
 	turns := min(m.config.Shards, sealTurns)
 	sealable := next.End()+history.Minute <= final || next.End() <= final && m.ticks%turns == m.config.Shard%turns
+	if (!sealable || len(m.repairing) == 0) && m.resolve(s, routes, marks.resolved) {
+		return
+	}
+	if catalog.Drafting && !s.catalog.Drafting {
+		m.keep() // The added rows that waited for the drafts must join the main ones before those are sealed.
+		return
+	}
+	catalog = s.catalog
 	span, due := catalog.NextRollUp()
 	if !due {
 		m.nextRollUp = 0
@@ -118,35 +131,52 @@ func (m *Machine) keep() {
 				func(file history.File) { s.setCatalog(s.catalog.With(file)) })
 		}
 	case sealable:
-		// A replay can outrun sealing. Minutes that would expire at once then get no files.
-		add := (*history.Catalog).With
-		if hour, whole := catalog.UnsealedHour(); whole && hour.End() <= min(final, detailStart(view)) {
-			next, add = hour, (*history.Catalog).WithOnly
-		}
-		if !m.mayBuild(s.live.in(next.Start, next.End()).length()) {
-			return
-		}
-		s.mu.Lock()
-		windows, others := s.live.in(next.Start, next.End()).pin(), s.uncounted.pin(next.Start, next.End())
-		s.mu.Unlock()
-		// The minute's rows are at hand, so keepLastSeen need not read them back. A shard
-		// that is behind leaves that to it, to be done once.
-		seen := s.seen.sealed
-		if seen.to != next.Start || next.Start < catalog.Fine || next.Length != history.Minute || next.End()+history.Minute <= final {
-			seen = nil
-		}
-		build(m, s, &m.nextSeal, minuteRowBytes, func(maxRows int) (sealed, error) {
-			defer windows.release()
-			defer others.release()
-			return m.seal(next, windows, others, routes, seen, maxRows)
-		}, func(done sealed) {
-			if s.setCatalog(add(s.catalog, done.File)); done.seen != nil {
-				s.setSeen(lastSeens{sealed: done.seen})
-			}
-		})
+		m.sealNext(s, view, routes, marks)
 	case len(m.repairing) == 0:
 		m.keepLastSeen(s, view, routes, marks)
 	}
+}
+
+// sealNext starts the job that seals the next minute.
+func (m *Machine) sealNext(s *state, view *control.View, routes routing, marks marks) {
+	catalog, final := s.catalog, s.sealable(marks)
+	next := catalog.NextMinute()
+	// A replay can outrun sealing. Minutes that would expire at once then get no files.
+	add := (*history.Catalog).With
+	if hour, whole := catalog.UnsealedHour(); whole && hour.End() <= min(marks.resolved, detailStart(view)) {
+		next, add = hour, (*history.Catalog).WithOnly
+	} else if next.End() > marks.resolved {
+		s.setCatalog(catalog.DraftingFrom(marks.resolved))
+		next = s.catalog.NextMinute()
+	}
+	if !m.mayBuild(s.live.in(next.Start, next.End()).length()) {
+		return
+	}
+	s.mu.Lock()
+	windows, others := s.live.in(next.Start, next.End()).pin(), s.uncounted.pin(collapse.AllRecords, next.Start, next.End())
+	s.mu.Unlock()
+	// The minute's rows are at hand, so keepLastSeen need not read them back. A shard
+	// that is behind leaves that to it, to be done once.
+	seen := s.seen.sealed
+	if seen.to != next.Start || next.Start < catalog.Fine || next.Length != history.Minute || next.End()+history.Minute <= final {
+		seen = nil
+	}
+	var drafter *reading
+	if next.Draft != 0 {
+		drafter = m.drafter(s, view, routes, marks, next)
+	}
+	build(m, s, &m.nextSeal, minuteRowBytes, func(maxRows int) (sealed, error) {
+		defer windows.release()
+		defer others.release()
+		if drafter != nil {
+			return drafter.sealDraft(next, windows, others, seen, maxRows)
+		}
+		return m.seal(next, windows, others, routes.settled, seen, maxRows)
+	}, func(done sealed) {
+		if s.setCatalog(add(s.catalog, done.File)); done.seen != nil {
+			s.setSeen(lastSeens{sealed: done.seen})
+		}
+	})
 }
 
 // mayBuild reports whether a file may be built from so many rows now. If not, keep runs again soon.
@@ -221,14 +251,19 @@ type sealed struct {
 
 // seal collapses the final windows of a span, and writes their file. It takes seen, unless that
 // is nil, on to the span's end.
-func (m *Machine) seal(span history.Span, windows piles, others classes, routes routing, seen *lastSeen, maxRows int) (sealed, error) {
+func (m *Machine) seal(span history.Span, windows piles, others classes, forwarding func(*pile) collapse.Forwarding, seen *lastSeen, maxRows int) (_ sealed, err error) {
 	rows := windows.longest()
 	b := history.NewBuilder(span, min(rows+rows/8, maxRows)) // The windows have mostly the same hops.
 	b.Sum.Bound(func(rows int) bool { return rows > maxRows })
+	if span.Draft != 0 {
+		if b.Rows, err = draftRows(span, windows, others); err != nil {
+			return sealed{}, err
+		}
+	}
 	var counted history.Totals
 	uncounted, next := matcher{flows: windows, others: others, matchSpace: new(matchSpace)}, span.Start
 	add := func(p *pile) error {
-		f := routes.forwarding(p.window, p.evidence)
+		f := forwarding(p)
 		err := cmp.Or(addPile(&b.Sum, p, f, collapse.Everything), uncounted.seal(&b.Sum, p.window, f))
 		if b.Sum.GivenUp() {
 			return history.ErrTooLarge
@@ -244,7 +279,7 @@ func (m *Machine) seal(span history.Span, windows piles, others classes, routes 
 		}
 		return err
 	}
-	err := windows.each(span.Start, span.End(), func(p *pile) error { return cmp.Or(addWithoutFlows(p.window), add(p)) })
+	err = windows.each(span.Start, span.End(), func(p *pile) error { return cmp.Or(addWithoutFlows(p.window), add(p)) })
 	if err := cmp.Or(err, addWithoutFlows(span.End())); err != nil {
 		return sealed{}, err
 	}
@@ -263,7 +298,7 @@ func (m *Machine) seal(span history.Span, windows piles, others classes, routes 
 // sweep discards the files that have expired. Any other that the catalog lacks was
 // written just before a crash, and will be written again.
 func (m *Machine) sweep(catalog *history.Catalog) {
-	bounds := Retention{catalog.Start, catalog.Fine}
+	bounds := [...]hop.Window{catalog.Start, catalog.Fine, catalog.Exact}
 	if bounds == m.swept {
 		return
 	}
@@ -323,6 +358,7 @@ func (m *Machine) repair(s *state, file *history.FileError) {
 	m.group.Repair(span.Name(), func(err error) {
 		if err != nil {
 			m.fetchSummed(s, span)
+			m.fetchResealed(s, span)
 		}
 		// The pause keeps a stream of reads from asking for the file without end.
 		m.group.Lane().After(keepEvery, func() {

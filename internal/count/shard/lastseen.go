@@ -77,7 +77,7 @@ func (r *reading) lastSeen(at *look) *lastSeen {
 		if filter.Callees.Narrows() {
 			passed = slices.ContainsFunc(slices.Collect(maps.Keys(l.passed)), filter.Callees.Admits)
 		}
-		if (!passed || !filter.Through) && l.current(r.catalog, r.live, at.part.Settled) && (!at.quiet || l.followsRoutes(r.routes)) {
+		if (!passed || !filter.Through) && l.current(r.catalog, r.live, at.part.FixedBefore()) && (!at.quiet || l.followsRoutes(r.routes)) {
 			return l
 		}
 	}
@@ -133,6 +133,7 @@ func (m *Machine) keepLastSeen(s *state, view *control.View, routes routing, own
 	r.start, _ = historyStart(catalog, view)
 	s.mu.Lock()
 	r.pinned = s.live.in(history.Floor(first-LookBack, history.TenMinutes), to).pin()
+	r.aside = s.aside.pin(collapse.Flows, first, to)
 	s.mu.Unlock()
 	runJob(m, s, func() (*lastSeen, error) {
 		r.live, r.scratch = r.pinned, scratches.Get().(*scratch)
@@ -199,7 +200,7 @@ func (l *lastSeen) withPiles(r *reading, next lastSeen, first hop.Window) (*last
 
 // fill gives l the sightings of older, and those of the later windows in rows.
 func (l *lastSeen) fill(older *lastSeen, rows collapse.Table, s *scratch, settled bool) {
-	added, open := s.sightings(rows, settled), new(digest)
+	added, open := s.sightings(rows, collapse.Flows, settled), new(digest)
 	if !settled {
 		added, open = open, added
 	}
@@ -209,7 +210,7 @@ func (l *lastSeen) fill(older *lastSeen, rows collapse.Table, s *scratch, settle
 	maps.Copy(l.passed, older.passed)
 	maps.DeleteFunc(l.passed, func(_ hop.ServiceID, last hop.Window) bool { return last < l.from })
 	for _, path := range rows.Paths {
-		for i := range path.Via.Len() {
+		for i := 0; i < path.Via.Len() && path.Kind == hop.Flow; i++ {
 			l.passed[path.Via.At(i)] = l.to - 1
 		}
 	}

@@ -17,11 +17,11 @@ func (q *Question) NeedsHabits(layout hop.Layout) bool {
 
 // HabitsQuestion returns the question that gets them.
 func (q *Question) HabitsQuestion() Question {
-	return Question{Kind: Habits, Caller: Any, Callee: Any, From: q.Settled, To: q.Settled, Settled: q.Settled, Final: q.Final, Epoch: q.Epoch}
+	return Question{Kind: Habits, Caller: Any, Callee: Any, From: q.FixedBefore(), To: q.FixedBefore(), Settled: q.Settled, Fixed: q.Fixed, Final: q.Final, Epoch: q.Epoch}
 }
 
 func (r *reading) lendHabits(part *Part) error {
-	err := r.readHabits(history.Floor(max(0, part.Settled-LookBack), history.TenMinutes), part.Settled)
+	err := r.readHabits(history.Floor(max(0, part.FixedBefore()-LookBack), history.TenMinutes), part.FixedBefore())
 	part.Habits = r.habits.List()
 	return err
 }

@@ -36,7 +36,7 @@ func (l *Link) Edge() Edge {
 	total := hop.Total{Count: l.Count, FirstFailed: hop.Window(l.firstFailed), Windows: l.windows}
 	return Edge{
 		Pair: NewPair(l.Caller, l.Callee), Counts: Counts{Total: total, Open: l.Open, Recent: l.Recent},
-		Relay: l.Marks&Relay != 0, Confirmed: l.Marks&Confirmed != 0,
+		Relay: l.Marks&Relay != 0, Confirmed: l.Marks&Confirmed != 0, LastKnown: l.Marks&LastKnown != 0,
 	}
 }
 
@@ -51,6 +51,8 @@ const (
 	Confirmed
 	// Flagged is the asker's to use. No shard sets it.
 	Flagged
+	Parked
+	LastKnown
 )
 
 // LinksOf returns a link for each of the sorted edges.
@@ -63,7 +65,8 @@ func LinksOf(edges []Edge) []Link {
 }
 
 func linkOf(e *Edge) Link {
-	marks := Relay.when(e.Relay) | Unresolved.when(e.Unresolved) | Provisional.when(e.Provisional > 0) | Confirmed.when(e.Confirmed)
+	marks := Relay.when(e.Relay) | Unresolved.when(e.Unresolved) | Provisional.when(e.Provisional > 0) | Confirmed.when(e.Confirmed) |
+		Parked.when(e.Parked > 0) | LastKnown.when(e.LastKnown)
 	return Link{e.Pair.Callee(), e.Pair.Caller(), e.Count, e.Recent, e.Open, e.Windows, uint32(e.FirstFailed), marks}
 }
 

@@ -27,6 +27,9 @@ func (c *counted) counts(n int) Counts {
 	if n < len(c.recent) {
 		counts.Recent = c.recent[n]
 	}
+	if c.Paths[c.Rows[n].Path].Parked {
+		counts.Open, counts.Parked = counts.Flows, counts.Flows
+	}
 	return counts
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -18,11 +19,18 @@ type look struct {
 	vouching, quiet, relaying bool
 	edges, relays             []Way // Of settled windows.
 	earlier                   []Sighting
+	// In a range that is in doubt, these have the ways that were confirmed longer ago.
+	knownEdges, knownRelays []Way
 }
 
 // lookBack reads the hour before the range, to confirm the part's ways and to list the
 // earlier callers and who relayed to the callee. Relays are those of the range itself.
 func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
+	_, err := r.look(q, part, relays)
+	return err
+}
+
+func (r *reading) look(q Question, part *Part, relays []Edge) (*look, error) {
 	l := look{
 		Question: q, part: part, since: max(q.From-LookBack, r.start),
 		vouching: q.Kind != Stops && q.To > part.Settled, quiet: q.Kind != Stops && q.Quiet,
@@ -30,13 +38,13 @@ func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
 	}
 	from, filter := lookBackStart(q), q.filter()
 	filter.Targets, filter.Ports = false, false
-	if index := r.lastSeen(&l); index != nil {
+	if index := r.lastSeen(&l); index != nil && q.Records == collapse.Flows {
 		l.add(l.asked(index.pairs), l.asked(index.relayers), true)
 		l.add(l.asked(index.open), l.asked(index.openRelayers), false)
 		from = max(from, index.to)
 	}
-	for s := range r.lookBackStretches(from, q.From, part.Settled) {
-		s.settled = s.to <= part.Settled
+	for s := range r.lookBackStretches(from, q.From, part.FixedBefore()) {
+		s.settled = s.to <= part.FixedBefore()
 		of := ofRelayers
 		if l.quiet || s.settled {
 			of = ofSightings
@@ -44,14 +52,14 @@ func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
 		if wanted := l.quiet || l.relaying || l.vouching && s.settled; s.to <= l.since || !wanted {
 			continue
 		}
-		d, err := r.digest(of, filter, s, func(t collapse.Table) *digest { return r.sightings(t, s.settled) })
+		d, err := r.digest(of, filter, s, func(t collapse.Table) *digest { return r.sightings(t, q.Records, s.settled) })
 		if err != nil {
-			return err
+			return nil, err
 		}
 		l.add(d.pairs, d.relayers, s.settled)
 	}
-	if err := r.vouchThroughStall(&l, filter); err != nil {
-		return err
+	if err := cmp.Or(r.vouchThroughStall(&l, filter), r.lookFurtherBack(&l, filter)); err != nil {
+		return nil, err
 	}
 	if l.relaying {
 		for i := range relays {
@@ -61,10 +69,13 @@ func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
 		part.Relayers = slices.Compact(part.Relayers)
 	}
 	if q.Kind != Stops {
-		part.Vouched = confirm(part.Through, confirm(part.Edges, l.edges, part.Settled), part.Settled)
-		part.VouchedRelays = confirm(part.Relays, l.relays, part.Settled)
+		part.Vouched = confirm(part.Through, confirm(part.Edges, l.edges))
+		part.VouchedRelays = confirm(part.Relays, l.relays)
+		markLastKnown(part.Edges, l.knownEdges)
+		markLastKnown(part.Through, l.knownEdges)
+		markLastKnown(part.Relays, l.knownRelays)
 	}
-	return nil
+	return &l, nil
 }
 
 // stalledAfter is how far a range may start past the settled mark before its look-back lacks too much settled time.
@@ -73,7 +84,7 @@ const stalledAfter = history.TenMinutes
 // vouchThroughStall adds the ways of the last settled hour, if settling has stalled. Invariant: no stall takes a way's confirmation.
 func (r *reading) vouchThroughStall(l *look, filter collapse.Filter) error {
 	settled := l.part.Settled
-	if !l.vouching || l.From-settled <= stalledAfter {
+	if !l.vouching || l.From-settled <= stalledAfter || r.inDoubt(l.To) {
 		return nil
 	}
 	since := max(settled-LookBack, r.start)
@@ -81,7 +92,7 @@ func (r *reading) vouchThroughStall(l *look, filter collapse.Filter) error {
 		if s.settled = true; s.to <= since {
 			continue
 		}
-		d, err := r.digest(ofSightings, filter, s, func(t collapse.Table) *digest { return r.sightings(t, true) })
+		d, err := r.digest(ofSightings, filter, s, func(t collapse.Table) *digest { return r.sightings(t, l.Records, true) })
 		if err != nil {
 			return err
 		}
@@ -173,10 +184,10 @@ func (r *reading) lookBackStretches(from, to, settled hop.Window) iter.Seq[stret
 }
 
 // sightings sums up a table by way, the edges apart from the relays.
-func (s *scratch) sightings(t collapse.Table, settled bool) *digest {
+func (s *scratch) sightings(t collapse.Table, of collapse.Records, settled bool) *digest {
 	list := func(relays bool) []Sighting {
 		order := s.sorted(t, func(p *collapse.Path, caller hop.Party) bool {
-			return caller.Middlebox() == relays && p.Kind == hop.Flow
+			return caller.Middlebox() == relays && of.Has(p.Kind) && (!settled || !p.Parked)
 		}, pairKey)
 		seen := make([]Sighting, 0, len(order))
 		for _, o := range order {
@@ -206,12 +217,12 @@ func union(ways []Way, more []Sighting, since hop.Window, relays bool) []Way {
 	return append(all, ways...)
 }
 
-// confirm marks the edges of each way that is in seen or has a settled flow. It
+// confirm marks the edges of each way that is in seen or has a flow that is not open. It
 // returns, in seen's memory, the ways that have no edge.
-func confirm(edges []Edge, seen []Way, settled hop.Window) []Way {
+func confirm(edges []Edge, seen []Way) []Way {
 	rest := seen[:0]
 	for len(edges) > 0 {
-		way, confirmed, n := edges[0].Way(), edges[0].First < settled, 1
+		way, confirmed, n := edges[0].Way(), edges[0].Open < edges[0].Flows, 1
 		for ; len(seen) > 0 && seen[0].Compare(way) <= 0; seen = seen[1:] {
 			if seen[0] == way {
 				confirmed = true
@@ -220,7 +231,7 @@ func confirm(edges []Edge, seen []Way, settled hop.Window) []Way {
 			}
 		}
 		for ; n < len(edges) && edges[n].Pair == way.Pair && edges[n].Via == way.Via; n++ {
-			confirmed = confirmed || edges[n].First < settled
+			confirmed = confirmed || edges[n].Open < edges[n].Flows
 		}
 		for i := range n {
 			edges[i].Confirmed = confirmed

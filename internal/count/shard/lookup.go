@@ -20,7 +20,10 @@ func (r *reading) addPiles(dst *collapse.Sum, from, to hop.Window, filter collap
 		ranges [8]collapse.KeyRange
 		space  [lockstep]lookup
 	)
-	lookups := space[:0]
+	lookups, callers := space[:0], []hop.ServiceID{filter.Caller}
+	if filter.Caller == Any {
+		callers = filter.Callers.Members()
+	}
 	err := r.live.each(from, to, func(p *pile) error {
 		if dst.GivenUp() {
 			return errGivenUp
@@ -30,7 +33,14 @@ func (r *reading) addPiles(dst *collapse.Sum, from, to hop.Window, filter collap
 		if p.spilled != nil {
 			return addPile(dst, p, f, filter)
 		}
-		for _, keys := range f.Candidates(ranges[:], filter) {
+		candidates := f.Candidates(ranges[:], filter)
+		if len(callers) > 0 && len(callers) <= maxPickedCallers && len(candidates) == 1 && candidates[0] == collapse.AllKeys {
+			for _, caller := range callers {
+				p.visitCaller(caller, &r.picked, func(rows collapse.Hops) { dst.AddHops(p.window, rows, f, filter) })
+			}
+			return nil
+		}
+		for _, keys := range candidates {
 			if lookups = append(lookups, lookup{p, f, keys}); len(lookups) == lockstep {
 				r.addLookups(dst, lookups, filter)
 				lookups = lookups[:0]

@@ -154,14 +154,24 @@ func (m *Machine) offer(s *state, step *hop.Step, data []byte) error {
 	if err := step.Decode(data); err != nil {
 		return err
 	}
-	if last := s.progress(step.Log).Number; step.Number == last+1 || step.First && last == 0 {
+	if last := s.progress(step.Log); step.Number == last.Number+1 || step.First && last.Number == 0 {
 		s.unfinished.Forget(step.Log)
 		if err := m.applyStep(s, step, data); err != nil {
 			return err
 		}
 		m.shrink(s)
+		if s.catalog.Drafting && (step.Caps != last.Caps || step.Closed > last.Closed) {
+			m.group.Lane().Do(m.resolveSoon)
+		}
 	}
 	return nil
+}
+
+// resolveSoon does not wait for the next tick, since the replica's watermarks trail control's until its drafts are sealed again.
+func (m *Machine) resolveSoon() {
+	if !m.closed {
+		m.keep()
+	}
 }
 
 // applyStep applies a step, which data encodes. Readers see all of it or none.
@@ -176,7 +186,7 @@ func (m *Machine) applyStep(s *state, step *hop.Step, data []byte) error {
 		}
 	}
 	for _, d := range step.Deltas {
-		if d.Late {
+		if d.Late || d.Shelf != hop.Main {
 			m.noteLate(step, d)
 		}
 		change := m.config.sortOut(step.Layout, d, m.proxied)
@@ -259,7 +269,7 @@ func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error))
 	}
 	mayPass := m.boundRemote(&q) && method == MethodReadOrPass
 	lane := &m.slowReads
-	if q.Callee != Any && q.Kind != Stops && q.Kind != Series && q.To-q.From <= history.Hour {
+	if (q.Callee != Any || q.Callees.Few()) && q.Kind != Stops && q.Kind != Series && q.To-q.From <= history.Hour {
 		lane = &m.quickReads
 	}
 	if lane.waiting.Load() >= maxWaitingReads {

@@ -7,10 +7,12 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // Changes of every density are walked or searched for, and go into gaps or push rows aside.
 func TestMergeAgreesWithAMap(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	var m merger
 	for seed := range uint64(20) {
 		random, model := rand.New(rand.NewPCG(seed, 0)), flows{}

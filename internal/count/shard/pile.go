@@ -38,6 +38,8 @@ type pile struct {
 	// crate is nil unless the pile stands for one. Unpacked says that a reader made it from one.
 	crate    *crate
 	unpacked bool
+	// stowed says that it is on another shelf of a sealed window, and keeps no evidence.
+	stowed bool
 }
 
 // counts are all of a pile's rows and proxied hops, or a change to them. Each list is sorted.
@@ -61,7 +63,7 @@ func (p *pile) weight() int {
 func (p *pile) successor() *pile {
 	next := newPile(p.window)
 	next.stamp, next.countStamp, next.totals = p.stamp, p.countStamp, p.totals
-	next.evidence, next.evidenceStamp = p.evidence, p.evidenceStamp
+	next.evidence, next.evidenceStamp, next.stowed = p.evidence, p.evidenceStamp, p.stowed
 	return next
 }
 
@@ -138,7 +140,7 @@ func (p *pile) add(change counts, m *merger) error {
 		if err != nil {
 			return err
 		}
-		if flips := proxied.flips(collapse.HopsOf(change.proxied)); len(flips) > 0 {
+		if flips := proxied.flips(collapse.HopsOf(change.proxied)); len(flips) > 0 && !p.stowed {
 			p.evidence, p.evidenceStamp = p.evidence.Flip(flips), p.stamp
 		}
 		p.proxied = proxied
@@ -164,7 +166,7 @@ func totalsOf(rows []hop.Row) (totals history.Totals) {
 // first. It shares p's rows, and is never released.
 func (p *pile) rewound(undone []*amendment) *pile {
 	next := p.successor()
-	next.rows, next.spilled = p.rows, p.spilled
+	next.rows, next.callers, next.spilled = p.rows, p.callers, p.spilled
 	next.amends = append(make(amends, 0, len(p.amends)+len(undone)), p.amends...)
 	for _, a := range undone {
 		next.amends = append(next.amends, a.rows)

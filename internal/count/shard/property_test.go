@@ -16,6 +16,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 const propertyLogs = 2
@@ -50,6 +51,7 @@ type trialShard struct {
 }
 
 func TestShardsAgreeWithTheModelThroughRepeatsAndCrashes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(*trials) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
@@ -59,6 +61,7 @@ func TestShardsAgreeWithTheModelThroughRepeatsAndCrashes(t *testing.T) {
 }
 
 func TestShardsAgreeWithTheModelWhileTheirWindowsArePacked(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(*trials) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -55,12 +55,15 @@ type Question struct {
 
 	// The windows in [From, To), as Cover returns them.
 	From, To hop.Window
-	// Recent, unless zero, is the first window that an Edges or Graph question counts as recent.
+	// Recent, unless zero, is the first window that an Edges or Graph question, or one of Stops about requests, counts as recent.
 	Recent hop.Window
 
 	// The asker's watermarks. A shard treats no later window as settled or final, so
 	// that all parts of an answer draw the lines at the same place.
 	Settled, Final hop.Window
+	// Fixed is zero unless flows are parked. It is then where Settled would be without them, and the
+	// rows before it that are not parked confirm their ways.
+	Fixed hop.Window
 	// Epoch is that of the asker's names.
 	Epoch hop.Epoch
 	// Moves, unless nil, asks the shard to leave out any later moves if it still can.
@@ -78,10 +81,15 @@ type Question struct {
 	Whole []hop.ServiceID
 	// Quiet asks an Edges or Graph question for Part.Earlier and Part.EarlierRelays.
 	Quiet bool
-	// Targets asks an Edges question for a row for each Target, and for nothing in Through.
-	Targets bool
+	// Targets asks an Edges question for a row for each Target, and Ends for nothing in Through.
+	Targets, Ends bool
 	// Ports, beside Targets, keeps apart the ports of the first hops too. See collapse.Target.EntryPort.
 	Ports bool
+	// Records, if it is collapse.Requests, asks an Edges or Series question about the lines of access logs,
+	// with errors as failed. Stops then has in Edges the requests through its callee by client, Unresolved unless
+	// they ended at a plain backend, and in Relays all that ended at its callee.
+	// For collapse.Served, Edges has each backend, with its upstream as Target.
+	Records collapse.Records
 	// Habits, unless empty, replace the shard's own. See NeedsHabits.
 	Habits []collapse.Habit
 
@@ -117,6 +125,8 @@ type Part struct {
 	// The watermarks that were used: the question's, or the replica's own if those
 	// are earlier.
 	Settled, Final hop.Window
+	// Fixed is zero, or after Settled.
+	Fixed hop.Window
 	// Moves are those that the part includes, or nil if no move can change the range.
 	Moves Moves
 	// Unrelated lists some of the last of them, newest first. Only Serve fills it, and only
@@ -141,6 +151,10 @@ type Part struct {
 	// filled for Edges and Graph, and for Stops with the relays and the unresolved edges.
 	Witnessed, Undirected []Edge
 
+	// Logged says that the range or its look-back may have requests. Unserved is filled for an Edges or Stops question
+	// about those, with all errors that had no backend: from client to middlebox, with the upstream as Target.
+	Logged   bool
+	Unserved []Edge
 	// Links has the relays, and the edges with no Via. One without flows only vouches for its way.
 	Links []Link
 
@@ -227,6 +241,8 @@ type Counts struct {
 	hop.Total
 	// The flows in windows that are not final, and those in windows that are not settled.
 	Provisional, Open int64
+	// Parked is the flows that a lease source which was passed over may still move. They are among the Open.
+	Parked int64
 	// Recent is the part from Question.Recent on.
 	Recent hop.Count
 }
@@ -236,6 +252,7 @@ func (c *Counts) Add(more Counts) {
 	c.Total.Add(&more.Total)
 	c.Provisional += more.Provisional
 	c.Open += more.Open
+	c.Parked += more.Parked
 	c.Recent = c.Recent.Plus(more.Recent)
 }
 
@@ -250,6 +267,8 @@ type Edge struct {
 	Relay      bool // The caller is a middlebox.
 	// Confirmed means that this shard saw the way in a settled window of the range or the look-back.
 	Confirmed bool
+	// LastKnown means that it has parked flows, and was confirmed when those began, or since.
+	LastKnown bool
 }
 
 // Way returns what a settled window must have had to confirm e.
@@ -265,6 +284,24 @@ func (e *Edge) Compare(f *Edge) int {
 	}
 	return cmp.Or(cmp.Compare(e.Via, f.Via),
 		collapse.CompareFlags(e.Unresolved, f.Unresolved), collapse.CompareFlags(e.Relay, f.Relay), cmp.Compare(e.Target, f.Target))
+}
+
+// WithoutTargets sums, in place, the sorted rows that differ only in their Target.
+func WithoutTargets(rows []Edge) []Edge {
+	n := 0
+	for i := range rows {
+		if rows[i].Target = ""; n > 0 && rows[n-1].Compare(&rows[i]) == 0 {
+			last := &rows[n-1]
+			last.Add(rows[i].Counts)
+			last.LastKnown = last.LastKnown || rows[i].LastKnown
+			continue
+		}
+		if n < i {
+			rows[n] = rows[i]
+		}
+		n++
+	}
+	return rows[:n]
 }
 
 // A Hop is the flows of one hop. Via and Unresolved are set only for Sources.

@@ -48,20 +48,21 @@ func (m *Machine) read(q Question, remote bool) (Part, error) {
 	r := reading{
 		machine: m, view: view, routes: routes, cache: s.cache, catalog: s.catalog, seen: s.seen, own: s.marksLocked(view),
 		late: s.late.in(q.From, q.To).pin(), rewound: hop.Forever.Window(),
-		uncounted: s.uncounted.pin(q.From, q.To), uncountedBefore: s.uncountedBefore,
+		aside: s.aside.pin(q.Records, q.firstAside(), q.To), uncounted: s.uncounted.pin(q.Records, q.firstUncounted(), q.To), uncountedBefore: s.uncountedBefore, records: q.Records,
 	}
 	r.pinned = s.live.in(min(lookBackStart(q), q.Settled-LookBack, r.own.settled-LookBack)-LookBack, q.To).pin()
 	var (
 		part         Part
 		undo, newest []keptMove
 	)
+	part.Logged = s.loggedBefore > max(0, q.From-LookBack)
 	if q.Kind == Inventory {
 		part.Hours = s.inventoryLocked(view)
 	}
-	if q.To > min(q.Settled, r.own.settled) {
+	if q.To > min(q.Settled, r.own.published.settled) {
 		r.laggingBefore = s.laggingBeforeLocked(q, r.own.settled)
 		part.Moves, undo = s.movesLocked(q.Moves)
-		if remote && q.Kind == Edges && q.Callee != Any && !q.Targets {
+		if remote && q.Kind == Edges && q.Callee != Any && !q.Ends && q.Records == collapse.Flows {
 			newest = s.newestMovesLocked()
 		}
 	}
@@ -99,9 +100,10 @@ func (m *Machine) read(q Question, remote bool) (Part, error) {
 func (q Question) validate() error {
 	known := func(s hop.ServiceID) bool { return s == Any || s < hop.MaxServices }
 	if q.Kind > Backends || q.Kind == Graph && q.filter() != collapse.AllEdges ||
+		q.Records != collapse.Flows && (q.Records != collapse.Requests && q.Records != collapse.Served || q.Kind != Edges && q.Kind != Stops && q.Kind != Series) ||
 		!known(q.Caller) || !known(q.Callee) || q.Kind == Stops && q.AllCallees() ||
 		q.Caller != Any && q.Callers.Narrows() || q.Callee != Any && q.Callees.Narrows() ||
-		min(q.From, q.Recent, q.Settled, q.Final, q.Step) < 0 || q.To < q.From || max(q.To, q.Step) > hop.Forever.Window()+1 ||
+		min(q.From, q.Recent, q.Settled, q.Fixed, q.Final, q.Step) < 0 || q.To < q.From || max(q.To, q.Step) > hop.Forever.Window()+1 ||
 		q.Points() > maxSeriesPoints || q.Points()*(len(q.Pairs)+len(q.Ways)) > MaxSeriesCells || min(q.Limit, q.MaxRows) < 0 {
 		return fmt.Errorf("no shard can answer the question %+v", q)
 	}
@@ -111,20 +113,39 @@ func (q Question) validate() error {
 // short reports whether the question is of a kind that is asked by the hundred. The others are
 // bounded where they are asked, and must not hold up these.
 func (q Question) short() bool {
-	return (q.Caller != Any || q.Callee != Any) && q.Kind != Series && q.To-q.From <= history.Hour
+	return (q.Caller != Any || q.Callee != Any || q.Callees.Few()) && q.To-q.From <= history.Hour
 }
 
 func (q Question) filter() collapse.Filter {
 	f := collapse.Filter{
 		Caller: q.Caller, Callee: q.Callee, Callers: q.Callers, Callees: q.Callees,
-		Through: q.Kind != Stops && q.Kind != Graph && !q.Targets, AnyPort: q.Kind != Hops && q.Kind != Sources,
+		Through: q.Kind != Stops && q.Kind != Graph && !q.Ends, AnyPort: q.Kind != Hops && q.Kind != Sources,
 		Targets: q.Targets || slices.ContainsFunc(q.Ways, func(w Way) bool { return w.Target != "" }),
 		Ports:   q.Ports || slices.ContainsFunc(q.Ways, func(w Way) bool { return w.Target.EntryPort() != 0 }),
 	}
 	if q.Kind == Stops {
 		f.Caller, f.Callers = Any, (collapse.Group{}) // For the relayers.
 	}
+	if f.Records = q.Records; q.Records.Logged() {
+		f.Through, f.Targets = q.Records == collapse.Requests, q.Records == collapse.Served
+	}
 	return f
+}
+
+// firstUncounted returns the first window whose uncounted rows the question may read.
+func (q Question) firstUncounted() hop.Window {
+	if q.Records.Logged() {
+		return lookBackStart(q)
+	}
+	return q.From
+}
+
+// firstAside does the same for the other shelves.
+func (q Question) firstAside() hop.Window {
+	if q.Quiet {
+		return lookBackStart(q)
+	}
+	return q.From
 }
 
 // A picker says which rows belong in one of a Part's lists.
@@ -157,16 +178,20 @@ func (q Question) isHop(path *collapse.Path, _ hop.Party) bool {
 }
 
 func (r *reading) answer(q Question, part *Part) error {
-	part.AsOf, part.Final = r.own.asOf, min(q.Final, r.own.final)
-	part.Settled = max(part.Final, min(q.Settled, r.own.settled))
+	part.AsOf, part.Final = r.own.asOf, min(q.Final, r.own.published.final)
+	part.Settled = max(part.Final, min(q.Settled, r.own.published.settled))
+	if fixed := min(q.Fixed, r.own.settled); fixed > part.Settled {
+		part.Fixed = fixed
+	}
 	part.HistoryStart, part.OverBudget = historyStart(r.catalog, r.view)
 	if q.Kind == Inventory {
 		return nil
 	}
 	r.start = part.HistoryStart
 	// What is open to the asker is open here too, unless it has been collapsed for good.
-	r.own.settled = min(r.own.settled, max(part.Settled, r.catalog.Sealed))
-	r.own.final = min(r.own.final, r.own.settled)
+	r.own.settled = min(r.own.settled, max(part.FixedBefore(), r.catalog.Sealed))
+	r.own.published.settled = min(r.own.published.settled, r.own.settled)
+	r.own.final = min(r.own.published.final, r.own.settled)
 	if q.Kind == Hops && q.Limit > 0 {
 		return r.busiestHops(q, part)
 	}
@@ -178,8 +203,12 @@ func (r *reading) answer(q Question, part *Part) error {
 	}
 	if len(q.Habits) > 0 {
 		r.borrowHabits(q.Habits)
-	} else if err := r.learnHabits(lookBackStart(q), part.Settled); err != nil {
+	} else if err := r.learnHabits(lookBackStart(q), part.FixedBefore()); err != nil {
 		return err
+	}
+	if q.Records.Logged() {
+		r.laggingBefore = 0
+		return r.answerLogged(q, part)
 	}
 	if q.Kind == Series {
 		return r.series(q, part)
@@ -224,7 +253,7 @@ func (r *reading) sumRange(q Question, part *Part, gather func(from, to hop.Wind
 	r.sum.Reset()
 	r.provisional, r.open, r.recent = r.provisional[:0], r.open[:0], r.recent[:0]
 	within := func(w hop.Window) hop.Window { return min(max(w, q.From), q.To) }
-	recent, settled, final := within(q.recent()), within(part.Settled), within(part.Final)
+	recent, settled, final := within(q.recent()), within(part.FixedBefore()), within(part.Final)
 	cuts := [...]hop.Window{q.From, final, settled, recent}
 	slices.Sort(cuts[:])
 	to := q.To
@@ -250,7 +279,7 @@ func (r *reading) sumRange(q Question, part *Part, gather func(from, to hop.Wind
 
 // recent returns the first window that counts as recent, which is To if none does.
 func (q Question) recent() hop.Window {
-	if q.Recent == 0 || q.Kind != Edges && q.Kind != Graph {
+	if q.Recent == 0 || q.Kind != Edges && q.Kind != Graph && (q.Kind != Stops || !q.Records.Logged()) {
 		return q.To
 	}
 	return q.Recent

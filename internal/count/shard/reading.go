@@ -26,6 +26,13 @@ type reading struct {
 	rewound         hop.Window
 	uncounted       classes // Pinned, for the question's range.
 	uncountedBefore hop.Window
+	// records are those that are asked about. If they are from access logs, undone has the moves to leave out of them.
+	records collapse.Records
+	undone  [][]amendment
+	// Aside is pinned, and undoneAside has the moves to leave out of it.
+	aside         classes
+	undoneAside   [][]amendment
+	asideEvidence [hop.Added + 1]evidenceFinder
 	// Open windows before laggingBefore are not rewound, and their digests may be a little old.
 	laggingBefore hop.Window
 	own           marks
@@ -45,6 +52,7 @@ type scratch struct {
 	direct, merged    linkSum
 	touched           int64 // Keeps the loads that warm the cache from being optimized away.
 	vouched           []Link
+	picked            pickSpace
 	matching          matchSpace
 }
 
@@ -54,6 +62,7 @@ func (r *reading) close() {
 	r.pinned.release()
 	r.late.release()
 	r.uncounted.release()
+	r.aside.release()
 	if r.sum.GivenUp() || r.piece.GivenUp() { // Its memory is better freed.
 		return
 	}
@@ -88,19 +97,30 @@ func (r *reading) digest(of digestKind, filter collapse.Filter, s stretch, build
 	key := digestKey{of: of, filter: filter, stretch: s}
 	if !s.final {
 		key.stamp = r.live.in(s.from, s.to).stamp()
-		if filter.Records == collapse.Unmatched {
+		if filter.Records != collapse.Flows {
 			key.stamp = max(key.stamp, r.uncounted.stamp(false, s.from, s.to))
 		}
 	}
 	if s.to > r.own.settled && of != ofRelayers { // No relay is followed.
 		key.routes, key.habits = r.routes.version(s.to-1), r.habits
 	}
+	if !s.final && r.inDoubt(s.to) {
+		key.routes, key.habits, key.doubts = r.routes.version(s.to-1), r.habits, r.view.Doubts
+		key.stamp, key.sealed, key.exact = max(key.stamp, r.aside.stamp(false, s.from, s.to)), r.catalog.Sealed, r.catalog.ExactBefore()
+		key.fixed = min(s.to, r.own.settled)
+	}
 	if !s.settled && s.to <= r.laggingBefore {
 		key = digestKey{of: of, filter: filter, stretch: s, stamp: r.live.in(s.from, s.to).countStamp(), lagging: true}
 	}
 	load := func() (*digest, error) {
 		r.piece.Reset()
-		totals, err := r.scan(&r.piece, filter, s.from, s.to)
+		scan := r.scan
+		if of == ofAsideSightings {
+			scan = r.addAside
+		} else if s.settled && (of == ofSightings || of == ofRelayers) {
+			scan = r.scanMain
+		}
+		totals, err := scan(&r.piece, filter, s.from, s.to)
 		if err != nil {
 			return nil, err
 		}
@@ -108,7 +128,7 @@ func (r *reading) digest(of digestKind, filter collapse.Filter, s stretch, build
 		d.totals = totals
 		return d, nil
 	}
-	if s.to > r.rewound && !slices.Equal(r.live.in(s.from, s.to), r.pinned.in(s.from, s.to)) { // No stamp names a rewound pile.
+	if r.rewindsAside(s.from, s.to) || s.to > r.rewound && (r.undone != nil || !slices.Equal(r.live.in(s.from, s.to), r.pinned.in(s.from, s.to))) { // No stamp names a rewound pile.
 		return load()
 	}
 	return r.cache.get(key, load)
@@ -135,12 +155,25 @@ func (r *reading) gather(totals *history.Totals, filter collapse.Filter, from, t
 // scan adds the matching rows of [from, to) to dst, from files and piles, and returns
 // the totals of all rows.
 func (r *reading) scan(dst *collapse.Sum, filter collapse.Filter, from, to hop.Window) (history.Totals, error) {
+	totals, err := r.scanMain(dst, filter, from, to)
+	if err != nil {
+		return totals, err
+	}
+	aside, err := r.addAside(dst, filter, from, to)
+	totals.Add(aside)
+	return totals, err
+}
+
+func (r *reading) scanMain(dst *collapse.Sum, filter collapse.Filter, from, to hop.Window) (history.Totals, error) {
 	totals, err := r.machine.store.Sum(dst, r.catalog, filter, from, min(to, r.catalog.Sealed))
 	if err != nil {
 		return totals, err
 	}
 	if filter.Records == collapse.Unmatched {
 		return history.Totals{}, cmp.Or(r.addUnmatched(dst, from, to, filter), r.unfinished())
+	}
+	if filter.Records.Logged() {
+		return history.Totals{}, cmp.Or(r.uncounted.addLogged(dst, filter, false, from, to, r.undone, r.liveForwarding), r.unfinished())
 	}
 	live, err := r.addPiles(dst, from, to, filter)
 	totals.Add(live)

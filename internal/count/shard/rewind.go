@@ -82,6 +82,7 @@ type undoing struct {
 // An amendment is a signed change to one window.
 type amendment struct {
 	window hop.Window
+	class  class
 	rows   collapse.Hops
 	totals history.Totals
 	// evidence, unless the move had no hop from a proxy, is the window's from just before it.
@@ -102,15 +103,18 @@ func (u *undoing) amendments(c *Config) ([]amendment, error) {
 	}
 	list := make([]amendment, len(step.Deltas))
 	for i, d := range step.Deltas {
-		if d.Kind != hop.Flow { // No total has these rows, so an answer may see any cut of their moves.
-			d.Rows = nil
-		}
 		for j := range d.Rows {
 			d.Rows[j].Count = hop.Count{}.Minus(d.Rows[j].Count)
 		}
+		if d.Kind != hop.Flow { // No total has witnesses, so an answer may see any cut of their moves.
+			if list[i] = (amendment{window: d.Window, class: classOf(d)}); d.Kind.Logged() {
+				list[i].rows = collapse.HopsOf(d.Rows)
+			}
+			continue
+		}
 		change := c.sortOut(step.Layout, d, nil)
-		list[i] = amendment{window: d.Window, rows: collapse.HopsOf(change.rows), totals: totalsOf(change.rows)}
-		if len(change.proxied) > 0 {
+		list[i] = amendment{window: d.Window, class: classOf(d), rows: collapse.HopsOf(change.rows), totals: totalsOf(change.rows)}
+		if len(change.proxied) > 0 && d.Shelf == hop.Main {
 			list[i].evidence = &u.before[i]
 		}
 	}
@@ -176,16 +180,21 @@ func (s *state) movesLocked(limit Moves) (has Moves, undo []keptMove) {
 // one of their windows is sealed, or they are in too many crates. The reading's watermarks retreat to where they were.
 func (r *reading) rewind(undo []keptMove, has Moves) error {
 	lists, first := make([][]amendment, len(undo)), r.rewound
+	aside := allWindows
 	for i, move := range undo {
 		var err error
 		if lists[i], err = move.amendments(&r.machine.config); err != nil {
 			return err
 		}
 		for j := range lists[i] {
-			first = min(first, lists[i][j].window)
+			if a := &lists[i][j]; a.class.Shelf == hop.Main {
+				first = min(first, a.window)
+			} else {
+				aside = min(aside, a.window)
+			}
 		}
 	}
-	if first < r.catalog.Sealed {
+	if first < r.catalog.Sealed || aside < r.own.published.final {
 		return nil
 	}
 	crates := r.live.cratesWith(lists)
@@ -195,10 +204,18 @@ func (r *reading) rewind(undo []keptMove, has Moves) error {
 	for _, move := range undo {
 		has[move.log] = move.previous
 	}
+	if aside < allWindows {
+		r.undoneAside = lists
+	}
+	r.own.published = published{min(r.own.published.settled, first, aside), min(r.own.published.final, first)}
 	if first == r.rewound {
 		return nil
 	}
 	r.own.settled, r.own.final, r.rewound = min(r.own.settled, first), min(r.own.final, first), first
+	if r.records.Logged() {
+		r.undone = lists
+		return nil
+	}
 	r.live = slices.Clone(r.live)
 	for _, at := range slices.Backward(crates) {
 		ps, err := r.live[at].unpack(0, allWindows)
@@ -209,7 +226,7 @@ func (r *reading) rewind(undo []keptMove, has Moves) error {
 	}
 	changes := make([]*amendment, 0, len(undo))
 	for i := r.live.search(max(first, r.laggingBefore)); i < len(r.live); i++ {
-		if changes = appendAmendments(changes[:0], lists, r.live[i].window); len(changes) > 0 {
+		if changes = appendAmendments(changes[:0], lists, class{}, r.live[i].window); len(changes) > 0 {
 			r.live[i] = r.live[i].rewound(changes)
 		}
 	}
@@ -229,10 +246,10 @@ func (ps piles) cratesWith(lists [][]amendment) (places []int) {
 	return slices.Compact(places)
 }
 
-func appendAmendments(dst []*amendment, lists [][]amendment, w hop.Window) []*amendment {
+func appendAmendments(dst []*amendment, lists [][]amendment, c class, w hop.Window) []*amendment {
 	for _, list := range lists {
 		for i := range list {
-			if list[i].window == w {
+			if list[i].window == w && list[i].class == c {
 				dst = append(dst, &list[i])
 			}
 		}

@@ -30,6 +30,7 @@ type snapshotHeader struct {
 	Unfinished      piece.Joiner  `cbor:",omitempty"`
 	Uncounted       []classFrames `cbor:",omitempty"`
 	UncountedBefore hop.Window    `cbor:",omitempty"`
+	LoggedBefore    hop.Window    `cbor:",omitempty"`
 }
 
 // classFrames says how many frames of a class follow.
@@ -66,7 +67,7 @@ func (m *Machine) Snapshot() replica.Snapshot {
 
 // headerLocked returns the header of a snapshot that knows no flow log.
 func (m *Machine) headerLocked(s *state) snapshotHeader {
-	return snapshotHeader{Version: snapshotVersion, Shard: m.config.Shard, Shards: m.config.Shards, Catalog: *s.catalog, UncountedBefore: s.uncountedBefore}
+	return snapshotHeader{Version: snapshotVersion, Shard: m.config.Shard, Shards: m.config.Shards, Catalog: *s.catalog, UncountedBefore: s.uncountedBefore, LoggedBefore: s.loggedBefore}
 }
 
 // allWindows comes after every window.
@@ -132,29 +133,48 @@ func (m *Machine) Restore(r io.Reader) error {
 		return fmt.Errorf("restore shard %d: %w", m.config.Shard, err)
 	}
 	m.state.Swap(s).retire()
-	m.swept = Retention{}
+	m.swept, m.resealed = [3]hop.Window{}, history.File{}
 	return nil
 }
 
-func (m *Machine) readSnapshot(s *state, r *bufio.Reader) error {
-	var (
-		frame  bytes.Buffer
-		header snapshotHeader
-	)
+func readHeader(r *bufio.Reader) (header snapshotHeader, _ error) {
+	var frame bytes.Buffer
 	if err := readFrame(r, &frame); err != nil {
-		return err
+		return header, err
 	}
 	if err := codec.Decode(frame.Bytes(), &header); err != nil {
-		return err
+		return header, err
 	}
 	if header.Version < 1 || header.Version > snapshotVersion {
-		return fmt.Errorf("the snapshot has format version %d, and this release reads up to version %d", header.Version, snapshotVersion)
+		return header, fmt.Errorf("the snapshot has format version %d, and this release reads up to version %d", header.Version, snapshotVersion)
+	}
+	return header, nil
+}
+
+func (m *Machine) readSnapshot(s *state, r *bufio.Reader) error {
+	header, err := readHeader(r)
+	if err != nil {
+		return err
 	}
 	if header.Shard != m.config.Shard {
 		return fmt.Errorf("the snapshot is of shard %d", header.Shard)
 	}
 	s.logs, s.unfinished, s.uncountedBefore = header.Logs, header.Unfinished, header.UncountedBefore
+	s.loggedBefore = header.LoggedBefore
 	s.setCatalog(&header.Catalog)
+	return header.readPiles(r, func(w hop.Window, c class, rows counts) error {
+		if err := s.addLocked(w, c, false, rows); err != nil { // Nobody else has s yet.
+			return err
+		}
+		m.packLocked(s)
+		m.shrink(s)
+		return nil
+	})
+}
+
+// readPiles reads the frames that follow the header.
+func (header *snapshotHeader) readPiles(r *bufio.Reader, add func(hop.Window, class, counts) error) error {
+	var frame bytes.Buffer
 	readRows := hop.ReadRows
 	if header.Version == 1 {
 		readRows = hop.ReadOldRows
@@ -165,17 +185,23 @@ func (m *Machine) readSnapshot(s *state, r *bufio.Reader) error {
 				return err
 			}
 			w, c, err := decodePile(frame.Bytes(), readRows)
+			if err == nil && list.Class.Shelf != hop.Parked && !c.valid() { // A backup may have changes to parked rows.
+				err = hop.ErrMalformed
+			}
+			if err == nil {
+				err = add(w, list.Class, c)
+			}
 			if err != nil {
 				return err
 			}
-			if err := s.addLocked(w, list.Class, false, c); err != nil { // Nobody else has s yet.
-				return err
-			}
-			m.packLocked(s)
-			m.shrink(s)
 		}
 	}
 	return nil
+}
+
+func (c counts) valid() bool {
+	invalid := func(r hop.Row) bool { return r.Flows == 0 || !r.Valid() }
+	return !slices.ContainsFunc(c.rows, invalid) && !slices.ContainsFunc(c.proxied, invalid)
 }
 
 func decodePile(frame []byte, readRows func(*packed.Reader, []hop.Row) []hop.Row) (w hop.Window, c counts, err error) {
@@ -183,9 +209,6 @@ func decodePile(frame []byte, readRows func(*packed.Reader, []hop.Row) []hop.Row
 	w = hop.Window(r.Uint())
 	for _, rows := range []*[]hop.Row{&c.rows, &c.proxied} {
 		*rows = readRows(&r, nil)
-		if slices.ContainsFunc(*rows, func(r hop.Row) bool { return r.Flows == 0 || !r.Valid() }) {
-			r.Fail()
-		}
 	}
 	if !r.Done() || w < 0 {
 		return w, c, hop.ErrMalformed

@@ -17,12 +17,17 @@ type progress struct {
 	AsOf, Settled, Closed hop.Time
 	Moved                 uint64    // The number of its last move.
 	Epoch                 hop.Epoch `cbor:",omitempty"`
+	Caps                  hop.Caps  `cbor:",omitzero"`
 }
 
 // marks are a replica's own watermarks.
 type marks struct {
 	asOf           hop.Time
 	settled, final hop.Window
+	// Those two are as if nothing were parked. No record before unparked is, and the windows before resolved are
+	// closed to all. See drafts.go.
+	unparked, resolved hop.Window
+	published          published
 }
 
 // A state is all that a snapshot replaces. Only the group's lane changes it, apart
@@ -42,15 +47,18 @@ type state struct {
 	moves   keptMoves
 	// Live has the windows from catalog.Sealed on, so a few that are already final.
 	live, late piles
+	// Aside has the classes that are not on the main shelf.
+	aside classes
 	// Uncounted has the classes that are in no total of flows. Their piles have no evidence.
-	// No window from uncountedBefore on has such rows, in a pile or in history.
-	uncounted       classes
-	uncountedBefore hop.Window
-	catalog         *history.Catalog
-	seen            lastSeens
-	marks           marks
-	resident        int // The weight of all piles.
-	loosened        int // The piles made since packLocked last looked.
+	// No window from loggedBefore on has rows of access logs, in a pile or in history, and none from
+	// uncountedBefore on has the other kinds.
+	uncounted                     classes
+	uncountedBefore, loggedBefore hop.Window
+	catalog                       *history.Catalog
+	seen                          lastSeens
+	marks                         marks
+	resident                      int // The weight of all piles.
+	loosened                      int // The piles made since packLocked last looked.
 }
 
 // marksLocked brings the watermarks up to date with view, which may be nil.
@@ -59,14 +67,15 @@ type state struct {
 // behind that, or ahead of its copy of the control log, so it takes the lesser.
 func (s *state) marksLocked(view *control.View) marks {
 	var asOf, settled, final hop.Time
+	var caps hop.Caps
 	if view != nil && len(view.Active) > 0 {
-		asOf, settled, final = hop.Forever, view.SettledBefore, view.FinalBefore
+		asOf, settled, final, caps = hop.Forever, view.SettledBefore, view.FinalBefore, view.Caps
 		for n, active := range view.Active {
 			if p := s.progress(uint16(n)); active {
 				if p.Number == 0 && view.Slots != nil && !slices.Contains(view.Slots[:], uint16(n)) {
 					p.AsOf = view.Clock // A new node's log takes no flows until it is given slots.
 				}
-				asOf, settled, final = min(asOf, p.AsOf), min(settled, p.Settled), min(final, p.Closed)
+				asOf, settled, final, caps = min(asOf, p.AsOf), min(settled, p.Settled), min(final, p.Closed), caps.And(p.Caps)
 			}
 		}
 		// A shard that was added has nothing to wait for in the windows before its first.
@@ -76,6 +85,7 @@ func (s *state) marksLocked(view *control.View) marks {
 	s.marks.asOf = asOf
 	s.marks.final = max(s.marks.final, s.catalog.Sealed, min(final, settled).Window())
 	s.marks.settled = max(s.marks.settled, s.marks.final, settled.Window())
+	s.publishLocked(caps.On(settled, final))
 	return s.marks
 }
 
@@ -103,7 +113,7 @@ func (s *state) advanceLocked(step *hop.Step, undo *undoing) {
 		s.logs = append(s.logs, progress{})
 	}
 	p := &s.logs[step.Log]
-	*p = progress{step.Number, max(p.AsOf, step.AsOf), max(p.Settled, step.Settled), max(p.Closed, step.Closed), p.Moved, step.Epoch}
+	*p = progress{step.Number, max(p.AsOf, step.AsOf), max(p.Settled, step.Settled), max(p.Closed, step.Closed), p.Moved, step.Epoch, step.Caps}
 	if step.Move {
 		s.moves.add(step, p.Moved, undo)
 		p.Moved = step.Number
@@ -115,10 +125,17 @@ func (s *state) addLocked(w hop.Window, c class, move bool, change counts) error
 	if c.Late && w < s.catalog.Start {
 		return nil
 	}
-	if !c.Late && w < s.marks.final {
+	if !c.Late && w < s.marks.final && (c.Shelf == hop.Main || w < s.marks.resolved) {
 		panic(fmt.Sprintf("BUG: a step changes the window of %s, which is final", w.Start().UTC()))
 	}
-	if c.Kind != hop.Flow {
+	return s.mergeLocked(w, c, move, change)
+}
+
+// mergeLocked is addLocked for any window.
+func (s *state) mergeLocked(w hop.Window, c class, move bool, change counts) error {
+	if c.Kind.Logged() {
+		s.loggedBefore = max(s.loggedBefore, w+1)
+	} else if c.Kind != hop.Flow {
 		s.uncountedBefore = max(s.uncountedBefore, w+1)
 	}
 	list := s.piles(c)
@@ -142,7 +159,7 @@ func (s *state) addLocked(w hop.Window, c class, move bool, change counts) error
 		p.countStamp = s.stamp
 	}
 	s.resident -= p.weight()
-	if !c.Late && !move && at > 0 && (*list)[at-1].window == w-1 && (*list)[at-1].crate == nil && p.spilled == nil {
+	if !c.Late && c.Shelf == hop.Main && !move && at > 0 && (*list)[at-1].window == w-1 && (*list)[at-1].crate == nil && p.spilled == nil {
 		p.follow(&(*list)[at-1].tally, len(change.rows), &s.merger)
 	}
 	err := p.add(change, &s.merger)
@@ -202,9 +219,13 @@ func (s *state) setCatalog(c *history.Catalog) {
 		end := c.Sealed
 		if class.Late {
 			end = c.Start
+		} else if class.Shelf != hop.Main {
+			end = c.ExactBefore()
 		}
 		dropped = append(dropped, s.dropLocked(list, end)...)
 	}
+	s.uncounted = slices.DeleteFunc(s.uncounted, func(list classPiles) bool { return len(list.piles) == 0 })
+	s.aside = slices.DeleteFunc(s.aside, func(list classPiles) bool { return len(list.piles) == 0 })
 	s.mu.Unlock()
 	dropped.release()
 }

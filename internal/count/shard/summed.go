@@ -15,17 +15,24 @@ func (m *Machine) fetchSummed(s *state, lost history.Span) {
 		return
 	}
 	hour, ok := summable(s.catalog, detailStart(view))
-	if !ok || hour.Start > lost.Start || m.repairing[hour] || m.summed.Span == hour {
+	if ok && hour.Start <= lost.Start {
+		m.fetchInstead(s, hour, &m.summed)
+	}
+}
+
+// fetchInstead gets a file that the catalog lacks from a peer, unless it has been fetched.
+func (m *Machine) fetchInstead(s *state, span history.Span, fetched *history.File) {
+	if m.repairing[span] || fetched.Span == span {
 		return
 	}
-	m.repairing[hour] = true
-	m.group.Repair(hour.Name(), func(err error) {
-		delete(m.repairing, hour)
+	m.repairing[span] = true
+	m.group.Repair(span.Name(), func(err error) {
+		delete(m.repairing, span)
 		if err != nil {
 			return
 		}
-		if file, err := m.store.Stat(hour); err == nil && s == m.state.Load() {
-			m.summed = file
+		if file, err := m.store.Stat(span); err == nil && s == m.state.Load() {
+			*fetched = file
 		}
 	})
 }

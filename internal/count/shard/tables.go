@@ -15,6 +15,7 @@ const (
 	targetColumn // Likewise.
 	provisionalColumn
 	openColumn
+	parkedColumn
 	totalColumns
 	measureColumns = 5
 	listColumns    = totalColumns + measureColumns*hop.Measures
@@ -24,6 +25,7 @@ const (
 	flagUnresolved = 1 << iota
 	flagRelay
 	flagConfirmed
+	flagLastKnown
 )
 
 // appendList appends sorted rows, each in the form of an edge: their newest window, their
@@ -53,12 +55,14 @@ func appendList[Row any](dst []byte, rows []Row, asEdge func(*Row) Edge) []byte 
 		for i := range rows {
 			e := asEdge(&rows[i])
 			columns[pairColumn][i], last = uint64(e.Pair-last), e.Pair
-			columns[flagsColumn][i] = packed.Bit(e.Unresolved)*flagUnresolved | packed.Bit(e.Relay)*flagRelay | packed.Bit(e.Confirmed)*flagConfirmed
+			columns[flagsColumn][i] = packed.Bit(e.Unresolved)*flagUnresolved | packed.Bit(e.Relay)*flagRelay | packed.Bit(e.Confirmed)*flagConfirmed |
+				packed.Bit(e.LastKnown)*flagLastKnown
 			columns[viaColumn][i], columns[targetColumn][i] = 0, 0
 			if e.Via != "" || e.Target != "" {
 				columns[viaColumn][i], columns[targetColumn][i] = texts[string(e.Via)], texts[string(e.Target)]
 			}
 			columns[provisionalColumn][i], columns[openColumn][i] = uint64(e.Provisional), uint64(e.Open)
+			columns[parkedColumn][i] = uint64(e.Parked)
 			for m := range hop.Measures {
 				sum, of := uint64(*e.Measure(m)), columns[totalColumns+measureColumns*m:]
 				first, last := e.Seen(m)
@@ -89,6 +93,7 @@ func readList[Row any](r *packed.Reader, fromEdge func(Edge) Row) []Row {
 			e := Edge{Pair: pair, Unresolved: flags&flagUnresolved != 0, Relay: flags&flagRelay != 0, Confirmed: flags&flagConfirmed != 0}
 			e.Via, e.Target = collapse.Via(texts[via]), collapse.Target(texts[target])
 			e.Provisional, e.Open = int64(columns[provisionalColumn][i]), int64(columns[openColumn][i])
+			e.Parked, e.LastKnown = int64(columns[parkedColumn][i]), flags&flagLastKnown != 0
 			for m := range hop.Measures {
 				if of := columns[totalColumns+measureColumns*m:]; of[0][i] != 0 {
 					first, last := e.Seen(m)

@@ -35,6 +35,8 @@ type tally struct {
 	// index has the last key of each of the first blocks of rows. Only merges use it, so it
 	// belongs to the newest version.
 	index []hop.Key
+	// callers is shared by the versions that have these rows. It is nil if they are few.
+	callers *callerIndex
 	// seeded means that the zeros are waiting for their flows, and must not be dropped.
 	seeded bool
 	// sharing counts the versions that have these rows, and is nil if no other ever did.
@@ -86,7 +88,8 @@ func (t *tally) add(change []hop.Row, m *merger) {
 	if shared { // A merge would first copy them all.
 		cheap = 0
 	}
-	if waiting := t.length() - t.rows.Len() + len(change); waiting*mergeShare < t.rows.Len()-cheap {
+	waiting := t.length() - t.rows.Len() + len(change)
+	if waiting*mergeShare < t.rows.Len()-cheap || t.callers.isBuilt() && waiting*indexedShare < t.rows.Len() {
 		t.amends = t.amends.with(collapse.HopsOf(change))
 		return
 	}
@@ -108,6 +111,7 @@ func (t *tally) add(change []hop.Row, m *merger) {
 	if cap(t.rows.Counts) > 2*t.rows.Len()+mergeShare { // Ghosts can be nine rows in ten.
 		t.rows = t.rows.Clone(0)
 	}
+	t.callers = newCallerIndex(t.rows.Len(), m.cheap)
 }
 
 // follow is told of a count of so many rows for t, before that is added. When t first has a share

@@ -11,8 +11,8 @@ import (
 
 // A matcher finds the witnesses and undirected flows that nothing accounts for.
 //
-// Such a row is matched if its window has a translated witness on the same hop, or a flow. If
-// the row has failures, one of the flows must have failed too. All kinds of a hop have one home,
+// Such a row is matched if its window has a translated witness on the same hop. A witness is also matched by a flow,
+// which must have failed if the witness has. An undirected flow is not, since nobody counts it. All kinds of a hop have one home,
 // so a shard decides this alone. It depends on no other window, and so is final when the window is.
 // History keeps only the unmatched rows.
 type matcher struct {
@@ -30,7 +30,7 @@ type matchSpace struct {
 }
 
 // addUnmatched adds to dst the unmatched rows of the windows [from, to) that the filter picks.
-func (m matcher) addUnmatched(dst *collapse.Sum, filter collapse.Filter, from, to hop.Window, forwarding func(hop.Window) (collapse.Forwarding, error)) error {
+func (m matcher) addUnmatched(dst *collapse.Sum, filter collapse.Filter, from, to hop.Window, forwarding forwarder) error {
 	var space [8]collapse.KeyRange
 	filter.Records = collapse.AllRecords // A path has no kind until addRows gives it one.
 	for _, list := range m.others {
@@ -40,7 +40,7 @@ func (m matcher) addUnmatched(dst *collapse.Sum, filter collapse.Filter, from, t
 		err := list.each(from, to, func(p *pile) error {
 			f, err := forwarding(p.window)
 			if err == nil {
-				err = m.match(p, f.Candidates(space[:], filter), filter.Caller)
+				err = m.match(list.Kind, p, f.Candidates(space[:], filter), filter.Caller)
 			}
 			if err == nil {
 				m.addRows(dst, list.class, p.window, f, filter)
@@ -55,7 +55,7 @@ func (m matcher) addUnmatched(dst *collapse.Sum, filter collapse.Filter, from, t
 }
 
 // match sets m.rows to the unmatched rows of p in the ranges that are from a caller, which may be Any.
-func (m matcher) match(p *pile, ranges []collapse.KeyRange, caller hop.ServiceID) error {
+func (m matcher) match(kind hop.Kind, p *pile, ranges []collapse.KeyRange, caller hop.ServiceID) error {
 	m.rows = m.rows[:0]
 	err := p.visit(ranges, func(seen collapse.Hops) {
 		for i, k := range seen.Keys {
@@ -64,7 +64,9 @@ func (m matcher) match(p *pile, ranges []collapse.KeyRange, caller hop.ServiceID
 			}
 		}
 	})
-	err = cmp.Or(err, m.dropMatched(classPiles{piles: m.flows}, p.window, ranges))
+	if kind == hop.Witness {
+		err = cmp.Or(err, m.dropMatched(classPiles{piles: m.flows}, p.window, ranges))
+	}
 	for _, list := range m.others {
 		if list.Kind == hop.Translated && list.Late == m.late {
 			err = cmp.Or(err, m.dropMatched(list, p.window, ranges))
@@ -104,28 +106,16 @@ func (m matcher) addRows(dst *collapse.Sum, c class, w hop.Window, f collapse.Fo
 	m.ofKind.AddHops(w, collapse.HopsOf(m.rows), f, filter)
 	table := collapse.Table{Paths: slices.Clone(m.ofKind.Paths), Rows: m.ofKind.Rows}
 	for i := range table.Paths {
-		if table.Paths[i].Kind = c.Kind; c.Kind == hop.Request {
-			table.Paths[i].Via = collapse.NewVia(c.Via.Service())
-		}
+		table.Paths[i].Kind = c.Kind
 	}
 	dst.AddTable(table)
 }
 
 // seal adds to dst what history keeps of a final window besides its flows.
 func (m matcher) seal(dst *collapse.Sum, w hop.Window, f collapse.Forwarding) error {
-	err := m.addUnmatched(dst, collapse.Everything, w, w+1, func(hop.Window) (collapse.Forwarding, error) { return f, nil })
-	for _, list := range m.others {
-		if list.Kind != hop.Request || list.Late {
-			continue
-		}
-		err = cmp.Or(err, list.each(w, w+1, func(p *pile) error {
-			c, err := p.load(counts{rows: m.rows})
-			m.rows = c.rows // A log names the backend, so no route is followed.
-			m.addRows(dst, list.class, w, collapse.Forwarding{Routes: new(collapse.Routes)}, collapse.Filter{Caller: Any, Callee: Any})
-			return err
-		}))
-	}
-	return err
+	forwarding := func(hop.Window) (collapse.Forwarding, error) { return f, nil }
+	err := m.addUnmatched(dst, collapse.Everything, w, w+1, forwarding)
+	return cmp.Or(err, m.others.addLogged(dst, collapse.Everything, false, w, w+1, nil, forwarding))
 }
 
 // listUnmatched fills in the part's lists of unmatched rows.
@@ -155,10 +145,20 @@ func (r *reading) listUnmatched(q Question, part *Part) error {
 
 // addUnmatched is addPiles for the unmatched rows. They are in no total, so it rewinds no move.
 func (r *reading) addUnmatched(dst *collapse.Sum, from, to hop.Window, filter collapse.Filter) error {
-	return matcher{false, r.pinned, r.uncounted, &r.matching}.addUnmatched(dst, filter, from, to, func(w hop.Window) (collapse.Forwarding, error) {
-		evidence, err := r.evidence.of(r.pinned, w)
-		return r.forwarding(&pile{window: w, evidence: evidence}), err
-	})
+	return matcher{false, r.pinned, r.uncounted, &r.matching}.addUnmatched(dst, filter, from, to, r.liveForwarding)
+}
+
+// A forwarder returns how the rows of a window that are not flows are followed.
+type forwarder func(hop.Window) (collapse.Forwarding, error)
+
+func (r *reading) liveForwarding(w hop.Window) (collapse.Forwarding, error) {
+	evidence, err := r.evidence.of(r.pinned, w)
+	return r.forwarding(&pile{window: w, evidence: evidence}), err
+}
+
+func (r *reading) lateForwarding(w hop.Window) (collapse.Forwarding, error) {
+	evidence, err := r.appendEvidence(nil, w)
+	return r.routes.forwarding(w, collapse.NewEvidence(evidence)), err
 }
 
 // addLateUnmatched adds the unmatched rows of the late ledger to r.sum. Only other late rows match them.
@@ -167,10 +167,7 @@ func (r *reading) addLateUnmatched(filter collapse.Filter, from, to hop.Window) 
 		return nil
 	}
 	table, err := r.sumLate(filter, from, to, max(r.uncounted.stamp(true, from, to), r.late.stamp()), func() error {
-		return matcher{true, r.late, r.uncounted, &r.matching}.addUnmatched(&r.piece, filter, from, to, func(w hop.Window) (collapse.Forwarding, error) {
-			evidence, err := r.appendEvidence(nil, w)
-			return r.routes.forwarding(w, collapse.NewEvidence(evidence)), err
-		})
+		return matcher{true, r.late, r.uncounted, &r.matching}.addUnmatched(&r.piece, filter, from, to, r.lateForwarding)
 	})
 	r.sum.AddTable(table)
 	return err

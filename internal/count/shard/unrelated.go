@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
 )
@@ -48,9 +49,9 @@ func (r *reading) listUnrelated(q Question, part *Part, moves []keptMove) error 
 		switch {
 		case a.window < r.own.settled: // Leaving it out would lower the watermarks.
 			return true
-		case r.live.crated(a.window):
+		case r.live.crated(a.window), a.class.Shelf != hop.Main:
 			return true
-		case at == len(r.live) || r.live[at].window != a.window:
+		case a.class.Kind != hop.Flow || at == len(r.live) || r.live[at].window != a.window:
 			return false
 		case candidates[at] == nil:
 			candidates[at] = r.forwarding(r.live[at]).Candidates(nil, q.filter())

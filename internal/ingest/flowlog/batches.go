@@ -122,7 +122,7 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 	} else {
 		wasBroken := r.broken()
 		reached = s.placeInRun(r, b, reached)
-		if f = src.take(r, b, sum, s.Closed, s.doubtful(src, r, b, clock), s.Uptime); f.verdict == conflict {
+		if f = src.take(r, b, sum, s.lateBefore(), s.doubtful(src, r, b, clock), s.Uptime); f.verdict == conflict {
 			return f
 		}
 		if ordered && f.isNew() {
@@ -260,7 +260,9 @@ func (s *state) noteMissed(src *source, b *wire.Batch, reached, clock hop.Time) 
 		n.Lost = b.Lost
 		s.note(n)
 	}
-	if src.Blind != "" {
+	if src.Blind == api.BlindToRefusals {
+		s.note(control.NewNotice(control.RefusalsUnseen, src.Name, since))
+	} else if src.Blind != "" {
 		n := control.NewNotice(control.ProbeBlind, src.Name, since)
 		n.Detail = src.Blind
 		s.note(n)

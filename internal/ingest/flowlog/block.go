@@ -28,6 +28,8 @@ type block struct {
 	Step uint64
 	// Cut lists, in order, the batches whose earlier flows were late. It too is only appended to.
 	Cut []cutBatch
+	// Reach is as in a join.Block.
+	Reach hop.Time
 }
 
 // A batchAt names a batch by its entry and its place in that.
@@ -86,6 +88,9 @@ func split(b *wire.Batch, closed hop.Time) (before, from part) {
 	times := columns.Times()
 	n, _ := slices.BinarySearch(times, int64(closed))
 	uncounted := wire.CountUncounted(columns.Marks()[:n])
+	if b.Requests {
+		uncounted = n
+	}
 	return part{flows: int64(n), uncounted: int64(uncounted), earliest: hop.Time(times[0]), latest: hop.Time(times[n-1])},
 		part{flows: int64(len(times) - n), uncounted: int64(b.Uncounted - uncounted), earliest: hop.Time(times[n]), latest: hop.Time(b.Latest)}
 }
@@ -107,7 +112,12 @@ func (k *block) add(at batchAt, b *wire.Batch, p part) {
 		k.Cut = append(k.Cut, cutBatch{At: at, From: p.earliest})
 	}
 	k.Earliest, k.Latest, k.Flows = min(k.Earliest, p.earliest), max(k.Latest, p.latest), k.Flows+p.flows
+	k.Reach = earliest(k.Reach, join.Reach(b))
 }
+
+// firstOwned returns the first time whose owners may bear on the block. Until the block has the leases of
+// a time from then on, that time can't settle, or the table could forget the owners that it was counted by.
+func (k *block) firstOwned() hop.Time { return min(k.Earliest, cmp.Or(k.Reach, k.Earliest)) }
 
 // period returns the times of the flows that are the block's, of the batch at a place.
 func (k *block) period(at batchAt) (p join.Period, counted bool) {

@@ -146,3 +146,12 @@ func TestABlindProbeMarksItsWindowsAndSaysWhy(t *testing.T) {
 	}
 	c.wantNotices("probe_blind a 10-40 no rule")
 }
+
+func TestASourceThatMissesOnlyRefusalsIsNotABlindProbe(t *testing.T) {
+	c := newIncident(t, 0)
+	for i, blind := range []string{"", api.BlindToRefusals, api.BlindToRefusals, "a node is silent"} {
+		c.send(stating(wire.Header{Source: "a", Blind: blind}, 15+10*i), saved)
+		c.pass(1, false)
+	}
+	c.wantNotices("refusals_unseen a 10-40, probe_blind a 30-50 a node is silent")
+}

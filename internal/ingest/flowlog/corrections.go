@@ -79,6 +79,9 @@ func (c *corrections) tick(view *control.View, leases join.Leases) {
 	}
 	c.l.workers.tidy()
 	to := markOf(view)
+	if view.Doubts != nil && !c.l.parking.hasRoom() { // Only settling makes room, so it goes as far as parks nothing.
+		to.Fixed = min(to.Fixed, view.Doubts.Oldest().Floor())
+	}
 	oldest := to
 	for k := range c.due(to) {
 		oldest.Position, oldest.Fixed = min(oldest.Position, k.At.Position), min(oldest.Fixed, k.At.Fixed)
@@ -99,17 +102,18 @@ func (c *corrections) tick(view *control.View, leases join.Leases) {
 	c.backlog.Store(flows)
 	c.l.m.cfg.Counters.Passes.Add(1)
 	for _, p := range c.share(blocks, to) {
+		p.doubt = doubtOf(view)
 		c.running++
 		p.start()
 	}
 }
 
-// due yields the blocks that a pass to a mark would move.
+// due yields the blocks that a pass to a mark would move. A block's mark never retreats.
 func (c *corrections) due(to mark) iter.Seq[*block] {
 	return func(yield func(*block) bool) {
 		blocks := c.l.m.state.Blocks
 		for i := range blocks {
-			if k := &blocks[i]; !k.settled() && k.At.Position < to.Position && !yield(k) {
+			if k := &blocks[i]; !k.settled() && k.At.Position < to.Position && k.At.Fixed <= to.Fixed && !yield(k) {
 				return
 			}
 		}

@@ -117,8 +117,8 @@ func (d *delivery) ready(number uint64, deltas [][]byte) {
 	if o == nil {
 		return // The shards had it from an earlier leader.
 	}
-	header := hop.Step{Log: d.l.m.number, Number: number, AsOf: o.AsOf, Settled: o.Settled, Closed: o.Closed, Epoch: o.Epoch}
-	header.Move, header.Layout = o.Widens || slices.ContainsFunc(o.Moved, hop.HasDeltas), d.l.layout().UpTo(o.width)
+	header := hop.Step{Log: d.l.m.number, Number: number, AsOf: o.AsOf, Settled: o.Settled, Closed: o.Closed, Caps: o.Caps, Epoch: o.Epoch}
+	header.Move, header.Layout = o.Widens || !o.Adds && slices.ContainsFunc(o.Moved, hop.HasDeltas), d.l.layout().UpTo(o.width)
 	o.parts = make([][][]byte, o.width)
 	for shard := range o.width {
 		if d.shards[shard].applied >= number {

@@ -10,6 +10,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/once"
+	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/wire"
@@ -128,6 +129,7 @@ func stampBatches(entry []byte, clock hop.Time) {
 type command struct {
 	Count    *countCommand     `cbor:",omitempty"`
 	Move     *moveCommand      `cbor:",omitempty"`
+	Park     *parkCommand      `cbor:",omitempty"`
 	Source   *api.SourceChange `cbor:",omitempty"`
 	Describe *describeCommand  `cbor:",omitempty"`
 	Fence    *control.SlotMove `cbor:",omitempty"`
@@ -162,6 +164,8 @@ type countCommand struct {
 	SkipSilent                 bool
 	Settings                   control.Settings
 	StartedAt                  hop.Time `cbor:",omitempty"`
+	// Published is the cap on the settled time that is published.
+	Published hop.Cap `cbor:",omitempty"`
 	// Shards is the layout's, which holds for flows before LayoutBefore. Both are 0 in
 	// an entry from before shards could be added.
 	Shards       int      `cbor:",omitempty"`
@@ -187,6 +191,7 @@ type mark struct {
 	Position lease.Position
 	Fixed    hop.Time
 	Epoch    hop.Epoch
+	Doubted  hop.Cap
 }
 
 // UnmarshalCBOR also reads the marks of earlier releases, which have no Epoch.
@@ -196,7 +201,7 @@ func (m *mark) UnmarshalCBOR(data []byte) error {
 }
 
 func markOf(v *control.View) mark {
-	return mark{Position: v.Position, Fixed: v.FixedBefore, Epoch: v.Epoch}
+	return mark{Position: v.Position, Fixed: v.FixedBefore, Epoch: v.Epoch, Doubted: hop.CapAt(v.Doubts.Oldest())}
 }
 
 // A moveCommand makes a step that brings some blocks to a later lease position.
@@ -206,6 +211,7 @@ type moveCommand struct {
 	// Deltas is encoded, by shard. A new leader could work them out again, but it
 	// would first have to index every block, and live steps would wait for that.
 	Deltas [][]byte
+	Lot    *join.Lot `cbor:",omitempty"`
 }
 
 // A blockAt names a block by its first entry, and gives its lease position.
@@ -222,5 +228,6 @@ type handover struct {
 	// The rest is the giver's.
 	Uptime   time.Duration
 	Closed   hop.Time
+	LateCap  hop.Cap `cbor:",omitempty"`
 	Position lease.Position
 }

@@ -54,7 +54,7 @@ func (s *state) undeclared(announcements []control.Announcement, limit int) (pro
 
 // learnsFrom reports whether an announcement is of another run, was overtaken, or is the first to give the source's machine.
 func (s *state) learnsFrom(src *source, p control.ExpectedProbe) bool {
-	return s.announcesRun(src, p.Since) || s.wasOvertaken(src, p.Since) || len(src.ExpectedOn) == 0 && len(p.Machine) > 0
+	return s.announcesRun(src, p.Since) || s.wasOvertaken(src, p.Since) || len(src.ExpectedOn) == 0 && len(p.Machine) > 0 || src.Zone == "" && p.Zone != ""
 }
 
 // announcesRun reports whether a time is new, and later than those announced. One that is still to come may be wrong, so it hides no other.
@@ -105,6 +105,9 @@ func (s *state) expect(p control.ExpectedProbe) {
 	src := s.source([]byte(p.Source))
 	if src == nil || !s.learnsFrom(src, p) {
 		return
+	}
+	if p.Zone != "" {
+		src.Zone = p.Zone
 	}
 	if len(p.Machine) > 0 {
 		src.ExpectedOn = p.Machine

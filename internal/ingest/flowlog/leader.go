@@ -44,6 +44,7 @@ type leader struct {
 	corrections corrections
 	notebook    notebook
 	rest        rest
+	parking     parking
 
 	counting   bool // A count is being committed.
 	countedAt  time.Duration
@@ -81,7 +82,7 @@ func newLeader(m *Machine) *leader {
 	l.since, l.intake.memory = l.now(), m.cfg.Env.Memory()
 	l.holder.limit = int64(l.intake.memory.Scale(maxHeld))
 	l.newestLayout.Store(new(hop.Layout))
-	l.intake.l, l.corrections.l, l.notebook.l = l, l, l
+	l.intake.l, l.corrections.l, l.notebook.l, l.parking.l = l, l, l, l
 	l.intake.own(&m.state.Owned)
 	l.delivery = newDelivery(l)
 	return l
@@ -147,6 +148,7 @@ func (l *leader) work(view *control.View, leases join.Leases) {
 	if !l.delivery.full() {
 		l.corrections.tick(view, leases)
 	}
+	l.parking.tick()
 	l.giveSlots(view)
 }
 
@@ -172,6 +174,9 @@ func (l *leader) ready(view *control.View, leases join.Leases) bool {
 func (l *leader) conditions(view *control.View) conditions {
 	uncounted, waiting := l.delivery.backlog()
 	c := conditions{uncounted: uncounted + l.m.state.Open.Flows + l.spread, slow: waiting > backlogUndelivered, settled: view.SettledBefore}
+	for i := range l.m.state.Arrears {
+		c.uncounted += l.m.state.Arrears[i].Block.Flows
+	}
 	// Corrections hold much memory until they end, and a backlog would take the time of a lone worker.
 	c.correcting = l.corrections.lag() > maxPassGap && (l.workers.indexers() == 1 || l.m.cfg.Env.Memory().Tight())
 	c.clock, _ = l.m.cfg.Cluster.Clock()
@@ -181,6 +186,8 @@ func (l *leader) conditions(view *control.View) conditions {
 	case err != nil:
 		c.stopped, c.full = api.Errorf(api.CodeOverloaded, "%v", err), true
 		c.settled, c.laggards = l.holders(view)
+	case parkRefusal(view) != nil:
+		c.stopped, c.full = parkRefusal(view), true
 	case waiting > maxUndelivered:
 		c.stopped = api.Errorf(api.CodeOverloaded, "the hop shards have been behind for %v", waiting.Round(time.Second))
 	case l.delivery.full():
@@ -219,7 +226,7 @@ func (l *leader) count(view *control.View, leases join.Leases) {
 		Clock: clock, Down: l.down, Delivered: l.delivery.delivered.Number, At: markOf(view),
 		CloseBefore: l.closeBefore(view), Final: view.FinalBefore, Expiry: view.ExpiredBefore(),
 		SkipSilent: view.SkipSilent, Settings: view.Settings, Giving: len(l.outgoing(view)) > 0,
-		Shards: view.Layout.Shards(), LayoutBefore: view.LayoutBefore, StartedAt: view.StartedAt,
+		Shards: view.Layout.Shards(), LayoutBefore: view.LayoutBefore, StartedAt: view.StartedAt, Published: view.Caps.Settled,
 	}
 	c.Expected, c.Undeclared = l.m.state.undeclared(view.Announcements, l.m.cfg.Env.Memory().Scale(maxSources))
 	c.Released = l.released(leases)
@@ -264,6 +271,7 @@ func (l *leader) deliver(p step) {
 	}
 	held := l.holder.take()
 	l.delivery.expect(p, flows, func() { l.workers.count(p, k, held) })
+	l.parking.countArrears()
 }
 
 func (l *leader) report() {
@@ -277,7 +285,8 @@ func (l *leader) report() {
 	if l.workers != nil {
 		r.OldestPosition = min(r.OldestPosition, l.workers.position())
 	}
-	r.Flows, r.LateFlows = s.Flows, s.LateFlows
+	r.Flows, r.LateFlows, r.Caps = s.Flows, s.LateFlows, delivered.Caps
+	r.Parked, _ = s.Parked.sum()
 	if view, _ := l.m.cfg.Cluster.View(); view != nil {
 		r.Seen = view.Position
 		l.holdForUnheard(r, view)

@@ -156,3 +156,7 @@ func TestStepThatTheShardsHaveIsNotCountedAgainForEver(t *testing.T) {
 }
 
 func (*takeover) Holder(address.Address, hop.Time) (lease.Holder, error) { return lease.Holder{}, nil }
+
+func (*takeover) InDoubt(*lease.Doubts, []address.Address, lease.Position, hop.Time, hop.Time, func(address.Address, []lease.DoubtSpan)) error {
+	return nil
+}

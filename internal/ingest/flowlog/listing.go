@@ -19,6 +19,11 @@ func (s *state) list() Listing {
 	l := Listing{Slots: s.listedSlots()}
 	for _, src := range s.Sources {
 		d := s.describe(src)
+		for _, r := range src.Runs {
+			if n := len(r.Stored); n > 0 {
+				d.LastBatch = api.BatchName{Run: r.Name, Seq: r.Stored[n-1].Last}
+			}
+		}
 		if strings.HasPrefix(src.Name, api.ImportPrefix) {
 			d.Stored = &api.FlowTimes{From: src.beganWatching().UTC()}
 			if src.Newest > 0 {

@@ -49,6 +49,8 @@ type Config struct {
 	// Log is this log's number. The cluster was created with FoundingLogs and FoundingShards.
 	Log, FoundingLogs, FoundingShards int
 	Counters                          *Counters
+	// Files may be nil if no lease source is ever passed over.
+	Files Files
 	// Starved and Starving, unless nil, are control's.
 	Starved, Starving func() bool
 }
@@ -81,12 +83,14 @@ type Machine struct {
 	state   *state
 	leader  atomic.Pointer[leader]
 	sampler *sampler
+	files   ledgerFiles
 }
 
 // New returns an empty replica.
 func New(group Group, cfg Config) *Machine {
 	m := &Machine{cfg: cfg, number: uint16(cfg.Log), group: group, state: newState(cfg.Log, cfg.FoundingLogs)}
 	m.sampler = &sampler{cfg: cfg, reader: entryReader{group: group}, lane: cfg.Env.NewLane("sample")}
+	m.files.m = m
 	return m
 }
 
@@ -135,7 +139,8 @@ func (m *Machine) Apply(index uint64, data []byte) []byte {
 		return nil
 	}
 	switch {
-	case c.Count != nil && m.state.count(c.Count), c.Move != nil && m.state.move(c.Move):
+	case c.Count != nil && m.state.count(c.Count), c.Move != nil && m.state.move(c.Move), c.Park != nil && m.state.park(c.Park):
+		m.tendLedger()
 		if l != nil && l.workers != nil {
 			l.deliver(m.state.lastStep())
 		}
@@ -215,7 +220,7 @@ func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error))
 // Snapshot implements replica.Machine.
 func (m *Machine) Snapshot() replica.Snapshot {
 	s := m.state.clone()
-	return replica.Snapshot{Keep: s.firstNeeded(), Write: func(w io.Writer) error {
+	return replica.Snapshot{Keep: s.firstNeeded(), Files: s.Parked.files(), Write: func(w io.Writer) error {
 		_, err := w.Write(codec.Append(nil, s))
 		return err
 	}}
@@ -239,6 +244,7 @@ func (m *Machine) Restore(r io.Reader) error {
 	}
 	s.reindex()
 	m.state = s
+	m.tendLedger()
 	return nil
 }
 
@@ -246,4 +252,5 @@ func (m *Machine) Restore(r io.Reader) error {
 func (m *Machine) Close() {
 	m.Lead(false)
 	m.sampler.lane.Close()
+	m.files.close()
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/ingest/join"
 )
@@ -30,6 +31,9 @@ type pass struct {
 	c  *corrections
 	w  *worker
 	to mark
+	// Picked has the records of the blocks that are done which doubt keeps from being fixed.
+	doubt  join.Doubt
+	picked join.Picker
 	// Blocking has the blocks that keep windows from settling, and others the rest. The oldest
 	// blocking ones get half of the time, and the others, from the last, the other half.
 	blocking, others []block
@@ -73,7 +77,7 @@ func (p *pass) order() {
 }
 
 func (p *pass) add(k block) {
-	if max(k.Earliest, k.At.Fixed) < p.to.Fixed {
+	if max(k.firstOwned(), k.At.Fixed) < p.to.Fixed {
 		p.blocking = append(p.blocking, k)
 	} else {
 		p.others = append(p.others, k)
@@ -122,8 +126,8 @@ func (p *pass) moveNext() {
 	k, sign := p.next()
 	start := p.now()
 	w.seek(p.to.Position)
-	switch {
-	case w.joiner.MustRead(w.reader.block(k), k.At.Position):
+	switch _, parks := p.fixes(k); {
+	case parks || w.joiner.MustRead(w.reader.block(k), k.At.Position):
 		w.await(p.fetch(k), func() { p.moveBlock(k, sign, start) })
 	case p.turnBlocks < turnBlocks && start-p.turnAt < turnTime:
 		p.turnBlocks++
@@ -137,25 +141,41 @@ func (p *pass) moveNext() {
 }
 
 func (p *pass) moveBlock(k block, sign, start time.Duration) {
-	w, cfg := p.w, p.w.l.m.cfg
+	w := p.w
 	began := p.now()
 	w.seek(p.to.Position)
 	if err := p.move(k); err != nil {
-		cfg.Env.Log().Warn("can't correct a block yet", "log", cfg.Log, "entry", k.First, "error", err)
-		w.moved = join.Tally{}
-		p.w.l.after(retryAfter, func() { p.c.finish(p, false) })
+		p.fail(k, err)
 		return
 	}
 	p.c.backlog.Add(-k.Flows)
 	p.owed += sign * (p.now() - start)
 	p.work += p.now() - began
 	p.done = append(p.done, blockAt{First: k.First, Position: k.At.Position})
-	if p.left() > 0 && w.moved.Rows() < moveRows && p.now()-p.began < moveTime {
+	if p.left() > 0 && w.moved.Rows() < moveRows && p.picked.Records() < lotRecords && p.now()-p.began < moveTime {
 		p.moveNext()
 		return
 	}
+	lot, err := w.joiner.Park(&w.moved, &p.picked, join.On(hop.Main))
+	if err != nil {
+		p.fail(k, err)
+		return
+	}
 	deltas := w.drain(&w.moved)
-	p.w.l.post(func() { p.propose(deltas) })
+	p.w.l.post(func() { p.propose(deltas, lot) })
+}
+
+func (p *pass) fail(k block, err error) {
+	cfg := p.w.l.m.cfg
+	cfg.Env.Log().Warn("can't correct a block yet", "log", cfg.Log, "entry", k.First, "error", err)
+	p.w.moved = join.Tally{}
+	p.w.l.after(retryAfter, func() { p.c.finish(p, false) })
+}
+
+// fixes returns the times of a block's records that the pass fixes or parks, if it may park any.
+func (p *pass) fixes(k block) (during join.Period, parks bool) {
+	during = join.Period{From: max(k.Earliest, k.At.Fixed, p.doubt.Oldest()), Until: min(k.Latest+1, p.to.Fixed)}
+	return during, during.From < during.Until
 }
 
 // move scans a block that has no index, or indexes it if the pass can afford that and the block
@@ -170,21 +190,25 @@ func (p *pass) move(k block) error {
 		p.w.store()
 		p.indexing += p.now() - began
 	}
-	return joiner.Move(&p.w.moved, b, k.At.Position)
+	err := joiner.Move(&p.w.moved, b, k.At.Position)
+	if during, parks := p.fixes(k); err == nil && parks {
+		err = joiner.Pick(&p.picked, b.Read, during, p.doubt)
+	}
+	return err
 }
 
-func (p *pass) propose(deltas [][]byte) {
+func (p *pass) propose(deltas [][]byte, lot *join.Lot) {
 	if _, waiting := p.w.l.delivery.backlog(); waiting > moveTime && p.now()-p.began < 4*moveTime {
 		// The shards' time goes to live steps first, but not all of it, or nothing would settle.
-		p.w.l.after(tickEvery, func() { p.propose(deltas) })
+		p.w.l.after(tickEvery, func() { p.propose(deltas, lot) })
 		return
 	}
-	move := &moveCommand{To: p.to, Blocks: p.done, Deltas: deltas}
+	move := &moveCommand{To: p.to, Blocks: p.done, Deltas: deltas, Lot: lot}
 	p.w.l.m.sendCommand(command{Move: move}, p.w.l.m.group.Propose, func(_ []byte, err error) {
 		if errors.Is(err, replica.ErrOverloaded) {
 			p.w.l.m.cfg.Env.Log().Warn("can't store a correction yet", "log", p.w.l.m.cfg.Log, "error", err)
 		}
-		if err != nil || p.left() == 0 || p.now()-p.c.startedAt > maxPassTime {
+		if err != nil || p.left() == 0 || lot != nil && !p.w.l.parking.hasRoom() || p.now()-p.c.startedAt > maxPassTime {
 			p.c.finish(p, err == nil && p.left() == 0)
 			return
 		}

@@ -35,7 +35,7 @@ func (m *Machine) receiveCommand(entry []byte) (c command, err error) {
 	}
 	m.state.meet(whole[0])
 	switch {
-	case c.Move != nil:
+	case c.Move != nil, c.Park != nil:
 		m.state.Unfinished.Forget(m.number)
 	case c.Adopt != nil:
 		m.state.Unfinished.Forget(c.Adopt.Move.From)

@@ -19,6 +19,7 @@ import (
 	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -158,6 +159,7 @@ func (s *scan) wantCallers(first hop.ServiceID) {
 
 // The step and the correction were each refused for their size, and sent again for ever.
 func TestPortScanThatOutgrowsAnEntryIsCountedAndCorrected(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	s := startScan(t)
 	s.wantCallers(257)
 	s.view.Position = 2

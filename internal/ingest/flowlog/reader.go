@@ -56,7 +56,11 @@ func (r *entryReader) block(k block) join.Block {
 		}
 		return err
 	}
-	return join.Block{ID: k.First, Earliest: k.Earliest, Latest: k.Latest, Flows: k.Flows, Read: read}
+	b := join.Block{ID: k.First, Earliest: k.Earliest, Latest: k.Latest, Flows: k.Flows, Read: read, Reach: k.Reach}
+	if k.At.Doubted != 0 {
+		b.Doubted = k.At.Fixed
+	}
+	return b
 }
 
 // late returns some late batches, which are in log order, as stage 1 reads them.

@@ -20,11 +20,12 @@ type rest struct {
 // unsettled flow, so while the cluster starves it writes only for as long as that moves a watermark.
 func (l *leader) rests(view *control.View) bool {
 	r, s := &l.rest, l.m.state
-	marks := [...]hop.Time{view.FixedBefore, view.SettledBefore, view.CloseBefore, view.FinalBefore}
+	fixed := min(view.FixedBefore, view.Doubts.Oldest())
+	marks := [...]hop.Time{fixed, view.SettledBefore, view.CloseBefore, view.FinalBefore}
 	// Each entry keeps a segment, so neither a new leader nor a moment of room starts that time again.
 	if marks != r.marks && (r.marks != [4]hop.Time{} || view.FinalBefore < view.CloseBefore) {
 		r.until = l.now() + restAfter
 	}
 	r.marks = marks
-	return l.m.cfg.starving() && s.Open.First == 0 && !s.replaying() && view.SettledBefore >= view.FixedBefore && l.now() > r.until
+	return l.m.cfg.starving() && s.Open.First == 0 && !s.replaying() && view.SettledBefore >= fixed && l.now() > r.until
 }

@@ -3,6 +3,7 @@ package flowlog
 import (
 	"slices"
 
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -32,7 +33,7 @@ func (s *state) unowned(src *source) bool { return !s.Owned[s.byName[src.Name].s
 
 // handover returns what the taker of a fenced move needs. It shares memory with s.
 func (s *state) handover(m control.SlotMove) *handover {
-	h := &handover{Move: m, Uptime: s.Uptime, Closed: s.Closed, Position: s.At.Position}
+	h := &handover{Move: m, Uptime: s.Uptime, Closed: s.Closed, LateCap: s.LateCap, Position: s.At.Position}
 	var moving [wire.Slots]bool
 	for _, slot := range m.Slots {
 		moving[slot] = true
@@ -53,7 +54,9 @@ func (s *state) adopt(h *handover) {
 	s.Adopted = h.Move.ID
 	if !slices.Contains(s.Owned[:], true) {
 		// Windows may have become final before control began to wait for this log.
+		late := max(s.lateBefore(), h.LateCap.On(h.Closed))
 		s.Closed, s.At.Position = max(s.Closed, h.Closed), max(s.At.Position, h.Position)
+		s.LateCap = hop.CapBelow(s.Closed, late)
 	}
 	for _, slot := range h.Move.Slots {
 		s.Owned[slot] = true

@@ -28,6 +28,7 @@ type state struct {
 	StartedAt hop.Time `cbor:",omitempty"`
 	// Closed is the time before which a new flow is late.
 	Closed, Final hop.Time
+	LateCap       hop.Cap `cbor:",omitempty"`
 	// At is the newest mark that a count has used.
 	At mark
 	// Undeclared is the last count's. Control keeps that announcement, since the log lets go of no position from it on.
@@ -46,7 +47,9 @@ type state struct {
 	Open   block
 	Blocks []block
 	// Ledger has the late batches that are yet to be attributed, in log order.
-	Ledger []lateBatch
+	Ledger  []lateBatch
+	Parked  ledger    `cbor:",omitzero"`
+	Arrears []arrears `cbor:",omitempty"`
 	// Delivered is the last step that every shard is known to have, and Pending those after it.
 	Delivered step
 	Pending   []step
@@ -159,5 +162,6 @@ func (s *state) clone() *state {
 	}
 	c.Blocks, c.Pending = slices.Clone(s.Blocks), slices.Clone(s.Pending)
 	c.Ledger, c.Unfinished = slices.Clone(s.Ledger), s.Unfinished.Clone()
+	c.Parked, c.Arrears = s.Parked.clone(), slices.Clone(s.Arrears)
 	return &c
 }

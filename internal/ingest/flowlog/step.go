@@ -29,8 +29,13 @@ type step struct {
 	At    lease.Position
 	Count uint64
 	Late  []lateBatch
+	// Since leaves out the block's earlier records, which are in arrears.
+	Since hop.Time `cbor:",omitempty"`
+	Caps  hop.Caps `cbor:",omitzero"`
 	// Moved has a move's deltas, encoded, by shard.
 	Moved [][]byte
+	// Adds says that those only count arrears, and take nothing back.
+	Adds bool `cbor:",omitempty"`
 	// Shards is how many get the step, or 0 for as many as the cluster was created with.
 	// The first step with more Widens: it is an empty move, so that from it on all shards
 	// agree on the log's last move.
@@ -79,16 +84,19 @@ func (s *state) count(c *countCommand) bool {
 		s.record(step{Number: last.Number + 1, AsOf: last.AsOf, At: last.At, Shards: c.Shards, Widens: true})
 		return true
 	}
+	closed, late := s.Closed, s.lateBefore()
 	if s.Version > 0 {
 		s.follow(c)
 	} else {
 		s.followV1(c)
 	}
+	s.LateCap = hop.CapBelow(s.Closed, max(late, c.Published.On(s.Closed)))
 	if c.Final > s.Final {
 		s.Final = c.Final
 		s.forget(c.Expiry)
 	}
 	next := step{Number: s.lastStep().Number + 1, AsOf: c.Clock, At: c.At.Position, Count: s.Open.First, Shards: c.Shards}
+	counted := s.Open
 	if s.Open.First != 0 {
 		s.Open.At, s.Open.Step = c.At, next.Number
 		s.Blocks, s.Open = append(s.Blocks, s.Open), block{}
@@ -100,6 +108,7 @@ func (s *state) count(c *countCommand) bool {
 		next.Late = append(next.Late, b)
 		return true
 	})
+	s.leaveOut(&next, counted, closed, late)
 	s.record(next)
 	return true
 }
@@ -116,6 +125,7 @@ func (s *state) move(c *moveCommand) bool {
 	for _, b := range c.Blocks {
 		s.block(b.First).At = c.To
 	}
+	s.Parked.add(c.Lot)
 	s.record(step{Number: last.Number + 1, AsOf: last.AsOf, At: last.At, Moved: c.Deltas, Epoch: c.To.Epoch, Shards: last.Shards})
 	return true
 }
@@ -125,9 +135,10 @@ func (s *state) record(next step) {
 	next.Epoch = max(next.Epoch, s.At.Epoch, s.lastStep().Epoch)
 	for i := range s.Blocks {
 		if k := &s.Blocks[i]; !k.settled() {
-			next.Settled = min(next.Settled, max(k.At.Fixed, k.Earliest.Floor()))
+			next.Settled = min(next.Settled, max(k.At.Fixed, k.firstOwned().Floor()))
 		}
 	}
+	s.capStep(&next)
 	s.Pending = append(s.Pending, next)
 }
 
@@ -153,6 +164,14 @@ func (s *state) firstNeeded() uint64 {
 		if k := &s.Blocks[i]; s.needs(k) {
 			need(k.First)
 			break
+		}
+	}
+	for i := range s.Arrears {
+		if a := &s.Arrears[i]; a.Block.Flows > 0 {
+			need(a.Block.First)
+		}
+		if late := s.Arrears[i].Late; late != nil {
+			need(late[0].At.Entry)
 		}
 	}
 	if len(s.Ledger) > 0 {

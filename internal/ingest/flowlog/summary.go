@@ -45,6 +45,12 @@ func (s *state) tally(r *control.Report, src *source, liveness progress.Liveness
 	if s.Giving != nil && s.unowned(src) {
 		r.Given = control.Given{Move: s.Giving.ID, To: s.Giving.To, Sources: r.Given.Sources + 1}
 	}
+	switch {
+	case liveness >= progress.Silent:
+		r.Lagging.Add(control.ZoneLag{Zone: src.Zone, Silent: 1})
+	case liveness == progress.Stuck || s.trails(src):
+		r.Lagging.Add(control.ZoneLag{Zone: src.Zone, Behind: 1})
+	}
 	if liveness == progress.PassedOver {
 		r.Abandoned++
 		return
@@ -64,9 +70,17 @@ func (s *state) tally(r *control.Report, src *source, liveness progress.Liveness
 		r.Silent++
 		return
 	}
-	if src.State == api.SourceActive && !s.byName[src.Name].Stopped() { // A run that only may be at work vouches for no time.
+	if src.State == api.SourceActive && src.watches() && !s.byName[src.Name].Stopped() { // A run that only may be at work vouches for no time.
 		r.WatchingFrom = min(r.WatchingFrom, max(src.watchingFrom(), s.Closed).Floor())
 	}
+}
+
+func (s *state) trails(src *source) bool {
+	reach := src.Progress
+	if src.Stated == 0 && reach > 0 {
+		reach = reach.Add(s.Settings.Slack)
+	}
+	return reach < s.Clock.Add(-control.SourceLag)
 }
 
 // rank puts src among the few sources with the least progress, if it is one of them.

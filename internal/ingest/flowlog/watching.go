@@ -147,9 +147,13 @@ func (s *state) watch(src *source, before *progress.Source, r *run, b *wire.Batc
 		// Only a live run's first batch shows that no other cluster had its flows from before this log.
 		span.From = max(span.From, earliest(w.First, s.began()))
 	}
-	span.From = max(span.From, s.Closed)
-	s.Watched = s.Watched.With(span.Windows())
+	src.Logs, src.Probes = src.Logs || b.Requests, src.Probes || !b.Requests && b.Flows > 0
+	if span.From = max(span.From, s.lateBefore()); src.watches() {
+		s.Watched = s.Watched.With(span.Windows())
+	}
 }
+
+func (s *source) watches() bool { return s.Probes || !s.Logs }
 
 // lacksItsStart reports whether the run's first batch is awaited, and a later one is stored.
 func (r *run) lacksItsStart() bool { return r.broken() && r.unbroken().Last == 0 }

@@ -40,12 +40,12 @@ type worker struct {
 	changes atomic.Int64
 
 	// The rest belongs to its own lane.
-	dir            string
-	reader         entryReader
-	joiner         *join.Joiner
-	fetchers       []platform.Lane
-	counted, moved join.Tally
-	writingBack    bool
+	dir                    string
+	reader                 entryReader
+	joiner                 *join.Joiner
+	fetchers               []platform.Lane
+	counted, moved, parked join.Tally
+	writingBack            bool
 }
 
 func newWorker(team *workers, indexing bool) *worker {
@@ -106,6 +106,7 @@ func (w *worker) count(job *countJob) {
 		l.after(retryAfter, func() { w.team.retry(job) })
 		return
 	}
+	w.counted.DropBefore(p.Since)
 	l.notebook.keep(k, notes)
 	cfg.Counters.CountedFlows.Add(uint64(k.Flows))
 	deltas := w.drain(&w.counted)
@@ -135,6 +136,8 @@ func (w *worker) drain(t *join.Tally) [][]byte {
 	encoded := make([][]byte, layout.Shards())
 	for shard, deltas := range t.Drain(layout) {
 		encoded[shard] = hop.AppendDeltas(nil, deltas)
+		if t == &w.moved {
+		}
 		for _, d := range deltas {
 			cfg.Counters.Rows.Add(uint64(len(d.Rows)))
 		}

@@ -118,7 +118,7 @@ func (ws *workers) next(n int) int {
 }
 
 func (ws *workers) stop() {
-	for _, w := range ws.all {
+	for _, w := range append(slices.Clip(ws.all), ws.l.parking.returner) {
 		if w != nil {
 			w.stop()
 		}
@@ -132,6 +132,9 @@ func (ws *workers) position() lease.Position {
 		if w != nil {
 			least = min(least, w.position.Load())
 		}
+	}
+	if w := ws.l.parking.returner; w != nil {
+		least = min(least, w.position.Load())
 	}
 	for _, job := range ws.jobs {
 		least = min(least, uint64(job.step.At))
@@ -268,7 +271,7 @@ func (ws *workers) tidy() {
 	}
 	for place, w := range ws.all {
 		switch {
-		case w == nil || w.busy:
+		case w == nil || w.busy || w == ws.l.parking.counting:
 		case place > 0 && now-w.usedAt > restTime || slices.Contains(surplus, w):
 			w.stop()
 			ws.all[place] = nil

@@ -16,7 +16,7 @@ const freshTime = 4 * time.Second
 // Count adds the block's flows to t. After an error, t is void. It leaves the disk alone:
 // Store then gives the block its index.
 func (j *Joiner) Count(t *Tally, b Block) error {
-	j.owners.need, j.starts = b.period(), j.starts[:0]
+	j.owners.need, j.owners.revised, j.starts = b.reach(), b.Doubted != 0, j.starts[:0]
 	if b.Flows > 0 && b.Earliest < j.owners.horizon {
 		b.Read = j.withPast(b.Read)
 	}
@@ -25,6 +25,9 @@ func (j *Joiner) Count(t *Tally, b Block) error {
 			t.count(flows, hops, &j.decoder, false)
 			j.note(j.notes, flows, hops)
 			j.indexer.add(flows, j.decoder.wide)
+		}
+		if batch.Requests {
+			j.countRequests(t, batch, p, false)
 		}
 		j.starts = append(j.starts, hop.Time(batch.Earliest))
 	})
@@ -47,6 +50,9 @@ func (j *Joiner) Index(b Block) error {
 			j.owners.identify(&j.owners.probe, &unused, flows, source, j.decoder.wide)
 			j.owners.identify(&j.owners.probe, &unused, flows, destination, j.decoder.wide)
 			j.indexer.add(flows, j.decoder.wide)
+		}
+		for requests := range j.decoder.requests(batch, p) {
+			j.indexer.requests.add(requests, j.decoder.wide)
 		}
 	})
 	return err
@@ -81,12 +87,15 @@ func (j *Joiner) CountLate(t *Tally, batches Batches) error {
 		for flows, hops := range j.joinBatch(batch, p) {
 			t.count(flows, hops, &j.decoder, true)
 		}
+		j.countRequests(t, batch, p, true)
 		return j.owners.err == nil
 	})
 	return cmp.Or(err, j.owners.err)
 }
 
-func periodOf(b *wire.Batch) Period { return Period{hop.Time(b.Earliest), hop.Time(b.Latest) + 1} }
+func periodOf(b *wire.Batch) Period {
+	return Block{Earliest: hop.Time(b.Earliest), Latest: hop.Time(b.Latest), Reach: Reach(b)}.reach()
+}
 
 // begin comes before a run of calls to joinBatch.
 func (j *Joiner) begin() {

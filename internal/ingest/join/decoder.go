@@ -31,6 +31,7 @@ type decoder struct {
 	// The last chunk refers to wide. Its flows have these ports, and these marks unless that is nil.
 	ports, marks []uint32
 	chunk        [chunkFlows]flow
+	requestChunk [chunkFlows]request
 	wide         wideAddresses
 	raw          wire.Columns // For rawFlows, since the chunks refer to the other columns' memory.
 }
@@ -41,8 +42,12 @@ func (d *decoder) reset() {
 }
 
 // chunks yields the batch's flows that are in p, in order. Each chunk lasts until the next.
+// A batch of requests has none.
 func (d *decoder) chunks(b *wire.Batch, p Period) iter.Seq[[]flow] {
 	return func(yield func([]flow) bool) {
+		if b.Requests {
+			return
+		}
 		d.open(b, p)
 		times, ports := d.columns.Times(), d.columns.DstPorts()
 		var marks []uint32
@@ -61,7 +66,7 @@ func (d *decoder) chunks(b *wire.Batch, p Period) iter.Seq[[]flow] {
 			srcs, dsts = mirror(srcs, dsts, marks)
 			srcs4, dsts4 = mirror(srcs4, dsts4, marks)
 			_, ports = mirror(d.columns.SrcPorts(), ports, marks)
-			times, marks = repeat(times, marks), repeat(marks, marks)
+			times, marks = repeat(times, marks), mirrorMarks(marks)
 			d.mirrors += len(times) - records
 		}
 		d.codes = d.book.encode(d.codes, ports, marks, d.union)

@@ -32,6 +32,8 @@ type shape struct {
 	// hot containers are replaced three times a second, and make a fifth of the flows.
 	hot  int
 	ipv6 bool
+	// logged makes each flow a request through some container of the first service.
+	logged bool
 }
 
 const (
@@ -148,7 +150,19 @@ func (f *fleet) batch(pairs []int) wire.Batch {
 		}
 		flows[i] = flow
 	}
-	b, err := wire.Parse(new(wire.Encoder).Append(nil, wire.Header{Source: "probe", Scope: wire.ScopeFrom(f.scope(network))}, flows))
+	h := wire.Header{Source: "probe", Scope: wire.ScopeFrom(f.scope(network))}
+	data := new(wire.Encoder).Append(nil, h, flows)
+	if f.logged {
+		requests, middlebox := make([]wire.Request, len(flows)), container(0)
+		for i, flow := range flows {
+			requests[i] = wire.Request{
+				Time: flow.Time, Src: flow.Src, Dst: middlebox, DstPort: 80, Backend: flow.Dst, BackendPort: flow.DstPort,
+				Status: 200, Upstream: uint32(flow.DstPort), Duration: r.Int64N(1000) * 1e6, Precision: 1e6,
+			}
+		}
+		data = new(wire.Encoder).AppendLog(nil, h, requests)
+	}
+	b, err := wire.Parse(data)
 	must(f, err)
 	return b
 }
@@ -212,6 +226,9 @@ func (f *fleet) count(down bool) {
 	delete(f.transit, f.now)
 	start, batches := f.clock(), f.samples[f.now%len(f.samples)]
 	b := Block{ID: uint64(f.now), Earliest: start, Latest: start.Add(blockTime), Flows: int64(len(batches) * batchFlows)}
+	if f.logged {
+		b.Reach = start.Add(-time.Second)
+	}
 	b.Read = func(visit func(*wire.Batch, Period) bool) error {
 		f.reads++
 		for _, batch := range batches {

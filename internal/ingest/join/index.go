@@ -39,6 +39,9 @@ type index struct {
 	// networks has the ids in the records. A change voids the index, as with a network's first lease.
 	networks map[string]address.Network
 
+	// requests is nil unless the block has any.
+	requests *requestIndex
+
 	place  place
 	latest hop.Time
 }

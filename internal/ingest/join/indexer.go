@@ -18,6 +18,7 @@ type indexer struct {
 	// are in spelled, in order.
 	pairs, strays    []pair
 	spelled, records []byte
+	requests         requestIndexer
 }
 
 type pair struct {
@@ -32,6 +33,7 @@ type pair struct {
 // and so ends as the start of bucket i+1.
 func (x *indexer) start(b Block, t *table) {
 	x.block, x.pairs, x.strays, x.spelled = b, slices.Grow(x.pairs[:0], int(b.Flows)), x.strays[:0], x.spelled[:0]
+	x.requests.start()
 	l := newLayout(b, len(t.slots))
 	n := l.bucket(l.ids) + 1
 	x.ix = &index{
@@ -90,7 +92,7 @@ func (x *indexer) addStray(f *flow, wide wideAddresses) {
 
 // end follows the block's last flows, which d decoded.
 func (x *indexer) end(d *decoder) {
-	if n := len(x.pairs) + len(x.strays) - d.mirrors; int64(n) != x.block.Flows {
+	if n := len(x.pairs) + len(x.strays) + len(x.requests.filed) - d.mirrors; int64(n) != x.block.Flows {
 		panic(fmt.Sprintf("BUG: read %d of a block's %d flows", n, x.block.Flows))
 	}
 	x.ix.book, x.ix.networks = slices.Clone(d.book.traits), maps.Clone(d.networks)
@@ -117,7 +119,8 @@ func (x *indexer) finish() (*index, []byte) {
 	for i := range ix.sums {
 		ix.sums[i] = platform.Checksum(0, records[ix.starts[i]:ix.starts[i+1]])
 	}
-	return ix, records
+	ix.requests, x.records = x.requests.finish(records)
+	return ix, x.records
 }
 
 // placePairs has short loops, so that each keeps its state in registers.

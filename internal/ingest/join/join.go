@@ -34,6 +34,11 @@ type Block struct {
 	Earliest, Latest hop.Time
 	Flows            int64
 	Read             Batches
+	// Reach is zero unless it has requests, and is then no later than the first time whose owners bear on one.
+	Reach hop.Time
+	// Doubted is zero unless some owners were in doubt at its position. It is then the time before which its
+	// records were fixed or parked, and so are not to be moved.
+	Doubted hop.Time
 }
 
 func (b Block) period() Period { return Period{b.Earliest, b.Latest + 1} }
@@ -52,11 +57,19 @@ type Joiner struct {
 	notes   *character.Notes // May be nil.
 
 	// The rest is memory that calls reuse.
-	decoder decoder
-	starts  []hop.Time
-	hops    [chunkFlows]hop.Key
-	indexer indexer
-	mover   mover
+	decoder        decoder
+	starts         []hop.Time
+	hops           [chunkFlows]hop.Key
+	joinedRequests [chunkFlows]joinedRequest
+	indexer        indexer
+	mover          mover
+	doubter        doubter
+	summed         Tally
+	picked         struct {
+		places   []int
+		flows    []wire.Flow
+		requests []wire.Request
+	}
 }
 
 // New returns a Joiner that keeps its indexes in dir. It must Seek before it is used.

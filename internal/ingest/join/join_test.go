@@ -14,6 +14,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -21,6 +22,7 @@ import (
 // with a damaged index or none, the totals equal a plain join at the last position. Ranges,
 // networks, failed flows, partly late batches and archived leases are all mixed in.
 func TestCountsAndMovesAddUpToAPlainJoin(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	var seen coverage
 	for seed := range uint64(400) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { newTrial(t, seed, &seen).run(1, 3) })
@@ -32,6 +34,7 @@ func TestCountsAndMovesAddUpToAPlainJoin(t *testing.T) {
 
 // The same holds for blocks with enough hops to be queued.
 func TestLargeBlocksAddUpToAPlainJoin(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { newTrial(t, seed, new(coverage)).run(1<<16, 1<<16) })
 	}
@@ -53,7 +56,7 @@ type trial struct {
 	// Few distinct instants make flows land exactly on handovers and windows' ends.
 	grain, length hop.Time
 	addresses     uint32
-	ipv6          bool
+	ipv6, logs    bool
 	// rangeShare is how many of 16 leases are of ranges.
 	rangeShare int
 	scopes     []api.Scope
@@ -137,7 +140,10 @@ func (c *trial) batches(flows, ports int) (batches []sent) {
 		if c.IntN(4) == 0 {
 			b.period.From = hop.Time(b.flows[0].Time)
 		}
-		batches, flows = append(batches, b), flows-len(b.flows)
+		if flows -= len(b.flows); c.logs && c.IntN(4) > 0 {
+			c.asLog(&b)
+		}
+		batches = append(batches, b)
 	}
 	return batches
 }
@@ -154,7 +160,9 @@ func (c *trial) move(i int) {
 	must(c, j.Move(&c.tally, k.Block, c.at[i]))
 	c.at[i] = j.at.position
 	s := &j.mover.suspects
-	count := func(n *int, happened bool) { *n += int(oneIf(happened && len(j.mover.asserted) > 0)) }
+	count := func(n *int, happened bool) {
+		*n += int(oneIf(happened && len(j.mover.asserted)+len(j.mover.assertedRequests) > 0))
+	}
 	count(&c.seen.scanned, k.reads > reads)
 	count(&c.seen.indexed, k.reads == reads)
 	count(&c.seen.oldTable, k.reads == reads && ix != nil && ix.table != j.owners.table)
@@ -181,14 +189,14 @@ func (c *trial) search(k Block, batches []sent) {
 		var flows []wire.Flow
 		for _, f := range slices.SortedStableFunc(slices.Values(b.flows), func(f, g wire.Flow) int { return cmp.Compare(f.Time, g.Time) }) {
 			if flows = append(flows, f); f.Undirected {
-				f.Src, f.Dst, f.SrcPort, f.DstPort = f.Dst, f.Src, f.DstPort, f.SrcPort
+				f.Src, f.Dst, f.SrcPort, f.DstPort, f.Failed = f.Dst, f.Src, f.DstPort, f.SrcPort, false
 				flows = append(flows, f)
 			}
 		}
 		for _, f := range flows {
 			one := totals{}
 			plain := wire.Flow{Time: f.Time, Src: f.Src, Dst: f.Dst, DstPort: f.DstPort}
-			c.leases.join(one, sent{b.scope, []wire.Flow{plain}, Period{max(b.period.From, q.From), q.To}}, false)
+			c.leases.join(one, sent{scope: b.scope, flows: []wire.Flow{plain}, period: Period{max(b.period.From, q.From), q.To}}, false)
 			for r := range one {
 				if q.Hops == nil {
 					q.Hops, q.Uncounted = []hop.Key{r.hop}, !f.Counts()

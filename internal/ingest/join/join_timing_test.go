@@ -23,6 +23,7 @@ func BenchmarkSecond(b *testing.B) {
 	}{
 		{"plain", func(*shape) {}},
 		{"clusters", func(s *shape) { s.networks, s.ranges, s.failed = 8, 10_000, 0.02 }},
+		{"requests", func(s *shape) { s.logged = true }},
 		{"ipv6", func(s *shape) { s.ipv6 = true }},
 		{"outsiders", func(s *shape) { s.outsiders = 1.0 / 3 }},
 		{"hot", func(s *shape) { s.hot = 1000 }},

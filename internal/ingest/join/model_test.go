@@ -188,6 +188,8 @@ type sent struct {
 	scope  api.Scope
 	flows  []wire.Flow
 	period Period
+	// A batch with requests has no flows.
+	requests []wire.Request
 }
 
 type row struct {
@@ -206,6 +208,7 @@ func (t totals) add(r row, c hop.Count) {
 
 // join adds the batch's flows to t, one by one, at the newest position.
 func (m *model) join(t totals, b sent, late bool) {
+	m.joinRequests(t, b, late)
 	scope, v := b.scope.Normal(), m.position()
 	for _, f := range b.flows {
 		when := hop.Time(f.Time)
@@ -214,7 +217,7 @@ func (m *model) join(t totals, b sent, late bool) {
 		}
 		if when >= b.period.From && when < b.period.Until {
 			key := hop.NewKey(owner(f.Src), owner(f.Dst), f.DstPort)
-			kind, count := hop.Flow, hop.Count{Flows: 1, Failed: int64(oneIf(f.Failed && !f.Undirected && !f.Translated))}
+			kind, count := hop.Flow, hop.Count{Flows: 1, Failed: int64(oneIf(f.Failed && !f.Translated))}
 			switch {
 			case f.Translated:
 				kind = hop.Translated
@@ -223,9 +226,9 @@ func (m *model) join(t totals, b sent, late bool) {
 			case f.Witness:
 				kind = hop.Witness
 			}
-			t.add(row{deltaKey{when.Window(), late, kind}, key}, count)
+			t.add(row{deltaKey{window: when.Window(), late: late, kind: kind}, key}, count)
 			if f.Undirected {
-				t.add(row{deltaKey{when.Window(), late, kind}, hop.NewKey(owner(f.Dst), owner(f.Src), f.SrcPort)}, count)
+				t.add(row{deltaKey{window: when.Window(), late: late, kind: kind}, hop.NewKey(owner(f.Dst), owner(f.Src), f.SrcPort)}, hop.Count{Flows: 1})
 			}
 		}
 	}
@@ -241,7 +244,7 @@ func (t totals) drain(tb testing.TB, tally *Tally, shards int) totals {
 					tb.Fatalf("row %d of %v is zero or out of order", i, d.Rows)
 				}
 				if r.Key.Shard(shards) == shard {
-					t.add(row{deltaKey{d.Window, d.Late, d.Kind}, r.Key}, r.Count)
+					t.add(row{deltaKey{window: d.Window, late: d.Late, kind: d.Kind, via: d.Via}, r.Key}, r.Count)
 				}
 			}
 		}
@@ -271,15 +274,26 @@ func blockOf(tb testing.TB, id uint64, batches ...sent) *storedBlock {
 	parsed, periods := make([]wire.Batch, len(batches)), make([]Period, len(batches))
 	for i, b := range batches {
 		var err error
-		parsed[i], err = wire.Parse(new(wire.Encoder).Append(nil, wire.Header{Source: "probe", Scope: wire.ScopeFrom(b.scope)}, b.flows))
+		h := wire.Header{Source: "probe", Scope: wire.ScopeFrom(b.scope)}
+		parsed[i], err = wire.Parse(new(wire.Encoder).Append(nil, h, b.flows))
+		if b.requests != nil {
+			parsed[i], err = wire.Parse(new(wire.Encoder).AppendLog(nil, h, b.requests))
+			k.Reach = min(cmp.Or(k.Reach, hop.Forever), Reach(&parsed[i]))
+		}
 		if err != nil {
 			tb.Fatal(err)
 		}
 		periods[i] = b.period
-		for _, f := range b.flows {
-			if t := hop.Time(f.Time); t >= b.period.From && t < b.period.Until {
+		add := func(t hop.Time) {
+			if t >= b.period.From && t < b.period.Until {
 				k.Earliest, k.Latest, k.Flows = min(k.Earliest, t), max(k.Latest, t), k.Flows+1
 			}
+		}
+		for _, f := range b.flows {
+			add(hop.Time(f.Time))
+		}
+		for _, r := range b.requests {
+			add(hop.Time(r.Time))
 		}
 	}
 	k.Read = func(visit func(*wire.Batch, Period) bool) error {
@@ -315,3 +329,7 @@ func must(tb testing.TB, err error) {
 
 // Holder is for breakdowns, which are tested on a real table.
 func (*model) Holder(address.Address, hop.Time) (lease.Holder, error) { return lease.Holder{}, nil }
+
+func (*model) InDoubt(*lease.Doubts, []address.Address, lease.Position, hop.Time, hop.Time, func(address.Address, []lease.DoubtSpan)) error {
+	return nil
+}

@@ -30,7 +30,8 @@ type mover struct {
 	book  []traits
 	blur  hop.Time
 	// The ith flow that moves goes from retracted[i] to asserted[i].
-	retracted, asserted []joined
+	retracted, asserted                 []joined
+	retractedRequests, assertedRequests []joinedRequest
 
 	// These serve lookUp. It looks at the records of the touched ids, and of all from wholeFrom on.
 	touched   idSet
@@ -60,6 +61,9 @@ func (j *Joiner) Move(t *Tally, b Block, from lease.Position) error {
 	found := false
 	if ix != nil {
 		err := m.lookUp(ix)
+		if err == nil {
+			err = m.lookUpRequests(ix)
+		}
 		found = err == nil
 		if !found && !errors.Is(err, errTooCoarse) {
 			j.dropIndex(b.ID)
@@ -73,6 +77,8 @@ func (j *Joiner) Move(t *Tally, b Block, from lease.Position) error {
 	if j.owners.err == nil {
 		t.add(m.retracted, -1)
 		t.add(m.asserted, 1)
+		t.addRequests(m.retractedRequests, -1, false)
+		t.addRequests(m.assertedRequests, 1, false)
 	}
 	return j.owners.err
 }
@@ -84,27 +90,35 @@ func (j *Joiner) MustRead(b Block, from lease.Position) bool {
 
 func (j *Joiner) findSuspects(b Block, from lease.Position) bool {
 	m := &j.mover
-	m.was, m.is, m.settled = j.owners.log.version(from), j.at, j.settled
-	j.owners.need = b.period()
+	m.was, m.is, m.settled = j.owners.log.version(from), j.at, max(j.settled, b.Doubted)
+	j.owners.need, j.owners.revised = b.reach(), b.Doubted != 0
 	return m.suspects.find(m.owners, b, m.was, m.is, m.settled)
 }
 
 func (m *mover) reset() {
 	m.memo.use(m.owners.table, m.was, m.is)
 	m.found, m.wide, m.retracted, m.asserted = m.found[:0], m.wide[:0], m.retracted[:0], m.asserted[:0]
+	m.retractedRequests, m.assertedRequests = m.retractedRequests[:0], m.assertedRequests[:0]
+}
+
+func (m *mover) fillSieve() {
+	m.sieve.reset()
+	for _, s := range m.suspects.listed {
+		m.sieve.add(s.key)
+	}
 }
 
 // scan finds the block's moves in the log.
 func (m *mover) scan(b Block, d *decoder) error {
 	m.reset()
 	d.reset()
-	m.sieve.reset()
-	for _, s := range m.suspects.listed {
-		m.sieve.add(s.key)
-	}
+	m.fillSieve()
 	// With exact times, no judgement fails.
 	m.blur = 0
 	err := b.Read(func(batch *wire.Batch, p Period) bool {
+		for requests := range d.requests(batch, p) {
+			m.judgeSuspects(requests, d.wide)
+		}
 		for flows := range d.chunks(batch, p) {
 			for _, i := range m.sift(flows, d.wide) {
 				m.found = append(m.found, m.wide.adopt(&flows[i], d.wide))
@@ -131,12 +145,9 @@ func (m *mover) sift(flows []flow, wide wideAddresses) []uint8 {
 		}
 		return places[:n]
 	}
-	mayMove := func(w endWord) bool {
-		return m.suspects.all || sieve.passes(wide.key(w)) || m.suspects.inRange(w, wide)
-	}
 	for i := range flows {
 		places[uint8(n)] = uint8(i)
-		n += int(oneIf(mayMove(flows[i].ends[source]) || mayMove(flows[i].ends[destination])))
+		n += int(oneIf(m.mayMove(flows[i].ends[source], wide) || m.mayMove(flows[i].ends[destination], wide)))
 	}
 	return places[:n]
 }

@@ -14,7 +14,7 @@ func TestFlowsOfAFreedNetworkDoNotGoToTheNextWithItsID(t *testing.T) {
 	c, ip := newTrial(t, 0, new(coverage)), wire.Addr4(10<<24|7)
 	c.leases.networks["gone"] = 1
 	c.leases.add(shared(wire.Addr4(1)), lease.Span{From: epoch, Party: service(2)})
-	b := sent{api.Scope{Network: "gone", Local: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}}, []wire.Flow{{Time: int64(epoch), Src: ip, Dst: ip}}, Always}
+	b := sent{scope: api.Scope{Network: "gone", Local: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}}, flows: []wire.Flow{{Time: int64(epoch), Src: ip, Dst: ip}}, period: Always}
 	k, counted := blockOf(t, 1, b), c.leases.position()
 	c.joiner.Seek(counted, counted, 0)
 	must(t, c.joiner.Index(k.Block))

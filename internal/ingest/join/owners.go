@@ -19,6 +19,7 @@ type Leases interface {
 	SoleLeases(v lease.Position) iter.Seq2[address.Address, lease.Span]
 	Network(name string) address.Network
 	Horizon() hop.Time
+	InDoubt(d *lease.Doubts, ips []address.Address, v lease.Position, from, to hop.Time, visit func(address.Address, []lease.DoubtSpan)) error
 	Holder(a address.Address, at hop.Time) (lease.Holder, error)
 }
 
@@ -51,9 +52,13 @@ type owners struct {
 
 	// need is the times of the flows in hand.
 	need Period
-	// past has the owners of some IPs before the horizon, which no position changes.
+	// past has the owners of some IPs before the horizon, as of the log's head. Only a source that was passed over
+	// changes those, and revised says that one may have since the version in hand.
 	past      map[address.Address]timeline
 	pastSpans int
+	revised   bool
+	// givenUp, unless nil, says which ends are nobody's.
+	givenUp *doubter
 	// err is the first failure to read the lease table since the last seek. Nothing is
 	// cached of such a read, but the results that it went into are void.
 	err      error
@@ -96,7 +101,7 @@ func (o *owners) load(oldest, head lease.Position, spare int) {
 		}
 	}
 	o.table, o.ranges, o.log = newTable(keys, spare), rangeMap[leasedRange]{}, newChangeLog(oldest)
-	o.tenures = platform.MakeTable[tenure](len(o.slots))
+	o.tenures, o.past = platform.MakeTable[tenure](len(o.slots)), nil
 	// Only archiving changes what is listed at a position, and it adds nothing.
 	for a := range o.leases.Addresses(head) {
 		o.intern(&a)
@@ -125,6 +130,9 @@ func (o *owners) advance(v lease.Position) bool {
 	for _, c := range o.leases.Changes(nil, o.log.head, v) {
 		if o.isFull() || o.ranges.size >= o.maxRanges {
 			return false
+		}
+		if c.From < o.horizon {
+			o.past = nil
 		}
 		id, t := o.intern(&c.Address)
 		var ordinal uint32
@@ -214,6 +222,9 @@ func (o *owners) resolveRanges(found *parties, flows []flow, e end, places []uin
 // owner returns who owns an end that has been looked up, and some times around at
 // which have the same.
 func (o *owners) owner(w endWord, wide wideAddresses, at hop.Time, v version) (hop.Party, Period) {
+	if o.givenUp != nil {
+		return o.certainOwner(w, wide, at, v)
+	}
 	var narrow address.Address
 	var a *address.Address
 	if !w.hasID() {
@@ -222,6 +233,10 @@ func (o *owners) owner(w endWord, wide wideAddresses, at hop.Time, v version) (h
 		return t.last.party(), Period{max(t.since, o.horizon), hop.Forever}
 	} else {
 		a = o.address(w.id(), &narrow)
+	}
+	if at < o.horizon && o.revised && o.lacksChange(v, w, a) {
+		h, same := o.pastOwnerAt(a, at, v)
+		return h.party(), same
 	}
 	if at < o.horizon {
 		h, same := o.pastOwner(a, at)

@@ -64,16 +64,26 @@ func (j *Joiner) fetchPast(batches Batches) bool {
 			return true
 		}
 		var narrow address.Address
-		for flows := range j.decoder.chunks(b, p) {
-			for _, f := range flows {
-				for _, end := range f.ends {
-					a := j.decoder.wide.address(end, &narrow)
-					if h, _ := o.past[*a].at(f.time); h != unknown {
-						cached = true
-						continue
-					}
-					missing[*a] = true
+		need := func(ends []endWord, at hop.Time) {
+			for _, end := range ends {
+				a := j.decoder.wide.address(end, &narrow)
+				if h, _ := o.past[*a].at(at); h != unknown {
+					cached = true
+					continue
 				}
+				missing[*a] = true
+			}
+		}
+		for requests := range j.decoder.requests(b, p) {
+			for i := range requests {
+				r := &requests[i]
+				need(r.ends[:], r.from)
+				times = Period{min(times.From, r.from), max(times.Until, r.last+1)}
+			}
+		}
+		for flows := range j.decoder.chunks(b, p) {
+			for i := range flows {
+				need(flows[i].ends[:], flows[i].time)
 			}
 			times = Period{min(times.From, flows[0].time), max(times.Until, flows[len(flows)-1].time+1)}
 		}

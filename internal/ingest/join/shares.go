@@ -14,7 +14,7 @@ import (
 // maxShares ends a breakdown, at about 1 MB of reply. It also bounds the holders that it keeps.
 const maxShares = 20_000
 
-// A ShareKey names one end's workload, node, port or address.
+// A ShareKey names one end's workload, label, port or address.
 type ShareKey struct {
 	// Callee says that it is the flows' destination.
 	Callee bool
@@ -70,9 +70,8 @@ func (s *Shares) share(leases Leases, by api.By, f *Sample) error {
 			if err != nil {
 				return err
 			}
-			if k.Key, k.Network = h.Node, ""; by == api.ByWorkload {
-				k.Key, k.Name = h.Workload, h.Name
-			}
+			k.Network = ""
+			k.Key, k.Name = labelOf(&h, by)
 		}
 	}
 	for _, k := range slices.DeleteFunc(keys, func(k ShareKey) bool { return by == api.ByPort && !k.Callee }) {
@@ -95,4 +94,17 @@ func (s *Shares) holder(leases Leases, a address.Address, at hop.Time) (h lease.
 		}
 	}
 	return h, err
+}
+
+func labelOf(h *lease.Holder, by api.By) (key, name string) {
+	switch by {
+	case api.ByNode:
+		return h.Node, ""
+	case api.ByZone:
+		return h.Zone, ""
+	case api.ByVersion:
+		return h.Version, ""
+	default:
+		return h.Workload, h.Name
+	}
 }

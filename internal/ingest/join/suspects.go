@@ -66,9 +66,12 @@ func (s *suspects) list(o *owners, b Block, was, is version, settled hop.Time) b
 	if int(is.next-was.next) > maxScans {
 		return false
 	}
-	search, rangeTouches := rangeSearch{table: o.table, listed: o.used, settled: settled}, false
+	search, rangeTouches, reach := rangeSearch{table: o.table, listed: o.used, settled: settled}, false, b.reach()
+	if b.Reach != 0 { // A request may have begun in a settled window.
+		search.settled = min(settled, reach.From.Floor())
+	}
 	for n, c := range o.log.between(was.next, is.next) {
-		touches := c.From <= b.Latest && c.Until > b.Earliest
+		touches := c.From < reach.Until && c.Until > reach.From
 		switch {
 		case c.id == noID:
 			search.last, rangeTouches = n, rangeTouches || touches

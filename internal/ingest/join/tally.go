@@ -16,12 +16,13 @@ type Tally struct {
 	spare  []*counters
 
 	// The rest is memory that calls reuse.
-	keys   [chunkFlows]hop.Key
-	rest   [chunkFlows]joined
-	sum    counter
-	cells  [hop.Measures][]cell
-	sorter sorter
-	rows   []hop.Row
+	keys        [chunkFlows]hop.Key
+	rest        [chunkFlows]joined
+	requestKeys [len(requestSums)][]hop.Key
+	sum         counter
+	cells       [hop.Measures][]cell
+	sorter      sorter
+	rows        []hop.Row
 }
 
 // A deltaKey says which hop.Delta a flow belongs in.
@@ -29,10 +30,13 @@ type deltaKey struct {
 	window hop.Window
 	late   bool
 	kind   hop.Kind
+	via    hop.Party
+	shelf  hop.Shelf
 }
 
 func (k deltaKey) compare(other deltaKey) int {
-	return cmp.Or(cmp.Compare(k.window, other.window), cmp.Compare(oneIf(k.late), oneIf(other.late)), cmp.Compare(k.kind, other.kind))
+	return cmp.Or(cmp.Compare(k.window, other.window), cmp.Compare(oneIf(k.late), oneIf(other.late)), cmp.Compare(k.kind, other.kind), cmp.Compare(k.via, other.via),
+		cmp.Compare(k.shelf, other.shelf))
 }
 
 // counters has a counter for each measure of a hop.Count. Few flows add to any but the
@@ -73,7 +77,7 @@ func (t *Tally) count(flows []flow, hops []hop.Key, d *decoder, late bool) {
 			if d.union&(s.with|s.without) != 0 {
 				keys = selectMarked(&t.keys, keys, d.marks[from:to], s)
 			}
-			if c := &t.counters(deltaKey{w, late, s.kind})[s.measure]; late {
+			if c := &t.counters(deltaKey{window: w, late: late, kind: s.kind})[s.measure]; late {
 				c.add(keys, 1)
 			} else {
 				c.count(keys)
@@ -151,7 +155,7 @@ func (t *Tally) Drain(layout hop.Layout) [][]hop.Delta {
 		}
 		for shard, rows := range t.partition(layout.At(key.window), key.kind) {
 			if len(rows) > 0 {
-				deltas[shard] = append(deltas[shard], hop.Delta{Window: key.window, Late: key.late, Kind: key.kind, Rows: rows})
+				deltas[shard] = append(deltas[shard], hop.Delta{Window: key.window, Late: key.late, Kind: key.kind, Via: key.via, Shelf: key.shelf, Rows: rows})
 			}
 		}
 		if len(t.spare) < maxSpare {

@@ -29,6 +29,8 @@ type Table struct {
 	owners   func() machineIndex
 	passages func() passages
 	sites    func() sites
+	// Elsewhere has the ranges of other regions, whose probes only those regions know. Set it before the table is shared.
+	Elsewhere []netip.Prefix
 }
 
 // NewTable indexes the probes. Queries about calls from steadyBy on are the fastest.
@@ -113,28 +115,38 @@ func (t *Table) Stored(source string) Probe { return *cmp.Or(t.probes[source], &
 
 // Answer lists the exceptions among a query's addresses, which scope places.
 func (t *Table) Answer(q *wire.ProbedQuery, scope api.Scope) api.ProbedAnswer {
+	answer, _ := t.AnswerOwn(q, scope)
+	return answer
+}
+
+// AnswerOwn is Answer, and also returns what is left for other regions to answer.
+func (t *Table) AnswerOwn(q *wire.ProbedQuery, scope api.Scope) (answer api.ProbedAnswer, rest RegionQuery) {
 	since, networks := hop.Time(q.Since), t.recent
 	if since < t.steadyBy && q.Left.Size()+q.Reported.Size() > 0 {
 		networks = t.exact()
 	}
 	s := newSearch(networks, scope, since)
+	s.elsewhere, rest.Since = t.Elsewhere, since
 	steady := span{t.steadyBy, hop.Forever}
 	guests, nested := t.owners().nested(q)
-	return api.ProbedAnswer{
-		Left:     s.exceptions(q.Left, nil, func(found span) bool { return found.since > since || found.until != hop.Forever }),
-		Reported: s.exceptions(q.Reported, &steady, func(found span) bool { return found.until > max(since, 0) }),
+	answer = api.ProbedAnswer{
+		Left:     s.exceptions(q.Left, &rest.Left, nil, func(found span) bool { return found.since > since || found.until != hop.Forever }),
+		Reported: s.exceptions(q.Reported, &rest.Reported, &steady, func(found span) bool { return found.until > max(since, 0) }),
 		Machines: slices.Concat(guests, t.owners().stoppedAmong(q.Called, scope)),
 		Shared:   t.shared(q, scope),
 		Nested:   nested,
 	}
+	return answer, rest
 }
 
 // exceptions lists the first addresses whose spans match. Those in steady ranges are
-// listed with the given span, or else left out.
-func (s *search) exceptions(addresses wire.Addresses, steady *span, match func(span) bool) []api.ProbedAddress {
+// listed with the given span, or else left out. Those of other regions go to foreign.
+func (s *search) exceptions(addresses wire.Addresses, foreign *[]netip.Addr, steady *span, match func(span) bool) []api.ProbedAddress {
 	list := []api.ProbedAddress{}
 	judge := func(a netip.Addr, found span) (room bool) {
-		if match(found) {
+		if found == (span{}) && s.place(a) == 0 && holds(s.elsewhere, a) {
+			*foreign = append(*foreign, a)
+		} else if match(found) {
 			list = append(list, found.of(a))
 		}
 		return len(list) < api.MaxProbedExceptions
@@ -170,10 +182,11 @@ func (s *search) exceptions(addresses wire.Addresses, steady *span, match func(s
 
 // A search looks up the addresses of one scope, and is fastest while they ascend.
 type search struct {
-	scope    api.Scope
-	since    hop.Time
-	networks [2]*network // The shared one, and the scope's.
-	finders  [2]finder
+	scope     api.Scope
+	since     hop.Time
+	networks  [2]*network // The shared one, and the scope's.
+	finders   [2]finder
+	elsewhere []netip.Prefix
 }
 
 func newSearch(networks index, scope api.Scope, since hop.Time) *search {

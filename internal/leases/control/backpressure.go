@@ -67,6 +67,15 @@ func (b Backlog) refusal(view *View, table *lease.Table, source string) string {
 	return ""
 }
 
+// pinned is refusal for the events that can't be archived, since a source that is further behind has their
+// addresses in its scope too. Nothing else that is sent during a silence stays in memory.
+func (b Backlog) pinned(view *View, table *lease.Table, req *api.LeaseRequest) string {
+	if view.Doubts == nil || table.Waiting(view.Position).Recent <= b.Held || !table.Pins(view.Doubts, req, view.Doubts.FixedFor(req.Source, view.FixedBefore)) {
+		return ""
+	}
+	return "too many events wait for a silent lease source whose scope has these addresses too; bring it back, or retire it"
+}
+
 // refuse applies a request whose events its node has left out. The refusal is an outage for
 // that source, whose later requests may overtake this one. So its inferred progress pauses
 // for as long again as it has been refused.

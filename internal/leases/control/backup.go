@@ -19,10 +19,12 @@ const newcomerWait = 30 * time.Second
 func EncodeBarrier() []byte { return entry{Barrier: true}.encode() }
 
 // Cut returns the state that a new cluster starts from, when its shards have the
-// windows before final. It has all the leases, and knows no flow log.
-func (m *Machine) Cut(final hop.Time) replica.Snapshot {
+// windows before final. It has all the leases, and knows no flow log. The caps are those of the ledgers in the backup.
+func (m *Machine) Cut(final hop.Time, parked hop.Caps) replica.Snapshot {
 	c := core{state: m.core.state, table: m.core.table}
+	caps := parked.And(hop.Caps{Settled: c.Caps.Settled})
 	c.CloseBefore, c.FinalBefore, c.Restored = final, final, true
+	c.setPublished(caps.On(c.SettledBefore, final))
 	// The shards may have been pinned before names were freed.
 	c.Settings.DeletedBefore = max(c.Settings.DeletedBefore, c.table.Names().Since())
 	c.Watched, c.Unsurveyed = c.Watched.Within(0, final), min(c.Unsurveyed, final)
@@ -47,7 +49,7 @@ func (c *core) resume(t *tick) {
 		c.HeldUntil, c.PausedUntil, c.BeganAt = c.Uptime+newcomerWait, c.Uptime+c.Paused, c.CloseBefore
 		c.noteUnvouched()
 	}
-	c.note(Notice{Code: Restored, From: c.FinalBefore, To: t.Clock})
+	c.note(Notice{Code: Restored, From: c.publishedFinal(), To: t.Clock})
 }
 
 // awaitsNewcomers reports whether a restored cluster is too young to settle anything.

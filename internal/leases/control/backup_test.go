@@ -10,6 +10,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
@@ -29,7 +30,7 @@ func (s *scenario) backUp(final int) *bytes.Buffer {
 	s.Helper()
 	s.run(2)
 	var archive bytes.Buffer
-	if err := (&Machine{core: s.core}).Cut(sec(final)).Write(&archive); err != nil {
+	if err := (&Machine{core: s.core}).Cut(sec(final), hop.Caps{}).Write(&archive); err != nil {
 		s.Fatal(err)
 	}
 	return &archive

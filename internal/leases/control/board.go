@@ -134,7 +134,7 @@ func (b *board) digest(now hop.Time) digest {
 // that they came with, so no window is final without them.
 func (b *board) addNews(d *digest) {
 	s := b.state
-	expired := s.Settings.ExpiredBefore(s.FinalBefore)
+	expired := s.Settings.ExpiredBefore(s.publishedFinal())
 	for i := range b.logs {
 		r := &b.logs[i].Report
 		for _, n := range r.Notices {

@@ -64,9 +64,9 @@ func (c *core) holdOf(source string) hop.Time {
 // relieve frees memory as soon as it can, once a request has found too little.
 func (c *core) relieve() {
 	p := &c.Pressure
-	if p.Thin && c.FixedBefore > p.ThinnedAt {
-		c.table.Thin(c.FixedBefore)
-		p.Thin, p.ThinnedAt, p.Restated = false, c.FixedBefore, c.table.Restated()
+	if fixed := min(c.FixedBefore, c.table.Doubts().Oldest()); p.Thin && fixed > p.ThinnedAt {
+		c.table.Thin(fixed)
+		p.Thin, p.ThinnedAt, p.Restated = false, fixed, c.table.Restated()
 	}
 	if p.Archive && c.SettledBefore > c.table.Horizon() {
 		c.table.Archive(c.SettledBefore, c.oldestPosition())

@@ -14,6 +14,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 var controlGroup = replica.GroupID{Kind: 1}
@@ -98,6 +99,7 @@ func (c *cluster) rot(n *member) {
 }
 
 func TestOldLeasesSurviveCrashesEmptyDisksAndRot(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			c := newCluster(t, seed)

@@ -21,7 +21,7 @@ import (
 
 const (
 	// stateVersion is the format of the state in a snapshot. Version 1 does not state its own.
-	stateVersion = 7
+	stateVersion = 8
 	// outageGap is the longest time between ticks that is no outage: twice the idle
 	// interval.
 	outageGap = 2 * idleTickInterval
@@ -45,8 +45,10 @@ type state struct {
 	Overdue bool
 
 	FixedBefore, SettledBefore, CloseBefore, FinalBefore hop.Time
-	SkipSilent                                           bool
-	Round                                                round
+	// Caps turn two of those into what is published; see parked.go.
+	Caps       hop.Caps `cbor:",omitzero"`
+	SkipSilent bool
+	Round      round
 
 	Sources []leaseSource
 	Imports imports.Table `cbor:",omitzero"`
@@ -60,6 +62,8 @@ type state struct {
 	MovedAt time.Duration
 
 	Announcements []Announcement `cbor:",omitempty"`
+	Regions       Regions        `cbor:",omitzero"`
+	Catalogue     Catalogue      `cbor:",omitzero"`
 
 	Layout       hop.Layout
 	LayoutBefore hop.Time
@@ -68,6 +72,7 @@ type state struct {
 	// Unsurveyed, which an earlier release stored, until the shards have been asked.
 	Watched    progress.Spans
 	Unsurveyed hop.Time `cbor:",omitempty"`
+	Unprobed   Unprobed `cbor:",omitempty"`
 
 	Crowding crowding `cbor:",omitzero"`
 	Pressure pressure `cbor:",omitzero"`
@@ -106,7 +111,8 @@ type core struct {
 	// crowded is crowdedEvents, except in tests.
 	crowded int
 	// sourceList is View.LeaseSources, or nil if that must be made again.
-	sourceList []api.Source
+	sourceList  []api.Source
+	awaitedList []api.Awaited
 	// stored is of the last entry.
 	stored stored
 }
@@ -143,12 +149,19 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 		c.upgrade()
 		c.dropAnnouncements()
 		c.digestTick(e.Tick)
+		c.seedRegion(e.Region)
+	case e.Region != nil:
+		answer = &result{Refusal: c.changeRegion(e.Region)}
 	case e.Leases != nil:
 		if answer = c.checkCapacity(e.Leases, e.Memory); answer == nil {
 			answer = c.leases(e.Leases, c.readClock)
 		}
 	case e.Import != nil:
 		answer = c.applyImport(e.Import)
+	case e.PassOver != nil:
+		c.passOver(*e.PassOver)
+	case e.Unprobed != nil:
+		c.Unprobed = c.Unprobed.With(*e.Unprobed)
 	case e.Crowding != 0:
 		c.crowd(e.Crowding)
 	case e.Names != nil:
@@ -181,7 +194,7 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	if e.Leases != nil && answer.Refusal == nil {
 		s := c.source(e.Leases.Source)
 		c.stored = newStored(e.Leases, len(data), c.table.Records()-records)
-		answer.Fixed, answer.Progress, answer.RetiredAt = c.FixedBefore, min(s.Progress, s.Unconfirmed.holdsFrom()), s.RetiredAt
+		answer.Fixed, answer.Progress, answer.RetiredAt = c.fixedFor(s), min(s.Progress, s.Unconfirmed.holdsFrom()), s.RetiredAt
 		answer.RestoredAt, answer.Stale, answer.RetiredPlain = c.listingDue(s), s.stale(), s.Renewable
 		answer.RetiredThrough, answer.Retirements, answer.RetirementListed = s.RetiredThrough, s.Retirements, s.RetirementListed
 		if e.Leases.inEpoch() {
@@ -229,6 +242,7 @@ func (c *core) view() *View {
 	}
 	if c.sourceList == nil {
 		c.sourceList = c.describeSources()
+		c.awaitedList = c.awaited()
 	}
 	fleet := c.Fleet
 	if c.Crowding.Flows.holds(c.Uptime) {
@@ -241,9 +255,10 @@ func (c *core) view() *View {
 		Active: c.Active, Fleet: fleet, Mute: c.Mute, Slots: c.Slots, Moving: c.Moving, LastMove: c.Moves,
 		Layout: c.Layout, LayoutBefore: c.LayoutBefore, Announcements: c.Announcements,
 		Imports: c.Imports, ImportHolds: c.Imports.Sources(c.Uptime),
-		WatchedSpans: c.Watched, WatchingFrom: c.Fleet.WatchingFrom,
+		WatchedSpans: c.Watched, WatchingFrom: c.Fleet.WatchingFrom, Unprobed: c.Unprobed,
 		LeaseSources: c.sourceList, Notices: c.Notices, Handovers: c.Churn.total(c.Clock), Names: c.table.NameCount(),
-		TargetsFrom: c.targetsFrom(), Alarms: c.Alarms, Unvouched: c.Unvouched.Spells,
+		Catalogue: c.Catalogue, Regions: c.Regions, OwnLeasesBefore: c.ownLeasesBefore(),
+		TargetsFrom: c.targetsFrom(), Alarms: c.Alarms, Unvouched: c.Unvouched.Spells, Doubts: c.table.Doubts(), Caps: c.Caps, Awaited: c.awaitedList,
 	}
 }
 
@@ -273,6 +288,8 @@ func (c *core) restore(r io.Reader) error {
 		return fmt.Errorf("control snapshot: %w", err)
 	}
 	s.convert()
+	defaults := s.Settings.WithDefaults()
+	s.Settings.PassOver, s.Settings.ParkBudget, s.Settings.ParkOverflow = defaults.PassOver, defaults.ParkBudget, defaults.ParkOverflow
 	if s.Version != stateVersion {
 		return fmt.Errorf("control snapshot has format version %d, and this release reads up to version %d", s.Version, stateVersion)
 	}

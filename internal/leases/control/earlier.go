@@ -55,8 +55,8 @@ func (s *state) convert() {
 		}
 		s.Version = 3
 	}
-	if s.Version >= 3 && s.Version <= 6 {
-		s.Version = 7
+	if s.Version >= 3 && s.Version <= 7 {
+		s.Version = 8
 	}
 }
 

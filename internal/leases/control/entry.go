@@ -40,6 +40,13 @@ type entry struct {
 	Spill bool `cbor:"22,keyasint,omitempty"`
 	// Memory goes with Leases, and is what the node that took them has for data. With 0 the table has no limit.
 	Memory int64 `cbor:"23,keyasint,omitempty"`
+	// PassOver names lease sources.
+	PassOver *[]string `cbor:"40,keyasint,omitempty"`
+	// Unprobed revises the services that it names.
+	Unprobed *UnprobedSearch `cbor:"60,keyasint,omitempty"`
+
+	// Region may also go with a cluster's first Tick.
+	Region *RegionChange `cbor:"50,keyasint,omitempty"`
 
 	// Rules is the version that the entry is applied by. Releases up to 0.4.0 left it out.
 	Rules int `cbor:"0,keyasint,omitempty"`
@@ -107,6 +114,7 @@ type leaseRequest struct {
 	Outdated  bool
 	Fresh     bool
 	Forgotten Span
+	Services  []api.ServiceLabels
 }
 
 // UnmarshalCBOR also reads the requests of earlier releases, which end at Batch, Refused or Listed.
@@ -176,7 +184,7 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time, m
 		Listed: optionalTime(req.Listed), Relist: req.Relist, Fresh: req.Fresh, EventsOnly: req.EventsOnly,
 		ReleaseOnRetire: req.ReleaseOnRetire, Open: req.Open, Epoch: req.Epoch, Revision: req.Revision, ClockSlow: req.ClockSlow,
 		Unwatched: optionalSpan(req.Unwatched), Stray: req.Relist && req.ClusterID != "",
-		Forgotten: optionalSpan(req.Forgotten),
+		Forgotten: optionalSpan(req.Forgotten), Services: req.Services,
 	}}.encode(), nil
 }
 

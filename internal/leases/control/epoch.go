@@ -113,7 +113,7 @@ const noProgress hop.Time = 1
 // endListing ends all that a stale source has left out. That may have ended at any time since its progress.
 func (c *core) endListing(s *leaseSource, r *leaseRequest) {
 	if s.Epoch.Number != 0 {
-		c.noteTooLate(s.Name, c.table.EndUnlisted(c.Position, s.Name, s.Epoch.Listed, s.reached(), r.Arrived, c.FixedBefore))
+		c.noteTooLate(s.Name, c.table.EndUnlisted(c.Position, s.Name, s.Epoch.Listed, s.reached(), r.Arrived, c.fixedFor(s)))
 		s.Epoch.Listed = nil
 	}
 	if !s.stale() && !c.firstClaims() {
@@ -126,7 +126,7 @@ func (c *core) endListing(s *leaseSource, r *leaseRequest) {
 		c.doubtUnsentTime(s, r)
 	}
 	before := c.table.Extent()
-	ofEvents, afterRestore := !r.inEpoch() && !c.firstClaims(), c.lostTimeIsOpen() && !s.Relisted
+	ofEvents, afterRestore := !r.inEpoch() && !c.firstClaims(), c.lostTimeIsOpen(s) && !s.Relisted
 	if ofEvents && !afterRestore && (s.Restarted || len(s.Unconfirmed.Events) > 0) {
 		c.table.SpareReadiness(c.Listed, s.Name, max(r.CompleteBefore, s.reached()))
 	}
@@ -142,12 +142,12 @@ func (c *core) endListing(s *leaseSource, r *leaseRequest) {
 		c.table.ListEnded(c.Listed, s.Name, ends)
 	}
 	// The events of a source that had stopped may have ended in fixed time. After a restore, those name nobody already.
-	judged := !c.firstClaims() && s.Vouched == 0 && s.reached() != 0 && s.reached() < c.FixedBefore
+	judged := !c.firstClaims() && s.Vouched == 0 && s.reached() != 0 && s.reached() < c.fixedFor(s)
 	if c.endUnlisted(s, s.reached()); judged && c.table.Extent() != before {
-		c.note(Notice{Code: LeaseTooLate, Source: s.Name, From: s.reached(), To: c.FixedBefore})
+		c.note(Notice{Code: LeaseTooLate, Source: s.Name, From: s.reached(), To: c.fixedFor(s)})
 	}
 	if ofEvents {
-		c.table.DoubtLeftOut(c.Position, before, r.Arrived, c.FixedBefore)
+		c.table.DoubtLeftOut(c.Position, before, r.Arrived, c.fixedFor(s))
 	}
 	s.RetirementListed = s.RetiredAt != 0
 	s.Relisted = s.Relisted || ofEvents && afterRestore && !replays

@@ -35,6 +35,7 @@ type ExpectedProbe struct {
 	// Machine is a wire.Machine with its address, or empty.
 	Machine   []byte
 	Withdrawn bool
+	Zone      string
 }
 
 // UnmarshalCBOR also reads those of release 0.5.0, which end with Since.
@@ -72,7 +73,7 @@ func expectIn(scope api.Scope, leaseSources []string, probes []api.ExpectedProbe
 	}
 	e := &Expected{LeaseSources: leaseSources}
 	for _, p := range probes {
-		probe := ExpectedProbe{Source: p.Source, Since: max(1, optionalTime(p.Since)), Withdrawn: p.Withdrawn}
+		probe := ExpectedProbe{Source: p.Source, Since: max(1, optionalTime(p.Since)), Withdrawn: p.Withdrawn, Zone: p.Zone}
 		if p.Address.IsValid() {
 			own := api.Range(p.Address.Unmap())
 			network := scope.NetworkOf(own)

@@ -32,7 +32,7 @@ func (c *core) applyImport(e *importEntry) *result {
 	for _, n := range e.Notices {
 		c.note(n)
 	}
-	return &result{Refusal: c.Imports.Apply(e.Request, c.FinalBefore, c.Uptime)}
+	return &result{Refusal: c.Imports.Apply(e.Request, c.publishedFinal(), c.Uptime)}
 }
 
 // abandonImports retires the source of some imports, and reports whether it is one.

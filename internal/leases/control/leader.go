@@ -26,6 +26,8 @@ type leader struct {
 	// busyAt, and the last tick was proposed at tickedAt, both in uptime.
 	flows            uint64
 	busyAt, tickedAt time.Duration
+	// overdueSince has the uptime from which each lease source has been due to be passed over.
+	overdueSince map[string]time.Duration
 }
 
 // run ticks until the spell ends.
@@ -34,6 +36,8 @@ func (l *leader) run() {
 		l.m.group.Lane().After(tickInterval, l.run)
 		l.survey()
 		l.surveyNames()
+		l.passOver()
+		l.logUnprobed()
 		l.tick()
 	}
 }
@@ -81,7 +85,7 @@ func (l *leader) tick() {
 	e := entry{Tick: &tickEntry{Tick: t, Shards: shards, Digest: d}}
 	e.Spill = config.Backlog.spills(l.m.core.table, config.Env.Memory())
 	if !l.m.core.started() {
-		if e.Expected = config.Expected; e.Expected != nil && e.Expected.Unread != nil {
+		if e.Expected, e.Region = config.Expected, config.Region; e.Expected != nil && e.Expected.Unread != nil {
 			config.Env.Fail(e.Expected.Unread)
 			return
 		}

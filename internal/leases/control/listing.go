@@ -192,7 +192,7 @@ func (c *core) endStale(s *leaseSource, end hop.Time) {
 // endUnlisted ends the wait for a stale source, and all that it has not listed.
 func (c *core) endUnlisted(s *leaseSource, end hop.Time) {
 	s.BackedUpAt, s.Unlisted, s.Vouched = 0, false, 0
-	s.LeftOut = c.table.EndStale(c.Position, c.Listed, s.Replaced, s.Name, c.staleSources(), end, c.FixedBefore)
+	s.LeftOut = c.table.EndStale(c.Position, c.Listed, s.Replaced, s.Name, c.staleSources(), end, c.fixedFor(s))
 	c.withdrawSecondHand()
 	c.stopAwaiting(s, end)
 }
@@ -212,7 +212,7 @@ func (c *core) stopAwaiting(s *leaseSource, end hop.Time) {
 			maps.Copy(leftOut, other.LeftOut)
 		}
 	}
-	c.table.EndLeftOut(c.Position, c.Listed, leftOut, s.Name, awaited, max(end, c.FixedBefore))
+	c.table.EndLeftOut(c.Position, c.Listed, leftOut, s.Name, awaited, max(end, c.fixedFor(s)))
 	if len(awaited) == 0 {
 		c.table.EndListing(c.Position, c.Listed, c.FixedBefore)
 		c.Listed = nil

@@ -9,17 +9,19 @@ import (
 // A listing says what holds now. This file deals with what no listing can say.
 
 // lostTimeIsOpen reports whether a restore has lost events of time that is not yet fixed.
-func (c *core) lostTimeIsOpen() bool { return !c.firstClaims() && c.FixedBefore < c.RestoredAt }
+func (c *core) lostTimeIsOpen(s *leaseSource) bool {
+	return !c.firstClaims() && c.fixedFor(s) < c.RestoredAt
+}
 
 // lostTime returns the open time in which a source may have had tenants that only another cluster has heard of, given
 // the request that ends its listing. A sender that says what it has forgotten has listed all the rest, as far as it watched.
 func (c *core) lostTime(s *leaseSource, r *leaseRequest) Span {
-	lost := Span{From: max(s.reached(), c.FixedBefore, 1), To: c.Clock}
+	lost := Span{From: max(s.reached(), c.fixedFor(s), 1), To: c.Clock}
 	if s.reached() == 0 {
 		lost.From = max(lost.From, r.Forgotten.From)
 	}
 	switch {
-	case !s.Strayed && r.Forgotten.To <= max(s.reached(), 1) && (s.Relisted || !c.lostTimeIsOpen()):
+	case !s.Strayed && r.Forgotten.To <= max(s.reached(), 1) && (s.Relisted || !c.lostTimeIsOpen(s)):
 		return Span{}
 	case r.Forgotten.To != 0 && r.Unwatched.Empty():
 		lost.To = min(lost.To, r.Forgotten.To)
@@ -34,7 +36,7 @@ func (c *core) doubtLostTime(s *leaseSource, r *leaseRequest) {
 	if c.firstClaims() {
 		return
 	}
-	if c.lostTimeIsOpen() && !s.Relisted {
+	if c.lostTimeIsOpen(s) && !s.Relisted {
 		c.table.DoubtReadiness(c.Listed, s.Name, s.reached())
 	}
 	c.lose(s, c.lostTime(s, r))
@@ -42,8 +44,8 @@ func (c *core) doubtLostTime(s *leaseSource, r *leaseRequest) {
 
 // doubtUnwatched takes for lost what a source did not watch of the time that a restore has left open, in whichever request it says so.
 func (c *core) doubtUnwatched(s *leaseSource, r *leaseRequest) {
-	if c.lostTimeIsOpen() {
-		c.lose(s, Span{From: max(r.Unwatched.From, c.FixedBefore), To: min(r.Unwatched.To, r.Arrived)})
+	if c.lostTimeIsOpen(s) {
+		c.lose(s, Span{From: max(r.Unwatched.From, c.fixedFor(s)), To: min(r.Unwatched.To, r.Arrived)})
 	}
 }
 
@@ -57,13 +59,13 @@ func (c *core) lose(s *leaseSource, lost Span) {
 // doubtUnsentTime follows the listing of a fresh run. Tenants may have come and gone since its predecessor's progress, however that stopped.
 // If it had ended or been retired, some of that time may be fixed, and can only be marked.
 func (c *core) doubtUnsentTime(s *leaseSource, r *leaseRequest) {
-	unsent := Span{From: max(s.reached(), c.FixedBefore), To: r.Arrived}
+	unsent := Span{From: max(s.reached(), c.fixedFor(s)), To: r.Arrived}
 	if !s.Interrupted || unsent.Empty() {
 		return
 	}
 	s.Reach = c.table.WidenReach(s.Reach, s.Name)
-	if s.UnsentTime = s.UnsentTime.With(unsent); c.doubtUnsentSince(lease.Extent{}, s, unsent) || c.table.WouldDoubt(s.Name, s.Reach, s.reached(), c.FixedBefore) {
-		c.note(NewNotice(LeasesUnwatched, s.Name, Span{From: s.reached(), To: c.FixedBefore}))
+	if s.UnsentTime = s.UnsentTime.With(unsent); c.doubtUnsentSince(lease.Extent{}, s, unsent) || c.table.WouldDoubt(s.Name, s.Reach, s.reached(), c.fixedFor(s)) {
+		c.note(NewNotice(LeasesUnwatched, s.Name, Span{From: s.reached(), To: c.fixedFor(s)}))
 	}
 }
 
@@ -79,11 +81,11 @@ func (c *core) doubtUnsentSince(since lease.Extent, s *leaseSource, unsent Span)
 func (c *core) doubtNews(since lease.Extent) {
 	for i := range c.Sources {
 		s := &c.Sources[i]
-		s.LostTime = s.LostTime.Within(c.FixedBefore, hop.Forever)
+		s.LostTime = s.LostTime.Within(c.fixedFor(s), hop.Forever)
 		for _, lost := range s.LostTime {
 			c.doubtSince(since, s, lost)
 		}
-		s.UnsentTime = s.UnsentTime.Within(c.FixedBefore, hop.Forever)
+		s.UnsentTime = s.UnsentTime.Within(c.fixedFor(s), hop.Forever)
 		for _, unsent := range s.UnsentTime {
 			c.doubtUnsentSince(since, s, unsent)
 		}
@@ -96,7 +98,7 @@ func (c *core) doubtNews(since lease.Extent) {
 func (c *core) doubtSince(since lease.Extent, s *leaseSource, lost Span) {
 	switch {
 	case !c.table.DoubtLostTime(c.Position, since, s.Name, lease.Reach{}, lost.From, lost.To):
-	case c.lostTimeIsOpen():
+	case c.lostTimeIsOpen(s):
 		c.note(NewNotice(Restored, "", lost))
 	default:
 		c.note(Notice{Code: LeasesUnwatched, Source: s.Name, From: lost.From, To: lost.To, Detail: "was sending to another cluster"})

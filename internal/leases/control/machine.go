@@ -31,6 +31,8 @@ type Config struct {
 	Settings Settings
 	// Expected, unless nil, has the senders that a new or restored cluster awaits from its start.
 	Expected *Expected
+	// Region, unless nil, names a new cluster.
+	Region *RegionChange
 	// Clock returns the cluster's clock, and false while that is unknown.
 	Clock func() (time.Time, bool)
 	// Logs returns the number of flow logs in the roster, and 0 while that is unknown.
@@ -52,6 +54,8 @@ type Config struct {
 	Backlog Backlog
 	// Starved, unless nil, reports whether some group can commit only on a disk that is exhausted.
 	Starved func() bool
+	// Unprobed, unless nil, takes the news of the node's last search, or returns nil.
+	Unprobed func() *UnprobedSearch
 }
 
 // A Machine is one replica of the control group: the shell that gives the core its
@@ -93,7 +97,7 @@ func (m *Machine) EncodeLeases(req *api.LeaseRequest, clock hop.Time) ([]byte, *
 		if m.starves(req) {
 			return entry{Leases: &leaseRequest{Source: req.Source, Instance: req.Instance, Refused: StarvingReason}}.encode(), nil
 		}
-		if why := m.config.Backlog.refusal(view, m.Leases(), req.Source); why != "" {
+		if why := cmp.Or(m.config.Backlog.refusal(view, m.Leases(), req.Source), m.config.Backlog.pinned(view, m.Leases(), req)); why != "" {
 			return entry{Leases: &leaseRequest{Source: req.Source, Refused: why}}.encode(), nil
 		}
 	}

@@ -21,9 +21,12 @@ const (
 	Restored      NoticeCode = "restored"       // Between a backup's watermark and its restore.
 
 	ProbeBlind        NoticeCode = "probe_blind"        // A probe said that it could not see all calls.
+	RefusalsUnseen    NoticeCode = "refusals_unseen"    // A source can never see calls that are refused at the socket.
 	ConflictingLeases NoticeCode = "conflicting_leases" // Two sources held one address at once.
 	OverlappingLeases NoticeCode = "overlapping_leases" // One source's acquire ended a lease that another still held.
 	LeasesUnwatched   NoticeCode = "leases_unwatched"   // A lease source may have missed changes that left no trace.
+	LeasesEnded       NoticeCode = "leases_ended"       // A source was retired while it was passed over.
+	ParkOverflow      NoticeCode = "park_overflow"      // Ends that were in doubt were given up.
 )
 
 // A Notice marks the windows that touch [From, To).
@@ -59,11 +62,15 @@ func (n Notice) Message() string {
 		return "closed without waiting for silent flow sources, whose callers may be missing"
 	case LeaseTooLate:
 		return fmt.Sprintf("lease events from %s came after settling, so flows may be charged to the wrong service", who)
+	case LeasesEnded:
+		return fmt.Sprintf("%s was retired while it was passed over, so its leases end at its fixed time, and its callers are unattributed", who)
 	case LeasesUnwatched:
 		if n.Detail != "" {
 			return fmt.Sprintf("%s %s, so workloads may have come and gone unrecorded, and addresses that they may have had are unattributed", who, n.Detail)
 		}
 		return fmt.Sprintf("%s was not watching, and can't know of workloads or labels that came and went, so flows may be charged to the wrong service", who)
+	case ParkOverflow:
+		return fmt.Sprintf("parked flows outgrew their budget while %s was passed over, so their ends in its scope are unattributed", who)
 	case ClockSkew:
 		return fmt.Sprintf("the clock of %s was off, so flows near a change of owner may be charged to the wrong service", who)
 	case Restored:

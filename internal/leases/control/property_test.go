@@ -11,6 +11,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // stir does one random thing that sources, operators, logs or the clock might do.
@@ -49,6 +50,7 @@ func (s *scenario) stir(rng *rand.Rand) {
 // TestReplicasAgreeWhereverTheyRestore also has commit check, after every entry,
 // that the watermarks are whole windows, in order, and never retreat.
 func TestReplicasAgreeWhereverTheyRestore(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			rng, s := rand.New(rand.NewPCG(seed, 1)), newScenario(t)

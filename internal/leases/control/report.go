@@ -44,7 +44,7 @@ type Report struct {
 	// Behind lists the few sources of each Standing that hold the most.
 	Behind []api.Source
 
-	// Paused is set during the pause after an outage. Closing waits for it.
+	// Paused is set during an outage of the log, and for as long again afterwards.
 	Paused bool
 	// Refusing says why ingest refuses, and is empty if it does not.
 	Refusing string
@@ -71,8 +71,7 @@ type Report struct {
 	// DiskLasts is how long the leader's disk would take flows if none were to settle, or 0
 	// if it is not filling. In the sum it is the least.
 	DiskLasts time.Duration
-	// Waiting says why streams wait long for credit, if any do. Unlike Refusing that pauses
-	// nothing: HoldAll and HoldLive count those streams as sources.
+	// Waiting says why streams wait long for credit, if any do.
 	Waiting string
 	// Troubles are the faults of senders that the leader's node is working around.
 	Troubles []string
@@ -80,14 +79,18 @@ type Report struct {
 	Newest hop.Time
 	// DiskShort says that some node's disk wants no more flows.
 	DiskShort bool
-	// Spared is how far windows may close although the log is Paused or Refusing, since no
-	// sender that it has kept out has flows before then. It is hop.Forever if the log is neither.
-	Spared hop.Time
-	// Unheard is the time from which probes beyond a partition may have flows, or 0 while none is awaited.
-	Unheard hop.Time
+	// Spared and Unheard are set only in the entries of earlier releases, in which they stood for holds.
+	Spared, Unheard hop.Time
 	// Given counts the sources that the log is handing over. It goes on reporting them until the move has
 	// ended, so that they never stop holding windows. The sum has only how many two logs have reported.
 	Given Given
+	// Caps go with Settled and Closed.
+	Caps   hop.Caps
+	Parked Parked
+	// Lagging has the Silent and Abandoned sources, and the others that are Quiet or trail the clock by over SourceLag.
+	Lagging Lagging
+	// MaxStreams is how many probes the leader's node has files for, or 0 if that is not known. In the sum it is the least.
+	MaxStreams int
 }
 
 // Given is how many sources that have not stopped are in a slot move.
@@ -152,7 +155,11 @@ func sumOf(reports []*Report) Report {
 	sum := *reports[0]
 	sum.Log, sum.Step, sum.Adopted, sum.Behind = 0, 0, 0, slices.Clone(sum.Behind)
 	sum.Notices, sum.Onsets, sum.Watched = nil, nil, nil // The board deals with these.
+	sum.Lagging = slices.Clone(sum.Lagging)
 	for _, r := range reports[1:] {
+		for _, zone := range r.Lagging {
+			sum.Lagging.Add(zone)
+		}
 		sum.Seen, sum.OldestPosition = min(sum.Seen, r.Seen), min(sum.OldestPosition, r.OldestPosition)
 		sum.Settled, sum.Closed = min(sum.Settled, r.Settled), min(sum.Closed, r.Closed)
 		sum.HoldAll, sum.HoldLive = min(sum.HoldAll, r.HoldAll), min(sum.HoldLive, r.HoldLive)
@@ -161,13 +168,15 @@ func sumOf(reports []*Report) Report {
 		sum.Silent, sum.Abandoned = sum.Silent+r.Silent, sum.Abandoned+r.Abandoned
 		sum.Paused, sum.Refusing = sum.Paused || r.Paused, cmp.Or(sum.Refusing, r.Refusing)
 		sum.Waiting, sum.Troubles = cmp.Or(sum.Waiting, r.Waiting), slices.Concat(sum.Troubles, r.Troubles)
-		sum.Unheard = min(cmp.Or(sum.Unheard, r.Unheard), cmp.Or(r.Unheard, sum.Unheard))
 		sum.CorrectionLag, sum.CorrectionBacklog = max(sum.CorrectionLag, r.CorrectionLag), sum.CorrectionBacklog+r.CorrectionBacklog
 		sum.Flows, sum.LateFlows = sum.Flows+r.Flows, sum.LateFlows+r.LateFlows
+		sum.Caps, sum.Parked.Flows, sum.Parked.Bytes = sum.Caps.And(r.Caps), sum.Parked.Flows+r.Parked.Flows, sum.Parked.Bytes+r.Parked.Bytes
 		sum.Behind = append(sum.Behind, r.Behind...)
 		sum.DiskLasts = min(cmp.Or(sum.DiskLasts, r.DiskLasts), cmp.Or(r.DiskLasts, sum.DiskLasts))
+		sum.MaxStreams = min(sum.MaxStreams, r.MaxStreams)
 		sum.WatchingFrom, sum.Newest = min(sum.WatchingFrom, r.WatchingFrom), max(sum.Newest, r.Newest)
 		sum.DiskShort, sum.Spared = sum.DiskShort || r.DiskShort, min(sum.Spared, r.Spared)
+		sum.Unheard = min(cmp.Or(sum.Unheard, r.Unheard), cmp.Or(r.Unheard, sum.Unheard))
 		for _, gap := range r.Gaps {
 			sum.Gaps = sum.Gaps.With(gap).Within(MaxGaps)
 		}

@@ -157,7 +157,7 @@ func allocated(work func()) uint64 {
 func TestNoSequenceOfValidRequestsStopsTheLog(t *testing.T) {
 	for seed := range *requestSeeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			r := &requester{scenario: newScenario(t), Rand: rand.New(rand.NewPCG(seed, 3)), rules: stateVersion - 1}
+			r := &requester{scenario: newScenario(t), Rand: rand.New(rand.NewPCG(seed, 3)), rules: 6}
 			for step := range 400 {
 				if step == int(seed%2)*300 {
 					r.rules = stateVersion
@@ -231,7 +231,7 @@ func TestTheWorkOfARequestGrowsNoFasterThanItsRecords(t *testing.T) {
 }
 
 func TestAListingUnderAnImportsNameGoesOnAfterAHeartbeat(t *testing.T) {
-	for _, rules := range []int{stateVersion - 1, stateVersion} {
+	for _, rules := range []int{6, stateVersion} {
 		s := newScenario(t)
 		send := func(req api.LeaseRequest) api.LeaseResponse {
 			req.Source = likeAnImport

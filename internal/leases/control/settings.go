@@ -16,6 +16,8 @@ const defaultHistoryBudget = 20e9
 type Settings struct {
 	// Slack is how far inferred progress stays behind a source's newest time.
 	Slack time.Duration
+	// PassOver is how far behind the furthest a lease source is passed over.
+	PassOver time.Duration `cbor:",omitempty"`
 	// CloseDelay is how far closing stays behind the clock.
 	CloseDelay time.Duration
 	// Silence is how long a stuck flow source holds windows.
@@ -38,6 +40,9 @@ type Settings struct {
 	// HistoryBudget bounds the bytes of one copy of all history. It is 0, which bounds
 	// nothing, in a cluster from a release that left it to each node's flag.
 	HistoryBudget int64 `cbor:",omitempty"`
+	// ParkBudget bounds the bytes of one copy of all parked flows, and ParkOverflow says what happens beyond it.
+	ParkBudget   int64    `cbor:",omitempty"`
+	ParkOverflow Overflow `cbor:",omitempty"`
 	// DeletedBefore and SummedBefore are where history and its single windows began as a
 	// setting was last changed. What a shorter retention deleted does not come back.
 	DeletedBefore, SummedBefore hop.Time `cbor:",omitempty"`
@@ -47,6 +52,7 @@ type Settings struct {
 func (s Settings) WithDefaults() Settings {
 	return Settings{
 		Slack:           cmp.Or(s.Slack, 100*time.Second),
+		PassOver:        cmp.Or(s.PassOver, 3*time.Minute),
 		CloseDelay:      cmp.Or(s.CloseDelay, 30*time.Second),
 		Silence:         cmp.Or(s.Silence, 5*time.Minute),
 		MassSilence:     cmp.Or(s.MassSilence, time.Hour),
@@ -57,6 +63,8 @@ func (s Settings) WithDefaults() Settings {
 		Retention:       cmp.Or(s.Retention, 30*24*time.Hour),
 		FineRetention:   cmp.Or(s.FineRetention, 24*time.Hour),
 		HistoryBudget:   s.HistoryBudget,
+		ParkBudget:      s.ParkBytes(),
+		ParkOverflow:    cmp.Or(s.ParkOverflow, Refuse),
 		DeletedBefore:   s.DeletedBefore,
 		SummedBefore:    s.SummedBefore,
 	}
@@ -106,8 +114,8 @@ func (c *core) changeSetting(change SettingChange) *api.Error {
 	if *value != change.From && *value != change.To {
 		return api.Errorf(api.CodeConflict, "%s has just been changed to %s", change.Name, setting.Format(*value))
 	}
-	c.Settings.DeletedBefore = c.Settings.ExpiredBefore(c.FinalBefore)
-	c.Settings.SummedBefore = c.Settings.CoarseBefore(c.FinalBefore)
+	c.Settings.DeletedBefore = c.Settings.ExpiredBefore(c.publishedFinal())
+	c.Settings.SummedBefore = c.Settings.CoarseBefore(c.publishedFinal())
 	*value = change.To
 	return nil
 }

@@ -3,6 +3,7 @@ package control
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -19,6 +20,12 @@ const (
 	HistoryBudgetSetting = "history-budget"
 )
 
+// The settings of the parked ledger.
+const (
+	ParkBudgetSetting   = "park-budget"
+	ParkOverflowSetting = "park-overflow"
+)
+
 const (
 	day = 24 * time.Hour
 	// longestSetting keeps the sum of a time and a few settings within a hop.Time.
@@ -32,6 +39,8 @@ type Setting struct {
 	// In returns the setting's place in s. It holds nanoseconds, or bytes if IsSize.
 	In     func(s *Settings) *int64
 	IsSize bool
+	// Choices, unless nil, names its values instead, from 1.
+	Choices []string
 }
 
 // AllSettings lists the settings in the order that they are shown.
@@ -42,6 +51,8 @@ func AllSettings() []Setting {
 	return []Setting{
 		duration("slack", "how far inferred progress stays behind a source's newest time",
 			func(s *Settings) *time.Duration { return &s.Slack }),
+		duration("pass-over", "how far behind the furthest a lease source holds settling",
+			func(s *Settings) *time.Duration { return &s.PassOver }),
 		duration("close-delay", "how far behind the clock windows close",
 			func(s *Settings) *time.Duration { return &s.CloseDelay }),
 		duration("silence", "how long a stuck flow source holds windows open",
@@ -60,6 +71,14 @@ func AllSettings() []Setting {
 			Name: HistoryBudgetSetting, Help: "the most that one copy of all history may take on disk",
 			In: func(s *Settings) *int64 { return &s.HistoryBudget }, IsSize: true,
 		},
+		{
+			Name: ParkBudgetSetting, Help: "the most that one copy of all parked flows may take on disk",
+			In: func(s *Settings) *int64 { return &s.ParkBudget }, IsSize: true,
+		},
+		{
+			Name: ParkOverflowSetting, Help: "beyond that, whether to refuse flows, or to unattribute the oldest ends in doubt",
+			In: func(s *Settings) *int64 { return (*int64)(&s.ParkOverflow) }, Choices: []string{"refuse", "unattribute"},
+		},
 	}
 }
 
@@ -77,6 +96,11 @@ func FindSetting(name string) (Setting, *api.Error) {
 
 // Parse reads a value of the setting, which is never 0.
 func (s Setting) Parse(text string) (int64, error) {
+	if at := slices.Index(s.Choices, text); at >= 0 {
+		return int64(at + 1), nil
+	} else if s.Choices != nil {
+		return 0, fmt.Errorf("%.60q is not %s", text, strings.Join(s.Choices, " or "))
+	}
 	if !s.IsSize {
 		d, err := api.ParseSince(text)
 		if d > longestSetting {
@@ -99,6 +123,8 @@ func (s Setting) Parse(text string) (int64, error) {
 func (s Setting) Format(value int64) string {
 	d := time.Duration(value)
 	switch {
+	case s.Choices != nil:
+		return s.Choices[max(0, value-1)]
 	case s.IsSize && (value == 0 || value == noBudget):
 		return "none"
 	case s.IsSize && value%1e9 == 0:

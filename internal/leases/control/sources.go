@@ -83,6 +83,11 @@ type leaseSource struct {
 	Former hop.Time    `cbor:",omitempty"`
 	Order  order       `cbor:",omitzero"`
 	Epoch  sourceEpoch `cbor:",omitzero"`
+	// PassedOver says that settling does not wait for it. ScopedAt is the time of its newest statement of scope.
+	PassedOver bool     `cbor:",omitempty"`
+	ScopedAt   hop.Time `cbor:",omitempty"`
+	// Heard follows its requests, and Advanced those that took it further.
+	Heard, Advanced pace `cbor:",omitzero"`
 }
 
 func (s *leaseSource) stale() bool { return s.BackedUpAt != 0 }
@@ -128,6 +133,7 @@ func (c *core) source(name string) *leaseSource {
 	if !known {
 		if len(c.Sources) >= maxLeaseSources {
 			idle := c.oldestIdleSource()
+			c.table.ForgetScope(c.Sources[idle].Name)
 			c.Sources = slices.Delete(c.Sources, idle, idle+1)
 			i, _ = c.findSource(name)
 		}
@@ -163,20 +169,25 @@ func (c *core) retire(name string) *api.Error {
 		c.excuse(s)
 		s.Unlisted, s.Restarted, s.Interrupted = true, true, interrupted // It still lists if it comes back.
 	}
-	end, wasStale := s.reached(), s.stale()
+	end, fixed, wasStale := s.reached(), c.fixedFor(s), s.stale()
 	if s.isImport() && s.State == api.SourceActive && !c.firstClaims() { // Release 0.4.1 held settling so, until all an import's events were in.
 		c.note(Notice{Code: LeaseTooLate, Source: name, From: max(end, c.FixedBefore), To: c.Clock})
 	}
+	if s.PassedOver {
+		end = fixed
+		c.note(Notice{Code: LeasesEnded, Source: name, From: fixed, To: max(c.Clock, fixed+1)})
+	} else if s.stale() {
+		end = max(s.BackedUpAt, fixed)
+	}
 	if s.stale() {
-		end = max(s.BackedUpAt, c.FixedBefore)
 		c.endStale(s, end)
 	}
 	// A retired source's events are still taken, so it may have new leases.
 	if first := s.State != api.SourceRetired; c.Upgraded && (first || !c.replaying()) {
-		released := c.table.Retire(c.Position, name, end, c.FixedBefore)
+		released := c.table.Retire(c.Position, name, end, fixed)
 		c.noteTooLate(name, released)
-		if s.ReleaseOnRetire {
-			end = max(end, c.FixedBefore) // Its sender acquires again from RetiredAt, which no release may follow.
+		if s.ReleaseOnRetire || s.PassedOver {
+			end = max(end, fixed) // Its sender acquires again from RetiredAt, which no release may follow.
 			released.Added += c.table.ReleaseAll(c.Position, name, c.releasedSources(), end)
 		}
 		c.followEnds()
@@ -184,10 +195,11 @@ func (c *core) retire(name string) *api.Error {
 			c.dateRetirement(s, end, wasStale)
 		}
 	}
-	if len(s.Unconfirmed.Events) > 0 && s.Relisted && c.lostTimeIsOpen() && !s.Stopped() {
+	if len(s.Unconfirmed.Events) > 0 && s.Relisted && c.lostTimeIsOpen(s) && !s.Stopped() {
 		c.unvouchToo(c.table.Unconfirmable(s.Unconfirmed.Events, name))
 	}
 	s.Retire()
+	c.unlabel(name)
 	s.Epoch.close()
 	s.Holder, s.Rival, s.Outdated = instance{}, instance{}, sender{}
 	return nil
@@ -252,7 +264,8 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 		return c.refuse(r)
 	}
 	newest, refusal := c.checkTimes(r)
-	refusal = cmp.Or(refusal, c.checkRoom(r.Source), c.checkInstance(r))
+	catalogue, full := c.labelled(r.Source, r.Services)
+	refusal = cmp.Or(refusal, full, c.checkRoom(r.Source), c.checkInstance(r), c.Regions.checkSource(r.Source))
 	if refusal != nil {
 		return &result{Refusal: refusal}
 	}
@@ -261,11 +274,16 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	}
 	c.followFreshRun(r)
 	removed := c.undoNeedlessRenewals(r)
+	if c.Regions.Copies(r.Source) {
+		r.Batch.Prevail()
+	}
 	listing, before := c.firstHand(r), c.table.Extent()
+	r.Batch.Stated = c.statement(r, newest)
 	outcome, refusal := c.table.Apply(c.Position, r.Batch, c.FixedBefore)
 	if refusal != nil {
 		return &result{Refusal: refusal}
 	}
+	c.Catalogue = catalogue
 	c.Overdue = c.Overdue || r.Arrived > c.Clock.Add(outageGap)
 	c.Churn.add(max(c.Clock, r.Arrived), outcome)
 	c.noteTooLate(r.Source, outcome)
@@ -306,6 +324,12 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	c.followStray(s, r, known)
 	c.unvouchStray(s, r, before)
 	c.offerRenewal(s)
+	if !r.EventsOnly && !c.beforeClaims() {
+		s.notePace(c.Uptime)
+	}
+	if r.Batch.Stated.At != 0 {
+		s.ScopedAt = max(s.ScopedAt, min(r.sentAt(), r.Arrived))
+	}
 	s.ReleaseOnRetire = s.ReleaseOnRetire || r.ReleaseOnRetire
 	if r.Instance != "" {
 		s.Holder = instance{Name: r.Instance, HeardAt: c.Uptime}
@@ -376,7 +400,8 @@ func (c *core) checkTimes(r *leaseRequest) (hop.Time, *api.Error) {
 
 func (c *core) noteTooLate(source string, o lease.Outcome) {
 	if o.Added > 0 {
-		c.note(Notice{Code: LeaseTooLate, Source: source, From: o.Oldest, To: c.FixedBefore})
+		c.note(Notice{Code: LeaseTooLate, Source: source, From: o.Oldest, To: c.table.Doubts().FixedFor(source, c.FixedBefore)})
+		c.note(Notice{Code: LeaseTooLate, Source: source, From: o.MissedFrom, To: o.MissedUntil})
 	}
 	c.note(Notice{Code: LeaseTooLate, Source: source, From: o.Altered.From, To: o.Altered.Until})
 }
@@ -412,13 +437,24 @@ func (c *core) inferProgress() {
 // have ended no more will come, so that is as far as the flows go. If all were retired another
 // is expected, but only for as long as the disks have room to wait for it.
 func (c *core) leasesCompleteBefore() hop.Time {
+	if len(c.Regions.Peers) > 0 {
+		return c.fleetLeasesBefore()
+	}
+	return c.completeBefore(func(s *leaseSource) bool { return !s.PassedOver || s.Stopped() })
+}
+
+// completeBefore is leasesCompleteBefore for the sources that count.
+func (c *core) completeBefore(counts func(*leaseSource) bool) hop.Time {
 	if c.awaitsNewcomers() {
 		return 0
 	}
 	held, ended := hop.Forever, hop.Time(-1)
 	for i := range c.Sources {
-		held = min(held, c.owedFrom(&c.Sources[i]))
+		if counts(&c.Sources[i]) {
+			held = min(held, c.owedFrom(&c.Sources[i]))
+		}
 		switch s := &c.Sources[i]; {
+		case !counts(s):
 		case s.Rival.live(c.Uptime):
 			return 0 // Its events are being refused, whatever their times.
 		case !s.Stopped():
@@ -445,6 +481,7 @@ func (c *core) describeSources() []api.Source {
 		list[i] = s.Describe(s.Name, api.LeaseSource, c.Uptime)
 		list[i].Contested, list[i].MustList = s.Rival.live(c.Uptime), s.stale()
 		list[i].Progress = min(s.Progress, c.owedFrom(s)).UTC()
+		list[i].PassedOver = s.PassedOver
 	}
 	return list
 }

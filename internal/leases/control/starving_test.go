@@ -9,6 +9,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // A starvedGroup has waited for its one lease source on exhausted disks for a quarter of an hour.
@@ -63,6 +64,7 @@ func (g *starvedGroup) send(req api.LeaseRequest) api.LeaseResponse {
 func (g *starvedGroup) settled() bool { return g.machine.View().SettledBefore > hop.At(g.stuck) }
 
 func TestRivalsTakeNoRoomAndEitherMayBeTheOneThatStays(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, stays := range []string{"one", "two"} {
 		g := newStarvedGroup(t, statement)
 		g.send(statement(g.stuck.Add(time.Nanosecond))) // It has the name again.

@@ -14,6 +14,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/progress"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/internal/tools/recompute"
 )
 
@@ -28,6 +29,8 @@ type claimer struct {
 	// retired has the times for which an operator took its word away.
 	retired progress.Spans
 	leftAt  hop.Time
+	// It sends nothing before the second silentUntil.
+	silentUntil int
 }
 
 func between(seconds [2]int) api.Period {
@@ -75,8 +78,10 @@ type fleetRun struct {
 	backup   *bytes.Buffer
 	backedUp int
 	// As taken is played, these have each source's lost times, and its claims that yield for good.
-	lost     map[string][]api.Period
-	yielding map[string][]api.Claim
+	lost        map[string][]api.Period
+	yielding    map[string][]api.Claim
+	fixedOwners map[[2]int]string
+	passedOver  int
 }
 
 // doubtYielding takes each source's lost times from the others' claims that yield for good.
@@ -96,8 +101,12 @@ func (r *fleetRun) doubtYielding(m *recompute.Map, fixed time.Time, lost map[str
 	}
 }
 
+// pods is in every source's scope, and office is a whole range in the file's.
+var pods, office = netip.MustParsePrefix("10.0.0.0/29"), netip.MustParsePrefix("10.0.0.0/24")
+
 func (r *fleetRun) deliver(req api.LeaseRequest) (api.LeaseResponse, *api.Error) {
-	before, fixed, now := *r.source(req.Source), givenTime(r.FixedBefore), at(r.now)
+	before, now := *r.source(req.Source), at(r.now)
+	fixed := givenTime(r.fixedFor(&before))
 	lost, restored := api.Period{From: max(before.reached(), r.FixedBefore, 1).UTC()}, r.FixedBefore < r.RestoredAt
 	answer, refusal := r.try(req)
 	if lost.Until = r.Clock.UTC(); refusal == nil {
@@ -133,6 +142,11 @@ func (r *fleetRun) deliver(req api.LeaseRequest) (api.LeaseResponse, *api.Error)
 // send makes one request of a source, which may be lost, unanswered or repeated later.
 func (r *fleetRun) send(c *claimer) {
 	req := api.LeaseRequest{Source: c.name, Open: true, Run: c.run, Clock: at(r.now)}
+	if r.fixedOwners != nil {
+		if req.Prefixes = []netip.Prefix{pods}; c.name == "file" {
+			req.Ranges = []netip.Prefix{office}
+		}
+	}
 	if c.revision++; c.epoch != 0 {
 		req = api.LeaseRequest{Source: c.name, Epoch: c.epoch, Revision: c.revision, CompleteBefore: at(completeAt(r.now))}
 		req.Claims = slices.DeleteFunc(c.claims(r.fleet, r.now), func(claim api.Claim) bool { return c.acknowledged[claim] })
@@ -171,7 +185,10 @@ func (c *claimer) restart(now int) { c.epoch, c.run = 0, fmt.Sprint(now, "-", c.
 
 func (r *fleetRun) retireSource(c *claimer) {
 	if s := r.source(c.name); s.State == api.SourceActive && !s.stale() {
-		progress, fixed := givenTime(s.reached()), givenTime(r.FixedBefore)
+		progress, fixed := givenTime(s.reached()), givenTime(r.fixedFor(s))
+		if s.PassedOver {
+			progress = fixed
+		}
 		r.change(api.Retire, c.name)
 		r.taken = append(r.taken, func(m *recompute.Map) { m.Retire(c.name, progress, fixed) })
 		if r.backup = nil; c.leftAt == 0 {
@@ -193,26 +210,61 @@ func (r *fleetRun) fault() {
 	case 6, 7:
 		if r.backup != nil {
 			r.scenario, r.taken, r.backup = r.startFrom(r.backup, r.now).endPause(), r.taken[:r.backedUp], nil
+			clear(r.fixedOwners)
 		}
 	}
 }
 
-func playFleet(t *testing.T, seed uint64) *fleetRun {
+// silence stops a source now and then, and checks that only owners in doubt change meanwhile.
+func (r *fleetRun) silence() {
+	if r.Settings.PassOver = 30 * time.Second; r.now < fleetEnd && r.rng.IntN(50) == 0 {
+		r.sources[fleetSources[r.rng.IntN(3)]].silentUntil = r.now + r.rng.IntN(150)
+	}
+	r.passedOver += len(r.overdueSources())
+	r.passOverdue()
+	n := r.now % fleetAddresses
+	a := address.From(address.Shared, host(byte(n)))
+	holders, err := r.table.Holders(a, 0, hop.Forever)
+	if err != nil {
+		r.Fatal(err)
+	}
+	doubtedFrom := min(r.FixedBefore, r.table.Doubts().From(a))
+	for second := fleetStart; second < fleetEnd; second++ {
+		for holders[0].Until <= sec(second) {
+			holders = holders[1:]
+		}
+		key, fixed := [2]int{n, second}, sec(second) < doubtedFrom
+		if was, known := r.fixedOwners[key]; known && (!fixed || holders[0].Service != was) {
+			r.Fatalf("at %d s %s was fixed as %s, and is %+v", second, host(byte(n)), was, holders[0])
+		} else if fixed {
+			r.fixedOwners[key] = holders[0].Service
+		}
+	}
+}
+
+func playFleet(t *testing.T, seed uint64, silences bool) *fleetRun {
 	r := &fleetRun{scenario: newScenario(t), rng: rand.New(rand.NewPCG(seed, 1)), sources: map[string]*claimer{}}
 	r.fleet, r.lost, r.yielding = generateFleet(r.rng), map[string][]api.Period{}, map[string][]api.Claim{}
+	if silences {
+		r.fixedOwners = map[[2]int]string{}
+	}
 	for _, name := range fleetSources {
 		r.sources[name] = &claimer{name: name, run: "first"}
 		r.change(api.Declare, name)
 	}
-	for r.FixedBefore < sec(fleetEnd) {
+	for min(r.FixedBefore, r.table.Doubts().Oldest()) < sec(fleetEnd) {
 		if r.now < fleetEnd {
 			r.fault()
 		} else if r.now > 2*fleetEnd {
 			t.Fatalf("seed %d: settling is stuck, with the sources %+v", seed, r.view().LeaseSources)
 		}
-		r.run(1)
+		if r.run(1); silences {
+			r.silence()
+		}
 		for _, name := range fleetSources {
-			r.send(r.sources[name])
+			if c := r.sources[name]; r.now >= c.silentUntil {
+				r.send(c)
+			}
 		}
 		if i := r.rng.IntN(30); i < len(r.delayed) {
 			_, _ = r.deliver(r.delayed[i])
@@ -223,9 +275,23 @@ func playFleet(t *testing.T, seed uint64) *fleetRun {
 }
 
 func TestTheOwnerIsTheTrueOneOrNobodyAndEqualsARecomputation(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	checkFleets(t, false)
+}
+
+func TestSourcesThatArePassedOverLeaveNoWrongOwner(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	if passedOver := checkFleets(t, true); passedOver < 40 {
+		t.Errorf("sources were passed over only %d times", passedOver)
+	}
+}
+
+func checkFleets(t *testing.T, silences bool) (passedOver int) {
 	var named, all int
 	for seed := range uint64(60) {
-		r, m := playFleet(t, seed), recompute.New()
+		r, m := playFleet(t, seed, silences), recompute.New()
+		passedOver += r.passedOver
 		for _, tell := range r.taken {
 			tell(m)
 		}
@@ -251,4 +317,5 @@ func TestTheOwnerIsTheTrueOneOrNobodyAndEqualsARecomputation(t *testing.T) {
 	if t.Logf("%d of %d seconds have their true owner", named, all); named < all*2/3 {
 		t.Error("too many are left to nobody")
 	}
+	return passedOver
 }

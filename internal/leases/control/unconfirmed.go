@@ -60,7 +60,7 @@ func (c *core) noteOvertaken(s *leaseSource, r *leaseRequest, since lease.Extent
 
 // noteUnconfirmed follows a request whose events are in the table since an extent.
 func (c *core) noteUnconfirmed(s *leaseSource, r *leaseRequest, since lease.Extent) {
-	if !s.Relisted || s.stale() || !c.lostTimeIsOpen() || r.inEpoch() || r.isImported() {
+	if !s.Relisted || s.stale() || !c.lostTimeIsOpen(s) || r.inEpoch() || r.isImported() {
 		return
 	}
 	events := s.Unconfirmed.Events
@@ -106,7 +106,7 @@ func (c *core) endUnconfirmed(s *leaseSource, r *leaseRequest) {
 		next.Events, next.From, next.AskAfter = c.table.PutOff(c.Listed, s.Name, max(r.CompleteBefore, s.reached()))
 	}
 	if len(s.Unconfirmed.Events) > 0 {
-		c.table.EndUnconfirmed(c.Position, s.Unconfirmed.Events, c.Listed, s.Name, c.FixedBefore)
+		c.table.EndUnconfirmed(c.Position, s.Unconfirmed.Events, c.Listed, s.Name, c.fixedFor(s))
 	}
 	s.Unconfirmed = next.with(s.Delayed)
 }

@@ -110,7 +110,7 @@ func (c *core) reviewUnvouched() {
 		if spell.To == hop.Forever && !services[spell.Service] {
 			spell.To = c.FixedBefore
 		}
-		if spell.To > max(spell.From, c.Settings.ExpiredBefore(c.FinalBefore)) {
+		if spell.To > max(spell.From, c.Settings.ExpiredBefore(c.publishedFinal())) {
 			spells = append(spells, spell)
 		}
 	}

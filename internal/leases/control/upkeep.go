@@ -36,7 +36,7 @@ type reclaims struct {
 
 // tidy expires and archives what has grown old.
 func (c *core) tidy(spill bool) {
-	expired := c.Settings.ExpiredBefore(c.FinalBefore)
+	expired := c.Settings.ExpiredBefore(c.publishedFinal())
 	c.table.Expire(expired)
 	answered := hop.At(expired.UTC().Truncate(time.Hour)) // Counts are dropped by whole hours.
 	if c.replaying() {
@@ -49,8 +49,12 @@ func (c *core) tidy(spill bool) {
 	c.relieve()
 	oldest, horizon := c.oldestPosition(), c.horizon(spill)
 	if c.cutIsDue(horizon) {
+		c.Unprobed = c.Unprobed.since(answered)
 		c.table.Archive(horizon, oldest)
 		c.ArchivedAt = c.Uptime
+		if c.Listed != nil && c.table.Doubts() != nil {
+			c.Listed = c.table.InMemory(c.Listed) // It would grow for as long as a stale source is passed over.
+		}
 	}
 	if c.Upgraded && c.Uptime >= c.Reclaimed.At+reclaimSpacing && oldest >= c.Reclaimed.Epoch && c.table.ReclaimIsDue(expired) {
 		c.Reclaimed.At = c.Uptime
@@ -78,7 +82,8 @@ func (c *core) horizon(spill bool) hop.Time {
 func (c *core) cutIsDue(horizon hop.Time) bool {
 	step := time.Duration(horizon - c.table.Horizon())
 	if c.Uptime >= c.ArchivedAt+archiveSpacing {
-		return step >= archiveStep
+		// A source that is catching up brings hours of events, and the horizon has passed them already.
+		return step >= archiveStep || step > 0 && c.table.Doubts() != nil && c.table.Waiting(c.Position).Recent > c.crowded
 	}
 	var newest hop.Time
 	for i := range c.Sources {

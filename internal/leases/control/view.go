@@ -29,6 +29,8 @@ type View struct {
 	// FixedBefore is the time before which no later entry changes an owner or a
 	// route: an older event that comes now counts only from here on.
 	FixedBefore hop.Time
+	// Doubts has the exceptions: what the lease sources that are passed over may still change.
+	Doubts *lease.Doubts
 	// SettledBefore is the least that the active logs have settled.
 	SettledBefore hop.Time
 	// CloseBefore is how far the logs may close. Each also stays behind its own
@@ -44,6 +46,8 @@ type View struct {
 	TargetsFrom hop.Time
 	// FinalBefore is the least that the active logs have closed.
 	FinalBefore hop.Time
+	// Caps keep the windows with parked flows from being published as settled or final. See Published.
+	Caps hop.Caps
 	// PausedFor is what is left of the pause that follows an outage of the control group.
 	PausedFor time.Duration
 
@@ -57,7 +61,7 @@ type View struct {
 
 	// Slots gives the log of each slot.
 	Slots *[wire.Slots]uint16
-	// Moving has the slot moves under way, and closing waits for them. LastMove is the ID
+	// Moving has the slot moves under way. LastMove is the ID
 	// of the newest that began.
 	Moving   []SlotMove
 	LastMove uint64
@@ -74,9 +78,12 @@ type View struct {
 	// on, a source is watching still; it is hop.Forever if none is. See Watched.
 	WatchedSpans progress.Spans
 	WatchingFrom hop.Time
+	Unprobed     Unprobed
 
 	// LeaseSources is sorted by name.
 	LeaseSources []api.Source
+	// Awaited has those of them that have gone quiet or fallen behind.
+	Awaited []api.Awaited
 	// ImportHolds has the holds of Imports, as the lease sources that users see.
 	Imports     imports.Table
 	ImportHolds []api.Source
@@ -84,6 +91,11 @@ type View struct {
 	Notices   Notices
 	Alarms    []Alarm
 	Unvouched []Unvouched
+	Catalogue Catalogue
+	// Regions is zero unless the cluster is one. Its own lease sources, passed over or not, are then complete before
+	// OwnLeasesBefore. That depends on no peer, so regions that wait for it never wait in a circle.
+	Regions         Regions
+	OwnLeasesBefore hop.Time
 	// Handovers is how many acquires of about the last minute gave an address that had
 	// been leased to a new tenant.
 	Handovers int
@@ -92,7 +104,7 @@ type View struct {
 }
 
 // ExpiredBefore is the time before which history is gone, or 0.
-func (v *View) ExpiredBefore() hop.Time { return v.Settings.ExpiredBefore(v.FinalBefore) }
+func (v *View) ExpiredBefore() hop.Time { return v.Settings.ExpiredBefore(v.PublishedFinal()) }
 
 // A Span is the event times in [From, To).
 type Span = progress.Span

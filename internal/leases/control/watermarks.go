@@ -55,8 +55,10 @@ func (c *core) advance() {
 		c.inferProgress()
 	}
 	c.fix(min(c.leasesCompleteBefore(), c.Imports.HeldAt(), c.Clock).Floor())
+	wasSettled, wasFinal := c.published()
 	c.SettledBefore = max(c.SettledBefore, min(f.Settled, c.FixedBefore).Floor())
 	c.FinalBefore = max(c.FinalBefore, min(f.Closed, c.CloseBefore).Floor())
+	c.publish(wasSettled, wasFinal)
 
 	if !c.Upgraded {
 		c.SkipSilent = skipsSilentV2(f)
@@ -75,22 +77,6 @@ func (c *core) advance() {
 		c.noteSkippedV2(f, c.CloseBefore, before)
 	}
 	c.CloseBefore = max(c.CloseBefore, before)
-}
-
-// fix fixes the leases before a time. Only then is a conflict between two sources certain,
-// since until then a release may be on its way.
-func (c *core) fix(before hop.Time) {
-	if before <= c.FixedBefore {
-		return
-	}
-	note := func(code NoticeCode, conflicts []lease.Conflict) {
-		for _, conflict := range conflicts {
-			c.note(Notice{Code: code, Source: conflict.Sources[0], Detail: conflict.Sources[1], From: conflict.From, To: conflict.To})
-		}
-	}
-	note(ConflictingLeases, c.table.Conflicts(c.FixedBefore, before))
-	note(OverlappingLeases, c.table.Overruled(c.FixedBefore, before, c.Settings.ClockTolerance))
-	c.FixedBefore = before
 }
 
 // agree returns how much of what the flow sources now allow every log has confirmed.

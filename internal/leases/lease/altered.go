@@ -103,6 +103,7 @@ func (t *Table) try(b *Batch, fixedBefore hop.Time) (map[int]period, *api.Error)
 	alters, onAddresses, onPorts := map[int]period{}, map[address.Address][]suspect{}, map[port][]suspect{}
 	for i := 0; i < len(b.Claims) && !t.FirstClaims; i++ {
 		c := &b.Claims[i]
+		fixedBefore := t.fixedFor(b, &c.Subject, fixedBefore)
 		from, onItsFace := t.doubtsOf(b, c)
 		switch from = max(from, t.expired); {
 		case from >= min(onItsFace, fixedBefore):
@@ -118,7 +119,7 @@ func (t *Table) try(b *Batch, fixedBefore hop.Time) (map[int]period, *api.Error)
 	}
 	note := func(suspects []suspect, altered period) {
 		for _, s := range suspects {
-			alters[s.index] = alters[s.index].hull(altered.within(s.from, hop.Forever))
+			alters[s.index] = alters[s.index].hull(altered.within(s.from, t.fixedFor(b, &b.Claims[s.index].Subject, fixedBefore)))
 		}
 	}
 	for a, suspects := range onAddresses {
@@ -134,7 +135,7 @@ func (t *Table) try(b *Batch, fixedBefore hop.Time) (map[int]period, *api.Error)
 		note(suspects, t.routes.altered(p, revised, newPeriod(earliest(suspects), fixedBefore)))
 	}
 	for i := range b.Claims {
-		if dropped := t.dropped(b, &b.Claims[i], fixedBefore); !dropped.isEmpty() {
+		if dropped := t.dropped(b, &b.Claims[i], t.fixedFor(b, &b.Claims[i].Subject, fixedBefore)); !dropped.isEmpty() {
 			alters[i] = alters[i].hull(dropped)
 		}
 	}

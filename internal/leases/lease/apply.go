@@ -32,10 +32,17 @@ type Outcome struct {
 	// Handovers counts the new acquires of an address whose previous event named
 	// another workload.
 	Handovers int
+	// MissedFrom and MissedUntil bound the fixed time that the new events would have changed. It is empty if none.
+	MissedFrom, MissedUntil hop.Time
+	// fixed is the time from which the event that is being added counts at the earliest.
+	fixed hop.Time
 }
 
 func (o *Outcome) add(at hop.Time) {
 	o.Added, o.Oldest, o.Newest = o.Added+1, min(o.Oldest, at), max(o.Newest, at)
+	if at < o.fixed {
+		o.MissedFrom, o.MissedUntil = min(o.MissedFrom, at), max(o.MissedUntil, o.fixed)
+	}
 }
 
 // A Verdict says that the batch's event Index counts only for flows from From on.
@@ -46,7 +53,7 @@ type Verdict struct {
 }
 
 // Apply adds a batch at a position later than all before it. New events from before
-// fixedBefore count only from then on. A refusal changes nothing.
+// fixedBefore count only from then on, or from their source's own fixed time if they are in its scope. A refusal changes nothing.
 func (t *Table) Apply(at Position, b Batch, fixedBefore hop.Time) (Outcome, *api.Error) {
 	var named namings
 	room, refusal := t.admit(&b, &named)
@@ -58,8 +65,9 @@ func (t *Table) Apply(at Position, b Batch, fixedBefore hop.Time) (Outcome, *api
 		return Outcome{}, refusal
 	}
 	t.name(&named)
+	t.restate(&b, fixedBefore)
 	before := len(t.store.events)
-	out, ports := Outcome{Oldest: hop.Forever}, map[port]hop.Time{}
+	out, ports := Outcome{Oldest: hop.Forever, MissedFrom: hop.Forever}, map[port]hop.Time{}
 	var (
 		walk pass
 		said []statement
@@ -70,11 +78,12 @@ func (t *Table) Apply(at Position, b Batch, fixedBefore hop.Time) (Outcome, *api
 		t.pause(i)
 		e := &b.Events[i]
 		verdict := e.Time
+		out.fixed = t.fixedFor(&b, e, fixedBefore)
 		switch e.Kind {
 		case acquire, release:
-			verdict = t.addLease(&walk, &b, e, at, max(e.Time, fixedBefore), &out)
+			verdict = t.addLease(&walk, &b, e, at, max(e.Time, out.fixed), &out)
 		case route:
-			verdict = t.addRoute(&b, e, max(e.Time, fixedBefore), ports, &out)
+			verdict = t.addRoute(&b, e, max(e.Time, out.fixed), ports, &out)
 		case unready, ready:
 			said = append(said, t.statement(&b, e))
 		}
@@ -84,7 +93,9 @@ func (t *Table) Apply(at Position, b Batch, fixedBefore hop.Time) (Outcome, *api
 	}
 	for i := range b.Claims {
 		t.pause(i)
-		if from, late := t.addClaim(&b, &b.Claims[i], arrival{at, fixedBefore, b.VouchedBefore, alters[i], b.Claims[i].Subject.Retracts}, ports, &out); late {
+		c := &b.Claims[i]
+		out.fixed = t.fixedFor(&b, &c.Subject, fixedBefore)
+		if from, late := t.addClaim(&b, c, arrival{at, out.fixed, b.VouchedBefore, alters[i], c.Subject.Retracts}, ports, &out); late {
 			out.TooLateClaims = append(out.TooLateClaims, Verdict{Index: i, From: from})
 		}
 	}
@@ -92,6 +103,7 @@ func (t *Table) Apply(at Position, b Batch, fixedBefore hop.Time) (Outcome, *api
 	t.mu.Unlock()
 	t.resolveRoutes(ports)
 	t.derive(before)
+	t.widen(&b, fixedBefore)
 	return out, nil
 }
 
@@ -106,7 +118,7 @@ func (t *Table) pause(step int) {
 // admit returns the store with room for the batch, or why it is refused. It lists in named
 // the changes that the batch makes to the names.
 func (t *Table) admit(b *Batch, named *namings) (store, *api.Error) {
-	events, textBytes := 0, 0
+	events, textBytes, lagging := 0, 0, t.doubts.of(b.Source) != nil // Its repeat of a release may count from earlier.
 	var copies []record
 	var walk pass
 	for i := range b.Events {
@@ -133,6 +145,7 @@ func (t *Table) admit(b *Batch, named *namings) (store, *api.Error) {
 		case unready, ready:
 		}
 		if repeat {
+			events, textBytes = events+int(bit(lagging)), textBytes+len(e.Workload)*int(bit(lagging))
 			continue
 		}
 		if e.Time < t.expired && !mayBeOld {
@@ -148,7 +161,7 @@ func (t *Table) admit(b *Batch, named *namings) (store, *api.Error) {
 	}
 	for i := range b.Claims {
 		c := &b.Claims[i]
-		if t.claimNeedsArchive(c) && b.Cuts != t.cuts {
+		if t.claimNeedsArchive(b, c) && b.Cuts != t.cuts {
 			return store{}, errArchivedMeanwhile
 		}
 		events, textBytes = events+2, textBytes+2*(len(c.Subject.Workload)+len(c.Subject.Labels)+len(c.Terms.pack())+len(leftOutSuffix))
@@ -190,8 +203,10 @@ func (t *Table) addLease(walk *pass, b *Batch, e *Event, at Position, from hop.T
 	}
 	r := t.record(b, e)
 	copies := walk.appendCopies(make([]record, 0, 2), &t.store, &r)
-	if verdict, repeat := repeated(&r, copies); repeat {
+	if verdict, repeat := repeated(&r, copies); repeat && (e.Kind != release || verdict <= from) {
 		return verdict
+	} else if repeat { // It was too late from another source, and is in time from this one.
+		copies = nil
 	}
 	if e.Archived {
 		return e.From
@@ -218,7 +233,7 @@ func (t *Table) addLease(walk *pass, b *Batch, e *Event, at Position, from hop.T
 	for i := inMemory; i < len(copies) && !r.is(ended); i++ {
 		old := &copies[i]
 		same := func(c record) bool {
-			return c.source == old.source && c.flags&copyFlags == old.flags&copyFlags && c.end() == old.end()
+			return c.source == old.source && c.flags&copyFlags == old.flags&copyFlags && c.end() == old.end() && c.from <= from
 		}
 		if !slices.ContainsFunc(copies[:i], same) {
 			old.flags, old.from, old.workload = old.flags&copyFlags|recalled, from, r.workload
@@ -234,8 +249,9 @@ func (t *Table) noteHandover(r *record, out *Outcome) {
 	}
 }
 
-// noteOwner records the size of r's range, and its service's role.
+// noteOwner records the size of r's range, its service's role, and whether it is a copy.
 func (t *Table) noteOwner(r *record) {
+	t.noteCopy(r, r.yields())
 	t.widths = t.widths.with(r.addr)
 	t.noteRole(r.party, r.from)
 }

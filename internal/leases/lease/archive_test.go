@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // churn gives the pod a new tenant, and the gateway a new route, every 3 minutes.
@@ -22,6 +23,7 @@ func (s *scenario) churn(rounds int, retention int) {
 }
 
 func TestMemoryAndFilesStayFlatPastRetention(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const day = 86400
 	s := newScenario(t)
 	s.churn(4*day/180, day)
@@ -146,7 +148,7 @@ func FuzzRestore(f *testing.F) {
 func FuzzArchiveFile(f *testing.F) {
 	s := newScenario(f)
 	var file bytes.Buffer
-	sample := record{fact: fact{time: 1, from: 2, party: 4, source: 1, flags: harmless}, workload: []byte("cart-1"), details: packLabels("a", "b")}
+	sample := record{fact: fact{time: 1, from: 2, party: 4, source: 1, flags: harmless}, workload: []byte("cart-1"), details: packLabels(workloadLabels{"a", "b", "", ""})}
 	segment := newSegment(1, sec(9), sample.append(nil))
 	s.must(encodeFile(&file, segment.cutRange, s.records(segment, nil)))
 	f.Add(file.Bytes())

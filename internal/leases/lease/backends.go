@@ -60,8 +60,9 @@ func (h *portHistory) standingIn(w hop.Window, foreign func(Route) bool) (routes
 	if whole = slices.DeleteFunc(whole, foreign); len(whole) > 0 {
 		stood = whole
 	}
+	unsure := slices.ContainsFunc(h.spans[max(next-1, 0):h.spanAfter(w.End()-1)], func(s RouteSpan) bool { return s.Unsure })
 	for _, r := range slices.DeleteFunc(stood, foreign) {
-		routes = append(routes, WindowRoute{r, len(whole) == 0})
+		routes = append(routes, WindowRoute{r, len(whole) == 0 || unsure})
 	}
 	return routes, spanStart(h.spans, next)
 }

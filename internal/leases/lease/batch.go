@@ -3,6 +3,7 @@ package lease
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -26,8 +27,12 @@ type Batch struct {
 	Claims  []Claim `cbor:"5,keyasint,omitempty"`
 	// Horizon is the one before which claims were tried.
 	Horizon hop.Time `cbor:"6,keyasint,omitempty"`
+	// Scope is nil unless the request states one.
+	Scope []byte `cbor:"7,keyasint,omitempty"`
 	// VouchedBefore is set as the batch is applied, to the progress of a source that is listing.
 	VouchedBefore hop.Time `cbor:"-"`
+	// Stated is set likewise.
+	Stated Statement `cbor:"-"`
 }
 
 // Kind says what an Event does.
@@ -100,7 +105,7 @@ func newEvent(e *api.Event, scope api.Scope) Event {
 	case api.Release:
 		out.Kind, out.Service = release, ""
 	case api.Acquire:
-		out.UntilReleased, out.Labels = e.UntilReleased, packLabels(e.Name, e.Node)
+		out.UntilReleased, out.Labels = e.UntilReleased, packLabels(workloadLabels{e.Name, e.Node, e.Zone, e.Version})
 		if !e.End.IsZero() {
 			out.End, out.Sighted = max(1, hop.At(e.End)), e.Sighted
 		}
@@ -122,6 +127,11 @@ func (e *Event) isLease() bool { return e.Kind == acquire || e.Kind == release }
 
 // Check returns an error if PrepareRequest can't have made the batch.
 func (b Batch) Check() error {
+	if b.Scope != nil {
+		if s, err := unpackScope(b.Scope); err != nil || slices.ContainsFunc(s.parts, func(p scopePart) bool { return p.addr.Network > 1 }) {
+			return errBadScope
+		}
+	}
 	for i := range b.Events {
 		if !b.Events[i].isSound() {
 			return fmt.Errorf("lease event %d is malformed", i)
@@ -146,12 +156,7 @@ func (e *Event) isSound() bool {
 // record returns an acquire or release of the batch as it would be stored if it were in
 // time. Names that have no id yet get one that no stored event has.
 func (d *dictionary) record(b *Batch, e *Event) record {
-	r := record{fact: fact{time: e.Time, from: e.Time, flags: isRelease}, workload: e.Workload, verdict: e.Time}
-	ip, _ := netip.AddrFromSlice(e.Addr)
-	r.addr = address.From(address.Shared, ip).Widen(int(e.HostBits))
-	if e.Local {
-		r.addr.Network = d.networks.lookup(b.Network)
-	}
+	r := record{fact: fact{addr: d.addressOf(b, e), time: e.Time, from: e.Time, flags: isRelease}, workload: e.Workload, verdict: e.Time}
 	if e.Kind == acquire {
 		r.party = hop.NewParty(d.services.lookup(e.Service), e.Role)
 		r.source, r.details = d.sources.lookup(b.Source), e.Labels
@@ -161,6 +166,15 @@ func (d *dictionary) record(b *Batch, e *Event) record {
 		}
 	}
 	return r
+}
+
+func (d *dictionary) addressOf(b *Batch, e *Event) address.Address {
+	ip, _ := netip.AddrFromSlice(e.Addr)
+	a := address.From(address.Shared, ip).Widen(int(e.HostBits))
+	if e.Local {
+		a.Network = d.networks.lookup(b.Network)
+	}
+	return a
 }
 
 func (t *Table) routeCopy(b *Batch, e *Event) routeCopy {

@@ -99,9 +99,25 @@ const (
 	yieldNever yield = iota
 	yieldMeanwhile
 	yieldForGood
+	// prevail is for the copy of another region's verdict. While it is sure, no other claim or acquire is its rival.
+	prevail
+	// reserve prevails too, and also over the narrower claims and acquires that are no copies.
+	reserve
 )
 
 var yields = map[api.Yield]yield{api.YieldMeanwhile: yieldMeanwhile, api.YieldForGood: yieldForGood}
+
+// Prevail has the batch's claims on addresses prevail over all others.
+func (b *Batch) Prevail() {
+	for i := range b.Claims {
+		if c := &b.Claims[i]; c.Subject.isLease() {
+			c.Terms.Yields = prevail
+			if c.Subject.Service == b.Source && string(c.Subject.Workload) == ReservedWorkload {
+				c.Terms.Yields = reserve
+			}
+		}
+	}
+}
 
 // newClaim converts a valid claim. The scope must be normal.
 func newClaim(c *api.Claim, scope api.Scope) Claim {
@@ -115,7 +131,7 @@ func newClaim(c *api.Claim, scope api.Scope) Claim {
 	said.Possible = cmp.Or(convert(c.Possible), said.Sure)
 	subject := api.Event{Kind: api.Route, Service: c.Service, Port: c.Port, Backend: c.Backend, BackendPort: c.BackendPort}
 	if c.Address.IsValid() {
-		subject = api.Event{Kind: api.Acquire, Prefix: c.Address, Workload: c.Workload, Service: c.Service, Role: c.Role, Name: c.Name, Node: c.Node}
+		subject = api.Event{Kind: api.Acquire, Prefix: c.Address, Workload: c.Workload, Service: c.Service, Role: c.Role, Name: c.Name, Node: c.Node, Zone: c.Zone, Version: c.Version}
 	}
 	subject.Time = time.Unix(0, int64(said.rank()))
 	return Claim{Subject: newEvent(&subject, scope), Terms: said}
@@ -141,7 +157,7 @@ func (c terms) sureUntil(end hop.Time) terms {
 }
 
 func (c *terms) isSound() bool {
-	return len(c.ID) <= api.MaxNameBytes && c.Yields <= yieldForGood && min(c.Since, c.Possible.From) >= 0 &&
+	return len(c.ID) <= api.MaxNameBytes && c.Yields <= reserve && min(c.Since, c.Possible.From) >= 0 &&
 		c.Possible == c.Possible.within(0, hop.Forever) && c.Sure == c.Sure.within(c.Possible.From, c.Possible.Until)
 }
 
@@ -159,10 +175,13 @@ func (c *terms) firstDifference(o *terms, sameOwner bool, from hop.Time) hop.Tim
 // maxTermsBytes is an ID with its length and a suffix, six times, and a byte of marks.
 const maxTermsBytes = 2 + api.MaxNameBytes + 1 + 6*9 + 1
 
+// usualTermsBytes is five times, a short ID and short labels.
+const usualTermsBytes = 96
+
 // pack returns what a record's details begin with. See docs/formats/lease-table.md.
 func (c *terms) pack() []byte {
 	marks := uint64(c.Yields)<<2 | packed.Bit(c.Late)<<1 | packed.Bit(c.Unvouched)
-	return packed.Append(packed.AppendString(nil, c.ID), marks, uint64(c.Since), uint64(c.Replaced),
+	return packed.Append(packed.AppendString(make([]byte, 0, usualTermsBytes), c.ID), marks, uint64(c.Since), uint64(c.Replaced),
 		uint64(c.Sure.From), uint64(c.Sure.Until), uint64(c.Possible.From), uint64(c.Possible.Until))
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/internal/tools/recompute"
 )
 
@@ -162,6 +163,7 @@ func (t *claimTrial) wantSame(what string, got, want map[string]string) {
 }
 
 func TestClaimsEqualARecomputationThroughCutsAndRestarts(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	seeds := map[uint64]bool{166: true, 770: true, 960: true} // Each of these has found a bug.
 	for seed := range uint64(*archiveSeeds) {
 		seeds[seed] = true

@@ -63,7 +63,7 @@ func everyKindOfCopy() []record {
 		r.addr.Network, r.addr.HostBits = address.Network(i%3*30000), uint16(i%5*8)
 		if !r.is(isRelease) {
 			r.flags, r.source, r.verdict = flags(uint8(i*5))&^isRelease, sourceID(i%11*i*i), r.time+hop.Time(i%2)
-			r.details = packLabels(string(r.workload[:i%2*len(r.workload)]), string(r.workload[:i%5/4*len(r.workload)]))
+			r.details = packLabels(workloadLabels{string(r.workload[:i%2*len(r.workload)]), string(r.workload[:i%5/4*len(r.workload)]), "", ""})
 		}
 	}
 	slices.SortFunc(records, record.compare)

@@ -14,7 +14,7 @@ import (
 type contender struct {
 	period
 	turn
-	sure bool
+	sure, prevails bool
 	// since is 0 unless the contender is sure and dated. It is hidden while another's since is after hiddenAfter.
 	since, hiddenAfter hop.Time
 	party              hop.Party
@@ -53,7 +53,7 @@ func contendersOf(records []record, eventTurns []turn) (all []contender) {
 		if c.period = v.possible(); c.period != v.sure() {
 			all = append(all, c)
 		}
-		if c.period, c.sure, c.since = v.sure(), true, v.Since; !c.isEmpty() {
+		if c.period, c.sure, c.prevails, c.since = v.sure(), true, v.Yields >= prevail, v.Since; !c.isEmpty() {
 			all = append(all, c)
 		}
 	}
@@ -61,12 +61,12 @@ func contendersOf(records []record, eventTurns []turn) (all []contender) {
 }
 
 // A tally sums up some contenders: the one that is preferred as the owner, and the one that is preferred
-// among those for another party. A sure contender is preferred, and then a later one.
+// among those for another party. One that prevails is preferred, then a sure one, and then a later one.
 type tally struct{ first, rival *contender }
 
 func (t tally) with(c *contender) tally {
 	beats := func(o *contender) bool {
-		return o == nil || cmp.Or(cmp.Compare(bit(c.sure), bit(o.sure)), cmp.Compare(c.since, o.since), cmp.Compare(c.owner, o.owner)) > 0
+		return o == nil || cmp.Or(cmp.Compare(bit(c.sure)+bit(c.prevails), bit(o.sure)+bit(o.prevails)), cmp.Compare(c.since, o.since), cmp.Compare(c.owner, o.owner)) > 0
 	}
 	switch {
 	case c == nil:
@@ -87,7 +87,7 @@ func (t tally) turn() turn {
 	switch {
 	case t.first == nil:
 		return turn{owner: nobody}
-	case t.first.owner == twoClaims || t.first.sure && t.rival == nil:
+	case t.first.owner == twoClaims || t.first.prevails || t.first.sure && t.rival == nil:
 		return t.first.turn
 	case t.rival == nil || !t.rival.sure:
 		return turn{owner: unsure}

@@ -190,9 +190,7 @@ func foldRepeats(events []Event) []int {
 			seen[key], first = i, i
 		}
 		if firsts[i] = first; !slices.Equal(e.Labels, events[first].Labels) {
-			name, node := unpackLabels(e.Labels)
-			firstName, firstNode := unpackLabels(events[first].Labels)
-			events[first].Labels = packLabels(max(name, firstName), max(node, firstNode))
+			events[first].Labels = packLabels(unpackLabels(e.Labels).with(unpackLabels(events[first].Labels)))
 		}
 	}
 	for i, first := range firsts {

@@ -26,7 +26,8 @@ func (t *Table) Expire(before hop.Time) {
 }
 
 // Archive moves out of memory the events that no time from horizon on needs, at any
-// position from oldest on. The horizon must not be past any later fixedBefore. What
+// position from oldest on. The horizon must not be past any later fixedBefore. An address that is
+// in doubt is taken only as far as its own fixed time. What
 // moves depends on the log alone, so replicas' archives are alike. It writes no file:
 // the events wait in memory, packed, for a Chore.
 func (t *Table) Archive(horizon hop.Time, oldest Position) {
@@ -35,13 +36,14 @@ func (t *Table) Archive(horizon hop.Time, oldest Position) {
 	}
 	next := t.contents
 	next.horizon = horizon
-	c := cut{store: &t.store, names: &t.dictionary, horizon: horizon, oldest: oldest, fates: make([]fate, len(t.store.events))}
+	c := cut{store: &t.store, names: &t.dictionary, horizon: horizon, until: hourAfter(horizon), oldest: oldest, fates: make([]fate, len(t.store.events))}
 	for _, newest := range c.candidates() {
+		c.horizon = next.horizonOf(t.store.event(newest).addr)
 		c.judge(newest)
 	}
 	if c.archived > 0 {
 		next.cuts, next.firstHorizon = next.cuts+1, cmp.Or(next.firstHorizon, horizon)
-		next.store = c.remainder()
+		next.store = c.remainder(next.horizonOf)
 		next.segments = append(slices.Clip(next.segments), newSegment(next.cuts, horizon, c.packed))
 	}
 	next.forget(next.expired.Add(-forgetGrace), t.Replaying)
@@ -71,9 +73,11 @@ type fate struct {
 
 // A cut divides a store's events between memory and the archive.
 type cut struct {
-	store   *store
-	names   *dictionary
+	store *store
+	names *dictionary
+	// horizon is that of the address that is being judged, and until the hour after the cut's own.
 	horizon hop.Time
+	until   hour
 	oldest  Position
 	fates   []fate
 	// packed has the archived records in order. They number archived, and have textBytes.
@@ -176,7 +180,7 @@ func (c *cut) judgeRevision(r *record, v revision, marks flags) fate {
 func (c *cut) archive(r *record) {
 	stored := c.store.record(r.ref)
 	r.flags &^= imposed // A file has no room for a release's flags, and this one matters only until its time is fixed.
-	c.names.noteArchived(r, hourAfter(c.horizon))
+	c.names.noteArchived(r, c.until)
 	c.packed, c.archived, c.textBytes = r.append(bulk.Grow(c.packed, maxRecordBytes)), c.archived+1, c.textBytes+stored.textBytes()
 }
 
@@ -207,12 +211,12 @@ func (all overlaps) marks(r *record) flags {
 }
 
 // remainder returns a new store of the events that stay.
-func (c *cut) remainder() store {
+func (c *cut) remainder(horizonOf func(address.Address) hop.Time) store {
 	return c.store.filter(len(c.fates)-c.archived, len(c.store.text)-c.textBytes, func(i int, e *event) bool {
 		f := c.fates[i]
 		e.flags |= f.marks
 		if f.marks&recalled != 0 {
-			e.from = c.horizon // The marks are true only from there on.
+			e.from = horizonOf(e.addr) // The marks are true only from there on.
 			return true
 		}
 		return !f.archived

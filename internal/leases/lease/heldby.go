@@ -2,6 +2,7 @@ package lease
 
 import (
 	"iter"
+	"sync"
 
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -50,7 +51,14 @@ func (t *Table) Holding(at hop.Time) func(hop.ServiceID) bool {
 
 func (e *event) isOwnIP() bool { return e.party.Role() != hop.Front && !e.addr.IsRange() }
 
-// heldIn yields the addresses of the chosen events, if their parties hold them at a time.
+// HeldApartFrom is HeldBy for all services, but leaves out each source that has leased one of the chosen.
+func (t *Table) HeldApartFrom(chosen func(hop.ServiceID) bool, at hop.Time) iter.Seq2[address.Address, hop.ServiceID] {
+	events := t.currentEvents()
+	apart := sourcesOf(events, chosen)
+	return t.heldIn(func(e *event) bool { return e.party != 0 && !apart[e.source] && e.party.Role() != hop.Front }, at)
+}
+
+// heldIn yields the IPs of the chosen events, if their parties hold them at a time.
 func (t *Table) heldIn(chosen func(*event) bool, at hop.Time) iter.Seq2[address.Address, hop.ServiceID] {
 	events := t.currentEvents()
 	return func(yield func(address.Address, hop.ServiceID) bool) {
@@ -66,4 +74,65 @@ func (t *Table) heldIn(chosen func(*event) bool, at hop.Time) iter.Seq2[address.
 			}
 		}
 	}
+}
+
+// A Placement is a time [From, To) in which a service held an IP on some machine. Began is before From if that was cut short.
+type Placement struct {
+	Address         address.Address
+	Service         hop.ServiceID
+	Began, From, To hop.Time
+}
+
+// Placements returns the chosen ones from a time on that is not before Horizon, in no order. It reads all events in memory.
+// It leaves out virtual IPs: a front's, and one that names no node though its source has leased a machine.
+func (t *Table) Placements(chosen func(hop.ServiceID, address.Address) bool, isMachine func(hop.ServiceID) bool, from hop.Time) (all []Placement) {
+	t.mu.RLock()
+	s := store{events: t.store.events, text: t.store.text}
+	t.mu.RUnlock()
+	type tenant struct {
+		addr  address.Address
+		party hop.Party
+	}
+	began := map[tenant]hop.Time{}
+	namesMachines := sync.OnceValue(func() map[sourceID]bool { return sourcesOf(s.events, isMachine) })
+	for i := range s.events {
+		e := &s.events[i]
+		if e.party.Service() == hop.Unattributed || e.party.Role() == hop.Front || e.addr.IsRange() || !chosen(e.party.Service(), e.addr) {
+			continue
+		}
+		if r := s.record(ref(i + 1)); unpackLabels(r.labels()).node == "" && namesMachines()[e.source] {
+			continue
+		}
+		if since, found := began[tenant{e.addr, e.party}]; !found || e.time < since {
+			began[tenant{e.addr, e.party}] = e.time
+		}
+	}
+	var spans []Span
+	for k, since := range began {
+		spans, _ = t.Spans(spans[:0], k.addr, newest, from, hop.Forever) // Only the archive can fail.
+		for i, span := range spans {
+			p := Placement{k.addr, k.party.Service(), span.From, span.From, hop.Forever}
+			if i == 0 {
+				p.Began = min(since, span.From)
+			}
+			if i+1 < len(spans) {
+				p.To = spans[i+1].From
+			}
+			if span.Party == k.party {
+				all = append(all, p)
+			}
+		}
+	}
+	return all
+}
+
+// sourcesOf returns the sources that have leased one of the chosen services.
+func sourcesOf(events []event, chosen func(hop.ServiceID) bool) map[sourceID]bool {
+	sources := map[sourceID]bool{}
+	for i := range events {
+		if e := &events[i]; !sources[e.source] && chosen(e.party.Service()) {
+			sources[e.source] = true
+		}
+	}
+	return sources
 }

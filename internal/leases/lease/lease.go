@@ -1,7 +1,7 @@
 // Package lease says who owned an address at a time, and where a middlebox's port
 // forwarded to. Its Table is versioned twice: by event time, and by position in the
 // control log, so that a flow log can ask what the answer was as of any position
-// that it still uses. docs/addresses.md gives the rules.
+// that it still uses. api.Event and api.Claim give the rules.
 package lease
 
 import (
@@ -53,8 +53,8 @@ type Holder struct {
 	Service  string
 	Workload string
 	Role     hop.Role
-	// Name and Node are the labels of the owner's acquire.
-	Name, Node string
+	// These are the labels of the owner's acquire.
+	Name, Node, Zone, Version string
 	// Acquired is the time of the owner's acquire, or its claim's start. It is before From if the acquire
 	// came too late, or if a rival claim or a narrower lease had to end first.
 	Acquired hop.Time
@@ -84,4 +84,6 @@ type RouteSpan struct {
 	// The routes that stand or may stand in the span, of which a front has many, are those of the span before but for
 	// the changed ones. Now and then all has them too, in order. So a port's spans take room in proportion to its records.
 	changed, all []Route
+	// Unsure says that any of them may be gone: a removal shares their instant, or a source does not know the backend.
+	Unsure bool
 }

@@ -32,7 +32,7 @@ func (t *Table) doubtsOfLostTime(since Extent, source string, reach Reach, from,
 		switch {
 		case r.party == 0 || r.addr.IsRange() && r.from >= until:
 		case r.addr.IsRange():
-			for _, part := range t.reached(reach, r.addr) {
+			for _, part := range append(t.reached(reach, r.addr), t.partsInDoubt(source, r.addr)...) {
 				claims = append(claims, doubtOf(part, lostWorkload, terms{Possible: lost}))
 			}
 		case r.is(isClaim) && r.source != id && len(t.reached(reach, r.addr)) > 0:
@@ -46,6 +46,23 @@ func (t *Table) doubtsOfLostTime(since Extent, source string, reach Reach, from,
 	return claims
 }
 
+// partsInDoubt returns the ranges of a passed-over source's scope that lie in a wider one, which is fixed further than they are.
+func (t *Table) partsInDoubt(source string, wide address.Address) (parts []address.Address) {
+	s := t.scopes[source]
+	if s == nil || t.doubts.of(source) == nil {
+		return nil
+	}
+	if since, _ := s.has(wide, false); since != hop.Forever {
+		return nil
+	}
+	for _, p := range s.parts {
+		if p.addr.IsRange() && !p.whole && wide.Covers(p.addr) {
+			parts = append(parts, p.addr)
+		}
+	}
+	return parts
+}
+
 const lostWorkload = "(lost)"
 
 // doubtOf returns a claim for nobody. It is named by its time, so that a repeat adds nothing.
@@ -55,7 +72,7 @@ func doubtOf(a address.Address, why string, doubt terms) record {
 }
 
 func (t *Table) addDoubts(at Position, claims []record, from hop.Time) {
-	t.addEach(claims, func(r *record) { t.revise(*r, unjudged(at, from), new(Outcome)) })
+	t.reviseEach(claims, unjudged(at, from), new(Outcome))
 }
 
 // WithdrawSecondHand takes back the routes that a listing has left out, where only the files of imports still

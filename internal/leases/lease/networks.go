@@ -66,9 +66,9 @@ func (n *networks) name(id address.Network) string {
 	return ""
 }
 
-// only frees the ids that have no event in memory, and no archived lease that holds from before on. Flows
+// only frees the ids that are in no scope, and have no event in memory and no archived lease that holds from before on. Flows
 // are newer than that, so none meets the leases of an id's former name.
-func (n networks) only(events []event, before hop.Time) networks {
+func (n networks) only(events []event, scopes map[string]*scope, before hop.Time) networks {
 	names := make([]string, len(n.list))
 	for id, until := range n.archived {
 		if until.start() > before {
@@ -77,6 +77,11 @@ func (n networks) only(events []event, before hop.Time) networks {
 	}
 	for i := range events {
 		names[events[i].addr.Network] = n.list[events[i].addr.Network]
+	}
+	for _, s := range scopes {
+		for i := range s.parts {
+			names[s.parts[i].addr.Network] = n.name(s.parts[i].addr.Network)
+		}
 	}
 	kept, _ := newNetworks(names[1:], n.archived)
 	return kept

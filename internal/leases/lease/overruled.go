@@ -16,11 +16,13 @@ import (
 // Overruled returns the conflicts that the releases which count from within [from, to) reveal. Each is a time in which a source
 // still held a lease that only other sources' acquires had ended. Overlaps within the slack between two clocks are none.
 // It is for the writer, as that time becomes fixed, since only then have all earlier events come.
-func (t *Table) Overruled(from, to hop.Time, slack time.Duration) (found []Conflict) {
+func (t *Table) Overruled(was *Doubts, from, to hop.Time, slack time.Duration) (found []Conflict) {
 	if !t.store.mixed || t.FirstClaims {
 		return nil
 	}
-	due := func(f *fact) bool { return f.is(isRelease) && !f.is(imposed) && from <= f.from && f.from < to }
+	due := func(f *fact) bool {
+		return f.is(isRelease) && !f.is(imposed) && was.fixed(f.addr, from) <= f.from && f.from < t.doubts.fixed(f.addr, to)
+	}
 	mayBeShared := func(e *event) bool { h := t.store.histories[e.addr]; return h == nil || h.mixed }
 	for records := range t.recordsWhere(func(e *event) bool { return due(&e.fact) && mayBeShared(e) }) {
 		events, _ := revisionsOf(records)

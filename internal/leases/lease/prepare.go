@@ -13,8 +13,9 @@ import (
 // for those that are older than Horizon, and that memory can't judge alone.
 func (t *Table) PrepareRequest(req *api.LeaseRequest) (Batch, error) {
 	scope := req.Normal()
+	stated := packScope(req.LeaseScope, scope)
 	for {
-		b := Batch{Source: req.Source, Network: scope.Network, Events: make([]Event, len(req.Events))}
+		b := Batch{Source: req.Source, Network: scope.Network, Scope: stated, Events: make([]Event, len(req.Events))}
 		for i := range req.Events {
 			b.Events[i] = newEvent(&req.Events[i], scope)
 		}
@@ -78,7 +79,7 @@ func (t *Table) questions(b *Batch, firsts []int) []*question {
 	}
 	for i := range b.Claims {
 		t.mu.RLock()
-		if c := &b.Claims[i]; t.claimNeedsArchive(c) {
+		if c := &b.Claims[i]; t.claimNeedsArchive(b, c) {
 			questions = append(questions, &question{record: t.claimRecord(b, c), event: &c.Subject})
 		}
 		t.mu.RUnlock()
@@ -92,13 +93,16 @@ func (t *Table) questions(b *Batch, firsts []int) []*question {
 // again, under another name or as until released, without a read of all history.
 func (c *contents) needsArchive(r *record, copies []record) bool {
 	marked := func(other record) bool { return other.is(superseded | ended | recalled | contested) }
-	return r.time < c.horizon && (len(copies) == 0 || slices.ContainsFunc(copies, marked))
+	return r.time < c.horizon && (len(copies) == 0 || slices.ContainsFunc(copies, marked)) && r.time < c.horizonOf(r.addr)
 }
 
 // claimNeedsArchive reports whether the archive may have a claim that has ended, or what one that lasts has yielded to.
-func (c *contents) claimNeedsArchive(claim *Claim) bool {
+func (c *contents) claimNeedsArchive(b *Batch, claim *Claim) bool {
 	said := &claim.Terms
-	return !said.Possible.isEmpty() && (said.Possible.Until <= c.horizon || said.Yields == yieldForGood && said.rank() < c.horizon)
+	before := func(horizon hop.Time) bool {
+		return said.Possible.Until <= horizon || said.Yields == yieldForGood && said.rank() < horizon
+	}
+	return !said.Possible.isEmpty() && before(c.horizon) && before(c.horizonOf(c.addressOf(b, &claim.Subject)))
 }
 
 // consultArchive fills in what segments say of the questions' events.
@@ -186,10 +190,15 @@ func repeated(r *record, copies []record) (verdict hop.Time, ok bool) {
 	for i := range copies {
 		c := &copies[i]
 		if c.isSentAs(r) && c.end() == r.end() && (len(r.labels()) == 0 || slices.Equal(c.details, r.details)) {
-			return c.verdict, true
+			if !r.is(isRelease) {
+				return c.verdict, true
+			}
+			if !ok || c.verdict < verdict {
+				verdict, ok = c.verdict, true
+			}
 		}
 	}
-	return 0, false
+	return verdict, ok
 }
 
 // isSentAs reports whether two copies of an event differ in nothing but their labels,

@@ -12,6 +12,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // Few addresses, workloads and instants, so that events collide often.
@@ -333,6 +334,7 @@ func TestOrderRepeatsAndBatchesNeverMatter(t *testing.T) {
 }
 
 func TestArchivingAndRestoringChangeNoAnswer(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(*archiveSeeds) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

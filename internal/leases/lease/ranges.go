@@ -77,10 +77,10 @@ func (t *Table) search(a address.Address, v Position, during stretch) (found []f
 
 // findingsOf searches an IP and its ever wider ranges, given sorted records that include theirs.
 func findingsOf(addresses []address.Address, records []record, forgotten hop.Time) (found []finding) {
+	layers := make([][]finding, 0, 4)
 	for _, a := range addresses {
-		start := sort.Search(len(records), func(i int) bool { return records[i].addr.Compare(a) >= 0 })
-		own := records[start:]
-		if own = own[:sort.Search(len(own), func(i int) bool { return own[i].addr != a })]; len(own) == 0 {
+		start, own := recordsOn(a, records)
+		if len(own) == 0 {
 			continue
 		}
 		var wider []finding
@@ -91,13 +91,32 @@ func findingsOf(addresses []address.Address, records []record, forgotten hop.Tim
 			}
 			wider = append(wider, finding{turn: turn, hostBits: a.HostBits})
 		}
-		found = overlay(found, wider)
+		found, layers = overlay(found, wider), append(layers, wider)
 	}
-	return found
+	return underReservations(found, layers, records)
+}
+
+// recordsOn returns those of some sorted records that are of an address, and the index of the first.
+func recordsOn(a address.Address, records []record) (int, []record) {
+	start := sort.Search(len(records), func(i int) bool { return records[i].addr.Compare(a) >= 0 })
+	own := records[start:]
+	return start, own[:sort.Search(len(own), func(i int) bool { return own[i].addr != a })]
 }
 
 // overlay returns the findings of narrow, and those of wide where nobody holds narrow.
 func overlay(narrow, wide []finding) []finding {
+	return combine(narrow, wide, func(inner, outer *finding) finding {
+		if outer == nil || inner != nil && inner.owner != nobody {
+			return *inner
+		}
+		f := *outer
+		f.vacated = inner != nil
+		return f
+	})
+}
+
+// combine returns what pick makes of two lists of findings, at each turn of either. One that has yet to begin is nil.
+func combine(narrow, wide []finding, pick func(inner, outer *finding) finding) []finding {
 	if len(narrow) == 0 {
 		return wide
 	}
@@ -110,13 +129,7 @@ func overlay(narrow, wide []finding) []finding {
 		} else {
 			at, outer, wide = wide[0].at, &wide[0], wide[1:]
 		}
-		var f finding
-		if outer == nil || inner != nil && inner.owner != nobody {
-			f = *inner
-		} else {
-			f = *outer
-			f.vacated = inner != nil
-		}
+		f := pick(inner, outer)
 		f.at = at
 		both = append(both, f)
 	}
@@ -135,10 +148,23 @@ const (
 // prefix that has one. No span is Vacant, and they last until visit returns. If the IPs are
 // sorted, it reads each block of the archive about once.
 func (t *Table) OwnersOf(ips []address.Address, v Position, from, to hop.Time, visit func(address.Address, []Span)) error {
+	var spans []Span
+	return t.searchEach(ips, v, from, to, func(a address.Address, found []finding, records []record) {
+		spans = append(spans[:0], Span{From: from})
+		for _, f := range found {
+			if at := max(f.at, from); at < to {
+				spans = appendSpan(spans, 0, Span{From: at, Party: f.party(records)})
+			}
+		}
+		visit(a, spans)
+	})
+}
+
+// searchEach is search for each of some IPs.
+func (t *Table) searchEach(ips []address.Address, v Position, from, to hop.Time, visit func(address.Address, []finding, []record)) error {
 	t.mu.RLock()
 	widths := t.widths
 	t.mu.RUnlock()
-	var spans []Span
 	for size := firstGroup; len(ips) > 0; {
 		group := ips[:min(size, len(ips))]
 		var addresses []address.Address
@@ -151,13 +177,7 @@ func (t *Table) OwnersOf(ips []address.Address, v Position, from, to hop.Time, v
 			return err
 		}
 		for _, a := range group {
-			spans = append(spans[:0], Span{From: from})
-			for _, f := range findingsOf(widths.appendSearch(addresses[:0], a), records, forgotten) {
-				if at := max(f.at, from); at < to {
-					spans = appendSpan(spans, 0, Span{From: at, Party: f.party(records)})
-				}
-			}
-			visit(a, spans)
+			visit(a, findingsOf(widths.appendSearch(addresses[:0], a), records, forgotten), records)
 		}
 		ips, size = ips[len(group):], max(1, min(2*size, maxGroup, size*groupRecords/max(1, len(records))))
 	}

@@ -67,7 +67,7 @@ func (t *Table) Reclaim(expired hop.Time) bool {
 	next.sources = next.sources.only(sources, before)
 	next.services = next.services.only(services, expired)
 	if !t.Replaying && t.networks.count() > t.maxNetworks/2 {
-		next.networks = t.networks.only(t.store.events, before)
+		next.networks = t.networks.only(t.store.events, t.scopes, before)
 	}
 	if len(next.services.freed) > 0 || next.networks.count() < t.networks.count() || next.cuts > 0 && next.firstHorizon <= before {
 		next.forgotten = max(next.forgotten, before) // Until now, all of history is known.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 const anHour = 3600
@@ -112,6 +113,7 @@ func (s *scenario) wantNamed(j job, inWhois bool) {
 // Jobs come and go for a week, under a cap that holds a day of them. Retention changes,
 // and the table restarts. A twin that never restarts must stay the same, byte for byte.
 func TestNoTimeWithinRetentionEverGetsAnotherName(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(6) {
 		var jobs []job
 		r, s, twin := rand.New(rand.NewPCG(seed, 0)), newScenario(t), newScenario(t)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"strings"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
@@ -128,24 +129,42 @@ func (r *record) labels() []byte {
 	return in.Rest
 }
 
-// maxLabelBytes is two labels and the first one's length.
+// maxLabelBytes is all labels, the first one's length, and two separators.
 const (
-	maxLabelBytes  = 2 + 2*api.MaxNameBytes
+	maxLabelBytes  = 2 + 2*api.MaxNameBytes + 2*(1+api.MaxLabelBytes)
 	maxDetailBytes = maxTermsBytes + maxLabelBytes
 )
 
-// packLabels returns nil if there are none.
-func packLabels(name, node string) []byte {
-	if name == "" && node == "" {
-		return nil
-	}
-	return append(packed.AppendString(nil, name), node...)
+// workloadLabels describe a workload, and are no part of its lease's identity. None has a control character.
+type workloadLabels struct{ name, node, zone, version string }
+
+// with settles the labels of two copies. The greatest of each wins, so their order doesn't matter.
+func (l workloadLabels) with(o workloadLabels) workloadLabels {
+	return workloadLabels{max(l.name, o.name), max(l.node, o.node), max(l.zone, o.zone), max(l.version, o.version)}
 }
 
-func unpackLabels(labels []byte) (name, node string) {
+func (l workloadLabels) split() (name, node, zone, version string) {
+	return l.name, l.node, l.zone, l.version
+}
+
+// packLabels returns nil if there are none.
+func packLabels(l workloadLabels) []byte {
+	if l == (workloadLabels{}) {
+		return nil
+	}
+	labels := append(packed.AppendString(nil, l.name), l.node...)
+	if l.zone != "" || l.version != "" {
+		labels = append(append(append(append(labels, 0), l.zone...), 0), l.version...)
+	}
+	return labels
+}
+
+func unpackLabels(labels []byte) (l workloadLabels) {
 	in := packed.Reader{Rest: labels}
-	name = in.Text()
-	return name, string(in.Rest)
+	l.name = in.Text()
+	l.node, l.zone, _ = strings.Cut(string(in.Rest), "\x00")
+	l.zone, l.version, _ = strings.Cut(l.zone, "\x00")
+	return l
 }
 
 // A packed record starts with its headFlags and these, which say what fields follow.

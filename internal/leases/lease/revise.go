@@ -112,6 +112,7 @@ func (t *Table) revise(r record, a arrival, out *Outcome) revision {
 	if t.FirstClaims {
 		t.noteOwner(&r)
 	} else {
+		t.noteCopy(&r, v.Yields)
 		t.widths = t.widths.with(r.addr)
 		t.noteClaimedRole(&old, &r, &v)
 	}
@@ -119,12 +120,24 @@ func (t *Table) revise(r record, a arrival, out *Outcome) revision {
 	return v
 }
 
-// newestRevisions yields the last record of each claim on an address whose source matches.
-func (s *store) newestRevisions(match func(sourceID) bool) iter.Seq[record] {
+// reviseEach adds revisions that the table has made itself.
+func (t *Table) reviseEach(records []record, a arrival, out *Outcome) {
+	t.addEach(records, func(r *record) {
+		a := a
+		a.fixedBefore = t.unfixed(r.addr, a.fixedBefore)
+		t.revise(*r, a, out)
+	})
+}
+
+// newestRevisions yields the last record of each claim on an address whose source matches, unless it is listed.
+func (s *store) newestRevisions(match func(sourceID) bool, listed Listing) iter.Seq[record] {
 	return func(yield func(record) bool) {
 		for i := range s.events {
 			if e := &s.events[i]; e.is(isClaim) && match(e.source) {
 				r := s.record(ref(i + 1))
+				if listed[r.fingerprint()] {
+					continue
+				}
 				if last, _ := s.newestRevision(&r); last.ref == r.ref && !yield(r) {
 					return
 				}
@@ -136,19 +149,18 @@ func (s *store) newestRevisions(match func(sourceID) bool) iter.Seq[record] {
 // rewrite replaces the terms of each of some sources' claims that is not listed with those that edit returns.
 func (t *Table) rewrite(a arrival, sources func(sourceID) bool, listed Listing, edit func(terms) []terms) Outcome {
 	var records []record
-	for r := range t.store.newestRevisions(sources) {
-		if old := r.terms(); !listed[r.fingerprint()] {
-			for _, c := range edit(old) {
-				r.flags &^= recalled
-				if begun := c.withStartOf(old); begun != c && c.ID == old.ID && !t.FirstClaims && !t.wouldEndItself(&r, listed) {
-					c = begun
-				}
-				records = append(records, r.withTerms(c))
+	for r := range t.store.newestRevisions(sources, listed) {
+		old := r.terms()
+		for _, c := range edit(old) {
+			r.flags &^= recalled
+			if begun := c.withStartOf(old); begun != c && c.ID == old.ID && !t.FirstClaims && !t.wouldEndItself(&r, listed) {
+				c = begun
 			}
+			records = append(records, r.withTerms(c))
 		}
 	}
 	out, ports := Outcome{Oldest: hop.Forever}, map[port]hop.Time{}
-	t.addEach(records, func(r *record) { t.revise(*r, a, &out) })
+	t.reviseEach(records, a, &out)
 	for _, r := range t.routes.newestClaims() {
 		if sources(r.Source) && !listed[r.fingerprint()] {
 			for _, r.Terms = range edit(r.Terms) {
@@ -278,7 +290,7 @@ func (t *Table) noteUnvouchedClaims(held map[Held]bool, at hop.Time) {
 			held[Held{t.sources.name(source), t.services.Name(service)}] = true
 		}
 	}
-	for r := range t.store.newestRevisions(func(sourceID) bool { return true }) {
+	for r := range t.store.newestRevisions(func(sourceID) bool { return true }, nil) {
 		note(r.terms(), r.source, r.party.Service())
 	}
 	for _, r := range t.routes.newestClaims() {

@@ -52,7 +52,7 @@ func (d *dictionary) rivalNames(rivals [2]sourceID) [2]string {
 }
 
 // findConflicts works out an address's conflicts again from a time on, which is not
-// before the horizon.
+// before its horizon.
 func (c *contents) findConflicts(a address.Address, from hop.Time) {
 	if h := c.store.histories[a]; !c.store.mayConflict() || h != nil && !h.mayConflict() {
 		return
@@ -89,7 +89,8 @@ func (c *contents) setConflicts(a address.Address, spans []conflictSpan) {
 
 // Conflicts returns the conflicts within [from, to), merged for each pair of sources. It
 // is for the writer, as that time becomes fixed: from is not before Horizon, and what lies
-// before to can't be asked for again. It costs nothing while there are none.
+// before to can't be asked for again. For an address in doubt, both are its own fixed time
+// instead. It costs nothing while there are none.
 func (t *Table) Conflicts(from, to hop.Time) []Conflict {
 	type found struct {
 		conflictSpan
@@ -97,7 +98,10 @@ func (t *Table) Conflicts(from, to hop.Time) []Conflict {
 	}
 	// Lasting conflicts all fill the whole span, so they are merged here and need no sorting.
 	lowest := map[conflictSpan]address.Address{}
+	judged := t.judged
+	t.judged = t.doubts
 	for a, spans := range t.conflicts {
+		from, to := judged.fixed(a, from), t.doubts.fixed(a, to)
 		for _, s := range spans {
 			s = conflictSpan{[2]sourceID{min(s.rivals[0], s.rivals[1]), max(s.rivals[0], s.rivals[1])}, max(s.from, from), min(s.until, to)}
 			if other, ok := lowest[s]; s.from < s.until && (!ok || a.Compare(other) < 0) {
@@ -225,7 +229,10 @@ func (t *Table) recordsWhere(match func(*event) bool) iter.Seq[[]record] {
 
 // addRecords stores records that the table has made itself.
 func (t *Table) addRecords(at Position, records []record) {
-	t.addEach(records, func(r *record) { t.store.add(r, at) })
+	t.addEach(records, func(r *record) {
+		r.from = t.unfixed(r.addr, r.from)
+		t.store.add(r, at)
+	})
 }
 
 // addEach makes room for some records, and calls add for each with the lock held.

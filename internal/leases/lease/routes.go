@@ -239,7 +239,7 @@ func (h *portHistory) steps(first int, fleets []claimant) (steps []routeStep) {
 }
 
 func (s *RouteSpan) standsAs(other *RouteSpan) bool {
-	return s.Route == other.Route && s.Disputed == other.Disputed
+	return s.Route == other.Route && s.Disputed == other.Disputed && s.Unsure == other.Unsure
 }
 
 func spanStart(spans []RouteSpan, i int) hop.Time {

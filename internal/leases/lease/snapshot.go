@@ -43,9 +43,13 @@ type snapshotHeader struct {
 	Networks                    []string
 	ArchivedNetworks            map[address.Network]hour
 	Widths                      widths
+	Copied                      copied `cbor:",omitzero"`
 	Readiness                   []statement
 	Routes                      []routeRecord
-	RouteClaims                 []routeClaim `cbor:",omitempty"`
+	RouteClaims                 []routeClaim      `cbor:",omitempty"`
+	Scopes                      map[string][]byte `cbor:",omitempty"`
+	Lags                        []Lag             `cbor:",omitempty"`
+	DoubtedBefore               hop.Time          `cbor:",omitempty"`
 	Horizon, Expired, Forgotten hop.Time
 	FirstHorizon                hop.Time
 	Cuts                        uint64
@@ -62,9 +66,11 @@ func (t *Table) Snapshot() (write func(io.Writer) error, files []string) {
 		Epoch: names.epoch, EpochSince: names.since, Unsurveyed: t.unsurveyed, Reclaimed: t.reclaimed, Middleboxes: maps.Clone(t.middleboxes),
 		Sources: t.sources.list, LastSource: t.sources.last, ArchivedSources: maps.Clone(t.sources.archived),
 		Networks: t.networks.list[1:], ArchivedNetworks: maps.Clone(t.networks.archived),
-		Widths: t.widths, Routes: t.routes.records, RouteClaims: t.routes.claims, Readiness: t.readiness.all,
+		Widths: t.widths, Copied: t.copied, Routes: t.routes.records, RouteClaims: t.routes.claims, Readiness: t.readiness.all,
 		Horizon: t.horizon, Expired: t.expired, Forgotten: t.forgotten, FirstHorizon: t.firstHorizon, Cuts: t.cuts, Events: uint32(len(s.events)),
+		Lags: t.doubts.Sources(), DoubtedBefore: t.doubtedBefore,
 	}
+	scopes := maps.Clone(t.scopes)
 	pages := make([]*NamePage, header.Services/PageNames+1)
 	for i := range pages {
 		pages[i] = names.Page(i)
@@ -77,6 +83,11 @@ func (t *Table) Snapshot() (write func(io.Writer) error, files []string) {
 	}
 	return func(w io.Writer) error {
 		out := bufio.NewWriterSize(w, blockBytes) // It keeps its first error for Flush.
+		header := header
+		header.Scopes = map[string][]byte{}
+		for source, s := range scopes {
+			header.Scopes[source] = s.pack()
+		}
 		_ = WriteSection(out, header)
 		previous, buf := Position(0), make([]byte, 0, binary.MaxVarintLen64+maxRecordBytes)
 		for id := 1; id <= int(header.Services); id++ {
@@ -109,7 +120,7 @@ func (t *Table) Restore(r io.Reader) error {
 	}
 	for i, followed := range next.store.followed() {
 		if e := &next.store.events[i]; !followed && e.previous != 0 {
-			next.findConflicts(e.addr, next.horizon)
+			next.findConflicts(e.addr, next.horizonOf(e.addr))
 		}
 	}
 	t.mu.Lock()
@@ -120,14 +131,23 @@ func (t *Table) Restore(r io.Reader) error {
 
 func (h *snapshotHeader) contents(in *bufio.Reader) (contents, error) {
 	c := contents{
-		widths: h.Widths, routes: newRouteTable(h.Routes, h.RouteClaims), readiness: newReadinessTable(h.Readiness),
+		widths: h.Widths, copied: h.Copied, routes: newRouteTable(h.Routes, h.RouteClaims), readiness: newReadinessTable(h.Readiness),
 		conflicts: map[address.Address][]conflictSpan{},
 		horizon:   h.Horizon, expired: h.Expired, forgotten: h.Forgotten, firstHorizon: h.FirstHorizon,
-		cuts: h.Cuts, unsurveyed: h.Unsurveyed, reclaimed: h.Reclaimed,
+		cuts: h.Cuts, unsurveyed: h.Unsurveyed, reclaimed: h.Reclaimed, scopes: map[string]*scope{}, doubtedBefore: h.DoubtedBefore,
 	}
 	if h.Version > snapshotVersion {
 		return c, fmt.Errorf("it has format version %d, and this release reads up to version %d", h.Version, snapshotVersion)
 	}
+	for source, data := range h.Scopes {
+		s, err := unpackScope(data)
+		if err != nil {
+			return c, fmt.Errorf("source %q: %w", source, err)
+		}
+		c.scopes[source] = s
+	}
+	c.doubts = c.newDoubts(h.Lags)
+	c.judged = c.doubts
 	var sound bool
 	c.networks, sound = newNetworks(h.Networks, h.ArchivedNetworks)
 	if !sound || len(h.Roles) != len(h.Names) || !slices.IsSortedFunc(h.Widths, width.compare) {

@@ -128,6 +128,7 @@ func (s *standing) span(r *routeRecord) RouteSpan {
 			span.Route = route
 		}
 	}
+	span.Unsure = span.Disputed && (s.ties > 0 || s.routes[Route{Service: span.Service, Port: span.Port}] != 0)
 	return span
 }
 

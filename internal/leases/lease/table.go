@@ -29,12 +29,15 @@ type Table struct {
 	contents
 	// unlockedRoutes is contents.routes, for reading its cache without the lock.
 	unlockedRoutes atomic.Pointer[routeTable]
+	// hasCopies is contents.copied.Any, likewise.
+	hasCopies atomic.Bool
 }
 
 // replace sets the contents. The caller holds the lock.
 func (t *Table) replace(next contents) {
 	t.contents = next
 	t.unlockedRoutes.Store(next.routes)
+	t.hasCopies.Store(next.copied.Any)
 }
 
 // contents is what Restore replaces.
@@ -42,10 +45,16 @@ type contents struct {
 	store store
 	dictionary
 	widths    widths
+	copied    copied
 	routes    *routeTable
 	readiness *readinessTable
 	// conflicts is derived, and only the writer reads it.
 	conflicts map[address.Address][]conflictSpan
+	// scopes has those that sources have stated. Only the writer reads it.
+	scopes map[string]*scope
+	// doubts are about the time before doubtedBefore, and judged is what they were as conflicts were last judged.
+	doubts, judged *Doubts
+	doubtedBefore  hop.Time
 	// horizon is the time from which the store alone gives right answers.
 	horizon hop.Time
 	// expired is the time before which new events are refused, and forgotten the
@@ -82,9 +91,20 @@ func (t *Table) Spans(dst []Span, a address.Address, v Position, from, to hop.Ti
 	if err != nil {
 		return dst, err
 	}
+	turns := appendTurns(make([]turn, 0, 2*usualEvents), records)
+	if t.mayBeOverruled(records) {
+		var found []finding
+		if found, records, err = t.searchOwn(a, v, stretch{from: from, to: to}); err != nil {
+			return dst, err
+		}
+		turns = turns[:0]
+		for _, f := range found {
+			turns = append(turns, f.turn)
+		}
+	}
 	first := len(dst)
 	dst = append(dst, Span{From: from, Vacant: true})
-	for _, turn := range appendTurns(make([]turn, 0, 2*usualEvents), records) {
+	for _, turn := range turns {
 		span := Span{From: max(turn.at, from, forgotten), Party: turn.party(records), Vacant: turn.owner == nobody}
 		if span.From < to {
 			dst = appendSpan(dst, first, span)
@@ -171,6 +191,9 @@ func (t *Table) Changes(dst []Change, u, v Position) []Change {
 		}
 		t.mu.RUnlock()
 	}
+	if first := len(dst) - len(all); t.HasCopies() {
+		dst = append(dst[:first], t.withOverruled(dst[first:], all, v)...)
+	}
 	return dst
 }
 
@@ -212,7 +235,7 @@ func (t *Table) SoleLeases(v Position) iter.Seq2[address.Address, Span] {
 	return func(yield func(address.Address, Span) bool) {
 		for i, followed := range s.followed() {
 			e := &s.events[i]
-			if !followed && e.previous == 0 && !e.is(^(promised | contested)) && !yield(e.addr, Span{From: e.from, Party: e.party}) {
+			if !followed && e.previous == 0 && !e.is(^(promised | contested)) && (!t.HasCopies() || !t.mayBeReserved(e.addr)) && !yield(e.addr, Span{From: e.from, Party: e.party}) {
 				return
 			}
 		}

@@ -88,15 +88,15 @@ func (d *dictionary) describe(a address.Address, f finding, records []record) Ho
 		h.Service, h.Role = d.services.Name(party.Service()), party.Role()
 		h.Workload, h.Acquired = string(owner.workload), owner.time
 		if owner.is(isClaim) {
-			h.Name, h.Node = unpackLabels(owner.labels())
+			h.Name, h.Node, h.Zone, h.Version = unpackLabels(owner.labels()).split()
 			h.Acquired = new(owner.terms()).rank()
 			break
 		}
-		// Where copies differ in a label, the greatest wins, so their order doesn't matter.
+		var labels workloadLabels
 		for i := int(f.owner); i < len(records) && sameEvent(owner, &records[i]); i++ {
-			name, node := unpackLabels(records[i].labels())
-			h.Name, h.Node = max(h.Name, name), max(h.Node, node)
+			labels = labels.with(unpackLabels(records[i].labels()))
 		}
+		h.Name, h.Node, h.Zone, h.Version = labels.split()
 	case f.owner == nobody || f.vacated:
 		h.Reason = BetweenTenants
 	default:

@@ -12,6 +12,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 const oneIP = "10.0.0.1"
@@ -54,6 +55,7 @@ func (s *scenario) sendUnfolded(events []api.Event) Outcome {
 
 // Each scene is timed against ordinary requests, in processor time, so that a busy machine makes no difference.
 func TestNoRequestCostsTheSquareOfItsEvents(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const slower = 10
 	cost := func(play func(*scenario)) time.Duration {
 		s, start := newScenario(t), processorTime(t)

@@ -14,10 +14,13 @@ import (
 	"regexp"
 	"strconv"
 	"time"
+
+	"github.com/leasemap/leasemap/internal/base/compat"
 )
 
 const (
-	version      = 7
+	// version is the last that this build reads. An archive has its cluster's.
+	version      = int(compat.Newest)
 	manifestName = "leasemap-backup.json"
 	sumsName     = "SHA256SUMS"
 	// maxManifestBytes is far above the 300 that one takes.
@@ -34,6 +37,9 @@ type Manifest struct {
 	// FinalBefore ends the windows that it holds.
 	FinalBefore time.Time `json:"final_before"`
 	Shards      int       `json:"shards"`
+	// Ledgers is how many flow logs' parked flows it has. The windows from OpenFrom on then wait for those.
+	Ledgers  int       `json:"ledgers,omitempty"`
+	OpenFrom time.Time `json:"open_from,omitzero"`
 	// Position is the last entry of the control log that it reflects.
 	Position uint64 `json:"position"`
 	// The cluster's settings. Under shorter ones a restored cluster would drop history.
@@ -41,13 +47,22 @@ type Manifest struct {
 	FineRetentionSeconds int64 `json:"fine_retention_seconds"`
 }
 
-// A Part is a group whose state is backed up: Control, or a shard by its number.
+// A Part is a group whose state is backed up: Control, a shard by its number, or a Ledger.
 type Part int
 
 // Control is the part that has the leases, the watermarks and the notices.
 const Control Part = -1
 
+// Ledger returns the part that has a flow log's parked flows.
+func Ledger(log int) Part { return Control - 1 - Part(log) }
+
+// Log undoes Ledger.
+func (p Part) Log() (log int, ok bool) { return int(Control - 1 - p), p < Control }
+
 func (p Part) String() string {
+	if log, ok := p.Log(); ok {
+		return fmt.Sprintf("parked-%d", log)
+	}
 	if p == Control {
 		return "control"
 	}
@@ -68,18 +83,21 @@ func (i Item) name() string {
 }
 
 // itemName admits no name that could lead out of a group's directory.
-var itemName = regexp.MustCompile(`^(?:control|shard-(0|[1-9]\d{0,4}))/(?:state|files/(\w[\w.-]{0,99}))$`)
+var itemName = regexp.MustCompile(`^(?:control|(shard|parked)-(0|[1-9]\d{0,4}))/(?:state|files/(\w[\w.-]{0,99}))$`)
 
-func parseItem(name string, shards int) (Item, bool) {
+func parseItem(name string, m *Manifest) (Item, bool) {
 	match := itemName.FindStringSubmatch(name)
 	if match == nil {
 		return Item{}, false
 	}
-	item := Item{Control, match[2]}
-	if n, err := strconv.Atoi(match[1]); err == nil {
-		item.Part = Part(n)
+	n, _ := strconv.Atoi(match[2])
+	switch match[1] {
+	case "shard":
+		return Item{Part(n), match[3]}, n < m.Shards
+	case "parked":
+		return Item{Ledger(n), match[3]}, n < m.Ledgers
 	}
-	return item, int(item.Part) < shards
+	return Item{Control, match[3]}, true
 }
 
 // sums is the text of the last member, as sha256sum prints it.
@@ -157,11 +175,11 @@ func Read(in io.Reader, use func(Item, io.Reader) error) (Summary, error) {
 		if err != nil {
 			return Summary{}, damaged(err)
 		}
-		if header.Name == sumsName && len(states) == r.Shards+1 {
+		if header.Name == sumsName && len(states) == r.Shards+r.Ledgers+1 {
 			err := r.checkSums()
 			return r.Summary, err
 		}
-		item, ok := parseItem(header.Name, r.Shards)
+		item, ok := parseItem(header.Name, &r.Manifest)
 		if !ok || states[item.Part] == (item.File == "") { // A part has one state, and then its files.
 			return Summary{}, fmt.Errorf("%w: %.100q is out of place", ErrDamaged, header.Name)
 		}
@@ -217,7 +235,7 @@ func (r *reader) readManifest() error {
 	switch {
 	case r.Version > version:
 		return fmt.Errorf("the backup has format version %d, and this release reads up to version %d; use a newer leasemap", r.Version, version)
-	case err != nil || r.Version < 1 || r.Shards < 1 || r.Shards > math.MaxUint16 || r.Position == 0:
+	case err != nil || r.Version < 1 || r.Shards < 1 || max(r.Shards, r.Ledgers) > math.MaxUint16 || r.Ledgers < 0 || r.Position == 0:
 		return fmt.Errorf("%w: its manifest is malformed", ErrDamaged)
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/ingest/flowlog"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
@@ -32,11 +33,18 @@ const (
 // A request has a backup's ID and one other field.
 type request struct {
 	Backup uint64
-	// Hold starts a loan, and gives a shard.Reach. Renew keeps it, and End ends it.
+	// Hold starts a loan, and gives a reach. Renew keeps it, and End ends it.
 	Hold, Renew, End bool `cbor:",omitempty"`
 	// Cut gives a cutReply, and Read a piece.
 	Cut  *cut  `cbor:",omitempty"`
 	Read *read `cbor:",omitempty"`
+}
+
+// A reach is a shard's, or else the Step and the Caps of a flow log's ledger.
+type reach struct {
+	shard.Reach
+	Step uint64
+	Caps hop.Caps
 }
 
 // A cut is where all parts are copied at.
@@ -47,6 +55,8 @@ type cut struct {
 	// Steps are for the shards, and Barrier is the least position for control.
 	Steps   []uint64
 	Barrier lease.Position
+	// Caps are those of the ledgers.
+	Caps hop.Caps
 }
 
 type cutReply struct {
@@ -85,7 +95,8 @@ type loan struct {
 	backup uint64
 	usedAt time.Duration
 	disk   platform.Lane
-	hold   *shard.Hold // Nil for control, and once the state is written.
+	hold   *shard.Hold      // Nil for control, and once the state is written.
+	ledger replica.Snapshot // Of a flow log.
 	cut    bool
 	state  string
 	files  []string
@@ -135,7 +146,7 @@ func (d *Donor) Serve(m replica.Machine, body []byte, reply func([]byte, error))
 	}
 }
 
-func (d *Donor) lend(m replica.Machine, backup uint64) (reach shard.Reach, err error) {
+func (d *Donor) lend(m replica.Machine, backup uint64) (reach reach, err error) {
 	if len(d.loans) >= maxLoans {
 		return reach, fmt.Errorf("%w: %d backups are running", replica.ErrOverloaded, maxLoans)
 	}
@@ -143,9 +154,12 @@ func (d *Donor) lend(m replica.Machine, backup uint64) (reach shard.Reach, err e
 		backup: backup, usedAt: d.env.Uptime(), disk: d.env.NewLane("backup"),
 		state: fmt.Sprintf("%s/%016x", ScratchDir, d.env.Random()),
 	}
-	if m, ok := m.(*shard.Machine); ok {
+	switch m := m.(type) {
+	case *shard.Machine:
 		l.hold = m.Hold()
-		reach = l.hold.Reach
+		reach.Reach = l.hold.Reach
+	case *flowlog.Machine:
+		l.ledger, reach.Step, reach.Caps = m.Ledger()
 	}
 	d.loans = append(d.loans, l)
 	d.watch(l)
@@ -169,13 +183,15 @@ func (d *Donor) cut(m replica.Machine, l *loan, at *cut, answer func(any, error)
 	switch m := m.(type) {
 	case *shard.Machine:
 		state, err = l.hold.Cut(at.Final, at.Steps)
+	case *flowlog.Machine:
+		state, l.ledger = l.ledger, state
 	case *control.Machine:
 		if view := m.View(); view == nil || view.Position < at.Barrier {
 			err = shard.ErrBehind
 		} else if view.Layout.Shards() > at.Shards {
 			err = errors.New("shards have just been added")
 		} else {
-			state, reply.Position, reply.Settings = m.Cut(at.Final.Start()), view.Position, view.Settings
+			state, reply.Position, reply.Settings = m.Cut(at.Final.Start(), at.Caps), view.Position, view.Settings
 			reply.Clock = view.Clock
 		}
 	default:
@@ -229,7 +245,7 @@ func verifyFile(m replica.Machine, name string) error {
 	if m, ok := m.(*control.Machine); ok {
 		return m.Leases().VerifyFile(name)
 	}
-	return m.(*shard.Machine).VerifyFile(name)
+	return m.(interface{ VerifyFile(string) error }).VerifyFile(name)
 }
 
 // end lets the disk lane finish first, since it may be writing what the hold pins.

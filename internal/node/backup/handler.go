@@ -34,10 +34,13 @@ func Handler(c Cluster) http.Handler {
 	})
 }
 
+// longestPause is how long a reader may take nothing, as while it uploads 50 MB of parts over a slow link.
+const longestPause = 5 * time.Minute
+
 // A patientWriter lets a download take any time, as long as it moves.
 type patientWriter struct{ http.ResponseWriter }
 
 func (w patientWriter) Write(p []byte) (int, error) {
-	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(loanTimeout))
+	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(longestPause))
 	return w.ResponseWriter.Write(p)
 }

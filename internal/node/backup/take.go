@@ -6,15 +6,16 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/wait"
-	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/leases/control"
 )
 
@@ -33,6 +34,9 @@ const (
 type Cluster interface {
 	View() *control.View
 	Shards() int
+	Logs() int
+	// Version covers all that this node has heard from the others.
+	Version() compat.Version
 	// CallDonor has the Donor of a part's leader serve a request.
 	CallDonor(p Part, request []byte, timeout time.Duration, done func([]byte, error))
 	SubmitToControl(entry []byte, done func([]byte, error))
@@ -43,8 +47,9 @@ type Backup struct {
 	cluster  Cluster
 	id       uint64
 	manifest Manifest
-	parts    []Part
-	files    map[Part][]string
+	// The ledgers are in the backup only if the manifest says so.
+	parts, ledgers []Part
+	files          map[Part][]string
 
 	stopRenewing context.CancelFunc
 	renewing     sync.WaitGroup
@@ -59,10 +64,13 @@ func Take(ctx context.Context, c Cluster) (*Backup, error) {
 	}
 	b := &Backup{
 		cluster: c, id: rand.Uint64(), files: map[Part][]string{},
-		manifest: Manifest{Version: version, Shards: c.Shards()},
+		manifest: Manifest{Shards: c.Shards()},
 	}
 	for p := Control; int(p) < b.manifest.Shards; p++ {
 		b.parts = append(b.parts, p)
+	}
+	for log := range c.Logs() {
+		b.ledgers = append(b.ledgers, Ledger(log))
 	}
 	ctx, b.stopRenewing = context.WithCancel(ctx)
 	b.renewing.Go(func() { b.renew(ctx) })
@@ -77,6 +85,7 @@ func Take(ctx context.Context, c Cluster) (*Backup, error) {
 		b.Close()
 		return nil, err
 	}
+	b.manifest.Version = int(c.Version()) // Only now, since it may have risen while the states were written.
 	return b, nil
 }
 
@@ -84,22 +93,54 @@ func Take(ctx context.Context, c Cluster) (*Backup, error) {
 func (b *Backup) hold(ctx context.Context) (cut, error) {
 	at := cut{Final: hop.Forever.Window(), Shards: b.manifest.Shards}
 	var mu sync.Mutex
-	err := b.each(func(p Part) error {
-		var reach shard.Reach
+	resolved := at.Final
+	err := each(b.parts, func(p Part) error {
+		var reach reach
 		if err := b.call(ctx, p, request{Hold: true}, &reach); err != nil || p == Control {
 			return err
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		at.Final = min(at.Final, reach.Final)
+		at.Final, resolved = min(at.Final, reach.Final), min(resolved, reach.Resolved)
 		at.Steps = append(at.Steps, make([]uint64, max(0, len(reach.Steps)-len(at.Steps)))...)
 		for log, step := range reach.Steps {
 			at.Steps[log] = max(at.Steps[log], step)
 		}
 		return nil
 	})
+	if err != nil || resolved >= at.Final {
+		return at, err
+	}
+	err = b.holdLedgers(ctx, &at)
 	return at, err
 }
+
+// holdLedgers follows the shards' holds. Each log is at least as far as any shard was, and the shards are cut at its step.
+func (b *Backup) holdLedgers(ctx context.Context, at *cut) error {
+	if len(at.Steps) > len(b.ledgers) {
+		return errors.New("flow logs have just been added")
+	}
+	b.manifest.Ledgers, at.Steps = len(b.ledgers), append(at.Steps, make([]uint64, len(b.ledgers)-len(at.Steps))...)
+	var mu sync.Mutex
+	err := each(b.ledgers, func(p Part) error {
+		var reach reach
+		err := b.call(ctx, p, request{Hold: true}, &reach)
+		mu.Lock()
+		defer mu.Unlock()
+		log, _ := p.Log()
+		if err == nil && reach.Step < at.Steps[log] {
+			err = fmt.Errorf("%v: its leader has changed", p)
+		}
+		at.Steps[log], at.Caps = reach.Step, at.Caps.And(reach.Caps)
+		return err
+	})
+	_, open := at.Caps.On(hop.Forever, at.Final.Start())
+	b.manifest.OpenFrom = open.UTC()
+	return err
+}
+
+// members returns the parts that the archive has.
+func (b *Backup) members() []Part { return slices.Concat(b.parts, b.ledgers[:b.manifest.Ledgers]) }
 
 // cut has every part write its state. Control's is from after the steps were made, so
 // it names every service that they count.
@@ -111,7 +152,7 @@ func (b *Backup) cut(ctx context.Context, at cut) error {
 	b.manifest.FinalBefore = at.Final.Start().UTC()
 	deadline := time.Now().Add(cutTimeout)
 	var mu sync.Mutex
-	return b.each(func(p Part) error {
+	return each(b.members(), func(p Part) error {
 		var reply cutReply
 		for {
 			if err := b.call(ctx, p, request{Cut: &at}, &reply); err != nil {
@@ -138,9 +179,9 @@ func (b *Backup) cut(ctx context.Context, at cut) error {
 
 func seconds(d time.Duration) int64 { return int64((d + time.Second - 1) / time.Second) }
 
-func (b *Backup) each(f func(Part) error) error {
+func each(parts []Part, f func(Part) error) error {
 	var all errgroup.Group
-	for _, p := range b.parts {
+	for _, p := range parts {
 		all.Go(func() error { return f(p) })
 	}
 	return all.Wait()
@@ -157,7 +198,7 @@ func (b *Backup) renew(ctx context.Context) {
 // left ends by itself.
 func (b *Backup) tellAll(req request) {
 	req.Backup = b.id
-	for _, p := range b.parts {
+	for _, p := range slices.Concat(b.parts, b.ledgers) {
 		b.cluster.CallDonor(p, codec.Append(nil, req), callTimeout, func([]byte, error) {})
 	}
 }
@@ -175,7 +216,7 @@ func (b *Backup) Write(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	for _, p := range b.parts {
+	for _, p := range b.members() {
 		for _, file := range append([]string{""}, b.files[p]...) {
 			item := Item{p, file}
 			r := &remote{fetch: func(offset int64) (piece, error) { return b.fetch(ctx, item, offset) }}

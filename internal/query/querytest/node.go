@@ -244,6 +244,9 @@ func (n *Node) BeforeProbes() map[string]progress.Span { return n.LateProbes }
 // KnowsProbes implements query.Node.
 func (n *Node) KnowsProbes() bool { return !n.Starting }
 
+// HasProbes is false.
+func (*Node) HasProbes() bool { return false }
+
 // Unprobed implements query.Node.
 func (*Node) Unprobed(string, bool, progress.Span) (hidden bool, machine string) { return false, "" }
 

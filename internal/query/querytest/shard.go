@@ -68,7 +68,7 @@ func (s *Shard) readRows(q shard.Question, graph bool) shard.Part {
 
 // reaches reports whether a row ends at, or passes through, a callee that is asked about.
 func reaches(q shard.Question, row Row) bool {
-	return collapse.Filter{Callee: q.Callee, Callees: q.Callees, Through: !q.Targets}.MatchesPath(collapse.Path{Callee: row.Pair.Callee(), Via: row.Via})
+	return collapse.Filter{Callee: q.Callee, Callees: q.Callees, Through: !q.Ends}.MatchesPath(collapse.Path{Callee: row.Pair.Callee(), Via: row.Via})
 }
 
 // sight notes a row from the hour before. QuietCallers merges a pair's sightings, and

@@ -10,6 +10,7 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/query/search/searchtest"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // changed returns x with the names that were, by id, replaced by those that are.
@@ -37,6 +38,7 @@ func odd(random *rand.Rand) string {
 }
 
 func TestTheIndexAgreesWithAScanAsNamesComeAndGo(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(4) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		unused := searchtest.Jobs(random, 60_000)

@@ -28,9 +28,20 @@ const (
 	Flows  Scope = "flows"
 	Leases Scope = "leases"
 	Admin  Scope = "admin"
+	// Regions lets another region copy this one's leases, and ask for its share of an answer.
+	Regions Scope = "regions"
+	// Backup allows downloading a backup.
+	Backup Scope = "backup"
 )
 
-var scopes = []Scope{Read, Flows, Leases, Admin}
+// Every cluster has a token of each of scopes. It has a token of optionalScopes only once it is given one.
+var (
+	scopes         = []Scope{Read, Flows, Leases, Admin}
+	optionalScopes = []Scope{Regions, Backup}
+	allScopes      = slices.Concat(scopes, optionalScopes)
+)
+
+func (s Scope) optional() bool { return slices.Contains(optionalScopes, s) }
 
 // TokenFile is the name of the scope's token, or list of tokens, in a credentials directory.
 func (s Scope) TokenFile() string { return string(s) + ".token" }
@@ -66,7 +77,13 @@ type Credentials struct {
 func Load(dir string) (*Credentials, error) {
 	c := &Credentials{dir: dir}
 	var err error
-	if c.files, err = credfile.Read(hostFiles(dir)...); err == nil {
+	c.files, err = credfile.Read(hostFiles(dir)...)
+	for _, s := range optionalScopes {
+		if err == nil {
+			err = c.files.ReadOptional(filepath.Join(dir, s.TokenFile()))
+		}
+	}
+	if err == nil {
 		err = c.take(c.files)
 	}
 	if err == nil {
@@ -145,12 +162,23 @@ func (c *Credentials) Check(secret string, need Scope) (*Grant, error) {
 			return g, nil
 		}
 	}
-	for _, scope := range scopes {
+	for _, scope := range allScopes {
 		if scope != need && scope != Admin && s.grants[key{scope, hash}] != nil {
 			return nil, fmt.Errorf("%w: it is a %s token, and this needs a %s token", ErrWrongScope, scope, need)
 		}
 	}
 	return nil, ErrUnknownToken
+}
+
+// Name returns a token's role and name, such as "admin/default", or "" if it is not one of the cluster's.
+func (c *Credentials) Name(secret string) (name string) {
+	hash := sha256.Sum256([]byte(secret))
+	for _, t := range c.now.Load().tokens {
+		if t.hash == hash && (name == "" || t.scope == Admin) {
+			name = string(t.scope) + "/" + t.name
+		}
+	}
+	return name
 }
 
 // Require returns an error if peers and clients would refuse this node's certificate when

@@ -164,7 +164,10 @@ func sharedFiles(dir string) (map[string][]byte, error) {
 		return nil, err
 	}
 	shared := map[string][]byte{CAFile: authorities}
-	for _, s := range scopes {
+	for _, s := range allScopes {
+		if names, err := tokenNames(dir, s); s.optional() && err == nil && len(names) == 0 {
+			continue
+		}
 		tokens, err := listTokens(dir, s)
 		if err != nil {
 			return nil, err

@@ -73,7 +73,10 @@ func parseSet(dir string, files credfile.Files) (s *set, err error) {
 		ClientAuth:   tls.RequireAndVerifyClientCert,
 		MinVersion:   tls.VersionTLS13,
 	}
-	for _, scope := range scopes {
+	for _, scope := range allScopes {
+		if scope.optional() && file(scope.TokenFile()) == nil {
+			continue
+		}
 		tokens, err := credfile.Tokens(scope.TokenFile(), file(scope.TokenFile()))
 		if err != nil {
 			return nil, err
@@ -101,12 +104,17 @@ func (s *set) succeed(old *set) {
 	}
 }
 
-// A Grant is a token's right to its scope, which lasts until the token is removed. Whatever
+// A Grant is a token's right to its scope, which lasts until the token is removed or expires. Whatever
 // outlasts its request must keep asking. A nil Grant never ends.
 type Grant struct {
 	removed  atomic.Bool
 	lastUsed atomic.Int64 // In Unix seconds.
+	// expires is zero for the cluster's own tokens.
+	expires time.Time
 }
+
+// GrantUntil returns the grant of someone who has signed in.
+func GrantUntil(expires time.Time) *Grant { return &Grant{expires: expires} }
 
 // Use reports whether the grant still holds, and notes that it was needed.
 func (g *Grant) Use(now time.Time) bool {
@@ -116,7 +124,7 @@ func (g *Grant) Use(now time.Time) bool {
 	if g.lastUsed.Load() != now.Unix() {
 		g.lastUsed.Store(now.Unix())
 	}
-	return !g.removed.Load()
+	return !g.removed.Load() && (g.expires.IsZero() || now.Before(g.expires))
 }
 
 type grantKey struct{}

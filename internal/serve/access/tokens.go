@@ -45,7 +45,7 @@ func tokenNames(dir string, s Scope) ([]string, error) {
 
 // TokenFiles returns the path of every token in the cluster's directory.
 func TokenFiles(dir string) (paths []string, _ error) {
-	for _, s := range scopes {
+	for _, s := range allScopes {
 		names, err := tokenNames(dir, s)
 		if err != nil {
 			return nil, err
@@ -79,8 +79,8 @@ func listTokens(dir string, s Scope) (list []credfile.Token, _ error) {
 
 // checkChange returns the names of a scope's tokens, if name could be one of them.
 func checkChange(dir string, s Scope, name string) ([]string, error) {
-	if !slices.Contains(scopes, s) {
-		return nil, fmt.Errorf("the role %.80q is not read, flows, leases or admin", s)
+	if !slices.Contains(allScopes, s) {
+		return nil, fmt.Errorf("the role %.80q is not read, flows, leases, regions, backup or admin", s)
 	}
 	if err := credfile.CheckName(name); err != nil {
 		return nil, err

@@ -45,6 +45,18 @@ func (s *server) askSources(p *params) (*gate, func() reply) {
 	}
 }
 
+func (s *server) askLastBatch(p *params) (*gate, func() reply) {
+	name := p.required("source")
+	return s.light, func() reply {
+		var last api.BatchName
+		sources, refusal := s.sources(api.FlowSource)
+		if i := slices.IndexFunc(sources, func(s api.Source) bool { return s.Name == name }); i >= 0 {
+			last = sources[i].LastBatch
+		}
+		return outcome(last, refusal)
+	}
+}
+
 func (s *server) askImports(p *params) (*gate, func() reply) {
 	kind := oneOf(p, "kind", api.FlowSource, api.LeaseSource)
 	return s.light, func() reply {
@@ -54,7 +66,7 @@ func (s *server) askImports(p *params) (*gate, func() reply) {
 		}
 		view := s.engine.View()
 		return answer(api.ImportsAnswer{
-			Imports: view.Imports.List(), ExpiredBefore: view.ExpiredBefore().UTC(), FinalBefore: view.FinalBefore.UTC(),
+			Imports: view.Imports.List(), ExpiredBefore: view.ExpiredBefore().UTC(), FinalBefore: view.PublishedFinal().UTC(),
 			Sources: slices.DeleteFunc(sources, func(s api.Source) bool { return !strings.HasPrefix(s.Name, api.ImportPrefix) }),
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net/netip"
 	"reflect"
 	"strconv"
 	"strings"
@@ -36,16 +37,19 @@ func decodeFlows(data []byte) (*api.FlowRequest, *api.Error) {
 func decodeFlowsAt(data []byte) (*api.FlowRequest, int, *api.Error) {
 	var in struct {
 		api.FlowRequest
-		Flows records[api.Flow] `json:"flows"`
+		Flows    records[api.Flow]    `json:"flows"`
+		Requests records[api.Request] `json:"requests"`
 	}
+	in.Requests.read = readRequest
 	in.Flows = records[api.Flow]{read: readFlow, room: min(len(data)/flowJSONBytes, api.MaxFlows)}
 	if err := decode(data, &in, api.MaxFlows); err != nil {
 		return nil, 0, err
 	}
+	in.Flows.seen = in.Flows.seen || in.Requests.seen
 	if err := in.Flows.checkSpelling(data, &in); err != nil {
 		return nil, 0, err
 	}
-	in.FlowRequest.Flows = in.Flows.list
+	in.FlowRequest.Flows, in.FlowRequest.Requests = in.Flows.list, in.Requests.list
 	return &in.FlowRequest, in.Flows.start, in.Check()
 }
 
@@ -55,15 +59,19 @@ const flowJSONBytes, eventJSONBytes = 75, 90
 func decodeLeases(data []byte) (*api.LeaseRequest, *api.Error) {
 	var in struct {
 		api.LeaseRequest
-		Events records[api.Event] `json:"events"`
-		Claims records[api.Claim] `json:"claims"`
+		Events   records[api.Event] `json:"events"`
+		Claims   records[api.Claim] `json:"claims"`
+		Prefixes scopeList          `json:"scope"`
+		Ranges   scopeList          `json:"scope_ranges"`
 		// A sender that relies on the answers to these would leave addresses to the wrong owners if they were ignored.
 		AskVacant []string `json:"ask_vacant"`
 		AskRanges []string `json:"ask_ranges"`
 	}
 	in.Claims.read = readClaim
 	in.Events = records[api.Event]{read: readEvent, room: min(len(data)/eventJSONBytes, api.MaxEvents)}
-	if err := decode(data, &in, api.MaxEvents); err != nil {
+	if err := decode(data, &in, api.MaxEvents); err != nil && err.Code == api.CodeTooLarge && strings.HasPrefix(err.Message, "scope") {
+		return nil, api.Errorf(api.CodeTooLarge, "a scope has at most %d prefixes; state wider ones, since each request replaces the whole scope", api.MaxScope)
+	} else if err != nil {
 		return nil, err
 	}
 	if len(in.AskVacant)+len(in.AskRanges) > 0 {
@@ -73,6 +81,7 @@ func decodeLeases(data []byte) (*api.LeaseRequest, *api.Error) {
 		return nil, err
 	}
 	in.LeaseRequest.Events, in.LeaseRequest.Claims = in.Events.list, in.Claims.list
+	in.LeaseScope = api.LeaseScope{Prefixes: in.Prefixes, Ranges: in.Ranges, Unbounded: in.Unbounded}
 	return &in.LeaseRequest, in.Check()
 }
 
@@ -189,6 +198,17 @@ func readFlow(d *jsontext.Decoder, f *api.Flow) error {
 	return err
 }
 
+// readRequest refuses unknown fields and needs a status, since a misspelt backend or status would make a false error.
+func readRequest(d *jsontext.Decoder, r *api.Request) error {
+	const unset = math.MaxUint16
+	r.Status = unset
+	err := json.UnmarshalDecode(d, r, json.RejectUnknownMembers(true))
+	if err == nil && r.Status == unset {
+		return errors.New("status is missing; it is 0 if there was no reply")
+	}
+	return err
+}
+
 // readEvent does what the event's UnmarshalJSON does, with this package's times and errors.
 func readEvent(d *jsontext.Decoder, e *api.Event) error {
 	type fields api.Event
@@ -211,6 +231,32 @@ func readClaim(d *jsontext.Decoder, c *api.Claim) error {
 	}
 	return err
 }
+
+// A scopeList takes a plain IP for the prefix that has only it. It is nil unless the request has the list.
+type scopeList []netip.Prefix
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (l *scopeList) UnmarshalJSONFrom(d *jsontext.Decoder) error {
+	items := records[scopeItem]{read: func(d *jsontext.Decoder, item *scopeItem) error {
+		return readText(d, func(text []byte) (err error) {
+			item.Prefix, err = api.ParseRange(string(text))
+			return err
+		})
+	}}
+	err := items.UnmarshalJSONFrom(d)
+	if items.list != nil {
+		*l = make(scopeList, len(items.list))
+	}
+	for i, item := range items.list {
+		(*l)[i] = item.Prefix
+	}
+	return err
+}
+
+type scopeItem struct{ netip.Prefix }
+
+// Check leaves that to the request's.
+func (scopeItem) Check() error { return nil }
 
 type eventAddress struct{ event *api.Event }
 

@@ -26,15 +26,18 @@ func encodeEdges(a *api.EdgesAnswer) []byte {
 		size += windowJSONBytes + warningsBytes(a.Windows[i].Notices)
 	}
 	for i := range a.Edges { // A large answer that outgrew its buffer would be in memory twice.
-		size += len(a.Edges[i].Caller) + len(a.Edges[i].Callee)
+		size += len(a.Edges[i].Caller) + len(a.Edges[i].Callee) + callerJSONBytes*len(a.Edges[i].Regions)
 	}
 	var times timeCache
 	edge := func(out []byte, e *api.Edge) []byte { return appendEdge(out, e, &times) }
 	out := appendCoverage(make([]byte, 0, size), &a.Coverage, &times)
 	out = appendInt(out, `,"total":`, a.Total)
 	out = appendInt(out, `,"flows":`, a.Flows)
-	out = appendInt(out, `,"failed":`, a.Failed)
+	out = appendLogged(appendInt(out, `,"failed":`, a.Failed), a.Logged)
 	out = appendInt(out, `,"unconfirmed":`, a.Unconfirmed)
+	if a.TotalLastKnown > 0 {
+		out = appendInt(out, `,"total_last_known":`, a.TotalLastKnown)
+	}
 	out = appendList(out, `,"likely_real":`, a.LikelyReal, edge)
 	out = appendInt(out, `,"total_likely_real":`, a.TotalLikelyReal)
 	out = appendInt(out, `,"total_likely_ghosts":`, a.TotalLikelyGhosts)
@@ -45,6 +48,7 @@ func encodeEdges(a *api.EdgesAnswer) []byte {
 	out = appendInt(out, `,"total_relays":`, a.TotalRelays)
 	out = appendInt(out, `,"total_late":`, a.TotalLate)
 	out = appendInt(out, `,"total_possible":`, a.TotalPossible)
+	out = appendNonzero(appendNonzero(out, `,"total_logged":`, a.TotalLogged), `,"total_unlikely":`, a.TotalUnlikely)
 	out = appendList(out, `,"quiet_callers":`, a.QuietCallers, func(out []byte, c *api.QuietCaller) []byte { return appendQuiet(out, c, &times) })
 	out = appendInt(out, `,"total_quiet":`, a.TotalQuiet)
 	out = appendList(out, `,"failing":`, a.Failing, appendMarshaled)
@@ -52,6 +56,11 @@ func encodeEdges(a *api.EdgesAnswer) []byte {
 	out = appendInt(out, `,"total_ongoing":`, a.TotalOngoing)
 	out = appendInt(out, `,"total_inconclusive":`, a.TotalInconclusive)
 	out = appendInt(out, `,"total_failing_unconfirmed":`, a.TotalFailingUnconfirmed)
+	out = strconv.AppendBool(append(out, `,"connections_only":`...), a.ConnectionsOnly)
+	if len(a.Unlogged) > 0 {
+		out = appendList(out, `,"unlogged":`, a.Unlogged, appendMarshaled)
+	}
+	out = appendNonzero(out, `,"total_unlogged":`, a.TotalUnlogged)
 	if len(a.Unrelayed) > 0 {
 		out = appendList(out, `,"unrelayed":`, a.Unrelayed, appendMarshaled)
 	}
@@ -81,6 +90,7 @@ func appendCoverage(out []byte, c *api.Coverage, times *timeCache) []byte {
 	out = strconv.AppendBool(append(out, `,"partial":`...), c.Partial)
 	out = append(append(out, `,"watched_seconds":`...), marshal(c.WatchedSeconds)...)
 	out = appendList(out, `,"warnings":`, c.Warnings, appendWarning)
+	out = appendList(out, `,"awaited":`, c.Awaited, func(out []byte, a *api.Awaited) []byte { return append(out, marshal(a)...) })
 	// A run of windows has the same notices, which are escaped once.
 	var notices []api.Warning
 	var escaped []byte
@@ -99,8 +109,20 @@ func appendCoverage(out []byte, c *api.Coverage, times *timeCache) []byte {
 		notices, escaped = w.Notices, out[start:]
 		return append(out, '}')
 	})
+	if c.AsDialled {
+		out = append(out, `,"as_dialled":true`...)
+	}
+	if c.Parking != nil {
+		out = append(append(out, `,"parking":`...), marshal(c.Parking)...)
+	}
 	if len(c.Patterns) > 0 {
 		out = appendList(out, `,"patterns":`, c.Patterns, appendMarshaled)
+	}
+	if len(c.Regions) > 0 {
+		out = appendList(out, `,"regions":`, c.Regions, appendMarshaled)
+	}
+	if len(c.Labels) > 0 {
+		out = append(append(out, `,"service_labels":`...), marshal(c.Labels)...)
 	}
 	return out
 }
@@ -123,7 +145,35 @@ func appendRelay(out []byte, r *api.Relay) []byte {
 	out = appendInt(out, `,"flows":`, r.Flows)
 	out = strconv.AppendBool(append(out, `,"provisional":`...), r.Provisional)
 	out = strconv.AppendBool(append(out, `,"confirmed":`...), r.Confirmed)
-	return append(appendInt(out, `,"failed":`, r.Failed), '}')
+	out = appendParked(out, r.ParkedFlows, r.LastKnown)
+	return append(appendRegions(appendLogged(appendInt(out, `,"failed":`, r.Failed), r.Logged), r.Regions), '}')
+}
+
+func appendRegions(out []byte, regions []api.RegionFlows) []byte {
+	if len(regions) == 0 {
+		return out
+	}
+	return appendList(out, `,"regions":`, regions, func(out []byte, r *api.RegionFlows) []byte {
+		out = appendString(append(out, `{"caller":`...), r.Caller)
+		out = appendString(append(out, `,"callee":`...), r.Callee)
+		if out = appendInt(out, `,"flows":`, r.Flows); r.Failed != 0 {
+			out = appendInt(out, `,"failed":`, r.Failed)
+		}
+		if r.Unconfirmed {
+			out = append(out, `,"unconfirmed":true`...)
+		}
+		return append(out, '}')
+	})
+}
+
+func appendParked(out []byte, flows int64, lastKnown bool) []byte {
+	if flows != 0 {
+		out = appendInt(out, `,"parked_flows":`, flows)
+	}
+	if lastKnown {
+		out = append(out, `,"last_known":true`...)
+	}
+	return out
 }
 
 func appendPossible(out []byte, p *api.PossibleCaller) []byte {
@@ -138,6 +188,12 @@ func appendPossible(out []byte, p *api.PossibleCaller) []byte {
 	}
 	if p.Failed {
 		out = append(out, `,"failed":true`...)
+	}
+	if p.Logged {
+		out = append(out, `,"logged":true`...)
+	}
+	if p.Unlikely {
+		out = append(out, `,"unlikely":true`...)
 	}
 	return append(out, '}')
 }
@@ -159,6 +215,7 @@ func appendEdge(out []byte, e *api.Edge, times *timeCache) []byte {
 	out = appendInt(out, `,"provisional_flows":`, e.ProvisionalFlows)
 	out = strconv.AppendBool(append(out, `,"provisional":`...), e.Provisional)
 	out = strconv.AppendBool(append(out, `,"confirmed":`...), e.Confirmed)
+	out = appendParked(out, e.ParkedFlows, e.LastKnown)
 	if e.Likely != "" {
 		out = appendString(append(out, `,"likely":`...), string(e.Likely))
 	}
@@ -168,7 +225,7 @@ func appendEdge(out []byte, e *api.Edge, times *timeCache) []byte {
 	}
 	out = times.append(append(out, `,"first_seen":`...), e.FirstSeen)
 	out = times.append(append(out, `,"last_seen":`...), e.LastSeen)
-	out = appendInt(out, `,"failed":`, e.Failed)
+	out = appendLogged(appendInt(out, `,"failed":`, e.Failed), e.Logged)
 	if !e.UnrelayedSince.IsZero() {
 		out = times.append(append(out, `,"unrelayed_since":`...), e.UnrelayedSince)
 	}
@@ -178,7 +235,7 @@ func appendEdge(out []byte, e *api.Edge, times *timeCache) []byte {
 	if e.Latest != nil {
 		out = append(append(out, `,"latest":`...), marshal(e.Latest)...)
 	}
-	return append(out, '}')
+	return append(appendRegions(out, e.Regions), '}')
 }
 
 func appendList[Row any](out []byte, key string, rows []Row, appendRow func([]byte, *Row) []byte) []byte {
@@ -199,6 +256,17 @@ func appendMarshaled[Row any](out []byte, row *Row) []byte { return append(out, 
 
 func appendInt[N int | int64](out []byte, key string, n N) []byte {
 	return strconv.AppendInt(append(out, key...), int64(n), 10)
+}
+
+func appendNonzero[N int | int64](out []byte, key string, n N) []byte {
+	if n == 0 {
+		return out
+	}
+	return appendInt(out, key, n)
+}
+
+func appendLogged(out []byte, l api.Logged) []byte {
+	return appendNonzero(appendNonzero(out, `,"requests":`, l.Requests), `,"errors":`, l.Errors)
 }
 
 func appendName(out []byte, name *string) []byte { return appendString(out, *name) }

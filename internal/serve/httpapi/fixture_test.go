@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/ingest/probed"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 	"github.com/leasemap/leasemap/internal/serve/access"
@@ -69,6 +70,10 @@ func (n *fakeNode) RefuseOutdated(r *api.LeaseRequest) {
 
 func (n *fakeNode) Forwards(*api.ForwardsQuery) (api.ForwardsAnswer, *api.Error) {
 	return api.ForwardsAnswer{}, nil
+}
+
+func (n *fakeNode) ProbedForRegion(probed.RegionQuery) (probed.RegionAnswer, *api.Error) {
+	return probed.RegionAnswer{}, nil
 }
 
 func (n *fakeNode) Probed(_ []byte, done func(api.ProbedAnswer, *api.Error)) {

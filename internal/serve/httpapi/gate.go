@@ -2,7 +2,7 @@ package httpapi
 
 import (
 	"cmp"
-	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -11,52 +11,107 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 )
 
-// A gate bounds how many questions of one kind are computed at once.
+const (
+	// firstWait is how long a question that has no earlier answer waits at a gate.
+	firstWait = 2 * time.Second
+	// burst is how much of its share of the cores an idle gate saves up.
+	burst = 4 * time.Second
+	// rankEvery is how often renewals are put in order. Those that come meanwhile go last.
+	rankEvery = 50 * time.Millisecond
+)
+
+// gates keep the kinds of question apart, so that each holds up only its own kind. journal/shared-answers.md has the measurements.
+type gates struct {
+	// Light questions are about one service's callers, or about no flows.
+	light *gate
+	// detail has the rest of a service's page, and graph the blast radii. What is failing shares the whole
+	// graph with those, but is one question against hundreds, and the one that pages.
+	detail, graph, failing *gate
+	// Heavy questions read many services or a long range, and scans read raw flows.
+	heavy, scans *gate
+}
+
+func newGates() gates {
+	cores, scale := runtime.GOMAXPROCS(0), platform.ProcessMemory().Scale
+	spare := &slack{cores: cores, cpu: platform.ProcessCPU, factor: 1}
+	paced := func(slots, maxWaiting, turns int, slice time.Duration, share float64) *gate {
+		g := newGate(max(1, slots), maxWaiting, firstWait)
+		g.turns, g.slice, g.cores, g.slack = max(1, min(turns, slots)), slice, share*float64(cores), spare
+		return g
+	}
+	all := gates{
+		light:   paced(64, 1024, cores/2, 200*time.Millisecond, 1.0/6),
+		detail:  paced(scale(32), 1024, cores/4, time.Second, 1.0/8),
+		graph:   paced(scale(16), 1024, min(cores/2, scale(4)), 0, 1.0/8),
+		failing: paced(scale(16), 1024, 1, 0, 1.0/8),
+		heavy:   paced(min(cores/4, scale(4)), 32, cores, 0, 1.0/16),
+		scans:   newGate(2, 8, firstWait),
+	}
+	all.light.leastCores = all.light.cores
+	all.heavy.maxRest = 100 * time.Millisecond
+	for _, g := range []*gate{all.graph, all.failing, all.heavy, all.scans} {
+		g.memory = platform.ProcessMemory
+	}
+	return all
+}
+
+// busy reports whether questions about flows compete for the cores.
+func (all *gates) busy() bool {
+	return slices.ContainsFunc([]*gate{all.light, all.detail, all.graph, all.failing, all.heavy}, (*gate).busy)
+}
+
+// coresForOne hurries a lone costly question. Each core works in memory of its own, so a
+// large machine gives no more than one of four cores does.
+func (all *gates) coresForOne() int {
+	if all.busy() || all.detail.inside()+all.graph.inside()+all.failing.inside()+all.heavy.inside() > 1 {
+		return 1
+	}
+	return min(max(2, runtime.GOMAXPROCS(0)-1), 3)
+}
+
+// A gate bounds the questions of one kind. Each that is inside has a slot. While it computes it
+// also has a turn, since Go shares the cores evenly among all that can run, and ingest needs most.
 type gate struct {
-	slots int
-	// A question is refused once it has waited maxWait. If over maxWaiting wait, so is the oldest of those that fewest ask, but never the newest.
+	slots, turns int
+	// slice, unless 0, ends a turn, so that a question which is costly or stuck on a disk holds up no other.
+	slice time.Duration
+	// A question is refused if maxWaiting others wait, or once it has waited maxWait. Renewals don't count.
 	maxWaiting int
 	maxWait    time.Duration
-	// favoursCrowds gives every other turn to the question that most people wait for. So a crowd shuts out
-	// neither itself nor everybody else, though few questions get a turn at all.
-	favoursCrowds bool
+	// cores, unless 0, is the gate's share. Every turn draws on it, but only renewals wait for it.
+	// The node's slack scales it, down to leastCores.
+	cores, leastCores float64
+	slack             *slack
 	// maxRest bounds how long a slot stays idle after a question that others waited for.
 	// It rests as long as it worked, so a burst takes half a core a slot.
 	maxRest time.Duration
 	// memory is set if the questions need so much that they are refused while it is short.
 	memory func() platform.Memory
 
-	mu         sync.Mutex
-	taken      int
-	queue      []*waiter
-	overflows  int
-	crowdsTurn bool
+	mu                 sync.Mutex
+	running, computing int
+	waiting, renewing  []*visit
+	ranked             time.Time
+	// paidAt is when the share will have covered all turns so far.
+	paidAt time.Time
+	payday *time.Timer
 }
 
-type waiter struct {
-	askers    func() int64
-	overflows int       // The gate's, when it came.
-	admitted  chan bool // Gets one value, as the waiter leaves the queue.
-}
-
-func byAskers(a, b *waiter) int { return cmp.Compare(a.askers(), b.askers()) }
-
-type askersKey struct{}
-
-// withAskers tells gates how many people wait for a question. Otherwise it is one.
-func withAskers(ctx context.Context, count func() int64) context.Context {
-	return context.WithValue(ctx, askersKey{}, count)
-}
-
-func askersOf(ctx context.Context) func() int64 {
-	if count, ok := ctx.Value(askersKey{}).(func() int64); ok {
-		return count
-	}
-	return func() int64 { return 1 }
+// A visit is one question's way through a gate.
+type visit struct {
+	gate *gate
+	// worth is nil unless the visit is a renewal, whose askers have an earlier answer meanwhile.
+	// Renewals go after all others, the one that is worth most first.
+	worth    func(now time.Time) float64
+	rank     float64
+	admitted chan struct{}
+	entered  time.Time
+	hasTurn  bool
+	sliceEnd *time.Timer
 }
 
 func newGate(slots, maxWaiting int, maxWait time.Duration) *gate {
-	return &gate{slots: slots, maxWaiting: maxWaiting, maxWait: maxWait}
+	return &gate{slots: slots, turns: slots, maxWaiting: maxWaiting, maxWait: maxWait}
 }
 
 var errBusy = api.Errorf(api.CodeOverloaded, "this node is busy with questions of this kind; ask again, or ask another node")
@@ -64,83 +119,131 @@ var errBusy = api.Errorf(api.CodeOverloaded, "this node is busy with questions o
 var errShort = api.Errorf(api.CodeOverloaded, "this node is too short of memory for a question of this kind; ask about one service, or ask another node")
 
 // pass runs compute in a slot, or refuses.
-func (g *gate) pass(ctx context.Context, compute func() reply) reply {
-	came := time.Now()
-	if !g.enter(ctx) {
+func (g *gate) pass(compute func() reply) reply {
+	return g.passAs(nil, func(*visit) reply { return compute() })
+}
+
+func (g *gate) passAs(worth func(time.Time) float64, compute func(*visit) reply) reply {
+	v := g.enter(worth)
+	if v == nil {
 		return refuse(errBusy)
 	}
-	entered := time.Now()
-	defer g.leave(entered)
+	defer v.leave()
 	if g.memory != nil && g.memory().Short() {
 		return refuse(errShort)
 	}
-	r := compute()
-	r.queued = entered.Sub(came)
-	return r
+	return compute(v)
 }
 
-// load counts the questions that have a slot or wait for one.
-func (g *gate) load() int {
+// enter returns nil if the question is refused.
+func (g *gate) enter(worth func(time.Time) float64) *visit {
+	v := &visit{gate: g, worth: worth, admitted: make(chan struct{})}
+	queue, patience := &g.waiting, g.maxWait
+	if worth != nil {
+		queue, patience = &g.renewing, watchFor
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.taken + len(g.queue)
-}
-
-func (g *gate) enter(ctx context.Context) bool {
-	g.mu.Lock()
-	if g.taken < g.slots {
-		g.taken++
+	*queue = append(*queue, v)
+	if g.admitLocked(); v.entered.IsZero() && (worth != nil || len(g.waiting) <= g.maxWaiting) {
 		g.mu.Unlock()
-		return true
-	}
-	w := &waiter{askers: askersOf(ctx), admitted: make(chan bool, 1)}
-	if g.queue = append(g.queue, w); len(g.queue) > g.maxWaiting {
-		g.overflows++
-		g.dismissLocked(slices.MinFunc(g.queue[:max(1, g.maxWaiting)], byAskers), false)
-	}
-	w.overflows = g.overflows
-	g.mu.Unlock()
-	defer time.AfterFunc(g.maxWait, func() {
+		select {
+		case <-v.admitted:
+		case <-time.After(patience):
+		}
 		g.mu.Lock()
-		defer g.mu.Unlock()
-		g.dismissLocked(w, false)
-	}).Stop()
-	return <-w.admitted
+	}
+	if v.entered.IsZero() {
+		*queue = slices.DeleteFunc(*queue, func(other *visit) bool { return other == v })
+		return nil
+	}
+	return v
 }
 
-// dismissLocked ends a wait, unless it is over.
-func (g *gate) dismissLocked(w *waiter, admitted bool) {
-	if i := slices.Index(g.queue, w); i >= 0 {
-		g.queue = slices.Delete(g.queue, i, i+1)
-		w.admitted <- admitted
+func (g *gate) admitLocked() {
+	for now := time.Now(); g.running < g.slots && g.computing < g.turns; {
+		v := g.nextLocked(now)
+		if v == nil {
+			return
+		}
+		g.running, g.computing, v.entered, v.hasTurn = g.running+1, g.computing+1, now, true
+		if g.slice > 0 {
+			v.sliceEnd = time.AfterFunc(g.slice, v.endTurn)
+		}
+		close(v.admitted)
 	}
 }
 
-func (g *gate) leave(entered time.Time) {
-	if g.maxRest == 0 || g.load() <= g.slots {
-		g.handOn()
-		return
+// nextLocked takes the next visit from its queue, if any may go now.
+func (g *gate) nextLocked(now time.Time) (v *visit) {
+	switch {
+	case len(g.waiting) > 0:
+		v = g.waiting[0]
+		g.waiting = slices.Delete(g.waiting, 0, 1)
+	case len(g.renewing) == 0:
+	case g.paidAt.After(now) && g.payday == nil:
+		g.payday = time.AfterFunc(g.paidAt.Sub(now), func() { g.change(func() { g.payday = nil }) })
+	case !g.paidAt.After(now):
+		if now.Sub(g.ranked) >= rankEvery {
+			g.ranked = now
+			for _, r := range g.renewing {
+				r.rank = r.worth(now)
+			}
+			slices.SortFunc(g.renewing, func(a, b *visit) int { return cmp.Compare(b.rank, a.rank) })
+		}
+		v = g.renewing[0]
+		g.renewing = slices.Delete(g.renewing, 0, 1)
 	}
-	time.AfterFunc(min(time.Since(entered), g.maxRest), g.handOn)
+	return v
 }
 
-// handOn gives a slot to the question whose turn it is, or frees it.
-//
-// Invariant: a question's chance of every other turn does not depend on how many ask it. The oldest may have
-// outlasted an overflow only by its askers, so that turn then goes to the newest.
-func (g *gate) handOn() {
+func (g *gate) change(state func()) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if len(g.queue) == 0 {
-		g.taken--
-		return
-	}
-	next := g.queue[0]
-	switch g.crowdsTurn = !g.crowdsTurn; {
-	case g.crowdsTurn && g.favoursCrowds:
-		next = slices.MaxFunc(g.queue, byAskers)
-	case !g.crowdsTurn && next.overflows != g.overflows:
-		next = g.queue[len(g.queue)-1]
-	}
-	g.dismissLocked(next, true)
+	state()
+	g.admitLocked()
+}
+
+// endTurn lets another question compute, as while this one waits for other nodes. It may be called again.
+func (v *visit) endTurn() {
+	g := v.gate
+	g.change(func() {
+		if !v.hasTurn {
+			return
+		}
+		if v.hasTurn, g.computing = false, g.computing-1; v.sliceEnd != nil {
+			v.sliceEnd.Stop()
+		}
+		if now := time.Now(); g.cores > 0 {
+			// First questions can run up any debt, and renewals must not pay for those long afterwards.
+			owed := min(max(g.paidAt.Sub(now), -burst), time.Second)
+			cores := max(g.leastCores, g.cores*g.slack.scale(now))
+			g.paidAt = now.Add(owed + min(time.Duration(float64(now.Sub(v.entered))/cores), watchFor))
+		}
+	})
+}
+
+func (v *visit) leave() {
+	g := v.gate
+	v.endTurn()
+	g.change(func() {
+		if g.maxRest == 0 || len(g.waiting) == 0 {
+			g.running--
+			return
+		}
+		time.AfterFunc(min(time.Since(v.entered), g.maxRest), func() { g.change(func() { g.running-- }) })
+	})
+}
+
+// busy reports whether questions wait, or have used up the gate's share.
+func (g *gate) busy() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.waiting)+len(g.renewing) > 0 || g.paidAt.After(time.Now())
+}
+
+func (g *gate) inside() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.running
 }

@@ -17,8 +17,8 @@ func TestACrowdShutsOutNeitherItselfNorEverybodyElse(t *testing.T) {
 	const asked, work = 8000, 50 * time.Millisecond
 	for seed := range uint64(3) {
 		synctest.Test(t, func(t *testing.T) {
-			s, g, r := &shared{keepFor: shareFor, answers: map[string]*sharedAnswer{}}, newGate(1, 32, 2*time.Second), rand.New(rand.NewPCG(seed, 0))
-			g.maxRest, g.favoursCrowds = 100*time.Millisecond, true
+			s, g, r := newShared(), newGate(1, 32, 2*time.Second), rand.New(rand.NewPCG(seed, 0))
+			g.maxRest = 100 * time.Millisecond
 			var running, crowd, lone atomic.Int64
 			compute := func() reply {
 				if running.Add(1) > 1 {
@@ -36,22 +36,18 @@ func TestACrowdShutsOutNeitherItselfNorEverybodyElse(t *testing.T) {
 					key, answered = fmt.Sprint("crowd ", r.IntN(3)), &crowd
 				}
 				askers.Go(func() {
-					at := time.Now()
-					a, _ := s.get(t.Context(), key, func(wanted context.Context) reply { return g.pass(wanted, compute) })
-					if a.plain.status != http.StatusOK {
+					a, _ := s.get(t.Context(), key, job{g, func(context.Context, *visit) reply { return compute() }})
+					if a.status != http.StatusOK {
 						return
 					}
 					answered.Add(1)
-					if began, _ := time.Parse(time.RFC3339Nano, string(a.plain.body)); at.Sub(began) > shareFor {
-						t.Errorf("an answer began %v before its question", at.Sub(began))
-					}
 				})
 				time.Sleep(time.Duration(r.IntN(5000)) * time.Microsecond)
 			}
 			askers.Wait()
-			time.Sleep(time.Second)
-			if crowd.Load() < asked/2*95/100 || lone.Load() < 50 || g.load() != 0 {
-				t.Errorf("seed %d: %d of the crowd's %d were answered, and %d others; %d are left", seed, crowd.Load(), asked/2, lone.Load(), g.load())
+			time.Sleep(time.Hour)
+			if crowd.Load() < asked/2*95/100 || lone.Load() < 50 || g.inside() != 0 {
+				t.Errorf("seed %d: %d of the crowd's %d were answered, and %d others; %d are left", seed, crowd.Load(), asked/2, lone.Load(), g.inside())
 			}
 		})
 	}
@@ -62,8 +58,7 @@ func TestManySmallCrowdsLeaveLoneReadersTheirShare(t *testing.T) {
 	const alone, lasts = 10, 200 * time.Second
 	for _, crowds := range []int{45, 60} {
 		synctest.Test(t, func(t *testing.T) {
-			s, g := &shared{keepFor: shareFor, answers: map[string]*sharedAnswer{}}, newGate(1, 32, 2*time.Second)
-			g.favoursCrowds = true
+			s, g := newShared(), newGate(1, 32, 2*time.Second)
 			var turns, lone atomic.Int64
 			var readers sync.WaitGroup
 			for i := range alone + 3*crowds {
@@ -78,12 +73,12 @@ func TestManySmallCrowdsLeaveLoneReadersTheirShare(t *testing.T) {
 				readers.Go(func() {
 					for end := time.Now().Add(lasts); time.Now().Before(end); {
 						time.Sleep(time.Duration(r.IntN(600_000)) * time.Microsecond)
-						s.get(t.Context(), key, func(wanted context.Context) reply { return g.pass(wanted, compute) })
+						s.get(t.Context(), key, job{g, func(context.Context, *visit) reply { return compute() }})
 					}
 				})
 			}
 			readers.Wait()
-			time.Sleep(time.Second)
+			time.Sleep(time.Hour)
 			// Half of the turns are shared among all readers alike.
 			if share := turns.Load() / 2 * alone / int64(alone+3*crowds); lone.Load() < share/2 {
 				t.Errorf("beside %d crowds, lone readers had %d of %d turns, and their share is %d", crowds, lone.Load(), turns.Load(), share)

@@ -81,12 +81,20 @@ func TestFloodOfFlowsLeavesRoomForEverythingElse(t *testing.T) {
 
 func TestBurstOfHeavyQuestionsLeavesLightOnesAlone(t *testing.T) {
 	f := newFixture(t, nil)
-	f.server.heavy = newGate(0, 0, 0)
-	for _, path := range []string{"blast?service=checkout", "changes", "edges", "edges?callee=checkout&since=2h"} {
+	f.server.heavy, f.server.graph, f.server.detail = newGate(0, 0, 0), newGate(0, 0, 0), newGate(0, 0, 0)
+	for _, path := range []string{"blast?service=checkout", "changes", "edges", "edges?callee=checkout&since=2h", "edges?caller=cart", "series?callee=checkout"} {
 		f.want(429, "busy", "GET /v1/"+path, "")
 	}
 	f.want(200, "cart", "GET /v1/edges?callee=checkout", "")
-	f.want(200, "healthy", "GET /v1/status", "")
+	f.want(200, `"healthy":false`, "GET /v1/status", "")
+	f.want(200, tooBusy, "GET /v1/status", "")
+}
+
+func TestBlastRadiiDoNotHoldUpWhatIsFailing(t *testing.T) {
+	f := newFixture(t, nil)
+	f.server.graph = newGate(0, 0, 0)
+	f.want(429, "busy", "GET /v1/blast?service=checkout", "")
+	f.want(200, `"services"`, "GET /v1/failing", "")
 }
 
 func TestSlowReadersOfWholeGraphsLeaveRoomForUsualAnswers(t *testing.T) {
@@ -108,7 +116,7 @@ func TestGateQueuesAFewAndRefusesTheRest(t *testing.T) {
 		var served atomic.Int64
 		var askers sync.WaitGroup
 		for range 10 { // One runs, one gets its turn, one waits too long, and seven find no place.
-			askers.Go(func() { g.pass(t.Context(), func() reply { time.Sleep(time.Second); served.Add(1); return reply{} }) })
+			askers.Go(func() { g.pass(func() reply { time.Sleep(time.Second); served.Add(1); return reply{} }) })
 		}
 		if askers.Wait(); served.Load() != 2 {
 			t.Errorf("%d were served", served.Load())
@@ -118,14 +126,14 @@ func TestGateQueuesAFewAndRefusesTheRest(t *testing.T) {
 
 func TestIdenticalQuestionsShareAnAnswerOnlyBriefly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &shared{keepFor: shareFor, answers: map[string]*sharedAnswer{}}
+		s := newShared()
 		var computed atomic.Int64
 		ask := func() {
-			s.get(t.Context(), "key", func(context.Context) reply {
+			s.get(t.Context(), "key", ungated(func(context.Context) reply {
 				computed.Add(1)
 				time.Sleep(shareFor / 2)
 				return reply{status: http.StatusOK}
-			})
+			}))
 		}
 		var askers sync.WaitGroup
 		for range 10 {
@@ -139,10 +147,10 @@ func TestIdenticalQuestionsShareAnAnswerOnlyBriefly(t *testing.T) {
 		if ask(); computed.Load() != 2 {
 			t.Fatal("an old answer was given again")
 		}
-		time.Sleep(shareFor)
+		time.Sleep(watchFor + time.Second)
 		synctest.Wait()
-		if len(s.answers) != 0 || s.bytes != 0 {
-			t.Errorf("%d answers and %d bytes are still kept", len(s.answers), s.bytes)
+		if s.questions.Len() != 0 || s.bytes != 0 {
+			t.Errorf("%d answers and %d bytes are still kept", s.questions.Len(), s.bytes)
 		}
 	})
 }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/serve/signin"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -30,7 +31,7 @@ func TestOpenAPI(t *testing.T) {
 	d := &description{t: t, schemas: object{}, comments: map[string]string{}, enums: map[string][]string{}}
 	d.readSource("../../../api/*.go")
 	paths := map[string]object{}
-	for _, rt := range newServer(Config{Stream: http.NotFoundHandler(), Backup: http.NotFoundHandler()}, defaultPatience).routes {
+	for _, rt := range newServer(Config{Stream: http.NotFoundHandler(), Backup: http.NotFoundHandler(), SignIn: new(signin.Service)}, defaultPatience).routes {
 		if rt.summary == "" {
 			continue
 		}
@@ -44,8 +45,9 @@ func TestOpenAPI(t *testing.T) {
 		"info":    object{"title": "leasemap", "version": "1", "description": "Any node takes any request. A cluster on loopback needs no token."},
 		"paths":   paths,
 		"components": object{
-			"schemas":         d.schemas,
-			"securitySchemes": object{"token": object{"type": "http", "scheme": "bearer", "description": "The admin token has every scope."}},
+			"schemas": d.schemas,
+			"securitySchemes": object{"token": object{"type": "http", "scheme": "bearer", "description": "The admin token has every scope. " +
+				"A node with a sign-in provider also takes its ID tokens, and the cookie that " + api.SignInPath + " leads to. They have the scopes of their groups."}},
 		},
 	}, "", " ")
 	if want = append(want, '\n'); err != nil {
@@ -72,32 +74,43 @@ func parameter(kind, format, description string) object {
 
 func parameters() map[string]object {
 	return map[string]object{
-		"from":      parameter("string", "date-time", "The start of the range. The default is since before to."),
-		"to":        parameter("string", "date-time", "The end of the range, which is not part of it. The default is now."),
-		"since":     parameter("string", "", "The length of the range, such as 90s, 5m or 7d, in place of from."),
-		"caller":    parameter("string", "", "A service's name, a pattern such as shop/*, or (unattributed)."),
-		"callee":    parameter("string", "", "A service's name, a pattern such as shop/*, or (unattributed)."),
-		"service":   parameter("string", "", "The failing service, or a pattern such as shop/*."),
-		"match":     parameter("string", "", "Only the rows that have this text, in any case, in a name other than one asked about."),
-		"latest":    parameter("boolean", "", "Give each row's rate at the end of the range."),
-		"distance":  parameter("integer", "", "Rank only the paths of so many calls."),
-		"limit":     parameter("integer", "", "The most rows in each list. 0 gives as many as there can be."),
-		"confirmed": parameter("boolean", "", "List only the edges that are, or are not, confirmed."),
-		"shares":    parameter("integer", "", "The most rows in each list of a breakdown. The default is limit, and 0 means all."),
-		"by":        parameter("string", "", "workload, node, port or address: what to break the edge's newest raw flows down by."),
-		"failing":   parameter("string", "", "earlier, inconclusive or unconfirmed: keep and count only such failing rows."),
-		"likely":    parameter("string", "", "real, ghost or none: list only the unconfirmed edges with that label."),
-		"points":    parameter("integer", "", "The most points wanted."),
-		"depth":     parameter("integer", "", "The most calls between the service and a caller."),
-		"factor":    parameter("number", "", "How many times a rate must rise or fall to be listed."),
-		"base_from": parameter("string", "date-time", "The start of the earlier range."),
-		"base_to":   parameter("string", "date-time", "The end of the earlier range."),
-		"q":         parameter("string", "", "Part of a name, in any case."),
-		"address":   parameter("string", "", "An IPv4 or IPv6 address."),
-		"network":   parameter("string", "", "A network's name, or (shared). The default is each one that has leased the address."),
-		"at":        parameter("string", "date-time", "The default is now."),
-		"kind":      parameter("string", "", "flows or leases."),
-		"state":     parameter("string", "", "declared, active, silent, ended or retired."),
+		"after":         parameter("string", "", "The next of the page before."),
+		"caller_team":   parameter("string", "", "Keeps only the calls from this team's services."),
+		"caller_tier":   parameter("string", "", "Keeps only the calls from this tier's services."),
+		"callee_team":   parameter("string", "", "Keeps only the calls to this team's services."),
+		"callee_tier":   parameter("string", "", "Keeps only the calls to this tier's services."),
+		"team":          parameter("string", "", "Lists only this team's services."),
+		"tier":          parameter("string", "", "Lists only this tier's services."),
+		"caller_region": parameter("string", "", "Keeps only the calls from this region, or from unknown."),
+		"callee_region": parameter("string", "", "Keeps only the calls to or through this region, or to unknown."),
+		"region":        parameter("string", "", "Asks only what this region has counted."),
+		"from":          parameter("string", "date-time", "The start of the range. The default is since before to."),
+		"to":            parameter("string", "date-time", "The end of the range, which is not part of it. The default is now."),
+		"since":         parameter("string", "", "The length of the range, such as 90s, 5m or 7d, in place of from."),
+		"caller":        parameter("string", "", "A service's name, a pattern such as shop/*, or (unattributed)."),
+		"callee":        parameter("string", "", "A service's name, a pattern such as shop/*, or (unattributed)."),
+		"service":       parameter("string", "", "The failing service, or a pattern such as shop/*."),
+		"match":         parameter("string", "", "Only the rows that have this text, in any case, in a name other than one asked about."),
+		"latest":        parameter("boolean", "", "Give each row's rate at the end of the range."),
+		"distance":      parameter("integer", "", "Rank only the paths of so many calls."),
+		"limit":         parameter("integer", "", "The most rows in each list. 0 gives as many as there can be."),
+		"confirmed":     parameter("boolean", "", "List only the edges that are, or are not, confirmed."),
+		"shares":        parameter("integer", "", "The most rows in each list of a breakdown. The default is limit, and 0 means all."),
+		"by":            parameter("string", "", "workload, node, zone, version, port or address: what to break the edge's newest raw flows down by."),
+		"failing":       parameter("string", "", "earlier, inconclusive or unconfirmed: keep and count only such failing rows."),
+		"likely":        parameter("string", "", "real, ghost or none: list only the unconfirmed edges with that label."),
+		"points":        parameter("integer", "", "The most points wanted."),
+		"depth":         parameter("integer", "", "The most calls between the service and a caller."),
+		"factor":        parameter("number", "", "How many times a rate must rise or fall to be listed."),
+		"base_from":     parameter("string", "date-time", "The start of the earlier range."),
+		"base_to":       parameter("string", "date-time", "The end of the earlier range."),
+		"q":             parameter("string", "", "Part of a name, in any case."),
+		"address":       parameter("string", "", "An IPv4 or IPv6 address."),
+		"network":       parameter("string", "", "A network's name, or (shared). The default is each one that has leased the address."),
+		"at":            parameter("string", "date-time", "The default is now."),
+		"source":        parameter("string", "", "A flow source's name."),
+		"kind":          parameter("string", "", "flows or leases."),
+		"state":         parameter("string", "", "declared, active, silent, ended or retired."),
 	}
 }
 
@@ -127,6 +140,9 @@ func (d *description) operation(rt *route) object {
 		op["requestBody"] = object{"required": true, "content": object{wire.ProbedContentType: object{}}}
 	case api.BackupPath:
 		responses["200"] = object{"description": "The archive", "content": object{"application/x-tar": object{}}}
+	case api.SignInPath, api.SignInCallbackPath:
+		responses["303"] = object{"description": "To the next step. After a failure that is the map's page, with a fragment that names the problem"}
+		delete(responses, "200")
 	case wire.StreamPath:
 		responses["101"] = object{"description": "Upgraded to " + wire.StreamProtocol}
 		delete(responses, "200")

@@ -22,6 +22,8 @@ type params struct {
 	refusal *api.Error
 	// wanted ends once nobody waits for the answer. It is set just before that is computed.
 	wanted context.Context
+	// visit, unless nil, is the question's to its gate.
+	visit *visit
 }
 
 // parseParams refuses parameters that the route doesn't know: a misspelt filter
@@ -150,9 +152,20 @@ func (p *params) timeRange() query.Range {
 	return r
 }
 
+func (p *params) regions() query.RegionFilter {
+	return query.RegionFilter{CallerRegion: p.text("caller_region"), CalleeRegion: p.text("callee_region"), Region: p.text("region")}
+}
+
+func (p *params) labels() query.LabelFilter {
+	read := func(prefix string) api.Labels {
+		return api.Labels{Team: p.text(prefix + "team"), Tier: p.text(prefix + "tier")}
+	}
+	return query.LabelFilter{CallerLabels: read("caller_"), CalleeLabels: read("callee_"), Listed: read("")}
+}
+
 func (p *params) filter(limit int) query.Filter {
 	return query.Filter{
-		Caller: p.text("caller"), Callee: p.text("callee"), Range: p.timeRange(), Limit: limit,
+		Caller: p.text("caller"), Callee: p.text("callee"), Range: p.timeRange(), Limit: limit, RegionFilter: p.regions(), LabelFilter: p.labels(),
 		Match: p.text("match"), Latest: oneOf(p, "latest", "true", "false") == "true",
 	}
 }

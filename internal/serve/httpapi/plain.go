@@ -54,7 +54,7 @@ func (t *flowTranscoder) scan(body []byte) (h wire.Header, ok bool) {
 	t.rest = append(append(t.rest[:0], body[:start]...), body[s.at-1:]...)
 	request, listAt, refusal := decodeFlowsAt(t.rest)
 	// The name might have been in a string, or in an unknown member.
-	if refusal != nil || listAt+len(body)-unmarked != start || api.CheckBatchName(request.Source, request.Run, request.Seq, len(t.flows)) != nil {
+	if refusal != nil || request.Requests != nil || listAt+len(body)-unmarked != start || api.CheckBatchName(request.Source, request.Run, request.Seq, len(t.flows)) != nil {
 		return h, false
 	}
 	return wire.HeaderFrom(request), true

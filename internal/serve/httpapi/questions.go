@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -21,7 +22,29 @@ func later[T any](s *server, p *params, f *query.Filter, ask func(done func(T, *
 	return func() reply {
 		f.Turn = s.engine.Begin(f.Limit, func() bool { return p.wanted.Err() != nil })
 		defer f.Turn.End()
-		return outcome(inTurn(f.Turn, ask))
+		f.Turn.Busy = s.busy()
+		answer, refusal := inTurn(f.Turn, yielding(p.visit, ask))
+		if refusal == nil {
+			s.engine.Label(answer, f)
+		}
+		return outcome(answer, refusal)
+	}
+}
+
+// yielding makes ask end the visit's turn if it has to wait for other nodes. The visit may be nil.
+func yielding[T any](v *visit, ask func(done func(T, *api.Error))) func(done func(T, *api.Error)) {
+	if v == nil || v.gate.turns >= v.gate.slots { // Nobody needs its turn, so all its time counts.
+		return ask
+	}
+	return func(done func(T, *api.Error)) {
+		var answered atomic.Bool
+		ask(func(answer T, refusal *api.Error) {
+			answered.Store(true)
+			done(answer, refusal)
+		})
+		if !answered.Load() {
+			v.endTurn()
+		}
 	}
 }
 
@@ -67,7 +90,26 @@ func (s *server) gateFor(f query.Filter) *gate {
 	if !one(f.Caller) && !one(f.Callee) || lengthOf(f.Range) > lightRange {
 		return s.heavy
 	}
+	if !one(f.Callee) {
+		return s.detail
+	}
 	return s.light
+}
+
+// unlessHeavy returns g, or the heavy gate if the question is such.
+func (s *server) unlessHeavy(f query.Filter, g *gate) *gate {
+	if s.gateFor(f) == s.heavy {
+		return s.heavy
+	}
+	return g
+}
+
+// unlessLong returns g, or the heavy gate for a long range.
+func (s *server) unlessLong(r query.Range, g *gate) *gate {
+	if lengthOf(r) > lightRange {
+		return s.heavy
+	}
+	return g
 }
 
 func (s *server) askEdges(p *params) (*gate, func() reply) {
@@ -76,7 +118,7 @@ func (s *server) askEdges(p *params) (*gate, func() reply) {
 		f.Confirmed = new(text == "true")
 	}
 	f.Failing = oneOf(p, "failing", query.EarlierFailures, query.InconclusiveFailures, query.UnconfirmedFailures)
-	if likely := oneOf(p, "likely", api.LikelyReal, api.LikelyGhost, "none"); likely == "none" {
+	if likely := oneOf(p, "likely", api.LikelyReal, api.LikelyGhost, query.LastKnown, "none"); likely == "none" {
 		f.Likely = new(api.Likely)
 	} else if likely != "" {
 		f.Likely = &likely
@@ -92,40 +134,47 @@ func (s *server) askHops(p *params) (*gate, func() reply) {
 func (s *server) askSeries(p *params) (*gate, func() reply) {
 	f := p.filter(p.cappedLimit(query.DefaultSeries, query.MaxSeries))
 	points := p.count("points", query.DefaultPoints, 1, query.MaxPoints)
-	return s.heavy, later(s, p, &f, func(done func(*api.SeriesAnswer, *api.Error)) { s.engine.Series(f, points, done) })
+	return s.unlessHeavy(f, s.detail), later(s, p, &f, func(done func(*api.SeriesAnswer, *api.Error)) { s.engine.Series(f, points, done) })
 }
 
 func (s *server) askBlast(p *params) (*gate, func() reply) {
 	f := query.BlastFilter{
-		Filter: query.Filter{Callee: p.required("service"), Range: p.timeRange(), Limit: p.limit(), Match: p.text("match")},
+		Filter: query.Filter{Callee: p.required("service"), Range: p.timeRange(), Limit: p.limit(), Match: p.text("match"), RegionFilter: p.regions(), LabelFilter: p.labels()},
 		Depth:  p.count("depth", query.DefaultDepth, 1, query.MaxDepth), Distance: p.count("distance", 0, 1, query.MaxDepth),
 		Ghosts: oneOf(p, "likely", api.LikelyGhost) != "",
 	}
-	return s.heavy, later(s, p, &f.Filter, func(done func(*api.BlastAnswer, *api.Error)) { s.engine.Blast(f, done) })
+	return s.unlessLong(f.Range, s.graph), later(s, p, &f.Filter, func(done func(*api.BlastAnswer, *api.Error)) { s.engine.Blast(f, done) })
 }
 
 func (s *server) askChanges(p *params) (*gate, func() reply) {
 	c := query.Comparison{Filter: p.filter(p.limit()), Base: query.Range{From: p.time("base_from"), To: p.time("base_to")}, Factor: p.factor()}
-	return s.heavy, later(s, p, &c.Filter, func(done func(*api.ChangesAnswer, *api.Error)) { s.engine.Changes(c, done) })
+	base := c.Filter
+	base.Range = c.Base
+	return s.unlessHeavy(c.Filter, s.unlessHeavy(base, s.detail)), later(s, p, &c.Filter, func(done func(*api.ChangesAnswer, *api.Error)) { s.engine.Changes(c, done) })
 }
 
 func (s *server) askExplain(p *params) (*gate, func() reply) {
 	f := query.Filter{
 		Caller: p.required("caller"), Callee: p.required("callee"), Range: p.timeRange(), Limit: p.cappedLimit(query.DefaultSamples, query.MaxSamples),
+		RegionFilter: p.regions(),
 	}
-	by := oneOf(p, "by", api.ByWorkload, api.ByNode, api.ByPort, api.ByAddress)
+	by := oneOf(p, "by", api.ByWorkload, api.ByNode, api.ByZone, api.ByVersion, api.ByPort, api.ByAddress)
 	shares := p.count("shares", f.Limit, 0, math.MaxInt32)
 	return s.scans, later(s, p, &f, func(done func(*api.ExplainAnswer, *api.Error)) { s.engine.ExplainBy(f, by, shares, done) })
 }
 
 func (s *server) askServices(p *params) (*gate, func() reply) {
 	typed, limit := p.text("q"), p.limit()
-	return s.light, func() reply { return answer(s.engine.Services(typed, limit)) }
+	return s.light, func() reply {
+		return outcome(await(p.wanted, func(done func(*api.ServicesAnswer, *api.Error)) { s.engine.SearchServices(typed, limit, done) }))
+	}
 }
 
 func (s *server) askWhois(p *params) (*gate, func() reply) {
 	address, at := p.address(), p.time("at")
-	return s.light, func() reply { return outcome(s.engine.Whois(address, at)) }
+	return s.light, func() reply {
+		return outcome(await(p.wanted, func(done func(*api.WhoisAnswer, *api.Error)) { s.engine.FleetWhois(address, at, done) }))
+	}
 }
 
 func (s *server) askHistory(p *params) (*gate, func() reply) {
@@ -134,7 +183,9 @@ func (s *server) askHistory(p *params) (*gate, func() reply) {
 	if cmp.Or(lengthOf(r), query.DefaultHistory) > lightRange {
 		gate = s.heavy
 	}
-	return gate, func() reply { return outcome(s.engine.History(address, r)) }
+	return gate, func() reply {
+		return outcome(await(p.wanted, func(done func(*api.HistoryAnswer, *api.Error)) { s.engine.FleetHistory(address, r, done) }))
+	}
 }
 
 // askStatus has no gate to wait at: it matters most when the others are full, and

@@ -7,12 +7,14 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/query"
 )
 
 const (
@@ -35,16 +37,32 @@ const (
 
 // A reply is a status and a JSON body.
 type reply struct {
-	queued  time.Duration // How long it waited at a gate before its computing began.
-	status  int
-	body    []byte
-	gzipped bool
+	status int
+	// head is sent before body, and is mostly empty.
+	head, body []byte
+	gzipped    bool
+	binary     bool // It is for another region, and is not JSON.
+	// labels is nil unless the body has an api.Coverage.
+	labels *query.Labels
+	// age is how long ago its computing began, if that was for another request.
+	age time.Duration
+	// busy marks a refusal that is for the node's load, and not for what was asked.
+	busy bool
 }
 
-func answer(v any) reply { return reply{status: http.StatusOK, body: encode(v)} }
+func (re reply) size() int { return len(re.head) + len(re.body) }
+
+func answer(v any) reply {
+	re := reply{status: http.StatusOK, body: encode(v)}
+	if covered, ok := v.(interface{ Covered() *api.Coverage }); ok {
+		c := covered.Covered()
+		re.labels = &query.Labels{AsOf: c.AsOf, Stale: c.Stale, Awaited: c.Awaited, Final: c.IsFinal()}
+	}
+	return re
+}
 
 func refuse(e *api.Error) reply {
-	return reply{status: e.Code.Status(), body: encode(api.ErrorResponse{Error: e})}
+	return reply{status: e.Code.Status(), body: encode(api.ErrorResponse{Error: e}), busy: e == errBusy || e == errShort || e == errSlowReaders}
 }
 
 // outcome replies with v, unless there is a refusal.
@@ -74,8 +92,13 @@ func marshal(v any) []byte {
 
 func (re reply) write(w http.ResponseWriter, r *http.Request) {
 	h := w.Header()
-	h.Set("Content-Type", "application/json")
-	h.Set("Content-Length", strconv.Itoa(len(re.body)))
+	if h.Set("Content-Type", "application/json"); re.binary {
+		h.Set("Content-Type", "application/octet-stream")
+	}
+	h.Set("Content-Length", strconv.Itoa(re.size()))
+	if re.age >= time.Second {
+		h.Set("Age", strconv.Itoa(int(re.age/time.Second)))
+	}
 	if r.Method != http.MethodPost {
 		h.Set("X-Content-Type-Options", "nosniff")
 		h.Set("Cache-Control", "no-store")
@@ -89,9 +112,10 @@ func (re reply) write(w http.ResponseWriter, r *http.Request) {
 	case http.StatusUnauthorized:
 		h.Set("WWW-Authenticate", `Bearer realm="leasemap"`)
 	}
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout + time.Duration(len(re.body))*writeTimePerByte))
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout + time.Duration(re.size())*writeTimePerByte))
 	w.WriteHeader(re.status)
-	_, _ = w.Write(re.body) // A client that has gone needs no answer.
+	_, _ = w.Write(re.head) // A client that has gone needs no answer.
+	_, _ = w.Write(re.body)
 }
 
 // withoutBody runs respond for a request whose body, if it has one, won't be used.
@@ -116,26 +140,43 @@ func withoutBody(w http.ResponseWriter, r *http.Request, respond func()) {
 type outbox struct {
 	usual, large *semaphore.Weighted
 	bytes        int64 // Of each.
+
+	mu sync.Mutex
+	// readers counts those of each body, by its last byte. A shared body takes room once.
+	readers map[*byte]int
 }
 
-func newOutbox() outbox {
+func newOutbox() *outbox {
 	bytes := int64(max(platform.ProcessMemory().Scale(outboxBytes), 2*usualAnswerBytes))
-	return outbox{semaphore.NewWeighted(bytes), semaphore.NewWeighted(bytes), bytes}
+	return &outbox{usual: semaphore.NewWeighted(bytes), large: semaphore.NewWeighted(bytes), bytes: bytes, readers: map[*byte]int{}}
 }
+
+var errSlowReaders = api.Errorf(api.CodeOverloaded, "this node's memory for answers is taken by slow readers; ask again, or for fewer rows")
 
 // hold returns re and the function that frees its room, or else a refusal.
-func (o outbox) hold(re reply) (reply, func()) {
+func (o *outbox) hold(re reply) (reply, func()) {
 	room, size := o.usual, min(int64(len(re.body)), o.bytes)
+	if size <= smallAnswerBytes {
+		return re, func() {}
+	}
 	if size > usualAnswerBytes {
 		room = o.large
 	}
-	switch {
-	case size <= smallAnswerBytes:
-		return re, func() {}
-	case room.TryAcquire(size):
-		return re, func() { room.Release(size) }
+	body := &re.body[len(re.body)-1]
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.readers[body] == 0 && !room.TryAcquire(size) {
+		return refuse(errSlowReaders), func() {}
 	}
-	return refuse(api.Errorf(api.CodeOverloaded, "this node's memory for answers is taken by slow readers; ask again, or for fewer rows")), func() {}
+	o.readers[body]++
+	return re, func() {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		if o.readers[body]--; o.readers[body] == 0 {
+			delete(o.readers, body)
+			room.Release(size)
+		}
+	}
 }
 
 // await starts a call that ends in a callback, and waits for it.

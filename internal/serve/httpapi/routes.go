@@ -51,6 +51,12 @@ func (s *server) table() []*route {
 		routes = append(routes, rts...)
 	}
 	ranged := func(names ...string) []string { return slices.Concat(names, []string{"from", "to", "since"}) }
+	regional := func(names ...string) []string {
+		return append(ranged(names...), "caller_region", "callee_region", "region")
+	}
+	labelled := func(names ...string) []string {
+		return append(regional(names...), "caller_team", "caller_tier", "callee_team", "callee_tier")
+	}
 
 	add(http.MethodPost, []access.Scope{access.Flows}, &route{
 		path: "/v1/flows", summary: "Send a batch of flows, or a heartbeat",
@@ -61,6 +67,10 @@ func (s *server) table() []*route {
 	}, &route{
 		path: api.ForwardsPath, summary: "Ask where other machines' published ports have led",
 		post: s.postForwards, room: s.flowRoom, request: api.ForwardsQuery{}, answer: api.ForwardsAnswer{},
+	})
+	add(http.MethodGet, []access.Scope{access.Flows}, &route{
+		path: api.LastBatchPath, summary: "A source's last batch",
+		ask: s.askLastBatch, params: []string{"source"}, unshared: true, answer: api.BatchName{},
 	})
 	add(http.MethodGet, []access.Scope{access.Flows, access.Leases, access.Read}, &route{
 		path: api.ImportsPath, summary: "What has been imported",
@@ -76,22 +86,28 @@ func (s *server) table() []*route {
 	})
 	add(http.MethodGet, read, &route{
 		path: "/v1/edges", summary: "Who calls what, with middleboxes collapsed",
-		ask: s.askEdges, params: ranged("caller", "callee", "limit", "match", "latest", "confirmed", "likely", "failing"), answer: api.EdgesAnswer{},
+		ask: s.askEdges, params: labelled("caller", "callee", "limit", "match", "latest", "confirmed", "likely", "failing"), answer: api.EdgesAnswer{},
 	}, &route{
 		path: "/v1/hops", summary: "Who connects to what, as seen on the wire",
-		ask: s.askHops, params: ranged("caller", "callee", "limit", "match"), answer: api.HopsAnswer{},
+		ask: s.askHops, params: labelled("caller", "callee", "limit", "match"), answer: api.HopsAnswer{},
 	}, &route{
 		path: "/v1/series", summary: "Edges' flows over time",
-		ask: s.askSeries, params: ranged("caller", "callee", "limit", "points"), answer: api.SeriesAnswer{},
+		ask: s.askSeries, params: labelled("caller", "callee", "limit", "points"), answer: api.SeriesAnswer{},
 	}, &route{
 		path: "/v1/blast", summary: "The services that call one, directly or through others",
-		ask: s.askBlast, params: ranged("service", "depth", "limit", "match", "distance", "likely"), answer: api.BlastAnswer{},
+		ask: s.askBlast, params: regional("service", "depth", "limit", "match", "distance", "likely", "team", "tier"), answer: api.BlastAnswer{},
+	}, &route{
+		path: "/v1/failing", summary: "The services that callers are failing to reach, roots first",
+		ask: s.askFailing, params: regional("limit", "team", "tier"), answer: api.FailingAnswer{},
+	}, &route{
+		path: "/v1/path", summary: "How one service depends on another",
+		ask: s.askPath, params: ranged("caller", "callee"), answer: api.PathAnswer{},
 	}, &route{
 		path: "/v1/changes", summary: "New, vanished and sharply changed edges",
-		ask: s.askChanges, params: ranged("caller", "callee", "limit", "match", "latest", "factor", "base_from", "base_to"), answer: api.ChangesAnswer{},
+		ask: s.askChanges, params: labelled("caller", "callee", "limit", "match", "latest", "factor", "base_from", "base_to"), answer: api.ChangesAnswer{},
 	}, &route{
 		path: "/v1/explain", summary: "The flows, leases and routes behind an edge",
-		ask: s.askExplain, params: ranged("caller", "callee", "limit", "by", "shares"), answer: api.ExplainAnswer{},
+		ask: s.askExplain, params: regional("caller", "callee", "limit", "by", "shares"), answer: api.ExplainAnswer{},
 	}, &route{
 		path: "/v1/services", summary: "Search the services' names",
 		ask: s.askServices, params: []string{"q", "limit"}, answer: api.ServicesAnswer{},
@@ -113,7 +129,7 @@ func (s *server) table() []*route {
 	}, &route{path: "/metrics", summary: "This node's metrics, for Prometheus", raw: s.metrics.Handler()}, &route{
 		path: "/metrics/edges", summary: "The callers of up to 100 services, each named by a callee parameter, for Prometheus",
 		raw: http.HandlerFunc(s.scrapeEdges),
-	})
+	}, &route{path: "/metrics/failing", summary: "The whole fleet's failing services, for Prometheus", raw: http.HandlerFunc(s.scrapeFailing)})
 	add(http.MethodGet, []access.Scope{access.Flows, access.Leases, access.Read}, &route{
 		path: "/v1/routing", summary: "Which node leads each source's log",
 		get: func(*http.Request) reply { return answer(s.Node.Routing()) }, answer: api.Routing{},
@@ -131,11 +147,16 @@ func (s *server) table() []*route {
 		path: "/v1/nodes", summary: "Drain, resume or remove a node, or override its wait",
 		post: s.postNode, room: s.orderRoom, request: api.NodeChange{}, answer: api.Done{},
 	}, &route{
+		path: api.UpgradePath, summary: "Finalize an upgrade, by raising the cluster's version",
+		post: s.postUpgrade, room: s.orderRoom, request: api.Upgrade{}, answer: api.Done{},
+	}, &route{
 		path: "/v1/settings", summary: "Change a setting",
 		post: s.postSetting, room: s.orderRoom, request: api.SettingChange{}, answer: api.SettingChanged{},
 	})
 	if s.Backup != nil {
-		add(http.MethodGet, []access.Scope{access.Admin}, &route{path: api.BackupPath, summary: "Download history and leases, as a tar archive", raw: s.Backup})
+		add(http.MethodGet, []access.Scope{access.Backup}, &route{path: api.BackupPath, summary: "Download history and leases, as a tar archive", raw: s.Backup}, &route{
+			path: api.BackupClusterPath, summary: "Which cluster a backup would be of", get: s.getBackupCluster, answer: api.BackupCluster{},
+		})
 	}
 	add(http.MethodGet, []access.Scope{access.Admin}, &route{path: "/debug/pprof/", subtree: true, raw: profiles()})
 	add(http.MethodGet, nil, &route{

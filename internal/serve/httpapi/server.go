@@ -6,17 +6,21 @@ import (
 	"context"
 	"crypto/x509"
 	"fmt"
+	"log/slog"
 	"net/http"
-	"runtime"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/ingest/probed"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/query"
+	"github.com/leasemap/leasemap/internal/region"
 	"github.com/leasemap/leasemap/internal/serve/access"
 	"github.com/leasemap/leasemap/internal/serve/metrics"
+	"github.com/leasemap/leasemap/internal/serve/signin"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -26,6 +30,7 @@ type Node interface {
 	Ingest(batch []byte, done func(wire.Reply))
 	SubmitLeases(api.LeaseRequest, func(api.LeaseResponse, *api.Error))
 	Probed(query []byte, done func(api.ProbedAnswer, *api.Error))
+	ProbedForRegion(probed.RegionQuery) (probed.RegionAnswer, *api.Error)
 	Forwards(*api.ForwardsQuery) (api.ForwardsAnswer, *api.Error)
 	Ticket(api.TicketRequest, func(api.TicketAnswer, *api.Error))
 	Stalled() bool
@@ -35,6 +40,7 @@ type Node interface {
 	SubmitImport(api.ImportRequest, func(*api.Error))
 	ChangeSource(api.SourceChange, func(*api.Error))
 	ChangeNode(api.NodeChange, func(*api.Error))
+	Finalize(api.Upgrade, func(*api.Error))
 	FlowSources(func([]api.Source, *api.Error))
 	Routing() api.Routing
 	Settings() (api.SettingsAnswer, *api.Error)
@@ -55,11 +61,17 @@ type Config struct {
 	Host Host
 	// Credentials, unless nil, make every request about the cluster need a token.
 	Credentials *access.Credentials
+	// SignIn, unless nil, lets people sign in instead. It needs Credentials.
+	SignIn *signin.Service
+	// Log, unless nil, is told of each order and who gave it.
+	Log *slog.Logger
 	// PeerChain, unless nil, returns the certificates last seen from a peer's address, if any.
 	PeerChain func(addr string) []*x509.Certificate
 	// Hosts are the names, besides localhost and IP addresses, that a node without
 	// credentials answers to.
 	Hosts []string
+	// Fleet, unless nil, is the way to other regions.
+	Fleet *region.Fleet
 	// Stream serves wire.StreamPath.
 	Stream http.Handler
 	// Backup serves api.BackupPath.
@@ -68,6 +80,8 @@ type Config struct {
 	Counters func() []metrics.Counter
 	// Shed, unless nil, ends the streams that are open.
 	Shed func()
+	// Refusals, unless nil, is where the questions that the node is too busy for are noted.
+	Refusals *Refusals
 	// Stopped, unless nil, has the search index and the node's readiness kept up to date until it is closed.
 	Stopped <-chan struct{}
 }
@@ -81,12 +95,9 @@ type server struct {
 	ready   readiness
 
 	flowRoom, leaseRoom, orderRoom *room
-	answers                        shared
-	outbox                         outbox
-	// Light questions mostly wait for other nodes, so many may run at once. Heavy
-	// ones get a quarter of the cores, and the rest are ingest's. Scans of raw flows
-	// are slow, so they have their own gate and hold up nothing else.
-	light, heavy, scans *gate
+	answers                        *shared
+	outbox                         *outbox
+	gates
 	// scrapes bounds the scrapes of watched services, whose questions pass the other gates too.
 	scrapes *gate
 }
@@ -95,40 +106,38 @@ type server struct {
 func New(cfg Config) http.Handler { return newServer(cfg, defaultPatience) }
 
 func newServer(cfg Config, p patience) *server {
+	if cfg.Refusals == nil {
+		cfg.Refusals = new(Refusals)
+	}
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
 	s := &server{
 		Config:    cfg,
 		flowRoom:  newRoom(flowRoomBytes, maxBodyBytes, p).of(control.CrowdedFlows),
 		leaseRoom: newRoom(leaseRoomBytes, maxBodyBytes, p).of(control.CrowdedLeases),
 		orderRoom: newRoom(0, maxOrderBytes, p),
-		answers:   shared{keepFor: shareFor, answers: map[string]*sharedAnswer{}},
+		answers:   newShared(),
 		outbox:    newOutbox(),
-		light:     newGate(64, 1024, 2*time.Second),
-		heavy:     newGate(min(max(1, runtime.GOMAXPROCS(0)/4), max(1, platform.ProcessMemory().Scale(4))), 32, 2*time.Second),
-		scrapes:   newGate(4, 8, 2*time.Second),
-		scans:     newGate(2, 8, 2*time.Second),
+		gates:     newGates(),
+		scrapes:   newGate(4, 8, firstWait),
 	}
-	s.heavy.favoursCrowds = true
-	s.heavy.maxRest, s.heavy.memory, s.scans.memory = 100*time.Millisecond, platform.ProcessMemory, platform.ProcessMemory
+	var fleet query.Fleet
+	if cfg.Fleet != nil {
+		fleet = cfg.Fleet
+	}
 	s.engine = query.New(query.Config{
-		Node: cfg.Node, Host: cfg.Host, Notes: cfg.Host, Now: time.Now, Resume: func(f func()) { go f() },
+		Fleet: fleet, Node: cfg.Node, Host: cfg.Host, Notes: cfg.Host, Now: time.Now, Resume: func(f func()) { go f() },
 		Cores: s.coresForOne, Memory: platform.ProcessMemory,
 	})
 	s.metrics, s.watch = metrics.New(s.snapshot), metrics.NewWatch(s.askConfirmed)
-	s.routes = s.table()
+	s.routes = append(s.table(), s.regionRoutes()...)
+	s.routes = append(s.routes, s.signInRoutes()...)
 	if cfg.Stopped != nil {
 		go s.indexNames()
 		go s.watchContact()
 	}
 	return s
-}
-
-// coresForOne hurries a lone heavy question. A burst of them keeps to its slots. Each core
-// works in memory of its own, so a large machine gives no more than one of four cores does.
-func (s *server) coresForOne() int {
-	if s.heavy.load() > 1 {
-		return 1
-	}
-	return min(max(2, runtime.GOMAXPROCS(0)-1), 3)
 }
 
 // indexNames leaves a search only the last few seconds' names to index.
@@ -159,8 +168,11 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(api.ClusterHeader, meant)
 	}
 	rt, allowed := s.find(r)
+	c, refusal := s.admit(r, rt)
+	s.tellOfSignIn(w.Header(), c, refusal)
+	s.logAdmission(r, rt, c, refusal)
 	var re reply
-	switch grant, refusal := s.admit(r, rt); {
+	switch {
 	case misdirected:
 		re = refuse(api.Errorf(api.CodeUnavailable, "%s is not a node of the cluster that the request is for", r.Host))
 		re.status = http.StatusMisdirectedRequest
@@ -171,13 +183,19 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		re = refuse(api.Errorf(api.CodeInvalid, "%s takes only %s", rt.path, strings.Join(allowed, " and ")))
 		re.status = http.StatusMethodNotAllowed
 	case rt.raw != nil:
-		withoutBody(w, r, func() { rt.raw.ServeHTTP(w, r.WithContext(access.WithGrant(r.Context(), grant))) })
+		withoutBody(w, r, func() { rt.raw.ServeHTTP(w, r.WithContext(access.WithGrant(r.Context(), c.grant))) })
 		return
 	default:
-		re = s.serve(w, r, rt)
+		re = s.serve(w, r, rt, c)
 	}
 	re, free := s.outbox.hold(re)
 	defer free()
+	if rt.ask != nil && re.busy {
+		s.Refusals.note()
+	}
+	if l := re.labels; l != nil && !l.Stale && !l.Final {
+		w.Header().Set(api.FreshHeader, strconv.FormatInt((time.Since(began)+s.engine.FreshFor(l)).Milliseconds(), 10))
+	}
 	s.metrics.Request(rt.path, re.status, time.Since(began))
 	withoutBody(w, r, func() { re.write(w, r) })
 }
@@ -202,7 +220,7 @@ func (s *server) find(r *http.Request) (found *route, allowed []string) {
 	return found, allowed
 }
 
-func (s *server) serve(w http.ResponseWriter, r *http.Request, rt *route) reply {
+func (s *server) serve(w http.ResponseWriter, r *http.Request, rt *route, c caller) reply {
 	switch {
 	case rt.ask != nil:
 		return s.question(r, rt)
@@ -218,6 +236,9 @@ func (s *server) serve(w http.ResponseWriter, r *http.Request, rt *route) reply 
 	}
 	defer b.release()
 	r.ContentLength = 0 // Nothing is left for withoutBody to drop, so the connection is kept.
+	if rt.room == s.orderRoom && rt.path != api.TicketsPath {
+		return s.order(w, r, rt, c, b)
+	}
 	return rt.post(w, r, b)
 }
 
@@ -233,21 +254,21 @@ func (s *server) question(r *http.Request, rt *route) reply {
 	// Ranges and labels go by the clock, which is behind if the machine has just been suspended.
 	_, _ = await(asker, func(done func(bool, *api.Error)) { s.Host.ConfirmClock(func(ok bool) { done(ok, nil) }) })
 	if p.wanted = asker; rt.unshared {
-		return g.pass(asker, compute)
+		return g.pass(compute)
 	}
 	local := s.Host.Status()
 	key := fmt.Sprint(rt.path, "?", r.URL.RawQuery, "#", local.Resumptions, local.ClockUnconfirmed)
-	a, reused := s.answers.get(asker, key, func(wanted context.Context) reply {
-		p.wanted = wanted
-		return g.pass(wanted, compute)
-	})
+	a, reused := s.answers.get(asker, key, job{g, func(wanted context.Context, v *visit) reply {
+		p.wanted, p.visit = wanted, v
+		return compute()
+	}})
+	kept := time.Since(a.began) - a.took
+	re := a.reply(func(l *query.Labels) bool { return s.engine.StillFresh(l, kept) }, acceptsGzip(r) && !fromLoopback(r))
 	if reused {
 		s.metrics.Shared()
+		re.age = kept + a.took // Its watermarks are from when it began.
 	}
-	if len(a.plain.body) >= gzipFromBytes && acceptsGzip(r) && !fromLoopback(r) {
-		return a.gzipped()
-	}
-	return a.plain
+	return re
 }
 
 func acceptsGzip(r *http.Request) bool {

@@ -165,14 +165,20 @@ func TestEachTokenOpensOnlyItsOwnPaths(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	for _, scope := range []access.Scope{access.Regions, access.Backup} {
+		if _, err := access.AddToken(filepath.Dir(filepath.Dir(issued[0].Dir)), scope, "west"); err != nil {
+			t.Fatal(err)
+		}
+	}
 	credentials, err := access.Load(issued[0].Dir)
 	if err != nil {
 		t.Fatal(err)
 	}
 	f := newFixture(t, credentials)
 	allowed := map[string]string{
-		"POST /v1/flows": "flows", "GET /v1/flows/stream": "flows", "POST /v1/leases": "leases", "GET /v1/routing": "read flows leases",
-		"GET /v1/imports": "flows leases read", "POST /v1/imports": "flows leases", "POST /v1/probed": "flows", "POST /v1/forwards": "flows", "POST /v1/sources": "", "POST /v1/settings": "", "POST /v1/nodes": "", "POST /v1/tickets": "", "GET /debug/pprof/": "", "GET /v1/backup": "",
+		"POST /v1/regions": "", "POST /v1/regions/heartbeat": "regions", "POST /v1/regions/share": "regions", "POST /v1/regions/leases": "regions", "POST /v1/regions/probes": "regions",
+		"POST /v1/flows": "flows", "GET /v1/flows/stream": "flows", "GET /v1/flows/last": "flows", "POST /v1/leases": "leases", "GET /v1/routing": "read flows leases",
+		"GET /v1/imports": "flows leases read", "POST /v1/imports": "flows leases", "POST /v1/probed": "flows", "POST /v1/forwards": "flows", "POST /v1/sources": "", "POST /v1/settings": "", "POST /v1/nodes": "", "POST /v1/upgrade": "", "POST /v1/tickets": "", "GET /debug/pprof/": "", "GET /v1/backup": "backup", "GET /v1/backup/cluster": "backup",
 	}
 	for _, rt := range f.server.routes {
 		line := rt.method + " " + rt.path
@@ -188,7 +194,7 @@ func TestEachTokenOpensOnlyItsOwnPaths(t *testing.T) {
 		if !special {
 			scopes = "read"
 		}
-		for _, scope := range []access.Scope{access.Read, access.Flows, access.Leases, access.Admin} {
+		for _, scope := range []access.Scope{access.Read, access.Flows, access.Leases, access.Regions, access.Backup, access.Admin} {
 			token, err := access.ReadToken(filepath.Join(issued[0].Dir, scope.TokenFile()))
 			if err != nil {
 				t.Fatal(err)
@@ -297,6 +303,11 @@ func fill(v reflect.Value, text string, n *int) {
 		v.Set(reflect.MakeSlice(v.Type(), 2, 2))
 		fill(v.Index(0), text, n)
 		fill(v.Index(1), text, n)
+	case v.Kind() == reflect.Map:
+		value := reflect.New(v.Type().Elem()).Elem()
+		fill(value, text, n)
+		v.Set(reflect.MakeMap(v.Type()))
+		v.SetMapIndex(reflect.ValueOf(text), value)
 	case v.Kind() == reflect.Pointer:
 		v.Set(reflect.New(v.Type().Elem()))
 		fill(v.Elem(), text, n)

@@ -9,9 +9,13 @@ import (
 	"time"
 )
 
+func ungated(compute func(context.Context) reply) job {
+	return job{newGate(1, 0, 0), func(wanted context.Context, _ *visit) reply { return compute(wanted) }}
+}
+
 func TestAnAnswerThatBeganLongBeforeAQuestionIsNotGivenToIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &shared{keepFor: shareFor, answers: map[string]*sharedAnswer{}}
+		s := newShared()
 		var computed byte
 		compute := func(context.Context) reply {
 			computed++
@@ -23,7 +27,7 @@ func TestAnAnswerThatBeganLongBeforeAQuestionIsNotGivenToIt(t *testing.T) {
 		for after, want := range map[time.Duration]byte{0: 1, shareFor / 2: 1, 6 * time.Second: 2, 7 * time.Second: 2} {
 			askers.Go(func() {
 				time.Sleep(after)
-				if a, _ := s.get(t.Context(), "key", compute); a.plain.body[0] != want {
+				if a, _ := s.get(t.Context(), "key", ungated(compute)); a.plain.body[0] != want {
 					t.Errorf("a question after %v got answer %d, not %d", after, a.plain.body[0], want)
 				}
 			})
@@ -34,23 +38,23 @@ func TestAnAnswerThatBeganLongBeforeAQuestionIsNotGivenToIt(t *testing.T) {
 
 func TestAnAnswerIsAbandonedOnceAllWhoAskedHaveLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, began := &shared{keepFor: time.Hour, answers: map[string]*sharedAnswer{}}, time.Now()
+		s, began := newShared(), time.Now()
 		var askers sync.WaitGroup
 		for _, patience := range []time.Duration{time.Second, 3 * time.Second} {
 			askers.Go(func() {
 				ctx, cancel := context.WithTimeout(t.Context(), patience)
 				defer cancel()
-				s.get(ctx, "key", func(wanted context.Context) reply {
+				s.get(ctx, "key", ungated(func(wanted context.Context) reply {
 					if <-wanted.Done(); time.Since(began) != 3*time.Second {
 						t.Errorf("it was abandoned after %v", time.Since(began))
 					}
 					time.Sleep(2 * time.Second)
 					return reply{status: http.StatusServiceUnavailable}
-				})
+				}))
 			})
 		}
 		time.Sleep(4 * time.Second)
-		if a, _ := s.get(t.Context(), "key", func(context.Context) reply { return reply{status: http.StatusOK} }); a.plain.status != http.StatusOK {
+		if a, _ := s.get(t.Context(), "key", ungated(func(context.Context) reply { return reply{status: http.StatusOK} })); a.plain.status != http.StatusOK {
 			t.Error("a later question got the abandoned answer")
 		}
 		askers.Wait()

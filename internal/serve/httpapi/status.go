@@ -17,6 +17,11 @@ func (s *server) status(done func(*api.Status, *api.Error)) {
 		if status != nil && s.Credentials != nil {
 			s.addCredentials(status)
 		}
+		if status != nil {
+			status.ClusterVersion = s.Node.Routing().ClusterVersion
+			s.addRegions(status)
+			s.Refusals.addTo(status)
+		}
 		done(status, refusal)
 	})
 }

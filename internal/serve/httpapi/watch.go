@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"context"
 	"net/http"
 	"net/url"
 	"slices"
@@ -19,14 +18,16 @@ const watchLightRange = 3 * time.Hour
 // scrapeEdges serves the callers of the services that the request names.
 func (s *server) scrapeEdges(w http.ResponseWriter, r *http.Request) {
 	callees, refusal := watchedBy(r.URL.RawQuery)
-	if refusal == nil && !s.scrapes.enter(r.Context()) {
-		refusal = errBusy
-	}
 	if refusal != nil {
 		refuse(refusal).write(w, r)
 		return
 	}
-	defer s.scrapes.leave(time.Now())
+	v := s.scrapes.enter(nil)
+	if v == nil {
+		refuse(errBusy).write(w, r)
+		return
+	}
+	defer v.leave()
 	// A machine that has just been suspended would call old data fresh.
 	_, _ = await(r.Context(), func(done func(bool, *api.Error)) { s.Host.ConfirmClock(func(ok bool) { done(ok, nil) }) })
 	s.watch.Serve(w, r, callees)
@@ -53,10 +54,11 @@ func (s *server) askConfirmed(callee string, from, to time.Time) (*api.EdgesAnsw
 	if to.Sub(from) > watchLightRange {
 		g = s.heavy
 	}
-	if !g.enter(context.Background()) {
+	v := g.enter(nil)
+	if v == nil {
 		return nil, errBusy
 	}
-	defer g.leave(time.Now())
+	defer v.leave()
 	f.Turn = s.engine.Begin(f.Limit, nil)
 	defer f.Turn.End()
 	a, refusal := inTurn(f.Turn, func(done func(*api.EdgesAnswer, *api.Error)) { s.engine.Edges(f, done) })

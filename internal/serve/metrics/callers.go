@@ -60,6 +60,7 @@ type caller struct {
 	// firstSeen is zero for a middlebox, whose relays have no times.
 	firstSeen     time.Time
 	flows, failed int64
+	api.Logged
 }
 
 // A service is what one scrape says of a watched name.
@@ -73,8 +74,12 @@ type service struct {
 	// unsettled is failing for the unconfirmed rows, while settling is stalled.
 	unsettled map[string]api.Failing
 	// elsewhere means that its calls are counted under other names. Backends has them, if it is a front.
-	elsewhere bool
-	backends  []string
+	elsewhere    bool
+	backends     []string
+	lacksRegions bool
+	regions      map[[2]string]int64
+	parkedFailed int64
+	parkedFor    []string
 }
 
 // A part of the windows could hide a caller's first flows, and so make an old caller look new.
@@ -88,11 +93,14 @@ func (w *Watch) read(callee string) (*service, error) {
 	if err != nil {
 		return nil, err
 	}
-	if live.Stale || live.Partial {
+	// The alerts on failures are needed most while a region is lost.
+	lost := slices.ContainsFunc(live.Regions, func(r api.RegionCoverage) bool { return !r.Reached })
+	if (live.Stale || live.Partial) && !lost || slices.ContainsFunc(live.Warnings, func(w api.Warning) bool { return w.Code == api.WarnStale }) {
 		return nil, errNotWhole
 	}
 	s := &service{
-		finalBefore: live.FinalBefore, unconfirmed: live.Unconfirmed, possible: live.TotalPossible,
+		finalBefore: live.FinalBefore, unconfirmed: live.Unconfirmed, possible: live.TotalPossible - live.TotalLogged - live.TotalUnlikely,
+		lacksRegions: lost, regions: regionFlows(live),
 		known: !warns(live, api.WarnUnknownService), elsewhere: warns(live, api.WarnCountedElsewhere), backends: live.Backends,
 	}
 	dead, err := w.isDead(callee, live)
@@ -106,7 +114,12 @@ func (w *Watch) read(callee string) (*service, error) {
 			return f.Confirmed || !f.Ongoing || f.Likely == api.LikelyGhost
 		})).failing
 	}
-	if !live.SettledBefore.After(beginning) {
+	fixed := live.SettledBefore
+	if live.Parking != nil {
+		fixed = live.Parking.FixedBefore
+		s.addParkedFailures(live)
+	}
+	if lost || !fixed.After(beginning) {
 		return s, nil
 	}
 	// Older history is kept by whole hours. The extra hour confirms relays, as it does edges.
@@ -114,11 +127,11 @@ func (w *Watch) read(callee string) (*service, error) {
 	if err != nil {
 		return nil, err
 	}
-	recent, err := w.ask(callee, old.before, live.SettledBefore)
+	recent, err := w.ask(callee, old.before, fixed)
 	if err != nil {
 		return nil, err
 	}
-	if recent.Partial || recent.SettledBefore.Before(live.SettledBefore) {
+	if lacksData(recent) || recent.SettledBefore.Before(live.SettledBefore) {
 		return nil, errNotWhole
 	}
 	all := past{since: old.since, firstSeen: maps.Clone(old.firstSeen)}
@@ -133,6 +146,34 @@ func warns(a *api.EdgesAnswer, codes ...api.WarningCode) bool {
 	return slices.ContainsFunc(a.Warnings, func(w api.Warning) bool { return slices.Contains(codes, w.Code) })
 }
 
+// lacksData reports whether an answer is partial for any reason but a region's retirement, which lasts as long as history does.
+func lacksData(a *api.EdgesAnswer) bool {
+	retired := slices.ContainsFunc(a.Regions, func(r api.RegionCoverage) bool { return r.Retired })
+	return a.Partial && (!retired || slices.ContainsFunc(a.Regions, func(r api.RegionCoverage) bool { return r.Partial || !r.Reached && !r.Retired }))
+}
+
+// regionFlows sums the confirmed edges by their callers' and callees' regions.
+func regionFlows(live *api.EdgesAnswer) map[[2]string]int64 {
+	flows := map[[2]string]int64{}
+	for i := range live.Edges {
+		for _, r := range live.Edges[i].Regions {
+			if !r.Unconfirmed {
+				flows[[2]string{r.Caller, r.Callee}] += r.Flows
+			}
+		}
+	}
+	return flows
+}
+
+// addParkedFailures takes those of ghosts too. Their callers are unknown, but something does fail.
+func (s *service) addParkedFailures(live *api.EdgesAnswer) {
+	for _, f := range live.Failing {
+		if f.Parked && f.Ongoing && !f.Spared {
+			s.parkedFailed, s.parkedFor = s.parkedFailed+f.RecentFailed, live.Parking.Sources
+		}
+	}
+}
+
 func (w *Watch) pastOf(callee string, before time.Time) (*past, error) {
 	if !before.After(beginning) {
 		return &past{before: beginning, firstSeen: map[string]time.Time{}}, nil
@@ -144,7 +185,7 @@ func (w *Watch) pastOf(callee string, before time.Time) (*past, error) {
 	if err != nil {
 		return nil, err
 	}
-	if a.Partial || a.FinalBefore.Before(before) {
+	if lacksData(a) || a.FinalBefore.Before(before) {
 		return nil, errNotWhole
 	}
 	p := &past{before: before, firstSeen: map[string]time.Time{}}
@@ -162,16 +203,17 @@ func tally(firstSeen map[string]time.Time, settledRelays []api.Relay, live *api.
 	for name, first := range firstSeen {
 		callers[name] = &caller{name: name, firstSeen: first}
 	}
-	count := func(name string, flows, failed int64) {
+	count := func(name string, flows, failed int64, logged api.Logged) {
 		if c := callers[name]; c != nil {
 			c.flows, c.failed = c.flows+flows, c.failed+failed
+			c.Requests, c.Errors = c.Requests+logged.Requests, c.Errors+logged.Errors
 		}
 	}
 	for _, e := range live.Edges {
-		count(e.Caller, e.Flows, e.Failed)
+		count(e.Caller, e.Flows, e.Failed, e.Logged)
 	}
 	for _, r := range live.Relays {
-		count(r.Caller, r.Flows, r.Failed)
+		count(r.Caller, r.Flows, r.Failed, r.Logged)
 	}
 	return slices.Collect(maps.Values(callers))
 }
@@ -184,11 +226,11 @@ func choose(callers []*caller) []*caller {
 	}
 	for i, order := range []func(a, b *caller) int{
 		func(a, b *caller) int { return b.firstSeen.Compare(a.firstSeen) },
-		func(a, b *caller) int { return cmp.Compare(b.failed, a.failed) },
+		func(a, b *caller) int { return cmp.Compare(b.failed+b.Errors, a.failed+a.Errors) },
 		func(*caller, *caller) int { return 0 },
 	} {
 		slices.SortFunc(callers[i*maxCallers/4:], func(a, b *caller) int {
-			return cmp.Or(order(a, b), cmp.Compare(b.flows, a.flows), cmp.Compare(a.name, b.name))
+			return cmp.Or(order(a, b), cmp.Compare(max(b.flows, b.Requests), max(a.flows, a.Requests)), cmp.Compare(a.name, b.name))
 		})
 	}
 	return callers[:maxCallers]

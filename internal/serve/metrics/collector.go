@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -32,7 +33,7 @@ type Counter struct {
 var alertable = []api.WarningCode{
 	api.WarnPartial, api.WarnStale, api.WarnIngestRefusing, api.WarnRecovering, api.WarnNoFlowSources,
 	api.WarnSourcesSilent, api.WarnSourcesBehind, api.WarnNoLeaseSource, api.WarnLeaseSourceBehind,
-	api.WarnCorrectionsQueued, api.WarnAddressChurn, api.WarnUnattributed, api.WarnRivalLeaseSource,
+	api.WarnCorrectionsQueued, api.WarnAddressChurn, api.WarnUnattributed, api.WarnRivalLeaseSource, api.WarnFlowsParked,
 	api.WarningCode(control.ProbeBlind), api.WarningCode(control.FlowsLost), api.WarningCode(control.LeaseTooLate), api.WarningCode(control.ConflictingLeases),
 	api.WarningCode(control.OverlappingLeases),
 }
@@ -119,16 +120,53 @@ func (out sink) cluster(s *api.Status) {
 	}
 	out.gauge("flow_sources", "Probes that the watermarks wait for, silent ones included.", float64(s.FlowSources))
 	out.gauge("silent_sources", "Probes whose progress has stopped.", float64(s.SilentSources))
+	if s.ProbeCapacity > 0 {
+		out.gauge("probe_capacity", "Probes that the nodes have open files for with one node down.", float64(s.ProbeCapacity))
+	}
 	out.gauge("correction_lag_seconds", "Age of the oldest lease change that is not yet applied.", s.CorrectionLagSeconds)
 	out.gauge("correction_backlog_flows", "Flows that wait to be checked against changed leases.", float64(s.CorrectionBacklog))
 	out.gauge("address_churn", "Addresses that changed hands in the last minute.", float64(s.AddressChurn))
 	out.gauge("service_names", "Service names within retention, of at most 4,194,303.", float64(s.Names))
+	parked := cmp.Or(s.Parked, &api.ParkedFlows{})
+	out.gauge("parked_flows", "Flows that wait for a lease source which was passed over.", float64(parked.Flows))
+	out.gauge("parked_bytes", "The size of one copy of the parked flows.", float64(parked.Bytes))
+	if parked.LastsSeconds != nil {
+		out.gauge("park_budget_lasts_seconds", "How long the rest of park-budget will do. Absent unless flows are being parked.", *parked.LastsSeconds)
+	}
 	if s.DiskLastsSeconds != nil {
 		out.gauge("disk_lasts_seconds", "How long the fullest disk will take flows. Absent unless a lease source holds settling back.", *s.DiskLastsSeconds)
+	}
+	for _, cause := range api.HoldCauses {
+		age := 0.0
+		if i := slices.IndexFunc(s.Holds, func(h api.Hold) bool { return h.Cause == cause && !h.From.IsZero() }); i >= 0 {
+			age = max(0, s.Clock.Sub(s.Holds[i].From).Seconds())
+		}
+		out.send(prometheus.GaugeValue, "hold_lag_seconds", "How far behind the clock the earliest hold of a cause keeps windows open, or 0.", age, prometheus.Labels{"cause": string(cause)})
+	}
+	out.regions(s)
+	for _, a := range s.Awaited {
+		source := prometheus.Labels{"source": a.Source}
+		out.send(prometheus.GaugeValue, "lease_source_passed_over", "For each awaited lease source, 1 while flows in its scope are parked.", flag(a.PassedOver), source)
+		if a.Since.Unix() > 0 {
+			out.send(prometheus.GaugeValue, "lease_source_lag_seconds", "How far an awaited lease source trails the clock.", s.Clock.Sub(a.Since).Seconds(), source)
+		}
 	}
 	for _, code := range alertable {
 		on := slices.ContainsFunc(s.Warnings, func(w api.Warning) bool { return w.Code == code })
 		out.send(prometheus.GaugeValue, "warning", "1 while answers about the last 5 minutes carry the warning.", flag(on), prometheus.Labels{"code": string(code)})
+	}
+}
+
+func (out sink) regions(s *api.Status) {
+	for _, r := range s.Regions {
+		if r.Name == s.Region || !r.RetiredAt.IsZero() {
+			continue
+		}
+		peer := prometheus.Labels{"peer": r.Name}
+		out.send(prometheus.GaugeValue, "region_reached", "1 while this node can ask the other region.", flag(r.Reached), peer)
+		if r.LagSeconds != nil {
+			out.send(prometheus.GaugeValue, "region_lease_lag_seconds", "How far this region's copy of the other's leases is complete behind the clock.", *r.LagSeconds, peer)
+		}
 	}
 }
 

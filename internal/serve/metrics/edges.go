@@ -29,20 +29,24 @@ const failingHelp = "The share of a caller's flows that failed in the last 30 s.
 var (
 	edgeFlows     = describe("edge_flows", "A confirmed caller's flows in the last 5 minutes. Late leases may still move them.", "caller")
 	edgeFailed    = describe("edge_failed_flows", "The part of leasemap_edge_flows that was refused or had no answer.", "caller")
+	edgeRequests  = describe("edge_requests", "A confirmed caller's logged requests in the last 5 minutes. If it is absent, only connections are seen, and not errors or slowness.", "caller")
+	edgeErrors    = describe("edge_errors", "The part of leasemap_edge_requests that had a status of 500 or more, or no reply.", "caller")
 	edgeFirstSeen = describe("edge_first_seen_timestamp_seconds", "The start of the caller's first settled window in all history.", "caller")
 	edgeFailing   = describe("edge_failing_ratio", failingHelp, "caller")
 	edgeUnsettled = describe("edge_failing_ratio", failingHelp, "caller", "unconfirmed")
 	edgeSince     = describe("edge_failing_since_timestamp_seconds", "When that spell of failures began, or 5 minutes ago if it was earlier.", "caller")
 	edgeHit       = describe("edge_hit", "1 for a confirmed caller whose calls go through a middlebox that is failing now.", "caller", "behind")
 	edgeUnrelayed = describe("edge_unrelayed", "1 for a confirmed caller whose calls go on into a middlebox that has stopped sending any to the service.", "caller", "behind")
+	parkedFailing = describe("parked_failing_flows", "Flows of the last 30 s that failed on paths which are parked for a lease source, and are failing now.", "source")
 
-	watchUp          = describe("watch_up", "1 if this node had a fresh and whole answer. If not, it has no other series of the service.")
+	watchUp          = describe("watch_up", "1 if this node had a fresh and whole answer. If not, it has no other series of the service, but for the failures while it only lacks a region.")
 	watchKnown       = describe("watch_known", "1 if a lease names the service.")
 	watchElsewhere   = describe("watch_counted_elsewhere", "1 if calls to the service are counted under other names, which the scrape does not have.")
 	watchSince       = describe("watch_since_timestamp_seconds", "The start of the first window in history that had a probe.")
 	watchFinal       = describe("watch_final_before_timestamp_seconds", "No caller can still turn up before this time.")
 	watchUnconfirmed = describe("watch_unconfirmed_edges", "Edges of the last 5 minutes that are new or are ghosts. They have no series.")
 	watchPossible    = describe("watch_possible_callers", "Callers of the last 5 minutes that no edge shows, and that are only possible. They have no series.")
+	watchRegions     = describe("watch_region_flows", "The confirmed edges' flows of the last 5 minutes, from one region to another or the same.", "caller_region", "callee_region")
 	watchOmitted     = describe("watch_omitted_callers", "Confirmed callers beyond the bound, which have no series.")
 )
 
@@ -122,7 +126,14 @@ func (services scrape) Collect(to chan<- prometheus.Metric) {
 		gauge := func(desc *prometheus.Desc, value float64, labels ...string) {
 			to <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value, append(labels, callee)...)
 		}
-		if gauge(watchUp, flag(s != nil)); s == nil {
+		if gauge(watchUp, flag(s != nil && !s.lacksRegions)); s == nil {
+			continue
+		}
+		for _, source := range s.parkedFor {
+			gauge(parkedFailing, float64(s.parkedFailed), source)
+		}
+		if s.lacksRegions {
+			s.collectCallers(gauge)
 			continue
 		}
 		gauge(watchKnown, flag(s.known))
@@ -133,6 +144,9 @@ func (services scrape) Collect(to chan<- prometheus.Metric) {
 		gauge(watchOmitted, float64(s.omitted))
 		if !s.since.IsZero() {
 			gauge(watchSince, float64(s.since.Unix()))
+		}
+		for between, flows := range s.regions {
+			gauge(watchRegions, float64(flows), between[0], between[1])
 		}
 		s.collectCallers(gauge)
 		maps.Copy(beyond, s.beyond)
@@ -163,6 +177,10 @@ func (s *service) collectCallers(gauge func(desc *prometheus.Desc, value float64
 	for _, c := range s.callers {
 		gauge(edgeFlows, float64(c.flows), c.name)
 		gauge(edgeFailed, float64(c.failed), c.name)
+		if c.Requests > 0 {
+			gauge(edgeRequests, float64(c.Requests), c.name)
+			gauge(edgeErrors, float64(c.Errors), c.name)
+		}
 		if !c.firstSeen.IsZero() {
 			gauge(edgeFirstSeen, float64(c.firstSeen.Unix()), c.name)
 		}

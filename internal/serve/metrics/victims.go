@@ -91,8 +91,9 @@ func victimsOf(callee string, live *api.EdgesAnswer, rows []api.Failing) victims
 	v := victims{map[string]api.Failing{}, map[[2]string]api.Failing{}, map[[2]string]bool{}, map[[2]string]bool{}}
 	served := map[[2]string]int64{} // By caller and target.
 	for _, f := range rows {
+		f = f.AsJudged()
 		switch proxy := f.RefusedAt(); {
-		case f.Uncertain && isOnlyPossible(f.Caller, live):
+		case f.Spared, f.Uncertain && isOnlyPossible(f.Caller, live):
 			continue
 		case proxy != "" && !picks(callee, proxy): // The alarm is the proxy's.
 			note(v.hit, f.Caller, proxy)
@@ -129,10 +130,17 @@ func repeated(served map[[2]string]int64, f api.Failing) (flows int64) {
 		targets = []string{fmt.Sprintf("%q", f.Onward)}
 	}
 	for _, target := range targets {
-		pair := [2]string{f.Caller, target}
+		pair := [2]string{f.Caller, target + fmt.Sprint(regionsOf(f))}
 		flows, served[pair] = max(flows, min(good, served[pair])), max(good, served[pair])
 	}
 	return flows
+}
+
+func regionsOf(f api.Failing) (pair [2]string) {
+	for _, r := range f.Regions {
+		pair = [2]string{r.Caller, r.Callee}
+	}
+	return pair
 }
 
 func addRow[K comparable](sums map[K]api.Failing, key K, f api.Failing, repeated int64) {

@@ -5,6 +5,8 @@ import (
 	"net"
 	"net/http"
 	"sync"
+
+	"github.com/leasemap/leasemap/internal/cluster/platform"
 )
 
 // maxRequesters bounds the connections that are not streams, at up to 40 kB each. It fits a whole
@@ -50,6 +52,9 @@ func newCrowd(files, requesters int) *crowd {
 	spare := max(1, files/32)
 	return &crowd{files: make(chan struct{}, files), maxOpen: files - spare, maxWorking: files - 2*spare, maxRequesters: max(1, requesters)}
 }
+
+// MaxWorking is how many streams may send batches to this process at once, by its limit on open files.
+func MaxWorking() int { return newCrowd(platform.ClientFiles(), 0).maxWorking }
 
 // Track is the ConnState of an http.Server that serves a listener from Listen.
 func Track(conn net.Conn, state http.ConnState) {

@@ -2,65 +2,121 @@
 // documents each field, and TestTypesMatchTheAPI keeps the two in step.
 declare namespace api {
   type WindowState = "open" | "settled" | "final";
-  type Certainty = "confirmed" | "unconfirmed" | "possible" | "quiet";
+  type Certainty = "confirmed" | "last_known" | "unconfirmed" | "possible" | "quiet";
   type Likely = "real" | "ghost";
   type Character = "in_character" | "new_service" | "in_range" | "out_of_character" | "released" | "unclear";
+<<<<<<< HEAD
   type By = "workload" | "node" | "port" | "address";
   type Reason = "never_leased" | "between_tenants" | "two_claims" | "unsure" | "reserved" | "forgotten";
+||||||| d5354d12 (Set the tree back to 0.5.0)
+  type By = "workload" | "node" | "port" | "address";
+  type Reason = "never_leased" | "between_tenants" | "two_claims" | "unsure" | "reserved";
+=======
+  type By = "workload" | "node" | "zone" | "version" | "port" | "address";
+  type Reason = "never_leased" | "between_tenants" | "two_claims" | "unsure" | "reserved" | "no_owner_in_region";
+>>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
 
   interface Warning { code: string; message: string }
+  interface Awaited { source: string; since: string; passed_over?: boolean }
   interface Window { start: string; end: string; state: WindowState; unwatched?: boolean; notices: Warning[] }
+  interface Parking { sources: string[] }
   interface Pattern { pattern: string; services: number }
   interface Latest { rate: number; stopped: boolean; doubtful?: boolean }
+  interface RegionFlows { caller: string; callee: string; flows: number; failed?: number; unconfirmed?: boolean }
+  interface RegionStatus { name: string; reached: boolean; problem?: string; retired_at?: string; ranges?: string[]; round_trip_seconds: number; lag_seconds?: number }
+  interface Labels { team?: string; tier?: string }
   interface Coverage {
     from: string; to: string; as_of: string; stale: boolean; partial: boolean; watched_seconds: number;
-    warnings: Warning[]; windows: Window[]; patterns?: Pattern[];
+    warnings: Warning[]; awaited: Awaited[]; windows: Window[]; patterns?: Pattern[]; parking?: Parking; as_dialled?: boolean;
+    service_labels?: Record<string, Labels>;
   }
 
-  interface Edge {
-    likely?: Likely;
+  interface Logged { requests?: number; errors?: number }
+  interface Pair { caller: string; callee: string }
+  interface Edge extends Logged {
+    likely?: Likely; regions?: RegionFlows[]; parked_flows?: number; last_known?: boolean;
     caller: string; callee: string; via: string[]; flows: number; failed: number; provisional_flows: number;
     provisional: boolean; confirmed: boolean; unresolved: boolean; unrouted?: boolean; first_seen: string; last_seen: string; unrelayed_by?: string; latest?: Latest;
   }
-  interface Relay { caller: string; callee: string; flows: number; failed: number; provisional: boolean; confirmed: boolean }
-  interface PossibleCaller { caller: string; callee?: string; via: string; reason: "unresolved" | "witnessed" | "undirected"; failed?: boolean }
+  interface Relay extends Logged {
+    regions?: RegionFlows[]; parked_flows?: number; last_known?: boolean;
+    caller: string; callee: string; flows: number; failed: number; provisional: boolean; confirmed: boolean;
+  }
+  interface PossibleCaller { caller: string; callee?: string; via: string; reason: "unresolved" | "witnessed" | "undirected"; failed?: boolean; logged?: boolean; unlikely?: boolean }
   interface QuietCaller { caller: string; callee?: string; via: string[]; last_seen: string }
-  interface Failing {
-    likely?: Likely;
+  interface Failing extends Logged {
+    likely?: Likely; regions?: RegionFlows[]; parked?: boolean; last_known?: boolean;
     caller: string; callee: string; flows: number; failed: number; recent_flows: number; recent_failed: number; ongoing: boolean;
     since: string; last_failed?: string; confirmed: boolean; front?: boolean; relay?: boolean; behind?: string[]; total_behind?: number;
+<<<<<<< HEAD
     inconclusive?: boolean; onward?: string[][]; reached?: string[];
     unrecovered?: boolean; ended?: string; or_earlier?: boolean; spared?: boolean; targets?: string[]; via?: string[]; uncertain?: boolean;
+||||||| d5354d12 (Set the tree back to 0.5.0)
+    inconclusive?: boolean; or_earlier?: boolean; spared?: boolean; targets?: string[]; via?: string[]; uncertain?: boolean;
+=======
+    inconclusive?: boolean; or_earlier?: boolean; spared?: boolean; targets?: string[]; via?: string[]; uncertain?: boolean;
+    recent_requests?: number; recent_errors?: number; by_requests?: boolean;
+>>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
   }
+<<<<<<< HEAD
   interface Failures { failing: Failing[]; total_failing: number; total_ongoing: number; total_inconclusive: number; total_failing_unconfirmed: number }
   interface LateHop { caller: string; callee: string; flows: number; failed: number }
   interface Unrelayed { caller: string; callee: string; behind: string; since: string }
+||||||| d5354d12 (Set the tree back to 0.5.0)
+  interface Failures { failing: Failing[]; total_failing: number; total_ongoing: number; total_inconclusive: number; total_failing_unconfirmed: number }
+  interface LateHop { caller: string; callee: string; flows: number; failed: number }
+=======
+  interface Failures {
+    failing: Failing[]; total_failing: number; total_ongoing: number; total_inconclusive: number; total_failing_unconfirmed: number;
+    connections_only: boolean; unlogged?: Pair[]; total_unlogged?: number;
+  }
+  interface LateHop extends Logged { caller: string; callee: string; flows: number; failed: number }
+>>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
   interface EdgesAnswer extends Coverage, Failures {
+<<<<<<< HEAD
     unrelayed?: Unrelayed[]; total_unrelayed?: number;
     likely_real: Edge[]; total_likely_real: number; total_likely_ghosts: number;
     total: number; flows: number; unconfirmed: number; unattributed_flows: number; total_possible: number; total_relays: number; total_late: number;
+||||||| d5354d12 (Set the tree back to 0.5.0)
+    likely_real: Edge[]; total_likely_real: number; total_likely_ghosts: number;
+    total: number; flows: number; unconfirmed: number; unattributed_flows: number; total_possible: number;
+=======
+    likely_real: Edge[]; total_likely_real: number; total_likely_ghosts: number; total_last_known?: number;
+    total: number; flows: number; unconfirmed: number; unattributed_flows: number; total_possible: number;
+>>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
     edges: Edge[]; relays: Relay[]; possible_callers: PossibleCaller[]; late: LateHop[]; suggestions?: string[];
-    quiet_callers: QuietCaller[]; total_quiet: number;
+    quiet_callers: QuietCaller[]; total_quiet: number; total_logged?: number; total_unlikely?: number;
   }
-  interface Hop { caller: string; callee: string; port: number; flows: number; failed: number; provisional: boolean }
+  interface Hop { regions?: RegionFlows[]; caller: string; callee: string; port: number; flows: number; failed: number; provisional: boolean }
   interface HopsAnswer extends Coverage { total: number; flows: number; hops: Hop[] }
 
   interface Service { name: string; role: string }
   interface ServicesAnswer { total: number; services: Service[]; suggestions: string[] }
 
   interface Point { start: string; end: string; state: WindowState; flows: number; failed: number; watched_seconds: number }
+<<<<<<< HEAD
   interface Series { caller: string; callee: string; flows: number[]; failed: number[] }
   interface SeriesAnswer extends Coverage { points: Point[]; series: Series[]; relays?: Series }
+||||||| d5354d12 (Set the tree back to 0.5.0)
+  interface Series { caller: string; callee: string; flows: number[]; failed: number[] }
+  interface SeriesAnswer extends Coverage { points: Point[]; series: Series[] }
+=======
+  interface Series { caller: string; callee: string; flows: number[]; failed: number[]; requests?: number[]; errors?: number[] }
+  interface SeriesAnswer extends Coverage { points: Point[]; series: Series[] }
+>>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
 
   interface Depth { depth: number; confirmed: number; doubtful: number }
-  interface Dependent {
+  interface Dependent extends Logged {
     service: string; depth: number; path: string[]; certainty: Certainty; likely?: Likely; flows: number; failed: number;
     dependence?: number; trouble?: "failing" | "hit" | "quiet"; recent_flows?: number; recent_failed?: number; behind?: string;
+    recent_requests?: number; recent_errors?: number;
   }
   interface Hub extends Dependent { beyond: number; failing_beyond: number }
   interface Ranking {
-    services: Dependent[]; total: number; hubs: Hub[]; total_hubs: number; beyond_hubs: number; faint: number; likely_ghosts: number; depths: number[];
+    services: Dependent[]; total: number; hubs: Hub[]; total_hubs: number; beyond_hubs: number; faint: number; likely_ghosts: number; depths: number[]; unlikely?: number;
   }
+  interface FailingService { service: string; since: string; or_earlier?: boolean; callers: number; victims: string[]; root: boolean; may_be_cut_off?: boolean; or_beyond?: boolean; needs?: string[]; rejected_at?: string[] }
+  interface FailingAnswer extends Coverage { services: FailingService[]; total: number; spared?: FailingService[]; total_spared?: number; connections_only: boolean }
   interface BlastAnswer extends Coverage, Failures {
     service: string; ranked: Ranking; depths: Depth[]; confirmed: Dependent[]; doubtful: Dependent[];
   }
@@ -78,7 +134,7 @@ declare namespace api {
 
   interface Holder {
     service: string; workload: string; role?: string; from?: string; until?: string; reason?: Reason;
-    network?: string; range?: string; name?: string; node?: string;
+    network?: string; range?: string; name?: string; node?: string; region?: string;
   }
   interface Forward { middlebox: string; port: number; backend: string; backend_port: number; evidence: string; since?: string }
   interface Sample { time: string; src: string; dst: string; failed?: boolean; source: string; src_holder: Holder; dst_holder: Holder }
@@ -99,15 +155,19 @@ declare namespace api {
 
   interface Source {
     name: string; kind: string; state: string; progress: string; stated: boolean; idle_seconds: number; blind?: string; contested?: boolean; must_list?: boolean;
+    passed_over?: boolean;
   }
   interface NodeStatus { name: string; address: string; zone: string; state: string; up: boolean; slow?: string; copies: number; leads: number }
   interface GroupStatus { name: string; leader: string; replicas: string[]; lag: number }
+  interface ParkedFlows { flows: number; bytes: number; budget_bytes: number; lasts_seconds?: number; overflow: string }
+  interface Hold { cause: string; of?: string; from?: string; until?: string; detail: string }
   interface Status {
+    awaited: Awaited[]; parked?: ParkedFlows; holds: Hold[];
     healthy: boolean; paused: boolean; paused_until?: string; problems: string[]; troubles: string[]; warnings: Warning[]; node: string;
     clock: string; settled_before: string; final_before: string; as_of: string; holding_back: Source[];
     flows: number; late_flows: number; flow_sources: number; silent_sources: number;
     correction_lag_seconds: number; correction_backlog: number; address_churn: number; names: number; disk_lasts_seconds?: number;
-    nodes: NodeStatus[]; groups: GroupStatus[];
+    region?: string; regions?: RegionStatus[]; nodes: NodeStatus[]; groups: GroupStatus[];
   }
 }
 
@@ -117,6 +177,7 @@ interface Answers {
   hops: api.HopsAnswer;
   series: api.SeriesAnswer;
   blast: api.BlastAnswer;
+  failing: api.FailingAnswer;
   changes: api.ChangesAnswer;
   explain: api.ExplainAnswer;
   services: api.ServicesAnswer;

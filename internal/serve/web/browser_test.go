@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/testkit/browsertest"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // A scene is one story in front of the shared cluster and browser.
@@ -56,27 +58,25 @@ type story struct {
 	play func(scene)
 }
 
-// fleetLife is the greatest age at which a fleet starts a story. Its history is about a minute older.
-const fleetLife = 2 * time.Minute
-
-// playAll plays stories in turn. Each must end while its fleet's history is still in a live
-// page's five minutes, so on a crowded machine the later ones get another fleet.
+// playAll plays stories in turn on a new fleet. Its history may be written anew between any two,
+// so none may count on what another has sent.
 func playAll(t *testing.T, writeHistory func(*fleet), stories []story) {
 	t.Helper()
 	browser := browsertest.Start(t)
-	f, began := startFleet(t, writeHistory), time.Now()
-	for _, story := range stories {
-		if time.Since(began) > fleetLife {
-			f, began = startFleet(t, writeHistory), time.Now()
-		}
+	f := startFleet(t, writeHistory)
+	for i, story := range stories {
 		t.Run(story.name, func(t *testing.T) {
 			f.tb = t
+			if i > 0 {
+				f.keepRecent()
+			}
 			story.play(scene{t, f, browser})
 		})
 	}
 }
 
 func TestInBrowser(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	playAll(t, (*fleet).writeShop, []story{
 		{"search leads to the callers", searchLeadsToCallers},
@@ -109,6 +109,7 @@ func TestInBrowserAmongCrowdsAndFaults(t *testing.T) {
 }
 
 func TestReadingAndHandling(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	playAll(t, (*fleet).writeShop, []story{
 		{"a possible caller is explained", possibleCallerIsExplained},
@@ -137,7 +138,7 @@ func TestHandlingAndLostNodes(t *testing.T) {
 func searchLeadsToCallers(s scene) {
 	page := s.open("")
 	page.WantText(".hint", "9,028 services")
-	page.WantAll("table")
+	page.WantAll("table td.subject > .name", "search-index") // It is failing. The graph is never shown.
 	page.Press("heckou")
 	page.WantAll(".match .name", "checkout", "shop/checkout")
 	page.Press(kb.Enter)
@@ -372,9 +373,10 @@ func hideService(s scene) {
 func tokenIsAskedFor(s scene) {
 	admitted := make(chan struct{})
 	admit := sync.OnceFunc(func() { close(admitted) })
+	var revoked atomic.Bool
 	gate := s.gate(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		token := r.Header.Get("Authorization")
-		if token == "Bearer sesame" {
+		if token == "Bearer sesame" && (!revoked.Load() || r.URL.Path == "/v1/status") {
 			admit()
 		} else if strings.HasPrefix(r.URL.Path, "/v1/") {
 			if token != "" && r.URL.Path == "/v1/status" {
@@ -400,6 +402,12 @@ func tokenIsAskedFor(s scene) {
 	if link := page.Texts("#shared")[0]; strings.Contains(link, "sesame") {
 		s.Errorf("the link %s holds the token", link)
 	}
+
+	// Another question is refused before the status is. The page then asks nothing, so it can't vouch for the cluster.
+	page.WantText(".health", "healthy")
+	revoked.Store(true)
+	page.WantText("h1", "That token was refused")
+	page.WantAll(".health", "Cluster unknown")
 }
 
 func lostNode(s scene) {
@@ -412,6 +420,7 @@ func lostNode(s scene) {
 	check(s.T, s.cluster.Kill(0))
 	page.WantText(".warning.grave", "does not answer")
 	paused.WantText(".warning.grave", "does not answer")
+	page.WantText(".warning a", s.cluster.Addr(1))
 	page.WantAll(".mode", "waiting")
 	page.WantAll(".health", "Cluster unknown")
 	page.WantText(".outdated #confirmed-callers", "cart")

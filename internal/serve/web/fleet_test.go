@@ -40,7 +40,16 @@ type fleet struct {
 	addresses map[string]netip.Addr
 	last      netip.Addr
 	seq       uint64
+
+	binary       string
+	dir          string
+	writeHistory func(*fleet)
 }
+
+// maxHistoryAge is how far settled may lie behind the clock when a story begins. The stories
+// count on a live page's five minutes to reach back to a minute before settled, which they do
+// until it is four minutes old. So each story has two minutes, however long the others took.
+const maxHistoryAge = 2 * time.Minute
 
 // startFleet returns once the history that it is given to write is final.
 func startFleet(tb testing.TB, writeHistory func(*fleet)) *fleet {
@@ -48,23 +57,45 @@ func startFleet(tb testing.TB, writeHistory func(*fleet)) *fleet {
 	dir := tb.TempDir()
 	binary, err := programtest.Build(dir)
 	check(tb, err)
-	port, err := local.FreePort(0, 3)
-	check(tb, err)
-	cluster, err := local.Open(local.Options{Dir: filepath.Join(dir, "cluster"), Binary: binary, Nodes: 3, Port: port, Attached: true})
-	check(tb, err)
-	tb.Cleanup(func() { check(tb, cluster.Destroy()) })
-	check(tb, cluster.Up(tb.Context()))
-	c, err := client.New(client.Config{Nodes: cluster.Addrs()})
-	check(tb, err)
-	tb.Cleanup(c.Close)
-
-	f := &fleet{
-		tb: tb, cluster: cluster, client: c, settled: time.Now().Add(-40 * time.Second).Truncate(10 * time.Second),
-		addresses: map[string]netip.Addr{}, last: netip.MustParseAddr("10.0.0.0"),
-	}
-	writeHistory(f)
-	f.awaitFinal()
+	f := &fleet{tb: tb, binary: binary, dir: filepath.Join(dir, "cluster"), writeHistory: writeHistory}
+	tb.Cleanup(func() { check(tb, f.stop()) })
+	f.start()
 	return f
+}
+
+func (f *fleet) start() {
+	port, err := local.FreePort(0, 3)
+	check(f.tb, err)
+	f.cluster, err = local.Open(local.Options{Dir: f.dir, Binary: f.binary, Nodes: 3, Port: port, Attached: true})
+	check(f.tb, err)
+	check(f.tb, f.cluster.Up(f.tb.Context()))
+	f.client, err = client.New(client.Config{Nodes: f.cluster.Addrs()})
+	check(f.tb, err)
+
+	f.settled = time.Now().Add(-40 * time.Second).Truncate(10 * time.Second)
+	f.addresses, f.last, f.seq = map[string]netip.Addr{}, netip.MustParseAddr("10.0.0.0"), 0
+	f.writeHistory(f)
+	f.awaitFinal()
+}
+
+func (f *fleet) stop() (err error) {
+	if f.client != nil {
+		f.client.Close()
+	}
+	if f.cluster != nil {
+		err = f.cluster.Destroy()
+	}
+	f.client, f.cluster = nil, nil
+	return err
+}
+
+// keepRecent writes the history again, on a new cluster, once it is older than maxHistoryAge.
+// No page may be open, and whatever was sent after the history is lost.
+func (f *fleet) keepRecent() {
+	if time.Since(f.settled) > maxHistoryAge {
+		check(f.tb, f.stop())
+		f.start()
+	}
 }
 
 func check(tb testing.TB, err error) {

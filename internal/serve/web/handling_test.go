@@ -243,6 +243,12 @@ func backReturnsToRows(s scene) {
 	page.WantTrue(`scrollY === 900`)
 
 	page = s.open("?service=checkout")
+	page.Click("#confirmed-callers tr:nth-child(2) .why")
+	page.WantText(".verdict", "The call is real")
+	back(page)
+	page.WantTrue(`document.activeElement.matches("#confirmed-callers tr:nth-child(2) .why")`)
+
+	page = s.open("?service=checkout")
 	page.WantText(".stretch", "final")
 	clickTimeline := func(share float64) {
 		box := browsertest.Evaluate[struct{ Left, Bottom, Width float64 }](page, `document.querySelector(".track").getBoundingClientRect().toJSON()`)

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 func TestThePageDoesNotMislead(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	playAll(t, (*fleet).writeMixedPaths, []story{
 		{"an outage that has ended is not failing now", endedOutage},

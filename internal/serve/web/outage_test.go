@@ -13,13 +13,16 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/testkit/browsertest"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 // These stories are about who is failing right now. The probe has got no
 // further than the fleet's settled time, so "now" stands still there.
 func TestWhoIsFailing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	playAll(t, (*fleet).writeOutages, []story{
+		{"the first page lists what is failing", firstPageListsRoots},
 		{"a backend is down behind its proxy", downBehindProxy},
 		{"an hour has a fresh outage and a past one", freshAndPastOutage},
 		{"strays, health checks and a past outage raise no alarm", noAlarmWithoutVictims},
@@ -240,4 +243,12 @@ func (f *fleet) keepSending(every time.Duration, flows func(now time.Time) []api
 		stopped.Store(true)
 		probe.Wait()
 	}
+}
+
+func firstPageListsRoots(s scene) {
+	page := s.open("")
+	page.WantRows("failing-roots", "billing", "orders")
+	page.WantText("#failing-roots", "called by app, web")
+	page.Click("#failing-roots tr:last-child td.subject > .name")
+	page.WantRows("hit-callers", "web", "app")
 }

@@ -100,7 +100,7 @@ func longNamesFit(s scene) {
 		for _, view := range []struct{ name, query, ready string }{
 			{"calls", "?service=shop/checkout", "#confirmed-callers td .name"},
 			{"long", "?service=" + long, ".tabs"},
-			{"outage", "?service=search-index" + s.past(), "#failing-callers td .name"},
+			{"outage", "?service=search-index&past", "#failing-callers td .name"},
 			{"changes", "?service=shop/checkout&view=changes", "#new-callers td .name"},
 			{"blast", "?service=zones&view=blast", ".blast td .name"},
 			{"hops", "?service=shop/checkout&view=hops", "#hop-callers td .name"},
@@ -109,7 +109,8 @@ func longNamesFit(s scene) {
 			{"address", "?address=" + s.addresses[longNames[0]].String(), "#holders"},
 			{"status", "?view=status", "#nodes"},
 		} {
-			page := s.open(view.query)
+			s.keepRecent()
+			page := s.open(strings.Replace(view.query, "&past", s.past(), 1))
 			page.Resize(screen)
 			page.WantText(view.ready, "")
 			page.WantAll(".waiting:not(.mode)")

@@ -6,12 +6,15 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 func TestFailuresBeyondTheLimitAndWithTwoNodesDown(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	playAll(t, (*fleet).writeCrowdedOutage, []story{
 		{"an outage of many leaves room for the other failures", otherFailuresHaveRows},
+		{"an answer that arrives late is stale", lateAnswersAreStale},
 		{"stale data is not failing now, and nobody vanishes from it", staleIsNotNow},
 	})
 }
@@ -37,6 +40,16 @@ func otherFailuresHaveRows(s scene) {
 	page.WantRows("unconfirmed-failing-callers", "newcomer")
 }
 
+func lateAnswersAreStale(s scene) {
+	page := s.open("?service=db")
+	page.WantTrue(`(window.real ??= fetch, window.fetch = async (...request) => {
+		const response = await real(...request);
+		return response.headers.has("` + api.FreshHeader + `") ? new Response(response.body, { headers: { "` + api.FreshHeader + `": "-1" } }) : response;
+	}, true)`)
+	page.WantText("main", "slow to arrive")
+	page.Close()
+}
+
 func staleIsNotNow(s scene) {
 	calls, changes := s.open("?service=db"), s.open("?service=db&view=changes&since=30s")
 	s.sendFlows(failed(s.calls(50, time.Now(), "job-0", "db", 80)))
@@ -44,6 +57,7 @@ func staleIsNotNow(s scene) {
 	check(s.T, s.cluster.Kill(1))
 	check(s.T, s.cluster.Kill(2))
 	calls.WantText("#failing-callers h3", "Failing at ")
+	calls.WantAll("#confirmed-callers th.number:not(.minor)", "Avg/s") // The one rate that a phone shows.
 	changes.Patience += 30 * time.Second
 	changes.WantText(".mode:is(.stale, .partial)", "")
 	changes.WantAll("#failing-callers") // The range has moved past the last flows.

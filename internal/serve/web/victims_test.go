@@ -8,9 +8,11 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
 func TestThePageNamesTheRightParty(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	playAll(t, (*fleet).writeProxyOutages, []story{
 		{"a dead service's proxy refuses its callers", proxyRefuses},

@@ -69,7 +69,7 @@ func TestOtherRequestsAreRefused(t *testing.T) {
 func TestTypesMatchTheAPI(t *testing.T) {
 	sent := map[string]map[string]bool{}
 	for _, answer := range []any{
-		api.EdgesAnswer{}, api.HopsAnswer{}, api.SeriesAnswer{}, api.BlastAnswer{}, api.ChangesAnswer{},
+		api.EdgesAnswer{}, api.HopsAnswer{}, api.SeriesAnswer{}, api.BlastAnswer{}, api.FailingAnswer{}, api.ChangesAnswer{},
 		api.ExplainAnswer{}, api.Hint{}, api.Witness{}, api.Breakdown{}, api.Share{}, api.ServicesAnswer{}, api.WhoisAnswer{}, api.HistoryAnswer{}, api.Status{},
 	} {
 		collectFields(reflect.TypeOf(answer), sent)
@@ -93,7 +93,7 @@ func TestTypesMatchTheAPI(t *testing.T) {
 
 // collectFields notes the JSON names in t, and in the API's types that it holds.
 func collectFields(t reflect.Type, into map[string]map[string]bool) {
-	if t.Kind() == reflect.Slice || t.Kind() == reflect.Pointer {
+	if t.Kind() == reflect.Slice || t.Kind() == reflect.Pointer || t.Kind() == reflect.Map {
 		t = t.Elem()
 	}
 	if t.Kind() != reflect.Struct || t.PkgPath() != reflect.TypeFor[api.Edge]().PkgPath() {

@@ -22,7 +22,7 @@ const Patience = 30 * time.Second
 
 // Start runs Chromium, or skips the test if there is none. The default
 // options turn background networking off, and the sandbox only for root.
-func Start(tb testing.TB) context.Context {
+func Start(tb testing.TB, more ...chromedp.ExecAllocatorOption) context.Context {
 	tb.Helper()
 	if testing.Short() {
 		tb.Skip("skipping the browser tests: -short")
@@ -33,7 +33,7 @@ func Start(tb testing.TB) context.Context {
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(program), chromedp.WindowSize(1440, 1000), chromedp.Flag("disable-component-update", true))
-	allocator, stop := chromedp.NewExecAllocator(context.Background(), options...)
+	allocator, stop := chromedp.NewExecAllocator(context.Background(), append(options, more...)...)
 	tb.Cleanup(stop)
 	browser, closeBrowser := chromedp.NewContext(allocator)
 	tb.Cleanup(closeBrowser)

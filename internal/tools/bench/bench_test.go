@@ -17,6 +17,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/internal/tools/fleet"
 	"github.com/leasemap/leasemap/internal/tools/fleet/fleettest"
 )
@@ -106,6 +107,7 @@ var plantedFaults = []struct {
 }
 
 func TestRunInPartsUnderRefusals(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cluster := fleettest.Start(t)
 	cluster.SetFaults(fleettest.Faults{RefuseOneIn: 3})
 	target := Target{Nodes: []string{cluster.Addr}, Transport: client.HTTP}

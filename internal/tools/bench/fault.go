@@ -194,7 +194,9 @@ func (r *run) hold(ctx context.Context, f Fault) error {
 
 // without kills a node, and starts it again after do.
 func (r *run) without(node int, do func() error) error {
+	r.guarding.Lock()
 	r.away.Store(node, true)
+	r.guarding.Unlock()
 	defer r.away.Delete(node)
 	if err := r.rig.Kill(node); err != nil {
 		return err
@@ -206,11 +208,10 @@ func (r *run) without(node int, do func() error) error {
 func (r *run) guardNodes(ctx context.Context, stop context.CancelCauseFunc) {
 	for wait.For(ctx, time.Second) {
 		for node := range r.rig.Nodes() {
-			excused := func() bool { _, away := r.away.Load(node); return away }
-			if excused() {
-				continue
-			}
-			if _, running := r.rig.PID(node); !running && !excused() {
+			r.guarding.Lock()
+			_, away := r.away.Load(node)
+			_, running := r.rig.PID(node)
+			if r.guarding.Unlock(); !running && !away {
 				stop(fmt.Errorf("node %d has exited; its log ends with:\n%s", node, r.rig.LogTail(node)))
 			}
 		}

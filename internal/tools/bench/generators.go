@@ -39,13 +39,13 @@ func PlayJob(ctx context.Context, in io.Reader, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	c, err := j.Target.connect()
+	clients, err := j.Target.clients()
 	if err != nil {
 		return err
 	}
-	defer c.Close()
+	defer clients.close()
 	fleet.LimitThreads(j.Plan, j.Part, j.Target.Transport)
-	probes := fleet.NewProbes(world, j.Plan, c)
+	probes := fleet.NewProbes(world, j.Plan, clients...)
 	if err := probes.Play(ctx, j.Part); err != nil {
 		return err
 	}

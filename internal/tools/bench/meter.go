@@ -31,6 +31,8 @@ type Usage struct {
 	// PeakRSS is in bytes. RSSTrend is in bytes a minute, over the span's second half.
 	PeakRSS  float64 `json:"peak_rss"`
 	RSSTrend float64 `json:"rss_trend"`
+	// Crossed covers the steady span of a region's node.
+	Crossed Crossed `json:"crossed,omitzero"`
 	// Unread counts the readings that the node did not give.
 	Unread int `json:"unread,omitempty"`
 }
@@ -50,6 +52,7 @@ func (o *odometer) set(process, value float64) {
 // An account is what a node has used so far.
 type account struct {
 	cpu, log, written odometer
+	crossed           crossing
 	rss               []float64 // One for each reading that it gave.
 	peak              float64
 	unread            int
@@ -97,6 +100,7 @@ func (m *meter) readNode(ctx context.Context, node int, a *account) {
 	started, known := metrics["process_start_time_seconds"]
 	if err == nil {
 		a.log.set(started, metrics[logBytesMetric])
+		a.crossed.set(started, metrics)
 	}
 	switch {
 	case fromKernel:
@@ -147,8 +151,8 @@ func (m *meter) measure(ctx context.Context, plan *fleet.Plan, observed *Observe
 	for node, a := range m.read(ctx) {
 		usage := Usage{
 			CPUSeconds: a.cpu.total - first[node].cpu.total, LogBytes: a.log.total - first[node].log.total,
-			WrittenBytes: a.written.total - first[node].written.total,
-			PeakRSS:      a.peak, RSSTrend: slope(a.rss[len(a.rss)/2:]) / readEvery.Minutes(), Unread: a.unread,
+			WrittenBytes: a.written.total - first[node].written.total, Crossed: a.crossed.since(first[node].crossed),
+			PeakRSS: a.peak, RSSTrend: slope(a.rss[len(a.rss)/2:]) / readEvery.Minutes(), Unread: a.unread,
 		}
 		if m.rig != nil {
 			usage.HeldBytes = directorySize(m.rig.DataDir(node))

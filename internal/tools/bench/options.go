@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"time"
 
 	"github.com/leasemap/leasemap/client"
@@ -23,6 +24,8 @@ type Options struct {
 	Queries int
 	// HeavyFrom, if set, is how far into the run they begin to ask every other kind of question too.
 	HeavyFrom time.Duration
+	// Crowd has the readers that come beside those.
+	Crowd Crowd
 	// Lap, if set, is the length of the stretches whose waits are also reported apart.
 	Lap time.Duration
 	// Replay sends a plan with new callers all at once, an hour late, and measures only their labels.
@@ -51,10 +54,12 @@ type Target struct {
 	// Token must allow sending, reading and administering. CA is a file's path.
 	Token, CA string
 	Transport client.Transport
+	// Regions are those of a fleet; see [RegionsTarget].
+	Regions []Target
 }
 
 func (t Target) config() (config client.Config, err error) {
-	config = client.Config{Nodes: t.Nodes, Token: t.Token, Transport: t.Transport}
+	config = client.Config{Nodes: t.Nodes, Token: t.Token, Transport: t.Transport, Dial: (&net.Dialer{Control: useAllPorts}).DialContext}
 	if t.CA != "" {
 		config.TLS, err = client.LoadCA(t.CA)
 	}
@@ -75,6 +80,9 @@ type panel []*client.Client
 // panel returns clients that each ask their own node. With failover, each turns to
 // the others when its own fails or is slow.
 func (t Target) panel(failover bool) (panel, error) {
+	if t.Regions != nil {
+		return t.regionsPanel(failover)
+	}
 	config, err := t.config()
 	if err != nil {
 		return nil, err
@@ -132,6 +140,8 @@ func (o *Options) check() error {
 	switch {
 	case o.Queries < 0:
 		return errors.New("the number of queries a second can't be negative")
+	case min(o.Crowd.Pages, o.Crowd.WholeReaders) < 0 || o.Crowd.From < 0 || o.Crowd.From > 0 && o.Crowd.From >= o.Plan.Duration:
+		return errors.New("the numbers of pages and whole readers can't be negative, and they must begin within the run")
 	case o.Replay && (o.Plan.Shape.Newcomers == 0 || o.Part != fleet.Whole || o.Plan.Duration > replayAge):
 		return errors.New("a replay needs the new-callers scenario, in one part and for at most an hour")
 	case o.Plan.Warmup < 0 || o.Plan.Warmup >= o.Plan.Duration:
@@ -143,7 +153,7 @@ func (o *Options) check() error {
 	case !o.Plan.Start.IsZero() && time.Until(o.Plan.Start) < 0:
 		return fmt.Errorf("the start, %s, has passed", o.Plan.Start.Format(time.RFC3339))
 	}
-	return errors.Join(o.Plan.Check(), o.Local.Fault.check(o.Local.Nodes, o.Plan.Duration))
+	return errors.Join(o.Plan.Check(), o.checkRegions(), o.Local.Fault.check(o.Local.Nodes, o.Plan.Duration))
 }
 
 func (o *Options) logf(format string, args ...any) { fmt.Fprintf(o.Log, format+"\n", args...) }

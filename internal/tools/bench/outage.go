@@ -20,11 +20,11 @@ const (
 	settlingTime = 5 * time.Second
 )
 
-// StageOutage puts an outage of the lease source before a plan's load. The figures then
-// cover the time after it.
+// StageOutage puts an outage of lease sources before a plan's load. The figures then cover the
+// time after it, and the outage too if other sources go on through it at the clock's speed.
 func StageOutage(plan *fleet.Plan, o fleet.Outage) {
 	o.Length = o.Length.Truncate(time.Second)
-	plan.Outage, plan.Warmup, plan.Duration = o, o.Length, o.Length+plan.Duration
+	plan.Outage, plan.Warmup, plan.Duration = o, o.Timed(), o.Length+plan.Duration
 	plan.Shape.ChurnEvery = min(plan.Shape.ChurnEvery, outageChurn)
 }
 
@@ -36,7 +36,8 @@ type CatchUp struct {
 }
 
 func (w *watcher) catchUp(ctx context.Context) error {
-	back, until := w.plan.Steady()
+	_, until := w.plan.Steady()
+	back := w.plan.Return()
 	lag := inferredLag
 	if w.plan.Stated {
 		lag = 2 * w.plan.MaxLate

@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/internal/tools/fleet"
 	"github.com/leasemap/leasemap/internal/tools/fleet/fleettest"
 )
 
 func TestOutageIsTimedUntilSettlingIsLevel(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for verdict, behind := range map[string]time.Duration{"; settled in": 0, "NOT settled": 30 * time.Second} {
 		t.Run(verdict, func(t *testing.T) {
 			t.Parallel()

@@ -20,11 +20,13 @@ const (
 
 // A Report is a run's figures.
 type Report struct {
-	// Exact is true if every window became final and equals the truth.
+	// Exact is true if every window became final and equals the truth, and no reader got a wrong answer.
 	Exact bool  `json:"exact"`
 	Check Check `json:"check"`
-	// TooSlow lists the bounds on waits that a run with a fault broke.
+	// TooSlow lists the bounds on waits that a run with a fault or a crowd broke.
 	TooSlow []string `json:"too_slow,omitempty"`
+	// Missed lists the goals for a fleet's answers that the run did not reach.
+	Missed []string `json:"missed,omitempty"`
 
 	// The rates, the CPU and the disk figures cover the plan's steady span.
 	FlowsPerSecond    float64 `json:"flows_per_second"`
@@ -66,6 +68,8 @@ func percentiles(h fleet.Histogram) Percentiles {
 
 func newReport(result *Result, check Check) *Report {
 	waits := result.Observed.Waits
+	wrong, slow := result.Observed.Readings.judge()
+	check.Wrong = append(check.Wrong, wrong...)
 	r := &Report{
 		Exact: len(check.Wrong) == 0, Check: check, Result: result,
 		Acknowledgement: percentiles(result.Tally.Waits), NewEdge: percentiles(waits.NewEdge),
@@ -75,6 +79,10 @@ func newReport(result *Result, check Check) *Report {
 	if f := result.Observed.Fault; f != nil {
 		r.TooSlow = f.judge(waits, result.Plan.Duration)
 	}
+	if regions := result.Observed.Regions; regions != nil {
+		r.Missed = regions.judge()
+	}
+	r.TooSlow = append(r.TooSlow, slow...)
 	span, flows := (result.Plan.Duration - result.Plan.Warmup).Seconds(), float64(result.Tally.Steady)
 	var cpu, busiest, log, written float64
 	for i, node := range result.Observed.Nodes {
@@ -123,10 +131,15 @@ func (r *Report) String() string {
 	if c := seen.Waits.CatchUp; c != nil {
 		line("lease outage", "%s", c.describe(plan.Outage))
 	}
+	if s := seen.Waits.Silence; s != nil {
+		s.print(line)
+	}
 	r.printUpset(line)
 	r.printUsage(line)
 	r.printWaits(line)
+	seen.Readings.print(line)
 	r.printLaps(line)
+	r.printRegions(line)
 	if seen.Hints != nil {
 		seen.Hints.print(line)
 	}
@@ -191,10 +204,16 @@ func (r *Report) printWaits(line linePrinter) {
 	if r.Upset != nil {
 		row(" afterwards", r.Upset.NewEdge)
 	}
-	row("correction", r.Correction)
+	waits := r.Result.Observed.Waits
+	if s := waits.Silence; s != nil {
+		row(" on return", percentiles(s.Returning))
+		row("confirmed", percentiles(s.Confirmed))
+	}
+	if r.Result.Observed.Regions == nil { // A fleet's corrections are judged in its answers.
+		row("correction", r.Correction)
+	}
 	row("final", r.Finality)
 	row("query", r.Query)
-	waits := r.Result.Observed.Waits
 	for _, kind := range slices.Sorted(maps.Keys(waits.Heavy)) {
 		row(kind, percentiles(waits.Heavy[kind]))
 	}

@@ -32,8 +32,10 @@ type Observed struct {
 	TooLateEvents int              `json:"too_late_events"`
 	Nodes         []Usage          `json:"nodes"`
 	Waits         Waits            `json:"waits"`
+	Readings      Readings         `json:"readings,omitempty"`
 	Fault         *Fault           `json:"fault,omitempty"`
 	Hints         *Hints           `json:"hints,omitempty"`
+	Regions       *RegionsObserved `json:"regions,omitempty"`
 	Stages        stageSeconds     `json:"stage_seconds,omitempty"`
 }
 

@@ -21,6 +21,8 @@ const (
 	// so that the generators are ready and the first leases are in.
 	startLead        = 2 * time.Second
 	leadPerContainer = 10 * time.Microsecond
+	// leadPerRegion lets the regions copy those leases.
+	leadPerRegion = time.Second / 2
 
 	// Progress is logged just after every fourth reading of the meter.
 	logEvery = 4 * readEvery
@@ -34,9 +36,15 @@ type run struct {
 	client *client.Client
 	meter  *meter
 	away   sync.Map // The nodes that a fault has stopped.
+	// guarding keeps a fault from beginning while the guard looks at a node.
+	guarding sync.Mutex
+	// Only the run of a fleet has regions, and links only if those are local.
+	regions []*run
+	links   backbone
 
-	tally    fleet.Tally
-	observed Observed
+	// sampled is the tally of the probes that are played in this process.
+	tally, sampled fleet.Tally
+	observed       Observed
 }
 
 // Run plays a whole fleet, and checks the cluster's final windows. The report says
@@ -62,11 +70,18 @@ func RunPart(ctx context.Context, o Options) (result *Result, err error) {
 }
 
 // withRun calls do while the cluster is up.
-func withRun(ctx context.Context, o Options, do func(context.Context, *run) error) (err error) {
+func withRun(ctx context.Context, o Options, do func(context.Context, *run) error) error {
 	r := &run{Options: o}
 	if err := r.check(); err != nil {
 		return err
 	}
+	if r.Plan.Shape.Regional {
+		return r.withRegions(ctx, do)
+	}
+	return r.with(ctx, do)
+}
+
+func (r *run) with(ctx context.Context, do func(context.Context, *run) error) (err error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	if len(r.Target.Nodes) == 0 {
@@ -100,7 +115,7 @@ func (r *run) play(ctx context.Context) (*Result, error) {
 	if r.Plan.Canaries = !r.Replay; r.Replay {
 		r.Plan.Start = time.Now().Add(-replayAge).UTC()
 	}
-	r.Plan.Schedule(startLead + time.Duration(r.Plan.Shape.Containers)*leadPerContainer)
+	r.Plan.Schedule(startLead + time.Duration(r.Plan.Shape.Containers)*leadPerContainer + time.Duration(len(r.regions))*leadPerRegion)
 	r.logf("the fleet: %s", r.Plan.Describe())
 	r.logf("playing part %v of %d flows/s from %d sources, for %v from %s",
 		r.Part, r.Plan.Rate, r.Plan.Sources(), r.Plan.Duration, r.Plan.Start.Format(time.TimeOnly))
@@ -117,7 +132,9 @@ func (r *run) play(ctx context.Context) (*Result, error) {
 		tasks.Go(func() error { return r.conduct(ctx) })
 	}
 	err := tasks.Wait()
-	result.Tally = r.tally
+	if result.Tally = r.tally; r.regions != nil {
+		result.Tally.Add(r.sampled)
+	}
 	return result, err
 }
 
@@ -126,6 +143,9 @@ func (r *run) play(ctx context.Context) (*Result, error) {
 func (r *run) conduct(ctx context.Context) (err error) {
 	if r.world, err = fleet.NewWorld(r.Plan.Shape); err != nil {
 		return err
+	}
+	if r.regions != nil {
+		return r.conductRegions(ctx)
 	}
 	readers, err := r.Target.panel(true)
 	if err != nil {
@@ -142,6 +162,11 @@ func (r *run) conduct(ctx context.Context) (err error) {
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	watch := &watcher{plan: r.Plan, fault: r.Local.Fault, lap: r.Lap, readers: readers, waits: &r.observed.Waits}
+	if r.Plan.Outage.Silent > 0 {
+		watch.waits.Silence = new(Silence)
+		tasks.Go(func() error { return watch.confirmations(ctx) })
+		tasks.Go(func() error { return r.footprints(ctx, watch) })
+	}
 	tasks.Go(func() error {
 		leases := fleet.NewLeases(r.world, r.Plan, r.client)
 		var correcting sync.WaitGroup
@@ -158,6 +183,12 @@ func (r *run) conduct(ctx context.Context) (err error) {
 	tasks.Go(func() error { return watch.newEdges(ctx) })
 	tasks.Go(func() error { return watch.finality(ctx) })
 	tasks.Go(func() error { return watch.queries(ctx, r.Queries, r.world.Popularity()) })
+	if r.Crowd.Pages+r.Crowd.WholeReaders > 0 {
+		tasks.Go(func() (err error) {
+			r.observed.Readings, err = r.playCrowd(ctx)
+			return err
+		})
+	}
 	if r.HeavyFrom > 0 {
 		tasks.Go(func() error { return watch.heavyQuestions(ctx, r.Plan.Start.Add(r.HeavyFrom), r.world.Popularity()) })
 	}

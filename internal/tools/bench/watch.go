@@ -43,6 +43,8 @@ type Waits struct {
 	Missed int           `json:"missed,omitempty"`
 	// CatchUp is how settling went after a lease source's outage.
 	CatchUp *CatchUp `json:"catch_up,omitempty"`
+	// Silence comes with an outage of only some lease sources.
+	Silence *Silence `json:"silence,omitempty"`
 	// Laps split NewEdge and Correction by when they began.
 	Laps []Lap `json:"laps,omitempty"`
 	// NewEdgeInFault and CorrectionInFault are those that began during the fault.
@@ -98,6 +100,9 @@ func (w *watcher) newEdges(ctx context.Context) error {
 					if w.note(c.Due, &waits.NewEdge, &waits.NewEdgeInFault, &w.lapOf(c.Due).NewEdge); w.plan.Recovered(c.Due) {
 						waits.Recovered.Record(time.Since(c.Due))
 					}
+					if waits.Silence != nil && !c.Due.Before(w.plan.Return()) {
+						waits.Silence.Returning.Record(time.Since(c.Due))
+					}
 				})
 		})
 	}
@@ -109,7 +114,7 @@ func (w *watcher) newEdges(ctx context.Context) error {
 // may be charged to a tenant from before its ghost.
 func (w *watcher) shown(c fleet.Canary, callers map[string]bool) bool {
 	for caller := range callers {
-		if caller == c.Ghost || caller == c.Caller || w.plan.Outage.Length > 0 && strings.HasPrefix(caller, c.Stem) {
+		if caller == c.Ghost || caller == c.Caller || w.plan.Outage.Timed() > 0 && strings.HasPrefix(caller, c.Stem) {
 			return true
 		}
 	}
@@ -117,7 +122,7 @@ func (w *watcher) shown(c fleet.Canary, callers map[string]bool) bool {
 }
 
 func (w *watcher) correction(ctx context.Context, second int, acknowledged time.Time) {
-	if w.plan.CanariesOf(second).From.Before(w.plan.Return()) {
+	if w.plan.CanariesOf(second).From.Before(w.plan.Start.Add(w.plan.Outage.Timed())) {
 		return // The outage's own corrections are timed as a whole.
 	}
 	redeploy := w.plan.Shape.Redeploy.At
@@ -192,7 +197,7 @@ func (w *watcher) finality(ctx context.Context) error {
 func (w *watcher) queries(ctx context.Context, rate int, service func() string) error {
 	var asking errgroup.Group
 	asking.SetLimit(queriesInFlight)
-	for n := rate * int(w.plan.Outage.Length/time.Second); n < rate*w.plan.Seconds(); n++ {
+	for n := rate * int(w.plan.Outage.Timed()/time.Second); n < rate*w.plan.Seconds(); n++ {
 		due, name := w.plan.Start.Add(time.Duration(n)*time.Second/time.Duration(rate)), service()
 		if !wait.Until(ctx, due) {
 			break

@@ -4,6 +4,8 @@
 // have just left. The scheduler reports that 20 to 30 s late, and until then the
 // previous tenants seem to call checkout. Amid the first such ghosts, one service really
 // begins to call it. Then checkout fails for a minute, and again every five.
+//
+// A second demo has two regions and a smaller shop, and cuts the link between them.
 package demo
 
 import (
@@ -64,20 +66,30 @@ func Run(ctx context.Context, port int, out io.Writer) (err error) {
 		return errors.Join(err, os.Remove(options.Dir))
 	}
 	fmt.Fprintf(out, "Starting %d nodes in %s\n", cluster.Nodes(), options.Dir)
-	if err = play(ctx, cluster, out); ctx.Err() != nil {
-		fmt.Fprintln(out, "\nStopping the nodes and deleting their data.")
-		err = nil
-	}
-	return errors.Join(err, cluster.Destroy())
+	return errors.Join(unlessStopped(ctx, play(ctx, cluster, out), out), cluster.Destroy())
 }
 
-func play(ctx context.Context, cluster *local.Cluster, out io.Writer) error {
+// unlessStopped returns the error that ended a demo, or nil if the user did.
+func unlessStopped(ctx context.Context, err error, out io.Writer) error {
+	if ctx.Err() == nil {
+		return err
+	}
+	fmt.Fprintln(out, "\nStopping the nodes and deleting their data.")
+	return nil
+}
+
+// connect starts a cluster, and returns a client of it.
+func connect(ctx context.Context, cluster *local.Cluster) (*client.Client, error) {
 	starting, cancel := context.WithTimeout(ctx, startLimit)
 	defer cancel()
 	if err := cluster.Up(starting); err != nil {
-		return err
+		return nil, err
 	}
-	c, err := client.New(client.Config{Nodes: cluster.Addrs()})
+	return client.New(client.Config{Nodes: cluster.Addrs()})
+}
+
+func play(ctx context.Context, cluster *local.Cluster, out io.Writer) error {
+	c, err := connect(ctx, cluster)
 	if err != nil {
 		return err
 	}

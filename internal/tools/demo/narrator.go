@@ -59,11 +59,13 @@ func (n *narrator) narrate(ctx context.Context, replayed time.Time, addr string)
 			welcomed, gap = true, storyPoll
 		default:
 			for _, line := range append(n.changes(answer.Edges), n.failures(&answer)...) {
-				fmt.Fprintln(n.out, time.Now().Format(time.TimeOnly), line)
+				announce(n.out, line)
 			}
 		}
 	}
 }
+
+func announce(out io.Writer, line string) { fmt.Fprintln(out, time.Now().Format(time.TimeOnly), line) }
 
 // changes describes how the unconfirmed callers differ from those of the last call.
 func (n *narrator) changes(edges []api.Edge) []string {

@@ -14,7 +14,7 @@ import (
 const CanaryPrefix = "canary-"
 
 const (
-	canariesPerSecond = 20
+	canariesPerSecond = cells
 	// canarySinks is how many seconds pass before a callee and its callers' addresses
 	// are used again. It is longer than any lease is late.
 	canarySinks = 200
@@ -43,6 +43,9 @@ type Canary struct {
 	Due time.Time
 	// Stem begins the name of every tenant that its address ever has.
 	Stem string
+	// Region is that of its probe. Unsent means that an incident has the probe off.
+	Region int
+	Unsent bool
 }
 
 // CanariesOf returns those of one of the plan's seconds, counted from 0.
@@ -50,11 +53,15 @@ func (p *Plan) CanariesOf(second int) Canaries {
 	from := p.Start.Add(time.Duration(second) * time.Second)
 	c := Canaries{Callee: canaryCallee(second), From: from, Until: from.Add(2 * time.Second)}
 	for slot := range p.canarySlots() {
+		probe := p.canaryProbe(second, slot)
+		due := p.schedule(probe).due(second)
 		c.Flows = append(c.Flows, Canary{
 			Ghost:  canaryCaller(second-canarySinks, slot),
 			Caller: canaryCaller(second, slot),
 			Stem:   canaryStem(slot),
-			Due:    p.schedule(p.canaryProbe(second, slot)).due(second),
+			Due:    due,
+			Region: p.Shape.regionOf(slot),
+			Unsent: p.probeIsOff(probe, due),
 		})
 	}
 	return c
@@ -67,10 +74,15 @@ func (p *Plan) canarySlots() int {
 	return min(canariesPerSecond, p.ordinaryProbes())
 }
 
-// canaryProbe returns the probe that carries a canary. Each slot has its own range of probes.
+// canaryProbe returns the probe that carries a canary. Each slot has its own range of probes, or
+// in a fleet with regions the sampled probes of the cell with its number.
 func (p *Plan) canaryProbe(second, slot int) int {
+	luck := mix(uint64(second*canariesPerSecond + slot))
+	if p.Shape.Regional {
+		return slot + cells*int(luck%uint64(p.sampled()/cells))
+	}
 	stride := p.ordinaryProbes() / p.canarySlots()
-	return slot*stride + int(mix(uint64(second*canariesPerSecond+slot))%uint64(stride))
+	return slot*stride + int(luck%uint64(stride))
 }
 
 // canaryIn returns the slot of the canary in a probe's batch, if it has one.
@@ -78,7 +90,9 @@ func (p *Plan) canaryIn(probe, second int) (slot int, ok bool) {
 	if !p.Canaries {
 		return 0, false
 	}
-	slot = probe / (p.ordinaryProbes() / p.canarySlots())
+	if slot = probe / (p.ordinaryProbes() / p.canarySlots()); p.Shape.Regional {
+		slot = probe % cells
+	}
 	return slot, slot < p.canarySlots() && p.canaryProbe(second, slot) == probe
 }
 
@@ -100,7 +114,15 @@ func isCanary(e api.Edge) bool {
 
 // canaryAddress returns a slot's address. The slot after the last is the callee's.
 func (w *World) canaryAddress(second, slot int) address {
-	return w.address(canaryRange, uint32((second+canarySinks)%canarySinks*(canariesPerSecond+1)+slot))
+	sink := (second + canarySinks) % canarySinks
+	n := uint32(sink*(canariesPerSecond+1) + slot)
+	switch {
+	case !w.shape.Regional:
+		return w.address(canaryRange, n)
+	case slot == canariesPerSecond:
+		return w.address(cellRanges[sink%cells], maxContainers+n)
+	}
+	return w.address(cellRanges[slot], maxContainers+n)
 }
 
 // canaryFlow returns a canary's flow at t, and adds it to truth.

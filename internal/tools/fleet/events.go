@@ -1,7 +1,7 @@
 package fleet
 
 import (
-	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -12,12 +12,12 @@ import (
 // repeatOneIn is how rarely the scheduler delivers an event a second time.
 const repeatOneIn = 20
 
-// A scheduler knows every lease event of one network, and when each reaches the sender.
-// The first also has what all networks share.
+// A scheduler knows every lease event of its share of one network's addresses, and when each reaches
+// the sender. A network's first scheduler also has its ranges, and number 0 has what all networks share.
 type scheduler struct {
-	world   *World
-	plan    *Plan
-	network int
+	world                  *World
+	plan                   *Plan
+	number, network, share int
 	// known is the time up to which events have been put in transit, and
 	// canarySeconds the number of seconds whose canaries' events have.
 	known         time.Time
@@ -25,24 +25,30 @@ type scheduler struct {
 	transit       transit
 	// clusterID is from the last answer.
 	clusterID string
+	// scoped is true once the cluster has the scheduler's scope.
+	scoped bool
 }
 
-func newScheduler(w *World, plan *Plan, network int) *scheduler {
-	return &scheduler{world: w, plan: plan, network: network, known: plan.Start.Add(-plan.Preroll), transit: transit{}}
+func newScheduler(w *World, plan *Plan, number int) *scheduler {
+	return &scheduler{
+		world: w, plan: plan, number: number, network: number / w.shape.schedulers(), share: number % w.shape.schedulers(),
+		known: plan.Start.Add(-plan.Preroll), transit: transit{},
+	}
 }
 
 // source returns the name that the scheduler sends under.
 func (s *scheduler) source() string {
-	if s.network == 0 {
+	if s.number == 0 {
 		return leaseSource
 	}
-	return fmt.Sprint(leaseSource, "-", s.network)
+	return leaseSource + "-" + strconv.Itoa(s.number)
 }
 
-// shared returns the routes, and the canaries' first leases.
+// shared returns the scheduler's part of the routes and of the canaries' first leases.
 func (s *scheduler) shared(at time.Time) (events []api.Event) {
 	w := s.world
-	for i, backend := range w.routes {
+	for i := 0; s.hasRoutes() && i < len(w.routes); i++ {
+		backend := w.routes[i]
 		events = append(events, api.Event{
 			Kind: api.Route, Time: hop.At(at).Floor().UTC(), // A route counts only in windows that it spans.
 			Service: Gateway, Port: uint16(firstRoutedPort + i),
@@ -57,7 +63,7 @@ func (s *scheduler) shared(at time.Time) (events []api.Event) {
 			events = append(events, w.canaryLease(second-canarySinks, slot, canaryCaller(second-canarySinks, slot), before))
 		}
 	}
-	return events
+	return slices.DeleteFunc(events, func(e api.Event) bool { return e.Kind == api.Acquire && !s.leasesCanary(e.Address) })
 }
 
 func (s *scheduler) began() time.Time { return s.plan.Start.Add(-s.plan.Preroll) }
@@ -72,7 +78,7 @@ func (s *scheduler) listing(from time.Time) (events []api.Event) {
 		events = append(events, e)
 		return true
 	})
-	again := newScheduler(s.world, s.plan, s.network)
+	again := newScheduler(s.world, s.plan, s.number)
 	again.dispatchNewServices(from)
 	again.known = from
 	again.advance(s.known)
@@ -82,11 +88,7 @@ func (s *scheduler) listing(from time.Time) (events []api.Event) {
 // censusAt yields the routes, the ranges, and the lease of each container that runs at a time.
 func (s *scheduler) censusAt(now time.Time, yield func(api.Event) bool) {
 	w, at := s.world, s.began()
-	events := w.rangeLeases(s.network, at)
-	if s.network == 0 {
-		events = append(events, s.shared(at)...)
-	}
-	for _, e := range events {
+	for _, e := range append(s.rangeLeases(at), s.shared(at)...) {
 		if !yield(e) {
 			return
 		}
@@ -95,7 +97,7 @@ func (s *scheduler) censusAt(now time.Time, yield func(api.Event) bool) {
 		r := &w.rings[i]
 		newest := r.newest(now.UnixNano())
 		for tenure := newest - r.seats + 1; tenure <= newest; tenure++ {
-			if !yield(w.leaseEvent(s.network, api.Acquire, r, tenure, time.Unix(0, max(at.UnixNano(), r.restartTime(tenure))))) {
+			if s.leases(r, tenure) && !yield(w.leaseEvent(s.network, api.Acquire, r, tenure, time.Unix(0, max(at.UnixNano(), r.restartTime(tenure))))) {
 				return
 			}
 		}
@@ -130,11 +132,15 @@ func (s *scheduler) advance(now time.Time) {
 		r := &s.world.rings[i]
 		for tenure, last := r.newest(s.known.UnixNano())+1, r.newest(now.UnixNano()); tenure <= last; tenure++ {
 			at := time.Unix(0, r.restartTime(tenure))
-			s.dispatch(s.world.leaseEvent(s.network, api.Release, r, tenure-r.seats, at), 2*uint64(tenure))
-			s.dispatch(s.world.leaseEvent(s.network, api.Acquire, r, tenure, at), 2*uint64(tenure)+1)
+			if s.leases(r, tenure-r.seats) {
+				s.dispatch(s.world.leaseEvent(s.network, api.Release, r, tenure-r.seats, at), 2*uint64(tenure))
+			}
+			if s.leases(r, tenure) {
+				s.dispatch(s.world.leaseEvent(s.network, api.Acquire, r, tenure, at), 2*uint64(tenure)+1)
+			}
 		}
 	}
-	for ; s.network == 0 && s.plan.Canaries && s.canarySeconds < s.plan.Seconds(); s.canarySeconds++ {
+	for ; (s.number == 0 || s.world.shape.Regional) && s.plan.Canaries && s.canarySeconds < s.plan.Seconds(); s.canarySeconds++ {
 		if s.plan.Start.Add(time.Duration(s.canarySeconds) * time.Second).After(now) {
 			break
 		}
@@ -155,8 +161,13 @@ func (s *scheduler) dispatch(e api.Event, id uint64) {
 func (s *scheduler) dispatchCanaries(second int) {
 	c := s.plan.CanariesOf(second)
 	arrives := s.arrival(c.From, max(minCanaryAge, s.plan.MinLate), mix(uint64(second)^mix(s.plan.Shape.Seed+3)))
+	if s.world.shape.Regional && second%2 == 1 { // So that an oracle's newest proofs wait for flows as often as for leases.
+		arrives = c.From
+	}
 	for slot, canary := range c.Flows {
-		s.transit.add(delivery{s.world.canaryLease(second, slot, canary.Caller, c.From), arrives, second})
+		if e := s.world.canaryLease(second, slot, canary.Caller, c.From); s.leasesCanary(e.Address) {
+			s.transit.add(delivery{e, arrives, second})
+		}
 	}
 }
 

@@ -35,6 +35,8 @@ type draft struct {
 	// src and dst are first random bits that choose among a service's containers, and
 	// in the end the chosen seats.
 	src, dst uint32
+	// dstCell is set in a fleet with regions.
+	dstCell uint8
 }
 
 func newGenerator(w *World) *generator {
@@ -46,7 +48,8 @@ func newGenerator(w *World) *generator {
 // batch returns the flows of a source's kth batch, its canary included.
 func (g *generator) batch(p *Plan, s schedule, k int, truth Truth) []wire.Flow {
 	until := s.due(k).UnixNano()
-	flows := g.generate(uint64(s.number), s.due(k-1).UnixNano(), until, s.size, truth)
+	size := g.world.shape.batchSize(g.world.networkOf(s.number), s.size, until)
+	flows := g.generate(uint64(s.number), s.due(k-1).UnixNano(), until, size, truth)
 	flows = g.world.appendNewcomers(flows, p, s.number, k, until, truth)
 	if slot, ok := p.canaryIn(s.number, k); ok {
 		flows = append(flows, g.world.canaryFlow(k, slot, until-1, truth))
@@ -78,6 +81,9 @@ func (g *generator) generate(probe uint64, from, until int64, n int, truth Truth
 		g.failCheckout()
 	}
 	g.fillAddresses(g.world.networkOf(int(probe)))
+	if g.world.shape.Regional {
+		g.cross(g.world.networkOf(int(probe)))
+	}
 	g.count(truth)
 	return g.flows
 }

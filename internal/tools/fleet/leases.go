@@ -30,21 +30,23 @@ type Leases struct {
 	OnCanaries func(second int, at time.Time)
 	// BeforeEnd, if set, is called after the last OnCanaries. What is still in transit waits for it.
 	BeforeEnd func()
+	// Oracle, if set, hears of every event that is acknowledged.
+	Oracle *Oracle
 	// Sent counts the acknowledged events, and TooLate those from before the settled
 	// time. Read them once Play has returned.
 	Sent, TooLate int
 
 	plan       *Plan
-	schedulers []*scheduler // By network.
-	client     *client.Client
+	schedulers []*scheduler     // By number.
+	clients    []*client.Client // By region.
 	counting   sync.Mutex
 }
 
-// NewLeases returns a sender of lease events through c. The world must have the plan's shape.
-func NewLeases(w *World, plan *Plan, c *client.Client) *Leases {
-	l := &Leases{plan: plan, client: c}
-	for network := range w.shape.networks() {
-		l.schedulers = append(l.schedulers, newScheduler(w, plan, network))
+// NewLeases returns a sender of lease events through the regions' clients. The world must have the plan's shape.
+func NewLeases(w *World, plan *Plan, clients ...*client.Client) *Leases {
+	l := &Leases{plan: plan, clients: clients}
+	for number := range w.shape.allSchedulers() {
+		l.schedulers = append(l.schedulers, newScheduler(w, plan, number))
 	}
 	return l
 }
@@ -53,15 +55,21 @@ func NewLeases(w *World, plan *Plan, c *client.Client) *Leases {
 // reaches the sender. When the plan ends, or ctx does, it sends what is still in
 // transit and ends the source.
 func (l *Leases) Play(ctx context.Context) error {
-	if !wait.Until(ctx, l.plan.sendAt(l.plan.Start).Add(-censusLead)) {
+	if !wait.Until(ctx, l.plan.SendAt(l.plan.Start).Add(-censusLead)) {
 		return ctx.Err()
 	}
-	var err error
-	for _, s := range l.schedulers {
-		if err == nil {
-			err = l.sendCensus(ctx, s)
-		}
+	var regions errgroup.Group
+	for region := range l.clients {
+		regions.Go(func() (err error) {
+			for _, s := range l.schedulers {
+				if err == nil && s.world.shape.regionOf(s.network) == region {
+					err = l.sendCensus(ctx, s)
+				}
+			}
+			return err
+		})
 	}
+	err := regions.Wait()
 	if err == nil || ctx.Err() != nil {
 		err = l.each(ctx, l.follow)
 	}
@@ -105,12 +113,13 @@ func (l *Leases) each(ctx context.Context, do func(context.Context, *scheduler) 
 }
 
 func (l *Leases) follow(ctx context.Context, s *scheduler) (err error) {
-	if l.plan.Outage.Length > 0 {
+	if l.plan.silences(s) {
 		err = l.stayDown(ctx, s)
 	}
 	for next := time.Now(); err == nil && next.Before(l.plan.End()) && wait.Until(ctx, next); next = next.Add(leaseTick) {
-		next = time.Now()
-		err = l.tick(ctx, s, next)
+		if next = time.Now(); !s.isSilent(next) {
+			err = l.tick(ctx, s, l.plan.playedAt(next))
+		}
 	}
 	return err
 }
@@ -121,8 +130,14 @@ func (l *Leases) stayDown(ctx context.Context, s *scheduler) error {
 		return err
 	}
 	s.advance(l.plan.Return())
-	wait.Until(ctx, l.plan.Return())
-	return nil
+	var listing []api.Event
+	if l.plan.Outage.Relist {
+		listing = s.listing(l.plan.Start)
+	}
+	if !wait.Until(ctx, l.plan.Return()) || listing == nil {
+		return nil
+	}
+	return l.send(ctx, s, listing, api.LeaseRequest{})
 }
 
 func (l *Leases) sendCensus(ctx context.Context, s *scheduler) error {
@@ -177,7 +192,7 @@ func (l *Leases) end(ctx context.Context, s *scheduler) error {
 func (l *Leases) send(ctx context.Context, s *scheduler, events []api.Event, progress api.LeaseRequest) error {
 	answer, err := l.post(ctx, s, events, progress)
 	for err == nil && answer.MustList {
-		progress.Listed = answer.RestoredAt
+		progress.Listed, s.scoped = answer.RestoredAt, false
 		answer, err = l.post(ctx, s, s.listing(max(hop.At(answer.Progress), hop.At(answer.SettledBefore)).UTC()), progress)
 	}
 	return err
@@ -193,10 +208,16 @@ func (l *Leases) post(ctx context.Context, s *scheduler, events []api.Event, pro
 		}
 		request.Source, request.Scope = s.source(), s.world.scope(s.network)
 		request.Clock, request.Events, request.ClusterID = time.Now(), events[:n], s.clusterID
-		if response, err = l.client.SendLeases(ctx, request); err != nil {
+		if !s.scoped {
+			request.LeaseScope = s.leaseScope()
+		}
+		if response, err = l.clients[s.world.shape.regionOf(s.network)].SendLeases(ctx, request); err != nil {
 			return response, err
 		}
-		s.clusterID = response.ClusterID
+		s.clusterID, s.scoped = response.ClusterID, true
+		if l.Oracle != nil {
+			l.Oracle.heardLeases(request.Events, time.Now())
+		}
 		l.counting.Lock()
 		l.Sent, l.TooLate, events = l.Sent+n, l.TooLate+len(response.TooLate), events[n:]
 		l.counting.Unlock()

@@ -17,7 +17,12 @@ const (
 	internet  = "internet"
 )
 
-func (s Shape) networks() int { return max(1, s.Networks) }
+func (s Shape) networks() int {
+	if s.Regional {
+		return cells
+	}
+	return max(1, s.Networks)
+}
 
 // perNetwork returns the shape of one network. Each runs every service on its share of the
 // containers, at the same addresses as the others but in another order. So a flow that is
@@ -46,7 +51,7 @@ func (w *World) containerAddress(network int, n uint32) address {
 	if n >= w.addresses {
 		n -= w.addresses
 	}
-	return w.address(containerRange, n)
+	return w.address(w.shape.rangeOf(network), n)
 }
 
 // addOutsiders adds the services that own ranges, and last the internet, which owns the
@@ -80,16 +85,17 @@ func (w *World) outsiderAddress(id serviceID, luck uint64) address {
 	return first | address(luck>>32)&(1<<(32-bits)-1)
 }
 
-// rangeLeases returns the ranges that a network's scheduler leases as it begins.
-func (w *World) rangeLeases(network int, at time.Time) (events []api.Event) {
+// rangeLeases returns the ranges that the scheduler leases as it begins.
+func (s *scheduler) rangeLeases(at time.Time) (events []api.Event) {
+	w := s.world
 	lease := func(first address, bits int, service string) {
 		p := w.prefix(first, bits)
 		events = append(events, api.Event{Kind: api.Acquire, Time: at.UTC(), Prefix: p, Workload: p.String(), Service: service})
 	}
-	if w.shape.Networks > 0 {
+	if w.shape.Networks > 0 && s.share == 0 {
 		lease(containerRange.first(), 8, api.Unattributed)
 	}
-	if network != 0 || w.shape.Ranges == 0 {
+	if s.number != 0 || w.shape.Ranges == 0 {
 		return events
 	}
 	lease(outsideRange.first(), 8, internet)

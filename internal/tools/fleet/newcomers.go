@@ -123,7 +123,7 @@ func (s *scheduler) dispatchNewServices(now time.Time) {
 	w := s.world
 	for i, n := range w.newcomers {
 		at := w.newcomerFrom(i)
-		if n.name == "" || s.network != 0 || !at.After(s.known) || at.After(now) {
+		if n.name == "" || s.number != 0 || !at.After(s.known) || at.After(now) {
 			continue
 		}
 		for workload := range newServiceSize(i) {

@@ -63,7 +63,7 @@ type Plan struct {
 	Calm time.Duration `json:",omitempty"`
 	// Burst holds back all events from a redeploy's first MaxLate, then sends them at once.
 	Burst bool
-	// Outage, unless its length is 0, has the scheduler's sender down as the plan begins.
+	// Outage, unless its length is 0, has schedulers' senders down as the plan begins.
 	Outage Outage `json:",omitzero"`
 }
 
@@ -86,12 +86,10 @@ func (p *Plan) Check() error {
 		return errors.New("the leases' lateness is not a range")
 	case !p.Stated && p.lateness() > MaxLateness:
 		return fmt.Errorf("leases may be at most %v late, unless their source states its progress", MaxLateness)
-	case p.Outage != Outage{} && (p.Outage.Length < 0 || p.Outage.Length >= p.Duration || p.Outage.Speed < 1):
-		return errors.New("an outage must end before the load does, and can't be played slower than the clock")
 	case p.ProbeLife < 0:
 		return errors.New("a probe's life can't be negative")
 	}
-	return cmp.Or(p.checkUpset(), p.Shape.check())
+	return cmp.Or(p.checkOutage(), p.checkUpset(), p.checkIncident(), p.Shape.check())
 }
 
 // lateness returns the longest that a lease event can take.
@@ -104,7 +102,7 @@ func (p *Plan) Schedule(lead time.Duration) {
 		p.Start = time.Now().Add(lead).UTC()
 	}
 	p.Start = p.Start.Add(-p.Outage.gain())
-	p.Shape.Redeploy.At = p.Start.Add(cmp.Or(p.Calm, FirstRedeploy))
+	p.Shape.Redeploy.At = p.Start.Add(cmp.Or(p.Shape.Incident.At, p.Calm, FirstRedeploy))
 }
 
 // Seconds returns how many batches an ordinary probe sends.

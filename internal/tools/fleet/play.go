@@ -36,6 +36,11 @@ const progressEvery = 5 * time.Second
 // Play plays one part of a plan in this process. Part 0 also plays the lease events.
 // Progress, if set, gets the tally so far every few seconds.
 func Play(ctx context.Context, plan *Plan, part Part, c *client.Client, progress func(Tally)) (Tally, error) {
+	return PlayRegions(ctx, plan, part, []*client.Client{c}, progress)
+}
+
+// PlayRegions is Play with a client for each of the fleet's regions, or one if it has none.
+func PlayRegions(ctx context.Context, plan *Plan, part Part, clients []*client.Client, progress func(Tally)) (Tally, error) {
 	if err := plan.Check(); err != nil {
 		return Tally{}, err
 	}
@@ -43,11 +48,11 @@ func Play(ctx context.Context, plan *Plan, part Part, c *client.Client, progress
 	if err != nil {
 		return Tally{}, err
 	}
-	probes := NewProbes(world, plan, c)
+	probes := NewProbes(world, plan, clients...)
 	players, ctx := errgroup.WithContext(ctx)
 	players.Go(func() error { return probes.Play(ctx, part) })
 	if part.Index == 0 {
-		players.Go(func() error { return NewLeases(world, plan, c).Play(ctx) })
+		players.Go(func() error { return NewLeases(world, plan, clients...).Play(ctx) })
 	}
 	if progress != nil {
 		players.Go(func() error {

@@ -32,9 +32,9 @@ const (
 type Probes struct {
 	world    *World
 	plan     *Plan
-	client   *client.Client
-	run      string
-	benches  sync.Pool // Of *workbench: far fewer probes are at work than exist.
+	clients  []*client.Client // By region.
+	oracle   *Oracle          // Nil unless it plays the sample.
+	benches  sync.Pool        // Of *workbench: far fewer probes are at work than exist.
 	greeting sync.WaitGroup
 	// began is when Play was called, and fail ends it.
 	began time.Time
@@ -51,9 +51,9 @@ type workbench struct {
 	encoded []byte
 }
 
-// NewProbes returns probes that send through c. The world must have the plan's shape.
-func NewProbes(w *World, plan *Plan, c *client.Client) *Probes {
-	p := &Probes{world: w, plan: plan, client: c, run: rand.Text()[:8], tally: Tally{Truth: Truth{}}}
+// NewProbes returns probes that send through their regions' clients. The world must have the plan's shape.
+func NewProbes(w *World, plan *Plan, clients ...*client.Client) *Probes {
+	p := &Probes{world: w, plan: plan, clients: clients, tally: Tally{Truth: Truth{}}}
 	p.benches.New = func() any { return &workbench{generator: newGenerator(w)} }
 	return p
 }
@@ -68,8 +68,21 @@ func (p *Probes) Tally() Tally {
 }
 
 // Play sends the part's batches as they fall due, then ends its sources. It stops
-// early if ctx ends, and fails if a batch can't be stored.
+// early if ctx ends, and fails if a batch can't be stored. It leaves out the probes of [Probes.PlaySample].
 func (p *Probes) Play(ctx context.Context, part Part) error {
+	return p.playSome(ctx, Part{p.plan.sampled() + part.Index, part.Of}, p.plan.Sources())
+}
+
+// PlaySample is Play for the probes that an oracle hears of. Only a fleet with regions and canaries has them.
+func (p *Probes) PlaySample(ctx context.Context, o *Oracle) error {
+	p.oracle = o
+	return p.playSome(ctx, Whole, p.plan.sampled())
+}
+
+func newRun() string { return rand.Text()[:8] }
+
+// playSome plays a part's probes with numbers below end.
+func (p *Probes) playSome(ctx context.Context, part Part, end int) error {
 	limit := p.plan.End()
 	if now := time.Now(); now.After(limit) {
 		limit = now
@@ -84,10 +97,10 @@ func (p *Probes) Play(ctx context.Context, part Part) error {
 		cancel()
 	}
 	var probes []*probe
-	for n := part.Index; n < p.plan.Sources(); n += part.Of {
+	for n := part.Index; n < end; n += part.Of {
 		s := p.plan.schedule(n)
 		scope := wire.ScopeFrom(p.world.scope(p.world.networkOf(n)))
-		one := &probe{Probes: p, schedule: s, scope: scope}
+		one := &probe{Probes: p, schedule: s, scope: scope, run: newRun(), client: p.clients[p.world.shape.regionOf(p.world.networkOf(n))]}
 		one.become(p.plan.sourceName(s, 0))
 		probes = append(probes, one)
 	}
@@ -108,7 +121,9 @@ func (p *Probes) Play(ctx context.Context, part Part) error {
 type probe struct {
 	*Probes
 	schedule
-	scope wire.Scope
+	scope  wire.Scope
+	client *client.Client
+	run    string
 	// source is the name that it sends under now, and vanished lists those that it left without a word.
 	source   string
 	vanished []string
@@ -132,8 +147,10 @@ type batch struct {
 func (p *probe) play(ctx context.Context) error {
 	defer func() { p.sender.Close() }()
 	err := p.greet(ctx)
-	for k := 0; err == nil && k < p.batches && wait.Until(ctx, p.plan.sendAt(p.due(k))); k++ {
-		if err = p.turnOver(ctx, k); err == nil && p.plan.GiveUp {
+	for k := 0; err == nil && k < p.batches && wait.Until(ctx, p.plan.SendAt(p.due(k))); k++ {
+		if p.plan.probeIsOff(p.number, p.due(k)) {
+			p.switchOff()
+		} else if err = p.turnOver(ctx, k); err == nil && p.plan.GiveUp {
 			err = p.offer(ctx, k)
 		} else if err == nil {
 			p.enqueue(ctx, k)
@@ -156,6 +173,15 @@ func (p *probe) become(source string) {
 		p.sender.Close()
 	}
 	p.source, p.sender, p.numbered = source, p.client.NewSender(source), 0
+}
+
+// switchOff ends the probe's run without a word, once its batches are stored.
+func (p *probe) switchOff() {
+	if p.numbered > 0 {
+		p.sending.Wait()
+		p.run = newRun()
+		p.become(p.source)
+	}
 }
 
 // turnOver replaces the probe if its life ends before its kth batch.
@@ -303,6 +329,7 @@ type made struct {
 	data  []byte
 	flows int
 	truth Truth
+	seen  []sighting
 }
 
 func (p *probe) make(b batch, complete time.Time) *made {
@@ -313,6 +340,9 @@ func (p *probe) make(b batch, complete time.Time) *made {
 	s.number += b.extra * p.plan.Sources() * p.world.shape.networks()
 	witnesses := bench.witnesses(p.plan, s, b.k)
 	flows := bench.batch(p.plan, s, b.k, m.truth)
+	if p.oracle != nil {
+		m.seen = p.oracle.sight(bench.generator, p.plan, s.number, b.k, flows)
+	}
 	header := wire.Header{Source: p.source, Run: p.run, Seq: b.seq, Clock: time.Now().UnixNano(), Scope: p.scope}
 	if p.plan.Stated {
 		header.CompleteBefore = complete.UnixNano()
@@ -325,6 +355,9 @@ func (p *probe) make(b batch, complete time.Time) *made {
 func (p *probe) record(k int, b *made, outcome client.Outcome, givenUp bool) {
 	now, n := time.Now(), int64(b.flows)
 	from, until := p.plan.Steady()
+	if p.oracle != nil && outcome.Fate.Acknowledged() {
+		p.oracle.heardFlows(b.seen, now)
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	t := &p.tally

@@ -9,7 +9,7 @@ import (
 )
 
 // A Recording gives the flows and lease events that playing a plan sends, to feed a system
-// that is not a cluster. The plan must have one network, and no hot probe, upset or outage.
+// that is not a cluster. The plan must have one scheduler, and no hot probe, upset or outage.
 type Recording struct {
 	world     *World
 	plan      *Plan

@@ -8,6 +8,7 @@ package fleet
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -42,6 +43,11 @@ type Shape struct {
 	// Networks, unless 0, spreads the containers over so many clusters with one pod range,
 	// each with a scheduler of its own.
 	Networks int `json:",omitempty"`
+	// Regional spreads the containers over the cells of the [Regions]. Only such a fleet has an Incident; see [Plan.Stage].
+	Regional bool     `json:",omitempty"`
+	Incident Incident `json:",omitzero"`
+	// Schedulers, if over 1, splits each network's addresses among so many lease sources.
+	Schedulers int `json:",omitempty"`
 	// Ranges, unless 0, leases the outside to named services in so many prefixes, and
 	// gives it five times the flows.
 	Ranges int `json:",omitempty"`
@@ -86,6 +92,8 @@ type Redeploy struct {
 	// Early names services whose containers all restart in its first seconds, on
 	// addresses that others have just left.
 	Early []string
+	// Fresh starts the containers on addresses that nobody has had of late.
+	Fresh bool `json:",omitempty"`
 }
 
 // Kestrel returns the full-sized fleet, with redeploys on the clock's multiples of 5 minutes.
@@ -145,12 +153,14 @@ func (s Shape) check() error {
 	switch r := s.Redeploy; {
 	case s.IPv6 > 0 && s.Networks+s.Ranges > 0, s.Ranges > maxRanges:
 		return errors.New("networks and ranges need IPv4, and there is room for 32,768 ranges")
+	case s.Schedulers < 0 || s.Schedulers > maxSchedulers:
+		return fmt.Errorf("a network has 1 to %d schedulers", maxSchedulers)
 	case s.Services < minServices || s.Edges < 2*s.Services || s.Edges > s.Services*s.Services/8:
 		return errors.New("a fleet needs at least 40 services, and from 2 to services/8 edges for each")
 	case s.Containers < 2*s.Services || containers > maxContainers:
 		return errors.New("a fleet needs at least 2 containers a service, and at most 8 million in all")
-	case r.Containers < 1 || r.Containers > s.Containers/2:
-		return errors.New("a redeploy restarts from one container to half of them")
+	case r.Containers < 1 || r.Containers > s.Containers*2/3:
+		return errors.New("a redeploy restarts from one container to two thirds of them")
 	case s.ServicesPerProxy < minServicesPerProxy || s.ProxyShare < 0 || s.ProxyShare > maxProxyShare:
 		return errors.New("a fleet has at most a proxy for each 10 services, and a fifth of its flows go into them at most")
 	case s.Skew < 0 || s.Drift < 0 || s.Strangers.Share < 0 || s.visitorShare() > maxVisitorShare:
@@ -158,5 +168,5 @@ func (s Shape) check() error {
 	case s.ChurnEvery <= 0 || r.Length < time.Duration(r.Containers) || r.Every < r.Length:
 		return errors.New("restarts must take time, and a redeploy must end before the next begins")
 	}
-	return nil
+	return s.checkRegions()
 }

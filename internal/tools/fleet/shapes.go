@@ -9,7 +9,7 @@ import (
 )
 
 // Shapes lists the names that [Shaped] takes.
-var Shapes = []string{"kestrel", "clusters", "jobs", "strangers", "churn", "drawn", "uniform", "ipv6", "addresses10x"}
+var Shapes = []string{"kestrel", "clusters", "jobs", "strangers", "churn", "drawn", "uniform", "ipv6", "addresses10x", "fleet"}
 
 // Shaped returns the plan of a named fleet, without a rate or a duration.
 func Shaped(name string, seed uint64) (*Plan, error) {
@@ -34,6 +34,8 @@ func Shaped(name string, seed uint64) (*Plan, error) {
 		s.IPv6 = 1
 	case "addresses10x":
 		s.Containers *= 10
+	case "fleet":
+		*s = FourRegions(seed)
 	default:
 		return nil, fmt.Errorf("shape %q is not one of %s", name, strings.Join(Shapes, ", "))
 	}
@@ -130,6 +132,7 @@ func (p *Plan) Describe() string {
 	}
 	s := p.Shape
 	life := s.ChurnEvery * time.Duration(s.Containers-s.Redeploy.Containers)
+	add(s.Regional, "%d regions, %d services", len(Regions), s.Services)
 	add(true, "%d containers live %v", s.Containers, life.Round(time.Second))
 	for _, j := range s.Jobs {
 		add(!j.NewNames, "%d jobs live %v, on %.0f%% of flows", j.Containers, j.Life, 100*j.Share)
@@ -145,6 +148,7 @@ func (p *Plan) Describe() string {
 	add(s.Strangers.Share > 0, "strangers on %.0f%%, %.0f%% of them IPv6", 100*s.Strangers.Share, 100*s.Strangers.IPv6)
 	add(s.IPv6 > 0, "%.0f%% IPv6", 100*s.IPv6)
 	add(s.Networks+s.Ranges > 0, "%d networks, %d ranges", s.networks(), s.Ranges)
+	add(s.Schedulers > 1, "%d schedulers", s.allSchedulers())
 	add(s.FailedShare > 0, "%.0f%% fail", 100*s.FailedShare)
 	add(true, "batches of %d", p.Batch)
 	add(p.HotProbe, "a hot probe")

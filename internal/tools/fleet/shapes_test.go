@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -111,6 +112,7 @@ func TestEdgesDriftAtAnEvenRate(t *testing.T) {
 
 // Figures of different releases compare only while these fleets stay as they are.
 func TestReferenceFleetsNeverChange(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, want := range map[string]uint64{"kestrel": 0x1d21c406f9ab974e, "clusters": 0x75b71954b3ebb22b} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -133,13 +135,13 @@ func TestReferenceFleetsNeverChange(t *testing.T) {
 func TestAQuickOutageEndsInRealTime(t *testing.T) {
 	p := &Plan{Start: testStart, Outage: Outage{Length: time.Hour, Speed: 30}}
 	p.Schedule(0)
-	if first := p.sendAt(p.Start); !first.Equal(testStart) {
+	if first := p.SendAt(p.Start); !first.Equal(testStart) {
 		t.Errorf("it begins at %v, not %v", first, testStart)
 	}
-	if half := p.sendAt(p.Start.Add(30 * time.Minute)).Sub(testStart); half != time.Minute {
+	if half := p.SendAt(p.Start.Add(30 * time.Minute)).Sub(testStart); half != time.Minute {
 		t.Errorf("half of it takes %v", half)
 	}
-	if tail := p.Return().Add(-outageTail); !p.sendAt(tail).Equal(tail) || !p.sendAt(p.Return()).Equal(p.Return()) {
-		t.Errorf("what is due at %v is sent at %v", tail, p.sendAt(tail))
+	if tail := p.Return().Add(-outageTail); !p.SendAt(tail).Equal(tail) || !p.SendAt(p.Return()).Equal(p.Return()) {
+		t.Errorf("what is due at %v is sent at %v", tail, p.SendAt(tail))
 	}
 }

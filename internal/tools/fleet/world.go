@@ -142,7 +142,11 @@ func (w *World) seatContainers(random *rand.Rand) {
 		owner serviceID
 	}
 	redeploy := w.shape.Redeploy
-	first := w.addRing(newRing(redeploy.Containers, redeploy.At, redeploy.Every, redeploy.Length/time.Duration(redeploy.Containers)))
+	first := newRing(redeploy.Containers, redeploy.At, redeploy.Every, redeploy.Length/time.Duration(redeploy.Containers))
+	if redeploy.Fresh {
+		first.addresses = 2 * first.seats
+	}
+	w.addRing(first)
 	var order, early []container
 	for id := gateway; int(id) < len(w.services); id++ {
 		s, list := w.services[id], &order

@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/internal/tools/fleet/fleettest"
 	"github.com/leasemap/leasemap/internal/tools/recompute"
 	"github.com/leasemap/leasemap/wire"
@@ -84,14 +85,17 @@ func wrongWindows(result recompute.Result, truth Truth) (wrong int) {
 }
 
 func TestTruthEqualsRecomputation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	variants := map[string]func(*Plan){
-		"kestrel":  func(*Plan) {},
-		"uniform":  func(p *Plan) { p.Shape.Skew = 0 },
-		"ipv6":     func(p *Plan) { p.Shape.IPv6 = 1 },
-		"hot key":  func(p *Plan) { p.Shape.HotKey, p.HotProbe = true, true },
-		"burst":    func(p *Plan) { p.Burst, p.Shape.Redeploy.Early = true, []string{Gateway} },
-		"clusters": func(p *Plan) { p.Shape.Networks, p.Shape.Ranges, p.Shape.FailedShare = 3, 200, 0.02 },
-		"preroll":  func(p *Plan) { p.Preroll = time.Minute },
+		"kestrel":                func(*Plan) {},
+		"uniform":                func(p *Plan) { p.Shape.Skew = 0 },
+		"ipv6":                   func(p *Plan) { p.Shape.IPv6 = 1 },
+		"hot key":                func(p *Plan) { p.Shape.HotKey, p.HotProbe = true, true },
+		"burst":                  func(p *Plan) { p.Burst, p.Shape.Redeploy.Early = true, []string{Gateway} },
+		"clusters":               func(p *Plan) { p.Shape.Networks, p.Shape.Ranges, p.Shape.FailedShare = 3, 200, 0.02 },
+		"schedulers":             func(p *Plan) { p.Shape.Schedulers, p.Shape.IPv6 = 5, 0.5 },
+		"schedulers in clusters": func(p *Plan) { p.Shape.Networks, p.Shape.Ranges, p.Shape.Schedulers = 2, 200, 3 },
+		"preroll":                func(p *Plan) { p.Preroll = time.Minute },
 		// Canaries reuse their addresses after 200 s, and proxies are seldom in a window.
 		"trickle": func(p *Plan) { p.Rate, p.Batch, p.Duration = 3, 1, 220*time.Second },
 	}

@@ -48,6 +48,13 @@ func (m *Map) collapse(start time.Time, hops map[wireHop]int64) Window {
 		if h.failed {
 			failed = flows
 		}
+		if h.kind == logged {
+			if h.callee.role != api.RoleService && c.ports == nil {
+				c.patterns, c.ports = m.patternsAndPorts()
+			}
+			addRow(w.Requests, w.Errors, c.loggedCall(h), flows, failed)
+			continue
+		}
 		if h.kind != counted {
 			if unmatched(h, hops) {
 				addRow(w.Unmatched, w.FailedUnmatched, c.sighting(h), flows, failed)
@@ -151,7 +158,9 @@ func routesAt(events []route, claims, fleets revisions, t time.Time) (map[listen
 		if !stands {
 			continue
 		}
-		disputed = disputed || e.Backend == "" || slices.ContainsFunc(counting, e.tiesWith)
+		if e.Backend == "" || slices.ContainsFunc(counting, e.tiesWith) {
+			disputed, backends[listener{}] = true, true
+		}
 		backends[listener{e.Backend, e.BackendPort}] = true
 	}
 	sure, owners, speakers := len(backends) > 0, fleets.sourcesAt(t.UnixNano()), claims.sourcesAt(t.UnixNano())
@@ -187,7 +196,7 @@ func (c collapser) proxied(from stop) (stop, bool) {
 	next := sent[0]
 	for _, to := range sent {
 		if to.service != next.service {
-			return stop{}, false
+			return inSeveralRegions(sent)
 		}
 		if to.port != sent[0].port {
 			next.port = 0

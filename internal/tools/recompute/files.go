@@ -67,8 +67,15 @@ func (m *Map) countBatch(ctx context.Context, set *records.Set, batch *records.B
 	if err != nil {
 		return nil, err
 	}
-	flows, err := set.Flows(nil, batch)
 	hops := tally{}
+	if batch.Logged {
+		requests, err := set.Requests(nil, batch)
+		for _, r := range requests {
+			m.countRequest(hops, scope, r.API())
+		}
+		return hops, err
+	}
+	flows, err := set.Flows(nil, batch)
 	for _, f := range flows {
 		m.count(hops, scope, f.API())
 	}

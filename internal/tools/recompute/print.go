@@ -57,6 +57,7 @@ func (r Result) WriteText(w io.Writer, byWindow bool) error {
 		writeRows(out, "Edges", sum.Edges, sum.FailedEdges)
 		writeRows(out, "Relays", sum.Relays, sum.FailedRelays)
 		writeRows(out, "Hops", sum.Hops, sum.FailedHops)
+		writeRows(out, "Requests, in no total", sum.Requests, sum.Errors)
 		possible := sum.Possible()
 		if len(possible) > 0 {
 			fmt.Fprint(out, "\nPossible calls, in no total\n")
@@ -100,7 +101,12 @@ func (r Result) WriteJSON(w io.Writer, byWindow bool) error {
 			relays = append(relays, object{"caller": relay.Caller, "callee": relay.Callee, "flows": sum.Relays[relay], "failed": sum.FailedRelays[relay]})
 		}
 		line := object{"from": from, "to": to, "flows": sum.Flows(), "hops": hops, "edges": edges, "relays": relays}
-		var callers []object
+		var requests, callers []object
+		for _, c := range Sorted(sum.Requests) {
+			requests = append(requests, object{"caller": c.Caller, "callee": c.Callee, "via": c.Via.Names(), "unresolved": c.Unresolved, "relay": c.Relay,
+				"requests": sum.Requests[c], "errors": sum.Errors[c]})
+			line["logged"] = requests
+		}
 		possible := sum.Possible()
 		for _, s := range Sorted(possible) {
 			callers = append(callers, object{"caller": s.Caller, "callee": s.Callee, "via": s.Via, "reason": s.Reason, "failed": possible[s] > 0})

@@ -30,6 +30,7 @@ type wireHop struct {
 	port           uint16
 	failed         bool
 	kind           recordKind
+	via            Path // Of a request.
 }
 
 // A tally holds the flows of each hop, by its window's start in Unix seconds.
@@ -80,9 +81,10 @@ type Map struct {
 	roles         map[party]time.Time // When each service first had each middlebox role.
 	claimants     map[string]bool     // The sources that have opened an epoch.
 
-	leasesComplete bool
-	waiting        []scopedFlow
-	hops           tally
+	leasesComplete  bool
+	waiting         []scopedFlow
+	waitingRequests []scopedRequest
+	hops            tally
 }
 
 // New returns an empty map.
@@ -206,7 +208,10 @@ func (m *Map) LeasesComplete() {
 	for _, f := range m.waiting {
 		m.AddFlowIn(f.scope, f.Flow)
 	}
-	m.waiting = nil
+	for _, r := range m.waitingRequests {
+		m.AddRequestIn(r.scope, r.Request)
+	}
+	m.waiting, m.waitingRequests = nil, nil
 }
 
 // Result completes the leases, and returns every window that has flows.

@@ -71,6 +71,8 @@ type Counts struct {
 	Relays, FailedRelays map[Relay]int64
 	// Unmatched holds witnesses and undirected flows, which are in no total. See Possible.
 	Unmatched, FailedUnmatched map[Sighting]int64
+	// Requests holds the lines of access logs, which are in no total either.
+	Requests, Errors map[LoggedCall]int64
 }
 
 // NewCounts returns counts with no rows.
@@ -78,6 +80,7 @@ func NewCounts() Counts {
 	return Counts{
 		map[Hop]int64{}, map[Hop]int64{}, map[Edge]int64{}, map[Edge]int64{},
 		map[Relay]int64{}, map[Relay]int64{}, map[Sighting]int64{}, map[Sighting]int64{},
+		map[LoggedCall]int64{}, map[LoggedCall]int64{},
 	}
 }
 
@@ -108,10 +111,15 @@ func FromAnswers(hops api.HopsAnswer, edges api.EdgesAnswer) Counts {
 		c.AddHop(Hop{h.Caller, h.Callee, h.Port}, h.Flows, h.Failed)
 	}
 	for _, e := range edges.Edges {
-		c.AddEdge(Edge{e.Caller, e.Callee, Via(e.Via...), e.Unresolved}, e.Flows, e.Failed)
+		edge := Edge{e.Caller, e.Callee, Via(e.Via...), e.Unresolved}
+		if c.addLogged(LoggedCall{Edge: edge}, e.Logged); e.Flows > 0 || e.Requests == 0 {
+			c.AddEdge(edge, e.Flows, e.Failed)
+		}
 	}
 	for _, r := range edges.Relays {
-		c.AddRelay(Relay{r.Caller, r.Callee}, r.Flows, r.Failed)
+		if c.addLogged(LoggedCall{Edge{Caller: r.Caller, Callee: r.Callee}, true}, r.Logged); r.Flows > 0 || r.Requests == 0 {
+			c.AddRelay(Relay{r.Caller, r.Callee}, r.Flows, r.Failed)
+		}
 	}
 	for _, p := range edges.PossibleCallers {
 		if s := (Sighting{p.Caller, p.Callee, p.Via, p.Reason}); p.Reason == api.Witnessed || p.Reason == api.Undirected {
@@ -164,6 +172,8 @@ func (r Result) Sum(from, to time.Time) Counts {
 			add(sum.FailedHops, w.FailedHops)
 			add(sum.FailedEdges, w.FailedEdges)
 			add(sum.FailedRelays, w.FailedRelays)
+			add(sum.Requests, w.Requests)
+			add(sum.Errors, w.Errors)
 			add(sum.Unmatched, w.Unmatched)
 			add(sum.FailedUnmatched, w.FailedUnmatched)
 		}
@@ -207,7 +217,8 @@ func Sorted[R Row](rows map[R]int64) []R {
 func (c Counts) Diff(got Counts) []string {
 	return slices.Concat(diff("hop", c.Hops, got.Hops), diff("edge", c.Edges, got.Edges), diff("relay", c.Relays, got.Relays),
 		diff("failed flows of hop", c.FailedHops, got.FailedHops), diff("failed flows of edge", c.FailedEdges, got.FailedEdges),
-		diff("failed flows of relay", c.FailedRelays, got.FailedRelays), c.diffPossible(got))
+		diff("failed flows of relay", c.FailedRelays, got.FailedRelays), c.diffPossible(got),
+		diff("requests of", c.Requests, got.Requests), diff("errors of", c.Errors, got.Errors))
 }
 
 func diff[R Row](kind string, want, got map[R]int64) []string {

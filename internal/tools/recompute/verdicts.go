@@ -497,7 +497,11 @@ func (c collapser) nextStops(at stop, uncertain *bool) (next []stop) {
 			_, all := c.lackedBy(at.service, from, b)
 			return all
 		}
-		if backends = slices.DeleteFunc(backends, foreign); len(backends) == 0 { // Those of a part of the window count.
+		backends = slices.DeleteFunc(backends, foreign)
+		c.eachRouting(from, func(standing map[listener]bool, _ bool) { // Any of them may be gone beside a removal.
+			*uncertain = *uncertain || standing[listener{}] && len(backends) > 0
+		})
+		if len(backends) == 0 { // Those of a part of the window count.
 			c.eachRouting(from, func(standing map[listener]bool, _ bool) { backends = slices.AppendSeq(backends, maps.Keys(standing)) })
 			backends = slices.DeleteFunc(backends, func(b listener) bool { return b.service == "" || foreign(b) })
 			*uncertain = *uncertain || len(backends) > 0

@@ -68,9 +68,6 @@ func (c *Capture) count(events, lost uint64, skipped Skipped) {
 }
 
 func (c *capture) add(h *hubbleEvents) {
-	if c.connections == nil {
-		c.connections = map[connectionKey]*connection{}
-	}
 	c.count(uint64(len(h.packets)), h.lost, h.skipped)
 	c.coverage.merge(&h.coverage)
 	c.sockets, c.errors = append(c.sockets, h.sockets...), append(c.errors, h.errors...)
@@ -89,6 +86,9 @@ func (c *capture) add(h *hubbleEvents) {
 }
 
 func (c *capture) connection(key connectionKey) *connection {
+	if c.connections == nil {
+		c.connections = map[connectionKey]*connection{}
+	}
 	conn := c.connections[key]
 	if conn == nil {
 		conn = new(connection)
@@ -99,7 +99,8 @@ func (c *capture) connection(key connectionKey) *connection {
 
 // A directed connection is one whose opener is known.
 type directed struct {
-	key connectionKey // From the opener.
+	key   connectionKey // From the opener.
+	began int64
 	*connection
 }
 
@@ -112,9 +113,10 @@ func (c *capture) calls() (calls []directed, undirected []wire.Flow) {
 		}
 	}
 	var unknown []wire.Flow
+	calls = make([]directed, 0, len(c.connections))
 	for key, conn := range c.connections {
 		if opened, ok := conn.opened(key); ok && conn.borneOut(opened, listening) {
-			calls = append(calls, directed{opened, conn})
+			calls = append(calls, directed{opened, conn.windows[0].first, conn})
 		} else {
 			unknown = append(unknown, key.Flow)
 			for _, a := range conn.shown() {
@@ -124,7 +126,10 @@ func (c *capture) calls() (calls []directed, undirected []wire.Flow) {
 		}
 	}
 	slices.SortFunc(calls, func(a, b directed) int {
-		return cmp.Or(cmp.Compare(a.windows[0].first, b.windows[0].first), compareFlows(a.key.Flow, b.key.Flow), cmp.Compare(a.key.protocol, b.key.protocol))
+		if a.began != b.began {
+			return cmp.Compare(a.began, b.began)
+		}
+		return cmp.Or(compareFlows(a.key.Flow, b.key.Flow), cmp.Compare(a.key.protocol, b.key.protocol))
 	})
 	c.Connections, c.Unknown = len(c.connections), len(unknown)
 	slices.SortFunc(unknown, compareFlows)
@@ -134,19 +139,31 @@ func (c *capture) calls() (calls []directed, undirected []wire.Flow) {
 	return calls, undirected
 }
 
-// flows returns the capture's flows in order, and completes the summary. It adds to ties.
-// The capture has every answer from before answeredBy, which is 0 if it may be filtered.
-func (c *capture) flows(ties map[tie]bool, answeredBy int64) []wire.Flow {
+// A reduction is what a capture comes to, once the views of each connection have been folded into one.
+type reduction struct {
+	calls []directed
+	// others are the undirected records, and the calls that only a socket event shows. Unsure are the calls that packets may show too.
+	others, unsure []wire.Flow
+}
+
+// reduce uses the capture's connections up, and completes the summary. It adds to ties.
+func (c *capture) reduce(ties map[tie]bool) reduction {
 	c.dropStrays()
 	calls, undirected := c.calls()
-	flows, unsure := withoutPackets(c.sockets, calls, ties)
-	c.SocketOnly, c.Unsure, c.Translated = len(flows), unsure, foldTranslations(calls, ties)
+	socketCalls, unsure := withoutPackets(c.sockets, calls, ties)
+	c.SocketOnly, c.Unsure, c.Translated = len(socketCalls), len(unsure), foldTranslations(calls, ties)
 	c.Masked, c.Forwarded = doubtPossibleMasks(calls)
 	c.Skipped[socketOnly] += uint64(len(c.sockets) - c.SocketOnly - c.Unsure)
-	for _, call := range calls {
+	return reduction{calls, append(socketCalls, undirected...), unsure}
+}
+
+// flows is reduce for a whole capture, and returns its flows in order.
+func (c *capture) flows(ties map[tie]bool, answeredBy int64) []wire.Flow {
+	reduced := c.reduce(ties)
+	flows := reduced.others
+	for _, call := range reduced.calls {
 		flows = call.appendFlows(flows, call.key.Flow, answeredBy)
 	}
-	flows = append(flows, undirected...)
 	slices.SortFunc(flows, compareFlows)
 	return flows
 }

@@ -57,6 +57,7 @@ type stream struct {
 	scope   wire.Scope
 	open    []wire.Flow
 	at      []Position // Of the open flows.
+	logged  []wire.Request
 	batches []*Batch
 	digest  hash.Hash
 }
@@ -194,13 +195,18 @@ func (c *collector) addAt(s *stream, flow *wire.Flow, at Position) {
 
 // cut stages a stream's open flows, and gives up their slice.
 func (c *collector) cut(s *stream) {
-	flows, positions, b := s.open, s.at, &Batch{Scope: s.scope}
+	flows, positions, b := s.open, s.at, &Batch{Scope: s.scope, Logged: s.logged != nil}
+	logged := s.logged
+	s.logged = nil
 	s.batches = append(s.batches, b)
 	s.digest.Write(c.bytesOf(flows))
 	c.staging.Go(func() error {
 		encoder := encoders.Get().(*wire.Encoder)
 		defer encoders.Put(encoder)
 		data := encoder.Append(nil, wire.Header{}, flows)
+		if b.Logged {
+			data = encoder.AppendLog(nil, wire.Header{}, logged)
+		}
 		batch, err := wire.Parse(data)
 		if err == nil {
 			b.earliest, b.latest = batch.Earliest, batch.Latest

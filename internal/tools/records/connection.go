@@ -66,7 +66,7 @@ const (
 )
 
 // signs say how a connection was going.
-type signs uint16
+type signs uint32
 
 const (
 	sawSYN         signs = 1 << iota
@@ -84,6 +84,9 @@ const (
 	sawLostClose         // It was a FIN.
 	sawLostData          // It was more than a FIN or a reset.
 	sawTwoPods           // An end's address changed pods.
+	sentGood
+	sentFailed
+	sawLostSYN
 )
 
 // A connectionKey is a flow with no time, from the lesser end to the greater.
@@ -113,7 +116,7 @@ type connection struct {
 	// identities are those of the lesser and the greater end.
 	identities [2]identity
 	// doubtful says that it may be another view of a pod's connection, so that its records are only witnesses.
-	doubtful bool
+	doubtful, forwarded bool
 	// former is how earlier captures of the command left it.
 	former standing
 }
@@ -126,6 +129,8 @@ type activity struct {
 	// Folding mixes up the ends, so they are read before it.
 	sent [2]signs
 	pods [2]namedPod
+	// seenBy has the reporterBit of each node that had an event.
+	seenBy uint16
 }
 
 // A namedPod is a hash of a pod's name, below a rank. Of a window's, the greatest is the connection's own: that
@@ -157,7 +162,7 @@ func (a activity) opens() bool {
 // add takes an event that went from the lesser end if sender is 0, and from the greater if it is 1.
 func (c *connection) add(p *packet, sender int) {
 	forward, known := p.reply == (sender == 1), p.evidence != noEvidence
-	seen := [1]activity{{first: p.Time, firstTraffic: math.MaxInt64, signs: p.signs}}
+	seen := [1]activity{{first: p.Time, firstTraffic: math.MaxInt64, signs: p.signs, seenBy: reporterBit(0)}}
 	seen[0].sent[sender], seen[0].pods[sender], seen[0].pods[1-sender] = p.signs, p.namedPod(0), p.namedPod(1)
 	if p.signs&sawLostSegment != 0 {
 		seen[0].sent[sender] &= sawLostSegment | sawLostClose | sawLostData
@@ -203,13 +208,14 @@ func (c *connection) merge(other *connection) {
 		}
 	}
 	for _, seen := range other.windows {
+		seen.seenBy = c.bitsOf(other.reporters, seen.seenBy)
 		i, found := slices.BinarySearchFunc(c.windows, seen.first/reportEvery, compareWindow)
 		if !found {
 			c.windows = slices.Insert(c.windows, i, seen)
 		}
 		a := &c.windows[i]
 		a.first, a.lastSYN, a.signs = min(a.first, seen.first), max(a.lastSYN, seen.lastSYN), a.signs|seen.signs
-		a.firstTraffic = min(a.firstTraffic, seen.firstTraffic)
+		a.firstTraffic, a.seenBy = min(a.firstTraffic, seen.firstTraffic), a.seenBy|seen.seenBy
 		for end := range a.sent {
 			if a.pods[end].differsFrom(seen.pods[end].hash()) {
 				a.signs |= sawTwoPods
@@ -217,6 +223,19 @@ func (c *connection) merge(other *connection) {
 			a.sent[end], a.pods[end] = a.sent[end]|seen.sent[end], max(a.pods[end], seen.pods[end])
 		}
 	}
+}
+
+// reporterBit stands for a place among a connection's reporters. No path has 16 nodes, so further ones share a bit.
+func reporterBit(place int) uint16 { return 1 << min(place, 15) }
+
+// bitsOf returns c's bits for the chosen of another connection's reporters, which must be c's too.
+func (c *connection) bitsOf(reporters []unique.Handle[string], chosen uint16) (bits uint16) {
+	for i, reporter := range reporters {
+		if chosen&reporterBit(i) != 0 {
+			bits |= reporterBit(slices.Index(c.reporters, reporter))
+		}
+	}
+	return bits
 }
 
 // An end is one side of a connection.

@@ -101,7 +101,7 @@ func (c *coverage) gaps(nodes []string) (gaps []Gap) {
 		lost = append(lost, stretch{first: windows[0], last: windows[1], events: events})
 	}
 	for _, s := range joinStretches(unwatched) {
-		gaps = append(gaps, s.gap(Missed{Blind: "the capture does not cover " + namingNodes(s.nodes)}))
+		gaps = append(gaps, s.gap(Missed{Blind: "the capture does not cover " + NamingNodes(s.nodes)}))
 	}
 	for _, s := range joinStretches(lost) {
 		gaps = append(gaps, s.gap(Missed{Lost: s.events}))
@@ -164,8 +164,8 @@ func joinStretches(all []stretch) (joined []stretch) {
 	return joined
 }
 
-// namingNodes fits a notice, however many the nodes are and whatever their names.
-func namingNodes(names []string) string {
+// NamingNodes fits a notice, however many the nodes are and whatever their names.
+func NamingNodes(names []string) string {
 	const named, nameBytes = 3, 60
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	text := "the node"

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unique"
 
 	"github.com/cespare/xxhash/v2"
@@ -31,16 +32,9 @@ type hubbleFlow struct {
 	Time       jsontext.Value `json:"time"`
 	Verdict    string         `json:"verdict"`
 	DropReason string         `json:"drop_reason_desc"`
-	IP         *struct {
-		Source      cell `json:"source"`
-		Destination cell `json:"destination"`
-		Translated  cell `json:"source_xlated"`
-	} `json:"IP"`
-	L4 *struct {
-		TCP, UDP, SCTP *hubblePorts
-		ICMPv4, ICMPv6 *hubbleICMP
-	} `json:"l4"`
-	L7 *struct{} `json:"l7"`
+	IP         *hubbleIP      `json:"IP"`
+	L4         *hubbleL4      `json:"l4"`
+	L7         *struct{}      `json:"l7"`
 	// IsReply is absent if the direction is unknown. Reply is its forerunner, which
 	// is false both for a call and for an unknown direction.
 	IsReply *bool `json:"is_reply"`
@@ -55,9 +49,20 @@ type hubbleFlow struct {
 	// Node is the reporting node, which the label reserved:host stands for.
 	Node string `json:"node_name"`
 
-	TracePoint   string         `json:"trace_observation_point"`
-	SocketPoint  string         `json:"sock_xlate_point"`
-	SocketCookie jsontext.Value `json:"socket_cookie"`
+	TracePoint   string       `json:"trace_observation_point"`
+	SocketPoint  string       `json:"sock_xlate_point"`
+	SocketCookie hubbleNumber `json:"socket_cookie"`
+}
+
+type hubbleIP struct {
+	Source      cell `json:"source"`
+	Destination cell `json:"destination"`
+	Translated  cell `json:"source_xlated"`
+}
+
+type hubbleL4 struct {
+	TCP, UDP, SCTP *hubblePorts
+	ICMPv4, ICMPv6 *hubbleICMP
 }
 
 type hubblePorts struct {
@@ -78,13 +83,22 @@ func (p *hubblePort) UnmarshalJSON(data []byte) error {
 	return err
 }
 
+// A hubbleNumber may be in quotes. It is 0 for what is no whole number.
+type hubbleNumber uint64
+
+func (n *hubbleNumber) UnmarshalJSON(data []byte) error {
+	number, _ := strconv.ParseUint(unquote(string(data)), 10, 64)
+	*n = hubbleNumber(number)
+	return nil
+}
+
 type hubbleEndpoint struct {
-	Identity  jsontext.Value `json:"identity"`
-	Namespace string         `json:"namespace"`
-	Pod       string         `json:"pod_name"`
-	PodUID    string         `json:"pod_uid"`
-	Cluster   string         `json:"cluster_name"`
-	Labels    []string       `json:"labels"`
+	Identity  hubbleNumber `json:"identity"`
+	Namespace string       `json:"namespace"`
+	Pod       string       `json:"pod_name"`
+	PodUID    string       `json:"pod_uid"`
+	Cluster   string       `json:"cluster_name"`
+	Labels    []string     `json:"labels"`
 	Workloads []struct {
 		Name string `json:"name"`
 		Kind string `json:"kind"`
@@ -114,8 +128,7 @@ func (e *hubbleEndpoint) hasLabel(prefix string) bool {
 }
 
 func (e *hubbleEndpoint) identity() identity {
-	number, _ := strconv.ParseUint(unquote(string(e.Identity)), 10, 32)
-	return identity{uint32(number), e.Pod == "" && e.hasLabel("k8s:") && !e.hasLabel("reserved:")}
+	return identity{uint32(e.Identity), e.Pod == "" && e.hasLabel("k8s:") && !e.hasLabel("reserved:")}
 }
 
 type hubbleService struct {
@@ -141,6 +154,13 @@ type hubbleEvents struct {
 const (
 	beforeTranslation = "SOCK_XLATE_POINT_PRE_DIRECTION_FWD"
 	afterTranslation  = "SOCK_XLATE_POINT_POST_DIRECTION_FWD"
+)
+
+// The other names of Hubble's that matter. The two reasons for a policy's drop both begin with policyDenial.
+const (
+	toProxy, toEndpoint = "TO_PROXY", "TO_ENDPOINT"
+	droppedVerdict      = "DROPPED"
+	policyDenial        = "POLICY_DEN"
 )
 
 var hubbleMembers = []string{"flow", "ip", "l4", "verdict", "lostevents", "nodestatus", "agentevent", "debugevent"}
@@ -183,62 +203,90 @@ func (p *parser) addHubble(text []byte) error {
 func (f *hubbleFlow) isFlow() bool { return f.IP != nil || f.L4 != nil || f.Verdict != "" }
 
 func (p *parser) addHubbleFlow(f *hubbleFlow) error {
-	protocol, ports := f.ports()
-	toService := f.DestinationService.Name != "" && f.Destination.Pod == ""
-	usefulSocket := f.SocketPoint == beforeTranslation && toService || f.SocketPoint == afterTranslation
-	switch {
-	case f.IP == nil || f.IP.Source == "" || f.IP.Destination == "":
-		p.hubble.skipped[noAddress]++
-		return nil
-	case f.SocketPoint != "" && !usefulSocket:
-		p.hubble.skipped[socketOnly]++
-		return nil
-	case f.saysUnreachable():
-		ports = new(hubblePorts)
-	case ports == nil || ports.Destination == 0 || ports.Source == 0 && !usefulSocket:
-		p.hubble.skipped[noPorts]++
+	if p.hubble.skip(f) {
 		return nil
 	}
-	at, timeErr := p.recordTime(cell(unquote(string(f.Time))))
-	src, srcErr := parseAddress("IP.source", f.IP.Source)
-	dst, dstErr := parseAddress("IP.destination", f.IP.Destination)
-	checked := api.Flow{Time: at, Src: netip.AddrPortFrom(src, uint16(ports.Source)), Dst: netip.AddrPortFrom(dst, uint16(ports.Destination))}
-	if err := cmp.Or(timeErr, srcErr, dstErr, checked.Check()); err != nil {
+	at, err := p.recordTime(cell(unquote(string(f.Time))))
+	if err != nil {
 		return err
 	}
-	flow := wire.FlowFrom(checked)
-	if f.saysUnreachable() {
-		p.hubble.errors = append(p.hubble.errors, icmpError{flow, xxhash.Sum64String(f.Node + " " + f.TracePoint), f.TracePoint != ""})
-		p.hubble.skipped[unreachable]++
-		return nil
+	flow, err := p.hubble.add(f, at)
+	if err != nil || f.saysUnreachable() {
+		return err
 	}
 	p.hubble.coverage.node(f.Node).windows[flow.Time/reportEvery] = true
-	p.hubble.coverage.atSocket = p.hubble.coverage.atSocket || usefulSocket
-	if usefulSocket {
-		cookie, _ := strconv.ParseUint(unquote(string(f.SocketCookie)), 10, 64)
-		p.hubble.sockets = append(p.hubble.sockets, socketEvent{Flow: flow, protocol: protocol, cookie: cookie, translated: f.SocketPoint == afterTranslation})
-	} else {
-		fromService := f.SourceService.Name != "" && f.Source.Pod == ""
-		evidence, reply := f.direction(ports)
-		seen := packet{Flow: flow, protocol: protocol, evidence: evidence, reply: reply, signs: f.signs(protocol, ports, reply) | f.passage(), atService: toService || fromService}
-		if protocol == tcp && f.dropped() && f.L7 == nil && !ports.Flags.SYN {
-			seen.signs |= ports.lossSigns()
-		}
-		seen.unserved, seen.ends, seen.reporter = toService && f.dropped(), [2]endKind{f.Source.kind(), f.Destination.kind()}, unique.Make(f.Node)
-		seen.onHost = [2]bool{f.Source.hasLabel("reserved:host"), f.Destination.hasLabel("reserved:host")}
-		seen.pods = [2]uint32{f.Source.podHash(), f.Destination.podHash()}
-		seen.identities = [2]identity{f.Source.identity(), f.Destination.identity()}
-		if mask, err := parseAddress("", f.IP.Translated); err == nil && mask != src {
-			seen.mask = wire.FlowFrom(api.Flow{Src: netip.AddrPortFrom(mask, 0)}).Src
-		}
-		p.hubble.packets = append(p.hubble.packets, seen)
-	}
 	if !p.HubbleLeases {
 		return nil
 	}
+	_, ports := f.ports()
 	return cmp.Or(
-		p.hubble.tenures.sight(src, flow.Time, f.Source.holder(ports.Source, f.SourceService, f.SourceNames, f.Node, &f.Destination)),
-		p.hubble.tenures.sight(dst, flow.Time, f.Destination.holder(ports.Destination, f.DestinationService, f.DestinationNames, f.Node, &f.Source)))
+		p.hubble.tenures.sight(flow.Src.Netip(), flow.Time, f.Source.holder(ports.Source, f.SourceService, f.SourceNames, f.Node, &f.Destination)),
+		p.hubble.tenures.sight(flow.Dst.Netip(), flow.Time, f.Destination.holder(ports.Destination, f.DestinationService, f.DestinationNames, f.Node, &f.Source)))
+}
+
+func (f *hubbleFlow) toService() bool {
+	return f.DestinationService.Name != "" && f.Destination.Pod == ""
+}
+
+// skip counts an event that is on no connection, and reports whether f is one.
+func (h *hubbleEvents) skip(f *hubbleFlow) bool {
+	_, ports := f.ports()
+	usefulSocket := f.SocketPoint == beforeTranslation && f.toService() || f.SocketPoint == afterTranslation
+	switch {
+	case f.IP == nil || f.IP.Source == "" || f.IP.Destination == "":
+		h.skipped[noAddress]++
+	case f.SocketPoint != "" && !usefulSocket:
+		h.skipped[socketOnly]++
+	case f.saysUnreachable():
+		return false
+	case ports == nil || ports.Destination == 0 || ports.Source == 0 && !usefulSocket:
+		h.skipped[noPorts]++
+	default:
+		return false
+	}
+	return true
+}
+
+// add takes an event that is not to be skipped, and returns the way that it went.
+func (h *hubbleEvents) add(f *hubbleFlow, at time.Time) (wire.Flow, error) {
+	protocol, ports := f.ports()
+	if f.saysUnreachable() {
+		ports = new(hubblePorts)
+	}
+	src, srcErr := parseAddress("IP.source", f.IP.Source)
+	dst, dstErr := parseAddress("IP.destination", f.IP.Destination)
+	checked := api.Flow{Time: at, Src: netip.AddrPortFrom(src, uint16(ports.Source)), Dst: netip.AddrPortFrom(dst, uint16(ports.Destination))}
+	if err := cmp.Or(srcErr, dstErr, checked.Check()); err != nil {
+		return wire.Flow{}, err
+	}
+	flow := wire.FlowFrom(checked)
+	if f.saysUnreachable() {
+		h.errors = append(h.errors, icmpError{flow, xxhash.Sum64String(f.Node + " " + f.TracePoint), f.TracePoint != ""})
+		h.skipped[unreachable]++
+		return flow, nil
+	}
+	if f.SocketPoint != "" {
+		h.coverage.atSocket = true
+		h.sockets = append(h.sockets, socketEvent{Flow: flow, protocol: protocol, cookie: uint64(f.SocketCookie), translated: f.SocketPoint == afterTranslation})
+		return flow, nil
+	}
+	toService, fromService := f.toService(), f.SourceService.Name != "" && f.Source.Pod == ""
+	evidence, reply := f.direction(ports)
+	seen := packet{Flow: flow, protocol: protocol, evidence: evidence, reply: reply, signs: f.signs(protocol, ports, reply) | f.passage(), atService: toService || fromService}
+	seen.unserved, seen.ends, seen.reporter = toService && f.dropped(), [2]endKind{f.Source.kind(), f.Destination.kind()}, unique.Make(f.Node)
+	if protocol == tcp && f.dropped() && f.L7 == nil && !ports.Flags.SYN {
+		seen.signs |= ports.lossSigns()
+	}
+	seen.onHost = [2]bool{f.Source.hasLabel("reserved:host"), f.Destination.hasLabel("reserved:host")}
+	seen.pods = [2]uint32{f.Source.podHash(), f.Destination.podHash()}
+	seen.identities = [2]identity{f.Source.identity(), f.Destination.identity()}
+	if f.IP.Translated != "" {
+		if mask, err := parseAddress("", f.IP.Translated); err == nil && mask != src {
+			seen.mask = wire.AddrFrom(mask)
+		}
+	}
+	h.packets = append(h.packets, seen)
+	return flow, nil
 }
 
 // The protocols, as ports numbers them.
@@ -263,7 +311,7 @@ func (f *hubbleFlow) direction(ports *hubblePorts) (_ evidence, reply bool) {
 	switch {
 	case ports.Flags.SYN:
 		return byHandshake, ports.Flags.ACK
-	case !reply && f.IsReply == nil && f.dropped() && strings.HasPrefix(f.DropReason, "POLICY_DEN"):
+	case !reply && f.IsReply == nil && f.dropped() && strings.HasPrefix(f.DropReason, policyDenial):
 		// Policy lets replies pass, so tracking took this for a call.
 		return byTracking, false
 	case !reply && f.IsReply == nil:
@@ -279,7 +327,7 @@ func (f *hubbleFlow) direction(ports *hubblePorts) (_ evidence, reply bool) {
 
 func (f *hubbleFlow) isReply() bool { return f.Reply || f.IsReply != nil && *f.IsReply }
 
-func (f *hubbleFlow) dropped() bool { return strings.EqualFold(f.Verdict, "DROPPED") }
+func (f *hubbleFlow) dropped() bool { return strings.EqualFold(f.Verdict, droppedVerdict) }
 
 // passage says where Cilium passed a call on to.
 func (f *hubbleFlow) passage() signs {
@@ -289,9 +337,9 @@ func (f *hubbleFlow) passage() signs {
 		return sawProxy | sawDenied
 	case f.L7 != nil:
 		return sawProxy | sawAllowed
-	case f.TracePoint == "TO_PROXY":
+	case f.TracePoint == toProxy:
 		return sawProxy
-	case f.TracePoint == "TO_ENDPOINT":
+	case f.TracePoint == toEndpoint:
 		return sawDelivery
 	}
 	return 0
@@ -304,7 +352,7 @@ func (f *hubbleFlow) signs(protocol uint8, ports *hubblePorts, reply bool) signs
 	case protocol != tcp && !reply:
 		return 0
 	case flags.SYN && !flags.ACK && dropped:
-		return sawSYN | sawRefusal
+		return sawSYN | sawRefusal | sawLostSYN
 	case flags.SYN && !flags.ACK:
 		return sawSYN
 	case flags.RST:

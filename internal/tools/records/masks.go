@@ -38,7 +38,7 @@ func doubtPossibleMasks(calls []directed) (doubted, forwarded int) {
 		if call.doubtful = call.takeOpening(openings, call.key.dst()); call.doubtful {
 			doubted++
 		} else if call.doubtful = call.takeOpening(openings, end{protocol: call.key.protocol}); call.doubtful {
-			doubted, forwarded = doubted+1, forwarded+1
+			doubted, forwarded, call.forwarded = doubted+1, forwarded+1, true
 		}
 	}
 	return doubted, forwarded

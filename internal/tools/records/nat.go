@@ -93,7 +93,7 @@ func (c *capture) directByServices() {
 	for key, conn := range c.connections {
 		call, known := conn.opened(key)
 		for _, other := range byEnd[call.src()] {
-			if backend := c.connections[other]; known && conn.atService && conn.served && !backend.atService && conn.sharesAPacket(directed{other, backend}) {
+			if backend := c.connections[other]; known && conn.atService && conn.served && !backend.atService && conn.sharesAPacket(directed{key: other, connection: backend}) {
 				forward := other.src() == call.src()
 				backend.merge(&connection{evidence: byTracking, forward: forward, backward: !forward, answered: conn.answered})
 			}

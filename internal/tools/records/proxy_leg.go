@@ -62,9 +62,11 @@ func (d directed) foldLeg(proxied map[passage][]*activity) {
 		}
 		near := append(d.passages(window), d.passages(window-1)...)
 		i := slices.IndexFunc(near, func(p passage) bool { return proxied[p] != nil })
-		if folded = i >= 0; folded && failed && len(proxied[near[i]]) > 0 {
+		if folded = i >= 0; folded && failed {
 			own := proxied[near[i]]
-			own[0].signs, proxied[near[i]] = own[0].signs&^sawAllowed|sawDenied, own[1:]
+			if j := slices.IndexFunc(own, func(a *activity) bool { return a.signs&sentGood == 0 }); j >= 0 {
+				own[j].signs, proxied[near[i]] = own[j].signs&^sawAllowed|sawDenied, own[j+1:]
+			}
 		}
 		return folded
 	})

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"runtime"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/tools/accesslog"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -36,6 +38,9 @@ type Options struct {
 	Whole bool
 	// Unfiltered says that the captures have all the events of every node, so a SYN that has no answer in them got none.
 	Unfiltered bool
+	Logs       []string
+	LogFormat  accesslog.Format
+	Middlebox  netip.Addr
 	// NotAfter, if set, refuses later times.
 	NotAfter time.Time
 	// OnRead, if set, is told of each so many bytes read, from several goroutines.

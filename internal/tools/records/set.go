@@ -125,7 +125,8 @@ func (m *Missed) add(other Missed) {
 
 // A Batch is a run of a file's flows. The same flows are always cut the same way.
 type Batch struct {
-	Scope wire.Scope
+	Scope  wire.Scope
+	Logged bool
 	extent
 	earliest, latest int64
 	// places has the place in the file of each flow, unless that is the order of their times, in which they are staged.
@@ -214,7 +215,13 @@ func (s *Set) load(ctx context.Context, path string, input io.Reader, opts *Opti
 	}
 	c := newCollector(s, path)
 	c.file.Inode = inode
-	if err := read(ctx, &meteredReader{ctx, input, opts.OnRead}, opts, c.take); err != nil {
+	if input = (&meteredReader{ctx, input, opts.OnRead}); slices.Contains(opts.Logs, path) {
+		if err := c.readLog(input, opts); err != nil {
+			return nil, c.end(err)
+		}
+		return c, nil
+	}
+	if err := read(ctx, input, opts, c.take); err != nil {
 		return nil, c.end(err)
 	}
 	c.capture.tieErrors()
@@ -285,6 +292,9 @@ func (s *Set) flowsAt(dst []wire.Flow, at extent) ([]wire.Flow, error) {
 		return nil, err
 	}
 	batch, err := wire.Parse(data)
+	for _, r := range batch.AppendRequests(nil) {
+		dst = append(dst, standIn(&r))
+	}
 	return batch.AppendFlows(dst), err
 }
 

@@ -40,6 +40,7 @@ type (
 		Signs                        signs
 		Sent                         [2]signs
 		Pods                         [2]namedPod
+		SeenBy                       uint16
 	}
 	shelvedSocket struct {
 		Flow       wire.Flow
@@ -60,23 +61,9 @@ func mapped[From, To any](all []From, convert func(From) To) (converted []To) {
 func (c *collector) shelve() (s shelved, err error) {
 	s.collector = c
 	s.first, s.last = c.capture.span()
-	all := shelvedCapture{Sockets: mapped(c.capture.sockets, func(e socketEvent) shelvedSocket {
-		return shelvedSocket{e.Flow, e.protocol, e.cookie, e.translated}
-	})}
-	for key, n := range c.capture.connections {
-		all.Connections = append(all.Connections, shelvedConnection{
-			key.Flow, key.protocol, n.evidence, n.forward, n.backward, n.answered, n.atService, n.served, n.plain, n.onHost, n.ends, n.masks, n.identities,
-			mapped(n.reporters, unique.Handle[string].Value),
-			mapped(n.windows, func(a activity) shelvedActivity {
-				return shelvedActivity{a.first, a.lastSYN, a.firstTraffic, a.signs, a.sent, a.pods}
-			}),
-		})
-		delete(c.capture.connections, key)
-	}
-	c.capture.connections, c.capture.sockets = nil, nil
-	var data bytes.Buffer
-	if err = gob.NewEncoder(&data).Encode(all); err == nil {
-		s.at, err = c.set.put(data.Bytes(), math.MaxInt64)
+	data, err := c.capture.marshal()
+	if c.capture.connections, c.capture.sockets = nil, nil; err == nil {
+		s.at, err = c.set.put(data, math.MaxInt64)
 	}
 	return s, err
 }
@@ -86,22 +73,47 @@ func (s *shelved) fetch() error {
 	if s.capture.connections != nil {
 		return nil
 	}
-	var all shelvedCapture
 	data, err := s.set.get(s.at)
-	if err == nil {
-		err = gob.NewDecoder(bytes.NewReader(data)).Decode(&all)
+	if err != nil {
+		return err
 	}
-	s.capture.sockets = mapped(all.Sockets, func(e shelvedSocket) socketEvent {
+	return s.capture.unmarshal(data)
+}
+
+// marshal returns the capture's connections and socket events.
+func (c *capture) marshal() ([]byte, error) {
+	all := shelvedCapture{Connections: make([]shelvedConnection, 0, len(c.connections)), Sockets: mapped(c.sockets, func(e socketEvent) shelvedSocket {
+		return shelvedSocket{e.Flow, e.protocol, e.cookie, e.translated}
+	})}
+	for key, n := range c.connections {
+		all.Connections = append(all.Connections, shelvedConnection{
+			key.Flow, key.protocol, n.evidence, n.forward, n.backward, n.answered, n.atService, n.served, n.plain, n.onHost, n.ends, n.masks, n.identities,
+			mapped(n.reporters, unique.Handle[string].Value),
+			mapped(n.windows, func(a activity) shelvedActivity {
+				return shelvedActivity{a.first, a.lastSYN, a.firstTraffic, a.signs, a.sent, a.pods, a.seenBy}
+			}),
+		})
+	}
+	var data bytes.Buffer
+	err := gob.NewEncoder(&data).Encode(all)
+	return data.Bytes(), err
+}
+
+// unmarshal replaces the capture's connections and socket events.
+func (c *capture) unmarshal(data []byte) error {
+	var all shelvedCapture
+	err := gob.NewDecoder(bytes.NewReader(data)).Decode(&all)
+	c.sockets = mapped(all.Sockets, func(e shelvedSocket) socketEvent {
 		return socketEvent{e.Flow, e.Protocol, e.Cookie, e.Translated}
 	})
-	s.capture.connections = make(map[connectionKey]*connection, len(all.Connections))
+	c.connections = make(map[connectionKey]*connection, len(all.Connections))
 	for _, n := range all.Connections {
 		// With no names here, a field that a connection gains can't be forgotten.
-		s.capture.connections[connectionKey{n.Flow, n.Protocol}] = &connection{
+		c.connections[connectionKey{n.Flow, n.Protocol}] = &connection{
 			n.Evidence, n.Forward, n.Backward, n.Answered, n.AtService, n.Served, n.OnHost, n.Ends, mapped(n.Reporters, unique.Make[string]), n.Masks, n.Plain,
 			mapped(n.Windows, func(a shelvedActivity) activity {
-				return activity{a.First, a.LastSYN, a.FirstTraffic, a.Signs, a.Sent, a.Pods}
-			}), false, n.Identities, false, standing{},
+				return activity{a.First, a.LastSYN, a.FirstTraffic, a.Signs, a.Sent, a.Pods, a.SeenBy}
+			}), false, n.Identities, false, false, standing{},
 		}
 	}
 	return err

@@ -27,9 +27,12 @@ type serviceCall struct {
 
 // withoutPackets returns the calls to a Service that only a socket event shows. They are not failed: Cilium refuses a call
 // to a Service with no backend before it sends any event, and limits the rate of the events that show its choice of one.
-// Unsure counts those whose only likely packets go to an address that is not known to be a backend.
-func withoutPackets(events []socketEvent, calls []directed, ties map[tie]bool) (flows []wire.Flow, unsure int) {
+// Unsure has those whose only likely packets go to an address that is not known to be a backend.
+func withoutPackets(events []socketEvent, calls []directed, ties map[tie]bool) (flows, unsure []wire.Flow) {
 	unpaired, servicesOf := pairSockets(events, ties)
+	if len(unpaired) == 0 {
+		return nil, nil
+	}
 	byCaller := map[wire.Addr][]directed{}
 	for _, call := range calls {
 		byCaller[call.key.Src] = append(byCaller[call.key.Src], call)
@@ -45,7 +48,7 @@ func withoutPackets(events []socketEvent, calls []directed, ties map[tie]bool) (
 		if !possible {
 			flows = append(flows, e.Flow)
 		} else if !shown {
-			unsure++
+			unsure = append(unsure, e.Flow)
 		}
 	}
 	return flows, unsure

@@ -33,7 +33,7 @@ func (c *capture) dropStrays() {
 		conn.windows = kept
 		if call, known := conn.opened(key); known && len(strays) > 0 {
 			lost := *conn
-			lost.windows, byCaller[call.src()] = strays, append(byCaller[call.src()], directed{call, &lost})
+			lost.windows, byCaller[call.src()] = strays, append(byCaller[call.src()], directed{key: call, connection: &lost})
 		}
 	}
 	c.dropServiceSides(byCaller)
@@ -45,7 +45,7 @@ func (c *capture) dropServiceSides(strays map[end][]directed) {
 	for key, conn := range c.connections {
 		call, known := conn.opened(key)
 		for _, lost := range strays[call.src()] {
-			if known && conn.atService && (directed{call, conn}).leadsTo(lost) {
+			if known && conn.atService && (directed{key: call, connection: conn}).leadsTo(lost) {
 				conn.windows = slices.DeleteFunc(conn.windows, func(a activity) bool {
 					_, same := slices.BinarySearchFunc(lost.windows, a.first/reportEvery, compareWindow)
 					return same && !a.showsOpen()

@@ -10,6 +10,7 @@ import (
 // Blast prints the services that call one, directly or through others, in the order that they matter.
 func (p *Page) Blast(a *api.BlastAnswer) {
 	p.open("Blast radius of "+a.Service, a.Coverage, a.Suggestions)
+	p.labelsOf(a.Service)
 	if !a.HasCallers() {
 		p.nothing("callers", a.Coverage)
 	}
@@ -30,7 +31,7 @@ func (p *Page) Blast(a *api.BlastAnswer) {
 		}
 	}
 	p.failing(&a.Failures, a.Coverage)
-	t := tabulate(r.Services, []string{"SERVICE", ">DEPENDS", ">FLOWS", ">FAILED", "STATE", "PATH", "NOTE"}, dependentRow).of(r.Total)
+	t := tabulate(r.Services, []string{"SERVICE", ">DEPENDS", ">FLOWS", ">FAILED", ">REQUESTS", ">ERRORS", "STATE", "PATH", "NOTE"}, dependentRow).of(r.Total)
 	for _, d := range r.Services {
 		t.marks = append(t.marks, dependentMark(d))
 	}
@@ -41,6 +42,9 @@ func (p *Page) Blast(a *api.BlastAnswer) {
 	p.section(tabulate(r.Hubs, []string{"HUB", ">BEYOND", ">FAILING", "STATE", "PATH"}, func(h api.Hub) []string {
 		return []string{h.Service, count(h.Beyond), failures(int64(h.FailingBeyond)), string(h.Certainty), path(h.Path)}
 	}).of(r.TotalHubs), "Beyond hubs (%s): their strongest path is through a service that much of the fleet calls; --match HUB lists them", count(r.BeyondHubs))
+	if r.Unlikely > 0 {
+		p.heading(faint, "Unlikely (%s): reached only through callers whose logged requests all went to other backends; --match NAME lists one", count(r.Unlikely))
+	}
 	if r.LikelyGhosts > 0 {
 		p.heading(unsure, "Likely ghosts (%s): reached only through addresses that seem to have changed hands; --ghosts lists them", count(r.LikelyGhosts))
 	}
@@ -68,10 +72,10 @@ func dependentRow(d api.Dependent) []string {
 	var note string
 	switch d.Trouble {
 	case api.CallFailing:
-		note = failingNow(d.RecentFailed, d.RecentFlows)
+		note = failingNow(d.RecentFailed+d.RecentErrors, d.RecentFlows+d.RecentRequests)
 	case api.CallHit:
 		note = hitBehind(d.Behind)
 	case api.CallQuiet: // Its state says so.
 	}
-	return []string{d.Service, depends, flows, failures(d.Failed), labelled(string(d.Certainty), d.Likely), path(d.Path), note}
+	return []string{d.Service, depends, flows, failures(d.Failed), failures(d.Requests), failures(d.Errors), labelled(string(d.Certainty), d.Likely), path(d.Path), note}
 }

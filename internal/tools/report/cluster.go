@@ -6,12 +6,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/leasemap/leasemap/api"
 )
 
 // Status prints the cluster's health, how far its answers reach, and who holds them back.
 func (p *Page) Status(s *api.Status) {
-	p.Warnings(s.Warnings)
+	p.doubts(s.Warnings, s.Awaited)
 	p.health(s)
 	p.heading(plain, "Answers reach  %s", behind(s.AsOf, s.Clock))
 	p.line(plain, "Settled before %s", behind(s.SettledBefore, s.Clock))
@@ -21,14 +23,21 @@ func (p *Page) Status(s *api.Status) {
 	p.line(plain, "Corrections    %s behind, %s to check", duration(s.CorrectionLagSeconds), several(s.CorrectionBacklog, "flow"))
 	p.line(plain, "Addresses      %s changed hands in the last minute", count(s.AddressChurn))
 	p.line(plain, "Service names  %s within retention", count(s.Names))
+	p.clusterVersion(s)
+	if s.Parked != nil {
+		p.parked(s.Parked)
+	}
 	if s.DiskLastsSeconds != nil {
-		p.line(alarm, "Disks last     about %s more, unless leases catch up or their source is retired", duration(*s.DiskLastsSeconds))
+		p.line(alarm, "Disks last     about %s more, unless leases catch up or their source is retired", forecast(*s.DiskLastsSeconds))
 	}
 	title := "Sources that finality waits for"
 	if s.Paused {
 		title = "Sources"
 		p.line(notice, "Finality       paused after an outage, so that backlogs get in first; %s", pauseEnd(s))
 	}
+	p.section(tabulate(s.Holds, []string{"CAUSE", "OF", "WINDOWS FROM", "UNTIL ABOUT", "WHY"}, func(h api.Hold) []string {
+		return []string{string(h.Cause), h.Of, instant(h.From), instant(h.Until), h.Detail}
+	}), "Holds, which keep windows open")
 	p.section(sourceTable(s.HoldingBack), "%s, furthest behind first", title)
 	p.section(nodeTable(s.Nodes), "Nodes")
 	if s.Credentials != nil {
@@ -79,8 +88,12 @@ func (p *Page) health(s *api.Status) {
 	switch {
 	case !s.Healthy:
 		p.heading(alarm, "NOT HEALTHY, says %s", s.Node)
-	case slices.ContainsFunc(s.HoldingBack, func(s api.Source) bool { return s.Kind == api.LeaseSource && s.State == api.SourceSilent }):
+	case slices.ContainsFunc(s.HoldingBack, func(s api.Source) bool {
+		return s.Kind == api.LeaseSource && s.State == api.SourceSilent && !s.PassedOver
+	}):
 		p.heading(alarm, "Healthy nodes, but A LEASE SOURCE IS SILENT and nothing settles, says %s", s.Node)
+	case slices.ContainsFunc(s.Awaited, func(a api.Awaited) bool { return a.PassedOver }):
+		p.heading(alarm, "Healthy nodes, but A LEASE SOURCE IS PASSED OVER and flows in its scope are parked, says %s", s.Node)
 	default:
 		p.heading(strong, "Healthy, says %s", s.Node)
 	}
@@ -103,7 +116,7 @@ func behind(t, now time.Time) string {
 }
 
 func nodeTable(nodes []api.NodeStatus) table {
-	return tabulate(nodes, []string{"NODE", "ADDRESS", "ZONE", "STATE", "REACHED", ">COPIES", ">LEADS"}, func(n api.NodeStatus) []string {
+	return tabulate(nodes, []string{"NODE", "ADDRESS", "ZONE", "STATE", "REACHED", ">COPIES", ">LEADS", "BUILD"}, func(n api.NodeStatus) []string {
 		reached := "DOWN"
 		if n.Up {
 			reached = "up"
@@ -111,7 +124,7 @@ func nodeTable(nodes []api.NodeStatus) table {
 		if n.Up && n.Slow != "" {
 			reached += ", slow " + n.Slow
 		}
-		return []string{n.Name, n.Address, n.Zone, n.State, reached, count(n.Copies), count(n.Leads)}
+		return []string{n.Name, n.Address, n.Zone, n.State, reached, count(n.Copies), count(n.Leads), n.Build}
 	})
 }
 
@@ -129,10 +142,32 @@ func sourceNote(s api.Source) string {
 	switch {
 	case s.Contested:
 		return "CONTESTED: a second sender under this name is being refused"
+	case s.PassedOver:
+		return "PASSED OVER: flows in its scope are parked until it returns or is retired"
 	case s.MustList:
 		return "STALE: its leases are out of date, as after a restore, and it has yet to list them again"
 	case s.Blind != "":
 		return "BLIND: " + s.Blind
 	}
 	return ""
+}
+
+func (p *Page) parked(parked *api.ParkedFlows) {
+	p.line(notice, "Parked         %s in %s, of the %s of park-budget",
+		several(parked.Flows, "flow"), humanize.Bytes(uint64(parked.Bytes)), humanize.Bytes(uint64(parked.BudgetBytes)))
+	then := "ingest refuses flows"
+	if parked.Overflow != "refuse" {
+		then = "the oldest ends in doubt are given up"
+	}
+	if parked.LastsSeconds != nil {
+		p.line(alarm, "Budget lasts   about %s more, and then %s", forecast(*parked.LastsSeconds), then)
+	}
+}
+
+// forecast gives a long time in whole days, which a duration lacks.
+func forecast(seconds float64) string {
+	if days := int(seconds / (24 * 60 * 60)); days >= 2 {
+		return count(days) + " days"
+	}
+	return duration(seconds)
 }

@@ -34,15 +34,19 @@ func (s Side) FoundNone(a *api.EdgesAnswer) bool {
 // Edges prints a service's callers or callees. The series may be nil.
 func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.SeriesAnswer) {
 	p.open(side.pick("Callers", "Callees")+" of "+service, a.Coverage, a.Suggestions)
+	p.labelsOf(service)
 	if a.Total > 0 {
 		p.line(plain, "%s in %s, %s unconfirmed; %s of flows unattributed",
 			several(a.Flows, "flow"), several(a.Total, "edge"), count(a.Unconfirmed), percent(a.UnattributedFlows, a.Flows))
+		if a.Requests > 0 {
+			p.line(plain, "%s in access logs, with %s", several(a.Requests, "request"), several(a.Errors, "error"))
+		}
 	} else if side.FoundNone(a) {
 		p.nothing(string(side)+"s", a.Coverage)
 	}
 	p.failing(&a.Failures, a.Coverage)
 	confirmed, unconfirmed := partition(a.Edges, func(e api.Edge) bool { return e.Confirmed })
-	headers := []string{strings.ToUpper(string(side)), side.pick("TO", "FROM"), ">FLOWS", ">AVG/S", ">NOW/S", ">SHARE", ">FAILED", "TREND", "STATE", "VIA", "NOTE"}
+	headers := []string{strings.ToUpper(string(side)), side.pick("TO", "FROM"), ">FLOWS", ">AVG/S", ">NOW/S", ">SHARE", ">FAILED", ">REQUESTS", ">ERRORS", "TREND", "STATE", "REGIONS", "VIA", "NOTE"}
 	trends, troubled := sparklines(series), victimsOf(&a.Failures)
 	row := func(e api.Edge) []string {
 		var member string
@@ -50,16 +54,20 @@ func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.
 			member = side.pick(e.Callee, e.Caller)
 		}
 		return []string{
-			side.pick(e.Caller, e.Callee), member, count(e.Flows), averageRate(e.Flows, a.Coverage), latest(e.Latest), percent(e.Flows, a.Flows), failures(e.Failed),
-			trends[[2]string{e.Caller, e.Callee}], edgeState(e), path(e.Via),
+			side.pick(e.Caller, e.Callee), member, ofFlows(e.Flows, count(e.Flows)), ofFlows(e.Flows, averageRate(e.Flows, a.Coverage)), latest(e.Latest),
+			ofFlows(e.Flows, percent(e.Flows, a.Flows)), failures(e.Failed), failures(e.Requests), failures(e.Errors),
+			trends[[2]string{e.Caller, e.Callee}], edgeState(e), regions(e.Regions), path(e.Via),
 			cmp.Or(troubled.of(e), edgeNote(e, side.pick(cmp.Or(member, service), e.Callee))),
 		}
 	}
 	sure := a.Total - a.Unconfirmed
+	lastKnown, unconfirmed := partition(unconfirmed, func(e api.Edge) bool { return e.LastKnown })
 	_, unlabelled, ghosts := byLikely(unconfirmed, func(e api.Edge) api.Likely { return e.Likely })
-	unsure := a.Unconfirmed - a.TotalLikelyReal - a.TotalLikelyGhosts
+	unsure := a.Unconfirmed - a.TotalLastKnown - a.TotalLikelyReal - a.TotalLikelyGhosts
 	p.section(tabulate(a.LikelyReal, headers, row).of(a.TotalLikelyReal).doubted(), likelyRealTitle, count(a.TotalLikelyReal))
 	p.section(troubled.marking(tabulate(confirmed, headers, row).of(sure), confirmed), "Confirmed (%s)", count(sure))
+	p.section(tabulate(lastKnown, headers, row).of(a.TotalLastKnown),
+		"Last known (%s): confirmed once, and with only parked flows for an hour", count(a.TotalLastKnown))
 	p.section(tabulate(unlabelled, headers, row).of(unsure).doubted(),
 		"Unconfirmed (%s): new, or the ghost of an address's previous tenant", count(unsure))
 	p.ghosts(tabulate(ghosts, headers, row).of(a.TotalLikelyGhosts), func(row []string) string { return row[0] })
@@ -67,7 +75,8 @@ func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.
 		p.heading(faint, "A rate with ? has fallen only in open windows. The rest may be charged to an address's previous tenant.")
 	}
 	p.quietCallers(a)
-	p.possibleCalls(service, side, a.PossibleCallers, a.TotalPossible)
+	p.possibleCalls(service, side, a.PossibleCallers, a.TotalPossible-a.TotalLogged-a.TotalUnlikely)
+	p.loggedCallers(a.PossibleCallers, a.TotalUnlikely)
 	p.relays(a.Relays, a.TotalRelays)
 	p.late(a.Late, a.TotalLate)
 }
@@ -106,7 +115,20 @@ func state(confirmed, provisional bool) string {
 	return "final"
 }
 
-func edgeState(e api.Edge) string { return labelled(state(e.Confirmed, e.Provisional), e.Likely) }
+func edgeState(e api.Edge) string {
+	return parkedState(labelled(state(e.Confirmed, e.Provisional), e.Likely), e.LastKnown, e.ParkedFlows, e.Flows)
+}
+
+// parkedState adds to a state how much of a row is in doubt.
+func parkedState(state string, lastKnown bool, parked, flows int64) string {
+	switch {
+	case lastKnown:
+		return "last known"
+	case parked > 0:
+		return state + ", " + percent(parked, flows) + " parked"
+	}
+	return state
+}
 
 // edgeNote says where an edge ends, if that is not at the expected service or is not known.
 func edgeNote(e api.Edge, expected string) string {
@@ -129,7 +151,9 @@ func (p *Page) quietCallers(a *api.EdgesAnswer) {
 }
 
 // possibleCalls prints an answer's possible callers, in which those that stopped at a middlebox come last.
+// It leaves out those that logs have accounted for, and total does not count them.
 func (p *Page) possibleCalls(service string, side Side, calls []api.PossibleCaller, total int) {
+	_, calls = partition(calls, func(c api.PossibleCaller) bool { return c.Logged || c.Unlikely })
 	stopped, uncounted := partition(calls, func(c api.PossibleCaller) bool { return c.Reason != api.Witnessed && c.Reason != api.Undirected })
 	seen := len(uncounted)
 	if len(stopped) == 0 {
@@ -162,17 +186,18 @@ func whyUncounted(c api.PossibleCaller) string {
 
 func (p *Page) relays(relays []api.Relay, total int) {
 	row := func(r api.Relay) []string {
-		return []string{r.Caller, r.Callee, count(r.Flows), failures(r.Failed), state(r.Confirmed, r.Provisional)}
+		return []string{r.Caller, r.Callee, ofFlows(r.Flows, count(r.Flows)), failures(r.Failed), failures(r.Requests), failures(r.Errors),
+			parkedState(state(r.Confirmed, r.Provisional), r.LastKnown, r.ParkedFlows, r.Flows), regions(r.Regions)}
 	}
-	headers := []string{"MIDDLEBOX", "TO", ">FLOWS", ">FAILED", "STATE"}
-	confirmed, unconfirmed := partition(relays, func(r api.Relay) bool { return r.Confirmed })
+	headers := []string{"MIDDLEBOX", "TO", ">FLOWS", ">FAILED", ">REQUESTS", ">ERRORS", "STATE", "REGIONS"}
+	confirmed, unconfirmed := partition(relays, func(r api.Relay) bool { return r.Confirmed || r.LastKnown })
 	p.section(tabulate(confirmed, headers, row).of(max(total, len(relays))-len(unconfirmed)), "Relays: what middleboxes sent on, never added to the edges")
 	p.section(tabulate(unconfirmed, headers, row).doubted(), "Unconfirmed relays: new calls, or the ghosts of a middlebox's former addresses")
 }
 
 func (p *Page) late(hops []api.LateHop, total int) {
-	p.section(tabulate(hops, []string{"CALLER", "CALLEE", ">PORT", ">FLOWS", ">FAILED", "VIA"}, func(h api.LateHop) []string {
-		return []string{h.Caller, h.Callee, port(h.Port), count(h.Flows), failures(h.Failed), path(h.Via)}
+	p.section(tabulate(hops, []string{"CALLER", "CALLEE", ">PORT", ">FLOWS", ">FAILED", ">REQUESTS", ">ERRORS", "VIA"}, func(h api.LateHop) []string {
+		return []string{h.Caller, h.Callee, port(h.Port), ofFlows(h.Flows, count(h.Flows)), failures(h.Failed), failures(h.Requests), failures(h.Errors), path(h.Via)}
 	}).of(max(total, len(hops))), "Late: flows that came after their windows closed, in no total above")
 }
 
@@ -189,8 +214,8 @@ func (p *Page) Hops(caller, callee string, a *api.HopsAnswer) {
 	if a.Total == 0 {
 		p.nothing("hops", a.Coverage)
 	}
-	p.section(tabulate(a.Hops, []string{"CALLER", "CALLEE", ">PORT", ">FLOWS", ">AVG/S", ">FAILED", "STATE"}, func(h api.Hop) []string {
-		return []string{h.Caller, h.Callee, port(h.Port), count(h.Flows), averageRate(h.Flows, a.Coverage), failures(h.Failed), state(true, h.Provisional)}
+	p.section(tabulate(a.Hops, []string{"CALLER", "CALLEE", ">PORT", ">FLOWS", ">AVG/S", ">FAILED", "STATE", "REGIONS"}, func(h api.Hop) []string {
+		return []string{h.Caller, h.Callee, port(h.Port), count(h.Flows), averageRate(h.Flows, a.Coverage), failures(h.Failed), state(true, h.Provisional), regions(h.Regions)}
 	}).of(a.Total), "%s in %s. A provisional hop may be a ghost; only edges are confirmed.", several(a.Flows, "flow"), several(a.Total, "hop"))
 	p.late(a.Late, a.TotalLate)
 }

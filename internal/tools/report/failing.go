@@ -19,7 +19,8 @@ func failures(failed int64) string {
 
 // failing says who is failing to reach whom, and since when.
 func (p *Page) failing(a *api.Failures, c api.Coverage) {
-	headers := []string{"CALLER", "CALLEE", ">LAST 30S", ">FAILED", ">OF FLOWS", "SINCE", "UNTIL", "NOTE"}
+	p.unlogged(a)
+	headers := []string{"CALLER", "CALLEE", ">LAST 30S", ">FAILED", ">OF FLOWS", ">ERRORS", ">OF REQUESTS", "SINCE", "UNTIL", "REGIONS", "NOTE"}
 	// Old history is kept by the hour, and probes may have fallen silent. The last flows seen are then not those of the last 30 s.
 	now, past := "Failing now", !slices.ContainsFunc(a.Failing, func(f api.Failing) bool {
 		return f.Ongoing && (f.LastFailed.IsZero() || c.To.Sub(f.LastFailed) <= time.Minute || c.AsOf.Sub(f.LastFailed) <= time.Minute)
@@ -30,7 +31,7 @@ func (p *Page) failing(a *api.Failures, c api.Coverage) {
 	row := func(f api.Failing) []string {
 		var recent, last string
 		if f.Ongoing {
-			recent = percent(f.RecentFailed, f.RecentFlows)
+			recent = percent(f.AsJudged().RecentFailed, f.AsJudged().RecentFlows)
 		}
 		if (!f.Ongoing || past) && !f.LastFailed.IsZero() {
 			last = clock(f.Until(), c.To)
@@ -39,13 +40,17 @@ func (p *Page) failing(a *api.Failures, c api.Coverage) {
 		if f.OrEarlier {
 			since += " or earlier"
 		}
-		return []string{f.Caller, f.Callee, recent, count(f.Failed), count(f.Flows), since, last, failingNote(f)}
+		return []string{f.Caller, f.Callee, recent, ofFlows(f.Flows, count(f.Failed)), ofFlows(f.Flows, count(f.Flows)), failures(f.Errors), failures(f.Requests), since, last, regions(f.Regions), failingNote(f)}
 	}
 	confirmed, unconfirmed := partition(a.Failing, func(f api.Failing) bool { return f.Confirmed })
 	ongoing, over := partition(confirmed, func(f api.Failing) bool { return f.Ongoing })
 	t := tabulate(ongoing, headers, row).of(a.TotalOngoing)
 	t.mark = failingMark
-	p.section(t, "%s (%s): calls that are refused or have no answer", now, count(t.total))
+	how := "are refused or have no answer"
+	if slices.ContainsFunc(ongoing, func(f api.Failing) bool { return f.ByRequests }) {
+		how = "are refused, have no answer or get an error"
+	}
+	p.section(t, "%s (%s): calls that %s", now, count(t.total), how)
 	spared, hitting := partition(ongoing, func(f api.Failing) bool { return f.Spared })
 	t = callersBehind(hitting, string(api.CallHit))
 	t.mark = failingMark
@@ -65,13 +70,24 @@ func (p *Page) failing(a *api.Failures, c api.Coverage) {
 
 func failingNote(f api.Failing) string {
 	var notes []string
-	if !f.Confirmed {
+	if f.LastKnown {
+		notes = append(notes, "last known")
+	} else if !f.Confirmed {
 		notes = append(notes, labelled(string(api.Unconfirmed), f.Likely))
 	}
-	if f.Uncertain {
+	if f.Parked {
+		notes = append(notes, "has parked flows")
+	}
+	switch {
+	case f.ByRequests && f.RefusedAt() != "":
+		notes = append(notes, "the errors are from "+f.RefusedAt()+" or beyond it")
+	case f.Uncertain:
 		notes = append(notes, "rejected in front, perhaps of another service")
-	} else if f.Front {
+	case f.Front:
 		notes = append(notes, "rejected in front of the service")
+	}
+	if f.Spared {
+		notes = append(notes, "enough get through for its callers")
 	}
 	switch named := f.Behind[:min(len(f.Behind), foldedNames)]; {
 	case f.TotalBehind > len(named):
@@ -87,7 +103,7 @@ func failingNote(f api.Failing) string {
 	if f.Unrecovered {
 		notes = append(notes, "an outage, and nothing shows that it is over")
 	}
-	if !f.Ongoing && f.RecentFlows == 0 {
+	if !f.Ongoing && f.AsJudged().RecentFlows == 0 {
 		notes = append(notes, "no flows in the last 30 s")
 	}
 	return strings.Join(notes, "; ")
@@ -95,10 +111,10 @@ func failingNote(f api.Failing) string {
 
 // callersBehind lists the callers behind the middleboxes among some rows.
 func callersBehind(rows []api.Failing, state string) table {
-	t := table{headers: []string{"CALLER", "CALLEE", "STATE", "BEHIND"}}
+	t := table{headers: []string{"CALLER", "CALLEE", "STATE", "BEHIND", "REGIONS"}}
 	for _, f := range rows {
 		for _, caller := range f.Behind {
-			t.rows = append(t.rows, []string{caller, f.Callee, state, f.Caller})
+			t.rows = append(t.rows, []string{caller, f.Callee, state, f.Caller, regions(f.Regions)})
 		}
 		t.total += f.TotalBehind
 	}
@@ -117,7 +133,7 @@ func victimsOf(a *api.Failures) victims {
 	}
 	for _, f := range a.Failing {
 		if pair := [2]string{f.Caller, f.Callee}; f.Confirmed && f.Ongoing {
-			v[pair] = append(v[pair], f)
+			v[pair] = append(v[pair], f.AsJudged())
 		}
 	}
 	return v
@@ -130,9 +146,11 @@ func (v victims) of(e api.Edge) string {
 	}
 	if rows := v[[2]string{e.Caller, e.Callee}]; rows != nil {
 		switch f := rows[len(rows)-1]; {
+		case f.Callee == e.Callee && e.Failed+e.Errors > 0 && len(e.Regions) > 1:
+			return failingNow(f.RecentFailed, f.RecentFlows) + " in " + regions(f.Regions)
 		case f.Callee == e.Callee && e.Failed > 0 && f.Flows > e.Flows: // The row's share is that of all the pair's paths.
 			return "failing now"
-		case f.Callee == e.Callee && e.Failed > 0, f.Callee != e.Callee && len(e.Via) == 0 && len(f.Via) == 0:
+		case f.Callee == e.Callee && e.Failed+e.Errors > 0, f.Callee != e.Callee && len(e.Via) == 0 && len(f.Via) == 0:
 			return failingNow(f.RecentFailed, f.RecentFlows)
 		}
 	}

@@ -13,6 +13,8 @@ import (
 type Graph struct {
 	api.Coverage
 	links []link
+	// connectionsOnly is as in api.Failures.
+	connectionsOnly bool
 }
 
 // A link is an arrow between two services.
@@ -20,18 +22,20 @@ type link struct {
 	caller, callee string
 	// kind is edge, hop, relay, front, hit, possible, quiet, late or late_relay. Only edges add up with edges, and
 	// hops with hops.
-	kind       string
-	state      string
-	via        []string
-	port       uint16
-	flows      int64 // 0 if it has no count.
-	failed     int64
+	kind   string
+	state  string
+	via    []string
+	port   uint16
+	flows  int64 // 0 if it has no count.
+	failed int64
+	api.Logged
 	unresolved bool
 	lastSeen   time.Time // Zero if the answer does not give it.
+	regions    []api.RegionFlows
 }
 
 func (l link) doubtful() bool {
-	return l.state == string(api.Unconfirmed) || l.state == string(api.Possible) || l.state == string(api.Quiet)
+	return l.state == string(api.Unconfirmed) || l.state == string(api.LastKnown) || l.state == string(api.Possible) || l.state == string(api.Quiet)
 }
 
 // warnHidden names a warning of the export's own, since a file has no footer in
@@ -50,27 +54,29 @@ func newGraph(c api.Coverage, hidden int) *Graph {
 
 // EdgeGraph holds an answer's edges, with its relays, failures at fronts, hit, quiet and possible callers, and late flows.
 func EdgeGraph(callee string, a *api.EdgesAnswer) *Graph {
-	g := newGraph(a.Coverage, a.Total-len(a.Edges)+max(a.TotalPossible-len(a.PossibleCallers), 0)+a.TotalQuiet-len(a.QuietCallers)+a.TotalFailing-len(a.Failing)+
+	possible := slices.DeleteFunc(slices.Clone(a.PossibleCallers), func(c api.PossibleCaller) bool { return c.Logged || c.Unlikely })
+	g := newGraph(a.Coverage, a.Total-len(a.Edges)+max(a.TotalPossible-a.TotalLogged-a.TotalUnlikely-len(possible), 0)+a.TotalQuiet-len(a.QuietCallers)+a.TotalFailing-len(a.Failing)+
 		max(a.TotalUnrelayed-len(a.Unrelayed), 0)+max(a.TotalLate-len(a.Late), 0)+max(a.TotalRelays-len(a.Relays), 0))
 	for _, e := range a.Edges {
 		g.links = append(g.links, link{
 			caller: e.Caller, callee: e.Callee, kind: "edge", state: edgeState(e), via: e.Via,
-			flows: e.Flows, failed: e.Failed, unresolved: e.Unresolved, lastSeen: e.LastSeen,
+			flows: e.Flows, failed: e.Failed, Logged: e.Logged, unresolved: e.Unresolved, lastSeen: e.LastSeen, regions: e.Regions,
 		})
 	}
 	for _, c := range a.QuietCallers {
 		g.links = append(g.links, link{caller: c.Caller, callee: cmp.Or(c.Callee, callee), kind: "quiet", state: string(api.Quiet), via: c.Via, lastSeen: c.LastSeen})
 	}
-	for _, c := range a.PossibleCallers {
-		l := link{caller: c.Caller, callee: cmp.Or(c.Callee, callee), kind: "possible", state: string(api.Possible), lastSeen: c.LastSeen}
+	for _, c := range possible {
+		l := link{caller: c.Caller, callee: cmp.Or(c.Callee, callee, api.Wildcard), kind: "possible", state: string(api.Possible), lastSeen: c.LastSeen}
 		if c.Via != "" {
 			l.via = []string{c.Via}
 		}
 		g.links = append(g.links, l)
 	}
 	for _, r := range a.Relays {
-		g.links = append(g.links, link{caller: r.Caller, callee: r.Callee, kind: "relay", state: state(r.Confirmed, r.Provisional), flows: r.Flows, failed: r.Failed})
+		g.links = append(g.links, link{caller: r.Caller, callee: r.Callee, kind: "relay", state: state(r.Confirmed, r.Provisional), flows: r.Flows, failed: r.Failed, Logged: r.Logged, regions: r.Regions})
 	}
+	g.connectionsOnly = a.ConnectionsOnly
 	g.addFailing(a.Failing)
 	for _, u := range a.Unrelayed {
 		g.links = append(g.links, link{caller: u.Caller, callee: u.Callee, kind: "hit", state: state(true, g.provisional()), via: []string{u.Behind}})
@@ -83,7 +89,7 @@ func EdgeGraph(callee string, a *api.EdgesAnswer) *Graph {
 func HopGraph(a *api.HopsAnswer) *Graph {
 	g := newGraph(a.Coverage, a.Total-len(a.Hops))
 	for _, h := range a.Hops {
-		g.links = append(g.links, link{caller: h.Caller, callee: h.Callee, kind: "hop", state: state(true, h.Provisional), port: h.Port, flows: h.Flows, failed: h.Failed})
+		g.links = append(g.links, link{caller: h.Caller, callee: h.Callee, kind: "hop", state: state(true, h.Provisional), port: h.Port, flows: h.Flows, failed: h.Failed, regions: h.Regions})
 	}
 	g.addLate(a.Late)
 	return g
@@ -97,6 +103,7 @@ func BlastGraph(a *api.BlastAnswer) *Graph {
 		hidden += d.Confirmed + d.Doubtful
 	}
 	g := newGraph(a.Coverage, hidden+a.TotalFailing-len(a.Failing))
+	g.connectionsOnly = a.ConnectionsOnly
 	// A dependent's call may be a failing row's, though one rejected at a front is shown as made to the service behind it.
 	type counted struct {
 		caller        string
@@ -104,15 +111,17 @@ func BlastGraph(a *api.BlastAnswer) *Graph {
 	}
 	kinds, shown := map[counted]string{}, map[counted]bool{}
 	for _, f := range a.Failing {
-		kinds[counted{f.Caller, f.Flows, f.Failed}] = kindOf(f)
+		if f.Flows > 0 {
+			kinds[counted{f.Caller, f.Flows, f.Failed}] = kindOf(f)
+		}
 	}
 	for _, d := range dependents {
-		if len(d.Path) < 2 {
+		if len(d.Path) < 2 || d.Unlikely {
 			continue
 		}
-		l := link{caller: d.Service, callee: d.Path[1], state: string(d.Certainty), flows: d.Flows, failed: d.Failed}
+		l := link{caller: d.Service, callee: d.Path[1], state: string(d.Certainty), flows: d.Flows, failed: d.Failed, Logged: d.Logged}
 		l.kind = cmp.Or(kinds[counted{d.Service, d.Flows, d.Failed}], "edge")
-		if shown[counted{d.Service, d.Flows, d.Failed}] = true; d.Flows == 0 {
+		if shown[counted{d.Service, d.Flows, d.Failed}] = true; d.Flows+d.Requests == 0 {
 			l.kind = string(d.Certainty)
 		} else if d.Certainty == api.Confirmed && g.provisional() {
 			l.state = state(true, true)
@@ -162,7 +171,7 @@ func (g *Graph) addFailing(rows []api.Failing) {
 	}
 	for _, f := range rows {
 		sureness := state(f.Confirmed, g.provisional())
-		add(link{caller: f.Caller, callee: f.Callee, kind: kindOf(f), state: sureness, flows: f.Flows, failed: f.Failed, lastSeen: f.LastFailed})
+		add(link{caller: f.Caller, callee: f.Callee, kind: kindOf(f), state: sureness, flows: f.Flows, failed: f.Failed, Logged: f.Logged, lastSeen: f.LastFailed, regions: f.Regions})
 		for i := 0; i < len(f.Behind) && !f.Spared && (!f.Inconclusive || f.Unrecovered); i++ {
 			add(link{caller: f.Behind[i], callee: f.Callee, kind: "hit", state: sureness, via: []string{f.Caller}})
 		}
@@ -175,13 +184,13 @@ func (g *Graph) addLate(hops []api.LateHop) {
 		if h.Relay {
 			kind = "late_relay"
 		}
-		g.links = append(g.links, link{caller: h.Caller, callee: h.Callee, kind: kind, state: "late", via: h.Via, port: h.Port, flows: h.Flows, failed: h.Failed})
+		g.links = append(g.links, link{caller: h.Caller, callee: h.Callee, kind: kind, state: "late", via: h.Via, port: h.Port, flows: h.Flows, failed: h.Failed, Logged: h.Logged})
 	}
 }
 
-// Empty reports whether no link of the graph has flows in the range.
+// Empty reports whether no link of the graph has flows or requests in the range.
 func (g *Graph) Empty() bool {
-	return !slices.ContainsFunc(g.links, func(l link) bool { return l.flows > 0 && l.state != "late" })
+	return !slices.ContainsFunc(g.links, func(l link) bool { return l.flows+l.Requests > 0 && l.state != "late" })
 }
 
 // services returns the ends of the links, sorted.

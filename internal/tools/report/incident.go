@@ -78,14 +78,20 @@ func (p *Page) Explain(caller, callee string, a *api.ExplainAnswer) {
 	}
 	p.failing(&a.Failures, a.Coverage)
 	troubled := victimsOf(&a.Failures)
-	p.section(troubled.marking(tabulate(a.Edges, []string{"PATH", ">FLOWS", ">FAILED", ">NOT FINAL", "STATE", "SEEN", "NOTE"}, func(e api.Edge) []string {
+	p.section(troubled.marking(tabulate(a.Edges, []string{"PATH", ">FLOWS", ">FAILED", ">REQUESTS", ">ERRORS", ">NOT FINAL", "STATE", "SEEN", "NOTE"}, func(e api.Edge) []string {
 		stops := append(append([]string{e.Caller}, e.Via...), e.Callee)
-		return []string{path(stops), count(e.Flows), failures(e.Failed), count(e.ProvisionalFlows), edgeState(e), span(e.FirstSeen, e.LastSeen), troubled.of(e)}
+		return []string{
+			path(stops), ofFlows(e.Flows, count(e.Flows)), failures(e.Failed), failures(e.Requests), failures(e.Errors),
+			ofFlows(e.Flows, count(e.ProvisionalFlows)), edgeState(e), span(e.FirstSeen, e.LastSeen), troubled.of(e),
+		}
 	}), a.Edges), "Paths")
 	p.relays(a.Relays, len(a.Relays))
-	p.possibleCalls(callee, Callers, a.PossibleCallers, len(a.PossibleCallers))
+	unlikely, others := partition(a.PossibleCallers, func(c api.PossibleCaller) bool { return c.Unlikely })
+	_, others = partition(others, func(c api.PossibleCaller) bool { return c.Logged })
+	p.possibleCalls(callee, Callers, others, len(others))
+	p.loggedCallers(unlikely, len(unlikely))
 	p.hint(a.Hint, a.Coverage)
-	p.breakdown(a.Breakdown)
+	p.breakdown(a.Breakdown, a.Edges)
 	p.section(tabulate(a.Forwards, []string{"MIDDLEBOX", "FORWARDS TO", "EVIDENCE"}, forwardRow), "Through middleboxes")
 	p.section(tabulate(a.Unattributed, []string{"ADDRESS", "NETWORK", ">SAMPLES", "REASON"}, func(u api.UnownedAddress) []string {
 		return []string{u.Address.String(), u.Network, count(u.Samples), reason(u.Reason)}

@@ -74,7 +74,7 @@ func (p *Page) hint(h *api.Hint, c api.Coverage) {
 }
 
 // breakdown prints the shares of an edge's flows.
-func (p *Page) breakdown(b *api.Breakdown) {
+func (p *Page) breakdown(b *api.Breakdown, edges []api.Edge) {
 	if b == nil {
 		return
 	}
@@ -96,4 +96,10 @@ func (p *Page) breakdown(b *api.Breakdown) {
 	}
 	side("FROM", b.Callers, b.TotalCallers)
 	side("TO", b.Callees, b.TotalCallees)
+	for _, e := range edges {
+		if len(e.Via) > 0 && e.Flows > 0 {
+			p.line(plain, "For flows via %s, TO is the %s of %s. To get that of %s, explain %s.",
+				path(e.Via), b.By, e.Via[0], e.Callee, path([]string{e.Via[len(e.Via)-1], e.Callee}))
+		}
+	}
 }

@@ -8,6 +8,7 @@ package report
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/leasemap/leasemap/api"
@@ -25,6 +26,8 @@ type Options struct {
 type Page struct {
 	opts Options
 	text strings.Builder
+	// labels are those of the answer that has been opened.
+	labels map[string]api.Labels
 }
 
 // NewPage returns an empty page.
@@ -73,12 +76,36 @@ func (p *Page) Warnings(warnings []api.Warning) {
 	}
 }
 
+// doubts prints an answer's warnings, and the lease sources that it awaits.
+func (p *Page) doubts(warnings []api.Warning, awaited []api.Awaited) {
+	parked := slices.ContainsFunc(warnings, func(w api.Warning) bool { return w.Code == api.WarnFlowsParked })
+	if parked && len(awaited) > 0 && !slices.ContainsFunc(awaited, func(a api.Awaited) bool { return !a.PassedOver }) { // That warning says it all.
+		warnings, awaited = slices.DeleteFunc(slices.Clone(warnings), func(w api.Warning) bool { return w.Code == api.WarnLeaseSourceBehind }), nil
+	}
+	p.Warnings(warnings)
+	for i, a := range awaited {
+		switch {
+		case i == namedAwaited && len(awaited) > i+1:
+			p.line(notice, "AWAITED: %d more lease sources", len(awaited)-i)
+			return
+		case a.PassedOver:
+			p.line(notice, "AWAITED: lease source %s is passed over, so flows in its scope are parked from %s on", a.Source, instant(a.Since))
+		default:
+			p.line(notice, "AWAITED: lease source %s, since %s", a.Source, instant(a.Since))
+		}
+	}
+}
+
+// namedAwaited is about how many awaited sources get a line each.
+const namedAwaited = 3
+
 // Failure prints why there is no answer.
 func (p *Page) Failure(err error) { p.heading(alarm, "NO ANSWER: %v", err) }
 
 // open starts the page of an answer about a range.
 func (p *Page) open(title string, c api.Coverage, suggestions []string) {
-	p.Warnings(c.Warnings)
+	p.labels = c.Labels
+	p.doubts(c.Warnings, c.Awaited)
 	if len(suggestions) > 0 {
 		p.line(notice, "Did you mean %s?", strings.Join(suggestions, ", "))
 	}
@@ -87,6 +114,9 @@ func (p *Page) open(title string, c api.Coverage, suggestions []string) {
 		p.line(faint, "%s matches %s", pattern.Pattern, several(pattern.Services, "service"))
 	}
 	p.line(faint, "%s", finality(c))
+	if c.AsDialled {
+		p.line(faint, "A call through a load balancer or machine with no probe and no route counts there, and not at its backend.")
+	}
 }
 
 // finality says which stretches of a range can still change.

@@ -120,6 +120,29 @@ func outage() *api.EdgesAnswer {
 	}
 }
 
+func TestASourceThatIsPassedOverIsNamedOnce(t *testing.T) {
+	warnings := []api.Warning{{Code: api.WarnLeaseSourceBehind, Message: "Behind."}, {Code: api.WarnFlowsParked, Message: "Parked."}}
+	wantPage(t, func(p *Page) { p.doubts(warnings, []api.Awaited{{Source: "east-a", PassedOver: true}}) }, `
+WARNING flows_parked: Parked.
+`)
+}
+
+func TestAwaitedSourcesAreNamedFirst(t *testing.T) {
+	a := &api.EdgesAnswer{Coverage: api.Coverage{
+		From: at(0), To: at(10), Windows: []api.Window{{Start: at(0), End: at(10), State: api.Final}},
+		Awaited: []api.Awaited{{Source: "east-a", Since: at(20), PassedOver: true}, {Source: "east-b", Since: at(300)}},
+	}}
+	wantPage(t, func(p *Page) { p.Edges("db", Callers, a, nil) }, `
+AWAITED: lease source east-a is passed over, so flows in its scope are parked from 2027-01-05 03:00:20 UTC on
+AWAITED: lease source east-b, since 2027-01-05 03:05:00 UTC
+
+Callers of db, 2027-01-05 03:00:00 to 03:00:10 UTC
+Windows: final to 03:00:10
+
+No callers in this range.
+`)
+}
+
 func TestOutageShowsItsVictims(t *testing.T) {
 	wantPage(t, func(p *Page) { p.Edges("checkout", Callers, outage(), nil) }, `
 Callers of checkout, 2027-01-05 03:00:00 to 03:00:30 UTC

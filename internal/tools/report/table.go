@@ -59,6 +59,7 @@ func (p *Page) section(t table, format string, args ...any) {
 }
 
 func (p *Page) table(t table) {
+	t = t.labelled(p.labels)
 	rows := t.rows
 	if p.opts.Rows > 0 && len(rows) > p.opts.Rows {
 		rows = rows[:p.opts.Rows]

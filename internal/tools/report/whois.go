@@ -9,7 +9,7 @@ import (
 
 // Whois prints who held an address at one instant.
 func (p *Page) Whois(a *api.WhoisAnswer) {
-	p.Warnings(a.Warnings)
+	p.doubts(a.Warnings, a.Awaited)
 	p.heading(strong, "%s at %s", a.Address, exact(a.At))
 	holders := a.Networks
 	if len(holders) < 2 {
@@ -30,7 +30,7 @@ func (p *Page) Whois(a *api.WhoisAnswer) {
 
 // History prints who held an address over time, newest first.
 func (p *Page) History(a *api.HistoryAnswer) {
-	p.Warnings(a.Warnings)
+	p.doubts(a.Warnings, a.Awaited)
 	networks := a.Networks
 	if len(networks) == 0 {
 		networks = []api.NetworkHistory{{Holders: a.Holders}}
@@ -39,6 +39,9 @@ func (p *Page) History(a *api.HistoryAnswer) {
 		var where string
 		if n.Network != "" || len(networks) > 1 {
 			where = " in network " + cmp.Or(n.Network, api.SharedNetwork)
+		}
+		if n.Network != "" && len(n.Holders) > 0 && n.Holders[0].Region != "" {
+			where += " of region " + n.Holders[0].Region
 		}
 		p.heading(strong, "Holders of %s%s, %s", a.Address, where, span(a.From, a.To))
 		p.holders(n.Holders, a)
@@ -87,7 +90,7 @@ func tenure(h api.Holder) string {
 	} else {
 		text += ", workload " + h.Workload
 	}
-	for _, label := range [...][2]string{{"named", h.Name}, {"on node", h.Node}, {"by the range", leasedRange(h)}, {"in network", h.Network}} {
+	for _, label := range [...][2]string{{"named", h.Name}, {"on node", h.Node}, {"in zone", h.Zone}, {"at version", h.Version}, {"by the range", leasedRange(h)}, {"in network", h.Network}, {"in region", h.Region}} {
 		if label[1] != "" {
 			text += ", " + label[0] + " " + label[1]
 		}
@@ -103,6 +106,8 @@ func tenure(h api.Holder) string {
 
 func reason(r api.Reason) string {
 	switch r {
+	case api.NoOwnerInRegion:
+		return "it has no owner in its own region, which can say why"
 	case api.NeverLeased:
 		return "never leased"
 	case api.BetweenTenants:

@@ -7,7 +7,7 @@ import { adjust, here, link, rangeLengths, route } from "./route.js";
 import { searchBox } from "./search.js";
 import { isPaused } from "./store.js";
 import { endAt, goLive, now, pinned, timeField, togglePause } from "./time.js";
-import { leasesSilent } from "./views/status.js";
+import { shortfall } from "./views/status.js";
 
 const themeKey = "leasemap.theme";
 const toastMillis = 6000;
@@ -62,9 +62,9 @@ function timeControls(answers, cutOff) {
 /** @param {api.Status} [status] */
 function health(status) {
   const state = !status ? "unknown" : (status.healthy ? "healthy" : "unhealthy");
-  const silent = status?.healthy && leasesSilent(status);
-  return h("a.health", { href: link({ view: "status" }), class: silent ? "silent" : state, "aria-keyshortcuts": "s" },
-    silent ? "Leases silent" : [h("span", {}, "Cluster "), state]);
+  const lack = status?.healthy && shortfall(status);
+  return h("a.health", { href: link({ view: "status" }), class: lack ? "silent" : state, "aria-keyshortcuts": "s" },
+    lack ? lack.short : [h("span", {}, "Cluster "), state]);
 }
 
 /** @param {Partial<api.Coverage>} [shown] */

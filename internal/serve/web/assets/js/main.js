@@ -4,7 +4,7 @@ import { h, onRedraw, redraw, render } from "./dom.js";
 import { applyTheme, header } from "./header.js";
 import { onShortcut, shortcutHelp } from "./keys.js";
 import { drawArrows } from "./picture.js";
-import { go, placeName, restoreScroll, route } from "./route.js";
+import { go, placeName, restoreVisit, route } from "./route.js";
 import { fetchAsked, isPaused, setPaused, standing, tokenWanted } from "./store.js";
 import { clusterStatus } from "./time.js";
 import { addressView } from "./views/address.js";
@@ -52,14 +52,14 @@ function draw() {
   render(app, [
     header({ search: !door, ranged }, status, page.answers, cutOff),
     h("main", { tabindex: -1 },
-      warnings(page),
+      !tokenWanted && warnings(page, status),
       h("div.view", { key: place, class: page.age > 0 && "outdated", "aria-busy": String(page.loading) }, body)),
     shortcutHelp(),
   ]);
   document.title = title ? `${title} · leasemap` : "leasemap";
   placeFocus([focus, ...nearby], place !== placeDrawn);
   placeDrawn = place;
-  restoreScroll(page.loading);
+  restoreVisit(page.loading);
   drawLines();
   fetchAsked();
 }
@@ -87,7 +87,7 @@ function placeFocus(candidates, arrived) {
 /** Follows the map's own links without loading the page again. @param {MouseEvent} event */
 function onClick(event) {
   const anchor = /** @type {Element} */ (event.target).closest("a");
-  if (!anchor || event.ctrlKey || event.metaKey || event.shiftKey || event.altKey) return;
+  if (anchor?.origin !== location.origin || event.ctrlKey || event.metaKey || event.shiftKey || event.altKey) return;
   event.preventDefault();
   go(anchor.href);
 }

@@ -2,7 +2,7 @@
 
 import { addressesIn } from "./addresses.js";
 import { h } from "./dom.js";
-import { clock, rate, unattributed } from "./format.js";
+import { clock, percent, rate, unattributed } from "./format.js";
 import { adjust, link, route } from "./route.js";
 import { isPending, warningLine } from "./warnings.js";
 
@@ -14,6 +14,7 @@ const meanings = {
   final: "The count will never change.",
   provisional: "A real call, but late leases or flows may change its count.",
   unconfirmed: "A new call, or the ghost of an address's previous tenant.",
+  last_known: "Confirmed once. For an hour it has had only parked flows, which are counted under their last known owners.",
   real: "Not confirmed yet, but its addresses still act as their owners do.",
   ghost: "Its flows come from addresses that seem to have changed hands.",
   gone: "A late lease has given its flows to another edge.",
@@ -24,10 +25,11 @@ const meanings = {
 };
 
 /** @param {State} state */
-export const wordFor = (state) => (state === "real" || state === "ghost" ? `likely ${state}` : state);
+export const wordFor = (state) => (state === "real" || state === "ghost" ? `likely ${state}` : state.replace("_", " "));
 
-/** @param {{confirmed?: boolean, provisional: boolean, likely?: api.Likely}} row @returns {State} */
-export function stateOf({ confirmed = true, provisional, likely }) {
+/** @param {{confirmed?: boolean, last_known?: boolean, provisional: boolean, likely?: api.Likely}} row @returns {State} */
+export function stateOf({ confirmed = true, last_known: lastKnown, provisional, likely }) {
+  if (lastKnown) return "last_known";
   if (!confirmed) return likely ?? "unconfirmed";
   return provisional ? "provisional" : "final";
 }
@@ -37,9 +39,18 @@ export function badge(state) {
   return h("span.badge", { class: state, title: `${wordFor(state)}: ${meanings[state]}` }, h("i.mark", { "aria-hidden": "true" }), h("span", {}, wordFor(state)));
 }
 
-export function legend() {
+const parkedMeans = "Counted under their last known owners. A lease source that was passed over may still move them.";
+
+/** @param {{flows: number, parked_flows?: number, last_known?: boolean}} row */
+export const parkedNote = ({ flows, parked_flows: parked, last_known: lastKnown }) =>
+  parked !== undefined && !lastKnown && h("span.via.doubt", { title: parkedMeans }, `${percent(parked, flows)} parked`);
+
+/** @param {api.Coverage} [answer] The words about parked flows are given only if it may have some. */
+export function legend(answer) {
   const states = /** @type {const} */ (["final", "provisional", "real", "unconfirmed", "ghost", "quiet", "possible"]);
-  return h("dl.legend", {}, states.map((state) => h("div", {}, h("dt", {}, badge(state)), h("dd", {}, meanings[state]))));
+  const entry = (/** @type {Child} */ term, /** @type {string} */ meaning) => h("div", {}, h("dt", {}, term), h("dd", {}, meaning));
+  return h("dl.legend", {}, states.map((state) => entry(badge(state), meanings[state])),
+    answer?.parking && [entry(badge("last_known"), meanings.last_known), entry(h("span.badge.doubtful", {}, "parked flows"), parkedMeans)]);
 }
 
 /** Lets a long name wrap between its parts, rather than inside one. @param {string} name */
@@ -115,3 +126,7 @@ export function picker(label, value, options, choose) {
   return h("select", { "aria-label": label, value: String(value), onchange },
     options.map(([option, text]) => h("option", { key: option, value: String(option) }, text)));
 }
+
+/** Says where the probes lose sight of a call. @param {api.Coverage} answer */
+export const dialledNote = (answer) =>
+  answer.as_dialled && h("p.more", { key: "dialled" }, h("span", {}, "A call through a load balancer or machine with no probe and no route counts there, and not at its backend."));

@@ -14,7 +14,7 @@ let shown = [];
 
 /** What each kind of arrow means, if it is not a confirmed call that goes well. @type {Record<string, string>} */
 const meanings = {
-  failing: "failing, or hit behind a middlebox that is", real: "new, likely real", unconfirmed: "unconfirmed", quiet: "quiet", possible: "possible",
+  failing: "failing, or hit behind a middlebox that is", real: "new, likely real", last_known: "last known", unconfirmed: "unconfirmed", quiet: "quiet", possible: "possible",
 };
 const headLength = 6;
 

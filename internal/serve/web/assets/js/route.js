@@ -20,6 +20,8 @@ import { parseLength, parseTime } from "./times.js";
  * @property {string} [depth] Of the blast radius.
  * @property {string} [distance] The one length of path to list.
  * @property {string} [by] What an edge's flows are broken down by.
+ * @property {string} [team] Keeps only the services of a team; the next those of a tier.
+ * @property {string} [tier]
  * @property {string} [match] The text in the filter box; the next two are those of a page that has two.
  * @property {string} [match_caller]
  * @property {string} [match_callee]
@@ -34,12 +36,15 @@ import { parseLength, parseTime } from "./times.js";
  * @property {number} seconds The length of the range.
  * @property {number | null} to Its end in Unix milliseconds, or null to follow the clock.
  * @property {string[]} hide Services to leave out of tables.
+ * @property {string} [caller_region] Keeps only the calls from a region; the next keeps those to one.
+ * @property {string} [callee_region]
  */
 
 /** @typedef {Place & Options & Lens} Route */
 
 const placeKeys = /** @type {const} */ (["view", "service", "caller", "callee", "address", "network"]);
-const keys = [...placeKeys, .../** @type {const} */ (["at", "depth", "distance", "base", "by", "match", "match_caller", "match_callee", "flow", "src", "dst"])];
+const keys = [...placeKeys, .../** @type {const} */ (["at", "depth", "distance", "base", "by", "match", "match_caller", "match_callee", "flow", "src", "dst", "team", "tier"])];
+const regionKeys = /** @type {const} */ (["caller_region", "callee_region"]);
 const defaultSeconds = 300;
 const maxSeconds = 366 * 86400;
 
@@ -91,8 +96,16 @@ function parse() {
   complaints = [];
   /** @type {Route} */
   const parsed = { ...parseRange(params), hide: params.getAll("hide") };
+<<<<<<< HEAD
   for (const key of keys) parsed[key] = params.get(key) || undefined;
   parsed.at = instantOf(params);
+||||||| d5354d12 (Set the tree back to 0.5.0)
+  for (const key of keys) parsed[key] = params.get(key) || undefined;
+  parsed.at &&= withPlus(parsed.at);
+=======
+  for (const key of [...keys, ...regionKeys]) parsed[key] = params.get(key) || undefined;
+  parsed.at &&= withPlus(parsed.at);
+>>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
   parsed.base = lengthOf(params, "base")?.toString();
   [parsed.depth, parsed.distance] = ["depth", "distance"].map((name) => depthOf(params, name)?.toString());
   return parsed;
@@ -105,7 +118,7 @@ export let route = parse();
 export function here(change) {
   const next = { ...route, ...change };
   const params = new URLSearchParams();
-  for (const key of keys) {
+  for (const key of [...keys, ...regionKeys]) {
     if (next[key]) params.set(key, next[key]);
   }
   if (next.to !== null) {
@@ -131,6 +144,7 @@ export const placeName = () => JSON.stringify(placeKeys.map((key) => route[key])
  * @typedef {object} Visit What the reader did at one step of the browser's history, which Back brings back.
  * @property {Map<string, number>} opened How many more rows each table was asked for.
  * @property {number} scroll
+ * @property {string} [focus] A selector of the link in a table that had the focus.
  * @property {string} [gesture]
  */
 
@@ -151,8 +165,9 @@ export let visit = currentVisit();
 let returning = false;
 
 /** @param {boolean} loading Some of the page is yet to come. */
-export function restoreScroll(loading) {
+export function restoreVisit(loading) {
   if (returning) scrollTo(0, visit.scroll);
+  if (returning && visit.focus) /** @type {HTMLElement | null} */ (document.querySelector(visit.focus))?.focus({ preventScroll: true });
   returning &&= loading;
 }
 
@@ -179,9 +194,14 @@ export function amend(change) {
   route = { ...route, ...change };
 }
 
+function focusedLink() {
+  const [group, href] = [document.activeElement?.closest(".group[id]"), document.activeElement?.getAttribute("href")];
+  return group && href ? `#${CSS.escape(group.id)} a[href="${CSS.escape(href)}"]` : undefined;
+}
+
 /** @param {Partial<Visit>} [from] */
 function follow(from) {
-  if (!returning) visit.scroll = scrollY;
+  if (!returning) [visit.scroll, visit.focus] = [scrollY, focusedLink()];
   [route, visit, returning] = [parse(), currentVisit(from), false];
   redraw();
 }

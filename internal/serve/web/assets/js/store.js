@@ -3,6 +3,7 @@
 
 import { redraw } from "./dom.js";
 import { route } from "./route.js";
+import { noteSession, signIn, signInAt, signInUnasked, signOut } from "./session.js";
 
 /**
  * @typedef {object} Slot One question, and what has come of it.
@@ -11,8 +12,16 @@ import { route } from "./route.js";
  * @property {boolean} pausable
  * @property {boolean} heavy The node computes few such questions at once, and refuses those that wait long.
  * @property {number} every The least milliseconds from one answer to the next request.
+<<<<<<< HEAD
  * @property {number} cost How many milliseconds the quicker of its last two answers took, if it is heavy. One stall says nothing of the next.
  * @property {number} [took] Those of the last.
+||||||| d5354d12 (Set the tree back to 0.5.0)
+ * @property {number} cost How many milliseconds its last answer took, if it is heavy.
+=======
+ * @property {number} cost How many milliseconds its last answer took, if it is heavy.
+ * @property {number} kept How many milliseconds the node had kept its last answer. Only a busy node keeps them for long.
+ * @property {number} refusals How many times in a row the node was too busy for it.
+>>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
  * @property {any} [answer]
  * @property {string} [answered] The url that the answer is to.
  * @property {number} answeredAt
@@ -27,10 +36,12 @@ export const quick = 2000;
 export const slow = 10_000;
 /** A range of more seconds than this costs more to read, and barely changes in 2 s. */
 const longRange = 3600;
-const heavyPaths = ["series", "blast", "changes"];
+/** These questions follow the reader's choice of regions. */
+const regionalPaths = ["edges", "hops", "series", "blast", "changes", "explain"];
+const heavyPaths = ["series", "blast", "changes", "failing"];
 /** A heavy question rests this many times as long as it took, so that one page does not keep a small node busy. */
 const rests = { main: 3, aside: 10 };
-/** As the Retry-After of a node that is busy. */
+/** As the Retry-After of a node that is busy. It doubles with each refusal. */
 const busyRetry = 1000;
 const requestTimeout = 15_000;
 const noAnswer = "The node that serves this page does not answer.";
@@ -48,7 +59,7 @@ let paused = false;
 /** Set for the one drawing in which a pause pins the range: the answers on show already fit it. */
 let keepAnswers = false;
 
-/** Why the cluster wants a token, or "" if it doesn't. */
+/** Why the cluster wants a token or a sign-in, or "" if it doesn't. */
 export let tokenWanted = "";
 
 /**
@@ -59,11 +70,12 @@ export let tokenWanted = "";
  * @returns {Answers[Path] | undefined}
  */
 export function ask(path, params, { every = quick, aside = "", pausable = true } = {}) {
-  const pairs = Object.entries(params).filter(([, value]) => value !== undefined).map(([name, value]) => [name, String(value)]);
+  const regions = regionalPaths.includes(path) ? { caller_region: route.caller_region, callee_region: route.callee_region } : {};
+  const pairs = Object.entries({ ...params, ...regions, ...teamParams(path, params) }).filter(([, value]) => value !== undefined).map(([name, value]) => [name, String(value)]);
   const url = `v1/${path}?${new URLSearchParams(pairs)}`;
   // So may a filtered answer, while the filter is typed.
   const key = JSON.stringify([path, aside, pairs.filter(([name]) => !lensParams.includes(name)).map((pair) => (pair[0] === "match" ? pair[0] : pair))]);
-  const slot = slots.get(key) ?? asked.get(key) ?? { url, aside, pausable, heavy: false, every, cost: 0, answeredAt: 0, dueAt: -Infinity };
+  const slot = slots.get(key) ?? asked.get(key) ?? { url, aside, pausable, heavy: false, every, cost: 0, kept: 0, refusals: 0, answeredAt: 0, dueAt: -Infinity };
   if (slot.url !== url) {
     if (keepAnswers && slot.answered === slot.url) slot.answered = url;
     else slot.dueAt = -Infinity;
@@ -76,6 +88,16 @@ export function ask(path, params, { every = quick, aside = "", pausable = true }
   return slot.answer;
 }
 
+/** The reader's choice of team and tier is about the services that an answer lists. @param {string} path @param {Params} params */
+function teamParams(path, { caller, callee }) {
+  if (path === "failing" || path === "blast") return { team: route.team, tier: route.tier };
+  const side = callee ? "caller" : "callee";
+  return regionalPaths.includes(path) && !caller !== !callee ? { [`${side}_team`]: route.team, [`${side}_tier`]: route.tier } : {};
+}
+
+/** Returns a service's team and tier, if an answer on show has them. @param {string} service @returns {{team?: string, tier?: string} | undefined} */
+export const labelsOf = (service) => [...slots.values()].find((slot) => Object.hasOwn(slot.answer?.service_labels ?? {}, service))?.answer.service_labels[service];
+
 /** Returns why an aside of the drawing under way got no answer, if it failed. @param {string} aside */
 export const failureOf = (aside) => [...asked.values()].find((slot) => slot.aside === aside)?.error;
 
@@ -85,7 +107,8 @@ export function fetchAsked() {
     if (!asked.has(key)) slot.request?.abort();
   }
   [slots, asked, keepAnswers] = [asked, new Map(), false];
-  if (tokenWanted) return;
+  // Nothing is asked without a token or a sign-in, so no answer may stay on show.
+  if (tokenWanted) slots.clear();
   const refreshing = (/** @type {Slot} */ slot) => !(paused && slot.pausable && slot.answer) && !document.hidden;
   // A question has one request at a time, so that scrubbing or a slow node can't pile them up.
   const due = [...slots.values()].filter((slot) => !slot.request && (slot.dueAt === -Infinity || (refreshing(slot) && performance.now() >= slot.dueAt)));
@@ -107,7 +130,7 @@ export function refreshOn(subject, state) {
 }
 
 /** @param {Slot} slot */
-const restOf = (slot) => Math.max(slot.every, rests[slot.aside ? "aside" : "main"] * slot.cost);
+const restOf = (slot) => Math.max(slot.every, rests[slot.aside ? "aside" : "main"] * slot.cost, Math.min(slot.kept, slow));
 
 /** A heavy question may have to wait for each of the others. @param {Slot} slot */
 function isOverdue(slot) {
@@ -121,10 +144,18 @@ async function load(slot) {
   const request = (slot.request = new AbortController());
   let busy = false;
   try {
+<<<<<<< HEAD
     slot.answer = await get(url, AbortSignal.any([request.signal, AbortSignal.timeout(requestTimeout)]));
     if (slot.error === noAnswer) askAgainAfterSilence();
     const took = performance.now() - began;
     Object.assign(slot, { answered: url, answeredAt: performance.now(), error: undefined, took, cost: slot.heavy ? Math.min(took, slot.took ?? took) : 0 });
+||||||| d5354d12 (Set the tree back to 0.5.0)
+    slot.answer = await get(url, AbortSignal.any([request.signal, AbortSignal.timeout(requestTimeout)]));
+    Object.assign(slot, { answered: url, answeredAt: performance.now(), error: undefined, cost: slot.heavy ? performance.now() - began : 0 });
+=======
+    const got = await get(url, AbortSignal.any([request.signal, AbortSignal.timeout(requestTimeout)]));
+    Object.assign(slot, got, { answered: url, answeredAt: performance.now(), error: undefined, cost: slot.heavy ? performance.now() - began : 0 });
+>>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
   } catch (error) {
     busy = error instanceof Refusal && error.busy;
     // A busy node is no news while the answer on show is still fresh.
@@ -135,7 +166,8 @@ async function load(slot) {
     }
   }
   slot.request = undefined;
-  if (slot.url === url) slot.dueAt = performance.now() + (busy ? busyRetry : restOf(slot));
+  slot.refusals = busy ? slot.refusals + 1 : 0;
+  if (slot.url === url) slot.dueAt = performance.now() + (busy ? Math.min(busyRetry * 2 ** (slot.refusals - 1), slow) : restOf(slot));
   redraw();
 }
 
@@ -154,17 +186,32 @@ class Refusal extends Error {
   }
 }
 
+/** Decodes a body, and marks an answer that has turned stale on its way. @param {Response} response @param {number} sent */
+async function read(response, sent) {
+  const text = await response.text();
+  const late = performance.now() - sent > Number(response.headers.get("Leasemap-Fresh-Ms") ?? Infinity);
+  // Go writes an empty list as null, and no answer has any other null.
+  const body = JSON.parse(text, (key, value) => (late && key === "latest" && value?.rate !== undefined ? undefined : value ?? []));
+  if (late) {
+    body.stale = true;
+    body.warnings.unshift({ code: "stale", message: "This answer was slow to arrive, so flows from over 5 s ago may be missing." });
+  }
+  return body;
+}
+
 /** @param {string} url @param {AbortSignal} signal */
 async function get(url, signal) {
-  const token = sessionStorage.getItem(tokenKey);
+  const [token, sent] = [sessionStorage.getItem(tokenKey), performance.now()];
   const response = await fetch(url, { signal, cache: "no-store", headers: token ? { Authorization: `Bearer ${token}` } : {} });
-  // Go writes an empty list as null, and no answer has any other null.
-  const body = JSON.parse(await response.text(), (_, value) => value ?? []);
-  if (response.ok) return body;
+  const body = await read(response, sent);
+  noteSession(response);
+  if (response.ok) return { answer: body, kept: 1000 * (Number(response.headers.get("Age")) || 0) };
   // A slow refusal of an earlier token says nothing about the one in use.
   const current = token === sessionStorage.getItem(tokenKey);
   if (current && (response.status === 401 || (response.status === 403 && token))) {
-    tokenWanted = token ? "That token was refused. The map needs the read token." : "This cluster needs its read token.";
+    const need = signInAt ? "Sign in to see the map." : "This cluster needs its read token.";
+    tokenWanted = token ? "That token was refused. The map needs the read token." : need;
+    if (!token) signInUnasked();
   }
   throw new Refusal(body.error?.message ?? response.statusText, response.status);
 }
@@ -173,6 +220,19 @@ async function get(url, signal) {
 export function useToken(token) {
   sessionStorage.setItem(tokenKey, token);
   tokenWanted = "";
+  slots.clear();
+  redraw();
+}
+
+/** Signs in, and forgets any token, which would be sent in place of the session. */
+export function useSignIn() {
+  sessionStorage.removeItem(tokenKey);
+  signIn();
+}
+
+/** Signs out, and forgets the answers on show. */
+export async function leave() {
+  await signOut();
   slots.clear();
   redraw();
 }

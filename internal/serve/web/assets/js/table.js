@@ -4,6 +4,7 @@
 import { h, redraw, typed } from "./dom.js";
 import { count } from "./format.js";
 import { adjust, placeName, route, visit } from "./route.js";
+import { teamButtons } from "./teams.js";
 import { isPaused, setPaused } from "./store.js";
 
 /** @import {Child, Props} from "./dom.js" */
@@ -96,7 +97,8 @@ export function table(spec) {
       h("table", { "aria-label": spec.title, class: spec.stacked ? "stacked" : long && "long" },
         h("thead", {}, h("tr", {}, spec.columns.map((c) => h("th", { scope: "col", class: c.kind }, c.title)))),
         h("tbody", {}, rows.map((row) =>
-          h("tr", { key: spec.key(row), ...spec.props?.(row) }, spec.columns.map((c) => h("td", { class: c.kind, "data-title": spec.stacked && c.title }, c.cell(row))))))),
+          h("tr", { key: spec.key(row), ...spec.props?.(row) }, spec.columns.map((c) => h("td", { class: c.kind, "data-title": spec.stacked && c.title }, c.cell(row),
+            service && c.kind === "subject" && teamButtons(service(row)))))))),
       footer(id, total - rows.length, muted),
     ]);
 }

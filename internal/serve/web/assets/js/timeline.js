@@ -5,7 +5,7 @@ import { extent, plot, rates } from "./chart.js";
 import { h, redraw } from "./dom.js";
 import { clock, rate, span } from "./format.js";
 import { range, route } from "./route.js";
-import { ask } from "./store.js";
+import { ask, quick } from "./store.js";
 import { goLive, moveTo, now, step } from "./time.js";
 
 /** @type {Record<api.WindowState, string>} */
@@ -45,7 +45,7 @@ function scaleEnd() {
 /** @param {string} title @param {{caller?: string, callee?: string}} ends */
 export function timeline(title, ends) {
   const scale = { seconds: 2 * route.seconds, to: scaleEnd() };
-  const answer = ask("series", { ...ends, ...range(scale), points: 120, limit: 1 }, { aside: "timeline" });
+  const answer = ask("series", { ...ends, ...range(scale), points: 120, limit: 1 }, { every: 2 * quick, aside: "timeline" });
   const to = answer ? Date.parse(answer.to) : (scale.to ?? now());
   const from = answer ? Date.parse(answer.from) : to - scale.seconds * 1000;
   const end = route.to ?? to;

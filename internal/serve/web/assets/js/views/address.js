@@ -42,8 +42,11 @@ function instantField() {
   return h("label.note", {}, "Owner at ", timeField({ id: "at", value, placeholder: route.to === null ? "now" : clock(end) }, at || end, choose), " UTC");
 }
 
-/** Names a network, unless it is the shared one and there is no other. @param {{network?: string}} one @param {unknown[]} all */
-const where = (one, all) => (one.network || all.length > 1 ? ` in network ${one.network ?? sharedNetwork}` : "");
+/** Names a network, unless it is the shared one and there is no other. @param {{network?: string, region?: string, holders?: api.Holder[]}} one @param {unknown[]} all */
+function where(one, all) {
+  const region = one.network && (one.region ?? one.holders?.[0]?.region);
+  return one.network || all.length > 1 ? ` in network ${one.network ?? sharedNetwork}${region ? ` of region ${region}` : ""}` : "";
+}
 
 /** @param {api.HistoryAnswer} answer @param {api.NetworkHistory} network */
 function tenancy(answer, network) {

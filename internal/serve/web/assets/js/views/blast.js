@@ -1,9 +1,9 @@
 // The blast radius: the services that call one, directly or through others.
 
 import { h } from "../dom.js";
-import { doubtfulFailures, failedShare, failingTables, troubleNote } from "../failing.js";
+import { doubtfulFailures, failedShare, failingTables, troubleNote, unloggedNote } from "../failing.js";
 import { averageRate, count, percent, several } from "../format.js";
-import { badge, chain, hideButton, nothing, picker, serviceLink, waiting, whyLink, wordFor } from "../parts.js";
+import { badge, chain, dialledNote, hideButton, nothing, picker, serviceLink, waiting, whyLink, wordFor } from "../parts.js";
 import { picture } from "../picture.js";
 import { adjust, depths, range, route } from "../route.js";
 import { ask, slow } from "../store.js";
@@ -57,7 +57,7 @@ const dependence = (d) => d.dependence && percent(d.dependence, 1);
 /** @param {api.BlastAnswer} answer @param {boolean} filtered @param {api.Coverage & api.Failures} failures */
 function dependents(answer, filtered, failures) {
   const { ranked } = answer;
-  const called = [...answer.confirmed, ...answer.doubtful].some((d) => d.depth === 1 && d.flows > 0);
+  const called = [...answer.confirmed, ...answer.doubtful].some((d) => d.depth === 1 && d.flows + (d.requests ?? 0) > 0);
   const name = (/** @type {api.Dependent} */ d) => d.service;
   /** @type {Column<api.Dependent>[]} */
   const columns = [
@@ -82,6 +82,9 @@ function dependents(answer, filtered, failures) {
     hubs(ranked),
     !filtered && doubtfulFailures("caller", failures),
     ghostTable({ ...shared, id: "blast-ghosts", rows: ghosts?.ranked.services ?? [], total: ranked.likely_ghosts }),
+    ranked.unlikely && h("p.more", { id: "blast-unlikely" }, h("span", {}, `${count(ranked.unlikely)} more are unlikely: their logged requests went elsewhere. The filter finds them.`)),
+    called && unloggedNote("caller", failures),
+    dialledNote(answer),
   ];
 }
 

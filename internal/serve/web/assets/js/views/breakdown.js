@@ -1,4 +1,4 @@
-// An edge's newest raw flows, shared out by pod, node, port or address.
+// An edge's newest raw flows, shared out by pod, node, zone, version, port or address.
 
 import { h } from "../dom.js";
 import { failedShare } from "../failing.js";
@@ -8,12 +8,15 @@ import { adjust, route } from "../route.js";
 import { table } from "../table.js";
 
 /** @type {Record<string, string>} */
-const titles = { workload: "Pod", node: "Node", port: "Port", address: "Address" };
+const titles = { workload: "Pod", node: "Node", zone: "Zone", version: "Version", port: "Port", address: "Address" };
 
 export const chosenBy = () => (route.by && Object.hasOwn(titles, route.by) ? route.by : "workload");
 
-/** @param {api.Breakdown} parts */
-export function breakdown(parts) {
+/** @param {api.Breakdown} parts @param {api.Edge[]} edges */
+export function breakdown(parts, edges) {
+  // A raw flow ends at its first middlebox.
+  const ends = new Set(edges.filter((edge) => edge.flows > 0).map((edge) => edge.via?.[0] ?? edge.callee));
+  const to = edges.some((edge) => edge.flows > 0 && edge.via?.length) ? `To ${[...ends].join(" or ")}` : "To";
   const covered = parts.from && parts.to && `, from ${clock(parts.from, 3)} to ${clock(parts.to, 3)} UTC`;
   return h("section.panel", { id: "breakdown" },
     h("div.top", {},
@@ -21,14 +24,14 @@ export function breakdown(parts) {
       h("p.chips", {}, Object.entries(titles).map(([by, title]) =>
         h("button", { onclick: () => adjust({ by }), "aria-pressed": String(by === chosenBy()), "data-by": by }, title))),
       h("small", {}, `${count(parts.flows)} of its ${several(parts.edge_flows, "flow")} in the range`, covered)),
-    h("div.columns", {}, shares(parts, "callers", "From"), shares(parts, "callees", "To")));
+    h("div.columns", {}, shares(parts, "callers", "From"), shares(parts, "callees", to)));
 }
 
 /** @param {api.Breakdown} parts @param {"callers" | "callees"} end @param {string} title */
 function shares(parts, end, title) {
   /** @param {api.Share} share */
   const name = (share) => {
-    if (!share.key) return h("span.name.unowned", {}, parts.by === "node" ? "no node named" : "no owner");
+    if (!share.key) return h("span.name.unowned", {}, parts.by === "workload" ? "no owner" : `no ${parts.by} named`);
     if (parts.by === "address") return [addressLink(share.key, share.network, share.last_seen), share.reason && h("span.via", {}, reasons[share.reason])];
     return h("span.name", { title: share.key }, share.name ?? share.key);
   };

@@ -2,11 +2,12 @@
 
 import { plot, rates } from "../chart.js";
 import { h } from "../dom.js";
-import { doubtfulFailures, failedShare, failingTables, failureNote, troubleOf } from "../failing.js";
+import { doubtfulFailures, failedShare, failingTables, failureNote, troubleOf, unloggedNote } from "../failing.js";
 import { averageRate, clock, count, percent, several } from "../format.js";
-import { badge, breakable, hideButton, latestRate, legend, member, nothing, serviceLink, stateOf, waiting, whyLink } from "../parts.js";
+import { badge, breakable, dialledNote, hideButton, latestRate, legend, member, nothing, parkedNote, serviceLink, stateOf, waiting, whyLink } from "../parts.js";
+import { regionsNote } from "../regions.js";
 import { range, route } from "../route.js";
-import { ask, isPaused, quick } from "../store.js";
+import { ask, isPaused, slow } from "../store.js";
 import { filterBox, filterText, ghostTable, isOpen, rowLimit, rowsWanted, table } from "../table.js";
 import { wired, wireLayer } from "../wires.js";
 import { groupPicture } from "./group.js";
@@ -17,6 +18,12 @@ import { groupPicture } from "./group.js";
 
 /** So many rows of each kind let all three kinds show on a laptop's first screen. */
 const firstRows = { confirmed: 8, unconfirmed: 4, other: 3 };
+
+/** Rows are ranked by flows or requests, whichever they have more of. @param {{flows: number} & api.Logged} row */
+const weightOf = (row) => Math.max(row.flows, row.requests ?? 0);
+
+/** Counts a row's requests, if a log shows any. They have no rate, since a log's time is not watched. @param {api.Logged} row */
+const requestCount = ({ requests }) => requests && h("span.via", { title: "In access logs, and in no total of flows" }, several(requests, "request"));
 
 /** Returns the parameter that asks for one side of a service. @param {string} service @param {Side} side */
 export const about = (service, side) => (side === "caller" ? { callee: service } : { caller: service });
@@ -33,7 +40,7 @@ export function callsTab(service, inbound) {
   return [
     inbound?.patterns && outbound && groupPicture(inbound.patterns[0], inbound, outbound),
     map(service, (side, match) => askEdges(service, side, { match }), (side, answer, match) => edgeGroups(service, side, answer, match)),
-    legend(),
+    legend(inbound),
   ];
 }
 
@@ -71,21 +78,23 @@ function unattributedShare(answer) {
 
 /** @param {string} service @param {Side} side @param {api.EdgesAnswer} answer @param {string} [match] */
 function edgeGroups(service, side, answer, match) {
-  const busiest = answer.edges.find((e) => e.confirmed)?.flows ?? Infinity;
+  const heaviest = answer.edges.find((e) => e.confirmed);
+  const busiest = heaviest ? weightOf(heaviest) : Infinity;
   const shared = {
     columns: edgeColumns(service, side, answer),
     key: (/** @type {api.Edge} */ e) => JSON.stringify([e.caller, e.callee, e.via, e.unresolved]),
     service: (/** @type {api.Edge} */ e) => e[side],
-    weight: (/** @type {api.Edge} */ e) => e.flows,
-    props: (/** @type {api.Edge} */ e) => wired(troubleOf(e, answer).trouble ?? stateOf(e), e.confirmed ? e.flows / busiest : 0),
+    weight: weightOf,
+    props: (/** @type {api.Edge} */ e) => wired(troubleOf(e, answer).trouble ?? stateOf(e), e.confirmed ? weightOf(e) / busiest : 0),
   };
-  const unlabelled = answer.unconfirmed - answer.total_likely_real - answer.total_likely_ghosts;
+  const lastKnown = answer.total_last_known ?? 0;
+  const unlabelled = answer.unconfirmed - lastKnown - answer.total_likely_real - answer.total_likely_ghosts;
   /**
    * The busiest rows may all be of other kinds, and a quiet new caller must still show, so this may ask again.
-   * @param {boolean} confirmed @param {"ghost" | "none" | undefined} likely @param {number} total @param {boolean} [wanted]
+   * @param {boolean} confirmed @param {"ghost" | "last_known" | "none" | undefined} likely @param {number} total @param {boolean} [wanted]
    */
   const those = (confirmed, likely, total, wanted = true) => {
-    const among = (/** @type {api.EdgesAnswer} */ a) => a.edges.filter((e) => e.confirmed === confirmed && (e.likely ?? "none") === (likely ?? "none"));
+    const among = (/** @type {api.EdgesAnswer} */ a) => a.edges.filter((e) => e.confirmed === confirmed && (e.last_known ? "last_known" : e.likely ?? "none") === (likely ?? "none"));
     const short = wanted && among(answer).length < Math.min(total, rowsWanted());
     const more = among((short && askEdges(service, side, { confirmed, likely, match })) || answer);
     // A pause keeps its ghosts, though a later answer no longer has them.
@@ -100,37 +109,44 @@ function edgeGroups(service, side, answer, match) {
     }),
     table({
       ...those(true, undefined, answer.total - answer.unconfirmed), id: `confirmed-${side}s`, title: "Confirmed", first: firstRows.confirmed,
-      note: "seen in a settled window",
+      note: answer.parking ? "seen in flows whose owners are final" : "seen in a settled window",
+    }),
+    table({
+      ...those(false, "last_known", lastKnown), id: `last-known-${side}s`, title: "Last known", first: firstRows.confirmed,
+      note: "only parked flows for an hour",
     }),
     table({
       ...those(false, "none", unlabelled), id: `unconfirmed-${side}s`, title: "Unconfirmed", first: firstRows.unconfirmed,
-      doubtful: true, note: "new, or a previous tenant's ghost",
+      doubtful: true, note: `${answer.parking ? "parked, " : ""}new, or a previous tenant's ghost`,
     }),
     doubtfulFailures(side, answer, match),
     ghostTable({ ...those(false, "ghost", answer.total_likely_ghosts, isOpen(`ghost-${side}s`)), id: `ghost-${side}s` }),
     quietCallers(service, answer),
     possibleCalls(service, side, answer),
     besideEdges(side, answer),
+    answer.total > 0 && unloggedNote(side, answer),
+    side === "caller" && dialledNote(answer),
   ];
 }
 
 /** @param {string} service @param {Side} side @param {api.EdgesAnswer} answer @returns {Column<api.Edge>[]} */
 function edgeColumns(service, side, answer) {
-  const history = ask("series", { ...about(service, side), ...range(), points: 30, limit: 200 }, { every: 2 * quick, aside: "trends" });
+  const history = ask("series", { ...about(service, side), ...range(), points: 30, limit: 200 }, { every: slow, aside: "trends" });
   const trends = new Map(history?.series.map((s) => [`${s.caller}\n${s.callee}`, s]));
   const trend = (/** @type {api.Edge} */ e) => {
     const series = trends.get(`${e.caller}\n${e.callee}`);
     // A series is of all its pair's paths, so it says nothing of a new one beside another.
     const beside = !e.confirmed && answer.edges.some((other) => other.caller === e.caller && other.callee === e.callee && `${other.via}` !== `${e.via}`);
-    return !beside && history && series && !history.partial && plot(rates(history, series.flows, series.failed));
+    return !beside && history && series && !history.partial && plot(e.requests && series.requests && series.errors ? rates(history, series.requests, series.errors) : rates(history, series.flows, series.failed));
   };
   const tally = (/** @type {api.Edge} */ e) =>
     `${several(e.flows, "flow")}, ${percent(e.flows, answer.flows)} of all; ${count(e.provisional_flows)} not final`;
   return [
-    { title: "Service", kind: "subject", cell: (e) => [serviceLink(e[side]), failureNote(e, answer), way(e, service, side, answer)] },
+    { title: "Service", kind: "subject", cell: (e) => [serviceLink(e[side]), failureNote(e, answer), way(e, service, side, answer), requestCount(e), parkedNote(e)] },
     { title: "Trend", kind: "trend", cell: trend },
-    { title: route.to === null ? "Now/s" : "End/s", kind: "number now", cell: latestRate },
-    { title: "Avg/s", kind: "number minor", cell: (e) => h("span", { title: tally(e) }, averageRate(e.flows, answer)) },
+    // A narrow screen has room for one rate, and a stale answer has only the average.
+    { title: route.to === null ? "Now/s" : "End/s", kind: answer.stale ? "number now minor" : "number now", cell: (e) => e.flows > 0 && latestRate(e) },
+    { title: "Avg/s", kind: answer.stale ? "number" : "number minor", cell: (e) => e.flows > 0 && h("span", { title: tally(e) }, averageRate(e.flows, answer)) },
     { title: "State", kind: "state", cell: (e) => badge(stateOf(e)) },
     { title: "", kind: "actions", cell: (e) => [whyLink(e.caller, e.callee), hideButton(e[side])] },
   ];
@@ -141,6 +157,7 @@ function way(edge, service, side, answer) {
   const onward = side === "caller" && edge.callee !== service && !answer.patterns;
   return [
     member(side, edge, answer),
+    regionsNote(edge),
     through(edge.via.filter((name) => name !== service)),
     onward && h("span.via", {}, "on to ", serviceLink(edge.callee)),
     edge.unresolved && h("span.tag", { title: `Nothing shows where ${edge.callee} sent these flows.` }, "unresolved"),
@@ -178,16 +195,24 @@ function whyPossible(p) {
 /** @param {string} service @param {Side} side @param {api.EdgesAnswer} answer */
 function possibleCalls(service, side, answer) {
   const other = (/** @type {api.PossibleCaller} */ p) => p[side] ?? service;
-  return table({
-    id: `possible-${side}s`, title: "Possible", note: "no flow shows these calls", doubtful: true, first: firstRows.other,
-    rows: answer.possible_callers, total: answer.total_possible,
+  const { possible_callers: all, total_logged: logged = 0, total_unlikely: unlikely = 0 } = answer;
+  /** @type {Omit<import("../table.js").Table<api.PossibleCaller>, "id" | "title" | "rows">} */
+  const shared = {
+    doubtful: true,
     key: (p) => `${p.caller}\n${p.callee}\n${p.via}\n${p.reason}`, service: other, props: () => wired("possible", 0),
     columns: [
       { title: "Service", kind: "subject", cell: (p) => [serviceLink(other(p)), member(side, p, answer), whyPossible(p)] },
       { title: "State", kind: "state", cell: () => badge("possible") },
       { title: "", kind: "actions", cell: (p) => [whyLink(p.caller, p.callee ?? service), hideButton(other(p))] },
     ],
-  });
+  };
+  return [
+    table({
+      ...shared, id: `possible-${side}s`, title: "Possible", note: "no flow shows these calls", first: firstRows.other,
+      rows: all.filter((p) => !p.logged && !p.unlikely), total: answer.total_possible - logged - unlikely,
+    }),
+    table({ ...shared, id: `unlikely-${side}s`, title: "Unlikely", note: "their logged requests went elsewhere", first: 0, rows: all.filter((p) => p.unlikely), total: unlikely }),
+  ];
 }
 
 /** Lists the flows that are never added to the edges. @param {Side} side @param {api.EdgesAnswer} answer */
@@ -200,17 +225,26 @@ function besideEdges(side, answer) {
     table({
       ...shared, id: `relayed-${side}s`, title: "Relays", note: "sent on by middleboxes; not added to the edges", rows: answer.relays, total: answer.total_relays,
       // A middlebox has no callees but these.
-      ...(answer.total === 0 && { first: firstRows.confirmed, props: (r) => wired(troubleOf(r, answer).trouble ?? stateOf(r), r.flows / answer.relays[0].flows) }),
+      ...(answer.total === 0 && { first: firstRows.confirmed, props: (r) => wired(troubleOf(r, answer).trouble ?? stateOf(r), weightOf(r) / weightOf(answer.relays[0])) }),
       columns: [
-        name((r) => failureNote(r, answer)),
-        { title: "Avg/s", kind: "number", cell: (r) => averageRate(r.flows, answer) },
+        name((r) => ["regions" in r && regionsNote(r), failureNote(r, answer), requestCount(r), parkedNote(r)]),
+        { title: "Avg/s", kind: "number", cell: (r) => r.flows > 0 && averageRate(r.flows, answer) },
         { title: "State", kind: "state", cell: (r) => badge(stateOf(r)) },
         { title: "", kind: "actions", cell: (r) => [whyLink(r.caller, r.callee), hideButton(r[side])] },
       ],
     }),
     table({
+<<<<<<< HEAD
       ...shared, id: `late-${side}s`, title: "Late", note: "came after their windows closed; in no total", rows: answer.late, total: answer.total_late,
       columns: [name(failedShare), { title: "Flows", kind: "number wide", cell: (r) => several(r.flows, "flow") }],
+||||||| d5354d12 (Set the tree back to 0.5.0)
+      ...shared, id: `late-${side}s`, title: "Late", note: "came after their windows closed; in no total", rows: answer.late,
+      columns: [name(failedShare), { title: "Flows", kind: "number wide", cell: (r) => several(r.flows, "flow") }],
+=======
+      ...shared, id: `late-${side}s`, title: "Late", note: "came after their windows closed; in no total", rows: answer.late,
+      key: (r) => `${shared.key(r)}\n${r.flows > 0}`,
+      columns: [name(failedShare), { title: "Flows", kind: "number wide", cell: (r) => (r.requests ? several(r.requests, "request") : several(r.flows, "flow")) }],
+>>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
     }),
   ];
 }

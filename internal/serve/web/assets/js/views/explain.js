@@ -3,9 +3,9 @@
 
 import { addressesIn } from "../addresses.js";
 import { h } from "../dom.js";
-import { failureNote } from "../failing.js";
+import { failureNote, unloggedNote } from "../failing.js";
 import { clock, count, isSet, reasons, several, span, workload } from "../format.js";
-import { addressLink, badge, chain, serviceLink, stateOf, waiting } from "../parts.js";
+import { addressLink, badge, chain, parkedNote, serviceLink, stateOf, waiting } from "../parts.js";
 import { range } from "../route.js";
 import { ask, slow } from "../store.js";
 import { rowLimit, table } from "../table.js";
@@ -27,7 +27,7 @@ export function explainView(caller, callee) {
       answer && verdict(caller, callee, answer),
       timeline("Flows on this edge", { caller, callee }),
       answer?.hint && witnesses(answer.hint.addresses),
-      answer?.breakdown && answer.breakdown.flows > 0 && breakdown(answer.breakdown),
+      answer?.breakdown && answer.breakdown.flows > 0 && breakdown(answer.breakdown, answer.edges),
       found.some(Boolean) && h("section.panel", { key: "why" }, h("div.top", {}, h("h2", {}, "Why this edge")), found),
     ],
   };
@@ -35,7 +35,7 @@ export function explainView(caller, callee) {
 
 /** @param {api.ExplainAnswer} answer */
 function evidence(answer) {
-  return [paths(answer), forwards(answer.forwards), unowned(answer), samples(answer.samples)];
+  return [paths(answer), answer.edges.length > 0 && unloggedNote("caller", answer), forwards(answer.forwards), unowned(answer), samples(answer.samples)];
 }
 
 /** @type {Record<api.Character, string>} */
@@ -64,9 +64,10 @@ function paths(answer) {
   return table({
     id: "paths", title: "Paths", rows: answer.edges, key: (e) => JSON.stringify([e.via, e.callee]),
     columns: [
-      { title: "Path", kind: "subject", cell: (e) => [chain([e.caller, ...e.via, e.callee].map(serviceLink)), e.unresolved && h("span.tag", {}, "unresolved"), failureNote(e, answer)] },
+      { title: "Path", kind: "subject", cell: (e) => [chain([e.caller, ...e.via, e.callee].map(serviceLink)), e.unresolved && h("span.tag", {}, "unresolved"), failureNote(e, answer), parkedNote(e)] },
       { title: "Seen", kind: "minor", cell: (e) => span(e.first_seen, e.last_seen) },
       { title: "Flows", kind: "number wide", cell: (e) => count(e.flows) },
+      ...(answer.connections_only ? [] : [{ title: "Requests", kind: "number wide", cell: (/** @type {api.Edge} */ e) => e.requests && count(e.requests) }]),
       { title: "Not final", kind: "number wide minor", cell: (e) => count(e.provisional_flows) },
       { title: "State", kind: "state", cell: (e) => badge(stateOf(e)) },
     ],

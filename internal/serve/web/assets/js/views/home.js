@@ -1,11 +1,14 @@
-// The first page, which is a search box and never the whole graph, and the page
-// that asks for a token.
+// The first page, which has a search box and what is failing, and never the whole
+// graph. Also the page that asks for a token or a sign-in.
 
 import { h } from "../dom.js";
 import { several } from "../format.js";
 import { legend, serviceLink } from "../parts.js";
 import { searchBox } from "../search.js";
-import { ask, slow, tokenWanted, useToken } from "../store.js";
+import { problem, signInAt, signOutFailed, user } from "../session.js";
+import { ask, leave, slow, tokenWanted, useSignIn, useToken } from "../store.js";
+import { teamFilter } from "../teams.js";
+import { askFailing, failingServices } from "./roots.js";
 
 /** @import {View} from "../main.js" */
 
@@ -25,16 +28,21 @@ export function noteVisit(service) {
 export function homeView() {
   ask("status", {}); // For its warnings.
   const known = ask("services", { limit: 1 }, { every: slow, aside: "count of services" });
-  const names = recent();
+  const [names, failing] = [recent(), askFailing()];
   return {
-    title: "",
+    title: failing?.total ? `${failing.services[0].service} is failing` : "",
     door: true,
-    body: h("div.door", {},
+    ranged: true,
+    body: h("div.door", { class: failing?.total ? "outage" : undefined },
       h("h1", {}, "Who calls…"),
       searchBox(),
       h("p.hint", {}, known && (known.total > 0 ? `${several(known.total, "service")} on the map` : "No lease has named a service yet.")),
       names.length > 0 && h("p.chips", {}, h("span.note", {}, "Recent"), names.map(serviceLink)),
-      legend()),
+      teamFilter(),
+      failing && failingServices(failing),
+      legend(),
+      user && h("p.note", { id: "user" }, signOutFailed ? "Signing out failed. You are still" : "You are", ` signed in as ${user}. `,
+        h("button.plain", { onclick: leave }, "Sign out"))),
   };
 }
 
@@ -49,6 +57,11 @@ export function tokenView() {
     door: true,
     body: h("form.door", { onsubmit },
       h("h1", {}, tokenWanted),
+      signInAt && [
+        problem && h("p.warning.grave", { role: "alert" }, problem),
+        h("button", { key: "sign in", id: "sign-in", type: "button", onclick: useSignIn }, "Sign in"),
+        h("p.note", {}, "or use a token"),
+      ],
       h("div.search", {}, h("input", {
         name: "token", type: "password", required: true, autocomplete: "off", placeholder: "Read token", "aria-label": "Read token",
         // A node takes 16 KiB of headers.

@@ -4,6 +4,7 @@ import { h } from "../dom.js";
 import { failedShare } from "../failing.js";
 import { averageRate } from "../format.js";
 import { badge, hideButton, member, nothing, serviceLink, stateOf } from "../parts.js";
+import { regionsNote } from "../regions.js";
 import { ask } from "../store.js";
 import { table } from "../table.js";
 import { wired } from "../wires.js";
@@ -24,7 +25,7 @@ function hopGroup(side, answer, match) {
     key: (hop) => `${hop.port} ${hop.caller}\n${hop.callee}`, service: (hop) => hop[side], weight: (hop) => hop.flows,
     props: (hop) => wired(stateOf(hop), hop.flows / answer.hops[0].flows),
     columns: [
-      { title: "Service", kind: "subject", cell: (hop) => [serviceLink(hop[side]), member(side, hop, answer), hop.port > 0 && h("span.via", {}, `port ${hop.port}`), failedShare(hop)] },
+      { title: "Service", kind: "subject", cell: (hop) => [serviceLink(hop[side]), member(side, hop, answer), regionsNote(hop), hop.port > 0 && h("span.via", {}, `port ${hop.port}`), failedShare(hop)] },
       { title: "Avg/s", kind: "number", cell: (hop) => averageRate(hop.flows, answer) },
       { title: "State", kind: "state", cell: (hop) => badge(stateOf(hop)) },
       { title: "", kind: "actions", cell: (hop) => hideButton(hop[side]) },

@@ -5,8 +5,11 @@ import { h } from "../dom.js";
 import { hitCallers } from "../failing.js";
 import { averageRate, count, percent, several } from "../format.js";
 import { breakable, figure, serviceLink } from "../parts.js";
+import { regionPickers } from "../regions.js";
 import { adjust, link, range, route } from "../route.js";
 import { ask, refreshOn, slow } from "../store.js";
+import { teamFilter, teamTags } from "../teams.js";
+import { clusterStatus } from "../time.js";
 import { timeline } from "../timeline.js";
 import { askBlast, blastTab, blastTotals } from "./blast.js";
 import { askEdges, callsTab } from "./calls.js";
@@ -38,7 +41,7 @@ export function serviceView(service) {
     ranged: true,
     body: [
       h("div.heading", {}, h("h1", {}, breakable(service)), inbound?.patterns ? h("span.tag", {}, several(inbound.patterns[0].services, "service")) : role(service),
-        suggestions(inbound?.suggestions ?? []), hiddenServices()),
+        teamTags(service), suggestions(inbound?.suggestions ?? []), regionPickers(clusterStatus()), teamFilter(), hiddenServices()),
       h("nav.tabs", { "aria-label": "Views of this service" }, tabs.map((tab, i) =>
         h("a.figure", { href: link({ service, view: tab.view }), "aria-current": tab === current && "page", "aria-keyshortcuts": i + 1 }, tab.summary))),
       timeline("Flows in", { callee: service }),
@@ -97,11 +100,11 @@ const anyOf = (details, otherwise) => (details.some(Boolean) ? details : h("span
 /** @param {api.EdgesAnswer} [answer] @returns {Child} */
 function callsSummary(answer) {
   if (!answer) return figure("Who calls it", unknown);
-  const { total, unconfirmed, total_likely_real: likelyReal, total_likely_ghosts: likelyGhosts } = answer;
+  const { total, unconfirmed, total_likely_real: likelyReal, total_likely_ghosts: likelyGhosts, total_last_known: lastKnown = 0 } = answer;
   return figure("Who calls it", [amount(total - unconfirmed, total - unconfirmed === 1 ? "confirmed edge" : "confirmed edges"), caveat(answer, total === 0)],
     anyOf([
-      ...victims(answer), real(likelyReal), doubt(unconfirmed - likelyReal - likelyGhosts, "unconfirmed"),
-      doubt(answer.total_quiet, "quiet"), doubt(answer.total_possible, "possible"), ghosts(likelyGhosts),
+      ...victims(answer), real(likelyReal), doubt(lastKnown, "last known"), doubt(unconfirmed - lastKnown - likelyReal - likelyGhosts, "unconfirmed"),
+      doubt(answer.total_quiet, "quiet"), doubt(answer.total_possible - (answer.total_logged ?? 0) - (answer.total_unlikely ?? 0), "possible"), ghosts(likelyGhosts),
       answer.total_inconclusive > 0 && h("span.lesser", {}, `${count(answer.total_inconclusive)} with a few failures`),
     ], "none unconfirmed"));
 }
@@ -130,17 +133,19 @@ function changesSummary(service, inbound) {
 function blastSummary(answer, inbound) {
   if (!answer) return figure("What else breaks", unknown);
   const { confirmed, doubtful } = blastTotals(answer);
-  const { total, faint, likely_ghosts: likelyGhosts } = answer.ranked;
-  const remote = confirmed + doubtful - likelyGhosts - (total - faint);
+  const { total, faint, likely_ghosts: ghostly, unlikely = 0 } = answer.ranked;
+  // Only the ranking follows a choice of team or tier.
+  const folded = route.team || route.tier ? Infinity : ghostly + unlikely;
+  const remote = confirmed + doubtful - folded - (total - faint);
   return figure("What else breaks", [amount(total - faint, total - faint === 1 ? "service" : "services"), caveat(answer, confirmed === 0)], [
     victims(inbound), h("span.lesser", {}, `within ${several(Number(route.depth ?? 3), "call")}`), remote > 0 && h("span", {}, `+ ${count(remote)} remotely`),
-    doubtful > likelyGhosts && h("span.doubt", {}, `${count(doubtful - likelyGhosts)} doubtful`),
+    doubtful > folded && h("span.doubt", {}, `${count(doubtful - folded)} doubtful`),
   ]);
 }
 
 /** @param {string} service @param {api.EdgesAnswer} [edges] @returns {Child} */
 function hopsSummary(service, edges) {
-  const answer = ask("hops", { callee: service, ...range(), limit: 1 }, { aside: "flows on the wire" });
+  const answer = ask("hops", { callee: service, ...range(), limit: 1 }, { every: slow, aside: "flows on the wire" });
   if (!answer) return figure("On the wire", unknown);
   return figure("On the wire", [h("span.amount", {}, h("b", {}, averageRate(answer.flows, answer)), " flows/s in"), caveat(answer)], [
     // The other tabs count edges, each once. Here a middlebox's relays stand in for the edges through it.

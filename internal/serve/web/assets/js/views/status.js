@@ -1,7 +1,7 @@
 // The cluster: its health, how far its answers reach, and who holds them back.
 
 import { h } from "../dom.js";
-import { clock, count, duration, isSet, several } from "../format.js";
+import { clock, count, duration, isSet, percent, several } from "../format.js";
 import { figure, waiting } from "../parts.js";
 import { ask } from "../store.js";
 import { table } from "../table.js";
@@ -15,13 +15,18 @@ export function statusView() {
   return { title: "Cluster", body: status ? report(status) : waiting() };
 }
 
-/** Reports whether a lease source has stopped. The nodes may be well, but nothing settles. @param {api.Status} status */
-export const leasesSilent = (status) => status.holding_back.some((source) => source.kind === "leases" && source.state === "silent");
+/** Says what answers lack though the nodes may be well, in short and in full. @param {api.Status} status */
+export function shortfall({ holding_back: holding, awaited, region, regions: fleet = [] }) {
+  if (fleet.some((r) => r.name !== region && !r.reached && !r.retired_at)) return { short: "Region cut off", long: "a region is out of reach" };
+  if (holding.some((s) => s.kind === "leases" && s.state === "silent" && !s.passed_over)) return { short: "Leases silent", long: "a lease source is silent" };
+  return awaited.some((source) => source.passed_over) ? { short: "Flows parked", long: "a lease source is passed over" } : undefined;
+}
 
 /** @param {api.Status} status */
 function headline(status) {
   if (!status.healthy) return "The cluster is not healthy";
-  return leasesSilent(status) ? "The nodes are healthy, but a lease source is silent" : "The cluster is healthy";
+  const lack = shortfall(status);
+  return lack ? `The nodes are healthy, but ${lack.long}` : "The cluster is healthy";
 }
 
 /** @param {api.Status} status */
@@ -32,19 +37,30 @@ function report(status) {
       status.problems.map((problem) => h("p.warning.grave", {}, h("strong", {}, "Problem"), h("span", {}, problem))),
       status.troubles.map((trouble) => h("p.warning", {}, h("strong", {}, "Working around"), h("span", {}, trouble))),
       status.paused && h("p.warning", { id: "pause" }, h("strong", {}, "Finality is paused"), h("span", {},
-        "After an outage no window becomes final until the sources' backlogs have had time to come in. ",
+        "After an outage or refusals, windows stay open until the sources' backlogs have had time to come in. ",
         status.paused_until ? `That lasts until about ${clock(status.paused_until)} UTC.` : "That lasts about as long as the outage did."))),
     h("div.figures", {}, figures(status).map((content) => h("div.figure", {}, content))),
-    h("section.panel", {}, sources(status), nodes(status.nodes), groups(status.groups)),
+    h("section.panel", {}, regions(status), holds(status.holds), sources(status), nodes(status.nodes), groups(status.groups)),
   ];
 }
 
 /** @param {string} time @param {api.Status} status */
 const behind = (time, status) => duration((Date.parse(status.clock) - Date.parse(time)) / 1000);
 
+/** @param {string} text */
+const big = (text) => h("b", {}, text);
+
+/** @param {api.ParkedFlows} parked */
+function parkedFigures({ flows, bytes, budget_bytes: budget, lasts_seconds: lasts, overflow }) {
+  const then = overflow === "refuse" ? "then ingest refuses flows" : "then the oldest ends in doubt are given up";
+  return [
+    figure("Flows parked", big(count(flows)), `${percent(bytes, budget)} of park-budget`),
+    ...(lasts === undefined ? [] : [figure("The budget lasts", big(duration(lasts)), then)]),
+  ];
+}
+
 /** @param {api.Status} s */
 function figures(s) {
-  const big = (/** @type {string} */ text) => h("b", {}, text);
   const watermark = (/** @type {string} */ label, /** @type {string} */ time) =>
     isSet(time) ? figure(label, [big(behind(time, s)), " ago"], `${clock(time)} UTC`) : figure(label, big("nothing yet"));
   return [
@@ -55,6 +71,7 @@ function figures(s) {
     figure("Flows acknowledged", big(count(s.flows)), `${count(s.late_flows)} late`),
     figure("Probes", big(count(s.flow_sources)), `${count(s.silent_sources)} silent`),
     figure("Addresses changing hands", big(count(s.address_churn)), "in the last minute"),
+    ...(s.parked ? parkedFigures(s.parked) : []),
     ...(s.disk_lasts_seconds === undefined ? [] : [figure("Disks last", big(duration(s.disk_lasts_seconds)), "unless leases catch up")]),
     figure("Nodes up", [big(count(s.nodes.filter((n) => n.up).length)), ` of ${s.nodes.length}`], several(s.groups.length, "replicated group")),
   ];
@@ -64,8 +81,9 @@ function figures(s) {
 const flagged = (fine, text) => (fine ? text : h("span.caveat", {}, text));
 
 /** @param {api.Source} source @returns {Child} */
-function sourceState({ state, blind, contested, must_list }) {
+function sourceState({ state, blind, contested, must_list, passed_over }) {
   if (contested) return h("span.caveat", { title: "A second sender under this name is being refused." }, "contested");
+  if (passed_over) return h("span.caveat", { title: "Flows in its scope are parked until it returns or is retired." }, "passed over");
   if (must_list) return h("span.caveat", { title: "Its leases are out of date, as after a restore, and it has yet to list them again." }, "stale");
   return blind ? h("span.caveat", { title: blind }, `blind: ${blind}`) : flagged(state !== "silent", state);
 }
@@ -87,6 +105,33 @@ function sources(status) {
   });
 }
 
+/** @param {api.Hold[]} rows */
+function holds(rows) {
+  return table({
+    id: "holds", title: "Holds", note: "they keep windows open", rows, key: (hold) => `${hold.cause}\n${hold.of}`,
+    columns: [
+      { title: "Cause", cell: (hold) => [hold.cause.replaceAll("_", " "), hold.of && h("span.via", {}, hold.of)] },
+      { title: "Why", kind: "double", cell: (hold) => hold.detail },
+      { title: "Windows from", kind: "minor", cell: (hold) => hold.from && `${clock(hold.from)} UTC` },
+      { title: "Until about", cell: (hold) => hold.until && `${clock(hold.until)} UTC` },
+    ],
+  });
+}
+
+/** @param {api.Status} status */
+function regions({ region, regions: rows = [] }) {
+  const state = (/** @type {api.RegionStatus} */ r) => (r.name === region ? "this one" : flagged(r.reached, r.problem ?? `reached in ${Math.round(r.round_trip_seconds * 1000)} ms`));
+  return table({
+    id: "region-list", title: "Regions", rows, key: (r) => r.name,
+    columns: [
+      { title: "Region", cell: (r) => r.name },
+      { title: "State", kind: "double", cell: state },
+      { title: "Leases complete up to", cell: (r) => r.lag_seconds !== undefined && `${duration(r.lag_seconds)} ago` },
+      { title: "Ranges", kind: "minor", cell: (r) => h("span.code", {}, r.ranges?.join(", ")) },
+    ],
+  });
+}
+
 /** Gives a node's place in the cluster only if that is not the usual one. @param {api.NodeStatus} node */
 function nodeState({ up, state, slow }) {
   return [...new Set([up ? "up" : "down", state !== "active" && state, up && slow && `slow ${slow}`])].filter(Boolean).join(", ");
@@ -101,7 +146,7 @@ function nodes(rows) {
       { title: "Address", cell: (n) => h("span.code", {}, n.address) },
       { title: "State", cell: (n) => flagged(n.up && !n.slow, nodeState(n)) },
       { title: "Zone", kind: "minor", cell: (n) => n.zone },
-      { title: "Holds", cell: (n) => `${several(n.copies, "group")}, leads ${n.leads}` },
+      { title: "Has", cell: (n) => `${several(n.copies, "group")}, leads ${n.leads}` },
     ],
   });
 }

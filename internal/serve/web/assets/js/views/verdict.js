@@ -2,7 +2,7 @@
 
 import { addressesIn } from "../addresses.js";
 import { h } from "../dom.js";
-import { failingNow, isTotal, since } from "../failing.js";
+import { asJudged, failingNow, isTotal, since } from "../failing.js";
 import { clock, count, percent, several, sharedNetwork, workload } from "../format.js";
 import { addressLink, badge, nothing, serviceLink, stateOf } from "../parts.js";
 import { amend, link, range, route } from "../route.js";
@@ -23,10 +23,11 @@ export function verdict(caller, callee, answer) {
   if (edges.length === 0) return [failures(answer), gone, others ?? (!gone && noEdge(answer))];
   // Each path is confirmed on its own, so nothing is said of the pair unless it holds for all.
   const mixed = sure.length > 0 && unsure.length > 0;
+  const which = mixed && `The ${pathName(hint?.via ?? unsure[0].via)} is not confirmed. `;
   return [
     failures(answer),
     gone,
-    unsure.length > 0 && unconfirmed(hint, mixed && `The ${pathName(hint?.via ?? unsure[0].via)} is not confirmed. `),
+    unsure.some((e) => e.parked_flows) ? parked(unsure, which) : unsure.length > 0 && unconfirmed(hint, which),
     sure.length > 0 && confirmed(sure, [mixed, gone, others].some(Boolean)),
     others,
   ];
@@ -34,6 +35,13 @@ export function verdict(caller, callee, answer) {
 
 /** @param {string[]} via */
 const pathName = (via) => (via.length > 0 ? `path via ${via.join(" → ")}` : "direct path");
+
+/** @param {api.Edge[]} edges Those that are not confirmed. @param {Child} which */
+function parked(edges, which) {
+  return line(badge(edges.some((e) => e.last_known) ? "last_known" : "unconfirmed"),
+    [which, `It has ${several(edges.reduce((n, e) => n + (e.parked_flows ?? 0), 0), "parked flow")}. A lease source that was passed over may still change the owner of an end, `,
+      "or the way on from a middlebox. They are decided when that source is back, or is retired."]);
+}
 
 /** @param {api.Hint | undefined} hint @param {Child} which */
 function unconfirmed(hint, which) {
@@ -54,22 +62,32 @@ function confirmed(edges, named) {
 
 /** @param {api.ExplainAnswer} answer */
 function failures(answer) {
-  const earlier = answer.failing.filter((f) => f.confirmed && !f.ongoing);
+  const earlier = answer.failing.filter((f) => f.confirmed && !f.ongoing).map(asJudged);
   const flows = (/** @type {api.Failing} */ f) => (f.relay || f.front ? ["the calls from ", serviceLink(f.caller), " to ", serviceLink(f.callee)] : "its calls");
   return [
     failingNow(answer).map((f) => line(h("strong.caveat", {}, f.relay && f.caller !== route.caller ? `${f.spared ? "may be " : ""}hit` : "failing"), [
-      `As of ${clock(f.last_failed ?? answer.to)} UTC, ${percent(f.recent_failed, f.recent_flows)} of `, flows(f), ` were refused or had no answer. That began at ${since(f)} UTC.`,
+      `As of ${clock(f.last_failed ?? answer.to)} UTC, ${percent(f.recent_failed, f.recent_flows)} of `, flows(f), ` ${f.by_requests ? "had an error or no reply" : "were refused or had no answer"}. That began at ${since(f)} UTC.`,
       isTotal(f, { caller: route.caller, callee: route.callee }) && " All of the newest have failed.",
     ])),
     earlier.map((f) => line(h("strong.note", {}, f.inconclusive ? "too few to judge" : "failed earlier"), [
+<<<<<<< HEAD
       `In this range, ${count(f.failed)} of `, flows(f), ` failed. The latest spell was from ${since(f)} until ${clock(f.ended ?? f.last_failed ?? answer.to)} UTC.`,
       f.inconclusive && (f.unrecovered ? " Too few calls have got through since to show that it is over." : " So few may be chance."),
+||||||| d5354d12 (Set the tree back to 0.5.0)
+      `In this range, ${count(f.failed)} of `, flows(f), ` failed. The latest spell was from ${since(f)} until ${clock(f.last_failed ?? answer.to)} UTC.`,
+      f.inconclusive && " So few may be chance.",
+=======
+      `In this range, ${count(f.failed)} of `, flows(f), ` failed. The latest spell was from ${since(f)} until ${clock(f.last_failed ?? answer.to)} UTC.`,
+      f.inconclusive && " There are too few calls to tell an outage from chance, or that it is over.",
+>>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
     ])),
   ];
 }
 
 /** @param {api.ExplainAnswer} answer */
 function noEdge(answer) {
+  const rejected = answer.failing.find((f) => f.front);
+  if (rejected) return line(h("strong.note", {}, "rejected"), ["None of its calls got through. They were rejected on the way, at ", serviceLink(rejected.callee), "."]);
   return h("section.panel", {}, nothing("such edge", answer),
     h("p.empty", {}, "If this range had it as unconfirmed, it was a ghost: a late lease has moved its flows to the address's real owner."));
 }
@@ -112,16 +130,17 @@ function uncounted(p, callee) {
 /** Explains a relay, or a possible or a quiet caller. Those are no edges. @param {string} caller @param {string} callee */
 function withoutEdge(caller, callee) {
   const answer = ask("edges", { caller, callee, ...range(), limit: 10 }, { every: slow });
-  if (!answer || answer.total_possible + answer.total_quiet + answer.relays.length === 0) return undefined;
+  if (!answer || answer.total_possible - (answer.total_logged ?? 0) + answer.total_quiet + answer.relays.length === 0) return undefined;
   return [
     answer.relays.map((r) => line(badge(stateOf(r)), [
-      serviceLink(r.caller), ` is a middlebox, and sent ${several(r.flows, "flow")} to `, serviceLink(r.callee), ". Those are relays, which are never added to the edges.",
+      serviceLink(r.caller), ` is a middlebox, and sent ${r.flows > 0 ? several(r.flows, "flow") : several(r.requests ?? 0, "request")} to `, serviceLink(r.callee), ". Those are relays, which are never added to the edges.",
     ])),
     answer.quiet_callers.map((q) => line(badge("quiet"), [
       serviceLink(q.caller), ` last called by ${clock(q.last_seen)} UTC, and not in this range. Flows often stop when a service dies.`,
     ])),
-    answer.possible_callers.map((p) => line(badge("possible"), p.reason !== "unresolved" ? uncounted(p, callee) : [
+    answer.possible_callers.filter((p) => !p.logged).map((p) => line(badge("possible"), p.reason !== "unresolved" ? uncounted(p, callee) : [
       serviceLink(p.caller), " sent flows into ", serviceLink(p.via), ", which relays to ", serviceLink(callee), ", so they may have gone there. ",
+      p.unlikely ? "That is unlikely: all its logged requests went to other backends. A connection that is still open has no line yet. " :
       "That is not known: addresses and ports can't show which caller of a middlebox reached which backend, and no route says where these flows went. ",
       h("a.why", { href: link({ view: "explain", caller: p.caller, callee: p.via }) }, `See its flows into ${p.via}`),
     ])),

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/leasemap/leasemap/agent/internal/hubble"
+	"github.com/leasemap/leasemap/client"
+)
+
+func newHubbleCommand() *cobra.Command {
+	var (
+		source sourceFlags
+		cfg    hubble.Config
+	)
+	source.pulse.awaited = true
+	cmd := &cobra.Command{
+		Use:   "hubble --dir DIR --relay HOST:PORT",
+		Short: "Send the connections that Cilium's Hubble Relay reports",
+		Long: `Follows Hubble Relay, and sends one flow for each connection and 10 s window, by the rules
+of leasemap import. Run one for each Cilium cluster, in place of the probes, which can't
+see its traffic. The Kubernetes lease source names the addresses.
+
+After a restart of this program, of Relay or of a node, it takes what the nodes' buffers
+still have, and counts nothing twice. Events that are missed put a notice on their windows.`,
+		Example: "  leasemap-agent hubble --dir ./hubble --relay localhost:4245\n" +
+			"  leasemap-agent hubble --dir ./hubble --relay hubble-relay.kube-system:443 \\\n" +
+			"    --relay-ca ca.crt --relay-name relay.hubble-relay.cilium.io",
+		Args: cobra.NoArgs,
+		RunE: source.run(func(cmd *cobra.Command, c *client.Client, _ []string) error {
+			if cfg.Patience < 3*time.Second || cfg.Patience > time.Minute || cfg.SpoolBytes <= 0 || cfg.Connections <= 0 {
+				return errors.New("--patience must be between 3s and 1m, and --spool and --connections above 0")
+			}
+			cfg.NewName = "hubble-" + cmp.Or(source.cluster, strings.ToLower(rand.Text()[:6]))
+			cfg.Client, cfg.Source, cfg.Scope, cfg.Dir = c, source.name, source.scope, source.dir
+			cfg.Beat, cfg.Log = source.pulse.beat, slog.Default()
+			return hubble.Run(cmd.Context(), cfg)
+		}),
+	}
+	source.register(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&cfg.Relay.Address, "relay", "", "the `HOST:PORT` of Hubble Relay")
+	flags.StringVar(&cfg.Relay.CAFile, "relay-ca", "", "use TLS to Relay, and trust the CA certificate in this `FILE`")
+	flags.StringVar(&cfg.Relay.ServerName, "relay-name", "", "use TLS to Relay, whose certificate has this `NAME` (default: its host)")
+	flags.StringVar(&cfg.Relay.CertFile, "relay-cert", "", "show Relay the certificate in this `FILE`")
+	flags.StringVar(&cfg.Relay.KeyFile, "relay-key", "", "the `FILE` with that certificate's key")
+	flags.DurationVar(&cfg.Patience, "patience", 5*time.Second, "how long flows wait for a silent node, before they go on with a notice")
+	flags.IntVar(&cfg.Connections, "connections", 500_000, "how many connections may be in memory; each stays for about 30 s")
+	flags.Int64Var(&cfg.SpoolBytes, "spool", 1<<30, "`BYTES` of flows that may wait in DIR")
+	_ = cmd.MarkFlagRequired("relay")
+	cmd.MarkFlagsRequiredTogether("relay-cert", "relay-key")
+	return cmd
+}

@@ -1,0 +1,185 @@
+package bucket
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/base/wait"
+	"github.com/leasemap/leasemap/internal/node/backup"
+)
+
+const (
+	// firstRetry doubles with each failure in a row.
+	firstRetry = 10 * time.Second
+	// longestPause between rounds bounds how long a revoked key, an emptied bucket or a new cluster goes unnoticed.
+	longestPause = 15 * time.Minute
+)
+
+// A Schedule backs one cluster up. The bucket is its only lasting state, so a restart neither skips nor repeats a backup.
+// It deletes a backup only after it has read a later one of the same cluster back whole. So an empty
+// cluster that takes a lost one's place never pushes the lost one's backups out.
+//
+// An upload that does not finish leaves its marker, so it is reported even if its process died. The schedule
+// takes it for cut off once a later backup is whole, since until then another process may be at work on it.
+type Schedule struct {
+	bucket  *Bucket
+	cluster *client.Client
+	every   time.Duration
+	keep    int
+	now     func() time.Time
+
+	// verified names the backup that was last read back whole.
+	verified string
+	// reported has the markers of cut uploads that the last round found.
+	reported                      []Backup
+	newest, failing, failedUpload prometheus.Gauge
+}
+
+// NewSchedule returns a schedule that keeps the newest keep backups, which must be at least one.
+// If every is 0, each round takes a backup.
+func NewSchedule(b *Bucket, cluster *client.Client, every time.Duration, keep int, metrics prometheus.Registerer) *Schedule {
+	gauge := func(name, help string) prometheus.Gauge {
+		return promauto.With(metrics).NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
+	}
+	gauge("leasemap_backup_interval_seconds", "The time from one backup to the next.").Set(every.Seconds())
+	return &Schedule{
+		bucket: b, cluster: cluster, every: every, keep: keep, now: time.Now,
+		newest:       gauge("leasemap_backup_newest_timestamp_seconds", "When the newest backup that was read back whole began, or 0."),
+		failing:      gauge("leasemap_backup_failing", "1 if the last round failed to list, take, read back or delete."),
+		failedUpload: gauge("leasemap_backup_failed_upload_timestamp_seconds", "When an upload was last found to have been cut off, or 0."),
+	}
+}
+
+// Run does rounds until ctx ends.
+func (s *Schedule) Run(ctx context.Context) {
+	for retry := firstRetry; ctx.Err() == nil; {
+		if newest, err := s.Round(ctx); err == nil {
+			retry = firstRetry
+			wait.For(ctx, min(newest.Time.Add(s.every).Sub(s.now()), longestPause))
+		} else if ctx.Err() == nil {
+			slog.Error("the backup failed", "error", err, "retry_in", retry.String())
+			wait.For(ctx, retry)
+			retry = min(2*retry, longestPause)
+		}
+	}
+}
+
+// Round takes a backup if one is due, reads the newest back, and deletes those that are too many. It returns the newest.
+func (s *Schedule) Round(ctx context.Context) (Backup, error) {
+	newest, err := s.round(ctx)
+	if err != nil {
+		s.failing.Set(1)
+	} else {
+		s.failing.Set(0)
+	}
+	return newest, err
+}
+
+func (s *Schedule) round(ctx context.Context) (Backup, error) {
+	cluster, err := s.clusterID(ctx)
+	if err != nil {
+		return Backup{}, err
+	}
+	backups, markers, err := s.bucket.list(ctx)
+	if err != nil {
+		return Backup{}, err
+	}
+	// A backup that a fast clock has named must not put off the next.
+	now := s.now()
+	backups = slices.DeleteFunc(backups, func(b Backup) bool { return b.Cluster != cluster || b.Time.After(now) })
+	markers = slices.DeleteFunc(markers, func(m Backup) bool { return m.Cluster != cluster })
+	if len(backups) == 0 || now.Sub(backups[len(backups)-1].Time) >= s.every {
+		taken, err := s.take(ctx, cluster, now)
+		if err != nil {
+			return Backup{}, err
+		}
+		backups = append(slices.DeleteFunc(backups, func(b Backup) bool { return b.Name == taken.Name }), taken)
+	}
+	newest := backups[len(backups)-1]
+	if err := s.verify(ctx, newest); err != nil {
+		return Backup{}, err
+	}
+	if err := s.reportCutUploads(ctx, markers, backups); err != nil {
+		return Backup{}, err
+	}
+	for _, old := range backups[:max(0, len(backups)-s.keep)] {
+		if err := s.bucket.delete(ctx, old.Name); err != nil {
+			return Backup{}, err
+		}
+		slog.Info("deleted an old backup", "name", old.Name)
+	}
+	return newest, nil
+}
+
+// reportCutUploads deletes a cut upload's marker a round after it has reported it, so that a restart before the next scrape loses no alert.
+func (s *Schedule) reportCutUploads(ctx context.Context, markers, backups []Backup) error {
+	var cut []Backup
+	for _, m := range markers {
+		switch finished := slices.ContainsFunc(backups, func(b Backup) bool { return b.marker() == m.Name }); {
+		case finished || slices.Contains(s.reported, m):
+			if err := s.bucket.delete(ctx, m.Name); err != nil {
+				return err
+			}
+		case m.Time.Before(backups[len(backups)-1].Time):
+			cut = append(cut, m)
+			s.failedUpload.Set(float64(s.now().Unix()))
+			slog.Warn("an earlier upload was cut off", "began", m.Time)
+		}
+	}
+	s.reported = cut
+	return nil
+}
+
+func (s *Schedule) clusterID(ctx context.Context) (string, error) {
+	var answer api.BackupCluster
+	if err := s.cluster.Get(ctx, api.BackupClusterPath, nil, &answer); err != nil {
+		return "", fmt.Errorf("ask for the cluster's ID: %w", err)
+	}
+	return answer.ClusterID, nil
+}
+
+func (s *Schedule) take(ctx context.Context, cluster string, now time.Time) (Backup, error) {
+	taken, ok := parseName(fmt.Sprintf("leasemap-%s-%s.tar", now.UTC().Format(timeLayout), cluster))
+	if !ok {
+		return Backup{}, fmt.Errorf("%.80q is not a cluster's ID", cluster)
+	}
+	s.cluster.Pin(cluster)
+	defer s.cluster.Pin("")
+	err := s.bucket.unlessStalled(ctx, func(ctx context.Context, moved progress) error {
+		return s.cluster.Backup(ctx, func(archive io.Reader) error {
+			err := s.bucket.write(ctx, taken, io.TeeReader(archive, moved))
+			if err != nil {
+				s.failedUpload.Set(float64(s.now().Unix()))
+				slog.Warn("an upload was cut off", "name", taken.Name, "error", err)
+			}
+			return err
+		})
+	})
+	if err != nil {
+		return Backup{}, fmt.Errorf("take %s: %w", taken.Name, err)
+	}
+	return taken, s.bucket.delete(ctx, taken.marker())
+}
+
+func (s *Schedule) verify(ctx context.Context, b Backup) error {
+	if s.verified == b.Name {
+		return nil
+	}
+	summary, err := s.bucket.Read(ctx, b.Name, backup.Verify)
+	if err != nil {
+		return err
+	}
+	s.verified = b.Name
+	s.newest.Set(float64(b.Time.Unix()))
+	slog.Info("the newest backup is whole", "name", b.Name, "bytes", summary.Bytes, "final_before", summary.FinalBefore)
+	return nil
+}

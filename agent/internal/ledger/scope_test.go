@@ -1,0 +1,41 @@
+package ledger
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+func TestRangesOutsideThePoolsAreLeasedWhole(t *testing.T) {
+	b := newBook()
+	b.pools = NewPools(netip.MustParsePrefix("10.3.0.0/24"))
+	for _, text := range []string{"10.3.0.0/24", "10.3.0.7/32", "10.0.0.5/32", "10.0.0.0/8", "0.0.0.0/0"} {
+		b.addresses[netip.MustParsePrefix(text)] = nil
+	}
+	if got := fmt.Sprint(b.leaseScope()); got != "{[10.0.0.5/32 10.3.0.0/24] [0.0.0.0/0 10.0.0.0/8] false}" {
+		t.Errorf("the scope is %s", got)
+	}
+}
+
+func TestScopeOverTheLimitIsWidened(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, bits := range []int{32, 30} {
+		b := newBook()
+		for len(b.addresses) < api.MaxScope+5000 {
+			n := random.Uint32()
+			b.addresses[netip.PrefixFrom(netip.AddrFrom4([4]byte{10, byte(n >> 16), byte(n >> 8), byte(n)}), bits).Masked()] = nil
+		}
+		scope := fitted(b.leaseScope())
+		if n := len(scope.Prefixes) + len(scope.Ranges); n > api.MaxScope || n < api.MaxScope/2 {
+			t.Errorf("the scope has %d prefixes", n)
+		}
+		for p := range b.addresses {
+			if !Pools(scope.Prefixes).Hold(p) {
+				t.Fatalf("the scope lacks %v", p)
+			}
+		}
+	}
+}

@@ -1,0 +1,332 @@
+// Package logs follows access logs, and has a cluster count each of their lines once.
+package logs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"net/netip"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/leasemap/leasemap/agent/internal/spool"
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/base/wait"
+	"github.com/leasemap/leasemap/internal/tools/accesslog"
+	"github.com/leasemap/leasemap/wire"
+)
+
+const (
+	// A batch is cut once it has batchRequests. One more read adds at most a line for every 30 bytes, and so stays under the limit.
+	batchRequests = api.MaxRequests / 2
+	readBytes     = 2 * accesslog.MaxLine
+	// A line that is further ahead of the clock, or behind the stated progress, would get its whole batch refused.
+	maxAhead, maxBehind = 30 * time.Second, time.Hour
+	logEvery            = 10 * time.Second
+)
+
+// Config says which logs to follow.
+type Config struct {
+	Client *client.Client
+	// Source is the name to send under. If it is empty, Dir keeps the one that it has, and a new Dir takes NewName.
+	Source, NewName string
+	Scope           api.Scope
+	Dir             string
+	SpoolBytes      int64
+	// Patterns are paths, which may have the wildcards of [filepath.Match].
+	Patterns []string
+	Format   accesslog.Format
+	// Middlebox and Local are as for an [accesslog.Parser].
+	Middlebox, Local netip.Addr
+	// FromStart has a new Dir read what the logs already have.
+	FromStart bool
+	// Delay is how long after a request's end its line may be written. Progress trails by it.
+	Delay time.Duration
+	// Interval is the time between two looks at the logs, while they have nothing new.
+	Interval time.Duration
+	// Beat is called after each look.
+	Beat func()
+	Log  *slog.Logger
+}
+
+// A checkpoint has a cursor for each generation of each followed path.
+type checkpoint struct {
+	spool.Checkpoint
+	Logs map[string][]cursor `json:"logs"`
+}
+
+// A follower turns logs into spooled batches.
+type follower struct {
+	Config
+	spool *spool.Spool
+	logs  map[string]*log
+	// saved is the newest checkpoint. Watched is as in one, and is zero until the first.
+	saved   checkpoint
+	watched time.Time
+	run     string
+	seq     uint64
+
+	// These are for the next batch.
+	requests []wire.Request
+	lost     uint64
+	blind    string
+	// proven is true once a line has shown that the format has all that is needed.
+	proven bool
+
+	text, batch []byte
+	encoder     wire.Encoder
+	complaints  rate.Sometimes
+}
+
+// Run follows the logs until ctx ends, or they prove to lack a needed field.
+func Run(ctx context.Context, cfg Config) error {
+	lock, err := spool.Lock(cfg.Dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	f, err := open(cfg)
+	if err != nil {
+		return err
+	}
+	defer f.close()
+	return f.spool.Deliver(ctx, f.Client, f.Log, f.follow)
+}
+
+func open(cfg Config) (*follower, error) {
+	var saved checkpoint
+	s, err := spool.Open(cfg.Dir, cfg.Source, cfg.NewName, &saved)
+	if err != nil {
+		return nil, err
+	}
+	f := &follower{
+		Config: cfg, spool: s, logs: map[string]*log{}, saved: saved, watched: saved.Watched, run: s.NextRun(time.Now()),
+		text: make([]byte, readBytes), complaints: rate.Sometimes{Interval: logEvery},
+	}
+	f.Source = s.Source
+	for path, cursors := range saved.Logs {
+		l := &log{path: path}
+		for _, c := range cursors {
+			l.files = append(l.files, &file{cursor: c})
+		}
+		f.logs[path] = l
+	}
+	return f, nil
+}
+
+func (f *follower) close() {
+	for _, l := range f.logs {
+		for _, file := range l.files {
+			if file.handle != nil {
+				file.close()
+			}
+		}
+	}
+}
+
+// follow spools batches until ctx ends. It then spools one that ends the run.
+func (f *follower) follow(ctx context.Context) error {
+	for running := time.Now(); ; {
+		stopping := ctx.Err() != nil
+		if !stopping {
+			running = time.Now()
+		}
+		more, err := f.step(stopping)
+		if f.Beat(); err != nil || stopping && (!more || time.Since(running) > spool.FlushTimeout) {
+			return err
+		}
+		if !more {
+			wait.For(ctx, f.Interval)
+		}
+	}
+}
+
+// step reads one batch and spools it. More says that the logs have more to read now.
+func (f *follower) step(stopping bool) (more bool, err error) {
+	began := time.Now()
+	if f.scan(); f.seq == 0 {
+		if err := f.checkFormats(); err != nil {
+			return false, err
+		}
+	}
+	// While the spool is full the logs keep the lines, and scanning keeps rotated files open.
+	if f.spool.Size() >= f.SpoolBytes && f.seq > 0 && !stopping {
+		return false, nil
+	}
+	if more, err = f.read(); err != nil {
+		return false, err
+	}
+	if f.watched.IsZero() {
+		f.watched = began
+		for _, r := range f.requests {
+			f.watched = time.Unix(0, min(f.watched.UnixNano(), r.Time))
+		}
+	}
+	for _, l := range f.logs {
+		more = more || l.needsScan()
+	}
+	header := wire.Header{Source: f.Source, WatchingSince: f.watched.UnixNano(), Blind: f.blind, Run: f.run, Scope: wire.ScopeFrom(f.Scope)}
+	if complete := began.Add(-f.Delay); !more && complete.After(f.watched) {
+		f.watched = complete
+	}
+	header.CompleteBefore, header.Last = f.watched.UnixNano(), stopping && !more
+	return more, f.commit(header)
+}
+
+// commit spools the next batch with the cursors, or leaves a heartbeat if there is nothing to keep.
+func (f *follower) commit(header wire.Header) error {
+	at := checkpoint{Checkpoint: spool.Checkpoint{Watched: f.watched}, Logs: map[string][]cursor{}}
+	for path, l := range f.logs {
+		for _, file := range l.files {
+			at.Logs[path] = append(at.Logs[path], file.cursor)
+		}
+	}
+	if f.seq > 0 && f.lost == 0 && !header.Last && len(f.requests) == 0 && reflect.DeepEqual(at.Logs, f.saved.Logs) {
+		header.Seq = 0
+		f.spool.Beat(f.encoder.AppendLog(nil, header, nil))
+		return nil
+	}
+	header.Seq, header.Lost = f.seq+1, f.lost
+	f.batch = f.encoder.AppendLog(f.batch[:0], header, f.requests)
+	if err := f.spool.Add(&at, f.batch); err != nil {
+		return fmt.Errorf("spool a batch: %w", err)
+	}
+	if f.seq == 0 {
+		f.Log.Info("following access logs", "source", f.Source, "files", len(f.logs))
+	}
+	f.saved, f.seq, f.requests, f.lost = at, header.Seq, f.requests[:0], 0
+	return nil
+}
+
+// lose reports a line, or an unknown number of them, as missed.
+func (f *follower) lose(cause error) {
+	f.lost++
+	f.complaints.Do(func() { f.Log.Warn("some requests are missed, and their windows get a notice", "reason", cause) })
+}
+
+func (f *follower) goBlind(cause error) {
+	f.blind = "an access log can't be read"
+	f.complaints.Do(func() { f.Log.Warn("requests may be missed, and their windows get a notice", "reason", cause) })
+}
+
+// scan finds the logs, and follows their rotations.
+func (f *follower) scan() {
+	f.blind = ""
+	paths := map[string]bool{}
+	for _, pattern := range f.Patterns {
+		matches, _ := filepath.Glob(pattern) // The pattern has been checked.
+		for _, match := range matches {
+			if path, err := resolve(match); err == nil {
+				paths[path] = true
+			} else if !errors.Is(err, fs.ErrNotExist) {
+				f.goBlind(err)
+			}
+		}
+	}
+	for path := range paths {
+		if f.logs[path] == nil && !f.isGeneration(path, paths) {
+			f.logs[path] = &log{path: path}
+		}
+	}
+	s := scan{first: f.watched.IsZero() && !f.FromStart, watched: f.watched, quiet: f.Delay, lose: f.lose}
+	for path, l := range f.logs {
+		if err := l.update(s); err != nil {
+			f.goBlind(err)
+		} else if len(l.files) == 0 && !paths[path] {
+			delete(f.logs, path)
+		}
+	}
+	if len(f.logs) == 0 {
+		f.goBlind(fmt.Errorf("no file matches %q", f.Patterns))
+	}
+}
+
+func resolve(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(path)
+}
+
+// isGeneration reports whether a path has been rotated from another log's, as a wide pattern would also match.
+func (f *follower) isGeneration(path string, paths map[string]bool) bool {
+	for _, extension := range []string{".tmp", ".gz", ".zst", ".xz", ".bz2"} {
+		if strings.HasSuffix(path, extension) {
+			return true
+		}
+	}
+	for i := len(filepath.Dir(path)) + 1; i < len(path); i++ {
+		if (paths[path[:i]] || f.logs[path[:i]] != nil) && rotatedSuffix.MatchString(path[i:]) {
+			return true
+		}
+	}
+	return false
+}
+
+// read fills the batch, with a piece of each file in turn.
+func (f *follower) read() (more bool, err error) {
+	var files []*file
+	for _, path := range slices.Sorted(maps.Keys(f.logs)) {
+		files = append(files, f.logs[path].files...)
+	}
+	ends := make(map[*file]int64, len(files)) // A file that is written without pause is read as far as the scan saw it.
+	for _, file := range files {
+		ends[file] = file.size
+	}
+	for turn := int(f.seq); ; turn++ {
+		files = slices.DeleteFunc(files, func(file *file) bool { return file.handle == nil || !file.unread || file.Offset >= ends[file] })
+		if len(files) == 0 || len(f.requests) >= batchRequests {
+			return more || len(files) > 0, nil
+		}
+		file := files[turn%len(files)]
+		lines, long, err := file.next(f.text)
+		switch {
+		case errors.Is(err, errTruncated):
+			ends[file], more = 0, true
+		case err != nil:
+			f.goBlind(err)
+			ends[file] = 0
+		case long:
+			f.lose(fmt.Errorf("%s: %w", file.handle.Name(), accesslog.ErrLong))
+		}
+		if err := f.parse(file, string(lines)); err != nil {
+			return false, err
+		}
+	}
+}
+
+func (f *follower) parser(m accesslog.Memory) *accesslog.Parser {
+	return &accesslog.Parser{Format: f.Format, Middlebox: f.Middlebox, Local: f.Local, Memory: m}
+}
+
+// parse adds the requests of some lines to the batch.
+func (f *follower) parse(file *file, lines string) error {
+	p := f.parser(file.Memory)
+	earliest, latest := f.watched.Add(-maxBehind), time.Now().Add(maxAhead).UnixNano()
+	for line := range strings.Lines(lines) {
+		r, ok, err := p.Parse(line)
+		if ok && (r.Time > latest || !f.watched.IsZero() && !f.FromStart && r.Time < earliest.UnixNano()) {
+			err = fmt.Errorf("the line's time, %s, is far from the clock's", time.Unix(0, r.Time).UTC().Format(time.RFC3339))
+		}
+		switch {
+		case !f.proven && isLack(err):
+			return refusal(file, line, err)
+		case err != nil:
+			f.lose(fmt.Errorf("%s: %w", file.handle.Name(), err))
+		case ok:
+			f.requests, f.proven = append(f.requests, r), true
+		}
+	}
+	file.Memory = p.Memory
+	return nil
+}

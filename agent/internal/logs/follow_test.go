@@ -1,0 +1,329 @@
+package logs
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/agent/internal/rig"
+	"github.com/leasemap/leasemap/internal/tools/accesslog"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// A scene is a log's writer, and a follower that is stepped by hand. Each line has its number as its duration.
+type scene struct {
+	testing.TB
+	cfg     Config
+	f       *follower
+	path    string
+	out     *os.File
+	written int
+	// rotated counts the generations that have been rotated away.
+	rotated int
+}
+
+func newScene(t testing.TB, patterns ...string) *scene {
+	dir := t.TempDir()
+	s := &scene{TB: t, path: filepath.Join(dir, "access.log")}
+	s.cfg = Config{NewName: "logs", Dir: t.TempDir(), SpoolBytes: 1 << 30, Format: "nginx", Log: slog.New(slog.DiscardHandler)}
+	for _, pattern := range append(patterns, "access.log") {
+		s.cfg.Patterns = append(s.cfg.Patterns, filepath.Join(dir, pattern))
+	}
+	s.reopen()
+	t.Cleanup(func() {
+		s.crash()
+		_ = s.out.Close()
+	})
+	return s
+}
+
+func (s *scene) reopen() {
+	_ = s.out.Close()
+	var err error
+	s.out, err = os.OpenFile(s.path, os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)
+	rig.Check(s, err)
+}
+
+func (s *scene) append(text string) {
+	_, err := s.out.WriteString(text)
+	rig.Check(s, err)
+}
+
+func (s *scene) line() string {
+	s.written++
+	return fmt.Sprintf("leasemap=\"%.3f %d 10.0.0.7 10.0.0.2 80 200 checkout 10.0.0.9:8080\"\n", float64(time.Now().UnixMilli())/1000, s.written)
+}
+
+func (s *scene) write(lines int) {
+	var text strings.Builder
+	for range lines {
+		text.WriteString(s.line())
+	}
+	s.append(text.String())
+}
+
+func (s *scene) generation(n int) string { return fmt.Sprint(s.path, ".", n) }
+
+// shift frees the name of generation 1.
+func (s *scene) shift() {
+	for n := s.rotated; n > 0; n-- {
+		_ = os.Rename(s.generation(n), s.generation(n+1)) // Some have been deleted.
+	}
+	s.rotated++
+}
+
+func (s *scene) rename() {
+	s.shift()
+	rig.Check(s, os.Rename(s.path, s.generation(1)))
+}
+
+func (s *scene) copyOut() {
+	s.shift()
+	text, err := os.ReadFile(s.path)
+	rig.Check(s, err)
+	rig.Check(s, os.WriteFile(s.generation(1), text, 0o600))
+}
+
+func (s *scene) truncate() { rig.Check(s, os.Truncate(s.path, 0)) }
+
+func (s *scene) crash() {
+	if s.f != nil {
+		s.f.close()
+	}
+	s.f = nil
+}
+
+func (s *scene) tryStep() (err error) {
+	if s.f == nil {
+		s.f, err = open(s.cfg)
+	}
+	for more := true; more && err == nil; {
+		more, err = s.f.step(false)
+	}
+	return err
+}
+
+func (s *scene) step() {
+	s.Helper()
+	rig.Check(s, s.tryStep())
+}
+
+// spooled returns how often each line is in the spool, and how many losses are.
+func (s *scene) spooled() (counts map[int]int, lost uint64) {
+	counts = map[int]int{}
+	batches, err := s.f.spool.Waiting()
+	rig.Check(s, err)
+	for _, data := range batches {
+		batch, err := wire.Parse(data)
+		rig.Check(s, err)
+		lost += batch.Lost
+		for _, r := range batch.AppendRequests(nil) {
+			counts[int(time.Duration(r.Duration)/time.Second)]++
+		}
+	}
+	return counts, lost
+}
+
+func (s *scene) want(lines int, loss bool) {
+	s.Helper()
+	s.step()
+	counts, lost := s.spooled()
+	for line, n := range counts {
+		if n > 1 {
+			s.Fatalf("line %d counts %d times", line, n)
+		}
+	}
+	if len(counts) != lines || lost > 0 != loss {
+		s.Fatalf("%d lines and %d losses; want %d lines, and a loss: %v", len(counts), lost, lines, loss)
+	}
+}
+
+// With renaming alone every line counts, and nothing is reported. With truncation and deletion too, a line that is missed is reported.
+func TestEachLineCountsOnceThroughRotationsAndCrashes(t *testing.T) {
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, harsh := rand.New(rand.NewPCG(seed, 1)), seed%2 == 1
+			s := newScene(t, []string{"access.log", "access.log*"}[seed/2%2])
+			s.cfg.Delay = time.Minute
+			s.step()
+			sometimes := func() {
+				if random.IntN(2) == 0 {
+					s.step()
+				}
+			}
+			for range 30 {
+				switch choice := random.IntN(10); {
+				case choice < 3:
+					s.write(1 + random.IntN(20))
+				case choice == 3:
+					line := s.line()
+					cut := random.IntN(len(line))
+					s.append(line[:cut])
+					sometimes()
+					s.append(line[cut:])
+				case choice == 4:
+					s.rename()
+					sometimes()
+					s.write(random.IntN(3))
+					s.reopen()
+				case choice == 5:
+					s.crash()
+				case choice == 6 && harsh:
+					s.copyOut()
+					sometimes()
+					s.truncate()
+				case choice == 7 && harsh && s.rotated > 1:
+					sometimes()
+					if s.f != nil {
+						s.step() // A generation that comes and goes between two looks leaves no trace.
+					}
+					_ = os.Remove(s.generation(s.rotated))
+				default:
+					s.step()
+				}
+			}
+			s.step()
+			if counts, lost := s.spooled(); harsh && lost > 0 {
+				s.want(len(counts), true)
+			} else {
+				s.want(s.written, false)
+			}
+		})
+	}
+}
+
+func TestFirstStartBeginsAtTheEnd(t *testing.T) {
+	for lines, fromStart := range map[int]bool{2: false, 8: true} {
+		s := newScene(t)
+		s.cfg.FromStart = fromStart
+		s.write(3)
+		s.rename()
+		s.reopen()
+		s.write(2)
+		line := s.line()
+		s.append(line[:20])
+		s.step()
+		s.append(line[20:])
+		s.write(2)
+		s.want(lines, false)
+	}
+}
+
+func TestLinesBeforeACopyAndATruncationAreReadFromTheCopy(t *testing.T) {
+	for _, crashes := range []bool{false, true} {
+		s := newScene(t)
+		s.step()
+		s.write(5)
+		if s.step(); crashes {
+			s.crash()
+		}
+		s.write(4)
+		s.copyOut()
+		s.truncate()
+		s.write(30)
+		s.want(39, true)
+	}
+}
+
+func TestFileThatWentWhileItWasNotFollowedIsReported(t *testing.T) {
+	s := newScene(t)
+	s.step()
+	s.write(5)
+	s.step()
+	s.crash()
+	s.write(4)
+	rig.Check(t, os.Remove(s.path))
+	s.reopen()
+	s.write(30)
+	s.want(35, true)
+}
+
+func TestDeletedFileIsReadToItsEndAndLetGo(t *testing.T) {
+	s := newScene(t)
+	s.step()
+	s.write(5)
+	rig.Check(t, os.Remove(s.path))
+	s.want(5, false)
+	if s.want(5, false); len(s.f.logs) > 0 || s.f.blind == "" {
+		t.Errorf("%d logs are followed, and the blindness is %q", len(s.f.logs), s.f.blind)
+	}
+}
+
+func TestFileThatAnEditorReplacedIsNotReadAgain(t *testing.T) {
+	s := newScene(t)
+	s.step()
+	s.write(5)
+	s.step()
+	s.copyOut()
+	rig.Check(t, os.Rename(s.generation(1), s.path))
+	s.reopen()
+	s.write(1)
+	s.want(6, false)
+}
+
+func TestUnreadableLinesAreReportedAndTheRestCount(t *testing.T) {
+	for name, line := range map[string]string{
+		"long":   strings.Repeat("x", 5*accesslog.MaxLine),
+		"future": `leasemap="4000000000.000 0 10.0.0.7 10.0.0.2 80 200 - -"`,
+		"old":    `leasemap="1100000000.000 0 10.0.0.7 10.0.0.2 80 200 - -"`,
+		"cut":    `leasemap="1799394121.290 0.04`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			s.step()
+			s.write(1)
+			s.append(line + "\n")
+			s.write(1)
+			s.want(2, true)
+		})
+	}
+}
+
+func TestFormatThatLacksAFieldIsRefusedWithItsRemedy(t *testing.T) {
+	for _, before := range []bool{true, false} {
+		s := newScene(t)
+		if !before {
+			s.step()
+		}
+		s.append(`10.0.0.7 - - [08/Jan/2027:07:42:01 +0000] "GET / HTTP/1.1" 200 2 "-" "curl"` + "\n")
+		if err := s.tryStep(); err == nil || !strings.Contains(err.Error(), s.cfg.Format.Remedy()) {
+			t.Errorf("got %v", err)
+		}
+		s.crash()
+		s.write(1)
+		s.step()
+	}
+}
+
+func TestFullSpoolLeavesLinesInTheirFilesAndHoldsProgress(t *testing.T) {
+	s := newScene(t)
+	s.cfg.SpoolBytes = 1
+	s.step()
+	watched := s.f.watched
+	s.write(5)
+	s.step()
+	rig.Check(t, os.Remove(s.path))
+	if s.want(0, false); !s.f.watched.Equal(watched) {
+		t.Error("progress has passed lines that were not read")
+	}
+	s.f.SpoolBytes = 1 << 30
+	s.want(5, false)
+}
+
+func BenchmarkFollow(b *testing.B) {
+	s := newScene(b)
+	s.step()
+	for left := b.N; left > 0; left -= 10_000 {
+		s.write(min(left, 10_000))
+	}
+	b.ReportAllocs()
+	b.ResetTimer()
+	s.step()
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "lines/s")
+}

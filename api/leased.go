@@ -1,0 +1,54 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"time"
+)
+
+// MaxScope is the most prefixes in a LeaseScope. Machines often take a /28 each.
+const MaxScope = 50_000
+
+// A LeaseScope is the only addresses that a source leases, read in its request's network. While the source
+// is silent, only flows with an end among them wait for it. One that has never stated a scope may lease every address.
+//
+// A request states the whole scope if either list is not nil, and that stands until it is stated again. An address
+// leaves it once the source's progress passes that request. An event or claim outside it widens it.
+type LeaseScope struct {
+	// Prefixes may be leased address by address, or in any ranges. An empty list says that the source leases none so.
+	Prefixes []netip.Prefix `json:"scope,omitzero"`
+	// Ranges are only ever leased whole, so they put no address with a narrower owner in doubt.
+	Ranges []netip.Prefix `json:"scope_ranges,omitzero"`
+	// Unbounded says that the source may come to lease addresses outside the lists. While it is passed over, its scope
+	// then also has every address that is not in another source's, or leased by one that may lease every address.
+	Unbounded bool `json:"scope_unbounded,omitempty"`
+}
+
+// IsStated reports whether a request with these lists states a scope.
+func (s LeaseScope) IsStated() bool { return s.Prefixes != nil || s.Ranges != nil || s.Unbounded }
+
+func (s LeaseScope) checkLists() error {
+	if n := len(s.Prefixes) + len(s.Ranges); n > MaxScope {
+		return fmt.Errorf("scope and scope_ranges have %d prefixes; the limit is %d", n, MaxScope)
+	}
+	return cmp.Or(checkPrefixes("scope", s.Prefixes), checkPrefixes("scope_ranges", s.Ranges))
+}
+
+func checkPrefixes(field string, list []netip.Prefix) error {
+	for i, p := range list {
+		if !p.IsValid() || p != p.Masked() {
+			return checkPrefix(fmt.Sprintf("%s[%d]", field, i), p)
+		}
+	}
+	return nil
+}
+
+// Awaited names a lease source that has gone quiet or fallen behind, and has neither ended nor been retired.
+type Awaited struct {
+	Source string `json:"source"`
+	// Since is the time from which its leases may be missing.
+	Since time.Time `json:"since"`
+	// PassedOver says that settling goes on without it, and that the flows in its scope are parked.
+	PassedOver bool `json:"passed_over,omitempty"`
+}

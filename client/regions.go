@@ -1,0 +1,23 @@
+package client
+
+import (
+	"context"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// Regions lists the fleet's regions, as the first node to answer sees them.
+func (c *Client) Regions(ctx context.Context) (api.RegionsAnswer, error) {
+	return get[api.RegionsAnswer](ctx, c, api.RegionsPath, nil)
+}
+
+// ChangeRegion names the cluster as a region, or adds or retires another.
+func (c *Client) ChangeRegion(ctx context.Context, change api.RegionChange) error {
+	return c.Post(ctx, api.RegionsPath, change, nil)
+}
+
+// LeaseRecord returns a page of the owners and routes that the cluster went by in the query's range. After is
+// empty for the first page, and then the last page's Next.
+func (c *Client) LeaseRecord(ctx context.Context, q Query, after string) (api.LeaseRecord, error) {
+	return get[api.LeaseRecord](ctx, c, api.LeaseRecordPath, q.with("after", after))
+}

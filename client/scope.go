@@ -1,0 +1,39 @@
+package client
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// A standingScope is a source's lease scope. It goes in each request until a cluster has acknowledged it.
+type standingScope struct {
+	scope api.LeaseScope
+	known bool
+}
+
+func (s *standingScope) set(scope api.LeaseScope) {
+	if !s.scope.IsStated() || scope.Unbounded != s.scope.Unbounded || !slices.Equal(scope.Prefixes, s.scope.Prefixes) || !slices.Equal(scope.Ranges, s.scope.Ranges) {
+		*s = standingScope{scope: api.LeaseScope{Prefixes: append([]netip.Prefix{}, scope.Prefixes...), Ranges: slices.Clone(scope.Ranges), Unbounded: scope.Unbounded}}
+	}
+}
+
+// due returns what the next request is to state.
+func (s *standingScope) due() api.LeaseScope {
+	if s.known {
+		return api.LeaseScope{}
+	}
+	return s.scope
+}
+
+// SetLeaseScope says which addresses the source leases, so that no other flows wait while it is silent. It is stated with
+// the next request, and again to a cluster that may lack it. Repeating a scope costs nothing. Call it before the first Send.
+func (s *LeaseSource) SetLeaseScope(scope api.LeaseScope) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.leased.set(scope)
+}
+
+// SetLeaseScope is as for a LeaseSource. Call it before the first Open.
+func (s *ClaimSource) SetLeaseScope(scope api.LeaseScope) { s.leased.set(scope) }

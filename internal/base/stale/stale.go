@@ -1,0 +1,35 @@
+// Package stale relabels an encoded answer that has grown old since it was made.
+package stale
+
+import (
+	"bytes"
+	"encoding/json"
+	"regexp"
+	"slices"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// No text in an answer can match these, since its quotes are escaped. An answer's own labels come before any others.
+var (
+	freshLabel   = []byte(`"stale":false`)
+	warningsList = []byte(`"warnings":[`)
+	latestField  = regexp.MustCompile(`,"latest":\{"rate":[^{}]*\}`)
+)
+
+// Mark returns, in two pieces, a fresh answer's JSON as a stale one's: with the label, a warning and no latest rates.
+// It works on the JSON, since a whole graph takes seconds to encode, and its values take more memory than that.
+func Mark(answer []byte, why api.Warning) (head, rest []byte) {
+	head, rest, listed := bytes.Cut(answer, warningsList)
+	if head = bytes.Replace(head, freshLabel, []byte(`"stale":true`), 1); !listed {
+		return head, nil
+	}
+	warning, _ := json.Marshal(why) // Two strings always encode.
+	if !bytes.HasPrefix(rest, []byte("]")) {
+		warning = append(warning, ',')
+	}
+	if bytes.Contains(rest, []byte(`{"rate":`)) {
+		rest = latestField.ReplaceAllLiteral(rest, nil)
+	}
+	return slices.Concat(head, warningsList, warning), rest
+}

@@ -1,0 +1,133 @@
+package shard
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/history"
+)
+
+// A log names each request's backend, so its own middlebox needs no route. A backend that only passes requests on is
+// followed. A relay ends at the next middlebox, and so does a sidecar's request, which that one's log may have too.
+
+// pathOf returns the path and the caller of a row in a class of an access log.
+func (c class) pathOf(k hop.Key, via collapse.Via, f *collapse.Forwarding) (collapse.Path, hop.Party) {
+	path, caller := collapse.Unfollowed(k), k.Caller()
+	if c.Kind != hop.Request {
+		path = collapse.Path{Callee: k.Callee().Service(), Target: collapse.Target(binary.BigEndian.AppendUint32(nil, k.Upstream()))}
+		if caller = 0; c.Kind == hop.Unserved {
+			path.Callee, caller = c.Via.Service(), k.Callee()
+		}
+	} else if k.Callee().KeepsPort() {
+		path = f.FollowLogged(k, via != "" && !caller.Middlebox())
+	}
+	if path.Kind, path.Via = c.Kind, via+path.Via; c.Kind == hop.Request && caller.Middlebox() {
+		path.Via = ""
+	}
+	return path, caller
+}
+
+// addLogged adds to dst the rows of one of an access log's piles that the filter picks.
+func (c class) addLogged(dst *collapse.Sum, p *pile, f collapse.Forwarding, filter collapse.Filter) error {
+	var via collapse.Via
+	if c.Via != hop.NoMiddlebox {
+		via = collapse.NewVia(c.Via.Service())
+	}
+	keys := []collapse.KeyRange{collapse.AllKeys}
+	if filter.Callee != Any && c.Kind != hop.Unserved && (!filter.Through || !via.Contains(filter.Callee)) {
+		keys = f.LoggedCandidates(filter.Callee)
+	}
+	var (
+		last    collapse.Path
+		id      collapse.PathID
+		matches bool
+	)
+	return p.visit(keys, func(rows collapse.Hops) {
+		for i, k := range rows.Keys {
+			if c.Kind == hop.Request && filter.Caller != Any && filter.Caller != k.Caller().Service() {
+				continue
+			}
+			path, caller := c.pathOf(k, via, &f)
+			if rows.Counts[i].Flows == 0 || filter.Caller != Any && filter.Caller != caller.Service() || !filter.Callers.Admits(caller.Service()) {
+				continue
+			}
+			if path != last {
+				if last, matches = path, filter.MatchesPath(path); matches {
+					id = dst.Intern(filter.Summed(path))
+				}
+			}
+			if matches {
+				n := dst.Row(id, caller)
+				dst.Rows[n].AddWindow(rows.Counts[i], p.window)
+			}
+		}
+	})
+}
+
+// addLogged adds the rows of access logs in the windows [from, to) that the filter picks, without
+// some moves. It takes the late rows, or the others.
+func (cs classes) addLogged(dst *collapse.Sum, filter collapse.Filter, late bool, from, to hop.Window, undone [][]amendment, forwarding forwarder) error {
+	var changes []*amendment
+	for _, list := range cs {
+		if !list.Kind.Logged() || !filter.Records.Has(list.Kind) || list.Late != late {
+			continue
+		}
+		err := list.each(from, to, func(p *pile) error {
+			if changes = appendAmendments(changes[:0], undone, list.class, p.window); len(changes) > 0 {
+				p = p.rewound(changes)
+			}
+			f, err := forwarding(p.window)
+			return cmp.Or(err, list.addLogged(dst, p, f, filter))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// answerLogged answers a question about the lines of access logs.
+func (r *reading) answerLogged(q Question, part *Part) error {
+	if q.Kind == Series {
+		return r.series(q, part)
+	}
+	sum := func(filter collapse.Filter) (counted, error) {
+		return r.sumRange(q, part, func(from, to hop.Window) error { return r.gather(new(history.Totals), filter, from, to) })
+	}
+	filter := q.filter()
+	rows, err := sum(filter)
+	switch {
+	case err != nil:
+		return err
+	case q.Records == collapse.Served:
+		part.Edges = r.edges(rows, anyRow)
+		return nil
+	case q.Kind == Stops:
+		part.Edges, part.Relays = r.clients(rows, q.Callee), r.edges(rows, q.endsAtCallee)
+	default:
+		part.Edges, part.Relays, part.Through = r.edges(rows, q.isEdge), r.edges(rows, q.isRelay), r.edges(rows, q.passesThrough)
+	}
+	if rows, err = sum(collapse.Filter{Caller: Any, Callee: Any, Targets: true, Records: collapse.Unserved}); err != nil {
+		return err
+	}
+	if part.Unserved = r.edges(rows, anyRow); q.Kind == Stops {
+		return nil
+	}
+	r.sum.Reset()
+	err = r.uncounted.addLogged(&r.sum, filter, true, max(q.From, r.start), q.To, nil, r.lateForwarding)
+	part.Late = r.edges(counted{Table: r.sum.Table}, anyRow)
+	return cmp.Or(err, r.lookBack(q, part, part.Relays))
+}
+
+// clients sums the requests that went through a middlebox, or ended there, by client. Those that
+// are not known to have ended at their backends are apart, and Unresolved.
+func (r *reading) clients(rows counted, middlebox hop.ServiceID) []Edge {
+	rows.Paths = slices.Clone(rows.Paths)
+	for i, p := range rows.Paths {
+		rows.Paths[i] = collapse.Path{Callee: middlebox, Unresolved: p.Entry.KeepsPort() || p.Callee == hop.Unattributed}
+	}
+	return r.edges(rows, func(_ *collapse.Path, caller hop.Party) bool { return !caller.Middlebox() })
+}

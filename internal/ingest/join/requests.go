@@ -1,0 +1,291 @@
+package join
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// The ends of a request. Its callee is its backend, or the middlebox if it had none.
+const (
+	client = iota
+	callee
+	middlebox
+	requestEnds
+)
+
+// A request is a line of an access log. Unlike a flow it has three ends, and lasts for some time.
+type request struct {
+	// An end is attributed only if it has one owner all through [from, last]. Last is never past the
+	// window in which the request ended, so the leases that settle a window settle its requests.
+	from, last hop.Time
+	// ends has names, and never ids.
+	ends     [requestEnds]endWord
+	upstream uint32
+	port     uint16 // The callee's.
+	flags    requestFlags
+}
+
+type requestFlags uint8
+
+const (
+	erred requestFlags = 1 << iota
+	noBackend
+	bySidecar
+	// tooLong says that it may have begun over api.MaxRequestSpan before it ended, so no end is attributed.
+	tooLong
+)
+
+// Reach returns a time that is no later than the first whose owners bear on a batch's requests, or
+// zero if it has none. It decodes no more than their durations.
+func Reach(b *wire.Batch) hop.Time {
+	if !b.Requests || b.Flows == 0 {
+		return 0
+	}
+	return max(1, hop.Time(b.Earliest).Add(-min(b.LongestSpan(), api.MaxRequestSpan)))
+}
+
+// reach returns the times whose owners may bear on the block.
+func (b Block) reach() Period {
+	if b.Reach == 0 {
+		return b.period()
+	}
+	return Period{min(b.Reach-1, b.Earliest), b.Latest.Window().End()}
+}
+
+// requests yields the requests of a batch that ended in p, in order. Each chunk refers to d.wide, and lasts until the next.
+func (d *decoder) requests(b *wire.Batch, p Period) iter.Seq[[]request] {
+	return func(yield func([]request) bool) {
+		if !b.Requests {
+			return
+		}
+		d.open(b, p)
+		times, ports, details := d.columns.Times(), d.columns.DstPorts(), d.columns.Details()
+		ips := [requestEnds][]wire.Addr{d.columns.Srcs(), details.Backends, d.columns.Dsts()}
+		for at := 0; at < len(times); at += chunkFlows {
+			chunk := d.requestChunk[:min(chunkFlows, len(times)-at)]
+			for i := range chunk {
+				r, n := &chunk[i], at+i
+				ended, precision := hop.Time(times[n]), hop.Time(details.Precision(n))
+				span := hop.Time(details.Duration(n)) + precision
+				r.from, r.last = max(0, ended-span), min(ended+precision, ended.Window().End()-1)
+				r.upstream, r.port = details.Upstreams[n], uint16(details.BackendPorts[n])
+				r.flags = erred*requestFlags(oneIf(wire.IsError(details.Status(n)))) | bySidecar*requestFlags(oneIf(details.Sidecar(n)))
+				if span > hop.Time(api.MaxRequestSpan) {
+					r.from, r.flags = r.last, r.flags|tooLong
+				}
+				if ips[callee][n] == (wire.Addr{}) {
+					ips[callee][n], r.port, r.flags = ips[middlebox][n], uint16(ports[n]), r.flags|noBackend
+				}
+			}
+			d.wide = slices.Grow(d.wide[:0], requestEnds*len(chunk))
+			named := d.chunk[:len(chunk)]
+			for e := range ips {
+				clear(named)
+				d.name(named, source, ips[e][at:])
+				for i := range chunk {
+					chunk[i].ends[e] = named[i].ends[source]
+				}
+			}
+			if !yield(chunk) {
+				return
+			}
+		}
+	}
+}
+
+// A joinedRequest is ready to be counted or moved.
+type joinedRequest struct {
+	window   hop.Window
+	hop      hop.Key
+	via      hop.Party // Of its middlebox, or hop.NoMiddlebox.
+	upstream uint32
+	flags    requestFlags
+}
+
+func (j *joinedRequest) set(r *request, owners *[requestEnds]hop.Party) {
+	if r.flags&tooLong != 0 {
+		owners = new([requestEnds]hop.Party)
+	}
+	j.window, j.hop, j.upstream, j.flags = r.last.Window(), hop.NewKey(owners[client], owners[callee], r.port), r.upstream, r.flags
+	if j.via = hop.NewParty(owners[middlebox].Service(), hop.Plain); r.flags&bySidecar != 0 {
+		j.via = hop.NoMiddlebox
+	}
+}
+
+// countRequests adds a batch's requests to t, and to the indexer unless they are late.
+func (j *Joiner) countRequests(t *Tally, b *wire.Batch, p Period, late bool) {
+	for requests, joined := range j.joinRequests(b, p) {
+		if t.addRequests(joined, 1, late); !late {
+			j.indexer.requests.add(requests, j.decoder.wide)
+		}
+	}
+}
+
+// joinRequests is joinBatch for a batch of requests.
+func (j *Joiner) joinRequests(b *wire.Batch, p Period) iter.Seq2[[]request, []joinedRequest] {
+	return func(yield func([]request, []joinedRequest) bool) {
+		for requests := range j.decoder.requests(b, p) {
+			var found [requestEnds]parties
+			for e := range found {
+				j.owners.resolveThrough(&found[e], j.decoder.chunk[:len(requests)], requests, e, j.decoder.wide, j.at)
+			}
+			joined := j.joinedRequests[:len(requests)]
+			for i := range joined {
+				joined[i].set(&requests[i], &[...]hop.Party{found[client][i], found[callee][i], found[middlebox][i]})
+			}
+			if !yield(requests, joined) {
+				return
+			}
+		}
+	}
+}
+
+// resolveThrough is resolve for one end of a chunk of requests. Spare is memory for as many flows.
+func (o *owners) resolveThrough(found *parties, spare []flow, requests []request, e int, wide wideAddresses, v version) {
+	for i := range spare {
+		spare[i].ends[source] = requests[i].ends[e]
+	}
+	recent := max(o.recent, o.horizon)
+	o.fetchSome(spare, source, o.identify(&o.probe, found, spare, source, wide))
+	for i := range requests {
+		r, w := &requests[i], spare[i].ends[source]
+		if slot(found[i]) != slow && r.from >= recent {
+			continue
+		}
+		if found[i] = o.soleOwner(w, wide, r, v); w.hasID() && o.tenures[w.id()].isSteady(v, recent) {
+			o.slots[w.id()] = o.slots[w.id()]&^slow | slot(o.tenures[w.id()].last.party())
+		}
+	}
+}
+
+// soleOwner returns who owned an end that has been looked up all through a request, or nobody.
+func (o *owners) soleOwner(w endWord, wide wideAddresses, r *request, v version) hop.Party {
+	first, same := o.owner(w, wide, r.from, v)
+	for same.Until <= r.last && first != 0 {
+		var next hop.Party
+		if next, same = o.owner(w, wide, same.Until, v); next != first {
+			return 0
+		}
+	}
+	return first
+}
+
+// lookedUp returns an end with its id, if the table lists it.
+func (o *owners) lookedUp(w endWord, wide wideAddresses) endWord {
+	if id, listed := o.find(wide.key(w), wide.at(w)); listed {
+		return w.withID(id)
+	}
+	return w
+}
+
+// judgeRequest adds a request to those that move, if its owners differ between the two versions.
+func (m *mover) judgeRequest(r *request, wide wideAddresses) {
+	if r.last < m.settled {
+		return
+	}
+	var was, is [requestEnds]hop.Party
+	for e, w := range r.ends {
+		w = m.owners.lookedUp(w, wide)
+		was[e], is[e] = m.owners.soleOwner(w, wide, r, m.was), m.owners.soleOwner(w, wide, r, m.is)
+	}
+	var before, after joinedRequest
+	before.set(r, &was)
+	if after.set(r, &is); before != after {
+		m.retractedRequests, m.assertedRequests = append(m.retractedRequests, before), append(m.assertedRequests, after)
+	}
+}
+
+// mayMove reports whether an end that has no id may be a suspect. The sieve must have those that are listed.
+func (m *mover) mayMove(w endWord, wide wideAddresses) bool {
+	return m.suspects.all || m.sieve.passes(wide.key(w)) || m.suspects.inRange(w, wide)
+}
+
+// judgeSuspects judges those of some requests that may have a suspect at an end.
+func (m *mover) judgeSuspects(requests []request, wide wideAddresses) {
+	for i := range requests {
+		if r := &requests[i]; m.mayMove(r.ends[client], wide) || m.mayMove(r.ends[callee], wide) || m.mayMove(r.ends[middlebox], wide) {
+			m.judgeRequest(r, wide)
+		}
+	}
+}
+
+// addRequests adds n for each request. They may be in any order.
+func (t *Tally) addRequests(all []joinedRequest, n int64, late bool) {
+	var spare [chunkFlows]joinedRequest
+	for requests := range slices.Chunk(all, chunkFlows) {
+		for len(requests) > 0 {
+			window, via := requests[0].window, requests[0].via
+			lists := &t.requestKeys
+			for i := range lists {
+				lists[i] = lists[i][:0]
+			}
+			rest := spare[:0]
+			for i := range requests {
+				if r := &requests[i]; r.window == window && r.via == via {
+					r.appendKeys(lists)
+				} else {
+					rest = append(rest, *r)
+				}
+			}
+			t.addRequestKeys(deltaKey{window: window, late: late, via: via}, n)
+			requests = rest
+		}
+	}
+}
+
+// addRequestKeys adds n for each of the requestKeys, which are of one window and one middlebox.
+func (t *Tally) addRequestKeys(of deltaKey, n int64) {
+	for i, keys := range t.requestKeys {
+		if len(keys) == 0 {
+			continue
+		}
+		s, key := requestSums[i], of
+		if key.kind = s.kind; s.direct {
+			key.via = hop.NoMiddlebox
+		}
+		if c := &t.counters(key)[s.measure]; n == 1 && !of.late {
+			c.count(keys)
+		} else {
+			c.add(keys, n)
+		}
+	}
+}
+
+// The sums that a request may add to. Each that counts errors follows the one that they are part of.
+const (
+	toBackend = 2 * iota
+	toMiddlebox
+	unserved
+	served
+)
+
+var requestSums = [...]struct {
+	kind    hop.Kind
+	measure int
+	direct  bool // The middlebox is the callee, and not on the way.
+}{
+	toBackend: {kind: hop.Request}, {kind: hop.Request, measure: 1},
+	toMiddlebox: {kind: hop.Request, direct: true}, {kind: hop.Request, measure: 1, direct: true},
+	unserved: {kind: hop.Unserved}, {kind: hop.Unserved, measure: 1},
+	served: {kind: hop.Served},
+}
+
+func (j *joinedRequest) appendKeys(lists *[len(requestSums)][]hop.Key) {
+	sum, failed := toBackend, j.flags&erred != 0
+	switch {
+	case j.flags&noBackend != 0:
+		if sum = toMiddlebox; failed && j.upstream != 0 {
+			key := hop.UpstreamKey(j.hop.Caller(), j.upstream)
+			lists[unserved], lists[unserved+1] = append(lists[unserved], key), append(lists[unserved+1], key)
+		}
+	case j.upstream != 0 && j.hop.Callee().Service() != hop.Unattributed:
+		lists[served] = append(lists[served], hop.UpstreamKey(j.hop.Callee(), j.upstream))
+	}
+	if lists[sum] = append(lists[sum], j.hop); failed {
+		lists[sum+1] = append(lists[sum+1], j.hop)
+	}
+}

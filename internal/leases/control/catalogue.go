@@ -1,0 +1,116 @@
+package control
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+// unleasedLabelsLast is how long labels are sure to be kept for a name that the lease table does not have.
+const unleasedLabelsLast = 24 * time.Hour
+
+// A Catalogue has the team and tier that each lease source has last given each service. Labels have no history, and
+// no window waits for them. A peer's source gives that region's, under the services' own names.
+type Catalogue struct {
+	// Entries are sorted by service and source. The slice is replaced, never changed.
+	Entries []catalogued `cbor:",omitempty"`
+	// OwnAt is the position at which a source of this cluster last changed its labels.
+	OwnAt lease.Position `cbor:",omitempty"`
+}
+
+type catalogued struct {
+	_               struct{} `cbor:",toarray"`
+	Service, Source string
+	Team, Tier      string
+	StatedAt        hop.Time
+}
+
+func (e catalogued) compare(o catalogued) int {
+	return cmp.Or(strings.Compare(e.Service, o.Service), strings.Compare(e.Source, o.Source))
+}
+
+// Of returns a service's labels. Where sources disagree, it has each of their values.
+func (c *Catalogue) Of(service string) api.Labels {
+	first := sort.Search(len(c.Entries), func(i int) bool { return c.Entries[i].Service >= service })
+	var teams, tiers []string
+	for _, e := range c.Entries[first:] {
+		if e.Service != service {
+			break
+		}
+		teams, tiers = append(teams, e.Team), append(tiers, e.Tier)
+	}
+	return api.Labels{Team: joinLabels(teams), Tier: joinLabels(tiers)}
+}
+
+func joinLabels(values []string) string {
+	slices.Sort(values)
+	return strings.TrimPrefix(strings.Join(slices.Compact(values), api.LabelSeparator), api.LabelSeparator)
+}
+
+// All yields each source's word on each service, by service.
+func (c *Catalogue) All() iter.Seq2[string, api.ServiceLabels] {
+	return func(yield func(string, api.ServiceLabels) bool) {
+		for _, e := range c.Entries {
+			if !yield(e.Source, api.ServiceLabels{Service: e.Service, Labels: api.Labels{Team: e.Team, Tier: e.Tier}}) {
+				return
+			}
+		}
+	}
+}
+
+// labelled returns the catalogue with a source's word on some services, which replaces all that it has said of those.
+// A service may be listed more than once, as when a peer's own sources disagree.
+func (c *core) labelled(source string, said []api.ServiceLabels) (Catalogue, *api.Error) {
+	if len(said) == 0 {
+		return c.Catalogue, nil
+	}
+	spoken, fresh := map[string]bool{}, map[catalogued]bool{}
+	for _, s := range said {
+		if spoken[s.Service] = true; s.Labels != (api.Labels{}) {
+			fresh[catalogued{Service: s.Service, Source: source, Team: s.Team, Tier: s.Tier, StatedAt: c.Clock}] = true
+		}
+	}
+	added := slices.SortedFunc(maps.Keys(fresh), func(a, b catalogued) int {
+		return cmp.Or(a.compare(b), strings.Compare(a.Team, b.Team), strings.Compare(a.Tier, b.Tier))
+	})
+	next := Catalogue{make([]catalogued, 0, len(c.Catalogue.Entries)+len(added)), c.Catalogue.OwnAt}
+	for _, e := range c.Catalogue.Entries {
+		for ; len(added) > 0 && added[0].compare(e) < 0; added = added[1:] {
+			next.Entries = append(next.Entries, added[0])
+		}
+		if (e.Source != source || !spoken[e.Service]) && (c.Regions.Copies(source) || !c.hasLapsed(&e)) {
+			next.Entries = append(next.Entries, e)
+		}
+	}
+	if next.Entries = append(next.Entries, added...); len(next.Entries) > api.MaxLabelledServices {
+		return c.Catalogue, api.Errorf(api.CodeInvalid, "a cluster takes the labels of %d services, each counted once for each source", api.MaxLabelledServices)
+	}
+	if !c.Regions.Copies(source) {
+		next.OwnAt = c.Position
+	}
+	return next, nil
+}
+
+// hasLapsed reports whether an entry's name has left retention, or never came. A peer takes its own entries back.
+func (c *core) hasLapsed(e *catalogued) bool {
+	if c.Clock <= e.StatedAt.Add(unleasedLabelsLast) || c.Regions.Copies(e.Source) {
+		return false
+	}
+	_, known := c.table.Service(e.Service)
+	return !known
+}
+
+// unlabel takes back all of a source's labels.
+func (c *core) unlabel(source string) {
+	if of := func(e catalogued) bool { return e.Source == source }; slices.ContainsFunc(c.Catalogue.Entries, of) {
+		c.Catalogue = Catalogue{slices.DeleteFunc(slices.Clone(c.Catalogue.Entries), of), c.Position}
+	}
+}

@@ -1,0 +1,65 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// The fleet's watermarks are the least of the cluster's own and its peers'. A peer's never retreat while it is the
+// same cluster, and it holds the fleet no further back than that was as it joined. So only a restore takes them back.
+
+// Marks say how far a region has got.
+type Marks struct{ AsOf, Settled, Final hop.Time }
+
+// MarkRegion is the action that records a peer's Marks, ClusterID and Since. The API has none such.
+const MarkRegion api.RegionAction = "mark"
+
+// Marks returns those of the view's own cluster.
+func (v *View) Marks() Marks { return Marks{v.Clock, v.PublishedSettled(), v.PublishedFinal()} }
+
+func (m Marks) raisedTo(o Marks) Marks {
+	return Marks{max(m.AsOf, o.AsOf), max(m.Settled, o.Settled), max(m.Final, o.Final)}
+}
+
+// FleetMarks returns how far the peer lets the fleet's watermarks go.
+func (p *Peer) FleetMarks() Marks { return p.Marks.raisedTo(p.Joined) }
+
+// Least returns the fleet's watermarks, given the cluster's own.
+func (r *Regions) Least(least Marks) Marks {
+	for i := range r.Peers {
+		if m := r.Peers[i].FleetMarks(); r.Peers[i].RetiredAt == 0 {
+			least.Settled, least.Final = min(least.Settled, m.Settled), min(least.Final, m.Final)
+		}
+	}
+	return least
+}
+
+// IsMovedBy reports whether a MarkRegion would change the peer's watermarks, its cluster or Since.
+func (p *Peer) IsMovedBy(news *Peer) bool {
+	return news.ClusterID != p.ClusterID || news.Marks.Settled > p.Marks.Settled || news.Marks.Final > p.Marks.Final || news.Since > p.Since
+}
+
+func (p *Peer) mark(news *Peer) {
+	if p.ClusterID != "" && p.ClusterID != news.ClusterID {
+		p.Marks, p.Joined, p.Former = Marks{}, Marks{}, p.Former.raisedTo(p.FleetMarks())
+	}
+	p.Marks, p.ClusterID, p.Since = p.Marks.raisedTo(news.Marks), news.ClusterID, max(p.Since, news.Since)
+}
+
+// Retreated names the regions whose restore may have taken the fleet's watermarks back, until those have caught up.
+// The cluster's own backup also had its peers' watermarks.
+func (v *View) Retreated() (names []string) {
+	r := &v.Regions
+	final := r.Least(v.Marks()).Final
+	if final < v.StartedAt && slices.ContainsFunc(v.Notices, func(n Notice) bool { return n.Code == Restored && n.To > final }) {
+		names = append(names, r.Name)
+	}
+	for _, p := range r.Peers {
+		if p.RetiredAt == 0 && (p.Marks.Settled < p.Former.Settled || p.Marks.Final < p.Former.Final) {
+			names = append(names, p.Name)
+		}
+	}
+	return names
+}

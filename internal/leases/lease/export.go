@@ -1,0 +1,299 @@
+package lease
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// A table is exported as its verdicts and not as its events: who owns each address when, and where each port leads.
+// Whoever reads them has nothing to judge, and so can't disagree.
+
+// A Cursor is how much of a table a reader has seen. It means the same on every replica. The zero Cursor has seen nothing.
+type Cursor struct {
+	Position Position
+	Cuts     uint64
+	// RouteEvents and RouteClaims count those of the route table, which only grows between two expiries. LastRoutes shows if one has come.
+	RouteEvents, RouteClaims int
+	LastRoutes               uint64
+}
+
+// A Tenure is a time in which one owner has exactly this IP or range. An owner of api.Unattributed says that nobody does,
+// and that no wider range decides.
+type Tenure struct {
+	_                             struct{} `cbor:",toarray"`
+	From, Until                   hop.Time
+	Service, Workload, Name, Node string
+	Zone, Version                 string
+	Role                          hop.Role
+	// Reserved says that nobody does because it is leased to api.Unattributed.
+	Reserved bool
+}
+
+// A RouteTenure is a time in which a service's port leads to a backend. A port may have several at once. An empty Backend is not known.
+type RouteTenure struct {
+	_                 struct{} `cbor:",toarray"`
+	From, Until       hop.Time
+	Backend           string
+	Port, BackendPort uint16
+}
+
+// Cursor returns that of a reader who goes on to read the table, and has been told that it has a position.
+func (t *Table) Cursor(v Position) Cursor {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	c := Cursor{Position: v, Cuts: t.cuts, RouteEvents: len(t.routes.records), RouteClaims: len(t.routes.claims)}
+	c.LastRoutes = t.routes.lastSeen(c)
+	return c
+}
+
+func (t *routeTable) lastSeen(c Cursor) (fingerprint uint64) {
+	if c.RouteEvents > 0 {
+		r := t.records[c.RouteEvents-1]
+		fingerprint = mix(r.fingerprint(), uint64(r.From))
+	}
+	if c.RouteClaims > 0 {
+		r := t.claims[c.RouteClaims-1]
+		fingerprint = mix(mix(fingerprint, r.fingerprint()), uint64(r.From))
+	}
+	return fingerprint
+}
+
+// ChangedSince returns the IPs and ranges whose tenures may have changed since a cursor, each with the earliest time
+// of its new events, or hop.Forever. For the zero Cursor they are all that matter from a time on.
+func (t *Table) ChangedSince(c Cursor, from hop.Time) (map[address.Address]hop.Time, error) {
+	changed := map[address.Address]hop.Time{}
+	// An event that has left memory by now is in the archive that is read next.
+	for _, e := range t.eventsBetween(c.Position, newest) {
+		if at, has := changed[e.addr]; c.Position == 0 {
+			changed[e.addr] = hop.Forever
+		} else if !has || e.from < at {
+			changed[e.addr] = e.from
+		}
+	}
+	t.mu.RLock()
+	segments := t.segments
+	t.mu.RUnlock()
+	for _, s := range segments {
+		if s.Last <= c.Cuts || c.Position == 0 && s.Horizon <= from {
+			continue
+		}
+		for r, err := range t.records(s, nil) {
+			if err != nil {
+				return nil, err
+			}
+			if _, has := changed[r.addr]; !has {
+				changed[r.addr] = hop.Forever
+			}
+		}
+	}
+	return changed, nil
+}
+
+// Tenures calls visit with those of each of some sorted addresses, from a time on.
+func (t *Table) Tenures(addresses []address.Address, from hop.Time, visit func(address.Address, []Tenure)) error {
+	for group := range slices.Chunk(addresses, lockedEvents) {
+		records, forgotten, err := t.appendRecords(nil, group, newest, stretch{from: from, to: hop.Forever})
+		if err != nil {
+			return err
+		}
+		t.mu.RLock()
+		known := t.dictionary
+		t.mu.RUnlock()
+		for _, a := range group {
+			var list []Tenure
+			found, records := findingsOf([]address.Address{a}, records, forgotten), records
+			if _, own := recordsOn(a, records); t.mayBeOverruled(own) {
+				if found, records, err = t.searchOwn(a, newest, stretch{from: from, to: hop.Forever}); err != nil {
+					return err
+				}
+			}
+			for i, f := range found {
+				until := hop.Forever
+				if i+1 < len(found) {
+					until = found[i+1].at
+				}
+				if f.owner != nobody && max(f.at, from) < until {
+					h := known.describe(a, f, records)
+					list = appendTenure(list, Tenure{
+						From: max(f.at, from), Until: until, Service: h.Service, Workload: h.Workload, Role: h.Role, Reserved: h.Reason == Reserved,
+						Name: h.Name, Node: h.Node, Zone: h.Zone, Version: h.Version,
+					})
+				}
+			}
+			visit(a, list)
+		}
+	}
+	return nil
+}
+
+// appendTenure joins next to the last if it goes on from it.
+func appendTenure(list []Tenure, next Tenure) []Tenure {
+	if n := len(list); n > 0 && list[n-1].Until == next.From {
+		longer := next
+		if longer.From = list[n-1].From; longer.withEnd(next.From) == list[n-1] {
+			return append(list[:n-1], longer)
+		}
+	}
+	return append(list, next)
+}
+
+func (t Tenure) withEnd(until hop.Time) Tenure {
+	t.Until = until
+	return t
+}
+
+// RoutesSince returns all the tenures, from a time on, of each service whose routes may have changed since a cursor.
+// Whole means that those are all services with routes.
+func (t *Table) RoutesSince(c Cursor, from hop.Time) (byService map[string][]RouteTenure, whole bool) {
+	t.mu.RLock()
+	r, names, services := t.routes, t.services.Again(), map[hop.ServiceID]bool{}
+	if whole = c.Position == 0 || c.RouteEvents > len(r.records) || c.RouteClaims > len(r.claims) || min(c.RouteEvents, c.RouteClaims) < 0 || r.lastSeen(c) != c.LastRoutes; whole {
+		c = Cursor{}
+	}
+	for _, record := range r.records[c.RouteEvents:] {
+		services[record.Event.Route.Service] = true
+	}
+	for _, claim := range r.claims[c.RouteClaims:] {
+		services[claim.Route.Service] = true
+	}
+	t.mu.RUnlock()
+	byService = make(map[string][]RouteTenure, len(services))
+	for s := range services {
+		byService[names.Name(s)] = routeTenures(t.standingHistory(s, from), names.Again(), from)
+	}
+	return byService, whole
+}
+
+// standingHistory is RouteHistory from a time on, with all the routes of each span.
+func (t *Table) standingHistory(s hop.ServiceID, from hop.Time) (found []RouteSpan) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, number := range t.routes.byService[s] {
+		h := t.routes.ports[newPort(s, number)]
+		for i := max(0, h.spanAfter(from)-1); i < len(h.spans); i++ {
+			span := h.spans[i]
+			routes, _ := h.standingAt(i)
+			span.all = routes.sorted()
+			found = append(found, span)
+		}
+	}
+	return found
+}
+
+func routeTenures(spans []RouteSpan, names Names, from hop.Time) (list []RouteTenure) {
+	last := map[Route]int{}
+	for i, span := range spans {
+		until, standing := hop.Forever, span.all
+		if i+1 < len(spans) && spans[i+1].Port == span.Port {
+			until = spans[i+1].From
+		}
+		if span.Disputed && len(standing) < 2 { // One alone would be taken as sure.
+			standing = append(standing, Route{Service: span.Service, Port: span.Port})
+		}
+		for _, r := range standing {
+			if at, has := last[r]; has && list[at].Until == span.From {
+				list[at].Until = until
+				continue
+			}
+			tenure := RouteTenure{From: max(span.From, from), Until: until, Port: r.Port, BackendPort: r.BackendPort}
+			if r.Backend != hop.Unattributed {
+				tenure.Backend = names.Name(r.Backend)
+			}
+			last[r], list = len(list), append(list, tenure)
+		}
+	}
+	return list
+}
+
+var apiRoles = [...]api.Role{hop.Plain: "", hop.Proxy: api.RoleProxy, hop.Gateway: api.RoleGateway, hop.Front: api.RoleFront}
+
+// Claim returns the tenure as a claim on an address that is sure throughout.
+func (t Tenure) Claim(a address.Address) api.Claim {
+	return api.Claim{
+		Address: a.Prefix(), Workload: t.Workload, Service: t.Service, Role: apiRoles[t.Role&hop.Front], Name: t.Name, Node: t.Node,
+		Zone: t.Zone, Version: t.Version, Sure: newPeriod(t.From, t.Until).api(),
+	}
+}
+
+// Claim returns the tenure as a claim on a service's port that is sure throughout.
+func (t RouteTenure) Claim(service string) api.Claim {
+	return api.Claim{Service: service, Port: t.Port, Backend: t.Backend, BackendPort: t.BackendPort, Sure: newPeriod(t.From, t.Until).api()}
+}
+
+func (p period) api() (converted api.Period) {
+	if !p.isEmpty() {
+		converted.From = p.From.UTC()
+	}
+	if !p.isEmpty() && p.Until != hop.Forever {
+		converted.Until = p.Until.UTC()
+	}
+	return converted
+}
+
+func (c *terms) describe(claim api.Claim) api.Claim {
+	claim.ID, claim.Sure, claim.Possible, claim.Since = c.ID, c.Sure.api(), c.Possible.api(), time.Time{}
+	if c.Since != 0 {
+		claim.Since = c.Since.UTC()
+	}
+	return claim
+}
+
+// isRevisable reports whether a claim lasts until some time, and is one that its source can name.
+func (c *terms) isRevisable(until hop.Time) bool {
+	return c.Possible.Until >= max(until, 1) && !strings.HasSuffix(c.ID, leftOutSuffix)
+}
+
+// ClaimsOn returns, but for how they yield, those of a source's claims on an address that are in memory and last until some time.
+func (t *Table) ClaimsOn(source string, a address.Address, until hop.Time) (claims []api.Claim) {
+	t.mu.RLock()
+	id, names, records := t.sources.lookup(source), t.services.Again(), t.store.appendRecords(nil, a, newest, 0, hop.Forever)
+	t.mu.RUnlock()
+	records = slices.DeleteFunc(records, func(r record) bool { return r.source != id || !r.is(isClaim) })
+	slices.SortFunc(records, record.compare)
+	for i := range records {
+		r := &records[i]
+		if said := r.terms(); said.isRevisable(until) && (i+1 == len(records) || !sameEvent(r, &records[i+1])) {
+			tenure := Tenure{Service: names.Name(r.party.Service()), Workload: string(r.workload), Role: r.party.Role()}
+			tenure.Name, tenure.Node, tenure.Zone, tenure.Version = unpackLabels(r.labels()).split()
+			claims = append(claims, said.describe(tenure.Claim(a)))
+		}
+	}
+	return claims
+}
+
+// ClaimedBy returns the addresses on which a source has claims in memory.
+func (t *Table) ClaimedBy(source string) []address.Address {
+	t.mu.RLock()
+	id, events, claimed := t.sources.lookup(source), t.store.events, map[address.Address]bool{}
+	t.mu.RUnlock()
+	for i := range events {
+		if events[i].source == id {
+			claimed[events[i].addr] = true
+		}
+	}
+	return slices.SortedFunc(maps.Keys(claimed), address.Address.Compare)
+}
+
+// RouteClaimsOf is ClaimsOn for all ports, by service.
+func (t *Table) RouteClaimsOf(source string, until hop.Time) map[string][]api.Claim {
+	t.mu.RLock()
+	id, names, newest := t.sources.lookup(source), t.services.Again(), t.routes.newestClaims()
+	t.mu.RUnlock()
+	byService := map[string][]api.Claim{}
+	for _, c := range newest {
+		if c.Source == id && c.Terms.isRevisable(until) {
+			service, tenure := names.Name(c.Route.Service), RouteTenure{Port: c.Route.Port, BackendPort: c.Route.BackendPort}
+			if c.Route.Backend != hop.Unattributed {
+				tenure.Backend = names.Name(c.Route.Backend)
+			}
+			byService[service] = append(byService[service], c.Terms.describe(tenure.Claim(service)))
+		}
+	}
+	return byService
+}

@@ -1,0 +1,164 @@
+package lease
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// This file has the rules for what is copied from other regions, beyond that a copy prevails on its own address.
+//
+// While the narrowest copy that covers an IP or range is a reservation, this cluster's own leases of that IP or range
+// do not hold. It is the one way in which a range decides for a narrower lease.
+
+// ReservedWorkload marks a reservation: the copy of a range that its region has leased to api.Unattributed. Such a
+// claim's service is its own source.
+const ReservedWorkload = "reserved"
+
+// copied is what a table remembers of all the copies that it has had. Table.mu guards it.
+type copied struct {
+	Any bool `cbor:",omitempty"`
+	// Reserved has, in order, the ranges that have had a reservation. The slice is replaced, never changed.
+	Reserved []address.Address `cbor:",omitempty"`
+}
+
+func (r *record) yields() yield {
+	if !r.is(isClaim) {
+		return yieldNever
+	}
+	return r.terms().Yields
+}
+
+func (t *Table) noteCopy(r *record, how yield) {
+	if how < prevail {
+		return
+	}
+	t.copied.Any = true
+	t.hasCopies.Store(true)
+	if how == reserve && r.addr.IsRange() {
+		if i, found := slices.BinarySearchFunc(t.copied.Reserved, r.addr, address.Address.Compare); !found {
+			t.copied.Reserved = slices.Insert(slices.Clip(t.copied.Reserved), i, r.addr)
+		}
+	}
+}
+
+// mayBeReserved reports whether an IP or range has ever been in a reservation.
+func (t *Table) mayBeReserved(a address.Address) bool {
+	t.mu.RLock()
+	reserved, all := t.copied.Reserved, t.widths
+	t.mu.RUnlock()
+	return len(reserved) > 0 && slices.ContainsFunc(all.appendSearch(make([]address.Address, 0, 8), a), func(around address.Address) bool {
+		_, found := slices.BinarySearchFunc(reserved, around, address.Address.Compare)
+		return found
+	})
+}
+
+// mayBeOverruled reports whether a reservation may decide for any of the records of one address.
+func (t *Table) mayBeOverruled(own []record) bool {
+	return t.HasCopies() && slices.ContainsFunc(own, func(r record) bool { return r.yields() < prevail }) && t.mayBeReserved(own[0].addr)
+}
+
+// searchOwn is search for who holds exactly this IP or range.
+func (t *Table) searchOwn(a address.Address, v Position, during stretch) ([]finding, []record, error) {
+	found, records, err := t.search(a, v, during)
+	for i, f := range found {
+		if f.hostBits != a.HostBits {
+			found[i] = finding{turn: turn{at: f.at, owner: nobody}, hostBits: a.HostBits}
+		}
+	}
+	return found, records, err
+}
+
+// underReservations returns the findings of a search, given the findings of each of its addresses from the narrowest on.
+func underReservations(found []finding, layers [][]finding, records []record) []finding {
+	yields := func(f *finding) yield {
+		if f == nil || f.owner < 0 {
+			return yieldNever
+		}
+		return records[f.owner].yields()
+	}
+	if len(layers) < 2 || !slices.ContainsFunc(layers[1:], func(layer []finding) bool {
+		return slices.ContainsFunc(layer, func(f finding) bool { return yields(&f) == reserve })
+	}) {
+		return found
+	}
+	var narrowestCopy []finding
+	for _, layer := range layers {
+		narrowestCopy = combine(narrowestCopy, layer, func(inner, outer *finding) finding {
+			if outer == nil || yields(inner) >= prevail {
+				return *inner
+			}
+			return *outer
+		})
+	}
+	return combine(narrowestCopy, found, func(copied, usual *finding) finding {
+		if usual == nil || yields(copied) == reserve {
+			return *copied
+		}
+		return *usual
+	})
+}
+
+// withOverruled repeats each change of a range that may be reserved, for what other sources have leased inside that range.
+// The changes are those of some events up to a position.
+func (t *Table) withOverruled(changes []Change, events []event, v Position) []Change {
+	var sizes widths
+	changers, inside := map[address.Address]sourceID{}, map[address.Address]map[address.Address]bool{}
+	for i := range events {
+		if e := &events[i]; e.addr.IsRange() && e.is(isClaim) && t.mayBeReserved(e.addr) {
+			if earlier, has := changers[e.addr]; !has {
+				changers[e.addr], inside[e.addr], sizes = e.source, map[address.Address]bool{}, sizes.with(e.addr)
+			} else if earlier != e.source {
+				changers[e.addr] = noSource
+			}
+		}
+	}
+	if len(changers) == 0 {
+		return changes
+	}
+	var search []address.Address
+	for _, e := range t.eventsBetween(0, v) {
+		search = sizes.appendSearch(search[:0], e.addr)
+		for _, around := range search[1:] {
+			if changer, changed := changers[around]; changed && changer != e.source {
+				inside[around][e.addr] = true
+			}
+		}
+	}
+	var all []Change
+	for _, c := range changes {
+		all = append(all, c)
+		for _, c.Address = range slices.SortedFunc(maps.Keys(inside[c.Address]), address.Address.Compare) {
+			all = append(all, c)
+		}
+	}
+	return all
+}
+
+// HasCopies reports whether the table has ever had another region's leases. A nil table has not.
+func (t *Table) HasCopies() bool { return t != nil && t.hasCopies.Load() }
+
+// OneService reports whether two ids are one service in different regions, and if so returns the id that stands
+// for both: this region's, or else that of the least name.
+func (t *Table) OneService(a, b hop.ServiceID) (hop.ServiceID, bool) {
+	if !t.HasCopies() {
+		return 0, false
+	}
+	names := t.Names()
+	locate := func(id hop.ServiceID) (source, service string) {
+		if source, service, named := strings.Cut(names.Name(id), "/"); named && strings.HasPrefix(source, api.RegionPrefix) {
+			return names.Name(id), service
+		}
+		return "", names.Name(id)
+	}
+	copyA, serviceA := locate(a)
+	copyB, serviceB := locate(b)
+	if copyB < copyA {
+		a = b
+	}
+	return a, serviceA == serviceB && serviceA != ""
+}

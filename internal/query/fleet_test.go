@@ -1,0 +1,133 @@
+package query
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/query/querytest"
+)
+
+// twoRegions is the Fleet of east, which has added west.
+type twoRegions struct {
+	east, west *querytest.Node
+	// meanwhile, unless nil, happens once between the planning of a question and its first round.
+	meanwhile func()
+}
+
+func newTwoRegions() *twoRegions {
+	f := &twoRegions{east: newShop(), west: newShop()}
+	f.east.Control.Regions = control.Regions{Name: "east", Peers: []control.Peer{{Name: "west", Marks: f.west.Control.Marks()}}}
+	f.west.Control.Regions = control.Regions{Name: "west", Peers: []control.Peer{{Name: "east", Marks: f.east.Control.Marks()}}}
+	return f
+}
+
+func (f *twoRegions) Regions() []Reach {
+	if happen := f.meanwhile; happen != nil {
+		f.meanwhile, f.east.Control = nil, new(*f.east.Control)
+		happen()
+	}
+	if f.east.Control == nil {
+		return nil
+	}
+	if at := f.east.Control.Regions.Peers[0].RetiredAt; at != 0 {
+		return []Reach{{Name: "west", RetiredAt: at, Problem: "was retired"}}
+	}
+	return []Reach{{Name: "west"}}
+}
+
+func (f *twoRegions) Ask(_ string, request *Request, _ func() bool, done func(*Share, error)) {
+	engineOf(f.west).Share(request, nil, done)
+}
+
+func (f *twoRegions) edges(t *testing.T, filter Filter) *api.EdgesAnswer {
+	t.Helper()
+	return ask(t, func(done func(*api.EdgesAnswer, *api.Error)) {
+		New(Config{Node: f.east, Host: f.east, Fleet: f}).Edges(EdgeFilter{Filter: filter}, done)
+	})
+}
+
+func TestAWindowThatSettlesDuringAQuestionConfirmsNothingInItsAnswer(t *testing.T) {
+	f := newTwoRegions()
+	f.east.Add(0, ago(100), 7, "cart", "checkout")
+	f.meanwhile = func() {
+		f.east.Control.SettledBefore = ago(90)
+		for i := range f.east.Parts {
+			f.east.Parts[i].Settled = ago(90)
+		}
+	}
+	for _, text := range []string{"[1m40s false]", "[1m30s true]"} {
+		a := f.edges(t, Filter{})
+		want(t, []any{querytest.Now.Sub(a.Regions[0].SettledBefore), a.Edges[0].Confirmed}, text)
+	}
+}
+
+func TestAnAnswerNamesEachRegionThatItsWatermarksGoBy(t *testing.T) {
+	for name, happen := range map[string]func(*querytest.Node){
+		"the node stops":      func(n *querytest.Node) { n.Control = nil },
+		"the peer is retired": func(n *querytest.Node) { n.Control.Regions.Peers = []control.Peer{{Name: "west", RetiredAt: ago(20)}} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newTwoRegions()
+			f.meanwhile = func() { happen(f.east) }
+			a := f.edges(t, Filter{Range: Range{From: ago(10).UTC()}})
+			if len(a.Regions) != 2 || a.Regions[1].Reached || !a.Partial || !strings.Contains(a.Warnings[0].Message, "region west ") {
+				t.Errorf("the regions are %+v, with partial %v and %v", a.Regions, a.Partial, a.Warnings)
+			}
+		})
+	}
+}
+
+func TestAPartialAnswerCallsNoWindowSettledThatWasReadAsOpen(t *testing.T) {
+	f := newTwoRegions()
+	f.east.Parts[0].Down = errors.New("down")
+	f.west.Parts[0].Settled, f.west.Parts[0].Final = ago(150), ago(150)
+	f.west.Add(0, ago(150), 7, "cart", "checkout")
+	a := f.edges(t, Filter{Range: Range{From: ago(160).UTC(), To: ago(140).UTC()}})
+	want(t, []any{a.Windows[0].State, a.Windows[1].State, a.Edges[0].Confirmed, a.Regions[1].Partial}, "[settled open false true]")
+	want(t, []any{querytest.Now.Sub(a.SettledBefore), querytest.Now.Sub(a.FinalBefore)}, "[1m40s 2m0s]")
+}
+
+func TestANodeThatIsBehindSaysSoBesideAStalePeer(t *testing.T) {
+	f := newTwoRegions()
+	f.east.Control.Clock, f.west.Parts[0].AsOf = ago(20), ago(30)
+	for _, only := range []string{"", "east", "west"} {
+		a := f.edges(t, Filter{RegionFilter: RegionFilter{Region: only}})
+		want(t, len(slices.DeleteFunc(a.Warnings, func(w api.Warning) bool { return !strings.Contains(w.Message, "This node has had no news") })), "1")
+	}
+}
+
+func TestAPeersRestoreIsWarnedOfBeforeItHasBeenLogged(t *testing.T) {
+	f := newTwoRegions()
+	west := f.west.Control
+	west.SettledBefore, west.FinalBefore, west.StartedAt = ago(300), ago(300), ago(11)
+	west.Notices = []control.Notice{{Code: control.Restored, From: ago(300), To: ago(11)}}
+	a := f.edges(t, Filter{Range: Range{From: ago(10).UTC()}})
+	warned := slices.ContainsFunc(a.Warnings, func(w api.Warning) bool { return strings.Contains(w.Message, "region west has been restored") })
+	want(t, []any{querytest.Now.Sub(a.FinalBefore), warned}, "[5m0s true]")
+}
+
+// slipping is a node whose first shard is read from an older replica each time.
+type slipping struct{ *querytest.Node }
+
+func (n slipping) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
+	n.Parts[0].Settled, n.Parts[0].Final = (q.Settled - 1).Start(), (q.Final - 1).Start()
+	n.Node.ReadShard(i, q, done)
+}
+
+func TestReplicasThatNeverAgreeConfirmOnlyByTheWindowsThatAreCalledSettled(t *testing.T) {
+	for window := range maxAsks + 2 {
+		n := newShop()
+		n.Add(1, ago(100+10*window), 7, "cart", "checkout")
+		a := ask(t, func(done func(*api.EdgesAnswer, *api.Error)) {
+			New(Config{Node: slipping{n}, Host: n}).Edges(EdgeFilter{}, done)
+		})
+		if edge := a.Edges[0]; !a.Partial || edge.Confirmed != edge.FirstSeen.Before(a.SettledBefore) {
+			t.Errorf("settled before %v and partial %v, with %+v", a.SettledBefore, a.Partial, edge)
+		}
+	}
+}

@@ -1,0 +1,336 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/shard"
+)
+
+// Requests are read by putting a reading's own question again, at the same cut of the moves. Their rows have
+// requests as Flows and errors as Failed. Invariant: they meet the rows of flows only as an answer is laid out,
+// and never add up with them.
+
+// logs is what access logs show of a reading's question. It is immutable, and nil shows nothing.
+type logs struct {
+	parts []shard.Part
+	// All of these are sorted. Hit has the edges that requests with no backend may have been meant for.
+	edges, relays, hit []shard.Edge
+	failures           []failure
+	carriers           carriers
+	// clients is filled in for the whole graph.
+	clients clients
+}
+
+// readLogs fills in the reading's logs, if its range may have any. Its labels then cover them.
+func (e *Engine) readLogs(r *reading, done func()) {
+	if !r.mayHaveLogs() {
+		done()
+		return
+	}
+	p := r.plan
+	p.question.Kind, p.question.Records = shard.Edges, collapse.Requests
+	e.readEach(r, []plan{p}, func(all []*reading) {
+		own := all[0]
+		l := &logs{parts: own.parts, edges: own.edges(nil), relays: own.relays()}
+		e.findErrors(own, l, func() {
+			r.include(own.asOf, own.missing)
+			r.names = r.names.Again()
+			r.useLogs(l, own)
+			done()
+		})
+	})
+}
+
+// useLogs completes some logs, whose parts own has, and makes them the reading's.
+func (r *reading) useLogs(l *logs, own *reading) {
+	if l.carriers = carriersOf(slices.Concat(l.edges, l.hit)); r.question.Kind == shard.Graph {
+		l.clients = r.clientsOf(l.edges)
+	}
+	r.logs, r.late = l, append(r.late, own.allLateCallers()...)
+}
+
+// readWithLogs reads what p picks, with all that its failures are judged by: its targets and its logs.
+func (e *Engine) readWithLogs(p plan, done func(*reading)) {
+	targets := p.fleet == nil && p.question.Kind == shard.Edges && p.question.Records == collapse.Flows
+	p.question.Targets = targets
+	e.read(p, func(r *reading) {
+		if targets {
+			r.setTargetsAside()
+		}
+		e.readLogs(r, func() { done(r) })
+	})
+}
+
+// mayHaveLogs reports whether there may be logs to read. A reading of the fleet comes with its own.
+func (r *reading) mayHaveLogs() bool { return r.merged == nil && r.hasLoggedPart() }
+
+func (r *reading) hasLoggedPart() bool {
+	return slices.ContainsFunc(r.parts, func(p shard.Part) bool { return p.Logged })
+}
+
+func (l *logs) empty() bool { return l == nil || len(l.edges)+len(l.relays) == 0 }
+
+// rows returns the relays, or the edges.
+func (l *logs) rows(relays bool) []shard.Edge {
+	switch {
+	case l == nil:
+		return nil
+	case relays:
+		return l.relays
+	}
+	return l.edges
+}
+
+// of returns the requests on an edge or a relay.
+func (l *logs) of(e *shard.Edge) shard.Counts {
+	for _, way := range waysOf(l.rows(e.Relay), e.Pair) {
+		if way.Compare(e) == 0 {
+			return way.Counts
+		}
+	}
+	return shard.Counts{}
+}
+
+func loggedOf(c hop.Count) api.Logged { return api.Logged{Requests: c.Flows, Errors: c.Failed} }
+
+// withLogged returns sorted edges or relays, with a row of no flows for each that only logs show. Settled requests confirm a row too.
+func (l *logs) withLogged(rows []shard.Edge, relays bool) []shard.Edge {
+	logged := uncountedCopy(l.rows(relays))
+	if len(logged) == 0 {
+		return rows
+	}
+	return mergeEdges(nil, slices.DeleteFunc([][]shard.Edge{rows, logged}, func(list []shard.Edge) bool { return len(list) == 0 }))
+}
+
+// uncountedCopy returns some rows without their counts.
+func uncountedCopy(rows []shard.Edge) []shard.Edge {
+	rows = slices.Clone(rows)
+	for i := range rows {
+		rows[i].Counts = shard.Counts{}
+	}
+	return rows
+}
+
+// describeRequests adds an edge's requests to its description.
+func (r *reading) describeRequests(row *api.Edge, e *shard.Edge) {
+	c := r.logs.of(e)
+	if c.Flows == 0 {
+		return
+	}
+	seen := c.Total
+	seen.Add(&e.Total)
+	row.Logged, row.FirstSeen, row.LastSeen = loggedOf(c.Count), seen.First.Start().UTC(), seen.Last.End().UTC()
+	if row.Provisional = row.Provisional || r.provisional(c) > 0; e.Flows == 0 {
+		row.Latest = nil
+	}
+}
+
+// listLateRequests lists those that came after their windows closed.
+func (r *reading) listLateRequests(m *matcher, limit int) []api.LateHop {
+	if r.logs == nil {
+		return nil
+	}
+	list := r.listLate(m.edges(mergeEdges(nil, collect(r.logs.parts, func(p *shard.Part) []shard.Edge { return p.Late }))), limit)
+	for i := range list {
+		row := &list[i]
+		row.Logged, row.Flows, row.Failed = api.Logged{Requests: row.Flows, Errors: row.Failed}, 0, 0
+	}
+	return list
+}
+
+// withLoggedParts returns the reading's parts, and those of its logs.
+func (r *reading) withLoggedParts() []shard.Part {
+	if r.logs == nil {
+		return r.parts
+	}
+	return slices.Concat(r.parts, r.logs.parts)
+}
+
+// describeUnlogged says where only connections are seen.
+func (r *reading) describeUnlogged(a *api.Failures, m *matcher, limit int) {
+	a.Unlogged, a.TotalUnlogged = nil, 0
+	if a.ConnectionsOnly = r.logs.empty(); a.ConnectionsOnly {
+		return
+	}
+	through := r.clientsOf(r.logs.edges)
+	pairs := slices.DeleteFunc(byPair(m.edges(r.edges(nil))), func(e shard.Edge) bool {
+		_, passed := through[e.Pair]
+		return passed || len(waysOf(r.logs.edges, e.Pair)) > 0
+	})
+	for _, rank := range r.busiest(pairs, limit) {
+		pair := pairs[rank.row].Pair
+		a.Unlogged = append(a.Unlogged, api.Pair{Caller: r.names.Name(pair.Caller()), Callee: r.names.Name(pair.Callee())})
+	}
+	a.TotalUnlogged = len(pairs)
+}
+
+// clients has the pair of each client and each middlebox that logged its requests. Its value says that
+// all of those are known to have ended at their backends, and so went nowhere else.
+type clients map[shard.Pair]bool
+
+func (c clients) add(pair shard.Pair, ended bool) {
+	before, seen := c[pair]
+	c[pair] = ended && (before || !seen)
+}
+
+// clientsOf takes every logged edge of the clients.
+func (p *plan) clientsOf(edges []shard.Edge) clients {
+	all := clients{}
+	for i := range edges {
+		e := &edges[i]
+		if callee := e.Pair.Callee(); e.Via != "" {
+			all.add(shard.NewPair(e.Pair.Caller(), e.Via.At(0)), !e.Unresolved && callee != hop.Unattributed && !p.mayReject(callee))
+		} else if e.Unresolved {
+			all.add(e.Pair, false)
+		}
+	}
+	return all
+}
+
+// readWithClients reads the stops at a middlebox, its clients and their errors. The reading's labels cover those.
+func (e *Engine) readWithClients(p plan, done func(*reading, clients, []failure)) {
+	e.read(p, func(r *reading) {
+		if p.question.Callee == shard.Any || !r.mayHaveLogs() {
+			done(r, nil, nil)
+			return
+		}
+		again := r.plan
+		again.question.Records, again.question.Recent = collapse.Requests, again.recent()
+		e.readMore(r, []plan{again}, func(requests *reading) {
+			all, rows := clients{}, requests.edges(nil)
+			for _, row := range rows {
+				all.add(row.Pair, !row.Unresolved)
+			}
+			done(r, all, requests.returnedErrors(rows))
+		})
+	})
+}
+
+// A likelihood is what logs say of a caller that stopped at a middlebox. Those that the edges most likely lack come first.
+type likelihood uint8
+
+const (
+	unlogged likelihood = iota
+	logged              // Its requests through the middlebox are an edge to the callee.
+	unlikely            // They all went to other backends.
+	likelihoods
+)
+
+// byLikelihood divides the callers that stopped at each middlebox.
+func (r *reading) byLikelihood(found []*stops) (divided [likelihoods][]*stops) {
+	if r.logs == nil {
+		divided[unlogged] = found
+		return divided
+	}
+	reached := sumPassed(r.logs.edges)
+	for _, s := range found {
+		judge := func(caller hop.ServiceID) likelihood {
+			pair := shard.NewPair(caller, s.at)
+			if _, has := reached[pair]; has {
+				return logged
+			} else if s.clients[pair] && r.missing == nil {
+				return unlikely
+			}
+			return unlogged
+		}
+		for l := range likelihoods {
+			only := func(ids []hop.ServiceID) []hop.ServiceID {
+				return slices.DeleteFunc(slices.Clone(ids), func(id hop.ServiceID) bool { return judge(id) != l })
+			}
+			part := *s
+			part.callers = serviceSet{only(s.callers.ids), func() []hop.ServiceID { return only(s.callers.byName()) }}
+			divided[l] = append(divided[l], &part)
+		}
+	}
+	return divided
+}
+
+// listByLikelihood is listPossible, with what logs say of each caller. It counts those of each likelihood.
+func (r *reading) listByLikelihood(uncounted uncountedCalls, found []*stops, limit int) (list []api.PossibleCaller, totals [likelihoods]int) {
+	divided := r.byLikelihood(found)
+	list, totals[unlogged] = r.listPossible(uncounted, divided[unlogged], limit)
+	for l := logged; l < likelihoods && r.logs != nil; l++ {
+		var more []api.PossibleCaller
+		more, totals[l] = r.listPossible(nil, divided[l], limit)
+		for _, c := range more {
+			c.Logged, c.Unlikely = l == logged, l == unlikely
+			list = append(list, c)
+		}
+	}
+	return head(list, limit), totals
+}
+
+// carries reports whether some logged edge goes on by a relay, which is then no call of the middlebox's own.
+func (l *logs) carries(relay shard.Pair) bool { return l != nil && l.carriers.pairs[relay] }
+
+// isUnlikely reports whether the logs of the whole graph show a middlebox to have sent none of a caller's requests on to next.
+func (l *logs) isUnlikely(caller, middlebox, next hop.ServiceID) bool {
+	return l != nil && l.clients[shard.NewPair(caller, middlebox)] &&
+		!slices.ContainsFunc(waysOf(l.edges, shard.NewPair(caller, next)), func(e shard.Edge) bool { return e.Via.Contains(middlebox) })
+}
+
+// appendLoggedCalls appends a call for each pair of sorted edges of logs, unless dst has one that flows
+// show as surely. Such a call has no count of flows. Callee gives the service that an edge calls in the radius.
+func appendLoggedCalls(dst []call, edges []shard.Edge, troubled map[shard.Pair]*trouble, callee func(*shard.Edge) hop.ServiceID) []call {
+	if len(edges) == 0 {
+		return dst
+	}
+	known := map[shard.Pair]int{}
+	for i, c := range dst {
+		if c.doubt <= unconfirmed {
+			known[shard.NewPair(c.caller, c.callee)] = i
+		}
+	}
+	for len(edges) > 0 {
+		e, ways := &edges[0], leadingPair(edges)
+		edges = edges[len(ways):]
+		sure, others := sumWays(ways)
+		c := call{caller: e.Pair.Caller(), callee: callee(e), requests: sure, trouble: troubled[e.Pair]}
+		if sure.Flows == 0 {
+			c.doubt, c.requests = unconfirmed, others
+		}
+		pair := shard.NewPair(c.caller, c.callee)
+		if i, has := known[pair]; has && dst[i].doubt <= c.doubt {
+			dst[i].requests = dst[i].requests.Plus(c.requests)
+		} else {
+			known[pair], dst = len(dst), append(dst, c)
+		}
+	}
+	return dst
+}
+
+// withLoggedCalls adds the reading's logs to the first calls of a blast radius.
+func (r *reading) withLoggedCalls(first []call, troubled map[shard.Pair]*trouble) []call {
+	if r.logs != nil {
+		reached := func(e *shard.Edge) hop.ServiceID { return r.reached(e.Pair, e.Via) }
+		first = appendLoggedCalls(appendLoggedCalls(first, r.logs.edges, troubled, reached), r.logs.hit, troubled, reached)
+	}
+	return first
+}
+
+// withLoggedCallers adds the logs of the whole graph to the calls into a service.
+func (g *graph) withLoggedCallers(calls []call, callee hop.ServiceID) []call {
+	if g.logs != nil {
+		same := func(*shard.Edge) hop.ServiceID { return callee }
+		calls = appendLoggedCalls(appendLoggedCalls(calls, into(g.logs.edges, callee), g.troubles, same), into(g.logs.hit, callee), g.troubles, same)
+	}
+	return calls
+}
+
+// appendNewLogged warns of a pair that only logs show, and that is in just one of two ranges. A comparison is of flows, and can't list it.
+func (g *graph) appendNewLogged(w warnings, base *graph) []api.Warning {
+	only := func(g, other *graph) bool {
+		return slices.ContainsFunc(g.logs.rows(false), func(e shard.Edge) bool {
+			linked := func(l shard.Link) bool { return l.Caller == e.Pair.Caller() }
+			return e.Confirmed && len(waysOf(other.logs.rows(false), e.Pair)) == 0 &&
+				!slices.ContainsFunc(g.into(e.Pair.Callee()), linked) && !slices.ContainsFunc(other.into(e.Pair.Callee()), linked)
+		})
+	}
+	if only(g, base) || only(base, g) {
+		w.add(api.WarnUncountedCalls, "Some calls that only access logs show are new or have vanished. They are not listed, since only flows are compared. The lists of callers and callees have them.")
+	}
+	return w
+}

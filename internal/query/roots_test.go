@@ -1,0 +1,205 @@
+package query
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/query/querytest"
+)
+
+func failingOf(t *testing.T, n *querytest.Node, f Filter) *api.FailingAnswer {
+	t.Helper()
+	return ask(t, func(done func(*api.FailingAnswer, *api.Error)) { engineOf(n).Failing(f, done) })
+}
+
+const graphSize = 9
+
+// dueRoots describes each failing service, given whose calls fail, and counts the roots that are in a cycle.
+func dueRoots(names []string, reaches [graphSize][graphSize]bool, callers [graphSize]int) (due []string, cycles int) {
+	for i := range graphSize * graphSize * graphSize {
+		through, from, to := i/graphSize/graphSize, i/graphSize%graphSize, i%graphSize
+		reaches[from][to] = reaches[from][to] || reaches[from][through] && reaches[through][to]
+	}
+	for s := range graphSize {
+		root := true
+		for other := range graphSize {
+			root = root && (!reaches[s][other] || reaches[other][s])
+		}
+		if callers[s] > 0 {
+			due = append(due, fmt.Sprint(names[s], " ", root, " ", callers[s]))
+		}
+		if root && reaches[s][s] {
+			cycles++
+		}
+	}
+	return due, cycles
+}
+
+func TestARootIsReachedBackByEveryServiceThatItFailsToReach(t *testing.T) {
+	var names []string
+	for i := range graphSize {
+		names = append(names, fmt.Sprint("s", i))
+	}
+	cycles := 0
+	for seed := range uint64(200) {
+		random, n := rand.New(rand.NewPCG(seed, 0)), querytest.New(3, names...)
+		var reaches [graphSize][graphSize]bool
+		var callers [graphSize]int
+		for range 30 {
+			from, to := random.IntN(graphSize), random.IntN(graphSize)
+			if from == to || slices.ContainsFunc(n.Parts[0].Rows, func(r querytest.Row) bool {
+				return r.Pair.Caller() == n.ID(names[from]) && r.Pair.Callee() == n.ID(names[to])
+			}) {
+				continue
+			}
+			n.Add(0, ago(200), 100, names[from], names[to]).Fail(2)
+			failed := int64(2)
+			if random.Uint64N(10) < seed%5 {
+				failed, reaches[from][to] = 100, true
+				callers[to]++
+			}
+			n.Add(1, ago(10), 100, names[from], names[to]).Fail(failed)
+		}
+		due, inCycles := dueRoots(names, reaches, callers)
+		got := []string{}
+		cycles += inCycles
+		a := failingOf(t, n, Filter{})
+		for i, s := range a.Services {
+			if got = append(got, fmt.Sprint(s.Service, " ", s.Root, " ", s.Callers)); i > 0 && s.Root && !a.Services[i-1].Root {
+				t.Errorf("seed %d: the root %s is not among the first", seed, s.Service)
+			}
+		}
+		if slices.Sort(got); !slices.Equal(got, due) {
+			t.Fatalf("seed %d: %v, want %v", seed, got, due)
+		}
+	}
+	if cycles == 0 {
+		t.Error("no root was in a cycle")
+	}
+}
+
+func TestFailingFollowsFrontsAndRelaysAndLeavesOutWhatHurtsNobody(t *testing.T) {
+	n := newFronted()
+	giveRole(n, "lb", api.RoleProxy)
+	n.Add(0, ago(250), 10, "web", "shop/orders")
+	for at := 200; at > 0; at -= 10 {
+		n.Add(0, ago(at), 10, "shop/orders", "lb", "db")
+		if relay := relayed(n, at, 10, "lb", "db"); at <= 60 {
+			relay.Fail(10)
+			on(80, n.Add(0, ago(at+10), 10, "web", "shop/vip")).Fail(10)
+		}
+		n.Add(0, ago(at), 10, "app", "gw", "shop/search")
+		relayed(n, at, 20, "gw", "shop/search").Fail(10) // Health checks of a spare.
+	}
+	n.Add(0, ago(10), 50, "db", "app").Fail(50) // It may be a ghost.
+	var got []any
+	for _, s := range failingOf(t, n, Filter{}).Services {
+		got = append(got, s.Service, s.Root, s.Victims, s.Failed, s.Since.Sub(querytest.Now), s.Needs, s.RejectedAt)
+	}
+	want(t, got, "[db true [shop/orders] 60 -1m0s [] [] shop/orders false [web] 60 -1m10s [db] [shop/vip]]")
+	a := failingOf(t, n, Filter{Limit: 1})
+	want(t, []int{a.Total, len(a.Services)}, "[2 1]")
+	want(t, []any{a.TotalSpared, a.Spared[0].Service, a.Spared[0].Victims, a.Spared[0].Root, a.ConnectionsOnly}, "[1 shop/search [app] false true]")
+}
+
+func TestAServiceThatIsCutOffIsTheRootOfItsOwnFailedCalls(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		callees []string
+		// The failures began so many seconds ago, and cart's calls to redis, which get through, went on until so many.
+		since, until int
+		due          string
+	}{
+		{"cut off", []string{"redis", "payments"}, 20, 10, "[checkout]"},
+		{"for a while", []string{"redis", "payments"}, 100, 10, "[checkout]"},
+		{"one call may fail at either end", []string{"redis"}, 20, 10, "[checkout redis]"},
+		{"nobody has tried redis since", []string{"redis", "payments"}, 20, 20, "[payments redis checkout]"},
+	} {
+		n := querytest.New(3, "web", "cart", "checkout", "redis", "payments")
+		for at := 250; at > 0; at -= 10 {
+			var failed int64
+			if at <= c.since {
+				failed = 20
+			}
+			n.Add(0, ago(at), 20, "web", "checkout").Fail(failed)
+			for _, callee := range c.callees {
+				n.Add(0, ago(at), 20, "checkout", callee).Fail(failed)
+			}
+			if at >= c.until {
+				n.Add(0, ago(at), 2, "cart", "redis")
+			}
+		}
+		var roots []string
+		for _, s := range failingOf(t, n, Filter{}).Services {
+			if s.Root {
+				roots = append(roots, s.Service)
+			}
+		}
+		if fmt.Sprint(roots) != c.due {
+			t.Errorf("%s: the roots are %v, want %s", c.name, roots, c.due)
+		}
+	}
+}
+
+func TestAnIsolatedServiceIsARootBesideThoseThatOnlyItsKindFailToReach(t *testing.T) {
+	// Each call fails since so many seconds ago. A root that may be cut off has a question mark.
+	type calls = map[[2]string]int
+	for name, c := range map[string]struct {
+		calls calls
+		due   string
+	}{
+		"no other caller":            {calls{{"web", "a"}: 60, {"a", "db"}: 60}, "[db a?]"},
+		"just begun":                 {calls{{"web", "a"}: 20, {"a", "db"}: 20}, "[db a?]"},
+		"the callee failed first":    {calls{{"web", "a"}: 60, {"a", "db"}: 90}, "[db]"},
+		"it reaches another":         {calls{{"web", "a"}: 60, {"a", "db"}: 60, {"a", "cart"}: 0}, "[db]"},
+		"a sound caller fails too":   {calls{{"web", "a"}: 60, {"a", "db"}: 60, {"cart", "db"}: 60}, "[db]"},
+		"a longer chain":             {calls{{"web", "a"}: 60, {"a", "b"}: 60, {"b", "db"}: 60}, "[db b?]"},
+		"two share a callee":         {calls{{"web", "a"}: 60, {"web", "b"}: 60, {"a", "db"}: 60, {"b", "db"}: 60}, "[db a? b?]"},
+		"their callee serves others": {calls{{"web", "a"}: 60, {"web", "b"}: 60, {"a", "db"}: 60, {"b", "db"}: 60, {"cart", "db"}: 0}, "[db a? b?]"},
+	} {
+		n := querytest.New(3, "web", "cart", "a", "b", "db")
+		for pair, since := range c.calls {
+			for at := 250; at > 0; at -= 10 {
+				n.Add(0, ago(at), 20, pair[:]...).Fail(map[bool]int64{true: 20}[at <= since])
+			}
+		}
+		var roots []string
+		for _, s := range failingOf(t, n, Filter{}).Services {
+			if s.Root {
+				roots = append(roots, s.Service+map[bool]string{true: "?"}[s.MayBeCutOff])
+			}
+		}
+		if fmt.Sprint(roots) != c.due {
+			t.Errorf("%s: the roots are %v, want %s", name, roots, c.due)
+		}
+	}
+}
+
+func TestAPathHasTheLeastDoubtAndThenTheFewestCalls(t *testing.T) {
+	n := newShop()
+	n.Add(0, ago(200), 10, "web", "gw", "cart")
+	n.Add(0, ago(200), 10, "cart", "checkout")
+	n.Add(0, ago(10), 10, "web", "checkout")
+	n.Add(0, ago(10), 10, "mobile", "web")
+	for caller, due := range map[string]string{
+		"web": "[[web cart checkout] confirmed 2 []]", "mob*": "[[mobile web checkout] unconfirmed 2 []]", "search": "[[]  0 [leases_pending]]", "nobody": "[[]  0 [unknown_service leases_pending]]",
+	} {
+		a := ask(t, func(done func(*api.PathAnswer, *api.Error)) {
+			engineOf(n).Path(Filter{Caller: caller, Callee: "checkout"}, done)
+		})
+		if want(t, []any{a.Path, a.Certainty, len(a.Calls), codes(a.Warnings)}, due); caller == "web" {
+			want(t, a.Calls[0].Edges[0].Via, "[gw]")
+		}
+	}
+}
+
+func TestALargeFleetNeedsMoreThanOneAlarmThatChanceCouldGive(t *testing.T) {
+	for _, c := range []struct{ pairs, callers, failed, listed int }{{50, 1, 4, 1}, {300_000, 1, 4, 0}, {300_000, 1, 6, 1}, {300_000, 2, 4, 1}} {
+		n := int64(c.failed)
+		row := api.Failing{Caller: "web", Callee: "db", Flows: 40, Failed: n, RecentFlows: n, RecentFailed: n, Confirmed: true, Ongoing: true}
+		want(t, len(failingServices(slices.Repeat([]api.Failing{row}, c.callers), c.pairs, nil)), fmt.Sprint(c.listed))
+	}
+}

@@ -1,0 +1,279 @@
+package region
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+var (
+	began      = hop.At(time.Date(2027, 1, 5, 3, 0, 0, 0, time.UTC))
+	westRanges = []netip.Prefix{netip.MustParsePrefix("10.2.0.0/16")}
+)
+
+func second(n int) hop.Time { return began.Add(time.Duration(n) * time.Second) }
+
+// A side is a lease table, and as much of control as a follower meets.
+type side struct {
+	view  control.View
+	table *lease.Table
+	// The rest is the follower's source. Lose says whether a request is lost, and whether its answer is.
+	progress hop.Time
+	epoch    uint64
+	listed   lease.Listing
+	tooLate  int
+	lose     func() (request, answer bool)
+}
+
+func (s *side) View() *control.View                                        { return new(s.view) }
+func (s *side) Leases() *lease.Table                                       { return s.table }
+func (s *side) Routing() api.Routing                                       { return api.Routing{} }
+func (s *side) LeadsControl() bool                                         { return true }
+func (s *side) CatchUp(done func(*control.View, *api.Error))               { done(s.View(), nil) }
+func (s *side) ChangeRegion(_ control.RegionChange, done func(*api.Error)) { done(nil) }
+
+func (s *side) apply(request *api.LeaseRequest) lease.Batch {
+	batch, err := s.table.PrepareRequest(request)
+	if refusal := request.Check(); refusal != nil || err != nil {
+		panic(fmt.Sprint(refusal, err))
+	}
+	if s.view.Regions.Copies(request.Source) {
+		batch.Prevail()
+	}
+	if s.view.Position++; s.listed != nil {
+		batch.VouchedBefore = max(s.progress, 1)
+	}
+	outcome, refusal := s.table.Apply(s.view.Position, batch, s.view.FixedBefore)
+	if refusal != nil {
+		panic(refusal)
+	}
+	s.tooLate += len(outcome.TooLateClaims)
+	return batch
+}
+
+func (s *side) SubmitLeases(request api.LeaseRequest, done func(api.LeaseResponse, *api.Error)) {
+	lost, unanswered := s.lose()
+	if !lost {
+		if request.Open {
+			s.epoch, s.listed = s.epoch+1, lease.Listing{}
+		}
+		if batch := s.apply(&request); s.listed != nil {
+			s.table.ListClaims(s.listed, &batch)
+		}
+		if !request.CompleteBefore.IsZero() {
+			if s.listed != nil {
+				s.view.Position++
+				s.table.EndUnlisted(s.view.Position, request.Source, s.listed, s.progress, s.view.Clock, s.view.FixedBefore)
+			}
+			s.progress, s.listed = max(s.progress, hop.At(request.CompleteBefore)), nil
+			s.view.LeaseSources, s.view.FixedBefore = []api.Source{{Name: request.Source, Progress: s.progress.UTC()}}, s.progress.Floor()
+		}
+	}
+	if lost || unanswered {
+		done(api.LeaseResponse{}, api.Errorf(api.CodeUnavailable, "lost"))
+	} else {
+		done(api.LeaseResponse{Epoch: s.epoch}, nil)
+	}
+}
+
+func host(n int) netip.Addr { return netip.AddrFrom4([4]byte{10, 2, 0, byte(n)}) }
+
+const (
+	hosts   = 12
+	seconds = 600
+)
+
+// schedule returns a request of one of two sources, whose events are up to 40 s late.
+func schedule(random *rand.Rand, now int, running *[]api.Event) *api.LeaseRequest {
+	request := &api.LeaseRequest{Source: fmt.Sprint("scheduler-", random.IntN(2))}
+	for range random.IntN(4) {
+		e := api.Event{Time: second(now).Add(-time.Duration(random.Int64N(int64(40 * time.Second)))).UTC()}
+		switch kind := random.IntN(10); {
+		case kind < 2:
+			e.Kind, e.Service, e.Port, e.UntilReleased = api.Route, "s0", uint16(80+random.IntN(2)), random.IntN(3) == 0
+			e.Backend = []string{"", "s1", "s2"}[random.IntN(3)]
+		case kind < 5 && len(*running) > 0:
+			i := random.IntN(len(*running))
+			held := (*running)[i]
+			e.Kind, e.Address, e.Prefix, e.Workload = api.Release, held.Address, held.Prefix, held.Workload
+			*running = slices.Delete(*running, i, i+1)
+		default:
+			e.Kind, e.Workload, e.Service, e.UntilReleased = api.Acquire, fmt.Sprint("w", random.IntN(60)), fmt.Sprint("s", random.IntN(4)), random.IntN(4) == 0
+			if e.Address = host(random.IntN(hosts)); kind == 9 {
+				e.Address, e.Prefix = netip.Addr{}, netip.PrefixFrom(e.Address, []int{16, 29, 30}[random.IntN(3)]).Masked()
+				if e.Service >= "s2" {
+					e.Service = api.Unattributed
+				}
+			}
+			if e.Service == "s0" {
+				e.Role = api.RoleGateway
+			}
+			*running = append(*running, e)
+		}
+		request.Events = append(request.Events, e)
+	}
+	return request
+}
+
+// In every history, requests and answers are lost, the link is cut for minutes while the peer archives, the follower is
+// replaced, and the follower's own region leases the same addresses as a whole and one by one.
+func TestCopyEndsWithEveryOwnerAndRouteOfItsRegion(t *testing.T) {
+	defer func(was int) { pageAddresses = was }(pageAddresses)
+	pageAddresses = 5
+	for seed := range uint64(60) {
+		east, west := follow(t, rand.New(rand.NewPCG(seed, 0)))
+		if err := errors.Join(compareOwners(east, west), compareRoutes(east, west)); err != nil || east.tooLate > 0 {
+			t.Fatalf("seed %d: %d claims were too late, and %v", seed, east.tooLate, err)
+		}
+	}
+}
+
+func follow(t *testing.T, random *rand.Rand) (east, west *side) {
+	t.Helper()
+	healthy := false
+	east = &side{table: lease.NewTable(nil, ""), lose: func() (bool, bool) { return !healthy && random.IntN(15) == 0, !healthy && random.IntN(15) == 0 }}
+	east.view.Regions = control.Regions{Name: "east", Peers: []control.Peer{{Name: "west", Ranges: westRanges, Since: second(-60)}}}
+	east.apply(&api.LeaseRequest{Source: "own", Events: []api.Event{
+		{Kind: api.Acquire, Time: second(-60).UTC(), Prefix: westRanges[0], Workload: "all", Service: "far-away", UntilReleased: true},
+		{Kind: api.Acquire, Time: second(30).UTC(), Address: host(0), Workload: "endpoint", Service: "outside", UntilReleased: true},
+	}})
+	west = &side{table: lease.NewTable(nil, ""), view: control.View{Position: 1, Regions: control.Regions{Name: "west", Ranges: westRanges}}}
+	ask := func(_ context.Context, _ uint32, request *LeasesRequest, page *LeasesPage) error {
+		if !healthy && random.IntN(20) == 0 {
+			return errors.New("lost")
+		}
+		var received LeasesRequest
+		if refusal := Unpack(Pack(request), &received); refusal != nil {
+			return refusal
+		}
+		answer, refusal := Export(&west.view, west.table, "1", &received)
+		if refusal != nil {
+			t.Fatal(refusal)
+		}
+		return replies(Pack(answer), page)
+	}
+	f, cutUntil := &follower{node: east, region: "west", ask: ask}, 0
+	var running []api.Event
+	for now := 0; now <= seconds+60; now += 3 {
+		if now <= seconds {
+			west.apply(schedule(random, now, &running))
+		}
+		east.view.Clock, west.view.OwnLeasesBefore, west.view.FixedBefore = second(now), second(now-40), second(now-40).Floor()
+		switch healthy = now > seconds; random.IntN(40) {
+		case 0:
+			cutUntil = now + random.IntN(200)
+		case 1, 2:
+			f = &follower{node: east, region: "west", ask: ask}
+		case 3, 4:
+			west.table.Archive(west.view.FixedBefore, west.view.Position)
+		case 5:
+			east.table.Archive(east.view.FixedBefore, east.view.Position)
+		}
+		if now < cutUntil && !healthy {
+			continue
+		}
+		if err := f.round(t.Context()); err != nil && healthy {
+			t.Fatal(err)
+		}
+	}
+	return east, west
+}
+
+func compareOwners(east, west *side) error {
+	for n := range hosts + 1 {
+		a := address.From(address.Shared, host(n))
+		copied, err := east.table.Holders(a, second(-50), hop.Forever)
+		original, wantErr := west.table.Holders(a, second(-50), hop.Forever)
+		if err != nil || wantErr != nil {
+			return errors.Join(err, wantErr)
+		}
+		for _, change := range slices.Concat(copied, original, []lease.Holder{{From: second(30)}}) {
+			at := max(change.From, second(-50))
+			holds := func(h lease.Holder) bool { return at < h.Until }
+			got, want := copied[slices.IndexFunc(copied, holds)], original[slices.IndexFunc(original, holds)]
+			region, service := east.view.Regions.Locate(got.Service)
+			// East's own lease names an address while west has no owner for that very one, and has not reserved it.
+			reserved := want.Prefix.IsValid() && (want.Reason == lease.Reserved || want.Reason == lease.BetweenTenants)
+			if n == 0 && at >= second(30) && !reserved && (want.Prefix.IsValid() || want.Reason == lease.NeverLeased || want.Reason == lease.BetweenTenants) {
+				if got.Service == "outside" {
+					continue
+				}
+				want.Service = "outside"
+			}
+			if region != "west" || service != want.Service || got.Role != want.Role || want.Workload != "" && got.Workload != want.Workload {
+				return fmt.Errorf("%s at %s is %+v, want %+v", host(n), at.UTC(), got, want)
+			}
+		}
+	}
+	return nil
+}
+
+func compareRoutes(east, west *side) error {
+	leads := func(s *side, service string, w hop.Window) (list []string) {
+		id, _ := s.table.Service(service)
+		routes, _ := s.table.RoutesIn(id, 0, w)
+		for _, r := range routes {
+			_, backend := s.view.Regions.Locate(s.table.Name(r.Backend))
+			_, followed := s.table.Routes(w).Of(id, r.Port)
+			list = append(list, fmt.Sprint(r.Port, backend, r.Partial, followed))
+		}
+		slices.Sort(list)
+		return list
+	}
+	for w := second(-50).Window(); w < second(seconds).Window(); w++ {
+		if got, want := leads(east, "region:west/s0", w), leads(west, "s0", w); !slices.Equal(got, want) {
+			return fmt.Errorf("at %s the routes are %v, want %v", w.Start().UTC(), got, want)
+		}
+	}
+	return nil
+}
+
+func TestCopyKeepsWhatWasCompleteWhenItsRegionIsRestored(t *testing.T) {
+	tenant := func(service string, from int) *api.LeaseRequest {
+		return &api.LeaseRequest{Source: "scheduler", Events: []api.Event{{Kind: api.Acquire, Time: second(from).UTC(), Address: host(1), Workload: service, Service: service}}}
+	}
+	east := &side{table: lease.NewTable(nil, ""), lose: func() (_, _ bool) { return }}
+	east.view = control.View{Clock: second(1000), Regions: control.Regions{Name: "east", Peers: []control.Peer{{Name: "west", Ranges: westRanges}}}}
+	var west *side
+	var cluster string
+	f := &follower{node: east, region: "west", ask: func(_ context.Context, _ uint32, request *LeasesRequest, page *LeasesPage) error {
+		answer, _ := Export(&west.view, west.table, cluster, request)
+		*page = *answer
+		return nil
+	}}
+	send := func(complete int, requests ...*api.LeaseRequest) {
+		for _, request := range requests {
+			west.apply(request)
+		}
+		if west.view.OwnLeasesBefore = second(complete); f.round(t.Context()) != nil {
+			t.Fatal("a round failed")
+		}
+	}
+	for _, cluster = range []string{"founded", "restored"} {
+		west = &side{table: lease.NewTable(nil, ""), view: control.View{Regions: control.Regions{Name: "west", Ranges: westRanges}}}
+		if send(10, tenant("cart", 0)); cluster == "founded" {
+			send(105, tenant("stock", 50))
+		}
+	}
+	// The restored region never hears of stock, and dates its successor too early.
+	send(200, tenant("search", 20))
+	holders, err := east.table.Holders(address.From(address.Shared, host(1)), second(0), hop.Forever)
+	var got []string
+	for _, h := range holders {
+		got = append(got, fmt.Sprint(h.Service, " ", time.Duration(h.From-began)))
+	}
+	if want := "[region:west/cart 0s region:west/stock 50s region:west/search 1m45s]"; fmt.Sprint(got) != want || err != nil || east.tooLate > 0 {
+		t.Errorf("the copy has %v, with %d claims too late and the error %v; want %s", got, east.tooLate, err, want)
+	}
+}

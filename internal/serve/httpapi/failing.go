@@ -1,0 +1,34 @@
+package httpapi
+
+import (
+	"net/http"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/query"
+	"github.com/leasemap/leasemap/internal/serve/metrics"
+)
+
+func (s *server) askFailing(p *params) (*gate, func() reply) {
+	f := query.Filter{Range: p.timeRange(), Limit: p.limit(), RegionFilter: p.regions(), LabelFilter: p.labels()}
+	return s.unlessLong(f.Range, s.failing), later(s, p, &f, func(done func(*api.FailingAnswer, *api.Error)) { s.engine.Failing(f, done) })
+}
+
+func (s *server) askPath(p *params) (*gate, func() reply) {
+	f := query.Filter{Caller: p.required("caller"), Callee: p.required("callee"), Range: p.timeRange(), Limit: api.DefaultLimit}
+	return s.heavy, later(s, p, &f, func(done func(*api.PathAnswer, *api.Error)) { s.engine.Path(f, done) })
+}
+
+// scrapeFailing serves the failing services of the last 5 minutes.
+func (s *server) scrapeFailing(w http.ResponseWriter, r *http.Request) {
+	var a *api.FailingAnswer
+	if v := s.failing.enter(nil); v != nil {
+		defer v.leave()
+		f := query.Filter{Turn: s.engine.Begin(api.DefaultLimit, func() bool { return r.Context().Err() != nil })}
+		defer f.Turn.End()
+		if answer, refusal := inTurn(f.Turn, func(done func(*api.FailingAnswer, *api.Error)) { s.engine.Failing(f, done) }); refusal == nil {
+			a = answer
+			s.engine.Label(a, &f)
+		}
+	}
+	metrics.ServeFailing(w, r, a)
+}

@@ -1,0 +1,88 @@
+package recompute
+
+import (
+	"context"
+	"regexp"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+)
+
+// copiedName matches what a region puts before the name of another's service, or the name of that one's unowned addresses.
+var copiedName = regexp.MustCompile(`^` + api.RegionPrefix + `[A-Za-z0-9._-]+(/|$)`)
+
+func fleetName(name string) string {
+	switch prefix := copiedName.FindString(name); prefix {
+	case "":
+		return name
+	case name:
+		return api.Unattributed
+	default:
+		return name[len(prefix):]
+	}
+}
+
+// inSeveralRegions returns the stop that stands for some, if they are one service in several regions, and no middlebox.
+// That is the counting region's own, or else the first by name.
+func inSeveralRegions(stops []stop) (stop, bool) {
+	first := stops[0]
+	for _, s := range stops {
+		name := fleetName(s.service)
+		if s.middlebox() || name != fleetName(first.service) || name == api.Unattributed {
+			return stop{}, false
+		}
+		if s.service == name || first.service != name && s.service < first.service {
+			first = s
+		}
+	}
+	first.port = 0
+	return first, true
+}
+
+// ByFleetNames sums the rows of a region's result in which only the services' regions differ, as answers do.
+func (r Result) ByFleetNames() Result {
+	edge := func(e Edge) Edge {
+		names := e.Via.Names()
+		for i := range names {
+			names[i] = fleetName(names[i])
+		}
+		return Edge{fleetName(e.Caller), fleetName(e.Callee), Via(names...), e.Unresolved}
+	}
+	renamed := make(Result, len(r))
+	for i, w := range r {
+		c := NewCounts()
+		c.Unmatched, c.FailedUnmatched = w.Unmatched, w.FailedUnmatched
+		for h, flows := range w.Hops {
+			c.AddHop(Hop{fleetName(h.Caller), fleetName(h.Callee), h.Port}, flows, w.FailedHops[h])
+		}
+		for e, flows := range w.Edges {
+			c.AddEdge(edge(e), flows, w.FailedEdges[e])
+		}
+		for relay, flows := range w.Relays {
+			c.AddRelay(Relay{fleetName(relay.Caller), fleetName(relay.Callee)}, flows, w.FailedRelays[relay])
+		}
+		for call, requests := range w.Requests {
+			c.addLogged(LoggedCall{edge(call.Edge), call.Relay}, api.Logged{Requests: requests, Errors: w.Errors[call]})
+		}
+		renamed[i] = Window{w.Start, c}
+	}
+	return renamed
+}
+
+// A Region is a Cluster that answers only with the flows that one region has counted.
+type Region struct {
+	Cluster
+	Name string
+}
+
+// Hops implements Cluster.
+func (r Region) Hops(ctx context.Context, q client.Query) (api.HopsAnswer, error) {
+	q.Region = r.Name
+	return r.Cluster.Hops(ctx, q)
+}
+
+// Edges implements Cluster.
+func (r Region) Edges(ctx context.Context, q client.Query) (api.EdgesAnswer, error) {
+	q.Region = r.Name
+	return r.Cluster.Edges(ctx, q)
+}

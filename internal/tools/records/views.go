@@ -1,0 +1,71 @@
+package records
+
+import (
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/wire"
+)
+
+// The views of one call are tied by their times, which needs every node's events and clocks that agree. A Reducer may have
+// neither. The rules here need no clock, and say which records may then repeat another. Those are sent as witnesses.
+
+// maxSkew is how far apart two nodes may date one packet. A follower takes no event that is further off.
+const maxSkew = int64(30 * time.Second)
+
+// mayBeTranslated reports whether an end of a call's flow may stand for another address. A call that failed at a node or a Service ended there.
+func (d directed) mayBeTranslated(f wire.Flow) bool {
+	return d.kindOf(callerEnd) == nodeEnd || !f.Failed && (d.atService || d.kindOf(calleeEnd) == nodeEnd)
+}
+
+// seenWhole reports whether some node is known to see all of a connection: one that saw it begin, or that delivers it to its pod.
+func (d directed) seenWhole() bool {
+	return slices.ContainsFunc(d.windows, func(a activity) bool { return d.beginsIn(a) || a.signs&sawDelivery != 0 })
+}
+
+// onOneClock reports whether one node saw a connection in a window, and in all those around it that have made a flow.
+func (c *connection) onOneClock(a *activity) bool {
+	nodes := a.seenBy
+	for _, other := range c.windows {
+		if other.signs&sentSigns != 0 && abs(other.first-a.first) <= maxSkew {
+			nodes &= other.seenBy
+		}
+	}
+	return nodes != 0
+}
+
+// untiedViews returns the calls that have the addresses and port of another's view, and that only two nodes' clocks keep apart from it.
+func untiedViews(calls []directed) map[*connection]bool {
+	portOf := func(d directed) end { return end{port: d.key.SrcPort, protocol: d.key.protocol} }
+	begins := func(d directed) bool { return slices.ContainsFunc(d.windows, d.beginsIn) }
+	byPort, untied := map[end][]directed{}, map[*connection]bool{}
+	for _, call := range calls {
+		if call.mayBeTranslated(wire.Flow{}) && begins(call) {
+			byPort[portOf(call)] = append(byPort[portOf(call)], call)
+		}
+	}
+	for _, other := range calls {
+		for _, call := range byPort[portOf(other)] {
+			keptApart := !call.sharesReporter(other) && !call.beganWith(other) && abs(call.began-other.began) <= maxSkew
+			if keptApart && begins(other) && (call.mayGoOnAs(other) || other.mayGoOnAs(call)) {
+				untied[call.connection] = true
+			}
+		}
+	}
+	return untied
+}
+
+// mayGoOnAs reports whether a translation could give a call the addresses of another.
+// It leaves out what unrelated calls often look like: a balancer's to several nodes, and those of several nodes to one.
+func (d directed) mayGoOnAs(after directed) bool {
+	toNodePort := d.kindOf(calleeEnd) == nodeEnd && d.key.DstPort >= firstNodePort
+	switch {
+	case after.atService:
+		return false
+	case d.key.Src == after.key.Src:
+		return toNodePort && d.kindOf(callerEnd) == podEnd || d.atService && d.served
+	case after.kindOf(callerEnd) != nodeEnd || after.kindOf(calleeEnd) == otherEnd: // A call that leaves the cluster is seen on one node.
+		return false
+	}
+	return d.key.dst() == after.key.dst() && after.kindOf(calleeEnd) == podEnd || toNodePort && d.key.Dst == after.key.Src
+}

@@ -1,0 +1,49 @@
+package report
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// unlogged says where only connections are seen, so that a lack of failures is not taken for health.
+func (p *Page) unlogged(a *api.Failures) {
+	var names []string
+	for _, pair := range a.Unlogged[:min(len(a.Unlogged), foldedNames)] {
+		names = append(names, path([]string{pair.Caller, pair.Callee}))
+	}
+	list := strings.Join(names, ", ")
+	if more := a.TotalUnlogged - len(names); more > 0 {
+		list += fmt.Sprintf(" and %s more", count(more))
+	}
+	if a.ConnectionsOnly {
+		p.line(faint, "No access log shows these calls, so only connections are seen, and not errors or slowness.")
+	} else if a.TotalUnlogged > 0 {
+		p.line(faint, "No access log shows %s, so only their connections are seen, and not errors or slowness.", list)
+	}
+}
+
+// ofFlows is the text of a cell that is about flows, or "-" in a row that only logs show.
+func ofFlows(flows int64, text string) string {
+	if flows == 0 {
+		return "-"
+	}
+	return text
+}
+
+// loggedCallers folds the possible callers that logs have accounted for.
+func (p *Page) loggedCallers(calls []api.PossibleCaller, unlikely int) {
+	var names []string
+	for _, c := range calls {
+		if c.Unlikely && len(names) < foldedNames {
+			names = append(names, c.Caller)
+		}
+	}
+	if len(names) < unlikely {
+		names = append(names, "...")
+	}
+	if unlikely > 0 {
+		p.heading(faint, "Unlikely callers (%s): all their logged requests went to other backends: %s", count(unlikely), strings.Join(names, ", "))
+	}
+}

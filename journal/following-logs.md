@@ -1,0 +1,52 @@
+# Counting each line of a rotating log once
+
+## The problem
+
+A log file signals no loss, and has no number on its lines. A reader can crash between sending a line and saving its offset, and the file can be renamed,
+copied, truncated or deleted at any moment, also while the reader is down. Equal lines are different requests, so the cluster can't drop repeats by content.
+
+## Where the offset is kept
+
+| Option | Outcome |
+|---|---|
+| The client's `Probe` with its spool, and an offset file beside it | Not built. The two can't be written at once, so a crash between them loses or doubles a batch |
+| Save each batch's byte range, and read it again after a crash | Not built. The range may have been rotated away by then, and a new release may parse it differently |
+| One batch in flight, with the log as the only spool | Not built. The kubelet keeps 50 MB of a container's log, which is about a second at the target rate |
+| **One file for each batch, with the cursors after it** | One synced rename commits both. The newest file is the reader's whole state |
+
+The price is that a backlog goes oldest first, where a probe sends its live batches first.
+
+## What identifies a file
+
+The inode alone fails twice: a copy has another, and a deleted file's is used again at once. So a cursor follows the file's first kilobyte, and the inode only
+tells a file from its copy. Every plain generation has a cursor for as long as it exists. Forgetting quiet ones would have read them again if a writer that
+was never told to reopen wrote one more line.
+
+The model test writes, splits lines, renames, copies, truncates, deletes and crashes at random. Its first 60 seeds found one fault, and 4,000 found four more:
+
+| Fault | Cause | Rule now |
+|---|---|---|
+| Progress passed unread lines | A truncated file was read only from the next scan on | A truncation starts the scan again |
+| Lines doubled | Half a first line, such as `leasemap="17`, matched every other file | A head is whole lines |
+| Lines doubled | An empty file's inode went to a copy, which took its offset of 0 | Matching by content comes first |
+| Lines doubled | Two truncations between scans: the second copy was met before its original | As the first |
+| Lines missed | A file's time trails the clock by a tick, so a new generation passed for history | That test has 2 s of slack |
+
+A truncation always gets a notice, even if the copy continues the cursor. Lines written between the copy and the truncation are in no file, and nothing shows whether there were any.
+
+The first start begins at the end. Beginning 30 s back would have been friendlier, but doubles those lines whenever the directory is lost.
+
+## Formats
+
+HAProxy's and Envoy's default lines, and nginx's `combined`, lack a backend's address or a usable time. One added field, `leasemap="…"`, has all that is needed, so no user's
+layout has to be understood. A client can't forge it: nginx escapes quotes, HAProxy's request has no spaces to spare, and Envoy's must end the line.
+
+The test with real proxies failed twice in about 50 runs on a crowded machine. In the run that was examined, HAProxy had written 601 lines for 602 calls: it drops a line
+rather than wait for another thread. The test now gives it one thread, and checks the files against the calls before it checks the map.
+
+Envoy and Istio were not run, as there is no build of them in Debian or conda-forge. Their tests use lines written after their manuals.
+
+## Measured
+
+On one core of a busy machine, `BenchmarkParse` took 0.7 µs a line for nginx, 0.9 for ingress-nginx in CRI's wrapper, 1.0 for HAProxy, 0.9 for Envoy, 1.2 for Istio's text, and 3.7 for
+Traefik's 800 bytes of JSON. `BenchmarkFollow`, which also reads, encodes and syncs, did 1.07 million nginx lines a second.

@@ -1,0 +1,82 @@
+# Counting requests, which have three ends and take time
+
+A line of an access log goes through the same log, steps, shards and history as a [flow](kinds-of-record.md). It differs in having three ends and a duration.
+
+## Owners
+
+An end belongs to whoever owned it all through the request. The span is widened by the log's precision, but not past the end of its window: otherwise a settled window could still change.
+A request that took over an hour is unattributed, since the lease table may have forgotten its start.
+
+A block has a `Reach`, the earliest start of its requests. Leases from then on make suspects, and settling can't pass that time until the block has them.
+
+Requests have an index of their own, with one 36-byte copy by client and one by backend. Scanning blocks on every pass costs as much as counting them again, and a rounded duration in the flows' index would
+have made flows bigger. Middleboxes have no copy, so a change at one's address reads all the block's requests. That is most of the cost of moving.
+
+A late lease can move a request between shards, so answers rewind those moves as they do for flows.
+
+## Rows
+
+A request's path is its middlebox and its backend. Its own middlebox's routes are not followed, since the log knows better. At first nothing was, and so an ingress that calls a Service's address hid all errors from the service behind it.
+Now a backend that is a front or a middlebox is followed by its window's routes and hops. A sidecar's line goes on only from a front, since a gateway's log may have the same request from the same client, in another shard.
+ Answers read requests in a second pass, which a shard without any skips. More measures on every row would have taxed flows.
+
+A line with no backend is an error only if its status is: a gateway's own redirects and 404s are no outage. To name whom such errors hit, two more kinds of row keep each upstream's unserved clients and its backends.
+A 16-bit hash of the upstream in the port would collide in a large ingress, and a class for each upstream would multiply piles.
+
+A possible caller is marked `unlikely`, and never dropped. A WebSocket has no line until it closes.
+
+A log's sender does not count as watching. At first it did, and a range with no flows at all warned. That missed a range that probes watched only in part, and an idle log, and `unused` then exited with 0.
+It also divided flows by time in which none could be seen. A second record of watched time proved needless: requests have no rates, and their verdicts do without. The empty batches of a log carry the flag for requests.
+
+## Whose error it is
+
+A log shows only which backend returned an error. If that is a middlebox, a gateway's line was followed on and blamed the service beyond, even while the middlebox shed load. A sidecar's line ended there, and left the service beyond an all-clear.
+Both were guesses, in opposite directions.
+
+| Option | Why not |
+|---|---|
+| Follow every line past a middlebox | It blames the service beyond more often, and counts a request twice if that middlebox logs it too |
+| Tell by the status, as 503 for the proxy and 500 for the service | Services send 503 too, and proxies rewrite statuses |
+| List both as roots | One of two teams is always paged for nothing |
+| **Keep the edges, and mark the row uncertain** | Chosen |
+
+The row counts for the middlebox, which did return the errors, with `or_beyond`. The service beyond lists it if the client is on one of its edges, and warns otherwise. The middlebox's own log settles it, and so do its failed relays.
+Those rows come with the middlebox's stops, which all its backends share, so a healthy service's answer takes no further read.
+A middlebox's own line with no backend and no upstream is stored as a sidecar's is, and so is uncertain too.
+
+At first such a middlebox was always a root, so a dead database also paged the team of each proxy in front of its callers. Now the middlebox is no root if every service that its errors were followed to is failing, or fails to reach another.
+One such service is not enough: a gateway that sheds load for fifty backends would then page nobody.
+A caller's region logs these errors, and the backend's region knows the relays. So shared stops say whether a middlebox returned errors. Without that, the backend of another region's gateway had an all-clear.
+
+## Importing
+
+The importer knows a file again by the hash of its flows, and cuts and compares files by them. Each request has a flow that stands in for it there, with marks that no real flow has, so none of that code has a second form.
+The stand-in has the backend in place of the proxy, since the proxy's address may come from a flag.
+
+## Cost
+
+Three side-by-side runs of three nodes, on a busy machine, at 400,000 records a second. The simulator was changed to send its flows as requests.
+
+| | Flows | Requests |
+|---|---|---|
+| Nodes' CPU, ns a record | 1,492, 1,598, 1,781 | 1,836, 1,945, 1,980 |
+| Disk, MB | 1,200 | 2,289 |
+| `BenchmarkSecond`, ns to count and to move | 90 and 19 | 356 and 92 |
+
+The aim was twice a flow's cost. The nodes meet it at this rate, and the join alone does not. At the full load, where fixed costs matter less, it may be missed.
+`BenchmarkRecordCost` gave 1.1 to 1.3 times at 200,000 a second, and 1.6 to 1.7 at 1.2 million. A straight line through those passes twice at about 3 million.
+Flows cost what they did: `BenchmarkCount`'s best was 50, 65 and 75 ns before, and 49, 60 and 74 after.
+
+## Test
+
+`TestRequestsEndAsRecomputedAndChangeNoTotalOfFlows` compares final windows with `recompute` under reused addresses, late leases and crashes, and holds open windows to their number of requests.
+It caught four of five planted faults: taking the owner at the end only, not rewinding, not moving a changed middlebox, and dropping the errors that had no backend.
+It missed ignoring `Reach`, which shows only at a busy address in a quiet log. `TestALateLeaseInTheMiddleOfALongRequestTakesItsClient` catches that.
+
+In the shop, with real nginx and HAProxy, the aim was to name every victim in 10 s. A crash, 500s and a sidecar's 503s take 3 to 4 s. A black hole or a hang takes 22 s: after 10 s, a caller with a timeout of 2 s
+has failed four times, beside up to 100 good requests of the last 30 s. That is under the 5% and the five failures that `ongoing` stands for. In the black hole nginx's own relays are failing after 9 s, and the clients with errors are then hit behind them.
+A log spares such relays while its errors are as usual. Asking for none at all let one stray 500 turn a dead spare into a page.
+
+## Not done
+
+Changes, hints and samples use flows only.

@@ -1,0 +1,52 @@
+# Rolling upgrades
+
+## The problem
+
+Every upgrade up to 0.5.0 stops all nodes, so the map goes dark for its own maintenance. Each release wrote its new formats from its first moment, and
+peers refused any version but their own. Release 0.5.0 can't roll from 0.4.1, but it must already hold whatever the next release will need of it.
+
+## The decision
+
+The roster has a cluster version, and each member's build with the range of versions that it runs. An operator's order raises the version, if every member
+answers and runs it. The store and the backup both had format version 6, so that became the first cluster version, and they have no number of their own any more.
+
+The invariant is that whatever a node holds or sends is of no later version than its data directory is marked with, and that only a build which runs that version opens the directory.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who raises the version? | An operator, as CockroachDB allows | The leader, once all can, as in etcd. The way back would close as the last node came up, before anyone had seen the release work |
+| Where is it kept? | In the roster, which knows the members | In control, which would have to be told of joins and removals, and could race with them |
+| How does a node learn it? | From one byte in every frame, before it takes the frame's items | From the roster's log alone. Groups are not ordered among themselves, so a flow log's new entry can come first |
+| | | In two phases, with every node confirming before any writes. That needs more state, and a disk that is put back from before its confirmation would still be unguarded |
+| What does a restore give? | The backup's version | The build's newest, which would finalize by accident |
+| What do regions speak? | The lower of their two versions | One version for the fleet. A region must be able to finalize while another is out of reach |
+
+A member's recorded build is up to a second old. So a node is not healthy until the roster has its build, and a roll that waits for health leaves the record true.
+The record alone proved too weak: an order that came just after a node was stopped, paused or cut off was carried out, and that node could not go back. So the node that
+takes the order first greets every member, and needs each one's build within 3 s. Its refusal goes into the order's ticket, so every copy of the order has one outcome.
+A node that goes back after it has answered stops at its first frame of the new version, having stored nothing of it. It needs the new build again.
+
+## Tests
+
+The roster is compared with a model of the rule on 200 drawn histories. A seeded simulation changes builds and finalizes among crashes, partitions, and old, empty and full disks, and
+searches each disk for a format that is later than its mark. It passed 200 seeds. With the frames' byte left at zero, which is the design of the roster's log alone,
+it failed on only 1 seed in 40. So that race also has a directed test, which that fault fails.
+
+The test on real programs builds a next release with `go build -overlay`, so no program that ships has a false format. At version 7 it inverts every CBOR message
+and each request between regions, and raises the step's version. Made to write those from its start, it took both old nodes down, and the test failed.
+It also failed when its probes dropped one flow in 250. A stand-in can't show that the real next release keeps the rules, so that one should roll from the released 0.5.0.
+
+## Measured
+
+Each run rolls forward, back and forward, finalizes, and tries the old build. Addresses change hands every 3 s, and leases come 2 s late. Every final window was exact at every node.
+The delay is from a new caller's one flow until an answer has it, and in the other region if there are two. The limit is 5 s.
+
+| Run, on a shared 32-core machine | Runs | Load average | Median | Worst |
+|---|---|---|---|---|
+| Three nodes, 20,000 flows a second | 3 | 273 to 325 | 0.33 to 0.39 s | 0.69 s |
+| Three nodes, about 450,000 flows a second | 1 | 136 | 0.34 s | 0.74 s |
+| Two regions, 20,000 flows a second each | 3 | 196 to 285 | 0.42 to 0.46 s | 0.86 s |
+| Both of the smaller runs at once, on two cores | 1 | About 200 | 0.44 to 0.49 s | 0.88 s |
+| Both at once, with the senders and readers under the race detector | 10 | Up to 325 | 0.40 to 0.53 s | 3.2 s |
+
+The command is `go test ./test/upgrade -v -run RollingThreeNodes -agent PATH`, or `RollingTwoRegions`. No roll was measured at the full load, or with TLS.

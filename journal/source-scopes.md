@@ -1,0 +1,42 @@
+# What a lease agent states as its scope
+
+## The problem
+
+A scope must hold every address that a source may lease while it is silent. If it is too narrow, a new workload's flows become final with no owner, and its callee's
+answer lacks a caller until a notice comes with the source's return. If it is too wide, other sources' flows are parked for nothing. Kubernetes records each node's pod range, but not the
+cluster's, and some plugins ignore those ranges.
+
+## Options, for a pod that is in no node's range
+
+None was measured; the choice is between kinds of failure.
+
+| Option | Why not |
+|---|---|
+| Its own address | The next pod's is then outside the scope, which is a false all-clear under default settings. 150,000 of them also pass the limit |
+| Its /24, or the least prefix over all such pods | A guess at a subnet's bounds |
+| Its private block, such as 10.0.0.0/8 | Parks nearly as much as the next, and is still a guess |
+| **Every address of its family, until `--scope` gives the bounds** | Never wrong. Without the flag a silence parks all flows, which costs disk and confirmations |
+
+A pod whose node has been deleted is left out of that test, or every scale-down would widen the scope.
+
+The scope is worked out from the book's claims, and not from the last snapshot, so that a revision of an ended tenancy is inside it. The stand-in cluster of the agents' tests
+fails any test in which a claim is outside the stated scope.
+
+## A node or a Service that is made in a silence
+
+Its address was outside the scope, so its calls were confirmed as the internet's, on a real API server.
+
+| Option | Verdict |
+|---|---|
+| Watch ServiceCIDR objects | One more watch and permission, and only for cluster IPs. Nodes, their pod ranges, load balancers and outside endpoints have no such object |
+| Doubt any address that has no owner of its own at a flow's time | An address would pass in and out of doubt, and the archive cuts each at one time |
+| **As the source is passed over, add the gaps between the other sources' scopes to its own** | Built. They are ordinary prefixes, and with over 200,000 it has every address. But a scope says what a source may lease, and not that nobody else will. A node and a pod that were made in another source's subnet had their calls confirmed as that subnet's |
+| Leave out only what other sources hold as it is passed over | Not built. A cloud gives a removed machine's address to the next, so every way that a lease can end would have to widen the scope |
+| Every address, unless `--scope` holds all that the source leases | Built in c15df16d with a test on a real API server, and reverted. It ends that wrong answer, in 170 fewer lines. But under default settings one silent cluster then parks the whole fleet's flows, which is the failure that scopes are for |
+
+The price is that a silence parks the internet's flows too, until `--scope` holds all that the source leases. An address in another source's scope is taken to be that one's, so clusters that share a subnet must all state it. Where they don't, the wrong answer stays, and is a known issue.
+
+## The simulator
+
+Giving each scheduler its own services would park a share 1/n of the flows. Dealing blocks of addresses to them in turn parks about 2/n, since a flow has two ends, and leaves
+no service untouched. The second is the harder case, and needed no change to how flows are made.
