@@ -35,9 +35,9 @@ func TestTheREADMEListsEveryScriptAndNoOther(t *testing.T) {
 }
 
 func TestAScriptIsJudgedByItsExitCode(t *testing.T) {
-	for body, want := range map[string]verdict{"exit 1": shown, "exit 0": hidden, "exit 2": broken} {
+	for body, want := range map[string]verdict{"echo BUG: it showed; exit 1": shown, "exit 1": broken, "exit 0": hidden, "echo BUG; exit 2": broken} {
 		got, out := runner{timeout: time.Minute}.run(script{command: []string{"MODE=a", "sh", "-c", "echo $MODE $PORT; " + body}}, 7)
-		if got != want || out != "a 7" {
+		if got != want || !strings.HasPrefix(out, "a 7") {
 			t.Errorf("%s gave %s and %q", body, got, out)
 		}
 	}

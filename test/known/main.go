@@ -1,7 +1,9 @@
 // Command known runs the tests that show the README's known issues. Each is expected to
 // fail, and some depend on timing, so the command reports every result and still exits with 0.
 //
-//	go run ./test/known [-jobs N] [-for TIME] [-control] [ID...]
+//	go run ./test/known [-jobs N] [-for TIME] [-control] [-fixed] [ID...]
+//
+// With -fixed it runs the scripts of bugs that are fixed, and fails unless all pass.
 //
 // Run it in the project's root, as root. Scripts.txt says how a script is called.
 package main
@@ -15,6 +17,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -33,7 +36,7 @@ const (
 	cleanUp = 20 * time.Second
 )
 
-// A verdict is what a script's exit code says.
+// A verdict is what a script says of its bug.
 type verdict string
 
 const (
@@ -42,11 +45,14 @@ const (
 	broken verdict = "BROKEN"
 )
 
-func verdictOf(err error) verdict {
+// A script that crashes exits with 1 too, so one that has seen its bug must also say so.
+var saysBug = regexp.MustCompile(`(?m)^BUG\b`)
+
+func verdictOf(err error, out []byte) verdict {
 	if err == nil {
 		return hidden
 	}
-	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 1 {
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 1 && saysBug.Match(out) {
 		return shown
 	}
 	return broken
@@ -75,7 +81,7 @@ func (r runner) run(s script, port int) (verdict, string) {
 	if ctx.Err() != nil {
 		return broken, fmt.Sprintf("%s\nit ran for over %v", out, r.timeout)
 	}
-	return verdictOf(err), strings.TrimSpace(string(out))
+	return verdictOf(err, out), strings.TrimSpace(string(out))
 }
 
 func (r runner) runAll(scripts []script, jobs, port int, verbose bool) map[verdict]int {
@@ -147,10 +153,11 @@ func run() error {
 		timeout = flag.Duration("timeout", 6*time.Minute, "how long one script may run")
 		limit   = flag.Duration("for", 0, "start no script after this long")
 		control = flag.Bool("control", false, "leave each bug's trigger out, so that its script should pass")
+		fixed   = flag.Bool("fixed", false, "run the scripts of fixed bugs, which must pass")
 		verbose = flag.Bool("v", false, "print all that each script prints")
 	)
 	flag.Parse()
-	scripts, err := choose(flag.Args())
+	scripts, err := choose(flag.Args(), *fixed)
 	if err != nil {
 		return err
 	}
@@ -176,5 +183,8 @@ func run() error {
 	counts := r.runAll(scripts, max(1, min(*jobs, (lastPort-*port)/portsPerJob)), *port, *verbose)
 	fmt.Printf("Of %d scripts, %d showed their bug, %d did not, %d could not tell, and %d had no time.\n",
 		len(scripts), counts[shown], counts[hidden], counts[broken], len(scripts)-counts[shown]-counts[hidden]-counts[broken])
+	if *fixed && counts[hidden] < len(scripts) {
+		return errors.New("a fixed bug is back, or its script is broken")
+	}
 	return nil
 }

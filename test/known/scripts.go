@@ -10,6 +10,9 @@ import (
 //go:embed scripts.txt
 var scriptList string
 
+//go:embed fixed.txt
+var fixedList string
+
 // A script shows one bug. Its name is the bug's id, with a suffix if that has several.
 type script struct {
 	name    string
@@ -21,8 +24,10 @@ func (s script) bug() string {
 	return id
 }
 
-func allScripts() (all []script) {
-	for line := range strings.Lines(scriptList) {
+func allScripts() []script { return parse(scriptList) }
+
+func parse(list string) (all []script) {
+	for line := range strings.Lines(list) {
 		if words := strings.Fields(line); len(words) > 0 && !strings.HasPrefix(line, "#") {
 			all = append(all, script{words[0], words[1:]})
 		}
@@ -31,8 +36,11 @@ func allScripts() (all []script) {
 }
 
 // choose returns the scripts of some bugs, or all if none is named.
-func choose(ids []string) ([]script, error) {
+func choose(ids []string, fixed bool) ([]script, error) {
 	all := allScripts()
+	if fixed {
+		all = parse(fixedList)
+	}
 	for _, id := range ids {
 		if !slices.ContainsFunc(all, func(s script) bool { return s.bug() == id }) {
 			return nil, fmt.Errorf("no script shows a bug named %q", id)

@@ -1,6 +1,6 @@
 "An exact repeat of an archived claim, which displaced a for_good one, is too late. CONTROL=1: the earlier claim yields only meanwhile. LIST=1: in a listing."
 
-from grig import *
+from rig import *
 
 
 def main() -> object:

@@ -1,7 +1,7 @@
 """After a restore, sources that stop before confirming their acquires; each story has its own source and /24. Prints the callers of a final window.
 The bug is that a lease with an `end`, or with a later tenant, keeps its calls. CONTROL=1 leaves those two out."""
 
-from grig import *
+from rig import *
 
 
 def main() -> object:

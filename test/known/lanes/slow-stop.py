@@ -1,6 +1,6 @@
 """A's container sends masqueraded statsd datagrams, none dropped (CONTROL=1: none). A's probe gets SIGTERM; argument: restart or stay."""
 
-from netrig import *
+from rig import *
 
 
 def scene() -> object:

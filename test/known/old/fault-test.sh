@@ -8,5 +8,5 @@ go build -C "$SRC" -o "$dir/faults" ./test/faults || exit 2
 cd "$dir" || exit 2
 ./faults -leasemap "$LEASEMAP" -isolate -slack 6s -close-delay 3s "$@" >out 2>&1 && echo "OK: no rule was broken" && exit 0
 cat out
-grep '^BROKEN' out && exit 1
+grep '^BROKEN' out && echo "BUG: a rule was broken" && exit 1
 exit 2
