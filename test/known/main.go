@@ -131,11 +131,11 @@ func build(dir string) ([]string, error) {
 	return []string{"LEASEMAP=" + program, "LEASEMAP_AGENT=" + agent, "SRC=" + root, "PYTHONDONTWRITEBYTECODE=1"}, err
 }
 
-// buildLastRelease is as build, for the scripts that upgrade. It needs the repository's history.
-func buildLastRelease(dir string) ([]string, error) {
+// buildOldRelease is as build, for the scripts that upgrade from release 0.5.0. It needs the repository's history.
+func buildOldRelease(dir string) ([]string, error) {
 	dir = filepath.Join(dir, "old")
-	if out, err := exec.Command("scripts/last-release", dir).CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("build the last release: %w\n%s", err, out)
+	if out, err := exec.Command("scripts/last-release", dir, "0.5.0").CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("build release 0.5.0: %w\n%s", err, out)
 	}
 	return []string{"LEASEMAP_OLD=" + filepath.Join(dir, "leasemap"), "LEASEMAP_AGENT_OLD=" + filepath.Join(dir, "leasemap-agent")}, nil
 }
@@ -170,7 +170,7 @@ func run() error {
 	if r.env, err = build(dir); err != nil {
 		return err
 	}
-	old, err := buildLastRelease(dir)
+	old, err := buildOldRelease(dir)
 	if err != nil {
 		log.Print("the scripts that upgrade won't work: ", err)
 	}
