@@ -10,7 +10,7 @@ import (
 )
 
 // backends answers a Backends question. As in following, an open window's hops may be ghosts, so a
-// proxy's count only if none of them is also in a settled window.
+// proxy's count only if none of them is also in a settled window, or has counted in an earlier open one.
 func (r *reading) backends(q Question, part *Part) error {
 	from, settled := max(q.From, r.start), min(q.To, part.Settled)
 	known, err := r.settledBackends(from, settled)
@@ -21,7 +21,7 @@ func (r *reading) backends(q Question, part *Part) error {
 	err = r.live.each(max(from, settled, q.To-LookBack), q.To, func(p *pile) error {
 		var keeps hop.PerService[bool]
 		for k := range p.evidence.Hops() {
-			if _, usual := slices.BinarySearch(known, k); usual {
+			if _, usual := slices.BinarySearch(known, k); usual || open[k] {
 				*keeps.At(k.Caller().Service()) = true
 			}
 		}
