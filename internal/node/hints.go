@@ -219,7 +219,7 @@ func (h *hinter) learn(view *control.View) {
 	shards := view.Layout.At(settled - 1)
 	q := shard.Question{
 		Kind: shard.Hops, Caller: shard.Any, Callee: shard.Any, Epoch: view.Epoch, Limit: maxUsualHops / max(1, shards),
-		Settled: settled, Final: view.FinalBefore.Window(),
+		Settled: settled, Fixed: settled, Final: view.FinalBefore.Window(),
 	}
 	q.From, q.To = shard.RetentionOf(view).Cover(max(0, view.SettledBefore.Add(-usualSpan)), view.SettledBefore)
 	var seen hopCensus
@@ -231,7 +231,7 @@ func (h *hinter) learn(view *control.View) {
 		}
 		h.n.ReadShard(i, q, func(part shard.Part, err error) {
 			h.learner.Do(func() {
-				if part.Settled < settled { // That copy may still have ghosts in those windows.
+				if part.FixedBefore() < settled { // That copy may still have ghosts in those windows.
 					err = cmp.Or(err, replica.ErrUnavailable)
 				}
 				seen.add(part.Hops, err)

@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -53,7 +54,7 @@ var nextRelease = map[string][]string{
 	"internal/serve/httpapi/regions.go": {
 		"import (", `import (nextsync "sync"; "github.com/leasemap/leasemap/internal/base/codec"`,
 		"var errNoFleet", "var spoken = nextsync.OnceFunc(func() { println(`" + nextSpoken + "`) }); var errNoFleet",
-		"return serve(r.Context(), b.data)", `if r.Header.Get(region.VersionHeader) == "7" { spoken(); return serve(r.Context(), codec.Inverted(b.data)) }
+		"return serve(r.Context(), b.data)", `if r.Header.Get(region.VersionHeader) == "` + fmt.Sprint(todaysVersion+1) + `" { spoken(); return serve(r.Context(), codec.Inverted(b.data)) }
 			return serve(r.Context(), b.data)`,
 	},
 }

@@ -9,7 +9,7 @@ import "fmt"
 type Version uint8
 
 const (
-	// First is release 0.5.0's. What an earlier release stored opens as this one.
+	// First is release 0.6.0's. What an earlier release stored opens as this one.
 	First Version = 8
 	// Oldest is the first version that this build runs.
 	Oldest = First

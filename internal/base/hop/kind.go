@@ -29,7 +29,7 @@ const (
 func (k Kind) Known() bool { return k < kinds }
 
 // NeedsMatch reports whether a row of the kind shows only a possible call. Such a row is
-// dropped if its window has a row on the same hop of Translated or, for a Witness, of Flow.
+// dropped if its window has a row on the same hop of Flow or Translated.
 func (k Kind) NeedsMatch() bool { return k == Witness || k == Undirected }
 
 // Logged reports whether rows of the kind are from the access log of one middlebox.

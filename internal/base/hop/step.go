@@ -8,7 +8,7 @@ import (
 )
 
 // stepVersion 1 has neither First nor Layout, and up to 2 the deltas have no failed flows. Up to 3
-// their only Kind is Flow.
+// their only Kind is Flow. Up to 4 it has no Caps, and all its rows are on the Main shelf.
 const stepVersion = 5
 
 // A flow log stores a move's deltas without their header, and may send them under a later

@@ -18,7 +18,7 @@ import (
 )
 
 // A frame is a header, then items. See docs/formats/replication.md.
-const frameVersion = 4
+const frameVersion = 5
 
 // The types of item.
 const (

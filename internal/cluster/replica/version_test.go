@@ -20,10 +20,12 @@ import (
 )
 
 // Three releases in a row.
+const nextVersion = compat.First + 1
+
 var (
-	oldBuild  = compat.Build{Name: "old", Oldest: 6, Newest: 6}
-	nextBuild = compat.Build{Name: "next", Oldest: 6, Newest: 7}
-	lastBuild = compat.Build{Name: "last", Oldest: 7, Newest: 8}
+	oldBuild  = compat.Build{Name: "old", Oldest: compat.First, Newest: compat.First}
+	nextBuild = compat.Build{Name: "next", Oldest: compat.First, Newest: nextVersion}
+	lastBuild = compat.Build{Name: "last", Oldest: nextVersion, Newest: nextVersion + 1}
 )
 
 // A roll is a storm in which nodes change builds, and each write is in the format that its node may use.
@@ -104,7 +106,7 @@ func (r *roll) rollTo(b compat.Build) {
 }
 
 func (r *roll) finalize(via *node) error {
-	return r.await(func(done func(error)) { via.host.command(roster.Command{Finalize: 7}, done) })
+	return r.await(func(done func(error)) { via.host.command(roster.Command{Finalize: nextVersion}, done) })
 }
 
 func refusedForVersion(err error) bool {
@@ -123,7 +125,7 @@ func TestNoBuildMeetsAFormatThatItCannotRead(t *testing.T) {
 			finalize := func(*node) {
 				for _, n := range r.live() {
 					ordered = true
-					n.host.command(roster.Command{Finalize: 7}, func(error) {})
+					n.host.command(roster.Command{Finalize: nextVersion}, func(error) {})
 				}
 			}
 			forward := func(n *node) { r.restartWith(n, nextBuild) }
@@ -146,7 +148,7 @@ func TestNoBuildMeetsAFormatThatItCannotRead(t *testing.T) {
 						r.builds[n] = nextBuild
 					case err != nil && !errors.Is(err, sim.ErrPowerCut):
 						t.Fatalf("%s failed: %v", n.Addr, err)
-					case n.Up() && n.host.Version() > 6 && (!ordered || n.host.Build() == oldBuild):
+					case n.Up() && n.host.Version() > compat.First && (!ordered || n.host.Build() == oldBuild):
 						t.Fatalf("%s runs version %d with %v; ordered: %v", n.Addr, n.host.Version(), n.host.Build(), ordered)
 					}
 				}
@@ -191,7 +193,7 @@ func TestCheckingBuildsFindsWhatTheRosterHasYetToLearn(t *testing.T) {
 	n := r.nodes[2]
 	want := func(via *node, words string) {
 		t.Helper()
-		if err := r.await(func(done func(error)) { via.host.CheckBuilds(7, done) }); !strings.Contains(fmt.Sprint(err), words) {
+		if err := r.await(func(done func(error)) { via.host.CheckBuilds(nextVersion, done) }); !strings.Contains(fmt.Sprint(err), words) {
 			t.Fatalf("the check gave %v, want %q", err, words)
 		}
 		r.Heal()
@@ -251,12 +253,12 @@ func TestABuildThatCannotRunTheVersionNeitherStartsNorJoins(t *testing.T) {
 			t.Fatal("the right build can't follow it:", err)
 		}
 	}
-	refuses(lastBuild, "has cluster version 6, and build last runs none before 7: upgrade one release at a time, and finalize each")
+	refuses(lastBuild, fmt.Sprintf("has cluster version %d, and build last runs none before %d: upgrade one release at a time, and finalize each", compat.First, nextVersion))
 	if err := r.finalize(r.nodes[0]); err != nil {
 		t.Fatal(err)
 	}
 	r.settle()
-	refuses(oldBuild, "has cluster version 7, and build old runs none after 6: use a newer release")
+	refuses(oldBuild, fmt.Sprintf("has cluster version %d, and build old runs none after %d: use a newer release", nextVersion, compat.First))
 	r.rollTo(lastBuild)
 	r.verify()
 }

@@ -9,7 +9,9 @@ import (
 	"github.com/leasemap/leasemap/internal/base/compat"
 )
 
-var builds = []compat.Build{{Name: "a", Oldest: 6, Newest: 6}, {Name: "b", Oldest: 6, Newest: 7}, {Name: "c", Oldest: 7, Newest: 8}}
+const first, second, third = compat.First, compat.First + 1, compat.First + 2
+
+var builds = []compat.Build{{Name: "a", Oldest: first, Newest: first}, {Name: "b", Oldest: first, Newest: second}, {Name: "c", Oldest: second, Newest: third}}
 
 // A versionModel is the rule, apart from the roster.
 type versionModel struct {
@@ -42,7 +44,7 @@ func (m *versionModel) draw(r *rand.Rand, v *View, unused StoreID) (c Command, a
 	case 3:
 		return Command{Remove: name}, false
 	}
-	to := compat.Version(5 + r.IntN(5))
+	to := first - 1 + compat.Version(r.IntN(5))
 	return Command{Finalize: to}, m.mayFinalize(to)
 }
 
@@ -64,7 +66,7 @@ func TestTheVersionRisesOnlyByOrderAndOnlyIfEveryMemberRunsIt(t *testing.T) {
 	reached := map[compat.Version]bool{}
 	for seed := range uint64(200) {
 		r := rand.New(rand.NewPCG(seed, 0))
-		model := versionModel{version: 7, builds: map[string]compat.Build{}, silent: map[string]bool{}}
+		model := versionModel{version: second, builds: map[string]compat.Build{}, silent: map[string]bool{}}
 		var founders []Member
 		for i := range Copies {
 			m := Member{Name: fmt.Sprint(i), Store: StoreID(i + 1), Build: builds[r.IntN(2)]}
@@ -89,7 +91,7 @@ func TestTheVersionRisesOnlyByOrderAndOnlyIfEveryMemberRunsIt(t *testing.T) {
 			}
 		}
 	}
-	if !reached[7] || !reached[8] {
+	if !reached[second] || !reached[third] {
 		t.Fatal("the histories reach only", reached)
 	}
 }

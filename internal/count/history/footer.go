@@ -15,8 +15,9 @@ import (
 
 // A file ends with its footer's length and CRC-32C, the magic and the version.
 const (
-	magic        = "LMH"
-	version      = 3 // Earlier ones have no targets or kinds, and version 1 differs in its blocks and its evidence.
+	magic = "LMH"
+	// Up to version 3 none is a draft or has requests. Up to 2 they have no targets or kinds, and 1 differs in its blocks and its evidence.
+	version      = 4
 	trailerBytes = 4 + 4 + len(magic) + 1
 )
 

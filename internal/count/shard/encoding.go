@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	questionVersion = 7
-	partVersion     = 7
+	questionVersion = 8
+	partVersion     = 8
 )
 
 // Append appends the question's encoding to dst.

@@ -17,8 +17,8 @@ import (
 	"github.com/leasemap/leasemap/internal/count/history"
 )
 
-// snapshotVersion 1 has rows in their old form, and up to 2 there are only flows.
-const snapshotVersion = 3
+// snapshotVersion 1 has rows in their old form, and up to 2 there are only flows. Up to 3 all are on the main shelf.
+const snapshotVersion = 4
 
 // A snapshot is a header and then a frame for each pile, class by class: live flows, late flows, and the uncounted.
 type snapshotHeader struct {

@@ -11,8 +11,8 @@ import (
 
 // A matcher finds the witnesses and undirected flows that nothing accounts for.
 //
-// Such a row is matched if its window has a translated witness on the same hop. A witness is also matched by a flow,
-// which must have failed if the witness has. An undirected flow is not, since nobody counts it. All kinds of a hop have one home,
+// Such a row is matched if its window has a translated witness on the same hop, or a flow. If
+// the row has failures, one of the flows must have failed too. All kinds of a hop have one home,
 // so a shard decides this alone. It depends on no other window, and so is final when the window is.
 // History keeps only the unmatched rows.
 type matcher struct {
@@ -40,7 +40,7 @@ func (m matcher) addUnmatched(dst *collapse.Sum, filter collapse.Filter, from, t
 		err := list.each(from, to, func(p *pile) error {
 			f, err := forwarding(p.window)
 			if err == nil {
-				err = m.match(list.Kind, p, f.Candidates(space[:], filter), filter.Caller)
+				err = m.match(p, f.Candidates(space[:], filter), filter.Caller)
 			}
 			if err == nil {
 				m.addRows(dst, list.class, p.window, f, filter)
@@ -55,7 +55,7 @@ func (m matcher) addUnmatched(dst *collapse.Sum, filter collapse.Filter, from, t
 }
 
 // match sets m.rows to the unmatched rows of p in the ranges that are from a caller, which may be Any.
-func (m matcher) match(kind hop.Kind, p *pile, ranges []collapse.KeyRange, caller hop.ServiceID) error {
+func (m matcher) match(p *pile, ranges []collapse.KeyRange, caller hop.ServiceID) error {
 	m.rows = m.rows[:0]
 	err := p.visit(ranges, func(seen collapse.Hops) {
 		for i, k := range seen.Keys {
@@ -64,9 +64,7 @@ func (m matcher) match(kind hop.Kind, p *pile, ranges []collapse.KeyRange, calle
 			}
 		}
 	})
-	if kind == hop.Witness {
-		err = cmp.Or(err, m.dropMatched(classPiles{piles: m.flows}, p.window, ranges))
-	}
+	err = cmp.Or(err, m.dropMatched(classPiles{piles: m.flows}, p.window, ranges))
 	for _, list := range m.others {
 		if list.Kind == hop.Translated && list.Late == m.late {
 			err = cmp.Or(err, m.dropMatched(list, p.window, ranges))

@@ -260,7 +260,7 @@ func (s *state) noteMissed(src *source, b *wire.Batch, reached, clock hop.Time) 
 		n.Lost = b.Lost
 		s.note(n)
 	}
-	if src.Blind == api.BlindToRefusals {
+	if src.Blind == api.BlindToRefusals && s.Version >= version7 {
 		s.note(control.NewNotice(control.RefusalsUnseen, src.Name, since))
 	} else if src.Blind != "" {
 		n := control.NewNotice(control.ProbeBlind, src.Name, since)

@@ -17,7 +17,7 @@ import (
 )
 
 // version is that of the entries and snapshots that this release writes.
-const version = 6
+const version = version7
 
 // An entry's first byte says what follows, and which version's rules it is applied by. It is odd for batches.
 const (
@@ -28,8 +28,10 @@ const (
 	batchesEntryV3 = 5
 	commandEntryV5 = 6 // Version 4 wrote it too.
 	batchesEntryV5 = 7
-	commandEntry   = 8 // A command.
-	batchesEntry   = 9 // The cluster's clock, then batches in frames, each followed by its checksum.
+	commandEntryV6 = 8
+	batchesEntryV6 = 9
+	commandEntry   = 10 // A command.
+	batchesEntry   = 11 // The cluster's clock, then batches in frames, each followed by its checksum.
 
 	batchesAt = 1 + 8
 	sumBytes  = 4
@@ -191,10 +193,11 @@ type mark struct {
 	Position lease.Position
 	Fixed    hop.Time
 	Epoch    hop.Epoch
-	Doubted  hop.Cap
+	// Doubted is where Fixed stops holding for the addresses of the sources that are passed over.
+	Doubted hop.Cap
 }
 
-// UnmarshalCBOR also reads the marks of earlier releases, which have no Epoch.
+// UnmarshalCBOR also reads the marks of earlier releases, which lack the last fields.
 func (m *mark) UnmarshalCBOR(data []byte) error {
 	type fields mark
 	return codec.DecodeGrown(data, (*fields)(m))
@@ -211,7 +214,8 @@ type moveCommand struct {
 	// Deltas is encoded, by shard. A new leader could work them out again, but it
 	// would first have to index every block, and live steps would wait for that.
 	Deltas [][]byte
-	Lot    *join.Lot `cbor:",omitempty"`
+	// Lot has the records that it parks, or is nil.
+	Lot *join.Lot `cbor:",omitempty"`
 }
 
 // A blockAt names a block by its first entry, and gives its lease position.

@@ -52,7 +52,7 @@ func (s *state) undeclared(announcements []control.Announcement, limit int) (pro
 	return probes, 0
 }
 
-// learnsFrom reports whether an announcement is of another run, was overtaken, or is the first to give the source's machine.
+// learnsFrom reports whether an announcement is of another run, was overtaken, or is the first to give the source's machine or zone.
 func (s *state) learnsFrom(src *source, p control.ExpectedProbe) bool {
 	return s.announcesRun(src, p.Since) || s.wasOvertaken(src, p.Since) || len(src.ExpectedOn) == 0 && len(p.Machine) > 0 || src.Zone == "" && p.Zone != ""
 }

@@ -24,7 +24,7 @@ func (m *Machine) receiveCommand(entry []byte) (c command, err error) {
 	switch {
 	case whole == nil:
 		return c, err
-	case !slices.Contains([]byte{commandEntry, commandEntryV5, commandEntryV3, commandEntryV1}, whole[0]):
+	case !slices.Contains([]byte{commandEntry, commandEntryV6, commandEntryV5, commandEntryV3, commandEntryV1}, whole[0]):
 		return c, errUnknownKind
 	}
 	if err := codec.Decode(whole[1:], &c); err != nil {

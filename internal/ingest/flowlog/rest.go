@@ -20,7 +20,7 @@ type rest struct {
 // unsettled flow, so while the cluster starves it writes only for as long as that moves a watermark.
 func (l *leader) rests(view *control.View) bool {
 	r, s := &l.rest, l.m.state
-	fixed := min(view.FixedBefore, view.Doubts.Oldest())
+	fixed := min(view.FixedBefore, view.Doubts.Oldest()) // There is no room for parking, so it waits for every source.
 	marks := [...]hop.Time{fixed, view.SettledBefore, view.CloseBefore, view.FinalBefore}
 	// Each entry keeps a segment, so neither a new leader nor a moment of room starts that time again.
 	if marks != r.marks && (r.marks != [4]hop.Time{} || view.FinalBefore < view.CloseBefore) {

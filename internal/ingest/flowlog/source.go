@@ -40,9 +40,11 @@ type source struct {
 	// RanAt is the cluster's start, if the source was announced as at work before that, until its runs reach back so far.
 	RanAt hop.Time `cbor:",omitempty"`
 	// CutBy names the nodes whose going gave it its Grace. Sources share it.
-	CutBy        []string `cbor:",omitempty"`
-	Zone         string   `cbor:",omitempty"`
-	Logs, Probes bool     `cbor:",omitempty"`
+	CutBy []string `cbor:",omitempty"`
+	// Zone is the one that it was announced with.
+	Zone string `cbor:",omitempty"`
+	// Logs is set once it has sent a batch of requests, even an empty one, and Probes once it has sent any other record.
+	Logs, Probes bool `cbor:",omitempty"`
 	// Blind is the reason in its newest request.
 	Blind string `cbor:",omitempty"`
 	// Machine is what it last said of its machine, and ProbedSince when it began to watch that.

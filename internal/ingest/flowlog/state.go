@@ -19,14 +19,14 @@ const maxNotices = 256
 
 // state is what a flow log replicates. It does no I/O, and changes only by entries.
 type state struct {
-	// Version is that of the rules in force: 0 while version 1 is replayed, then 3 to 5, and 6 from this release's first entry.
+	// Version is that of the rules in force: 0 while version 1 is replayed, then 3 to 6, and 7 from this release's first entry.
 	Version  int `cbor:",omitempty"`
 	Settings control.Settings
 	// The Timekeeper reads the cluster's clock at each count.
 	progress.Timekeeper
 	// StartedAt is the cluster's start, if control knows it.
 	StartedAt hop.Time `cbor:",omitempty"`
-	// Closed is the time before which a new flow is late.
+	// Closed is the time before which a new flow is late, unless LateCap keeps its window open for parked ones.
 	Closed, Final hop.Time
 	LateCap       hop.Cap `cbor:",omitempty"`
 	// At is the newest mark that a count has used.
@@ -47,7 +47,8 @@ type state struct {
 	Open   block
 	Blocks []block
 	// Ledger has the late batches that are yet to be attributed, in log order.
-	Ledger  []lateBatch
+	Ledger []lateBatch
+	// Parked has the records whose owners are in doubt, and Arrears those that a count left out. See parked.go.
 	Parked  ledger    `cbor:",omitzero"`
 	Arrears []arrears `cbor:",omitempty"`
 	// Delivered is the last step that every shard is known to have, and Pending those after it.

@@ -75,6 +75,7 @@ func (s *state) tally(r *control.Report, src *source, liveness progress.Liveness
 	}
 }
 
+// trails reports whether a source's progress is further behind the clock than a sound one's.
 func (s *state) trails(src *source) bool {
 	reach := src.Progress
 	if src.Stated == 0 && reach > 0 {

@@ -25,10 +25,16 @@ func (s *state) meet(kind byte) {
 	if kind >= commandEntryV5 {
 		s.Version = max(s.Version, version5)
 	}
-	if kind >= commandEntry && s.Version < version6 {
+	if kind >= commandEntryV6 && s.Version < version6 {
 		s.Version = version6
 		s.resumeExpected()
 		s.doubtUncompared()
+	}
+	if kind >= commandEntry && s.Version < version7 {
+		s.Version = version7
+		for _, src := range s.Sources { // No earlier version took access logs.
+			src.Probes = src.Newest > 0
+		}
 	}
 }
 
@@ -44,7 +50,8 @@ func (s *state) doubtUncompared() {
 const (
 	// version4 is release 0.4.1's. Release 0.5.0's only adds parts to its entries, so both are applied by the same rules.
 	version4, version5 = 4, 5
-	version6           = 6
+	// version6 is release 0.5.1's. Version 7 adds parking and access logs.
+	version6, version7 = 6, 7
 )
 
 // replaying reports whether the entry that is being applied is from before version 4.

@@ -147,12 +147,15 @@ func (s *state) watch(src *source, before *progress.Source, r *run, b *wire.Batc
 		// Only a live run's first batch shows that no other cluster had its flows from before this log.
 		span.From = max(span.From, earliest(w.First, s.began()))
 	}
-	src.Logs, src.Probes = src.Logs || b.Requests, src.Probes || !b.Requests && b.Flows > 0
+	if s.Version >= version7 {
+		src.Logs, src.Probes = src.Logs || b.Requests, src.Probes || !b.Requests && b.Flows > 0
+	}
 	if span.From = max(span.From, s.lateBefore()); src.watches() {
 		s.Watched = s.Watched.With(span.Windows())
 	}
 }
 
+// watches reports whether the source's time counts as watched. An access log shows only the calls that pass its proxy.
 func (s *source) watches() bool { return s.Probes || !s.Logs }
 
 // lacksItsStart reports whether the run's first batch is awaited, and a later one is stored.

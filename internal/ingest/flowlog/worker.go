@@ -136,8 +136,6 @@ func (w *worker) drain(t *join.Tally) [][]byte {
 	encoded := make([][]byte, layout.Shards())
 	for shard, deltas := range t.Drain(layout) {
 		encoded[shard] = hop.AppendDeltas(nil, deltas)
-		if t == &w.moved {
-		}
 		for _, d := range deltas {
 			cfg.Counters.Rows.Add(uint64(len(d.Rows)))
 		}

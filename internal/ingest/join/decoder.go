@@ -66,7 +66,7 @@ func (d *decoder) chunks(b *wire.Batch, p Period) iter.Seq[[]flow] {
 			srcs, dsts = mirror(srcs, dsts, marks)
 			srcs4, dsts4 = mirror(srcs4, dsts4, marks)
 			_, ports = mirror(d.columns.SrcPorts(), ports, marks)
-			times, marks = repeat(times, marks), mirrorMarks(marks)
+			times, marks = repeat(times, marks), repeat(marks, marks)
 			d.mirrors += len(times) - records
 		}
 		d.codes = d.book.encode(d.codes, ports, marks, d.union)

@@ -7,7 +7,7 @@ import (
 )
 
 // An undirected record is decoded as two flows: itself, and then its mirror, which goes from its
-// destination to its source. Only the first can have failed. Nothing after the decoder tells the two apart.
+// destination to its source. Nothing after the decoder tells the two apart.
 
 // mirror gives each undirected record its mirror, in a column of sources and that of their
 // destinations. It reuses their memory, and they must share none.
@@ -20,18 +20,6 @@ func mirror[T any](srcs, dsts []T, marks []uint32) ([]T, []T) {
 		}
 	}
 	return srcs, dsts
-}
-
-// mirrorMarks is repeat for the marks themselves.
-func mirrorMarks(marks []uint32) []uint32 {
-	marks = repeat(marks, marks)
-	for i := 0; i < len(marks); i++ {
-		if marks[i]&wire.MarkUndirected != 0 {
-			i++
-			marks[i] &^= wire.MarkFailed
-		}
-	}
-	return marks
 }
 
 // repeat doubles the values of the undirected records in a column, which may be nil. It reuses the column's memory.
@@ -57,7 +45,7 @@ func (d *decoder) rawFlows(dst []wire.Flow, b *wire.Batch, p Period) []wire.Flow
 		if flows[i].Undirected {
 			i++
 			f := &flows[i]
-			f.Src, f.Dst, f.SrcPort, f.DstPort, f.Failed = f.Dst, f.Src, f.DstPort, f.SrcPort, false
+			f.Src, f.Dst, f.SrcPort, f.DstPort = f.Dst, f.Src, f.DstPort, f.SrcPort
 		}
 	}
 	return flows

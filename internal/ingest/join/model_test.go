@@ -217,7 +217,7 @@ func (m *model) join(t totals, b sent, late bool) {
 		}
 		if when >= b.period.From && when < b.period.Until {
 			key := hop.NewKey(owner(f.Src), owner(f.Dst), f.DstPort)
-			kind, count := hop.Flow, hop.Count{Flows: 1, Failed: int64(oneIf(f.Failed && !f.Translated))}
+			kind, count := hop.Flow, hop.Count{Flows: 1, Failed: int64(oneIf(f.Failed && !f.Undirected && !f.Translated))}
 			switch {
 			case f.Translated:
 				kind = hop.Translated
@@ -228,7 +228,7 @@ func (m *model) join(t totals, b sent, late bool) {
 			}
 			t.add(row{deltaKey{window: when.Window(), late: late, kind: kind}, key}, count)
 			if f.Undirected {
-				t.add(row{deltaKey{window: when.Window(), late: late, kind: kind}, hop.NewKey(owner(f.Dst), owner(f.Src), f.SrcPort)}, hop.Count{Flows: 1})
+				t.add(row{deltaKey{window: when.Window(), late: late, kind: kind}, hop.NewKey(owner(f.Dst), owner(f.Src), f.SrcPort)}, count)
 			}
 		}
 	}

@@ -39,7 +39,6 @@ var sums = [...]sum{
 	{kind: hop.Witness, with: wire.MarkWitness, without: wire.MarkUndirected | wire.MarkTranslated},
 	{kind: hop.Witness, measure: 1, with: wire.MarkWitness | wire.MarkFailed, without: wire.MarkUndirected | wire.MarkTranslated},
 	{kind: hop.Undirected, with: wire.MarkUndirected, without: wire.MarkTranslated},
-	{kind: hop.Undirected, measure: 1, with: wire.MarkUndirected | wire.MarkFailed, without: wire.MarkTranslated},
 	{kind: hop.Translated, with: wire.MarkTranslated},
 }
 

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -64,14 +65,14 @@ func TestNoDamageChangesWhatIsRead(t *testing.T) {
 
 func TestRefusalsSayWhy(t *testing.T) {
 	for want, archive := range map[string][]byte{
-		"format version 8":                      build(t, version+1, "novelty"),
-		"not a leasemap backup":                 []byte("time,src,dst\n"),
-		"cut short":                             sample(t)[:2048],
-		`"SHA256SUMS" is out of place`:          build(t, version, "control/state"),
-		`"shard-1/state" is out of place`:       build(t, version, "control/state", "shard-1/state"),
-		`"control/state" is out of place`:       build(t, version, "control/state", "control/state"),
-		`"control/files/../x" is out of place`:  build(t, version, "control/state", "control/files/../x"),
-		`"shard-0/files/early" is out of place`: build(t, version, "shard-0/files/early"),
+		fmt.Sprint("format version ", version+1): build(t, version+1, "novelty"),
+		"not a leasemap backup":                  []byte("time,src,dst\n"),
+		"cut short":                              sample(t)[:2048],
+		`"SHA256SUMS" is out of place`:           build(t, version, "control/state"),
+		`"shard-1/state" is out of place`:        build(t, version, "control/state", "shard-1/state"),
+		`"control/state" is out of place`:        build(t, version, "control/state", "control/state"),
+		`"control/files/../x" is out of place`:   build(t, version, "control/state", "control/files/../x"),
+		`"shard-0/files/early" is out of place`:  build(t, version, "shard-0/files/early"),
 	} {
 		if _, err := Verify(bytes.NewReader(archive)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)

@@ -9,8 +9,7 @@ import (
 // The rule for witnesses and undirected flows:
 //
 //  1. In each window, a hop that only they show is unmatched. So is a hop on which only they
-//     show a failure. A translated witness matches everything on its hop. No flow matches an undirected one, in a window
-//     or in a range, since that is traffic which nobody counts. It can have failed only on its way to its destination.
+//     show a failure. A translated witness matches everything on its hop.
 //  2. An unmatched hop is followed through middleboxes as a flow would be, but is no evidence of
 //     where a proxy forwards to.
 //  3. In a range, it is a possible call, unless it is directed and flows of the range show the same call. If it
@@ -44,7 +43,7 @@ func hopsOf(f api.Flow, src, dst party) []wireHop {
 	case f.Translated:
 		h.kind = translated
 	case f.Undirected:
-		h.kind, h.failed = undirected, f.Failed
+		h.kind = undirected
 	case f.Kind == api.KindWitness:
 		h.kind, h.failed = witnessed, f.Failed
 	default:
@@ -73,7 +72,7 @@ func unmatched(h wireHop, window map[wireHop]int64) bool {
 	has := func(kind recordKind, failed bool) bool {
 		return window[wireHop{caller: h.caller, callee: h.callee, port: h.port, failed: failed, kind: kind}] > 0
 	}
-	return !has(translated, false) && (h.kind == undirected || !has(counted, true) && (h.failed || !has(counted, false)))
+	return !has(translated, false) && !has(counted, true) && (h.failed || !has(counted, false))
 }
 
 // sighting returns the call that an unmatched hop shows.
