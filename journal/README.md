@@ -102,3 +102,31 @@ containers, with leases up to 90 s late.
 | | [Random fleets on a real API server](random-fleets-of-0.5.1.md) |
 | | [CI in four lanes](ci-lanes.md) |
 | | [Runs of the fault test](fault-runs.md), and [with claims, a front and witnesses](fault-runs-0.5.1.md) |
+| Scopes, regions, logs and operations | [What one region can't tell alone](across-regions.md) |
+| | [Copying leases between regions](copied-leases.md) |
+| | [The fault test across regions](fault-runs-across-regions.md) |
+| | [The fleet load and its incidents](fleet-incidents.md) |
+| | [The fleet's watermarks](fleet-watermarks.md) |
+| | [Counting each line of a rotating log once](following-logs.md) |
+| | [Installing the agent with `go install`](go-install.md) |
+| | [A Helm chart in place of the manifests](helm-chart.md) |
+| | [Following Hubble Relay](live-hubble.md) |
+| | [Answers for the whole fleet](merged-answers.md) |
+| | [What restores, imports and gaps can't show](missing-facts.md) |
+| | [An answer's rows count its own edges](one-read.md) |
+| | [Parking the flows in doubt](parking.md) |
+| | [Checking the promises of 0.5.0](promises.md) |
+| | [A zone's return, and what status says of a large fault](recovery-and-status.md) |
+| | [Regions are switched off](regions-switch.md) |
+| | [Counting requests, which have three ends and take time](requests.md) |
+| | [Rolling upgrades](rolling-upgrades.md) |
+| | [What broke first](roots.md) |
+| | [Runs of release 0.5.0](runs-of-0.5.0.md) |
+| | [Scheduled backups to object storage](scheduled-backups.md) |
+| | [A silent lease source holds only its scope](scopes.md) |
+| | [Readers share work](shared-answers.md) |
+| | [Tests in five minutes on two cores](short-tests.md) |
+| | [Sign-in that outlasts an incident](sign-in.md) |
+| | [What a lease agent states as its scope](source-scopes.md) |
+| | [Teams, tiers, zones and versions](teams.md) |
+| | [A record of services on machines with no probe](unprobed-record.md) |

@@ -1,6 +1,6 @@
 # Runs of release 0.5.0
 
-These runs are behind the manual's [figures](../docs/sizing.md). Unless a section says otherwise, they had a quiet 32-core AMD EPYC VM, files on tmpfs and no TLS.
+These runs are behind the manual's figures (`docs/sizing.md` at 63cf28fe). Unless a section says otherwise, they had a quiet 32-core AMD EPYC VM, files on tmpfs and no TLS.
 The [bad day](shared-answers.md#runs-at-the-full-rate) and [starved nodes](starved-nodes.md#every-run) have their runs beside their decisions.
 
 ## A whole cycle against 0.4.1

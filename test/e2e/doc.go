@@ -1,3 +1,3 @@
 // Package e2e tests the built program from outside: three real nodes, reached through
-// the HTTP API, the commands and the Go client. See test/README.md.
+// the HTTP API, the commands and the Go client. See docs/testing.md.
 package e2e
