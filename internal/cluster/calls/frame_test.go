@@ -2,6 +2,7 @@ package calls
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -48,7 +49,7 @@ func TestFrameRoundTrip(t *testing.T) {
 func TestFrameOfAnotherVersionIsRefused(t *testing.T) {
 	frame := sampleFrame()
 	frame[0]++
-	if _, _, err := parseFrame(frame); err == nil || !strings.Contains(err.Error(), "version 4") {
+	if _, _, err := parseFrame(frame); err == nil || !strings.Contains(err.Error(), fmt.Sprint("format version ", frameVersion+1)) {
 		t.Fatalf("got %v", err)
 	}
 }

@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -187,7 +188,7 @@ func TestEveryFlippedByteAndEveryCutIsNoticed(t *testing.T) {
 		t.Fatal("a file was taken for another minute's")
 	}
 	data[len(data)-1]++
-	if err := verify(data, span); err == nil || !strings.Contains(err.Error(), "format version 4") {
+	if err := verify(data, span); err == nil || !strings.Contains(err.Error(), fmt.Sprint("format version ", version+1)) {
 		t.Fatalf("a later version gives %v", err)
 	}
 }
