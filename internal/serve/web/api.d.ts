@@ -5,16 +5,8 @@ declare namespace api {
   type Certainty = "confirmed" | "last_known" | "unconfirmed" | "possible" | "quiet";
   type Likely = "real" | "ghost";
   type Character = "in_character" | "new_service" | "in_range" | "out_of_character" | "released" | "unclear";
-<<<<<<< HEAD
-  type By = "workload" | "node" | "port" | "address";
-  type Reason = "never_leased" | "between_tenants" | "two_claims" | "unsure" | "reserved" | "forgotten";
-||||||| d5354d12 (Set the tree back to 0.5.0)
-  type By = "workload" | "node" | "port" | "address";
-  type Reason = "never_leased" | "between_tenants" | "two_claims" | "unsure" | "reserved";
-=======
   type By = "workload" | "node" | "zone" | "version" | "port" | "address";
-  type Reason = "never_leased" | "between_tenants" | "two_claims" | "unsure" | "reserved" | "no_owner_in_region";
->>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
+  type Reason = "never_leased" | "between_tenants" | "two_claims" | "unsure" | "reserved" | "forgotten" | "no_owner_in_region";
 
   interface Warning { code: string; message: string }
   interface Awaited { source: string; since: string; passed_over?: boolean }
@@ -48,42 +40,20 @@ declare namespace api {
     likely?: Likely; regions?: RegionFlows[]; parked?: boolean; last_known?: boolean;
     caller: string; callee: string; flows: number; failed: number; recent_flows: number; recent_failed: number; ongoing: boolean;
     since: string; last_failed?: string; confirmed: boolean; front?: boolean; relay?: boolean; behind?: string[]; total_behind?: number;
-<<<<<<< HEAD
     inconclusive?: boolean; onward?: string[][]; reached?: string[];
     unrecovered?: boolean; ended?: string; or_earlier?: boolean; spared?: boolean; targets?: string[]; via?: string[]; uncertain?: boolean;
-||||||| d5354d12 (Set the tree back to 0.5.0)
-    inconclusive?: boolean; or_earlier?: boolean; spared?: boolean; targets?: string[]; via?: string[]; uncertain?: boolean;
-=======
-    inconclusive?: boolean; or_earlier?: boolean; spared?: boolean; targets?: string[]; via?: string[]; uncertain?: boolean;
     recent_requests?: number; recent_errors?: number; by_requests?: boolean;
->>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
   }
-<<<<<<< HEAD
-  interface Failures { failing: Failing[]; total_failing: number; total_ongoing: number; total_inconclusive: number; total_failing_unconfirmed: number }
-  interface LateHop { caller: string; callee: string; flows: number; failed: number }
-  interface Unrelayed { caller: string; callee: string; behind: string; since: string }
-||||||| d5354d12 (Set the tree back to 0.5.0)
-  interface Failures { failing: Failing[]; total_failing: number; total_ongoing: number; total_inconclusive: number; total_failing_unconfirmed: number }
-  interface LateHop { caller: string; callee: string; flows: number; failed: number }
-=======
   interface Failures {
     failing: Failing[]; total_failing: number; total_ongoing: number; total_inconclusive: number; total_failing_unconfirmed: number;
     connections_only: boolean; unlogged?: Pair[]; total_unlogged?: number;
   }
   interface LateHop extends Logged { caller: string; callee: string; flows: number; failed: number }
->>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
+  interface Unrelayed { caller: string; callee: string; behind: string; since: string }
   interface EdgesAnswer extends Coverage, Failures {
-<<<<<<< HEAD
     unrelayed?: Unrelayed[]; total_unrelayed?: number;
-    likely_real: Edge[]; total_likely_real: number; total_likely_ghosts: number;
-    total: number; flows: number; unconfirmed: number; unattributed_flows: number; total_possible: number; total_relays: number; total_late: number;
-||||||| d5354d12 (Set the tree back to 0.5.0)
-    likely_real: Edge[]; total_likely_real: number; total_likely_ghosts: number;
-    total: number; flows: number; unconfirmed: number; unattributed_flows: number; total_possible: number;
-=======
     likely_real: Edge[]; total_likely_real: number; total_likely_ghosts: number; total_last_known?: number;
-    total: number; flows: number; unconfirmed: number; unattributed_flows: number; total_possible: number;
->>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
+    total: number; flows: number; unconfirmed: number; unattributed_flows: number; total_possible: number; total_relays: number; total_late: number;
     edges: Edge[]; relays: Relay[]; possible_callers: PossibleCaller[]; late: LateHop[]; suggestions?: string[];
     quiet_callers: QuietCaller[]; total_quiet: number; total_logged?: number; total_unlikely?: number;
   }
@@ -94,16 +64,8 @@ declare namespace api {
   interface ServicesAnswer { total: number; services: Service[]; suggestions: string[] }
 
   interface Point { start: string; end: string; state: WindowState; flows: number; failed: number; watched_seconds: number }
-<<<<<<< HEAD
-  interface Series { caller: string; callee: string; flows: number[]; failed: number[] }
-  interface SeriesAnswer extends Coverage { points: Point[]; series: Series[]; relays?: Series }
-||||||| d5354d12 (Set the tree back to 0.5.0)
-  interface Series { caller: string; callee: string; flows: number[]; failed: number[] }
-  interface SeriesAnswer extends Coverage { points: Point[]; series: Series[] }
-=======
   interface Series { caller: string; callee: string; flows: number[]; failed: number[]; requests?: number[]; errors?: number[] }
-  interface SeriesAnswer extends Coverage { points: Point[]; series: Series[] }
->>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
+  interface SeriesAnswer extends Coverage { points: Point[]; series: Series[]; relays?: Series }
 
   interface Depth { depth: number; confirmed: number; doubtful: number }
   interface Dependent extends Logged {
@@ -160,9 +122,8 @@ declare namespace api {
   interface NodeStatus { name: string; address: string; zone: string; state: string; up: boolean; slow?: string; copies: number; leads: number }
   interface GroupStatus { name: string; leader: string; replicas: string[]; lag: number }
   interface ParkedFlows { flows: number; bytes: number; budget_bytes: number; lasts_seconds?: number; overflow: string }
-  interface Hold { cause: string; of?: string; from?: string; until?: string; detail: string }
   interface Status {
-    awaited: Awaited[]; parked?: ParkedFlows; holds: Hold[];
+    awaited: Awaited[]; parked?: ParkedFlows;
     healthy: boolean; paused: boolean; paused_until?: string; problems: string[]; troubles: string[]; warnings: Warning[]; node: string;
     clock: string; settled_before: string; final_before: string; as_of: string; holding_back: Source[];
     flows: number; late_flows: number; flow_sources: number; silent_sources: number;

@@ -12,32 +12,18 @@ import { isOpen, rowLimit, rowsWanted, table } from "./table.js";
 /** @import {Column} from "./table.js" */
 /** @typedef {"caller" | "callee"} Side The end that the rows name. */
 /** @typedef {api.Coverage & api.Failures} Answer */
-<<<<<<< HEAD
-/** @typedef {Pick<api.Dependent, "trouble" | "recent_flows" | "recent_failed" | "behind">} Trouble */
-/** @typedef {{caller: string, callee: string, via?: string[], confirmed?: boolean, flows: number, failed: number, unrelayed_by?: string}} Call Without via, it is a pair by any path. */
-||||||| d5354d12 (Set the tree back to 0.5.0)
-/** @typedef {Pick<api.Dependent, "trouble" | "recent_flows" | "recent_failed" | "behind">} Trouble */
-/** @typedef {{caller: string, callee: string, via?: string[], confirmed?: boolean, flows: number, failed: number}} Call Without via, it is a pair by any path. */
-=======
 /** @typedef {Pick<api.Dependent, "trouble" | "recent_flows" | "recent_failed" | "recent_requests" | "recent_errors" | "behind"> & {regions?: api.RegionFlows[]}} Trouble */
-/** @typedef {{caller: string, callee: string, via?: string[], confirmed?: boolean, flows: number, failed: number, requests?: number, errors?: number}} Call Without via, it is a pair by any path. */
->>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
+/** @typedef {{caller: string, callee: string, via?: string[], confirmed?: boolean, flows: number, failed: number, requests?: number, errors?: number, unrelayed_by?: string}} Call Without via, it is a pair by any path. */
 
 /** Fewer than this say nothing of the rest, as in the API. */
 const fewFailures = 5;
 
-/** @param {api.Failing} row */
-<<<<<<< HEAD
-const keyOf = (row) => JSON.stringify([row.caller, row.callee, row.relay, row.onward]);
-||||||| d5354d12 (Set the tree back to 0.5.0)
-const keyOf = (row) => JSON.stringify([row.caller, row.callee, row.relay]);
-=======
-const keyOf = (row) => JSON.stringify([row.caller, row.callee, row.relay, row.targets, row.regions?.map((r) => [r.caller, r.callee])]);
+/** @param {Partial<api.Failing>} row */
+const keyOf = (row) => JSON.stringify([row.caller, row.callee, row.relay, row.onward, row.targets, row.regions?.map((r) => [r.caller, r.callee])]);
 
 /** Returns a row with the counts that its verdict is about in place of its flows. @param {api.Failing} f @returns {api.Failing} */
 export const asJudged = (f) =>
   (f.by_requests ? { ...f, flows: f.requests ?? 0, failed: f.errors ?? 0, recent_flows: f.recent_requests ?? 0, recent_failed: f.recent_errors ?? 0 } : f);
->>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
 
 /** @param {Pick<api.Failures, "failing">} answer */
 export const failingNow = (answer) => answer.failing.filter((f) => f.confirmed && f.ongoing).map(asJudged);
@@ -94,26 +80,12 @@ function callsBehind(relays) {
 const leadsOn = (relay, stops) => relay.onward?.some((path) => JSON.stringify(path) === JSON.stringify(stops)) ?? relay.callee === stops[0];
 
 /** Says what is wrong with a call now, as a blast radius does. @param {Call} call @param {api.Failures} answer @returns {Trouble} */
-<<<<<<< HEAD
-export function troubleOf({ caller, callee, via, confirmed = true, flows, failed, unrelayed_by: unrelayed }, answer) {
-||||||| d5354d12 (Set the tree back to 0.5.0)
-export function troubleOf({ caller, callee, via, confirmed = true, failed }, answer) {
-=======
-export function troubleOf({ caller, callee, via, confirmed = true, failed, errors = 0 }, answer) {
->>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
+export function troubleOf({ caller, callee, via, confirmed = true, flows, failed, requests = 0, errors = 0, unrelayed_by: unrelayed }, answer) {
   const rows = confirmed ? failingNow(answer) : [];
-<<<<<<< HEAD
-  const own = failed > 0 && rows.find((f) => f.caller === caller && f.callee === callee);
-  if (own && via && own.flows > flows) return { trouble: "failing" }; // The row's share is that of all the pair's paths.
-  if (own) return { trouble: "failing", recent_flows: own.recent_flows, recent_failed: own.recent_failed };
-||||||| d5354d12 (Set the tree back to 0.5.0)
-  const own = failed > 0 && rows.find((f) => f.caller === caller && f.callee === callee);
-  if (own) return { trouble: "failing", recent_flows: own.recent_flows, recent_failed: own.recent_failed };
-=======
   const own = failed + errors > 0 && rows.find((f) => f.caller === caller && f.callee === callee);
+  if (own && via && own.flows > (own.by_requests ? requests : flows)) return { trouble: "failing" }; // The row's share is that of all the pair's paths.
   if (own && own.by_requests) return { trouble: "failing", recent_requests: own.recent_flows, recent_errors: own.recent_failed };
   if (own) return { trouble: "failing", recent_flows: own.recent_flows, recent_failed: own.recent_failed, regions: own.regions };
->>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
   const carried = (/** @type {api.Failing} */ f) => f.behind?.includes(caller) || (via && (f.total_behind ?? 0) > (f.behind?.length ?? 0));
   const relay = rows.find((f) => f.relay && !f.spared && carried(f) && (via
     ? via.some((middlebox, i) => f.caller === middlebox && leadsOn(f, [...via.slice(i + 1), callee]))
@@ -132,18 +104,10 @@ export function failedShare({ flows, failed, requests = 0, errors = 0 }) {
 }
 
 /** @param {Trouble} row @param {boolean} [viaShown] The row names its middleboxes already. */
-<<<<<<< HEAD
-export function troubleNote({ trouble, recent_failed: failed = 0, recent_flows: flows = 0, behind }, viaShown) {
-  if (trouble === "failing" && flows === 0) return h("span.via.failure", {}, "failing");
-  if (trouble === "failing") return h("span.via.failure", { title: `${tally(failed, flows)} in the last 30 s seen` }, `${percent(failed, flows)} failing`);
-||||||| d5354d12 (Set the tree back to 0.5.0)
-export function troubleNote({ trouble, recent_failed: failed = 0, recent_flows: flows = 0, behind }, viaShown) {
-  if (trouble === "failing") return h("span.via.failure", { title: `${tally(failed, flows)} in the last 30 s seen` }, `${percent(failed, flows)} failing`);
-=======
 export function troubleNote({ trouble, recent_failed: failed = 0, recent_flows: flows = 0, recent_errors: errors = 0, recent_requests: requests = 0, behind, regions }, viaShown) {
   if (trouble === "failing" && errors > 0) return h("span.via.failure", { title: `${tally(errors, requests, true)} in the last 30 s seen` }, `${percent(errors, requests)} errors`);
+  if (trouble === "failing" && flows === 0) return h("span.via.failure", {}, "failing");
   if (trouble === "failing") return h("span.via.failure", { title: `${tally(failed, flows)} in the last 30 s seen` }, `${percent(failed, flows)} failing`, regions && ` in ${between(regions[0])}`);
->>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
   return trouble === "hit" && h("span.via.failure", { title: `The calls that ${behind} sends on are failing.` }, viaShown ? "hit" : `hit behind ${behind}`);
 }
 
@@ -172,17 +136,23 @@ function relayNote(side, row, answer) {
   return row.total_behind && h("span.via", {}, `relays for ${several(row.total_behind, "caller")}`);
 }
 
-<<<<<<< HEAD
 /** A machine's port may have hundreds. @param {string[]} targets */
 function targetLinks(targets) {
   const named = targets.slice(0, 3);
   return [named.map((target, i) => [i > 0 && ", ", serviceLink(target)]), targets.length > named.length && ` and ${count(targets.length - named.length)} more`];
 }
-||||||| d5354d12 (Set the tree back to 0.5.0)
-=======
+
 /** @param {api.Failing} row */
 const uncertainty = (row) => (row.by_requests && row.via ? ["from ", serviceLink(row.via[0]), " or beyond it"] : "refused by a proxy, perhaps for another service");
->>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
+
+/** Says what a row's verdict rests on. @param {api.Failing} f */
+const evidenceNotes = (f) => [
+  f.by_requests && h("span.via", { title: "Requests with a status of 500 or more, or no reply, by an access log." }, "errors"),
+  !f.confirmed && h("span.via.doubt", {}, wordFor(f.last_known ? "last_known" : f.likely ?? "unconfirmed")),
+  f.parked && h("span.via.doubt", {}, "has parked flows"),
+  f.unrecovered && h("span.via", { title: "Its failures were more than chance, and too few calls have got through since." }, "not seen to recover"),
+  f.recent_flows === 0 && !f.inconclusive && h("span.via", { title: "It may have given up, and not recovered." }, "no flows lately"),
+];
 
 /**
  * Describes what the tables of failures have in common.
@@ -191,29 +161,11 @@ const uncertainty = (row) => (row.by_requests && row.via ? ["from ", serviceLink
 function shared(side, answer, figures) {
   /** @param {api.Failing} f */
   const subject = (f) => [
-<<<<<<< HEAD
-    side === "callee" && f.targets?.length ? targetLinks(f.targets) : serviceLink(f[side]), member(side, f, answer), f.relay && relayNote(side, f, answer),
-||||||| d5354d12 (Set the tree back to 0.5.0)
-    serviceLink(f[side]), member(side, f, answer), f.relay && relayNote(side, f, answer),
-=======
-    serviceLink(f[side]), member(side, f, answer), regionsNote(f), f.relay && relayNote(side, f, answer),
->>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
+    side === "callee" && f.targets?.length ? targetLinks(f.targets) : serviceLink(f[side]), member(side, f, answer), regionsNote(f), f.relay && relayNote(side, f, answer),
     f.front && h("span.via", {}, "rejected at ", serviceLink(f.callee), f.uncertain && ", perhaps for another service"),
     !f.front && f.uncertain && h("span.via", {}, uncertainty(f)),
     isTotal(f, side === "caller" ? { callee: route.service } : { caller: route.service }) && h("strong.via.failure", {}, "all of its newest calls"),
-<<<<<<< HEAD
-    !f.confirmed && h("span.via.doubt", {}, wordFor(f.likely ?? "unconfirmed")),
-    f.unrecovered && h("span.via", { title: "Its failures were more than chance, and too few calls have got through since." }, "not seen to recover"),
-    f.recent_flows === 0 && !f.inconclusive && h("span.via", { title: "It may have given up, and not recovered." }, "no flows lately"),
-||||||| d5354d12 (Set the tree back to 0.5.0)
-    !f.confirmed && h("span.via.doubt", {}, wordFor(f.likely ?? "unconfirmed")),
-    f.recent_flows === 0 && !f.inconclusive && h("span.via", { title: "It may have given up, and not recovered." }, "no flows lately"),
-=======
-    f.by_requests && h("span.via", { title: "Requests with a status of 500 or more, or no reply, by an access log." }, "errors"),
-    !f.confirmed && h("span.via.doubt", {}, wordFor(f.last_known ? "last_known" : f.likely ?? "unconfirmed")),
-    f.parked && h("span.via.doubt", {}, "has parked flows"),
-    f.recent_flows === 0 && (!f.inconclusive || f.failed >= fewFailures) && h("span.via", { title: "It may have given up, and not recovered." }, "no flows lately"),
->>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
+    evidenceNotes(f),
   ];
   return {
     key: keyOf,
@@ -264,23 +216,15 @@ export function failingTables(side, answer, match) {
   ];
 }
 
-/** @typedef {{rows: {caller: string, callee: string, relay: {caller: string, since: string, or_earlier?: boolean}}[], total: number}} Behind */
+/** @typedef {{rows: {caller: string, callee: string, relay: Partial<api.Failing> & {caller: string, since: string}}[], total: number}} Behind */
 
 /** @param {Behind} calls @param {Pick<import("./table.js").Table<never>, "id" | "title" | "note" | "first" | "alarming" | "doubtful">} look @param {Answer} answer */
 function hitTable(calls, look, answer) {
   return table({
-    ...calls, ...look, key: (call) => JSON.stringify([call.caller, keyOf(call.relay)]), service: (call) => call.caller,
+    ...calls, ...look, key: (call) => JSON.stringify([call.caller, call.callee, keyOf(call.relay)]), service: (call) => call.caller,
     columns: [
-<<<<<<< HEAD
-      { title: "Service", kind: "subject", cell: (call) => [serviceLink(call.caller), member("caller", call, answer), h("span.via", {}, "behind ", serviceLink(call.relay.caller))] },
-      { title: "Relays failing since", kind: "since", cell: (call) => unbroken(since(call.relay)) },
-||||||| d5354d12 (Set the tree back to 0.5.0)
-      { title: "Service", kind: "subject", cell: (call) => [serviceLink(call.caller), member("caller", call, answer), h("span.via", {}, "behind ", serviceLink(call.relay.caller))] },
-      { title: "Relays failing since", kind: "since", cell: (call) => since(call.relay) },
-=======
       { title: "Service", kind: "subject", cell: (call) => [serviceLink(call.caller), member("caller", call, answer), h("span.via", {}, "behind ", serviceLink(call.relay.caller)), regionsNote(call.relay)] },
-      { title: "Relays failing since", kind: "since", cell: (call) => since(call.relay) },
->>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
+      { title: "Relays failing since", kind: "since", cell: (call) => unbroken(since(call.relay)) },
       { title: "", kind: "actions", cell: (call) => [whyLink(call.caller, call.callee), hideButton(call.caller)] },
     ],
   });

@@ -68,12 +68,8 @@ export function duration(seconds) {
 /** @type {Record<api.Reason, string>} */
 export const reasons = {
   never_leased: "never leased",
-<<<<<<< HEAD
   forgotten: "older than all history",
-||||||| d5354d12 (Set the tree back to 0.5.0)
-=======
   no_owner_in_region: "no owner in its region",
->>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
   between_tenants: "between tenants",
   two_claims: "two workloads claimed it at once",
   unsure: "a workload may have had it, but no source is sure",

@@ -96,16 +96,8 @@ function parse() {
   complaints = [];
   /** @type {Route} */
   const parsed = { ...parseRange(params), hide: params.getAll("hide") };
-<<<<<<< HEAD
-  for (const key of keys) parsed[key] = params.get(key) || undefined;
-  parsed.at = instantOf(params);
-||||||| d5354d12 (Set the tree back to 0.5.0)
-  for (const key of keys) parsed[key] = params.get(key) || undefined;
-  parsed.at &&= withPlus(parsed.at);
-=======
   for (const key of [...keys, ...regionKeys]) parsed[key] = params.get(key) || undefined;
-  parsed.at &&= withPlus(parsed.at);
->>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
+  parsed.at = instantOf(params);
   parsed.base = lengthOf(params, "base")?.toString();
   [parsed.depth, parsed.distance] = ["depth", "distance"].map((name) => depthOf(params, name)?.toString());
   return parsed;

@@ -12,16 +12,10 @@ import { noteSession, signIn, signInAt, signInUnasked, signOut } from "./session
  * @property {boolean} pausable
  * @property {boolean} heavy The node computes few such questions at once, and refuses those that wait long.
  * @property {number} every The least milliseconds from one answer to the next request.
-<<<<<<< HEAD
  * @property {number} cost How many milliseconds the quicker of its last two answers took, if it is heavy. One stall says nothing of the next.
  * @property {number} [took] Those of the last.
-||||||| d5354d12 (Set the tree back to 0.5.0)
- * @property {number} cost How many milliseconds its last answer took, if it is heavy.
-=======
- * @property {number} cost How many milliseconds its last answer took, if it is heavy.
  * @property {number} kept How many milliseconds the node had kept its last answer. Only a busy node keeps them for long.
  * @property {number} refusals How many times in a row the node was too busy for it.
->>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
  * @property {any} [answer]
  * @property {string} [answered] The url that the answer is to.
  * @property {number} answeredAt
@@ -144,18 +138,10 @@ async function load(slot) {
   const request = (slot.request = new AbortController());
   let busy = false;
   try {
-<<<<<<< HEAD
-    slot.answer = await get(url, AbortSignal.any([request.signal, AbortSignal.timeout(requestTimeout)]));
+    const got = await get(url, AbortSignal.any([request.signal, AbortSignal.timeout(requestTimeout)]));
     if (slot.error === noAnswer) askAgainAfterSilence();
     const took = performance.now() - began;
-    Object.assign(slot, { answered: url, answeredAt: performance.now(), error: undefined, took, cost: slot.heavy ? Math.min(took, slot.took ?? took) : 0 });
-||||||| d5354d12 (Set the tree back to 0.5.0)
-    slot.answer = await get(url, AbortSignal.any([request.signal, AbortSignal.timeout(requestTimeout)]));
-    Object.assign(slot, { answered: url, answeredAt: performance.now(), error: undefined, cost: slot.heavy ? performance.now() - began : 0 });
-=======
-    const got = await get(url, AbortSignal.any([request.signal, AbortSignal.timeout(requestTimeout)]));
-    Object.assign(slot, got, { answered: url, answeredAt: performance.now(), error: undefined, cost: slot.heavy ? performance.now() - began : 0 });
->>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
+    Object.assign(slot, got, { answered: url, answeredAt: performance.now(), error: undefined, took, cost: slot.heavy ? Math.min(took, slot.took ?? took) : 0 });
   } catch (error) {
     busy = error instanceof Refusal && error.busy;
     // A busy node is no news while the answer on show is still fresh.

@@ -234,17 +234,9 @@ function besideEdges(side, answer) {
       ],
     }),
     table({
-<<<<<<< HEAD
       ...shared, id: `late-${side}s`, title: "Late", note: "came after their windows closed; in no total", rows: answer.late, total: answer.total_late,
-      columns: [name(failedShare), { title: "Flows", kind: "number wide", cell: (r) => several(r.flows, "flow") }],
-||||||| d5354d12 (Set the tree back to 0.5.0)
-      ...shared, id: `late-${side}s`, title: "Late", note: "came after their windows closed; in no total", rows: answer.late,
-      columns: [name(failedShare), { title: "Flows", kind: "number wide", cell: (r) => several(r.flows, "flow") }],
-=======
-      ...shared, id: `late-${side}s`, title: "Late", note: "came after their windows closed; in no total", rows: answer.late,
       key: (r) => `${shared.key(r)}\n${r.flows > 0}`,
       columns: [name(failedShare), { title: "Flows", kind: "number wide", cell: (r) => (r.requests ? several(r.requests, "request") : several(r.flows, "flow")) }],
->>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
     }),
   ];
 }

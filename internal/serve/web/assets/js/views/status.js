@@ -37,10 +37,10 @@ function report(status) {
       status.problems.map((problem) => h("p.warning.grave", {}, h("strong", {}, "Problem"), h("span", {}, problem))),
       status.troubles.map((trouble) => h("p.warning", {}, h("strong", {}, "Working around"), h("span", {}, trouble))),
       status.paused && h("p.warning", { id: "pause" }, h("strong", {}, "Finality is paused"), h("span", {},
-        "After an outage or refusals, windows stay open until the sources' backlogs have had time to come in. ",
+        "After an outage no window becomes final until the sources' backlogs have had time to come in. ",
         status.paused_until ? `That lasts until about ${clock(status.paused_until)} UTC.` : "That lasts about as long as the outage did."))),
     h("div.figures", {}, figures(status).map((content) => h("div.figure", {}, content))),
-    h("section.panel", {}, regions(status), holds(status.holds), sources(status), nodes(status.nodes), groups(status.groups)),
+    h("section.panel", {}, regions(status), sources(status), nodes(status.nodes), groups(status.groups)),
   ];
 }
 
@@ -101,19 +101,6 @@ function sources(status) {
       { title: "State", cell: (s) => sourceState(s) },
       { title: "Complete up to", cell: (s) => (isSet(s.progress) ? `${behind(s.progress, status)} ago, ${s.stated ? "stated" : "inferred"}` : "nothing yet") },
       ...(timed ? [{ title: "Stood still for", cell: (/** @type {api.Source} */ s) => duration(s.idle_seconds) }] : []),
-    ],
-  });
-}
-
-/** @param {api.Hold[]} rows */
-function holds(rows) {
-  return table({
-    id: "holds", title: "Holds", note: "they keep windows open", rows, key: (hold) => `${hold.cause}\n${hold.of}`,
-    columns: [
-      { title: "Cause", cell: (hold) => [hold.cause.replaceAll("_", " "), hold.of && h("span.via", {}, hold.of)] },
-      { title: "Why", kind: "double", cell: (hold) => hold.detail },
-      { title: "Windows from", kind: "minor", cell: (hold) => hold.from && `${clock(hold.from)} UTC` },
-      { title: "Until about", cell: (hold) => hold.until && `${clock(hold.until)} UTC` },
     ],
   });
 }

@@ -70,16 +70,8 @@ function failures(answer) {
       isTotal(f, { caller: route.caller, callee: route.callee }) && " All of the newest have failed.",
     ])),
     earlier.map((f) => line(h("strong.note", {}, f.inconclusive ? "too few to judge" : "failed earlier"), [
-<<<<<<< HEAD
       `In this range, ${count(f.failed)} of `, flows(f), ` failed. The latest spell was from ${since(f)} until ${clock(f.ended ?? f.last_failed ?? answer.to)} UTC.`,
       f.inconclusive && (f.unrecovered ? " Too few calls have got through since to show that it is over." : " So few may be chance."),
-||||||| d5354d12 (Set the tree back to 0.5.0)
-      `In this range, ${count(f.failed)} of `, flows(f), ` failed. The latest spell was from ${since(f)} until ${clock(f.last_failed ?? answer.to)} UTC.`,
-      f.inconclusive && " So few may be chance.",
-=======
-      `In this range, ${count(f.failed)} of `, flows(f), ` failed. The latest spell was from ${since(f)} until ${clock(f.last_failed ?? answer.to)} UTC.`,
-      f.inconclusive && " There are too few calls to tell an outage from chance, or that it is over.",
->>>>>>> parent of d5354d12 (Set the tree back to 0.5.0)
     ])),
   ];
 }
