@@ -108,8 +108,9 @@ type Failing struct {
 	// Onward has the rest of each of those edges' paths, from the callee to its end. The callers' edges by other paths use
 	// other ports, and are not hit. It may be left out if they all end at the callee.
 	Onward [][]string `json:"onward,omitempty"`
-	// Spared is true if, in the spell's recent windows, as many relays got through as the middlebox was sent calls
-	// for them, and the counts fit health checks or retried attempts. So the callers only may be hit.
+	// Spared is true if the spell is over 30 s old, and as many recent relays got through as those callers
+	// had flows. The failures may then all be health checks or retried attempts, so the callers only may be hit.
+	// It is also true if the middlebox's log shows that it serves all of those callers.
 	Spared bool `json:"spared,omitempty"`
 	// Regions has one entry in a region's answer. A pair is judged apart for each pair of regions, and has a row for each.
 	Regions []RegionFlows `json:"regions,omitempty"`

@@ -26,10 +26,8 @@ type Status struct {
 	SettledBefore time.Time `json:"settled_before"`
 	FinalBefore   time.Time `json:"final_before"`
 	AsOf          time.Time `json:"as_of"`
-	// Holds keep windows open for senders that the cluster has turned away, or may have. The earliest comes first.
-	Holds []Hold `json:"holds"`
-	// Paused is true while one of them is for an outage, a refusal or the fleet of a
-	// replaced cluster. PausedUntil is about when that for an outage of control ends.
+	// Paused is true during the pause that follows an outage, in which no window becomes
+	// final, whatever the sources do. PausedUntil is about when it ends, if that is known.
 	Paused      bool      `json:"paused"`
 	PausedUntil time.Time `json:"paused_until,omitzero"`
 	// HoldingBack lists the sources that the watermarks wait for, furthest behind first.

@@ -135,7 +135,7 @@ func TestStatusIsHealthyOnlyWithAllCopiesTakingWrites(t *testing.T) {
 			t.Errorf("%q: healthy %v, problems %q", problem, s.Healthy, s.Problems)
 		}
 		never := time.Time{}.String() + " "
-		want(t, []any{s.Nodes, s.Groups}, "[[{node-0   active true  1 1 "+never+"} {node-1   active false  1 0 "+never+"}] [{shard 0 node-0 [node-0 node-1] 0}]]")
+		want(t, []any{s.Nodes, s.Groups}, "[[{node-0   active true  0 0  1 1 "+never+"} {node-1   active false  0 0  1 0 "+never+"}] [{shard 0 node-0 [node-0 node-1] 0}]]")
 	}
 }
 

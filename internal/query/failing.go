@@ -53,9 +53,11 @@ type failure struct {
 	routes map[collapse.Via][]shard.Edge
 	// unrecovered and spared are as in api.Failing.
 	unrecovered, spared bool
-	byRequests          bool
-	other               shard.Counts
-	returnedBy          collapse.Via
+	// byRequests means that its rows and counts are an access log's. Other has its pair's counts of the other kind.
+	byRequests bool
+	other      shard.Counts
+	// returnedBy, unless empty, starts with the middlebox that may have made its errors, or passed them on.
+	returnedBy collapse.Via
 	rejection
 }
 
@@ -173,6 +175,7 @@ func (e *Engine) dateBehind(r *reading, found []failure, done func()) {
 		e.dropBystanders(r, carrying, func() {
 			for _, f := range carrying {
 				r.dropOtherPorts(f)
+				f.spared = f.since < r.question.Recent && f.carriesAll()
 			}
 			done()
 		})
@@ -256,10 +259,8 @@ func (e *Engine) findFailures(r *reading, edges, relays []shard.Edge, stopped []
 			found = withBeside(found, r.pick(rejected))
 			r.markUncertain(found)
 			e.weigh(r, found, func(found []failure) {
-				e.findSpared(r, found, func() {
-					e.findUnrelayed(r, [][]shard.Edge{edges, r.shortOfCallee}, slices.Concat(relays, r.carrying), found, func() {
-						e.findUnrouted(r, edges, func() { done(r.withReturned(r.withErrors(found, edges, relays), edges, stopped)) })
-					})
+				e.findUnrelayed(r, [][]shard.Edge{edges, r.shortOfCallee}, slices.Concat(relays, r.carrying), found, func() {
+					e.findUnrouted(r, edges, func() { done(r.withReturned(r.withErrors(found, edges, relays), edges, stopped)) })
 				})
 			})
 		})

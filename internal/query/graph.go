@@ -66,19 +66,17 @@ func (e *Engine) wholeGraph(r *reading, done func(graph)) {
 			r.markUncertain(found)
 			e.weigh(r, slices.DeleteFunc(found, calm), func(found []failure) {
 				atProxies, relays := r.recentLinks(direct)
-				e.findSpared(r, found, func() {
-					e.findUnrelayed(r, [][]shard.Edge{indirect, atProxies}, relays, found, func() {
-						found = r.withErrors(found, g.edges, g.relays)
-						g.ongoing = slices.DeleteFunc(slices.Clone(found), ongoingFailures.excludes)
-						g.troubles, g.rejected = r.troublesOf(found), map[hop.ServiceID][]call{}
-						for _, c := range r.rejectedCalls(append(found, earlier...)) {
-							g.rejected[c.callee] = append(g.rejected[c.callee], c)
-						}
-						g.detours = r.detours()
-						e.findUnrouted(r, indirect, func() {
-							g.link(r, direct, shard.LinksOf(indirect), g.flag())
-							done(g)
-						})
+				e.findUnrelayed(r, [][]shard.Edge{indirect, atProxies}, relays, found, func() {
+					found = r.withErrors(found, g.edges, g.relays)
+					g.ongoing = slices.DeleteFunc(slices.Clone(found), ongoingFailures.excludes)
+					g.troubles, g.rejected = r.troublesOf(found), map[hop.ServiceID][]call{}
+					for _, c := range r.rejectedCalls(append(found, earlier...)) {
+						g.rejected[c.callee] = append(g.rejected[c.callee], c)
+					}
+					g.detours = r.detours()
+					e.findUnrouted(r, indirect, func() {
+						g.link(r, direct, shard.LinksOf(indirect), g.flag())
+						done(g)
 					})
 				})
 			})

@@ -39,7 +39,7 @@ func (e *Engine) status(r *reading) *api.Status {
 	}
 	s := &api.Status{
 		Node: local.Name, Clock: now.UTC(), AsOf: c.AsOf, Warnings: c.Warnings, SettledBefore: c.SettledBefore, FinalBefore: c.FinalBefore,
-		HoldingBack: []api.Source{}, Awaited: c.Awaited, Holds: []api.Hold{},
+		HoldingBack: []api.Source{}, Awaited: c.Awaited,
 	}
 	s.Nodes, s.Groups = e.layout(local)
 	s.Problems, s.Troubles = briefly(e.cfg.Host.Health(), s.Nodes, s.Groups), []string{}

@@ -136,13 +136,6 @@ func (out sink) cluster(s *api.Status) {
 	if s.DiskLastsSeconds != nil {
 		out.gauge("disk_lasts_seconds", "How long the fullest disk will take flows. Absent unless a lease source holds settling back.", *s.DiskLastsSeconds)
 	}
-	for _, cause := range api.HoldCauses {
-		age := 0.0
-		if i := slices.IndexFunc(s.Holds, func(h api.Hold) bool { return h.Cause == cause && !h.From.IsZero() }); i >= 0 {
-			age = max(0, s.Clock.Sub(s.Holds[i].From).Seconds())
-		}
-		out.send(prometheus.GaugeValue, "hold_lag_seconds", "How far behind the clock the earliest hold of a cause keeps windows open, or 0.", age, prometheus.Labels{"cause": string(cause)})
-	}
 	out.regions(s)
 	for _, a := range s.Awaited {
 		source := prometheus.Labels{"source": a.Source}

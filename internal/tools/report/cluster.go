@@ -35,9 +35,6 @@ func (p *Page) Status(s *api.Status) {
 		title = "Sources"
 		p.line(notice, "Finality       paused after an outage, so that backlogs get in first; %s", pauseEnd(s))
 	}
-	p.section(tabulate(s.Holds, []string{"CAUSE", "OF", "WINDOWS FROM", "UNTIL ABOUT", "WHY"}, func(h api.Hold) []string {
-		return []string{string(h.Cause), h.Of, instant(h.From), instant(h.Until), h.Detail}
-	}), "Holds, which keep windows open")
 	p.section(sourceTable(s.HoldingBack), "%s, furthest behind first", title)
 	p.section(nodeTable(s.Nodes), "Nodes")
 	if s.Credentials != nil {
