@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -35,10 +34,14 @@ func (n *Node) HasProbes() bool {
 // Unprobed is as in query.Node.
 func (n *Node) Unprobed(service string, hasCallers bool, asked progress.Span) (hidden bool, machine string) {
 	known, leases := n.probes.gathered.Load(), n.Leases()
-	if known != nil && known.strays[service].IsValid() {
-		return false, cmp.Or(known.unprobed().first, "the machine that has "+known.strays[service].String())
+	if known == nil || leases == nil || known.IsEmpty() {
+		return false, ""
 	}
-	if known == nil || leases == nil || known.IsEmpty() || hasCallers && known.unprobed().first == "" {
+	machine, stray := known.unprobed().first, known.strays[service]
+	if machine == "" && stray.IsValid() {
+		machine = "the machine that has " + stray.String()
+	}
+	if hasCallers && machine == "" {
 		return false, ""
 	}
 	id, leased := leases.Service(service)
@@ -55,10 +58,10 @@ func (n *Node) Unprobed(service string, hasCallers bool, asked progress.Span) (h
 	}
 	hidden = max(p.beforeProbes.From, asked.From) < min(p.beforeProbes.To, asked.To)
 	hidden = hidden || leased && !hasCallers && len(n.whenUnprobed(known, service, id).Within(asked.From, asked.To)) > 0
-	if !p.unwatched {
+	if !p.unwatched && !stray.IsValid() {
 		return hidden, ""
 	}
-	return hidden || !p.watched, known.unprobed().first
+	return hidden || !p.watched, machine
 }
 
 // BeforeProbes is as in query.Node.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
@@ -32,14 +33,17 @@ func (c *cluster) stopAsEarlierRelease() []*sim.Disk {
 }
 
 // stopForUpgrade stops all nodes, and returns copies of their disks, marked as an earlier release's.
-func (c *cluster) stopForUpgrade() (disks []*sim.Disk) {
+func (c *cluster) stopForUpgrade() []*sim.Disk { return c.stopAt(5) }
+
+// stopAt is stopForUpgrade with the version to mark them with.
+func (c *cluster) stopAt(version compat.Version) (disks []*sim.Disk) {
 	c.t.Helper()
 	for _, n := range c.nodes {
 		n.Kill()
 		env, _ := n.Boot()
 		identity, err := platform.ReadFile(env.FS(), "identity")
 		if err == nil {
-			identity[0] = 5
+			identity[0] = byte(version)
 			err = platform.WriteFile(env.FS(), "identity", identity)
 		}
 		if err != nil {
@@ -224,6 +228,22 @@ func TestARestoreWithItsOwnIDRefusesNobodyAfterTheUpgrade(t *testing.T) {
 	for _, m := range c.view().Members {
 		if len(m.Former) > 0 {
 			t.Errorf("%s has given up its store", m.Name)
+		}
+	}
+}
+
+// Release 0.5.1 made each older store's lineage, and its own stores need none.
+func TestAStoreFromAfterLineagesBeganGetsNoNewOne(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.settle()
+	c.stopAt(store.FirstWithLineage)
+	for _, n := range c.nodes {
+		c.start(n)
+	}
+	c.verify()
+	for _, n := range c.nodes {
+		if identity, earlier, err := store.ReadIdentity(n.Disk); err != nil || earlier || len(identity.Lineage.Boots) > 0 {
+			t.Errorf("%s has %+v, and is an earlier release's: %v, %v", n.Addr, identity.Lineage, earlier, err)
 		}
 	}
 }

@@ -19,8 +19,10 @@ const identityFile = "identity"
 type Identity struct {
 	// Version covers all that is in the data directory. It is the file's first byte, and at least compat.First.
 	Version compat.Version `cbor:"-"`
-	Name    string
-	Store   roster.StoreID
+	// found is the byte that the file had, if it was read from one.
+	found compat.Version
+	Name  string
+	Store roster.StoreID
 	// View is the one that admitted the store or, if it is not yet admitted, the
 	// last that an earlier store knew. It is nil until the node has met a cluster.
 	View *roster.View
@@ -69,7 +71,7 @@ func ReadIdentity(fsys platform.FS) (id Identity, earlier bool, err error) {
 		return id, false, cmp.Or(err, errors.New("it is empty"))
 	}
 	found := compat.Version(data[0])
-	id.Version = max(found, compat.First)
+	id.Version, id.found = max(found, compat.First), found
 	if found > 1 {
 		data = data[1:] // Version 1 starts with the codec's own byte.
 	}

@@ -4,11 +4,15 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/packed"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 )
 
 const keyLineage = "lineage"
+
+// FirstWithLineage is the version of release 0.5.1's stores, which have their lineage if they need one.
+const FirstWithLineage compat.Version = 7
 
 // ErrOtherLineage is the reason for giving up a store whose view may be another cluster's, and so must go with it.
 var ErrOtherLineage = errors.New("the disk is old, or from another restore of the same backup: it shares no history with any other member")
@@ -26,8 +30,8 @@ type Lineage struct {
 
 // FirstLineage returns that of a store which an earlier release wrote, given its newest view and its memory of its peers.
 func FirstLineage(id Identity, view *roster.View, peers map[roster.StoreID]Opening) (l Lineage, err error) {
-	if id.View == nil {
-		return l, nil
+	if id.View == nil || id.found >= FirstWithLineage {
+		return id.Lineage, nil
 	}
 	// Only a restore makes a view in which no founder has a client address. A first view has had
 	// VotersSince from release 0.4.1 on, which also began to draw each restore's IDs.

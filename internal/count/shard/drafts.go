@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -111,6 +110,7 @@ func (s *state) takeLocked(c class, p *pile) error {
 func (m *Machine) resolve(s *state, routes routing, resolved hop.Window) bool {
 	c := s.catalog
 	if !c.Drafting || c.Exact >= min(resolved, c.Sealed) {
+		m.nextReseal = 0
 		return false
 	}
 	minute := history.Span{Start: history.Floor(min(s.aside.firstToSeal(c.Exact), c.Sealed), history.Minute), Length: history.Minute}
@@ -127,7 +127,11 @@ func (m *Machine) resolve(s *state, routes routing, resolved hop.Window) bool {
 	}
 	if m.resealed.Span == minute {
 		take(m.resealed)
+		m.nextReseal = 0
 		return m.resolve(s, routes, resolved)
+	}
+	if m.ticks < m.nextReseal {
+		return false
 	}
 	if !m.mayBuild(s.aside.length(minute.Start, minute.End()) + int(c.MinuteBytes(minute.Start)/fileRowBytes)) {
 		return true
@@ -135,9 +139,9 @@ func (m *Machine) resolve(s *state, routes routing, resolved hop.Window) bool {
 	s.mu.Lock()
 	aside := s.aside.pin(collapse.AllRecords, minute.Start, minute.End())
 	s.mu.Unlock()
-	runJob(m, s, func() (history.File, error) {
+	build(m, s, &m.nextReseal, minuteRowBytes, func(maxRows int) (history.File, error) {
 		defer aside.release()
-		return m.reseal(minute, draft, drafted, aside, routes)
+		return m.reseal(minute, draft, drafted, aside, routes, maxRows)
 	}, take)
 	return true
 }
@@ -150,7 +154,11 @@ func (cs classes) length(from, to hop.Window) (rows int) {
 }
 
 // reseal writes the final file of a resolved minute, from its draft if it has one, and from its other shelves.
-func (m *Machine) reseal(minute, draft history.Span, drafted bool, aside classes, routes routing) (history.File, error) {
+func (m *Machine) reseal(minute, draft history.Span, drafted bool, aside classes, routes routing, maxRows int) (history.File, error) {
+	// The draft's own rows have fitted once. The added ones may be on disk, and any number.
+	if slices.ContainsFunc(aside.on(hop.Added), func(list classPiles) bool { return list.longest() > maxRows }) {
+		return history.File{}, history.ErrTooLarge
+	}
 	whole := &state{merger: merger{cheap: cheapRows}, catalog: &history.Catalog{}} // Nobody else has it.
 	if drafted {
 		rows, err := m.store.Rows(draft)
@@ -170,7 +178,7 @@ func (m *Machine) reseal(minute, draft history.Span, drafted bool, aside classes
 			return history.File{}, err
 		}
 	}
-	done, err := m.seal(minute, whole.live, whole.uncounted, routes.settled, nil, math.MaxInt)
+	done, err := m.seal(minute, whole.live, whole.uncounted, routes.settled, nil, maxRows)
 	return done.File, err
 }
 

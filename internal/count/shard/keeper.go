@@ -61,9 +61,9 @@ type keeper struct {
 	repairing    map[history.Span]bool
 	summed       history.File // An hour that came from a peer, and is not in the catalog yet.
 	resealed     history.File // Likewise a final minute, in place of its draft.
-	// nextSeal and nextRollUp are the first ticks at which those are tried again, or 0 if the last was not put off.
-	nextSeal, nextRollUp int
-	nextWarning          time.Duration
+	// nextSeal, nextReseal and nextRollUp are the first ticks at which those are tried again, or 0 if the last was not put off.
+	nextSeal, nextReseal, nextRollUp int
+	nextWarning                      time.Duration
 }
 
 func (m *Machine) tick() {
@@ -122,7 +122,7 @@ func (m *Machine) keep() {
 	if !due {
 		m.nextRollUp = 0
 	}
-	m.metrics.putOff.Store(m.nextSeal > 0 || m.nextRollUp > 0)
+	m.metrics.putOff.Store(m.nextSeal > 0 || m.nextReseal > 0 || m.nextRollUp > 0)
 	sealable = sealable && m.ticks >= m.nextSeal
 	switch {
 	case due && m.ticks >= m.nextRollUp && (!sealable || len(m.repairing) == 0):

@@ -83,8 +83,8 @@ const stalledAfter = history.TenMinutes
 
 // vouchThroughStall adds the ways of the last settled hour, if settling has stalled. Invariant: no stall takes a way's confirmation.
 func (r *reading) vouchThroughStall(l *look, filter collapse.Filter) error {
-	settled := l.part.Settled
-	if !l.vouching || l.From-settled <= stalledAfter || r.inDoubt(l.To) {
+	settled := l.part.FixedBefore() // Parked rows before it are in no sighting.
+	if !l.vouching || l.From-settled <= stalledAfter {
 		return nil
 	}
 	since := max(settled-LookBack, r.start)

@@ -25,13 +25,15 @@ func newSmallScenario(t *testing.T) (*scenario, *platform.Memory) {
 	return s, memory
 }
 
-// flood counts so many thousand pairs that no other window has, and cart's call to checkout.
-func (s *scenario) flood(w hop.Window, thousands int) {
+func (s *scenario) flood(w hop.Window, thousands int) { s.count(w, newPairs(w, thousands)) }
+
+// newPairs returns so many thousand pairs that no other window has, and cart's call to checkout.
+func newPairs(w hop.Window, thousands int) flows {
 	counts := flows{direct(cart, checkout): 1}
 	for i := range hop.ServiceID(1000 * thousands) {
 		counts[direct(services+i%1000, services+100*hop.ServiceID(w-day)+i/1000)] = 1
 	}
-	s.count(w, counts)
+	return counts
 }
 
 func TestAFileThatDoesNotFitInMemoryWaitsAndLosesNothing(t *testing.T) {

@@ -254,7 +254,7 @@ func (s *state) noteMissed(src *source, b *wire.Batch, reached, clock hop.Time) 
 		lost := since
 		if b.Seq != 0 && b.Flows == 0 && src.Stated == 0 && reached > 1 && s.Version >= version6 {
 			// It stands for a batch, whose flows may have been out of order by the slack.
-			lost.From = min(since.From, max(reached.Add(-s.Settings.Slack), s.Closed))
+			lost.From = min(since.From, max(reached.Add(-s.Settings.Slack), s.lateBefore()))
 		}
 		n := control.NewNotice(control.FlowsLost, src.Name, lost)
 		n.Lost = b.Lost

@@ -186,8 +186,8 @@ func (l *leader) conditions(view *control.View) conditions {
 	case err != nil:
 		c.stopped, c.full = api.Errorf(api.CodeOverloaded, "%v", err), true
 		c.settled, c.laggards = l.holders(view)
-	case parkRefusal(view) != nil:
-		c.stopped, c.full = parkRefusal(view), true
+	case parkRefusal(view) != nil: // No batch holds back what would make room.
+		c.stopped, c.full, c.settled = parkRefusal(view), true, 0
 	case waiting > maxUndelivered:
 		c.stopped = api.Errorf(api.CodeOverloaded, "the hop shards have been behind for %v", waiting.Round(time.Second))
 	case l.delivery.full():

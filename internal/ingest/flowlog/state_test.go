@@ -26,8 +26,8 @@ type incident struct {
 	index uint64
 	clock int
 	view  countCommand
-	// version1 makes the entries those of release 0.2.0, and version5 those of 0.5.0.
-	version1, version5 bool
+	// version1 makes the entries those of release 0.2.0, version5 those of 0.5.0, and version6 those of 0.5.1.
+	version1, version5, version6 bool
 }
 
 func newIncident(t *testing.T, log int) *incident {
@@ -58,6 +58,8 @@ func (c *incident) apply(h wire.Header, seconds ...int) fate {
 		entry[0], entry = batchesEntryV1, entry[:len(entry)-sumBytes]
 	} else if c.version5 {
 		entry[0] = batchesEntryV5
+	} else if c.version6 {
+		entry[0] = batchesEntryV6
 	}
 	c.index++
 	got, _ := nextFate(c.applyBatches(c.index, entry))
@@ -76,6 +78,8 @@ func (c *incident) pass(seconds int, down bool) {
 		c.view.Clock, c.view.Down, c.view.Delivered = at(c.clock), down, c.lastStep().Number
 		if c.version5 {
 			c.meet(commandEntryV5)
+		} else if c.version6 {
+			c.meet(commandEntryV6)
 		} else if !c.version1 {
 			c.meet(commandEntry)
 		}

@@ -1,0 +1,34 @@
+package flowlog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// Settling goes on without the silent source, so a refused flow is soon older than the settled time.
+func TestAUsedUpParkBudgetTakesNoBacklogEither(t *testing.T) {
+	c := takeOver(t)
+	c.world.Run(time.Second)
+	view, _ := c.View()
+	view.SettledBefore = at(10)
+	for _, parked := range []int64{0, view.Settings.ParkBytes()} {
+		view.Fleet.Parked.Bytes = parked
+		var a admission
+		_ = a.update(c.machine.leader.Load().conditions(view))
+		backlog := wire.Batch{Flows: 1, Earliest: int64(at(0)), Latest: int64(at(0))}
+		if refusal := a.admit(100, &backlog, false); (refusal != nil) != (parked > 0) {
+			t.Errorf("with %d bytes parked, a backlog gets %v", parked, refusal)
+		}
+	}
+}
+
+func TestALossReachesIntoWindowsThatParkedFlowsKeepOpen(t *testing.T) {
+	c := newIncident(t, 0)
+	c.send(batch("a", 1), saved, 905)
+	c.Closed, c.LateCap = at(900), hop.CapAt(at(700))
+	c.send(wire.Header{Source: "a", Run: "r", Seq: 2, Lost: 5}, saved)
+	c.wantNotices("flows_lost a 800-1010")
+}
