@@ -1,6 +1,7 @@
 package region
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -22,7 +23,7 @@ func TestARegionIsAskedOnlyInAVersionThatBothRun(t *testing.T) {
 }
 
 func TestARequestInAnotherVersionIsRefused(t *testing.T) {
-	for header, want := range map[string]string{"": "", "6": "", "255": "newer release", "5": "one release at a time", "262": "not a", "six": "not a"} {
+	for header, want := range map[string]string{"": "", fmt.Sprint(compat.Newest): "", "255": "newer release", fmt.Sprint(compat.Oldest - 1): "one release at a time", "262": "not a", "six": "not a"} {
 		if refusal := CheckVersion(header); (refusal == nil) != (want == "") || refusal != nil && !strings.Contains(refusal.Message, want) {
 			t.Errorf("%q gives %v, want %q", header, refusal, want)
 		}

@@ -135,6 +135,7 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	if c.beforeClaims() && e.Rules >= 7 {
 		c.TargetsFrom = c.CloseBefore
 	}
+	c.startUnsureRoutes(e.Rules)
 	c.Rules = max(c.Rules, e.Rules)
 	c.table.Replaying, c.table.FirstClaims = c.replaying(), c.firstClaims()
 	var answer *result

@@ -69,6 +69,21 @@ func (s *state) beforeClaims() bool { return s.Rules < 6 }
 // firstClaims reports whether it is of release 0.5.0 or earlier.
 func (s *state) firstClaims() bool { return s.Rules < 7 }
 
+// beforeScopes reports whether it is of release 0.5.1 or earlier.
+func (s *state) beforeScopes() bool { return s.Rules < 8 }
+
+// startUnsureRoutes comes before an entry with some rules. Those releases took a route for sure beside a removal.
+// Some replicas may have sealed the windows that had closed by the upgrade under them, so all must go by that there.
+func (c *core) startUnsureRoutes(rules int) {
+	switch {
+	case !c.beforeScopes():
+	case rules < 8:
+		c.table.CountUnsureFrom(hop.Forever)
+	default:
+		c.table.CountUnsureFrom(c.CloseBefore)
+	}
+}
+
 // targetsFrom is View.TargetsFrom. While the entries of those releases are replayed, it is past all that is final.
 func (s *state) targetsFrom() hop.Time {
 	if s.beforeClaims() {

@@ -80,6 +80,8 @@ func (n Notice) Message() string {
 			return fmt.Sprintf("%s missed at least %d flows, so callers may be missing", who, n.Lost)
 		}
 		return fmt.Sprintf("%s missed flows, so callers may be missing", who)
+	case RefusalsUnseen:
+		return fmt.Sprintf("%s can't see calls that are refused at the caller's socket, so a Service with no backend shows only as quiet callers", who)
 	case ProbeBlind:
 		return fmt.Sprintf("%s could not see all calls, so callers may be missing: %s", who, cmp.Or(n.Detail, "the list of sources gives the reasons"))
 	case OverlappingLeases:

@@ -112,7 +112,6 @@ func (c *core) passOver(names []string) {
 	for _, name := range names {
 		if _, known := c.findSource(name); known {
 			s := c.source(name)
-			c.table.SpreadScope(name, c.sourcesBeside(name), c.FixedBefore)
 			if s.PassedOver = true; s.stale() {
 				c.doubtLostTime(s, &leaseRequest{})
 			}
@@ -120,17 +119,8 @@ func (c *core) passOver(names []string) {
 	}
 }
 
-// sourcesBeside names the other sources that have not been retired.
-func (c *core) sourcesBeside(name string) (others []string) {
-	for i := range c.Sources {
-		if s := &c.Sources[i]; s.Name != name && s.State != api.SourceRetired {
-			others = append(others, s.Name)
-		}
-	}
-	return others
-}
-
 // fix fixes the leases before a time, and those of the sources that are passed over as far as they have got.
+// Only then is a conflict between two sources certain, since until then a release may be on its way.
 func (c *core) fix(before hop.Time) {
 	before = max(before, c.FixedBefore)
 	var lags []lease.Lag
@@ -146,7 +136,6 @@ func (c *core) fix(before hop.Time) {
 		}
 		if s.Stopped() || reach >= before && !c.isBehind(s, furthest) {
 			s.PassedOver, c.sourceList = false, nil
-			c.table.GatherScope(s.Name, c.Clock)
 		} else {
 			lags = append(lags, lease.Lag{Name: s.Name, Fixed: reach.Floor()})
 		}

@@ -198,6 +198,20 @@ func TestASourceWithNoScopePutsEveryAddressInDoubt(t *testing.T) {
 	s.wantDoubted(1100, 0, 1, 2, 3, 4, 5, 6, 7)
 }
 
+func TestAnUnboundedScopeHasEveryAddressUntilItsSourceBoundsItAgain(t *testing.T) {
+	s, own := twoSources(t), prefixes("10.0.0.0/30")
+	s.send(api.LeaseRequest{Source: "east", LeaseScope: api.LeaseScope{Prefixes: own, Unbounded: true}})
+	s.keepUp(300, "west")
+	s.wantDoubted(1100, 0, 1, 2, 3, 4, 5, 6, 7)
+	if late := s.send(api.LeaseRequest{Source: "east", Events: []api.Event{leased(1100, 5, "job")}}); len(late) > 0 {
+		t.Errorf("its lease in west's scope is too late: %+v", late)
+	}
+	s.send(api.LeaseRequest{Source: "east", LeaseScope: api.LeaseScope{Prefixes: own}})
+	s.keepUp(20, "east", "west")
+	s.keepUp(300, "west")
+	s.wantDoubted(1500, 0, 1, 2, 3)
+}
+
 func TestRetiringAPassedOverSourceEndsAllItsLeasesAtItsFixedTime(t *testing.T) {
 	s := twoSources(t)
 	s.keepUp(900, "west")

@@ -44,7 +44,7 @@ type Report struct {
 	// Behind lists the few sources of each Standing that hold the most.
 	Behind []api.Source
 
-	// Paused is set during an outage of the log, and for as long again afterwards.
+	// Paused is set during the pause after an outage. Closing waits for it.
 	Paused bool
 	// Refusing says why ingest refuses, and is empty if it does not.
 	Refusing string
@@ -71,7 +71,8 @@ type Report struct {
 	// DiskLasts is how long the leader's disk would take flows if none were to settle, or 0
 	// if it is not filling. In the sum it is the least.
 	DiskLasts time.Duration
-	// Waiting says why streams wait long for credit, if any do.
+	// Waiting says why streams wait long for credit, if any do. Unlike Refusing that pauses
+	// nothing: HoldAll and HoldLive count those streams as sources.
 	Waiting string
 	// Troubles are the faults of senders that the leader's node is working around.
 	Troubles []string
@@ -79,8 +80,11 @@ type Report struct {
 	Newest hop.Time
 	// DiskShort says that some node's disk wants no more flows.
 	DiskShort bool
-	// Spared and Unheard are set only in the entries of earlier releases, in which they stood for holds.
-	Spared, Unheard hop.Time
+	// Spared is how far windows may close although the log is Paused or Refusing, since no
+	// sender that it has kept out has flows before then. It is hop.Forever if the log is neither.
+	Spared hop.Time
+	// Unheard is the time from which probes beyond a partition may have flows, or 0 while none is awaited.
+	Unheard hop.Time
 	// Given counts the sources that the log is handing over. It goes on reporting them until the move has
 	// ended, so that they never stop holding windows. The sum has only how many two logs have reported.
 	Given Given

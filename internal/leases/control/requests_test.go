@@ -160,6 +160,9 @@ func TestNoSequenceOfValidRequestsStopsTheLog(t *testing.T) {
 			r := &requester{scenario: newScenario(t), Rand: rand.New(rand.NewPCG(seed, 3)), rules: 6}
 			for step := range 400 {
 				if step == int(seed%2)*300 {
+					r.rules = 7
+				}
+				if step == 50+int(seed%2)*300 {
 					r.rules = stateVersion
 				}
 				r.step()

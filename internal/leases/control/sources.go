@@ -324,7 +324,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	c.followStray(s, r, known)
 	c.unvouchStray(s, r, before)
 	c.offerRenewal(s)
-	if !r.EventsOnly && !c.beforeClaims() {
+	if !r.EventsOnly && !c.beforeScopes() {
 		s.notePace(c.Uptime)
 	}
 	if r.Batch.Stated.At != 0 {

@@ -61,7 +61,7 @@ type View struct {
 
 	// Slots gives the log of each slot.
 	Slots *[wire.Slots]uint16
-	// Moving has the slot moves under way. LastMove is the ID
+	// Moving has the slot moves under way, and closing waits for them. LastMove is the ID
 	// of the newest that began.
 	Moving   []SlotMove
 	LastMove uint64

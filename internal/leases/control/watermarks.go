@@ -15,7 +15,7 @@ import (
 //
 //  1. Owners and routes before FixedBefore never change. That holds however it moves, since
 //     the lease table lets an older event count only from FixedBefore on. Waiting for every
-//     lease source only keeps honest ones from being too late.
+//     lease source only keeps honest ones from being too late. Addresses in doubt are the exception; see passover.go.
 //  2. A log reports a time as settled once each of its flows before it is counted by a lease
 //     position that had fixed it, and every shard has those steps. It counts later batches by
 //     such a position too. So before SettledBefore, which is the least of these reports, no

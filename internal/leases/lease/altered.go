@@ -132,7 +132,7 @@ func (t *Table) try(b *Batch, fixedBefore hop.Time) (map[int]period, *api.Error)
 		for _, s := range suspects {
 			revised = append(revised, t.routeClaim(b, &b.Claims[s.index]))
 		}
-		note(suspects, t.routes.altered(p, revised, newPeriod(earliest(suspects), fixedBefore)))
+		note(suspects, t.routes.altered(p, revised, newPeriod(earliest(suspects), fixedBefore), t.unsureFrom < fixedBefore))
 	}
 	for i := range b.Claims {
 		if dropped := t.dropped(b, &b.Claims[i], t.fixedFor(b, &b.Claims[i].Subject, fixedBefore)); !dropped.isEmpty() {
@@ -223,7 +223,7 @@ func (t *routeTable) shareSuspects(onPorts map[port][]suspect) {
 }
 
 // altered is alteredOwners for a port.
-func (t *routeTable) altered(p port, revised []routeClaim, during period) (altered period) {
+func (t *routeTable) altered(p port, revised []routeClaim, during period, unsureCounts bool) (altered period) {
 	h := cmp.Or(t.ports[p], &portHistory{})
 	stored := h.claims
 	if s := hop.ServiceID(p >> 16); uint16(p) != api.SharedPort && len(t.fleetsOf(s)) > 0 {
@@ -245,7 +245,7 @@ func (t *routeTable) altered(p port, revised []routeClaim, during period) (alter
 				for _, r := range s.changed {
 					routes ^= routeEvent{Route: r}.fingerprint()
 				}
-				all = append(all, stand{s.From, routes ^ uint64(bit(s.Disputed))})
+				all = append(all, stand{s.From, routes ^ uint64(bit(s.Disputed)+bit(s.Unsure && unsureCounts))})
 			}
 		}
 		return all

@@ -12,7 +12,7 @@ import (
 )
 
 // A WindowRoute is a route of one window. Partial means that it stood for only a part of the window, and that none of its port's stood for all.
-// It also marks a pattern's routes of a port on which the service's fleets differ.
+// It also marks the routes of a port that was Unsure in the window, and a pattern's routes of a port on which the service's fleets differ.
 type WindowRoute struct {
 	Route
 	Partial bool
@@ -33,7 +33,7 @@ func (t *Table) RoutesIn(s hop.ServiceID, number uint16, w hop.Window) (routes [
 		}
 		for _, number := range numbers {
 			if h := t.routes.ports[newPort(owner, number)]; h != nil && (number != api.SharedPort || middlebox) {
-				standing, next := h.standingIn(w, func(r Route) bool {
+				standing, next := h.standingIn(w, t.unsureFrom, func(r Route) bool {
 					lacking, next := h.lackedBy(r, w, fleets)
 					change = min(change, next)
 					return lacking > 0 && lacking == len(fleets) && owner != s
@@ -53,18 +53,31 @@ func (t *Table) RoutesIn(s hop.ServiceID, number uint16, w hop.Window) (routes [
 	return slices.DeleteFunc(routes, func(r WindowRoute) bool { return r.Backend == s }), max(w+1, change.Window())
 }
 
-// standingIn returns the routes of a window but the foreign ones, and the first change after its start.
-func (h *portHistory) standingIn(w hop.Window, foreign func(Route) bool) (routes []WindowRoute, change hop.Time) {
+// CountUnsureFrom sets the start of the first window for which RouteSpan.Unsure counts. It is for the writer.
+func (t *Table) CountUnsureFrom(from hop.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if from != t.unsureFrom {
+		t.routes.invalidate(min(from, t.unsureFrom))
+		t.unsureFrom = from
+	}
+}
+
+// standingIn returns the routes of a window but the foreign ones, and the first later time that may give others.
+func (h *portHistory) standingIn(w hop.Window, unsureFrom hop.Time, foreign func(Route) bool) (routes []WindowRoute, change hop.Time) {
 	next := h.spanAfter(w.Start())
 	whole, stood := h.standingOver(w.Start(), w.End())
 	if whole = slices.DeleteFunc(whole, foreign); len(whole) > 0 {
 		stood = whole
 	}
 	unsure := slices.ContainsFunc(h.spans[max(next-1, 0):h.spanAfter(w.End()-1)], func(s RouteSpan) bool { return s.Unsure })
+	if change = spanStart(h.spans, next); unsure && w.Start() < unsureFrom {
+		unsure, change = false, min(change, unsureFrom)
+	}
 	for _, r := range slices.DeleteFunc(stood, foreign) {
 		routes = append(routes, WindowRoute{r, len(whole) == 0 || unsure})
 	}
-	return routes, spanStart(h.spans, next)
+	return routes, change
 }
 
 func (h *portHistory) spanAfter(at hop.Time) int {

@@ -97,8 +97,10 @@ func TestFilesOfEachVersionGiveEveryKindOfRecord(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if records = everyKindOfCopy(); version < scopedVersion {
+			if version < scopedVersion {
 				records = everyKindOfRecord()
+			} else if version == scopedVersion {
+				records = everyKindOfCopy()
 			}
 		}
 		var want []byte

@@ -19,9 +19,10 @@ import (
 // An archive file is blocks, their index and a footer. See docs/formats/lease-archive.md.
 const (
 	fileMagic   = "LMLEASE"
-	fileVersion = 4
+	fileVersion = 5
 	// In rowsVersion a block is packed records, not columns. Before scopedVersion an
-	// address is only an IP, and an acquire has no source. Version 4 adds claims and the ends of terms.
+	// address is only an IP, and an acquire has no source. Version 4 adds claims and the ends of terms,
+	// and version 5 zones, versions and the copies of other regions' leases.
 	rowsVersion   = 1
 	scopedVersion = 3
 	// blockBytes of records are compressed together. A lookup unpacks one block, and

@@ -58,7 +58,7 @@ func (t *Table) HeldApartFrom(chosen func(hop.ServiceID) bool, at hop.Time) iter
 	return t.heldIn(func(e *event) bool { return e.party != 0 && !apart[e.source] && e.party.Role() != hop.Front }, at)
 }
 
-// heldIn yields the IPs of the chosen events, if their parties hold them at a time.
+// heldIn yields the addresses of the chosen events, if their parties hold them at a time.
 func (t *Table) heldIn(chosen func(*event) bool, at hop.Time) iter.Seq2[address.Address, hop.ServiceID] {
 	events := t.currentEvents()
 	return func(yield func(address.Address, hop.ServiceID) bool) {

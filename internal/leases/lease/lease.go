@@ -1,7 +1,7 @@
 // Package lease says who owned an address at a time, and where a middlebox's port
 // forwarded to. Its Table is versioned twice: by event time, and by position in the
 // control log, so that a flow log can ask what the answer was as of any position
-// that it still uses. api.Event and api.Claim give the rules.
+// that it still uses. docs/addresses.md gives the rules.
 package lease
 
 import (

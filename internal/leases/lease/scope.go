@@ -32,8 +32,6 @@ type scopePart struct {
 	addr address.Address
 	// whole says that only this very range is leased, and nothing inside it.
 	whole bool
-	// open says that the part only bounds what SpreadScope may add. It is whole, and its from is hop.Forever.
-	open bool
 	// parent is the index of the narrowest earlier part that covers this one, or -1.
 	parent int32
 	// The part counts for the flows from from on. It leaves once the source's progress
@@ -59,7 +57,7 @@ func compareStarts(a, b *address.Address) int {
 }
 
 func (p scopePart) compare(o scopePart) int {
-	return cmp.Or(compareStarts(&p.addr, &o.addr), cmp.Compare(o.addr.HostBits, p.addr.HostBits), cmp.Compare(bit(p.whole)+bit(p.open), bit(o.whole)+bit(o.open)))
+	return cmp.Or(compareStarts(&p.addr, &o.addr), cmp.Compare(o.addr.HostBits, p.addr.HostBits), cmp.Compare(bit(p.whole), bit(o.whole)))
 }
 
 // newScope takes the parts in any order. Of two for one prefix, the earlier from and the later leavesAt count.
@@ -117,9 +115,7 @@ func (s *scope) has(a address.Address, inside bool) (from, until hop.Time) {
 func (s *scope) with(more []scopePart, fixedBefore hop.Time) *scope {
 	for i := range more {
 		from, _ := s.has(more[i].addr, !more[i].whole)
-		if more[i].from, more[i].leavesAt = min(from, fixedBefore), hop.Forever; more[i].open {
-			more[i].from = hop.Forever
-		}
+		more[i].from, more[i].leavesAt = min(from, fixedBefore), hop.Forever
 	}
 	if wider := newScope(s.all, slices.Concat(s.parts, more)); len(wider.parts) <= maxScopeParts {
 		return wider
@@ -135,11 +131,9 @@ func (s *scope) withAll(fixedBefore hop.Time) *scope {
 func (s *scope) leaving(at hop.Time) *scope {
 	next := &scope{all: s.all, parts: slices.Clone(s.parts)}
 	for i := range next.parts {
-		if p := &next.parts[i]; p.leavesAt != untilReturn {
-			p.leavesAt = min(p.leavesAt, at)
-		}
+		next.parts[i].leavesAt = min(next.parts[i].leavesAt, at)
 	}
-	if s.all.from != hop.Forever && s.all.leavesAt != untilReturn {
+	if s.all.from != hop.Forever {
 		next.all.leavesAt = min(s.all.leavesAt, at)
 	}
 	return next
@@ -161,6 +155,9 @@ func packScope(stated api.LeaseScope, network api.Scope) []byte {
 	if !stated.IsStated() {
 		return nil
 	}
+	if stated.Unbounded {
+		return everywhere.pack()
+	}
 	var parts []scopePart
 	add := func(p netip.Prefix, whole bool) {
 		parts = append(parts, scopePart{addr: address.FromPrefix(address.Network(bit(network.NetworkOf(p) != "")), p), whole: whole})
@@ -176,17 +173,8 @@ func packScope(stated api.LeaseScope, network api.Scope) []byte {
 	for _, p := range stated.Ranges {
 		add(api.Claim{Address: p}.Range(), true)
 	}
-	if stated.Unbounded {
-		for _, p := range append([]netip.Prefix{netip.PrefixFrom(netip.IPv4Unspecified(), 0), netip.PrefixFrom(netip.IPv6Unspecified(), 0)}, network.Local...) {
-			add(p, true)
-			parts[len(parts)-1].open = true
-		}
-	}
-	return newScope(scopePart{}, parts).pack()
+	return newScope(noAddress, parts).pack()
 }
-
-// openShape lies above twice the host bits of any part.
-const openShape = 1 << 9
 
 // pack returns the scope's bytes. See docs/formats/lease-table.md.
 func (s *scope) pack() []byte {
@@ -197,7 +185,7 @@ func (s *scope) pack() []byte {
 	for i := range s.parts {
 		p := &s.parts[i]
 		data = packed.AppendString(data, string(p.addr.IP.Netip().AsSlice()))
-		data = times(packed.Append(data, uint64(p.addr.Network), uint64(p.addr.HostBits)<<1|packed.Bit(p.whole)|openShape*packed.Bit(p.open)), p)
+		data = times(packed.Append(data, uint64(p.addr.Network), uint64(p.addr.HostBits)<<1|packed.Bit(p.whole)), p)
 	}
 	return data
 }
@@ -215,11 +203,10 @@ func unpackScope(data []byte) (*scope, error) {
 	for len(in.Rest) > 0 {
 		ip, ok := netip.AddrFromSlice(in.Bytes(in.Count(1)))
 		network, shape := in.Uint(), in.Uint()
-		open := shape&openShape != 0
-		if shape &^= openShape; !ok || network >= uint64(address.Unleased) || shape>>1 > uint64(ip.Unmap().BitLen()) {
+		if !ok || network >= uint64(address.Unleased) || shape>>1 > uint64(ip.Unmap().BitLen()) {
 			return nil, errBadScope
 		}
-		parts = append(parts, times(scopePart{addr: address.From(address.Network(network), ip).Widen(int(shape >> 1)), whole: shape&1 == 1, open: open}))
+		parts = append(parts, times(scopePart{addr: address.From(address.Network(network), ip).Widen(int(shape >> 1)), whole: shape&1 == 1}))
 	}
 	if in.Failed {
 		return nil, errBadScope
@@ -244,6 +231,12 @@ func (t *Table) restate(b *Batch, fixedBefore hop.Time) {
 	}
 	stated, _ := unpackScope(b.Scope) // Check has read it.
 	old := cmp.Or(t.scopes[b.Source], everywhere)
+	if stated.all != noAddress {
+		if old.all == noAddress || old.all.leavesAt != hop.Forever {
+			t.setScope(b.Source, old.withAll(fixedBefore))
+		}
+		return
+	}
 	if slices.ContainsFunc(stated.parts, func(p scopePart) bool { return p.addr.Network != address.Shared }) {
 		if t.networks.lookup(b.Network) == address.Unleased && t.networks.count() >= t.maxNetworks {
 			t.setScope(b.Source, old.withAll(fixedBefore))

@@ -17,7 +17,7 @@ import (
 
 // snapshotVersion is the format of the table's part of a snapshot. Version 1 does not
 // state its own.
-const snapshotVersion = 3
+const snapshotVersion = 4
 
 // snapshotHeader is all of a snapshot but the services' names and then the acquires and
 // releases, which follow it.
@@ -51,7 +51,7 @@ type snapshotHeader struct {
 	Lags                        []Lag             `cbor:",omitempty"`
 	DoubtedBefore               hop.Time          `cbor:",omitempty"`
 	Horizon, Expired, Forgotten hop.Time
-	FirstHorizon                hop.Time
+	FirstHorizon, UnsureFrom    hop.Time
 	Cuts                        uint64
 	Segments                    []segmentInfo
 	Events                      uint32
@@ -68,7 +68,7 @@ func (t *Table) Snapshot() (write func(io.Writer) error, files []string) {
 		Networks: t.networks.list[1:], ArchivedNetworks: maps.Clone(t.networks.archived),
 		Widths: t.widths, Copied: t.copied, Routes: t.routes.records, RouteClaims: t.routes.claims, Readiness: t.readiness.all,
 		Horizon: t.horizon, Expired: t.expired, Forgotten: t.forgotten, FirstHorizon: t.firstHorizon, Cuts: t.cuts, Events: uint32(len(s.events)),
-		Lags: t.doubts.Sources(), DoubtedBefore: t.doubtedBefore,
+		Lags: t.doubts.Sources(), DoubtedBefore: t.doubtedBefore, UnsureFrom: t.unsureFrom,
 	}
 	scopes := maps.Clone(t.scopes)
 	pages := make([]*NamePage, header.Services/PageNames+1)
@@ -112,6 +112,9 @@ func (t *Table) Restore(r io.Reader) error {
 		return fmt.Errorf("lease snapshot: %w", err)
 	}
 	next, err := header.contents(in)
+	if next.unsureFrom = header.UnsureFrom; header.Version < 4 {
+		next.unsureFrom = hop.Forever
+	}
 	if err == nil {
 		next.store, err = readStore(in, int(header.Events), &next.dictionary)
 	}

@@ -62,6 +62,8 @@ type contents struct {
 	expired, forgotten hop.Time
 	// firstHorizon is no earlier than that of the first cut, if there has been one.
 	firstHorizon hop.Time
+	// unsureFrom is the start of the first window for which RouteSpan.Unsure counts.
+	unsureFrom hop.Time
 	// reclaimed is the hour up to which Reclaim has freed names.
 	reclaimed hour
 	// unsurveyed says that an earlier release archived names without noting until when.
