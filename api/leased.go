@@ -20,8 +20,8 @@ type LeaseScope struct {
 	Prefixes []netip.Prefix `json:"scope,omitzero"`
 	// Ranges are only ever leased whole, so they put no address with a narrower owner in doubt.
 	Ranges []netip.Prefix `json:"scope_ranges,omitzero"`
-	// Unbounded says that the source may come to lease addresses outside the lists. While it is passed over, its scope
-	// then also has every address that is not in another source's, or leased by one that may lease every address.
+	// Unbounded says that the source may come to lease addresses outside the lists. Its scope then has every
+	// address, as if it had never stated one.
 	Unbounded bool `json:"scope_unbounded,omitempty"`
 }
 
