@@ -81,7 +81,7 @@ func TestOnlyABusyNodeGivesAnOldAnswer(t *testing.T) {
 		if _, got := d.ask("key", time.Second); time.Since(got.AsOf) != time.Second {
 			t.Errorf("an idle node's answer is %v old", time.Since(got.AsOf))
 		}
-		stuck, began := d.gate.enter(nil), time.Now()
+		stuck, began := d.gate.enter(demand{}), time.Now()
 		for ; time.Since(began) < 2*maxAge; time.Sleep(7 * time.Second) {
 			want := http.StatusOK
 			if time.Since(began)+time.Second > maxAge {
@@ -113,7 +113,7 @@ func TestAStuckQuestionHoldsItsTurnOnlyForASlice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, began := newGate(2, 1, firstWait), time.Now()
 		g.turns, g.slice = 1, time.Second
-		if g.enter(nil); g.enter(nil) == nil || time.Since(began) != g.slice {
+		if g.enter(demand{}); g.enter(demand{}) == nil || time.Since(began) != g.slice {
 			t.Errorf("the next question waited %v", time.Since(began))
 		}
 	})

@@ -21,7 +21,7 @@ func (s *server) askPath(p *params) (*gate, func() reply) {
 // scrapeFailing serves the failing services of the last 5 minutes.
 func (s *server) scrapeFailing(w http.ResponseWriter, r *http.Request) {
 	var a *api.FailingAnswer
-	if v := s.failing.enter(nil); v != nil {
+	if v := s.failing.enter(demand{}); v != nil {
 		defer v.leave()
 		f := query.Filter{Turn: s.engine.Begin(api.DefaultLimit, func() bool { return r.Context().Err() != nil })}
 		defer f.Turn.End()

@@ -49,6 +49,9 @@ func newGates() gates {
 	}
 	all.light.leastCores = all.light.cores
 	all.heavy.maxRest = 100 * time.Millisecond
+	for _, g := range []*gate{all.detail, all.graph, all.failing, all.heavy} {
+		g.favoursCrowds = true
+	}
 	for _, g := range []*gate{all.graph, all.failing, all.heavy, all.scans} {
 		g.memory = platform.ProcessMemory
 	}
@@ -75,9 +78,13 @@ type gate struct {
 	slots, turns int
 	// slice, unless 0, ends a turn, so that a question which is costly or stuck on a disk holds up no other.
 	slice time.Duration
-	// A question is refused if maxWaiting others wait, or once it has waited maxWait. Renewals don't count.
+	// A question is refused once it has waited maxWait. If over maxWaiting wait, so is the oldest of those
+	// that fewest ask, but never the newest. Renewals don't count.
 	maxWaiting int
 	maxWait    time.Duration
+	// favoursCrowds gives every other turn to the question that most people wait for. So a crowd shuts out
+	// neither itself nor everybody else, though few questions get a turn at all.
+	favoursCrowds bool
 	// cores, unless 0, is the gate's share. Every turn draws on it, but only renewals wait for it.
 	// The node's slack scales it, down to leastCores.
 	cores, leastCores float64
@@ -92,22 +99,47 @@ type gate struct {
 	running, computing int
 	waiting, renewing  []*visit
 	ranked             time.Time
+	overflows          int
+	crowdsTurn         bool
 	// paidAt is when the share will have covered all turns so far.
 	paidAt time.Time
 	payday *time.Timer
 }
 
+// A demand is who waits for a question. The zero value is one person with no earlier answer.
+type demand struct {
+	// count, unless nil, says how many they are.
+	count func() int64
+	// worth is nil unless the question is a renewal, whose askers have an earlier answer meanwhile.
+	// But for the crowds' turns, renewals go after all others, the one that is worth most first.
+	worth func(now time.Time) float64
+}
+
+// askers takes a renewal for one person's until a crowd has asked it, since each page asks again and again.
+func (d demand) askers() int64 {
+	if d.count == nil || d.worth != nil && d.count() < crowdAsks {
+		return 1
+	}
+	return d.count()
+}
+
 // A visit is one question's way through a gate.
 type visit struct {
 	gate *gate
-	// worth is nil unless the visit is a renewal, whose askers have an earlier answer meanwhile.
-	// Renewals go after all others, the one that is worth most first.
-	worth    func(now time.Time) float64
-	rank     float64
-	admitted chan struct{}
+	demand
+	rank      float64
+	overflows int // The gate's, when it came.
+	// called is closed as it is taken from its queue. It was refused unless it has entered.
+	called   chan struct{}
 	entered  time.Time
 	hasTurn  bool
 	sliceEnd *time.Timer
+}
+
+func byAskers(a, b *visit) int { return cmp.Compare(a.askers(), b.askers()) }
+
+func without(queue []*visit, v *visit) []*visit {
+	return slices.DeleteFunc(queue, func(other *visit) bool { return other == v })
 }
 
 func newGate(slots, maxWaiting int, maxWait time.Duration) *gate {
@@ -120,11 +152,11 @@ var errShort = api.Errorf(api.CodeOverloaded, "this node is too short of memory 
 
 // pass runs compute in a slot, or refuses.
 func (g *gate) pass(compute func() reply) reply {
-	return g.passAs(nil, func(*visit) reply { return compute() })
+	return g.passAs(demand{}, func(*visit) reply { return compute() })
 }
 
-func (g *gate) passAs(worth func(time.Time) float64, compute func(*visit) reply) reply {
-	v := g.enter(worth)
+func (g *gate) passAs(d demand, compute func(*visit) reply) reply {
+	v := g.enter(d)
 	if v == nil {
 		return refuse(errBusy)
 	}
@@ -136,25 +168,30 @@ func (g *gate) passAs(worth func(time.Time) float64, compute func(*visit) reply)
 }
 
 // enter returns nil if the question is refused.
-func (g *gate) enter(worth func(time.Time) float64) *visit {
-	v := &visit{gate: g, worth: worth, admitted: make(chan struct{})}
+func (g *gate) enter(d demand) *visit {
+	v := &visit{gate: g, demand: d, called: make(chan struct{})}
 	queue, patience := &g.waiting, g.maxWait
-	if worth != nil {
+	if d.worth != nil {
 		queue, patience = &g.renewing, watchFor
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	*queue = append(*queue, v)
-	if g.admitLocked(); v.entered.IsZero() && (worth != nil || len(g.waiting) <= g.maxWaiting) {
+	if g.admitLocked(); len(g.waiting) > g.maxWaiting {
+		refused := slices.MinFunc(g.waiting[:max(1, g.maxWaiting)], byAskers)
+		g.waiting, g.overflows = without(g.waiting, refused), g.overflows+1
+		close(refused.called)
+	}
+	if v.overflows = g.overflows; v.entered.IsZero() {
 		g.mu.Unlock()
 		select {
-		case <-v.admitted:
+		case <-v.called:
 		case <-time.After(patience):
 		}
 		g.mu.Lock()
 	}
 	if v.entered.IsZero() {
-		*queue = slices.DeleteFunc(*queue, func(other *visit) bool { return other == v })
+		*queue = without(*queue, v)
 		return nil
 	}
 	return v
@@ -170,7 +207,7 @@ func (g *gate) admitLocked() {
 		if g.slice > 0 {
 			v.sliceEnd = time.AfterFunc(g.slice, v.endTurn)
 		}
-		close(v.admitted)
+		close(v.called)
 	}
 }
 
@@ -178,8 +215,8 @@ func (g *gate) admitLocked() {
 func (g *gate) nextLocked(now time.Time) (v *visit) {
 	switch {
 	case len(g.waiting) > 0:
-		v = g.waiting[0]
-		g.waiting = slices.Delete(g.waiting, 0, 1)
+		v = g.nextWaitingLocked()
+		g.waiting, g.renewing = without(g.waiting, v), without(g.renewing, v)
 	case len(g.renewing) == 0:
 	case g.paidAt.After(now) && g.payday == nil:
 		g.payday = time.AfterFunc(g.paidAt.Sub(now), func() { g.change(func() { g.payday = nil }) })
@@ -195,6 +232,20 @@ func (g *gate) nextLocked(now time.Time) (v *visit) {
 		g.renewing = slices.Delete(g.renewing, 0, 1)
 	}
 	return v
+}
+
+// nextWaitingLocked returns the question whose turn it is, while some have no earlier answer. A crowd's renewal may have the crowds' turn.
+//
+// Invariant: a question's chance of every other turn does not depend on how many ask it. The oldest may have
+// outlasted an overflow only by its askers, so that turn then goes to the newest.
+func (g *gate) nextWaitingLocked() *visit {
+	switch g.crowdsTurn = !g.crowdsTurn; {
+	case g.crowdsTurn && g.favoursCrowds:
+		return slices.MaxFunc(slices.Concat(g.waiting, g.renewing), byAskers)
+	case !g.crowdsTurn && g.waiting[0].overflows != g.overflows:
+		return g.waiting[len(g.waiting)-1]
+	}
+	return g.waiting[0]
 }
 
 func (g *gate) change(state func()) {

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/leasemap/leasemap/internal/query"
 )
 
 // 400 questions a second come to a gate that can compute 10. Half are one of three, and the rest all differ.
@@ -18,7 +20,7 @@ func TestACrowdShutsOutNeitherItselfNorEverybodyElse(t *testing.T) {
 	for seed := range uint64(3) {
 		synctest.Test(t, func(t *testing.T) {
 			s, g, r := newShared(), newGate(1, 32, 2*time.Second), rand.New(rand.NewPCG(seed, 0))
-			g.maxRest = 100 * time.Millisecond
+			g.maxRest, g.favoursCrowds = 100*time.Millisecond, true
 			var running, crowd, lone atomic.Int64
 			compute := func() reply {
 				if running.Add(1) > 1 {
@@ -36,17 +38,21 @@ func TestACrowdShutsOutNeitherItselfNorEverybodyElse(t *testing.T) {
 					key, answered = fmt.Sprint("crowd ", r.IntN(3)), &crowd
 				}
 				askers.Go(func() {
+					at := time.Now()
 					a, _ := s.get(t.Context(), key, job{g, func(context.Context, *visit) reply { return compute() }})
 					if a.status != http.StatusOK {
 						return
 					}
 					answered.Add(1)
+					if began, _ := time.Parse(time.RFC3339Nano, string(a.plain.body)); at.Sub(began) > shareFor {
+						t.Errorf("an answer began %v before its question", at.Sub(began))
+					}
 				})
 				time.Sleep(time.Duration(r.IntN(5000)) * time.Microsecond)
 			}
 			askers.Wait()
-			time.Sleep(time.Hour)
-			if crowd.Load() < asked/2*95/100 || lone.Load() < 50 || g.inside() != 0 {
+			time.Sleep(time.Second)
+			if crowd.Load() < asked/2*95/100 || lone.Load() < 50 || g.inside() != 0 || g.busy() {
 				t.Errorf("seed %d: %d of the crowd's %d were answered, and %d others; %d are left", seed, crowd.Load(), asked/2, lone.Load(), g.inside())
 			}
 		})
@@ -59,6 +65,7 @@ func TestManySmallCrowdsLeaveLoneReadersTheirShare(t *testing.T) {
 	for _, crowds := range []int{45, 60} {
 		synctest.Test(t, func(t *testing.T) {
 			s, g := newShared(), newGate(1, 32, 2*time.Second)
+			g.favoursCrowds = true
 			var turns, lone atomic.Int64
 			var readers sync.WaitGroup
 			for i := range alone + 3*crowds {
@@ -78,11 +85,43 @@ func TestManySmallCrowdsLeaveLoneReadersTheirShare(t *testing.T) {
 				})
 			}
 			readers.Wait()
-			time.Sleep(time.Hour)
+			time.Sleep(time.Second)
 			// Half of the turns are shared among all readers alike.
 			if share := turns.Load() / 2 * alone / int64(alone+3*crowds); lone.Load() < share/2 {
 				t.Errorf("beside %d crowds, lone readers had %d of %d turns, and their share is %d", crowds, lone.Load(), turns.Load(), share)
 			}
 		})
 	}
+}
+
+// The same gate always has new questions waiting, and one crowd's answer can be kept.
+func TestACrowdsKeptAnswerIsRenewedThoughNewQuestionsNeverStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, g := newShared(), newGate(1, 32, 2*time.Second)
+		g.favoursCrowds = true
+		j := job{g, func(context.Context, *visit) reply {
+			time.Sleep(100 * time.Millisecond)
+			return reply{status: http.StatusOK, labels: new(query.Labels)}
+		}}
+		var askers sync.WaitGroup
+		var failed, lone atomic.Int64
+		for i := range 3000 {
+			askers.Go(func() {
+				at := time.Now()
+				if a, _ := s.get(t.Context(), "crowd", j); a.status != http.StatusOK || at.Sub(a.began) > recentFor {
+					failed.Add(1)
+				}
+			})
+			askers.Go(func() {
+				if a, _ := s.get(t.Context(), fmt.Sprint("lone ", i), j); a.status == http.StatusOK {
+					lone.Add(1)
+				}
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		askers.Wait()
+		if time.Sleep(watchFor); failed.Load() > 0 || lone.Load() < 150 {
+			t.Errorf("%d of the crowd got no recent answer, and %d others had one of 300 turns", failed.Load(), lone.Load())
+		}
+	})
 }

@@ -65,7 +65,7 @@ func (s *server) regionRoutes() []*route {
 				a, _ := s.answers.get(ctx, region.SharePath+key, j)
 				return a.reply(nil, false)
 			}
-			return g.passAs(nil, func(v *visit) reply { return j.compute(ctx, v) })
+			return g.passAs(demand{}, func(v *visit) reply { return j.compute(ctx, v) })
 		}),
 		peer(region.ProbesPath, func(_ context.Context, data []byte) reply {
 			var q probed.RegionQuery

@@ -19,7 +19,7 @@ const (
 	shareFor      = 200 * time.Millisecond
 	keepFromBytes = 16 << 10
 	keepFromTime  = 2 * time.Millisecond
-	// A question that is asked crowdAsks times in a second is worked out once a tick.
+	// A question that is asked crowdAsks times in a second is worked out once a tick, if its answer can say how old it is.
 	crowdAsks = 40
 	tick      = 500 * time.Millisecond
 
@@ -74,7 +74,7 @@ type computation struct {
 	prompt atomic.Bool
 	asks   atomic.Int64
 	// askers counts the requests that have not left unanswered. When the last does, it is abandoned for good.
-	askers    int
+	askers    atomic.Int64
 	abandon   context.CancelFunc
 	abandoned bool
 }
@@ -132,7 +132,7 @@ func (s *shared) get(ctx context.Context, key string, j job) (a *sharedAnswer, r
 // life returns how long after it began the last answer needs no renewal.
 func (w *watched) life(now time.Time) time.Duration {
 	switch {
-	case now.Sub(w.crowded) < 2*time.Second:
+	case w.last != nil && w.last.labelled && now.Sub(w.crowded) < 2*time.Second:
 		return tick
 	case w.last != nil && (w.last.size >= keepFromBytes || w.last.took >= keepFromTime):
 		return shareFor
@@ -200,12 +200,12 @@ func (s *shared) sweepLocked() {
 
 // joinLocked counts a request among the askers, and returns the function that stops watching it.
 func (s *shared) joinLocked(ctx context.Context, c *computation) (stop func() bool) {
-	c.askers++
+	c.askers.Add(1)
 	c.asks.Add(1)
 	return context.AfterFunc(ctx, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if c.askers--; c.askers == 0 && c.answer == nil {
+		if c.askers.Add(-1) == 0 && c.answer == nil {
 			c.abandoned = true
 			c.abandon()
 		}
@@ -217,15 +217,15 @@ func (s *shared) startLocked(w *watched, last *sharedAnswer, j job) {
 	wanted, abandon := context.WithCancel(context.Background())
 	c := &computation{queued: time.Now(), renews: last != nil, ready: make(chan struct{}), abandon: abandon}
 	w.next = c
-	var worth func(time.Time) float64
+	d := demand{count: c.askers.Load}
 	if last != nil { // This is the age that it takes off its askers' answers, for each second of work.
 		began, took := last.began, max(last.took, time.Millisecond)
-		worth = func(now time.Time) float64 { return float64(c.asks.Load()) * float64(now.Sub(began)) / float64(took) }
+		d.worth = func(now time.Time) float64 { return float64(c.asks.Load()) * float64(now.Sub(began)) / float64(took) }
 	}
 	go func() {
 		defer abandon()
 		var began time.Time
-		re := j.gate.passAs(worth, func(v *visit) reply {
+		re := j.gate.passAs(d, func(v *visit) reply {
 			began = time.Now()
 			c.prompt.Store(began.Sub(c.queued) < renewalWait)
 			return orFailure(func() reply { return j.compute(wanted, v) })

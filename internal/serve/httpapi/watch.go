@@ -22,7 +22,7 @@ func (s *server) scrapeEdges(w http.ResponseWriter, r *http.Request) {
 		refuse(refusal).write(w, r)
 		return
 	}
-	v := s.scrapes.enter(nil)
+	v := s.scrapes.enter(demand{})
 	if v == nil {
 		refuse(errBusy).write(w, r)
 		return
@@ -54,7 +54,7 @@ func (s *server) askConfirmed(callee string, from, to time.Time) (*api.EdgesAnsw
 	if to.Sub(from) > watchLightRange {
 		g = s.heavy
 	}
-	v := g.enter(nil)
+	v := g.enter(demand{})
 	if v == nil {
 		return nil, errBusy
 	}
