@@ -57,6 +57,19 @@ func differences(what string, lines []string) error {
 	return nil
 }
 
+// checkRows waits until a node has the rows that the release gave. Those of open windows may be corrected first.
+func (c *cluster) checkRows(node *client.Client) {
+	c.t.Helper()
+	for start, want := range c.Said.Rows {
+		c.eventually(func() error {
+			if got := c.rows(node, start); !slices.Equal(got, want) {
+				return fmt.Errorf("the window at %v has %q, and had %q", start, got, want)
+			}
+			return nil
+		})
+	}
+}
+
 // checkAnswers compares a node's answers with those that the release gave.
 func (c *cluster) checkAnswers(node *client.Client) {
 	c.t.Helper()

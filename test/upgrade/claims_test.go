@@ -65,7 +65,7 @@ func witnessesIn(start time.Time) []api.Flow {
 	}
 	records := flowsIn(start, 2)
 	records[0].Kind = api.KindWitness
-	records[1].Undirected, records[1].Failed = true, false
+	records[1].Undirected = true
 	return records
 }
 

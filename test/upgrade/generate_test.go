@@ -77,7 +77,11 @@ func (v variant) generate(t *testing.T) {
 	c.sendTooLate(lastDay.Add(5*time.Minute + 15*time.Second))
 	c.check(c.post("/v1/settings", api.SettingChange{Name: "future-limit", Value: "2m"}, nil))
 	c.storeSpooled(filepath.Join(dir, spoolDir))
-	c.Spooled, c.Said = spooled, c.ask(c.client, c.Next)
+	c.Spooled = spooled
+	for _, addr := range c.Addrs() { // No correction may be under way.
+		c.checkCounts(c.connect(addr), time.Time{})
+	}
+	c.Said = c.ask(c.client, c.Next)
 	c.crashDuringMove(v.stage)
 	c.Unsent = flowsIn(c.Next, 20)
 	c.spool(filepath.Join(dir, spoolDir), c.Unsent)

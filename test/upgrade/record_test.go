@@ -66,6 +66,10 @@ type answers struct {
 
 	// Releases up to 0.4.1 had no Imports.
 	Imports map[string]string
+
+	// Rows has the edges and relays of each window of the last day, whatever its state. Releases up to 0.5.0 had none.
+	// Unlike a recomputation, they stay the same when a rule is changed on both sides.
+	Rows map[time.Time][]string
 }
 
 // senders is how many requests are under way at once.
@@ -145,13 +149,14 @@ func (c *cluster) ask(node *client.Client, to time.Time) answers {
 		Holders: map[netip.Addr][]api.Holder{}, Notices: map[time.Time][]api.WarningCode{},
 		Services: must(node.Services(ctx, "", client.All)).Services, Sources: map[api.SourceKind]map[string]string{},
 		Networks: map[netip.Addr][]api.NetworkHistory{}, UnreadySince: map[string]time.Time{}, Settings: map[string]string{}, Watched: map[time.Time]float64{},
-		Imports: c.imports(),
+		Imports: c.imports(), Rows: map[time.Time][]string{},
 	}
 	for _, window := range hops.Windows {
 		for _, notice := range window.Notices {
 			a.Notices[window.Start] = append(a.Notices[window.Start], notice.Code)
 		}
 		slices.Sort(a.Notices[window.Start])
+		a.Rows[window.Start] = c.rows(node, window.Start)
 	}
 	for _, address := range addresses {
 		history := must(node.History(ctx, address, client.Query{From: firstDay, To: to}))
@@ -181,6 +186,19 @@ func (c *cluster) ask(node *client.Client, to time.Time) answers {
 		}
 	}
 	return a
+}
+
+// rows returns a window's edges and relays, as sorted text.
+func (c *cluster) rows(node *client.Client, start time.Time) (rows []string) {
+	a := must(node.Edges(c.t.Context(), client.Query{From: start, To: start.Add(recompute.WindowLength), Limit: client.All}))
+	for _, e := range a.Edges {
+		rows = append(rows, fmt.Sprint(e.Caller, " ", e.Via, " ", e.Callee, " ", e.Flows, e.Failed, e.ProvisionalFlows, e.Unresolved, e.Confirmed))
+	}
+	for _, r := range a.Relays {
+		rows = append(rows, fmt.Sprint(r.Caller, " relays to ", r.Callee, " ", r.Flows, r.Failed))
+	}
+	slices.Sort(rows)
+	return rows
 }
 
 // hops returns the first answer that is whole and fresh.

@@ -100,6 +100,7 @@ func (c *cluster) checkEveryNode() {
 	for _, addr := range c.Addrs() {
 		node := c.connect(addr)
 		c.checkAnswers(node)
+		c.checkRows(node)
 		c.checkCounts(node, c.Said.FinalBefore)
 		c.checkLate(node, c.Said.SettledBefore)
 		if c.early {
