@@ -45,7 +45,7 @@ func (s *Source) expectedProbe(p *corev1.Pod) *api.ExpectedProbe {
 	return &probe
 }
 
-// expectedProbes names the pods' probes as those of a cluster.
+// expectedProbes names the pods' probes as those of a cluster, each in its node's zone.
 func expectedProbes(pods []*pod, cluster string, zones map[string]string) (probes []api.ExpectedProbe) {
 	for _, p := range pods {
 		if p.probe == nil {

@@ -78,8 +78,9 @@ type book struct {
 	acknowledged hop.Time
 	rounds       uint32
 	strays       []stray
-	// probes, labels, pools and unbounded are the last snapshot's.
-	probes    []api.ExpectedProbe
+	// probes are the last snapshot's, and those that were Unannounced then.
+	probes []api.ExpectedProbe
+	// labels, pools and unbounded are the last snapshot's.
 	labels    map[string]api.Labels
 	pools     Pools
 	unbounded bool

@@ -18,11 +18,17 @@ type scene struct {
 	cluster *rig.Cluster
 }
 
-// playScenes runs scenes side by side on one cluster, in which nothing settles.
-func playScenes(t *testing.T, scenes map[string]func(scene)) {
+// startUnsettled returns a cluster in which nothing settles: it waits for a slow source, and never passes that over.
+func startUnsettled(t *testing.T) *rig.Cluster {
 	cluster := rig.StartCluster(t, "--pass-over", "24h")
 	_, err := cluster.NewLeaseSource("slow").Send(t.Context(), nil, second(-60))
 	rig.Check(t, err)
+	return cluster
+}
+
+// playScenes runs scenes side by side on one cluster, in which nothing settles.
+func playScenes(t *testing.T, scenes map[string]func(scene)) {
+	cluster := startUnsettled(t)
 	for name, play := range scenes {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

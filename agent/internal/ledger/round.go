@@ -256,9 +256,6 @@ func (r *round) interrupt(t placed, h *Holder) {
 	if h.Finished != 0 {
 		r.date(t, h)
 	}
-	if t.Machine && t.Role != h.Role { // Up to release 0.4.1 none was a front, so all lose this time at once.
-		r.noteUnwatched(r.now)
-	}
 	r.end(t, r.lastSeen(h), r.now)
 	if t.Listed = false; h.Front != nil {
 		for _, l := range h.Front.Listeners {

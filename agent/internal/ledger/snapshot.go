@@ -30,8 +30,10 @@ type Snapshot struct {
 	Skipped []*Holder
 	Routes  map[Listener]Backend
 	// Reserved are names that the scheduler's own objects may not take, each with when that was last needed.
-	Reserved  map[string]hop.Time
-	Pools     Pools
+	Reserved map[string]hop.Time
+	// Pools have every address that a workload may be given with no further word, as while the source is silent.
+	Pools Pools
+	// Unbounded says that the pools may lack some of those addresses.
 	Unbounded bool
 	// Rosters are by name, and none is nil.
 	Rosters map[string]Roster

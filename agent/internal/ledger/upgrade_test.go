@@ -46,13 +46,11 @@ func (b *bench) copyDir(fixture string) {
 
 // upgraded returns a source on the directory of an earlier release, and a cluster that has what that release had sent.
 func upgraded(t *testing.T, fixture string, progress float64) scene {
-	s := scene{newBench(t), rig.StartCluster(t)}
+	s := scene{newBench(t), startUnsettled(t)}
 	s.copyDir(fixture)
 	var acknowledged []api.Event
 	rig.Check(t, json.Unmarshal(readFixture(t, fixture+"/acknowledged.json"), &acknowledged))
-	_, err := s.cluster.NewLeaseSource("slow").Send(t.Context(), nil, second(-60))
-	rig.Check(t, err)
-	_, err = s.cluster.NewLeaseSource("kubernetes").Send(t.Context(), acknowledged, second(progress))
+	_, err := s.cluster.NewLeaseSource("kubernetes").Send(t.Context(), acknowledged, second(progress))
 	rig.Check(t, err)
 	s.Config.Client = s.cluster.Client
 	s.restart()
@@ -88,7 +86,7 @@ func TestDirectoryOfVersion1OpensWhole(t *testing.T) {
 	if kept, removed := b.routes[Listener{"edge", 443}], b.routes[Listener{"edge", 80}]; len(kept) != 2 || !kept[0].Unsure || !kept[1].has(mark(100)) || slices.ContainsFunc(removed, routeClaim.lasts) || b.Source != "kubernetes" {
 		t.Errorf("%s has the routes %+v and %+v", b.Source, kept, removed)
 	}
-	if header, _ := os.ReadFile(filepath.Join(s.Dir, headerFile)); string(header) != "{\"version\": 5}\n" {
+	if header, _ := os.ReadFile(filepath.Join(s.Dir, headerFile)); string(header) != "{\"version\": 6}\n" {
 		t.Errorf("the header is %s", header)
 	}
 }
@@ -150,6 +148,63 @@ func TestDirectoryOfVersion4OpensWhole(t *testing.T) {
 	b.wantAt("", ip(3), "db", 100)
 	if both, one := b.Routes("front", 443, second(99)), b.Route("front", 443, second(100.5)); len(both) != 2 || one.Backend != "cart" || one.ID != both[0].ID {
 		t.Errorf("the routes are %+v, and then %+v", both, one)
+	}
+}
+
+// The ledger of release 0.5.1 wrote the directory after snapshots from 50 s to 100 s. Gone had vanished and dead's node
+// fallen silent by 70 s. The last snapshot followed a lost watch, had a new pod and a new probe, and was not acknowledged.
+func TestDirectoryOfVersion5OpensWhole(t *testing.T) {
+	b := newBench(t)
+	b.copyDir("testdata/version5")
+	b.restart()
+	if book := b.source.book; book.Dropped != (Span{mark(0), mark(70)}) || book.Cursor["pods"] != "7" || book.Reserved["batch"] != mark(100) {
+		t.Errorf("the summary is %+v", book.summary)
+	}
+	_, dead := onNode(holder("dead").started(0), false)
+	cart, orphan := holder("cart").at(ip(1), Assigned).started(0), holder("orphan").at(ip(3), Assigned).started(100)
+	cart.Tags, orphan.Unsure, b.routes = Tags{Zone: "b", Version: "v2"}.Share(), true, map[Listener]Backend{{"front", 443}: {Service: "cart"}}
+	b.see(101, cart, dead.at(ip(2), Assigned), orphan, holder("unsent").at(ip(5), Assigned).started(95))
+	b.wantAt("", ip(1), "cart", 0, 95, 200)
+	b.wantAt("", ip(2), "dead", 0, 200)
+	b.wantAt("", ip(3), "db", 100)
+	b.wantAt("", ip(5), "unsent", 95, 200)
+	if route := b.Route("front", 443, second(60)); route.Backend != "cart" {
+		t.Errorf("the route is %+v", route)
+	}
+	for what, has := range map[string]func(api.LeaseRequest) bool{
+		"the probe":          func(r api.LeaseRequest) bool { return len(r.Probes) == 1 && r.Probes[0].Source == "probe-n1" },
+		"the unwatched time": func(r api.LeaseRequest) bool { return r.Unwatched.From.Equal(second(90)) },
+	} {
+		if !slices.ContainsFunc(b.Requests(), has) {
+			t.Errorf("the map was not told of %s", what)
+		}
+	}
+	b.restart()
+	if tags := b.source.book.addresses[cart.Addresses[0].Range][0].Tags; tags != cart.Tags {
+		t.Errorf("cart has the tags %+v", tags.Value())
+	}
+}
+
+// Up to release 0.5.1 no claim had a zone or a version, so the upgrade revises every one, long after its start has settled.
+func TestSettledLeaseGainsItsTagsAndIsNotLate(t *testing.T) {
+	t.Parallel()
+	s, cart := scene{newBench(t), rig.StartCluster(t)}, holder("cart").started(0)
+	s.Config.Client = s.cluster.Client
+	s.restart()
+	s.seeEach(100, 102, cart)
+	rig.Eventually(t, func() error {
+		status, err := s.cluster.Status(t.Context())
+		return rig.Unless(status.SettledBefore.After(second(50)), "nothing has settled: %+v, %v", status, err)
+	})
+	s.restart()
+	cart.Tags = Tags{Zone: "b", Version: "v2"}.Share()
+	s.see(103, cart)
+	s.want("cart", 0, 50, 103)
+	if got, err := s.caughtUp().Whois(t.Context(), cart.Addresses[0].Range.Addr(), second(103)); got.Zone != "b" || got.Version != "v2" {
+		t.Errorf("the lease is %+v, %v", got, err)
+	}
+	if strings.Contains(s.log.String(), "WARN") {
+		t.Errorf("the log has %s", &s.log)
 	}
 }
 
