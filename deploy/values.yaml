@@ -95,7 +95,7 @@ leases:
   storage: { size: 1Gi, class: "" }
   # For 150,000 pods.
   resources:
-    requests: { cpu: 100m, memory: 448Mi }
+    requests: { cpu: 100m, memory: 512Mi }
     limits: { memory: 1Gi }
 
 # The static lease source, which runs if it has a file. `leasemap-agent static --help` shows the lines.

@@ -76,7 +76,7 @@ spec:
       initContainers:
         - name: zone
           command: [/leasemap-agent]
-          args: [zone, --node=$(NODE_NAME), {{ printf "--label=%s" . | toJson }}, /data/zone]
+          args: [zone, {{ printf "--label=%s" . | toJson }}, $(NODE_NAME), /data/zone]
           {{- include "leasemap.container" (dict "root" $ "part" (pick $nodes "resources") "fields" (dict "NODE_NAME" "spec.nodeName")) | nindent 10 }}
           volumeMounts:
             - { name: data, mountPath: /data }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"k8s.io/client-go/rest"
 
 	"github.com/leasemap/leasemap/agent/internal/cli"
 	"github.com/leasemap/leasemap/agent/internal/rollout"
@@ -18,7 +19,7 @@ import (
 	"github.com/leasemap/leasemap/client"
 )
 
-// statusTimeout is under that of the chart's readiness probe.
+// statusTimeout is under that of the guards' readiness probe.
 const statusTimeout = 1500 * time.Millisecond
 
 func newGuardCommand() *cobra.Command {
@@ -31,7 +32,7 @@ func newGuardCommand() *cobra.Command {
 		Short: "Be ready only while the cluster can spare a node",
 		Long: `Answers GET /readyz with 200 while the cluster is healthy, and otherwise with 503.
 In the nodes' disruption budget, its pod keeps Kubernetes from evicting a node while
-another is down, cut off or catching up. It needs the read token.
+another is down, slow, cut off or catching up, or a link is broken. It needs the read token.
 
 With --roll it also evicts the nodes that are older than their StatefulSet, one at a time.`,
 		Args: cobra.NoArgs,
@@ -68,10 +69,11 @@ func startRolling(ctx context.Context, set string) error {
 	if namespace == "" || name == "" {
 		return fmt.Errorf("%q is not NAMESPACE/NAME", set)
 	}
-	account, err := podAccount()
+	account, err := rest.InClusterConfig()
 	if err != nil {
-		return err
+		return fmt.Errorf("this works only in a pod that has a service account: %w", err)
 	}
+	account.Timeout = apiTimeout
 	roller, err := rollout.New(account, namespace, name)
 	if err != nil {
 		return err

@@ -102,7 +102,7 @@ func TestLargestClusterIsListedOnTimeInTheMemoryThatItRequests(t *testing.T) {
 		peak, requested := agent.PeakMemory(t), requestedMemory(t)
 		t.Logf("%s: %d MiB at most", run, peak>>20)
 		if peak > requested {
-			t.Errorf("the chart requests only %d MiB", requested>>20)
+			t.Errorf("the manifest requests only %d MiB", requested>>20)
 		}
 		rig.Check(t, agent.Stop(syscall.SIGTERM))
 	}
@@ -110,7 +110,7 @@ func TestLargestClusterIsListedOnTimeInTheMemoryThatItRequests(t *testing.T) {
 
 func requestedMemory(t *testing.T) int64 {
 	var source appsv1.Deployment
-	rig.Chart(t).Find(t, "Deployment/leasemap-leases", &source)
+	rig.ReadManifest(t, rig.Repo("deploy/kubernetes/2-leases.yaml")).Find(t, "Deployment/leasemap-leases", &source)
 	return source.Spec.Template.Spec.Containers[0].Resources.Requests.Memory().Value()
 }
 

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	corev1 "k8s.io/api/core/v1"
+	rbacv1 "k8s.io/api/rbac/v1"
 	"k8s.io/apimachinery/pkg/util/yaml"
 
 	"github.com/leasemap/leasemap/agent/internal/rig"
@@ -61,15 +62,29 @@ func TestChartGivesOnlyFlagsThatExist(t *testing.T) {
 	}
 }
 
+// The lease source's tests run with the manifests' account, and measure its memory against their request.
+func TestChartGivesTheLeaseSourceWhatTheManifestsDo(t *testing.T) {
+	t.Parallel()
+	given := func(objects rig.Objects) []any {
+		var role rbacv1.ClusterRole
+		objects.Find(t, "ClusterRole/leasemap-leases", &role)
+		return []any{role.Rules, podsOf(t, objects)["leasemap-leases"].Containers[0].Resources}
+	}
+	if chart, manifests := given(rig.Chart(t)), given(rig.ReadManifest(t, rig.Repo("deploy/kubernetes/2-leases.yaml"))); !reflect.DeepEqual(chart, manifests) {
+		t.Errorf("the chart gives\n%v, and the manifests\n%v", chart, manifests)
+	}
+}
+
 func TestAPIServerTakesSeveralReleasesOfOtherShapes(t *testing.T) {
 	t.Parallel()
-	k := rig.StartKubernetes(t)
+	k := rig.StartEmptyKubernetes(t)
 	install := func(namespace, values string) map[string]corev1.PodSpec {
 		objects := rig.Chart(t, "--namespace", namespace, "--set", values)
 		k.CreateNamespace(t, namespace)
 		k.Create(t, objects)
 		return podsOf(t, objects)
 	}
+	install("leasemap", "hubble.enabled=true")
 	agents := install("agents", "nodes.enabled=false,to=map.example.com:7400,probe.flags.probed={10.0.0.0/8,fd00::/8}")
 	args := agents["leasemap-probe"].Containers[0].Args
 	if len(agents) != 2 || !slices.Contains(args, "--to=map.example.com:7400") || !slices.Contains(args, "--probed=10.0.0.0/8,fd00::/8") {

@@ -79,17 +79,9 @@ func (r *containers) start(p *corev1.Pod, c corev1.Container) *rig.Process {
 	}
 	host, port, _ := net.SplitHostPort(server)
 	line = append(line, "--", "setpriv", "--bounding-set", capabilities, "env", "-i", "KUBERNETES_SERVICE_HOST="+host, "KUBERNETES_SERVICE_PORT="+port)
-	for _, from := range c.EnvFrom {
-		for name, value := range r.secret(p.Namespace, from.SecretRef.Name) {
-			line = append(line, name+"="+string(value))
-		}
-	}
 	var references []string
-	for _, v := range c.Env {
-		if v.ValueFrom != nil {
-			v.Value = map[string]string{"metadata.name": p.Name, "spec.nodeName": p.Spec.NodeName, "status.hostIP": machine.address}[v.ValueFrom.FieldRef.FieldPath]
-		}
-		line, references = append(line, v.Name+"="+v.Value), append(references, "$("+v.Name+")", v.Value)
+	for name, value := range r.variables(p, c) {
+		line, references = append(line, name+"="+string(value)), append(references, "$("+name+")", string(value))
 	}
 	chroot, err := exec.LookPath("chroot")
 	rig.Check(t, err)
@@ -98,6 +90,25 @@ func (r *containers) start(p *corev1.Pod, c corev1.Container) *rig.Process {
 		line = append(line, strings.NewReplacer(references...).Replace(arg))
 	}
 	return machine.Start(line...)
+}
+
+// variables returns a container's. Of two with one name, the later counts.
+func (r *containers) variables(p *corev1.Pod, c corev1.Container) map[string][]byte {
+	all := map[string][]byte{}
+	for _, from := range c.EnvFrom {
+		if from.SecretRef != nil {
+			maps.Copy(all, r.secret(p.Namespace, from.SecretRef.Name))
+		} else {
+			maps.Copy(all, r.configMap(p.Namespace, from.ConfigMapRef.Name))
+		}
+	}
+	for _, v := range c.Env {
+		if v.ValueFrom != nil {
+			v.Value = map[string]string{"metadata.name": p.Name, "spec.nodeName": p.Spec.NodeName, "status.hostIP": r.machine(p.Name).address}[v.ValueFrom.FieldRef.FieldPath]
+		}
+		all[v.Name] = []byte(v.Value)
+	}
+	return all
 }
 
 // directory returns one with a volume's files.
@@ -117,6 +128,10 @@ func (r *containers) directory(p *corev1.Pod, v corev1.Volume) string {
 		if *v.HostPath.Type == corev1.HostPathDirectoryOrCreate {
 			rig.Check(t, os.MkdirAll(dir, 0o755))
 		}
+		return dir
+	case v.EmptyDir != nil:
+		dir := filepath.Join(r.disks, string(p.UID), v.Name)
+		rig.Run(t, "install", "--directory", "--mode=777", dir)
 		return dir
 	case v.Secret != nil:
 		files = r.secret(p.Namespace, v.Secret.SecretName)

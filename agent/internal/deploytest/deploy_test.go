@@ -4,19 +4,89 @@ package deploytest
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
+	"k8s.io/apimachinery/pkg/runtime"
+
 	"github.com/leasemap/leasemap/agent/internal/rig"
 	"github.com/leasemap/leasemap/api"
 )
+
+func TestManifestsGiveOnlyFlagsThatExist(t *testing.T) {
+	t.Parallel()
+	k := rig.StartKubernetes(t)
+	programs := map[string]string{"/leasemap": rig.Build(t, ".", "leasemap"), "/leasemap-agent": rig.Build(t, "agent", "leasemap-agent")}
+	for _, name := range []string{"StatefulSet/leasemap", "Deployment/leasemap-guard", "Deployment/leasemap-leases", "DaemonSet/leasemap-probe"} {
+		command, args := commandOf(t, k, name, nil)
+		rig.Run(t, programs[command], append(args, "--help")...) // An unknown flag fails even so.
+	}
+}
+
+func podOf(t *testing.T, k *rig.Kubernetes, name string) corev1.PodTemplateSpec {
+	template, _, err := unstructured.NestedMap(k.Manifests[name].Object, "spec", "template")
+	rig.Check(t, err)
+	var pod corev1.PodTemplateSpec
+	rig.Check(t, runtime.DefaultUnstructuredConverter.FromUnstructured(template, &pod))
+	return pod
+}
+
+// commandOf returns what a manifest's first container runs. As a kubelet does, it fills in the variables
+// of the ConfigMaps that exist: those of the manifests, and the further ones.
+func commandOf(t *testing.T, k *rig.Kubernetes, name string, further map[string]map[string]string) (command string, args []string) {
+	container, variables := podOf(t, k, name).Spec.Containers[0], map[string]string{}
+	for _, from := range container.EnvFrom {
+		if shipped, ok := k.Manifests["ConfigMap/"+from.ConfigMapRef.Name]; ok {
+			data, _, _ := unstructured.NestedStringMap(shipped.Object, "data")
+			maps.Copy(variables, data)
+		} else if optional := from.ConfigMapRef.Optional; optional == nil || !*optional {
+			t.Fatalf("%s needs the ConfigMap %s, which no manifest has", name, from.ConfigMapRef.Name)
+		}
+		maps.Copy(variables, further[from.ConfigMapRef.Name])
+	}
+	for _, arg := range container.Args {
+		for variable, value := range variables {
+			arg = strings.ReplaceAll(arg, "$("+variable+")", value)
+		}
+		args = append(args, arg)
+	}
+	return container.Command[0], args
+}
+
+func TestNodesFoundAClusterOnlyDuringTheInstall(t *testing.T) {
+	t.Parallel()
+	k := rig.StartKubernetes(t)
+	for want, further := range map[string]map[string]map[string]string{
+		"--create=true": {"leasemap-create": {"LEASEMAP_CREATE": "true"}}, "--create=false": nil,
+	} {
+		_, args := commandOf(t, k, "StatefulSet/leasemap", further)
+		if given := slices.DeleteFunc(args, func(arg string) bool { return !strings.HasPrefix(arg, "--create") }); !slices.Equal(given, []string{want}) {
+			t.Errorf("with the ConfigMaps %v, a node gets %q", further, given)
+		}
+	}
+}
+
+func TestNodesAskToBeSpreadOverZonesAndRunWithoutAny(t *testing.T) {
+	t.Parallel()
+	pod := podOf(t, rig.StartKubernetes(t), "StatefulSet/leasemap")
+	if !slices.ContainsFunc(pod.Spec.TopologySpreadConstraints, func(c corev1.TopologySpreadConstraint) bool {
+		return c.TopologyKey == corev1.LabelTopologyZone && c.MaxSkew == 1 && c.WhenUnsatisfiable == corev1.ScheduleAnyway &&
+			maps.Equal(c.LabelSelector.MatchLabels, pod.Labels)
+	}) {
+		t.Errorf("the nodes are spread by %+v", pod.Spec.TopologySpreadConstraints)
+	}
+}
 
 // prometheus is the HOST:PORT of one.
 type prometheus string

@@ -18,9 +18,9 @@ import (
 
 const nameLabel = "app.kubernetes.io/name"
 
-// kubelets stand in for the machines. They start and stop pods, and report each probe's
+// podKubelets stand in for the machines. They start and stop pods, and report each probe's
 // result at once, without its period or thresholds.
-type kubelets struct {
+type podKubelets struct {
 	*containers
 	// sources says to run the sources' pods too, and not only the nodes and the guards.
 	sources bool
@@ -40,7 +40,7 @@ type runningPod struct {
 }
 
 // sync does what the kubelets would do once, and returns the pods.
-func (k *kubelets) sync() []corev1.Pod {
+func (k *podKubelets) sync() []corev1.Pod {
 	list, err := k.api.CoreV1().Pods("").List(k.t.Context(), metav1.ListOptions{})
 	rig.Check(k.t, err)
 	for i := range list.Items {
@@ -52,7 +52,7 @@ func (k *kubelets) sync() []corev1.Pod {
 	return list.Items
 }
 
-func (k *kubelets) syncPod(p *corev1.Pod) error {
+func (k *podKubelets) syncPod(p *corev1.Pod) error {
 	isNode, runs := p.Labels[nameLabel] == "leasemap", k.running[p.Name].uid == p.UID
 	switch {
 	case p.DeletionTimestamp != nil:
@@ -77,7 +77,7 @@ func (k *kubelets) syncPod(p *corev1.Pod) error {
 }
 
 // checkSpare notes that Kubernetes takes a node down, and fails the test if another is not in service.
-func (k *kubelets) checkSpare(node string) {
+func (k *podKubelets) checkSpare(node string) {
 	for _, other := range founders {
 		if !k.outage && other != node && (k.lost[other] || !k.answers(other, "https://"+k.machine(other).address+":7400/readyz")) {
 			k.t.Fatalf("%s is taken down while %s is down or catching up", node, other)
@@ -86,12 +86,12 @@ func (k *kubelets) checkSpare(node string) {
 	k.stopped = append(k.stopped, node)
 }
 
-func (k *kubelets) end(pod string, signal syscall.Signal) {
+func (k *podKubelets) end(pod string, signal syscall.Signal) {
 	_ = k.running[pod].Stop(signal)
 	delete(k.running, pod)
 }
 
-func (k *kubelets) report(p *corev1.Pod) error {
+func (k *podKubelets) report(p *corev1.Pod) error {
 	c := p.Spec.Containers[0]
 	ready := k.passes(p, c.ReadinessProbe)
 	started := ready || c.StartupProbe != nil && k.passes(p, c.StartupProbe)
@@ -108,11 +108,11 @@ func (k *kubelets) report(p *corev1.Pod) error {
 	return err
 }
 
-func isReady(p corev1.Pod) bool {
+func containerIsReady(p corev1.Pod) bool {
 	return len(p.Status.ContainerStatuses) > 0 && p.Status.ContainerStatuses[0].Ready
 }
 
-func (k *kubelets) passes(p *corev1.Pod, probe *corev1.Probe) bool {
+func (k *podKubelets) passes(p *corev1.Pod, probe *corev1.Probe) bool {
 	get, port := probe.HTTPGet, probe.HTTPGet.Port.IntVal
 	for _, named := range p.Spec.Containers[0].Ports {
 		if named.Name == get.Port.StrVal {
@@ -123,7 +123,7 @@ func (k *kubelets) passes(p *corev1.Pod, probe *corev1.Probe) bool {
 }
 
 // answers asks as a kubelet does, which checks no certificate.
-func (k *kubelets) answers(pod, url string) bool {
+func (k *podKubelets) answers(pod, url string) bool {
 	response, err := clientOn(k.machine(pod).Machine, &tls.Config{InsecureSkipVerify: true}).Get(url)
 	if err != nil {
 		return false

@@ -57,7 +57,7 @@ func (n *podNetwork) hosts() []byte {
 func (n *podNetwork) route(pods []corev1.Pod) {
 	var backends []string
 	for _, p := range pods {
-		if p.Labels[nameLabel] == "leasemap" && isReady(p) && p.DeletionTimestamp == nil {
+		if p.Labels[nameLabel] == "leasemap" && containerIsReady(p) && p.DeletionTimestamp == nil {
 			backends = append(backends, fmt.Sprint(len(backends), " : ", n.machine(p.Name).address))
 		}
 	}

@@ -1,16 +1,13 @@
 package deploytest
 
 import (
-	"context"
 	"maps"
-	"net/netip"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	corev1 "k8s.io/api/core/v1"
 	policyv1 "k8s.io/api/policy/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
@@ -20,14 +17,13 @@ import (
 	"github.com/leasemap/leasemap/agent/internal/rig"
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/base/wait"
 )
 
 // awaitHealthy waits until so many of the five pods are ready, and the budget has counted them.
 func (s *site) awaitHealthy(pods int32) {
 	s.t.Helper()
 	rig.Eventually(s.t, func() error {
-		ready := slices.DeleteFunc(s.sync(), func(p corev1.Pod) bool { return !isReady(p) })
+		ready := slices.DeleteFunc(s.sync(), func(p corev1.Pod) bool { return !containerIsReady(p) })
 		budget, err := s.api.PolicyV1().PodDisruptionBudgets("leasemap").Get(s.t.Context(), "leasemap", metav1.GetOptions{})
 		rig.Check(s.t, err)
 		return rig.Unless(len(ready) == int(pods) && budget.Status.CurrentHealthy == pods && budget.Status.ExpectedPods == 5,
@@ -61,7 +57,7 @@ func (s *site) awaitGuards(text string) {
 	})
 }
 
-func TestNoRolloutOrDrainTakesASecondNodeDown(t *testing.T) {
+func TestNoRolloutOfTheChartOrDrainTakesASecondNodeDown(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, "leasemap")
 	s.followManual("Installing")
@@ -111,44 +107,6 @@ func TestNoRolloutOrDrainTakesASecondNodeDown(t *testing.T) {
 	rig.WantEdges(t, s.Final(t, began), want)
 }
 
-// startLoad sends flows between two services. Its stop returns the edges that they make.
-func startLoad(t *testing.T, c *rig.Cluster) (stop func() map[string]int64) {
-	const flowsPerTick, tick = 100, 20 * time.Millisecond
-	cart, checkout := netip.MustParseAddrPort("10.0.0.7:40000"), netip.MustParseAddrPort("10.0.0.9:8080")
-	scheduler := c.NewLeaseSource("scheduler")
-	_, err := scheduler.Send(t.Context(), []api.Event{
-		{Kind: api.Acquire, Time: time.Now(), Address: cart.Addr(), Workload: "cart", Service: "cart"},
-		{Kind: api.Acquire, Time: time.Now(), Address: checkout.Addr(), Workload: "checkout", Service: "checkout"},
-	}, time.Now())
-	rig.Check(t, err)
-	probe, err := c.NewProbe(client.ProbeConfig{Source: "probe", BatchDelay: 5 * tick})
-	rig.Check(t, err)
-	ctx, cancel := context.WithCancel(t.Context())
-	var (
-		sending errgroup.Group
-		sent    int64
-	)
-	sending.Go(func() error {
-		for ; wait.For(ctx, tick); sent += flowsPerTick {
-			if err := probe.Add(t.Context(), slices.Repeat([]api.Flow{{Time: time.Now(), Src: cart, Dst: checkout}}, flowsPerTick)...); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	return func() map[string]int64 {
-		cancel()
-		rig.Check(t, sending.Wait())
-		// Both sources promise to send nothing more in the last window.
-		end := time.Now().Add(20 * time.Second)
-		probe.Advance(end)
-		rig.Check(t, probe.Close(t.Context()))
-		_, err := scheduler.Send(t.Context(), nil, end)
-		rig.Check(t, err)
-		return map[string]int64{"cart -> checkout": sent}
-	}
-}
-
 // claims returns the UID of each volume claim, by name.
 func (s *site) claims() map[string]types.UID {
 	list, err := s.api.CoreV1().PersistentVolumeClaims("").List(s.t.Context(), metav1.ListOptions{})
@@ -165,12 +123,20 @@ func (s *site) claims() map[string]types.UID {
 // The programs are this release's throughout. The tests in test/upgrade open an earlier release's data.
 func TestChartTakesOverTheVolumesOfAnEarlierReleasesManifests(t *testing.T) {
 	t.Parallel()
+	for _, release := range []string{"0.4.1", "0.5.1"} {
+		t.Run(release, func(t *testing.T) { takeOver(t, release) })
+	}
+}
+
+func takeOver(t *testing.T, release string) {
+	t.Parallel()
 	s := newSite(t, "leasemap")
 	s.run(`leasemap credentials creds map.leasemap.svc,localhost$(printf ',leasemap-%d.leasemap.leasemap.svc' 0 1 2)
-		manifests='` + rig.Repo("agent/internal/deploytest/testdata/0.4.1") + `'
+		manifests='` + rig.Repo("agent/internal/deploytest/testdata", release) + `'
 		kubectl apply -f "$manifests/0-namespaces.yaml"
 		kubectl -n leasemap create secret generic leasemap-node --from-file creds/hosts/map.leasemap.svc
 		kubectl -n leasemap create secret generic leasemap-guard --from-file creds/ca.pem --from-file creds/read.token
+		kubectl -n leasemap create configmap leasemap-create --from-literal LEASEMAP_CREATE=true
 		kubectl apply -f "$manifests"`)
 	s.connectAsInManual()
 	s.awaitHealthy(5)
@@ -192,7 +158,7 @@ func TestChartTakesOverTheVolumesOfAnEarlierReleasesManifests(t *testing.T) {
 	rig.Check(t, err)
 
 	s.outage = true
-	s.followManual("Moving from the manifests of 0.4.1")
+	s.followManual("Moving from the manifests")
 	if len(s.stopped) != 3 {
 		t.Errorf("only %v had stopped when the chart was installed", s.stopped)
 	}

@@ -21,7 +21,7 @@ import (
 
 // A site is Kubernetes' own API server, controllers and scheduler, over four machines in the zones a, b and c.
 type site struct {
-	kubelets
+	podKubelets
 	// Cluster has only its client, once connect has been called.
 	rig.Cluster
 	// dir is where the manual's commands run.
@@ -34,7 +34,7 @@ func newSite(t *testing.T, namespace string) *site {
 	runtime := &containers{podNetwork: network, t: t, image: buildImage(t), api: rig.StartEmptyKubernetes(t), disks: t.TempDir(), relayed: map[string]bool{}}
 	s := &site{
 		dir: t.TempDir(), kubeconfig: runtime.api.AdminKubeconfig(t),
-		kubelets: kubelets{containers: runtime, running: map[string]runningPod{}, broken: map[string]bool{}, lost: map[string]bool{}},
+		podKubelets: podKubelets{containers: runtime, running: map[string]runningPod{}, broken: map[string]bool{}, lost: map[string]bool{}},
 	}
 	rig.Check(t, os.CopyFS(filepath.Join(s.dir, "deploy"), os.DirFS(rig.Repo("deploy"))))
 	rig.Start(t, "kube-controller-manager", "--kubeconfig", s.kubeconfig, "--leader-elect=false", "--secure-port", "0", "--root-ca-file", s.api.Admin.CAFile,

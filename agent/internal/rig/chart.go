@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"os"
 	"os/exec"
 	"testing"
 
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
+	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/util/yaml"
 	"k8s.io/client-go/dynamic"
 	"k8s.io/client-go/rest"
@@ -33,6 +35,14 @@ func Chart(t *testing.T, args ...string) Objects {
 	return ReadObjects(t, text)
 }
 
+// ReadManifest returns the objects in a file.
+func ReadManifest(t *testing.T, file string) Objects {
+	t.Helper()
+	text, err := os.ReadFile(file)
+	Check(t, err)
+	return ReadObjects(t, text)
+}
+
 // ReadObjects reads YAML documents.
 func ReadObjects(t *testing.T, text []byte) (objects Objects) {
 	t.Helper()
@@ -43,7 +53,14 @@ func ReadObjects(t *testing.T, text []byte) (objects Objects) {
 			return objects
 		}
 		Check(t, err)
-		objects = append(objects, o)
+		if !o.IsList() {
+			objects = append(objects, o)
+			continue
+		}
+		Check(t, o.EachListItem(func(item runtime.Object) error {
+			objects = append(objects, item.(*unstructured.Unstructured))
+			return nil
+		}))
 	}
 }
 
@@ -79,7 +96,8 @@ func (k *Kubernetes) Create(t *testing.T, objects Objects) {
 	for _, o := range objects {
 		kind, err := mapper.RESTMapping(o.GroupVersionKind().GroupKind(), o.GroupVersionKind().Version)
 		Check(t, err)
-		_, err = server.Resource(kind.Resource).Namespace(o.GetNamespace()).Create(t.Context(), o, metav1.CreateOptions{FieldValidation: metav1.FieldValidationStrict})
+		k.Manifests[o.GetKind()+"/"+o.GetName()], err = server.Resource(kind.Resource).Namespace(o.GetNamespace()).
+			Create(t.Context(), o, metav1.CreateOptions{FieldValidation: metav1.FieldValidationStrict})
 		Check(t, err)
 	}
 }

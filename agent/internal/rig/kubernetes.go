@@ -14,6 +14,7 @@ import (
 	authenticationv1 "k8s.io/api/authentication/v1"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
 	"k8s.io/client-go/kubernetes"
 	"k8s.io/client-go/rest"
 	"k8s.io/client-go/tools/clientcmd"
@@ -24,19 +25,22 @@ import (
 type Kubernetes struct {
 	// Clientset may do anything.
 	*kubernetes.Clientset
-	// Admin is its account. Agent is the lease source's, with only what the chart grants.
+	// Admin is its account. Agent is the lease source's, with only what the manifests grant.
 	Admin, Agent *rest.Config
+	// Manifests are the objects that Create made, as the API server stored them, by "Kind/name".
+	Manifests map[string]*unstructured.Unstructured
 }
 
-// StartKubernetes starts one that has the chart's objects.
+// StartKubernetes starts one with deploy/kubernetes applied.
 func StartKubernetes(t *testing.T) *Kubernetes {
 	t.Helper()
-	objects, k := Chart(t, "--set", "hubble.enabled=true"), StartEmptyKubernetes(t)
-	k.CreateNamespace(t, "leasemap")
-	k.Create(t, objects)
-	account, err := k.CoreV1().ServiceAccounts("leasemap").CreateToken(t.Context(), "leasemap-leases", &authenticationv1.TokenRequest{}, metav1.CreateOptions{})
+	k := StartEmptyKubernetes(t)
+	files, err := filepath.Glob(Repo("deploy/kubernetes/*.yaml"))
 	Check(t, err)
-	k.Agent = &rest.Config{Host: k.Admin.Host, TLSClientConfig: k.Admin.TLSClientConfig, BearerToken: account.Status.Token}
+	for _, file := range files {
+		k.Create(t, ReadManifest(t, file))
+	}
+	k.Agent = k.account(t, "leasemap-leases")
 	return k
 }
 
@@ -62,7 +66,7 @@ func StartEmptyKubernetes(t *testing.T) *Kubernetes {
 
 	admin := &rest.Config{Host: "https://" + api, BearerToken: token, QPS: -1}
 	admin.CAFile = filepath.Join(dir, "apiserver.crt")
-	k := &Kubernetes{Admin: admin}
+	k := &Kubernetes{Admin: admin, Manifests: map[string]*unstructured.Unstructured{}}
 	// Clients keep what they first read of the certificate, which is whole once the server listens.
 	Eventually(t, func() error {
 		conn, err := net.Dial("tcp", api)
