@@ -90,7 +90,7 @@ guard:
 leases:
   enabled: true
   # Give scope all the ranges that pods, nodes and Services get addresses from. While the source is silent,
-  # only flows in them wait for it. Without them, flows to outside addresses wait too.
+  # only flows in them wait for it. Without them, all flows do.
   flags: {}
   storage: { size: 1Gi, class: "" }
   # For 150,000 pods.

@@ -48,8 +48,8 @@ Run one for each Kubernetes cluster. Where clusters use the same ranges, give ea
 or else after the cluster's own id, and DIR keeps that name.
 
 It only lists and watches. While it is stopped or can't reach the API server, the flows
-of its addresses stay provisional, and so do those of addresses that are no other source's.
-To spare those, give --scope every range that it leases from.`,
+of all addresses stay provisional. To spare those that can't become its own, give --scope
+every range that it leases from.`,
 		Example: "  leasemap-agent kubernetes --dir ./leases --to 127.0.0.1:7400 --service-label app.kubernetes.io/name",
 		Args:    cobra.NoArgs,
 		RunE: source.run(func(cmd *cobra.Command, c *client.Client, _ []string) error {

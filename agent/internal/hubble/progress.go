@@ -204,9 +204,11 @@ func (p *progress) takeEvent(m *records.RelayMessage, now int64) bool {
 				p.lose(name, m.Record, "one came too late to count", now)
 			}
 			n.Newest.Record = m.Record
+		} else if m.Refusal && m.Time < p.closed {
+			p.lose(name, n.Newest.Record, "one came too late to count", now)
 		}
 	}
-	return m.Record.Time != 0 && m.Time >= p.closed
+	return (m.Record.Time != 0 || m.Refusal) && m.Time >= p.closed
 }
 
 // sameFlow reports whether two events are of one connection and window.

@@ -165,7 +165,7 @@ func TestDirectoryOfVersion5OpensWhole(t *testing.T) {
 	cart.Tags, orphan.Unsure, b.routes = Tags{Zone: "b", Version: "v2"}.Share(), true, map[Listener]Backend{{"front", 443}: {Service: "cart"}}
 	b.see(101, cart, dead.at(ip(2), Assigned), orphan, holder("unsent").at(ip(5), Assigned).started(95))
 	b.wantAt("", ip(1), "cart", 0, 95, 200)
-	b.wantAt("", ip(2), "dead", 0, 200)
+	b.wantAt("", ip(2), "dead", 50, 89, 100, 200)
 	b.wantAt("", ip(3), "db", 100)
 	b.wantAt("", ip(5), "unsent", 95, 200)
 	if route := b.Route("front", 443, second(60)); route.Backend != "cart" {

@@ -33,24 +33,29 @@ func enum[E ~int32](r *rand.Rand, names map[int32]string, matter ...E) E {
 }
 
 // anyFlow draws on few addresses, ports and times, so that the events of a short capture bear on each other.
-func anyFlow(r *rand.Rand) *flowpb.Flow {
+func anyFlow(r *rand.Rand, windows int64) *flowpb.Flow {
 	flip := func() bool { return r.IntN(2) == 0 }
 	endpoint := func() *flowpb.Endpoint {
-		return oneOf(r, pod, pod, nil, &flowpb.Endpoint{Identity: 1, Labels: []string{"reserved:host"}}, &flowpb.Endpoint{Identity: oneOf(r, pod.Identity, 7), Labels: pod.Labels})
+		return oneOf(r, pod, pod, &flowpb.Endpoint{Namespace: "other", PodName: pod.PodName}, nil, &flowpb.Endpoint{Identity: 1, Labels: []string{"reserved:host"}}, &flowpb.Endpoint{Identity: oneOf(r, pod.Identity, 7), Labels: pod.Labels})
 	}
 	service := func() *flowpb.Service { return oneOf(r, nil, nil, &flowpb.Service{Name: "checkout"}) }
 	src, dst := oneOf[uint32](r, 50000, 50000, 50001, 80), oneOf[uint32](r, 80, 80, 80, 50000)
 	tcp := &flowpb.Layer4{Protocol: &flowpb.Layer4_TCP{TCP: &flowpb.TCP{
 		SourcePort: src, DestinationPort: dst, Flags: &flowpb.TCPFlags{FIN: flip(), SYN: flip(), RST: flip(), PSH: flip(), ACK: flip()},
 	}}}
+	node := oneOf(r, "a", "a", "b")
+	if windows > 1 { // A stream trusts no two nodes to agree on a window, and an import does.
+		node = "a"
+	}
 	return &flowpb.Flow{
-		Time: timestamppb.New(time.Unix(1_700_000_000, r.Int64N(1e8))), NodeName: oneOf(r, "a", "a", "b"),
+		Time: timestamppb.New(time.Unix(1_700_000_000+10*r.Int64N(windows), r.Int64N(1e8))), NodeName: node,
 		IP: &flowpb.IP{
 			Source: oneOf(r, "10.0.0.1", "10.0.0.2"), Destination: oneOf(r, "10.0.0.1", "10.0.0.3", "10.0.0.3", "fd00::4"), SourceXlated: oneOf(r, "", "", "10.0.0.2"),
 		},
 		L4: oneOf(r, tcp, tcp, tcp, tcp, &flowpb.Layer4{Protocol: &flowpb.Layer4_UDP{UDP: &flowpb.UDP{SourcePort: src, DestinationPort: dst}}},
 			&flowpb.Layer4{Protocol: &flowpb.Layer4_SCTP{SCTP: &flowpb.SCTP{SourcePort: src, DestinationPort: dst, ChunkType: 1}}},
-			&flowpb.Layer4{Protocol: &flowpb.Layer4_ICMPv4{ICMPv4: &flowpb.ICMPv4{Type: 3, Code: 3}}}),
+			&flowpb.Layer4{Protocol: &flowpb.Layer4_ICMPv4{ICMPv4: &flowpb.ICMPv4{Type: oneOf[uint32](r, 3, 3, 8), Code: oneOf[uint32](r, 3, 3, 4)}}},
+			&flowpb.Layer4{Protocol: &flowpb.Layer4_ICMPv6{ICMPv6: &flowpb.ICMPv6{Type: oneOf[uint32](r, 1, 3), Code: 4}}}),
 		L7:     oneOf(r, nil, nil, &flowpb.Layer7{Type: flowpb.L7FlowType_REQUEST}),
 		Source: endpoint(), Destination: endpoint(), SourceService: service(), DestinationService: service(),
 		IsReply: oneOf(r, nil, wrapperspb.Bool(false), wrapperspb.Bool(true)), SocketCookie: r.Uint64N(2),
@@ -82,7 +87,7 @@ func streamed(t *testing.T, capture string) []wire.Flow {
 		rig.Check(t, m.Unmarshal(data))
 		events.Add(&m)
 	}
-	flows, _ := new(records.Reducer).Reduce(&events, math.MaxInt64, math.MaxInt64)
+	flows, _ := new(records.Reducer).Reduce(&events, 0, math.MaxInt64) // As for the import, no time is known to have all its answers.
 	return flows
 }
 
@@ -108,22 +113,22 @@ func TestEventsMeanTheSameInProtobufAsInJSON(t *testing.T) {
 	for r := rand.New(rand.NewPCG(1, 1)); len(captures) < 300; {
 		var text strings.Builder
 		for range 30 {
-			line, err := protojson.Marshal(anyFlow(r))
+			line, err := protojson.Marshal(anyFlow(r, 1+int64(len(captures)%3)))
 			rig.Check(t, err)
 			fmt.Fprintf(&text, "{\"flow\":%s}\n", line)
 		}
 		captures = append(captures, text.String())
 	}
-	count := func(flows []wire.Flow) map[wire.Flow]int {
-		counts := map[wire.Flow]int{}
-		for _, f := range flows {
-			counts[f]++
-		}
-		return counts
-	}
 	for _, capture := range captures {
-		if got, want := count(streamed(t, capture)), count(imported(t, capture)); len(want) == 0 || !maps.Equal(got, want) {
-			t.Fatalf("got %v\nwant %v\nfrom %s", got, want, capture)
+		excess, want := map[wire.Flow]int{}, imported(t, capture)
+		for _, f := range streamed(t, capture) {
+			excess[f]++
+		}
+		for _, f := range want {
+			excess[f]--
+		}
+		if maps.DeleteFunc(excess, func(_ wire.Flow, n int) bool { return n == 0 }); len(want) == 0 || len(excess) > 0 {
+			t.Fatalf("beside the import's %d flows, the stream has %+v\nfrom %s", len(want), excess, capture)
 		}
 	}
 }

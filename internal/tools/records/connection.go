@@ -84,9 +84,9 @@ const (
 	sawLostClose         // It was a FIN.
 	sawLostData          // It was more than a FIN or a reset.
 	sawTwoPods           // An end's address changed pods.
-	sentGood
-	sentFailed
-	sawLostSYN
+	sawLostSYN           // A SYN was dropped.
+	sentGood             // A Reducer has returned the window's flow.
+	sentFailed           // That one had failed.
 )
 
 // A connectionKey is a flow with no time, from the lesser end to the greater.
@@ -116,8 +116,9 @@ type connection struct {
 	// identities are those of the lesser and the greater end.
 	identities [2]identity
 	// doubtful says that it may be another view of a pod's connection, so that its records are only witnesses.
+	// forwarded says that the other view may be a call to a node port or a Service.
 	doubtful, forwarded bool
-	// former is how earlier captures of the command left it.
+	// former is how earlier captures of the command left it, or how a Reducer last forgot it.
 	former standing
 }
 

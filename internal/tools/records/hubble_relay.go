@@ -17,8 +17,8 @@ import (
 // relayFields are all that a hubbleFlow needs for a connection. They leave out the URLs and headers of requests.
 var relayFields = []string{
 	"time", "node_name", "verdict", "drop_reason_desc", "IP", "l4", "l7.type", "reply", "is_reply",
-	"source.identity", "source.labels", "source.pod_name", "source_service",
-	"destination.identity", "destination.labels", "destination.pod_name", "destination_service",
+	"source.identity", "source.labels", "source.namespace", "source.pod_name", "source_service",
+	"destination.identity", "destination.labels", "destination.namespace", "destination.pod_name", "destination_service",
 	"trace_observation_point", "sock_xlate_point", "socket_cookie",
 }
 
@@ -146,6 +146,8 @@ type RelayMessage struct {
 	Time int64
 	// Record is an event as a record that is in no total. It is zero for one that is on no connection.
 	Record wire.Flow
+	// Refusal says that it is an ICMP error, which may fail a call.
+	Refusal bool
 
 	// Lost is above 0 in a report of lost events. Overwritten says that they left the node's buffer unread, and LostSince
 	// is when the first was missed, if the report says.
@@ -167,7 +169,7 @@ func (m *RelayMessage) Unmarshal(data []byte) error {
 		flowField, statusField, lossField, nodeField, timeField = 1, 2, 3, 1000, 1001
 		lossSource, lossCount, lossFirst, ringBuffer            = 1, 2, 4, 3
 	)
-	*m = RelayMessage{events: hubbleEvents{packets: m.events.packets[:0], sockets: m.events.sockets[:0]}, flow: m.flow.emptied()}
+	*m = RelayMessage{events: hubbleEvents{packets: m.events.packets[:0], sockets: m.events.sockets[:0], errors: m.events.errors[:0]}, flow: m.flow.emptied()}
 	var r protoReader
 	for field, v := range r.fields(data) {
 		switch field {
@@ -193,7 +195,7 @@ func (m *RelayMessage) Unmarshal(data []byte) error {
 		return r.err
 	}
 	record, err := m.events.add(&m.flow.hubbleFlow, time.Unix(0, m.Time))
-	if err == nil {
+	if m.Refusal = len(m.events.errors) > 0; err == nil && !m.Refusal {
 		record.Witness = len(m.events.packets) == 0 || m.events.packets[0].evidence != noEvidence
 		if record.Undirected = !record.Witness; len(m.events.packets) > 0 && m.events.packets[0].reply {
 			record = reversed(record)
@@ -210,6 +212,7 @@ type relayFlow struct {
 	ip      hubbleIP
 	l4      hubbleL4
 	both    hubblePorts
+	icmp    hubbleICMP
 	replied bool
 }
 
@@ -272,24 +275,31 @@ func (f *relayFlow) readPorts(r *protoReader, data []byte) {
 			f.l4.TCP = &f.both
 		case 2:
 			f.l4.UDP = &f.both
+		case 3:
+			f.l4.ICMPv4 = &f.icmp
+		case 4:
+			f.l4.ICMPv6 = &f.icmp
 		case 5:
 			f.l4.SCTP = &f.both
 		default:
 			continue
 		}
 		ports := r.flat(v.data)
+		f.icmp = hubbleICMP{hubblePort(ports[1].n), hubblePort(ports[2].n)} // Its type and code have the ports' numbers.
 		if f.both.Source, f.both.Destination = hubblePort(ports[1].n), hubblePort(ports[2].n); field == 1 {
 			flags := r.flat(ports[3].data)
-			f.both.Flags.SYN, f.both.Flags.RST, f.both.Flags.ACK = flags[2].n != 0, flags[3].n != 0, flags[5].n != 0
+			has := &f.both.Flags
+			has.FIN, has.SYN, has.RST, has.PSH, has.ACK = flags[1].n != 0, flags[2].n != 0, flags[3].n != 0, flags[4].n != 0, flags[5].n != 0
 		}
 	}
 }
 
 // read leaves out a pod's labels, which only its lease would need.
 func (e *hubbleEndpoint) read(r *protoReader, data []byte) {
-	const identityField, labelField, podField = 2, 4, 5
+	const identityField, namespaceField, labelField, podField = 2, 3, 4, 5
 	fields := r.flat(data)
 	if e.Identity, e.Pod = hubbleNumber(fields[identityField].n), string(fields[podField].data); e.Pod != "" {
+		e.Namespace = string(fields[namespaceField].data)
 		return
 	}
 	for field, v := range r.fields(data) {

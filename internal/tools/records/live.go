@@ -1,7 +1,9 @@
 package records
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/gob"
 	"slices"
 	"time"
 
@@ -18,26 +20,31 @@ const (
 // Events are some of Hubble's, for a [Reducer]. They may come in any order, and a repeat changes nothing.
 type Events struct {
 	capture capture
-	sockets map[socketEvent]bool
+	// others has the socket events and the ICMP errors.
+	others map[any]bool
 }
 
 // Add takes the event in a message.
 func (e *Events) Add(m *RelayMessage) {
-	for _, event := range m.events.sockets {
-		if e.sockets[event] {
-			return
-		} else if e.sockets == nil {
-			e.sockets = map[socketEvent]bool{}
-		}
-		e.sockets[event] = true
+	if len(m.events.sockets) > 0 && e.repeats(m.events.sockets[0]) || len(m.events.errors) > 0 && e.repeats(m.events.errors[0]) {
+		return
 	}
 	e.capture.add(&m.events)
 }
 
-// Len returns how many connections and socket events there are.
+// repeats reports whether it has been given an event before.
+func (e *Events) repeats(event any) (had bool) {
+	if e.others == nil {
+		e.others = map[any]bool{}
+	}
+	had, e.others[event] = e.others[event], true
+	return had
+}
+
+// Len returns how many connections, socket events and ICMP errors there are.
 func (e *Events) Len() int { return e.capture.size() }
 
-func (c *capture) size() int { return len(c.connections) + len(c.sockets) }
+func (c *capture) size() int { return len(c.connections) + len(c.sockets) + len(c.errors) }
 
 // A Reducer turns an endless capture into flows, by running an import's reduction again and again on its newest part.
 //
@@ -49,13 +56,15 @@ type Reducer struct {
 	// Unsure is the time before which some node's events may be missing, or wrongly dated.
 	Unsure int64
 	held   capture
+	// idle has what it keeps of the connections that it no longer holds.
+	idle idleConnections
 	// complete is as the last reduction was given it.
 	complete int64
 	// unsaved is what held has gained since the last Save.
 	unsaved capture
 }
 
-// Len returns how many connections and socket events the reducer holds.
+// Len returns how many connections, socket events and ICMP errors the reducer holds.
 func (r *Reducer) Len() int { return r.held.size() }
 
 // A workingCopy is a held connection, for one reduction to use up.
@@ -69,6 +78,8 @@ type workingCopy struct {
 // must leave a handshake the time to fail. Missed is what the time since r.Closed may lack. No event may be from before r.Closed.
 func (r *Reducer) Reduce(fresh *Events, complete, closed int64) (flows []wire.Flow, missed Missed) {
 	work, copies := r.begin(fresh, complete, 0)
+	work.errors = r.held.errors
+	work.tieErrors()
 	reduced := work.reduce(map[tie]bool{})
 	closing := func(f wire.Flow) bool { return r.Closed <= f.Time && f.Time < closed }
 	staying := func(f wire.Flow) bool { return !closing(f) }
@@ -83,12 +94,13 @@ func (r *Reducer) Reduce(fresh *Events, complete, closed int64) (flows []wire.Fl
 	if r.Unsure > needed {
 		needed -= reportEvery // A view that is maxSkew later must still find the first.
 	}
-	r.held.forget(needed)
+	r.forget(needed)
 	return flows, missed
 }
 
 // Glance is a Reduce that closes nothing, and returns only the newest handshakes. All the views of one
 // begin together, so it needs only the connections of the last seconds, and costs about a tenth as much.
+// It leaves out the ICMP errors, which may be of older calls.
 func (r *Reducer) Glance(fresh *Events, complete int64) ([]wire.Flow, Missed) {
 	from := min(r.complete, complete) - translationDelay
 	work, copies := r.begin(fresh, complete, from-translationDelay)
@@ -112,11 +124,14 @@ func (r *Reducer) begin(fresh *Events, complete, from int64) (*capture, []workin
 	}
 	slices.SortFunc(chosen, func(a, b directed) int { return cmp.Compare(a.began, b.began) })
 	work, copies := &capture{connections: make(map[connectionKey]*connection, len(chosen))}, make([]workingCopy, len(chosen))
+	r.idle.unwatchedBefore(r.Unsure)
 	for i, held := range chosen {
+		r.idle.recall(held.key, held.connection)
 		copies[i] = workingCopy{*held.connection, held.key, held.connection}
 		copies[i].windows, work.connections[held.key] = slices.Clone(held.windows), &copies[i].connection
 	}
 	work.sockets = slices.DeleteFunc(slices.Clone(r.held.sockets), func(e socketEvent) bool { return e.Time < from })
+	work.directByServices()
 	return work, copies
 }
 
@@ -124,9 +139,14 @@ func (r *Reducer) begin(fresh *Events, complete, from int64) (*capture, []workin
 // that may repeat another waits for closed, since more events may settle that, and is then a witness.
 func (r *Reducer) send(calls []directed, copies []workingCopy, closed int64, decided func(directed, wire.Flow, *activity) bool) (flows []wire.Flow, missed Missed) {
 	var own []wire.Flow
+	// A stream has no filter, so a SYN that is still alone as its window closes had no answer, unless events are missing.
+	var answeredBy int64
+	if r.Unsure <= r.Closed {
+		answeredBy = min(closed-1, r.complete-handshakePatience) + handshakePatience
+	}
 	untied := untiedViews(calls)
 	for _, call := range calls {
-		own = call.appendFlows(own[:0], call.key.Flow, 0)
+		own = call.appendFlows(own[:0], call.key.Flow, answeredBy)
 		for _, f := range own {
 			a, closing, unsure := &call.windows[call.windowNear(f.Time)], f.Time < closed, f.Time < r.Unsure
 			if f.Time < r.Closed || a.hasSent(f) {
@@ -165,7 +185,7 @@ func (d directed) decided(f wire.Flow, a *activity, complete int64) bool {
 		return f.Failed && f.Time+handshakePatience < complete
 	case a.signs&(sawSYN|sawTraffic) == sawSYN:
 		return f.Failed && f.Time < complete
-	case a.turnedDown(), a.signs&sawTraffic == 0:
+	case a.turnedDown(), a.signs&sawTraffic == 0, d.key.protocol == tcp && a.mayBeStray():
 		return f.Time/reportEvery < complete/reportEvery
 	case a.signs&sawProxy != 0 && d.key.protocol == tcp: // The proxy's onward connection may yet fail.
 		return f.Time+firstRetry < complete
@@ -195,40 +215,67 @@ func (r *Reducer) keepMarks(c *workingCopy) {
 	}
 }
 
-// forget drops what can't change a record from closed on. A window is folded into those beside it. A connection
-// keeps its first window, since its views are known by beginning together, and the SYNs of an attempt that may go on.
-func (c *capture) forget(closed int64) {
-	from, open := (closed/reportEvery-1)*reportEvery, attempts{}
+// forget drops what can't change a record from closed on. A window is folded into those beside it. A connection keeps its first
+// window, since its views are known by beginning together, the SYNs of an attempt that may go on, and what tells its strays.
+func (r *Reducer) forget(closed int64) {
+	c, from, open := &r.held, (closed/reportEvery-1)*reportEvery, attempts{}
 	open.add(c)
 	open.reach(closed)
+	var others []activity
 	for key, conn := range c.connections {
 		if _, goesOn := open[key]; !goesOn && conn.windows[len(conn.windows)-1].first < from {
+			r.idle.add(key, conn)
 			delete(c.connections, key)
 			continue
 		}
-		later := slices.DeleteFunc(conn.windows[1:], func(a activity) bool {
-			return a.first < from && (a.signs&(sawSYN|sawTraffic) != sawSYN || a.first < from-longestAttempt)
-		})
-		conn.windows = conn.windows[:1+len(later)]
+		past, _ := slices.BinarySearchFunc(conn.windows, from/reportEvery, compareWindow)
+		for i := past - 1; i > 0; i-- {
+			if a := conn.windows[i]; a.signs&(sawSYN|sawTraffic) == sawSYN && a.first >= from-longestAttempt {
+				continue
+			}
+			others = append(append(others[:0], conn.windows[:i]...), conn.windows[i+1:past]...)
+			if key.protocol != tcp || conn.former.after(conn, others) == conn.former.after(conn, conn.windows[:past]) {
+				conn.windows, past = slices.Delete(conn.windows, i, i+1), past-1
+			}
+		}
 	}
 	c.sockets = slices.DeleteFunc(c.sockets, func(e socketEvent) bool { return e.Time < from })
+	c.errors = slices.DeleteFunc(c.errors, func(e icmpError) bool { return e.Time < from })
 }
 
-// Save returns all that the reducer holds, or only what it has gained since the last Save.
-func (r *Reducer) Save(all bool) ([]byte, error) {
-	saved := r.unsaved
+// A savedReducer is the form in which one is kept.
+type savedReducer struct {
+	Capture []byte
+	Idle    [][]savedStanding
+}
+
+// Save returns all that the reducer holds, or only what it has gained since the last Save. Connections that
+// have gone idle are no gain: a reducer that loads them forgets them again.
+func (r *Reducer) Save(all bool) (_ []byte, err error) {
+	var saved savedReducer
+	part := r.unsaved
 	if r.unsaved = (capture{}); all {
-		saved = r.held
+		part, saved.Idle = r.held, r.idle.save()
 	}
-	return saved.marshal()
+	if saved.Capture, err = part.marshal(); err != nil {
+		return nil, err
+	}
+	var data bytes.Buffer
+	err = gob.NewEncoder(&data).Encode(saved)
+	return data.Bytes(), err
 }
 
 // Load adds what Save returned.
 func (r *Reducer) Load(data []byte) error {
-	var saved capture
-	if err := saved.unmarshal(data); err != nil {
+	var saved savedReducer
+	var part capture
+	if err := gob.NewDecoder(bytes.NewReader(data)).Decode(&saved); err != nil {
 		return err
 	}
-	r.held.merge(&saved)
+	if err := part.unmarshal(saved.Capture); err != nil {
+		return err
+	}
+	r.held.merge(&part)
+	r.idle.load(saved.Idle)
 	return nil
 }

@@ -3,9 +3,12 @@ package records
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -103,7 +106,7 @@ type timedEvent struct {
 	arrives int64
 }
 
-// eventsOf returns a capture's events one by one, and the flows that an import makes of them.
+// eventsOf returns a capture's events one by one, and the flows that an import makes of them, if it has every answer.
 func eventsOf(t *testing.T, text string) (events []timedEvent, imported []wire.Flow) {
 	var whole capture
 	err := read(t.Context(), strings.NewReader(text), &Options{Zone: time.UTC}, func(p parsed) error {
@@ -114,12 +117,17 @@ func eventsOf(t *testing.T, text string) (events []timedEvent, imported []wire.F
 		for _, e := range p.hubble.sockets {
 			events = append(events, timedEvent{RelayMessage{Time: e.Time, events: hubbleEvents{sockets: []socketEvent{e}}}, e.Time})
 		}
+		for _, e := range p.hubble.errors {
+			events = append(events, timedEvent{RelayMessage{Time: e.Time, events: hubbleEvents{errors: []icmpError{e}}}, e.Time})
+		}
 		return nil
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return events, whole.flows(map[tie]bool{}, 0)
+	whole.tieErrors()
+	_, imported = whole.rows(map[tie]bool{}, math.MaxInt64)
+	return events, imported
 }
 
 // reduceLive gives events to a reducer second by second, repeats some, and now and then goes on from what it saved.
@@ -204,6 +212,123 @@ func TestAStreamGivesTheFlowsOfAnImport(t *testing.T) {
 				t.Errorf("%s: the stream has %+d of %+v", name, n, f.API())
 			}
 		}
+	}
+}
+
+// A story is what happened on a connection, as events, and the calls that it truly had.
+type story struct {
+	liveTraffic
+	from, to side
+	// viaService says that the caller's packets are seen before a Service's translation too.
+	viaService bool
+	truth      []string
+}
+
+func (s *story) send(at time.Duration, extra string, flags ...string) {
+	if s.viaService {
+		s.WriteString(s.event(at, s.from, clusterIP, call+`,"destination_service":{"name":"checkout"}`, slices.Clone(flags)...))
+	}
+	s.WriteString(s.event(at, s.from, s.to, extra, flags...))
+}
+
+func (s *story) answer(at time.Duration, flags ...string) {
+	s.WriteString(s.event(at, s.to, s.from, reply, flags...))
+}
+
+func (s *story) had(at time.Duration, failed bool) {
+	s.truth = append(s.truth, fmt.Sprint(s.from.address, " in ", int(at/time.Second/10), " failed ", failed))
+}
+
+// tell plays a call that is refused or ignored, or one that works for a while and is then closed, cut off or left to a next tenant.
+func (s *story) tell(n int) {
+	const ms, dropped = time.Millisecond, `"verdict":"DROPPED"`
+	s.from, s.to = side{fmt.Sprintf("10.0.1.%d:%d", n, 40000+n), "cart-1"}, side{fmt.Sprintf("10.0.2.%d:8080", n), "checkout-1"}
+	at, kind := time.Duration(s.IntN(3)*10_000+s.IntN(5000))*ms, s.IntN(7)
+	s.viaService = kind == 6
+	s.send(at, call, "SYN")
+	if s.had(at, kind < 2); kind == 0 {
+		s.WriteString(tcpLayer.ReplaceAllString(s.event(at+900*ms, s.to, s.from, unknown), `"l4":{"ICMPv4":{"type":3,"code":3}}`))
+	}
+	if kind < 2 {
+		return
+	}
+	s.answer(at+ms, "SYN", "ACK")
+	s.send(at+2*ms, call, "ACK")
+	for range s.IntN(5) {
+		at += 10 * time.Second
+		s.send(at, call, "ACK")
+		s.answer(at+ms, "ACK")
+		s.had(at, false)
+	}
+	if kind == 2 {
+		s.answer(at+3*ms, "FIN", "ACK")
+	}
+	replaced := kind == 3 || kind == 6 && s.IntN(2) == 0
+	if replaced {
+		s.to.pod = "mail-1"
+	}
+	for range 1 + s.IntN(5) {
+		at += time.Duration(1+s.IntN(2)*s.IntN(6)) * 10 * time.Second
+		switch kind {
+		case 2, 4:
+			s.send(at, call, "ACK")
+			s.answer(at+4*time.Second, "RST")
+		case 3:
+			s.send(at, call, "ACK")
+		default:
+			s.send(at, dropped, "ACK")
+		}
+		if kind != 2 && !replaced {
+			s.had(at, true)
+		}
+	}
+}
+
+var tcpLayer = regexp.MustCompile(`"l4":.*?}}}`)
+
+func TestAStreamCountsNoStrayAndFailsWhatWasRefused(t *testing.T) {
+	for seed := range uint64(10) {
+		s := story{liveTraffic: liveTraffic{Rand: rand.New(rand.NewPCG(seed, 0))}}
+		for n := range 40 {
+			s.tell(n)
+		}
+		events, _ := eventsOf(t, s.String())
+		flows, _ := reduceLive(t, events, s.Rand)
+		excess := map[string]int{}
+		for _, f := range flows {
+			c := f.API()
+			excess[fmt.Sprint(c.Src, " in ", c.Time.Minute()*6+c.Time.Second()/10, " failed ", c.Failed)]++
+			if !f.Counts() || !strings.HasPrefix(c.Dst.String(), "10.0.2.") {
+				t.Errorf("seed %d: %+v is no call to a backend", seed, c)
+			}
+		}
+		for _, had := range s.truth {
+			excess[had]--
+		}
+		if maps.DeleteFunc(excess, func(_ string, n int) bool { return n == 0 }); len(excess) > 0 {
+			t.Errorf("seed %d: the stream has %v", seed, excess)
+		}
+	}
+}
+
+func TestAStreamFailsARefusedDatagram(t *testing.T) {
+	text := strings.Replace(hubbleEvent(1, client, server, call), "TCP", "UDP", 1) +
+		tcpLayer.ReplaceAllString(hubbleEvent(1, server, client, unknown), `"l4":{"ICMPv6":{"type":1,"code":4}}`)
+	for seed := range uint64(20) {
+		events, _ := eventsOf(t, text)
+		if flows, _ := reduceLive(t, events, rand.New(rand.NewPCG(seed, 0))); len(flows) != 1 || !flows[0].Failed {
+			t.Errorf("seed %d: got %+v", seed, flows)
+		}
+	}
+}
+
+func TestALoneSYNDoesNotFailWhileEventsAreMissing(t *testing.T) {
+	events, _ := eventsOf(t, hubbleEvent(1, client, server, call, "SYN"))
+	var fresh Events
+	fresh.Add(&events[0].RelayMessage)
+	r := Reducer{Unsure: events[0].Time + oneSecond}
+	if flows, _ := r.Reduce(&fresh, events[0].Time+30*oneSecond, events[0].Time+18*oneSecond); len(flows) != 1 || flows[0].Failed {
+		t.Errorf("got %+v", flows)
 	}
 }
 

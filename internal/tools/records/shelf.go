@@ -22,6 +22,7 @@ type (
 	shelvedCapture struct {
 		Connections []shelvedConnection
 		Sockets     []shelvedSocket
+		Errors      []shelvedError
 	}
 	shelvedConnection struct {
 		Flow                                                  wire.Flow
@@ -47,6 +48,11 @@ type (
 		Protocol   uint8
 		Cookie     uint64
 		Translated bool
+	}
+	shelvedError struct {
+		Flow   wire.Flow
+		Point  uint64
+		Placed bool
 	}
 )
 
@@ -80,11 +86,12 @@ func (s *shelved) fetch() error {
 	return s.capture.unmarshal(data)
 }
 
-// marshal returns the capture's connections and socket events.
+// marshal returns the capture's connections, socket events and ICMP errors.
 func (c *capture) marshal() ([]byte, error) {
 	all := shelvedCapture{Connections: make([]shelvedConnection, 0, len(c.connections)), Sockets: mapped(c.sockets, func(e socketEvent) shelvedSocket {
 		return shelvedSocket{e.Flow, e.protocol, e.cookie, e.translated}
 	})}
+	all.Errors = mapped(c.errors, func(e icmpError) shelvedError { return shelvedError{e.Flow, e.point, e.placed} })
 	for key, n := range c.connections {
 		all.Connections = append(all.Connections, shelvedConnection{
 			key.Flow, key.protocol, n.evidence, n.forward, n.backward, n.answered, n.atService, n.served, n.plain, n.onHost, n.ends, n.masks, n.identities,
@@ -99,13 +106,14 @@ func (c *capture) marshal() ([]byte, error) {
 	return data.Bytes(), err
 }
 
-// unmarshal replaces the capture's connections and socket events.
+// unmarshal replaces the capture's connections, socket events and ICMP errors.
 func (c *capture) unmarshal(data []byte) error {
 	var all shelvedCapture
 	err := gob.NewDecoder(bytes.NewReader(data)).Decode(&all)
 	c.sockets = mapped(all.Sockets, func(e shelvedSocket) socketEvent {
 		return socketEvent{e.Flow, e.Protocol, e.Cookie, e.Translated}
 	})
+	c.errors = mapped(all.Errors, func(e shelvedError) icmpError { return icmpError{e.Flow, e.Point, e.Placed} })
 	c.connections = make(map[connectionKey]*connection, len(all.Connections))
 	for _, n := range all.Connections {
 		// With no names here, a field that a connection gains can't be forgotten.

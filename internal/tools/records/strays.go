@@ -92,7 +92,7 @@ func (s *standing) follow(conn *connection, a *activity) bool {
 
 // lostBy reports whether a window shows that an end has lost the connection, and which.
 func (a activity) lostBy(pods [2]uint32) (ends [2]bool, lost bool) {
-	if a.showsOpen() || a.signs&sawProxy != 0 {
+	if !a.mayBeStray() {
 		return ends, false
 	}
 	for end, sent := range a.sent {
@@ -114,15 +114,18 @@ type standings struct {
 type datedStanding struct {
 	standing
 	window int64
+	// A Reducer keeps the connection's direction too.
+	evidence          evidence
+	forward, backward bool
 }
 
 // of forgets a FIN from before a window that no capture has, in which the port may have been opened again.
-func (all *standings) of(key connectionKey) standing {
+func (all *standings) of(key connectionKey) datedStanding {
 	was := cmp.Or(all.recent[key], all.older[key])
 	if was.window < all.first {
-		return standing{pods: was.pods}
+		was.standing = standing{pods: was.pods}
 	}
-	return was.standing
+	return was
 }
 
 // passTo tells them to the next group, and learns from it. Joining the groups would pass the time between them for watched.
@@ -137,23 +140,32 @@ func (all *standings) passTo(group []shelved) {
 			if key.protocol != tcp {
 				continue
 			}
-			conn.former, views[key] = all.of(key), append(views[key], conn)
+			conn.former, views[key] = all.of(key).standing, append(views[key], conn)
 		}
 	}
-	if all.recent == nil || len(all.recent) >= keptStandings {
-		all.recent, all.older = map[connectionKey]datedStanding{}, all.recent
-	}
+	all.makeRoom(keptStandings)
 	for key, conns := range views {
 		var whole connection // One node may forward a FIN that another drops.
 		for _, conn := range conns {
 			whole.merge(conn)
 		}
-		was := whole.former
-		for _, a := range whole.windows {
-			was.follow(&whole, &a)
-		}
-		all.recent[key] = datedStanding{was, all.last}
+		all.recent[key] = datedStanding{standing: whole.former.after(&whole, whole.windows), window: all.last}
 	}
+}
+
+// makeRoom forgets the older ones, once there are so many recent.
+func (all *standings) makeRoom(limit int) {
+	if all.recent == nil || len(all.recent) >= limit {
+		all.recent, all.older = map[connectionKey]datedStanding{}, all.recent
+	}
+}
+
+// after returns the standing that some of a connection's windows lead to.
+func (s standing) after(conn *connection, windows []activity) standing {
+	for _, a := range windows {
+		s.follow(conn, &a)
+	}
+	return s
 }
 
 // dependsOnFormer reports whether earlier captures change what becomes of any window.
@@ -207,6 +219,9 @@ func (c *capture) rows(ties map[tie]bool, answeredBy int64) (rows []captureRow, 
 func (a activity) showsOpen() bool {
 	return a.signs&(sawSYN|sawAnswer|sawLostAnswer) != 0 || a.sent[0]&a.sent[1]&sawTraffic != 0
 }
+
+// mayBeStray reports whether some event could show that an end has lost the connection.
+func (a activity) mayBeStray() bool { return !a.showsOpen() && a.signs&sawProxy == 0 }
 
 func (a activity) changes(pods [2]uint32) bool {
 	return a.pods[0].differsFrom(pods[0]) || a.pods[1].differsFrom(pods[1])

@@ -136,15 +136,21 @@ func (c *capture) merge(other *capture) {
 	}
 	c.coverage.merge(&other.coverage)
 	c.Denied += other.Denied
-	have := make(map[socketEvent]bool, len(c.sockets))
-	for _, e := range c.sockets {
+	c.sockets, c.errors = appendLacking(c.sockets, other.sockets), appendLacking(c.errors, other.errors)
+}
+
+// appendLacking appends those of more that were not in all.
+func appendLacking[T comparable](all, more []T) []T {
+	have := make(map[T]bool, len(all))
+	for _, e := range all {
 		have[e] = true
 	}
-	for _, e := range other.sockets {
+	for _, e := range more {
 		if !have[e] {
-			c.sockets = append(c.sockets, e)
+			all = append(all, e)
 		}
 	}
+	return all
 }
 
 // checkRequests refuses a request body that is in two files. Leaving it out of one would make that
