@@ -18,7 +18,7 @@ type door struct {
 
 // byPort returns the plan with a row for each target, and each port of the first hop.
 func (p plan) byPort() plan {
-	p.question.Targets, p.question.Ports = true, true
+	p.question.Targets, p.question.Ends, p.question.Ports = true, true, true
 	return p
 }
 

@@ -92,7 +92,7 @@ func (e *Engine) findByPort(r *reading, relays []shard.Edge, done func([]failure
 		return
 	}
 	p := r.between(at)
-	p.question.Targets = true
+	p.question.Targets, p.question.Ends = true, true
 	e.readMore(r, []plan{p}, func(more *reading) {
 		for _, row := range more.relays() {
 			if rows := routes[row.Pair]; rows != nil {
@@ -151,7 +151,7 @@ func (e *Engine) sumPorts(r *reading, from, to hop.Window, found []*failure, sum
 		return
 	}
 	p := r.between(endsOfFailures(found))
-	p.question.From, p.question.To, p.question.Targets = from, to, true
+	p.question.From, p.question.To, p.question.Targets, p.question.Ends = from, to, true, true
 	e.readMore(r, []plan{p}, func(more *reading) {
 		relays := more.relays()
 		for _, f := range found {

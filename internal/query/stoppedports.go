@@ -30,7 +30,7 @@ func (s *relaySearcher) searchByRoute(lists [][]shard.Edge, done func()) {
 		return
 	}
 	p := s.r.between(at)
-	p.question.From, p.question.Targets = s.r.back(s.final, minUnrelayed), true
+	p.question.From, p.question.Targets, p.question.Ends = s.r.back(s.final, minUnrelayed), true, true
 	s.readMore(s.r, []plan{p}, func(lately *reading) { s.search([][]shard.Edge{edges}, s.relaysIn(lately), done) })
 }
 

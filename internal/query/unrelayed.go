@@ -225,7 +225,8 @@ func (s *relaySearcher) plans(legs []legName, from, to hop.Window, withEdges boo
 	}
 	for _, at := range [...]ends{routed, proxies} {
 		if p := s.r.between(at); len(at.callers)+len(at.callees) > 0 {
-			p.question.From, p.question.To, p.question.Targets, p.question.Ports = from, to, s.by != byStop, s.by == byPort
+			p.question.From, p.question.To = from, to
+			p.question.Targets, p.question.Ends, p.question.Ports = s.by != byStop, s.by != byStop, s.by == byPort
 			plans = append(plans, p)
 		}
 	}
