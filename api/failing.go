@@ -110,8 +110,9 @@ type Failing struct {
 	Onward [][]string `json:"onward,omitempty"`
 	// Spared is true if the spell is over 30 s old, and as many recent relays got through as those callers
 	// had flows. The failures may then all be health checks or retried attempts, so the callers only may be hit.
-	// It is also true if the middlebox's log shows that it serves all of those callers.
 	Spared bool `json:"spared,omitempty"`
+	// Served is true if the middlebox's log shows that it serves all of those callers as well as before. The row is then Spared too.
+	Served bool `json:"served,omitempty"`
 	// Regions has one entry in a region's answer. A pair is judged apart for each pair of regions, and has a row for each.
 	Regions []RegionFlows `json:"regions,omitempty"`
 }

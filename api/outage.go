@@ -17,7 +17,7 @@ type FailingAnswer struct {
 	ConnectionsOnly bool `json:"connections_only"`
 }
 
-// A FailingService sums the rows about one service that are confirmed, ongoing and not spared. Calls that
+// A FailingService sums the rows about one service that are confirmed, ongoing and not spared, and its [Unrelayed] calls. Calls that
 // were rejected in front of it count for it, unless that is uncertain. They then count for the front or the proxy.
 type FailingService struct {
 	Service string `json:"service"`
@@ -42,6 +42,8 @@ type FailingService struct {
 	Needs []string `json:"needs,omitempty"`
 	// RejectedAt has, in order, the fronts and proxies that rejected calls to it. The fault may be theirs.
 	RejectedAt []string `json:"rejected_at,omitempty"`
+	// UnrelayedBy has, in order, the middleboxes that calls for it go into and no longer come out of. No flow need fail. The fault may be theirs.
+	UnrelayedBy []string `json:"unrelayed_by,omitempty"`
 }
 
 // PathAnswer is the answer to GET /v1/path: how one service depends on another. Its parameters

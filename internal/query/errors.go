@@ -80,7 +80,9 @@ func (r *reading) appendJudged(dst []failure, f failure) []failure {
 		f.exact = f.since > q.From && f.Windows[0].From(f.since-1)&1 != 0
 	}
 	f.mayBeChance = !known.ongoing()
-	f.inconclusive = f.mayBeChance && (isFailing(f.Recent) || !failsBeyond(f.Count, maxUsualShare, conclusive) || !hasRecovered(&f.Counts, spellOf(&f.Counts, q), q))
+	sure := !isFailing(f.Recent) && failsBeyond(f.Count, maxUsualShare, conclusive)
+	f.unrecovered = f.mayBeChance && sure && !hasRecovered(&f.Counts, spellOf(&f.Counts, q), q)
+	f.inconclusive = f.mayBeChance && !sure || f.unrecovered
 	return append(dst, f)
 }
 
@@ -185,7 +187,8 @@ func (r *reading) withErrors(found []failure, edges, relays []shard.Edge) []fail
 	for i := range found {
 		if f := &found[i]; !f.front {
 			places[subjectOf(&f.Edge)], f.other = i, sumPair(l.rows(f.Relay), f.Pair)
-			if f.spared = f.spared || l.spares(f); f.Relay && f.ongoing() && !f.spared {
+			f.served = l.spares(f)
+			if f.spared = f.spared || f.served; f.Relay && f.ongoing() && !f.spared {
 				f.behind = slices.Concat(f.behind, l.hurtBy(f))
 			}
 		}

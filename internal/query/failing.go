@@ -51,8 +51,8 @@ type failure struct {
 	// byPort, unless nil, has the routes that a relay into a gateway is narrowed to. Routes has the rows of all. Nobody is behind one that had no failure.
 	byPort []collapse.Via
 	routes map[collapse.Via][]shard.Edge
-	// unrecovered and spared are as in api.Failing.
-	unrecovered, spared bool
+	// unrecovered, spared and served are as in api.Failing.
+	unrecovered, spared, served bool
 	// byRequests means that its rows and counts are an access log's. Other has its pair's counts of the other kind.
 	byRequests bool
 	other      shard.Counts
@@ -453,7 +453,7 @@ func (r *reading) describeFailure(f *failure, m *matcher, limit int) api.Failing
 		RecentFlows: f.Recent.Flows, RecentFailed: f.Recent.Failed, Ongoing: f.ongoing(), Since: f.since.Start().UTC(),
 		Confirmed: f.Confirmed, Likely: r.likelyFailure(f), Relay: f.Relay, Front: f.front,
 		Parked: f.Parked > 0, LastKnown: !f.Confirmed && doubtOfUnconfirmed(f.ways) == lastKnown,
-		Inconclusive: f.inconclusive, Unrecovered: f.unrecovered, OrEarlier: !f.exact, Spared: f.spared, Uncertain: f.uncertain,
+		Inconclusive: f.inconclusive, Unrecovered: f.unrecovered, OrEarlier: !f.exact, Spared: f.spared, Served: f.served, Uncertain: f.uncertain,
 	}
 	f.describeErrors(&row)
 	for _, target := range f.targets() {

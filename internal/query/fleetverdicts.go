@@ -394,6 +394,7 @@ func (r *reading) addFarCallers() {
 		names = distinct(names)
 		row.Behind, row.TotalBehind = names, row.TotalBehind+len(names)-len(row.Behind)
 		row.Spared = row.Spared && row.RecentFlows-row.RecentFailed >= recent // Its region did not know of these calls.
+		row.Served = row.Served && row.Spared
 		for n := 0; n < len(behind) && row.Confirmed && row.Ongoing && !row.Spared; n++ {
 			m.addTrouble(behind[n].Pair, &trouble{kind: api.CallHit, behind: r.fleet.id(row.Caller)})
 		}

@@ -26,7 +26,8 @@ func (e *Engine) Failing(f Filter, done func(*api.FailingAnswer, *api.Error)) {
 		r := &g.reading
 		list := func([]*stops) {
 			e.listKind(r, slices.Clone(g.ongoing), ongoingFailures, 0, func(failures api.Failures) {
-				services := g.withIsolated(failingServices(failures.Failing, len(g.links), g.cutOff(failures.Failing)), failures.Failing)
+				rows := append(r.stoppedRelays(), failures.Failing...)
+				services := g.withIsolated(failingServices(rows, len(g.links), g.cutOff(rows)), rows)
 				spared := sparedServices(failures.Failing, len(g.links), services)
 				services, spared = r.withLabels(services, f.Listed), r.withLabels(spared, f.Listed)
 				a := &api.FailingAnswer{
@@ -48,6 +49,18 @@ func (e *Engine) Failing(f Filter, done func(*api.FailingAnswer, *api.Error)) {
 		list(nil)
 	})
 }
+
+// stoppedRelays returns a row with no flows for each caller that a stopped relay leaves stranded.
+func (r *reading) stoppedRelays() (rows []api.Failing) {
+	stranded, _ := r.listUnrelayed(0)
+	for _, u := range stranded {
+		rows = append(rows, api.Failing{Caller: u.Behind, Callee: u.Callee, Relay: true, Confirmed: true, Ongoing: true, Since: u.Since, Behind: []string{u.Caller}})
+	}
+	return rows
+}
+
+// hasStopped reports whether a row is one of stoppedRelays. Any other has failures.
+func hasStopped(row *api.Failing) bool { return row.Relay && row.Failed+row.Errors == 0 }
 
 // Among over manyPairs, some are ongoing by chance: at a background of 2%, one of 300,000 in every few minutes.
 const manyPairs = 1000
@@ -76,7 +89,7 @@ func standingOut(rows []api.Failing, pairs int) map[string]bool {
 		for _, name := range targets {
 			s := sum{sums[name].all.Plus(hop.Count{Flows: row.Flows, Failed: row.Failed}), sums[name].recent.Plus(hop.Count{Flows: row.RecentFlows, Failed: row.RecentFailed})}
 			sums[name] = s
-			found[name] = found[name] || pairs <= manyPairs || failsBeyond(s.recent, maxUsualShare, least) || failsBeyond(s.all, maxUsualShare, least)
+			found[name] = found[name] || pairs <= manyPairs || hasStopped(&row) || failsBeyond(s.recent, maxUsualShare, least) || failsBeyond(s.all, maxUsualShare, least)
 		}
 	}
 	return found
@@ -124,6 +137,9 @@ func failingServices(rows []api.Failing, pairs int, cutOff map[string][]string) 
 			if s.Failed += row.Failed; name != at {
 				s.RejectedAt = append(s.RejectedAt, at)
 			}
+			if hasStopped(&row) {
+				s.UnrelayedBy = append(s.UnrelayedBy, row.Caller)
+			}
 			for _, caller := range callers {
 				victims[name][caller] += row.RecentFailed
 			}
@@ -141,6 +157,7 @@ func failingServices(rows []api.Failing, pairs int, cutOff map[string][]string) 
 			return cmp.Or(cmp.Compare(victims[name][b], victims[name][a]), cmp.Compare(a, b))
 		})
 		s.Callers, s.Root, s.Needs, s.RejectedAt = len(s.Victims), roots[name], union([][]string{needs[name]}), union([][]string{s.RejectedAt})
+		s.UnrelayedBy = union([][]string{s.UnrelayedBy})
 		list = append(list, *s)
 	}
 	return rootsFirst(list)

@@ -24,6 +24,8 @@ type unrelayed struct {
 	unseen, unsure bool
 	// step is the middlebox's place on the way.
 	step int
+	// by is how the search that found it named legs.
+	by grain
 }
 
 func (u unrelayed) hits() bool { return !u.unseen && !u.unsure }
@@ -45,7 +47,7 @@ func (s *relaySearcher) listVictims() {
 					continue
 				}
 				if (passes || r.question.AsksCallee(target)) && !s.failsElsewhere(shard.NewPair(e.Pair.Caller(), target), leg) {
-					r.unrelayed = append(r.unrelayed, unrelayed{way, target, leg.Caller(), u.since, u.unseen, u.unsure, slices.Index(legs, leg)})
+					r.unrelayed = append(r.unrelayed, unrelayed{way, target, leg.Caller(), u.since, u.unseen, u.unsure, slices.Index(legs, leg), s.by})
 					passed[way] = append(passed[way], slices.DeleteFunc(r.stopsOn(e), func(stop hop.ServiceID) bool { return s.by == byStop || u.unsure || stop == target })...)
 				}
 			}
@@ -58,6 +60,31 @@ func (s *relaySearcher) listVictims() {
 			cmp.Compare(a.step, b.step), cmp.Compare(a.since, b.since))
 	})
 	r.unrelayed = slices.CompactFunc(r.unrelayed, func(a, b unrelayed) bool { return a.way == b.way && a.target == b.target })
+}
+
+// dropServed takes from the reading's unrelayed those whose middlebox has lately logged a request that got through to their target. A pool that stays open has
+// no flows. A log does not show which port or route a request took, so where only one of those has stopped, the request must be that caller's own.
+func (s *relaySearcher) dropServed(done func()) {
+	r := s.r
+	if len(r.unrelayed) == 0 || !r.mayHaveLogs() {
+		done()
+		return
+	}
+	var at ends
+	for _, u := range r.unrelayed {
+		at.callees = append(at.callees, u.target)
+	}
+	p := r.between(at)
+	p.question.Records, p.question.From = collapse.Requests, r.back(s.final, minUnrelayed)
+	s.readMore(r, []plan{p}, func(requests *reading) {
+		edges, relays := requests.edges(nil), requests.relays()
+		r.unrelayed = slices.DeleteFunc(r.unrelayed, func(u unrelayed) bool {
+			return slices.ContainsFunc(slices.Concat(into(edges, u.target), into(relays, u.target)), func(e shard.Edge) bool {
+				return e.Failed < e.Flows && e.Via.Contains(u.behind) && (u.by == byStop || e.Pair.Caller() == u.way.Pair.Caller())
+			})
+		})
+		done()
+	})
 }
 
 // isOtherPorts reports whether an edge ends at a front, and a backend of that is one only of ports that it did not call.

@@ -105,7 +105,7 @@ func (e *Engine) findUnrelayed(r *reading, edges [][]shard.Edge, relays []shard.
 	}
 	r.unrelayed = []unrelayed{}
 	s.search(edges, relays, func() {
-		s.searchForsaken(func() { s.searchByRoute(edges, func() { s.searchByPort(edges, done) }) })
+		s.searchForsaken(func() { s.searchByRoute(edges, func() { s.searchByPort(edges, func() { s.dropServed(done) }) }) })
 	})
 }
 

@@ -2,6 +2,7 @@ package query
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -96,6 +97,14 @@ func TestCallersAreHitOnceTheirRelayHasStoppedThroughFinalWindows(t *testing.T) 
 		if troubleIn(t, n, "checkout") != trouble || troubleIn(t, n, "search") != trouble {
 			t.Errorf("%s: a radius does not have web as %q", name, trouble)
 		}
+		var got, due []any
+		for _, s := range failingOf(t, n, Filter{}).Services {
+			got = append(got, s.Service, s.Root, s.Victims, s.UnrelayedBy, querytest.Now.Sub(s.Since))
+		}
+		if c.since > 0 {
+			due = []any{"checkout", true, []string{"web"}, []string{"gw"}, c.since}
+		}
+		want(t, got, fmt.Sprint(due))
 	}
 }
 
@@ -107,6 +116,27 @@ func TestAGatewayWhoseProbeMayHaveStoppedGivesAWarningAndHitsNobody(t *testing.T
 	n.Sources[1].Progress = ago(395).UTC()
 	a := edgesOf(t, n, Filter{Callee: "checkout"})
 	want(t, []any{hasCode(a.Coverage, api.WarnNotRelayed), a.Edges[0].UnrelayedSince.IsZero(), troubleIn(t, n, "checkout")}, "[true true ]")
+	failing := failingOf(t, n, Filter{})
+	want(t, []any{failing.Total, hasCode(failing.Coverage, api.WarnNotRelayed)}, "[0 true]")
+}
+
+// No flow to it fails, so no count makes it stand out among many pairs.
+func TestAServiceWhoseRelayHasStoppedIsTheRootOfItsCallersFailures(t *testing.T) {
+	n := newUnrelayed(func(at int) bool { return at > 400 })
+	for at := 300; at > 0; at -= 10 {
+		n.Add(0, ago(at), 10, "mobile", "web").Fail(10)
+	}
+	for i := range 40 {
+		giveRole(n, fmt.Sprint("other-", i), api.RoleService)
+	}
+	for i := range 40 * 40 {
+		n.Add(0, ago(200), 1, fmt.Sprint("other-", i/40), fmt.Sprint("other-", i%40))
+	}
+	var got []any
+	for _, s := range failingOf(t, n, Filter{}).Services {
+		got = append(got, s.Service, s.Root, s.Needs)
+	}
+	want(t, got, "[checkout true [] web false [checkout]]")
 }
 
 func TestHealthChecksOfAnIdleRouteHitNobody(t *testing.T) {

@@ -455,6 +455,9 @@ func TestLogsShowThatFailedHealthChecksHurtNobody(t *testing.T) {
 	s.spareDead = true
 	s.Run(25 * time.Second)
 	s.wantVictims(query.Filter{Callee: "checkout"})
+	if rows := s.edges(query.Filter{Callee: "checkout"}).Failing; len(rows) != 1 || !rows[0].Served {
+		t.Errorf("the failed checks are listed as %+v", rows)
+	}
 	s.serve = func(r *api.Request) { r.Status = 0 }
 	s.Run(8 * time.Second)
 	s.wantVictims(query.Filter{Callee: "checkout"}, "ingress>checkout false []", "mobile>checkout true []", "web>checkout true []")
@@ -484,4 +487,48 @@ func TestStrayErrorsDoNotMakeADeadSpareAnOutage(t *testing.T) {
 	s.spareDead = true
 	s.Run(25 * time.Second)
 	s.wantVictims(query.Filter{Callee: "checkout"})
+}
+
+// The ingress comes to keep its connections to checkout, so that flows alone show a relay that has stopped.
+func TestRequestsThatGetThroughShowThatARelayGoesOn(t *testing.T) {
+	s := &shop{loggedHistory: startLogged(t, 1, []api.Event{
+		{Service: "ingress", Role: api.RoleProxy}, {Service: "checkout"}, {Service: "catalog"}, {Service: "database"}, {Service: "web"}, {Service: "mobile"},
+	})}
+	pooled, logs := false, true
+	var second func()
+	second = func() {
+		s.After(time.Second, second)
+		at := func(i int) netip.AddrPort { return netip.AddrPortFrom(address(i), 80) }
+		connect := func(src, dst int) {
+			s.probes[0].seen = append(s.probes[0].seen, wire.FlowFrom(api.Flow{Time: s.Now(), Src: at(src), Dst: at(dst)}))
+		}
+		for _, caller := range []int{web, mobile} {
+			if connect(caller, ingress); !pooled {
+				connect(ingress, checkout)
+			}
+		}
+		if logs {
+			s.logLine(api.Request{Src: at(web), Dst: at(ingress), Backend: at(checkout), Status: 200, Seconds: 0.01})
+		}
+	}
+	stranded := func(want int) {
+		t.Helper()
+		for f, want := range map[*query.Filter]int{{Callee: "checkout"}: want, {Callee: "ingress"}: want, {}: want, {Caller: "mobile"}: want / 2} {
+			if a := s.edges(*f); a.TotalUnrelayed != want {
+				t.Errorf("from %q to %q, %v are stranded, want %d", f.Caller, f.Callee, a.Unrelayed, want)
+			}
+		}
+		a := answer(s.cluster, func(e *query.Engine, done func(*api.FailingAnswer, *api.Error)) { e.Failing(query.Filter{}, done) })
+		if a.Total != min(want, 1) {
+			t.Errorf("with %d stranded, failing are %+v", want, a.Services)
+		}
+	}
+	second()
+	s.Run(6 * time.Minute)
+	pooled = true
+	s.Run(3 * time.Minute)
+	stranded(0)
+	logs = false
+	s.Run(3 * time.Minute)
+	stranded(2)
 }

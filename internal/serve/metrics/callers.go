@@ -168,7 +168,7 @@ func regionFlows(live *api.EdgesAnswer) map[[2]string]int64 {
 // addParkedFailures takes those of ghosts too. Their callers are unknown, but something does fail.
 func (s *service) addParkedFailures(live *api.EdgesAnswer) {
 	for _, f := range live.Failing {
-		if f.Parked && f.Ongoing && !f.Spared {
+		if f.Parked && f.Ongoing && !f.Served {
 			s.parkedFailed, s.parkedFor = s.parkedFailed+f.RecentFailed, live.Parking.Sources
 		}
 	}

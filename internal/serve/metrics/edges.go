@@ -132,8 +132,8 @@ func (services scrape) Collect(to chan<- prometheus.Metric) {
 		for _, source := range s.parkedFor {
 			gauge(parkedFailing, float64(s.parkedFailed), source)
 		}
-		if s.lacksRegions {
-			s.collectCallers(gauge)
+		s.collectCallers(gauge)
+		if maps.Copy(beyond, s.beyond); s.lacksRegions {
 			continue
 		}
 		gauge(watchKnown, flag(s.known))
@@ -148,8 +148,6 @@ func (services scrape) Collect(to chan<- prometheus.Metric) {
 		for between, flows := range s.regions {
 			gauge(watchRegions, float64(flows), between[0], between[1])
 		}
-		s.collectCallers(gauge)
-		maps.Copy(beyond, s.beyond)
 	}
 	for pair, f := range beyond { // These have their own callee, unless that is watched and so has them already.
 		if !services.has(pair[1]) {

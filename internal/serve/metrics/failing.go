@@ -19,7 +19,7 @@ const maxFailingServices = 500
 func ServeFailing(to http.ResponseWriter, r *http.Request, a *api.FailingAnswer) {
 	up := prometheus.NewGauge(prometheus.GaugeOpts{Name: "leasemap_failing_up", Help: "1 if this node had an answer that is fresh and whole."})
 	since := prometheus.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "leasemap_failing_since_timestamp_seconds", Help: "When callers began failing to reach a service, or 5 minutes ago if it was earlier. Absent unless it is failing now.",
+		Name: "leasemap_failing_since_timestamp_seconds", Help: "When callers began failing to reach a service, or 5 minutes ago if their flows failed before that. Absent unless it is failing now.",
 	}, []string{"service", "root"})
 	spared := prometheus.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "leasemap_failing_spared", Help: "1 if a middlebox's relays to a service are failing, and its callers may or may not be hit. Absent otherwise.",

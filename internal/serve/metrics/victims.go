@@ -21,16 +21,10 @@ const alertWait = 2 * time.Minute
 
 // alarming returns the confirmed rows that are ongoing. A caller with none has those that only lack recent flows, with the range's counts as recent.
 func alarming(live *api.EdgesAnswer, dead bool) (rows []api.Failing) {
-	served, ongoing := map[string]bool{}, map[string]bool{}
-	for _, e := range live.Edges {
-		served[e.Caller] = served[e.Caller] || e.Failed < e.Flows
-	}
-	for _, r := range live.Relays {
-		served[r.Caller] = served[r.Caller] || r.Failed < r.Flows
-	}
+	served, ongoing := servedIn(live, func(api.Edge) bool { return true }), map[string]bool{}
 	all := slices.Clone(live.Failing)
-	for i := 0; i < len(all) && dead; i++ {
-		if all[i].OrEarlier { // Else a rare caller's start would move with each call that leaves the range, as a ghost's does.
+	for i := range all {
+		if all[i] = all[i].AsJudged(); dead && all[i].OrEarlier { // Else a rare caller's start would move with each call that leaves the range, as a ghost's does.
 			all[i].Since = live.From
 		}
 	}
@@ -40,21 +34,43 @@ func alarming(live *api.EdgesAnswer, dead bool) (rows []api.Failing) {
 		}
 	}
 	for _, f := range all {
-		neverServed := !served[f.Caller] && f.Failed == f.Flows && (f.Failed >= api.MinRecentFailed || dead) // Five such are always more than chance.
+		neverServed := !served[f.ByRequests][f.Caller] && f.Failed == f.Flows && (f.Failed >= api.MinRecentFailed || dead) // Five such are always more than chance.
 		// Until its silence is final, its calls may be going to an address whose lease is late, or be with a probe that is behind.
 		unseen := f.Unrecovered && f.RecentFlows == 0 && f.LastFailed.Sub(f.Since) >= alertWait && live.FinalBefore.Before(f.LastFailed.Add(api.RecentSpan))
 		if f.Confirmed && !ongoing[f.Caller] && (neverServed || unseen) {
-			f.RecentFlows, f.RecentFailed = f.Flows, f.Failed
+			f.RecentFlows, f.RecentFailed, f.RecentRequests, f.RecentErrors = f.Flows, f.Failed, f.Requests, f.Errors
 			rows = append(rows, f)
 		}
 	}
 	return rows
 }
 
+// servedIn has the callers that had a request get through, under true, and those that had a flow, under false. It takes only some edges' flows.
+func servedIn(live *api.EdgesAnswer, counts func(api.Edge) bool) map[bool]map[string]bool {
+	served := map[bool]map[string]bool{false: {}, true: {}}
+	add := func(caller string, flow bool, requests api.Logged) {
+		if flow {
+			served[false][caller] = true
+		}
+		if requests.Errors < requests.Requests {
+			served[true][caller] = true
+		}
+	}
+	for _, e := range live.Edges {
+		add(e.Caller, counts(e) && e.Failed < e.Flows, e.Logged)
+	}
+	for _, r := range live.Relays {
+		add(r.Caller, r.Failed < r.Flows, r.Logged)
+	}
+	return served
+}
+
 // isDead reports whether no call has got through to a service, and its last ones were an outage. Its callers may all be rare.
+// A connection that got through says nothing against errors.
 func (w *Watch) isDead(callee string, live *api.EdgesAnswer) (bool, error) {
-	if slices.ContainsFunc(live.Edges, func(e api.Edge) bool { return len(e.Via) == 0 && e.Failed < e.Flows }) ||
-		slices.ContainsFunc(live.Relays, func(r api.Relay) bool { return r.Failed < r.Flows }) {
+	served := servedIn(live, func(e api.Edge) bool { return len(e.Via) == 0 })
+	errs := slices.ContainsFunc(live.Failing, func(f api.Failing) bool { return f.Confirmed && f.ByRequests })
+	if len(served[true]) > 0 || len(served[false]) > 0 && !errs {
 		return false, nil
 	}
 	first, last := live.To, live.From
@@ -93,7 +109,7 @@ func victimsOf(callee string, live *api.EdgesAnswer, rows []api.Failing) victims
 	for _, f := range rows {
 		f = f.AsJudged()
 		switch proxy := f.RefusedAt(); {
-		case f.Spared, f.Uncertain && isOnlyPossible(f.Caller, live):
+		case f.Served, f.Uncertain && isOnlyPossible(f.Caller, live):
 			continue
 		case proxy != "" && !picks(callee, proxy): // The alarm is the proxy's.
 			note(v.hit, f.Caller, proxy)

@@ -41,7 +41,7 @@ declare namespace api {
     caller: string; callee: string; flows: number; failed: number; recent_flows: number; recent_failed: number; ongoing: boolean;
     since: string; last_failed?: string; confirmed: boolean; front?: boolean; relay?: boolean; behind?: string[]; total_behind?: number;
     inconclusive?: boolean; onward?: string[][]; reached?: string[];
-    unrecovered?: boolean; ended?: string; or_earlier?: boolean; spared?: boolean; targets?: string[]; via?: string[]; uncertain?: boolean;
+    unrecovered?: boolean; ended?: string; or_earlier?: boolean; spared?: boolean; served?: boolean; targets?: string[]; via?: string[]; uncertain?: boolean;
     recent_requests?: number; recent_errors?: number; by_requests?: boolean;
   }
   interface Failures {
@@ -77,7 +77,7 @@ declare namespace api {
   interface Ranking {
     services: Dependent[]; total: number; hubs: Hub[]; total_hubs: number; beyond_hubs: number; faint: number; likely_ghosts: number; depths: number[]; unlikely?: number;
   }
-  interface FailingService { service: string; since: string; or_earlier?: boolean; callers: number; victims: string[]; root: boolean; may_be_cut_off?: boolean; or_beyond?: boolean; needs?: string[]; rejected_at?: string[] }
+  interface FailingService { service: string; since: string; or_earlier?: boolean; callers: number; victims: string[]; root: boolean; may_be_cut_off?: boolean; or_beyond?: boolean; needs?: string[]; rejected_at?: string[]; unrelayed_by?: string[] }
   interface FailingAnswer extends Coverage { services: FailingService[]; total: number; spared?: FailingService[]; total_spared?: number; connections_only: boolean }
   interface BlastAnswer extends Coverage, Failures {
     service: string; ranked: Ranking; depths: Depth[]; confirmed: Dependent[]; doubtful: Dependent[];

@@ -38,6 +38,9 @@ func (p *Page) Failing(a *api.FailingAnswer) {
 		if len(s.RejectedAt) > 0 {
 			notes = append(notes, "rejected at "+someOf(s.RejectedAt, len(s.RejectedAt)))
 		}
+		if len(s.UnrelayedBy) > 0 {
+			notes = append(notes, "no longer relayed by "+someOf(s.UnrelayedBy, len(s.UnrelayedBy)))
+		}
 		return []string{s.Service, since, count(s.Callers), count(s.Failed), strings.Join(notes, "; ")}
 	}
 	t := tabulate(roots, headers, row)

@@ -26,7 +26,7 @@ export function failingServices(answer) {
   const shared = {
     key: (s) => s.service, service: (s) => s.service,
     columns: [
-      { title: "Service", kind: "subject", cell: (s) => [serviceLink(s.service), s.or_beyond && h("span.via.doubt", {}, "or a service beyond it"), some(s.may_be_cut_off ? "may be cut off from" : "can't reach", s.needs), some("rejected at", s.rejected_at), some("called by", s.victims, s.callers)] },
+      { title: "Service", kind: "subject", cell: (s) => [serviceLink(s.service), s.or_beyond && h("span.via.doubt", {}, "or a service beyond it"), some(s.may_be_cut_off ? "may be cut off from" : "can't reach", s.needs), some("rejected at", s.rejected_at), some("no longer relayed by", s.unrelayed_by), some("called by", s.victims, s.callers)] },
       { title: "Callers", kind: "number", cell: (s) => count(s.callers) },
       { title: "Since", kind: "since", cell: (s) => `${s.or_earlier ? "≤ " : ""}${clock(s.since)}` },
       { title: "", kind: "actions", cell: (s) => hideButton(s.service) },
