@@ -27,6 +27,9 @@ func newHubbleCommand() *cobra.Command {
 of leasemap import. Run one for each Cilium cluster, in place of the probes, which can't
 see its traffic. The Kubernetes lease source names the addresses.
 
+In a Cluster Mesh it takes only its own cluster's nodes, and a call between two clusters
+counts in the caller's.
+
 After a restart of this program, of Relay or of a node, it takes what the nodes' buffers
 still have, and counts nothing twice. Events that are missed put a notice on their windows.`,
 		Example: "  leasemap-agent hubble --dir ./hubble --relay localhost:4245\n" +
@@ -39,7 +42,7 @@ still have, and counts nothing twice. Events that are missed put a notice on the
 			}
 			cfg.NewName = "hubble-" + cmp.Or(source.cluster, strings.ToLower(rand.Text()[:6]))
 			cfg.Client, cfg.Source, cfg.Scope, cfg.Dir = c, source.name, source.scope, source.dir
-			cfg.Beat, cfg.Log = source.pulse.beat, slog.Default()
+			cfg.Cluster, cfg.Beat, cfg.Log = source.cluster, source.pulse.beat, slog.Default()
 			return hubble.Run(cmd.Context(), cfg)
 		}),
 	}
@@ -50,6 +53,7 @@ still have, and counts nothing twice. Events that are missed put a notice on the
 	flags.StringVar(&cfg.Relay.ServerName, "relay-name", "", "use TLS to Relay, whose certificate has this `NAME` (default: its host)")
 	flags.StringVar(&cfg.Relay.CertFile, "relay-cert", "", "show Relay the certificate in this `FILE`")
 	flags.StringVar(&cfg.Relay.KeyFile, "relay-key", "", "the `FILE` with that certificate's key")
+	flags.StringVar(&cfg.CiliumCluster, "cilium-cluster", "", "in a Cluster Mesh, Cilium's `NAME` for this cluster (default: --cluster)")
 	flags.DurationVar(&cfg.Patience, "patience", 5*time.Second, "how long flows wait for a silent node, before they go on with a notice")
 	flags.IntVar(&cfg.Connections, "connections", 500_000, "how many connections may be in memory; each stays for about 30 s")
 	flags.Int64Var(&cfg.SpoolBytes, "spool", 1<<30, "`BYTES` of flows that may wait in DIR")

@@ -81,7 +81,9 @@ func (f *follower) checkClocks(ctx context.Context, relay *connection) {
 			}
 			f.mu.Lock()
 			defer f.mu.Unlock()
-			take(&m, time.Now().UnixNano())
+			if !f.mesh.isForeign(m.Node) {
+				take(&m, time.Now().UnixNano())
+			}
 			return nil
 		})
 		cancel()

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,6 +42,8 @@ type Config struct {
 	Dir             string
 	SpoolBytes      int64
 	Relay           Relay
+	// CiliumCluster is the cluster whose nodes to follow. If it is empty, that is the only one, or else the one called Cluster.
+	CiliumCluster, Cluster string
 	// Patience is how long the other nodes' flows wait for one that is silent.
 	Patience time.Duration
 	// Connections bounds those in memory, with the socket events. Beyond it, events are lost.
@@ -64,6 +67,7 @@ type follower struct {
 	encoder wire.Encoder
 
 	mu       sync.Mutex
+	mesh     mesh
 	progress progress
 	// fresh are the events since the last step, and held is the reducer's Len after it.
 	fresh *records.Events
@@ -94,6 +98,7 @@ func open(cfg Config, now int64) (_ *follower, err error) {
 	if f.spool, err = spool.Open(cfg.Dir, cfg.Source, cfg.NewName, &f.saved); err != nil {
 		return nil, err
 	}
+	f.mesh = mesh{given: cfg.CiliumCluster, likely: cfg.Cluster, own: cfg.CiliumCluster}
 	f.run = f.spool.NextRun(time.Unix(0, now))
 	f.progress = progress{patience: int64(cfg.Patience), log: cfg.Log, started: now, lost: f.saved.Unsent}
 	if !f.saved.Watched.IsZero() {
@@ -123,6 +128,9 @@ func (f *follower) follow(ctx context.Context) error {
 		if err := f.step(began.UnixNano(), closing); err != nil {
 			return fmt.Errorf("spool a batch: %w", err)
 		}
+		if err := f.refusal(); err != nil {
+			return err
+		}
 		f.Beat()
 		// Closing costs by what is held, not by what is new. So under load it gets rarer, and takes a tenth of the time if it can.
 		took := time.Since(began)
@@ -131,6 +139,12 @@ func (f *follower) follow(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (f *follower) refusal() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.mesh.err
 }
 
 func (f *follower) full() bool { return f.spool.Size() >= f.SpoolBytes }
@@ -189,10 +203,15 @@ func (f *follower) take(m *records.RelayMessage, data []byte, now int64) {
 	err := m.Unmarshal(data)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if !f.progress.following {
+	if f.mesh.own == "" { // Only a list has all the nodes, but events may overtake the first.
+		f.mesh.learn(m.Nodes)
+	}
+	if m.Nodes = slices.DeleteFunc(m.Nodes, f.mesh.isForeign); !f.progress.following {
 		f.progress.open(m.Nodes, now)
 	}
 	switch {
+	case m.State == 0 && f.mesh.isForeign(m.Node):
+		f.progress.hear(now)
 	case err != nil:
 		f.progress.lose(m.Node, wire.Flow{}, "one is unreadable: "+err.Error(), now)
 	case !f.progress.take(m, now):
@@ -221,10 +240,19 @@ func (f *follower) list(ctx context.Context, relay *connection) {
 				})
 			}
 		}
-		f.mu.Lock()
-		f.progress.takeList(nodes, asked, time.Now().UnixNano())
-		f.mu.Unlock()
+		f.takeList(nodes, asked, time.Now().UnixNano())
 	}
+}
+
+func (f *follower) takeList(nodes []records.RelayNode, asked, now int64) {
+	names := make([]string, len(nodes))
+	for i, n := range nodes {
+		names[i] = n.Name
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.mesh.learn(names)
+	f.progress.takeList(slices.DeleteFunc(nodes, func(n records.RelayNode) bool { return f.mesh.isForeign(n.Name) }), asked, now)
 }
 
 // step spools the flows that have been decided. Unless it is closing, those are only the newest handshakes.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,13 +42,17 @@ type message struct {
 }
 
 func response(node string, at int64, field int, body []byte) message {
-	return message{at, proto(field, body, 1000, "default/"+node, 1001, proto(1, int(at/second), 2, int(at%second)))}
+	if !strings.Contains(node, "/") {
+		node = "default/" + node
+	}
+	return message{at, proto(field, body, 1000, node, 1001, proto(1, int(at/second), 2, int(at%second)))}
 }
+
+func callerOf(connection int) string { return wire.Addr4(10<<24 + uint32(connection)).Netip().String() }
 
 // packetOf returns an event on the connection that has a number.
 func packetOf(connection int) []byte {
-	caller := wire.Addr4(10<<24 + uint32(connection)).Netip().String()
-	return proto(5, proto(1, caller, 2, "10.255.0.1"), 6, proto(1, proto(1, 32768+connection%28000, 2, 80, 3, proto(5, 1))), 8, proto(5, "cart"), 26, "")
+	return proto(5, proto(1, callerOf(connection), 2, "10.255.0.1"), 6, proto(1, proto(1, 32768+connection%28000, 2, 80, 3, proto(5, 1))), 8, proto(5, "cart"), 26, "")
 }
 
 // A simulatedNode keeps its events as Cilium does. It never lets its newest be read.
@@ -216,7 +221,7 @@ func (s *scene) relay() {
 		list = nil
 	}
 	if asked := s.now; asked%second < tick {
-		s.takeList = func() { s.f.progress.takeList(list, asked, s.now) }
+		s.takeList = func() { s.f.takeList(slices.Clone(list), asked, s.now) }
 	}
 	if s.takeList != nil && s.now%second/tick == s.listTicks {
 		s.takeList()
@@ -229,7 +234,7 @@ func (s *scene) relay() {
 func (s *scene) giveNewest() {
 	take := s.f.progress.askingForNewest()
 	for _, n := range s.nodes {
-		if s.now >= n.cutUntil && len(n.ring) > 1 {
+		if s.now >= n.cutUntil && len(n.ring) > 1 && !s.f.mesh.isForeign(n.name) {
 			var m records.RelayMessage
 			rig.Check(s, m.Unmarshal(n.ring[len(n.ring)-2].data))
 			take(&m, s.now)

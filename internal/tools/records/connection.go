@@ -34,6 +34,8 @@ type packet struct {
 	unserved bool
 	// onHost says of its source and its destination whether that is the reporting node itself.
 	onHost [2]bool
+	// abroad says of each whether it is a pod in another cluster of a mesh. Only a stream's events say so.
+	abroad [2]bool
 	// mask is what its source was translated to, or zero.
 	mask wire.Addr
 	// ends are its source and its destination.
@@ -103,7 +105,7 @@ type connection struct {
 	answered          bool // An event was a reply.
 	atService         bool
 	served            bool // Some event was not unserved.
-	onHost            [2]bool
+	onHost, abroad    [2]bool
 	// ends are the lesser and the greater, and reporters the nodes that saw it.
 	ends      [2]endKind
 	reporters []unique.Handle[string]
@@ -182,6 +184,7 @@ func (c *connection) add(p *packet, sender int) {
 	one.masks[sender], one.ends[sender], one.ends[1-sender] = p.mask, p.ends[0], p.ends[1]
 	one.identities[sender], one.identities[1-sender] = p.identities[0], p.identities[1]
 	one.onHost[sender], one.onHost[1-sender] = p.onHost[0], p.onHost[1]
+	one.abroad[sender], one.abroad[1-sender] = p.abroad[0], p.abroad[1]
 	c.merge(&one)
 }
 
@@ -197,7 +200,7 @@ func (c *connection) merge(other *connection) {
 	c.served, c.plain = c.served || other.served, c.plain || other.plain
 	c.former = cmp.Or(c.former, other.former)
 	for i := range c.ends {
-		c.onHost[i] = c.onHost[i] || other.onHost[i]
+		c.onHost[i], c.abroad[i] = c.onHost[i] || other.onHost[i], c.abroad[i] || other.abroad[i]
 		c.identities[i] = c.identities[i].merge(other.identities[i])
 		if c.ends[i] = max(c.ends[i], other.ends[i]); slices.Compare(other.masks[i][:], c.masks[i][:]) > 0 {
 			c.masks[i] = other.masks[i]

@@ -1,9 +1,11 @@
 package records
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"iter"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -203,7 +205,32 @@ func (m *RelayMessage) Unmarshal(data []byte) error {
 		}
 		m.Record = record
 	}
+	for i := range m.events.packets {
+		m.events.packets[i].abroad = m.flow.abroad()
+	}
 	return err
+}
+
+// ClusterOf returns the Cilium cluster in a node's name. It is empty for the one called default, which can be in no mesh.
+func ClusterOf(node string) string {
+	if cluster, _, named := strings.Cut(node, "/"); named && cluster != defaultCluster {
+		return cluster
+	}
+	return ""
+}
+
+const (
+	defaultCluster = "default"
+	clusterLabel   = "k8s:io.cilium.k8s.policy.cluster="
+)
+
+// abroad says of the source and the destination whether it is a pod of another cluster than the reporting node's.
+func (f *relayFlow) abroad() (ends [2]bool) {
+	own := ClusterOf(f.Node)
+	for i, cluster := range f.clusters {
+		ends[i] = own != "" && len(cluster) > 0 && string(cluster) != own && string(cluster) != defaultCluster
+	}
+	return ends
 }
 
 // A relayFlow is a hubbleFlow, with room for what that points to.
@@ -214,6 +241,8 @@ type relayFlow struct {
 	both    hubblePorts
 	icmp    hubbleICMP
 	replied bool
+	// clusters are those of its source and its destination, if they are pods.
+	clusters [2][]byte
 }
 
 func (f *relayFlow) emptied() (empty relayFlow) {
@@ -240,9 +269,9 @@ func (f *relayFlow) read(r *protoReader, data []byte) {
 		case 6:
 			f.readPorts(r, v.data)
 		case 8:
-			f.Source.read(r, v.data)
+			f.clusters[0] = f.Source.read(r, v.data)
 		case 9:
-			f.Destination.read(r, v.data)
+			f.clusters[1] = f.Destination.read(r, v.data)
 		case 15:
 			if len(v.data) > 0 { // Under a field mask, every event has an empty one.
 				f.L7 = &struct{}{}
@@ -294,17 +323,20 @@ func (f *relayFlow) readPorts(r *protoReader, data []byte) {
 	}
 }
 
-// read leaves out a pod's labels, which only its lease would need.
-func (e *hubbleEndpoint) read(r *protoReader, data []byte) {
+// read returns a pod's cluster, and leaves out its labels, which only its lease would need. Older releases refuse a mask with cluster_name.
+func (e *hubbleEndpoint) read(r *protoReader, data []byte) (cluster []byte) {
 	const identityField, namespaceField, labelField, podField = 2, 3, 4, 5
 	fields := r.flat(data)
-	if e.Identity, e.Pod = hubbleNumber(fields[identityField].n), string(fields[podField].data); e.Pod != "" {
-		e.Namespace = string(fields[namespaceField].data)
-		return
-	}
+	e.Identity, e.Namespace, e.Pod = hubbleNumber(fields[identityField].n), string(fields[namespaceField].data), string(fields[podField].data)
 	for field, v := range r.fields(data) {
-		if field == labelField {
+		if field != labelField {
+			continue
+		}
+		if e.Pod == "" {
 			e.Labels = append(e.Labels, string(v.data))
+		} else if name, ok := bytes.CutPrefix(v.data, []byte(clusterLabel)); ok {
+			return name
 		}
 	}
+	return nil
 }

@@ -154,7 +154,7 @@ func (r *Reducer) send(calls []directed, copies []workingCopy, closed int64, dec
 			}
 			misplaced := (unsure || untied[call.connection]) && call.mayBeTranslated(f)
 			redated := (unsure || call.seenWhole()) && !call.onOneClock(a)
-			if f.Witness = f.Witness || misplaced || redated; !closing && !decided(call, f, a) {
+			if f.Witness = f.Witness || misplaced || redated || call.countsAbroad(); !closing && !decided(call, f, a) {
 				continue
 			}
 			if flows = append(flows, f); !misplaced && !redated {

@@ -29,7 +29,7 @@ type (
 		Protocol                                              uint8
 		Evidence                                              evidence
 		Forward, Backward, Answered, AtService, Served, Plain bool
-		OnHost                                                [2]bool
+		OnHost, Abroad                                        [2]bool
 		Ends                                                  [2]endKind
 		Masks                                                 [2]wire.Addr
 		Identities                                            [2]identity
@@ -94,7 +94,7 @@ func (c *capture) marshal() ([]byte, error) {
 	all.Errors = mapped(c.errors, func(e icmpError) shelvedError { return shelvedError{e.Flow, e.point, e.placed} })
 	for key, n := range c.connections {
 		all.Connections = append(all.Connections, shelvedConnection{
-			key.Flow, key.protocol, n.evidence, n.forward, n.backward, n.answered, n.atService, n.served, n.plain, n.onHost, n.ends, n.masks, n.identities,
+			key.Flow, key.protocol, n.evidence, n.forward, n.backward, n.answered, n.atService, n.served, n.plain, n.onHost, n.abroad, n.ends, n.masks, n.identities,
 			mapped(n.reporters, unique.Handle[string].Value),
 			mapped(n.windows, func(a activity) shelvedActivity {
 				return shelvedActivity{a.first, a.lastSYN, a.firstTraffic, a.signs, a.sent, a.pods, a.seenBy}
@@ -118,7 +118,7 @@ func (c *capture) unmarshal(data []byte) error {
 	for _, n := range all.Connections {
 		// With no names here, a field that a connection gains can't be forgotten.
 		c.connections[connectionKey{n.Flow, n.Protocol}] = &connection{
-			n.Evidence, n.Forward, n.Backward, n.Answered, n.AtService, n.Served, n.OnHost, n.Ends, mapped(n.Reporters, unique.Make[string]), n.Masks, n.Plain,
+			n.Evidence, n.Forward, n.Backward, n.Answered, n.AtService, n.Served, n.OnHost, n.Abroad, n.Ends, mapped(n.Reporters, unique.Make[string]), n.Masks, n.Plain,
 			mapped(n.Windows, func(a shelvedActivity) activity {
 				return activity{a.First, a.LastSYN, a.FirstTraffic, a.Signs, a.Sent, a.Pods, a.SeenBy}
 			}), false, n.Identities, false, false, standing{},

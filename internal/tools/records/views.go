@@ -69,3 +69,9 @@ func (d directed) mayGoOnAs(after directed) bool {
 	}
 	return d.key.dst() == after.key.dst() && after.kindOf(calleeEnd) == podEnd || toNodePort && d.key.Dst == after.key.Src
 }
+
+// countsAbroad reports whether another cluster of a mesh counts a call. Both clusters' nodes see one between
+// them, so it belongs to the cluster of its calling pod, and only if it has none to that of its callee.
+func (d directed) countsAbroad() bool {
+	return d.abroad[d.place(callerEnd)] || d.kindOf(callerEnd) != podEnd && d.abroad[d.place(calleeEnd)]
+}
