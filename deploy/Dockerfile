@@ -6,9 +6,7 @@ ENV CGO_ENABLED=0 GOARCH=$TARGETARCH GOTOOLCHAIN=auto
 WORKDIR /src
 COPY . .
 RUN --mount=type=cache,target=/go/pkg/mod --mount=type=cache,target=/root/.cache/go-build \
-    for module in . agent; do \
-      go build -C "$module" -trimpath -ldflags "-s -w -X main.version=$VERSION" -o /out/ ./cmd/... || exit; \
-    done
+    go build -trimpath -ldflags "-s -w -X main.version=$VERSION" -o /out/ ./cmd/... ./agent/cmd/...
 # The commands import, recompute and demo need /tmp.
 RUN mkdir -m 1777 /out/tmp
 

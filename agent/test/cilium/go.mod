@@ -5,7 +5,6 @@ go 1.26.6
 require (
 	github.com/cilium/cilium v1.20.6
 	github.com/leasemap/leasemap v0.0.0
-	github.com/leasemap/leasemap/agent v0.0.0-00010101000000-000000000000
 	google.golang.org/grpc v1.84.0
 	google.golang.org/protobuf v1.36.12
 )
@@ -160,12 +159,9 @@ require (
 	sigs.k8s.io/yaml v1.6.0 // indirect
 )
 
-replace (
-	github.com/leasemap/leasemap => ../../..
-	github.com/leasemap/leasemap/agent => ../..
-)
+replace github.com/leasemap/leasemap => ../../..
 
-// Cilium does not build with the agent's newer Kubernetes client. The agent under test is built in its own module.
+// Cilium does not build with the agent's newer Kubernetes client. The agent under test is built in the root module.
 replace (
 	k8s.io/api => k8s.io/api v0.36.7
 	k8s.io/apimachinery => k8s.io/apimachinery v0.36.7
