@@ -13,7 +13,7 @@ import (
 // a bad one is an error here only for a founder with no data.
 func (o *serveOptions) awaited() (*control.Expected, error) {
 	expected, err := awaitedSenders(o.awaitLeases, o.awaitFlows)
-	if stored, _ := os.ReadDir(o.data); err != nil && (len(stored) > 0 || !o.node.Replica.Create) {
+	if stored, _ := os.ReadDir(o.data); err != nil && (len(stored) > 0 || !o.create) {
 		return &control.Expected{Unread: err}, nil
 	}
 	return expected, err

@@ -8,7 +8,7 @@ import (
 
 func TestAListThatIsGoneStopsOnlyAFounderWithNoData(t *testing.T) {
 	o := &serveOptions{data: t.TempDir(), awaitFlows: "@" + filepath.Join(t.TempDir(), "gone")}
-	o.node.Replica.Create = true
+	o.create = true
 	if _, err := o.awaited(); err == nil {
 		t.Error("a cluster is founded without its list")
 	}

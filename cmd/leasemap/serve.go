@@ -32,7 +32,7 @@ const stopTimeout = 5 * time.Second
 type serveOptions struct {
 	data, listen, peerListen, advertise, credentials string
 	awaitLeases, awaitFlows                          string
-	insecure                                         bool
+	create, insecure                                 bool
 	node                                             node.Config
 }
 
@@ -43,15 +43,15 @@ func newServeCommand() *cobra.Command {
 		Short: "Run one node",
 		Long: `Runs one node in the foreground, and logs to standard error as JSON.
 
-To create a cluster, start at least three nodes with --create and the same --peers,
-which lists all of them. To add a node, start it with an empty --data and with --peers
-naming any member. Later starts need neither flag.
+To create a cluster, start at least three nodes with the same --peers, which lists
+all of them, and run "leasemap init" once. A node never founds one by itself. To add
+a node, start it with an empty --data and with --peers naming any member.
 
 A node that listens anywhere but on loopback needs --credentials, which
 "leasemap credentials" makes. It reloads them when their files change, and on SIGHUP.`,
 		Example: `  leasemap serve --data /var/lib/leasemap --credentials /etc/leasemap \
     --listen :7400 --peer-listen :7500 --advertise a.example \
-    --create --peers a.example:7500,b.example:7500,c.example:7500`,
+    --peers a.example:7500,b.example:7500,c.example:7500`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return o.serve(cmd.Context()) },
 	}
@@ -64,7 +64,7 @@ A node that listens anywhere but on loopback needs --credentials, which
 	f.StringVar(&o.advertise, "advertise", "", "host name at which others reach this node (default: the one it listens on)")
 	f.StringVar(&r.Zone, "zone", "", "the node's zone, as `NAME` or @FILE; copies are spread over zones")
 	f.StringSliceVar(&r.Peers, "peers", nil, "peer addresses of the founders, or of members to join through")
-	f.BoolVar(&r.Create, "create", false, "found a cluster with --peers, unless it exists")
+	f.BoolVar(&o.create, "create", false, `refuse to start with an empty disk if the lists that "leasemap init" needs can't be read`)
 	f.StringVar(&o.credentials, "credentials", "", "directory with this host's certificate and the tokens")
 	f.BoolVar(&o.insecure, "insecure", false, "listen beyond loopback without TLS or tokens; anyone who can connect can do anything")
 	f.IntVar(&o.node.Shards, "shards", 0, "hop shards that a new cluster starts with (default 6 for every 18 founders)")

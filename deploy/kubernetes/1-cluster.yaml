@@ -40,16 +40,6 @@ spec:
     matchExpressions:
       - { key: app.kubernetes.io/name, operator: In, values: [leasemap, leasemap-guard] }
 ---
-# Empty nodes found a cluster only while the ConfigMap leasemap-create overrides this, which is
-# during the install. So nodes that have all lost their volumes wait, and found no second one.
-apiVersion: v1
-kind: ConfigMap
-metadata:
-  name: leasemap-defaults
-  namespace: leasemap
-data:
-  LEASEMAP_CREATE: "false"
----
 # A node's pod reads its machine's zone as it starts. The node itself has no API token.
 apiVersion: v1
 kind: ServiceAccount
@@ -154,11 +144,7 @@ spec:
             - --peer-listen=:7500
             - --advertise=$(POD_NAME).leasemap.leasemap.svc
             - --credentials=/credentials
-            - --create=$(LEASEMAP_CREATE)
             - --peers=leasemap-0.leasemap.leasemap.svc:7500,leasemap-1.leasemap.leasemap.svc:7500,leasemap-2.leasemap.leasemap.svc:7500
-          envFrom:
-            - configMapRef: { name: leasemap-defaults }
-            - configMapRef: { name: leasemap-create, optional: true }
           env:
             - name: POD_NAME
               valueFrom:

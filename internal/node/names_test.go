@@ -16,6 +16,7 @@ import (
 	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/internal/node"
 	"github.com/leasemap/leasemap/internal/query"
+	"github.com/leasemap/leasemap/internal/testkit/inittest"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -47,6 +48,7 @@ func newJobsOn(t *testing.T, seed uint64, segmentBytes int64) *jobs {
 		j.members = append(j.members, &member{Node: j.Node(name)})
 		j.boot(j.members[len(j.members)-1])
 	}
+	inittest.StartOn(j.World, func() inittest.Founder { return j.members[0].node.Host() })
 	return j
 }
 
@@ -57,7 +59,7 @@ func (j *jobs) bootOn(m *member, machine func(platform.Env) platform.Env) {
 	n, err := node.Start(machine(env), net, node.Config{
 		Shards: 2, Settings: control.Settings{Retention: 3 * time.Hour, FineRetention: time.Hour, OutagePause: time.Second},
 		Replica: replica.Config{
-			Name: m.Addr, Peers: []string{"a", "b", "c", "d"}, Create: true, SnapshotBytes: 4 << 10, SegmentBytes: j.segmentBytes, DiskBudget: 128 << 10,
+			Name: m.Addr, Peers: []string{"a", "b", "c", "d"}, SnapshotBytes: 4 << 10, SegmentBytes: j.segmentBytes, DiskBudget: 128 << 10,
 		},
 	})
 	if err != nil {

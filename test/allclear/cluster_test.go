@@ -10,6 +10,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 	"github.com/leasemap/leasemap/internal/node"
 	"github.com/leasemap/leasemap/internal/query"
+	"github.com/leasemap/leasemap/internal/testkit/inittest"
 )
 
 // A cluster is three nodes with the default settings.
@@ -35,6 +36,7 @@ func newCluster(t *testing.T, seed uint64) *cluster {
 	for _, m := range c.members {
 		c.start(m)
 	}
+	inittest.Start(c.World, c.members[0].node.Host())
 	for slices.ContainsFunc(c.members, func(m *member) bool { return m.engine.View() == nil || len(m.node.Host().Health()) > 0 }) {
 		c.Run(time.Second)
 		if c.Elapsed() > time.Minute {
@@ -49,7 +51,7 @@ func (c *cluster) start(m *member) {
 		return
 	}
 	cfg := node.Config{Shards: 2}
-	cfg.Replica.Name, cfg.Replica.Create, cfg.Replica.SegmentBytes = m.Addr, true, 1<<20
+	cfg.Replica.Name, cfg.Replica.SegmentBytes = m.Addr, 1<<20
 	for _, peer := range c.members {
 		cfg.Replica.Peers = append(cfg.Replica.Peers, peer.Addr)
 	}

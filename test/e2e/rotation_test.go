@@ -44,7 +44,7 @@ func startSecured(t *testing.T) *secured {
 	run(t, "credentials", s.master, "node-0", "node-1", "node-2")
 	s.cluster = planCluster(t, nil)
 	s.Cluster = must(local.Open(local.Options{
-		Dir: s.dir, Binary: program(), Port: s.port, Attached: true, Settings: map[string]string{"outage-pause": "1s", "create": "true"},
+		Dir: s.dir, Binary: program(), Port: s.port, Attached: true, Settings: map[string]string{"outage-pause": "1s"},
 		Wrap: func(node int) []string {
 			return []string{"sh", "-c", `exec "$@" --credentials "$0"`, s.file(node, "")}
 		},
@@ -54,6 +54,12 @@ func startSecured(t *testing.T) *secured {
 		check(t, s.Start(node))
 	}
 	s.giveClients("")
+	admin := must(client.New(s.config("admin")))
+	defer admin.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	_, _, err := admin.Init(ctx)
+	check(t, err)
 	return s
 }
 

@@ -23,7 +23,7 @@ func TestTLSAndTokensOnEveryTransport(t *testing.T) {
 	defer cancel()
 	dir, start := filepath.Join(t.TempDir(), "credentials"), hoursAgo(1)
 	run(t, "credentials", dir, "127.0.0.1")
-	c := planCluster(t, map[string]string{"credentials": filepath.Join(dir, "hosts", "127.0.0.1"), "outage-pause": "1s", "create": "true"})
+	c := planCluster(t, map[string]string{"credentials": filepath.Join(dir, "hosts", "127.0.0.1"), "outage-pause": "1s"})
 	for node := range c.Nodes() {
 		if err := c.Start(node); err != nil {
 			t.Fatal(err)
@@ -40,6 +40,16 @@ func TestTLSAndTokensOnEveryTransport(t *testing.T) {
 		if refusal, is := errors.AsType[*api.Error](err); !is || refusal.Code != want {
 			t.Errorf("%s: got %v, want %s", story, err, want)
 		}
+	}
+
+	for given, want := range map[string]api.Code{
+		"": api.CodeUnauthenticated, token("read"): api.CodeForbidden, token("flows"): api.CodeForbidden, token("leases"): api.CodeForbidden,
+	} {
+		_, _, err := connect(given, "").Init(ctx)
+		refused("init without the admin token", err, want)
+	}
+	if _, founded, err := connect(token("admin"), "").Init(ctx); !founded {
+		t.Fatalf("init with the admin token founded nothing: %v", err)
 	}
 
 	reader, db := connect(token("read"), ""), netip.MustParseAddr("2001:db8::1")

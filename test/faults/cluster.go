@@ -127,9 +127,6 @@ func (c *cluster) makeNode() *node {
 		"--peers", c.peers, "--slack", c.Slack.String(), "--close-delay", c.CloseDelay.String(),
 		"--mass-silence", c.Silence.String(), "--silence", c.silenceOfOne().String(),
 	}, strings.Fields(c.serveFlags)...)
-	if n.index < founders {
-		n.command = append(n.command, "--create")
-	}
 	if c.isolate {
 		c.isolateNode(n)
 	}

@@ -34,8 +34,14 @@ func playLocal(o options) (err error) {
 	defer c.close()
 	t := &trial{cluster: c, work: newWorkload(o.plan, c.caller), log: record}
 	chosen, err := t.chosenFaults()
-	if err != nil || !c.awaitHealth() {
+	if err != nil {
 		return err
+	}
+	if said, err := t.client(context.Background(), "init").CombinedOutput(); err != nil {
+		return fmt.Errorf("found the cluster: %w: %s", err, said)
+	}
+	if !c.awaitHealth() {
+		return nil
 	}
 	if o.has(stopFault) {
 		t.leaseThePast()

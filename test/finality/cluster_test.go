@@ -18,6 +18,7 @@ import (
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/node"
 	"github.com/leasemap/leasemap/internal/node/backup"
+	"github.com/leasemap/leasemap/internal/testkit/inittest"
 )
 
 var names = []string{"a", "b", "c"}
@@ -53,8 +54,11 @@ func (c *cluster) wait(d time.Duration) { c.World.Run(d) }
 func (c *cluster) boot(create bool) {
 	c.nodes, c.doors = nil, nil
 	for _, host := range c.hosts {
-		n, door := c.bootOne(host, create)
+		n, door := c.bootOne(host)
 		c.nodes, c.doors = append(c.nodes, n), append(c.doors, door)
+	}
+	if create {
+		inittest.Start(c.World, c.nodes[0].Host())
 	}
 	starting := func(n *node.Node) bool { return n.View() == nil || len(n.Host().Health()) > 0 }
 	if !c.RunUntil(time.Minute, func() bool { return !slices.ContainsFunc(c.nodes, starting) }) {
@@ -62,9 +66,9 @@ func (c *cluster) boot(create bool) {
 	}
 }
 
-func (c *cluster) bootOne(host *sim.Node, create bool) (*node.Node, platform.Lane) {
+func (c *cluster) bootOne(host *sim.Node) (*node.Node, platform.Lane) {
 	env, net := host.Boot()
-	n, err := node.Start(env, dialer{net, c.cutOff}, node.Config{Shards: 1, Expected: c.expected, Replica: replica.Config{Name: host.Addr, Peers: names, Create: create}})
+	n, err := node.Start(env, dialer{net, c.cutOff}, node.Config{Shards: 1, Expected: c.expected, Replica: replica.Config{Name: host.Addr, Peers: names}})
 	c.check(err)
 	return n, env.NewLane("requests")
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/node"
+	"github.com/leasemap/leasemap/internal/testkit/inittest"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -168,8 +169,9 @@ func TestAnUnreadListStopsOnlyAClusterThatHasYetToStart(t *testing.T) {
 		host.SetDisk(sim.NewDisk())
 	}
 	for i, host := range c.hosts {
-		c.nodes[i], c.doors[i] = c.bootOne(host, true)
+		c.nodes[i], c.doors[i] = c.bootOne(host)
 	}
+	inittest.Start(c.World, c.nodes[0].Host())
 	if c.wait(time.Minute); !slices.ContainsFunc(c.hosts, func(h *sim.Node) bool { return errors.Is(h.Failure(), fs.ErrNotExist) }) {
 		t.Error("a cluster was founded without its list")
 	}

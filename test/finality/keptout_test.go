@@ -72,7 +72,7 @@ func (s *storm) restart(lasts time.Duration, nodes ...int) {
 	}
 	s.wait(lasts)
 	for _, i := range nodes {
-		s.nodes[i], s.doors[i] = s.bootOne(s.hosts[i], false)
+		s.nodes[i], s.doors[i] = s.bootOne(s.hosts[i])
 	}
 }
 

@@ -39,7 +39,7 @@ func (s *schedule) start(m *member) {
 	s.logf("start %s", m.Addr)
 	env, net := m.Boot()
 	cfg := s.config
-	cfg.Replica.Name, cfg.Replica.Create = m.Addr, slices.Contains(cfg.Replica.Peers, m.Addr)
+	cfg.Replica.Name = m.Addr
 	cfg.Replica.Unclaimed = s.Elapsed() == 0 && !s.listens
 	n, err := node.Start(env, net, cfg)
 	if err != nil {

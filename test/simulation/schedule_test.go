@@ -17,6 +17,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/node"
+	"github.com/leasemap/leasemap/internal/testkit/inittest"
 )
 
 const (
@@ -160,6 +161,7 @@ func (s *schedule) found() {
 		s.config.Replica.Peers = append(s.config.Replica.Peers, s.addMember().Addr)
 	}
 	s.repair(nil)
+	inittest.Start(s.World, s.members[0].node.Host())
 	s.await(0, s.trouble)
 }
 

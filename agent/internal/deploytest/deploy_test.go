@@ -29,7 +29,7 @@ func TestManifestsGiveOnlyFlagsThatExist(t *testing.T) {
 	k := rig.StartKubernetes(t)
 	programs := map[string]string{"/leasemap": rig.Build(t, ".", "leasemap"), "/leasemap-agent": rig.Build(t, "agent", "leasemap-agent")}
 	for _, name := range []string{"StatefulSet/leasemap", "Deployment/leasemap-guard", "Deployment/leasemap-leases", "DaemonSet/leasemap-probe"} {
-		command, args := commandOf(t, k, name, nil)
+		command, args := commandOf(t, k, name)
 		rig.Run(t, programs[command], append(args, "--help")...) // An unknown flag fails even so.
 	}
 }
@@ -43,8 +43,8 @@ func podOf(t *testing.T, k *rig.Kubernetes, name string) corev1.PodTemplateSpec 
 }
 
 // commandOf returns what a manifest's first container runs. As a kubelet does, it fills in the variables
-// of the ConfigMaps that exist: those of the manifests, and the further ones.
-func commandOf(t *testing.T, k *rig.Kubernetes, name string, further map[string]map[string]string) (command string, args []string) {
+// of the ConfigMaps that the manifests have.
+func commandOf(t *testing.T, k *rig.Kubernetes, name string) (command string, args []string) {
 	container, variables := podOf(t, k, name).Spec.Containers[0], map[string]string{}
 	for _, from := range container.EnvFrom {
 		if shipped, ok := k.Manifests["ConfigMap/"+from.ConfigMapRef.Name]; ok {
@@ -53,7 +53,6 @@ func commandOf(t *testing.T, k *rig.Kubernetes, name string, further map[string]
 		} else if optional := from.ConfigMapRef.Optional; optional == nil || !*optional {
 			t.Fatalf("%s needs the ConfigMap %s, which no manifest has", name, from.ConfigMapRef.Name)
 		}
-		maps.Copy(variables, further[from.ConfigMapRef.Name])
 	}
 	for _, arg := range container.Args {
 		for variable, value := range variables {
@@ -62,19 +61,6 @@ func commandOf(t *testing.T, k *rig.Kubernetes, name string, further map[string]
 		args = append(args, arg)
 	}
 	return container.Command[0], args
-}
-
-func TestNodesFoundAClusterOnlyDuringTheInstall(t *testing.T) {
-	t.Parallel()
-	k := rig.StartKubernetes(t)
-	for want, further := range map[string]map[string]map[string]string{
-		"--create=true": {"leasemap-create": {"LEASEMAP_CREATE": "true"}}, "--create=false": nil,
-	} {
-		_, args := commandOf(t, k, "StatefulSet/leasemap", further)
-		if given := slices.DeleteFunc(args, func(arg string) bool { return !strings.HasPrefix(arg, "--create") }); !slices.Equal(given, []string{want}) {
-			t.Errorf("with the ConfigMaps %v, a node gets %q", further, given)
-		}
-	}
 }
 
 func TestNodesAskToBeSpreadOverZonesAndRunWithoutAny(t *testing.T) {

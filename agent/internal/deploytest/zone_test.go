@@ -61,8 +61,9 @@ func TestNodesHaveTheZonesOfTheirMachines(t *testing.T) {
 	}
 	for i, flag := range flags {
 		rig.Start(t, program, "serve", flag, "--data", t.TempDir(), "--name", fmt.Sprint("node-", i),
-			"--listen", addresses[i], "--peer-listen", peers[i], "--create", "--peers", strings.Join(peers, ","))
+			"--listen", addresses[i], "--peer-listen", peers[i], "--peers", strings.Join(peers, ","))
 	}
+	rig.Run(t, program, "init", "--to", addresses[0])
 	c, err := client.New(client.Config{Nodes: addresses})
 	rig.Check(t, err)
 	defer c.Close()

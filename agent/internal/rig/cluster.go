@@ -35,10 +35,11 @@ func StartCluster(t testing.TB) *Cluster {
 		c.Addresses = append(c.Addresses, FreeAddress(t))
 		c.args = append(c.args, []string{
 			"serve", "--data", t.TempDir(), "--name", fmt.Sprint("node-", i), "--listen", c.Addresses[i], "--peer-listen", peer,
-			"--create", "--peers", strings.Join(peers, ","), "--close-delay", "2s", "--outage-pause", "2s",
+			"--peers", strings.Join(peers, ","), "--close-delay", "2s", "--outage-pause", "2s",
 		})
 		c.StartNode(t, i)
 	}
+	Run(t, c.program, "init", "--to", c.To())
 	var err error
 	c.Client, err = client.New(client.Config{Nodes: c.Addresses})
 	Check(t, err)

@@ -11,7 +11,7 @@ import (
 const rivalQuiet = 10 * loop.Second
 
 // NoteRival follows a greeting in which another cluster, with a leader, missed this node as its member.
-// Founders that all lost their disks, out of their cluster's reach, have then founded a second one.
+// A second one was then founded by mistake, from members that had lost their disks and were out of its reach.
 //
 // Invariant: from then on the node takes no frame, so it acknowledges nothing, and its answers are stale. Only
 // an operator ends that, since a rival that has fallen silent may just be out of reach again.
@@ -39,7 +39,7 @@ func (mb *Member) Dispute() error {
 		return nil
 	}
 	return fmt.Errorf("a member of two clusters, since the one at %s has claimed it; if that is the real one, "+
-		"empty this node's data directory and start it without --create, and otherwise remove it there and override it here", mb.identity.Rival)
+		"empty this node's data directory and start it again, and otherwise remove it there and override it here", mb.identity.Rival)
 }
 
 // EndDispute takes an operator's word that this cluster is the real one, unless the rival would only claim the node again.

@@ -5,17 +5,17 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 )
 
 // An Origin names what a founder's disk holds. Only founders of one origin make a cluster.
-// Zero is a node that is not ready to found any.
+// Zero is a node that is not ready to found any. A seed's is even. An empty disk's is odd, and follows from Config.Peers.
 type Origin uint64
 
 const (
-	// emptyOrigin is that of empty disks. A seed's is even.
-	emptyOrigin Origin = 1
 	// unclaimedAfter is how long no cluster must have written to an empty founder. It is
 	// longer than a member takes to give up a dead connection and to call again.
 	unclaimedAfter = 5 * loop.Second
@@ -33,7 +33,7 @@ type claim struct {
 // node should greet that member, and so learn whether it belongs there, and who the members now are.
 func (mb *Member) NoteClaim(addr string) bool {
 	mb.claim = claim{addr, mb.Now}
-	return mb.cfg.Create || mb.Now > strandedAfter
+	return slices.Contains(mb.cfg.Peers, addr) || mb.Now > strandedAfter
 }
 
 func (mb *Member) mayBeClaimed() bool {
@@ -74,14 +74,14 @@ func (mb *Member) Origin() Origin {
 	case mb.View != nil:
 	case mb.identity.Seed != nil:
 		return Origin(mb.identity.Seed.Origin)
-	case mb.cfg.Create && !mb.mayBeClaimed():
-		return emptyOrigin
+	case mb.isFounder() && !mb.mayBeClaimed():
+		return Origin(xxhash.Sum64String(strings.Join(mb.cfg.Peers, ",")) | 1)
 	}
 	return 0
 }
 
 func (mb *Member) isFounder() bool {
-	return mb.View == nil && (mb.cfg.Create || mb.identity.Seed != nil)
+	return mb.View == nil && (len(mb.cfg.Peers) >= roster.Copies || mb.identity.Seed != nil)
 }
 
 // founderAddrs returns the founders' addresses, in the same order on each, and this node's.
@@ -98,22 +98,22 @@ func (mb *Member) founderAddrs() (all []string, own string) {
 	return all, own
 }
 
-// gatherFounders greets every founder that is not ready, and the first one, who founds the
-// cluster once all have said that they know of none. So a founder whose disk was emptied
-// can't start a second cluster: it is shown the first, and joins.
+// gatherFounders greets every founder that is not ready, and the first one, who alone founds the
+// cluster. A founder that knows of a cluster shows it, and this node then joins that one.
 func (mb *Member) gatherFounders() {
 	addrs, own := mb.founderAddrs()
 	if mb.join.founders == nil {
 		mb.join.founders = map[string]roster.Member{own: mb.Me()}
 	}
+	round := mb.join.founders // A new ticket starts another, to which earlier answers do not count.
 	for i, addr := range addrs {
-		if _, ready := mb.join.founders[addr]; addr == own || (ready && i != 0 && i != mb.join.turn%len(addrs)) {
+		if _, ready := round[addr]; addr == own || (ready && i != 0 && i != mb.join.turn%len(addrs)) {
 			continue
 		}
 		mb.node.Contact(addr, nil, func(by roster.Member, origin Origin) {
 			seed := mb.identity.Seed
-			if delete(mb.join.founders, addr); origin != 0 && origin == mb.Origin() && (seed == nil || seed.Founders[i].Name == by.Name) {
-				mb.join.founders[addr] = by
+			if delete(round, addr); origin != 0 && origin == mb.Origin() && (seed == nil || seed.Founders[i].Name == by.Name) {
+				round[addr] = by
 				mb.found()
 			}
 		})
@@ -126,16 +126,24 @@ func (mb *Member) missingFounders() []string {
 	return slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return mb.join.founders[addr].Store != 0 })
 }
 
-// found draws the cluster's ID, so no two foundings have the same.
+// founders returns them in order. They must all be ready.
+func (mb *Member) founders() (all []roster.Member) {
+	addrs, _ := mb.founderAddrs()
+	for _, addr := range addrs {
+		all = append(all, mb.join.founders[addr])
+	}
+	return all
+}
+
+// found draws the cluster's ID, so no two foundings have the same. Empty disks need
+// their ticket. Restored ones do not, since the restore was an operator's act.
 func (mb *Member) found() {
 	addrs, _ := mb.founderAddrs()
-	if mb.join.founders[addrs[0]].Store != mb.Store.ID || len(mb.missingFounders()) > 0 {
+	if mb.join.founders[addrs[0]].Store != mb.Store.ID || len(mb.missingFounders()) > 0 ||
+		mb.identity.Seed == nil && mb.heldTicket() != TicketOf(mb.founders()) {
 		return
 	}
-	var founders []roster.Member
-	for _, addr := range addrs {
-		founders = append(founders, mb.join.founders[addr])
-	}
+	founders := mb.founders()
 	kinds, placed := mb.cfg.Kinds, founders
 	if seed := mb.identity.Seed; seed != nil {
 		// The groups must be placed as the disks were filled, by the zones that the restore was told.
@@ -162,15 +170,18 @@ func (mb *Member) found() {
 	mb.Learn(v)
 }
 
-// waitingToFound is Waiting for a founder.
-func (mb *Member) waitingToFound() string {
-	text := strings.TrimSuffix("waiting for the founders to create the cluster: "+strings.Join(mb.missingFounders(), ", "), ": ")
+// waitingForCluster is Waiting for a node that knows of no cluster.
+func (mb *Member) waitingForCluster() string {
 	if mb.identity.Seed != nil {
-		return text + "; each must be restored from the same backup with the same --founders, and not have run since; " +
+		return strings.TrimSuffix("waiting for the founders to create the cluster: "+strings.Join(mb.missingFounders(), ", "), ": ") +
+			"; each must be restored from the same backup with the same --founders, and not have run since; " +
 			"to join a cluster that already runs, empty this node's data directory and start it with --peers"
 	}
-	if mb.claim.addr != "" && mb.mayBeClaimed() {
+	text := "waiting to hear of the cluster from " + strings.Join(mb.cfg.Peers, ", ")
+	if mb.isFounder() && mb.claim.addr != "" && mb.mayBeClaimed() {
 		text += "; another cluster still writes to this address, so stop all its nodes if it is to be replaced"
+	} else if mb.isFounder() {
+		text += `; if there has never been one, found it with "leasemap init"`
 	}
-	return text + "; if it exists and they have left it, restart this node without --create and with --peers naming a current member"
+	return text + "; if they have left it, restart this node with --peers naming a current member"
 }

@@ -13,6 +13,8 @@ type joinState struct {
 	turn     int
 	askedAt  loop.Tick
 	refusal  error
+	ticket   Ticket
+	ticketAt loop.Tick
 }
 
 // strandedAfter is how long a node with an empty disk waits for those in Config.Peers,

@@ -4,8 +4,6 @@
 package membership
 
 import (
-	"strings"
-
 	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/cluster/store"
@@ -33,9 +31,8 @@ type Node interface {
 
 // Config is what a node is told at start.
 type Config struct {
-	Me     roster.Member // Without a store or an ID.
-	Peers  []string
-	Create bool
+	Me    roster.Member // Without a store or an ID.
+	Peers []string
 	// Unclaimed spares a founder the wait for a cluster that may still have it as a member.
 	Unclaimed bool
 	Kinds     []roster.KindInfo
@@ -130,11 +127,8 @@ func (mb *Member) Waiting() string {
 		return "removed from the cluster"
 	case mb.Stage == loop.Joining && mb.join.refusal != nil:
 		return "unable to join: " + mb.join.refusal.Error()
-	case mb.Stage == loop.Joining && mb.isFounder():
-		return mb.waitingToFound()
 	case mb.Stage == loop.Joining && mb.View == nil:
-		return "waiting to hear of the cluster from " + strings.Join(mb.cfg.Peers, ", ") +
-			"; if they have left it, restart this node with --peers naming a current member"
+		return mb.waitingForCluster()
 	case mb.retiredFor != nil:
 		return "rejoining with a new store, because " + mb.retiredFor.Error()
 	case mb.Stage == loop.Joining:

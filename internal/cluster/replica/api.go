@@ -89,10 +89,9 @@ type Config struct {
 	PeerAddr   string // Where other nodes reach this one.
 	ClientAddr string
 	Zone       string
-	// Peers are peer addresses: with Create, those of all founders, this one's
-	// among them; otherwise some members to join through.
-	Peers  []string
-	Create bool
+	// Peers are peer addresses: those of all founders, this one's among
+	// them, or of some members to join through.
+	Peers []string
 	// Unclaimed says that no cluster can have this founder as a member, so it need not listen for one.
 	Unclaimed bool
 

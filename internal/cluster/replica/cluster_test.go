@@ -14,6 +14,7 @@ import (
 	"testing/cryptotest"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/cluster/membership"
 	"github.com/leasemap/leasemap/internal/cluster/mesh"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
@@ -46,9 +47,22 @@ type node struct {
 // newCluster founds a cluster of n nodes, and waits until it is healthy.
 func newCluster(t *testing.T, seed uint64, n int, adjust ...func(*Config)) *cluster {
 	t.Helper()
+	c := newFounders(t, seed, n, adjust...)
+	var founders []roster.Member
+	for _, n := range c.nodes {
+		founders = append(founders, n.host.member.Me())
+	}
+	c.nodes[0].host.member.NoteTicket(membership.TicketOf(founders)) // The order is there from the first tick.
+	c.settle()
+	return c
+}
+
+// newFounders starts n nodes with empty disks.
+func newFounders(t *testing.T, seed uint64, n int, adjust ...func(*Config)) *cluster {
+	t.Helper()
 	cryptotest.SetGlobalRandom(t, seed) // Raft draws its timeouts from crypto/rand.
 	c := &cluster{World: sim.NewWorld(seed), t: t, oracle: newOracle()}
-	c.config = Config{Create: true, Unclaimed: true, SegmentBytes: 64 << 10, SnapshotBytes: 32 << 10, DiskBudget: 256 << 10}
+	c.config = Config{Unclaimed: true, SegmentBytes: 64 << 10, SnapshotBytes: 32 << 10, DiskBudget: 256 << 10}
 	if *showLogs {
 		c.Logs = os.Stdout
 	}
@@ -62,7 +76,6 @@ func newCluster(t *testing.T, seed uint64, n int, adjust ...func(*Config)) *clus
 		c.start(n)
 	}
 	c.config.Unclaimed = false
-	c.settle()
 	return c
 }
 
@@ -87,7 +100,7 @@ func (c *cluster) start(n *node) {
 		return ledgers[g.ID()]
 	}
 	cfg := c.config
-	cfg.Name, cfg.Zone, cfg.Create = cmp.Or(n.name, n.Addr), n.zone, slices.Contains(cfg.Peers, n.Addr)
+	cfg.Name, cfg.Zone = cmp.Or(n.name, n.Addr), n.zone
 	host, err := Start(env, net, cfg, []KindSpec{
 		{Kind: kindEverywhere, Name: "everywhere", Everywhere: true, Count: 1, New: newLedger},
 		{Kind: kindKeeper, Name: "keeper", PerNode: true, New: newLedger, Forgets: func([]byte) bool { return true }},

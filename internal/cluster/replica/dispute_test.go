@@ -6,9 +6,10 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
+	"github.com/leasemap/leasemap/internal/testkit/inittest"
 )
 
-// newDisputed returns the founders of a second cluster, which the rest of the first has reached.
+// newDisputed returns the founders of a second cluster, made by a mistaken init, which the rest of the first has reached.
 func newDisputed(t *testing.T, seed uint64) (c *cluster, founders, others []*node) {
 	c = newCluster(t, seed, 3)
 	for range 3 {
@@ -30,6 +31,7 @@ func newDisputed(t *testing.T, seed uint64) (c *cluster, founders, others []*nod
 	for _, n := range founders {
 		c.start(n)
 	}
+	inittest.Start(c.World, founders[0].host)
 	c.Run(15 * time.Second)
 	c.wantReady(founders[0])
 	c.Heal()

@@ -9,6 +9,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/cluster/store"
+	"github.com/leasemap/leasemap/internal/testkit/inittest"
 )
 
 // seed gives a node the disk that a restore from origin would, for the first three nodes.
@@ -174,6 +175,7 @@ func TestASecondClusterTakesNoWriteOnceTheFirstReachesItsFounders(t *testing.T) 
 	}
 	c.Partition([]string{"node-0", "node-1", "node-2"}, []string{"node-3", "node-4", "node-5"})
 	restartEmpty()
+	inittest.Start(c.World, founders[0].host) // By mistake.
 	c.Run(30 * time.Second)
 	c.wantReady(founders[0])
 	c.Heal()
@@ -217,6 +219,7 @@ func TestFoundersWithNewDisksRejoinTheLivingCluster(t *testing.T) {
 		for _, n := range founders {
 			c.start(n)
 		}
+		inittest.Start(c.World, founders[0].host) // By mistake.
 		c.Run(30 * time.Second)
 		for _, n := range founders {
 			if identity, _, _ := store.ReadIdentity(n.Disk); identity.View != nil && identity.View.Cluster != id {

@@ -24,6 +24,8 @@ type greeting struct {
 	Check  *diskcheck.Question `cbor:"3,keyasint,omitempty"`
 	// Missed names the silent member whose address this greeting goes to.
 	Missed string `cbor:"5,keyasint,omitempty"`
+	// Ticket passes an operator's order on to the first founder.
+	Ticket membership.Ticket `cbor:"10,keyasint,omitempty"`
 }
 
 // A welcome answers a greeting.
@@ -85,6 +87,7 @@ func (h *Host) serveGreeting(from *calls.Peer, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	l := h.loop
+	h.member.NoteTicket(g.Ticket)
 	w := welcome{
 		Member: h.member.Me(), Origin: h.member.Origin(), Clock: l.Env.Now().UnixNano(), Skew: h.savedSkew(),
 		Ran: h.ran(),

@@ -62,7 +62,7 @@ func Start(env platform.Env, net mesh.Network, cfg Config, kinds []KindSpec) (*H
 	h.router = calls.NewRouter(h.peers, w)
 	h.member = membership.New(h.loop, membership.Config{
 		Me:    roster.Member{Name: cfg.Name, PeerAddr: cfg.PeerAddr, ClientAddr: cfg.ClientAddr, Zone: cfg.Zone},
-		Peers: cfg.Peers, Create: cfg.Create, Unclaimed: cfg.Unclaimed, Kinds: kindInfos(kinds),
+		Peers: cfg.Peers, Unclaimed: cfg.Unclaimed, Kinds: kindInfos(kinds),
 		WAL: wal.Options{SegmentBytes: cfg.SegmentBytes, MinFreeBytes: disk.ReserveBytes(), Pace: syncPace},
 	}, w)
 	if err := h.member.Open(); err != nil {
@@ -93,11 +93,8 @@ func (c *Config) complete() error {
 		c.Unwritable = func() string { return "" }
 	}
 	c.Peers = slices.Compact(slices.Sorted(slices.Values(c.Peers)))
-	switch {
-	case c.Name == "":
+	if c.Name == "" {
 		return errors.New("the node has no name")
-	case c.Create && len(c.Peers) < roster.Copies:
-		return fmt.Errorf("a cluster needs at least %d nodes to keep its copies, and %d were named", roster.Copies, len(c.Peers))
 	}
 	return nil
 }

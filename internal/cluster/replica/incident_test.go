@@ -273,8 +273,8 @@ func TestStartRefusesWhatCannotWork(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	c.nodes[0].Kill()
 	for want, cfg := range map[string]Config{
-		"at least 3 nodes": {Name: "node-0", Create: true, Peers: []string{"a", "b"}},
-		"belongs to node":  {Name: "other"},
+		"has no name":     {},
+		"belongs to node": {Name: "other"},
 	} {
 		env, net := c.nodes[0].Boot()
 		if _, err := Start(env, net, cfg, nil); err == nil || !strings.Contains(err.Error(), want) {

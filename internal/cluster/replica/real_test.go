@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/cluster/membership"
 	"github.com/leasemap/leasemap/internal/cluster/mesh"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 )
@@ -41,7 +42,7 @@ func startReal(tb testing.TB, cfg Config) []*Host {
 		if err != nil {
 			tb.Fatal(err)
 		}
-		cfg.Name, cfg.Create = fmt.Sprint("node-", i), true
+		cfg.Name = fmt.Sprint("node-", i)
 		host, err := Start(env, network, cfg, []KindSpec{{Kind: kindKeeper, Name: "sink", PerNode: true, New: func(*Group) Machine { return sink{} }}})
 		if err != nil {
 			tb.Fatal(err)
@@ -57,6 +58,7 @@ func startReal(tb testing.TB, cfg Config) []*Host {
 	}
 	for _, host := range hosts {
 		for len(host.Health()) > 0 {
+			host.Init(0, func(p membership.Progress, _ error) { host.Init(p.Ticket, func(membership.Progress, error) {}) })
 			time.Sleep(20 * time.Millisecond)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/cluster/calls"
+	"github.com/leasemap/leasemap/internal/cluster/membership"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 )
 
@@ -26,6 +27,12 @@ func (h *Host) Call(g GroupID, to Target, method uint8, body []byte, timeout tim
 		req.Service = calls.CallAny
 	}
 	h.router.Route(req, timeout, done)
+}
+
+// Init founds a cluster from the empty nodes of Config.Peers, once it is given the
+// ticket that it returns. Done runs on the loop's lane.
+func (h *Host) Init(ticket membership.Ticket, done func(membership.Progress, error)) {
+	h.loop.Post(func() { done(h.member.Init(ticket)) })
 }
 
 // Override makes this node stop waiting for the named peer to vouch for its disk or to

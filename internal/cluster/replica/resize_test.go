@@ -125,7 +125,7 @@ func TestStrangerAtAMembersAddressSaysWhatToDo(t *testing.T) {
 		n.Kill()
 		n.SetDisk(sim.NewDisk())
 		env, net := n.Boot()
-		host, err := Start(env, net, Config{Name: "stranger", Peers: peers, Create: len(peers) > 1, SegmentBytes: 64 << 10}, nil)
+		host, err := Start(env, net, Config{Name: "stranger", Peers: peers, SegmentBytes: 64 << 10}, nil)
 		if err != nil {
 			t.Fatal(err)
 		}

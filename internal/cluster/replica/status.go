@@ -133,6 +133,8 @@ func (h *Host) publish() {
 		if p.view = old.view; p.status.Waiting != old.status.Waiting && p.status.Waiting != "" {
 			l.Log.Info("this node is " + p.status.Waiting)
 		}
+	} else if l.View == nil {
+		l.Log.Info("this node is " + p.status.Waiting)
 	}
 	if l.Store != nil {
 		p.wal = l.Store.WAL

@@ -54,7 +54,7 @@ func (w wiring) Dispute() error { return w.h.member.Dispute() }
 func (w wiring) Greet(p *calls.Peer) { w.h.greet(p, p.Addr, greeting{}, func(*welcome) {}) }
 
 func (w wiring) Contact(addr string, join *roster.Join, answered func(roster.Member, membership.Origin)) {
-	w.h.greet(nil, addr, greeting{Join: join}, func(a *welcome) { answered(a.Member, a.Origin) })
+	w.h.greet(nil, addr, greeting{Join: join, Ticket: w.h.member.TicketFor(addr)}, func(a *welcome) { answered(a.Member, a.Origin) })
 }
 
 // Ask asks only at the member's own address. A namesake elsewhere shows nothing of the member's

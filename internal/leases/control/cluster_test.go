@@ -14,6 +14,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/testkit/inittest"
 )
 
 var controlGroup = replica.GroupID{Kind: 1}
@@ -40,6 +41,7 @@ func newCluster(t *testing.T, seed uint64) *cluster {
 	for _, n := range c.nodes {
 		c.start(n)
 	}
+	inittest.Start(c.World, c.nodes[0].host)
 	return c
 }
 
@@ -49,7 +51,7 @@ func (c *cluster) start(n *member) {
 		n.machine = New(g, Config{Env: env, Clock: g.Host().Clock, Logs: func() int { return 1 }, Shards: func() int { return 1 }, FoundingShards: 1})
 		return n.machine
 	}
-	config := replica.Config{Name: n.Addr, Peers: []string{"a", "b", "c"}, Create: true, SnapshotBytes: 2 << 10, SegmentBytes: 16 << 10, DiskBudget: 32 << 10}
+	config := replica.Config{Name: n.Addr, Peers: []string{"a", "b", "c"}, SnapshotBytes: 2 << 10, SegmentBytes: 16 << 10, DiskBudget: 32 << 10}
 	host, err := replica.Start(env, net, config, []replica.KindSpec{{Kind: controlGroup.Kind, Name: "control", Everywhere: true, Count: 1, New: build}})
 	if err != nil {
 		c.t.Fatal(err)

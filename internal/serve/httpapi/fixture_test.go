@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/cluster/membership"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 	"github.com/leasemap/leasemap/internal/serve/access"
@@ -123,6 +124,11 @@ func (*fakeNode) Note(string) []byte                       { return nil }
 func (*fakeNode) SaveNote(_ string, _ []byte, done func()) { done() }
 
 func (n *fakeNode) Override(peer string, done func(error)) { n.record("override %q", peer); done(nil) }
+
+func (n *fakeNode) Init(ticket membership.Ticket, done func(membership.Progress, error)) {
+	n.record("init %x", ticket)
+	done(membership.Progress{Ticket: 0xab}, nil)
+}
 
 // A fixture is the API of a fake node, on a real listener once it is first asked.
 type fixture struct {

@@ -122,6 +122,9 @@ func (s *server) table() []*route {
 		add(http.MethodGet, []access.Scope{access.Flows}, &route{path: wire.StreamPath, summary: "Open a stream of binary batches", raw: s.Stream})
 	}
 	add(http.MethodPost, []access.Scope{access.Admin}, &route{
+		path: api.InitPath, summary: "Found a cluster, once",
+		post: s.postInit, room: s.orderRoom, request: api.InitRequest{}, answer: api.InitAnswer{},
+	}, &route{
 		path: api.TicketsPath, summary: "Get the ticket that makes an order safe to repeat",
 		post: s.postTicket, room: s.orderRoom, request: api.TicketRequest{}, answer: api.TicketAnswer{},
 	}, &route{

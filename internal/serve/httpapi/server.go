@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/cluster/membership"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/query"
@@ -47,6 +48,7 @@ type Host interface {
 	query.Notes
 	ConfirmClock(done func(confirmed bool))
 	Override(peer string, done func(error))
+	Init(membership.Ticket, func(membership.Progress, error))
 }
 
 // Config is what the API needs.
@@ -175,6 +177,11 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	default:
 		re = s.serve(w, r, rt)
+	}
+	if re.status == http.StatusTooManyRequests {
+		if local := s.Host.Status(); local.Node == 0 && local.Waiting != "" {
+			re = refuse(api.Errorf(api.CodeOverloaded, "this node is %s", local.Waiting))
+		}
 	}
 	re, free := s.outbox.hold(re)
 	defer free()

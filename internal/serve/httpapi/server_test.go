@@ -172,7 +172,7 @@ func TestEachTokenOpensOnlyItsOwnPaths(t *testing.T) {
 	f := newFixture(t, credentials)
 	allowed := map[string]string{
 		"POST /v1/flows": "flows", "GET /v1/flows/stream": "flows", "POST /v1/leases": "leases", "GET /v1/routing": "read flows leases",
-		"GET /v1/imports": "flows leases read", "POST /v1/imports": "flows leases", "POST /v1/probed": "flows", "POST /v1/forwards": "flows", "POST /v1/sources": "", "POST /v1/settings": "", "POST /v1/nodes": "", "POST /v1/tickets": "", "GET /debug/pprof/": "", "GET /v1/backup": "",
+		"GET /v1/imports": "flows leases read", "POST /v1/imports": "flows leases", "POST /v1/probed": "flows", "POST /v1/forwards": "flows", "POST /v1/sources": "", "POST /v1/settings": "", "POST /v1/nodes": "", "POST /v1/tickets": "", "POST /v1/init": "", "GET /debug/pprof/": "", "GET /v1/backup": "",
 	}
 	for _, rt := range f.server.routes {
 		line := rt.method + " " + rt.path

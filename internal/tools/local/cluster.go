@@ -12,11 +12,13 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
 
+	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 )
 
@@ -135,11 +137,30 @@ func (c *Cluster) Up(ctx context.Context) error {
 	if err := c.startMissing(); err != nil {
 		return err
 	}
+	if c.layout.Founders > 0 {
+		stop, err := c.found(ctx)
+		if err != nil {
+			return err
+		}
+		defer stop()
+	}
 	if err := c.WaitHealthy(ctx); err != nil {
 		return err
 	}
 	c.layout.Founders = 0
 	return c.layout.write(c.options.Dir)
+}
+
+// found does what "leasemap init" does, until stop is called. The nodes' health shows how that went, and a node's exit.
+func (c *Cluster) found(ctx context.Context) (stop func(), err error) {
+	first, err := client.New(client.Config{Nodes: c.Addrs()[:1]})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var asking sync.WaitGroup
+	asking.Go(func() { _, _, _ = first.Init(ctx) })
+	return func() { cancel(); asking.Wait(); first.Close() }, nil
 }
 
 func (c *Cluster) startMissing() error {

@@ -153,6 +153,7 @@ class Cluster:
         self.zones, self.founders = dict(enumerate(zones)), list(range(len(zones)))
         for i in self.founders:
             self.start(i, "--create", *flags)
+        self.cli("init", check=False)  # An earlier release needs none.
         self.wait_healthy()
         return self
 

@@ -102,6 +102,7 @@ class Cluster:
     def up(self):
         for n in range(self.founders):
             self.start(n, create=True)
+        subprocess.run([self.program, "init", "--to", "127.0.0.1:%d" % self.port(0)], capture_output=True)  # An earlier release needs none.
         self.healthy()
         return self
 

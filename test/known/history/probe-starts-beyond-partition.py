@@ -97,7 +97,6 @@ def main():
                     f"127.0.0.1:{PORT + i}",
                     "--peer-listen",
                     f"127.0.0.1:{PORT + 10 + i}",
-                    "--create",
                     "--peers",
                     ",".join(f"127.0.0.1:{PORT + 10 + k}" for k in range(3)),
                 ]
@@ -106,6 +105,7 @@ def main():
                 group=4242 + i,
             )
         )
+    subprocess.run([BIN, "init", "--to", f"127.0.0.1:{PORT}"], capture_output=True, check=True)
     for _ in range(120):
         time.sleep(0.5)
         if subprocess.run([BIN, "status", "--to", f"127.0.0.1:{PORT}"], capture_output=True).returncode == 0:

@@ -37,7 +37,11 @@ class Cluster:
         self.flags, self.memory, self.env, self.wrap = list(flags), memory_mib, {**os.environ, **(env or {})}, wrap
         for n in range(3):
             self.start(n)
+        order = {}
         for _ in range(300):
+            if not order.get("ticket"):
+                order = {"ticket": self.call("/v1/init", {}, timeout=2)[1].get("ticket", "")}
+            self.call("/v1/init", order, timeout=2)
             if all(self.call("/readyz", node=n, timeout=2)[0] == 200 for n in range(3)) and self.call("/v1/status")[1].get("healthy"):
                 return
             time.sleep(0.2)
@@ -64,7 +68,6 @@ class Cluster:
                 "127.0.0.1:%d" % (PORT + 10 + n),
                 "--disk-budget",
                 "100000000",
-                "--create",
                 "--peers",
                 peers,
                 *self.flags,

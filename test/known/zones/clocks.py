@@ -22,11 +22,11 @@ def look(tag, ns):
 def test():
     ns = a, b, c = [Node(n, i) for i, n in enumerate("abc")]
     for n in ns:
-        n.start("--create", *peers(ns), *FAST)
+        n.start(*peers(ns), *FAST)
         if n is a and MODE == "skewed" and not CONTROL:
             time.sleep(1)
             shift(a, 3)
-    healthy(ns)
+    found(ns)
     fleet(b)
     time.sleep(3)
     if MODE == "ahead":

@@ -242,6 +242,12 @@ def healthy(nodes, limit=90, must=True):
     return until("a healthy cluster", lambda: all(n.status()["healthy"] for n in nodes), limit, must)
 
 
+def found(nodes: list[Node]) -> None:
+    """Earlier releases have no init, and found their cluster on --create."""
+    nodes[0].cli("init", check=False)
+    healthy(nodes)
+
+
 def cluster(*flags, name="", first=0, program=LEASEMAP, backup=None):
     """Founds a cluster of three, or restores one."""
     nodes = [Node(n, first + i, name + n, program) for i, n in enumerate("abc")]
@@ -249,7 +255,7 @@ def cluster(*flags, name="", first=0, program=LEASEMAP, backup=None):
         if backup:
             run(program, "restore", backup, "--data", n.dir, "--name", n.name, "--founders", ",".join(f"{m.name}={m.peer}" for m in nodes))
         n.start("--create", *peers(nodes), *flags)
-    healthy(nodes)
+    found(nodes)
     return nodes
 
 

@@ -7,8 +7,8 @@ def test():
     ns = a, b, c = [Node(n, i) for i, n in enumerate("abc")]
     disk(c)
     for n in ns:
-        n.start("--create", *peers(ns), *FAST)
-    healthy(ns)
+        n.start(*peers(ns), *FAST)
+    found(ns)
     a.leases(window() - 600, *tenants(window() - 7200))
     fill(c, 40)
     until("the full disk", lambda: "short of disk" in str(a.status()["problems"]))

@@ -8,8 +8,8 @@ def test():
     a1, a2, c1 = ns[0], ns[1], ns[4]
     disk(a2, "size=1500m")
     for n in ns:
-        n.start("--create", *peers(ns), *FAST, "--zone", n.name[0], "--rebuild-after", "10s")
-    healthy(ns)
+        n.start(*peers(ns), *FAST, "--zone", n.name[0], "--rebuild-after", "10s")
+    found(ns)
     spawn("fleet.log", LEASEMAP, "simulate", "--to", c1.to, "--rate", 20000, "--scale", 0.02, "--duration", "2m", "--progress", "stated")
     time.sleep(10)
     if not CONTROL:

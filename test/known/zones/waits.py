@@ -18,8 +18,8 @@ def news():
     ns, first = [Node(n, i) for i, n in enumerate("abc")], window() - 3600
     for n in ns:
         disk(n)
-        n.start("--create", *peers(ns), *FAST)
-    healthy(ns)
+        n.start(*peers(ns), *FAST)
+    found(ns)
     a = ns[0]
     a.leases(first)
     for n in ns:
