@@ -103,6 +103,15 @@ func (c *cluster) start() *cluster {
 	return c
 }
 
+// startWith starts and founds a cluster that has the credentials in dir, which "up" can't.
+func (c *cluster) startWith(dir string) {
+	c.t.Helper()
+	for node := range c.Nodes() {
+		must(0, c.Start(node))
+	}
+	run(c.t, "init", "--to", c.Addr(0), "--ca", filepath.Join(dir, "ca.pem"), "--token", "@"+filepath.Join(dir, "admin.token"))
+}
+
 // eventually waits until obstacle has nothing to report.
 func eventually(t *testing.T, obstacle func() error) {
 	t.Helper()

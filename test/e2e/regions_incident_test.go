@@ -259,10 +259,8 @@ func TestClusterWithDataBecomesARegionAndWrongPeersAreRefused(t *testing.T) {
 	}
 
 	// West has credentials, which "up" does not give.
-	west := planCluster(t, map[string]string{"credentials": filepath.Join(dir, "hosts", "127.0.0.1"), "create": "true", "region": "west", "region-ranges": "10.0.0.0/8"})
-	for node := range west.Nodes() {
-		must(0, west.Start(node))
-	}
+	west := planCluster(t, map[string]string{"credentials": filepath.Join(dir, "hosts", "127.0.0.1"), "region": "west", "region-ranges": "10.0.0.0/8"})
+	west.startWith(dir)
 	ca, toEast := filepath.Join(dir, "ca.pem"), []string{"--to", east.Addr(0)}
 	toWest := []string{"--to", strings.Join(west.Addrs(), ","), "--ca", ca, "--token", "@" + filepath.Join(dir, "admin.token")}
 	add := func(name, token string) []string {

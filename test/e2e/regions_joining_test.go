@@ -77,10 +77,8 @@ func TestAnAddressOfAnotherAuthorityIsRefusedAmongGoodOnes(t *testing.T) {
 	for i, name := range []string{"east", "west"} {
 		dir := filepath.Join(t.TempDir(), name)
 		run(t, "credentials", dir, "127.0.0.1")
-		c := planCluster(t, map[string]string{"credentials": filepath.Join(dir, "hosts", "127.0.0.1"), "create": "true", "region": name, "region-ranges": fmt.Sprintf("10.%d.0.0/16", i)})
-		for node := range c.Nodes() {
-			must(0, c.Start(node))
-		}
+		c := planCluster(t, map[string]string{"credentials": filepath.Join(dir, "hosts", "127.0.0.1"), "region": name, "region-ranges": fmt.Sprintf("10.%d.0.0/16", i)})
+		c.startWith(dir)
 		at, dirs = append(at, c.Addr(0)), append(dirs, dir)
 		to = append(to, []string{"--to", c.Addr(0), "--ca", filepath.Join(dir, "ca.pem"), "--token", "@" + filepath.Join(dir, "admin.token")})
 	}

@@ -41,13 +41,11 @@ func TestSignInFromALinkHoldsThroughAnIncident(t *testing.T) {
 	names, regions, admins := []string{"east", "west"}, []*cluster{}, []*client.Client{}
 	for i, name := range names {
 		c := planCluster(t, map[string]string{
-			"credentials": host, "create": "true", "outage-pause": "1s", "region": name, "region-ranges": fmt.Sprintf("10.%d.0.0/16", i),
+			"credentials": host, "outage-pause": "1s", "region": name, "region-ranges": fmt.Sprintf("10.%d.0.0/16", i),
 			"oidc-issuer": provider.URL, "oidc-client-id": signintest.ClientID, "oidc-client-secret-file": provider.SecretFile, "oidc-key-file": provider.KeyFile,
 			"oidc-read-groups": "oncall,support", "oidc-admin-groups": "sre", "oidc-cookie-domain": "map.localhost",
 		})
-		for node := range c.Nodes() {
-			must(0, c.Start(node))
-		}
+		c.startWith(dir)
 		regions, admins = append(regions, c), append(admins, must(client.New(client.Config{Nodes: c.Addrs(), CAFile: ca, TokenFile: filepath.Join(dir, "admin.token")})))
 		t.Cleanup(admins[i].Close)
 	}

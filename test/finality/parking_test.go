@@ -59,7 +59,7 @@ func (e *replay) wantHonest(while time.Duration) (lastKnown int) {
 func (e *replay) empty(node int) {
 	e.hosts[node].Crash()
 	e.hosts[node].SetDisk(sim.NewDisk())
-	e.nodes[node], e.doors[node] = e.bootOne(e.hosts[node], false)
+	e.nodes[node], e.doors[node] = e.bootOne(e.hosts[node])
 	e.await("an emptied node is unwell", 10*time.Minute, func() bool { return e.nodes[node].View() != nil && len(e.nodes[node].Host().Health()) == 0 })
 }
 

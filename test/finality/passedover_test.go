@@ -31,7 +31,7 @@ func (e *estate) harm() (mend func()) {
 	default:
 		host.Crash()
 	}
-	return func() { e.nodes[i], e.doors[i] = e.bootOne(host, false) }
+	return func() { e.nodes[i], e.doors[i] = e.bootOne(host) }
 }
 
 func (e *estate) isHealthy() bool {

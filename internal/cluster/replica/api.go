@@ -92,10 +92,9 @@ type Config struct {
 	Zone       string
 	// Build names the program. Only a simulation sets its versions.
 	Build compat.Build
-	// Peers are peer addresses: with Create, those of all founders, this one's
-	// among them; otherwise some members to join through.
-	Peers  []string
-	Create bool
+	// Peers are peer addresses: those of all founders, this one's among
+	// them, or of some members to join through.
+	Peers []string
 	// Unclaimed says that no cluster can have this founder as a member, so it need not listen for one.
 	Unclaimed bool
 

@@ -68,8 +68,9 @@ def start() -> None:
         os.mkdir(disk)
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=600m", "leasemap-test", disk], check=True)
         args = ["--data", disk, "--name", f"n{n}", "--listen", f"127.0.0.1:{PORT + n}", "--peer-listen", peers[n]]
-        command = [os.environ["LEASEMAP"], "serve", *args, "--create", "--peers", ",".join(peers)]
+        command = [os.environ["LEASEMAP"], "serve", *args, "--peers", ",".join(peers)]
         nodes.append(subprocess.Popen(command, stderr=subprocess.DEVNULL, env={**os.environ, "GOMAXPROCS": "2"}))
+    subprocess.run([os.environ["LEASEMAP"], "init", "--to", f"127.0.0.1:{PORT}"], capture_output=True, check=True)
 
 
 def fill() -> None:
