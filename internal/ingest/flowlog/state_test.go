@@ -54,11 +54,12 @@ func (c *incident) apply(h wire.Header, seconds ...int) fate {
 	}
 	entry := withBatch(make([]byte, batchesAt), new(wire.Encoder).Append(nil, h, flows))
 	stampBatches(entry, at(c.clock))
-	if c.version1 {
+	switch {
+	case c.version1:
 		entry[0], entry = batchesEntryV1, entry[:len(entry)-sumBytes]
-	} else if c.version5 {
+	case c.version5:
 		entry[0] = batchesEntryV5
-	} else if c.version6 {
+	case c.version6:
 		entry[0] = batchesEntryV6
 	}
 	c.index++
@@ -76,11 +77,12 @@ func (c *incident) pass(seconds int, down bool) {
 	for range seconds {
 		c.clock++
 		c.view.Clock, c.view.Down, c.view.Delivered = at(c.clock), down, c.lastStep().Number
-		if c.version5 {
+		switch {
+		case c.version5:
 			c.meet(commandEntryV5)
-		} else if c.version6 {
+		case c.version6:
 			c.meet(commandEntryV6)
-		} else if !c.version1 {
+		case !c.version1:
 			c.meet(commandEntry)
 		}
 		c.count(&c.view)
