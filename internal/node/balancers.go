@@ -25,7 +25,7 @@ func (n *Node) checkBalancers(answer *api.ProbedAnswer, asked []api.BalancedCall
 		if from < to {
 			answer.Unrouted = append(answer.Unrouted, api.BalancedCalls{Balancer: b.Balancer, First: from.UTC(), Last: (to - 1).UTC()})
 		}
-		if b.First = max(hop.At(b.First), to, view.SettledBefore).UTC(); !b.First.After(b.Last) {
+		if b.First = max(hop.At(b.First), to, view.PublishedSettled()).UTC(); !b.First.After(b.Last) {
 			answer.Unsettled = append(answer.Unsettled, b)
 		}
 	}

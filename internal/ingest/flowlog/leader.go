@@ -229,7 +229,7 @@ func (l *leader) count(view *control.View, leases join.Leases) {
 		Shards: view.Layout.Shards(), LayoutBefore: view.LayoutBefore, StartedAt: view.StartedAt, Published: view.Caps.Settled,
 	}
 	c.Expected, c.Undeclared = l.m.state.undeclared(view.Announcements, l.m.cfg.Env.Memory().Scale(maxSources))
-	c.Released = l.released(leases)
+	c.Released = l.released(leases, view.Doubts)
 	absence := l.m.cfg.Cluster.Absence()
 	if l.away == nil {
 		l.away = absence.goneBefore(l.m.state.Clock)

@@ -1,10 +1,13 @@
 package flowlog
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -31,4 +34,25 @@ func TestALossReachesIntoWindowsThatParkedFlowsKeepOpen(t *testing.T) {
 	c.Closed, c.LateCap = at(900), hop.CapAt(at(700))
 	c.send(wire.Header{Source: "a", Run: "r", Seq: 2, Lost: 5}, saved)
 	c.wantNotices("flows_lost a 800-1010")
+}
+
+func TestAMachineIsNotReleasedWhileItsLeaseSourceIsPassedOver(t *testing.T) {
+	ip, table := netip.MustParseAddr("10.0.0.1"), lease.NewTable(nil, "")
+	batch, err := table.PrepareRequest(&api.LeaseRequest{Source: "cloud", LeaseScope: api.LeaseScope{Prefixes: []netip.Prefix{api.Range(ip)}}, Events: []api.Event{
+		{Kind: api.Acquire, Time: at(0).UTC(), Address: ip, Workload: "vm", Service: "vm"},
+		{Kind: api.Release, Time: at(100).UTC(), Address: ip, Workload: "vm"},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, refusal := table.Apply(1, batch, 0); refusal != nil {
+		t.Fatal(refusal)
+	}
+	probe := &source{Machine: wire.NewMachine("", []wire.MachineRange{{Prefix: api.Range(ip), Own: true}}), ProbedSince: at(10)}
+	for _, passedOver := range [][]lease.Lag{{{Name: "cloud", Fixed: at(200)}}, nil} {
+		table.Fix(at(200), at(5000), passedOver)
+		if released := probe.isReleased(table, table.Doubts(), at(4000)); released != (passedOver == nil) {
+			t.Errorf("with %v passed over, it is released: %v", passedOver, released)
+		}
+	}
 }

@@ -27,7 +27,7 @@ func (s *state) overdue(src *source) bool {
 }
 
 // released returns the next few overdue sources whose machines' leases have ended.
-func (l *leader) released(leases join.Leases) (names []string) {
+func (l *leader) released(leases join.Leases, doubts *lease.Doubts) (names []string) {
 	s := l.m.state
 	if l.now()-l.lookedAt < lookEvery {
 		return nil
@@ -36,7 +36,7 @@ func (l *leader) released(leases join.Leases) (names []string) {
 	for left, rest := lookSources, len(s.Sources); left > 0 && rest > 0; rest-- {
 		l.looked++
 		if src := s.Sources[l.looked%len(s.Sources)]; s.overdue(src) && len(src.Machine)+len(src.ExpectedOn) > 0 {
-			if left--; src.isReleased(leases, s.Closed) {
+			if left--; src.isReleased(leases, doubts, s.Closed) {
 				names = append(names, src.Name)
 			}
 		}
@@ -45,7 +45,7 @@ func (l *leader) released(leases join.Leases) (names []string) {
 }
 
 // isReleased reports whether an address of the source's machine has lost a lease since the probe began or was due, and has no tenant or another one by a time.
-func (s *source) isReleased(leases join.Leases, by hop.Time) bool {
+func (s *source) isReleased(leases join.Leases, doubts *lease.Doubts, by hop.Time) bool {
 	machine, since := s.Machine, s.ProbedSince
 	if len(machine) == 0 {
 		machine, since = s.ExpectedOn, s.ExpectedSince
@@ -61,6 +61,7 @@ func (s *source) isReleased(leases join.Leases, by hop.Time) bool {
 		}
 		switch now, err := leases.Holder(a, by); {
 		case err != nil || now.From <= since:
+		case doubts.From(a) <= by: // A source that is passed over may yet say that the machine came back.
 		case now.Reason == lease.BetweenTenants:
 			return true
 		case now.Reason == lease.Owned:

@@ -1,0 +1,63 @@
+package node_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/ingest/character"
+	"github.com/leasemap/leasemap/internal/node"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// passOver plays six minutes in which a lease source is silent after its events, and returns a node.
+func (j *jobs) passOver(events ...api.Event) *node.Node {
+	from, to := netip.MustParseAddrPort("10.0.0.1:1"), netip.MustParseAddrPort("10.0.0.2:2")
+	j.sendLeases(api.LeaseRequest{Source: "silent", LeaseScope: api.LeaseScope{Prefixes: []netip.Prefix{netip.MustParsePrefix("10.9.0.0/16")}}, CompleteBefore: j.Now(), Events: events})
+	leases := api.LeaseRequest{Source: "scheduler", Events: []api.Event{
+		{Kind: api.Acquire, Time: j.Now(), Address: from.Addr(), Workload: "cart", Service: "cart"},
+		{Kind: api.Acquire, Time: j.Now(), Address: to.Addr(), Workload: "checkout", Service: "checkout"},
+	}}
+	for seq := range uint64(36) {
+		flows := api.FlowRequest{Source: "probe", Run: "1", Seq: seq + 1}
+		for range 100 {
+			flows.Flows = append(flows.Flows, api.Flow{Time: j.Now(), Src: from, Dst: to})
+		}
+		j.Run(10 * time.Second)
+		flows.CompleteBefore, leases.CompleteBefore = j.Now(), j.Now()
+		j.sendFlows(flows)
+		j.sendLeases(leases)
+		leases.Events = nil
+	}
+	n := j.members[0].node
+	if n.View().PublishedSettled() >= n.View().SettledBefore {
+		j.t.Fatal("the source is not passed over")
+	}
+	return n
+}
+
+func TestTheJudgeLearnsWhileALeaseSourceIsPassedOver(t *testing.T) {
+	n := newJobs(t, 1).passOver()
+	n.Hints(character.Question{Caller: collapse.Any, Callee: collapse.Any, From: n.View().SettledBefore}, func(v character.Verdicts) {
+		if !v.Judging {
+			t.Error("the judge has nothing to go by")
+		}
+	})
+}
+
+func TestAProbeAsksAgainAboutARouteOfASourceThatIsPassedOver(t *testing.T) {
+	j, balancer := newJobs(t, 1), netip.MustParseAddrPort("10.9.0.1:443")
+	began := j.Now().UTC()
+	n := j.passOver(
+		api.Event{Kind: api.Acquire, Time: began, Address: balancer.Addr(), Workload: "lb", Service: "lb", Role: api.RoleGateway},
+		api.Event{Kind: api.Route, Time: began, Service: "lb", Port: 443, Backend: "checkout"})
+	calls := api.BalancedCalls{Balancer: balancer, First: began.Add(time.Minute), Last: began.Add(2 * time.Minute)}
+	q := wire.ProbedQuery{Source: "probe", WatchingSince: began.UnixNano(), Machine: wire.NewMachine("", nil), Balanced: []api.BalancedCalls{calls}}
+	var answer *api.ProbedAnswer
+	n.Probed(q.Append(nil), func(a api.ProbedAnswer, _ *api.Error) { answer = &a })
+	if j.RunUntil(time.Minute, func() bool { return answer != nil }); answer == nil || len(answer.Unrouted) > 0 || len(answer.Unsettled) != 1 {
+		t.Errorf("the answer is %+v", answer)
+	}
+}
