@@ -81,7 +81,9 @@ func (e *Engine) readCallSeries(base, r *reading, ds []difference, done func(ear
 	e.gather(len(sides), func(i int, finish func()) {
 		q := &sides[i].question
 		p := sides[i].between(at).during(stretch{q.From, max(q.From, q.Settled)})
-		p.question.Ways = relays
+		if p.fleet == nil { // Regions share no series of relays.
+			p.question.Ways = relays
+		}
 		e.readSeries(p, pairs, func(series *reading) {
 			sides[i] = series
 			finish()

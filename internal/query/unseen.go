@@ -108,7 +108,7 @@ func (e *Engine) readUnseen(g *graph, relays map[*graph]ends, atFronts bool, don
 		return
 	}
 	e.readBetween(&g.reading, at, func(more *reading) {
-		if g.noteUnseen(more); atFronts {
+		if g.noteUnseen(more); atFronts && g.merged == nil { // Regions share no attempts at fronts.
 			e.findRejections(&g.reading, nil, nil, nil, func([]failure) { done() })
 		} else {
 			done()

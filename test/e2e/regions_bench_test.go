@@ -15,7 +15,7 @@ var playIncidents = flag.Bool("each-incident", false, "play the fleet's three in
 // How soon answers are right depends on the machine, and is left to the benchmark.
 func TestFleetIsExactAndConfirmsNoFalseCallerInEachIncident(t *testing.T) {
 	if !*playIncidents {
-		t.Skip("it takes over a minute; add -incidents")
+		t.Skip("it takes over a minute; add -each-incident")
 	}
 	for _, kind := range []string{fleet.Drain, fleet.Cut, fleet.Reboot} {
 		t.Run(kind, func(t *testing.T) {
