@@ -417,7 +417,7 @@ func (p *plan) isRouted(e *shard.Edge) bool {
 	return slices.Contains(p.table.Routers([]hop.ServiceID{relayOf(e, 0).Callee()}), e.Via.At(0))
 }
 
-// findOwnPorts also notes the edges that are failing at a proxy of which only lesser ports are. Those
+// findOwnPorts also notes the edges that are failing at a proxy of which only ports with at most half of the flows are. Those
 // ports may be its own, as that of its metrics is, and no hop tells them from the ones that it forwards. A route does.
 func (a *attemptReader) findOwnPorts(edges []shard.Edge, done func()) {
 	var refused []*shard.Edge
@@ -438,7 +438,7 @@ func (a *attemptReader) findOwnPorts(edges []shard.Edge, done func()) {
 		}
 		flows := flowsByPortState(hops)
 		for _, e := range refused {
-			if proxy := e.Via.At(0); 0 < flows[true][proxy] && flows[true][proxy] < flows[false][proxy] && !isFailing(onRoute[shard.NewPair(e.Pair.Caller(), proxy)]) {
+			if proxy := e.Via.At(0); 0 < flows[true][proxy] && flows[true][proxy] <= flows[false][proxy] && !isFailing(onRoute[shard.NewPair(e.Pair.Caller(), proxy)]) {
 				a.r.guessed[e.Way()] = true
 			}
 		}
