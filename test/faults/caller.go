@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -14,6 +15,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -31,6 +33,7 @@ type caller struct {
 	token  string
 	nodes  atomic.Pointer[[]string]
 	record *recorder
+	only   string // If set, its questions are about this region alone.
 }
 
 // newCaller takes the token itself, or @FILE.
@@ -109,6 +112,7 @@ func (c *caller) exchange(ctx context.Context, e *entry, path string, body any) 
 		return err
 	}
 	e.Status, e.RetryAfter, e.text = response.StatusCode, response.Header.Get("Retry-After"), text
+	e.Age, _ = strconv.Atoi(response.Header.Get("Age")) // Most answers have none.
 	if err := json.Unmarshal(text, &e.Reply); err != nil {
 		e.Failure = fmt.Sprintf("%v in %.200q", err, text)
 	}
@@ -116,10 +120,14 @@ func (c *caller) exchange(ctx context.Context, e *entry, path string, body any) 
 }
 
 // sendLeases repeats a request until it is acknowledged, or ctx ends.
-func (c *caller) sendLeases(ctx context.Context, r leaseRequest, why intent) {
-	for ctx.Err() == nil && c.offerLeases(r, why, writeTimeout).Status != http.StatusOK {
+func (c *caller) sendLeases(ctx context.Context, r leaseRequest, why intent) reply {
+	for ctx.Err() == nil {
+		if e := c.offerLeases(r, why, writeTimeout); e.Status == http.StatusOK {
+			return e.Reply
+		}
 		sleep(ctx, retryPause)
 	}
+	return reply{}
 }
 
 // offerLeases makes one attempt.
@@ -132,6 +140,8 @@ func (c *caller) offerLeases(r leaseRequest, why intent, timeout time.Duration) 
 
 func (c *caller) ask(node string, q question) entry {
 	v := url.Values{"from": {q.From.Format(time.RFC3339)}, "to": {q.To.Format(time.RFC3339)}, "limit": {"0"}}
+	q.Region = cmp.Or(q.Region, c.only)
+	q.addTo(v)
 	if q.Caller != "" {
 		v.Set("caller", q.Caller)
 	}
@@ -156,6 +166,13 @@ func (c *caller) ask(node string, q question) entry {
 	}
 	e := c.do(node, "/v1/"+q.Path+"?"+v.Encode(), nil, readTimeout)
 	e.Question = &q
+	for _, rows := range [][]row{e.Reply.Edges, e.Reply.Hops} {
+		for i := range rows {
+			if !rows[i].Unresolved {
+				rows[i].FirstSeen, rows[i].LastSeen = time.Time{}, time.Time{}
+			}
+		}
+	}
 	return e
 }
 

@@ -27,14 +27,17 @@ type checker struct {
 	tallyName   string
 	batches     map[batchID]*story
 	windows     map[time.Time]*window
+	parts       []*checker // The regions that it is the sum of, if several.
 	progress    []*source
 	newestFlow  time.Time // That counts.
 	firstStored time.Time // When flows were first acknowledged.
-
-	errandsByWindow []map[string][]errand
-	lastBackends    map[string][]string
+	passedOver  bool      // Some answer said so of a lease source.
 
 	cuts, calms, mutes, spans []*entry // Remarks about stretches of time.
+
+	// See errands.
+	errandsByWindow []map[string][]errand
+	lastBackends    map[string][]string
 }
 
 // A window has the batches that touch it, and what its final answer must be.
@@ -42,7 +45,8 @@ type window struct {
 	shares []share
 	totals
 	failed       totals
-	paths        map[edge]int // See everyPath.
+	paths        map[edge]int              // See everyPath.
+	doubts       map[string]map[place]bool // The scopes of the sources that were passed over in it.
 	notices      []string
 	unmatched    []glimpse
 	lateGlimpses []glimpse
@@ -62,14 +66,28 @@ type share struct {
 	fate         fate
 }
 
-func check(entries []entry) report {
-	c := &checker{
-		plan:      *entries[0].Plan,
+func blankChecker(p plan) *checker {
+	return &checker{
+		plan:      p,
 		report:    report{breaches: map[string][]string{}, counts: map[string]int{}},
-		tallyName: entries[0].Plan.tally(),
+		tallyName: p.tally(),
 		batches:   map[batchID]*story{},
 		windows:   map[time.Time]*window{},
+
+		lastBackends: map[string][]string{},
 	}
+}
+
+func check(entries []entry) report {
+	if entries[0].Plan.Regions > 0 {
+		return checkRegions(entries)
+	}
+	return checkWith(entries, newModel).report
+}
+
+// checkWith checks the record of one cluster, against the model that is made from its leases.
+func checkWith(entries []entry, modelOf func(map[statement]time.Time, map[place][]heldClaim) *model) *checker {
+	c := blankChecker(*entries[0].Plan)
 	for i := range entries {
 		switch e := &entries[i]; {
 		case e.Broken != nil:
@@ -85,13 +103,16 @@ func check(entries []entry) report {
 			}
 		case e.Moved != "":
 			c.counts["moves of a probe's slot"]++
+		case e.Silenced != "":
+			c.checkSilence(e, entries)
 		case e.Muted:
 			c.mutes = append(c.mutes, e)
 		case e.Fault != "" && e.Fault[0] != ' ':
 			c.counts["faults"]++
 		}
 	}
-	c.model = newModel(c.checkLeases(entries), c.checkClaims(entries))
+	c.model = modelOf(c.checkLeases(entries), c.checkClaims(entries))
+	c.followDoubts(entries)
 	c.checkBatches(entries)
 	c.recompute()
 	c.expectGaps()
@@ -121,7 +142,10 @@ func check(entries []entry) report {
 	if c.Heavy && c.counts["moves of a probe's slot"] == 0 {
 		c.breach("slots-move", &entries[len(entries)-1], "one node had most of the load, but no slot of it moved")
 	}
-	return c.report
+	if c.counts["answers that had to await a source"] > 0 && c.counts["rows with parked flows"] == 0 {
+		c.breach("parked-labels", &entries[len(entries)-1], "a lease source was silent, but no answer had a parked flow")
+	}
+	return c
 }
 
 func (c *checker) recompute() {
@@ -144,7 +168,7 @@ func (c *checker) recompute() {
 
 func (c *checker) window(start time.Time) *window {
 	if c.windows[start] == nil {
-		c.windows[start] = &window{totals: totals{hops: map[hop]int{}}, failed: totals{hops: map[hop]int{}}}
+		c.windows[start] = &window{totals: totals{hops: map[hop]int{}}, failed: totals{hops: map[hop]int{}}, doubts: map[string]map[place]bool{}}
 	}
 	return c.windows[start]
 }

@@ -15,6 +15,15 @@ type answer struct {
 
 func (a answer) allFinal() bool { return len(a.final) == len(a.all) }
 
+// reach gives the time before which the answer must have all that was acknowledged.
+func (a answer) reach(clockError time.Duration) time.Time {
+	reach := a.Reply.AsOf.Add(-clockError)
+	if !a.Reply.Stale {
+		reach = later(reach, a.Sent.Add(-freshness))
+	}
+	return reach
+}
+
 func (c *checker) checkAnswer(e *entry) {
 	switch e.Question.Path {
 	case "whois":
@@ -31,6 +40,7 @@ func (c *checker) checkAnswer(e *entry) {
 	c.checkDoubt(a)
 	c.checkLate(a)
 	c.checkConfirmed(a)
+	c.checkParked(a)
 	c.checkNotices(a)
 	c.checkBlame(a)
 	c.checkStreamedWaits(a)
@@ -155,10 +165,7 @@ func finalPart(a answer, rows []row, want map[hop]int) []string {
 // told only for the markers, whose owners never change, and for the total.
 func (c *checker) checkCoverage(a answer) {
 	q, r := a.Question, &a.Reply
-	reach := r.AsOf.Add(-c.ClockError)
-	if !r.Stale {
-		reach = later(reach, a.Sent.Add(-freshness))
-	}
+	reach := a.reach(c.ClockError)
 	least, most, got := map[hop]int{}, map[hop]int{}, map[hop]int{}
 	for _, start := range a.all {
 		for _, s := range c.window(start).shares {

@@ -9,7 +9,7 @@ import (
 const lookBack = time.Hour
 
 // checkConfirmed holds each edge's label to the windows of its range and the hour before. A final
-// window that has its path confirms it, and only a settled one that could have had it may.
+// window that has its path confirms it, and only a fixed one that could have had it may.
 func (c *checker) checkConfirmed(a answer) {
 	r := &a.Reply
 	for _, row := range r.Edges {
@@ -19,7 +19,7 @@ func (c *checker) checkConfirmed(a answer) {
 			switch w := c.window(start); {
 			case start.Before(r.FinalBefore):
 				due, possible = due || w.edges[row.edge()] > 0 && !r.Partial, possible || w.edges[row.edge()] > 0
-			case start.Before(r.SettledBefore):
+			case start.Before(r.fixedBefore()):
 				possible = possible || c.everyPath(start)[row.edge()] > 0
 			}
 		}
@@ -30,7 +30,7 @@ func (c *checker) checkConfirmed(a answer) {
 			c.breach("confirmed", a.entry, "%+v is in a final window", row)
 		}
 		if row.Confirmed && !possible {
-			c.breach("confirmed", a.entry, "%+v is in no window before %s", row, stamp(r.SettledBefore))
+			c.breach("confirmed", a.entry, "%+v is in no window before %s", row, stamp(r.fixedBefore()))
 		}
 	}
 }
@@ -57,7 +57,25 @@ func (c *checker) checkPossible(a answer) {
 	if !a.allFinal() || !c.model.ordinary(q.Callee) {
 		return
 	}
-	relays := map[hop]int{}
+	want, got := c.possibleCallers(a), map[possibleCaller]int{}
+	for _, p := range a.Reply.Possible {
+		if p.Reason == unresolved {
+			got[p]++
+		}
+	}
+	if wrong := outside(got, want, want); len(wrong) > 0 {
+		c.breach("possible-callers", a.entry, "%v", wrong)
+	}
+}
+
+func (c *checker) possibleCallers(a answer) map[possibleCaller]int {
+	q, want, relays := a.Question, map[possibleCaller]int{}, map[hop]int{}
+	if len(c.parts) > 0 { // A middlebox leads only where its own region's copy of it has relayed.
+		for _, part := range c.parts {
+			maps.Copy(want, part.possibleCallers(a))
+		}
+		return want
+	}
 	for start, w := range c.windows {
 		if start.Before(q.To) && !start.Before(q.From.Add(-lookBack)) {
 			maps.Copy(relays, w.relays)
@@ -69,7 +87,6 @@ func (c *checker) checkPossible(a answer) {
 			leads[h.caller] = leads[h.caller] || leads[h.callee]
 		}
 	}
-	want, got := map[possibleCaller]int{}, map[possibleCaller]int{}
 	for _, start := range a.all {
 		for e := range c.window(start).edges {
 			if e.unresolved && leads[e.callee] {
@@ -77,14 +94,7 @@ func (c *checker) checkPossible(a answer) {
 			}
 		}
 	}
-	for _, p := range a.Reply.Possible {
-		if p.Reason == unresolved {
-			got[p]++
-		}
-	}
-	if wrong := outside(got, want, want); len(wrong) > 0 {
-		c.breach("possible-callers", a.entry, "%v", wrong)
-	}
+	return want
 }
 
 // checkQuiet checks that a final answer about an ordinary service names the callers that have stopped.

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// The rule of docs/answers.md by which failures are more than chance, worked out from the recomputation.
+// The rule of journal/chance-and-the-usual-rate.md by which failures are more than chance, worked out from the recomputation.
 const (
 	latelyWindows, earlierWindows = 30, 90
 	leastUsual, mostUsual         = 0.001, 0.02

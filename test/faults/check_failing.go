@@ -257,6 +257,7 @@ func (c *checker) checkFailing(a answer) {
 		if !failing && !sustained && !ended {
 			continue
 		}
+		c.checkSpellStart(a, p, got, due)
 		switch {
 		case ended:
 			due.Since, due.Ended = got.Since, got.Ended
@@ -302,6 +303,8 @@ func (c *checker) checkFailingAgrees(a answer) {
 		confirmed bool
 	}
 	c.checkRejectionsAgree(a)
+	c.checkRefusalsAgree(a)
+	c.checkUncertainByEdges(a)
 	r, sums, ongoing := &a.Reply, map[paths]row{}, 0
 	for _, e := range r.Edges {
 		key := paths{e.hop(), e.Confirmed}

@@ -1,6 +1,8 @@
 package main
 
-import "time"
+import (
+	"time"
+)
 
 // futureAllowed is how far a range may reach into the future without a warning.
 const futureAllowed = 10 * time.Second

@@ -27,6 +27,7 @@ type story struct {
 	attempts     []*entry
 	hops, failed map[time.Time]map[hop]int // By window.
 	glimpses     map[time.Time][]glimpse
+	sure         map[time.Time]map[hop]int // Those that can't have been parked.
 	firstSent    time.Time
 	stored       time.Time // When it was first answered 200 or 202.
 	saved        bool      // Then all of it is in the totals or in the late ledger.
@@ -112,6 +113,9 @@ func (c *checker) checkBatches(entries []entry) {
 			id := batchID{b.Source, b.Run, b.Seq, b.Flows[0].Dst}
 			if c.batches[id] == nil {
 				c.batches[id] = &story{hops: c.hopsOf(b, false), failed: c.hopsOf(b, true), glimpses: c.glimpsesOf(b), firstSent: e.Sent}
+				if c.scoped() {
+					c.batches[id].sure = c.outsideDoubt(b)
+				}
 			}
 			s := c.batches[id]
 			s.attempts, s.firstSent = append(s.attempts, e), earlier(s.firstSent, e.Sent)

@@ -93,11 +93,27 @@ func (c *claimant) changes(all bool) (claims []sentClaim, complete time.Time) {
 	return claims, complete
 }
 
+// scope gives all that it may claim, if sources state their scopes.
+func (c *claimant) scope() (scope []string) {
+	if !c.scoped() {
+		return nil
+	}
+	for i := range claimedAddresses {
+		scope = append(scope, claimedAddress(i).String())
+	}
+	for _, claim := range c.frontClaims(c.Start) {
+		if claim.Address != "" && c.index == 0 {
+			scope = append(scope, claim.Address)
+		}
+	}
+	return scope
+}
+
 // list opens an epoch, and sends all the claims in two requests.
 func (c *claimant) list(ctx context.Context, complete time.Time) {
 	for half := len(c.standing) / 2; ctx.Err() == nil; {
 		c.epoch, c.opened = 0, now()
-		if c.send(ctx, leaseRequest{Open: true, Run: fmt.Sprint("r", c.revision), Claims: c.standing[:half]}) &&
+		if c.send(ctx, leaseRequest{Open: true, Run: fmt.Sprint("r", c.revision), Scope: c.scope(), Claims: c.standing[:half]}) &&
 			c.send(ctx, leaseRequest{Claims: c.standing[half:], CompleteBefore: complete}) {
 			return
 		}

@@ -127,6 +127,9 @@ func (c *cluster) makeNode() *node {
 		"--peers", c.peers, "--slack", c.Slack.String(), "--close-delay", c.CloseDelay.String(),
 		"--mass-silence", c.Silence.String(), "--silence", c.silenceOfOne().String(),
 	}, strings.Fields(c.serveFlags)...)
+	if c.scoped() {
+		n.command = append(n.command, "--pass-over", c.PassOver.String())
+	}
 	if n.index < founders {
 		n.command = append(n.command, "--create")
 	}

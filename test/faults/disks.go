@@ -2,10 +2,12 @@ package main
 
 import (
 	"bytes"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -14,10 +16,21 @@ import (
 func backUp(n *node) (restore func()) {
 	old := filepath.Join(n.dir, "old")
 	n.signal(syscall.SIGSTOP)
-	time.Sleep(100 * time.Millisecond) // Calls in progress end.
+	for i := 0; i == 0 || i < 50 && !n.frozen(); i++ {
+		time.Sleep(100 * time.Millisecond) // Calls in progress end.
+	}
 	shell("rm -rf %[2]q; cp -a %[1]q %[2]q", n.data(), old)
 	n.signal(syscall.SIGCONT)
 	return func() { shell("rm -rf %[1]q; mv %[2]q %[1]q; sync -f %[1]q", n.data(), old) }
+}
+
+// frozen is false while Linux shows a thread that has not stopped, which may yet rename or remove a file.
+func (n *node) frozen() bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", n.process.Pid)) // The pattern is valid.
+	return !slices.ContainsFunc(threads, func(path string) bool {
+		status, err := os.ReadFile(path)
+		return err == nil && !bytes.Contains(status, []byte("(stopped)"))
+	})
 }
 
 func oldDisk(t *trial, n *node) {

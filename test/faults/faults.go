@@ -17,6 +17,7 @@ type trial struct {
 	log  *recorder
 
 	archives []archive
+	silences []silence // Oldest first.
 }
 
 // A fault breaks something, holds it so for a while, and takes the cause away again.

@@ -17,17 +17,21 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs a real cluster for a minute")
 	}
-	dir := t.TempDir()
+	playAndPlant(t, plants, options{
+		plan:          plan{Slack: 3 * time.Second, CloseDelay: 2 * time.Second, Silence: time.Hour, ClockError: 50 * time.Millisecond, Heavy: true, Streamed: 20_000},
+		leastRefusals: 30, serveFlags: "--outage-pause 2s", faultNames: "move-giver,slow-clock,kill,pause,old-disk-alone,empty-disk,damaged-disk,kill-all",
+		shortest: time.Second, longest: 3 * time.Second, patience: 2 * time.Minute,
+	})
+}
+
+// playAndPlant checks a run's record, and then that the checker notices each plant in it.
+func playAndPlant(t *testing.T, plants []plant, o options) {
+	dir := runDir(t)
 	binary, err := programtest.Build(dir)
 	if err != nil {
 		t.Fatal(err)
 	}
-	o := options{
-		plan:   plan{Slack: 3 * time.Second, CloseDelay: 2 * time.Second, Silence: time.Hour, ClockError: 50 * time.Millisecond, Heavy: true, Streamed: 20_000},
-		binary: binary, dir: filepath.Join(dir, "nodes"), recordFile: filepath.Join(dir, "record.jsonl.gz"),
-		serveFlags: "--outage-pause 2s", faultNames: "move-giver,slow-clock,kill,pause,old-disk-alone,empty-disk,damaged-disk,kill-all",
-		shortest: time.Second, longest: 3 * time.Second, patience: 2 * time.Minute,
-	}
+	o.binary, o.dir, o.recordFile = binary, filepath.Join(dir, "nodes"), filepath.Join(dir, "record.jsonl.gz")
 	if err := playLocal(o); err != nil {
 		t.Fatal(err)
 	}
@@ -37,20 +41,23 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 	}
 	r := check(entries)
 	if r.print(os.Stdout); len(r.breaches) > 0 {
-		t.Error(errBroken)
+		t.Error(r.summary())
 	}
-	entries = sample(entries)
-	r = check(entries)
+	few := sample(entries)
+	ofFew := check(few)
 	for _, p := range plants {
 		t.Run("the checker notices "+p.name, func(t *testing.T) {
 			t.Parallel()
-			p.mustBeNoticed(t, entries, r)
+			// By chance, the sample may lack the answers that a plant can spoil.
+			if !p.isNoticed(few, ofFew) && !p.isNoticed(entries, r) {
+				t.Errorf("%q seems kept", p.promise)
+			}
 		})
 	}
 }
 
 // sample shortens a record, which is checked again for each plant. It keeps all the writes, one
-// node's closing answers, the few that admit doubt, and a tenth of the other answers about ranges.
+// node's closing answers, the few that admit doubt, a third of those with refusals, and a tenth of the other answers about ranges.
 func sample(entries []entry) (kept []entry) {
 	var last string
 	for _, e := range entries {
@@ -59,7 +66,8 @@ func sample(entries []entry) (kept []entry) {
 		}
 	}
 	for i, e := range entries {
-		if q := e.Question; q == nil || q.To.IsZero() || q.Closing && e.Node == last || !q.Closing && (i%10 == 0 || e.Reply.warns("not_observed", "leases_pending")) {
+		if q := e.Question; q == nil || q.To.IsZero() || q.Closing && e.Node == last || !q.Closing && (i%10 == 0 || e.Reply.warns("not_observed", "leases_pending")) ||
+			i%3 == 0 && slices.ContainsFunc(e.Reply.Failing, func(r row) bool { return r.Front }) {
 			kept = append(kept, e)
 		}
 	}
@@ -92,16 +100,8 @@ type plant struct {
 	spoil         func(e *entry) bool
 }
 
-func (p plant) mustBeNoticed(t *testing.T, good []entry, before report) {
-	entries, spoilt := make([]entry, len(good)), 0
-	for i := range entries {
-		if entries[i] = good[i].clone(); p.spoil(&entries[i]) {
-			spoilt++
-		}
-	}
-	if r := check(entries); len(r.breaches[p.promise]) <= len(before.breaches[p.promise]) {
-		t.Errorf("%d entries were spoilt, but %q seems kept", spoilt, p.promise)
-	}
+func (p plant) isNoticed(good []entry, before report) bool {
+	return len(check(p.into(good)).breaches[p.promise]) > len(before.breaches[p.promise])
 }
 
 func finalRows(e *entry, rows []row) bool {
@@ -154,6 +154,28 @@ func eachFailing(change func(*row)) func(*entry) bool {
 		for i := range e.Reply.Failing {
 			change(&e.Reply.Failing[i])
 		}
+	})
+}
+
+// eachRefusal changes the rows at proxies, in some answers.
+func eachRefusal(in func(*entry) bool, change func(*row)) func(*entry) bool {
+	return when(in, func(e *entry) {
+		for i := range e.Reply.Failing {
+			if e.Reply.Failing[i].Front {
+				change(&e.Reply.Failing[i])
+			}
+		}
+	})
+}
+
+func withoutRefusals(in func(*entry) bool) func(*entry) bool {
+	return when(in, func(e *entry) {
+		e.Reply.Failing = slices.DeleteFunc(e.Reply.Failing, func(r row) bool {
+			if r.Front && r.Confirmed && r.Ongoing {
+				e.Reply.TotalOngoing--
+			}
+			return r.Front
+		})
 	})
 }
 
@@ -301,6 +323,22 @@ var plants = []plant{
 	{"an outage that is called over", "failing-listed", eachFailing(func(r *row) { r.Ongoing = !r.Ongoing })},
 	{"a recent failure that is left out", "failing-listed", eachFailing(func(r *row) { r.RecentFailed-- })},
 	{"an outage that is dated too early", "failing-listed", eachFailing(func(r *row) { r.Since = r.Since.Add(-windowLength) })},
+	{"an outage that is dated too late", "failing-listed", eachFailing(func(r *row) {
+		if r.Failed >= 20 && r.Since.Add(windowLength).Before(r.LastFailed) {
+			r.Since = r.Since.Add(windowLength)
+		}
+	})},
+	{"hidden refusals at a proxy", "failing-listed", withoutRefusals(finalEdges)},
+	{"refusals that are dated too early", "failing-listed", eachRefusal(finalEdges, func(r *row) { r.Since = r.Since.Add(-windowLength) })},
+	{"refusals that are dated too late", "failing-listed", eachRefusal(finalEdges, func(r *row) { r.Since = r.Since.Add(windowLength) })},
+	{"refusals for only one of a proxy's backends", "failing-listed", eachRefusal(finalEdges, func(r *row) { r.Targets = r.Targets[:1] })},
+	{"refusals without the calls that got through", "failing-listed", eachRefusal(finalEdges, func(r *row) { r.Flows = r.Failed })},
+	{"refusals that open windows hide", "failing-agrees", withoutRefusals(openEdges)},
+	{"a refusal too many in open windows", "failing-agrees", eachRefusal(openEdges, func(r *row) { r.Failed++ })},
+	{"a served call too many in open windows", "failing-agrees", eachRefusal(openEdges, func(r *row) { r.Flows++ })},
+	{"a guess among a proxy's backends that is called certain", "failing-agrees", eachRefusal(finalEdges, func(r *row) { r.Uncertain = false })},
+	{"a direct call's failures that are called uncertain", "failing-agrees", eachFailing(func(r *row) { r.Uncertain = true })},
+	{"uncertain rows with no warning", "failing-agrees", withoutWarning("target_unknown")},
 	{"hidden callers behind a middlebox", "failing-listed", eachFailing(func(r *row) { r.Behind = nil })},
 	{"a caller that is called hit and was not", "failing-listed", eachFailing(func(r *row) { r.Behind = append(slices.Clip(r.Behind), "x") })},
 	{"a callee that is called a front", "failing-agrees", eachFailing(func(r *row) { r.Front = true })},

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 )
@@ -56,6 +57,7 @@ type fleet struct {
 	mu        sync.Mutex
 	pool      [poolSize]tenant
 	workloads int
+	lodger    lodger
 }
 
 func (f *fleet) service(i int) string { return fmt.Sprintf("%ss%d", f.Prefix, i%serviceCount) }
@@ -123,6 +125,9 @@ func (f *fleet) listing(at time.Time) []event {
 	for i := range f.pool {
 		events = append(events, f.moveIn(at, i, i))
 	}
+	if f.scoped() {
+		events = append(events, f.hosts(at)...)
+	}
 	return events
 }
 
@@ -168,9 +173,9 @@ func (f *fleet) flows(from, to time.Time, n int) []flow {
 		if src.Is4() && chance(0.1) {
 			src = netip.AddrFrom16(src.As16())
 		}
-		flows[i] = flow{Time: at, Src: endpoint(src, 30000+rand.IntN(30000)), Dst: endpoint(dst, port), Failed: chance(0.03) || port == 5432 && chance(0.3)}
+		flows[i] = flow{Time: at, Src: endpoint(src, 30000+rand.IntN(30000)), Dst: endpoint(dst, port), Failed: chance(0.03) || (port == 5432 || port == 9000 && at.Unix()/10%4 == 0) && chance(0.3)}
 	}
-	return flows
+	return slices.Concat(f.lodgerCalls(from), f.borderCalls(from, to), flows)
 }
 
 func (f *fleet) connection(slot int, at time.Time) (src, dst netip.Addr, port int) {

@@ -54,6 +54,8 @@ func playLocal(o options) (err error) {
 		}
 		time.Sleep(warmUp)
 		t.torment(chosen, end)
+		t.endSilences()
+		t.work.awaitRefusals(o.leastRefusals, o.patience)
 	})
 	if finished {
 		sequel := t.beginSequel()
@@ -97,14 +99,21 @@ func (t *trial) chosenFaults() ([]fault, error) {
 	var chosen []fault
 	known := t.usable(slices.Concat(faults, longFaults, timedFaults()))
 	for name := range strings.SplitSeq(t.faultNames, ",") {
-		i := slices.IndexFunc(known, func(f fault) bool { return f.name == name })
+		i := slices.IndexFunc(known, func(f fault) bool { return f.name == plainName(name) })
 		if i < 0 {
 			return nil, fmt.Errorf("fault %q is unknown, or needs -isolate", name)
 		}
-		if strings.HasPrefix(name, "move-") && !t.Heavy {
+		if strings.HasPrefix(known[i].name, "move-") && !t.Heavy {
 			return nil, fmt.Errorf("fault %q needs -heavy", name)
 		}
-		chosen = append(chosen, known[i])
+		switch f := known[i]; {
+		case f.name == name:
+			chosen = append(chosen, f)
+		case !t.scoped() || isTimed(f.name):
+			return nil, fmt.Errorf("fault %q needs -pass-over, and may have no rule on waits", name)
+		default:
+			chosen = append(chosen, inSilence(name, f))
+		}
 	}
 	return chosen, nil
 }

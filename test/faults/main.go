@@ -28,6 +28,7 @@ type options struct {
 	shortest, longest       time.Duration
 	loneSilence             time.Duration
 	load, size              int
+	leastRefusals           int64
 }
 
 var errBroken = errors.New("promises were broken")
@@ -49,6 +50,7 @@ func main() {
 	flag.DurationVar(&o.CloseDelay, "close-delay", 30*time.Second, "the cluster's --close-delay")
 	flag.DurationVar(&o.Silence, "silence", time.Hour, "the cluster's --mass-silence")
 	flag.DurationVar(&o.loneSilence, "lone-silence", defaultLoneSilence, "the cluster's --silence, unless -silence is shorter")
+	flag.DurationVar(&o.PassOver, "pass-over", 0, "the cluster's --pass-over; with it lease sources state scopes, and faults may begin with parked: or returning:")
 	flag.DurationVar(&o.ClockError, "clock-error", 50*time.Millisecond, "how far this machine's clock may be from the cluster's")
 	flag.StringVar(&o.binary, "leasemap", "leasemap", "the program to start nodes with")
 	flag.StringVar(&o.dir, "dir", "faults-run", "new directory for the nodes' disks and logs")
@@ -60,6 +62,7 @@ func main() {
 	flag.DurationVar(&o.shortest, "shortest", 2*time.Second, "the shortest that a fault lasts")
 	flag.DurationVar(&o.longest, "longest", 12*time.Second, "the longest that a fault lasts")
 	flag.IntVar(&o.size, "nodes", founders, "nodes to start with")
+	flag.IntVar(&o.Regions, "regions", 0, "regions to start with, each a cluster; -faults then names those of regions")
 	flag.IntVar(&o.Streamed, "streamed", 20_000, "flows a second to send through the Go client, each of them checked")
 	flag.IntVar(&o.load, "load", 0, "flows a second to add with leasemap simulate")
 	flag.Parse()
@@ -99,6 +102,9 @@ func play(o options) error {
 	if o.to != "" {
 		return playRemote(o)
 	}
+	if o.Regions > 0 {
+		return playRegions(o)
+	}
 	if o.isolate {
 		if err := impair.Isolate(); err != nil {
 			return err
@@ -126,8 +132,10 @@ func playRemote(o options) error {
 
 // newWorkload begins the record. The run starts with a window of its own.
 func newWorkload(p plan, c *caller) *workload {
-	p.Version, p.Number = recordVersion, rand.IntN(1<<12)
-	p.Prefix = fmt.Sprintf("f%03x-", p.Number)
+	if p.Prefix == "" { // Regions share theirs.
+		p.Version, p.Number = recordVersion, (p.Number+1+rand.IntN(1<<12-1))%(1<<12)
+		p.Prefix = fmt.Sprintf("f%03x-", p.Number)
+	}
 	p.Start = windowOf(now().Add(2 * time.Second)).Add(windowLength)
 	c.record.add(entry{Sent: now(), Plan: &p})
 	return &workload{plan: p, caller: c, fleet: &fleet{plan: p}}

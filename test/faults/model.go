@@ -11,13 +11,14 @@ import (
 // A model works out owners, hops and edges the slow way, straight from the rules.
 type model struct {
 	leases  map[place][]fact
-	changes map[place][]time.Time // When each of its facts began to count, in order.
-	held    map[placeState][]claim
+	tenures map[place][]tenure // Oldest first.
 	claimed map[place][]heldClaim
 	fronts  map[string]bool
 	lengths []int // Of the prefixes, longest first.
 	routes  []fact
 	roles   map[string]string // No service of the fleet changes its role.
+	// rangeless has the times in which a restore has left a range without an owner.
+	rangeless map[place][]period
 }
 
 type hop struct {
@@ -32,7 +33,7 @@ type edge struct {
 
 func newModel(verdicts map[statement]time.Time, claimed map[place][]heldClaim) *model {
 	m := &model{
-		leases: map[place][]fact{}, changes: map[place][]time.Time{}, held: map[placeState][]claim{},
+		leases: map[place][]fact{}, tenures: map[place][]tenure{},
 		claimed: claimed, fronts: map[string]bool{}, roles: map[string]string{},
 	}
 	for s, effective := range verdicts {
@@ -47,11 +48,7 @@ func newModel(verdicts map[statement]time.Time, claimed map[place][]heldClaim) *
 	}
 	for at, facts := range m.leases {
 		slices.SortFunc(facts, func(a, b fact) int { return cmp.Or(b.Time.Compare(a.Time), strings.Compare(a.Workload, b.Workload)) })
-		for _, f := range facts {
-			m.changes[at] = append(m.changes[at], later(f.Time, f.effective))
-		}
-		slices.SortFunc(m.changes[at], time.Time.Compare)
-		m.lengths = append(m.lengths, at.prefix.Bits())
+		m.lengths, m.tenures[at] = append(m.lengths, at.prefix.Bits()), tenuresOf(facts)
 	}
 	for at, all := range claimed {
 		m.lengths = append(m.lengths, at.prefix.Bits())

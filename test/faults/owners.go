@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 	"sort"
+	"sync"
 	"time"
 )
 
@@ -60,32 +61,35 @@ type claim struct {
 	sources []string
 }
 
-// A placeState is a place while so many of its facts count. Its claims depend on nothing else.
-type placeState struct {
-	place
-	facts int
+// A tenure lasts from when one of a place's facts begins to count until the next does. The claims can't change within it.
+type tenure struct {
+	from   time.Time
+	claims func() []claim
+}
+
+func tenuresOf(facts []fact) (tenures []tenure) {
+	for _, f := range facts {
+		from := later(f.Time, f.effective)
+		tenures = append(tenures, tenure{from, sync.OnceValue(func() []claim { return claimsAt(facts, from) })})
+	}
+	slices.SortFunc(tenures, func(a, b tenure) int { return a.from.Compare(b.from) })
+	return tenures
 }
 
 // claims gives those on a place at t, one for each workload, latest first.
 func (m *model) claims(at place, t time.Time) []claim {
-	changes := m.changes[at]
-	state := placeState{at, sort.Search(len(changes), func(i int) bool { return changes[i].After(t) })}
-	if state.facts == 0 {
-		return nil
+	tenures := m.tenures[at]
+	if begun := sort.Search(len(tenures), func(i int) bool { return tenures[i].from.After(t) }); begun > 0 {
+		return tenures[begun-1].claims()
 	}
-	held, known := m.held[state]
-	if !known {
-		held = m.workOutClaims(at, t)
-		m.held[state] = held
-	}
-	return held
+	return nil
 }
 
-func (m *model) workOutClaims(at place, t time.Time) (held []claim) {
+func claimsAt(facts []fact, t time.Time) (held []claim) {
 	var acquires []claim
 	released := map[string]time.Time{} // Each workload's latest release.
-	for i := range m.leases[at] {      // Latest first, and copies together.
-		switch f, n := &m.leases[at][i], len(acquires)-1; {
+	for i := range facts {             // Latest first, and copies together.
+		switch f, n := &facts[i], len(acquires)-1; {
 		case !f.countsAt(t):
 		case f.Kind == "release":
 			released[f.Workload] = later(released[f.Workload], f.Time)
@@ -121,6 +125,8 @@ func (m *model) owner(address place, t time.Time) (service, workload string) {
 			return agreedService(left, t), ""
 		}
 		switch claims := m.claims(place{address.network, prefix}, t); {
+		case within(m.rangeless[place{address.network, prefix}], t):
+			return unattributed, ""
 		case len(claims) == 0:
 		case len(claims) > 1 || claims[0].Service == unattributed:
 			return unattributed, ""

@@ -86,7 +86,10 @@ func (p *probe) pack(from, to time.Time) *parcel {
 	if p.index == stragglingProbe && chance(0.5) {
 		c.intent = straggling
 		from = earlier(p.near(&p.finalBefore), c.to.Add(-time.Millisecond)) // This process may have stood still since c.to.
-		to = earlier(from.Add(time.Second+rand.N(2*windowLength)), c.to)    // Often across the closed time.
+		if p.scoped() && chance(0.5) {
+			from = from.Add(rand.N(c.to.Sub(from))) // Perhaps into a window that only parked flows keep open.
+		}
+		to = earlier(from.Add(time.Second+rand.N(2*windowLength)), c.to) // Often across the closed time.
 	}
 	c.Flows = p.content(from, to)
 	if p.isTwin() {

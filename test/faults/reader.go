@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -29,6 +30,19 @@ func (w *workload) read(ctx context.Context, index int) {
 		w.record.add(e)
 		w.settledBefore.raise(e.Reply.SettledBefore)
 		w.finalBefore.raise(e.Reply.FinalBefore)
+		refusedAmongSeveral := func(r row) bool {
+			return len(r.Targets) > 1 && slices.ContainsFunc(e.Reply.Edges, func(edge row) bool { return edge.hop() == r.hop() })
+		}
+		if e.Reply.To.After(e.Reply.SettledBefore) && slices.ContainsFunc(e.Reply.Failing, refusedAmongSeveral) {
+			w.openRefusals.Add(1)
+		}
+	}
+}
+
+// awaitRefusals waits for so many openRefusals. The proxy refuses in one window of four, which a short run may lack.
+func (w *workload) awaitRefusals(answers int64, patience time.Duration) {
+	for end := time.Now().Add(patience); w.openRefusals.Load() < answers && time.Now().Before(end); {
+		time.Sleep(readEvery)
 	}
 }
 
@@ -112,8 +126,9 @@ func (w *workload) readEverything(ctx context.Context, end time.Time, closing bo
 	if w.Shared {
 		whole.Callee = w.tally()
 	}
-	for _, node := range w.allNodes() {
-		for _, q := range append(filters, whole) {
+	filters = append(filters, whole)
+	read := func(node string) {
+		for _, q := range filters {
 			if !w.readFinal(ctx, node, q, windowOf(w.Start), end) {
 				return
 			}
@@ -131,6 +146,11 @@ func (w *workload) readEverything(ctx context.Context, end time.Time, closing bo
 			}
 		}
 	}
+	var readers sync.WaitGroup
+	for _, node := range w.allNodes() {
+		readers.Go(func() { read(node) })
+	}
+	readers.Wait()
 }
 
 // readFinal asks for hops and edges, or for the one that q names, until the range is final, and its late batches have had time to show.

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-const recordVersion = 5
+const recordVersion = 6
 
 // Statuses of requests that had no HTTP answer.
 const (
@@ -30,10 +30,12 @@ type plan struct {
 	Scanned    bool   // The sink is scanned, so that there are too many hops to ask for all.
 	Timed      bool   // Canaries measure the waits.
 	Streamed   int    // Flows a second that are given to the Go client.
+	Regions    int    // How many the run has, with those that join late, or 0 for one cluster.
 	Start      time.Time
 	Slack      time.Duration
 	CloseDelay time.Duration
 	Silence    time.Duration // How long the cluster waits when many probes are stuck.
+	PassOver   time.Duration // If set, lease sources state scopes, and one that is so far behind is passed over.
 	ClockError time.Duration // How far our clock may be from the cluster's.
 }
 
@@ -50,6 +52,7 @@ func (p plan) sink() string { return p.Prefix + "sink" }
 
 // A question is a GET of edges, hops, whois or sources.
 type question struct {
+	regionFilter
 	Path           string
 	Caller, Callee string    `json:",omitempty"`
 	From, To       time.Time `json:",omitzero"`
@@ -61,6 +64,7 @@ type question struct {
 
 // An entry is one line of the record: a request with its answer, or a remark.
 type entry struct {
+	origin
 	Sent, Done time.Time
 	Node       string `json:",omitempty"`
 
@@ -73,6 +77,7 @@ type entry struct {
 
 	Status     int    `json:",omitempty"`
 	RetryAfter string `json:",omitempty"`
+	Age        int    `json:",omitempty"` // The whole seconds for which the node says that it kept the answer.
 	Reply      reply  `json:",omitzero"`
 	Again      *reply `json:",omitempty"` // See checkRejectionsAgree.
 	Failure    string `json:",omitempty"` // Why there was no answer.
@@ -83,6 +88,7 @@ type entry struct {
 	Calm      bool     `json:",omitempty"` // Nothing should have troubled the clients from Sent to Done.
 	Among     []string `json:",omitempty"` // With Calm: only at these nodes.
 	Muted     bool     `json:",omitempty"` // Half of the probes sent nothing from Sent to Done.
+	Silenced  string   `json:",omitempty"` // This lease source began no request from Sent to Done.
 	Restarted bool     `json:",omitempty"` // Node's process was about to start again.
 	Polled    bool     `json:",omitempty"` // Reply has the watermarks of Node's status.
 	Sequel    stage    `json:",omitempty"` // Reply is what a restored cluster said at this stage.
@@ -94,6 +100,7 @@ type entry struct {
 	MustSpare string   `json:",omitempty"` // With Span: one that they must not.
 	Excused   []excuse `json:",omitempty"` // With a pair: who need not serve, and when.
 	Waited    wait     `json:",omitempty"` // Node took from Sent to Done to show a canary.
+	Tiding    *tiding  `json:",omitempty"` // Something that befell Region.
 	Broken    *coded   `json:",omitempty"` // A promise that was seen to break during the run.
 }
 
@@ -107,8 +114,10 @@ const (
 	futuristic  intent = "future"
 )
 
-// A recorder appends entries to a file of gzipped JSON lines.
+// A recorder appends entries to a file of gzipped JSON lines, or gives them an origin and passes them to the whole run's.
 type recorder struct {
+	whole *recorder
+	origin
 	mu   sync.Mutex
 	file *os.File
 	zip  *gzip.Writer
@@ -125,6 +134,9 @@ func newRecorder(path string) (*recorder, error) {
 }
 
 func (r *recorder) add(e entry) {
+	if r.whole != nil {
+		e.origin, r = r.origin, r.whole
+	}
 	line, err := json.Marshal(e)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -138,13 +150,13 @@ func (r *recorder) add(e entry) {
 
 func (r *recorder) fault(format string, args ...any) {
 	text := fmt.Sprintf(format, args...)
-	fmt.Println(stamp(now()), text)
+	fmt.Println(stamp(now())+r.label(), text)
 	r.add(entry{Sent: now(), Fault: text})
 }
 
 func (r *recorder) broken(promise, format string, args ...any) {
 	text := fmt.Sprintf(format, args...)
-	fmt.Println(stamp(now()), "BROKEN", promise+":", text)
+	fmt.Println(stamp(now())+r.label(), "BROKEN", promise+":", text)
 	r.add(entry{Sent: now(), Broken: &coded{Code: promise, Message: text}})
 }
 

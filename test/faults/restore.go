@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -48,6 +49,9 @@ func (t *trial) restoreAll() (complete bool) {
 
 func (t *trial) restore(a archive) bool {
 	t.close()
+	for _, n := range t.nodes {
+		must(os.RemoveAll(n.data()))
+	}
 	t.setMembers(nil)
 	var named, peers []string
 	for i := t.made; i < t.made+founders; i++ {

@@ -19,6 +19,8 @@ type scheduler struct {
 	states   bool // It states its progress, and otherwise only sends "now".
 	lateness time.Duration
 	down     *atomic.Bool
+	silent   atomic.Bool
+	own      []string // The addresses that it alone leases.
 
 	mu     sync.Mutex
 	coming []arrival
@@ -33,7 +35,7 @@ type arrival struct {
 // churn changes the fleet until ctx ends, and faster during the redeploy of every half minute.
 // The first two sources share the pool.
 func (w *workload) churn(ctx context.Context, sources []*scheduler) {
-	estate := &estate{fleet: w.fleet, sources: sources}
+	estate := &estate{fleet: w.fleet, sources: slices.DeleteFunc(slices.Clone(sources), func(s *scheduler) bool { return s.name == annexSource })}
 	for {
 		pause := 300 * time.Millisecond
 		if time.Since(w.Start)%(30*time.Second) > 15*time.Second {
@@ -46,8 +48,8 @@ func (w *workload) churn(ctx context.Context, sources []*scheduler) {
 			s.mu.Lock() // None may state progress between the change and its queueing.
 		}
 		changes := estate.change(now())
-		for _, e := range w.fleet.change(now()) {
-			changes = append(changes, dispatch{e, pick(sources[:2])})
+		for _, e := range append(w.fleet.change(now()), w.fleet.relet(now())...) {
+			changes = append(changes, dispatch{e, w.owning(e, pick(sources[:2]))})
 		}
 		for _, d := range changes {
 			s, e, delay := d.by, d.event, time.Duration(0)
@@ -91,7 +93,7 @@ func (s *scheduler) request(all bool) leaseRequest {
 
 func (s *scheduler) play(ctx, running context.Context) {
 	for sleep(running, leasesEvery) {
-		if s.down == nil || !s.down.Load() {
+		if !s.silent.Load() && (s.down == nil || !s.down.Load()) {
 			s.sendLeases(ctx, s.request(false), "")
 		}
 	}

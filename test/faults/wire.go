@@ -75,6 +75,7 @@ type leaseRequest struct {
 	Now            time.Time   `json:"now,omitzero"`
 	CompleteBefore time.Time   `json:"complete_before,omitzero"`
 	Last           bool        `json:"last,omitempty"`
+	Scope          []string    `json:"scope,omitempty"`
 	Listed         time.Time   `json:"listed,omitzero"`
 	Events         []event     `json:"events"`
 	Claims         []sentClaim `json:"claims,omitempty"`
@@ -97,18 +98,23 @@ type coded struct {
 
 // A row is an edge, hop, relay, failing pair or late row.
 type row struct {
-	Caller           string    `json:"caller"`
-	Callee           string    `json:"callee"`
-	Port             int       `json:"port,omitempty"`
-	Via              []string  `json:"via,omitempty"`
-	Flows            int       `json:"flows"`
-	Failed           int       `json:"failed,omitempty"`
-	ProvisionalFlows int       `json:"provisional_flows,omitempty"`
-	Provisional      bool      `json:"provisional,omitempty"`
-	Confirmed        bool      `json:"confirmed,omitempty"`
-	Unresolved       bool      `json:"unresolved,omitempty"`
-	Likely           string    `json:"likely,omitempty"`
-	Latest           *struct{} `json:"latest,omitempty"`
+	Caller           string        `json:"caller"`
+	Callee           string        `json:"callee"`
+	Port             int           `json:"port,omitempty"`
+	Via              []string      `json:"via,omitempty"`
+	Flows            int           `json:"flows"`
+	Failed           int           `json:"failed,omitempty"`
+	ProvisionalFlows int           `json:"provisional_flows,omitempty"`
+	ParkedFlows      int           `json:"parked_flows,omitempty"`
+	Provisional      bool          `json:"provisional,omitempty"`
+	Confirmed        bool          `json:"confirmed,omitempty"`
+	Unresolved       bool          `json:"unresolved,omitempty"`
+	Likely           string        `json:"likely,omitempty"`
+	Latest           *struct{}     `json:"latest,omitempty"`
+	Regions          []regionFlows `json:"regions,omitempty"`
+	// These are recorded only for an edge that is unresolved.
+	FirstSeen time.Time `json:"first_seen,omitzero"`
+	LastSeen  time.Time `json:"last_seen,omitzero"`
 	// These are a failing pair's.
 	RecentFlows  int       `json:"recent_flows,omitempty"`
 	RecentFailed int       `json:"recent_failed,omitempty"`
@@ -146,6 +152,17 @@ type quietCaller struct {
 	LastSeen time.Time `json:"last_seen"`
 }
 
+type awaited struct {
+	Source     string    `json:"source"`
+	Since      time.Time `json:"since"`
+	PassedOver bool      `json:"passed_over,omitempty"`
+}
+
+type parking struct {
+	Sources     []string  `json:"sources"`
+	FixedBefore time.Time `json:"fixed_before"`
+}
+
 // A reply has the fields of every answer that the test reads.
 type reply struct {
 	Status        string    `json:"status,omitempty"`
@@ -165,6 +182,9 @@ type reply struct {
 	Stale         bool             `json:"stale,omitempty"`
 	Partial       bool             `json:"partial,omitempty"`
 	Warnings      []coded          `json:"warnings,omitempty"`
+	Awaited       []awaited        `json:"awaited,omitempty"`
+	Parking       *parking         `json:"parking,omitempty"`
+	Regions       []regionLabel    `json:"regions,omitempty"`
 	Windows       []windowLabel    `json:"windows,omitempty"`
 	Edges         []row            `json:"edges,omitempty"`
 	Hops          []row            `json:"hops,omitempty"`

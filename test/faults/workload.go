@@ -15,9 +15,10 @@ import (
 type workload struct {
 	plan
 	*caller
-	fleet  *fleet
-	echoes echoes
-	stray  sync.WaitGroup // Attempts whose senders have gone on.
+	fleet   *fleet
+	sources []*scheduler
+	echoes  echoes
+	stray   sync.WaitGroup // Attempts whose senders have gone on.
 
 	probesCut  atomic.Bool             // Half of the probes can't send.
 	returned   [probeCount]atomic.Bool // These can, even so.
@@ -28,6 +29,8 @@ type workload struct {
 	backlogMarks int // How many markers clientBacklog has used.
 
 	settledBefore, finalBefore watermark // The furthest that a reader has seen.
+	// openRefusals counts the answers about open windows in which a proxy with several backends refuses a caller.
+	openRefusals atomic.Int64
 }
 
 type watermark struct{ nanos atomic.Int64 }
@@ -55,11 +58,18 @@ func (w *workload) play(patience time.Duration, during func()) bool {
 	defer stop()
 
 	stated := &scheduler{workload: w, name: "stated", states: true, lateness: min(8*time.Second, w.Slack), down: &w.leasesDown}
-	inferred := &scheduler{workload: w, name: "inferred", lateness: w.Slack * 9 / 10}
+	inferred := &scheduler{workload: w, name: steadySource, lateness: w.Slack * 9 / 10}
 	sources := []*scheduler{stated, inferred}
 	for _, i := range []int{1, 2, 4} { // Two in the east, so that they can be rivals.
 		sources = append(sources, &scheduler{workload: w, name: fmt.Sprint("site", i), site: w.site(i), states: true, lateness: stated.lateness / 2})
 	}
+	if w.scoped() {
+		sources = append(sources, &scheduler{workload: w, name: annexSource, states: true, lateness: stated.lateness})
+		for _, s := range sources {
+			s.own = w.ownAddresses(s.name)
+		}
+	}
+	w.sources = sources
 	deadline := time.AfterFunc(patience, giveUp)
 	claimants := w.beginClaims(ctx)
 	probes, resume := w.begin(ctx, sources)
@@ -134,12 +144,26 @@ func (w *workload) play(patience time.Duration, during func()) bool {
 // begin makes every source known to the cluster before any of them lets a window of the run go.
 func (w *workload) begin(ctx context.Context, sources []*scheduler) (probes []*probe, resume []time.Time) {
 	listed := earlier(now(), w.Start) // A new cluster may be up only later, and a marker with no owner tells nothing.
-	w.sendLeases(ctx, leaseRequest{Source: w.Prefix + sources[0].name, CompleteBefore: listed, Events: w.fleet.listing(listed)}, "")
-	w.sendLeases(ctx, leaseRequest{Source: w.Prefix + "straggler", CompleteBefore: listed, Events: []event{}}, "")
-	for _, s := range sources[1:] {
-		w.sendLeases(ctx, s.request(false), "")
+	listings := map[*scheduler][]event{}
+	for _, e := range w.fleet.listing(listed) {
+		s := w.owning(e, sources[0])
+		listings[s] = append(listings[s], e)
 	}
-	sleep(ctx, later(w.Start, now().Add(time.Second)).Sub(now()))
+	w.sendLeases(ctx, leaseRequest{Source: w.Prefix + sources[0].name, CompleteBefore: listed, Scope: w.scopeOf(sources[0]), Events: listings[sources[0]]}, "")
+	w.sendLeases(ctx, leaseRequest{Source: w.Prefix + "straggler", CompleteBefore: listed, Scope: w.scopeOf(sources[0]), Events: []event{}}, "")
+	for _, s := range sources[1:] {
+		r := s.request(false)
+		r.Scope, r.Events = w.scopeOf(s), append(r.Events, listings[s]...)
+		w.sendLeases(ctx, r, "")
+	}
+	start := later(w.Start, now().Add(time.Second))
+	// A source that seems to send seldom need not be awaited for a long time, which a run's silences may not last.
+	for w.scoped() && w.Regions == 0 && time.Until(start) > leasesEvery && sleep(ctx, leasesEvery) {
+		for _, s := range sources {
+			w.sendLeases(ctx, s.request(false), "")
+		}
+	}
+	sleep(ctx, time.Until(start))
 	for i := range w.probes() {
 		p := &probe{workload: w, index: i, name: w.probeName(i), pending: map[*parcel]bool{}}
 		probes, resume = append(probes, p), append(resume, p.announce(ctx))
