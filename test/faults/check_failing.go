@@ -143,6 +143,18 @@ func (p *pairing) hadOutage(r row, starts []time.Time) bool {
 	return p.hasOutageIn(from, to) && during.sigmas(mostUsual) >= 3 && !fails(int(after.failed), int(after.flows))
 }
 
+// hadOutageOfNobody reports whether a relay had an outage that is over, during which no edge of the question went by it.
+func (p *pairing) hadOutageOfNobody(starts []time.Time) bool {
+	for i, since := range starts {
+		for _, last := range starts[i:] {
+			if r := (row{Since: since, Ended: last.Add(windowLength)}); len(p.hit(r)) == 0 && p.hadOutage(r, starts) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // hasOutageIn reports whether a stretch of some windows has enough failures, beyond chance. The others may be its milder start.
 func (s course) hasOutageIn(from, to int) bool {
 	for ; from < to; from++ {
@@ -268,7 +280,7 @@ func (c *checker) checkFailing(a answer) {
 			q.To.Sub(due.Since) > exactFor && got.Since.Before(due.Since), p.mayBegin(got.Since, due, a.all):
 			due.Since = got.Since
 		}
-		if due.Behind = p.hit(due); !p.asked && len(due.Behind) == 0 {
+		if due.Behind = p.hit(due); !p.asked && (len(due.Behind) == 0 || !shown && p.hadOutageOfNobody(a.all)) {
 			continue
 		}
 		due.Ongoing = sustained || due.Ongoing && c.isConclusive(h, p, a.all[recent:])

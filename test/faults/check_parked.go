@@ -121,14 +121,21 @@ func (c *checker) checkUnparked(a answer) {
 	direct := func(h hop) bool {
 		return a.Question.wantsHop(h) && !c.model.middlebox(h.caller) && !c.model.middlebox(h.callee)
 	}
+	addPairs := func(sum, hops map[hop]int) { // A hop into a front has a port, and its edge has none.
+		for h, n := range hops {
+			if h.port = 0; direct(h) {
+				sum[h] += n
+			}
+		}
+	}
 	least, most, got := map[hop]int{}, map[hop]int{}, map[hop]int{}
 	for _, start := range a.all {
 		for _, s := range c.window(start).shares {
 			if s.fate != counted || !start.Before(fixed) || s.firstSent.After(a.Done) {
 				continue
 			}
-			if addAll(most, s.hops, direct); !s.stored.IsZero() && s.stored.Before(a.reach(c.ClockError)) {
-				addAll(least, s.sure[start], direct)
+			if addPairs(most, s.hops); !s.stored.IsZero() && s.stored.Before(a.reach(c.ClockError)) {
+				addPairs(least, s.sure[start])
 			}
 		}
 	}

@@ -52,7 +52,7 @@ func (p plan) disagreements(q *question, r *reply) (wrong []string) {
 	}
 	for _, end := range r.Edges {
 		if end.Unresolved = false; p.rejects(end.Callee) {
-			wrong = append(wrong, p.shareOut(q, end, rejections[end.edge()], r.Edges)...)
+			wrong = append(wrong, p.shareOut(q, end, rejections[end.edge()], r)...)
 			delete(rejections, end.edge())
 		}
 	}
@@ -63,14 +63,17 @@ func (p plan) disagreements(q *question, r *reply) (wrong []string) {
 }
 
 // shareOut checks that some rows share out an edge's failures by target, and that only a target with too few has no row.
-func (p plan) shareOut(q *question, end row, rows, edges []row) (wrong []string) {
-	served, unlisted := end.Flows-end.Failed+p.gotPast(end, edges), end.Failed
+func (p plan) shareOut(q *question, end row, rows []row, r *reply) (wrong []string) {
+	past := p.gotPast(end, r.Edges)
+	served, unlisted := end.Flows-end.Failed+past, end.Failed
+	// In a window with parked flows a proxy may be followed for only some calls. checkRefusalsAgree then adds those to the row.
+	inPart := past > 0 && r.Parking != nil && end.ParkedFlows > 0
 	targets, hasServed := int(q.To.Sub(q.From)/windowLength), true // A proxy's may differ in each window.
 	if end.Callee == p.front() {
 		targets, hasServed = len(frontBackends), q.Callee == ""
 	}
 	for _, got := range rows {
-		if unlisted -= got.Failed; hasServed && got.Flows-got.Failed > served || targets == 1 && (got.Flows != end.Flows || got.Failed != end.Failed) {
+		if unlisted -= got.Failed; hasServed && got.Flows-got.Failed > served || targets == 1 && (got.Flows != end.Flows && !inPart || got.Failed != end.Failed) {
 			wrong = append(wrong, fmt.Sprintf("%s, but its edge has %d/%d, and %d were served", describeFailing(got), end.Failed, end.Flows, served))
 		}
 	}
