@@ -281,6 +281,7 @@ func TestClusterWithDataBecomesARegionAndWrongPeersAreRefused(t *testing.T) {
 	refused(t, "this is region west, not north", add("north", token)...)
 	refused(t, "the token is not one of this cluster's", add("west", "lm-regions-WRONG")...)
 	refused(t, "needs the regions token", add("west", "@"+filepath.Join(dir, "read.token"))...)
+	refused(t, "needs the regions token", add("west", "@"+filepath.Join(dir, "admin.token"))...)
 	refused(t, "needs the read token", "callers", "cart", "--to", west.Addr(0), "--ca", ca, "--token", token)
 	refused(t, "HTTP request to an HTTPS server", append([]string{"regions", "add", "west", "--at", west.Addr(0)}, toEast...)...)
 	refused(t, "give --yes", append([]string{"regions", "retire", "west"}, toEast...)...)

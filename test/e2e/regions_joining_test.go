@@ -77,6 +77,7 @@ func TestAnAddressOfAnotherAuthorityIsRefusedAmongGoodOnes(t *testing.T) {
 	for i, name := range []string{"east", "west"} {
 		dir := filepath.Join(t.TempDir(), name)
 		run(t, "credentials", dir, "127.0.0.1")
+		run(t, "credentials", "add-token", dir, "regions", "peer")
 		c := planCluster(t, map[string]string{"credentials": filepath.Join(dir, "hosts", "127.0.0.1"), "create": "true", "region": name, "region-ranges": fmt.Sprintf("10.%d.0.0/16", i)})
 		for node := range c.Nodes() {
 			must(0, c.Start(node))
@@ -85,7 +86,7 @@ func TestAnAddressOfAnotherAuthorityIsRefusedAmongGoodOnes(t *testing.T) {
 		to = append(to, []string{"--to", c.Addr(0), "--ca", filepath.Join(dir, "ca.pem"), "--token", "@" + filepath.Join(dir, "admin.token")})
 	}
 	add := func(at ...string) []string {
-		return append([]string{"regions", "add", "west", "--at", strings.Join(at, ","), "--region-ca", filepath.Join(dirs[1], "ca.pem"), "--region-token", "@" + filepath.Join(dirs[1], "admin.token")}, to[0]...)
+		return append([]string{"regions", "add", "west", "--at", strings.Join(at, ","), "--region-ca", filepath.Join(dirs[1], "ca.pem"), "--region-token", "@" + filepath.Join(dirs[1], "tokens", "regions", "peer.token")}, to[0]...)
 	}
 	eventually(t, func() error { return exec.CommandContext(t.Context(), program(), add(at[1])...).Run() })
 	refused(t, "unknown authority", add(at...)...)

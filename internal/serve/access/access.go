@@ -22,7 +22,7 @@ import (
 // A Scope is what a token allows.
 type Scope string
 
-// The scopes. The Admin token allows everything; the others allow only their own.
+// The scopes. See [Scope.Allows].
 const (
 	Read   Scope = "read"
 	Flows  Scope = "flows"
@@ -40,6 +40,10 @@ var (
 	optionalScopes = []Scope{Regions, Backup}
 	allScopes      = slices.Concat(scopes, optionalScopes)
 )
+
+// Allows reports whether a token of this scope may do what needs another. Admin allows all but Regions: the other
+// region stores the token that it is given, and must not so come to hold one that gives orders here.
+func (s Scope) Allows(need Scope) bool { return s == need || s == Admin && need != Regions }
 
 func (s Scope) optional() bool { return slices.Contains(optionalScopes, s) }
 
@@ -158,12 +162,12 @@ func (c *Credentials) Check(secret string, need Scope) (*Grant, error) {
 	}
 	s, hash := c.now.Load(), sha256.Sum256([]byte(secret))
 	for _, scope := range []Scope{need, Admin} {
-		if g := s.grants[key{scope, hash}]; g != nil && g.Use(time.Now()) {
+		if g := s.grants[key{scope, hash}]; g != nil && scope.Allows(need) && g.Use(time.Now()) {
 			return g, nil
 		}
 	}
 	for _, scope := range allScopes {
-		if scope != need && scope != Admin && s.grants[key{scope, hash}] != nil {
+		if !scope.Allows(need) && s.grants[key{scope, hash}] != nil {
 			return nil, fmt.Errorf("%w: it is a %s token, and this needs a %s token", ErrWrongScope, scope, need)
 		}
 	}

@@ -200,7 +200,7 @@ func TestEachTokenOpensOnlyItsOwnPaths(t *testing.T) {
 				t.Fatal(err)
 			}
 			status := f.do(line, "", "Authorization", "bearer "+token).status
-			if status == 401 || (status != 403) != strings.Contains(scopes+" admin", string(scope)) {
+			if status == 401 || (status != 403) != (strings.Contains(scopes, string(scope)) || scope == access.Admin && scopes != "regions") {
 				t.Errorf("%s with the %s token: %d", line, scope, status)
 			}
 		}

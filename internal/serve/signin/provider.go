@@ -130,7 +130,28 @@ func (p *provider) verify(ctx context.Context, idToken string) (_ *oidc.IDToken,
 	if err != nil && strings.HasPrefix(err.Error(), "failed to verify signature: fetching keys") { // The library keeps only the text.
 		return nil, fmt.Errorf("%w: %w", ErrProvider, err)
 	}
-	return token, err
+	if err != nil {
+		return nil, err
+	}
+	return token, p.checkParty(token)
+}
+
+// checkParty refuses a token that was issued to another client, and only names this one among its audiences. That client could use it here.
+func (p *provider) checkParty(token *oidc.IDToken) error {
+	var claims struct {
+		Party string `json:"azp"`
+	}
+	if err := token.Claims(&claims); err != nil {
+		return err
+	}
+	parties := token.Audience
+	if claims.Party != "" {
+		parties = []string{claims.Party}
+	}
+	if i := slices.IndexFunc(parties, func(id string) bool { return id != p.cfg.ClientID }); i >= 0 {
+		return fmt.Errorf("it may have been issued to the client %.100q; a token with other audiences needs an azp of %q", parties[i], p.cfg.ClientID)
+	}
+	return nil
 }
 
 // person reads a verified token's claims.

@@ -169,7 +169,7 @@ type Person struct {
 // so a group that is taken out of it loses its role in existing sessions too.
 func (s *Service) May(p *Person, role access.Scope) bool {
 	return slices.ContainsFunc(p.Groups, func(group string) bool {
-		return slices.Contains(s.cfg.Groups[role], group) || slices.Contains(s.cfg.Groups[access.Admin], group)
+		return slices.Contains(s.cfg.Groups[role], group) || access.Admin.Allows(role) && slices.Contains(s.cfg.Groups[access.Admin], group)
 	})
 }
 

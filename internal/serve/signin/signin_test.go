@@ -144,6 +144,25 @@ func TestBadIDTokensAreRefused(t *testing.T) {
 	}
 }
 
+func TestAnIDTokenMustHaveBeenIssuedToThisClient(t *testing.T) {
+	p := signintest.Start(t)
+	s, both := newNode(p), []string{"wiki", signintest.ClientID}
+	for _, c := range []struct {
+		claims map[string]any
+		taken  bool
+	}{
+		{map[string]any{"aud": both}, false},
+		{map[string]any{"aud": both, "azp": "wiki"}, false},
+		{map[string]any{"azp": "wiki"}, false},
+		{map[string]any{"aud": both, "azp": signintest.ClientID}, true},
+		{map[string]any{"aud": both[1:]}, true},
+	} {
+		if _, err := s.Verify(t.Context(), p.IDToken("ada sre", c.claims)); (err == nil) != c.taken {
+			t.Errorf("%v: %v", c.claims, err)
+		}
+	}
+}
+
 func TestIDTokensNeedTheProviderOnlyForItsKeys(t *testing.T) {
 	p := signintest.Start(t)
 	token, fresh, keyless, warm := p.IDToken("ada sre", nil), newNode(p), newNode(p), newNode(p)
