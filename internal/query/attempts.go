@@ -37,7 +37,7 @@ type attemptReader struct {
 	finder        targetFinder
 	attempts      []attempt
 	unmatched     []unmatchedRow
-	edges, relays []shard.Edge // The question's own, or at least those that failed.
+	edges, relays []shard.Edge // The question's own, in order, or at least those that failed.
 	// confirmed has the ways of the range and the hour before, and says whether a settled window had each.
 	confirmed map[shard.Way]bool
 	// walked has the services whose fronts and proxies have been sought, and read those whose attempts have.

@@ -112,7 +112,7 @@ func (d *difference) mayBeBursts(earlier, later *reading, was, is side) bool {
 // maxSteadyBurst is the most that a series of independent flows often measures.
 const maxSteadyBurst = 1.5
 
-// callSeries returns the flows of a pair's edges, and of its relays.
+// callSeries returns the flows of a pair's edges, and of its relays if the reading asked for those.
 func (r *reading) callSeries(pair shard.Pair) []int64 {
 	flows, _ := r.pairSeries(pair, 1)
 	if len(r.question.Ways) == 0 {

@@ -65,6 +65,7 @@ func (e *Engine) Edges(f EdgeFilter, done func(*api.EdgesAnswer, *api.Error)) {
 			relays := r.relays()
 			e.findFailures(r, *space, relays, found, func(failed []failure) {
 				e.readEnding(r, f.Latest, func(end *ending) {
+					// Dating the failures reads more, so only then is it known whether the answer is partial.
 					e.listFailures(r, slices.DeleteFunc(failed, f.Failing.excludes), f.Limit, func(failures api.Failures) {
 						a := e.edgesAnswer(r, *space, relays, found, end, f) // Its labels cover every reading.
 						mergeSpace.Put(space)
@@ -117,7 +118,8 @@ func (e *Engine) edgesAnswer(r *reading, edges, relays []shard.Edge, found []*st
 	a.PossibleCallers, possible = r.listByLikelihood(uncounted, found, f.Limit)
 	a.TotalPossible, a.TotalLogged, a.TotalUnlikely = possible[unlogged]+possible[logged]+possible[unlikely], possible[logged], possible[unlikely]
 	late := m.edges(mergeEdges(nil, collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Late })))
-	a.Late, a.TotalLate = append(r.listLate(late, f.Limit), r.listLateRequests(m, f.Limit)...), len(late)
+	lateRequests, total := r.listLateRequests(m, f.Limit)
+	a.Late, a.TotalLate = append(r.listLate(late, f.Limit), lateRequests...), len(late)+total
 	a.Coverage = e.coverage(r)
 	if a.Stale {
 		dropLatest(func(edge *api.Edge) { edge.Latest = nil }, a.Edges, a.LikelyReal)

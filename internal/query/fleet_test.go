@@ -131,3 +131,16 @@ func TestReplicasThatNeverAgreeConfirmOnlyByTheWindowsThatAreCalledSettled(t *te
 		}
 	}
 }
+
+func TestARegionChecksAChangeForBursts(t *testing.T) {
+	f := newTwoRegions()
+	for at := 900; at > 0; at -= 10 {
+		flows := map[bool]int64{false: 100, true: 1000}[at <= 500]
+		f.east.Add(0, ago(at), flows, "cart", "checkout")
+		f.west.Add(0, ago(at), flows, "cart", "checkout")
+	}
+	a := ask(t, func(done func(*api.ChangesAnswer, *api.Error)) {
+		New(Config{Node: f.east, Host: f.east, Fleet: f}).Changes(Comparison{Filter: Filter{Callee: "checkout", Range: Range{From: ago(500).UTC(), To: ago(200).UTC()}}}, done)
+	})
+	want(t, []any{a.Partial, len(a.Changed), len(a.Doubtful.Changed)}, "[false 1 0]")
+}

@@ -67,6 +67,7 @@ type reading struct {
 	summed map[subject]shard.Counts
 	// hints are empty until readHints.
 	hints character.Verdicts
+	// meant has the lists of its parts with their targets, or is nil if it did not ask for those.
 	meant []meantList
 	// logs is nil until readLogs.
 	logs *logs
@@ -100,7 +101,8 @@ type reading struct {
 	refusing []hop.ServiceID
 	// onlyRefused has those of guessed of which the proxy took no flow, while none of its own to their next stop failed.
 	onlyRefused map[shard.Way]bool
-	returning   hop.ServiceID
+	// returning, unless zero, is a middlebox on the way to its callees whose errors are of unknown origin.
+	returning hop.ServiceID
 }
 
 // Resolve returns the range's times, given the clock and its length if it has none.

@@ -128,17 +128,18 @@ func (r *reading) describeRequests(row *api.Edge, e *shard.Edge) {
 	}
 }
 
-// listLateRequests lists those that came after their windows closed.
-func (r *reading) listLateRequests(m *matcher, limit int) []api.LateHop {
+// listLateRequests lists those that came after their windows closed, and counts their rows before the limit.
+func (r *reading) listLateRequests(m *matcher, limit int) (list []api.LateHop, total int) {
 	if r.logs == nil {
-		return nil
+		return nil, 0
 	}
-	list := r.listLate(m.edges(mergeEdges(nil, collect(r.logs.parts, func(p *shard.Part) []shard.Edge { return p.Late }))), limit)
+	late := m.edges(mergeEdges(nil, collect(r.logs.parts, func(p *shard.Part) []shard.Edge { return p.Late })))
+	list = r.listLate(late, limit)
 	for i := range list {
 		row := &list[i]
 		row.Logged, row.Flows, row.Failed = api.Logged{Requests: row.Flows, Errors: row.Failed}, 0, 0
 	}
-	return list
+	return list, len(late)
 }
 
 // withLoggedParts returns the reading's parts, and those of its logs.

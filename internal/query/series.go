@@ -73,7 +73,7 @@ func (e *Engine) addRequestSeries(r *reading, a *api.SeriesAnswer, pairs []shard
 		return
 	}
 	p := r.plan
-	p.question.Kind, p.question.Records, p.question.Pairs, p.question.Step = shard.Edges, collapse.Requests, nil, 0
+	p.question.Kind, p.question.Records, p.question.Pairs, p.question.Ways, p.question.Step = shard.Edges, collapse.Requests, nil, nil, 0
 	e.readPairSeries(p, limit, points, func(own *reading, requests *api.SeriesAnswer, logged []shard.Edge) {
 		defer done()
 		if r.include(own.asOf, own.missing); len(requests.Points) != len(a.Points) {

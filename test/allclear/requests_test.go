@@ -532,3 +532,16 @@ func TestRequestsThatGetThroughShowThatARelayGoesOn(t *testing.T) {
 	s.Run(3 * time.Minute)
 	stranded(2)
 }
+
+func TestLateRequestsAreCountedAmongTheLateRows(t *testing.T) {
+	s := newShop(t)
+	at := func(i int) netip.AddrPort { return netip.AddrPortFrom(address(i), 80) }
+	for _, client := range []int{web, mobile} {
+		r := api.Request{Time: s.Now().Add(-170 * time.Second), Src: at(client), Dst: at(ingress), Backend: at(checkout), Status: 200}
+		s.log.seen = append(s.log.seen, wire.RequestFrom(r))
+	}
+	s.Run(5 * time.Second)
+	if a := s.edges(query.Filter{Callee: "checkout", Limit: 1}); len(a.Late) != 1 || a.TotalLate != 2 {
+		t.Errorf("of %d late rows, listed are %+v", a.TotalLate, a.Late)
+	}
+}

@@ -74,10 +74,12 @@ type service struct {
 	// unsettled is failing for the unconfirmed rows, while settling is stalled.
 	unsettled map[string]api.Failing
 	// elsewhere means that its calls are counted under other names. Backends has them, if it is a front.
-	elsewhere    bool
-	backends     []string
+	elsewhere bool
+	backends  []string
+	// lacksRegions means that only the victims are known, and only for the regions in reach.
 	lacksRegions bool
 	regions      map[[2]string]int64
+	// parkedFailed counts the recent failures of the ongoing rows with parked flows. If there are any, parkedFor has the sources.
 	parkedFailed int64
 	parkedFor    []string
 }

@@ -105,7 +105,7 @@ type victims struct {
 // may match several callees. A front's row repeats the flows that got through.
 func victimsOf(callee string, live *api.EdgesAnswer, rows []api.Failing) victims {
 	v := victims{map[string]api.Failing{}, map[[2]string]api.Failing{}, map[[2]string]bool{}, map[[2]string]bool{}}
-	served := map[[2]string]int64{} // By caller and target.
+	served := map[[2]string]int64{} // By caller and target, and by their regions.
 	for _, f := range rows {
 		f = f.AsJudged()
 		switch proxy := f.RefusedAt(); {

@@ -168,7 +168,7 @@ func (p *Page) possibleCalls(service string, side Side, calls []api.PossibleCall
 		if c.Caller != service {
 			member = side.pick("", c.Caller)
 		}
-		return []string{side.pick(c.Caller, c.Callee), member, string(api.Possible), c.Via}
+		return []string{side.pick(c.Caller, cmp.Or(c.Callee, "one of these callees")), member, string(api.Possible), c.Via}
 	}).of(total - seen).doubted()
 	p.section(t, "Possible %ss (%s): %s", side, count(t.total),
 		side.pick("their flows stopped at a middlebox that relays to "+service, "they are behind a front that "+service+" reaches"))

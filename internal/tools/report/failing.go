@@ -148,7 +148,7 @@ func (v victims) of(e api.Edge) string {
 		switch f := rows[len(rows)-1]; {
 		case f.Callee == e.Callee && e.Failed+e.Errors > 0 && len(e.Regions) > 1:
 			return failingNow(f.RecentFailed, f.RecentFlows) + " in " + regions(f.Regions)
-		case f.Callee == e.Callee && e.Failed > 0 && f.Flows > e.Flows: // The row's share is that of all the pair's paths.
+		case f.Callee == e.Callee && e.Failed+e.Errors > 0 && f.Flows > map[bool]int64{false: e.Flows, true: e.Requests}[f.ByRequests]: // The row's share is that of all the pair's paths.
 			return "failing now"
 		case f.Callee == e.Callee && e.Failed+e.Errors > 0, f.Callee != e.Callee && len(e.Via) == 0 && len(f.Via) == 0:
 			return failingNow(f.RecentFailed, f.RecentFlows)

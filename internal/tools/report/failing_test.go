@@ -57,3 +57,14 @@ func TestADeadPathDoesNotHaveItsPairsShare(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestAPathWithErrorsDoesNotHaveItsPairsShareEither(t *testing.T) {
+	v := victimsOf(&api.Failures{Failing: []api.Failing{{
+		Caller: "cart", Callee: "db", Confirmed: true, Ongoing: true, ByRequests: true, Logged: api.Logged{Requests: 100, Errors: 10}, RecentRequests: 100, RecentErrors: 10,
+	}}})
+	for requests, due := range map[int64]string{10: "failing now", 100: failingNow(10, 100)} {
+		if got := v.of(api.Edge{Caller: "cart", Callee: "db", Confirmed: true, Flows: 3, Failed: requests / 100, Logged: api.Logged{Requests: requests, Errors: 10}}); got != due {
+			t.Errorf("a path with %d requests is %q, want %q", requests, got, due)
+		}
+	}
+}
