@@ -77,13 +77,14 @@ func TestAnAddressOfAnotherAuthorityIsRefusedAmongGoodOnes(t *testing.T) {
 	for i, name := range []string{"east", "west"} {
 		dir := filepath.Join(t.TempDir(), name)
 		run(t, "credentials", dir, "127.0.0.1")
+		run(t, "credentials", "add-token", dir, "regions", "peer")
 		c := planCluster(t, map[string]string{"credentials": filepath.Join(dir, "hosts", "127.0.0.1"), "region": name, "region-ranges": fmt.Sprintf("10.%d.0.0/16", i)})
 		c.startWith(dir)
 		at, dirs = append(at, c.Addr(0)), append(dirs, dir)
 		to = append(to, []string{"--to", c.Addr(0), "--ca", filepath.Join(dir, "ca.pem"), "--token", "@" + filepath.Join(dir, "admin.token")})
 	}
 	add := func(at ...string) []string {
-		return append([]string{"regions", "add", "west", "--at", strings.Join(at, ","), "--region-ca", filepath.Join(dirs[1], "ca.pem"), "--region-token", "@" + filepath.Join(dirs[1], "admin.token")}, to[0]...)
+		return append([]string{"regions", "add", "west", "--at", strings.Join(at, ","), "--region-ca", filepath.Join(dirs[1], "ca.pem"), "--region-token", "@" + filepath.Join(dirs[1], "tokens", "regions", "peer.token")}, to[0]...)
 	}
 	eventually(t, func() error { return exec.CommandContext(t.Context(), program(), add(at[1])...).Run() })
 	refused(t, "unknown authority", add(at...)...)
