@@ -64,8 +64,9 @@ nodes:
   enabled: true
   # Before you lower it, run `leasemap nodes remove` for each node that goes.
   replicas: 3
-  # Lets the first three found a cluster. Turn it off once there are more.
-  create: true
+  # Has `helm install`, and no upgrade, run `leasemap init` in a Job. If you sync the rendered chart,
+  # every rendering counts as an install: turn this off, and run the command yourself.
+  init: true
   # The machines' label that names their zone. Set it to "" if they have none.
   zoneLabel: topology.kubernetes.io/zone
   # A node waits for room in its zone. With ScheduleAnyway, it may share another's.

@@ -93,7 +93,6 @@ spec:
             - --peer-listen=:7500
             - --advertise=$(POD_NAME).{{ $domain }}
             - --credentials=/credentials
-            - --create={{ $nodes.create }}
             - --peers=leasemap-0.{{ $domain }}:7500,leasemap-1.{{ $domain }}:7500,leasemap-2.{{ $domain }}:7500
             {{- if $nodes.zoneLabel }}
             - --zone=@/data/zone

@@ -48,7 +48,7 @@ func podsOf(t *testing.T, objects rig.Objects) map[string]corev1.PodSpec {
 func TestChartGivesOnlyFlagsThatExist(t *testing.T) {
 	t.Parallel()
 	pods := podsOf(t, rig.Chart(t, everything))
-	if len(pods) != 8 {
+	if len(pods) != 9 {
 		t.Errorf("the chart has %d workloads", len(pods))
 	}
 	built := map[string]string{}
@@ -58,6 +58,19 @@ func TestChartGivesOnlyFlagsThatExist(t *testing.T) {
 	for _, pod := range pods {
 		for _, c := range slices.Concat(pod.InitContainers, pod.Containers) {
 			rig.Run(t, built[c.Command[0]], append(c.Args, "--help")...) // An unknown flag fails even so.
+		}
+	}
+}
+
+func TestChartFoundsAClusterOnlyAtInstall(t *testing.T) {
+	t.Parallel()
+	for args, want := range map[string]bool{everything: true, "--is-upgrade": false, "--set=nodes.init=false": false} {
+		founds := false
+		for _, pod := range podsOf(t, rig.Chart(t, args)) {
+			founds = founds || pod.Containers[0].Args[0] == "init"
+		}
+		if founds != want {
+			t.Errorf("with %s, the chart runs init: %v", args, founds)
 		}
 	}
 }

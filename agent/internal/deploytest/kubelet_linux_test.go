@@ -54,6 +54,7 @@ func (k *podKubelets) sync() []corev1.Pod {
 
 func (k *podKubelets) syncPod(p *corev1.Pod) error {
 	isNode, runs := p.Labels[nameLabel] == "leasemap", k.running[p.Name].uid == p.UID
+	isJob := p.Spec.RestartPolicy != corev1.RestartPolicyAlways
 	switch {
 	case p.DeletionTimestamp != nil:
 		if runs && isNode {
@@ -65,13 +66,16 @@ func (k *podKubelets) syncPod(p *corev1.Pod) error {
 		return k.api.CoreV1().Pods(p.Namespace).Delete(k.t.Context(), p.Name, metav1.DeleteOptions{
 			GracePeriodSeconds: new(int64(0)), Preconditions: metav1.NewUIDPreconditions(string(p.UID)),
 		})
-	case p.Spec.NodeName == "", k.lost[p.Name], !k.sources && !isNode && p.Labels[nameLabel] != "leasemap-guard":
+	case p.Spec.NodeName == "", k.lost[p.Name], !k.sources && !isNode && p.Labels[nameLabel] != "leasemap-guard" && !isJob:
 		return nil
 	case !runs && !k.broken[p.Name]:
 		for _, c := range p.Spec.InitContainers {
 			rig.Eventually(k.t, func() error { return k.start(p, c).Wait() }) // Its role may be too new to count.
 		}
 		k.running[p.Name] = runningPod{k.start(p, p.Spec.Containers[0]), p.UID}
+	}
+	if isJob {
+		return nil
 	}
 	return k.report(p)
 }

@@ -1,6 +1,7 @@
 package deploytest
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -136,9 +137,14 @@ func takeOver(t *testing.T, release string) {
 		kubectl apply -f "$manifests/0-namespaces.yaml"
 		kubectl -n leasemap create secret generic leasemap-node --from-file creds/hosts/map.leasemap.svc
 		kubectl -n leasemap create secret generic leasemap-guard --from-file creds/ca.pem --from-file creds/read.token
-		kubectl -n leasemap create configmap leasemap-create --from-literal LEASEMAP_CREATE=true
 		kubectl apply -f "$manifests"`)
 	s.connectAsInManual()
+	s.await(func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, _, err := s.Init(ctx)
+		return err
+	})
 	s.awaitHealthy(5)
 	began, stopLoad := time.Now(), startLoad(t, &s.Cluster)
 	s.await(func() error {
