@@ -143,6 +143,11 @@ func (p *pairing) hadOutage(r row, starts []time.Time) bool {
 	return p.hasOutageIn(from, to) && during.sigmas(mostUsual) >= 3 && !fails(int(after.failed), int(after.flows))
 }
 
+// concerns reports whether the question is about a row, or about a caller behind it. One that is not shown may have either spell.
+func (p *pairing) concerns(due row, shown bool, starts []time.Time) bool {
+	return p.asked || len(due.Behind) > 0 && (shown || !p.hadOutageOfNobody(starts))
+}
+
 // hadOutageOfNobody reports whether a relay had an outage that is over, during which no edge of the question went by it.
 func (p *pairing) hadOutageOfNobody(starts []time.Time) bool {
 	for i, since := range starts {
@@ -280,7 +285,7 @@ func (c *checker) checkFailing(a answer) {
 			q.To.Sub(due.Since) > exactFor && got.Since.Before(due.Since), p.mayBegin(got.Since, due, a.all):
 			due.Since = got.Since
 		}
-		if due.Behind = p.hit(due); !p.asked && (len(due.Behind) == 0 || !shown && p.hadOutageOfNobody(a.all)) {
+		if due.Behind = p.hit(due); !p.concerns(due, shown, a.all) {
 			continue
 		}
 		due.Ongoing = sustained || due.Ongoing && c.isConclusive(h, p, a.all[recent:])
