@@ -123,6 +123,7 @@ func (l labeller) addAnswer(answer any) *api.Coverage {
 		l.addCalls(a.Edges, a.Relays, a.Failing, a.PossibleCallers)
 		l.addCalls(a.LikelyReal, nil, nil, nil)
 		each(func(q *api.QuietCaller) { l.add(q.Caller, q.Callee) }, a.QuietCallers)
+		each(func(u *api.Unrelayed) { l.add(u.Caller, u.Callee, u.Behind) }, a.Unrelayed)
 		each(func(h *api.LateHop) { l.add(h.Caller, h.Callee) }, a.Late)
 		return &a.Coverage
 	case *api.HopsAnswer:

@@ -130,16 +130,7 @@ func failingServices(rows []api.Failing, pairs int, cutOff map[string][]string) 
 				s, victims[name] = &api.FailingService{Service: name, OrBeyond: true}, map[string]int64{}
 				services[name] = s
 			}
-			if s.Since.IsZero() || row.Since.Before(s.Since) || row.Since.Equal(s.Since) && row.OrEarlier {
-				s.Since, s.OrEarlier = row.Since, row.OrEarlier
-			}
-			s.OrBeyond = s.OrBeyond && row.ByRequests && row.Uncertain
-			if s.Failed += row.Failed; name != at {
-				s.RejectedAt = append(s.RejectedAt, at)
-			}
-			if hasStopped(&row) {
-				s.UnrelayedBy = append(s.UnrelayedBy, row.Caller)
-			}
+			addRow(s, &row, at)
 			for _, caller := range callers {
 				victims[name][caller] += row.RecentFailed
 			}
@@ -161,6 +152,20 @@ func failingServices(rows []api.Failing, pairs int, cutOff map[string][]string) 
 		list = append(list, *s)
 	}
 	return rootsFirst(list)
+}
+
+// addRow counts for a service a row whose calls failed at some stop.
+func addRow(s *api.FailingService, row *api.Failing, at string) {
+	if s.Since.IsZero() || row.Since.Before(s.Since) || row.Since.Equal(s.Since) && row.OrEarlier {
+		s.Since, s.OrEarlier = row.Since, row.OrEarlier
+	}
+	s.OrBeyond = s.OrBeyond && row.ByRequests && row.Uncertain
+	if s.Failed += row.Failed; s.Service != at {
+		s.RejectedAt = append(s.RejectedAt, at)
+	}
+	if hasStopped(row) {
+		s.UnrelayedBy = append(s.UnrelayedBy, row.Caller)
+	}
 }
 
 func rootsFirst(list []api.FailingService) []api.FailingService {

@@ -24,3 +24,10 @@ func TestAScrapeWaitsForTheClockToBeConfirmed(t *testing.T) {
 	f.node.Local.ClockUnconfirmed = true
 	f.want(http.StatusOK, `leasemap_watch_up{callee="a"} 0`, "GET /metrics/edges?callee=a", "")
 }
+
+func TestAScrapeOfWhatIsFailingWaitsForTheClockToBeConfirmed(t *testing.T) {
+	f := newFixture(t, nil)
+	if f.want(http.StatusOK, "leasemap_failing_up 1", "GET /metrics/failing", ""); f.node.confirmed.Load() != 1 {
+		t.Fatalf("a scrape confirmed the clock %d times", f.node.confirmed.Load())
+	}
+}

@@ -23,6 +23,7 @@ func (s *server) scrapeFailing(w http.ResponseWriter, r *http.Request) {
 	var a *api.FailingAnswer
 	if v := s.failing.enter(demand{}); v != nil {
 		defer v.leave()
+		s.confirmClock(r.Context())
 		f := query.Filter{Turn: s.engine.Begin(api.DefaultLimit, func() bool { return r.Context().Err() != nil })}
 		defer f.Turn.End()
 		if answer, refusal := inTurn(f.Turn, func(done func(*api.FailingAnswer, *api.Error)) { s.engine.Failing(f, done) }); refusal == nil {

@@ -260,8 +260,7 @@ func (s *server) question(r *http.Request, rt *route) reply {
 	}
 	asker, forget := presence(r.Context())
 	defer forget()
-	// Ranges and labels go by the clock, which is behind if the machine has just been suspended.
-	_, _ = await(asker, func(done func(bool, *api.Error)) { s.Host.ConfirmClock(func(ok bool) { done(ok, nil) }) })
+	s.confirmClock(asker)
 	if p.wanted = asker; rt.unshared {
 		return g.pass(compute)
 	}
@@ -278,6 +277,11 @@ func (s *server) question(r *http.Request, rt *route) reply {
 		re.age = kept + a.took // Its watermarks are from when it began.
 	}
 	return re
+}
+
+// confirmClock comes before any answer. Ranges and labels go by the clock, which is behind if the machine has just been suspended.
+func (s *server) confirmClock(ctx context.Context) {
+	_, _ = await(ctx, func(done func(bool, *api.Error)) { s.Host.ConfirmClock(func(ok bool) { done(ok, nil) }) })
 }
 
 func acceptsGzip(r *http.Request) bool {

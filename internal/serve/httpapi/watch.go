@@ -28,8 +28,7 @@ func (s *server) scrapeEdges(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer v.leave()
-	// A machine that has just been suspended would call old data fresh.
-	_, _ = await(r.Context(), func(done func(bool, *api.Error)) { s.Host.ConfirmClock(func(ok bool) { done(ok, nil) }) })
+	s.confirmClock(r.Context())
 	s.watch.Serve(w, r, callees)
 }
 
