@@ -239,6 +239,52 @@ func compareRoutes(east, west *side) error {
 	return nil
 }
 
+// A copy has one source, so it can't tell whose machine a pattern's route is for.
+func TestACopyIsSureOfNoRouteThatItsRegionsFleetsDifferOn(t *testing.T) {
+	east := &side{table: lease.NewTable(nil, ""), lose: func() (_, _ bool) { return }}
+	east.view = control.View{Clock: second(1000), Regions: control.Regions{Name: "east", Peers: []control.Peer{{Name: "west", Ranges: westRanges}}}}
+	west := &side{table: lease.NewTable(nil, ""), view: control.View{Regions: control.Regions{Name: "west", Ranges: westRanges}}}
+	f := &follower{node: east, region: "west", ask: func(_ context.Context, _ uint32, request *LeasesRequest, page *LeasesPage) error {
+		answer, _ := Export(&west.view, west.table, "1", request)
+		*page = *answer
+		return nil
+	}}
+	route := func(service string, port uint16, backend string, from int) api.Claim {
+		return api.Claim{Service: service, Port: port, Backend: backend, Sure: api.Period{From: second(from).UTC()}}
+	}
+	claim := func(source string, claims ...api.Claim) {
+		west.apply(&api.LeaseRequest{Source: source, Epoch: 1, Claims: claims})
+		if west.view.OwnLeasesBefore = second(0); f.round(t.Context()) != nil {
+			t.Fatal("a round failed")
+		}
+	}
+	claim("a", route("node:a", api.SharedPort, "node:a", 0), route("node:*", 1, "cart", 0), route("node:*", 2, "mail", 0), route("node:*", 3, "stock", 0))
+	claim("b", route("node:*", 2, "mail", 0), route("node:*", 3, "search", 100))
+	claim("b", route("node:b", api.SharedPort, "node:b", 100))
+	claim("c", route("front", 1, "cart", 0), route("front", 1, "mail", 0), route("front", 1, "", 100))
+	for _, c := range []struct {
+		service string
+		second  int
+		want    string
+	}{
+		{"node:a", 90, "[1 cart 2 mail 3 stock]"},
+		{"node:b", 100, "[1 cart? 2 mail 3 search? 3 stock?]"},
+		{"front", 90, "[1 cart 1 mail]"},
+		{"front", 100, "[1 cart? 1 mail?]"},
+	} {
+		id, _ := east.table.Service("region:west/" + c.service)
+		routes, _ := east.table.RoutesIn(id, 0, second(c.second).Window())
+		var got []string
+		for _, r := range routes {
+			_, backend := east.view.Regions.Locate(east.table.Name(r.Backend))
+			got = append(got, fmt.Sprint(r.Port, " ", backend, map[bool]string{true: "?"}[r.Partial]))
+		}
+		if slices.Sort(got); fmt.Sprint(got) != c.want || east.tooLate > 0 {
+			t.Errorf("at %d s %s has the routes %v, want %s; %d claims were too late", c.second, c.service, got, c.want, east.tooLate)
+		}
+	}
+}
+
 func TestCopyKeepsWhatWasCompleteWhenItsRegionIsRestored(t *testing.T) {
 	tenant := func(service string, from int) *api.LeaseRequest {
 		return &api.LeaseRequest{Source: "scheduler", Events: []api.Event{{Kind: api.Acquire, Time: second(from).UTC(), Address: host(1), Workload: service, Service: service}}}

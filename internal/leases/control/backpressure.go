@@ -73,8 +73,10 @@ func (b Backlog) pinned(view *View, table *lease.Table, req *api.LeaseRequest) s
 	if view.Doubts == nil || table.Waiting(view.Position).Recent <= b.Held || !table.Pins(view.Doubts, req, view.Doubts.FixedFor(req.Source, view.FixedBefore)) {
 		return ""
 	}
-	return "too many events wait for a silent lease source whose scope has these addresses too; bring it back, or retire it"
+	return pinnedReason
 }
+
+const pinnedReason = "too many events wait for a silent lease source that may name these addresses or ports too; bring it back, or retire it"
 
 // refuse applies a request whose events its node has left out. The refusal is an outage for
 // that source, whose later requests may overtake this one. So its inferred progress pauses

@@ -7,7 +7,8 @@ import (
 // The lease table's limits are in percent of the memory for data of the node that took the request.
 // A table takes up to twice its weight while it grows or is cut.
 const (
-	// farShare is for a source that is awaitedLead ahead of settling, and commonShare for all but those that settling waits for.
+	// farShare is for a source that is awaitedLead ahead of settling, or whose records a silent one would keep in memory.
+	// CommonShare is for all but those that settling waits for.
 	farShare, commonShare = 25, 30
 	// Routes that are only said again are thinned once they have grown by restatedShare.
 	restatedShare = 4
@@ -24,7 +25,8 @@ type pressure struct {
 
 // checkCapacity returns the answer to a request whose news the table has no room for, or else nil.
 //
-// Invariant: no request is refused that has no news, or that settling waits for, since only settling makes room.
+// Invariant: no request is refused that has no news, or that settling waits for, since only settling makes room. For the
+// addresses of a source that is passed over, that is the one furthest behind. So they leave the other sources room.
 func (c *core) checkCapacity(r *leaseRequest, memory int64) *result {
 	if memory == 0 {
 		return nil
@@ -44,6 +46,10 @@ func (c *core) checkCapacity(r *leaseRequest, memory int64) *result {
 	crowded := all > commonShare*percent
 	p.Archive, p.Thin = p.Archive || crowded, p.Thin || crowded && restated > 0
 	holds := c.holdOf(r.Source)
+	own, unthinned := c.table.Doubts().FixedFor(r.Source, c.FixedBefore), restated > p.Restated+restatedShare*percent
+	if all > farShare*percent && !r.EventsOnly && c.table.PinsBatch(&r.Batch, own, unthinned) {
+		return c.refuse(&leaseRequest{Source: r.Source, Instance: r.Instance, Refused: pinnedReason})
+	}
 	ahead := crowded && holds >= c.SettledBefore.Window().End() || all > farShare*percent && holds >= c.SettledBefore.Add(awaitedLead)
 	if !ahead || r.EventsOnly { // An import holds settling, whatever source its events name.
 		return nil
@@ -64,7 +70,7 @@ func (c *core) holdOf(source string) hop.Time {
 // relieve frees memory as soon as it can, once a request has found too little.
 func (c *core) relieve() {
 	p := &c.Pressure
-	if fixed := min(c.FixedBefore, c.table.Doubts().Oldest()); p.Thin && fixed > p.ThinnedAt {
+	if fixed := c.oldestFixed(); p.Thin && fixed > p.ThinnedAt {
 		c.table.Thin(fixed)
 		p.Thin, p.ThinnedAt, p.Restated = false, fixed, c.table.Restated()
 	}

@@ -135,7 +135,7 @@ func (c *core) followListing(s *leaseSource, r *leaseRequest, listing *lease.Bat
 		c.vouch(&r.Batch)
 	}
 	if r.isImported() {
-		c.withdrawSecondHand()
+		c.withdrawSecondHand(s)
 	}
 	if c.Unvouched.Deferred && !r.isImported() { // No request shows that its source was not at work before the restore.
 		c.unvouch()
@@ -193,7 +193,7 @@ func (c *core) endStale(s *leaseSource, end hop.Time) {
 func (c *core) endUnlisted(s *leaseSource, end hop.Time) {
 	s.BackedUpAt, s.Unlisted, s.Vouched = 0, false, 0
 	s.LeftOut = c.table.EndStale(c.Position, c.Listed, s.Replaced, s.Name, c.staleSources(), end, c.fixedFor(s))
-	c.withdrawSecondHand()
+	c.withdrawSecondHand(s)
 	c.stopAwaiting(s, end)
 }
 

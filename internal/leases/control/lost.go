@@ -8,7 +8,7 @@ import (
 
 // A listing says what holds now. This file deals with what no listing can say.
 
-// lostTimeIsOpen reports whether a restore has lost events of time that is not yet fixed.
+// lostTimeIsOpen reports whether a restore has lost events of time that is not yet fixed for a source.
 func (c *core) lostTimeIsOpen(s *leaseSource) bool {
 	return !c.firstClaims() && c.fixedFor(s) < c.RestoredAt
 }
@@ -78,14 +78,16 @@ func (c *core) doubtUnsentSince(since lease.Extent, s *leaseSource, unsent Span)
 }
 
 // doubtNews follows a request, so that it makes no difference whether a range or a claim comes before a listing or after it.
+// Those of a source that is passed over may come long after.
 func (c *core) doubtNews(since lease.Extent) {
+	open := c.oldestFixed()
 	for i := range c.Sources {
 		s := &c.Sources[i]
-		s.LostTime = s.LostTime.Within(c.fixedFor(s), hop.Forever)
+		s.LostTime = s.LostTime.Within(open, hop.Forever)
 		for _, lost := range s.LostTime {
 			c.doubtSince(since, s, lost)
 		}
-		s.UnsentTime = s.UnsentTime.Within(c.fixedFor(s), hop.Forever)
+		s.UnsentTime = s.UnsentTime.Within(open, hop.Forever)
 		for _, unsent := range s.UnsentTime {
 			c.doubtUnsentSince(since, s, unsent)
 		}
@@ -98,7 +100,7 @@ func (c *core) doubtNews(since lease.Extent) {
 func (c *core) doubtSince(since lease.Extent, s *leaseSource, lost Span) {
 	switch {
 	case !c.table.DoubtLostTime(c.Position, since, s.Name, lease.Reach{}, lost.From, lost.To):
-	case c.lostTimeIsOpen(s):
+	case c.oldestFixed() < c.RestoredAt:
 		c.note(NewNotice(Restored, "", lost))
 	default:
 		c.note(Notice{Code: LeasesUnwatched, Source: s.Name, From: lost.From, To: lost.To, Detail: "was sending to another cluster"})
@@ -116,8 +118,8 @@ func (c *core) followStray(s *leaseSource, r *leaseRequest, known bool) {
 	s.Strayed = s.stale()
 }
 
-// withdrawSecondHand follows a listing or an import, so that their order makes no difference.
-func (c *core) withdrawSecondHand() {
+// withdrawSecondHand follows a source's listing or import, so that their order makes no difference.
+func (c *core) withdrawSecondHand(of *leaseSource) {
 	if c.firstClaims() {
 		return
 	}
@@ -127,7 +129,7 @@ func (c *core) withdrawSecondHand() {
 			live = append(live, s.Name)
 		}
 	}
-	c.table.WithdrawSecondHand(live, c.FixedBefore)
+	c.table.WithdrawSecondHand(live, c.fixedFor(of))
 }
 
 // unvouchSourceless is for a source that has lost its record, and so can't remove the routes that it sent

@@ -63,6 +63,14 @@ func (c *core) fixedFor(s *leaseSource) hop.Time {
 	return c.table.Doubts().FixedFor(s.Name, c.FixedBefore)
 }
 
+// oldestFixed returns the least fixed time of any source.
+func (c *core) oldestFixed() hop.Time { return min(c.FixedBefore, c.table.Doubts().Oldest()) }
+
+// counts reports whether the cluster's fixed time goes by a source. One that has stopped is passed over no longer, unless a run of it still owes events.
+func (c *core) counts(s *leaseSource) bool {
+	return !s.PassedOver || s.Stopped() && c.owedFrom(s) == hop.Forever
+}
+
 // overdueSources returns those that are due to be passed over. None is while they may have been kept out. A source
 // that is new has as long to state progress, and one in a replay is waited for as long as it keeps advancing.
 func (c *core) overdueSources() (names []string) {
@@ -134,22 +142,22 @@ func (c *core) fix(before hop.Time) {
 		if furthest < 0 {
 			furthest = c.furthestLeases()
 		}
-		if s.Stopped() || reach >= before && !c.isBehind(s, furthest) {
+		if c.counts(s) || reach >= before && !c.isBehind(s, furthest) {
 			s.PassedOver, c.sourceList = false, nil
 		} else {
 			lags = append(lags, lease.Lag{Name: s.Name, Fixed: reach.Floor()})
 		}
 	}
-	was := c.table.Doubts()
-	for _, conflict := range c.table.Fix(c.FixedBefore, before, lags) {
-		c.note(Notice{Code: ConflictingLeases, Source: conflict.Sources[0], Detail: conflict.Sources[1], From: conflict.From, To: conflict.To})
-	}
-	if before > c.FixedBefore || was != c.table.Doubts() {
-		for _, conflict := range c.table.Overruled(was, c.FixedBefore, before, c.Settings.ClockTolerance) {
-			c.note(Notice{Code: OverlappingLeases, Source: conflict.Sources[0], Detail: conflict.Sources[1], From: conflict.From, To: conflict.To})
-		}
-	}
+	conflicts, overruled := c.table.Fix(c.FixedBefore, before, lags, c.Settings.ClockTolerance)
+	c.noteConflicts(ConflictingLeases, conflicts)
+	c.noteConflicts(OverlappingLeases, overruled)
 	c.FixedBefore = before
+}
+
+func (c *core) noteConflicts(code NoticeCode, conflicts []lease.Conflict) {
+	for _, conflict := range conflicts {
+		c.note(Notice{Code: code, Source: conflict.Sources[0], Detail: conflict.Sources[1], From: conflict.From, To: conflict.To})
+	}
 }
 
 // sentAt returns the time of a request, which is its sender's own if it gives that.

@@ -195,9 +195,9 @@ func (c *core) fleetLeasesBefore() hop.Time {
 		}
 	}
 	if passedOver && !own && copies != hop.Forever {
-		return c.completeBefore(func(s *leaseSource) bool { return !s.PassedOver || s.Stopped() })
+		return c.completeBefore(c.counts)
 	}
-	return min(copies, c.completeBefore(func(s *leaseSource) bool { return !c.Regions.Copies(s.Name) && (!s.PassedOver || s.Stopped()) }))
+	return min(copies, c.completeBefore(func(s *leaseSource) bool { return !c.Regions.Copies(s.Name) && c.counts(s) }))
 }
 
 // ownLeasesBefore returns View.OwnLeasesBefore.

@@ -237,9 +237,10 @@ func (c *core) undoNeedlessRenewals(r *leaseRequest) (removed []int) {
 // Invariant: a source is asked to renew its plain events only once the cluster has all that other sources may have ended them with.
 func (c *core) offerRenewal(s *leaseSource) {
 	owes := func(o leaseSource) bool {
-		return o.Name != s.Name && !o.Stopped() && (o.stale() || o.Progress < s.RetiredAt)
+		behind := o.Name != s.Name && !o.Stopped() && (o.stale() || o.Progress < s.RetiredAt) && c.fixedFor(&o) < s.RetiredAt
+		return behind && (!o.PassedOver || c.table.HasLeasedIn(s.Name, o.Name))
 	}
-	if s.RetiredPlain && !s.Renewable && (c.FixedBefore >= s.RetiredAt || !slices.ContainsFunc(c.Sources, owes)) {
+	if s.RetiredPlain && !s.Renewable && (c.oldestFixed() >= s.RetiredAt || !slices.ContainsFunc(c.Sources, owes)) {
 		s.Renewable, s.RetirementListed = true, false
 	}
 }
@@ -324,19 +325,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	c.followStray(s, r, known)
 	c.unvouchStray(s, r, before)
 	c.offerRenewal(s)
-	if !r.EventsOnly && !c.beforeScopes() {
-		s.notePace(c.Uptime)
-	}
-	if r.Batch.Stated.At != 0 {
-		s.ScopedAt = max(s.ScopedAt, min(r.sentAt(), r.Arrived))
-	}
-	s.ReleaseOnRetire = s.ReleaseOnRetire || r.ReleaseOnRetire
-	if r.Instance != "" {
-		s.Holder = instance{Name: r.Instance, HeardAt: c.Uptime}
-	}
-	if s.Rival.Name == s.Holder.Name { // It has taken over.
-		s.Rival = instance{}
-	}
+	c.noteSender(s, r)
 	if r.Clock != 0 {
 		reading := progress.Reading{Offset: time.Duration(r.Clock - r.Arrived), Records: Span{From: outcome.Oldest, To: outcome.Newest + 1}}
 		reading.HeldUp, reading.Measured = r.Clock == hop.At(HeldUpClock) && !c.replaying(), r.ClockSlow
@@ -352,6 +341,23 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 		return &result{Refusal: refusal}
 	}
 	return &result{TooLate: lease.Renumber(outcome.TooLate, removed), TooLateClaims: outcome.TooLateClaims}
+}
+
+// noteSender records what a request that has been taken says of its sender.
+func (c *core) noteSender(s *leaseSource, r *leaseRequest) {
+	if !r.EventsOnly && !c.beforeScopes() {
+		s.notePace(c.Uptime)
+	}
+	if r.Batch.Stated.At != 0 {
+		s.ScopedAt = max(s.ScopedAt, min(r.sentAt(), r.Arrived))
+	}
+	s.ReleaseOnRetire = s.ReleaseOnRetire || r.ReleaseOnRetire
+	if r.Instance != "" {
+		s.Holder = instance{Name: r.Instance, HeardAt: c.Uptime}
+	}
+	if s.Rival.Name == s.Holder.Name { // It has taken over.
+		s.Rival = instance{}
+	}
 }
 
 // checkInstance refuses a second sender under one name, whose progress would vouch for the
@@ -440,7 +446,7 @@ func (c *core) leasesCompleteBefore() hop.Time {
 	if len(c.Regions.Peers) > 0 {
 		return c.fleetLeasesBefore()
 	}
-	return c.completeBefore(func(s *leaseSource) bool { return !s.PassedOver || s.Stopped() })
+	return c.completeBefore(c.counts)
 }
 
 // completeBefore is leasesCompleteBefore for the sources that count.

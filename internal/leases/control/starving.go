@@ -55,7 +55,7 @@ func (v *View) leaseSource(name string) api.Source {
 // holds nothing may be an import's, if only imports keep settling from moving.
 func (v *View) waitsFor(s api.Source) bool {
 	next := v.FixedBefore.Window().End()
-	blocks := func(s api.Source) bool { return holdsSettling(s) && hop.At(s.Progress) < next }
+	blocks := func(s api.Source) bool { return holdsSettling(s) && !s.PassedOver && hop.At(s.Progress) < next }
 	return blocks(s) || !holdsSettling(s) && v.Imports.HeldAt() < next && !slices.ContainsFunc(v.LeaseSources, blocks)
 }
 

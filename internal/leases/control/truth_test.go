@@ -78,8 +78,9 @@ type fleetRun struct {
 	backup   *bytes.Buffer
 	backedUp int
 	// As taken is played, these have each source's lost times, and its claims that yield for good.
-	lost        map[string][]api.Period
-	yielding    map[string][]api.Claim
+	lost     map[string][]api.Period
+	yielding map[string][]api.Claim
+	// fixedOwners is nil unless sources are passed over. It has the owners that were fixed and not in doubt.
 	fixedOwners map[[2]int]string
 	passedOver  int
 }
@@ -104,12 +105,35 @@ func (r *fleetRun) doubtYielding(m *recompute.Map, fixed time.Time, lost map[str
 // pods is in every source's scope, and office is a whole range in the file's.
 var pods, office = netip.MustParsePrefix("10.0.0.0/29"), netip.MustParsePrefix("10.0.0.0/24")
 
+// lostTime returns the open time in which a restore may have lost a source's tenants, if there is any.
+func (r *fleetRun) lostTime(s *leaseSource) (api.Period, bool) {
+	return api.Period{From: max(s.reached(), r.fixedFor(s), 1).UTC(), Until: r.Clock.UTC()}, r.fixedFor(s) < r.RestoredAt
+}
+
+// lose takes a source's lost time from all that its tenants would have hidden.
+func (r *fleetRun) lose(m *recompute.Map, source string, lost api.Period) {
+	r.lost[source] = append(r.lost[source], lost)
+	r.doubtYielding(m, lost.From, map[string][]api.Period{source: {lost}}, r.yielding)
+	doubt := api.Claim{Address: office, Workload: "lost", ID: fmt.Sprint(lost), Possible: lost}
+	m.AddClaimFrom("restore", api.Scope{}, doubt, lost.From)
+	for n := byte(0); n < fleetAddresses && source != "file"; n += 2 {
+		doubt.Address, doubt.Since, doubt.Yields = api.Range(host(n)), at(fleetStart), api.YieldMeanwhile
+		m.AddClaimFrom("restore", api.Scope{}, doubt, lost.From)
+	}
+}
+
+// isLost reports whether a second is in any source's lost time, once all that was taken has been played.
+func (r *fleetRun) isLost(second int) bool {
+	has := func(p api.Period) bool { return !p.From.After(at(second)) && p.Until.After(at(second)) }
+	return slices.ContainsFunc(fleetSources, func(source string) bool { return slices.ContainsFunc(r.lost[source], has) })
+}
+
 func (r *fleetRun) deliver(req api.LeaseRequest) (api.LeaseResponse, *api.Error) {
 	before, now := *r.source(req.Source), at(r.now)
-	fixed := givenTime(r.fixedFor(&before))
-	lost, restored := api.Period{From: max(before.reached(), r.FixedBefore, 1).UTC()}, r.FixedBefore < r.RestoredAt
+	fixed, oldest := givenTime(r.fixedFor(&before)), givenTime(r.oldestFixed())
+	lost, restored := r.lostTime(&before)
 	answer, refusal := r.try(req)
-	if lost.Until = r.Clock.UTC(); refusal == nil {
+	if refusal == nil {
 		r.taken = append(r.taken, func(m *recompute.Map) {
 			if answer.Epoch != before.Epoch.Number {
 				m.OpenEpoch(req.Source)
@@ -118,20 +142,13 @@ func (r *fleetRun) deliver(req api.LeaseRequest) (api.LeaseResponse, *api.Error)
 				m.AddClaimFrom(req.Source, api.Scope{}, c, fixed)
 				if c.Yields == api.YieldForGood {
 					r.yielding[req.Source] = append(r.yielding[req.Source], c)
-					r.doubtYielding(m, fixed, r.lost, map[string][]api.Claim{req.Source: {c}})
+					r.doubtYielding(m, oldest, r.lost, map[string][]api.Claim{req.Source: {c}})
 				}
 			}
 			if before.stale() && !answer.MustList {
 				m.EndListing(req.Source, givenTime(before.reached()), now, fixed)
 				if restored && hop.At(req.CompleteBefore) > before.reached() {
-					r.lost[req.Source] = append(r.lost[req.Source], lost)
-					r.doubtYielding(m, fixed, map[string][]api.Period{req.Source: {lost}}, r.yielding)
-					doubt := api.Claim{Address: netip.MustParsePrefix("10.0.0.0/24"), Workload: "lost", ID: fmt.Sprint(lost), Possible: lost}
-					m.AddClaimFrom("restore", api.Scope{}, doubt, fixed)
-					for n := byte(0); n < fleetAddresses && req.Source != "file"; n += 2 {
-						doubt.Address, doubt.Since, doubt.Yields = api.Range(host(n)), at(fleetStart), api.YieldMeanwhile
-						m.AddClaimFrom("restore", api.Scope{}, doubt, fixed)
-					}
+					r.lose(m, req.Source, lost)
 				}
 			}
 		})
@@ -220,7 +237,12 @@ func (r *fleetRun) silence() {
 	if r.Settings.PassOver = 30 * time.Second; r.now < fleetEnd && r.rng.IntN(50) == 0 {
 		r.sources[fleetSources[r.rng.IntN(3)]].silentUntil = r.now + r.rng.IntN(150)
 	}
-	r.passedOver += len(r.overdueSources())
+	for _, name := range r.overdueSources() {
+		r.passedOver++
+		if lost, restored := r.lostTime(r.source(name)); restored && r.source(name).stale() { // Settling goes on before it has said what it has lost.
+			r.taken = append(r.taken, func(m *recompute.Map) { r.lose(m, name, lost) })
+		}
+	}
 	r.passOverdue()
 	n := r.now % fleetAddresses
 	a := address.From(address.Shared, host(byte(n)))
@@ -287,8 +309,17 @@ func TestSourcesThatArePassedOverLeaveNoWrongOwner(t *testing.T) {
 	}
 }
 
+// A share counts some addresses' seconds, and those of them that have their true owner.
+type share struct{ seconds, named int }
+
+func (s *share) add(named bool) {
+	if s.seconds++; named {
+		s.named++
+	}
+}
+
 func checkFleets(t *testing.T, silences bool) (passedOver int) {
-	var named, all int
+	var all, watched share
 	for seed := range uint64(60) {
 		r, m := playFleet(t, seed, silences), recompute.New()
 		passedOver += r.passedOver
@@ -308,13 +339,15 @@ func checkFleets(t *testing.T, silences bool) (passedOver int) {
 				if err != nil || got.Service != recomputed || got.Service != truth && got.Service != api.Unattributed && !retired {
 					t.Fatalf("seed %d: at %d s %s has %+v, %v; recomputed %s, and truly %s", seed, second, host(n), got, err, recomputed, truth)
 				}
-				if all++; got.Service == truth {
-					named++
+				if all.add(got.Service == truth); !r.isLost(second) {
+					watched.add(got.Service == truth)
 				}
 			}
 		}
 	}
-	if t.Logf("%d of %d seconds have their true owner", named, all); named < all*2/3 {
+	// A silence after a restore makes the lost time longer, whether or not its source is passed over.
+	t.Logf("%d of %d seconds have their true owner, and %d of the %d that no restore has lost", all.named, all.seconds, watched.named, watched.seconds)
+	if all.named < all.seconds*2/3 && !silences || watched.named < watched.seconds*3/4 {
 		t.Error("too many are left to nobody")
 	}
 	return passedOver

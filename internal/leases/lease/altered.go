@@ -45,7 +45,7 @@ func (t *Table) doubtsOf(b *Batch, c *Claim) (from, onItsFace hop.Time) {
 	} else {
 		r := t.claimRecord(b, c)
 		old, v := t.store.newestRevision(&r)
-		if old.ref == 0 && said.Possible.isEmpty() && said.rank() < t.horizon {
+		if old.ref == 0 && said.Possible.isEmpty() && said.rank() < t.horizonOf(r.addr) {
 			return said.rank(), hop.Forever // The archive may have what it retracts.
 		}
 		before, sameOwner = v.terms, old.party == r.party
@@ -63,8 +63,8 @@ func (t *Table) tryInArchive(b *Batch) error {
 	for i := range b.Claims {
 		t.mu.RLock()
 		if c := &b.Claims[i]; c.Subject.Kind != route && !c.Subject.Tried {
-			if from, _ := t.doubtsOf(b, c); from < b.Horizon {
-				a := t.claimRecord(b, c).addr
+			a := t.addressOf(b, &c.Subject)
+			if from, _ := t.doubtsOf(b, c); from < min(b.Horizon, t.horizonOf(a)) {
 				suspects[a] = append(suspects[a], suspect{i, max(from, t.expired)})
 			}
 		}
@@ -110,11 +110,11 @@ func (t *Table) try(b *Batch, fixedBefore hop.Time) (map[int]period, *api.Error)
 		case c.Subject.Kind == route:
 			r := t.routeClaim(b, c).Route
 			onPorts[newPort(r.Service, r.Port)] = append(onPorts[newPort(r.Service, r.Port)], suspect{i, from})
-		case from < t.horizon && (b.Cuts != t.cuts || from < b.Horizon && !c.Subject.Tried):
+		case from < t.horizonOf(t.addressOf(b, &c.Subject)) && (b.Cuts != t.cuts || from < b.Horizon && !c.Subject.Tried):
 			return nil, errArchivedMeanwhile
 		default: // With no cut since, memory has all that the times from the batch's horizon on need.
 			a := t.claimRecord(b, c).addr
-			alters[i], onAddresses[a] = c.Subject.Alters.within(0, fixedBefore), append(onAddresses[a], suspect{i, max(from, b.Horizon)})
+			alters[i], onAddresses[a] = c.Subject.Alters.within(0, fixedBefore), append(onAddresses[a], suspect{i, max(from, min(b.Horizon, t.horizonOf(a)))})
 		}
 	}
 	note := func(suspects []suspect, altered period) {

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -36,7 +37,11 @@ func (t *Table) Archive(horizon hop.Time, oldest Position) {
 	}
 	next := t.contents
 	next.horizon = horizon
-	c := cut{store: &t.store, names: &t.dictionary, horizon: horizon, until: hourAfter(horizon), oldest: oldest, fates: make([]fate, len(t.store.events))}
+	if next.archivedRoles = nil; t.doubts != nil {
+		next.archivedRoles = archivedRoles{}
+		maps.Copy(next.archivedRoles, t.archivedRoles)
+	}
+	c := cut{store: &t.store, names: &t.dictionary, roles: next.archivedRoles, horizon: horizon, until: hourAfter(horizon), oldest: oldest, fates: make([]fate, len(t.store.events))}
 	for _, newest := range c.candidates() {
 		c.horizon = next.horizonOf(t.store.event(newest).addr)
 		c.judge(newest)
@@ -75,6 +80,7 @@ type fate struct {
 type cut struct {
 	store *store
 	names *dictionary
+	roles archivedRoles
 	// horizon is that of the address that is being judged, and until the hour after the cut's own.
 	horizon hop.Time
 	until   hour
@@ -181,6 +187,7 @@ func (c *cut) archive(r *record) {
 	stored := c.store.record(r.ref)
 	r.flags &^= imposed // A file has no room for a release's flags, and this one matters only until its time is fixed.
 	c.names.noteArchived(r, c.until)
+	c.roles.note(r)
 	c.packed, c.archived, c.textBytes = r.append(bulk.Grow(c.packed, maxRecordBytes)), c.archived+1, c.textBytes+stored.textBytes()
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
@@ -117,8 +118,8 @@ func (t *Table) setDoubts(lags []Lag) {
 
 // Fix moves the cluster's fixed time from was to before, which may be the same. Each source that is passed
 // over follows only as far as its Fixed says, and they are sorted by name. It returns the conflicts in the time
-// that has become fixed. Only then is one certain, since until then a release may be on its way.
-func (t *Table) Fix(was, before hop.Time, passedOver []Lag) []Conflict {
+// that has become fixed, and those that its releases reveal beyond the slack between two clocks.
+func (t *Table) Fix(was, before hop.Time, passedOver []Lag, slack time.Duration) (conflicts, overruled []Conflict) {
 	var lags []Lag
 	for _, l := range passedOver {
 		if l.Fixed = max(l.Fixed, t.doubts.FixedFor(l.Name, was)); l.Fixed < before {
@@ -129,9 +130,10 @@ func (t *Table) Fix(was, before hop.Time, passedOver []Lag) []Conflict {
 		t.setDoubts(lags)
 	}
 	if was == before && t.judged == t.doubts {
-		return nil
+		return nil, nil
 	}
-	return t.Conflicts(was, before)
+	overruled = t.overruled(was, before, slack) // It needs the doubts that Conflicts replaces.
+	return t.Conflicts(was, before), overruled
 }
 
 // fixedFor returns the time from which a batch's event counts at the earliest, given the cluster's fixed time.
@@ -167,6 +169,14 @@ func (t *Table) Pins(d *Doubts, req *api.LeaseRequest, before hop.Time) bool {
 	}
 	return slices.ContainsFunc(req.Events, func(e api.Event) bool { return pins(e.Range()) }) ||
 		slices.ContainsFunc(req.Claims, func(c api.Claim) bool { return pins(c.Range()) })
+}
+
+// PinsBatch is Pins for the writer. With routes, any route event counts too, since none of those is thinned meanwhile.
+func (t *Table) PinsBatch(b *Batch, before hop.Time, routes bool) bool {
+	pins := func(e Event) bool {
+		return e.isLease() && t.doubts.fixed(t.addressOf(b, &e), before) < before || routes && e.Kind == route
+	}
+	return t.doubts.Oldest() < before && (slices.ContainsFunc(b.Events, pins) || slices.ContainsFunc(b.Claims, func(c Claim) bool { return c.Subject.isLease() && pins(c.Subject) }))
 }
 
 // A DoubtSpan is a time in which a source may still change an IP's owner.

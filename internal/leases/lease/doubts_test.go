@@ -165,7 +165,7 @@ func (t *doubtTrial) advance(now int) {
 		t.Narrow(source, m.fixed+1)
 		m.parts = slices.DeleteFunc(m.parts, func(p modelPart) bool { return p.leavesAt <= m.fixed })
 	}
-	t.Fix(t.fixed, before, lags)
+	t.Fix(t.fixed, before, lags, 0)
 	t.fixed = before
 }
 

@@ -161,6 +161,11 @@ func (t *Table) RoutesSince(c Cursor, from hop.Time) (byService map[string][]Rou
 	}
 	for _, claim := range r.claims[c.RouteClaims:] {
 		services[claim.Route.Service] = true
+		if s := claim.Route.Service; claim.Route == fleetRoute(s) {
+			for _, pattern := range t.routeOwners(s) {
+				services[pattern] = true
+			}
+		}
 	}
 	t.mu.RUnlock()
 	byService = make(map[string][]RouteTenure, len(services))
@@ -170,17 +175,29 @@ func (t *Table) RoutesSince(c Cursor, from hop.Time) (byService map[string][]Rou
 	return byService, whole
 }
 
-// standingHistory is RouteHistory from a time on, with all the routes of each span.
+// standingHistory is RouteHistory from a time on, with all the routes of each span. A reader has them all from one
+// source, and so can't tell whose machine a pattern's route is for. Such a port is Unsure while fleets differ on it.
 func (t *Table) standingHistory(s hop.ServiceID, from hop.Time) (found []RouteSpan) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
+	fleets := t.fleetsMatching(s, from)
 	for _, number := range t.routes.byService[s] {
 		h := t.routes.ports[newPort(s, number)]
+		starts := h.fleetChanges(fleets)
 		for i := max(0, h.spanAfter(from)-1); i < len(h.spans); i++ {
-			span := h.spans[i]
-			routes, _ := h.standingAt(i)
-			span.all = routes.sorted()
-			found = append(found, span)
+			starts = append(starts, h.spans[i].From)
+		}
+		for i := range starts {
+			starts[i] = max(starts[i], from)
+		}
+		slices.Sort(starts)
+		for _, start := range slices.Compact(starts) {
+			if i := h.spanAfter(start) - 1; i >= 0 {
+				span := h.spans[i]
+				routes, _ := h.standingAt(i)
+				span.From, span.all, span.Unsure = start, routes.sorted(), span.Unsure || h.dividesFleets(fleets, start)
+				found = append(found, span)
+			}
 		}
 	}
 	return found
@@ -193,7 +210,7 @@ func routeTenures(spans []RouteSpan, names Names, from hop.Time) (list []RouteTe
 		if i+1 < len(spans) && spans[i+1].Port == span.Port {
 			until = spans[i+1].From
 		}
-		if span.Disputed && len(standing) < 2 { // One alone would be taken as sure.
+		if span.Unsure || span.Disputed && len(standing) < 2 { // One alone would be taken as sure.
 			standing = append(standing, Route{Service: span.Service, Port: span.Port})
 		}
 		for _, r := range standing {

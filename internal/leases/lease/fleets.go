@@ -3,7 +3,9 @@ package lease
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -142,6 +144,56 @@ func (h *portHistory) appendFleetSteps(steps []routeStep, fleets []claimant) []r
 		}
 	}
 	return steps
+}
+
+// fleetsMatching returns, if a service is a pattern, the times from some instant on in which each source has had a service that it matches.
+func (t *Table) fleetsMatching(pattern hop.ServiceID, from hop.Time) (fleets []claimant) {
+	name := t.services.Name(pattern)
+	if !strings.Contains(name, api.Wildcard) || t.services.Leased(pattern) {
+		return nil
+	}
+	var all []claimant
+	pieces := NewPattern(name)
+	for s := range t.routes.byService {
+		if pieces.Matches(t.services.Name(s)) {
+			all = append(all, t.routes.fleetsOf(s)...)
+		}
+	}
+	slices.SortFunc(all, func(a, b claimant) int { return cmp.Or(cmp.Compare(a.source, b.source), cmp.Compare(a.From, b.From)) })
+	for _, c := range all {
+		switch last := len(fleets) - 1; {
+		case c.within(from, hop.Forever).isEmpty():
+		case last >= 0 && fleets[last].source == c.source && c.From <= fleets[last].Until:
+			fleets[last].Until = max(fleets[last].Until, c.Until)
+		default:
+			fleets = append(fleets, c)
+		}
+	}
+	return fleets
+}
+
+// fleetChanges returns, in no order, the instants at which dividesFleets may change.
+func (h *portHistory) fleetChanges(fleets []claimant) (instants []hop.Time) {
+	if len(fleets) == 0 {
+		return nil
+	}
+	for _, c := range slices.Concat(append(slices.Collect(maps.Values(h.claimants)), fleets)...) {
+		instants = append(instants, c.From, c.Until)
+	}
+	return slices.DeleteFunc(instants, func(at hop.Time) bool { return at == hop.Forever })
+}
+
+// dividesFleets reports whether a source claims a route of the port at an instant, and one of some fleets does not.
+func (h *portHistory) dividesFleets(fleets []claimant, at hop.Time) bool {
+	return slices.ContainsFunc(fleets, func(fleet claimant) bool {
+		for _, claimants := range h.claimants {
+			own := func(c claimant) bool { return c.has(at) && c.source == fleet.source }
+			if fleet.has(at) && slices.ContainsFunc(claimants, func(c claimant) bool { return c.has(at) }) && !slices.ContainsFunc(claimants, own) {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // Fleets returns a text that is equal for services that have the same fleets in each window of [from, to).

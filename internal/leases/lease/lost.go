@@ -27,13 +27,18 @@ func (t *Table) WouldDoubt(source string, reach Reach, from, until hop.Time) boo
 }
 
 func (t *Table) doubtsOfLostTime(since Extent, source string, reach Reach, from, until hop.Time) (claims []record) {
-	id, lost := t.sources.lookup(source), newPeriod(from, until)
+	id, lost, ranges := t.sources.lookup(source), newPeriod(from, until), map[address.Address]bool{}
 	for r := range t.recordsSince(since) {
 		switch {
 		case r.party == 0 || r.addr.IsRange() && r.from >= until:
 		case r.addr.IsRange():
-			for _, part := range append(t.reached(reach, r.addr), t.partsInDoubt(source, r.addr)...) {
+			ranges[r.addr] = true
+			for _, part := range t.reached(reach, r.addr) {
 				claims = append(claims, doubtOf(part, lostWorkload, terms{Possible: lost}))
+				// A range that a passed-over source leases whole is fixed later than its parts are.
+				if fixed := t.unfixed(part, from); r.source != id && t.unfixed(r.addr, from) < fixed {
+					claims = append(claims, doubtOf(r.addr, lostWorkload, terms{Possible: lost.within(0, fixed)}))
+				}
 			}
 		case r.is(isClaim) && r.source != id && len(t.reached(reach, r.addr)) > 0:
 			// The doubt ranks and yields as the claim does, so a tenant that is known hides or ends both.
@@ -43,24 +48,41 @@ func (t *Table) doubtsOfLostTime(since Extent, source string, reach Reach, from,
 			}
 		}
 	}
+	archived := since == Extent{} && from < t.horizon
+	if t.doubts.of(source) == nil || len(ranges) == 0 && !archived {
+		return claims
+	}
+	return append(claims, t.doubtsInScope(source, reach, lost, func(wide address.Address) bool { return archived || ranges[wide] })...)
+}
+
+// doubtsInScope returns the doubts on those parts of a passed-over source's scope that lie in a range which may have had
+// an owner. That range is fixed further than they are, so its own doubt comes too late for them.
+func (t *Table) doubtsInScope(source string, reach Reach, lost period, owned func(address.Address) bool) (claims []record) {
+	var search []address.Address
+	for _, p := range cmp.Or(t.scopes[source], everywhere).parts {
+		if search = t.widths.appendSearch(search[:0], p.addr); p.whole || !slices.ContainsFunc(search[1:], owned) {
+			continue
+		}
+		for _, part := range t.reached(reach, p.addr) {
+			if part.IsRange() {
+				claims = append(claims, doubtOf(part, lostWorkload, terms{Possible: lost}))
+			} else if !t.hasUndatedOwner(part, lost) { // Any other tenant hides this doubt.
+				claims = append(claims, doubtOf(part, lostWorkload, terms{Possible: lost, Since: 1, Yields: yieldMeanwhile}))
+			}
+		}
+	}
 	return claims
 }
 
-// partsInDoubt returns the ranges of a passed-over source's scope that lie in a wider one, which is fixed further than they are.
-func (t *Table) partsInDoubt(source string, wide address.Address) (parts []address.Address) {
-	s := t.scopes[source]
-	if s == nil || t.doubts.of(source) == nil {
-		return nil
-	}
-	if since, _ := s.has(wide, false); since != hop.Forever {
-		return nil
-	}
-	for _, p := range s.parts {
-		if p.addr.IsRange() && !p.whole && wide.Covers(p.addr) {
-			parts = append(parts, p.addr)
+// hasUndatedOwner reports whether a claim with no since is sure of an address throughout a period.
+func (t *Table) hasUndatedOwner(a address.Address, during period) bool {
+	return slices.ContainsFunc(t.store.appendRecords(nil, a, newest, 0, hop.Forever), func(r record) bool {
+		if !r.is(isClaim) {
+			return false
 		}
-	}
-	return parts
+		_, c := t.store.newestRevision(&r)
+		return c.Since == 0 && c.Sure.within(during.From, during.Until) == during
+	})
 }
 
 const lostWorkload = "(lost)"

@@ -13,15 +13,15 @@ import (
 // A plain lease ends at any later acquire. Only its release can show that its source took it to go on, and that may
 // come after the overlap is fixed. So a release changes no earlier owner, whenever it comes, but it does reveal the conflict.
 
-// Overruled returns the conflicts that the releases which count from within [from, to) reveal. Each is a time in which a source
+// overruled returns the conflicts that the releases which count from within [from, to) reveal. Each is a time in which a source
 // still held a lease that only other sources' acquires had ended. Overlaps within the slack between two clocks are none.
-// It is for the writer, as that time becomes fixed, since only then have all earlier events come.
-func (t *Table) Overruled(was *Doubts, from, to hop.Time, slack time.Duration) (found []Conflict) {
+// It is called as that time becomes fixed, since only then have all earlier events come. For an address in doubt, both ends are its own fixed time.
+func (t *Table) overruled(from, to hop.Time, slack time.Duration) (found []Conflict) {
 	if !t.store.mixed || t.FirstClaims {
 		return nil
 	}
 	due := func(f *fact) bool {
-		return f.is(isRelease) && !f.is(imposed) && was.fixed(f.addr, from) <= f.from && f.from < t.doubts.fixed(f.addr, to)
+		return f.is(isRelease) && !f.is(imposed) && t.judged.fixed(f.addr, from) <= f.from && f.from < t.doubts.fixed(f.addr, to)
 	}
 	mayBeShared := func(e *event) bool { h := t.store.histories[e.addr]; return h == nil || h.mixed }
 	for records := range t.recordsWhere(func(e *event) bool { return due(&e.fact) && mayBeShared(e) }) {

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -48,14 +49,17 @@ func (t *Table) noteClaimedRole(old, r *record, v *revision) {
 	}
 }
 
-// reviewRoles works out again when the doubted roles begin. That is in time that is not fixed, so memory has all that it takes.
+// reviewRoles works out again when the doubted roles begin. That is in time that some source has yet to fix,
+// so memory has all that it takes but archivedRoles.
 func (t *Table) reviewRoles() {
 	if len(t.doubtedRoles) == 0 {
 		return
 	}
 	first := map[hop.Party]hop.Time{}
 	for p := range t.doubtedRoles {
-		first[p] = hop.Forever
+		if first[p] = hop.Forever; t.archivedRoles[p] != 0 {
+			first[p] = t.archivedRoles[p]
+		}
 	}
 	note := func(p hop.Party, from hop.Time) {
 		if t.doubtedRoles[p] {
@@ -79,4 +83,23 @@ func (t *Table) reviewRoles() {
 		t.setRole(p, max(from, t.roleSince(p)))
 	}
 	clear(t.doubtedRoles)
+}
+
+// archivedRoles has the first instant at which a party has had its role by the records that were archived
+// while sources were passed over. Only those can take a role back in time that is archived.
+type archivedRoles map[hop.Party]hop.Time
+
+// note follows the archiving of a record.
+func (roles archivedRoles) note(r *record) {
+	if roles == nil || !r.party.Middlebox() {
+		return
+	}
+	held := newPeriod(r.from, hop.Forever)
+	if r.is(isClaim) {
+		said := r.terms()
+		held = said.Possible.within(r.from, said.Replaced)
+	}
+	if !held.isEmpty() {
+		roles[r.party] = min(cmp.Or(roles[r.party], hop.Forever), max(held.From, 1))
+	}
 }

@@ -300,3 +300,16 @@ func (t *Table) setScope(source string, s *scope) {
 		t.setDoubts(t.doubts.Sources())
 	}
 }
+
+// HasLeasedIn reports whether a source has a record in memory on an address of another's scope. It is for the writer.
+func (t *Table) HasLeasedIn(source, other string) bool {
+	id, s := t.sources.lookup(source), t.scopes[other]
+	for i := range t.store.events {
+		if e := &t.store.events[i]; e.source == id {
+			if from, _ := s.has(e.addr, false); from != hop.Forever {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -50,6 +50,7 @@ type snapshotHeader struct {
 	Scopes                      map[string][]byte `cbor:",omitempty"`
 	Lags                        []Lag             `cbor:",omitempty"`
 	DoubtedBefore               hop.Time          `cbor:",omitempty"`
+	ArchivedRoles               archivedRoles     `cbor:",omitempty"`
 	Horizon, Expired, Forgotten hop.Time
 	FirstHorizon, UnsureFrom    hop.Time
 	Cuts                        uint64
@@ -68,7 +69,7 @@ func (t *Table) Snapshot() (write func(io.Writer) error, files []string) {
 		Networks: t.networks.list[1:], ArchivedNetworks: maps.Clone(t.networks.archived),
 		Widths: t.widths, Copied: t.copied, Routes: t.routes.records, RouteClaims: t.routes.claims, Readiness: t.readiness.all,
 		Horizon: t.horizon, Expired: t.expired, Forgotten: t.forgotten, FirstHorizon: t.firstHorizon, Cuts: t.cuts, Events: uint32(len(s.events)),
-		Lags: t.doubts.Sources(), DoubtedBefore: t.doubtedBefore, UnsureFrom: t.unsureFrom,
+		Lags: t.doubts.Sources(), DoubtedBefore: t.doubtedBefore, ArchivedRoles: t.archivedRoles, UnsureFrom: t.unsureFrom,
 	}
 	scopes := maps.Clone(t.scopes)
 	pages := make([]*NamePage, header.Services/PageNames+1)
@@ -137,7 +138,7 @@ func (h *snapshotHeader) contents(in *bufio.Reader) (contents, error) {
 		widths: h.Widths, copied: h.Copied, routes: newRouteTable(h.Routes, h.RouteClaims), readiness: newReadinessTable(h.Readiness),
 		conflicts: map[address.Address][]conflictSpan{},
 		horizon:   h.Horizon, expired: h.Expired, forgotten: h.Forgotten, firstHorizon: h.FirstHorizon,
-		cuts: h.Cuts, unsurveyed: h.Unsurveyed, reclaimed: h.Reclaimed, scopes: map[string]*scope{}, doubtedBefore: h.DoubtedBefore,
+		cuts: h.Cuts, unsurveyed: h.Unsurveyed, reclaimed: h.Reclaimed, scopes: map[string]*scope{}, doubtedBefore: h.DoubtedBefore, archivedRoles: h.ArchivedRoles,
 	}
 	if h.Version > snapshotVersion {
 		return c, fmt.Errorf("it has format version %d, and this release reads up to version %d", h.Version, snapshotVersion)

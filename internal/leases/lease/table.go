@@ -55,6 +55,8 @@ type contents struct {
 	// doubts are about the time before doubtedBefore, and judged is what they were as conflicts were last judged.
 	doubts, judged *Doubts
 	doubtedBefore  hop.Time
+	// archivedRoles is nil unless the last cut had doubts. It is replaced, never changed.
+	archivedRoles archivedRoles
 	// horizon is the time from which the store alone gives right answers.
 	horizon hop.Time
 	// expired is the time before which new events are refused, and forgotten the

@@ -77,7 +77,7 @@ func (w *weighing) addEvent(e *Event, fixedBefore hop.Time) {
 			w.add(leaseBytes+r.textBytes(), false)
 		}
 	case route:
-		r := routeRecord{routeCopy: t.routeCopy(b, e), From: max(e.Time, fixedBefore)}
+		r := routeRecord{routeCopy: t.routeCopy(b, e), From: max(e.Time, t.fixedFor(b, e, fixedBefore))}
 		if _, repeat := t.routes.verdict(r.routeCopy); !repeat && !t.isMoot(b, e) {
 			last := t.routes.last(r.Event.port())
 			ends := r.saysNothing() && last != nil && !last.saysNothing() && w.isFirstEnd(routeClaimName{route: r.Event.Route})
