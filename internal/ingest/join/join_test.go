@@ -189,7 +189,7 @@ func (c *trial) search(k Block, batches []sent) {
 		var flows []wire.Flow
 		for _, f := range slices.SortedStableFunc(slices.Values(b.flows), func(f, g wire.Flow) int { return cmp.Compare(f.Time, g.Time) }) {
 			if flows = append(flows, f); f.Undirected {
-				f.Src, f.Dst, f.SrcPort, f.DstPort, f.Failed = f.Dst, f.Src, f.DstPort, f.SrcPort, false
+				f.Src, f.Dst, f.SrcPort, f.DstPort = f.Dst, f.Src, f.DstPort, f.SrcPort
 				flows = append(flows, f)
 			}
 		}
