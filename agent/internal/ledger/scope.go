@@ -22,18 +22,26 @@ func (pools Pools) Hold(p netip.Prefix) bool {
 	return i >= 0 && pools[i].Bits() <= p.Bits() && pools[i].Contains(p.Addr())
 }
 
-// leaseScope returns the pools, and all else on which the book has a claim.
+// leaseScope returns the pools, and all else on which the book has a claim, or would have one after a lost watch.
 //
 // Invariant: every claim that the book can send or revise is inside the scope.
 func (b *book) leaseScope() api.LeaseScope {
 	scope := api.LeaseScope{Prefixes: slices.Clone(b.pools)}
-	for p := range b.addresses {
+	add := func(p netip.Prefix) {
 		switch {
 		case b.pools.Hold(p):
 		case p.IsSingleIP():
 			scope.Prefixes = append(scope.Prefixes, p)
 		default:
 			scope.Ranges = append(scope.Ranges, p)
+		}
+	}
+	for p := range b.addresses {
+		add(p)
+	}
+	for p := range b.pool {
+		if b.addresses[p] == nil && !b.unbounded { // An unbounded scope has them anyway.
+			add(p)
 		}
 	}
 	scope.Prefixes = append([]netip.Prefix{}, NewPools(scope.Prefixes...)...) // An empty scope is stated too.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
@@ -36,6 +37,23 @@ func TestScopeOverTheLimitIsWidened(t *testing.T) {
 			if !Pools(scope.Prefixes).Hold(p) {
 				t.Fatalf("the scope lacks %v", p)
 			}
+		}
+	}
+}
+
+// After a lost watch, the ranges around the members' addresses are in doubt, and those may be wider than the pools.
+func TestScopeHoldsWhatASourceClaimsAfterItsSilence(t *testing.T) {
+	b, cart := newBook(), holder("cart").started(0)
+	cart.Member, cart.Node = true, "n1"
+	seen := func(n float64) Snapshot {
+		return Snapshot{Known: second(n), Taken: second(n), Holders: []*Holder{cart}, Pools: NewPools(netip.MustParsePrefix("10.0.0.0/26")), Relisted: n > 10, Missed: n > 10}
+	}
+	b.update(seen(10), testDelay)
+	scope := b.statedScope()
+	b.update(seen(500), testDelay)
+	for p := range b.addresses {
+		if !Pools(scope.Prefixes).Hold(p) && !slices.Contains(scope.Ranges, p) {
+			t.Errorf("%v is claimed, and the scope was %v", p, scope)
 		}
 	}
 }
