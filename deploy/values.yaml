@@ -90,6 +90,8 @@ guard:
 # The Kubernetes lease source.
 leases:
   enabled: true
+  # A second copy waits in another zone, since the first one's volume can't leave its own.
+  standby: true
   # Give scope all the ranges that pods, nodes and Services get addresses from. While the source is silent,
   # only flows in them wait for it. Without them, all flows do.
   flags: {}

@@ -112,6 +112,8 @@ containers, with leases up to 90 s late.
 | | [Installing the agent with `go install`](go-install.md) |
 | | [A Helm chart in place of the manifests](helm-chart.md) |
 | | [Following Hubble Relay](live-hubble.md) |
+| | [Strays, refusals and meshes in a Hubble stream](live-hubble-strays.md) |
+| | [A lease source that outlives its zone](standby-source.md) |
 | | [Answers for the whole fleet](merged-answers.md) |
 | | [What restores, imports and gaps can't show](missing-facts.md) |
 | | [An answer's rows count its own edges](one-read.md) |

@@ -138,6 +138,21 @@ affinity:
             app.kubernetes.io/name: {{ . }}
 {{- end }}
 
+{{/* Keeps the lease source's two copies in different zones if it can, and else on different machines. One that has no such place must still run. */}}
+{{- define "leasemap.pairApart" -}}
+affinity:
+  podAntiAffinity:
+    preferredDuringSchedulingIgnoredDuringExecution:
+      {{- range compact (list .Values.nodes.zoneLabel "kubernetes.io/hostname") }}
+      - weight: 100
+        podAffinityTerm:
+          topologyKey: {{ toJson . }}
+          labelSelector:
+            matchExpressions:
+              - { key: app.kubernetes.io/name, operator: In, values: [leasemap-leases, leasemap-leases-standby] }
+      {{- end }}
+{{- end }}
+
 {{/*
 The volume for /credentials, which gives cert-manager's files the names that the programs read. It takes root,
 secret, and perhaps node or onHost. Only a node gets the key.

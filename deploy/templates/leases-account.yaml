@@ -42,4 +42,25 @@ roleRef:
   name: {{ include "leasemap.prefix" . }}-leases
 subjects:
   - { kind: ServiceAccount, name: leasemap-leases, namespace: {{ toJson .Release.Namespace }} }
+{{- if .Values.leases.standby }}
+---
+# For the Lease that says which of the two copies runs.
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata:
+  name: leasemap-leases
+  namespace: {{ toJson .Release.Namespace }}
+rules:
+  - { apiGroups: [coordination.k8s.io], resources: [leases], verbs: [create] }
+  - { apiGroups: [coordination.k8s.io], resources: [leases], resourceNames: [leasemap-leases], verbs: [get, update] }
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: RoleBinding
+metadata:
+  name: leasemap-leases
+  namespace: {{ toJson .Release.Namespace }}
+roleRef: { apiGroup: rbac.authorization.k8s.io, kind: Role, name: leasemap-leases }
+subjects:
+  - { kind: ServiceAccount, name: leasemap-leases, namespace: {{ toJson .Release.Namespace }} }
+{{- end }}
 {{- end }}

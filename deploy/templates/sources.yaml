@@ -1,11 +1,12 @@
 {{- /* The sources that run once for the whole Kubernetes cluster, each with a volume. */}}
 {{- range list
   (dict "name" "leases" "command" "kubernetes" "role" "leases" "secret" .Values.secrets.leases "enabled" .Values.leases.enabled)
+  (dict "name" "leases" "command" "kubernetes" "role" "leases" "secret" .Values.secrets.leases "enabled" (and .Values.leases.enabled .Values.leases.standby) "standby" true)
   (dict "name" "static" "command" "static" "role" "leases" "secret" .Values.secrets.leases "enabled" .Values.static.file)
   (dict "name" "hubble" "command" "hubble" "role" "flows" "secret" .Values.secrets.hubble "enabled" .Values.hubble.enabled) }}
 {{- if .enabled }}
 {{- $part := get $.Values .name }}
-{{- $name := printf "leasemap-%s" .name }}
+{{- $name := printf "leasemap-%s%s" .name (ternary "-standby" "" (hasKey . "standby")) }}
 ---
 # Remembers what was sent, so that a restart counts nothing twice, and releases what has ended meanwhile.
 apiVersion: v1
@@ -28,6 +29,9 @@ spec:
   {{- include "leasemap.pod" (dict "root" $ "name" $name "part" $part) | nindent 2 }}
       {{- if eq .name "leases" }}
       serviceAccountName: leasemap-leases
+      {{- if $part.standby }}
+      {{- include "leasemap.pairApart" $ | nindent 6 }}
+      {{- end }}
       {{- end }}
       priorityClassName: {{ include "leasemap.prefix" $ }}-agent
       {{- include "leasemap.restricted" . | nindent 6 }}
@@ -39,6 +43,9 @@ spec:
             - --dir=/data/{{ .name }}
             - --health=:7402
             {{- include "leasemap.sourceFlags" (dict "root" $ "role" .role) | nindent 12 }}
+            {{- if $part.standby }}
+            {{- include "leasemap.flags" (dict "turn" (printf "%s/leasemap-leases" $.Release.Namespace) "standby" .standby) | indent 12 }}
+            {{- end }}
             {{- include "leasemap.flags" $part.flags | indent 12 }}
             {{- if eq .name "static" }}
             - /static/file

@@ -65,9 +65,9 @@ With --roll it also evicts the nodes that are older than their StatefulSet, one 
 
 // startRolling replaces a StatefulSet's outdated pods until ctx ends.
 func startRolling(ctx context.Context, set string) error {
-	namespace, name, _ := strings.Cut(set, "/")
-	if namespace == "" || name == "" {
-		return fmt.Errorf("%q is not NAMESPACE/NAME", set)
+	namespace, name, err := parseObject(set)
+	if err != nil {
+		return err
 	}
 	account, err := rest.InClusterConfig()
 	if err != nil {

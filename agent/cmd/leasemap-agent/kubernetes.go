@@ -33,6 +33,7 @@ func newKubernetesCommand() *cobra.Command {
 		prefix, pools string
 		delay         time.Duration
 		account       kubeconfigFlags
+		pair          pairFlags
 	)
 	cmd := &cobra.Command{
 		Use:   "kubernetes --dir DIR",
@@ -47,9 +48,9 @@ Run one for each Kubernetes cluster. Where clusters use the same ranges, give ea
 --cluster and --local, here and on its probes. The source is named kubernetes-CLUSTER,
 or else after the cluster's own id, and DIR keeps that name.
 
-It only lists and watches. While it is stopped or can't reach the API server, the flows
-of all addresses stay provisional. To spare those that can't become its own, give --scope
-every range that it leases from.`,
+Apart from --turn, it only lists and watches. While it is stopped or can't reach the API
+server, the flows of all addresses stay provisional. To spare those that can't become its
+own, give --scope every range that it leases from.`,
 		Example: "  leasemap-agent kubernetes --dir ./leases --to 127.0.0.1:7400 --service-label app.kubernetes.io/name",
 		Args:    cobra.NoArgs,
 		RunE: source.run(func(cmd *cobra.Command, c *client.Client, _ []string) error {
@@ -79,11 +80,12 @@ every range that it leases from.`,
 			if os.Getenv("GOMEMLIMIT") == "" {
 				debug.SetMemoryLimit(softMemoryLimit)
 			}
-			return cluster.Run(cmd.Context(), cfg)
+			return pair.run(cmd.Context(), config, func(ctx context.Context) error { return cluster.Run(ctx, cfg) })
 		}),
 	}
 	source.register(cmd)
 	account.register(cmd)
+	pair.register(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&serviceLabel, "service-label", "", "name a pod that has this `LABEL` by its value, and not by its controller")
 	flags.StringSliceVar(&keys.Team, "team-label", kube.DefaultLabelKeys.Team, "a service's team is its pods' first `LABEL,...` of these")

@@ -1,4 +1,4 @@
-// Package cli has what the programs of this module share.
+// Package cli has what leasemap-agent and leasemap-backup share.
 package cli
 
 import (

@@ -100,7 +100,7 @@ func TestAPIServerTakesSeveralReleasesOfOtherShapes(t *testing.T) {
 	install("leasemap", "hubble.enabled=true")
 	agents := install("agents", "nodes.enabled=false,to=map.example.com:7400,probe.flags.probed={10.0.0.0/8,fd00::/8}")
 	args := agents["leasemap-probe"].Containers[0].Args
-	if len(agents) != 2 || !slices.Contains(args, "--to=map.example.com:7400") || !slices.Contains(args, "--probed=10.0.0.0/8,fd00::/8") {
+	if len(agents) != 3 || !slices.Contains(args, "--to=map.example.com:7400") || !slices.Contains(args, "--probed=10.0.0.0/8,fd00::/8") {
 		t.Errorf("without nodes there are %d workloads, and the probe has %q", len(agents), args)
 	}
 	node := install("zoneless", "nodes.zoneLabel=,probe.enabled=false,nodes.storage.class=fast,nodes.podLabels.team=sre,imagePullSecrets[0].name=registry")["leasemap"]

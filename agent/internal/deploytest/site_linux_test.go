@@ -45,7 +45,7 @@ func newSite(t *testing.T, namespace string) *site {
   metadata: {name: %s, labels: {kubernetes.io/hostname: %[1]s, kubernetes.io/os: linux, topology.kubernetes.io/zone: %s}}}`, name, zoneOf(name))
 		s.patchMachine(name, `{"spec": {"taints": null}}`) // The API server takes a new one to be not ready.
 	}
-	for i := range 8 {
+	for i := range 9 {
 		s.create(`{apiVersion: v1, kind: PersistentVolume, metadata: {name: volume-%d},
   spec: {accessModes: [ReadWriteOnce], capacity: {storage: 100Gi}, hostPath: {path: %q}}}`, i, t.TempDir())
 	}

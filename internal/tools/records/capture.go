@@ -158,6 +158,7 @@ func (c *capture) reduce(ties map[tie]bool) reduction {
 }
 
 // flows is reduce for a whole capture, and returns its flows in order.
+// The capture has every answer from before answeredBy, which is 0 if it may be filtered.
 func (c *capture) flows(ties map[tie]bool, answeredBy int64) []wire.Flow {
 	reduced := c.reduce(ties)
 	flows := reduced.others

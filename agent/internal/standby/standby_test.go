@@ -1,0 +1,69 @@
+package standby
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/leasemap/leasemap/agent/internal/rig"
+)
+
+func startPair(t *testing.T) [2]*Pair {
+	k := rig.StartEmptyKubernetes(t)
+	k.CreateNamespace(t, "maps")
+	leases, log := k.CoordinationV1().Leases("maps"), slog.New(slog.DiscardHandler)
+	return [2]*Pair{{Leases: leases, Name: "turn", Log: log}, {Leases: leases, Name: "turn", IsStandby: true, Log: log}}
+}
+
+// In each spell one copy is away, or neither reaches the API server.
+func TestTheTurnMovesOnlyOnceItsHolderHasBeenAwayForLong(t *testing.T) {
+	t.Parallel()
+	copies, holder, random := startPair(t), 0, rand.New(rand.NewPCG(1, 1))
+	unreachable, cancel := context.WithCancel(t.Context())
+	cancel()
+	if copies[1].look(t.Context()) != theirs {
+		t.Fatal("the standby has the first turn")
+	}
+	for spell := range 40 {
+		for range 2 {
+			if own, other := copies[holder].look(t.Context()), copies[1-holder].look(t.Context()); own != mine || other != theirs {
+				t.Fatalf("before spell %d, the holder sees %v and the other %v", spell, own, other)
+			}
+		}
+		away, looks := random.IntN(3), []int{1, patience - 1, patience, 2 * patience}[random.IntN(4)]
+		for range looks {
+			for i, c := range copies {
+				if away == 2 {
+					c.look(unreachable)
+				} else if i != away {
+					c.look(t.Context())
+				}
+			}
+		}
+		if away == 2 {
+			copies[1-holder].look(t.Context()) // It is the first to reach the server again.
+		} else if away == holder && looks >= patience {
+			holder = 1 - holder
+		}
+	}
+}
+
+func TestWorkEndsWhenTheTurnIsTaken(t *testing.T) {
+	t.Parallel()
+	copies := startPair(t)
+	err := copies[0].Run(t.Context(), func(ctx context.Context) error {
+		rig.Eventually(t, func() error {
+			for range patience {
+				copies[1].look(ctx)
+			}
+			return rig.Unless(copies[1].look(t.Context()) == mine, "the standby has no turn")
+		})
+		<-ctx.Done()
+		return nil
+	})
+	if !errors.Is(err, ErrReplaced) {
+		t.Errorf("got %v", err)
+	}
+}
