@@ -55,4 +55,9 @@ func (r *region) endOldSources(old *workload) {
 		request.Listed, request.Last = r.outer.sendLeases(ctx, request, "").RestoredAt, true
 		r.outer.sendLeases(ctx, request, "")
 	}
+	for _, was := range old.claimants {
+		c := claimant{workload: &workload{plan: old.plan, caller: r.outer}, index: was.index, revision: was.revision}
+		c.list(ctx, now())
+		c.send(ctx, leaseRequest{CompleteBefore: now(), Last: true})
+	}
 }

@@ -15,10 +15,11 @@ import (
 type workload struct {
 	plan
 	*caller
-	fleet   *fleet
-	sources []*scheduler
-	echoes  echoes
-	stray   sync.WaitGroup // Attempts whose senders have gone on.
+	fleet     *fleet
+	sources   []*scheduler
+	claimants []*claimant
+	echoes    echoes
+	stray     sync.WaitGroup // Attempts whose senders have gone on.
 
 	probesCut  atomic.Bool             // Half of the probes can't send.
 	returned   [probeCount]atomic.Bool // These can, even so.
@@ -71,7 +72,7 @@ func (w *workload) play(patience time.Duration, during func()) bool {
 	}
 	w.sources = sources
 	deadline := time.AfterFunc(patience, giveUp)
-	claimants := w.beginClaims(ctx)
+	w.claimants = w.beginClaims(ctx)
 	probes, resume := w.begin(ctx, sources)
 	goClient, err := client.New(client.Config{Nodes: w.allNodes(), TLS: w.tls, Token: w.token})
 	must(err)
@@ -95,7 +96,7 @@ func (w *workload) play(patience time.Duration, during func()) bool {
 	for _, s := range sources {
 		senders.Go(func() { s.play(ctx, running) })
 	}
-	for _, c := range claimants {
+	for _, c := range w.claimants {
 		senders.Go(func() { c.play(ctx, running) })
 	}
 	senders.Go(func() { w.straggle(ctx, running, sources) })
@@ -130,7 +131,7 @@ func (w *workload) play(patience time.Duration, during func()) bool {
 	for _, s := range append(sources, &scheduler{name: "straggler"}) {
 		w.sendLeases(ctx, leaseRequest{Source: w.Prefix + s.name, CompleteBefore: end, Last: true, Events: []event{}}, "")
 	}
-	for _, c := range claimants {
+	for _, c := range w.claimants {
 		c.send(ctx, leaseRequest{CompleteBefore: end, Last: true})
 	}
 	w.readEverything(ctx, end, true)
