@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/digraph"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
@@ -142,7 +143,7 @@ func failingServices(rows []api.Failing, pairs int, cutOff map[string][]string) 
 		}
 	}
 	var list []api.FailingService
-	roots := sinks(slices.Sorted(maps.Keys(services)), withPassedOn(causes(needs, cutOff, listed), rows, services))
+	roots := digraph.Sinks(slices.Sorted(maps.Keys(services)), withPassedOn(causes(needs, cutOff, listed), rows, services))
 	for name, s := range services {
 		s.Victims = slices.SortedFunc(maps.Keys(victims[name]), func(a, b string) int {
 			return cmp.Or(cmp.Compare(victims[name][b], victims[name][a]), cmp.Compare(a, b))
@@ -209,46 +210,4 @@ func withPassedOn(causes map[string][]string, rows []api.Failing, services map[s
 		}
 	}
 	return all
-}
-
-// sinks returns the nodes of the strongly connected components that no edge leaves, by Tarjan's algorithm.
-func sinks(nodes []string, edges map[string][]string) map[string]bool {
-	found, order, component := map[string]bool{}, map[string]int{}, map[string]string{}
-	var (
-		stack []string
-		visit func(node string) (lowest int)
-	)
-	visit = func(node string) (lowest int) {
-		lowest = len(order) + 1
-		first := len(stack)
-		order[node], stack = lowest, append(stack, node)
-		for _, next := range edges[node] {
-			if order[next] == 0 {
-				lowest = min(lowest, visit(next))
-			} else if component[next] == "" {
-				lowest = min(lowest, order[next])
-			}
-		}
-		if lowest < order[node] {
-			return lowest
-		}
-		members, leaves := stack[first:], false
-		for _, member := range members {
-			component[member] = node
-		}
-		for _, member := range members {
-			leaves = leaves || slices.ContainsFunc(edges[member], func(next string) bool { return component[next] != node })
-		}
-		for _, member := range members {
-			found[member] = !leaves
-		}
-		stack = stack[:first]
-		return lowest
-	}
-	for _, node := range nodes {
-		if order[node] == 0 {
-			visit(node)
-		}
-	}
-	return found
 }

@@ -1,0 +1,184 @@
+package outage
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// The stretch that gives an outage's severity has calmFor windows and stretchCalls calls, as far as the outage and maxCells allow.
+const stretchCalls = 2000
+
+// An open is an outage that goes on. Its Victims are only those that have left it.
+type open struct {
+	Outage
+	ID int
+	// Wide means that nothing shows any caller to be spared. Every path that was free is then a member. Otherwise only hurt ones are.
+	Wide bool
+	// Before is the lane's total before Since.
+	Before Count
+	// Cells has the latest of its members' calls, and Usual their share from before it began.
+	Cells []cell
+	Usual float64
+	// Last is the latest window with a bad call, and After the lane's total at its end.
+	Last  hop.Window
+	After Count
+	// Idle counts the watched windows since its members' last call.
+	Idle int
+	// Stretch has the latest watched windows with calls. Only their times and Before are set.
+	Stretch []cell
+}
+
+func (l *lane) outage(id int) *open {
+	return &l.Open[slices.IndexFunc(l.Open, func(o open) bool { return o.ID == id })]
+}
+
+// follow takes an outage through this window.
+func (j *judging) follow(o *open) {
+	if o.Fresh = false; o.Wide {
+		for _, p := range j.members(0) {
+			if p.Cleared == 0 && len(p.Cells) == 1 { // It is new.
+				p.join(o)
+			}
+		}
+	}
+	if cells, _ := summed(j.members(o.ID), j.w.At); len(cells) > 0 {
+		o.Cells, o.Idle = with(o.Cells[max(0, len(o.Cells)-maxCells):], cells[0]), 0
+	} else if !j.signal.Unwatched {
+		o.Idle++
+	}
+	if o.Wide {
+		j.findVictims(o)
+	}
+	if first, ok := j.recovery(o); ok {
+		j.recover(o, first)
+		return
+	}
+	var last cell
+	for _, p := range j.members(o.ID) {
+		if first, ok := j.ownRecovery(p); ok {
+			last = cell{At: j.w.At, Before: j.before}
+			if first < len(p.Cells) {
+				last = p.Cells[first]
+			}
+			j.leave(o, p, first, p.Cells[first-1].At+1)
+		}
+	}
+	switch {
+	case len(j.members(o.ID)) == 0:
+		j.end(o, Recovered, last)
+	case o.Idle >= hour || j.signal.Ended:
+		j.end(o, NotSeenToRecover, cell{At: o.Last + 1, Before: o.After})
+	}
+}
+
+// recovery returns the first of an outage's cells that lies after its end.
+func (j *judging) recovery(o *open) (first int, ok bool) {
+	if last := len(o.Cells) - 1; o.Kind == Unrelayed {
+		return last, o.Cells[last].Bad < o.Cells[last].Calls
+	}
+	return recovery(o.Cells, o.Usual, j.w.At)
+}
+
+// ownRecovery is the same for a victim.
+func (j *judging) ownRecovery(p *path) (first int, ok bool) {
+	switch {
+	case p.Hurt == nil:
+		return 0, false
+	case j.kind == ClosedPort:
+		return len(p.Cells), !slices.ContainsFunc(p.Ports, func(port uint16) bool { return !slices.Contains(j.openPorts, port) })
+	}
+	return recovery(p.Cells, p.usual(), j.w.At)
+}
+
+// recover ends an outage before one of its cells, but for the members whose own calls are still bad.
+func (j *judging) recover(o *open, first int) {
+	after, until := o.Cells[first], o.Cells[first-1].At+1
+	var still []*path
+	for _, p := range j.members(o.ID) {
+		later := from(p.Cells, after.At)
+		if o.Kind != Unrelayed && excess(sum(later), p.usual()) >= strong {
+			still = append(still, p)
+		} else {
+			j.leave(o, p, len(p.Cells)-len(later), until)
+		}
+	}
+	if len(still) == 0 {
+		j.end(o, Recovered, after)
+		return
+	}
+	for _, p := range still {
+		p.setHurt(o)
+	}
+	o.Wide = false
+	o.Cells, o.Usual = summed(still, o.Since)
+}
+
+// leave frees a member. Its first n cells lie in the outage, which went on for it until the given window at most.
+func (j *judging) leave(o *open, p *path, n int, until hop.Window) {
+	if victims := p.victims(o, n, until); len(victims) > 0 {
+		o.Victims = slices.Concat(o.Victims, victims)
+	}
+	p.Outage, p.Hurt, p.Recent = 0, nil, Count{}
+	p.clear(len(p.Cells), false)
+}
+
+// end closes an outage at the start of a cell.
+func (j *judging) end(o *open, how Ending, after cell) {
+	for _, p := range j.members(o.ID) {
+		j.leave(o, p, len(p.Cells)-len(from(p.Cells, after.At)), after.At)
+	}
+	for _, v := range o.Victims {
+		if v.Until > after.At { // A victim's own calls showed its end later than those of the last to leave.
+			after = cell{At: j.w.At, Before: j.before}
+		}
+	}
+	o.Ending, o.Until, o.UnwatchedSince, o.Recent, o.Recovering = how, after.At, 0, 0, false
+	done := j.report(o)
+	done.Count = after.Before.minus(o.Before)
+	j.ended = append(j.ended, done)
+}
+
+// noteFacts records what a window adds to an outage that goes on.
+func (j *judging) noteFacts(o *open) {
+	members := j.members(o.ID)
+	o.Unready = o.Unready || j.w.Unready || j.w.NoAddress
+	o.Released = o.Released || slices.ContainsFunc(members, func(p *path) bool { return p.Released >= o.Since && p.Released != 0 })
+	_, calmEvidence := calm(o.Cells, o.Usual)
+	o.Recovering = calmEvidence >= strong
+	if o.Unready {
+		o.Excuse = NoExcuse
+	}
+	last := o.Cells[len(o.Cells)-1]
+	if last.At == j.w.At && last.Bad > 0 || o.Last == 0 {
+		o.Last, o.After = j.w.At, j.Total
+	}
+	switch {
+	case !j.signal.Unwatched:
+		o.UnwatchedSince = 0
+	case o.UnwatchedSince == 0:
+		o.UnwatchedSince = j.w.At
+	}
+	// What was last seen stands while calls are missing, so losing sight of an outage never makes it milder.
+	if last.At == j.w.At || j.Total != j.before && !j.signal.Unwatched {
+		j.measure(o, members)
+	}
+}
+
+// measure counts an outage's latest stretch.
+func (j *judging) measure(o *open, members []*path) {
+	if o.Stretch[len(o.Stretch)-1].At != j.w.At {
+		o.Stretch = with(o.Stretch, cell{At: j.w.At, Before: j.before})
+	}
+	for len(o.Stretch) > maxCells || len(o.Stretch) > calmFor && j.Total.minus(o.Stretch[1].Before).Calls >= stretchCalls {
+		o.Stretch = o.Stretch[1:]
+	}
+	o.Recent = j.Total.minus(o.Stretch[0].Before).Calls
+	for _, p := range members {
+		cells := from(p.Cells, o.Stretch[0].At)
+		p.Recent = sum(cells)
+		for _, c := range cells {
+			o.Recent += c.Calls - c.seen().Calls
+		}
+	}
+}

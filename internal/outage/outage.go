@@ -1,0 +1,79 @@
+package outage
+
+import "github.com/leasemap/leasemap/internal/base/hop"
+
+// A Kind says how an outage's calls went wrong.
+type Kind uint8
+
+const (
+	// FailedFlows were refused or had no answer.
+	FailedFlows Kind = iota
+	// ClosedPort flows failed at a port at which none had been seen to succeed.
+	ClosedPort
+	// Errors are requests that had one.
+	Errors
+	// Slow requests took too long.
+	Slow
+	// Unrelayed calls went into a middlebox, and none came out.
+	Unrelayed
+)
+
+// An Ending says how an outage ended.
+type Ending uint8
+
+// Only good calls show that a service has Recovered. An outage whose calls or sources went away is NotSeenToRecover.
+const (
+	Ongoing Ending = iota
+	Recovered
+	NotSeenToRecover
+)
+
+// An Excuse is a recorded fact that would explain a relay's silence without an outage.
+type Excuse uint8
+
+// Its callers left as the relay stopped, the middlebox's probe stopped, or the relay had not been seen to keep up in every window.
+const (
+	NoExcuse Excuse = iota
+	CallerLeft
+	ProbeStopped
+	SkipsWindows
+)
+
+// An Outage is an interval in which calls to one service went wrong more than their usual rate and chance would give.
+// Outages of one service may overlap, but no path is in two of one signal at once.
+type Outage struct {
+	Kind   Kind
+	Ending Ending
+	// It covers the windows [Since, Until). Until is zero while it goes on.
+	Since, Until hop.Window
+	// UnwatchedSince is set while it goes on and its sources are missing.
+	UnwatchedSince hop.Window
+	// Count has all of the service's calls of that signal in those windows.
+	Count
+	// Recent is how many calls the service had in the outage's latest watched stretch.
+	Recent int64
+	// Released means that some of the calls went to addresses that the service last held, and
+	// Unready that it had no ready workload at some time.
+	Released, Unready bool
+	// Fresh means that the latest window was the first to show it, and Recovering that
+	// it goes on only because its good calls have yet to last long enough.
+	Fresh, Recovering bool
+	// Excuse is set only if the kind is Unrelayed.
+	Excuse Excuse
+	// Victims are in the order of their paths, and then of their times.
+	Victims []Victim
+}
+
+// A Victim is a path that an outage hurt. Its times lie within the outage's.
+type Victim struct {
+	Path
+	// Count has its calls in the windows [Since, Until). Until is zero while it has not been seen to recover from an ongoing outage.
+	Since, Until hop.Window
+	Count
+	// Recent has those of the outage's latest stretch. For a relay it includes the calls that it did not attempt.
+	Recent Count
+	// Ports has, in order, up to maxPorts of those at which it has had bad calls.
+	Ports []uint16
+	// Behind means that only its middlebox's relays were seen to go wrong, so it has no bad calls of its own.
+	Behind bool
+}

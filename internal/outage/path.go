@@ -1,0 +1,183 @@
+package outage
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+const (
+	hour, day = 360, 24 * 360 // In windows.
+	// maxCells bounds how far back a start or an end is sought. Only windows with calls count, so it is 20 minutes at least.
+	maxCells = 120
+	// maxPorts bounds a victim's ports, as of a scan.
+	maxPorts = 16
+	// A path's usual share is that of about its last usualFrom calls, or of its last hour if that has more.
+	usualFrom = 20_000
+)
+
+// A path is what is remembered of one. It is made only by a window that has settled, so no ghost has one.
+type path struct {
+	Path
+	// Usual has calls from outside outages.
+	Usual Count
+	// Cells has its calls since Cleared. A free path keeps only those that may be the start of an outage.
+	Cells []cell
+	// Last is its latest window with calls.
+	Cleared, Last hop.Window
+	Ports         []uint16
+	// Released is its latest window with calls to addresses that the service no longer holds.
+	Released hop.Window
+	// Outage is the ID of the outage that it is in, or 0. Hurt is set once its own calls show that it is a victim.
+	Outage int
+	Hurt   *hurt
+	Recent Count
+	Relay  *relay
+}
+
+func (p *path) usual() float64 { return usualShare(p.Usual) }
+
+// now returns the path's calls in a window, which must be the latest.
+func (p *path) now(w hop.Window) (c cell, ok bool) {
+	if n := len(p.Cells); n > 0 && p.Cells[n-1].At == w {
+		return p.Cells[n-1], true
+	}
+	return cell{}, false
+}
+
+// countRows gives each path its cell of this window.
+func (j *judging) countRows() {
+	old, rows := j.Paths, j.signal.Rows
+	j.Paths = make([]path, 0, len(old))
+	for len(rows) > 0 {
+		n := 1
+		for n < len(rows) && rows[n].Path == rows[0].Path {
+			n++
+		}
+		for len(old) > 0 && old[0].Compare(rows[0].Path) < 0 {
+			j.Paths, old = append(j.Paths, old[0]), old[1:]
+		}
+		if len(old) > 0 && old[0].Path == rows[0].Path {
+			j.Paths, old = append(j.Paths, old[0]), old[1:]
+			j.count(&j.Paths[len(j.Paths)-1], rows[:n], true)
+		} else if p := (path{Path: rows[0].Path}); j.w.Finality != Open && j.count(&p, rows[:n], false) {
+			j.Paths = append(j.Paths, p)
+		}
+		rows = rows[n:]
+	}
+	j.Paths = append(j.Paths, old...)
+}
+
+// part returns the calls of a row that are this lane's. Known means that its caller has called the service before.
+func (j *judging) part(r *Row, known bool) Count {
+	closed := Count{}
+	if _, open := slices.BinarySearch(j.openPorts, r.Port); j.kind <= ClosedPort && r.Port != 0 && !open {
+		closed = Count{r.Bad, r.Bad}
+	}
+	switch {
+	case j.w.Finality == Open && (j.w.Churning || r.Released):
+		return Count{}
+	case r.Released && (!known || !j.w.NoAddress || j.kind == ClosedPort):
+		return Count{}
+	case j.kind == ClosedPort:
+		return closed
+	case r.Released: // Whoever answers there now is not this service.
+		return Count{r.Bad, r.Bad}.minus(closed)
+	}
+	return r.minus(closed)
+}
+
+// count adds a path's rows, and reports whether they had anything for this lane.
+func (j *judging) count(p *path, rows []Row, known bool) bool {
+	c := cell{At: j.w.At, Before: j.before}
+	var relayRow *Row
+	for i := range rows {
+		r := &rows[i]
+		part := j.part(r, known)
+		c.Count = c.plus(part)
+		if part.Bad > 0 && r.Port != 0 && len(p.Ports) < maxPorts {
+			p.Ports = inserted(p.Ports, r.Port)
+		}
+		if part.Bad > 0 && r.Released {
+			p.Released = j.w.At
+		}
+		if len(r.Behind) > 0 && j.kind == FailedFlows {
+			relayRow = r
+		}
+	}
+	j.Total = j.Total.plus(c.Count)
+	j.countRelay(p, &c, relayRow)
+	if c.Calls == 0 {
+		return false
+	}
+	p.Last, p.Cells = c.At, with(p.Cells, c)
+	return true
+}
+
+// trimPaths drops the cells that can be no outage's start, and the paths that have been idle for a day.
+func (j *judging) trimPaths() {
+	now := j.w.At
+	for i := range j.Paths {
+		p := &j.Paths[i]
+		switch {
+		case p.Last != now:
+		case p.Outage != 0:
+			p.fold(j.outage(p.Outage))
+		default:
+			keep := len(suspect(p.Cells, p.usual()))
+			if j.Pool.Score > 0 {
+				keep = max(keep, len(from(p.Cells, j.Pool.Since)))
+			}
+			p.clear(len(p.Cells)-min(keep, maxCells), true)
+		}
+	}
+	j.Paths = slices.DeleteFunc(j.Paths, func(p path) bool { return p.Outage == 0 && now-p.Last > day })
+}
+
+// clear drops a path's first n cells. If they were of no outage, they are part of what is usual.
+func (p *path) clear(n int, usual bool) {
+	if n == 0 {
+		return
+	}
+	if usual {
+		if p.Cells[n-1].At/hour != p.Cleared/hour && p.Usual.Calls > usualFrom {
+			p.Usual = Count{p.Usual.Calls / 2, p.Usual.Bad / 2}
+		}
+		p.Usual = p.Usual.plus(sum(p.Cells[:n]))
+	}
+	p.Cleared, p.Cells = p.Cells[n-1].At, p.Cells[n:]
+	if len(p.Cells) == 0 {
+		p.Cells, p.Ports = nil, nil
+	}
+}
+
+// members returns the paths in an outage, or the free ones for 0.
+func (l *lane) members(id int) (paths []*path) {
+	for i := range l.Paths {
+		if l.Paths[i].Outage == id {
+			paths = append(paths, &l.Paths[i])
+		}
+	}
+	return paths
+}
+
+// summed returns the cells of some paths' sum from a window on, and the usual share of those calls.
+func summed(paths []*path, since hop.Window) (cells []cell, usual float64) {
+	var calls int64
+	for _, p := range paths {
+		own := from(p.Cells, since)
+		for _, c := range own {
+			i, found := slices.BinarySearchFunc(cells, c.At, func(c cell, w hop.Window) int { return int(c.At - w) })
+			if !found {
+				cells = slices.Insert(cells, i, cell{At: c.At, Before: c.Before})
+			}
+			cells[i].Count = cells[i].plus(c.Count)
+		}
+		n := sum(own).Calls
+		calls, usual = calls+n, usual+float64(n)*p.usual()
+	}
+	if calls == 0 {
+		return nil, maxUsual
+	}
+	return cells, usual / float64(calls)
+}

@@ -1,0 +1,129 @@
+package outage
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// A relay has stopped once silentFor final windows have had calls for it, and none of its flows has got through.
+// Only a final window shows that no flow is still to come.
+const silentFor = 5
+
+// A relay is what is remembered of a middlebox's path once a flow of it has got through. It is never changed.
+type relay struct {
+	// Relayed has the last silentFor windows in which one did.
+	Relayed []cell
+	// Stopped has the final windows with calls since then, and Silent counts those with no attempt.
+	Stopped []cell
+	Silent  int
+	// Unwatched means that its probe was missing in one of them.
+	Unwatched bool
+	// Skipped is the latest window in which it went on after a silence that did not page.
+	Skipped hop.Window
+}
+
+// countRelay gives a cell the callers behind it. The row is nil if the path has none in this window.
+func (j *judging) countRelay(p *path, c *cell, row *Row) {
+	if row == nil && p.Relay == nil {
+		return
+	}
+	if c.Relay = new(relayed); row != nil {
+		c.Relay.Behind = slices.Clone(row.Behind)
+	}
+	switch {
+	case c.Bad < c.Calls:
+		p.Relay = j.relaysAgain(p, *c)
+	case row == nil || p.Relay == nil || j.w.Finality == Open && j.w.Churning:
+	case p.Hurt != nil:
+		// A middlebox that gives up after failing is still in the same outage.
+		if last := p.Cells[len(p.Cells)-1]; c.Calls == 0 && (last.Bad == last.Calls || j.w.Finality == Final && !row.Unwatched && last.Bad > 0) {
+			*c = silent(*c)
+		}
+	case j.w.Finality == Final:
+		r, stop := *p.Relay, *c
+		if c.Calls == 0 {
+			r.Silent, stop = r.Silent+1, silent(stop)
+		}
+		r.Stopped, r.Unwatched = with(r.Stopped[max(0, len(r.Stopped)-maxCells):], stop), r.Unwatched || row.Unwatched
+		p.Relay = &r
+	}
+}
+
+// silent counts the calls behind a cell as bad.
+func silent(c cell) cell {
+	for _, e := range c.Relay.Behind {
+		c.Count = c.plus(Count{e.Calls, e.Calls})
+	}
+	c.Relay = &relayed{Behind: c.Relay.Behind, Silent: true}
+	return c
+}
+
+// relaysAgain returns a path's relay after a window in which a flow of it got through.
+func (j *judging) relaysAgain(p *path, c cell) *relay {
+	var old relay
+	if p.Relay != nil {
+		old = *p.Relay
+	}
+	r := &relay{Skipped: old.Skipped, Relayed: with(old.Relayed[max(0, len(old.Relayed)-silentFor+1):], c)}
+	if old.Silent > 0 && !old.Unwatched || p.Outage != 0 && j.outage(p.Outage).Excuse == SkipsWindows {
+		r.Skipped = j.w.At
+	}
+	return r
+}
+
+// findUnrelayed opens an outage for each relay that has stopped.
+func (j *judging) findUnrelayed() {
+	for i := range j.Paths {
+		p := &j.Paths[i]
+		if p.Relay == nil || p.Relay.Silent < silentFor || p.Hurt != nil {
+			continue
+		}
+		r := p.Relay
+		p.Relay = &relay{Skipped: r.Skipped, Relayed: r.Relayed}
+		earlier := p.Cells[:len(p.Cells)-len(from(p.Cells, r.Stopped[0].At))]
+		if p.Last = j.w.At; p.Outage != 0 { // All callers are hit, and this one has only given up sooner.
+			p.Cells = slices.Concat(earlier, from(r.Stopped, j.outage(p.Outage).Since))
+			p.setHurt(j.outage(p.Outage))
+			continue
+		}
+		o := j.begin(Unrelayed, r.Stopped, p.usual())
+		if _, failures := onset(p.Cells, p.usual()); failures < strong {
+			o.Excuse = r.excuse(j.w.At)
+		}
+		p.clear(len(earlier), false)
+		p.Outage, p.Cells, p.Hurt = o.ID, r.Stopped, &hurt{Since: o.Since}
+	}
+}
+
+// excuse returns what may explain the stop of a relay whose last attempts failed no more than chance would give.
+func (r *relay) excuse(now hop.Window) Excuse {
+	switch {
+	case r.Unwatched:
+		return ProbeStopped
+	case len(r.Relayed) < silentFor || r.Skipped != 0 && now-r.Skipped <= day:
+		return SkipsWindows
+	case 2*r.callsOfLeavers() >= sum(r.Relayed).Calls:
+		return CallerLeft
+	}
+	return NoExcuse
+}
+
+// callsOfLeavers returns the calls that were behind a relay's last flows, of callers that have made none since. If they
+// account for most of those flows, the callers that go on may be health checks, which the middlebox answers itself.
+func (r *relay) callsOfLeavers() (calls int64) {
+	stayed := map[Path]bool{}
+	for _, c := range r.Stopped {
+		for _, e := range c.Relay.Behind {
+			stayed[e.Path] = true
+		}
+	}
+	for _, c := range r.Relayed {
+		for _, e := range c.Relay.Behind {
+			if !stayed[e.Path] {
+				calls += e.Calls
+			}
+		}
+	}
+	return calls
+}

@@ -1,0 +1,89 @@
+package outage
+
+import (
+	"slices"
+)
+
+// A State is what the judge remembers of one service. The zero State knows nothing. It is never changed, and the
+// codec package can store it. Its size is bounded by the service's paths of the last day, and maxCells for each.
+type State struct {
+	// Lanes has one for each kind before Unrelayed, whose outages are in the lane of failed flows.
+	Lanes [Unrelayed]lane
+	// OpenPorts has, in order, every port at which a flow has been seen to succeed.
+	OpenPorts []uint16
+}
+
+// Step returns the state after a window, and the outages that it shows to have ended. Windows must come in
+// order. One with no calls may be left out while no outage goes on. Step keeps no part of w.
+func Step(s State, w *Window) (State, []Outage) {
+	for _, port := range w.OpenPorts {
+		s.OpenPorts = inserted(s.OpenPorts, port)
+	}
+	var ended []Outage
+	for kind, signal := range [...]*Signal{FailedFlows: &w.Flows, ClosedPort: &w.Flows, Errors: &w.Errors, Slow: &w.Slow} {
+		j := judging{lane: s.Lanes[kind], kind: Kind(kind), w: w, signal: signal, openPorts: s.OpenPorts}
+		j.run()
+		s.Lanes[kind], ended = j.lane, append(ended, j.ended...)
+	}
+	return s, ended
+}
+
+// Ongoing returns the outages that have not ended.
+func (s State) Ongoing() (outages []Outage) {
+	for i := range s.Lanes {
+		l := &s.Lanes[i]
+		for j := range l.Open {
+			outages = append(outages, l.report(&l.Open[j]))
+		}
+	}
+	return outages
+}
+
+// inserted returns a sorted set with one more port. It never writes to the set.
+func inserted(ports []uint16, port uint16) []uint16 {
+	i, found := slices.BinarySearch(ports, port)
+	if found {
+		return ports
+	}
+	return slices.Insert(slices.Clip(ports), i, port)
+}
+
+// A lane judges one signal of one service.
+type lane struct {
+	// Paths are in order. Each is in one open outage, or else free.
+	Paths []path
+	// Open has the outages that go on, in the order in which they were found.
+	Open   []open
+	LastID int
+	// Total has all calls so far whose outcome was seen.
+	Total Count
+	Pool  pool
+}
+
+// judging is one step of a lane. It owns the slices Paths and Open, but nothing that their elements point to.
+type judging struct {
+	lane
+	kind      Kind
+	w         *Window
+	signal    *Signal
+	openPorts []uint16
+	// before is Total before this window.
+	before Count
+	ended  []Outage
+}
+
+func (j *judging) run() {
+	j.Open, j.before = slices.Clone(j.Open), j.Total
+	j.countRows()
+	for i := range j.Open {
+		j.follow(&j.Open[i])
+	}
+	j.Open = slices.DeleteFunc(j.Open, func(o open) bool { return o.Ending != Ongoing })
+	j.findOnSum()
+	j.findOnPaths()
+	j.findUnrelayed()
+	for i := range j.Open {
+		j.noteFacts(&j.Open[i])
+	}
+	j.trimPaths()
+}

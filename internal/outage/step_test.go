@@ -1,0 +1,229 @@
+package outage_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/outage"
+	"github.com/leasemap/leasemap/internal/outage/outagetest"
+)
+
+var fleetServices = flag.Int("fleet-services", 62, "how many services the healthy fleet has")
+
+func TestAStepChangesNoEarlierStateAndAStoredOneGoesOnAlike(t *testing.T) {
+	for seed := range uint64(outagetest.Plots) {
+		service := outagetest.New(seed).Services[0]
+		var state, stored outage.State
+		for i := range service.Final {
+			before := codec.Append(nil, state)
+			next, ended := outage.Step(state, &service.Final[i])
+			after := codec.Append(nil, next)
+			outage.Step(state, &service.Open[i])
+			if !bytes.Equal(before, codec.Append(nil, state)) || !bytes.Equal(after, codec.Append(nil, next)) {
+				t.Fatalf("seed %d: window %d changed a state", seed, i)
+			}
+			if stored = (outage.State{}); codec.Decode(before, &stored) != nil {
+				t.Fatalf("seed %d: the state before window %d does not decode", seed, i)
+			}
+			again, endedAgain := outage.Step(stored, &service.Final[i])
+			if !bytes.Equal(after, codec.Append(nil, again)) || !reflect.DeepEqual(ended, endedAgain) {
+				t.Fatalf("seed %d: window %d went otherwise from a stored state", seed, i)
+			}
+			state = next
+		}
+	}
+}
+
+// A scene is one service, told window by window.
+type scene struct {
+	state outage.State
+	now   hop.Window
+	ended []outage.Outage
+}
+
+func row(caller string, calls, bad int64) outage.Row {
+	return outage.Row{Path: outage.Path{Caller: caller}, Count: outage.Count{Calls: calls, Bad: bad}}
+}
+
+func (s *scene) repeat(n int, w outage.Window) *scene {
+	for range n {
+		s.now++
+		w.At, w.Finality = s.now, outage.Final
+		var ended []outage.Outage
+		s.state, ended = outage.Step(s.state, &w)
+		s.ended = append(s.ended, ended...)
+	}
+	return s
+}
+
+func (s *scene) flows(n int, rows ...outage.Row) *scene {
+	return s.repeat(n, outage.Window{Flows: outage.Signal{Rows: rows}})
+}
+
+func (s *scene) ranked(service string) (all []outage.Ranked) {
+	for _, o := range s.state.Ongoing() {
+		all = append(all, outage.Ranked{Outage: o, Service: service})
+	}
+	return all
+}
+
+// paging returns the services that page, if the failures of some callers are expected.
+func paging(all []outage.Ranked, expected ...string) (services []string) {
+	outage.Rank(all, func(_ string, v outage.Victim) bool { return slices.Contains(expected, v.Caller) })
+	for _, o := range all {
+		if o.Pages() {
+			services = append(services, o.Service)
+		}
+	}
+	return services
+}
+
+// down returns a scene in which a caller's calls fail from window 11 to 20.
+func down(caller string) *scene {
+	return new(scene).flows(10, row(caller, 100, 0)).flows(10, row(caller, 100, 100))
+}
+
+func TestOnlyGoodCallsShowARecovery(t *testing.T) {
+	s := down("web").repeat(1000, outage.Window{Flows: outage.Signal{Unwatched: true}})
+	if all := s.ranked("db"); len(paging(all)) != 1 || all[0].UnwatchedSince != 21 {
+		t.Fatalf("with no probes, the outages are %+v", all)
+	}
+	if s.flows(359); len(paging(s.ranked("db"))) != 1 {
+		t.Fatal("it stopped paging within an hour with no calls")
+	}
+	for name, s := range map[string]*scene{
+		"an idle hour": s.flows(1), "ended sources": down("web").repeat(1, outage.Window{Flows: outage.Signal{Unwatched: true, Ended: true}}),
+	} {
+		if len(s.ended) != 1 || s.ended[0].Ending != outage.NotSeenToRecover || s.ended[0].Since != 11 || s.ended[0].Until != 21 || s.ended[0].Bad != 1000 {
+			t.Errorf("after %s, the ended outages are %+v", name, s.ended)
+		}
+	}
+}
+
+func TestAStrayAfterAnOutageReopensNothing(t *testing.T) {
+	s := down("web").flows(6, row("web", 10, 0)).flows(1, row("web", 9, 1))
+	if len(s.ended) != 1 || s.ended[0].Until != 21 || len(s.state.Ongoing()) > 0 {
+		t.Fatalf("%+v ended, and %+v goes on", s.ended, s.state.Ongoing())
+	}
+}
+
+func TestAnExpectedFailureNeitherPagesNorDilutesAnother(t *testing.T) {
+	s := new(scene).flows(20, row("bot", 10_000, 10_000), row("web", 100, 0))
+	if len(paging(s.ranked("db"))) != 1 || len(paging(s.ranked("db"), "bot")) != 0 {
+		t.Fatal("the bot must page only until it is expected")
+	}
+	if s.flows(3, row("bot", 10_000, 10_000), row("web", 100, 100)); len(paging(s.ranked("db"), "bot")) != 1 {
+		t.Fatalf("the only real caller's outage does not page: %+v", s.ranked("db"))
+	}
+}
+
+func TestAPortThatOpensEndsItsOutage(t *testing.T) {
+	refused := row("web", 100, 100)
+	refused.Port = 8443
+	s := new(scene).flows(10, refused)
+	if all := s.ranked("db"); len(all) != 1 || all[0].Kind != outage.ClosedPort || len(paging(all)) > 0 {
+		t.Fatalf("the outages are %+v", all)
+	}
+	s.repeat(1, outage.Window{OpenPorts: []uint16{8443}, Flows: outage.Signal{Rows: []outage.Row{row("web", 100, 0)}}})
+	if len(s.ended) != 1 || s.ended[0].Until != 11 || len(paging(s.flows(2, refused).ranked("db"))) != 1 {
+		t.Fatalf("%+v ended, and %+v goes on", s.ended, s.state.Ongoing())
+	}
+}
+
+func TestCallsToReleasedAddressesCountOnlyForKnownCallersOfAServiceWithNone(t *testing.T) {
+	released := func(caller string) outage.Signal {
+		r := row(caller, 100, 100)
+		r.Released = true
+		return outage.Signal{Rows: []outage.Row{r}}
+	}
+	for i, c := range []struct {
+		w    outage.Window
+		want int
+	}{
+		{outage.Window{Flows: released("web"), NoAddress: true}, 1},
+		{outage.Window{Flows: released("web")}, 0},
+		{outage.Window{Flows: released("stranger"), NoAddress: true}, 0},
+	} {
+		if got := new(scene).flows(10, row("web", 100, 0)).repeat(5, c.w).state.Ongoing(); len(got) != c.want || c.want > 0 && !got[0].Released {
+			t.Errorf("case %d has %+v", i, got)
+		}
+	}
+}
+
+func TestAllOfACycleAreRootsUnlessAFailureBeyondItExplainsIt(t *testing.T) {
+	cycle := slices.Concat(down("b").ranked("a"), down("a").ranked("b"))
+	if got := paging(cycle); !slices.Equal(got, []string{"a", "b"}) {
+		t.Errorf("the cycle pages for %v", got)
+	}
+	if got := paging(append(cycle, down("b").ranked("db")...)); !slices.Equal(got, []string{"db"}) {
+		t.Errorf("with its database down, it pages for %v", got)
+	}
+}
+
+// healthy returns a window of a service with 33 callers at 2% failures. Their rates fall from the busiest's, and are the same for any source.
+func healthy(random *rand.Rand, at hop.Window, busiest float64) outage.Window {
+	w := outage.Window{At: at, Finality: outage.Final}
+	for i, name := range fleetCallers {
+		var c outage.Count
+		mean := busiest / math.Pow(float64(i+1), 1.5)
+		for t := random.ExpFloat64(); t < mean; t += random.ExpFloat64() {
+			if c.Calls++; random.Float64() < 0.02 {
+				c.Bad++
+			}
+		}
+		if c.Calls > 0 {
+			w.Flows.Rows = append(w.Flows.Rows, row(name, c.Calls, c.Bad))
+		}
+	}
+	return w
+}
+
+var fleetCallers = func() (names []string) {
+	for i := range 33 {
+		names = append(names, fmt.Sprintf("caller-%02d", i))
+	}
+	return names
+}()
+
+// callsOf gives the services from 0.3 to 300 calls a window from their busiest caller.
+func callsOf(service int) float64 { return 0.3 * math.Pow(10, float64(service%31)/10) }
+
+func TestAHealthyFleetsHourHasNoOutage(t *testing.T) {
+	for service := range *fleetServices {
+		random, s := rand.New(rand.NewPCG(uint64(service), 1)), new(scene)
+		for at := range hop.Window(360) {
+			if s.repeat(1, healthy(random, at, callsOf(service))); len(s.state.Ongoing()) > 0 {
+				t.Errorf("service %d has %+v, and pages for %v", service, s.state.Ongoing(), paging(s.ranked("it")))
+				break
+			}
+		}
+	}
+}
+
+// BenchmarkStep takes 31 healthy services of 33 paths each through one window.
+func BenchmarkStep(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 1))
+	states, next := make([]outage.State, 31), make([]outage.Window, 31)
+	for i := range states {
+		for at := range hop.Window(360) {
+			w := healthy(random, at+1, callsOf(i))
+			states[i], _ = outage.Step(states[i], &w)
+		}
+		next[i] = healthy(random, 361, callsOf(i))
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		for i := range states {
+			outage.Step(states[i], &next[i])
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(states)*len(fleetCallers)), "ns/path")
+}

@@ -1,0 +1,130 @@
+package outage
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// hurt has what a victim's cells no longer hold. It is never changed.
+type hurt struct {
+	Since hop.Window
+	Count
+	Behind []hit
+}
+
+// A hit has the calls of a path behind a relay. Until is the end of their last window if nearly all of the relay's went wrong in that, or else 0.
+type hit struct {
+	Entry
+	Until hop.Window
+}
+
+// setHurt makes a member a victim for good, and fixes its start.
+func (p *path) setHurt(o *open) {
+	if p.Hurt == nil {
+		since := p.start(o)
+		p.clear(len(p.Cells)-len(from(p.Cells, since)), false)
+		p.Hurt = &hurt{Since: since}
+	}
+}
+
+// start returns the outage's start, unless the path's own calls show a later one.
+func (p *path) start(o *open) hop.Window {
+	first, _ := onset(p.Cells, p.usual())
+	wasWell := favours(sum(p.Cells[:first]), p.usual(), level(sum(p.Cells[first:]), p.usual())) >= slight
+	switch {
+	case wasWell:
+		return p.Cells[first].At
+	case p.Cells[0].Bad > 0 || p.Cleared >= o.Since:
+		return p.Cells[0].At
+	}
+	return o.Since
+}
+
+// fold keeps a member's cells within maxCells.
+func (p *path) fold(o *open) {
+	if len(p.Cells) <= maxCells {
+		return
+	}
+	if p.Cells[0].Bad > 0 {
+		p.setHurt(o)
+	}
+	n := max(0, len(p.Cells)-maxCells)
+	if p.Hurt != nil {
+		p.Hurt = p.Hurt.plus(p.Cells[:n])
+	}
+	p.clear(n, false)
+}
+
+func (h hurt) plus(cells []cell) *hurt {
+	for _, c := range cells {
+		if h.Count = h.Count.plus(c.seen()); c.Relay != nil {
+			h.Behind = withHits(h.Behind, c)
+		}
+	}
+	return &h
+}
+
+// withHits returns hits and those of a later cell, in order.
+func withHits(hits []hit, c cell) []hit {
+	all := make([]hit, 0, max(len(hits), len(c.Relay.Behind)))
+	for _, e := range c.Relay.Behind {
+		for len(hits) > 0 && hits[0].Compare(e.Path) < 0 {
+			all, hits = append(all, hits[0]), hits[1:]
+		}
+		h := hit{Entry: e}
+		if len(hits) > 0 && hits[0].Path == e.Path {
+			h.Calls, hits = h.Calls+hits[0].Calls, hits[1:]
+		}
+		if c.share() >= maxLevel {
+			h.Until = c.At + 1
+		}
+		all = append(all, h)
+	}
+	return append(all, hits...)
+}
+
+// victims returns a member, if it is a victim by its first n cells, and those behind it. Until is
+// where the outage ended, or 0. While nothing shows that anybody is spared, one bad call makes a victim.
+func (p path) victims(o *open, n int, until hop.Window) []Victim {
+	if p.Cells = p.Cells[:n]; p.Hurt == nil && sum(p.Cells).Bad > 0 {
+		p.setHurt(o)
+	}
+	if p.Hurt == nil || p.Hurt.plus(p.Cells).Bad == 0 && !slices.ContainsFunc(p.Cells, func(c cell) bool { return c.Bad > 0 }) {
+		return nil
+	}
+	end := until
+	if until != 0 && len(p.Cells) > 0 {
+		if first, evidence := calm(p.Cells, p.usual()); evidence >= slight {
+			p.Cells = p.Cells[:first]
+			until = p.Cells[first-1].At + 1
+		} else if last := p.Cells[len(p.Cells)-1]; last.Bad > 0 {
+			until = last.At + 1
+		}
+	}
+	all := p.Hurt.plus(p.Cells)
+	victims := []Victim{{Path: p.Path, Since: all.Since, Until: until, Count: all.Count, Ports: p.Ports}}
+	if until == 0 {
+		victims[0].Recent = p.Recent
+	}
+	for _, e := range all.Behind {
+		v := Victim{Path: e.Path, Since: all.Since, Until: until, Count: Count{Calls: e.Calls}, Behind: true}
+		if until < end && e.Until != 0 { // The relay's end is not the outage's, and may be only that of its other callers.
+			v.Until = e.Until
+		}
+		victims = append(victims, v)
+	}
+	return victims
+}
+
+// report returns an outage as it stands.
+func (l *lane) report(o *open) Outage {
+	out := o.Outage
+	out.Count, out.Victims = l.Total.minus(o.Before), slices.Clone(o.Victims)
+	for _, p := range l.members(o.ID) {
+		out.Victims = append(out.Victims, p.victims(o, len(p.Cells), 0)...)
+	}
+	slices.SortStableFunc(out.Victims, func(a, b Victim) int { return cmp.Or(a.Compare(b.Path), cmp.Compare(a.Since, b.Since)) })
+	return out
+}

@@ -1,0 +1,66 @@
+# Judging each outage once
+
+## The problem
+
+A verdict was a search that each question ran over its own range. So an outage's start moved with the range, victims that gave up vanished,
+one question could cost 1.5 CPU-seconds, and the search did not fit in two rounds between regions.
+
+## The choice
+
+`outage.Step` takes one service's state and one window, and returns the next state and the outages that ended. It changes neither argument.
+A stage can keep the state of each open window and run again from the one that a late lease changed, so a retraction needs no code.
+`outage.Rank` works out severity and roots on asking, since expected failures can change at any time. **No answer uses either yet.**
+
+| Question | Rule |
+|---|---|
+| Is it an outage? | Some latest stretch of a path, or of the sum of the paths that are in none, has 2.5 times its usual share of bad calls, with a log likelihood ratio of 20. The likeliest such stretch gives the start |
+| What is usual? | The highest share that the path's calls outside outages don't rule out, between 0.1% and 2% |
+| Whom does it hurt? | One found on the sum takes in every path, and one bad call makes a victim. If the paths without strong evidence of their own are together well in the same windows, they are let go |
+| Is it a second outage? | Yes, if the path was well over a minute after the first began. So a bot that always fails hides nothing |
+| Has it ended? | Three windows are more like usual calls than like its last 20 bad ones, by a ratio of 9. Victims whose own calls are still bad stay |
+| A port that never answered | Its failures are judged apart, and never page |
+| A relay that stopped | Five final windows with calls and no attempt. It has an excuse, and does not page, if its callers left, its probe stopped or it was not seen to keep up. A service that is not ready, or attempts that failed beyond chance, leave no excuse |
+| A ghost | Only a settled window makes a path. Open windows of a service whose addresses may be changing hands are skipped |
+
+A free path keeps only the windows since its calls were last more like usual ones than like an outage, as a CUSUM does. Most keep few or none.
+CUSUM alone would date an outage from a stray before it, so the start is the maximum of the likelihood over those windows.
+
+## Measured
+
+`outagetest` plays each call of 27 kinds of story, 8 of them healthy, and knows which calls a fault harmed. Its author also wrote the judge.
+These are seeds 200000 to 200999, run once after the last change to a rule: `go test ./internal/outage -run Generated -v -first-seed 200000 -stories 1000`.
+
+| Check | Wrong | Of |
+|---|---|---|
+| A victim with 20 harmed calls is listed | 0 | 5,060 |
+| Both its times are within 20 s, in sudden faults | 7 | 4,827 |
+| The same in slow decays | **180** | 233 |
+| A listed victim was harmed | 2 | 5,513 |
+| A fault is one outage at most | 8, all decays | 1,000 |
+| An outage had a fault; a page was needed; no ghost is a victim | 0 | 995; 1,111; 1,000 |
+| A total outage of a busy service pages within 30 s, and until it ends | 0 | 266 |
+| One that open windows can't show pages once they are final | 0 | 112 |
+
+With the decays, 96.3% of victims have both times, against a goal of 99%. A decay's first harmed calls are fewer than the usual failures around
+them, so it is dated from where it shows. Its end is right for 231 of 233. Release 0.5.1 has not been run on these stories.
+
+An hour of 9,000 healthy services with 33 callers each, at 2% failures, had no outage (`-run HealthyFleet -fleet-services 9000`).
+`BenchmarkStep` took 1.2 µs and 660 bytes for each path, on a busy machine. That is 0.4 CPU-seconds for one window of 300,000 paths,
+so a stage can't run every service again in each tick. Each path is copied in every lane; sharing the idle ones is the first thing to try.
+
+## Wrong guesses
+
+| Guess | What happened |
+|---|---|
+| Two deviations are margin enough for the usual share | One story in 540 had a lucky start, and its 2% was then an outage that never ended. The margin is now that of conclusive evidence |
+| A relay whose last attempt failed has no excuse | At 2% failures that is chance: 4 needless pages in 540 stories. The failures must be strong evidence |
+| A caller that left must have called in each of five windows | Several rare callers that left together paged. Their calls are now weighed against the relay's flows |
+| A relay is known after one flow | A pool's first pause paged |
+| A root may page in its first window | In 3 of 37 cascades, an effect paged for one window, before its cause showed or after that had recovered |
+
+## Left for the stage
+
+- Flows and requests are judged apart, so one incident can give two rows. They, and regions' rows, must be merged by name and time.
+- The stage must know which ports have succeeded, without a port on every good flow.
+- A mild outage of all callers that later becomes total stays one row, with the early start.
+- Evidence is in floating point. Nodes of two architectures could differ on a tie, so one node should log what is final.
