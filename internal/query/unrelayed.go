@@ -75,17 +75,21 @@ type relaySearcher struct {
 	differing, split map[hop.ServiceID]bool
 }
 
-// recentLinks returns the relays among some links, and the edges that end at proxies, if they have recent flows.
+// recentLinks returns the relays among some links that have recent flows, and the edges that end at proxies. A link has
+// no times, so in a range too long for its set of windows those edges need recent flows too.
 func (p *plan) recentLinks(links []shard.Link) (edges, relays []shard.Edge) {
+	q := &p.question
 	for i := range links {
 		l := &links[i]
 		switch {
-		case l.Recent.Flows == 0:
+		case l.Recent.Flows == 0 && (!isEdge(*l) || l.Flows == 0 || q.To-q.From > hop.WindowSetSpan):
 		case !isEdge(*l):
 			relays = append(relays, l.Edge())
 		case l.Marks&shard.Unresolved != 0 && p.roleOf(l.Callee) == hop.Proxy:
 			e := l.Edge()
-			e.Unresolved, e.Last = true, p.question.Recent
+			if e.Unresolved, e.Last = true, q.Recent; l.Recent.Flows == 0 {
+				e.Last = q.From + hop.Window(bits.Len32(e.Windows[0].From(q.From))) - 1
+			}
 			edges = append(edges, e)
 		}
 	}

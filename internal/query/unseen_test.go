@@ -205,3 +205,21 @@ func TestARestoreLeavesItUnknownWhetherASilentGatewaysProbeHadStopped(t *testing
 		want(t, []any{len(a.Unrelayed), codes(a.Warnings)}, "["+stranded+" [not_relayed]]")
 	}
 }
+
+func TestAStoppedProxyStaysARootBetweenItsCallersCalls(t *testing.T) {
+	n := newShop()
+	giveRole(n, "lb", api.RoleProxy)
+	for at := 3000; at > 50; at -= 10 {
+		if at > 600 {
+			n.Add(0, ago(at), 10, "web", "lb", "checkout")
+			relayed(n, at, 10, "lb", "checkout")
+		} else {
+			n.Add(0, ago(at), 10, "web", "lb").Unresolved = true
+		}
+	}
+	var got []any
+	for _, s := range failingOf(t, n, Filter{}).Services {
+		got = append(got, s.Service, s.Victims)
+	}
+	want(t, []any{edgesOf(t, n, Filter{Callee: "checkout"}).TotalUnrelayed, got}, "[1 [checkout [web]]]")
+}
