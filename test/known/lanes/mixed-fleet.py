@@ -90,8 +90,20 @@ def disturb(machines: list[int], probes: list[sp.Popen], until: float) -> None:
             probes[i] = probe(machines[i])
 
 
+def misdrawn_flows(edges: dict[tuple[str, str], tuple[int, int]], made: dict[tuple[str, str], tuple[int, int]]) -> int:
+    "Counts the flows beyond a pair's calls. A call to a published port may end at the machine that was dialled, if it is missing from the backends there."
+    beyond = 0
+    for (caller, callee), (flows, _) in edges.items():
+        if callee.startswith("node"):
+            backends = [(caller, name + callee[4:]) for name in ("first", "second")]
+            flows -= sum(made.get(pair, (0, 0))[0] - edges.get(pair, (0, 0))[0] for pair in backends)
+        if "(unattributed)" not in (caller, callee):
+            beyond += max(0, flows - made.get((caller, callee), (0, 0))[0])
+    return beyond
+
+
 def scene() -> bool:
-    "a window differs from the calls that were made with no notice, or a fleet with no fault has a warning"
+    "a flow has a wrong owner, a window differs from the calls that were made with no notice, or a fleet with no fault has a warning"
     machines, clients = build()
     probes = watch(*machines)
     began, callers = next_window() // 10 * 10 + 10, {}
@@ -112,16 +124,20 @@ def scene() -> bool:
         flows, failures = window.get((caller, callee), (0, 0))
         window[caller, callee] = flows + 1, failures + int(failed)
     final(began, began + 10 * WINDOWS - 1, quiet=True)
-    exact = noticed = silent = warned = 0
+    exact = noticed = silent = warned = counted = unattributed = misdrawn = 0
     for w in range(WINDOWS):
         edges, possible, warnings = final(began + 10 * w, began + 10 * w + 9, grace=0, quiet=True)
         wrong = {pair: (edges.get(pair), truth[w].get(pair)) for pair in edges | truth[w] if edges.get(pair) != truth[w].get(pair)}
         notice = bool(final.answer["windows"][0].get("notices"))
         exact, noticed, silent, warned = exact + (not wrong), noticed + notice, silent + (bool(wrong) and not notice), warned + bool(warnings or possible)
-        if wrong and not notice or not wrong and (warnings or possible):
+        counted += sum(flows for flows, _ in edges.values())
+        unattributed += sum(flows for pair, (flows, _) in edges.items() if "(unattributed)" in pair)
+        misdrawn += misdrawn_flows(edges, truth[w])
+        if wrong and not notice or not wrong and (warnings or possible) or misdrawn_flows(edges, truth[w]):
             print(f"window {w}: (got, made) {wrong}, possible {possible}", [warning["message"] for warning in final.answer.get("warnings") or []])
     print(f"seed {SEED}: {len(calls)} calls, {WINDOWS} windows, {exact} exact, {noticed} with a notice, {silent} different in silence")
-    return silent > 0 or not FAULTS and warned > 0
+    print(f"seed {SEED}: {counted} flows, {unattributed} unattributed, {misdrawn} with a wrong owner")
+    return silent > 0 or misdrawn > 0 or not FAULTS and warned > 0
 
 
 play(scene)
