@@ -142,14 +142,12 @@ func TestCallsMissedByAStalledProbeHaveANoticeOnTheirOwnWindow(t *testing.T) {
 	wantLossNoticed(t, s.Final(t, s.began), missed)
 }
 
-func TestProbeNeedsOnlyItsManifestsPrivilegeAndLeavesNothingWhenKilled(t *testing.T) {
-	rig.NeedKernel(t, 5, 12, "for a table to have an owner")
+func TestProbeNeedsOnlyItsManifestsPrivilegeAndLeavesRulesThatExpireWhenKilled(t *testing.T) {
 	rig.Need(t, "setpriv")
 	s := newSite(t)
-	during := s.router.Nft("list tables")
 	_ = s.probe.Stop(syscall.SIGKILL)
-	if after := s.router.Nft("list tables"); strings.Contains(after, "leasemap") || !strings.Contains(during, "leasemap") {
-		t.Errorf("the tables were\n%sand now are\n%s", during, after)
+	if left := s.router.Nft("list set ip leasemap running"); !strings.Contains(left, "expires") {
+		t.Errorf("it left\n%s", left)
 	}
 	s.router.Relay(s.Addresses...)
 	s.router.Start("setpriv", "--bounding-set=-all,+net_admin", "--no-new-privs", s.agent, "probe", "--source", "router", "--dir", s.probeDir, "--to", s.To())

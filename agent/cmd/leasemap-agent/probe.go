@@ -60,9 +60,9 @@ every probe the same ranges. If they prove wrong, answers list possible callers,
 notice names an address. A call to a port that another machine
 forwards, such as a NodePort, waits until that machine's probe has said where it led.
 
-It needs CAP_NET_ADMIN and the machine's network namespace. While it runs it keeps
-nftables tables named leasemap, which copy packet headers to it. They alter no packet
-and never turn conntrack on, and it changes no kernel setting.
+It needs CAP_NET_ADMIN and the machine's network namespace. It keeps nftables
+tables named leasemap, which copy packet headers to it, and stay empty once it stops.
+They alter no packet and never turn conntrack on, and it changes no kernel setting.
 
 Flows wait in DIR while the cluster is away. Calls that it misses put a notice on
 their windows.`,

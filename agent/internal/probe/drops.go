@@ -396,17 +396,6 @@ func (r *reporter) askIfDropped(c *call, to netip.AddrPort) {
 	a.keep(isUnshared, keyOf(name), period{c.nanos, c.nanos + int64(skew)})
 }
 
-// awaitsDrops reports whether an answer may yet show that a datagram was stopped, and brings the next query forward if so.
-func (a *audit) awaitsDrops() bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if len(a.drops.masked)+len(a.drops.crowded) == 0 || a.failed {
-		return false
-	}
-	signal(a.changed)
-	return true
-}
-
 // appendDropped appends the failed witnesses that the audit has found.
 func (r *reporter) appendDropped(dst []api.Flow) []api.Flow {
 	a := r.audit

@@ -224,22 +224,12 @@ func TestWordOfAStoppedDatagramGetsBackToItsSender(t *testing.T) {
 	}
 }
 
-func TestProbeThatStopsChecksItsLastMasqueradedDatagramsOrSaysSo(t *testing.T) {
-	for _, patient := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
-			caller, to, began := newSeat("10.0.0.1/32", "10.1.0.0/24", ""), socket("203.0.113.2:8125"), time.Now()
-			caller.records(call{opener: socket("10.1.0.2:40000"), dialled: to, callee: to, exit: socket("10.0.0.1:40000"), link: guestLink, nanos: began.UnixNano(), protocol: protoUDP})
-			for ; patient && caller.audit.awaitsDrops(); time.Sleep(askGap) {
-				caller.audit.after(clusterOf())
-			}
-			var cluster noticeTaker
-			if err := caller.audit.finish(t.Context(), &cluster); err != nil || strings.Contains(cluster.reasons, "may look good") == patient {
-				t.Errorf("patient: %v, and it says %q, %v", patient, cluster.reasons, err)
-			}
-			if waited := time.Since(began); patient && (waited < stateWithin+skew || waited > 2*stateWithin) {
-				t.Errorf("it waited %v", waited)
-			}
-		})
+func TestProbeThatStopsBeforeItHasCheckedItsLastMasqueradedDatagramsSaysSo(t *testing.T) {
+	caller, to := newSeat("10.0.0.1/32", "10.1.0.0/24", ""), socket("203.0.113.2:8125")
+	caller.records(call{opener: socket("10.1.0.2:40000"), dialled: to, callee: to, exit: socket("10.0.0.1:40000"), link: guestLink, nanos: time.Now().UnixNano(), protocol: protoUDP})
+	var cluster noticeTaker
+	if err := caller.audit.finish(t.Context(), &cluster); err != nil || !strings.Contains(cluster.reasons, "may look good") {
+		t.Errorf("it says %q, %v", cluster.reasons, err)
 	}
 }
 

@@ -1,7 +1,6 @@
 package probe
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -43,9 +42,13 @@ func (p *Probe) check(sink Sink) error {
 	if err != nil {
 		return err
 	}
-	switch c, err := p.rules.count(); {
-	case errors.Is(err, errRulesGone) || p.rules.disown():
-		p.Log.Warn("installing the probe's nftables rules again", "reason", cmp.Or(err, errors.New("a program has bound an NFQUEUE")))
+	c, err := p.rules.count()
+	if err == nil {
+		err = p.rules.keepRunning()
+	}
+	switch {
+	case errors.Is(err, errRulesGone) || errors.Is(err, errRulesIdle):
+		p.Log.Warn("installing the probe's nftables rules again", "reason", err)
 		// If a table is removed meanwhile, the next check finds the rules gone again.
 		if err := p.rules.install(); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return fmt.Errorf("install the probe's nftables rules: %w", err)
@@ -68,7 +71,7 @@ func (p *Probe) check(sink Sink) error {
 	p.untracked, p.found.carried = s.entries == 0 && (p.untracked || p.found.carried), false
 	p.stations.watch(p.survey.conn, p.machine.Load())
 	p.checkTenants(p.machine.Load())
-	p.datagrams.queued = p.rules.hasQueue()
+	p.datagrams.queued = s.queued
 	p.datagrams.ipvs, p.unseen = s.ipvs, blindness(s, p.machine.Load(), p.rules.bridged, p.untracked)
 	return nil
 }

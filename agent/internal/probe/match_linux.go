@@ -110,6 +110,12 @@ func logAs(k kind) clause {
 	return clause{&expr.Log{Key: 1<<unix.NFTA_LOG_GROUP | 1<<unix.NFTA_LOG_PREFIX, Group: logGroup, Data: []byte(k)}}
 }
 
+// meta mark & 0 != @SET, for a set whose only element is 0
+func isEmpty(set *nftables.Set) clause {
+	return slices.Concat(clause{&expr.Meta{Key: expr.MetaKeyMARK, Register: 1}}, masked(0, 0, 0, 0),
+		clause{&expr.Lookup{SourceRegister: 1, SetName: set.Name, SetID: set.ID, Invert: true}})
+}
+
 func counter() clause { return clause{&expr.Counter{}} }
 
 // accept ends a packet's way through this table. Other tables still have their say.

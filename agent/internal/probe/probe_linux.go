@@ -106,11 +106,11 @@ func (p *Probe) open() error {
 	if err != nil {
 		return fmt.Errorf("read this machine's routes: %w", err)
 	}
-	ts, err := openTables(p.Namespace)
+	ts, err := openTables()
 	if err != nil {
 		return fmt.Errorf("connect to nftables: %w", err)
 	}
-	p.rules = &rules{tables: ts, sweep: p.Sweep}
+	p.rules = &rules{tables: ts, sweep: p.Sweep, lifetime: idleAfter}
 	p.closers = append(p.closers, ts.conn.CloseLasting, p.rules.remove)
 	if err := p.rules.install(); err != nil {
 		return fmt.Errorf("install the probe's nftables rules, which need Linux 5.4 and the modules nf_tables, nft_log and nfnetlink_log: %w", err)
@@ -141,7 +141,7 @@ func (p *Probe) setMachine(m *machine) {
 // Until returns when it stopped watching, once Run has returned.
 func (p *Probe) Until() time.Time { return p.until }
 
-// Close removes the probe's rules.
+// Close removes the probe's rules, and leaves their hooks.
 func (p *Probe) Close() error {
 	var errs []error
 	for _, closer := range slices.Backward(p.closers) {
@@ -218,7 +218,7 @@ func (p *Probe) watch(until, ctx context.Context, sink Sink) (time.Time, error) 
 }
 
 func (p *Probe) hasFinished(complete time.Time) bool {
-	if held, answered := p.audit.follower.waiting(); p.audit.awaitsDrops() || held && answered {
+	if held, answered := p.audit.follower.waiting(); held && answered {
 		return time.Since(p.until) > followWithin
 	}
 	return complete.Equal(p.until) || time.Since(p.until) > finishWithin

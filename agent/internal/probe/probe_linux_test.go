@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -185,6 +186,12 @@ func watch(t *testing.T, m *rig.Machine, buffer int) *tally {
 }
 
 func run(t *testing.T, p *Probe) *tally {
+	s := start(t, p)
+	s.take()
+	return s
+}
+
+func start(t *testing.T, p *Probe) *tally {
 	s := &tally{t: t, hurry: p.audit.changed, flows: map[string]int{}, witnesses: map[string]bool{}}
 	p.audit.answeredSince = time.Now().Add(-returnWithin) // No other probe is starting.
 	// Nor is any untracked exchange older than this one.
@@ -192,7 +199,6 @@ func run(t *testing.T, p *Probe) *tally {
 	done := make(chan error, 1)
 	go func() { done <- p.Run(t.Context(), s, alone{s}) }()
 	t.Cleanup(func() { rig.Check(t, errors.Join(<-done, p.Close())) })
-	s.take()
 	return s
 }
 
@@ -598,7 +604,7 @@ func TestBridgeThatSkipsConntrackIsSeenInPartAndNamed(t *testing.T) {
 }
 
 func TestRulesOutlastAFirewallReload(t *testing.T) {
-	rig.NeedKernel(t, 5, 12, "for a table to have an owner")
+	rig.NeedKernel(t, 6, 9, "for a table to outlast its owner")
 	router, caller := pair(t)
 	s := watch(t, router, DefaultBuffer)
 	saved := router.Nft("list ruleset")
@@ -616,11 +622,7 @@ func TestRulesOutlastAFirewallReload(t *testing.T) {
 
 func TestRulesWithNoOwnerComeBackAfterAFirewallReload(t *testing.T) {
 	router, caller := pair(t)
-	p, err := Open(configFor(router, DefaultBuffer))
-	rig.Check(t, err)
-	p.rules.flags = 0 // As on an older kernel.
-	rig.Check(t, p.rules.install())
-	s := run(t, p)
+	s := watchWithNoOwner(t, router)
 	router.Nft("flush ruleset")
 	rig.Eventually(t, func() error {
 		_, lost := s.take()
@@ -630,18 +632,23 @@ func TestRulesWithNoOwnerComeBackAfterAFirewallReload(t *testing.T) {
 	s.want(map[string]int{toCheckout: 1})
 }
 
-func TestProbeHasItsMachineToItselfAndLeavesItAsItWas(t *testing.T) {
+func TestProbeHasItsMachineToItselfAndLeavesOnlyEmptyHooks(t *testing.T) {
 	t.Parallel()
 	router := rig.NewRouter(t)
 	before := router.Nft("list ruleset")
 	p, err := Open(configFor(router, DefaultBuffer))
 	rig.Check(t, err)
-	during := router.Nft("list ruleset")
-	if _, err := Open(configFor(router, DefaultBuffer)); err == nil || !strings.Contains(err.Error(), "no other probe") || router.Nft("list ruleset") != during {
+	rules := func() string {
+		return regexp.MustCompile(`expires \w+`).ReplaceAllString(router.Nft("list ruleset"), "")
+	}
+	during := rules()
+	if _, err := Open(configFor(router, DefaultBuffer)); err == nil || !strings.Contains(err.Error(), "no other probe") || rules() != during {
 		t.Errorf("a second probe gave %v, or changed the first one's rules", err)
 	}
 	rig.Check(t, p.Close())
-	if after := router.Nft("list ruleset"); after != before || during == before {
+	after := rules()
+	emptyTable := regexp.MustCompile(`table \w+ leasemap {\s+(flags .*\s+)?(chain \S+ {\s+type filter hook \w+ priority [^;]+; policy accept;\s+}\s+)+}\n`)
+	if emptyTable.ReplaceAllString(after, "") != before || during == after {
 		t.Errorf("the rules were\n%s\nand then\n%s\nand now are\n%s", before, during, after)
 	}
 }

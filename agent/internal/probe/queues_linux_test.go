@@ -15,7 +15,8 @@ import (
 )
 
 // bindQueue takes a machine's NFQUEUE 1, and judges none of its packets.
-func bindQueue(t *testing.T, m *rig.Machine) (conn *netlink.Conn) {
+func bindQueue(t *testing.T, m *rig.Machine) {
+	var conn *netlink.Conn
 	const messageConfig, configCommand, configParameters, commandBind, copyHeaders = 2, 1, 2, 1, 1
 	rig.Check(t, netns.Do(m.Path, func() (err error) {
 		conn, err = netlink.Dial(unix.NETLINK_NETFILTER, nil)
@@ -28,7 +29,6 @@ func bindQueue(t *testing.T, m *rig.Machine) (conn *netlink.Conn) {
 	rig.Check(t, err)
 	_, err = conn.Execute(request)
 	rig.Check(t, err)
-	return conn
 }
 
 func wantOneQueued(t *testing.T, m *rig.Machine) {
@@ -47,7 +47,7 @@ func TestPacketsWaitOnInAQueueWhileProbesComeAndGo(t *testing.T) {
 	router, caller := pair(t)
 	rig.Need(t, "iptables")
 	router.Run("iptables -A FORWARD -p udp --dport 9000 -j NFQUEUE --queue-num 1")
-	before, queue := router.Nft("list tables"), bindQueue(t, router)
+	bindQueue(t, router)
 	caller.Datagram("10.0.0.9:9000")
 	wantOneQueued(t, router)
 
@@ -66,28 +66,27 @@ func TestPacketsWaitOnInAQueueWhileProbesComeAndGo(t *testing.T) {
 	if left := router.Nft("list ruleset"); strings.Contains(left, "log") || strings.Contains(left, "set ") {
 		t.Errorf("it left more than its hooks:\n%s", left)
 	}
-
-	rig.Check(t, queue.Close())
-	p, err := Open(configFor(router, DefaultBuffer))
-	rig.Check(t, err)
-	rig.Check(t, p.Close())
-	if after := router.Nft("list tables"); after != before {
-		t.Errorf("with no queue, it left\n%s", after)
-	}
 }
 
+// The probe never finds that queue empty.
 func TestPacketsWaitOnInAQueueThatIsYoungerThanTheProbe(t *testing.T) {
-	router, caller := pair(t)
-	rig.Need(t, "iptables")
-	router.Run("iptables -A FORWARD -p udp --dport 9000 -j NFQUEUE --queue-num 1")
-	t.Run("the probe", func(run *testing.T) {
-		s := watch(run, router, DefaultBuffer)
-		bindQueue(t, router)
-		s.take()
-		caller.Call("10.0.0.9:8080", 1)
-		s.want(map[string]int{toCheckout: 1})
-		caller.Datagram("10.0.0.9:9000")
-		wantOneQueued(run, router)
-	})
-	wantOneQueued(t, router)
+	for _, killed := range []bool{false, true} {
+		t.Run(fmt.Sprint("killed: ", killed), func(t *testing.T) {
+			router, caller := pair(t)
+			rig.Need(t, "iptables")
+			router.Run("iptables -A FORWARD -p udp --dport 9000 -j NFQUEUE --queue-num 1")
+			p, err := Open(configFor(router, DefaultBuffer))
+			rig.Check(t, err)
+			bindQueue(t, router)
+			caller.Datagram("10.0.0.9:9000")
+			if wantOneQueued(t, router); killed {
+				p.closers = p.closers[:len(p.closers)-1]
+			}
+			rig.Check(t, p.Close())
+			s := watch(t, router, DefaultBuffer)
+			caller.Call("10.0.0.9:8080", 1)
+			s.want(map[string]int{toCheckout: 1})
+			wantOneQueued(t, router)
+		})
+	}
 }

@@ -24,6 +24,8 @@ const (
 	maxGated = 1_000_000
 	// tickEvery is how far the time of a repeat may be off, however long its packets wait for the probe.
 	tickEvery = 100 * time.Millisecond
+	// idleAfter is how long the rules outlast a probe that is killed. One that is paused for longer misses calls.
+	idleAfter = time.Hour
 	// dynsetDelete is the kernel's NFT_DYNSET_OP_DELETE, from Linux 5.4.
 	dynsetDelete = 2
 )
@@ -49,23 +51,28 @@ type rules struct {
 	counters []*nftables.Chain
 	// sets numbers the gates. The library would do so from a variable that all its users share.
 	sets uint32
+	// running has each table's set of that name. Its element lasts for lifetime from renewed.
+	running  []*nftables.Set
+	lifetime time.Duration
+	renewed  time.Time
 }
 
-// install replaces the tables, and so starts their counters again.
+// install replaces the rules, and so starts their counters again.
 func (r *rules) install() error {
-	if r.flags == 0 && r.hasQueue() {
-		if r.replace(true) == nil {
-			return nil
-		}
-		_ = r.conn.Flush() // Another release left other hooks. Nothing of this attempt may stay queued.
+	err := r.replace()
+	if !errors.Is(err, unix.EEXIST) && !errors.Is(err, unix.EOPNOTSUPP) {
+		return err
 	}
-	return r.replace(false)
+	for _, v := range ipVersions { // Another release has left hooks of these names elsewhere.
+		_ = r.change(unix.NFT_MSG_DELTABLE, v.family, 0) // Replacing meets any error.
+	}
+	return r.replace()
 }
 
-func (r *rules) replace(spare bool) error {
-	r.counters = nil
+func (r *rules) replace() error {
+	r.counters, r.running = nil, nil
 	for _, v := range ipVersions {
-		if err := r.addIP(v, spare); err != nil {
+		if err := r.addIP(v); err != nil {
 			return err
 		}
 	}
@@ -73,16 +80,49 @@ func (r *rules) replace(spare bool) error {
 		return err
 	}
 	needed := len(r.counters)
-	r.bridged = r.addBridge(spare) == nil
+	r.bridged = r.addBridge() == nil
 	if !r.bridged {
-		r.counters = r.counters[:needed]
-		_ = r.deleteTable(nftables.TableFamilyBridge) // There may be no such family.
+		r.counters, r.running = r.counters[:needed], r.running[:len(ipVersions)]
+	}
+	return r.renew()
+}
+
+// addTable returns a family's table, whose hooks do nothing until renew.
+func (r *rules) addTable(family nftables.TableFamily) (table, error) {
+	t, err := r.newTable(family)
+	if err != nil {
+		return t, err
+	}
+	r.sets++
+	t.running = &nftables.Set{Table: t.Table, Name: "running", ID: r.sets, KeyType: nftables.TypeMark, HasTimeout: true, Timeout: r.lifetime}
+	r.running = append(r.running, t.running)
+	return t, r.conn.AddSet(t.running, nil)
+}
+
+// renew keeps the rules at work for another lifetime. One transaction replaces the elements, so no packet finds none.
+func (r *rules) renew() error {
+	var errs []error
+	for _, set := range r.running {
+		r.conn.FlushSet(set)
+		errs = append(errs, r.conn.SetAddElements(set, []nftables.SetElement{{Key: native(0)}}))
+	}
+	r.renewed = time.Now()
+	return errors.Join(append(errs, r.conn.Flush())...)
+}
+
+// keepRunning renews the rules 60 times in a lifetime. It returns errRulesIdle if that is too late.
+func (r *rules) keepRunning() error {
+	switch age := time.Since(r.renewed); {
+	case age >= r.lifetime:
+		return errRulesIdle
+	case age >= r.lifetime/60 && r.renew() != nil:
+		return errRulesGone
 	}
 	return nil
 }
 
-func (r *rules) addIP(v ipVersion, spare bool) error {
-	t, err := r.newTable(v.family, spare)
+func (r *rules) addIP(v ipVersion) error {
+	t, err := r.addTable(v.family)
 	if err != nil {
 		return err
 	}
@@ -223,8 +263,8 @@ func (r *rules) newGateFor(t table, name string, key setKey, shutFor time.Durati
 
 // addBridge copies the handshakes on bridges that keep their packets from the IP hooks.
 // On other bridges they come twice, which does no harm. It also copies the solicitations on every bridge.
-func (r *rules) addBridge(spare bool) error {
-	t, err := r.newTable(nftables.TableFamilyBridge, spare)
+func (r *rules) addBridge() error {
+	t, err := r.addTable(nftables.TableFamilyBridge)
 	if err != nil {
 		return err
 	}
@@ -269,7 +309,10 @@ type count struct {
 	tagged uint64
 }
 
-var errRulesGone = errors.New("something removed the probe's nftables rules")
+var (
+	errRulesGone = errors.New("something removed the probe's nftables rules")
+	errRulesIdle = errors.New("the probe was paused until its nftables rules went idle")
+)
 
 func (r *rules) count() (count, error) {
 	var total count
@@ -298,16 +341,8 @@ func (r *rules) count() (count, error) {
 
 func (r *rules) remove() error {
 	var errs []error
-	spare := r.flags == 0 && r.hasQueue()
-	remove := func(family nftables.TableFamily) {
-		_, err := r.clearTable(family, spare)
-		errs = append(errs, err)
-	}
-	for _, v := range ipVersions {
-		remove(v.family)
-	}
-	if r.bridged {
-		remove(nftables.TableFamilyBridge)
+	for _, set := range r.running {
+		errs = append(errs, r.empty(set.Table.Family))
 	}
 	return errors.Join(errs...)
 }

@@ -12,28 +12,26 @@ import (
 
 const (
 	tableName = "leasemap"
-	// tableOwned is the kernel's NFT_TABLE_F_OWNER, from Linux 5.12. Only the socket that made
-	// such a table can change it, and the table goes when that closes, however the probe ends.
-	tableOwned = 2
+	// tableKept has the kernel's NFT_TABLE_F_OWNER and NFT_TABLE_F_PERSIST, from Linux 6.9. Only the socket that
+	// has taken such a table can change it. Once that closes the table stays, and another may take it.
+	tableKept = 2 | 4
 	// replyBytes holds the kernel's replies to a whole transaction. The library waits for ever for any that found no room.
 	replyBytes = 4 << 20
 )
 
-// tables makes and deletes the probe's nftables tables, since the library can't give one flags.
+// tables makes the probe's nftables tables, since the library can't give one flags.
+//
+// Invariant: no hook that can be used again is removed, however the probe ends, since the kernel then drops all packets that wait in
+// the namespace's NFQUEUEs. So a table is only emptied, and never has an owner with which it would go.
 type tables struct {
 	conn *nftables.Conn
 	// socket is the one that conn uses.
 	socket *netlink.Conn
 	flags  uint32
-	// namespace is as in a Config.
-	namespace string
 }
 
-func openTables(namespace string) (*tables, error) {
-	ts := &tables{flags: tableOwned, namespace: namespace}
-	if ts.hasQueue() {
-		ts.flags = 0
-	}
+func openTables() (*tables, error) {
+	ts := &tables{flags: tableKept}
 	var err error
 	ts.conn, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(c *netlink.Conn) error {
 		ts.socket = c
@@ -42,24 +40,39 @@ func openTables(namespace string) (*tables, error) {
 	return ts, err
 }
 
-// newTable replaces a family's table with an empty one, at once. To spare queued packets, it keeps that one's hooks.
-func (ts *tables) newTable(family nftables.TableFamily, spare bool) (table, error) {
-	t := table{&nftables.Table{Family: family, Name: tableName}, ts.conn}
-	if left, err := ts.clearTable(family, spare); left || err != nil {
-		return t, err
-	}
+// newTable takes a family's table, or makes one. It has nothing but the hooks of an earlier run.
+func (ts *tables) newTable(family nftables.TableFamily) (table, error) {
 	err := ts.change(unix.NFT_MSG_NEWTABLE, family, ts.flags)
 	if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EOPNOTSUPP) {
-		err = ts.change(unix.NFT_MSG_NEWTABLE, family, 0) // An older kernel.
+		err = ts.change(unix.NFT_MSG_NEWTABLE, family, 0) // An older kernel, or a table that was made without them.
 	}
-	return t, err
+	if err == nil {
+		err = ts.empty(family)
+	}
+	return table{Table: &nftables.Table{Family: family, Name: tableName}, conn: ts.conn}, err
 }
 
-func (ts *tables) deleteTable(family nftables.TableFamily) error {
-	if err := ts.change(unix.NFT_MSG_DELTABLE, family, 0); !errors.Is(err, unix.ENOENT) {
+// empty deletes all of a table but its hooks.
+func (ts *tables) empty(family nftables.TableFamily) error {
+	chains, err := ts.conn.ListChainsOfTableFamily(family)
+	if chains = slices.DeleteFunc(chains, func(c *nftables.Chain) bool { return c.Table.Name != tableName }); len(chains) == 0 {
 		return err
 	}
-	return nil
+	t := &nftables.Table{Family: family, Name: tableName}
+	sets, err := ts.conn.GetSets(t)
+	if err != nil {
+		return err
+	}
+	ts.conn.FlushTable(t)
+	for _, c := range chains {
+		if c.Hooknum == nil {
+			ts.conn.DelChain(c)
+		}
+	}
+	for _, s := range sets {
+		ts.conn.DelSet(s)
+	}
+	return ts.conn.Flush()
 }
 
 // change sends a transaction of one message.
@@ -90,6 +103,8 @@ func batchMark(typ netfilter.MessageType) (netlink.Message, error) {
 type table struct {
 	*nftables.Table
 	conn *nftables.Conn
+	// running has an element for as long as the rules should work.
+	running *nftables.Set
 }
 
 func (t table) chain(name string) chain {
@@ -97,7 +112,9 @@ func (t table) chain(name string) chain {
 }
 
 func (t table) hook(name string, hook *nftables.ChainHook, priority nftables.ChainPriority) chain {
-	return chain{t.conn.AddChain(&nftables.Chain{Table: t.Table, Name: name, Type: nftables.ChainTypeFilter, Hooknum: hook, Priority: &priority}), t.conn}
+	c := chain{t.conn.AddChain(&nftables.Chain{Table: t.Table, Name: name, Type: nftables.ChainTypeFilter, Hooknum: hook, Priority: &priority}), t.conn}
+	c.add(isEmpty(t.running), accept())
+	return c
 }
 
 type chain struct {
