@@ -28,21 +28,19 @@ type ProbedAnswer struct {
 	// Machines has other probes' own addresses. Those with no Until are in the asker's guests' ranges, and
 	// their probes are running. Those with one were called, and their probes have stopped.
 	Machines []ProbedAddress `json:"machines,omitempty"`
-	// Shared has the names of calls that the asker took to be seen for the first time, and that another probe has counted.
+	// Shared has those of the names of datagrams in the query that another probe has stated.
 	Shared []ProbedAddress `json:"shared,omitempty"`
 	// Nested has the ranges behind the running Machines, if the query wants them.
 	Nested []NestedRange `json:"nested,omitempty"`
-	// Unrouted has the calls asked about whose load balancer had no route. Unsettled has those whose
-	// route a late lease may yet take away, and which the probe should ask about again.
-	Unrouted  []BalancedCalls `json:"unrouted,omitempty"`
-	Unsettled []BalancedCalls `json:"unsettled,omitempty"`
+	// Declared has the ranges that routers' probes count for, if the query wants them. No two probes' overlap.
+	Declared []DeclaredRange `json:"declared,omitempty"`
 }
 
-// BalancedCalls came through a socket of a load balancer with no probe, at the times First and Last.
-type BalancedCalls struct {
-	Balancer netip.AddrPort `json:"balancer"`
-	First    time.Time      `json:"first"`
-	Last     time.Time      `json:"last"`
+// A DeclaredRange has callers with no probe, whose router's probe counts their calls to others with none.
+type DeclaredRange struct {
+	Range netip.Prefix `json:"range"`
+	// Own says that this is the asker's.
+	Own bool `json:"own,omitempty"`
 }
 
 // A NestedRange has the guests of a machine that is itself a guest, and whose probe counts their calls.
@@ -62,6 +60,4 @@ type ProbedAddress struct {
 	Until   time.Time  `json:"until,omitzero"`
 	// Routed comes with such an Until. It says that a probed machine routes the address to a guest, so its probe may yet state it.
 	Routed bool `json:"routed,omitempty"`
-	// Balancer is the socket that a Shared call was sent to, if that is in a network of the asker's.
-	Balancer netip.AddrPort `json:"balancer,omitzero"`
 }

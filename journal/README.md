@@ -23,6 +23,7 @@ containers, with leases up to 90 s late.
 | Ingest | [How a probe states progress, retries and spools](client.md) |
 | | [Streams, not HTTP, for probes](probe-transport.md) |
 | | [A slow clock, or a slow path](slow-clocks.md) |
+| | [A probe counts only what it saw](probe-counts-what-it-saw.md) |
 | | [Fewer wake-ups](wake-ups.md) |
 | | [What refusing costs](overload.md) |
 | | [Credit, and live flows first](credit.md) |

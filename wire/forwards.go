@@ -146,3 +146,16 @@ func ParseForwarding(data []byte) (f Forwarding, _ error) {
 	}
 	return f, nil
 }
+
+func appendSocket(dst []byte, s netip.AddrPort) []byte {
+	return varint.Append(varint.AppendString(dst, string(s.Addr().AsSlice())), uint64(s.Port()))
+}
+
+// readSocket returns one that is not valid if it is empty or malformed.
+func readSocket(r *varint.Reader) netip.AddrPort {
+	ip, _ := netip.AddrFromSlice(r.Bytes(r.Count(1)))
+	if port := r.Uint(); ip.IsValid() && port <= math.MaxUint16 {
+		return netip.AddrPortFrom(ip, uint16(port))
+	}
+	return netip.AddrPort{}
+}

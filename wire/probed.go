@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -36,12 +35,14 @@ const (
 	endFlag
 	// passingFlag goes with routedFlag, which to release 0.4.1 says the same.
 	passingFlag
+	// declaredFlag is set only in a declaredEntry.
+	declaredFlag
 )
 
-// These are the flags of the entries that give the Until and the Port of the range before them.
+// These are the flags of the entries that give the Until and the DeclaredAt of the range before them.
 const (
-	untilEntry = endFlag | routedFlag | ipv6Flag
-	portEntry  = untilEntry | passingFlag
+	untilEntry    = endFlag | routedFlag | ipv6Flag
+	declaredEntry = untilEntry | declaredFlag
 )
 
 var errProbed = errors.New("the query is malformed")
@@ -66,16 +67,14 @@ type ProbedQuery struct {
 	Called Addresses
 	// Number counts the queries since WatchingSince, from 1, so that a delayed one is known. It is 0 if absent.
 	Number uint64
-	// It took no other probe to have counted the calls that have the names in Unshared.
+	// It took no other probe to have stated the names in Unshared.
 	Unshared Addresses
 	// CheckLag is how far the probe's progress may pass a call that it has yet to ask about, in whole seconds up to 255.
 	// Restated says that it is new, and so must be stored even if the node's last reading has the same.
 	CheckLag time.Duration
 	Restated bool
-	// WantsNested asks for the answer's Nested, which a probe of 0.5.0 can't read.
-	WantsNested bool
-	// It took the balancers of these calls to have routes. There are up to api.MaxProbedExceptions.
-	Balanced []api.BalancedCalls
+	// WantsNested asks for the answer's Nested, which a probe of 0.5.0 can't read, and WantsDeclared for its Declared, which one of 0.5.1 can't.
+	WantsNested, WantsDeclared bool
 }
 
 // Append appends the encoded query to dst.
@@ -86,7 +85,7 @@ func (q *ProbedQuery) Append(dst []byte) []byte {
 		dst = le.AppendUint64(dst, uint64(t))
 	}
 	parts := [][]byte{q.Machine, q.Left.four, q.Left.six, q.Reported.four, q.Reported.six}
-	lags := q.CheckLag != 0 || q.Restated || q.WantsNested || len(q.Balanced) > 0
+	lags := q.CheckLag != 0 || q.Restated || q.WantsNested || q.WantsDeclared
 	numbered := q.Number != 0 || q.Unshared.Size() > 0 || lags
 	if q.Called.Size() > 0 || q.Reason != "" || numbered {
 		parts = append(parts, q.Called.four, q.Called.six)
@@ -101,45 +100,9 @@ func (q *ProbedQuery) Append(dst []byte) []byte {
 		dst = appendParts(dst, q.Unshared.four, q.Unshared.six)
 	}
 	if lags {
-		dst = append(dst, byte(q.CheckLag/time.Second), byte(varint.Bit(q.Restated)|varint.Bit(q.WantsNested)<<1))
-	}
-	if len(q.Balanced) > 0 {
-		dst = appendBalanced(dst, q.Balanced)
+		dst = append(dst, byte(q.CheckLag/time.Second), byte(varint.Bit(q.Restated)|varint.Bit(q.WantsNested)<<1|varint.Bit(q.WantsDeclared)<<2))
 	}
 	return dst
-}
-
-func appendSocket(dst []byte, s netip.AddrPort) []byte {
-	return varint.Append(varint.AppendString(dst, string(s.Addr().AsSlice())), uint64(s.Port()))
-}
-
-// readSocket returns one that is not valid if it is empty or malformed.
-func readSocket(r *varint.Reader) netip.AddrPort {
-	ip, _ := netip.AddrFromSlice(r.Bytes(r.Count(1)))
-	if port := r.Uint(); ip.IsValid() && port <= math.MaxUint16 {
-		return netip.AddrPortFrom(ip, uint16(port))
-	}
-	return netip.AddrPort{}
-}
-
-func appendBalanced(dst []byte, list []api.BalancedCalls) []byte {
-	dst = varint.Append(dst, uint64(len(list)))
-	for _, b := range list {
-		dst = varint.Append(appendSocket(dst, b.Balancer), uint64(b.First.UnixNano()), uint64(b.Last.UnixNano()))
-	}
-	return dst
-}
-
-func readBalanced(r *varint.Reader) (list []api.BalancedCalls) {
-	for range r.Count(1) {
-		socket, first, last := readSocket(r), r.Uint(), r.Uint()
-		if !socket.IsValid() || first > last || last >= Forever/2 || len(list) == api.MaxProbedExceptions {
-			r.Fail()
-			return nil
-		}
-		list = append(list, api.BalancedCalls{Balancer: socket, First: time.Unix(0, int64(first)).UTC(), Last: time.Unix(0, int64(last)).UTC()})
-	}
-	return list
 }
 
 func appendParts(dst []byte, parts ...[]byte) []byte {
@@ -177,12 +140,11 @@ func ParseProbedQuery(data []byte) (ProbedQuery, error) {
 		}
 		if len(r.rest) > 0 {
 			lag, flags := r.number(1), r.number(1)
-			q.CheckLag, q.Restated, q.WantsNested = time.Duration(lag)*time.Second, flags&1 != 0, flags&2 != 0
-			empty, r.short = lag+flags == 0, r.short || flags > 3
-		}
-		if len(r.rest) > 0 {
-			q.Balanced = readBalanced(&varint.Reader{Rest: r.rest})
-			empty, r.rest = len(q.Balanced) == 0 || !bytes.Equal(appendBalanced(nil, q.Balanced), r.rest), nil
+			q.CheckLag, q.Restated, q.WantsNested, q.WantsDeclared = time.Duration(lag)*time.Second, flags&1 != 0, flags&2 != 0, flags&4 != 0
+			empty, r.short = lag+flags == 0 && len(r.rest) == 0, r.short || flags > 7
+			if !q.WantsDeclared { // A probe of 0.5.1 may go on to list load balancers.
+				r.rest = nil
+			}
 		}
 		if empty { // Empty parts at the end are left out.
 			return ProbedQuery{}, errProbed
@@ -200,10 +162,13 @@ func ParseProbedQuery(data []byte) (ProbedQuery, error) {
 // sharedList is the place of Shared among an answer's lists.
 const sharedList = 3
 
+// unused stands where a probe of 0.5.1 reads about load balancers.
+const unused = "\x00\x00"
+
 func appendAnswer(dst []byte, a *api.ProbedAnswer) []byte {
 	dst = varint.Append(dst, uint64(a.AgeSeconds*1e9), uint64(a.EverySeconds*1e9), uint64(a.PublishedDigest))
 	lists := [][]api.ProbedAddress{a.Left, a.Reported, a.Machines, a.Shared}
-	extended := len(a.Nested)+len(a.Unrouted)+len(a.Unsettled) > 0
+	extended := len(a.Nested)+len(a.Declared) > 0
 	for !extended && len(lists) > 2 && len(lists[len(lists)-1]) == 0 {
 		lists = lists[:len(lists)-1]
 	}
@@ -219,18 +184,25 @@ func appendAnswer(dst []byte, a *api.ProbedAnswer) []byte {
 			}
 			dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, since), until)
 			if i == sharedList {
-				dst = appendSocket(dst, e.Balancer)
+				dst = append(dst, unused...)
 			}
 		}
 	}
 	if extended {
-		dst = appendBalanced(appendBalanced(dst, a.Unrouted), a.Unsettled)
+		dst = append(dst, unused...)
+	}
+	for _, d := range a.Declared {
+		dst = appendGuests(dst, netip.Addr{}, d.Range, d.Own)
 	}
 	for _, n := range a.Nested {
-		dst = varint.AppendString(varint.AppendString(dst, string(n.Machine.AsSlice())), string(n.Range.Addr().AsSlice()))
-		dst = varint.Append(dst, uint64(n.Range.Bits()), varint.Bit(n.Unstated))
+		dst = appendGuests(dst, n.Machine, n.Range, n.Unstated)
 	}
 	return dst
+}
+
+func appendGuests(dst []byte, machine netip.Addr, guests netip.Prefix, flag bool) []byte {
+	dst = varint.AppendString(varint.AppendString(dst, string(machine.AsSlice())), string(guests.Addr().AsSlice()))
+	return varint.Append(dst, uint64(guests.Bits()), varint.Bit(flag))
 }
 
 func nanosOrZero(t time.Time) uint64 {
@@ -262,23 +234,28 @@ func parseAnswer(data []byte) (*api.ProbedAnswer, error) {
 			if e.Routed = e.Since.IsZero() && e.Until.Nanosecond()&1 == 1; e.Routed {
 				e.Until = e.Until.Add(-1)
 			}
-			if i == sharedList {
-				e.Balancer = readSocket(&r)
+			if i == sharedList && string(r.Bytes(len(unused))) != unused {
+				return nil, errMessage
 			}
 			*list = append(*list, e)
 		}
 	}
-	if len(r.Rest) > 0 {
-		a.Unrouted, a.Unsettled = readBalanced(&r), readBalanced(&r)
+	if len(r.Rest) > 0 && string(r.Bytes(len(unused))) != unused {
+		return nil, errMessage
 	}
 	for len(r.Rest) > 0 {
-		machine, _ := netip.AddrFromSlice([]byte(r.Text()))
+		owner := r.Text()
+		machine, _ := netip.AddrFromSlice([]byte(owner))
 		first, _ := netip.AddrFromSlice([]byte(r.Text()))
 		n := api.NestedRange{Machine: machine, Range: netip.PrefixFrom(first, int(r.Uint())), Unstated: r.Uint() != 0}
-		if !machine.IsValid() || !n.Range.IsValid() {
+		switch {
+		case !machine.IsValid() && owner != "" || !n.Range.IsValid():
 			return nil, errMessage
+		case owner == "":
+			a.Declared = append(a.Declared, api.DeclaredRange{Range: n.Range, Own: n.Unstated})
+		default:
+			a.Nested = append(a.Nested, n)
 		}
-		a.Nested = append(a.Nested, n)
 	}
 	if !r.Done() {
 		return nil, errMessage
@@ -372,10 +349,10 @@ type MachineRange struct {
 	Routed bool
 	// Until is the Unix time from which a guests' range is no longer the machine's, or 0. Such a range counts twice towards MaxMachineRanges.
 	Until int64
-	// Passing marks a Routed entry that is no range, but the name of some calls that the probe counted on their way to a machine with no probe.
+	// Passing marks a Routed entry that is not the machine's: a range of callers whose router it is, or the name of some datagrams.
 	Passing bool
-	// Port, unless 0, makes a Passing entry the socket that the calls named after it were sent to. It counts twice too.
-	Port uint16
+	// DeclaredAt, unless 0, is the Unix time since which the probe has asked to count for such a range. It counts twice too.
+	DeclaredAt int64
 }
 
 // NewMachine packs ranges. Network names the one that the Local ones are in.
@@ -402,8 +379,8 @@ func NewMachine(network string, ranges []MachineRange) Machine {
 		if r.Until != 0 {
 			m = appendNumberEntry(m, untilEntry, uint64(r.Until))
 		}
-		if r.Port != 0 {
-			m = appendNumberEntry(m, portEntry, uint64(r.Port))
+		if r.DeclaredAt != 0 {
+			m = appendNumberEntry(m, declaredEntry, uint64(r.DeclaredAt))
 		}
 	}
 	return m
@@ -460,8 +437,8 @@ func (m Machine) Ranges() iter.Seq[MachineRange] {
 			if !prefix.IsSingleIP() {
 				prefix = prefix.Masked()
 			}
-			until, port := int64(r.numberEntry(untilEntry)), uint16(r.numberEntry(portEntry))
-			if !yield(MachineRange{prefix, flags&ownFlag != 0, flags&localFlag != 0, flags&routedFlag != 0, until, flags&passingFlag != 0, port}) {
+			until, declared := int64(r.numberEntry(untilEntry)), int64(r.numberEntry(declaredEntry))
+			if !yield(MachineRange{prefix, flags&ownFlag != 0, flags&localFlag != 0, flags&routedFlag != 0, until, flags&passingFlag != 0, declared}) {
 				return
 			}
 		}

@@ -31,18 +31,25 @@ func TestNestedRangesAreAskedForAndAnswered(t *testing.T) {
 	}
 }
 
-func TestBalancedCallsAreAskedAboutAndAnswered(t *testing.T) {
-	socket, at := netip.MustParseAddrPort("[fd00::9]:443"), time.Unix(1_800_000_000, 2).UTC()
-	calls := []api.BalancedCalls{{Balancer: socket, First: at, Last: at.Add(1)}}
-	query := (&ProbedQuery{Source: "host", WatchingSince: 1, Machine: NewMachine("", nil), Balanced: calls}).Append(nil)
-	if q, err := ParseProbedQuery(query); err != nil || !slices.Equal(q.Balanced, calls) {
+func TestDeclaredRangesAreStatedAndAnswered(t *testing.T) {
+	callers := netip.MustParsePrefix("10.1.0.0/24")
+	stated := []MachineRange{{Prefix: callers, Routed: true, Passing: true, DeclaredAt: 7}}
+	query := (&ProbedQuery{Source: "router", WatchingSince: 7, Machine: NewMachine("", stated), WantsDeclared: true}).Append(nil)
+	if q, err := ParseProbedQuery(query); err != nil || !q.WantsDeclared || !slices.Equal(slices.Collect(q.Machine.Ranges()), stated) {
 		t.Errorf("got %+v and %v", q, err)
 	}
-	if _, err := ParseProbedQuery(query[:len(query)-1]); err == nil {
-		t.Error("a query that is cut short is read")
+	sent := &api.ProbedAnswer{
+		Declared: []api.DeclaredRange{{Range: callers, Own: true}, {Range: netip.MustParsePrefix("fd00::/64")}},
+		Nested:   []api.NestedRange{{Range: callers, Machine: callers.Addr()}},
 	}
-	sent := &api.ProbedAnswer{Shared: []api.ProbedAddress{{Address: socket.Addr(), Since: at, Balancer: socket}, {Address: socket.Addr(), Since: at}}, Unsettled: calls}
 	if got, err := parseAnswer(appendAnswer(nil, sent)); err != nil || !reflect.DeepEqual(got, sent) {
 		t.Errorf("got %+v and %v", got, err)
+	}
+}
+
+func TestLoadBalancersInAQueryOfRelease051AreSkipped(t *testing.T) {
+	query := (&ProbedQuery{Source: "host", WatchingSince: 1, Machine: NewMachine("", nil), WantsNested: true}).Append(nil)
+	if q, err := ParseProbedQuery(append(query, 1, 4, 10, 0, 0, 9, 80, 1, 2)); err != nil || !q.WantsNested {
+		t.Errorf("got %+v and %v", q, err)
 	}
 }

@@ -90,10 +90,6 @@ func (n *Node) Probed(query []byte, done func(api.ProbedAnswer, *api.Error)) {
 			answer.Left[i].Until, answer.Left[i].Routed = known.settledBefore.UTC(), known.Watches(scope.NetworkOf(api.Range(e.Address)), e.Address)
 		}
 	}
-	if refusal := n.checkBalancers(&answer, q.Balanced, scope); refusal != nil {
-		done(api.ProbedAnswer{}, refusal)
-		return
-	}
 	finish := func(refusal *api.Error) {
 		answer.AgeSeconds, answer.EverySeconds = (n.env.Uptime() - known.at).Seconds(), known.every.Seconds()
 		done(answer, refusal)

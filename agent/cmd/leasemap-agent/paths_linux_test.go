@@ -35,23 +35,24 @@ func TestDatagramsCountWhateverTheirPorts(t *testing.T) {
 	f.cart.Query("192.168.0.2:53")
 	f.expect("cart -> dns", 1, 1)
 	rig.Echo(t, f.cart.Datagram("10.244.2.6:9000"))
-	f.expect("cart -> untracked", 1, 0)
+	f.expect("cart -> untracked", 1, 0) // Its sender's machine tracks it. The other can't tell its reply from a call.
 	for port := 1024; port < 1<<16; port += 1600 {
 		_, err := f.cart.Sink(fmt.Sprint("10.244.1.7:", port)).WriteTo([]byte{1}, net.UDPAddrFromAddrPort(netip.MustParseAddrPort("10.244.2.4:8125")))
 		rig.Check(t, err)
 		f.expect("cart -> metrics", 1, 0)
 	}
 	answer := f.wantMap()
-	f.wantPossible(answer)
+	f.wantPossible(answer, "untracked -> cart")
 	wantNoNotice(t, answer)
 
 	// a's probe finds no entry for this one.
 	rig.Check(t, f.a.probe.Signal(syscall.SIGSTOP))
 	f.cart.Datagram("10.244.2.4:8125")
-	f.expect("cart -> metrics", 1, 0)
 	f.a.FlushConntrack()
 	rig.Check(t, f.a.probe.Signal(syscall.SIGCONT))
-	f.wantPossible(f.wantMap())
+	if possible := f.wantMap().PossibleCallers; !slices.ContainsFunc(possible, func(p api.PossibleCaller) bool { return p.Caller == "metrics" }) {
+		t.Errorf("got the possible callers %+v", possible)
+	}
 }
 
 func TestMasqueradedDatagramsThatTheirCalleesMachineDropsAreFailedPossibleCalls(t *testing.T) {
@@ -106,7 +107,7 @@ func TestCallsAreFollowedThroughPublishedPortsOfAndFromProbedGuests(t *testing.T
 	}
 }
 
-func TestCallThatTwoRoutersCountIsNoticed(t *testing.T) {
+func TestCallThatPassesTwoRoutersCountsOnce(t *testing.T) {
 	for name, c := range map[string]struct{ server, dialled, onA, onB string }{
 		"the first changes its destination": {"10.2.0.2", "10.1.0.1", "add rule ip way before ip daddr 10.1.0.1 dnat to 10.2.0.2", ""},
 		"the second masquerades it":         {"203.0.113.2", "203.0.113.2", "", "add rule ip way after ip saddr 10.1.0.2 masquerade"},
@@ -125,23 +126,29 @@ func TestCallThatTwoRoutersCountIsNoticed(t *testing.T) {
 			attach(f.b, c.onB, "server", c.server).Serve(c.server + ":80")
 			f.a.Run("ip route add " + c.server + " via 192.168.0.2")
 			f.b.Run("ip route add 10.1.0.2 via 192.168.0.1")
-			f.begin(probedRanges, "--unprobed=10.1.0.2,10.2.0.2")
-			called := time.Now()
-			app.Call(c.dialled+":80", 1)
-			f.wantAudited(called, "10.1.0.2 may count twice")
+			f.probeFlags = []string{probedRanges, "--unprobed=10.1.0.2,10.2.0.2", "--counts-for=10.1.0.0/24"}
+			f.startProbes(f.a)
+			rig.Eventually(t, func() error { // Until the cluster has granted the range.
+				app.Call(c.dialled+":80", 1)
+				answer, err := f.Edges(t.Context(), client.Query{Caller: "app"})
+				return errors.Join(err, rig.Unless(len(answer.Edges) > 0, "no call counts"))
+			})
+			f.startProbes(f.b) // The cluster refuses it the same range.
+			f.began = time.Now().Truncate(10 * time.Second).Add(10 * time.Second)
+			time.Sleep(time.Until(f.began))
+			f.call(app, c.dialled+":80", "server", 3)
+			f.wantMap()
 		})
 	}
 }
 
-func TestCallsThroughABalancerAreNoticedBesideDirectOnes(t *testing.T) {
+func TestCallsThroughABalancerWithNoRouteCountOnceWhereTheyWereDialled(t *testing.T) {
 	f := newUnprobedFleet(t)
 	f.addBalancer()
 	f.begin(probedRanges, "--unprobed=192.168.0.9")
-	called := time.Now()
 	f.call(f.cart, "192.168.0.9:443", "legacy", 3)
 	f.call(f.cart, "10.244.2.9:8080", "checkout", 3)
 	f.wantMap()
-	f.wantAudited(called, "10.244.2.9:8080 come through a load balancer")
 }
 
 func TestCallsThroughABalancerWithARouteHaveNoNotice(t *testing.T) {

@@ -39,8 +39,8 @@ const (
 type probeOptions struct {
 	sourceFlags
 	probe.Config
-	node, probed, unprobed string
-	spoolBytes             int64
+	node, probed, unprobed, countsFor string
+	spoolBytes                        int64
 }
 
 func newProbeCommand() *cobra.Command {
@@ -57,8 +57,9 @@ after NAT.
 The caller's machine counts a call. Of those from other machines, it counts only the
 ones from outside --probed, or inside --unprobed, and sends witnesses of the rest. Give
 every probe the same ranges. If they prove wrong, answers list possible callers, and a
-notice names an address. A call to a port that another machine
-forwards, such as a NodePort, waits until that machine's probe has said where it led.
+notice names an address. A router only witnesses the calls that it passes on between
+machines with no probe, unless --counts-for has the caller. A call to a port that another
+machine forwards, such as a NodePort, waits until that machine's probe has said where it led.
 
 It needs CAP_NET_ADMIN and the machine's network namespace. It keeps nftables
 tables named leasemap, which copy packet headers to it, and stay empty once it stops.
@@ -78,6 +79,7 @@ their windows.`,
 	flags.StringVar(&o.node, "node", host, "this machine's `NAME`, which goes into the default source name")
 	flags.StringVar(&o.probed, "probed", cmp.Or(os.Getenv("LEASEMAP_PROBED"), privateRanges), "`CIDR,...` of the machines that have a probe, and of their containers (or $LEASEMAP_PROBED)")
 	flags.StringVar(&o.unprobed, "unprobed", os.Getenv("LEASEMAP_UNPROBED"), "`CIDR,...` inside --probed that have none (or $LEASEMAP_UNPROBED)")
+	flags.StringVar(&o.countsFor, "counts-for", "", "on a router, `CIDR,...` of the callers with no probe whose calls it counts; no other probe's may overlap")
 	flags.StringVar(&o.Namespace, "netns", "", "watch the network namespace at this `PATH`, and not the probe's own")
 	flags.DurationVar(&o.Sweep, "sweep", probe.DefaultSweep, "how often a busy connection is reported again, from 1s to 30s")
 	flags.IntVar(&o.Buffer, "buffer", probe.DefaultBuffer, "`BYTES` of packet headers that the kernel may queue")
@@ -93,6 +95,12 @@ func (o *probeOptions) report(ctx context.Context, c *client.Client) (err error)
 		return err
 	}
 	if o.Fleet.Unprobed, err = parseRanges("--unprobed", o.unprobed); err != nil {
+		return err
+	}
+	if o.Fleet.CountsFor, err = parseRanges("--counts-for", o.countsFor); err != nil {
+		return err
+	}
+	if err := o.Fleet.Check(); err != nil {
 		return err
 	}
 	if o.Namespace != "" {

@@ -59,8 +59,10 @@ const (
 	hasNoProbe
 	// isNoStoppedMachine is assumed of a callee, since no probe says where such a machine's ports lead.
 	isNoStoppedMachine
-	// isUnshared is assumed of a name for some calls: no other probe has counted them. See passages.
+	// isUnshared is assumed of a name for some datagrams: no other probe has stopped them. See drops.
 	isUnshared
+	// isUndeclared is assumed of an opener with no probe: no other probe counts for it. See declarations.
+	isUndeclared
 	assumptions
 )
 
@@ -80,14 +82,13 @@ type audit struct {
 	publisher *publisher
 	follower  *follower
 	nested    nestedProbes
-	passages  *passages
+	declared  declarations
 
 	mu sync.Mutex
 	// unjudged has the calls that rest on each assumption, but for those of a query that is under way.
-	unjudged  [assumptions]periods
-	balancers balancers
-	drops     drops
-	saver     nameSaver
+	unjudged [assumptions]periods
+	drops    drops
+	saver    nameSaver
 	// waiting has the calls that progress waits for, and asking those of a query that is under way.
 	// guests has the calls of guests, which may just have started or stopped a probe.
 	waiting, asking, guests period
@@ -134,8 +135,8 @@ func newAudit(cfg Config, since time.Time) *audit {
 			ports: map[netip.Prefix]uint32{}, unrouted: map[netip.Addr]unroutedGuest{},
 		},
 		publisher: newPublisher(cfg, since), follower: newFollower(cfg, since), nested: nestedProbes{counted: periods{}, left: periods{}, former: map[key]uint32{}},
-		passages: newPassages(), unjudged: [assumptions]periods{{}, {}, {}, {}},
-		drops: newDrops(), saver: nameSaver{write: maybe.WriteFile},
+		unjudged: [assumptions]periods{{}, {}, {}, {}, {}},
+		drops:    newDrops(), saver: nameSaver{write: maybe.WriteFile},
 	}
 }
 
@@ -307,7 +308,7 @@ func (a *audit) finish(ctx context.Context, cluster Cluster) error {
 	unchecked := a.drops.abandon(a.unjudged[isUnshared])
 	a.note(unchecked.calls, unchecked.reason)
 	err := a.ask(ctx, cluster, true)
-	for err == nil && (a.resume != [assumptions]netip.Addr{} || a.unsent != notice{} || a.balancers.unasked) {
+	for err == nil && (a.resume != [assumptions]netip.Addr{} || a.unsent != notice{}) {
 		err = a.ask(ctx, cluster, true)
 	}
 	if err == nil && a.lag.stated != 0 {
@@ -378,7 +379,6 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 		signal(a.awaited)
 	}
 	a.drops.expire(a.unjudged[isUnshared], forgetBefore)
-	a.passages.expire(due.UnixNano(), a.unjudged[isUnshared], forgetBefore, now)
 	return nil
 }
 
@@ -435,14 +435,14 @@ func (a *audit) query() (q *wire.ProbedQuery, asked [assumptions]periods, sent n
 	}
 	sent, a.unsent = a.unsent, notice{}
 	a.queries++
-	number, lag, balanced, unshared := a.queries, a.lag, a.balancers.ask(), a.drops.ask(asked[isUnshared], a.Scope)
+	number, lag, unshared := a.queries, a.lag, a.drops.ask(asked[isUnshared], a.Scope)
 	a.mu.Unlock()
 
 	q = &wire.ProbedQuery{
 		Source: a.Source, Scope: wire.ScopeFrom(a.Scope), WatchingSince: a.since.UnixNano(), Since: all.first, Number: number,
 		Machine: a.ranges.describe(a.Scope, a.names()...).WithForwarding(&forwarding),
 		Left:    asked[hasProbe].addresses(), Reported: asked[hasNoProbe].addresses(), Called: asked[isNoStoppedMachine].addresses(),
-		Unshared: unshared, CheckLag: lag.stated, Restated: lag.isNew, WantsNested: !a.nested.isEmpty(), Balanced: balanced,
+		Unshared: unshared, CheckLag: lag.stated, Restated: lag.isNew, WantsNested: !a.nested.isEmpty(), WantsDeclared: true,
 	}
 	if sent != (notice{}) {
 		q.MissedFrom, q.MissedUntil, q.Reason = sent.calls.first, sent.calls.last+1, sent.reason
@@ -450,11 +450,14 @@ func (a *audit) query() (q *wire.ProbedQuery, asked [assumptions]periods, sent n
 	return q, asked, sent
 }
 
-// names returns those that this probe states for calls.
-func (a *audit) names() []wire.MachineRange {
+// names returns the ranges that this probe asks to count for, and the names that it states for calls.
+func (a *audit) names() (list []wire.MachineRange) {
+	for _, r := range a.Fleet.CountsFor {
+		list = append(list, wire.MachineRange{Prefix: r, Routed: true, Passing: true, DeclaredAt: a.since.UnixNano()})
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return append(a.drops.names(a.Scope), a.passages.stated()...)
+	return append(list, a.drops.names(a.Scope)...)
 }
 
 // takeBack keeps all of a query that had no answer.
@@ -466,7 +469,6 @@ func (a *audit) takeBack(asked [assumptions]periods, sent notice, now time.Time)
 			a.keep(what, address, calls)
 		}
 	}
-	a.balancers.takeBack()
 	if a.failed || now.Sub(a.answeredSince) < returnWithin {
 		a.answeredSince = time.Time{}
 	}
@@ -488,22 +490,7 @@ func (a *audit) judge(asked [assumptions]periods, answer api.ProbedAnswer, known
 		a.stateStoppedLocked(&relayed[i])
 	}
 	a.noteLocked(unasked.calls, unasked.reason)
-	unrouted := a.balancers.hear(&answer)
-	a.noteLocked(unrouted.calls, unrouted.reason)
-	for _, e := range answer.Shared {
-		if calls := asked[isUnshared][keyOf(e.Address)].from(e.Since.UnixNano()); calls != (period{}) && (e.Until.IsZero() || calls.first < e.Until.UnixNano()) {
-			backend, reason := a.passages.found(e, time.Now())
-			if backend.IsValid() { // Its connection may have been busy since.
-				calls.last, reason = max(calls.last, time.Now().UnixNano()), fmt.Sprintf(throughBalancer, backend)
-			}
-			if backend.IsValid() && a.assumeRouteLocked(e.Balancer, backend, calls) {
-				signal(a.changed)
-			} else {
-				a.noteLocked(calls, reason)
-			}
-			delete(asked[isUnshared], keyOf(e.Address))
-		}
-	}
+	a.judgeDeclared(asked[isUndeclared], answer.Declared, known)
 	var stopped []api.ProbedAddress
 	for _, e := range answer.Machines {
 		if e.Until.IsZero() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/netip"
 	"strings"
 	"testing"
@@ -24,9 +25,7 @@ type fakeCluster struct {
 	settled time.Time
 	// routed says that a probed machine routes the addresses that have no probe.
 	routed bool
-	// withRoute is the one socket of a balancer that has a route.
-	withRoute netip.AddrPort
-	err       error
+	err    error
 }
 
 func (c fakeCluster) Probed(_ context.Context, q *wire.ProbedQuery) (api.ProbedAnswer, error) {
@@ -38,13 +37,6 @@ func (c fakeCluster) Probed(_ context.Context, q *wire.ProbedQuery) (api.ProbedA
 	for i, e := range answer.Left {
 		if e.Since.IsZero() {
 			answer.Left[i].Until, answer.Left[i].Routed = c.settled, c.routed
-		}
-	}
-	for _, b := range parsed.Balanced {
-		if b.Balancer != c.withRoute {
-			answer.Unrouted = append(answer.Unrouted, b)
-		} else if !b.Last.Before(c.settled) {
-			answer.Unsettled = append(answer.Unsettled, b)
 		}
 	}
 	answer.AgeSeconds, answer.EverySeconds = c.age.Seconds(), c.every.Seconds()
@@ -69,7 +61,7 @@ func watched(r string, since, until time.Duration) probed.Probe {
 func clusterOf(probes ...probed.Probe) fakeCluster { return fakeCluster{probes: probes} }
 
 func settledAudit() *audit {
-	a := newAudit(Config{Source: "this"}, time.Now().Add(-time.Hour))
+	a := newAudit(Config{Source: "this", Log: slog.New(slog.DiscardHandler)}, time.Now().Add(-time.Hour))
 	a.answeredSince = a.since
 	return a
 }
@@ -457,7 +449,7 @@ func TestReasonsFitWithTheLongestAddresses(t *testing.T) {
 	var h hidden
 	longest := socket("[fd00" + strings.Repeat(":abcd", 7) + "]:30080")
 	h.note(longest, notOwn)
-	err := errors.Join(api.CheckBlind(h.reason), api.CheckBlind(fmt.Sprintf(throughBalancer, longest)))
+	err := errors.Join(api.CheckBlind(h.reason), api.CheckBlind(fmt.Sprintf(notGranted, longest)))
 	err = errors.Join(err, api.CheckBlind(fmt.Sprintf(undirectedHidden, longest.Addr(), longest.Addr())))
 	for _, format := range []string{leftToNobody, outsideProbed, guestHasProbe, calleeStopped, sameTenant, secondRouter, guestStopped, deadNeighbour} {
 		err = errors.Join(err, api.CheckBlind(fmt.Sprintf(format, longest.Addr())))

@@ -28,6 +28,8 @@ type call struct {
 	direction  direction
 	// confirmed says that only the opener's ACK showed that there was an answer.
 	confirmed bool
+	// unanswered says that it is no new call, but data that an open connection's opener sends again in vain.
+	unanswered bool
 	// follows says that a datagram came after one the other way, which has yet to be concluded.
 	follows bool
 	// readLate says that a datagram's conntrack entry was sought over entryLasts after it.
@@ -45,7 +47,7 @@ type direction uint8
 
 const (
 	directed direction = iota
-	// These are datagrams whose sender may be either. That of a maybeReply did not send first, as far as conntrack knows.
+	// These are datagrams whose sender may be either. Conntrack, or else the ports and who was heard first, say that a maybeReply answers.
 	// A TCP connection whose handshake conntrack missed is a maybeReply too, and is only witnessed.
 	maybeCall
 	maybeReply

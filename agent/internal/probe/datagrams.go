@@ -84,8 +84,6 @@ type datagrams struct {
 	*findings
 	lookup lookup
 	sweep  time.Duration
-	// senderHasProbe reports whether another probe counts a sender's calls.
-	senderHasProbe func(*call) bool
 	// ipvs says that a packet which this machine sends may be one that it has seen already.
 	ipvs bool
 	// queued says that a program has an NFQUEUE.
@@ -105,14 +103,11 @@ type datagrams struct {
 	exchanges exchanges
 	// expired is the time that expire last had.
 	expired time.Time
-	// presumed has the calls of the exchanges that are presumed, until the datagrams sent before presumedAt have been concluded.
-	presumed   []call
-	presumedAt time.Time
 }
 
 func newDatagrams(f *findings, l lookup, sweep time.Duration) *datagrams {
 	return &datagrams{
-		findings: f, lookup: l, sweep: sweep, senderHasProbe: func(*call) bool { return false },
+		findings: f, lookup: l, sweep: sweep,
 		waiting: map[datagramKey]*datagram{}, translated: map[datagramKey]*datagram{}, slow: map[likeness]*datagram{},
 	}
 }
@@ -266,25 +261,7 @@ func (ds *datagrams) expire(read time.Time) time.Time {
 	ds.exchanges.age(read)
 	ds.crossings.prune(read, ds.sweep)
 	ds.expired = read
-	return earlier(complete, ds.releasePresumed(read))
-}
-
-// releasePresumed returns the time before which no call is held. A probe that stays far behind does not wait to catch up.
-func (ds *datagrams) releasePresumed(read time.Time) time.Time {
-	if read.Sub(ds.presumedAt) <= refusalWait && time.Since(ds.presumedAt) < entryLasts {
-		for i := range ds.presumed {
-			read = earlier(read, ds.presumed[i].time())
-		}
-		return read
-	}
-	for _, c := range ds.presumed {
-		if ds.exchanges.joined.has(exchange{c.opener, c.callee}) {
-			c.direction = maybeCall
-		}
-		ds.add(c, true)
-	}
-	ds.presumed, ds.exchanges.presumed = nil, memory[exchange]{}
-	return read
+	return complete
 }
 
 // giveUp concludes a datagram that has had no answer. A firewall sends few ICMP errors in
@@ -325,16 +302,14 @@ func (ds *datagrams) conclude(d *datagram, sure bool) {
 		d.callee = d.rerouted
 	}
 	if d.query && d.callee.Port() != dnsPort { // Its answer is sampled as any datagram is.
-		ds.exchanges.begun.add(exchange{d.opener, d.callee})
+		ds.exchanges.shown.add(exchange{d.opener, d.callee})
 	}
-	switch sure = sure && !d.vague; {
-	case !d.query && ds.isReply(d):
-	case sure && !d.query && d.direction == directed && ds.exchanges.presumed.has(exchange{d.opener, d.callee}) && len(ds.presumed) < maxWaiting:
-		if ds.presumed = append(ds.presumed, d.call); len(ds.presumed) == 1 {
-			ds.presumedAt = time.Now()
-		}
-	default:
-		ds.add(d.call, sure)
+	if !d.query && ds.isReply(d) {
+		return
+	}
+	sure = sure && !d.vague
+	if ds.add(d.call, sure); sure && d.readLate && d.direction != directed { // Its entry may have given it a direction in time.
+		ds.add(d.call, false)
 	}
 }
 
@@ -347,10 +322,7 @@ func (ds *datagrams) isReply(d *datagram) bool {
 	}
 	back := datagramKey{ends: ends{d.protocol, d.callee, d.opener}}
 	other := cmp.Or(ds.translated[back], ds.waiting[back])
-	d.follows, d.uncounted = other != nil && other.place < d.place, !tracked && ds.senderHasProbe(&d.call)
-	if whole := ds.doubtBefore.Add(ds.sweep); whole.After(ds.exchanges.watched) { // A sample that was dropped has shut its gate.
-		ds.exchanges.watched = whole
-	}
+	d.follows = other != nil && other.place < d.place
 	return ds.exchanges.direct(&d.call, e, tracked)
 }
 

@@ -6,7 +6,6 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 )
 
@@ -196,7 +195,7 @@ func TestUntrackedExchangeIsNeitherTurnedRoundNorHidden(t *testing.T) {
 		}
 		asks, trackedFor, rounds := ends{protoUDP, end("10.0.0.7"), end("10.0.0.8")}, r.IntN(3), 1+r.IntN(4)
 		ds := newDatagrams(&found, func(ends) (entry, bool) { return entry{asks, asks.reversed(), true}, trackedFor > 0 }, DefaultSweep)
-		at := time.Now().Add(time.Hour)
+		at, ordinary := time.Now().Add(time.Hour), trackedFor >= rounds && portRank(asks.src) > portRank(asks.dst)
 		for round := range rounds {
 			sent := []ends{asks, asks.reversed()}[:1+r.IntN(2)]
 			if round > 0 && r.IntN(2) == 0 {
@@ -215,9 +214,9 @@ func TestUntrackedExchangeIsNeitherTurnedRoundNorHidden(t *testing.T) {
 		}
 		shown := 0
 		for _, c := range found.calls {
-			if c.opener == asks.src && (c.direction == directed || portRank(asks.src) <= portRank(asks.dst)) {
+			if c.opener == asks.src && (c.direction == directed || !ordinary) {
 				shown++
-			} else if c.direction == directed || portRank(asks.src) > portRank(asks.dst) {
+			} else if c.direction == directed || ordinary {
 				t.Fatalf("seed %d: %v calls %v, and one from %v has the direction %d", seed, asks.src, asks.dst, c.opener, c.direction)
 			}
 		}
@@ -264,14 +263,9 @@ func TestServerThatPushesNeverBecomesTheCaller(t *testing.T) {
 			}
 			return entry{asks, asks.reversed(), true}, round < lostAt
 		}, DefaultSweep)
-		at, silence := time.Now().Add(time.Hour), exchangeLasts
+		at := time.Now().Add(time.Hour)
 		if late {
-			at, silence = at.Add(-3*time.Hour), olderHeardWithin
-		}
-		if blind := at.Add(-time.Duration(r.Int64N(int64(silence)))); !seen && r.IntN(2) == 0 {
-			found.doubtBefore = blind
-		} else if !seen {
-			ds.exchanges.watched = blind
+			at = at.Add(-3 * time.Hour)
 		}
 		asked := 0
 		for ; round < 6; round++ {
@@ -293,28 +287,6 @@ func TestServerThatPushesNeverBecomesTheCaller(t *testing.T) {
 		if hidden := asked + len(pushes) - len(found.calls); hidden != 0 || slices.ContainsFunc(pushes, func(c call) bool { return c.direction == directed }) {
 			t.Fatalf("seed %d: %v is the caller of its client %v, or %d calls are hidden", seed, asks.dst, asks.src, hidden)
 		}
-	}
-}
-
-func TestUntrackedClientCountsOnceItsServerIsKnown(t *testing.T) {
-	var found findings
-	ds, start := newDatagrams(&found, func(ends) (entry, bool) { return entry{}, false }, DefaultSweep), time.Now().Add(time.Hour)
-	ds.exchanges.watched = start.Add(time.Second - exchangeLasts)
-	for i, step := range []struct {
-		client string
-		want   []direction
-	}{{"10.0.0.7:40000", []direction{maybeCall, maybeCall}}, {"10.0.0.7:40001", []direction{directed}}, {"10.0.0.7:40000", []direction{directed}}} {
-		at, asks := start.Add(time.Duration(i)*time.Minute), ends{protoUDP, socket(step.client), socket("10.0.0.8:8125")}
-		for _, e := range []ends{asks, asks.reversed()} {
-			p := packet{at: at, after: at, ends: e}
-			ds.arrive(&p)
-			ds.pass(&p)
-		}
-		ds.expire(at.Add(DefaultSweep))
-		if !slices.EqualFunc(found.calls, step.want, func(c call, d direction) bool { return c.direction == d }) {
-			t.Errorf("step %d: got %+v", i, found.calls)
-		}
-		found.calls = nil
 	}
 }
 
@@ -364,29 +336,5 @@ func TestStreamsGiveTheSameCallsHoweverLateTheyAreRead(t *testing.T) {
 		if len(got[0]) < 12 || !slices.Equal(got[0], got[1]) {
 			t.Fatalf("seed %d: read in time %q, and late %q", seed, got[0], got[1])
 		}
-	}
-}
-
-// A young probe is paused for 100 s. Only a sender whose entry would still be there shows that it never had one.
-func TestUntrackedPushesThatAPausedProbeHearsFirstGetNoDirection(t *testing.T) {
-	for lastSent, want := range map[time.Duration]direction{0: maybeCall, 20: maybeCall, 40: directed} {
-		synctest.Test(t, func(t *testing.T) {
-			var found findings
-			ds, sent := newDatagrams(&found, func(ends) (entry, bool) { return entry{}, false }, DefaultSweep), 0
-			ds.exchanges.watched = ago(200)
-			for age := time.Duration(100); age >= lastSent; age -= 20 {
-				p := packet{at: ago(age), after: ago(age), fingerprint: uint32(age), ends: ends{protoUDP, socket("10.0.0.8:45000"), socket("10.0.0.7:800")}}
-				ds.arrive(&p)
-				ds.pass(&p)
-				sent++
-			}
-			if complete := ds.expire(time.Now()); len(found.calls) == 0 && complete.After(ago(100)) {
-				t.Error("progress passes a call that is held")
-			}
-			time.Sleep(3 * refusalWait)
-			if ds.expire(time.Now()); len(found.calls) != sent || slices.ContainsFunc(found.calls, func(c call) bool { return c.direction != want }) {
-				t.Errorf("the last of %d was %d s ago, and they give %+v", sent, lastSent, found.calls)
-			}
-		})
 	}
 }

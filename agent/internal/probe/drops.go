@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/ingest/probed"
@@ -24,6 +26,8 @@ const (
 	maxUnnamed = 128
 	// maxMasked bounds the names that are asked about, at some 1,000 sockets. Those with a probe have twice that room. Further ones are not checked.
 	maxMasked = 4096
+	// maxUntold bounds the senders of stopped datagrams that wait for a query.
+	maxUntold = 1 << 14
 	// keepNamesFor is how long names are kept for a probe that is paused or cut off, while there is room. By then its windows have closed with a notice.
 	keepNamesFor = 6 * time.Minute
 	// askedWithin is how soon every probe has asked about a name that is stored, and sent its witnesses.
@@ -106,6 +110,17 @@ func (s stoppedCalls) with(o stoppedCalls) stoppedCalls {
 	return stoppedCalls{s.period.with(o.period), o.sender, append(s.names, o.names...), s.unnamed || o.unnamed}
 }
 
+var (
+	anyOpener = netip.IPv4Unspecified()
+	// standIns is the range of RFC 6666, which no machine has.
+	standIns = netip.MustParsePrefix("100::/64")
+)
+
+// standIn returns a name in the form of an address.
+func standIn(what []byte) netip.Addr {
+	return key{keyOf(standIns.Addr()).high, xxhash.Sum64(what)}.addr()
+}
+
 func appendEnd(name []byte, end netip.Addr, scope api.Scope) []byte {
 	return slices.Concat(name, end.AsSlice(), []byte(scope.NetworkOf(api.Range(end))), []byte{0})
 }
@@ -138,7 +153,7 @@ func (ds *drops) names(scope api.Scope) (list []wire.MachineRange) {
 		names = append(names, unnamedName(sender, scope))
 	}
 	for _, name := range append(names, slices.SortedFunc(maps.Keys(ds.stated), netip.Addr.Compare)...) {
-		list = append(list, passingEntry(name, 0))
+		list = append(list, wire.MachineRange{Prefix: api.Range(name), Routed: true, Passing: true})
 	}
 	return list
 }
@@ -352,7 +367,7 @@ func (a *audit) stateStoppedLocked(c *call) {
 		}
 	}
 	// A DNS query fails at its own machine too.
-	if mask := maskName(stopped.sender, a.Scope); (stopped.unnamed || len(stopped.names) > 0) && c.dialled.Port() != dnsPort && len(a.drops.untold)+len(a.drops.telling) < maxTaken {
+	if mask := maskName(stopped.sender, a.Scope); (stopped.unnamed || len(stopped.names) > 0) && c.dialled.Port() != dnsPort && len(a.drops.untold)+len(a.drops.telling) < maxUntold {
 		a.drops.untold[mask], a.waiting = a.drops.untold[mask].with(stopped), a.waiting.with(stopped.period)
 	}
 }

@@ -12,21 +12,21 @@ func TestDatagramsDirection(t *testing.T) {
 	for name, steps := range map[string][]string{
 		"a server on a high port":         {"a40000 b51820 began call", "b51820 a40000 answers reply"},
 		"a client on a low port":          {"a2000 b8125 began call", "b8125 a2000 answers reply"},
-		"no entry":                        {"a40000 b9000 untracked call", "b9000 a40000 untracked reply"},
+		"no entry":                        {"a40000 b9000 untracked undirected", "b9000 a40000 untracked undirected"},
 		"no entry, and ports alike":       {"a2000 b9000 untracked undirected", "b9000 a2000 untracked undirected"},
 		"no entry, and a low client":      {"a800 b2049 untracked undirected", "b2049 a800 untracked undirected"},
-		"no entry, and joined midway":     {"b9000 a40000 untracked undirected", "a40001 b9000 untracked call", "b9000 a40001 untracked reply"},
+		"an entry that goes":              {"a40000 b9000 began call", "b9000 a40000 untracked reply", "a40000 b9000 untracked call"},
 		"the ports against conntrack":     {"a2000 b51820 began undirected", "b51820 a2000 answers undirected"},
 		"a late reply to a fixed port":    {"a5062 b5060 began call", "b5060 a5062 began undirected"},
 		"peers that take turns":           {"a7946 b7946 began call", "b7946 a7946 began undirected", "a7946 b7946 answers undirected"},
 		"a call to a socket that called":  {"a50000 b7000 began call", "b40000 a50000 began undirected", "a50000 b40000 answers reply"},
 		"a server that spoke first":       {"a40000 b51820 began call", "b51820 a40000 began undirected", "a40000 b51820 answers undirected"},
-		"that, with the ports against it": {"a40000 b9000 began call", "b9000 a40000 began undirected", "a40000 b9000 answers call"},
-		"a client after a lone push":      {"b5683 a40000 began undirected", "a40000 b5683 began call"},
+		"that, with the ports against it": {"a40000 b9000 began call", "b9000 a40000 began undirected", "a40000 b9000 answers undirected"},
+		"a client after a lone push":      {"b5683 a40000 began undirected", "a40000 b5683 began undirected", "a40001 b5683 began call"},
 		"an entry that comes back":        {"a40000 b51820 untracked undirected", "a40000 b51820 began call"},
 		"a client on a reserved port":     {"a700 b45000 began undirected", "b45000 a700 answers undirected"},
 		"high ports that take turns":      {"a51820 b51820 began call", "b51820 a51820 began undirected", "a51820 b51820 answers undirected"},
-		"a client of a socket that calls": {"a7946 b7000 began call", "b40000 a7946 began call"},
+		"a client of a socket that calls": {"a7946 b7000 began call", "b40000 a7946 began undirected", "c40000 a7946 began call"},
 	} {
 		var es exchanges
 		end := func(text string) netip.AddrPort {
@@ -68,7 +68,6 @@ func TestStreamThatLostItsFirstEntryCountsWithTheNext(t *testing.T) {
 	var es exchanges
 	for _, want := range []direction{maybeCall, directed} {
 		c := call{opener: socket("10.0.0.7:40000"), dialled: socket("10.0.0.8"), callee: socket("10.0.0.8"), protocol: protoUDP}
-		es.watched = c.time()
 		if es.direct(&c, entry{original: c.dialledEnds(), reply: c.dialledEnds().reversed()}, want == directed) || c.direction != want {
 			t.Errorf("got the direction %d, want %d", c.direction, want)
 		}

@@ -27,7 +27,7 @@ func TestDatagramThatIPVSSendsAgainCountsOnce(t *testing.T) {
 	ds := newDatagrams(&found, func(ends) (entry, bool) { return entry{}, false }, sweep)
 	ds.ipvs = true
 	now := time.Now()
-	toService := packet{at: now, link: 2, fingerprint: 7, ends: ends{protoUDP, netip.MustParseAddrPort("10.0.0.7:40000"), netip.MustParseAddrPort("10.96.0.1:8125")}}
+	toService := packet{at: now, after: now, link: 2, fingerprint: 7, ends: ends{protoUDP, netip.MustParseAddrPort("10.0.0.7:40000"), netip.MustParseAddrPort("10.96.0.1:8125")}}
 	toPod := toService
 	toPod.link, toPod.dst = 0, netip.MustParseAddrPort("10.0.0.9:8125")
 	for _, p := range []*packet{&toService, &toPod} {

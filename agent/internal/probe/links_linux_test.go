@@ -41,7 +41,7 @@ func TestDatagramInAnotherZoneIsNotLeftInSilence(t *testing.T) {
 	s := watchInFleet(t, gateway)
 	outsider.Datagram("10.5.0.2:514")
 	s.want(map[string]int{})
-	s.wantWitnesses("203.0.113.2 -> 10.5.0.2:514")
+	s.wantWitnesses("203.0.113.2 -- 10.5.0.2")
 }
 
 func TestLastContainerOnABridgeKeepsItsLastCalls(t *testing.T) {

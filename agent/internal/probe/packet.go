@@ -105,7 +105,6 @@ type packet struct {
 	// fromCallee says that the error comes from that packet's destination.
 	unreachable, fromCallee bool
 	ends
-	// A datagram's seq is its fingerprint if that tells it from all others, and otherwise 0.
 	seq, ack uint32
 	flags    uint8
 	// data is how many bytes follow the TCP header.
@@ -147,9 +146,6 @@ func (p *packet) parse(b []byte) bool {
 			p.id = 1<<16 | uint32(binary.BigEndian.Uint16(body))
 		}
 		p.fingerprint = crc32.Update(uint32(length)^serial(b)<<12, crc32.IEEETable, body)
-		if serial(b) != 0 { // Otherwise a socket's copies to several peers are alike.
-			p.seq = p.fingerprint
-		}
 		p.wrapper = isWrapper(binary.BigEndian.Uint16(rest[2:]), body)
 	case protoSCTP:
 		p.fingerprint = uint32(length)

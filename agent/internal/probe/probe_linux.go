@@ -118,9 +118,8 @@ func (p *Probe) open() error {
 
 	p.Since = time.Now().Round(0)
 	p.handshakes, p.repeats, p.datagrams = newHandshakes(&p.found), newRepeats(&p.found, p.tracker.lookUp, p.Sweep), newDatagrams(&p.found, p.tracker.lookUp, p.Sweep)
-	p.solicitations, p.datagrams.exchanges.watched = newSolicitations(&p.found), p.Since
+	p.solicitations = newSolicitations(&p.found)
 	p.repeats.owns = func(a netip.Addr) bool { return a.IsLoopback() || p.machine.Load().owns(a) }
-	p.datagrams.senderHasProbe = func(c *call) bool { return p.reporter.senderHasProbe(c, p.machine.Load()) }
 	p.audit = newAudit(p.Config, p.Since)
 	if err := p.audit.publisher.resume(p.ForwardsFile); err != nil {
 		p.Log.Warn("can't read where the last run's ports led", "reason", err)
@@ -349,6 +348,8 @@ func (p *Probe) report(ctx context.Context, sink Sink) (complete time.Time, err 
 		p.solicitations.noteCall(c, m)
 		switch {
 		case !p.watches(c), p.OwnDials.failed(c), m.isBroadcast(c):
+		case c.unanswered:
+			p.flows = p.reporter.appendExit(p.reporter.witnesses.appendSeen(p.flows, c), c)
 		case c.protocol == protoTCP && c.direction != directed, p.isStray(c, m, now):
 			c.failed = false // Its callee may have answered out of this machine's sight.
 			p.flows = p.reporter.witnesses.appendSeen(p.flows, c)

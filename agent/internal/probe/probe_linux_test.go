@@ -194,8 +194,6 @@ func run(t *testing.T, p *Probe) *tally {
 func start(t *testing.T, p *Probe) *tally {
 	s := &tally{t: t, hurry: p.audit.changed, flows: map[string]int{}, witnesses: map[string]bool{}}
 	p.audit.answeredSince = time.Now().Add(-returnWithin) // No other probe is starting.
-	// Nor is any untracked exchange older than this one.
-	p.datagrams.exchanges.watched = p.datagrams.exchanges.watched.Add(-exchangeLasts)
 	done := make(chan error, 1)
 	go func() { done <- p.Run(t.Context(), s, alone{s}) }()
 	t.Cleanup(func() { rig.Check(t, errors.Join(<-done, p.Close())) })
@@ -486,18 +484,15 @@ func TestDatagramsThatAFirewallStopsFailWithNoICMPError(t *testing.T) {
 	}
 	router.Datagram("10.96.0.2:9000")
 	caller.Datagram("10.0.0.8:8125") // It has no entry either, and yet it passes.
-	s.want(map[string]int{"10.0.0.7 -> 10.96.0.2:9000 failed": 60, "10.0.0.254 -> 10.96.0.2:9000 failed": 1, "10.0.0.7 -> 10.0.0.8:8125": 1})
-	s.wantWitnesses()
+	s.want(map[string]int{"10.0.0.7 -> 10.96.0.2:9000 failed": 60, "10.0.0.254 -> 10.96.0.2:9000 failed": 1})
+	s.wantWitnesses("10.0.0.7 -- 10.0.0.8")
 }
 
-func TestUntrackedDatagramIsUndirectedAsTheProbeStarts(t *testing.T) {
+func TestUntrackedDatagramIsUndirected(t *testing.T) {
 	router, server := pair(t)
 	router.Guest("10.0.0.8").Sink("10.0.0.8:800")
 	router.Nft(`table inet firewall { chain raw { type filter hook prerouting priority -300; udp dport 800 notrack; }; }`)
-	p, err := Open(configFor(router, DefaultBuffer))
-	rig.Check(t, err)
-	p.datagrams.exchanges.watched = p.datagrams.exchanges.watched.Add(exchangeLasts) // Run takes that off again.
-	s := run(t, p)
+	s := watch(t, router, DefaultBuffer)
 	server.Datagram("10.0.0.8:800")
 	s.want(map[string]int{})
 	s.wantWitnesses("10.0.0.7 -- 10.0.0.8")
@@ -531,12 +526,11 @@ func TestServersDatagramIsNeverACall(t *testing.T) {
 	for _, c := range []struct {
 		name, server string
 		seenBefore   bool
-		flows        int
 	}{
-		{"a server that has been called", "10.0.0.8:9000", true, 1},
-		{"one on an ephemeral port", "10.0.0.8:51820", true, 0},
-		{"a well-known port", "10.0.0.8:123", false, 0},
-		{"nothing but the ports to go by", "10.0.0.8:9000", false, 0},
+		{"a server that has been called", "10.0.0.8:9000", true},
+		{"one on an ephemeral port", "10.0.0.8:51820", true},
+		{"a well-known port", "10.0.0.8:123", false},
+		{"nothing but the ports to go by", "10.0.0.8:9000", false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			router, caller := pair(t)
@@ -557,13 +551,8 @@ func TestServersDatagramIsNeverACall(t *testing.T) {
 			rig.Check(t, err)
 			_, err = client.Write([]byte{2})
 			rig.Check(t, err)
-			if c.flows > 0 {
-				s.want(map[string]int{"10.0.0.7 -> " + c.server: c.flows})
-				s.wantWitnesses("10.0.0.8 -- 10.0.0.7")
-			} else {
-				s.want(map[string]int{})
-				s.wantWitnesses("10.0.0.7 -- 10.0.0.8", "10.0.0.8 -- 10.0.0.7")
-			}
+			s.want(map[string]int{})
+			s.wantWitnesses("10.0.0.7 -- 10.0.0.8", "10.0.0.8 -- 10.0.0.7")
 		})
 	}
 }

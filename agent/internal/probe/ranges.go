@@ -156,7 +156,7 @@ func (s *statedRanges) describe(scope api.Scope, passing ...wire.MachineRange) w
 	var list []wire.MachineRange
 	room := wire.MaxMachineRanges
 	add := func(r wire.MachineRange) {
-		if room--; r.Until != 0 || r.Port != 0 {
+		if room--; r.Until != 0 || r.DeclaredAt != 0 {
 			room--
 		}
 		if r.Local = scope.NetworkOf(r.Prefix) != ""; room >= 0 {

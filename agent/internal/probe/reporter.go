@@ -2,22 +2,40 @@ package probe
 
 import (
 	"cmp"
+	"fmt"
 	"net/netip"
+	"slices"
 
 	"github.com/leasemap/leasemap/api"
 )
 
 // A Fleet says which addresses belong to a machine with a probe, or to its guests. The
 // narrowest range that holds an address decides, and Unprobed wins a tie.
-type Fleet struct{ Probed, Unprobed []netip.Prefix }
+type Fleet struct {
+	Probed, Unprobed []netip.Prefix
+	// CountsFor has the ranges of openers with no probe whose router this machine is.
+	CountsFor []netip.Prefix
+}
+
+// maxCountsFor keeps a probe's ranges well within its description.
+const maxCountsFor = 64
+
+// Check refuses a CountsFor that can count no call.
+func (f Fleet) Check() error {
+	if len(f.CountsFor) > maxCountsFor {
+		return fmt.Errorf("--counts-for has %d ranges, and may have %d", len(f.CountsFor), maxCountsFor)
+	}
+	for _, r := range f.CountsFor {
+		within := func(p netip.Prefix) bool { return p.Bits() <= r.Bits() && p.Overlaps(r) }
+		if slices.ContainsFunc(f.Probed, within) && !slices.ContainsFunc(f.Unprobed, r.Overlaps) {
+			return fmt.Errorf("--counts-for has %s, which is all in --probed; list its machines with no probe in every probe's --unprobed", r)
+		}
+	}
+	return nil
+}
 
 func (f Fleet) hasProbe(a netip.Addr) bool {
 	return narrowest(f.Probed, a).Bits() > narrowest(f.Unprobed, a).Bits()
-}
-
-// isUnprobed reports whether an address is listed as having no probe.
-func (f Fleet) isUnprobed(a netip.Addr) bool {
-	return narrowest(f.Unprobed, a).IsValid() && !f.hasProbe(a)
 }
 
 // narrowest returns the zero Prefix, whose Bits are -1, if no range holds a.
@@ -34,9 +52,9 @@ func narrowest(ranges []netip.Prefix, a netip.Addr) (found netip.Prefix) {
 // it, and otherwise a witness. Of the probes that see a call, it is counted by the first of:
 //
 //  1. the one on the opener's machine, which alone sees it before any masquerade;
-//  2. one that stops or masquerades it, as no later one sees it as its opener's;
-//  3. the one on the callee's machine;
-//  4. one router on its way.
+//  2. the one on the machine that the opener dialled, or an earlier one that stops or masquerades it;
+//  3. the one router that the cluster lets count for the opener's range;
+//  4. the last that sees it as its opener's: one that stops or masquerades it, or that on the machine where NAT has led it.
 //
 // The fleet's ranges say which machines have one, so no choice waits for the cluster or for
 // another probe. The audit hears of each choice that rests on those ranges.
@@ -58,7 +76,6 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 	senderHasProbe := r.senderHasProbe(c, m)
 	if c.senderHasProbe = senderHasProbe; senderHasProbe && c.direction != maybeReply {
 		r.noteForward(c, m)
-		r.noteTaken(c)
 		r.noteDropped(c)
 	}
 	if c.direction == maybeCall && !senderHasProbe && !m.isBeyond(c.link, opener) { // A later NAT may give it a direction.
@@ -73,9 +90,7 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 		r.audit.ranges.state(api.Range(c.exit.Addr()))
 	}
 	held := false
-	if c.uncounted = c.direction != directed || !r.counts(c, m); !c.uncounted {
-		r.noteSent(c, m)
-	}
+	c.uncounted = c.direction != directed || !r.counts(c, m)
 	// Only the machine that masquerades a call can say that its witness at a published port's backend is no further caller.
 	if !c.uncounted || c.direction == directed && c.isMasqueraded() {
 		held = r.holds(c, m)
@@ -189,15 +204,18 @@ func (r *reporter) counts(c *call, m *machine) bool {
 		r.audit.assume(hasProbe, opener, c.nanos)
 		return false
 	}
-	if (hosted || r.fleet.hasProbe(callee)) && len(r.fleet.Probed) > 0 && !r.fleet.hasProbe(c.dialled.Addr()) {
-		r.askIfRouted(c) // To a router before this machine, the call was between two with no probe.
-	}
+	// To a router before this machine, such a call was between two with no probe.
+	routed := !r.fleet.hasProbe(c.dialled.Addr())
+	isLast := m.owns(callee) || c.wasStoppedHere() || c.isMasqueraded()
 	switch {
-	case m.owns(callee):
-	case c.wasStoppedHere(), c.isMasqueraded():
-		if !hosted && !r.fleet.hasProbe(callee) {
-			r.noteRouted(c, false)
+	case routed && r.audit.declared.isAnothers(opener):
+		if !isLast && !hosted && r.fleet.hasProbe(callee) { // The callee's probe can't tell.
+			r.hidden.say(secondRouter, opener)
+		} else if narrowest(r.fleet.CountsFor, opener).IsValid() {
+			r.hidden.say(notGranted, opener)
 		}
+		return false
+	case isLast:
 	case r.isNested(callee, c.calleeLink, m):
 		return false
 	case hosted:
@@ -206,11 +224,12 @@ func (r *reporter) counts(c *call, m *machine) bool {
 	case r.fleet.hasProbe(callee):
 		r.audit.assume(hasProbe, callee, c.nanos)
 		return false
-	// A probe counts a call wherever it stands if it is alone, if it alone knows where NAT sent the call, or if either end may be its guest.
-	case len(r.fleet.Probed) == 0, c.dialled != c.callee, m.doubtfulLinks[c.link] && m.doubtfulLinks[c.calleeLink]:
-		r.noteRouted(c, false)
-	case r.isCountingRouter(c, m):
-		r.noteRouted(c, true)
+	// With no ranges it is alone. On doubtful links either end may be its guest.
+	case r.audit.declared.find(opener).Own, len(r.fleet.Probed) == 0, m.doubtfulLinks[c.link] && m.doubtfulLinks[c.calleeLink]:
+		routed = true
+	case narrowest(r.fleet.CountsFor, opener).IsValid():
+		r.hidden.say(notGranted, opener)
+		return false
 	default:
 		return false
 	}
@@ -218,18 +237,10 @@ func (r *reporter) counts(c *call, m *machine) bool {
 	if hosted && !m.owns(callee) && c.dialled == c.callee && r.fleet.hasProbe(callee) {
 		r.audit.ranges.stateGuest(callee, c.calleeLink, m)
 	}
-	r.audit.assume(hasNoProbe, opener, c.nanos)
-	return true
-}
-
-// isCountingRouter picks one of the routers between two machines with no probe, by what each of them can see. It
-// is the last if the callee is in the fleet's own networks, and otherwise the first.
-func (r *reporter) isCountingRouter(c *call, m *machine) bool {
-	end := c.opener.Addr()
-	if callee := c.callee.Addr(); callee.IsPrivate() || narrowest(r.fleet.Unprobed, callee).IsValid() {
-		end = callee
+	if r.audit.assume(hasNoProbe, opener, c.nanos); routed {
+		r.audit.assume(isUndeclared, opener, c.nanos)
 	}
-	return m.isNeighbour(end)
+	return true
 }
 
 const notOwn = "it is forwarded here, but is not this machine's own address in --probed"

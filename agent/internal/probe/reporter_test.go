@@ -62,7 +62,7 @@ func TestWhoReportsACall(t *testing.T) {
 		a := newAudit(Config{}, time.Now())
 		a.ranges.setMachine(m)
 		a.follower.ports[80] = &port{known: true}
-		r := reporter{fleet: Fleet{prefixes("10.0.0.0/8 192.168.0.0/24"), prefixes("192.168.0.8/29")}, audit: a, lookup: func(e ends) (entry, bool) {
+		r := reporter{fleet: Fleet{Probed: prefixes("10.0.0.0/8 192.168.0.0/24"), Unprobed: prefixes("192.168.0.8/29")}, audit: a, lookup: func(e ends) (entry, bool) {
 			return entry{e, ends{e.protocol, socket(parts[2]), socket(parts[3])}, true}, true
 		}}
 		made := call{opener: socket(parts[0]), dialled: socket(parts[1]), callee: socket(parts[2]), link: c.link, nanos: 1, protocol: protoTCP, failed: slices.Contains(parts, "failed")}

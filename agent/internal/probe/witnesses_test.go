@@ -30,6 +30,13 @@ func newSeat(own, guests, neighbours string) *seat {
 	return s
 }
 
+// see takes a TCP call.
+func (s *seat) see(link uint32, opener, dialled, callee, exit string, at time.Time) {
+	s.appendRecords(nil, &call{
+		opener: socket(opener), dialled: socket(dialled), callee: socket(callee), exit: socket(exit), link: link, nanos: at.UnixNano(), protocol: protoTCP,
+	}, s.machine)
+}
+
 // records returns all that a seat sends for a call, if no port proves to be published.
 func (s *seat) records(c call) []api.Flow {
 	sent := s.appendRecords(s.witnesses.appendDue(nil, c.time()), &c, s.machine)

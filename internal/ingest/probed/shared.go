@@ -1,20 +1,15 @@
 package probed
 
 import (
-	"net/netip"
-
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/wire"
 )
 
-// A passage says that a probe has counted some calls that then went on to machines with no probe.
+// A passage says that a probe has stated the name of some datagrams.
 type passage struct {
 	source string
 	span
-	// The calls were sent to socket, which is in network, if the probe has said so.
-	socket  netip.AddrPort
-	network string
 }
 
 // passages has for each name of such calls the two that end last, of which one is not the asker's.
@@ -24,18 +19,14 @@ func newPassages(probes []Probe) passages {
 	all := passages{}
 	for _, p := range probes {
 		this := passage{source: p.Source, span: span{p.Since, hop.Forever}}
-		if !p.speaks() { // A dead router's callers go by another.
+		if !p.speaks() {
 			this.until = max(p.Since, p.Reached)
 		}
 		for r := range p.Machine.Ranges() {
-			if !r.Passing {
+			if !r.Passing || r.DeclaredAt != 0 {
 				continue
 			}
 			name := rangeOf(p.Machine, r)
-			if r.Port != 0 {
-				this.socket, this.network = netip.AddrPortFrom(r.Prefix.Addr(), r.Port), name.network
-				continue
-			}
 			switch last := all[name]; {
 			case this.source == last[0].source:
 			case this.until > last[0].until:
@@ -53,11 +44,7 @@ func (t *Table) shared(q *wire.ProbedQuery, scope api.Scope) (list []api.ProbedA
 	for a := range q.Unshared.All() {
 		for _, p := range t.passages()[netRange{scope.NetworkOf(api.Range(a)), api.Range(a)}] {
 			if p.source != "" && p.source != q.Source && len(list) < api.MaxProbedExceptions {
-				e := p.of(a)
-				if p.socket.IsValid() && scope.NetworkOf(api.Range(p.socket.Addr())) == p.network {
-					e.Balancer = p.socket
-				}
-				list = append(list, e)
+				list = append(list, p.of(a))
 				break
 			}
 		}

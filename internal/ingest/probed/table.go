@@ -29,6 +29,7 @@ type Table struct {
 	owners   func() machineIndex
 	passages func() passages
 	sites    func() sites
+	granted  func() []declaration
 }
 
 // NewTable indexes the probes. Queries about calls from steadyBy on are the fastest.
@@ -37,7 +38,7 @@ func NewTable(probes []Probe, steadyBy hop.Time) *Table {
 		probes: make(map[string]*Probe, len(probes)), firstSince: hop.Forever, steadyBy: steadyBy,
 		recent: newIndex(probes, steadyBy), exact: sync.OnceValue(func() index { return newIndex(probes, 0) }),
 		owners: sync.OnceValue(func() machineIndex { return newMachineIndex(probes) }), passages: sync.OnceValue(func() passages { return newPassages(probes) }),
-		sites: sync.OnceValue(func() sites { return newSites(probes) }),
+		sites: sync.OnceValue(func() sites { return newSites(probes) }), granted: sync.OnceValue(func() []declaration { return grant(probes) }),
 	}
 	for i := range probes {
 		t.probes[probes[i].Source], t.firstSince = &probes[i], min(t.firstSince, probes[i].Since)
@@ -126,6 +127,7 @@ func (t *Table) Answer(q *wire.ProbedQuery, scope api.Scope) api.ProbedAnswer {
 		Machines: slices.Concat(guests, t.owners().stoppedAmong(q.Called, scope)),
 		Shared:   t.shared(q, scope),
 		Nested:   nested,
+		Declared: t.declared(q),
 	}
 }
 

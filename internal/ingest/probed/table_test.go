@@ -1,6 +1,7 @@
 package probed
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -126,7 +127,7 @@ func FuzzQuery(f *testing.F) {
 		}
 		NewForwards([]Probe{{Machine: q.Machine}}).Answer(&api.ForwardsQuery{Sockets: []netip.AddrPort{socket}})
 		table := NewTable([]Probe{{Source: q.Source, Machine: q.Machine, Since: 1}}, 1)
-		if table.Answer(&q, api.Scope{}); !table.Has(q.Source, q.Machine) || !slices.Equal(q.Append(nil), data) {
+		if table.Answer(&q, api.Scope{}); !table.Has(q.Source, q.Machine) || !bytes.HasPrefix(data, q.Append(nil)) || q.WantsDeclared && len(q.Append(nil)) < len(data) {
 			t.Errorf("%+v does not survive", q)
 		}
 	})

@@ -30,7 +30,7 @@ def seconds_to_count(callee, flows=1):
 
 
 def reset_on_the_way():
-    "a firewall between two probes resets the calls of a machine with no probe, and they are on no edge"
+    "a firewall between two probes resets the calls of a machine with no probe, and they are neither counted nor a failed possible call"
     a, firewall = two_machines()
     app, server = neighbour(a, "203.0.113", "app"), neighbour(firewall, "10.2.0", "server")
     if not CONTROL:
@@ -38,19 +38,20 @@ def reset_on_the_way():
     watch(a, server)
     began = next_window()
     assert connect(app, "10.2.0.2") == 0
-    return final(began, time.time(), grace=0)[0] != {CALL: (10, 10)}
+    edges, possible, warnings = final(began, time.time(), grace=0)
+    return edges != {CALL: (10, 10)} if CONTROL else bool(edges) or possible != {CALL: True} or "uncounted_calls" not in warnings
 
 
 def unprobed_masquerade():
-    "a call that a machine with no probe masquerades is that machine's, with no warning"
+    "a call that a machine with no probe masquerades does not count once for that machine, as its own does"
     a, b, app, server = pair()
     echo(server)
     sh(a, "iptables -t nat -A POSTROUTING -o lan0 -j MASQUERADE")
     watch(*[b, a][: 1 + CONTROL], flags=() if CONTROL else ("--unprobed", "192.168.0.1,10.1.0.2"))
     began = next_window()
-    assert connect(app, "10.2.0.2") == 10
-    edges, _, warnings = final(began, time.time(), grace=0)
-    return edges != {CALL: (10, 0)} and not warnings
+    assert connect(app, "10.2.0.2") + connect(a, "10.2.0.2") == 20
+    edges = final(began, time.time(), grace=0)[0]
+    return edges != ({CALL: (10, 0), ("node-a", "server"): (10, 0)} if CONTROL else {("node-a", "server"): (20, 0)})
 
 
 def two_ports():
@@ -82,7 +83,7 @@ def one_sided():
     if CONTROL:
         connect(app, "10.2.0.2", count=1)
     edges, possible, warnings = final(began, began + 19, grace=0)
-    return not edges.get(CALL, (0, 0))[1] and not possible.get(CALL) and not warnings
+    return not edges.get(CALL, (0, 0))[1] and not possible.get(CALL)
 
 
 def ports_of_one_class():
@@ -97,7 +98,7 @@ def ports_of_one_class():
 
 
 def held_datagram():
-    "a datagram that a firewall holds for 4 s is failed, though it is answered"
+    "a datagram that a firewall holds for 4 s does not count once, as one that was not through in 3 s"
     a, b, app, server = pair()
     resolver(server, 9000)
     start(*python(a, QUEUE % (2 if CONTROL else 4)))
@@ -105,7 +106,7 @@ def held_datagram():
     watch(a, b)
     began = next_window()
     run(app, "s=socket(type=SOCK_DGRAM); s.sendto(b'call',('10.2.0.2',9000)); s.recv(9)", timeout=20)
-    return final(began, time.time(), grace=0)[0].get(CALL, (0, 0))[1]
+    return final(began, time.time(), grace=0)[0] != {CALL: (1, 0 if CONTROL else 1)}
 
 
 def busy_queue():

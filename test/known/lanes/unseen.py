@@ -34,26 +34,12 @@ def pooled(ns, address, port):
 
 
 def unlisted_balancer():
-    "calls through a balancer outside --unprobed are missing from its backend's count, with no notice"
+    "calls through a balancer with no probe and no route don't count once, at the address that was dialled"
     a, b = balanced()
     watch(a, b, flags=("--unprobed", "192.168.0.9") if CONTROL else ())
     began = next_window()
     assert connect(a, "192.168.0.9", 443) + connect(a, "192.168.0.2") == 20
-    return is_short_in_silence(began, 20)
-
-
-def old_balanced_connection():
-    "a connection through a balancer that is older than the probes is missing from its backend's count, with no notice"
-    a, b = balanced()
-    if not CONTROL:
-        pooled(a, "192.168.0.9", 443)
-        time.sleep(3)
-    watch(a, b, flags=("--unprobed", "192.168.0.9"))
-    if CONTROL:
-        pooled(a, "192.168.0.9", 443)
-    began = next_window()
-    assert connect(a, "192.168.0.2", count=18, gap=1) == 18
-    return is_short_in_silence(began, 19)
+    return final(began, time.time(), grace=0)[0] != {("app", "edge"): (10, 0), CALL: (10, 0)}
 
 
 def two_routers():
@@ -62,14 +48,27 @@ def two_routers():
     app = neighbour(a, "10.1.0", "app")
     echo(neighbour(b, "10.2.0", "server"))
     sh(a, "iptables -t nat -A PREROUTING -d 10.1.0.1 -j DNAT --to 10.2.0.2")
-    watch(a, b, flags=["--unprobed", "10.1.0.2,10.2.0.2"])
+    watch(a, b, flags=["--unprobed", "10.1.0.2,10.2.0.2", "--counts-for", "10.1.0.0/24"])
     began = next_window()
     assert connect(app, "10.2.0.2" if CONTROL else "10.1.0.1") == 10
     return final(began, time.time(), grace=0)[0] != {CALL: (10, 0)}
 
 
-def dead_neighbour():
-    "after a minute, failed calls to a dead neighbour on a bridge are on no edge"
+def guest_starts_a_probe():
+    "a guest's calls count twice until its host hears that it runs a probe"
+    a, _ = two_machines()
+    app = guest(a, "10.1.0", "app")
+    echo(guest(a, "10.2.0", "server"))
+    watch(a)
+    began = next_window()
+    if not CONTROL:
+        probe(app)
+    assert connect(app, "10.2.0.2", count=60) == 60
+    return final(began, time.time(), grace=0)[0] != {CALL: (60, 0)}
+
+
+def lose_neighbour():
+    "Has a guest call another for a minute after that has gone, and go on."
     a, _ = two_machines()
     bridge(a, "10.1.0.1")
     bridge(a, "10.3.0.1", "br1")
@@ -81,8 +80,21 @@ def dead_neighbour():
     sh(server, "ip link set eth0 down")
     start(*python(app, connecting("10.1.0.3", 80, 999, 0.5)))
     time.sleep(60)
+
+
+def dead_neighbour_seems_over():
+    "the failing row of calls to a dead neighbour on a bridge is not ongoing, though they go on failing"
+    lose_neighbour()
+    time.sleep(30)
+    return not any(row["ongoing"] for row in get("/v1/edges?callee=server")["failing"])
+
+
+def dead_neighbour():
+    "after a minute, failed calls to a dead neighbour on a bridge are neither counted nor a failed possible call with a notice"
+    lose_neighbour()
     began = next_window()
-    return not final(began, began + 19, grace=0)[0].get(CALL, (0, 0))[1]
+    edges, possible, warnings = final(began, began + 19, grace=0)
+    return not edges.get(CALL, (0, 0))[1] if CONTROL else bool(edges) or not possible.get(CALL) or "probe_blind" not in warnings
 
 
 def undirected_beside_calls():
@@ -95,23 +107,6 @@ def undirected_beside_calls():
     began = next_window()
     run(app, "for port in range(800,810): s=socket(type=SOCK_DGRAM); s.bind(('',port)); s.sendto(b'x',('10.2.0.2',2049))")
     return is_short_in_silence(began, 10 + (0 if CONTROL else connect(twin, "10.2.0.2")))
-
-
-def crowded_gateways():
-    "two gateways count different calls of one machine to 150 addresses each, and the exact count gets a notice"
-    a, b, app = namespace(), namespace(), namespace()
-    lan("lan", {a: "192.168.0.1", b: "192.168.0.2", app: "192.168.0.9"})
-    owners.extend(["192.168.0.9 app"])
-    for n, gateway in enumerate([a, b], 1):
-        echo(neighbour(gateway, f"10.{n}.0", f"server{n}"))
-        sh(gateway, f"iptables -t nat -A PREROUTING -d 198.18.{n}.0/24 -j DNAT --to 10.{n}.0.2")
-        sh(app, f"ip route add 198.18.{n}.0/24 via 192.168.0.{n}")
-    watch(a, b, flags=["--unprobed", "192.168.0.9,10.1.0.2,10.2.0.2"])
-    began, count = next_window(), 50 if CONTROL else 150
-    run(app, f"for i in range({2 * count}): create_connection((f'198.18.{{1+i%2}}.{{1+i//2}}',80),4).close()")
-    edges, _, warnings = final(began, time.time(), grace=0)
-    assert edges == {("app", "server1"): (count, 0), ("app", "server2"): (count, 0)}
-    return warnings
 
 
 def old_untracked_stream():

@@ -1,0 +1,56 @@
+package probe
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+const (
+	notGranted   = "it can't count the calls of %s: the cluster has yet to take its --counts-for, or refuses that since another probe's overlaps"
+	secondRouter = "some calls of %s may count twice, since a router's probe has that address in --counts-for"
+)
+
+// declarations has the ranges of --counts-for that the cluster has granted, as of its last answer. It is safe for concurrent use.
+//
+// Invariant: no two of them overlap, so at most one router counts a call between machines with no probe.
+type declarations struct {
+	granted atomic.Pointer[[]api.DeclaredRange]
+}
+
+// find returns the zero value unless a probe counts for an address.
+func (ds *declarations) find(opener netip.Addr) api.DeclaredRange {
+	if granted := ds.granted.Load(); granted != nil {
+		if i := slices.IndexFunc(*granted, func(d api.DeclaredRange) bool { return d.Range.Contains(opener) }); i >= 0 {
+			return (*granted)[i]
+		}
+	}
+	return api.DeclaredRange{}
+}
+
+func (ds *declarations) isAnothers(opener netip.Addr) bool {
+	d := ds.find(opener)
+	return d.Range.IsValid() && !d.Own
+}
+
+// judgeDeclared takes the ranges of an answer that shows the time known. Calls that were counted before
+// this probe heard of another's range get a notice.
+func (a *audit) judgeDeclared(counted periods, granted []api.DeclaredRange, known int64) {
+	for _, own := range a.Fleet.CountsFor {
+		refuses := func(d api.DeclaredRange) bool { return !d.Own && d.Range.Overlaps(own) }
+		if before := a.declared.granted.Load(); slices.ContainsFunc(granted, refuses) && (before == nil || !slices.ContainsFunc(*before, refuses)) {
+			a.Log.Error("the cluster refuses a range of --counts-for, since another probe counts for some of it", "range", own)
+		}
+	}
+	a.declared.granted.Store(&granted)
+	for opener, calls := range counted {
+		if a.declared.isAnothers(opener.addr()) {
+			a.noteLocked(calls, fmt.Sprintf(secondRouter, opener.addr()))
+		} else {
+			a.keep(isUndeclared, opener, calls.from(known))
+		}
+	}
+}

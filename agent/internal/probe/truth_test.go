@@ -1,0 +1,227 @@
+package probe
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/ingest/probed"
+)
+
+// A conntrack has an entry for each exchange, which its first packet makes and which lasts 30 s from its last.
+type conntrack map[ends]time.Time
+
+func (ct conntrack) lookUp(e ends) (entry, bool) {
+	for _, original := range []ends{e, e.reversed()} {
+		if last, found := ct[original]; found && time.Since(last) < 30*time.Second {
+			return entry{original, original.reversed(), true}, true
+		}
+	}
+	return entry{}, false
+}
+
+func (ct conntrack) track(e ends) {
+	if known, found := ct.lookUp(e); found {
+		e = known.original
+	}
+	ct[e] = time.Now()
+}
+
+// playExchange has a client call a server, and then either send at random. Entries expire or are flushed, or there are none, and the probe may
+// be paused for all of it. It may start after the first call only if there are none: otherwise a later entry shows just what a call the other way does.
+// It returns when the client sent, and whether this is an ordinary exchange with no fault.
+func playExchange(r *rand.Rand, found *findings, asks ends) (asked []int64, ordinary bool) {
+	var (
+		ct                      = conntrack{}
+		ds                      = newDatagrams(found, ct.lookUp, DefaultSweep)
+		tracked, paused, steady = r.IntN(3) > 0, r.IntN(3) == 0, r.IntN(2) == 0
+		queue                   []packet
+	)
+	read := func() {
+		for i := range queue {
+			ds.arrive(&queue[i])
+			ds.pass(&queue[i])
+		}
+		time.Sleep(2 * refusalWait)
+		queue = nil
+		ds.expire(time.Now())
+	}
+	for step := range 2 + r.IntN(6) {
+		e := asks
+		if step > 0 && r.IntN(2) == 0 {
+			e = asks.reversed()
+		}
+		if !steady && r.IntN(5) == 0 {
+			clear(ct)
+		}
+		if tracked {
+			ct.track(e)
+		}
+		if step > 0 || tracked || r.IntN(2) == 0 {
+			if queue = append(queue, packet{at: time.Now(), after: time.Now(), fingerprint: r.Uint32(), ends: e}); e == asks {
+				asked = append(asked, time.Now().UnixNano())
+			}
+		}
+		if !paused {
+			read()
+		}
+		if time.Sleep(DefaultSweep); !steady {
+			time.Sleep(time.Duration(r.IntN(50)) * time.Second)
+		}
+	}
+	if paused {
+		time.Sleep(time.Duration(20+r.IntN(20)) * time.Second)
+	}
+	read()
+	return asked, tracked && steady && !paused && asks.src.Port() >= 32768
+}
+
+func TestGeneratedExchangesAreNeitherTurnedRoundNorHidden(t *testing.T) {
+	t.Parallel()
+	ports := []uint16{123, 800, 2049, 5060, 40000, 51820}
+	for seed := range uint64(4000) {
+		synctest.Test(t, func(t *testing.T) {
+			var found findings
+			r := rand.New(rand.NewPCG(seed, 0))
+			end := func(address string) netip.AddrPort {
+				return netip.AddrPortFrom(socket(address).Addr(), ports[r.IntN(len(ports))])
+			}
+			asks := ends{protoUDP, end("10.0.0.7"), end("10.0.0.8")}
+			asked, ordinary := playExchange(r, &found, asks)
+			var shown []int64
+			for _, c := range found.calls {
+				if c.opener == asks.src {
+					shown = append(shown, c.nanos)
+				} else if c.direction == directed {
+					t.Fatalf("seed %d: the server %v is the caller of its client %v", seed, asks.dst, asks.src)
+				}
+				if ordinary && (c.direction != directed || found.lost > 0) {
+					t.Fatalf("seed %d: an ordinary exchange is in doubt", seed)
+				}
+			}
+			if slices.Sort(shown); !slices.Equal(shown, asked) {
+				t.Fatalf("seed %d: %d of the client's %d datagrams show", seed, len(shown), len(asked))
+			}
+		})
+	}
+}
+
+// A route is the way of a call from a machine with no probe: three routers, and the callee's machine.
+type route struct {
+	way []*seat
+	// calleeHasProbe is false if only the routers have one, and declared says which of them were given --counts-for.
+	calleeHasProbe bool
+	declared       [3]bool
+}
+
+func newRoute(r *rand.Rand) *route {
+	rt := &route{calleeHasProbe: r.IntN(2) == 0, way: []*seat{
+		newSeat("10.2.0.1/32", "", "10.1.0.0/16"), newSeat("10.3.0.1/32", "", ""), newSeat("10.5.0.1/32", "", "10.4.0.0/16"), newSeat("10.4.0.1/32", "10.4.1.0/24", ""),
+	}}
+	unprobed := prefixes("10.1.0.0/16")
+	if !rt.calleeHasProbe {
+		rt.way, unprobed = rt.way[:3], prefixes("10.1.0.0/16 10.4.0.0/16")
+	}
+	var described []probed.Probe
+	for i, s := range rt.way {
+		if s.fleet.Unprobed = unprobed; i < len(rt.declared) && r.IntN(3) == 0 {
+			rt.declared[i], s.fleet.CountsFor = true, prefixes([]string{"10.1.0.0/16", "10.1.1.0/24", "0.0.0.0/0"}[r.IntN(3)])
+		}
+		s.audit.Source, s.audit.Fleet, s.audit.since = fmt.Sprint("probe", i), s.fleet, ago(time.Duration(100+r.IntN(3)))
+		described = append(described, s.audit.probe())
+		described[i].Source = s.audit.Source
+	}
+	for _, s := range rt.way {
+		s.audit.after(clusterOf(described...))
+	}
+	return rt
+}
+
+// The caller may dial a virtual address that any probed machine leads to the callee. Any router may masquerade the call or stop it.
+func TestGeneratedCallsOfAMachineWithNoProbeCountAtMostOnce(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3000) {
+		synctest.Test(t, func(t *testing.T) {
+			r := rand.New(rand.NewPCG(seed, 0))
+			rt, caller, callee := newRoute(r), socket("10.1.1.7:40000"), socket("10.4.1.9")
+			opener, dialled, leadsAt, stopsAt := caller, callee, r.IntN(8), r.IntN(12)
+			if leadsAt < len(rt.way) {
+				dialled = socket("198.51.100.1")
+			}
+			var records []api.Flow
+			// A router that changes nothing but the destination makes one call look like two, and can only say so.
+			whole, noticed := true, false
+			for i, s := range rt.way[:min(stopsAt+1, len(rt.way))] {
+				c := call{opener: opener, dialled: dialled, callee: dialled, link: uplink, calleeLink: uplink, protocol: protoTCP, opens: true, nanos: time.Now().UnixNano()}
+				if c.failed = stopsAt < len(rt.way); i == leadsAt {
+					c.callee, dialled = callee, callee
+				}
+				if i == stopsAt {
+					c.reach = stoppedHere
+				} else if i < len(rt.declared) && r.IntN(4) == 0 {
+					opener = netip.AddrPortFrom(s.own[0].Addr(), 40001)
+				}
+				c.exit = opener
+				records = append(records, s.records(c)...)
+				whole = whole && (opener == caller && i != stopsAt || i >= 2 || !slices.Contains(rt.declared[i+1:], true))
+				noticed = noticed || i == leadsAt && i < len(rt.declared) && rt.calleeHasProbe && s.hidden.reason == fmt.Sprintf(secondRouter, caller.Addr())
+			}
+			flows := slices.DeleteFunc(slices.Clone(records), func(f api.Flow) bool { return !f.Counts() })
+			isCallers := func(f api.Flow) bool { return f.Src.Addr() == caller.Addr() && !f.Translated }
+			switch owed := whole && (rt.calleeHasProbe || slices.Contains(rt.declared[:], true)); {
+			case !slices.ContainsFunc(records, isCallers):
+				t.Fatalf("seed %d: the call is hidden in\n%s", seed, describeRecords(records))
+			case len(flows) > 0 && !isCallers(flows[0]), len(flows) > 1 && (!noticed || flows[0].Dst == flows[1].Dst), len(flows) == 0 && owed:
+				t.Fatalf("seed %d: %+v gave\n%s", seed, rt, describeRecords(records))
+			}
+		})
+	}
+}
+
+// The two ends' gates open at their own times, so an answer may go unseen.
+func TestGeneratedConnectionsFailOnlyIfTheirRequestsGoUnanswered(t *testing.T) {
+	t.Parallel()
+	asks := ends{protoTCP, socket("10.0.0.7:40000"), socket("10.0.0.8")}
+	for seed := range uint64(2000) {
+		var found findings
+		r, opens := rand.New(rand.NewPCG(seed, 0)), map[ends]time.Time{}
+		rs := newRepeats(&found, func(ends) (entry, bool) { return entry{asks, asks.reversed(), true}, true }, DefaultSweep)
+		now, seq, hangs := time.Unix(1.8e9, 0), r.Uint32()|0xffffff00, r.IntN(2) == 0
+		send := func(e ends, seq, data uint32) {
+			if now = now.Add(time.Millisecond); !now.Before(opens[e]) {
+				rs.expire(now)
+				opens[e] = now.Add(DefaultSweep)
+				rs.sample(&packet{at: now, after: now, ends: e, seq: seq, data: data})
+			}
+		}
+		for range r.IntN(30) {
+			switch now = now.Add(time.Duration(r.IntN(9000)) * time.Millisecond); r.IntN(4) {
+			case 0: // The server pushes.
+				send(asks.reversed(), 0, 9)
+				send(asks, seq, 0)
+			case 1: // A keepalive, as Windows sends it.
+				send(asks, seq-1, 1)
+				send(asks.reversed(), 0, 0)
+			default:
+				send(asks, seq, 9)
+				seq += 9
+				send(asks.reversed(), 0, 0)
+			}
+		}
+		hung := now
+		for wait := 200 * time.Millisecond; hangs && wait < time.Minute; wait *= 2 {
+			send(asks, seq, 9)
+			now = now.Add(wait)
+		}
+		rs.expire(now.Add(time.Minute))
+		failures := slices.DeleteFunc(found.calls, func(c call) bool { return !c.failed })
+		if len(failures) > 0 != hangs || hangs && failures[0].time().Before(hung) {
+			t.Fatalf("seed %d: it hangs: %v, and has the failures %+v", seed, hangs, failures)
+		}
+	}
+}

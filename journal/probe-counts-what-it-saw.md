@@ -1,0 +1,77 @@
+# A probe counts only what it saw
+
+## The problem
+
+Release 0.5.1 listed fourteen wrong answers, losses and dropped packets of the probe. Most came from earlier fixes, in which a probe worked out something that it had not seen.
+Three votes gave a datagram its direction. Probes exchanged hashed names through the cluster to learn of a second router, a load balancer, or a firewall that had dropped a masqueraded datagram.
+Each had a bound beyond which it was wrong again, and the wait for the last of them made a stop take 7 s, in which nothing was counted.
+
+## The rule
+
+A call is counted by the probe of its caller, or else of its callee, or else by the one router that is declared to count for the caller's range. All else is a witness.
+Only conntrack gives UDP a direction, and only if nothing contradicts it.
+
+## Options
+
+Those with no numbers were judged by reading.
+
+### Two routers
+
+| Option | Verdict |
+|---|---|
+| Each router decides alone, as in 0.5.1 | The first router has the same packets and settings whether or not a second has a probe, so [no such rule is right](bug-paths-5.md). It counted 20 calls of 10, with a notice |
+| A declared router stands in for its callers' own probes | Every other probe would only witness them, with no new message. But a call that stays within the subnet passes no router, and would lose the count that its callee's probe gives today |
+| Only the callee's probe and a declared router ever count | A node that rejects outside callers at a Service's address, and every NAT gateway, would lose its counts until it had the flag |
+| **The cluster grants ranges, and tells all probes** | A machine that stops or masquerades a call is the last to see it as its caller's, so it still counts, unless another probe has that caller's range |
+
+The cluster refuses an overlap by leaving it out of its answer. An error would have stopped the audit, and so that probe's progress. The oldest request wins, so a probe that starts never takes a range from one that has it.
+A router counts only once it has been granted its range, which leaves its first seconds to witnesses and a notice.
+
+One double is left. A declared router counts a call at a virtual address, a later router changes only its destination, and the callee's probe can't tell it from a direct call. The later router gives a notice.
+
+A first version also dropped the case of a bridge whose ports may all be guests', and then kept it only for on-link callees. Four tests of bridged guests lost their counts both times, so it stays.
+
+### The direction of a datagram
+
+| Option | Verdict |
+|---|---|
+| Votes, as in 0.5.1 | Three fixes each left a story in which a server was counted as its client's caller |
+| Conntrack, checked by the ports and by who spoke first | It turns TFTP round, whose server answers from a new port. So a socket's earlier call to that address contradicts an entry too |
+| That, believing an entry whenever it is read | Seed 4 of `TestServerThatPushesNeverBecomesTheCaller` failed: a paused probe found the entry that a later push had made |
+| **That, with no entry that is read over 30 s late** | It gives `flows_lost` too. Otherwise a long pause would take new exchanges out of the totals with no notice |
+| Have NFLOG attach each packet's entry | It would keep those counts, and those in other zones. Not tried: each packet would take more of the kernel's queue |
+
+Users lose the counts of UDP other than DNS that conntrack does not track, and those of an exchange whose server has remade its entry. Both ends are then possible callers.
+
+### Hooks
+
+The kernel drops all queued packets when any hook goes. A table with an owner goes with its process, and one with none is lost to `nft flush ruleset`.
+0.5.1 switched from the first kind to the second when it found a queue empty, which a busy one never is. Linux 6.9 has tables that have an owner and outlast it, if they are made so. Older kernels get one with no owner.
+
+A killed probe's rules must not work for ever, so each hook first looks for a set's element, which expires. A short life would lose what a paused probe now reads late from its queue, so it lasts an hour.
+The cost of that lookup was not measured.
+
+### A connection that hangs
+
+One sample with no answer shows nothing, since the answer may have found its gate shut. Two of them, of which the later has data that was sent by the first, are a retransmission.
+The callee's address may have a new tenant by then, so that gives a failed witness and no flow. `TestMapEqualsWhatTheFleetDid` has just that story, and now allows the failed possible caller.
+A record with the time at which both ends last spoke would rule it out, but a batch has no such field.
+
+## Limits
+
+In each row the two histories give the same inputs. The scenes are in `test/known/lanes`, and assert the answer.
+
+| Id | One history | The other | The answer | Scene |
+|---|---|---|---|---|
+| k-26 | A machine with no probe calls | Its guest does, and it masquerades that | The machine, which stands for whatever is behind it | `unprobed-masquerade` |
+| paths-7 | A balancer with no probe passes ten calls on, beside ten direct ones | It answers them itself | Each call counts once, where it was dialled. The cluster's inputs are the same, since a witness is sent once in a window. The backend's probe does see ten more, and 0.5.1 gave a notice for some such calls | `unlisted-balancer` |
+| hosts-2 | A guest makes 10 calls a second to a dead neighbour | It makes 50 | A failed possible caller with no count, and a notice | `dead-neighbour` |
+| packets-14 | After 3 s, a firewall still holds a datagram | It has dropped it | `failed`, which means not through in 3 s | `held-datagram` |
+| packets-1 | A firewall beyond the router resets a call | The callee does, and its probe counts that | The router only witnesses it: a failed possible caller with no count | `reset-on-the-way` |
+
+A call through two machines' published ports is no limit, since the three probes together have the fact. Nor is a failing row that seems over while witnesses fail, or a guest's first calls that its host counts too. Those stay open.
+
+## Tests
+
+`truth_test.go` in `agent/internal/probe` has three generated tests. One plays exchanges against a model of conntrack, one plays calls through three routers, and one plays connections through the gates.
+On 0.5.1, with the line for `--counts-for` taken out, they fail at seeds 19, 1 and 1.
