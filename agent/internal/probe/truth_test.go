@@ -142,35 +142,39 @@ func newRoute(r *rand.Rand) *route {
 	return rt
 }
 
-// The caller may dial a virtual address that any probed machine leads to the callee. Any router may masquerade the call or stop it.
+// play makes a call. It may be to a virtual address that any probed machine leads to the callee, and any router may masquerade it or stop it.
+// Whole says that it reached every declared router as its caller's. Noticed says that a router led it to a probed callee, and said that it may count twice.
+func (rt *route) play(r *rand.Rand, caller netip.AddrPort) (records []api.Flow, whole, noticed bool) {
+	callee := socket("10.4.1.9")
+	opener, dialled, leadsAt, stopsAt := caller, callee, r.IntN(8), r.IntN(12)
+	if whole = true; leadsAt < len(rt.way) {
+		dialled = socket("198.51.100.1")
+	}
+	for i, s := range rt.way[:min(stopsAt+1, len(rt.way))] {
+		c := call{opener: opener, dialled: dialled, callee: dialled, link: uplink, calleeLink: uplink, protocol: protoTCP, opens: true, nanos: time.Now().UnixNano()}
+		if c.failed = stopsAt < len(rt.way); i == leadsAt {
+			c.callee, dialled = callee, callee
+		}
+		if i == stopsAt {
+			c.reach = stoppedHere
+		} else if i < len(rt.declared) && r.IntN(4) == 0 {
+			opener = netip.AddrPortFrom(s.own[0].Addr(), 40001)
+		}
+		c.exit = opener
+		records = append(records, s.records(c)...)
+		whole = whole && (opener == caller && i != stopsAt || i >= 2 || !slices.Contains(rt.declared[i+1:], true))
+		noticed = noticed || i == leadsAt && i < len(rt.declared) && rt.calleeHasProbe && s.hidden.reason == fmt.Sprintf(secondRouter, caller.Addr())
+	}
+	return records, whole, noticed
+}
+
 func TestGeneratedCallsOfAMachineWithNoProbeCountAtMostOnce(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3000) {
 		synctest.Test(t, func(t *testing.T) {
 			r := rand.New(rand.NewPCG(seed, 0))
-			rt, caller, callee := newRoute(r), socket("10.1.1.7:40000"), socket("10.4.1.9")
-			opener, dialled, leadsAt, stopsAt := caller, callee, r.IntN(8), r.IntN(12)
-			if leadsAt < len(rt.way) {
-				dialled = socket("198.51.100.1")
-			}
-			var records []api.Flow
-			// A router that changes nothing but the destination makes one call look like two, and can only say so.
-			whole, noticed := true, false
-			for i, s := range rt.way[:min(stopsAt+1, len(rt.way))] {
-				c := call{opener: opener, dialled: dialled, callee: dialled, link: uplink, calleeLink: uplink, protocol: protoTCP, opens: true, nanos: time.Now().UnixNano()}
-				if c.failed = stopsAt < len(rt.way); i == leadsAt {
-					c.callee, dialled = callee, callee
-				}
-				if i == stopsAt {
-					c.reach = stoppedHere
-				} else if i < len(rt.declared) && r.IntN(4) == 0 {
-					opener = netip.AddrPortFrom(s.own[0].Addr(), 40001)
-				}
-				c.exit = opener
-				records = append(records, s.records(c)...)
-				whole = whole && (opener == caller && i != stopsAt || i >= 2 || !slices.Contains(rt.declared[i+1:], true))
-				noticed = noticed || i == leadsAt && i < len(rt.declared) && rt.calleeHasProbe && s.hidden.reason == fmt.Sprintf(secondRouter, caller.Addr())
-			}
+			rt, caller := newRoute(r), socket("10.1.1.7:40000")
+			records, whole, noticed := rt.play(r, caller)
 			flows := slices.DeleteFunc(slices.Clone(records), func(f api.Flow) bool { return !f.Counts() })
 			isCallers := func(f api.Flow) bool { return f.Src.Addr() == caller.Addr() && !f.Translated }
 			switch owed := whole && (rt.calleeHasProbe || slices.Contains(rt.declared[:], true)); {
