@@ -90,10 +90,6 @@ func (n *Node) Probed(query []byte, done func(api.ProbedAnswer, *api.Error)) {
 		return
 	}
 	answer, foreign := known.AnswerOwn(&q, scope)
-	if refusal := n.checkBalancers(&answer, q.Balanced, scope); refusal != nil {
-		done(api.ProbedAnswer{}, refusal)
-		return
-	}
 	finish := func(refusal *api.Error) {
 		answer.AgeSeconds, answer.EverySeconds, answer.PublishedDigest = (n.env.Uptime() - known.at).Seconds(), known.every.Seconds(), known.forwards.Digest
 		asked := n.env.Uptime()

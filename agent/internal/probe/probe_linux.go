@@ -106,11 +106,11 @@ func (p *Probe) open() error {
 	if err != nil {
 		return fmt.Errorf("read this machine's routes: %w", err)
 	}
-	ts, err := openTables(p.Namespace)
+	ts, err := openTables()
 	if err != nil {
 		return fmt.Errorf("connect to nftables: %w", err)
 	}
-	p.rules = &rules{tables: ts, sweep: p.Sweep}
+	p.rules = &rules{tables: ts, sweep: p.Sweep, lifetime: idleAfter}
 	p.closers = append(p.closers, ts.conn.CloseLasting, p.rules.remove)
 	if err := p.rules.install(); err != nil {
 		return fmt.Errorf("install the probe's nftables rules, which need Linux 5.4 and the modules nf_tables, nft_log and nfnetlink_log: %w", err)
@@ -118,9 +118,8 @@ func (p *Probe) open() error {
 
 	p.Since = time.Now().Round(0)
 	p.handshakes, p.repeats, p.datagrams = newHandshakes(&p.found), newRepeats(&p.found, p.tracker.lookUp, p.Sweep), newDatagrams(&p.found, p.tracker.lookUp, p.Sweep)
-	p.solicitations, p.datagrams.exchanges.watched = newSolicitations(&p.found), p.Since
+	p.solicitations = newSolicitations(&p.found)
 	p.repeats.owns = func(a netip.Addr) bool { return a.IsLoopback() || p.machine.Load().owns(a) }
-	p.datagrams.senderHasProbe = func(c *call) bool { return p.reporter.senderHasProbe(c, p.machine.Load()) }
 	p.audit = newAudit(p.Config, p.Since)
 	if err := p.audit.publisher.resume(p.ForwardsFile); err != nil {
 		p.Log.Warn("can't read where the last run's ports led", "reason", err)
@@ -141,7 +140,7 @@ func (p *Probe) setMachine(m *machine) {
 // Until returns when it stopped watching, once Run has returned.
 func (p *Probe) Until() time.Time { return p.until }
 
-// Close removes the probe's rules.
+// Close removes the probe's rules, and leaves their hooks.
 func (p *Probe) Close() error {
 	var errs []error
 	for _, closer := range slices.Backward(p.closers) {
@@ -218,7 +217,7 @@ func (p *Probe) watch(until, ctx context.Context, sink Sink) (time.Time, error) 
 }
 
 func (p *Probe) hasFinished(complete time.Time) bool {
-	if held, answered := p.audit.follower.waiting(); p.audit.awaitsDrops() || held && answered {
+	if held, answered := p.audit.follower.waiting(); held && answered {
 		return time.Since(p.until) > followWithin
 	}
 	return complete.Equal(p.until) || time.Since(p.until) > finishWithin
@@ -349,6 +348,8 @@ func (p *Probe) report(ctx context.Context, sink Sink) (complete time.Time, err 
 		p.solicitations.noteCall(c, m)
 		switch {
 		case !p.watches(c), p.OwnDials.failed(c), m.isBroadcast(c):
+		case c.unanswered:
+			p.flows = p.reporter.appendExit(p.reporter.witnesses.appendSeen(p.flows, c), c)
 		case c.protocol == protoTCP && c.direction != directed, p.isStray(c, m, now):
 			c.failed = false // Its callee may have answered out of this machine's sight.
 			p.flows = p.reporter.witnesses.appendSeen(p.flows, c)

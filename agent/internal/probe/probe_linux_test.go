@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -185,14 +186,17 @@ func watch(t *testing.T, m *rig.Machine, buffer int) *tally {
 }
 
 func run(t *testing.T, p *Probe) *tally {
+	s := start(t, p)
+	s.take()
+	return s
+}
+
+func start(t *testing.T, p *Probe) *tally {
 	s := &tally{t: t, hurry: p.audit.changed, flows: map[string]int{}, witnesses: map[string]bool{}}
 	p.audit.answeredSince = time.Now().Add(-returnWithin) // No other probe is starting.
-	// Nor is any untracked exchange older than this one.
-	p.datagrams.exchanges.watched = p.datagrams.exchanges.watched.Add(-exchangeLasts)
 	done := make(chan error, 1)
 	go func() { done <- p.Run(t.Context(), s, alone{s}) }()
 	t.Cleanup(func() { rig.Check(t, errors.Join(<-done, p.Close())) })
-	s.take()
 	return s
 }
 
@@ -480,18 +484,15 @@ func TestDatagramsThatAFirewallStopsFailWithNoICMPError(t *testing.T) {
 	}
 	router.Datagram("10.96.0.2:9000")
 	caller.Datagram("10.0.0.8:8125") // It has no entry either, and yet it passes.
-	s.want(map[string]int{"10.0.0.7 -> 10.96.0.2:9000 failed": 60, "10.0.0.254 -> 10.96.0.2:9000 failed": 1, "10.0.0.7 -> 10.0.0.8:8125": 1})
-	s.wantWitnesses()
+	s.want(map[string]int{"10.0.0.7 -> 10.96.0.2:9000 failed": 60, "10.0.0.254 -> 10.96.0.2:9000 failed": 1})
+	s.wantWitnesses("10.0.0.7 -- 10.0.0.8")
 }
 
-func TestUntrackedDatagramIsUndirectedAsTheProbeStarts(t *testing.T) {
+func TestUntrackedDatagramIsUndirected(t *testing.T) {
 	router, server := pair(t)
 	router.Guest("10.0.0.8").Sink("10.0.0.8:800")
 	router.Nft(`table inet firewall { chain raw { type filter hook prerouting priority -300; udp dport 800 notrack; }; }`)
-	p, err := Open(configFor(router, DefaultBuffer))
-	rig.Check(t, err)
-	p.datagrams.exchanges.watched = p.datagrams.exchanges.watched.Add(exchangeLasts) // Run takes that off again.
-	s := run(t, p)
+	s := watch(t, router, DefaultBuffer)
 	server.Datagram("10.0.0.8:800")
 	s.want(map[string]int{})
 	s.wantWitnesses("10.0.0.7 -- 10.0.0.8")
@@ -525,12 +526,11 @@ func TestServersDatagramIsNeverACall(t *testing.T) {
 	for _, c := range []struct {
 		name, server string
 		seenBefore   bool
-		flows        int
 	}{
-		{"a server that has been called", "10.0.0.8:9000", true, 1},
-		{"one on an ephemeral port", "10.0.0.8:51820", true, 0},
-		{"a well-known port", "10.0.0.8:123", false, 0},
-		{"nothing but the ports to go by", "10.0.0.8:9000", false, 0},
+		{"a server that has been called", "10.0.0.8:9000", true},
+		{"one on an ephemeral port", "10.0.0.8:51820", true},
+		{"a well-known port", "10.0.0.8:123", false},
+		{"nothing but the ports to go by", "10.0.0.8:9000", false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			router, caller := pair(t)
@@ -551,13 +551,8 @@ func TestServersDatagramIsNeverACall(t *testing.T) {
 			rig.Check(t, err)
 			_, err = client.Write([]byte{2})
 			rig.Check(t, err)
-			if c.flows > 0 {
-				s.want(map[string]int{"10.0.0.7 -> " + c.server: c.flows})
-				s.wantWitnesses("10.0.0.8 -- 10.0.0.7")
-			} else {
-				s.want(map[string]int{})
-				s.wantWitnesses("10.0.0.7 -- 10.0.0.8", "10.0.0.8 -- 10.0.0.7")
-			}
+			s.want(map[string]int{})
+			s.wantWitnesses("10.0.0.7 -- 10.0.0.8", "10.0.0.8 -- 10.0.0.7")
 		})
 	}
 }
@@ -598,7 +593,7 @@ func TestBridgeThatSkipsConntrackIsSeenInPartAndNamed(t *testing.T) {
 }
 
 func TestRulesOutlastAFirewallReload(t *testing.T) {
-	rig.NeedKernel(t, 5, 12, "for a table to have an owner")
+	rig.NeedKernel(t, 6, 9, "for a table to outlast its owner")
 	router, caller := pair(t)
 	s := watch(t, router, DefaultBuffer)
 	saved := router.Nft("list ruleset")
@@ -616,11 +611,7 @@ func TestRulesOutlastAFirewallReload(t *testing.T) {
 
 func TestRulesWithNoOwnerComeBackAfterAFirewallReload(t *testing.T) {
 	router, caller := pair(t)
-	p, err := Open(configFor(router, DefaultBuffer))
-	rig.Check(t, err)
-	p.rules.flags = 0 // As on an older kernel.
-	rig.Check(t, p.rules.install())
-	s := run(t, p)
+	s := watchWithNoOwner(t, router)
 	router.Nft("flush ruleset")
 	rig.Eventually(t, func() error {
 		_, lost := s.take()
@@ -630,18 +621,23 @@ func TestRulesWithNoOwnerComeBackAfterAFirewallReload(t *testing.T) {
 	s.want(map[string]int{toCheckout: 1})
 }
 
-func TestProbeHasItsMachineToItselfAndLeavesItAsItWas(t *testing.T) {
+func TestProbeHasItsMachineToItselfAndLeavesOnlyEmptyHooks(t *testing.T) {
 	t.Parallel()
 	router := rig.NewRouter(t)
 	before := router.Nft("list ruleset")
 	p, err := Open(configFor(router, DefaultBuffer))
 	rig.Check(t, err)
-	during := router.Nft("list ruleset")
-	if _, err := Open(configFor(router, DefaultBuffer)); err == nil || !strings.Contains(err.Error(), "no other probe") || router.Nft("list ruleset") != during {
+	rules := func() string {
+		return regexp.MustCompile(`expires \w+`).ReplaceAllString(router.Nft("list ruleset"), "")
+	}
+	during := rules()
+	if _, err := Open(configFor(router, DefaultBuffer)); err == nil || !strings.Contains(err.Error(), "no other probe") || rules() != during {
 		t.Errorf("a second probe gave %v, or changed the first one's rules", err)
 	}
 	rig.Check(t, p.Close())
-	if after := router.Nft("list ruleset"); after != before || during == before {
+	after := rules()
+	emptyTable := regexp.MustCompile(`table \w+ leasemap {\s+(flags .*\s+)?(chain \S+ {\s+type filter hook \w+ priority [^;]+; policy accept;\s+}\s+)+}\n`)
+	if emptyTable.ReplaceAllString(after, "") != before || during == after {
 		t.Errorf("the rules were\n%s\nand then\n%s\nand now are\n%s", before, during, after)
 	}
 }
