@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	initEvery   = 100 * time.Millisecond
-	initTimeout = 3 * time.Second
+	// Init asks ever less often, but well within the 5 s for which a node keeps a ticket.
+	initFirstWait   = 50 * time.Millisecond
+	initLongestWait = time.Second
+	initTimeout     = 3 * time.Second
 )
 
 // Init founds a cluster from the empty nodes that the configured ones have as their peers, and returns
@@ -21,7 +23,7 @@ const (
 func (c *Client) Init(ctx context.Context) (id string, founded bool, err error) {
 	var order api.InitRequest
 	var obstacle error
-	for {
+	for wait := initFirstWait; ; wait = min(wait*5/4, initLongestWait) {
 		answer, failure := c.askFounders(ctx, order)
 		switch {
 		case answer.ClusterID != "":
@@ -29,7 +31,7 @@ func (c *Client) Init(ctx context.Context) (id string, founded bool, err error) 
 		case failure != nil && !retryable(failure):
 			return "", false, failure
 		case order.Ticket == "" && answer.Ticket != "":
-			order.Ticket = answer.Ticket
+			order.Ticket, wait = answer.Ticket, initFirstWait
 			continue
 		case ctx.Err() == nil || obstacle == nil:
 			obstacle = cmp.Or(failure, errors.New(cmp.Or(answer.Obstacle, "the founder whose address sorts first has not saved it; see its log")))
@@ -40,7 +42,7 @@ func (c *Client) Init(ctx context.Context) (id string, founded bool, err error) 
 				return "", false, fmt.Errorf("the cluster may have been founded, and init is safe to repeat: %w", obstacle)
 			}
 			return "", false, fmt.Errorf("no cluster was founded: %w", obstacle)
-		case <-time.After(initEvery):
+		case <-time.After(wait):
 		}
 	}
 }

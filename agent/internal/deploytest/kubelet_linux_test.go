@@ -75,9 +75,23 @@ func (k *podKubelets) syncPod(p *corev1.Pod) error {
 		k.running[p.Name] = runningPod{k.start(p, p.Spec.Containers[0]), p.UID}
 	}
 	if isJob {
-		return nil
+		return k.reportJob(p)
 	}
 	return k.report(p)
+}
+
+// reportJob waits for a Job's program to succeed, once it has said something. Init says nothing while it needs the kubelets.
+func (k *podKubelets) reportJob(p *corev1.Pod) error {
+	job := k.running[p.Name]
+	if p.Status.Phase == corev1.PodSucceeded || job.Output() == "" {
+		return nil
+	}
+	p.Status.Phase = corev1.PodSucceeded
+	_, err := k.api.CoreV1().Pods(p.Namespace).UpdateStatus(k.t.Context(), p, metav1.UpdateOptions{})
+	if err == nil {
+		rig.Check(k.t, job.Wait())
+	}
+	return err
 }
 
 // checkSpare notes that Kubernetes takes a node down, and fails the test if another is not in service.

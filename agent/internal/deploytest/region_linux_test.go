@@ -151,7 +151,7 @@ func (s *site) awaitSources(prefixes ...string) {
 	s.t.Helper()
 	rig.Eventually(s.t, func() error {
 		for _, p := range s.sync() {
-			if !containerIsReady(p) {
+			if !containerIsReady(p) && p.Status.Phase != corev1.PodSucceeded {
 				return fmt.Errorf("%s is not ready: %+v", p.Name, p.Status)
 			}
 		}

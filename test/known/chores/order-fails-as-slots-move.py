@@ -87,6 +87,7 @@ def healthy(seconds=60):
 def found(*flags, program=NEW, n=3, folder="n"):
     for i in range(n):
         serve(i, "--create", *flags, program=program, peers=range(n), folder=folder)
+    cli("init", program=program)  # An earlier release needs none.
     healthy()
 
 

@@ -64,6 +64,7 @@ class Cluster:
         sh("mount -t tmpfs none /run; ip link set lo up; echo 1 > /proc/sys/net/ipv4/ip_forward")
         for i in range(size):
             self.start(i)
+        subprocess.run([os.environ["LEASEMAP"], "init", "--to", f"{self.ip(0)}:{PORT}"], capture_output=True, check=True)
         self.await_health()
 
     def ip(self, i: int) -> str:
@@ -96,7 +97,6 @@ class Cluster:
             f"{self.ip(i)}:{PORT + 1}",
             "--peers",
             peers,
-            *(["--create"] if i < self.size else []),
             *self.flags,
             *more,
         ]
