@@ -124,6 +124,7 @@ type Window struct {
 //	unknown_network      no lease names the network
 //	several_networks     no network was named, and several have leased the address
 //	empty_base           the earlier range of a comparison has no flows
+//	path_stopped         the only chain of calls goes through a range, a machine or (unattributed)
 //	samples_missing      an explanation lacks raw flows, which changes no count
 //
 // A notice stays on its windows, may be added to a final one, and changes no count. Its codes are:
@@ -165,6 +166,7 @@ const (
 	WarnUnknownService    WarningCode = "unknown_service"
 	WarnOutsideRetention  WarningCode = "outside_retention"
 	WarnLateFlows         WarningCode = "late_flows"
+	WarnPathStopped       WarningCode = "path_stopped"
 	WarnCalleeUnprobed    WarningCode = "callee_unprobed"
 	WarnUncountedCalls    WarningCode = "uncounted_calls"
 	WarnEmptyBase         WarningCode = "empty_base"

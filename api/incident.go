@@ -80,6 +80,7 @@ type Series struct {
 //	match     ranks only the paths that have this text, in any case, in a name
 //	distance  ranks only the paths of so many calls
 //	likely    ghost ranks only the paths that have a likely ghost on them
+//	through   a range, a node: name, (unattributed) or a pattern that paths go on through; it may be repeated
 type BlastAnswer struct {
 	Coverage
 	Service string `json:"service"`
@@ -92,6 +93,7 @@ type BlastAnswer struct {
 	Doubtful []Dependent `json:"doubtful"`
 	// Ranked has the same services as those two lists, in the order that they matter.
 	Ranked Ranking `json:"ranked"`
+	Stops
 	// Failures and UnreadySince are as in /v1/edges for the service as callee.
 	Failures
 	UnreadySince time.Time `json:"unready_since,omitzero"`

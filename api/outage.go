@@ -47,7 +47,7 @@ type FailingService struct {
 }
 
 // PathAnswer is the answer to GET /v1/path: how one service depends on another. Its parameters
-// are the range's, and caller and callee, which may be patterns.
+// are the range's, caller and callee, which may be patterns, and through, as in a BlastAnswer.
 type PathAnswer struct {
 	Coverage
 	// Path is a shortest chain of calls among those with the least doubt, or empty if there is none of up to 8 calls.
@@ -57,6 +57,8 @@ type PathAnswer struct {
 	// Calls has an entry for each call on the path.
 	Calls       []PathCall `json:"calls"`
 	Suggestions []string   `json:"suggestions,omitempty"`
+	// Stops is set only if there is no path, and following these could give one.
+	Stops
 }
 
 // A PathCall is what /v1/edges has between two services. A quiet or possible call has no edges.

@@ -37,6 +37,8 @@ type Query struct {
 	Points, Depth, Distance int
 	// Likely lists only the rows with that label, in [Client.Edges] and, for ghosts, [Client.Blast].
 	Likely api.Likely
+	// Through has the ranges and machines, or patterns, that [Client.Blast] and [Client.Path] go on through.
+	Through []string
 	// BaseFrom, BaseTo and Factor are for [Client.Changes].
 	BaseFrom, BaseTo time.Time
 	Factor           float64
@@ -62,6 +64,9 @@ func (q Query) Values() url.Values {
 	for prefix, l := range map[string]api.Labels{"caller_": q.CallerLabels, "callee_": q.CalleeLabels, "": q.Labels} {
 		set(l.Team != "", prefix+"team", l.Team)
 		set(l.Tier != "", prefix+"tier", l.Tier)
+	}
+	for _, name := range q.Through {
+		v.Add("through", name)
 	}
 	set(q.Latest, "latest", "true")
 	set(q.Since != 0, "since", q.Since.String())

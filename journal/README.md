@@ -59,6 +59,7 @@ containers, with leases up to 90 s late.
 | | [Pauses from large copies](pauses.md) |
 | | [Keep doubtful callers in tables of their own](showing-doubt.md) |
 | | [A blast radius that can be read](blast-ranking.md) |
+| | [Where paths end](where-paths-end.md) |
 | | [What an answer admits](doubt-in-answers.md) |
 | | [Who is failing now](failing-now.md) |
 | | [Judging failures against chance and the usual rate](chance-and-the-usual-rate.md) |

@@ -17,6 +17,7 @@ type exportFlags struct {
 	endFlags
 	format, blast string
 	hops          bool
+	through       []string
 	depth         int
 }
 
@@ -43,6 +44,7 @@ spreadsheet would run as a formula gets an apostrophe in front.` + patternHelp +
 	f.endFlags.register(cmd, &f.clusterFlags)
 	serviceFlag(cmd, &f.clusterFlags, &f.blast, "blast", "export the blast radius of this `SERVICE`")
 	registerDepth(cmd, &f.depth)
+	registerThrough(cmd, &f.through)
 	cmd.Flags().StringVar(&f.format, "format", "csv", "csv, dot or grafana")
 	cmd.Flags().BoolVar(&f.hops, "hops", false, "export the hops")
 	for _, other := range []string{"caller", "callee", "hops", "caller-team", "caller-tier", "callee-team", "callee-tier"} {
@@ -63,6 +65,7 @@ func (f *exportFlags) export(cmd *cobra.Command) error {
 		}
 		warnings := report.NewPage(report.Options{})
 		warnings.Warnings(graph.Warnings)
+		warnings.Stops(graph.Stops)
 		_, _ = io.WriteString(cmd.ErrOrStderr(), warnings.String())
 		if err := write(graph, cmd.OutOrStdout()); err != nil {
 			return err
@@ -75,7 +78,7 @@ func (f *exportFlags) graph(ctx context.Context, c *client.Client) (*report.Grap
 	q := f.query(f.caller, f.callee, client.All)
 	switch {
 	case f.blast != "":
-		q.Depth = f.depth
+		q.Depth, q.Through = f.depth, f.through
 		a, err := c.Blast(ctx, f.blast, q)
 		return report.BlastGraph(&a), err
 	case f.hops:

@@ -38,20 +38,24 @@ each other fail are all roots, unless one of them also fails to reach another.` 
 func newPathCommand() *cobra.Command {
 	var f askFlags
 	var during rangeFlags
+	var through []string
 	cmd := &cobra.Command{
 		Use:     "path CALLER CALLEE",
 		Short:   "Show how one service depends on another",
-		Long:    "Show a shortest chain of calls from one service to another, among those with the least doubt." + patternHelp + incompleteHelp,
+		Long:    "Show a shortest chain of calls from one service to another, among those with the least doubt." + throughHelp + patternHelp + incompleteHelp,
 		Example: "  leasemap path web orders-db",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return f.ask(cmd, func(ctx context.Context, c *client.Client) (reply, error) {
-				a, err := c.Path(ctx, during.query(args[0], args[1], 0))
+				q := during.query(args[0], args[1], 0)
+				q.Through = through
+				a, err := c.Path(ctx, q)
 				return covered(a, a.Coverage, len(a.Path) == 0, func(p *report.Page) { p.Path(args[0], args[1], &a) }), err
 			})
 		},
 	}
 	f.register(cmd)
 	during.register(cmd, "5m")
+	registerThrough(cmd, &through)
 	takeServices(cmd, &f.clusterFlags, 2)
 	return cmd
 }

@@ -115,7 +115,7 @@ func TestAnAnswerIsPartialIfAReadThatFailedCouldChangeIt(t *testing.T) {
 			return ask(t, func(done func(*api.ExplainAnswer, *api.Error)) { e.Explain(pair, done) })
 		},
 		"path": func(e *Engine) any {
-			return ask(t, func(done func(*api.PathAnswer, *api.Error)) { e.Path(pair, done) })
+			return ask(t, func(done func(*api.PathAnswer, *api.Error)) { e.Path(pair, nil, done) })
 		},
 		"failing": func(e *Engine) any {
 			return ask(t, func(done func(*api.FailingAnswer, *api.Error)) { e.Failing(Filter{}, done) })

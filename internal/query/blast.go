@@ -27,6 +27,8 @@ type BlastFilter struct {
 	Distance int
 	// Ghosts lists only those that need a call which is likely a ghost.
 	Ghosts bool
+	// Through has the patterns of the ranges and machines that paths go on through.
+	Through []string
 }
 
 // Blast answers GET /v1/blast.
@@ -55,12 +57,12 @@ func (e *Engine) blastFrom(r *reading, first []call, found []*stops, failed []fa
 	uncounted, troubled := r.uncounted(found), r.troublesOf(failed)
 	first = slices.Concat(first, r.possibleCalls(uncounted, troubled), r.lateCalls(), r.unrelayedCalls(troubled))
 	e.readFurther(r, len(first)+len(found) > 0, func(g *graph) {
-		b := &blast{graph: g, root: r, asked: f.Callee, first: first, depth: f.Depth}
+		b := &blast{graph: g, root: r, asked: f.Callee, first: first, depth: f.Depth, ends: r.pathEnds(g, f.Through)}
 		b.first = append(b.first, b.firstOwnCalls(found)...)
 		ranked := b.rank()
 		a := b.answer(&ranked.best, f.Limit)
 		r.late = append(r.late, b.lateCallers(&ranked.best)...)
-		a.Ranked = ranked.ranking(f, r.matcher())
+		a.Ranked, a.Stops = ranked.ranking(f, r.matcher()), ranked.listStops(f.Limit)
 		a.Service, a.UnreadySince, a.Suggestions = f.Callee, r.unreadySince(r.question.Callee), e.suggestions(r)
 		r.match = "" // It narrows only the ranking.
 		e.listFailures(r, failed, f.Limit, func(failures api.Failures) {
@@ -233,6 +235,7 @@ type blast struct {
 	asked string
 	first []call
 	depth int
+	ends  pathEnds
 }
 
 func (b *blast) isRoot(s hop.ServiceID) bool { return s == shard.Any || b.root.question.AsksCallee(s) }
@@ -378,8 +381,7 @@ func (s *pathSearch) visit(calls []call, depth int) {
 		if c.doubt > s.most || (r.depth != 0 && (r.depth < depth || r.flows >= c.flows)) || s.isRoot(c.caller) {
 			continue
 		}
-		// (unattributed) is many services, so no path goes on through it.
-		if r.depth == 0 && c.caller != hop.Unattributed {
+		if r.depth == 0 && s.endAt(c.caller) == "" {
 			s.next = append(s.next, c.caller)
 		}
 		if !*placed {

@@ -38,6 +38,8 @@ type merger struct {
 	// entering has those of the witnesses' callers that are known to have counted flows into their callees' regions.
 	entering map[foreignCaller]bool
 
+	// ranges has the services that are one in some region.
+	ranges       map[hop.ServiceID]bool
 	unreadySince hop.Time
 	suggestions  []string
 }
@@ -121,7 +123,7 @@ func (t *translation) all(ids []hop.ServiceID) []hop.ServiceID {
 // merge returns the reading of a plan that some replies make.
 func (p plan) merge(replies []reply) *reading {
 	m := &merger{replies: replies, judged: p.judged, labels: map[labelKey]labelSum{}, troubles: map[shard.Pair]*trouble{}, failingRelays: map[placedPair]bool{}}
-	m.hitAt, m.witnesses = map[hop.ServiceID]*trouble{}, witnesses{}
+	m.hitAt, m.witnesses, m.ranges = map[hop.ServiceID]*trouble{}, witnesses{}, map[hop.ServiceID]bool{}
 	view := *p.view
 	view.WatchedSpans, view.WatchingFrom = nil, hop.Forever
 	p.view, p.merged, p.judged, p.ending, p.backends = &view, m, false, nil, &backends{}
@@ -167,6 +169,11 @@ func (p plan) merge(replies []reply) *reading {
 // take adds one region's share.
 func (r *reading) take(share *Share, t *translation) error {
 	m := r.merged
+	for i := range share.Services {
+		if s := &share.Services[i]; s.Range {
+			m.ranges[t.id(s.ID)] = true
+		}
+	}
 	if share.Part != nil {
 		part, err := shard.DecodePart(share.Part)
 		if err == nil {

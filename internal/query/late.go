@@ -88,7 +88,7 @@ func (b *blast) lateCallers(radius *hop.PerService[*trail]) (callers []hop.Servi
 		return nil
 	}
 	for s, t := range radius.All() {
-		if t != nil && t.depth < b.depth && s != hop.Unattributed {
+		if t != nil && t.depth < b.depth && b.endAt(s) == "" {
 			mark(s)
 		}
 	}

@@ -9,26 +9,60 @@ import (
 )
 
 // Path answers GET /v1/path. The path is the caller's in the callee's blast radius, so the two never disagree.
-func (e *Engine) Path(f Filter, done func(*api.PathAnswer, *api.Error)) {
-	radius := f
-	radius.Caller, radius.Limit = "", 0
-	e.Blast(BlastFilter{Filter: radius, Depth: MaxDepth}, func(blast *api.BlastAnswer, refusal *api.Error) {
-		if refusal != nil {
-			done(nil, refusal)
-			return
-		}
+func (e *Engine) Path(f Filter, through []string, done func(*api.PathAnswer, *api.Error)) {
+	search := func(through []string, then func(*api.BlastAnswer, api.Dependent)) {
+		radius := f
+		radius.Caller, radius.Limit = "", 0
+		e.Blast(BlastFilter{Filter: radius, Depth: MaxDepth, Through: through}, func(blast *api.BlastAnswer, refusal *api.Error) {
+			if refusal != nil {
+				done(nil, refusal)
+			} else {
+				then(blast, dependentNamed(blast, f.Caller))
+			}
+		})
+	}
+	search(through, func(blast *api.BlastAnswer, found api.Dependent) {
 		a := &api.PathAnswer{Coverage: blast.Coverage, Path: []string{}, Calls: []api.PathCall{}, Suggestions: blast.Suggestions}
-		all, stops := slices.Concat(blast.Confirmed, blast.Doubtful), []string{f.Caller, f.Callee}
-		i := slices.IndexFunc(all, func(d api.Dependent) bool { return d.Service == f.Caller })
-		if pattern := lease.NewPattern(f.Caller); i < 0 {
-			i = slices.IndexFunc(all, func(d api.Dependent) bool { return pattern.Matches(d.Service) })
+		steps, ends := f, []string{f.Caller, f.Callee}
+		steps.Range = Range{From: a.From, To: a.To}
+		switch {
+		case found.Path != nil:
+			a.Path, a.Certainty = found.Path, found.Certainty
+			e.addCalls(a, steps, found.Path, done)
+		case len(blast.StoppedAt) == 0:
+			e.addCalls(a, steps, ends, done)
+		default: // Only the stops that lie between the two are worth telling of.
+			search([]string{api.Wildcard}, func(wide *api.BlastAnswer, beyond api.Dependent) {
+				a.Stale, a.Partial = a.Stale || wide.Stale, a.Partial || wide.Partial
+				addStops(a, blast.StoppedAt, beyond.Path)
+				e.addCalls(a, steps, ends, done)
+			})
 		}
-		if i >= 0 {
-			a.Path, a.Certainty, stops = all[i].Path, all[i].Certainty, all[i].Path
-		}
-		f.Range = Range{From: a.From, To: a.To}
-		e.addCalls(a, f, stops, done)
 	})
+}
+
+// dependentNamed returns the surest and nearest with a name or, failing that, of a pattern. It is zero if there is none.
+func dependentNamed(blast *api.BlastAnswer, name string) api.Dependent {
+	all := slices.Concat(blast.Confirmed, blast.Doubtful)
+	i := slices.IndexFunc(all, func(d api.Dependent) bool { return d.Service == name })
+	if pattern := lease.NewPattern(name); i < 0 {
+		i = slices.IndexFunc(all, func(d api.Dependent) bool { return pattern.Matches(d.Service) })
+	}
+	if i < 0 {
+		return api.Dependent{}
+	}
+	return all[i]
+}
+
+// addStops gives an answer the stops that are on a chain of calls.
+func addStops(a *api.PathAnswer, stops []api.Stop, chain []string) {
+	a.StoppedAt = slices.DeleteFunc(stops, func(s api.Stop) bool { return !slices.Contains(chain, s.Service) })
+	if a.TotalStoppedAt = len(a.StoppedAt); a.TotalStoppedAt > 0 {
+		w := warnings(a.Warnings)
+		w.add(api.WarnPathStopped, "The search stopped at %s, which is many programs. Calls lead to it and from it, but nothing shows that they are one program's.",
+			a.StoppedAt[0].Service)
+		a.Warnings = w
+	}
 }
 
 // addCalls reads the edges between each two stops. With no path those are the ends, and only add warnings.

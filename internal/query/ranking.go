@@ -96,11 +96,13 @@ type ranker struct {
 	best       hop.PerService[*trail]
 	// bars has the least score that may replace each of those.
 	bars hop.PerService[float64]
+	// ended has the services that it would have gone on from, if paths did not end there.
+	ended map[hop.ServiceID]bool
 }
 
 // rank returns a ranker that has done its search.
 func (b *blast) rank() *ranker {
-	r := &ranker{blast: b, hubCallers: max(minHubCallers, b.index().calling*hubPercent/100)}
+	r := &ranker{blast: b, hubCallers: max(minHubCallers, b.index().calling*hubPercent/100), ended: map[hop.ServiceID]bool{}}
 	r.search()
 	return r
 }
@@ -178,7 +180,8 @@ func (r *ranker) search() {
 		slices.SortFunc(level, r.order)
 		var next []*trail
 		for _, rest := range level {
-			if rest.caller == hop.Unattributed {
+			if r.endAt(rest.caller) != "" {
+				r.ended[rest.caller] = true
 				continue
 			}
 			in := r.inbound(rest.caller)

@@ -188,7 +188,7 @@ func TestAPathHasTheLeastDoubtAndThenTheFewestCalls(t *testing.T) {
 		"web": "[[web cart checkout] confirmed 2 []]", "mob*": "[[mobile web checkout] unconfirmed 2 []]", "search": "[[]  0 [leases_pending]]", "nobody": "[[]  0 [unknown_service leases_pending]]",
 	} {
 		a := ask(t, func(done func(*api.PathAnswer, *api.Error)) {
-			engineOf(n).Path(Filter{Caller: caller, Callee: "checkout"}, done)
+			engineOf(n).Path(Filter{Caller: caller, Callee: "checkout"}, nil, done)
 		})
 		if want(t, []any{a.Path, a.Certainty, len(a.Calls), codes(a.Warnings)}, due); caller == "web" {
 			want(t, a.Calls[0].Edges[0].Via, "[gw]")

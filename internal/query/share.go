@@ -95,6 +95,8 @@ type SharedService struct {
 	ID      hop.ServiceID
 	Region  string
 	Profile lease.Profile
+	// Range says that it is one, in the answer to a question of the kind shard.Graph.
+	Range bool
 }
 
 // A Resolution says what an End stands for in a region.
@@ -382,6 +384,10 @@ func (r *reading) addPoints(sum *shard.Part, rows map[shard.Pair]int, all bool) 
 // finish adds the labels of a reading, and the names of all ids.
 func (s *sharer) finish(r *reading) *Share {
 	share, q := &s.share, &r.question
+	var ranges map[hop.ServiceID]bool
+	if q.Kind == shard.Graph {
+		ranges = r.findRanges(r.rangeHolders())
+	}
 	share.From, share.To, share.Recent = q.From, q.To, q.Recent
 	share.Marks = Marks{AsOf: r.asOf, Settled: q.Settled.Start(), Final: q.Final.Start()}
 	share.Restored = slices.Contains(r.view.Retreated(), s.regions.Name)
@@ -394,7 +400,7 @@ func (s *sharer) finish(r *reading) *Share {
 	names := r.names.Again()
 	for id, used := range s.used.All() {
 		if used {
-			service := SharedService{ID: id, Profile: r.table.Profile(names, id)}
+			service := SharedService{ID: id, Profile: r.table.Profile(names, id), Range: ranges[id]}
 			service.Region, service.Profile.Name = s.regions.Locate(service.Profile.Name)
 			share.Services = append(share.Services, service)
 		}

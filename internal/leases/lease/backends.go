@@ -193,6 +193,9 @@ func NewPattern(name string) Pattern { return strings.Split(name, api.Wildcard) 
 // Matches reports whether name is the pieces in order, with anything between them.
 func (p Pattern) Matches(name string) bool {
 	last := len(p) - 1
+	if last == 0 {
+		return name == p[0]
+	}
 	rest, ok := strings.CutPrefix(name, p[0])
 	for i := 1; i < last && ok; i++ {
 		_, rest, ok = strings.Cut(rest, p[i])

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -172,9 +171,8 @@ func readAt(f io.ReaderAt, offset, size int64) ([]byte, error) {
 	return data, err
 }
 
-// readBlocks calls visit, until it returns false, with each block that may hold one
-// of the sorted addresses, or with all if those are nil.
-func (t *Table) readBlocks(s *segment, addresses []address.Address, visit func(rows []byte) bool) error {
+// readBlocks calls visit, until it returns false, with each block that is wanted.
+func (t *Table) readBlocks(s *segment, wanted func(*block) bool, visit func(rows []byte) bool) error {
 	f, err := t.fs.Open(t.path(s.cutRange))
 	if err != nil {
 		return err
@@ -185,14 +183,8 @@ func (t *Table) readBlocks(s *segment, addresses []address.Address, visit func(r
 		return err
 	}
 	for _, b := range index {
-		if addresses != nil {
-			i, _ := slices.BinarySearchFunc(addresses, b.first, address.Address.Compare)
-			if i == len(addresses) {
-				break
-			}
-			if addresses[i].Compare(b.last) > 0 {
-				continue
-			}
+		if !wanted(&b) {
+			continue
 		}
 		if rows, err := b.read(f); err != nil || !visit(rows) {
 			return err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"path"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -124,6 +125,14 @@ func (t *Table) readSegment(s *segment, addresses []address.Address, visit func(
 // records yields, in order, the records of the blocks that may hold one of the
 // sorted addresses, or of all blocks if those are nil. An error ends it.
 func (t *Table) records(s *segment, addresses []address.Address) iter.Seq2[record, error] {
+	return t.recordsIn(s, func(b *block) bool {
+		i, _ := slices.BinarySearchFunc(addresses, b.first, address.Address.Compare)
+		return addresses == nil || i < len(addresses) && addresses[i].Compare(b.last) <= 0
+	})
+}
+
+// recordsIn yields, in order, at least the records of the wanted blocks. An error ends it.
+func (t *Table) recordsIn(s *segment, wanted func(*block) bool) iter.Seq2[record, error] {
 	return func(yield func(record, error) bool) {
 		var malformed error
 		visit := func(packed []byte) bool {
@@ -140,7 +149,7 @@ func (t *Table) records(s *segment, addresses []address.Address) iter.Seq2[recor
 		if s.Packed != nil {
 			visit(s.Packed)
 		} else {
-			err = t.readBlocks(s, addresses, visit)
+			err = t.readBlocks(s, wanted, visit)
 		}
 		if err == nil {
 			err = malformed

@@ -15,7 +15,8 @@ func (s *server) askFailing(p *params) (*gate, func() reply) {
 
 func (s *server) askPath(p *params) (*gate, func() reply) {
 	f := query.Filter{Caller: p.required("caller"), Callee: p.required("callee"), Range: p.timeRange(), Limit: api.DefaultLimit}
-	return s.heavy, later(s, p, &f, func(done func(*api.PathAnswer, *api.Error)) { s.engine.Path(f, done) })
+	through := p.through()
+	return s.heavy, later(s, p, &f, func(done func(*api.PathAnswer, *api.Error)) { s.engine.Path(f, through, done) })
 }
 
 // scrapeFailing serves the failing services of the last 5 minutes.

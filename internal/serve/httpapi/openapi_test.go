@@ -100,6 +100,7 @@ func parameters() map[string]object {
 		"failing":       parameter("string", "", "earlier, inconclusive or unconfirmed: keep and count only such failing rows."),
 		"likely":        parameter("string", "", "real, ghost or none: list only the unconfirmed edges with that label."),
 		"points":        parameter("integer", "", "The most points wanted."),
+		"through":       parameter("string", "", "A range, a node: name, (unattributed) or a pattern that paths go on through. It may be repeated."),
 		"depth":         parameter("integer", "", "The most calls between the service and a caller."),
 		"factor":        parameter("number", "", "How many times a rate must rise or fall to be listed."),
 		"base_from":     parameter("string", "date-time", "The start of the earlier range."),

@@ -39,7 +39,7 @@ func parseParams(rawQuery string, known []string) *params {
 		case strings.HasPrefix(name, "_"):
 		case !slices.Contains(known, name):
 			p.fail("unknown parameter %.60q; this path takes: %s", name, strings.Join(known, ", "))
-		case len(values[name]) > 1:
+		case len(values[name]) > 1 && name != "through":
 			p.fail("%s is given more than once", name)
 		}
 	}
@@ -58,6 +58,14 @@ func (p *params) text(name string) string {
 		p.fail("%s is over %d bytes long", name, api.MaxNameBytes)
 	}
 	return text
+}
+
+func (p *params) through() []string {
+	names := p.values["through"]
+	if len(names) > api.MaxThrough || slices.ContainsFunc(names, func(name string) bool { return len(name) > api.MaxNameBytes }) {
+		p.fail("through takes up to %d names or patterns, of up to %d bytes", api.MaxThrough, api.MaxNameBytes)
+	}
+	return names
 }
 
 func (p *params) required(name string) string {

@@ -141,7 +141,7 @@ func (s *server) askBlast(p *params) (*gate, func() reply) {
 	f := query.BlastFilter{
 		Filter: query.Filter{Callee: p.required("service"), Range: p.timeRange(), Limit: p.limit(), Match: p.text("match"), RegionFilter: p.regions(), LabelFilter: p.labels()},
 		Depth:  p.count("depth", query.DefaultDepth, 1, query.MaxDepth), Distance: p.count("distance", 0, 1, query.MaxDepth),
-		Ghosts: oneOf(p, "likely", api.LikelyGhost) != "",
+		Ghosts: oneOf(p, "likely", api.LikelyGhost) != "", Through: p.through(),
 	}
 	return s.unlessLong(f.Range, s.graph), later(s, p, &f.Filter, func(done func(*api.BlastAnswer, *api.Error)) { s.engine.Blast(f, done) })
 }

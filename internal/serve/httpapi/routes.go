@@ -95,13 +95,13 @@ func (s *server) table() []*route {
 		ask: s.askSeries, params: labelled("caller", "callee", "limit", "points"), answer: api.SeriesAnswer{},
 	}, &route{
 		path: "/v1/blast", summary: "The services that call one, directly or through others",
-		ask: s.askBlast, params: regional("service", "depth", "limit", "match", "distance", "likely", "team", "tier"), answer: api.BlastAnswer{},
+		ask: s.askBlast, params: regional("service", "depth", "limit", "match", "distance", "likely", "through", "team", "tier"), answer: api.BlastAnswer{},
 	}, &route{
 		path: "/v1/failing", summary: "The services that callers are failing to reach, roots first",
 		ask: s.askFailing, params: regional("limit", "team", "tier"), answer: api.FailingAnswer{},
 	}, &route{
 		path: "/v1/path", summary: "How one service depends on another",
-		ask: s.askPath, params: ranged("caller", "callee"), answer: api.PathAnswer{},
+		ask: s.askPath, params: ranged("caller", "callee", "through"), answer: api.PathAnswer{},
 	}, &route{
 		path: "/v1/changes", summary: "New, vanished and sharply changed edges",
 		ask: s.askChanges, params: labelled("caller", "callee", "limit", "match", "latest", "factor", "base_from", "base_to"), answer: api.ChangesAnswer{},

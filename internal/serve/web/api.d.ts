@@ -81,7 +81,9 @@ declare namespace api {
   interface FailingAnswer extends Coverage { services: FailingService[]; total: number; spared?: FailingService[]; total_spared?: number; connections_only: boolean }
   interface BlastAnswer extends Coverage, Failures {
     service: string; ranked: Ranking; depths: Depth[]; confirmed: Dependent[]; doubtful: Dependent[];
+    stopped_at?: Stop[]; total_stopped_at?: number;
   }
+  interface Stop { service: string }
 
   interface Change {
     likely?: Likely;

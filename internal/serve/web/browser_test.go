@@ -118,6 +118,7 @@ func TestReadingAndHandling(t *testing.T) {
 		{"links take what the API takes", linksTakeWhatTheAPITakes},
 		{"the tiles agree with their pages", tilesAgreeWithPages},
 		{"a blast radius folds a hub", blastRadiusFoldsHub},
+		{"a blast radius stops at a machine", blastRadiusStopsAtMachine},
 		{"a pattern shows a group", patternShowsGroup},
 	})
 }

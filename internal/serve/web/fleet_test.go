@@ -112,7 +112,7 @@ func (f *fleet) writeShop() {
 		{Kind: api.Route, Time: f.settled.Add(-time.Hour), Service: "edge-gw", Port: 443, Backend: "checkout", BackendPort: 80},
 	}
 	for _, name := range []string{"checkout", "cart", "storefront", "mobile", "search", "payments", "old-cron", "thumbnailer", "dns", "east", "west", "ledger", markup,
-		"search-index", "indexer", "suggest", "admin"} {
+		"search-index", "indexer", "suggest", "admin", "node:a", "recs", "vault"} {
 		events = append(events, f.deploy(name, api.RoleService))
 	}
 	then := f.settled.Add(-10 * time.Second)
@@ -127,6 +127,8 @@ func (f *fleet) writeShop() {
 	call(3, then, markup, "checkout", 80)
 	call(30, then, "checkout", "payments", 80)
 	call(40, then, "storefront", "cart", 80)
+	call(4, then, "node:a", "vault", 80)
+	call(4, then, "recs", "node:a", 8125)
 	call(40, then, "east", "ledger", 80)
 	call(36, then, "west", "ledger", 80)
 	call(9, f.settled.Add(-6*time.Minute), "old-cron", "checkout", 80)

@@ -75,6 +75,17 @@ func blastRadiusFoldsHub(s scene) {
 	page.WantAll("#blast-ranked .tally", "5")
 }
 
+func blastRadiusStopsAtMachine(s scene) {
+	page := s.open("?service=vault&view=blast" + s.past())
+	page.WantAll("#blast-stops button", "node:a")
+	page.WantAll("#blast-ranked .chain", "node:a→vault")
+	page.Click("#blast-stops button")
+	page.WantAll("#blast-ranked .chain", "node:a→vault", "recs→node:a→vault")
+	page.WantAll("#blast-stops")
+	page.Click("#blast-through button")
+	page.WantAll("#blast-ranked .chain", "node:a→vault")
+}
+
 func patternShowsGroup(s scene) {
 	page := s.open("?" + s.past())
 	page.Press("shop")

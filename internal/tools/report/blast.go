@@ -48,6 +48,22 @@ func (p *Page) Blast(a *api.BlastAnswer) {
 	if r.LikelyGhosts > 0 {
 		p.heading(unsure, "Likely ghosts (%s): reached only through addresses that seem to have changed hands; --ghosts lists them", count(r.LikelyGhosts))
 	}
+	p.Stops(a.Stops)
+}
+
+// Stops says where paths ended.
+func (p *Page) Stops(s api.Stops) {
+	const named = 5
+	var names []string
+	for _, stop := range s.StoppedAt[:min(named, len(s.StoppedAt))] {
+		names = append(names, stop.Service)
+	}
+	if more := s.TotalStoppedAt - len(names); more > 0 {
+		names = append(names, count(more)+" more")
+	}
+	if len(names) > 0 {
+		p.heading(plain, "Stopped at %s: each is many programs, so its callers are left out; --through NAME follows one", strings.Join(names, ", "))
+	}
 }
 
 func dependentMark(d api.Dependent) mark {

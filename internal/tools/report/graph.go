@@ -11,6 +11,7 @@ import (
 
 // A Graph is a view in the one shape that all export formats share.
 type Graph struct {
+	Stops api.Stops
 	api.Coverage
 	links []link
 	// connectionsOnly is as in api.Failures.
@@ -103,7 +104,7 @@ func BlastGraph(a *api.BlastAnswer) *Graph {
 		hidden += d.Confirmed + d.Doubtful
 	}
 	g := newGraph(a.Coverage, hidden+a.TotalFailing-len(a.Failing))
-	g.connectionsOnly = a.ConnectionsOnly
+	g.connectionsOnly, g.Stops = a.ConnectionsOnly, a.Stops
 	// A dependent's call may be a failing row's, though one rejected at a front is shown as made to the service behind it.
 	type counted struct {
 		caller        string

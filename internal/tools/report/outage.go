@@ -70,6 +70,7 @@ func (p *Page) Path(caller, callee string, a *api.PathAnswer) {
 	p.open("How "+caller+" depends on "+callee, a.Coverage, a.Suggestions)
 	if len(a.Path) == 0 {
 		p.nothing("path of up to 8 calls", a.Coverage)
+		p.Stops(a.Stops)
 		return
 	}
 	p.heading(plain, "%s (%s)", path(a.Path), a.Certainty)

@@ -18,6 +18,7 @@ import { parseLength, parseTime } from "./times.js";
  * @typedef {object} Options How a place is shown. They stay behind when the reader leaves it.
  * @property {string} [at] The instant at which to ask about the address.
  * @property {string} [depth] Of the blast radius.
+ * @property {string} [through] The ranges and machines that its paths go on through, one a line.
  * @property {string} [distance] The one length of path to list.
  * @property {string} [by] What an edge's flows are broken down by.
  * @property {string} [team] Keeps only the services of a team; the next those of a tier.
@@ -43,7 +44,7 @@ import { parseLength, parseTime } from "./times.js";
 /** @typedef {Place & Options & Lens} Route */
 
 const placeKeys = /** @type {const} */ (["view", "service", "caller", "callee", "address", "network"]);
-const keys = [...placeKeys, .../** @type {const} */ (["at", "depth", "distance", "base", "by", "match", "match_caller", "match_callee", "flow", "src", "dst", "team", "tier"])];
+const keys = [...placeKeys, .../** @type {const} */ (["at", "depth", "through", "distance", "base", "by", "match", "match_caller", "match_callee", "flow", "src", "dst", "team", "tier"])];
 const regionKeys = /** @type {const} */ (["caller_region", "callee_region"]);
 const defaultSeconds = 300;
 const maxSeconds = 366 * 86400;

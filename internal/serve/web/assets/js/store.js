@@ -24,7 +24,7 @@ import { noteSession, signIn, signInAt, signInUnasked, signOut } from "./session
  * @property {AbortController} [request]
  */
 
-/** @typedef {Record<string, string | number | boolean | undefined>} Params */
+/** @typedef {Record<string, string | string[] | number | boolean | undefined>} Params */
 
 export const quick = 2000;
 export const slow = 10_000;
@@ -65,7 +65,7 @@ export let tokenWanted = "";
  */
 export function ask(path, params, { every = quick, aside = "", pausable = true } = {}) {
   const regions = regionalPaths.includes(path) ? { caller_region: route.caller_region, callee_region: route.callee_region } : {};
-  const pairs = Object.entries({ ...params, ...regions, ...teamParams(path, params) }).filter(([, value]) => value !== undefined).map(([name, value]) => [name, String(value)]);
+  const pairs = Object.entries({ ...params, ...regions, ...teamParams(path, params) }).filter(([, value]) => value !== undefined).flatMap(([name, values]) => [values].flat().map((value) => [name, String(value)]));
   const url = `v1/${path}?${new URLSearchParams(pairs)}`;
   // So may a filtered answer, while the filter is typed.
   const key = JSON.stringify([path, aside, pairs.filter(([name]) => !lensParams.includes(name)).map((pair) => (pair[0] === "match" ? pair[0] : pair))]);

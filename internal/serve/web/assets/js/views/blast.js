@@ -15,9 +15,11 @@ import { filterBox, filterText, ghostTable, isOpen, rowLimit, table } from "../t
 /** So many paths and hubs fit a picture that can be read at a glance. */
 const drawn = { paths: 7, deeper: 3, hubs: 2 };
 
+const followed = () => route.through?.split("\n") ?? [];
+
 /** @param {string} service @param {import("../store.js").Params} [more] @param {string} [aside] */
 export function askBlast(service, more, aside) {
-  return ask("blast", { service, depth: route.depth, ...range(), limit: rowLimit(), ...more }, { every: slow, aside });
+  return ask("blast", { service, depth: route.depth, through: followed(), ...range(), limit: rowLimit(), ...more }, { every: slow, aside });
 }
 
 /** @param {api.BlastAnswer} answer */
@@ -80,11 +82,26 @@ function dependents(answer, filtered, failures) {
       props: (d) => ({ class: d.certainty !== "confirmed" && "doubtful" }),
     }),
     hubs(ranked),
+    stops(answer),
     !filtered && doubtfulFailures("caller", failures),
     ghostTable({ ...shared, id: "blast-ghosts", rows: ghosts?.ranked.services ?? [], total: ranked.likely_ghosts }),
     ranked.unlikely && h("p.more", { id: "blast-unlikely" }, h("span", {}, `${count(ranked.unlikely)} more are unlikely: their logged requests went elsewhere. The filter finds them.`)),
     called && unloggedNote("caller", failures),
     dialledNote(answer),
+  ];
+}
+
+/** Says where paths ended, and lets the reader follow them on or take that back. @param {api.BlastAnswer} answer */
+function stops({ stopped_at: all = [], total_stopped_at: total = 0 }) {
+  const named = all.slice(0, 5).map((s) => s.service);
+  const choice = (/** @type {string} */ words, /** @type {string[]} */ names) => h("button", { onclick: () => adjust({ through: names.join("\n") || undefined }) }, words);
+  return [
+    total > 0 && h("p.more", { id: "blast-stops" },
+      h("span", {}, `Paths stop at ${several(total, "name")} for many programs, whose callers are left out. Follow:`),
+      named.map((name) => choice(name, [...followed(), name])),
+      total > named.length && choice("all", ["*"])),
+    route.through && h("p.more", { id: "blast-through" },
+      h("span", {}, `Paths go on through ${followed().join(", ")}, so callers beyond may not depend on this.`), choice("Stop there", [])),
   ];
 }
 
