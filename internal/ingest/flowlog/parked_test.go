@@ -50,7 +50,7 @@ func TestAMachineIsNotReleasedWhileItsLeaseSourceIsPassedOver(t *testing.T) {
 	}
 	probe := &source{Machine: wire.NewMachine("", []wire.MachineRange{{Prefix: api.Range(ip), Own: true}}), ProbedSince: at(10)}
 	for _, passedOver := range [][]lease.Lag{{{Name: "cloud", Fixed: at(200)}}, nil} {
-		table.Fix(at(200), at(5000), passedOver)
+		table.Fix(at(200), at(5000), passedOver, 0)
 		if released := probe.isReleased(table, table.Doubts(), at(4000)); released != (passedOver == nil) {
 			t.Errorf("with %v passed over, it is released: %v", passedOver, released)
 		}
