@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
@@ -102,4 +103,18 @@ func TestRotatedCapturesKeepTheirOwnersIfEachSaysThatMoreFollows(t *testing.T) {
 		s.edges(s.start, s.start.Add(time.Duration(20*(n+1))*time.Second), final)
 	}
 	s.want(0, 1, "[shop/cart:70] []")
+}
+
+func TestAnImportThatWasPlannedForAnotherClusterIsRefused(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	s := startSeries(t)
+	c := must(client.New(client.Config{Nodes: []string{s.Addr(0)}}))
+	defer c.Close()
+	r := api.ImportRequest{Source: "import-a", Feed: "web-1", HoldAt: s.at(5), Finish: true, ClusterID: "0123456789abcdef"}
+	if err := c.Post(t.Context(), api.ImportsPath, r, nil); api.CodeOf(err) != api.CodeConflict {
+		t.Errorf("got %v", err)
+	}
+	r.ClusterID = must(c.Routing(t.Context())).ClusterID
+	ok[api.Done](s.cluster, api.ImportsPath, r)
 }

@@ -58,6 +58,8 @@ type Options struct {
 type Result struct {
 	// Flows counts them by their fate. Of a late batch, only those in closed windows are late.
 	Flows map[client.Fate]int
+	// Logged says that some of them are the requests of access logs.
+	Logged bool
 	// From and To are whole seconds that bound the flows' times.
 	From, To time.Time
 	// Events counts those acknowledged. TooLate of them count only from later on,
@@ -152,6 +154,7 @@ func importOnce(ctx context.Context, c *client.Client, set *records.Set, opts Op
 	im.rowsDiffer, im.Distinct = opts.Distinct, opts.Distinct && !opts.SkipCovered
 	first, last := records.FlowSpan(set.Files...)
 	im.result = Result{Flows: map[client.Fate]int{}, From: first.Truncate(time.Second), To: last.Truncate(time.Second).Add(time.Second)}
+	im.result.Logged = slices.ContainsFunc(set.Files, func(f *records.File) bool { return len(f.Batches) > 0 && f.Batches[0].Logged })
 	// Any refusal shows that a node is there. A wrong address should not take Patience.
 	if _, err := c.Routing(ctx); err != nil && (api.CodeOf(err) == "" || api.CodeOf(err) == api.CodeUnauthenticated) {
 		return im.result, err
@@ -273,6 +276,9 @@ func (im *importer) state(ctx context.Context, sources []source, last bool) erro
 			}
 			sender := im.client.NewSender(h.Source)
 			defer sender.Close()
+			if len(s.batches) > 0 && s.batches[0].Logged { // A log's time does not count as watched.
+				return im.send(ctx, sender, new(wire.Encoder).AppendLog(nil, h, nil)).Err
+			}
 			return im.send(ctx, sender, new(wire.Encoder).Append(nil, h, nil)).Err
 		})
 	}
@@ -333,6 +339,7 @@ func (im *importer) sendEvery(ctx context.Context, p *piece, s source, first, st
 	defer sender.Close()
 	var encoder wire.Encoder
 	var flows []wire.Flow
+	var requests []wire.Request
 	var batch []byte
 	for i := first; i < len(s.batches) && err == nil; i += step {
 		if flows, err = im.set.Flows(flows[:0], s.batches[i]); err != nil {
@@ -340,7 +347,13 @@ func (im *importer) sendEvery(ctx context.Context, p *piece, s source, first, st
 		}
 		h := s.header()
 		h.Seq, h.Scope = uint64(i+1), s.batches[i].Scope
-		batch = encoder.Append(batch[:0], h, flows)
+		if !s.batches[i].Logged {
+			batch = encoder.Append(batch[:0], h, flows)
+		} else if requests, err = im.set.Requests(requests[:0], s.batches[i]); err == nil {
+			batch = encoder.AppendLog(batch[:0], h, requests)
+		} else {
+			return err
+		}
 		err = im.record(p, im.throttle.send(func() client.Outcome { return im.send(ctx, sender, batch) }), flows)
 	}
 	return err

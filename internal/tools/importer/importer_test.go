@@ -15,6 +15,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 	"github.com/leasemap/leasemap/internal/tools/records"
 )
 
@@ -189,6 +190,7 @@ func TestLeasesOlderThanHistorySendNothingAndLeaveNoHold(t *testing.T) {
 }
 
 func TestAQuestionThatHangsIsAskedAgain(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	im, tries := &importer{Options: Options{Patience: 30 * time.Second}}, 0
 	if err := im.insist(t.Context(), "ask", func(ctx context.Context) error {

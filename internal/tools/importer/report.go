@@ -18,6 +18,9 @@ var english = message.NewPrinter(language.English)
 // Print says what became of the records, for a person.
 func (r Result) Print(w io.Writer) {
 	line := func(when bool, format string, args ...any) {
+		if r.Logged { // The notice keeps its name.
+			format = strings.NewReplacer("flows_lost", "flows_lost", "flows", "records").Replace(format)
+		}
 		if when {
 			_, _ = english.Fprintf(w, format+"\n", args...)
 		}

@@ -56,8 +56,8 @@ type collector struct {
 type stream struct {
 	scope   wire.Scope
 	open    []wire.Flow
-	at      []Position // Of the open flows.
-	logged  []wire.Request
+	at      []Position     // Of the open flows.
+	logged  []wire.Request // Those for which the open flows stand in, if the file is a log.
 	batches []*Batch
 	digest  hash.Hash
 }
@@ -195,17 +195,17 @@ func (c *collector) addAt(s *stream, flow *wire.Flow, at Position) {
 
 // cut stages a stream's open flows, and gives up their slice.
 func (c *collector) cut(s *stream) {
-	flows, positions, b := s.open, s.at, &Batch{Scope: s.scope, Logged: s.logged != nil}
-	logged := s.logged
-	s.logged = nil
-	s.batches = append(s.batches, b)
+	flows, positions, logged, b := s.open, s.at, s.logged, &Batch{Scope: s.scope, Logged: s.logged != nil}
+	s.batches, s.logged = append(s.batches, b), nil
 	s.digest.Write(c.bytesOf(flows))
 	c.staging.Go(func() error {
 		encoder := encoders.Get().(*wire.Encoder)
 		defer encoders.Put(encoder)
-		data := encoder.Append(nil, wire.Header{}, flows)
+		var data []byte
 		if b.Logged {
 			data = encoder.AppendLog(nil, wire.Header{}, logged)
+		} else {
+			data = encoder.Append(nil, wire.Header{}, flows)
 		}
 		batch, err := wire.Parse(data)
 		if err == nil {

@@ -8,18 +8,22 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/leasemap/leasemap/internal/tools/accesslog"
 	"github.com/leasemap/leasemap/wire"
 )
 
 // A log's requests are cut, named and compared as the flows that stand in for them.
 
-// standIn returns the flow that stands for a request. No real flow has its marks. Clusters keep its hash, so it may not change.
+// standIn returns the flow that stands for a request. No real flow has its marks. Its callee is a hash of the middlebox
+// and the backend, so that two middleboxes' logs never pass for one. Clusters keep its hash, so it may not change.
 func standIn(r *wire.Request) wire.Flow {
-	f := wire.Flow{Time: r.Time, Src: r.Src, SrcPort: r.SrcPort, Dst: r.Backend, DstPort: r.Status, Undirected: true, Translated: true}
-	if r.Backend == (wire.Addr{}) {
-		f.Dst = r.Dst
-	}
+	f := wire.Flow{Time: r.Time, Src: r.Src, SrcPort: r.SrcPort, DstPort: r.Status, Undirected: true, Translated: true}
+	var buf [96]byte
+	way := AppendForHash(buf[:0], []wire.Flow{{Time: int64(r.Upstream), Src: r.Dst, SrcPort: r.DstPort, Dst: r.Backend, DstPort: r.BackendPort, Failed: r.Sidecar}})
+	sum := xxhash.Sum64(way)
+	f.Dst[2], f.Dst[3] = uint32(sum>>32), uint32(sum)
 	return f
 }
 

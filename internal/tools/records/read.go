@@ -1,5 +1,5 @@
 // Package records reads files of flows and lease events: JSON Lines, CSV and
-// Hubble's JSON, gzipped or not, as programs and spreadsheets save them.
+// Hubble's JSON, gzipped or not, as programs and spreadsheets save them. It reads access logs too.
 package records
 
 import (
@@ -38,9 +38,10 @@ type Options struct {
 	Whole bool
 	// Unfiltered says that the captures have all the events of every node, so a SYN that has no answer in them got none.
 	Unfiltered bool
-	Logs       []string
-	LogFormat  accesslog.Format
-	Middlebox  netip.Addr
+	// Logs are the paths of access logs, which have LogFormat. Middlebox stands in where a line lacks its proxy's own address.
+	Logs      []string
+	LogFormat accesslog.Format
+	Middlebox netip.Addr
 	// NotAfter, if set, refuses later times.
 	NotAfter time.Time
 	// OnRead, if set, is told of each so many bytes read, from several goroutines.

@@ -125,7 +125,8 @@ func (m *Missed) add(other Missed) {
 
 // A Batch is a run of a file's flows. The same flows are always cut the same way.
 type Batch struct {
-	Scope  wire.Scope
+	Scope wire.Scope
+	// Logged says that its flows stand in for the requests of an access log.
 	Logged bool
 	extent
 	earliest, latest int64

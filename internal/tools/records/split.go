@@ -21,7 +21,9 @@ func (s *Set) EachFlow(ctx context.Context, f *File, visit func(*wire.Flow, wire
 func (s *Set) EachRow(ctx context.Context, f *File, visit func(*wire.Flow, wire.Scope, Position)) (err error) {
 	var flows []wire.Flow
 	for _, b := range f.Batches {
-		flows, err = s.flowsInFileOrder(flows[:0], b)
+		if flows, err = s.flowsAt(flows[:0], b.extent); err == nil {
+			flows, err = inFileOrder(s, b, flows)
+		}
 		positions, positionsErr := s.get(b.positions)
 		if err = cmp.Or(err, positionsErr, context.Cause(ctx)); err != nil {
 			return err
@@ -49,34 +51,45 @@ func placesOf(flows []wire.Flow) (places []byte) {
 	return places
 }
 
-// flowsInFileOrder returns a batch's flows in buf, which must be empty.
-func (s *Set) flowsInFileOrder(buf []wire.Flow, b *Batch) ([]wire.Flow, error) {
-	flows, err := s.flowsAt(buf, b.extent)
-	if err != nil || b.places.size == 0 {
-		return flows, err
-	}
+// inFileOrder returns the flows or the requests that were read from a batch, in the order of their rows.
+func inFileOrder[R any](s *Set, b *Batch, all []R) ([]R, error) {
 	places, err := s.get(b.places)
-	if err != nil {
-		return nil, err
+	if err != nil || len(places) == 0 {
+		return all, err
 	}
-	for i, flow := range slices.Clone(flows) {
-		flows[binary.LittleEndian.Uint16(places[2*i:])] = flow
+	for i, record := range slices.Clone(all) {
+		all[binary.LittleEndian.Uint16(places[2*i:])] = record
 	}
-	return flows, nil
+	return all, nil
 }
 
 // Split deals a file's flows out by their keys, which it returns in the order in which they came.
-// Each part has the ID and the batches that a file of just its flows would have, and they keep their positions. keyOf may change a flow.
+// Each part has the ID and the batches that a file of just its flows would have, and they keep their positions. keyOf may change
+// a flow, unless it stands in for a request, which goes with it.
 func Split[K comparable](ctx context.Context, s *Set, f *File, keyOf func(*wire.Flow, wire.Scope, Position) K) (keys []K, parts []*File, err error) {
 	collectors := map[K]*collector{}
-	err = s.EachRow(ctx, f, func(flow *wire.Flow, scope wire.Scope, at Position) {
-		key := keyOf(flow, scope, at)
-		if collectors[key] == nil {
-			keys, collectors[key] = append(keys, key), newCollector(s, f.Name)
+	for i := 0; i < len(f.Batches) && err == nil; i++ {
+		var requests []wire.Request
+		if b := f.Batches[i]; b.Logged {
+			if requests, err = s.Requests(nil, b); err == nil {
+				requests, err = inFileOrder(s, b, requests)
+			}
 		}
-		c := collectors[key]
-		c.addAt(c.stream(scope), flow, at)
-	})
+		if err != nil {
+			break
+		}
+		err = s.EachRow(ctx, &File{Batches: f.Batches[i : i+1]}, func(flow *wire.Flow, scope wire.Scope, at Position) {
+			key := keyOf(flow, scope, at)
+			if collectors[key] == nil {
+				keys, collectors[key] = append(keys, key), newCollector(s, f.Name)
+			}
+			part := collectors[key].stream(scope)
+			if len(requests) > 0 {
+				part.logged, requests = append(part.logged, requests[0]), requests[1:]
+			}
+			collectors[key].addAt(part, flow, at)
+		})
+	}
 	for _, key := range keys {
 		parts, err = append(parts, collectors[key].file), cmp.Or(err, collectors[key].seal())
 	}
