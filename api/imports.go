@@ -32,6 +32,7 @@ const (
 	ImportOpen      ImportState = "open" // Its source holds both watermarks.
 	ImportDone      ImportState = "done"
 	ImportAbandoned ImportState = "abandoned" // Its source was retired, so it may lack any of its flows.
+	ImportHeld      ImportState = "held"      // Its flows were not sent, since later rows may change them. Its source holds both watermarks.
 )
 
 // An Import is a run of one file's flows, or else one file's lease events. A cluster remembers the
@@ -74,15 +75,16 @@ type ImportOrigin struct {
 	// The import has those from Start up to End whose times are from its First to its Last.
 	Start int `json:"start"`
 	End   int `json:"end"`
-	// Inode is a hash that tells the file from its successor at the same path, if it is known.
+	// HeldFrom, if set, is the first row that was held back. The rows from there on helped to date the import's calls.
+	HeldFrom int `json:"held_from,omitempty"`
+	// Inode is only in the imports of release 0.5.1, and so is Middle. Nothing reads them.
 	Inode string `json:"inode,omitempty"`
 	// Observers stands for those that the file's rows name, and Handshakes for those that a capture ends within.
 	Observers  string `json:"observers,omitempty"`
 	Handshakes string `json:"handshakes,omitempty"`
 	// Head and Tail are hashes of the import's first and last two flows that differ in source port, or else in time.
-	Head string `json:"head,omitempty"`
-	Tail string `json:"tail,omitempty"`
-	// Middle has such hashes of some flows between those, evenly spaced, that differ in source port.
+	Head   string `json:"head,omitempty"`
+	Tail   string `json:"tail,omitempty"`
 	Middle string `json:"middle,omitempty"`
 	// Fractions says that some time in the file is no whole second.
 	Fractions bool `json:"fractions,omitempty"`
@@ -125,6 +127,10 @@ type ImportRequest struct {
 	Gaps []ImportGap `json:"gaps,omitempty"`
 	// More goes with Finish, and keeps the hold at HoldAt until the feed's next command finishes.
 	More bool `json:"more,omitempty"`
+	// Held goes with More, and stands for the flows that were not sent. The hold lasts until each is settled.
+	Held []Import `json:"held,omitempty"`
+	// Settles goes with Finish, and names the feed's held flows that this command has sent, or holds anew.
+	Settles []string `json:"settles,omitempty"`
 }
 
 // An ImportGap puts a notice on the windows from First to Last: flows_lost if Lost is set, and probe_blind if Blind is.
@@ -140,14 +146,14 @@ type ImportGap struct {
 // Check returns why no cluster would take the request, or nil.
 func (r *ImportRequest) Check() *Error {
 	err := cmp.Or(CheckName("source", r.Source), CheckName("feed", r.Feed))
-	if !inOrder(r.HoldAt) || (r.More || len(r.Gaps) > 0) && !r.Finish {
-		return Errorf(CodeInvalid, "an import needs a hold_at between 1970 and 2200, and more and gaps need finish")
+	if !inOrder(r.HoldAt) || (r.More || len(r.Gaps)+len(r.Settles) > 0) && !r.Finish || len(r.Held) > 0 && !r.More {
+		return Errorf(CodeInvalid, "an import needs a hold_at between 1970 and 2200; more, gaps and settles need finish, and held needs more")
 	}
-	if len(r.Imports)+len(r.Gaps) > MaxImports {
+	if len(r.Imports)+len(r.Held)+len(r.Settles)+len(r.Gaps) > MaxImports {
 		return Errorf(CodeTooLarge, "a request may have up to %d imports and gaps", MaxImports)
 	}
 	names := map[string]bool{}
-	for n, i := range r.Imports {
+	for n, i := range slices.Concat(r.Imports, r.Held) {
 		err = cmp.Or(err, CheckName("name", i.Name), CheckName("digest", i.Digest),
 			checkOptionalLabel("network", i.Network), checkOptionalLabel("file", i.File))
 		for _, text := range []string{i.Origin.Sum, i.Origin.Inode, i.Origin.Observers, i.Origin.Handshakes, i.Origin.Head, i.Origin.Tail, i.Origin.Middle, i.Origin.StraySum} {
@@ -183,6 +189,8 @@ func inOrder(times ...time.Time) bool {
 type ImportsAnswer struct {
 	// Imports are in the order in which they began.
 	Imports []Import `json:"imports"`
+	// Held has the flows that commands have held back, until their files come again.
+	Held []Import `json:"held,omitempty"`
 	// Sources has those whose names start with ImportPrefix. They are the only record of the imports of releases up to 0.4.1.
 	Sources []Source `json:"sources"`
 	// A batch with a flow from before ExpiredBefore is refused.

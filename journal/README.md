@@ -94,6 +94,7 @@ containers, with leases up to 90 s late.
 | | [Calls through another machine's published port](published-ports.md) |
 | | [Staging and naming an import's records](import.md) |
 | | [An import is a feed, a span and a digest](import-feeds.md) |
+| | [An import sends nothing that a later row can change](import-holds-back.md) |
 | | [Reading Hubble captures](hubble.md) |
 | | [What captures and flow logs leave unsaid](capture-coverage.md) |
 | Operating | [Changing credentials under load](credentials.md) |

@@ -12,4 +12,4 @@
 
 **Test.** `TestARenewalThatAnEarlierReleasesEndWouldCutOffStopsItsImport` in `test/e2e`.
 
-`zones/old-imports.py renewed-range` in `test/known` shows the range that is not checked, and is expected to fail.
+It is ended by [the rule for imports](import-holds-back.md).

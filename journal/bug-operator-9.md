@@ -12,4 +12,4 @@
 
 **Test.** `TestALogIsKnownAsAnEarlierReleaseReadIt` in `internal/tools/importer`, whose digests are from the released programs.
 
-`zones/old-imports.py two-exporters` in `test/known` shows the double count, and is expected to fail.
+It is ended by [the rule for imports](import-holds-back.md).

@@ -62,6 +62,6 @@ time with an earlier import of its feed is refused, unless that one's file comes
 	cmd.Flags().BoolVar(&opts.Distinct, "distinct", false, "rows that are equal, or that share time with an earlier import, are different calls")
 	cmd.Flags().StringVar(&opts.Feed, "feed", api.DefaultFeed, "the observer that recorded the files; different feeds have different calls")
 	cmd.Flags().BoolVar(&opts.SkipCovered, "skip-covered", false, "leave out the flows whose times the feed's earlier imports cover")
-	cmd.Flags().BoolVar(&opts.More, "more", false, "another file follows: keep the last window open until the feed's next import")
+	cmd.Flags().BoolVar(&opts.More, "more", false, "another file follows: keep the last window open until the feed's next import, and hold back the flows that later rows may change")
 	return cmd
 }

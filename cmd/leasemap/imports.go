@@ -22,7 +22,7 @@ func newImportsCommand() *cobra.Command {
 			return f.ask(cmd, func(ctx context.Context, c *client.Client) (reply, error) {
 				var a api.ImportsAnswer
 				err := c.Get(ctx, api.ImportsPath, nil, &a)
-				return reply{answer: a, print: func(p *report.Page) { p.Imports(a.Imports, f.rows()) }}, err
+				return reply{answer: a, print: func(p *report.Page) { p.Imports(append(a.Imports, a.Held...), f.rows()) }}, err
 			})
 		},
 	}

@@ -25,10 +25,12 @@ const endedHoldsKept = 256
 //     share it together, or has called the later one distinct in sight of the earlier, or its window was final before that one began.
 //  2. Every open import has a hold, at or before its first record. Every hold has an
 //     open import, or else awaits the next command of its feed.
+//  3. Held flows have the hold of their source, until a command settles them or the source is retired.
 //
 // Views and snapshots share the slices, so they are replaced and never changed.
 type Table struct {
 	All   []Record `cbor:",omitempty"`
+	Held  []Record `cbor:",omitempty"`
 	Holds []Hold   `cbor:",omitempty"`
 	// Ended names the last holds that ended, oldest first.
 	Ended []string `cbor:",omitempty"`
@@ -88,22 +90,31 @@ type Request struct {
 	Finish  bool
 	// PlannedAfter is nil in the entries of 0.5.0.
 	PlannedAfter *string `cbor:",omitempty"`
+	// Entries up to 0.5.1 have neither Held nor Settles.
+	Held    []Record `cbor:",omitempty"`
+	Settles []string `cbor:",omitempty"`
 }
 
 // NewRequest converts a request that has been checked.
 func NewRequest(r *api.ImportRequest) Request {
-	logged := Request{Hold: Hold{Source: r.Source, Feed: r.Feed, At: hop.At(r.HoldAt), More: r.More}, Finish: r.Finish, PlannedAfter: r.PlannedAfter}
-	for _, i := range r.Imports {
+	return Request{
+		Hold: Hold{Source: r.Source, Feed: r.Feed, At: hop.At(r.HoldAt), More: r.More}, Finish: r.Finish, PlannedAfter: r.PlannedAfter,
+		Imports: newRecords(r.Imports, api.ImportOpen, r.Source), Held: newRecords(r.Held, api.ImportHeld, r.Source), Settles: r.Settles,
+	}
+}
+
+func newRecords(all []api.Import, state api.ImportState, source string) (records []Record) {
+	for _, i := range all {
 		record := Record{
 			Name: i.Name, Feed: i.Feed, Network: i.Network, Digest: i.Digest, Flows: i.Flows, Uncounted: i.Uncounted,
-			Distinct: i.Distinct, File: i.File, State: api.ImportOpen, Source: r.Source, Origin: i.Origin,
+			Distinct: i.Distinct, File: i.File, State: state, Source: source, Origin: i.Origin,
 		}
 		if i.Flows > 0 {
 			record.From, record.First, record.Last, record.To = hop.At(i.From), hop.At(i.First), hop.At(i.Last), hop.At(i.To)
 		}
-		logged.Imports = append(logged.Imports, record)
+		records = append(records, record)
 	}
-	return logged
+	return records
 }
 
 // Apply takes a request at the uptime now. If it refuses, it changes nothing.
@@ -113,7 +124,7 @@ func (t *Table) Apply(r Request, final hop.Time, now time.Duration) *api.Error {
 		named[r.Imports[i].Name] = &r.Imports[i]
 	}
 	if r.Hold.PlacedAt = now; r.Finish {
-		t.finish(r.Hold, named)
+		t.finish(r, named)
 		return nil
 	}
 	return t.begin(r, named, final)
@@ -181,7 +192,7 @@ func (t *Table) begin(r Request, named map[string]*Record, final hop.Time) *api.
 }
 
 // finish takes any command's word that the records are in, since each command sends all of them.
-func (t *Table) finish(hold Hold, named map[string]*Record) {
+func (t *Table) finish(r Request, named map[string]*Record) {
 	var all []Record
 	for _, i := range t.All {
 		if sent := named[i.Name]; sent != nil && sent.Digest == i.Digest && i.State != api.ImportDone {
@@ -189,14 +200,16 @@ func (t *Table) finish(hold Hold, named map[string]*Record) {
 		}
 		all = append(all, i)
 	}
-	holds := slices.Clone(t.Holds)
+	hold, holds := r.Hold, slices.Clone(t.Holds)
 	if !slices.Contains(t.Ended, hold.Source) {
-		if i := slices.IndexFunc(holds, func(h Hold) bool { return h.More && h.Feed == hold.Feed }); i >= 0 {
-			if !hasFlows(named) { // The feed's last flow is still the same.
-				hold.At = min(hold.At, holds[i].At)
+		t.Held = append(slices.DeleteFunc(slices.Clone(t.Held), func(i Record) bool { return i.Feed == hold.Feed && slices.Contains(r.Settles, i.Name) }), r.Held...)
+		holds = slices.DeleteFunc(holds, func(h Hold) bool {
+			over := h.More && h.Feed == hold.Feed && !slices.ContainsFunc(t.Held, func(i Record) bool { return i.Source == h.Source })
+			if over && !hasFlows(named) { // The feed's last flow is still the same.
+				hold.At = min(hold.At, h.At)
 			}
-			holds = slices.Delete(holds, i, i+1)
-		}
+			return over
+		})
 		if t.end(hold.Source); hold.More {
 			holds = append(holds, hold)
 		}
@@ -208,7 +221,7 @@ func hasFlows(named map[string]*Record) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(named)), func(i *Record) bool { return i.Flows > 0 })
 }
 
-// Abandon ends a source's hold, and returns the imports that were open under it. Those of lease
+// Abandon ends a source's hold, and returns the imports that were open or held under it. Those of lease
 // events have the hold's time as their First. It reports whether the source has or had one.
 func (t *Table) Abandon(source string) (abandoned []Record, known bool) {
 	if t.hold(source) == nil {
@@ -223,6 +236,12 @@ func (t *Table) Abandon(source string) (abandoned []Record, known bool) {
 			abandoned = append(abandoned, *i)
 		}
 	}
+	t.Held = slices.DeleteFunc(slices.Clone(t.Held), func(i Record) bool {
+		if i.Source == source {
+			abandoned = append(abandoned, i)
+		}
+		return i.Source == source
+	})
 	t.end(source)
 	t.replace(all, slices.DeleteFunc(slices.Clone(t.Holds), func(h Hold) bool { return h.Source == source }))
 	return abandoned, true
@@ -279,10 +298,15 @@ func (t *Table) Sources(now time.Duration) (sources []api.Source) {
 }
 
 // List returns the imports in the order in which they began.
-func (t *Table) List() []api.Import {
-	all := make([]api.Import, len(t.All))
+func (t *Table) List() []api.Import { return list(t.All) }
+
+// ListHeld returns the flows that are held back.
+func (t *Table) ListHeld() []api.Import { return list(t.Held) }
+
+func list(records []Record) []api.Import {
+	all := make([]api.Import, len(records))
 	for i := range all {
-		all[i] = *t.All[i].api()
+		all[i] = *records[i].api()
 	}
 	return all
 }

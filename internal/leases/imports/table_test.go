@@ -93,7 +93,7 @@ func TestTheInvariantsHoldWhateverIsDelayedOrRepeated(t *testing.T) {
 		}
 		h := history{together: map[[2]string]bool{}, finished: map[string]bool{}}
 		for step := range 60 {
-			before, shared := Table{slices.Clone(h.All), slices.Clone(h.Holds), slices.Clone(h.Ended)}, h.Table
+			before, shared := Table{slices.Clone(h.All), slices.Clone(h.Held), slices.Clone(h.Holds), slices.Clone(h.Ended)}, h.Table
 			if h.step(random, fmt.Sprint("command", step), files[random.IntN(2)]) != nil {
 				shared = h.Table // A refusal changes nothing.
 			}

@@ -54,7 +54,7 @@ func (s *server) askImports(p *params) (*gate, func() reply) {
 		}
 		view := s.engine.View()
 		return answer(api.ImportsAnswer{
-			Imports: view.Imports.List(), ExpiredBefore: view.ExpiredBefore().UTC(), FinalBefore: view.FinalBefore.UTC(),
+			Imports: view.Imports.List(), Held: view.Imports.ListHeld(), ExpiredBefore: view.ExpiredBefore().UTC(), FinalBefore: view.FinalBefore.UTC(),
 			Sources: slices.DeleteFunc(sources, func(s api.Source) bool { return !strings.HasPrefix(s.Name, api.ImportPrefix) }),
 		})
 	}

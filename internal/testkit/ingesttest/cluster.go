@@ -73,6 +73,8 @@ type Cluster struct {
 	OnImport func(api.ImportRequest)
 	// History answers for every address.
 	History api.HistoryAnswer
+	// HistoryRefusal, if set, takes its place.
+	HistoryRefusal *api.Error
 	// ExpiredBefore is what an import is told of the start of history, and FinalBefore of finality.
 	ExpiredBefore, FinalBefore time.Time
 	servers                    []*httptest.Server

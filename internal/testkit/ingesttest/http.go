@@ -21,7 +21,9 @@ func (c *Cluster) handler(node int) http.Handler {
 		_ = json.NewEncoder(w).Encode(c.Imports())
 	})
 	mux.HandleFunc("POST "+api.ImportsPath, c.postImport)
-	mux.HandleFunc("GET /v1/whois/history", func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(c.History) })
+	mux.HandleFunc("GET /v1/whois/history", func(w http.ResponseWriter, _ *http.Request) {
+		answer(w, wire.Reply{Err: c.HistoryRefusal}, true, c.History)
+	})
 	mux.HandleFunc("GET "+wire.StreamPath, func(w http.ResponseWriter, _ *http.Request) { c.serveStream(w, node) })
 	mux.HandleFunc("POST /v1/flows", func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)

@@ -49,7 +49,7 @@ func (c *Cluster) Restore(final time.Time) {
 func (c *Cluster) Imports() api.ImportsAnswer {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	a := api.ImportsAnswer{Imports: c.imports.List(), Sources: c.imports.Sources(0), ExpiredBefore: c.ExpiredBefore, FinalBefore: c.FinalBefore}
+	a := api.ImportsAnswer{Imports: c.imports.List(), Held: c.imports.ListHeld(), Sources: c.imports.Sources(0), ExpiredBefore: c.ExpiredBefore, FinalBefore: c.FinalBefore}
 	times := map[string]*api.FlowTimes{}
 	for _, taken := range c.state.Taken {
 		if !strings.HasPrefix(taken.Source, api.ImportPrefix) {

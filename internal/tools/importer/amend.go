@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/tools/records"
 )
 
 // An import is known by the rows that its file gives alone. What is sent may differ: a capture's strays are left out,
@@ -31,7 +32,7 @@ func (im *importer) amend(ctx context.Context) (err error) {
 		switch {
 		case c.counted || err != nil:
 		case c.began.Redated:
-			c.flows, err = im.set.Redated(ctx, c.flows)
+			c.flows, err = im.set.Redated(ctx, c.flows, c.file, records.Rows{Start: c.began.HeldFrom, End: c.began.Rows})
 		case c.began.StraySum == c.straySum():
 		case c.began.Strays == 0:
 			c.flows = c.flows.WithStrays()

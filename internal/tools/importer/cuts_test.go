@@ -73,15 +73,15 @@ func TestAnOverlappingCutOfALogIsRefusedUnderAnotherFeed(t *testing.T) {
 	wantAllEnded(t, cluster, 200)
 }
 
-func TestATenthOfALogIsRefusedUnderAnotherFeedWhereverItLies(t *testing.T) {
-	cluster := ingesttest.Start(t)
-	mustImport(t, cluster, file(log(0, 300, withPort)))
-	for first := 0; first <= 270; first += 5 {
-		if _, err := importWith(t, cluster, Options{Patience: time.Minute, Feed: "other"}, file(log(first, first+30, withPort))); !errors.Is(err, errMayRepeat) {
-			t.Fatalf("rows from %d: got %v", first, err)
-		}
+// No import has a hash of every row, and two machines behind one address may log equal rows. The answer goes by the user's word.
+func TestUnderAnotherFeedOnlyAnExactCopyIsRefused(t *testing.T) {
+	cluster, other := ingesttest.Start(t), Options{Patience: time.Minute, Feed: "other"}
+	mustImport(t, cluster, file(log(0, 300, noPort)))
+	if _, err := importWith(t, cluster, other, file(log(0, 300, noPort))); !errors.Is(err, errMayRepeat) {
+		t.Fatalf("got %v", err)
 	}
-	wantAllEnded(t, cluster, 300)
+	mustImportWith(t, cluster, other, file(log(100, 130, noPort)))
+	wantAllEnded(t, cluster, 330)
 }
 
 func TestALogThatHasLostItsFirstRowsIsNotDistinctButItsSuccessorIs(t *testing.T) {

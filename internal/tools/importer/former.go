@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/tools/records"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -63,7 +65,14 @@ func (p *planner) addClaimsOf(ctx context.Context, former *records.File, rest *p
 	}
 	claimed := namesOf(claims)
 	for _, c := range trial.pieces {
-		if p.byDigest[c.Digest] != nil && !p.named[c.Name] && !claimed[c.Name] {
+		switch earlier := p.byDigest[c.Digest]; {
+		case earlier == nil || p.named[c.Name] || claimed[c.Name]:
+		case isLegacy(earlier) && earlier.State != api.ImportDone:
+			if !p.SkipCovered {
+				err = fmt.Errorf("%s has an unfinished import of release 0.4.1 or an earlier one, which read it otherwise, and %w; "+
+					"give it up, and give --skip-covered", rest.file.Name, errMayRepeat)
+			}
+		default:
 			c.file, c.Distinct, c.Origin.Observers = rest.file, c.Distinct || p.Distinct, rest.file.Observers
 			claims = append(claims, claim{&c.Import, c})
 		}

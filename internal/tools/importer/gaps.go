@@ -3,6 +3,7 @@ package importer
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -19,6 +20,7 @@ const unvouched = "a Hubble capture can't show that it has every node and no fil
 
 // gapsOfFiles returns what the files may lack. A loss with no time may lie anywhere in its file's.
 func (im *importer) gapsOfFiles() (gaps []api.ImportGap) {
+	from := im.pendingFrom()
 	for _, f := range im.set.Files {
 		if f.LastSeen != 0 && !im.Unfiltered {
 			im.result.Blind = true
@@ -32,7 +34,10 @@ func (im *importer) gapsOfFiles() (gaps []api.ImportGap) {
 			gaps = append(gaps, newGap(f.ID, records.Gap{First: s.first, Last: s.last, Missed: f.Missed}))
 		}
 		for _, g := range f.Gaps {
-			gaps = append(gaps, newGap(f.ID, g))
+			// Under More, the handshakes that reach beyond the last capture have failed or are held back.
+			if g.Blind != records.CutHandshake || !im.More || slices.ContainsFunc(f.Pending, func(h records.Pending) bool { return h.Began < from }) {
+				gaps = append(gaps, newGap(f.ID, g))
+			}
 		}
 	}
 	return gaps

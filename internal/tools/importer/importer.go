@@ -48,7 +48,7 @@ type Options struct {
 	SkipCovered bool
 	// Unfiltered says that the captures have all the calls of every node, which they can't show themselves.
 	Unfiltered bool
-	// More keeps the last window open until the feed's next command.
+	// More keeps the last window open until the feed's next command, and holds back the flows that later rows may change.
 	More bool
 	// OnSent, if set, is told of each so many records sent, from several goroutines.
 	OnSent func(records int)
@@ -75,6 +75,9 @@ type Result struct {
 	Blind bool
 	// Replaced names the files whose unfinished import had other lease events.
 	Replaced []string
+	// Held counts the flows that More held back, and HeldIn names the files that must come again.
+	Held   int
+	HeldIn []string
 	// Awaiting is the source that holds the last window, after More.
 	Awaiting string
 	// Holding has the sources of other unfinished imports, as this one began.
@@ -112,6 +115,9 @@ type importer struct {
 	name    string
 	earlier api.ImportsAnswer
 	pieces  []*piece
+	// held has what More holds back, and settles names the earlier commands' that this one has.
+	held    []*piece
+	settles []string
 	// tooOld counts the flows from before all history.
 	tooOld int
 	// rowsDiffer is Distinct as it was given.
@@ -164,7 +170,7 @@ func importOnce(ctx context.Context, c *client.Client, set *records.Set, opts Op
 	if err := inOrder(ctx, im.surveyEvents, im.begin); err != nil {
 		return im.result, err
 	}
-	if err := inOrder(ctx, im.sendEvents, im.sendFlows, im.endLegacyHolds, im.finish); err != nil {
+	if err := inOrder(ctx, im.sendEvents, im.sendFlows, im.finish); err != nil {
 		return im.result, &Unfinished{Err: err, Source: im.name}
 	}
 	return im.result, nil
@@ -178,10 +184,7 @@ const freshWithin = 5 * time.Second
 func (im *importer) begin(ctx context.Context) error {
 	for seen, newsAt := -1, time.Now(); ; wait.For(ctx, freshWithin/50) {
 		if err := inOrder(ctx, im.askEarlier, im.plan, im.checkEqualRows, im.checkUntied, im.checkCopies, im.amend, im.tryOldEvents); err != nil {
-			im.result.Holding = im.otherHolds(nil)
-			for _, s := range im.legacyHolds() {
-				im.result.Holding = append(im.result.Holding, s.Name)
-			}
+			im.result.Holding = im.otherHolds(nil, nil)
 			return err
 		}
 		if len(im.earlier.Imports) != seen {
@@ -217,9 +220,14 @@ func (im *importer) request() api.ImportRequest {
 
 func (im *importer) finish(ctx context.Context) error {
 	r := im.request()
-	r.Finish, r.More, r.Gaps = true, im.More, im.gaps
+	r.Finish, r.More, r.Gaps, r.Held, r.Settles = true, im.More, im.gaps, im.heldFlows(), im.settles
 	if _, last := records.FlowSpan(im.set.Files...); last.After(r.HoldAt) {
 		r.HoldAt = last
+	}
+	for _, held := range r.Held {
+		if held.From.Before(r.HoldAt) {
+			r.HoldAt = held.From
+		}
 	}
 	if im.More {
 		im.result.Awaiting = im.name
@@ -307,7 +315,7 @@ func (im *importer) sendFlows(ctx context.Context) error {
 			due, sources = append(due, p), append(sources, sourcesOf(p)...)
 		}
 	}
-	im.sent(im.tooOld + im.result.Expired + im.result.Skipped + im.result.Flows[client.Duplicate] + im.result.Flows[client.Late])
+	im.sent(im.tooOld + countOf(im.held) + im.result.Expired + im.result.Skipped + im.result.Flows[client.Duplicate] + im.result.Flows[client.Late])
 	if err := im.state(ctx, sources, false); err != nil {
 		return err
 	}
@@ -371,7 +379,7 @@ func (im *importer) record(p *piece, o client.Outcome, flows []wire.Flow) error 
 	im.result.Flows[client.Saved] += counted
 	im.result.Flows[o.Fate] += len(flows) - counted
 	if o.Fate != client.Saved && o.Fate != client.Duplicate {
-		p.Uncounted += len(flows) - counted
+		p.Uncounted = min(p.Flows, p.Uncounted+len(flows)-counted) // Dating a call may add a witness.
 	}
 	if im.result.Refusal == nil {
 		im.result.Refusal = o.Err

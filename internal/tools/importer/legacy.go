@@ -2,22 +2,18 @@ package importer
 
 import (
 	"cmp"
-	"context"
 	"encoding/base64"
 	"encoding/binary"
-	"fmt"
+	"errors"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/tools/records"
-	"github.com/leasemap/leasemap/wire"
 )
 
 // Releases up to 0.4.1 kept no record of an import but the names of its sources:
@@ -26,6 +22,9 @@ import (
 //	import-ID-has-FLOWS-ATTEMPT-TRAITS   that file's length and times (0.4.1)
 //	import-HASH                          a lease source, which held settling
 //	import-HASH-hold-FLOWS-CHECKSUM      held a file's windows while the lease events went (0.4.1)
+
+// legacyCommand matches the last three, which no later release has.
+var legacyCommand = regexp.MustCompile(`^import-[0-9a-f]+($|-has-|-hold-)`)
 
 // importOf returns the name of the import that a flow source belongs to.
 func importOf(source string) string {
@@ -102,96 +101,12 @@ func (im *importer) legacyHolds() []api.Source {
 	})
 }
 
-// endLegacyHolds ends those for which this command has sent what they wait for, and tells the result of the others.
-func (im *importer) endLegacyHolds(ctx context.Context) error {
+// checkLegacyHolds refuses to import beside an unfinished command of those releases. Nothing shows which files it had, so no command can finish it.
+func (im *importer) checkLegacyHolds() error {
 	for _, s := range im.legacyHolds() {
-		sent, err := im.hasSentFor(ctx, s)
-		switch {
-		case !sent:
-			im.result.Holding = append(im.result.Holding, s.Name)
-		case s.Kind == api.LeaseSource:
-			_, err = im.post(ctx, api.LeaseRequest{Source: s.Name, Run: im.name, CompleteBefore: s.Progress})
-			_, ended := im.post(ctx, api.LeaseRequest{Source: s.Name, Run: im.name, Last: true})
-			err = cmp.Or(err, ended)
-		default:
-			err = im.state(ctx, []source{{name: s.Name}}, true)
-		}
-		if err != nil {
-			return err
+		if legacyCommand.MatchString(s.Name) {
+			return errors.New("release 0.4.1 or an earlier one left an import unfinished; this one can't finish it, so give up each of its sources first")
 		}
 	}
 	return nil
-}
-
-// hasSentFor goes by the flows that a hold is named after. Events, and a capture's flows, are read
-// otherwise by each release. Their holds are known by the instant held, which was the command's first record.
-func (im *importer) hasSentFor(ctx context.Context, s api.Source) (bool, error) {
-	heldAt := s.Progress.UnixNano()
-	sameStart := heldAt == im.oldestEvent.UnixNano() || slices.ContainsFunc(im.set.Files, func(f *records.File) bool { return spanOf(f).first == heldAt })
-	if s.Kind == api.LeaseSource {
-		return sameStart && !im.oldestEvent.IsZero(), nil
-	}
-	if slices.ContainsFunc(im.pieces, func(p *piece) bool {
-		sameCapture := sameStart && p.file.LastSeen != 0 && s.Stored != nil && s.Stored.Newest.IsZero() && s.Stored.From.UnixNano() == windowStart(p.First.UnixNano())
-		return p.Name == importOf(s.Name) || sameCapture
-	}) {
-		return true, nil
-	}
-	_, opening, isHold := strings.Cut(s.Name, "-hold-")
-	if !isHold {
-		return false, nil
-	}
-	return im.hasOpening(ctx, opening)
-}
-
-// hasOpening reports whether a file's flows of one scope, as some release read them, begin with those that have a FLOWS-CHECKSUM.
-func (im *importer) hasOpening(ctx context.Context, opening string) (bool, error) {
-	for _, p := range im.pieces { // Such a one has the very batches that the file had before it grew.
-		if found, err := im.opensWith(ctx, p.flows, opening); found || err != nil {
-			return found, err
-		}
-	}
-	for _, f := range im.set.Files {
-		found, err := im.opensWith(ctx, f, opening)
-		for _, b := range slices.CompactFunc(slices.Clone(f.Batches), func(a, b *records.Batch) bool { return a.Scope == b.Scope }) {
-			var former *records.File
-			if !found && err == nil {
-				former, err = im.set.AsReadBy(ctx, records.Release041, f, b.Scope)
-			}
-			if former != nil && err == nil {
-				found, err = im.opensWith(ctx, former, opening)
-			}
-		}
-		if found || err != nil {
-			return found, err
-		}
-	}
-	return false, nil
-}
-
-// opensWith takes each batch in the order of its times, as release 0.4.1 did.
-func (im *importer) opensWith(ctx context.Context, f *records.File, opening string) (found bool, err error) {
-	var length int
-	var want uint64
-	_, _ = fmt.Sscanf(opening, "%d-%x", &length, &want)
-	var data []byte
-	var flows []wire.Flow
-	sum, n := xxhash.New(), 0
-	for i, b := range f.Batches {
-		if i > 0 && b.Scope != f.Batches[i-1].Scope {
-			sum, n = xxhash.New(), 0
-		}
-		flows, err = im.set.Flows(flows[:0], b)
-		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
-			return false, err
-		}
-		scope, _ := b.Scope.API()
-		for j := range flows {
-			data = append(records.AppendForHash(data[:0], flows[j:j+1]), networkOf(&flows[j], scope)...)
-			_, _ = sum.Write(data)
-			n++
-			found = found || n == length && sum.Sum64() == want
-		}
-	}
-	return found, nil
 }

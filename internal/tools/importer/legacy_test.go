@@ -2,7 +2,9 @@ package importer
 
 import (
 	"cmp"
+	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -69,24 +71,40 @@ func TestAnEarlierReleasesImportMayGrowWithinItsLastSecondIfItsLengthIsKnown(t *
 	wantAllEnded(t, cluster, 125)
 }
 
-func TestOnlyItsOwnFlowsFinishAnEarlierReleasesImport(t *testing.T) {
-	for _, names := range [][]string{{}, {oldBatches}, {oldFlowHold}, {oldFlowHold, oldTraits}, {oldFlowHold, oldTraits, oldBatches}} {
-		cluster := leaveAsFormerly(t, false, names...)
-		if got := mustImportWith(t, cluster, Options{}, file(log(200, 300, withPort))); len(got.Holding) != len(names)+1 {
-			t.Errorf("after other flows, %q hold", got.Holding)
+// endAll ends every hold, as giving them up does.
+func endAll(t *testing.T, cluster *ingesttest.Cluster) {
+	t.Helper()
+	c, err := client.New(client.Config{Nodes: cluster.Nodes})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for _, s := range cluster.Imports().Sources {
+		if s.Kind == api.LeaseSource {
+			_, err = c.SendLeases(t.Context(), api.LeaseRequest{Source: s.Name, Last: true})
+		} else {
+			sender := c.NewSender(s.Name)
+			err = sender.Send(t.Context(), new(wire.Encoder).Append(nil, wire.Header{Source: s.Name, Run: run, Last: true}, nil)).Err
+			sender.Close()
 		}
-		if mustImportWith(t, cluster, Options{Distinct: true}, leases, file(log(0, 100, amidPorts))); !slices.Equal(holding(cluster), names) {
-			t.Errorf("after its leases and other flows of its time, %q hold", holding(cluster))
+		if err != nil {
+			t.Fatal(err)
 		}
-		mustImport(t, cluster, leases, file(log(0, 100, withPort)), file(log(0, 100, amidPorts)), file(log(400, 500, withPort)))
-		wantAllEnded(t, cluster, 400)
 	}
 }
 
-func TestAnEarlierReleasesImportOfACaptureIsFinishedThoughItIsReadOtherwise(t *testing.T) {
-	cluster := leaveAsFormerly(t, false, "import-0123456789abcdef01234567-1")
-	mustImport(t, cluster, leases, capture(0, 100, 0))
-	wantAllEnded(t, cluster, 100)
+func TestAnEarlierReleasesUnfinishedCommandIsNotContinued(t *testing.T) {
+	for _, names := range [][]string{{}, {oldBatches}, {oldFlowHold}, {oldFlowHold, oldTraits}, {oldFlowHold, oldTraits, oldBatches}} {
+		cluster := leaveAsFormerly(t, false, names...)
+		before := len(cluster.State().Taken)
+		got, err := importTexts(t, cluster, leases, file(log(0, 100, withPort)))
+		if err == nil || !strings.Contains(err.Error(), "give up each") || len(cluster.State().Taken) != before || !slices.Equal(got.Holding, holding(cluster)) {
+			t.Fatalf("%q: got %v, with the holds %q", names, err, got.Holding)
+		}
+		endAll(t, cluster)
+		mustImport(t, cluster, leases, file(log(0, 100, withPort)), file(log(400, 500, withPort)))
+		wantAllEnded(t, cluster, 200)
+	}
 }
 
 func TestAFileOfOneInstantFromAnEarlierReleaseMayNotGrow(t *testing.T) {
@@ -126,31 +144,32 @@ func TestAFileThatSharesTimeWithOneOfAnEarlierReleaseIsRefused(t *testing.T) {
 	mustImport(t, cluster, file(log(100, 200, withPort)))
 }
 
-func TestAnImportThatAnEarlyReleaseLeftIsFinished(t *testing.T) {
+func TestAnUnfinishedLogThatAnEarlierReleaseReadOtherwiseIsRefused(t *testing.T) {
 	cluster := ingesttest.Start(t)
 	c, err := client.New(client.Config{Nodes: cluster.Nodes})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer c.Close()
-	// Release 0.2.0 gives this name to an import of these leases.
-	if _, err := c.SendLeases(t.Context(), api.LeaseRequest{Source: "import-70d0d3adad50", CompleteBefore: time.Unix(start-1, 0)}); err != nil {
-		t.Fatal(err)
+	// Release 0.4.1 gave formerLog this digest.
+	h := wire.Header{Source: api.ImportPrefix + "21e1d1e1cc99c215165be4ed-1", Run: run, Seq: 1, WatchingSince: start * 1e9}
+	sender := c.NewSender(h.Source)
+	defer sender.Close()
+	if o := sender.Send(t.Context(), new(wire.Encoder).Append(nil, h, []wire.Flow{{Time: (start + 1) * 1e9, DstPort: 1}})); o.Err != nil {
+		t.Fatal(o.Err)
 	}
-	if _, err := importTexts(t, cluster, leases); err != nil {
-		t.Fatal(err)
+	for _, distinct := range []bool{false, true} {
+		if _, err := importWith(t, cluster, Options{Patience: time.Minute, Distinct: distinct}, formerLog); !errors.Is(err, errMayRepeat) || len(cluster.State().Flows) != 1 {
+			t.Errorf("got %v", err)
+		}
 	}
-	wantAllEnded(t, cluster, 0)
 }
 
-func TestAnEarlierReleasesImportIsFinishedWithMoreFilesOrOnesThatTheClusterKnows(t *testing.T) {
-	a, b, c := file(log(0, 100, withPort)), file(log(200, 300, withPort)), file(log(400, 500, withPort))
-	for _, known := range []bool{false, true} {
-		cluster := leaveAsFormerly(t, false, oldBatches)
-		if known {
-			interrupt(t, cluster, b, c)
-		}
-		mustImport(t, cluster, b, leases, a, c)
-		wantAllEnded(t, cluster, 300)
+func TestATermIsNotImportedUncheckedAfterAnEarlierReleasesLeases(t *testing.T) {
+	cluster := leaveAsFormerly(t, true)
+	cluster.HistoryRefusal = api.Errorf(api.CodeForbidden, "this token can't read")
+	_, err := importTexts(t, cluster, "start,end,address,workload,service\n1714532399,1714536000,10.0.0.1,web-1,web\n", flows(10, 80))
+	if err == nil || !strings.Contains(err.Error(), "admin token") || len(cluster.State().Flows) > 0 {
+		t.Errorf("got %v", err)
 	}
 }

@@ -3,7 +3,6 @@ package importer
 import (
 	"cmp"
 	"context"
-	"os"
 	"slices"
 	"sort"
 	"strconv"
@@ -23,24 +22,12 @@ func originOf(file, flows *records.File) api.ImportOrigin {
 	all, own := file.Rows(scope), flows.Rows(scope)
 	return api.ImportOrigin{
 		Rows: all.End, Sum: sumText(all.Sum, scope), Start: own.Start, End: own.End,
-		Inode: inodeOf(file), Observers: file.Observers, Handshakes: file.Handshakes, Fractions: file.Fractions,
+		Observers: file.Observers, Handshakes: file.Handshakes, Fractions: file.Fractions,
 	}
 }
 
 func sumText(sum uint64, scope wire.Scope) string {
 	return strconv.FormatUint(sum+xxhash.Sum64String(string(scope)), 16)
-}
-
-func inodeOf(file *records.File) string {
-	if file.Inode == "" {
-		return ""
-	}
-	host, _ := os.Hostname()
-	return nameAfter(host, file.Inode)
-}
-
-func sameInode(i *api.Import, file *records.File) bool {
-	return i.Origin.Inode != "" && i.Origin.Inode == inodeOf(file)
 }
 
 // A claim is an import that has some of a file's rows.
@@ -108,8 +95,8 @@ func (p *planner) claimsByOrigin(ctx context.Context, rest *piece, stream *recor
 		return nil, nil
 	}
 	begun, telling, err := p.beginnings(ctx, stream, stream.Batches[0].Scope, possible)
-	for _, i := range begun {
-		if i.Origin.Rows > telling || p.SkipCovered || sameInode(i, rest.file) && !p.hasWhole(i.Digest) {
+	if p.SkipCovered || slices.ContainsFunc(begun, func(i *api.Import) bool { return i.Origin.Rows > telling }) {
+		for _, i := range begun {
 			claims = append(claims, claim{Import: i})
 		}
 	}
@@ -117,7 +104,7 @@ func (p *planner) claimsByOrigin(ctx context.Context, rest *piece, stream *recor
 }
 
 // beginnings returns those of some imports that were read from a file with which another's rows of a scope begin.
-// The rows before telling are of one whole second and have no source ports, so the next log may well begin alike.
+// The rows before telling are of one whole second and have no source ports, so the next log may well begin alike, even in the same file.
 func (im *importer) beginnings(ctx context.Context, file *records.File, scope wire.Scope, imports []*api.Import) (begun []*api.Import, telling int, err error) {
 	var lengths []int
 	for _, i := range imports {

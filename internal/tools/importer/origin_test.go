@@ -34,6 +34,8 @@ type firewallLog struct {
 	now, port   int
 	unconfirmed []loggedCall
 	calls       map[loggedCall]int
+	// apart sends the calls with no source port to a port of their own, so that no other observer's row can be of them.
+	apart bool
 }
 
 func (l *firewallLog) grow() {
@@ -53,7 +55,11 @@ func (l *firewallLog) grow() {
 			c[1] = l.port
 			l.unconfirmed = append(l.unconfirmed, c)
 		}
-		l.text += firewallRow(c[0], "a", c[1], "tcp,allow")
+		row := firewallRow(c[0], "a", c[1], "tcp,allow")
+		if l.apart && c[1] == 0 {
+			row = strings.Replace(row, ":443", ":80", 1)
+		}
+		l.text += row
 		l.calls[c]++
 	}
 }
@@ -68,6 +74,29 @@ func countedCalls(cluster *ingesttest.Cluster) map[loggedCall]int {
 	return calls
 }
 
+// importAsAdvised gives one command the flags that a log with no source ports is asked for, which are true of a firewallLog.
+func importAsAdvised(t *testing.T, cluster *ingesttest.Cluster, opts Options, path, text string) error {
+	t.Helper()
+	before := len(cluster.State().Taken)
+	err := importAt(t, cluster, opts, path, text)
+	switch {
+	case !errors.Is(err, errMayRepeat) || len(cluster.State().Taken) != before:
+		return err
+	case !opts.Distinct && strings.Contains(err.Error(), "no source port shows"):
+		opts.Distinct = true
+	case !opts.SkipCovered && strings.Contains(err.Error(), "--skip-covered") && hasOnlyOneSecond(cluster):
+		opts.SkipCovered = true
+	default:
+		return err
+	}
+	return importAsAdvised(t, cluster, opts, path, text)
+}
+
+func hasOnlyOneSecond(cluster *ingesttest.Cluster) bool {
+	all := cluster.Imports().Imports
+	return !slices.ContainsFunc(all, func(i api.Import) bool { return !i.First.Equal(all[0].First) || !i.Last.Equal(i.First) })
+}
+
 // interruptAt has an import fail at its first batch, which is saved.
 func interruptAt(t *testing.T, cluster *ingesttest.Cluster, opts Options, path, text string) {
 	t.Helper()
@@ -77,17 +106,17 @@ func interruptAt(t *testing.T, cluster *ingesttest.Cluster, opts Options, path, 
 		}
 		return f
 	})
-	if err := importAt(t, cluster, opts, path, text); err != nil && api.CodeOf(err) != api.CodeForbidden {
+	if err := importAsAdvised(t, cluster, opts, path, text); err != nil && api.CodeOf(err) != api.CodeForbidden {
 		t.Fatal(err)
 	}
 	cluster.Inject(nil)
 }
 
 func TestAGrowingLogCountsOnceThroughInterruptionsExpiryAndRestores(t *testing.T) {
-	for seed := range uint64(16) {
+	for seed := range uint64(32) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			l := firewallLog{Rand: rand.New(rand.NewPCG(seed, 0)), text: firewallHeader, now: 5, port: 40000, calls: map[loggedCall]int{}}
+			l := firewallLog{Rand: rand.New(rand.NewPCG(seed%16, 0)), apart: seed >= 16, text: firewallHeader, now: 5, port: 40000, calls: map[loggedCall]int{}}
 			cluster, opts, final, restored := ingesttest.Start(t), Options{Patience: time.Minute, Distinct: seed%2 == 0}, 0, 0
 			path := filepath.Join(t.TempDir(), "log")
 			for range 12 {
@@ -102,7 +131,7 @@ func TestAGrowingLogCountsOnceThroughInterruptionsExpiryAndRestores(t *testing.T
 					restored = final
 					cluster.Restore(time.Unix(int64(start+final), 0))
 				}
-				if err := importAt(t, cluster, opts, path, l.text); err != nil {
+				if err := importAsAdvised(t, cluster, opts, path, l.text); err != nil {
 					t.Fatalf("%v\n%s", err, l.text)
 				}
 				got, isLate := countedCalls(cluster), func(c loggedCall, _ int) bool { return c[0] < restored }

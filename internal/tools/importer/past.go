@@ -72,7 +72,7 @@ func (im *importer) findPast(ctx context.Context, history time.Time) error {
 			break
 		}
 		group.Go(func() error {
-			answer, err := im.askHolders(asking, p, history)
+			answer, err := im.askHolders(asking, p, p.prefix.Addr(), history)
 			im.mu.Lock()
 			defer im.mu.Unlock()
 			for _, e := range p.past(events, answer, history) {
@@ -102,10 +102,10 @@ func replacedAmong(routes []leaseEvent) (replaced map[leaseEvent]bool, count int
 	return replaced, count
 }
 
-func (im *importer) askHolders(ctx context.Context, p place, since time.Time) (answer api.HistoryAnswer, err error) {
+func (im *importer) askHolders(ctx context.Context, p place, addr netip.Addr, since time.Time) (answer api.HistoryAnswer, err error) {
 	err = im.insist(ctx, "ask who held "+p.prefix.String(), func(ctx context.Context) (err error) {
 		query := client.Query{Network: p.network, From: since, To: time.Now()}
-		if answer, err = im.client.History(ctx, p.prefix.Addr(), query); err == nil && answer.Stale {
+		if answer, err = im.client.History(ctx, addr, query); err == nil && answer.Stale {
 			return errors.New("the node is behind")
 		}
 		return err

@@ -56,6 +56,10 @@ type planner struct {
 	captured []span
 	// skipped has what SkipCovered leaves out.
 	skipped []*piece
+	// unproven has the imports of one second with no source ports, and a file that begins like each.
+	unproven map[*api.Import]*records.File
+	// heldFrom has the first row of each stream that is held back.
+	heldFrom map[stream]int
 	// unlike has the imports whose only row no row of a file can have been rounded to.
 	unlike map[fileAndImport]bool
 }
@@ -63,7 +67,11 @@ type planner struct {
 // plan fills in pieces, or refuses the files.
 func (im *importer) plan(ctx context.Context) error {
 	im.pieces, im.gaps, im.tooOld, im.result.Expired, im.result.Skipped, im.result.Marked = nil, im.gapsOfFiles(), 0, 0, 0, false
+	im.held, im.settles = nil, nil
 	p := im.newPlanner()
+	if err := cmp.Or(im.checkLegacyHolds(), p.findUnsure(ctx)); err != nil {
+		return err
+	}
 	var unknown []*piece
 	for _, f := range im.set.Files {
 		streams, err := p.streamsOf(ctx, f)
@@ -78,6 +86,9 @@ func (im *importer) plan(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := p.checkUnproven(); err != nil {
+		return err
+	}
 	for _, rest := range unknown {
 		if err := p.place(ctx, rest); err != nil {
 			return err
@@ -88,13 +99,13 @@ func (im *importer) plan(ctx context.Context) error {
 			return err
 		}
 	}
-	return cmp.Or(p.checkUnfinished(), p.checkReadAgain(), p.checkCuts(), p.checkSkippedWitnesses(ctx), p.noteEnds(ctx))
+	return cmp.Or(p.checkUnfinished(), p.checkHeld(ctx), p.checkReadAgain(), p.checkCuts(), p.checkSkippedWitnesses(ctx), p.noteEnds(ctx))
 }
 
 func (im *importer) newPlanner() *planner {
 	legacy, lengths := legacyImports(&im.earlier)
 	p := &planner{importer: im, imports: slices.Concat(im.earlier.Imports, legacy), byDigest: map[string]*api.Import{}, lengths: lengths, named: map[string]bool{}}
-	p.unlike = map[fileAndImport]bool{}
+	p.unlike, p.unproven = map[fileAndImport]bool{}, map[*api.Import]*records.File{}
 	for n := range p.imports {
 		if i := &p.imports[n]; i.Feed == im.Feed {
 			p.byDigest[i.Digest], p.lengths[i.Flows] = i, true
@@ -236,14 +247,17 @@ func (p *planner) leadingImports(ctx context.Context, file, flows *records.File,
 			if p.isOtherImport(digest, before) && !slices.Contains(digests, digest) {
 				ends, digests, run = append(ends, n), append(digests, digest), new(records.Digest)
 				// A log that was cut within a second may begin with other calls that look like all of that second's.
-				if !oneSecond || p.SkipCovered || sameInode(p.byDigest[digest], file) && !p.hasWhole(digest) || digest != id && (runBegan != began || n == flows.Flows) {
+				if !oneSecond || p.SkipCovered || digest != id && (runBegan != began || n == flows.Flows) {
 					proven = len(ends)
 				}
 				return
 			}
 		}
 	})
-	return ends[:proven], digests[:proven], cmp.Or(err, p.checkUnproven(file, digests[proven:]))
+	if proven < len(digests) {
+		p.unproven[p.byDigest[digests[proven]]] = file
+	}
+	return ends[:proven], digests[:proven], err
 }
 
 // isOtherImport reports whether a digest is that of an import of the feed, other than some.
@@ -251,18 +265,15 @@ func (p *planner) isOtherImport(digest string, than []string) bool {
 	return p.byDigest[digest] != nil && !slices.Contains(than, digest)
 }
 
-// checkUnproven refuses to call a file distinct from imports that it may have grown from, unless those are at hand.
-func (p *planner) checkUnproven(file *records.File, digests []string) error {
-	if !p.Distinct || len(digests) == 0 || p.hasWhole(digests[0]) {
-		return nil
+// checkUnproven refuses a file that may have grown from an import, or been truncated and begun alike, unless that one is at hand.
+func (p *planner) checkUnproven() error {
+	for other, file := range p.unproven {
+		if !p.named[other.Name] {
+			return fmt.Errorf("%s begins with the rows of %s, which are too few to show whether it is that file, and %w; "+
+				"if it is, give --skip-covered, and otherwise give --distinct with that file too, or with another --feed", file.Name, title(other), errMayRepeat)
+		}
 	}
-	return fmt.Errorf("%s begins with the rows of %s, which are too few to show whether it is that file, and %w; "+
-		"if it is, give --skip-covered in place of --distinct, and otherwise give that file to this command too", file.Name, title(p.byDigest[digests[0]]), errMayRepeat)
-}
-
-// hasWhole reports whether one of the command's files has just the flows with a digest.
-func (p *planner) hasWhole(digest string) bool {
-	return slices.ContainsFunc(p.set.Files, func(f *records.File) bool { return f.ID == digest })
+	return nil
 }
 
 // readFrom reports whether an import was read from the path that a file has now.
@@ -308,7 +319,7 @@ func (p *planner) place(ctx context.Context, c *piece) (err error) {
 		case !keys[i].covered:
 			reach := reachOf(rest)
 			rest.From, rest.To = time.Unix(0, max(reach.first, keys[i].first)), time.Unix(0, min(reach.last, keys[i].last))
-			p.add(rest)
+			err = p.addSure(ctx, rest)
 		case p.SkipCovered:
 			err = p.skip(rest, keys[i].span, others)
 		case rest.Last.Before(p.earlier.FinalBefore): // They can only be late, which adds to no total.

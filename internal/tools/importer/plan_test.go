@@ -396,12 +396,17 @@ func importAt(t *testing.T, cluster *ingesttest.Cluster, opts Options, path, tex
 	return err
 }
 
-func TestALogMayGrowAtItsPathFromOneSecondByEqualRows(t *testing.T) {
+// A log that was truncated within its only second, and written again, has the bytes and the inode of one that has grown.
+func TestALogGrowsAtItsPathFromOneSecondByEqualRowsOnlyOnTheUsersWord(t *testing.T) {
 	for _, opts := range []Options{{}, {Distinct: true}} {
 		cluster, path, rows := ingesttest.Start(t), filepath.Join(t.TempDir(), "log"), log(0, 10, noPort)
 		for _, more := range [][]string{nil, rows[:2], rows[:1], rows[:1], {rows[0], rows[0]}, rows[:10], log(10, 30, noPort)} {
-			rows = append(rows, more...)
-			for range 2 {
+			if rows = append(rows, more...); more != nil {
+				if err := importAt(t, cluster, opts, path, file(rows)); !errors.Is(err, errMayRepeat) || !strings.Contains(err.Error(), "--skip-covered") {
+					t.Fatalf("%+v, %d rows: got %v", opts, len(rows), err)
+				}
+			}
+			for _, opts := range []Options{{SkipCovered: true}, opts} {
 				if err := importAt(t, cluster, opts, path, file(rows)); err != nil {
 					t.Fatal(err)
 				}

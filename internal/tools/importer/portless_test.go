@@ -31,23 +31,27 @@ func TestRowsWithNoSourcePortThatMayBeOneCallNeedTheUsersWord(t *testing.T) {
 		files   []string
 		refused bool
 	}{
-		"two observers":         {[]string{row(1, "a", 1, 0, 2, 80) + row(59, "b", 1, 0, 2, 80)}, true},
-		"in two files":          {[]string{row(1, "a", 1, 0, 2, 80), row(61, "b", 1, 0, 2, 80)}, true},
-		"one of which has port": {[]string{row(1, "a", 1, 40000, 2, 80), row(2, "b", 1, 0, 2, 80)}, true},
-		"and comes second":      {[]string{row(1, "a", 1, 0, 2, 80) + row(60, "b", 1, 40001, 2, 80)}, true},
-		"one observer":          {[]string{row(1, "a", 1, 0, 2, 80) + row(1, "a", 1, 0, 2, 80), row(2, "a", 1, 0, 2, 80)}, false},
-		"of other calls":        {[]string{row(1, "a", 1, 0, 2, 80) + row(1, "b", 3, 0, 2, 80) + row(1, "c", 1, 0, 2, 81)}, false},
-		"minutes apart":         {[]string{row(1, "a", 1, 0, 2, 80) + row(200, "b", 1, 0, 2, 80)}, false},
+		"two observers":                {[]string{row(1, "a", 1, 0, 2, 80) + row(59, "b", 1, 0, 2, 80)}, true},
+		"in two files":                 {[]string{row(1, "a", 1, 0, 2, 80), row(61, "b", 1, 0, 2, 80)}, true},
+		"one of which has port":        {[]string{row(1, "a", 1, 40000, 2, 80), row(2, "b", 1, 0, 2, 80)}, true},
+		"and comes second":             {[]string{row(1, "a", 1, 0, 2, 80) + row(60, "b", 1, 40001, 2, 80)}, true},
+		"which has ports elsewhere":    {[]string{row(1, "a", 1, 40000, 3, 80) + row(1, "a", 1, 0, 2, 80) + row(2, "b", 1, 40001, 2, 80)}, true},
+		"beside both observers' ports": {[]string{row(1, "a", 1, 40000, 2, 80) + row(1, "b", 1, 40001, 2, 80) + row(2, "a", 1, 0, 2, 80)}, true},
+		"one observer":                 {[]string{row(1, "a", 1, 0, 2, 80) + row(1, "a", 1, 0, 2, 80), row(2, "a", 1, 0, 2, 80)}, false},
+		"of other calls":               {[]string{row(1, "a", 1, 0, 2, 80) + row(1, "b", 3, 0, 2, 80) + row(1, "c", 1, 0, 2, 81)}, false},
+		"minutes apart":                {[]string{row(1, "a", 1, 0, 2, 80) + row(200, "b", 1, 0, 2, 80)}, false},
 
-		"replies to one caller":     {many(func(i int) string { return both(i, 1, 40000+2*i) }), true},
-		"replies to many callers":   {many(func(i int) string { return both(i, i, 32768+r.IntN(28000)) }), true},
-		"replies from a high port":  {many(func(i int) string { return strings.Replace(both(i, 1, 40000+i), ":80", ":50051", 1) }), true},
-		"replies in another file":   {append(many(func(i int) string { return row(i, "", 1, 0, 250, 80) }), many(func(i int) string { return row(i, "", 250, 0, 1, 40000+i) })...), true},
-		"peers on many high ports":  {many(func(i int) string { return row(i, "", 250, 0, i, 40000+i) + row(i, "", i, 0, 250, 50000+i) }), false},
-		"servers that call back":    {many(func(i int) string { return both(i, i, 50051+i%3) }), false},
-		"servers on many low ports": {many(func(i int) string { return both(i, i, 20000+i) }), false},
-		"servers on many high ones": {many(func(i int) string { return row(i, "", 250, 0, i, 40000+i) }), false},
-		"which are called often":    {many(func(i int) string { return strings.Repeat(both(i, i%20, 40000+i), 30) }), false},
+		"one reply":                        {[]string{both(1, 1, 2000)}, true},
+		"web servers that call each other": {[]string{both(1, 1, 443) + both(1, 2, 8080)}, false},
+		"replies to one caller":            {many(func(i int) string { return both(i, 1, 40000+2*i) }), true},
+		"replies to many callers":          {many(func(i int) string { return both(i, i, 32768+r.IntN(28000)) }), true},
+		"replies from a high port":         {many(func(i int) string { return strings.Replace(both(i, 1, 40000+i), ":80", ":50051", 1) }), true},
+		"replies in another file":          {append(many(func(i int) string { return row(i, "", 1, 0, 250, 80) }), many(func(i int) string { return row(i, "", 250, 0, 1, 40000+i) })...), true},
+		"peers on many high ports":         {many(func(i int) string { return row(i, "", 250, 0, i, 40000+i) + row(i, "", i, 0, 250, 50000+i) }), true},
+		"servers that call back":           {many(func(i int) string { return both(i, i, 50051+i%3) }), true},
+		"servers on many low ports":        {many(func(i int) string { return both(i, i, 20000+i) }), true},
+		"servers on many high ones":        {many(func(i int) string { return row(i, "", 250, 0, i, 40000+i) }), false},
+		"which are called often":           {many(func(i int) string { return strings.Repeat(both(i, i%20, 40000+i), 30) }), true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster, rows := ingesttest.Start(t), strings.Count(strings.Join(tc.files, ""), "\n")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -29,7 +30,7 @@ func (im *importer) legacyReleasesBefore() (latest time.Time) {
 	return latest
 }
 
-// checkRenewals comes after the events are sent, and before the flows. A token that may not read checks nothing.
+// checkRenewals comes after the events are sent, and before the flows.
 func (im *importer) checkRenewals(ctx context.Context) error {
 	final, latest := im.earlier.FinalBefore, im.legacyReleasesBefore()
 	if !latest.After(final) {
@@ -56,24 +57,48 @@ func (im *importer) checkRenewals(ctx context.Context) error {
 		}
 		group.Go(func() error { return im.checkTermsOf(asking, p, events, freshBy) })
 	}
-	if err := cmp.Or(group.Wait(), context.Cause(ctx)); api.CodeOf(err) != api.CodeForbidden {
-		return err
+	err := cmp.Or(group.Wait(), context.Cause(ctx))
+	if api.CodeOf(err) == api.CodeForbidden {
+		return fmt.Errorf("release 0.4.1 or an earlier one has imported leases, whose ends may cut these short; give the admin token, so that this can be checked: %w", err)
 	}
-	return nil
+	return err
 }
+
+// maxHidden bounds the addresses of a range that are asked about, in search of one that no narrower lease hides.
+const maxHidden = 1024
 
 // checkTermsOf asks again until freshBy, since the node may not have the row yet that goes on from a cut.
 func (im *importer) checkTermsOf(ctx context.Context, p place, events []api.Event, freshBy time.Time) error {
 	from := slices.MinFunc(events, func(a, b api.Event) int { return a.Time.Compare(b.Time) }).Time
-	for {
-		history, err := im.askHolders(ctx, p, time.Unix(0, max(min(from.UnixNano(), time.Now().UnixNano()-1e9), im.expiredBefore())))
+	for addr, hidden := p.prefix.Addr(), 0; p.prefix.Contains(addr) && hidden < maxHidden; {
+		history, err := im.askHolders(ctx, p, addr, time.Unix(0, max(min(from.UnixNano(), time.Now().UnixNano()-1e9), im.expiredBefore())))
 		if err != nil {
 			return err
 		}
-		if err = p.checkTerms(events, history); err == nil || time.Now().After(freshBy) || !wait.For(ctx, freshWithin/20) {
+		if i := slices.IndexFunc(history.Holders, p.isHiddenBy); i >= 0 {
+			addr, hidden = after(cmp.Or(history.Holders[i].Range, netip.PrefixFrom(addr, addr.BitLen()))), hidden+1
+		} else if err = p.checkTerms(events, history); err == nil || time.Now().After(freshBy) || !wait.For(ctx, freshWithin/20) {
 			return err
 		}
 	}
+	return fmt.Errorf("%w: narrower leases hide whether an end that an earlier release imported cuts the term of %v short; leave its row out", errAtOdds, p.prefix)
+}
+
+// after returns the first address beyond a prefix.
+func after(p netip.Prefix) netip.Addr {
+	last := p.Addr().AsSlice()
+	for bit := p.Bits(); bit < 8*len(last); bit++ {
+		last[bit/8] |= 0x80 >> (bit % 8)
+	}
+	addr, _ := netip.AddrFromSlice(last)
+	return addr.Next()
+}
+
+func (p place) isHiddenBy(h api.Holder) bool {
+	if h.Range.IsValid() {
+		return h.Range.Bits() > p.prefix.Bits()
+	}
+	return !p.prefix.IsSingleIP() && h.Reason != api.BetweenTenants && h.Reason != api.NeverLeased
 }
 
 // checkTerms refuses a term that is released before its end, in time that is not settled, unless one of the events does that.

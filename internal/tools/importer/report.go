@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"golang.org/x/text/language"
@@ -41,6 +42,7 @@ func (r Result) Print(w io.Writer) {
 		line(true, "This took over an unfinished import of %s, which had other lease events. Those that it had sent still count.", file)
 	}
 	line(r.Events == 0 && saved > 0, "The files have no lease events, so these flows depend on the cluster's other lease sources.")
+	line(r.Held > 0, "HELD: %d more flows were not sent, since later rows may change them. Give the feed's next command these files too: %s", r.Held, strings.Join(r.HeldIn, " "))
 	line(r.Awaiting != "", "No later window becomes final until this feed has an import without --more, or you run:\n%s", abandonCommand+r.Awaiting)
 	line(saved+duplicate > 0, "The flows run from %s to %s.", r.From.UTC().Format(time.RFC3339), r.To.UTC().Format(time.RFC3339))
 }
@@ -51,7 +53,7 @@ const namedHolds = 8
 // PrintHolding names the other imports that keep windows from becoming final.
 func (r Result) PrintHolding(w io.Writer) {
 	if len(r.Holding) > 0 {
-		fmt.Fprintln(w, "These imports are at work or were interrupted, and keep windows from becoming final. Run them again, or give them up with:")
+		fmt.Fprintln(w, "These imports are at work, were interrupted or hold flows back, and keep windows from becoming final. Run them again, or give them up with:")
 	}
 	for _, name := range r.Holding[:min(len(r.Holding), namedHolds)] {
 		fmt.Fprintln(w, abandonCommand+name)

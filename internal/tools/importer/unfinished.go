@@ -58,7 +58,7 @@ func holds(s api.Source) bool { return s.State != api.SourceEnded && s.State != 
 
 // noteTakeovers tells the result what beginning some imports has done to the unfinished ones.
 func (im *importer) noteTakeovers(begun []api.Import) {
-	im.result.Holding = im.otherHolds(begun)
+	im.result.Holding = im.otherHolds(begun, im.settles)
 	for _, old := range im.earlier.Imports {
 		if slices.ContainsFunc(im.leaseImports, func(i api.Import) bool { return i.Name == old.Name && i.Digest != old.Digest }) {
 			im.result.Replaced = append(im.result.Replaced, old.File)
@@ -66,11 +66,18 @@ func (im *importer) noteTakeovers(begun []api.Import) {
 	}
 }
 
-// otherHolds returns the sources of the open imports that beginning some has not taken over.
-func (im *importer) otherHolds(begun []api.Import) (sources []string) {
-	for _, old := range im.earlier.Imports {
+// otherHolds returns the sources of the open imports that beginning some has not taken over, of the held flows
+// that are not settled, and of earlier releases' unfinished imports.
+func (im *importer) otherHolds(begun []api.Import, settled []string) (sources []string) {
+	for _, s := range im.legacyHolds() {
+		if !slices.ContainsFunc(begun, func(i api.Import) bool { return i.Name == importOf(s.Name) }) {
+			sources = append(sources, s.Name)
+		}
+	}
+	for _, old := range slices.Concat(im.earlier.Imports, im.earlier.Held) {
 		takesOver := func(i api.Import) bool { return i.Name == old.Name || i.Flows == 0 && i.Digest == old.Digest }
-		if old.State == api.ImportOpen && !slices.Contains(sources, old.Source) && !slices.ContainsFunc(begun, takesOver) {
+		holding := old.State == api.ImportOpen || old.State == api.ImportHeld && !slices.Contains(settled, old.Name)
+		if holding && !slices.Contains(sources, old.Source) && !slices.ContainsFunc(begun, takesOver) {
 			sources = append(sources, old.Source)
 		}
 	}

@@ -34,7 +34,7 @@ func (m *Map) ResultWith(ctx context.Context, set *records.Set) (Result, error) 
 	for i, file := range files {
 		if file.RepeatedRows > 0 {
 			var err error
-			if files[i], err = set.Redated(ctx, file); err != nil {
+			if files[i], err = set.Redated(ctx, file, file, records.Rows{}); err != nil {
 				return nil, err
 			}
 		}

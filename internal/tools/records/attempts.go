@@ -106,6 +106,29 @@ func (f *File) Resumes(handshakes string, first, last int64) bool {
 	return false
 }
 
+// A Pending call has had no answer. It has the time of its flow, and the latest at which an event may still change that.
+type Pending struct{ Began, Until int64 }
+
+// pending returns the calls that events after the capture's end may change, given its open handshakes.
+func (c *capture) pending(open attempts, last int64) (all []Pending) {
+	for key, conn := range c.connections {
+		w := conn.windows[len(conn.windows)-1]
+		a, inHandshake := open[key]
+		p := Pending{w.first, max((w.first/reportEvery+1)*reportEvery-1, w.first+errorDelay)}
+		decided := key.protocol == tcp && w.showsOpen() || key.protocol != tcp && w.signs&sawTraffic != 0
+		if inHandshake {
+			p, decided = Pending{a.began, a.until()}, w.signs&(sawRefusal|sawAnswer) == sawRefusal || a.last-a.began >= handshakePatience
+		}
+		if !decided && p.Until >= last {
+			all = append(all, p)
+		}
+	}
+	return all
+}
+
+// CutHandshake is why the windows around a capture's end are blind, unless its last handshakes are held back.
+const CutHandshake = "the capture ends within a handshake, which may have failed"
+
 // cutHandshakes marks the windows of the handshakes that may be repeated in a window after the capture's last. The capture
 // can't show whether such a call failed. It notes in the file what Resumes needs.
 func (c *capture) cutHandshakes(file *File) []Gap {
@@ -117,12 +140,14 @@ func (c *capture) cutHandshakes(file *File) []Gap {
 		}
 	}
 	open, cut := attempts{}, stretch{first: math.MaxInt64, last: last/reportEvery + 1}
-	if open.add(c); !open.reach(cut.last * reportEvery) {
+	open.add(c)
+	file.Pending = c.pending(open, last)
+	if !open.reach(cut.last * reportEvery) {
 		return nil
 	}
 	file.Handshakes = open.label(cut.last * reportEvery)
 	for _, a := range open {
 		cut.first = min(cut.first, a.began/reportEvery)
 	}
-	return []Gap{cut.gap(Missed{Blind: "the capture ends within a handshake, which may have failed"})}
+	return []Gap{cut.gap(Missed{Blind: CutHandshake})}
 }

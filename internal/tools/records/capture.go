@@ -56,7 +56,7 @@ type capture struct {
 	Capture
 	connections map[connectionKey]*connection
 	sockets     []socketEvent
-	errors      []icmpError // Until the file has been read.
+	errors      []icmpError // Until they are tied to calls.
 	coverage    coverage
 }
 

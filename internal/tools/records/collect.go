@@ -38,7 +38,6 @@ type collector struct {
 	rows    map[wire.Scope]int
 	scratch []byte
 	mirrors mirrors
-	echoes  echoes
 	// reports holds the flows that name their observer until all are read, and reported counts them.
 	reports  map[wire.Scope][]report
 	reported int
@@ -63,7 +62,7 @@ type stream struct {
 
 func newCollector(s *Set, name string) *collector {
 	file := &File{Name: name, requests: map[batchName]uint64{}, former: map[wire.Scope][]*extent{}}
-	c := &collector{set: s, file: file, streams: map[wire.Scope]*stream{}, rows: map[wire.Scope]int{}, reports: map[wire.Scope][]report{}, echoes: echoes{}}
+	c := &collector{set: s, file: file, streams: map[wire.Scope]*stream{}, rows: map[wire.Scope]int{}, reports: map[wire.Scope][]report{}}
 	c.staging.SetLimit(maxParsers)
 	return c
 }
@@ -73,7 +72,7 @@ func (c *collector) take(p parsed) error {
 	c.file.Missed.add(p.missed)
 	c.file.ICMPRows += p.icmpRows
 	for scope, flows := range p.flows {
-		c.echoes.add(*flows)
+		c.set.addWays(c.file, *flows)
 		if c.mirrors.add(*flows); p.apart[scope] == nil {
 			c.addFlows(scope, *flows)
 		}
@@ -96,6 +95,12 @@ func (c *collector) take(p parsed) error {
 	}
 	if max(len(c.streams), len(c.reports)) > maxScopes {
 		return errTooManyScopes
+	}
+	for i, own := 0, &c.file.Own; i < len(p.hubble.packets); i++ {
+		flow := &p.hubble.packets[i].Flow
+		if own.Count, own.Last = own.Count+1, max(own.Last, flow.Time); own.Count == 1 {
+			own.First = Position{}.Sum(flow)
+		}
 	}
 	c.capture.add(&p.hubble)
 	c.file.Events += len(p.events)
@@ -260,6 +265,7 @@ func (c *collector) finish(opts *Options) error {
 }
 
 func (c *collector) addCapture(opts *Options) {
+	c.capture.tieErrors()
 	c.file.FirstSeen, c.file.LastSeen = c.capture.span()
 	ties, cut := map[tie]bool{}, c.capture.cutHandshakes(c.file)
 	var answeredBy int64

@@ -84,6 +84,7 @@ const (
 	sawLostClose         // It was a FIN.
 	sawLostData          // It was more than a FIN or a reset.
 	sawTwoPods           // An end's address changed pods.
+	sawUntiedError       // An ICMP error may have refused this call, or another.
 )
 
 // A connectionKey is a flow with no time, from the lesser end to the greater.
@@ -287,6 +288,10 @@ func (c *connection) appendFlows(dst []wire.Flow, call wire.Flow, answeredBy int
 			dst = append(dst, call)
 			if failed {
 				break
+			}
+			if doubt := call; a.signs&sawUntiedError != 0 {
+				doubt.Witness, doubt.Failed = true, true
+				dst = append(dst, doubt)
 			}
 		}
 		rest = rest[n:]

@@ -53,14 +53,44 @@ func onceEach(all []icmpError) (errors []icmpError) {
 // errorDelay bounds the time from a SYN to the ICMP error that refuses it.
 const errorDelay = int64(time.Second)
 
-// tieErrors has each ICMP "unreachable" refuse one call. Hubble gives it no ports, so that is the unanswered call
-// which its receiver last began: one to the error's sender or, since a router may refuse too, else any handshake.
-func (c *capture) tieErrors() {
-	type waiting struct {
-		*activity
-		call connectionKey
-		at   int64
+// A waiting call had no answer in a window. It was last tried at a time.
+type waiting struct {
+	*activity
+	call connectionKey
+	at   int64
+}
+
+// hop returns what an answer keeps of a call: its callee and its window.
+func (w *waiting) hop() wire.Flow {
+	return wire.Flow{Time: w.first / reportEvery, Dst: w.call.Dst, DstPort: w.call.DstPort}
+}
+
+// suspects has the calls that some errors between two addresses may have refused, and how many of those errors surely differ.
+type suspects struct {
+	calls  []*waiting
+	errors int
+	last   int64
+}
+
+// convict fails a hop's latest calls, one for each error that all the other hops' calls can't account for.
+func (s *suspects) convict() {
+	ofHop := map[wire.Flow]int{}
+	for _, w := range s.calls {
+		ofHop[w.hop()]++
 	}
+	for i := len(s.calls) - 1; i >= 0; i-- {
+		if w := s.calls[i]; s.errors > len(s.calls)-ofHop[w.hop()] {
+			w.signs |= signOfRefusal(w.call.protocol)
+			s.calls, s.errors = slices.Delete(s.calls, i, i+1), s.errors-1
+			ofHop[w.hop()]--
+		}
+	}
+}
+
+// tieErrors has ICMP errors refuse calls. Hubble gives an error no ports, so it fits each unanswered call that its receiver has
+// just begun to its sender or, if there is none, each such handshake, since a router may refuse too. A hop gets
+// as many failures as it has however the errors are dealt out. Every other call that one fits gets a failed witness.
+func (c *capture) tieErrors() {
 	byCaller := map[wire.Addr][]waiting{}
 	for _, e := range c.errors {
 		byCaller[e.Dst] = nil
@@ -81,32 +111,42 @@ func (c *capture) tieErrors() {
 			return cmp.Or(cmp.Compare(a.at, b.at), compareFlows(a.call.Flow, b.call.Flow), cmp.Compare(a.call.protocol, b.call.protocol))
 		})
 	}
-	type refusal struct{ at, call int64 }
-	latest := map[way]refusal{}
+	byWay := map[way]suspects{}
 	for _, e := range onceEach(c.errors) {
-		calls, since := byCaller[e.Dst], e.Time-errorDelay
-		// It may be the last one again. If it is another, their calls were as close together as they are.
-		if last := latest[way{e.Src, e.Dst}]; !e.placed && e.Time-last.at <= nodeDelay {
-			since = max(since, last.call-nodeDelay)
+		s, fitting := byWay[way{e.Src, e.Dst}], e.fitting(byCaller[e.Dst])
+		if len(s.calls) > maxCandidates || !slices.ContainsFunc(fitting, func(w *waiting) bool { return slices.Contains(s.calls, w) }) {
+			s.calls, s.errors = nil, 0
 		}
-		end, _ := slices.BinarySearchFunc(calls, e.Time+1, func(w waiting, t int64) int { return cmp.Compare(w.at, t) })
-		var refused *waiting
-		for i := end - 1; i >= max(0, end-maxCandidates) && calls[i].at >= since; i-- {
-			if w := &calls[i]; w.signs&(sawRefusal|sawDrop) != 0 {
-				continue
-			} else if w.call.Dst == e.Src {
-				refused = w
-				break
-			} else if refused == nil && w.call.protocol == tcp {
-				refused = w
+		if e.placed || e.Time-s.last > nodeDelay { // Otherwise it may be the last one again.
+			s.errors++
+		}
+		for _, w := range slices.Backward(fitting) {
+			if w.signs |= sawUntiedError; !slices.Contains(s.calls, w) {
+				s.calls = append(s.calls, w)
 			}
 		}
-		if refused != nil {
-			refused.signs |= signOfRefusal(refused.call.protocol)
-			latest[way{e.Src, e.Dst}] = refusal{e.Time, refused.at}
-		}
+		s.convict()
+		byWay[way{e.Src, e.Dst}] = suspects{s.calls, s.errors, e.Time}
 	}
 	c.errors = nil
+}
+
+// fitting returns those of its receiver's calls, which are sorted, that an error may refuse.
+func (e *icmpError) fitting(calls []waiting) []*waiting {
+	var toSender, handshakes []*waiting
+	end, _ := slices.BinarySearchFunc(calls, e.Time+1, func(w waiting, t int64) int { return cmp.Compare(w.at, t) })
+	for i := end - 1; i >= max(0, end-maxCandidates) && calls[i].at >= e.Time-errorDelay; i-- {
+		switch w := &calls[i]; {
+		case w.call.Dst == e.Src:
+			toSender = append(toSender, w)
+		case w.call.protocol == tcp:
+			handshakes = append(handshakes, w)
+		}
+	}
+	if len(toSender) == 0 {
+		toSender = handshakes
+	}
+	return slices.DeleteFunc(toSender, func(w *waiting) bool { return w.signs&(sawRefusal|sawDrop) != 0 })
 }
 
 func signOfRefusal(protocol uint8) signs {

@@ -12,7 +12,7 @@ var skipNotes = [skipCauses]string{
 	notTraffic:  "Hubble events about its own nodes and agents, skipped",
 	noAddress:   "Hubble events without both addresses, skipped",
 	noPorts:     "Hubble events without both ports, such as ICMP, skipped",
-	unreachable: "ICMP errors, which fail the unanswered call just before them",
+	unreachable: "ICMP errors, which fail the one unanswered call that they fit, or else give failed witnesses",
 	socketOnly:  "Hubble socket events, skipped since packets show those calls",
 }
 

@@ -67,9 +67,10 @@ func foldReports(reports []report, witnessDenials bool) (records []report, repea
 	return kept, repeats
 }
 
-// Redated returns a file's records with each call counted at its earliest row among them, and its other rows as witnesses.
-// A call whose first row is not among them has been counted with that. The batches keep their rows.
-func (s *Set) Redated(ctx context.Context, f *File) (*File, error) {
+// Redated returns some of a file's records with each call counted at its earliest row, and its other rows as witnesses.
+// That row is among them, or among the rows of whole that are ahead. A call whose first row is not among them has been
+// counted with that. The batches keep their rows.
+func (s *Set) Redated(ctx context.Context, f, whole *File, ahead Rows) (*File, error) {
 	type call struct {
 		scope wire.Scope
 		row   int
@@ -80,33 +81,42 @@ func (s *Set) Redated(ctx context.Context, f *File) (*File, error) {
 		counts, failed bool
 	}
 	earliest, changed := map[call]rival{}, false
-	witnessErr := s.EachRow(ctx, f, func(flow *wire.Flow, scope wire.Scope, at Position) {
+	note := func(flow *wire.Flow, scope wire.Scope, at Position) {
 		if of := (call{scope, at.Row - at.Back}); at.Back > 0 && (earliest[of].row == 0 || flow.Time < earliest[of].time) {
 			earliest[of] = rival{row: at.Row, time: flow.Time}
 		}
-	})
-	err := s.EachRow(ctx, f, func(flow *wire.Flow, scope wire.Scope, at Position) {
+	}
+	err := s.EachRow(ctx, f, note)
+	if ahead.Start > 0 {
+		err = cmp.Or(err, s.EachRow(ctx, whole, func(flow *wire.Flow, scope wire.Scope, at Position) {
+			if ahead.Start <= at.Row && at.Row < ahead.End {
+				note(flow, scope, at)
+			}
+		}))
+	}
+	if err = cmp.Or(err, s.EachRow(ctx, f, func(flow *wire.Flow, scope wire.Scope, at Position) {
 		if r, ok := earliest[call{scope, at.Row}]; ok && r.time < flow.Time {
-			earliest[call{scope, at.Row}], changed = rival{row: r.row, counts: true, failed: flow.Failed}, true
+			earliest[call{scope, at.Row}], changed = rival{r.row, r.time, true, flow.Failed}, true
 		}
-	})
-	if err = cmp.Or(witnessErr, err); err != nil || !changed {
+	})); err != nil || !changed {
 		return f, err
 	}
-	_, parts, err := Split(ctx, s, f, func(flow *wire.Flow, scope wire.Scope, at Position) bool {
+	c := newCollector(s, f.Name)
+	err = s.EachRow(ctx, f, func(flow *wire.Flow, scope wire.Scope, at Position) {
 		switch r := earliest[call{scope, at.Row - at.Back}]; {
 		case r.counts && at.Row == r.row:
 			flow.Witness, flow.Failed = false, r.failed
 		case r.counts && at.Back == 0:
+			if early := *flow; ahead.Start > 0 && r.row >= ahead.Start { // That row will come as a witness.
+				early.Time = r.time
+				c.addAt(c.stream(scope), &early, at)
+			}
 			at.Rewind(flow, at.Row+1)
 			flow.Witness = true
 		}
-		return true
+		c.addAt(c.stream(scope), flow, at)
 	})
-	if err != nil {
-		return nil, err
-	}
-	return parts[0], nil
+	return c.file, cmp.Or(err, c.seal())
 }
 
 // SeveralObservers is a value of File.Observers.

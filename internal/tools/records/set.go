@@ -52,7 +52,7 @@ type Set struct {
 	nodes        map[string]bool    // Those that report in captures, or are said to be down.
 	reporters    reporters
 	crowds       crowds
-	echoes       echoes
+	ways         ways
 	hubbleEvents int                 // The events of Hubble's leases, and of their routes.
 	earlyEnds    map[term]time.Time  // Of the terms that have several.
 	leased       map[wire.Scope]bool // The scopes that events have.
@@ -70,8 +70,6 @@ type File struct {
 	// ID depends only on the file's flows, their scopes and their order, not on its name
 	// or format. It is empty if there are none.
 	ID string
-	// Inode tells the file from the others that its machine has had, whatever their names. It is empty if unknown.
-	Inode string
 	// SameAs names an earlier file with the same flows. If it is set, this one has no batches.
 	SameAs  string
 	Batches []*Batch
@@ -83,6 +81,10 @@ type File struct {
 	Observers string
 	// Handshakes names those that may go on after a capture's last window; see Resumes.
 	Handshakes string
+	// Pending has the calls that were still waiting for an answer when the capture ended.
+	Pending []Pending
+	// Own tells of the Hubble events that are in this very file, even if it is joined to another.
+	Own Events
 	// ICMPRows counts the rows that were left out for being ICMP.
 	ICMPRows int
 	// Ignored names the fields that had no effect.
@@ -104,6 +106,14 @@ type File struct {
 	opened map[uint32]int64
 	// former has the rows that earlier releases read otherwise.
 	former map[wire.Scope][]*extent
+}
+
+// Events identify a capture, however it has grown: by a hash of its first packet, and by how many packets it has at least.
+type Events struct {
+	First uint64
+	Count int
+	// Last is the time of the latest.
+	Last int64
 }
 
 // Missed tells of calls that a probe did not record: how many, or why it could not count them.
@@ -149,7 +159,7 @@ func Load(ctx context.Context, paths []string, stdin io.Reader, opts Options) (*
 	// Where an open file can be removed, nothing is left behind by a kill.
 	_ = os.Remove(stage.Name())
 	s := &Set{Files: make([]*File, len(paths)), stage: stage, earliest: math.MaxInt64, leased: map[wire.Scope]bool{}, nodes: map[string]bool{},
-		reporters: reporters{}, crowds: newCrowds(), echoes: echoes{}, ties: map[tie]bool{}, callers: map[wire.Addr]bool{}}
+		reporters: reporters{}, crowds: crowds{}, ways: ways{}, ties: map[tie]bool{}, callers: map[wire.Addr]bool{}}
 	failures, captures := make([]error, len(paths)), make([]shelved, len(paths))
 	var group errgroup.Group
 	group.SetLimit(parallelFiles)
@@ -198,27 +208,20 @@ func (s *Set) Close() {
 }
 
 func (s *Set) load(ctx context.Context, path string, input io.Reader, opts *Options) (*collector, error) {
-	var inode string
 	if path != Stdin {
 		f, err := os.Open(path)
 		if err != nil {
 			return nil, err
 		}
 		defer f.Close()
-		if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
-			inode = identify(f)
-		}
 		input = f
 	} else if path = "standard input"; input == nil {
 		return nil, errors.New("standard input can be read only once")
 	}
 	c := newCollector(s, path)
-	c.file.Inode = inode
 	if err := read(ctx, &meteredReader{ctx, input, opts.OnRead}, opts, c.take); err != nil {
 		return nil, c.end(err)
 	}
-	c.capture.tieErrors()
-	s.noteEchoes(c.file, c.echoes)
 	if err := c.addReports(); err != nil {
 		return nil, c.end(err)
 	}
@@ -226,7 +229,7 @@ func (s *Set) load(ctx context.Context, path string, input io.Reader, opts *Opti
 }
 
 func (s *Set) finish(opts *Options) error {
-	s.Untied, s.crowds, s.echoes = cmp.Or(s.Untied, s.echoes.check("the files together"), s.crowds.check()), crowds{}, nil
+	s.crowds, s.ways = nil, nil
 	first := map[string]*File{}
 	for _, f := range s.Files {
 		if same := first[f.ID]; same != nil {

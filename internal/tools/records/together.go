@@ -82,7 +82,7 @@ func join(group []shelved, opts *Options) error {
 	for i, p := range parts {
 		f := group[i].file
 		f.ID, f.Flows, f.Batches, f.Hubble, f.Missed, f.JoinedTo = p.ID, p.Flows, p.Batches, p.Hubble, p.Missed, ""
-		f.Handshakes, f.opened = p.Handshakes, p.opened
+		f.Handshakes, f.Pending, f.opened = p.Handshakes, p.Pending, p.opened
 		if f.FirstSeen, f.LastSeen = p.FirstSeen, p.LastSeen; p.Hubble.Forwarded > 0 {
 			f.LastSeen = lastSeen // What was left out may go on in the later captures.
 		}
@@ -135,7 +135,7 @@ func (c *capture) merge(other *capture) {
 		c.connection(key).merge(conn)
 	}
 	c.coverage.merge(&other.coverage)
-	c.Denied += other.Denied
+	c.Denied, c.errors = c.Denied+other.Denied, append(c.errors, other.errors...)
 	have := make(map[socketEvent]bool, len(c.sockets))
 	for _, e := range c.sockets {
 		have[e] = true

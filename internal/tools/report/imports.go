@@ -14,7 +14,7 @@ func (p *Page) Imports(all []api.Import, limit int) {
 	}
 	var open, over []api.Import
 	for _, i := range slices.Backward(all) {
-		if i.State == api.ImportOpen {
+		if i.State == api.ImportOpen || i.State == api.ImportHeld {
 			open = append(open, i)
 		} else {
 			over = append(over, i)

@@ -29,7 +29,13 @@ def error_seen_twice():
     errors = [event(1.012 + n / 1000, dict(ICMPv4=dict(type=3, code=3)), (CHECKOUT, CART), **points[n]) for n in range(2)]
     write("c.json", *datagrams, *errors)
     cli("import", "--unfiltered", "leases.csv", "c.json")
-    return [(e["flows"], e["failed"]) for e in final(T, T + 10)["edges"]] != [(2, 1)]
+    answer = final(T, T + 10, "&callee=checkout")
+    print(answer["edges"], answer["possible_callers"])
+    return (
+        sum(e["flows"] for e in answer["edges"]) != 2
+        or sum(e["failed"] for e in answer["edges"]) > 1
+        or not any(p["failed"] for p in answer["edges"] + answer["possible_callers"])
+    )
 
 
 def one_lost_event():

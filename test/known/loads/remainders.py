@@ -21,20 +21,11 @@ def truncated():
     write("log.csv", "time,src,dst", row(5), row(5))
     cli("import", "--more", "--distinct", "leases.csv", "log.csv")
     write("log.csv", "time,src,dst", *[row(5 + CONTROL)] * 2, row(7))
-    return imp("--distinct", "log.csv").returncode == 0 and counts(final(T, T + 10)["edges"]) != {CALL: 5}
-
-
-def two_feeds():
-    "a short excerpt from the middle of a log counts again under another feed's name"
-    begin()
-    rows = [row(i / 10, 40000 + i) for i in range(300)]
-    write("log.csv", "time,src,dst", *rows)
-    cli("import", "--more", "--feed", "a", "leases.csv", "log.csv")
-    write("cut.csv", "time,src,dst", *rows[292 : 300 if CONTROL else 296])
-    imp("--feed", "b", "cut.csv")
-    cli("import", "--feed", "a", "log.csv")
-    answer = final(T, T + 30)
-    return total(answer["edges"]) + total(answer["late"]) != len(rows)
+    if not CONTROL and any(imp(*word, "log.csv").returncode == 0 for word in ([], ["--distinct"])):
+        return True
+    cli("import", "--distinct", "--feed", "successor", "log.csv")
+    cli("import", "leases.csv")
+    return counts(final(T, T + 10)["edges"]) != {CALL: 5}
 
 
 def packet(second, flag, reply=False):

@@ -1,0 +1,173 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/tools/records"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// A flow that is sent can't be taken back. So under More, a file is sent only up to the first row that a later one may change:
+// another observer may date a call earlier or deny it, and a captured call that has no answer yet may fail.
+//
+// Invariant: the cluster knows of every flow that was held back, and keeps its window open until a command with that file finishes.
+
+// A stream is a file's flows of one scope.
+type stream struct {
+	file  *records.File
+	scope wire.Scope
+}
+
+// pendingFrom returns the time of the first call that may get its answer after the command's captures. All of them are cut there.
+func (im *importer) pendingFrom() int64 {
+	from, end := int64(math.MaxInt64), int64(0)
+	for _, f := range im.set.Files {
+		end = max(end, f.Own.Last)
+	}
+	for _, f := range im.set.Files {
+		for _, h := range f.Pending {
+			if h.Until >= end {
+				from = min(from, h.Began)
+			}
+		}
+	}
+	return from
+}
+
+// findUnsure fills in heldFrom.
+func (p *planner) findUnsure(ctx context.Context) (err error) {
+	if !p.More {
+		return nil
+	}
+	p.heldFrom = map[stream]int{}
+	_, last := records.FlowSpan(slices.DeleteFunc(slices.Clone(p.set.Files), func(f *records.File) bool { return f.Observers == "" })...)
+	pending := p.pendingFrom()
+	for _, f := range p.set.Files {
+		from := pending
+		if f.Observers != "" {
+			from = last.UnixNano() - records.ObserverSkew
+		} else if f.LastSeen == 0 {
+			continue
+		}
+		if spanOf(f).last >= from && err == nil {
+			err = p.set.EachRow(ctx, f, func(flow *wire.Flow, scope wire.Scope, at records.Position) {
+				if row, found := p.heldFrom[stream{f, scope}]; flow.Time >= from && (!found || at.Row < row) {
+					p.heldFrom[stream{f, scope}] = at.Row
+				}
+			})
+		}
+	}
+	return err
+}
+
+// addSure adds a new piece, but for the rows that are held back.
+func (p *planner) addSure(ctx context.Context, c *piece) error {
+	from, found := p.heldFrom[stream{c.file, c.flows.Batches[0].Scope}]
+	if !found || c.Origin.End <= from {
+		p.add(c)
+		return nil
+	}
+	held, parts, err := records.Split(ctx, p.set, c.flows, func(_ *wire.Flow, _ wire.Scope, at records.Position) bool { return at.Row >= from })
+	if err != nil {
+		return err
+	}
+	tail := parts[slices.Index(held, true)]
+	p.held = append(p.held, p.newPiece(c.file, tail, tail.ID))
+	i := slices.Index(held, false)
+	if i < 0 {
+		return nil
+	}
+	sure, err := p.recognize(ctx, c.file, parts[i], c.before)
+	if sure != nil {
+		reach := reachOf(sure)
+		sure.From, sure.To = time.Unix(0, max(reach.first, c.From.UnixNano())), time.Unix(0, min(reach.last, c.To.UnixNano()))
+		sure.Origin.HeldFrom, sure.watched.last = from, sure.Last.UnixNano()
+		p.add(sure)
+	}
+	return err
+}
+
+// heldFlows returns a record of the held flows for each file that they come from, and tells the result.
+// A log is known again by its origin, and a capture by its own events.
+func (im *importer) heldFlows() (all []api.Import) {
+	from := im.pendingFrom()
+	im.result.Held = countOf(im.held)
+	for _, c := range im.held {
+		for _, f := range im.set.Files {
+			// Captures that were joined and had ended by then are not needed again.
+			if f != c.file && f.JoinedTo != c.file.Name || c.file.Observers == "" && f.Own.Last < from {
+				continue
+			}
+			place, _ := locate(f)
+			i := api.Import{Name: nameAfter(im.name, strconv.Itoa(len(all))), Feed: c.Feed, Network: c.Network, Digest: c.Digest, Flows: c.Flows, File: label(place)}
+			i.First, i.Last, i.Origin = c.First, c.Last, api.ImportOrigin{Rows: c.Origin.Rows, Sum: c.Origin.Sum}
+			reach := span{c.First.UnixNano() - records.ObserverSkew, c.Last.UnixNano() + records.ObserverSkew}
+			if c.file.Observers == "" {
+				reach, i.Origin = reachOf(c), api.ImportOrigin{Rows: f.Own.Count, Sum: sumText(f.Own.First, "")}
+				for _, h := range c.file.Pending {
+					reach.last = max(reach.last, h.Until)
+				}
+			}
+			i.From, i.To = time.Unix(0, reach.first), time.Unix(0, reach.last)
+			if all = append(all, i); !slices.Contains(im.result.HeldIn, f.Name) {
+				im.result.HeldIn = append(im.result.HeldIn, f.Name)
+			}
+		}
+	}
+	return all
+}
+
+func countOf(pieces []*piece) (flows int) {
+	for _, c := range pieces {
+		flows += c.Flows
+	}
+	return flows
+}
+
+// checkHeld settles the flows that earlier commands held back, if their files are at hand. It refuses
+// a file that may go on with the calls of the others, and to skip any.
+func (p *planner) checkHeld(ctx context.Context) error {
+	for n := range p.earlier.Held {
+		held := &p.earlier.Held[n]
+		if held.Feed != p.Feed {
+			continue
+		}
+		atHand, err := p.hasFileOf(ctx, held)
+		if err != nil {
+			return err
+		}
+		suspects := slices.Clone(p.skipped)
+		if atHand {
+			p.settles = append(p.settles, held.Name)
+			suspects = slices.DeleteFunc(suspects, func(c *piece) bool { return !timesOf(held).meets(timesOf(&c.Import)) })
+		} else if !p.Distinct {
+			suspects = slices.Concat(suspects, p.pieces, p.held)
+		}
+		if i := slices.IndexFunc(suspects, func(c *piece) bool { return !c.known && held.Overlaps(&c.Import) }); i >= 0 {
+			return fmt.Errorf("%s may go on with calls that were held back from %s, and %w; give this command that file too, and those that it came with",
+				suspects[i].file.Name, title(held), errMayRepeat)
+		}
+	}
+	return nil
+}
+
+// hasFileOf reports whether a file of the command begins with the one from which some flows were held back.
+func (p *planner) hasFileOf(ctx context.Context, held *api.Import) (found bool, err error) {
+	for _, f := range p.set.Files {
+		found = found || f.Own.Count >= held.Origin.Rows && sumText(f.Own.First, "") == held.Origin.Sum
+		for _, b := range slices.CompactFunc(slices.Clone(f.Batches), func(a, b *records.Batch) bool { return a.Scope == b.Scope }) {
+			if !found && f.Observers != "" && spanOf(f).meets(timesOf(held)) {
+				begun, _, readErr := p.beginnings(ctx, f, b.Scope, []*api.Import{held})
+				found, err = len(begun) > 0, cmp.Or(err, readErr)
+			}
+		}
+	}
+	return found, err
+}
