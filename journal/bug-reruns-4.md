@@ -14,6 +14,6 @@ Finish imports before upgrading, or retire the sources that `leasemap sources` l
 
 **Since 0.5.0** [imports have feeds](import-feeds.md). That decision says what became of this bug, and Go tests have replaced its script.
 
-What is left is the refusal, once some flows are in, since nothing says which. `zones/old-imports.py slow-handshake` in `test/known` shows it, and is expected to fail.
+What is left is the refusal, once some flows are in, since nothing says which. It is now [the rule](import-holds-back.md) for every such import.
 
 In one run of CI the script could not tell, because the old import ended before it was interrupted.
