@@ -89,6 +89,7 @@ const (
 	sawLostSYN           // A SYN was dropped.
 	sentGood             // A Reducer has returned the window's flow.
 	sentFailed           // That one had failed.
+	sawUntiedError       // An ICMP error may have refused this call, or another.
 )
 
 // A connectionKey is a flow with no time, from the lesser end to the greater.
@@ -310,6 +311,10 @@ func (c *connection) appendFlows(dst []wire.Flow, call wire.Flow, answeredBy int
 			dst = append(dst, call)
 			if failed {
 				break
+			}
+			if doubt := call; a.signs&sawUntiedError != 0 {
+				doubt.Witness, doubt.Failed = true, true
+				dst = append(dst, doubt)
 			}
 		}
 		rest = rest[n:]

@@ -147,9 +147,13 @@ func (r *Reducer) send(calls []directed, copies []workingCopy, closed int64, dec
 	untied := untiedViews(calls)
 	for _, call := range calls {
 		own = call.appendFlows(own[:0], call.key.Flow, answeredBy)
-		for _, f := range own {
+		for i, f := range own {
 			a, closing, unsure := &call.windows[call.windowNear(f.Time)], f.Time < closed, f.Time < r.Unsure
-			if f.Time < r.Closed || a.hasSent(f) {
+			// The witness of an ICMP error goes beside its window's flow. It waits for closed, so it needs no mark.
+			if beside := i > 0 && f.Witness && f.Failed && own[i-1].Time == f.Time; beside || f.Time < r.Closed || a.hasSent(f) {
+				if beside && closing && f.Time >= r.Closed {
+					flows = append(flows, f)
+				}
 				continue
 			}
 			misplaced := (unsure || untied[call.connection]) && call.mayBeTranslated(f)

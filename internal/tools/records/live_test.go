@@ -189,6 +189,7 @@ func TestAStreamGivesTheFlowsOfAnImport(t *testing.T) {
 	for seed := range uint64(12) {
 		captures[fmt.Sprint("seed ", seed)] = generatedTraffic(seed)
 	}
+	captures["an error that fits two calls"] = datagramTo(53, 499) + datagramTo(54, 500) + refusalAt(501, atEndpoint)
 	paths, _ := filepath.Glob("testdata/hubble-*.jsonl")
 	for _, path := range paths {
 		text, err := os.ReadFile(path)
