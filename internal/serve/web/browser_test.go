@@ -138,7 +138,7 @@ func TestHandlingAndLostNodes(t *testing.T) {
 
 func searchLeadsToCallers(s scene) {
 	page := s.open("")
-	page.WantText(".hint", "9,028 services")
+	page.WantText(".hint", "9,031 services")
 	page.WantAll("table td.subject > .name", "search-index") // It is failing. The graph is never shown.
 	page.Press("heckou")
 	page.WantAll(".match .name", "checkout", "shop/checkout")
