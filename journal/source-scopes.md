@@ -30,11 +30,11 @@ Its address was outside the scope, so its calls were confirmed as the internet's
 |---|---|
 | Watch ServiceCIDR objects | One more watch and permission, and only for cluster IPs. Nodes, their pod ranges, load balancers and outside endpoints have no such object |
 | Doubt any address that has no owner of its own at a flow's time | An address would pass in and out of doubt, and the archive cuts each at one time |
-| **As the source is passed over, add the gaps between the other sources' scopes to its own** | Built. They are ordinary prefixes, and with over 200,000 it has every address. But a scope says what a source may lease, and not that nobody else will. A node and a pod that were made in another source's subnet had their calls confirmed as that subnet's |
+| As the source is passed over, add the gaps between the other sources' scopes to its own | Built, and taken out. They were ordinary prefixes, and with over 200,000 it had every address. But a scope says what a source may lease, and not that nobody else will. A node and a pod that were made in another source's subnet had their calls confirmed as that subnet's |
 | Leave out only what other sources hold as it is passed over | Not built. A cloud gives a removed machine's address to the next, so every way that a lease can end would have to widen the scope |
-| Every address, unless `--scope` holds all that the source leases | Built in c15df16d with a test on a real API server, and reverted. It ends that wrong answer, in 170 fewer lines. But under default settings one silent cluster then parks the whole fleet's flows, which is the failure that scopes are for |
+| **Every address, unless `--scope` holds all that the source leases** | Built. It ends that wrong answer, in fewer lines. It was reverted once, because under default settings one silent cluster then parks the whole fleet's flows. It came back since a parked flow is corrected later, and a guessed owner never is |
 
-The price is that a silence parks the internet's flows too, until `--scope` holds all that the source leases. An address in another source's scope is taken to be that one's, so clusters that share a subnet must all state it. Where they don't, the wrong answer stays, and is a known issue.
+The price is that a silence parks all flows, until `--scope` holds all that the source leases.
 
 ## The simulator
 

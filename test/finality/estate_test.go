@@ -47,6 +47,8 @@ type lessor struct {
 	stated      time.Time
 	silentUntil time.Time
 	retired     bool
+	// scoped has the single IPs that it has stated, each with the time of the first request that left it out, or zero.
+	scoped map[netip.Addr]time.Time
 }
 
 // A plot is an address, and its present tenant. One outside all blocks may go to another source.
@@ -64,7 +66,7 @@ var everything = netip.MustParsePrefix("10.0.0.0/8")
 func newEstate(c *cluster, seed uint64, began time.Time, step time.Duration) *estate {
 	e := &estate{cluster: c, rng: rand.New(rand.NewPCG(seed, 43)), began: began, now: began, step: step, run: "first"}
 	for n := range byte(4) {
-		s := &lessor{name: fmt.Sprint("east-", n), block: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, n, 0, 0}), 24)}
+		s := &lessor{name: fmt.Sprint("east-", n), block: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, n, 0, 0}), 24), scoped: map[netip.Addr]time.Time{}}
 		e.sources = append(e.sources, s)
 		for host := range byte(4) {
 			e.plots = append(e.plots, &plot{address: netip.AddrFrom4([4]byte{10, n, 0, host}), source: s})
@@ -138,7 +140,9 @@ func (e *estate) scope(s *lessor) api.LeaseScope {
 	scope := api.LeaseScope{Prefixes: []netip.Prefix{s.block}}
 	for _, p := range e.plots {
 		if p.source == s {
-			scope.Prefixes = append(scope.Prefixes, api.Range(p.address))
+			scope.Prefixes, s.scoped[p.address] = append(scope.Prefixes, api.Range(p.address)), time.Time{}
+		} else if left, had := s.scoped[p.address]; had && left.IsZero() {
+			s.scoped[p.address] = e.now
 		}
 	}
 	return scope
@@ -270,7 +274,7 @@ func (e *estate) retire() {
 }
 
 // retireStale retires a source that has not listed since a restore. That ends its routes too. Tenants may have come and gone in its
-// block, so no range owns that until the order. No flow is made while the order is under way, at an unknown instant.
+// scope, so no range owns that until the order. No flow is made while the order is under way, at an unknown instant.
 func (e *estate) retireStale(s *lessor) {
 	e.wait(2 * time.Second)
 	e.ordered[0] = e.newest().Clock.UTC()
@@ -286,6 +290,12 @@ func (e *estate) retireStale(s *lessor) {
 		unknown := api.Event{Kind: api.Acquire, Time: s.stated, Prefix: s.block, Workload: "unknown", Service: api.Unattributed}
 		known := api.Event{Kind: api.Release, Time: e.ordered[0], Prefix: s.block, Workload: "unknown"}
 		e.told = append(e.told, func(m *recompute.Map) { m.AddEvent(unknown, time.Time{}); m.AddEvent(known, time.Time{}) })
+	}
+	for ip, left := range s.scoped {
+		if !s.block.Contains(ip) && (left.IsZero() || !left.Before(s.stated)) {
+			unknown := api.Claim{Address: api.Range(ip), Workload: "unknown", Possible: api.Period{From: s.stated, Until: e.ordered[0]}, Since: time.Unix(0, 1), Yields: api.YieldMeanwhile}
+			e.told = append(e.told, func(m *recompute.Map) { m.AddClaimFrom("restore", api.Scope{}, unknown, time.Time{}) })
+		}
 	}
 }
 

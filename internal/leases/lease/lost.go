@@ -14,7 +14,8 @@ import (
 
 // DoubtLostTime follows a time in which a source's tenants may have come and gone unrecorded. What would have stood behind
 // them gets a claim that is only possible, and that names no source, so that no listing ends it. That is each range in its reach, and each
-// claim of another source there that yields, among the records since an extent. It reports whether there was any.
+// claim of another source there that yields, among the records since an extent. For a source that is passed over, it is only
+// what lies in its scope. It reports whether there was any.
 func (t *Table) DoubtLostTime(at Position, since Extent, source string, reach Reach, from, until hop.Time) bool {
 	claims := t.doubtsOfLostTime(since, source, reach, from, until)
 	t.addDoubts(at, claims, from)
@@ -28,11 +29,20 @@ func (t *Table) WouldDoubt(source string, reach Reach, from, until hop.Time) boo
 
 func (t *Table) doubtsOfLostTime(since Extent, source string, reach Reach, from, until hop.Time) (claims []record) {
 	id, lost, ranges := t.sources.lookup(source), newPeriod(from, until), map[address.Address]bool{}
+	scope := everywhere
+	if t.doubts.of(source) != nil {
+		scope = t.scopes[source]
+	}
 	for r := range t.recordsSince(since) {
-		switch {
-		case r.party == 0 || r.addr.IsRange() && r.from >= until:
-		case r.addr.IsRange():
+		if r.party == 0 || r.addr.IsRange() && r.from >= until {
+			continue
+		}
+		if r.addr.IsRange() {
 			ranges[r.addr] = true
+		}
+		switch leasable, _ := scope.has(r.addr, false); {
+		case leasable == hop.Forever:
+		case r.addr.IsRange():
 			for _, part := range t.reached(reach, r.addr) {
 				claims = append(claims, doubtOf(part, lostWorkload, terms{Possible: lost}))
 				// A range that a passed-over source leases whole is fixed later than its parts are.
@@ -56,7 +66,7 @@ func (t *Table) doubtsOfLostTime(since Extent, source string, reach Reach, from,
 }
 
 // doubtsInScope returns the doubts on those parts of a passed-over source's scope that lie in a range which may have had
-// an owner. That range is fixed further than they are, so its own doubt comes too late for them.
+// an owner. That range is fixed further than they are, so it can take no doubt itself.
 func (t *Table) doubtsInScope(source string, reach Reach, lost period, owned func(address.Address) bool) (claims []record) {
 	var search []address.Address
 	for _, p := range cmp.Or(t.scopes[source], everywhere).parts {
