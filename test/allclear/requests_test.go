@@ -545,3 +545,16 @@ func TestLateRequestsAreCountedAmongTheLateRows(t *testing.T) {
 		t.Errorf("of %d late rows, listed are %+v", a.TotalLate, a.Late)
 	}
 }
+
+func TestAnUpstreamThatItsClientsGaveUpOnIsNotSeenToRecover(t *testing.T) {
+	s := newShop(t)
+	s.serve = func(r *api.Request) { r.Backend, r.Status = netip.AddrPort{}, 503 }
+	s.Run(time.Minute)
+	s.serve = func(r *api.Request) {
+		r.Backend, r.Upstream = netip.AddrPortFrom(address(catalog), 80), fmt.Sprint("pool-", catalog)
+	}
+	s.Run(time.Minute)
+	if rows := s.edges(query.Filter{Callee: "checkout"}).Failing; len(rows) != 1 || !rows[0].Inconclusive || !rows[0].Unrecovered {
+		t.Errorf("the outage is listed as %+v", rows)
+	}
+}

@@ -24,7 +24,7 @@ func describe(name, help string, labels ...string) *prometheus.Desc {
 	return prometheus.NewDesc("leasemap_"+name, help, append(labels, "callee"), nil)
 }
 
-const failingHelp = "The share of a caller's flows that failed in the last 30 s. Absent unless it is failing now. An unconfirmed caller has it only while settling is stalled."
+const failingHelp = "The share of a caller's flows or requests that failed in the last 30 s. Absent unless it is failing now. An unconfirmed caller has it only while settling is stalled."
 
 var (
 	edgeFlows     = describe("edge_flows", "A confirmed caller's flows in the last 5 minutes. Late leases may still move them.", "caller")
