@@ -222,7 +222,8 @@ func (r *reading) dropStoppedElsewhere(calls uncountedCalls, found []*stops) {
 		return
 	}
 	maps.DeleteFunc(calls, func(c uncountedCall, _ hop.Total) bool {
-		if c.via == "" {
+		local := func(by foreignCaller) bool { return by.from == by.to || by.from == api.UnknownRegion }
+		if seen := r.merged.witnesses[c]; c.via == "" || len(seen) == 0 || slices.ContainsFunc(seen, local) {
 			return false
 		}
 		caller, proxy := c.pair.Caller(), c.via.At(0)

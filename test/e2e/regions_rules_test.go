@@ -100,3 +100,22 @@ func TestCallToAnotherRegionsPublishedPortIsPossibleAndNotUncounted(t *testing.T
 		wantRows(t, callee+"'s possible callers and warnings", got, want...)
 	}
 }
+
+func TestAWitnessThroughAGatewayStaysPossibleBesideItsCallersOtherCallsToThat(t *testing.T) {
+	t.Parallel()
+	all := startRegions(t, "east")
+	east, s := all[0], newRegionScene(all)
+	s.events[east] = append(s.events[east],
+		api.Event{Kind: api.Acquire, Time: s.start, Address: east.ip(99), Workload: "door-1", Service: "door", Role: api.RoleGateway},
+		api.Event{Kind: api.Route, Time: s.start, Service: "door", Port: 8001, Backend: "stock", BackendPort: 80})
+	s.calls(1, east, "cart", east.ip(99), 0, 60, false) // Its port has no route.
+	witness := s.flows[east][0]
+	witness.Kind, witness.Dst = api.KindWitness, netip.AddrPortFrom(east.ip(99), 8001)
+	s.flows[east] = append(s.flows[east], witness)
+	s.send(60, all...)
+	var got []string
+	for _, c := range east.finalEdges(during(s.start, s.at(60))).PossibleCallers {
+		got = append(got, fmt.Sprint(c.Caller, ">", c.Via, ">", c.Callee, " ", c.Reason))
+	}
+	wantRows(t, "the possible callers", got, "cart>door>stock witnessed")
+}
