@@ -56,7 +56,7 @@ func (e *Engine) Hops(f Filter, done func(*api.HopsAnswer, *api.Error)) {
 		p.question.Kind, p.question.Limit, p.question.Whole = shard.Edges, 0, nil
 		e.readMore(r, []plan{p}, func(edges *reading) {
 			own := a.Warnings[shared:]
-			a.Coverage = e.coverage(r)
+			a.Coverage, a.Hops = e.coverage(r), r.listHops(hops, f.Limit) // If this read was partial, no row is final.
 			a.Warnings = r.appendUncounted(append(a.Warnings, own...), edges.uncounted(nil), a.Total == 0)
 			done(a, nil)
 		})

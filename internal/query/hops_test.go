@@ -90,3 +90,23 @@ func TestANodeMayLoseItsLeasesDuringAQuestion(t *testing.T) {
 		}
 	}
 }
+
+// edgeless is a node whose shards answer about hops, and then fail.
+type edgeless struct{ *querytest.Node }
+
+func (n edgeless) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
+	if q.Kind == shard.Edges {
+		done(shard.Part{}, errors.New("it has stopped"))
+		return
+	}
+	n.Node.ReadShard(i, q, done)
+}
+
+func TestNoHopIsFinalInAnAnswerThatItsLastReadLeftPartial(t *testing.T) {
+	n := edgeless{newShop()}
+	n.Add(0, ago(200), 9, "cart", "web")
+	a := ask(t, func(done func(*api.HopsAnswer, *api.Error)) {
+		New(Config{Node: n, Host: n}).Hops(Filter{Caller: "cart"}, done)
+	})
+	want(t, []bool{a.Partial, a.Hops[0].Provisional}, "[true true]")
+}
