@@ -51,8 +51,8 @@ func (t *Table) doubtsOfLostTime(since Extent, source string, reach Reach, from,
 				}
 			}
 		case r.is(isClaim) && r.source != id && len(t.reached(reach, r.addr)) > 0:
-			// The doubt ranks and yields as the claim does, so a tenant that is known hides or ends both.
-			if last, c := t.store.newestRevision(&r); last.ref == r.ref && c.Yields != yieldNever && !r.is(superseded) && !c.Sure.within(from, until).isEmpty() {
+			// The doubt ranks and yields as the claim does, so a tenant that is known hides or ends both. A region's copy yields to none.
+			if last, c := t.store.newestRevision(&r); last.ref == r.ref && c.Yields != yieldNever && c.Yields < prevail && !r.is(superseded) && !c.Sure.within(from, until).isEmpty() {
 				doubt := terms{Possible: c.Sure.within(from, until), Since: c.rank(), Yields: c.Yields}
 				claims = append(claims, doubtOf(r.addr, fmt.Sprintf("%s %x %d", lostWorkload, doubt.Since, doubt.Yields), doubt))
 			}
