@@ -107,7 +107,7 @@ func (f *federation) close(stop func()) {
 	f.clients.Wait()
 }
 
-// found starts the nodes of one more region.
+// found starts the nodes of one more region, and founds its cluster.
 func (f *federation) found() *region {
 	r := &region{border: border(len(f.regions)), era: 1, links: map[*region][]*impair.Proxy{}}
 	o := f.options
@@ -118,6 +118,9 @@ func (f *federation) found() *region {
 	c.only, r.trial = r.region(), &trial{cluster: c, log: c.record}
 	r.outer, err = newCaller(c.allNodes(), "", "", f.log.of(origin{Region: r.region()}))
 	must(err)
+	if said, err := r.client(context.Background(), "init").CombinedOutput(); err != nil {
+		must(fmt.Errorf("found %s: %w: %s", r.region(), err, said))
+	}
 	f.regions = append(f.regions, r)
 	return r
 }
