@@ -28,6 +28,7 @@ type checker struct {
 	batches     map[batchID]*story
 	windows     map[time.Time]*window
 	parts       []*checker // The regions that it is the sum of, if several.
+	stints      []stint    // All that it is the sum of.
 	progress    []*source
 	newestFlow  time.Time // That counts.
 	firstStored time.Time // When flows were first acknowledged.

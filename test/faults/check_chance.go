@@ -78,7 +78,7 @@ func (c *checker) coursesInto(callee string, meant bool, starts []time.Time, sin
 
 // beyondChance reports whether a pair's failures in the recent windows are more than chance, alone or with its peers'.
 // If they are too few for an alarm, that takes five minutes of them, or its peers' outage and more than one.
-func (c *checker) beyondChance(h rowName, meant purpose, recent []time.Time, few bool) bool {
+func (c *checker) beyondChance(h rowName, meant purpose, picked course, recent []time.Time, few bool) bool {
 	const lately, end = earlierWindows, earlierWindows + latelyWindows
 	starts, first := make([]time.Time, end), end-len(recent)
 	for i := range starts {
@@ -114,6 +114,9 @@ func (c *checker) beyondChance(h rowName, meant purpose, recent []time.Time, few
 		own = c.courseOf(meant, starts)
 	}
 	now, five, withPeers := own.trials(first, end), own.trials(lately, end), judge(all, pools[0], pools[1], trials{})
+	if meant.targets == "" { // A row has only the ways that its question picks, and its past has all.
+		now = picked.trials(len(picked.flows)-len(recent), len(picked.flows))
+	}
 	if during, goesOn := spellOf(own, now, five); few {
 		return fails(int(five.failed), int(five.flows)) && (goesOn && during.beyond(mostUsual) || withPeers && five.failed > 1)
 	}

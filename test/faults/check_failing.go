@@ -228,7 +228,7 @@ func (p *pairing) hit(r row) (callers []string) {
 
 // isConclusive reports whether recent failures that are enough for an alarm are more than chance.
 func (c *checker) isConclusive(h rowName, p *pairing, recent []time.Time) bool {
-	sure := c.beyondChance(h, p.purpose, recent, false)
+	sure := c.beyondChance(h, p.purpose, p.course, recent, false)
 	if !sure {
 		c.counts["failing pairs due that may be chance"]++
 	}
@@ -237,7 +237,7 @@ func (c *checker) isConclusive(h rowName, p *pairing, recent []time.Time) bool {
 
 // isSustained reports whether a row is ongoing, though its recent failures are too few for that. None is that is judged with refusals.
 func (c *checker) isSustained(h rowName, p *pairing, due row, recent []time.Time) bool {
-	if due.Ongoing || !fails(due.RecentFailed, due.RecentFlows) || p.sum.flows != nil || c.model.roles[h.callee] == "proxy" || !c.beyondChance(h, purpose{}, recent, true) {
+	if due.Ongoing || !fails(due.RecentFailed, due.RecentFlows) || p.sum.flows != nil || c.model.roles[h.callee] == "proxy" || !c.beyondChance(h, purpose{}, p.course, recent, true) {
 		return false
 	}
 	c.counts["failing pairs due by their last five minutes"]++

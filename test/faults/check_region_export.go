@@ -87,7 +87,7 @@ func (a *era) checkExport() {
 			scope.Local = append(scope.Local, netip.MustParsePrefix(prefix))
 		}
 		for _, f := range b.Flows {
-			if a.batches[id].fateIn(windowOf(f.Time)) == counted && !strings.HasPrefix(f.Dst, tallyAddress.String()+":") { // Markers are millions.
+			if a.batches[id].fateIn(windowOf(f.Time)) == counted && f.sort() == "" && !strings.HasPrefix(f.Dst, tallyAddress.String()+":") { // Markers are millions.
 				m.AddFlowIn(scope, api.Flow{Time: f.Time, Src: netip.MustParseAddrPort(f.Src), Dst: netip.MustParseAddrPort(f.Dst)})
 			}
 		}

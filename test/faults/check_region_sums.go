@@ -74,6 +74,7 @@ func (c *fleetChecker) sumOf(stints []stint) *checker {
 	}
 	sum := blankChecker(c.plan)
 	sum.report, sum.model, c.sums[key] = c.report, newModel(nil, nil), sum
+	sum.stints = stints
 	for _, s := range stints {
 		if maps.Copy(sum.model.roles, s.model.roles); len(stints) > 1 {
 			sum.parts = append(sum.parts, c.sumOf([]stint{s}))

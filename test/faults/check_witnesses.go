@@ -74,6 +74,33 @@ func (c *checker) possibleCalls(q *question, start time.Time, s glimpse) (calls 
 	return calls
 }
 
+// countersOf gives the clusters whose records a window has. Each matches and follows its own.
+func (c *checker) countersOf(start time.Time) (all []*checker) {
+	for _, s := range c.stints {
+		if s.has(start) {
+			all = append(all, s.checker)
+		}
+	}
+	if c.stints == nil {
+		return []*checker{c}
+	}
+	return all
+}
+
+// addPossibleCalls adds those of one window.
+func (c *checker) addPossibleCalls(due map[possibleCall]possibleCaller, late map[possibleCall]bool, q *question, start time.Time) {
+	for _, s := range c.window(start).unmatched {
+		for _, call := range c.possibleCalls(q, start, s) {
+			due[call] = possibleCaller{call.caller, call.via, call.reason, call.callee, start.Add(windowLength), s.failed || due[call].Failed}
+		}
+	}
+	for _, s := range c.window(start).lateGlimpses {
+		for _, call := range c.possibleCalls(q, start, s) {
+			late[call] = true
+		}
+	}
+}
+
 // checkWitnessed holds the witnessed and undirected callers of a final answer to the recomputation.
 // A call that a late record shows is left out, since that may come at any time.
 func (c *checker) checkWitnessed(a answer) {
@@ -82,15 +109,8 @@ func (c *checker) checkWitnessed(a answer) {
 	}
 	r, due, late := &a.Reply, map[possibleCall]possibleCaller{}, map[possibleCall]bool{}
 	for _, start := range a.all {
-		for _, s := range c.window(start).unmatched {
-			for _, call := range c.possibleCalls(a.Question, start, s) {
-				due[call] = possibleCaller{call.caller, call.via, call.reason, call.callee, start.Add(windowLength), s.failed || due[call].Failed}
-			}
-		}
-		for _, s := range c.window(start).lateGlimpses {
-			for _, call := range c.possibleCalls(a.Question, start, s) {
-				late[call] = true
-			}
+		for _, own := range c.countersOf(start) {
+			own.addPossibleCalls(due, late, a.Question, start)
 		}
 	}
 	for _, row := range slices.Concat(r.Edges, r.Late) {

@@ -96,3 +96,8 @@ func (c *checker) allowRivalClaimants() {
 		}
 	}
 }
+
+// mayHaveYieldedToALostTenant reports whether a contender yields, in a time whose tenants a restore has lost.
+func (m *model) mayHaveYieldedToALostTenant(left []heldClaim, t time.Time) bool {
+	return within(m.rangeless[site{}.place(claimedRange)], t) && slices.ContainsFunc(left, func(h heldClaim) bool { return h.Yields != "" && h.Sure.has(t) })
+}

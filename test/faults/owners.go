@@ -122,6 +122,9 @@ func (m *model) owner(address place, t time.Time) (service, workload string) {
 			continue
 		}
 		if left := m.contenders(place{address.network, prefix}, t); len(left) > 0 {
+			if m.mayHaveYieldedToALostTenant(left, t) {
+				return unattributed, ""
+			}
 			return agreedService(left, t), ""
 		}
 		switch claims := m.claims(place{address.network, prefix}, t); {
