@@ -147,13 +147,10 @@ func (r *Reducer) send(calls []directed, copies []workingCopy, closed int64, dec
 	untied := untiedViews(calls)
 	for _, call := range calls {
 		own = call.appendFlows(own[:0], call.key.Flow, answeredBy)
-		for i, f := range own {
+		own, flows = r.takeDoubts(own, flows, closed)
+		for _, f := range own {
 			a, closing, unsure := &call.windows[call.windowNear(f.Time)], f.Time < closed, f.Time < r.Unsure
-			// The witness of an ICMP error goes beside its window's flow. It waits for closed, so it needs no mark.
-			if beside := i > 0 && f.Witness && f.Failed && own[i-1].Time == f.Time; beside || f.Time < r.Closed || a.hasSent(f) {
-				if beside && closing && f.Time >= r.Closed {
-					flows = append(flows, f)
-				}
+			if f.Time < r.Closed || a.hasSent(f) {
 				continue
 			}
 			misplaced := (unsure || untied[call.connection]) && call.mayBeTranslated(f)
@@ -176,6 +173,20 @@ func (r *Reducer) send(calls []directed, copies []workingCopy, closed int64, dec
 		missed.Blind = api.BlindToRefusals
 	}
 	return flows, missed
+}
+
+// takeDoubts removes from a call's flows the failed witnesses that ICMP errors put beside them, and appends
+// to dst those that are closing. They are sent only then, so they need no mark.
+func (r *Reducer) takeDoubts(own, dst []wire.Flow, closed int64) (rest, _ []wire.Flow) {
+	rest = own[:0]
+	for _, f := range own {
+		if n := len(rest); n == 0 || !f.Witness || !f.Failed || rest[n-1].Time != f.Time {
+			rest = append(rest, f)
+		} else if r.Closed <= f.Time && f.Time < closed {
+			dst = append(dst, f)
+		}
+	}
+	return rest, dst
 }
 
 // decided reports whether the events before complete show what a window's flow is.
