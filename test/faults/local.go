@@ -37,8 +37,8 @@ func playLocal(o options) (err error) {
 	if err != nil {
 		return err
 	}
-	if said, err := t.client(context.Background(), "init").CombinedOutput(); err != nil {
-		return fmt.Errorf("found the cluster: %w: %s", err, said)
+	if err := t.found(); err != nil {
+		return err
 	}
 	if !c.awaitHealth() {
 		return nil
@@ -122,6 +122,13 @@ func (t *trial) chosenFaults() ([]fault, error) {
 		}
 	}
 	return chosen, nil
+}
+
+func (t *trial) found() error {
+	if said, err := t.client(context.Background(), "init").CombinedOutput(); err != nil {
+		return fmt.Errorf("found the cluster: %w: %s", err, said)
+	}
+	return nil
 }
 
 // client prepares a command that talks to the cluster.

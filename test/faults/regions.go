@@ -116,6 +116,7 @@ func (f *federation) found() *region {
 	c, err := newCluster(o, f.log.of(origin{r.region(), r.era}))
 	must(err)
 	c.only, r.trial = r.region(), &trial{cluster: c, log: c.record}
+	must(r.found())
 	r.outer, err = newCaller(c.allNodes(), "", "", f.log.of(origin{Region: r.region()}))
 	must(err)
 	if said, err := r.client(context.Background(), "init").CombinedOutput(); err != nil {

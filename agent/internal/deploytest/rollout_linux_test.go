@@ -137,6 +137,7 @@ func takeOver(t *testing.T, release string) {
 		kubectl apply -f "$manifests/0-namespaces.yaml"
 		kubectl -n leasemap create secret generic leasemap-node --from-file creds/hosts/map.leasemap.svc
 		kubectl -n leasemap create secret generic leasemap-guard --from-file creds/ca.pem --from-file creds/read.token
+		kubectl -n leasemap create configmap leasemap-create --from-literal LEASEMAP_CREATE=true
 		kubectl apply -f "$manifests"`)
 	s.connectAsInManual()
 	s.await(func() error {
