@@ -27,3 +27,4 @@ It fails with no ticket needed, as before, and with any ticket accepted.
 
 **Noticed.** With `init` polled, the replica tests' clusters formed a tick later, and four failed on their own premises: two with "the roster knows already", and two because the old disk was found out and retired.
 The last two fail alike on 0.5.1 at one of 20 shifts of their start. That package's fixture now holds the ticket from the first tick, so its tests keep their timing.
+A node that only joins had also begun to greet all of `--peers` at once. That changed which copies a full disk got in a test of drains, so it now greets them in turn, as before.

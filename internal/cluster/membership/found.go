@@ -84,6 +84,12 @@ func (mb *Member) isFounder() bool {
 	return mb.View == nil && (len(mb.cfg.Peers) >= roster.Copies || mb.identity.Seed != nil)
 }
 
+// gathers reports whether the node greets all founders. One that Config.Peers does not name is
+// probably joining, and waits to be asked: it may be listed under another spelling.
+func (mb *Member) gathers() bool {
+	return mb.isFounder() && (mb.identity.Seed != nil || mb.join.wanted || slices.Contains(mb.cfg.Peers, mb.cfg.Me.PeerAddr))
+}
+
 // founderAddrs returns the founders' addresses, in the same order on each, and this node's.
 func (mb *Member) founderAddrs() (all []string, own string) {
 	seed := mb.identity.Seed

@@ -41,6 +41,7 @@ func (mb *Member) Init(given Ticket) (Progress, error) {
 	case !mb.isFounder():
 		return Progress{}, fmt.Errorf("a cluster needs at least %d nodes to keep its copies, and this node's --peers names %d", roster.Copies, len(mb.cfg.Peers))
 	}
+	mb.join.wanted = true
 	mb.NoteTicket(given)
 	switch missing := mb.missingFounders(); {
 	case mb.mayBeClaimed() && mb.claim.addr != "":
@@ -65,7 +66,7 @@ func (mb *Member) NoteTicket(t Ticket) {
 		return
 	}
 	renewed := t == mb.heldTicket()
-	mb.join.ticket, mb.join.ticketAt = t, mb.Now
+	mb.join.wanted, mb.join.ticket, mb.join.ticketAt = true, t, mb.Now
 	if !renewed {
 		mb.join.founders, mb.join.askedAt = nil, 0
 	}

@@ -13,6 +13,7 @@ type joinState struct {
 	turn     int
 	askedAt  loop.Tick
 	refusal  error
+	wanted   bool // An operator has asked about a founding.
 	ticket   Ticket
 	ticketAt loop.Tick
 }
@@ -61,7 +62,7 @@ func (mb *Member) tryJoining() {
 		return
 	}
 	mb.join.askedAt = mb.Now
-	if mb.isFounder() {
+	if mb.gathers() {
 		mb.gatherFounders()
 	} else {
 		mb.askToJoin()

@@ -175,3 +175,11 @@ func TestInitSaysWhatIsWrongWithTheFounders(t *testing.T) {
 		}
 	}
 }
+
+func TestInitMayBeSentToANodeThatIsToJoin(t *testing.T) {
+	c := newFounders(t, 1, 3)
+	late := c.newNode()
+	c.start(late)
+	inittest.Start(c.World, late.host)
+	c.verify()
+}
