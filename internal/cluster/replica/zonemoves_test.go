@@ -142,8 +142,24 @@ func TestAnyZoneCanBeLostAtAnyStepOfAnyMove(t *testing.T) {
 	}
 }
 
+// Chance decides whether the small disk fills before it gets the keeper's vote. Every run must
+// survive the zone, and they go on until two have had that move wait for the disk.
 func TestDrainsInTwoZonesOfWhichOneWaitsForAFullDiskSurviveAZone(t *testing.T) {
-	s := newShuffle(t, 1, "abc")
+	for seed, waited := uint64(1), 0; waited < 2 && !t.Failed(); seed++ {
+		if seed > 30 {
+			t.Fatal("no move waits for the full disk")
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if drainTwoZones(t, seed) {
+				waited++
+			}
+		})
+	}
+}
+
+// drainTwoZones reports whether the full disk was left without the keeper's vote.
+func drainTwoZones(t *testing.T, seed uint64) (waited bool) {
+	s := newShuffle(t, seed, "abc")
 	for _, old := range []*node{s.nodes[1], s.nodes[0]} {
 		s.add(old.zone, old.zone == "b")
 		s.watch(3*time.Second, -1)
@@ -151,12 +167,16 @@ func TestDrainsInTwoZonesOfWhichOneWaitsForAFullDiskSurviveAZone(t *testing.T) {
 	}
 	s.watch(10*time.Second, -1)
 	v := s.view()
+	full, _ := v.Named(s.nodes[3].Addr)
+	placed, _ := v.Group(keeper)
+	waited = !slices.Contains(placed.Voters, full.Store)
 	for i, waits := range []bool{false, true} {
-		if m, _ := v.Named(s.nodes[i].Addr); slices.Contains(v.Held(m), keeper) != waits {
+		if m, _ := v.Named(s.nodes[i].Addr); waited && slices.Contains(v.Held(m), keeper) != waits {
 			t.Fatalf("%s holds %v\n%s", m.Name, v.Held(m), s.describe())
 		}
 	}
 	s.survive("a")
+	return waited
 }
 
 // slowEntries delays entries, but not heartbeats, to all nodes but one.
