@@ -118,3 +118,22 @@ func TestAnImportThatWasPlannedForAnotherClusterIsRefused(t *testing.T) {
 	r.ClusterID = must(c.Routing(t.Context())).ClusterID
 	ok[api.Done](s.cluster, api.ImportsPath, r)
 }
+
+func TestFlowsThatWereHeldBackAndAreGivenUpAreMarkedLost(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	s := startSeries(t)
+	log := "exporter,time,src,dst\nfw,@1,10.0.0.7:1,10.0.0.9:80\nfw,@5,10.0.0.7:2,10.0.0.9:80\n"
+	out := run(t, append(s.args([]string{leaseTable + database + "@0,,10.0.0.7,cart-1,cart\n", log}), "--more")...)
+	source := regexp.MustCompile(`import-command-\w+`).FindString(out)
+	s.load(callsAt(10))
+	s.want(1, 1, "[cart:1] []")
+	if list := run(t, "imports", "--to", s.Addr(0)); !regexp.MustCompile(`held .*` + source).MatchString(list) {
+		t.Errorf("the list is:\n%s", list)
+	}
+	if status := ok[api.Status](s.cluster, "/v1/status", nil); status.FinalBefore.After(s.at(5)) {
+		t.Errorf("windows are final before %v", status.FinalBefore)
+	}
+	run(t, "imports", "abandon", source, "--to", s.Addr(0))
+	s.want(5, 5, "[] [flows_lost:true]")
+}
