@@ -19,6 +19,8 @@ type Ranked struct {
 	Outage
 	// Region is where the service's callees are. Each region's calls are judged apart.
 	Service, Region string
+	// Many means that the service is many programs, as a range or a machine is. Its failed calls then explain nothing.
+	Many bool
 	// Root means that no other outage explains it.
 	Critical, Root bool
 }
@@ -96,7 +98,7 @@ func findCauses(outages []Ranked, expected func(string, Victim) bool) map[int][]
 	}
 	link := func(cause, effect int) {
 		lag := outages[effect].Since - outages[cause].Since
-		if outages[cause].Critical && outages[cause].Service != outages[effect].Service && lag >= -explainsBefore && lag <= explainsAfter {
+		if outages[cause].Critical && !outages[effect].Many && outages[cause].Service != outages[effect].Service && lag >= -explainsBefore && lag <= explainsAfter {
 			causes[effect] = append(causes[effect], cause)
 		}
 	}

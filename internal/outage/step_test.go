@@ -168,6 +168,13 @@ func TestAllOfACycleAreRootsUnlessAFailureBeyondItExplainsIt(t *testing.T) {
 	}
 }
 
+func TestNoOutageExplainsThatOfManyPrograms(t *testing.T) {
+	all := slices.Concat(down("web").ranked("internet"), down("internet").ranked("db"))
+	if all[0].Many = true; len(paging(all)) != 2 {
+		t.Errorf("it pages for %v", paging(all))
+	}
+}
+
 // healthy returns a window of a service with 33 callers at 2% failures. Their rates fall from the busiest's, and are the same for any source.
 func healthy(random *rand.Rand, at hop.Window, busiest float64) outage.Window {
 	w := outage.Window{At: at, Finality: outage.Final}

@@ -29,7 +29,7 @@ func TestAMiddleboxIsNoRootIfFailuresBeyondItExplainAllItsErrors(t *testing.T) {
 		{[]api.Failing{returned("web", "pay"), failed("web", "lb"), failed("pay", "db")}, "[db lb]"},
 	} {
 		var roots []string
-		for _, s := range failingServices(c.rows, len(c.rows), nil) {
+		for _, s := range failingServices(c.rows, len(c.rows), nil, nil) {
 			if s.Root {
 				roots = append(roots, s.Service)
 			}

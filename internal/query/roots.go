@@ -28,7 +28,7 @@ func (e *Engine) Failing(f Filter, done func(*api.FailingAnswer, *api.Error)) {
 		list := func([]*stops) {
 			e.listKind(r, slices.Clone(g.ongoing), ongoingFailures, 0, func(failures api.Failures) {
 				rows := append(r.stoppedRelays(), failures.Failing...)
-				services := g.withIsolated(failingServices(rows, len(g.links), g.cutOff(rows)), rows)
+				services := g.withIsolated(failingServices(rows, len(g.links), g.cutOff(rows), r.rangeNames(&g)), rows)
 				spared := sparedServices(failures.Failing, len(g.links), services)
 				services, spared = r.withLabels(services, f.Listed), r.withLabels(spared, f.Listed)
 				a := &api.FailingAnswer{
@@ -105,7 +105,7 @@ func sparedServices(rows []api.Failing, pairs int, failing []api.FailingService)
 			spared = append(spared, row)
 		}
 	}
-	for _, s := range failingServices(spared, pairs, nil) {
+	for _, s := range failingServices(spared, pairs, nil, nil) {
 		if s.Root, s.Needs = false, nil; !slices.ContainsFunc(failing, func(f api.FailingService) bool { return f.Service == s.Service }) {
 			list = append(list, s)
 		}
@@ -113,8 +113,9 @@ func sparedServices(rows []api.Failing, pairs int, failing []api.FailingService)
 	return list
 }
 
-// failingServices sums rows by the service that their calls were meant for. The fleet has so many pairs. See graph.cutOff for the last.
-func failingServices(rows []api.Failing, pairs int, cutOff map[string][]string) []api.FailingService {
+// failingServices sums rows by the service that their calls were meant for. The fleet has so many pairs. See graph.cutOff for cutOff.
+// Ranges has the names of those.
+func failingServices(rows []api.Failing, pairs int, cutOff map[string][]string, ranges map[string]bool) []api.FailingService {
 	services, victims, needs := map[string]*api.FailingService{}, map[string]map[string]int64{}, map[string][]string{}
 	listed := standingOut(rows, pairs)
 	for _, row := range rows {
@@ -136,7 +137,7 @@ func failingServices(rows []api.Failing, pairs int, cutOff map[string][]string) 
 				victims[name][caller] += row.RecentFailed
 			}
 			for _, caller := range append(slices.Clip(callers), row.Caller) {
-				if caller != name && caller != api.Unattributed { // That is many services, so no path goes on through it.
+				if caller != name && stopKind(caller, ranges[caller]) == "" {
 					needs[caller] = append(needs[caller], name)
 				}
 			}

@@ -200,6 +200,6 @@ func TestALargeFleetNeedsMoreThanOneAlarmThatChanceCouldGive(t *testing.T) {
 	for _, c := range []struct{ pairs, callers, failed, listed int }{{50, 1, 4, 1}, {300_000, 1, 4, 0}, {300_000, 1, 6, 1}, {300_000, 2, 4, 1}} {
 		n := int64(c.failed)
 		row := api.Failing{Caller: "web", Callee: "db", Flows: 40, Failed: n, RecentFlows: n, RecentFailed: n, Confirmed: true, Ongoing: true}
-		want(t, len(failingServices(slices.Repeat([]api.Failing{row}, c.callers), c.pairs, nil)), fmt.Sprint(c.listed))
+		want(t, len(failingServices(slices.Repeat([]api.Failing{row}, c.callers), c.pairs, nil, nil)), fmt.Sprint(c.listed))
 	}
 }

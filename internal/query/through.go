@@ -56,17 +56,31 @@ func (r *reading) pathEnds(g *graph, through []string) pathEnds {
 	return ends
 }
 
-// endAt returns why no path goes on through a service, or "".
-func (b *blast) endAt(s hop.ServiceID) (kind api.StopKind) {
-	name := b.name(s)
-	switch {
-	case s == hop.Unattributed:
-		kind = api.StopUnattributed
-	case kubename.IsNode(name):
-		kind = api.StopNode
-	case b.ends.ranges[s]:
-		kind = api.StopRange
+func (r *reading) rangeNames(g *graph) map[string]bool {
+	names := map[string]bool{}
+	for s := range r.findRanges(g.ranges) {
+		names[r.names.Name(s)] = true
 	}
+	return names
+}
+
+// stopKind returns why a name may be many programs, or "".
+func stopKind(name string, isRange bool) api.StopKind {
+	switch {
+	case name == api.Unattributed:
+		return api.StopUnattributed
+	case kubename.IsNode(name):
+		return api.StopNode
+	case isRange:
+		return api.StopRange
+	}
+	return ""
+}
+
+// endAt returns why no path goes on through a service, or "".
+func (b *blast) endAt(s hop.ServiceID) api.StopKind {
+	name := b.name(s)
+	kind := stopKind(name, b.ends.ranges[s])
 	if kind != "" && slices.ContainsFunc(b.ends.through, func(p lease.Pattern) bool { return p.Matches(name) }) {
 		return ""
 	}

@@ -99,3 +99,19 @@ func TestPathsStopOnlyWhereTheyLeaveCallersOutAndFollowOnlyWhatIsNamed(t *testin
 	want(t, path("mail"), "[] [] false")
 	want(t, path("r"), "[] [] false") // Only a pattern stands for other names.
 }
+
+// The calls that fail from a range or a machine may be any program's, so they don't say why calls to it fail.
+func TestNoFailureExplainsThatOfARangeOrAMachine(t *testing.T) {
+	for _, many := range []string{"partners", "node:a"} {
+		n := querytest.New(2, "web", "db", "node:a")
+		leaseRange(n, "203.0.113.0/24", "partners")
+		for _, call := range [][2]string{{"web", many}, {many, "db"}} {
+			n.Add(0, ago(200), 100, call[0], call[1])
+			n.Add(0, ago(10), 100, call[0], call[1]).Fail(100)
+		}
+		services := failingOf(t, n, Filter{}).Services
+		if len(services) != 2 || slices.ContainsFunc(services, func(s api.FailingService) bool { return !s.Root || len(s.Needs) > 0 }) {
+			t.Errorf("with calls to and from %s, the failing services are %+v", many, services)
+		}
+	}
+}
