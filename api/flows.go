@@ -26,6 +26,7 @@ type Flow struct {
 	Undirected bool `json:"undirected,omitempty"`
 	// Translated marks a witness of a call as it left a machine that rewrote its source to Src.
 	// It names no caller. It keeps other probes' witnesses of that call from naming Src.
+	// It accounts for a failed witness only if it is Failed too.
 	Translated bool `json:"translated,omitempty"`
 }
 

@@ -29,8 +29,6 @@ type ProbedAnswer struct {
 	// Machines has other probes' own addresses. Those with no Until are in the asker's guests' ranges, and
 	// their probes are running. Those with one were called, and their probes have stopped.
 	Machines []ProbedAddress `json:"machines,omitempty"`
-	// Shared has those of the names of datagrams in the query that another probe has stated.
-	Shared []ProbedAddress `json:"shared,omitempty"`
 	// Nested has the ranges behind the running Machines, if the query wants them.
 	Nested []NestedRange `json:"nested,omitempty"`
 	// Declared has the ranges that routers' probes count for, if the query wants them. No two probes' overlap.

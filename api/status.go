@@ -26,6 +26,9 @@ type Status struct {
 	SettledBefore time.Time `json:"settled_before"`
 	FinalBefore   time.Time `json:"final_before"`
 	AsOf          time.Time `json:"as_of"`
+	// MatchingFrom is left out unless the cluster closed windows under release 0.5.1 or earlier. In those before it,
+	// any flow or translated witness hides an undirected flow of its hop, and any translated witness a failed one.
+	MatchingFrom time.Time `json:"matching_from,omitzero"`
 	// Paused is true during the pause that follows an outage, in which no window becomes
 	// final, whatever the sources do. PausedUntil is about when it ends, if that is known.
 	Paused      bool      `json:"paused"`

@@ -9,7 +9,7 @@ Each had a bound beyond which it was wrong again, and the wait for the last of t
 ## The rule
 
 A call is counted by the probe of its caller, or else of its callee, or else by the one router that is declared to count for the caller's range. All else is a witness.
-Only conntrack gives UDP a direction, and only if nothing contradicts it.
+Only conntrack gives UDP a direction, and only if nothing contradicts it. No good record cancels a failed or undirected one.
 
 ## Options
 
@@ -42,6 +42,20 @@ A first version also dropped the case of a bridge whose ports may all be guests'
 | Have NFLOG attach each packet's entry | It would keep those counts, and those in other zones. Not tried: each packet would take more of the kernel's queue |
 
 Users lose the counts of UDP other than DNS that conntrack does not track, and those of an exchange whose server has remade its entry. Both ends are then possible callers.
+
+### Matching
+
+A translated witness dropped every row on its hop, and so hid the only record of a masqueraded datagram that another machine had dropped. 0.5.1 got round that with 550 lines of names between probes.
+Now a translated witness has its call's outcome, and drops a failed witness only if it has failed too. Nothing drops an undirected row. Users lose the guest's name on such a failure, which names its machine.
+
+Sealed windows can't change, so control logs the time before which windows had closed at the upgrade, and `recompute` takes it. The harder part was the outcome. 0.5.1 accepted a failed translated witness, and counted it as good.
+
+| Option | Verdict |
+|---|---|
+| Count the failures of all translated rows | A late lease after the upgrade would retract a failure that the shard never had |
+| Count them from the logged time | The join reads control's view at its own pace, so it might count a record under one rule and retract it under the other |
+| A fifth mark | It takes a bit from every record of the join's index |
+| **Marks that 0.5.1 refused:** translated and failed, with no mark of a witness | No stored record has them, so every old one is retracted as it was counted |
 
 ### Hooks
 

@@ -54,6 +54,9 @@ func leastVersion(flags byte) byte {
 }
 
 // The bits of a record's marks, one for each flag of a Flow. No other may be set.
+//
+// A translated witness that has failed lacks MarkWitness. Release 0.5.1 refused that, and took one with all three
+// marks for good. So the records that it stored are retracted as they were counted.
 const (
 	MarkFailed = 1 << iota
 	MarkWitness
@@ -63,7 +66,7 @@ const (
 	// MarkBits is how many there are.
 	MarkBits = iota
 	// MarksUncounted are those that keep a record out of the totals of flows.
-	MarksUncounted = MarkWitness | MarkUndirected
+	MarksUncounted = MarkWitness | MarkUndirected | MarkTranslated
 )
 
 // The columns, in the order that they are stored.

@@ -188,3 +188,15 @@ func FuzzStreamMessages(f *testing.F) {
 		}
 	})
 }
+
+func TestTranslatedWitnessOfRelease051HasNotFailed(t *testing.T) {
+	sent := Flow{Time: 5, Witness: true, Translated: true, Failed: true}
+	if sent.marks() != MarkTranslated|MarkFailed {
+		t.Fatalf("it has the marks %b", sent.marks())
+	}
+	for marks, failed := range map[uint32]bool{sent.marks(): true, sent.marks() | MarkWitness: false} {
+		if got := (Flow{Time: 5}).withMarks(marks); got != (Flow{Time: 5, Witness: true, Translated: true, Failed: failed}) {
+			t.Errorf("the marks %b give %+v", marks, got)
+		}
+	}
+}

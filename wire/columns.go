@@ -119,7 +119,7 @@ func (c *Columns) checkMarks(uncounted int) error {
 		switch {
 		case m>>MarkBits != 0:
 			return errors.New("a flow has an unknown mark")
-		case m&(MarkWitness|MarkTranslated) == MarkTranslated:
+		case m&(MarkWitness|MarkTranslated|MarkFailed) == MarkTranslated:
 			return errors.New("only a witness can be translated")
 		}
 	}
@@ -229,11 +229,7 @@ func (c *Columns) AppendFlows(dst []Flow) []Flow {
 	times, srcs, dsts := c.Times(), c.Srcs(), c.Dsts()
 	srcPorts, dstPorts, marks := c.SrcPorts(), c.DstPorts(), c.Marks()
 	for i, t := range times {
-		m := marks[i]
-		dst = append(dst, Flow{
-			t, srcs[i], dsts[i], uint16(srcPorts[i]), uint16(dstPorts[i]),
-			m&MarkFailed != 0, m&MarkWitness != 0, m&MarkUndirected != 0, m&MarkTranslated != 0,
-		})
+		dst = append(dst, Flow{Time: t, Src: srcs[i], Dst: dsts[i], SrcPort: uint16(srcPorts[i]), DstPort: uint16(dstPorts[i])}.withMarks(marks[i]))
 	}
 	return dst
 }

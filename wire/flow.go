@@ -64,7 +64,13 @@ func (f Flow) UnixNano() int64 { return f.Time }
 func (f Flow) Counts() bool { return !f.Witness && !f.Undirected }
 
 func (f *Flow) marks() uint32 {
-	return markIf(f.Failed, MarkFailed) | markIf(f.Witness, MarkWitness) | markIf(f.Undirected, MarkUndirected) | markIf(f.Translated, MarkTranslated)
+	return markIf(f.Failed, MarkFailed) | markIf(f.Witness && (!f.Translated || !f.Failed), MarkWitness) | markIf(f.Undirected, MarkUndirected) | markIf(f.Translated, MarkTranslated)
+}
+
+func (f Flow) withMarks(m uint32) Flow {
+	const witnesses = MarkWitness | MarkTranslated
+	f.Failed, f.Witness, f.Undirected, f.Translated = m&MarkFailed != 0 && m&witnesses != witnesses, m&witnesses != 0, m&MarkUndirected != 0, m&MarkTranslated != 0
+	return f
 }
 
 func markIf(set bool, mark uint32) uint32 {

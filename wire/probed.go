@@ -67,8 +67,6 @@ type ProbedQuery struct {
 	Called Addresses
 	// Number counts the queries since WatchingSince, from 1, so that a delayed one is known. It is 0 if absent.
 	Number uint64
-	// It took no other probe to have stated the names in Unshared.
-	Unshared Addresses
 	// CheckLag is how far the probe's progress may pass a call that it has yet to ask about, in whole seconds up to 255.
 	// Restated says that it is new, and so must be stored even if the node's last reading has the same.
 	CheckLag time.Duration
@@ -86,7 +84,7 @@ func (q *ProbedQuery) Append(dst []byte) []byte {
 	}
 	parts := [][]byte{q.Machine, q.Left.four, q.Left.six, q.Reported.four, q.Reported.six}
 	lags := q.CheckLag != 0 || q.Restated || q.WantsNested || q.WantsDeclared
-	numbered := q.Number != 0 || q.Unshared.Size() > 0 || lags
+	numbered := q.Number != 0 || lags
 	if q.Called.Size() > 0 || q.Reason != "" || numbered {
 		parts = append(parts, q.Called.four, q.Called.six)
 	}
@@ -96,11 +94,8 @@ func (q *ProbedQuery) Append(dst []byte) []byte {
 	if dst = appendParts(dst, parts...); numbered {
 		dst = le.AppendUint64(dst, q.Number)
 	}
-	if q.Unshared.Size() > 0 || lags {
-		dst = appendParts(dst, q.Unshared.four, q.Unshared.six)
-	}
 	if lags {
-		dst = append(dst, byte(q.CheckLag/time.Second), byte(varint.Bit(q.Restated)|varint.Bit(q.WantsNested)<<1|varint.Bit(q.WantsDeclared)<<2))
+		dst = append(appendParts(dst, nil, nil), byte(q.CheckLag/time.Second), byte(varint.Bit(q.Restated)|varint.Bit(q.WantsNested)<<1|varint.Bit(q.WantsDeclared)<<2))
 	}
 	return dst
 }
@@ -135,8 +130,7 @@ func ParseProbedQuery(data []byte) (ProbedQuery, error) {
 			empty = q.Number == 0
 		}
 		if len(r.rest) > 0 {
-			q.Unshared = Addresses{four: part(), six: part()}
-			empty = q.Unshared.Size() == 0
+			empty = len(part())+len(part()) == 0 // A probe of 0.5.1 lists names of calls here.
 		}
 		if len(r.rest) > 0 {
 			lag, flags := r.number(1), r.number(1)
@@ -151,28 +145,25 @@ func ParseProbedQuery(data []byte) (ProbedQuery, error) {
 		}
 	}
 	switch {
-	case r.short || len(r.rest) > 0 || q.WatchingSince <= 0 || q.MissedFrom < 0 || !q.Left.whole() || !q.Reported.whole() || !q.Called.whole() || !q.Unshared.whole():
+	case r.short || len(r.rest) > 0 || q.WatchingSince <= 0 || q.MissedFrom < 0 || !q.Left.whole() || !q.Reported.whole() || !q.Called.whole():
 		return ProbedQuery{}, errProbed
-	case max(q.Left.Size(), q.Reported.Size(), q.Called.Size(), q.Unshared.Size()) > maxListBytes:
+	case max(q.Left.Size(), q.Reported.Size(), q.Called.Size()) > maxListBytes:
 		return ProbedQuery{}, fmt.Errorf("a list has over %d bytes", maxListBytes)
 	}
 	return q, errors.Join(api.CheckName("source", q.Source), api.CheckBlind(q.Reason), q.Machine.check())
 }
 
-// sharedList is the place of Shared among an answer's lists.
-const sharedList = 3
-
-// unused stands where a probe of 0.5.1 reads about load balancers.
-const unused = "\x00\x00"
+// unused stands where a probe of 0.5.1 reads three further lists.
+const unused = "\x00\x00\x00"
 
 func appendAnswer(dst []byte, a *api.ProbedAnswer) []byte {
 	dst = varint.Append(dst, uint64(a.AgeSeconds*1e9), uint64(a.EverySeconds*1e9), uint64(a.PublishedDigest))
-	lists := [][]api.ProbedAddress{a.Left, a.Reported, a.Machines, a.Shared}
+	lists := [][]api.ProbedAddress{a.Left, a.Reported, a.Machines}
 	extended := len(a.Nested)+len(a.Declared) > 0
-	for !extended && len(lists) > 2 && len(lists[len(lists)-1]) == 0 {
-		lists = lists[:len(lists)-1]
+	if !extended && len(a.Machines) == 0 {
+		lists = lists[:2]
 	}
-	for i, list := range lists {
+	for _, list := range lists {
 		dst = varint.Append(dst, uint64(len(list)))
 		for _, e := range list {
 			dst = varint.AppendString(dst, string(e.Address.AsSlice()))
@@ -183,9 +174,6 @@ func appendAnswer(dst []byte, a *api.ProbedAnswer) []byte {
 				}
 			}
 			dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, since), until)
-			if i == sharedList {
-				dst = append(dst, unused...)
-			}
 		}
 	}
 	if extended {
@@ -221,7 +209,7 @@ func parseAnswer(data []byte) (*api.ProbedAnswer, error) {
 		}
 		return t
 	}
-	for i, list := range []*[]api.ProbedAddress{&a.Left, &a.Reported, &a.Machines, &a.Shared} {
+	for i, list := range []*[]api.ProbedAddress{&a.Left, &a.Reported, &a.Machines} {
 		if i >= 2 && len(r.Rest) == 0 {
 			break
 		}
@@ -233,9 +221,6 @@ func parseAnswer(data []byte) (*api.ProbedAnswer, error) {
 			e := api.ProbedAddress{Address: ip, Since: readTime(), Until: readTime()}
 			if e.Routed = e.Since.IsZero() && e.Until.Nanosecond()&1 == 1; e.Routed {
 				e.Until = e.Until.Add(-1)
-			}
-			if i == sharedList && string(r.Bytes(len(unused))) != unused {
-				return nil, errMessage
 			}
 			*list = append(*list, e)
 		}
@@ -349,7 +334,7 @@ type MachineRange struct {
 	Routed bool
 	// Until is the Unix time from which a guests' range is no longer the machine's, or 0. Such a range counts twice towards MaxMachineRanges.
 	Until int64
-	// Passing marks a Routed entry that is not the machine's: a range of callers whose router it is, or the name of some datagrams.
+	// Passing marks a Routed entry that is not the machine's: a range of callers whose router it is, or a name by which release 0.5.1 knew some calls.
 	Passing bool
 	// DeclaredAt, unless 0, is the Unix time since which the probe has asked to count for such a range. It counts twice too.
 	DeclaredAt int64

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/leasemap/leasemap/internal/tools/recompute"
+	"github.com/leasemap/leasemap/internal/tools/records"
 )
 
 func newRecomputeCommand() *cobra.Command {
@@ -16,6 +17,7 @@ func newRecomputeCommand() *cobra.Command {
 	var asJSON, byWindow bool
 	var claims string
 	var wait time.Duration
+	var matchingFrom time.Time
 	cmd := &cobra.Command{
 		Use:   "recompute FILE...",
 		Short: "Work out the map from files alone, or check a cluster against it",
@@ -43,12 +45,14 @@ has counted; give --claims what "leasemap leases export" writes there.
 			if err != nil {
 				return err
 			}
+			if compare {
+				return compareWithCluster(cmd, &cluster, m, set, wait)
+			}
+			m.MatchingFrom = matchingFrom
 			result, err := m.ResultWith(cmd.Context(), set)
 			switch {
 			case err != nil:
 				return err
-			case compare:
-				return compareWithCluster(cmd, &cluster, result, wait)
 			case asJSON:
 				return result.WriteJSON(cmd.OutOrStdout(), byWindow)
 			}
@@ -63,6 +67,8 @@ has counted; give --claims what "leasemap leases export" writes there.
 	cmd.Flags().StringVar(&claims, "claims", "", "also read this `FILE` of JSON requests with claims, in the order in which they were sent")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.Flags().BoolVar(&byWindow, "windows", false, "print each window apart")
+	cmd.Flags().TimeVar(&matchingFrom, "matching-from", time.Time{}, []string{time.RFC3339}, "match witnesses as release 0.5.1 did before this `TIME`, which is an upgraded cluster's matching_from")
+	cmd.MarkFlagsMutuallyExclusive("to", "matching-from")
 	cmd.MarkFlagsMutuallyExclusive("to", "json")
 	cmd.MarkFlagsMutuallyExclusive("to", "windows")
 	return cmd
@@ -85,13 +91,18 @@ func readClaims(path string) (*recompute.Map, error) {
 	return m, nil
 }
 
-func compareWithCluster(cmd *cobra.Command, cluster *clusterFlags, result recompute.Result, wait time.Duration) error {
+func compareWithCluster(cmd *cobra.Command, cluster *clusterFlags, m *recompute.Map, set *records.Set, wait time.Duration) error {
 	c, err := cluster.connect()
 	if err != nil {
 		return err
 	}
 	defer c.Close()
 	status, err := c.Status(cmd.Context())
+	if err != nil {
+		return err
+	}
+	m.MatchingFrom = status.MatchingFrom
+	result, err := m.ResultWith(cmd.Context(), set)
 	if err != nil {
 		return err
 	}

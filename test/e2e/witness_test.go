@@ -71,7 +71,7 @@ func TestUncountedCallsArePossibleAndNoAllClear(t *testing.T) {
 		record(25, "outsider", "pod", ""), record(25, "outsider", "pod", "failed witness"),
 		record(25, "app", "vip", "failed witness"),
 		record(25, "ntp-a", "ntp-b", "undirected"),
-		record(5, "peer", "vpn", ""), record(25, "peer", "vpn", "undirected"), // Only some of its datagrams have a direction.
+		record(25, "peer", "vpn", ""), record(25, "peer", "vpn", "undirected"), // Only some of its datagrams have a direction.
 		record(25, "behind", "mesh", "witness"), record(25, "mesh", "db", ""),
 		record(5, "fading", "cache", ""), record(45, "fading", "cache", "witness"),
 	}})

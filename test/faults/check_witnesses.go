@@ -45,8 +45,9 @@ func (w *window) matchGlimpses(start time.Time) {
 		}
 	}
 	for _, s := range prompt {
-		shown := w.failed.hops[s.hop] > 0 || !s.failed && w.hops[s.hop] > 0
-		if !shown && !slices.Contains(prompt, glimpse{hop: s.hop, sort: translated}) {
+		failed := w.failed.hops[s.hop] > 0 || slices.Contains(prompt, glimpse{s.hop, translated, true})
+		good := w.hops[s.hop] > 0 || slices.Contains(prompt, glimpse{s.hop, translated, false})
+		if s.sort == undirected || s.sort == witnessed && !failed && (s.failed || !good) {
 			w.unmatched = append(w.unmatched, s)
 		}
 	}

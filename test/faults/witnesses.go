@@ -34,6 +34,6 @@ func uncountedRecord(at time.Time) flow {
 	case n < 60:
 		f.Dst = endpoint(frontAddress, firstFrontPort+rand.IntN(len(frontBackends)))
 	}
-	f.Failed = f.sort() == witnessed && chance(0.2)
+	f.Failed = f.sort() != undirected && chance(0.2)
 	return f
 }

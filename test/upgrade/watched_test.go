@@ -13,7 +13,7 @@ import (
 func (c *cluster) checkWatched(node *client.Client, final time.Time) {
 	c.t.Helper()
 	want := map[time.Time]bool{firstDay.Add(-time.Hour): false, firstDay.Add(10 * time.Hour): false}
-	for _, window := range c.recompute(false) {
+	for _, window := range c.recompute(false, time.Time{}) {
 		if window.Start.Before(final) {
 			want[window.Start] = true
 		}

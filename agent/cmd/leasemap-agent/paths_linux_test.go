@@ -42,7 +42,7 @@ func TestDatagramsCountWhateverTheirPorts(t *testing.T) {
 		f.expect("cart -> metrics", 1, 0)
 	}
 	answer := f.wantMap()
-	f.wantPossible(answer, "untracked -> cart")
+	f.wantPossible(answer, "cart -> untracked", "untracked -> cart")
 	wantNoNotice(t, answer)
 
 	// a's probe finds no entry for this one.
@@ -70,7 +70,7 @@ func TestMasqueradedDatagramsThatTheirCalleesMachineDropsAreFailedPossibleCalls(
 		time.Sleep(time.Second)
 	}
 	answer := f.wantMap()
-	f.wantPossible(answer, "cart -> checkout", "job -> node:b")
+	f.wantPossible(answer, "node:a -> checkout", "node:a -> node:b") // Only their machine's address shows where they fail.
 	for _, p := range answer.PossibleCallers {
 		if !p.Failed {
 			t.Errorf("%+v has not failed", p)

@@ -109,7 +109,7 @@ func (o *probeOptions) report(ctx context.Context, c *client.Client) (err error)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heapLimit)
 	}
-	o.Log, o.Scope, o.ForwardsFile, o.NamesFile = slog.Default(), o.scope, filepath.Join(o.dir, "forwards"), filepath.Join(o.dir, "names")
+	o.Log, o.Scope, o.ForwardsFile = slog.Default(), o.scope, filepath.Join(o.dir, "forwards")
 	o.Source, err = o.sourceName()
 	if err != nil {
 		return err

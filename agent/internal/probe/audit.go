@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/google/renameio/v2/maybe"
-
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/wait"
 	"github.com/leasemap/leasemap/internal/ingest/probed"
@@ -59,8 +57,6 @@ const (
 	hasNoProbe
 	// isNoStoppedMachine is assumed of a callee, since no probe says where such a machine's ports lead.
 	isNoStoppedMachine
-	// isUnshared is assumed of a name for some datagrams: no other probe has stopped them. See drops.
-	isUnshared
 	// isUndeclared is assumed of an opener with no probe: no other probe counts for it. See declarations.
 	isUndeclared
 	assumptions
@@ -87,8 +83,6 @@ type audit struct {
 	mu sync.Mutex
 	// unjudged has the calls that rest on each assumption, but for those of a query that is under way.
 	unjudged [assumptions]periods
-	drops    drops
-	saver    nameSaver
 	// waiting has the calls that progress waits for, and asking those of a query that is under way.
 	// guests has the calls of guests, which may just have started or stopped a probe.
 	waiting, asking, guests period
@@ -135,8 +129,7 @@ func newAudit(cfg Config, since time.Time) *audit {
 			ports: map[netip.Prefix]uint32{}, unrouted: map[netip.Addr]unroutedGuest{},
 		},
 		publisher: newPublisher(cfg, since), follower: newFollower(cfg, since), nested: nestedProbes{counted: periods{}, left: periods{}, former: map[key]uint32{}},
-		unjudged: [assumptions]periods{{}, {}, {}, {}, {}},
-		drops:    newDrops(), saver: nameSaver{write: maybe.WriteFile},
+		unjudged: [assumptions]periods{{}, {}, {}, {}},
 	}
 }
 
@@ -162,13 +155,6 @@ func (a *audit) awaitGuests(nanos int64) {
 	a.guests = a.guests.with(period{nanos, nanos})
 }
 
-// isPrompt reports whether the fleet is small enough for queries to come each probed.MinEvery.
-func (a *audit) isPrompt() bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.every == probed.MinEvery
-}
-
 // checkedBefore returns how far progress may go towards limit.
 func (a *audit) checkedBefore(limit time.Time) time.Time {
 	a.mu.Lock()
@@ -184,7 +170,7 @@ func (a *audit) checkedBefore(limit time.Time) time.Time {
 
 // uncheckedFrom returns the time of the oldest call that is not judged, or whose notice is not stored, or else limit.
 func (a *audit) uncheckedFrom(limit time.Time) time.Time {
-	if calls := a.waiting.with(a.asking).with(a.guests).with(a.unsent.calls).with(a.drops.foundAt).with(a.drops.belated).with(a.saver.awaited()); calls != (period{}) {
+	if calls := a.waiting.with(a.asking).with(a.guests).with(a.unsent.calls); calls != (period{}) {
 		return time.Unix(0, calls.first)
 	}
 	return limit
@@ -303,10 +289,7 @@ func (a *audit) run(ctx context.Context, cluster Cluster) {
 
 // finish judges the last calls, and stores the notice that they may need.
 func (a *audit) finish(ctx context.Context, cluster Cluster) error {
-	defer a.awaitSaved(ctx)
 	a.resume = [assumptions]netip.Addr{}
-	unchecked := a.drops.abandon(a.unjudged[isUnshared])
-	a.note(unchecked.calls, unchecked.reason)
 	err := a.ask(ctx, cluster, true)
 	for err == nil && (a.resume != [assumptions]netip.Addr{} || a.unsent != notice{}) {
 		err = a.ask(ctx, cluster, true)
@@ -335,8 +318,7 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 	}
 	a.note(a.publisher.stored(now), "it reached the cluster too late to say where some calls to its published ports went")
 	a.publisher.setLagging(every == probed.MinEvery)
-	forgetBefore := a.forgetBefore()
-	a.follower.hear(answer.PublishedDigest, every, forgetBefore)
+	a.follower.hear(answer.PublishedDigest, every, a.forgetBefore())
 	for guest, calls := range a.nested.hear(&answer, a.ranges.currentMachine(), now) {
 		a.note(calls, fmt.Sprintf(guestHasProbe, guest.addr()))
 	}
@@ -368,17 +350,12 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 		due = earlier(due, reachable.Add(-stateWithin))
 	}
 	a.judge(asked, answer, known.UnixNano(), due.UnixNano(), last)
-	untold, hasNewNames := a.drops.told(answer.Shared, now)
-	if a.noteLocked(untold.calls, untold.reason); hasNewNames {
-		signal(a.changed)
-	}
 	if a.asking = (period{}); !lacksNested {
 		a.guests = a.guests.from(known.UnixNano())
 	}
 	if !last && a.lag.stored(every, now.Sub(a.uncheckedFrom(now))) {
 		signal(a.awaited)
 	}
-	a.drops.expire(a.unjudged[isUnshared], forgetBefore)
 	return nil
 }
 
@@ -435,29 +412,19 @@ func (a *audit) query() (q *wire.ProbedQuery, asked [assumptions]periods, sent n
 	}
 	sent, a.unsent = a.unsent, notice{}
 	a.queries++
-	number, lag, unshared := a.queries, a.lag, a.drops.ask(asked[isUnshared], a.Scope)
+	number, lag := a.queries, a.lag
 	a.mu.Unlock()
 
 	q = &wire.ProbedQuery{
 		Source: a.Source, Scope: wire.ScopeFrom(a.Scope), WatchingSince: a.since.UnixNano(), Since: all.first, Number: number,
-		Machine: a.ranges.describe(a.Scope, a.names()...).WithForwarding(&forwarding),
+		Machine: a.ranges.describe(a.Scope, a.declaredRanges()...).WithForwarding(&forwarding),
 		Left:    asked[hasProbe].addresses(), Reported: asked[hasNoProbe].addresses(), Called: asked[isNoStoppedMachine].addresses(),
-		Unshared: unshared, CheckLag: lag.stated, Restated: lag.isNew, WantsNested: !a.nested.isEmpty(), WantsDeclared: true,
+		CheckLag: lag.stated, Restated: lag.isNew, WantsNested: !a.nested.isEmpty(), WantsDeclared: true,
 	}
 	if sent != (notice{}) {
 		q.MissedFrom, q.MissedUntil, q.Reason = sent.calls.first, sent.calls.last+1, sent.reason
 	}
 	return q, asked, sent
-}
-
-// names returns the ranges that this probe asks to count for, and the names that it states for calls.
-func (a *audit) names() (list []wire.MachineRange) {
-	for _, r := range a.Fleet.CountsFor {
-		list = append(list, wire.MachineRange{Prefix: r, Routed: true, Passing: true, DeclaredAt: a.since.UnixNano()})
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return append(list, a.drops.names(a.Scope)...)
 }
 
 // takeBack keeps all of a query that had no answer.
@@ -485,11 +452,6 @@ func (a *audit) judge(asked [assumptions]periods, answer api.ProbedAnswer, known
 			delete(asked[hasNoProbe], keyOf(e.Address))
 		}
 	}
-	relayed, unasked := a.drops.judge(asked[isUnshared], answer.Shared, known, a.Scope)
-	for i := range relayed {
-		a.stateStoppedLocked(&relayed[i])
-	}
-	a.noteLocked(unasked.calls, unasked.reason)
 	a.keepUnchecked(asked[hasNoProbe], answer.Reported, last)
 	a.judgeDeclared(asked[isUndeclared], answer.Declared, known)
 	var stopped []api.ProbedAddress
@@ -505,7 +467,6 @@ func (a *audit) judge(asked [assumptions]periods, answer api.ProbedAnswer, known
 	// A probe may have stopped since the node's reading, or have yet to state a range.
 	a.keepRest(hasProbe, asked[hasProbe], answer.Left, known)
 	a.keepRest(hasNoProbe, asked[hasNoProbe], answer.Reported, due)
-	a.keepRest(isUnshared, asked[isUnshared], answer.Shared, due)
 	a.keepRest(isNoStoppedMachine, asked[isNoStoppedMachine], stopped, known)
 }
 

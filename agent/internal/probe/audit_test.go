@@ -82,7 +82,7 @@ func (a *audit) after(clusters ...fakeCluster) notice {
 func (a *audit) holdsAt(at time.Time) bool { return !a.checkedBefore(at.Add(time.Hour)).After(at) }
 
 func (a *audit) probe() probed.Probe {
-	return probed.Probe{Source: "host", Machine: a.ranges.describe(api.Scope{}, a.names()...), Since: hop.At(a.since)}
+	return probed.Probe{Source: "host", Machine: a.ranges.describe(api.Scope{}, a.declaredRanges()...), Since: hop.At(a.since)}
 }
 
 func wantNotice(t *testing.T, name string, got notice, at time.Time, words string) {
@@ -450,7 +450,6 @@ func TestReasonsFitWithTheLongestAddresses(t *testing.T) {
 	longest := socket("[fd00" + strings.Repeat(":abcd", 7) + "]:30080")
 	h.note(longest, notOwn)
 	err := errors.Join(api.CheckBlind(h.reason), api.CheckBlind(fmt.Sprintf(notGranted, longest)))
-	err = errors.Join(err, api.CheckBlind(fmt.Sprintf(undirectedHidden, longest.Addr(), longest.Addr())))
 	for _, format := range []string{leftToNobody, outsideProbed, guestHasProbe, calleeStopped, sameTenant, secondRouter, guestStopped, deadNeighbour} {
 		err = errors.Join(err, api.CheckBlind(fmt.Sprintf(format, longest.Addr())))
 	}

@@ -36,8 +36,6 @@ type call struct {
 	readLate bool
 	// uncounted says that another probe counts it. The follower holds it only for its translated witnesses.
 	uncounted bool
-	// senderHasProbe says that another probe counts its opener's calls. The reporter sets it.
-	senderHasProbe bool
 	// sentTo is as in the opener's packet.
 	sentTo [6]byte
 }

@@ -34,8 +34,6 @@ type Config struct {
 	Fleet Fleet
 	// ForwardsFile, unless empty, keeps where this machine's ports led from one run to the next.
 	ForwardsFile string
-	// NamesFile does so for the names of the datagrams that it has stopped or masqueraded.
-	NamesFile string
 	// Namespace is the path of a network namespace to watch instead of this one.
 	Namespace string
 	// Sweep is the least time between two reports of a connection that carries packets.

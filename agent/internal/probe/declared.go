@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/wire"
 )
 
 const (
@@ -34,6 +35,14 @@ func (ds *declarations) find(opener netip.Addr) api.DeclaredRange {
 func (ds *declarations) isAnothers(opener netip.Addr) bool {
 	d := ds.find(opener)
 	return d.Range.IsValid() && !d.Own
+}
+
+// declaredRanges returns those that this probe asks to count for.
+func (a *audit) declaredRanges() (list []wire.MachineRange) {
+	for _, r := range a.Fleet.CountsFor {
+		list = append(list, wire.MachineRange{Prefix: r, Routed: true, Passing: true, DeclaredAt: a.since.UnixNano()})
+	}
+	return list
 }
 
 // judgeDeclared takes the ranges of an answer that shows the time known. Calls that were counted before

@@ -124,9 +124,6 @@ func (p *Probe) open() error {
 	if err := p.audit.publisher.resume(p.ForwardsFile); err != nil {
 		p.Log.Warn("can't read where the last run's ports led", "reason", err)
 	}
-	if err := p.audit.resumeNames(); err != nil {
-		p.Log.Warn("can't read which datagrams the last run saw stopped", "reason", err)
-	}
 	p.reporter = reporter{fleet: p.Fleet, lookup: p.tracker.lookUp, audit: p.audit, witnesses: witnesses{sweep: p.Sweep, since: p.Since, progress: p.Since}}
 	p.setMachine(m)
 	return nil
@@ -175,9 +172,6 @@ func (p *Probe) Run(ctx context.Context, sink Sink, cluster Cluster) error {
 	unchecked := p.audit.finish(running, cluster)
 	if unchecked != nil {
 		p.Log.Warn("can't ask which callers have a probe, so the last windows get a notice", "reason", unchecked)
-	}
-	if witnesses := p.reporter.appendDropped(nil); len(witnesses) > 0 {
-		unchecked = errors.Join(unchecked, p.add(running, sink, witnesses))
 	}
 	if unchecked != nil || complete.Before(p.until) { // Or it leaves packets unread.
 		sink.Lost(1)
@@ -381,7 +375,7 @@ func (p *Probe) pass(ctx context.Context, sink Sink, flows []api.Flow, complete 
 	for i := range released {
 		flows = p.reporter.appendFollowed(flows, &released[i])
 	}
-	p.flows, p.followed = p.reporter.appendDropped(flows), followed
+	p.flows, p.followed = flows, followed
 	if p.found.lost > 0 {
 		sink.Lost(p.found.lost)
 	}
@@ -394,7 +388,7 @@ func (p *Probe) pass(ctx context.Context, sink Sink, flows []api.Flow, complete 
 func (p *Probe) advance(sink Sink, complete time.Time) error {
 	progress := p.audit.checkedBefore(earlier(p.followed, p.audit.publisher.advance(complete)))
 	p.audit.hurry()
-	if err := p.setBlind(sink, cmp.Or(p.audit.blindness(), p.reporter.hidden.at(progress), p.reporter.witnesses.shadowed.at(progress), p.found.doubt.at(progress), p.audit.follower.blindness(progress), p.unseen)); err != nil {
+	if err := p.setBlind(sink, cmp.Or(p.audit.blindness(), p.reporter.hidden.at(progress), p.found.doubt.at(progress), p.audit.follower.blindness(progress), p.unseen)); err != nil {
 		return err
 	}
 	if progress.After(p.reporter.witnesses.progress) {

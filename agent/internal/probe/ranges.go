@@ -149,8 +149,8 @@ func (s *statedRanges) expire(now time.Time, hasProbe func(guest netip.Addr) boo
 	maps.DeleteFunc(s.ports, func(p netip.Prefix, _ uint32) bool { return s.used[p].IsZero() })
 }
 
-// describe lists the machine's own addresses, the stated ranges, the names of passing calls and the other routes to guests, as far as they fit.
-func (s *statedRanges) describe(scope api.Scope, passing ...wire.MachineRange) wire.Machine {
+// describe lists the machine's own addresses, the stated ranges, those that it asks to count for and the other routes to guests, as far as they fit.
+func (s *statedRanges) describe(scope api.Scope, declared ...wire.MachineRange) wire.Machine {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var list []wire.MachineRange
@@ -169,8 +169,8 @@ func (s *statedRanges) describe(scope api.Scope, passing ...wire.MachineRange) w
 	for _, p := range slices.SortedFunc(maps.Keys(s.used), netip.Prefix.Compare) {
 		add(wire.MachineRange{Prefix: p, Until: s.endOf(p)})
 	}
-	for _, name := range passing {
-		add(name)
+	for _, r := range declared {
+		add(r)
 	}
 	routed := slices.Concat(s.machine.guests, s.machine.behindGuests)
 	for guest, g := range s.unrouted {

@@ -74,9 +74,8 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 		c.exit = cmp.Or(e.reply.dst, c.opener)
 	}
 	senderHasProbe := r.senderHasProbe(c, m)
-	if c.senderHasProbe = senderHasProbe; senderHasProbe && c.direction != maybeReply {
+	if senderHasProbe && c.direction != maybeReply {
 		r.noteForward(c, m)
-		r.noteDropped(c)
 	}
 	if c.direction == maybeCall && !senderHasProbe && !m.isBeyond(c.link, opener) { // A later NAT may give it a direction.
 		r.noteOwn(c, m)
@@ -95,15 +94,13 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 	if !c.uncounted || c.direction == directed && c.isMasqueraded() {
 		held = r.holds(c, m)
 	}
-	if !held && c.isMasqueraded() && !r.staysHere(c, m) {
-		r.askIfDropped(c, c.callee)
-	}
 	switch {
 	case c.direction != directed && !senderHasProbe, !c.uncounted && !held:
-		dst = r.appendFlow(dst, c)
+		dst = append(dst, c.flow())
 	case c.protocol == protoUDP && c.reach == leftHere: // A query's answer may have gone back another way.
-		c.failed = false
-		fallthrough
+		unsure := *c
+		unsure.failed = false
+		dst = r.witnesses.appendSeen(dst, &unsure)
 	default:
 		dst = r.witnesses.appendSeen(dst, c)
 	}
@@ -163,28 +160,19 @@ func (r *reporter) appendExit(dst []api.Flow, c *call) []api.Flow {
 
 // appendFollowed appends the records of a call that the follower has released.
 func (r *reporter) appendFollowed(dst []api.Flow, c *followedCall) []api.Flow {
-	sentTo := c.callee
 	if c.backend != c.callee {
 		if !c.uncounted { // Otherwise its witness must stand unless a flow shows the call.
 			dst = r.witnesses.appendTranslated(dst, &c.call, c.opener.Addr(), c.callee, usualHold)
-		} else if c.dialled != sentTo { // The probe that counts it has been told only of this machine's part.
+		} else if c.dialled != c.callee { // The probe that counts it has been told only of this machine's part.
 			r.hidden.note(c.dialled, "it leads to another machine's published port")
 		}
 		if c.isMasqueraded() { // Otherwise the flow accounts for the backend's witness, unless that alone shows a failure.
 			dst = r.witnesses.appendTranslated(dst, &c.call, c.exit.Addr(), c.backend, usualHold)
 		}
 		c.callee = c.backend
-		r.askIfDropped(&c.call, c.backend) // A machine beyond the port knows it by that.
 	}
-	if r.askIfDropped(&c.call, sentTo); c.uncounted {
+	if c.uncounted {
 		return dst
-	}
-	return r.appendFlow(dst, &c.call)
-}
-
-func (r *reporter) appendFlow(dst []api.Flow, c *call) []api.Flow {
-	if c.direction != maybeReply {
-		r.witnesses.notePair(keyOf(c.opener.Addr()), keyOf(c.callee.Addr()), c.time(), c.direction == maybeCall)
 	}
 	return append(dst, c.flow())
 }

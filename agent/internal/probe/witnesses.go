@@ -11,8 +11,6 @@ import (
 // usualHold is about how long the follower holds a call to a published port.
 const usualHold = 10 * time.Second
 
-const undirectedHidden = "some datagrams from %s to %s have no direction, and other calls between those addresses hide them"
-
 // A witness is a record that is in no total, less its time and its opener's port.
 type witness struct {
 	src, dst                       key
@@ -35,10 +33,6 @@ type witnesses struct {
 	since, progress time.Time
 
 	sent memory[windowWitness]
-	// pairs has the addresses of each window's flows and translated witnesses, and those of its undirected flows. The cluster
-	// matches records by service, so the former drop the latter, and shadowed then says so.
-	pairs    memory[windowWitness]
-	shadowed hidden
 	// window is the present one.
 	window hop.Window
 	// translations has the time until which other probes may date the calls of each translated witness.
@@ -55,11 +49,11 @@ func (ws *witnesses) appendSeen(dst []api.Flow, c *call) []api.Flow {
 }
 
 // appendTranslated says that a call for which there is a record had other ends on some wire, so that a witness
-// from there is no further caller. The probe there may date the call a little earlier, or sample it a sweep later.
+// from there is no further caller. It has the call's outcome, since a failure that only the other probe saw must show.
+// The probe there may date the call a little earlier, or sample it a sweep later.
 // The witness stands for longer if the next such call will be known only late.
 func (ws *witnesses) appendTranslated(dst []api.Flow, c *call, from netip.Addr, to netip.AddrPort, longer time.Duration) []api.Flow {
-	// NAT may give a datagram a port from which the next probe can't tell its direction.
-	w := witness{src: keyOf(from), dst: keyOf(to.Addr()), port: to.Port(), undirected: c.protocol != protoTCP, translated: true}
+	w := witness{src: keyOf(from), dst: keyOf(to.Addr()), port: to.Port(), failed: c.failed, translated: true}
 	if ws.translations == nil || len(ws.translations) >= maxRemembered {
 		ws.translations = map[witness]int64{}
 	}
@@ -88,7 +82,6 @@ func (ws *witnesses) appendDue(dst []api.Flow, now time.Time) []api.Flow {
 	}
 	ws.window = hop.At(now).Window()
 	ws.sent.age(now, time.Minute)
-	ws.pairs.age(now, time.Minute)
 	for w, until := range ws.translations {
 		if start := ws.window.Start().UTC(); start.UnixNano() > until {
 			delete(ws.translations, w)
@@ -105,20 +98,8 @@ func (ws *witnesses) append(dst []api.Flow, w witness, at time.Time) []api.Flow 
 		return dst
 	}
 	ws.sent.add(sent)
-	if w.translated {
-		ws.notePair(w.src, w.dst, at, false)
-	}
 	return append(dst, api.Flow{
 		Time: at, Src: netip.AddrPortFrom(w.src.addr(), 0), Dst: netip.AddrPortFrom(w.dst.addr(), w.port),
 		Kind: api.KindWitness, Failed: w.failed, Undirected: w.undirected, Translated: w.translated,
 	})
-}
-
-// notePair takes an undirected flow, or else a record that would drop one.
-func (ws *witnesses) notePair(src, dst key, at time.Time, undirected bool) {
-	pair := windowWitness{witness{src: src, dst: dst, undirected: undirected}, hop.At(at).Window()}
-	ws.pairs.add(pair)
-	if pair.undirected = !undirected; ws.pairs.has(pair) {
-		ws.shadowed.say(undirectedHidden, src.addr(), dst.addr())
-	}
 }

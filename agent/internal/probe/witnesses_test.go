@@ -182,19 +182,13 @@ func TestAddressFromAGatewaysPoolIsKnownToHaveAProbe(t *testing.T) {
 	}
 }
 
-func TestUndirectedFlowThatAnotherRecordDropsHasANotice(t *testing.T) {
-	for dialled, want := range map[string]bool{"10.0.0.2:8080": true, "10.0.0.2:22": true, "10.0.0.3:8080": false} {
-		s, to := newSeat("10.0.0.1/32", "10.1.0.0/24", ""), socket("10.0.0.2:40000")
-		datagram := call{opener: socket("10.1.0.5:5000"), dialled: to, callee: to, link: guestLink, protocol: protoUDP, direction: maybeCall, nanos: 1.8e18}
-		s.appendRecords(nil, &datagram, s.machine)
-		published := call{opener: socket("10.1.0.5"), exit: socket("10.1.0.5"), callee: socket(dialled), protocol: protoTCP, opens: true, nanos: 1.8e18 + 2e9}
-		backend := published.callee
-		if backend.Port() == 8080 {
-			backend = socket("10.2.0.2")
-		}
-		s.appendFollowed(nil, &followedCall{published, backend})
-		if reason := s.witnesses.shadowed.reason; (reason != "") != want || api.CheckBlind(reason) != nil {
-			t.Errorf("beside a call to %s it says %q", dialled, reason)
+func TestTranslatedWitnessHasItsCallsOutcome(t *testing.T) {
+	to := socket("10.0.0.2:53")
+	for _, failed := range []bool{false, true} {
+		c := call{opener: socket("10.1.0.5:40000"), dialled: to, callee: to, exit: socket("10.0.0.1:40000"), link: guestLink, protocol: protoUDP, failed: failed, nanos: 1.8e18}
+		translated := slices.DeleteFunc(newSeat("10.0.0.1/32", "10.1.0.0/24", "").records(c), func(f api.Flow) bool { return !f.Translated })
+		if len(translated) == 0 || slices.ContainsFunc(translated, func(f api.Flow) bool { return f.Failed != failed }) {
+			t.Errorf("failed: %v, and it sent %+v", failed, translated)
 		}
 	}
 }

@@ -28,8 +28,7 @@ const (
 // Known reports whether this release has the kind.
 func (k Kind) Known() bool { return k < kinds }
 
-// NeedsMatch reports whether a row of the kind shows only a possible call. Such a row is
-// dropped if its window has a row on the same hop of Flow or Translated.
+// NeedsMatch reports whether a row of the kind shows only a possible call. A shard lists those that no row of Flow or Translated accounts for.
 func (k Kind) NeedsMatch() bool { return k == Witness || k == Undirected }
 
 // Logged reports whether rows of the kind are from the access log of one middlebox.

@@ -26,6 +26,8 @@ type Forwarding struct {
 	Window hop.Window
 	// Untargeted says that no path gets a Target, as in the history of earlier releases.
 	Untargeted bool
+	// LooseMatching says that the window's witnesses and undirected flows are matched as in release 0.5.1.
+	LooseMatching bool
 	// Doubt is nil unless the window has parked records, or may get some.
 	Doubt *Doubt
 

@@ -175,8 +175,8 @@ func NewRouteCache() *RouteCache {
 // A routing gives the routes of one lease table.
 type routing struct {
 	*RouteCache
-	table       *lease.Table
-	targetsFrom hop.Time
+	table                     *lease.Table
+	targetsFrom, matchingFrom hop.Time
 }
 
 // control returns the node's view and then its routes, or false if it lacks either. A node that
@@ -186,7 +186,7 @@ func (m *Machine) control() (*control.View, routing, bool) {
 	if view == nil || table == nil {
 		return view, routing{}, false
 	}
-	return view, routing{m.routes, table, view.TargetsFrom}, true
+	return view, routing{m.routes, table, view.TargetsFrom, view.MatchingFrom}, true
 }
 
 // version returns a value that changes whenever a middlebox's route does in any window up to w.

@@ -58,7 +58,7 @@ type fakeControl struct {
 	layout   hop.Layout
 	view     atomic.Pointer[control.View]
 
-	targetsFrom hop.Time
+	targetsFrom, matchingFrom hop.Time
 }
 
 func serviceName(s hop.ServiceID) string { return fmt.Sprintf("service-%d", s) }
@@ -87,7 +87,7 @@ func (c *fakeControl) route(at hop.Time, from hop.ServiceID, port uint16, to hop
 }
 
 func (c *fakeControl) publish(settled, final hop.Window) {
-	view := &control.View{Settings: c.settings, Layout: c.layout, SettledBefore: settled.Start(), FinalBefore: final.Start(), TargetsFrom: c.targetsFrom}
+	view := &control.View{Settings: c.settings, Layout: c.layout, SettledBefore: settled.Start(), FinalBefore: final.Start(), TargetsFrom: c.targetsFrom, MatchingFrom: c.matchingFrom}
 	for range c.logs {
 		view.Active = append(view.Active, true)
 	}

@@ -11,8 +11,8 @@ import (
 
 // A matcher finds the witnesses and undirected flows that nothing accounts for.
 //
-// Such a row is matched if its window has a translated witness on the same hop, or a flow. If
-// the row has failures, one of the flows must have failed too. All kinds of a hop have one home,
+// Invariant: no good record cancels a failed or undirected one. A witness is matched if its window has a flow or a translated witness
+// on the same hop, of which one has failed if it has. Nothing matches an undirected flow, since nobody counts that traffic. All kinds of a hop have one home,
 // so a shard decides this alone. It depends on no other window, and so is final when the window is.
 // History keeps only the unmatched rows.
 type matcher struct {
@@ -40,7 +40,7 @@ func (m matcher) addUnmatched(dst *collapse.Sum, filter collapse.Filter, from, t
 		err := list.each(from, to, func(p *pile) error {
 			f, err := forwarding(p.window)
 			if err == nil {
-				err = m.match(p, f.Candidates(space[:], filter), filter.Caller)
+				err = m.match(list.Kind, p, f.Candidates(space[:], filter), filter.Caller, f.LooseMatching)
 			}
 			if err == nil {
 				m.addRows(dst, list.class, p.window, f, filter)
@@ -55,7 +55,8 @@ func (m matcher) addUnmatched(dst *collapse.Sum, filter collapse.Filter, from, t
 }
 
 // match sets m.rows to the unmatched rows of p in the ranges that are from a caller, which may be Any.
-func (m matcher) match(p *pile, ranges []collapse.KeyRange, caller hop.ServiceID) error {
+// If loose, undirected flows are matched as witnesses are, and any translated witness matches a failure.
+func (m matcher) match(kind hop.Kind, p *pile, ranges []collapse.KeyRange, caller hop.ServiceID, loose bool) error {
 	m.rows = m.rows[:0]
 	err := p.visit(ranges, func(seen collapse.Hops) {
 		for i, k := range seen.Keys {
@@ -64,17 +65,20 @@ func (m matcher) match(p *pile, ranges []collapse.KeyRange, caller hop.ServiceID
 			}
 		}
 	})
-	err = cmp.Or(err, m.dropMatched(classPiles{piles: m.flows}, p.window, ranges))
+	if kind == hop.Undirected && !loose {
+		return err
+	}
+	err = cmp.Or(err, m.dropMatched(classPiles{piles: m.flows}, p.window, ranges, false))
 	for _, list := range m.others {
 		if list.Kind == hop.Translated && list.Late == m.late {
-			err = cmp.Or(err, m.dropMatched(list, p.window, ranges))
+			err = cmp.Or(err, m.dropMatched(list, p.window, ranges, loose))
 		}
 	}
 	return err
 }
 
 // dropMatched takes out of m.rows those that a list's rows in a window match.
-func (m matcher) dropMatched(by classPiles, w hop.Window, ranges []collapse.KeyRange) error {
+func (m matcher) dropMatched(by classPiles, w hop.Window, ranges []collapse.KeyRange, anyOutcome bool) error {
 	if len(m.rows) == 0 {
 		return nil
 	}
@@ -84,7 +88,7 @@ func (m matcher) dropMatched(by classPiles, w hop.Window, ranges []collapse.KeyR
 			for i, k := range counted.Keys {
 				for ; len(rest) > 0 && rest[0].Key <= k; rest = rest[1:] {
 					row, c := rest[0], &counted.Counts[i]
-					if row.Key < k || c.Flows == 0 || row.Failed > 0 && c.Failed == 0 && by.Kind == hop.Flow {
+					if row.Key < k || c.Flows == 0 || row.Failed > 0 && c.Failed == 0 && !anyOutcome {
 						kept = append(kept, row)
 					}
 				}

@@ -51,6 +51,32 @@ func TestUnmatchedRowsOutlastSnapshotsSealingAndBackups(t *testing.T) {
 	}
 }
 
+func TestNoGoodRecordCancelsAFailedOrUndirectedOneOnceTheRuleHolds(t *testing.T) {
+	s := newScenario(t, Config{})
+	s.matchingFrom = (day + 2).Start()
+	good, failed := hop.Count{Flows: 1}, hop.Count{Flows: 1, Failed: 1}
+	for _, w := range []hop.Window{day + 1, day + 2} {
+		s.count(w, flows{direct(cart, checkout): 1})
+		for kind, rows := range map[hop.Kind]hopCounts{
+			hop.Undirected: {direct(cart, checkout): good, direct(search, checkout): good},
+			hop.Witness:    {direct(search, checkout): failed, direct(payments, checkout): failed},
+			hop.Translated: {direct(search, checkout): good, direct(payments, checkout): failed},
+		} {
+			s.step(hop.Delta{Window: w, Kind: kind, Rows: countedRows(rows)})
+		}
+	}
+	for _, final := range []hop.Window{day + 1, day + 3, day + 12} { // They are sealed by the last.
+		s.advance(final, final)
+		if earlier := s.read(callersOf(checkout, day, day+2)); len(earlier.Witnessed)+len(earlier.Undirected) > 0 {
+			t.Errorf("a window of the earlier rule has %+v and %+v", earlier.Witnessed, earlier.Undirected)
+		}
+		part := s.read(callersOf(checkout, day+2, day+3))
+		if len(part.Witnessed) != 1 || part.Witnessed[0].Pair.Caller() != search || len(part.Undirected) != 2 {
+			t.Errorf("got %+v and %+v", part.Witnessed, part.Undirected)
+		}
+	}
+}
+
 func TestRequestsAreSealedUnderTheirMiddleboxAndInNoTotal(t *testing.T) {
 	s := newScenario(t, Config{})
 	errs := hop.Count{Flows: 7, Failed: 2}

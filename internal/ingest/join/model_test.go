@@ -217,7 +217,7 @@ func (m *model) join(t totals, b sent, late bool) {
 		}
 		if when >= b.period.From && when < b.period.Until {
 			key := hop.NewKey(owner(f.Src), owner(f.Dst), f.DstPort)
-			kind, count := hop.Flow, hop.Count{Flows: 1, Failed: int64(oneIf(f.Failed && !f.Undirected && !f.Translated))}
+			kind, count := hop.Flow, hop.Count{Flows: 1, Failed: int64(oneIf(f.Failed && (!f.Undirected || f.Translated)))}
 			switch {
 			case f.Translated:
 				kind = hop.Translated

@@ -40,6 +40,7 @@ var sums = [...]sum{
 	{kind: hop.Witness, measure: 1, with: wire.MarkWitness | wire.MarkFailed, without: wire.MarkUndirected | wire.MarkTranslated},
 	{kind: hop.Undirected, with: wire.MarkUndirected, without: wire.MarkTranslated},
 	{kind: hop.Translated, with: wire.MarkTranslated},
+	{kind: hop.Translated, measure: 1, with: wire.MarkTranslated | wire.MarkFailed, without: wire.MarkWitness},
 }
 
 // A codebook numbers the traits of one block's flows. Few ports are in use, so a code

@@ -27,7 +27,6 @@ type Table struct {
 	recent   index
 	exact    func() index
 	owners   func() machineIndex
-	passages func() passages
 	sites    func() sites
 	granted  func() []declaration
 	// Elsewhere has the ranges of other regions, whose probes only those regions know. Set it before the table is shared.
@@ -39,8 +38,8 @@ func NewTable(probes []Probe, steadyBy hop.Time) *Table {
 	t := &Table{
 		probes: make(map[string]*Probe, len(probes)), firstSince: hop.Forever, steadyBy: steadyBy,
 		recent: newIndex(probes, steadyBy), exact: sync.OnceValue(func() index { return newIndex(probes, 0) }),
-		owners: sync.OnceValue(func() machineIndex { return newMachineIndex(probes) }), passages: sync.OnceValue(func() passages { return newPassages(probes) }),
-		sites: sync.OnceValue(func() sites { return newSites(probes) }), granted: sync.OnceValue(func() []declaration { return grant(probes) }),
+		owners: sync.OnceValue(func() machineIndex { return newMachineIndex(probes) }),
+		sites:  sync.OnceValue(func() sites { return newSites(probes) }), granted: sync.OnceValue(func() []declaration { return grant(probes) }),
 	}
 	for i := range probes {
 		t.probes[probes[i].Source], t.firstSince = &probes[i], min(t.firstSince, probes[i].Since)
@@ -134,7 +133,6 @@ func (t *Table) AnswerOwn(q *wire.ProbedQuery, scope api.Scope) (answer api.Prob
 		Left:     s.exceptions(q.Left, &rest.Left, nil, func(found span) bool { return found.since > since || found.until != hop.Forever }),
 		Reported: s.exceptions(q.Reported, &rest.Reported, &steady, func(found span) bool { return found.until > max(since, 0) }),
 		Machines: slices.Concat(guests, t.owners().stoppedAmong(q.Called, scope)),
-		Shared:   t.shared(q, scope),
 		Nested:   nested,
 		Declared: t.declared(q),
 	}

@@ -127,7 +127,8 @@ func FuzzQuery(f *testing.F) {
 		}
 		NewForwards([]Probe{{Machine: q.Machine}}).Answer(&api.ForwardsQuery{Sockets: []netip.AddrPort{socket}})
 		table := NewTable([]Probe{{Source: q.Source, Machine: q.Machine, Since: 1}}, 1)
-		if table.Answer(&q, api.Scope{}); !table.Has(q.Source, q.Machine) || !bytes.HasPrefix(data, q.Append(nil)) || q.WantsDeclared && len(q.Append(nil)) < len(data) {
+		again, err := wire.ParseProbedQuery(q.Append(nil)) // What only an earlier release sends is skipped.
+		if table.Answer(&q, api.Scope{}); !table.Has(q.Source, q.Machine) || err != nil || !bytes.Equal(again.Append(nil), q.Append(nil)) {
 			t.Errorf("%+v does not survive", q)
 		}
 	})

@@ -89,6 +89,8 @@ type state struct {
 	StartedAt hop.Time `cbor:",omitempty"`
 	// TargetsFrom is what CloseBefore was as the cluster was upgraded from release 0.4.1 or earlier.
 	TargetsFrom hop.Time `cbor:",omitempty"`
+	// MatchingFrom is what it was as the cluster was upgraded from release 0.5.1 or earlier.
+	MatchingFrom hop.Time `cbor:",omitempty"`
 	// BeganAt is the CloseBefore that a restored cluster began with.
 	BeganAt hop.Time `cbor:",omitempty"`
 	// RestoredAt is the clock at that tick. Listed is kept from then on while a source is stale.
@@ -136,6 +138,9 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 		c.TargetsFrom = c.CloseBefore
 	}
 	c.startUnsureRoutes(e.Rules)
+	if c.beforeScopes() && e.Rules >= 8 {
+		c.MatchingFrom = c.CloseBefore
+	}
 	c.Rules = max(c.Rules, e.Rules)
 	c.table.Replaying, c.table.FirstClaims = c.replaying(), c.firstClaims()
 	var answer *result
@@ -259,7 +264,7 @@ func (c *core) view() *View {
 		WatchedSpans: c.Watched, WatchingFrom: c.Fleet.WatchingFrom, Unprobed: c.Unprobed,
 		LeaseSources: c.sourceList, Notices: c.Notices, Handovers: c.Churn.total(c.Clock), Names: c.table.NameCount(),
 		Catalogue: c.Catalogue, Regions: c.Regions, OwnLeasesBefore: c.ownLeasesBefore(),
-		TargetsFrom: c.targetsFrom(), Alarms: c.Alarms, Unvouched: c.Unvouched.Spells, Doubts: c.table.Doubts(), Caps: c.Caps, Awaited: c.awaitedList,
+		TargetsFrom: c.targetsFrom(), MatchingFrom: c.matchingFrom(), Alarms: c.Alarms, Unvouched: c.Unvouched.Spells, Doubts: c.table.Doubts(), Caps: c.Caps, Awaited: c.awaitedList,
 	}
 }
 

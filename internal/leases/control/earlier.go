@@ -92,6 +92,14 @@ func (s *state) targetsFrom() hop.Time {
 	return s.TargetsFrom
 }
 
+// matchingFrom is to View.MatchingFrom as targetsFrom is to View.TargetsFrom.
+func (s *state) matchingFrom() hop.Time {
+	if s.beforeScopes() {
+		return s.CloseBefore
+	}
+	return s.MatchingFrom
+}
+
 // adoptRules comes before the first entry of a release after 0.4.0. Replicas began the replay at different
 // snapshots, so whatever version 4 did not store is worked out here from what it did.
 func (c *core) adoptRules() { c.table.AdoptNetworks() }

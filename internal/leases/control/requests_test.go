@@ -267,6 +267,21 @@ func TestALeaseSourceIsRetiredThoughAnImportHasHadItsName(t *testing.T) {
 	}
 }
 
+func TestWindowsThatClosedBeforeTheUpgradeKeepTheirMatching(t *testing.T) {
+	for rules, want := range map[int]hop.Time{7: sec(500), 8: 0} {
+		s := newScenario(t)
+		s.states("a", 500)
+		s.probes(0, 1, 900)
+		s.want(500, 500)
+		s.Rules = rules
+		before := s.view().MatchingFrom
+		s.states("a", 900)
+		if s.want(900, 900); before != want || s.view().MatchingFrom != want {
+			t.Errorf("from version %d, the rule begins at %d and then at %d", rules, before, s.view().MatchingFrom)
+		}
+	}
+}
+
 func TestWindowsThatClosedBeforeTheUpgradeToTargetsGetNone(t *testing.T) {
 	for rules, want := range map[int]hop.Time{5: sec(500), 6: 0} {
 		s := newScenario(t)

@@ -56,7 +56,7 @@ func (m *Map) collapse(start time.Time, hops map[wireHop]int64) Window {
 			continue
 		}
 		if h.kind != counted {
-			if unmatched(h, hops) {
+			if unmatched(h, hops, start.Before(m.MatchingFrom)) {
 				addRow(w.Unmatched, w.FailedUnmatched, c.sighting(h), flows, failed)
 			}
 			continue

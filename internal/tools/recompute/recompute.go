@@ -74,6 +74,9 @@ type scopedFlow struct {
 
 // A Map collects flows and events, in any order but for Retire and all that concerns claims. It is not safe for concurrent use.
 type Map struct {
+	// MatchingFrom is that of api.Status, for a cluster that has windows of release 0.5.1 or earlier.
+	MatchingFrom time.Time
+
 	leases        map[place]*history
 	prefixLengths []int // Those that any lease has, longest first.
 	routes        map[listener][]route

@@ -8,8 +8,8 @@ import (
 
 // The rule for witnesses and undirected flows:
 //
-//  1. In each window, a hop that only they show is unmatched. So is a hop on which only they
-//     show a failure. A translated witness matches everything on its hop.
+//  1. In each window, a hop that only witnesses show is unmatched. So is a hop on which only they show
+//     a failure, and every hop of an undirected flow. A translated witness shows its hop as a flow does.
 //  2. An unmatched hop is followed through middleboxes as a flow would be, but is no evidence of
 //     where a proxy forwards to.
 //  3. In a range, it is a possible call, unless it is directed and flows of the range show the same call. If it
@@ -41,7 +41,7 @@ func hopsOf(f api.Flow, src, dst party) []wireHop {
 	h := newHop(src, dst, f.Dst.Port())
 	switch {
 	case f.Translated:
-		h.kind = translated
+		h.kind, h.failed = translated, f.Failed
 	case f.Undirected:
 		h.kind = undirected
 	case f.Kind == api.KindWitness:
@@ -53,7 +53,7 @@ func hopsOf(f api.Flow, src, dst party) []wireHop {
 		return []wireHop{h}
 	}
 	back := newHop(dst, src, f.Src.Port())
-	back.kind = h.kind
+	back.kind, back.failed = h.kind, h.failed
 	return []wireHop{h, back}
 }
 
@@ -68,11 +68,19 @@ func newHop(caller, callee party, port uint16) wireHop {
 }
 
 // unmatched reports whether a hop shows a call that no other of its window accounts for.
-func unmatched(h wireHop, window map[wireHop]int64) bool {
+// Loose is the rule of release 0.5.1.
+func unmatched(h wireHop, window map[wireHop]int64, loose bool) bool {
 	has := func(kind recordKind, failed bool) bool {
 		return window[wireHop{caller: h.caller, callee: h.callee, port: h.port, failed: failed, kind: kind}] > 0
 	}
-	return !has(translated, false) && !has(counted, true) && (h.failed || !has(counted, false))
+	shows := func(kind recordKind) bool { return has(kind, true) || !h.failed && has(kind, false) }
+	switch {
+	case h.kind == translated, loose && has(translated, false):
+		return false
+	case h.kind == undirected && !loose:
+		return true
+	}
+	return !shows(counted) && !shows(translated)
 }
 
 // sighting returns the call that an unmatched hop shows.

@@ -148,41 +148,8 @@ def stream_read_late():
     return ("server", "app") in final(began, began + 9, grace=0)[0]
 
 
-def dropped_while_paused():
-    "a masqueraded caller's dropped datagrams look good, since their callee's probe was paused"
-    a, b = two_machines()
-    app = guest(a, "10.1.0", "app")
-    guest(b, "10.2.0", "server")
-    sh(a, "iptables -t nat -A POSTROUTING -o lan0 -j MASQUERADE")
-    sh(b, "iptables -A FORWARD -p udp -j DROP")
-    _, paused = watch(a, b)
-    began = next_window()
-    if not CONTROL:
-        paused.send_signal(signal.SIGSTOP)
-    send(app, "10.2.0.2", 8125)
-    time.sleep(25)
-    paused.send_signal(signal.SIGCONT)
-    edges, possible, _ = final(began, began + 9, grace=0)
-    return edges.get(CALL) != (10, 10) and not possible.get(CALL)
-
-
-def dropped_on_the_way_out():
-    "a masqueraded caller's datagrams to an outside address look good, though a router with a probe drops them"
-    a, b = two_machines()
-    app = guest(a, "10.1.0", "app")
-    neighbour(b, "203.0.113", "server")
-    sh(b, "iptables -A FORWARD -p udp -j DROP")
-    if not CONTROL:
-        sh(a, "iptables -t nat -A POSTROUTING -o lan0 -j MASQUERADE")
-    watch(a, b)
-    began = next_window()
-    send(app, "203.0.113.2", 8125)
-    edges, possible, _ = final(began, time.time(), grace=0)
-    return edges.get(CALL) != (10, 10) and not possible.get(CALL)
-
-
 def dropped_in_a_crowd():
-    "a masqueraded caller's dropped datagram looks good, since its machine has just sent to 5,000 other sockets"
+    "a masqueraded caller's dropped datagram leaves its machine no failed possible caller, since that has just sent to 5,000 other sockets"
     a, b = two_machines()
     app = guest(a, "10.1.0", "app")
     neighbour(b, "203.0.113", "server")
@@ -194,7 +161,7 @@ def dropped_in_a_crowd():
     run(app, f"s=socket(type=SOCK_DGRAM)\nfor i in range({50 if CONTROL else 5000}): s.sendto(b'x',('198.51.100.2',10000+i)); time.sleep(.0001)")
     send(app, "203.0.113.2", 8125, count=1)
     edges, possible, _ = final(began, time.time(), grace=0)
-    return edges.get(CALL) == (1, 0) and not possible.get(CALL)
+    return edges.get(CALL) != (1, 0) or not possible.get(("node-a", "server"))
 
 
 def server_is_possible_caller():
