@@ -19,3 +19,14 @@ Three things were taken out, none of which could find a fault:
 
 In four lanes, the tests that wait for real clusters shared the machine with each other and with the race detector, and three landings were lost. So the steps now run in three stages, and the fault tests have the last to themselves.
 The known issues' scripts run after that, for five minutes and the time that those under way need. They can't fail the run.
+
+## With parking and regions, since 0.6.0
+
+The new steps joined the stages of their kind, and no stage was added. These times were taken one step at a time, on a machine with a load of 15 to 180.
+
+| Step | Took | Runs |
+|---|---|---|
+| `incidents`, `rolling` | 125 s, 131 s | After `cilium`, in the second stage |
+| `parking`, `regions` | 153 s, 271 s | Beside `faults`, which took 330 s, in the third |
+
+Most of the time of a test with plants goes on checking the record again for each. The 108 plants of the main run took 490 s between them.
