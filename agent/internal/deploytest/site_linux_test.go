@@ -39,7 +39,8 @@ func newSite(t *testing.T, namespace string) *site {
 	rig.Check(t, os.CopyFS(filepath.Join(s.dir, "deploy"), os.DirFS(rig.Repo("deploy"))))
 	rig.Start(t, "kube-controller-manager", "--kubeconfig", s.kubeconfig, "--leader-elect=false", "--secure-port", "0", "--root-ca-file", s.api.Admin.CAFile,
 		"--controllers", "statefulset,job,deployment,replicaset,daemonset,disruption,persistentvolume-binder,garbagecollector,root-ca-cert-publisher")
-	rig.Start(t, "kube-scheduler", "--kubeconfig", s.kubeconfig, "--leader-elect=false", "--secure-port", "0")
+	// A busy scheduler can miss that a pod's volume claim was made, and by default tries such a pod again only after 5 minutes.
+	rig.Start(t, "kube-scheduler", "--kubeconfig", s.kubeconfig, "--leader-elect=false", "--secure-port", "0", "--pod-max-in-unschedulable-pods-duration", "1s")
 	for _, name := range []string{"a1", "a2", "b1", "c1"} {
 		s.create(`{apiVersion: v1, kind: Node, status: {capacity: {cpu: "8", memory: 32Gi, pods: "110"}},
   metadata: {name: %s, labels: {kubernetes.io/hostname: %[1]s, kubernetes.io/os: linux, topology.kubernetes.io/zone: %s}}}`, name, zoneOf(name))
