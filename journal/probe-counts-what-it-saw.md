@@ -89,3 +89,11 @@ A call through two machines' published ports is no limit, since the three probes
 
 `truth_test.go` in `agent/internal/probe` has three generated tests. One plays exchanges against a model of conntrack, one plays calls through three routers, and one plays connections through the gates.
 On 0.5.1, with the line for `--counts-for` taken out, they fail at seeds 19, 1 and 1.
+
+`test/known/lanes/mixed-fleet.py` ran once for each of the seeds 6301 to 6310, on a busy machine. The first three have no fault, and were exact with no notice on both builds.
+The others kill, pause or stop probes, and no window differed without a notice. Its leases are static, so it can't show a wrong tenant, only a wrong pair.
+
+| Build | Calls | Windows | Exact | With a notice | Flows | Unattributed | On a wrong pair |
+|---|---|---|---|---|---|---|---|
+| 0.5.1 | 33,169 | 108 | 67 | 68 | 30,488 | 0 | 0 |
+| With the rule | 33,169 | 108 | 67 | 64 | 30,487 | 0 | 0 |
