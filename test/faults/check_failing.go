@@ -140,19 +140,23 @@ func (p *pairing) hadOutage(r row, starts []time.Time) bool {
 		return false
 	}
 	during, after := p.trials(from, to), p.trials(to, len(starts))
-	return p.hasOutageIn(from, to) && during.sigmas(mostUsual) >= 3 && !fails(int(after.failed), int(after.flows))
+	return p.hasOutageIn(from, to, mostUsual) && during.sigmas(mostUsual) >= 3 && !fails(int(after.failed), int(after.flows))
 }
 
-// concerns reports whether the question is about a row, or about a caller behind it. One that is not shown may have either spell.
+// concerns reports whether the question is about a row, or about a caller behind it. One that is over and not shown may have either spell.
 func (p *pairing) concerns(due row, shown bool, starts []time.Time) bool {
-	return p.asked || len(due.Behind) > 0 && (shown || !p.hadOutageOfNobody(starts))
+	return p.asked || len(due.Behind) > 0 && (shown || due.Ongoing || !p.lastOutageHitNobody(starts))
 }
 
-// hadOutageOfNobody reports whether a relay had an outage that is over, during which no edge of the question went by it.
-func (p *pairing) hadOutageOfNobody(starts []time.Time) bool {
-	for i, since := range starts {
-		for _, last := range starts[i:] {
-			if r := (row{Since: since, Ended: last.Add(windowLength)}); len(p.hit(r)) == 0 && p.hadOutage(r, starts) {
+// lastOutageHitNobody reports whether a relay's latest outage is over, and no edge of the question went by it during any of that.
+func (p *pairing) lastOutageHitNobody(starts []time.Time) bool {
+	for from, since := range starts {
+		if from > 0 && p.hasOutageIn(from-1, from, mostUsual) {
+			continue // The outage began earlier.
+		}
+		for to := from + 1; to <= len(starts); to++ {
+			r := row{Since: since, Ended: starts[to-1].Add(windowLength)}
+			if len(p.hit(r)) == 0 && p.hadOutage(r, starts) && !p.hasOutageIn(to, len(starts), failingShare/100.0) {
 				return true
 			}
 		}
@@ -160,11 +164,11 @@ func (p *pairing) hadOutageOfNobody(starts []time.Time) bool {
 	return false
 }
 
-// hasOutageIn reports whether a stretch of some windows has enough failures, beyond chance. The others may be its milder start.
-func (s course) hasOutageIn(from, to int) bool {
+// hasOutageIn reports whether a stretch of some windows has enough failures, beyond chance at a usual share. The others may be its milder start.
+func (s course) hasOutageIn(from, to int, usual float64) bool {
 	for ; from < to; from++ {
 		for end := to; end > from; end-- {
-			if worst := s.trials(from, end); worst.failed >= recentFailures && worst.beyond(mostUsual) {
+			if worst := s.trials(from, end); worst.failed >= recentFailures && worst.beyond(usual) {
 				return true
 			}
 		}

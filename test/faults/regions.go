@@ -119,9 +119,6 @@ func (f *federation) found() *region {
 	must(r.found())
 	r.outer, err = newCaller(c.allNodes(), "", "", f.log.of(origin{Region: r.region()}))
 	must(err)
-	if said, err := r.client(context.Background(), "init").CombinedOutput(); err != nil {
-		must(fmt.Errorf("found %s: %w: %s", r.region(), err, said))
-	}
 	f.regions = append(f.regions, r)
 	return r
 }

@@ -1,0 +1,37 @@
+package main
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestARelaysRowMayBeAbsentOnlyIfItsLastOutageHitNobody(t *testing.T) {
+	const windows, flows = 20, 100
+	for _, c := range []struct {
+		name     string
+		failed   map[int]int
+		idle     []int // The windows in which the caller sent nothing.
+		mustShow bool
+	}{
+		{"the caller was away", map[int]int{2: 99, 19: 2}, []int{2}, false},
+		{"the caller was there", map[int]int{2: 99, 19: 2}, nil, true},
+		{"it met the outage's start", map[int]int{1: 60, 2: 60, 19: 2}, []int{2}, true},
+		{"it met the outage's end", map[int]int{1: 60, 2: 60, 19: 2}, []int{1}, true},
+		{"it met a later outage", map[int]int{2: 99, 10: 40, 19: 2}, []int{2}, true},
+		{"it meets an outage now", map[int]int{2: 99, 17: 8, 18: 8, 19: 8}, []int{2}, true},
+	} {
+		p, through := &pairing{course: newCourse(windows), behind: map[edge][]time.Time{}}, edge{caller: "web", callee: "db", via: "gateway"}
+		var starts []time.Time
+		for i := range windows {
+			starts = append(starts, time.Unix(0, 0).Add(time.Duration(i)*windowLength))
+			if p.add(i, flows, c.failed[i]); !slices.Contains(c.idle, i) {
+				p.behind[through] = append(p.behind[through], starts[i])
+			}
+		}
+		due, _ := p.due(rowName{}, starts, windows-recentWindows)
+		if due.Behind = p.hit(due); p.concerns(due, false, starts) != c.mustShow {
+			t.Errorf("%s: the row must be shown: %v", c.name, !c.mustShow)
+		}
+	}
+}
