@@ -35,3 +35,25 @@ func TestARelaysRowMayBeAbsentOnlyIfItsLastOutageHitNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestARowAtAProxyMayHaveSeveralWaysOnlyAsTheirSumAmidParkedFlows(t *testing.T) {
+	edges := []row{{Caller: "web", Callee: "proxy", Flows: 146, Failed: 52}, {Caller: "web", Callee: "proxy", Via: []string{"gateway"}, Flows: 8, Failed: 1}}
+	for _, c := range []struct {
+		got     row
+		parking *parking
+		right   bool
+	}{
+		{row{Flows: 154, Failed: 53}, &parking{}, true},
+		{row{Flows: 154, Failed: 53}, nil, false},
+		{row{Flows: 154, Failed: 53, Front: true}, &parking{}, false},
+		{row{Flows: 155, Failed: 53}, &parking{}, false},
+		{row{Flows: 154, Failed: 52}, &parking{}, false},
+		{row{Flows: 146, Failed: 52}, &parking{}, false},
+	} {
+		c.got.Caller, c.got.Callee = "web", "proxy"
+		wrong := plan{}.disagreements(&question{To: time.Time{}.Add(windowLength)}, &reply{Edges: edges, Failing: []row{c.got}, Parking: c.parking})
+		if (len(wrong) == 0) != c.right {
+			t.Errorf("%s, parking %v: %v", describeFailing(c.got), c.parking, wrong)
+		}
+	}
+}

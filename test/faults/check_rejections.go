@@ -43,7 +43,7 @@ func (p plan) disagreements(q *question, r *reply) (wrong []string) {
 	}
 	for _, got := range r.Failing {
 		switch sum := sums[got.hop()]; {
-		case got.Caller == p.Prefix+"proxy" || got.Caller == p.Prefix+"gateway" || !q.wantsEdge(got.edge()):
+		case got.Caller == p.Prefix+"proxy" || got.Caller == p.Prefix+"gateway" || !q.wantsEdge(got.edge()) || p.judgedWhole(r, got.hop()):
 		case p.rejects(got.Callee):
 			rejections[got.edge()] = append(rejections[got.edge()], got)
 		case got.Failed > sum.Failed || got.Flows-got.Failed > sum.Flows-sum.Failed:
@@ -51,7 +51,7 @@ func (p plan) disagreements(q *question, r *reply) (wrong []string) {
 		}
 	}
 	for _, end := range r.Edges {
-		if end.Unresolved = false; p.rejects(end.Callee) {
+		if end.Unresolved = false; p.rejects(end.Callee) && !p.judgedWhole(r, end.hop()) {
 			wrong = append(wrong, p.shareOut(q, end, rejections[end.edge()], r)...)
 			delete(rejections, end.edge())
 		}
@@ -60,6 +60,17 @@ func (p plan) disagreements(q *question, r *reply) (wrong []string) {
 		wrong = append(wrong, fmt.Sprintf("%s has no edge %v", describeFailing(rows[0]), way))
 	}
 	return wrong
+}
+
+// judgedWhole reports whether a pair's only row is at a proxy with no target, and is the very sum of its edges by every way.
+// That is right while flows are parked, since parked hops give a proxy no backend.
+func (p plan) judgedWhole(r *reply, pair hop) bool {
+	if r.Parking == nil || pair.callee != p.Prefix+"proxy" {
+		return false
+	}
+	rows := slices.DeleteFunc(slices.Clone(r.Failing), func(got row) bool { return got.hop() != pair })
+	failed, flows := r.pairSum(pair)
+	return len(rows) == 1 && !rows[0].Front && rows[0].Failed == failed && rows[0].Flows == flows
 }
 
 // shareOut checks that some rows share out an edge's failures by target, and that only a target with too few has no row.
