@@ -57,3 +57,37 @@ func TestARowAtAProxyMayHaveSeveralWaysOnlyAsTheirSumAmidParkedFlows(t *testing.
 		}
 	}
 }
+
+func TestAFailingWayIntoAProxyMayLackARowOnlyIfNoTargetIsKnown(t *testing.T) {
+	other := row{Caller: "cart", Callee: "proxy", Flows: 2, Failed: 2, Front: true}
+	for name, c := range map[string]struct {
+		reply
+		direct int
+		right  bool
+	}{
+		"the pair is well":   {reply{Parking: &parking{}}, 100, true},
+		"the pair fails":     {reply{Parking: &parking{}}, 1, false},
+		"nothing is parked":  {reply{}, 100, false},
+		"it has its backend": {reply{Parking: &parking{}, Edges: []row{other}, Failing: []row{other}}, 100, false},
+	} {
+		c.Edges = append(c.Edges, row{Caller: "web", Callee: "proxy", Flows: c.direct}, row{Caller: "web", Callee: "proxy", Via: []string{"gateway"}, Flows: 15, Failed: 1})
+		if wrong := (plan{}).disagreements(&question{To: time.Time{}.Add(windowLength)}, &c.reply); (len(wrong) == 0) != c.right {
+			t.Errorf("%s: %v", name, wrong)
+		}
+	}
+}
+
+func TestASpellFollowsAMinuteThatIsTooGoodToBePartOfIt(t *testing.T) {
+	failed := []int{2, 0, 0, 4, 0, 0, 1, 0, 0, 3, 0, 6, 1, 0, 0, 4}
+	for name, c := range map[string]struct {
+		course
+		start int
+	}{
+		"a lull that may be chance": {course{[]int{7, 9, 6, 8, 1, 7, 38, 4, 9, 15, 10, 14, 9, 22, 12, 15}, failed}, 0},
+		"a calm minute":             {course{[]int{7, 90, 60, 80, 10, 70, 38, 40, 90, 15, 10, 14, 9, 22, 12, 15}, failed}, 9},
+	} {
+		if got := c.spellStart(0, len(c.flows)); got != c.start {
+			t.Errorf("%s: it starts in window %d", name, got)
+		}
+	}
+}

@@ -62,14 +62,17 @@ func (p plan) disagreements(q *question, r *reply) (wrong []string) {
 	return wrong
 }
 
-// judgedWhole reports whether a pair's only row is at a proxy with no target, and is the very sum of its edges by every way.
-// That is right while flows are parked, since parked hops give a proxy no backend.
+// judgedWhole reports whether a pair that ends at a proxy has the verdict of its edges' sum, by every way and with no target.
+// That is right while flows are parked, since parked hops give a proxy no backend. Then no caller's row has one.
 func (p plan) judgedWhole(r *reply, pair hop) bool {
 	if r.Parking == nil || pair.callee != p.Prefix+"proxy" {
 		return false
 	}
 	rows := slices.DeleteFunc(slices.Clone(r.Failing), func(got row) bool { return got.hop() != pair })
 	failed, flows := r.pairSum(pair)
+	if len(rows) == 0 {
+		return !fails(failed, flows) && !slices.ContainsFunc(r.Failing, func(got row) bool { return got.Front && got.Callee == pair.callee })
+	}
 	return len(rows) == 1 && !rows[0].Front && rows[0].Failed == failed && rows[0].Flows == flows
 }
 

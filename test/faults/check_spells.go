@@ -18,17 +18,28 @@ func (s course) calmBefore(from, end int) int {
 		for ; later-1-start >= minute && (s.failed[later-1] > 0 || sumOf(s.flows[start:later-1]) > 0); later-- {
 			conclusive = conclusive || s.trials(later-1, end).beyond(mostUsual)
 		}
-		calm := s.trials(start, later)
-		if s.trials(later, end).failed > 0 && calm.flows > 0 && (calm.failed == 0 || conclusive && !calm.fails()) {
+		calm, spell := s.trials(start, later), s.trials(later, end)
+		tooGood := !calm.fails() && calm.sigmas(spell.failed/(spell.flows+1)) <= -3
+		if spell.failed > 0 && calm.flows > 0 && (calm.failed == 0 || conclusive && tooGood) {
 			return start
 		}
 	}
 	return from
 }
 
-// spellStart returns the first window of the latest spell in [from, end). It starts where the failures rose above a background, if they did.
+// spellStart returns the first window of the latest spell in [from, end). That follows a minute or more that is not failing.
 func (s course) spellStart(from, end int) int {
-	from = s.calmBefore(from, end)
+	calm := s.calmBefore(from, end)
+	for at := s.riseAfter(calm, end); at < end; at++ {
+		if s.failed[at] > 0 && !s.trials(min(calm, max(from, at-minute)), at).fails() {
+			return at
+		}
+	}
+	return from
+}
+
+// riseAfter returns the window in [from, end) in which the failures rose above a background, or else the first with any.
+func (s course) riseAfter(from, end int) int {
 	first, rise := from+slices.IndexFunc(s.failed[from:end], func(n int) bool { return n > 0 }), end
 	for least := 5.0; ; least = 3 {
 		until := rise
