@@ -49,18 +49,25 @@ With one healthy call among 100 refused ones, at least 98 fail.
 - **Renewals of 0.4.x's terms.** Refusing every term would stop a cluster of old imports for good, so `renewals.go` stays. It asks about an address that no narrower lease hides,
   and refuses if there is none or the token can't read.
 
-Deleted: inodes, the sketches of ports, the sampled pairs from an import's middle, the matching of pairs between a command's files, and the search for an old hold's files.
+Deleted: inodes, the sketches of ports, the sampled pairs from an import's middle, and the search for an old hold's files.
 An import's first and last two flows are exact, cost 32 bytes and only ever refuse, so they stay.
+
+The matching of those pairs between a command's files was deleted too, and came back. The refusal of equal rows suggests `--distinct`, and two overlapping
+files with source ports then counted 200 calls for 185.
+
+At first only the file itself settled its held rows. A job that exports the last minutes again and again, with `--more --skip-covered`, then had no way on: the new export
+was refused alone, and beside the old one for their equal rows. Now a log with at least as many rows at the held times settles them, on the word of that flag.
+Where sent and held rows share time, a cut by time can't part them, and the export is still refused.
 
 ## Limits
 
-Each has two histories with the same files, in which only the user's word differs. The import adds no guess to that word.
+Three were claimed, and a checker who had not written them confirmed one.
 
-| Word | One history | The other | Test |
+| Word | One history | The other | Verdict |
 |---|---|---|---|
-| `--feed` (loads-known-two-feeds) | A log with no ports is cut into two files that overlap | Two machines behind one address log equal rows | `TestUnderAnotherFeedOnlyAnExactCopyIsRefused` |
-| No `--more` | One firewall saw the call | A second one's earlier row is yet to be written | `TestAnEarlierRowOfAnImportedCallIsAWitness` |
-| The very same file | The command is run again | The log was truncated, and got exactly the same rows within their second | `TestAFileCountsOnceOrIsRefused` |
+| No `--more` | One firewall saw the call | A second one's earlier row is yet to be written | A limit. The user has said that the file is complete, which only the first fits. `TestAnEarlierRowOfAnImportedCallIsAWitness` holds the later row to a witness |
+| `--feed` | A log with no ports is cut into two files that overlap | Two machines behind one address log equal rows | A bug, loads-known-two-feeds. The proof has no source ports, but an excerpt with them counts twice too, and its rows do show what it is |
+| The very same file | The command is run again | The log was truncated, and got exactly the same rows within their second | A bug, reruns-1. The answer claims the first with no word from the user, and even under `--distinct` |
 
 ## How it is tested
 
@@ -76,4 +83,4 @@ These tests failed once the rule was in, since they expected an import that it r
 | `TestALogMayGrowAtItsPathFromOneSecondByEqualRows` | It wants the refusal, and the same totals with `--skip-covered` |
 | `TestRowsWithNoSourcePortThatMayBeOneCallNeedTheUsersWord`, 4 cases | They want the refusal |
 | Four tests of finishing 0.4.x's imports | One wants the refusal, and each row once afterwards |
-| `TestATenthOfALogIsRefused…`, and 3 cases of `TestCopiesOfOneLog…` | Gone with their matching |
+| `TestATenthOfALogIsRefused…` | Gone with its matching. It was right, so its story is a known issue |

@@ -84,6 +84,9 @@ func TestCopiesOfOneLogAreRefusedThoughCalledDistinct(t *testing.T) {
 	for name, copies := range map[string][2][]string{
 		"longer":                {log(0, 100, withPort), log(0, 101, withPort)},
 		"longer, with no ports": {log(0, 105, noPort), log(0, 150, noPort)},
+		"longer at its start":   {log(50, 100, withPort), log(0, 100, withPort)},
+		"an excerpt":            {log(45, 65, withPort), log(0, 100, withPort)},
+		"overlapping":           {log(0, 100, withPort), log(85, 185, withPort)},
 	} {
 		cluster := ingesttest.Start(t)
 		for first := range copies {

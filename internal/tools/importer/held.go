@@ -107,7 +107,7 @@ func (im *importer) heldFlows() (all []api.Import) {
 			}
 			place, _ := locate(f)
 			i := api.Import{Name: nameAfter(im.name, strconv.Itoa(len(all))), Feed: c.Feed, Network: c.Network, Digest: c.Digest, Flows: c.Flows, File: label(place)}
-			i.First, i.Last, i.Origin = c.First, c.Last, api.ImportOrigin{Rows: c.Origin.Rows, Sum: c.Origin.Sum}
+			i.First, i.Last, i.Origin = c.First, c.Last, api.ImportOrigin{Rows: c.Origin.Rows, Sum: c.Origin.Sum, Observers: c.file.Observers}
 			reach := span{c.First.UnixNano() - records.ObserverSkew, c.Last.UnixNano() + records.ObserverSkew}
 			if c.file.Observers == "" {
 				reach, i.Origin = reachOf(c), api.ImportOrigin{Rows: f.Own.Count, Sum: sumText(f.Own.First, "")}
@@ -140,6 +140,9 @@ func (p *planner) checkHeld(ctx context.Context) error {
 			continue
 		}
 		atHand, err := p.hasFileOf(ctx, held)
+		if !atHand && err == nil {
+			atHand, err = p.repeats(ctx, held)
+		}
 		if err != nil {
 			return err
 		}
@@ -151,8 +154,11 @@ func (p *planner) checkHeld(ctx context.Context) error {
 			suspects = slices.Concat(suspects, p.pieces, p.held)
 		}
 		if i := slices.IndexFunc(suspects, func(c *piece) bool { return !c.known && held.Overlaps(&c.Import) }); i >= 0 {
-			return fmt.Errorf("%s may go on with calls that were held back from %s, and %w; give this command that file too, and those that it came with",
-				suspects[i].file.Name, title(held), errMayRepeat)
+			step := "give this command that file too, and those that it came with"
+			if held.Origin.Observers != "" && !p.SkipCovered {
+				step += ", or give --skip-covered if this one repeats all that file's rows of those times"
+			}
+			return fmt.Errorf("%s may go on with calls that were held back from %s, and %w; %s", suspects[i].file.Name, title(held), errMayRepeat, step)
 		}
 	}
 	return nil
@@ -170,4 +176,23 @@ func (p *planner) hasFileOf(ctx context.Context, held *api.Import) (found bool, 
 		}
 	}
 	return found, err
+}
+
+// repeats reports whether the command's logs stand in for the one from which some flows were held back. SkipCovered
+// is the user's word that they have the same calls at those times, so they must have at least as many rows there.
+func (p *planner) repeats(ctx context.Context, held *api.Import) (_ bool, err error) {
+	if !p.SkipCovered || held.Origin.Observers == "" {
+		return false, nil
+	}
+	rows, times := 0, timesOf(held)
+	for _, c := range slices.Concat(p.pieces, p.held) {
+		if c.file.Observers != "" && !c.counted && c.SameObserver(held) && timesOf(&c.Import).meets(times) && err == nil {
+			err = p.set.EachFlow(ctx, c.flows, func(flow *wire.Flow, _ wire.Scope) {
+				if times.meets(span{flow.Time, flow.Time}) {
+					rows++
+				}
+			})
+		}
+	}
+	return rows >= held.Flows, err
 }

@@ -41,6 +41,8 @@ func TestRowsWithNoSourcePortThatMayBeOneCallNeedTheUsersWord(t *testing.T) {
 		"of other calls":               {[]string{row(1, "a", 1, 0, 2, 80) + row(1, "b", 3, 0, 2, 80) + row(1, "c", 1, 0, 2, 81)}, false},
 		"minutes apart":                {[]string{row(1, "a", 1, 0, 2, 80) + row(200, "b", 1, 0, 2, 80)}, false},
 
+		"a reply to itself":                {[]string{row(1, "", 1, 0, 1, 5432) + row(1, "", 1, 0, 1, 40000)}, true},
+		"calls to itself":                  {[]string{row(1, "", 1, 0, 1, 5432) + row(2, "", 1, 0, 1, 5432)}, false},
 		"one reply":                        {[]string{both(1, 1, 2000)}, true},
 		"web servers that call each other": {[]string{both(1, 1, 443) + both(1, 2, 8080)}, false},
 		"replies to one caller":            {many(func(i int) string { return both(i, 1, 40000+2*i) }), true},

@@ -66,6 +66,16 @@ func firewalls(r *rand.Rand) history {
 	return h
 }
 
+// oneFirewall writes its rows in order of time.
+func oneFirewall(r *rand.Rand) history {
+	h := history{header: firewallHeader, calls: map[trueCall]int{}}
+	for n, second := 0, 0; n < 80; n, second = n+1, second+r.IntN(12) {
+		h.calls[trueCall{ms: 1000 * second, port: 40000 + n}]++
+		h.write(1000*second, firewallRow(second, "a", 40000+n, "tcp,allow"))
+	}
+	return h
+}
+
 // handshakes are answered, refused or repeated in vain.
 func handshakes(r *rand.Rand) history {
 	h := history{calls: map[trueCall]int{}}
@@ -280,4 +290,58 @@ func TestACallThatIsTurnedDownJustAfterItsCaptureEndsHasFailed(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Each export begins well before the one before it ended, and may have its newest row first. Only a log that is in order of time can be cut by time.
+func TestOverlappingExportsOfALogCountOnceThoughEachHoldsItsEndBack(t *testing.T) {
+	for seed := range uint64(3 * *seeds) {
+		j := job{t: t, r: rand.New(rand.NewPCG(seed, 0)), cluster: ingesttest.Start(t)}
+		h, ordered := firewalls(j.r), seed%3 > 0
+		if ordered {
+			h = oneFirewall(j.r)
+		}
+		slices.SortStableFunc(h.lines, func(a, b line) int { return cmp.Compare(a.ms, b.ms) })
+		path, last := filepath.Join(t.TempDir(), "export"), h.lines[len(h.lines)-1].ms
+		var err error
+		for from, to := 0, 0; to <= last && err == nil; from = to - 200_000 {
+			to += 1000 * (30 + j.r.IntN(100))
+			var rows []string
+			for _, l := range h.lines {
+				if from <= l.ms && l.ms < to {
+					rows = append(rows, l.text)
+				}
+			}
+			if seed%3 == 2 && from <= 0 && to < 100_000 {
+				slices.Reverse(rows)
+			}
+			j.save(path, h.header+strings.Join(rows, ""))
+			err = j.run(Options{Patience: time.Minute, More: to <= last, SkipCovered: true}, path)
+		}
+		for call, n := range j.counted() {
+			if n > h.calls[call] {
+				t.Fatalf("seed %d: %+v counts %d times, and happened %d times", seed, call, n, h.calls[call])
+			}
+		}
+		if (err == nil || ordered) && (!maps.Equal(j.counted(), h.calls) || len(holding(j.cluster)) > 0) {
+			t.Errorf("seed %d: %d of %d calls count, and %q hold: %v", seed, len(j.counted()), len(h.calls), holding(j.cluster), err)
+		}
+	}
+}
+
+func TestAnExportThatLacksHeldRowsDoesNotSettleThem(t *testing.T) {
+	rows := func(seconds ...int) (text string) {
+		for _, second := range seconds {
+			text += firewallRow(second, "a", 40000+second, "tcp,allow")
+		}
+		return firewallHeader + text
+	}
+	cluster := ingesttest.Start(t)
+	mustImportWith(t, cluster, Options{More: true}, rows(1, 2, 100, 110, 120))
+	for _, text := range []string{rows(2, 100, 120, 130), rows(110, 120, 130), rows(2, 100, 110)} {
+		if _, err := importWith(t, cluster, Options{Patience: time.Minute, SkipCovered: true}, text); !errors.Is(err, errMayRepeat) {
+			t.Errorf("got %v for\n%s", err, text)
+		}
+	}
+	mustImportWith(t, cluster, Options{SkipCovered: true}, rows(2, 100, 110, 120, 130))
+	wantAllEnded(t, cluster, 6)
 }

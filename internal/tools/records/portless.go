@@ -60,10 +60,11 @@ func (c crowds) add(scope wire.Scope, r *report) bool {
 // serverPorts are those from which nothing calls, so that no reply goes to one.
 var serverPorts = []uint16{22, 25, 80, 443, 8080, 8443}
 
-// ways has the senders and receivers of the rows with no source port, and says for each whether a row may be a reply.
-type ways map[way]bool
+// ways has the senders and receivers of the rows with no source port. Each has the port of one row, which may be a reply if any is.
+type ways map[way]uint16
 
 // addWays looks for two addresses with rows in both directions, of which one may be a reply.
+// An address that calls itself has those if its rows go to two ports.
 func (s *Set) addWays(file *File, flows []wire.Flow) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -72,13 +73,12 @@ func (s *Set) addWays(file *File, flows []wire.Flow) {
 		if f.SrcPort != 0 || !f.Counts() {
 			continue
 		}
-		mayReply, seen := s.ways[way{f.Src, f.Dst}]
-		mayReply = mayReply || !slices.Contains(serverPorts, f.DstPort)
-		if other, both := s.ways[way{f.Dst, f.Src}]; both && (mayReply || other) && f.Src != f.Dst {
+		mayReply := !slices.Contains(serverPorts, f.DstPort)
+		if back, both := s.ways[way{f.Dst, f.Src}]; both && (mayReply || !slices.Contains(serverPorts, back)) && (f.Src != f.Dst || back != f.DstPort) {
 			s.Untied = fmt.Sprintf("%s: rows go both ways between %v and %v, and no source port shows whether some are replies", file.Name, f.Src.Netip(), f.Dst.Netip())
 		}
-		if seen || len(s.ways) < maxCompared {
-			s.ways[way{f.Src, f.Dst}] = mayReply
+		if _, seen := s.ways[way{f.Src, f.Dst}]; seen && mayReply || !seen && len(s.ways) < maxCompared {
+			s.ways[way{f.Src, f.Dst}] = f.DstPort
 		}
 	}
 }
