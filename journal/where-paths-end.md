@@ -19,4 +19,5 @@ For the same reason `path` names an end only if a second search, through all end
 
 **Noticed.** A pattern with no `*` matched any name that began and ended with it, so `path r db` could answer for `renderer`.
 
-**Left.** A quiet call through a range whose lease ended before both the asked time and the table's horizon is still followed, as quiet.
+**Went wrong.** To spare the disk, a range that had been archived before the asked time was not looked for, so quiet calls were followed through it. Paths now read the archive's last hour, for the services that memory does not show as ranges. `failing` has no quiet calls, and reads no more than before.
+It also took a range for a service that the network had cut off, which then explained a database's outage two calls away. No end of a path is taken for cut off now.

@@ -27,7 +27,8 @@ type graph struct {
 	// Only the whole graph has these.
 	quiet, quietOwn []shard.Sighting
 	detours         detours
-	ranges          func() (map[hop.ServiceID]bool, error)
+	// ranges has those of paths, and ownRanges those of the reading's own time.
+	ranges, ownRanges func() (map[hop.ServiceID]bool, error)
 	// ongoing has the failures that give the troubles.
 	ongoing []failure
 	// rejected has, by target, the calls that failed at fronts and proxies, or were behind a relay that did.
@@ -47,7 +48,7 @@ func isEdge(l shard.Link) bool { return l.Marks&shard.Relay == 0 }
 // wholeGraph sums the parts of a Graph question.
 func (e *Engine) wholeGraph(r *reading, done func(graph)) {
 	direct, indirect := shard.SumLinks(collect(r.parts, func(p *shard.Part) []shard.Link { return p.Links })...), r.edges(nil)
-	g := graph{quiet: r.quiet(), ranges: r.rangeHolders(), unconfirmed: map[shard.Pair]hop.Count{}}
+	g := graph{quiet: r.quiet(), ranges: r.pathRanges(), ownRanges: r.rangeHolders(r.question.From), unconfirmed: map[shard.Pair]hop.Count{}}
 	g.edges, g.relays = r.telling(direct, indirect)
 	g.carriers = carriersOf(indirect)
 	g.quietOwn = r.quietOwnCalls(direct, g.carriers)

@@ -118,6 +118,7 @@ func sparedServices(rows []api.Failing, pairs int, failing []api.FailingService)
 func failingServices(rows []api.Failing, pairs int, cutOff map[string][]string, ranges map[string]bool) []api.FailingService {
 	services, victims, needs := map[string]*api.FailingService{}, map[string]map[string]int64{}, map[string][]string{}
 	listed := standingOut(rows, pairs)
+	maps.DeleteFunc(cutOff, func(name string, _ []string) bool { return stopKind(name, ranges[name]) != "" })
 	for _, row := range rows {
 		row = row.AsJudged()
 		targets, at := meantFor(&row)

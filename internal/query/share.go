@@ -386,7 +386,7 @@ func (s *sharer) finish(r *reading) *Share {
 	share, q := &s.share, &r.question
 	var ranges map[hop.ServiceID]bool
 	if q.Kind == shard.Graph {
-		ranges = r.findRanges(r.rangeHolders())
+		ranges = r.findRanges(r.pathRanges())
 	}
 	share.From, share.To, share.Recent = q.From, q.To, q.Recent
 	share.Marks = Marks{AsOf: r.asOf, Settled: q.Settled.Start(), Final: q.Final.Start()}

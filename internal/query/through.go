@@ -16,18 +16,20 @@ import (
 // Invariant: a path goes on through a name only if that is one program, or the asker has said to. A call to
 // a range, a machine or (unattributed) and a call from it may be those of two programs that share nothing.
 
-// rangeHolders returns a function that finds, once, the services that are ranges in a reading. It keeps none of the reading's rows.
-func (r *reading) rangeHolders() func() (map[hop.ServiceID]bool, error) {
+// rangeHolders returns a function that finds, once, the services that are ranges from a window to a reading's end.
+// It keeps none of the reading's rows.
+func (r *reading) rangeHolders(from hop.Window) func() (map[hop.ServiceID]bool, error) {
 	if r.merged != nil {
 		held := r.merged.ranges
 		return func() (map[hop.ServiceID]bool, error) { return held, nil }
 	}
-	table, q := r.table, r.question
-	return sync.OnceValues(func() (map[hop.ServiceID]bool, error) {
-		// Quiet calls are from before the range, which is no reason to read the disk.
-		from := max((q.From - shard.LookBack).Start(), min(q.From.Start(), table.Horizon()))
-		return table.RangeHolders(from, q.To.Start())
-	})
+	table, to := r.table, r.question.To
+	return sync.OnceValues(func() (map[hop.ServiceID]bool, error) { return table.RangeHolders(from.Start(), to.Start()) })
+}
+
+// pathRanges is rangeHolders for the time of all the calls that a path may take. The quiet ones are from before the reading's.
+func (r *reading) pathRanges() func() (map[hop.ServiceID]bool, error) {
+	return r.rangeHolders(r.question.From - shard.LookBack)
 }
 
 // pathEnds says where a question's paths end.
@@ -56,9 +58,10 @@ func (r *reading) pathEnds(g *graph, through []string) pathEnds {
 	return ends
 }
 
+// rangeNames leaves out the time of quiet calls, so that an alert waits for no disk.
 func (r *reading) rangeNames(g *graph) map[string]bool {
 	names := map[string]bool{}
-	for s := range r.findRanges(g.ranges) {
+	for s := range r.findRanges(g.ownRanges) {
 		names[r.names.Name(s)] = true
 	}
 	return names

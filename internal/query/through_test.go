@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -113,5 +114,40 @@ func TestNoFailureExplainsThatOfARangeOrAMachine(t *testing.T) {
 		if len(services) != 2 || slices.ContainsFunc(services, func(s api.FailingService) bool { return !s.Root || len(s.Needs) > 0 }) {
 			t.Errorf("with calls to and from %s, the failing services are %+v", many, services)
 		}
+	}
+}
+
+// One program's calls to a range fail while another's from it do. That shows no cut in the network, so it explains nothing.
+func TestNoRangeOrMachineIsTakenForCutOff(t *testing.T) {
+	for _, many := range []string{"partners", "node:a"} {
+		n := querytest.New(2, "archiver", "shop", "job", "node:a")
+		leaseRange(n, "203.0.113.0/24", "partners")
+		for _, call := range [][2]string{{"archiver", many}, {many, "shop"}} {
+			n.Add(0, ago(200), 100, call[0], call[1])
+			n.Add(0, ago(40), 100, call[0], call[1]).Fail(100)
+			n.Add(0, ago(10), 100, call[0], call[1]).Fail(100)
+		}
+		n.Add(0, ago(200), 100, "job", "shop")
+		n.Add(0, ago(10), 100, "job", "shop")
+		services := failingOf(t, n, Filter{}).Services
+		if len(services) != 2 || slices.ContainsFunc(services, func(s api.FailingService) bool { return !s.Root }) {
+			t.Errorf("with calls to and from %s, the failing services are %+v", many, services)
+		}
+	}
+}
+
+func TestAQuietCallIsNotFollowedThroughARangeThatHasBeenArchived(t *testing.T) {
+	for _, archived := range []bool{false, true} {
+		n := querytest.New(2, "db", "shop", "archiver")
+		leaseRange(n, "0.0.0.0/0", "outside")
+		n.Lease(api.Event{Kind: api.Release, Time: ago(800).UTC(), Prefix: netip.MustParsePrefix("0.0.0.0/0"), Workload: "outside"})
+		n.Add(0, ago(10), 10, "shop", "db")
+		n.Add(0, ago(900), 10, "outside", "shop")
+		n.Add(0, ago(900), 10, "archiver", "outside")
+		if archived {
+			n.Table.Archive(ago(700), math.MaxInt64)
+		}
+		a := radiusOf(t, n, BlastFilter{Filter: Filter{Callee: "db"}, Depth: MaxDepth})
+		want(t, []any{dependentNamed(a, "archiver").Path, a.StoppedAt}, "[[] [{outside range}]]")
 	}
 }

@@ -18,15 +18,17 @@ type rangeLease struct {
 func (t *Table) RangeHolders(from, to hop.Time) (map[hop.ServiceID]bool, error) {
 	candidates, failure := t.rangeLeases(from)
 	holders := map[hop.ServiceID]bool{}
-	for c := range candidates {
-		if holders[c.service] {
-			continue
-		}
-		spans, err := t.Spans(nil, c.addr, newest, from, to)
-		if err != nil {
-			failure = err
-		} else if slices.ContainsFunc(spans, func(s Span) bool { return s.Party.Service() == c.service }) {
-			holders[c.service] = true
+	for _, from := range slices.Compact([]hop.Time{max(from, t.Horizon()), from}) { // Most are found without the archive.
+		for c := range candidates {
+			if holders[c.service] || from >= to {
+				continue
+			}
+			spans, err := t.Spans(nil, c.addr, newest, from, to)
+			if err != nil {
+				failure = err
+			} else if slices.ContainsFunc(spans, func(s Span) bool { return s.Party.Service() == c.service }) {
+				holders[c.service] = true
+			}
 		}
 	}
 	return holders, failure
