@@ -144,7 +144,7 @@ type LeaseRequest struct {
 	// the source has sent again every acquire, route and word on readiness that still holds.
 	Listed time.Time `json:"listed,omitzero"`
 	// ClusterID repeats the last answer's. Any other cluster lacks events of this source, so
-	// it answers with MustList.
+	// it answers with MustList. At a restored cluster, only a request with this or Listed is part of a listing.
 	ClusterID string `json:"cluster_id,omitempty"`
 	// Relist asks for MustList, for a sender that has lost track of what it has sent.
 	Relist bool `json:"relist,omitempty"`

@@ -386,7 +386,10 @@ func (s *LeaseSource) flush(ctx context.Context, final api.LeaseRequest) ([]TooL
 		} else if err != nil {
 			return tooLate, err
 		}
-		s.hear(answer)
+		if s.hear(answer); needsRestating(&req, answer) {
+			done = false
+			continue
+		}
 		awaited = answer.MustList
 		s.anew = s.anew || beforeList && awaited && len(req.Events) > 0 // The cluster has taken them for part of a listing.
 		for _, late := range answer.TooLate {
@@ -402,6 +405,11 @@ func (s *LeaseSource) flush(ctx context.Context, final api.LeaseRequest) ([]TooL
 		s.run, s.anew = "", true
 	}
 	return tooLate, nil
+}
+
+// needsRestating reports whether a cluster that may have been restored can't tell a request's events from delayed ones.
+func needsRestating(req *api.LeaseRequest, answer api.LeaseResponse) bool {
+	return len(req.Events) > 0 && req.ClusterID == "" && answer.ClusterID != "" && !answer.RestoredAt.IsZero()
 }
 
 // post sends one chunk.

@@ -131,6 +131,7 @@ containers, with leases up to 90 s late.
 | | [Runs of release 0.5.0](runs-of-0.5.0.md) |
 | | [Scheduled backups to object storage](scheduled-backups.md) |
 | | [A silent lease source holds only its scope](scopes.md) |
+| | [A listing is fenced and complete](fenced-listings.md) |
 | | [Every rule about fixed time goes by the source's own](own-fixed-time.md) |
 | | [Readers share work](shared-answers.md) |
 | | [Tests in five minutes on two cores](short-tests.md) |

@@ -111,11 +111,14 @@ func checkKept[K comparable, V any](c *cluster, what string, got, want map[K]V) 
 // checkLeaseRepeats sends every lease request again that is in no epoch. Each must get its first verdict.
 func (c *cluster) checkLeaseRepeats() {
 	c.t.Helper()
+	routing, err := c.client.Routing(c.t.Context())
+	c.check(err)
 	for i, call := range c.Leases {
 		if call.Request.InEpoch() {
 			continue
 		}
 		var again api.LeaseResponse
+		call.Request.ClusterID = routing.ClusterID
 		if c.check(c.post("/v1/leases", call.Request, &again)); !slices.Equal(again.TooLate, call.Response.TooLate) {
 			c.t.Fatalf("a repeat of lease request %d gets %v, and the first got %v", i, again, call.Response)
 		}

@@ -80,6 +80,7 @@ func (c *core) awaitListings(now hop.Time) {
 		s.Holder, s.Rival = instance{}, instance{} // They may have been replaced since.
 		s.Epoch.close()
 		s.Relisted, s.Restarted, s.Replaced = false, false, nil
+		s.Fence.Unnamed, s.Fence.Overtaken, s.Restated = nil, nil, nil
 		if s.DoubtedAt = 0; s.Stopped() && !s.Unlisted && !c.replaying() {
 			s.Unlisted, s.Vouched = true, max(s.reached(), 1)
 		}

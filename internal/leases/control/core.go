@@ -277,6 +277,7 @@ func (c *core) snapshot() (write func(io.Writer) error, files []string) {
 		s.Sources[i].Epoch.Listed = maps.Clone(s.Sources[i].Epoch.Listed)
 		s.Sources[i].Unconfirmed.Events = maps.Clone(s.Sources[i].Unconfirmed.Events)
 		s.Sources[i].LeftOut = maps.Clone(s.Sources[i].LeftOut)
+		s.Sources[i].Fence = s.Sources[i].Fence.clone()
 	}
 	writeTable, files := c.table.Snapshot()
 	return func(w io.Writer) error {

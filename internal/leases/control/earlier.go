@@ -6,6 +6,7 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/progress"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -212,4 +213,23 @@ func (c *core) planV1() {
 		}
 	}
 	c.beginMoves(&plan{Moves: []SlotMove{move}, CloseBefore: c.CloseBefore})
+}
+
+// sparedTerms returns the time by which a term must have run out to need no confirming, given that of a restore or a restart.
+// Releases up to 0.5.1 trusted those, though a release that was lost may have cut them short.
+func (c *core) sparedTerms(at hop.Time) hop.Time {
+	if c.beforeScopes() {
+		return at
+	}
+	return 0
+}
+
+// unvouchStray is what they had in place of the fence. It follows a request whose events are in the table since an extent.
+func (c *core) unvouchStray(s *leaseSource, r *leaseRequest, since lease.Extent) {
+	if !c.beforeScopes() || !c.wasForOldCluster(r) || !s.Stopped() {
+		return
+	}
+	if events := (lease.Listing{}); c.table.NoteUnconfirmed(events, since, c.RestoredAt, c.RestoredAt) != hop.Forever {
+		c.unvouchToo(s, c.table.Unconfirmable(events, s.Name, hop.Forever-1))
+	}
 }

@@ -115,6 +115,8 @@ type leaseRequest struct {
 	Fresh     bool
 	Forgotten Span
 	Services  []api.ServiceLabels
+	// Named says that it has this cluster's id.
+	Named bool
 }
 
 // UnmarshalCBOR also reads the requests of earlier releases, which end at Batch, Refused or Listed.
@@ -184,7 +186,7 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time, m
 		Listed: optionalTime(req.Listed), Relist: req.Relist, Fresh: req.Fresh, EventsOnly: req.EventsOnly,
 		ReleaseOnRetire: req.ReleaseOnRetire, Open: req.Open, Epoch: req.Epoch, Revision: req.Revision, ClockSlow: req.ClockSlow,
 		Unwatched: optionalSpan(req.Unwatched), Stray: req.Relist && req.ClusterID != "",
-		Forgotten: optionalSpan(req.Forgotten), Services: req.Services,
+		Forgotten: optionalSpan(req.Forgotten), Services: req.Services, Named: !req.Relist && req.ClusterID != "",
 	}}.encode(), nil
 }
 

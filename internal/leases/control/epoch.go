@@ -89,7 +89,7 @@ func (c *core) followEpoch(s *leaseSource, r *leaseRequest, newest hop.Time) {
 	if r.Relist && e.Listed != nil {
 		c.unvouchSourceless(s)
 	}
-	c.vouch(&r.Batch)
+	c.vouch(s, &r.Batch)
 	if e.Revision = r.Revision; e.Listed != nil {
 		if c.Listed != nil { // Release 0.5.0 could end the wait for a source in the middle of its listing.
 			c.table.List(c.Listed, &r.Batch)
@@ -127,11 +127,18 @@ func (c *core) endListing(s *leaseSource, r *leaseRequest) {
 	}
 	before := c.table.Extent()
 	ofEvents, afterRestore := !r.inEpoch() && !c.firstClaims(), c.lostTimeIsOpen(s) && !s.Relisted
-	if ofEvents && !afterRestore && (s.Restarted || len(s.Unconfirmed.Events) > 0) {
+	if c.beforeScopes() && ofEvents && !afterRestore && (s.Restarted || len(s.Unconfirmed.Events) > 0) {
 		c.table.SpareReadiness(c.Listed, s.Name, max(r.CompleteBefore, s.reached()))
 	}
-	c.endUnconfirmed(s, r)
 	ends := lease.OwnEnds{UnbrokenFrom: s.UnbrokenFrom, ListingFrom: s.ListingFrom, Progress: s.reached(), Now: r.Arrived}
+	switch {
+	case c.beforeScopes():
+	case s.Interrupted: // The restart may have lost the release that cut a term short.
+		ends.Now = 0
+	case !afterRestore && s.UnbrokenFrom == 0 && len(s.Unconfirmed.Events) > 0: // It was only asked to confirm, and has lost nothing.
+		ends.Progress = 0
+	}
+	c.endUnconfirmed(s, r)
 	switch {
 	case ofEvents && !afterRestore:
 		if c.table.ListEnded(c.Listed, s.Name, ends); s.UnbrokenFrom != 0 && !replays {

@@ -74,6 +74,7 @@ func (c *core) followFreshRun(r *leaseRequest) {
 func (c *core) doubt(s *leaseSource) {
 	s.DoubtedAt = max(c.Clock, c.listingDue(s)+1)
 	s.Epoch.close()
+	s.Fence.Unnamed, s.Fence.Overtaken, s.Restated = nil, nil, nil
 	if s.Stopped() {
 		s.Former, s.Order.Now = cmp.Or(s.Vouched, s.reached()), 0
 		if s.Interrupted && s.Stated > noProgress { // Ending gave it the rest of a window, which it did not watch.
@@ -102,7 +103,7 @@ func (c *core) vouchers() map[string]lease.Listing {
 }
 
 // followListing takes a request's part in its source's listing.
-func (c *core) followListing(s *leaseSource, r *leaseRequest, listing *lease.Batch, newest hop.Time) {
+func (c *core) followListing(s *leaseSource, r *leaseRequest, listing *lease.Batch, newest hop.Time) *api.Error {
 	switch {
 	case s.isImport() && !c.replaying():
 		if s.stale() { // An earlier release restored it.
@@ -124,15 +125,11 @@ func (c *core) followListing(s *leaseSource, r *leaseRequest, listing *lease.Bat
 	case s.Unlisted && (r.Relist || !r.EventsOnly):
 		c.followReturn(s, r, newest)
 	}
-	if c.Listed != nil {
-		c.table.List(c.Listed, listing)
-	}
-	c.table.Strike(s.LeftOut, listing)
-	if c.wasForOldCluster(r) {
-		c.vouch(r.Batch.WithoutStartsBefore(c.RestoredAt))
+	if c.list(s, r, listing); c.mayPredateRestore(s, r) {
+		c.vouch(s, r.Batch.WithoutStartsBefore(c.RestoredAt))
 		c.followEnds()
 	} else {
-		c.vouch(&r.Batch)
+		c.vouch(s, &r.Batch)
 	}
 	if r.isImported() {
 		c.withdrawSecondHand(s)
@@ -140,10 +137,14 @@ func (c *core) followListing(s *leaseSource, r *leaseRequest, listing *lease.Bat
 	if c.Unvouched.Deferred && !r.isImported() { // No request shows that its source was not at work before the restore.
 		c.unvouch()
 	}
-	if s.stale() && !r.Relist && r.Listed == c.listingDue(s) {
+	if refusal := c.checkFenced(s, r); refusal != nil {
+		return refusal
+	}
+	if c.endsListing(s, r) {
 		c.endListing(s, r)
 	}
 	c.askToConfirm(s, r)
+	return nil
 }
 
 // followReturn hears a source that had stopped before a restore. It is stale only while it would be awaited
@@ -206,6 +207,7 @@ func (c *core) excuse(s *leaseSource) {
 func (c *core) stopAwaiting(s *leaseSource, end hop.Time) {
 	s.BackedUpAt, s.Interrupted, s.Aside, s.Replaced = 0, false, progress.Source{}, nil
 	s.Unlisted, s.Restarted, s.Strayed, s.Delayed = s.Unlisted && !s.Restarted, false, false, unconfirmed{}
+	s.Fence.Unnamed, s.Fence.Overtaken = nil, nil
 	awaited, leftOut := c.staleSources(), lease.Listing{}
 	for i := range c.Sources {
 		if other := &c.Sources[i]; other != s {

@@ -135,5 +135,5 @@ func (c *core) withdrawSecondHand(of *leaseSource) {
 // unvouchSourceless is for a source that has lost its record, and so can't remove the routes that it sent
 // before routes named their sources. Any of its middleboxes' may be such a one.
 func (c *core) unvouchSourceless(s *leaseSource) {
-	c.unvouchToo(c.table.SourcelessRoutes(s.Name, c.FixedBefore))
+	c.unvouchToo(s, c.table.SourcelessRoutes(s.Name, c.fixedFor(s)))
 }

@@ -242,7 +242,7 @@ func TestAListingKeepsWhatARestoredClusterHasSeenBeginAndEnd(t *testing.T) {
 	}})
 	s = s.startFrom(bytes.NewBuffer(snapshotOf(s, s.core)), s.now)
 	s.list("sched", next, leased(1600, 2, "listed"), leased(1600, 3, "new"))
-	s.wantHolders(1500, "job", "cron", "", "")
+	s.wantHolders(1500, "job", "", "", "") // The old cluster may have had cron's release.
 	s.wantHolders(1700, "", "next", "listed", "new")
 }
 

@@ -49,11 +49,11 @@ func (d *desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer d.Unlock()
 	id := fmt.Sprint(d.StartedAt)
 	req.Relist, req.Clock = req.Relist || req.ClusterID != "" && req.ClusterID != id, at(d.now)
-	if req.ClusterID == id { // As a node does.
+	if req.ClusterID == id && req.Relist { // As a node does.
 		req.ClusterID = ""
 	}
 	if d.cut == nil || !d.cut() {
-		if answer, refusal := d.try(req); refusal == nil && (d.cut == nil || !d.cut()) {
+		if answer, refusal := d.tryAsIs(req); refusal == nil && (d.cut == nil || !d.cut()) {
 			answer.ClusterID = id
 			_ = json.NewEncoder(w).Encode(answer)
 			return
@@ -498,7 +498,7 @@ func TestAfterARestartAListEndsOnlyTheReadinessThatItSpeaksFor(t *testing.T) {
 		since  int
 		listed []api.Event
 		stands bool
-	}{{400, nil, true}, {950, other, true}, {400, other, false}} {
+	}{{400, nil, false}, {950, other, true}, {400, other, false}} {
 		d, s := restarted(t, api.Event{Kind: api.Unready, Time: at(c.since), Service: "db"}, leased(600, 0, "unconfirmed"))
 		d.report(s, nil, c.listed, 510)
 		d.report(s, nil, c.listed, 900)

@@ -153,7 +153,16 @@ func (s *scenario) silence(log, n, since int) {
 	r.Quiet, r.Silent, r.HoldAll, r.Onsets = n, n, sec(since), progress.Onsets{10: n}
 }
 
+// try is for a sender that repeats the cluster's id, as the manual says.
 func (s *scenario) try(req api.LeaseRequest) (api.LeaseResponse, *api.Error) {
+	s.Helper()
+	if !req.Relist && !req.InEpoch() {
+		req.ClusterID = "this"
+	}
+	return s.tryAsIs(req)
+}
+
+func (s *scenario) tryAsIs(req api.LeaseRequest) (api.LeaseResponse, *api.Error) {
 	s.Helper()
 	data, refusal := encodeLeases(s.table, &req, sec(s.now), s.memory)
 	if refusal != nil {

@@ -77,6 +77,9 @@ type leaseSource struct {
 	// Delayed has the events that its Successor overtook, and that came during a listing. They are unconfirmed after that. Snapshots share it.
 	Delayed   unconfirmed `cbor:",omitzero"`
 	Successor successor   `cbor:",omitzero"`
+	Fence     fence       `cbor:",omitzero"`
+	// Restated has the plain events that it has listed before it was Renewable, until the cluster has renewed them. Snapshots share it.
+	Restated []lease.Batch `cbor:",omitempty"`
 	// Outdated is the last sender that was refused, until the source is retired or declared.
 	Outdated sender `cbor:",omitzero"`
 	// Former is the progress that it had when that was last taken back.
@@ -196,9 +199,15 @@ func (c *core) retire(name string) *api.Error {
 		}
 	}
 	if len(s.Unconfirmed.Events) > 0 && s.Relisted && c.lostTimeIsOpen(s) && !s.Stopped() {
-		c.unvouchToo(c.table.Unconfirmable(s.Unconfirmed.Events, name))
+		if c.beforeScopes() {
+			c.unvouchToo(s, c.table.Unconfirmable(s.Unconfirmed.Events, name, hop.Forever-1))
+		} else {
+			c.unvouchUnrestated(s, s.Unconfirmed.Events)
+		}
 	}
 	s.Retire()
+	c.closeFence(s)
+	s.Restated = nil
 	c.unlabel(name)
 	s.Epoch.close()
 	s.Holder, s.Rival, s.Outdated = instance{}, instance{}, sender{}
@@ -230,19 +239,6 @@ func (c *core) undoNeedlessRenewals(r *leaseRequest) (removed []int) {
 		}
 	}
 	return nil
-}
-
-// offerRenewal follows a request.
-//
-// Invariant: a source is asked to renew its plain events only once the cluster has all that other sources may have ended them with.
-func (c *core) offerRenewal(s *leaseSource) {
-	owes := func(o leaseSource) bool {
-		behind := o.Name != s.Name && !o.Stopped() && (o.stale() || o.Progress < s.RetiredAt) && c.fixedFor(&o) < s.RetiredAt
-		return behind && (!o.PassedOver || c.table.HasLeasedIn(s.Name, o.Name))
-	}
-	if s.RetiredPlain && !s.Renewable && (c.oldestFixed() >= s.RetiredAt || !slices.ContainsFunc(c.Sources, owes)) {
-		s.Renewable, s.RetirementListed = true, false
-	}
 }
 
 // releasedSources returns those whose retirement has taken back all their leases.
@@ -315,15 +311,19 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	}
 	c.noteUnconfirmed(s, r, before)
 	c.noteOvertaken(s, r, before, newest)
+	c.noteFenced(s, r, before)
 	c.doubtNews(before)
 	c.doubtUnwatched(s, r)
 	if r.inEpoch() {
 		c.followEpoch(s, r, newest)
-	} else if c.followListing(s, r, listing, newest); !s.stale() && !r.EventsOnly {
+	} else if refusal := c.followListing(s, r, listing, newest); refusal != nil {
+		return &result{Refusal: refusal}
+	} else if !s.stale() && !r.EventsOnly {
 		c.hear(s, r, newest)
 	}
 	c.followStray(s, r, known)
 	c.unvouchStray(s, r, before)
+	c.closeFence(s)
 	c.offerRenewal(s)
 	c.noteSender(s, r)
 	if r.Clock != 0 {

@@ -51,10 +51,10 @@ func (c *core) noteOvertaken(s *leaseSource, r *leaseRequest, since lease.Extent
 		return
 	}
 	u := unconfirmed{Events: lease.Listing{}, AskAfter: newest}
-	if u.From = c.table.NoteUnconfirmed(u.Events, since, s.Successor.At); s.stale() || r.Relist {
-		s.Delayed = s.Delayed.with(u)
-	} else {
+	if u.From = c.table.NoteUnconfirmed(u.Events, since, s.Successor.At, c.sparedTerms(s.Successor.At)); !s.stale() && !r.Relist {
 		s.Unconfirmed = s.Unconfirmed.with(u)
+	} else if c.beforeScopes() || r.Run == "" { // The fence goes by runs.
+		s.Delayed = s.Delayed.with(u)
 	}
 }
 
@@ -67,7 +67,7 @@ func (c *core) noteUnconfirmed(s *leaseSource, r *leaseRequest, since lease.Exte
 	if events == nil {
 		events = lease.Listing{}
 	}
-	if from := min(s.Unconfirmed.holdsFrom(), c.table.NoteUnconfirmed(events, since, c.RestoredAt)); len(events) > 0 {
+	if from := min(s.Unconfirmed.holdsFrom(), c.table.NoteUnconfirmed(events, since, c.RestoredAt, c.sparedTerms(c.RestoredAt))); len(events) > 0 {
 		s.Unconfirmed.Events, s.Unconfirmed.From = events, from
 	}
 }
@@ -75,15 +75,6 @@ func (c *core) noteUnconfirmed(s *leaseSource, r *leaseRequest, since lease.Exte
 // wasForOldCluster reports whether a restored cluster has a source's own request that was meant for another.
 func (c *core) wasForOldCluster(r *leaseRequest) bool {
 	return r.Stray && c.RestoredAt != 0 && !r.inEpoch() && !r.isImported()
-}
-
-// unvouchStray follows a request whose events are in the table since an extent.
-//
-// Invariant: what may have ended at the old cluster gives no owner for want of a source to ask.
-func (c *core) unvouchStray(s *leaseSource, r *leaseRequest, since lease.Extent) {
-	if events := (lease.Listing{}); c.wasForOldCluster(r) && s.Stopped() && c.table.NoteUnconfirmed(events, since, c.RestoredAt) != hop.Forever {
-		c.unvouchToo(c.table.Unconfirmable(events, s.Name))
-	}
 }
 
 // askToConfirm makes a source stale once its unconfirmed events are all that it holds settling for, so that one listing does for many.
@@ -103,10 +94,10 @@ func (c *core) askToConfirm(s *leaseSource, r *leaseRequest) {
 func (c *core) endUnconfirmed(s *leaseSource, r *leaseRequest) {
 	var next unconfirmed
 	if s.Restarted && !r.Last && !r.inEpoch() {
-		next.Events, next.From, next.AskAfter = c.table.PutOff(c.Listed, s.Name, max(r.CompleteBefore, s.reached()))
+		next.Events, next.From, next.AskAfter = c.table.PutOff(c.Listed, s.Name, max(r.CompleteBefore, s.reached()), !c.beforeScopes())
 	}
-	if len(s.Unconfirmed.Events) > 0 {
-		c.table.EndUnconfirmed(c.Position, s.Unconfirmed.Events, c.Listed, s.Name, c.fixedFor(s))
+	if due := s.Unconfirmed.with(unconfirmed{Events: s.Fence.Starts}); len(due.Events) > 0 {
+		c.table.EndUnconfirmed(c.Position, due.Events, c.Listed, s.Name, c.fixedFor(s))
 	}
-	s.Unconfirmed = next.with(s.Delayed)
+	s.Unconfirmed, s.Fence.Starts = next.with(s.Delayed), nil
 }

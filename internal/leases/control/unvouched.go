@@ -52,36 +52,38 @@ func (c *core) noteUnvouched() {
 	}
 }
 
-func (c *core) unvouch() {
+func (c *core) unvouch() { c.unvouchFrom(c.FixedBefore) }
+
+func (c *core) unvouchFrom(from hop.Time) {
 	u := &c.Unvouched
-	c.table.Rival(c.Position, u.Leases, c.FixedBefore)
+	c.table.Rival(c.Position, u.Leases, from)
 	u.ReviewAt, u.Deferred = c.Uptime+reviewSpacing, false
 	u.Spells = slices.Clone(u.Spells)
 	for i := range u.Spells {
-		u.Spells[i].To = min(u.Spells[i].To, c.FixedBefore)
+		u.Spells[i].To = min(u.Spells[i].To, from)
 	}
-	_, held := c.table.StillUnvouched(u.Leases, c.FixedBefore)
+	_, held := c.table.StillUnvouched(u.Leases, from)
 	for _, h := range slices.SortedFunc(maps.Keys(held), func(a, b lease.Held) int {
 		return cmp.Or(cmp.Compare(a.Service, b.Service), cmp.Compare(a.Source, b.Source))
 	}) {
-		u.Spells = append(u.Spells, Unvouched{Service: h.Service, Source: h.Source, From: c.FixedBefore, To: hop.Forever})
+		u.Spells = append(u.Spells, Unvouched{Service: h.Service, Source: h.Source, From: from, To: hop.Forever})
 	}
 }
 
-// unvouchToo adds to the leases and routes that count only once they are sent again.
-func (c *core) unvouchToo(more lease.Listing) {
+// unvouchToo adds to the leases and routes that count only once they are sent again, on account of a source.
+func (c *core) unvouchToo(s *leaseSource, more lease.Listing) {
 	if len(more) == 0 || c.firstClaims() {
 		return
 	}
 	if maps.Copy(more, c.Unvouched.Leases); len(more) > len(c.Unvouched.Leases) {
 		c.Unvouched.Leases = more
-		c.unvouch()
+		c.unvouchFrom(c.fixedFor(s))
 	}
 }
 
 // vouch follows a batch, whoever has sent it.
-func (c *core) vouch(b *lease.Batch) {
-	if c.table.Vouch(c.Position, c.Unvouched.Leases, b, c.FixedBefore) {
+func (c *core) vouch(s *leaseSource, b *lease.Batch) {
+	if c.table.Vouch(c.Position, c.Unvouched.Leases, b, c.fixedFor(s)) {
 		c.reviewSoon()
 	}
 }

@@ -54,6 +54,7 @@ func (c *core) advance() {
 	if !outage && !c.Crowding.Leases.holds(c.Uptime) {
 		c.inferProgress()
 	}
+	c.renewRestated()
 	c.fix(min(c.leasesCompleteBefore(), c.Imports.HeldAt(), c.Clock).Floor())
 	wasSettled, wasFinal := c.published()
 	c.SettledBefore = max(c.SettledBefore, min(f.Settled, c.FixedBefore).Floor())

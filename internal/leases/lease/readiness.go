@@ -2,6 +2,7 @@ package lease
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"sort"
@@ -103,12 +104,23 @@ func (t *Table) statementBy(source sourceID, b *Batch, e *Event) statement {
 	return s
 }
 
+// lastWords yields what a source has last said of each service, unless that has been withdrawn.
+func (t *readinessTable) lastWords(source sourceID) iter.Seq[statement] {
+	return func(yield func(statement) bool) {
+		for _, service := range slices.Sorted(maps.Keys(t.byService)) {
+			said := saidBy(t.byService[service], source, hop.Forever)
+			if n := len(said); n > 0 && said[n-1].State < saysNothing && !yield(said[n-1]) {
+				return
+			}
+		}
+	}
+}
+
 // withdraw ends what a source has last said, unless it is listed, at progress or that statement.
 func (t *readinessTable) withdraw(source sourceID, progress hop.Time, as readyState, listed Listing) {
-	for _, service := range slices.Sorted(maps.Keys(t.byService)) {
-		said := saidBy(t.byService[service], source, hop.Forever)
-		if n := len(said); n > 0 && said[n-1].State < saysNothing && !listed[said[n-1].fingerprint()] {
-			t.add([]statement{{Service: service, Source: source, Time: max(progress, said[n-1].Time), State: as}})
+	for s := range t.lastWords(source) {
+		if !listed[s.fingerprint()] {
+			t.add([]statement{{Service: s.Service, Source: source, Time: max(progress, s.Time), State: as}})
 		}
 	}
 }

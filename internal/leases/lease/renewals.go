@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -32,6 +33,58 @@ func (t *Table) RemoveOverruled(b *Batch, at hop.Time) (removed []int) {
 	}
 	b.Events = kept
 	return removed
+}
+
+// PlainStarts returns a batch's plain acquires and routes, less what the archive has said of them.
+func (b Batch) PlainStarts() Batch {
+	plain := Batch{Source: b.Source, Network: b.Network}
+	for _, e := range b.Events {
+		if !e.UntilReleased && !e.Sighted && (e.Kind == acquire || e.Backend != "") {
+			e.Archived, e.From, e.Copies, e.Superseded, e.Ended, e.Lapsed = false, 0, nil, false, false, false
+			plain.Events = append(plain.Events, e)
+		}
+	}
+	return plain
+}
+
+// SplitRoutes returns a batch's other events, and its routes.
+func (b Batch) SplitRoutes() (others, routes Batch) {
+	others, routes = b, b
+	others.Events = slices.DeleteFunc(slices.Clone(b.Events), func(e Event) bool { return e.Kind == route })
+	routes.Events = slices.DeleteFunc(slices.Clone(b.Events), func(e Event) bool { return e.Kind != route })
+	return others, routes
+}
+
+// Renew adds the renewals that a source would send for some PlainStarts. Those from before its retirement get the time of that,
+// and those up to through are shifted. It skips what anything else has ended, and what is too old to tell.
+func (t *Table) Renew(at Position, b Batch, retiredAt, through, shift, fixedBefore hop.Time) {
+	listed := b.Events
+	b.Events, b.Cuts = nil, t.cuts
+	for _, e := range listed {
+		began, last := e.Time, true
+		if e.Time = retiredAt; began >= retiredAt {
+			e.Time = began + shift
+		}
+		t.eachStart(&b, &e, func(_ sourceID, time hop.Time) { last = last && (time <= began || time > e.Time) })
+		if last && began <= max(through, retiredAt-1) && e.Time >= t.horizon && (e.End == 0 || e.End > e.Time) && !t.isReleased(&b, &e, began) {
+			b.Events = append(b.Events, e)
+		}
+	}
+	t.Unshift(&b, retiredAt, through, shift, true)
+	_, _ = t.Apply(at, b, fixedBefore) // If it is refused, they have no owner until their source renews them.
+}
+
+// isReleased reports whether a sender has released an acquire's workload between a time and its own.
+func (t *Table) isReleased(b *Batch, e *Event, since hop.Time) bool {
+	return e.Kind == acquire && slices.ContainsFunc(t.store.appendRecords(nil, t.addressOf(b, e), newest, 0, hop.Forever), func(r record) bool {
+		return r.is(isRelease) && !r.is(imposed) && since <= r.time && r.time <= e.Time && bytes.Equal(r.workload, e.Workload)
+	})
+}
+
+// HasRouted reports whether a source has a plain route in memory.
+func (t *Table) HasRouted(source string) bool {
+	id := t.sources.lookup(source)
+	return slices.ContainsFunc(t.routes.records, func(r routeRecord) bool { return r.Source == id && !r.Promised })
 }
 
 // eachStart visits what memory has that may have ended an earlier event like e. It visits nothing if e is stored already.

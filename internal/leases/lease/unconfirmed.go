@@ -10,12 +10,12 @@ import (
 // Events come in any order, so one that reaches a restored cluster may have been overtaken by its end,
 // which went to the old one. It is unconfirmed until it is listed, or its release has come.
 
-// NoteUnconfirmed adds the acquires and routes from before a time that are new since a size. It returns
-// from when the first of them counts, or hop.Forever.
-func (t *Table) NoteUnconfirmed(unconfirmed Listing, since Extent, before hop.Time) hop.Time {
+// NoteUnconfirmed adds the acquires and routes from before a time that are new since a size, but for the terms that have run out by another.
+// It returns from when the first of them counts, or hop.Forever.
+func (t *Table) NoteUnconfirmed(unconfirmed Listing, since Extent, before, ranOut hop.Time) hop.Time {
 	from := hop.Forever
 	for r := range t.recordsSince(since) {
-		if !r.is(isRelease|isClaim|sighted|recalled) && r.party != 0 && r.time < before && before < r.end() {
+		if !r.is(isRelease|isClaim|sighted|recalled) && r.party != 0 && r.time < before && ranOut < r.end() {
 			unconfirmed[r.fingerprint()], from = true, min(from, r.from)
 		}
 	}
@@ -27,9 +27,9 @@ func (t *Table) NoteUnconfirmed(unconfirmed Listing, since Extent, before hop.Ti
 	return from
 }
 
-// PutOff spares a source's acquires and routes from a time on that its listing has left out. It returns
-// those that are then unconfirmed, and bounds for their times.
-func (t *Table) PutOff(listed Listing, source string, from hop.Time) (unconfirmed Listing, first, last hop.Time) {
+// PutOff spares a source's acquires and routes from a time on that its listing has left out, and with words its last ones on readiness.
+// It returns those that are then unconfirmed, and bounds for their times.
+func (t *Table) PutOff(listed Listing, source string, from hop.Time, words bool) (unconfirmed Listing, first, last hop.Time) {
 	id := t.sources.lookup(source)
 	unconfirmed, first = Listing{}, hop.Forever
 	putOff := func(fingerprint uint64, at hop.Time) {
@@ -45,6 +45,11 @@ func (t *Table) PutOff(listed Listing, source string, from hop.Time) (unconfirme
 	for _, r := range t.routes.records {
 		if r.Source == id && r.Event.Time >= from && t.standsUntil(&r) > r.From {
 			putOff(r.fingerprint(), r.Event.Time)
+		}
+	}
+	for s := range t.readiness.lastWords(id) {
+		if words && s.Time >= from {
+			putOff(s.fingerprint(), s.Time)
 		}
 	}
 	return t.StillUnconfirmed(unconfirmed, source), first, last
@@ -71,20 +76,44 @@ func (t *Table) StillUnconfirmed(unconfirmed Listing, source string) Listing {
 			still[r.fingerprint()] = true
 		}
 	}
+	for s := range t.readiness.lastWords(id) {
+		if unconfirmed[s.fingerprint()] {
+			still[s.fingerprint()] = true
+		}
+	}
 	return still
 }
 
-// Unconfirmable returns, as Unvouched does, those of a source's that nothing ends, and that no other source has sent.
-func (t *Table) Unconfirmable(unconfirmed Listing, source string) Listing {
+// WouldEnd reports whether a listing leaves out any of some events of a source that still hold at a time.
+func (t *Table) WouldEnd(listed, events Listing, source string, now hop.Time) bool {
+	if len(events) == 0 {
+		return false
+	}
+	id, lacks := t.sources.lookup(source), func(fingerprint uint64) bool { return events[fingerprint] && !listed[fingerprint] }
+	for copies := range t.held(now, func(e *event) bool { return e.source == id }) {
+		if lacks(copies[0].fingerprint()) {
+			return true
+		}
+	}
+	for s := range t.readiness.lastWords(id) {
+		if lacks(s.fingerprint()) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(t.routes.records, func(r routeRecord) bool { return lacks(r.fingerprint()) && t.standsUntil(&r) > now })
+}
+
+// Unconfirmable returns, as Unvouched does, those of a source's that hold after a time, and that no other source has sent.
+func (t *Table) Unconfirmable(unconfirmed Listing, source string, after hop.Time) Listing {
 	id, unvouched := t.sources.lookup(source), Listing{}
 	isOthers := func(s sourceID) bool { return s != id }
-	for copies := range t.held(hop.Forever-1, func(e *event) bool { return e.source == id }) {
+	for copies := range t.held(after, func(e *event) bool { return e.source == id }) {
 		if r := &copies[0]; unconfirmed[r.fingerprint()] && !sentBy(copies, isOthers) {
 			unvouched[r.fingerprint()], unvouched[r.tenantKey()] = true, true
 		}
 	}
 	for _, r := range t.routes.records {
-		if unconfirmed[r.fingerprint()] && t.standsUntil(&r) == hop.Forever {
+		if unconfirmed[r.fingerprint()] && t.standsUntil(&r) > max(after, r.From) {
 			unvouched[r.Event.fingerprint()] = true
 		}
 	}
@@ -111,9 +140,19 @@ func (t *Table) EndUnconfirmed(at Position, unconfirmed, listed Listing, source 
 		return still[copies[0].fingerprint()]
 	})
 	t.withdrawStaleRoutes(listed, id, fixedBefore, func(c routeCopy) bool { return still[c.fingerprint()] })
+	var ends []statement
+	for s := range t.readiness.lastWords(id) {
+		if still[s.fingerprint()] && !listed[s.fingerprint()] {
+			s.State = leftOut
+			ends = append(ends, s)
+		}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.readiness.add(ends)
 }
 
-// SpareReadiness lists a source's words on readiness from a time on, or all of them if its listing has none.
+// SpareReadiness lists a source's words on readiness from a time on, or all of them if its listing has none, as release 0.5.1 did.
 func (t *Table) SpareReadiness(listed Listing, source string, from hop.Time) {
 	id := t.sources.lookup(source)
 	spoken := slices.ContainsFunc(t.readiness.all, func(s statement) bool { return s.Source == id && listed[s.fingerprint()] })

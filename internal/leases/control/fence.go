@@ -1,0 +1,112 @@
+package control
+
+import (
+	"maps"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+// A fence keeps apart the events of requests that may be from before a restore or a restart, and so may have been
+// overtaken by their ends. A request is from after a restore if it repeats the new cluster's id or its restored_at.
+//
+// Invariant: such an event is no part of a listing, vouches for nothing, and outlives its source only with a rival.
+type fence struct {
+	// Starts has the acquires and routes that were new in them, and that have not been restated.
+	Starts lease.Listing `cbor:",omitempty"`
+	// Unnamed has what came with no cluster's id during a listing.
+	Unnamed lease.Listing `cbor:",omitempty"`
+	// Overtaken has, by run, what the source's Successor overtook during a listing. Only that run can end the listing with it.
+	Overtaken map[string]lease.Listing `cbor:",omitempty"`
+}
+
+func (f fence) clone() fence {
+	f.Starts, f.Unnamed, f.Overtaken = maps.Clone(f.Starts), maps.Clone(f.Unnamed), maps.Clone(f.Overtaken)
+	for run, listed := range f.Overtaken {
+		f.Overtaken[run] = maps.Clone(listed)
+	}
+	return f
+}
+
+// mayPredateRestore reports whether a source's own request may have been made for the cluster that a restore has replaced.
+func (c *core) mayPredateRestore(s *leaseSource, r *leaseRequest) bool {
+	named := r.Named || r.Listed != 0 && r.Listed == c.listingDue(s)
+	return c.wasForOldCluster(r) || !c.beforeScopes() && c.lostTimeIsOpen(s) && !named && !r.inEpoch() && !r.isImported()
+}
+
+// noteFenced follows a request whose events are in the table since an extent.
+func (c *core) noteFenced(s *leaseSource, r *leaseRequest, since lease.Extent) {
+	switch f := &s.Fence; {
+	case c.beforeScopes():
+	case !c.lostTimeIsOpen(s):
+		f.Starts = nil
+	case c.mayPredateRestore(s, r):
+		f.Starts = orEmpty(f.Starts)
+		c.table.NoteUnconfirmed(f.Starts, since, c.RestoredAt, 0)
+	case len(f.Starts) > 0 && !r.isImported():
+		restated := lease.Listing{}
+		c.table.List(restated, &r.Batch)
+		maps.DeleteFunc(f.Starts, func(fingerprint uint64, _ bool) bool { return restated[fingerprint] })
+	}
+}
+
+func orEmpty(l lease.Listing) lease.Listing {
+	if l == nil {
+		return lease.Listing{}
+	}
+	return l
+}
+
+// list adds what counts of a request to the listing, or keeps it apart.
+func (c *core) list(s *leaseSource, r *leaseRequest, b *lease.Batch) {
+	overtaken := r.Run != "" && s.Successor.overtook(r) && !r.isImported() && !c.beforeScopes()
+	switch f := &s.Fence; {
+	case c.mayPredateRestore(s, r):
+		if s.stale() && !c.beforeScopes() {
+			f.Unnamed = orEmpty(f.Unnamed)
+			c.table.List(f.Unnamed, b)
+		}
+		return
+	case overtaken && s.stale() && !c.endsListing(s, r):
+		if f.Overtaken == nil {
+			f.Overtaken = map[string]lease.Listing{}
+		}
+		f.Overtaken[r.Run] = orEmpty(f.Overtaken[r.Run])
+		c.table.List(f.Overtaken[r.Run], b)
+		return
+	case c.Listed != nil:
+		if c.table.List(c.Listed, b); c.endsListing(s, r) {
+			maps.Copy(c.Listed, f.Overtaken[r.Run])
+		}
+	}
+	c.table.Strike(s.LeftOut, b)
+	c.keepForRenewal(s, r, b)
+}
+
+func (c *core) endsListing(s *leaseSource, r *leaseRequest) bool {
+	return s.stale() && !r.Relist && r.Listed == c.listingDue(s)
+}
+
+// checkFenced refuses to end a listing whose sender does not repeat the cluster's id, and may count on requests that were kept apart.
+func (c *core) checkFenced(s *leaseSource, r *leaseRequest) *api.Error {
+	if r.Named || !c.endsListing(s, r) || !c.table.WouldEnd(c.Listed, s.Fence.Unnamed, s.Name, r.Arrived) {
+		return nil
+	}
+	return api.Errorf(api.CodeInvalid, "this listing lacks events that source %q has sent without cluster_id since the restore, and those can't be told "+
+		"from delayed ones; repeat the last answer's cluster_id in every request, and send the whole listing again", s.Name)
+}
+
+// unvouchUnrestated is for a source that has stopped, and so can't be asked about some events.
+func (c *core) unvouchUnrestated(s *leaseSource, events lease.Listing) {
+	if len(events) > 0 {
+		c.unvouchToo(s, c.table.Unconfirmable(c.table.StillUnconfirmed(events, s.Name), s.Name, c.fixedFor(s)))
+	}
+}
+
+// closeFence follows a request or a retirement.
+func (c *core) closeFence(s *leaseSource) {
+	if s.Stopped() && c.lostTimeIsOpen(s) {
+		c.unvouchUnrestated(s, s.Fence.Starts)
+		s.Fence.Starts = nil
+	}
+}

@@ -1,0 +1,61 @@
+# A listing is fenced and complete
+
+## The problem
+
+Claims have epochs: a request of a closed one changes nothing. Plain events had no such fence. A request that was made before a restore or a
+restart counted as part of the listing after it, though the release of its lease had been lost. Each earlier fix had covered one shape: an open
+lease in a request that names the old cluster. Terms, leases with a successor, repeats and senders with no `cluster_id` were all left.
+Readiness had an exception for listings with no word of it, which was wrong in both directions.
+
+## The rule
+
+After a restore, a restart or a retirement, a source's leases, routes and readiness count only once it has restated them under the new token.
+
+| After | The token | Without it |
+|---|---|---|
+| A restore | The new `cluster_id`, or `listed` with the new `restored_at` | The event is stored, but lists nothing and vouches for nothing. A listing that leaves it out ends it as it begins, unless it has its release. If its source stops, it gets a rival |
+| A restart | The `run` that ends the listing | The event is no part of that listing |
+| A retirement | Any listing that follows | The plain events stay ended |
+
+Readiness that a listing leaves out is unknown. A word from after the listing's own time is decided by a second listing, as an acquire is.
+
+## How it was measured
+
+`TestNoRestartOrRestoreGivesAWrongOwnerOrAWrongUnready` generates a scheduler's true history, with terms, early releases, handovers with no release, and readiness.
+Its sender loses events as it restarts, or has its cluster restored, and old copies of its requests arrive for 10 s. Half the senders repeat no `cluster_id`.
+Each row has 20 seeds and 6,120 seconds of addresses.
+
+| Fault | Seeds with a wrong or needlessly missing answer, before | After | Exact seconds before | After |
+|---|---|---|---|---|
+| None | 0 | 0 | 6,120 | 6,120 |
+| Restart | 5 | 0 | 6,018 | 6,001 |
+| Restore | 8 | 0 | 5,761 | 5,520 |
+
+The seconds that are lost were guesses that happened to be right: leases whose early release might have been lost, and was not.
+The replay of 18,697 entries that release 0.5.1 logged gives the states that it had.
+
+## Choices
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| A listing in several requests with no `cluster_id` | 400 as it ends, but only if it would end something that came without the id and still holds | Ending those in silence. Refusing every listing without the id, which would break the many that take one request |
+| Is a `clock` later than the restore a token? Is `fresh`? | No | A retry moves its clock on, and a fresh request can be delayed like any other |
+| A Go program's first request, which can't have the id | It is sent once more if the answer has `restored_at` | An empty request before every first one, which all programs would pay for |
+| What an overtaken run sends during a listing | Kept by run, and counted if that run ends the listing | Dropping it. A live run with a slow clock looks overtaken, and would lose its whole listing |
+| A retired source that lists before the others have caught up | The cluster keeps what it has listed, and renews that before the watermarks move | Holding settling until it lists again, which a program that has closed never does |
+| A renewal of routes while another source is passed over | It waits, and the leases don't | Going by the other's scope, which bounds addresses and not ports |
+
+## What failed
+
+Treating terms as unconfirmed made second listings more common. Those then ended terms that had begun before the source's progress and run out
+since, though nothing had been lost: 4 of 30 seeds. A listing that only confirms now spares every term that has run out.
+
+## What the fence does not cover
+
+It stands until the time of the restore is fixed. A request with no `cluster_id` that is delayed for longer, at least 30 s, is an ordinary acquire that is too late, and the answer says so.
+
+## An empty cluster, and a sender that repeats no `cluster_id`
+
+This is a limit. An empty cluster gets heartbeats from a source. In one history the source is new, and has no leases. In the other it has sent its
+leases to an earlier cluster. The requests are the same. The cluster names no tenant, so those flows are unattributed. A range of another source that covers the address gets them, as it does for any machine that no source reports.
+The test is `TestAnEmptyClusterAsksOnlyASenderThatRepeatsClusterIDToList`.
