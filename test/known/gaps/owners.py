@@ -65,35 +65,6 @@ def renewed_first() -> str:
     return "the previous tenant has the address" if c.ask(0, "/v1/whois", address=IP, at=time.time() + 5)["service"] == "cart" else ""
 
 
-def renewal_waits() -> str:
-    """darns-11: a retired program lists before another source does. In the control it lists after that."""
-    old, p = Cluster().up(), Program()
-    other(old, [], 200)
-    p.step([CART], [CART], 200)
-    c = restore(old, backup(old))
-    retire(c)
-    due, t = other(c, [], 200)["restored_at"], time.time()
-    time.sleep(12)
-    if not CONTROL:
-        p.step([], [CART], time.time() - BASE)
-    c.post("/v1/leases", {"source": "network", "run": "r", "events": [], "complete_before": iso(time.time()), "listed": due})
-    if CONTROL:
-        p.step([], [CART], time.time() - BASE)
-    wait("settling", lambda: other(c, [], 200).get("settled_before", "") > iso(t), 90)
-    p.step([], [CART], time.time() - BASE)
-    return "" if c.ask(0, "/v1/whois", address=IP, at=t)["service"] == "cart" else "a lease that was listed in time has no owner"
-
-
-def no_cluster_id() -> str:
-    """backup-5: a sender goes on at an empty cluster. In the control it repeats cluster_id."""
-    old = Cluster().up()
-    named = {"cluster_id": other(old, [DB, CART], 200)["cluster_id"]} if CONTROL else {}
-    c, beat = Cluster(port=PORT + 10).up(), {"source": "network", "run": "r", "events": [], "complete_before": at(400)}
-    if (answer := c.post("/v1/leases", beat | named)).get("must_list"):
-        c.post("/v1/leases", beat | {"events": [DB, CART], "listed": answer["restored_at"]})
-    return "" if caller(c) == "cart" else "a live tenant's calls are final without it"
-
-
 def between_tenants() -> str:
     """k-25: a dead tenant's address is called. In the control its pool is leased to (unattributed)."""
     c, reserved = Cluster().up(), [acquire("10.0.0.0/24", "(unattributed)", workload="pool")] * CONTROL

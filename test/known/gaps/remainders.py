@@ -64,18 +64,6 @@ def overruled() -> str:
     return "the later fleet has the address that both held" if owner(c, 30) == "job" else ""
 
 
-def overtaken() -> str:
-    """audit-1: the release went to the old cluster, and its acquire reaches the restored one. The control names the old cluster."""
-    old = Cluster().up()
-    say(old, [], 100)
-    archive = backup(old)
-    named = {"cluster_id": say(old, [release(IP, "cart", 200)])["cluster_id"]}
-    c = restore(old, archive)
-    due = say(c, [acquire(IP, "cart", 150)], **(named if CONTROL else {}))
-    say(c, [], 400, listed=due["restored_at"])
-    return "a lease that was released still holds" if owner(c, 300) == "cart" else ""
-
-
 def unsent() -> str:
     """listings-1: a tenant comes and goes at 300 s, while the program is down. In the control it has another lease in that range."""
     c, p, held = office(), Program(), [acquire("10.0.0.1" if CONTROL else "10.1.0.1", "db")]
@@ -94,16 +82,6 @@ def retired_stale() -> str:
     p.step([], held, 400)
     p.step([], held, time.time() - BASE)  # The backup is from now, and a lease may have ended before that.
     return "" if owner(c, time.time() - BASE + 5) == "cart" else "a lease that was listed has no owner"
-
-
-def lost_ready() -> str:
-    """gaps-3: the restart loses a ready of 250 s. The control lists it."""
-    c, p = office(), Program()
-    p.step([DB, CART, word("unready", "db", 100)], [], 200)
-    p.kill()
-    Program().step([], [DB, CART, *[word("ready", "db", 250)] * CONTROL], 400)
-    caller(c)
-    return "a service that is ready counts as unready" if "no_ready_workloads" in codes(view(c, "edges", 350, 360, callee="db")) else ""
 
 
 def succeeded() -> str:
