@@ -136,6 +136,7 @@ containers, with leases up to 90 s late.
 | | [Readers share work](shared-answers.md) |
 | | [Tests in five minutes on two cores](short-tests.md) |
 | | [Sign-in that outlasts an incident](sign-in.md) |
+| | [A lease agent is sure only of what it watched](watched.md) |
 | | [What a lease agent states as its scope](source-scopes.md) |
 | | [Teams, tiers, zones and versions](teams.md) |
 | | [A record of services on machines with no probe](unprobed-record.md) |

@@ -127,7 +127,8 @@ func TestUnwatchedTimeGoesToNoOwnerThatMayHaveChanged(t *testing.T) {
 	p.want(one, "cart", 9, 40)
 	p.want(two, nobody, 11, 39)
 	p.want(two, "blue", 40)
-	p.want(three, "blue", 11, 39)
+	p.want(three, nobody, 11, 39) // Another service's pod may have come and gone behind it.
+	p.want(three, "blue", 40)
 }
 
 func TestOrphansKeepTheirNames(t *testing.T) {

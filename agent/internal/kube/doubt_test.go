@@ -197,6 +197,7 @@ func TestPodWithNoServiceLabelGetsNoUnwatchedTimeInWhichItMayHaveHadOne(t *testi
 	p.stop()
 	debug.Labels = nil
 	p.put(debug)
+	p.now = at(60)
 	p.start()
 	p.see(60)
 	p.wantDoubt(one, 20, 59)

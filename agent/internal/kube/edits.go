@@ -14,60 +14,73 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// This file dates the edits to what gives an object its addresses, service and routes. A watch shows
-// every version, so the source dates an edit by its arrival. In a list, only the object's own record does.
+// This file dates the edits to what gives an object its addresses, service and routes.
+//
+// Invariant: an edit is dated by its arrival. A watch shows every version. One that only a list shows is missed, and
+// counts as an edit to all that can be edited, since one that was undone leaves no trace. See journal/watched.md.
 
 // maxDropped bounds the former labels of a pod whose labels keep changing.
 const maxDropped = 64
 
 func created(o metav1.Object) hop.Time { return hop.At(o.GetCreationTimestamp().Time) }
 
-// lastWritten returns a time by which some fields of an object were last written, or 0 if that was as it was made.
-// The API server keeps one time for each writer, so that writer's later edit to another field counts too.
-func lastWritten(o metav1.Object, fields ...string) (written hop.Time) {
-	if len(o.GetManagedFields()) == 0 {
-		return hop.Forever // No record is kept of this object.
-	}
+// lastWrite returns the second of an object's last write on record to a subresource, or to itself for "", or 0.
+func lastWrite(o metav1.Object, subresource string) (written hop.Time) {
 	for _, entry := range o.GetManagedFields() {
-		has := func(field string) bool { return strings.Contains(entry.FieldsV1.GetRawString(), `"f:`+field+`"`) }
-		if entry.Time != nil && entry.Time.After(o.GetCreationTimestamp().Time) && entry.FieldsV1 != nil &&
-			slices.ContainsFunc(fields, has) {
-			written = max(written, hop.At(entry.Time.Add(ledger.Rounding)))
+		if entry.Subresource == subresource && entry.Time != nil {
+			written = max(written, hop.At(entry.Time.Time))
 		}
 	}
 	return written
 }
 
-// dateEdits dates p's edits by the object's own record.
-func (p *pod) dateEdits(o metav1.Object, serviceLabel string) {
-	p.relabelled = min(lastWritten(o, "labels"), p.seen)
-	namedBy := serviceLabel
-	if p.labelled.Value() == "" {
-		namedBy = "ownerReferences"
-	}
-	p.Edited, p.RoutesEdited = min(lastWritten(o, namedBy, roleAnnotation), p.seen), min(lastWritten(o, routesAnnotation), p.seen)
+// asMade reports whether no field of a name has been set since an object was made. That says nothing of one that was taken off.
+func asMade(o metav1.Object, field string) bool {
+	return len(o.GetManagedFields()) > 0 && !slices.ContainsFunc(o.GetManagedFields(), func(entry metav1.ManagedFieldsEntry) bool {
+		return entry.Time != nil && entry.Time.After(o.GetCreationTimestamp().Time) &&
+			entry.FieldsV1 != nil && strings.Contains(entry.FieldsV1.GetRawString(), `"f:`+field+`"`)
+	})
 }
 
-// noteMissedChange takes in that p has a version which no watch brought.
-func (p *pod) noteMissedChange(o metav1.Object) {
-	written := max(p.Created, p.DeletionAsked)
-	for _, entry := range o.GetManagedFields() {
-		if entry.Time != nil {
-			written = max(written, hop.At(entry.Time.Time))
+// datePod dates a listed pod. One that was not missed has been as it is since the last snapshot. One that
+// was keeps its address, unless its label or its role is not as it was made.
+func (s *Source) datePod(p *pod, o metav1.Object, missed bool) {
+	at, labelled := s.recalled, p.labelled.Value() != ""
+	if missed {
+		at = p.seen
+	}
+	p.relabelled, p.RoutesEdited = at, at
+	switch {
+	case s.serviceLabel != "" && (!labelled || !asMade(o, s.serviceLabel)), !asMade(o, roleAnnotation):
+		p.Edited = at
+	case !labelled && !asMade(o, "ownerReferences"):
+		p.Found = at
+	}
+}
+
+func (s *Source) dateNode(holders []*ledger.Holder, _ metav1.Object, missed bool) {
+	s.dateAddresses(holders[0].Addresses, missed)
+}
+
+func (s *Source) dateEndpoints(e *endpoints, _ metav1.Object, missed bool) {
+	s.dateAddresses(e.addresses, missed)
+}
+
+// dateAddresses leaves out the presumed ones, which follow from what can't be edited.
+func (s *Source) dateAddresses(list addresses, missed bool) {
+	for i := 0; missed && i < len(list); i++ {
+		if list[i].Basis != ledger.Presumed {
+			list[i].Written = hop.At(s.now())
 		}
 	}
-	p.Changed = ledger.Span{From: written.Add(ledger.Rounding), Until: p.seen}
 }
 
-// noteEdits takes in what an earlier version shows. It is the only trace of a field that was removed.
-func (p *pod) noteEdits(earlier *pod, watched bool) {
-	if watched {
-		p.Edited, p.RoutesEdited, p.relabelled = 0, 0, 0
-	}
+// noteEdits takes in what an earlier version shows.
+func (p *pod) noteEdits(earlier *pod) {
 	if p.relabelled = max(p.relabelled, earlier.relabelled); slices.ContainsFunc(p.labels, func(l label) bool { return !slices.Contains(earlier.labels, l) }) {
 		p.relabelled = p.seen
 	}
-	p.dropped, p.droppedAt, p.Changed = earlier.dropped, earlier.droppedAt, cmp.Or(p.Changed, earlier.Changed)
+	p.dropped, p.droppedAt, p.Found = earlier.dropped, earlier.droppedAt, max(p.Found, earlier.Found)
 	for _, l := range earlier.labels {
 		if !slices.Contains(p.labels, l) {
 			p.drop(l)
@@ -93,11 +106,10 @@ func (p *pod) drop(l label) {
 	p.dropped, p.droppedAt = all, p.seen
 }
 
-// dateBy dates the addresses in a field of an object by its own record.
-func (list addresses) dateBy(o metav1.Object, field string) {
-	written := min(max(lastWritten(o, field), created(o)), hop.At(time.Now()))
+// dateAsMade dates the addresses of an object that is not known to have been edited.
+func (list addresses) dateAsMade(o metav1.Object) {
 	for i := range list {
-		list[i].Written = written
+		list[i].Written = min(created(o), hop.At(time.Now()))
 	}
 }
 
@@ -122,6 +134,9 @@ func (s *Source) noteNodeEdits(next, earlier []*ledger.Holder, watched bool) {
 
 func (s *Source) noteEndpointEdits(next, earlier *endpoints, watched bool) {
 	s.noteAddressEdits(next.addresses, earlier.addresses, watched)
+	if next.lost = earlier.lost; next.addresses.lacksAny(earlier.addresses) {
+		next.lost = hop.At(s.now())
+	}
 	if len(next.addresses) > 0 && next.addresses.lacksAny(earlier.addresses) {
 		next.shrunk = hop.At(s.now())
 	} else if !next.loses(earlier) {
@@ -136,7 +151,7 @@ func (s *Source) noteEndpointEdits(next, earlier *endpoints, watched bool) {
 	}
 }
 
-// noteServiceEdits needs no record of the Service's own: the ledger sees by a front's version what a list may hide.
+// noteServiceEdits leaves a missed version to the ledger, which has each front's on record.
 func (s *Source) noteServiceEdits(next, earlier *service, watched bool) {
 	s.noteAddressEdits(next.addresses, earlier.addresses, watched)
 	if next.edited = earlier.edited; next.front.Selector != earlier.front.Selector {

@@ -91,19 +91,23 @@ func TestRelabellingThatWasNotWatchedIsNotBackdated(t *testing.T) {
 		`"f:labels":{"f:app":{}}`: nobody, `"f:annotations":{"f:leasemap/role":{}}`: nobody, `"f:labels":{"f:tier":{}}`: "green",
 	} {
 		p := newPlay(t)
-		p.see(10, podOf("green-known", one, runs(0)), written(podOf("green-first", two, runs(0)), 5, field))
+		p.stop()
+		p.put(podOf("green-known", one, runs(0)), written(podOf("green-first", two, runs(0)), 5, field))
+		p.now = at(10)
+		p.start()
+		p.see(10)
 		p.stop()
 		p.put(written(podOf("green-known", one, runs(0)), 30, field), written(podOf("green-new", three, runs(20)), 30, field))
 		p.now = at(40)
 		p.start()
 		p.see(40)
 		p.see(41)
-		p.want(two, before, 1, 5.9)
-		p.want(two, "green", 7)
+		p.want(two, before, 1, 9.9)
+		p.want(two, "green", 11, 30)
 		p.want(one, "green", 41)
-		p.want(one, before, 10, 30.9)
-		p.want(three, before, 21, 30.9)
-		p.want(three, "green", 32, 50)
+		p.want(one, before, 10, 39.9)
+		p.want(three, before, 21, 39.9)
+		p.want(three, "green", 40, 50)
 	}
 }
 
@@ -148,6 +152,7 @@ func TestPodWithNoRecordOfItsEditsProvesNoTimeThatWasNotWatched(t *testing.T) {
 	p.see(60, pod)
 	p.see(100)
 	p.stop()
+	p.put(pod)
 	p.now = at(140)
 	p.start()
 	p.see(140)

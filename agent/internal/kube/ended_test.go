@@ -37,15 +37,15 @@ func TestPodOfADeadNodeStaysInDoubtWhenTheNodeIsDeleted(t *testing.T) {
 }
 
 func TestRouteThatWasEditedUnseenSaysNothingOfThePodsPast(t *testing.T) {
-	for written, backend := range map[float64]string{18: "cart", 19: "cart", 25: ""} {
+	for watched, backend := range map[bool]string{true: "cart", false: ""} {
 		p, next := newPlay(t), routing("443=cart", podOf("edge-2", two, runs(20)))
 		next.CreationTimestamp = stamp(18)
-		next.ManagedFields = []metav1.ManagedFieldsEntry{
-			{Time: new(stamp(written)), FieldsV1: metav1.NewFieldsV1(`{"f:metadata":{"f:annotations":{"f:leasemap/routes":{}}}}`)},
-			{Time: new(stamp(26)), FieldsV1: metav1.NewFieldsV1(`{"f:status":{}}`)},
-		}
 		p.see(10, routing("443=cart", podOf("edge-1", one, runs(0))))
-		p.see(30, next)
+		if watched {
+			p.see(30, next)
+		} else {
+			p.missPods(30, next)
+		}
 		p.see(31)
 		p.wantRoute("ns/edge", 443, backend, 20, 24)
 		p.wantRoute("ns/edge", 443, "cart", 19, 31)

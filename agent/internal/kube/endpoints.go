@@ -33,6 +33,8 @@ type endpoints struct {
 	added           map[netip.Prefix]hop.Time
 	// shrunk is when this version arrived, if it lacks some addresses of the one before, and still has others.
 	shrunk hop.Time
+	// lost is when the last version arrived that lacked an address of the one before.
+	lost hop.Time
 }
 
 func reduceEndpoints(o runtime.Object) *endpoints {
@@ -48,10 +50,8 @@ func reduceEndpoints(o runtime.Object) *endpoints {
 	for _, port := range slice.Ports {
 		e.ports = append(e.ports, *cmp.Or(port.Name, new("")))
 	}
-	e.addresses.dateBy(slice, "endpoints")
-	if written := lastWritten(slice, "endpoints"); written != hop.Forever {
-		e.edited = written.Add(-ledger.Rounding)
-	}
+	e.addresses.dateAsMade(slice)
+	e.edited = lastWrite(slice, "")
 	for key := range slice.Labels {
 		if strings.HasPrefix(key, "multicluster.kubernetes.io/") {
 			e.outside = nil // They are another cluster's pods, which its own source names.

@@ -113,7 +113,8 @@ func byLabel(services []*service, pods []*pod, labels func(*pod) []label) map[la
 }
 
 // addServices gives each Service's addresses to the service behind it, and starts the routes.
-func (f *fleet) addServices(services []*service, outside []*endpoints, rerouted map[qualifiedName]ledger.Rerouting) {
+func (f *fleet) addServices(services []*service, outside view[*endpoints]) {
+	rerouted := f.reroutings(outside)
 	has := func(p *pod) []label { return p.labels }
 	live, coming := byLabel(services, f.live, has), byLabel(services, f.coming, has)
 	former := byLabel(services, f.former, func(p *pod) []label { return slices.AppendSeq(slices.Clip(p.labels), maps.Keys(p.dropped)) })
@@ -132,11 +133,15 @@ func (f *fleet) addServices(services []*service, outside []*endpoints, rerouted 
 		switch {
 		case h.Role != api.RoleFront: // Its own name is true whatever it has selected.
 			s.dateByFormerPods(h, former)
-		case h.Unsure:
+		case len(s.selector) > 0:
 			h.Front.Left = s.formerOwners(former)
-		case len(s.selector) == 0:
+		default:
 			h.Front.Rerouted = rerouted[s.qualifiedName]
 		}
+		for _, p := range slices.Concat(pods, s.selected(former)) {
+			h.Front.Edited = max(h.Front.Edited, p.Edited)
+		}
+		h.Front.Missed = f.Relisted || len(s.selector) == 0 && outside.relisted
 		h.Front.Listeners = s.addFronts(f.leads, pods, hosts[s])
 		f.Holders, f.crossings = append(f.Holders, h), append(f.crossings, s.crossings(h.Service, pods)...)
 	}
@@ -145,7 +150,7 @@ func (f *fleet) addServices(services []*service, outside []*endpoints, rerouted 
 			f.leads.addShared(h.Service, h.Service)
 		}
 	}
-	f.addEndpoints(services, holders, outside)
+	f.addEndpoints(services, holders, outside.objects)
 	for _, p := range f.live {
 		if p.hostNetwork && !p.Wait {
 			f.leads.addShared(p.Service, kubename.Node(p.Node))

@@ -20,7 +20,7 @@ func (p *play) missPods(seconds float64, pods ...*corev1.Pod) {
 	p.see(seconds)
 }
 
-func TestPodWhoseChangeInAGapMayHaveBeenUndoneIsNobodysForIt(t *testing.T) {
+func TestPodThatChangedInAGapKeepsItsAddressUnlessALabelMayHaveRenamedIt(t *testing.T) {
 	for name, c := range map[string]struct {
 		labelled, changed, reported bool
 		owner                       string
@@ -28,7 +28,7 @@ func TestPodWhoseChangeInAGapMayHaveBeenUndoneIsNobodysForIt(t *testing.T) {
 		"it did not change":                  {true, false, false, "web"},
 		"it has no label and did not change": {false, false, false, "web"},
 		"its kubelet wrote":                  {true, true, true, "web"},
-		"no write is on record":              {true, true, false, nobody},
+		"no write is on record":              {true, true, false, "web"},
 		"a label may have come and gone":     {false, true, true, nobody},
 	} {
 		t.Run(name, func(t *testing.T) {

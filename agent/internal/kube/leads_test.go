@@ -177,7 +177,7 @@ func TestNodePortOfAServiceWithNoPodsOutlastsAnEditInAStop(t *testing.T) {
 	p.start()
 	p.see(30)
 	p.wantBackends("node:*", 30080, "", 20)
-	p.wantBackends("node:*", 30080, "ns/shop", 30)
+	p.wantBackends("node:*", 30080, " ns/shop", 30) // Or to a backend that is not known.
 }
 
 func TestNodeIsSaidToBeOfThisFleet(t *testing.T) {

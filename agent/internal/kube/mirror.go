@@ -89,8 +89,8 @@ type mirror[T any] struct {
 	succeed func(next, earlier T, watched bool)
 	// loses, if set, reports whether a new version lacks an address or a probe of the one before.
 	loses func(next, earlier T) bool
-	// missed, if set, is given each object that a list shows to have changed in time that no watch had.
-	missed func(T, metav1.Object)
+	// listed, if set, is given each object of a list that no watch ran up to, and whether its version is new since the last that the source had.
+	listed func(reduced T, o metav1.Object, missed bool)
 	log    *slog.Logger
 	// optional is true for a resource that the cluster may lack, or that the account may not be allowed to read.
 	optional bool
@@ -276,16 +276,16 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 			}
 			return err
 		}
+		page := list.(metav1.ListInterface)
 		if err := meta.EachListItem(list, func(o runtime.Object) error {
 			if uid, version := identify(o); !m.keep(uid, version) {
 				changed[uid] = &entry[T]{object: m.reduce(o), version: version, list: m.lists}
-				m.noteListed(changed[uid].object, o.(metav1.Object), seamless)
+				m.noteListed(changed[uid].object, o.(metav1.Object), page, seamless)
 			}
 			return nil
 		}); err != nil {
 			return err
 		}
-		page := list.(metav1.ListInterface)
 		if options.Continue = page.GetContinue(); options.Continue == "" {
 			m.version, m.marks, m.restored = page.GetResourceVersion(), nil, false
 			break
@@ -325,10 +325,11 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 	return nil
 }
 
-// noteListed passes a listed object to missed if it is newer than the cursor, unless a watch ran up to the list.
-func (m *mirror[T]) noteListed(reduced T, o metav1.Object, seamless bool) {
-	if m.missed != nil && !seamless && m.cursor != "" && !atLeast(m.cursor, o.GetResourceVersion()) {
-		m.missed(reduced, o)
+// noteListed passes an object to listed. An earlier process had its version if that is no newer than the cursor, unless the whole list is older, and so of a restored store.
+func (m *mirror[T]) noteListed(reduced T, o metav1.Object, list metav1.ListInterface, seamless bool) {
+	if m.listed != nil && !seamless {
+		had := m.objects == nil && m.cursor != "" && atLeast(m.cursor, o.GetResourceVersion()) && atLeast(list.GetResourceVersion(), m.cursor)
+		m.listed(reduced, o, !had)
 	}
 }
 

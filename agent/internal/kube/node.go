@@ -46,7 +46,7 @@ func reduceNode(o runtime.Object) []*ledger.Holder {
 			own.add(basis, a.Address)
 		}
 	}
-	own.dateBy(node, "addresses")
+	own.dateAsMade(node)
 	for _, key := range tunnelAnnotations {
 		own.add(basis, node.Annotations[key])
 	}

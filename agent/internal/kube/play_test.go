@@ -33,7 +33,8 @@ type play struct {
 	cluster string
 	source  *Source
 	objects map[types.UID]runtime.Object
-	version int
+	// version is the last that was given out, and shown the last that a snapshot has had.
+	version, shown int
 	// now is when objects arrive.
 	now time.Time
 	// lag is how far what the source knows is behind what it has seen.
@@ -100,7 +101,10 @@ func (p *play) start() {
 }
 
 func listAs[T any](p *play, m *mirror[T], kind runtime.Object) {
-	list := &metav1.List{}
+	list := &metav1.List{ListMeta: metav1.ListMeta{ResourceVersion: fmt.Sprint(p.version)}}
+	if p.shown > 0 {
+		m.cursor = fmt.Sprint(p.shown)
+	}
 	for _, uid := range slices.Sorted(maps.Keys(p.objects)) {
 		if o := p.objects[uid]; fmt.Sprintf("%T", o) == fmt.Sprintf("%T", kind) {
 			list.Items = append(list.Items, runtime.RawExtension{Object: o})
@@ -147,6 +151,7 @@ func (p *play) remove(name string) {
 func (p *play) see(seconds float64, objects ...runtime.Object) {
 	p.now = at(seconds)
 	p.put(objects...)
+	p.shown = p.version
 	p.looks <- at(seconds)
 	<-p.idle
 	p.source.endpoints.known = at(seconds)

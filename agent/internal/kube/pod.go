@@ -67,7 +67,6 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 		controller: controllerOf(object), seen: hop.At(s.now()), generated: object.GenerateName != "",
 		ports: portsOf(object), hostNetwork: object.Spec.HostNetwork,
 	}
-	p.Unlabelled = s.serviceLabel != "" && p.labelled.Value() == ""
 	containers := slices.Concat(object.Status.InitContainerStatuses, object.Status.ContainerStatuses)
 	p.finished, p.Started = hasFinished(object, containers), firstStart(containers)
 	p.DeletionAsked, p.terminal = deletionAsked(object), isTerminal(object)
@@ -97,13 +96,12 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 	p.Tags = s.LabelKeys.read(object.Labels)
 	p.probe = s.expectedProbe(object)
 	s.readAnnotations(p, object.Annotations)
-	p.dateEdits(object, s.serviceLabel)
 	return p
 }
 
 // succeed has p keep the end of its earlier version, as a change to a pod that has ended is no sign of life.
 func (p *pod) succeed(earlier *pod, watched bool) {
-	p.noteEdits(earlier, watched)
+	p.noteEdits(earlier)
 	p.FirstPlaced = watched && (earlier.unstarted || earlier.FirstPlaced && !addresses(p.Addresses).lacksAny(earlier.Addresses))
 	// The kubelet's last delete moves the deadline to the present, so only an earlier version says when deletion began.
 	if earlier.DeletionAsked != 0 && earlier.DeletionAsked < p.DeletionAsked {
@@ -123,16 +121,11 @@ func (p *pod) loses(earlier *pod) bool {
 // endedBy returns a time by which the pod's status had a final phase, or hop.Forever. A list
 // shows pods that ended long ago, and the API server records when each status was last written.
 func endedBy(p *corev1.Pod) hop.Time {
-	var written hop.Time
-	for _, entry := range p.ManagedFields {
-		if entry.Subresource == "status" && entry.Time != nil {
-			written = max(written, hop.At(entry.Time.Add(ledger.Rounding)))
-		}
-	}
+	written := lastWrite(p, "status")
 	if written == 0 || !isTerminal(p) {
 		return hop.Forever
 	}
-	return written
+	return written.Add(ledger.Rounding)
 }
 
 func isTerminal(p *corev1.Pod) bool {

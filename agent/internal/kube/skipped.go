@@ -57,6 +57,16 @@ func (f *fleet) reroutings(outside view[*endpoints]) map[qualifiedName]ledger.Re
 		}
 		found[e.service] = r
 	}
+	for i, e := range slices.Concat(outside.deleted, outside.objects) {
+		r, lost := found[e.service], e.lost
+		if i < len(outside.deleted) && len(e.addresses) > 0 {
+			lost = f.now
+		}
+		if only[e.service] == "" && lost > r.Unordered {
+			r.Unordered = lost
+			found[e.service] = r
+		}
+	}
 	return found
 }
 

@@ -48,6 +48,8 @@ type Source struct {
 	cluster string
 	// now dates the arrival of pods.
 	now func() time.Time
+	// recalled is the time up to which an earlier process had every change, or 0.
+	recalled hop.Time
 
 	pods        *mirror[*pod]
 	nodes       *mirror[[]*ledger.Holder]
@@ -97,7 +99,7 @@ func New(config *rest.Config, serviceLabel string, log *slog.Logger) (*Source, e
 	}
 	s := &Source{serviceLabel: serviceLabel, log: log, core: core, now: time.Now, deletedControllers: map[*controller]time.Time{}}
 	s.pods = addMirror(s, resourceOf("pods", core.Pods("")), s.reducePod)
-	s.pods.succeed, s.pods.loses, s.pods.missed = (*pod).succeed, (*pod).loses, (*pod).noteMissedChange
+	s.pods.succeed, s.pods.loses, s.pods.listed = (*pod).succeed, (*pod).loses, s.datePod
 	s.nodes = addMirror(s, resourceOf("nodes", core.Nodes()), reduceNode)
 	s.ciliumNodes = addMirror(s, resourceOf(ciliumNodes.Resource, custom.Resource(ciliumNodes)), reduceCiliumNode)
 	s.ciliumNodes.optional = true
@@ -105,6 +107,7 @@ func New(config *rest.Config, serviceLabel string, log *slog.Logger) (*Source, e
 	s.endpoints = addMirror(s, resourceOf("endpointslices", discovery.EndpointSlices("")), reduceEndpoints)
 	s.nodes.succeed, s.services.succeed, s.endpoints.succeed = s.noteNodeEdits, s.noteServiceEdits, s.noteEndpointEdits
 	s.nodes.loses, s.services.loses, s.endpoints.loses = nodeLoses, (*service).loses, (*endpoints).loses
+	s.nodes.listed, s.endpoints.listed = s.dateNode, s.dateEndpoints
 	// The slices that Kubernetes makes from selectors list only pods.
 	s.endpoints.selector = discoveryv1.LabelManagedBy + "!=endpointslice-controller.k8s.io"
 	for kind, k := range controllerKinds {
@@ -152,6 +155,7 @@ func (s *Source) Run(ctx context.Context, cfg ledger.Config) error {
 
 func (s *Source) recall(r ledger.Record) {
 	s.recorded, s.entry, s.unreachable, s.reserved = r.Owner, r.Entry, r.Unreachable, r.Reserved
+	s.recalled = r.Known
 }
 
 // snapshot's holders are good until its next call.
@@ -185,7 +189,7 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 		cursor[s.ciliumNodes.name] = cilium.cursor
 	}
 	f.Rosters = rostersOf(outside.objects, s.entry)
-	f.addServices(services.objects, outside.objects, f.reroutings(outside))
+	f.addServices(services.objects, outside)
 	f.addPastServices(services, outside)
 	f.addRoutes()
 	f.Reserved, s.reserved = names.reserved, names.reserved

@@ -24,6 +24,8 @@ type round struct {
 	statuses map[string]status
 	// relisted and blind are the snapshot's Relisted and Missed.
 	relisted, blind bool
+	// restarted is true in a process's first round.
+	restarted bool
 	// dissents holds, by service, the past times in which members may have lacked its routes.
 	dissents map[string][]dissent
 	// wanted holds the routes that are to go on from this round.
@@ -51,7 +53,7 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 	b.expect(s.Probes)
 	r := round{
 		book: b, now: max(hop.At(s.Taken), b.Floor), touched: map[netip.Prefix]bool{}, unlisted: map[string][]placed{},
-		statuses: make(map[string]status, len(b.statuses)), relisted: s.Relisted, blind: s.Missed || b.lost,
+		statuses: make(map[string]status, len(b.statuses)), relisted: s.Relisted, blind: s.Missed || b.lost, restarted: b.rounds == 0,
 		dissents: map[string][]dissent{}, listeners: map[Listener]bool{}, wanted: maps.Clone(s.Routes),
 	}
 	if b.Known == 0 {
@@ -71,11 +73,13 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 	var newcomers []newcomer
 	for _, h := range s.Holders {
 		owner, sure := r.ownerOf(h)
+		if h.Front != nil && sure {
+			owner = r.doubtBackends(h, owner)
+		} else if h.Front != nil {
+			r.dropRoutes(h.Front)
+		}
 		if sure {
 			r.count(h, owner)
-		}
-		if h.Front != nil && !sure {
-			r.dropRoutes(h.Front)
 		}
 		if h.Kept || sure && h.awaitsAddress() {
 			kept[h.Workload] = owner
@@ -259,7 +263,7 @@ func (r *round) interrupt(t placed, h *Holder) {
 	r.end(t, r.lastSeen(h), r.now)
 	if t.Listed = false; h.Front != nil {
 		for _, l := range h.Front.Listeners {
-			r.endRouteClaims(l, r.Known, routeClaim.known)
+			r.endRouteClaims(l, r.Known, routeClaim.sure)
 		}
 	}
 }
@@ -294,7 +298,7 @@ func (r *round) date(t placed, h *Holder) {
 	}
 	if h.Started > t.Started && h.Started <= r.now && t.lasts() {
 		if t.Started == 0 && h.Started >= r.Complete {
-			t.Earliest, t.From = min(t.Earliest, h.Started), min(t.From, max(h.Started, h.Edited))
+			t.Earliest, t.From = min(t.Earliest, h.Started), min(t.From, max(h.Started, h.Edited, h.Found))
 			r.noteRoutes(h, t.Service, Span{t.Earliest, t.Latest})
 		}
 		t.Started = h.Started
@@ -373,7 +377,7 @@ func (r *round) unlist(t placed, h *Holder) {
 	if h != nil {
 		defer r.noteEditedRoutes(h, t.tenancy) // It needs t's end.
 	}
-	if h != nil && h.Member && r.unwatched(h, r.edited(h)).meets(Span{t.From, t.Until}) {
+	if h != nil && h.Member && r.unwatched(h, h.Edited).meets(Span{t.From, t.Until}) {
 		r.interrupt(t, h) // It may have had another owner before it left.
 	}
 	switch {
@@ -436,10 +440,7 @@ func (r *round) endDeleted(holders []*Holder) {
 // admit begins a tenancy for each address at which n has none.
 func (r *round) admit(n newcomer) {
 	others := r.tenanciesOf(n.Holder)
-	since, named := r.arrivalOf(n.Holder, others), r.unwatched(n.Holder, r.edited(n.Holder)).Until
-	if n.Unlabelled && r.blind && (r.Known != 0 || r.lost) {
-		named = r.now
-	}
+	since, named := r.arrivalOf(n.Holder, others), min(max(n.Edited, n.Found), r.now)
 	// Its earlier runs may have had these addresses, but not while they had others.
 	earliest := max(n.Earliest, r.Complete)
 	for _, t := range others {

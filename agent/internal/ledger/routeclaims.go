@@ -21,7 +21,7 @@ type routeClaim struct {
 	To Backend `json:"to,omitzero"`
 	// Since is as a tenancy's.
 	Since hop.Time `json:"since,omitempty"`
-	// Unsure says that the listener only may have forwarded there. Such a claim has ended.
+	// Unsure says that the listener only may have forwarded there. One that lasts is a front's, whose last backends are in doubt.
 	Unsure bool `json:"unsure,omitempty"`
 	// Front is the workload whose listener it is, if any.
 	Front string `json:"front,omitempty"`
@@ -31,9 +31,11 @@ func (c routeClaim) lasts() bool { return c.Until == hop.Forever }
 
 func (c routeClaim) known() bool { return c.To != Backend{} }
 
+func (c routeClaim) sure() bool { return c.known() && !c.Unsure }
+
 func anyRouteClaim(routeClaim) bool { return true }
 
-// everyPort is that of the listener whose claims say when the fleet runs a gateway of the service. The map then
+// everyPort is that of the listener whose claims say when the fleet has a gateway of the service, or a front of one. The map then
 // follows another fleet's route only on a port for which this one has the same. A proxy has no such claims: without
 // its route it would be followed to its one callee, which may be another fleet's.
 const everyPort = 0
@@ -42,7 +44,7 @@ const everyPort = 0
 func (v view) appendRoutes(dst []api.Claim, l Listener, claims []routeClaim) []api.Claim {
 	for _, c := range claims {
 		times := claim{ID: c.ID, Possible: c.Span}
-		if c.known() && !c.Unsure {
+		if c.sure() {
 			times.Sure = c.Span
 		}
 		subject := api.Claim{Service: l.Service, Port: l.Port, Backend: c.To.Service, BackendPort: c.To.Port}
@@ -50,6 +52,9 @@ func (v view) appendRoutes(dst []api.Claim, l Listener, claims []routeClaim) []a
 			subject.Port, subject.Backend = api.SharedPort, l.Service
 		}
 		dst = append(dst, v.claim(subject, times, c.Since))
+		if c.Unsure && c.Front != "" { // It may as well lead to a backend that was never seen.
+			dst = append(dst, v.claim(api.Claim{Service: l.Service, Port: l.Port}, times, 0))
+		}
 	}
 	return dst
 }
@@ -116,7 +121,7 @@ func (r *round) noteListeners(h *Holder, owner Owner) {
 		for port := range h.Routes {
 			r.listeners[Listener{owner.Service, port}] = true
 		}
-		if h.Member && owner.Role == api.RoleGateway {
+		if (h.Member || h.Front != nil) && owner.Role == api.RoleGateway {
 			r.listeners[Listener{owner.Service, everyPort}] = true
 		}
 	}
@@ -126,13 +131,7 @@ func (r *round) noteListeners(h *Holder, owner Owner) {
 func (r *round) restateRoutes(listeners []Listener) {
 	for _, l := range listeners {
 		if to, stays := r.wanted[l]; stays && to.Service == "" {
-			var backends []string
-			for _, c := range r.routes[l] {
-				if c.lasts() && c.known() {
-					backends = append(backends, c.To.Service)
-				}
-			}
-			r.wanted[l] = Backend{Service: strings.Join(backends, ",")}
+			r.wanted[l] = Backend{Service: strings.Join(r.sureBackends(l), ",")}
 		}
 	}
 }
@@ -181,7 +180,7 @@ func (r *round) endRerouted(l Listener, f *Front) {
 	if !elsewhere {
 		r.restateRoutes([]Listener{l})
 	}
-	r.endRouteClaims(l, r.Known, routeClaim.known)
+	r.endRouteClaims(l, r.Known, routeClaim.sure)
 }
 
 // setRoutes makes routes the only ones from now on. One that ends is sure only up to the last snapshot.
@@ -196,7 +195,9 @@ func (r *round) setRoutes(routes map[Listener]Backend) {
 			}
 		}
 		to, stays := routes[l]
-		r.endRouteClaims(l, r.Known, func(c routeClaim) bool { return c.known() && (!stays || to.Service != "" && !to.has(c.To)) })
+		r.endRouteClaims(l, r.Known, func(c routeClaim) bool {
+			return c.known() && (!stays || to.Service != "" && (c.Unsure || !to.has(c.To)))
+		})
 	}
 	for l, to := range routes {
 		for backend := range to.each {
@@ -222,12 +223,13 @@ func (r *round) beginRoute(l Listener, to Backend) {
 	r.addRouteClaim(l, next)
 }
 
-// middleboxes returns the tenancies of proxies and gateways by service. A front forwards nothing itself.
+// middleboxes returns the tenancies of proxies and gateways by service. A front forwards nothing itself, but the calls
+// that one rejects for a gateway are judged by the gateway's routes.
 func (b *book) middleboxes() map[string]tenancies {
 	found := map[string]tenancies{}
 	for _, ts := range b.addresses {
 		for _, t := range ts {
-			if t.Version == 0 && (t.Role == api.RoleProxy || t.Role == api.RoleGateway) {
+			if t.Version == 0 && t.Role == api.RoleProxy || t.Role == api.RoleGateway {
 				found[t.Service] = append(found[t.Service], t)
 			}
 		}
@@ -258,7 +260,7 @@ func (r *round) doubtUnrouted() {
 	for l := range r.listeners {
 		forwards, left := false, r.Complete
 		for _, t := range middleboxes[l.Service] {
-			if l.Port == everyPort && t.Role != api.RoleGateway {
+			if l.Port == everyPort && t.Role != api.RoleGateway || l.Port != everyPort && t.Version != 0 {
 				continue
 			}
 			s := Span{max(t.From, r.Complete), t.Latest}

@@ -58,8 +58,9 @@ type Record struct {
 	Entry func(roster string, a Address) Entry
 	// Unreachable has the machines that had stopped reporting.
 	Unreachable map[string]bool
-	// Reserved is that of the last snapshot.
+	// Reserved and Known are those of the last snapshot.
 	Reserved map[string]hop.Time
+	Known    hop.Time
 }
 
 // A Cursor says where in the scheduler's own history a snapshot stands, so that a source that has been stopped can go on from there.
@@ -94,8 +95,8 @@ type Holder struct {
 	Front *Front
 	// Unseen is a time in which it may have run at other addresses, if its end was never reported.
 	Unseen Span
-	// Changed is set if a list has shown that it changed unseen. It goes from its last write on record to that list.
-	Changed Span
+	// Found is set if it may have had another Owner until then. Unlike Edited, it takes no time from a tenancy that is on record.
+	Found hop.Time
 	// DeletionAsked is when its deletion began, if it has.
 	DeletionAsked hop.Time
 	// UnreachableSince is when a Machine was found to be Unreachable.
@@ -111,8 +112,6 @@ type Holder struct {
 	Machine bool
 	// Unsure marks the Owner as a fallback. One that is already on record is kept.
 	Unsure bool
-	// Unlabelled says that a label would give it another Owner. One that is taken off leaves no time behind.
-	Unlabelled bool
 	// FirstPlaced says that it was watched from before its first run, and that no other addresses were reported.
 	FirstPlaced bool
 	// Kept says that the Owner is the one on record, which the scheduler no longer gives.
@@ -133,11 +132,15 @@ type Front struct {
 	Version, Selector uint64
 	// Backed is when the oldest of the holders that it selects was made.
 	Backed hop.Time
+	// Edited is the latest of theirs, and of those that have left.
+	Edited hop.Time
 	// Listeners are its own. They keep their routes only while it keeps its Owner.
 	Listeners []Listener
 	Rerouted  Rerouting
-	// Left is set if it selects nothing. It has, by owner, a time by which the last of the holders that it selected had left.
+	// Left is set if it has no Owner from holders. It has, by owner, a time by which the last of those that it selected had left.
 	Left map[Owner]hop.Time
+	// Missed says that it may have had any backends since the last snapshot.
+	Missed bool
 }
 
 // A Rerouting has the changes to a front's backends that a snapshot may not show. A backend whose service is not known has "".
@@ -147,6 +150,8 @@ type Rerouting struct {
 	// Shrunk is a time by which it last lost some, and Remaining has the services of the others.
 	Shrunk    hop.Time
 	Remaining []string
+	// Unordered is a time by which it last lost some, if nothing shows which others it had then.
+	Unordered hop.Time
 }
 
 // outdates reports whether f has selected other holders since a time at which t had its owner.

@@ -4,15 +4,16 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// WatchedWithin is how far a snapshot may be from what was last known. Over a longer time, a
+// watchedWithin is how far a snapshot may be from what was last known. Over a longer time, a
 // holder may have changed and changed back unseen.
-const WatchedWithin = 10 * time.Second
+const watchedWithin = 10 * time.Second
 
 // unwatched is the rule for owners, labels, routes and hosts' addresses: time that the source did not
-// watch goes to nobody, unless the holder's own times prove it.
+// watch goes to nobody, unless the holder is as it was.
 //
 // A snapshot shows a fact of h that was last written at a time. The fact has held since then, and
 // the last snapshot vouches for the time up to itself. unwatched returns the time between the two, in which
@@ -30,25 +31,21 @@ func (r *round) lastSeen(h *Holder) hop.Time {
 	return max(r.Known, r.start)
 }
 
-// edited returns a time by which h's owner was last written. What is removed leaves no time behind, so a change
-// that was not watched may be any that was undone, unless a write on record accounts for it and no label could have renamed h.
-func (r *round) edited(h *Holder) hop.Time {
-	if r.blind && (h.Unlabelled || h.Changed.From <= r.Known) {
-		return max(h.Edited, h.Changed.Until)
-	}
-	return h.Edited
-}
+// followsGap reports whether holders may have been through several states since the last snapshot.
+func (r *round) followsGap() bool { return r.restarted || r.now > r.Known.Add(watchedWithin) }
 
 // ownerWritten returns a time by which the owner of t's address was last written. Nothing dates that if a front
-// has changed in a time with no snapshot, or if h's machine is dead, and so has kept nobody off the address.
+// has changed in a time with no snapshot, or has its owner from holders that may have come and gone unseen, or if
+// h's machine is dead, and so has kept nobody off the address.
 func (r *round) ownerWritten(t *tenancy, h *Holder, a Address) hop.Time {
-	written, gap := max(r.edited(h), a.Written), r.relisted || r.now > r.Known.Add(WatchedWithin)
+	written, gap := max(h.Edited, a.Written), r.relisted || r.followsGap()
 	switch {
 	case h.Front != nil && gap && t.Version != 0 && t.Version != h.Front.Version,
+		h.Front != nil && h.Front.Missed && r.blind && t.Role != api.RoleFront,
 		r.relisted && h.Unreachable && !h.Machine && h.Finished == 0:
 		return r.now
 	case h.Front != nil && gap:
-		return max(written, h.Front.Backed)
+		return max(written, h.Front.Backed, h.Front.Edited)
 	}
 	return written
 }

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -30,7 +29,6 @@ const siteLines = "pay.example payments\n10.0.0.5 db\n10.0.0.6 web\n"
 
 func (s site) save(text string) {
 	rig.Check(s, os.WriteFile(s.path+".new", []byte(text), 0o600))
-	rig.Check(s, os.Chtimes(s.path+".new", time.Time{}, time.Now())) // The kernel's own time is coarse.
 	rig.Check(s, os.Rename(s.path+".new", s.path))
 }
 
@@ -103,24 +101,6 @@ func TestStopDuringAMistakeTakesNoWatchedTimeFromAHost(t *testing.T) {
 	s.want("203.0.113.1", time.Now(), api.Unattributed)
 }
 
-func TestFileThatWasWrittenDuringAStopVouchesForNoneOfIt(t *testing.T) {
-	s := newSite(t)
-	s.run(time.Hour, "203.0.113.1", func() {})
-	untouched := time.Now()
-	s.run(time.Hour, "203.0.113.1", func() {})
-	s.save("10.0.0.5 cache\n")
-	changed := time.Now()
-	s.run(time.Hour, "203.0.113.1", func() {})
-	s.want("10.0.0.5", untouched, "db")
-	s.want("10.0.0.5", changed, api.Unattributed)
-	for at, want := range map[time.Time]bool{untouched: false, changed: true} {
-		marks := func(r api.LeaseRequest) bool { return !r.Unwatched.From.After(at) && r.Unwatched.Until.After(at) }
-		if slices.ContainsFunc(s.Requests(), marks) != want {
-			t.Errorf("%v should be marked as unwatched: %v", at, want)
-		}
-	}
-}
-
 func TestLineThatIsChangedAndPutBackBesideAMistakeLosesThatTime(t *testing.T) {
 	s := newSite(t)
 	s.run(time.Hour, "203.0.113.1", func() {
@@ -153,67 +133,4 @@ func TestHostThatHasNoAnswerKeepsItsAddressFromRanges(t *testing.T) {
 			t.Error("a wider range would get its calls")
 		}
 	})
-}
-
-func TestFileThatWasMovedBackDuringAStopVouchesForNoneOfIt(t *testing.T) {
-	for _, linked := range []bool{false, true} {
-		s := newSite(t)
-		if s.save(siteLines); linked {
-			rig.Check(t, os.Rename(s.path, s.path+".1"))
-			rig.Check(t, os.Symlink(s.path+".1", s.path))
-		}
-		s.run(time.Hour, "203.0.113.1", func() {})
-		rig.Check(t, os.Rename(s.path, s.path+".bak"))
-		s.save("10.0.0.5 cache\n")
-		changed := time.Now()
-		time.Sleep(50 * time.Millisecond) // The kernel's own time is coarse.
-		rig.Check(t, os.Rename(s.path+".bak", s.path))
-		s.run(time.Hour, "203.0.113.1", func() {})
-		s.want("10.0.0.5", changed, api.Unattributed)
-	}
-}
-
-func TestLinkThatAnotherLeadsThroughDatesTheFile(t *testing.T) {
-	dir := t.TempDir()
-	at := func(name string) string { return filepath.Join(dir, name) }
-	rig.Check(t, os.Mkdir(at("release"), 0o700))
-	rig.Check(t, os.WriteFile(at("release/machines"), nil, 0o600))
-	rig.Check(t, os.Symlink("current/machines", at("machines")))
-	stopped := time.Now()
-	time.Sleep(50 * time.Millisecond) // The kernel's own time is coarse.
-	rig.Check(t, os.Symlink("release", at("current")))
-	if placed, err := placedAt(at("machines")); !placed.After(stopped) {
-		t.Errorf("the file passes for unchanged since %v, %v", placed, err)
-	}
-}
-
-func TestDirectoryThatWasMovedDatesTheFileAndOneThatWasWrittenInDoesNot(t *testing.T) {
-	dir := t.TempDir()
-	at := func(name string) string { return filepath.Join(dir, name) }
-	rig.Check(t, os.MkdirAll(at("current/etc"), 0o700))
-	rig.Check(t, os.WriteFile(at("current/etc/machines"), nil, 0o600))
-	rig.Check(t, os.Symlink("current/etc/machines", at("link")))
-	stopped := time.Now()
-	want := func(changed bool) {
-		t.Helper()
-		for _, path := range []string{at("current/etc/machines"), at("link"), "machines"} {
-			if placed, err := placedAt(path); err != nil || placed.After(stopped) != changed {
-				t.Errorf("%s is dated %v after the stop, %v", path, placed.Sub(stopped), err)
-			}
-		}
-	}
-	t.Chdir(at("current/etc"))
-	time.Sleep(50 * time.Millisecond) // The kernel's own time is coarse.
-	for _, name := range []string{"log", "current/etc/log"} {
-		rig.Check(t, os.WriteFile(at(name), nil, 0o600))
-	}
-	want(false)
-	time.Sleep(50 * time.Millisecond)
-	rig.Check(t, os.Rename(at("current"), at("previous")))
-	rig.Check(t, os.Rename(at("previous"), at("current")))
-	want(true)
-	for _, name := range []string{"current/log", "other"} { // The times are then those of directories that stayed.
-		rig.Check(t, os.WriteFile(at(name), nil, 0o600))
-		want(true)
-	}
 }

@@ -20,8 +20,7 @@ type Source struct {
 	// good is the file as it last was with no mistake, at goodAt.
 	good   []byte
 	goodAt time.Time
-	// readAt is when it was last read, and disowned has the good lines that it has contradicted since goodAt, by workload.
-	readAt   time.Time
+	// disowned has the good lines that it has contradicted since goodAt, by workload.
 	disowned map[string]bool
 }
 
@@ -90,6 +89,8 @@ func (s *Source) snapshot(ctx context.Context) (ledger.Snapshot, error) {
 			}
 		}
 	}
-	written := s.dateEdits(f, began, mistake == nil)
-	return ledger.Snapshot{Known: s.goodAt, Taken: time.Now(), Rewritten: written, Holders: f.holders, Routes: f.routes, Stale: mistake}, nil
+	if mistake == nil {
+		s.dateContradicted(f, began)
+	}
+	return ledger.Snapshot{Known: s.goodAt, Taken: time.Now(), Holders: f.holders, Routes: f.routes, Stale: mistake}, nil
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The static file is a link into current/, itself a link to a release. While the source is stopped, a release gives an address to another service, and is rolled back.
+"""The static file is a link into current/, itself a link to a release. While the source is stopped, a release gives an address to another service, and is rolled back. That was never declared, so the line keeps its owner.
 
 DIR=1: no links; the file's directory is moved away and back, and with LOG=1 then gets a new file. STICKY=1: its parent is like /tmp. CONTROL=1: the source is given current/static.txt, so the link is on its path."""
 
@@ -44,4 +44,4 @@ if os.environ.get("LOG") == "1":
 source()
 edges, notices = final(t0, t0 + 9)
 assert sum(edges.values()) == 18
-verdict(edges["web", "db"], f"{edges['web', 'db']} of 18 calls to cache are final as calls to db, with the notices {notices}")
+verdict(edges["web", "db"] != 18 or notices, f"a line that is the same after a stop gives {edges}, with the notices {notices}")

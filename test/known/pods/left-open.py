@@ -27,7 +27,7 @@ def end_gap(k):
 
 
 def role():
-    "A pod is a gateway for a part of a long stop, in which its status is written too. The control has no stop."
+    "A pod is a gateway for a part of a long stop, and its hops stay its own, with a notice. The control has no stop."
     k, began = two_pods()
     k.run("db-0", "db", "10.244.1.7", ago=600)
     agent = k.agent(delay="10s")
@@ -40,7 +40,9 @@ def role():
     k("PATCH", "pods/cart-0?fieldManager=annotate", {"metadata": {"annotations": None}})
     k.status("cart-0", POD, container(running(began)))
     end_gap(k)
-    verdict(final(t0, t0 + 9)[0]["web", "cart"], "calls that a gateway relayed to db end at it as a service")
+    edges, notices = final(t0, t0 + 9)
+    hops = edges["web", "cart"] == edges["cart", "db"] == 18 and "leases_unwatched" in notices
+    verdict(edges["web", "db"] != 18 if CONTROL else not hops, f"the pod's calls give {edges}, with the notices {notices}")
 
 
 def selected():
@@ -158,22 +160,6 @@ def new_prefix():
     await_owner(POD, prefix + "default/cart")
     who = until("settling", lambda: (w := api(f"whois?address={POD}&at={iso(t0 + 5)}"))["settled"] and w)
     verdict(who.get("service") != "default/cart", f"a pod that never changed has no owner between the backup and the new prefix: {who}")
-
-
-def busy_directories():
-    "Two directories on a static file's path get new files during a stop. In the control only one does."
-    os.makedirs(D + "/etc/map")
-    write_file(f"{WEB} web\n{POD} cart\n", "etc/map/static")
-    command = "agent-static", AGENT, "static", "--dir", D + "/dir", "--to", TO, D + "/etc/map/static.txt"
-    start_map()
-    agent = start(*command)
-    await_owner(POD, "cart")
-    stop(agent)
-    t0 = window_of((WEB, POD + ":80"))
-    for path in ["/etc/map/log"] + ["/etc/log"] * (not CONTROL):
-        open(D + path, "w").close()
-    start(*command)
-    verdict(not final(t0, t0 + 9)[0]["web", "cart"], "a file that was not touched names nobody during the stop")
 
 
 globals()[sys.argv[1].replace("-", "_")]()

@@ -9,7 +9,7 @@ WEB, DB, POD = "10.244.1.5", "10.244.1.7", "10.244.1.9"
 
 
 def orphan():
-    "A StatefulSet is deleted with --cascade=orphan before the source first starts. In the control that comes after."
+    "A StatefulSet is deleted with --cascade=orphan before the source first starts, so its pod goes by its own name. In the control that comes after."
     k = begin()
     k.node("n1", "192.168.0.1", "10.244.1.0/24")
     k.run("web-0", "web", WEB, ago=600)
@@ -24,7 +24,8 @@ def orphan():
     await_owner(WEB, "default/web")
     t0 = next_window()
     calls(9, (WEB, DB + ":80"))
-    verdict(final(t0, t0 + 9)[0]["web", "db-0"], "calls to db are final as calls to db-0")
+    edges, who = final(t0, t0 + 9)[0], api(f"whois?address={DB}&at={iso(t0)}")
+    verdict(edges["web", "db" if CONTROL else "db-0"] != 18 or who["name"] != "db-0", f"the pod's calls give {edges}, and its address {who}")
 
 
 def front_in_a_stop():
@@ -48,7 +49,8 @@ def front_in_a_stop():
     time.sleep(15)
     t0 = next_window()
     calls(9, (WEB, "10.96.0.50:80"), failed=True)
-    verdict(answer(t0, t0 + 9, "&callee=default/cart")["failing"], "healthy cart has the calls that are rejected for mail")
+    cart, mail = (answer(t0, t0 + 9, "&callee=default/" + name)["failing"] for name in ("cart", "mail"))
+    verdict(any(not row.get("uncertain") for row in cart) or not mail, f"the calls that are rejected for mail give cart {cart}, and mail {mail}")
 
 
 def unrouted_proxy():

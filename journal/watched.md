@@ -1,0 +1,52 @@
+# A lease agent is sure only of what it watched
+
+## The problem
+
+The agents tried to date edits that they had not seen: by `managedFields` in Kubernetes, and by the change times of a static file, its links and its directories. Neither shows what was removed or undone. Each fix left a wrong answer ([undone-in-a-gap](bug-undone-in-a-gap.md), [doubts-4](bug-doubts-4.md)) or took a stop from lines that had not changed ([nets-12](bug-nets-12.md)). A Service with no pods also stayed sure of backends that were no longer its last ([moors-11](bug-moors-11.md), [darns-10](bug-darns-10.md)).
+
+## The rule
+
+- An edit is dated by its arrival. A version that only a list shows counts as an edit, dated by that list. The saved cursor tells it from one that the source had.
+- A pod with the same UID and address keeps that address, unless a label or a role that was set after its making may have changed its owner.
+- After a gap no Service is sure of its pods' name for it, or of a route. Its remembered backends are only possible. The map marks a row `uncertain` if the port also has a claim of "backend unknown", so that is sent too.
+- A source claims a gateway as its own while it has pods or a Service of it ([cleats-4](bug-cleats-4.md)).
+- A static file is a declaration. What was never read was never declared.
+
+## Options
+
+| For a pod that came or changed in a gap, under `--service-label` | Result |
+|---|---|
+| The gap is nobody's | No wrong owner, but 5 of the 22 seeds of the random pods broke their bounds, with up to 31% of the calls of pods whose end is reported unattributed. The bound is 25% |
+| Believe the label | Not built. A pod that was relabelled in the gap would have a wrong owner, which 0.5.1 did not give |
+| Believe it if `managedFields` shows no write to it since the pod was made | Chosen. It is a proof, since a write to a field renews its writer's time. No time is taken from it |
+
+Two other reads of `managedFields` stay, as both only narrow a doubt: the last status write of a pod that has ended, and the write that a watch has just brought of a hand-written slice.
+
+Making every remembered backend only possible after any restart was not built. A restart that catches up sees every version, and an outage would lose its page to a rollout of the agent.
+
+## What the generated test found
+
+`TestSourceIsSureOnlyOfWhatWasTrueThroughRandomGaps` plays pods behind one Service through stops and pauses, and keeps the truth of each moment. Before the rule 6 of its 12 seeds fail. The first version of the rule failed on two cases that no one had listed, both in a time that the source catches up on:
+
+| Seeds | Wrong | Now |
+|---|---|---|
+| 6 of 52 | A node port stayed sure of a service whose pod had left or been renamed, and was back | Its routes end for that time |
+| 1 of 72 | A pod was renamed, renamed back and deleted, and its Service kept its name throughout | Pods that have left count too |
+
+162 seeds then pass. Its floor on the share with an owner, a guard against an empty test, began at a half. Three of 52 seeds were under that, since two thirds of their time is in faults, and it is now a quarter. `TestOnlyLinesThatDifferAfterAStopAreInDoubt` does the same for static files.
+
+## Limits
+
+Each pair of histories gives the source the same input.
+
+| Id | One history | The other | The answer | Test |
+|---|---|---|---|---|
+| doubts-4 | The file is left alone in a stop | It gives the address to another service, and is put back | The line as it was declared. The source has no other word on who has an address, stopped or not | `test/known/doubts/link-rolled-back.py` |
+| kube-2 | Pod `db-0` is made with no controller | StatefulSet `db` makes it, and is deleted with `--cascade=orphan` before the source starts | The pod's own name and UID, which are true in both | `TestOrphanHasItsOwnNameUnlessItWasSeenWithItsController` |
+| undone-in-a-gap, for a role | A pod's status is written in a gap | That, and it is a gateway for a part of the gap | Each hop with its true ends, not collapsed, and `leases_unwatched` | `test/known/pods/left-open.py role` |
+
+The first and the last are limits by a choice. To claim neither history, each stop would take all static lines, and each gap every pod that changed in it. 0.5.1 did doubt a pod that changed with no write on record, and a file with a later change time. Both now keep their owners, so the script of [pods-18](bug-pods-18.md) shows its old answer again.
+
+## What is left
+
+[kube-7](bug-kube-7.md) stays open for proxies. A claim of "backend unknown" makes a proxy routeless, and it is then followed to its one callee, which [drew a false edge](bug-cleats-1.md). That needs proxies to be followed only by their routes first.
