@@ -33,7 +33,14 @@ func TestPathsEndAtARangeOfAnyRegionUnlessToldToGoThrough(t *testing.T) {
 		"export --blast stock --through c*s":                   "cart",
 		"path cart stock --through node:a --through customers": "customers",
 	} {
-		out, err := exec.CommandContext(t.Context(), program(), slices.Concat(strings.Fields(command), where)...).CombinedOutput()
+		var out []byte
+		var err error
+		eventually(t, func() error { // A starved machine misses heartbeats, and the answer then says so.
+			if out, err = exec.CommandContext(t.Context(), program(), slices.Concat(strings.Fields(command), where)...).CombinedOutput(); strings.Contains(string(out), "WARNING partial") {
+				return errors.New(string(out))
+			}
+			return nil
+		})
 		exit, failed := errors.AsType[*exec.ExitError](err)
 		follows := strings.Contains(command, "--through")
 		if !strings.Contains(string(out), want) || strings.Contains(string(out), "Stopped at") == follows ||

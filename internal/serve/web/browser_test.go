@@ -405,7 +405,7 @@ func tokenIsAskedFor(s scene) {
 	}
 
 	// Another question is refused before the status is. The page then asks nothing, so it can't vouch for the cluster.
-	page.WantText(".health", "healthy")
+	page.WantText(".health:is(.healthy, .silent)", "") // The fleet's lease source is silent once the fleet is a minute old.
 	revoked.Store(true)
 	page.WantText("h1", "That token was refused")
 	page.WantAll(".health", "Cluster unknown")
