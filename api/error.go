@@ -13,6 +13,7 @@ const SlowHeader = "Leasemap-Slow"
 
 // FreshHeader is on an answer whose [Coverage] is neither stale nor final. It has the milliseconds, from when the request
 // was sent, for which that surely stays true. An answer that takes longer to arrive is to be taken as stale.
+// So is one whose AsOf is over 5 s old by the reader's clock, since nodes whose clocks are all behind can't tell.
 const FreshHeader = "Leasemap-Fresh-Ms"
 
 // ClusterHeader gives the [Routing.ClusterID] that a request is meant for. A node of any

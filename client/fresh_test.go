@@ -13,7 +13,7 @@ func TestAnAnswerThatArrivesLateIsStale(t *testing.T) {
 	t.Parallel()
 	for fresh, late := range map[string]bool{"": false, "3600000": false, "1": true} {
 		slow := node(t, func(w http.ResponseWriter, _ *http.Request) {
-			at := epoch.Add(time.Nanosecond)
+			at := time.Now().Add(time.Hour) // It is fresh by any clock.
 			w.Header().Set(api.FreshHeader, fresh)
 			time.Sleep(2 * time.Millisecond)
 			_ = json.NewEncoder(w).Encode(api.EdgesAnswer{
@@ -24,6 +24,29 @@ func TestAnAnswerThatArrivesLateIsStale(t *testing.T) {
 		got, err := connect(t, Config{Nodes: []string{slow}, OnlyNodes: true}).Edges(t.Context(), Query{})
 		if err != nil || got.Stale != late || (len(got.Warnings) == 1) != late || (got.Edges[0].Latest == nil) != late {
 			t.Errorf("fresh for %q ms: got %+v and %v", fresh, got, err)
+		}
+	}
+}
+
+func TestAnAnswerThatIsOldByTheReadersClockIsStale(t *testing.T) {
+	t.Parallel()
+	for name, tc := range map[string]struct {
+		behind time.Duration
+		fresh  string
+		stale  bool
+	}{
+		"the cluster's clock is behind": {70 * time.Second, "3600000", true},
+		"it is just too far behind":     {5001 * time.Millisecond, "3600000", true},
+		"it is ahead":                   {-time.Hour, "3600000", false},
+		"the range is final":            {70 * time.Second, "", false},
+	} {
+		addr := node(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set(api.FreshHeader, tc.fresh)
+			_ = json.NewEncoder(w).Encode(api.EdgesAnswer{Coverage: api.Coverage{AsOf: time.Now().Add(-tc.behind), Warnings: []api.Warning{}}})
+		})
+		got, err := connect(t, Config{Nodes: []string{addr}, OnlyNodes: true}).Edges(t.Context(), Query{})
+		if err != nil || got.Stale != tc.stale || (len(got.Warnings) == 1) != tc.stale {
+			t.Errorf("if %s, it gives %+v and %v", name, got, err)
 		}
 	}
 }

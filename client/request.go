@@ -154,10 +154,27 @@ func (c *Client) ask(ctx context.Context, via *http.Client, node string, r reque
 	if c.router.note(ctx, node, err); err == nil {
 		c.router.renew()
 	}
-	if fresh, none := strconv.ParseInt(header.Get(api.FreshHeader), 10, 64); none == nil && time.Since(sent).Milliseconds() > fresh {
-		body = slices.Concat(stale.Mark(body, api.Warning{Code: api.WarnStale, Message: "This answer was slow to arrive, so flows from over 5 s ago may be missing."}))
+	if why := whyStale(body, header, sent, time.Now()); why != "" {
+		body = slices.Concat(stale.Mark(body, api.Warning{Code: api.WarnStale, Message: why}))
 	}
 	return body, err
+}
+
+// whyStale says why an answer that left its node fresh can't be taken as such, or returns "". Nodes whose
+// clocks are all behind can't tell, so an answer is fresh only if it is by the reader's clock too.
+func whyStale(body []byte, header http.Header, sent, now time.Time) string {
+	fresh, err := strconv.ParseInt(header.Get(api.FreshHeader), 10, 64)
+	if err != nil {
+		return ""
+	}
+	if now.Sub(sent).Milliseconds() > fresh {
+		return "This answer was slow to arrive, so flows from over 5 s ago may be missing."
+	}
+	if asOf, says := stale.AsOf(body); says && now.Sub(asOf) > stale.After {
+		return fmt.Sprintf("By this machine's clock, flows from the last %v may be missing. Either it is fast, or the cluster's is behind.",
+			now.Sub(asOf).Round(time.Second))
+	}
+	return ""
 }
 
 func (c *Client) roundTrip(ctx context.Context, via *http.Client, node string, r request) ([]byte, http.Header, error) {

@@ -8,13 +8,13 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/stale"
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/leases/control"
 )
 
 const (
-	// staleAfter is the promise: a fresh answer covers all acknowledged this long ago.
-	staleAfter = 5 * time.Second
+	staleAfter = stale.After
 	// LabelMargin is how long an answer's "stale": false stays true after it is made.
 	LabelMargin = 400 * time.Millisecond
 	// awaitedSlack is what is left of the 10 s in which fresh answers list a silent lease source, once control does.

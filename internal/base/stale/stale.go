@@ -6,16 +6,29 @@ import (
 	"encoding/json"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 )
 
+// After is the promise: a fresh answer covers all that was acknowledged this long ago.
+const After = 5 * time.Second
+
 // No text in an answer can match these, since its quotes are escaped. An answer's own labels come before any others.
 var (
 	freshLabel   = []byte(`"stale":false`)
+	asOfField    = []byte(`"as_of":"`)
 	warningsList = []byte(`"warnings":[`)
 	latestField  = regexp.MustCompile(`,"latest":\{"rate":[^{}]*\}`)
 )
+
+// AsOf returns how far an answer reaches, if it says.
+func AsOf(answer []byte) (time.Time, bool) {
+	_, rest, _ := bytes.Cut(answer, asOfField)
+	text, _, _ := bytes.Cut(rest, []byte(`"`))
+	asOf, err := time.Parse(time.RFC3339, string(text))
+	return asOf, err == nil
+}
 
 // Mark returns, in two pieces, a fresh answer's JSON as a stale one's: with the label, a warning and no latest rates.
 // It works on the JSON, since a whole graph takes seconds to encode, and its values take more memory than that.

@@ -15,6 +15,7 @@ func TestFailuresBeyondTheLimitAndWithTwoNodesDown(t *testing.T) {
 	playAll(t, (*fleet).writeCrowdedOutage, []story{
 		{"an outage of many leaves room for the other failures", otherFailuresHaveRows},
 		{"an answer that arrives late is stale", lateAnswersAreStale},
+		{"so is one that is old by the device's clock", answersThatAreOldByTheDevicesClockAreStale},
 		{"stale data is not failing now, and nobody vanishes from it", staleIsNotNow},
 	})
 }
@@ -47,6 +48,14 @@ func lateAnswersAreStale(s scene) {
 		return response.headers.has("` + api.FreshHeader + `") ? new Response(response.body, { headers: { "` + api.FreshHeader + `": "-1" } }) : response;
 	}, true)`)
 	page.WantText("main", "slow to arrive")
+	page.Close()
+}
+
+func answersThatAreOldByTheDevicesClockAreStale(s scene) {
+	page := s.open("?service=db")
+	page.WantTrue(`(window.realNow ??= Date.now, Date.now = () => realNow() + 70_000, true)`)
+	page.WantText("main", "By this device's clock")
+	page.WantText(".mode.stale", "")
 	page.Close()
 }
 

@@ -1,4 +1,6 @@
-"""All three clocks are set back 70 s together. CONTROL=1 spares one."""
+"""All three clocks are set back 70 s together. CONTROL=1 spares one. The command's own clock is right."""
+
+import json
 
 from zrig import *
 
@@ -14,7 +16,7 @@ def test():
     for n in ns:
         n.resume()
     time.sleep(30)
-    got = ns[0].get("/v1/edges", since="5m")
+    got = json.loads(ns[0].cli("failing", "--since", "5m", "--json", check=False).stdout)
     say("stale:", got["stale"], "age:", age := round(time.time() - seconds(got["as_of"])), codes(got))
     return not got["stale"] and age > 20 and f"an answer that is {age} s old passes for fresh"
 

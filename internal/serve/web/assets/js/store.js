@@ -172,17 +172,29 @@ class Refusal extends Error {
   }
 }
 
-/** Decodes a body, and marks an answer that has turned stale on its way. @param {Response} response @param {number} sent */
+/** Decodes a body, and marks an answer that is no longer fresh. @param {Response} response @param {number} sent */
 async function read(response, sent) {
   const text = await response.text();
-  const late = performance.now() - sent > Number(response.headers.get("Leasemap-Fresh-Ms") ?? Infinity);
+  const why = whyStale(text, response.headers.get("Leasemap-Fresh-Ms"), sent);
   // Go writes an empty list as null, and no answer has any other null.
-  const body = JSON.parse(text, (key, value) => (late && key === "latest" && value?.rate !== undefined ? undefined : value ?? []));
-  if (late) {
+  const body = JSON.parse(text, (key, value) => (why && key === "latest" && value?.rate !== undefined ? undefined : value ?? []));
+  if (why) {
     body.stale = true;
-    body.warnings.unshift({ code: "stale", message: "This answer was slow to arrive, so flows from over 5 s ago may be missing." });
+    body.warnings.unshift({ code: "stale", message: why });
   }
   return body;
+}
+
+/**
+ * Says why an answer that left its node fresh can't be taken as such, if so. Nodes whose clocks are all
+ * behind can't tell, so an answer is fresh only if it is by this device's clock too.
+ * @param {string} text @param {string | null} freshMillis @param {number} sent
+ */
+function whyStale(text, freshMillis, sent) {
+  if (freshMillis === null) return "";
+  if (performance.now() - sent > Number(freshMillis)) return "This answer was slow to arrive, so flows from over 5 s ago may be missing.";
+  const age = (Date.now() - Date.parse(/"as_of":"([^"]*)"/.exec(text)?.[1] ?? "")) / 1000;
+  return age > 5 ? `By this device's clock, flows from the last ${Math.round(age)} s may be missing. Either it is fast, or the cluster's is behind.` : "";
 }
 
 /** @param {string} url @param {AbortSignal} signal */
