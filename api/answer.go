@@ -137,6 +137,7 @@ type Window struct {
 //	leases_unwatched    a lease source did not watch, so workloads may have come and gone
 //	conflicting_leases  two sources claimed one address, which then has no owner
 //	leases_ended        a source was retired while passed over, so its addresses have no owner
+//	node_out_of_reach   a node was silent for over outage-pause, and may have refused unknown probes
 //	park_overflow       parked flows went over their budget, and their ends in doubt are unattributed
 //	clock_skew          a source's clock was over a second off
 //	restored            the window lies between a backup and its restore, and lacks what was not sent again

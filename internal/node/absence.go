@@ -30,6 +30,9 @@ func (c cluster) Absence() (a flowlog.Absence) {
 
 func absenceAmong(members []roster.Member, isUnreachable func(addr string) bool) (a flowlog.Absence) {
 	for _, m := range members {
+		if m.State == roster.Draining {
+			a.WrittenOff = append(a.WrittenOff, m.Name)
+		}
 		switch {
 		case m.State == roster.Removed:
 		case m.Silent:

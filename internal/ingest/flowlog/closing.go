@@ -38,8 +38,10 @@ func (s *state) follow(c *countCommand) {
 			doubtful = append(doubtful, src)
 		}
 	}
-	if s.mayClose(c) {
-		s.closeTo(min(s.closable(c), s.hold(c.SkipSilent, (*source).checkedBefore)))
+	if was := s.Closed; s.mayClose(c) {
+		if s.closeTo(min(s.closable(c), s.hold(c.SkipSilent, (*source).checkedBefore))); s.Closed > was {
+			s.note(outOfReach(c.OutOfReach, s.Closed))
+		}
 	}
 	for _, src := range doubtful {
 		s.markGaps(src)

@@ -157,6 +157,8 @@ type countCommand struct {
 	Absent, Parted bool `cbor:",omitempty"`
 	// Away names those nodes, Gone the ones that have parted, and Drained the ones that an operator has taken out of use.
 	Away, Gone, Drained []string `cbor:",omitempty"`
+	// OutOfReach, unless 0, is the time from which a node that is no longer awaited may have refused unknown probes.
+	OutOfReach hop.Time `cbor:",omitempty"`
 	// Delivered is the last step that every shard has applied.
 	Delivered uint64
 

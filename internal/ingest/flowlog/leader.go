@@ -235,6 +235,7 @@ func (l *leader) count(view *control.View, leases join.Leases) {
 		l.away = absence.goneBefore(l.m.state.Clock)
 	}
 	absence.describe(c, l.away)
+	c.OutOfReach = l.outOfReachFrom(&view.Settings)
 	l.relief.blind = l.relief.blind || absence.Stranded
 	l.relief.pass(clock)
 	c.Spared = l.relief.spared(l.now())

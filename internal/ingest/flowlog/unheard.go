@@ -25,6 +25,8 @@ type Absence struct {
 	GivenUp []string
 	// Drained names those that an operator has taken out of use.
 	Drained []string
+	// WrittenOff names all that are drained, whether or not their machines can be reached.
+	WrittenOff []string
 	// Parting says that one of them still serves some probes, and may refuse any from now on.
 	Parting bool
 	// Stranded says that this node is the one that is out of touch, so it can't tell who else is.
@@ -165,6 +167,29 @@ func (a Absence) unheardFrom(clock hop.Time, s *control.Settings) (from hop.Time
 	return from
 }
 
+// outOfReachFrom returns the time from which windows must keep a notice of unknown probes, or 0. It takes over where the hold
+// and the warning end, and lasts until the node is back, drained or removed. A node that went at no known time counts from what is open.
+func (l *leader) outOfReachFrom(s *control.Settings) (from hop.Time) {
+	a := l.m.cfg.Cluster.Absence()
+	for _, node := range a.Nodes {
+		switch p, cut := l.partitions[node.Name]; {
+		case slices.Contains(a.WrittenOff, node.Name):
+		case node.Since == 1:
+			from = earliest(from, max(l.m.state.Closed, 1))
+		case cut && !p.holds(s):
+			from = earliest(from, max(p.from, 1))
+		case node.Since != 0 && time.Duration(l.m.state.Clock-node.Since) >= max(s.OutagePause, cutNoticed):
+			from = earliest(from, max(node.Since.Add(-cutNoticed), 1))
+		}
+	}
+	return from
+}
+
+// outOfReach returns the notice for the windows from a result of outOfReachFrom up to a time. It may mark none.
+func outOfReach(from, to hop.Time) control.Notice {
+	return control.NewNotice(control.NodeOutOfReach, "", progress.Span{From: cmp.Or(from, to), To: to})
+}
+
 // holdForUnheard makes a report hold the windows that unknown probes may have flows for.
 func (l *leader) holdForUnheard(r *control.Report, view *control.View) {
 	s, now := l.m.state, l.now()
@@ -176,6 +201,7 @@ func (l *leader) holdForUnheard(r *control.Report, view *control.View) {
 		r.Unheard = max(hold, 1)
 	}
 	r.Unheard = earliest(r.Unheard, l.m.cfg.Cluster.Absence().unheardFrom(s.Clock, &view.Settings))
+	r.Gaps = r.Gaps.With(outOfReach(l.outOfReachFrom(&view.Settings), s.Clock)).Within(control.MaxGaps)
 	r.HoldAll, r.HoldLive = min(r.HoldAll, hold), min(r.HoldLive, hold)
 	if view.CloseBefore == view.BeganAt && s.replacesACluster() {
 		l.replacedAt = cmp.Or(l.replacedAt, now)

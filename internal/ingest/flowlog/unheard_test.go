@@ -273,3 +273,49 @@ func TestAnswersWarnWhileANodeThatMayBeBehindAFirewallIsSilent(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatIsOutOfReachForLongLeavesANotice(t *testing.T) {
+	long := []AbsentNode{{Name: "c", Since: at(600)}}
+	for name, tc := range map[string]struct {
+		absence Absence
+		lasts   time.Duration
+		want    hop.Time
+	}{
+		"all are there":           {Absence{}, 6 * time.Minute, 0},
+		"one is restarting":       {Absence{Nodes: []AbsentNode{{Name: "c", Since: at(800)}}}, 5 * time.Second, 0},
+		"a cut is still awaited":  {Absence{Nodes: []AbsentNode{{Name: "c", CutOff: true}}}, 4 * time.Minute, 0},
+		"it is no longer awaited": {Absence{Nodes: []AbsentNode{{Name: "c", CutOff: true}}}, 6 * time.Minute, at(985)},
+		"a firewall may reject":   {Absence{Nodes: long}, 5 * time.Second, at(585)},
+		"it was drained":          {Absence{Nodes: long, WrittenOff: []string{"c"}}, 5 * time.Second, 0},
+	} {
+		c := takeOver(t)
+		c.absence, c.ahead = tc.absence, 980*time.Second
+		c.commit(command{Count: &countCommand{Clock: at(1000), At: mark{Position: 30, Fixed: at(10)}, Settings: newState(0, 1).Settings}}.encode())
+		c.store(wire.Header{Source: "a", Last: true})
+		c.world.Run(tc.lasts)
+		var logged, reported hop.Time
+		for _, entry := range c.entries {
+			var cmd command
+			if len(entry) > 0 && entry[0] == commandEntry && codec.Decode(entry[1:], &cmd) == nil && cmd.Count != nil {
+				logged = cmd.Count.OutOfReach
+			}
+		}
+		for _, n := range c.report.Gaps {
+			reported = n.From
+		}
+		if logged != tc.want || reported != tc.want.Floor() {
+			t.Errorf("if %s, counts mark windows from %d, and reports from %d", name, logged, reported)
+		}
+	}
+}
+
+func TestTheNoticeOfANodeThatWasOutOfReachStaysOnTheWindowsThatClosedMeanwhile(t *testing.T) {
+	c := newIncident(t, 0)
+	c.send(stating(batch("a", 1), 1000), saved)
+	c.closeTo(100, 100)
+	c.view.OutOfReach = at(55)
+	c.closeTo(200, 200)
+	c.view.OutOfReach = 0
+	c.closeTo(300, 300)
+	c.wantNotices("node_out_of_reach 50-200")
+}

@@ -27,6 +27,7 @@ const (
 	LeasesUnwatched   NoticeCode = "leases_unwatched"   // A lease source may have missed changes that left no trace.
 	LeasesEnded       NoticeCode = "leases_ended"       // A source was retired while it was passed over.
 	ParkOverflow      NoticeCode = "park_overflow"      // Ends that were in doubt were given up.
+	NodeOutOfReach    NoticeCode = "node_out_of_reach"  // A node was silent, and windows no longer waited for probes beyond it.
 )
 
 // A Notice marks the windows that touch [From, To).
@@ -60,6 +61,9 @@ func (n Notice) Message() string {
 	switch n.Code {
 	case SourcesSilent:
 		return "closed without waiting for silent flow sources, whose callers may be missing"
+	case NodeOutOfReach:
+		return "a node was out of reach for longer than outage-pause, so if it was only cut off, the callers of unannounced probes that " +
+			"started beyond it may be missing; if it is gone for good, drain it"
 	case LeaseTooLate:
 		return fmt.Sprintf("lease events from %s came after settling, so flows may be charged to the wrong service", who)
 	case LeasesEnded:

@@ -66,7 +66,7 @@ type Report struct {
 	Watched      progress.Spans
 	WatchingFrom hop.Time
 	// Gaps marks the open windows between a source's runs. Batches that are still on their
-	// way may fill those, so they become Notices only as the windows close.
+	// way may fill those, so they become Notices only as the windows close. So do the windows in which a node is out of reach.
 	Gaps Notices
 	// DiskLasts is how long the leader's disk would take flows if none were to settle, or 0
 	// if it is not filling. In the sum it is the least.

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""history-3: a probe starts beyond a partition, beside one node, and the cut outlasts `outage-pause`. Its flows are late.
+"""history-3: a probe starts beyond a partition, beside one node, and the cut outlasts `outage-pause`. Its flows are late,
+so answers must warn of that during the cut, and their windows ever after.
 CONTROL=1: `outage-pause` outlasts the cut. Needs root and nft: it runs in a network namespace of its own."""
 
 import datetime
@@ -142,6 +143,7 @@ def main():
         f"as the cut ends: final_before is {time.time() - datetime.datetime.fromisoformat(s['final_before']).timestamp():.0f} s old;",
         [w["code"] for w in s["warnings"]],
     )
+    during = call(f"/v1/edges?callee=checkout&from={iso(t0)}")
     sh("nft flush chain ip t i")
     sent = [json.loads(probes[i].communicate(timeout=120)[0]) for i in range(N)]
     time.sleep(5)  # So that the last batches have been counted.
@@ -154,8 +156,10 @@ def main():
         print(
             f"probe-{i}: added {sent[i][0]}, counted {got.get(f'caller-{i}', 0)}, late {late.get(f'caller-{i}', 0)}; nothing stored for {sent[i][1]} s: {sent[i][2]}"
         )
-    print("BUG" if stuck else "OK", f"after a partition of {CUT} s, {sum(late.values())} flows are in no total")
-    return int(bool(stuck))
+    marked = [any(w["code"] == "node_out_of_reach" for w in answer["warnings"]) for answer in (during, a)]
+    wrong = marked != [bool(stuck)] * 2
+    print("BUG" if wrong else "OK", f"after a partition of {CUT} s, {sum(late.values())} flows are in no total; notices during and after it: {marked}")
+    return int(wrong)
 
 
 try:
