@@ -222,6 +222,7 @@ func (n *Node) newShard(g *backup.Donor) replica.Machine {
 	return shard.New(g, shard.Config{
 		Env: n.env, Shard: int(g.ID().N), Shards: g.Host().Roster().Founding(shardKind),
 		View: n.View, Leases: n.Leases, Building: &n.building, Reading: n.reading, Routes: n.routes,
+		Untargeted: n.reportUntargeted,
 	})
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/count/history"
@@ -33,6 +34,11 @@ func (n *Node) survey(before hop.Time, done func(progress.Spans, error)) {
 	s := &survey{end: before.Window(), done: done}
 	s.hasFlows = func(from, to hop.Window, done func(bool, error)) { n.hasFlows(view, 0, from, to, done) }
 	s.seek(max(0, shard.RetentionOf(view).Start))
+}
+
+// reportUntargeted passes a shard's word on to control. The shard says it again until that has it.
+func (n *Node) reportUntargeted(before hop.Time) {
+	n.timers.Do(func() { n.submit(controlGroup, control.EncodeUntargeted(before), func([]byte, *api.Error) {}) })
 }
 
 // hasFlows asks the shards from the i'th on. Every part has the totals of all its hops, so

@@ -28,6 +28,8 @@ type Filter struct {
 	Records Records
 	// Parks makes every path Parked.
 	Parks bool
+	// UntargetedBefore, a whole minute, takes the Targets from the rows of files that start before it.
+	UntargetedBefore hop.Window
 }
 
 // Records says which kinds of row a Filter picks.

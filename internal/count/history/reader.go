@@ -49,6 +49,9 @@ func (r *reader) addRows(dst *collapse.Sum, filter collapse.Filter, from, to hop
 		func(target uint32, caller hop.Party, total *hop.Total) {
 			if known != int(target) {
 				path := r.path(target, &r.way)
+				if r.span.Start < filter.UntargetedBefore && !path.Kind.Logged() {
+					path.Target = ""
+				}
 				if known, matches = int(target), filter.MatchesPath(path); matches {
 					id = dst.Intern(filter.Summed(path))
 				}

@@ -82,7 +82,7 @@ func (s *Store) Write(b *Builder) (File, error) {
 // returns the totals of all rows there.
 func (s *Store) Sum(dst *collapse.Sum, c *Catalog, filter collapse.Filter, from, to hop.Window) (Totals, error) {
 	var totals Totals
-	spans, err := c.cover(from, to)
+	spans, err := c.coverApart(from, filter.UntargetedBefore, to)
 	if err != nil {
 		return totals, err
 	}

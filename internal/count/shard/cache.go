@@ -186,7 +186,7 @@ func (m *Machine) control() (*control.View, routing, bool) {
 	if view == nil || table == nil {
 		return view, routing{}, false
 	}
-	return view, routing{m.routes, table, view.TargetsFrom, view.MatchingFrom}, true
+	return view, routing{m.routes, table, max(view.TargetsFrom, view.UntargetedBefore), view.MatchingFrom}, true
 }
 
 // version returns a value that changes whenever a middlebox's route does in any window up to w.

@@ -78,6 +78,7 @@ func (m *Machine) tick() {
 		m.scrub()
 	}
 	s := m.state.Load()
+	m.reportUntargeted(s)
 	if err := m.rollUpLate(s); err != nil {
 		m.warn("can't roll up late flows", err)
 		m.mend(s, err)

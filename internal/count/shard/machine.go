@@ -65,6 +65,8 @@ type Config struct {
 	Reading *platform.Turns
 	// Routes, unless nil, is shared by the node's shards.
 	Routes *RouteCache
+	// Untargeted, unless nil, is called each second until the View's UntargetedBefore has reached its argument.
+	Untargeted func(before hop.Time)
 }
 
 // A Machine is one replica of a shard. Read and Stats are safe from any goroutine,

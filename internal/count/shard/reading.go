@@ -94,6 +94,7 @@ func (r *reading) stretches(from, to hop.Window) iter.Seq[stretch] {
 
 // digest returns what build makes of a stretch's rows, from the cache if it can.
 func (r *reading) digest(of digestKind, filter collapse.Filter, s stretch, build func(collapse.Table) *digest) (*digest, error) {
+	filter.UntargetedBefore = r.view.UntargetedBefore.Window()
 	key := digestKey{of: of, filter: filter, stretch: s}
 	if !s.final {
 		key.stamp = r.live.in(s.from, s.to).stamp()
@@ -165,6 +166,7 @@ func (r *reading) scan(dst *collapse.Sum, filter collapse.Filter, from, to hop.W
 }
 
 func (r *reading) scanMain(dst *collapse.Sum, filter collapse.Filter, from, to hop.Window) (history.Totals, error) {
+	filter.UntargetedBefore = r.view.UntargetedBefore.Window()
 	totals, err := r.machine.store.Sum(dst, r.catalog, filter, from, min(to, r.catalog.Sealed))
 	if err != nil {
 		return totals, err

@@ -38,6 +38,7 @@ type state struct {
 	cache  *cache
 	merger merger
 	stamp  uint64
+	survey targetSurvey
 	// unfinished has the first pieces of large steps.
 	unfinished piece.Joiner
 

@@ -91,6 +91,8 @@ type state struct {
 	TargetsFrom hop.Time `cbor:",omitempty"`
 	// MatchingFrom is what it was as the cluster was upgraded from release 0.5.1 or earlier.
 	MatchingFrom hop.Time `cbor:",omitempty"`
+	// UntargetedBefore stands in for TargetsFrom if release 0.5.0 made that upgrade.
+	UntargetedBefore hop.Time `cbor:",omitempty"`
 	// BeganAt is the CloseBefore that a restored cluster began with.
 	BeganAt hop.Time `cbor:",omitempty"`
 	// RestoredAt is the clock at that tick. Listed is kept from then on while a source is stale.
@@ -140,6 +142,7 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	c.startUnsureRoutes(e.Rules)
 	if c.beforeScopes() && e.Rules >= 8 {
 		c.MatchingFrom = c.CloseBefore
+		c.table.RebuildRoles(c.CloseBefore)
 	}
 	c.Rules = max(c.Rules, e.Rules)
 	c.table.Replaying, c.table.FirstClaims = c.replaying(), c.firstClaims()
@@ -168,6 +171,8 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 		c.passOver(*e.PassOver)
 	case e.Unprobed != nil:
 		c.Unprobed = c.Unprobed.With(*e.Unprobed)
+	case e.Untargeted != 0:
+		c.UntargetedBefore = max(c.UntargetedBefore, e.Untargeted)
 	case e.Crowding != 0:
 		c.crowd(e.Crowding)
 	case e.Names != nil:
@@ -263,7 +268,7 @@ func (c *core) view() *View {
 		Imports: c.Imports, ImportHolds: c.Imports.Sources(c.Uptime),
 		WatchedSpans: c.Watched, WatchingFrom: c.Fleet.WatchingFrom, Unprobed: c.Unprobed,
 		LeaseSources: c.sourceList, Notices: c.Notices, Handovers: c.Churn.total(c.Clock), Names: c.table.NameCount(),
-		Catalogue: c.Catalogue, Regions: c.Regions, OwnLeasesBefore: c.ownLeasesBefore(),
+		Catalogue: c.Catalogue, Regions: c.Regions, OwnLeasesBefore: c.ownLeasesBefore(), UntargetedBefore: c.UntargetedBefore,
 		TargetsFrom: c.targetsFrom(), MatchingFrom: c.matchingFrom(), Alarms: c.Alarms, Unvouched: c.Unvouched.Spells, Doubts: c.table.Doubts(), Caps: c.Caps, Awaited: c.awaitedList,
 	}
 }

@@ -93,6 +93,9 @@ func (s *state) targetsFrom() hop.Time {
 	return s.TargetsFrom
 }
 
+// EncodeUntargeted returns the entry that raises View.UntargetedBefore.
+func EncodeUntargeted(before hop.Time) []byte { return entry{Untargeted: before}.encode() }
+
 // matchingFrom is to View.MatchingFrom as targetsFrom is to View.TargetsFrom.
 func (s *state) matchingFrom() hop.Time {
 	if s.beforeScopes() {

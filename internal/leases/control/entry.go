@@ -42,6 +42,8 @@ type entry struct {
 	Memory int64 `cbor:"23,keyasint,omitempty"`
 	// PassOver names lease sources.
 	PassOver *[]string `cbor:"40,keyasint,omitempty"`
+	// Untargeted raises the state's UntargetedBefore.
+	Untargeted hop.Time `cbor:"61,keyasint,omitempty"`
 	// Unprobed revises the services that it names.
 	Unprobed *UnprobedSearch `cbor:"60,keyasint,omitempty"`
 

@@ -44,6 +44,8 @@ type View struct {
 	// TargetsFrom is the time from which rows have targets. Some replicas may have sealed earlier windows under
 	// a release that had none, so all must do without.
 	TargetsFrom hop.Time
+	// UntargetedBefore, a whole minute, is how far some replica's files lack targets that others' may have. None counts before it.
+	UntargetedBefore hop.Time
 	// MatchingFrom is the time from which no good record cancels a failed or undirected one. Earlier windows keep the rule of release 0.5.1.
 	MatchingFrom hop.Time
 	// FinalBefore is the least that the active logs have closed.

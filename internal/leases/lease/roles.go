@@ -2,6 +2,7 @@ package lease
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -19,6 +20,9 @@ func (t *Table) noteRole(p hop.Party, from hop.Time) {
 
 // roleSince is hop.Forever for any role but a middlebox's.
 func (t *Table) roleSince(p hop.Party) hop.Time {
+	if since, rebuilt := t.rebuilt.Since[p]; rebuilt {
+		return since
+	}
 	if since, known := t.middleboxes[p.Service()]; known && p.Middlebox() {
 		return since[p.Role()]
 	}
@@ -29,6 +33,11 @@ func (t *Table) setRole(p hop.Party, from hop.Time) {
 	since, known := t.middleboxes[p.Service()]
 	if !known {
 		since = neverLeased
+	}
+	if was, rebuilt := t.rebuilt.Since[p]; rebuilt {
+		t.routes.invalidate(min(from, was))
+		t.rebuilt.Since[p] = from
+		from = min(from, since[p.Role()])
 	}
 	t.routes.invalidate(min(from, since[p.Role()]))
 	since[p.Role()] = from
@@ -55,18 +64,29 @@ func (t *Table) reviewRoles() {
 	if len(t.doubtedRoles) == 0 {
 		return
 	}
+	first := t.rolesInMemory(t.doubtedRoles)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for p, from := range first {
+		t.setRole(p, max(from, t.roleSince(p)))
+	}
+	clear(t.doubtedRoles)
+}
+
+// rolesInMemory returns when each of some parties first has its role, by the records in memory and archivedRoles.
+func (t *Table) rolesInMemory(parties map[hop.Party]bool) map[hop.Party]hop.Time {
 	first := map[hop.Party]hop.Time{}
-	for p := range t.doubtedRoles {
+	for p := range parties {
 		if first[p] = hop.Forever; t.archivedRoles[p] != 0 {
 			first[p] = t.archivedRoles[p]
 		}
 	}
 	note := func(p hop.Party, from hop.Time) {
-		if t.doubtedRoles[p] {
+		if parties[p] {
 			first[p] = min(first[p], from)
 		}
 	}
-	for records := range t.recordsWhere(func(e *event) bool { return t.doubtedRoles[e.party] }) {
+	for records := range t.recordsWhere(func(e *event) bool { return parties[e.party] }) {
 		events, revisions := revisionsOf(records)
 		for e := range slices.Values(events) {
 			note(e.party, e.from)
@@ -77,12 +97,53 @@ func (t *Table) reviewRoles() {
 			}
 		}
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for p, from := range first {
-		t.setRole(p, max(from, t.roleSince(p)))
+	return first
+}
+
+// rebuiltRoles overrides the middleboxes' times in the windows from From on. Earlier ones may have been sealed, and keep theirs.
+type rebuiltRoles struct {
+	From  hop.Time
+	Since map[hop.Party]hop.Time
+}
+
+func (r rebuiltRoles) clone() rebuiltRoles { return rebuiltRoles{r.From, maps.Clone(r.Since)} }
+
+// in returns the time from which a party has its role, as that counts for a window.
+func (r rebuiltRoles) in(w hop.Window, p hop.Party, otherwise hop.Time) hop.Time {
+	if since, rebuilt := r.Since[p]; rebuilt && w.Start() >= r.From {
+		return since
 	}
-	clear(t.doubtedRoles)
+	return otherwise
+}
+
+// RebuildRoles works the roles out again for the windows from a time on, since release 0.5.0 kept those of claims that were
+// replaced in time. It reads no archive. So a role from before the horizon stands, unless memory has its service only in other roles.
+func (t *Table) RebuildRoles(from hop.Time) {
+	parties, held := map[hop.Party]bool{}, map[hop.ServiceID]bool{}
+	for i := range t.store.events {
+		if e := &t.store.events[i]; !e.is(isRelease) {
+			if _, middlebox := t.middleboxes[e.party.Service()]; middlebox {
+				held[e.party.Service()] = true
+			}
+		}
+	}
+	for s := range t.middleboxes {
+		for _, p := range [...]hop.Party{hop.NewParty(s, hop.Proxy), hop.NewParty(s, hop.Gateway)} {
+			parties[p] = held[s] || t.roleSince(p) >= t.horizon
+		}
+	}
+	rebuilt := rebuiltRoles{from, map[hop.Party]hop.Time{}}
+	for p, since := range t.rolesInMemory(parties) {
+		if was := t.roleSince(p); parties[p] && since > max(was, from) && (was >= t.horizon || since == hop.Forever) {
+			rebuilt.Since[p] = since
+		}
+	}
+	if len(rebuilt.Since) > 0 {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.rebuilt = rebuilt
+		t.routes.invalidate(0)
+	}
 }
 
 // archivedRoles has the first instant at which a party has had its role by the records that were archived

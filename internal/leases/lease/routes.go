@@ -324,12 +324,12 @@ func (t *Table) routesOf(w hop.Window, fronts bool) *Routes {
 	if routes := r.cached(w, fronts); routes != nil {
 		return routes
 	}
-	cache, built := *r.cache.Load(), r.build(w, t.middleboxes, fronts)
+	cache, built := *r.cache.Load(), r.build(w, t.middleboxes, t.rebuilt, fronts)
 	r.cache.Store(new(append(slices.Clip(cache[max(0, len(cache)+1-maxCachedRoutes):]), built)))
 	return built.routes
 }
 
-func (t *routeTable) build(w hop.Window, middleboxes map[hop.ServiceID]roleTimes, fronts bool) cachedRoutes {
+func (t *routeTable) build(w hop.Window, middleboxes map[hop.ServiceID]roleTimes, rebuilt rebuiltRoles, fronts bool) cachedRoutes {
 	r := new(Routes)
 	c := cachedRoutes{routes: r, until: hop.Forever, fronts: fronts}
 	changesAt := func(at hop.Time) {
@@ -359,10 +359,11 @@ func (t *routeTable) build(w hop.Window, middleboxes map[hop.ServiceID]roleTimes
 	}
 	slices.SortFunc(r.sorted, compareRoutes)
 	r.roles = make(map[hop.ServiceID]hop.Role, len(middleboxes))
-	for s, since := range middleboxes {
+	changesAt(rebuilt.From)
+	for s, times := range middleboxes {
 		for _, role := range []hop.Role{hop.Proxy, hop.Gateway} {
-			changesAt(since[role])
-			if since[role] < w.End() {
+			since := rebuilt.in(w, hop.NewParty(s, role), times[role])
+			if changesAt(since); since < w.End() {
 				r.roles[s] = role
 			}
 		}

@@ -51,6 +51,7 @@ type snapshotHeader struct {
 	Lags                        []Lag             `cbor:",omitempty"`
 	DoubtedBefore               hop.Time          `cbor:",omitempty"`
 	ArchivedRoles               archivedRoles     `cbor:",omitempty"`
+	RebuiltRoles                rebuiltRoles      `cbor:",omitzero"`
 	Horizon, Expired, Forgotten hop.Time
 	FirstHorizon, UnsureFrom    hop.Time
 	Cuts                        uint64
@@ -69,7 +70,7 @@ func (t *Table) Snapshot() (write func(io.Writer) error, files []string) {
 		Networks: t.networks.list[1:], ArchivedNetworks: maps.Clone(t.networks.archived),
 		Widths: t.widths, Copied: t.copied, Routes: t.routes.records, RouteClaims: t.routes.claims, Readiness: t.readiness.all,
 		Horizon: t.horizon, Expired: t.expired, Forgotten: t.forgotten, FirstHorizon: t.firstHorizon, Cuts: t.cuts, Events: uint32(len(s.events)),
-		Lags: t.doubts.Sources(), DoubtedBefore: t.doubtedBefore, ArchivedRoles: t.archivedRoles, UnsureFrom: t.unsureFrom,
+		Lags: t.doubts.Sources(), DoubtedBefore: t.doubtedBefore, ArchivedRoles: t.archivedRoles, UnsureFrom: t.unsureFrom, RebuiltRoles: t.rebuilt.clone(),
 	}
 	scopes := maps.Clone(t.scopes)
 	pages := make([]*NamePage, header.Services/PageNames+1)
@@ -139,6 +140,7 @@ func (h *snapshotHeader) contents(in *bufio.Reader) (contents, error) {
 		conflicts: map[address.Address][]conflictSpan{},
 		horizon:   h.Horizon, expired: h.Expired, forgotten: h.Forgotten, firstHorizon: h.FirstHorizon,
 		cuts: h.Cuts, unsurveyed: h.Unsurveyed, reclaimed: h.Reclaimed, scopes: map[string]*scope{}, doubtedBefore: h.DoubtedBefore, archivedRoles: h.ArchivedRoles,
+		rebuilt: h.RebuiltRoles,
 	}
 	if h.Version > snapshotVersion {
 		return c, fmt.Errorf("it has format version %d, and this release reads up to version %d", h.Version, snapshotVersion)

@@ -57,6 +57,7 @@ type contents struct {
 	doubtedBefore  hop.Time
 	// archivedRoles is nil unless the last cut had doubts. It is replaced, never changed.
 	archivedRoles archivedRoles
+	rebuilt       rebuiltRoles
 	// horizon is the time from which the store alone gives right answers.
 	horizon hop.Time
 	// expired is the time before which new events are refused, and forgotten the
