@@ -16,6 +16,7 @@ containers, with leases up to 90 s late.
 | | [The work that was set aside after 0.5.0](set-aside.md) |
 | | [Settings are replicated state](settings.md) |
 | | [Founding is a one-time act](founding.md) |
+| | [What happens once is recorded, or repaired once](one-time-acts.md) |
 | | [What could be deleted for 0.5.0, and what could not](code-size.md) |
 | | [Where a flow's cost is left](cost-of-a-flow.md) |
 | | [A flow's cost over a whole cycle](whole-cycle.md) |

@@ -1,0 +1,69 @@
+# What happens once is recorded, or repaired once
+
+**Problem.** Five known issues were left beside [founding](founding.md). In each, something that had happened once either left no trace, or left one that nothing took away:
+a partition ([history-3](bug-history-3.md)), lost time on all clocks ([moves-5](bug-moves-5.md)), a corrected claim ([tenants-12](bug-tenants-12.md)),
+an upgrade ([disks-6](bug-disks-6.md)) and a delayed order ([backup-11](bug-backup-11.md)). Each had a script that showed it on real nodes.
+
+## A node that is out of reach
+
+The majority sees the same whether a machine is dead, or cut off with a new probe beside it. Windows waited, or answers warned, for `outage-pause`, and then claimed to be whole.
+Now the windows from just before the node went get `node_out_of_reach` once that time is over. The entry that closes them records it.
+
+| Option | Why not |
+|---|---|
+| Wait until the node is back | A lost machine would stop finality |
+| Mark every window that closes while a node is silent | A restart of two minutes would mark history for good. Under `outage-pause` answers already warn, and then list the probe's flows as late |
+| Mark only if its machine answers no dial | A firewall that rejects looks like a stopped node |
+| Use `sources_silent` | That code excuses a stopped relay, so a dead node would have silenced pages |
+| **Take over where the wait and the warning end** | Chosen |
+
+**Cost.** While a node stays dead and is not drained, every new window has the notice, so none gives an all-clear. A drain is the operator's word that nothing runs there.
+
+## Clocks that are all behind
+
+The nodes' inputs are those of a sound cluster at an earlier time, so only a reader can tell. The Go client, and so the commands, and the map now call an answer stale if its `as_of` is over 5 s old by their own clock.
+With equal clocks that adds nothing, since `Leasemap-Fresh-Ms` runs out sooner. No tolerance was added: any would pass some old answer for fresh.
+
+**Cost.** A reader whose clock is over about 4 s fast sees live answers as stale. The warning names both causes.
+
+**Left.** The nodes' own label, as `curl` or a scrape gets it, goes by their clocks, and so does `whois`, which has no `as_of`. A cluster that is a minute behind refuses right batches with `future_time`.
+
+## Roles that release 0.5.0 kept
+
+The first entry of this release works the roles out again from the records in memory. The result counts from the first window that has not closed, since replicas may have sealed earlier ones.
+
+Reading the archive would be exact, but applying an entry must not wait for files. Trusting memory alone would take the role from a proxy that has no workload just then.
+So an archived role ends only if memory has its service in other roles alone. That also ends the role of a service that truly was a proxy once, until it is leased as one again.
+
+## Targets that 0.5.0 sealed
+
+As 0.5.0 took over from 0.4.1, each replica sealed again from its own snapshot, now with targets. The plan was to ignore those at the next upgrade, but no replicated state says when the first one was, or whether there was one.
+`StartedAt` looked like a mark, and 0.4.1 sets it too. Ignoring all targets from before this release would have cost every cluster its whole history of who was failing.
+
+The files do say. Each replica reads its footers, oldest first, up to the first that has only paths with targets, and tells control how far they lack them. All then ignore the targets before the furthest.
+No file is rewritten. A roll-up that spans that time is read by its parts, and an hour that is kept only whole counts as without.
+
+**Cost.** An upgraded cluster's replicas read those footers at each start, which is mostly one. Nodes can still disagree until the last has started and reported.
+
+## A delayed order is a limit
+
+| | The operator sends | The network | The node gets |
+|---|---|---|---|
+| 1 | 2d, gives up, then 90d | Holds the first | 90d, then 2d |
+| 2 | 90d, then 2d | Holds nothing | 90d, then 2d |
+
+Without a ticket the bytes and their times are the same, and the operator's last word differs. The answer claims neither: it says that 90d became 2d.
+No such order deletes history, and the commands and the Go client always take a ticket, which records the missing fact.
+
+## Tests
+
+| Of | Test |
+|---|---|
+| The notice | `TestANodeThatIsOutOfReachForLongLeavesANotice` and the next in `internal/ingest/flowlog`; the script history-3, whose control must have none |
+| Readers | `TestAnAnswerThatIsOldByTheReadersClockIsStale` in `client`; the map's story in `stale_test.go`; the script moves-5 |
+| Roles | `TestAnUpgradeEndsARoleThatOutlivedItsClaim`: 100 seeds against a table that never had the role; the script tenants-12 |
+| Targets | `TestReplicasThatSealedTargetsFromDifferentMinutesComeToAgree`: 6 seeds against the replica that has fewer; the script disks-6 |
+| The order | The script backup-11 |
+
+Three scripts' checks changed with the answer that they expect. history-3 asks for the notice, where it asked for the flows in the totals.
+moves-5 reads by a command, where it read the node's own label. backup-11 asks for the replaced value, where it asked for the later one to stand.
