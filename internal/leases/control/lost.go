@@ -20,8 +20,10 @@ func (c *core) lostTime(s *leaseSource, r *leaseRequest) Span {
 	if s.reached() == 0 {
 		lost.From = max(lost.From, r.Forgotten.From)
 	}
+	// A sender of claims whose progress here has passed the restore has sent this cluster all that came before.
+	passed := r.inEpoch() && s.reached() >= c.RestoredAt && !c.beforeScopes()
 	switch {
-	case !s.Strayed && r.Forgotten.To <= max(s.reached(), 1) && (s.Relisted || !c.lostTimeIsOpen(s)):
+	case !s.Strayed && r.Forgotten.To <= max(s.reached(), 1) && (s.Relisted || passed || !c.lostTimeIsOpen(s)):
 		return Span{}
 	case r.Forgotten.To != 0 && r.Unwatched.Empty():
 		lost.To = min(lost.To, r.Forgotten.To)

@@ -19,3 +19,19 @@ func TestASourcePassedOverBeforeItListsDoubtsRangesBeyondItsRestoredScope(t *tes
 	s.wantHolders(1050, "cart", "", "", "", "")
 	s.wantHolders(s.now, "cart", "office", "office", "office", "office")
 }
+
+func TestAnEpochLosesTimeToARestoreOnlyUntilItsSourceHasPassedThat(t *testing.T) {
+	for progress, want := range map[int][]string{1500: {"", ""}, 2005: {"spare", "office"}} {
+		s := emptyCluster(t, 1002, "kube")
+		s.listClaims("static", 900, staticLines(0)...)
+		s.listClaims("kube", 900)
+		s = s.restoreAt(800, 2000)
+		s.run(5)
+		s.listClaims("static", 900, staticLines(0)...)
+		s.listClaims("kube", progress)
+		s.run(10)
+		s.listClaims("kube", s.now)
+		s.wantHolders(1000, "", "")
+		s.wantHolders(s.now-1, want...)
+	}
+}

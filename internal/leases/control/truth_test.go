@@ -132,6 +132,7 @@ func (r *fleetRun) deliver(req api.LeaseRequest) (api.LeaseResponse, *api.Error)
 	before, now := *r.source(req.Source), at(r.now)
 	fixed, oldest := givenTime(r.fixedFor(&before)), givenTime(r.oldestFixed())
 	lost, restored := r.lostTime(&before)
+	restored = restored && before.reached() < r.RestoredAt
 	answer, refusal := r.try(req)
 	if refusal == nil {
 		r.taken = append(r.taken, func(m *recompute.Map) {
