@@ -107,7 +107,7 @@ containers, with leases up to 90 s late.
 | | [Incidents whose truth is known](generated-incidents.md) |
 | | [Random fleets on a real API server](random-fleets-of-0.5.1.md) |
 | | [CI in four lanes](ci-lanes.md) |
-| | [Runs of the fault test](fault-runs.md), and [with claims, a front and witnesses](fault-runs-0.5.1.md) |
+| | [Runs of the fault test](fault-runs.md), [with claims, a front and witnesses](fault-runs-0.5.1.md), and [of the merged checker](fault-runs-0.6.0.md) |
 | Scopes, regions, logs and operations | [What one region can't tell alone](across-regions.md) |
 | | [Copying leases between regions](copied-leases.md) |
 | | [The fault test across regions](fault-runs-across-regions.md) |
