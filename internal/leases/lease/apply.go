@@ -2,7 +2,6 @@ package lease
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -118,7 +117,7 @@ func (t *Table) pause(step int) {
 // admit returns the store with room for the batch, or why it is refused. It lists in named
 // the changes that the batch makes to the names.
 func (t *Table) admit(b *Batch, named *namings) (store, *api.Error) {
-	events, textBytes, lagging := 0, 0, t.doubts.of(b.Source) != nil // Its repeat of a release may count from earlier.
+	events, lagging := 0, t.doubts.of(b.Source) != nil // Its repeat of a release may count from earlier.
 	var copies []record
 	var walk pass
 	for i := range b.Events {
@@ -145,7 +144,7 @@ func (t *Table) admit(b *Batch, named *namings) (store, *api.Error) {
 		case unready, ready:
 		}
 		if repeat {
-			events, textBytes = events+int(bit(lagging)), textBytes+len(e.Workload)*int(bit(lagging))
+			events += int(bit(lagging))
 			continue
 		}
 		if e.Time < t.expired && !mayBeOld {
@@ -154,7 +153,6 @@ func (t *Table) admit(b *Batch, named *namings) (store, *api.Error) {
 		}
 		// Each of the archived copies may be recalled.
 		events += 1 + len(e.Copies)/minRecordBytes
-		textBytes += len(e.Workload) + len(e.Labels) + verdictBytes + binary.MaxVarintLen64*int(bit(e.End != 0)) + len(e.Copies)
 		if refusal := t.admitNames(b, e, named, "events", i); refusal != nil {
 			return store{}, refusal
 		}
@@ -164,13 +162,13 @@ func (t *Table) admit(b *Batch, named *namings) (store, *api.Error) {
 		if t.claimNeedsArchive(b, c) && b.Cuts != t.cuts {
 			return store{}, errArchivedMeanwhile
 		}
-		events, textBytes = events+2, textBytes+2*(len(c.Subject.Workload)+len(c.Subject.Labels)+len(c.Terms.pack())+len(leftOutSuffix))
+		events += 2
 		if refusal := t.admitNames(b, &c.Subject, named, "claims", i); refusal != nil {
 			return store{}, refusal
 		}
 	}
 	room := t.store
-	room.reserve(events, textBytes)
+	room.reserve(events)
 	return room, nil
 }
 
@@ -291,8 +289,17 @@ func (t *Table) inheritedVerdict(walk *pass, r *record, copies []record) (verdic
 // first on.
 func (t *Table) derive(first int) {
 	t.reviewRoles()
+	for ; first < len(t.store.events); first += derivedEvents {
+		t.deriveAddresses(first, min(first+derivedEvents, len(t.store.events)))
+	}
+}
+
+// derivedEvents bounds the list of addresses that derive keeps, to about 4 MB.
+const derivedEvents = 1 << 16
+
+func (t *Table) deriveAddresses(first, end int) {
 	touched := map[address.Address]hop.Time{}
-	for i := first; i < len(t.store.events); i++ {
+	for i := first; i < end; i++ {
 		e := &t.store.events[i]
 		if e.previous == 0 || !t.store.mayConflict() && t.store.depths[i] < longHistory {
 			continue

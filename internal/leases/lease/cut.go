@@ -3,6 +3,7 @@ package lease
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -32,9 +33,19 @@ func (t *Table) Expire(before hop.Time) {
 // moves depends on the log alone, so replicas' archives are alike. It writes no file:
 // the events wait in memory, packed, for a Chore.
 func (t *Table) Archive(horizon hop.Time, oldest Position) {
-	if horizon <= t.horizon {
-		return
+	if horizon > t.horizon {
+		t.ArchiveSome(horizon, oldest, math.MaxInt)
 	}
+}
+
+// Leftovers say why a cut has left events in memory that another at the same horizon may take.
+type Leftovers struct {
+	// OverLimit says that it stopped early, and Unseen that a flow log had yet to take some in.
+	OverLimit, Unseen bool `cbor:",omitempty"`
+}
+
+// ArchiveSome is Archive for a horizon that may have been cut before. It stops once it has packed limit bytes.
+func (t *Table) ArchiveSome(horizon hop.Time, oldest Position, limit int) Leftovers {
 	next := t.contents
 	next.horizon = horizon
 	if next.archivedRoles = nil; t.doubts != nil {
@@ -43,6 +54,9 @@ func (t *Table) Archive(horizon hop.Time, oldest Position) {
 	}
 	c := cut{store: &t.store, names: &t.dictionary, roles: next.archivedRoles, horizon: horizon, until: hourAfter(horizon), oldest: oldest, fates: make([]fate, len(t.store.events))}
 	for _, newest := range c.candidates() {
+		if c.left.OverLimit = len(c.packed) >= limit; c.left.OverLimit {
+			break
+		}
 		c.horizon = next.horizonOf(t.store.event(newest).addr)
 		c.judge(newest)
 	}
@@ -55,6 +69,7 @@ func (t *Table) Archive(horizon hop.Time, oldest Position) {
 	t.mu.Lock()
 	t.replace(next)
 	t.mu.Unlock()
+	return c.left
 }
 
 // forget drops history that no time from before on needs. Segments go here only in the
@@ -86,9 +101,10 @@ type cut struct {
 	until   hour
 	oldest  Position
 	fates   []fate
-	// packed has the archived records in order. They number archived, and have textBytes.
-	packed              []byte
-	archived, textBytes int
+	// packed has the archived records in order. They number archived.
+	packed   []byte
+	archived int
+	left     Leftovers
 	// old and young are scratch space for judge.
 	old, young []record
 }
@@ -100,14 +116,17 @@ func (c *cut) candidates() []ref {
 		addr   address.Address
 		newest ref
 	}
-	var all []candidate
+	var refs []ref
 	for i, followed := range c.store.followed() {
-		if e := &c.store.events[i]; !followed && (e.previous != 0 || c.mayHaveEnded(ref(i+1))) {
-			all = append(all, candidate{e.addr, ref(i + 1)})
+		if !followed && (c.store.events[i].previous != 0 || c.mayHaveEnded(ref(i+1))) {
+			refs = append(refs, ref(i+1))
 		}
 	}
+	all := make([]candidate, len(refs))
+	for i, newest := range refs {
+		all[i] = candidate{c.store.event(newest).addr, newest}
+	}
 	slices.SortFunc(all, func(a, b candidate) int { return a.addr.Compare(b.addr) })
-	refs := make([]ref, len(all))
 	for i := range all {
 		refs[i] = all[i].newest
 	}
@@ -127,6 +146,7 @@ func (c *cut) judge(newest ref) {
 	for i := newest; i != 0; i = c.store.event(i).previous {
 		switch e := c.store.event(i); {
 		case e.from < c.horizon && e.at > c.oldest:
+			c.left.Unseen = true
 			return // A flow log may still ask how things stood without it.
 		case e.from < c.horizon && e.is(sighted) && new(c.store.record(i)).end() >= c.horizon:
 			return // What ends its other copies, present or future, must stay with it.
@@ -184,11 +204,10 @@ func (c *cut) judgeRevision(r *record, v revision, marks flags) fate {
 }
 
 func (c *cut) archive(r *record) {
-	stored := c.store.record(r.ref)
 	r.flags &^= imposed // A file has no room for a release's flags, and this one matters only until its time is fixed.
 	c.names.noteArchived(r, c.until)
 	c.roles.note(r)
-	c.packed, c.archived, c.textBytes = r.append(bulk.Grow(c.packed, maxRecordBytes)), c.archived+1, c.textBytes+stored.textBytes()
+	c.packed, c.archived = r.append(bulk.Grow(c.packed, maxRecordBytes)), c.archived+1
 }
 
 // overlaps has, in the order of their acquires' times, how long the tenures that are until
@@ -219,7 +238,11 @@ func (all overlaps) marks(r *record) flags {
 
 // remainder returns a new store of the events that stay.
 func (c *cut) remainder(horizonOf func(address.Address) hop.Time) store {
-	return c.store.filter(len(c.fates)-c.archived, len(c.store.text)-c.textBytes, func(i int, e *event) bool {
+	staying := 0
+	for _, f := range c.fates {
+		staying += int(bit(!f.archived || f.marks&recalled != 0))
+	}
+	return c.store.filter(staying, func(i int, e *event) bool {
 		f := c.fates[i]
 		e.flags |= f.marks
 		if f.marks&recalled != 0 {

@@ -104,7 +104,7 @@ func doubtOf(a address.Address, why string, doubt terms) record {
 }
 
 func (t *Table) addDoubts(at Position, claims []record, from hop.Time) {
-	t.reviseEach(claims, unjudged(at, from), new(Outcome))
+	t.reviseEach(slices.Values(claims), unjudged(at, from), new(Outcome))
 }
 
 // WithdrawSecondHand takes back the routes that a listing has left out, where only the files of imports still

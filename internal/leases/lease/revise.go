@@ -121,7 +121,7 @@ func (t *Table) revise(r record, a arrival, out *Outcome) revision {
 }
 
 // reviseEach adds revisions that the table has made itself.
-func (t *Table) reviseEach(records []record, a arrival, out *Outcome) {
+func (t *Table) reviseEach(records iter.Seq[record], a arrival, out *Outcome) {
 	t.addEach(records, func(r *record) {
 		a := a
 		a.fixedBefore = t.unfixed(r.addr, a.fixedBefore)
@@ -148,15 +148,18 @@ func (s *store) newestRevisions(match func(sourceID) bool, listed Listing) iter.
 
 // rewrite replaces the terms of each of some sources' claims that is not listed with those that edit returns.
 func (t *Table) rewrite(a arrival, sources func(sourceID) bool, listed Listing, edit func(terms) []terms) Outcome {
-	var records []record
-	for r := range t.store.newestRevisions(sources, listed) {
-		old := r.terms()
-		for _, c := range edit(old) {
-			r.flags &^= recalled
-			if begun := c.withStartOf(old); begun != c && c.ID == old.ID && !t.FirstClaims && !t.wouldEndItself(&r, listed) {
-				c = begun
+	records := func(yield func(record) bool) {
+		for r := range t.store.newestRevisions(sources, listed) {
+			old := r.terms()
+			for _, c := range edit(old) {
+				r.flags &^= recalled
+				if begun := c.withStartOf(old); begun != c && c.ID == old.ID && !t.FirstClaims && !t.wouldEndItself(&r, listed) {
+					c = begun
+				}
+				if !yield(r.withTerms(c)) {
+					return
+				}
 			}
-			records = append(records, r.withTerms(c))
 		}
 	}
 	out, ports := Outcome{Oldest: hop.Forever}, map[port]hop.Time{}

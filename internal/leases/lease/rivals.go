@@ -137,18 +137,22 @@ func (t *Table) Conflicts(from, to hop.Time) []Conflict {
 func (t *Table) Retire(at Position, source string, progress, fixedBefore hop.Time) Outcome {
 	out := t.rewrite(arrival{at: at, fixedBefore: fixedBefore}, t.oneOf([]string{source}), nil, func(c terms) []terms { return []terms{c.until(progress)} })
 	id := t.sources.lookup(source)
-	var withdrawals []record
-	for records := range t.recordsWhere(func(e *event) bool { return e.source == id && e.is(promised) }) {
-		for _, c := range appendTenures(make([]tenure, 0, usualEvents), records) {
-			r, from := records[c.record], max(progress, fixedBefore, c.from)
-			if c.promised && r.source == id && from < c.until {
-				out.add(max(progress, r.verdict))
-				r.flags, r.from, r.details = promised|withdrawn, from, nil
-				withdrawals = append(withdrawals, r)
+	withdrawals := func(yield func(record) bool) {
+		for records := range t.recordsWhere(func(e *event) bool { return e.source == id && e.is(promised) }) {
+			for _, c := range appendTenures(make([]tenure, 0, usualEvents), records) {
+				r, from := records[c.record], max(progress, fixedBefore, c.from)
+				if c.promised && r.source == id && from < c.until {
+					if r.flags, r.from, r.details = promised|withdrawn, from, nil; !yield(r) {
+						return
+					}
+				}
 			}
 		}
 	}
-	t.addRecords(at, withdrawals)
+	t.addEach(withdrawals, func(r *record) {
+		out.add(max(progress, r.verdict))
+		t.addRecord(at, r)
+	})
 	t.withdrawRoutes(max(progress, fixedBefore), func(r *routeRecord) bool { return r.Source == id && r.Promised })
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -208,17 +212,20 @@ func (t *Table) promiseStands(walk *pass, b *Batch, e *Event) bool {
 }
 
 // recordsWhere yields, in one buffer, the sorted records of each address that has an event that matches.
+// The caller may add records meanwhile, at the addresses that it has had.
 func (t *Table) recordsWhere(match func(*event) bool) iter.Seq[[]record] {
 	return func(yield func([]record) bool) {
 		var records []record
-		seen := map[address.Address]bool{}
-		for i := range t.store.events {
+		seen := make([]bool, len(t.store.events))
+		for i := range seen {
 			e := &t.store.events[i]
-			if !match(e) || seen[e.addr] {
+			if seen[i] || !match(e) {
 				continue
 			}
-			seen[e.addr] = true
 			records = t.store.appendRecords(records[:0], e.addr, newest, 0, hop.Forever)
+			for j := t.store.last(e.addr); j != 0; j = t.store.event(j).previous {
+				seen[j-1] = true
+			}
 			slices.SortFunc(records, record.compare)
 			if !yield(records) {
 				return
@@ -229,25 +236,44 @@ func (t *Table) recordsWhere(match func(*event) bool) iter.Seq[[]record] {
 
 // addRecords stores records that the table has made itself.
 func (t *Table) addRecords(at Position, records []record) {
-	t.addEach(records, func(r *record) {
-		r.from = t.unfixed(r.addr, r.from)
-		t.store.add(r, at)
-	})
+	t.addEach(slices.Values(records), func(r *record) { t.addRecord(at, r) })
 }
 
-// addEach makes room for some records, and calls add for each with the lock held.
-func (t *Table) addEach(records []record, add func(*record)) {
-	room, before, textBytes := t.store, len(t.store.events), 0
-	for i := range records {
-		textBytes += records[i].textBytes()
+func (t *Table) addRecord(at Position, r *record) {
+	r.from = t.unfixed(r.addr, r.from)
+	t.store.add(r, at)
+}
+
+// addEach makes room for some records, and calls add for each with the lock held. They may be as many as the table has
+// leases, so it keeps no list of them: it counts them, and then takes them again. Adding one must not alter the rest.
+func (t *Table) addEach(records iter.Seq[record], add func(*record)) {
+	room, before, count := t.store, len(t.store.events), 0
+	var piece []record
+	for r := range records {
+		if count++; count <= lockedEvents {
+			piece = append(piece, r)
+		}
 	}
-	room.reserve(len(records), textBytes)
+	room.reserve(count)
 	t.mu.Lock()
 	t.store = room
-	for i := range records {
-		t.pause(i)
-		add(&records[i])
-	}
 	t.mu.Unlock()
+	flush := func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		for i := range piece {
+			add(&piece[i])
+		}
+		piece = piece[:0]
+	}
+	if count > lockedEvents {
+		piece = piece[:0]
+		for r := range records {
+			if piece = append(piece, r); len(piece) == lockedEvents {
+				flush()
+			}
+		}
+	}
+	flush()
 	t.derive(before)
 }

@@ -233,7 +233,7 @@ func readStore(in *bufio.Reader, events int, known *dictionary) (store, error) {
 			// The count is trusted only as far as the data has borne it out.
 			room = min(events-i, 8*i+1024)
 		}
-		s.reserve(room, r.textBytes())
+		s.reserve(room)
 		at += Position(delta)
 		s.add(&r, at)
 		_, _ = in.Discard(len(data) - len(rest))

@@ -181,38 +181,53 @@ func (t *Table) releaseStale(at Position, listed Listing, source sourceID, other
 // releaseUnsound ends the doubted acquires at a source's addresses, unless they are listed or others have
 // sent them. It returns those that the source has left out, and that hold all the same.
 func (t *Table) releaseUnsound(at Position, listed Listing, source sourceID, others func(sourceID) bool, end hop.Time, doubted func(copies []record) bool) Listing {
-	var releases []record
-	spared, endsLater := Listing{}, listed != nil && !t.Replaying
-	for records := range t.recordsWhere(func(e *event) bool { return e.source == source && !e.is(isRelease|isClaim) }) {
-		tenures := appendTenures(make([]tenure, 0, usualEvents), records)
-		sound, made := listed.sound(records, tenures, source, others, end, spared), map[eventKey]bool{}
-		var standing map[listedOwner][]tenure
-		if !t.Replaying {
-			standing = listed.alone(records, source)
+	var lifting []record
+	spared := Listing{}
+	t.addEach(func(yield func(record) bool) {
+		lifting = nil
+		for records := range t.recordsWhere(func(e *event) bool { return e.source == source && !e.is(isRelease|isClaim) }) {
+			releases := t.unsoundAmong(records, listed, spared, source, others, end, doubted)
+			if slices.ContainsFunc(records, func(r record) bool { return r.isRival() }) {
+				lifting = append(lifting, releases...)
+			}
+			if slices.ContainsFunc(releases, func(r record) bool { return !yield(r) }) {
+				return
+			}
 		}
-		for _, c := range tenures {
-			r, from := &records[c.first], max(end, c.from)
-			if from >= c.until || listed[r.fingerprint()] || !doubted(copiesOf(records, c)) {
-				continue
-			}
-			spares := func(o tenure) bool { return o.from <= from && from < o.until }
-			if slices.ContainsFunc(standing[listedOwner{string(r.workload), r.party}], spares) {
-				continue // It only renews a listed lease, which it has ended.
-			}
-			until := soundUntil(sound[string(r.workload)], from)
-			if until > from {
-				spared[r.fingerprint()] = true
-			}
-			if release := releaseOf(r, t.releaseTime(copiesOf(records, c), until)); release.time < c.until && (until == from || endsLater) && !made[release.key()] {
-				made[release.key()] = true
-				release.flags |= imposed * flags(bit(!t.FirstClaims))
-				releases = append(releases, release)
-			}
+	}, func(r *record) { t.addRecord(at, r) })
+	t.addRecords(at, t.lifts(lifting, end))
+	return spared
+}
+
+// unsoundAmong returns releaseUnsound's releases at one address.
+func (t *Table) unsoundAmong(records []record, listed, spared Listing, source sourceID, others func(sourceID) bool, end hop.Time, doubted func([]record) bool) (releases []record) {
+	endsLater := listed != nil && !t.Replaying
+	tenures := appendTenures(make([]tenure, 0, usualEvents), records)
+	sound, made := listed.sound(records, tenures, source, others, end, spared), map[eventKey]bool{}
+	var standing map[listedOwner][]tenure
+	if !t.Replaying {
+		standing = listed.alone(records, source)
+	}
+	for _, c := range tenures {
+		r, from := &records[c.first], max(end, c.from)
+		if from >= c.until || listed[r.fingerprint()] || !doubted(copiesOf(records, c)) {
+			continue
+		}
+		spares := func(o tenure) bool { return o.from <= from && from < o.until }
+		if slices.ContainsFunc(standing[listedOwner{string(r.workload), r.party}], spares) {
+			continue // It only renews a listed lease, which it has ended.
+		}
+		until := soundUntil(sound[string(r.workload)], from)
+		if until > from {
+			spared[r.fingerprint()] = true
+		}
+		if release := releaseOf(r, t.releaseTime(copiesOf(records, c), until)); release.time < c.until && (until == from || endsLater) && !made[release.key()] {
+			made[release.key()] = true
+			release.flags |= imposed * flags(bit(!t.FirstClaims))
+			releases = append(releases, release)
 		}
 	}
-	t.addRecords(at, releases)
-	t.addRecords(at, t.lifts(releases, end))
-	return spared
+	return releases
 }
 
 // sound returns, by workload, the tenures that outlast end and are listed or sent by others. A release ends all of its

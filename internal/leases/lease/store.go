@@ -38,7 +38,7 @@ type ref uint32
 // Archiving builds a new store.
 type store struct {
 	events []event
-	text   []byte
+	text   textHeap
 	// newest and copies are hash tables of equal size with linear probing. They
 	// find an address's newest event, and the copies of an event or the newest revision of a claim.
 	newest, copies []ref
@@ -53,14 +53,13 @@ type store struct {
 
 func newStore() store {
 	s := store{histories: map[address.Address]*history{}}
-	s.reserve(0, 0)
+	s.reserve(0)
 	return s
 }
 
-// reserve makes room for that many more events and bytes of text. It changes nothing
-// that a copy of the store can see.
-func (s *store) reserve(events, textBytes int) {
-	s.events, s.depths, s.text = bulk.Grow(s.events, events), bulk.Grow(s.depths, events), bulk.Grow(s.text, textBytes)
+// reserve makes room for that many more events. It changes nothing that a copy of the store can see.
+func (s *store) reserve(events int) {
+	s.events, s.depths = bulk.Grow(s.events, events), bulk.Grow(s.depths, events)
 	// Probes stay short while a table is at most two thirds full.
 	need := (len(s.events) + events) * 3 / 2
 	if need < len(s.newest) {
@@ -79,28 +78,38 @@ func (s *store) reserve(events, textBytes int) {
 	}
 }
 
-// filter returns a new store with about the given number of events and bytes of text:
-// those for which keep, which may change its copy of the event, returns true.
-func (s *store) filter(events, textBytes int, keep func(i int, e *event) bool) store {
-	next := store{
-		events: bulk.Make[event]((events + 1) * 5 / 4), depths: make([]uint8, 0, events*5/4), text: make([]byte, 0, textBytes*5/4),
-		histories: map[address.Address]*history{},
-	}
+// filter returns a new store with up to the given number of events: those for which keep,
+// which may change its copy of the event, returns true.
+func (s *store) filter(events int, keep func(i int, e *event) bool) store {
+	room := events + 1 + events/8
+	next := store{events: bulk.Make[event](room), depths: make([]uint8, 0, room), histories: map[address.Address]*history{}}
 	// moved gives the new ref of each event, or of the last one kept before it at its address.
-	moved := make([]ref, len(s.events)+1)
+	moved, used := make([]ref, len(s.events)+1), make([]int, len(s.text.pages))
 	for i := range s.events {
 		next.events = append(next.events, s.events[i])
 		e := &next.events[len(next.events)-1]
 		e.previous = moved[e.previous]
 		if keep(i, e) {
-			r := s.record(ref(i + 1))
-			e.text, moved[i+1] = next.addText(&r), ref(len(next.events))
-			next.count(e)
+			moved[i+1] = ref(len(next.events))
+			used[e.offset()>>pageBits] += e.textBytes()
 		} else {
 			moved[i+1], next.events = e.previous, next.events[:len(next.events)-1]
 		}
 	}
-	next.reserve(0, 0)
+	var pages []int
+	next.text, pages = s.text.keep(used)
+	for i := range next.events {
+		e := &next.events[i]
+		offset := uint64(pages[e.offset()>>pageBits])<<pageBits | e.offset()&(1<<pageBits-1)
+		if pages[e.offset()>>pageBits] < 0 {
+			var room []byte
+			room, offset = next.text.add(e.textBytes())
+			copy(room[:cap(room)], s.text.from(e.offset()))
+		}
+		e.text = offset<<(2*lengthBits) | e.text&(1<<(2*lengthBits)-1)
+		next.count(ref(i + 1))
+	}
+	next.reserve(0)
 	for a := range s.histories {
 		next.startHistory(next.last(a))
 	}
@@ -115,7 +124,7 @@ func (s *store) add(r *record, at Position) {
 	s.events = append(s.events, event{r.fact, at, s.addText(r), *newest, r.hash()})
 	*newest = ref(len(s.events))
 	s.index(*newest)
-	s.count(s.event(*newest))
+	s.count(*newest)
 	switch h, started := s.histories[r.addr]; {
 	case !started:
 		s.startHistory(*newest)
@@ -141,9 +150,9 @@ func (s *store) claimSlot(r *record, hash uint32) *ref {
 	return probe(s.copies, hash, func(i ref) bool { return s.event(i).hash == hash && sameEvent(new(s.record(i)), r) })
 }
 
-// count takes in the event that was appended last.
-func (s *store) count(e *event) {
-	depth := uint8(1)
+// count takes in the event that follows those that it has had.
+func (s *store) count(i ref) {
+	e, depth := s.event(i), uint8(1)
 	if e.previous != 0 {
 		depth = min(s.depths[e.previous-1]+1, longHistory)
 	}
@@ -152,10 +161,9 @@ func (s *store) count(e *event) {
 }
 
 func (s *store) addText(r *record) uint64 {
-	offset := uint64(len(s.text))
-	s.text = append(append(s.text, r.workload...), r.details...)
-	if r.is(harmless) {
-		s.text = binary.LittleEndian.AppendUint64(s.text, uint64(r.verdict))
+	room, offset := s.text.add(r.textBytes())
+	if room = append(append(room, r.workload...), r.details...); r.is(harmless) {
+		binary.LittleEndian.PutUint64(room[len(room):cap(room)], uint64(r.verdict))
 	}
 	return (offset<<lengthBits|uint64(len(r.workload)))<<lengthBits | uint64(len(r.details))
 }
@@ -164,16 +172,21 @@ func (r *record) textBytes() int {
 	return len(r.workload) + len(r.details) + verdictBytes*int(bit(r.is(harmless)))
 }
 
+func (e *event) offset() uint64 { return e.text >> (2 * lengthBits) }
+
+func (e *event) textBytes() int {
+	return int(e.text>>lengthBits&lengthMask+e.text&lengthMask) + verdictBytes*int(bit(e.is(harmless)))
+}
+
 func (s *store) event(i ref) *event { return &s.events[i-1] }
 
 func (s *store) record(i ref) record {
 	e := s.event(i)
-	start := e.text >> (2 * lengthBits)
-	middle := start + e.text>>lengthBits&lengthMask
+	text, middle := s.text.from(e.offset()), e.text>>lengthBits&lengthMask
 	end := middle + e.text&lengthMask
-	r := record{e.fact, s.text[start:middle:middle], s.text[middle:end:end], e.from, i}
+	r := record{e.fact, text[:middle:middle], text[middle:end:end], e.from, i}
 	if e.is(harmless) {
-		r.verdict = hop.Time(binary.LittleEndian.Uint64(s.text[end:]))
+		r.verdict = hop.Time(binary.LittleEndian.Uint64(text[end:]))
 	}
 	return r
 }

@@ -111,25 +111,29 @@ func (t *Table) Unvouched(former, listed Listing, awaited []string, from hop.Tim
 	return unvouched
 }
 
+// rivalsOf returns the records of the rival that an acquire's copies get for [from, until).
+func rivalsOf(copies []record, at Position, from, until hop.Time) (rivals []record) {
+	workload := fmt.Appendf(copies[0].rivalName(), "%x", mix(copies[0].fingerprint(), mix(uint64(at), uint64(from))))
+	for _, c := range copies {
+		c.party, c.flags, c.from = 0, c.flags&^(harmless|recalled|sighted), max(c.from, from)
+		end := slices.Clone(c.details[:len(c.details)-len(c.labels())])
+		rivals = append(rivals, record{fact: c.fact, workload: workload, details: end, verdict: c.from})
+	}
+	if until < termOf(copies).end() {
+		rivals = append(rivals, releaseOf(&rivals[len(rivals)-1], until))
+	}
+	return rivals
+}
+
 // Rival gives each of the unvouched leases and routes its rival, from a time on.
 func (t *Table) Rival(at Position, unvouched Listing, from hop.Time) {
-	var rivals []record
-	for copies, until := range t.held(from, func(*event) bool { return len(unvouched) > 0 }) {
-		r := &copies[0]
-		if !unvouched[r.fingerprint()] {
-			continue
+	t.addEach(func(yield func(record) bool) {
+		for copies, until := range t.held(from, func(*event) bool { return len(unvouched) > 0 }) {
+			if unvouched[copies[0].fingerprint()] && slices.ContainsFunc(rivalsOf(copies, at, from, until), func(r record) bool { return !yield(r) }) {
+				return
+			}
 		}
-		workload := fmt.Appendf(r.rivalName(), "%x", mix(r.fingerprint(), mix(uint64(at), uint64(from))))
-		for _, c := range copies {
-			c.party, c.flags, c.from = 0, c.flags&^(harmless|recalled|sighted), max(c.from, from)
-			end := slices.Clone(c.details[:len(c.details)-len(c.labels())])
-			rivals = append(rivals, record{fact: c.fact, workload: workload, details: end, verdict: c.from})
-		}
-		if until < termOf(copies).end() {
-			rivals = append(rivals, releaseOf(&rivals[len(rivals)-1], until))
-		}
-	}
-	t.addRecords(at, rivals)
+	}, func(r *record) { t.addRecord(at, r) })
 
 	starts := map[port]hop.Time{}
 	for _, r := range t.routes.records {

@@ -30,7 +30,7 @@ func (w *Weight) add(bytes int, lasting bool) {
 func (t *Table) Weight() Weight {
 	routes, readiness := t.routes.weights, t.readiness.weights
 	w := Weight{routes.All + readiness.All, routes.Lasting + readiness.Lasting}
-	w.add(len(t.store.events)*leaseBytes+len(t.store.text), false)
+	w.add(len(t.store.events)*leaseBytes+t.store.text.bytes, false)
 	return w
 }
 
