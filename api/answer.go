@@ -112,6 +112,7 @@ type Window struct {
 //	lease_source_behind  a lease source has stood still for 20 s, or is over 20 s behind beyond the slack
 //	flows_parked         a lease source is passed over, and some of the range's flows wait for it
 //	leases_stale         a source has yet to list its leases again, as after a restore
+//	lease_memory_full    new leases are being refused, since they don't fit in a node's memory
 //	rival_lease_source   a second sender is being refused under a lease source's name
 //	corrections_queued   late leases have waited over 2 s to be applied
 //	address_churn        over 1% of the addresses, and at least 10, changed hands in about a minute
@@ -176,6 +177,7 @@ const (
 	WarnNotObserved       WarningCode = "not_observed"
 	WarnLeasesPending     WarningCode = "leases_pending"
 	WarnLeasesStale       WarningCode = "leases_stale"
+	WarnLeaseMemoryFull   WarningCode = "lease_memory_full"
 	WarnRivalLeaseSource  WarningCode = "rival_lease_source"
 	WarnUnknownNetwork    WarningCode = "unknown_network"
 	WarnSeveralNetworks   WarningCode = "several_networks"

@@ -38,6 +38,7 @@ containers, with leases up to 90 s late.
 | | [Checkpoints for busy addresses](busy-addresses.md) |
 | | [Using names' ids again, one epoch later](freeing-names.md) |
 | | [Which leases may be refused](lease-backpressure.md) |
+| | [The table keeps room to end all that it holds](room-to-end.md) |
 | | [Eight-byte slots for addresses](join-table.md) |
 | | [A join whose cost follows the work](join-redesign.md) |
 | | [Stage 1 on more than one core](more-cores.md) |

@@ -12,4 +12,4 @@
 
 **Cost.** Such input can fill a node again, so [k-4](bug-k-4.md) and [hulls-3](bug-hulls-3.md) are open.
 
-**Test.** `TestAFloodIsRefusedOnlyAheadOfSettlingAndStopsNoOtherSource` in `internal/leases/control`.
+**Test.** `TestAFloodIsRefusedOnlyAheadOfSettlingOrWhenFullAndStopsNoOtherSource` in `internal/leases/control`.

@@ -32,4 +32,4 @@ The cost is that later history stays unpacked behind a file that is put off, unt
 
 **Left.** A node with far less memory than the others can still run out. Service names are not weighed.
 
-**Tests.** `TestLeasesLeaveMemoryWhileNoProbeReports` in `internal/node`, and `TestAFloodIsRefusedOnlyAheadOfSettlingAndStopsNoOtherSource` and `TestAFloodThatSendsNoHeartbeatStillSettles` in `internal/leases/control`. `TestAFileThatDoesNotFitInMemoryWaitsAndLosesNothing` and `TestEverNewPairsDoNotFillTheLookBacksIndex` in `internal/count/shard`. `test/known/zones/memory.py` has the real runs.
+**Tests.** `TestLeasesLeaveMemoryWhileNoProbeReports` in `internal/node`, and `TestAFloodIsRefusedOnlyAheadOfSettlingOrWhenFullAndStopsNoOtherSource` and `TestAFloodThatSendsNoHeartbeatStillSettles` in `internal/leases/control`. `TestAFileThatDoesNotFitInMemoryWaitsAndLosesNothing` and `TestEverNewPairsDoNotFillTheLookBacksIndex` in `internal/count/shard`. `test/known/zones/memory.py` has the real runs.

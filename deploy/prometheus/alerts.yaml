@@ -44,6 +44,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Leases are missing, so edges may belong to previous tenants"
+      - alert: LeasemapLeaseMemoryFull
+        expr: max by (job) (leasemap_warning{code="lease_memory_full"}) == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "New leases are refused: give the nodes more memory, or retire the source that has filled it"
       - alert: LeasemapLeaseSourcePassedOver
         expr: max by (job, source) (leasemap_lease_source_passed_over) == 1
         for: 1m

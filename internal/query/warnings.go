@@ -116,6 +116,11 @@ func (w *warnings) ofLeaseSources(view *control.View, to, now hop.Time) {
 				"and no window settles. Give each fleet's agents their own --cluster, and --local if their ranges overlap.", s.Name)
 		}
 	}
+	if len(view.Unfit) > 0 {
+		w.add(api.WarnLeaseMemoryFull, "Memory for leases is full, so those of %s are refused, and flows may be charged to previous tenants. "+
+			"Give the nodes more memory, or retire the source that has filled it. If routes have, lower the setting retention.",
+			strings.Join(head(view.Unfit, namedSources), ", "))
+	}
 	if stale := slices.DeleteFunc(slices.Clone(holding), func(s api.Source) bool { return !s.MustList }); len(stale) > 0 {
 		w.add(api.WarnLeasesStale, "Leases are out of date, as after a restore, so flows may be charged to previous tenants%s. "+
 			"No window settles until each such source has listed its leases again, or is retired.", naming(stale))

@@ -131,11 +131,12 @@ func (c *takeover) OwnersOf(ips []address.Address, _ lease.Position, from, _ hop
 	return nil
 }
 
-func (c *takeover) Changes(dst []lease.Change, u, v lease.Position) []lease.Change {
+func (c *takeover) EachChange(u, v lease.Position) iter.Seq[lease.Change] {
+	var dst []lease.Change
 	if u < v && u < c.released && c.compacted == 0 {
 		c.Errorf("the changes since %d are asked for, but those up to %d may have been archived", u, c.released)
 	}
-	return dst
+	return slices.Values(dst)
 }
 
 // Had a release been archived in between, the worker's cache would have kept the old

@@ -89,11 +89,12 @@ func (s *scan) Spans(dst []lease.Span, of address.Address, v lease.Position, fro
 	return append(dst, lease.Span{From: from, Party: party}), nil
 }
 
-func (s *scan) Changes(dst []lease.Change, u, v lease.Position) []lease.Change {
+func (s *scan) EachChange(u, v lease.Position) iter.Seq[lease.Change] {
+	var dst []lease.Change
 	for n := 1; s.Changed(u, v) && n <= *scanners; n++ {
 		dst = append(dst, lease.Change{Address: address.Address{IP: address.IP(scanAddr(0, n))}, At: 2, Until: hop.Forever})
 	}
-	return dst
+	return slices.Values(dst)
 }
 
 func (s *scan) Propose(entry []byte, done func([]byte, error)) {

@@ -1,6 +1,8 @@
 package flowlog
 
 import (
+	"iter"
+	"slices"
 	"testing"
 	"time"
 
@@ -28,11 +30,12 @@ func (c *tenancy) Spans(dst []lease.Span, _ address.Address, _ lease.Position, f
 	return append(dst, lease.Span{From: from, Party: hop.NewParty(c.owner, hop.Plain)}), nil
 }
 
-func (c *tenancy) Changes(dst []lease.Change, u, v lease.Position) []lease.Change {
+func (c *tenancy) EachChange(u, v lease.Position) iter.Seq[lease.Change] {
+	var dst []lease.Change
 	if u == v {
-		return dst
+		return slices.Values(dst)
 	}
-	return append(dst, c.changes...)
+	return slices.Values(c.changes)
 }
 
 func TestSearchesShareAJoinerWhileItsLeasesCanBeKeptCurrent(t *testing.T) {

@@ -3,6 +3,7 @@ package flowlog
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"slices"
 	"testing"
 	"time"
@@ -135,11 +136,12 @@ func (b *busyLog) FS() platform.FS                    { return busyFS{b.Env.FS()
 func (b *busyLog) View() (*control.View, join.Leases) { return &b.view, b }
 func (b *busyLog) Changed(u, v lease.Position) bool   { return u < v }
 
-func (b *busyLog) Changes(dst []lease.Change, u, v lease.Position) []lease.Change {
+func (b *busyLog) EachChange(u, v lease.Position) iter.Seq[lease.Change] {
+	var dst []lease.Change
 	for at := u + 1; at <= v; at++ {
 		dst = append(dst, lease.Change{At: at, Until: hop.Forever})
 	}
-	return dst
+	return slices.Values(dst)
 }
 
 func (b *busyLog) Spans(dst []lease.Span, _ address.Address, v lease.Position, from, _ hop.Time) ([]lease.Span, error) {

@@ -135,7 +135,8 @@ func (m *model) OwnersOf(ips []address.Address, v lease.Position, from, to hop.T
 	return nil
 }
 
-func (m *model) Changes(dst []lease.Change, u, v lease.Position) []lease.Change {
+func (m *model) EachChange(u, v lease.Position) iter.Seq[lease.Change] {
+	var dst []lease.Change
 	first, _ := slices.BinarySearchFunc(m.events, u+1, func(e handover, at lease.Position) int { return cmp.Compare(e.at, at) })
 	for _, e := range m.events[first:] {
 		if e.at > v {
@@ -143,10 +144,10 @@ func (m *model) Changes(dst []lease.Change, u, v lease.Position) []lease.Change 
 		}
 		dst = append(dst, lease.Change{Address: e.Address, At: e.at, From: e.From, Until: e.until})
 	}
-	return dst
+	return slices.Values(dst)
 }
 
-func (m *model) Changed(u, v lease.Position) bool { return len(m.Changes(nil, u, v)) > 0 }
+func (m *model) Changed(u, v lease.Position) bool { return len(slices.Collect(m.EachChange(u, v))) > 0 }
 
 // Addresses leaves out those that were given up before the horizon, as archiving does.
 func (m *model) Addresses(v lease.Position) iter.Seq[address.Address] {

@@ -13,7 +13,7 @@ import (
 type Leases interface {
 	Spans(dst []lease.Span, a address.Address, v lease.Position, from, to hop.Time) ([]lease.Span, error)
 	OwnersOf(ips []address.Address, v lease.Position, from, to hop.Time, visit func(address.Address, []lease.Span)) error
-	Changes(dst []lease.Change, u, v lease.Position) []lease.Change
+	EachChange(u, v lease.Position) iter.Seq[lease.Change]
 	Changed(u, v lease.Position) bool
 	Addresses(v lease.Position) iter.Seq[address.Address]
 	SoleLeases(v lease.Position) iter.Seq2[address.Address, lease.Span]
@@ -127,7 +127,7 @@ func (o *owners) intern(a *address.Address) (addressID, *tenure) {
 // advance brings the log's head to v. It returns false if it ran out of room, and then
 // everything must be loaded again.
 func (o *owners) advance(v lease.Position) bool {
-	for _, c := range o.leases.Changes(nil, o.log.head, v) {
+	for c := range o.leases.EachChange(o.log.head, v) {
 		if o.isFull() || o.ranges.size >= o.maxRanges {
 			return false
 		}

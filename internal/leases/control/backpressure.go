@@ -86,9 +86,14 @@ func (c *core) refuse(r *leaseRequest) *result {
 		s := &c.Sources[i]
 		p := pause{s.RefusedAt, s.PausedUntil}.extended(c.Uptime, c.Settings.OutagePause)
 		s.RefusedAt, s.PausedUntil = p.RefusedAt, p.PausedUntil
-		if r.Instance != "" && r.Instance == s.Holder.Name {
-			s.Holder.HeardAt = c.Uptime
-		}
+	}
+	return c.turnAway(r)
+}
+
+// turnAway answers a refused request, whose sender keeps its name meanwhile.
+func (c *core) turnAway(r *leaseRequest) *result {
+	if i, known := c.findSource(r.Source); known && r.Instance != "" && r.Instance == c.Sources[i].Holder.Name {
+		c.Sources[i].Holder.HeardAt = c.Uptime
 	}
 	if rival := c.checkInstance(r); rival != nil {
 		return &result{Refusal: rival}

@@ -1,18 +1,43 @@
 package control
 
 import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 // The lease table's limits are in percent of the memory for data of the node that took the request.
-// A table takes up to twice its weight while it grows or is cut.
 const (
 	// farShare is for a source that is awaitedLead ahead of settling, or whose records a silent one would keep in memory.
 	// CommonShare is for all but those that settling waits for.
 	farShare, commonShare = 25, 30
+	// fullShare bounds the table's Need, for every source. A cut takes up to 2/5 more. The last awaitedShare is for
+	// the sources that settling waits for.
+	fullShare, awaitedShare = 70, 10
+	// A source's lasting records may take lastingRatio times what is left of fullShare, so that none shuts out the next.
+	lastingRatio = 3
 	// Routes that are only said again are thinned once they have grown by restatedShare.
 	restatedShare = 4
+	// A cut packs up to cutShare, and holds that until it is in a file. The next comes cutSpacing later at the earliest.
+	cutShare   = 5
+	cutSpacing = 2 * time.Second
+	// maxUnfit bounds the list of refused requests. Further ones pause their source's inferred progress, as other refusals do.
+	maxUnfit = 256
 )
+
+// An unfit request has been refused for fullShare, and is expected again for instanceHold.
+type unfit struct {
+	_      struct{} `cbor:",toarray"`
+	Source string
+	// Oldest is the least time of its events, or hop.Forever.
+	Oldest hop.Time
+	// Since and At are the uptimes of its first and last refusals.
+	Since, At time.Duration
+}
 
 // pressure is what control notes while the lease table is near its limits.
 type pressure struct {
@@ -21,12 +46,15 @@ type pressure struct {
 	// Restated is the weight that the last thinning left, as FixedBefore was ThinnedAt.
 	Restated  int64    `cbor:",omitempty"`
 	ThinnedAt hop.Time `cbor:",omitempty"`
+	// Left is of the last cut. Snapshots share Unfit.
+	Left  lease.Leftovers `cbor:",omitzero"`
+	Unfit []unfit         `cbor:",omitempty"`
 }
 
 // checkCapacity returns the answer to a request whose news the table has no room for, or else nil.
 //
-// Invariant: no request is refused that has no news, or that settling waits for, since only settling makes room. For the
-// addresses of a source that is passed over, that is the one furthest behind. So they leave the other sources room.
+// Invariant: no request takes the table's Need past fullShare, so any source can be ended. None is refused that has no news, and below
+// that bound none that settling waits for. For the addresses of a source that is passed over, that is the one furthest behind.
 func (c *core) checkCapacity(r *leaseRequest, memory int64) *result {
 	if memory == 0 {
 		return nil
@@ -34,8 +62,8 @@ func (c *core) checkCapacity(r *leaseRequest, memory int64) *result {
 	p, percent, restated := &c.Pressure, memory/100, c.table.Restated()
 	p.Restated = min(p.Restated, restated)
 	p.Thin = p.Thin || restated > p.Restated+restatedShare*percent
-	held := c.table.Weight()
-	if held.All+r.Batch.MostWeight() <= farShare*percent {
+	held, bounded := c.table.Weight(), !c.beforeScopes()
+	if held.All+r.Batch.MostWeight() <= farShare*percent && (!bounded || (held.Need+2*r.Batch.MostNeed())*(lastingRatio+1) <= fullShare*percent*lastingRatio) {
 		return nil
 	}
 	news := c.table.Weigh(&r.Batch, c.FixedBefore)
@@ -43,8 +71,14 @@ func (c *core) checkCapacity(r *leaseRequest, memory int64) *result {
 		return nil
 	}
 	all := held.All + news.All
-	crowded := all > commonShare*percent
-	p.Archive, p.Thin = p.Archive || crowded, p.Thin || crowded && restated > 0
+	// A request leaves as much room as it takes, so that a flood does not shut out the sources that send little.
+	left := fullShare*percent - held.Need - news.Need
+	full := bounded && (news.Need > max(left, 0) || news.Lasting > 0 && c.table.LastingOf(r.Source)+news.Lasting > lastingRatio*left)
+	crowded := all > commonShare*percent || bounded && news.Need > 0 && left < awaitedShare*percent
+	p.Archive, p.Thin = p.Archive || crowded || full, p.Thin || crowded && restated > 0 || full
+	if full {
+		return c.refuseUnfit(r, memory)
+	}
 	holds := c.holdOf(r.Source)
 	own, unthinned := c.table.Doubts().FixedFor(r.Source, c.FixedBefore), restated > p.Restated+restatedShare*percent
 	if all > farShare*percent && !r.EventsOnly && c.table.PinsBatch(&r.Batch, own, unthinned) {
@@ -57,6 +91,67 @@ func (c *core) checkCapacity(r *leaseRequest, memory int64) *result {
 	return c.refuse(&leaseRequest{Source: r.Source, Instance: r.Instance, Refused: "memory for lease events is full, and this source is ahead of settling; see /v1/status"})
 }
 
+// refuseUnfit refuses a request for fullShare. Its source's progress is still inferred up to its events, since only settling makes room.
+func (c *core) refuseUnfit(r *leaseRequest, memory int64) *result {
+	why := fmt.Sprintf("the leases and routes that hold or have yet to settle fill a node with %d MiB for data; "+
+		"if this lasts, give the nodes more memory, or retire a source", memory>>20)
+	waiting, u := slices.Clone(c.Pressure.Unfit), unfit{Source: r.Source, Oldest: r.oldest(), Since: c.Uptime}
+	i := slices.IndexFunc(waiting, u.isFor)
+	if i < 0 && len(waiting) == maxUnfit {
+		return c.refuse(&leaseRequest{Source: r.Source, Instance: r.Instance, Refused: why})
+	} else if i < 0 {
+		i, waiting = len(waiting), append(waiting, u)
+	}
+	waiting[i].At, c.Pressure.Unfit = c.Uptime, waiting
+	return c.turnAway(&leaseRequest{Source: r.Source, Instance: r.Instance, Refused: why})
+}
+
+func (u unfit) isFor(o unfit) bool { return u.Source == o.Source && u.Oldest == o.Oldest }
+
+func (r *leaseRequest) oldest() hop.Time {
+	oldest := hop.Forever
+	for i := range r.Batch.Events {
+		oldest = min(oldest, r.Batch.Events[i].Time)
+	}
+	return oldest
+}
+
+// forgetUnfit removes some from the list.
+func (p *pressure) forgetUnfit(over func(unfit) bool) {
+	if slices.ContainsFunc(p.Unfit, over) {
+		p.Unfit = slices.DeleteFunc(slices.Clone(p.Unfit), over)
+	}
+}
+
+// noteTaken follows a request that has been taken.
+func (p *pressure) noteTaken(r *leaseRequest) {
+	if len(p.Unfit) > 0 && len(r.Batch.Events)+len(r.Batch.Claims) > 0 {
+		p.forgetUnfit(unfit{Source: r.Source, Oldest: r.oldest()}.isFor)
+	}
+}
+
+// unfitFrom returns the least time of a source's events that wait for room, or hop.Forever.
+func (p *pressure) unfitFrom(source string) hop.Time {
+	from := hop.Forever
+	for _, u := range p.Unfit {
+		if u.Source == source {
+			from = min(from, u.Oldest)
+		}
+	}
+	return from
+}
+
+// unfitSources returns, in order, those with a request that has found no room for longer than a cut takes to make some.
+func (c *core) unfitSources() (names []string) {
+	for _, u := range c.Pressure.Unfit {
+		if u.At-u.Since > cutSpacing {
+			names = append(names, u.Source)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 // holdOf returns how far settling can go with no more events of a source. It is 0 for one that has stopped, which may be an import's.
 func (c *core) holdOf(source string) hop.Time {
 	i, known := c.findSource(source)
@@ -67,15 +162,31 @@ func (c *core) holdOf(source string) hop.Time {
 	return min(s.Progress, s.Unconfirmed.holdsFrom(), c.owedFrom(s))
 }
 
-// relieve frees memory as soon as it can, once a request has found too little.
-func (c *core) relieve() {
+// relieve frees memory as soon as it can, once a request has found too little. memory is the leader's.
+func (c *core) relieve(memory int64) {
 	p := &c.Pressure
+	p.forgetUnfit(func(u unfit) bool { return c.Uptime-u.At >= instanceHold })
 	if fixed := c.oldestFixed(); p.Thin && fixed > p.ThinnedAt {
-		c.table.Thin(fixed)
+		c.table.Thin(fixed, !c.beforeScopes())
 		p.Thin, p.ThinnedAt, p.Restated = false, fixed, c.table.Restated()
 	}
-	if p.Archive && c.SettledBefore > c.table.Horizon() {
-		c.table.Archive(c.SettledBefore, c.oldestPosition())
-		p.Archive, c.ArchivedAt = false, c.Uptime
+	again := c.Uptime >= c.ArchivedAt+cutSpacing
+	switch {
+	case p.Left.OverLimit && !again:
+	case p.Archive && (c.SettledBefore > c.table.Horizon() || p.Left.Unseen && again):
+		c.cut(max(c.SettledBefore, c.table.Horizon()), memory)
+		p.Archive = false
+	case p.Left.OverLimit:
+		c.cut(c.table.Horizon(), memory)
 	}
+}
+
+// cut archives up to a horizon. With a memory of 0, as in the ticks of releases up to 0.5.1, it takes all at once.
+func (c *core) cut(horizon hop.Time, memory int64) {
+	if c.ArchivedAt = c.Uptime; memory == 0 {
+		c.table.ArchiveSome(horizon, c.oldestPosition(), math.MaxInt)
+		c.Pressure.Left = lease.Leftovers{}
+		return
+	}
+	c.Pressure.Left = c.table.ArchiveSome(horizon, c.oldestPosition(), int(memory/100*cutShare))
 }

@@ -40,7 +40,7 @@ func (s *scenario) flood(kind string, first, count int) api.LeaseRequest {
 }
 
 // The other source is away at first, so that nothing settles.
-func TestAFloodIsRefusedOnlyAheadOfSettlingAndStopsNoOtherSource(t *testing.T) {
+func TestAFloodIsRefusedOnlyAheadOfSettlingOrWhenFullAndStopsNoOtherSource(t *testing.T) {
 	for kind := range floods {
 		t.Run(kind, func(t *testing.T) {
 			s, rng, sent := newScenario(t), rand.New(rand.NewPCG(1, 0)), 0
@@ -55,7 +55,7 @@ func TestAFloodIsRefusedOnlyAheadOfSettlingAndStopsNoOtherSource(t *testing.T) {
 					if w := s.table.Weight(); !awaited && w.All > smallMemory*commonShare/100 {
 						t.Fatalf("step %d: a source that is ahead took the table to %d bytes", step, w.All)
 					}
-				} else if s.states("flood", s.now); awaited {
+				} else if s.states("flood", s.now); awaited && s.table.Weight().Need < smallMemory*fullShare/100/4 {
 					t.Fatalf("step %d: the source that settling waits for got %v", step, refusal)
 				}
 				if step < 60 {

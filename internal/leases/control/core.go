@@ -197,13 +197,14 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	if e.tick() != nil {
 		c.reviewSources()
 		c.reviewUnvouched()
-		c.tidy(e.Spill)
+		c.tidy(e.Spill, e.Memory)
 	}
 	if answer == nil {
 		return nil, nil
 	}
 	if e.Leases != nil && answer.Refusal == nil {
 		s := c.source(e.Leases.Source)
+		c.Pressure.noteTaken(e.Leases)
 		c.stored = newStored(e.Leases, len(data), c.table.Records()-records)
 		answer.Fixed, answer.Progress, answer.RetiredAt = c.fixedFor(s), min(s.Progress, s.Unconfirmed.holdsFrom()), s.RetiredAt
 		answer.RestoredAt, answer.Stale, answer.RetiredPlain = c.listingDue(s), s.stale(), s.Renewable
@@ -267,7 +268,7 @@ func (c *core) view() *View {
 		Layout: c.Layout, LayoutBefore: c.LayoutBefore, Announcements: c.Announcements,
 		Imports: c.Imports, ImportHolds: c.Imports.Sources(c.Uptime),
 		WatchedSpans: c.Watched, WatchingFrom: c.Fleet.WatchingFrom, Unprobed: c.Unprobed,
-		LeaseSources: c.sourceList, Notices: c.Notices, Handovers: c.Churn.total(c.Clock), Names: c.table.NameCount(),
+		LeaseSources: c.sourceList, Unfit: c.unfitSources(), Notices: c.Notices, Handovers: c.Churn.total(c.Clock), Names: c.table.NameCount(),
 		Catalogue: c.Catalogue, Regions: c.Regions, OwnLeasesBefore: c.ownLeasesBefore(), UntargetedBefore: c.UntargetedBefore,
 		TargetsFrom: c.targetsFrom(), MatchingFrom: c.matchingFrom(), Alarms: c.Alarms, Unvouched: c.Unvouched.Spells, Doubts: c.table.Doubts(), Caps: c.Caps, Awaited: c.awaitedList,
 	}

@@ -38,7 +38,7 @@ type entry struct {
 	Import   *importEntry `cbor:"30,keyasint,omitempty"`
 	// Spill goes with a Tick whose leader has no memory for more lease events.
 	Spill bool `cbor:"22,keyasint,omitempty"`
-	// Memory goes with Leases, and is what the node that took them has for data. With 0 the table has no limit.
+	// Memory goes with Leases or a Tick, and is what the node that made the entry has for data. With 0 the table has no limit.
 	Memory int64 `cbor:"23,keyasint,omitempty"`
 	// PassOver names lease sources.
 	PassOver *[]string `cbor:"40,keyasint,omitempty"`

@@ -82,7 +82,7 @@ func (l *leader) tick() {
 	}
 	l.ticking, l.tickedAt = true, now
 	shards := shardCounts{Count: uint16(config.Shards()), Founding: uint16(config.FoundingShards)}
-	e := entry{Tick: &tickEntry{Tick: t, Shards: shards, Digest: d}}
+	e := entry{Memory: l.m.memory, Tick: &tickEntry{Tick: t, Shards: shards, Digest: d}}
 	e.Spill = config.Backlog.spills(l.m.core.table, config.Env.Memory())
 	if !l.m.core.started() {
 		if e.Expected, e.Region = config.Expected, config.Region; e.Expected != nil && e.Expected.Unread != nil {

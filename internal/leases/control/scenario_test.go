@@ -89,7 +89,7 @@ func watermarks(s *state) [4]hop.Time {
 
 func (s *scenario) sendTick() {
 	t := tick{Clock: sec(s.now), Logs: uint16(len(s.logs)), Founding: 3, AwaitListings: s.Restored}
-	s.commit(entry{Tick: &tickEntry{Tick: t, Shards: shardCounts{Count: s.shards, Founding: 2}, Digest: s.board.digest(t.Clock)}}.encode())
+	s.commit(entry{Memory: s.memory, Tick: &tickEntry{Tick: t, Shards: shardCounts{Count: s.shards, Founding: 2}, Digest: s.board.digest(t.Clock)}}.encode())
 }
 
 // hear gives the leader a report of the last half second, and lets it tick.

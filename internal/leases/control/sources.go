@@ -208,6 +208,7 @@ func (c *core) retire(name string) *api.Error {
 	s.Retire()
 	c.closeFence(s)
 	s.Restated = nil
+	c.Pressure.forgetUnfit(func(u unfit) bool { return u.Source == name })
 	c.unlabel(name)
 	s.Epoch.close()
 	s.Holder, s.Rival, s.Outdated = instance{}, instance{}, sender{}
@@ -431,7 +432,7 @@ func (c *core) inferProgress() {
 		s := &c.Sources[i]
 		before := s.Progress
 		if c.Uptime >= s.PausedUntil {
-			s.Infer(c.Clock, c.Settings.Slack)
+			s.Infer(min(c.Clock, c.Pressure.unfitFrom(s.Name)), c.Settings.Slack)
 		}
 		if s.Progress != before {
 			c.sourceList = nil

@@ -35,7 +35,7 @@ type reclaims struct {
 }
 
 // tidy expires and archives what has grown old.
-func (c *core) tidy(spill bool) {
+func (c *core) tidy(spill bool, memory int64) {
 	expired := c.Settings.ExpiredBefore(c.publishedFinal())
 	c.table.Expire(expired)
 	answered := hop.At(expired.UTC().Truncate(time.Hour)) // Counts are dropped by whole hours.
@@ -46,12 +46,11 @@ func (c *core) tidy(spill bool) {
 	c.Watched = c.Watched.Since(answered)
 	c.Imports.Forget(0, expired)
 
-	c.relieve()
+	c.relieve(memory)
 	oldest, horizon := c.oldestPosition(), c.horizon(spill)
 	if c.cutIsDue(horizon) {
 		c.Unprobed = c.Unprobed.since(answered)
-		c.table.Archive(horizon, oldest)
-		c.ArchivedAt = c.Uptime
+		c.cut(horizon, memory)
 		if c.Listed != nil && c.table.Doubts() != nil {
 			c.Listed = c.table.InMemory(c.Listed) // It would grow for as long as a stale source is passed over.
 		}

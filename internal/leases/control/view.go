@@ -86,6 +86,8 @@ type View struct {
 
 	// LeaseSources is sorted by name.
 	LeaseSources []api.Source
+	// Unfit names those whose news is being refused, since the table is full.
+	Unfit []string
 	// Awaited has those of them that have gone quiet or fallen behind.
 	Awaited []api.Awaited
 	// ImportHolds has the holds of Imports, as the lease sources that users see.

@@ -43,7 +43,7 @@ type readinessTable struct {
 	all []statement
 	// byService has them sorted.
 	byService map[hop.ServiceID][]statement
-	weights   Weight
+	weights   weights
 }
 
 func newReadinessTable(statements []statement) *readinessTable {
@@ -61,8 +61,8 @@ func (t *readinessTable) has(s statement) bool {
 func (t *readinessTable) add(said []statement) (added int) {
 	slices.SortFunc(said, func(a, b statement) int { return cmp.Or(cmp.Compare(a.Service, b.Service), a.compare(b)) })
 	said = slices.DeleteFunc(slices.Compact(said), t.has)
-	for range said {
-		t.weights.add(statementBytes, true)
+	for _, s := range said {
+		t.weights.charge(s.Source, statementBytes, 0)
 	}
 	t.all, added = append(t.all, said...), len(said)
 	for len(said) > 0 {

@@ -59,7 +59,7 @@ func (t *routeTable) revise(c routeClaim, a arrival, changed map[port]hop.Time, 
 // addClaim stores a revision. It counts once its port has been resolved again.
 func (t *routeTable) addClaim(c routeClaim) {
 	h := t.index(c.Route, c.Source)
-	t.weights.add(routeClaimBytes+len(c.Terms.ID), true)
+	t.weights.charge(c.Source, routeClaimBytes+len(c.Terms.ID), routeEndingBytes(c.Terms)-routeEndingBytes(t.newestRevision(c).terms))
 	t.newest[c.name()] = len(t.claims)
 	h.claims, t.claims = append(h.claims, c), append(t.claims, c)
 }

@@ -61,7 +61,7 @@ type routeTable struct {
 	// records and claims are only appended to, so a snapshot can share them.
 	records []routeRecord
 	claims  []routeClaim
-	weights Weight
+	weights weights
 	// speakers has the sources that have named each port.
 	speakers map[speaker]bool
 	// thinned has the times of the events that Thin has dropped, by their timeless copy.
@@ -140,7 +140,7 @@ func (t *routeTable) index(r Route, source sourceID) *portHistory {
 	p := newPort(r.Service, r.Port)
 	if who := (speaker{p, source}); !t.speakers[who] {
 		t.speakers[who] = true
-		t.weights.add(portBytes, true)
+		t.weights.charge(source, portBytes, routeBytes)
 	}
 	if t.ports[p] == nil {
 		t.ports[p], t.byService[r.Service] = &portHistory{}, append(t.byService[r.Service], r.Port)
@@ -158,9 +158,9 @@ func (t *routeTable) index(r Route, source sourceID) *portHistory {
 // add stores a new event. It counts once its port has been resolved again.
 func (t *routeTable) add(r routeRecord) {
 	if t.restates(&r) {
-		t.weights.add(routeBytes, false)
+		t.weights.addRoute(routeBytes, 0, false)
 	} else {
-		t.weights.add(routeBytes, true)
+		t.weights.charge(r.Source, routeBytes, 0)
 	}
 	h := t.index(r.Event.Route, r.Source)
 	h.add(r)

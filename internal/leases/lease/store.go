@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 
@@ -16,7 +17,8 @@ type event struct {
 	fact
 	at Position
 	// text is an offset in store.text, then the lengths of the workload and of the details
-	// that lie there, in lengthBits each. A harmless record's verdict follows them.
+	// that lie there, in lengthBits each. A harmless record's verdict follows them. With
+	// borrows, only a claim's terms lie there, behind their length, and the previous event has the rest.
 	text uint64
 	// previous refers to the address's event before this one.
 	previous ref
@@ -28,6 +30,9 @@ const (
 	lengthBits   = 12
 	lengthMask   = 1<<lengthBits - 1
 	verdictBytes = 8
+	borrows      = 1 << 63
+	// maxBorrowers is how many events in a row may borrow: a claim's end, the claim for its unknown end, and the end of that.
+	maxBorrowers = 3
 )
 
 // A ref is an index in store.events plus one. Zero refers to nothing.
@@ -39,6 +44,8 @@ type ref uint32
 type store struct {
 	events []event
 	text   textHeap
+	// textBytes is the size of the events' text, as if none borrowed any.
+	textBytes int
 	// newest and copies are hash tables of equal size with linear probing. They
 	// find an address's newest event, and the copies of an event or the newest revision of a claim.
 	newest, copies []ref
@@ -48,6 +55,8 @@ type store struct {
 	histories map[address.Address]*history
 	// depths says how many events the address had with each, up to longHistory.
 	depths []uint8
+	// endingEvents and endingClaims are the weight that ending all acquires, and all claims, would add.
+	endingEvents, endingClaims int
 	senders
 }
 
@@ -66,7 +75,7 @@ func (s *store) reserve(events int) {
 		return
 	}
 	size := 1 << bits.Len(uint(need+1))
-	s.newest, s.copies, s.addresses = make([]ref, size), make([]ref, size), 0
+	s.newest, s.copies, s.addresses, s.endingClaims = make([]ref, size), make([]ref, size), 0, 0
 	// No insert of an event compares a key, so their cache misses overlap.
 	for i, followed := range s.followed() {
 		e := &s.events[i]
@@ -85,29 +94,32 @@ func (s *store) filter(events int, keep func(i int, e *event) bool) store {
 	next := store{events: bulk.Make[event](room), depths: make([]uint8, 0, room), histories: map[address.Address]*history{}}
 	// moved gives the new ref of each event, or of the last one kept before it at its address.
 	moved, used := make([]ref, len(s.events)+1), make([]int, len(s.text.pages))
+	// orphans borrow from an event that leaves.
+	orphans := make([]bool, len(s.events))
 	for i := range s.events {
 		next.events = append(next.events, s.events[i])
 		e := &next.events[len(next.events)-1]
-		e.previous = moved[e.previous]
-		if keep(i, e) {
-			moved[i+1] = ref(len(next.events))
-			used[e.offset()>>pageBits] += e.textBytes()
-		} else {
+		lender := e.previous
+		if e.previous = moved[lender]; !keep(i, e) {
 			moved[i+1], next.events = e.previous, next.events[:len(next.events)-1]
+			continue
 		}
+		moved[i+1], orphans[i] = ref(len(next.events)), e.text&borrows != 0 && e.previous == moved[s.event(lender).previous]
+		used[e.offset()>>pageBits] += s.storedBytes(e)
 	}
 	var pages []int
 	next.text, pages = s.text.keep(used)
-	for i := range next.events {
-		e := &next.events[i]
-		offset := uint64(pages[e.offset()>>pageBits])<<pageBits | e.offset()&(1<<pageBits-1)
-		if pages[e.offset()>>pageBits] < 0 {
-			var room []byte
-			room, offset = next.text.add(e.textBytes())
-			copy(room[:cap(room)], s.text.from(e.offset()))
+	for i := range s.events {
+		if moved[i+1] == moved[s.events[i].previous] {
+			continue
 		}
-		e.text = offset<<(2*lengthBits) | e.text&(1<<(2*lengthBits)-1)
-		next.count(ref(i + 1))
+		e := next.event(moved[i+1])
+		if page := pages[e.offset()>>pageBits]; page < 0 || orphans[i] {
+			e.text = next.addText(new(s.record(ref(i+1))), e.previous)
+		} else {
+			e.text = e.text&^(e.offset()>>pageBits<<(pageBits+2*lengthBits)) | uint64(page)<<(pageBits+2*lengthBits)
+		}
+		next.count(moved[i+1])
 	}
 	next.reserve(0)
 	for a := range s.histories {
@@ -121,7 +133,7 @@ func (s *store) filter(events int, keep func(i int, e *event) bool) store {
 func (s *store) add(r *record, at Position) {
 	newest := s.newestSlot(r.addr)
 	s.addresses += int(bit(*newest == 0))
-	s.events = append(s.events, event{r.fact, at, s.addText(r), *newest, r.hash()})
+	s.events = append(s.events, event{r.fact, at, s.addText(r, *newest), *newest, r.hash()})
 	*newest = ref(len(s.events))
 	s.index(*newest)
 	s.count(*newest)
@@ -139,7 +151,12 @@ func (s *store) add(r *record, at Position) {
 // index puts an event into copies. A revision takes the place of the one before it, so that a claim costs the same however often it is revised.
 func (s *store) index(i ref) {
 	if e := s.event(i); e.is(isClaim) {
-		*s.claimSlot(new(s.record(i)), e.hash) = i
+		r := s.record(i)
+		slot := s.claimSlot(&r, e.hash)
+		if *slot != 0 {
+			s.endingClaims -= new(s.record(*slot)).endingBytes()
+		}
+		*slot, s.endingClaims = i, s.endingClaims+r.endingBytes()
 	} else {
 		*emptySlot(s.copies, e.hash) = i
 	}
@@ -156,23 +173,60 @@ func (s *store) count(i ref) {
 	if e.previous != 0 {
 		depth = min(s.depths[e.previous-1]+1, longHistory)
 	}
-	s.depths = append(s.depths, depth)
-	s.note(&e.fact)
+	s.depths, s.textBytes = append(s.depths, depth), s.textBytes+e.textBytes()
+	if s.note(&e.fact); !e.is(isClaim) {
+		s.endingEvents += s.endingAfter(new(s.record(i)), e.previous)
+	}
 }
 
-func (s *store) addText(r *record) uint64 {
-	room, offset := s.text.add(r.textBytes())
-	if room = append(append(room, r.workload...), r.details...); r.is(harmless) {
-		binary.LittleEndian.PutUint64(room[len(room):cap(room)], uint64(r.verdict))
+// addText returns the text of an event that follows previous at its address.
+func (s *store) addText(r *record, previous ref) uint64 {
+	lengths := uint64(len(r.workload))<<lengthBits | uint64(len(r.details))
+	if s.canBorrow(r, previous) {
+		terms := r.details[:len(r.details)-len(r.labels())]
+		room, offset := s.text.add(2 + len(terms))
+		binary.LittleEndian.PutUint16(room, uint16(len(terms)))
+		copy(room[2:], terms)
+		return borrows | offset<<(2*lengthBits) | lengths
 	}
-	return (offset<<lengthBits|uint64(len(r.workload)))<<lengthBits | uint64(len(r.details))
+	room, offset := s.text.add(r.textBytes())
+	n := copy(room, r.workload)
+	if n += copy(room[n:], r.details); r.is(harmless) {
+		binary.LittleEndian.PutUint64(room[n:], uint64(r.verdict))
+	}
+	return offset<<(2*lengthBits) | lengths
+}
+
+// canBorrow reports whether r is a claim with the workload and labels of the previous event.
+func (s *store) canBorrow(r *record, previous ref) bool {
+	if !r.is(isClaim) || previous == 0 {
+		return false
+	}
+	lender, borrowers := s.lender(previous)
+	return borrowers < maxBorrowers && bytes.Equal(lender.workload, r.workload) && bytes.Equal(lender.labels(), r.labels())
+}
+
+// lender returns the record that has an event's workload and labels, and how many events back that is.
+func (s *store) lender(i ref) (_ record, back int) {
+	for ; s.event(i).text&borrows != 0; back++ {
+		i = s.event(i).previous
+	}
+	return s.record(i), back
+}
+
+// storedBytes returns how much an event has in the heap.
+func (s *store) storedBytes(e *event) int {
+	if e.text&borrows != 0 {
+		return 2 + int(binary.LittleEndian.Uint16(s.text.from(e.offset())))
+	}
+	return e.textBytes()
 }
 
 func (r *record) textBytes() int {
 	return len(r.workload) + len(r.details) + verdictBytes*int(bit(r.is(harmless)))
 }
 
-func (e *event) offset() uint64 { return e.text >> (2 * lengthBits) }
+func (e *event) offset() uint64 { return e.text &^ borrows >> (2 * lengthBits) }
 
 func (e *event) textBytes() int {
 	return int(e.text>>lengthBits&lengthMask+e.text&lengthMask) + verdictBytes*int(bit(e.is(harmless)))
@@ -183,6 +237,11 @@ func (s *store) event(i ref) *event { return &s.events[i-1] }
 func (s *store) record(i ref) record {
 	e := s.event(i)
 	text, middle := s.text.from(e.offset()), e.text>>lengthBits&lengthMask
+	if e.text&borrows != 0 {
+		lender, _ := s.lender(i)
+		details := append(make([]byte, 0, e.text&lengthMask), text[2:s.storedBytes(e)]...)
+		return record{e.fact, lender.workload, append(details, lender.labels()...), e.from, i}
+	}
 	end := middle + e.text&lengthMask
 	r := record{e.fact, text[:middle:middle], text[middle:end:end], e.from, i}
 	if e.is(harmless) {

@@ -182,7 +182,29 @@ func (t *Table) isCurrent(segments []*segment) bool {
 // address may come several times. It is complete if u is at least the oldest
 // position that the flow logs have reported.
 func (t *Table) Changes(dst []Change, u, v Position) []Change {
-	all := t.eventsBetween(u, v)
+	return slices.AppendSeq(dst, t.EachChange(u, v))
+}
+
+// EachChange yields what Changes lists. One entry may end every lease, so it keeps no list unless there are copies of regions.
+func (t *Table) EachChange(u, v Position) iter.Seq[Change] {
+	return func(yield func(Change) bool) {
+		all, size, hasCopies := t.eventsBetween(u, v), lockedEvents, t.HasCopies()
+		if hasCopies {
+			size = len(all) + 1
+		}
+		var changes []Change
+		for events := range slices.Chunk(all, size) {
+			if changes = t.appendChanges(changes[:0], events); hasCopies {
+				changes = t.withOverruled(changes, events, v)
+			}
+			if slices.ContainsFunc(changes, func(c Change) bool { return !yield(c) }) {
+				return
+			}
+		}
+	}
+}
+
+func (t *Table) appendChanges(dst []Change, all []event) []Change {
 	dst = slices.Grow(dst, len(all))
 	for events := range slices.Chunk(all, lockedEvents) {
 		t.mu.RLock()
@@ -195,9 +217,6 @@ func (t *Table) Changes(dst []Change, u, v Position) []Change {
 			dst = append(dst, change)
 		}
 		t.mu.RUnlock()
-	}
-	if first := len(dst) - len(all); t.HasCopies() {
-		dst = append(dst[:first], t.withOverruled(dst[first:], all, v)...)
 	}
 	return dst
 }

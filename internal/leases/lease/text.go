@@ -17,8 +17,6 @@ type textHeap struct {
 	pages [][]byte
 	// free is the rest of the last page.
 	free []byte
-	// bytes is how many the store's events have. Pages may also have those of events that have left.
-	bytes int
 }
 
 // add returns room for n bytes, and its offset.
@@ -28,8 +26,8 @@ func (h *textHeap) add(n int) (room []byte, offset uint64) {
 		h.pages = append(h.pages, h.free)
 	}
 	last := len(h.pages) - 1
-	room, offset = h.free[:0:n], uint64(last<<pageBits|(len(h.pages[last])-len(h.free)))
-	h.free, h.bytes = h.free[n:], h.bytes+n
+	room, offset = h.free[:n:n], uint64(last<<pageBits|(len(h.pages[last])-len(h.free)))
+	h.free = h.free[n:]
 	return room, offset
 }
 
@@ -41,7 +39,7 @@ func (h *textHeap) from(offset uint64) []byte {
 // keep returns a heap that shares the pages that are worth keeping, given how many bytes of each are still in use, and
 // each page's new number or -1. What is used of the others is to be copied: the emptiest, up to a quarter of the heap.
 func (h *textHeap) keep(used []int) (next textHeap, moved []int) {
-	order, budget := make([]int, len(used)), max(h.bytes/4, 1<<pageBits)
+	order, budget := make([]int, len(used)), (len(used)/4+1)<<pageBits
 	for i := range order {
 		order[i] = i
 	}
@@ -51,7 +49,7 @@ func (h *textHeap) keep(used []int) (next textHeap, moved []int) {
 		if used[i] < len(h.pages[i])/8*7 && used[i] <= budget {
 			moved[i], budget = -1, budget-used[i]
 		} else {
-			moved[i], next.pages, next.bytes = len(next.pages), append(next.pages, h.pages[i]), next.bytes+used[i]
+			moved[i], next.pages = len(next.pages), append(next.pages, h.pages[i])
 		}
 	}
 	return next, moved

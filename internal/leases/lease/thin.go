@@ -2,7 +2,9 @@ package lease
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"sort"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
@@ -43,16 +45,24 @@ func (t *routeTable) verdict(c routeCopy) (_ hop.Time, repeat bool) {
 }
 
 // Thin drops the route events of fixed time that only say a route again. Of each run of
-// those, with nothing else on the port in between, every source's first and last stay.
+// those, with nothing else on the port in between, every source's first and last stay. With several, the
+// same goes for a port whose several routes are said again together. Releases up to 0.5.1 kept those.
 //
 // Invariant: it changes no route at any time, whatever comes later, and no repeat's verdict.
-func (t *Table) Thin(fixedBefore hop.Time) {
+func (t *Table) Thin(fixedBefore hop.Time, several bool) {
 	needless, since := map[routeCopy]bool{}, map[routeCopy]hop.Time{}
+	drop := func(r, next *routeRecord) {
+		needless[r.routeCopy], since[next.routeCopy] = true, cmp.Or(since[r.routeCopy], r.Since, r.From)
+		delete(since, r.routeCopy)
+	}
 	for _, h := range t.routes.ports {
 		if len(h.events) < 3 {
 			continue
 		}
 		steps := (&portHistory{events: h.events, claims: h.claims}).steps(0, nil) // That changes its history, which has readers.
+		if several {
+			t.routes.thinSeveral(steps, fixedBefore, drop)
+		}
 		// last has nil for a source that has had only its first event of the run.
 		last, after := map[routeCopy]*routeRecord{}, hop.Time(0)
 		for i := 0; i < len(steps) && steps[i].From < fixedBefore; i++ {
@@ -69,8 +79,7 @@ func (t *Table) Thin(fixedBefore hop.Time) {
 				last[r.timeless()] = r
 			}
 			if previous != nil && t.routes.firstVerdict[previous.Event] != hop.Forever {
-				needless[previous.routeCopy], since[r.routeCopy] = true, cmp.Or(since[previous.routeCopy], previous.Since, previous.From)
-				delete(since, previous.routeCopy)
+				drop(previous, r)
 			}
 		}
 	}
@@ -91,6 +100,40 @@ func (t *Table) Thin(fixedBefore hop.Time) {
 	t.mu.Lock()
 	t.replace(next)
 	t.mu.Unlock()
+}
+
+// thinSeveral drops each instant of several routes that has the same copies as the instants before and after it.
+func (t *routeTable) thinSeveral(steps []routeStep, fixedBefore hop.Time, drop func(r, next *routeRecord)) {
+	var last map[routeCopy]*routeRecord
+	for repeats := 0; len(steps) > 0 && steps[0].From < fixedBefore; {
+		n := sort.Search(len(steps), func(i int) bool { return steps[i].From > steps[0].From })
+		copies := t.severalAt(steps[:n])
+		if repeats++; copies == nil || !maps.EqualFunc(last, copies, func(_, _ *routeRecord) bool { return true }) {
+			repeats = 0
+		}
+		for c, r := range last {
+			if repeats > 1 {
+				drop(r, copies[c])
+			}
+		}
+		last, steps = copies, steps[n:]
+	}
+}
+
+// severalAt returns the steps of one instant by their timeless copies, if they are several routes that came in time and still count.
+func (t *routeTable) severalAt(steps []routeStep) map[routeCopy]*routeRecord {
+	if !slices.ContainsFunc(steps, func(s routeStep) bool { return s.Event.Route != steps[0].Event.Route }) {
+		return nil
+	}
+	copies := map[routeCopy]*routeRecord{}
+	for i := range steps {
+		r := &steps[i].routeRecord
+		if steps[i].ofClaim || !r.continues(r) || t.firstVerdict[r.Event] == hop.Forever {
+			return nil
+		}
+		copies[r.timeless()] = r
+	}
+	return copies
 }
 
 // Restated returns the weight of the route events that only say a route again. It is for the writer.

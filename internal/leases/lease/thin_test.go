@@ -38,8 +38,8 @@ func (s *scenario) gatewayRoutes() (all []string) {
 }
 
 func TestThinningChangesNoRouteAndNoRepeatsVerdict(t *testing.T) {
-	dropped := 0
-	for seed := range uint64(60) {
+	var dropped [2]int
+	for seed := range uint64(120) {
 		rng, whole, thin := rand.New(rand.NewPCG(seed, 0)), newScenario(t), newScenario(t)
 		var sent []api.LeaseRequest
 		var verdicts [][]Verdict
@@ -55,6 +55,10 @@ func TestThinningChangesNoRouteAndNoRepeatsVerdict(t *testing.T) {
 		}
 		for now := 100; now < 180; now += rng.IntN(2) {
 			req := nextRouteRequest(rng, now)
+			if seed >= 60 && rng.IntN(10) > 0 { // One source says two routes together.
+				req = api.LeaseRequest{Source: "source-0", Events: []api.Event{routed(now, "gateway", 80, "cart"), routed(now, "gateway", 80, "search")}}
+				req.Events[0].UntilReleased, req.Events[1].UntilReleased = seed%2 == 0, seed%4 < 2
+			}
 			apply(whole, &req)
 			sent, verdicts = append(sent, req), append(verdicts, apply(thin, &req))
 			if i := rng.IntN(len(sent)); sent[i].Claims == nil && !slices.Equal(apply(thin, &sent[i]), verdicts[i]) {
@@ -75,15 +79,15 @@ func TestThinningChangesNoRouteAndNoRepeatsVerdict(t *testing.T) {
 				}
 			case 2, 3, 4, 5, 6, 7:
 				whole.fixed = max(whole.fixed, sec(now-rng.IntN(5)))
-				thin.Thin(whole.fixed)
+				thin.Thin(whole.fixed, true)
 			}
 			if got, want := thin.gatewayRoutes(), whole.gatewayRoutes(); !slices.Equal(got, want) {
 				t.Fatalf("seed %d: the routes are\n%q, and with every event\n%q", seed, got, want)
 			}
 		}
-		dropped += whole.Records() - thin.Records()
+		dropped[seed/60] += whole.Records() - thin.Records()
 	}
-	if dropped < 300 {
+	if min(dropped[0], dropped[1]) < 300 {
 		t.Errorf("only %d events were dropped", dropped)
 	}
 }

@@ -20,19 +20,78 @@ type Weight struct {
 	All int64
 	// Lasting is the part that stays for the whole retention: changes and claims of routes, and readiness.
 	Lasting int64
+	// Need is All, with the room that it takes to end every lease and route, and to rebuild the routes. An end lowers it.
+	Need int64
 }
 
 func (w *Weight) add(bytes int, lasting bool) {
 	w.All, w.Lasting = w.All+int64(bytes), w.Lasting+int64(bytes)*int64(bit(lasting))
 }
 
+// routeNeed is what some bytes of routes count for. Their table is built anew beside the old one as they expire.
+func routeNeed(bytes int) int64 { return int64(bytes) * 3 / 2 }
+
+// weights has that of the routes or of readiness, and each source's lasting share.
+type weights struct {
+	Weight
+	bySource map[sourceID]int64
+}
+
+func (w *weights) addRoute(bytes, ending int, lasting bool) {
+	w.add(bytes, lasting)
+	w.Need += routeNeed(bytes + ending)
+}
+
+func (w *weights) charge(source sourceID, bytes, ending int) {
+	if w.addRoute(bytes, ending, true); w.bySource == nil {
+		w.bySource = map[sourceID]int64{}
+	}
+	w.bySource[source] += int64(bytes)
+}
+
+// endingBytes returns the most that ending r's lease adds, or 0 if r is itself an end. A claim gets a revision, and another
+// claim for its unknown end. An acquire gets a release or a rival, and the withdrawal of its promise.
+func (r *record) endingBytes() int {
+	switch {
+	case r.is(isClaim):
+		return 2 * (leaseBytes + r.textBytes()) * int(bit(r.end() > r.from))
+	case r.is(isRelease | withdrawn):
+		return 0
+	}
+	return (leaseBytes + len(r.workload)) * int(1+bit(r.is(promised)))
+}
+
+// endingAfter returns by how much a new acquire or release changes what ending all leases adds, given its address's last event.
+func (s *store) endingAfter(r *record, last ref) int {
+	if last != 0 && !s.event(last).is(isClaim) {
+		if old := s.record(last); r.is(isRelease) && bytes.Equal(r.workload, old.workload) || !r.is(isRelease) && r.source == old.source {
+			return r.endingBytes() - old.endingBytes()
+		}
+	}
+	return r.endingBytes()
+}
+
+func routeEndingBytes(c terms) int {
+	return 2 * (routeClaimBytes + len(c.ID)) * int(bit(c.Possible.Until == hop.Forever))
+}
+
 // Weight returns the table's. It is for the writer.
 func (t *Table) Weight() Weight {
-	routes, readiness := t.routes.weights, t.readiness.weights
-	w := Weight{routes.All + readiness.All, routes.Lasting + readiness.Lasting}
-	w.add(len(t.store.events)*leaseBytes+t.store.text.bytes, false)
-	return w
+	routes, readiness, leases := t.routes.weights, t.readiness.weights, int64(len(t.store.events)*leaseBytes+t.store.textBytes)
+	return Weight{
+		All: routes.All + readiness.All + leases, Lasting: routes.Lasting + readiness.Lasting,
+		Need: routes.Need + readiness.Need + leases + int64(t.store.endingEvents+t.store.endingClaims),
+	}
 }
+
+// LastingOf returns a source's share of the lasting weight. It is for the writer.
+func (t *Table) LastingOf(source string) int64 {
+	id := t.sources.lookup(source)
+	return t.routes.weights.bySource[id] + t.readiness.weights.bySource[id]
+}
+
+// MostNeed is no less than the Need that Weigh returns.
+func (b *Batch) MostNeed() int64 { return 6 * b.MostWeight() }
 
 // MostWeight is no less than what Weigh returns, and needs no look-up.
 func (b *Batch) MostWeight() int64 {
@@ -61,7 +120,7 @@ func (t *Table) Weigh(b *Batch, fixedBefore hop.Time) Weight {
 }
 
 type weighing struct {
-	Weight
+	weights
 	table  *Table
 	batch  *Batch
 	walk   pass
@@ -74,19 +133,19 @@ func (w *weighing) addEvent(e *Event, fixedBefore hop.Time) {
 	case acquire, release:
 		r := t.record(b, e)
 		if _, repeat := repeated(&r, w.walk.appendCopies(nil, &t.store, &r)); !repeat && !e.Archived {
-			w.add(leaseBytes+r.textBytes(), false)
+			w.addLease(&r, t.store.endingAfter(&r, t.store.last(r.addr)))
 		}
 	case route:
 		r := routeRecord{routeCopy: t.routeCopy(b, e), From: max(e.Time, t.fixedFor(b, e, fixedBefore))}
 		if _, repeat := t.routes.verdict(r.routeCopy); !repeat && !t.isMoot(b, e) {
 			last := t.routes.last(r.Event.port())
 			ends := r.saysNothing() && last != nil && !last.saysNothing() && w.isFirstEnd(routeClaimName{route: r.Event.Route})
-			w.add(routeBytes, !ends && !t.routes.restates(&r))
+			w.addRoute(routeBytes, 0, !ends && !t.routes.restates(&r))
 			w.addPort(r.Event.Route, r.Source)
 		}
 	case unready, ready:
 		if !t.readiness.has(t.statementBy(t.sources.lookup(b.Source), b, e)) {
-			w.add(statementBytes, true)
+			w.addRoute(statementBytes, 0, true)
 		}
 	}
 }
@@ -98,22 +157,28 @@ func (w *weighing) addClaim(c *Claim) {
 		old, before := t.store.newestRevision(&r)
 		same := c.Terms.Possible.isEmpty() || old.party == r.party && bytes.Equal(old.labels(), r.labels())
 		if !before.repeats(c.Terms) || !same {
-			w.add(leaseBytes+r.textBytes(), false)
+			r.from = arrival{}.start(&c.Terms, &before.terms, same)
+			w.addLease(&r, r.endingBytes()-old.endingBytes()*int(bit(old.ref != 0)))
 		}
 		return
 	}
 	claim := t.routeClaim(w.batch, c)
 	if before := t.routes.newestRevision(claim); !before.repeats(claim.Terms) {
 		ends := before.Possible.Until == hop.Forever && c.Terms.Possible.Until != hop.Forever && w.isFirstEnd(claim.name())
-		w.add(routeClaimBytes+len(c.Terms.ID), !ends)
+		w.addRoute(routeClaimBytes+len(c.Terms.ID), routeEndingBytes(claim.Terms)-routeEndingBytes(before.terms), !ends)
 		w.addPort(claim.Route, claim.Source)
 	}
+}
+
+func (w *weighing) addLease(r *record, ending int) {
+	w.add(leaseBytes+r.textBytes(), false)
+	w.Need += int64(leaseBytes + r.textBytes() + ending)
 }
 
 func (w *weighing) addPort(r Route, source sourceID) {
 	if who := (speaker{newPort(r.Service, r.Port), source}); !w.table.routes.speakers[who] && !w.spoken[who] {
 		w.spoken[who] = r.Service != noService
-		w.add(portBytes, true)
+		w.addRoute(portBytes, routeBytes, true)
 	}
 }
 

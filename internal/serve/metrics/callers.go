@@ -111,7 +111,7 @@ func (w *Watch) read(callee string) (*service, error) {
 	}
 	s.victims = victimsOf(callee, live, alarming(live, dead))
 	// Nothing new is confirmed during a stall, so to wait for that would silence a new caller's outage for as long.
-	if warns(live, api.WarnLeaseSourceBehind, api.WarnLeasesStale, api.WarnRivalLeaseSource, api.WarnNoLeaseSource) {
+	if warns(live, api.WarnLeaseSourceBehind, api.WarnLeasesStale, api.WarnRivalLeaseSource, api.WarnLeaseMemoryFull, api.WarnNoLeaseSource) {
 		s.unsettled = victimsOf(callee, live, slices.DeleteFunc(slices.Clone(live.Failing), func(f api.Failing) bool {
 			return f.Confirmed || !f.Ongoing || f.Likely == api.LikelyGhost
 		})).failing

@@ -33,7 +33,7 @@ type Counter struct {
 var alertable = []api.WarningCode{
 	api.WarnPartial, api.WarnStale, api.WarnIngestRefusing, api.WarnRecovering, api.WarnNoFlowSources,
 	api.WarnSourcesSilent, api.WarnSourcesBehind, api.WarnNoLeaseSource, api.WarnLeaseSourceBehind,
-	api.WarnCorrectionsQueued, api.WarnAddressChurn, api.WarnUnattributed, api.WarnRivalLeaseSource, api.WarnFlowsParked,
+	api.WarnCorrectionsQueued, api.WarnAddressChurn, api.WarnUnattributed, api.WarnRivalLeaseSource, api.WarnLeaseMemoryFull, api.WarnFlowsParked,
 	api.WarningCode(control.ProbeBlind), api.WarningCode(control.FlowsLost), api.WarningCode(control.LeaseTooLate), api.WarningCode(control.ConflictingLeases),
 	api.WarningCode(control.OverlappingLeases),
 }

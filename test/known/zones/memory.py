@@ -5,9 +5,7 @@ memory.py routes: the same routes again and again, with new times.
 memory.py ports: routes on ever new ports.
 memory.py route-claims: claims of routes, each for one minute.
 memory.py pairs: millions of different pairs of services within a minute.
-All of these pass."""
-
-import collections
+No node may die. Ever new routes must be refused with a warning, and the rest taken."""
 
 from crig import *
 
@@ -47,27 +45,27 @@ def test():
         a.leases(None, *[acquire(first, address(i), f"s{i}") for i in range(COUNT)])
         fleet(a)
     epoch = MODE == "route-claims" and a.leases(first, open=True, run="r")["epoch"]
-    refusals = collections.Counter()
+    lasting = MODE in ("ports", "route-claims")
+    limit = 15 if lasting else 120
     for n in range(rounds):
         t = first + 60 * n if MODE == "unprobed" or epoch else time.time()
         if MODE == "pairs":
             code, answer = a.post("/v1/flows", batch(n + 1, t, *calls(n, stamp(t))), limit=40)
         elif epoch:
             request = {"source": "sched", "run": "r", "epoch": epoch, "revision": n + 1, "complete_before": stamp(t), "claims": claims(n, t)}
-            code, answer = a.post("/v1/leases", request, limit=15)
+            code, answer = a.post("/v1/leases", request, limit=limit)
         else:
-            code, answer = a.post("/v1/leases", {"source": "sched", "complete_before": stamp(t), "events": events(n, stamp(t))}, limit=15)
+            code, answer = a.post("/v1/leases", {"source": "sched", "complete_before": stamp(t), "events": events(n, stamp(t))}, limit=limit)
         if dead(ns):
             return f"{dead(ns)} died after {n * COUNT} records"
         if code != 200:
-            if not refusals[code]:
-                say("refused after", n * COUNT, answer)
-            refusals[code] += 1
-            if MODE == "pairs":
-                break
-            if MODE == "unprobed" or code != 400:
+            say("refused after", n * COUNT, answer)
+            if MODE != "pairs" and not (lasting and code == 429):
                 return f"leases get {code}"
-    say("refusals:", dict(refusals))
+            if lasting:
+                until("the warning", lambda: any(w["code"] == "lease_memory_full" for w in a.status()["warnings"]))
+                a.cli("sources", "retire", "sched", "--kind", "leases")
+            break
     if MODE == "unprobed":
         a.flows(1, time.time(), *[flow(first + 60 * n + 5, address(0), address(1)) for n in range(rounds - 1)])
         got = edges(a.final(first, t - 10))

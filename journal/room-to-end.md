@@ -1,0 +1,1 @@
+# The table keeps room to end all that it holds
