@@ -81,6 +81,7 @@ type Node struct {
 	filling    filling
 	host       atomic.Pointer[replica.Host]
 	counters   flowlog.Counters
+	bulk       flowlog.BulkTurn
 	// building is set while a shard builds a large history file.
 	building atomic.Bool
 	// unlabelledUntil is the uptime until which this node does without labels for lack of memory.
@@ -212,7 +213,7 @@ func (n *Node) newControl(g *backup.Donor) replica.Machine {
 
 func (n *Node) newLog(g *backup.Donor) replica.Machine {
 	return flowlog.New(g, flowlog.Config{
-		Env: n.env, Cluster: cluster{n}, Files: g, Counters: &n.counters, Starving: n.starving,
+		Env: n.env, Cluster: cluster{n}, Files: g, Counters: &n.counters, Bulk: &n.bulk, Starving: n.starving,
 		Starved: func() bool { return g.Host().Roster().Starved() },
 		Log:     int(g.ID().N), FoundingLogs: g.Host().Roster().Founding(logKind), FoundingShards: g.Host().Roster().Founding(shardKind),
 	})

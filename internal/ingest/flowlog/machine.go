@@ -51,6 +51,8 @@ type Config struct {
 	Counters                          *Counters
 	// Files may be nil if no lease source is ever passed over.
 	Files Files
+	// Bulk may be nil if the node has no other log.
+	Bulk *BulkTurn
 	// Starved and Starving, unless nil, are control's.
 	Starved, Starving func() bool
 }

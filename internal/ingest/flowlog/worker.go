@@ -25,6 +25,10 @@ const writeBackGap = 20 * time.Millisecond
 // A worker runs stage 1 for a leader, on a lane of its own. Corrections reach that
 // lane a block at a time, so a live step waits for one block at most.
 type worker struct {
+	// hasTurn says that it has the node's BulkTurn, and waited how long it has waited for that. They belong to its lane.
+	hasTurn bool
+	waited  time.Duration
+
 	l        *leader
 	team     *workers
 	lane     platform.Lane
@@ -56,6 +60,7 @@ func newWorker(team *workers, indexing bool) *worker {
 		dir: dir, reader: entryReader{group: l.m.group}, joiner: join.New(team.leases, env.FS(), dir),
 	}
 	w.position.Store(team.oldest.Load())
+	w.joiner.OnManyChanges(w.awaitBulkTurn)
 	return w
 }
 
@@ -65,6 +70,7 @@ func (w *worker) stop() {
 			lane.Close()
 		}
 		w.joiner.Close()
+		w.endBulkTurn()
 		_ = w.l.m.cfg.Env.FS().Remove(w.dir)
 	})
 }
@@ -76,13 +82,15 @@ func (w *worker) seek(v lease.Position) {
 	}
 	w.joiner.Seek(lease.Position(w.team.oldest.Load()), v, settled)
 	w.position.Store(uint64(v))
-	w.changes.Store(int64(w.joiner.Changes()))
+	if w.changes.Store(int64(w.joiner.Changes())); w.joiner.Changes() < join.ManyChanges {
+		w.endBulkTurn()
+	}
 }
 
 // keepUp brings a worker that has had nothing to do to the oldest position in use, so that
 // it does not keep the lease table from archiving.
 func (w *worker) keepUp() {
-	if oldest := w.team.oldest.Load(); w.position.Load() < oldest {
+	if oldest := w.team.oldest.Load(); w.position.Load() < oldest || w.position.Load() == oldest && w.joiner.Changes() >= join.ManyChanges {
 		w.seek(lease.Position(oldest))
 	}
 }

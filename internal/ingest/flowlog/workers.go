@@ -275,7 +275,7 @@ func (ws *workers) tidy() {
 		case place > 0 && now-w.usedAt > restTime || slices.Contains(surplus, w):
 			w.stop()
 			ws.all[place] = nil
-		case w.position.Load() < ws.oldest.Load():
+		case w.position.Load() < ws.oldest.Load() || w.position.Load() == ws.oldest.Load() && w.changes.Load() >= join.ManyChanges:
 			w.lane.Do(w.keepUp)
 		}
 	}

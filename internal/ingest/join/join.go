@@ -94,6 +94,12 @@ func (j *Joiner) Seek(oldest, v lease.Position, settled hop.Time) {
 	j.at = j.owners.log.version(v)
 }
 
+// ManyChanges is how many a Seek takes in between calls of the function that OnManyChanges sets.
+const ManyChanges = 1 << 14
+
+// OnManyChanges has Seek call f with how many changes it has taken in so far. f may wait for memory.
+func (j *Joiner) OnManyChanges(f func(changes int)) { j.owners.onMany = f }
+
 // Changes returns how many lease changes the joiner holds, at about 150 bytes each.
 func (j *Joiner) Changes() int { return int(j.owners.log.end - j.owners.log.first) }
 

@@ -40,6 +40,7 @@ const spareAddresses = 256
 // few stores until then.
 type owners struct {
 	leases Leases
+	onMany func(changes int)
 	*table
 	tenures []tenure // By id.
 	ranges  rangeMap[leasedRange]
@@ -127,7 +128,11 @@ func (o *owners) intern(a *address.Address) (addressID, *tenure) {
 // advance brings the log's head to v. It returns false if it ran out of room, and then
 // everything must be loaded again.
 func (o *owners) advance(v lease.Position) bool {
+	taken := 0
 	for c := range o.leases.EachChange(o.log.head, v) {
+		if taken++; taken%ManyChanges == 0 && o.onMany != nil {
+			o.onMany(taken)
+		}
 		if o.isFull() || o.ranges.size >= o.maxRanges {
 			return false
 		}

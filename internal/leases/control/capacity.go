@@ -22,8 +22,9 @@ const (
 	lastingRatio = 3
 	// Routes that are only said again are thinned once they have grown by restatedShare.
 	restatedShare = 4
-	// A cut packs up to cutShare, and holds that until it is in a file. The next comes cutSpacing later at the earliest.
-	cutShare   = 5
+	// A cut packs up to cutShare, and holds about a fifth of that until it is in a file. It copies what stays,
+	// so it should take a whole source that has ended. The next comes cutSpacing later at the earliest.
+	cutShare   = 80
 	cutSpacing = 2 * time.Second
 	// maxUnfit bounds the list of refused requests. Further ones pause their source's inferred progress, as other refusals do.
 	maxUnfit = 256

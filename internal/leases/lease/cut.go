@@ -44,7 +44,7 @@ type Leftovers struct {
 	OverLimit, Unseen bool `cbor:",omitempty"`
 }
 
-// ArchiveSome is Archive for a horizon that may have been cut before. It stops once it has packed limit bytes.
+// ArchiveSome is Archive for a horizon that may have been cut before. It stops once it has packed limit bytes, most of which it compresses.
 func (t *Table) ArchiveSome(horizon hop.Time, oldest Position, limit int) Leftovers {
 	next := t.contents
 	next.horizon = horizon
@@ -52,18 +52,18 @@ func (t *Table) ArchiveSome(horizon hop.Time, oldest Position, limit int) Leftov
 		next.archivedRoles = archivedRoles{}
 		maps.Copy(next.archivedRoles, t.archivedRoles)
 	}
-	c := cut{store: &t.store, names: &t.dictionary, roles: next.archivedRoles, horizon: horizon, until: hourAfter(horizon), oldest: oldest, fates: make([]fate, len(t.store.events))}
+	c := cut{store: &t.store, names: &t.dictionary, roles: next.archivedRoles, horizon: horizon, until: hourAfter(horizon), oldest: oldest, plainBytes: limit / 32, fates: make([]fate, len(t.store.events))}
 	for _, newest := range c.candidates() {
-		if c.left.OverLimit = len(c.packed) >= limit; c.left.OverLimit {
+		if c.left.OverLimit = c.packedBytes >= limit; c.left.OverLimit {
 			break
 		}
 		c.horizon = next.horizonOf(t.store.event(newest).addr)
 		c.judge(newest)
 	}
-	if c.archived > 0 {
+	if c.squeeze(); c.packedBytes > 0 {
 		next.cuts, next.firstHorizon = next.cuts+1, cmp.Or(next.firstHorizon, horizon)
 		next.store = c.remainder(next.horizonOf)
-		next.segments = append(slices.Clip(next.segments), newSegment(next.cuts, horizon, c.packed))
+		next.segments = append(slices.Clip(next.segments), newSegment(next.cuts, horizon, c.packed, c.squeezed))
 	}
 	next.forget(next.expired.Add(-forgetGrace), t.Replaying)
 	t.mu.Lock()
@@ -101,10 +101,11 @@ type cut struct {
 	until   hour
 	oldest  Position
 	fates   []fate
-	// packed has the archived records in order. They number archived.
-	packed   []byte
-	archived int
-	left     Leftovers
+	// The archived records are in order. packed has the first plainBytes, and the rest go through block to squeezed.
+	packed, block           []byte
+	squeezed                [][]byte
+	plainBytes, packedBytes int
+	left                    Leftovers
 	// old and young are scratch space for judge.
 	old, young []record
 }
@@ -207,7 +208,21 @@ func (c *cut) archive(r *record) {
 	r.flags &^= imposed // A file has no room for a release's flags, and this one matters only until its time is fixed.
 	c.names.noteArchived(r, c.until)
 	c.roles.note(r)
-	c.packed, c.archived = r.append(bulk.Grow(c.packed, maxRecordBytes)), c.archived+1
+	to := &c.packed
+	if len(c.packed) > c.plainBytes {
+		to = &c.block
+	}
+	before := len(*to)
+	*to = r.append(bulk.Grow(*to, maxRecordBytes))
+	if c.packedBytes += len(*to) - before; len(c.block) >= blockBytes {
+		c.squeeze()
+	}
+}
+
+func (c *cut) squeeze() {
+	if len(c.block) > 0 {
+		c.squeezed, c.block = append(c.squeezed, slices.Clone(compressor().EncodeAll(c.block, nil))), c.block[:0]
+	}
 }
 
 // overlaps has, in the order of their acquires' times, how long the tenures that are until

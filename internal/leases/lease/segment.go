@@ -52,6 +52,8 @@ type segmentInfo struct {
 	Horizon hop.Time
 	// Packed holds the sorted records until they are in a file.
 	Packed []byte
+	// Squeezed has those that follow Packed in a large cut, in compressed blocks.
+	Squeezed [][]byte `cbor:",omitempty"`
 }
 
 // A segment is a part of the archive. Only its atomic fields change.
@@ -65,8 +67,8 @@ type segment struct {
 	damaged atomic.Bool
 }
 
-func newSegment(cut uint64, horizon hop.Time, packed []byte) *segment {
-	return &segment{segmentInfo: segmentInfo{cutRange{cut, cut}, horizon, packed}}
+func newSegment(cut uint64, horizon hop.Time, packed []byte, squeezed [][]byte) *segment {
+	return &segment{segmentInfo: segmentInfo{cutRange{cut, cut}, horizon, packed, squeezed}}
 }
 
 // readArchive returns the sorted addresses' archived records that may matter from from on.
@@ -147,7 +149,7 @@ func (t *Table) recordsIn(s *segment, wanted func(*block) bool) iter.Seq2[record
 		}
 		var err error
 		if s.Packed != nil {
-			visit(s.Packed)
+			err = s.visitUnwritten(visit)
 		} else {
 			err = t.readBlocks(s, wanted, visit)
 		}
@@ -159,6 +161,20 @@ func (t *Table) recordsIn(s *segment, wanted func(*block) bool) iter.Seq2[record
 			yield(record{}, fmt.Errorf("read lease archive %s: %w", t.path(s.cutRange), err))
 		}
 	}
+}
+
+// visitUnwritten calls visit with each run of the packed records that are in memory, until it returns false.
+func (s *segment) visitUnwritten(visit func(packed []byte) bool) error {
+	if !visit(s.Packed) {
+		return nil
+	}
+	for _, block := range s.Squeezed {
+		packed, err := decompressor().DecodeAll(block, make([]byte, 0, blockBytes+maxRecordBytes))
+		if err != nil || !visit(packed) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (t *Table) path(r cutRange) string { return path.Join(t.dir, r.name()) }

@@ -321,7 +321,7 @@ func (t *Table) Waiting(seen Position) Waiting {
 	defer t.mu.RUnlock()
 	w.Recent = len(t.store.events) - t.store.addresses
 	for _, s := range t.segments {
-		w.Unwritten += len(s.Packed) / usualRecordBytes
+		w.Unwritten += (len(s.Packed) + len(s.Squeezed)*blockBytes) / usualRecordBytes
 	}
 	return w
 }
