@@ -1,6 +1,6 @@
 # berths-1: ending very many leases at once runs every node out of memory
 
-**Found by** a tester, as berths-1. It is open. The code before the [limits](bug-k-4.md) has it too.
+**Found by** a tester, as berths-1. It is [fixed](room-to-end.md), and this is how it stood in 0.5.1. The code before the [limits](bug-k-4.md) has it too.
 
 **Showed.** On nodes with 600 MiB, retiring a source of 1.1 million `until_released` leases or 800,000 claims killed all three, and again at each start. So did a listing that left them out, and a restore with 700,000 leases of an ended source.
 

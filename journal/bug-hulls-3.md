@@ -20,6 +20,6 @@ Rejected: 429, which no wait would cure, and which the source that settling wait
 
 **Cost.** The limit is about a quarter of what killed a node, since the table is built anew as routes expire, and leases need room too. So some input that 0.5.0 kept is refused. A sender that keeps what was refused holds finality until retention is lowered, the nodes have more memory, or it is retired. Going on without its routes would give wrong edges.
 
-**That limit was undone.** A tester showed five hangs, [berths-2](bug-berths-2.md) to [berths-6](bug-berths-6.md), some on input that had fitted before. A refusal of what settling waits for stops the settling that would make room. Only sources that are ahead of it are now refused, and the crash is open.
+**That limit was undone.** A tester showed five hangs, [berths-2](bug-berths-2.md) to [berths-6](bug-berths-6.md), some on input that had fitted before. A refusal of what settling waits for stops the settling that would make room. Only sources that are ahead of it are now refused, and the crash stayed open until [the table kept room](room-to-end.md).
 
 **Tests.** `TestEndedTermsLeaveMemoryThoughNoAddressIsUsedAgain` in `internal/node`. `test/known/zones/memory.py route-claims` and `ports` are expected to fail.

@@ -19,7 +19,7 @@ The evidence about proxies, and questions about names and addresses, were not tr
 That left the last 3 to 6 minutes of events in memory, however many. So the table now has a weight, and [limits](../docs/operating.md#room-for-leases) on it. Near them it is archived right up to `settled_before`, and a source that is ahead of settling gets 429.
 One that settling waited for had a reserve, and got 400 past that.
 
-**That limit was undone.** A tester showed five hangs, [berths-2](bug-berths-2.md) to [berths-6](bug-berths-6.md), some on input that had fitted before. A refusal of what settling waits for stops the settling that would make room. Only sources that are ahead of it are now refused, and the crash is open.
+**That limit was undone.** A tester showed five hangs, [berths-2](bug-berths-2.md) to [berths-6](bug-berths-6.md), some on input that had fitted before. A refusal of what settling waits for stops the settling that would make room. Only sources that are ahead of it are now refused, and the crash stayed open until [the table kept room](room-to-end.md).
 
 With only those limits a node still died, after 3.1 million events: the table's array grew by 115 MB while garbage filled the runtime's limit. An allocation of over an eighth of that limit now has the garbage freed first.
 

@@ -1,1 +1,61 @@
 # The table keeps room to end all that it holds
+
+## The problem
+
+Valid input killed nodes with 600 MiB in three ways: a flood of leases that settling waited for ([k-4](bug-k-4.md)), ever new routes
+([hulls-3](bug-hulls-3.md)), and the end of a large source ([berths-1](bug-berths-1.md)). The last was in the log, so it killed them again at each start.
+An earlier limit answered 400, and was undone for five hangs.
+
+## The rule
+
+News is refused with 429 if the table could no longer end all that it holds within 70% of a node's memory for data. Progress and repeats are
+still taken. A refusal ends as settling frees memory, or else with more memory or a retirement, and a warning says so.
+
+| Hang of the earlier limit | Now |
+|---|---|
+| [berths-2](bug-berths-2.md): retries paused inferred progress | It is inferred up to the refused events. Pausing nothing, as was tried then, lets a heartbeat make them too late |
+| [berths-4](bug-berths-4.md): a port's several routes were not thinned | Instants with the same copies are |
+| [berths-5](bug-berths-5.md): a cut freed nothing, and was not repeated | It is, at the same horizon |
+| [berths-3](bug-berths-3.md), [berths-6](bug-berths-6.md): an import or a listing does not fit | It waits for more memory |
+
+Those three fixes had not been committed, so they were written again. Each has a test that fails without it.
+
+## Ending a source
+
+One record that the resolver reads, like a range tombstone, was the plan, and was not built. Some 30 readers go through the events directly.
+What a listing or a restore ends depends on the listing and on other sources' copies, so one record covers only a retirement's claims.
+And each flow log needs a change for every address anyway. So the entry still makes a record for each lease, the same ones as before.
+
+Each step below was run on three nodes with 600 MiB and 700,000 claims, once, on a very busy machine.
+
+| Step | Result |
+|---|---|
+| Release 0.5.1 | All die in the entry, and again at each start |
+| No list of the new records; text in pages, so growth copies none | The entry is applied. Two nodes die within seconds |
+| An ending revision borrows its labels; changes are streamed to the joiner | A node that leads two flow logs dies in their lists of changes, at 96 bytes each |
+| 80 bytes for a change | A node that leads three dies. Undone |
+| One log of a node at a time takes in that many changes | All start, and die as they must archive. Cuts were limited to 5% of memory, which was a wrong guess: a cut copies what stays |
+| A cut takes up to 80%, and compresses it | The data that killed 0.5.1 starts in 28 s, is archived, and 200,000 more claims are taken |
+
+With no limit on memory, retiring 700,000 claims took a node's peak from 972 to 601 MiB, and its heap afterwards from 365 to 285 MiB.
+Counting the records before making them took its CPU from 3.4 to 5.0 s.
+
+## What it costs
+
+| With 600 MiB | Refused after | Died after |
+|---|---|---|
+| Claims with Kubernetes' labels | 390,000 | 700,000, when retired |
+| `until_released` leases | 740,000 | 1.1 million, when retired |
+| Routes on new ports | 170,000 | 570,000 |
+| Claims of routes | 320,000 | 780,000 |
+| 4 million handovers at full speed | All are taken | 1.5 million |
+
+So some input waits that 0.5.1 held for as long as nothing ended it. A claim is counted three times, since a listing that leaves it out adds two records.
+
+## Left
+
+- The entry takes time in proportion to the table, in which no lease is taken.
+- A table that an earlier release filled far beyond the limit may still need more memory to be ended.
+- No room is kept for ending a route's claim that already has an end. The lists that a listing or a restore keeps are not weighed, nor are service names.
+  Neither a restore nor a listing was run on small nodes.
+- A node with less memory than the one that takes a request is not protected.

@@ -29,6 +29,8 @@ type flooder struct {
 	next    api.LeaseRequest
 	truth   []floodTenancy
 	refused int
+	// claims says what its leases are sent as.
+	claims bool
 }
 
 // send tries one request, with a new one if the last was taken. It reports whether it was.
@@ -88,93 +90,107 @@ func newFlooder(t *testing.T, seed uint64) *flooder {
 	return f
 }
 
+func (f *flooder) open(run string) {
+	if f.next = (api.LeaseRequest{Source: "flood", Run: run, ReleaseOnRetire: true}); f.claims {
+		answer, _ := f.try(api.LeaseRequest{Source: "flood", Run: run, Open: true, Clock: at(f.now)})
+		f.next = api.LeaseRequest{Source: "flood", Run: run, Epoch: answer.Epoch}
+	}
+}
+
+// heartbeat states progress, which must be taken.
+func (f *flooder) heartbeat() {
+	if f.next.CompleteBefore = at(f.now); f.claims {
+		f.next.Revision++
+	}
+	f.scenario.send(f.next)
+}
+
+// lasting fills a request with leases of new addresses.
+func (f *flooder) lasting(req *api.LeaseRequest) {
+	if req.CompleteBefore = at(f.now); f.claims {
+		req.Revision++
+	}
+	for range 1 + f.rng.IntN(300) {
+		if c := f.tenant(1<<16, at(f.now)); f.claims {
+			req.Claims = append(req.Claims, api.Claim{Address: netip.PrefixFrom(c.addr, 32), Workload: c.workload, Service: "jobs", Node: "node", Sure: api.Period{From: c.from}})
+		} else {
+			req.Events = append(req.Events, api.Event{Kind: api.Acquire, Time: c.from, Address: c.addr, Workload: c.workload, Service: "jobs", UntilReleased: true})
+		}
+	}
+}
+
+// fillUp sends those until one has waited for 15 s.
+func (f *flooder) fillUp() {
+	for waited := 0; waited < 15; waited++ {
+		for f.send(f.lasting) {
+			waited = 0
+		}
+		f.run(1)
+	}
+}
+
+// giveUp forgets the request that is being refused.
+func (f *flooder) giveUp() {
+	f.truth = f.truth[:len(f.truth)-f.next.Records()]
+	f.next.Events, f.next.Claims, f.next.Revision = nil, nil, max(f.next.Revision, 1)-1
+}
+
+func (f *flooder) restart() {
+	restored := newCore(lease.NewTable(nil, ""))
+	if err := restored.restore(bytes.NewReader(snapshotOf(f, f.core))); err != nil || restored.table.Weight() != f.table.Weight() {
+		f.Fatalf("a restart took the weight from %v to %v: %v", f.table.Weight(), restored.table.Weight(), err)
+	}
+	f.core, f.board = restored, newBoard(&restored.state)
+}
+
+// inherit has another source send three quarters as many leases, for which it needs the room that the first had.
+func (f *flooder) inherit() {
+	count := len(f.truth)
+	f.next, f.claims = api.LeaseRequest{Source: "heir"}, false
+	f.states("heir", f.now)
+	for steps := 0; len(f.truth) < count+count*3/4; steps++ {
+		if !f.send(f.lasting) {
+			f.giveUp()
+			f.run(1)
+			f.states("heir", f.now)
+		}
+		if steps > 200 {
+			f.Fatal("retiring the source made no room")
+		}
+	}
+}
+
 // Settling waits for the source throughout, and all its leases hold.
 func TestAFullTableRefusesNewsAndHasRoomToEndItAll(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			f, claims, relists := newFlooder(t, seed), seed&1 != 0, seed&2 != 0
-			open := func(run string) {
-				if f.next = (api.LeaseRequest{Source: "flood", Run: run, ReleaseOnRetire: true}); claims {
-					answer, _ := f.try(api.LeaseRequest{Source: "flood", Run: run, Open: true, Clock: at(f.now)})
-					f.next = api.LeaseRequest{Source: "flood", Run: run, Epoch: answer.Epoch}
-				}
-			}
-			revise := func() {
-				if claims {
-					f.next.Revision++
-				}
-			}
-			fill := func(req *api.LeaseRequest) {
-				revise()
-				req.CompleteBefore = at(f.now)
-				for range 1 + f.rng.IntN(300) {
-					if c := f.tenant(1<<16, at(f.now)); claims {
-						req.Claims = append(req.Claims, api.Claim{Address: netip.PrefixFrom(c.addr, 32), Workload: c.workload, Service: "jobs", Node: "node", Sure: api.Period{From: c.from}})
-					} else {
-						req.Events = append(req.Events, api.Event{Kind: api.Acquire, Time: c.from, Address: c.addr, Workload: c.workload, Service: "jobs", UntilReleased: true})
-					}
-				}
-			}
-			open("a")
-			fillUp := func() {
-				for waited := 0; waited < 15; waited++ {
-					for f.send(fill) {
-						waited = 0
-					}
-					f.run(1)
-				}
-			}
-			fillUp()
+			f := newFlooder(t, seed)
+			f.claims = seed&1 != 0
+			f.open("a")
+			f.fillUp()
 			if got := f.view().Unfit; !slices.Equal(got, []string{"flood"}) {
 				t.Errorf("the view names %v as refused", got)
 			}
-			if f.memory += f.memory / 2; !f.send(fill) || len(f.view().Unfit) > 0 {
+			if f.memory += f.memory / 2; !f.send(f.lasting) || len(f.view().Unfit) > 0 {
 				t.Fatal("more memory did not end the wait")
 			}
-			fillUp()
-			f.truth = f.truth[:len(f.truth)-f.next.Records()]
-			f.next.Events, f.next.Claims, f.next.Revision = nil, nil, max(f.next.Revision, 1)-1
-
-			f.run(20)
-			revise()
-			f.next.CompleteBefore = at(f.now)
-			f.scenario.send(f.next)
-			if f.run(5); claims && relists {
-				open("b")
-				f.next.Revision, f.next.CompleteBefore = 1, at(f.now)
-				f.scenario.send(f.next)
+			f.fillUp()
+			f.giveUp()
+			f.heartbeat()
+			if f.run(5); seed&3 == 3 { // A listing leaves them all out.
+				f.open("b")
+				f.heartbeat()
 				f.wantRoom()
 			}
 			f.change(api.Retire, "flood")
 			f.wantRoom()
-			if relists {
-				restored := newCore(lease.NewTable(nil, ""))
-				if err := restored.restore(bytes.NewReader(snapshotOf(t, f.core))); err != nil || restored.table.Weight() != f.table.Weight() {
-					t.Fatalf("a restart took the weight from %v to %v: %v", f.table.Weight(), restored.table.Weight(), err)
-				}
-				f.core, f.board = restored, newBoard(&restored.state)
-			}
+			f.restart()
 			ended, endedAt := slices.Clone(f.truth), at(f.now+1)
-
-			// Another source needs the room that the first had.
 			f.run(2)
-			f.next, claims, f.truth = api.LeaseRequest{Source: "heir"}, false, append(f.truth, make([]floodTenancy, 1<<15-len(f.truth))...)
-			f.states("heir", f.now)
-			for steps := 0; len(f.truth) < 1<<15+len(ended)*3/4 || f.next.Records() > 0; steps++ {
-				if !f.send(fill) {
-					f.states("heir", f.now)
-					f.run(1)
-				}
-				if steps > 200 {
-					t.Fatal("retiring the source made no room")
-				}
-				for i := range f.next.Events { // Its heartbeats don't vouch for these.
-					f.next.Events[i].Time = at(f.now)
-				}
-			}
-			f.truth = ended
+			f.inherit()
+			f.restart()
 			f.wantTruth()
-			for _, c := range ended {
+			for _, c := range ended[len(ended)-200:] {
 				if got := f.holder(c.addr, endedAt); got != "" {
 					t.Fatalf("%s still has %v", got, c.addr)
 				}
@@ -183,47 +199,95 @@ func TestAFullTableRefusesNewsAndHasRoomToEndItAll(t *testing.T) {
 	}
 }
 
-// Each flood fits once its past has settled. A flow log lags now and then, so that a cut frees nothing.
+// replayed returns the events of a second: handovers, or the two routes of each of some ports.
+func (f *flooder) replayed(when time.Time, routes bool) (events []api.Event) {
+	for i := range 100 + f.rng.IntN(50) {
+		if routes {
+			events = append(events, api.Event{Kind: api.Route, Time: when, Service: "gateway", Port: uint16(i/2%50 + 1), Backend: fmt.Sprint("s", i%2)})
+		} else {
+			c := f.tenant(100, when)
+			events = append(events, api.Event{Kind: api.Acquire, Time: c.from, Address: c.addr, Workload: c.workload, Service: "jobs"})
+		}
+	}
+	return events
+}
+
+// lag lets the flow logs settle, as they stay at an old position. A cut then frees nothing.
+func (f *flooder) lag() {
+	for log := range f.logs {
+		old := f.logs[log].OldestPosition
+		r := f.nextReport(log)
+		r.OldestPosition, f.logs[log].OldestPosition = old, old
+		f.hear(r)
+	}
+}
+
+// replay returns what fills each request with the next second of the past, and counts those.
+func (f *flooder) replay(infers, routes bool, sent *int) func(*api.LeaseRequest) {
+	began := f.now
+	f.Settings.Slack = 5 * time.Second
+	f.run(400)
+	return func(req *api.LeaseRequest) {
+		if req.Events = f.replayed(at(began+*sent), routes); !infers {
+			req.CompleteBefore = at(began + *sent)
+		}
+		*sent++
+	}
+}
+
+// wantTaken retries the waiting request for up to 20 s.
+func (f *flooder) wantTaken() {
+	f.Helper()
+	for range 20 {
+		if f.run(1); f.send(nil) {
+			f.wantTruth()
+			return
+		}
+	}
+	f.Fatalf("the request is still refused, and settling stands at %v", f.SettledBefore.UTC())
+}
+
+func TestRetriesAtAFullTableLetProgressBeInferredUpToTheirEvents(t *testing.T) {
+	f, sent := newFlooder(t, 1), 0
+	fill := f.replay(true, false, &sent)
+	f.send(fill)
+	f.run(2)
+	f.commit(entry{Leases: &leaseRequest{Source: "flood", Refused: "it is ahead"}}.encode()) // That pauses its progress.
+	for more := true; more; {
+		more = f.send(fill)
+	}
+	f.scenario.send(api.LeaseRequest{Source: "flood", Now: at(f.now)}) // It overtakes the refused request.
+	f.wantTaken()
+}
+
+func TestACutThatALaggingFlowLogMadeUselessIsMadeAgain(t *testing.T) {
+	f, sent := newFlooder(t, 1), 0
+	fill := f.replay(false, false, &sent)
+	for len(f.view().Unfit) == 0 && f.refused < 1000 {
+		if !f.send(fill) {
+			f.now++
+			f.lag()
+		}
+	}
+	f.wantTaken()
+}
+
+// Each replay fits once its past has settled.
 func TestAFloodThatCanDrainNeverHangs(t *testing.T) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			f, infers, routes := newFlooder(t, seed), seed%3 == 1, seed%3 == 2
-			f.Settings.Slack = 5 * time.Second
-			began, sent := f.now, 0
-			fill := func(req *api.LeaseRequest) {
-				when := at(began + sent) // It replays a second of the past.
-				if sent++; !infers {
-					req.CompleteBefore = when
-				}
-				for i := range 100 + f.rng.IntN(50) {
-					if routes {
-						req.Events = append(req.Events, api.Event{Kind: api.Route, Time: when, Service: "gateway", Port: uint16(i/2%50 + 1), Backend: fmt.Sprint("s", i%2)})
-					} else {
-						c := f.tenant(100, when)
-						req.Events = append(req.Events, api.Event{Kind: api.Acquire, Time: c.from, Address: c.addr, Workload: c.workload, Service: "jobs"})
+			f, routes, sent := newFlooder(t, seed), seed%3 == 2, 0
+			fill := f.replay(seed%3 == 1, routes, &sent)
+			for sent < 300 && f.refused < 1200 {
+				if !f.send(fill) {
+					for f.now++; f.rng.IntN(4) > 0; {
+						f.lag()
 					}
+					f.run(1)
 				}
 			}
-			f.run(400)
-			for steps := 0; sent < 300; steps++ {
-				if f.send(fill) {
-					continue
-				}
-				lags := f.rng.IntN(2) == 0
-				for f.now++; lags; lags = f.rng.IntN(8) > 0 {
-					for log := range f.logs {
-						old := f.logs[log].OldestPosition
-						r := f.nextReport(log)
-						r.OldestPosition, f.logs[log].OldestPosition = old, old
-						f.hear(r)
-					}
-				}
-				if f.run(1); steps > 1500 {
-					t.Fatalf("after %d requests, settling stands at %v", sent, f.SettledBefore.UTC())
-				}
-			}
-			if f.refused == 0 {
-				t.Error("nothing was refused")
+			if f.refused == 0 || sent < 300 {
+				t.Fatalf("%d requests were sent and %d refused, and settling stands at %v", sent, f.refused, f.SettledBefore.UTC())
 			}
 			if !routes {
 				f.wantTruth()

@@ -301,7 +301,7 @@ func (t *Table) deriveAddresses(first, end int) {
 	touched := map[address.Address]hop.Time{}
 	for i := first; i < end; i++ {
 		e := &t.store.events[i]
-		if e.previous == 0 || !t.store.mayConflict() && t.store.depths[i] < longHistory {
+		if e.previous == 0 || t.store.depths[i] < longHistory && (!t.store.mayConflict() || t.store.hasOneSource(e) && t.conflicts[e.addr] == nil) {
 			continue
 		}
 		if from, ok := touched[e.addr]; !ok || e.from < from {

@@ -291,6 +291,16 @@ func (s *store) appendRecords(dst []record, a address.Address, v Position, from,
 	return dst
 }
 
+// hasOneSource reports whether e's source has sent all of its address's events up to it.
+func (s *store) hasOneSource(e *event) bool {
+	for i := e.previous; i != 0; i = s.event(i).previous {
+		if s.event(i).source != e.source {
+			return false
+		}
+	}
+	return true
+}
+
 // followed says of each event whether its address has a newer one.
 func (s *store) followed() []bool {
 	followed := make([]bool, len(s.events)+1)
