@@ -38,7 +38,8 @@ Each step below was run on three nodes with 600 MiB and 700,000 claims, once, on
 | A cut takes up to 80%, and compresses it | The data that killed 0.5.1 starts in 28 s, is archived, and 200,000 more claims are taken |
 
 With no limit on memory, retiring 700,000 claims took a node's peak from 972 to 601 MiB, and its heap afterwards from 365 to 285 MiB.
-Counting the records before making them took its CPU from 3.4 to 5.0 s.
+Counting the records before making them took its CPU from 3.4 to 5.0 s. With no search for conflicts at addresses that have one source,
+and on a quieter machine, it was 3.4 s, with a peak of 662 MiB. On 600 MiB, a listing that left out all of 390,000 claims, and then a retirement, killed no node.
 
 ## What it costs
 
@@ -57,5 +58,5 @@ So some input waits that 0.5.1 held for as long as nothing ended it. A claim is 
 - The entry takes time in proportion to the table, in which no lease is taken.
 - A table that an earlier release filled far beyond the limit may still need more memory to be ended.
 - No room is kept for ending a route's claim that already has an end. The lists that a listing or a restore keeps are not weighed, nor are service names.
-  Neither a restore nor a listing was run on small nodes.
+  No restore was run on small nodes.
 - A node with less memory than the one that takes a request is not protected.
