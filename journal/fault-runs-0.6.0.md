@@ -42,3 +42,9 @@ Records that broke by A or B were checked again after the fix, and broke no prom
 | `changes` | As before | C's fix | 147, 106 | Passed |
 | `silence` | As in the whole check | C's fix | 134, 128 | Passed |
 | `link`, 100,000 flows a second | One link, for 60 s | C's fix | 128, 109 | Passed. New edges took 0.53 s at worst |
+| `disk-hung`, 100,000 flows a second | One disk, for 60 s | C's fix | 118, 106 | Passed. New edges took 0.56 s at worst |
+| `TestPromisesHoldAcrossRegions` | Its own | C's fix | About 120 | Passed, and each plant was noticed |
+| `short`, 100,000 flows a second | Seven, of disks, power and partitions | edcc3a17 | 130, 35 | Passed |
+| `parked` | As in the first | edcc3a17 | 130, 41 | Passed |
+
+15 runs ended: 11 passed and 4 failed. No acknowledged flow was lost or counted twice, and no wait was missed. The runs with `-heavy`, `outgrow`, `scan`, large streams, bad requests and the other timed faults were not made.
