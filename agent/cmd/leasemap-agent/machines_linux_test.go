@@ -63,8 +63,6 @@ type fleet struct {
 	probeFlags   []string
 	began        time.Time
 	want, failed map[string]int64
-	// stale is a call that an old connection may make in vain, to its callee's next tenant.
-	stale string
 
 	mu        sync.Mutex
 	scheduler *client.LeaseSource
@@ -343,7 +341,6 @@ func (f *fleet) playADay() {
 	stale := f.pool(f.web, "10.244.1.22:6379", "cache")
 	f.remove(cache)
 	f.place(f.a.pods, "mailer", "10.244.1.22").Nft(dropAll)
-	f.stale = "web -> mailer"
 
 	f.pool(f.cart, checkoutService, "checkout") // It stays idle.
 	pool := []pooled{
@@ -450,9 +447,7 @@ func (f *fleet) wantPossible(final api.EdgesAnswer, want ...string) {
 	f.t.Helper()
 	var got []string
 	for _, p := range final.PossibleCallers {
-		if call := p.Caller + " -> " + p.Callee; call != f.stale || !p.Failed {
-			got = append(got, call)
-		}
+		got = append(got, p.Caller+" -> "+p.Callee)
 	}
 	if slices.Sort(got); !slices.Equal(got, want) {
 		f.t.Errorf("got the possible callers %q, want %q", got, want)

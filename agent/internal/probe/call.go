@@ -28,8 +28,6 @@ type call struct {
 	direction  direction
 	// confirmed says that only the opener's ACK showed that there was an answer.
 	confirmed bool
-	// unanswered says that it is no new call, but data that an open connection's opener sends again in vain.
-	unanswered bool
 	// follows says that a datagram came after one the other way, which has yet to be concluded.
 	follows bool
 	// readLate says that a datagram's conntrack entry was sought over entryLasts after it.

@@ -100,21 +100,3 @@ func TestConnectionThatTheFirewallHasCutNoLongerCounts(t *testing.T) {
 		t.Error("the callee sent nothing")
 	}
 }
-
-func TestRequestsThatAnOpenConnectionSendsAgainInVainAreWitnessedAsFailed(t *testing.T) {
-	t.Parallel()
-	router := rig.NewRouter(t)
-	server := router.Guest("10.0.0.9")
-	server.Serve("10.0.0.9:8080")
-	conn := dial(t, router.Guest("10.0.0.7"))
-	server.Nft(dropAll)
-	s := watch(t, router, DefaultBuffer)
-	_, err := conn.Write([]byte{1})
-	rig.Check(t, err)
-	rig.Eventually(t, func() error {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		return rig.Unless(s.witnesses[toCheckout+" failed"], "the witnesses are %v", s.witnesses)
-	})
-	s.want(map[string]int{})
-}

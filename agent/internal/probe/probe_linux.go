@@ -342,8 +342,6 @@ func (p *Probe) report(ctx context.Context, sink Sink) (complete time.Time, err 
 		p.solicitations.noteCall(c, m)
 		switch {
 		case !p.watches(c), p.OwnDials.failed(c), m.isBroadcast(c):
-		case c.unanswered:
-			p.flows = p.reporter.appendExit(p.reporter.witnesses.appendSeen(p.flows, c), c)
 		case c.protocol == protoTCP && c.direction != directed, p.isStray(c, m, now):
 			c.failed = false // Its callee may have answered out of this machine's sight.
 			p.flows = p.reporter.witnesses.appendSeen(p.flows, c)

@@ -2,7 +2,6 @@ package probe
 
 import (
 	"cmp"
-	"maps"
 	"net/netip"
 	"time"
 )
@@ -10,9 +9,6 @@ import (
 // maxHalves bounds the packets that wait for the other end's, at about 14 MB. Most wait
 // one round trip. Further ones are lost.
 const maxHalves = 1 << 16
-
-// resendsWithin covers the 120 s that Linux may leave between two copies of a segment.
-const resendsWithin = 150 * time.Second
 
 // loopbackIndex is the index of the loopback link in every network namespace.
 const loopbackIndex = 1
@@ -36,8 +32,6 @@ type lookup func(ends) (entry, bool)
 // proves only that its sender still held its address. So a repeat takes a packet from
 // each end, and has the earlier one's time, at which both were there. A reset proves
 // nothing, as a new tenant sends those, and the rules leave them out.
-//
-// An opener that sends data again with no answer may have a hung callee, or one that has gone. So that gives only a failed witness.
 type repeats struct {
 	*findings
 	lookup lookup
@@ -46,32 +40,17 @@ type repeats struct {
 	// patience is how long a half waits: the other end's next copy may be a sweep away.
 	patience time.Duration
 	halves   map[ends]half // By the ends of the callee's packets as they come in.
-	// unpaired has, by the same ends, the opener's latest half of each connection, if that waited in vain.
-	unpaired map[ends]segment
-	pruned   time.Time
-}
-
-// A segment has a TCP packet's sequence number, and that which follows its data.
-type segment struct {
-	seq, next uint32
-	sent      int64
-}
-
-// repeats reports whether s has data that had been sent by the time of an earlier one.
-func (s segment) repeats(earlier segment) bool {
-	return s.next != s.seq && int32(s.seq-earlier.next) < 0
 }
 
 // A half is a packet from one end. Of the callee's only the time and the links count.
 type half struct {
 	call
-	segment
 	// sure says that its direction is known, and timed that its time is. own says that this machine sent it.
 	fromOpener, sure, timed, own bool
 }
 
 func newRepeats(f *findings, l lookup, sweep time.Duration) *repeats {
-	return &repeats{findings: f, lookup: l, owns: netip.Addr.IsLoopback, patience: sweep + time.Second, halves: map[ends]half{}, unpaired: map[ends]segment{}}
+	return &repeats{findings: f, lookup: l, owns: netip.Addr.IsLoopback, patience: sweep + time.Second, halves: map[ends]half{}}
 }
 
 // sample takes a segment as it leaves. Its ends, reversed, are those with which the other end's packets come in.
@@ -92,15 +71,11 @@ func (rs *repeats) sample(p *packet) {
 	// just before the packet is safe, since the connection had been open for a sweep by then.
 	h.nanos, h.own = p.after.UnixNano(), h.fromOpener && rs.owns(h.opener.Addr()) || !h.fromOpener && rs.owns(h.callee.Addr())
 	h.timed = !p.vague || p.ticked && !h.own
-	h.segment = segment{p.seq, p.seq + p.data, h.nanos}
 	rs.pair(e.reply, h)
 }
 
 func (rs *repeats) pair(reply ends, h half) {
 	other, found := rs.halves[reply]
-	if !h.fromOpener {
-		delete(rs.unpaired, reply)
-	}
 	switch {
 	case found && other.fromOpener != h.fromOpener:
 		delete(rs.halves, reply)
@@ -123,28 +98,10 @@ func (rs *repeats) pair(reply ends, h half) {
 			c.direction = maybeReply
 			rs.add(c, true)
 		}
-	case found:
-		rs.giveUp(reply, &other)
-		rs.halves[reply] = h
-	case len(rs.halves) < maxHalves:
+	case found || len(rs.halves) < maxHalves:
 		rs.halves[reply] = h
 	default:
 		rs.lost++
-	}
-}
-
-// giveUp takes a half that has waited in vain. One alone shows nothing, since its answer may have found the gate shut.
-func (rs *repeats) giveUp(reply ends, h *half) {
-	if !h.fromOpener || !h.sure {
-		return
-	}
-	before, found := rs.unpaired[reply]
-	if found && h.repeats(before) && h.timed && rs.sawAllSince(time.Unix(0, before.sent)) {
-		h.failed, h.unanswered = true, true
-		rs.add(h.call, true)
-	}
-	if found || len(rs.unpaired) < maxHalves {
-		rs.unpaired[reply] = h.segment
 	}
 }
 
@@ -155,14 +112,9 @@ func (rs *repeats) expire(read time.Time) time.Time {
 	for reply, h := range rs.halves {
 		if read.Sub(h.time()) > rs.patience {
 			delete(rs.halves, reply)
-			rs.giveUp(reply, &h)
 		} else {
 			complete = earlier(complete, h.time())
 		}
-	}
-	if read.Sub(rs.pruned).Abs() > rs.patience {
-		rs.pruned = read
-		maps.DeleteFunc(rs.unpaired, func(_ ends, s segment) bool { return read.Sub(time.Unix(0, s.sent)) > resendsWithin })
 	}
 	return complete
 }
