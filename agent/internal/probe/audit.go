@@ -59,6 +59,8 @@ const (
 	isNoStoppedMachine
 	// isUndeclared is assumed of an opener with no probe: no other probe counts for it. See declarations.
 	isUndeclared
+	// isDeclared is assumed of one whose call is left to a router.
+	isDeclared
 	assumptions
 )
 
@@ -129,7 +131,7 @@ func newAudit(cfg Config, since time.Time) *audit {
 			ports: map[netip.Prefix]uint32{}, unrouted: map[netip.Addr]unroutedGuest{},
 		},
 		publisher: newPublisher(cfg, since), follower: newFollower(cfg, since), nested: nestedProbes{counted: periods{}, left: periods{}, former: map[key]uint32{}},
-		unjudged: [assumptions]periods{{}, {}, {}, {}},
+		unjudged: [assumptions]periods{{}, {}, {}, {}, {}},
 	}
 }
 
@@ -453,7 +455,7 @@ func (a *audit) judge(asked [assumptions]periods, answer api.ProbedAnswer, known
 		}
 	}
 	a.keepUnchecked(asked[hasNoProbe], answer.Reported, last)
-	a.judgeDeclared(asked[isUndeclared], answer.Declared, known)
+	a.judgeDeclared(asked[isUndeclared], asked[isDeclared], answer.Declared, known)
 	var stopped []api.ProbedAddress
 	for _, e := range answer.Machines {
 		if e.Until.IsZero() {

@@ -13,6 +13,7 @@ import (
 const (
 	notGranted   = "it can't count the calls of %s: the cluster has yet to take its --counts-for, or refuses that since another probe's overlaps"
 	secondRouter = "some calls of %s may count twice, since a router's probe has that address in --counts-for"
+	routerGone   = "some calls of %s were left to a router whose probe no longer has that address in --counts-for"
 )
 
 // declarations has the ranges of --counts-for that the cluster has granted, as of its last answer. It is safe for concurrent use.
@@ -46,8 +47,8 @@ func (a *audit) declaredRanges() (list []wire.MachineRange) {
 }
 
 // judgeDeclared takes the ranges of an answer that shows the time known. Calls that were counted before
-// this probe heard of another's range get a notice.
-func (a *audit) judgeDeclared(counted periods, granted []api.DeclaredRange, known int64) {
+// this probe heard of another's range get a notice, and so do those that were left to a router which no longer has its range.
+func (a *audit) judgeDeclared(counted, left periods, granted []api.DeclaredRange, known int64) {
 	for _, own := range a.Fleet.CountsFor {
 		refuses := func(d api.DeclaredRange) bool { return !d.Own && d.Range.Overlaps(own) }
 		if before := a.declared.granted.Load(); slices.ContainsFunc(granted, refuses) && (before == nil || !slices.ContainsFunc(*before, refuses)) {
@@ -60,6 +61,13 @@ func (a *audit) judgeDeclared(counted periods, granted []api.DeclaredRange, know
 			a.noteLocked(calls, fmt.Sprintf(secondRouter, opener.addr()))
 		} else {
 			a.keep(isUndeclared, opener, calls.from(known))
+		}
+	}
+	for opener, calls := range left {
+		if a.declared.isAnothers(opener.addr()) {
+			a.keep(isDeclared, opener, calls.from(known))
+		} else {
+			a.noteLocked(calls, fmt.Sprintf(routerGone, opener.addr()))
 		}
 	}
 }

@@ -39,3 +39,16 @@ func TestRangeToCountForMustHaveMachinesWithNoProbe(t *testing.T) {
 		}
 	}
 }
+
+func TestCallsThatWereLeftToARouterWhichHasStoppedAreNoticed(t *testing.T) {
+	for stops, want := range map[bool]string{true: "203.0.113.2 were left to a router", false: ""} {
+		node, router, called := newSeat("10.0.0.1/32", "10.1.0.0/24", ""), settledAudit(), ago(20)
+		router.Fleet.CountsFor = prefixes("203.0.113.0/24")
+		described := router.probe()
+		node.audit.after(clusterOf(described))
+		node.see(uplink, "203.0.113.2", "198.51.100.1", "10.1.0.5", "203.0.113.2", called)
+		stale := clusterOf(described)
+		stale.age, described.Stopped = time.Minute, stops
+		wantNotice(t, want, node.audit.after(stale, clusterOf(described)), called, want)
+	}
+}

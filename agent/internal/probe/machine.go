@@ -14,6 +14,8 @@ type machine struct {
 	own, guests []netip.Prefix
 	// neighbours has the ranges of its Ethernet links, and routed those that lie behind a gateway.
 	neighbours, routed []netip.Prefix
+	// gateways has the next hops of its default routes.
+	gateways []netip.Addr
 	// behindGuests has the single addresses that are routed to a gateway on a veth, as a container's further address is.
 	behindGuests []netip.Prefix
 	// foreignLinks has the indexes of the links that lead to other machines. Any other is a

@@ -216,6 +216,9 @@ func (m *machine) addRoute(r rtnetlink.RouteMessage, links map[uint32]*link, way
 	case l == nil || l.name == serviceLink:
 	case r.Type == unix.RTN_UNICAST && (r.DstLength == 0 || r.Attributes.Gateway != nil || r.Attributes.Via != nil):
 		m.routed = append(m.routed, prefix)
+		if gateway, ok := netip.AddrFromSlice(r.Attributes.Gateway); ok && isMainDefault(r) {
+			m.gateways = append(m.gateways, gateway.Unmap())
+		}
 		if l.kind == "veth" && prefix.IsSingleIP() {
 			m.behindGuests = append(m.behindGuests, prefix)
 		}

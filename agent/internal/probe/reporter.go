@@ -197,6 +197,7 @@ func (r *reporter) counts(c *call, m *machine) bool {
 	isLast := m.owns(callee) || c.wasStoppedHere() || c.isMasqueraded()
 	switch {
 	case routed && r.audit.declared.isAnothers(opener):
+		r.audit.assume(isDeclared, opener, c.nanos)
 		if !isLast && !hosted && r.fleet.hasProbe(callee) { // The callee's probe can't tell.
 			r.hidden.say(secondRouter, opener)
 		} else if narrowest(r.fleet.CountsFor, opener).IsValid() {
@@ -213,7 +214,8 @@ func (r *reporter) counts(c *call, m *machine) bool {
 		r.audit.assume(hasProbe, callee, c.nanos)
 		return false
 	// With no ranges it is alone. On doubtful links either end may be its guest.
-	case r.audit.declared.find(opener).Own, len(r.fleet.Probed) == 0, m.doubtfulLinks[c.link] && m.doubtfulLinks[c.calleeLink]:
+	case r.audit.declared.find(opener).Own, len(r.fleet.Probed) == 0,
+		m.doubtfulLinks[c.link] && m.doubtfulLinks[c.calleeLink] && !r.passesProbedGateway(c, m):
 		routed = true
 	case narrowest(r.fleet.CountsFor, opener).IsValid():
 		r.hidden.say(notGranted, opener)
@@ -229,6 +231,12 @@ func (r *reporter) counts(c *call, m *machine) bool {
 		r.audit.assume(isUndeclared, opener, c.nanos)
 	}
 	return true
+}
+
+// passesProbedGateway reports whether a call leaves its opener's subnet, whose gateway has a probe. That one counts it if it stops or masquerades it.
+func (r *reporter) passesProbedGateway(c *call, m *machine) bool {
+	subnet := narrowest(m.neighbours, c.opener.Addr())
+	return !subnet.Contains(c.callee.Addr()) && slices.ContainsFunc(m.gateways, func(g netip.Addr) bool { return subnet.Contains(g) && r.fleet.hasProbe(g) })
 }
 
 const notOwn = "it is forwarded here, but is not this machine's own address in --probed"

@@ -231,3 +231,26 @@ func TestCallToAGuestThatLeftInSilenceCountsHereOnlyForAMinute(t *testing.T) {
 		}
 	}
 }
+
+func TestBridgeOfVethsLeavesACallToTheProbedGatewayThatItPasses(t *testing.T) {
+	t.Parallel()
+	host := rig.NewMachine(t)
+	lan := host.Bridge("203.0.113.254/24")
+	caller, gateway := lan.Join("203.0.113.2"), lan.Join("203.0.113.1")
+	gateway.Run("ip address add 198.51.100.2/32 dev lo")
+	gateway.Serve("0.0.0.0:8080")
+	caller.Run("ip route replace default via 203.0.113.1")
+	host.Run("ip route add default via 203.0.113.1")
+	host.Track()
+	host.Set("bridge/bridge-nf-call-iptables", "1")
+	lan.Join("203.0.113.3").Serve("203.0.113.3:8080")
+	cfg := configFor(host, DefaultBuffer)
+	cfg.Fleet.Probed = prefixes("203.0.113.1/32")
+	p, err := Open(cfg)
+	rig.Check(t, err)
+	s := run(t, p)
+	caller.Call("198.51.100.2:8080", 1)
+	caller.Call("203.0.113.3:8080", 1)
+	s.want(map[string]int{"203.0.113.2 -> 203.0.113.3:8080": 1})
+	s.wantWitnesses("203.0.113.2 -> 198.51.100.2:8080")
+}
