@@ -30,6 +30,9 @@ A router counts only once it has been granted its range, which leaves its first 
 One double is left. A declared router counts a call at a virtual address, a later router changes only its destination, and the callee's probe can't tell it from a direct call. The later router gives a notice.
 
 A first version also dropped the case of a bridge whose ports may all be guests', and then kept it only for on-link callees. Four tests of bridged guests lost their counts both times, so it stays.
+Such a bridge and a gateway that masquerades then counted 20 calls of 10. The bridge now only witnesses a call that leaves its own subnet by a probed gateway. For any other subnet it knows no gateway, and the double stays open.
+
+Calls that were left to a router were at first not audited. When its probe stopped, the others went on leaving them until their next query: 38 of 80 counted, with no notice. They now get one.
 
 ### The direction of a datagram
 
@@ -68,8 +71,9 @@ The cost of that lookup was not measured.
 ### A connection that hangs
 
 One sample with no answer shows nothing, since the answer may have found its gate shut. Two of them, of which the later has data that was sent by the first, are a retransmission.
-The callee's address may have a new tenant by then, so that gives a failed witness and no flow. `TestMapEqualsWhatTheFleetDid` has just that story, and now allows the failed possible caller.
-A record with the time at which both ends last spoke would rule it out, but a batch has no such field.
+That gave a failed witness at first, dated at the retransmission. But the callee's address may have a new tenant by then, and `TestMapEqualsWhatTheFleetDid` got a failed possible caller of a service that nobody had called.
+The connection is older than that tenant's lease, so the row is false in every history. The witness is gone, and k-27 is open again.
+The fix is a record that also has the time at which both ends last spoke, by which the join finds its tenants. A batch has no such field, and progress has mostly passed that time.
 
 ## Limits
 
@@ -78,17 +82,22 @@ In each row the two histories give the same inputs. The scenes are in `test/know
 | Id | One history | The other | The answer | Scene |
 |---|---|---|---|---|
 | k-26 | A machine with no probe calls | Its guest does, and it masquerades that | The machine, which stands for whatever is behind it | `unprobed-masquerade` |
-| paths-7 | A balancer with no probe passes ten calls on, beside ten direct ones | It answers them itself | Each call counts once, where it was dialled. The cluster's inputs are the same, since a witness is sent once in a window. The backend's probe does see ten more, and 0.5.1 gave a notice for some such calls | `unlisted-balancer` |
 | hosts-2 | A guest makes 10 calls a second to a dead neighbour | It makes 50 | A failed possible caller with no count, and a notice | `dead-neighbour` |
-| packets-14 | After 3 s, a firewall still holds a datagram | It has dropped it | `failed`, which means not through in 3 s | `held-datagram` |
-| packets-1 | A firewall beyond the router resets a call | The callee does, and its probe counts that | The router only witnesses it: a failed possible caller with no count | `reset-on-the-way` |
+
+A second reader confirmed those two, and refused three more, whose histories give some probe different packets:
+
+| Id | What tells the histories apart |
+|---|---|
+| paths-7 | The backend's probe sees the calls that a balancer passes on |
+| packets-14 | The probe sees the held datagram pass, and its answer |
+| packets-1 | The router sees each call, and the callee's probe counts those that reach it |
 
 A call through two machines' published ports is no limit, since the three probes together have the fact. Nor is a failing row that seems over while witnesses fail, or a guest's first calls that its host counts too. Those stay open.
 
 ## Tests
 
-`truth_test.go` in `agent/internal/probe` has three generated tests. One plays exchanges against a model of conntrack, one plays calls through three routers, and one plays connections through the gates.
-On 0.5.1, with the line for `--counts-for` taken out, they fail at seeds 19, 1 and 1.
+`truth_test.go` in `agent/internal/probe` has two generated tests. One plays exchanges against a model of conntrack, and one plays calls through three routers.
+On 0.5.1, with the line for `--counts-for` taken out, they fail at seeds 19 and 1.
 
 `test/known/lanes/mixed-fleet.py` ran once for each of the seeds 6301 to 6310, on a busy machine. The first three have no fault, and were exact with no notice on both builds.
 The others kill, pause or stop probes, and no window differed without a notice. Its leases are static, so it can't show a wrong tenant, only a wrong pair.

@@ -30,7 +30,7 @@ def seconds_to_count(callee, flows=1):
 
 
 def reset_on_the_way():
-    "a firewall between two probes resets the calls of a machine with no probe, and they are neither counted nor a failed possible call"
+    "a firewall between two probes resets the calls of a machine with no probe, and they are on no edge"
     a, firewall = two_machines()
     app, server = neighbour(a, "203.0.113", "app"), neighbour(firewall, "10.2.0", "server")
     if not CONTROL:
@@ -39,7 +39,8 @@ def reset_on_the_way():
     began = next_window()
     assert connect(app, "10.2.0.2") == 0
     edges, possible, warnings = final(began, time.time(), grace=0)
-    return edges != {CALL: (10, 10)} if CONTROL else bool(edges) or possible != {CALL: True} or "uncounted_calls" not in warnings
+    assert edges or possible == {CALL: True} and "uncounted_calls" in warnings
+    return edges != {CALL: (10, 10)}
 
 
 def unprobed_masquerade():
@@ -83,7 +84,7 @@ def one_sided():
     if CONTROL:
         connect(app, "10.2.0.2", count=1)
     edges, possible, warnings = final(began, began + 19, grace=0)
-    return not edges.get(CALL, (0, 0))[1] and not possible.get(CALL)
+    return not edges.get(CALL, (0, 0))[1] and not possible.get(CALL) and not warnings
 
 
 def ports_of_one_class():
@@ -98,7 +99,7 @@ def ports_of_one_class():
 
 
 def held_datagram():
-    "a datagram that a firewall holds for 4 s does not count once, as one that was not through in 3 s"
+    "a datagram that a firewall holds for 4 s is failed, though it is answered"
     a, b, app, server = pair()
     resolver(server, 9000)
     start(*python(a, QUEUE % (2 if CONTROL else 4)))
@@ -106,7 +107,9 @@ def held_datagram():
     watch(a, b)
     began = next_window()
     run(app, "s=socket(type=SOCK_DGRAM); s.sendto(b'call',('10.2.0.2',9000)); s.recv(9)", timeout=20)
-    return final(began, time.time(), grace=0)[0] != {CALL: (1, 0 if CONTROL else 1)}
+    flows, failed = final(began, time.time(), grace=0)[0][CALL]
+    assert flows == 1
+    return failed
 
 
 def busy_queue():
