@@ -35,6 +35,21 @@ Making every remembered backend only possible after any restart was not built. A
 
 162 seeds then pass. Its floor on the share with an owner, a guard against an empty test, began at a half. Three of 52 seeds were under that, since two thirds of their time is in faults, and it is now a quarter. `TestOnlyLinesThatDifferAfterAStopAreInDoubt` does the same for static files.
 
+## Random pods
+
+Seeds 101 to 110 of `test/pods/churn.py` have faults and a restore. Seeds 120 and 121 are gentle, with neither. The machine's load was 100 to 350, and a seed does not fix the threads' timing, so no two runs have the same pods. The *play* is `TestRandomPodsThatGoUnreportedGetNoWrongOwner` from seed 9000, which is exact.
+
+| Runs | Flows before, and after | Wrong | Unattributed before | After | Unresolved before | After |
+|---|---|---|---|---|---|---|
+| 10 with faults | 117,494; 117,688 | 0 | 42.8% | 41.0% | 10.0% | 12.2% |
+| 2 with none | 23,411; 23,363 | 0 | 4.7% | 5.2% | 12.4% | 14.3% |
+| The play, 20 with faults | 44,237 | 0 | 24.7% | 24.7% | | |
+| The play, 10 with none | 22,458 | 0 | 17.5% | 17.5% | | |
+
+With no fault, seed 120 rose from 4.2% to 5.5%, and 121 fell from 5.2% to 4.9%. Four runs before the rule did not start, as their ports overlapped, and were made again. The play's seeds 4 and 53 exceed its bound on the unattributed share, both before and after.
+
+The story of a quick restore of etcd ([kube-17](bug-kube-17.md)) gave a wrong owner in one run of three, and in none of two before the rule. Its cause, by reading, is older: a watch that was cut in its last second passed for one that had run its course. A watch now counts as whole only if it lasts its full time. `TestQuickRestoreInAWatchsLastSecondIsFoundOut` fails without that. A restore that fits between one watch's end and the next request's answer is still missed.
+
 ## Limits
 
 Each pair of histories gives the source the same input.

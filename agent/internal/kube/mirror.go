@@ -401,6 +401,7 @@ func (m *mirror[T]) follow(ctx context.Context) error {
 
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	due := time.Now().Add(watchSeconds * time.Second)
 	w, err := m.watch(ctx, metav1.ListOptions{
 		LabelSelector: m.selector, ResourceVersion: m.version, AllowWatchBookmarks: true, TimeoutSeconds: new(int64(watchSeconds)),
 	})
@@ -411,18 +412,19 @@ func (m *mirror[T]) follow(ctx context.Context) error {
 	if len(m.marks) > 0 {
 		m.idle++
 	}
-	return m.consume(w)
+	return m.consume(w, due)
 }
 
-// consume applies a watch's events until it ends. A busy watch may end late, but a process that was paused can't tell when it did.
-func (m *mirror[T]) consume(w watch.Interface) error {
-	opened, ticks, paused := time.Now().Round(0), time.Tick(watchSlack/4), false
-	for awake := opened; ; awake = time.Now().Round(0) {
+// consume applies a watch's events until it ends. One that ends before it is due has been broken.
+// A busy watch may end late, but a process that was paused can't tell when it did.
+func (m *mirror[T]) consume(w watch.Interface, due time.Time) error {
+	ticks, paused := time.Tick(watchSlack/4), false
+	for awake := time.Now().Round(0); ; awake = time.Now().Round(0) {
 		select {
 		case <-ticks:
 		case event, open := <-w.ResultChan():
 			if !open {
-				m.unbroken = !paused && time.Since(awake) < watchSlack && time.Since(opened) > watchSeconds*time.Second-watchSlack/2
+				m.unbroken = !paused && time.Since(awake) < watchSlack && !time.Now().Before(due)
 				return nil
 			} else if event.Type == watch.Error {
 				return apierrors.FromObject(event.Object)

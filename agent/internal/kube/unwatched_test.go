@@ -55,7 +55,13 @@ func TestSliceThatIsOlderThanThePodAtItsAddressDoesNotLeadToIt(t *testing.T) {
 	p.wantBackends("ns/legacy.svc", api.SharedPort, "ns/mail", 35)
 }
 
-func TestQuickRestoreIsFoundOutByTheWatchThatItBreaks(t *testing.T) {
+func TestQuickRestoreIsFoundOutByTheWatchThatItBreaks(t *testing.T) { restoreInAWatch(t, time.Second) }
+
+func TestQuickRestoreInAWatchsLastSecondIsFoundOut(t *testing.T) {
+	restoreInAWatch(t, watchSeconds*time.Second-100*time.Millisecond)
+}
+
+func restoreInAWatch(t *testing.T, after time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		h := &history{}
 		h.add(watch.Added, "db")
@@ -72,9 +78,9 @@ func TestQuickRestoreIsFoundOutByTheWatchThatItBreaks(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		go m.run(ctx)
 		w := <-watches
-		time.Sleep(time.Second)
-		w.Stop()
+		time.Sleep(after)
 		h.change(func() {
+			w.Stop()
 			h.events = h.events[:1]
 			h.add(watch.Added, "mail")
 			h.add(watch.Added, "web")
