@@ -147,8 +147,8 @@ func (r *LeaseRequest) Records() int { return len(r.Events) + len(r.Claims) }
 // checkEpoch keeps a source's claims and its events apart, so that all it says of owners is in one place.
 func (r *LeaseRequest) checkEpoch() error {
 	switch {
-	case !r.InEpoch() && (len(r.Claims) > 0 || r.Revision != 0 || !r.Unwatched.IsZero() || !r.Forgotten.IsZero()):
-		return errors.New(`claims, forgotten, unwatched and revision need an epoch; begin one with "open": true and a run, and repeat the answer's epoch`)
+	case !r.InEpoch() && (len(r.Claims) > 0 || r.Revision != 0 || !r.Unwatched.IsZero() || len(r.Unreported) > 0 || !r.Forgotten.IsZero()):
+		return errors.New(`claims, forgotten, unwatched, unreported and revision need an epoch; begin one with "open": true and a run, and repeat the answer's epoch`)
 	case !r.InEpoch():
 		return nil
 	case r.Open && (r.Run == "" || r.Epoch != 0):
@@ -169,5 +169,5 @@ func (r *LeaseRequest) checkEpoch() error {
 			return fmt.Errorf("events[%d]: in an epoch, leases and routes are sent as claims, and only ready and unready as events", i)
 		}
 	}
-	return cmp.Or(r.Unwatched.check("unwatched"), r.Forgotten.check("forgotten"))
+	return cmp.Or(r.Unwatched.check("unwatched"), r.Forgotten.check("forgotten"), checkUnreported(r.Unreported))
 }

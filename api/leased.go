@@ -52,3 +52,33 @@ type Awaited struct {
 	// PassedOver says that settling goes on without it, and that the flows in its scope are parked.
 	PassedOver bool `json:"passed_over,omitempty"`
 }
+
+// MaxUnreported bounds the different times in a request's Unreported.
+const MaxUnreported = 64
+
+// An Unreported is a time in which a source may have had tenants at addresses that it has not reported.
+type Unreported struct {
+	Period
+	// In holds those addresses. For several prefixes, repeat the time. Without it, they may be anywhere in the source's scope.
+	In netip.Prefix `json:"in,omitzero"`
+}
+
+func checkUnreported(list []Unreported) error {
+	times := map[Period]bool{}
+	for i, u := range list {
+		field := fmt.Sprintf("unreported[%d]", i)
+		times[Period{u.From.UTC(), u.Until.UTC()}] = true
+		switch {
+		case len(times) > MaxUnreported || i >= MaxScope:
+			return fmt.Errorf("unreported may have %d different times and %d items; join some", MaxUnreported, MaxScope)
+		case u.From.IsZero() || u.Until.IsZero():
+			return fmt.Errorf("%s needs from and until", field)
+		case u.In != u.In.Masked():
+			return checkPrefix(field+".in", u.In)
+		}
+		if err := u.check(field); err != nil {
+			return err
+		}
+	}
+	return nil
+}

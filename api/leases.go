@@ -153,8 +153,11 @@ type LeaseRequest struct {
 	Fresh bool `json:"fresh,omitempty"`
 	// ReleaseOnRetire says that retiring the source releases all its leases, and not only those that are UntilReleased.
 	ReleaseOnRetire bool `json:"release_on_retire,omitempty"`
-	// Unwatched is a time in which the source may have missed changes that left no trace. Its windows get a notice. It needs an epoch.
+	// Unwatched is a time in which the source may have missed changes that left no trace. Its windows get a notice,
+	// and no range or claim that yields owns an address in its scope then. It needs an epoch.
 	Unwatched Period `json:"unwatched,omitzero"`
+	// Unreported is as Unwatched, for tenants whose addresses the source has not learned. It gives a notice only where it takes an owner.
+	Unreported []Unreported `json:"unreported,omitempty"`
 	// Forgotten goes with the end of an epoch's listing. It runs from the first progress that any cluster has acknowledged to the last, and says
 	// that the listing may lack claims that ended in that time, but has all later ones. A cluster that lacks some of that time gives it to no range.
 	Forgotten Period `json:"forgotten,omitzero"`

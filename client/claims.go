@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -22,16 +23,19 @@ type ClaimSource struct {
 	// Probes and Services go in each request of an epoch while they are set.
 	Probes   []api.ExpectedProbe
 	Services []api.ServiceLabels
-	// Relist and Unwatched go in each request of an epoch, until one is taken. See [api.LeaseRequest].
-	Relist    bool
-	Unwatched api.Period
+	// Relist, Unwatched and Unreported go in each request of an epoch, until one is taken. See [api.LeaseRequest].
+	Relist     bool
+	Unwatched  api.Period
+	Unreported []api.Unreported
 	// Forgotten is for a program that keeps each claim until a progress past its end is acknowledged. See [api.LeaseRequest].
 	// If it is zero, a cluster that lacks some of this ClaimSource's progress is told that any claim that has ended may be missing.
 	Forgotten api.Period
 	// Resumes promises that the claims of a Send that fails during a listing are sent again before any progress is stated.
 	// The listing then goes on, and need not begin again. It also promises that the program answers for its own restarts, by its
-	// record or with Unwatched. Otherwise ranges and claims that yield have no owner in its subnets during a restart.
+	// record or with Unwatched. Otherwise ranges and claims that yield have no owner in its scope during a restart.
 	Resumes bool
+	// ReservesItself says that the program leases its own pools to api.Unattributed, so that SetLeaseScope is not to.
+	ReservesItself bool
 
 	client *Client
 	name   string
@@ -46,6 +50,9 @@ type ClaimSource struct {
 	lacking      bool
 	chunks       chunking
 	leased       standingScope
+	// owed has the claims on reserved prefixes that this epoch may lack.
+	reserved reservations
+	owed     []api.Claim
 }
 
 // NewClaimSource returns the sender for a source of claims.
@@ -70,6 +77,11 @@ func (s *ClaimSource) Open(ctx context.Context) (api.LeaseResponse, error) {
 	s.leased.known = false // A repeat of an opening may have stated another.
 	if err == nil || api.CodeOf(err) == api.CodeStaleEpoch {
 		s.epoch, s.run, s.listing = answer.Epoch, "", true
+		s.reserved.pass(answer.Progress, answer.SettledBefore)
+		s.owed = slices.DeleteFunc(s.owed, func(c api.Claim) bool { return !c.Sure.IsZero() && c.Sure.Until.IsZero() })
+		for p, from := range s.reserved.from {
+			s.owed = append(s.owed, s.reservation(p, from, time.Time{}))
+		}
 		s.lacking = answer.Progress.Before(s.acknowledged.Until)
 	}
 	return answer, err
@@ -79,6 +91,15 @@ func (s *ClaimSource) Open(ctx context.Context) (api.LeaseResponse, error) {
 // sent all that it knows of the time before completeBefore, unless that is zero. After an error, some
 // of them may have been taken: send them all again, as they stand by then.
 func (s *ClaimSource) Send(ctx context.Context, claims []api.Claim, events []api.Event, completeBefore time.Time) (api.LeaseResponse, error) {
+	if s.reserve(); len(s.owed) > 0 {
+		owed := s.owed
+		s.owed = nil
+		if answer, err := s.Send(ctx, owed, nil, time.Time{}); err != nil {
+			s.owed, answer.TooLateClaims = owed, nil
+			return answer, err
+		}
+	}
+	s.reserved.pass(completeBefore)
 	var lateClaims, lateEvents []api.TooLate
 	for sent := 0; ; {
 		size := s.chunks.size()
@@ -119,13 +140,13 @@ func (s *ClaimSource) post(ctx context.Context, req api.LeaseRequest) (api.Lease
 	s.revision++
 	req.Source, req.Scope, req.Instance, req.Clock = s.name, s.Scope, s.Instance, time.Now()
 	req.Epoch, req.Revision, req.Probes, req.LeaseScope = s.epoch, s.revision, s.Probes, s.leased.due()
-	req.Services, req.Relist, req.Unwatched = s.Services, s.Relist, s.Unwatched
+	req.Services, req.Relist, req.Unwatched, req.Unreported = s.Services, s.Relist, s.Unwatched, s.Unreported
 	if s.listing && (req.Last || !req.CompleteBefore.IsZero()) {
 		req.Forgotten = s.forgotten(&req)
 	}
 	answer, err := s.client.sendLeases(ctx, req, &s.chunks)
 	if err == nil {
-		s.Relist, s.Unwatched, s.acknowledged = false, api.Period{}, extended(s.acknowledged, req.CompleteBefore)
+		s.Relist, s.Unwatched, s.Unreported, s.acknowledged = false, api.Period{}, nil, extended(s.acknowledged, req.CompleteBefore)
 	}
 	s.leased.known = s.leased.known || err == nil
 	if api.CodeOf(err) == api.CodeStaleEpoch {

@@ -81,4 +81,4 @@ The test's sources replay all their events, so its recomputation has no such tim
 | Doubt no range as a source is passed over | All five pass. But the backup's scope may be out of date, and a range then gets the flows of a tenant that the source had beyond it. That is a wrong name in place of none, and `TestASourcePassedOverBeforeItListsDoubtsRangesBeyondItsRestoredScope` fails |
 | Give a source every address until it lists | Not built. One silent source would park the whole fleet's flows after a restore |
 
-So the rule and the test both stay, and the difference is a known issue.
+So the rule and the test both stayed, and the difference was a known issue. The third option was [built later](unwatched-time.md).

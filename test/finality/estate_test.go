@@ -49,6 +49,8 @@ type lessor struct {
 	retired     bool
 	// scoped has the single IPs that it has stated, each with the time of the first request that left it out, or zero.
 	scoped map[netip.Addr]time.Time
+	// After a restore it may have leased any address from unboundFrom on, until its progress passes boundAt, when it stated its scope again.
+	unboundFrom, boundAt time.Time
 }
 
 // A plot is an address, and its present tenant. One outside all blocks may go to another source.
@@ -188,6 +190,7 @@ func (e *estate) report(s *lessor, before time.Time) {
 	if answer := e.submit(req); answer.MustList {
 		e.submit(api.LeaseRequest{Source: s.name, Events: s.events[:s.acked+len(fresh)], Listed: answer.RestoredAt, CompleteBefore: s.stated})
 		e.submit(req)
+		s.boundAt = e.now
 	}
 	for _, event := range fresh {
 		e.told = append(e.told, func(m *recompute.Map) { m.AddEventFrom(s.name, api.Scope{}, event, time.Time{}) })
@@ -274,22 +277,17 @@ func (e *estate) retire() {
 }
 
 // retireStale retires a source that has not listed since a restore. That ends its routes too. Tenants may have come and gone in its
-// scope, so no range owns that until the order. No flow is made while the order is under way, at an unknown instant.
+// scope, and after the backup anywhere, so no range owns that until the order. No flow is made while the order is under way, at an unknown instant.
 func (e *estate) retireStale(s *lessor) {
 	e.wait(2 * time.Second)
 	e.ordered[0] = e.newest().Clock.UTC()
 	e.order(api.Retire, s)
 	e.ordered[1] = e.Now()
-	for _, route := range s.events[:s.acked] {
-		if route.Kind == api.Route {
-			route.Time, route.Backend, route.BackendPort = slices.MaxFunc([]time.Time{route.Time, hop.At(s.stated).Floor().UTC()}, time.Time.Compare), "", 0
-			e.told = append(e.told, func(m *recompute.Map) { m.AddEvent(route, time.Time{}) })
+	e.endRoutes(s, hop.At(s.stated).Floor().UTC())
+	for prefix, from := range map[netip.Prefix]time.Time{s.block: s.stated, everything: slices.MaxFunc([]time.Time{s.stated, s.unboundFrom}, time.Time.Compare)} {
+		if unknown := (api.Claim{Address: prefix, Workload: "unknown", ID: s.name, Possible: api.Period{From: from, Until: e.ordered[0]}}); prefix.IsValid() {
+			e.told = append(e.told, func(m *recompute.Map) { m.AddClaimFrom("restore", api.Scope{}, unknown, time.Time{}) })
 		}
-	}
-	if s.block.IsValid() {
-		unknown := api.Event{Kind: api.Acquire, Time: s.stated, Prefix: s.block, Workload: "unknown", Service: api.Unattributed}
-		known := api.Event{Kind: api.Release, Time: e.ordered[0], Prefix: s.block, Workload: "unknown"}
-		e.told = append(e.told, func(m *recompute.Map) { m.AddEvent(unknown, time.Time{}); m.AddEvent(known, time.Time{}) })
 	}
 	for ip, left := range s.scoped {
 		if !s.block.Contains(ip) && (left.IsZero() || !left.Before(s.stated)) {
@@ -299,9 +297,27 @@ func (e *estate) retireStale(s *lessor) {
 	}
 }
 
-// moveHouse restores a new cluster from a backup. The probe sends again only the flows of the windows that are open there.
+func (e *estate) endRoutes(s *lessor, at time.Time) {
+	for _, route := range s.events[:s.acked] {
+		if route.Kind == api.Route {
+			route.Time, route.Backend, route.BackendPort = slices.MaxFunc([]time.Time{route.Time, at}, time.Time.Compare), "", 0
+			e.told = append(e.told, func(m *recompute.Map) { m.AddEvent(route, time.Time{}) })
+		}
+	}
+}
+
+// moveHouse restores a new cluster from a backup. Nobody sends a retired source's routes again, so they count no longer.
+// The probe sends again only the flows of the windows that are open there.
 func (e *estate) moveHouse() {
 	e.restore(e.backUp())
+	for _, s := range e.sources {
+		if s.unboundFrom.IsZero() || !s.boundAt.IsZero() && s.stated.After(s.boundAt) {
+			s.unboundFrom = e.newest().FixedBefore.UTC()
+		}
+		if s.boundAt = (time.Time{}); s.retired {
+			e.endRoutes(s, e.newest().FixedBefore.UTC())
+		}
+	}
 	open := e.newest().BeganAt.UTC()
 	e.run, e.seq = fmt.Sprint("after ", e.now), 0
 	e.sendFlows(slices.DeleteFunc(slices.Clone(e.flows), func(f api.Flow) bool { return f.Time.Before(open) }), e.now)

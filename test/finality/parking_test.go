@@ -24,6 +24,12 @@ import (
 // the edges between the sites that speak are confirmed and exact.
 func (e *replay) wantHonest(while time.Duration) (lastKnown int) {
 	e.Helper()
+	return e.wantHonestAfterRestore(while, e.until)
+}
+
+// wantHonestAfterRestore lets the flows from the backup's fixed time on be parked, since a silent site then has every address.
+func (e *replay) wantHonestAfterRestore(while time.Duration, backedUp time.Time) (lastKnown int) {
+	e.Helper()
 	e.await("not all is fixed", time.Minute, func() bool { return e.view().SettledBefore >= hop.At(e.until) })
 	e.wait(time.Second)
 	a, _ := e.Edges(e.Context(), client.Query{From: e.until.Add(-while), To: e.until})
@@ -33,7 +39,7 @@ func (e *replay) wantHonest(while time.Duration) (lastKnown int) {
 	if hops.Flows != truth.Flows() || a.IsFinal() || a.Parking == nil {
 		e.Fatalf("it has %d flows of %d, and says %+v", hops.Flows, truth.Flows(), a.Coverage)
 	}
-	confirmed := 0
+	confirmed, later := 0, all.Sum(backedUp, a.To).Edges
 	for _, got := range a.Edges {
 		edge := recompute.Edge{Caller: got.Caller, Callee: got.Callee, Via: recompute.Via(got.Via...), Unresolved: got.Unresolved}
 		names := fmt.Sprint(got.Caller, got.Callee, got.Via)
@@ -42,7 +48,7 @@ func (e *replay) wantHonest(while time.Duration) (lastKnown int) {
 		case fixed > truth.Edges[edge] || got.Confirmed && lately.Edges[edge]+lately.Requests[recompute.LoggedCall{Edge: edge}] == 0:
 			e.Fatalf("%v has %d flows, and the answer says %+v", edge, truth.Edges[edge], got)
 		case !doubted && len(got.Via) == 0 && !strings.Contains(names, api.Unattributed) && got.Flows > 0:
-			if confirmed++; !got.Confirmed || got.ParkedFlows > 0 || got.Flows != truth.Edges[edge] {
+			if confirmed++; !got.Confirmed && got.Flows > later[edge] || got.ParkedFlows > later[edge] || got.Flows != truth.Edges[edge] {
 				e.Fatalf("%v is in no doubt and has %d flows, and the answer says %+v", edge, truth.Edges[edge], got)
 			}
 		case got.LastKnown:
@@ -76,11 +82,12 @@ func TestEveryKindOfRecordIsParkedBackedUpAndReturnedInParts(t *testing.T) {
 	}
 	e.tell(north, e.until.Add(-75*time.Minute))
 	e.play(time.Hour)
+	fixed := e.view().FixedBefore.UTC()
 	archive, before := e.backUp(), e.view().FinalBefore.UTC()
 	e.play(time.Hour)
 	e.restoreAndResume(archive, before)
 	e.play(time.Hour)
-	e.wantHonest(5 * time.Hour)
+	e.wantHonestAfterRestore(5*time.Hour, fixed)
 	north.silent = false
 	e.play(time.Hour)
 	if e.empty(1); e.view().PublishedFinal() > hop.At(west.toldBefore) {

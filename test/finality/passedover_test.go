@@ -15,6 +15,8 @@ import (
 	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
+var firstEstate = flag.Uint64("first-estate", 0, "the seed of the first of those fleets")
+
 var estates = flag.Uint64("estates", 2, "how many fleets with silent lease sources to play")
 
 // harm kills, empties or cuts off one node, and returns what mends that.
@@ -40,7 +42,7 @@ func (e *estate) isHealthy() bool {
 
 func TestSilentLeaseSourcesLeaveNoWrongEdge(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	for seed := range *estates {
+	for seed := *firstEstate; seed < *firstEstate+*estates; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			c := start(t)
 			e, doubted := newEstate(c, seed, c.Now(), 10*time.Second), 0
@@ -106,22 +108,25 @@ func TestADayOfSilenceEndsExactWithFlatMemory(t *testing.T) {
 	e := newEstate(c, 1, c.Now().Add(-36*time.Hour).Truncate(time.Hour), step)
 	e.play(step)
 	e.plots = slices.DeleteFunc(e.plots, func(p *plot) bool { return p.source == e.sources[0] && !p.source.block.Contains(p.address) }) // It shares none.
-	e.sources[0].silentUntil = e.now.Add(24 * time.Hour)
+	e.sources[0].silentUntil = e.now.Add(27 * time.Hour)
 	var most [4]int // Lease events in memory, in each quarter of the day.
 	for i := range steps - 1 {
 		e.play(step)
 		// A replay would outrun the cluster's waits, which are in real time.
 		c.RunUntil(6*time.Minute, func() bool { return e.newest().FinalBefore.UTC().After(e.now.Add(-30*time.Minute)) || i < 15 })
 		_, events, _ := e.nodes[0].Leases().Size()
-		if most[4*i/steps] = max(most[4*i/steps], events); i == steps/2 {
-			e.moveHouse()
-		}
+		most[4*i/steps] = max(most[4*i/steps], events)
 		if i%30 == 0 {
 			e.ask(e.now.Add(-2*time.Hour), e.now)
 		}
 	}
 	if t.Logf("events in memory: %v of %d", most, len(e.told)); most[3] > most[0]*11/10 || e.newest().Doubts == nil {
 		t.Errorf("the lease events in memory grew from %d to %d, with the doubts %+v", most[0], most[3], e.newest().Doubts.Sources())
+	}
+	// After a restore it has every address, so nothing more is archived until it returns.
+	e.moveHouse()
+	for range int(3*time.Hour/step) - 1 {
+		e.play(step)
 	}
 	e.audit(60)
 }

@@ -205,7 +205,7 @@ func playChurn(t *testing.T, seed uint64, created bool, mostUnattributed float64
 					lostOfEnded++
 				}
 			}
-			if len(p.Claims("", s.address, at(seconds))) == 0 && (s.watched || c.created && len(p.Claims("", "10.0.0.0/24", at(seconds))) == 0) {
+			if len(p.Claims("", s.address, at(seconds))) == 0 && (s.watched || c.created && p.leavesToRanges(s.address, seconds)) {
 				t.Errorf("at %.2f s a wider range would get the calls of %+v", seconds, *s)
 			}
 			switch calls++; {

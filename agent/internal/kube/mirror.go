@@ -131,6 +131,7 @@ type mirror[T any] struct {
 	skipped  []T
 	known    time.Time
 	relisted bool
+	unheard  bool
 	failure  error
 	// cursor is the version that objects is of.
 	cursor string
@@ -156,16 +157,19 @@ type view[T any] struct {
 	// relisted is true if objects may have come and gone unseen since then.
 	relisted bool
 	cursor   string
+	// unheard is true if a list that showed no change has stood in for a silent watch since then.
+	unheard bool
 }
 
 func (m *mirror[T]) take() view[T] {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	v := view[T]{make([]T, 0, len(m.objects)), m.deleted, m.skipped, m.known, m.relisted, m.cursor}
+	v := view[T]{make([]T, 0, len(m.objects)), m.deleted, m.skipped, m.known, m.relisted, m.cursor, m.unheard}
 	for _, e := range m.objects {
 		v.objects, e.shown = append(v.objects, e.object), true
 	}
 	m.deleted, m.skipped, m.relisted = nil, nil, false
+	m.unheard = false
 	return v
 }
 
@@ -307,7 +311,7 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 	}
 	// Nothing differs, so the watch goes on where it was, and brings whatever came and went meanwhile.
 	if stalled != "" && len(changed) == 0 && len(m.objects) == had && atLeast(m.version, stalled) {
-		m.version, seamless = stalled, true
+		m.version, seamless, m.unheard = stalled, true, true
 		m.noteNeedless()
 	}
 	if len(m.objects) == 0 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
+	"github.com/leasemap/leasemap/api"
 )
 
 // pools returns the ranges from which pods get addresses: those that were given, and the nodes'.
@@ -29,7 +30,7 @@ func (s *Source) pools(nodes [][]*ledger.Holder, cilium []ciliumNode, live []*po
 				continue
 			}
 			if !s.unbounded {
-				s.log.Warn("a pod's address is in no node's range, so all flows would be parked while this source is silent; give the pods' subnets with --scope",
+				s.log.Warn("a pod's address is in no node's range, so all flows would be parked while this source is silent, and all ranges lose the time of an unreported pod; give the pods' subnets with --scope",
 					"pod", p.namespace+"/"+p.Name, "address", a.Range.Addr())
 			}
 			pools, unbounded = ledger.NewPools(append(pools, netip.PrefixFrom(a.Range.Addr(), 0).Masked())...), true
@@ -49,4 +50,15 @@ func (s *Source) bounds(holders []*ledger.Holder) bool {
 		}
 	}
 	return len(given) > 0
+}
+
+// reservation leases the ranges that were given to nobody, so that an address between tenants does not take a wider range's name.
+func (s *Source) reservation() *ledger.Holder {
+	var given addresses
+	for _, p := range s.Pools {
+		if !p.IsSingleIP() {
+			given.addRange(ledger.Assigned, p)
+		}
+	}
+	return &ledger.Holder{Workload: "scope", Owner: ledger.Owner{Service: api.Unattributed}, Addresses: given, Timeless: true}
 }

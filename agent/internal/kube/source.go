@@ -197,7 +197,8 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 		return expectedProbes(slices.Concat(pods.skipped, pods.deleted, pods.objects), cluster, f.zones)
 	}
 	f.Probes, f.Pools = f.ProbesIn(s.cluster), s.pools(nodes.objects, cilium.objects, f.live)
-	f.Unbounded = !s.bounds(f.Holders)
+	f.Unbounded, f.Unheard = !s.bounds(f.Holders), pods.unheard
+	f.Holders = append(f.Holders, s.reservation())
 	return f.Snapshot, nil
 }
 

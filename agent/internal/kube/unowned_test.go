@@ -133,8 +133,8 @@ func TestQuietWatchMissesNoPod(t *testing.T) {
 		m.take()
 		h.change(func() { h.add(watch.Added, "job"); h.add(watch.Deleted, "job") })
 		time.Sleep(20 * time.Second)
-		if v := m.take(); v.relisted || time.Since(v.known) > 10*time.Second {
-			t.Errorf("relisted is %v, and the mirror knows up to %v ago", v.relisted, time.Since(v.known))
+		if v := m.take(); v.relisted || !v.unheard || time.Since(v.known) > 10*time.Second {
+			t.Errorf("relisted is %v, unheard is %v, and the mirror knows up to %v ago", v.relisted, v.unheard, time.Since(v.known))
 		}
 		h.change(func() { silent = false })
 		time.Sleep(10 * time.Second)

@@ -50,7 +50,8 @@ type summary struct {
 	Strays  []stray `json:"strays,omitempty"`
 	Strayed Span    `json:"strayed,omitzero"`
 	// Unwatched holds the times in which holders may have changed unseen, until the map has been told.
-	Unwatched Span `json:"unwatched,omitzero"`
+	Unwatched  Span         `json:"unwatched,omitzero"`
+	Unreported []unreported `json:"unreported,omitempty"`
 	// Unannounced has the probes that a snapshot has had, until the map has been told.
 	Unannounced []api.ExpectedProbe `json:"unannounced,omitempty"`
 	// Reserved is that of the last snapshot.
@@ -65,7 +66,6 @@ type book struct {
 	statuses  map[string]status
 	// kept holds the owners of the workloads that are Kept, and of the members that have no address to be on record by.
 	kept    map[string]Owner
-	pool    pool
 	rosters map[string]Roster
 	// unsaved has the parts that differ from what is stored.
 	unsaved parts
@@ -98,17 +98,16 @@ type parts struct {
 	services  map[string]bool
 	workloads map[string]bool
 	rosters   map[string]bool
-	pool      bool
 }
 
 func noParts() parts {
-	return parts{map[netip.Prefix]bool{}, map[Listener]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}, false}
+	return parts{map[netip.Prefix]bool{}, map[Listener]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}}
 }
 
 func newBook() *book {
 	return &book{
 		addresses: map[netip.Prefix]tenancies{}, routes: map[Listener][]routeClaim{}, statuses: map[string]status{},
-		kept: map[string]Owner{}, pool: pool{}, rosters: map[string]Roster{}, unsaved: noParts(), unsent: noParts(),
+		kept: map[string]Owner{}, rosters: map[string]Roster{}, unsaved: noParts(), unsent: noParts(),
 	}
 }
 

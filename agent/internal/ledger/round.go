@@ -65,6 +65,7 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 		r.noteStray(stray{Span: Span{r.Known.Add(-r.Unplaced), r.now}})
 	}
 	r.noteUnwatched(hop.At(s.Rewritten))
+	r.endGuessedPool()
 	for _, h := range s.Skipped {
 		r.replay(h)
 	}
@@ -104,7 +105,7 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 		r.endSucceeded(address)
 		b.revise(address, b.Floor)
 	}
-	r.doubtPool(s.Holders)
+	r.noteUnreported(s.Holders, s.Unheard)
 	r.setFrontedRoutes(s.Holders)
 	r.doubtUnrouted()
 	b.setStatuses(r.statuses, r.now)
@@ -454,7 +455,7 @@ func (r *round) admit(n newcomer) {
 		}
 		t := &tenancy{
 			Workload: n.Workload, Owner: n.owner, Name: n.Name, Node: n.Node, Tags: n.claimedTags(SharedTags{}), Basis: a.Basis, Machine: n.Machine, Listed: true,
-			Started: min(n.Started, r.now), Earliest: min(max(r.lastSeen(n.Holder), n.Created), r.now), From: r.now, Until: hop.Forever, Latest: hop.Forever,
+			Started: min(n.Started, r.now), Earliest: r.earliestOf(n.Holder), From: r.now, Until: hop.Forever, Latest: hop.Forever,
 			Doubtful: n.Unreachable || n.Undated, Unreachable: n.Unreachable,
 		}
 		if since != 0 {

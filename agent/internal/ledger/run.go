@@ -98,6 +98,8 @@ type source struct {
 	// problem is what was last logged, at loggedAt.
 	problem  string
 	loggedAt time.Time
+	// lacksDropped says that the map may lack claims that the book has dropped, until the listing has ended.
+	lacksDropped bool
 }
 
 func open(cfg Config, look func() (Snapshot, error)) (*source, error) {
@@ -191,7 +193,7 @@ func (s *source) connect(ctx context.Context) error {
 	if s.first = 0; progress == 0 && !s.connected {
 		s.first = settled
 	}
-	s.announced, s.labelled = nil, nil
+	s.announced, s.labelled, s.lacksDropped = nil, nil, s.book.Dropped.Until > progress
 	if !s.changed() {
 		s.book.doubtForgotten(max(progress, settled))
 		s.book.listAll()

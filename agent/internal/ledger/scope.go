@@ -22,7 +22,7 @@ func (pools Pools) Hold(p netip.Prefix) bool {
 	return i >= 0 && pools[i].Bits() <= p.Bits() && pools[i].Contains(p.Addr())
 }
 
-// leaseScope returns the pools, and all else on which the book has a claim, or would have one after a lost watch.
+// leaseScope returns the pools, and all else on which the book has a claim.
 //
 // Invariant: every claim that the book can send or revise is inside the scope.
 func (b *book) leaseScope() api.LeaseScope {
@@ -38,11 +38,6 @@ func (b *book) leaseScope() api.LeaseScope {
 	}
 	for p := range b.addresses {
 		add(p)
-	}
-	for p := range b.pool {
-		if b.addresses[p] == nil && !b.unbounded { // An unbounded scope has them anyway.
-			add(p)
-		}
 	}
 	scope.Prefixes = append([]netip.Prefix{}, NewPools(scope.Prefixes...)...) // An empty scope is stated too.
 	slices.SortFunc(scope.Ranges, netip.Prefix.Compare)

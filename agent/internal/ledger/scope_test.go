@@ -41,7 +41,6 @@ func TestScopeOverTheLimitIsWidened(t *testing.T) {
 	}
 }
 
-// After a lost watch, the ranges around the members' addresses are in doubt, and those may be wider than the pools.
 func TestScopeHoldsWhatASourceClaimsAfterItsSilence(t *testing.T) {
 	b, cart := newBook(), holder("cart").started(0)
 	cart.Member, cart.Node = true, "n1"

@@ -62,7 +62,7 @@ func (s *source) keepWatch() {
 func (s *source) newSender(id identity) *client.ClaimSource {
 	sender := s.Client.NewClaimSource(id.Source)
 	sender.Scope, sender.Instance, sender.Resumes = id.Scope, s.book.Instance, true
-	sender.Forgotten = s.book.forgotten()
+	sender.Forgotten, sender.ReservesItself = s.book.forgotten(), true
 	return sender
 }
 
@@ -102,7 +102,7 @@ func (s *source) send(ctx context.Context) error {
 		return err
 	}
 	events, unwatched := len(b.pending), b.Unwatched
-	s.sender.Unwatched, s.sender.Forgotten = unwatched.period(), b.forgotten()
+	s.sender.Unwatched, s.sender.Unreported, s.sender.Forgotten = unwatched.period(), b.statedUnreported(), b.forgotten()
 	if err := s.sendPart(ctx, s.sender, nil, v.readiness(b.pending), complete); err != nil {
 		return err
 	}
@@ -113,7 +113,8 @@ func (s *source) send(ctx context.Context) error {
 	if complete != 0 {
 		b.Forgotten = Span{cmp.Or(b.Forgotten.From, b.Dropped.From, complete), complete}
 	}
-	b.Dropped = b.Dropped.hull(unwatched)
+	b.Dropped, s.lacksDropped = b.Dropped.hull(unwatched), s.lacksDropped && complete == 0
+	b.dropUnreported(complete)
 	return nil
 }
 
@@ -150,6 +151,8 @@ func drain[K comparable](set *map[K]bool, size int, send func([]K) error) error 
 
 func (s *source) sendPart(ctx context.Context, sender *client.ClaimSource, claims []api.Claim, events []api.Event, complete hop.Time) error {
 	if scope := s.book.statedScope(); scope.IsStated() {
+		// With no pools, the scope has only the addresses that the book still has.
+		scope.Unbounded = scope.Unbounded || s.lacksDropped && len(s.book.pools) == 0
 		sender.SetLeaseScope(scope)
 	}
 	answer, err := s.ask(ctx, func(ctx context.Context) (api.LeaseResponse, error) {

@@ -43,6 +43,8 @@ type Snapshot struct {
 	ProbesIn func(cluster string) []api.ExpectedProbe
 	// Relisted says that holders may have come and gone unseen since the last snapshot, and Missed that members may have.
 	Relisted, Missed bool
+	// Unheard says that a list has stood in for a silent watch. It showed no change, but members may have come and gone.
+	Unheard bool
 	// Rewritten is when a whole part of the scheduler's record was last written unseen. If that is after the last snapshot, any holder may have changed.
 	Rewritten time.Time
 	Cursor    Cursor
@@ -91,6 +93,8 @@ type Holder struct {
 	// Edited is a time by which what gives its addresses this Owner was last written, and RoutesEdited one by
 	// which its Routes were. Each is zero if that was when it was made. Created is when it was made.
 	Edited, RoutesEdited, Created hop.Time
+	// Timeless says that it may have had its addresses at any time before a new book, which an earlier one may have told another map.
+	Timeless bool
 	// Front is set if it only stands in front of other holders.
 	Front *Front
 	// Unseen is a time in which it may have run at other addresses, if its end was never reported.

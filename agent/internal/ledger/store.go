@@ -174,11 +174,7 @@ func (b *book) apply(line []byte, inLastRound bool, texts sharedTexts) bool {
 		delete(b.rosters, r.Roster)
 	case r.Roster != "":
 		b.rosters[r.Roster] = r.Listed
-	case len(r.Pool) > 0:
-		clear(b.pool)
-		for _, p := range r.Pool {
-			b.pool[p] = true
-		}
+	case len(r.Pool) > 0: // Only release 0.5.1 had a use for it.
 	case r.Commit != nil:
 		b.summary = *r.Commit
 		b.upgradeKept(line)
@@ -217,7 +213,6 @@ func (s *store) append(b *book) error {
 // rewrite replaces the log by one round that holds the whole book. The header comes
 // last, so a directory of an older version stays whole until then.
 func (s *store) rewrite(b *book) error {
-	b.unsaved.pool = len(b.pool) > 0
 	if err := s.replace(logFile, func(file *os.File) error {
 		return s.writeRound(file, b, maps.Keys(b.addresses), maps.Keys(b.statuses), maps.Keys(b.routes), maps.Keys(b.kept), maps.Keys(b.rosters))
 	}); err != nil {
@@ -282,9 +277,6 @@ func (s *store) writeRound(
 	}
 	for name := range rosters {
 		write(record{Roster: name, Listed: b.rosters[name]})
-	}
-	if b.unsaved.pool {
-		write(record{Pool: slices.Collect(maps.Keys(b.pool))})
 	}
 	for i := range b.pending {
 		write(record{Pending: &b.pending[i]})

@@ -269,3 +269,18 @@ func (l leaseV1) tenancy(workload string, complete hop.Time) *tenancy {
 	}
 	return t
 }
+
+// endGuessedPool ends the doubts that release 0.5.1 has left open on the ranges around its pods' addresses.
+func (r *round) endGuessedPool() {
+	if r.rounds > 0 {
+		return
+	}
+	for address, ts := range r.addresses {
+		for _, t := range ts {
+			if t.Workload == "unreported" && t.Service == api.Unattributed && t.lasts() {
+				t.From, t.Until, t.Latest = r.now, r.now, r.now
+				r.touch(address)
+			}
+		}
+	}
+}

@@ -79,6 +79,7 @@ func (c *core) awaitListings(now hop.Time) {
 		s := &c.Sources[i]
 		s.Holder, s.Rival = instance{}, instance{} // They may have been replaced since.
 		s.Epoch.close()
+		c.table.Unbound(s.Name, c.FixedBefore)
 		s.Relisted, s.Restarted, s.Replaced = false, false, nil
 		s.Fence.Unnamed, s.Fence.Overtaken, s.Restated = nil, nil, nil
 		if s.DoubtedAt = 0; s.Stopped() && !s.Unlisted && !c.replaying() {

@@ -143,6 +143,7 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	if c.beforeScopes() && e.Rules >= 8 {
 		c.MatchingFrom = c.CloseBefore
 		c.table.RebuildRoles(c.CloseBefore)
+		c.adoptGaps()
 	}
 	c.Rules = max(c.Rules, e.Rules)
 	c.table.Replaying, c.table.FirstClaims = c.replaying(), c.firstClaims()

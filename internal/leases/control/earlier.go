@@ -85,6 +85,59 @@ func (c *core) startUnsureRoutes(rules int) {
 	}
 }
 
+// guessedGaps is what release 0.5.1 kept of a source's gaps. Snapshots share the slices.
+type guessedGaps struct {
+	// UnsentTime has the open times between its runs, in which it was taken to have had tenants only within its Reach.
+	UnsentTime progress.Spans `cbor:",omitempty"`
+	Reach      lease.Reach    `cbor:",omitzero"`
+	// LostTime has the open times in which it may have had tenants that only another cluster has heard of.
+	LostTime progress.Spans `cbor:",omitempty"`
+}
+
+// adoptGaps comes before the first entry of a later release. No source has a scope yet, so they have every address.
+func (c *core) adoptGaps() {
+	for i := range c.Sources {
+		s := &c.Sources[i]
+		s.Gaps, s.guessedGaps = []gap{{Cause: lostGap, Times: s.LostTime}, {Cause: restartGap, Times: s.UnsentTime}}, guessedGaps{}
+	}
+}
+
+// replayReach follows a request of that release.
+func (c *core) replayReach(s *leaseSource, r *leaseRequest) {
+	switch {
+	case c.firstClaims() || !c.beforeScopes():
+	case r.inEpoch():
+		s.Reach = s.Reach.WithClaims(&r.Batch)
+	case !r.isImported():
+		s.Reach = s.Reach.With(&r.Batch)
+	}
+}
+
+func (c *core) replayLostTime(since lease.Extent, s *leaseSource, lost Span) bool {
+	return c.noteGap(c.table.DoubtReach(c.Position, since, s.Name, lease.Reach{}, lost.From, lost.To), s, lostGap, lost)
+}
+
+func (c *core) replayUnsentSince(since lease.Extent, s *leaseSource, unsent Span) bool {
+	return c.noteGap(c.table.DoubtReach(c.Position, since, s.Name, s.Reach, unsent.From, unsent.To), s, restartGap, unsent)
+}
+
+func (c *core) replayUnsentTime(s *leaseSource, unsent Span) {
+	s.Reach, s.UnsentTime = c.table.WidenReach(s.Reach, s.Name), s.UnsentTime.With(unsent)
+	if c.replayUnsentSince(lease.Extent{}, s, unsent) || c.table.WouldDoubtReach(s.Name, s.Reach, s.reached(), c.FixedBefore) {
+		c.note(NewNotice(LeasesUnwatched, s.Name, Span{From: s.reached(), To: c.FixedBefore}))
+	}
+}
+
+func (c *core) replayNews(since lease.Extent, s *leaseSource) {
+	s.LostTime, s.UnsentTime = s.LostTime.Within(c.FixedBefore, hop.Forever), s.UnsentTime.Within(c.FixedBefore, hop.Forever)
+	for _, lost := range s.LostTime {
+		c.replayLostTime(since, s, lost)
+	}
+	for _, unsent := range s.UnsentTime {
+		c.replayUnsentSince(since, s, unsent)
+	}
+}
+
 // targetsFrom is View.TargetsFrom. While the entries of those releases are replayed, it is past all that is final.
 func (s *state) targetsFrom() hop.Time {
 	if s.beforeClaims() {

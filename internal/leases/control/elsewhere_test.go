@@ -225,6 +225,7 @@ func TestNothingBehindATenantOwnsTheRestartOfASenderOfClaims(t *testing.T) {
 		d.scenario = emptyCluster(t, 1002, "sched")
 		d.listClaims("static", 900, append(staticLines(1), far)...)
 		s, db := d.client.NewClaimSource("sched"), []api.Claim{claimed(100, 0, "db")}
+		s.SetLeaseScope(api.LeaseScope{Prefixes: prefixes("10.0.0.0/32", "10.0.0.1/32", "10.0.0.2/32")})
 		d.reportClaims(s, nil, db, 900)
 		d.Unlock()
 		var err error
@@ -247,7 +248,7 @@ func TestNothingBehindATenantOwnsTheRestartOfASenderOfClaims(t *testing.T) {
 		d.wantHolders(950, want...)
 		d.wantHolders(d.now, "db", "spare", "office")
 		if got, err := d.table.Holder(address.From(address.Shared, far.Address.Addr()), sec(950)); err != nil || got.Workload != "far" {
-			t.Errorf("%s: a range beyond its subnets has %+v, %v", how, got, err)
+			t.Errorf("%s: a range beyond its scope has %+v, %v", how, got, err)
 		}
 		if marked := slices.ContainsFunc(d.Notices, func(n Notice) bool { return n.Code == LeasesUnwatched }); marked != (how == "restarts") {
 			t.Errorf("%s: the notices are %v", how, d.Notices)

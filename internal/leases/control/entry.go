@@ -118,7 +118,8 @@ type leaseRequest struct {
 	Forgotten Span
 	Services  []api.ServiceLabels
 	// Named says that it has this cluster's id.
-	Named bool
+	Named      bool
+	Unreported []unreported
 }
 
 // UnmarshalCBOR also reads the requests of earlier releases, which end at Batch, Refused or Listed.
@@ -168,6 +169,11 @@ func decodeEntry(data []byte) (entry, error) {
 	case e.Source != nil && e.Source.Action != api.Declare && e.Source.Action != api.Retire:
 		return e, errors.New("its change of source is unknown to this release")
 	case leases != nil:
+		for _, u := range leases.Unreported {
+			if err := u.In.Check(); err != nil {
+				return e, err
+			}
+		}
 		return e, leases.Batch.Check()
 	}
 	return e, nil
@@ -188,7 +194,7 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time, m
 		Listed: optionalTime(req.Listed), Relist: req.Relist, Fresh: req.Fresh, EventsOnly: req.EventsOnly,
 		ReleaseOnRetire: req.ReleaseOnRetire, Open: req.Open, Epoch: req.Epoch, Revision: req.Revision, ClockSlow: req.ClockSlow,
 		Unwatched: optionalSpan(req.Unwatched), Stray: req.Relist && req.ClusterID != "",
-		Forgotten: optionalSpan(req.Forgotten), Services: req.Services, Named: !req.Relist && req.ClusterID != "",
+		Forgotten: optionalSpan(req.Forgotten), Services: req.Services, Named: !req.Relist && req.ClusterID != "", Unreported: groupUnreported(req),
 	}}.encode(), nil
 }
 

@@ -73,9 +73,7 @@ func errStaleEpoch(source string) *api.Error {
 // followEpoch learns from a request of an epoch, once its claims are in the table.
 func (c *core) followEpoch(s *leaseSource, r *leaseRequest, newest hop.Time) {
 	e := &s.Epoch
-	if !c.firstClaims() {
-		s.Reach = s.Reach.WithClaims(&r.Batch)
-	}
+	c.replayReach(s, r)
 	if e.isEndedBy(r) {
 		s.Unlisted, s.Interrupted = false, s.Interrupted || r.Fresh && s.reached() != 0 && s.State != api.SourceEnded
 		c.doubt(s)
@@ -157,5 +155,5 @@ func (c *core) endListing(s *leaseSource, r *leaseRequest) {
 		c.table.DoubtLeftOut(c.Position, before, r.Arrived, c.fixedFor(s))
 	}
 	s.RetirementListed = s.RetiredAt != 0
-	s.Relisted = s.Relisted || ofEvents && afterRestore && !replays
+	s.Relisted = s.Relisted || (ofEvents || !c.beforeScopes()) && afterRestore && !replays
 }

@@ -119,10 +119,7 @@ func (l *leader) passOver() {
 func (c *core) passOver(names []string) {
 	for _, name := range names {
 		if _, known := c.findSource(name); known {
-			s := c.source(name)
-			if s.PassedOver = true; s.stale() {
-				c.doubtLostTime(s, &leaseRequest{})
-			}
+			c.source(name).PassedOver = true
 		}
 	}
 }

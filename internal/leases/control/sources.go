@@ -60,18 +60,16 @@ type leaseSource struct {
 	Restarted bool `cbor:",omitempty"`
 	// Interrupted says that the run that is to list is a fresh one, and follows another.
 	Interrupted bool `cbor:",omitempty"`
-	// UnsentTime has the open times between such runs, in which it may have had tenants within its Reach. Snapshots share it.
-	UnsentTime progress.Spans `cbor:",omitempty"`
-	Reach      lease.Reach    `cbor:",omitzero"`
+	// Gaps have the open times in which it may have had tenants that it did not report. Snapshots share the slice.
+	Gaps []gap `cbor:",omitempty"`
+	guessedGaps
 	// Strayed says that it is stale, and has been sending to another cluster.
 	Strayed bool `cbor:",omitempty"`
-	// LostTime has the open times in which it may have had tenants that only another cluster has heard of. Snapshots share it.
-	LostTime progress.Spans `cbor:",omitempty"`
 	// LeftOut has the leases that its last listing left out, and that hold on another source's word.
 	LeftOut lease.Listing `cbor:",omitempty"`
 	// Replaced has the routes that it had itself ended as it was asked to confirm some events, while it is stale for that.
 	Replaced lease.Listing `cbor:",omitempty"`
-	// Relisted says that it has listed its events since the last restore, and promised no replay of the lost time.
+	// Relisted says that it has listed since the last restore, and promised no replay of the lost time.
 	Relisted    bool        `cbor:",omitempty"`
 	Unconfirmed unconfirmed `cbor:",omitzero"`
 	// Delayed has the events that its Successor overtook, and that came during a listing. They are unconfirmed after that. Snapshots share it.
@@ -307,8 +305,8 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	if r.EventsOnly && s.State == api.SourceEnded && s.Progress == 0 && newest > 0 {
 		s.Former = max(s.Former, newest.Window().End()) // Retiring it releases no earlier.
 	}
-	if !c.firstClaims() && !r.inEpoch() && !r.isImported() {
-		s.Reach = s.Reach.With(&r.Batch)
+	if !r.inEpoch() {
+		c.replayReach(s, r)
 	}
 	c.noteUnconfirmed(s, r, before)
 	c.noteOvertaken(s, r, before, newest)

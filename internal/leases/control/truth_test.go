@@ -26,6 +26,8 @@ type claimer struct {
 	// tenancies that began before forgotBefore and were over by forgotAt.
 	acknowledged           map[api.Claim]bool
 	forgotBefore, forgotAt int
+	// behind says that a restore has come since its last listing, so the cluster may lack tenancies that another has taken.
+	behind bool
 	// retired has the times for which an operator took its word away.
 	retired progress.Spans
 	leftAt  hop.Time
@@ -80,9 +82,17 @@ type fleetRun struct {
 	// As taken is played, these have each source's lost times, and its claims that yield for good.
 	lost     map[string][]api.Period
 	yielding map[string][]api.Claim
+	// These have each source's progress, whether a restore has come since, and the times from such a progress to the next.
+	stated   map[string]time.Time
+	restored map[string]bool
+	missed   progress.Spans
+	// owes has the sources that have yet to account for the time that a restore has lost. Each does so once.
+	owes map[string]bool
 	// fixedOwners is nil unless sources are passed over. It has the owners that were fixed and not in doubt.
 	fixedOwners map[[2]int]string
 	passedOver  int
+	// loses has sources also forget tenancies that a restored cluster has never heard of, or else say that they have forgotten none.
+	loses bool
 }
 
 // doubtYielding takes each source's lost times from the others' claims that yield for good.
@@ -122,10 +132,14 @@ func (r *fleetRun) lose(m *recompute.Map, source string, lost api.Period) {
 	}
 }
 
-// isLost reports whether a second is in any source's lost time, once all that was taken has been played.
-func (r *fleetRun) isLost(second int) bool {
-	has := func(p api.Period) bool { return !p.From.After(at(second)) && p.Until.After(at(second)) }
-	return slices.ContainsFunc(fleetSources, func(source string) bool { return slices.ContainsFunc(r.lost[source], has) })
+// hear follows a progress that was taken. It goes by what the fleet has done, and by nothing that the cluster has made of it.
+func (r *fleetRun) hear(source string, progress, now time.Time) {
+	if r.restored[source] {
+		r.missed = r.missed.With(Span{From: hop.At(r.stated[source]), To: hop.At(now)})
+	}
+	if r.restored[source] = false; progress.After(r.stated[source]) {
+		r.stated[source] = progress
+	}
 }
 
 func (r *fleetRun) deliver(req api.LeaseRequest) (api.LeaseResponse, *api.Error) {
@@ -135,6 +149,8 @@ func (r *fleetRun) deliver(req api.LeaseRequest) (api.LeaseResponse, *api.Error)
 	restored = restored && before.reached() < r.RestoredAt
 	answer, refusal := r.try(req)
 	if refusal == nil {
+		accounts := before.stale() && !answer.MustList && hop.At(req.CompleteBefore) > before.reached()
+		r.sources[req.Source].behind = r.sources[req.Source].behind && !accounts
 		r.taken = append(r.taken, func(m *recompute.Map) {
 			if answer.Epoch != before.Epoch.Number {
 				m.OpenEpoch(req.Source)
@@ -146,9 +162,14 @@ func (r *fleetRun) deliver(req api.LeaseRequest) (api.LeaseResponse, *api.Error)
 					r.doubtYielding(m, oldest, r.lost, map[string][]api.Claim{req.Source: {c}})
 				}
 			}
+			if !req.CompleteBefore.IsZero() {
+				r.hear(req.Source, req.CompleteBefore, now)
+			}
 			if before.stale() && !answer.MustList {
 				m.EndListing(req.Source, givenTime(before.reached()), now, fixed)
-				if restored && hop.At(req.CompleteBefore) > before.reached() {
+			}
+			if accounts && restored && r.owes[req.Source] {
+				if r.owes[req.Source] = false; req.Forgotten.IsZero() {
 					r.lose(m, req.Source, lost)
 				}
 			}
@@ -172,6 +193,9 @@ func (r *fleetRun) send(c *claimer) {
 		if len(req.Claims) > 8 {
 			req.Claims, req.CompleteBefore = req.Claims[:8], givenTime(0)
 		}
+		if r.loses && c.forgotAt == 0 { // It has forgotten nothing, and says so.
+			req.Forgotten = api.Period{From: time.Unix(0, 1), Until: time.Unix(0, 1)}
+		}
 	}
 	if r.rng.IntN(3) == 0 {
 		r.delayed = append(r.delayed, req)
@@ -188,6 +212,9 @@ func (r *fleetRun) send(c *claimer) {
 	case req.Open:
 		if c.epoch, c.acknowledged, c.forgotAt = answer.Epoch, map[api.Claim]bool{}, 0; r.rng.IntN(2) == 0 && c.leftAt == 0 {
 			c.forgotBefore, c.forgotAt = int(answer.Progress.Unix()-at(0).Unix()), r.now
+			if r.loses && c.behind {
+				c.forgotBefore = max(c.forgotBefore, completeAt(r.now))
+			}
 		}
 	default:
 		for _, claim := range req.Claims {
@@ -228,6 +255,14 @@ func (r *fleetRun) fault() {
 	case 6, 7:
 		if r.backup != nil {
 			r.scenario, r.taken, r.backup = r.startFrom(r.backup, r.now).endPause(), r.taken[:r.backedUp], nil
+			r.taken = append(r.taken, func(*recompute.Map) {
+				for _, source := range fleetSources {
+					r.restored[source], r.owes[source] = true, true
+				}
+			})
+			for _, c := range r.sources {
+				c.behind = true
+			}
 			clear(r.fixedOwners)
 		}
 	}
@@ -238,12 +273,7 @@ func (r *fleetRun) silence() {
 	if r.Settings.PassOver = 30 * time.Second; r.now < fleetEnd && r.rng.IntN(50) == 0 {
 		r.sources[fleetSources[r.rng.IntN(3)]].silentUntil = r.now + r.rng.IntN(150)
 	}
-	for _, name := range r.overdueSources() {
-		r.passedOver++
-		if lost, restored := r.lostTime(r.source(name)); restored && r.source(name).stale() { // Settling goes on before it has said what it has lost.
-			r.taken = append(r.taken, func(m *recompute.Map) { r.lose(m, name, lost) })
-		}
-	}
+	r.passedOver += len(r.overdueSources())
 	r.passOverdue()
 	n := r.now % fleetAddresses
 	a := address.From(address.Shared, host(byte(n)))
@@ -265,10 +295,10 @@ func (r *fleetRun) silence() {
 	}
 }
 
-func playFleet(t *testing.T, seed uint64, silences bool) *fleetRun {
-	r := &fleetRun{scenario: newScenario(t), rng: rand.New(rand.NewPCG(seed, 1)), sources: map[string]*claimer{}}
+func playFleet(t *testing.T, seed uint64, silences, loses bool) *fleetRun {
+	r := &fleetRun{scenario: newScenario(t), rng: rand.New(rand.NewPCG(seed, 1)), sources: map[string]*claimer{}, loses: loses}
 	r.fleet, r.lost, r.yielding = generateFleet(r.rng), map[string][]api.Period{}, map[string][]api.Claim{}
-	if silences {
+	if r.stated, r.restored, r.owes = map[string]time.Time{}, map[string]bool{}, map[string]bool{}; silences {
 		r.fixedOwners = map[[2]int]string{}
 	}
 	for _, name := range fleetSources {
@@ -302,6 +332,15 @@ func TestTheOwnerIsTheTrueOneOrNobodyAndEqualsARecomputation(t *testing.T) {
 	checkFleets(t, false)
 }
 
+// Here the truth, and not only the recomputation, tells if a range is given the time that a restore has lost.
+func TestTenantsThatARestoreHasLostLeaveNoWrongOwner(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	for seed := range uint64(15) {
+		playFleet(t, seed, true, true).check(seed, new(share), new(share))
+	}
+}
+
 func TestSourcesThatArePassedOverLeaveNoWrongOwner(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
@@ -319,32 +358,38 @@ func (s *share) add(named bool) {
 	}
 }
 
+// check compares each second's owner with the truth and with a recomputation.
+func (r *fleetRun) check(seed uint64, all, watched *share) {
+	m := recompute.New()
+	for _, tell := range r.taken {
+		tell(m)
+	}
+	for n := range byte(fleetAddresses) {
+		for second := fleetStart; second < fleetEnd; second++ {
+			got, err := r.table.Holder(address.From(address.Shared, host(n)), sec(second))
+			recomputed := api.Unattributed
+			if claims := m.Claims("", host(n), at(second)); len(claims) == 1 {
+				recomputed = claims[0].Service
+			}
+			truth, source := trueOwner(r.fleet, n, second)
+			c := r.sources[source]
+			retired := len(c.retired.Within(sec(second), sec(second+1))) > 0 || c.leftAt != 0 && c.leftAt <= sec(second)
+			if err != nil || got.Service != recomputed || got.Service != truth && got.Service != api.Unattributed && !retired {
+				r.Fatalf("seed %d: at %d s %s has %+v, %v; recomputed %s, and truly %s", seed, second, host(n), got, err, recomputed, truth)
+			}
+			if all.add(got.Service == truth); len(r.missed.Within(sec(second), sec(second)+1)) == 0 {
+				watched.add(got.Service == truth)
+			}
+		}
+	}
+}
+
 func checkFleets(t *testing.T, silences bool) (passedOver int) {
 	var all, watched share
 	for seed := range uint64(60) {
-		r, m := playFleet(t, seed, silences), recompute.New()
+		r := playFleet(t, seed, silences, false)
 		passedOver += r.passedOver
-		for _, tell := range r.taken {
-			tell(m)
-		}
-		for n := range byte(fleetAddresses) {
-			for second := fleetStart; second < fleetEnd; second++ {
-				got, err := r.table.Holder(address.From(address.Shared, host(n)), sec(second))
-				recomputed := api.Unattributed
-				if claims := m.Claims("", host(n), at(second)); len(claims) == 1 {
-					recomputed = claims[0].Service
-				}
-				truth, source := trueOwner(r.fleet, n, second)
-				c := r.sources[source]
-				retired := len(c.retired.Within(sec(second), sec(second+1))) > 0 || c.leftAt != 0 && c.leftAt <= sec(second)
-				if err != nil || got.Service != recomputed || got.Service != truth && got.Service != api.Unattributed && !retired {
-					t.Fatalf("seed %d: at %d s %s has %+v, %v; recomputed %s, and truly %s", seed, second, host(n), got, err, recomputed, truth)
-				}
-				if all.add(got.Service == truth); !r.isLost(second) {
-					watched.add(got.Service == truth)
-				}
-			}
-		}
+		r.check(seed, &all, &watched)
 	}
 	// A silence after a restore makes the lost time longer, whether or not its source is passed over.
 	t.Logf("%d of %d seconds have their true owner, and %d of the %d that no restore has lost", all.named, all.seconds, watched.named, watched.seconds)

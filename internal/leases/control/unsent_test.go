@@ -70,20 +70,24 @@ func TestARestartTakesOnlyWhatItsSourceCanHaveHidden(t *testing.T) {
 	elsewhere.Address = netip.MustParseAddr("10.0.1.9")
 	for name, c := range map[string]struct {
 		network string
+		scope   []netip.Prefix
 		sent    []api.Event
 		want    [2]string
 	}{
-		"addresses":       {"east", []api.Event{leased(100, 9, "db"), doorRoute(1, "db")}, [2]string{}},
-		"nothing yet":     {"east", nil, [2]string{}},
-		"another subnet":  {"east", []api.Event{elsewhere}, [2]string{"spare", "office"}},
-		"routes":          {"east", []api.Event{doorRoute(1, "db")}, [2]string{"spare", "office"}},
-		"another network": {"west", []api.Event{leased(100, 9, "db")}, [2]string{"spare", "office"}},
+		"addresses":       {"east", prefixes("10.0.0.0/24"), []api.Event{leased(100, 9, "db"), doorRoute(1, "db")}, [2]string{}},
+		"nothing yet":     {"east", nil, nil, [2]string{}},
+		"no scope":        {"east", nil, []api.Event{elsewhere}, [2]string{}},
+		"another subnet":  {"east", prefixes("10.0.1.0/24"), []api.Event{elsewhere}, [2]string{"spare", "office"}},
+		"routes":          {"east", []netip.Prefix{}, []api.Event{doorRoute(1, "db")}, [2]string{"spare", "office"}},
+		"another network": {"west", prefixes("10.0.0.0/24"), []api.Event{leased(100, 9, "db")}, [2]string{"spare", "office"}},
 	} {
 		d := newDesk(t)
 		d.send(api.LeaseRequest{Source: "static", Scope: in("east"), Open: true, Run: "a", CompleteBefore: at(50), Claims: staticLines(0)})
 		for _, progress := range []int{500, 900} {
 			s := d.program()
-			s.Scope = in(c.network)
+			if s.Scope = in(c.network); c.scope != nil {
+				s.SetLeaseScope(api.LeaseScope{Prefixes: c.scope})
+			}
 			d.report(s, c.sent, c.sent, progress)
 		}
 		for n, want := range c.want {
@@ -97,10 +101,11 @@ func TestARestartTakesOnlyWhatItsSourceCanHaveHidden(t *testing.T) {
 	}
 }
 
-func TestARestartTakesOnlyItsSourcesRegionFromAWideRange(t *testing.T) {
+func TestARestartTakesOnlyItsSourcesScopeFromAWideRange(t *testing.T) {
 	held := []api.Event{leased(100, 0, "db"), officeRange(100)}
 	held[1].Prefix = netip.MustParsePrefix("0.0.0.0/0")
 	d, s := restarted(t, held...)
+	s.SetLeaseScope(api.LeaseScope{Prefixes: prefixes("10.0.0.0/16"), Ranges: prefixes("0.0.0.0/0")})
 	d.report(s, nil, held, 900)
 	for a, want := range map[string]string{"10.0.7.1": "", "192.0.2.1": "office"} {
 		if got, err := d.table.Holder(address.From(address.Shared, netip.MustParseAddr(a)), sec(700)); err != nil || got.Workload != want {
@@ -253,26 +258,25 @@ func TestAProgramListsAfterARetirementThatTookOnlyItsReadiness(t *testing.T) {
 	}
 }
 
-func TestARestartTakesTheRangeAroundTenantsThatArePrefixesOrOfAnEarlierRelease(t *testing.T) {
+func TestARestartTakesTheRangeAroundTenantsThatArePrefixesOrAddresses(t *testing.T) {
 	wide, prefix := officeRange(100), termed(100, 200, 0, "job")
 	wide.Prefix = netip.MustParsePrefix("10.0.0.0/16")
 	prefix.Address, prefix.Prefix = netip.Addr{}, netip.MustParsePrefix("10.0.0.16/28")
-	for upgraded, tenant := range map[bool]api.Event{false: prefix, true: termed(100, 200, 0, "job")} {
+	for _, tenant := range []api.Event{prefix, termed(100, 200, 0, "job")} {
 		d, s := restarted(t, wide, tenant)
-		if upgraded {
-			d.source("sched").Reach.Subnets = nil
-		}
 		d.report(s, nil, []api.Event{wide}, 900)
 		d.wantHolders(700, "", "")
 	}
 }
 
-func TestANewSourceThatHasForgottenNothingLosesNoUnwatchedTime(t *testing.T) {
+func TestANewSourceThatHasForgottenNothingLosesOnlyItsUnwatchedTime(t *testing.T) {
 	s := emptyCluster(t, 1002, "renamed")
 	s.listClaims("static", 900, staticLines(0)...)
 	s.send(api.LeaseRequest{
 		Source: "renamed", Open: true, Run: "a", CompleteBefore: at(1000),
 		Forgotten: api.Period{From: time.Unix(0, 1), Until: time.Unix(0, 1)}, Unwatched: between([2]int{940, 960}),
 	})
-	s.wantHolders(950, "spare", "office")
+	s.wantHolders(939, "spare", "office")
+	s.wantHolders(950, "", "")
+	s.wantHolders(960, "spare", "office")
 }

@@ -237,17 +237,9 @@ func (t *Table) restate(b *Batch, fixedBefore hop.Time) {
 		}
 		return
 	}
-	if slices.ContainsFunc(stated.parts, func(p scopePart) bool { return p.addr.Network != address.Shared }) {
-		if t.networks.lookup(b.Network) == address.Unleased && t.networks.count() >= t.maxNetworks {
-			t.setScope(b.Source, old.withAll(fixedBefore))
-			return
-		}
-		t.mu.Lock()
-		t.networks.intern(b.Network)
-		t.mu.Unlock()
-	}
-	for i, id := 0, t.networks.lookup(b.Network); i < len(stated.parts); i++ {
-		stated.parts[i].addr.Network *= id
+	if !t.place(stated, b.Network) {
+		t.setScope(b.Source, old.withAll(fixedBefore))
+		return
 	}
 	same := func(a, b scopePart) bool { return a.compare(b) == 0 }
 	if old.leavesAt == hop.Forever && old.all == noAddress && slices.EqualFunc(old.parts, stated.parts, same) {
@@ -258,6 +250,29 @@ func (t *Table) restate(b *Batch, fixedBefore hop.Time) {
 		next = next.after(hop.Forever)
 	}
 	t.setScope(b.Source, next)
+}
+
+// place puts the local parts of a batch's scope in its network, and reports whether there was room for that.
+func (t *Table) place(s *scope, network string) bool {
+	if slices.ContainsFunc(s.parts, func(p scopePart) bool { return p.addr.Network != address.Shared }) {
+		if t.networks.lookup(network) == address.Unleased && t.networks.count() >= t.maxNetworks {
+			return false
+		}
+		t.mu.Lock()
+		t.networks.intern(network)
+		t.mu.Unlock()
+	}
+	for i, id := 0, t.networks.lookup(network); i < len(s.parts); i++ {
+		s.parts[i].addr.Network *= id
+	}
+	return true
+}
+
+// Unbound gives a source every address until it states its scope again. It may have told another cluster of a wider one.
+func (t *Table) Unbound(source string, fixedBefore hop.Time) {
+	if s := t.scopes[source]; s != nil {
+		t.setScope(source, s.withAll(fixedBefore))
+	}
 }
 
 // widen adds to its source's scope the addresses of a batch that lie outside that.

@@ -65,12 +65,24 @@ def renewed_first() -> str:
     return "the previous tenant has the address" if c.ask(0, "/v1/whois", address=IP, at=time.time() + 5)["service"] == "cart" else ""
 
 
-def between_tenants() -> str:
-    """k-25: a dead tenant's address is called. In the control its pool is leased to (unattributed)."""
-    c, reserved = Cluster().up(), [acquire("10.0.0.0/24", "(unattributed)", workload="pool")] * CONTROL
-    other(c, [DB, CART, release(IP, "cart", 100), acquire("0.0.0.0/0", "internet"), *reserved], 400)
+def call_dead_tenant(scope: str) -> tuple[str, Any]:
+    """Returns the callee of a call to an address whose tenant has gone, and who had the address."""
+    c = Cluster(flags=["--await-leases", "scheduler"]).up()
+    other(c, [acquire("0.0.0.0/0", "internet")], 400)
+    Program(scope=scope).step([DB, CART, release(IP, "cart", 100)], [DB], 400)
     send_flows(c, [flow(105, "10.0.0.1", IP, failed=True)], 400)
-    return "a call to a scheduler's vacant address goes to the default range" if view(c, "edges", 100, 110)["edges"][0]["callee"] == "internet" else ""
+    return view(c, "edges", 100, 110)["edges"][0]["callee"], c.ask(0, "/v1/whois", address=IP, at=BASE + 105)
+
+
+def between_tenants() -> str:
+    """k-25, with a scope."""
+    return "" if call_dead_tenant("10.0.0.0/24")[0] == "(unattributed)" else "a call to a scheduler's vacant address has a callee"
+
+
+def between_unscoped() -> str:
+    """k-25, with no scope. The answer names no workload of that address, but the range that has it."""
+    callee, holder = call_dead_tenant("")
+    return "" if (callee, holder.get("range")) == ("internet", "0.0.0.0/0") else f"the answer does not say that it is a range's: {holder}"
 
 
 def kept_role() -> str:

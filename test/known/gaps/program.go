@@ -4,6 +4,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"net/netip"
 	"os"
 	"reflect"
 	"time"
@@ -26,6 +27,7 @@ func main() {
 			Op     string
 			Events []api.Event
 			Time   time.Time
+			Scope  []netip.Prefix
 		}
 		if in.Decode(&k) != nil {
 			return
@@ -33,6 +35,8 @@ func main() {
 		ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 		var late []client.TooLate
 		switch k.Op {
+		case "scope":
+			s.SetLeaseScope(api.LeaseScope{Prefixes: k.Scope})
 		case "send":
 			late, err = s.Send(ctx, k.Events, k.Time)
 		case "list":

@@ -19,10 +19,13 @@ def build() -> str:
 
 
 class Program:
-    def __init__(self, name: str = "scheduler", resumes: bool = False) -> None:
+    def __init__(self, name: str = "scheduler", resumes: bool = False, scope: str = "") -> None:
         nodes = [f"127.0.0.1:{PORT + i}" for i in (0, 2, 4, 10, 12, 14)]
         self.p = subprocess.Popen([build(), name, str(resumes), *nodes], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         atexit.register(self.kill)
+        if scope:
+            print(json.dumps({"op": "scope", "scope": [scope]}), file=self.p.stdin, flush=True)
+            self.p.stdout.readline()
 
     def ask(self, op: str, events: Any = (), t: float | None = None) -> Any:
         print(json.dumps({"op": op, "events": events, **({"time": at(t)} if t else {})}), file=self.p.stdin, flush=True)

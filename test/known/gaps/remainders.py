@@ -30,18 +30,29 @@ def office(port: int = PORT) -> Cluster:
     return c
 
 
-def restarted_elsewhere() -> str:
-    """shifts-1: the program restarts between the lost cluster and the empty one."""
-    old, p = office(), Program()
+def replace_cluster(scope: str) -> Cluster:
+    """The program restarts between a lost cluster and an empty one. In the control it goes on."""
+    old, p = office(), Program(scope=scope)
     p.step([CART, release(IP, "cart", 150)], [], 200)
     for n in old.running():
         old.stop(n)
     if not CONTROL:
         p.kill()
-        p = Program()
+        p = Program(scope=scope)
     c = office(PORT + 10)
     p.step([], [], 400)
-    return "the range has the lost tenant's time" if owner(c, 100) == "office" else ""
+    return c
+
+
+def restarted_elsewhere() -> str:
+    """shifts-1, with a scope."""
+    return "the range has the lost tenant's time" if owner(replace_cluster("10.0.0.0/28"), 100) == "office" else ""
+
+
+def restarted_unscoped() -> str:
+    """shifts-1, with no scope. The answer names no workload of that address, but the range that has it."""
+    a = replace_cluster("").ask(0, "/v1/whois", address=IP, at=BASE + 100)
+    return "" if CONTROL or (a["service"], a.get("range")) == ("office", "10.0.0.0/24") else f"the answer does not say that it is a range's: {a}"
 
 
 def borrowed_line() -> str:
@@ -104,12 +115,14 @@ def replayed() -> str:
 
 
 def lost_range() -> str:
-    """restore-range: no tenant was lost. The control promises a replay."""
-    old = office()
-    say(old, [], 200)
+    """restore-range: the lost time is taken only from the source's scope. The control promises a replay."""
+    old, scope = office(), ["10.0.0.128/25"]
+    say(old, [], 200, scope=scope)
     c = restore(old, backup(old))
-    say(c, [], 200 if CONTROL else 400, listed=say(c, [])["restored_at"])
-    return "" if owner(c, 300) == "office" else "a range has no owner, though no tenant was lost"
+    say(c, [], 200 if CONTROL else 400, listed=say(c, [])["restored_at"], scope=scope)
+    if (c.ask(0, "/v1/whois", address="10.0.0.129", at=BASE + 300)["service"] == "office") != CONTROL:
+        return "a range has time in which a tenant may be lost"
+    return "" if owner(c, 300) == "office" else "a range has no owner where no tenant can have been lost"
 
 
 def contested() -> str:

@@ -6,7 +6,38 @@ import (
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/hop"
 )
+
+// This file serves only the replay of release 0.5.1's entries. That release had no scopes, and guessed where a source's tenants were.
+
+// DoubtReach is DoubtGap for that release.
+func (t *Table) DoubtReach(at Position, since Extent, source string, reach Reach, from, until hop.Time) bool {
+	claims := t.doubtsInReach(since, source, reach, newPeriod(from, until))
+	t.addDoubts(at, claims, from)
+	return len(claims) > 0
+}
+
+// WouldDoubtReach is DoubtReach for fixed time, and changes nothing.
+func (t *Table) WouldDoubtReach(source string, reach Reach, from, until hop.Time) bool {
+	return from < until && len(t.doubtsInReach(Extent{}, source, reach, newPeriod(from, until))) > 0
+}
+
+func (t *Table) doubtsInReach(since Extent, source string, reach Reach, lost period) (claims []record) {
+	id := t.sources.lookup(source)
+	for r := range t.recordsSince(since) {
+		switch {
+		case r.party == 0 || r.addr.IsRange() && r.from >= lost.Until:
+		case r.addr.IsRange():
+			for _, part := range t.reached(reach, r.addr) {
+				claims = append(claims, doubtOf(part, lostWorkload, terms{Possible: lost}))
+			}
+		case r.source != id && len(t.reached(reach, r.addr)) > 0:
+			claims = t.appendYieldingDoubt(claims, &r, lost)
+		}
+	}
+	return claims
+}
 
 // maxSubnets bounds what a source adds to a snapshot, at about 2 kB. Past it, its subnets are made wider.
 const maxSubnets = 128

@@ -1,0 +1,152 @@
+package control
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+// Unwatched time belongs to nobody: while a source may have had a tenant that it did not report,
+// no range and no claim that yields owns an address that the tenant may have had.
+
+// maxGaps bounds those of a source with bounds of their own, which each request goes through. Further ones take all its scope.
+const maxGaps = 1024
+
+type gapCause uint8
+
+const (
+	lostGap       gapCause = iota // Only another cluster has heard of the tenants.
+	restartGap                    // A fresh run has replaced one that had yet to send them.
+	unreportedGap                 // The source says so itself.
+)
+
+// A gap has the open times of one cause and the same bounds.
+type gap struct {
+	_     struct{} `cbor:",toarray"`
+	Cause gapCause
+	In    lease.Bounds
+	Times progress.Spans
+}
+
+// An unreported has the api.Unreported of one time.
+type unreported struct {
+	_    struct{} `cbor:",toarray"`
+	Span Span
+	In   lease.Bounds
+}
+
+func groupUnreported(req *api.LeaseRequest) (list []unreported) {
+	prefixes := map[Span][]netip.Prefix{}
+	for _, u := range req.Unreported {
+		span := optionalSpan(u.Period)
+		if prefixes[span] = append(prefixes[span], u.In); len(prefixes[span]) == 1 {
+			list = append(list, unreported{Span: span})
+		}
+	}
+	for i := range list {
+		if in := prefixes[list[i].Span]; !slices.Contains(in, netip.Prefix{}) {
+			list[i].In = lease.PackBounds(in, req.Scope)
+		}
+	}
+	return list
+}
+
+// doubtUnwatched takes what a request says that its source has not seen.
+func (c *core) doubtUnwatched(s *leaseSource, r *leaseRequest) {
+	open := func(cause gapCause, u unreported) {
+		if u.Span = (Span{From: max(u.Span.From, c.fixedFor(s)), To: min(u.Span.To, r.Arrived)}); u.Span.Empty() {
+			return
+		}
+		if len(s.Gaps) >= maxGaps {
+			u.In = nil
+		}
+		c.openGap(s, cause, c.table.PlaceBounds(&r.Batch, u.In), u.Span)
+	}
+	if c.lostTimeIsOpen(s) {
+		open(lostGap, unreported{Span: r.Unwatched})
+	} else if !c.beforeScopes() {
+		open(unreportedGap, unreported{Span: r.Unwatched})
+	}
+	for _, u := range r.Unreported {
+		open(unreportedGap, u)
+	}
+}
+
+// doubtUnsentTime follows the listing of a fresh run. Tenants may have come and gone since its predecessor's progress, however that stopped.
+// If it had ended or been retired, some of that time may be fixed, and can only be marked.
+func (c *core) doubtUnsentTime(s *leaseSource, r *leaseRequest) {
+	unsent, in := Span{From: max(s.reached(), c.fixedFor(s)), To: r.Arrived}, c.table.BoundsOf(s.Name)
+	switch {
+	case !s.Interrupted || unsent.Empty():
+	case c.beforeScopes():
+		c.replayUnsentTime(s, unsent)
+	case c.openGap(s, restartGap, in, unsent) || c.table.WouldDoubt(s.Name, in, s.reached(), c.fixedFor(s)):
+		c.note(NewNotice(LeasesUnwatched, s.Name, Span{From: s.reached(), To: c.fixedFor(s)}))
+	}
+}
+
+// openGap adds a time to a source's gaps, and reports whether that may have taken an owner.
+func (c *core) openGap(s *leaseSource, cause gapCause, in lease.Bounds, span Span) bool {
+	if span.Empty() {
+		return false
+	}
+	if c.beforeScopes() {
+		s.LostTime = s.LostTime.With(span)
+		return c.replayLostTime(lease.Extent{}, s, span)
+	}
+	i := slices.IndexFunc(s.Gaps, func(g gap) bool { return g.Cause == cause && bytes.Equal(g.In, in) })
+	if s.Gaps = slices.Clone(s.Gaps); i < 0 {
+		i, s.Gaps = len(s.Gaps), append(s.Gaps, gap{Cause: cause, In: in})
+	}
+	g := &s.Gaps[i]
+	if known := g.Times.Within(span.From, span.To); cause == unreportedGap && len(known) > 0 && known[0].From == span.From {
+		span.From = known[0].To // A source repeats such a time as it grows.
+	}
+	g.Times = g.Times.With(span)
+	return !span.Empty() && c.doubtGap(lease.Extent{}, s, g, span)
+}
+
+// doubtNews follows a request, so that it makes no difference whether a range or a claim comes before a gap is known or after.
+// Those of a source that is passed over may come long after.
+func (c *core) doubtNews(since lease.Extent) {
+	open := c.oldestFixed()
+	for i := range c.Sources {
+		s := &c.Sources[i]
+		c.replayNews(since, s)
+		var kept []gap
+		for _, g := range s.Gaps {
+			if g.Times = g.Times.Within(open, hop.Forever); len(g.Times) > 0 {
+				kept = append(kept, g)
+			}
+			for _, span := range g.Times {
+				c.doubtGap(since, s, &g, span)
+			}
+		}
+		s.Gaps = kept
+	}
+}
+
+// doubtGap takes a time of a gap from the records since an extent.
+//
+// Invariant: a window in which that takes an owner has a notice, since that owner's callers are hidden there.
+func (c *core) doubtGap(since lease.Extent, s *leaseSource, g *gap, span Span) bool {
+	return c.noteGap(c.table.DoubtGap(c.Position, since, s.Name, g.In, span.From, span.To), s, g.Cause, span)
+}
+
+// noteGap gives a notice to a gap that has taken an owner, and returns whether it has.
+func (c *core) noteGap(taken bool, s *leaseSource, cause gapCause, span Span) bool {
+	details := [...]string{lostGap: "was sending to another cluster", restartGap: "restarted", unreportedGap: "did not see all its workloads"}
+	switch {
+	case !taken:
+	case cause == lostGap && c.oldestFixed() < c.RestoredAt:
+		c.note(NewNotice(Restored, "", span))
+	default:
+		c.note(Notice{Code: LeasesUnwatched, Source: s.Name, From: span.From, To: span.To, Detail: details[cause]})
+	}
+	return taken
+}
