@@ -320,6 +320,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	} else if !s.stale() && !r.EventsOnly {
 		c.hear(s, r, newest)
 	}
+	c.table.FollowOusted(c.Position, before, c.fixedFor(s))
 	c.followStray(s, r, known)
 	c.unvouchStray(s, r, before)
 	c.closeFence(s)

@@ -95,6 +95,7 @@ func (t *Table) doubtsOfGap(since Extent, source string, in Bounds, gap period) 
 		}
 		if from, _ := s.has(r.addr, false); from < gap.Until && r.source != id {
 			claims = t.appendYieldingDoubt(claims, &r, gap.within(from, hop.Forever))
+			claims = t.appendOustedDoubt(claims, &r, gap)
 		}
 	}
 	if hides = len(claims) > 0; !first && len(ranges) == 0 {

@@ -168,9 +168,16 @@ def for_good() -> str:
     return behind_lost_tenant(*[claim(IP, "spare", 0, yields="meanwhile" if CONTROL else "for_good")] * 2)
 
 
-def back_for_good() -> str:
-    """heirs-6: that claim is asked about after the lost time. In the control its own source knows of its end."""
-    return behind_lost_tenant(*[claim(IP, "spare", 0, 150 if CONTROL else None, yields="for_good")] * 2, 350)
+def relisted_acquire() -> str:
+    """heirs-6: another source's lost tenant had ended a plain lease. In the control its own source knows of that."""
+    old, spare, db = Cluster(flags=["--await-leases", "scheduler,b"]).up(), acquire(IP, "spare"), claim("10.0.0.1", "db", 0)
+    say(old, [spare], 100), claims(old, "b", 100, db)
+    archive = backup(old)
+    claims(old, "b", 300, db, claim(IP, "cart", 150, 250))
+    c = restore(old, archive)
+    say(c, [spare] * (not CONTROL), 400, listed=say(c, [])["restored_at"])
+    claims(c, "b", 400, db, forgotten={"from": at(100), "until": at(300)})
+    return "a lease has an address that a lost tenant had taken" if owner(c, 200) == "spare" else ""
 
 
 def closed() -> str:

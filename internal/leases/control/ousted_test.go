@@ -1,0 +1,38 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+func TestAClaimThatALostTenantMayHaveEndedIsOnlyPossibleUntilItIsRevised(t *testing.T) {
+	for name, c := range map[string]struct {
+		revise func(*api.Claim)
+		want   string
+	}{
+		"it is repeated":     {func(*api.Claim) {}, ""},
+		"it gets a label":    {func(c *api.Claim) { c.Node = "n1" }, ""},
+		"it yields no more":  {func(c *api.Claim) { c.Yields = "" }, "spare"},
+		"it begins anew":     {func(c *api.Claim) { c.Since = at(2050) }, "spare"},
+		"it comes to an end": {func(c *api.Claim) { c.Sure.Until = at(2060) }, "office"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, spare, line, office := newScenario(t), claimed(50, 0, "spare"), claimed(50, 1, "line"), officeRange(50)
+			spare.Yields, line.Yields = api.YieldForGood, api.YieldMeanwhile
+			s.listClaims("a", 900, spare, line)
+			s.listClaims("b", 900)
+			s = s.restoreAt(800, 2000)
+			s.send(api.LeaseRequest{Source: "file", Events: []api.Event{office}})
+			opened, _ := s.try(api.LeaseRequest{Source: "a", Open: true, Run: "again", CompleteBefore: at(2000), Claims: []api.Claim{spare, line}, Forgotten: between([2]int{200, 200})})
+			s.listClaims("b", 2000)
+			s.wantHolders(2100, "", "line")
+			s.run(60)
+			if c.revise(&spare); spare.Since.After(spare.Sure.From) {
+				spare.Sure.From = spare.Since
+			}
+			s.send(api.LeaseRequest{Source: "a", Epoch: opened.Epoch, Revision: 1, Claims: []api.Claim{spare}})
+			s.wantHolders(2100, c.want, "line")
+		})
+	}
+}
