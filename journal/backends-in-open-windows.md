@@ -26,3 +26,23 @@ The ghosts of a proxy's very first window still count until they are retracted, 
 | Make the reads cheaper | Worth doing, but the ghosts would still be named as possible targets |
 
 `TestGhostsAreNoBackendsWhetherOrNotAWindowHasSettled` gave a proxy with one backend 18 before the change.
+
+## Measured
+
+Three alternating runs on a quiet 32-core machine. The newer program is 6520e6e3, which also has scopes, requests and the rest of 63cf28fe, and its own
+benchmark code, so the gain is not this rule's alone. Every run's final windows were exact.
+
+```sh
+leasemap bench --rate 5000000 --shape clusters --witnesses 0.05 --warmup 20s --duration 150s --close-delay 2s \
+  --fault kill --fault-node control --fault-at 60s --fault-until 100s
+```
+
+| | 0.5.1 | 6520e6e3 |
+|---|---|---|
+| The slowest new edge, in seconds | 54.0, 42.0, 44.4 | 1.57, 1.67, 1.38 |
+| Failed questions, of 26,000 | 922, 942, 1,156 | 0, 0, 0 |
+| Million flows per CPU-second | 0.39, 0.39, 0.36 | 1.10, 1.27, 1.12 |
+| Peak memory, in MiB | 3,688 to 4,032 | 1,661 to 1,789 |
+
+The warm-up is too short for a lasting figure of cost. The newer program's memory was still rising by about 1,000 MiB a minute in each run's
+second half, in which the killed node returns. No longer run has been made.
