@@ -35,8 +35,8 @@ func TestPathsEndAtARangeOfAnyRegionUnlessToldToGoThrough(t *testing.T) {
 	} {
 		var out []byte
 		var err error
-		eventually(t, func() error { // A starved machine misses heartbeats, and the answer then says so.
-			if out, err = exec.CommandContext(t.Context(), program(), slices.Concat(strings.Fields(command), where)...).CombinedOutput(); strings.Contains(string(out), "WARNING partial") {
+		eventually(t, func() error {
+			if out, err = exec.CommandContext(t.Context(), program(), slices.Concat(strings.Fields(command), where)...).CombinedOutput(); missedAHeartbeat(string(out)) {
 				return errors.New(string(out))
 			}
 			return nil

@@ -636,7 +636,8 @@ func TestProbeHasItsMachineToItselfAndLeavesOnlyEmptyHooks(t *testing.T) {
 	}
 	rig.Check(t, p.Close())
 	after := rules()
-	emptyTable := regexp.MustCompile(`table \w+ leasemap {\s+(flags .*\s+)?(chain \S+ {\s+type filter hook \w+ priority [^;]+; policy accept;\s+}\s+)+}\n`)
+	// A table has an owner, which nft names in a comment, while another test's forked child still holds the probe's socket.
+	emptyTable := regexp.MustCompile(`table \w+ leasemap {( #.*)?\s+(flags .*\s+)?(chain \S+ {\s+type filter hook \w+ priority [^;]+; policy accept;\s+}\s+)+}\n`)
 	if emptyTable.ReplaceAllString(after, "") != before || during == after {
 		t.Errorf("the rules were\n%s\nand then\n%s\nand now are\n%s", before, during, after)
 	}
