@@ -52,12 +52,13 @@ since, though nothing had been lost: 4 of 30 seeds. A listing that only confirms
 
 ## What the fence does not cover
 
-It stands until the time of the restore is fixed. A request with no `cluster_id` that is delayed for longer, at least 30 s, is an ordinary acquire that is too late, and the answer says so.
+It stands until the time of the restore is fixed. A request with no `cluster_id` that is delayed for longer, at least 30 s, is an ordinary acquire that is too late. Its sender is told so, but its tenant then holds, which is the known issue fence-1.
 
 ## An empty cluster, and a sender that repeats no `cluster_id`
 
 This is a limit. An empty cluster gets heartbeats from a source. In one history the source is new, and has no leases. In the other it has sent its
 leases to an earlier cluster. The requests are the same. The cluster names no tenant, so those flows are unattributed. A range of another source that covers the address gets them, as it does for any machine that no source reports.
+That claims the first history, so a review confirmed the limit only where no range covers the address. The rest is the known issue backup-5.
 The test is `TestAnEmptyClusterAsksOnlyASenderThatRepeatsClusterIDToList`.
 
 ## What a lost tenant may have ended

@@ -27,9 +27,9 @@ One function does that for a restart, a restore, a move, and what the source its
 The restored scope has a price. While a source that was silent at the backup stays so, all later flows are parked, and no lease event is archived.
 Two tests had asked otherwise. One now measures its day of flat memory before the restore, and the other lets flows after the backup be parked.
 
-## Two limits
+## Two limits that were refused
 
-With a scope, its prefixes are leased to `(unattributed)`, from the first open time on, and both stories end with no owner. Without one:
+With a scope, its prefixes are leased to `(unattributed)`, from the first open time on, and both stories end with no owner, unless the range has that very prefix. Without one:
 
 | Story | Inputs | One history | The other |
 |---|---|---|---|
@@ -37,7 +37,8 @@ With a scope, its prefixes are leased to `(unattributed)`, from the first open t
 | shifts-1 | An empty cluster gets a range from 0 s, a call from one of its addresses at 100 s, and a new source's listing at 400 s | That source never ran before, and a machine of the range called | Its tenant called, and only a lost cluster was told |
 
 In all four the address lies in the range and no reported tenant has it, which is all that a range's name says. `whois` gives the prefix, and no workload of that address.
-The scripts `k-25/no-scope` and `shifts-1/no-scope` hold it to that. An edge's row has only the range's name.
+But an edge's row has only the range's name, and is confirmed, with no notice. That claims the second history, so a review refused both limits.
+They are known issues, with the scripts `k-25/no-scope` and `shifts-1/no-scope`.
 
 ## Tests
 

@@ -62,6 +62,8 @@ Each pair of histories gives the source the same input.
 
 The first and the last are limits by a choice. To claim neither history, each stop would take all static lines, and each gap every pod that changed in it. 0.5.1 did doubt a pod that changed with no write on record, and a file with a later change time. Both now keep their owners, so the script of [pods-18](bug-pods-18.md) shows its old answer again.
 
+A review confirmed kube-2, and refused the limit for a role: a confirmed edge that ends at the pod claims the first history, and a notice beside it is no fix. It is a known issue again.
+
 ## What is left
 
 [kube-7](bug-kube-7.md) stays open for proxies. A claim of "backend unknown" makes a proxy routeless, and it is then followed to its one callee, which [drew a false edge](bug-cleats-1.md). That needs proxies to be followed only by their routes first.

@@ -80,9 +80,20 @@ def between_tenants() -> str:
 
 
 def between_unscoped() -> str:
-    """k-25, with no scope. The answer names no workload of that address, but the range that has it."""
-    callee, holder = call_dead_tenant("")
-    return "" if (callee, holder.get("range")) == ("internet", "0.0.0.0/0") else f"the answer does not say that it is a range's: {holder}"
+    """k-25, with no scope. The control has one."""
+    callee, _ = call_dead_tenant("10.0.0.0/24" * CONTROL)
+    return "a call to a scheduler's vacant address goes to the default range" if callee == "internet" else ""
+
+
+def no_cluster_id() -> str:
+    """backup-5: a sender goes on at an empty cluster. In the control it repeats cluster_id."""
+    old = Cluster().up()
+    named = {"cluster_id": other(old, [DB, CART], 200)["cluster_id"]} if CONTROL else {}
+    c, beat = Cluster(flags=["--await-leases", "network"], port=PORT + 10).up(), {"source": "network", "run": "r", "events": [], "complete_before": at(400)}
+    other(c, [acquire("10.0.0.0/24", "office")], 400, "ranges")
+    if (answer := c.post("/v1/leases", beat | named)).get("must_list"):
+        c.post("/v1/leases", beat | {"events": [DB, CART], "listed": answer["restored_at"]})
+    return "a live tenant's calls are final as a range's" if caller(c) == "office" else ""
 
 
 def kept_role() -> str:

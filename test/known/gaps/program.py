@@ -24,8 +24,11 @@ class Program:
         self.p = subprocess.Popen([build(), name, str(resumes), *nodes], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         atexit.register(self.kill)
         if scope:
-            print(json.dumps({"op": "scope", "scope": [scope]}), file=self.p.stdin, flush=True)
-            self.p.stdout.readline()
+            self.scope(scope)
+
+    def scope(self, prefix: str) -> None:
+        print(json.dumps({"op": "scope", "scope": [prefix]}), file=self.p.stdin, flush=True)
+        self.p.stdout.readline()
 
     def ask(self, op: str, events: Any = (), t: float | None = None) -> Any:
         print(json.dumps({"op": op, "events": events, **({"time": at(t)} if t else {})}), file=self.p.stdin, flush=True)

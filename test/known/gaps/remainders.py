@@ -50,9 +50,67 @@ def restarted_elsewhere() -> str:
 
 
 def restarted_unscoped() -> str:
-    """shifts-1, with no scope. The answer names no workload of that address, but the range that has it."""
-    a = replace_cluster("").ask(0, "/v1/whois", address=IP, at=BASE + 100)
-    return "" if CONTROL or (a["service"], a.get("range")) == ("office", "10.0.0.0/24") else f"the answer does not say that it is a range's: {a}"
+    """shifts-1, with no scope."""
+    return "the range has the lost tenant's time" if owner(replace_cluster(""), 100) == "office" else ""
+
+
+def restarted_in_range() -> str:
+    """shifts-1, with a scope that is the range's own prefix."""
+    return "the range has the lost tenant's time" if owner(replace_cluster("10.0.0.0/24"), 100) == "office" else ""
+
+
+def reserved_over_range() -> str:
+    """reserves-1: a program's scope is another source's range for a while. In the control it is a part of that."""
+    c, p = office(), Program()
+    other(c, [acquire("0.0.0.0/0", "internet")], 400, "default")
+    p.step([], [], 100)
+    p.scope("10.0.0.0/25" if CONTROL else "10.0.0.0/24")
+    p.step([], [], 200)
+    p.scope("10.0.0.0/30")
+    p.step([], [], 400)
+    return "a range that was never released has lost its addresses to a wider one" if owner(c, 300) == "internet" else ""
+
+
+def reserved_for_ever() -> str:
+    """reserves-2: a program with Resumes restarts with a narrower scope. In the control it narrows that as it runs."""
+    c, p = office(), Program(resumes=True, scope="10.0.0.0/25")
+    p.step([], [], 200)
+    if not CONTROL:
+        p.kill()
+        p = Program(resumes=True)
+    p.scope("10.0.0.0/30")
+    p.step([], [], 400)
+    return "" if owner(c, 300) == "office" else "a prefix that has left the scope is still leased to nobody"
+
+
+def ousted_unmarked() -> str:
+    """ousted-1: a program restarts beside another source's claim that yields for good. In the control it has Resumes."""
+    c, p = office(), Program()
+    claims(c, "machines", 100, claim(IP, "billing", 0, yields="for_good"))
+    p.step([], [], 100)
+    p.kill()
+    Program(resumes=CONTROL).step([], [], 400)
+    a = c.ask(0, "/v1/whois", address=IP, at=time.time() // 10 * 10 + 15)
+    return "" if a["service"] == "billing" or "leases_unwatched" in codes(a) else "a claim has no owner after the gap, and no notice says why"
+
+
+def delayed_past_fence() -> str:
+    """fence-1: a copy of an acquire comes once the restore has settled. In the control it has the old cluster_id."""
+    old = Cluster().up()
+    former = say(old, [], 100)["cluster_id"]
+    archive, cart = backup(old), acquire(IP, "cart", time.time() - BASE)
+    say(old, [cart, release(IP, "cart", time.time() - BASE)])
+    c = restore(old, archive)
+    first = say(c, [])
+
+    def beat() -> Any:
+        due = say(c, [], cluster_id=first["cluster_id"])["restored_at"]
+        return say(c, [], time.time() - BASE, cluster_id=first["cluster_id"], listed=due)
+
+    wait("the restore to settle", lambda: beat().get("settled_before", "") > iso(secs(first["restored_at"]) + 10), 120, 1)
+    say(c, [cart], **({"cluster_id": former} if CONTROL else {}))
+    beat(), beat()
+    return "a tenant whose release was lost is back for good" if owner(c, time.time() - BASE) == "cart" else ""
 
 
 def borrowed_line() -> str:

@@ -27,7 +27,7 @@ def end_gap(k):
 
 
 def role():
-    "A pod is a gateway for a part of a long stop, and its hops stay its own, with a notice. The control has no stop."
+    "A pod is a gateway for a part of a long stop, in which its status is written too. The control has no stop."
     k, began = two_pods()
     k.run("db-0", "db", "10.244.1.7", ago=600)
     agent = k.agent(delay="10s")
@@ -40,9 +40,7 @@ def role():
     k("PATCH", "pods/cart-0?fieldManager=annotate", {"metadata": {"annotations": None}})
     k.status("cart-0", POD, container(running(began)))
     end_gap(k)
-    edges, notices = final(t0, t0 + 9)
-    hops = edges["web", "cart"] == edges["cart", "db"] == 18 and "leases_unwatched" in notices
-    verdict(edges["web", "db"] != 18 if CONTROL else not hops, f"the pod's calls give {edges}, with the notices {notices}")
+    verdict(final(t0, t0 + 9)[0]["web", "cart"], "calls that a gateway relayed to db end at it as a service")
 
 
 def selected():
@@ -160,6 +158,37 @@ def new_prefix():
     await_owner(POD, prefix + "default/cart")
     who = until("settling", lambda: (w := api(f"whois?address={POD}&at={iso(t0 + 5)}"))["settled"] and w)
     verdict(who.get("service") != "default/cart", f"a pod that never changed has no owner between the backup and the new prefix: {who}")
+
+
+def late_bookmarks() -> None:
+    "Nothing changes but a ConfigMap, and etcd sends progress notices as seldom as by default. In the control it sends them every 5 s."
+    k = Kube(notices="5s" if CONTROL else "10m")
+    start_map()
+    k.ready().node("n1", "192.168.0.1")
+    k.run("web-0", "web", WEB, ago=600)
+    static("172.20.0.9 db\n")
+    k.agent(delay="10s")
+    await_owner(WEB, "default/web")
+    t0 = next_window() + 20
+    while time.time() < t0 + 20:
+        k("POST", "configmaps", {"metadata": {"generateName": "other-"}})
+        calls(1, (WEB, "172.20.0.9:5432"))
+    verdict(final(t0, t0 + 19)[0]["web", "(unattributed)"], "a static line has no owner beside a healthy Kubernetes cluster")
+
+
+def server_restart() -> None:
+    "Nothing changes but a ConfigMap, and the API server restarts. In the control it runs on."
+    k, _ = two_pods()
+    k("POST", "services", {"metadata": {"name": "shop"}, "spec": {"clusterIP": FRONT, "selector": {"live": "yes"}, "ports": [{"port": 80}]}})
+    static("172.20.0.9 db\n")
+    k.agent(delay="10s")
+    await_owner(FRONT, "default/cart")
+    time.sleep(10)
+    k("POST", "configmaps", {"metadata": {"name": "other"}})
+    CONTROL or stop(k.server, signal.SIGKILL)
+    t0 = window_of((WEB, FRONT + ":80"), (WEB, "172.20.0.9:5432"))
+    CONTROL or k.serve()
+    verdict(final(t0, t0 + 9)[0]["web", "(unattributed)"], "a Service or a static line has no owner while the API server restarts")
 
 
 globals()[sys.argv[1].replace("-", "_")]()

@@ -215,7 +215,7 @@ def container(state, name="c", restarts=0, last=None):
 
 
 class Kube:
-    def __init__(self, name="k8s", index=0, services="10.96.0.0/16"):
+    def __init__(self, name="k8s", index=0, services="10.96.0.0/16", notices="5s"):
         self.name, self.dir, self.port, self.services = name, f"{D}/{name}", PORT + 200 + 10 * index, services
         self.url, self.etcd = f"https://127.0.0.1:{self.port}", f"http://127.0.0.1:{self.port + 1}"
         os.makedirs(self.dir, exist_ok=True)
@@ -241,7 +241,7 @@ class Kube:
             "default=" + peer,
             "--unsafe-no-fsync",
             "--experimental-watch-progress-notify-interval",
-            "5s",
+            notices,
         )
         self.serve()
 
