@@ -10,6 +10,6 @@
 
 **Fix.** The 400 is gone: nothing is refused that settling waits for.
 
-**Cost.** Such input can fill a node again, so [k-4](bug-k-4.md) and [hulls-3](bug-hulls-3.md) are open.
+**Cost.** Such input could fill a node again. Since 0.6.0 it [waits for more memory](room-to-end.md) instead.
 
 **Test.** `TestAFloodIsRefusedOnlyAheadOfSettlingOrWhenFullAndStopsNoOtherSource` in `internal/leases/control`.

@@ -67,3 +67,11 @@ No such order deletes history, and the commands and the Go client always take a 
 
 Three scripts' checks changed with the answer that they expect. history-3 asks for the notice, where it asked for the flows in the totals.
 moves-5 reads by a command, where it read the node's own label. backup-11 asks for the replaced value, where it asked for the later one to stand.
+
+## The review refused both limits
+
+A limit's answer must claim neither history. With all clocks behind, the node says `"stale": false` and its scrapes say that they are up. After clocks are set back,
+`leasemap failing` also exits with 0 and no warning, since its range is final. Nor are the inputs those of a sound cluster then: `final_before` is ahead of the clock.
+
+A delayed order's two histories do have the same inputs, but the cluster acts on one of them, and its answer goes to a sender that has gone.
+A delayed retirement ends the leases of a source that was declared since, and is told only `ok`. Refusing orders with no ticket would end it. Its script again asks for the later order to stand.

@@ -96,6 +96,29 @@ def kept_role() -> str:
     return "a backend that was never a middlebox is taken for one" if any(e["unresolved"] for e in view(c, "edges", 100, 110)["edges"]) else ""
 
 
+def ended_role() -> str:
+    """roles-1: a proxy has no pods at the upgrade, and its service also has a plain job. In the control the cluster is new all along."""
+    c = Cluster(program=LEASEMAP if CONTROL else os.environ["LEASEMAP_OLD"], flags=["--outage-pause", "3s"]).up()
+    leases = [acquire(IP, "cart"), acquire("10.0.0.2", "gw", role="gateway"), acquire("10.0.0.3", "envoy", role="proxy"), acquire("10.0.0.4", "checkout")]
+    leases += [acquire("10.0.0.5", "envoy", workload="renew-certificates"), release("10.0.0.3", "envoy", 100)]
+    for service, port, backend in ("gw", 443, "envoy"), ("envoy", 80, "checkout"):
+        leases.append({"kind": "route", "time": at(0), "service": service, "port": port, "backend": backend, "backend_port": 80})
+    other(c, leases, 7200)
+    send_flows(c, [flow(t, IP, "10.0.0.2", 443, failed=True) for t in range(7000, 7030)], 7200)
+    time.sleep(35)  # The proxy's lease is archived.
+    upgrade(c, LEASEMAP)
+    other(c, [], 7500)
+    flows = [flow(t, IP, "10.0.0.2", 443, failed=True) for t in range(7300, 7330)]
+    c.post("/v1/flows", {"source": "probe", "run": "r", "seq": 2, "complete_before": at(7500), "flows": flows})
+    final(c, 7500)
+    answers = [view(c, "edges", t, t + 30, callee="checkout") for t in (7000, 7300)]
+    callers = [[e["caller"] for e in a["edges"] or []] for a in answers]
+    print(
+        "checkout's callers before and after the upgrade:", callers, [codes(a) for a in answers], [[f["caller"] for f in a["failing"] or []] for a in answers]
+    )
+    return "" if callers[0] == callers[1] else "the upgrade has ended a true role, so checkout has lost its caller"
+
+
 def sealed_targets() -> str:
     """disks-6: release 0.4.1, of which one node takes snapshots early, is upgraded by way of $LEASEMAP_OLD. The control skips that release."""
     c = Cluster(flags=["--outage-pause", "3s"])
