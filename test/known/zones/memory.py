@@ -46,16 +46,15 @@ def test():
         fleet(a)
     epoch = MODE == "route-claims" and a.leases(first, open=True, run="r")["epoch"]
     lasting = MODE in ("ports", "route-claims")
-    limit = 15 if lasting else 120
     for n in range(rounds):
         t = first + 60 * n if MODE == "unprobed" or epoch else time.time()
         if MODE == "pairs":
             code, answer = a.post("/v1/flows", batch(n + 1, t, *calls(n, stamp(t))), limit=40)
         elif epoch:
             request = {"source": "sched", "run": "r", "epoch": epoch, "revision": n + 1, "complete_before": stamp(t), "claims": claims(n, t)}
-            code, answer = a.post("/v1/leases", request, limit=limit)
+            code, answer = a.post("/v1/leases", request, limit=15)
         else:
-            code, answer = a.post("/v1/leases", {"source": "sched", "complete_before": stamp(t), "events": events(n, stamp(t))}, limit=limit)
+            code, answer = a.post("/v1/leases", {"source": "sched", "complete_before": stamp(t), "events": events(n, stamp(t))}, limit=15)
         if dead(ns):
             return f"{dead(ns)} died after {n * COUNT} records"
         if code != 200:
