@@ -94,6 +94,8 @@ type mirror[T any] struct {
 	log    *slog.Logger
 	// optional is true for a resource that the cluster may lack, or that the account may not be allowed to read.
 	optional bool
+	// audited is true if a watch that stalls is checked against the API server's cache, so that views say when it went unheard.
+	audited bool
 
 	// The goroutine of run owns these.
 	version string // Empty if a list is needed.
@@ -109,6 +111,8 @@ type mirror[T any] struct {
 	caughtUp bool
 	// stalled is the version at which a watch brought nothing, until the list that follows.
 	stalled string
+	// owed is the last version at which a stalled watch was found to be behind the cache that serves it.
+	owed string
 	// needless counts the lists after a stall that found nothing new.
 	needless int
 	// refused is when an unbroken run of refusals of an optional resource began.
@@ -157,7 +161,7 @@ type view[T any] struct {
 	// relisted is true if objects may have come and gone unseen since then.
 	relisted bool
 	cursor   string
-	// unheard is true if a list that showed no change has stood in for a silent watch since then.
+	// unheard is true if a list that showed no change has stood in since then for a watch that owed something.
 	unheard bool
 }
 
@@ -311,7 +315,7 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 	}
 	// Nothing differs, so the watch goes on where it was, and brings whatever came and went meanwhile.
 	if stalled != "" && len(changed) == 0 && len(m.objects) == had && atLeast(m.version, stalled) {
-		m.version, seamless, m.unheard = stalled, true, true
+		m.version, seamless, m.unheard = stalled, true, m.unheard || m.owed == stalled
 		m.noteNeedless()
 	}
 	if len(m.objects) == 0 {
@@ -379,10 +383,14 @@ func (m *mirror[T]) follow(ctx context.Context) error {
 		m.idle = 0 // The watch has yet to be asked for what happened in the break.
 	}
 	if m.idle >= 2 && len(m.marks) > 0 && time.Since(m.marks[0].at) > stallLimit {
-		if watching {
-			m.stalled = m.version
+		if !watching {
+			return errRelist
 		}
-		return errRelist
+		if m.owed == m.version || !m.audited || !m.isBehindCache(ctx) {
+			m.stalled = m.version
+			return errRelist
+		}
+		m.owed = m.version // It may have only just come, so the watch is asked once more.
 	}
 	began, unbroken := time.Now(), m.unbroken
 	m.unbroken = false
@@ -417,6 +425,14 @@ func (m *mirror[T]) follow(ctx context.Context) error {
 		m.idle++
 	}
 	return m.consume(w, due)
+}
+
+// isBehindCache reports whether the API server may have something that the watch has not brought. A list
+// at version 0 has the version of the cache that serves watches, which changes of other kinds do not raise.
+func (m *mirror[T]) isBehindCache(ctx context.Context) bool {
+	// Such a list ignores its limit, so it asks for a name that no object can have.
+	cached, err := m.list(ctx, metav1.ListOptions{ResourceVersion: "0", Limit: 1, FieldSelector: "metadata.name=-"})
+	return err != nil || !atLeast(m.version, cached.(metav1.ListInterface).GetResourceVersion())
 }
 
 // consume applies a watch's events until it ends. One that ends before it is due has been broken.

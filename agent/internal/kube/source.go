@@ -100,6 +100,7 @@ func New(config *rest.Config, serviceLabel string, log *slog.Logger) (*Source, e
 	s := &Source{serviceLabel: serviceLabel, log: log, core: core, now: time.Now, deletedControllers: map[*controller]time.Time{}}
 	s.pods = addMirror(s, resourceOf("pods", core.Pods("")), s.reducePod)
 	s.pods.succeed, s.pods.loses, s.pods.listed = (*pod).succeed, (*pod).loses, s.datePod
+	s.pods.audited = true
 	s.nodes = addMirror(s, resourceOf("nodes", core.Nodes()), reduceNode)
 	s.ciliumNodes = addMirror(s, resourceOf(ciliumNodes.Resource, custom.Resource(ciliumNodes)), reduceCiliumNode)
 	s.ciliumNodes.optional = true

@@ -4,6 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"strconv"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -118,7 +120,7 @@ func TestQuietWatchMissesNoPod(t *testing.T) {
 		h := &history{}
 		h.add(watch.Added, "db")
 		silent := true // The store's version passes, and no bookmark says so.
-		m := &mirror[string]{log: slog.New(slog.DiscardHandler), reduce: func(o runtime.Object) string { return o.(*corev1.Pod).Name }}
+		m := &mirror[string]{audited: true, log: slog.New(slog.DiscardHandler), reduce: func(o runtime.Object) string { return o.(*corev1.Pod).Name }}
 		m.resource = resource{list: h.list, watch: func(ctx context.Context, o metav1.ListOptions) (watch.Interface, error) {
 			h.change(func() {
 				if silent {
@@ -147,6 +149,35 @@ func TestQuietWatchMissesNoPod(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		if !m.take().relisted {
 			t.Error("a list that has what the watch did not bring counts as missing nothing")
+		}
+		cancel()
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestWatchOfPodsThatDoNotChangeIsNotUnheard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var store atomic.Int64 // Other kinds raise the store's version, and the cache of pods is not told.
+		m := &mirror[string]{audited: true, log: slog.New(slog.DiscardHandler)}
+		m.list = func(_ context.Context, o metav1.ListOptions) (runtime.Object, error) {
+			version := "1"
+			if o.ResourceVersion != "0" {
+				version = strconv.FormatInt(store.Add(1), 10)
+			}
+			return &corev1.PodList{ListMeta: metav1.ListMeta{ResourceVersion: version}}, nil
+		}
+		m.watch = func(context.Context, metav1.ListOptions) (watch.Interface, error) {
+			w := watch.NewFake()
+			time.AfterFunc(watchSeconds*time.Second, w.Stop)
+			return w, nil
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		go m.run(ctx)
+		time.Sleep(time.Second / 2)
+		m.take()
+		time.Sleep(time.Minute)
+		if v := m.take(); v.relisted || v.unheard || time.Since(v.known) > 10*time.Second {
+			t.Errorf("relisted is %v, unheard is %v, and the mirror knows up to %v ago", v.relisted, v.unheard, time.Since(v.known))
 		}
 		cancel()
 		time.Sleep(time.Minute)
