@@ -22,6 +22,8 @@ The agents tried to date edits that they had not seen: by `managedFields` in Kub
 
 Two other reads of `managedFields` stay, as both only narrow a doubt: the last status write of a pod that has ended, and the write that a watch has just brought of a hand-written slice.
 
+A third is for upgrades. Release 0.4.0 saved no cursor, and 0.4.1 and 0.5.0 none for nodes and EndpointSlices, so the rule at first took the upgrade's stop from all of those, and from every route of 0.4.0. In the first list after such an upgrade, an object whose writes on record all came before the old release's last snapshot counts as unchanged.
+
 Making every remembered backend only possible after any restart was not built. A restart that catches up sees every version, and an outage would lose its page to a rollout of the agent.
 
 ## What the generated test found

@@ -42,6 +42,20 @@ func asMade(o metav1.Object, field string) bool {
 	})
 }
 
+// predatesUpgrade stands in for the cursor that an earlier release did not save. It reports whether all of an object's writes on
+// record came before that release's last snapshot. As with asMade, that vouches only for the fields that the object has.
+func (s *Source) predatesUpgrade(o metav1.Object) bool {
+	written := max(created(o), lastWrite(o, ""), lastWrite(o, "status"))
+	return s.partCursor && len(o.GetManagedFields()) > 0 && written.Add(ledger.Rounding) <= s.recalled
+}
+
+// podPredatesUpgrade leaves out a pod that may have had a service label, or routes for its role, and lost them again.
+func (s *Source) podPredatesUpgrade(o metav1.Object) bool {
+	notes := o.GetAnnotations()
+	return s.predatesUpgrade(o) && (s.serviceLabel == "" || o.GetLabels()[s.serviceLabel] != "") &&
+		(notes[roleAnnotation] == "" || notes[routesAnnotation] != "")
+}
+
 // datePod dates a listed pod. One that was not missed has been as it is since the last snapshot. One that
 // was keeps its address, unless its label or its role is not as it was made.
 func (s *Source) datePod(p *pod, o metav1.Object, missed bool) {

@@ -91,7 +91,9 @@ type mirror[T any] struct {
 	loses func(next, earlier T) bool
 	// listed, if set, is given each object of a list that no watch ran up to, and whether its version is new since the last that the source had.
 	listed func(reduced T, o metav1.Object, missed bool)
-	log    *slog.Logger
+	// predates goes with listed. With no cursor, it reports whether an earlier process had an object of the first list as it is.
+	predates func(metav1.Object) bool
+	log      *slog.Logger
 	// optional is true for a resource that the cluster may lack, or that the account may not be allowed to read.
 	optional bool
 	// audited is true if a watch that stalls is checked against the API server's cache, so that views say when it went unheard.
@@ -337,6 +339,7 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 func (m *mirror[T]) noteListed(reduced T, o metav1.Object, list metav1.ListInterface, seamless bool) {
 	if m.listed != nil && !seamless {
 		had := m.objects == nil && m.cursor != "" && atLeast(m.cursor, o.GetResourceVersion()) && atLeast(list.GetResourceVersion(), m.cursor)
+		had = had || m.objects == nil && m.cursor == "" && m.predates(o)
 		m.listed(reduced, o, !had)
 	}
 }

@@ -50,6 +50,8 @@ type Source struct {
 	now func() time.Time
 	// recalled is the time up to which an earlier process had every change, or 0.
 	recalled hop.Time
+	// partCursor is true if that process was of a release that saved no cursor for some resources.
+	partCursor bool
 
 	pods        *mirror[*pod]
 	nodes       *mirror[[]*ledger.Holder]
@@ -109,6 +111,7 @@ func New(config *rest.Config, serviceLabel string, log *slog.Logger) (*Source, e
 	s.nodes.succeed, s.services.succeed, s.endpoints.succeed = s.noteNodeEdits, s.noteServiceEdits, s.noteEndpointEdits
 	s.nodes.loses, s.services.loses, s.endpoints.loses = nodeLoses, (*service).loses, (*endpoints).loses
 	s.nodes.listed, s.endpoints.listed = s.dateNode, s.dateEndpoints
+	s.pods.predates, s.nodes.predates, s.endpoints.predates = s.podPredatesUpgrade, s.predatesUpgrade, s.predatesUpgrade
 	// The slices that Kubernetes makes from selectors list only pods.
 	s.endpoints.selector = discoveryv1.LabelManagedBy + "!=endpointslice-controller.k8s.io"
 	for kind, k := range controllerKinds {
@@ -156,7 +159,7 @@ func (s *Source) Run(ctx context.Context, cfg ledger.Config) error {
 
 func (s *Source) recall(r ledger.Record) {
 	s.recorded, s.entry, s.unreachable, s.reserved = r.Owner, r.Entry, r.Unreachable, r.Reserved
-	s.recalled = r.Known
+	s.recalled, s.partCursor = r.Known, r.PartCursor
 }
 
 // snapshot's holders are good until its next call.

@@ -87,6 +87,8 @@ type book struct {
 	scope     scopeCache
 	// lost is true until the first round of a book that replaces a lost one.
 	lost bool
+	// partCursor is true for a book of release 0.5.0 or earlier.
+	partCursor bool
 	// stays has the tenancies by workload. It is made when needed, and dropped by each round.
 	stays map[string][]placed
 }

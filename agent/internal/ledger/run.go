@@ -59,7 +59,7 @@ func Run(ctx context.Context, cfg Config, look func() (Snapshot, error)) error {
 		cfg.Recall(Record{
 			Owner:       func(h *Holder) (Owner, bool) { return s.book.recorded(h) },
 			Entry:       func(roster string, a Address) Entry { return s.book.entry(roster, a.Range, a.Written) },
-			Unreachable: s.book.unreachable(), Reserved: s.book.Reserved, Known: s.book.Known,
+			Unreachable: s.book.unreachable(), Reserved: s.book.Reserved, Known: s.book.Known, PartCursor: s.book.partCursor,
 		})
 	}
 	if cfg.Resume != nil {

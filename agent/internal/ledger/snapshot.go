@@ -63,6 +63,8 @@ type Record struct {
 	// Reserved and Known are those of the last snapshot.
 	Reserved map[string]hop.Time
 	Known    hop.Time
+	// PartCursor says that an earlier release wrote the directory, which had no Cursor for some resources, or for any.
+	PartCursor bool
 }
 
 // A Cursor says where in the scheduler's own history a snapshot stands, so that a source that has been stopped can go on from there.

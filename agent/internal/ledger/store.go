@@ -83,8 +83,8 @@ func (s *store) load() (*book, error) {
 	default:
 		err = s.replay(func(line []byte, inLastRound bool) bool { return b.apply(line, inLastRound, texts) })
 	}
-	if err == nil && header.Version <= 4 { // Those did not record what they dropped.
-		b.Dropped = b.Dropped.hull(Span{1, b.Stated})
+	if err == nil && header.Version <= 4 { // Those did not record what they dropped, nor a whole cursor.
+		b.Dropped, b.partCursor = b.Dropped.hull(Span{1, b.Stated}), true
 	}
 	return b, err
 }

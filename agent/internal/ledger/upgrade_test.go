@@ -223,3 +223,13 @@ func TestStopInWhichHoldersBecameFrontsIsStillTheirs(t *testing.T) {
 	}
 	b.wantNoneLate()
 }
+
+func TestOnlyDirectoriesBeforeVersion5HaveAPartOfACursor(t *testing.T) {
+	for fixture, want := range map[string]bool{"version1": true, "version3": true, "version4": true, "version5": false} {
+		b := newBench(t)
+		b.copyDir("testdata/" + fixture)
+		if b.restart(); b.source.book.partCursor != want {
+			t.Errorf("%s: partCursor is not %v", fixture, want)
+		}
+	}
+}
