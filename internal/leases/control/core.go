@@ -105,6 +105,8 @@ type state struct {
 	// PausedUntil is when its first pause ends at the latest. It settles nothing in that either.
 	PausedUntil time.Duration `cbor:",omitempty"`
 	Unvouched   unvouched     `cbor:",omitzero"`
+	// OustedDue is when to look for ousted claims again, or 0 if there are none.
+	OustedDue hop.Time `cbor:",omitempty"`
 }
 
 // A core applies entries. It has no clock and does no I/O, so its state is a

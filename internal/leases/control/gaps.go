@@ -2,8 +2,10 @@ package control
 
 import (
 	"bytes"
+	"maps"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -135,7 +137,30 @@ func (c *core) doubtNews(since lease.Extent) {
 //
 // Invariant: a window in which that takes an owner has a notice, since that owner's callers are hidden there.
 func (c *core) doubtGap(since lease.Extent, s *leaseSource, g *gap, span Span) bool {
-	return c.noteGap(c.table.DoubtGap(c.Position, since, s.Name, g.In, span.From, span.To), s, g.Cause, span)
+	taken := c.table.DoubtGap(c.Position, since, s.Name, g.In, span.From, span.To)
+	if taken {
+		c.OustedDue = 1
+	}
+	return c.noteGap(taken, s, g.Cause, span)
+}
+
+// The notice on ousted claims is renewed this often, and reaches twice as far, so that it has the open windows too.
+const oustedRenewal = 30 * time.Second
+
+// noteOusted follows a request, and keeps a notice on the claims that a gap has left only possible, for as long as they last.
+func (c *core) noteOusted(now hop.Time) {
+	if c.OustedDue == 0 || now < c.OustedDue {
+		return
+	}
+	ousted := c.table.Ousted()
+	c.OustedDue = 0
+	for _, source := range slices.Sorted(maps.Keys(ousted)) {
+		c.OustedDue = now.Add(oustedRenewal)
+		c.note(Notice{
+			Code: LeasesUnwatched, Source: source, From: ousted[source], To: now.Add(2 * oustedRenewal),
+			Detail: "has not revised its claims that yield for_good since another source's gap",
+		})
+	}
 }
 
 // noteGap gives a notice to a gap that has taken an owner, and returns whether it has.

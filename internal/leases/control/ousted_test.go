@@ -36,3 +36,25 @@ func TestAClaimThatALostTenantMayHaveEndedIsOnlyPossibleUntilItIsRevised(t *test
 		})
 	}
 }
+
+func TestAClaimThatAGapHasLeftOnlyPossibleHasANoticeUntilItIsRevised(t *testing.T) {
+	s, spare := newScenario(t), claimed(50, 0, "spare")
+	spare.Yields = api.YieldForGood
+	opened, _ := s.try(api.LeaseRequest{Source: "a", Open: true, Run: "first", CompleteBefore: at(900), Claims: []api.Claim{spare}})
+	gap := []api.Unreported{{Period: between([2]int{950, 960})}}
+	other, _ := s.try(api.LeaseRequest{Source: "b", Open: true, Run: "first", CompleteBefore: at(990), Unreported: gap})
+	later := func(holder string, notices int) {
+		t.Helper()
+		s.run(100)
+		s.send(api.LeaseRequest{Source: "b", Epoch: other.Epoch, CompleteBefore: at(s.now)})
+		s.wantHolders(s.now, holder)
+		if got := s.view().NoticesIn(sec(s.now), sec(s.now+10)); len(got) != notices || notices > 0 && (got[0].Code != LeasesUnwatched || got[0].Source != "a") {
+			t.Fatalf("at %d s the notices are %v, want %d", s.now, got, notices)
+		}
+	}
+	later("", 1)
+	later("", 1)
+	spare.Yields = api.YieldNever
+	s.send(api.LeaseRequest{Source: "a", Epoch: opened.Epoch, Revision: 1, Claims: []api.Claim{spare}})
+	later("spare", 0)
+}

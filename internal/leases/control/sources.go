@@ -321,6 +321,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 		c.hear(s, r, newest)
 	}
 	c.table.FollowOusted(c.Position, before, c.fixedFor(s))
+	c.noteOusted(r.Arrived)
 	c.followStray(s, r, known)
 	c.unvouchStray(s, r, before)
 	c.closeFence(s)

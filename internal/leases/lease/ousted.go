@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
@@ -59,4 +60,20 @@ func (t *Table) FollowOusted(at Position, since Extent, fixedBefore hop.Time) {
 	if len(doubts) > 0 {
 		t.addDoubts(at, doubts, fixedBefore)
 	}
+}
+
+// Ousted returns, for each source whose claims have such a doubt, when the first of those begins. It reads all records in memory.
+func (t *Table) Ousted() map[string]hop.Time {
+	first := map[string]hop.Time{}
+	for r := range t.recordsSince(Extent{}) {
+		if !r.is(isClaim) || r.is(superseded) || r.party == 0 || r.yields() != yieldForGood {
+			continue
+		}
+		if last, c := t.store.newestRevision(&r); last.ref == r.ref && c.Sure.Until == hop.Forever {
+			if source, from := t.sources.name(r.source), t.oustedFrom(&r, c.terms); from < cmp.Or(first[source], hop.Forever) {
+				first[source] = from
+			}
+		}
+	}
+	return first
 }
