@@ -20,3 +20,18 @@ its formats reuse that release's version numbers for other bytes, so they must b
 | Sign-in by OpenID Connect | Built, and tested against a stand-in provider only |
 | Kept answers for a busy node | Built. One from before a cut is stale, but not partial |
 | `go install` outside a checkout, and a shorter manual | Built |
+
+## Brought back for 0.6.0
+
+One revert, 6de79cbf, brought it back. Taking it feature by feature had nothing to cut along, since most of it is edits to existing files with no history.
+The text merged quickly. The work was in what merged cleanly and was wrong: some thirty places where a fix of 0.5.1 assumed one fixed time,
+or one kind of record. [Each source's own fixed time](own-fixed-time.md) has most of them.
+
+| Left out | Why |
+|---|---|
+| Holds, a redesign of closing | 0.5.1 had fixed the same bugs another way, and its rules must stay to replay its logs |
+| The second rule for spared relays | It trades a needless page for a missed one |
+| The guess at the gaps between scopes | It can give a wrong owner. No scope now means every address |
+| The shorter manual | It lacks the facts of 0.5.1 |
+
+Regions stay [switched off](regions-switch.md). [`dropped-tests.txt`](dropped-tests.txt) lists tests of either parent that are gone, each with its reason.
