@@ -64,6 +64,19 @@ type Outage struct {
 	Victims []Victim
 }
 
+// A Record is an outage of one service, as one region has judged it from the calls that it counted.
+type Record struct {
+	// Region is where the service's callees are, or empty outside regions. Each region's are judged apart.
+	Service, Region string
+	Outage
+	// Many means that the service is many programs, as a range or a machine is. Its failed calls then explain nothing.
+	Many bool
+	// Coarse means that some of it was judged from counts by the hour.
+	Coarse bool
+	// Final means that it has ended, and that the windows which showed that are final. It then never changes.
+	Final bool
+}
+
 // A Victim is a path that an outage hurt. Its times lie within the outage's.
 type Victim struct {
 	Path
@@ -74,6 +87,8 @@ type Victim struct {
 	Recent Count
 	// Ports has, in order, up to maxPorts of those at which it has had bad calls.
 	Ports []uint16
+	// RejectedAt is the latest front or proxy at which its calls have failed, if any has.
+	RejectedAt string
 	// Behind means that only its middlebox's relays were seen to go wrong, so it has no bad calls of its own.
 	Behind bool
 }

@@ -26,6 +26,7 @@ type path struct {
 	// Last is its latest window with calls.
 	Cleared, Last hop.Window
 	Ports         []uint16
+	RejectedAt    string
 	// Released is its latest window with calls to addresses that the service no longer holds.
 	Released hop.Window
 	// Outage is the ID of the outage that it is in, or 0. Hurt is set once its own calls show that it is a victim.
@@ -98,6 +99,9 @@ func (j *judging) count(p *path, rows []Row, known bool) bool {
 		if part.Bad > 0 && r.Port != 0 && len(p.Ports) < maxPorts {
 			p.Ports = inserted(p.Ports, r.Port)
 		}
+		if part.Bad > 0 && r.RejectedAt != "" {
+			p.RejectedAt = r.RejectedAt
+		}
 		if part.Bad > 0 && r.Released {
 			p.Released = j.w.At
 		}
@@ -147,7 +151,7 @@ func (p *path) clear(n int, usual bool) {
 	}
 	p.Cleared, p.Cells = p.Cells[n-1].At, p.Cells[n:]
 	if len(p.Cells) == 0 {
-		p.Cells, p.Ports = nil, nil
+		p.Cells, p.Ports, p.RejectedAt = nil, nil, ""
 	}
 }
 

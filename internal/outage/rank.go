@@ -16,11 +16,7 @@ const (
 
 // A Ranked is an ongoing outage, with what is worked out on asking.
 type Ranked struct {
-	Outage
-	// Region is where the service's callees are. Each region's calls are judged apart.
-	Service, Region string
-	// Many means that the service is many programs, as a range or a machine is. Its failed calls then explain nothing.
-	Many bool
+	Record
 	// Root means that no other outage explains it.
 	Critical, Root bool
 }

@@ -70,7 +70,7 @@ func (s *scene) flows(n int, rows ...outage.Row) *scene {
 
 func (s *scene) ranked(service string) (all []outage.Ranked) {
 	for _, o := range s.state.Ongoing() {
-		all = append(all, outage.Ranked{Outage: o, Service: service})
+		all = append(all, outage.Ranked{Record: outage.Record{Outage: o, Service: service}})
 	}
 	return all
 }

@@ -52,7 +52,7 @@ func judge(s *outagetest.Story) verdict {
 				live, _ = outage.Step(live, &service.Open[w])
 			}
 			for _, o := range live.Ongoing() {
-				ongoing = append(ongoing, outage.Ranked{Outage: o, Service: service.Name})
+				ongoing = append(ongoing, outage.Ranked{Record: outage.Record{Outage: o, Service: service.Name}})
 				if slices.ContainsFunc(o.Victims, func(x outage.Victim) bool { return slices.Contains(service.Ghosts, x.Caller) }) {
 					v.ghosts++
 				}
@@ -147,13 +147,13 @@ func (c *score) addFault(service *outagetest.Service, f *outagetest.Fault, outag
 				}
 			}
 		}
-		c.check("a victim is listed", len(got) > 0, "%q had %d harmed calls", path, harm.Calls)
+		c.check("a victim is listed", len(got) > 0, "%v had %d harmed calls", path, harm.Calls)
 		times := "a victim has its times"
 		if f.Gradual {
 			times = "a decay's victim has its times"
-			c.check("a decay's victim has its end", foundLate, "%q in %.0f to %.0f; got %v", path, f.Since, f.Until, got)
+			c.check("a decay's victim has its end", foundLate, "%v in %.0f to %.0f; got %v", path, f.Since, f.Until, got)
 		}
-		c.check(times, found, "%q was harmed %d times from %.0f to %.0f, in %.0f to %.0f; got %v", path, harm.Calls, harm.First, harm.Last, f.Since, f.Until, got)
+		c.check(times, found, "%v was harmed %d times from %.0f to %.0f, in %.0f to %.0f; got %v", path, harm.Calls, harm.First, harm.Last, f.Since, f.Until, got)
 	}
 }
 
@@ -205,11 +205,11 @@ func (c *score) addOutage(service *outagetest.Service, o outage.Outage) {
 	c.check("counts are those of its time", o.Count == calls(service, o, nil), "the outage has %+v, not %+v", o.Count, calls(service, o, nil))
 	for _, v := range o.Victims {
 		inside := v.Since >= o.Since && (o.Until == 0 || v.Until != 0 && v.Until <= o.Until) && (v.Until == 0 || v.Since < v.Until)
-		c.check("a victim's times lie in its outage's", inside, "%q has %d to %d, in %d to %d", v.Path, v.Since, v.Until, o.Since, o.Until)
+		c.check("a victim's times lie in its outage's", inside, "%v has %d to %d, in %d to %d", v.Path, v.Since, v.Until, o.Since, o.Until)
 		if !v.Behind {
-			c.check("counts are those of its time", v.Count == calls(service, o, &v), "%q has %+v, not %+v", v.Path, v.Count, calls(service, o, &v))
+			c.check("counts are those of its time", v.Count == calls(service, o, &v), "%v has %+v, not %+v", v.Path, v.Count, calls(service, o, &v))
 			harmed := slices.ContainsFunc(service.Faults, func(f *outagetest.Fault) bool { return f.Victims[v.Path] != nil })
-			c.check("a victim was harmed", harmed || o.Kind == outage.Unrelayed || !caused, "%q has %+v", v.Path, v.Count)
+			c.check("a victim was harmed", harmed || o.Kind == outage.Unrelayed || !caused, "%v has %+v", v.Path, v.Count)
 		}
 	}
 }

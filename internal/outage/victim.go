@@ -104,7 +104,7 @@ func (p path) victims(o *open, n int, until hop.Window) []Victim {
 		}
 	}
 	all := p.Hurt.plus(p.Cells)
-	victims := []Victim{{Path: p.Path, Since: all.Since, Until: until, Count: all.Count, Ports: p.Ports}}
+	victims := []Victim{{Path: p.Path, Since: all.Since, Until: until, Count: all.Count, Ports: p.Ports, RejectedAt: p.RejectedAt}}
 	if until == 0 {
 		victims[0].Recent = p.Recent
 	}

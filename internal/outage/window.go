@@ -23,6 +23,10 @@ type Path struct {
 	Caller string
 	// Via has the middleboxes between the caller and the service, in order, with a newline between each two.
 	Via string
+	// Region is the caller's, or empty outside regions.
+	Region string
+	// Relay means that the caller is a middlebox, and the calls are its relays.
+	Relay bool
 }
 
 // Compare gives the order of rows.
@@ -30,7 +34,14 @@ func (p Path) Compare(q Path) int {
 	if p.Caller != q.Caller {
 		return cmp.Compare(p.Caller, q.Caller)
 	}
-	return cmp.Compare(p.Via, q.Via)
+	if p == q {
+		return 0
+	}
+	order := cmp.Or(cmp.Compare(p.Via, q.Via), cmp.Compare(p.Region, q.Region))
+	if order == 0 && q.Relay {
+		return -1
+	}
+	return cmp.Or(order, 1)
 }
 
 // A Row has some of a path's calls in one window. A path may have several.
@@ -41,6 +52,8 @@ type Row struct {
 	Port uint16
 	// Released means that the calls went to addresses with no owner, which this service held last.
 	Released bool
+	// RejectedAt is the front or proxy at which the bad calls failed, if they did not get as far as the service.
+	RejectedAt string
 
 	// Behind is set if the row is a middlebox's relay. It has the calls that went into the
 	// middlebox for this service, in order. The count is zero if no attempt to relay them was seen.
