@@ -66,6 +66,11 @@ func NewKey(caller, callee Party, port uint16) Key {
 	if !callee.KeepsPort() {
 		port = 0
 	}
+	return PortKey(caller, callee, port)
+}
+
+// PortKey is NewKey with the port kept, whatever the parties are.
+func PortKey(caller, callee Party, port uint16) Key {
 	if caller.Role() == Front {
 		caller -= Party(Front)
 	}

@@ -21,6 +21,13 @@ const (
 	Served
 	// Unserved rows count the errors that named an upstream and had no backend, by their client and that.
 	Unserved
+	// Failure rows count again each failed flow whose row of Flow has no port, by PortKey.
+	Failure
+	// Released rows count again each failed flow to an unattributed address that has had an owner, by
+	// PortKey, with the last owner as the callee.
+	Released
+	// Answered rows count good flows by PortKey, with no caller. One is above zero just if a flow succeeded at its port.
+	Answered
 
 	kinds
 )
@@ -33,6 +40,10 @@ func (k Kind) NeedsMatch() bool { return k == Witness || k == Undirected }
 
 // Logged reports whether rows of the kind are from the access log of one middlebox.
 func (k Kind) Logged() bool { return k >= Request && k <= Unserved }
+
+// ByPort reports whether rows of the kind count again, by PortKey, flows that rows of Flow have. They are in no
+// answer, are never collapsed, and are not kept by the hour.
+func (k Kind) ByPort() bool { return k >= Failure && k <= Answered }
 
 // NoMiddlebox is the Via of the requests that a sidecar logged, and of those that ended at their middlebox.
 const NoMiddlebox = Party(Front)
