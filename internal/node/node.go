@@ -21,6 +21,7 @@ import (
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/internal/node/backup"
+	"github.com/leasemap/leasemap/internal/outage/judge"
 )
 
 // The kinds of replicated group. Stored data depends on these numbers.
@@ -74,6 +75,7 @@ type Node struct {
 	surveys    platform.Lane
 	probes     probes
 	labels     labelsCopy
+	outages    *judge.Runner
 	stalls     stalls
 	crowdings  crowdings
 	leaseTurns turns
@@ -114,7 +116,7 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 	env = watchedEnv{env, disk}
 	n := &Node{cfg: cfg, env: env, disk: disk, timers: env.NewLane("retry"), surveys: env.NewLane("survey"), reading: platform.NewTurns(max(2, env.Cores()/2))}
 	n.rooms.byLog, n.routes = map[int]heardRoom{}, shard.NewRouteCache()
-	n.confirmed = env.NewLane("confirmed")
+	n.confirmed, n.outages = env.NewLane("confirmed"), judge.NewRunner(env, n)
 	n.probes.lane, n.labels.lane = env.NewLane("probes"), env.NewLane("labels")
 	cfg.Replica.Lag, cfg.Replica.Unwritable, cfg.Replica.HungRead = n.lag, disk.unwritable, disk.reads.tick
 	host, err := replica.Start(env, net, cfg.Replica, n.kinds())
@@ -146,6 +148,7 @@ func (n *Node) Stop(done func()) {
 		n.disk.lane.Close()
 		n.probes.lane.Close()
 		n.labels.lane.Close()
+		n.outages.Close()
 		done()
 	})
 }
