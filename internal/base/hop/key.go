@@ -86,6 +86,9 @@ func (k Key) Callee() Party { return Party(k >> (portBits + partyBits)) }
 // Port returns the callee's port, or 0 unless the callee keeps it.
 func (k Key) Port() uint16 { return uint16(k >> partyBits) }
 
+// WithPort returns k with another port, whatever the parties are.
+func (k Key) WithPort(port uint16) Key { return k&^((1<<portBits-1)<<partyBits) | Key(port)<<partyBits }
+
 // Shard returns which of n shards counts the hop. It hashes the whole hop, so a
 // service with many callers or callees is spread over all of them. Stored data
 // depends on this function.

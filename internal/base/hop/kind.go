@@ -1,5 +1,7 @@
 package hop
 
+import "time"
+
 // A Kind says which records some rows count. Every kind is joined, moved, stored and sealed
 // alike, and rows of different kinds never add up. Only those of Flow are in totals.
 // Stored data has these numbers.
@@ -21,13 +23,14 @@ const (
 	Served
 	// Unserved rows count the errors that named an upstream and had no backend, by their client and that.
 	Unserved
-	// Failure rows count again each failed flow whose row of Flow has no port, by PortKey.
+	// Failure rows count again each failed flow whose row of Flow has no port.
 	Failure
-	// Released rows count again each failed flow to an unattributed address that has had an owner, by
-	// PortKey, with the last owner as the callee.
+	// Released rows count again each failed flow to an unattributed address, with its last owner as the callee. See ReleasedFor.
 	Released
-	// Answered rows count good flows by PortKey, with no caller. One is above zero just if a flow succeeded at its port.
+	// Answered rows count again, with no caller, each good flow whose row of Flow has no port.
 	Answered
+	// Relayed rows count again each flow from a middlebox whose row of Flow has no port.
+	Relayed
 
 	kinds
 )
@@ -43,7 +46,11 @@ func (k Kind) Logged() bool { return k >= Request && k <= Unserved }
 
 // ByPort reports whether rows of the kind count again, by PortKey, flows that rows of Flow have. They are in no
 // answer, are never collapsed, and are not kept by the hour.
-func (k Kind) ByPort() bool { return k >= Failure && k <= Answered }
+func (k Kind) ByPort() bool { return k >= Failure && k <= Relayed }
+
+// ReleasedFor is how long before a flow's window the last owner of its destination is sought. The lease
+// table keeps that much beyond retention, so every replica finds the same.
+const ReleasedFor = time.Hour
 
 // NoMiddlebox is the Via of the requests that a sidecar logged, and of those that ended at their middlebox.
 const NoMiddlebox = Party(Front)

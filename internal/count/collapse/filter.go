@@ -40,6 +40,7 @@ const (
 	Flows     Records = iota
 	Unmatched         // Witnesses and undirected flows.
 	AllRecords
+	ByPort // The kinds of that name.
 	// These pick the hop.Kind of the same name.
 	Requests
 	Served
@@ -54,7 +55,7 @@ func (r Records) Has(k hop.Kind) bool {
 	if r.Logged() {
 		return k == hop.Request+hop.Kind(r-Requests)
 	}
-	return r == Flows && k == hop.Flow || r == Unmatched && k.NeedsMatch() || r == AllRecords
+	return r == Flows && k == hop.Flow || r == Unmatched && k.NeedsMatch() || r == ByPort && k.ByPort() || r == AllRecords
 }
 
 // Everything picks every row, and AllEdges does so whatever its port and target.
