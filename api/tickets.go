@@ -5,10 +5,11 @@ const TicketsPath = "/v1/tickets"
 
 // TicketRequest is the body of POST /v1/tickets. It has exactly one order, and changes nothing.
 type TicketRequest struct {
-	Setting *SettingChange `json:"setting,omitempty"`
-	Source  *SourceChange  `json:"source,omitempty"`
-	Node    *NodeChange    `json:"node,omitempty"`
-	Upgrade *Upgrade       `json:"upgrade,omitempty"`
+	Setting  *SettingChange         `json:"setting,omitempty"`
+	Source   *SourceChange          `json:"source,omitempty"`
+	Node     *NodeChange            `json:"node,omitempty"`
+	Upgrade  *Upgrade               `json:"upgrade,omitempty"`
+	Expected *ExpectedFailureChange `json:"expected,omitempty"`
 }
 
 // Check returns the refusal that the request earns by its form alone, or nil.
@@ -20,8 +21,10 @@ func (r TicketRequest) Check() *Error {
 		return r.Source.Check()
 	case r.Upgrade != nil && r == TicketRequest{Upgrade: r.Upgrade}:
 		return r.Upgrade.Check()
+	case r.Expected != nil && r == TicketRequest{Expected: r.Expected}:
+		return r.Expected.Check()
 	case r.Node == nil || r != TicketRequest{Node: r.Node}:
-		return Errorf(CodeInvalid, "a ticket is for exactly one of setting, source, node and upgrade")
+		return Errorf(CodeInvalid, "a ticket is for exactly one of setting, source, node, upgrade and expected")
 	case r.Node.Action == Override:
 		return Errorf(CodeInvalid, "an override takes no ticket")
 	}

@@ -45,6 +45,20 @@ func (c *Client) ChangeSource(ctx context.Context, change api.SourceChange) erro
 	}
 }
 
+// ExpectedFailures lists the failures that have been declared harmless.
+func (c *Client) ExpectedFailures(ctx context.Context) (answer api.ExpectedFailuresAnswer, err error) {
+	err = c.Get(ctx, api.ExpectedFailuresPath, nil, &answer)
+	return answer, err
+}
+
+// ChangeExpectedFailure adds or removes one. It needs the admin token, and takes effect at most once.
+func (c *Client) ChangeExpectedFailure(ctx context.Context, change api.ExpectedFailureChange) error {
+	if err := c.ticket(ctx, api.TicketRequest{Expected: &change}, &change.Ticket); err != nil {
+		return err
+	}
+	return c.Post(ctx, api.ExpectedFailuresPath, change, nil)
+}
+
 // ChangeNode drains or removes a node, or overrides its wait for its peers. It takes effect at
 // most once. An override goes to the first of the configured nodes and to no other, so that
 // must be the node that it names.

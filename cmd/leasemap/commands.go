@@ -27,6 +27,7 @@ func commands() []*cobra.Command {
 		newRegionsCommand(),
 		newLeasesCommand(),
 		newSettingsCommand(),
+		newExpectedCommand(),
 		newExportCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),

@@ -33,6 +33,8 @@ func describe(r api.TicketRequest) string {
 	switch {
 	case r.Setting != nil:
 		return fmt.Sprintf("set %q to %q", r.Setting.Name, r.Setting.Value)
+	case r.Expected != nil:
+		return fmt.Sprintf("%s failures of %s", r.Expected.Action, r.Expected.Calls())
 	case r.Upgrade != nil:
 		return fmt.Sprintf("finalize version %d", r.Upgrade.ClusterVersion)
 	case r.Source != nil:
@@ -122,6 +124,28 @@ func (n *Node) ChangeSource(c api.SourceChange, done func(*api.Error)) {
 		} else {
 			n.submitOrder(controlGroup, control.EncodeSourceChange(c, &t.Ticket), control.DecodeSourceResult, done)
 		}
+	})
+}
+
+// ExpectedFailures lists the failures that have been declared harmless.
+func (n *Node) ExpectedFailures() (api.ExpectedFailuresAnswer, *api.Error) {
+	view := n.currentView()
+	if view == nil {
+		return api.ExpectedFailuresAnswer{}, errStarting
+	}
+	return api.ExpectedFailuresAnswer{Expected: view.ExpectedFailures.List(view.Clock)}, nil
+}
+
+// ChangeExpectedFailure adds or removes one.
+func (n *Node) ChangeExpectedFailure(c api.ExpectedFailureChange, done func(*api.Error)) {
+	n.withTicket(api.TicketRequest{Expected: &c}, c.Ticket, done, func(t ticket) {
+		n.submitOrder(controlGroup, control.EncodeExpectedFailureChange(c, &t.Ticket), control.DecodeSourceResult, func(refusal *api.Error) {
+			if refusal != nil {
+				done(refusal)
+				return
+			}
+			n.catchUp(func(*control.View, *api.Error) { done(nil) }) // So that this node's next answer shows it.
+		})
 	})
 }
 

@@ -65,6 +65,8 @@ type state struct {
 	Regions       Regions        `cbor:",omitzero"`
 	Catalogue     Catalogue      `cbor:",omitzero"`
 
+	ExpectedFailures ExpectedFailures `cbor:",omitempty"`
+
 	Layout       hop.Layout
 	LayoutBefore hop.Time
 
@@ -182,6 +184,8 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 		err = c.table.TakeSurvey(*e.Names)
 	case e.Source != nil:
 		answer = c.obeySource(*e.Source, e.Ticket)
+	case e.ExpectedFailure != nil:
+		answer = c.obeyExpectedFailure(*e.ExpectedFailure, e.Ticket)
 	case e.Setting != nil:
 		answer = c.obeySetting(*e.Setting, e.Ticket)
 	default:
@@ -269,7 +273,7 @@ func (c *core) view() *View {
 		StartedAt: c.StartedAt, BeganAt: c.BeganAt, SkipSilent: c.SkipSilent, PausedFor: c.Paused,
 		Active: c.Active, Fleet: fleet, Mute: c.Mute, Slots: c.Slots, Moving: c.Moving, LastMove: c.Moves,
 		Layout: c.Layout, LayoutBefore: c.LayoutBefore, Announcements: c.Announcements,
-		Imports: c.Imports, ImportHolds: c.Imports.Sources(c.Uptime),
+		ExpectedFailures: c.ExpectedFailures, Imports: c.Imports, ImportHolds: c.Imports.Sources(c.Uptime),
 		WatchedSpans: c.Watched, WatchingFrom: c.Fleet.WatchingFrom, Unprobed: c.Unprobed,
 		LeaseSources: c.sourceList, Unfit: c.unfitSources(), Notices: c.Notices, Handovers: c.Churn.total(c.Clock), Names: c.table.NameCount(),
 		Catalogue: c.Catalogue, Regions: c.Regions, OwnLeasesBefore: c.ownLeasesBefore(), UntargetedBefore: c.UntargetedBefore,

@@ -30,7 +30,7 @@ type entry struct {
 	Names *[]byte `cbor:"10,keyasint,omitempty"`
 	// Look asks for the ticket of an order about the source that it names, if any.
 	Look *string `cbor:"11,keyasint,omitempty"`
-	// Ticket goes with Source or Setting.
+	// Ticket goes with Source, Setting or ExpectedFailure.
 	Ticket   *once.Ticket `cbor:"12,keyasint,omitempty"`
 	Crowding Crowding     `cbor:"20,keyasint,omitempty"`
 	// Expected goes with Leases, or with a cluster's first Tick.
@@ -46,6 +46,8 @@ type entry struct {
 	Untargeted hop.Time `cbor:"61,keyasint,omitempty"`
 	// Unprobed revises the services that it names.
 	Unprobed *UnprobedSearch `cbor:"60,keyasint,omitempty"`
+
+	ExpectedFailure *expectedFailureChange `cbor:"70,keyasint,omitempty"`
 
 	// Region may also go with a cluster's first Tick.
 	Region *RegionChange `cbor:"50,keyasint,omitempty"`

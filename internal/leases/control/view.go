@@ -26,6 +26,8 @@ type View struct {
 	Clock    hop.Time
 	Settings Settings
 
+	ExpectedFailures ExpectedFailures
+
 	// FixedBefore is the time before which no later entry changes an owner or a
 	// route: an older event that comes now counts only from here on.
 	FixedBefore hop.Time

@@ -96,6 +96,15 @@ func (n *fakeNode) Settings() (api.SettingsAnswer, *api.Error) {
 	return api.SettingsAnswer{Settings: []api.Setting{}}, nil
 }
 
+func (n *fakeNode) ExpectedFailures() (api.ExpectedFailuresAnswer, *api.Error) {
+	return api.ExpectedFailuresAnswer{Expected: []api.ExpectedFailure{}}, nil
+}
+
+func (n *fakeNode) ChangeExpectedFailure(c api.ExpectedFailureChange, done func(*api.Error)) {
+	n.record("%s %s", c.Action, c.Calls())
+	done(nil)
+}
+
 func (n *fakeNode) ChangeSetting(c api.SettingChange, done func(api.SettingChanged, *api.Error)) {
 	n.record("set %s", c.Name)
 	done(api.SettingChanged{Name: c.Name, Value: c.Value}, nil)

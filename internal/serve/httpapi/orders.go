@@ -73,6 +73,14 @@ func (s *server) postSource(_ http.ResponseWriter, r *http.Request, b *body) rep
 	return carryOut(r, refusal, c, s.Node.ChangeSource)
 }
 
+func (s *server) postExpectedFailure(_ http.ResponseWriter, r *http.Request, b *body) reply {
+	c, refusal := decodeOrder[api.ExpectedFailureChange](b)
+	if refusal == nil {
+		refusal = s.vouch(r.Context(), api.TicketRequest{Expected: &c}, &c.Ticket)
+	}
+	return carryOut(r, refusal, c, s.Node.ChangeExpectedFailure)
+}
+
 func (s *server) postNode(_ http.ResponseWriter, r *http.Request, b *body) reply {
 	c, refusal := decodeOrder[api.NodeChange](b)
 	if c.Action == api.Override { // It is for a node that can reach no log.

@@ -124,6 +124,9 @@ func (s *server) table() []*route {
 		path: "/v1/status", summary: "The cluster's health, and what holds the watermarks back",
 		ask: s.askStatus, answer: api.Status{},
 	}, &route{
+		path: api.ExpectedFailuresPath, summary: "The failures that have been declared harmless",
+		get: func(*http.Request) reply { return outcome(s.Node.ExpectedFailures()) }, answer: api.ExpectedFailuresAnswer{},
+	}, &route{
 		path: "/v1/settings", summary: "The settings that decide results or delete data",
 		get: func(*http.Request) reply { return outcome(s.Node.Settings()) }, answer: api.SettingsAnswer{},
 	}, &route{path: "/metrics", summary: "This node's metrics, for Prometheus", raw: s.metrics.Handler()}, &route{
@@ -152,6 +155,9 @@ func (s *server) table() []*route {
 	}, &route{
 		path: api.UpgradePath, summary: "Finalize an upgrade, by raising the cluster's version",
 		post: s.postUpgrade, room: s.orderRoom, request: api.Upgrade{}, answer: api.Done{},
+	}, &route{
+		path: api.ExpectedFailuresPath, summary: "Declare some failed calls harmless, or take that back",
+		post: s.postExpectedFailure, room: s.orderRoom, request: api.ExpectedFailureChange{}, answer: api.Done{},
 	}, &route{
 		path: "/v1/settings", summary: "Change a setting",
 		post: s.postSetting, room: s.orderRoom, request: api.SettingChange{}, answer: api.SettingChanged{},

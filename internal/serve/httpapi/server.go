@@ -44,6 +44,8 @@ type Node interface {
 	Finalize(api.Upgrade, func(*api.Error))
 	FlowSources(func([]api.Source, *api.Error))
 	Routing() api.Routing
+	ExpectedFailures() (api.ExpectedFailuresAnswer, *api.Error)
+	ChangeExpectedFailure(api.ExpectedFailureChange, func(*api.Error))
 	Settings() (api.SettingsAnswer, *api.Error)
 	ChangeSetting(api.SettingChange, func(api.SettingChanged, *api.Error))
 }

@@ -178,7 +178,7 @@ func TestEachTokenOpensOnlyItsOwnPaths(t *testing.T) {
 	allowed := map[string]string{
 		"POST /v1/regions": "", "POST /v1/regions/heartbeat": "regions", "POST /v1/regions/share": "regions", "POST /v1/regions/leases": "regions", "POST /v1/regions/probes": "regions",
 		"POST /v1/flows": "flows", "GET /v1/flows/stream": "flows", "GET /v1/flows/last": "flows", "POST /v1/leases": "leases", "GET /v1/routing": "read flows leases",
-		"GET /v1/imports": "flows leases read", "POST /v1/imports": "flows leases", "POST /v1/probed": "flows", "POST /v1/forwards": "flows", "POST /v1/sources": "", "POST /v1/settings": "", "POST /v1/nodes": "", "POST /v1/upgrade": "", "POST /v1/tickets": "", "POST /v1/init": "", "GET /debug/pprof/": "", "GET /v1/backup": "backup", "GET /v1/backup/cluster": "backup",
+		"GET /v1/imports": "flows leases read", "POST /v1/imports": "flows leases", "POST /v1/probed": "flows", "POST /v1/forwards": "flows", "POST /v1/sources": "", "POST /v1/settings": "", "POST /v1/expected": "", "POST /v1/nodes": "", "POST /v1/upgrade": "", "POST /v1/tickets": "", "POST /v1/init": "", "GET /debug/pprof/": "", "GET /v1/backup": "backup", "GET /v1/backup/cluster": "backup",
 	}
 	for _, rt := range f.server.routes {
 		line := rt.method + " " + rt.path
