@@ -2,9 +2,11 @@ package outage
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/leasemap/leasemap/internal/base/digraph"
+	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
 const (
@@ -14,42 +16,67 @@ const (
 	explainsBefore, explainsAfter = 6, 90
 )
 
-// A Ranked is an ongoing outage, with what is worked out on asking.
+// A Ranked is an outage, with what is worked out on asking.
 type Ranked struct {
 	Record
-	// Root means that no other outage explains it.
+	// CountedBy is the region that has judged it, and Imported means that only an import shows it.
+	CountedBy string
+	Imported  bool
+	// Root means that no other outage explains it. CausedBy has, in order, the services of those that do.
 	Critical, Root bool
+	CausedBy       []string
 }
 
 // Pages reports whether somebody should be woken. A fresh outage's cause may take
 // a window longer to show, and one that is recovering may be only slower than its cause.
-func (r *Ranked) Pages() bool { return r.Critical && r.Root && !r.Fresh && !r.Recovering }
+func (r *Ranked) Pages() bool {
+	return r.Until == 0 && r.Critical && r.Root && !r.Fresh && !r.Recovering && !r.Imported
+}
 
-// Rank sets Critical and Root. Expected reports whether a victim's bad calls are known to be harmless.
+// Rank sets Critical, Root and CausedBy. Expected reports whether a victim's bad calls are known to be harmless.
 func Rank(outages []Ranked, expected func(service string, v Victim) bool) {
 	setCritical(outages, expected)
 	all := make([]int, len(outages))
 	for i := range all {
 		all[i] = i
 	}
-	roots := digraph.Sinks(all, findCauses(outages, expected))
+	causes := findCauses(outages, expected)
+	roots := digraph.Sinks(all, causes)
 	for i := range outages {
-		outages[i].Root = roots[i]
+		var services []string
+		for _, cause := range causes[i] {
+			services = append(services, outages[cause].Service)
+		}
+		slices.Sort(services)
+		outages[i].Root, outages[i].CausedBy = roots[i], slices.Compact(services)
 	}
 }
 
-// shares returns the parts of a service's latest calls that an outage made go wrong, and that don't count.
+// shares returns the parts of a service's calls that an outage made go wrong, and that don't count. They are its
+// latest calls while the outage goes on, and afterwards all those of its time.
 func (r *Ranked) shares(expected func(string, Victim) bool) (bad, exempt float64) {
 	var counted, left Count
+	calls := r.Recent
+	if r.Until != 0 {
+		calls = r.Calls
+	}
 	for _, v := range r.Victims {
+		c := v.Recent
+		switch {
+		case r.Until == 0:
+		case v.Behind && r.Kind == Unrelayed: // No relay counts these calls.
+			c, calls = Count{v.Calls, v.Calls}, calls+v.Calls
+		case !v.Behind:
+			c = v.Count
+		}
 		if r.Excuse != NoExcuse || expected(r.Service, v) {
-			left = left.plus(v.Recent)
+			left = left.plus(c)
 		} else {
-			counted = counted.plus(v.Recent)
+			counted = counted.plus(c)
 		}
 	}
-	bad, all := float64(counted.Bad), float64(max(r.Recent, 1))
-	if r.Recent < stretchCalls { // A few calls must have the share beyond chance.
+	bad, all := float64(counted.Bad), float64(max(calls, counted.Bad, 1))
+	if calls < stretchCalls { // A few calls must have the share beyond chance.
 		bad = max(0, bad-2*math.Sqrt(bad*(1-bad/all)))
 	}
 	return bad / all, float64(left.Calls) / all
@@ -58,14 +85,15 @@ func (r *Ranked) shares(expected func(string, Victim) bool) (bad, exempt float64
 // setCritical adds up the outages of one signal of a service, since each has only some of its callers.
 func setCritical(outages []Ranked, expected func(string, Victim) bool) {
 	type key struct {
-		service, region string
-		kind            Kind
+		service, region, countedBy string
+		kind                       Kind
+		until                      hop.Window
 	}
 	keyOf := func(r *Ranked) key {
 		if r.Kind == Unrelayed {
-			return key{r.Service, r.Region, FailedFlows}
+			return key{r.Service, r.Region, r.CountedBy, FailedFlows, r.Until}
 		}
-		return key{r.Service, r.Region, r.Kind}
+		return key{r.Service, r.Region, r.CountedBy, r.Kind, r.Until}
 	}
 	own, bad, exempt := make([]float64, len(outages)), map[key]float64{}, map[key]float64{}
 	for i := range outages {
@@ -94,7 +122,7 @@ func findCauses(outages []Ranked, expected func(string, Victim) bool) map[int][]
 	}
 	link := func(cause, effect int) {
 		lag := outages[effect].Since - outages[cause].Since
-		if outages[cause].Critical && !outages[effect].Many && outages[cause].Service != outages[effect].Service && lag >= -explainsBefore && lag <= explainsAfter {
+		if outages[cause].Critical && lastsFor(outages[cause].Until, &outages[effect]) && !outages[effect].Many && outages[cause].Service != outages[effect].Service && lag >= -explainsBefore && lag <= explainsAfter {
 			causes[effect] = append(causes[effect], cause)
 		}
 	}
@@ -110,14 +138,19 @@ func findCauses(outages []Ranked, expected func(string, Victim) bool) map[int][]
 					continue
 				}
 			}
-			if v.Until == 0 && !expected(o.Service, v) {
-				for _, effect := range byService[v.Caller] {
+			for _, effect := range byService[v.Caller] {
+				if lastsFor(v.Until, &outages[effect]) && !expected(o.Service, v) {
 					link(i, effect)
 				}
 			}
 		}
 	}
 	return causes
+}
+
+// lastsFor reports whether something with that end went on for as long as an outage. One that has ended may have been slower to recover.
+func lastsFor(until hop.Window, effect *Ranked) bool {
+	return until == 0 || effect.Until != 0 && until > effect.Since && until+explainsBefore >= effect.Until
 }
 
 func outagesOf(byService map[string][]int, via string) (outages []int) {

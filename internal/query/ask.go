@@ -78,7 +78,7 @@ func (p *poll) ask(shards []int) {
 
 func (p *poll) question() shard.Question {
 	q := p.plan.question
-	if p.plan.empty { // Only the labels are wanted, so ask for next to nothing.
+	if p.plan.empty || p.plan.selection != nil { // Only the labels are wanted, so ask for next to nothing.
 		q = p.plan.about(hop.MaxServices - 1).question
 		q.Kind, q.Quiet = shard.Hops, false
 	}

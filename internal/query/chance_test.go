@@ -31,7 +31,7 @@ func generate(random *rand.Rand, windows int, perWindow float64, share func(wind
 }
 
 // outage fails a share of the flows in the windows [from, to), and the background of the others.
-func outage(from, to int, share, background float64) func(int) float64 {
+func outageIn(from, to int, share, background float64) func(int) float64 {
 	return func(w int) float64 {
 		if from <= w && w < to {
 			return share
@@ -63,7 +63,7 @@ func TestBackgroundFailuresRaiseNoAlarm(t *testing.T) {
 	for _, c := range []struct{ background, mostPerMillion float64 }{{0.001, 10}, {0.005, 10}, {0.02, 10}, {0.03, 300}} {
 		random, alarms, byShare := rand.New(rand.NewPCG(1, 0)), 0, 0
 		for _, rate := range flowsPerWindow {
-			tr := generate(random, 120+3*halfMinutes, rate, outage(0, 0, 0, c.background))
+			tr := generate(random, 120+3*halfMinutes, rate, outageIn(0, 0, 0, c.background))
 			for end := 123; end <= len(tr); end += 3 {
 				if !isOngoing(tr.total(end-3, end).Count) {
 					continue
@@ -88,7 +88,7 @@ func TestADeadCalleeIsFoundWithinAFewFailures(t *testing.T) {
 			random := rand.New(rand.NewPCG(2, 0))
 			var delays, unheeded []int
 			for range trials {
-				tr := generate(random, start+int(100/rate)+3, rate, outage(start, 1e9, 1, background))
+				tr := generate(random, start+int(100/rate)+3, rate, outageIn(start, 1e9, 1, background))
 				end := start + 1
 				for ; end < len(tr) && !tr.evidence(end).ongoing(); end++ {
 					if e := tr.evidence(end); e.recent.Failed > 0 && e.recent.Failed == e.recent.Flows && !isListed(e.lately, e.recent) {
@@ -112,7 +112,7 @@ func TestALongOutageNeverBecomesUsual(t *testing.T) {
 	for _, c := range []struct{ rate, share, least float64 }{
 		{0.1, 1, 0.9}, {0.3, 1, 0.99}, {1, 1, 1}, {100, 1, 1}, {1, 0.5, 0.95}, {10, 0.2, 1}, {30, 0.1, 0.95}, {30, 0.06, 0.97}, {100, 0.06, 1},
 	} {
-		tr := generate(rand.New(rand.NewPCG(3, 0)), start+360*hours, c.rate, outage(start, 1e9, c.share, 0.02))
+		tr := generate(rand.New(rand.NewPCG(3, 0)), start+360*hours, c.rate, outageIn(start, 1e9, c.share, 0.02))
 		due, alarms := 0, 0
 		for end := start + 60; end <= len(tr); end++ {
 			if e := tr.evidence(end); isOngoing(e.recent) && isFailing(e.lately) {
@@ -170,7 +170,7 @@ func everyCaller(share func(int) float64) func(int) func(int) float64 {
 }
 
 func TestStraysAtAHubAreListedWithoutAnAlarm(t *testing.T) {
-	h := newHub(4, slices.Repeat([]float64{0.1, 0.1, 0.3, 0.3, 1, 30}, 30), everyCaller(outage(0, 0, 0, 0.02)))
+	h := newHub(4, slices.Repeat([]float64{0.1, 0.1, 0.3, 0.3, 1, 30}, 30), everyCaller(outageIn(0, 0, 0, 0.02)))
 	strays := 0
 	for end := 124; end <= hubWindows; end += 3 {
 		a, due := h.failures(t, end, 0), 0
@@ -192,7 +192,7 @@ func TestADeadServiceWithSparseCallersIsAnOutageUntilItRecovers(t *testing.T) {
 	const from, to = 125, 140
 	// One busy caller keeps its connections, and so has no failures.
 	h := newHub(5, append([]float64{500}, slices.Repeat([]float64{0.05}, 200)...), func(caller int) func(int) float64 {
-		return outage(from, to, float64(min(caller, 1)), 0.02)
+		return outageIn(from, to, float64(min(caller, 1)), 0.02)
 	})
 	for end := from + 1; end <= hubWindows; end++ {
 		a, due, strays := h.failures(t, end, 0), 0, 0
@@ -219,7 +219,7 @@ func TestADeadServiceWithSparseCallersIsAnOutageUntilItRecovers(t *testing.T) {
 
 func TestOneBusyCallersOutageDoesNotMakeStraysOngoing(t *testing.T) {
 	h := newHub(6, append([]float64{5000}, slices.Repeat([]float64{0.3}, 150)...), func(caller int) func(int) float64 {
-		return outage(125, 1e9, max(0.02, float64(1-caller)), 0.02)
+		return outageIn(125, 1e9, max(0.02, float64(1-caller)), 0.02)
 	})
 	for end := 127; end <= hubWindows; end += 3 {
 		want(t, h.failures(t, end, 0).TotalOngoing, "1")
@@ -239,7 +239,7 @@ func TestWhoIsFailingNowDoesNotDependOnTheQuestion(t *testing.T) {
 		// Up to three callers of forty fail, which is too few to show in their pool.
 		rates := append([]float64{0.15, 1, 8}, slices.Repeat([]float64{0.2, 3}, 20)...)
 		h := newHub(seed, rates[:3+40*(seed%6/5)], func(caller int) func(int) float64 {
-			return outage([]int{40, 150, 157, 158, 159}[seed%5], 1e9, []float64{1, 0.6, 0.25, 0}[min(caller, 3)], 0)
+			return outageIn([]int{40, 150, 157, 158, 159}[seed%5], 1e9, []float64{1, 0.6, 0.25, 0}[min(caller, 3)], 0)
 		})
 		due := slices.Sorted(slices.Values(ongoing(h.failures(t, hubWindows, 0))))
 		var byCaller, far []string
@@ -275,7 +275,7 @@ func TestSinceOverBackgroundFailures(t *testing.T) {
 		from  int
 		since time.Duration
 	}{{135, 5 * time.Minute}, {150, 5 * time.Minute}, {100, 20 * time.Minute}} {
-		h := newHub(7, slices.Repeat(flowsPerWindow, 20), everyCaller(outage(c.from, 1e9, 1, 0.02)))
+		h := newHub(7, slices.Repeat(flowsPerWindow, 20), everyCaller(outageIn(c.from, 1e9, 1, 0.02)))
 		rows, exact, early := 0, 0, 0
 		for _, f := range h.failures(t, hubWindows, c.since).Failing {
 			switch off := f.Since.Sub(h.start(c.from).UTC()); {
@@ -330,7 +330,7 @@ func TestARareCallersOutageIsOngoingFromItsFifthFailure(t *testing.T) {
 }
 
 func TestCallersBehindAGatewayDoNotHideAnOutageOfDirectOnes(t *testing.T) {
-	h := newHub(9, slices.Repeat([]float64{1e-9}, 60), everyCaller(outage(0, 0, 0, 0)))
+	h := newHub(9, slices.Repeat([]float64{1e-9}, 60), everyCaller(outageIn(0, 0, 0, 0)))
 	for i := 1; i < 60; i++ {
 		if caller := fmt.Sprint("caller-", i); i <= 4 {
 			h.Add(0, ago(10), 1, caller, "checkout").Fail(1)

@@ -166,7 +166,7 @@ func TestBurstsAtOneSteadyRateAreNoSureChange(t *testing.T) {
 			if i < risen {
 				rate = map[bool]float64{false: 1, true: 8}[at <= 420]
 			}
-			if flows := between + size*generate(random, 1, rate, outage(0, 0, 0, 0))[0].Flows; flows > 0 {
+			if flows := between + size*generate(random, 1, rate, outageIn(0, 0, 0, 0))[0].Flows; flows > 0 {
 				n.Add(i%3, ago(at), flows, caller, "checkout")
 			}
 		}

@@ -77,13 +77,13 @@ const (
 	certain
 )
 
-// judge says whether a pair is much busier in one range than in the other.
+// judgeChange says whether a pair is much busier in one range than in the other.
 //
 // Late leases can take any flow out of an open window, and put any number into it. So a
 // change is certain only if the busier side's settled flows are enough for it, and the
 // other side has no open windows. Failed flows never make a side the busier: they are
 // the retries of a caller that is a victim.
-func judge(more, less *tally, factor float64) verdict {
+func judgeChange(more, less *tally, factor float64) verdict {
 	var settled, proven bool
 	switch {
 	case less.blind:
@@ -194,7 +194,7 @@ func compare(base, r *graph, passed map[hop.ServiceID]passed, factor float64) (s
 	m, ends := r.matcher(), newEndComparer(&base.reading, &r.reading, factor)
 	for was.Link, is.Link = range pairs(base, r) {
 		more, less := busier(&was, &is)
-		v := judge(more, less, factor)
+		v := judgeChange(more, less, factor)
 		var endRate *float64
 		if atEnd, rate := ends.judge(&was, &is); atEnd == certain || atEnd != unchanged && v != certain {
 			v, endRate = max(v, atEnd), new(rate)

@@ -44,8 +44,8 @@ func (e *Engine) coverage(r *reading) api.Coverage {
 	if c.Partial && r.asOf == 0 { // What could not be read may well be fresh, so only the node's own state counts.
 		why = e.whyStale(r.view, hop.Forever)
 	}
-	if c.Stale = c.Partial || why != ""; why != "" {
-		w.add(api.WarnStale, "%s", why)
+	if c.Stale = c.Partial || why+r.unjudged != ""; why+r.unjudged != "" {
+		w.add(api.WarnStale, "%s", cmp.Or(why, r.unjudged))
 	}
 	var notices []control.Notice
 	w.ofWatching(r)

@@ -55,7 +55,7 @@ func (c *endComparer) judge(was, is *tally) (v verdict, rate float64) {
 	// A pair that calls in bursts ended the earlier range in the same way, or has had such a pause.
 	rate, before := end.rate(end.Flows), baseEnd.rate(baseEnd.Flows)
 	pause, known := c.longestPause(&was.Link, &is.Link)
-	switch v = judge(more, less, c.factor); {
+	switch v = judgeChange(more, less, c.factor); {
 	case before == 0 && !known, max(rate, before) < c.factor*min(rate, before), known && pause >= c.r.question.Recent+recentWindows-from:
 		return unchanged, 0
 	case !known:

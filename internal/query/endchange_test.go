@@ -53,7 +53,7 @@ func TestAFinalRangeHasTheChangesAtItsEnd(t *testing.T) {
 }
 
 func TestRandomTrafficHasNoChangeAtItsEnd(t *testing.T) {
-	h := newHub(8, slices.Repeat(flowsPerWindow, 15), everyCaller(outage(0, 0, 0, 0)))
+	h := newHub(8, slices.Repeat(flowsPerWindow, 15), everyCaller(outageIn(0, 0, 0, 0)))
 	for end := 60; end <= hubWindows; end += 5 {
 		want(t, endRates(changesOf(t, h.Node, Filter{Range: Range{To: h.start(end).UTC()}})), "[]")
 	}

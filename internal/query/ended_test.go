@@ -38,7 +38,7 @@ func TestAnOutageThatIsOverKeepsItsTimesAndVictimsInAnyRangeWhateverStraysFollow
 
 func TestASteadyBackgroundHasNoBriefOutages(t *testing.T) {
 	for i, background := range []float64{0.01, 0.02, 0.035} {
-		h := newHub(uint64(i), []float64{1, 3, 10, 30, 100, 300, 1000, 3000}, everyCaller(outage(0, 0, 0, background)))
+		h := newHub(uint64(i), []float64{1, 3, 10, 30, 100, 300, 1000, 3000}, everyCaller(outageIn(0, 0, 0, background)))
 		for _, f := range h.failures(t, hubWindows, 20*time.Minute).Failing {
 			if f.Brief || !f.Ended.IsZero() {
 				t.Errorf("at %v: %+v", background, f)

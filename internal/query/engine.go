@@ -18,6 +18,7 @@ import (
 	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/internal/outage/judge"
 	"github.com/leasemap/leasemap/internal/query/search"
 )
 
@@ -42,6 +43,8 @@ type Node interface {
 	// HoldsShard reports whether the node has a replica, which it will probably read in place.
 	HoldsShard(shard int) bool
 	ReadShard(shard int, q shard.Question, done func(shard.Part, error))
+	// Outages passes the judge's view, if it can one that meets the need. It is nil until the judge has run.
+	Outages(need judge.Need, done func(*judge.View))
 	Sample(q join.SampleQuery, done func(join.Samples, error))
 	// Hints calls done in place, unless q asks for witnesses.
 	Hints(q character.Question, done func(character.Verdicts))

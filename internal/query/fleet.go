@@ -204,7 +204,7 @@ func (p *plan) request() *Request {
 	}
 	req := &Request{
 		Callers: end(q.Caller, q.Callers, f.callers), Callees: end(q.Callee, q.Callees, f.callees),
-		Asked: p.asked, Now: p.now, Resolve: !f.resolved, Judge: p.judged, Failing: f.failing, Ending: p.judged && f.latest && !f.resolved,
+		Asked: p.asked, Now: p.now, Selection: p.selection, Resolve: !f.resolved, Judge: p.judged, Failing: f.failing, Ending: p.judged && f.latest && !f.resolved,
 	}
 	if p.match == "" { // Otherwise the rows that match may be any.
 		req.Limit = f.limit

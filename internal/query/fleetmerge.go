@@ -196,7 +196,7 @@ func (r *reading) take(share *Share, t *translation) error {
 			}
 		}
 	}
-	return cmp.Or(r.takeLogs(share, t), r.takeVerdicts(share, t))
+	return cmp.Or(r.takeOutages(share.Outages, t.region), r.takeLogs(share, t), r.takeVerdicts(share, t))
 }
 
 func (t *translation) place(caller, callee hop.ServiceID, via collapse.Via) placing {

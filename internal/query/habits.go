@@ -13,7 +13,7 @@ type lent = []collapse.Habit
 // withHabits passes on p with the habits that newer shards lack, if it needs any. Should shard 0
 // not answer, all shards keep to the habits that they share.
 func (e *Engine) withHabits(p plan, done func(plan)) {
-	if p.empty || p.question.Habits != nil || !p.question.NeedsHabits(p.view.Layout) {
+	if p.empty || p.selection != nil || p.question.Habits != nil || !p.question.NeedsHabits(p.view.Layout) {
 		done(p)
 		return
 	}

@@ -144,6 +144,12 @@ func (l labeller) addAnswer(answer any) *api.Coverage {
 	case *api.FailingAnswer:
 		each(func(s *api.FailingService) { l.add(s.Service); l.add(s.Victims...) }, a.Services, a.Spared)
 		return &a.Coverage
+	case *api.OutagesAnswer:
+		each(func(o *api.Outage) {
+			l.add(o.Service)
+			each(func(v *api.Victim) { l.add(v.Caller) }, o.Victims)
+		}, a.Outages)
+		return &a.Coverage
 	case *api.PathAnswer:
 		l.add(a.Path...)
 		return &a.Coverage

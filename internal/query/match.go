@@ -62,3 +62,11 @@ func matching[Row any](m *matcher, rows []Row, matches func(Row) bool) []Row {
 	}
 	return slices.DeleteFunc(slices.Clone(rows), func(row Row) bool { return !matches(row) })
 }
+
+// names reports whether one of some names in a record matches.
+func (m *matcher) names(names ...string) bool {
+	return m == nil || slices.ContainsFunc(names, func(name string) bool {
+		id, known := m.plan.idOf(name)
+		return known && m.service(id)
+	})
+}

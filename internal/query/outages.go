@@ -4,83 +4,190 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/outage"
 )
 
-// A port's rejections are judged apart for each set of backends that it has had. Invariant: a target
-// then has one certain row for a caller at a front, with the failures of all the time that it was a backend.
-
-// byTarget returns found, with the rows that share a target regrouped so that none do.
-func byTarget(found []failure) []failure {
-	var all []failure
-	groups, order := map[subject][]failure{}, []subject{}
-	for _, f := range found {
-		s := subjectOf(&f.Edge)
-		if !f.front || f.uncertain || f.brief || f.diluted {
-			all = append(all, f)
-		} else if groups[s] = append(groups[s], f); len(groups[s]) == 1 {
-			order = append(order, s)
-		}
-	}
-	for _, s := range order {
-		all = appendByTarget(all, groups[s])
-	}
-	return all
+// An OutageFilter picks outages. Its Callee is their service, and its Caller one of their victims.
+type OutageFilter struct {
+	Filter
+	// ID, unless empty, asks for one outage. The names and the range are then ignored.
+	ID string
 }
 
-// appendByTarget appends a row for each set of ways that are in the same rows of one pair.
-func appendByTarget(dst, rows []failure) []failure {
-	if len(rows) == 1 {
-		return append(dst, rows[0])
-	}
-	// Of those that last failed together, the one with the fewest good flows has the fewest of other targets.
-	slices.SortStableFunc(rows, func(f, g failure) int {
-		return cmp.Or(cmp.Compare(g.LastFailed, f.LastFailed), cmp.Compare(f.Flows-f.Failed, g.Flows-g.Failed))
-	})
-	var sets [][]int
-	ways := make([][]course, len(rows))
-	for i := range rows {
-		ways[i] = candidate{courses: rows[i].courses}.ways()
-	}
-	first := len(dst)
-	for _, f := range rows {
-		for _, c := range f.courses {
-			var having []int
-			for i := range rows {
-				if c.isAmong(ways[i]) {
-					having = append(having, i)
-				}
-			}
-			n := slices.IndexFunc(sets, func(set []int) bool { return slices.Equal(set, having) })
-			if n < 0 {
-				row := rows[having[0]]
-				for _, i := range having[1:] {
-					row.addEarlier(&rows[i])
-				}
-				row.courses = nil
-				n, sets, dst = len(sets), append(sets, having), append(dst, row)
-			}
-			dst[first+n].courses = append(dst[first+n].courses, c)
+// Outages answers GET /v1/outages. The limit bounds the outages, and each one's victims.
+func (e *Engine) Outages(f OutageFilter, done func(*api.OutagesAnswer, *api.Error)) {
+	var old outageID
+	if f.ID != "" {
+		var refusal *api.Error
+		if old, refusal = parseID(f.ID); refusal != nil {
+			done(nil, refusal)
+			return
 		}
+		f.Filter = Filter{Range: Range{From: old.since.Start().UTC(), To: old.since.End().UTC()}, Limit: f.Limit, Turn: f.Turn}
 	}
-	for i := first; i < len(dst); i++ {
-		dst[i].courses = candidates{{courses: dst[i].courses}}.joined().courses
+	p, refusal := e.plan(shard.Edges, f.Filter)
+	if refusal != nil {
+		done(nil, refusal)
+		return
 	}
-	return dst
+	e.readIncidents(p, func(r *reading, all []*incident) {
+		a := &api.OutagesAnswer{Coverage: e.coverage(r), ConnectionsOnly: !r.hasLoggedPart()}
+		var picked []*incident
+		if f.ID == "" {
+			picked = r.pickIncidents(all, f.Listed)
+		} else if in := old.successor(f.ID, all); in != nil {
+			picked = append(picked, in)
+		} else {
+			a.Withdrawn = !a.Stale && !r.clipped && old.since <= r.now.Window()
+		}
+		slices.SortStableFunc(picked, compareIncidents)
+		a.Outages, a.Total = []api.Outage{}, len(picked)
+		for _, in := range head(picked, f.Limit) {
+			a.Outages = append(a.Outages, r.describeOutage(in, f.Limit))
+		}
+		done(a, nil)
+	})
 }
 
-// addEarlier adds the failures of an earlier row. The flows that got through stay f's own.
-func (f *failure) addEarlier(earlier *failure) {
-	failed := sumRows(earlier.ways)
-	failed.Count, failed.Recent = hop.Count{Flows: failed.Failed, Failed: failed.Failed}, hop.Count{Flows: failed.Recent.Failed, Failed: failed.Recent.Failed}
-	f.Add(failed)
-	f.ways, f.together = slices.Concat(f.ways, earlier.ways), sum{f.together.all.Plus(failed.Count), f.together.recent.Plus(failed.Recent)}
-	along := *f.along
-	along.Add(failed)
-	// The sum may have the same rows without their failures. Of the rows of one series, the first dates a point.
-	along.rows = slices.SortedFunc(slices.Values(slices.Concat(along.rows, earlier.ways)), func(a, b shard.Edge) int {
-		return cmp.Or(a.Series().Compare(b.Series()), cmp.Compare(b.Failed, a.Failed))
+// readIncidents passes on the labels of a plan, and the ranked incidents in and around its range. Those around it may explain them.
+func (e *Engine) readIncidents(p plan, done func(*reading, []*incident)) {
+	p.selection = &Selection{From: max(0, p.question.From-joinWithin), To: p.question.To + joinWithin}
+	finish := func(r *reading) {
+		outage.Rank(r.outages, func(service string, v outage.Victim) bool { return r.whyExpected(service, &v) != "" })
+		done(r, incidentsOf(r.outages))
+	}
+	e.readJudged(p, func(r *reading) {
+		// A long outage may have been joined by one that ended before the range.
+		wider := *p.selection
+		for i := range r.outages {
+			if o := &r.outages[i]; o.Since-joinWithin < wider.From && o.Since < r.question.To || o.Since+joinWithin >= wider.To {
+				wider.Services = append(wider.Services, o.Service)
+			}
+		}
+		if wider.Services = union([][]string{wider.Services}); len(wider.Services) == 0 {
+			finish(r)
+			return
+		}
+		p.selection = &wider
+		e.readJudged(p, finish)
 	})
-	f.along = &along
+}
+
+// whyExpected returns the reason for which a victim's failures are expected, or "".
+func (p *plan) whyExpected(service string, v *outage.Victim) string {
+	at := p.now
+	if v.Until != 0 {
+		at = v.Until.Start() - 1
+	}
+	why, expected := p.view.ExpectedFailures.Why(v.Caller, service, v.Ports, at)
+	if !expected && v.RejectedAt != "" {
+		why, _ = p.view.ExpectedFailures.Why(v.Caller, v.RejectedAt, v.Ports, at)
+	}
+	return why
+}
+
+// pickIncidents returns those of the range that the question is about.
+func (r *reading) pickIncidents(all []*incident, listed api.Labels) []*incident {
+	m := r.matcher()
+	return slices.DeleteFunc(slices.Clone(all), func(in *incident) bool {
+		return !overlaps(in.since, in.until, r.question.From, r.question.To) || !r.hasLabels(in.service(), listed) || !in.has(func(o *outage.Ranked) bool {
+			return slices.ContainsFunc(o.Victims, func(v outage.Victim) bool {
+				asked := r.asksCallee(&o.Record, o.Service) || !r.question.AllCallees() && r.asksCallee(&o.Record, v.RejectedAt)
+				return asked && r.asksCaller(&v) && m.names(append(viaOf(&v), v.Caller, o.Service)...)
+			})
+		})
+	})
+}
+
+func (in *incident) critical() bool { return in.has(func(o *outage.Ranked) bool { return o.Critical }) }
+
+// root goes by the gravest records, and one that nothing explains is enough.
+func (in *incident) root() bool {
+	critical := in.critical()
+	return in.has(func(o *outage.Ranked) bool {
+		return o.Root && o.Critical == critical && (o.Until == 0) == (in.until == 0)
+	}) ||
+		!in.has(func(o *outage.Ranked) bool { return !o.Root })
+}
+
+func (in *incident) severity() api.Severity {
+	if in.has(func(o *outage.Ranked) bool { return o.Critical && (o.Until == 0) == (in.until == 0) }) {
+		return api.Critical
+	}
+	return api.SeverityWarning
+}
+
+func compareIncidents(a, b *incident) int {
+	if a.until != 0 || b.until != 0 {
+		return cmp.Or(collapse.CompareFlags(a.until != 0, b.until != 0), cmp.Compare(b.since, a.since))
+	}
+	return cmp.Or(collapse.CompareFlags(b.root(), a.root()), collapse.CompareFlags(b.critical(), a.critical()), cmp.Compare(b.since, a.since))
+}
+
+var (
+	outageKinds = [...]api.OutageKind{
+		outage.FailedFlows: api.OutageFailing, outage.ClosedPort: api.OutageFailing, outage.Errors: api.OutageFailing,
+		outage.Slow: api.OutageSlow, outage.Unrelayed: api.OutageUnrelayed,
+	}
+	excuses = [...]api.Excuse{outage.CallerLeft: api.ExcuseCallerLeft, outage.ProbeStopped: api.ExcuseProbeStopped, outage.SkipsWindows: api.ExcuseSkipsWindows}
+)
+
+func (r *reading) describeOutage(in *incident, limit int) api.Outage {
+	kind, sum := in.lead()
+	o := api.Outage{
+		ID: in.id(), Service: in.service(), Kind: outageKinds[kind], Since: timeOf(in.since), Until: timeOf(in.until), State: api.OutageFinal,
+		Severity: in.severity(), Root: in.root(), Pages: in.has((*outage.Ranked).Pages), Regions: []string{},
+		Calls: sum.Calls, Failed: sum.Bad, ByRequests: kind == outage.Errors || kind == outage.Slow,
+		ClosedPort: kind == outage.ClosedPort, Excuse: excuses[in.records[0].Excuse],
+	}
+	var unwatched hop.Window
+	watched := false
+	for _, record := range in.records {
+		if !record.Final || r.merged != nil && r.final() < in.until { // Another region's record may yet join it.
+			o.State = api.OutageProvisional
+		}
+		if record.Region != "" {
+			o.Regions = union([][]string{o.Regions, {record.Region}})
+		}
+		if !o.Root {
+			o.CausedBy = union([][]string{o.CausedBy, record.CausedBy})
+		}
+		if record.Until == in.until {
+			o.NotSeenToRecover = o.NotSeenToRecover || record.Ending == outage.NotSeenToRecover
+			unwatched, watched = max(unwatched, record.UnwatchedSince), watched || record.UnwatchedSince == 0
+		}
+		o.Released, o.Unready, o.Coarse = o.Released || record.Released, o.Unready || record.Unready, o.Coarse || record.Coarse
+	}
+	if !watched {
+		o.UnwatchedSince = timeOf(unwatched)
+	}
+	victims := r.rankVictims(in)
+	o.Victims, o.TotalVictims = []api.Victim{}, len(victims)
+	for _, v := range head(victims, limit) {
+		c, _ := v.judged()
+		row := api.Victim{
+			Caller: v.Caller, Via: viaOf(&v.Victim), Region: v.Region, Since: timeOf(v.Since), Until: timeOf(v.Until), Calls: c.Calls,
+			Relay: v.Relay, RejectedAt: v.RejectedAt, Ports: v.Ports, Expected: r.whyExpected(o.Service, &v.Victim),
+		}
+		if !v.Behind {
+			row.Failed = &c.Bad
+		}
+		o.Victims = append(o.Victims, row)
+	}
+	return o
+}
+
+// rankVictims has the callers that were asked about first, and then those with most failed calls.
+func (r *reading) rankVictims(in *incident) []victim {
+	victims, narrowed := victimsOf(in.records), !r.question.AllCallers()
+	slices.SortStableFunc(victims, func(a, b victim) int {
+		x, _ := a.judged()
+		y, _ := b.judged()
+		return cmp.Or(collapse.CompareFlags(narrowed && r.asksCaller(&b.Victim), narrowed && r.asksCaller(&a.Victim)), cmp.Compare(y.Bad, x.Bad), cmp.Compare(y.Calls, x.Calls))
+	})
+	return victims
 }

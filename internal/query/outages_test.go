@@ -1,23 +1,141 @@
 package query
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/imports"
+	"github.com/leasemap/leasemap/internal/outage"
+	"github.com/leasemap/leasemap/internal/outage/judge"
+	"github.com/leasemap/leasemap/internal/query/querytest"
 )
 
-func TestATargetOfTwoPortsThatFailTogetherHasTheSameCountsInEitherOrder(t *testing.T) {
-	port := func(good int64, courses ...course) (f failure) {
-		f.front, f.courses, f.along = true, courses, &waySum{}
-		f.Count, f.LastFailed = hop.Count{Flows: good + 50, Failed: 50}, 100
-		return f
+// recorded returns an outage in which all 100 calls of each caller failed. Its times are so many seconds ago, and until is 0 while it goes on.
+func recorded(service string, kind outage.Kind, since, until int, callers ...string) outage.Record {
+	o := outage.Record{Service: service, Outage: outage.Outage{Kind: kind, Since: ago(since).Window()}}
+	if until > 0 {
+		o.Until, o.Ending, o.Final = ago(until).Window(), outage.Recovered, until > 200
 	}
-	own, shared := port(430, course{target: 1}), port(455, course{target: 1}, course{target: 2})
-	for _, rows := range [][]failure{{own, shared}, {shared, own}} {
-		good := map[hop.ServiceID]int64{}
-		for _, f := range byTarget(rows) {
-			good[f.targets()[0]] = f.Flows - f.Failed
+	for _, caller := range callers {
+		all := outage.Count{Calls: 100, Bad: 100}
+		o.Victims = append(o.Victims, outage.Victim{Path: outage.Path{Caller: caller}, Since: o.Since, Until: o.Until, Count: all, Recent: all})
+		o.Calls, o.Bad, o.Recent = o.Calls+100, o.Bad+100, o.Recent+100
+	}
+	return o
+}
+
+func outagesOf(t *testing.T, e *Engine, f OutageFilter) *api.OutagesAnswer {
+	t.Helper()
+	return ask(t, func(done func(*api.OutagesAnswer, *api.Error)) { e.Outages(f, done) })
+}
+
+func secondsAgo(at time.Time) int {
+	if at.IsZero() {
+		return 0
+	}
+	return int(querytest.Now.Sub(at).Seconds())
+}
+
+func showOutages(a *api.OutagesAnswer) (lines []string) {
+	for _, o := range a.Outages {
+		line := fmt.Sprintf("%s %d-%d %d/%d %s victims=%d", o.Service, secondsAgo(o.Since), secondsAgo(o.Until), o.Failed, o.Calls, o.Severity, o.TotalVictims)
+		if !o.Root {
+			line += fmt.Sprint(" by", o.CausedBy)
 		}
-		want(t, good, "map[1:430 2:455]")
+		if o.Pages {
+			line += " pages"
+		}
+		lines = append(lines, line+";")
+	}
+	return lines
+}
+
+func lasting(d time.Duration) OutageFilter {
+	return OutageFilter{Filter: Filter{Range: Range{Since: d}}}
+}
+
+func TestFlowsAndRequestsOfOneIncidentAreOneOutageInEveryRange(t *testing.T) {
+	n := newShop()
+	n.Records = []outage.Record{
+		recorded("checkout", outage.ClosedPort, 9000, 0, "search"),
+		recorded("checkout", outage.Errors, 7210, 7000, "mobile"),
+		recorded("checkout", outage.FailedFlows, 7200, 0, "web", "cart"),
+		recorded("checkout", outage.Errors, 600, 400, "mobile"),
+	}
+	going := "checkout 7210-0 200/200 critical victims=3 pages; checkout 9000-0 100/100 warning victims=1;"
+	want(t, showOutages(outagesOf(t, engineOf(n), lasting(time.Minute))), "["+going+"]")
+	want(t, showOutages(outagesOf(t, engineOf(n), lasting(24*time.Hour))), "["+going+" checkout 600-400 100/100 critical victims=1;]")
+	want(t, showOutages(outagesOf(t, engineOf(n), OutageFilter{Filter: Filter{Caller: "search"}})), "[checkout 9000-0 100/100 warning victims=1;]")
+	want(t, showOutages(outagesOf(t, engineOf(n), OutageFilter{Filter: Filter{Callee: "cart"}})), "[]")
+}
+
+func TestACauseExplainsAnOutageOnlyForAsLongAsItLasts(t *testing.T) {
+	for ends, text := range map[[2]int]string{
+		{0, 0}:     "[checkout 900-0 100/100 critical victims=1 pages; cart 880-0 100/100 critical victims=1 by[checkout];]",
+		{600, 0}:   "[cart 880-0 100/100 critical victims=1 pages; checkout 900-600 100/100 critical victims=1;]",
+		{600, 580}: "[cart 880-580 100/100 critical victims=1 by[checkout]; checkout 900-600 100/100 critical victims=1;]",
+		{600, 300}: "[cart 880-300 100/100 critical victims=1; checkout 900-600 100/100 critical victims=1;]",
+	} {
+		n := newShop()
+		n.Records = []outage.Record{recorded("checkout", outage.FailedFlows, 900, ends[0], "cart"), recorded("cart", outage.FailedFlows, 880, ends[1], "web")}
+		want(t, showOutages(outagesOf(t, engineOf(n), lasting(time.Hour))), text)
+	}
+}
+
+func TestAnOldIDLeadsToTheCorrectedOutageOrSaysThatItWasWithdrawn(t *testing.T) {
+	n := newShop()
+	n.Records = []outage.Record{recorded("checkout", outage.FailedFlows, 90, 0, "cart")}
+	byID := OutageFilter{ID: outagesOf(t, engineOf(n), OutageFilter{}).Outages[0].ID}
+	n.Records = []outage.Record{recorded("checkout", outage.ClosedPort, 9000, 0, "search"), recorded("checkout", outage.FailedFlows, 60, 0, "cart")}
+	want(t, showOutages(outagesOf(t, engineOf(n), byID)), "[checkout 60-0 100/100 critical victims=1 pages;]")
+	n.Records = n.Records[:1]
+	if a := outagesOf(t, engineOf(n), byID); !a.Withdrawn || a.Total != 0 {
+		t.Errorf("the answer is %+v", a)
+	}
+	n.Judged = &judge.Need{}
+	if outagesOf(t, engineOf(n), byID).Withdrawn {
+		t.Error("a judge that is behind has withdrawn it")
+	}
+	engineOf(n).Outages(OutageFilter{ID: "12-f0-!"}, func(_ *api.OutagesAnswer, refusal *api.Error) {
+		if refusal == nil || refusal.Code != api.CodeInvalid {
+			t.Errorf("a wrong id gets %v", refusal)
+		}
+	})
+}
+
+func TestAnImportedOutageNeverPages(t *testing.T) {
+	n := newShop()
+	n.Records = []outage.Record{recorded("checkout", outage.FailedFlows, 900, 0, "cart")}
+	n.Control.Imports.All, n.Control.Fleet.Newest = []imports.Record{{First: ago(2000), Last: ago(600), Flows: 1}}, ago(600)
+	want(t, showOutages(outagesOf(t, engineOf(n), OutageFilter{})), "[checkout 900-0 100/100 critical victims=1;]")
+	n.Control.Fleet.Newest = ago(1)
+	want(t, showOutages(outagesOf(t, engineOf(n), OutageFilter{})), "[checkout 900-0 100/100 critical victims=1 pages;]")
+}
+
+func TestRegionsRecordsAreJoinedAndRankedAfterTheMerge(t *testing.T) {
+	f := newTwoRegions()
+	in := func(region string, o outage.Record) outage.Record {
+		o.Region, o.Victims[0].Region = region, region
+		return o
+	}
+	f.east.Records = []outage.Record{in("east", recorded("checkout", outage.FailedFlows, 7200, 0, "search")), in("east", recorded("cart", outage.FailedFlows, 7190, 0, "web"))}
+	f.west.Records = []outage.Record{in("west", recorded("checkout", outage.FailedFlows, 7210, 0, "cart"))}
+	e := New(Config{Node: f.east, Host: f.east, Fleet: f})
+	a := outagesOf(t, e, OutageFilter{})
+	want(t, showOutages(a), "[checkout 7210-0 200/200 critical victims=2 pages; cart 7190-0 100/100 critical victims=1 by[checkout];]")
+	want(t, a.Outages[0].Regions, "[east west]")
+	want(t, outagesOf(t, e, OutageFilter{Filter: Filter{RegionFilter: RegionFilter{CalleeRegion: "west"}}}).Total, "1")
+}
+
+func TestAJudgeThatIsBehindIsNoAllClear(t *testing.T) {
+	n := newShop()
+	for _, at := range []judge.Need{{AsOf: ago(60), Settled: ago(100).Window(), Final: ago(120).Window()}, {AsOf: hop.Forever, Settled: ago(200).Window(), Final: ago(220).Window()}} {
+		n.Judged = &at
+		if a := outagesOf(t, engineOf(n), OutageFilter{}); !a.Stale || a.AsOf.After(at.AsOf.UTC()) || a.FinalBefore.After(at.Final.Start().UTC()) {
+			t.Errorf("judged up to %+v, the answer is as of %s, final before %s, and stale: %t", at, a.AsOf, a.FinalBefore, a.Stale)
+		}
 	}
 }

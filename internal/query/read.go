@@ -15,6 +15,7 @@ import (
 	"github.com/leasemap/leasemap/internal/ingest/character"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/internal/outage"
 )
 
 // lastTime is after every time that ingest takes, and far from overflow.
@@ -46,6 +47,8 @@ type plan struct {
 	// explains asks for the witnesses behind a pair's label.
 	explains bool
 	turn     *Turn
+	// selection, unless nil, asks for no rows, but only for labels and records.
+	selection *Selection
 	// backends is nil until readBackends.
 	backends *backends
 	// fleet is nil unless the plan is about all regions. Judged then asks for their verdicts. Merged is from
@@ -65,6 +68,9 @@ type reading struct {
 	overBudget bool
 	// summed has the sums of a graph, whose parts are gone. It is shared, and has only the pairs that may be ongoing.
 	summed map[subject]shard.Counts
+	// outages has the records that readJudged has found. Unjudged, unless empty, says why some may be missing.
+	outages  []outage.Ranked
+	unjudged string
 	// hints are empty until readHints.
 	hints character.Verdicts
 	// meant has the lists of its parts with their targets, or is nil if it did not ask for those.

@@ -13,6 +13,7 @@ import (
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/internal/outage"
 )
 
 // A Request asks a region for its Share. It names services, since each region has its own ids.
@@ -36,6 +37,7 @@ type Request struct {
 	IfFarFailed bool `cbor:",omitempty"`
 
 	// Each of these asks for something else in place of the question's rows.
+	Selection    *Selection      `cbor:",omitempty"`
 	OnlyVerdicts bool            `cbor:",omitempty"`
 	StopsAt      []Place         `cbor:",omitempty"`
 	Evidence     *EvidenceWanted `cbor:",omitempty"`
@@ -48,7 +50,7 @@ func (r *Request) Heavy() bool {
 	few := func(e End) bool {
 		return len(e.Names) > 0 && !slices.ContainsFunc(e.Names, func(name string) bool { return name == "" || strings.Contains(name, api.Wildcard) })
 	}
-	return r.Search == nil && r.Holders == nil && len(r.StopsAt) == 0 && (r.Evidence != nil || !few(r.Callers) && !few(r.Callees))
+	return r.Selection == nil && r.Search == nil && r.Holders == nil && len(r.StopsAt) == 0 && (r.Evidence != nil || !few(r.Callers) && !few(r.Callees))
 }
 
 // An End is the services of some names or patterns in one region, or in any. The empty name matches all, as the zero End does.
@@ -82,6 +84,7 @@ type Share struct {
 
 	Callers, Callees Resolution
 	Verdicts         *Verdicts           `cbor:",omitempty"`
+	Outages          []outage.Ranked     `cbor:",omitempty"`
 	Stops            []SharedStops       `cbor:",omitempty"`
 	Ending           *Share              `cbor:",omitempty"`
 	Evidence         []api.ExplainAnswer `cbor:",omitempty"`
@@ -147,6 +150,12 @@ func (e *Engine) shareAt(view *control.View, req *Request, turn *Turn, done func
 	switch {
 	case req.Evidence != nil:
 		s.addEvidence(p, finish)
+	case req.Selection != nil:
+		p.selection = req.Selection
+		e.readJudged(p, func(r *reading) {
+			s.share.Outages = r.outages
+			s.addRows(r, finish)
+		})
 	case len(req.StopsAt) > 0:
 		s.addStopsAt(p, finish)
 	case req.OnlyVerdicts:

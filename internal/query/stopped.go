@@ -53,5 +53,5 @@ func callsAsBefore(p passed, base side, is tally, factor float64) bool {
 	was := tally{side: base}
 	was.Count, is.Count = p.before, is.Plus(p.now)
 	more, less := busier(&was, &is)
-	return p.before.Flows > 0 && judge(more, less, factor) == unchanged
+	return p.before.Flows > 0 && judgeChange(more, less, factor) == unchanged
 }

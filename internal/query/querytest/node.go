@@ -18,6 +18,8 @@ import (
 	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/internal/outage"
+	"github.com/leasemap/leasemap/internal/outage/judge"
 )
 
 // Now is the node's clock. It is the start of a window.
@@ -35,6 +37,9 @@ type Node struct {
 	Sources  []api.Source
 	Raw      join.Samples
 	Verdicts character.Verdicts
+	// Records are the judge's. It has got as far as Judged says or, if that is nil, as far as any question needs.
+	Records []outage.Record
+	Judged  *judge.Need
 	// Starting makes KnowsProbes false.
 	Starting bool
 	// LateProbes is what BeforeProbes returns.
@@ -220,6 +225,14 @@ func (n *Node) followRelay(row *Row) {
 	if len(hops) > 0 {
 		row.Target = sum.Paths[0].Target
 	}
+}
+
+// Outages implements query.Node.
+func (n *Node) Outages(need judge.Need, done func(*judge.View)) {
+	if need.AsOf = hop.Forever; n.Judged != nil {
+		need = *n.Judged
+	}
+	done(judge.NewView(need, n.Records))
 }
 
 // Sample implements query.Node.

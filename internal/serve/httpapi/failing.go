@@ -13,6 +13,17 @@ func (s *server) askFailing(p *params) (*gate, func() reply) {
 	return s.unlessLong(f.Range, s.failing), later(s, p, &f, func(done func(*api.FailingAnswer, *api.Error)) { s.engine.Failing(f, done) })
 }
 
+func (s *server) askOutages(p *params) (*gate, func() reply) {
+	f := query.OutageFilter{Filter: p.filter(p.limit()), ID: p.values.Get("id")}
+	if service := p.text("service"); service != "" {
+		if f.Callee != "" {
+			p.fail("give service or callee, not both")
+		}
+		f.Callee = service
+	}
+	return s.failing, later(s, p, &f.Filter, func(done func(*api.OutagesAnswer, *api.Error)) { s.engine.Outages(f, done) })
+}
+
 func (s *server) askPath(p *params) (*gate, func() reply) {
 	f := query.Filter{Caller: p.required("caller"), Callee: p.required("callee"), Range: p.timeRange(), Limit: api.DefaultLimit}
 	through := p.through()

@@ -93,6 +93,7 @@ func parameters() map[string]object {
 		"match":         parameter("string", "", "Only the rows that have this text, in any case, in a name other than one asked about."),
 		"latest":        parameter("boolean", "", "Give each row's rate at the end of the range."),
 		"distance":      parameter("integer", "", "Rank only the paths of so many calls."),
+		"id":            parameter("string", "", "One outage, or the one that has taken its place. The range is then ignored."),
 		"limit":         parameter("integer", "", "The most rows in each list. 0 gives as many as there can be."),
 		"confirmed":     parameter("boolean", "", "List only the edges that are, or are not, confirmed."),
 		"shares":        parameter("integer", "", "The most rows in each list of a breakdown. The default is limit, and 0 means all."),

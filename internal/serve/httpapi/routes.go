@@ -100,6 +100,9 @@ func (s *server) table() []*route {
 		path: "/v1/failing", summary: "The services that callers are failing to reach, roots first",
 		ask: s.askFailing, params: regional("limit", "team", "tier"), answer: api.FailingAnswer{},
 	}, &route{
+		path: "/v1/outages", summary: "The outages of a range, with their times, victims and roots",
+		ask: s.askOutages, params: labelled("service", "caller", "callee", "id", "limit", "match", "team", "tier"), answer: api.OutagesAnswer{},
+	}, &route{
 		path: "/v1/path", summary: "How one service depends on another",
 		ask: s.askPath, params: ranged("caller", "callee", "through"), answer: api.PathAnswer{},
 	}, &route{

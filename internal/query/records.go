@@ -1,0 +1,172 @@
+package query
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/history"
+	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/leases/imports"
+	"github.com/leasemap/leasemap/internal/outage"
+	"github.com/leasemap/leasemap/internal/outage/judge"
+)
+
+// Every verdict is drawn from the judge's records. Invariant: an answer that has verdicts is no newer and no more
+// final than the judge's view, and is stale if that is behind, so a judge that lags is never an all-clear.
+
+// A Selection asks for records in place of rows: those that overlap the windows [From, To), and all of some services.
+type Selection struct {
+	From, To hop.Window
+	Services []string `cbor:",omitempty"`
+}
+
+// readJudged is read, with the outages of the plan's selection or else of its range.
+func (e *Engine) readJudged(p plan, done func(*reading)) {
+	if p.view == nil || p.fleet != nil { // Each region sends its own.
+		e.read(p, done)
+		return
+	}
+	var view *judge.View
+	q := &p.question
+	need := judge.Need{Settled: min(q.Settled, q.To), Final: min(q.Final, q.To)}
+	e.gather(1, func(_ int, finish func()) {
+		e.cfg.Node.Outages(need, func(v *judge.View) {
+			view = v
+			finish()
+		})
+	}, func() {
+		at := cmp.Or(view, &judge.View{})
+		if at.Final < need.Final {
+			q.Final, _ = shard.RetentionOf(p.view).Cover(at.Final.Start(), 0)
+		}
+		e.read(p, func(r *reading) {
+			switch {
+			case view == nil:
+				r.unjudged = "Outages have not been judged yet, so none is listed."
+			case view.Settled+maxJudgeLag < need.Settled:
+				r.unjudged = fmt.Sprintf("Outages have been judged only up to %s, so later ones may be missing.", stamp(view.Settled.Start()))
+			}
+			if view != nil {
+				r.asOf = min(r.asOf, view.AsOf)
+			}
+			r.outages = r.recordsOf(view)
+			done(r)
+		})
+	})
+}
+
+// maxJudgeLag is the window that may settle between two of the judge's runs. It has been judged while it was open.
+const maxJudgeLag = 1
+
+func (r *reading) recordsOf(view *judge.View) (found []outage.Ranked) {
+	s := cmp.Or(r.selection, &Selection{From: r.question.From, To: r.question.To})
+	records := view.During(s.From, s.To)
+	if len(s.Services) > 0 {
+		records = slices.DeleteFunc(records, func(o outage.Record) bool { return slices.Contains(s.Services, o.Service) })
+		for _, service := range s.Services {
+			records = append(records, view.Of(service, 0, lastTime.Window())...)
+		}
+	}
+	for _, record := range records {
+		found = append(found, outage.Ranked{Record: record, Imported: r.isImported(&record)})
+	}
+	return found
+}
+
+// isImported reports whether an outage goes on only because an import ends within it.
+func (p *plan) isImported(o *outage.Record) bool {
+	return o.Until == 0 && slices.ContainsFunc(p.view.Imports.All, func(i imports.Record) bool {
+		seenLater := o.UnwatchedSince == 0 && p.view.Fleet.Newest.Window() > i.Last.Window()+history.Minute
+		return i.Flows > 0 && i.First.Window() <= o.Since && o.Since <= i.Last.Window() && !seenLater
+	})
+}
+
+// idOf returns the id of a name in a record. It is false if the name has none in the reading's epoch.
+func (p *plan) idOf(name string) (hop.ServiceID, bool) {
+	id, known := p.table.Service(name)
+	return id, known && p.names.Name(id) == name
+}
+
+// takeOutages adds a region's records to a reading of the fleet, and their names to its directory.
+func (r *reading) takeOutages(records []outage.Ranked, region string) error {
+	names := map[string]bool{}
+	for _, o := range records {
+		if o.Kind > outage.Unrelayed || o.Excuse > outage.SkipsWindows {
+			return errors.New("an outage is of an unknown kind")
+		}
+		o.CountedBy, names[o.Service] = region, true
+		for i := range o.Victims {
+			v := &o.Victims[i]
+			for _, name := range append(viaOf(v), v.Caller, cmp.Or(v.RejectedAt, v.Caller)) {
+				names[name] = true
+			}
+		}
+		r.outages = append(r.outages, o)
+	}
+	if r.table.Names().Len()+len(names) >= hop.MaxServices {
+		return fmt.Errorf("the fleet has over %d names", hop.MaxServices)
+	}
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		if _, known := r.table.Service(name); !known {
+			r.fleet.id(name)
+		}
+	}
+	return nil
+}
+
+func viaOf(v *outage.Victim) []string {
+	if v.Via == "" {
+		return []string{}
+	}
+	return strings.Split(v.Via, "\n")
+}
+
+// asksCaller reports whether a victim is among the callers asked about.
+func (p *plan) asksCaller(v *outage.Victim) bool {
+	if p.fleet != nil && cmp.Or(p.fleet.callers.Region, v.Region) != v.Region {
+		return false
+	}
+	id, known := p.idOf(v.Caller)
+	return !p.empty && (p.question.AllCallers() || known && p.question.AsksCaller(id))
+}
+
+// asksCallee reports whether a name in an outage is among the callees asked about.
+func (p *plan) asksCallee(o *outage.Record, name string) bool {
+	if p.fleet != nil && name == o.Service && cmp.Or(p.fleet.callees.Region, o.Region) != o.Region {
+		return false
+	}
+	id, known := p.idOf(name)
+	return !p.empty && (p.question.AllCallees() || known && p.question.AsksCallee(id))
+}
+
+// overlaps reports whether two intervals share a window. An end of zero is none.
+func overlaps(since, until, from, to hop.Window) bool {
+	return (to == 0 || since < to) && (until == 0 || until > from)
+}
+
+// laterEnd returns the later of two such ends.
+func laterEnd(a, b hop.Window) hop.Window {
+	if a == 0 || b == 0 {
+		return 0
+	}
+	return max(a, b)
+}
+
+// goesOnAtEnd reports whether what lasted until such an end was still so in the last window of the range that can have flows.
+func (p *plan) goesOnAtEnd(until hop.Window, how outage.Ending) bool {
+	q := &p.question
+	return until == 0 || until >= min(q.To, q.Recent+recentWindows) || how == outage.NotSeenToRecover && until > q.Recent
+}
+
+func timeOf(w hop.Window) time.Time {
+	if w == 0 {
+		return time.Time{}
+	}
+	return w.Start().UTC()
+}
