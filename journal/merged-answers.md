@@ -37,8 +37,18 @@ A region's failures are sent as the API's rows. The judge's own types have point
 
 ## Reach
 
-A deadline can't tell a slow answer from a dead region, so heartbeats decide. They go to every address once a second, and each 100 ms while a question
-waits. An address is silent once a heartbeat has been unanswered for 380 ms. A steady 200 ms would be simpler, but is 45 requests a second from each node of four regions, with nobody asking.
+A deadline can't tell a slow answer from a dead region, so replies decide. Heartbeats go to every address once a second, and each 100 ms while a question
+waits. A steady 200 ms would be simpler, but is 45 requests a second from each node of four regions, with nobody asking.
+
+At first an address was silent once any heartbeat had been unanswered for 380 ms, and all its calls were then cancelled. With 2,000 pages open on six cores, 97% of answers were
+partial, and each cancelled call closed its connection: 900 new ones a second. Tests on a busy machine met it too. Now:
+
+- Any reply counts, so a node that is answering questions is never silent.
+- The 420 ms run only while a question waits. A heartbeat that is late while nobody asks costs nothing, and the price is that the first question within 3 s of a cut waits.
+- Time for which the asker itself has stalled does not count. The reply may be in its socket.
+- A call that is given up stays open for 2 s, so a late reply keeps its connection, and is used if it is the first.
+
+Calls on one connection, by HTTP/2, were not built: a lost packet would hold up the heartbeats with them. The 2,000 pages were not run again.
 
 The first version shared its connections with questions. A burst of those can leave a heartbeat a new TLS connection, and three round trips of 135 ms are
 over 380. Heartbeats now have their own.

@@ -18,14 +18,15 @@ import (
 	"github.com/leasemap/leasemap/internal/query"
 )
 
-// Heartbeats alone decide whether a region is in reach, so a slow answer is waited for and a dead region is not.
-// A question waits for one at most for hurriedBeat, then patience, then watchEvery: half a second in all.
+// Any reply shows that a node is there, so a slow answer is waited for and a dead region is not. A node is silent once it
+// has sent nothing for patience while a question waited, with a heartbeat each hurriedBeat. It takes up to watchEvery
+// to begin that wait, to end it and to tell the question: under half a second in all.
 const (
 	idleBeat    = time.Second
-	hurriedBeat = 100 * time.Millisecond // While a question waits.
-	patience    = 380 * time.Millisecond
+	hurriedBeat = 100 * time.Millisecond
+	patience    = 420 * time.Millisecond
 	watchEvery  = 20 * time.Millisecond
-	// beatTimeout frees the connection of a heartbeat that was lost.
+	// beatTimeout frees the connection of a request that was lost. With no question waiting, silence takes as long.
 	beatTimeout = 2 * time.Second
 )
 
@@ -72,8 +73,10 @@ type endpoint struct {
 	hurry chan struct{}
 
 	mu sync.Mutex
-	// waitingSince is when the first heartbeat was sent that no answer has followed, or zero.
+	// waitingSince is when a question began to wait that no reply has followed, or zero. Silent means that this has lasted.
 	waitingSince time.Time
+	silent       bool
+	repliedAt    time.Time
 	// failure, clusterID, stale and roundTrip are of the latest heartbeat that has ended, which was sent at decided.
 	failure   error
 	clusterID string
@@ -88,10 +91,47 @@ var errSilent = errors.New("no answer to heartbeats")
 func (e *endpoint) problem() error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.failure == nil && !e.waitingSince.IsZero() && time.Since(e.waitingSince) > patience {
+	if e.failure == nil && e.silent {
 		return errSilent
 	}
 	return e.failure
+}
+
+// await notes that a question is waiting.
+func (e *endpoint) await() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.waitingSince.IsZero() {
+		e.waitingSince = time.Now()
+		select {
+		case e.hurry <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// replied notes a reply to any request.
+func (e *endpoint) replied() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.waitingSince, e.silent, e.repliedAt = (time.Time{}), false, time.Now(); errors.Is(e.failure, errSilent) {
+		e.failure = nil
+	}
+}
+
+// review reports whether the endpoint is awaited and not yet silent. The time for which this node has itself stalled
+// does not count, since a reply may be there unread.
+func (e *endpoint) review(stalled time.Duration) (awaited bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.waitingSince.IsZero() || e.silent {
+		return false
+	}
+	if stalled > watchEvery {
+		e.waitingSince = e.waitingSince.Add(min(stalled, time.Since(e.waitingSince)))
+	}
+	e.silent = time.Since(e.waitingSince) >= patience
+	return !e.silent
 }
 
 func (p *peer) start(ctx context.Context) {
@@ -107,45 +147,53 @@ func (p *peer) start(ctx context.Context) {
 // keepBeating does not wait for one heartbeat before it sends the next, since a round trip may be longer than the gap.
 func (p *peer) keepBeating(ctx context.Context, e *endpoint) {
 	defer p.closeIdle()
-	for {
-		go p.beat(ctx, e)
-		time.Sleep(hurriedBeat)
+	var sent time.Time
+	for due := time.Now(); ; {
+		gap, awaited := idleBeat, e.review(time.Since(due))
+		if awaited {
+			gap = hurriedBeat
+		}
+		if time.Since(sent) >= gap {
+			sent = time.Now()
+			go p.beat(ctx, e)
+		}
+		if due = sent.Add(gap); awaited {
+			due = time.Now().Add(watchEvery)
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-e.hurry:
-		case <-time.After(idleBeat - hurriedBeat):
+		case <-time.After(time.Until(due)):
 		}
 	}
 }
 
 func (p *peer) beat(ctx context.Context, e *endpoint) {
 	sent := time.Now()
-	e.mu.Lock()
-	if e.waitingSince.IsZero() {
-		e.waitingSince = sent
-	}
-	e.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, beatTimeout)
 	defer cancel()
 	var answer Heartbeat
 	n, err := p.beats.call(ctx, e.at, HeartbeatPath, anyVersion, nil, &answer)
 	p.traffic.Heartbeats.Add(int64(n))
-	if errors.Is(err, context.DeadlineExceeded) {
-		err = errSilent
-		p.closeIdle() // They may not have outlived the cut either.
-	} else if err == nil {
+	lost := errors.Is(err, context.DeadlineExceeded)
+	if err == nil {
 		err = p.hear(answer)
 	}
 	e.mu.Lock()
-	if sent.After(e.decided) {
+	if lost = lost && !e.repliedAt.After(sent); lost {
+		err = errSilent
+	}
+	if sent.After(e.decided) && !errors.Is(err, context.DeadlineExceeded) {
 		e.failure, e.clusterID, e.stale, e.roundTrip, e.decided = err, answer.ClusterID, answer.Stale, time.Since(sent), sent
 	}
-	if err == nil {
-		e.waitingSince = time.Time{}
+	e.mu.Unlock()
+	if lost {
+		p.closeIdle() // They may not have outlived the cut either.
+	} else if err == nil {
+		e.replied()
 		p.met()
 	}
-	e.mu.Unlock()
 }
 
 func (p *peer) closeIdle() {
@@ -232,51 +280,65 @@ func (p *peer) roundTrip() (least time.Duration) {
 	return least
 }
 
-// call tries the usable endpoints in turn, and leaves each as soon as it is silent. Left, unless nil, makes it a
-// question's call: heartbeats are hurried, and it ends once left says so.
+// An outcome is how a request to one endpoint has ended.
+type outcome struct {
+	of   *endpoint
+	body []byte
+	err  error
+}
+
+// call asks the usable endpoints in turn, the next as soon as one fails or is silent, and takes the first reply of any.
+// Left, unless nil, makes it a question's call: it hurries the heartbeats, and ends once left says so.
 func (p *peer) call(ctx context.Context, turn uint32, path string, request, reply any, left func() bool, traffic *atomic.Int64) error {
 	list, err := p.usable(turn)
-	version := p.spoken(p.lastHeard())
-	packed := Pack(request)
+	version, packed := p.spoken(p.lastHeard()), Pack(request)
+	outcomes := make(chan outcome, len(list))
 	for _, e := range list {
 		if problem := e.problem(); problem != nil {
 			err = fmt.Errorf("%s: %w", e.at, problem)
 			continue
 		}
-		watched, cancel := context.WithCancelCause(ctx)
-		go p.watch(watched, cancel, e, left)
-		n, failure := p.link.call(watched, e.at, path, version, packed, reply)
-		cancel(nil)
-		if traffic.Add(int64(n)); failure == nil {
-			return nil
-		}
-		if err = fmt.Errorf("%s: %w", e.at, failure); ctx.Err() != nil || left != nil && left() {
+		wanted, cancel := context.WithCancel(ctx)
+		go func() {
+			defer cancel()
+			body, err := p.link.post(wanted, e.at, path, version, packed)
+			if _, refused := errors.AsType[*api.Error](err); err == nil || refused {
+				e.replied()
+			}
+			traffic.Add(int64(len(packed) + len(body)))
+			outcomes <- outcome{e, body, err}
+		}()
+		if err = p.wait(e, outcomes, reply, left); err == nil || ctx.Err() != nil || left != nil && left() {
+			cancel()
 			break
 		}
+		time.AfterFunc(beatTimeout, cancel) // A reply that is only late keeps its connection, and shows that the node is there.
+		err = fmt.Errorf("%s: %w", e.at, err)
 	}
 	return err
 }
 
-func (p *peer) watch(ctx context.Context, cancel context.CancelCauseFunc, e *endpoint, left func() bool) {
+// wait decodes the first reply among the outcomes, or returns why an endpoint is waited for no longer.
+func (p *peer) wait(e *endpoint, outcomes <-chan outcome, reply any, left func() bool) error {
 	ticks := time.NewTicker(watchEvery)
 	defer ticks.Stop()
 	for {
 		for i := 0; i < len(p.endpoints) && left != nil; i++ { // All of them, so that the next is known to be silent as soon as this one.
-			select {
-			case p.endpoints[i].hurry <- struct{}{}:
-			default:
-			}
+			p.endpoints[i].await()
 		}
 		select {
-		case <-ctx.Done():
-			return
+		case o := <-outcomes:
+			if o.err == nil {
+				return decodeReply(o.body, reply)
+			} else if o.of == e {
+				return o.err
+			}
 		case <-ticks.C:
-		}
-		switch problem := e.problem(); {
-		case problem != nil && (left != nil || e.hasFailed()):
-			cancel(problem)
-		case left != nil && left():
-			cancel(context.Canceled)
+			if problem := e.problem(); problem != nil && (left != nil || e.hasFailed()) {
+				return problem
+			} else if left != nil && left() {
+				return context.Canceled
+			}
 		}
 	}
 }

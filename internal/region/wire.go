@@ -113,11 +113,27 @@ func isLoopback(at string) bool {
 	return host == "localhost" || ip.IsLoopback()
 }
 
-// call posts a packed request to one address. If the node there refuses it, the error is an *api.Error.
+// call is post, and decodes the reply.
 func (l *link) call(ctx context.Context, at, path string, version compat.Version, request []byte, reply any) (traffic int, err error) {
+	body, err := l.post(ctx, at, path, version, request)
+	if err == nil {
+		err = decodeReply(body, reply)
+	}
+	return len(request) + len(body), err
+}
+
+func decodeReply(body []byte, reply any) error {
+	if replies(body, reply) != nil {
+		return errors.New("its answer is not that of a region of this release")
+	}
+	return nil
+}
+
+// post sends a packed request to one address. If the node there refuses it, the error is an *api.Error.
+func (l *link) post(ctx context.Context, at, path string, version compat.Version, request []byte) ([]byte, error) {
 	r, err := http.NewRequestWithContext(ctx, http.MethodPost, (&url.URL{Scheme: l.scheme, Host: at, Path: path}).String(), bytes.NewReader(request))
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	// No request changes anything, so the transport may send it again if an idle connection has died.
 	r.Header = http.Header{ToHeader: {l.to}, FromHeader: {l.from}, "Idempotency-Key": nil, "User-Agent": nil}
@@ -129,23 +145,20 @@ func (l *link) call(ctx context.Context, at, path string, version compat.Version
 	}
 	response, err := l.client.Do(r)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
-		return 0, failure.Err
+		return nil, failure.Err
 	} else if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
-	traffic = len(request) + len(body)
 	var refusal api.ErrorResponse
 	switch {
 	case err != nil:
-		return traffic, err
+		return body, err
 	case response.StatusCode != http.StatusOK && json.Unmarshal(body, &refusal) == nil && refusal.Error != nil:
-		return traffic, refusal.Error
+		return body, refusal.Error
 	case response.StatusCode != http.StatusOK:
-		return traffic, fmt.Errorf("it answers with %s: %.100q", response.Status, bytes.TrimSpace(body))
-	case replies(body, reply) != nil:
-		return traffic, errors.New("its answer is not that of a region of this release")
+		return body, fmt.Errorf("it answers with %s: %.100q", response.Status, bytes.TrimSpace(body))
 	}
-	return traffic, nil
+	return body, nil
 }

@@ -45,23 +45,14 @@ func run(t *testing.T, args ...string) string {
 	binary := program()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(t.Context()), patience)
 	defer cancel()
-	for {
-		var stderr bytes.Buffer
-		cmd := exec.CommandContext(ctx, binary, args...)
-		cmd.Stderr = &stderr
-		out, err := cmd.Output()
-		if err == nil {
-			return string(out)
-		}
-		if !missedAHeartbeat(string(out)+stderr.String()) || ctx.Err() != nil {
-			t.Fatalf("leasemap %s: %v\n%s%s", strings.Join(args, " "), err, out, &stderr)
-		}
+	var stderr bytes.Buffer
+	cmd := exec.CommandContext(ctx, binary, args...)
+	cmd.Stderr = &stderr
+	out, err := cmd.Output()
+	if err != nil {
+		t.Fatalf("leasemap %s: %v\n%s%s", strings.Join(args, " "), err, out, &stderr)
 	}
-}
-
-// missedAHeartbeat reports whether an answer is partial because a region took over half a second, as on a starved machine.
-func missedAHeartbeat(answer string) bool {
-	return strings.Contains(answer, "WARNING partial") && strings.Contains(answer, "no answer to heartbeats")
+	return string(out)
 }
 
 func must[T any](v T, err error) T {

@@ -33,14 +33,7 @@ func TestPathsEndAtARangeOfAnyRegionUnlessToldToGoThrough(t *testing.T) {
 		"export --blast stock --through c*s":                   "cart",
 		"path cart stock --through node:a --through customers": "customers",
 	} {
-		var out []byte
-		var err error
-		eventually(t, func() error {
-			if out, err = exec.CommandContext(t.Context(), program(), slices.Concat(strings.Fields(command), where)...).CombinedOutput(); missedAHeartbeat(string(out)) {
-				return errors.New(string(out))
-			}
-			return nil
-		})
+		out, err := exec.CommandContext(t.Context(), program(), slices.Concat(strings.Fields(command), where)...).CombinedOutput()
 		exit, failed := errors.AsType[*exec.ExitError](err)
 		follows := strings.Contains(command, "--through")
 		if !strings.Contains(string(out), want) || strings.Contains(string(out), "Stopped at") == follows ||
