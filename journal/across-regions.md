@@ -36,6 +36,22 @@ Regions pick edges by where they were followed to, so under `callee_region` a se
 A comparison now makes it for each of its ranges. For a series the asker names the arriving edges, and each region adds theirs. Dropping the filter for the series would have been simpler, but a pair can end in several regions.
 An arriving edge has no latest rate, where it had one of zero.
 
+## A route to another region's middlebox
+
+In a drain, east's gateway is routed to west's. In east's table that name was a plain service with no lease, so the edges ended there, and the backends' callers were not even possible.
+
+| Option | Verdict |
+|---|---|
+| Let a route name a region | Every scheduler would have to know of regions |
+| Follow each window's relays | A gateway's hops are not in every shard, and the caller's region may not have them |
+| **A route leads to its backend's copy, if just one region has that as a middlebox** | Roles are facts of the table, so a window and its recomputation agree |
+| **Otherwise, relays that went to another region's namesake make the route's callers possible there** | They come with the stops, and cost a further round only if there are any |
+
+## One region's answer
+
+`region=west` said that nobody called a service, though west's callers reached it through east's gateway. Asking east for its relays would make the filter useless in a cut, which is what it is for.
+So an answer with no edge warns, and so does one from a region whose calls stop at a middlebox in another that has the callee. Listing all those callers as possible would put them on most answers.
+
 ## Other regions' probes
 
 A node left other regions' addresses out of a probe's check, so a wrong `--probed` doubled calls in silence.

@@ -114,6 +114,8 @@ type fleetPlan struct {
 	// until a reading has resolved them, each is the id of its text.
 	callers, callees askedEnd
 	resolved         bool
+	// handovers, unless nil, collects those of the replies while one question's stops are read.
+	handovers *[]handover
 }
 
 type askedEnd struct {
@@ -205,6 +207,7 @@ func (p *plan) request() *Request {
 	req := &Request{
 		Callers: end(q.Caller, q.Callers, f.callers), Callees: end(q.Callee, q.Callees, f.callees),
 		Asked: p.asked, Now: p.now, Resolve: !f.resolved, Judge: p.judged, Failing: f.failing, Ending: p.judged && f.latest && !f.resolved,
+		Alone: f.only != "" && !f.resolved,
 	}
 	if p.match == "" { // Otherwise the rows that match may be any.
 		req.Limit = f.limit

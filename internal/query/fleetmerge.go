@@ -75,6 +75,8 @@ type crossing struct {
 	relay placedPair
 	edge  shard.Edge
 	far   bool
+	// onward is the region in which the relay's callee was taken to be.
+	onward string
 	placing
 	// counted is the edge's way in the ids of the share that from translates.
 	counted shard.Way
@@ -174,6 +176,7 @@ func (r *reading) take(share *Share, t *translation) error {
 			m.ranges[t.id(s.ID)] = true
 		}
 	}
+	r.takeHandovers(share, t)
 	if share.Part != nil {
 		part, err := shard.DecodePart(share.Part)
 		if err == nil {
@@ -240,7 +243,7 @@ func (m *merger) addCrossings(edges []shard.Edge, t *translation) {
 			relay := relayOf(&edge, i)
 			region, at := t.regions.Get(relay.Caller()), t.place(edge.Pair.Caller(), edge.Pair.Callee(), edge.Via)
 			edge.Pair, edge.Via = to.Pair(edge.Pair), to.Via(edge.Via)
-			m.crossings = append(m.crossings, crossing{placedPair{to.Pair(relay), region}, edge, region != t.region, at, edges[n].Way(), t})
+			m.crossings = append(m.crossings, crossing{placedPair{to.Pair(relay), region}, edge, region != t.region, t.regions.Get(relay.Callee()), at, edges[n].Way(), t})
 		}
 	}
 }

@@ -124,7 +124,7 @@ func (r *reading) relayers() []hop.ServiceID {
 func (e *Engine) findStops(r *reading, done func([]*stops)) {
 	switch q := &r.question; {
 	case r.merged != nil:
-		e.joinVerdicts(r, done)
+		e.findFleetStops(r, done)
 	case !q.AllCallers() && !q.AllCallees() && len(r.parts) > 0: // A question about one caller lists no relayers.
 		e.walkBack(r, []hop.ServiceID{q.Callee}, map[hop.ServiceID]bool{}, done)
 	default:

@@ -32,6 +32,8 @@ type Request struct {
 	Limit   int         `cbor:",omitempty"`
 	Failing FailureKind `cbor:",omitempty"`
 
+	// Alone means that no other region is asked.
+	Alone bool `cbor:",omitempty"`
 	// IfFarFailed asks for nothing but the labels, unless a call between two regions has failed.
 	IfFarFailed bool `cbor:",omitempty"`
 
@@ -83,6 +85,7 @@ type Share struct {
 	Callers, Callees Resolution
 	Verdicts         *Verdicts           `cbor:",omitempty"`
 	Stops            []SharedStops       `cbor:",omitempty"`
+	Handovers        []SharedHandover    `cbor:",omitempty"`
 	Ending           *Share              `cbor:",omitempty"`
 	Evidence         []api.ExplainAnswer `cbor:",omitempty"`
 	Found            *api.ServicesAnswer `cbor:",omitempty"`
@@ -120,6 +123,8 @@ type sharer struct {
 	regions *control.Regions
 	share   Share
 	used    hop.PerService[bool]
+	// warnings are in addition to the reading's.
+	warnings warnings
 }
 
 // Share answers another region's request, or this one's, from this region alone.
@@ -148,7 +153,7 @@ func (e *Engine) shareAt(view *control.View, req *Request, turn *Turn, done func
 	case req.Evidence != nil:
 		s.addEvidence(p, finish)
 	case len(req.StopsAt) > 0:
-		s.addStopsAt(p, finish)
+		s.addStopsAt(p, func(r *reading) { s.addHandovers(r, finish) })
 	case req.OnlyVerdicts:
 		e.readGraph(p, func(g graph) { s.judge(&g.reading, g.edges, g.relays, finish) })
 	case p.question.Kind == shard.Series:
@@ -159,7 +164,7 @@ func (e *Engine) shareAt(view *control.View, req *Request, turn *Turn, done func
 				finish(r)
 				return
 			}
-			s.addRows(r, func(r *reading) { s.addEnding(r, finish) })
+			s.addRows(r, func(r *reading) { s.warnIfAlone(r, func() { s.addEnding(r, finish) }) })
 		})
 	default:
 		e.read(p, func(r *reading) { s.addRows(r, func(r *reading) { s.addEnding(r, finish) }) })
@@ -395,7 +400,7 @@ func (s *sharer) finish(r *reading) *Share {
 		share.Missing = r.missing.Error()
 	}
 	share.Coverage, share.Notices = s.coverage(r), r.view.NoticesIn(q.From.Start(), q.To.Start())
-	share.Coverage.Windows = nil
+	share.Coverage.Windows, share.Coverage.Warnings = nil, append(share.Coverage.Warnings, s.warnings...)
 	share.Watched = r.view.Watched(q.From.Start(), q.To.Start())
 	names := r.names.Again()
 	for id, used := range s.used.All() {

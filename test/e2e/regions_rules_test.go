@@ -63,6 +63,74 @@ func TestProxyIsFollowedToOneServiceInSeveralRegions(t *testing.T) {
 	checkExportedLeases(t, east, h)
 }
 
+func TestCallersAreFoundThroughAGatewayThatIsRoutedToAnotherRegions(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	all := startRegions(t, "east", "west")
+	join(all, 0)
+	east, west, s := all[0], all[1], newRegionScene(all)
+	lease := func(in *region, n int, service string, role api.Role) netip.Addr {
+		s.events[in] = append(s.events[in], api.Event{Kind: api.Acquire, Time: s.start, Address: in.ip(n), Workload: service + "-1", Service: service, Role: role})
+		return in.ip(n)
+	}
+	route := func(in *region, service string, port uint16, backend string) {
+		s.events[in] = append(s.events[in], api.Event{Kind: api.Route, Time: s.start, Service: service, Port: port, Backend: backend, BackendPort: 443})
+	}
+	call := func(in *region, src, dst netip.Addr, port uint16) {
+		s.flows[in] = append(s.flows[in], api.Flow{Time: s.at(5), Src: netip.AddrPortFrom(src, 40_000), Dst: netip.AddrPortFrom(dst, port)})
+	}
+	// Only west has "entry". Both have "inner", and west's has no route.
+	drained, entry, inner := lease(east, 90, "drained", api.RoleGateway), lease(west, 91, "entry", api.RoleGateway), lease(west, 92, "inner", api.RoleGateway)
+	lease(east, 92, "inner", api.RoleGateway)
+	route(east, "drained", 1, "entry")
+	route(east, "drained", 2, "inner")
+	route(east, "drained", 3, "stock")
+	route(west, "entry", 443, "checkout")
+	route(east, "inner", 443, "billing")
+	for _, in := range all {
+		call(in, in.host("cart"), drained, 1)
+	}
+	call(east, east.host("kiosk"), drained, 2)
+	call(west, west.host("web"), drained, 2)
+	call(east, east.host("billing"), drained, 3)
+	call(east, drained, entry, 443)
+	call(east, drained, inner, 443)
+	call(west, entry, west.host("checkout"), 443)
+	search := lease(west, 93, "search", api.RoleService)
+	call(west, inner, search, 443)
+	call(east, east.host("web"), search, 443)
+	flows := map[*region][]api.Flow{east: s.flows[east], west: s.flows[west]}
+	s.send(60, all...)
+	span := during(s.start, s.at(60))
+	for _, asked := range all {
+		for question, want := range map[string][]string{
+			"callee=checkout":                        {"cart [drained entry] 2"},
+			"callee=checkout&callee_region=west":     {"cart [drained entry] 2"},
+			"callee=search":                          {"web [] 1", "kiosk may by inner", "web may by inner"},
+			"callee=search&caller_region=west":       {"web may by inner"},
+			"callee=search&region=west":              {"counted_elsewhere"},
+			"callee=search&region=east":              {"web [] 1", "counted_elsewhere"},
+			"callee=drained&region=east&caller=cart": {"cart [drained entry] 1"},
+		} {
+			a := asked.finalEdges(span + "&" + question)
+			var got []string
+			for _, e := range a.Edges {
+				got = append(got, fmt.Sprint(e.Caller, " ", e.Via, " ", e.Flows))
+			}
+			for _, c := range a.PossibleCallers {
+				got = append(got, c.Caller+" may by "+c.Via)
+			}
+			for _, w := range a.Warnings {
+				if w.Code == api.WarnCountedElsewhere {
+					got = append(got, string(w.Code))
+				}
+			}
+			wantRows(t, asked.name+": "+question, got, want...)
+		}
+		checkExportedLeases(t, asked, &fleetHistory{start: s.start, flows: flows})
+	}
+}
+
 func TestCallToAnotherRegionsPublishedPortIsPossibleAndNotUncounted(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()

@@ -149,16 +149,33 @@ func (t *Table) OneService(a, b hop.ServiceID) (hop.ServiceID, bool) {
 		return 0, false
 	}
 	names := t.Names()
-	locate := func(id hop.ServiceID) (source, service string) {
-		if source, service, named := strings.Cut(names.Name(id), "/"); named && strings.HasPrefix(source, api.RegionPrefix) {
-			return names.Name(id), service
-		}
-		return "", names.Name(id)
-	}
-	copyA, serviceA := locate(a)
-	copyB, serviceB := locate(b)
+	copyA, serviceA := locate(names.Name(a))
+	copyB, serviceB := locate(names.Name(b))
 	if copyB < copyA {
 		a = b
 	}
 	return a, serviceA == serviceB && serviceA != ""
+}
+
+// locate returns the name that a service has in the fleet. Stored is empty unless it is a copy.
+func locate(name string) (stored, service string) {
+	if source, service, named := strings.Cut(name, "/"); named && strings.HasPrefix(source, api.RegionPrefix) {
+		return name, service
+	}
+	return "", name
+}
+
+// leadToOtherRegions finishes building a window's routes. A route names a service and no region, so if its backend is a
+// middlebox in just one region, it leads there. If it is one in several, each has its own routes, and the route stays at home.
+func (r *Routes) leadToOtherRegions(names Names) {
+	byName := map[string][]hop.ServiceID{}
+	for s := range r.roles {
+		_, service := locate(names.Name(s))
+		byName[service] = append(byName[service], s)
+	}
+	for i, route := range r.sorted {
+		if _, service := locate(names.Name(route.Backend)); len(byName[service]) == 1 && r.Role(route.Service) != hop.Plain {
+			r.sorted[i].Backend = byName[service][0]
+		}
+	}
 }

@@ -3,6 +3,7 @@ package lease
 import (
 	"cmp"
 	"iter"
+	"maps"
 	"slices"
 	"sort"
 	"sync"
@@ -20,6 +21,9 @@ type Routes struct {
 // Role returns a service's role as the backend of a route. It is a gateway or a
 // proxy from its first acquire with that role on, and gateway wins.
 func (r *Routes) Role(s hop.ServiceID) hop.Role { return r.roles[s] }
+
+// Middleboxes yields the services that have a role.
+func (r *Routes) Middleboxes() iter.Seq[hop.ServiceID] { return maps.Keys(r.roles) }
 
 // All yields the routes by service and then port.
 func (r *Routes) All() iter.Seq[Route] { return slices.Values(r.sorted) }
@@ -325,6 +329,9 @@ func (t *Table) routesOf(w hop.Window, fronts bool) *Routes {
 		return routes
 	}
 	cache, built := *r.cache.Load(), r.build(w, t.middleboxes, t.rebuilt, fronts)
+	if t.HasCopies() {
+		built.routes.leadToOtherRegions(t.Names())
+	}
 	r.cache.Store(new(append(slices.Clip(cache[max(0, len(cache)+1-maxCachedRoutes):]), built)))
 	return built.routes
 }

@@ -133,7 +133,7 @@ func (c collapser) routed(from stop) (stop, bool) {
 	if !single {
 		return stop{}, false
 	}
-	return c.stopAt(backends[0]), true
+	return c.stopAt(c.inItsRegion(from, backends[0])), true
 }
 
 func (c collapser) stopAt(backend listener) stop {

@@ -3,6 +3,7 @@ package recompute
 import (
 	"context"
 	"regexp"
+	"strings"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
@@ -37,6 +38,22 @@ func inSeveralRegions(stops []stop) (stop, bool) {
 	}
 	first.port = 0
 	return first, true
+}
+
+// inItsRegion returns a middlebox's backend in the one region where that is a middlebox too, if there is just one.
+func (c collapser) inItsRegion(from stop, backend listener) listener {
+	name, found := fleetName(backend.service), map[string]bool{}
+	for p := range c.roles {
+		if strings.HasSuffix(p.service, name) && fleetName(p.service) == name && c.role(p.service) != api.RoleService {
+			found[p.service] = true
+		}
+	}
+	for service := range found {
+		if len(found) == 1 && from.middlebox() {
+			backend.service = service
+		}
+	}
+	return backend
 }
 
 // ByFleetNames sums the rows of a region's result in which only the services' regions differ, as answers do.
