@@ -6,6 +6,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/kubename"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/outage"
@@ -57,7 +58,10 @@ func (e *Engine) Outages(f OutageFilter, done func(*api.OutagesAnswer, *api.Erro
 func (e *Engine) readIncidents(p plan, done func(*reading, []*incident)) {
 	p.selection = &Selection{From: max(0, p.question.From-joinWithin), To: p.question.To + joinWithin}
 	finish := func(r *reading) {
-		outage.Rank(r.outages, func(service string, v outage.Victim) bool { return r.whyExpected(service, &v) != "" })
+		// A machine's checks of each new workload fail until that listens.
+		outage.Rank(r.outages, func(service string, v outage.Victim) bool {
+			return kubename.IsNode(v.Caller) || r.whyExpected(service, &v) != ""
+		})
 		done(r, incidentsOf(r.outages))
 	}
 	e.readJudged(p, func(r *reading) {
