@@ -44,8 +44,8 @@ func (j *judging) follow(o *open) {
 	}
 	if cells, _ := summed(j.members(o.ID), j.w.At); len(cells) > 0 {
 		o.Cells, o.Idle = with(o.Cells[max(0, len(o.Cells)-maxCells):], cells[0]), 0
-	} else if !j.signal.Unwatched {
-		o.Idle++
+	} else if !j.unwatched(o) {
+		o.Idle += 1 + int(j.w.More)
 	}
 	if o.Wide {
 		j.findVictims(o)
@@ -67,9 +67,15 @@ func (j *judging) follow(o *open) {
 	switch {
 	case len(j.members(o.ID)) == 0:
 		j.end(o, Recovered, last)
-	case o.Idle >= hour || j.signal.Ended:
+	case o.Idle >= hour || j.w.Ended:
 		j.end(o, NotSeenToRecover, cell{At: o.Last + 1, Before: o.After})
 	}
+}
+
+// unwatched reports whether an outage's members have no calls in this window, and may have made some.
+func (j *judging) unwatched(o *open) bool {
+	last := o.Cells[len(o.Cells)-1].At
+	return last != j.w.At && j.w.hides(last)
 }
 
 // recovery returns the first of an outage's cells that lies after its end.
@@ -154,13 +160,13 @@ func (j *judging) noteFacts(o *open) {
 		o.Last, o.After = j.w.At, j.Total
 	}
 	switch {
-	case !j.signal.Unwatched:
+	case !j.unwatched(o):
 		o.UnwatchedSince = 0
 	case o.UnwatchedSince == 0:
 		o.UnwatchedSince = j.w.At
 	}
 	// What was last seen stands while calls are missing, so losing sight of an outage never makes it milder.
-	if last.At == j.w.At || j.Total != j.before && !j.signal.Unwatched {
+	if last.At == j.w.At || j.Total != j.before && !j.unwatched(o) {
 		j.measure(o, members)
 	}
 }

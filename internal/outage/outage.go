@@ -10,6 +10,8 @@ const (
 	FailedFlows Kind = iota
 	// ClosedPort flows failed at a port at which none had been seen to succeed.
 	ClosedPort
+	// Refused flows failed at a middlebox that would have relayed them to the service.
+	Refused
 	// Errors are requests that had one.
 	Errors
 	// Slow requests took too long.

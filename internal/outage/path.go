@@ -1,6 +1,7 @@
 package outage
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -48,31 +49,42 @@ func (p *path) now(w hop.Window) (c cell, ok bool) {
 
 // countRows gives each path its cell of this window.
 func (j *judging) countRows() {
-	old, rows := j.Paths, j.signal.Rows
+	old := j.Paths
 	j.Paths = make([]path, 0, len(old))
-	for len(rows) > 0 {
-		n := 1
-		for n < len(rows) && rows[n].Path == rows[0].Path {
-			n++
-		}
+	for rows := range byPath(j.signal.Rows) {
 		for len(old) > 0 && old[0].Compare(rows[0].Path) < 0 {
 			j.Paths, old = append(j.Paths, old[0]), old[1:]
 		}
 		if len(old) > 0 && old[0].Path == rows[0].Path {
 			j.Paths, old = append(j.Paths, old[0]), old[1:]
-			j.count(&j.Paths[len(j.Paths)-1], rows[:n], true)
-		} else if p := (path{Path: rows[0].Path}); j.w.Finality != Open && j.count(&p, rows[:n], false) {
-			j.Paths = append(j.Paths, p)
+			j.count(&j.Paths[len(j.Paths)-1], rows, true)
+		} else if j.w.Finality != Open {
+			if p := (path{Path: rows[0].Path}); j.count(&p, rows, false) {
+				j.Paths = append(j.Paths, p)
+			}
 		}
-		rows = rows[n:]
 	}
 	j.Paths = append(j.Paths, old...)
+}
+
+// byPath yields the rows of each path together.
+func byPath(rows []Row) iter.Seq[[]Row] {
+	return func(yield func([]Row) bool) {
+		for n := 1; n <= len(rows); n++ {
+			if n == len(rows) || rows[n].Path != rows[0].Path {
+				if !yield(rows[:n]) {
+					return
+				}
+				rows, n = rows[n:], 0
+			}
+		}
+	}
 }
 
 // part returns the calls of a row that are this lane's. Known means that its caller has called the service before.
 func (j *judging) part(r *Row, known bool) Count {
 	closed := Count{}
-	if _, open := slices.BinarySearch(j.openPorts, r.Port); j.kind <= ClosedPort && r.Port != 0 && !open {
+	if j.kind <= ClosedPort && r.Port != 0 && !isIn(j.openPorts, r.Port) {
 		closed = Count{r.Bad, r.Bad}
 	}
 	switch {

@@ -6,13 +6,13 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// A relay has stopped once silentFor final windows have had calls for it, and none of its flows has got through.
+// SilentFor final windows that have calls for a relay, while none of its flows gets through, show that it has stopped.
 // Only a final window shows that no flow is still to come.
-const silentFor = 5
+const SilentFor = 5
 
 // A relay is what is remembered of a middlebox's path once a flow of it has got through. It is never changed.
 type relay struct {
-	// Relayed has the last silentFor windows in which one did.
+	// Relayed has the last SilentFor windows in which one did.
 	Relayed []cell
 	// Stopped has the final windows with calls since then, and Silent counts those with no attempt.
 	Stopped []cell
@@ -65,7 +65,7 @@ func (j *judging) relaysAgain(p *path, c cell) *relay {
 	if p.Relay != nil {
 		old = *p.Relay
 	}
-	r := &relay{Skipped: old.Skipped, Relayed: with(old.Relayed[max(0, len(old.Relayed)-silentFor+1):], c)}
+	r := &relay{Skipped: old.Skipped, Relayed: with(old.Relayed[max(0, len(old.Relayed)-SilentFor+1):], c)}
 	if old.Silent > 0 && !old.Unwatched || p.Outage != 0 && j.outage(p.Outage).Excuse == SkipsWindows {
 		r.Skipped = j.w.At
 	}
@@ -76,7 +76,7 @@ func (j *judging) relaysAgain(p *path, c cell) *relay {
 func (j *judging) findUnrelayed() {
 	for i := range j.Paths {
 		p := &j.Paths[i]
-		if p.Relay == nil || p.Relay.Silent < silentFor || p.Hurt != nil {
+		if p.Relay == nil || p.Relay.Silent < SilentFor || p.Hurt != nil {
 			continue
 		}
 		r := p.Relay
@@ -101,7 +101,7 @@ func (r *relay) excuse(now hop.Window) Excuse {
 	switch {
 	case r.Unwatched:
 		return ProbeStopped
-	case len(r.Relayed) < silentFor || r.Skipped != 0 && now-r.Skipped <= day:
+	case len(r.Relayed) < SilentFor || r.Skipped != 0 && now-r.Skipped <= day:
 		return SkipsWindows
 	case 2*r.callsOfLeavers() >= sum(r.Relayed).Calls:
 		return CallerLeft

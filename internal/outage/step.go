@@ -20,12 +20,25 @@ func Step(s State, w *Window) (State, []Outage) {
 		s.OpenPorts = inserted(s.OpenPorts, port)
 	}
 	var ended []Outage
-	for kind, signal := range [...]*Signal{FailedFlows: &w.Flows, ClosedPort: &w.Flows, Errors: &w.Errors, Slow: &w.Slow} {
+	for kind, signal := range w.signals() {
+		if len(signal.Rows)+len(s.Lanes[kind].Paths) == 0 {
+			continue
+		}
 		j := judging{lane: s.Lanes[kind], kind: Kind(kind), w: w, signal: signal, openPorts: s.OpenPorts}
 		j.run()
 		s.Lanes[kind], ended = j.lane, append(ended, j.ended...)
 	}
 	return s, ended
+}
+
+// signals returns what each lane judges.
+func (w *Window) signals() [Unrelayed]*Signal {
+	return [...]*Signal{FailedFlows: &w.Flows, ClosedPort: &w.Flows, Refused: &w.Refusals, Errors: &w.Errors, Slow: &w.Slow}
+}
+
+// GoesOn reports whether any outage does.
+func (s *State) GoesOn() bool {
+	return slices.ContainsFunc(s.Lanes[:], func(l lane) bool { return len(l.Open) > 0 })
 }
 
 // Ongoing returns the outages that have not ended.
@@ -37,6 +50,11 @@ func (s State) Ongoing() (outages []Outage) {
 		}
 	}
 	return outages
+}
+
+func isIn(ports []uint16, port uint16) bool {
+	_, found := slices.BinarySearch(ports, port)
+	return found
 }
 
 // inserted returns a sorted set with one more port. It never writes to the set.

@@ -92,7 +92,7 @@ func down(caller string) *scene {
 }
 
 func TestOnlyGoodCallsShowARecovery(t *testing.T) {
-	s := down("web").repeat(1000, outage.Window{Flows: outage.Signal{Unwatched: true}})
+	s := down("web").repeat(1000, outage.Window{Watch: outage.Watch{Blind: true}})
 	if all := s.ranked("db"); len(paging(all)) != 1 || all[0].UnwatchedSince != 21 {
 		t.Fatalf("with no probes, the outages are %+v", all)
 	}
@@ -100,7 +100,7 @@ func TestOnlyGoodCallsShowARecovery(t *testing.T) {
 		t.Fatal("it stopped paging within an hour with no calls")
 	}
 	for name, s := range map[string]*scene{
-		"an idle hour": s.flows(1), "ended sources": down("web").repeat(1, outage.Window{Flows: outage.Signal{Unwatched: true, Ended: true}}),
+		"an idle hour": s.flows(1), "ended sources": down("web").repeat(1, outage.Window{Watch: outage.Watch{Blind: true, Ended: true}}),
 	} {
 		if len(s.ended) != 1 || s.ended[0].Ending != outage.NotSeenToRecover || s.ended[0].Since != 11 || s.ended[0].Until != 21 || s.ended[0].Bad != 1000 {
 			t.Errorf("after %s, the ended outages are %+v", name, s.ended)

@@ -7,8 +7,10 @@ package outage
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/packed"
 )
 
 // A Count has some calls, and the part of them that went wrong.
@@ -25,8 +27,9 @@ type Path struct {
 	Via string
 	// Region is the caller's, or empty outside regions.
 	Region string
-	// Relay means that the caller is a middlebox, and the calls are its relays.
-	Relay bool
+	// Relay means that the caller is a middlebox, and the calls are its relays. RelayPort is 0 unless its routes lead to several of the service's ports.
+	Relay     bool
+	RelayPort uint16
 }
 
 // Compare gives the order of rows.
@@ -37,11 +40,8 @@ func (p Path) Compare(q Path) int {
 	if p == q {
 		return 0
 	}
-	order := cmp.Or(cmp.Compare(p.Via, q.Via), cmp.Compare(p.Region, q.Region))
-	if order == 0 && q.Relay {
-		return -1
-	}
-	return cmp.Or(order, 1)
+	return cmp.Or(cmp.Compare(p.Region, q.Region), cmp.Compare(p.Via, q.Via),
+		cmp.Compare(packed.Bit(p.Relay), packed.Bit(q.Relay)), cmp.Compare(p.RelayPort, q.RelayPort))
 }
 
 // A Row has some of a path's calls in one window. A path may have several.
@@ -72,8 +72,23 @@ type Entry struct {
 type Signal struct {
 	// Rows are in the order of their paths.
 	Rows []Row
-	// Unwatched means that a source that had reported calls to the service was missing, and Ended that all such have ended or been retired.
-	Unwatched, Ended bool
+}
+
+// A Watch says which sources were missing. Nothing records which calls a source would have reported, so one that
+// went missing is taken to have reported those that stopped with it.
+type Watch struct {
+	// Missing has, for each source that was, the window from which it has been.
+	Missing []hop.Window
+	// Blind means that all were, and Ended that all have ended or been retired.
+	Blind, Ended bool
+}
+
+// A source's last progress may be missingBefore windows before its last call. A quiet caller's last call may be missingAfter before that.
+const missingBefore, missingAfter = 12, 30
+
+// hides reports whether calls that were last seen in a window may have gone on unseen.
+func (w *Watch) hides(last hop.Window) bool {
+	return w.Blind || slices.ContainsFunc(w.Missing, func(from hop.Window) bool { return last-missingBefore <= from && from <= last+missingAfter })
 }
 
 // A Finality says what may still change in a window.
@@ -88,10 +103,14 @@ const (
 
 // A Window has all that is known of one service in one window.
 type Window struct {
-	At       hop.Window
+	At hop.Window
+	// More is how many later windows it stands for too. They are empty, or are counted as one.
+	More     hop.Window
 	Finality Finality
-	// A flow is bad if it failed. A request is bad in Errors if it had an error, and in Slow if it was slow.
-	Flows, Errors, Slow Signal
+	// A flow is bad if it failed. Refusals has the flows into the middleboxes that lead to the service.
+	// A request is bad in Errors if it had an error, and in Slow if it was slow.
+	Flows, Refusals, Errors, Slow Signal
+	Watch
 	// OpenPorts has the ports at which a flow was seen to succeed.
 	OpenPorts []uint16
 	// Unready means that the service had no ready workload, and NoAddress that it held no address.

@@ -58,6 +58,18 @@ func (c *Catalog) from(level int, w hop.Window) []File {
 	return files[sort.Search(len(files), func(i int) bool { return files[i].End() > w }):]
 }
 
+// NextWithRows returns the first window from w on that a file may have rows of, or one past all others.
+func (c *Catalog) NextWithRows(w hop.Window) hop.Window {
+	next := hop.Forever.Window()
+	if hours := c.from(levelOf(Span{Length: Hour}), w); len(hours) > 0 && max(w, hours[0].Start) < c.Fine {
+		next = hours[0].Start
+	}
+	if minutes := c.from(0, w); len(minutes) > 0 {
+		next = min(next, minutes[0].Start)
+	}
+	return max(w, next)
+}
+
 // Has reports whether s has a file.
 func (c *Catalog) Has(s Span) bool {
 	files := c.from(levelOf(s), s.Start)

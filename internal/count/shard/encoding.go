@@ -75,7 +75,7 @@ func (p *Part) Append(dst []byte) []byte {
 			return Edge{Pair: s.Pair, Via: s.Via, Counts: Counts{Total: hop.Count{Flows: 1}.In(s.Last)}, Confirmed: s.Confirmed}
 		})
 	}
-	dst = appendHabits(dst, p.Habits)
+	dst = packed.Append(appendWindows(appendHabits(dst, p.Habits), p.Windows), uint64(p.Reached))
 	dst = appendNumbers(appendLinks(dst, p.Links), p.Moves, false)
 	dst = packed.Append(dst, uint64(len(p.Unrelated)))
 	for _, m := range p.Unrelated {
@@ -114,7 +114,7 @@ func DecodePart(data []byte) (Part, error) {
 	for _, seen := range []*[]Sighting{&p.Earlier, &p.EarlierRelays} {
 		*seen = readList(r, func(e Edge) Sighting { return Sighting{e.Pair, e.Via, e.Last, e.Confirmed} })
 	}
-	p.Habits = readHabits(r)
+	p.Habits, p.Windows, p.Reached = readHabits(r), readWindows(r), hop.Window(r.Uint())
 	p.Links, p.Moves = readLinks(r), readMoves(r)
 	p.Unrelated = readUnrelated(r, len(p.Moves))
 	p.Vouched, p.VouchedRelays = readWays(r), readWays(r)

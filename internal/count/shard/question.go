@@ -41,6 +41,8 @@ const (
 	Inventory
 	// Habits fills Habits with those of the hour before the settled mark. Its range is ignored.
 	Habits
+	// Windows fills Windows and Reached with every row of each Step, which is a window or an hour. It asks about AllRecords.
+	Windows
 	// Backends fills Habits with the hops that any proxy made in the range, and no windows. Only shard 0 has them all.
 	Backends
 )
@@ -138,6 +140,10 @@ type Part struct {
 	OverBudget   bool
 	// Hours lists what the replica stores, oldest first.
 	Hours []StoredHour
+
+	// Windows has, in order, those before Reached that have rows.
+	Windows []WindowRows
+	Reached hop.Window
 
 	// Totals covers all hops of the shard in the range, whatever was asked about.
 	Totals history.Totals

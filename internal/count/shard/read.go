@@ -100,11 +100,12 @@ func (m *Machine) read(q Question, remote bool) (Part, error) {
 func (q Question) validate() error {
 	known := func(s hop.ServiceID) bool { return s == Any || s < hop.MaxServices }
 	if q.Kind > Backends || q.Kind == Graph && q.filter() != collapse.AllEdges ||
-		q.Records != collapse.Flows && (q.Records != collapse.Requests && q.Records != collapse.Served || q.Kind != Edges && q.Kind != Stops && q.Kind != Series) ||
+		q.Kind == Windows && (q.Records != collapse.AllRecords || q.Step != 1 && q.Step != history.Hour) ||
+		q.Kind != Windows && q.Records != collapse.Flows && (q.Records != collapse.Requests && q.Records != collapse.Served || q.Kind != Edges && q.Kind != Stops && q.Kind != Series) ||
 		!known(q.Caller) || !known(q.Callee) || q.Kind == Stops && q.AllCallees() ||
 		q.Caller != Any && q.Callers.Narrows() || q.Callee != Any && q.Callees.Narrows() ||
 		min(q.From, q.Recent, q.Settled, q.Fixed, q.Final, q.Step) < 0 || q.To < q.From || max(q.To, q.Step) > hop.Forever.Window()+1 ||
-		q.Points() > maxSeriesPoints || q.Points()*(len(q.Pairs)+len(q.Ways)) > MaxSeriesCells || min(q.Limit, q.MaxRows) < 0 {
+		q.Kind != Windows && q.Points() > maxSeriesPoints || q.Points()*(len(q.Pairs)+len(q.Ways)) > MaxSeriesCells || min(q.Limit, q.MaxRows) < 0 {
 		return fmt.Errorf("no shard can answer the question %+v", q)
 	}
 	return nil
@@ -205,6 +206,9 @@ func (r *reading) answer(q Question, part *Part) error {
 		r.borrowHabits(q.Habits)
 	} else if err := r.learnHabits(lookBackStart(q), part.FixedBefore()); err != nil {
 		return err
+	}
+	if q.Kind == Windows {
+		return r.windows(q, part)
 	}
 	if q.Records.Logged() {
 		r.laggingBefore = 0

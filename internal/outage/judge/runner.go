@@ -72,14 +72,14 @@ func (r *Runner) start() {
 }
 
 func (r *Runner) run(book *observe.Book, from, to hop.Window, v *View, finish func()) {
-	observe.Read(r.src, from, to, func(reading observe.Reading, err error) {
+	observe.Read(r.src, r.lane.Do, from, to, func(reading observe.Reading, err error) {
 		r.lane.Do(func() {
 			if err != nil {
 				finish()
 				return
 			}
 			for _, in := range reading.Inputs {
-				book = book.Step(in, nil)
+				book = book.Step(in)
 				if in.Finality != outage.Open {
 					v.Settled = in.End
 				}

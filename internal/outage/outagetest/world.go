@@ -247,8 +247,8 @@ func (v *Service) window(i int, y *tally) outage.Window {
 	w := outage.Window{At: First + hop.Window(i), Finality: outage.Final}
 	start := float64(i) * windowSeconds
 	during := func(s span) bool { return s.from < start+windowSeconds && start < s.to }
+	w.Blind = during(v.blind)
 	for kind, signal := range map[outage.Kind]*outage.Signal{outage.FailedFlows: &w.Flows, outage.Errors: &w.Errors, outage.Slow: &w.Slow} {
-		signal.Unwatched = during(v.blind)
 		for k, c := range y.signals[kind] {
 			signal.Rows = append(signal.Rows, outage.Row{Path: k.Path, Count: c, Port: k.port, Released: k.released})
 			w.NoAddress = w.NoAddress || k.released && during(v.unready)

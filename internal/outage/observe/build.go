@@ -1,0 +1,387 @@
+package observe
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/packed"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/outage"
+)
+
+// dnsPort has a proxy's own calls, and scanned stands for the ports that were too many to keep.
+const dnsPort, scanned = 53, unfollowedPort
+
+// A builder makes one input. Until it finishes, its rows have service ids for indexes.
+type builder struct {
+	*Input
+	*router
+	facts   *facts
+	vias    map[collapse.Via]index
+	holding func() func(hop.ServiceID) bool
+	// byPort means that the window has its relays by port. Earlier releases stored less.
+	byPort bool
+	// sends and receives have the services that are at those ends of a flow, and relays the middleboxes and callees of the good ones.
+	sends, receives hop.PerService[bool]
+	relays          map[[2]hop.ServiceID]bool
+	// relaying counts each middlebox's good flows to services, but for its lookups.
+	relaying map[hop.ServiceID]int64
+}
+
+// build fills in an input from the shards' rows. It reports whether some middlebox may have had calls, and has made no flow.
+func build(in *Input, f *facts, windows []shard.WindowRows) (silentBox bool) {
+	if len(windows) == 0 {
+		return false
+	}
+	b := &builder{
+		Input: in, router: newRouter(f.table, in.At), facts: f, vias: map[collapse.Via]index{"": 0},
+		relays: map[[2]hop.ServiceID]bool{}, relaying: map[hop.ServiceID]int64{},
+		holding: sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.End.Start() - 1) }),
+	}
+	rows := 0
+	for _, w := range windows {
+		rows += len(w.Rows)
+		b.survey(w)
+	}
+	in.rows = make([]row, 0, rows)
+	for _, w := range windows {
+		courses := make([]*course, len(w.Paths))
+		for _, r := range w.Rows {
+			if p := &w.Paths[r.Path]; !p.Parked && r.Flows > 0 {
+				if courses[r.Path] == nil {
+					c := b.course(p)
+					courses[r.Path] = &c
+				}
+				b.add(p, courses[r.Path], r.Caller, outage.Count{Calls: r.Flows, Bad: r.Failed})
+			}
+		}
+	}
+	silentBox = slices.ContainsFunc(in.rows, func(r row) bool { return r.signal == entries && !*b.sends.At(hop.ServiceID(r.caller)) }) ||
+		slices.ContainsFunc(in.Stops, func(s stop) bool { return !s.BoxSends })
+	b.finish()
+	return silentBox
+}
+
+// survey notes what the rows say together.
+func (b *builder) survey(w shard.WindowRows) {
+	for _, r := range w.Rows {
+		p, caller := &w.Paths[r.Path], r.Caller.Service()
+		if p.Port == dnsPort && (p.Kind == hop.Relayed || p.Kind == hop.Flow && r.Caller.Middlebox()) {
+			b.relaying[caller] -= r.Flows - r.Failed
+		}
+		if b.byPort = b.byPort || p.Kind == hop.Relayed; p.Kind != hop.Flow {
+			continue
+		}
+		*b.sends.At(caller), *b.receives.At(p.Entry.Service()) = true, true
+		if r.Caller.Middlebox() && r.Failed < r.Flows && p.Callee != hop.Unattributed {
+			b.relays[[2]hop.ServiceID{caller, p.Callee}] = true
+			b.relaying[caller] += r.Flows - r.Failed
+		}
+	}
+}
+
+func (b *builder) add(p *collapse.Path, c *course, caller hop.Party, n outage.Count) {
+	switch p.Kind {
+	case hop.Flow:
+		b.addFlows(p, c, caller, n)
+	case hop.Failure, hop.Relayed: // These give a port to flows that are counted without one.
+		if caller.Middlebox() == (p.Kind == hop.Relayed) {
+			b.addByPort(p, c, caller, n)
+		}
+	case hop.Witness: // A relay that only its callee's probe saw has not stopped.
+		if caller.Middlebox() && n.Bad < n.Calls {
+			b.addFlows(p, c, caller, outage.Count{Calls: n.Calls - n.Bad})
+		}
+	case hop.Released:
+		b.addReleased(p, caller, n.Calls)
+	case hop.Answered:
+		b.rows = append(b.rows, row{service: index(p.Callee), caller: index(p.Callee), signal: answered, port: p.Port})
+	case hop.Request:
+		b.addRequests(p, caller, n)
+	case hop.Served:
+		b.addServed(p)
+	case hop.Unserved:
+		b.Unserved = append(b.Unserved, unserved{Upstream: upstream{Box: b.name(p.Callee), ID: []byte(p.Target)}, Caller: b.name(caller.Service()), Relay: caller.Middlebox(), Errors: n.Calls})
+	case hop.Undirected, hop.Translated:
+	}
+}
+
+func (b *builder) name(s hop.ServiceID) Name { return b.facts.party(s).Name }
+
+// pathRow returns a row of a caller's own path into a service.
+func (b *builder) pathRow(service hop.ServiceID, caller hop.Party, port uint16, n outage.Count) row {
+	r := row{Count: n, service: index(service), caller: index(caller.Service()), relay: caller.Middlebox(), port: port}
+	if r.relay {
+		r.relayPort = b.portOfRelay(caller.Service(), service, port)
+	}
+	return r
+}
+
+func (b *builder) portOfRelay(box, backend hop.ServiceID, port uint16) uint16 {
+	if !b.byPort {
+		return 0
+	}
+	return b.relayPort(box, backend, port)
+}
+
+// addFlows counts flows for the service that they dialled, and for each that they were to go on to.
+func (b *builder) addFlows(p *collapse.Path, c *course, caller hop.Party, n outage.Count) {
+	if n.Calls == 0 {
+		return
+	}
+	for _, service := range c.dialled() {
+		r := b.pathRow(service, caller, p.Port, n)
+		if c.front != 0 { // The port is the front's, and its route says that it should answer.
+			r.port, r.relayPort, r.behind = 0, 0, index(c.front)+1
+		}
+		if b.rows = append(b.rows, r); r.port != 0 && n.Bad < n.Calls && p.Entry.KeepsPort() {
+			b.rows = append(b.rows, row{service: r.service, caller: r.service, signal: answered, port: r.port})
+		}
+	}
+	if !caller.Middlebox() && len(c.boxes) > 0 {
+		b.addOnward(p, c, caller.Service(), n)
+	}
+}
+
+// addByPort moves some flows from the row that has no port. Those to a port with a route were rejected by a front that lacks the role.
+func (b *builder) addByPort(p *collapse.Path, c *course, caller hop.Party, n outage.Count) {
+	port := *p
+	port.Port = cmp.Or(p.Port, scanned)
+	b.rows = append(b.rows, b.pathRow(p.Callee, caller, 0, outage.Count{Calls: -n.Calls, Bad: -n.Bad}))
+	b.addFlows(&port, c, caller, n)
+}
+
+// addOnward counts a caller's flows into a middlebox for the relays that carry them on, and for the service at their end.
+func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n outage.Count) {
+	last := c.boxes[len(c.boxes)-1]
+	ends := c.ends
+	if reached := func(end hop.ServiceID) bool { return b.relays[[2]hop.ServiceID{last, end}] }; len(ends) > 1 && slices.ContainsFunc(ends, reached) {
+		ends = slices.DeleteFunc(slices.Clone(ends), func(end hop.ServiceID) bool { return !reached(end) }) // Any of a front's backends will do.
+	}
+	for i, box := range c.boxes {
+		next := ends
+		if i+1 < len(c.boxes) {
+			next = c.boxes[i+1 : i+2]
+		}
+		for _, to := range next {
+			if good := n.Calls - n.Bad; good > 0 {
+				b.rows = append(b.rows, row{
+					Count: outage.Count{Calls: good}, signal: entries, service: index(to), caller: index(box), relay: true,
+					relayPort: b.portOfRelay(box, to, c.ports[i]), behind: index(caller), via: b.via(c.boxes[:i+1]),
+				})
+			}
+		}
+	}
+	for _, end := range ends {
+		if end != hop.Unattributed {
+			b.rows = append(b.rows, row{Count: n, signal: refusals, service: index(end), caller: index(caller), via: b.via(c.boxes), behind: index(c.boxes[0]) + 1})
+		}
+	}
+	b.addLoose(p, c, caller, n)
+}
+
+// addLoose notes where a proxy sent a caller's flows, or that the window does not show it.
+func (b *builder) addLoose(p *collapse.Path, c *course, caller hop.ServiceID, n outage.Count) {
+	last := c.boxes[len(c.boxes)-1]
+	if !b.table.HasBeenProxy(last) {
+		return
+	}
+	d := door{Entry: b.name(p.Entry.Service()), Port: p.Port, Via: b.viaName(collapse.NewVia(c.boxes...))}
+	switch lost := len(c.ends) == 0 || c.ends[0] == hop.Unattributed; {
+	case lost && b.relaying[last] <= 0:
+		b.Stops = append(b.Stops, stop{Door: d, Box: b.name(last), BoxSends: *b.sends.At(last), Caller: b.name(caller), Count: n})
+	case !lost && len(c.ends) == 1 && n.Bad < n.Calls && b.relays[[2]hop.ServiceID{last, c.ends[0]}]:
+		if w := (way{Door: d, Backend: b.name(c.ends[0])}); len(b.Ways) == 0 || b.Ways[len(b.Ways)-1] != w {
+			b.Ways = append(b.Ways, w)
+		}
+	}
+}
+
+// addReleased gives to a service that has no address left the failed flows to those that it last held.
+func (b *builder) addReleased(p *collapse.Path, caller hop.Party, failed int64) {
+	if b.hasAddress(p.Callee) {
+		return
+	}
+	port := cmp.Or(p.Port, scanned)
+	r := b.pathRow(p.Callee, caller, port, outage.Count{Calls: failed, Bad: failed})
+	r.released = true
+	b.rows = append(b.rows, r, b.pathRow(hop.Unattributed, caller, port, outage.Count{Calls: -failed, Bad: -failed}))
+}
+
+// hasAddress reports whether a service held one as the window ended.
+func (b *builder) hasAddress(s hop.ServiceID) bool {
+	return s == hop.Unattributed || *b.receives.At(s) || *b.sends.At(s) || b.holding()(s)
+}
+
+// addRequests counts requests for their backend, and as good ones for the middlebox that took them.
+func (b *builder) addRequests(p *collapse.Path, caller hop.Party, n outage.Count) {
+	r := row{Count: n, signal: requests, service: index(p.Callee), caller: index(caller.Service()), relay: caller.Middlebox(), via: b.viaIndex(p.Via)}
+	ends := b.backends(p.Callee, p.Port)
+	if len(ends) == 0 {
+		b.rows = append(b.rows, r)
+	}
+	for _, end := range ends {
+		r.service = index(end)
+		b.rows = append(b.rows, r)
+	}
+	if p.Via != "" {
+		b.rows = append(b.rows, row{Count: outage.Count{Calls: n.Calls}, signal: requests, service: index(p.Via.At(0)), caller: r.caller, relay: r.relay})
+	}
+}
+
+// addServed notes a backend of an upstream. A front stands for the one service that all its ports lead to.
+func (b *builder) addServed(p *collapse.Path) {
+	backend, box := p.Callee, hop.Unattributed
+	if p.Via != "" {
+		box = p.Via.At(0)
+	}
+	if all := b.table.Backends(backend, b.At.Start(), b.End.Start()); len(all) == 1 && b.middleboxes.Role(backend) == hop.Plain {
+		backend = all[0]
+	}
+	if backend != hop.Unattributed {
+		b.Served = append(b.Served, served{Upstream: upstream{Box: b.name(box), ID: []byte(p.Target)}, Backend: b.name(backend)})
+	}
+}
+
+func (b *builder) via(boxes []hop.ServiceID) index { return b.viaIndex(collapse.NewVia(boxes...)) }
+
+func (b *builder) viaIndex(v collapse.Via) index {
+	i, known := b.vias[v]
+	if !known {
+		i = index(len(b.vias))
+		b.vias[v] = i
+	}
+	return i
+}
+
+func (b *builder) viaName(v collapse.Via) string {
+	names := make([]string, v.Len())
+	for i := range names {
+		names[i] = b.name(v.At(i)).Service
+	}
+	return strings.Join(names, "\n")
+}
+
+// finish turns ids into indexes, and sorts the rows.
+func (b *builder) finish() {
+	places := b.listParties()
+	viaPlaces := make([]index, len(b.vias))
+	names := map[collapse.Via]string{}
+	for v := range b.vias {
+		names[v] = b.viaName(v)
+	}
+	b.Input.vias = slices.Compact(slices.Sorted(maps.Values(names)))
+	for v, i := range b.vias {
+		at, _ := slices.BinarySearch(b.Input.vias, names[v])
+		viaPlaces[i] = index(at)
+	}
+	starts := make([]int, len(b.parties)+1)
+	for i := range b.rows {
+		r := &b.rows[i]
+		r.eachParty(func(s *index) { *s = *places.At(hop.ServiceID(*s)) })
+		r.via = viaPlaces[r.via]
+		starts[r.service+1]++
+	}
+	for i := range b.parties {
+		starts[i+1] += starts[i]
+	}
+	sorted := make([]row, len(b.rows))
+	for _, r := range b.rows {
+		sorted[starts[r.service]] = r
+		starts[r.service]++
+	}
+	b.rows = b.rows[:0]
+	from := 0
+	for _, to := range starts {
+		slices.SortFunc(sorted[from:to], compareRows)
+		for _, r := range sorted[from:to] {
+			if n := len(b.rows) - 1; n >= 0 && b.rows[n].service == r.service && compareRows(b.rows[n], r) == 0 {
+				b.rows[n].Calls, b.rows[n].Bad = b.rows[n].Calls+r.Calls, b.rows[n].Bad+r.Bad
+			} else {
+				b.rows = append(b.rows, r)
+			}
+		}
+		from = to
+	}
+	b.rows = slices.Clone(slices.DeleteFunc(b.rows, func(r row) bool { return r.Calls <= 0 && r.signal != answered }))
+	b.loose.sort()
+}
+
+// eachParty passes on the row's indexes of parties.
+func (r *row) eachParty(use func(*index)) {
+	use(&r.service)
+	use(&r.caller)
+	switch {
+	case r.signal == entries:
+		use(&r.behind)
+	case r.behind > 0:
+		r.behind--
+		use(&r.behind)
+		r.behind++
+	}
+}
+
+// listParties lists the services that the rows name, and returns their places.
+func (b *builder) listParties() *hop.PerService[index] {
+	var seen hop.PerService[bool]
+	var ids []hop.ServiceID
+	note := func(s hop.ServiceID) {
+		if at := seen.At(s); !*at {
+			*at, ids = true, append(ids, s)
+		}
+	}
+	for i := range b.rows {
+		b.rows[i].eachParty(func(s *index) { note(hop.ServiceID(*s)) })
+	}
+	if len(b.Stops)+len(b.Unserved) > 0 { // Any service may be the one that those were meant for.
+		for s := range hop.ServiceID(b.facts.names.Len()) {
+			if b.hasAddress(s) {
+				note(s)
+			}
+		}
+	}
+	all := make([]party, len(ids))
+	for i, s := range ids {
+		p := b.facts.party(s)
+		p.Unready, _ = b.table.UnreadyIn(s, b.At)
+		p.NoAddress, p.Sends = p.Service != api.Unattributed && !b.hasAddress(s), *b.sends.At(s)
+		all[i] = p
+	}
+	byName := func(p, q party) int { return p.compare(q.Name) }
+	b.parties = slices.CompactFunc(slices.SortedFunc(slices.Values(all), byName), func(p, q party) bool { return p.Name == q.Name })
+	places := new(hop.PerService[index])
+	for i, s := range ids {
+		at, _ := slices.BinarySearchFunc(b.parties, all[i], byName)
+		*places.At(s) = index(at)
+	}
+	return places
+}
+
+// compareRows orders one service's by signal and then by path. A relay's entries follow its flows, in the order of their own paths.
+func compareRows(a, b row) int {
+	if x, y := a.signal, b.signal; x != y && max(x, y) > entries {
+		return cmp.Compare(x, y)
+	}
+	if a.caller != b.caller {
+		return cmp.Compare(a.caller, b.caller)
+	}
+	x, y := a.order(), b.order()
+	return slices.Compare(x[:], y[:])
+}
+
+func (r *row) order() [3]uint64 {
+	own := uint64(r.via)
+	if r.signal == entries {
+		own = 0
+	}
+	return [3]uint64{
+		own<<24 | packed.Bit(r.relay)<<20 | uint64(r.relayPort)<<4 | uint64(r.signal),
+		uint64(r.behind)<<32 | uint64(r.via), uint64(r.port)<<1 | packed.Bit(r.released),
+	}
+}

@@ -1,0 +1,85 @@
+package observe
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/kubename"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/internal/outage"
+)
+
+// blinding has the notices that say that some calls went unreported.
+var blinding = []control.NoticeCode{control.SourcesSilent, control.FlowsLost, control.ProbeBlind, control.Restored, control.NodeOutOfReach}
+
+// facts has what the control state says of the windows of one reading.
+type facts struct {
+	view    *control.View
+	table   *lease.Table
+	names   lease.Names
+	notices []control.Notice
+	watched []control.Span
+	ranges  func() map[hop.ServiceID]bool
+}
+
+func newFacts(view *control.View, table *lease.Table, names lease.Names, from, to hop.Window) *facts {
+	return &facts{
+		view: view, table: table, names: names, watched: view.Watched(from.Start(), to.Start()),
+		notices: slices.DeleteFunc(view.NoticesIn(from.Start(), to.Start()), func(n control.Notice) bool { return !slices.Contains(blinding, n.Code) }),
+		ranges: sync.OnceValue(func() map[hop.ServiceID]bool {
+			holders, _ := table.RangeHolders(from.Start(), to.Start()) // It lacks only those of an archive that can't be read.
+			return holders
+		}),
+	}
+}
+
+// party returns a service as an input names it.
+func (f *facts) party(s hop.ServiceID) party {
+	p := party{Name: Name{Service: f.names.Name(s)}}
+	if f.view.Regions.Name != "" {
+		p.Region, p.Service = f.view.Regions.Locate(p.Service)
+	}
+	p.Many = p.Service == api.Unattributed || kubename.IsNode(p.Service) || f.ranges()[s]
+	return p
+}
+
+// watch returns which sources were missing in a window.
+func (f *facts) watch(at hop.Window, hasRows bool, finality outage.Finality) (w outage.Watch) {
+	touches := func(from, to hop.Time) bool { return from < at.End() && to > at.Start() }
+	for _, n := range f.notices {
+		if touches(n.From, n.To) {
+			w.Missing = append(w.Missing, n.From.Window())
+		}
+	}
+	if fleet := &f.view.Fleet; finality != outage.Final && fleet.Quiet > 0 && fleet.HoldAll < at.End() { // No notice says so until the window closes.
+		w.Missing = append(w.Missing, fleet.HoldAll.Window(), min(fleet.HoldLive.Window(), at))
+	}
+	slices.Sort(w.Missing)
+	w.Missing = slices.Compact(w.Missing)
+	w.Blind = !hasRows && !slices.ContainsFunc(f.watched, func(s control.Span) bool { return touches(s.From, s.To) })
+	w.Ended = w.Blind && len(w.Missing) == 0
+	return w
+}
+
+// nextChange returns the first window after one whose watch may differ.
+func (f *facts) nextChange(at hop.Window) hop.Window {
+	next := hop.Forever.Window()
+	note := func(from, to hop.Time) {
+		for _, w := range []hop.Window{from.Window(), (to - 1).Window() + 1} {
+			if w > at {
+				next = min(next, w)
+			}
+		}
+	}
+	for _, n := range f.notices {
+		note(n.From, n.To)
+	}
+	for _, s := range f.watched {
+		note(s.From, s.To)
+	}
+	note(f.view.Fleet.HoldAll, hop.Forever)
+	return next
+}

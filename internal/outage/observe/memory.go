@@ -1,0 +1,184 @@
+package observe
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/history"
+	"github.com/leasemap/leasemap/internal/outage"
+)
+
+// A proxy whose backend is dead relays nothing, and a log then names no backend. So such calls are
+// meant for wherever the same port or upstream last led, however long ago, for as long as they keep coming.
+
+// A door is a port by which calls enter, with the middleboxes that they then pass. The last of those is a proxy.
+type door struct {
+	_     struct{} `cbor:",toarray"`
+	Entry Name
+	Port  uint16
+	Via   string
+}
+
+func (d door) compare(e door) int {
+	return cmp.Or(d.Entry.compare(e.Entry), cmp.Compare(d.Port, e.Port), cmp.Compare(d.Via, e.Via))
+}
+
+// A way is where a door led.
+type way struct {
+	_       struct{} `cbor:",toarray"`
+	Door    door
+	Backend Name
+}
+
+// A stop has a caller's flows to a door whose proxy reached no service. BoxSends means that it made some flow.
+type stop struct {
+	_           struct{} `cbor:",toarray"`
+	Door        door
+	Box, Caller Name
+	BoxSends    bool
+	Count       outage.Count
+}
+
+// An upstream is what a middlebox's log calls some backends. The Box of a sidecar's is (unattributed).
+type upstream struct {
+	_   struct{} `cbor:",toarray"`
+	Box Name
+	ID  []byte
+}
+
+func (u upstream) compare(v upstream) int {
+	return cmp.Or(u.Box.compare(v.Box), bytes.Compare(u.ID, v.ID))
+}
+
+// door returns that under which the upstream's backends are remembered. No other has port 0.
+func (u upstream) door() door { return door{Entry: u.Box, Via: string(u.ID)} }
+
+type served struct {
+	_        struct{} `cbor:",toarray"`
+	Upstream upstream
+	Backend  Name
+}
+
+// unserved has a client's errors that had no backend.
+type unserved struct {
+	_        struct{} `cbor:",toarray"`
+	Upstream upstream
+	Caller   Name
+	Relay    bool
+	Errors   int64
+}
+
+// loose has the part of an input that needs earlier windows, or that later ones need.
+type loose struct {
+	Ways     []way      `cbor:",omitempty"`
+	Stops    []stop     `cbor:",omitempty"`
+	Served   []served   `cbor:",omitempty"`
+	Unserved []unserved `cbor:",omitempty"`
+}
+
+// sort makes the lists the same however their rows were spread over the shards.
+func (l *loose) sort() {
+	slices.SortFunc(l.Ways, func(a, b way) int { return cmp.Or(a.Door.compare(b.Door), a.Backend.compare(b.Backend)) })
+	slices.SortFunc(l.Stops, func(a, b stop) int { return cmp.Or(a.Door.compare(b.Door), a.Caller.compare(b.Caller)) })
+	slices.SortFunc(l.Served, func(a, b served) int { return cmp.Or(a.Upstream.compare(b.Upstream), a.Backend.compare(b.Backend)) })
+	slices.SortFunc(l.Unserved, func(a, b unserved) int { return cmp.Or(a.Upstream.compare(b.Upstream), a.Caller.compare(b.Caller)) })
+	l.Ways = slices.Compact(l.Ways)
+}
+
+// A habit has the backends of a door in the last settled window that showed any, and the last hour that had calls to it.
+type habit struct {
+	_        struct{} `cbor:",toarray"`
+	Door     door
+	Backends []Name
+	Hour     hop.Window
+}
+
+// habits are never changed.
+type habits map[door]habit
+
+// after returns the habits after an input.
+func (old habits) after(in *Input) habits {
+	if in.judged == outage.Open {
+		return old
+	}
+	now, changed := history.Floor(in.At, history.Hour), map[door]habit{}
+	for _, w := range in.Ways {
+		changed[w.Door] = habit{Door: w.Door, Backends: append(changed[w.Door].Backends, w.Backend), Hour: now}
+	}
+	for _, s := range in.Served {
+		d := s.Upstream.door()
+		changed[d] = habit{Door: d, Backends: slices.Compact(append(changed[d].Backends, s.Backend)), Hour: now}
+	}
+	keep := func(d door) {
+		if h, known := old.of(d, in.At); known && changed[d].Backends == nil {
+			h.Hour = now
+			changed[d] = h
+		}
+	}
+	for _, s := range in.Stops {
+		keep(s.Door)
+	}
+	for _, u := range in.Unserved {
+		keep(u.Upstream.door())
+	}
+	maps.DeleteFunc(changed, func(d door, h habit) bool { return old[d].Hour == now && slices.Equal(old[d].Backends, h.Backends) })
+	if len(changed) == 0 {
+		return old
+	}
+	for d := range old {
+		if h, known := old.of(d, in.At); known && changed[d].Backends == nil {
+			changed[d] = h
+		}
+	}
+	return changed
+}
+
+// of returns a door's habit, unless that has had no calls for a day.
+func (old habits) of(d door, at hop.Window) (habit, bool) {
+	h, known := old[d]
+	return h, known && at-h.Hour <= history.Day+history.Hour
+}
+
+// recall returns the calls that an input's loose rows add to each service.
+func (old habits) recall(in *Input) map[Name][]call {
+	more := map[Name][]call{}
+	for _, s := range in.Stops {
+		h, known := old.of(s.Door, in.At)
+		if !known || len(h.Backends) != 1 {
+			continue
+		}
+		first, _, _ := strings.Cut(s.Door.Via, "\n")
+		own, backend := outage.Path{Caller: s.Caller.Service, Region: s.Caller.Region, Via: s.Door.Via}, h.Backends[0]
+		more[backend] = append(more[backend], call{signal: refusals, Row: outage.Row{Path: own, Count: s.Count, RejectedAt: first}})
+		if good := s.Count.Calls - s.Count.Bad; good > 0 {
+			relay := outage.Row{Path: outage.Path{Caller: s.Box.Service, Region: s.Box.Region, Relay: true}, Unwatched: !s.BoxSends && in.mayMissRelays()}
+			more[backend] = append(more[backend], call{signal: entries, Row: relay, entry: outage.Entry{Path: own, Calls: good}})
+		}
+	}
+	for _, u := range in.Unserved {
+		h, known := old.of(u.Upstream.door(), in.At)
+		if !known {
+			continue
+		}
+		box, errors := u.Upstream.Box, outage.Count{Calls: u.Errors, Bad: u.Errors}
+		own := outage.Row{Path: outage.Path{Caller: u.Caller.Service, Region: u.Caller.Region, Relay: u.Relay}, Count: outage.Count{Bad: -u.Errors}}
+		if isBox := box.Service != unattributed; isBox {
+			more[box] = append(more[box], call{signal: requests, Row: own})
+			if own.RejectedAt = box.Service; !u.Relay {
+				own.Via = box.Service
+			}
+		}
+		own.Count = errors
+		for _, backend := range h.Backends {
+			more[backend] = append(more[backend], call{signal: requests, Row: own})
+		}
+	}
+	return more
+}
+
+// mayMissRelays reports whether a middlebox that has no flow may have lost its probe.
+func (in *Input) mayMissRelays() bool { return in.probeStopped || len(in.watch.Missing) > 0 }

@@ -1,0 +1,185 @@
+// Package observe turns the shards' rows and the lease table's facts into what the judge takes, and keeps the judge's
+// state of every service. An [Input] names services, and needs nothing else to be judged.
+package observe
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/history"
+	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/internal/outage"
+)
+
+// A Source is a node's data.
+type Source interface {
+	View() *control.View
+	Leases() *lease.Table
+	ReadShard(shard int, q shard.Question, done func(shard.Part, error))
+	FlowSources(done func([]api.Source, *api.Error))
+}
+
+// A Reading has the inputs of some windows, in order and without gaps, up to To.
+type Reading struct {
+	Inputs []*Input
+	To     hop.Window
+	AsOf   hop.Time
+}
+
+// A reader has one call of Read.
+type reader struct {
+	src      Source
+	resume   func(func())
+	view     *control.View
+	table    *lease.Table
+	names    lease.Names
+	question shard.Question
+	parts    []shard.Part
+	done     func(Reading, error)
+}
+
+// Read reads the windows from one on, or from the start of history, up to another or a bounded amount. It fails if
+// a shard is missing. Resume runs its work once the shards have answered. No input is more final than every shard has it.
+func Read(src Source, resume func(func()), from, to hop.Window, done func(Reading, error)) {
+	r := &reader{src: src, resume: resume, view: src.View(), table: src.Leases(), done: done}
+	if r.view == nil || r.table == nil || len(r.view.Layout) == 0 {
+		done(Reading{}, errors.New("this node has not caught up with the control log"))
+		return
+	}
+	r.names = r.table.Names()
+	kept, step := shard.RetentionOf(r.view), hop.Window(1)
+	if from = max(from, kept.Start, history.Floor(r.names.Since().Window(), history.Hour)); from < kept.Fine {
+		step, to = history.Hour, min(history.Ceil(to, history.Hour), kept.Fine)
+	}
+	settled, final := r.view.Published()
+	r.question = shard.Question{
+		Kind: shard.Windows, Records: collapse.AllRecords, Caller: shard.Any, Callee: shard.Any, Epoch: r.names.Epoch(),
+		From: from, To: max(from, to), Step: step, Settled: settled.Window(), Final: final.Window(),
+	}
+	if settled < r.view.SettledBefore {
+		r.question.Fixed = r.view.SettledBefore.Window()
+	}
+	r.ask()
+}
+
+func (r *reader) ask() {
+	r.parts = make([]shard.Part, r.view.Layout.At(r.question.To-1))
+	failures := make([]error, len(r.parts))
+	var pending atomic.Int64
+	pending.Store(int64(len(r.parts)))
+	for i := range r.parts {
+		r.src.ReadShard(i, r.question, func(part shard.Part, err error) {
+			if r.parts[i], failures[i] = part, err; part.GivenUp {
+				failures[i] = fmt.Errorf("shard %d lacks the memory", i)
+			}
+			if pending.Add(-1) == 0 {
+				r.resume(func() { r.finish(cmp.Or(failures...)) })
+			}
+		})
+	}
+}
+
+// finish lowers the question to what every part has met, and makes its inputs.
+func (r *reader) finish(err error) {
+	if err != nil {
+		r.done(Reading{}, err)
+		return
+	}
+	q, reading := &r.question, Reading{To: r.question.To, AsOf: hop.Forever}
+	for i := range r.parts {
+		p := &r.parts[i]
+		reading.To, reading.AsOf = min(reading.To, p.Reached), min(reading.AsOf, p.AsOf)
+		q.From, q.Final, q.Settled, q.Fixed = max(q.From, p.HistoryStart), min(q.Final, p.Final), min(q.Settled, p.Settled), min(q.Fixed, p.Fixed)
+	}
+	facts := newFacts(r.view, r.table, r.names.Again(), q.From, reading.To)
+	reading.To = max(reading.To, q.From)
+	var silent []*Input
+	for at := q.From; at < reading.To; at = reading.Inputs[len(reading.Inputs)-1].End {
+		rows, next := r.take(at)
+		in := &Input{At: at, End: min(history.Floor(at, q.Step)+q.Step, reading.To)}
+		if len(rows) == 0 {
+			in.End = min(next, reading.To, r.nextMark(at), facts.nextChange(at))
+		}
+		in.Finality, in.judged = r.finality(at)
+		in.watch = facts.watch(at, len(rows) > 0, in.Finality)
+		if build(in, facts, rows) && in.judged == outage.Final {
+			silent = append(silent, in)
+		}
+		reading.Inputs = append(reading.Inputs, in)
+	}
+	r.noteStoppedProbes(silent, func(err error) { r.done(reading, err) })
+}
+
+// take returns all parts' rows of the step that has a window, and the next step that has any.
+func (r *reader) take(at hop.Window) (rows []shard.WindowRows, next hop.Window) {
+	next = r.question.To
+	for i := range r.parts {
+		p := &r.parts[i]
+		for len(p.Windows) > 0 && p.Windows[0].At <= at {
+			if p.Windows[0].At+r.question.Step > at {
+				rows = append(rows, p.Windows[0])
+			}
+			p.Windows = p.Windows[1:]
+		}
+		if len(p.Windows) > 0 {
+			next = min(next, p.Windows[0].At)
+		}
+	}
+	return rows, next
+}
+
+// finality returns a window's as it is published, and as its rows have it that are not parked.
+func (r *reader) finality(at hop.Window) (published, judged outage.Finality) {
+	switch q := &r.question; {
+	case at < q.Final:
+		return outage.Final, outage.Final
+	case at < q.Settled:
+		return outage.Settled, outage.Settled
+	case at < q.Fixed:
+		return outage.Open, outage.Settled
+	}
+	return outage.Open, outage.Open
+}
+
+// nextMark returns the first window after one that may differ in its finality.
+func (r *reader) nextMark(at hop.Window) hop.Window {
+	for _, mark := range []hop.Window{r.question.Final, r.question.Settled, r.question.Fixed} {
+		if mark > at {
+			return mark
+		}
+	}
+	return r.question.To
+}
+
+// noteStoppedProbes says in some inputs whether a probe had just stopped. A middlebox whose
+// probe has stopped has the same flows as one that has given up on its only backend.
+func (r *reader) noteStoppedProbes(inputs []*Input, done func(error)) {
+	if len(inputs) == 0 {
+		done(nil)
+		return
+	}
+	r.src.FlowSources(func(sources []api.Source, refusal *api.Error) {
+		if refusal != nil {
+			done(refusal)
+			return
+		}
+		for _, s := range sources {
+			reached := max(hop.At(s.Progress), hop.At(s.Reached))
+			latest := reached
+			if !s.Stated {
+				latest = reached.Add(r.view.Settings.WithDefaults().Slack)
+			}
+			for _, in := range inputs {
+				in.probeStopped = in.probeStopped || s.State != api.SourceActive && reached.Window() <= in.At && in.At <= latest.Window()+outage.SilentFor
+			}
+		}
+		r.resume(func() { done(nil) })
+	})
+}
