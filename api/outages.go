@@ -1,6 +1,9 @@
 package api
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // OutagesAnswer is the answer to GET /v1/outages. Its parameters are the range and filters of /v1/edges, and:
 //
@@ -84,6 +87,13 @@ type Outage struct {
 	// Victims has those with most failed calls first. TotalVictims counts them before the limit.
 	Victims      []Victim `json:"victims"`
 	TotalVictims int      `json:"total_victims"`
+}
+
+// IsExpected reports whether all of its failures have been declared harmless. It is false if the limit has left out a victim.
+func (o *Outage) IsExpected() bool {
+	// A caller behind a middlebox has only that one's failures.
+	return len(o.Victims) >= max(o.TotalVictims, 1) && slices.ContainsFunc(o.Victims, func(v Victim) bool { return v.Expected != "" }) &&
+		!slices.ContainsFunc(o.Victims, func(v Victim) bool { return v.Expected == "" && v.Failed != nil })
 }
 
 // An Excuse is a recorded fact that would explain why a middlebox has stopped relaying.

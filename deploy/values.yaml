@@ -170,5 +170,7 @@ monitoring:
   enabled: false
   # The labels by which your Prometheus selects them.
   labels: {}
-  # Up to 100 services whose new and failing callers raise alerts of their own.
+  # Up to 100 services whose new and failing callers raise warnings of their own.
   callees: []
+  # Where your copy of docs/runbook.md is, if the alerts should link to that.
+  runbook: ""

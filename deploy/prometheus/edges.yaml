@@ -1,5 +1,6 @@
 # Alerts for a scrape job named leasemap-edges. docs/operating.md sets it up, and docs/runbook.md
 # says what to do about each. Every node gives the same series, so the rules never add them up.
+# None pages: one outage has many callers, and failing.yaml pages once for its root.
 groups:
   - name: leasemap-edges
     rules:
@@ -13,38 +14,22 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.caller }} is a new caller of {{ $labels.callee }}"
-      # Each late lease takes a ghost's failures away, so a series of ghosts has a start that stays recent and keeps moving.
-      - record: leasemap:edge_failing:moving
-        expr: |
-          max by (job, caller, callee) (
-            leasemap_edge_failing_since_timestamp_seconds > min_over_time(leasemap_edge_failing_since_timestamp_seconds[1m])
-              and leasemap_edge_failing_since_timestamp_seconds > time() - 120)
       - record: leasemap:edge_failing:ratio
         expr: max by (job, caller, callee) (leasemap_edge_failing_ratio{unconfirmed=""})
       # Late leases can move failed flows to another caller for 100 s, so this waits for longer.
       - alert: LeasemapCallersFailing
-        expr: leasemap:edge_failing:ratio{caller!~".*node:.*"} unless leasemap:edge_failing:moving
+        expr: leasemap:edge_failing:ratio{caller!~".*node:.*"}
         for: 2m
-        labels: { severity: critical }
+        labels: { severity: warning }
         annotations:
           summary: "{{ $value | humanizePercentage }} of the flows from {{ $labels.caller }} to {{ $labels.callee }} fail"
       # While a lease source is stalled no new caller is confirmed. The calls do fail, but their names may change.
       - alert: LeasemapUnconfirmedCallersFailing
         expr: max by (job, caller, callee) (leasemap_edge_failing_ratio{caller!~".*node:.*",unconfirmed="true"})
         for: 3m
-        labels: { severity: critical }
+        labels: { severity: warning }
         annotations:
           summary: "Flows from {{ $labels.caller }} to {{ $labels.callee }} fail. Leases are behind, so either may be a previous tenant"
-      # A service's rare callers fail by turns, and none of them for long enough.
-      - alert: LeasemapServiceFailing
-        expr: |
-          count by (job, callee) (max by (job, caller, callee) (max_over_time(leasemap_edge_failing_ratio{caller!~".*node:.*",unconfirmed=""}[45s]))
-            unless leasemap:edge_failing:moving) > 1
-            unless on (job, callee) ALERTS{alertname="LeasemapCallersFailing", alertstate="firing"}
-        for: 3m
-        labels: { severity: critical }
-        annotations:
-          summary: "{{ $value }} callers of {{ $labels.callee }} have failed in the last minute"
       # A node's health checks fail until each new pod listens, which is no outage. Host-network pods and
       # masqueraded callers have their node's name too, so a long spell is still told.
       - alert: LeasemapNodeCallsFailing
@@ -59,18 +44,18 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.caller }} calls {{ $labels.callee }} through {{ $labels.behind }}, which is failing"
-      # No flow fails if the service has lost its addresses, or the middlebox has stopped trying. Only final windows show this.
+      # No flow fails if the service has lost its addresses, or the middlebox has stopped trying.
       - alert: LeasemapCallsNotRelayed
         expr: max by (job, callee, behind) (leasemap_edge_unrelayed{caller!~".*node:.*"})
         for: 1m
-        labels: { severity: critical }
+        labels: { severity: warning }
         annotations:
           summary: "Calls for {{ $labels.callee }} go into {{ $labels.behind }}, and none comes out"
       # The callers of a parked path are only the last known, so this one names the lease source instead.
       - alert: LeasemapParkedCallsFailing
         expr: max by (job, callee, source) (leasemap_parked_failing_flows)
         for: 2m
-        labels: { severity: critical }
+        labels: { severity: warning }
         annotations:
           summary: "Calls to {{ $labels.callee }} fail on paths that are in doubt while lease source {{ $labels.source }} is passed over"
       - alert: LeasemapWatchBlind

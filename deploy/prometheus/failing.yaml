@@ -2,33 +2,49 @@
 # Every node gives the same series, so the rules never add them up.
 groups:
   - name: leasemap-failing
+    # leasemap takes up to 30 s to be sure of a total outage. With a scrape each 5 s, this pages within 45 s.
+    interval: 5s
     rules:
-      # Late leases can move failed flows to another service for 100 s, so this waits for longer. Rare callers
-      # fail by turns, so a gap of one scrape does not start it over. The link opens a fixed range from the outage's start.
+      # One series for each service that pages. A node whose answer is stale or partial is believed only if all are.
+      # The series then also stays as it was, since only a fresh and whole answer shows that an outage is over.
+      - record: leasemap:failing:root
+        expr: |
+          topk by (job, service) (1, min by (job, service, team, tier, regions, outage) (
+            leasemap_failing_since_timestamp_seconds{root="true"} * on (job, instance, service) group_left (team, tier, regions, outage) leasemap_failing_service_info
+              and on (job, instance) leasemap_failing_up == on (job) group_left () max by (job) (leasemap_failing_up)))
+          or on (job, service) (leasemap:failing:root unless on (job) leasemap_failing_up == 1)
+      # This lasts 30 s longer, as nodes learn of an outage at slightly different times.
+      - record: leasemap:failing:paging
+        expr: topk by (job, service) (1, leasemap:failing:root or on (job, service) last_over_time(leasemap:failing:root[30s]))
+      # Other labels would make another alert, so one that fires keeps its own. What may change is in its annotations.
       - alert: LeasemapRootFailing
-        # The alert has the service's team and tier, if it has any.
-        expr: >-
-          min by (job, service) (min_over_time(leasemap_failing_since_timestamp_seconds{root="true"}[45s]))
-          * on (job, service) group_left (team, tier) topk by (job, service) (1, max_over_time(leasemap_failing_service_info[45s]))
-          or on (job, service) min by (job, service) (min_over_time(leasemap_failing_since_timestamp_seconds{root="true"}[45s]))
-        for: 2m
+        expr: |
+          max by (job, service, team, tier) (ALERTS{alertname="LeasemapRootFailing"}) and on (job, service) leasemap:failing:paging
+          or on (job, service) max by (job, service, team, tier) (leasemap:failing:paging)
         labels: { severity: critical }
         annotations:
-          summary: "Callers are failing to reach {{ $labels.service }}, and no failure further on explains it"
+          summary: >-
+            Calls to {{ $labels.service }} are failing
+            {{- range printf "topk(1, leasemap:failing:paging{service=%q,regions!=''})" $labels.service | query }} in {{ .Labels.regions }}{{ end -}}
+            , and no other outage explains it
+          regions: >-
+            {{ range printf "topk(1, leasemap:failing:paging{service=%q})" $labels.service | query }}{{ .Labels.regions }}{{ end }}
           map: >-
-            https://{{ with query "topk(1, leasemap_failing_up)" }}{{ first . | label "instance" }}{{ end }}/?service={{ urlquery $labels.service -}}
-            &from={{ with printf "vector(%.0f - 60)" $value | query }}{{ first . | value | humanizeTimestamp | reReplaceAll " ([0-9:]+).*" "T${1}Z" }}{{ end -}}
-            &to={{ with query "time()" }}{{ first . | value | humanizeTimestamp | reReplaceAll " ([0-9:]+).*" "T${1}Z" }}{{ end }}
-      # A dead spare looks the same as a dead backend behind a proxy that does not try again, so this is no page.
-      - alert: LeasemapPerhapsFailing
-        expr: max by (job, service) (max_over_time(leasemap_failing_spared[45s]))
+            https://{{ with query "topk(1, leasemap_failing_up or up{job='leasemap-failing'})" }}{{ first . | label "instance" }}{{ end }}/?outage=
+            {{- range printf "topk(1, leasemap:failing:paging{service=%q})" $labels.service | query }}{{ urlquery .Labels.outage }}{{ end -}}
+            &service={{ urlquery $labels.service }}
+          runbook_url: https://github.com/leasemap/leasemap/blob/main/docs/runbook.md#an-outage-pages
+      - alert: LeasemapSomeCallsFailing
+        expr: max by (job, service) (leasemap_failing_since_timestamp_seconds{severity="warning"} unless on (job, instance, service) leasemap_failing_expected)
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "A middlebox reaches {{ $labels.service }} only in part, which hurts its callers unless it tries again"
+          summary: "Some calls to {{ $labels.service }} have been failing for 5 minutes, too few for a page"
+          runbook_url: https://github.com/leasemap/leasemap/blob/main/docs/runbook.md#alerts
       - alert: LeasemapFailingBlind
         expr: max by (job) (leasemap_failing_up) == 0 or max by (job) (up{job="leasemap-failing"}) == 0
         for: 10m
         labels: { severity: warning }
         annotations:
           summary: "No node has a fresh and whole answer about what is failing"
+          runbook_url: https://github.com/leasemap/leasemap/blob/main/docs/runbook.md#alerts

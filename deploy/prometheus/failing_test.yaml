@@ -1,52 +1,119 @@
 # promtool test rules deploy/prometheus/failing_test.yaml
 rule_files: [failing.yaml]
+evaluation_interval: 5s
 tests:
-  - name: only a root pages, with a link to a fixed range
-    interval: 30s
+  - name: only a root pages, at once and once, until a whole answer lacks it
+    interval: 5s
     input_series:
-      - { series: 'leasemap_failing_up{instance="a.example:7400"}', values: 0x30 }
-      - { series: 'leasemap_failing_up{instance="b.example:7400"}', values: 1x10 0x30 }
-      - { series: 'leasemap_failing_since_timestamp_seconds{service="shop/db",root="true",instance="b.example:7400"}', values: _x3 90x8 stale }
-      - { series: 'leasemap_failing_since_timestamp_seconds{service="cart",root="false",instance="b.example:7400"}', values: _x3 90x8 stale }
-      - { series: 'leasemap_failing_since_timestamp_seconds{service="blip",root="true",instance="b.example:7400"}', values: _x3 90 stale }
+      - { series: 'leasemap_failing_up{job="leasemap-failing",instance="a"}', values: 0x60 }
+      - { series: 'leasemap_failing_up{job="leasemap-failing",instance="b"}', values: 1x60 }
+      - { series: 'leasemap_failing_since_timestamp_seconds{job="leasemap-failing",instance="a",service="shop/db",root="true",severity="critical"}', values: _x4 10x56 }
+      - { series: 'leasemap_failing_service_info{job="leasemap-failing",instance="a",service="shop/db",team="data",tier="0",outage="one"}', values: _x4 1x56 }
+      - { series: 'leasemap_failing_since_timestamp_seconds{job="leasemap-failing",instance="b",service="shop/db",root="true",severity="critical"}', values: _x4 10x8 stale }
+      - { series: 'leasemap_failing_service_info{job="leasemap-failing",instance="b",service="shop/db",team="data",tier="0",outage="one"}', values: _x4 1x8 stale }
+      - { series: 'leasemap_failing_since_timestamp_seconds{job="leasemap-failing",instance="b",service="cart",root="false",severity="critical"}', values: _x4 10x56 }
+      - { series: 'leasemap_failing_service_info{job="leasemap-failing",instance="b",service="cart",outage="two"}', values: _x4 1x56 }
     alert_rule_test:
-      - { eval_time: 3m, alertname: LeasemapRootFailing }
-      - eval_time: 4m
+      - { eval_time: 15s, alertname: LeasemapRootFailing }
+      - eval_time: 20s
+        alertname: LeasemapRootFailing
+        exp_alerts: &db
+          - exp_labels: { job: leasemap-failing, severity: critical, service: shop/db, team: data, tier: "0" }
+            exp_annotations:
+              summary: "Calls to shop/db are failing, and no other outage explains it"
+              regions: ""
+              map: "https://b/?outage=one&service=shop%2Fdb"
+              runbook_url: https://github.com/leasemap/leasemap/blob/main/docs/runbook.md#an-outage-pages
+      - { eval_time: 85s, alertname: LeasemapRootFailing, exp_alerts: *db }
+      - { eval_time: 95s, alertname: LeasemapRootFailing }
+
+  - name: an outage that spreads, changes its id or passes to another team is still one alert
+    interval: 5s
+    input_series:
+      - { series: 'leasemap_failing_up{job="leasemap-failing",instance="a"}', values: 1x60 }
+      - { series: 'leasemap_failing_since_timestamp_seconds{job="leasemap-failing",instance="a",service="db",root="true",severity="critical"}', values: 10x60 }
+      - { series: 'leasemap_failing_service_info{job="leasemap-failing",instance="a",service="db",team="data",regions="west",outage="one"}', values: 1x5 stale }
+      - { series: 'leasemap_failing_service_info{job="leasemap-failing",instance="a",service="db",team="storage",regions="east,west",outage="two"}', values: _x6 1x54 }
+    alert_rule_test:
+      - eval_time: 25s
         alertname: LeasemapRootFailing
         exp_alerts:
-          - exp_labels: { severity: critical, service: shop/db }
+          - exp_labels: { job: leasemap-failing, severity: critical, service: db, team: data }
             exp_annotations:
-              summary: "Callers are failing to reach shop/db, and no failure further on explains it"
-              map: "https://b.example:7400/?service=shop%2Fdb&from=1970-01-01T00:00:30Z&to=1970-01-01T00:04:00Z"
+              summary: "Calls to db are failing in west, and no other outage explains it"
+              regions: "west"
+              map: "https://a/?outage=one&service=db"
+              runbook_url: https://github.com/leasemap/leasemap/blob/main/docs/runbook.md#an-outage-pages
+      - eval_time: 30s
+        alertname: LeasemapRootFailing
+        exp_alerts: &spread
+          - exp_labels: { job: leasemap-failing, severity: critical, service: db, team: data }
+            exp_annotations:
+              summary: "Calls to db are failing in east,west, and no other outage explains it"
+              regions: "east,west"
+              map: "https://a/?outage=two&service=db"
+              runbook_url: https://github.com/leasemap/leasemap/blob/main/docs/runbook.md#an-outage-pages
+      - { eval_time: 4m, alertname: LeasemapRootFailing, exp_alerts: *spread }
+
+  - name: ten minutes of partial answers and ten with no node resolve nothing
+    interval: 5s
+    input_series:
+      - { series: 'leasemap_failing_up{job="leasemap-failing",instance="a"}', values: 1x5 0x119 stale _x119 1x20 }
+      - { series: 'up{job="leasemap-failing",instance="a"}', values: 1x125 0x119 1x20 }
+      - { series: 'leasemap_failing_since_timestamp_seconds{job="leasemap-failing",instance="a",service="db",root="true",severity="critical"}', values: 10x5 stale }
+      - { series: 'leasemap_failing_service_info{job="leasemap-failing",instance="a",service="db",outage="one"}', values: 1x5 stale }
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: LeasemapRootFailing
+        exp_alerts: &held
+          - exp_labels: { job: leasemap-failing, severity: critical, service: db }
+            exp_annotations:
+              summary: "Calls to db are failing, and no other outage explains it"
+              regions: ""
+              map: "https://a/?outage=one&service=db"
+              runbook_url: https://github.com/leasemap/leasemap/blob/main/docs/runbook.md#an-outage-pages
+      - { eval_time: 20m, alertname: LeasemapRootFailing, exp_alerts: *held }
+      - { eval_time: 22m, alertname: LeasemapRootFailing }
       - { eval_time: 10m, alertname: LeasemapFailingBlind }
-      - eval_time: 17m
+      - eval_time: 11m
         alertname: LeasemapFailingBlind
         exp_alerts:
-          - exp_labels: { severity: warning }
-            exp_annotations: { summary: No node has a fresh and whole answer about what is failing }
-  - interval: 30s
+          - exp_labels: { job: leasemap-failing, severity: warning }
+            exp_annotations:
+              summary: "No node has a fresh and whole answer about what is failing"
+              runbook_url: https://github.com/leasemap/leasemap/blob/main/docs/runbook.md#alerts
+
+  - name: an outage pages while a region is lost
+    interval: 5s
     input_series:
-      - { series: 'leasemap_failing_spared{job="leasemap-failing", instance="a", service="search"}', values: "1x20" }
+      - { series: 'leasemap_failing_up{job="leasemap-failing",instance="a"}', values: 0x20 }
+      - { series: 'leasemap_failing_since_timestamp_seconds{job="leasemap-failing",instance="a",service="db",root="true",severity="critical"}', values: 10x20 }
+      - { series: 'leasemap_failing_service_info{job="leasemap-failing",instance="a",service="db",regions="east",outage="one"}', values: 1x20 }
     alert_rule_test:
-      - { eval_time: 4m, alertname: LeasemapPerhapsFailing }
-      - { eval_time: 6m, alertname: LeasemapRootFailing }
-      - eval_time: 6m
-        alertname: LeasemapPerhapsFailing
-        exp_alerts:
-          - exp_labels: { job: leasemap-failing, service: search, severity: warning }
-            exp_annotations: { summary: "A middlebox reaches search only in part, which hurts its callers unless it tries again" }
-  - name: a page has its team
-    interval: 30s
-    input_series:
-      - { series: 'leasemap_failing_up{instance="a"}', values: 1x10 }
-      - { series: 'leasemap_failing_since_timestamp_seconds{service="db",root="true",instance="a"}', values: 90x10 }
-      - { series: 'leasemap_failing_service_info{service="db",team="data",tier="0",instance="a"}', values: 1x10 }
-      - { series: 'leasemap_failing_service_info{service="db",team="data",tier="0",instance="b"}', values: 1x10 }
-    alert_rule_test:
-      - eval_time: 3m
+      - eval_time: 5s
         alertname: LeasemapRootFailing
         exp_alerts:
-          - exp_labels: { severity: critical, service: db, team: data, tier: "0" }
+          - exp_labels: { job: leasemap-failing, severity: critical, service: db }
             exp_annotations:
-              summary: "Callers are failing to reach db, and no failure further on explains it"
-              map: "https://a/?service=db&from=1970-01-01T00:00:30Z&to=1970-01-01T00:03:00Z"
+              summary: "Calls to db are failing in east, and no other outage explains it"
+              regions: "east"
+              map: "https://a/?outage=one&service=db"
+              runbook_url: https://github.com/leasemap/leasemap/blob/main/docs/runbook.md#an-outage-pages
+
+  - name: a small outage warns, unless it is expected
+    interval: 5s
+    input_series:
+      - { series: 'leasemap_failing_up{job="leasemap-failing",instance="a"}', values: 1x80 }
+      - { series: 'leasemap_failing_since_timestamp_seconds{job="leasemap-failing",instance="a",service="catalog",root="false",severity="warning"}', values: 10x80 }
+      - { series: 'leasemap_failing_since_timestamp_seconds{job="leasemap-failing",instance="a",service="tracing",root="false",severity="warning"}', values: 10x80 }
+      - { series: 'leasemap_failing_expected{job="leasemap-failing",instance="a",service="tracing"}', values: 1x80 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: LeasemapSomeCallsFailing }
+      - { eval_time: 6m, alertname: LeasemapRootFailing }
+      - eval_time: 6m
+        alertname: LeasemapSomeCallsFailing
+        exp_alerts:
+          - exp_labels: { job: leasemap-failing, severity: warning, service: catalog }
+            exp_annotations:
+              summary: "Some calls to catalog have been failing for 5 minutes, too few for a page"
+              runbook_url: https://github.com/leasemap/leasemap/blob/main/docs/runbook.md#alerts

@@ -49,7 +49,7 @@ tests:
       - eval_time: 3m
         alertname: LeasemapParkedCallsFailing
         exp_alerts:
-          - exp_labels: { severity: critical, job: leasemap, callee: db, source: east-a }
+          - exp_labels: { severity: warning, job: leasemap, callee: db, source: east-a }
             exp_annotations: { summary: "Calls to db fail on paths that are in doubt while lease source east-a is passed over" }
 
   - name: no caller is new in a new cluster
@@ -77,9 +77,9 @@ tests:
       - eval_time: 2m
         alertname: LeasemapCallersFailing
         exp_alerts:
-          - exp_labels: { severity: critical, caller: cart, callee: db }
+          - exp_labels: { severity: warning, caller: cart, callee: db }
             exp_annotations: { summary: 40% of the flows from cart to db fail }
-          - exp_labels: { severity: critical, caller: cron, callee: db }
+          - exp_labels: { severity: warning, caller: cron, callee: db }
             exp_annotations: { summary: 100% of the flows from cron to db fail }
       - eval_time: 2m
         alertname: LeasemapCallersHit
@@ -96,10 +96,10 @@ tests:
       - eval_time: 3m
         alertname: LeasemapUnconfirmedCallersFailing
         exp_alerts:
-          - exp_labels: { severity: critical, caller: new, callee: db }
+          - exp_labels: { severity: warning, caller: new, callee: db }
             exp_annotations: { summary: "Flows from new to db fail. Leases are behind, so either may be a previous tenant" }
 
-  - name: calls that a gateway no longer relays page, and a name whose calls are counted elsewhere is blind
+  - name: calls that a gateway no longer relays warn, and a name whose calls are counted elsewhere is blind
     interval: 1m
     input_series:
       - { series: 'leasemap_edge_unrelayed{callee="db",caller="web",behind="gw"}', values: 1x15 }
@@ -109,7 +109,7 @@ tests:
       - eval_time: 1m
         alertname: LeasemapCallsNotRelayed
         exp_alerts:
-          - exp_labels: { severity: critical, callee: db, behind: gw }
+          - exp_labels: { severity: warning, callee: db, behind: gw }
             exp_annotations: { summary: "Calls for db go into gw, and none comes out" }
       - eval_time: 11m
         alertname: LeasemapWatchBlind
@@ -129,41 +129,6 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, caller: "node:n1", callee: db }
             exp_annotations: { summary: "100% of the flows from node:n1 to db fail" }
-
-  - name: a series of ghosts pages nobody, and an outage that is older than its range does
-    interval: 30s
-    input_series:
-      - { series: 'leasemap_edge_failing_ratio{callee="healthy",caller="a"}', values: 0.2x20 }
-      - { series: 'leasemap_edge_failing_since_timestamp_seconds{callee="healthy",caller="a"}', values: -70+30x20 }
-      - { series: 'leasemap_edge_failing_ratio{callee="healthy",caller="b"}', values: 0.2x20 }
-      - { series: 'leasemap_edge_failing_since_timestamp_seconds{callee="healthy",caller="b"}', values: -70+30x20 }
-      - { series: 'leasemap_edge_failing_ratio{callee="down",caller="a"}', values: 1x20 }
-      - { series: 'leasemap_edge_failing_since_timestamp_seconds{callee="down",caller="a"}', values: -300+30x20 }
-    alert_rule_test:
-      - { eval_time: 5m, alertname: LeasemapServiceFailing }
-      - eval_time: 5m
-        alertname: LeasemapCallersFailing
-        exp_alerts:
-          - exp_labels: { severity: critical, caller: a, callee: down }
-            exp_annotations: { summary: 100% of the flows from a to down fail }
-
-  - name: rare callers that fail by turns fire for their service, and a short outage does not
-    interval: 30s
-    input_series:
-      - { series: 'leasemap_edge_failing_ratio{callee="db",caller="a"}', values: 1 stale _ _ 1 stale _ _ 1 }
-      - { series: 'leasemap_edge_failing_ratio{callee="db",caller="b"}', values: 1 1 stale _ 1 1 stale _ 1 }
-      - { series: 'leasemap_edge_failing_ratio{callee="db",caller="c"}', values: _ _ 1 stale _ _ 1 stale _ }
-      - { series: 'leasemap_edge_failing_ratio{callee="db",caller="d"}', values: _ _ 1 1 stale _ 1 1 stale }
-      - { series: 'leasemap_edge_failing_ratio{callee="short",caller="a"}', values: 1 1 1 stale }
-      - { series: 'leasemap_edge_failing_ratio{callee="short",caller="b"}', values: 1 1 1 stale }
-      - { series: 'leasemap_edge_failing_ratio{callee="paged",caller="a"}', values: 1x10 }
-      - { series: 'leasemap_edge_failing_ratio{callee="paged",caller="b"}', values: 1x10 }
-    alert_rule_test:
-      - eval_time: 4m
-        alertname: LeasemapServiceFailing
-        exp_alerts:
-          - exp_labels: { severity: critical, callee: db }
-            exp_annotations: { summary: 3 callers of db have failed in the last minute }
 
   - name: pods that are slow to listen page nobody, however long their rollout takes
     interval: 30s

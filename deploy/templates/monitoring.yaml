@@ -1,7 +1,7 @@
 {{- if and .Values.nodes.enabled .Values.monitoring.enabled }}
 {{- $monitoring := .Values.monitoring }}
 {{- /* Each file of rules reads the scrape job of this name. */}}
-{{- $jobs := list (dict "name" "leasemap" "path" "/metrics" "rules" "alerts") (dict "name" "leasemap-failing" "path" "/metrics/failing" "rules" "failing") }}
+{{- $jobs := list (dict "name" "leasemap" "path" "/metrics" "rules" "alerts") (dict "name" "leasemap-failing" "path" "/metrics/failing" "rules" "failing" "interval" "5s") }}
 {{- with $monitoring.callees }}
 {{- $jobs = append $jobs (dict "name" "leasemap-edges" "path" "/metrics/edges" "rules" "edges" "params" (dict "callee" .)) }}
 {{- end }}
@@ -24,8 +24,8 @@ spec:
       {{- with .params }}
       params: {{ toJson . }}
       {{- end }}
-      # The rules look back 45 s, which must hold a scrape even if one is missed.
-      interval: 20s
+      # A page waits for the next scrape of the outages.
+      interval: {{ .interval | default "20s" }}
       relabelings:
         - { action: replace, targetLabel: job, replacement: {{ .name }} }
         # The operator's label of this name would displace the one that says which service is failing.
@@ -54,6 +54,9 @@ spec:
     {{- $url := .Values.url | default (printf "https://%s:7400" (include "leasemap.host" .)) | trimSuffix "/" }}
     {{- range $jobs }}
     {{- $text := $.Files.Get (printf "prometheus/%s.yaml" .rules) }}
+    {{- with $monitoring.runbook }}
+    {{- $text = replace "https://github.com/leasemap/leasemap/blob/main/docs/runbook.md" . $text }}
+    {{- end }}
     {{- (regexReplaceAllLiteral `https://\{\{ with .*?\{\{ end \}\}` $text $url | fromYaml).groups | toYaml | nindent 4 }}
     {{- end }}
 ---

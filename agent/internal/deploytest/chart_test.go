@@ -169,6 +169,7 @@ type serviceMonitor struct {
 
 type endpoint struct {
 	Port, Scheme, Path string
+	Interval           string
 	Params             map[string][]string
 	Relabelings        []struct{ Action, Regex, TargetLabel, Replacement string }
 	Authorization      struct{ Credentials corev1.SecretKeySelector }
@@ -200,13 +201,16 @@ func TestChartShipsEveryRuleWithItsScrapeJob(t *testing.T) {
 	shipped.Spec.Groups = append(shipped.Spec.Groups, backups.Spec.Groups...)
 	for _, e := range slices.Concat(monitor.Spec.Endpoints, pods.Spec.PodMetricsEndpoints) {
 		jobs = append(jobs, e.Relabelings[0].TargetLabel+"="+e.Relabelings[0].Replacement)
+		if e.Path == "/metrics/failing" && e.Interval != failingInterval {
+			t.Errorf("outages are scraped each %s, and the time to page is measured at %s", e.Interval, failingInterval)
+		}
 	}
 	files, err := filepath.Glob(rig.Repo("deploy/prometheus/*.yaml"))
 	rig.Check(t, err)
 	for _, file := range slices.DeleteFunc(files, func(name string) bool { return strings.HasSuffix(name, "_test.yaml") }) {
 		text, err := os.ReadFile(file)
 		rig.Check(t, err)
-		const instance = `{{ with query "topk(1, leasemap_failing_up)" }}{{ first . | label "instance" }}{{ end }}`
+		const instance = `{{ with query "topk(1, leasemap_failing_up or up{job='leasemap-failing'})" }}{{ first . | label "instance" }}{{ end }}`
 		var rules struct{ Groups []group }
 		rig.Check(t, yaml.Unmarshal([]byte(strings.ReplaceAll(string(text), instance, "map.example.com")), &rules))
 		for _, want := range rules.Groups {
@@ -218,7 +222,7 @@ func TestChartShipsEveryRuleWithItsScrapeJob(t *testing.T) {
 			t.Errorf("no endpoint has %s: %q", job, jobs)
 		}
 	}
-	if !strings.Contains(fmt.Sprint(shipped), "https://map.example.com/?service=") {
+	if !strings.Contains(fmt.Sprint(shipped), "https://map.example.com/?outage=") {
 		t.Error("no alert links to the map's address")
 	}
 }

@@ -114,13 +114,14 @@ func (p prometheus) rules(t *testing.T) []rule {
 	return data.Groups[0].Rules
 }
 
-func startPrometheus(t *testing.T, rules, job string, targets []string) prometheus {
+func startPrometheus(t testing.TB, rules, job string, targets []string, sections ...string) prometheus {
 	dir, address := t.TempDir(), rig.FreeAddress(t)
 	config := fmt.Sprintf(`
 global: {scrape_interval: 1s, evaluation_interval: 1s}
 rule_files: [%q]
 scrape_configs: [{%s, static_configs: [{targets: ["%s"]}]}]
-`, rig.Repo("deploy/prometheus", rules), job, strings.Join(targets, `", "`))
+%s
+`, rig.Repo("deploy/prometheus", rules), job, strings.Join(targets, `", "`), strings.Join(sections, "\n"))
 	rig.Check(t, os.WriteFile(filepath.Join(dir, "config.yaml"), []byte(config), 0o600))
 	rig.Start(t, "prometheus", "--config.file", filepath.Join(dir, "config.yaml"), "--storage.tsdb.path", dir, "--web.listen-address", address)
 	return prometheus(address)

@@ -30,17 +30,18 @@ func (s *server) askPath(p *params) (*gate, func() reply) {
 	return s.heavy, later(s, p, &f, func(done func(*api.PathAnswer, *api.Error)) { s.engine.Path(f, through, done) })
 }
 
-// scrapeFailing serves the failing services of the last 5 minutes.
+// scrapeFailing serves the outages that go on. It takes no turn with the questions about them, which are many in an incident.
 func (s *server) scrapeFailing(w http.ResponseWriter, r *http.Request) {
-	var a *api.FailingAnswer
-	if v := s.failing.enter(demand{}); v != nil {
+	var a *api.OutagesAnswer
+	if v := s.light.enter(demand{}); v != nil {
 		defer v.leave()
 		s.confirmClock(r.Context())
-		f := query.Filter{Turn: s.engine.Begin(api.DefaultLimit, func() bool { return r.Context().Err() != nil })}
+		f := query.OutageFilter{Filter: query.Filter{Range: query.Range{Since: api.RecentSpan}}}
+		f.Turn = s.engine.Begin(api.DefaultLimit, func() bool { return r.Context().Err() != nil })
 		defer f.Turn.End()
-		if answer, refusal := inTurn(f.Turn, func(done func(*api.FailingAnswer, *api.Error)) { s.engine.Failing(f, done) }); refusal == nil {
+		if answer, refusal := inTurn(f.Turn, func(done func(*api.OutagesAnswer, *api.Error)) { s.engine.Outages(f, done) }); refusal == nil {
 			a = answer
-			s.engine.Label(a, &f)
+			s.engine.Label(a, &f.Filter)
 		}
 	}
 	metrics.ServeFailing(w, r, a)

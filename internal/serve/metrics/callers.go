@@ -105,16 +105,10 @@ func (w *Watch) read(callee string) (*service, error) {
 		lacksRegions: lost, regions: regionFlows(live),
 		known: !warns(live, api.WarnUnknownService), elsewhere: warns(live, api.WarnCountedElsewhere), backends: live.Backends,
 	}
-	dead, err := w.isDead(callee, live)
-	if err != nil {
-		return nil, err
-	}
-	s.victims = victimsOf(callee, live, alarming(live, dead))
+	s.victims = victimsOf(callee, live, ongoing(live, true))
 	// Nothing new is confirmed during a stall, so to wait for that would silence a new caller's outage for as long.
 	if warns(live, api.WarnLeaseSourceBehind, api.WarnLeasesStale, api.WarnRivalLeaseSource, api.WarnLeaseMemoryFull, api.WarnNoLeaseSource) {
-		s.unsettled = victimsOf(callee, live, slices.DeleteFunc(slices.Clone(live.Failing), func(f api.Failing) bool {
-			return f.Confirmed || !f.Ongoing || f.Likely == api.LikelyGhost
-		})).failing
+		s.unsettled = victimsOf(callee, live, ongoing(live, false)).failing
 	}
 	fixed := live.SettledBefore
 	if live.Parking != nil {
@@ -170,7 +164,7 @@ func regionFlows(live *api.EdgesAnswer) map[[2]string]int64 {
 // addParkedFailures takes those of ghosts too. Their callers are unknown, but something does fail.
 func (s *service) addParkedFailures(live *api.EdgesAnswer) {
 	for _, f := range live.Failing {
-		if f.Parked && f.Ongoing && !f.Served {
+		if f.Parked && f.Ongoing {
 			s.parkedFailed, s.parkedFor = s.parkedFailed+f.RecentFailed, live.Parking.Sources
 		}
 	}

@@ -34,7 +34,7 @@ var (
 	edgeFirstSeen = describe("edge_first_seen_timestamp_seconds", "The start of the caller's first settled window in all history.", "caller")
 	edgeFailing   = describe("edge_failing_ratio", failingHelp, "caller")
 	edgeUnsettled = describe("edge_failing_ratio", failingHelp, "caller", "unconfirmed")
-	edgeSince     = describe("edge_failing_since_timestamp_seconds", "When that spell of failures began, or 5 minutes ago if it was earlier.", "caller")
+	edgeSince     = describe("edge_failing_since_timestamp_seconds", "When that caller became a victim of the outage.", "caller")
 	edgeHit       = describe("edge_hit", "1 for a confirmed caller whose calls go through a middlebox that is failing now.", "caller", "behind")
 	edgeUnrelayed = describe("edge_unrelayed", "1 for a confirmed caller whose calls go on into a middlebox that has stopped sending any to the service.", "caller", "behind")
 	parkedFailing = describe("parked_failing_flows", "Flows of the last 30 s that failed on paths which are parked for a lease source, and are failing now.", "source")
@@ -156,7 +156,7 @@ func (services scrape) Collect(to chan<- prometheus.Metric) {
 	}
 }
 
-func ratio(f api.Failing) float64 { return float64(f.RecentFailed) / float64(f.RecentFlows) }
+func ratio(f api.Failing) float64 { return float64(f.RecentFailed) / float64(max(f.RecentFlows, 1)) }
 
 func (s *service) collectCallers(gauge func(desc *prometheus.Desc, value float64, labels ...string)) {
 	for name, f := range s.failing {

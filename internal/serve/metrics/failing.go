@@ -12,48 +12,66 @@ import (
 	"github.com/leasemap/leasemap/api"
 )
 
-// maxFailingServices bounds the series of a scrape. The roots come first.
-const maxFailingServices = 500
+// maxQuietServices bounds the services of a scrape that do not page. One that pages is never left out, as that would resolve its alert.
+const maxQuietServices = 500
 
-// ServeFailing answers a scrape of what is failing in the whole fleet. The answer is nil if there is none.
-func ServeFailing(to http.ResponseWriter, r *http.Request, a *api.FailingAnswer) {
-	up := prometheus.NewGauge(prometheus.GaugeOpts{Name: "leasemap_failing_up", Help: "1 if this node had an answer that is fresh and whole."})
-	since := prometheus.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "leasemap_failing_since_timestamp_seconds", Help: "When callers began failing to reach a service, or 5 minutes ago if their flows failed before that. Absent unless it is failing now.",
-	}, []string{"service", "root"})
-	spared := prometheus.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "leasemap_failing_spared", Help: "1 if a middlebox's relays to a service are failing, and its callers may or may not be hit. Absent otherwise.",
-	}, []string{"service"})
-	for i := 0; a != nil && i < min(len(a.Spared), maxFailingServices); i++ {
-		spared.WithLabelValues(a.Spared[i].Service).Set(1)
+// ServeFailing answers a scrape of the outages that go on in the whole fleet. The answer is nil if there is none.
+func ServeFailing(to http.ResponseWriter, r *http.Request, a *api.OutagesAnswer) {
+	registry := prometheus.NewRegistry()
+	gauge := func(name, help string, labels ...string) *prometheus.GaugeVec {
+		g := prometheus.NewGaugeVec(prometheus.GaugeOpts{Name: "leasemap_failing_" + name, Help: help}, labels)
+		registry.MustRegister(g)
+		return g
 	}
-	up.Set(flag(a != nil && !a.Stale && !a.Partial))
-	// A partial answer's failures are real, and one region's loss must not silence the others.
-	for i := 0; a != nil && i < min(len(a.Services), maxFailingServices); i++ {
-		// A machine's health checks fail until each new pod listens, which is no outage.
-		if s := &a.Services[i]; slices.ContainsFunc(s.Victims, func(caller string) bool { return !strings.Contains(caller, "node:") }) {
-			since.WithLabelValues(s.Service, strconv.FormatBool(s.Root)).Set(float64(s.Since.Unix()))
+	up := gauge("up", "1 if this node had an answer that is fresh and whole. Only then does a missing series mean that an outage is over.")
+	since := gauge("since_timestamp_seconds", "When a service's outage began. Absent unless it goes on. It is a root only if it pages.", "service", "root", "severity")
+	info := gauge("service_info", "1 for each of those services, with the id of its outage.", "service", "team", "tier", "regions", "outage")
+	expected := gauge("expected", "1 if all of that service's failures are expected. Absent otherwise.", "service")
+	up.WithLabelValues().Set(flag(a != nil && !a.Stale && !a.Partial))
+	// A partial answer's outages are real, and one region's loss must not silence the others.
+	for i, s := range failingServices(a) {
+		if !s.Pages && i >= maxQuietServices {
+			break
+		}
+		l := a.Labels[s.Service]
+		since.WithLabelValues(s.Service, strconv.FormatBool(s.Pages), string(s.Severity)).Set(float64(s.Since.Unix()))
+		info.WithLabelValues(s.Service, l.Team, l.Tier, strings.Join(s.Regions, ","), s.ID).Set(1)
+		if s.IsExpected() {
+			expected.WithLabelValues(s.Service).Set(1)
 		}
 	}
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(teamsOf(a), up, since, spared)
 	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(to, r)
 }
 
-// teamsOf returns a series for each of the scrape's services that has a team or a tier.
-func teamsOf(a *api.FailingAnswer) *prometheus.GaugeVec {
-	info := prometheus.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "leasemap_failing_service_info", Help: "1 for each failing or spared service that has a team or a tier.",
-	}, []string{"service", "team", "tier"})
+// failingServices returns one ongoing outage of each service, gravest first: the earliest of
+// its gravest, with the regions of all that are as grave.
+func failingServices(a *api.OutagesAnswer) (services []api.Outage) {
 	if a == nil {
-		return info
+		return nil
 	}
-	for _, list := range [][]api.FailingService{a.Services, a.Spared} {
-		for i := range min(len(list), maxFailingServices) {
-			if l, has := a.Labels[list[i].Service]; has {
-				info.WithLabelValues(list[i].Service, l.Team, l.Tier).Set(1)
-			}
+	ongoing := slices.DeleteFunc(slices.Clone(a.Outages), func(o api.Outage) bool { return !o.Until.IsZero() })
+	slices.SortStableFunc(ongoing, func(a, b api.Outage) int { return a.Since.Compare(b.Since) })
+	slices.SortStableFunc(ongoing, func(a, b api.Outage) int { return gravity(&b) - gravity(&a) })
+	place := map[string]int{}
+	for _, o := range ongoing {
+		i, known := place[o.Service]
+		if !known {
+			place[o.Service], services = len(services), append(services, o)
+		} else if s := &services[i]; gravity(s) == gravity(&o) {
+			s.Regions = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Regions, o.Regions))))
 		}
 	}
-	return info
+	return services
+}
+
+func gravity(o *api.Outage) int {
+	switch {
+	case o.Pages:
+		return 3
+	case o.Severity == api.Critical:
+		return 2
+	case !o.IsExpected():
+		return 1
+	}
+	return 0
 }

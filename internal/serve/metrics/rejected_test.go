@@ -6,20 +6,6 @@ import (
 	"github.com/leasemap/leasemap/api"
 )
 
-func TestARareCallerThatIsAlwaysRejectedIsFailingBetweenItsCalls(t *testing.T) {
-	live := api.EdgesAnswer{Edges: []api.Edge{{Caller: "recovered", Flows: 1}}}
-	live.Failing = []api.Failing{
-		{Caller: "cron", Confirmed: true, Front: true, Flows: 6, Failed: 6},
-		{Caller: "recovered", Confirmed: true, Front: true, Flows: 6, Failed: 6},
-		{Caller: "few", Confirmed: true, Front: true, Flows: 4, Failed: 4},
-		{Caller: "direct", Confirmed: true, Flows: 5, Failed: 5},
-		{Caller: "ghost", Front: true, Flows: 6, Failed: 6},
-	}
-	has := scrapeOf(t, live, live, live)
-	has(true, `edge_failing_ratio{callee="db",caller="cron"} 1`, `edge_failing_ratio{callee="db",caller="direct"} 1`)
-	has(false, `edge_failing_ratio{callee="db",caller="recovered"}`, `edge_failing_ratio{callee="db",caller="few"}`, `edge_failing_ratio{callee="db",caller="ghost"}`)
-}
-
 func TestFlowsThatGotThroughCountOnceInARatio(t *testing.T) {
 	var live api.EdgesAnswer
 	live.Failing = []api.Failing{
@@ -27,12 +13,6 @@ func TestFlowsThatGotThroughCountOnceInARatio(t *testing.T) {
 		{Caller: "web", Confirmed: true, Ongoing: true, Front: true, Targets: []string{"db"}, RecentFlows: 90, RecentFailed: 40},
 	}
 	scrapeOf(t, live, live, live)(true, `edge_failing_ratio{callee="db",caller="web"} 0.5`)
-}
-
-func TestRejectionsCountOnceWhereAPatternHasTheirEdgeToo(t *testing.T) {
-	live := api.EdgesAnswer{Edges: []api.Edge{{Caller: "few", Callee: "db.svc", Flows: 3, Failed: 3}}}
-	live.Failing = []api.Failing{{Caller: "few", Callee: "db.svc", Confirmed: true, Front: true, Flows: 3, Failed: 3}}
-	scrapeOf(t, live, live, live)(false, `edge_failing_ratio{callee="db",caller="few"}`)
 }
 
 func TestASharedProxysFailuresPageOnlyForTheServicesOwnCallers(t *testing.T) {

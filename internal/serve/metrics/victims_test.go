@@ -20,7 +20,7 @@ func TestACallerIsHitBehindEachOfItsFailingMiddleboxes(t *testing.T) {
 
 func TestASharedProxysStrangerHasNoSeriesBetweenItsCallsEither(t *testing.T) {
 	live := api.EdgesAnswer{PossibleCallers: []api.PossibleCaller{{Caller: "tv"}}}
-	live.Failing = []api.Failing{{Caller: "tv", Confirmed: true, Front: true, Uncertain: true, Flows: 300, Failed: 300}}
+	live.Failing = []api.Failing{{Caller: "tv", Confirmed: true, Ongoing: true, Front: true, Uncertain: true, Flows: 300, Failed: 300}}
 	scrapeOf(t, live, live, live)(false, "edge_failing_ratio")
 }
 
@@ -50,54 +50,22 @@ func TestAWatchedFrontHasItsBackendsSeriesOrSaysThatItIsBlind(t *testing.T) {
 	}
 }
 
-func TestAnOutageKeepsItsSeriesUntilItsCallersSilenceIsFinal(t *testing.T) {
-	for name, c := range map[string]struct {
-		lasted, sinceFinal time.Duration
-		kept               bool
-	}{"it may be unseen": {3 * time.Minute, 0, true}, "it has stopped": {3 * time.Minute, -time.Minute, false}, "a blip": {70 * time.Second, 0, false}} {
-		live, last := api.EdgesAnswer{Edges: []api.Edge{{Caller: "cart", Flows: 200, Failed: 100}}}, final.Add(c.sinceFinal)
-		live.Failing = []api.Failing{{Caller: "cart", Confirmed: true, Inconclusive: true, Unrecovered: true, Flows: 200, Failed: 100, Since: last.Add(-c.lasted), LastFailed: last}}
-		t.Run(name, func(t *testing.T) {
-			scrapeOf(t, live, live, live)(c.kept, `edge_failing_ratio{callee="db",caller="cart"} 0.5`)
-		})
+func TestAnOutageKeepsItsSeriesWithoutRecentCalls(t *testing.T) {
+	var live api.EdgesAnswer
+	live.Failing = []api.Failing{
+		{Caller: "cart", Confirmed: true, Ongoing: true, Flows: 200, Failed: 100},
+		{Caller: "cron", Confirmed: true, Ongoing: true, ByRequests: true, Flows: 9, Logged: api.Logged{Requests: 5, Errors: 5}},
+		{Caller: "few", Confirmed: true, Inconclusive: true, Flows: 4, Failed: 4},
 	}
+	has := scrapeOf(t, live, live, live)
+	has(true, `edge_failing_ratio{callee="db",caller="cart"} 0.5`, `edge_failing_ratio{callee="db",caller="cron"} 1`)
+	has(false, `edge_failing_ratio{callee="db",caller="few"}`)
 }
 
-func TestARareCallersErrorsKeepTheirSeriesBetweenItsCalls(t *testing.T) {
-	for name, c := range map[string]struct {
-		logged  api.Logged
-		ongoing int
-		kept    bool
-	}{
-		"five of five":                    {api.Logged{Requests: 5, Errors: 5}, 0, true},
-		"one got through":                 {api.Logged{Requests: 6, Errors: 5}, 0, false},
-		"two may be chance":               {api.Logged{Requests: 2, Errors: 2}, 0, false},
-		"two, to a service that has died": {api.Logged{Requests: 2, Errors: 2}, 1, true},
-	} {
-		live := api.EdgesAnswer{Edges: []api.Edge{{Caller: "cart", Flows: 9, Logged: c.logged}}}
-		live.TotalOngoing = c.ongoing
-		live.Failing = []api.Failing{{Caller: "cart", Confirmed: true, ByRequests: true, Flows: 9, Logged: c.logged, Since: final.Add(-3 * time.Minute), LastFailed: final}}
-		live.From, live.To = final.Add(-4*time.Minute), final.Add(time.Minute)
-		t.Run(name, func(t *testing.T) {
-			scrapeOf(t, live, live, live)(c.kept, `edge_failing_ratio{callee="db",caller="cart"} 1`)
-		})
-	}
-}
-
-func TestAServiceThatServesRequestsOverOldConnectionsIsNotDead(t *testing.T) {
-	live := api.EdgesAnswer{Edges: []api.Edge{{Caller: "cart", Flows: 2, Failed: 2}, {Caller: "web", Via: []string{"lb"}, Logged: api.Logged{Requests: 900}}}}
-	live.TotalOngoing, live.From, live.To = 1, final.Add(-4*time.Minute), final.Add(time.Minute)
-	live.Failing = []api.Failing{{Caller: "cart", Confirmed: true, Flows: 2, Failed: 2, Since: final.Add(-3 * time.Minute), LastFailed: final}}
-	scrapeOf(t, live, live, live)(false, "edge_failing_ratio")
-}
-
-// Counts alone can't tell a dead spare from a dead backend whose callers have pools.
-func TestASparedRelayRaisesItsAlertUnlessALogShowsItsCallersServed(t *testing.T) {
-	for _, served := range []bool{false, true} {
-		var live api.EdgesAnswer
-		live.Failing = []api.Failing{{Caller: "lb", Relay: true, Confirmed: true, Ongoing: true, RecentFlows: 20, RecentFailed: 10, Behind: []string{"web"}, Spared: true, Served: served}}
-		has := scrapeOf(t, live, live, live)
-		has(!served, `edge_failing_ratio{callee="db",caller="lb"} 0.5`)
-		has(false, "edge_hit{")
-	}
+func TestASparedRelayHasItsSeriesAndHitsNobody(t *testing.T) {
+	var live api.EdgesAnswer
+	live.Failing = []api.Failing{{Caller: "lb", Relay: true, Confirmed: true, Ongoing: true, RecentFlows: 20, RecentFailed: 10, Behind: []string{"web"}, Spared: true}}
+	has := scrapeOf(t, live, live, live)
+	has(true, `edge_failing_ratio{callee="db",caller="lb"} 0.5`)
+	has(false, "edge_hit{")
 }
