@@ -11,6 +11,7 @@ func commands() []*cobra.Command {
 		newRecomputeCommand(),
 		newCredentialsCommand(),
 		newFailingCommand(),
+		newOutagesCommand(),
 		newCallersCommand(),
 		newCalleesCommand(),
 		newHopsCommand(),

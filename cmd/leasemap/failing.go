@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/tools/report"
 )
@@ -15,15 +16,22 @@ func newFailingCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "failing",
 		Short: "Show what is failing in the whole fleet, roots first",
-		Long: `Show the services that confirmed callers are failing to reach as the range ends.
-No other failure explains a root's, so look there first. Services whose calls to
+		Long: `Show the services that have an outage as the range ends, and then the outages that ended
+in it. No other outage explains a root's, so look there first. Services whose calls to
 each other fail are all roots, unless one of them also fails to reach another.` + incompleteHelp,
 		Example: "  leasemap failing\n  leasemap failing --watch\n  leasemap failing --to-time 2h",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return f.ask(cmd, func(ctx context.Context, c *client.Client) (reply, error) {
-				a, err := c.Failing(ctx, during.query("", "", f.rows()))
-				return covered(a, a.Coverage, a.Total == 0, func(p *report.Page) { p.Failing(&a) }), err
+				q := during.query("", "", f.rows())
+				a, err := c.Failing(ctx, q)
+				var outages api.OutagesAnswer
+				if err == nil && !f.json {
+					q.From, q.To, q.Since, q.Limit = a.From, a.To, 0, 0
+					q.CalleeLabels, q.Labels = q.Labels, api.Labels{}
+					outages, err = c.Outages(ctx, q)
+				}
+				return covered(a, a.Coverage, a.Total+outages.Total == 0, func(p *report.Page) { p.Failing(&a, &outages) }), err
 			})
 		},
 	}

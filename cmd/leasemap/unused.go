@@ -43,13 +43,13 @@ func newUnusedCommand() *cobra.Command {
   1  if it has a caller
   2  otherwise, as for a possible or unconfirmed caller, or an unknown name
 
-With no range given, it is the 24 hours before the last final window's end, and
-the time since must have no caller or warning. A range that ends now is never final.` + patternHelp,
+With no range given, it is the 24 hours before the last final window's end, and the
+time since must have no warning. A range that ends now is never final. A caller since
+the range's end counts too. One whose calls all failed, as expected, does not.` + patternHelp,
 		Example: "  leasemap unused old-search\n  leasemap unused old-search --since 30d --to-time 5m",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return cannotTell(f.ask(cmd, func(ctx context.Context, c *client.Client) (reply, error) {
-				a, err := callersToJudge(ctx, c, during.query("", args[0], f.splitRows()))
-				use, why := report.UseOf(&a)
+				a, use, why, err := judgeUse(ctx, c, during.query("", args[0], f.splitRows()))
 				r := reply{answer: a, print: func(p *report.Page) {
 					p.Edges(args[0], report.Callers, &a, nil)
 					p.Use(args[0], use, why)
@@ -73,17 +73,43 @@ the time since must have no caller or warning. A range that ends now is never fi
 	return cmd
 }
 
-// callersToJudge returns those of the query's range. With none given, that ends with the last
-// final window, unless the time up to now shows some sign of a caller, or may hide one.
-func callersToJudge(ctx context.Context, c *client.Client, q client.Query) (api.EdgesAnswer, error) {
+// judgeUse returns the callers that decide whether a service is in use, and what they show. With no range given,
+// that ends with the last final window, unless the time up to now shows some sign of a caller, or may hide one.
+func judgeUse(ctx context.Context, c *client.Client, q client.Query) (a api.EdgesAnswer, use report.Use, why string, err error) {
 	given := q.Since != 0 || !q.From.IsZero() || !q.To.IsZero()
 	if q.Since == 0 && q.From.IsZero() {
 		q.Since = usualUnusedRange
 	}
-	a, err := c.Edges(ctx, q)
-	if err != nil || given || a.Stale || report.HasSignOfUse(&a) || report.MayHideUse(&a) || !a.FinalBefore.After(a.From) {
-		return a, err
+	a, counted, err := callersThatCount(ctx, c, q)
+	if err == nil && !given && !a.Stale && !report.HasSignOfUse(counted) && !report.MayHideUse(counted) && a.FinalBefore.After(a.From) {
+		q.To = a.FinalBefore
+		a, counted, err = callersThatCount(ctx, c, q)
 	}
-	q.To = a.FinalBefore
-	return c.Edges(ctx, q)
+	if use, why = report.UseOf(counted); err != nil || !given || use != report.Unused {
+		return a, use, why, err
+	}
+	q.From, q.To, q.Since = a.To, time.Time{}, 0
+	since, counted, err := callersThatCount(ctx, c, q)
+	switch {
+	case report.HasSignOfUse(counted):
+		use, why = report.UseOf(counted)
+		return since, use, why + " since the range's end", err
+	case since.Stale || since.Partial:
+		return since, report.MayBeUsed, "the time since the range's end can't be read in full", err
+	}
+	return a, use, why, err
+}
+
+// callersThatCount returns a query's callers, and the same without those whose failures are expected.
+func callersThatCount(ctx context.Context, c *client.Client, q client.Query) (api.EdgesAnswer, *api.EdgesAnswer, error) {
+	a, err := c.Edges(ctx, q)
+	if err != nil || !report.HasSignOfUse(&a) {
+		return a, &a, err
+	}
+	declared, err := c.ExpectedFailures(ctx)
+	if err != nil || len(declared.Expected) == 0 {
+		return a, &a, err
+	}
+	outages, err := c.Outages(ctx, client.Query{Callee: q.Callee, From: a.From, To: a.To, Limit: client.All})
+	return a, report.Harmless{Declared: declared.Expected, Outages: outages.Outages}.Without(a), err
 }
