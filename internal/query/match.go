@@ -11,7 +11,7 @@ import (
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
-// A matcher picks the rows with a name that has some text in it, or fits it as a pattern, in any case. A
+// A matcher picks the rows with a name that has some text in it, fits it as a pattern, or is it in quotes, in any case. A
 // service that was asked about by name is in every row, so its name does not count. A nil matcher picks all.
 type matcher struct {
 	plan   *plan
@@ -38,7 +38,7 @@ func (m *matcher) service(s hop.ServiceID) bool {
 	known := m.known.At(s)
 	if !known.tried {
 		name := strings.ToLower(m.plan.names.Name(s))
-		known.tried, known.found = true, strings.Contains(name, m.text) || len(m.pieces) > 1 && lease.Pattern(m.pieces).Matches(name)
+		known.tried, known.found = true, strings.Contains(name, m.text) || `"`+name+`"` == m.text || len(m.pieces) > 1 && lease.Pattern(m.pieces).Matches(name)
 	}
 	return known.found
 }

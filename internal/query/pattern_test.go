@@ -85,6 +85,8 @@ func TestAMatchLooksAtEveryNameButTheOneAskedAbout(t *testing.T) {
 	want(t, fmt.Sprint(show(a.Edges), a.Total, showPossible(a.PossibleCallers)), "[web>gw>shop/checkout:20/0] 1 [{tv gw}]")
 	a = edgesOf(t, n, Filter{Callee: "shop/checkout", Match: "shop"})
 	want(t, fmt.Sprint(show(a.Edges), a.TotalPossible, len(a.Relays)), "[shop/cart>shop/checkout:40/0] 0 0")
+	want(t, fmt.Sprint(show(edgesOf(t, n, Filter{Callee: "shop/checkout", Match: `"shop/cart"`}).Edges)), "[shop/cart>shop/checkout:40/0]")
+	want(t, fmt.Sprint(show(edgesOf(t, n, Filter{Callee: "shop/checkout", Match: `"cart"`}).Edges)), "[]")
 	a = edgesOf(t, n, Filter{Callee: "shop/checkout", Match: "S*/c*t"})
 	want(t, fmt.Sprint(show(a.Edges)), "[shop/cart>shop/checkout:40/0]")
 }

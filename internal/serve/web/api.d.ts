@@ -18,7 +18,7 @@ declare namespace api {
   interface RegionStatus { name: string; reached: boolean; problem?: string; retired_at?: string; ranges?: string[]; round_trip_seconds: number; lag_seconds?: number }
   interface Labels { team?: string; tier?: string }
   interface Coverage {
-    from: string; to: string; as_of: string; stale: boolean; partial: boolean; watched_seconds: number;
+    from: string; to: string; settled_before: string; as_of: string; stale: boolean; partial: boolean; watched_seconds: number;
     warnings: Warning[]; awaited: Awaited[]; windows: Window[]; patterns?: Pattern[]; parking?: Parking; as_dialled?: boolean;
     service_labels?: Record<string, Labels>;
   }
@@ -77,8 +77,18 @@ declare namespace api {
   interface Ranking {
     services: Dependent[]; total: number; hubs: Hub[]; total_hubs: number; beyond_hubs: number; faint: number; likely_ghosts: number; depths: number[]; unlikely?: number;
   }
-  interface FailingService { service: string; since: string; or_earlier?: boolean; callers: number; victims: string[]; root: boolean; may_be_cut_off?: boolean; or_beyond?: boolean; needs?: string[]; rejected_at?: string[]; unrelayed_by?: string[] }
-  interface FailingAnswer extends Coverage { services: FailingService[]; total: number; spared?: FailingService[]; total_spared?: number; connections_only: boolean }
+  type Excuse = "caller_left" | "probe_stopped" | "skips_windows";
+  interface Victim {
+    caller: string; via: string[]; region?: string; since: string; until?: string; calls: number; failed?: number;
+    relay?: boolean; rejected_at?: string; ports?: number[]; expected?: string;
+  }
+  interface Outage {
+    id: string; service: string; kind: "failing" | "unrelayed" | "slow"; since: string; until?: string; state: "provisional" | "final";
+    severity: "critical" | "warning"; root: boolean; pages: boolean; caused_by?: string[]; regions: string[];
+    calls: number; failed: number; by_requests?: boolean; unwatched_since?: string; not_seen_to_recover?: boolean;
+    released?: boolean; unready?: boolean; closed_port?: boolean; excuse?: Excuse; coarse?: boolean; victims: Victim[]; total_victims: number;
+  }
+  interface OutagesAnswer extends Coverage { outages: Outage[]; total: number; withdrawn?: boolean; connections_only: boolean }
   interface BlastAnswer extends Coverage, Failures {
     service: string; ranked: Ranking; depths: Depth[]; confirmed: Dependent[]; doubtful: Dependent[];
     stopped_at?: Stop[]; total_stopped_at?: number;
@@ -140,7 +150,7 @@ interface Answers {
   hops: api.HopsAnswer;
   series: api.SeriesAnswer;
   blast: api.BlastAnswer;
-  failing: api.FailingAnswer;
+  outages: api.OutagesAnswer;
   changes: api.ChangesAnswer;
   explain: api.ExplainAnswer;
   services: api.ServicesAnswer;

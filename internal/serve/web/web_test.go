@@ -69,7 +69,7 @@ func TestOtherRequestsAreRefused(t *testing.T) {
 func TestTypesMatchTheAPI(t *testing.T) {
 	sent := map[string]map[string]bool{}
 	for _, answer := range []any{
-		api.EdgesAnswer{}, api.HopsAnswer{}, api.SeriesAnswer{}, api.BlastAnswer{}, api.FailingAnswer{}, api.ChangesAnswer{},
+		api.EdgesAnswer{}, api.HopsAnswer{}, api.SeriesAnswer{}, api.BlastAnswer{}, api.OutagesAnswer{}, api.ChangesAnswer{},
 		api.ExplainAnswer{}, api.Hint{}, api.Witness{}, api.Breakdown{}, api.Share{}, api.ServicesAnswer{}, api.WhoisAnswer{}, api.HistoryAnswer{}, api.Status{},
 	} {
 		collectFields(reflect.TypeOf(answer), sent)

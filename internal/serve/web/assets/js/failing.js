@@ -62,11 +62,11 @@ function hitCalls(answer) {
   return { rows: [...rows, ...stranded.map((u) => ({ ...u, relay: { caller: u.behind, since: u.since } }))], total: total + stranded.length + unlisted };
 }
 
-/** Counts the callers among those, as far as the rows show that some have several. @param {api.Failures} answer */
-export function hitCallers(answer) {
-  const { rows, total } = hitCalls(answer);
-  return total - rows.length + new Set(rows.map((call) => call.caller)).size;
-}
+/** Counts the callers among some calls, as far as the rows show that some have several. @param {Behind} calls */
+const callersOf = ({ rows, total }) => total - rows.length + new Set(rows.map((call) => call.caller)).size;
+
+/** @param {api.Failures} answer */
+export const hitCallers = (answer) => callersOf(hitCalls(answer));
 
 /** @param {api.Failing[]} relays */
 function callsBehind(relays) {
@@ -221,7 +221,7 @@ export function failingTables(side, answer, match) {
 /** @param {Behind} calls @param {Pick<import("./table.js").Table<never>, "id" | "title" | "note" | "first" | "alarming" | "doubtful">} look @param {Answer} answer */
 function hitTable(calls, look, answer) {
   return table({
-    ...calls, ...look, key: (call) => JSON.stringify([call.caller, call.callee, keyOf(call.relay)]), service: (call) => call.caller,
+    ...calls, ...look, tally: callersOf(calls), key: (call) => JSON.stringify([call.caller, call.callee, keyOf(call.relay)]), service: (call) => call.caller,
     columns: [
       { title: "Service", kind: "subject", cell: (call) => [serviceLink(call.caller), member("caller", call, answer), h("span.via", {}, "behind ", serviceLink(call.relay.caller)), regionsNote(call.relay)] },
       { title: "Relays failing since", kind: "since", cell: (call) => unbroken(since(call.relay)) },

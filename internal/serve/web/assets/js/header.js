@@ -41,7 +41,7 @@ function modeOf(answers, cutOff) {
   if (route.to !== null) return isPaused() ? "paused" : "pinned";
   if (cutOff) return "waiting";
   const warned = (/** @type {string} */ code) => answers.some((answer) => answer.warnings?.some((warning) => warning.code === code));
-  return ["stale", "partial"].find(warned) ?? "live";
+  return ["stale", "partial"].find(warned) ?? (["no_flow_sources", "sources_silent", "sources_behind"].some(warned) ? "behind" : "live");
 }
 
 /** @param {Partial<api.Coverage>[]} answers @param {boolean} cutOff */

@@ -10,6 +10,7 @@ import { clusterStatus } from "./time.js";
 import { addressView } from "./views/address.js";
 import { explainView } from "./views/explain.js";
 import { homeView, tokenView } from "./views/home.js";
+import { outageView } from "./views/outage.js";
 import { serviceView } from "./views/service.js";
 import { statusView } from "./views/status.js";
 import { warnings } from "./warnings.js";
@@ -33,6 +34,7 @@ let placeDrawn = "";
 function currentView() {
   if (tokenWanted) return tokenView();
   if (route.view === "status") return statusView();
+  if (route.outage) return outageView(route.outage);
   if (route.caller && route.callee) return explainView(route.caller, route.callee);
   if (route.address) return addressView(route.address);
   if (route.service) return serviceView(route.service);

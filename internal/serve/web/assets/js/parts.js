@@ -34,9 +34,9 @@ export function stateOf({ confirmed = true, last_known: lastKnown, provisional, 
   return provisional ? "provisional" : "final";
 }
 
-/** Gives a state by shape and by word, so that colour is never needed. @param {State} state */
-export function badge(state) {
-  return h("span.badge", { class: state, title: `${wordFor(state)}: ${meanings[state]}` }, h("i.mark", { "aria-hidden": "true" }), h("span", {}, wordFor(state)));
+/** Gives a state by shape and by word, so that colour is never needed. @param {State} state @param {string} [meaning] */
+export function badge(state, meaning = meanings[state]) {
+  return h("span.badge", { class: state, title: `${wordFor(state)}: ${meaning}` }, h("i.mark", { "aria-hidden": "true" }), h("span", {}, wordFor(state)));
 }
 
 const parkedMeans = "Counted under their last known owners. A lease source that was passed over may still move them.";
@@ -89,7 +89,8 @@ export function latestRate({ latest, last_seen: last }) {
 
 /** Names the far end of a row, if the page is about several. @param {"caller" | "callee"} side @param {{caller: string, callee?: string}} row @param {api.Coverage} answer */
 export function member(side, row, answer) {
-  return answer.patterns && h("span.via", {}, side === "caller" ? "to " : "from ", serviceLink((side === "caller" ? row.callee : row.caller) ?? ""));
+  const name = side === "caller" ? row.callee : row.caller;
+  return answer.patterns && h("span.via", {}, side === "caller" ? "to " : "from ", name ? serviceLink(name) : "one of these");
 }
 
 /** Puts arrows between the stops of a path. @param {Child[]} stops */

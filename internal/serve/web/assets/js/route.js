@@ -8,6 +8,7 @@ import { parseLength, parseTime } from "./times.js";
  * @typedef {object} Place
  * @property {string} [view] calls (if left out), changes, blast, hops, explain or status.
  * @property {string} [service]
+ * @property {string} [outage] The id of one of the service's.
  * @property {string} [caller] With callee, the edge to explain.
  * @property {string} [callee]
  * @property {string} [address]
@@ -43,7 +44,7 @@ import { parseLength, parseTime } from "./times.js";
 
 /** @typedef {Place & Options & Lens} Route */
 
-const placeKeys = /** @type {const} */ (["view", "service", "caller", "callee", "address", "network"]);
+const placeKeys = /** @type {const} */ (["view", "outage", "service", "caller", "callee", "address", "network"]);
 const keys = [...placeKeys, .../** @type {const} */ (["at", "depth", "through", "distance", "base", "by", "match", "match_caller", "match_callee", "flow", "src", "dst", "team", "tier"])];
 const regionKeys = /** @type {const} */ (["caller_region", "callee_region"]);
 const defaultSeconds = 300;
@@ -51,7 +52,7 @@ const maxSeconds = 366 * 86400;
 
 export const depths = [1, 2, 3, 4, 5, 6, 7, 8];
 export const windowSeconds = 10;
-export const rangeLengths = [60, defaultSeconds, 900, 3600, 6 * 3600, 86400, 7 * 86400, 30 * 86400];
+export const rangeLengths = [60, defaultSeconds, 900, 1800, 3600, 6 * 3600, 86400, 7 * 86400, 30 * 86400];
 
 /** What was wrong with the link on show. @type {string[]} */
 export let complaints = [];
@@ -128,6 +129,18 @@ export function here(change) {
 /** Returns the address of another place, seen through the same lens. @param {Partial<Route>} place */
 export function link(place) {
   return here({ ...Object.fromEntries(keys.map((key) => [key, undefined])), ...place });
+}
+
+/** Reports whether the reader has hidden a service, by its name or by a pattern. @param {string} service */
+export const isHidden = (service) => route.hide.some((name) => fits(service, name.split("*")));
+
+/** Reports whether a name is some pieces in order, with anything between them. @param {string} name @param {string[]} pieces */
+function fits(name, [first, ...rest]) {
+  const last = rest.pop();
+  if (last === undefined) return name === first;
+  let at = name.startsWith(first) ? first.length : -1;
+  for (const piece of rest) at = at >= 0 && name.includes(piece, at) ? name.indexOf(piece, at) + piece.length : -1;
+  return at >= 0 && name.slice(at).endsWith(last);
 }
 
 /** Names the place on show, whatever its options and the lens. */

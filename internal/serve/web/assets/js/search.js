@@ -4,7 +4,7 @@ import { addressesIn, looksLikeAddress } from "./addresses.js";
 import { h, redraw, typed } from "./dom.js";
 import { clock, count } from "./format.js";
 import { breakable } from "./parts.js";
-import { go, link } from "./route.js";
+import { go, link, route } from "./route.js";
 import { ask, failureOf, slow } from "./store.js";
 import { atInstant, clusterClock, now } from "./time.js";
 import { timesIn } from "./times.js";
@@ -29,8 +29,14 @@ function setText(value) {
   redraw();
 }
 
+/** The end of the range that a pasted line last chose. @type {number | null} */
+let lineEnd = null;
+
+/** A line's time is for that line alone, or a service that is dead now would look well. @param {Parameters<typeof link>[0]} place */
+const linkTo = (place) => link({ ...(route.to === lineEnd || route.at ? { to: null } : {}), ...place });
+
 /** @param {string} name @param {string} note @returns {Match} */
-const serviceMatch = (name, note) => ({ text: name, note, href: link({ service: name }) });
+const serviceMatch = (name, note) => ({ text: name, note, href: linkTo({ service: name }) });
 
 /** Offers the addresses in a text, at each of its times. @param {string} query @returns {Found} */
 function addressMatches(query) {
@@ -38,7 +44,7 @@ function addressMatches(query) {
   const times = addresses.length > 0 ? timesIn(query, clusterClock()) : [];
   const past = times.filter((t) => !t.unread && t.time <= now());
   const logged = times.find((t) => t.unread) ?? past.at(0) ?? times.at(0);
-  const offer = (/** @type {string} */ note, when = {}) => addresses.map((address) => ({ text: address, note, href: link({ address, ...when }) }));
+  const offer = (/** @type {string} */ note, when = {}) => addresses.map((address) => ({ text: address, note, href: linkTo({ address, ...when }) }));
   if (!logged) {
     const more = addresses.length > 0 && (/\s/.test(query) || query.length > addresses[0].length + "[]:65535".length);
     return { matches: offer("who held this address"), footer: more ? "No time was found in this text, so the answer is for the end of the range." : "" };
@@ -86,6 +92,7 @@ function find(query) {
 function open(href) {
   setText("");
   go(href);
+  lineEnd = route.at ? route.to : null;
 }
 
 /** @param {KeyboardEvent} event @param {Match[]} matches */

@@ -32,7 +32,7 @@ export const slow = 10_000;
 const longRange = 3600;
 /** These questions follow the reader's choice of regions. */
 const regionalPaths = ["edges", "hops", "series", "blast", "changes", "explain"];
-const heavyPaths = ["series", "blast", "changes", "failing"];
+const heavyPaths = ["series", "blast", "changes"];
 /** A heavy question rests this many times as long as it took, so that one page does not keep a small node busy. */
 const rests = { main: 3, aside: 10 };
 /** As the Retry-After of a node that is busy. It doubles with each refusal. */
@@ -83,8 +83,9 @@ export function ask(path, params, { every = quick, aside = "", pausable = true }
 }
 
 /** The reader's choice of team and tier is about the services that an answer lists. @param {string} path @param {Params} params */
-function teamParams(path, { caller, callee }) {
-  if (path === "failing" || path === "blast") return { team: route.team, tier: route.tier };
+function teamParams(path, { caller, callee, id, service }) {
+  if (path === "outages") return id || service ? {} : { callee_team: route.team, callee_tier: route.tier };
+  if (path === "blast") return { team: route.team, tier: route.tier };
   const side = callee ? "caller" : "callee";
   return regionalPaths.includes(path) && !caller !== !callee ? { [`${side}_team`]: route.team, [`${side}_tier`]: route.tier } : {};
 }

@@ -3,7 +3,7 @@
 
 import { h, redraw, typed } from "./dom.js";
 import { count } from "./format.js";
-import { adjust, placeName, route, visit } from "./route.js";
+import { adjust, isHidden, placeName, route, visit } from "./route.js";
 import { teamButtons } from "./teams.js";
 import { isPaused, setPaused } from "./store.js";
 
@@ -86,7 +86,7 @@ export function table(spec) {
   const total = Math.max(spec.total ?? 0, spec.rows.length);
   if (total === 0) return null;
   const room = (spec.first ?? firstRows) + (visit.opened.get(id) ?? 0);
-  const kept = spec.rows.filter((row) => !service || !route.hide.includes(service(row)));
+  const kept = spec.rows.filter((row) => !service || !isHidden(service(row)));
   const rows = steady(spec, kept.slice(0, room + moreRows)).slice(0, room);
   const long = rows.some((row) => service && service(row).length > longName);
   const muted = spec.rows.length - kept.length;

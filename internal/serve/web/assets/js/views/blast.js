@@ -5,7 +5,7 @@ import { doubtfulFailures, failedShare, failingTables, troubleNote, unloggedNote
 import { averageRate, count, percent, several } from "../format.js";
 import { badge, chain, dialledNote, hideButton, nothing, picker, serviceLink, waiting, whyLink, wordFor } from "../parts.js";
 import { picture } from "../picture.js";
-import { adjust, depths, range, route } from "../route.js";
+import { adjust, depths, isHidden, range, route } from "../route.js";
 import { ask, slow } from "../store.js";
 import { filterBox, filterText, ghostTable, isOpen, rowLimit, table } from "../table.js";
 
@@ -108,7 +108,7 @@ function stops({ stopped_at: all = [], total_stopped_at: total = 0 }) {
 /** @param {api.Hub} hub */
 function beyond(hub) {
   return [
-    h("button.plain", { onclick: () => adjust({ match: hub.service }), title: `List the paths through ${hub.service}` }, `${count(hub.beyond)} beyond`),
+    h("button.plain", { onclick: () => adjust({ match: `"${hub.service}"` }), title: `List the paths through ${hub.service}` }, `${count(hub.beyond)} beyond`),
     hub.failing_beyond > 0 && h("span.via.failure", {}, `${count(hub.failing_beyond)} failing or hit`),
   ];
 }
@@ -142,7 +142,7 @@ function stop(path, own, end) {
 
 /** Draws the first paths as a tree that grows out from the failing service. @param {api.BlastAnswer} answer */
 function paths({ service, ranked }) {
-  const shown = (/** @type {api.Dependent} */ d) => !d.path.slice(0, -1).some((name) => route.hide.includes(name));
+  const shown = (/** @type {api.Dependent} */ d) => !d.path.slice(0, -1).some(isHidden);
   const [folds, rows] = [ranked.hubs.filter(shown).slice(0, drawn.hubs), ranked.services.filter(shown)];
   const ends = [...rows.slice(0, drawn.paths), ...rows.slice(drawn.paths).filter((d) => d.depth > 1).slice(0, drawn.deeper), ...folds];
   const known = new Map([...ranked.services, ...folds].map((d) => [d.path.join("\n"), d]));

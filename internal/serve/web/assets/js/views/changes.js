@@ -63,15 +63,16 @@ export const compared = (answer) => answer.watched_seconds > 0 && answer.base_wa
 /** @param {Side} side @param {api.ChangesAnswer} answer @param {api.Coverage & api.Failures} [failures] */
 function groups(side, answer, failures = answer) {
   const { doubtful: unsure } = answer;
+  const open = Date.parse(answer.settled_before) < Math.max(Date.parse(answer.to), Date.parse(answer.base_to));
   /** @param {boolean} doubtful */
   const shared = (doubtful) => ({
-    columns: columns(side, doubtful, failures), first: 6,
+    columns: columns(side, doubtful, open, failures), first: 6,
     key: (/** @type {api.Change} */ c) => `${c.caller}\n${c.callee}`, service: (/** @type {api.Change} */ c) => c[side],
   });
   /** @param {api.ChangesAnswer | api.DoubtfulChanges} lists @param {boolean} doubtful */
   const tables = (lists, doubtful) => kinds.map(([kind, word]) => table({
     ...shared(doubtful), doubtful, id: `${doubtful ? "doubtful-" : ""}${kind}-${side}s`, rows: lists[kind], total: lists[`total_${kind}`],
-    title: doubtful ? `Perhaps ${word.toLowerCase()}` : `${word} ${side}s`, note: doubtful && `${side}s; these may be chance, or late leases could undo them`,
+    title: doubtful ? `Perhaps ${word.toLowerCase()}` : `${word} ${side}s`, note: doubtful && `${side}s; these may be chance${open ? ", or late leases could undo them" : ""}`,
   }));
   const labelled = (/** @type {api.Likely | undefined} */ likely) => unsure.new.filter((c) => c.likely === likely);
   const found = changeCount(answer) + changeCount(answer.doubtful) + failures.total_failing;
@@ -88,18 +89,18 @@ function groups(side, answer, failures = answer) {
   ];
 }
 
-/** @param {Side} side @param {boolean} doubtful @param {api.Coverage & api.Failures} answer @returns {Column<api.Change>[]} */
-function columns(side, doubtful, answer) {
+/** @param {Side} side @param {boolean} doubtful @param {boolean} open Leases may still come. @param {api.Coverage & api.Failures} answer @returns {Column<api.Change>[]} */
+function columns(side, doubtful, open, answer) {
   const atEnd = (/** @type {api.Change} */ c) => c.end_rate !== undefined && h("span.via", { title: `${rate(c.end_rate)} a second in the last 30 s` }, "by the range's end");
   const backed = (/** @type {api.Change} */ c) =>
-    doubtful && c.in_settled && h("span.via", { title: "The settled windows alone show this change too." }, "in settled windows too");
+    doubtful && open && c.in_settled && h("span.via", { title: "The settled windows alone show this change too." }, "in settled windows too");
   return [
     { title: "Service", kind: "subject", cell: (c) => [serviceLink(c[side]), member(side, c, answer), failureNote(c, answer), atEnd(c), backed(c)] },
     { title: "Before", kind: "number minor", cell: (c) => rate(c.base_rate) },
     { title: "Avg/s", kind: "number minor", cell: (c) => rate(c.rate) },
     { title: "Change", kind: "number", cell: difference },
     { title: route.to === null ? "Now/s" : "End/s", kind: "number now", cell: latestRate },
-    { title: "State", kind: "state", cell: (c) => badge(doubtful && c.confirmed ? "doubtful" : stateOf(c)) },
+    { title: "State", kind: "state", cell: (c) => (doubtful && c.confirmed ? badge("doubtful", open ? undefined : "A real call, but this change may be chance.") : badge(stateOf(c))) },
     { title: "", kind: "actions", cell: (c) => [c.rate > 0 && whyLink(c.caller, c.callee), hideButton(c[side])] },
   ];
 }

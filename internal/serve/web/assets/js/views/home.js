@@ -1,14 +1,14 @@
-// The first page, which has a search box and what is failing, and never the whole
+// The first page, which has a search box and the outages, and never the whole
 // graph. Also the page that asks for a token or a sign-in.
 
 import { h } from "../dom.js";
 import { several } from "../format.js";
+import { askOutages, fleetOutages, isRed } from "../outages.js";
 import { legend, serviceLink } from "../parts.js";
 import { searchBox } from "../search.js";
 import { problem, signInAt, signOutFailed, user } from "../session.js";
 import { ask, leave, slow, tokenWanted, useSignIn, useToken } from "../store.js";
 import { teamFilter } from "../teams.js";
-import { askFailing, failingServices } from "./roots.js";
 
 /** @import {View} from "../main.js" */
 
@@ -28,18 +28,19 @@ export function noteVisit(service) {
 export function homeView() {
   ask("status", {}); // For its warnings.
   const known = ask("services", { limit: 1 }, { every: slow, aside: "count of services" });
-  const [names, failing] = [recent(), askFailing()];
+  const [names, answer] = [recent(), askOutages()];
+  const worst = answer?.outages.find(isRed);
   return {
-    title: failing?.total ? `${failing.services[0].service} is failing` : "",
+    title: worst ? `${worst.service} is failing` : "",
     door: true,
     ranged: true,
-    body: h("div.door", { class: failing?.total ? "outage" : undefined },
+    body: h("div.door", { class: answer?.total ? "outage" : undefined },
       h("h1", {}, "Who calls…"),
       searchBox(),
       h("p.hint", {}, known && (known.total > 0 ? `${several(known.total, "service")} on the map` : "No lease has named a service yet.")),
       names.length > 0 && h("p.chips", {}, h("span.note", {}, "Recent"), names.map(serviceLink)),
       teamFilter(),
-      failing && failingServices(failing),
+      answer && fleetOutages(answer),
       legend(),
       user && h("p.note", { id: "user" }, signOutFailed ? "Signing out failed. You are still" : "You are", ` signed in as ${user}. `,
         h("button.plain", { onclick: leave }, "Sign out"))),

@@ -27,7 +27,7 @@ function hopGroup(side, answer, match) {
     columns: [
       { title: "Service", kind: "subject", cell: (hop) => [serviceLink(hop[side]), member(side, hop, answer), regionsNote(hop), hop.port > 0 && h("span.via", {}, `port ${hop.port}`), failedShare(hop)] },
       { title: "Avg/s", kind: "number", cell: (hop) => averageRate(hop.flows, answer) },
-      { title: "State", kind: "state", cell: (hop) => badge(stateOf(hop)) },
+      { title: "State", kind: "state", cell: (hop) => badge(stateOf(hop), hop.provisional ? "Late leases may still move its flows, or show it to be a ghost." : undefined) },
       { title: "", kind: "actions", cell: (hop) => hideButton(hop[side]) },
     ],
   }) ?? (!match && nothing("hops", answer));

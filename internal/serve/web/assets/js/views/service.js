@@ -4,6 +4,7 @@
 import { h } from "../dom.js";
 import { hitCallers } from "../failing.js";
 import { averageRate, count, percent, several } from "../format.js";
+import { outageChips } from "../outages.js";
 import { breakable, figure, serviceLink } from "../parts.js";
 import { regionPickers } from "../regions.js";
 import { adjust, link, range, route } from "../route.js";
@@ -41,7 +42,7 @@ export function serviceView(service) {
     ranged: true,
     body: [
       h("div.heading", {}, h("h1", {}, breakable(service)), inbound?.patterns ? h("span.tag", {}, several(inbound.patterns[0].services, "service")) : role(service),
-        teamTags(service), suggestions(inbound?.suggestions ?? []), regionPickers(clusterStatus()), teamFilter(), hiddenServices()),
+        teamTags(service), outageChips(service), suggestions(inbound?.suggestions ?? []), regionPickers(clusterStatus()), teamFilter(), hiddenServices()),
       h("nav.tabs", { "aria-label": "Views of this service" }, tabs.map((tab, i) =>
         h("a.figure", { href: link({ service, view: tab.view }), "aria-current": tab === current && "page", "aria-keyshortcuts": i + 1 }, tab.summary))),
       timeline("Flows in", { callee: service }),

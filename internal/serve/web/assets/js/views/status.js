@@ -15,6 +15,10 @@ export function statusView() {
   return { title: "Cluster", body: status ? report(status) : waiting() };
 }
 
+/** The API warns of a source that is this many seconds behind. */
+const behindSeconds = 20;
+const firstSources = 6;
+
 /** Says what answers lack though the nodes may be well, in short and in full. @param {api.Status} status */
 export function shortfall({ holding_back: holding, awaited, region, regions: fleet = [] }) {
   if (fleet.some((r) => r.name !== region && !r.reached && !r.retired_at)) return { short: "Region cut off", long: "a region is out of reach" };
@@ -80,11 +84,12 @@ function figures(s) {
 /** @param {boolean} fine @param {string} text @returns {Child} */
 const flagged = (fine, text) => (fine ? text : h("span.caveat", {}, text));
 
-/** @param {api.Source} source @returns {Child} */
-function sourceState({ state, blind, contested, must_list, passed_over }) {
+/** @param {api.Source} source @param {boolean} timed Its idle time is up to date. @returns {Child} */
+function sourceState({ state, blind, contested, must_list, passed_over, idle_seconds: idle }, timed) {
   if (contested) return h("span.caveat", { title: "A second sender under this name is being refused." }, "contested");
   if (passed_over) return h("span.caveat", { title: "Flows in its scope are parked until it returns or is retired." }, "passed over");
   if (must_list) return h("span.caveat", { title: "Its leases are out of date, as after a restore, and it has yet to list them again." }, "stale");
+  if (timed && !blind && state === "active" && idle > behindSeconds) return h("span.caveat", { title: "It has made no progress, and will soon count as silent." }, "stalled");
   return blind ? h("span.caveat", { title: blind }, `blind: ${blind}`) : flagged(state !== "silent", state);
 }
 
@@ -92,13 +97,17 @@ function sourceState({ state, blind, contested, must_list, passed_over }) {
 function sources(status) {
   // A source's idle time leaves outages out, and stands still itself while this node has no news.
   const timed = !status.paused && !status.warnings.some((w) => w.code === "stale" || w.code === "partial");
+  // Ten probes may be further behind than any lease source, and the first of those must still show.
+  const rows = [...status.holding_back];
+  const leases = rows.findIndex((s) => s.kind === "leases");
+  if (leases >= firstSources) rows.splice(firstSources - 1, 0, ...rows.splice(leases, 1));
   return table({
-    id: "holding-back", title: timed ? "Finality waits longest for" : "Sources", note: "up to ten of each kind, furthest behind first", first: 6,
-    rows: status.holding_back.toSorted((a, b) => Number(a.kind === "flows") - Number(b.kind === "flows")), key: (s) => s.kind + s.name,
+    id: "holding-back", title: timed ? "Finality waits longest for" : "Sources", note: "up to ten of each kind, furthest behind first", first: firstSources,
+    rows, key: (s) => s.kind + s.name,
     columns: [
       { title: "Source", cell: (s) => s.name },
       { title: "Sends", kind: "minor", cell: (s) => s.kind },
-      { title: "State", cell: (s) => sourceState(s) },
+      { title: "State", cell: (s) => sourceState(s, timed) },
       { title: "Complete up to", cell: (s) => (isSet(s.progress) ? `${behind(s.progress, status)} ago, ${s.stated ? "stated" : "inferred"}` : "nothing yet") },
       ...(timed ? [{ title: "Stood still for", cell: (/** @type {api.Source} */ s) => duration(s.idle_seconds) }] : []),
     ],
