@@ -18,11 +18,10 @@ type scene struct {
 	cluster *rig.Cluster
 }
 
-// startUnsettled returns a cluster in which nothing settles: it waits for a slow source, and never passes that over.
+// startUnsettled returns a cluster in which nothing settles: it waits for a declared source, which is never passed over while it is unheard.
 func startUnsettled(t *testing.T) *rig.Cluster {
 	cluster := rig.StartCluster(t, "--pass-over", "24h")
-	_, err := cluster.NewLeaseSource("slow").Send(t.Context(), nil, second(-60))
-	rig.Check(t, err)
+	rig.Check(t, cluster.ChangeSource(t.Context(), api.SourceChange{Name: "slow", Kind: api.LeaseSource, Action: api.Declare}))
 	return cluster
 }
 
