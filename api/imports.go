@@ -77,14 +77,18 @@ type ImportOrigin struct {
 	End   int `json:"end"`
 	// HeldFrom, if set, is the first row that was held back. The rows from there on helped to date the import's calls.
 	HeldFrom int `json:"held_from,omitempty"`
-	// Inode is only in the imports of release 0.5.1, and so is Middle. Nothing reads them.
+	// More says that the file was not called complete.
+	More bool `json:"more,omitempty"`
+	// Inode is only in the imports of release 0.5.1. Nothing reads it.
 	Inode string `json:"inode,omitempty"`
 	// Observers stands for those that the file's rows name, and Handshakes for those that a capture ends within.
 	Observers  string `json:"observers,omitempty"`
 	Handshakes string `json:"handshakes,omitempty"`
 	// Head and Tail are hashes of the import's first and last two flows that differ in source port, or else in time.
-	Head   string `json:"head,omitempty"`
-	Tail   string `json:"tail,omitempty"`
+	// For held flows they are hashes of the first, and of all.
+	Head string `json:"head,omitempty"`
+	Tail string `json:"tail,omitempty"`
+	// Middle has hashes of some pairs between those, evenly spaced, that differ in source port.
 	Middle string `json:"middle,omitempty"`
 	// Fractions says that some time in the file is no whole second.
 	Fractions bool `json:"fractions,omitempty"`

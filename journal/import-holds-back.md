@@ -44,30 +44,36 @@ With one healthy call among 100 refused ones, at least 98 fail.
   the import. A test of growing logs found it. The refusal now comes before any cut.
 - **Rows in both directions with no ports.** Refusing every such pair would stop a log of web servers that call each other. Six ports from which nothing calls are exempt. That is a fact about
   those ports, and no share.
+- **The very same log of one second.** A rerun and a truncated log with the same rows are one input, so both are refused. That holds only after a finished import under `--more`. Without that flag the user
+  has called the file complete, and the generated test showed that refusing an interrupted import's rerun leaves its sent batches in and the job stuck.
+- **Replies beside calls with ports, or with no calls.** A row is refused if it is the exact way back of one with a source port, or if one address is sent to at two ephemeral ports by another.
 - **An unfinished import of 0.4.x.** Telling the user to finish it with the old program was tried on an upgraded cluster. 0.4.0's finished it with 500,001 flows, but 0.4.1's can't read `/v1/imports`.
   So the step is to give it up.
 - **Renewals of 0.4.x's terms.** Refusing every term would stop a cluster of old imports for good, so `renewals.go` stays. It asks about an address that no narrower lease hides,
   and refuses if there is none or the token can't read.
 
-Deleted: inodes, the sketches of ports, the sampled pairs from an import's middle, and the search for an old hold's files.
-An import's first and last two flows are exact, cost 32 bytes and only ever refuse, so they stay.
+Deleted: inodes, the sketches of ports, and the search for an old hold's files.
+An import's first and last two flows are exact, cost 32 bytes and only ever refuse, so they stay. Twelve pairs from its middle were deleted and came back, since without them an excerpt counted twice that 0.5.1 had refused.
 
 The matching of those pairs between a command's files was deleted too, and came back. The refusal of equal rows suggests `--distinct`, and two overlapping
 files with source ports then counted 200 calls for 185.
 
 At first only the file itself settled its held rows. A job that exports the last minutes again and again, with `--more --skip-covered`, then had no way on: the new export
 was refused alone, and beside the old one for their equal rows. Now a log with at least as many rows at the held times settles them, on the word of that flag.
-Where sent and held rows share time, a cut by time can't part them, and the export is still refused.
+Where sent and held rows share time, a cut by time can't part them. So the held record has a hash of its first flow and one of all, in order. An export with exactly that run
+has those rows counted though their times are covered. Moving the cut back until it is clean was not built, since two busy observers leave no clean cut.
+
+A command that lacked the held file at first succeeded with a warning, if it had `--distinct` or began a minute later. Nothing became final after it. Now any new flow of that feed and network is refused.
 
 ## Limits
 
-Three were claimed, and a checker who had not written them confirmed one.
+A checker who had not written them confirmed the first.
 
 | Word | One history | The other | Verdict |
 |---|---|---|---|
 | No `--more` | One firewall saw the call | A second one's earlier row is yet to be written | A limit. The user has said that the file is complete, which only the first fits. `TestAnEarlierRowOfAnImportedCallIsAWitness` holds the later row to a witness |
-| `--feed` | A log with no ports is cut into two files that overlap | Two machines behind one address log equal rows | A bug, loads-known-two-feeds. The proof has no source ports, but an excerpt with them counts twice too, and its rows do show what it is |
-| The very same file | The command is run again | The log was truncated, and got exactly the same rows within their second | A bug, reruns-1. The answer claims the first with no word from the user, and even under `--distinct` |
+| `--feed` | A log with no ports is cut into two files that overlap | Two machines behind one address log equal rows | A bug, loads-known-two-feeds. The proof has no source ports, but an excerpt with them that is under a tenth may count twice too, and its rows do show what it is |
+| `src` opened the connection | A server calls one high port of each of some hosts | Those are replies, in a file that has none of their calls | A limit, not yet confirmed. The format is the user's word for the first. With its call in the command, or at that time in the feed, such a row is refused |
 
 ## How it is tested
 
@@ -83,4 +89,3 @@ These tests failed once the rule was in, since they expected an import that it r
 | `TestALogMayGrowAtItsPathFromOneSecondByEqualRows` | It wants the refusal, and the same totals with `--skip-covered` |
 | `TestRowsWithNoSourcePortThatMayBeOneCallNeedTheUsersWord`, 4 cases | They want the refusal |
 | Four tests of finishing 0.4.x's imports | One wants the refusal, and each row once afterwards |
-| `TestATenthOfALogIsRefused…` | Gone with its matching. It was right, so its story is a known issue |

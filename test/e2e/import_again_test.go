@@ -126,7 +126,8 @@ func TestFlowsThatWereHeldBackAndAreGivenUpAreMarkedLost(t *testing.T) {
 	log := "exporter,time,src,dst\nfw,@1,10.0.0.7:1,10.0.0.9:80\nfw,@5,10.0.0.7:2,10.0.0.9:80\n"
 	out := run(t, append(s.args([]string{leaseTable + database + "@0,,10.0.0.7,cart-1,cart\n", log}), "--more")...)
 	source := regexp.MustCompile(`import-command-\w+`).FindString(out)
-	s.load(callsAt(10))
+	s.wantFailure("abandon "+source, callsAt(10))
+	run(t, append(s.args([]string{callsAt(10)}), "--feed", "other")...)
 	s.want(1, 1, "[cart:1] []")
 	if list := run(t, "imports", "--to", s.Addr(0)); !regexp.MustCompile(`held .*` + source).MatchString(list) {
 		t.Errorf("the list is:\n%s", list)

@@ -3,6 +3,8 @@ package importer
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strconv"
@@ -136,8 +138,54 @@ func (p *planner) noteEnds(ctx context.Context) error {
 		if head, tail = cmp.Or(head, bareHead), cmp.Or(tail, bareTail); head != 0 {
 			c.Origin.Head, c.Origin.Tail = strconv.FormatUint(head, 16), strconv.FormatUint(tail, 16)
 		}
+		if err := p.noteMiddle(ctx, c); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// middlePairs take 128 bytes of an import. One of them lies in any tenth of its flows, give or take a batch.
+const middlePairs = 12
+
+// spaced returns middlePairs of a list's items at even distances, or all if it has no more.
+func spaced[T any](all []T) []T {
+	if len(all) <= middlePairs {
+		return all
+	}
+	some := make([]T, middlePairs)
+	for i := range some {
+		some[i] = all[(i+1)*len(all)/(middlePairs+1)]
+	}
+	return some
+}
+
+func (p *planner) noteMiddle(ctx context.Context, c *piece) error {
+	var sums []uint64
+	err := p.eachPair(ctx, &records.File{Batches: spaced(c.flows.Batches)}, c.scope, func(sum uint64, ports bool) {
+		if ports {
+			sums = append(sums, sum)
+		}
+	})
+	var data []byte
+	for _, sum := range spaced(sums) {
+		data = binary.LittleEndian.AppendUint64(data, sum)
+	}
+	c.Origin.Middle = base64.RawStdEncoding.EncodeToString(data)
+	return err
+}
+
+// pairsOf returns the hashes that an origin has of its import's pairs.
+func pairsOf(o *api.ImportOrigin) (sums []uint64) {
+	for _, text := range []string{o.Head, o.Tail} {
+		if sum, err := strconv.ParseUint(text, 16, 64); err == nil {
+			sums = append(sums, sum)
+		}
+	}
+	for data, _ := base64.RawStdEncoding.DecodeString(o.Middle); len(data) >= 8; data = data[8:] {
+		sums = append(sums, binary.LittleEndian.Uint64(data))
+	}
+	return sums
 }
 
 // checkEnds refuses a file that has a pair of flows that an import's origin names: one of another
@@ -153,10 +201,8 @@ func (p *planner) checkEnds(ctx context.Context, c *piece) error {
 		if !suspect || !timesOf(other).meets(timesOf(&c.Import)) {
 			continue
 		}
-		for _, text := range []string{other.Origin.Head, other.Origin.Tail} {
-			if sum, err := strconv.ParseUint(text, 16, 64); err == nil {
-				ends[sum] = other
-			}
+		for _, sum := range pairsOf(&other.Origin) {
+			ends[sum] = other
 		}
 	}
 	if len(ends) == 0 {

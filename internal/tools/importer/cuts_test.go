@@ -84,6 +84,17 @@ func TestUnderAnotherFeedOnlyAnExactCopyIsRefused(t *testing.T) {
 	wantAllEnded(t, cluster, 330)
 }
 
+func TestATenthOfALogIsRefusedUnderAnotherFeedWhereverItLies(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	mustImport(t, cluster, file(log(0, 300, withPort)))
+	for first := 0; first <= 270; first += 5 {
+		if _, err := importWith(t, cluster, Options{Patience: time.Minute, Feed: "other"}, file(log(first, first+30, withPort))); !errors.Is(err, errMayRepeat) {
+			t.Fatalf("rows from %d: got %v", first, err)
+		}
+	}
+	wantAllEnded(t, cluster, 300)
+}
+
 func TestALogThatHasLostItsFirstRowsIsNotDistinctButItsSuccessorIs(t *testing.T) {
 	for _, row := range []func(int) string{withPort, noPort, onePort} {
 		cluster, path, opts := ingesttest.Start(t), filepath.Join(t.TempDir(), "log"), Options{Distinct: true}

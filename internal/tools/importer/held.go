@@ -79,7 +79,15 @@ func (p *planner) addSure(ctx context.Context, c *piece) error {
 		return err
 	}
 	tail := parts[slices.Index(held, true)]
-	p.held = append(p.held, p.newPiece(c.file, tail, tail.ID))
+	rest, n, sum := p.newPiece(c.file, tail, tail.ID), 0, uint64(0)
+	if err := p.set.EachFlow(ctx, tail, func(flow *wire.Flow, _ wire.Scope) {
+		if n, sum = n+1, sum+runSum(flow, n); n == 1 {
+			rest.Origin.Head = sumText(sum, "")
+		}
+	}); err != nil {
+		return err
+	}
+	rest.Origin.Tail, p.held = sumText(sum, ""), append(p.held, rest)
 	i := slices.Index(held, false)
 	if i < 0 {
 		return nil
@@ -88,7 +96,7 @@ func (p *planner) addSure(ctx context.Context, c *piece) error {
 	if sure != nil {
 		reach := reachOf(sure)
 		sure.From, sure.To = time.Unix(0, max(reach.first, c.From.UnixNano())), time.Unix(0, min(reach.last, c.To.UnixNano()))
-		sure.Origin.HeldFrom, sure.watched.last = from, sure.Last.UnixNano()
+		sure.Origin.HeldFrom, sure.watched.last, sure.resumes = from, sure.Last.UnixNano(), c.resumes
 		p.add(sure)
 	}
 	return err
@@ -107,7 +115,7 @@ func (im *importer) heldFlows() (all []api.Import) {
 			}
 			place, _ := locate(f)
 			i := api.Import{Name: nameAfter(im.name, strconv.Itoa(len(all))), Feed: c.Feed, Network: c.Network, Digest: c.Digest, Flows: c.Flows, File: label(place)}
-			i.First, i.Last, i.Origin = c.First, c.Last, api.ImportOrigin{Rows: c.Origin.Rows, Sum: c.Origin.Sum, Observers: c.file.Observers}
+			i.First, i.Last, i.Origin = c.First, c.Last, api.ImportOrigin{Rows: c.Origin.Rows, Sum: c.Origin.Sum, Observers: c.file.Observers, Head: c.Origin.Head, Tail: c.Origin.Tail}
 			reach := span{c.First.UnixNano() - records.ObserverSkew, c.Last.UnixNano() + records.ObserverSkew}
 			if c.file.Observers == "" {
 				reach, i.Origin = reachOf(c), api.ImportOrigin{Rows: f.Own.Count, Sum: sumText(f.Own.First, "")}
@@ -131,12 +139,15 @@ func countOf(pieces []*piece) (flows int) {
 	return flows
 }
 
-// checkHeld settles the flows that earlier commands held back, if their files are at hand. It refuses
-// a file that may go on with the calls of the others, and to skip any.
+// checkHeld settles the flows that earlier commands held back, if the command has them. It refuses to skip any, and to go on without them.
 func (p *planner) checkHeld(ctx context.Context) error {
 	for n := range p.earlier.Held {
 		held := &p.earlier.Held[n]
 		if held.Feed != p.Feed {
+			continue
+		}
+		if p.resumed[held.Name] {
+			p.settles = append(p.settles, held.Name)
 			continue
 		}
 		atHand, err := p.hasFileOf(ctx, held)
@@ -146,22 +157,59 @@ func (p *planner) checkHeld(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		suspects := slices.Clone(p.skipped)
+		suspects := slices.Concat(p.skipped, p.pieces, p.held)
 		if atHand {
 			p.settles = append(p.settles, held.Name)
-			suspects = slices.DeleteFunc(suspects, func(c *piece) bool { return !timesOf(held).meets(timesOf(&c.Import)) })
-		} else if !p.Distinct {
-			suspects = slices.Concat(suspects, p.pieces, p.held)
+			suspects = slices.DeleteFunc(slices.Clone(p.skipped), func(c *piece) bool { return !timesOf(held).meets(timesOf(&c.Import)) })
 		}
-		if i := slices.IndexFunc(suspects, func(c *piece) bool { return !c.known && held.Overlaps(&c.Import) }); i >= 0 {
+		if i := slices.IndexFunc(suspects, func(c *piece) bool { return !c.known && c.SameObserver(held) }); i >= 0 {
 			step := "give this command that file too, and those that it came with"
 			if held.Origin.Observers != "" && !p.SkipCovered {
 				step += ", or give --skip-covered if this one repeats all that file's rows of those times"
 			}
-			return fmt.Errorf("%s may go on with calls that were held back from %s, and %w; %s", suspects[i].file.Name, title(held), errMayRepeat, step)
+			return fmt.Errorf("%s may go on with calls that were held back from %s, and %w; %s. If that file is gone, run leasemap imports abandon %s",
+				suspects[i].file.Name, title(held), errMayRepeat, step, held.Source)
 		}
 	}
 	return nil
+}
+
+// runSum hashes a flow as the nth of some, without what other rows can change.
+func runSum(flow *wire.Flow, n int) uint64 {
+	own := *flow
+	own.Failed, own.Witness = false, false
+	return records.Position{Row: n}.Sum(&own)
+}
+
+// A heldRun is the rows of a stream that an earlier command held back from another export of its log, and the time of the first.
+type heldRun struct {
+	records.Rows
+	began int64
+	name  string
+}
+
+// findHeldRun returns the rows among a piece's file that equal some held ones, all and in their order. A log that is out of
+// order has held rows at covered times. No import has those, unless it has the first, which is later than all that was sent before.
+func (p *planner) findHeldRun(ctx context.Context, c *piece) (heldRun, error) {
+	for n := 0; p.SkipCovered && c.file.Observers != "" && n < len(p.earlier.Held); n++ {
+		held, run, flows := &p.earlier.Held[n], heldRun{name: p.earlier.Held[n].Name}, 0
+		if !c.SameObserver(held) || !spanOf(c.file).meets(timesOf(held)) {
+			continue
+		}
+		err := p.set.EachRow(ctx, c.file, func(flow *wire.Flow, scope wire.Scope, at records.Position) {
+			if scope != c.flows.Batches[0].Scope || flows == held.Flows || flows == 0 && sumText(runSum(flow, 0), "") != held.Origin.Head {
+				return
+			}
+			if flows == 0 {
+				run.Start, run.began = at.Row, flow.Time
+			}
+			run.End, run.Sum, flows = at.Row+1, run.Sum+runSum(flow, flows), flows+1
+		})
+		if err != nil || sumText(run.Sum, "") == held.Origin.Tail {
+			return run, err
+		}
+	}
+	return heldRun{}, nil
 }
 
 // hasFileOf reports whether a file of the command begins with the one from which some flows were held back.

@@ -217,6 +217,7 @@ func (im *importer) request() api.ImportRequest {
 	r.HoldAt = time.Unix(0, max(1, min(im.set.Earliest(), time.Now().UnixNano())))
 	for _, p := range im.pieces {
 		r.Imports = append(r.Imports, p.Import)
+		r.Imports[len(r.Imports)-1].Distinct = p.Distinct || p.resumes
 	}
 	return r
 }

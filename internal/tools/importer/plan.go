@@ -39,6 +39,8 @@ type piece struct {
 	began api.ImportOrigin
 	// handled says that a command which had these rows has finished.
 	handled bool
+	// resumes says that it has held rows of covered times, which the covering imports lack.
+	resumes bool
 	// before has the digests of the file's other imports, the last of which this one's is chained to.
 	before []string
 }
@@ -60,6 +62,8 @@ type planner struct {
 	unproven map[*api.Import]*records.File
 	// heldFrom has the first row of each stream that is held back.
 	heldFrom map[stream]int
+	// resumed names the held flows that were found among a file's rows.
+	resumed map[string]bool
 	// unlike has the imports whose only row no row of a file can have been rounded to.
 	unlike map[fileAndImport]bool
 }
@@ -99,13 +103,13 @@ func (im *importer) plan(ctx context.Context) error {
 			return err
 		}
 	}
-	return cmp.Or(p.checkUnfinished(), p.checkHeld(ctx), p.checkReadAgain(), p.checkCuts(), p.checkSkippedWitnesses(ctx), p.noteEnds(ctx))
+	return cmp.Or(p.checkRepeatedSeconds(ctx), p.checkUnfinished(), p.checkHeld(ctx), p.checkReadAgain(), p.checkCuts(), p.checkSkippedWitnesses(ctx), p.noteEnds(ctx))
 }
 
 func (im *importer) newPlanner() *planner {
 	legacy, lengths := legacyImports(&im.earlier)
 	p := &planner{importer: im, imports: slices.Concat(im.earlier.Imports, legacy), byDigest: map[string]*api.Import{}, lengths: lengths, named: map[string]bool{}}
-	p.unlike, p.unproven = map[fileAndImport]bool{}, map[*api.Import]*records.File{}
+	p.unlike, p.unproven, p.resumed = map[fileAndImport]bool{}, map[*api.Import]*records.File{}, map[string]bool{}
 	for n := range p.imports {
 		if i := &p.imports[n]; i.Feed == im.Feed {
 			p.byDigest[i.Digest], p.lengths[i.Flows] = i, true
@@ -144,6 +148,7 @@ func (p *planner) newPiece(file, flows *records.File, digest string) *piece {
 	scope, _ := flows.Batches[0].Scope.API()
 	if flows.Batches[0].Scope == flows.Batches[len(flows.Batches)-1].Scope {
 		i.Network, i.Origin = scope.Network, originOf(file, flows)
+		i.Origin.More = p.More
 	}
 	watched := spanOf(file)
 	if watched.first < p.expiredBefore() {
@@ -276,6 +281,27 @@ func (p *planner) checkUnproven() error {
 	return nil
 }
 
+// checkRepeatedSeconds refuses a file that is one whole second with no source ports, and equals another file or a finished import of a log
+// that went on. The next log may have the very same rows. Beside another file of that second, it has been given as the earlier one.
+func (p *planner) checkRepeatedSeconds(ctx context.Context) error {
+	for _, c := range p.pieces {
+		twin := slices.IndexFunc(p.set.Files, func(f *records.File) bool { return f.SameAs == c.file.Name })
+		second, earlier := spanOf(c.file), p.byDigest[c.Digest]
+		if p.SkipCovered || second.first != second.last || second.first%1e9 != 0 || twin < 0 && (earlier == nil || earlier.State != api.ImportDone || !earlier.Origin.More) ||
+			twin < 0 && slices.ContainsFunc(p.pieces, func(other *piece) bool { return other.file != c.file && timesOf(&other.Import).meets(second) }) {
+			continue
+		}
+		ports := false
+		if err := p.set.EachFlow(ctx, c.file, func(flow *wire.Flow, _ wire.Scope) { ports = ports || flow.SrcPort != 0 }); err != nil {
+			return err
+		} else if !ports {
+			return fmt.Errorf("%s has the very rows of another file or an import, which are too few to show whether they are the same calls, and %w; "+
+				"if they are, give --skip-covered, and otherwise give --distinct with another --feed", c.file.Name, errMayRepeat)
+		}
+	}
+	return nil
+}
+
 // readFrom reports whether an import was read from the path that a file has now.
 func readFrom(i *api.Import, file *records.File) bool {
 	place, lasting := locate(file)
@@ -283,7 +309,7 @@ func readFrom(i *api.Import, file *records.File) bool {
 }
 
 // place cuts unknown flows at the bounds of the imports that are not at hand, and adds those that lie between them.
-func (p *planner) place(ctx context.Context, c *piece) (err error) {
+func (p *planner) place(ctx context.Context, c *piece) error {
 	type key struct {
 		stretch
 		tooOld bool
@@ -299,9 +325,17 @@ func (p *planner) place(ctx context.Context, c *piece) (err error) {
 		}
 		return key{stretch: stretchAt(covered, t)}
 	}
+	held, err := p.findHeldRun(ctx, c)
+	resumes := held.End > 0 && !keyAt(held.began).covered
+	p.resumed[held.name] = p.resumed[held.name] || resumes
 	keys, parts := []key{keyAt(c.First.UnixNano())}, []*records.File{c.flows}
-	if keys[0] != keyAt(c.Last.UnixNano()) {
-		keys, parts, err = records.Split(ctx, p.set, c.flows, func(flow *wire.Flow, _ wire.Scope, _ records.Position) key { return keyAt(flow.Time) })
+	if (keys[0] != keyAt(c.Last.UnixNano()) || resumes) && err == nil {
+		keys, parts, err = records.Split(ctx, p.set, c.flows, func(flow *wire.Flow, _ wire.Scope, at records.Position) key {
+			if k := keyAt(flow.Time); !resumes || !k.covered || at.Row < held.Start || at.Row >= held.End {
+				return k
+			}
+			return keyAt(held.began)
+		})
 	}
 	for i := 0; i < len(keys) && err == nil; i++ {
 		rest, named := c, len(p.named)
@@ -319,6 +353,9 @@ func (p *planner) place(ctx context.Context, c *piece) (err error) {
 		case !keys[i].covered:
 			reach := reachOf(rest)
 			rest.From, rest.To = time.Unix(0, max(reach.first, keys[i].first)), time.Unix(0, min(reach.last, keys[i].last))
+			if rest.resumes = rest.First.Before(rest.From); rest.resumes {
+				rest.From = rest.First
+			}
 			err = p.addSure(ctx, rest)
 		case p.SkipCovered:
 			err = p.skip(rest, keys[i].span, others)

@@ -42,6 +42,10 @@ func TestRowsWithNoSourcePortThatMayBeOneCallNeedTheUsersWord(t *testing.T) {
 		"minutes apart":                {[]string{row(1, "a", 1, 0, 2, 80) + row(200, "b", 1, 0, 2, 80)}, false},
 
 		"a reply to itself":                {[]string{row(1, "", 1, 0, 1, 5432) + row(1, "", 1, 0, 1, 40000)}, true},
+		"a reply to a call with a port":    {[]string{row(1, "", 1, 2000, 2, 80), row(1, "", 2, 0, 1, 2000)}, true},
+		"a reply with a port":              {[]string{row(1, "", 1, 0, 2, 80) + row(1, "", 2, 80, 1, 2000)}, true},
+		"a call back with a port":          {[]string{row(1, "", 1, 0, 2, 5432) + row(1, "", 2, 40000, 1, 5432)}, false},
+		"replies without their calls":      {[]string{row(1, "", 2, 0, 1, 40000) + row(2, "", 2, 0, 1, 5432) + row(3, "", 2, 0, 1, 40002)}, true},
 		"calls to itself":                  {[]string{row(1, "", 1, 0, 1, 5432) + row(2, "", 1, 0, 1, 5432)}, false},
 		"one reply":                        {[]string{both(1, 1, 2000)}, true},
 		"web servers that call each other": {[]string{both(1, 1, 443) + both(1, 2, 8080)}, false},

@@ -224,7 +224,7 @@ func TestALogThatIsTruncatedInPlaceLosesNoRowInSilence(t *testing.T) {
 	for seed := range uint64(4 * *seeds) {
 		j := job{t: t, r: rand.New(rand.NewPCG(seed, 0)), cluster: ingesttest.Start(t)}
 		h, log, opts := quietLog(j.r), filepath.Join(t.TempDir(), "log"), Options{Patience: time.Minute, More: true, Distinct: seed%2 == 0}
-		text, imported, pending, want := h.header, map[string]bool{}, 0, 0
+		text, pending, want := h.header, 0, 0
 		for rest := h.lines; len(rest) > 0; {
 			if j.r.IntN(2) == 0 {
 				text, pending = h.header, 0
@@ -233,12 +233,9 @@ func TestALogThatIsTruncatedInPlaceLosesNoRowInSilence(t *testing.T) {
 			for _, l := range rest[:n] {
 				text += l.text
 			}
-			// The very same file is one import, or no command could be run again.
-			if rest, pending = rest[n:], pending+n; imported[text] {
-				continue
-			}
+			rest, pending = rest[n:], pending+n
 			if j.save(log, text); j.run(opts, log) == nil {
-				imported[text], want, pending = true, want+pending, 0
+				want, pending = want+pending, 0
 			}
 			if got := len(j.cluster.State().Flows); got != want {
 				t.Fatalf("seed %d: the commands that succeeded had %d rows, and %d count, after\n%s", seed, want, got, text)
@@ -259,13 +256,16 @@ func TestHeldFlowsKeepTheirWindowsOpenUntilTheirFileComesAgain(t *testing.T) {
 			t.Fatalf("%s: it prints %q", name, &report)
 		}
 		wantRefused(t, cluster, texts[1])
-		if got := mustImportWith(t, cluster, Options{}, texts[2]); !slices.Equal(got.Holding, []string{first.Awaiting}) || !slices.Equal(holding(cluster), got.Holding) {
-			t.Errorf("%s: %q hold, and the result names %q", name, holding(cluster), got.Holding)
+		for _, opts := range []Options{{Patience: time.Minute}, {Patience: time.Minute, Distinct: true}} {
+			got, err := importWith(t, cluster, opts, texts[2])
+			if !errors.Is(err, errMayRepeat) || !slices.Equal(got.Holding, []string{first.Awaiting}) || !slices.Equal(holding(cluster), got.Holding) {
+				t.Errorf("%s: %q hold, and the result names %q: %v", name, holding(cluster), got.Holding, err)
+			}
 		}
 		if at := cluster.Imports().Sources[0].Progress; at.After(time.Unix(start+6, 0)) {
 			t.Errorf("%s: the hold is at %v", name, at)
 		}
-		mustImport(t, cluster, texts[0])
+		mustImport(t, cluster, texts[0], texts[2])
 		wantAllEnded(t, cluster, 2)
 	}
 }
@@ -292,12 +292,12 @@ func TestACallThatIsTurnedDownJustAfterItsCaptureEndsHasFailed(t *testing.T) {
 	}
 }
 
-// Each export begins well before the one before it ended, and may have its newest row first. Only a log that is in order of time can be cut by time.
+// Each export begins well before the one before it ended, and may have its newest row first.
 func TestOverlappingExportsOfALogCountOnceThoughEachHoldsItsEndBack(t *testing.T) {
 	for seed := range uint64(3 * *seeds) {
 		j := job{t: t, r: rand.New(rand.NewPCG(seed, 0)), cluster: ingesttest.Start(t)}
-		h, ordered := firewalls(j.r), seed%3 > 0
-		if ordered {
+		h := firewalls(j.r)
+		if seed%3 > 0 {
 			h = oneFirewall(j.r)
 		}
 		slices.SortStableFunc(h.lines, func(a, b line) int { return cmp.Compare(a.ms, b.ms) })
@@ -322,19 +322,44 @@ func TestOverlappingExportsOfALogCountOnceThoughEachHoldsItsEndBack(t *testing.T
 				t.Fatalf("seed %d: %+v counts %d times, and happened %d times", seed, call, n, h.calls[call])
 			}
 		}
-		if (err == nil || ordered) && (!maps.Equal(j.counted(), h.calls) || len(holding(j.cluster)) > 0) {
+		if !maps.Equal(j.counted(), h.calls) || len(holding(j.cluster)) > 0 {
 			t.Errorf("seed %d: %d of %d calls count, and %q hold: %v", seed, len(j.counted()), len(h.calls), holding(j.cluster), err)
 		}
 	}
 }
 
-func TestAnExportThatLacksHeldRowsDoesNotSettleThem(t *testing.T) {
-	rows := func(seconds ...int) (text string) {
-		for _, second := range seconds {
-			text += firewallRow(second, "a", 40000+second, "tcp,allow")
-		}
-		return firewallHeader + text
+func rows(seconds ...int) (text string) {
+	for _, second := range seconds {
+		text += firewallRow(second, "a", 40000+second, "tcp,allow")
 	}
+	return firewallHeader + text
+}
+
+func TestAHeldRowThatIsOlderThanASentOneCountsWithTheNextExport(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	mustImportWith(t, cluster, Options{More: true}, rows(10, 15, 30, 100, 20, 120))
+	if _, err := importWith(t, cluster, Options{Patience: time.Minute, SkipCovered: true}, rows(130, 120, 100, 30, 20, 15)); !errors.Is(err, errMayRepeat) {
+		t.Errorf("got %v for an export in another order", err)
+	}
+	for range 2 {
+		mustImportWith(t, cluster, Options{SkipCovered: true}, rows(15, 30, 100, 20, 120, 130))
+		wantAllEnded(t, cluster, 7)
+	}
+}
+
+func TestTwoFilesOfOneSecondWithTheSameRowsNeedTheUsersWord(t *testing.T) {
+	cluster, text := ingesttest.Start(t), file(log(0, 2, noPort))
+	if _, err := importWith(t, cluster, Options{Patience: time.Minute, Distinct: true}, text, text); !errors.Is(err, errMayRepeat) {
+		t.Errorf("got %v", err)
+	}
+	mustImportWith(t, cluster, Options{SkipCovered: true, More: true}, text, text)
+	wantRefused(t, cluster, text)
+	mustImportWith(t, cluster, Options{Distinct: true, Feed: "successor"}, text)
+	mustImportWith(t, cluster, Options{SkipCovered: true}, text)
+	wantAllEnded(t, cluster, 4)
+}
+
+func TestAnExportThatLacksHeldRowsDoesNotSettleThem(t *testing.T) {
 	cluster := ingesttest.Start(t)
 	mustImportWith(t, cluster, Options{More: true}, rows(1, 2, 100, 110, 120))
 	for _, text := range []string{rows(2, 100, 120, 130), rows(110, 120, 130), rows(2, 100, 110)} {

@@ -2,6 +2,7 @@ package records
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"hash/maphash"
 	"slices"
@@ -60,11 +61,14 @@ func (c crowds) add(scope wire.Scope, r *report) bool {
 // serverPorts are those from which nothing calls, so that no reply goes to one.
 var serverPorts = []uint16{22, 25, 80, 443, 8080, 8443}
 
-// ways has the senders and receivers of the rows with no source port. Each has the port of one row, which may be a reply if any is.
+// firstEphemeral is the lowest port that Linux gives a caller.
+const firstEphemeral = 32768
+
+// ways has the senders and receivers of the rows with no source port. Each has the highest port to which a reply may have gone, or else any.
 type ways map[way]uint16
 
-// addWays looks for two addresses with rows in both directions, of which one may be a reply.
-// An address that calls itself has those if its rows go to two ports.
+// addWays looks for rows with no source port that may be replies: those in both directions between two addresses,
+// and those to two of one address's ephemeral ports. An address that calls itself has the first if its rows go to two ports.
 func (s *Set) addWays(file *File, flows []wire.Flow) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -75,10 +79,37 @@ func (s *Set) addWays(file *File, flows []wire.Flow) {
 		}
 		mayReply := !slices.Contains(serverPorts, f.DstPort)
 		if back, both := s.ways[way{f.Dst, f.Src}]; both && (mayReply || !slices.Contains(serverPorts, back)) && (f.Src != f.Dst || back != f.DstPort) {
-			s.Untied = fmt.Sprintf("%s: rows go both ways between %v and %v, and no source port shows whether some are replies", file.Name, f.Src.Netip(), f.Dst.Netip())
+			s.noteReplies(file, f, "both ways between %v and %v")
 		}
-		if _, seen := s.ways[way{f.Src, f.Dst}]; seen && mayReply || !seen && len(s.ways) < maxCompared {
+		port, seen := s.ways[way{f.Src, f.Dst}]
+		if port != f.DstPort && min(port, f.DstPort) >= firstEphemeral {
+			s.noteReplies(file, f, "from %v to several ephemeral ports of %v")
+		}
+		if seen && mayReply && (f.DstPort > port || slices.Contains(serverPorts, port)) || !seen && len(s.ways) < maxCompared {
 			s.ways[way{f.Src, f.Dst}] = f.DstPort
 		}
+		if len(s.portless) < maxCompared {
+			s.portless[endHash(f.Dst, f.DstPort)-endHash(f.Src, 0)] = true
+		}
+	}
+}
+
+// findReplies looks for a row with a source port whose way back is a row with none.
+func (s *Set) findReplies(ctx context.Context) (err error) {
+	for _, file := range s.Files {
+		if len(s.portless) > 0 && s.Untied == "" && err == nil {
+			err = s.EachFlow(ctx, file, func(f *wire.Flow, _ wire.Scope) {
+				if f.SrcPort != 0 && f.Counts() && s.portless[endHash(f.Src, f.SrcPort)-endHash(f.Dst, 0)] {
+					s.noteReplies(file, f, "both ways between %v and %v")
+				}
+			})
+		}
+	}
+	return err
+}
+
+func (s *Set) noteReplies(file *File, f *wire.Flow, how string) {
+	if s.Untied == "" {
+		s.Untied = fmt.Sprintf("%s: rows go %s, and no source port shows whether some are replies", file.Name, fmt.Sprintf(how, f.Src.Netip(), f.Dst.Netip()))
 	}
 }

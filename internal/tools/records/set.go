@@ -53,6 +53,7 @@ type Set struct {
 	reporters    reporters
 	crowds       crowds
 	ways         ways
+	portless     map[uint64]bool     // By a hash of the sender and the receiver's port, the rows with no source port.
 	hubbleEvents int                 // The events of Hubble's leases, and of their routes.
 	earlyEnds    map[term]time.Time  // Of the terms that have several.
 	leased       map[wire.Scope]bool // The scopes that events have.
@@ -161,7 +162,7 @@ func Load(ctx context.Context, paths []string, stdin io.Reader, opts Options) (*
 	// Where an open file can be removed, nothing is left behind by a kill.
 	_ = os.Remove(stage.Name())
 	s := &Set{Files: make([]*File, len(paths)), stage: stage, earliest: math.MaxInt64, leased: map[wire.Scope]bool{}, nodes: map[string]bool{},
-		reporters: reporters{}, crowds: crowds{}, ways: ways{}, ties: map[tie]bool{}, callers: map[wire.Addr]bool{}}
+		reporters: reporters{}, crowds: crowds{}, ways: ways{}, portless: map[uint64]bool{}, ties: map[tie]bool{}, callers: map[wire.Addr]bool{}}
 	failures, captures := make([]error, len(paths)), make([]shelved, len(paths))
 	var group errgroup.Group
 	group.SetLimit(parallelFiles)
@@ -194,7 +195,7 @@ func Load(ctx context.Context, paths []string, stdin io.Reader, opts Options) (*
 		err = s.finish(&opts)
 	}
 	if err == nil {
-		err = s.findEarlyEnds()
+		err = errors.Join(s.findEarlyEnds(), s.findReplies(ctx))
 	}
 	if err != nil {
 		s.Close()

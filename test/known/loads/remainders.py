@@ -29,58 +29,16 @@ def truncated():
 
 
 def two_feeds():
-    "an excerpt from the middle of a log counts again under another feed's name"
+    "a short excerpt from the middle of a log counts again under another feed's name"
     begin()
     rows = [row(i / 10, 40000 + i) for i in range(300)]
     write("log.csv", "time,src,dst", *rows)
     cli("import", "--more", "--feed", "a", "leases.csv", "log.csv")
-    write("cut.csv", "time,src,dst", *rows[100 : 300 if CONTROL else 200])
+    write("cut.csv", "time,src,dst", *rows[100 : 300 if CONTROL else 110])
     imp("--feed", "b", "cut.csv")
     cli("import", "--feed", "a", "log.csv")
     answer = final(T, T + 30)
     return total(answer["edges"]) + total(answer["late"]) != len(rows)
-
-
-def same_again():
-    "a log that is truncated within its only second, and gets the very same rows again, loses them"
-    begin()
-    write("log.csv", "time,src,dst", row(5), row(5))
-    cli("import", "--more", "--distinct", "leases.csv", "log.csv")
-    write("log.csv", "time,src,dst", *[row(5 + CONTROL)] * 2)
-    return imp("--distinct", "log.csv").returncode == 0 and total(final(T, T + 10)["edges"]) != 4
-
-
-def replies_to_calls_with_ports():
-    "replies with no source port count as calls, if their calls have one"
-    begin()
-    replies = [f"{ts(T + i)},10.0.0.9:0,10.0.0.7:{40000 + i}" for i in range(10)]
-    write("log.csv", "time,src,dst", *[row(i, 0 if CONTROL else 40000 + i) for i in range(10)], *replies)
-    return imp("leases.csv", "log.csv").returncode == 0 and counts(final(T, T + 10)["edges"]) != {CALL: 10}
-
-
-def observed(name, *seconds):
-    write(name, "time,src,dst,exporter", *[row(second, 40000 + second) + ",a" for second in seconds])
-
-
-def held_out_of_order():
-    "an export that overlaps the one before is refused, since a row that was held back is older than one that was sent"
-    begin()
-    seconds = [10, 15, 30, 100, 110 if CONTROL else 20, 120]
-    observed("1.csv", *seconds)
-    observed("2.csv", *seconds[1:], 130)
-    cli("import", "--more", "leases.csv", "1.csv")
-    return imp("--skip-covered", "2.csv").returncode != 0
-
-
-def held_and_left():
-    "a series of files is imported with no error, but the first one's last calls are never sent"
-    begin()
-    observed("1.csv", 10, 100)
-    observed("2.csv", 400)
-    cli("import", "--more", "leases.csv", "1.csv")
-    if imp(*["1.csv"] * CONTROL, "2.csv").returncode:
-        return False
-    return bool(call("/v1/imports").get("held"))
 
 
 def packet(second, flag, reply=False):
