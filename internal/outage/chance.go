@@ -31,6 +31,7 @@ const (
 
 // A cell has the calls of one window.
 type cell struct {
+	_  struct{} `cbor:",toarray"`
 	At hop.Window
 	Count
 	// Before has all of the signal's calls in earlier windows.

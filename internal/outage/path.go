@@ -19,6 +19,7 @@ const (
 
 // A path is what is remembered of one. It is made only by a window that has settled, so no ghost has one.
 type path struct {
+	_ struct{} `cbor:",toarray"`
 	Path
 	// Usual has calls from outside outages.
 	Usual Count
@@ -34,7 +35,8 @@ type path struct {
 	Outage int
 	Hurt   *hurt
 	Recent Count
-	Relay  *relay
+	// Carries is set once a flow has got through, if it is a relay.
+	Carries *relay
 }
 
 func (p *path) usual() float64 { return usualShare(p.Usual) }

@@ -25,7 +25,7 @@ type relay struct {
 
 // countRelay gives a cell the callers behind it. The row is nil if the path has none in this window.
 func (j *judging) countRelay(p *path, c *cell, row *Row) {
-	if row == nil && p.Relay == nil {
+	if row == nil && p.Carries == nil {
 		return
 	}
 	if c.Relay = new(relayed); row != nil {
@@ -33,20 +33,20 @@ func (j *judging) countRelay(p *path, c *cell, row *Row) {
 	}
 	switch {
 	case c.Bad < c.Calls:
-		p.Relay = j.relaysAgain(p, *c)
-	case row == nil || p.Relay == nil || j.w.Finality == Open && j.w.Churning:
+		p.Carries = j.relaysAgain(p, *c)
+	case row == nil || p.Carries == nil || j.w.Finality == Open && j.w.Churning:
 	case p.Hurt != nil:
 		// A middlebox that gives up after failing is still in the same outage.
 		if last := p.Cells[len(p.Cells)-1]; c.Calls == 0 && (last.Bad == last.Calls || j.w.Finality == Final && !row.Unwatched && last.Bad > 0) {
 			*c = silent(*c)
 		}
 	case j.w.Finality == Final:
-		r, stop := *p.Relay, *c
+		r, stop := *p.Carries, *c
 		if c.Calls == 0 {
 			r.Silent, stop = r.Silent+1, silent(stop)
 		}
 		r.Stopped, r.Unwatched = with(r.Stopped[max(0, len(r.Stopped)-maxCells):], stop), r.Unwatched || row.Unwatched
-		p.Relay = &r
+		p.Carries = &r
 	}
 }
 
@@ -62,8 +62,8 @@ func silent(c cell) cell {
 // relaysAgain returns a path's relay after a window in which a flow of it got through.
 func (j *judging) relaysAgain(p *path, c cell) *relay {
 	var old relay
-	if p.Relay != nil {
-		old = *p.Relay
+	if p.Carries != nil {
+		old = *p.Carries
 	}
 	r := &relay{Skipped: old.Skipped, Relayed: with(old.Relayed[max(0, len(old.Relayed)-SilentFor+1):], c)}
 	if old.Silent > 0 && !old.Unwatched || p.Outage != 0 && j.outage(p.Outage).Excuse == SkipsWindows {
@@ -76,11 +76,11 @@ func (j *judging) relaysAgain(p *path, c cell) *relay {
 func (j *judging) findUnrelayed() {
 	for i := range j.Paths {
 		p := &j.Paths[i]
-		if p.Relay == nil || p.Relay.Silent < SilentFor || p.Hurt != nil {
+		if p.Carries == nil || p.Carries.Silent < SilentFor || p.Hurt != nil {
 			continue
 		}
-		r := p.Relay
-		p.Relay = &relay{Skipped: r.Skipped, Relayed: r.Relayed}
+		r := p.Carries
+		p.Carries = &relay{Skipped: r.Skipped, Relayed: r.Relayed}
 		earlier := p.Cells[:len(p.Cells)-len(from(p.Cells, r.Stopped[0].At))]
 		if p.Last = j.w.At; p.Outage != 0 { // All callers are hit, and this one has only given up sooner.
 			p.Cells = slices.Concat(earlier, from(r.Stopped, j.outage(p.Outage).Since))

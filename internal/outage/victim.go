@@ -86,9 +86,9 @@ func withHits(hits []hit, c cell) []hit {
 }
 
 // victims returns a member, if it is a victim by its first n cells, and those behind it. Until is
-// where the outage ended, or 0. While nothing shows that anybody is spared, one bad call makes a victim.
+// where the outage ended, or 0. One bad call makes a victim, unless its own calls show that it is spared.
 func (p path) victims(o *open, n int, until hop.Window) []Victim {
-	if p.Cells = p.Cells[:n]; p.Hurt == nil && sum(p.Cells).Bad > 0 {
+	if p.Cells = p.Cells[:n]; p.Hurt == nil && sum(p.Cells).Bad > 0 && favours(sum(p.Cells), p.usual(), level(sum(o.Cells), p.usual())) < strong {
 		p.setHurt(o)
 	}
 	if p.Hurt == nil || p.Hurt.plus(p.Cells).Bad == 0 && !slices.ContainsFunc(p.Cells, func(c cell) bool { return c.Bad > 0 }) {

@@ -14,7 +14,10 @@ import (
 )
 
 // A Count has some calls, and the part of them that went wrong.
-type Count struct{ Calls, Bad int64 }
+type Count struct {
+	Calls int64 `cbor:"1,keyasint,omitempty"`
+	Bad   int64 `cbor:"2,keyasint,omitempty"`
+}
 
 func (c Count) plus(d Count) Count  { return Count{c.Calls + d.Calls, c.Bad + d.Bad} }
 func (c Count) minus(d Count) Count { return Count{c.Calls - d.Calls, c.Bad - d.Bad} }
@@ -64,6 +67,7 @@ type Row struct {
 
 // An Entry has a path's calls into a middlebox. They have no outcome of their own.
 type Entry struct {
+	_ struct{} `cbor:",toarray"`
 	Path
 	Calls int64
 }

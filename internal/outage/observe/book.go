@@ -212,8 +212,7 @@ func (b *Book) Encode(w io.Writer) error {
 	out := bufio.NewWriter(w)
 	write := func(v any) {
 		data := codec.Append(nil, v)
-		out.Write(binary.LittleEndian.AppendUint32(nil, uint32(len(data)))) // Flush returns the first error.
-		out.Write(data)
+		_, _ = out.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(data))), data...)) // Flush returns the first error.
 	}
 	write(bookHead{b.end, len(b.services), slices.SortedFunc(maps.Values(b.habits), func(g, h habit) int { return g.Door.compare(h.Door) })})
 	for _, s := range b.services {

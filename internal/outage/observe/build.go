@@ -310,7 +310,7 @@ func (b *builder) finish() {
 		from = to
 	}
 	b.rows = slices.Clone(slices.DeleteFunc(b.rows, func(r row) bool { return r.Calls <= 0 && r.signal != answered }))
-	b.loose.sort()
+	b.sort()
 }
 
 // eachParty passes on the row's indexes of parties.
