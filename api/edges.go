@@ -51,10 +51,6 @@ type EdgesAnswer struct {
 	QuietCallers []QuietCaller `json:"quiet_callers"`
 	TotalQuiet   int           `json:"total_quiet"`
 	Failures
-	// Unrelayed lists the calls that go into a middlebox and get no further, also those whose edges end before their callee.
-	Unrelayed []Unrelayed `json:"unrelayed,omitempty"`
-	// TotalUnrelayed counts them before the limit.
-	TotalUnrelayed int `json:"total_unrelayed,omitempty"`
 	// UnreadySince is set if the callee had no ready workloads at the end of the range.
 	UnreadySince time.Time `json:"unready_since,omitzero"`
 	// Backends names the services that the callee leads to, if it is a front. Its calls that get through are counted there.
@@ -71,6 +67,8 @@ type Unrelayed struct {
 	Callee string    `json:"callee"`
 	Behind string    `json:"behind"`
 	Since  time.Time `json:"since"`
+	// Outage is the id of the outage.
+	Outage string `json:"outage"`
 }
 
 // An Edge is the flows from a caller to the service that it really called.
@@ -102,9 +100,6 @@ type Edge struct {
 	// Unresolved is true if the callee is a middlebox, and nothing shows where it
 	// sent these flows.
 	Unresolved bool `json:"unresolved"`
-	// Unrouted is true if the first of Via is a proxy whose routes name other ports than those that the caller used.
-	// These flows may have been for the proxy itself, so the caller is only possible in a blast radius.
-	Unrouted bool `json:"unrouted,omitempty"`
 	// FirstSeen is the start of the first window with flows, and LastSeen the end
 	// of the last.
 	FirstSeen time.Time `json:"first_seen"`

@@ -30,6 +30,10 @@ type Failures struct {
 	ConnectionsOnly bool   `json:"connections_only"`
 	Unlogged        []Pair `json:"unlogged,omitempty"`
 	TotalUnlogged   int    `json:"total_unlogged,omitempty"`
+	// Unrelayed lists the calls that go into a middlebox and get no further, also those whose edges end before their callee.
+	Unrelayed []Unrelayed `json:"unrelayed,omitempty"`
+	// TotalUnrelayed counts them before the limit.
+	TotalUnrelayed int `json:"total_unrelayed,omitempty"`
 }
 
 // A Pair is a caller and its callee.
@@ -38,44 +42,38 @@ type Pair struct {
 	Callee string `json:"callee"`
 }
 
-// A Failing is a pair of whose flows at least 5% failed, in the range or in its last 30 s. A pair's
-// confirmed paths are judged apart from its others, so it may have two rows. A caller's failures at a
-// service and at its fronts are judged by their sum, so each of their rows may have less than 5%.
+// A Failing is one path's part in an outage that overlaps the range, with the outage's own counts and times. A pair of whose
+// flows at least 5% failed outside any outage, in the range or in its last 30 s, has a row with the range's counts.
 type Failing struct {
 	Caller string `json:"caller"`
 	Callee string `json:"callee"`
+	// Outage is the id of the outage. A row without one is inconclusive, unconfirmed or parked.
+	Outage string `json:"outage,omitempty"`
 	Flows  int64  `json:"flows"`
 	Failed int64  `json:"failed"`
-	// RecentFlows and RecentFailed count the last 30 s of the range that can have flows.
+	// RecentFlows and RecentFailed count the last 30 s of the range that can have flows. If those show no failure of an
+	// outage that goes on, as when its calls go to addresses with no owner, they count its latest calls.
 	RecentFlows  int64 `json:"recent_flows"`
 	RecentFailed int64 `json:"recent_failed"`
-	// The pair's requests are judged apart, by the same rule, with errors as failures. ByRequests is true if they have
-	// the graver verdict, and the fields below are then about them. Requests that had no backend are errors from their
-	// client to the middlebox. They also make a Relay to each backend that served their upstream in the hour before.
+	// Requests are judged apart, with errors as failures. ByRequests is true if more of them went wrong.
 	Logged
 	RecentRequests int64 `json:"recent_requests,omitempty"`
 	RecentErrors   int64 `json:"recent_errors,omitempty"`
 	ByRequests     bool  `json:"by_requests,omitempty"`
-	// Ongoing is true if at least 5% of the RecentFlows failed, and at least five. Fewer are
-	// enough if they are most of the RecentFlows. They must also be more than chance would give: alone,
-	// with the failures that they go on from, or with those of the callee's other callers. Any number are enough
-	// if they go on from five minutes of failures that are more than chance.
+	// Ongoing is true if the caller had not been seen to recover as the range ends.
 	Ongoing bool `json:"ongoing"`
-	// Inconclusive is true if there are too few flows to tell the failures from chance, or to show that they are
-	// over. It is no all-clear, and no alarm.
+	// Inconclusive is true if the failures have made no outage, or nothing has shown theirs to be over. It is no all-clear, and no alarm.
 	Inconclusive bool `json:"inconclusive,omitempty"`
-	// Unrecovered is true if such a row's failures are more than chance, and no later flows show them to be over.
+	// Unrecovered is true if such a row's outage ended because its calls or their sources went away.
 	Unrecovered bool `json:"unrecovered,omitempty"`
-	// Since is the start of the latest spell of failures. A minute with flows and no failures ends
-	// a spell, as does one with only a background of them. LastFailed is the end of the last
-	// window with a failure.
+	// Since is when the caller's trouble began. LastFailed is the end of its last window, or of the range's last with a failure while it goes on.
 	Since      time.Time `json:"since"`
 	LastFailed time.Time `json:"last_failed,omitzero"`
-	// Ended is set if the row's outage is over, and only strays have failed since. Since and Behind are then that outage's.
+	// Ended is set once it is over, which may be after the range.
 	Ended time.Time `json:"ended,omitzero"`
 	// Brief is true if under 5% of the range's flows failed, and the row is listed for an outage that is over.
 	Brief bool `json:"brief,omitempty"`
-	// OrEarlier is true if the range has no flows of the pair just before Since, or a lull that may be chance, so the trouble may have begun earlier.
+	// OrEarlier is true if the time before Since was not watched, or is kept only by the hour, so the trouble may have begun earlier.
 	OrEarlier bool `json:"or_earlier,omitempty"`
 	// Confirmed is true if the row counts confirmed paths. Likely is as in an Edge.
 	Confirmed bool   `json:"confirmed"`
@@ -83,37 +81,30 @@ type Failing struct {
 	// Parked is true if some of its flows are parked, and LastKnown is as in an Edge.
 	Parked    bool `json:"parked,omitempty"`
 	LastKnown bool `json:"last_known,omitempty"`
-	// Front is true if the callee is a front or a proxy, and the calls were meant to go on from it to Targets.
+	// Expected is the reason that was given, if these failures are expected.
+	Expected string `json:"expected,omitempty"`
+	// Front is true if the callee is a front or a middlebox, and the calls were meant to go on from it to Targets.
 	// The counts then include the caller's flows that got through by the same way.
 	Front   bool     `json:"front,omitempty"`
 	Targets []string `json:"targets,omitempty"`
-	// Via has, for such a row or an uncertain one, the middleboxes before the callee.
+	// Via has the middleboxes before the callee, if the row is about one path.
 	Via []string `json:"via,omitempty"`
-	// Uncertain is true if nothing shows which of Targets the calls were meant for: a proxy had
-	// several backends, or a front's port is not known. The front itself may be among them. A row
-	// with no Targets then has a proxy's refusals, which may have been meant for another of its backends, or for itself.
-	// Its Via starts with that proxy. With ByRequests it starts with a middlebox that returned the errors, and that may
-	// have made them or passed them on. That middlebox may be the row's callee.
+	// Uncertain is true if the calls may not have been meant for Targets, since the front's port or route is in doubt.
 	Uncertain bool `json:"uncertain,omitempty"`
-	// Reached has those of an uncertain row's Targets that the proxy still reached, with no failure, over 30 s after it last carried a call.
-	// It had called them at most once a minute until then. Reached is empty if that is so of them all.
-	Reached []string `json:"reached,omitempty"`
 	// Relay is true if the caller is a middlebox, and the flows are its relays.
 	Relay bool `json:"relay,omitempty"`
-	// Behind names the callers whose edges went through that middlebox during its latest spell, busiest first.
+	// Behind names the callers whose edges went on by those relays at the time, busiest first.
 	// They are hit, though their own flows did not fail. A confirmed row names only those with
 	// confirmed edges. TotalBehind counts them before the limit.
 	Behind      []string `json:"behind,omitempty"`
 	TotalBehind int      `json:"total_behind,omitempty"`
 	// Onward has the rest of each of those edges' paths, from the callee to its end. The callers' edges by other paths use
-	// other ports, and are not hit. It may be left out if they all end at the callee.
+	// other ports, and are not hit. It is left out if the outage is the callee's own.
 	Onward [][]string `json:"onward,omitempty"`
-	// Spared is true if the spell is over 30 s old, and as many recent relays got through as those callers
+	// Spared is true if the trouble is over 30 s old, and as many relays got through as those callers
 	// had flows. The failures may then all be health checks or retried attempts, so the callers only may be hit.
 	Spared bool `json:"spared,omitempty"`
-	// Served is true if the middlebox's log shows that it serves all of those callers as well as before. The row is then Spared too.
-	Served bool `json:"served,omitempty"`
-	// Regions has one entry in a region's answer. A pair is judged apart for each pair of regions, and has a row for each.
+	// Regions has one entry for an outage in a region's answer, since each pair of regions is judged apart. Otherwise it is as in an Edge.
 	Regions []RegionFlows `json:"regions,omitempty"`
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
 // A blast radius in a redeploy meets a million calls, and nearly all are worse than a path that their
@@ -34,9 +35,11 @@ type inbound struct {
 
 // A callIndex has what all blast radii of one graph share. It is filled in as they need it.
 type callIndex struct {
-	summed  sync.Once
-	sent    hop.PerService[int64] // Each service's flows to all its callees.
-	calling int                   // The number of services that make calls.
+	summed sync.Once
+	sent   hop.PerService[int64] // Each service's flows to all its callees.
+	// onlyBackend has the service that each middlebox has confirmed relays to, or shard.Any for several.
+	onlyBackend hop.PerService[hop.ServiceID]
+	calling     int // The number of services that make calls.
 
 	mu      sync.Mutex
 	inbound hop.PerService[*inbound]
@@ -54,7 +57,13 @@ func (g *graph) index() *callIndex {
 			if *sent == 0 && isEdge(*l) {
 				x.calling++
 			}
-			*sent += l.Flows
+			if *sent += l.Flows; !isEdge(*l) && l.Marks&shard.Confirmed != 0 {
+				if backend := x.onlyBackend.At(l.Caller); *backend == hop.Unattributed {
+					*backend = l.Callee
+				} else {
+					*backend = shard.Any
+				}
+			}
 		}
 	})
 	return x

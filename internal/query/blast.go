@@ -2,7 +2,6 @@ package query
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -44,18 +43,18 @@ func (e *Engine) Blast(f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
 	e.readWithHints(p, func(r *reading) {
 		e.findStops(r, func(found []*stops) {
 			edges, relays := r.edges(nil), r.relays()
-			e.findFailures(r, edges, relays, found, func(failed []failure) {
+			e.findVerdicts(r, edges, relays, found, func() {
 				calls := slices.Concat(edges, slices.DeleteFunc(r.ownCalls(relays, edges), func(e shard.Edge) bool { return r.logs.carries(e.Pair) }))
-				troubled := r.troublesOf(failed)
-				e.blastFrom(r, append(r.withLoggedCalls(r.firstCalls(calls, found, troubled), troubled), r.rejectedCalls(failed)...), found, failed, f, done)
+				troubled := r.troubles(edges)
+				e.blastFrom(r, append(r.withLoggedCalls(r.firstCalls(calls, found, troubled), troubled), r.rejectedCalls(edges, troubled)...), found, troubled, f, done)
 			})
 		})
 	})
 }
 
-func (e *Engine) blastFrom(r *reading, first []call, found []*stops, failed []failure, f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
-	uncounted, troubled := r.uncounted(found), r.troublesOf(failed)
-	first = slices.Concat(first, r.possibleCalls(uncounted, troubled), r.lateCalls(), r.unrelayedCalls(troubled))
+func (e *Engine) blastFrom(r *reading, first []call, found []*stops, troubled map[shard.Pair]*trouble, f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
+	uncounted := r.uncounted(found)
+	first = slices.Concat(first, r.possibleCalls(uncounted, troubled), r.lateCalls())
 	e.readFurther(r, len(first)+len(found) > 0, func(g *graph) {
 		b := &blast{graph: g, root: r, asked: f.Callee, first: first, depth: f.Depth, ends: r.pathEnds(g, f.Through)}
 		b.first = append(b.first, b.firstOwnCalls(found)...)
@@ -65,25 +64,14 @@ func (e *Engine) blastFrom(r *reading, first []call, found []*stops, failed []fa
 		a.Ranked, a.Stops = ranked.ranking(f, r.matcher()), ranked.listStops(f.Limit)
 		a.Service, a.UnreadySince, a.Suggestions = f.Callee, r.unreadySince(r.question.Callee), e.suggestions(r)
 		r.match = "" // It narrows only the ranking.
-		e.listFailures(r, failed, f.Limit, func(failures api.Failures) {
-			a.Coverage = e.coverage(r)
-			if a.Warnings = r.appendUncounted(a.Warnings, uncounted, !a.HasCallers()); !a.HasCallers() {
-				a.Warnings = r.appendPending(r.appendOnlyPossibleCalls(a.Warnings, uncounted, found))
-			}
-			e.warnOfUnprobed(&a.Coverage, r, a.HasCallers())
-			a.Failures = failures
-			done(a, nil)
-		})
+		a.Failures, a.Coverage = r.listFailures("", f.Limit), e.coverage(r)
+		if a.Warnings = r.appendUncounted(a.Warnings, uncounted, !a.HasCallers()); !a.HasCallers() {
+			calls, _ := r.listPossible(uncounted, found, len(uncounted)+1)
+			a.Warnings = r.appendPending(appendOnlyPossible(a.Warnings, calls))
+		}
+		e.warnOfUnprobed(&a.Coverage, r, a.HasCallers())
+		done(a, nil)
 	})
-}
-
-// appendOnlyPossibleCalls is appendOnlyPossible for a radius with no caller, in which an unrouted edge is only possible too.
-func (r *reading) appendOnlyPossibleCalls(w warnings, uncounted uncountedCalls, found []*stops) []api.Warning {
-	calls, _ := r.listPossible(uncounted, found, len(uncounted)+1)
-	for _, way := range head(slices.SortedFunc(maps.Keys(r.unrouted), shard.Way.Compare), 1) {
-		calls = append(calls, api.PossibleCaller{Via: r.names.Name(way.Via.At(0)), Reason: api.Unresolved})
-	}
-	return appendOnlyPossible(w, calls)
 }
 
 // readFurther reads the whole graph of r's range, or passes on an empty one if it is not
@@ -154,9 +142,6 @@ func (r *reading) firstCalls(edges []shard.Edge, found []*stops, troubled map[sh
 				c.doubt = doubtOfUnconfirmed(ways)
 			}
 		}
-		if r.isOnlyPossible(ways) && !slices.ContainsFunc(ways, func(w shard.Edge) bool { return w.Via != "" && r.question.AsksCallee(w.Via.At(0)) }) {
-			c.doubt, sum = possible, hop.Count{}
-		}
 		key := call{caller: c.caller, callee: c.callee}
 		if i, has := through[key]; has && c.doubt == confirmed {
 			calls[i].flows, calls[i].failed, calls[i].trouble = calls[i].flows+sum.Flows, calls[i].failed+sum.Failed, worse(calls[i].trouble, c.trouble)
@@ -175,53 +160,6 @@ func (r *reading) firstCalls(edges []shard.Edge, found []*stops, troubled map[sh
 			for _, caller := range s.callers.ids {
 				calls = append(calls, call{caller: caller, callee: r.question.Callee, doubt: possible, unlikely: likelihood(l) == unlikely})
 			}
-		}
-	}
-	return calls
-}
-
-// worse returns the trouble with more failures of its own. Either may be nil.
-func worse(t, u *trouble) *trouble {
-	if t == nil || u != nil && u.recent.Failed > t.recent.Failed {
-		return u
-	}
-	return t
-}
-
-// rejectedCalls returns the calls to the services asked about that failed before they got there, or are behind a relay that did.
-func (r *reading) rejectedCalls(found []failure) (calls []call) {
-	if r.merged != nil {
-		return r.merged.rejected
-	}
-	p, troubled := &r.plan, r.troublesOf(found)
-	add := func(f *failure, rows []shard.Edge, courses []course) {
-		sum, e, first := sumRows(rows), &rows[0], len(calls)
-		for _, way := range courses {
-			pair := shard.NewPair(e.Pair.Caller(), way.target)
-			c := call{caller: pair.Caller(), callee: way.target, doubt: unconfirmed, flows: sum.Flows, failed: sum.Failed, rejected: true}
-			// The courses are in the order of their targets.
-			counted := pair == e.Pair || len(calls) > first && calls[len(calls)-1].callee == c.callee
-			if !p.question.AllCallees() { // The services asked about are one root.
-				c.callee, counted = p.reached(pair, way.via+way.fronts), p.reaches(e) || len(calls) > first
-			}
-			if e.Confirmed {
-				c.doubt, c.trouble = confirmed, troubled[pair]
-			}
-			if f.uncertain || f.unknown || p.question.AllCallees() && p.roleOf(way.target) == hop.Gateway { // As in appendCallers.
-				c.doubt, c.flows, c.failed = possible, 0, 0
-			}
-			if !counted && p.asksAbout(way) {
-				calls = append(calls, c)
-			}
-		}
-	}
-	for i := range found {
-		f := &found[i]
-		if !f.Relay || f.own {
-			add(f, f.ways, f.courses)
-		}
-		for n := 0; f.front && n < len(f.behind); n++ {
-			add(f, f.behind[n:n+1], f.onward[f.behind[n].Series()])
 		}
 	}
 	return calls
@@ -269,9 +207,6 @@ func (b *blast) appendCallers(dst []call, callee hop.ServiceID) []call {
 				pair := shard.NewPair(l.Caller, callee)
 				sure := l.Minus(b.unconfirmed[pair])
 				c.flows, c.failed, c.trouble = sure.Flows, sure.Failed, b.troubles[pair]
-			}
-			if len(b.unrouted)+len(b.onlyRefused) > 0 && b.isOnlyPossible(waysOf(b.edges, shard.NewPair(l.Caller, callee))) {
-				c.doubt, c.flows, c.failed = possible, 0, 0
 			}
 			dst = append(dst, c)
 		}
@@ -341,7 +276,7 @@ func (b *blast) search(most doubt, surer *pathSearch, limit int) *pathSearch {
 				}
 			}
 			s.visit(in.others, depth)
-			if s.visit(b.rejected[callee], depth); most == possible {
+			if s.visit(b.hidden[callee], depth); most == possible {
 				calls = b.appendPossible(calls[:0], callee, expanded)
 				s.visit(calls, depth)
 			}
@@ -418,18 +353,6 @@ func (b *blast) appendStopped(dst []call, next, callee hop.ServiceID, expanded m
 		}
 	}
 	return dst
-}
-
-func (b *blast) describeTrouble(d *api.Dependent, t *trouble) {
-	if t == nil {
-		return
-	}
-	if d.Trouble, d.RecentFlows, d.RecentFailed = t.kind, t.recent.Flows, t.recent.Failed; t.kind == api.CallHit {
-		d.Behind = b.name(t.behind)
-	}
-	if t.byRequests {
-		d.RecentRequests, d.RecentErrors, d.RecentFlows, d.RecentFailed = d.RecentFlows, d.RecentFailed, 0, 0
-	}
 }
 
 // answer lists each service of the radius under the least doubt with which a search reaches it.

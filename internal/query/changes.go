@@ -60,14 +60,10 @@ func (e *Engine) Changes(c Comparison, done func(*api.ChangesAnswer, *api.Error)
 		e.readEnding(&r.reading, c.Latest && (c.Caller != "" || c.Callee != ""), func(end *ending) {
 			e.readHints(&r.reading, func() {
 				e.findStopsBeside(base, r, func(stopped []*stops) {
-					e.findFailures(&r.reading, r.edges, r.relays, stopped, func(failed []failure) {
-						e.listFailures(&r.reading, failed, c.Limit, func(failures api.Failures) {
-							e.readPassed(base, r, func(passed map[hop.ServiceID]passed) {
-								e.compareRanges(base, r, passed, c.Factor, func(sure, doubtful differences) {
-									a := e.changesAnswer(base, r, sure, doubtful, end, c)
-									a.Failures = failures
-									done(a, nil)
-								})
+					e.findVerdicts(&r.reading, r.edges, r.relays, stopped, func() {
+						e.readPassed(base, r, func(passed map[hop.ServiceID]passed) {
+							e.compareRanges(base, r, passed, c.Factor, func(sure, doubtful differences) {
+								done(e.changesAnswer(base, r, sure, doubtful, end, c), nil)
 							})
 						})
 					})
@@ -119,7 +115,7 @@ func (e *Engine) changesAnswer(base, r *graph, sure, doubtful differences, end *
 			New: list(doubtful.added), Vanished: list(doubtful.vanished), Changed: list(doubtful.changed),
 			TotalLikelyReal: likelyReal, TotalLikelyGhosts: likelyGhosts,
 		},
-		Suggestions: e.suggestions(&r.reading),
+		Failures: r.listFailures("", c.Limit), Suggestions: e.suggestions(&r.reading),
 	}
 	if a.Stale = a.Stale || earlier.Stale; a.Stale {
 		d := &a.Doubtful

@@ -262,3 +262,19 @@ func (g *graph) rankChanges(ds []difference, was, is side, end *ending, limit in
 	}
 	return list
 }
+
+// conclusive is in standard deviations. Chance gives five to under one pair in a million.
+const conclusive = 5
+
+// deviations returns how far some of all trials are from the share p of them, in standard
+// deviations, by a G-test. It is negative if they are fewer.
+func deviations(some, all int64, p float64) float64 {
+	term := func(n int64, share float64) float64 {
+		if n <= 0 {
+			return 0
+		}
+		return float64(n) * math.Log(float64(n)/(share*float64(all)))
+	}
+	g := 2 * (term(some, p) + term(all-some, 1-p))
+	return math.Copysign(math.Sqrt(max(g, 0)), float64(some)-p*float64(all))
+}

@@ -31,17 +31,12 @@ const (
 	UnconfirmedFailures  FailureKind = "unconfirmed"
 )
 
-// ongoingFailures are the confirmed ones that are ongoing.
-const ongoingFailures FailureKind = "ongoing"
-
 func (k FailureKind) excludes(f failure) bool {
 	switch k {
-	case ongoingFailures:
-		return !f.Confirmed || !f.ongoing()
 	case EarlierFailures:
-		return !f.Confirmed || f.ongoing() || f.inconclusive
+		return !f.Confirmed || f.Ongoing || f.Inconclusive
 	case InconclusiveFailures:
-		return !f.Confirmed || !f.inconclusive
+		return !f.Confirmed || !f.Inconclusive
 	case UnconfirmedFailures:
 		return f.Confirmed
 	}
@@ -50,7 +45,6 @@ func (k FailureKind) excludes(f failure) bool {
 
 // Edges answers GET /v1/edges.
 func (e *Engine) Edges(f EdgeFilter, done func(*api.EdgesAnswer, *api.Error)) {
-	f.failing = f.Failing
 	p, refusal := e.plan(shard.Edges, f.Filter)
 	if refusal != nil {
 		done(nil, refusal)
@@ -63,15 +57,11 @@ func (e *Engine) Edges(f EdgeFilter, done func(*api.EdgesAnswer, *api.Error)) {
 			space := mergeSpace.Get().(*[]shard.Edge)
 			*space = r.edges((*space)[:0])
 			relays := r.relays()
-			e.findFailures(r, *space, relays, found, func(failed []failure) {
+			e.findVerdicts(r, *space, relays, found, func() {
 				e.readEnding(r, f.Latest, func(end *ending) {
-					// Dating the failures reads more, so only then is it known whether the answer is partial.
-					e.listFailures(r, slices.DeleteFunc(failed, f.Failing.excludes), f.Limit, func(failures api.Failures) {
-						a := e.edgesAnswer(r, *space, relays, found, end, f) // Its labels cover every reading.
-						mergeSpace.Put(space)
-						a.Failures = failures
-						done(a, nil)
-					})
+					a := e.edgesAnswer(r, *space, relays, found, end, f)
+					mergeSpace.Put(space)
+					done(a, nil)
 				})
 			})
 		})
@@ -102,7 +92,7 @@ func (e *Engine) edgesAnswer(r *reading, edges, relays []shard.Edge, found []*st
 		}
 	}
 	a.QuietCallers, a.TotalQuiet = r.listQuiet(f.Limit)
-	a.Unrelayed, a.TotalUnrelayed = r.listUnrelayed(f.Limit)
+	a.Failures = r.listFailures(f.Failing, f.Limit)
 	r.countLikely(a, edges, end, f.Limit)
 	if f.Confirmed != nil {
 		edges = slices.DeleteFunc(edges, func(e shard.Edge) bool { return e.Confirmed != *f.Confirmed })
@@ -150,10 +140,10 @@ func (r *reading) listEdges(edges []shard.Edge, end *ending, limit int) []api.Ed
 		list[i] = api.Edge{
 			Caller: r.names.Name(e.Pair.Caller()), Callee: r.names.Name(e.Pair.Callee()), Via: via,
 			Flows: e.Flows, Failed: e.Failed, ProvisionalFlows: provisional, Provisional: provisional > 0,
-			Confirmed: e.Confirmed, ParkedFlows: e.Parked, LastKnown: isLastKnown(e), Likely: r.likelyEdge(e), Unresolved: e.Unresolved, Unrouted: r.unrouted[e.Way()],
+			Confirmed: e.Confirmed, ParkedFlows: e.Parked, LastKnown: isLastKnown(e), Likely: r.likelyEdge(e), Unresolved: e.Unresolved,
 			FirstSeen: e.First.Start().UTC(), LastSeen: e.Last.End().UTC(), Latest: end.ofEdge(e), Regions: r.merged.regionsOfEdge(e),
 		}
-		r.markUnrelayed(&list[i], e)
+		r.markUnrelayed(&list[i])
 		r.describeRequests(&list[i], e)
 	}
 	return list

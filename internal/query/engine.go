@@ -88,9 +88,7 @@ type Engine struct {
 	stops     *recent[*stops]
 	graphs    *recent[graph]
 	habits    *recent[lent]
-	backends  *recent[*backends]
 
-	stoppedProbes *recent[*stoppedProbes]
 	// directories has the fleet's names, if this is a region.
 	directories directories
 	// held is about how many bytes the turns under way take.
@@ -105,8 +103,7 @@ func New(cfg Config) *Engine {
 	return &Engine{
 		cfg: cfg, leased: leasedNames{index: &search.Index{}},
 		stops: newRecent[*stops](maxRecentStops, cfg.Resume), graphs: newRecent[graph](maxRecentGraphs, nil),
-		habits: newRecent[lent](maxRecentHabits, nil), backends: newRecent[*backends](maxRecentBackends, cfg.Resume),
-		stoppedProbes: newRecent[*stoppedProbes](1, nil),
+		habits: newRecent[lent](maxRecentHabits, nil),
 	}
 }
 
@@ -132,9 +129,8 @@ type Filter struct {
 	RegionFilter
 	LabelFilter
 
-	// own asks a region about its own ids and flows, and failing is as in an EdgeFilter.
-	own     bool
-	failing FailureKind
+	// own asks a region about its own ids and flows.
+	own bool
 	// view, unless nil, is an earlier one to go by.
 	view *control.View
 }

@@ -47,22 +47,20 @@ func (e *Engine) explain(p plan, f Filter, by api.By, shares int, done func(*api
 	e.readWithHints(p, func(r *reading) {
 		edges, relays := r.edges(nil), r.relays()
 		e.findStops(r, func(stopped []*stops) {
-			e.findFailures(r, edges, relays, stopped, func(failed []failure) {
+			e.findVerdicts(r, edges, relays, stopped, func() {
 				a := &api.ExplainAnswer{
 					Edges: r.listEdges(r.logs.withLogged(edges, false), nil, api.DefaultLimit), Samples: []api.Sample{}, Unattributed: []api.UnownedAddress{},
 					Suggestions: e.suggestions(r), Hint: r.hint(edges, f.Limit), Relays: r.listRelays(r.logs.withLogged(relays, true), api.DefaultLimit),
 				}
-				e.explainSamples(r, a, edges, failed, r.sampleQuery(f.Limit, by), f.Limit, shares, func(sampled warnings) {
+				e.explainSamples(r, a, edges, r.sampleQuery(f.Limit, by), f.Limit, shares, func(sampled warnings) {
 					uncounted := r.uncounted(stopped)
 					a.PossibleCallers, _ = r.listByLikelihood(uncounted, stopped, api.DefaultLimit)
-					e.listFailures(r, failed, api.DefaultLimit, func(failures api.Failures) {
-						a.Failures, a.Coverage = failures, e.coverage(r)
-						a.Warnings = append(r.appendUncounted(a.Warnings, uncounted, len(edges) == 0), sampled...)
-						if len(edges)+len(relays) == 0 {
-							a.Warnings = r.appendPending(appendOnlyPossible(a.Warnings, a.PossibleCallers))
-						}
-						done(a, nil)
-					})
+					a.Failures, a.Coverage = r.listFailures("", api.DefaultLimit), e.coverage(r)
+					a.Warnings = append(r.appendUncounted(a.Warnings, uncounted, len(edges) == 0), sampled...)
+					if len(edges)+len(relays) == 0 {
+						a.Warnings = r.appendPending(appendOnlyPossible(a.Warnings, a.PossibleCallers))
+					}
+					done(a, nil)
 				})
 			})
 		})
@@ -71,12 +69,10 @@ func (e *Engine) explain(p plan, f Filter, by api.By, shares int, done func(*api
 
 // explainSamples gives an answer its forwards, its samples and its breakdown. With no flows between the pair, the
 // samples are of the calls that were rejected on the way, or else of the witnesses and undirected flows.
-func (e *Engine) explainSamples(r *reading, a *api.ExplainAnswer, edges []shard.Edge, failed []failure, q join.SampleQuery, limit, shares int, done func(warnings)) {
+func (e *Engine) explainSamples(r *reading, a *api.ExplainAnswer, edges []shard.Edge, q join.SampleQuery, limit, shares int, done func(warnings)) {
 	var fronts ends
-	for i := 0; i < len(failed) && len(edges)+len(a.Relays) == 0; i++ {
-		if f := &failed[i]; f.front && r.question.AsksCaller(f.Pair.Caller()) {
-			fronts.add(f.Pair)
-		}
+	for i := 0; i < len(r.rejected) && len(edges)+len(a.Relays) == 0; i++ {
+		fronts.add(frontOf(&r.rejected[i]))
 	}
 	first, rejected := r.plan, len(fronts.callees) > 0
 	if rejected {
@@ -90,7 +86,7 @@ func (e *Engine) explainSamples(r *reading, a *api.ExplainAnswer, edges []shard.
 	e.readMore(r, []plan{first}, func(sources *reading) {
 		hops := sources.hops()
 		if a.Forwards = []api.Forward{}; rejected {
-			hops = e.meantForCallees(r, hops)
+			hops = r.meantForCallees(hops)
 		} else {
 			a.Forwards = r.forwards(hops, edges)
 		}
@@ -116,10 +112,10 @@ func (e *Engine) explainSamples(r *reading, a *api.ExplainAnswer, edges []shard.
 }
 
 // meantForCallees leaves out the hops into the ports of fronts that led only to other services.
-func (e *Engine) meantForCallees(r *reading, hops []shard.Hop) []shard.Hop {
-	finder := e.newAttemptReader(r).finder
+func (r *reading) meantForCallees(hops []shard.Hop) []shard.Hop {
+	finder := r.newTargetFinder()
 	return slices.DeleteFunc(hops, func(h shard.Hop) bool {
-		return h.Via == "" && !slices.ContainsFunc(finder.periodsOf(entry{Door: collapse.Door{Party: h.Key.Callee(), Port: h.Key.Port()}}), func(p targetPeriod) bool {
+		return h.Via == "" && !slices.ContainsFunc(finder.periodsOf(collapse.Door{Party: h.Key.Callee(), Port: h.Key.Port()}), func(p targetPeriod) bool {
 			return slices.ContainsFunc(p.joined().courses, r.asksAbout)
 		})
 	})

@@ -19,7 +19,7 @@ import (
 
 // In a region, a plan is about the whole fleet. Its table is then a directory, which has one id for each name and
 // no routes, and its parts are the regions' shares. So a view sums, ranks and limits as it does in one cluster.
-// Whatever needs routes, or must not be diluted, each region works out for its own flows: failures, labels, the
+// Whatever needs routes, or must not be diluted, each region works out for its own flows: outages, labels, the
 // stops at middleboxes and warnings. journal/merged-answers.md has the reasons.
 
 // A Fleet is the way to the other regions.
@@ -105,11 +105,9 @@ func (e *Engine) graphsOf(p *plan) *recent[graph] {
 type fleetPlan struct {
 	*directory
 	// view is the plan's, as no merge has changed it. This region's shares are drawn at it, since the answer's labels are.
-	view    *control.View
-	only    string
-	limit   int
-	latest  bool
-	failing FailureKind
+	view   *control.View
+	only   string
+	latest bool
 	// callers and callees are the ends that were asked about. Only the regions know what a pattern matches, so
 	// until a reading has resolved them, each is the id of its text.
 	callers, callees askedEnd
@@ -138,7 +136,7 @@ func isRegional(view *control.View) bool { return view != nil && view.Regions.Na
 func (e *Engine) planFleet(p *plan, f Filter) {
 	d := e.directories.get()
 	p.fleet = &fleetPlan{
-		directory: d, view: p.view, only: f.Region, limit: f.Limit, latest: f.Latest, failing: f.failing,
+		directory: d, view: p.view, only: f.Region, latest: f.Latest,
 		callers: d.askedEnd(f.Caller, f.CallerRegion, f.CallerLabels), callees: d.askedEnd(f.Callee, f.CalleeRegion, f.CalleeLabels),
 	}
 	p.table, p.names, p.question.Epoch = d.table, d.table.Names(), d.epoch
@@ -206,11 +204,8 @@ func (p *plan) request() *Request {
 	}
 	req := &Request{
 		Callers: end(q.Caller, q.Callers, f.callers), Callees: end(q.Callee, q.Callees, f.callees),
-		Asked: p.asked, Now: p.now, Selection: p.selection, Resolve: !f.resolved, Judge: p.judged, Failing: f.failing, Ending: p.judged && f.latest && !f.resolved,
+		Asked: p.asked, Now: p.now, Selection: p.selection, Resolve: !f.resolved, Judge: p.judged, Ending: p.judged && f.latest && !f.resolved,
 		Alone: f.only != "" && !f.resolved,
-	}
-	if p.match == "" { // Otherwise the rows that match may be any.
-		req.Limit = f.limit
 	}
 	for _, pair := range q.Pairs {
 		req.Pairs = append(req.Pairs, [2]string{p.names.Name(pair.Caller()), p.names.Name(pair.Callee())})

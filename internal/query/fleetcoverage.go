@@ -63,7 +63,7 @@ func (e *Engine) fleetCoverage(r *reading) api.Coverage {
 	w.ofRetreat(r)
 	w.ofUnknownServices(r)
 	r.warnOfLateFlows(&w)
-	w.ofReturnedErrors(r)
+	w = append(w, r.verdicts.warnings...)
 	slices.SortStableFunc(notices, func(a, b control.Notice) int { return cmp.Compare(a.From, b.From) })
 	c.Warnings, c.Windows = append([]api.Warning{}, w...), r.windows(notices)
 	return c

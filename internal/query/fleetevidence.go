@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
@@ -207,4 +208,14 @@ func (e *Engine) SearchServices(typed string, limit int, done func(*api.Services
 		a.Total, a.Warnings = max(a.Total, len(all)), w
 		done(a, nil)
 	})
+}
+
+// addTotals adds each count of one struct to another's.
+func addTotals[T any](sum, more *T) {
+	to, from := reflect.ValueOf(sum).Elem(), reflect.ValueOf(more).Elem()
+	for i := range to.NumField() {
+		if field := to.Field(i); field.CanInt() {
+			field.SetInt(field.Int() + from.Field(i).Int())
+		}
+	}
 }

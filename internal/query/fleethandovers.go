@@ -54,7 +54,7 @@ func (e *Engine) findFleetStops(r *reading, done func([]*stops)) {
 	var handovers []handover
 	f := *r.fleet
 	f.handovers, r.fleet = &handovers, &f
-	e.joinVerdicts(r, func(found []*stops) {
+	e.joinFindings(r, func(found []*stops) {
 		var into ends
 		for _, h := range handovers {
 			into.callees = append(into.callees, h.relay.Callee())

@@ -7,8 +7,8 @@ import (
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
-// A region counts the requests that it was sent, and judges their errors. Their rows travel with those of
-// its flows, in the same round, as a part of their own. Its Unserved has the edges that are hit.
+// A region counts the requests that it was sent. Their rows travel with those of
+// its flows, in the same round, as a part of their own.
 
 // addLogs adds those of a reading to the share.
 func (s *sharer) addLogs(l *logs) {
@@ -19,7 +19,7 @@ func (s *sharer) addLogs(l *logs) {
 	for i := range l.parts {
 		all.Join(&shard.Part{Late: l.parts[i].Late, Earlier: l.parts[i].Earlier})
 	}
-	all.Edges, all.Relays, all.Unserved = slices.Clone(l.edges), slices.Clone(l.relays), slices.Clone(l.hit)
+	all.Edges, all.Relays = slices.Clone(l.edges), slices.Clone(l.relays)
 	s.share.Logs = s.encode(&all)
 }
 
@@ -72,7 +72,6 @@ func (r *reading) mergeLogs() {
 	if l := r.logs; l != nil {
 		own := &reading{parts: l.parts}
 		l.edges, l.relays = own.edges(nil), own.relays()
-		l.hit = mergeEdges(nil, collect(l.parts, func(p *shard.Part) []shard.Edge { return p.Unserved }))
 		r.useLogs(l, own)
 	}
 }

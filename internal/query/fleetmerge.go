@@ -18,18 +18,12 @@ type merger struct {
 	replies []reply
 	// cells has the rows that count flows, by their ends' regions. Each is also one of the reading's parts.
 	cells []cell
-	// judged is true if it has the regions' failures.
-	judged   bool
-	failures api.Failures
-	labels   map[labelKey]labelSum
-	troubles map[shard.Pair]*trouble
-	rejected []call
-	hitAt    map[hop.ServiceID]*trouble
-	stops    []placedStops
-	// failingRelays has the failing pairs of troubles that are not spared, and is true for those that leave their caller's region.
-	failingRelays map[placedPair]bool
-	crossings     []crossing
-	landings      landings
+	// judged is true if it has the regions' stops.
+	judged    bool
+	labels    map[labelKey]labelSum
+	stops     []placedStops
+	crossings []crossing
+	landings  landings
 	// arriving has the edges that end in the asked callee region, though they were followed to another.
 	arriving []crossing
 	// routed means that those have been read.
@@ -124,11 +118,11 @@ func (t *translation) all(ids []hop.ServiceID) []hop.ServiceID {
 
 // merge returns the reading of a plan that some replies make.
 func (p plan) merge(replies []reply) *reading {
-	m := &merger{replies: replies, judged: p.judged, labels: map[labelKey]labelSum{}, troubles: map[shard.Pair]*trouble{}, failingRelays: map[placedPair]bool{}}
-	m.hitAt, m.witnesses, m.ranges = map[hop.ServiceID]*trouble{}, witnesses{}, map[hop.ServiceID]bool{}
+	m := &merger{replies: replies, judged: p.judged, labels: map[labelKey]labelSum{}}
+	m.witnesses, m.ranges = witnesses{}, map[hop.ServiceID]bool{}
 	view := *p.view
 	view.WatchedSpans, view.WatchingFrom = nil, hop.Forever
-	p.view, p.merged, p.judged, p.ending, p.backends = &view, m, false, nil, &backends{}
+	p.view, p.merged, p.judged, p.ending = &view, m, false, nil
 	r := &reading{plan: p, asOf: hop.Forever, beyondFronts: uncountedCalls{}}
 	q := &r.question
 	from, to, recent := q.To, q.To, hop.Window(0)
@@ -199,7 +193,7 @@ func (r *reading) take(share *Share, t *translation) error {
 			}
 		}
 	}
-	return cmp.Or(r.takeOutages(share.Outages, t.region), r.takeLogs(share, t), r.takeVerdicts(share, t))
+	return cmp.Or(r.takeOutages(share.Outages, t.region), r.takeLogs(share, t), r.takeFindings(share, t))
 }
 
 func (t *translation) place(caller, callee hop.ServiceID, via collapse.Via) placing {

@@ -56,29 +56,34 @@ func (e *Engine) readLandings(r *reading, done func()) {
 		done()
 		return
 	}
-	e.readCarriers(r, false, func(more *reading) {
-		if more != nil {
-			r.include(more.asOf, more.missing)
-			r.merged.landings = r.merged.landings.with(more.merged.cells)
-		}
+	e.readCarriers(r, func(more *reading) {
+		r.takeCarriers(more)
 		done()
 	})
 }
 
+// takeCarriers takes what readCarriers has passed on.
+func (r *reading) takeCarriers(more *reading) {
+	if more != nil {
+		r.include(more.asOf, more.missing)
+		r.merged.landings, r.carrying = r.merged.landings.with(more.merged.cells), more.relays()
+	}
+}
+
 // readCarriers reads the relays that carry the question's edges, and are not among its own rows. If there are none, it passes on nil.
-func (e *Engine) readCarriers(r *reading, judged bool, done func(*reading)) {
+func (e *Engine) readCarriers(r *reading, done func(*reading)) {
 	q, carrying := &r.question, ends{}
 	for _, c := range r.merged.crossings {
 		if !q.AsksCaller(c.relay.Caller()) || !q.AsksCallee(c.relay.Callee()) || r.fleet.callers.Region+r.fleet.callees.Region != "" {
 			carrying.add(c.relay.Pair)
 		}
 	}
-	if len(carrying.callees) == 0 || len(r.view.Regions.Peers) == 0 {
+	if len(carrying.callees) == 0 {
 		done(nil)
 		return
 	}
 	p := r.unfiltered().between(carrying)
-	p.judged = judged
+	p.judged = false
 	e.read(p, done)
 }
 

@@ -86,30 +86,18 @@ func (b *blast) appendOwnCallsAt(dst []call, middlebox, callee hop.ServiceID) []
 
 // hitAt returns the trouble of a confirmed call into a proxy, if that or a proxy beyond it has one backend and fails to relay.
 func (b *blast) hitAt(proxy hop.ServiceID, into shard.Link) *trouble {
-	switch {
-	case into.Marks&shard.Confirmed == 0 || into.Recent.Flows == 0:
-		return nil
-	case b.merged != nil:
-		return b.merged.hitAt[proxy]
-	}
-	if b.root.backends == nil {
+	if into.Marks&shard.Confirmed == 0 || into.Recent.Flows == 0 || len(b.troubles) == 0 {
 		return nil
 	}
-	return b.root.backends.hitAt(proxy, b.troubles)
-}
-
-func (b *backends) hitAt(proxy hop.ServiceID, troubles map[shard.Pair]*trouble) *trouble {
-	for range maxOnward {
-		doors := b.doors[proxy]
-		if len(doors) == 0 || isShared(doors) {
+	for n := 0; n < maxOnward && b.root.roleOf(proxy) == hop.Proxy; n++ {
+		backend := b.index().onlyBackend.Get(proxy)
+		if backend == hop.Unattributed || backend == shard.Any {
 			break
 		}
-		for pair, t := range troubles {
-			if pair.Caller() == proxy && t.kind == api.CallFailing && !t.spared {
-				return &trouble{kind: api.CallHit, behind: proxy}
-			}
+		if t := b.troubles[shard.NewPair(proxy, backend)]; t != nil && t.kind == api.CallFailing && !t.spared {
+			return &trouble{kind: api.CallHit, behind: proxy}
 		}
-		proxy = doors[0].Party.Service()
+		proxy = backend
 	}
 	return nil
 }

@@ -27,12 +27,9 @@ type graph struct {
 	// Only the whole graph has these.
 	quiet, quietOwn []shard.Sighting
 	detours         detours
-	// ranges has those of paths, and ownRanges those of the reading's own time.
-	ranges, ownRanges func() (map[hop.ServiceID]bool, error)
-	// ongoing has the failures that give the troubles.
-	ongoing []failure
-	// rejected has, by target, the calls that failed at fronts and proxies, or were behind a relay that did.
-	rejected map[hop.ServiceID][]call
+	ranges          func() (map[hop.ServiceID]bool, error)
+	// hidden has, by callee, the calls that failed before they got there, so that no edge shows them.
+	hidden map[hop.ServiceID][]call
 	// A link is shard.Flagged if it has a trouble, or has confirmed ways beside the unconfirmed.
 	troubles    map[shard.Pair]*trouble
 	unconfirmed map[shard.Pair]hop.Count
@@ -47,43 +44,25 @@ func isEdge(l shard.Link) bool { return l.Marks&shard.Relay == 0 }
 
 // wholeGraph sums the parts of a Graph question.
 func (e *Engine) wholeGraph(r *reading, done func(graph)) {
-	direct, indirect := shard.SumLinks(collect(r.parts, func(p *shard.Part) []shard.Link { return p.Links })...), r.edges(nil)
-	g := graph{quiet: r.quiet(), ranges: r.pathRanges(), ownRanges: r.rangeHolders(r.question.From), unconfirmed: map[shard.Pair]hop.Count{}}
+	direct, indirect := r.summedLinks(), r.edges(nil)
+	g := graph{quiet: r.quiet(), ranges: r.pathRanges(), unconfirmed: map[shard.Pair]hop.Count{}, hidden: map[hop.ServiceID][]call{}}
 	g.edges, g.relays = r.telling(direct, indirect)
 	g.carriers = carriersOf(indirect)
 	g.quietOwn = r.quietOwnCalls(direct, g.carriers)
-	if r.merged != nil {
-		g.judgeFleet(r.merged)
+	e.followFronts(r, g.edges, g.relays, nil, func() {
+		r.drawVerdicts(g.edges, g.relays, nil)
+		g.troubles = r.troubles(g.edges)
+		for _, c := range r.rejectedCalls(g.edges, g.troubles) {
+			g.hidden[c.callee] = append(g.hidden[c.callee], c)
+		}
 		g.detours = r.detours()
 		g.link(r, direct, shard.LinksOf(indirect), g.flag())
 		done(g)
-		return
-	}
-	served := func(e shard.Edge) bool { return e.Failed == 0 && !r.endsAtFront(&e) }
-	e.findRejections(r, nil, slices.DeleteFunc(slices.Concat(g.edges, g.relays), served), nil, func(rejected []failure) {
-		e.findBehindRelays(r, g.relays, r.withPastFronts(g.edges), func(found []failure) {
-			found, r.summed = withBeside(r.appendFailures(found, g.edges), rejected), sumsOf(g.edges, nil, direct, false)
-			calm := func(f failure) bool { return !f.Confirmed || !isOngoing(f.recent()) && !f.mayBeSustained() }
-			earlier := slices.DeleteFunc(slices.Clone(found), func(f failure) bool { return !f.front || !calm(f) })
-			r.markUncertain(found)
-			e.weigh(r, slices.DeleteFunc(found, calm), func(found []failure) {
-				atProxies, relays := r.recentLinks(direct)
-				e.findUnrelayed(r, [][]shard.Edge{indirect, atProxies}, relays, found, func() {
-					found = r.withErrors(found, g.edges, g.relays)
-					g.ongoing = slices.DeleteFunc(slices.Clone(found), ongoingFailures.excludes)
-					g.troubles, g.rejected = r.troublesOf(found), map[hop.ServiceID][]call{}
-					for _, c := range r.rejectedCalls(append(found, earlier...)) {
-						g.rejected[c.callee] = append(g.rejected[c.callee], c)
-					}
-					g.detours = r.detours()
-					e.findUnrouted(r, indirect, func() {
-						g.link(r, direct, shard.LinksOf(indirect), g.flag())
-						done(g)
-					})
-				})
-			})
-		})
 	})
+}
+
+func (r *reading) summedLinks() []shard.Link {
+	return shard.SumLinks(collect(r.parts, func(p *shard.Part) []shard.Link { return p.Links })...)
 }
 
 // flag fills in unconfirmed, and returns the links that are shard.Flagged.
@@ -101,8 +80,10 @@ func (g *graph) flag() (flagged []shard.Link) {
 	return flagged
 }
 
-// telling returns, as sorted edges and relays, all the ways of each pair that is failing or has a Via, and the failures at fronts and proxies.
-func (p *plan) telling(direct []shard.Link, indirect []shard.Edge) (edges, relays []shard.Edge) {
+// telling returns, as sorted edges and relays, all the ways of each pair that may be listed as failing or has a Via. It sums the others in untold.
+func (r *reading) telling(direct []shard.Link, indirect []shard.Edge) (edges, relays []shard.Edge) {
+	r.untold = hop.Count{}
+	victims := r.victimEnds()
 	var alsoCalls hop.PerService[hop.ServiceID] // By caller, one more than the last callee that it reaches by a Via.
 	rest := indirect
 	for i := range direct {
@@ -110,11 +91,13 @@ func (p *plan) telling(direct []shard.Link, indirect []shard.Edge) (edges, relay
 		for ; len(rest) > 0 && rest[0].Pair.Callee() <= l.Callee; rest = rest[1:] {
 			*alsoCalls.At(rest[0].Pair.Caller()) = rest[0].Pair.Callee() + 1
 		}
-		switch failing := mayBeListed(l.Count, l.Recent) || l.Failed > 0 && p.mayReject(l.Callee); {
-		case !isEdge(*l) && (failing || p.mayFailByPort(shard.NewPair(l.Caller, l.Callee), l.Count)):
+		switch failing := mayBeListed(l.Count, l.Recent) || l.Failed > 0 && r.isFront(l.Callee) || victims.has(shard.NewPair(l.Caller, l.Callee)); {
+		case !isEdge(*l) && failing:
 			relays = append(relays, l.Edge())
 		case isEdge(*l) && (failing || alsoCalls.Get(l.Caller) == l.Callee+1):
 			edges = append(edges, l.Edge())
+		default:
+			r.untold = r.untold.Plus(l.Count)
 		}
 	}
 	for _, list := range [][]shard.Edge{edges, relays} {
@@ -156,7 +139,6 @@ func (r *reading) narrowGraph() graph {
 	g := graph{edges: r.edges(nil), relays: r.relays(), detours: r.detours()}
 	g.carriers = carriersOf(g.edges)
 	relays := shard.LinksOf(g.relays)
-	r.summed = sumsOf(g.edges, g.relays, nil, false)
 	g.link(r, shard.LinksOf(g.edges), relays)
 	return g
 }

@@ -188,6 +188,9 @@ func victimsOf(records []*outage.Ranked) (joined []victim) {
 			sum.Calls += v.Calls
 		}
 		sum.Bad, sum.requests = sum.Bad+v.Bad, outage.Count{Calls: sum.requests.Calls + v.requests.Calls, Bad: sum.requests.Bad + v.requests.Bad}
+		if v.Recent.Bad > sum.Recent.Bad {
+			sum.Recent = v.Recent
+		}
 		sum.Until, sum.Behind = laterEnd(sum.Until, v.Until), sum.Behind && v.Behind
 		sum.Ports, sum.RejectedAt = union([][]uint16{sum.Ports, v.Ports}), cmp.Or(sum.RejectedAt, v.RejectedAt)
 	}

@@ -67,11 +67,6 @@ func (p *plan) lookUpWith(name string, wanted api.Labels) (hop.ServiceID, collap
 	return shard.Any, collapse.NewGroup(members...)
 }
 
-// withLabels returns the failing services that have a filter's.
-func (p *plan) withLabels(services []api.FailingService, wanted api.Labels) []api.FailingService {
-	return slices.DeleteFunc(services, func(s api.FailingService) bool { return !p.hasLabels(s.Service, wanted) })
-}
-
 // Label gives an answer the labels of the services that it names.
 func (e *Engine) Label(answer any, f *Filter) {
 	view := e.cfg.Node.View()
@@ -109,10 +104,11 @@ func each[Row any](use func(*Row), lists ...[]Row) {
 	}
 }
 
-func (l labeller) addCalls(edges []api.Edge, relays []api.Relay, failing []api.Failing, possible []api.PossibleCaller) {
+func (l labeller) addCalls(edges []api.Edge, relays []api.Relay, failures api.Failures, possible []api.PossibleCaller) {
 	each(func(e *api.Edge) { l.add(e.Caller, e.Callee); l.add(e.Via...) }, edges)
 	each(func(r *api.Relay) { l.add(r.Caller, r.Callee) }, relays)
-	each(func(f *api.Failing) { l.add(slices.Concat([]string{f.Caller, f.Callee}, f.Behind, f.Targets)...) }, failing)
+	each(func(f *api.Failing) { l.add(slices.Concat([]string{f.Caller, f.Callee}, f.Behind, f.Targets)...) }, failures.Failing)
+	each(func(u *api.Unrelayed) { l.add(u.Caller, u.Callee, u.Behind) }, failures.Unrelayed)
 	each(func(p *api.PossibleCaller) { l.add(p.Caller, p.Callee) }, possible)
 }
 
@@ -120,29 +116,28 @@ func (l labeller) addCalls(edges []api.Edge, relays []api.Relay, failing []api.F
 func (l labeller) addAnswer(answer any) *api.Coverage {
 	switch a := answer.(type) {
 	case *api.EdgesAnswer:
-		l.addCalls(a.Edges, a.Relays, a.Failing, a.PossibleCallers)
-		l.addCalls(a.LikelyReal, nil, nil, nil)
+		l.addCalls(a.Edges, a.Relays, a.Failures, a.PossibleCallers)
+		l.addCalls(a.LikelyReal, nil, api.Failures{}, nil)
 		each(func(q *api.QuietCaller) { l.add(q.Caller, q.Callee) }, a.QuietCallers)
-		each(func(u *api.Unrelayed) { l.add(u.Caller, u.Callee, u.Behind) }, a.Unrelayed)
 		each(func(h *api.LateHop) { l.add(h.Caller, h.Callee) }, a.Late)
 		return &a.Coverage
 	case *api.HopsAnswer:
 		each(func(h *api.Hop) { l.add(h.Caller, h.Callee) }, a.Hops)
 		return &a.Coverage
 	case *api.BlastAnswer:
-		l.addCalls(nil, nil, a.Failing, nil)
+		l.addCalls(nil, nil, a.Failures, nil)
 		each(func(d *api.Dependent) { l.add(d.Service) }, a.Confirmed, a.Doubtful, a.Ranked.Services)
 		each(func(h *api.Hub) { l.add(h.Service) }, a.Ranked.Hubs)
 		return &a.Coverage
 	case *api.ChangesAnswer:
-		l.addCalls(nil, nil, a.Failing, nil)
+		l.addCalls(nil, nil, a.Failures, nil)
 		each(func(c *api.Change) { l.add(c.Caller, c.Callee) }, a.New, a.Vanished, a.Changed, a.Doubtful.New, a.Doubtful.Vanished, a.Doubtful.Changed)
 		return &a.Coverage
 	case *api.ExplainAnswer:
-		l.addCalls(a.Edges, a.Relays, a.Failing, a.PossibleCallers)
+		l.addCalls(a.Edges, a.Relays, a.Failures, a.PossibleCallers)
 		return &a.Coverage
 	case *api.FailingAnswer:
-		each(func(s *api.FailingService) { l.add(s.Service); l.add(s.Victims...) }, a.Services, a.Spared)
+		each(func(s *api.FailingService) { l.add(s.Service); l.add(s.Victims...) }, a.Services, a.Ended)
 		return &a.Coverage
 	case *api.OutagesAnswer:
 		each(func(o *api.Outage) {

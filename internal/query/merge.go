@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/leasemap/leasemap/internal/base/bulk"
@@ -177,4 +178,44 @@ func (r *reading) comparePairs(a, b shard.Pair) int {
 		return strings.Compare(r.names.Name(a.Caller()), r.names.Name(b.Caller()))
 	}
 	return strings.Compare(r.names.Name(a.Callee()), r.names.Name(b.Callee()))
+}
+
+// relayOf returns the pair of the relay by which an edge leaves its i'th middlebox.
+func relayOf(e *shard.Edge, i int) shard.Pair {
+	if i+1 < e.Via.Len() {
+		return shard.NewPair(e.Via.At(i), e.Via.At(i+1))
+	}
+	return shard.NewPair(e.Via.At(i), e.Pair.Callee())
+}
+
+func sumRows(rows []shard.Edge) (c shard.Counts) {
+	for i := range rows {
+		c.Add(rows[i].Counts)
+	}
+	return c
+}
+
+// served returns c without its failed flows.
+func served(c shard.Counts) shard.Counts {
+	c.Count, c.Recent = hop.Count{Flows: c.Flows - c.Failed}, hop.Count{Flows: c.Recent.Flows - c.Recent.Failed}
+	c.FirstFailed, c.LastFailed, c.Windows[1] = 0, 0, 0
+	return c
+}
+
+// distinct returns the first of each value, in their order.
+func distinct[T comparable](list []T) []T {
+	seen := make(map[T]bool, len(list))
+	return slices.DeleteFunc(slices.Clone(list), func(v T) bool {
+		repeated := seen[v]
+		seen[v] = true
+		return repeated
+	})
+}
+
+// into returns those of some sorted edges that end at a callee.
+func into(edges []shard.Edge, callee hop.ServiceID) []shard.Edge {
+	find := func(callee hop.ServiceID) int {
+		return sort.Search(len(edges), func(i int) bool { return edges[i].Pair.Callee() >= callee })
+	}
+	return edges[find(callee):find(callee+1)]
 }

@@ -80,3 +80,13 @@ func (p *plan) reached(pair shard.Pair, via collapse.Via) hop.ServiceID {
 func (p *plan) isPattern(name string, id hop.ServiceID) bool {
 	return strings.Contains(name, api.Wildcard) && !p.names.Leased(id)
 }
+
+// reaches reports whether an edge ends at, or passes through, a service asked about.
+func (p *plan) reaches(e *shard.Edge) bool {
+	return p.question.AsksCallee(e.Pair.Callee()) || p.passesCallee(e.Via)
+}
+
+// roleOf returns a service's role as the range ends. A front's is hop.Plain.
+func (p *plan) roleOf(s hop.ServiceID) hop.Role {
+	return p.table.MiddleboxRoutes(p.question.To - 1).Role(s)
+}

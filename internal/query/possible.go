@@ -27,10 +27,8 @@ type stops struct {
 	// uncounted has the unmatched rows that stopped there.
 	uncounted uncountedCalls
 	// late has those whose late flows stopped there.
-	late    []hop.ServiceID
-	clients clients
-	// returned has the failures of returnedErrors.
-	returned []failure
+	late     []hop.ServiceID
+	clients  clients
 	relayers []hop.ServiceID
 	detours  detours
 	names    lease.Names
@@ -197,10 +195,10 @@ func (e *Engine) readStops(p plan, middlebox hop.ServiceID, done func(*stops)) {
 
 func (e *Engine) loadStops(p plan, done func(s *stops, keep bool)) {
 	p.turn = p.turn.forAll()
-	e.readWithClients(p, func(r *reading, logged clients, returned []failure) {
+	e.readWithClients(p, func(r *reading, logged clients) {
 		p.turn.End()
 		r.mustBeAsFinal(p)
-		s := &stops{at: p.question.Callee, clients: logged, returned: returned, relayers: r.relayers(), detours: r.detours(), names: r.names, asOf: r.asOf, missing: r.missing}
+		s := &stops{at: p.question.Callee, clients: logged, relayers: r.relayers(), detours: r.detours(), names: r.names, asOf: r.asOf, missing: r.missing}
 		var callers []hop.ServiceID
 		for i := range r.parts {
 			for j := range r.parts[i].Edges {

@@ -193,7 +193,7 @@ func (r *ranker) search() {
 			for kind, arcs := range in.arcs {
 				next = r.offerArcs(arcs, arcDoubts[kind], rest, hub, next)
 			}
-			calls = append(calls, r.rejected[rest.caller]...)
+			calls = append(calls, r.hidden[rest.caller]...)
 			next = r.offerCalls(calls, rest, hub, next)
 		}
 		level = next

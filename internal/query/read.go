@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -49,9 +50,7 @@ type plan struct {
 	turn     *Turn
 	// selection, unless nil, asks for no rows, but only for labels and records.
 	selection *Selection
-	// backends is nil until readBackends.
-	backends *backends
-	// fleet is nil unless the plan is about all regions. Judged then asks for their verdicts. Merged is from
+	// fleet is nil unless the plan is about all regions. Judged then asks for their outages, labels and stops. Merged is from
 	// the last reading, and ending is that of the range's end if it came with that.
 	fleet  *fleetPlan
 	judged bool
@@ -66,15 +65,11 @@ type reading struct {
 	asOf       hop.Time
 	totals     history.Totals
 	overBudget bool
-	// summed has the sums of a graph, whose parts are gone. It is shared, and has only the pairs that may be ongoing.
-	summed map[subject]shard.Counts
 	// outages has the records that readJudged has found. Unjudged, unless empty, says why some may be missing.
 	outages  []outage.Ranked
 	unjudged string
 	// hints are empty until readHints.
 	hints character.Verdicts
-	// meant has the lists of its parts with their targets, or is nil if it did not ask for those.
-	meant []meantList
 	// logs is nil until readLogs.
 	logs *logs
 	// missing is why some data could not be reached.
@@ -85,30 +80,16 @@ type reading struct {
 	late []hop.ServiceID
 	// beyondFronts has the uncounted calls to fronts, by the services that they were meant for.
 	beyondFronts uncountedCalls
+	// rejected has the rows that failed at fronts, in the same way. Each Via ends with the front, and Unresolved means that the target is in doubt.
+	rejected []shard.Edge
 	// unseen has the pairs that late or uncounted calls show, beyond fronts or among the relays on its edges' ways.
 	unseen map[shard.Pair]bool
-	// pastFronts has, in order, how its edges that reach a front through a middlebox go on. Carrying has the relays on its edges that it does not pick.
-	pastFronts, carrying []shard.Edge
-	// toFronts has, for each of pastFronts, the stops of the edge that ended at the front.
-	toFronts map[shard.Edge]collapse.Via
-	// shortOfCallee has the edges that end at a front or a proxy which may lead to its callees.
-	shortOfCallee []shard.Edge
-	// ended has what findEnded has found.
-	ended map[subject]stretch
-	// unrouted has the edges that are so, as in api.Edge.
-	unrouted map[shard.Way]bool
-	// unrelayed is nil until findUnrelayed.
-	unrelayed []unrelayed
-	// uncertain means that it lists failures which may have been meant for other services.
-	uncertain bool
-	// guessed has the edges whose failures at a proxy may have been meant for another service, and refusing the
-	// proxies at which other services' edges have failures that may have been meant for its callees.
-	guessed  map[shard.Way]bool
-	refusing []hop.ServiceID
-	// onlyRefused has those of guessed of which the proxy took no flow, while none of its own to their next stop failed.
-	onlyRefused map[shard.Way]bool
-	// returning, unless zero, is a middlebox on the way to its callees whose errors are of unknown origin.
-	returning hop.ServiceID
+	// carrying has, in order, the relays on its edges that it does not pick.
+	carrying []shard.Edge
+	// untold sums the links of the whole graph that are not among its edges and relays.
+	untold hop.Count
+	// verdicts are empty until findVerdicts.
+	verdicts verdicts
 }
 
 // Resolve returns the range's times, given the clock and its length if it has none.
@@ -333,3 +314,62 @@ func (r *reading) asFinalAs(p plan) bool {
 	q := p.question
 	return q.Final < q.To || r.final() >= q.To
 }
+
+const recentWindows = hop.Window(api.RecentSpan / hop.WindowLength)
+
+// recent returns the first of the last windows of the range that can have flows.
+func (p *plan) recent() hop.Window {
+	q := &p.question
+	end := min(q.To.Start(), p.now)
+	if spans := p.watched(q.From.Start(), end); len(spans) > 0 {
+		end = spans[len(spans)-1].To
+	}
+	// While every probe is behind, a lack of flows does not show that an outage is over.
+	if f := &p.view.Fleet; max(f.Furthest, f.Newest) > 0 {
+		end = min(end, max(f.Furthest, f.Newest+1))
+	}
+	first, _ := shard.RetentionOf(p.view).Cover(((end - 1).Window() + 1 - recentWindows).Start(), end)
+	return max(q.From, first)
+}
+
+// ends are the callers and the callees of some pairs.
+type ends struct{ callers, callees []hop.ServiceID }
+
+func (s *ends) add(pair shard.Pair) {
+	s.callers, s.callees = append(s.callers, pair.Caller()), append(s.callees, pair.Callee())
+}
+
+// between returns the plan of the same range for some ends. Without callers it is about all.
+func (p plan) between(s ends) plan {
+	pick := func(ids []hop.ServiceID) (hop.ServiceID, collapse.Group) {
+		if len(ids) > 0 && slices.Min(ids) == slices.Max(ids) {
+			return ids[0], collapse.Group{}
+		}
+		return shard.Any, collapse.NewGroup(ids...)
+	}
+	q := &p.question
+	q.Kind, q.Quiet = shard.Edges, false
+	q.Caller, q.Callers = pick(s.callers)
+	q.Callee, q.Callees = pick(s.callees)
+	return p
+}
+
+// readBetween passes on an empty reading if there are no callees. The labels of r cover it.
+func (e *Engine) readBetween(r *reading, s ends, done func(*reading)) {
+	if len(s.callees) == 0 {
+		done(&reading{})
+		return
+	}
+	e.readMore(r, []plan{r.between(s)}, done)
+}
+
+// back returns the window so many before w, as far as history and the names go.
+func (p plan) back(w, windows hop.Window) hop.Window {
+	retention := shard.RetentionOf(p.view)
+	p.question.From, _ = retention.Cover(max(w-windows, retention.Start).Start(), w.Start())
+	p.useNames(p.names)
+	return p.question.From
+}
+
+// A stretch is the windows [from, to).
+type stretch struct{ from, to hop.Window }

@@ -16,10 +16,9 @@ import (
 // logs is what access logs show of a reading's question. It is immutable, and nil shows nothing.
 type logs struct {
 	parts []shard.Part
-	// All of these are sorted. Hit has the edges that requests with no backend may have been meant for.
-	edges, relays, hit []shard.Edge
-	failures           []failure
-	carriers           carriers
+	// All of these are sorted.
+	edges, relays []shard.Edge
+	carriers      carriers
 	// clients is filled in for the whole graph.
 	clients clients
 }
@@ -34,34 +33,22 @@ func (e *Engine) readLogs(r *reading, done func()) {
 	p.question.Kind, p.question.Records = shard.Edges, collapse.Requests
 	e.readEach(r, []plan{p}, func(all []*reading) {
 		own := all[0]
-		l := &logs{parts: own.parts, edges: own.edges(nil), relays: own.relays()}
-		e.findErrors(own, l, func() {
-			r.include(own.asOf, own.missing)
-			r.names = r.names.Again()
-			r.useLogs(l, own)
-			done()
-		})
+		r.useLogs(&logs{parts: own.parts, edges: own.edges(nil), relays: own.relays()}, own)
+		done()
 	})
 }
 
 // useLogs completes some logs, whose parts own has, and makes them the reading's.
 func (r *reading) useLogs(l *logs, own *reading) {
-	if l.carriers = carriersOf(slices.Concat(l.edges, l.hit)); r.question.Kind == shard.Graph {
+	if l.carriers = carriersOf(l.edges); r.question.Kind == shard.Graph {
 		l.clients = r.clientsOf(l.edges)
 	}
 	r.logs, r.late = l, append(r.late, own.allLateCallers()...)
 }
 
-// readWithLogs reads what p picks, with all that its failures are judged by: its targets and its logs.
+// readWithLogs reads what p picks, its outages and its logs.
 func (e *Engine) readWithLogs(p plan, done func(*reading)) {
-	targets := p.fleet == nil && p.question.Kind == shard.Edges && p.question.Records == collapse.Flows
-	p.question.Targets = targets
-	e.read(p, func(r *reading) {
-		if targets {
-			r.setTargetsAside()
-		}
-		e.readLogs(r, func() { done(r) })
-	})
+	e.readJudged(p, func(r *reading) { e.readLogs(r, func() { done(r) }) })
 }
 
 // mayHaveLogs reports whether there may be logs to read. A reading of the fleet comes with its own.
@@ -191,21 +178,21 @@ func (p *plan) clientsOf(edges []shard.Edge) clients {
 	return all
 }
 
-// readWithClients reads the stops at a middlebox, its clients and their errors. The reading's labels cover those.
-func (e *Engine) readWithClients(p plan, done func(*reading, clients, []failure)) {
+// readWithClients reads the stops at a middlebox, and its clients. The reading's labels cover those.
+func (e *Engine) readWithClients(p plan, done func(*reading, clients)) {
 	e.read(p, func(r *reading) {
 		if p.question.Callee == shard.Any || !r.mayHaveLogs() {
-			done(r, nil, nil)
+			done(r, nil)
 			return
 		}
 		again := r.plan
-		again.question.Records, again.question.Recent = collapse.Requests, again.recent()
+		again.question.Records = collapse.Requests
 		e.readMore(r, []plan{again}, func(requests *reading) {
 			all, rows := clients{}, requests.edges(nil)
 			for _, row := range rows {
 				all.add(row.Pair, !row.Unresolved)
 			}
-			done(r, all, requests.returnedErrors(rows))
+			done(r, all)
 		})
 	})
 }
@@ -307,7 +294,7 @@ func appendLoggedCalls(dst []call, edges []shard.Edge, troubled map[shard.Pair]*
 func (r *reading) withLoggedCalls(first []call, troubled map[shard.Pair]*trouble) []call {
 	if r.logs != nil {
 		reached := func(e *shard.Edge) hop.ServiceID { return r.reached(e.Pair, e.Via) }
-		first = appendLoggedCalls(appendLoggedCalls(first, r.logs.edges, troubled, reached), r.logs.hit, troubled, reached)
+		first = appendLoggedCalls(first, r.logs.edges, troubled, reached)
 	}
 	return first
 }
@@ -316,7 +303,7 @@ func (r *reading) withLoggedCalls(first []call, troubled map[shard.Pair]*trouble
 func (g *graph) withLoggedCallers(calls []call, callee hop.ServiceID) []call {
 	if g.logs != nil {
 		same := func(*shard.Edge) hop.ServiceID { return callee }
-		calls = appendLoggedCalls(appendLoggedCalls(calls, into(g.logs.edges, callee), g.troubles, same), into(g.logs.hit, callee), g.troubles, same)
+		calls = appendLoggedCalls(calls, into(g.logs.edges, callee), g.troubles, same)
 	}
 	return calls
 }
@@ -334,4 +321,19 @@ func (g *graph) appendNewLogged(w warnings, base *graph) []api.Warning {
 		w.add(api.WarnUncountedCalls, "Some calls that only access logs show are new or have vanished. They are not listed, since only flows are compared. The lists of callers and callees have them.")
 	}
 	return w
+}
+
+// sumPassed sums the edges that go through each middlebox, by the pair of their caller and that.
+func sumPassed(edges []shard.Edge) map[shard.Pair]shard.Edge {
+	passed := map[shard.Pair]shard.Edge{}
+	for i := range edges {
+		if e := &edges[i]; e.Via != "" && e.Via.At(0) != e.Pair.Callee() {
+			pair := shard.NewPair(e.Pair.Caller(), e.Via.At(0))
+			sum := passed[pair]
+			sum.Add(e.Counts)
+			sum.Confirmed = sum.Confirmed || e.Confirmed
+			passed[pair] = sum
+		}
+	}
+	return passed
 }

@@ -28,23 +28,17 @@ type Request struct {
 	Now      hop.Time
 	// Resolve asks what the ends stand for, and Ending for the edges at the end of the range.
 	Resolve, Ending bool `cbor:",omitempty"`
-	// Judge asks for verdicts, with so many failures of a kind.
-	Judge   bool        `cbor:",omitempty"`
-	Limit   int         `cbor:",omitempty"`
-	Failing FailureKind `cbor:",omitempty"`
-
+	// Judge asks for the outages that bear on the question, and for its Findings and stops.
+	Judge bool `cbor:",omitempty"`
 	// Alone means that no other region is asked.
 	Alone bool `cbor:",omitempty"`
-	// IfFarFailed asks for nothing but the labels, unless a call between two regions has failed.
-	IfFarFailed bool `cbor:",omitempty"`
 
 	// Each of these asks for something else in place of the question's rows.
-	Selection    *Selection      `cbor:",omitempty"`
-	OnlyVerdicts bool            `cbor:",omitempty"`
-	StopsAt      []Place         `cbor:",omitempty"`
-	Evidence     *EvidenceWanted `cbor:",omitempty"`
-	Search       *Search         `cbor:",omitempty"`
-	Holders      *HoldersWanted  `cbor:",omitempty"`
+	Selection *Selection      `cbor:",omitempty"`
+	StopsAt   []Place         `cbor:",omitempty"`
+	Evidence  *EvidenceWanted `cbor:",omitempty"`
+	Search    *Search         `cbor:",omitempty"`
+	Holders   *HoldersWanted  `cbor:",omitempty"`
 }
 
 // Heavy reports whether a request is about more than a few services, or reads raw flows.
@@ -85,7 +79,7 @@ type Share struct {
 	Watched  progress.Spans
 
 	Callers, Callees Resolution
-	Verdicts         *Verdicts           `cbor:",omitempty"`
+	Findings         *Findings           `cbor:",omitempty"`
 	Outages          []outage.Ranked     `cbor:",omitempty"`
 	Stops            []SharedStops       `cbor:",omitempty"`
 	Handovers        []SharedHandover    `cbor:",omitempty"`
@@ -163,16 +157,11 @@ func (e *Engine) shareAt(view *control.View, req *Request, turn *Turn, done func
 		})
 	case len(req.StopsAt) > 0:
 		s.addStopsAt(p, func(r *reading) { s.addHandovers(r, finish) })
-	case req.OnlyVerdicts:
-		e.readGraph(p, func(g graph) { s.judge(&g.reading, g.edges, g.relays, finish) })
 	case p.question.Kind == shard.Series:
 		s.addSeries(p, finish)
 	case req.Judge || p.question.Kind == shard.Graph:
 		e.readWithLogs(p, func(r *reading) {
-			if req.IfFarFailed && !s.mayHaveFarFailures(r) {
-				finish(r)
-				return
-			}
+			s.addOutages(r)
 			s.addRows(r, func(r *reading) { s.warnIfAlone(r, func() { s.addEnding(r, finish) }) })
 		})
 	default:
@@ -273,23 +262,6 @@ func (s *sharer) place(p *plan, id hop.ServiceID) (at Place) {
 	return at
 }
 
-// mayHaveFarFailures is false only if none of a reading's rows between two regions has a failure.
-func (s *sharer) mayHaveFarFailures(r *reading) bool {
-	found := r.hasLoggedPart()
-	look := func(e *shard.Edge, _ api.Possibility) {
-		found = found || e.Failed > 0 && s.place(&r.plan, e.Pair.Caller()).Region != s.place(&r.plan, e.Pair.Callee()).Region
-	}
-	r.eachUnmatched(look)
-	for i := range r.parts {
-		for _, rows := range [...][]shard.Edge{r.parts[i].Edges, r.parts[i].Relays, r.parts[i].Through} {
-			for n := range rows {
-				look(&rows[n], "")
-			}
-		}
-	}
-	return found
-}
-
 // use notes that the share has an id, and returns it.
 func (s *sharer) use(id hop.ServiceID) hop.ServiceID {
 	if id != shard.Any {
@@ -304,7 +276,7 @@ func (s *sharer) encode(part *shard.Part) []byte {
 	return part.Append(nil)
 }
 
-// addRows adds a reading's parts as one, and the verdicts on them if those are wanted.
+// addRows adds a reading's parts as one, and the findings on them if those are wanted.
 func (s *sharer) addRows(r *reading, done func(*reading)) {
 	var all shard.Part
 	for _, part := range r.parts {
@@ -313,7 +285,7 @@ func (s *sharer) addRows(r *reading, done func(*reading)) {
 	}
 	all.Logged, all.Unserved = r.hasLoggedPart(), nil
 	all.Edges, all.Relays, all.Totals = r.edges(nil), r.relays(), r.totals
-	all.Links = shard.SumLinks(collect(r.parts, func(p *shard.Part) []shard.Link { return p.Links })...)
+	all.Links = r.summedLinks()
 	s.share.Part = s.encode(&all)
 	s.addLogs(r.logs)
 	if callees := &s.share.Callees; callees.Leased && s.req.Judge {
@@ -321,9 +293,9 @@ func (s *sharer) addRows(r *reading, done func(*reading)) {
 	}
 	switch {
 	case r.question.Kind == shard.Graph:
-		s.judgeGraph(r, done)
+		s.addGraphFindings(r, all.Links, all.Edges, done)
 	case s.req.Judge:
-		s.judge(r, all.Edges, all.Relays, done)
+		s.addFindings(r, all.Edges, all.Relays, done)
 	default:
 		done(r)
 	}

@@ -25,17 +25,6 @@ func (c course) compare(d course) int {
 	return cmp.Or(cmp.Compare(c.target, d.target), cmp.Compare(c.via, d.via), cmp.Compare(c.fronts, d.fronts))
 }
 
-// isAmong reports whether calls that get through by the course look the same as by one of some sorted ways.
-func (c course) isAmong(ways []course) bool {
-	_, found := slices.BinarySearchFunc(ways, course{via: c.via, target: c.target}, course.compare)
-	return found
-}
-
-// allAmong is isAmong for all of some courses.
-func allAmong(courses, ways []course) bool {
-	return !slices.ContainsFunc(courses, func(c course) bool { return !c.isAmong(ways) })
-}
-
 // A candidate is the sorted courses that share the calls to one port.
 type candidate struct {
 	courses []course
@@ -47,15 +36,6 @@ type candidate struct {
 
 func (c candidate) equal(d candidate) bool {
 	return c.unrouted == d.unrouted && c.uncertain == d.uncertain && slices.Equal(c.courses, d.courses)
-}
-
-// ways returns the different courses, without their fronts.
-func (c candidate) ways() []course {
-	ways := slices.Clone(c.courses)
-	for i := range ways {
-		ways[i].fronts = ""
-	}
-	return slices.Compact(ways)
 }
 
 // candidates are where some calls may have been meant for. Each call was meant for one of them.
@@ -120,42 +100,20 @@ func (all candidates) joined() (one candidate) {
 	return one
 }
 
-// A stretch is the windows [from, to).
-type stretch struct{ from, to hop.Window }
-
-// An entry is a door, and the proxy that called it if that has used several of its ports.
-type entry struct {
-	collapse.Door
-	proxy hop.ServiceID
-}
-
-// lastEntry returns that at which a row's Target ends.
-func lastEntry(row *shard.Edge) entry {
-	passed, end := row.Target.Unpack(row.Pair.Callee())
-	switch {
-	case end.Port != 0 || end.Party.Middlebox():
-	case len(passed) > 0:
-		return entry{end, passed[len(passed)-1].Service()}
-	case row.Via != "":
-		return entry{end, row.Via.At(row.Via.Len() - 1)}
-	}
-	return entry{Door: end}
-}
-
-// A targetFinder finds candidates in the range of one plan.
+// A targetFinder finds candidates by the routes in the range of one reading.
 type targetFinder struct {
 	*reading
 	// entered has the fronts and middleboxes on the ways from one door, and again counts those that were entered once more.
 	entered map[collapse.Door]bool
 	again   int
-	// proxies has the relayings that have been read, in order. Unread lists the other proxies that were
-	// met, and no result is whole while it has any.
-	proxies map[hop.ServiceID][]relaying
-	unread  []hop.ServiceID
-	pasts   map[hop.ServiceID]*proxyPast
-	periods map[entry][]targetPeriod
+	periods map[collapse.Door][]targetPeriod
+	courses map[shard.Edge]candidate
 	// machines has, for each set of patterns, the first machine with only their routes whose periods were found.
 	machines map[string]hop.ServiceID
+}
+
+func (r *reading) newTargetFinder() *targetFinder {
+	return &targetFinder{reading: r, periods: map[collapse.Door][]targetPeriod{}, courses: map[shard.Edge]candidate{}, machines: map[string]hop.ServiceID{}}
 }
 
 // A targetPeriod is a stretch in which a door's candidates stay the same.
@@ -166,10 +124,7 @@ type targetPeriod struct {
 
 // periodsOf cuts the range wherever a door's candidates change. An hour that is kept only whole has the
 // candidates of all its windows, and so has the oldest period if there would be over maxPieces.
-func (t *targetFinder) periodsOf(at entry) []targetPeriod {
-	if len(t.backends.doorsInto(at.proxy, at.Party.Service())) == 0 {
-		at.proxy = 0
-	}
+func (t *targetFinder) periodsOf(at collapse.Door) []targetPeriod {
 	periods, known := t.periods[at]
 	if !known {
 		if periods = t.periodsOfTwin(at); periods == nil {
@@ -182,10 +137,10 @@ func (t *targetFinder) periodsOf(at entry) []targetPeriod {
 
 // periodsOfTwin returns those of a machine with no port, if another with the same routes has been met.
 // Thousands of machines share hundreds of routes.
-func (t *targetFinder) periodsOfTwin(at entry) []targetPeriod {
+func (t *targetFinder) periodsOfTwin(at collapse.Door) []targetPeriod {
 	machine := at.Party.Service()
 	owners := t.table.RouteOwners(machine)
-	if at.Party.KeepsPort() || at.Port != 0 || at.proxy != 0 || len(owners) == 0 || owners[0] == machine || t.roleOf(machine) != hop.Plain {
+	if at.Party.KeepsPort() || at.Port != 0 || len(owners) == 0 || owners[0] == machine || t.roleOf(machine) != hop.Plain {
 		return nil
 	}
 	key := fmt.Sprint(owners, t.table.Fleets(machine, t.question.From, t.question.To))
@@ -193,7 +148,7 @@ func (t *targetFinder) periodsOfTwin(at entry) []targetPeriod {
 	if t.machines[key] = twin; twin == machine {
 		return nil
 	}
-	periods := slices.Clone(t.periodsOf(entry{Door: collapse.Door{Party: hop.NewParty(twin, hop.Plain)}}))
+	periods := slices.Clone(t.periodsOf(collapse.Door{Party: hop.NewParty(twin, hop.Plain)}))
 	for i := range periods {
 		if !t.affords(periods[i].candidates) {
 			return periods[:i]
@@ -208,15 +163,12 @@ func (t *targetFinder) periodsOfTwin(at entry) []targetPeriod {
 	return periods
 }
 
-func (t *targetFinder) findPeriods(at entry) (periods []targetPeriod) {
-	retention, doors := shard.RetentionOf(t.view), []collapse.Door{at.Door}
-	if at.proxy != 0 {
-		doors = t.backends.doorsInto(at.proxy, at.Party.Service())
-	}
+func (t *targetFinder) findPeriods(at collapse.Door) (periods []targetPeriod) {
+	retention := shard.RetentionOf(t.view)
 	for w := t.question.From; w < t.question.To && t.goesOn(); {
 		s := stretch{w, t.question.To}
 		t.entered, t.again = map[collapse.Door]bool{}, 0
-		found := t.anyOf(doors, &s, nil)
+		found := t.beyond(at, &s, nil)
 		found = found.doubted(t.again > maxAgain)
 		first, end := retention.Cover(w.Start(), w.End())
 		if first < w && len(periods) > 0 {
@@ -262,9 +214,6 @@ func (t *targetFinder) beyond(at collapse.Door, s *stretch, passed []collapse.Do
 		if route, routed := middleboxes.Of(service, at.Port); routed {
 			return t.allOf([]collapse.Door{doorOf(route)}, s, passed).after("", at.Party)
 		}
-		if doors := t.doorsOf(service, s); len(doors) > 0 {
-			return t.anyOf(doors, s, passed).after("", at.Party)
-		}
 	}
 	if middleboxes.Role(service) != hop.Plain && (at.Party.Role() != hop.Gateway || at.Port != 0) {
 		return arrivedAt(service)
@@ -304,12 +253,6 @@ func (t *targetFinder) allOf(doors []collapse.Door, s *stretch, passed []collaps
 	return candidates{}.with(all)
 }
 
-// anyOf is allOf, where nothing shows that the calls need every door.
-func (t *targetFinder) anyOf(doors []collapse.Door, s *stretch, passed []collapse.Door) candidates {
-	found := t.allOf(doors, s, passed)
-	return found.doubted(len(doors) > 1 && len(found.joined().ways()) > 1)
-}
-
 // mayEnter notes a door that has some routes, and reports whether the search may go on by it.
 func (t *targetFinder) mayEnter(at collapse.Door, routes []lease.WindowRoute) bool {
 	if t.entered[at] {
@@ -325,4 +268,17 @@ func (t *targetFinder) unready(backend hop.ServiceID, s *stretch) bool {
 	unready, until := t.table.UnreadyIn(backend, s.from)
 	s.to = min(s.to, until)
 	return unready
+}
+
+func (t *targetFinder) candidatesOf(row *shard.Edge) (all candidates) {
+	_, end := row.Target.Unpack(row.Pair.Callee())
+	if row.Target.Final() {
+		return arrivedAt(end.Party.Service())
+	}
+	for _, p := range t.periodsOf(end) {
+		if p.to > row.First && p.from <= row.Last {
+			all = all.with(p.candidates)
+		}
+	}
+	return all
 }

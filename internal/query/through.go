@@ -16,20 +16,15 @@ import (
 // Invariant: a path goes on through a name only if that is one program, or the asker has said to. A call to
 // a range, a machine or (unattributed) and a call from it may be those of two programs that share nothing.
 
-// rangeHolders returns a function that finds, once, the services that are ranges from a window to a reading's end.
-// It keeps none of the reading's rows.
-func (r *reading) rangeHolders(from hop.Window) func() (map[hop.ServiceID]bool, error) {
+// pathRanges returns a function that finds, once, the services that are ranges in the time of the calls that a
+// path may take. The quiet ones are from before the reading's. It keeps none of the reading's rows.
+func (r *reading) pathRanges() func() (map[hop.ServiceID]bool, error) {
 	if r.merged != nil {
 		held := r.merged.ranges
 		return func() (map[hop.ServiceID]bool, error) { return held, nil }
 	}
-	table, to := r.table, r.question.To
+	table, from, to := r.table, r.question.From-shard.LookBack, r.question.To
 	return sync.OnceValues(func() (map[hop.ServiceID]bool, error) { return table.RangeHolders(from.Start(), to.Start()) })
-}
-
-// pathRanges is rangeHolders for the time of all the calls that a path may take. The quiet ones are from before the reading's.
-func (r *reading) pathRanges() func() (map[hop.ServiceID]bool, error) {
-	return r.rangeHolders(r.question.From - shard.LookBack)
 }
 
 // pathEnds says where a question's paths end.
@@ -38,7 +33,7 @@ type pathEnds struct {
 	through []lease.Pattern
 }
 
-// findRanges calls a function of rangeHolders, unless it is nil. A failure makes the reading partial.
+// findRanges calls a function of pathRanges, unless it is nil. A failure makes the reading partial.
 func (r *reading) findRanges(holders func() (map[hop.ServiceID]bool, error)) map[hop.ServiceID]bool {
 	if holders == nil {
 		return nil
@@ -56,15 +51,6 @@ func (r *reading) pathEnds(g *graph, through []string) pathEnds {
 		ends.through = append(ends.through, lease.NewPattern(name))
 	}
 	return ends
-}
-
-// rangeNames leaves out the time of quiet calls, so that an alert waits for no disk.
-func (r *reading) rangeNames(g *graph) map[string]bool {
-	names := map[string]bool{}
-	for s := range r.findRanges(g.ownRanges) {
-		names[r.names.Name(s)] = true
-	}
-	return names
 }
 
 // stopKind returns why a name may be many programs, or "".
@@ -93,7 +79,7 @@ func (b *blast) endAt(s hop.ServiceID) api.StopKind {
 // hasCallers reports whether a search could go on from a service.
 func (b *blast) hasCallers(s hop.ServiceID) bool {
 	in := b.inbound(s)
-	return len(in.others)+len(in.relayers)+len(b.rejected[s])+len(b.detours.unmatched[s]) > 0 ||
+	return len(in.others)+len(in.relayers)+len(b.hidden[s])+len(b.detours.unmatched[s]) > 0 ||
 		slices.ContainsFunc(in.arcs[:], func(arcs []arc) bool { return len(arcs) > 0 })
 }
 

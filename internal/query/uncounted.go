@@ -51,69 +51,9 @@ func (r *reading) eachUnmatched(use func(*shard.Edge, api.Possibility)) {
 	}
 }
 
-// An unmatchedRow is one that ended at a front or a proxy, with its Target. A late one has no reason.
-type unmatchedRow struct {
-	shard.Edge
-	reason api.Possibility
-}
-
 // listsEveryEdge reports whether the answer has each row where it ended, and so needs none followed past a front.
 func (r *reading) listsEveryEdge() bool {
 	return r.question.Kind == shard.Edges && r.question.AllCallers() && r.question.AllCallees()
-}
-
-// unmatchedPlaces returns the fronts and proxies at which the unmatched rows ended.
-func (r *reading) unmatchedPlaces() (places []hop.ServiceID) {
-	r.eachUnmatched(func(e *shard.Edge, _ api.Possibility) {
-		if !r.listsEveryEdge() && r.mayReject(e.Pair.Callee()) {
-			places = append(places, e.Pair.Callee())
-		}
-	})
-	for _, e := range r.lateEdges() {
-		if !r.listsEveryEdge() && r.mayReject(e.Pair.Callee()) {
-			places = append(places, e.Pair.Callee())
-		}
-	}
-	return places
-}
-
-// followUnmatched fills in the reading's beyondFronts. A row is a possible call to every
-// candidate that its target had between the row's first and last windows.
-func (a *attemptReader) followUnmatched() {
-	q, calls := &a.r.question, uncountedCalls{}
-	for i := 0; i < len(a.unmatched) && !a.r.listsEveryEdge(); i++ {
-		row := &a.unmatched[i]
-		if !q.AsksCaller(row.Pair.Caller()) || !q.AllCallees() && q.AsksCallee(row.Pair.Callee()) {
-			continue
-		}
-		found := a.finder.candidatesOf(&row.Edge)
-		if !a.r.affords(found) {
-			break
-		}
-		for _, c := range newAttempt(row.Edge, found).candidates.joined().courses {
-			if c.fronts == "" || !a.r.asksAbout(c) {
-				continue
-			}
-			pair := shard.NewPair(row.Pair.Caller(), c.target)
-			if a.r.markUnseen(pair, row.reason == ""); row.reason != "" {
-				calls.add(callOf(&shard.Edge{Pair: pair, Via: c.via}, row.reason), row.Total)
-			}
-		}
-	}
-	a.r.beyondFronts = calls
-}
-
-func (t *targetFinder) candidatesOf(row *shard.Edge) (all candidates) {
-	_, end := row.Target.Unpack(row.Pair.Callee())
-	if row.Target.Final() {
-		return arrivedAt(end.Party.Service())
-	}
-	for _, p := range t.periodsOf(lastEntry(row)) {
-		if p.to > row.First && p.from <= row.Last {
-			all = all.with(p.candidates)
-		}
-	}
-	return all
 }
 
 // uncounted returns the possible calls that the question picks. They include those that stopped

@@ -108,8 +108,8 @@ func (e *Engine) readUnseen(g *graph, relays map[*graph]ends, atFronts bool, don
 		return
 	}
 	e.readBetween(&g.reading, at, func(more *reading) {
-		if g.noteUnseen(more); atFronts && g.merged == nil { // Regions share no attempts at fronts.
-			e.findRejections(&g.reading, nil, nil, nil, func([]failure) { done() })
+		if g.noteUnseen(more); atFronts {
+			e.followFronts(&g.reading, nil, nil, nil, done)
 		} else {
 			done()
 		}

@@ -178,17 +178,6 @@ func (w *warnings) ofUnknownServices(r *reading) {
 	}
 }
 
-// ofReturnedErrors adds nothing that a region has said already.
-func (w *warnings) ofReturnedErrors(r *reading) {
-	if r.returning == hop.Unattributed {
-		return
-	}
-	why := fmt.Sprintf("%s has answered requests with errors, which may be its own or those of a service beyond it. Its own access log may show which.", r.names.Name(r.returning))
-	if !slices.ContainsFunc(*w, func(said api.Warning) bool { return strings.HasSuffix(said.Message, why) }) {
-		w.add(api.WarnTargetUnknown, "%s", why)
-	}
-}
-
 func (w *warnings) ofReading(r *reading) {
 	w.ofUnknownServices(r)
 	w.ofAddedRegions(r)
@@ -209,14 +198,7 @@ func (w *warnings) ofReading(r *reading) {
 			100*r.totals.Unattributed/r.totals.Flows, unattributedAdvice)
 	}
 	r.warnOfLateFlows(w)
-	r.warnOfUnrelayed(w)
-	if len(r.refusing) > 0 {
-		w.add(api.WarnTargetUnknown, "%s has relayed to this service, and refused calls while it relayed to another. They are listed for that one, but may have been meant for this one. Ask about the proxy.", r.names.Name(r.refusing[0]))
-	}
-	w.ofReturnedErrors(r)
-	if r.uncertain {
-		w.add(api.WarnTargetUnknown, "Some calls failed at a proxy with several backends, or at a front whose port or route is in doubt, so they may have been meant for another service or port. Those rows are marked uncertain. A front's port is known only if its lease has the role front.")
-	}
+	*w = append(*w, r.verdicts.warnings...)
 }
 
 // ofReadiness names the first few callees that had no ready workloads, and counts the rest.

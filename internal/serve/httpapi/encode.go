@@ -220,9 +220,6 @@ func appendEdge(out []byte, e *api.Edge, times *timeCache) []byte {
 		out = appendString(append(out, `,"likely":`...), string(e.Likely))
 	}
 	out = strconv.AppendBool(append(out, `,"unresolved":`...), e.Unresolved)
-	if e.Unrouted {
-		out = append(out, `,"unrouted":true`...)
-	}
 	out = times.append(append(out, `,"first_seen":`...), e.FirstSeen)
 	out = times.append(append(out, `,"last_seen":`...), e.LastSeen)
 	out = appendLogged(appendInt(out, `,"failed":`, e.Failed), e.Logged)

@@ -1,0 +1,176 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/shard"
+)
+
+// Calls that get through a front are seen at its backends, and only the others at the front. So is an edge whose middlebox has a route to
+// one. Invariant: whoever ended at a front is a possible caller of each service that its port may have led to.
+
+// mayReject reports whether calls that were meant for another service can fail at s: it is a front or a proxy.
+func (p *plan) mayReject(s hop.ServiceID) bool {
+	return p.table != nil && (p.table.HasBeenProxy(s) || len(p.table.RouteOwners(s)) > 0 && p.roleOf(s) == hop.Plain)
+}
+
+// isFront reports whether a plain service has had routes.
+func (p *plan) isFront(s hop.ServiceID) bool {
+	return p.table != nil && len(p.table.RouteOwners(s)) > 0 && p.roleOf(s) == hop.Plain
+}
+
+func (p *plan) endsAtFront(e *shard.Edge) bool {
+	return e.Via != "" && !e.Unresolved && e.Failed < e.Flows && p.isFront(e.Pair.Callee())
+}
+
+// routers returns the services that have had a route to one of some backends.
+func (p *plan) routers(backends []hop.ServiceID) (routers []hop.ServiceID) {
+	for _, s := range p.table.Routers(backends) {
+		if name := p.names.Name(s); p.isPattern(name, s) {
+			routers = append(routers, p.matching(name)...)
+		} else {
+			routers = append(routers, s)
+		}
+	}
+	return routers
+}
+
+// asksAbout reports whether a course ends at, or passes, a callee that is asked about.
+func (p *plan) asksAbout(c course) bool {
+	return p.question.AsksCallee(c.target) || p.passesCallee(c.via) || p.passesCallee(c.fronts)
+}
+
+// frontsFor returns those at which some of a reading's rows ended, and those whose routes lead to its callees or to the middleboxes of stopped.
+func (r *reading) frontsFor(rows []shard.Edge, stopped []*stops) (fronts []hop.ServiceID) {
+	level, seen := r.callees(), map[hop.ServiceID]bool{}
+	for _, s := range stopped {
+		level = append(level, s.at)
+	}
+	for len(level) > 0 {
+		level = slices.DeleteFunc(distinct(level), func(s hop.ServiceID) bool { return seen[s] || s == shard.Any })
+		for _, s := range level {
+			seen[s], fronts = true, append(fronts, s)
+		}
+		level = r.routers(level)
+	}
+	for i := range rows {
+		if row := &rows[i]; row.Failed > 0 || row.Via != "" {
+			fronts = append(fronts, row.Pair.Callee())
+		}
+	}
+	if !r.listsEveryEdge() {
+		r.eachUnmatched(func(e *shard.Edge, _ api.Possibility) { fronts = append(fronts, e.Pair.Callee()) })
+		for _, e := range r.lateEdges() {
+			fronts = append(fronts, e.Pair.Callee())
+		}
+	}
+	return slices.DeleteFunc(distinct(slices.Compact(fronts)), func(s hop.ServiceID) bool { return !r.isFront(s) })
+}
+
+// followFronts fills in the reading's beyondFronts and rejected. Edges and relays are its own, or at least those that failed or have a Via.
+func (e *Engine) followFronts(r *reading, edges, relays []shard.Edge, stopped []*stops, done func()) {
+	if r.view == nil || r.empty || r.merged != nil {
+		done()
+		return
+	}
+	fronts := r.frontsFor(slices.Concat(edges, relays), stopped)
+	if len(fronts) == 0 {
+		done()
+		return
+	}
+	p := r.between(ends{callees: fronts})
+	p.question.Targets, p.question.Ends = true, true
+	e.readMore(r, []plan{p}, func(at *reading) {
+		t := r.newTargetFinder()
+		r.beyondFronts, r.rejected = uncountedCalls{}, nil
+		if !r.listsEveryEdge() {
+			at.eachUnmatched(t.followUnmatched)
+			for _, row := range at.lateEdges() {
+				t.followUnmatched(&row, "")
+			}
+		}
+		failing := map[hop.ServiceID]bool{}
+		for i := range relays {
+			failing[relays[i].Pair.Callee()] = failing[relays[i].Pair.Callee()] || mayBeListed(relays[i].Count, relays[i].Recent)
+		}
+		for _, row := range append(at.edges(nil), at.relays()...) {
+			if r.question.AsksCaller(row.Pair.Caller()) || row.Relay {
+				t.followEdge(&row, failing)
+				t.noteRejected(&row)
+			}
+		}
+		done()
+	})
+}
+
+// followUnmatched makes a row that no total has a possible call to each of its targets. A late one has no reason.
+func (t *targetFinder) followUnmatched(row *shard.Edge, reason api.Possibility) {
+	if q := &t.question; !q.AsksCaller(row.Pair.Caller()) || !q.AllCallees() && q.AsksCallee(row.Pair.Callee()) {
+		return
+	}
+	for _, c := range t.coursesOf(row).courses {
+		pair := shard.NewPair(row.Pair.Caller(), c.target)
+		if t.markUnseen(pair, reason == ""); reason != "" {
+			t.beyondFronts.add(callOf(&shard.Edge{Pair: pair, Via: c.via}, reason), row.Total)
+		}
+	}
+}
+
+// maxHealthyPast is how many of a front's backends the whole graph follows an edge to. Past that it takes only those whose relays have failures.
+const maxHealthyPast = 8
+
+// followEdge does the same for an edge that a middlebox has taken to a front.
+func (t *targetFinder) followEdge(row *shard.Edge, failing map[hop.ServiceID]bool) {
+	q := &t.question
+	if row.Relay || !t.endsAtFront(row) || t.listsEveryEdge() || !q.AllCallees() && t.reaches(row) {
+		return
+	}
+	courses := t.coursesOf(row).courses
+	for _, c := range courses {
+		if len(courses) <= maxHealthyPast || !q.AllCallers() || !q.AllCallees() || failing[c.target] {
+			onward := shard.Edge{Pair: shard.NewPair(row.Pair.Caller(), c.target), Via: c.via}
+			t.beyondFronts.add(callOf(&onward, api.Unresolved), served(row.Counts).Total)
+		}
+	}
+}
+
+// noteRejected adds the failures of a row to the reading's rejected, for each of its targets.
+func (t *targetFinder) noteRejected(row *shard.Edge) {
+	if row.Failed == 0 || !t.question.AsksCaller(row.Pair.Caller()) {
+		return
+	}
+	meant := t.coursesOf(row)
+	for _, c := range slices.CompactFunc(slices.Clone(meant.courses), func(c, d course) bool { return c.target == d.target }) {
+		rejected := *row
+		rejected.Pair, rejected.Via, rejected.Target = shard.NewPair(row.Pair.Caller(), c.target), row.Via+collapse.NewVia(row.Pair.Callee()), ""
+		rejected.Unresolved = meant.uncertain
+		t.rejected = append(t.rejected, rejected)
+	}
+}
+
+// coursesOf returns those beyond a row's front that the question is about. It is uncertain if the row's calls need not take them all.
+func (t *targetFinder) coursesOf(row *shard.Edge) candidate {
+	key := shard.Edge{Pair: shard.NewPair(0, row.Pair.Callee()), Via: row.Via, Target: row.Target} // A front may have thousands of backends, and as many callers.
+	key.First, key.Last = row.First, row.Last
+	one, known := t.courses[key]
+	if !known {
+		passed, _ := row.Target.Unpack(row.Pair.Callee())
+		all := t.candidatesOf(row).after(row.Via, passed...)
+		one = all.joined()
+		one.uncertain = one.uncertain || len(all) > 1
+		one.courses = slices.DeleteFunc(one.courses, func(c course) bool { return c.fronts == "" || !t.asksAbout(c) })
+		t.courses[key] = one
+	}
+	if !t.affords(candidates{one}) {
+		return candidate{}
+	}
+	return one
+}
+
+// frontOf returns the pair of a rejected row's caller and its front.
+func frontOf(e *shard.Edge) shard.Pair {
+	return shard.NewPair(e.Pair.Caller(), e.Via.At(e.Via.Len()-1))
+}

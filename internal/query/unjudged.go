@@ -1,0 +1,223 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/outage"
+)
+
+// Failures that are in no outage are too few, too new or on paths that may be ghosts. They are no all-clear, so they get rows
+// with the range's counts. Invariant: such a row is never an alarm for a confirmed path, unless its flows are parked.
+
+const (
+	// An answer's calls have a background if at least backgroundFailures failed, though under 5%. A pair must then
+	// stand out from that by so many standard deviations. The usual share is never over maxUsualShare.
+	backgroundFailures, standsOut = 20, 3
+	maxUsualShare                 = 0.02
+)
+
+func isFailing(c hop.Count) bool { return c.Failed > 0 && c.Failed*100 >= c.Flows*api.FailingPercent }
+
+func mayBeListed(all, recent hop.Count) bool { return isFailing(all) || isFailing(recent) }
+
+// victimEnds has when each pair was last a victim, or 0 if it still is. A pair ends at the service, or where its calls were rejected.
+type victimEnds map[shard.Pair]hop.Window
+
+func (r *reading) victimEnds() victimEnds {
+	ends := victimEnds{}
+	for i := range r.outages {
+		o := &r.outages[i]
+		for n := range o.Victims {
+			v := &o.Victims[n]
+			if v.Behind || o.Kind == outage.Slow || o.Kind == outage.Unrelayed || !overlaps(v.Since, v.Until, r.question.From, r.question.To) {
+				continue
+			}
+			callees := []string{o.Service, cmp.Or(v.RejectedAt, o.Service)}
+			if v.Relay {
+				callees = append(callees, head(viaOf(v), 1)...)
+			}
+			for _, callee := range callees {
+				if pair := r.pairOf(v.Caller, callee); ends.has(pair) {
+					ends[pair] = laterEnd(ends[pair], v.Until)
+				} else {
+					ends[pair] = v.Until
+				}
+			}
+		}
+	}
+	return ends
+}
+
+func (ends victimEnds) has(pair shard.Pair) bool {
+	_, has := ends[pair]
+	return has
+}
+
+// A suspect is some ways of one pair, all confirmed or none, of which some calls failed.
+type suspect struct {
+	shard.Edge
+	ways       []shard.Edge
+	byRequests bool
+	// target is where the calls were meant to go from the callee, or 0.
+	target hop.ServiceID
+}
+
+// ended returns when the last outage ended that has the suspect's caller as a victim, on any part of its ways.
+func (s *suspect) ended(ends victimEnds) (until hop.Window, was bool) {
+	pairs := []shard.Pair{s.Pair}
+	if s.target != 0 {
+		pairs = append(pairs, shard.NewPair(s.Pair.Caller(), s.target))
+	}
+	for n := range s.ways {
+		for i := range s.ways[n].Via.Len() {
+			pairs = append(pairs, shard.NewPair(s.Pair.Caller(), s.ways[n].Via.At(i)))
+		}
+	}
+	until = 1
+	for _, pair := range pairs {
+		if end, has := ends[pair]; has {
+			until, was = laterEnd(until, end), true
+		}
+	}
+	return until, was
+}
+
+// addUnjudged adds the rows of the failures that are in no outage.
+func (d *drawing) addUnjudged() {
+	ends, rows := d.victimEnds(), map[shard.Edge]int{}
+	for _, byRequests := range [...]bool{false, true} {
+		suspects, all := d.suspects(byRequests)
+		suspects = slices.DeleteFunc(suspects, func(s suspect) bool {
+			until, was := s.ended(ends)
+			if was {
+				all = all.Minus(s.Count)
+			}
+			return was && (until == 0 || until > d.question.Recent || !isFailing(s.Recent))
+		})
+		stands := func(c hop.Count) bool {
+			background := all.Failed >= backgroundFailures && !isFailing(all)
+			return isFailing(c) && (!background || deviations(c.Failed, c.Flows, min(float64(all.Failed)/float64(all.Flows), maxUsualShare)) >= standsOut)
+		}
+		for i := range suspects {
+			s := &suspects[i]
+			if !stands(s.Count) && !stands(s.Recent) {
+				continue
+			}
+			f, key := d.describeSuspect(s, ends), shard.Edge{Pair: s.Pair, Relay: s.Relay, Confirmed: s.Confirmed}
+			if at, has := rows[key]; has && byRequests {
+				row := &d.verdicts.failing[at]
+				row.Logged, row.RecentRequests, row.RecentErrors, row.ByRequests = f.Logged, f.RecentRequests, f.RecentErrors, f.Errors > row.Failed
+			} else if !s.Relay || d.question.AsksCaller(s.Pair.Caller()) && d.question.AsksCallee(cmp.Or(s.target, s.Pair.Callee())) || len(f.Behind) > 0 || s.target != 0 {
+				rows[key], d.verdicts.failing = len(d.verdicts.failing), append(d.verdicts.failing, f)
+			}
+		}
+	}
+}
+
+// suspects returns those among the reading's flows or its requests, and the sum of all those calls.
+func (d *drawing) suspects(byRequests bool) (found []suspect, all hop.Count) {
+	edges, lists := d.edges, [][]shard.Edge{d.edges, d.relays, slices.DeleteFunc(slices.Clone(d.carrying), func(e shard.Edge) bool { return len(waysOf(d.relays, e.Pair)) > 0 })}
+	rejectedAt := map[shard.Pair]bool{}
+	if byRequests {
+		edges, lists = d.logs.rows(false), [][]shard.Edge{d.logs.rows(false), d.logs.rows(true)}
+	} else {
+		all, found = d.untold, d.rejectedSuspects()
+		for i := range d.rejected {
+			rejectedAt[frontOf(&d.rejected[i])] = true
+		}
+	}
+	passed := sync.OnceValue(func() map[shard.Pair]shard.Edge { return sumPassed(edges) })
+	for _, rows := range lists {
+		for len(rows) > 0 {
+			ways := leadingPair(rows)
+			rows = rows[len(ways):]
+			sure, others := sumWays(ways)
+			all = all.Plus(sure).Plus(others)
+			for confirmed, c := range [...]hop.Count{others, sure} {
+				if c.Failed == 0 || rejectedAt[ways[0].Pair] {
+					continue
+				}
+				s := suspect{Edge: shard.Edge{Pair: ways[0].Pair, Relay: ways[0].Relay, Confirmed: confirmed == 1}, byRequests: byRequests}
+				s.ways = slices.DeleteFunc(slices.Clone(ways), func(e shard.Edge) bool { return e.Confirmed != s.Confirmed })
+				if s.Counts = sumRows(s.ways); s.ways[0].Unresolved && !s.Relay { // Its calls that got through the middlebox are on other edges.
+					through := passed()[s.Pair]
+					s.Add(served(through.Counts))
+					s.Confirmed = s.Confirmed || through.Confirmed
+				}
+				found = append(found, s)
+			}
+		}
+	}
+	return found, all
+}
+
+// rejectedSuspects returns a caller's failures at each front, among its calls that got through to each target.
+func (d *drawing) rejectedSuspects() (found []suspect) {
+	places := map[shard.Way]int{}
+	for _, e := range d.rejected {
+		way := shard.Way{Pair: e.Pair, Via: e.Via, Relay: e.Relay}
+		if _, has := places[way]; !has {
+			s := suspect{Edge: shard.Edge{Pair: frontOf(&e), Relay: e.Relay}, target: e.Pair.Callee()}
+			arrived := waysOf(d.edges, e.Pair)
+			if e.Relay {
+				arrived = waysOf(d.relays, e.Pair)
+			}
+			s.Counts, s.Confirmed = served(sumRows(arrived)), slices.ContainsFunc(arrived, func(e shard.Edge) bool { return e.Confirmed })
+			places[way], found = len(found), append(found, s)
+		}
+		s := &found[places[way]]
+		s.Add(e.Counts)
+		s.ways, s.Confirmed, s.Unresolved = append(s.ways, e), s.Confirmed || e.Confirmed, s.Unresolved || e.Unresolved
+	}
+	return found
+}
+
+func (d *drawing) describeSuspect(s *suspect, ends victimEnds) (f failure) {
+	since := s.FirstFailed
+	if _, was := s.ended(ends); was {
+		since = max(since, d.question.Recent)
+	}
+	f.Failing = api.Failing{
+		Caller: d.names.Name(s.Pair.Caller()), Callee: d.names.Name(s.Pair.Callee()), Relay: s.Relay, ByRequests: s.byRequests,
+		Since: timeOf(since), LastFailed: s.LastFailed.End().UTC(), OrEarlier: s.First == since, Uncertain: s.Unresolved,
+		Confirmed: s.Confirmed, Parked: s.Parked > 0, LastKnown: !s.Confirmed && doubtOfUnconfirmed(s.ways) == lastKnown, Regions: d.merged.regionsOfPair(s.Pair),
+	}
+	f.Ongoing = (!s.Confirmed || f.Parked) && isFailing(s.Recent) && deviations(s.Recent.Failed, s.Recent.Flows, maxUsualShare) >= conclusive
+	if f.Inconclusive = !f.Ongoing; s.byRequests {
+		f.Logged, f.RecentRequests, f.RecentErrors = loggedOf(s.Count), s.Recent.Flows, s.Recent.Failed
+	} else {
+		f.Flows, f.Failed, f.RecentFlows, f.RecentFailed = s.Flows, s.Failed, s.Recent.Flows, s.Recent.Failed
+	}
+	for i := range s.ways {
+		f.passed = append(f.passed, d.via(s.ways[i].Via)...)
+	}
+	service := f.Callee
+	switch {
+	case s.target != 0:
+		service = d.names.Name(s.target)
+		f.Front, f.Targets, f.Via = true, []string{service}, d.via(s.ways[0].Via)[:s.ways[0].Via.Len()-1]
+	case !s.byRequests && !s.Confirmed:
+		f.Likely = d.likelyWays(s.ways)
+	}
+	f.Expected, _ = d.view.ExpectedFailures.Why(f.Caller, service, nil, s.LastFailed.Start())
+	if s.Relay {
+		f.Behind = d.carriedBy(s, since)
+	}
+	return f
+}
+
+// carriedBy returns the callers whose edges went on by a relay while it had failures.
+func (d *drawing) carriedBy(relay *suspect, since hop.Window) []string {
+	calls := map[string]int64{}
+	for _, e := range d.carried()[shard.NewPair(relay.Pair.Caller(), cmp.Or(relay.target, relay.Pair.Callee()))] {
+		if (e.Confirmed || e.LastKnown || !relay.Confirmed) && overlaps(since, relay.LastFailed+1, e.First, e.Last+1) {
+			calls[d.names.Name(e.Pair.Caller())] += e.Flows
+		}
+	}
+	return busiestNames(calls)
+}
