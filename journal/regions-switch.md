@@ -15,4 +15,4 @@ through the code for regions, failed in 20 of 231 cases: in a region, the page f
 
 **Choice.** The last. `serve --region`, `up --regions`, `demo --regions`, and naming or adding a region on a running
 cluster are refused, unless the node has `--unfinished-regions` or `LEASEMAP_UNFINISHED_REGIONS=1`. Retiring a region
-is always allowed. The switch goes when a region gives the verdicts that a single cluster does.
+is always allowed. The switch went once every verdict was drawn from recorded outages, which each region sends with its share.

@@ -3,7 +3,6 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/leasemap/leasemap/internal/serve/httpapi"
 	"github.com/leasemap/leasemap/internal/tools/demo"
 	"github.com/leasemap/leasemap/internal/tools/local"
 )
@@ -28,9 +27,6 @@ Ctrl-C stops the nodes and deletes their data.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if regions {
-				if !regionsAllowed(false) {
-					return httpapi.ErrRegionsOff
-				}
 				return demo.RunRegions(cmd.Context(), port, cmd.OutOrStdout())
 			}
 			return demo.Run(cmd.Context(), port, cmd.OutOrStdout())

@@ -34,7 +34,7 @@ type serveOptions struct {
 	data, listen, peerListen, advertise, credentials string
 	awaitLeases, awaitFlows                          string
 	region, regionRanges                             string
-	create, insecure, unfinishedRegions              bool
+	create, insecure                                 bool
 	node                                             node.Config
 	signIn                                           signInFlags
 }
@@ -77,7 +77,6 @@ A node that listens anywhere but on loopback needs --credentials, which
 	f.StringVar(&o.awaitFlows, "await-flows", "", "probes that a new or restored cluster waits for, as `NAME,...` or @FILE")
 	f.StringVar(&o.region, "region", "", "the `NAME` of a new cluster as a region")
 	f.StringVar(&o.regionRanges, "region-ranges", "", "that region's addresses, as `RANGE,...`")
-	addRegionSwitch(f, &o.unfinishedRegions)
 	o.signIn.register(f)
 	addSettingFlags(f, &o.node.Settings)
 	_ = cmd.MarkFlagRequired("data")
@@ -90,9 +89,6 @@ func (o *serveOptions) serve(ctx context.Context) (err error) {
 	}
 	if o.node.Region, err = seedRegion(o.region, o.regionRanges); err != nil {
 		return err
-	}
-	if o.node.Region != nil && !regionsAllowed(o.unfinishedRegions) {
-		return httpapi.ErrRegionsOff
 	}
 	if o.node.Replica.Zone, err = zoneOf(o.node.Replica.Zone); err != nil {
 		return fmt.Errorf("--zone: %w", err)
@@ -173,7 +169,7 @@ func (o *serveOptions) serve(ctx context.Context) (err error) {
 	n.AskRegionsWith(fleet.AskProbes)
 	server := httpapi.NewServer(httpapi.New(httpapi.Config{
 		Node: n, Host: n.Host(), Credentials: credentials, SignIn: signIn, Log: log, PeerChain: network.PeerChain, Fleet: fleet, Refusals: &refusals,
-		Stream: streams, Shed: streams.Shed, Backup: backup.Handler(n), Hosts: []string{host}, Stopped: ctx.Done(), AllowRegions: regionsAllowed(o.unfinishedRegions),
+		Stream: streams, Shed: streams.Shed, Backup: backup.Handler(n), Hosts: []string{host}, Stopped: ctx.Done(),
 		Counters: func() (counters []metrics.Counter) {
 			for _, total := range n.Totals() {
 				counters = append(counters, metrics.Counter(total))

@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/leasemap/leasemap/internal/serve/httpapi"
 	"github.com/leasemap/leasemap/internal/tools/local"
 )
 
@@ -54,9 +53,6 @@ the ports from port+200i.`,
 		}
 		if err != nil {
 			return err
-		}
-		if regions+options.Settings["region"] != "" && !regionsAllowed(options.Settings[regionSwitchFlag] == "true") {
-			return httpapi.ErrRegionsOff
 		}
 		if len(fleet) > 0 {
 			return upRegions(ctx, cmd.OutOrStdout(), options, fleet)

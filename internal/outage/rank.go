@@ -22,6 +22,8 @@ type Ranked struct {
 	// CountedBy is the region that has judged it, and Imported means that only an import shows it.
 	CountedBy string
 	Imported  bool
+	// Role is that of its service.
+	Role hop.Role
 	// Root means that no other outage explains it. CausedBy has, in order, the services of those that do.
 	Critical, Root bool
 	CausedBy       []string
@@ -129,14 +131,16 @@ func findCauses(outages []Ranked, expected func(string, Victim) bool) map[int][]
 	for i := range outages {
 		o := &outages[i]
 		for _, v := range o.Victims {
-			// A service that is ready gets nothing from a middlebox that is down, and is not the cause of that.
-			if o.Kind == Unrelayed && !o.Unready {
-				for _, cause := range outagesOf(byService, v.Via) {
-					link(cause, i)
+			for _, box := range outagesOf(byService, v.Via) {
+				switch other := &outages[box]; {
+				case o.Kind == Refused && o.Unready && other.Role == hop.Proxy, o.Kind == Errors && other.Kind == Errors:
+					link(i, box) // A proxy refuses calls for a backend that is gone, and any middlebox returns its backend's errors.
+				case o.Kind == Refused && other.Service == v.RejectedAt, o.Kind == Unrelayed && !o.Unready:
+					link(box, i) // A service gets nothing from a middlebox that is down, and is not the cause of that.
 				}
-				if !v.Behind {
-					continue
-				}
+			}
+			if o.Kind == Unrelayed && !o.Unready && !v.Behind {
+				continue
 			}
 			for _, effect := range byService[v.Caller] {
 				if lastsFor(v.Until, &outages[effect]) && !expected(o.Service, v) {

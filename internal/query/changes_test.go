@@ -32,7 +32,7 @@ func changesOf(t *testing.T, n *querytest.Node, f Filter) *api.ChangesAnswer {
 }
 
 // verdicts names each change. "?" marks a doubtful one, and "??" one that only open windows show.
-func verdicts(a *api.ChangesAnswer) []string {
+func changesIn(a *api.ChangesAnswer) []string {
 	var lines []string
 	for i, list := range [][]api.Change{a.New, a.Vanished, a.Changed, a.Doubtful.New, a.Doubtful.Vanished, a.Doubtful.Changed} {
 		for _, c := range list {
@@ -73,7 +73,7 @@ func TestOnlyChangesThatLateLeasesCannotUndoAreSure(t *testing.T) {
 	steady(n, "dip", 300, 100, 6, 0)
 	for _, f := range lastFiveMinutes {
 		a := changesOf(t, n, f)
-		want(t, verdicts(a), "[dip:down?? fall:down? ghost:new?? gone:gone? new:new spike:up?? surge:up]")
+		want(t, changesIn(a), "[dip:down?? fall:down? ghost:new?? gone:gone? new:new spike:up?? surge:up]")
 		want(t, []int{a.TotalNew, a.TotalVanished, a.TotalChanged, a.Doubtful.TotalNew, a.Doubtful.TotalVanished, a.Doubtful.TotalChanged}, "[1 0 1 1 1 3]")
 	}
 	want(t, changesOf(t, n, Filter{Callee: "checkout", Limit: 1}).Doubtful.Changed[0].Caller, "fall")
@@ -82,7 +82,7 @@ func TestOnlyChangesThatLateLeasesCannotUndoAreSure(t *testing.T) {
 	for i := range n.Parts {
 		n.Parts[i].Settled = ago(0)
 	}
-	want(t, verdicts(changesOf(t, n, Filter{})), "[dip:down fall:down ghost:new gone:gone new:new spike:up surge:up]")
+	want(t, changesIn(changesOf(t, n, Filter{})), "[dip:down fall:down ghost:new gone:gone new:new spike:up surge:up]")
 }
 
 func TestNoMoveAmongOpenWindowsUndoesASureChange(t *testing.T) {
@@ -93,13 +93,13 @@ func TestNoMoveAmongOpenWindowsUndoesASureChange(t *testing.T) {
 			n.Add(0, ago(1+r.IntN(400)), 1+r.Int64N(1<<r.IntN(10)), callers[r.IntN(4)], "checkout")
 		}
 		f := Filter{Callee: "checkout", Range: Range{From: ago(40 + r.IntN(200)).UTC(), To: ago(r.IntN(2) * 30).UTC()}}
-		before := verdicts(changesOf(t, n, f))
+		before := changesIn(changesOf(t, n, f))
 		for i := range n.Parts[0].Rows {
 			if row := &n.Parts[0].Rows[i]; row.First >= n.Control.SettledBefore.Window() {
 				*row = *newShop().Add(0, row.First.Start(), row.Flows, callers[r.IntN(4)], "checkout")
 			}
 		}
-		after := verdicts(changesOf(t, n, f))
+		after := changesIn(changesOf(t, n, f))
 		for _, change := range before {
 			if strings.Contains(change, "?") {
 				continue
@@ -123,13 +123,13 @@ func TestComparisonUsesOnlyWatchedTime(t *testing.T) {
 	n.Add(0, ago(200), 1, "search", "checkout") // It may call only every few minutes.
 	for _, f := range lastFiveMinutes {
 		a := changesOf(t, n, f)
-		want(t, []any{verdicts(a), codes(a.Warnings), a.WatchedSeconds, a.BaseWatchedSeconds}, "[[search:new?? web:new] [not_observed] 299 60]")
+		want(t, []any{changesIn(a), codes(a.Warnings), a.WatchedSeconds, a.BaseWatchedSeconds}, "[[search:new?? web:new] [not_observed] 299 60]")
 	}
 
 	a := changesOf(t, n, Filter{Range: Range{From: ago(360).UTC()}})
-	want(t, []any{verdicts(a), codes(a.Warnings)}, "[[] [not_observed empty_base]]")
+	want(t, []any{changesIn(a), codes(a.Warnings)}, "[[] [not_observed empty_base]]")
 	a = changesOf(t, n, Filter{Range: Range{From: ago(0).UTC(), To: ago(-300).UTC()}})
-	want(t, []any{verdicts(a), codes(a.Warnings)}, "[[] [not_observed]]")
+	want(t, []any{changesIn(a), codes(a.Warnings)}, "[[] [not_observed]]")
 }
 
 func TestProbesStartingUpAreNoSurge(t *testing.T) {
@@ -138,7 +138,7 @@ func TestProbesStartingUpAreNoSurge(t *testing.T) {
 	n.Add(0, ago(311), 1, "cart", "checkout")
 	n.Add(0, ago(305), 80, "cart", "checkout")
 	steady(n, "cart", 300, 0, 100, 0)
-	want(t, verdicts(changesOf(t, n, Filter{})), "[]")
+	want(t, changesIn(changesOf(t, n, Filter{})), "[]")
 }
 
 func TestVictimsRetriesAreFailingAndNoSurge(t *testing.T) {
@@ -148,7 +148,7 @@ func TestVictimsRetriesAreFailingAndNoSurge(t *testing.T) {
 	steady(n, "web", 600, 0, 100, 1)
 	for _, f := range lastFiveMinutes {
 		a := changesOf(t, n, f)
-		want(t, []any{verdicts(a), showFailing(a.Failing), a.TotalFailing}, fmt.Sprint([]any{"[]", "[cart:9600/9660 since 240]", 1}))
+		want(t, []any{changesIn(a), showFailing(a.Failing), a.TotalFailing}, fmt.Sprint([]any{"[]", "[cart:9600/9660 since 240]", 1}))
 	}
 }
 

@@ -14,7 +14,7 @@ func TestADoublingThatChanceCouldGiveIsNotSure(t *testing.T) {
 		n.Add(0, ago(600), flows[0], caller, "checkout")
 		n.Add(0, ago(300), flows[1], caller, "checkout")
 	}
-	want(t, verdicts(changesOf(t, n, Filter{Callee: "checkout", Range: settledRange})), "[cart:up? web:up]")
+	want(t, changesIn(changesOf(t, n, Filter{Callee: "checkout", Range: settledRange})), "[cart:up? web:up]")
 }
 
 func TestAProxysOldCallerIsNotNewOnceItStopsRelaying(t *testing.T) {
@@ -23,7 +23,7 @@ func TestAProxysOldCallerIsNotNewOnceItStopsRelaying(t *testing.T) {
 	n.Add(0, ago(600), 10, "cart", "lb", "checkout")
 	n.Add(0, ago(300), 10, "cart", "lb").Unresolved = true
 	n.Add(0, ago(300), 10, "web", "lb").Unresolved = true
-	want(t, verdicts(changesOf(t, n, Filter{Callee: "lb", Range: settledRange})), "[cart:gone web:new]")
+	want(t, changesIn(changesOf(t, n, Filter{Callee: "lb", Range: settledRange})), "[cart:gone web:new]")
 }
 
 func TestAComparisonShowsWhereAProxysCallersWent(t *testing.T) {
@@ -47,7 +47,7 @@ func TestAComparisonShowsWhereAProxysCallersWent(t *testing.T) {
 				relayed(n, 300, 1, "lb", "search")
 			}
 			c.filter.Range = settledRange
-			want(t, verdicts(changesOf(t, n, c.filter)), "[cart:gone cart:new]")
+			want(t, changesIn(changesOf(t, n, c.filter)), "[cart:gone cart:new]")
 		})
 	}
 }

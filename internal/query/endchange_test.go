@@ -27,7 +27,7 @@ func TestACallerThatStopsIsAChangeWithinHalfAMinute(t *testing.T) {
 			n.Add(0, ago(at), 200, [][]string{{"cart", "checkout"}, {"cart", "gw", "checkout"}}[at/50%2]...)
 		}
 		for _, f := range lastFiveMinutes {
-			want(t, []any{silence, verdicts(changesOf(t, n, f))}, fmt.Sprint([]any{silence, due}))
+			want(t, []any{silence, changesIn(changesOf(t, n, f))}, fmt.Sprint([]any{silence, due}))
 		}
 	}
 }
@@ -47,7 +47,7 @@ func TestAFinalRangeHasTheChangesAtItsEnd(t *testing.T) {
 		for _, f := range lastFiveMinutes {
 			f.Range = Range{To: ago(200).UTC(), Since: time.Duration(seconds) * time.Second}
 			a := changesOf(t, n, f)
-			want(t, [][]string{verdicts(a), endRates(a)}, "["+due+" [falls:3 stops:0 surges:90]]")
+			want(t, [][]string{changesIn(a), endRates(a)}, "["+due+" [falls:3 stops:0 surges:90]]")
 		}
 	}
 }

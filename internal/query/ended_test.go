@@ -81,7 +81,7 @@ func TestAMiddleboxsRadiusAndChangesHaveAllItsCalls(t *testing.T) {
 	f := Filter{Callee: "gw", Range: Range{To: ago(120).UTC()}}
 	d := blastOf(t, n, f).Confirmed[0]
 	want(t, []int64{d.Flows, d.Failed}, "[300 30]")
-	want(t, verdicts(changesOf(t, n, Filter{Caller: "gw", Range: f.Range})), "[gw:gone]")
+	want(t, changesIn(changesOf(t, n, Filter{Caller: "gw", Range: f.Range})), "[gw:gone]")
 }
 
 func TestADeeperRadiusKeepsARejectedCallerThatHasGivenUp(t *testing.T) {

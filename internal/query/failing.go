@@ -70,6 +70,8 @@ type drawing struct {
 	through [2]map[shard.Pair][]shard.Edge
 	// wentThrough has such pairs of the quiet callers.
 	wentThrough map[shard.Pair]bool
+	// refused counts, by such a pair, the failures at the middlebox that are in the outages of services beyond it.
+	refused map[shard.Pair]int64
 	// carried returns the edges that go on by each relay.
 	carried func() map[shard.Pair][]*shard.Edge
 }
@@ -80,7 +82,7 @@ func (r *reading) drawVerdicts(edges, relays []shard.Edge, stopped []*stops) {
 		return
 	}
 	r.names = r.names.Again() // The judge may know later ones.
-	d := &drawing{reading: r, edges: edges, relays: relays, wentThrough: map[shard.Pair]bool{}}
+	d := &drawing{reading: r, edges: edges, relays: relays, wentThrough: map[shard.Pair]bool{}, refused: r.sumRefused()}
 	d.carried = sync.OnceValue(func() map[shard.Pair][]*shard.Edge {
 		carried := map[shard.Pair][]*shard.Edge{}
 		for n := range edges {
@@ -116,7 +118,7 @@ func (r *reading) drawVerdicts(edges, relays []shard.Edge, stopped []*stops) {
 		d.warnOfMiddlebox(in, stopped)
 	}
 	d.addUnjudged()
-	if n := len(r.verdicts.warnings); n > 2*namedSources {
+	if r.verdicts.warnings = distinct(r.verdicts.warnings); len(r.verdicts.warnings) > 2*namedSources {
 		r.verdicts.warnings = r.verdicts.warnings[:2*namedSources]
 		r.verdicts.warnings.add(api.WarnNotRelayed, "Middleboxes have more outages like these. Ask for the outages to see them all.")
 	}
@@ -124,6 +126,22 @@ func (r *reading) drawVerdicts(edges, relays []shard.Edge, stopped []*stops) {
 		r.verdicts.warnings.add(api.WarnTargetUnknown, "Some calls failed at a front whose port or route is in doubt, so they may have been meant for another service. "+
 			"Those rows are marked uncertain. A front's port is known only if its lease has the role front.")
 	}
+}
+
+func (r *reading) sumRefused() map[shard.Pair]int64 {
+	refused := map[shard.Pair]int64{}
+	for i := range r.outages {
+		for n := 0; r.outages[i].Kind == outage.Refused && n < len(r.outages[i].Victims); n++ {
+			v := &r.outages[i].Victims[n]
+			refused[r.pairOf(v.Caller, v.RejectedAt)] += v.Bad
+		}
+	}
+	return refused
+}
+
+// isToldBeyond reports whether a victim of a middlebox has rows for the services that its calls were meant for, with nearly all its failures.
+func (d *drawing) isToldBeyond(o *outage.Record, v *outage.Victim) bool {
+	return v.Bad > 0 && !v.Relay && !isFailing(hop.Count{Flows: v.Bad, Failed: v.Bad - d.refused[d.pairOf(v.Caller, o.Service)]})
 }
 
 func byMiddlebox(edges []shard.Edge) map[shard.Pair][]shard.Edge {
@@ -166,7 +184,7 @@ func (d *drawing) addVictims(records []*outage.Ranked, id string) {
 		}
 		o := records[max(0, slices.IndexFunc(records, func(o *outage.Ranked) bool { return laterEnd(v.Until, o.Until) == o.Until }))]
 		behind, calls := d.behind(records, &v.Victim)
-		if len(behind) == 0 && (!d.asksCaller(&v.Victim) || !d.picks(&o.Record, &v.Victim)) {
+		if len(behind) == 0 && (!d.asksCaller(&v.Victim) || !d.picks(&o.Record, &v.Victim) || v.requests.Bad == 0 && d.isToldBeyond(&o.Record, &v.Victim)) {
 			continue
 		}
 		row := d.describeVictim(&o.Record, &v)
@@ -226,7 +244,10 @@ func (d *drawing) describeVictim(o *outage.Record, v *victim) api.Failing {
 	if v.Relay && at == "" && len(row.Via) > 0 {
 		at = row.Via[0]
 	}
-	if at != "" && at != o.Service {
+	ways, logged := d.waysOfVictim(o, &v.Victim)
+	// Refusals at a middlebox that was followed are on the edge to the service.
+	onEdge := !v.Relay && slices.Contains(row.Via, at) && slices.ContainsFunc(ways, func(e shard.Edge) bool { return e.Failed > 0 })
+	if at != "" && at != o.Service && !onEdge {
 		rest := []string{at, o.Service}
 		if i := slices.Index(row.Via, at); i >= 0 {
 			row.Via, rest = row.Via[:i], append(slices.Clone(row.Via[i:]), o.Service)
@@ -238,13 +259,12 @@ func (d *drawing) describeVictim(o *outage.Record, v *victim) api.Failing {
 	if d.merged != nil {
 		row.Regions = []api.RegionFlows{{Caller: v.Region, Callee: o.Region, Flows: row.Flows, Failed: row.Failed}}
 	}
-	d.addRange(&row, o, v)
+	d.addRange(&row, v, ways, logged)
 	return row
 }
 
 // addRange gives a victim's row what only the range's counts show.
-func (d *drawing) addRange(row *api.Failing, o *outage.Record, v *victim) {
-	ways, logged := d.waysOfVictim(o, &v.Victim)
+func (d *drawing) addRange(row *api.Failing, v *victim, ways, logged []shard.Edge) {
 	flows, requests := sumRows(ways), sumRows(logged)
 	judged := &flows
 	if row.ByRequests {
@@ -258,14 +278,6 @@ func (d *drawing) addRange(row *api.Failing, o *outage.Record, v *victim) {
 	}
 	row.RecentFlows, row.RecentFailed, row.RecentRequests, row.RecentErrors = flows.Recent.Flows, flows.Recent.Failed, requests.Recent.Flows, requests.Recent.Failed
 	row.Brief, row.Parked = !row.Ongoing && judged.Flows > 0 && !isFailing(judged.Count), flows.Parked+requests.Parked > 0
-	// A way that ends at a front or a middlebox is new with the outage, however well its caller is known.
-	all := slices.Concat(ways, logged)
-	if !row.Front && !o.Released && len(all) > 0 && !slices.ContainsFunc(all, func(e shard.Edge) bool { return e.Confirmed || e.Unresolved }) {
-		row.Confirmed, row.LastKnown = false, doubtOfUnconfirmed(all) == lastKnown
-		if len(ways) > 0 {
-			row.Likely = d.likelyWays(ways)
-		}
-	}
 }
 
 // waysOfVictim returns the reading's rows of a victim's flows, and of its requests.
@@ -346,7 +358,7 @@ func (d *drawing) warnOfMiddlebox(in *incident, stopped []*stops) {
 	relays := slices.ContainsFunc(stopped, func(s *stops) bool { return s.at == id })
 	if in.has(func(o *outage.Ranked) bool {
 		return o.Kind != outage.Unrelayed && slices.ContainsFunc(o.Victims, func(v outage.Victim) bool {
-			return d.asksCaller(&v) && (relays || d.wentThrough[d.pairOf(v.Caller, o.Service)])
+			return d.asksCaller(&v) && !d.isToldBeyond(&o.Record, &v) && (relays || d.wentThrough[d.pairOf(v.Caller, o.Service)])
 		})
 	}) {
 		d.verdicts.warnings.add(api.WarnTargetUnknown, "Calls have failed at %s since %s. It has relayed to this service, so they may have been meant for it. Ask about %[1]s.",

@@ -134,7 +134,7 @@ func compareIncidents(a, b *incident) int {
 
 var (
 	outageKinds = [...]api.OutageKind{
-		outage.FailedFlows: api.OutageFailing, outage.ClosedPort: api.OutageFailing, outage.Errors: api.OutageFailing,
+		outage.FailedFlows: api.OutageFailing, outage.ClosedPort: api.OutageFailing, outage.Errors: api.OutageFailing, outage.Refused: api.OutageFailing,
 		outage.Slow: api.OutageSlow, outage.Unrelayed: api.OutageUnrelayed,
 	}
 	excuses = [...]api.Excuse{outage.CallerLeft: api.ExcuseCallerLeft, outage.ProbeStopped: api.ExcuseProbeStopped, outage.SkipsWindows: api.ExcuseSkipsWindows}

@@ -34,7 +34,7 @@ func (e *Engine) readJudged(p plan, done func(*reading)) {
 	}
 	var view *judge.View
 	q := &p.question
-	need := judge.Need{Settled: min(q.Settled, q.To), Final: min(q.Final, q.To)}
+	need := judge.Need{AsOf: p.now.Add(-maxJudgeAge), Settled: min(q.Settled, q.To), Final: min(q.Final, q.To)}
 	e.gather(1, func(_ int, finish func()) {
 		e.cfg.Node.Outages(need, func(v *judge.View) {
 			view = v
@@ -61,8 +61,12 @@ func (e *Engine) readJudged(p plan, done func(*reading)) {
 	})
 }
 
-// maxJudgeLag is the window that may settle between two of the judge's runs. It has been judged while it was open.
-const maxJudgeLag = 1
+const (
+	// maxJudgeLag is the window that may settle between two of the judge's runs. It has been judged while it was open.
+	maxJudgeLag = 1
+	// maxJudgeAge is how old a view may be before a question waits for a newer one. Flows take up to 0.7 s to reach the shards.
+	maxJudgeAge = 1500 * time.Millisecond
+)
 
 func (r *reading) recordsOf(view *judge.View) (found []outage.Ranked) {
 	s := cmp.Or(r.selection, &Selection{From: r.question.From, To: r.question.To})
@@ -74,9 +78,17 @@ func (r *reading) recordsOf(view *judge.View) (found []outage.Ranked) {
 		}
 	}
 	for _, record := range records {
-		found = append(found, outage.Ranked{Record: record, Imported: r.isImported(&record)})
+		found = append(found, outage.Ranked{Record: record, Imported: r.isImported(&record), Role: r.roleIn(&record)})
 	}
 	return found
+}
+
+// roleIn returns that of an outage's service as it began. The plan is one region's own.
+func (p *plan) roleIn(o *outage.Record) hop.Role {
+	if id, known := p.idOf(p.view.Regions.StoredName(o.Region, o.Service)); known {
+		return p.table.MiddleboxRoutes(o.Since).Role(id)
+	}
+	return hop.Plain
 }
 
 // isImported reports whether an outage goes on only because an import ends within it.

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
@@ -81,8 +80,7 @@ func (s *sharer) addOutages(r *reading) {
 		})
 	}
 	for _, o := range r.outages {
-		id, known := r.idOf(s.regions.StoredName(cmp.Or(o.Region, s.regions.Name), o.Service))
-		whole := known && r.roleOf(id) != hop.Plain || asked(s.req.Callees, o.Service)
+		whole := o.Role != hop.Plain || asked(s.req.Callees, o.Service)
 		o.Victims = slices.DeleteFunc(slices.Clone(o.Victims), func(v outage.Victim) bool {
 			via := viaOf(&v)
 			return !v.Relay && !asked(s.req.Callers, append(via, v.Caller)...) || !whole && !asked(s.req.Callees, append(via, v.RejectedAt, v.Caller)...)

@@ -69,7 +69,7 @@ func TestErrorsFromAMiddleboxWithNoLogAreOfUnknownOrigin(t *testing.T) {
 		}
 		var roots, rows []string
 		for _, s := range answer(c.cluster, func(e *query.Engine, done func(*api.FailingAnswer, *api.Error)) { e.Failing(query.Filter{}, done) }).Services {
-			roots = append(roots, s.Service+doubt[s.OrBeyond])
+			roots = append(roots, s.Service)
 		}
 		a, whole := c.edges(query.Filter{Callee: "pay"}), c.edges(query.Filter{})
 		for _, f := range a.Failing {

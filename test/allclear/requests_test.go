@@ -455,7 +455,7 @@ func TestLogsShowThatFailedHealthChecksHurtNobody(t *testing.T) {
 	s.spareDead = true
 	s.Run(25 * time.Second)
 	s.wantVictims(query.Filter{Callee: "checkout"})
-	if rows := s.edges(query.Filter{Callee: "checkout"}).Failing; len(rows) != 1 || !rows[0].Served {
+	if rows := s.edges(query.Filter{Callee: "checkout"}).Failing; len(rows) != 1 || !rows[0].Spared {
 		t.Errorf("the failed checks are listed as %+v", rows)
 	}
 	s.serve = func(r *api.Request) { r.Status = 0 }

@@ -32,9 +32,6 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(dir)
-	if err := os.Setenv("LEASEMAP_UNFINISHED_REGIONS", "1"); err != nil {
-		panic(err)
-	}
 	program = sync.OnceValue(func() string { return must(programtest.Build(dir)) })
 	m.Run()
 }

@@ -251,9 +251,11 @@ func TestOnlyCallersThatARouteTiesToAProxysBackendAreSurelyInItsRadius(t *testin
 		}
 	}
 	for _, question := range [][]string{{"callee", c.name("app")}, {"caller", c.name("tv")}, nil} {
-		marked := slices.DeleteFunc(lastMinutes[api.EdgesAnswer](v, "edges", settledEnd, question...).Edges, func(e api.Edge) bool { return !e.Unrouted })
-		if len(marked) != 1 || marked[0].Caller != c.name("tv") {
-			t.Errorf("%v has %+v as unrouted", question, marked)
+		followed := slices.DeleteFunc(lastMinutes[api.EdgesAnswer](v, "edges", settledEnd, question...).Edges, func(e api.Edge) bool {
+			return !slices.Contains(e.Via, c.name("lb")) || e.Caller != c.name("tv")
+		})
+		if len(followed) > 0 {
+			t.Errorf("%v has %+v, by a port with no route", question, followed)
 		}
 	}
 }

@@ -48,7 +48,7 @@ func playRegions(o options) (err error) {
 		return errors.New("-regions needs two or more and -pass-over, and takes no -isolate, -load or -nodes; -streamed and -heavy give it load")
 	}
 	chosen, err := chooseRegionFaults(o.faultNames, o.Regions)
-	if err = errors.Join(err, os.Setenv("LEASEMAP_UNFINISHED_REGIONS", "1"), os.Mkdir(o.dir, 0o755)); err != nil {
+	if err = errors.Join(err, os.Mkdir(o.dir, 0o755)); err != nil {
 		return err
 	}
 	record, err := newRecorder(o.recordFile)

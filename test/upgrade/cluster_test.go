@@ -28,9 +28,6 @@ func TestMain(m *testing.M) {
 	if status, ran := runIsolated(); ran {
 		os.Exit(status)
 	}
-	if err := os.Setenv("LEASEMAP_UNFINISHED_REGIONS", "1"); err != nil {
-		panic(err)
-	}
 	dir := must(os.MkdirTemp("", "leasemap-upgrade"))
 	defer os.RemoveAll(dir)
 	today = sync.OnceValue(func() string { return must(programtest.Build(dir)) })

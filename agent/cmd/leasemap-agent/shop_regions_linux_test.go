@@ -19,7 +19,7 @@ import (
 func openRegion(t *testing.T, backbone rig.Bridge, name string, number int) *shop {
 	machine := fmt.Sprintf("192.168.%d.1", number)
 	in := &site{t: t, router: backbone.Join(machine), probeDir: t.TempDir(), agent: rig.Build(t, "agent", "leasemap-agent")}
-	in.Cluster = rig.StartCluster(t, "--unfinished-regions", "--region", name, "--region-ranges", fmt.Sprintf("10.%d.0.0/16,192.168.%[1]d.0/24", number))
+	in.Cluster = rig.StartCluster(t, "--region", name, "--region-ranges", fmt.Sprintf("10.%d.0.0/16,192.168.%[1]d.0/24", number))
 	s := &shop{site: in, fault: "shop", number: number, machines: map[string]*rig.Machine{}}
 	s.router.Run(fmt.Sprintf("ip route add 10.%d.0.0/16 via 192.168.%[1]d.1", 3-number))
 	s.start("static", "--dir", t.TempDir(), s.configure(s.build()+machine+" node:"+name+"\n"))

@@ -25,7 +25,7 @@ var incidentMetrics = map[string]struct{ rules, alert string }{
 func TestPrometheusAlertsOnASilentSourceAndALostRegion(t *testing.T) {
 	t.Parallel()
 	rig.Need(t, "prometheus")
-	east, west, program := rig.StartCluster(t, "--unfinished-regions"), rig.StartCluster(t, "--unfinished-regions"), rig.Build(t, ".", "leasemap")
+	east, west, program := rig.StartCluster(t), rig.StartCluster(t), rig.Build(t, ".", "leasemap")
 	began := time.Now().Add(-10 * time.Minute)
 	cart, db := netip.MustParseAddr("10.0.1.2"), netip.MustParseAddr("10.0.0.1")
 	lease := func(source string, address netip.Addr, service string, complete time.Time) *client.LeaseSource {

@@ -37,7 +37,7 @@ type Node struct {
 	Sources  []api.Source
 	Raw      join.Samples
 	Verdicts character.Verdicts
-	// Records are the judge's. It has got as far as Judged says or, if that is nil, as far as any question needs.
+	// Records, unless nil, are the judge's. It has got as far as Judged says or, if that is nil, as far as any question needs.
 	Records []outage.Record
 	Judged  *judge.Need
 	// Starting makes KnowsProbes false.
@@ -157,36 +157,12 @@ func (*Node) HoldsShard(int) bool { return true }
 // ReadShard implements query.Node.
 func (n *Node) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
 	s := n.Parts[i]
-	if q.Kind == shard.Backends {
-		done(shard.Part{Settled: min(q.Settled, s.Settled.Window()), Final: min(q.Final, s.Final.Window()), Habits: n.backends(q)}, s.Down)
-		return
-	}
 	s.Rows = slices.Clone(s.Rows)
 	for i := range s.Rows {
 		n.complete(&s.Rows[i])
 		n.followRelay(&s.Rows[i])
 	}
 	done(s.read(q), s.Down)
-}
-
-// backends returns the hops that proxies made, in any shard. Those of open windows count if the proxy has no others.
-func (n *Node) backends(q shard.Question) (hops []collapse.Habit) {
-	settled := map[hop.Party]bool{}
-	for _, open := range []bool{false, true} {
-		for _, s := range n.Parts {
-			for _, row := range s.Rows {
-				if !row.Relay || row.Late || row.First >= q.To || open != (row.First >= q.Settled) {
-					continue
-				}
-				n.complete(&row)
-				h := collapse.Habit{Hop: row.firstHop}
-				if h.Hop.Evidence() && row.Pair.Callee() != hop.Unattributed && !slices.Contains(hops, h) && (!open || !settled[h.Hop.Caller()]) {
-					hops, settled[h.Hop.Caller()] = append(hops, h), !open
-				}
-			}
-		}
-	}
-	return hops
 }
 
 // complete gives a row the roles of its ends, and a Target that stops at its callee.
@@ -225,14 +201,6 @@ func (n *Node) followRelay(row *Row) {
 	if len(hops) > 0 {
 		row.Target = sum.Paths[0].Target
 	}
-}
-
-// Outages implements query.Node.
-func (n *Node) Outages(need judge.Need, done func(*judge.View)) {
-	if need.AsOf = hop.Forever; n.Judged != nil {
-		need = *n.Judged
-	}
-	done(judge.NewView(need, n.Records))
 }
 
 // Sample implements query.Node.

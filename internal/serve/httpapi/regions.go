@@ -16,9 +16,6 @@ import (
 
 var errNoFleet = api.Errorf(api.CodeUnavailable, "this node was started without a way to other regions")
 
-// ErrRegionsOff refuses to make a cluster a region, or to join it to one.
-var ErrRegionsOff = api.Errorf(api.CodeInvalid, "regions are switched off in this release, since a region would miss some outages that a single cluster reports; run one cluster for the whole fleet")
-
 // regionRoutes returns those that operators use, and those that other regions do.
 func (s *server) regionRoutes() []*route {
 	// A question keeps its own slot while it waits for other regions, so their requests must never wait for that slot.
@@ -114,10 +111,7 @@ func (s *server) addRegions(status *api.Status) {
 
 func (s *server) postRegion(_ http.ResponseWriter, r *http.Request, b *body) reply {
 	c, refusal := decodeOrder[api.RegionChange](b)
-	switch {
-	case refusal == nil && !s.AllowRegions && c.Action != api.RetireRegion:
-		refusal = ErrRegionsOff
-	case s.Fleet == nil:
+	if s.Fleet == nil {
 		refusal = errNoFleet
 	}
 	if refusal = cmp.Or(refusal, s.checkFresh(r.Context())); refusal != nil {

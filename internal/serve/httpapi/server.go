@@ -76,8 +76,6 @@ type Config struct {
 	Hosts []string
 	// Fleet, unless nil, is the way to other regions.
 	Fleet *region.Fleet
-	// AllowRegions lets an operator name this region and add others. See [ErrRegionsOff].
-	AllowRegions bool
 	// Stream serves wire.StreamPath.
 	Stream http.Handler
 	// Backup serves api.BackupPath.

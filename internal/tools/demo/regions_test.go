@@ -34,7 +34,6 @@ func (t *transcript) String() string {
 }
 
 func TestACutHidesTheOtherRegionUntilItHeals(t *testing.T) {
-	t.Setenv("LEASEMAP_UNFINISHED_REGIONS", "1")
 	slowtest.SkipIfShort(t)
 	binary, err := programtest.Build(t.TempDir())
 	if err != nil {

@@ -133,8 +133,6 @@ func parkedState(state string, lastKnown bool, parked, flows int64) string {
 // edgeNote says where an edge ends, if that is not at the expected service or is not known.
 func edgeNote(e api.Edge, expected string) string {
 	switch {
-	case e.Unrouted:
-		return "unrouted: perhaps only for " + e.Via[0] + " itself, and not for " + e.Callee
 	case e.Callee != expected:
 		return "passes through to " + e.Callee
 	case e.Unresolved:

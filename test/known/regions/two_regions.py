@@ -15,7 +15,6 @@ import urllib.request
 from typing import Any
 
 BIN, EAST, CONTROL = os.environ["LEASEMAP"], int(os.environ.get("PORT", "26000")), os.environ.get("CONTROL") == "1"
-os.environ["LEASEMAP_UNFINISHED_REGIONS"] = "1"
 WEST, START = EAST + 200, int(time.time()) // 10 * 10 - 3600
 
 

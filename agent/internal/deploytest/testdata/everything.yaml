@@ -8,7 +8,7 @@ tls:
   bundle: leasemap-ca
 signIn: { issuer: "https://id.invalid", readGroups: [oncall, developers], adminGroups: [sre] }
 nodes:
-  flags: { unfinished-regions: true, region: east, region-ranges: [10.0.0.0/10, 10.64.0.0/16], disk-budget: 4000000000 }
+  flags: { region: east, region-ranges: [10.0.0.0/10, 10.64.0.0/16], disk-budget: 4000000000 }
 leases:
   flags: { delay: 2s }
 static:

@@ -1,0 +1,103 @@
+package querytest
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/history"
+	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/outage"
+	"github.com/leasemap/leasemap/internal/outage/judge"
+	"github.com/leasemap/leasemap/internal/outage/observe"
+)
+
+// Outages implements query.Node. Unless the node has Records, the real judge runs over all its rows.
+func (n *Node) Outages(need judge.Need, done func(*judge.View)) {
+	if need.AsOf = hop.Forever; n.Judged != nil {
+		need = *n.Judged
+	}
+	records := n.Records
+	if records == nil {
+		records = n.judge()
+	}
+	done(judge.NewView(need, records))
+}
+
+func (n *Node) judge() (records []outage.Record) {
+	source := windowSource{n, map[hop.Window]*shard.WindowRows{}}
+	troubled := false
+	for _, s := range n.Parts {
+		troubled = troubled || slices.ContainsFunc(s.Rows, func(row Row) bool { return row.Failed > 0 || row.Relay })
+	}
+	for i := 0; i < len(n.Parts) && troubled; i++ {
+		for _, row := range n.Parts[i].Rows {
+			source.add(row)
+		}
+	}
+	if len(source.windows) == 0 {
+		return nil
+	}
+	var book *observe.Book
+	for from, to := slices.Min(slices.Collect(maps.Keys(source.windows))), Ago(1).Window()+1; from < to; {
+		observe.Read(source, func(f func()) { f() }, from, to, func(r observe.Reading, err error) {
+			if from = r.To; err != nil {
+				from = to
+			}
+			for _, in := range r.Inputs {
+				book = book.Step(in)
+				records = append(records, book.Ended()...)
+			}
+		})
+	}
+	return append(records, book.Ongoing()...)
+}
+
+// A windowSource has all of a node's rows in its first shard.
+type windowSource struct {
+	*Node
+	windows map[hop.Window]*shard.WindowRows
+}
+
+func (s windowSource) add(row Row) {
+	if row.Late {
+		return
+	}
+	s.complete(&row)
+	s.followRelay(&row)
+	role := s.Table.MiddleboxRoutes(row.First).Role
+	caller := hop.NewParty(row.Pair.Caller(), hop.Plain)
+	if row.Relay {
+		caller = hop.NewParty(row.Pair.Caller(), max(role(row.Pair.Caller()), hop.Gateway))
+	}
+	path := collapse.Path{Callee: row.Pair.Callee(), Via: row.Via, Target: row.Target, Port: row.Port, Unresolved: row.Unresolved}
+	switch path.Entry = hop.NewParty(path.Callee, role(path.Callee)); {
+	case row.Via != "":
+		path.Entry = hop.NewParty(row.Via.At(0), max(role(row.Via.At(0)), hop.Gateway))
+	case row.Port != 0 && !path.Entry.Middlebox():
+		path.Entry = hop.NewParty(path.Callee, hop.Front)
+	}
+	at := row.First
+	if at < shard.RetentionOf(s.Control).Fine {
+		at = history.Floor(at, history.Hour)
+	}
+	if s.windows[at] == nil {
+		s.windows[at] = &shard.WindowRows{At: at}
+	}
+	w := s.windows[at]
+	w.Paths, w.Rows = append(w.Paths, path), append(w.Rows, shard.WindowRow{Path: collapse.PathID(len(w.Paths)), Caller: caller, Count: row.Count})
+}
+
+func (s windowSource) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
+	part := shard.Part{AsOf: Ago(1), Settled: min(q.Settled, s.Parts[i].Settled.Window()), Final: min(q.Final, s.Parts[i].Final.Window()), Reached: q.To}
+	for _, at := range slices.Sorted(maps.Keys(s.windows)) {
+		if i == 0 && q.From <= at && at < q.To {
+			part.Windows = append(part.Windows, *s.windows[at])
+		}
+	}
+	done(part, nil)
+}
+
+func (s windowSource) FlowSources(done func([]api.Source, *api.Error)) { done(s.Sources, nil) }
