@@ -330,7 +330,7 @@ func (t *Table) routesOf(w hop.Window, fronts bool) *Routes {
 	}
 	cache, built := *r.cache.Load(), r.build(w, t.middleboxes, t.rebuilt, fronts)
 	if t.HasCopies() {
-		built.routes.leadToOtherRegions(t.Names())
+		built.routes.leadToOtherRegions(t.services.Again())
 	}
 	r.cache.Store(new(append(slices.Clip(cache[max(0, len(cache)+1-maxCachedRoutes):]), built)))
 	return built.routes
