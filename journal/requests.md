@@ -48,6 +48,25 @@ At first such a middlebox was always a root, so a dead database also paged the t
 One such service is not enough: a gateway that sheds load for fifty backends would then page nobody.
 A caller's region logs these errors, and the backend's region knows the relays. So shared stops say whether a middlebox returned errors. Without that, the backend of another region's gateway had an all-clear.
 
+## What a line says
+
+The readers took the status for the outcome and the last address for the backend, and dropped other lines in silence. Lines from real nginx, HAProxy and Traefik, and lines written after Istio's source,
+gave a false all-clear for a gRPC outage, and blamed error-page servers, a placeholder address and a dead pod's successor.
+
+The rule: a reader turns its proxy's own evidence into the status and the backend, and gives no backend where the line can't show one. So the wire, the join and `recompute` keep their one rule for errors.
+A bit for "failed" beside the status would have changed all three, and only kept a number that no answer shows.
+
+| Case | Tried or weighed | Chosen |
+|---|---|---|
+| Traefik's error page overwrites the server | `Overhead` holds the first attempt's time, but a slow middleware looks the same, so it needs a threshold | Trust a service that has its router's name or has served it. The router is the upstream, since a line with no server has no service |
+| A stale endpoint | Dropping the backend of every flagged failure loses it for a Service with several, and for a route to another Service | Only if it was never reached, and the cluster is the called Service's |
+| An inbound line with no mesh TLS | Counting it is right if the caller has no sidecar, and counts twice in a mesh with TLS off. A notice would be on every answer there | Leave it out, and warn with its count |
+| `%GRPC_STATUS%` | Some releases infer it from the HTTP status for any request | The header and the trailer |
+| A rotation to any name | Wider patterns of names take `access-8080.log` for a generation | All logs share one pool of cursors, which know a file by inode and start |
+
+`TestRealProxiesLinesHaveTheRightOutcomeAndBackend` holds the rules to the real programs. Envoy was not run.
+The seeded test of rotations, run once with 3,000 seeds, also found an older double count: a copy that got the inode of a deleted empty file.
+
 ## Importing
 
 The importer knows a file again by the hash of its flows, and cuts and compares files by them. Each request has a flow that stands in for it there, with marks that no real flow has, so none of that code has a second form.

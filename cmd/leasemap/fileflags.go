@@ -58,7 +58,7 @@ func (f *fileFlags) register(cmd *cobra.Command) {
 	flags.StringVar(&f.network, "network", "", "the network `NAME` of records that name none, for addresses inside --local")
 	flags.StringSliceVar(&f.local, "local", nil, "the `RANGES` that belong to the network, such as 10.244.0.0/16, for records that give none")
 	flags.StringVar(&f.format, "format", "", fmt.Sprintf("the files are access logs of this `PROXY`, one of %v", accesslog.Formats()))
-	flags.StringVar(&f.address, "address", "", "with --format, the proxy's own `IP`, for lines that lack it")
+	flags.StringVar(&f.address, "address", "", "with --format, the proxy's own `IP`, for lines that lack it or have a balancer's")
 	flags.StringArrayVar(&f.with, "with", nil, "with --format, also read this `FILE` of leases or flows")
 	cmd.Args = func(cmd *cobra.Command, paths []string) error {
 		if len(paths) == 0 {

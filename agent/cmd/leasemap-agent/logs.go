@@ -39,7 +39,8 @@ A FILE may be a pattern in quotes, which is matched again as files come and go. 
 begins at each file's end, and goes on from DIR after a restart. Each line counts once
 through rotation and crashes. Lines that are missed put a notice on their windows.
 
-If the log's format lacks a needed field, it stops, and prints the configuration to add.`,
+Lines that are left out are counted by reason, and reported on standard error. If the
+format of every log lacks a needed field, it stops, and prints the configuration to add.`,
 		Example: "  leasemap-agent logs --dir ./requests --format nginx /var/log/nginx/leasemap.log\n" +
 			"  leasemap-agent logs --dir ./requests --format istio '/var/log/pods/*/istio-proxy/*.log'",
 		Args: cobra.MinimumNArgs(1),
@@ -70,7 +71,7 @@ If the log's format lacks a needed field, it stops, and prints the configuration
 	source.register(cmd)
 	flags := cmd.Flags()
 	flags.StringVar((*string)(&cfg.Format), "format", "", "the program that writes the logs: nginx, haproxy, traefik, envoy or istio")
-	flags.StringVar(&address, "address", os.Getenv("LEASEMAP_ADDRESS"), "the proxy's own `IP`, for lines that lack it (default: this machine's, or $LEASEMAP_ADDRESS)")
+	flags.StringVar(&address, "address", os.Getenv("LEASEMAP_ADDRESS"), "the proxy's own `IP`, for lines that lack it or have a balancer's (default: this machine's, or $LEASEMAP_ADDRESS)")
 	flags.BoolVar(&cfg.FromStart, "from-start", false, "with a new DIR, also send the lines that the files already have")
 	flags.DurationVar(&cfg.Delay, "delay", logDelay, "how long the proxy may buffer a line; windows wait for that long")
 	flags.Int64Var(&cfg.SpoolBytes, "spool", 1<<30, "`BYTES` of requests that may wait in DIR")

@@ -23,8 +23,10 @@ import (
 
 // An ingress is a real proxy at listen, which routes /checkout and /dead to the backends of those names.
 type ingress struct {
-	dir, log, listen, checkout, dead string
-	format                           accesslog.Format
+	dir, log, listen, checkout, dead, pages string
+	// rules are added to its configuration.
+	rules  string
+	format accesslog.Format
 }
 
 // start starts the proxy with the very configuration that a refusal prints, or else with its default log.
@@ -42,8 +44,8 @@ func (g ingress) start(t *testing.T, remedied bool) *rig.Process {
 		for _, kind := range []string{"client_body", "proxy", "fastcgi", "scgi", "uwsgi"} {
 			remedy += kind + "_temp_path tmp;"
 		}
-		text = fmt.Sprintf("daemon off; master_process off; pid pid; events {} http { %s server { listen %s; "+
-			"location /checkout { proxy_pass http://%s; } location /dead { proxy_pass http://%s; } } }", remedy, g.listen, g.checkout, g.dead)
+		text = fmt.Sprintf("daemon off; master_process off; pid pid; events {} http { %s limit_req_zone $server_port zone=one:32k rate=1r/m; server { listen %s; %s "+
+			"location /checkout { proxy_pass http://%s; } location /dead { proxy_pass http://%s; } } }", remedy, g.listen, g.rules, g.checkout, g.dead)
 		args = []string{"nginx", "-p", g.dir, "-e", "stderr", "-c", config}
 	case "haproxy":
 		if !remedied {
@@ -51,14 +53,15 @@ func (g ingress) start(t *testing.T, remedied bool) *rig.Process {
 		}
 		// With several threads, HAProxy drops a line when another thread is writing.
 		text = fmt.Sprintf("global\nnbthread 1\ndefaults\nmode http\nretries 0\ntimeout connect 5s\ntimeout client 60s\ntimeout server 60s\nlog stdout format raw local0\n%s\n"+
-			"frontend in\nbind %s\nuse_backend %%[path,field(2,/)]\nbackend checkout\nserver a %s\nbackend dead\nserver a %s\n", remedy, g.listen, g.checkout, g.dead)
+			"frontend in\nbind %s\nuse_backend dead if { path_beg /dead }\ndefault_backend checkout\n%s\nbackend checkout\nserver a %s\nbackend dead\nserver a %s\n", remedy, g.listen, g.rules, g.checkout, g.dead)
 		args = []string{"sh", "-c", `exec haproxy -n 100 -f "$0" >>"$1"`, config, g.log}
 	case "traefik":
 		if !remedied {
 			remedy = "--accesslog=true"
 		}
-		text = fmt.Sprintf("http:\n  routers:\n    checkout: {rule: 'PathPrefix(`/checkout`)', service: checkout}\n    dead: {rule: 'PathPrefix(`/dead`)', service: dead}\n"+
-			"  services:\n    checkout: {loadBalancer: {servers: [{url: 'http://%s'}]}}\n    dead: {loadBalancer: {servers: [{url: 'http://%s'}]}}\n", g.checkout, g.dead)
+		text = fmt.Sprintf("http:\n  routers:\n    checkout: {rule: 'PathPrefix(`/checkout`)', service: checkout}\n    dead: {rule: 'PathPrefix(`/dead`)', service: dead}\n%s"+
+			"  services:\n    pages: {loadBalancer: {servers: [{url: 'http://%s'}]}}\n"+
+			"    checkout: {loadBalancer: {servers: [{url: 'http://%s'}]}}\n    dead: {loadBalancer: {servers: [{url: 'http://%s'}]}}\n", g.rules, g.pages, g.checkout, g.dead)
 		args = append(strings.Fields("traefik "+remedy), "--accesslog.filepath="+g.log, "--entrypoints.web.address="+g.listen,
 			"--providers.file.filename="+config, "--global.checknewversion=false", "--global.sendanonymoususage=false")
 	}
@@ -93,15 +96,12 @@ func newIngress(t *testing.T, format accesslog.Format, n int) ingress {
 		defer l.Close()
 		return l.Addr().String()
 	}
-	checkout := listen(21)
-	server := &http.Server{ReadTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasSuffix(r.URL.Path, "/broken") {
-			w.WriteHeader(http.StatusInternalServerError)
-		}
-	})}
+	checkout, pages := listen(21), listen(24)
+	server := &http.Server{ReadTimeout: time.Minute, Handler: http.HandlerFunc(serveCheckout)}
 	go func() { _ = server.Serve(checkout) }()
+	go func() { _ = server.Serve(pages) }()
 	t.Cleanup(func() { _ = server.Close() })
-	g := ingress{dir: t.TempDir(), format: format, listen: free(2), checkout: checkout.Addr().String(), dead: free(22)}
+	g := ingress{dir: t.TempDir(), format: format, listen: free(2), checkout: checkout.Addr().String(), dead: free(22), pages: pages.Addr().String()}
 	g.log = filepath.Join(g.dir, "access.log")
 	return g
 }

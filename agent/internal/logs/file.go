@@ -37,6 +37,10 @@ type cursor struct {
 // A file is one generation of a log. It has no handle while it is being looked for, as after a restart.
 type file struct {
 	cursor
+	// log is the path at which it was written, and live says that it is still there.
+	log    string
+	live   bool
+	device uint64
 	handle *os.File
 	// size is what the file had when it last grew, at grew.
 	size int64
@@ -59,7 +63,8 @@ func openFile(path string) (*file, error) {
 		err = &os.PathError{Op: "follow", Path: path, Err: errors.New("not a regular file")}
 	}
 	if err == nil {
-		f.Inode = inodeOf(info)
+		id := identify(info)
+		f.device, f.Inode = id.device, id.inode
 		_, err = f.refresh()
 	}
 	if err != nil {
@@ -69,7 +74,15 @@ func openFile(path string) (*file, error) {
 	return f, nil
 }
 
-func inodeOf(info os.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
+// A fileID names a file for as long as it is open.
+type fileID struct{ device, inode uint64 }
+
+func identify(info os.FileInfo) fileID {
+	stat := info.Sys().(*syscall.Stat_t)
+	return fileID{uint64(stat.Dev), stat.Ino} //nolint:unconvert // Its type differs between systems.
+}
+
+func (f *file) id() fileID { return fileID{f.device, f.Inode} }
 
 func (f *file) close() {
 	_ = f.handle.Close() // It was only read.
@@ -115,7 +128,7 @@ func (f *file) sharesStart(other *file) bool {
 
 // resume has f go on where an earlier cursor stood in the same text.
 func (f *file) resume(earlier *file) {
-	f.Offset, f.Skipping, f.Memory = min(earlier.Offset, f.size), earlier.Skipping, earlier.Memory
+	f.log, f.Offset, f.Skipping, f.Memory = earlier.log, min(earlier.Offset, f.size), earlier.Skipping, earlier.Memory
 	f.Finished = earlier.Finished && f.Offset == f.size
 }
 

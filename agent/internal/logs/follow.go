@@ -68,7 +68,9 @@ type checkpoint struct {
 type follower struct {
 	Config
 	spool *spool.Spool
-	logs  map[string]*log
+	pool
+	// logs has each followed path.
+	logs map[string]*log
 	// saved is the newest checkpoint. Watched is as in one, and is zero until the first.
 	saved   checkpoint
 	watched time.Time
@@ -79,8 +81,6 @@ type follower struct {
 	requests []wire.Request
 	lost     uint64
 	blind    string
-	// proven is true once a line has shown that the format has all that is needed.
-	proven bool
 
 	text, batch []byte
 	encoder     wire.Encoder
@@ -114,21 +114,17 @@ func open(cfg Config) (*follower, error) {
 	}
 	f.Source = s.Source
 	for path, cursors := range saved.Logs {
-		l := &log{path: path}
 		for _, c := range cursors {
-			l.files = append(l.files, &file{cursor: c})
+			f.files = append(f.files, &file{cursor: c, log: path})
 		}
-		f.logs[path] = l
 	}
 	return f, nil
 }
 
 func (f *follower) close() {
-	for _, l := range f.logs {
-		for _, file := range l.files {
-			if file.handle != nil {
-				file.close()
-			}
+	for _, file := range f.files {
+		if file.handle != nil {
+			file.close()
 		}
 	}
 }
@@ -154,25 +150,22 @@ func (f *follower) follow(ctx context.Context) error {
 func (f *follower) step(stopping bool) (more bool, err error) {
 	began := time.Now()
 	if f.scan(); f.seq == 0 {
-		if err := f.checkFormats(); err != nil {
-			return false, err
-		}
+		f.sample()
 	}
 	// While the spool is full the logs keep the lines, and scanning keeps rotated files open.
 	if f.spool.Size() >= f.SpoolBytes && f.seq > 0 && !stopping {
 		return false, nil
 	}
-	if more, err = f.read(); err != nil {
+	more = f.read() || f.needsScan()
+	if err := f.checkFormats(); err != nil {
 		return false, err
 	}
+	f.tell(stopping && !more)
 	if f.watched.IsZero() {
 		f.watched = began
 		for _, r := range f.requests {
 			f.watched = time.Unix(0, min(f.watched.UnixNano(), r.Time))
 		}
-	}
-	for _, l := range f.logs {
-		more = more || l.needsScan()
 	}
 	header := wire.Header{Source: f.Source, WatchingSince: f.watched.UnixNano(), Blind: f.blind, Run: f.run, Scope: wire.ScopeFrom(f.Scope)}
 	if complete := began.Add(-f.Delay); !more && complete.After(f.watched) {
@@ -185,10 +178,8 @@ func (f *follower) step(stopping bool) (more bool, err error) {
 // commit spools the next batch with the cursors, or leaves a heartbeat if there is nothing to keep.
 func (f *follower) commit(header wire.Header) error {
 	at := checkpoint{Checkpoint: spool.Checkpoint{Watched: f.watched}, Logs: map[string][]cursor{}}
-	for path, l := range f.logs {
-		for _, file := range l.files {
-			at.Logs[path] = append(at.Logs[path], file.cursor)
-		}
+	for _, file := range f.files {
+		at.Logs[file.log] = append(at.Logs[file.log], file.cursor)
 	}
 	if f.seq > 0 && f.lost == 0 && !header.Last && len(f.requests) == 0 && reflect.DeepEqual(at.Logs, f.saved.Logs) {
 		header.Seq = 0
@@ -232,21 +223,36 @@ func (f *follower) scan() {
 			}
 		}
 	}
+	for _, file := range f.files {
+		f.addLog(file.log)
+	}
+	known := slices.AppendSeq(slices.Collect(maps.Keys(paths)), maps.Keys(f.logs))
 	for path := range paths {
-		if f.logs[path] == nil && !f.isGeneration(path, paths) {
-			f.logs[path] = &log{path: path}
+		if f.logs[path] == nil && !isGeneration(path, known) {
+			f.addLog(path)
 		}
 	}
 	s := scan{first: f.watched.IsZero() && !f.FromStart, watched: f.watched, quiet: f.Delay, lose: f.lose}
+	if err := f.update(slices.Sorted(maps.Keys(f.logs)), s); err != nil {
+		f.goBlind(err)
+	}
+	for _, file := range f.files {
+		paths[file.log] = true
+	}
 	for path, l := range f.logs {
-		if err := l.update(s); err != nil {
-			f.goBlind(err)
-		} else if len(l.files) == 0 && !paths[path] {
+		if !paths[path] {
+			f.tellOf(path, l)
 			delete(f.logs, path)
 		}
 	}
 	if len(f.logs) == 0 {
 		f.goBlind(fmt.Errorf("no file matches %q", f.Patterns))
+	}
+}
+
+func (f *follower) addLog(path string) {
+	if f.logs[path] == nil {
+		f.logs[path] = &log{Parser: accesslog.Parser{Format: f.Format, Middlebox: f.Middlebox, Local: f.Local}}
 	}
 }
 
@@ -259,26 +265,14 @@ func resolve(path string) (string, error) {
 }
 
 // isGeneration reports whether a path has been rotated from another log's, as a wide pattern would also match.
-func (f *follower) isGeneration(path string, paths map[string]bool) bool {
-	for _, extension := range []string{".tmp", ".gz", ".zst", ".xz", ".bz2"} {
-		if strings.HasSuffix(path, extension) {
-			return true
-		}
-	}
-	for i := len(filepath.Dir(path)) + 1; i < len(path); i++ {
-		if (paths[path[:i]] || f.logs[path[:i]] != nil) && rotatedSuffix.MatchString(path[i:]) {
-			return true
-		}
-	}
-	return false
+func isGeneration(path string, paths []string) bool {
+	return slices.Contains([]string{".tmp", ".gz", ".zst", ".xz", ".bz2"}, filepath.Ext(path)) ||
+		slices.ContainsFunc(paths, func(log string) bool { return isRotated(path, log) })
 }
 
 // read fills the batch, with a piece of each file in turn.
-func (f *follower) read() (more bool, err error) {
-	var files []*file
-	for _, path := range slices.Sorted(maps.Keys(f.logs)) {
-		files = append(files, f.logs[path].files...)
-	}
+func (f *follower) read() (more bool) {
+	files := slices.Clone(f.files)
 	ends := make(map[*file]int64, len(files)) // A file that is written without pause is read as far as the scan saw it.
 	for _, file := range files {
 		ends[file] = file.size
@@ -286,7 +280,7 @@ func (f *follower) read() (more bool, err error) {
 	for turn := int(f.seq); ; turn++ {
 		files = slices.DeleteFunc(files, func(file *file) bool { return file.handle == nil || !file.unread || file.Offset >= ends[file] })
 		if len(files) == 0 || len(f.requests) >= batchRequests {
-			return more || len(files) > 0, nil
+			return more || len(files) > 0
 		}
 		file := files[turn%len(files)]
 		lines, long, err := file.next(f.text)
@@ -297,36 +291,29 @@ func (f *follower) read() (more bool, err error) {
 			f.goBlind(err)
 			ends[file] = 0
 		case long:
-			f.lose(fmt.Errorf("%s: %w", file.handle.Name(), accesslog.ErrLong))
+			f.lose(fmt.Errorf("%s: %w", file.handle.Name(), f.logs[file.log].Lose(accesslog.ErrLong)))
 		}
-		if err := f.parse(file, string(lines)); err != nil {
-			return false, err
-		}
+		f.parse(file, string(lines))
 	}
-}
-
-func (f *follower) parser(m accesslog.Memory) *accesslog.Parser {
-	return &accesslog.Parser{Format: f.Format, Middlebox: f.Middlebox, Local: f.Local, Memory: m}
 }
 
 // parse adds the requests of some lines to the batch.
-func (f *follower) parse(file *file, lines string) error {
-	p := f.parser(file.Memory)
+func (f *follower) parse(file *file, lines string) {
+	l := f.logs[file.log]
 	earliest, latest := f.watched.Add(-maxBehind), time.Now().Add(maxAhead).UnixNano()
-	for line := range strings.Lines(lines) {
-		r, ok, err := p.Parse(line)
-		if ok && (r.Time > latest || !f.watched.IsZero() && !f.FromStart && r.Time < earliest.UnixNano()) {
-			err = fmt.Errorf("the line's time, %s, is far from the clock's", time.Unix(0, r.Time).UTC().Format(time.RFC3339))
+	l.Memory, l.Check = file.Memory, func(r wire.Request) error {
+		if r.Time > latest || !f.watched.IsZero() && !f.FromStart && r.Time < earliest.UnixNano() {
+			return fmt.Errorf("the line's time, %s, is far from the clock's", time.Unix(0, r.Time).UTC().Format(time.RFC3339))
 		}
-		switch {
-		case !f.proven && isLack(err):
-			return refusal(file, line, err)
-		case err != nil:
+		return nil
+	}
+	for line := range strings.Lines(lines) {
+		r, ok, err := l.Parse(line)
+		if l.judge(file, line, ok, err); ok {
+			f.requests = append(f.requests, r)
+		} else if err != nil {
 			f.lose(fmt.Errorf("%s: %w", file.handle.Name(), err))
-		case ok:
-			f.requests, f.proven = append(f.requests, r), true
 		}
 	}
-	file.Memory = p.Memory
-	return nil
+	file.Memory = l.Memory
 }

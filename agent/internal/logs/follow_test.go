@@ -25,11 +25,13 @@ type scene struct {
 	written int
 	// rotated counts the generations that have been rotated away.
 	rotated int
+	// naming is the format of a generation's name, which has its number.
+	naming string
 }
 
 func newScene(t testing.TB, patterns ...string) *scene {
 	dir := t.TempDir()
-	s := &scene{TB: t, path: filepath.Join(dir, "access.log")}
+	s := &scene{TB: t, path: filepath.Join(dir, "access.log"), naming: "access.log.%d"}
 	s.cfg = Config{NewName: "logs", Dir: t.TempDir(), SpoolBytes: 1 << 30, Format: "nginx", Log: slog.New(slog.DiscardHandler)}
 	for _, pattern := range append(patterns, "access.log") {
 		s.cfg.Patterns = append(s.cfg.Patterns, filepath.Join(dir, pattern))
@@ -67,7 +69,9 @@ func (s *scene) write(lines int) {
 	s.append(text.String())
 }
 
-func (s *scene) generation(n int) string { return fmt.Sprint(s.path, ".", n) }
+func (s *scene) generation(n int) string {
+	return filepath.Join(filepath.Dir(s.path), fmt.Sprintf(s.naming, n))
+}
 
 // shift frees the name of generation 1.
 func (s *scene) shift() {
@@ -143,14 +147,26 @@ func (s *scene) want(lines int, loss bool) {
 	}
 }
 
+// rotationOf returns the pattern that a seed's scene follows, and the naming of its generations.
+func rotationOf(seed uint64) (pattern, naming string) {
+	if seed < 60 {
+		return []string{"access.log", "access.log*"}[seed/2%2], "access.log.%d"
+	}
+	if pattern = "*.log"; seed >= 120 && seed/2%4 < 2 {
+		pattern = "access.log"
+	}
+	return pattern, []string{"access-202701%02d.log", "access.%d.log", "old-%d.log", "access-%d.log"}[seed/2%4]
+}
+
 // With renaming alone every line counts, and nothing is reported. With truncation and deletion too, a line that is missed is reported.
 func TestEachLineCountsOnceThroughRotationsAndCrashes(t *testing.T) {
-	for seed := range uint64(60) {
+	for seed := range uint64(140) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random, harsh := rand.New(rand.NewPCG(seed, 1)), seed%2 == 1
-			s := newScene(t, []string{"access.log", "access.log*"}[seed/2%2])
-			s.cfg.Delay = time.Minute
+			pattern, naming := rotationOf(seed)
+			s := newScene(t, pattern)
+			s.cfg.Delay, s.naming = time.Minute, naming
 			s.step()
 			sometimes := func() {
 				if random.IntN(2) == 0 {
@@ -231,6 +247,20 @@ func TestLinesBeforeACopyAndATruncationAreReadFromTheCopy(t *testing.T) {
 	}
 }
 
+func TestCopyWithTheInodeOfAnEmptyFileIsStillACopy(t *testing.T) {
+	s := newScene(t)
+	s.step()
+	s.crash()
+	rig.Check(t, os.Rename(s.path, s.path+"~"))
+	s.reopen()
+	s.write(5)
+	rig.Check(t, os.Rename(s.path+"~", s.generation(2)))
+	text, err := os.ReadFile(s.path)
+	rig.Check(t, err)
+	rig.Check(t, os.WriteFile(s.generation(2), text, 0o600))
+	s.want(5, true)
+}
+
 func TestFileThatWentWhileItWasNotFollowedIsReported(t *testing.T) {
 	s := newScene(t)
 	s.step()
@@ -299,6 +329,71 @@ func TestFormatThatLacksAFieldIsRefusedWithItsRemedy(t *testing.T) {
 		s.write(1)
 		s.step()
 	}
+}
+
+// add writes lines to another log in the scene's directory.
+func (s *scene) add(name, text string) {
+	out, err := os.OpenFile(filepath.Join(filepath.Dir(s.path), name), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)
+	rig.Check(s, err)
+	defer out.Close()
+	_, err = out.WriteString(text)
+	rig.Check(s, err)
+}
+
+func TestOneBadFileStopsNoOther(t *testing.T) {
+	const combined = `10.0.0.7 - - [08/Jan/2027:07:42:01 +0000] "GET / HTTP/1.1" 200 2 "-" "curl"` + "\n"
+	s := newScene(t, "*.log")
+	var said strings.Builder
+	s.cfg.Log = slog.New(slog.NewTextHandler(&said, nil))
+	s.add("a.log", combined)
+	rig.Check(t, os.Mkdir(filepath.Join(filepath.Dir(s.path), "b.log"), 0o700))
+	s.step()
+	s.add("a.log", combined)
+	s.write(3)
+	s.rename()
+	s.reopen()
+	s.write(2)
+	if s.want(5, true); s.f.blind == "" || !strings.Contains(said.String(), "log_format leasemap") {
+		t.Errorf("the blindness is %q, and it said %s", s.f.blind, &said)
+	}
+}
+
+func TestLogThatIsNamedLikeAnotherIsNoGenerationOfIt(t *testing.T) {
+	s := newScene(t)
+	s.step()
+	s.add("access-8080.log", s.line())
+	s.write(1)
+	s.want(1, false)
+}
+
+func TestLinesThatAreLeftOutAreToldByReason(t *testing.T) {
+	s := newScene(t)
+	var said strings.Builder
+	s.cfg.Log = slog.New(slog.NewTextHandler(&said, nil))
+	s.step()
+	s.append("starting\n" + strings.Repeat(`leasemap="1799394121.290 0.040 unix: unix: - 200 - -"`+"\n", 3))
+	s.want(0, false)
+	for _, want := range []string{"level=WARN", "access.log requests=0", "such as diagnostics, left out: 1", "have no client, left out: 3"} {
+		if !strings.Contains(said.String(), want) {
+			t.Errorf("it said %s, without %q", &said, want)
+		}
+	}
+}
+
+func TestSidecarsPodIsKnownFromBeforeTheStartAndARotation(t *testing.T) {
+	s := newScene(t)
+	s.cfg.Format = "istio"
+	line := func(seconds int, outcome, ends string) string {
+		return fmt.Sprintf(`[%s] "GET / HTTP/1.1" %s - "-" 0 0 %d000 - "203.0.113.9" "curl" "7c1e" "db" %s 10.96.0.9:80 203.0.113.9:0 - default`+"\n",
+			time.Now().Add(-time.Duration(seconds)*time.Second).UTC().Format(time.RFC3339), outcome, seconds, ends)
+	}
+	s.append(line(1, "200 - via_upstream", `"10.0.0.9:80" outbound|80||db 10.0.0.7:5000`))
+	s.step()
+	s.append(line(2, "503 UH no_healthy_upstream", `"-" outbound|80||db -`))
+	s.rename()
+	s.reopen()
+	s.append(line(3, "503 UH no_healthy_upstream", `"-" outbound|80||db -`))
+	s.want(2, false)
 }
 
 func TestFullSpoolLeavesLinesInTheirFilesAndHoldsProgress(t *testing.T) {

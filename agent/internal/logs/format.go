@@ -1,48 +1,99 @@
 package logs
 
 import (
-	"errors"
+	"context"
 	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/leasemap/leasemap/internal/tools/accesslog"
 )
 
-// isLack reports whether a line's error is one that all lines of its format have.
-func isLack(err error) bool {
-	_, lacks := errors.AsType[*accesslog.LackError](err)
-	return lacks || errors.Is(err, accesslog.ErrNoMiddlebox)
+// tellEvery is the least time between two reports on the lines that a log has had left out.
+const tellEvery = 10 * time.Minute
+
+// A log has what the lines of one followed path have shown in this run.
+type log struct {
+	accesslog.Parser
+	// proven is true once a line has had all that is needed. Until then, lack is the error of the last that had not.
+	proven bool
+	lack   error
+	// told is the last report, which was made at toldAt.
+	told   []string
+	toldAt time.Time
 }
 
-// checkFormats refuses a log whose newest lines all lack a needed field. Older lines may be from before a remedy.
-func (f *follower) checkFormats() error {
-	for _, l := range f.logs {
-		if l.live == nil {
+// judge takes what a line shows of the log's format.
+func (l *log) judge(f *file, line string, counts bool, err error) {
+	if counts {
+		l.proven, l.lack = true, nil
+	} else if !l.proven && accesslog.IsLack(err) {
+		l.lack = fmt.Errorf("%s has the line %.120q: %w", f.handle.Name(), strings.TrimSpace(line), err)
+	}
+}
+
+// sample judges each log by its newest lines, since older ones may be from before a remedy. They also show its pod.
+func (f *follower) sample() {
+	for _, file := range f.files {
+		if !file.live {
 			continue
 		}
-		from := max(0, l.live.size-int64(len(f.text)))
-		n, _ := l.live.handle.ReadAt(f.text, from) // Reading the log reports any failure.
+		from := max(0, file.size-int64(len(f.text)))
+		n, _ := file.handle.ReadAt(f.text, from) // Reading the log reports any failure.
 		text := string(f.text[:n])
 		if from > 0 {
 			_, text, _ = strings.Cut(text, "\n")
 		}
-		var lack error
-		p := f.parser(accesslog.Memory{})
+		l := f.logs[file.log]
 		for line := range strings.Lines(text[:strings.LastIndexByte(text, '\n')+1]) {
-			if _, ok, err := p.Parse(line); ok {
-				lack, f.proven = nil, true
-				break
-			} else if isLack(err) {
-				lack = refusal(l.live, line, err)
-			}
+			_, ok, err := l.Parse(line)
+			l.judge(file, line, ok, err)
 		}
-		if lack != nil {
-			return fmt.Errorf("%w\nIf you have done that, let one request through first", lack)
+		if !file.Pod.IsValid() {
+			file.Pod, file.Gateway = l.Pod, l.Gateway
 		}
+		l.Memory, l.Tally = accesslog.Memory{}, accesslog.Tally{}
 	}
-	return nil
 }
 
-func refusal(f *file, line string, cause error) error {
-	return fmt.Errorf("%s has the line %.120q: %w", f.handle.Name(), strings.TrimSpace(line), cause)
+// checkFormats returns an error if every log lacks a needed field. If only some do, their lines are reported as lost.
+func (f *follower) checkFormats() (lack error) {
+	for _, path := range slices.Sorted(maps.Keys(f.logs)) {
+		if lack = f.logs[path].lack; lack == nil {
+			return nil
+		}
+	}
+	if lack != nil && f.seq == 0 {
+		return fmt.Errorf("%w\nIf you have done that, let one request through first", lack)
+	}
+	return lack
+}
+
+// tell reports on the logs whose turn it is, or that have a new reason to leave lines out. At the end it reports on all.
+func (f *follower) tell(all bool) {
+	for path, l := range f.logs {
+		if all || time.Since(l.toldAt) >= tellEvery || len(l.Notes()) > len(l.told) {
+			f.tellOf(path, l)
+		}
+	}
+}
+
+// tellOf reports the lines that a log has had left out in this run, unless nothing has changed.
+func (f *follower) tellOf(path string, l *log) {
+	notes, level := l.Notes(), slog.LevelInfo
+	if slices.Equal(notes, l.told) {
+		return
+	}
+	if l.Harmful() {
+		level = slog.LevelWarn
+	}
+	l.told, l.toldAt = notes, time.Now()
+	attributes := []any{"log", path, "requests", l.Requests, "others", strings.Join(notes, "; ")}
+	if l.lack != nil {
+		attributes = append(attributes, "reason", l.lack)
+	}
+	f.Log.Log(context.Background(), level, "not every line of a log counts in full", attributes...)
 }

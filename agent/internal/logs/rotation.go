@@ -12,22 +12,32 @@ import (
 	"time"
 )
 
-// rotatedSuffix is what a rotation adds to a name: a number or a date.
-var rotatedSuffix = regexp.MustCompile(`^[._-]\d[\d._:TZ-]*$`)
+var (
+	// rotatedSuffix is what a rotation adds to a name: a number or a date.
+	rotatedSuffix = regexp.MustCompile(`^[._-]\d[\d._:TZ-]*$`)
+	// rotatedInfix is what it puts before an extension that it keeps last. It is narrower, since access-8080.log is a log of its own.
+	rotatedInfix = regexp.MustCompile(`^(\.\d{1,2}|[._-]\d{4}-?\d\d-?\d\d[\d._:TZ-]*)$`)
+)
+
+// isRotated reports whether a name is one that a rotation gives to a log.
+func isRotated(name, log string) bool {
+	if suffix, ok := strings.CutPrefix(name, log); ok {
+		return rotatedSuffix.MatchString(suffix)
+	}
+	extension := filepath.Ext(log)
+	rest, starts := strings.CutPrefix(name, strings.TrimSuffix(log, extension))
+	infix, ends := strings.CutSuffix(rest, extension)
+	return starts && ends && rotatedInfix.MatchString(infix)
+}
 
 // timeRounding is how much earlier than its last write a file's time may be.
 const timeRounding = 2 * time.Second
 
-// A log is the file at a path, and the generations that have been rotated away from there.
+// A pool has the files of all logs. A log is the file at a path, and the generations that have been rotated away from there.
 //
-// Invariant: each of them is read by one cursor, which follows its text through renaming and copying.
+// Invariant: each file is read by one cursor, which follows its text through renaming and copying, to whatever name.
 // A cursor whose text may have gone on where it can't be followed is reported as a loss.
-type log struct {
-	path  string
-	files []*file
-	// live is the file at path, or nil.
-	live *file
-}
+type pool struct{ files []*file }
 
 // A scan is one look at the disk.
 type scan struct {
@@ -40,37 +50,30 @@ type scan struct {
 	lose  func(cause error)
 }
 
-// update matches the cursors to the files that are now there.
-func (l *log) update(s scan) error {
-	names, err := l.generations()
-	if err != nil {
-		return err
-	}
+// update matches the cursors to the files of some logs. A file that can't be read holds up no other.
+func (p *pool) update(logs []string, s scan) error {
 	// The cursors are refreshed after the others are opened, so an original has all that its copy has.
-	found, live, err := l.openUnknown(names)
-	truncated, failure := l.refresh(s)
-	if err = errors.Join(err, failure); err != nil || truncated {
+	found, err := p.openUnknown(logs)
+	truncated, failure := p.refresh(s)
+	if truncated {
 		for _, f := range found {
 			f.close()
 		}
-		if err == nil {
-			return l.update(s) // The truncated file is a new one, and must be matched with the rest.
-		}
-		for _, f := range l.files {
-			f.sought = false
-		}
-		l.live = nil
-		return err
+		return p.update(logs, s) // The truncated file is a new one, and must be matched with the rest.
 	}
-	l.live = live
-	l.adopt(found, s)
-	l.files = slices.DeleteFunc(l.files, func(f *file) bool { return l.isOver(f, s) })
-	return nil
+	p.adopt(p.resume(found, s), s)
+	if err = errors.Join(err, failure); err != nil {
+		for _, f := range p.files {
+			f.sought = false // Its text may be in the file that can't be read.
+		}
+	}
+	p.files = slices.DeleteFunc(p.files, func(f *file) bool { return (err == nil || f.handle != nil) && f.isOver(s) })
+	return err
 }
 
 // refresh notes what the open files have gained, and closes those that have been truncated.
-func (l *log) refresh(s scan) (truncated bool, err error) {
-	for _, f := range l.files {
+func (p *pool) refresh(s scan) (truncated bool, err error) {
+	for _, f := range p.files {
 		if f.handle == nil {
 			continue
 		}
@@ -78,7 +81,7 @@ func (l *log) refresh(s scan) (truncated bool, err error) {
 			err = errors.Join(err, failure)
 		} else if !intact {
 			// Lines that were written just before a truncation are in no file.
-			s.lose(fmt.Errorf("%s was truncated; rotate it by renaming", l.path))
+			s.lose(fmt.Errorf("%s was truncated; rotate it by renaming", f.log))
 			f.close()
 			f.Inode, f.Finished, truncated = 0, true, true
 		}
@@ -86,69 +89,72 @@ func (l *log) refresh(s scan) (truncated bool, err error) {
 	return truncated, err
 }
 
-// generations lists the paths of the rotated files that are plain text, and last the live one.
-func (l *log) generations() (names []string, err error) {
-	dir, base := filepath.Split(l.path)
+// generations lists the paths of a log's rotated files that are plain text, and last its own.
+func generations(log string) (names []string, err error) {
+	dir, base := filepath.Split(log)
 	entries, err := os.ReadDir(dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
 	}
 	for _, e := range entries {
-		if suffix, ok := strings.CutPrefix(e.Name(), base); ok && e.Type().IsRegular() && rotatedSuffix.MatchString(suffix) {
+		if e.Type().IsRegular() && isRotated(e.Name(), base) {
 			names = append(names, dir+e.Name())
 		}
 	}
-	return append(names, l.path), nil
+	return append(names, log), err
 }
 
-// openUnknown opens the files that no cursor has open.
-func (l *log) openUnknown(names []string) (found []*file, live *file, err error) {
-	for _, name := range names {
-		var f *file
-		info, err := os.Stat(name)
-		if err == nil {
-			if f = withInode(l.files, inodeOf(info)); f == nil {
-				f, err = openFile(name)
+// openUnknown opens the files that no cursor has open, and finds which are live.
+func (p *pool) openUnknown(logs []string) (found []*file, failures error) {
+	known := map[fileID]*file{}
+	for _, f := range p.files {
+		if f.live = false; f.handle != nil {
+			known[f.id()] = f
+		}
+	}
+	for _, log := range logs {
+		names, err := generations(log)
+		failures = errors.Join(failures, err)
+		for _, name := range names {
+			var f *file
+			info, err := os.Stat(name)
+			if err == nil {
+				if f = known[identify(info)]; f == nil {
+					f, err = openFile(name)
+				}
 			}
-		}
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if err != nil {
-			return found, nil, err
-		}
-		// A rotation since the listing can put one file under two of the names.
-		if known := withInode(slices.Concat(l.files, found), f.Inode); known == nil {
-			found = append(found, f)
-		} else if known != f {
-			f.close()
-			f = known
-		}
-		if name == l.path {
-			live = f
+			if err != nil {
+				if !errors.Is(err, fs.ErrNotExist) {
+					failures = errors.Join(failures, err)
+				}
+				continue
+			}
+			// A rotation since the listing can put one file under two of the names.
+			if same := known[f.id()]; same == nil {
+				f.log, known[f.id()], found = log, f, append(found, f)
+			} else if same != f {
+				f.close()
+				f = same
+			}
+			f.live = f.live || name == f.log
 		}
 	}
-	return found, live, nil
+	return found, failures
 }
 
-func withInode(files []*file, inode uint64) *file {
-	if i := slices.IndexFunc(files, func(f *file) bool { return f.handle != nil && f.Inode == inode }); i >= 0 {
-		return files[i]
-	}
-	return nil
-}
-
-// adopt gives each found file the cursor that belongs to its text, or a new one. It closes those that are only copies.
-func (l *log) adopt(found []*file, s scan) {
+// resume gives each found file the cursor that belongs to its text, and returns those that have none.
+func (p *pool) resume(found []*file, s scan) []*file {
 	takeOver := func(belongs func(earlier, f *file) bool) {
 		found = slices.DeleteFunc(found, func(f *file) bool {
-			i := slices.IndexFunc(l.files, func(earlier *file) bool { return belongs(earlier, f) })
+			i := slices.IndexFunc(p.files, func(earlier *file) bool { return belongs(earlier, f) })
 			if i < 0 {
 				return false
 			}
-			if f.resume(l.files[i]); l.files[i].handle != nil {
-				l.files[i].close()
+			f.live = f.live && f.log == p.files[i].log
+			if f.resume(p.files[i]); p.files[i].handle != nil {
+				p.files[i].close()
 			}
-			l.files[i] = f
+			p.files[i] = f
 			return true
 		})
 	}
@@ -157,45 +163,64 @@ func (l *log) adopt(found []*file, s scan) {
 	})
 	// The text is in another file after a truncation, or if an editor has replaced it.
 	takeOver(func(earlier, f *file) bool {
-		if earlier.handle == nil && !earlier.Finished && f != l.live && f.sharesStart(earlier) {
-			s.lose(fmt.Errorf("%s was copied and truncated; rotate it by renaming", l.path))
+		if !f.sharesStart(earlier) {
+			return false
 		}
-		return (earlier.handle == nil || f == l.live && f.size >= earlier.Offset && earlier.isDeleted()) && f.sharesStart(earlier)
+		if earlier.handle == nil && !earlier.Finished && (!f.live || f.log != earlier.log) {
+			s.lose(fmt.Errorf("%s was copied and truncated; rotate it by renaming", earlier.log))
+		}
+		return earlier.handle == nil || f.live && f.log == earlier.log && f.size >= earlier.Offset && earlier.isDeleted()
 	})
-	// A file that had no whole line has only its inode to be known by.
+	// A file that had no whole line has only its inode to be known by, and a copy of a live one may have got that since.
+	live := slices.DeleteFunc(slices.Clone(found), func(f *file) bool { return !f.live })
 	takeOver(func(earlier, f *file) bool {
-		return earlier.handle == nil && earlier.Inode == f.Inode && len(earlier.Head) == 0 && f.size >= earlier.Offset && !slices.ContainsFunc(l.files, f.sharesStart)
+		return earlier.handle == nil && earlier.Inode == f.Inode && len(earlier.Head) == 0 && f.size >= earlier.Offset &&
+			filepath.Dir(earlier.log) == filepath.Dir(f.log) && !slices.ContainsFunc(p.files, f.sharesStart) &&
+			(f.live || !slices.ContainsFunc(live, f.sharesStart))
 	})
-	for _, f := range slices.Backward(found) { // The live file comes first, so that it is never taken for the copy.
-		if f != l.live && (len(f.Head) == 0 || slices.ContainsFunc(l.files, f.sharesStart)) {
+	return found
+}
+
+// adopt gives new files their cursors. It closes those that are only copies.
+func (p *pool) adopt(found []*file, s scan) {
+	for _, f := range slices.Backward(found) { // A live file comes before its generations, so that it is never taken for the copy.
+		// A copy may have any name, and is empty at first. A log's next file may begin as its last did.
+		isNext := f.live && slices.ContainsFunc(p.files, func(other *file) bool { return other.log == f.log })
+		isOriginal := func(other *file) bool { return (!f.live || other.log != f.log) && f.sharesStart(other) }
+		if len(f.Head) == 0 && !isNext && (!f.live || !s.first) || slices.ContainsFunc(p.files, isOriginal) {
 			f.close()
 			continue
 		}
-		if info, err := f.handle.Stat(); s.first || f != l.live && err == nil && info.ModTime().Add(timeRounding).Before(s.watched) {
+		if info, err := f.handle.Stat(); s.first || !isNext && err == nil && info.ModTime().Add(timeRounding).Before(s.watched) {
 			f.skipAll()
-			f.Finished = f != l.live
+			f.Finished = !f.live
 		}
-		l.files = append(l.files, f)
+		for _, earlier := range p.files {
+			if earlier.log == f.log && earlier.Pod.IsValid() {
+				f.Pod, f.Gateway = earlier.Pod, earlier.Gateway
+			}
+		}
+		p.files = append(p.files, f)
 	}
 }
 
 // isOver reports whether a cursor is to be forgotten, and closes its file if so.
-func (l *log) isOver(f *file, s scan) bool {
+func (f *file) isOver(s scan) bool {
 	if f.handle == nil {
 		// Its text may have been moved after this scan's listing, so the next one looks too.
 		if f.sought = !f.sought; f.sought {
 			return false
 		}
 		if !f.Finished {
-			s.lose(fmt.Errorf("%s was truncated, or rotated out of reach, while it was not followed", l.path))
+			s.lose(fmt.Errorf("%s was truncated, or rotated out of reach, while it was not followed", f.log))
 		}
 		return true
 	}
-	if f == l.live || time.Since(f.grew) < s.quiet || f.unread && f.Offset < f.size {
+	if f.live || time.Since(f.grew) < s.quiet || f.unread && f.Offset < f.size {
 		return false
 	}
 	if !f.Finished && (f.Offset < f.size || len(f.Pieces[0])+len(f.Pieces[1]) > 0) {
-		s.lose(fmt.Errorf("a rotation of %s cut a line short", l.path))
+		s.lose(fmt.Errorf("a rotation of %s cut a line short", f.log))
 	}
 	if f.Finished = true; !f.isDeleted() {
 		return false
@@ -205,6 +230,6 @@ func (l *log) isOver(f *file, s scan) bool {
 }
 
 // needsScan reports whether the next scan may find lines, or a loss, that progress must not pass.
-func (l *log) needsScan() bool {
-	return slices.ContainsFunc(l.files, func(f *file) bool { return f.handle == nil && f.sought })
+func (p *pool) needsScan() bool {
+	return slices.ContainsFunc(p.files, func(f *file) bool { return f.handle == nil && f.sought })
 }

@@ -2,12 +2,16 @@
 //
 // A line becomes a request only if it has the request's own time, its client, and its backend's
 // address or the word that there was none. Nothing is filled in but the middlebox's own address.
+//
+// A request's status tells how it ended for its client, by its proxy's own rule, and so may differ from the line's.
+// Its backend is the one that was meant, which need not be the line's last address.
 package accesslog
 
 import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"net/netip"
 	"regexp"
 	"slices"
@@ -64,10 +68,15 @@ var (
 	// ErrNoMiddlebox says that a line needs [Parser.Middlebox].
 	ErrNoMiddlebox = errors.New("the line does not give the proxy's own address; give that with --address")
 
-	// errOther is for a line that no reader knows, and errUncounted for one that is known to be no request.
-	errOther     = errors.New("another kind of line")
-	errUncounted = errors.New("not a request that counts")
+	// errOther is for a line that no reader knows.
+	errOther = errors.New("another kind of line")
 )
+
+// IsLack reports whether a line's error is one that all lines of its format have.
+func IsLack(err error) bool {
+	_, lacks := errors.AsType[*LackError](err)
+	return lacks || errors.Is(err, ErrNoMiddlebox)
+}
 
 // An entry is a request as its line gives it. Middlebox and backend may be invalid.
 type entry struct {
@@ -82,11 +91,16 @@ type entry struct {
 // A Parser reads the lines of one log, in order.
 type Parser struct {
 	Format Format
-	// Middlebox stands in where a line lacks the middlebox's own address. Local is used in its place, unless
-	// a container runtime wrote the line: the reader of such a file is seldom at the container's address.
+	// Middlebox stands in where a line lacks the middlebox's own address, or may have a balancer's. Local does where it
+	// lacks one, unless a container runtime wrote the line: the reader of such a file is seldom at the container's address.
 	Middlebox, Local netip.Addr
+	// Check, if set, may refuse a request, whose line is then unreadable.
+	Check func(wire.Request) error
 	Memory
+	Tally
 
+	// routes has a hash of each of Traefik's routers with each service that has given it a good reply.
+	routes map[uint64]bool
 	// stamp is the last time in whole seconds that was read, and stamped is its value.
 	stamp   string
 	stamped time.Time
@@ -96,17 +110,40 @@ type Parser struct {
 type Memory struct {
 	// Pieces has the start of a line that a container runtime has split, for standard output and standard error.
 	Pieces [2][]byte `json:"pieces,omitzero"`
-	// Gateway says that an Istio log's last line with a backend was a gateway's. Otherwise Pod is that line's client.
+	// Gateway says that an Istio log's last line with a backend was a gateway's. Pod is the address that an Envoy calls on from.
 	Gateway bool       `json:"gateway,omitempty"`
 	Pod     netip.Addr `json:"pod,omitzero"`
 }
 
-// Parse reads a line. It returns false and no error for one that stands for no request, such as a diagnostic.
+// Parse reads a line, and adds it to the tally. It returns false and no error for one that stands for no request, such as a diagnostic.
 func (p *Parser) Parse(line string) (wire.Request, bool, error) {
 	line, wrapped, err := p.unwrap(strings.TrimLeft(line, "\x00\ufeff"))
-	if line = strings.TrimSpace(line); err != nil || line == "" {
-		return wire.Request{}, false, err
+	if line = strings.TrimSpace(line); err == nil && line == "" {
+		return wire.Request{}, false, nil
 	}
+	var r wire.Request
+	if err == nil {
+		r, err = p.read(line, wrapped)
+	}
+	if err == nil {
+		p.Requests++
+		return r, true, nil
+	}
+	why, known := errors.AsType[remark](err)
+	if !known {
+		return wire.Request{}, false, p.Lose(err)
+	}
+	p.lines[why]++
+	return wire.Request{}, false, nil
+}
+
+// Lose adds an unreadable line to the tally, and returns its error.
+func (p *Parser) Lose(err error) error {
+	p.lines[unreadable]++
+	return err
+}
+
+func (p *Parser) read(line string, wrapped bool) (wire.Request, error) {
 	s, e, err := syntaxes[p.Format], entry{}, errOther
 	if line[0] == '{' && s.object != nil {
 		e, err = s.object(p, line)
@@ -116,14 +153,17 @@ func (p *Parser) Parse(line string) (wire.Request, bool, error) {
 	}
 	switch {
 	case errors.Is(err, errOther) && mentionsRequest.MatchString(line) && !isDiagnostic.MatchString(line):
-		return wire.Request{}, false, p.lacks("the client's address, the backend's, or an exact time")
-	case errors.Is(err, errOther), errors.Is(err, errUncounted):
-		return wire.Request{}, false, nil
+		return wire.Request{}, p.lacks("the client's address, the backend's, or an exact time")
+	case errors.Is(err, errOther):
+		return wire.Request{}, noRequest
 	case err != nil:
-		return wire.Request{}, false, err
+		return wire.Request{}, err
 	}
 	r, err := p.request(e, wrapped)
-	return r, err == nil, err
+	if err == nil && p.Check != nil {
+		err = p.Check(r)
+	}
+	return r, err
 }
 
 var (
@@ -135,8 +175,54 @@ var (
 
 func (p *Parser) lacks(field string) error { return &LackError{p.Format, field} }
 
-// clientClosed is the status that nginx and Traefik log for a client that left before any reply.
-const clientClosed = 499
+const (
+	// noReply is the status of a request whose reply never came, or broke off.
+	noReply = 0
+	// clientClosed is what nginx and Traefik log for a client that left before any reply.
+	clientClosed = 499
+)
+
+// broken returns the status of a request that failed, though its line may have a good one. A tunnel may end in any way.
+func broken(status int64) int64 {
+	if status >= http.StatusOK && status < http.StatusBadRequest {
+		return noReply
+	}
+	return status
+}
+
+// abandoned returns the status of a request whose client left. That is an error only if it was waiting for a backend.
+func abandoned(waited bool) int64 {
+	if waited {
+		return noReply
+	}
+	return clientClosed
+}
+
+// isGRPCFault reports whether a gRPC status is the server's fault: Unknown, DeadlineExceeded, Unimplemented, Internal, Unavailable
+// or DataLoss. The first counts only as a number, since some releases of Envoy log its name for every reply that is not gRPC.
+func isGRPCFault(status string) bool {
+	switch status {
+	case "2", "4", "12", "13", "14", "15", "DeadlineExceeded", "Unimplemented", "Internal", "Unavailable", "DataLoss":
+		return true
+	}
+	return false
+}
+
+// given returns the middlebox's address for a line that has the one that its client called. The PROXY protocol makes that a balancer's.
+func (p *Parser) given(called netip.AddrPort) netip.AddrPort {
+	if p.Middlebox.IsValid() {
+		return netip.AddrPortFrom(p.Middlebox, called.Port())
+	}
+	return called
+}
+
+// fromNetwork leaves out a request that came over a Unix socket.
+func fromNetwork(e entry, err error) (entry, error) {
+	if err == nil && !e.client.IsValid() {
+		return e, unixClient
+	}
+	return e, err
+}
 
 func (p *Parser) request(e entry, wrapped bool) (wire.Request, error) {
 	if !e.middlebox.IsValid() {
@@ -153,9 +239,6 @@ func (p *Parser) request(e entry, wrapped bool) (wire.Request, error) {
 	}
 	if a := e.backend.Addr(); (a == localhost || a == netip.IPv6Loopback()) && !e.middlebox.Addr().IsLoopback() {
 		e.backend = netip.AddrPort{} // The request stayed on the middlebox's own machine.
-	}
-	if e.status == clientClosed || e.status == -1 {
-		e.status = 0
 	}
 	if e.status < 0 || e.status > api.MaxStatus {
 		return wire.Request{}, fmt.Errorf("%d is no status", e.status)

@@ -2,15 +2,17 @@ package accesslog
 
 import (
 	"cmp"
+	"net/http"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 )
 
 const envoyRemedy = `End the access log's text format (in Istio, meshConfig.accessLogFormat) with a space and this, before its \n:
-leasemap="%START_TIME% %DURATION% %PROTOCOL% %RESPONSE_CODE% %DOWNSTREAM_DIRECT_REMOTE_ADDRESS% %DOWNSTREAM_LOCAL_ADDRESS% %UPSTREAM_LOCAL_ADDRESS% %UPSTREAM_HOST% %UPSTREAM_CLUSTER%"`
+leasemap="%START_TIME% %DURATION% %PROTOCOL% %RESPONSE_CODE% %DOWNSTREAM_DIRECT_REMOTE_ADDRESS% %DOWNSTREAM_LOCAL_ADDRESS% %UPSTREAM_LOCAL_ADDRESS% %UPSTREAM_HOST% %UPSTREAM_CLUSTER% | %RESPONSE_FLAGS% %RESP(grpc-status)% %TRAILER(grpc-status)%"`
 
-// The fields of the remedy, and then the client that X-Forwarded-For may have replaced.
+// The fields of the remedy, and then those that only other formats have. X-Forwarded-For may have replaced envoyClient.
 const (
 	envoyStart = iota
 	envoyTook
@@ -21,7 +23,13 @@ const (
 	envoyOwn
 	envoyBackend
 	envoyCluster
+	envoyFlags
+	envoyGRPC
+	envoyGRPCTrailer
 	envoyClient
+	envoyForwarded
+	envoyAuthority
+	envoyServerName
 	envoyFields
 )
 
@@ -30,6 +38,7 @@ var envoyNames = map[string]int{
 	"start_time": envoyStart, "duration": envoyTook, "protocol": envoyProtocol, "response_code": envoyStatus,
 	"downstream_direct_remote_address": envoyPeer, "downstream_local_address": envoyCalled, "upstream_local_address": envoyOwn,
 	"upstream_host": envoyBackend, "upstream_cluster": envoyCluster, "downstream_remote_address": envoyClient,
+	"response_flags": envoyFlags, "grpc_status": envoyGRPC, "x_forwarded_for": envoyForwarded, "authority": envoyAuthority, "requested_server_name": envoyServerName,
 }
 
 type envoyLine [envoyFields]string
@@ -50,7 +59,27 @@ func (f *envoyLine) readMarked(line string) error {
 	if _, rest := cutLast(line, marker); strings.IndexByte(rest, '"') != len(rest)-1 {
 		return errOther
 	}
-	return marked(line, f[:envoyClient])
+	if err := marked(line, f[:envoyFlags]); err != nil {
+		return err
+	}
+	var rest string
+	if f[envoyCluster], rest, _ = strings.Cut(f[envoyCluster], " | "); rest != "" {
+		cutWords(rest, f[envoyFlags:envoyClient])
+	} else if _, rest, _ = strings.Cut(line, `] "`); strings.HasPrefix(line, "[") { // The default formats have the flags after the status.
+		var first [5]string
+		if cutWords(rest, first[:]); first[3] == f[envoyStatus] {
+			f[envoyFlags] = first[4]
+		}
+	}
+	return nil
+}
+
+// cutWords sets words to the first ones of some text, and returns the rest.
+func cutWords(text string, words []string) (rest string) {
+	for i := range words {
+		words[i], text, _ = strings.Cut(text, " ")
+	}
+	return text
 }
 
 func (p *Parser) meshObject(line string, istio bool) (entry, error) {
@@ -69,7 +98,7 @@ func (p *Parser) meshObject(line string, istio bool) (entry, error) {
 
 // istioText reads Istio's default format. Its middle has changed between releases, and its ends have not:
 //
-//	[START] "METHOD PATH PROTOCOL" STATUS … BYTES BYTES DURATION TIME "FORWARDED" … "BACKEND" CLUSTER OWN CALLED CLIENT SERVER ROUTE
+//	[START] "METHOD PATH PROTOCOL" STATUS FLAGS … BYTES BYTES DURATION TIME "FORWARDED" … "AUTHORITY" "BACKEND" CLUSTER OWN CALLED CLIENT SERVER ROUTE
 func (p *Parser) istioText(line string) (entry, error) {
 	var f envoyLine
 	if f.readMarked(line) == nil {
@@ -77,24 +106,22 @@ func (p *Parser) istioText(line string) (entry, error) {
 	}
 	head, tail := cutLast(line, `" `)
 	var last [6]string
-	for i := range last {
-		last[i], tail, _ = strings.Cut(tail, " ")
-	}
-	_, f[envoyBackend] = cutLast(head, `"`)
-	f[envoyCluster], f[envoyOwn], f[envoyCalled], f[envoyClient] = last[0], last[1], last[2], last[3]
+	tail = cutWords(tail, last[:])
+	f[envoyCluster], f[envoyOwn], f[envoyCalled], f[envoyClient], f[envoyServerName] = last[0], last[1], last[2], last[3], last[4]
+	quoted, backend := cutLast(head, `"`)
+	_, f[envoyAuthority] = cutLast(strings.TrimSuffix(quoted, `" `), `"`)
 	start, rest, _ := strings.Cut(head, `] "`)
-	var first [4]string
-	for i := range first {
-		first[i], rest, _ = strings.Cut(rest, " ")
-	}
-	f[envoyStart], f[envoyProtocol], f[envoyStatus] = strings.TrimPrefix(start, "["), strings.TrimSuffix(first[2], `"`), first[3]
-	var before [4]string
-	for word := range strings.SplitSeq(rest, " ") {
-		if strings.HasPrefix(word, `"`) && isDigits(before[0]) && isDigits(before[1]) && isDigits(before[2]) {
+	var first [5]string
+	rest = cutWords(rest, first[:])
+	f[envoyStart], f[envoyProtocol], f[envoyBackend] = strings.TrimPrefix(start, "["), strings.TrimSuffix(first[2], `"`), backend
+	f[envoyStatus], f[envoyFlags] = first[3], first[4]
+	for before := [4]string{}; rest != "" && f[envoyTook] == ""; {
+		if rest[0] == '"' && isDigits(before[0]) && isDigits(before[1]) && isDigits(before[2]) {
 			f[envoyTook] = before[2]
-			break
+			f[envoyForwarded], _, _ = strings.Cut(rest[1:], `"`)
 		}
-		before = [...]string{before[1], before[2], before[3], word}
+		copy(before[:], before[1:])
+		rest = cutWords(rest, before[3:])
 	}
 	if !strings.HasPrefix(line, "[") || f[envoyTook] == "" || last[4] == "" || tail != "" {
 		return entry{}, errOther
@@ -104,39 +131,74 @@ func (p *Parser) istioText(line string) (entry, error) {
 
 func isDigits(text string) bool { return text != "" && strings.Trim(text, "0123456789") == "" }
 
+// has reports whether the line has any of some response flags.
+func (f *envoyLine) has(flags ...string) bool {
+	for flag := range strings.SplitSeq(f[envoyFlags], ",") {
+		if slices.Contains(flags, flag) {
+			return true
+		}
+	}
+	return false
+}
+
+// outcome goes by the response flags, since Envoy answers a failed gRPC call with 200, and a reply may break off after its status.
+func (f *envoyLine) outcome(status int64) int64 {
+	switch {
+	case f.has("RL"):
+		return http.StatusTooManyRequests
+	case f.has("DPE") && status == noReply:
+		return http.StatusBadRequest
+	case f.has("DC", "DR") && status == noReply:
+		return abandoned(f[envoyBackend] != none || f[envoyCluster] != none)
+	case f.has("UH", "UF", "UO", "URX", "NC", "UT", "LR", "UR", "UC", "UPE", "UMSDR", "DF", "DO", "UDO", "OM", "NFCF", "RLSE", "FI"),
+		isGRPCFault(f[envoyGRPC]), isGRPCFault(f[envoyGRPCTrailer]):
+		return broken(status)
+	}
+	return status
+}
+
+// envoyAddress is optional for a field that may name a listener inside Envoy. Ambient mode's tunnels have the real address after that name.
+func (r *reader) envoyAddress(text string) netip.AddrPort {
+	inside, ok := strings.CutPrefix(text, "envoy://")
+	if !ok {
+		return r.optional(text)
+	}
+	_, inside, _ = strings.Cut(inside, "/")
+	if a, ok := parseAddress(inside); ok {
+		return a
+	}
+	return netip.AddrPort{}
+}
+
 func (p *Parser) envoy(f *envoyLine, istio bool) (entry, error) {
-	// A line with no protocol is a TCP connection's. Of two sidecars, the caller's counts.
-	cluster := f[envoyCluster]
-	if f[envoyProtocol] == none || istio && (strings.HasPrefix(cluster, "inbound") || strings.HasPrefix(cluster, "Inbound")) {
-		return entry{}, errUncounted
+	if f[envoyProtocol] == none || f[envoyCluster] == "main_internal" { // A waypoint ends its tunnels in that cluster.
+		return entry{}, connection
 	}
 	var r reader
 	e := entry{
-		took: r.milliseconds(f[envoyTook]), precision: 2 * time.Millisecond, status: r.number(f[envoyStatus]), upstream: cluster,
-		client: r.optional(cmp.Or(f[envoyPeer], f[envoyClient])), middlebox: r.optional(f[envoyCalled]), backend: r.optional(f[envoyBackend]),
+		took: r.milliseconds(f[envoyTook]), precision: 2 * time.Millisecond, status: f.outcome(r.number(f[envoyStatus])), upstream: f[envoyCluster],
+		client: r.envoyAddress(cmp.Or(f[envoyPeer], f[envoyClient])), middlebox: r.envoyAddress(f[envoyCalled]), backend: r.envoyAddress(f[envoyBackend]),
 	}
 	e.end = r.time(time.RFC3339Nano, f[envoyStart]).Add(e.took)
-	// Envoy gives port 0 to a client that it took from X-Forwarded-For.
-	forwarded := e.client.IsValid() && e.client.Port() == 0
-	if istio {
-		p.placeInMesh(&e, r.optional(f[envoyOwn]).Addr())
-		if forwarded && e.sidecar && p.Pod.IsValid() {
-			e.client, forwarded = netip.AddrPortFrom(p.Pod, 0), false
-		}
+	own := r.envoyAddress(f[envoyOwn]).Addr()
+	if r.err != nil {
+		return e, r.err
 	}
-	switch {
-	case r.err == nil && e.sidecar && cluster == none:
-		return e, errUncounted // It was refused before any route, and may be inbound.
-	case r.err == nil && forwarded:
+	if istio {
+		if err := p.placeInMesh(&e, f, own); err != nil {
+			return e, err
+		}
+	} else if p.Pod = cmp.Or(own, p.Pod); p.Pod == p.Middlebox { // The log bears the given address out.
+		e.middlebox = p.given(e.middlebox)
+	}
+	if !e.sidecar && isForwarded(e.client) {
 		return e, p.lacks("the client's own address, in whose place it has X-Forwarded-For")
 	}
-	return fromNetwork(e, r.err)
+	if f[envoyFlags] == "" && f[envoyProtocol] == "HTTP/2" {
+		p.lines[noFlags]++
+	}
+	return fromNetwork(e, nil)
 }
 
-// placeInMesh tells a sidecar from a gateway, which calls on from the address at which it was called.
-func (p *Parser) placeInMesh(e *entry, own netip.Addr) {
-	if own.IsValid() {
-		p.Pod, p.Gateway = own, own == e.middlebox.Addr() && own != e.client.Addr()
-	}
-	e.sidecar = !p.Gateway
-}
+// isForwarded reports whether Envoy took a client from X-Forwarded-For, and so gave it port 0.
+func isForwarded(client netip.AddrPort) bool { return client.IsValid() && client.Port() == 0 }

@@ -91,7 +91,7 @@ func (r *reader) address(text string) netip.AddrPort {
 	return a
 }
 
-// optional is address for a field that may be missing, or name a Unix socket or a listener inside Envoy.
+// optional is address for a field that may be missing, or name a Unix socket.
 func (r *reader) optional(text string) netip.AddrPort {
 	if text == "" || text == none || text[0] == '/' || text[0] == '@' || strings.HasPrefix(text, "unix") {
 		return netip.AddrPort{}

@@ -2,13 +2,15 @@ package accesslog
 
 import (
 	"cmp"
+	"net/http"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 )
 
-const nginxRemedy = `Add these lines to nginx's http block, and follow that file:
-log_format leasemap 'leasemap="$msec $request_time $realip_remote_addr $server_addr $server_port $status $proxy_host $upstream_addr"';
+const nginxRemedy = `Add these lines to nginx's http block, and follow that file. A server or location with an access_log of its own needs the second too:
+log_format leasemap 'leasemap="$msec $request_time $realip_remote_addr $server_addr $server_port $status $proxy_host $upstream_addr | $upstream_status | $limit_req_status $limit_conn_status $upstream_http_grpc_status $upstream_trailer_grpc_status"';
 access_log /var/log/nginx/leasemap.log leasemap;`
 
 const timeLocal = "02/Jan/2006:15:04:05 -0700"
@@ -21,26 +23,84 @@ func (p *Parser) nginxText(line string) (entry, error) {
 	var r reader
 	e := entry{
 		end: r.unix(f[0]), took: r.seconds(f[1]), precision: time.Millisecond, client: r.optional(f[2]),
-		middlebox: r.withPort(r.optional(f[3]), f[4]), status: r.number(f[5]), upstream: f[6], backend: lastAttempt(f[7]),
+		middlebox: r.withPort(r.optional(f[3]), f[4]), status: r.number(f[5]), upstream: f[6],
+	}
+	servers, rest, _ := strings.Cut(f[7], " | ")
+	statuses, marks, _ := strings.Cut(rest, " | ")
+	e.takeAttempts(servers, statuses)
+	for mark := range strings.SplitSeq(marks, " ") {
+		e.takeMark(mark)
 	}
 	return fromNetwork(e, r.err)
 }
 
-// fromNetwork leaves out a request that came over a Unix socket.
-func fromNetwork(e entry, err error) (entry, error) {
-	if err == nil && !e.client.IsValid() {
-		return e, errUncounted
+// redirect parts the groups of attempts in nginx's lists. An error page or X-Accel-Redirect starts a new one.
+const redirect = " : "
+
+// takeAttempts finds the backend in $upstream_addr, with the help of $upstream_status if that is not empty.
+func (e *entry) takeAttempts(servers, statuses string) {
+	_, group := cutLast(servers, redirect)
+	switch {
+	case e.status == clientClosed || e.status == noReply:
+		e.status = abandoned(servers != none)
+	case e.status >= http.StatusBadRequest:
+		groups := strings.Split(servers, redirect)
+		switch i := culprit(e.status, statuses, len(groups)); {
+		case i < 0:
+			group, e.upstream = "", none
+		case i < len(groups)-1:
+			// The line names only the last group's upstream. One with no live server has its name in their place.
+			group = groups[i]
+			if _, e.upstream = cutLast(group, " "); strings.Contains(e.upstream, ":") {
+				e.upstream = none
+			}
+		}
 	}
-	return e, err
+	for group != "" && !e.backend.IsValid() {
+		var attempt string
+		group, attempt = cutLast(group, ", ")
+		if a, ok := parseAddress(attempt); ok && a.Port() != 0 && !placeholders.Contains(a.Addr()) {
+			e.backend = a
+		}
+	}
 }
 
-// lastAttempt returns the last of $upstream_addr. That is a name or a dash if no server was tried.
-func lastAttempt(list string) netip.AddrPort {
-	_, last := cutLast(list, " ")
-	if a, ok := parseAddress(last); ok && a.Port() != 0 {
-		return a
+// placeholders has the address that ingress-nginx tries when its balancer has chosen no server.
+var placeholders = netip.MustParsePrefix("0.0.0.0/8")
+
+// culprit returns the group of attempts that made a status of 400 or more. Those after it only made the error page.
+// It returns -1 if all succeeded, so that the error was nginx's own.
+func culprit(status int64, statuses string, groups int) int {
+	ends := strings.Split(statuses, redirect)
+	if len(ends) != groups || statuses == "" {
+		return 0
 	}
-	return netip.AddrPort{}
+	for i := range ends {
+		_, ends[i] = cutLast(ends[i], ", ")
+	}
+	if i := slices.IndexFunc(ends, func(end string) bool { return end != "" && int64(end[0]-'0') == status/100 }); i >= 0 {
+		return i
+	}
+	return slices.IndexFunc(ends, func(end string) bool { return end < "100" || end >= "400" })
+}
+
+// takeMark takes the verdict of limit_req or limit_conn, or a gRPC status.
+func (e *entry) takeMark(mark string) {
+	if mark == "REJECTED" {
+		e.status, e.backend, e.upstream = http.StatusTooManyRequests, netip.AddrPort{}, none
+	} else if isGRPCFault(mark) {
+		e.status = broken(e.status)
+	}
+}
+
+// cutList returns the list at the start of some text. Its items are parted by ", " and " : ", so it ends at a space that has neither beside it.
+func cutList(text string) (list, rest string) {
+	for i := 1; i < len(text); i++ {
+		if text[i] == ' ' && text[i-1] != ',' && !strings.HasPrefix(text[i:], redirect) && !strings.HasSuffix(text[:i+1], redirect) {
+			return text[:i], text[i+1:]
+		}
+	}
+	return text, ""
 }
 
 // ingressNginx reads the default layout of ingress-nginx, whose quoted fields have no quote inside:
@@ -59,15 +119,11 @@ func (p *Parser) ingressNginx(line string) (entry, error) {
 		canary, rest, _ = strings.Cut(rest[1:], "] ")
 		upstream = cmp.Or(canary, upstream)
 	}
-	// The lists are parted by ", " and " : ", so the first ends at a space that has neither beside it.
-	backends := ""
-	for word := range strings.SplitSeq(rest, " ") {
-		if word != ":" && backends != "" && backends != ":" && !strings.HasSuffix(backends, ",") {
-			break
-		}
-		backends = word
+	var lists [4]string
+	for i := range lists {
+		lists[i], rest = cutList(rest)
 	}
-	if !ok || !named || backends == "" || strings.Count(rest, " ") < 3 || strings.Count(figures, " ") != 2 {
+	if !ok || !named || lists[3] == "" || strings.Count(figures, " ") != 2 {
 		return entry{}, errOther
 	}
 	var r reader
@@ -75,7 +131,17 @@ func (p *Parser) ingressNginx(line string) (entry, error) {
 	_, stamp := cutLast(strings.TrimSuffix(quoted[0], "] "), "[")
 	status, _, _ := strings.Cut(strings.TrimPrefix(quoted[2], " "), " ")
 	_, took := cutLast(figures, " ")
-	e := entry{took: r.seconds(took), client: r.optional(client), status: r.number(status), upstream: upstream, backend: lastAttempt(backends)}
+	e := entry{took: r.seconds(took), client: r.optional(client), status: r.number(status), upstream: upstream}
+	servers, statuses := lists[0], lists[3]
+	// Its error pages come from upstreams of these names, so the one server of any other line made the status.
+	if isPage := upstream == "upstream-default-backend" || strings.HasPrefix(upstream, "custom-default-backend-"); isPage && e.status >= http.StatusInternalServerError {
+		if e.upstream = none; !strings.Contains(servers, redirect) {
+			servers = none
+		}
+	} else if !strings.Contains(servers, redirect) {
+		statuses = ""
+	}
+	e.takeAttempts(servers, statuses)
 	e.end, e.precision = p.wholeSecond(&r, timeLocal, stamp)
 	return fromNetwork(e, r.err)
 }
@@ -104,13 +170,16 @@ const (
 	nginxStatus
 	nginxUpstream
 	nginxBackends
-	nginxFields
+	nginxStatuses
+	nginxMarks
+	nginxFields = nginxMarks + 4
 )
 
 var nginxNames = map[string]int{
 	"msec": nginxMsec, "time_iso8601": nginxISO, "time_local": nginxLocal, "request_time": nginxTook,
 	"realip_remote_addr": nginxPeer, "remote_addr": nginxClient, "server_addr": nginxOwn, "server_port": nginxPort, "status": nginxStatus,
-	"proxy_upstream_name": nginxUpstream, "proxy_host": nginxUpstream, "upstream_addr": nginxBackends,
+	"proxy_upstream_name": nginxUpstream, "proxy_host": nginxUpstream, "upstream_addr": nginxBackends, "upstream_status": nginxStatuses,
+	"limit_req_status": nginxMarks, "limit_conn_status": nginxMarks + 1, "upstream_http_grpc_status": nginxMarks + 2, "upstream_trailer_grpc_status": nginxMarks + 3,
 }
 
 // nginxObject reads JSON whose members are named after nginx's variables.
@@ -129,10 +198,21 @@ func (p *Parser) nginxObject(line string) (e entry, err error) {
 			return e, p.lacks("a member named " + need.name)
 		}
 	}
+	client := f[nginxPeer]
+	if client == "" || client == none {
+		client = cmp.Or(f[nginxClient], none)
+	}
+	if client == none {
+		return e, p.lacks("a client: its remote_addr is empty, as $proxy_protocol_addr is without that protocol")
+	}
 	var r reader
 	e = entry{
-		took: r.seconds(f[nginxTook]), client: r.optional(cmp.Or(f[nginxPeer], f[nginxClient])), status: r.number(f[nginxStatus]),
-		middlebox: r.withPort(r.optional(f[nginxOwn]), f[nginxPort]), upstream: f[nginxUpstream], backend: lastAttempt(f[nginxBackends]),
+		took: r.seconds(f[nginxTook]), client: r.optional(client), status: r.number(f[nginxStatus]),
+		middlebox: r.withPort(r.optional(f[nginxOwn]), f[nginxPort]), upstream: f[nginxUpstream],
+	}
+	e.takeAttempts(f[nginxBackends], f[nginxStatuses])
+	for _, mark := range f[nginxMarks:] {
+		e.takeMark(mark)
 	}
 	switch {
 	case f[nginxMsec] != "":

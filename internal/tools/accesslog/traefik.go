@@ -1,10 +1,14 @@
 package accesslog
 
 import (
-	"fmt"
+	"cmp"
+	"net/http"
+	"net/netip"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 const traefikRemedy = `Start Traefik with these options, and drop none of its fields:
@@ -17,12 +21,15 @@ const (
 	traefikStatus
 	traefikService
 	traefikBackend
+	traefikRouter
+	traefikBytes
 	traefikFields
 )
 
 var traefikNames = map[string]int{
 	"StartUTC": traefikStart, "StartLocal": traefikStart, "Duration": traefikTook, "ClientAddr": traefikClient,
 	"DownstreamStatus": traefikStatus, "ServiceName": traefikService, "ServiceAddr": traefikBackend,
+	"RouterName": traefikRouter, "DownstreamContentSize": traefikBytes,
 }
 
 func (p *Parser) traefikObject(line string) (entry, error) {
@@ -33,7 +40,7 @@ func (p *Parser) traefikObject(line string) (entry, error) {
 	switch {
 	case f[traefikStart]+f[traefikClient]+f[traefikStatus] == "":
 		if strings.Contains(line, `"level":`) {
-			return entry{}, errUncounted
+			return entry{}, noRequest
 		}
 		return entry{}, errOther
 	case f[traefikStart] == "" || f[traefikTook] == "" || f[traefikClient] == "" || f[traefikStatus] == "":
@@ -46,15 +53,50 @@ func (p *Parser) traefikObject(line string) (entry, error) {
 	if err != nil {
 		r.fail("a number", f[traefikTook])
 	}
+	backend, isAddress := parseAddress(f[traefikBackend])
 	e := entry{
 		end: r.time(time.RFC3339Nano, f[traefikStart]).Add(time.Duration(took)), took: time.Duration(took),
-		client: r.optional(f[traefikClient]), status: r.number(f[traefikStatus]), upstream: f[traefikService],
+		client: r.optional(f[traefikClient]), status: r.number(f[traefikStatus]), backend: backend,
+		upstream: cmp.Or(f[traefikRouter], f[traefikService]), // A router with no server to choose names no service.
 	}
-	if r.err != nil {
-		return e, r.err
+	if r.err != nil || !e.client.IsValid() {
+		return fromNetwork(e, r.err)
 	}
-	if e.backend = r.optional(f[traefikBackend]); r.err != nil {
-		return e, fmt.Errorf("the server %.60q is given by name, and Traefik does not log its address", f[traefikBackend])
+	switch {
+	case !isAddress && f[traefikBackend] != "" && f[traefikBackend] != none:
+		e.backend, e.upstream = netip.AddrPort{}, none
+		p.lines[namedServer]++
+	case !isAddress:
+		e.backend = netip.AddrPort{}
+	case p.mayBeErrorPage(&f, e.status):
+		e.backend = netip.AddrPort{}
+		p.lines[maybeErrorPage]++
 	}
-	return fromNetwork(e, nil)
+	switch e.status {
+	case 0: // Traefik writes a status for every failure, and none once it has handed a connection over.
+		e.status = http.StatusSwitchingProtocols
+	case clientClosed:
+		e.status = abandoned(f[traefikBackend] != "")
+	}
+	return e, nil
+}
+
+// maxRoutes bounds a parser's routes at about 2 MB. Beyond it they are learned afresh.
+const maxRoutes = 1 << 16
+
+// mayBeErrorPage reports whether a line's service may have only made the page for another's error, whose place it then takes.
+// It has not if it is named like its router or has served that well before, or if the reply has no page but Traefik's own words.
+func (p *Parser) mayBeErrorPage(f *[traefikFields]string, status int64) bool {
+	if f[traefikRouter] == "" || f[traefikRouter] == f[traefikService] || status == clientClosed {
+		return false
+	}
+	route := xxhash.Sum64String(f[traefikRouter]) ^ 3*xxhash.Sum64String(f[traefikService])
+	if status < http.StatusBadRequest {
+		if p.routes == nil || len(p.routes) == maxRoutes {
+			p.routes = map[uint64]bool{}
+		}
+		p.routes[route] = true
+	}
+	isGateways := status == http.StatusBadGateway || status == http.StatusGatewayTimeout
+	return !p.routes[route] && f[traefikBytes] != "0" && (!isGateways || f[traefikBytes] != strconv.Itoa(len(http.StatusText(int(status)))))
 }

@@ -49,5 +49,5 @@ func detect(b block, opts *Options) (format, block, error) {
 	}
 	first, _, _ := bytes.Cut(start, newline)
 	return nil, b, fmt.Errorf("this is not JSON objects, and has no CSV header such as time,src,dst or time,src_ip,src_port,dst_ip,dst_port "+
-		"or kind,time,address,workload,service,role; it starts with %.80q", bytes.TrimSpace(first))
+		"or kind,time,address,workload,service,role. An access log needs --format. It starts with %.80q", bytes.TrimSpace(first))
 }

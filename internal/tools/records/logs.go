@@ -37,38 +37,69 @@ func (s *Set) Requests(dst []wire.Request, b *Batch) ([]wire.Request, error) {
 	return batch.AppendRequests(dst), err
 }
 
-// readLog takes a file's lines as an access log's.
+// A Log tells how the lines of an access log were read.
+type Log struct {
+	accesslog.Tally
+	// Bad is the error of the first line that could not be read.
+	Bad error
+}
+
+// readLog takes a file's lines as an access log's. Those that can't be read are reported as lost.
 func (c *collector) readLog(r io.Reader, opts *Options) error {
 	text, err := decode(r)
 	if err != nil {
 		return err
 	}
-	parser, lines, scope := accesslog.Parser{Format: opts.LogFormat, Middlebox: opts.Middlebox}, bufio.NewReaderSize(text, accesslog.MaxLine), opts.scope()
-	for n := 1; ; n++ {
+	parser := accesslog.Parser{Format: opts.LogFormat, Middlebox: opts.Middlebox, Check: func(r wire.Request) error {
+		if at := time.Unix(0, r.Time); !opts.NotAfter.IsZero() && at.After(opts.NotAfter) {
+			return fmt.Errorf("%s is in the future", at.UTC().Format(time.RFC3339))
+		}
+		return nil
+	}}
+	lines, scope, log := bufio.NewReaderSize(text, accesslog.MaxLine), opts.scope(), &c.file.Log
+	for n, ended := 1, false; !ended; n++ {
 		line, err := lines.ReadSlice('\n')
-		switch {
-		case errors.Is(err, bufio.ErrBufferFull):
-			return &LineError{n, accesslog.ErrLong}
-		case errors.Is(err, io.ErrUnexpectedEOF):
+		long := errors.Is(err, bufio.ErrBufferFull)
+		for errors.Is(err, bufio.ErrBufferFull) {
+			_, err = lines.ReadSlice('\n')
+		}
+		if ended = errors.Is(err, io.EOF); errors.Is(err, io.ErrUnexpectedEOF) {
 			return errors.New("the file is cut short")
-		case err != nil && !errors.Is(err, io.EOF):
+		} else if err != nil && !ended {
 			return err
-		case len(line) == 0:
-			return nil
-		case err != nil && !opts.Whole:
-			return &LineError{n, errors.New("it has no line end, so it may have been cut; leave it out, or give --whole")}
 		}
-		request, counts, err := parser.Parse(strings.TrimRight(string(line), "\r\n"))
-		if at := time.Unix(0, request.Time); counts && !opts.NotAfter.IsZero() && at.After(opts.NotAfter) {
-			err = fmt.Errorf("%s is in the future", at.UTC().Format(time.RFC3339))
+		request, counts := wire.Request{}, false
+		if long {
+			err = parser.Lose(accesslog.ErrLong)
+		} else {
+			request, counts, err = parser.Parse(strings.TrimRight(string(line), "\r\n"))
 		}
-		if err != nil {
-			return &LineError{n, err}
-		}
-		if counts {
+		switch {
+		case counts:
 			c.addLogged(scope, &request)
+		case errors.Is(err, accesslog.ErrNoMiddlebox):
+			return &LineError{n, err}
+		case err != nil && log.Bad == nil:
+			log.Bad = &LineError{n, err}
 		}
 	}
+	if log.Tally = parser.Tally; log.Requests > 0 {
+		c.file.Missed.Lost = uint64(log.Unreadable())
+	}
+	return nil
+}
+
+// checkLogs refuses access logs that have lines that can't be read, and no request among them all.
+func checkLogs(files []*File) (err error) {
+	for _, f := range files {
+		if f.Log.Requests > 0 {
+			return nil
+		}
+		if f.Log.Bad != nil && err == nil {
+			err = fmt.Errorf("%s: %w", f.Name, f.Log.Bad)
+		}
+	}
+	return err
 }
 
 func (c *collector) addLogged(scope wire.Scope, r *wire.Request) {

@@ -2,10 +2,13 @@ package records
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/leasemap/leasemap/internal/tools/accesslog"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -51,5 +54,34 @@ func TestAPartOfAnAccessLogIsTheLogOfItsLines(t *testing.T) {
 func TestTheLogsOfTwoMiddleboxesNeverPassForOne(t *testing.T) {
 	if a, b := accessLog(t, "10.0.0.2", []int{1}), accessLog(t, "10.0.0.3", []int{1}); a.Files[0].ID == b.Files[0].ID {
 		t.Errorf("both are %s", a.Files[0].ID)
+	}
+}
+
+func TestBadLinesAndFilesStopNoOthersAndAreTold(t *testing.T) {
+	const good, combined = `leasemap="1714532400.000 0 10.0.0.7 10.0.0.2 80 200 db 10.0.0.9:80"`, `10.0.0.7 - - [08/Jan/2027:07:42:01 +0000] "GET / HTTP/1.1" 200 2 "-" "curl"`
+	dir := t.TempDir()
+	paths := []string{filepath.Join(dir, "default.log"), filepath.Join(dir, "mixed.log")}
+	for i, text := range []string{combined, strings.Join([]string{good, good[:30], "starting", strings.Repeat("x", 3*accesslog.MaxLine), good}, "\n")} {
+		if err := os.WriteFile(paths[i], []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	opts := Options{Logs: paths, LogFormat: "nginx"}
+	if _, err := Load(t.Context(), paths[:1], nil, opts); !accesslog.IsLack(err) {
+		t.Errorf("the default log alone gives %v", err)
+	}
+	set, err := Load(t.Context(), paths, nil, opts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer set.Close()
+	if f := set.Files[1]; f.Flows != 2 || f.Missed.Lost != 2 {
+		t.Errorf("%d requests count, and %d are lost", f.Flows, f.Missed.Lost)
+	}
+	notes := strings.Join(set.Notes(), "\n")
+	for _, want := range []string{"default.log: lines that can't be read, left out: 1", "mixed.log: lines that can't be read, left out: 2", "diagnostics, left out: 1", "is line 2: "} {
+		if !strings.Contains(notes, want) {
+			t.Errorf("the notes lack %q:\n%s", want, notes)
+		}
 	}
 }

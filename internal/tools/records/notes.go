@@ -51,7 +51,11 @@ func (s *Set) Notes() []string {
 			note(n > 0, "%s: %d", skipNotes[cause], n)
 		}
 		note(h.Lost > 0, "events that Hubble reports as lost, so calls may be missing: %d", h.Lost)
-		note(h.Events == 0 && f.Missed.Lost > h.Lost, "flows that its request bodies report as lost: %d", f.Missed.Lost)
+		for _, remark := range f.Log.Notes() {
+			note(true, "%s", remark)
+		}
+		note(f.Log.Bad != nil, "the first that can't be read is %v", f.Log.Bad)
+		note(h.Events == 0 && f.Log.Requests == 0 && f.Missed.Lost > h.Lost, "flows that its request bodies report as lost: %d", f.Missed.Lost)
 		note(f.Missed.Blind != "", "it says that its probe was blind to some calls: %q", f.Missed.Blind)
 	}
 	if s.Untied != "" {

@@ -93,6 +93,7 @@ type File struct {
 	// Mirrored names a connection that has rows in both directions, if a few have.
 	Mirrored string
 	Hubble   Capture
+	Log      Log
 	// Missed is what Hubble or the request bodies say that the file lacks.
 	Missed Missed
 	// Gaps are the further losses whose times are known, in a fixed order.
@@ -248,7 +249,7 @@ func (s *Set) finish(opts *Options) error {
 			first[f.ID] = f
 		}
 	}
-	if err := checkRequests(s.Files); err != nil {
+	if err := cmp.Or(checkLogs(s.Files), checkRequests(s.Files)); err != nil {
 		return err
 	}
 	terms, disputed := s.tenures.terms()

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/agent/internal/rig"
+	"github.com/leasemap/leasemap/internal/tools/accesslog"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// serveCheckout answers as the end of its path says.
+func serveCheckout(w http.ResponseWriter, r *http.Request) {
+	raw := func(reply string) {
+		if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+			_, _ = io.WriteString(conn, reply)
+			_, _ = conn.Read(make([]byte, 1)) // It ends when the proxy closes.
+			_ = conn.Close()
+		}
+	}
+	switch r.URL.Path[strings.LastIndexByte(r.URL.Path, '/'):] {
+	case "/broken":
+		http.Error(w, "out of stock", http.StatusInternalServerError)
+	case "/socket":
+		raw("HTTP/1.1 101 Switching Protocols\r\nConnection: upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Accept: s3pPLMBiTxaQ9kYGzzhZRbK+xOo=\r\n\r\n")
+	case "/stall":
+		raw("HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\nhalf")
+	}
+}
+
+// The rules of each proxy are held to the lines that the real one writes.
+func TestRealProxiesLinesHaveTheRightOutcomeAndBackend(t *testing.T) {
+	t.Parallel()
+	const good, failed, turnedAway = "checkout", "checkout failed", "ingress"
+	for i, c := range []struct {
+		format accesslog.Format
+		// In rules, PAGES and CHECKOUT stand for addresses.
+		rules string
+		calls [][2]string
+	}{
+		{"nginx", `location /paged { proxy_pass http://CHECKOUT; proxy_intercept_errors on; error_page 500 /page; }
+			location /page { proxy_pass http://PAGES; } location /limited { limit_req zone=one; proxy_pass http://CHECKOUT; error_page 503 /page; }`,
+			[][2]string{{"/paged/", good}, {"/paged/broken", failed}, {"/limited", good}, {"/limited", turnedAway}, {"/dead", "dead failed"}}},
+		{"haproxy", "timeout tarpit 1ms\nhttp-request tarpit if { path /tarpit }\nhttp-request deny deny_status 503 if { path /limited }\n" +
+			"use_backend impatient if { path /stall }\nbackend impatient\ntimeout server 1s\nserver a CHECKOUT",
+			[][2]string{{"/checkout/socket", good}, {"/stall", failed}, {"/tarpit", turnedAway}, {"/limited", turnedAway}, {"/checkout/broken", failed}}},
+		{"traefik", "    paged: {rule: 'PathPrefix(`/paged`)', service: checkout, middlewares: [pages]}\n    other: {rule: 'PathPrefix(`/other`)', service: dead}\n" +
+			"  middlewares:\n    pages: {errors: {status: ['500'], service: pages, query: /broken}}\n",
+			[][2]string{{"/checkout/socket", good}, {"/paged/", good}, {"/paged/broken", "ingress failed"}, {"/checkout/broken", failed}, {"/other", "dead failed"}}},
+	} {
+		t.Run(string(c.format), func(t *testing.T) {
+			t.Parallel()
+			g := newIngress(t, c.format, i+7)
+			g.rules = strings.NewReplacer("PAGES", g.pages, "CHECKOUT", g.checkout).Replace(c.rules)
+			g.start(t, true)
+			client := netip.AddrFrom4([4]byte{127, byte(i + 7), 0, 11})
+			var want []string
+			for _, call := range c.calls {
+				g.call(t, client, call[0])
+				want = append(want, call[1])
+				rig.Eventually(t, func() error {
+					got, text := g.outcomes(t, client)
+					return rig.Unless(fmt.Sprint(got) == fmt.Sprint(want), "got %q, want %q, from\n%s", got, want, text)
+				})
+			}
+		})
+	}
+}
+
+// call makes one request, and reads all of its reply. It closes a WebSocket at once.
+func (g ingress) call(t *testing.T, from netip.Addr, path string) {
+	dialer := net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(from, 0))}
+	conn, err := dialer.DialContext(t.Context(), "tcp", g.listen)
+	rig.Check(t, err)
+	defer conn.Close()
+	rig.Check(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+	upgrade := map[bool]string{true: "Connection: upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n"}[strings.HasSuffix(path, "/socket")]
+	_, err = fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: shop\r\n%s\r\n", path, upgrade)
+	rig.Check(t, err)
+	reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	rig.Check(t, err)
+	defer reply.Body.Close()
+	if upgrade != "" && reply.StatusCode != http.StatusSwitchingProtocols {
+		t.Fatalf("a WebSocket got %s", reply.Status)
+	}
+	_, _ = io.Copy(io.Discard, reply.Body) // Some replies break off.
+}
+
+// outcomes returns where each of a client's logged requests ended, and the log.
+func (g ingress) outcomes(t *testing.T, client netip.Addr) (all []string, _ []byte) {
+	text, err := os.ReadFile(g.log)
+	rig.Check(t, err)
+	p := accesslog.Parser{Format: g.format, Middlebox: netip.MustParseAddrPort(g.listen).Addr()}
+	for line := range strings.Lines(string(text)) {
+		if r, ok, _ := p.Parse(line); ok && r.Src.Netip() == client {
+			at := map[string]string{g.checkout: "checkout", g.dead: "dead", g.pages: "pages", netip.AddrPort{}.String(): "ingress"}[r.API().Backend.String()]
+			all = append(all, at+map[bool]string{true: " failed"}[wire.IsError(r.Status)])
+		}
+	}
+	return all, text
+}

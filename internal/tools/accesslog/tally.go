@@ -1,0 +1,65 @@
+package accesslog
+
+import (
+	"fmt"
+	"slices"
+)
+
+// A remark says why a line is no request, or what its request lacks. A reader returns one as its error to leave a line out.
+type remark uint8
+
+const (
+	noRequest remark = iota
+	connection
+	unixClient
+	inboundTwin
+	inboundAlone
+	undirected
+	unreadable
+	// The lines with these are requests.
+	namedServer
+	maybeErrorPage
+	noFlags
+	remarks
+)
+
+var remarkTexts = [remarks]string{
+	noRequest:      "lines that are no requests, such as diagnostics, left out",
+	connection:     "lines of TCP connections and tunnels, left out",
+	unixClient:     "requests that came over a Unix socket, and so have no client, left out",
+	inboundTwin:    "inbound requests, left out since their caller's sidecar or gateway logs them",
+	inboundAlone:   "inbound requests without the mesh's TLS, left out, and counted nowhere if their caller has no sidecar",
+	undirected:     "requests that a sidecar refused before any route, left out since they may be inbound",
+	unreadable:     "lines that can't be read, left out",
+	namedServer:    "requests to a server that is given by name, counted with no backend",
+	maybeErrorPage: "failed requests whose server may only have made the error page, counted with no backend",
+	noFlags:        "HTTP/2 requests with no response flags, whose gRPC failures count as good",
+}
+
+func (r remark) Error() string { return remarkTexts[r] }
+
+// A Tally counts the lines of a log. Each that is not blank, or a piece of a longer one, is a request or has a remark.
+type Tally struct {
+	Requests int
+	lines    [remarks]int
+}
+
+// Unreadable returns the number of lines that may have been requests, and are lost.
+func (t *Tally) Unreadable() int { return t.lines[unreadable] }
+
+// Notes gives each remark with its count.
+func (t *Tally) Notes() (notes []string) {
+	for r, n := range t.lines {
+		if n > 0 {
+			notes = append(notes, fmt.Sprintf("%s: %d", remark(r), n))
+		}
+	}
+	return notes
+}
+
+// Harmful reports whether some request or error may be in no count. So it may if a log has lines for requests, and none counts.
+func (t *Tally) Harmful() bool {
+	some := func(r remark) bool { return t.lines[r] > 0 }
+	return slices.ContainsFunc([]remark{unixClient, inboundAlone, undirected, unreadable, namedServer, noFlags}, some) ||
+		t.Requests == 0 && (some(connection) || some(inboundTwin))
+}
