@@ -48,6 +48,14 @@ func (k Kind) Logged() bool { return k >= Request && k <= Unserved }
 // answer, are never collapsed, and are not kept by the hour.
 func (k Kind) ByPort() bool { return k >= Failure && k <= Relayed }
 
+// Shard returns which of n shards has a row of the kind. The rows by port of one pair are together.
+func (k Kind) Shard(key Key, n int) int {
+	if k.ByPort() {
+		key = key.WithPort(0)
+	}
+	return key.Shard(n)
+}
+
 // ReleasedFor is how long before a flow's window the last owner of its destination is sought. The lease
 // table keeps that much beyond retention, so every replica finds the same.
 const ReleasedFor = time.Hour

@@ -40,7 +40,8 @@ const (
 	Flows     Records = iota
 	Unmatched         // Witnesses and undirected flows.
 	AllRecords
-	ByPort // The kinds of that name.
+	RolledUp // All but the next.
+	ByPort   // The kinds of that name.
 	// These pick the hop.Kind of the same name.
 	Requests
 	Served
@@ -55,7 +56,7 @@ func (r Records) Has(k hop.Kind) bool {
 	if r.Logged() {
 		return k == hop.Request+hop.Kind(r-Requests)
 	}
-	return r == Flows && k == hop.Flow || r == Unmatched && k.NeedsMatch() || r == ByPort && k.ByPort() || r == AllRecords
+	return r == Flows && k == hop.Flow || r == Unmatched && k.NeedsMatch() || r == ByPort && k.ByPort() || r == AllRecords || r == RolledUp && !k.ByPort()
 }
 
 // Everything picks every row, and AllEdges does so whatever its port and target.

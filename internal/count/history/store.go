@@ -164,14 +164,15 @@ func (s *Store) NoteEvidence(last map[hop.Key]hop.Window, c *Catalog, from, to h
 
 // RollUp writes the file of span, from the shorter ones in it.
 func (s *Store) RollUp(c *Catalog, span Span, maxRows int) (File, error) {
-	b := NewBuilder(span, 0)
+	b, kept := NewBuilder(span, 0), collapse.Everything
+	kept.Records = collapse.RolledUp
 	b.Sum.Bound(func(rows int) bool { return rows > maxRows })
 	err := s.each(c.appendCover(nil, levelOf(span)-1, span.Start, span.End()), func(r *reader) error {
 		r.addTotals(&b.totals[0], span.Start, span.End())
 		if err := r.visitEvidence(span.Start, span.End(), func(k hop.Key, _ hop.Window) { b.evidence[k] = 1 }); err != nil {
 			return err
 		}
-		return r.addRows(&b.Sum, collapse.Everything, span.Start, span.End())
+		return r.addRows(&b.Sum, kept, span.Start, span.End())
 	})
 	if err != nil {
 		return File{}, err

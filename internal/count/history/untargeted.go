@@ -15,7 +15,7 @@ func (s *Store) UntargetedBefore(c *Catalog) (before hop.Window, err error) {
 		if err := s.read(span, false, func(r *reader) error { ways = r.ways; return nil }); err != nil {
 			return 0, &FileError{span, err}
 		}
-		if slices.ContainsFunc(ways, func(w way) bool { return w.Entry.KeepsPort() && !w.Kind.Logged() && w.Target == "" }) {
+		if slices.ContainsFunc(ways, func(w way) bool { return w.Entry.KeepsPort() && !w.Kind.Logged() && !w.Kind.ByPort() && w.Target == "" }) {
 			before = span.End()
 		} else if slices.ContainsFunc(ways, func(w way) bool { return w.Target != "" }) {
 			break

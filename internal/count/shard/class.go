@@ -50,7 +50,7 @@ func (cs *classes) of(c class) *piles {
 // pin is piles.pin for the windows [from, to) of each class that has any, and may bear on some records.
 func (cs classes) pin(of collapse.Records, from, to hop.Window) (pinned classes) {
 	for _, list := range cs {
-		if of != collapse.AllRecords && of.Logged() != list.Kind.Logged() {
+		if of != collapse.AllRecords && (of.Logged() != list.Kind.Logged() || list.Kind.ByPort() && of != collapse.ByPort) {
 			continue
 		}
 		if within := list.in(from, to); len(within) > 0 {

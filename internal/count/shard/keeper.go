@@ -266,6 +266,9 @@ func (m *Machine) seal(span history.Span, windows piles, others classes, forward
 	add := func(p *pile) error {
 		f := forwarding(p)
 		err := cmp.Or(addPile(&b.Sum, p, f, collapse.Everything), uncounted.seal(&b.Sum, p.window, f))
+		if span.Length == history.Minute {
+			err = cmp.Or(err, others.addByPort(&b.Sum, collapse.Everything, p.window, p.window+1, nil))
+		}
 		if b.Sum.GivenUp() {
 			return history.ErrTooLarge
 		}

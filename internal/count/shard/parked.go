@@ -86,6 +86,8 @@ func (r *reading) addAside(dst *collapse.Sum, filter collapse.Filter, from, to h
 	for i := 0; i < len(asideShelves) && len(r.aside) > 0 && err == nil; i++ {
 		shelf := asideShelves[i]
 		switch filter.Parks = shelf == hop.Parked; {
+		case filter.Records == collapse.ByPort:
+			err = r.aside.on(shelf).addByPort(dst, filter, from, to, r.undoneAside)
 		case filter.Records.Logged():
 			err = r.aside.on(shelf).addLogged(dst, filter, false, from, to, r.undoneAside, r.asideForwarding)
 		case filter.Records == collapse.Unmatched: // A parked witness's flow has the same ends, and is parked too.

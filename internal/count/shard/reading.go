@@ -26,7 +26,7 @@ type reading struct {
 	rewound         hop.Window
 	uncounted       classes // Pinned, for the question's range.
 	uncountedBefore hop.Window
-	// records are those that are asked about. If they are from access logs, undone has the moves to leave out of them.
+	// records are those that are asked about. Undone has the moves to leave out of the rows of access logs, and of those by port.
 	records collapse.Records
 	undone  [][]amendment
 	// Aside is pinned, and undoneAside has the moves to leave out of it.
@@ -129,7 +129,7 @@ func (r *reading) digest(of digestKind, filter collapse.Filter, s stretch, build
 		d.totals = totals
 		return d, nil
 	}
-	if r.rewindsAside(s.from, s.to) || s.to > r.rewound && (r.undone != nil || !slices.Equal(r.live.in(s.from, s.to), r.pinned.in(s.from, s.to))) { // No stamp names a rewound pile.
+	if r.rewindsAside(s.from, s.to) || s.to > r.rewound && (r.undone != nil && filter.Records >= collapse.ByPort || !slices.Equal(r.live.in(s.from, s.to), r.pinned.in(s.from, s.to))) { // No stamp names a rewound pile.
 		return load()
 	}
 	return r.cache.get(key, load)
@@ -173,6 +173,9 @@ func (r *reading) scanMain(dst *collapse.Sum, filter collapse.Filter, from, to h
 	}
 	if filter.Records == collapse.Unmatched {
 		return history.Totals{}, cmp.Or(r.addUnmatched(dst, from, to, filter), r.unfinished())
+	}
+	if filter.Records == collapse.ByPort {
+		return history.Totals{}, cmp.Or(r.uncounted.addByPort(dst, filter, from, to, r.undone), r.unfinished())
 	}
 	if filter.Records.Logged() {
 		return history.Totals{}, cmp.Or(r.uncounted.addLogged(dst, filter, false, from, to, r.undone, r.liveForwarding), r.unfinished())

@@ -107,7 +107,7 @@ func (u *undoing) amendments(c *Config) ([]amendment, error) {
 			d.Rows[j].Count = hop.Count{}.Minus(d.Rows[j].Count)
 		}
 		if d.Kind != hop.Flow { // No total has witnesses, so an answer may see any cut of their moves.
-			if list[i] = (amendment{window: d.Window, class: classOf(d)}); d.Kind.Logged() {
+			if list[i] = (amendment{window: d.Window, class: classOf(d)}); d.Kind.Logged() || d.Kind.ByPort() {
 				list[i].rows = collapse.HopsOf(d.Rows)
 			}
 			continue
@@ -212,8 +212,7 @@ func (r *reading) rewind(undo []keptMove, has Moves) error {
 		return nil
 	}
 	r.own.settled, r.own.final, r.rewound = min(r.own.settled, first), min(r.own.final, first), first
-	if r.records.Logged() {
-		r.undone = lists
+	if r.undone = lists; r.records.Logged() {
 		return nil
 	}
 	r.live = slices.Clone(r.live)

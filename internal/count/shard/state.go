@@ -52,7 +52,7 @@ type state struct {
 	aside classes
 	// Uncounted has the classes that are in no total of flows. Their piles have no evidence.
 	// No window from loggedBefore on has rows of access logs, in a pile or in history, and none from
-	// uncountedBefore on has the other kinds.
+	// uncountedBefore on has witnesses or undirected flows.
 	uncounted                     classes
 	uncountedBefore, loggedBefore hop.Window
 	catalog                       *history.Catalog
@@ -136,7 +136,7 @@ func (s *state) addLocked(w hop.Window, c class, move bool, change counts) error
 func (s *state) mergeLocked(w hop.Window, c class, move bool, change counts) error {
 	if c.Kind.Logged() {
 		s.loggedBefore = max(s.loggedBefore, w+1)
-	} else if c.Kind != hop.Flow {
+	} else if c.Kind != hop.Flow && !c.Kind.ByPort() {
 		s.uncountedBefore = max(s.uncountedBefore, w+1)
 	}
 	list := s.piles(c)

@@ -88,7 +88,10 @@ func FuzzBatchesFromRequestToStep(f *testing.F) {
 		}
 		for _, d := range tally.Drain(hop.NewLayout(1))[0] {
 			for _, row := range d.Rows {
-				if got[packed.Bit(d.Late)] += row.Flows; !row.Valid() || d.Late != (d.Window.Start() < at(closed)) {
+				if !d.Kind.ByPort() {
+					got[packed.Bit(d.Late)] += row.Flows
+				}
+				if !row.Valid() || d.Late != (d.Window.Start() < at(closed)) {
 					t.Fatalf("no shard takes %+v", d)
 				}
 			}

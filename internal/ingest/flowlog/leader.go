@@ -73,6 +73,8 @@ type leader struct {
 	// lookedAt is when it last looked for released machines, and looked how many sources it has gone through.
 	lookedAt time.Duration
 	looked   int
+	// portsFrom is the state's, for the workers.
+	portsFrom atomic.Int64
 	// partitions are by node.
 	partitions map[string]partition
 }
@@ -82,6 +84,7 @@ func newLeader(m *Machine) *leader {
 	l.since, l.intake.memory = l.now(), m.cfg.Env.Memory()
 	l.holder.limit = int64(l.intake.memory.Scale(maxHeld))
 	l.newestLayout.Store(new(hop.Layout))
+	l.portsFrom.Store(int64(m.state.portsFrom()))
 	l.intake.l, l.corrections.l, l.notebook.l, l.parking.l = l, l, l, l
 	l.intake.own(&m.state.Owned)
 	l.delivery = newDelivery(l)

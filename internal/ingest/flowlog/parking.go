@@ -84,6 +84,7 @@ func (p *parking) countArrears() {
 			return err
 		}
 		rows, err := w.joiner.SumCertain(w.reader.late(a.Late), join.Period{From: view.Doubts.Oldest(), Until: a.Before}, doubtOf(view))
+		rows = slices.DeleteFunc(rows, func(d hop.Delta) bool { return d.Kind.ByPort() })
 		for i := range rows {
 			rows[i].Late = true
 		}

@@ -22,6 +22,8 @@ type state struct {
 	// Version is that of the rules in force: 0 while version 1 is replayed, then 3 to 6, and 7 from this release's first entry.
 	Version  int `cbor:",omitempty"`
 	Settings control.Settings
+	// PortsFrom is the start of the first window after all that earlier versions counted. Only those from it on have rows by port.
+	PortsFrom hop.Time `cbor:",omitempty"`
 	// The Timekeeper reads the cluster's clock at each count.
 	progress.Timekeeper
 	// StartedAt is the cluster's start, if control knows it.

@@ -35,7 +35,20 @@ func (s *state) meet(kind byte) {
 		for _, src := range s.Sources { // No earlier version took access logs.
 			src.Probes = src.Newest > 0
 		}
+		for i := range s.Blocks {
+			if k := &s.Blocks[i]; k.Flows > 0 {
+				s.PortsFrom = max(s.PortsFrom, k.Latest.Window().End())
+			}
+		}
 	}
+}
+
+// portsFrom is PortsFrom, also for a state that has yet to meet this version.
+func (s *state) portsFrom() hop.Time {
+	if s.Version < version7 {
+		return hop.Forever
+	}
+	return s.PortsFrom
 }
 
 // doubtUncompared ends the trust in repeats of the batches whose checksums earlier versions dropped, since their flows may be others.
@@ -50,7 +63,7 @@ func (s *state) doubtUncompared() {
 const (
 	// version4 is release 0.4.1's. Release 0.5.0's only adds parts to its entries, so both are applied by the same rules.
 	version4, version5 = 4, 5
-	// version6 is release 0.5.1's. Version 7 adds parking and access logs.
+	// version6 is release 0.5.1's. Version 7 adds parking, access logs and rows by port.
 	version6, version7 = 6, 7
 )
 

@@ -22,7 +22,8 @@ func (j *Joiner) Count(t *Tally, b Block) error {
 	}
 	err := j.readBlock(b, func(batch *wire.Batch, p Period) {
 		for flows, hops := range j.joinBatch(batch, p) {
-			t.count(flows, hops, &j.decoder, false)
+			t.count(flows, hops, &j.decoder, counting{queued: true, portsFrom: j.mover.portsFrom})
+			j.noteMisses(t, flows, hops)
 			j.note(j.notes, flows, hops)
 			j.indexer.add(flows, j.decoder.wide)
 		}
@@ -31,7 +32,7 @@ func (j *Joiner) Count(t *Tally, b Block) error {
 		}
 		j.starts = append(j.starts, hop.Time(batch.Earliest))
 	})
-	if len(j.starts) > 0 {
+	if j.countMisses(t); len(j.starts) > 0 {
 		// The median keeps one probe's fast clock from making every other's flows look old.
 		slices.Sort(j.starts)
 		j.owners.recent = max(j.owners.recent, j.starts[len(j.starts)/2].Add(-freshTime))
@@ -78,18 +79,28 @@ func (j *Joiner) readBlock(b Block, visit func(*wire.Batch, Period)) error {
 	return nil
 }
 
-// CountLate is Count for batches of the late ledger, which are never moved.
-func (j *Joiner) CountLate(t *Tally, batches Batches) error {
+// CountLate is Count for batches of the late ledger, which are never moved, and have no rows by port.
+func (j *Joiner) CountLate(t *Tally, batches Batches) error { return j.countOnce(t, batches, true) }
+
+// countOnce counts batches that get no index.
+func (j *Joiner) countOnce(t *Tally, batches Batches, late bool) error {
+	how := counting{late: late, portsFrom: j.mover.portsFrom}
+	if late {
+		how.portsFrom = hop.Forever
+	}
 	batches = j.withPast(batches)
 	j.begin()
 	err := batches(func(batch *wire.Batch, p Period) bool {
 		j.owners.need = periodOf(batch)
 		for flows, hops := range j.joinBatch(batch, p) {
-			t.count(flows, hops, &j.decoder, true)
+			if t.count(flows, hops, &j.decoder, how); !late {
+				j.noteMisses(t, flows, hops)
+			}
 		}
-		j.countRequests(t, batch, p, true)
+		j.countRequests(t, batch, p, late)
 		return j.owners.err == nil
 	})
+	j.countMisses(t)
 	return cmp.Or(err, j.owners.err)
 }
 

@@ -61,6 +61,7 @@ type Joiner struct {
 	starts         []hop.Time
 	hops           [chunkFlows]hop.Key
 	joinedRequests [chunkFlows]joinedRequest
+	misses         []miss
 	indexer        indexer
 	mover          mover
 	doubter        doubter

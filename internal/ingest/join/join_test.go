@@ -27,7 +27,7 @@ func TestCountsAndMovesAddUpToAPlainJoin(t *testing.T) {
 	for seed := range uint64(400) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { newTrial(t, seed, &seen).run(1, 3) })
 	}
-	if min(seen.damaged, seen.indexed, seen.scanned, seen.oldTable, seen.wholeBlock, seen.ranges) < 50 {
+	if min(seen.damaged, seen.indexed, seen.scanned, seen.oldTable, seen.wholeBlock, seen.ranges, seen.released) < 50 {
 		t.Errorf("some kind of move is too rare: %+v", seen)
 	}
 }
@@ -41,7 +41,7 @@ func TestLargeBlocksAddUpToAPlainJoin(t *testing.T) {
 }
 
 // coverage counts the kinds of move that trials have made.
-type coverage struct{ damaged, indexed, scanned, oldTable, wholeBlock, ranges int }
+type coverage struct{ damaged, indexed, scanned, oldTable, wholeBlock, ranges, released int }
 
 // A trial is one random history of leases and flows.
 type trial struct {
@@ -80,6 +80,9 @@ func newTrial(t *testing.T, seed uint64, seen *coverage) *trial {
 			scope.Local = append(scope.Local, shared(c.ip()).Widen(r.IntN(10)).Prefix())
 		}
 		c.scopes = append(c.scopes, scope)
+	}
+	if seed%5 == 4 { // An earlier release counted some.
+		c.leases.portsFrom = (epoch + c.length/2).Floor()
 	}
 	c.joiner = New(c.leases, c.disk, "index")
 	return c
@@ -148,7 +151,10 @@ func (c *trial) batches(flows, ports int) (batches []sent) {
 	return batches
 }
 
-func (c *trial) seek(v lease.Position) { c.joiner.Seek(slices.Min(append(c.at, v)), v, c.settled) }
+func (c *trial) seek(v lease.Position) {
+	c.joiner.Seek(slices.Min(append(c.at, v)), v, c.settled)
+	c.joiner.CountPortsFrom(c.leases.portsFrom)
+}
 
 func (c *trial) move(i int) {
 	k, j := c.blocks[i], c.joiner
@@ -198,6 +204,9 @@ func (c *trial) search(k Block, batches []sent) {
 			plain := wire.Flow{Time: f.Time, Src: f.Src, Dst: f.Dst, DstPort: f.DstPort}
 			c.leases.join(one, sent{scope: b.scope, flows: []wire.Flow{plain}, period: Period{max(b.period.From, q.From), q.To}}, false)
 			for r := range one {
+				if r.kind != hop.Flow {
+					continue
+				}
 				if q.Hops == nil {
 					q.Hops, q.Uncounted = []hop.Key{r.hop}, !f.Counts()
 				}
@@ -263,4 +272,7 @@ func (c *trial) run(leastFlows, ports int) {
 		c.leases.join(want, b, false)
 	}
 	got.drain(c, &c.tally, shards).mustEqual(c, want)
+	for r := range want {
+		c.seen.released += int(oneIf(r.kind == hop.Released))
+	}
 }

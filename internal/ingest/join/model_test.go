@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
@@ -34,6 +35,7 @@ type model struct {
 	byAddress map[address.Address][]handover
 	networks  map[string]address.Network
 	horizon   hop.Time
+	portsFrom hop.Time
 	// While it is broken, no span can be read. Reads and spansRead count the work asked of it.
 	broken           bool
 	reads, spansRead int
@@ -228,10 +230,43 @@ func (m *model) join(t totals, b sent, late bool) {
 				kind = hop.Witness
 			}
 			t.add(row{deltaKey{window: when.Window(), late: late, kind: kind}, key}, count)
+			if kind == hop.Flow && !late && when >= m.portsFrom {
+				m.joinByPort(t, when, key.Caller(), key.Callee(), address.From(m.Network(scope.NetworkOf(api.Range(f.Dst.Netip()))), f.Dst.Netip()), f.DstPort, count)
+			}
 			if f.Undirected {
 				t.add(row{deltaKey{window: when.Window(), late: late, kind: kind}, hop.NewKey(owner(f.Dst), owner(f.Src), f.SrcPort)}, count)
 			}
 		}
+	}
+}
+
+func (m *model) joinByPort(t totals, when hop.Time, caller, callee hop.Party, to address.Address, port uint16, c hop.Count) {
+	add := func(kind hop.Kind, caller, callee hop.Party, c hop.Count) {
+		t.add(row{deltaKey{window: when.Window(), kind: kind}, hop.PortKey(caller, callee, port)}, c)
+	}
+	if port != 0 && !callee.KeepsPort() {
+		add(hop.Failure, caller, callee, hop.Count{Flows: c.Failed, Failed: c.Failed})
+		add(hop.Answered, 0, callee, hop.Count{Flows: 1 - c.Failed})
+		if caller.Middlebox() {
+			add(hop.Relayed, caller, callee, c)
+		}
+	}
+	if c.Failed == 0 || callee.Service() != hop.Unattributed {
+		return
+	}
+	// An owner's last instant comes just before an event.
+	first, lastAt, last := when.Floor().Add(-time.Hour), hop.Time(0), hop.Party(0)
+	for _, a := range covering(to) {
+		own := m.byAddress[a]
+		for _, e := range slices.Backward(own[firstAfter(own, max(first, lastAt)):firstAfter(own, when)]) {
+			if owner := m.owner(to, m.position(), e.From-1).Party; owner.Service() != hop.Unattributed {
+				lastAt, last = e.From, owner
+				break
+			}
+		}
+	}
+	if last != 0 {
+		add(hop.Released, caller, last, c)
 	}
 }
 
@@ -244,7 +279,7 @@ func (t totals) drain(tb testing.TB, tally *Tally, shards int) totals {
 				if r.Count == (hop.Count{}) || i > 0 && r.Key <= d.Rows[i-1].Key {
 					tb.Fatalf("row %d of %v is zero or out of order", i, d.Rows)
 				}
-				if r.Key.Shard(shards) == shard {
+				if d.Kind.Shard(r.Key, shards) == shard {
 					t.add(row{deltaKey{window: d.Window, late: d.Late, kind: d.Kind, via: d.Via}, r.Key}, r.Count)
 				}
 			}

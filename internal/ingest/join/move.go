@@ -22,6 +22,8 @@ type mover struct {
 	suspects suspects
 	sieve    sieve
 	memo     memo
+	// portsFrom is the joiner's. See CountPortsFrom.
+	portsFrom hop.Time
 
 	// found has flows that are yet to be judged. They refer to wide and book, and each one's
 	// time may be up to blur later than it says.
@@ -32,6 +34,8 @@ type mover struct {
 	// The ith flow that moves goes from retracted[i] to asserted[i].
 	retracted, asserted                 []joined
 	retractedRequests, assertedRequests []joinedRequest
+	// Missed has the misses that were found in version was, and missing those in version is.
+	missed, missing []miss
 
 	// These serve lookUp. It looks at the records of the touched ids, and of all from wholeFrom on.
 	touched   idSet
@@ -50,7 +54,7 @@ type mover struct {
 func (j *Joiner) Move(t *Tally, b Block, from lease.Position) error {
 	m := &j.mover
 	if !j.findSuspects(b, from) {
-		return nil
+		return j.owners.err
 	}
 	defer func() {
 		if j.owners.err != nil {
@@ -74,7 +78,10 @@ func (j *Joiner) Move(t *Tally, b Block, from lease.Position) error {
 			return err
 		}
 	}
+	missed, missing := j.owners.findLastOwners(m.missed, m.was), j.owners.findLastOwners(m.missing, m.is)
 	if j.owners.err == nil {
+		t.addReleased(missed, -1)
+		t.addReleased(missing, 1)
 		t.add(m.retracted, -1)
 		t.add(m.asserted, 1)
 		t.addRequests(m.retractedRequests, -1, false)
@@ -99,6 +106,7 @@ func (m *mover) reset() {
 	m.memo.use(m.owners.table, m.was, m.is)
 	m.found, m.wide, m.retracted, m.asserted = m.found[:0], m.wide[:0], m.retracted[:0], m.asserted[:0]
 	m.retractedRequests, m.assertedRequests = m.retractedRequests[:0], m.assertedRequests[:0]
+	m.missed, m.missing = m.missed[:0], m.missing[:0]
 }
 
 func (m *mover) fillSieve() {
@@ -185,10 +193,10 @@ func (m *mover) judgeFlow(f *flow) error {
 		return errTooCoarse
 	}
 	if srcWas != srcIs || dstWas != dstIs {
-		var was, is joined
-		was.set(f, srcWas, dstWas, m.book)
-		is.set(f, srcIs, dstIs, m.book)
-		m.retracted, m.asserted = append(m.retracted, was), append(m.asserted, is)
+		m.retracted, m.asserted = append(m.retracted, m.join(f, srcWas, dstWas)), append(m.asserted, m.join(f, srcIs, dstIs))
+	}
+	if dstWas.Service() == hop.Unattributed || dstIs.Service() == hop.Unattributed {
+		m.missed, m.missing = m.appendMiss(m.missed, f, srcWas, dstWas), m.appendMiss(m.missing, f, srcIs, dstIs)
 	}
 	return nil
 }

@@ -57,8 +57,12 @@ func (j *Joiner) note(notes *character.Notes, flows []flow, hops []hop.Key) {
 
 // addressOf returns what an end of the last chunk names. It may be put in spare.
 func (j *Joiner) addressOf(w endWord, spare *address.Address) *address.Address {
+	return j.owners.addressOf(w, j.decoder.wide, spare)
+}
+
+func (t *table) addressOf(w endWord, wide wideAddresses, spare *address.Address) *address.Address {
 	if w.hasID() {
-		return j.owners.address(w.id(), spare)
+		return t.address(w.id(), spare)
 	}
-	return j.decoder.wide.address(w, spare)
+	return wide.address(w, spare)
 }

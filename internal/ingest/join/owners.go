@@ -58,6 +58,9 @@ type owners struct {
 	past      map[address.Address]timeline
 	pastSpans int
 	revised   bool
+	// former has the owners of some addresses that failed flows went to, from some time on.
+	former      map[formerKey][]lease.Span
+	formerSpans int
 	// givenUp, unless nil, says which ends are nobody's.
 	givenUp *doubter
 	// err is the first failure to read the lease table since the last seek. Nothing is
@@ -102,7 +105,7 @@ func (o *owners) load(oldest, head lease.Position, spare int) {
 		}
 	}
 	o.table, o.ranges, o.log = newTable(keys, spare), rangeMap[leasedRange]{}, newChangeLog(oldest)
-	o.tenures, o.past = platform.MakeTable[tenure](len(o.slots)), nil
+	o.tenures, o.past, o.former = platform.MakeTable[tenure](len(o.slots)), nil, nil
 	// Only archiving changes what is listed at a position, and it adds nothing.
 	for a := range o.leases.Addresses(head) {
 		o.intern(&a)

@@ -211,15 +211,11 @@ func Unpark(t *Tally, data []byte, until hop.Time) (Batches, error) {
 
 // Sum returns the rows of some records, for all shards together. They last until the next call.
 func (j *Joiner) Sum(batches Batches) ([]hop.Delta, error) {
-	if err := j.CountLate(&j.summed, batches); err != nil {
+	if err := j.countOnce(&j.summed, batches, false); err != nil {
 		j.summed = Tally{}
 		return nil, err
 	}
-	rows := j.summed.Drain(hop.NewLayout(1))[0]
-	for i := range rows {
-		rows[i].Late = false
-	}
-	return rows, nil
+	return j.summed.Drain(hop.NewLayout(1))[0], nil
 }
 
 // SumCertain is Sum for the records in a period, with every end that is in doubt unattributed. It is slow,

@@ -97,9 +97,12 @@ func (l *layout) time(word uint64) hop.Time {
 
 // setFlow sets f to a record's flow, given the words for its ends.
 func (l *layout) setFlow(f *flow, word uint64, src, dst endWord) {
-	code := word & (1<<(l.otherAt&63) - 1) >> (l.lowBits&63 + 1)
 	f.time = l.time(word)
-	f.ends[source], f.ends[destination] = src, endWord(code)<<nameBits|dst
+	f.ends[source], f.ends[destination] = src, endWord(l.code(word))<<nameBits|dst
+}
+
+func (l *layout) code(word uint64) uint64 {
+	return word & (1<<(l.otherAt&63) - 1) >> (l.lowBits&63 + 1)
 }
 
 // hashedID returns the id of an unlisted address.

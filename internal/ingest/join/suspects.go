@@ -36,7 +36,7 @@ type suspect struct {
 }
 
 // changedRanges is the ranges among the changes from first to last, and the listed IPs in
-// them that may be vacant at some time since settled.
+// them that may be vacant or unattributed at some time since settled.
 type changedRanges struct {
 	rangeSearch
 	ranges rangeMap[struct{}]
@@ -71,7 +71,7 @@ func (s *suspects) list(o *owners, b Block, was, is version, settled hop.Time) b
 		search.settled = min(settled, reach.From.Floor())
 	}
 	for n, c := range o.log.between(was.next, is.next) {
-		touches := c.From < reach.Until && c.Until > reach.From
+		touches := c.From < reach.Until && (c.Until > reach.From || o.mayOutlast(c, reach.From, is))
 		switch {
 		case c.id == noID:
 			search.last, rangeTouches = n, rangeTouches || touches
@@ -110,7 +110,9 @@ func (r *changedRanges) update(o *owners, search rangeSearch) {
 	}
 	var spare address.Address
 	for id, s := range o.slots {
-		if s != 0 && !o.tenures[id].isSteady(version{next: o.log.first}, search.settled) && r.ranges.around(o.address(addressID(id), &spare)) != nil {
+		t := &o.tenures[id]
+		owned := t.isSteady(version{next: o.log.first}, search.settled) && t.last.party().Service() != hop.Unattributed
+		if s != 0 && !owned && r.ranges.around(o.address(addressID(id), &spare)) != nil {
 			r.ips = append(r.ips, suspect{s.key(), addressID(id), o.ordinals[id]})
 		}
 	}

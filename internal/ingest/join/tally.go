@@ -17,10 +17,12 @@ type Tally struct {
 
 	// The rest is memory that calls reuse.
 	keys        [chunkFlows]hop.Key
+	portKeys    [chunkFlows]hop.Key
 	rest        [chunkFlows]joined
 	requestKeys [len(requestSums)][]hop.Key
 	sum         counter
 	cells       [hop.Measures][]cell
+	byPort      [hop.Relayed - hop.Failure + 1][hop.Measures][]cell
 	sorter      sorter
 	rows        []hop.Row
 }
@@ -61,26 +63,40 @@ func (t *Tally) counters(key deltaKey) *counters {
 	return c
 }
 
-// count adds one for each of a chunk of flows, which d has just decoded. They may wait in queues
-// until the drain, unless they are late: nothing bounds the number of those.
-func (t *Tally) count(flows []flow, hops []hop.Key, d *decoder, late bool) {
+// counting says how flows are added to a tally.
+type counting struct {
+	// Queued flows may wait until the drain. Only a block's are, since nothing bounds the number of others.
+	late, queued bool
+	// Those from portsFrom on keep their ports.
+	portsFrom hop.Time
+}
+
+// count adds one for each of a chunk of flows, which d has just decoded.
+func (t *Tally) count(flows []flow, hops []hop.Key, d *decoder, how counting) {
 	for from, to := 0, 0; from < len(flows); from = to {
 		w := flows[from].time.Window()
 		if to = len(flows); flows[to-1].time >= w.End() {
 			to = sort.Search(len(flows), func(i int) bool { return flows[i].time >= w.End() })
+		}
+		counted := hops[from:to]
+		if w.Start() >= how.portsFrom {
+			counted = withPorts(&t.portKeys, counted, d.ports[from:])
 		}
 		for i := range sums {
 			s, keys := &sums[i], hops[from:to]
 			if d.union&s.with != s.with {
 				continue
 			}
+			if s.kind == hop.Flow {
+				keys = counted
+			}
 			if d.union&(s.with|s.without) != 0 {
 				keys = selectMarked(&t.keys, keys, d.marks[from:to], s)
 			}
-			if c := &t.counters(deltaKey{window: w, late: late, kind: s.kind})[s.measure]; late {
-				c.add(keys, 1)
-			} else {
+			if c := &t.counters(deltaKey{window: w, late: how.late, kind: s.kind})[s.measure]; how.queued {
 				c.count(keys)
+			} else {
+				c.add(keys, 1)
 			}
 		}
 	}
@@ -148,24 +164,49 @@ func (t *Tally) Rows() (n int) {
 func (t *Tally) Drain(layout hop.Layout) [][]hop.Delta {
 	deltas := make([][]hop.Delta, layout.Shards())
 	t.rows = t.rows[:0]
-	for _, key := range slices.SortedFunc(maps.Keys(t.deltas), deltaKey.compare) {
-		c := t.deltas[key]
-		for m := range c {
-			t.cells[m] = t.sorter.sort(c[m].drainQueues(c[m].drain(t.cells[m][:0]), &t.sum))
+	keys := slices.Collect(maps.Keys(t.deltas))
+	for key := range t.deltas {
+		for i := 0; i < len(splitKinds) && key.kind == hop.Flow; i++ {
+			split := key
+			split.kind = splitKinds[i]
+			keys = append(keys, split)
 		}
+	}
+	slices.SortFunc(keys, deltaKey.compare)
+	for _, key := range slices.Compact(keys) {
+		t.gather(key)
 		for shard, rows := range t.partition(layout.At(key.window), key.kind) {
 			if len(rows) > 0 {
 				deltas[shard] = append(deltas[shard], hop.Delta{Window: key.window, Late: key.late, Kind: key.kind, Via: key.via, Shelf: key.shelf, Rows: rows})
 			}
-		}
-		if len(t.spare) < maxSpare {
-			t.spare = append(t.spare, c)
 		}
 	}
 	clear(t.deltas)
 	// The largest counter goes to the first window of the next step.
 	slices.SortStableFunc(t.spare, func(a, b *counters) int { return len(a[0].cells) - len(b[0].cells) })
 	return deltas
+}
+
+// gather empties the counters of a delta into t.cells, in order. A window's flows come before what is split from them, and its main shelf before the others.
+func (t *Tally) gather(key deltaKey) {
+	c := t.deltas[key]
+	for m := range t.cells {
+		cells := t.cells[m][:0]
+		if key.kind.ByPort() {
+			split := &t.split(key.kind)[m]
+			cells, *split = append(cells, *split...), (*split)[:0]
+		}
+		if c != nil {
+			cells = c[m].drainQueues(c[m].drain(cells), &t.sum)
+		}
+		t.cells[m] = t.inOrder(cells)
+	}
+	if key.kind == hop.Flow {
+		t.splitPorts()
+	}
+	if c != nil && len(t.spare) < maxSpare {
+		t.spare = append(t.spare, c)
+	}
 }
 
 // partition merges the sorted cells of each measure into rows, and deals those to n shards.
@@ -190,7 +231,7 @@ func (t *Tally) partition(n int, kind hop.Kind) [][]hop.Row {
 				shards[i] = append(shards[i], r)
 			}
 		default:
-			i := r.Key.Shard(n)
+			i := kind.Shard(r.Key, n)
 			shards[i] = append(shards[i], r)
 		}
 	}

@@ -86,7 +86,10 @@ type joined struct {
 	traits
 }
 
-func (j *joined) set(f *flow, caller, callee hop.Party, book []traits) {
-	t := book[f.code()]
-	j.time, j.hop, j.traits = f.time, hop.NewKey(caller, callee, t.port()), t
+func (m *mover) join(f *flow, caller, callee hop.Party) joined {
+	t := m.book[f.code()]
+	if t.marks()&wire.MarksUncounted == 0 && f.time >= m.portsFrom {
+		return joined{f.time, hop.PortKey(caller, callee, t.port()), t}
+	}
+	return joined{f.time, hop.NewKey(caller, callee, t.port()), t}
 }

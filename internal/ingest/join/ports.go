@@ -1,0 +1,65 @@
+package join
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// A tally sums flows under keys that all have their ports, which costs a flow nothing more. As it drains, it takes out the ports
+// that rows of hop.Flow lack, and makes the other kinds from those sums. A key that has no such port makes none, so
+// rows that have been drained may be added again.
+
+// CountPortsFrom keeps the windows before a time, a window's start, from getting rows by port. While any flow is
+// counted, the time must stay on one side of it.
+func (j *Joiner) CountPortsFrom(from hop.Time) { j.mover.portsFrom = from }
+
+// withPorts returns the hops with their flows' ports, in dst.
+//
+//go:noinline
+func withPorts(dst *[chunkFlows]hop.Key, hops []hop.Key, ports []uint32) []hop.Key {
+	for i, port := range ports[:len(hops)] {
+		dst[uint8(i)] = hops[i].WithPort(uint16(port))
+	}
+	return dst[:len(hops)]
+}
+
+// splitKinds are those that splitPorts makes.
+var splitKinds = [...]hop.Kind{hop.Failure, hop.Answered, hop.Relayed}
+
+// splitPorts turns the sorted cells of a window's flows into those of hop.Flow, and fills t.byPort.
+func (t *Tally) splitPorts() {
+	failure, answered, relayed := t.split(hop.Failure), t.split(hop.Answered), t.split(hop.Relayed)
+	for m, cells := range t.cells {
+		for i, c := range cells {
+			callee, port := c.key.Callee(), c.key.Port()
+			if cells[i].key = hop.NewKey(c.key.Caller(), callee, port); cells[i].key == c.key {
+				continue
+			}
+			if c.key.Caller().Middlebox() {
+				relayed[m] = append(relayed[m], c)
+			}
+			good := cell{hop.PortKey(0, callee, port), c.flows}
+			if m == 1 {
+				failure[0], failure[1], good.flows = append(failure[0], c), append(failure[1], c), -c.flows
+			}
+			if last := len(answered[0]) - 1; last >= 0 && answered[0][last].key == good.key {
+				answered[0][last].flows += good.flows
+			} else {
+				answered[0] = append(answered[0], good)
+			}
+		}
+		t.cells[m] = t.inOrder(cells)
+	}
+}
+
+// split returns the cells of a kind that wait for their turn in a drain.
+func (t *Tally) split(kind hop.Kind) *[hop.Measures][]cell { return &t.byPort[kind-hop.Failure] }
+
+func (t *Tally) inOrder(cells []cell) []cell {
+	if slices.IsSortedFunc(cells, func(a, b cell) int { return cmp.Compare(a.key, b.key) }) {
+		return cells
+	}
+	return t.sorter.sort(cells)
+}
