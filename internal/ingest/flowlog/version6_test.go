@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -36,6 +37,24 @@ func TestAProbeFromVersion6StillWatchesOnceItSendsALog(t *testing.T) {
 		c.applyBatches(c.index+1, entry)
 		if src := c.byName["a"]; !src.Logs || !src.watches() {
 			t.Errorf("from a snapshot %v: it sends logs: %v, and watches: %v", fromSnapshot, src.Logs, src.watches())
+		}
+	}
+}
+
+// A step of version 6 may have to be sent again, and a move must not take back rows that its count never had.
+func TestWindowsThatVersion6CountedGetNoRowsByPort(t *testing.T) {
+	c := newVersion6Incident(t)
+	c.send(batch("a", 1), saved, 905, 993)
+	c.pass(1, false)
+	if from := c.portsFrom(); from != hop.Forever {
+		t.Errorf("during the replay, rows by port begin at %v", from.UTC())
+	}
+	c.version6 = false
+	for seq := range uint64(2) {
+		c.send(batch("a", 2+seq), saved, 995, 1001)
+		c.pass(1, false)
+		if from := c.portsFrom(); from != at(1000) {
+			t.Errorf("rows by port begin at %v, want %v", from.UTC(), at(1000).UTC())
 		}
 	}
 }

@@ -31,6 +31,7 @@ type wireHop struct {
 	failed         bool
 	kind           recordKind
 	via            Path // Of a request.
+	portKind       PortKind
 }
 
 // A tally holds the flows of each hop, by its window's start in Unix seconds.
@@ -76,6 +77,8 @@ type scopedFlow struct {
 type Map struct {
 	// MatchingFrom is that of api.Status, for a cluster that has windows of release 0.5.1 or earlier.
 	MatchingFrom time.Time
+	// CountPorts, if it is set before the first flow, keeps what ByPort needs.
+	CountPorts bool
 
 	leases        map[place]*history
 	prefixLengths []int // Those that any lease has, longest first.
@@ -188,7 +191,11 @@ func (m *Map) AddFlowIn(scope api.Scope, f api.Flow) {
 
 // count needs complete leases. Calls with different tallies may run at once.
 func (m *Map) count(hops tally, scope api.Scope, f api.Flow) {
-	for _, h := range hopsOf(f, m.owner(scope, f.Src.Addr(), f.Time), m.owner(scope, f.Dst.Addr(), f.Time)) {
+	shown := hopsOf(f, m.owner(scope, f.Src.Addr(), f.Time), m.owner(scope, f.Dst.Addr(), f.Time))
+	if m.CountPorts && shown[0].kind == counted {
+		shown = append(shown, m.portHops(scope, f, shown[0])...)
+	}
+	for _, h := range shown {
 		hops.add(f.Time.Truncate(WindowLength).Unix(), h, 1)
 	}
 }

@@ -23,6 +23,7 @@ const (
 	witnessed             = recordKind(api.Witnessed)
 	undirected            = recordKind(api.Undirected)
 	translated recordKind = "translated"
+	byPort     recordKind = "by port"
 )
 
 // A Sighting is a call that a witness or an undirected flow shows. Via is the first
@@ -75,7 +76,7 @@ func unmatched(h wireHop, window map[wireHop]int64, loose bool) bool {
 	}
 	shows := func(kind recordKind) bool { return has(kind, true) || !h.failed && has(kind, false) }
 	switch {
-	case h.kind == translated, loose && has(translated, false):
+	case h.kind == translated, h.kind == byPort, loose && has(translated, false):
 		return false
 	case h.kind == undirected && !loose:
 		return true
