@@ -12,7 +12,14 @@ The judge of outages needs three facts that a hop's key leaves out: the port of 
 
 Rows of `Flow` are as they were, so no answer changes. The other kinds add only what those lack: a call to a middlebox or a front has its port already.
 
-BENCH
+One joiner counted the Kestrel fleet's blocks with and without ports in turn, 50 times each, on a machine with a load of 55 on 32 cores. Separate runs of `BenchmarkSecond` differed by up to a half from one to the next there, and so showed nothing.
+
+| Failed flows | ns a flow without, best and median | With ports | Rows in a step, without | With |
+|---|---|---|---|---|
+| None | 117, 143 | 117, 148 | 134,255 | 143,472 |
+| 2% | 124, 138 | 129, 146 | 134,255 | 151,180 |
+
+That fleet has one port for each service. One with several takes a second sort of the step's rows. The growth of minute files was not measured: each failing hop has a second row.
 
 ## The last owner
 

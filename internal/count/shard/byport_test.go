@@ -80,12 +80,12 @@ func TestAScanKeepsItsBusiestPortsFromOpenWindowsToFiles(t *testing.T) {
 
 func TestRowsByPortAreReadAtTheCutOfTheMoves(t *testing.T) {
 	s := newScenario(t, Config{})
-	ghost, real := hop.PortKey(plain(cart), plain(checkout), 80), hop.PortKey(plain(search), plain(checkout), 80)
+	ghost, owner := hop.PortKey(plain(cart), plain(checkout), 80), hop.PortKey(plain(search), plain(checkout), 80)
 	s.step(hop.Delta{Window: day, Kind: hop.Failure, Rows: countedRows(hopCounts{ghost: failed(2)})})
 	s.last.Move = true
-	s.step(hop.Delta{Window: day, Kind: hop.Failure, Rows: countedRows(hopCounts{ghost: failed(-2), real: failed(1)})},
-		hop.Delta{Window: day, Kind: hop.Failure, Shelf: hop.Parked, Rows: countedRows(hopCounts{real: failed(1)})})
-	for key, moves := range map[hop.Key]Moves{ghost: {0}, real: {2}} {
+	s.step(hop.Delta{Window: day, Kind: hop.Failure, Rows: countedRows(hopCounts{ghost: failed(-2), owner: failed(1)})},
+		hop.Delta{Window: day, Kind: hop.Failure, Shelf: hop.Parked, Rows: countedRows(hopCounts{owner: failed(1)})})
+	for key, moves := range map[hop.Key]Moves{ghost: {0}, owner: {2}} {
 		if got := s.byPort(s.a, day, moves); !maps.Equal(got, map[portRow]hop.Count{{hop.Failure, key}: failed(2)}) {
 			t.Errorf("up to the moves %v: got %v", moves, got)
 		}

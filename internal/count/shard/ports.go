@@ -27,7 +27,7 @@ func (cs classes) addByPort(dst *collapse.Sum, filter collapse.Filter, from, to 
 			if changes = appendAmendments(changes[:0], undone, list.class, p.window); len(changes) > 0 {
 				p = p.rewound(changes)
 			}
-			return list.class.addByPort(dst, filter, p)
+			return list.addByPort(dst, filter, p)
 		})
 		if err != nil {
 			return err

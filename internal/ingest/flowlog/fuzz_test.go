@@ -88,10 +88,7 @@ func FuzzBatchesFromRequestToStep(f *testing.F) {
 		}
 		for _, d := range tally.Drain(hop.NewLayout(1))[0] {
 			for _, row := range d.Rows {
-				if !d.Kind.ByPort() {
-					got[packed.Bit(d.Late)] += row.Flows
-				}
-				if !row.Valid() || d.Late != (d.Window.Start() < at(closed)) {
+				if got[packed.Bit(d.Late)] += row.Flows * int64(packed.Bit(!d.Kind.ByPort())); !row.Valid() || d.Late != (d.Window.Start() < at(closed)) {
 					t.Fatalf("no shard takes %+v", d)
 				}
 			}

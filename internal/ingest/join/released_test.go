@@ -122,6 +122,19 @@ func TestRowsByPortAreTrueOnceLateLeasesHaveCome(t *testing.T) {
 	}
 }
 
+// live plays one tick, and returns its flows.
+func (c *town) live(tick int, start hop.Time) (flows []wire.Flow) {
+	for now := start; tick < townTicks && now < start.Add(townTick); now = now.Add(4 * time.Second) {
+		if i := c.IntN(4 * len(c.homes)); i < len(c.homes) {
+			c.change(i, tick, now)
+		} else if i%4 == 0 {
+			c.change(0, tick, now)
+		}
+		flows = append(flows, c.call(now))
+	}
+	return flows
+}
+
 func (c *town) play() totals {
 	var (
 		joiner  *Joiner
@@ -132,14 +145,8 @@ func (c *town) play() totals {
 	)
 	got := totals{}
 	for tick := range townTicks + townDelay + 1 {
-		var flows []wire.Flow
 		start, v := epoch.Add(time.Duration(tick)*townTick), lease.Position(tick+1)
-		for now := start; tick < townTicks && now < start.Add(townTick); now = now.Add(4 * time.Second) {
-			if i := c.IntN(4 * len(c.homes)); i < len(c.homes) || i%4 == 0 {
-				c.change(i*int(oneIf(i < len(c.homes))), tick, now)
-			}
-			flows = append(flows, c.call(now))
-		}
+		flows := c.live(tick, start)
 		batch, err := c.table.PrepareRequest(&api.LeaseRequest{Source: "scheduler", Events: c.transit[tick]})
 		if _, refusal := c.table.Apply(v, batch, settled); err != nil || refusal != nil {
 			c.Fatal(err, refusal)
