@@ -11,5 +11,8 @@ const (
 // browser signs in, which may be relative to the map's page.
 const SignInHeader = "Leasemap-Sign-In"
 
+// SignedOutHeader comes with SignInHeader if the browser has signed out. A page then waits for a click to sign in.
+const SignedOutHeader = "Leasemap-Signed-Out"
+
 // UserHeader names the person whom a node took a request to be from. It is percent-encoded.
 const UserHeader = "Leasemap-User"

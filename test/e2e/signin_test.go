@@ -145,8 +145,11 @@ func TestSignInFromALinkHoldsThroughAnIncident(t *testing.T) {
 	page.WantText("#user", "ada@example.com")
 	page.Click("#user button")
 	page.WantText("#sign-in", "Sign in")
-	// This page may leave for the provider before it has loaded, which Navigate would wait for.
-	browsertest.Evaluate[bool](page, fmt.Sprintf("location.assign(%q), true", site("b", east.Addr(1))+view))
+	// A page at another host name waits for a click too.
+	page.Do(chromedp.Navigate(site("b", east.Addr(1)) + view))
+	page.WantText("#sign-in", "Sign in")
+	page.WantTrue(`sessionStorage.getItem("leasemap.signInTried") === null`)
+	page.Click("#sign-in")
 	page.WantText(".door", "The sign-in provider does not answer")
 	page.Click(".door input")
 	page.Press(must(access.ReadToken(filepath.Join(dir, "read.token"))) + kb.Enter)

@@ -175,7 +175,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	rt, allowed := s.find(r)
 	c, refusal := s.admit(r, rt)
-	s.tellOfSignIn(w.Header(), c, refusal)
+	s.tellOfSignIn(w.Header(), r, c, refusal)
 	s.logAdmission(r, rt, c, refusal)
 	var re reply
 	switch {

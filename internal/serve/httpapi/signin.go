@@ -73,10 +73,13 @@ func (s *server) admitPerson(p *signin.Person, rt *route) (caller, *api.Error) {
 }
 
 // tellOfSignIn tells the map's page who is signed in, or else where to sign in.
-func (s *server) tellOfSignIn(h http.Header, c caller, refusal *api.Error) {
+func (s *server) tellOfSignIn(h http.Header, r *http.Request, c caller, refusal *api.Error) {
 	if c.person != nil {
 		h.Set(api.UserHeader, url.PathEscape(c.person.Name))
 	} else if s.SignIn != nil && refusal != nil && refusal.Code == api.CodeUnauthenticated {
 		h.Set(api.SignInHeader, s.SignIn.Address())
+		if s.SignIn.SignedOut(r) {
+			h.Set(api.SignedOutHeader, "true")
+		}
 	}
 }

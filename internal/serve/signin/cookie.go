@@ -35,6 +35,8 @@ const (
 // A cookie is a signed JWT whose audience is its purpose, so that none passes for another.
 const (
 	sessionPurpose = "session"
+	// signedOutPurpose holds wherever a session does, so that no page there signs in again unasked.
+	signedOutPurpose = "signed-out"
 	// attemptPurpose is followed by the attempt's state, so that tabs can sign in side by side.
 	attemptPurpose = "attempt-"
 )
@@ -95,11 +97,11 @@ func (s *Service) readCookie(r *http.Request, purpose string, content any) time.
 	return time.Time{}
 }
 
-// cookieName lacks the key's id. Only a session is for the whole domain, and only at a host
+// cookieName lacks the key's id. A session and its end are for the whole domain, but only at a host
 // within it: a node that is reached by its IP address signs people in for itself.
 func (s *Service) cookieName(r *http.Request, purpose string) string {
 	host := (&url.URL{Host: r.Host}).Hostname()
-	if purpose == sessionPurpose && s.cfg.CookieDomain != "" && (s.cfg.URL != "" || inDomain(host, s.cfg.CookieDomain)) {
+	if !strings.HasPrefix(purpose, attemptPurpose) && s.cfg.CookieDomain != "" && (s.cfg.URL != "" || inDomain(host, s.cfg.CookieDomain)) {
 		return domainPrefix + purpose
 	}
 	return hostPrefix + purpose

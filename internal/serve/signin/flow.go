@@ -19,6 +19,9 @@ import (
 // attemptLifetime is how long someone may take at the provider.
 const attemptLifetime = time.Hour
 
+// signedOutLifetime is under the 400 days that browsers allow a cookie.
+const signedOutLifetime = 365 * 24 * time.Hour
+
 // An attempt is a sign-in under way. The browser keeps it, so any node can finish it, and no other browser can.
 type attempt struct {
 	// View is the query of the map's page. The browser returns to that page and no other, so there is no open redirect.
@@ -37,7 +40,22 @@ const (
 	noAttempt    problem = "again"
 	refused      problem = "refused"
 	noRole       problem = "role"
+	otherIssuer  problem = "issuer"
+	noGroups     problem = "groups"
 )
+
+// problemOf returns that of an error on the way to an ID token's person.
+func problemOf(err error) problem {
+	switch _, mismatch := errors.AsType[*oidc.IssuerMismatchError](err); {
+	case mismatch:
+		return otherIssuer
+	case errors.Is(err, ErrProvider):
+		return providerDown
+	case errors.Is(err, errGroupsLeftOut):
+		return noGroups
+	}
+	return refused
+}
 
 // Begin serves api.SignInPath. It sends the browser to the provider, unless that is down.
 func (s *Service) Begin(w http.ResponseWriter, r *http.Request) {
@@ -51,7 +69,7 @@ func (s *Service) Begin(w http.ResponseWriter, r *http.Request) {
 	}
 	d, err := s.provider.discover(r.Context())
 	if err != nil {
-		s.fail(w, r, a.View, providerDown, err)
+		s.fail(w, r, a.View, problemOf(err), err)
 		return
 	}
 	state := rand.Text()
@@ -84,14 +102,13 @@ func (s *Service) Finish(w http.ResponseWriter, r *http.Request) {
 		cookie, err = s.newCookie(r, sessionPurpose, p, s.cfg.Lifetime)
 	}
 	switch {
-	case errors.Is(err, ErrProvider):
-		s.fail(w, r, a.View, providerDown, err)
 	case err != nil:
-		s.fail(w, r, a.View, refused, err)
+		s.fail(w, r, a.View, problemOf(err), err)
 	case !s.May(p, access.Read):
 		s.fail(w, r, a.View, noRole, fmt.Errorf("the claim %q of %s has no group that may read", s.cfg.GroupsClaim, p.Name))
 	default:
 		s.log.Info("signed in", "who", p.Name, "subject", p.Subject, "groups", p.Groups, "from", r.RemoteAddr)
+		s.trimCookies(w, r, signedOutPurpose, 0)
 		http.SetCookie(w, cookie)
 		redirect(w, pageAt(r, a.View))
 	}
@@ -122,9 +139,17 @@ func (s *Service) redeem(r *http.Request, a attempt) (*Person, error) {
 	return s.provider.person(token)
 }
 
-// SignOut has the browser forget its session.
+// SignOut has the browser forget its session, and remember that it has.
 func (s *Service) SignOut(w http.ResponseWriter, r *http.Request) {
 	s.trimCookies(w, r, sessionPurpose, 0)
+	if cookie, err := s.newCookie(r, signedOutPurpose, struct{}{}, signedOutLifetime); err == nil {
+		http.SetCookie(w, cookie)
+	}
+}
+
+// SignedOut reports whether the browser has signed out since it last signed in.
+func (s *Service) SignedOut(r *http.Request) bool {
+	return !s.readCookie(r, signedOutPurpose, &struct{}{}).IsZero()
 }
 
 func (s *Service) oauth(d *discovery, a attempt) *oauth2.Config {

@@ -33,6 +33,8 @@ const (
 // ErrProvider says that the provider was needed, and did not answer.
 var ErrProvider = errors.New("the sign-in provider does not answer")
 
+var errGroupsLeftOut = errors.New("the provider has left the groups out of the ID token, as Entra ID does above 200; have it send only those of this client")
+
 // A provider is the way to the OpenID provider.
 type provider struct {
 	cfg         Config
@@ -84,7 +86,12 @@ func (t guardedTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 // discover asks the provider anew, so it also tells whether the provider is up.
 func (p *provider) discover(ctx context.Context) (*discovery, error) {
 	_, err, _ := p.discoveries.Do("", func() (any, error) {
-		found, err := oidc.NewProvider(oidc.ClientContext(context.WithoutCancel(ctx), p.client), p.cfg.Issuer)
+		ctx := oidc.ClientContext(context.WithoutCancel(ctx), p.client)
+		found, err := oidc.NewProvider(ctx, p.cfg.Issuer)
+		// A last slash changes nothing of where the description is. Tokens must have the issuer as that spells it.
+		if other, ok := errors.AsType[*oidc.IssuerMismatchError](err); ok && strings.TrimSuffix(other.Discovered, "/") == strings.TrimSuffix(other.Provided, "/") {
+			found, err = oidc.NewProvider(ctx, other.Discovered)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -98,7 +105,9 @@ func (p *provider) discover(ctx context.Context) (*discovery, error) {
 		p.last.Store(d)
 		return d, nil
 	})
-	if err != nil {
+	if problemOf(err) == otherIssuer {
+		return nil, fmt.Errorf("--oidc-issuer is wrong: %w", err)
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrProvider, err)
 	}
 	return p.last.Load(), nil
@@ -170,9 +179,13 @@ func (p *provider) person(token *oidc.IDToken) (*Person, error) {
 	email, _ := claims["email"].(string)
 	username, _ := claims["preferred_username"].(string)
 	person := &Person{Subject: token.Subject, Name: fmt.Sprintf("%.254s", cmp.Or(email, username, token.Subject)), Expires: token.Expiry}
-	groups, isList := claims[p.cfg.GroupsClaim].([]any)
+	claim := claimAt(claims, p.cfg.GroupsClaim)
+	if claim == nil && claimAt(claims, "_claim_names."+p.cfg.GroupsClaim) != nil {
+		return nil, errGroupsLeftOut
+	}
+	groups, isList := claim.([]any)
 	if !isList {
-		groups = []any{claims[p.cfg.GroupsClaim]}
+		groups = []any{claim}
 	}
 	for _, group := range groups {
 		name, _ := group.(string)
@@ -181,4 +194,17 @@ func (p *provider) person(token *oidc.IDToken) (*Person, error) {
 		}
 	}
 	return person, nil
+}
+
+// claimAt returns the claim of a name, or else the member at a path such as realm_access.roles. A name may have dots of its own.
+func claimAt(claims map[string]any, path string) any {
+	if claim, has := claims[path]; has {
+		return claim
+	}
+	for i, c := range path {
+		if inner, nested := claims[path[:i]].(map[string]any); nested && c == '.' {
+			return claimAt(inner, path[i+1:])
+		}
+	}
+	return nil
 }

@@ -136,7 +136,7 @@ func (s *Service) take(files credfile.Files) error {
 // when their files change, and at each signal on now, until ctx ends.
 func (s *Service) Follow(ctx context.Context, now <-chan os.Signal) {
 	if _, err := s.provider.discover(ctx); err != nil {
-		s.log.Warn("nobody can sign in until the provider answers; tokens and sessions work", "error", err)
+		s.log.Warn("nobody can sign in for now; tokens and sessions work", "error", err)
 	}
 	s.files.Follow(ctx, now, func(files credfile.Files, err error) {
 		if err == nil {

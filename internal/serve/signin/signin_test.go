@@ -247,6 +247,7 @@ func TestGroupsGiveRoles(t *testing.T) {
 	p := signintest.Start(t)
 	s := newNode(p)
 	byEmail := newNode(p, func(c *Config) { c.GroupsClaim, c.Groups[access.Read] = "email", []string{"ada@example.com"} })
+	nested := newNode(p, func(c *Config) { c.GroupsClaim = "https://id.test/access.roles" })
 	for _, c := range []struct {
 		s      *Service
 		claims map[string]any
@@ -257,6 +258,9 @@ func TestGroupsGiveRoles(t *testing.T) {
 		{s, map[string]any{"groups": "sre"}, "[read flows leases admin]"},
 		{s, map[string]any{"groups": []any{"SRE", "admin", "", 7}}, "[]"},
 		{s, map[string]any{"groups": nil}, "[]"},
+		{nested, map[string]any{"https://id.test/access.roles": "oncall"}, "[read]"},
+		{nested, map[string]any{"https://id.test/access": map[string]any{"roles": []string{"oncall"}}}, "[read]"},
+		{nested, map[string]any{"https://id.test/access": "oncall", "roles": "oncall"}, "[]"},
 		{byEmail, map[string]any{"email_verified": true}, "[read]"},
 		{byEmail, map[string]any{"email_verified": false}, "[]"},
 	} {
@@ -275,6 +279,22 @@ func TestGroupsGiveRoles(t *testing.T) {
 	wantPage(t, "more groups than a cookie holds", b.signIn(s, "ada "+strings.Repeat("sales ", 2000)+"oncall"), site+"/?service=db")
 	b.want(t, "a reader", s, site, true)
 	b.want(t, "a group that has lost its role", newNode(p, func(c *Config) { delete(c.Groups, access.Read) }), site, false)
+}
+
+func TestGroupsThatTheProviderLeftOutAreNamedAsTheCause(t *testing.T) {
+	p := signintest.Start(t)
+	_, err := newNode(p).Verify(t.Context(), p.IDToken("ada", map[string]any{"groups": nil, "_claim_names": map[string]string{"groups": "src1"},
+		"_claim_sources": map[string]any{"src1": map[string]string{"endpoint": "https://id.test/groups"}}}))
+	if problemOf(err) != noGroups {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAMistypedIssuerIsNoOutage(t *testing.T) {
+	p := signintest.Start(t)
+	wantPage(t, "a last slash", newBrowser().signIn(newNode(p, func(c *Config) { c.Issuer += "/" }), "ada oncall"), site+"/?service=db")
+	s := newNode(p, func(c *Config) { c.Issuer = strings.Replace(c.Issuer, "127.0.0.1", "localhost", 1) })
+	wantPage(t, "another name", newBrowser().visit(s.Begin, site+api.SignInPath), site+"/#signin-issuer")
 }
 
 func TestOnlyTheKeyMakesASession(t *testing.T) {
@@ -329,6 +349,12 @@ func TestWhereACookieHolds(t *testing.T) {
 		b.want(t, domain+": at another node's name", s, "https://b.map.test", domain == "map.test")
 		b.visit(s.SignOut, site+api.SignOutPath)
 		b.want(t, domain+": signed out", s, site, false)
+		if here, there := s.SignedOut(b.request(site)), s.SignedOut(b.request("https://b.map.test")); !here || there != (domain == "map.test") {
+			t.Errorf("%s: the sign-out is known here: %v, and at another node's name: %v", domain, here, there)
+		}
+		if b.signIn(s, "ada oncall"); s.SignedOut(b.request(site)) {
+			t.Errorf("%s: the sign-out outlasts a sign-in", domain)
+		}
 	}
 }
 

@@ -1,7 +1,6 @@
 // Signing in and out. The session is a cookie that no script can read, so the page knows only what the node's headers say.
 
 const triedKey = "leasemap.signInTried";
-const signedOutKey = "leasemap.signedOut";
 /** A tab leaves for the provider by itself once in this time. So it never loops, and its link opened again asks for a token. */
 const retryMillis = 5 * 60_000;
 
@@ -12,6 +11,8 @@ const problems = new Map([
   ["#signin-again", "That sign-in was too old, or began in another browser."],
   ["#signin-refused", "The sign-in was refused. The node's log says why."],
   ["#signin-role", "None of your groups may read this map."],
+  ["#signin-issuer", "The sign-in provider goes by another address than the node's --oidc-issuer. The node's log has both. A token still works."],
+  ["#signin-groups", "You are in so many groups that the sign-in provider has sent none. It can be set to send only those of this map."],
   ["#token", ""],
 ]);
 
@@ -24,16 +25,18 @@ export let signInAt = "";
 /** Who is signed in, or "". */
 export let user = "";
 export let signOutFailed = false;
+/** The node reads this from a cookie, so it holds at every host name that shares the session. */
+let signedOut = false;
 
 /** Learns from any response of the API. @param {Response} response */
 export function noteSession({ ok, headers }) {
   signInAt = headers.get("Leasemap-Sign-In") ?? signInAt;
+  signedOut = headers.has("Leasemap-Signed-Out");
   if (ok) [user, problem] = [decodeURIComponent(headers.get("Leasemap-User") ?? ""), undefined];
 }
 
 /** Leaves for the provider, to come back to this view. */
 export function signIn() {
-  localStorage.removeItem(signedOutKey);
   sessionStorage.setItem(triedKey, String(Date.now()));
   location.assign(signInAt + location.search);
 }
@@ -41,10 +44,9 @@ export function signIn() {
 /** Signs in with no click, unless that has just been tried or the reader has signed out. */
 export function signInUnasked() {
   const tried = Date.now() - Number(sessionStorage.getItem(triedKey)) < retryMillis;
-  if (signInAt && problem === undefined && !tried && !localStorage.getItem(signedOutKey)) signIn();
+  if (signInAt && problem === undefined && !tried && !signedOut) signIn();
 }
 
 export async function signOut() {
-  localStorage.setItem(signedOutKey, "yes");
   signOutFailed = !(await fetch("v1/signout", { method: "POST" }).catch(() => undefined))?.ok;
 }
