@@ -28,7 +28,7 @@ Only S3's driver is linked. The other clouds' would add 125 CPU-seconds to each 
 
 **The bucket is the only state.** A CronJob was the other way, but a job that has ended can't be scraped, and its alerts would exist only in Kubernetes. A metric in the nodes would say that a download ended, and not that the store has it. The schedule reports the newest backup that it has read back. One alert follows that backup's age, and another the schedule's absence, so neither needs a failure to be reported. A failed upload is a timestamp, because a counter that is 1 at its first scrape shows no increase.
 
-**An upload leaves a marker until it has finished.** That timestamp was at first only in memory. So a schedule that was killed or evicted in an upload, and then did well, raised no alert. Now an empty object is written before each upload and deleted after it. A marker that is older than a whole backup, and has none of its own, is reported, and deleted a round later. Listing unfinished multipart uploads was the other way, but it misses archives under 16 MiB, and needs a further permission. Reporting every marker at once would alert on each `take` that runs beside the schedule. An upload that a later one overtakes still alerts needlessly.
+**An upload leaves a marker until it has finished.** That timestamp was at first only in memory. So a schedule that was killed or evicted in an upload, and then did well, raised no alert. Now an empty object is written before each upload and deleted after it. A marker that is older than a whole backup, and has none of its own, is reported, and deleted a round later. Listing unfinished multipart uploads was the other way, but it misses archives under 16 MiB, and needs a further permission. Reporting every marker at once alerted on each `take` that runs beside the schedule. So did an upload that a later one overtook, until uploads wrote their marker again each minute. One is now reported only after the schedule has seen it unchanged for three, which needs no trust in the store's clock, and delays the alert by a round.
 
 **A download may pause for five minutes.** Parts that share a slow link end together, and the download stands still meanwhile. The node and the client each allowed a minute, so at 0.6 MB/s a backup of 109 MB failed in each of three tries. One part at a time passed there, but failed at 0.375 MB/s, since the SDK first reads two parts ahead, and took 1.7 to 2.1 s on loopback against 1.5. A spool on disk would suit any link, but needs room for a whole backup. So the client now counts only the time that it waits for the node, and the node waits longer.
 

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -18,6 +19,7 @@ import (
 	"gocloud.dev/blob/s3blob"
 	"gocloud.dev/gcerrors"
 
+	"github.com/leasemap/leasemap/internal/base/wait"
 	"github.com/leasemap/leasemap/internal/node/backup"
 )
 
@@ -31,6 +33,9 @@ const (
 	timeLayout   = "20060102T150405.000Z"
 	backupSuffix = ".tar"
 	markerSuffix = ".begun"
+	// defaultRenewal is how often an upload writes its marker again.
+	defaultRenewal = time.Minute
+	checksumOption = "request_checksum_calculation"
 )
 
 var backupName = regexp.MustCompile(`^leasemap-([0-9T.]+Z)-([0-9a-f]+)\.(?:tar|begun)$`)
@@ -41,6 +46,8 @@ type Backup struct {
 	Time    time.Time
 	Cluster string
 	Bytes   int64
+	// written is when a marker was last written, by the store's clock.
+	written time.Time
 }
 
 // marker names the empty object that is there from before the backup's upload begins until after it has finished.
@@ -61,7 +68,8 @@ func parseName(name string) (Backup, bool) {
 type Bucket struct {
 	blobs *blob.Bucket
 	// stall is how long an operation may make no progress before it fails.
-	stall time.Duration
+	stall   time.Duration
+	renewal time.Duration
 }
 
 // Open takes s3://BUCKET/FOLDER, with the options of s3blob as its query. It does not reach the store.
@@ -74,14 +82,18 @@ func Open(ctx context.Context, location string) (*Bucket, error) {
 	if strings.Contains(folder, "//") { // s3blob would write there, and list nothing.
 		return nil, errors.New("the URL's folder has two slashes in a row")
 	}
-	blobs, err := blob.OpenBucket(ctx, location)
+	if options := u.Query(); options.Has("endpoint") && !options.Has(checksumOption) { // Several stores refuse the SDK's trailer.
+		options.Set(checksumOption, "when_required")
+		u.RawQuery = options.Encode()
+	}
+	blobs, err := blob.OpenBucket(ctx, u.String())
 	if err != nil {
 		return nil, err
 	}
 	if folder != "" { // s3blob ignores the path.
 		blobs = blob.PrefixedBucket(blobs, folder+"/")
 	}
-	return &Bucket{blobs, defaultStall}, nil
+	return &Bucket{blobs, defaultStall, defaultRenewal}, nil
 }
 
 // Close releases the bucket.
@@ -123,6 +135,7 @@ func (b *Bucket) list(ctx context.Context) (backups, markers []Backup, _ error) 
 				return err
 			}
 			if found, ok := parseName(object.Key); ok && strings.HasSuffix(found.Name, markerSuffix) {
+				found.written = object.ModTime
 				markers = append(markers, found)
 			} else if ok {
 				found.Bytes = object.Size
@@ -145,13 +158,30 @@ func (b *Bucket) Read(ctx context.Context, name string, use func(io.Reader) (bac
 			return err
 		}
 		defer object.Close()
-		summary, err = use(io.TeeReader(object, moved))
+		in := &download{Reader: io.TeeReader(object, moved)}
+		if summary, err = use(in); in.err != nil { // A broken link is no damage.
+			return in.err
+		}
 		return err
 	})
 	if err != nil {
 		return summary, fmt.Errorf("read %s: %w", name, err)
 	}
 	return summary, nil
+}
+
+// A download remembers why it broke off.
+type download struct {
+	io.Reader
+	err error
+}
+
+func (d *download) Read(p []byte) (int, error) {
+	n, err := d.Reader.Read(p)
+	if err != io.EOF { //nolint:errorlint // A broken connection's error wraps io.EOF.
+		d.err = cmp.Or(d.err, err)
+	}
+	return n, err
 }
 
 // hushChecksums keeps the SDK from logging that a store gave no checksum. An archive has its own.
@@ -169,6 +199,7 @@ func (b *Bucket) write(ctx context.Context, to Backup, archive io.Reader) error 
 	if err := b.blobs.WriteAll(ctx, to.marker(), nil, nil); err != nil {
 		return err
 	}
+	defer b.keepRenewing(ctx, to.marker())()
 	in, out := io.Pipe()
 	uploaded := make(chan error)
 	go func() {
@@ -179,6 +210,21 @@ func (b *Bucket) write(ctx context.Context, to Backup, archive io.Reader) error 
 	_, err := backup.Copy(out, archive)
 	out.CloseWithError(err)
 	return cmp.Or(err, <-uploaded)
+}
+
+// keepRenewing shows other processes that a marker's upload goes on. No write is under way once stop has returned.
+func (b *Bucket) keepRenewing(ctx context.Context, marker string) (stop func()) {
+	var renewing sync.WaitGroup
+	going, cancel := context.WithCancel(ctx)
+	renewing.Go(func() {
+		for wait.For(going, b.renewal) {
+			_ = b.blobs.WriteAll(ctx, marker, nil, nil) // At worst a sound upload is reported.
+		}
+	})
+	return func() {
+		cancel()
+		renewing.Wait()
+	}
 }
 
 func (b *Bucket) delete(ctx context.Context, name string) error {

@@ -1,7 +1,9 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -22,6 +24,8 @@ const (
 	firstRetry = 10 * time.Second
 	// longestPause between rounds bounds how long a revoked key, an emptied bucket or a new cluster goes unnoticed.
 	longestPause = 15 * time.Minute
+	// missedRenewals of a marker show that its upload has ended.
+	missedRenewals = 3
 )
 
 // A Schedule backs one cluster up. The bucket is its only lasting state, so a restart neither skips nor repeats a backup.
@@ -29,7 +33,7 @@ const (
 // cluster that takes a lost one's place never pushes the lost one's backups out.
 //
 // An upload that does not finish leaves its marker, so it is reported even if its process died. The schedule
-// takes it for cut off once a later backup is whole, since until then another process may be at work on it.
+// takes it for cut off once a later backup is whole and nobody renews it, since another process may be at work on it.
 type Schedule struct {
 	bucket  *Bucket
 	cluster *client.Client
@@ -39,6 +43,10 @@ type Schedule struct {
 
 	// verified names the backup that was last read back whole.
 	verified string
+	// damaged has the error of each backup that came back in full and failed its checks.
+	damaged map[string]error
+	// unrenewed has the time from which each marker has been seen unchanged.
+	unrenewed map[Backup]time.Time
 	// reported has the markers of cut uploads that the last round found.
 	reported                      []Backup
 	newest, failing, failedUpload prometheus.Gauge
@@ -52,10 +60,10 @@ func NewSchedule(b *Bucket, cluster *client.Client, every time.Duration, keep in
 	}
 	gauge("leasemap_backup_interval_seconds", "The time from one backup to the next.").Set(every.Seconds())
 	return &Schedule{
-		bucket: b, cluster: cluster, every: every, keep: keep, now: time.Now,
+		bucket: b, cluster: cluster, every: every, keep: keep, now: time.Now, damaged: map[string]error{},
 		newest:       gauge("leasemap_backup_newest_timestamp_seconds", "When the newest backup that was read back whole began, or 0."),
 		failing:      gauge("leasemap_backup_failing", "1 if the last round failed to list, take, read back or delete."),
-		failedUpload: gauge("leasemap_backup_failed_upload_timestamp_seconds", "When an upload was last found to have been cut off, or 0."),
+		failedUpload: gauge("leasemap_backup_failed_upload_timestamp_seconds", "When an upload was last found to have been cut off or damaged, or 0."),
 	}
 }
 
@@ -97,7 +105,7 @@ func (s *Schedule) round(ctx context.Context) (Backup, error) {
 	now := s.now()
 	backups = slices.DeleteFunc(backups, func(b Backup) bool { return b.Cluster != cluster || b.Time.After(now) })
 	markers = slices.DeleteFunc(markers, func(m Backup) bool { return m.Cluster != cluster })
-	if len(backups) == 0 || now.Sub(backups[len(backups)-1].Time) >= s.every {
+	if s.isDue(backups, now) {
 		taken, err := s.take(ctx, cluster, now)
 		if err != nil {
 			return Backup{}, err
@@ -111,31 +119,41 @@ func (s *Schedule) round(ctx context.Context) (Backup, error) {
 	if err := s.reportCutUploads(ctx, markers, backups); err != nil {
 		return Backup{}, err
 	}
-	for _, old := range backups[:max(0, len(backups)-s.keep)] {
+	whole := slices.DeleteFunc(slices.Clone(backups), func(b Backup) bool { return s.damaged[b.Name] != nil })
+	for _, old := range backups[:slices.Index(backups, whole[max(0, len(whole)-s.keep)])] {
 		if err := s.bucket.delete(ctx, old.Name); err != nil {
 			return Backup{}, err
 		}
+		delete(s.damaged, old.Name)
 		slog.Info("deleted an old backup", "name", old.Name)
 	}
 	return newest, nil
 }
 
+// isDue has a damaged backup replaced at once, but not its replacement: a store that damages all would fill up.
+func (s *Schedule) isDue(backups []Backup, now time.Time) bool {
+	last := len(backups) - 1
+	return last < 0 || now.Sub(backups[last].Time) >= s.every || s.damaged[backups[last].Name] != nil && (last == 0 || s.damaged[backups[last-1].Name] == nil)
+}
+
 // reportCutUploads deletes a cut upload's marker a round after it has reported it, so that a restart before the next scrape loses no alert.
 func (s *Schedule) reportCutUploads(ctx context.Context, markers, backups []Backup) error {
 	var cut []Backup
+	now, unrenewed := s.now(), map[Backup]time.Time{}
 	for _, m := range markers {
+		unrenewed[m] = cmp.Or(s.unrenewed[m], now)
 		switch finished := slices.ContainsFunc(backups, func(b Backup) bool { return b.marker() == m.Name }); {
 		case finished || slices.Contains(s.reported, m):
 			if err := s.bucket.delete(ctx, m.Name); err != nil {
 				return err
 			}
-		case m.Time.Before(backups[len(backups)-1].Time):
+		case m.Time.Before(backups[len(backups)-1].Time) && now.Sub(unrenewed[m]) > missedRenewals*s.bucket.renewal:
 			cut = append(cut, m)
-			s.failedUpload.Set(float64(s.now().Unix()))
+			s.failedUpload.Set(float64(now.Unix()))
 			slog.Warn("an earlier upload was cut off", "began", m.Time)
 		}
 	}
-	s.reported = cut
+	s.reported, s.unrenewed = cut, unrenewed
 	return nil
 }
 
@@ -154,27 +172,31 @@ func (s *Schedule) take(ctx context.Context, cluster string, now time.Time) (Bac
 	}
 	s.cluster.Pin(cluster)
 	defer s.cluster.Pin("")
+	begun := false
 	err := s.bucket.unlessStalled(ctx, func(ctx context.Context, moved progress) error {
-		return s.cluster.Backup(ctx, func(archive io.Reader) error {
-			err := s.bucket.write(ctx, taken, io.TeeReader(archive, moved))
-			if err != nil {
-				s.failedUpload.Set(float64(s.now().Unix()))
-				slog.Warn("an upload was cut off", "name", taken.Name, "error", err)
-			}
-			return err
+		return s.cluster.Backup(ctx, func(archive io.Reader) error { // It starts again if the download breaks.
+			begun = true
+			return s.bucket.write(ctx, taken, io.TeeReader(archive, moved))
 		})
 	})
 	if err != nil {
+		if begun {
+			s.failedUpload.Set(float64(s.now().Unix()))
+		}
 		return Backup{}, fmt.Errorf("take %s: %w", taken.Name, err)
 	}
 	return taken, s.bucket.delete(ctx, taken.marker())
 }
 
 func (s *Schedule) verify(ctx context.Context, b Backup) error {
-	if s.verified == b.Name {
-		return nil
+	if s.verified == b.Name || s.damaged[b.Name] != nil {
+		return s.damaged[b.Name]
 	}
 	summary, err := s.bucket.Read(ctx, b.Name, backup.Verify)
+	if errors.Is(err, backup.ErrDamaged) {
+		s.damaged[b.Name] = err
+		s.failedUpload.Set(float64(s.now().Unix()))
+	}
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -61,6 +62,8 @@ type site struct {
 	t      *testing.T
 	folder *seaweed.Folder
 	node   atomic.Pointer[node]
+	// breaks cuts the next download off.
+	breaks atomic.Bool
 }
 
 func newSite(t *testing.T, store *seaweed.Store) *site {
@@ -84,6 +87,9 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case meant != "" && meant != n.id:
 		w.WriteHeader(http.StatusForbidden) // A real node's refusal would be retried for 10 s.
 		_ = json.NewEncoder(w).Encode(api.ErrorResponse{Error: api.Errorf(api.CodeForbidden, "another cluster")})
+	case r.URL.Path == api.BackupPath && s.breaks.Swap(false):
+		_, _ = w.Write(n.archive[:len(n.archive)/2])
+		panic(http.ErrAbortHandler)
 	case r.URL.Path == api.BackupPath:
 		_, _ = w.Write(n.archive)
 	default:
@@ -209,13 +215,82 @@ var stories = map[string]func(*site){
 		s.wantReport(false, 0)
 		s.folder.SetFault(refuse(http.MethodPut, ".tar"))
 		s.failAt(6, "a@0", "take leasemap-")
-		for hour := 7; hour <= 8; hour++ {
+		for hour := 7; hour <= 9; hour += 2 {
 			s.restart()
 			s.succeedAt(hour, "a@0 a@7")
+			s.succeedAt(hour+1, "a@0 a@7")
 			s.wantReport(true, 1)
 		}
-		s.succeedAt(9, "a@0 a@7")
+		s.succeedAt(11, "a@0 a@7")
 		s.wantReport(false, 0)
+	},
+	"DownloadThatStartsAgainIsNotReported": func(s *site) {
+		s.breaks.Store(true)
+		s.succeedAt(0, "a@0")
+		s.wantReport(false, 0)
+	},
+	"OvertakenUploadIsNotReported": func(s *site) {
+		slow, _ := parseName("leasemap-20200302T000000.000Z-a.tar")
+		in, out := io.Pipe()
+		ended := make(chan error)
+		go func() {
+			ended <- (&Bucket{s.bucket.blobs, defaultStall, 100 * time.Millisecond}).write(s.t.Context(), slow, in)
+		}()
+		var seen []Backup
+		for hour := 1; hour <= 2; hour++ {
+			rig.Eventually(s.t, func() error {
+				_, markers, err := s.bucket.list(s.t.Context())
+				return rig.Unless(len(markers) == 1 && !slices.Equal(markers, seen), "the markers are %v: %v", markers, err)
+			})
+			s.succeedAt(hour, "a@1")
+			s.wantReport(false, 1)
+			seen = slices.Collect(maps.Keys(s.unrenewed))
+		}
+		_, err := out.Write(archiveOf(s.t, small))
+		rig.Check(s.t, errors.Join(err, out.Close(), <-ended))
+	},
+	"StoreThatRefusesChecksumsTakesBackups": func(s *site) {
+		for hour, size := range map[int]int{0: small, 1: large} {
+			s.serve(archiveOf(s.t, size))
+			s.folder.SetFault(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+				if r.Header.Get("X-Amz-Trailer")+r.Header.Get("X-Amz-Checksum-Crc32") != "" {
+					w.WriteHeader(http.StatusBadRequest)
+				} else {
+					store.ServeHTTP(w, r)
+				}
+			})
+			_, err := s.take(s.t.Context(), "a", midnight.Add(time.Duration(hour)*time.Hour))
+			rig.Check(s.t, err)
+		}
+	},
+	"DamagedBackupIsReplacedAtOnceAndTakesNoWholeOnesPlace": func(s *site) {
+		damage := func(hour int) {
+			rig.Check(s.t, s.bucket.blobs.WriteAll(s.t.Context(), fmt.Sprintf("leasemap-20200302T%02d0000.000Z-a.tar", hour), archiveOf(s.t, small)[:small/2], nil))
+		}
+		s.succeedAt(0, "a@0")
+		damage(1)
+		s.failAt(2, "a@0 a@1", "damaged")
+		s.wantReport(true, 0)
+		s.succeedAt(3, "a@0 a@1 a@3")
+		s.succeedAt(9, "a@3 a@9")
+		damage(10)
+		s.failAt(10, "a@3 a@9 a@10", "damaged")
+		damage(11)
+		s.failAt(11, "a@3 a@9 a@10 a@11", "damaged")
+		s.folder.SetFault(refuse(http.MethodGet, ".tar"))
+		s.failAt(12, "a@3 a@9 a@10 a@11", "damaged")
+	},
+	"BrokenReadIsNoDamage": func(s *site) {
+		s.folder.SetFault(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+			if r.Method != http.MethodGet || !strings.HasSuffix(r.URL.Path, ".tar") {
+				store.ServeHTTP(w, r)
+				return
+			}
+			w.Header().Set("Content-Length", fmt.Sprint(small))
+			_, _ = w.Write(archiveOf(s.t, small)[:small/2])
+		})
+		s.failAt(0, "a@0", "read leasemap-")
+		s.succeedAt(1, "a@0")
 	},
 	"FinishedRunningAndOtherClustersUploadsAreNotReported": func(s *site) {
 		s.folder.SetFault(refuse(http.MethodDelete, markerSuffix))
