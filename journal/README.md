@@ -44,6 +44,7 @@ containers, with leases up to 90 s late.
 | | [Stage 1 on more than one core](more-cores.md) |
 | | [The cost of stage 1](stage-1-cost.md) |
 | | [Rows by port, and an address's last owner](rows-by-port.md) |
+| | [A proxy is followed only as declared](following-proxies.md) |
 | | [An address index, not a rescan, finds flows to retract](finding-flows-to-retract.md) |
 | | [How the watermarks move](watermarks.md) |
 | | [Senders that nobody has heard of](announced-senders.md) |

@@ -67,7 +67,7 @@ has counted; give --claims what "leasemap leases export" writes there.
 	cmd.Flags().StringVar(&claims, "claims", "", "also read this `FILE` of JSON requests with claims, in the order in which they were sent")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.Flags().BoolVar(&byWindow, "windows", false, "print each window apart")
-	cmd.Flags().TimeVar(&matchingFrom, "matching-from", time.Time{}, []string{time.RFC3339}, "match witnesses as release 0.5.1 did before this `TIME`, which is an upgraded cluster's matching_from")
+	cmd.Flags().TimeVar(&matchingFrom, "matching-from", time.Time{}, []string{time.RFC3339}, "match witnesses and follow proxies as release 0.5.1 did before this `TIME`, which is an upgraded cluster's matching_from")
 	cmd.MarkFlagsMutuallyExclusive("to", "matching-from")
 	cmd.MarkFlagsMutuallyExclusive("to", "json")
 	cmd.MarkFlagsMutuallyExclusive("to", "windows")

@@ -35,9 +35,8 @@ func (c routeClaim) sure() bool { return c.known() && !c.Unsure }
 
 func anyRouteClaim(routeClaim) bool { return true }
 
-// everyPort is that of the listener whose claims say when the fleet has a gateway of the service, or a front of one. The map then
-// follows another fleet's route only on a port for which this one has the same. A proxy has no such claims: without
-// its route it would be followed to its one callee, which may be another fleet's.
+// everyPort is that of the listener whose claims say when the fleet has a middlebox of the service, or a front of one. The map then
+// follows another fleet's route only on a port for which this one has the same.
 const everyPort = 0
 
 // appendRoutes appends the claims on a listener.
@@ -121,7 +120,7 @@ func (r *round) noteListeners(h *Holder, owner Owner) {
 		for port := range h.Routes {
 			r.listeners[Listener{owner.Service, port}] = true
 		}
-		if (h.Member || h.Front != nil) && owner.Role == api.RoleGateway {
+		if (h.Member || h.Front != nil) && isMiddlebox(owner.Role) {
 			r.listeners[Listener{owner.Service, everyPort}] = true
 		}
 	}
@@ -223,13 +222,15 @@ func (r *round) beginRoute(l Listener, to Backend) {
 	r.addRouteClaim(l, next)
 }
 
+func isMiddlebox(role api.Role) bool { return role == api.RoleProxy || role == api.RoleGateway }
+
 // middleboxes returns the tenancies of proxies and gateways by service. A front forwards nothing itself, but the calls
-// that one rejects for a gateway are judged by the gateway's routes.
+// that one rejects for a middlebox are judged by the middlebox's routes.
 func (b *book) middleboxes() map[string]tenancies {
 	found := map[string]tenancies{}
 	for _, ts := range b.addresses {
 		for _, t := range ts {
-			if t.Version == 0 && t.Role == api.RoleProxy || t.Role == api.RoleGateway {
+			if isMiddlebox(t.Role) {
 				found[t.Service] = append(found[t.Service], t)
 			}
 		}
@@ -260,7 +261,7 @@ func (r *round) doubtUnrouted() {
 	for l := range r.listeners {
 		forwards, left := false, r.Complete
 		for _, t := range middleboxes[l.Service] {
-			if l.Port == everyPort && t.Role != api.RoleGateway || l.Port != everyPort && t.Version != 0 {
+			if l.Port != everyPort && t.Version != 0 {
 				continue
 			}
 			s := Span{max(t.From, r.Complete), t.Latest}

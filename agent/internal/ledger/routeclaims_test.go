@@ -88,13 +88,17 @@ func TestClaimOfAGatewayOutlastsARestart(t *testing.T) {
 	}
 }
 
-func TestProxyIsNotSaidToBeOfThisFleetEvenIfItWasAGateway(t *testing.T) {
-	b, proxy := newBench(t), gateway("edge-2", "10.0.0.8", "db").started(0)
-	proxy.Role = api.RoleProxy
-	b.see(10, proxy, gateway("edge-1", address, "db").started(0))
-	b.see(11, proxy)
-	if got := b.Routes("edge", api.SharedPort, second(20)); len(got) > 0 {
-		t.Errorf("it has %v", got)
+func TestProxyWithNoRouteIsSaidToBeOfThisFleetToo(t *testing.T) {
+	b, proxy := newBench(t), gateway("edge-1", address, "").started(12)
+	proxy.Role, proxy.Routes = api.RoleProxy, nil
+	b.see(19)
+	b.see(20, proxy)
+	b.see(30, proxy)
+	b.see(31)
+	for n, want := range map[float64]int{11: 0, 12: 1, 30: 1, 31: 0} {
+		if got := b.Routes("edge", api.SharedPort, second(n)); len(got) != want {
+			t.Errorf("at %v s it has %v", n, got)
+		}
 	}
 }
 

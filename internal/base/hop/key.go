@@ -100,3 +100,10 @@ func (k Key) Shard(n int) int {
 // Evidence reports whether every shard gets a copy of the hop. A proxy's own hops
 // show where it forwards to, and each shard needs that to collapse its hops.
 func (k Key) Evidence() bool { return k.Caller().Role() == Proxy }
+
+// Lookup reports whether the hop is a proxy's to the port of DNS. Those flows are its own, and show no backend.
+// So steps and evidence keep that port, whatever the callee is.
+func (k Key) Lookup() bool { return k.Port() == 53 && k.Evidence() }
+
+// Counted returns the key under which a shard counts a step's row of Flow.
+func (k Key) Counted() Key { return NewKey(k.Caller(), k.Callee(), k.Port()) }

@@ -52,6 +52,8 @@ func (k Kind) ByPort() bool { return k >= Failure && k <= Relayed }
 func (k Kind) Shard(key Key, n int) int {
 	if k.ByPort() {
 		key = key.WithPort(0)
+	} else if k == Flow && key.Lookup() {
+		key = key.Counted()
 	}
 	return key.Shard(n)
 }

@@ -20,7 +20,7 @@ type Doubt struct {
 
 // hasHopsOf reports whether a proxy has a hop on another shelf.
 func (d *Doubt) hasHopsOf(proxy hop.Party) bool {
-	return d != nil && slices.ContainsFunc(d.Hops, func(e Evidence) bool { return e.destination(proxy, nil).hops > 0 })
+	return d != nil && slices.ContainsFunc(d.Hops, func(e Evidence) bool { return e.destination(proxy, nil, false).hops > 0 })
 }
 
 // doubts reports whether the way on from a door may change.
@@ -42,7 +42,7 @@ func (d *Doubt) Add(e Evidence) {
 
 // doubtedDestination returns where a proxy is followed to that has hops on other shelves.
 func (f *Forwarding) doubtedDestination(proxy hop.Party) destination {
-	var usual, all destination
+	usual, all := destination{lookups: f.OldRules}, destination{lookups: f.OldRules}
 	for i, e := range append([]Evidence{f.Evidence}, f.Doubt.Hops...) {
 		fixed := i == 0 && f.Habits == nil
 		for rotated := range e.byProxy.in(madeBy(proxy)) {

@@ -83,8 +83,13 @@ func (e Evidence) Flip(hops []hop.Key) Evidence {
 }
 
 // appendSole appends a proxy's key in sole, if it should have one.
+// It serves windows of either rules, so lookups count if the proxy has no other hops.
 func (e Evidence) appendSole(dst []hop.Key, proxy hop.Party) []hop.Key {
-	if d := e.destination(proxy, nil); d.single() {
+	d := e.destination(proxy, nil, false)
+	if d.hops == 0 {
+		d = e.destination(proxy, nil, true)
+	}
+	if d.single() {
 		return append(dst, hop.NewKey(proxy, hop.NewParty(d.Party.Service(), hop.Plain), 0))
 	}
 	return dst
@@ -104,11 +109,17 @@ type destination struct {
 	hops    int
 	several bool // They went to more than one service.
 	spread  bool // They went to one service in more than one region.
+	// lookups says that those count too.
+	lookups bool
 }
 
 // add takes the next of the proxy's hops, in order. Regions, unless nil, says which ids are one service in several regions.
 // Their middleboxes stay apart, since each has its own region's routes.
 func (d *destination) add(k hop.Key, regions *lease.Table) {
+	if k.Lookup() && !d.lookups {
+		return
+	}
+	k = k.Counted()
 	switch d.hops++; {
 	case d.hops == 1:
 		d.Door = Door{k.Callee(), k.Port()}
@@ -134,7 +145,8 @@ func (d *destination) add(k hop.Key, regions *lease.Table) {
 func (d *destination) single() bool { return d.hops > 0 && !d.several }
 
 // destination returns where all of a proxy's hops went.
-func (e Evidence) destination(proxy hop.Party, regions *lease.Table) (d destination) {
+func (e Evidence) destination(proxy hop.Party, regions *lease.Table, lookups bool) destination {
+	d := destination{lookups: lookups}
 	for rotated := range e.byProxy.in(madeBy(proxy)) {
 		if d.add(keyOf(rotated), regions); d.several {
 			break

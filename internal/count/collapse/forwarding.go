@@ -26,8 +26,10 @@ type Forwarding struct {
 	Window hop.Window
 	// Untargeted says that no path gets a Target, as in the history of earlier releases.
 	Untargeted bool
-	// LooseMatching says that the window's witnesses and undirected flows are matched as in release 0.5.1.
-	LooseMatching bool
+	// OldRules says that the window's proxies are followed, and its witnesses matched, as in release 0.5.1.
+	OldRules bool
+	// Summed says that a row may have the flows of several windows.
+	Summed bool
 	// Doubt is nil unless the window has parked records, or may get some.
 	Doubt *Doubt
 
@@ -87,9 +89,32 @@ func (f *Forwarding) next(at Door, last *lastProxy) (move, bool) {
 	return move{NewVia(at.Party.Service()), last.backend}, true
 }
 
+// onlyRouted reports whether a proxy's own hops are not followed. One that has a route says where it forwards to by routes.
+func (f *Forwarding) onlyRouted(proxy hop.Party) bool {
+	return proxy == f.unfollowed || !f.OldRules && f.Routes.declared != nil && f.Routes.declared(proxy.Service())
+}
+
+// followsHops reports whether the way on from a door is by a proxy's own hops, and so is not that of calls which it refused.
+func (f *Forwarding) followsHops(at Door) bool {
+	if at.Party.Role() != hop.Proxy || f.OldRules {
+		return false
+	}
+	_, routed := f.Routes.from[at.listener()]
+	return !routed
+}
+
+// refused returns the part of a hop's count that a proxy's own hops say nothing of: all of it, if the proxy accepted none.
+// That is so of each failed flow if windows have been summed, since the result must not depend on which were.
+func (f *Forwarding) refused(c hop.Count) hop.Count {
+	if c.Failed == c.Flows || f.Summed {
+		return hop.Count{Flows: c.Failed, Failed: c.Failed}
+	}
+	return hop.Count{}
+}
+
 // backend returns the one service that a proxy is followed to, if there is one.
 func (f Forwarding) backend(proxy hop.Party) (Door, bool) {
-	if proxy == f.unfollowed {
+	if f.onlyRouted(proxy) {
 		return Door{}, false
 	}
 	if f.Doubt.hasHopsOf(proxy) {
@@ -98,7 +123,7 @@ func (f Forwarding) backend(proxy hop.Party) (Door, bool) {
 	}
 	d := f.habitual(proxy)
 	if d.hops == 0 {
-		d = f.Evidence.destination(proxy, f.Leases)
+		d = f.Evidence.destination(proxy, f.Leases, f.OldRules)
 	}
 	return d.Door, d.single()
 }

@@ -42,7 +42,10 @@ func route(from hop.ServiceID, port uint16, to hop.ServiceID, toPort uint16) lea
 }
 
 func forwarding(routes []lease.Route, evidence []hop.Key) Forwarding {
-	return Forwarding{Routes: NewRoutes(slices.Values(routes), roleOf), Evidence: NewEvidence(evidence)}
+	declared := func(s hop.ServiceID) bool {
+		return slices.ContainsFunc(routes, func(r lease.Route) bool { return r.Service == s })
+	}
+	return Forwarding{Routes: NewRoutes(slices.Values(routes), roleOf, declared), Evidence: NewEvidence(evidence)}
 }
 
 // chain passes through the gateway n times, from port 1 on, and then reaches checkout.

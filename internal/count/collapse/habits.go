@@ -86,7 +86,7 @@ const manyHabits = 64
 
 // habitual returns where those of a proxy's hops went that are among its habits.
 func (f *Forwarding) habitual(proxy hop.Party) (d destination) {
-	if f.Habits == nil {
+	if d.lookups = f.OldRules; f.Habits == nil {
 		return d
 	}
 	h, own := f.Habits, madeBy(proxy)
@@ -124,11 +124,12 @@ func (f Forwarding) SetAside(proxy hop.ServiceID) (aside []hop.Key) {
 		caller := keyOf(h.byProxy[at]).Caller()
 		own, first := madeBy(caller), at
 		at += own.Leading(h.byProxy[at:])
-		if d := f.habitual(caller); !d.single() {
+		if d := f.habitual(caller); !d.single() || f.onlyRouted(caller) {
 			continue
 		}
 		for rotated := range f.Evidence.byProxy.in(own) {
-			if i, usual := slices.BinarySearch(h.byProxy[first:at], rotated); !usual || h.last[first+i] < f.Since {
+			i, usual := slices.BinarySearch(h.byProxy[first:at], rotated)
+			if (!usual || h.last[first+i] < f.Since) && (f.OldRules || !keyOf(rotated).Lookup()) {
 				aside = append(aside, keyOf(rotated))
 			}
 		}

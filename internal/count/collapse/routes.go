@@ -33,13 +33,14 @@ type Routes struct {
 	from map[listener]move
 	into map[hop.ServiceID][]lease.Route
 	// routers are the services that have routes.
-	routers Sieve
-	role    func(hop.ServiceID) hop.Role
+	routers  Sieve
+	role     func(hop.ServiceID) hop.Role
+	declared func(hop.ServiceID) bool
 }
 
-// NewRoutes indexes routes. Role gives the role of each backend.
-func NewRoutes(routes iter.Seq[lease.Route], role func(hop.ServiceID) hop.Role) *Routes {
-	r := &Routes{from: map[listener]move{}, into: map[hop.ServiceID][]lease.Route{}, role: role}
+// NewRoutes indexes routes. Role gives the role of each backend, and declared is as lease.Routes.Declared.
+func NewRoutes(routes iter.Seq[lease.Route], role func(hop.ServiceID) hop.Role, declared func(hop.ServiceID) bool) *Routes {
+	r := &Routes{from: map[listener]move{}, into: map[hop.ServiceID][]lease.Route{}, role: role, declared: declared}
 	var through Via
 	for route := range routes {
 		if through == "" || through.At(0) != route.Service {

@@ -1,6 +1,8 @@
 package collapse
 
 import (
+	"slices"
+
 	"github.com/leasemap/leasemap/internal/base/bulk"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
@@ -47,6 +49,8 @@ type Sum struct {
 	interned PathID
 	repeated bool
 	recent   *[1 << 14]link
+
+	parts []hop.Count // Memory for addRefused.
 
 	enough  func(rows int) bool
 	givenUp bool
@@ -221,6 +225,9 @@ func (s *Sum) addDoor(w hop.Window, keys []hop.Key, counts []hop.Count, f *Forwa
 			followed.Target = f.target(end)
 		}
 	}
+	if followed.Via != "" && f.followsHops(entry) && slices.ContainsFunc(counts[:len(keys)], func(c hop.Count) bool { return f.refused(c).Flows > 0 }) {
+		counts = s.addRefused(w, keys, counts, direct, f, filter)
+	}
 	if followed.Via == "" {
 		if !followed.Parked {
 			s.addRun(w, keys, counts, direct, filter, edges|relays)
@@ -230,6 +237,25 @@ func (s *Sum) addDoor(w hop.Window, keys []hop.Key, counts []hop.Count, f *Forwa
 	}
 	s.addRun(w, keys, counts, direct, filter, relays)
 	s.addRun(w, keys, counts, followed, filter, edges)
+}
+
+// addRefused adds the flows that end at the proxy which a path enters. It returns the counts of the others, which last until the next call.
+func (s *Sum) addRefused(w hop.Window, keys []hop.Key, counts []hop.Count, path Path, f *Forwarding, filter Filter) []hop.Count {
+	entry := Door{path.Entry, path.Port}
+	if path.Target != "" {
+		path.Target = newTarget(nil, entry.unrouted(), false)
+	}
+	s.parts = s.parts[:0]
+	for _, c := range counts[:len(keys)] {
+		s.parts = append(s.parts, f.refused(c))
+	}
+	s.addRun(w, keys, s.parts, path, filter, relays)
+	path.Parked = f.Doubt.doubts(entry)
+	s.addRun(w, keys, s.parts, path, filter, edges)
+	for i, refused := range s.parts {
+		s.parts[i] = counts[i].Minus(refused)
+	}
+	return s.parts
 }
 
 // A roleSet has a bit for each role that a caller may have.

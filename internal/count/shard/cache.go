@@ -202,7 +202,7 @@ func (c routing) at(w hop.Window) *collapse.Routes {
 	}
 	routes, ok := c.indexed.Get(set)
 	if !ok {
-		routes = collapse.NewRoutes(set.All(), set.Role)
+		routes = collapse.NewRoutes(set.All(), set.Role, set.Declared)
 		c.indexed.Add(set, routes)
 	}
 	c.last.Store(&indexedRoutes{set, routes})

@@ -44,8 +44,9 @@ func (m *Machine) rollUpLate(s *state) error {
 }
 
 func (m *Machine) joinable(a, b hop.Window) bool {
-	table := m.config.Leases()
-	return history.Floor(a, history.Hour) == history.Floor(b, history.Hour) && table != nil && table.Routes(a) == table.Routes(b)
+	_, routes, ok := m.control()
+	return ok && history.Floor(a, history.Hour) == history.Floor(b, history.Hour) && routes.table.Routes(a) == routes.table.Routes(b) &&
+		(a.Start() >= routes.matchingFrom || b.Start() < routes.matchingFrom)
 }
 
 // joinLate moves the rows of the next late pile into the i'th, and returns how many.

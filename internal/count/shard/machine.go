@@ -15,6 +15,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/piece"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
@@ -210,7 +211,7 @@ func (m *Machine) applied(log uint16) []byte {
 }
 
 // sortOut parts a delta's rows into those that this shard counts, in place, and those
-// that it keeps as evidence, in spare's memory. A row may be both.
+// that it keeps as evidence, in spare's memory. A row may be both. Only evidence keeps lookups apart.
 func (c *Config) sortOut(layout hop.Layout, d hop.Delta, spare []hop.Row) counts {
 	if d.Kind != hop.Flow { // Only a flow shows where a proxy forwards to.
 		return counts{d.Rows, spare[:0]}
@@ -219,12 +220,22 @@ func (c *Config) sortOut(layout hop.Layout, d hop.Delta, spare []hop.Row) counts
 	home, from, proxied := 0, 0, spare[:0] // The rows before from have been moved to their places.
 	for i := range rows {
 		if key := rows[i].Key; key.Evidence() {
-			if proxied = append(proxied, rows[i]); key.Shard(shards) != c.Shard {
+			if proxied = append(proxied, rows[i]); key.Lookup() || key.Shard(shards) != c.Shard {
 				home, from = home+copy(rows[home:], rows[from:i]), i+1
 			}
 		}
 	}
-	return counts{rows[:home+copy(rows[home:], rows[from:])], proxied}
+	rows = rows[:home+copy(rows[home:], rows[from:])]
+	var lookups []hop.Row
+	for _, r := range proxied {
+		if r.Key.Lookup() && hop.Flow.Shard(r.Key, shards) == c.Shard {
+			lookups = append(lookups, hop.Row{Key: r.Key.Counted(), Count: r.Count})
+		}
+	}
+	if lookups != nil {
+		rows = collapse.Hops{}.AppendSum(collapse.HopsOf(rows), collapse.HopsOf(lookups)).AppendRows(rows[:0])
+	}
+	return counts{rows, proxied}
 }
 
 // shardsAt returns how many shards share a window. Version 1 of the formats has no layout.

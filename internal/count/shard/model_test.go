@@ -75,7 +75,7 @@ func (m *model) habitual(w, start, settled hop.Window) (followed, aside []hop.Ke
 
 func (m *model) follow(w hop.Window, k hop.Key, evidence []hop.Key) collapse.Path {
 	routes := m.table.Routes(w)
-	return collapse.Forwarding{Routes: collapse.NewRoutes(routes.All(), routes.Role), Evidence: collapse.NewEvidence(slices.Clone(evidence))}.Follow(k)
+	return collapse.Forwarding{Routes: collapse.NewRoutes(routes.All(), routes.Role, routes.Declared), Evidence: collapse.NewEvidence(slices.Clone(evidence))}.Follow(k)
 }
 
 func (m *model) facts(late bool, q Question, start hop.Window) (facts []fact) {

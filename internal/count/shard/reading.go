@@ -216,7 +216,9 @@ func (r *reading) lateRows(q Question) (collapse.Table, error) {
 			if err != nil {
 				return err
 			}
-			return addPile(&r.piece, p, r.routes.forwarding(p.window, collapse.NewEvidence(evidence)), filter)
+			f := r.routes.forwarding(p.window, collapse.NewEvidence(evidence))
+			f.Summed = p.window < r.catalog.Fine
+			return addPile(&r.piece, p, f, filter)
 		})
 	})
 }

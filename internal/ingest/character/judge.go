@@ -152,7 +152,7 @@ func (j *Judge) Take(p *Page) {
 		}
 	}
 	if routes := j.leases.Routes(i.start().Window()); routes != j.routes || j.forwarding.Routes == nil {
-		j.routes, j.forwarding.Routes = routes, collapse.NewRoutes(routes.All(), routes.Role)
+		j.routes, j.forwarding.Routes = routes, collapse.NewRoutes(routes.All(), routes.Role, routes.Declared)
 		clear(j.followed[:])
 	}
 	var strays [chunk]stray

@@ -35,6 +35,9 @@ func (s *state) meet(kind byte) {
 		for _, src := range s.Sources { // No earlier version took access logs.
 			src.Probes = src.Newest > 0
 		}
+		if s.lastStep().Number > 0 { // Whatever was counted as late is earlier.
+			s.PortsFrom = s.Closed
+		}
 		for i := range s.Blocks {
 			if k := &s.Blocks[i]; k.Flows > 0 {
 				s.PortsFrom = max(s.PortsFrom, k.Latest.Window().End())

@@ -85,9 +85,6 @@ func (j *Joiner) CountLate(t *Tally, batches Batches) error { return j.countOnce
 // countOnce counts batches that get no index.
 func (j *Joiner) countOnce(t *Tally, batches Batches, late bool) error {
 	how := counting{late: late, portsFrom: j.mover.portsFrom}
-	if late {
-		how.portsFrom = hop.Forever
-	}
 	batches = j.withPast(batches)
 	j.begin()
 	err := batches(func(batch *wire.Batch, p Period) bool {

@@ -135,6 +135,9 @@ func (c *trial) batches(flows, ports int) (batches []sent) {
 				Time: int64(from + (c.when()-epoch)%length), Src: c.ip(), Dst: c.ip(),
 				DstPort: uint16(c.IntN(ports) * 30001), Failed: failing && c.IntN(3) == 0,
 			}
+			if i%11 == 10 {
+				b.flows[i].DstPort = 53
+			}
 			if f := &b.flows[i]; len(b.flows)%2 == 0 {
 				f.Witness, f.Undirected, f.Translated = i%3 == 1, i%5 == 1, i%6 == 1
 				f.SrcPort = uint16(i % 7)
@@ -207,7 +210,7 @@ func (c *trial) search(k Block, batches []sent) {
 				if r.kind != hop.Flow {
 					continue
 				}
-				if q.Hops == nil {
+				if r.hop = r.hop.Counted(); q.Hops == nil {
 					q.Hops, q.Uncounted = []hop.Key{r.hop}, !f.Counts()
 				}
 				if q.Hops[0] == r.hop && q.Uncounted != f.Counts() && !f.Translated {

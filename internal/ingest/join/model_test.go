@@ -229,6 +229,9 @@ func (m *model) join(t totals, b sent, late bool) {
 			case f.Witness:
 				kind = hop.Witness
 			}
+			if kind == hop.Flow && when >= m.portsFrom && key.Caller().Role() == hop.Proxy && f.DstPort == 53 {
+				key = key.WithPort(53)
+			}
 			t.add(row{deltaKey{window: when.Window(), late: late, kind: kind}, key}, count)
 			if kind == hop.Flow && !late && when >= m.portsFrom {
 				m.joinByPort(t, when, key.Caller(), key.Callee(), address.From(m.Network(scope.NetworkOf(api.Range(f.Dst.Netip()))), f.Dst.Netip()), f.DstPort, count)

@@ -235,7 +235,7 @@ func On(shelf hop.Shelf) func(hop.Window) hop.Shelf {
 // AddDeltas adds some rows, times a sign, to the shelf of each one's window.
 func (t *Tally) AddDeltas(deltas []hop.Delta, sign int64, shelf func(hop.Window) hop.Shelf) {
 	for _, d := range deltas {
-		counters := t.counters(deltaKey{window: d.Window, late: d.Late, kind: d.Kind, via: d.Via, shelf: shelf(d.Window)})
+		counters := t.counters(deltaKey{window: d.Window, late: d.Late, kind: d.Kind, via: d.Via, shelf: shelf(d.Window), split: d.Kind == hop.Flow})
 		counters[0].reserve(len(d.Rows), dense)
 		for i := range d.Rows {
 			for m := range counters {

@@ -8,8 +8,7 @@ import (
 )
 
 // A tally sums flows under keys that all have their ports, which costs a flow nothing more. As it drains, it takes out the ports
-// that rows of hop.Flow lack, and makes the other kinds from those sums. A key that has no such port makes none, so
-// rows that have been drained may be added again.
+// that rows of hop.Flow lack, and makes the other kinds from those sums.
 
 // CountPortsFrom keeps the windows before a time, a window's start, from getting rows by port. While any flow is
 // counted, the time must stay on one side of it.
@@ -28,13 +27,17 @@ func withPorts(dst *[chunkFlows]hop.Key, hops []hop.Key, ports []uint32) []hop.K
 // splitKinds are those that splitPorts makes.
 var splitKinds = [...]hop.Kind{hop.Failure, hop.Answered, hop.Relayed}
 
-// splitPorts turns the sorted cells of a window's flows into those of hop.Flow, and fills t.byPort.
-func (t *Tally) splitPorts() {
+// splitPorts turns the sorted cells of a window's flows into those of hop.Flow, and fills t.byPort unless they are late.
+func (t *Tally) splitPorts(late bool) {
 	failure, answered, relayed := t.split(hop.Failure), t.split(hop.Answered), t.split(hop.Relayed)
 	for m, cells := range t.cells {
 		for i, c := range cells {
 			callee, port := c.key.Callee(), c.key.Port()
-			if cells[i].key = hop.NewKey(c.key.Caller(), callee, port); cells[i].key == c.key {
+			counted := c.key.Counted()
+			if !c.key.Lookup() {
+				cells[i].key = counted
+			}
+			if counted == c.key || late {
 				continue
 			}
 			if c.key.Caller().Middlebox() {

@@ -2,7 +2,6 @@ package join
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sort"
 
@@ -34,6 +33,8 @@ type deltaKey struct {
 	kind   hop.Kind
 	via    hop.Party
 	shelf  hop.Shelf
+	// split says that the rows are flows which have been through splitPorts already.
+	split bool
 }
 
 func (k deltaKey) compare(other deltaKey) int {
@@ -164,8 +165,10 @@ func (t *Tally) Rows() (n int) {
 func (t *Tally) Drain(layout hop.Layout) [][]hop.Delta {
 	deltas := make([][]hop.Delta, layout.Shards())
 	t.rows = t.rows[:0]
-	keys := slices.Collect(maps.Keys(t.deltas))
+	var keys []deltaKey
 	for key := range t.deltas {
+		key.split = false
+		keys = append(keys, key)
 		for i := 0; i < len(splitKinds) && key.kind == hop.Flow; i++ {
 			split := key
 			split.kind = splitKinds[i]
@@ -189,22 +192,28 @@ func (t *Tally) Drain(layout hop.Layout) [][]hop.Delta {
 
 // gather empties the counters of a delta into t.cells, in order. A window's flows come before what is split from them, and its main shelf before the others.
 func (t *Tally) gather(key deltaKey) {
-	c := t.deltas[key]
 	for m := range t.cells {
-		cells := t.cells[m][:0]
-		if key.kind.ByPort() {
+		if t.cells[m] = t.cells[m][:0]; key.kind.ByPort() {
 			split := &t.split(key.kind)[m]
-			cells, *split = append(cells, *split...), (*split)[:0]
+			t.cells[m], *split = t.inOrder(append(t.cells[m], *split...)), (*split)[:0]
 		}
-		if c != nil {
-			cells = c[m].drainQueues(c[m].drain(cells), &t.sum)
-		}
-		t.cells[m] = t.inOrder(cells)
 	}
-	if key.kind == hop.Flow {
-		t.splitPorts()
+	if t.take(t.deltas[key]); key.kind == hop.Flow {
+		t.splitPorts(key.late)
+		key.split = true
+		t.take(t.deltas[key])
 	}
-	if c != nil && len(t.spare) < maxSpare {
+}
+
+// take empties some counters, which may be nil, into t.cells.
+func (t *Tally) take(c *counters) {
+	if c == nil {
+		return
+	}
+	for m := range c {
+		t.cells[m] = t.inOrder(c[m].drainQueues(c[m].drain(t.cells[m]), &t.sum))
+	}
+	if len(t.spare) < maxSpare {
 		t.spare = append(t.spare, c)
 	}
 }

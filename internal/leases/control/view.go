@@ -48,7 +48,8 @@ type View struct {
 	TargetsFrom hop.Time
 	// UntargetedBefore, a whole minute, is how far some replica's files lack targets that others' may have. None counts before it.
 	UntargetedBefore hop.Time
-	// MatchingFrom is the time from which no good record cancels a failed or undirected one. Earlier windows keep the rule of release 0.5.1.
+	// MatchingFrom is the time from which no good record cancels a failed or undirected one, and a proxy is followed only as declared.
+	// Earlier windows keep the rules of release 0.5.1.
 	MatchingFrom hop.Time
 	// FinalBefore is the least that the active logs have closed.
 	FinalBefore hop.Time

@@ -9,14 +9,19 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
 // Routes is how the middleboxes forward during one window. It is immutable.
 type Routes struct {
-	sorted []Route
-	roles  map[hop.ServiceID]hop.Role
+	sorted   []Route
+	roles    map[hop.ServiceID]hop.Role
+	declared map[hop.ServiceID]bool
 }
+
+// Declared reports whether a service has any route at any time of the window, even one that is disputed, only possible or not known.
+func (r *Routes) Declared(s hop.ServiceID) bool { return r.declared[s] }
 
 // Role returns a service's role as the backend of a route. It is a gateway or a
 // proxy from its first acquire with that role on, and gateway wins.
@@ -246,6 +251,11 @@ func (s *RouteSpan) standsAs(other *RouteSpan) bool {
 	return s.Route == other.Route && s.Disputed == other.Disputed && s.Unsure == other.Unsure
 }
 
+// declares is false on api.SharedPort, which says whose the service is.
+func (s RouteSpan) declares() bool {
+	return s.Port != api.SharedPort && (s.Disputed || s.Backend != hop.Unattributed)
+}
+
 func spanStart(spans []RouteSpan, i int) hop.Time {
 	if i < len(spans) {
 		return spans[i].From
@@ -337,7 +347,7 @@ func (t *Table) routesOf(w hop.Window, fronts bool) *Routes {
 }
 
 func (t *routeTable) build(w hop.Window, middleboxes map[hop.ServiceID]roleTimes, rebuilt rebuiltRoles, fronts bool) cachedRoutes {
-	r := new(Routes)
+	r := &Routes{declared: map[hop.ServiceID]bool{}}
 	c := cachedRoutes{routes: r, until: hop.Forever, fronts: fronts}
 	changesAt := func(at hop.Time) {
 		switch {
@@ -356,6 +366,9 @@ func (t *routeTable) build(w hop.Window, middleboxes map[hop.ServiceID]roleTimes
 		spans := history.spans
 		next := sort.Search(len(spans), func(i int) bool { return spans[i].From > w.Start() })
 		changesAt(spanStart(spans, next))
+		if slices.ContainsFunc(spans[max(next-1, 0):history.spanAfter(w.End()-1)], RouteSpan.declares) {
+			r.declared[hop.ServiceID(p>>16)] = true
+		}
 		if next == 0 {
 			continue
 		}

@@ -21,7 +21,10 @@ type stop struct {
 type collapser struct {
 	*Map
 	start, end time.Time
-	// sent holds, for each proxy, the stops of known services that its own hops go to.
+	hops       map[wireHop]int64
+	// oldRules says that the window keeps those of release 0.5.1.
+	oldRules bool
+	// sent holds, for each proxy that has no route, the stops of known services that its own hops go to, but for its lookups.
 	sent map[string][]stop
 	// The rest is set only for verdicts. EverSent is as sent, for all history up to the range's end,
 	// and lastSent for the time since each proxy last carried a call.
@@ -31,11 +34,21 @@ type collapser struct {
 }
 
 func (m *Map) collapser(start time.Time, hops map[wireHop]int64) collapser {
-	c := collapser{Map: m, start: start, end: start.Add(WindowLength), sent: map[string][]stop{}}
+	c := collapser{Map: m, start: start, end: start.Add(WindowLength), sent: map[string][]stop{}, hops: hops, oldRules: start.Before(m.MatchingFrom)}
 	for h := range hops {
-		if h.caller.role == api.RoleProxy && h.callee != nobody && h.kind == counted {
+		if h.caller.role == api.RoleProxy && h.callee != nobody && h.kind == counted && (!h.lookup || c.oldRules) {
 			c.sent[h.caller.service] = append(c.sent[h.caller.service], stop{h.callee, h.port})
 		}
+	}
+	for _, at := range slices.AppendSeq(slices.Collect(maps.Keys(m.routes)), maps.Keys(m.routeClaims)) {
+		if c.sent[at.service] == nil || at.port == api.SharedPort || c.oldRules {
+			continue
+		}
+		c.eachRouting(at, func(backends map[listener]bool, _ bool) {
+			if len(backends) > 0 {
+				delete(c.sent, at.service)
+			}
+		})
 	}
 	return c
 }
@@ -56,7 +69,7 @@ func (m *Map) collapse(start time.Time, hops map[wireHop]int64) Window {
 			continue
 		}
 		if h.kind != counted {
-			if unmatched(h, hops, start.Before(m.MatchingFrom)) {
+			if unmatched(h, hops, c.oldRules) {
 				addRow(w.Unmatched, w.FailedUnmatched, c.sighting(h), flows, failed)
 			}
 			continue
@@ -82,9 +95,11 @@ func (c collapser) followToEnd(h wireHop) (Edge, stop) {
 	at := stop{h.callee, h.port}
 	var passed []listener
 	var via []string
+	h.failed = false
+	accepted := c.hops[h] > 0 || c.oldRules
 	for at.middlebox() && len(passed) < maxSteps && !slices.Contains(passed, listener{at.service, at.port}) {
 		next, ok := c.routed(at)
-		if !ok {
+		if !ok && (accepted || len(passed) > 0) {
 			next, ok = c.proxied(at)
 		}
 		if !ok {

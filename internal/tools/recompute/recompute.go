@@ -32,6 +32,7 @@ type wireHop struct {
 	kind           recordKind
 	via            Path // Of a request.
 	portKind       PortKind
+	lookup         bool // It is a proxy's flow to port 53.
 }
 
 // A tally holds the flows of each hop, by its window's start in Unix seconds.

@@ -48,7 +48,7 @@ func hopsOf(f api.Flow, src, dst party) []wireHop {
 	case f.Kind == api.KindWitness:
 		h.kind, h.failed = witnessed, f.Failed
 	default:
-		h.failed = f.Failed
+		h.failed, h.lookup = f.Failed, src.role == api.RoleProxy && f.Dst.Port() == 53
 	}
 	if !f.Undirected {
 		return []wireHop{h}
@@ -72,7 +72,10 @@ func newHop(caller, callee party, port uint16) wireHop {
 // Loose is the rule of release 0.5.1.
 func unmatched(h wireHop, window map[wireHop]int64, loose bool) bool {
 	has := func(kind recordKind, failed bool) bool {
-		return window[wireHop{caller: h.caller, callee: h.callee, port: h.port, failed: failed, kind: kind}] > 0
+		same := wireHop{caller: h.caller, callee: h.callee, port: h.port, failed: failed, kind: kind}
+		lookup := same
+		lookup.lookup = true
+		return window[same]+window[lookup] > 0
 	}
 	shows := func(kind recordKind) bool { return has(kind, true) || !h.failed && has(kind, false) }
 	switch {
