@@ -169,6 +169,7 @@ func victimsOf(records []*outage.Ranked) (joined []victim) {
 	var all []victim
 	for _, o := range records {
 		for _, v := range o.Victims {
+			v.RelayPort = 0
 			if all = append(all, victim{Victim: v}); o.Kind == outage.Errors || o.Kind == outage.Slow {
 				last := &all[len(all)-1]
 				last.Count, last.requests = outage.Count{}, v.Count
@@ -188,6 +189,9 @@ func victimsOf(records []*outage.Ranked) (joined []victim) {
 			sum.Calls += v.Calls
 		}
 		sum.Bad, sum.requests = sum.Bad+v.Bad, outage.Count{Calls: sum.requests.Calls + v.requests.Calls, Bad: sum.requests.Bad + v.requests.Bad}
+		if v.Recent.Bad > sum.Recent.Bad {
+			sum.Recent = v.Recent
+		}
 		sum.Until, sum.Behind = laterEnd(sum.Until, v.Until), sum.Behind && v.Behind
 		sum.Ports, sum.RejectedAt = union([][]uint16{sum.Ports, v.Ports}), cmp.Or(sum.RejectedAt, v.RejectedAt)
 	}
