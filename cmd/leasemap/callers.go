@@ -16,9 +16,9 @@ const statesHelp = `
   provisional  the call is real, but late leases or flows may change its count
   unconfirmed  a new call, or the ghost of an address's previous tenant; marked "?".
                Those that are likely real come first, and likely ghosts share one line
-  failing      at least 5% of its flows in the last 30 s were refused or had no answer, or
-               of its logged requests had an error; marked "!". Those that failed only
-               earlier in the range are listed apart
+  failing      it is the victim of an outage: its calls are refused or have no answer, or
+               its logged requests get errors; marked "!". Those of outages that ended
+               in the range are listed apart
   hit          it calls through a proxy or gateway that is failing; marked "!"`
 
 func newCallersCommand() *cobra.Command {

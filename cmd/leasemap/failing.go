@@ -5,7 +5,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/tools/report"
 )
@@ -23,15 +22,8 @@ each other fail are all roots, unless one of them also fails to reach another.` 
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return f.ask(cmd, func(ctx context.Context, c *client.Client) (reply, error) {
-				q := during.query("", "", f.rows())
-				a, err := c.Failing(ctx, q)
-				var outages api.OutagesAnswer
-				if err == nil && !f.json {
-					q.From, q.To, q.Since, q.Limit = a.From, a.To, 0, 0
-					q.CalleeLabels, q.Labels = q.Labels, api.Labels{}
-					outages, err = c.Outages(ctx, q)
-				}
-				return covered(a, a.Coverage, a.Total+outages.Total == 0, func(p *report.Page) { p.Failing(&a, &outages) }), err
+				a, err := c.Failing(ctx, during.query("", "", f.rows()))
+				return covered(a, a.Coverage, a.Total+a.TotalEnded == 0, func(p *report.Page) { p.Failing(&a) }), err
 			})
 		},
 	}

@@ -17,7 +17,7 @@ func TestQuestionsThatStartWithNoName(t *testing.T) {
 	in := &incident{cluster: startCluster(t), end: hoursAgo(0).Add(-10 * time.Second), addresses: map[string]netip.Addr{}}
 	in.deploy(api.RoleProxy, "db-proxy", "mail-proxy")
 	in.deploy(api.RoleGateway, "gw")
-	in.deploy(api.RoleService, "web", "cart", "orders", "db", "idle", "shared", "recent", "node:a", "starting", "mail", "scraper")
+	in.deploy(api.RoleService, "web", "cart", "orders", "db", "idle", "shared", "recent", "node:a", "starting", "mail", "scraper", "retired")
 	in.calls("web", "cart", 80, 900, 0, 30, 0)
 	in.calls("web", "orders", 80, 900, 0, 30, 0)
 	in.calls("cart", "orders", 80, 900, 0, 40, 0)
@@ -27,8 +27,9 @@ func TestQuestionsThatStartWithNoName(t *testing.T) {
 	in.calls("web", "gw", 80, 900, 0)
 	in.calls("gw", "shared", 80, 900, 800)
 	in.calls("web", "mail-proxy", 80, 900, 0)
-	in.calls("mail-proxy", "mail", 80, 900, 0)
+	in.calls("mail-proxy", "mail", 80, 900, 0, 500, 400)
 	in.calls("scraper", "mail-proxy", 9090, 900, 0, 60, 0) // The port of its metrics is closed.
+	in.calls("scraper", "retired", 9090, 900, 0, 900, 0)
 	in.calls("web", "recent", 80, 50, 0)
 	ok[api.LeaseResponse](in.cluster, "/v1/leases", api.LeaseRequest{Source: "scheduler", CompleteBefore: in.at(100), Events: in.events})
 	ok[api.FlowResponse](in.cluster, "/v1/flows", api.FlowRequest{Source: "probe", Run: "r", Seq: 1, CompleteBefore: in.end, Flows: in.flows})
@@ -36,11 +37,15 @@ func TestQuestionsThatStartWithNoName(t *testing.T) {
 		in.edges(in.at(900), in.end, func(a api.EdgesAnswer) bool { return a.FinalBefore.Equal(in.at(100)) && a.Failed > 0 })
 	}
 
-	in.want(in.page(300, "failing"), `^! mail-proxy @60 1 60 called by scraper\n! db @50 1 50 called by orders\n! starting `, `^ orders @40 2 70 called by cart, web; can't reach db\n cart @30 `)
+	in.want(in.page(300, "failing"), `^! mail-proxy @60 warning 1 60 called by scraper$`, `^! db @50 critical 1 50 called by orders$`, `^! starting @20 warning `,
+		`^ orders @40 critical 2 70 called by cart, web; can't reach db\n cart @30 `)
 	in.want(in.page(300, "path", "web", "db"), `^web > orders > db \(confirmed\)$`, `^! web > orders 300 30 .* failing now$`, `^! orders > db-proxy > db 300 .* hit behind db-proxy$`)
 	in.want(in.page(300, "callers", "mail"), `^WARNING target_unknown`, `^! scraper mail .* perhaps of another service`)
 	_, scrape := in.call("/metrics/failing", nil)
-	in.want(string(scrape), `^leasemap_failing_since_timestamp_seconds\{root="true",service="db"\} `, `root="false",service="cart"`, `-starting`)
+	in.want(string(scrape), `^leasemap_failing_since_timestamp_seconds\{root="true",service="db",severity="critical"\} `, `root="false",service="cart"`, `root="false",service="starting",severity="warning"`)
+	in.want(in.page(900, "outages"), `^! db @50 critical 50 50 flows provisional root; `, `^! orders @40 critical .* explained by db; `, `^ mail @500 @400 critical 100 100 flows final `)
+	in.want(in.page(600, "outages", "db"), `^ orders db-proxy @50 - `)
+	in.want(in.page(600, "failing"), `^Failed earlier \(1\)`, `^ mail @500 @400 `)
 
 	final := []string{"--from", stamp(in.at(600)), "--to-time", stamp(in.at(100))}
 	for _, c := range []struct {
@@ -49,6 +54,13 @@ func TestQuestionsThatStartWithNoName(t *testing.T) {
 	}{
 		{append([]string{"failing"}, final...), 0},
 		{append([]string{"unused", "idle"}, final...), 0},
+		{append([]string{"unused", "recent"}, final...), 2}, // It has had a caller since.
+		{append([]string{"unused", "retired"}, final...), 1},
+		{[]string{"expected", "add", "scraper", "ret*:9090", "--why", "a stale target", "--until", "1h"}, 0},
+		{append([]string{"unused", "retired"}, final...), 0},
+		{[]string{"expected", "remove", "scraper", "ret*"}, 1},
+		{[]string{"expected", "remove", "scraper", "ret*:9090"}, 0},
+		{append([]string{"unused", "retired"}, final...), 1},
 		{append([]string{"unused", "db"}, final...), 1},
 		{append([]string{"unused", "shared"}, final...), 2}, // It has a possible caller.
 		{append([]string{"unused", "idel"}, final...), 2},

@@ -28,7 +28,7 @@ declare namespace api {
   interface Edge extends Logged {
     likely?: Likely; regions?: RegionFlows[]; parked_flows?: number; last_known?: boolean;
     caller: string; callee: string; via: string[]; flows: number; failed: number; provisional_flows: number;
-    provisional: boolean; confirmed: boolean; unresolved: boolean; unrouted?: boolean; first_seen: string; last_seen: string; unrelayed_by?: string; latest?: Latest;
+    provisional: boolean; confirmed: boolean; unresolved: boolean; first_seen: string; last_seen: string; unrelayed_by?: string; latest?: Latest;
   }
   interface Relay extends Logged {
     regions?: RegionFlows[]; parked_flows?: number; last_known?: boolean;
@@ -40,18 +40,17 @@ declare namespace api {
     likely?: Likely; regions?: RegionFlows[]; parked?: boolean; last_known?: boolean;
     caller: string; callee: string; flows: number; failed: number; recent_flows: number; recent_failed: number; ongoing: boolean;
     since: string; last_failed?: string; confirmed: boolean; front?: boolean; relay?: boolean; behind?: string[]; total_behind?: number;
-    inconclusive?: boolean; onward?: string[][]; reached?: string[];
-    unrecovered?: boolean; ended?: string; or_earlier?: boolean; spared?: boolean; served?: boolean; targets?: string[]; via?: string[]; uncertain?: boolean;
+    inconclusive?: boolean; onward?: string[][]; outage?: string; expected?: string;
+    unrecovered?: boolean; ended?: string; or_earlier?: boolean; spared?: boolean; targets?: string[]; via?: string[]; uncertain?: boolean;
     recent_requests?: number; recent_errors?: number; by_requests?: boolean;
   }
   interface Failures {
     failing: Failing[]; total_failing: number; total_ongoing: number; total_inconclusive: number; total_failing_unconfirmed: number;
-    connections_only: boolean; unlogged?: Pair[]; total_unlogged?: number;
+    connections_only: boolean; unlogged?: Pair[]; total_unlogged?: number; unrelayed?: Unrelayed[]; total_unrelayed?: number;
   }
   interface LateHop extends Logged { caller: string; callee: string; flows: number; failed: number }
-  interface Unrelayed { caller: string; callee: string; behind: string; since: string }
+  interface Unrelayed { caller: string; callee: string; behind: string; since: string; outage: string }
   interface EdgesAnswer extends Coverage, Failures {
-    unrelayed?: Unrelayed[]; total_unrelayed?: number;
     likely_real: Edge[]; total_likely_real: number; total_likely_ghosts: number; total_last_known?: number;
     total: number; flows: number; unconfirmed: number; unattributed_flows: number; total_possible: number; total_relays: number; total_late: number;
     edges: Edge[]; relays: Relay[]; possible_callers: PossibleCaller[]; late: LateHop[]; suggestions?: string[];

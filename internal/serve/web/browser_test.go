@@ -120,6 +120,7 @@ func TestReadingAndHandling(t *testing.T) {
 		{"a blast radius folds a hub", blastRadiusFoldsHub},
 		{"a blast radius stops at a machine", blastRadiusStopsAtMachine},
 		{"a pattern shows a group", patternShowsGroup},
+		{"rows say only what is known", rowsSayOnlyWhatIsKnown},
 	})
 }
 
@@ -284,7 +285,7 @@ func ghostComesAndGoes(s scene) {
 	paused.WantRows("unconfirmed-callers", "thumbnailer")
 	paused.Press("p")
 	paused.WantAll("#unconfirmed-callers")
-	paused.WantAll(".mode", "live")
+	paused.WantText(following, "")
 }
 
 func rowsHoldStill(s scene) {
@@ -333,7 +334,7 @@ func timelineScrubs(s scene) {
 	page.Press(kb.PageDown)
 	page.WantText("#callers .empty", "No callers")
 	page.Press(kb.End)
-	page.WantAll(".mode", "live")
+	page.WantText(following, "")
 	page.WantText("#confirmed-callers", "cart")
 }
 
@@ -427,7 +428,7 @@ func lostNode(s scene) {
 	page.WantText(".outdated #confirmed-callers", "cart")
 
 	check(s.T, s.cluster.Start(0))
-	page.WantAll(".mode", "live")
+	page.WantText(following, "")
 	page.WantAll(".warning.grave")
 	page.WantText("#confirmed-callers", "cart")
 }

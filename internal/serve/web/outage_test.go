@@ -248,7 +248,8 @@ func (f *fleet) keepSending(every time.Duration, flows func(now time.Time) []api
 func firstPageListsRoots(s scene) {
 	page := s.open("")
 	page.WantRows("failing-roots", "billing", "orders")
-	page.WantText("#failing-roots", "called by app, web")
+	page.WantText("#failing-roots", "called by orders-proxy, web, app")
 	page.Click("#failing-roots tr:last-child td.subject > .name")
+	page.Click("#onward a")
 	page.WantRows("hit-callers", "web", "app")
 }

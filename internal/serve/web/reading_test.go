@@ -151,7 +151,7 @@ func silentLeaseSource(s scene) {
 func twoLostNodes(s scene) {
 	live, paused, status := s.open("?service=checkout"), s.open("?service=checkout"), s.open("?view=status")
 	paused.WantText("#confirmed-callers", "cart")
-	live.WantAll(".mode", "live")
+	live.WantText(following, "")
 	paused.Press("p")
 	check(s.T, s.cluster.Kill(1))
 	check(s.T, s.cluster.Kill(2))

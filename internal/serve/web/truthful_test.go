@@ -106,9 +106,9 @@ func rightAddress(s scene) {
 func pauseKeepsLength(s scene) {
 	page := s.open("?service=pay&since=1800s")
 	page.WantText("#confirmed-callers", "cart")
-	for _, mode := range []string{"paused", "live"} {
+	for _, mode := range []string{".mode.paused", following} {
 		page.Press("p")
-		page.WantAll(".mode", mode)
+		page.WantText(mode, "")
 	}
 	page.WantAll(".when option:checked", "30 min to")
 }

@@ -30,7 +30,7 @@ func (p *Page) failing(a *api.Failures, c api.Coverage) {
 	}
 	row := func(f api.Failing) []string {
 		var recent, last string
-		if f.Ongoing {
+		if f.Ongoing && f.AsJudged().RecentFlows > 0 {
 			recent = percent(f.AsJudged().RecentFailed, f.AsJudged().RecentFlows)
 		}
 		if (!f.Ongoing || past) && !f.LastFailed.IsZero() {
@@ -59,7 +59,7 @@ func (p *Page) failing(a *api.Failures, c api.Coverage) {
 	t = callersBehind(slices.Concat(spared, few), "may be hit").doubted()
 	p.section(t, "May be hit (%s): some of their middlebox's relays fail, but perhaps none of theirs", count(t.total))
 	t = tabulate(over, headers, row).of(a.TotalFailing - a.TotalOngoing - a.TotalInconclusive - a.TotalFailingUnconfirmed)
-	p.section(t, "Failed earlier (%s): not failing at the end of the range", count(t.total))
+	p.section(t, "Failed earlier (%s): outages that ended in the range, with their own counts and times", count(t.total))
 	t = callersBehind(over, "was hit")
 	p.section(t, "Hit earlier (%s): their calls went through a middlebox while it was failing", count(t.total))
 	t = tabulate(few, headers, row).of(a.TotalInconclusive).doubted()
@@ -79,12 +79,16 @@ func failingNote(f api.Failing) string {
 		notes = append(notes, "has parked flows")
 	}
 	switch {
-	case f.ByRequests && f.RefusedAt() != "":
-		notes = append(notes, "the errors are from "+f.RefusedAt()+" or beyond it")
 	case f.Uncertain:
 		notes = append(notes, "rejected in front, perhaps of another service")
 	case f.Front:
 		notes = append(notes, "rejected in front of the service")
+	}
+	if len(f.Via) > 0 {
+		notes = append(notes, "via "+path(f.Via))
+	}
+	if f.Expected != "" {
+		notes = append(notes, "expected: "+f.Expected)
 	}
 	if f.Spared {
 		notes = append(notes, "enough get through for its callers")
@@ -97,14 +101,8 @@ func failingNote(f api.Failing) string {
 	case f.Relay:
 		notes = append(notes, "relays")
 	}
-	if !f.Ended.IsZero() {
-		notes = append(notes, "only strays since")
-	}
 	if f.Unrecovered {
 		notes = append(notes, "an outage, and nothing shows that it is over")
-	}
-	if !f.Ongoing && f.AsJudged().RecentFlows == 0 {
-		notes = append(notes, "no flows in the last 30 s")
 	}
 	return strings.Join(notes, "; ")
 }
@@ -144,13 +142,14 @@ func (v victims) of(e api.Edge) string {
 	if !e.Confirmed {
 		return ""
 	}
-	if rows := v[[2]string{e.Caller, e.Callee}]; rows != nil {
-		switch f := rows[len(rows)-1]; {
-		case f.Callee == e.Callee && e.Failed+e.Errors > 0 && len(e.Regions) > 1:
-			return failingNow(f.RecentFailed, f.RecentFlows) + " in " + regions(f.Regions)
-		case f.Callee == e.Callee && e.Failed+e.Errors > 0 && f.Flows > map[bool]int64{false: e.Flows, true: e.Requests}[f.ByRequests]: // The row's share is that of all the pair's paths.
+	for _, f := range slices.Backward(v[[2]string{e.Caller, e.Callee}]) {
+		switch own := f.Callee == e.Callee && e.Failed+e.Errors > 0; {
+		case own && f.Outage == "": // The row's share is that of all the pair's paths.
 			return "failing now"
-		case f.Callee == e.Callee && e.Failed+e.Errors > 0, f.Callee != e.Callee && len(e.Via) == 0 && len(f.Via) == 0:
+		case !slices.Equal(f.Via, e.Via):
+		case own && len(e.Regions) > 1:
+			return failingNow(f.RecentFailed, f.RecentFlows) + " in " + regions(f.Regions)
+		case own, f.Callee != e.Callee:
 			return failingNow(f.RecentFailed, f.RecentFlows)
 		}
 	}
@@ -172,7 +171,12 @@ func hits(f api.Failing, caller string, stops []string) bool {
 		(f.Onward == nil || f.Callee != stops[0] || slices.ContainsFunc(f.Onward, func(path []string) bool { return slices.Equal(path, stops) }))
 }
 
-func failingNow(failed, flows int64) string { return percent(failed, flows) + " failing now" }
+func failingNow(failed, flows int64) string {
+	if flows == 0 {
+		return "failing now"
+	}
+	return percent(failed, flows) + " failing now"
+}
 
 func hitBehind(middlebox string) string { return "hit behind " + middlebox }
 

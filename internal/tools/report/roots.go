@@ -2,38 +2,26 @@ package report
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
 	"github.com/leasemap/leasemap/api"
 )
 
-// Failing prints the services that callers are failing to reach as the range ends, roots first, and then the range's other outages.
-func (p *Page) Failing(a *api.FailingAnswer, outages *api.OutagesAnswer) {
-	labels := maps.Collect(maps.All(a.Labels))
-	maps.Copy(labels, outages.Labels)
+// Failing prints the services that have an outage as the range ends, roots first, and then the outages that ended in it.
+func (p *Page) Failing(a *api.FailingAnswer) {
 	p.open("Failing services", a.Coverage, nil)
-	p.labels = labels
 	p.seen(a.ConnectionsOnly)
-	ended, ongoing := partition(outages.Outages, func(o api.Outage) bool { return !o.Until.IsZero() && !o.Until.After(a.To) })
-	if a.Total+len(ended) == 0 {
+	if a.Total+a.TotalEnded == 0 {
 		p.nothing("failing services", a.Coverage)
 	}
 	roots, others := partition(a.Services, func(s api.FailingService) bool { return s.Root })
-	headers := []string{"SERVICE", "SINCE", "SEVERITY", ">CALLERS", ">FAILED", "REGIONS", "NOTE"}
+	headers := []string{"SERVICE", "SINCE", "UNTIL", "SEVERITY", ">CALLERS", ">FAILED", "REGIONS", "NOTE"}
 	row := func(s api.FailingService) []string {
-		notes, severity, regions := []string{"called by " + someOf(s.Victims, s.Callers)}, api.Severity(""), []string{}
-		for _, o := range ongoing {
-			if o.Service != s.Service {
-				continue
-			}
-			if regions = append(regions, o.Regions...); severity != api.Critical {
-				severity = o.Severity
-			}
-			notes = append(notes, outageFacts(&o, a.To)...)
+		since, notes := clock(s.Since, a.To), []string{"called by " + someOf(s.Victims, s.Callers)}
+		if s.OrEarlier {
+			since += " or earlier"
 		}
-		slices.Sort(regions)
 		if len(s.Needs) > 0 {
 			notes = append(notes, "can't reach "+someOf(s.Needs, len(s.Needs)))
 		}
@@ -43,7 +31,7 @@ func (p *Page) Failing(a *api.FailingAnswer, outages *api.OutagesAnswer) {
 		if len(s.UnrelayedBy) > 0 {
 			notes = append(notes, "no longer relayed by "+someOf(s.UnrelayedBy, len(s.UnrelayedBy)))
 		}
-		return []string{s.Service, clock(s.Since, a.To), string(severity), count(s.Callers), count(s.Failed), strings.Join(slices.Compact(regions), ", "), strings.Join(notes, "; ")}
+		return []string{s.Service, since, until(s.Until, a.To), string(s.Severity), count(s.Callers), count(s.Failed), strings.Join(s.Regions, ", "), strings.Join(notes, "; ")}
 	}
 	t := tabulate(roots, headers, row)
 	if t.mark = failingMark; len(others) == 0 { // The limit may have cut roots or others.
@@ -53,7 +41,7 @@ func (p *Page) Failing(a *api.FailingAnswer, outages *api.OutagesAnswer) {
 	if t = tabulate(others, headers, row).of(a.Total - len(roots)); len(others) > 0 {
 		p.section(t, "Also failing (%s): a root may explain these", count(t.total))
 	}
-	p.section(outageTable(ended, a.To), "Failed earlier (%s): outages that ended in the range", count(len(ended)))
+	p.section(tabulate(a.Ended, headers, row).of(a.TotalEnded), "Failed earlier (%s): outages that ended in the range", count(a.TotalEnded))
 }
 
 // someOf names the first few of so many services.

@@ -5,7 +5,7 @@ import { h } from "./dom.js";
 import { clock, count, percent, several } from "./format.js";
 import { hideButton, member, serviceLink, whyLink, wordFor } from "./parts.js";
 import { between, regionsNote } from "./regions.js";
-import { range, route } from "./route.js";
+import { link, range, route } from "./route.js";
 import { ask, slow } from "./store.js";
 import { isOpen, rowLimit, rowsWanted, table } from "./table.js";
 
@@ -19,7 +19,7 @@ import { isOpen, rowLimit, rowsWanted, table } from "./table.js";
 const fewFailures = 5;
 
 /** @param {Partial<api.Failing>} row */
-const keyOf = (row) => JSON.stringify([row.caller, row.callee, row.relay, row.onward, row.targets, row.regions?.map((r) => [r.caller, r.callee])]);
+const keyOf = (row) => JSON.stringify([row.caller, row.callee, row.via, row.outage, row.relay, row.onward, row.targets, row.regions?.map((r) => [r.caller, r.callee])]);
 
 /** Returns a row with the counts that its verdict is about in place of its flows. @param {api.Failing} f @returns {api.Failing} */
 export const asJudged = (f) =>
@@ -54,12 +54,12 @@ function pastEnd(answer) {
   return last > 0 && (answer.stale || Date.parse(answer.as_of) - last > currentMillis) && clock(last);
 }
 
-/** Lists the calls that go through a middlebox whose relays are failing, or have stopped. @param {api.Failures & Pick<api.EdgesAnswer, "unrelayed" | "total_unrelayed">} answer @returns {Behind} */
+/** Lists the calls that go through a middlebox whose relays are failing, or have stopped. @param {api.Failures} answer @returns {Behind} */
 function hitCalls(answer) {
   const { rows, total } = callsBehind(failingNow(answer).filter((f) => !f.spared));
   const stranded = (answer.unrelayed ?? []).filter((u) => !rows.some((call) => call.caller === u.caller && call.relay.caller === u.behind));
   const unlisted = (answer.total_unrelayed ?? 0) - (answer.unrelayed?.length ?? 0);
-  return { rows: [...rows, ...stranded.map((u) => ({ ...u, relay: { caller: u.behind, since: u.since } }))], total: total + stranded.length + unlisted };
+  return { rows: [...rows, ...stranded.map((u) => ({ ...u, relay: { caller: u.behind, since: u.since, outage: u.outage } }))], total: total + stranded.length + unlisted };
 }
 
 /** Counts the callers among some calls, as far as the rows show that some have several. @param {Behind} calls */
@@ -79,11 +79,14 @@ function callsBehind(relays) {
 /** Reports whether a relay's row is of the calls that go on by some stops. @param {api.Failing} relay @param {string[]} stops */
 const leadsOn = (relay, stops) => relay.onward?.some((path) => JSON.stringify(path) === JSON.stringify(stops)) ?? relay.callee === stops[0];
 
+/** @param {api.Failing} row @param {string[]} via */
+const isBy = (row, via) => JSON.stringify(row.via ?? []) === JSON.stringify(via);
+
 /** Says what is wrong with a call now, as a blast radius does. @param {Call} call @param {api.Failures} answer @returns {Trouble} */
-export function troubleOf({ caller, callee, via, confirmed = true, flows, failed, requests = 0, errors = 0, unrelayed_by: unrelayed }, answer) {
+export function troubleOf({ caller, callee, via, confirmed = true, failed, errors = 0, unrelayed_by: unrelayed }, answer) {
   const rows = confirmed ? failingNow(answer) : [];
-  const own = failed + errors > 0 && rows.find((f) => f.caller === caller && f.callee === callee);
-  if (own && via && own.flows > (own.by_requests ? requests : flows)) return { trouble: "failing" }; // The row's share is that of all the pair's paths.
+  const own = failed + errors > 0 && rows.find((f) => f.caller === caller && f.callee === callee && (!via || !f.outage || isBy(f, via)));
+  if (own && via && !own.outage) return { trouble: "failing" }; // The row's share is that of all the pair's paths.
   if (own && own.by_requests) return { trouble: "failing", recent_requests: own.recent_flows, recent_errors: own.recent_failed };
   if (own) return { trouble: "failing", recent_flows: own.recent_flows, recent_failed: own.recent_failed, regions: own.regions };
   const carried = (/** @type {api.Failing} */ f) => f.behind?.includes(caller) || (via && (f.total_behind ?? 0) > (f.behind?.length ?? 0));
@@ -114,7 +117,7 @@ export function troubleNote({ trouble, recent_failed: failed = 0, recent_flows: 
 /** Gives a call's trouble now, or else what failed in the range. @param {Call} call @param {api.Failures} answer */
 export const failureNote = (call, answer) => troubleNote(troubleOf(call, answer), Boolean(call.via)) || failedShare(call);
 
-/** Gives the start of the latest spell of failures. @param {{since: string, or_earlier?: boolean}} row */
+/** Gives the start of a row's trouble. @param {{since: string, or_earlier?: boolean}} row */
 export const since = (row) => `${row.or_earlier ? "≤ " : ""}${clock(row.since)}`;
 
 /**
@@ -126,7 +129,10 @@ export function isTotal(row, ends) {
   if (route.to !== null || !row.confirmed || !row.ongoing || row.recent_failed === row.recent_flows) return false;
   // This is the window under way and, until the probes have had time to report that, the one before.
   const newest = ask("edges", { ...ends, since: "2s", limit: 50 }, { every: 1000, aside: "newest failures" });
-  return failingNow(newest ?? { failing: [] }).some((f) => keyOf(f) === keyOf(row) && f.failed === f.flows && f.failed >= fewFailures);
+  const calls = row.relay ? newest?.relays : newest?.edges.filter((e) => isBy(row, e.via));
+  return calls?.some((c) => c.caller === row.caller && c.callee === row.callee && (row.by_requests
+    ? c.errors === c.requests && (c.errors ?? 0) >= fewFailures
+    : c.failed === c.flows && c.failed >= fewFailures)) ?? false;
 }
 
 /** @param {Side} side @param {api.Failing} row @param {Answer} answer */
@@ -142,16 +148,14 @@ function targetLinks(targets) {
   return [named.map((target, i) => [i > 0 && ", ", serviceLink(target)]), targets.length > named.length && ` and ${count(targets.length - named.length)} more`];
 }
 
-/** @param {api.Failing} row */
-const uncertainty = (row) => (row.by_requests && row.via ? ["from ", serviceLink(row.via[0]), " or beyond it"] : "refused by a proxy, perhaps for another service");
-
 /** Says what a row's verdict rests on. @param {api.Failing} f */
 const evidenceNotes = (f) => [
   f.by_requests && h("span.via", { title: "Requests with a status of 500 or more, or no reply, by an access log." }, "errors"),
   !f.confirmed && h("span.via.doubt", {}, wordFor(f.last_known ? "last_known" : f.likely ?? "unconfirmed")),
   f.parked && h("span.via.doubt", {}, "has parked flows"),
-  f.unrecovered && h("span.via", { title: "Its failures were more than chance, and too few calls have got through since." }, "not seen to recover"),
-  f.recent_flows === 0 && !f.inconclusive && h("span.via", { title: "It may have given up, and not recovered." }, "no flows lately"),
+  f.expected && h("span.via", {}, `expected: ${f.expected}`),
+  f.unrecovered && h("span.via", { title: "Its outage ended because its calls or their sources went away." }, "not seen to recover"),
+  f.ongoing && f.recent_flows === 0 && h("span.via", { title: "It may have given up. Only good calls end an outage." }, "no flows lately"),
 ];
 
 /**
@@ -163,7 +167,7 @@ function shared(side, answer, figures) {
   const subject = (f) => [
     side === "callee" && f.targets?.length ? targetLinks(f.targets) : serviceLink(f[side]), member(side, f, answer), regionsNote(f), f.relay && relayNote(side, f, answer),
     f.front && h("span.via", {}, "rejected at ", serviceLink(f.callee), f.uncertain && ", perhaps for another service"),
-    !f.front && f.uncertain && h("span.via", {}, uncertainty(f)),
+    f.via?.length ? h("span.via", {}, "via ", f.via.map((name, i) => [i > 0 && " → ", serviceLink(name)])) : null,
     isTotal(f, side === "caller" ? { callee: route.service } : { caller: route.service }) && h("strong.via.failure", {}, "all of its newest calls"),
     evidenceNotes(f),
   ];
@@ -181,7 +185,7 @@ function shared(side, answer, figures) {
 /** @param {Answer} answer @returns {Column<api.Failing>} */
 const recentShare = (answer) => ({
   title: pastEnd(answer) ? "30 s before" : "Last 30 s", kind: "number now",
-  cell: (f) => f.ongoing && h("span", { title: `${tally(f.recent_failed, f.recent_flows, f.by_requests)}; ${tally(f.failed, f.flows, f.by_requests)} in the range` }, percent(f.recent_failed, f.recent_flows)),
+  cell: (f) => f.ongoing && f.recent_flows > 0 && h("span", { title: `${tally(f.recent_failed, f.recent_flows, f.by_requests)}; ${tally(f.failed, f.flows, f.by_requests)} in all` }, percent(f.recent_failed, f.recent_flows)),
 });
 
 /** Lets a time break only after its day. @param {string} time */
@@ -190,8 +194,11 @@ const unbroken = (time) => time.split(/(?<=\d) /).map((part, i) => [i > 0 && " "
 /** @type {Column<api.Failing>} */
 const until = { title: "Until", kind: "since", cell: (f) => !f.ongoing && f.last_failed && unbroken(clock(f.ended ?? f.last_failed)) };
 
+/** Gives a row's start, as a link to its outage if it has one. @param {{since: string, or_earlier?: boolean, outage?: string}} row */
+const sinceLink = (row) => (row.outage ? h("a.outage", { href: link({ outage: row.outage }), title: "Open the outage" }, unbroken(since(row))) : unbroken(since(row)));
+
 /** @type {Column<api.Failing>} */
-const sinceColumn = { title: "Since", kind: "since", cell: (f) => unbroken(since(f)) };
+const sinceColumn = { title: "Since", kind: "since", cell: sinceLink };
 
 /** Lists who is failing now and since when, whom that hits, and who failed earlier. @param {Side} side @param {Answer} answer @param {string} [match] */
 export function failingTables(side, answer, match) {
@@ -210,7 +217,7 @@ export function failingTables(side, answer, match) {
     }),
     table({
       ...shared(side, answer, [{ title: "Failed", kind: "number minor", cell: (f) => h("span", { title: tally(f.failed, f.flows, f.by_requests) }, percent(f.failed, f.flows)) }, sinceColumn, until]),
-      ...earlier, title: "Failed earlier", note: "not in the last 30 s seen",
+      ...earlier, title: "Failed earlier", note: "outages that have ended",
     }),
     behind(callsBehind(earlier.rows), { id: "hit-earlier-callers", title: "Hit earlier", note: "their calls went through a middlebox while its relays failed", first: 2 }),
   ];
@@ -224,7 +231,7 @@ function hitTable(calls, look, answer) {
     ...calls, ...look, tally: callersOf(calls), key: (call) => JSON.stringify([call.caller, call.callee, keyOf(call.relay)]), service: (call) => call.caller,
     columns: [
       { title: "Service", kind: "subject", cell: (call) => [serviceLink(call.caller), member("caller", call, answer), h("span.via", {}, "behind ", serviceLink(call.relay.caller)), regionsNote(call.relay)] },
-      { title: "Relays failing since", kind: "since", cell: (call) => unbroken(since(call.relay)) },
+      { title: "Relays failing since", kind: "since", cell: (call) => sinceLink(call.relay) },
       { title: "", kind: "actions", cell: (call) => [whyLink(call.caller, call.callee), hideButton(call.caller)] },
     ],
   });
@@ -251,7 +258,7 @@ export function doubtfulFailures(side, answer, match) {
   return [
     table({
       ...shared(side, answer, [{ title: "Failed", kind: "number wide", cell: (f) => `${count(f.failed)} of ${count(f.flows)}` }, { ...until, title: "Last" }]),
-      ...ofKind("inconclusive", `inconclusive-${side}s`, 2, side, answer, match), title: "Too few calls to judge", note: "chance, or an outage that goes on", doubtful: true,
+      ...ofKind("inconclusive", `inconclusive-${side}s`, 2, side, answer, match), title: "Too few calls to judge", note: "not shown to be an outage, or to be over", doubtful: true,
     }),
     table({
       ...shared(side, answer, [recentShare(answer), sinceColumn, { ...until, kind: "since minor" }]), ...unconfirmed, rows, doubtful: true,

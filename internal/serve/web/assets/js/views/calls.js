@@ -161,7 +161,6 @@ function way(edge, service, side, answer) {
     through(edge.via.filter((name) => name !== service)),
     onward && h("span.via", {}, "on to ", serviceLink(edge.callee)),
     edge.unresolved && h("span.tag", { title: `Nothing shows where ${edge.callee} sent these flows.` }, "unresolved"),
-    edge.unrouted && h("span.tag", { title: `The port has no route, so these flows may have been for ${edge.via[0]} itself.` }, "unrouted"),
   ];
 }
 

@@ -87,7 +87,7 @@ function figures(o) {
     figure("Began", big(clock(o.since)), o.coarse ? "UTC, to the hour" : "UTC"),
     o.until ? figure("Ended", big(clock(o.until)), `after ${lasted(o)}`) : figure("Goes on", big(duration((clusterClock() - Date.parse(o.since)) / 1000)), "so far"),
     figure(o.kind === "slow" ? "Slow" : "Failed", big(failedShare(o)), o.kind !== "unrelayed" && `${count(o.failed)} of its ${calls} in that time`),
-    figure("Victims", big(count(o.total_victims)), o.state === "final" ? "final: this never changes" : "late leases may still change this"),
+    figure("Victims, by path", big(count(o.total_victims)), o.state === "final" ? "final: this never changes" : "late leases may still change this"),
   ];
 }
 
@@ -150,7 +150,7 @@ function paths(o) {
     const stops = stopsOf(o, v);
     for (let i = stops.length - 1; i >= 0; i--) {
       const [id, parent] = [stops.slice(i).join("\n"), stops.slice(i + 1).join("\n")];
-      const kind = !parent ? "root" : !v.until && isRed(o) ? "failing" : boxes.get(id)?.kind;
+      const kind = !parent ? (isRed(o) ? "root failing" : "root") : !v.until && isRed(o) ? "failing" : boxes.get(id)?.kind;
       boxes.set(id, { id, parent, kind, content: h("a.name", { href: mapHref(o, { service: stops[i] }) }, breakable(stops[i])) });
     }
   }

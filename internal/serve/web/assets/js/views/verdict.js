@@ -70,8 +70,8 @@ function failures(answer) {
       isTotal(f, { caller: route.caller, callee: route.callee }) && " All of the newest have failed.",
     ])),
     earlier.map((f) => line(h("strong.note", {}, f.inconclusive ? "too few to judge" : "failed earlier"), [
-      `In this range, ${count(f.failed)} of `, flows(f), ` failed. The latest spell was from ${since(f)} until ${clock(f.ended ?? f.last_failed ?? answer.to)} UTC.`,
-      f.inconclusive && (f.unrecovered ? " Too few calls have got through since to show that it is over." : " So few may be chance."),
+      `${count(f.failed)} of `, flows(f), ` failed from ${since(f)} until ${clock(f.ended ?? f.last_failed ?? answer.to)} UTC.`,
+      f.inconclusive && (f.unrecovered ? " No call has got through since to show that it is over." : " So few may be chance."),
     ])),
   ];
 }
