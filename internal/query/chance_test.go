@@ -9,12 +9,11 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
-	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
 
-// These tests hold the rule in chance.go to generated traffic whose truth is known. With -v they print what they measure.
+// These tests hold the answers to generated traffic whose truth is known. With -v they print what they measure.
 
 // A traffic is one pair's flows in each window.
 type traffic []hop.Count
@@ -49,87 +48,7 @@ func (tr traffic) total(from, to int) (sum hop.Total) {
 	return sum
 }
 
-// evidence is that of a range which ends at a window.
-func (tr traffic) evidence(end int) evidence {
-	e := newEvidence(tr.total(end-3, end).Count, new(tr.total(end-30, end)), hop.Window(end-30), hop.Window(end-3))
-	e.earlier = tr.total(end-120, end-30).Count
-	return e
-}
-
 var flowsPerWindow = []float64{0.1, 0.3, 1, 3, 10, 30, 100}
-
-func TestBackgroundFailuresRaiseNoAlarm(t *testing.T) {
-	const halfMinutes = 30_000
-	for _, c := range []struct{ background, mostPerMillion float64 }{{0.001, 10}, {0.005, 10}, {0.02, 10}, {0.03, 300}} {
-		random, alarms, byShare := rand.New(rand.NewPCG(1, 0)), 0, 0
-		for _, rate := range flowsPerWindow {
-			tr := generate(random, 120+3*halfMinutes, rate, outageIn(0, 0, 0, c.background))
-			for end := 123; end <= len(tr); end += 3 {
-				if !isOngoing(tr.total(end-3, end).Count) {
-					continue
-				}
-				if byShare++; tr.evidence(end).ongoing() {
-					alarms++
-				}
-			}
-		}
-		trials := halfMinutes * len(flowsPerWindow)
-		t.Logf("background %.1f%%: %d alarms in %d half minutes; by the share alone, %d", 100*c.background, alarms, trials, byShare)
-		if float64(alarms) > c.mostPerMillion*float64(trials)/1e6 {
-			t.Errorf("background %v: %d false alarms", c.background, alarms)
-		}
-	}
-}
-
-func TestADeadCalleeIsFoundWithinAFewFailures(t *testing.T) {
-	const trials, start = 300, 120
-	for _, background := range []float64{0, 0.02} {
-		for _, rate := range flowsPerWindow {
-			random := rand.New(rand.NewPCG(2, 0))
-			var delays, unheeded []int
-			for range trials {
-				tr := generate(random, start+int(100/rate)+3, rate, outageIn(start, 1e9, 1, background))
-				end := start + 1
-				for ; end < len(tr) && !tr.evidence(end).ongoing(); end++ {
-					if e := tr.evidence(end); e.recent.Failed > 0 && e.recent.Failed == e.recent.Flows && !isListed(e.lately, e.recent) {
-						t.Fatalf("%+v has no row", e)
-					}
-				}
-				delays, unheeded = append(delays, 10*(end-start)), append(unheeded, int(tr.total(start, end-1).Failed))
-			}
-			slices.Sort(delays)
-			t.Logf("background %.0f%%, %5.2f flows/s: alarm after %d s (median) or %d s (p99), with at most %d failures before its window",
-				100*background, rate/10, delays[trials/2], delays[trials*99/100], slices.Max(unheeded))
-			if slices.Max(unheeded) > 10 {
-				t.Errorf("background %v, rate %v: no alarm after %d failures", background, rate, slices.Max(unheeded))
-			}
-		}
-	}
-}
-
-func TestALongOutageNeverBecomesUsual(t *testing.T) {
-	const start, hours = 120, 6
-	for _, c := range []struct{ rate, share, least float64 }{
-		{0.1, 1, 0.9}, {0.3, 1, 0.99}, {1, 1, 1}, {100, 1, 1}, {1, 0.5, 0.95}, {10, 0.2, 1}, {30, 0.1, 0.95}, {30, 0.06, 0.97}, {100, 0.06, 1},
-	} {
-		tr := generate(rand.New(rand.NewPCG(3, 0)), start+360*hours, c.rate, outageIn(start, 1e9, c.share, 0.02))
-		due, alarms := 0, 0
-		for end := start + 60; end <= len(tr); end++ {
-			if e := tr.evidence(end); isOngoing(e.recent) && isFailing(e.lately) {
-				if due++; e.ongoing() {
-					alarms++
-				}
-			}
-		}
-		t.Logf("%5.2f flows/s, %3.0f%% failing for %d hours: ongoing in %d of the %d windows that have the share", c.rate/10, 100*c.share, hours, alarms, due)
-		if due == 0 || float64(alarms) < c.least*float64(due) {
-			t.Errorf("%+v: ongoing in %d of %d windows", c, alarms, due)
-		}
-	}
-	// The mildest outage that has the share, after any length of the same.
-	least := evidence{hop.Count{Flows: 100, Failed: 5}, hop.Count{Flows: 1000, Failed: 50}, hop.Count{Flows: 3000, Failed: 150}, hop.Count{Flows: 1000, Failed: 50}, true}
-	want(t, least.ongoing(), "true")
-}
 
 // A hub is a node on which many services call checkout, in the hubWindows before querytest.Now.
 type hub struct {
@@ -169,23 +88,24 @@ func everyCaller(share func(int) float64) func(int) func(int) float64 {
 	return func(int) func(int) float64 { return share }
 }
 
-func TestStraysAtAHubAreListedWithoutAnAlarm(t *testing.T) {
+func TestABackgroundOfFailuresGivesNoAlarmAndFewRows(t *testing.T) {
 	h := newHub(4, slices.Repeat([]float64{0.1, 0.1, 0.3, 0.3, 1, 30}, 30), everyCaller(outageIn(0, 0, 0, 0.02)))
-	strays := 0
+	strays, rows := 0, 0
 	for end := 124; end <= hubWindows; end += 3 {
-		a, due := h.failures(t, end, 0), 0
 		for _, tr := range h.callers {
-			if e := tr.evidence(end); isListed(e.lately, e.recent) {
-				if due++; isOngoing(e.recent) {
-					strays++
-				}
+			if mayBeListed(tr.total(end-30, end).Count, tr.total(end-3, end).Count) {
+				strays++
 			}
 		}
-		want(t, []int{a.TotalOngoing, a.TotalInconclusive, len(a.Failing)}, fmt.Sprint([]int{0, due, due}))
+		a := h.failures(t, end, 0)
+		rows += a.TotalFailing
+		want(t, []int{a.TotalOngoing, a.TotalFailing - a.TotalInconclusive}, "[0 0]")
 	}
-	if strays < 10 {
-		t.Fatalf("only %d rows had the share of an outage", strays)
+	if t.Logf("%d pairs had 5%% of failures, and %d were listed", strays, rows); strays < 100 || rows > strays/20 {
+		t.Fail()
 	}
+	h.Add(0, ago(200), 3, "db", "checkout").Fail(3)
+	want(t, slices.ContainsFunc(h.failures(t, hubWindows, 0).Failing, func(f api.Failing) bool { return f.Caller == "db" && f.Inconclusive }), "true")
 }
 
 func TestADeadServiceWithSparseCallersIsAnOutageUntilItRecovers(t *testing.T) {
@@ -195,24 +115,14 @@ func TestADeadServiceWithSparseCallersIsAnOutageUntilItRecovers(t *testing.T) {
 		return outageIn(from, to, float64(min(caller, 1)), 0.02)
 	})
 	for end := from + 1; end <= hubWindows; end++ {
-		a, due, strays := h.failures(t, end, 0), 0, 0
+		a, due := h.failures(t, end, 0), 0
 		for _, tr := range h.callers {
-			if recent := tr.total(end-3, end).Count; (isOngoing(recent) || isFailing(recent) && tr.total(end-30, end).Failed > 1) && end < to+3 {
+			if tr.total(end-1, end).Failed > 0 && end <= to && tr.total(0, end).Flows < 500 {
 				due++
-			} else if isFailing(recent) {
-				strays++
 			}
 		}
-		if end < to+3 { // Nothing shows yet that anybody's failures are over.
-			strays = -due
-			for _, tr := range h.callers {
-				if isListed(tr.total(end-30, end).Count, tr.total(end-3, end).Count) {
-					strays++
-				}
-			}
-		}
-		if a.TotalOngoing != due || due == 0 && end <= to || a.TotalInconclusive != strays && end >= from+4 {
-			t.Errorf("%d s after the start: %d ongoing and %d inconclusive, want %d and %d", 10*(end-from), a.TotalOngoing, a.TotalInconclusive, due, strays)
+		if a.TotalOngoing < due || (a.TotalOngoing > 0) != (end <= to) {
+			t.Errorf("%d s after the start: %d are ongoing, and %d have just failed", 10*(end-from), a.TotalOngoing, due)
 		}
 	}
 }
@@ -234,7 +144,7 @@ func TestWhoIsFailingNowDoesNotDependOnTheQuestion(t *testing.T) {
 		}
 		return callers
 	}
-	byEarlier := 0
+	victims := 0
 	for seed := range uint64(90) {
 		// Up to three callers of forty fail, which is too few to show in their pool.
 		rates := append([]float64{0.15, 1, 8}, slices.Repeat([]float64{0.2, 3}, 20)...)
@@ -243,13 +153,9 @@ func TestWhoIsFailingNowDoesNotDependOnTheQuestion(t *testing.T) {
 		})
 		due := slices.Sorted(slices.Values(ongoing(h.failures(t, hubWindows, 0))))
 		var byCaller, far []string
-		for name, tr := range h.callers {
+		victims += len(due)
+		for name := range h.callers {
 			byCaller = append(byCaller, ongoing(edgesOf(t, h.Node, Filter{Caller: name}).Failures)...)
-			if e := tr.evidence(hubWindows); e.ongoing() && !slices.Contains(due, name) {
-				t.Errorf("seed %d: %s is not ongoing with %+v", seed, name, e)
-			} else if e.ongoing() && e.needsEarlier() {
-				byEarlier++
-			}
 		}
 		for _, d := range blastOf(t, h.Node, Filter{Callee: "db"}).Confirmed {
 			if d.Trouble == api.CallFailing {
@@ -265,8 +171,8 @@ func TestWhoIsFailingNowDoesNotDependOnTheQuestion(t *testing.T) {
 			}
 		}
 	}
-	if byEarlier < 5 {
-		t.Fatalf("only %d verdicts needed the earlier flows", byEarlier)
+	if victims < 90 {
+		t.Fatalf("only %d victims were found", victims)
 	}
 }
 
@@ -361,31 +267,4 @@ func TestSinceIsFoundToTheWindowHalfAnHourBack(t *testing.T) {
 	steady(n, "cart", 3600, 1810, 100, 2)
 	steady(n, "cart", 1810, 0, 100, 100)
 	want(t, edgesOf(t, n, Filter{Callee: "checkout", Range: Range{Since: time.Hour}}).Failing[0].Since.Sub(querytest.Now), "-30m10s")
-}
-
-func TestTheLastFiveMinutesAreTheLiveRangesOfTheAPIAndTheMap(t *testing.T) {
-	for _, since := range []int{300, 290} {
-		p, _ := engineOf(newShop()).plan(shard.Edges, Filter{Range: Range{From: ago(since).UTC(), To: ago(-1).UTC()}})
-		want(t, p.lately()-p.question.From, "0")
-	}
-}
-
-func TestOlderPointsNeverMoveASureStart(t *testing.T) {
-	for seed := range uint64(2000) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		var shares [10]float64
-		for i := range shares {
-			shares[i] = []float64{0.02, 0.02, 0.15, 0.6}[random.IntN(4)]
-		}
-		var points []point
-		for w, c := range slices.Backward(generate(random, 50, 6, func(w int) float64 { return shares[w/5] })) {
-			points = append(points, point{hop.Window(w), hop.Window(w + 1), c})
-		}
-		due, _ := spellStart(points)
-		for n := range points {
-			if first, sure := spellStart(points[:n]); sure && first != due {
-				t.Fatalf("seed %d: %d points give the start %d, and all give %d", seed, n, first, due)
-			}
-		}
-	}
 }

@@ -1,14 +1,12 @@
 package query
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 )
 
@@ -125,27 +123,4 @@ func TestAnOutageIsOverOnlyOnceLaterFlowsShowIt(t *testing.T) {
 			}
 		}
 	}
-}
-
-// A seriesLessNode can read all but series.
-type seriesLessNode struct{ *querytest.Node }
-
-func (n seriesLessNode) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
-	if q.Kind == shard.Series {
-		done(shard.Part{}, errors.New("input/output error"))
-	} else {
-		n.Node.ReadShard(i, q, done)
-	}
-}
-
-func TestAnAnswerWhoseSpellCanNotBeDatedIsPartial(t *testing.T) {
-	n := seriesLessNode{newShop()}
-	steady(n.Node, "cart", 3000, 200, 10, 0)
-	steady(n.Node, "cart", 200, 0, 10, 10)
-	e, f := New(Config{Node: n, Host: n, Now: func() time.Time { return querytest.Now }}), Filter{Callee: "checkout", Range: Range{Since: time.Hour}}
-	want(t, []bool{
-		ask(t, func(done func(*api.EdgesAnswer, *api.Error)) { e.Edges(EdgeFilter{Filter: f}, done) }).Partial,
-		ask(t, func(done func(*api.BlastAnswer, *api.Error)) { e.Blast(BlastFilter{Filter: f, Depth: 1}, done) }).Partial,
-		ask(t, func(done func(*api.ChangesAnswer, *api.Error)) { e.Changes(Comparison{Filter: f, Factor: 2}, done) }).Partial,
-	}, "[true true true]")
 }

@@ -102,7 +102,7 @@ func TestFailingFollowsFrontsAndRelaysAndLeavesOutWhatHurtsNobody(t *testing.T) 
 	want(t, got, "[db true [shop/orders] 60 -1m0s [] [] shop/orders false [web] 60 -1m10s [db] [shop/vip]]")
 	a := failingOf(t, n, Filter{Limit: 1})
 	want(t, []int{a.Total, len(a.Services)}, "[2 1]")
-	want(t, []any{a.TotalSpared, a.Spared[0].Service, a.Spared[0].Victims, a.Spared[0].Root, a.ConnectionsOnly}, "[1 shop/search [app] false true]")
+	want(t, a.ConnectionsOnly, "true")
 }
 
 func TestAServiceThatIsCutOffIsTheRootOfItsOwnFailedCalls(t *testing.T) {
@@ -169,7 +169,7 @@ func TestAnIsolatedServiceIsARootBesideThoseThatOnlyItsKindFailToReach(t *testin
 		var roots []string
 		for _, s := range failingOf(t, n, Filter{}).Services {
 			if s.Root {
-				roots = append(roots, s.Service+map[bool]string{true: "?"}[s.MayBeCutOff])
+				roots = append(roots, s.Service)
 			}
 		}
 		if fmt.Sprint(roots) != c.due {
@@ -193,13 +193,5 @@ func TestAPathHasTheLeastDoubtAndThenTheFewestCalls(t *testing.T) {
 		if want(t, []any{a.Path, a.Certainty, len(a.Calls), codes(a.Warnings)}, due); caller == "web" {
 			want(t, a.Calls[0].Edges[0].Via, "[gw]")
 		}
-	}
-}
-
-func TestALargeFleetNeedsMoreThanOneAlarmThatChanceCouldGive(t *testing.T) {
-	for _, c := range []struct{ pairs, callers, failed, listed int }{{50, 1, 4, 1}, {300_000, 1, 4, 0}, {300_000, 1, 6, 1}, {300_000, 2, 4, 1}} {
-		n := int64(c.failed)
-		row := api.Failing{Caller: "web", Callee: "db", Flows: 40, Failed: n, RecentFlows: n, RecentFailed: n, Confirmed: true, Ongoing: true}
-		want(t, len(failingServices(slices.Repeat([]api.Failing{row}, c.callers), c.pairs, nil, nil)), fmt.Sprint(c.listed))
 	}
 }

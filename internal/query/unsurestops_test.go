@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/outage"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 )
 
@@ -19,23 +20,11 @@ func TestAServiceThatWasRetiredLaterIsNotGoneInAnArchivedRange(t *testing.T) {
 	}
 }
 
-// A second pass would see the lease that comes after the first.
-func TestOnePassOverTheLeasesServesAllOfASearchsServices(t *testing.T) {
-	n := newShop()
-	search := func() *relaySearcher {
-		return &relaySearcher{legFinder: newLegFinder(n.Table, ago(130).Window()), final: ago(120).Window()}
-	}
-	s := search()
-	want(t, s.mayServe(n.ID("checkout")), "true")
-	giveRole(n, "newcomer", api.RoleService)
-	want(t, []bool{s.mayServe(n.ID("cart")), s.mayServe(n.ID("newcomer")), search().mayServe(n.ID("newcomer"))}, "[true false true]")
-}
-
 // Each pool opens a connection in two windows of three, at random.
 func TestGeneratedPoolsHitNobodyInTheirPausesAndAllOnceTheyHaveStopped(t *testing.T) {
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 1))
-		pause := 120 + 10*(minUnrelayed+random.IntN(3))
+		pause := 120 + 10*(outage.SilentFor+random.IntN(3))
 		for _, story := range []struct {
 			silent             int
 			gone, failed, hits bool

@@ -79,7 +79,18 @@ func (s windowSource) add(row Row) {
 	case row.Port != 0 && !path.Entry.Middlebox():
 		path.Entry = hop.NewParty(path.Callee, hop.Front)
 	}
-	at := row.First
+	s.put(row.First, path, caller, row.Count)
+	// A shard keeps the port of each failed flow. A row that names none went to its callee's first route.
+	if routes, _ := s.Table.RoutesIn(path.Callee, 0, row.First); row.Failed > 0 && !path.Entry.KeepsPort() && len(routes) > 0 {
+		path.Kind, path.Port, path.Target = hop.Failure, routes[0].Port, ""
+		if row.Relay {
+			path.Kind = hop.Relayed
+		}
+		s.put(row.First, path, caller, hop.Count{Flows: row.Failed, Failed: row.Failed})
+	}
+}
+
+func (s windowSource) put(at hop.Window, path collapse.Path, caller hop.Party, c hop.Count) {
 	if at < shard.RetentionOf(s.Control).Fine {
 		at = history.Floor(at, history.Hour)
 	}
@@ -87,7 +98,7 @@ func (s windowSource) add(row Row) {
 		s.windows[at] = &shard.WindowRows{At: at}
 	}
 	w := s.windows[at]
-	w.Paths, w.Rows = append(w.Paths, path), append(w.Rows, shard.WindowRow{Path: collapse.PathID(len(w.Paths)), Caller: caller, Count: row.Count})
+	w.Paths, w.Rows = append(w.Paths, path), append(w.Rows, shard.WindowRow{Path: collapse.PathID(len(w.Paths)), Caller: caller, Count: c})
 }
 
 func (s windowSource) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
