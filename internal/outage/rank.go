@@ -135,7 +135,7 @@ func findCauses(outages []Ranked, expected func(string, Victim) bool) map[int][]
 				switch other := &outages[box]; {
 				case o.Kind == Refused && o.Unready && other.Role == hop.Proxy, o.Kind == Errors && other.Kind == Errors:
 					link(i, box) // A proxy refuses calls for a backend that is gone, and any middlebox returns its backend's errors.
-				case o.Kind == Refused && other.Service == v.RejectedAt, o.Kind == Unrelayed && !o.Unready:
+				case o.Kind == Refused && v.entersBy(other.Service), o.Kind == Unrelayed && !o.Unready:
 					link(box, i) // A service gets nothing from a middlebox that is down, and is not the cause of that.
 				}
 			}
@@ -162,4 +162,10 @@ func outagesOf(byService map[string][]int, via string) (outages []int) {
 		outages = append(outages, byService[middlebox]...)
 	}
 	return outages
+}
+
+// entersBy reports whether a middlebox is the first on a path.
+func (p Path) entersBy(middlebox string) bool {
+	first, _, _ := strings.Cut(p.Via, "\n")
+	return first == middlebox
 }

@@ -72,7 +72,9 @@ func (e *Engine) explain(p plan, f Filter, by api.By, shares int, done func(*api
 func (e *Engine) explainSamples(r *reading, a *api.ExplainAnswer, edges []shard.Edge, q join.SampleQuery, limit, shares int, done func(warnings)) {
 	var fronts ends
 	for i := 0; i < len(r.rejected) && len(edges)+len(a.Relays) == 0; i++ {
-		fronts.add(frontOf(&r.rejected[i]))
+		if at := frontOf(&r.rejected[i]); r.question.AsksCaller(at.Caller()) {
+			fronts.add(at)
+		}
 	}
 	first, rejected := r.plan, len(fronts.callees) > 0
 	if rejected {

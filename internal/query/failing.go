@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/leasemap/leasemap/api"
@@ -70,6 +71,10 @@ type drawing struct {
 	through [2]map[shard.Pair][]shard.Edge
 	// wentThrough has such pairs of the quiet callers.
 	wentThrough map[shard.Pair]bool
+	// rejectedAt has the pairs of caller and front of the reading's rejected rows.
+	rejectedAt map[shard.Pair]bool
+	// told has the victims that have rows.
+	told victimEnds
 	// refused counts, by such a pair, the failures at the middlebox that are in the outages of services beyond it.
 	refused map[shard.Pair]int64
 	// carried returns the edges that go on by each relay.
@@ -82,7 +87,10 @@ func (r *reading) drawVerdicts(edges, relays []shard.Edge, stopped []*stops) {
 		return
 	}
 	r.names = r.names.Again() // The judge may know later ones.
-	d := &drawing{reading: r, edges: edges, relays: relays, wentThrough: map[shard.Pair]bool{}, refused: r.sumRefused()}
+	d := &drawing{reading: r, edges: edges, relays: relays, wentThrough: map[shard.Pair]bool{}, rejectedAt: map[shard.Pair]bool{}, told: victimEnds{}, refused: r.sumRefused()}
+	for i := range r.rejected {
+		d.rejectedAt[frontOf(&r.rejected[i])] = true
+	}
 	d.carried = sync.OnceValue(func() map[shard.Pair][]*shard.Edge {
 		carried := map[shard.Pair][]*shard.Edge{}
 		for n := range edges {
@@ -106,7 +114,7 @@ func (r *reading) drawVerdicts(edges, relays []shard.Edge, stopped []*stops) {
 		for _, o := range in.records {
 			switch o.Kind {
 			case outage.Unrelayed:
-				d.addUnrelayed(&o.Record, in.id())
+				d.addUnrelayed(o, in.id())
 			case outage.Slow:
 			default:
 				byRegion[o.Region] = append(byRegion[o.Region], o)
@@ -133,7 +141,7 @@ func (r *reading) sumRefused() map[shard.Pair]int64 {
 	for i := range r.outages {
 		for n := 0; r.outages[i].Kind == outage.Refused && n < len(r.outages[i].Victims); n++ {
 			v := &r.outages[i].Victims[n]
-			refused[r.pairOf(v.Caller, v.RejectedAt)] += v.Bad
+			refused[r.pairOf(v.Caller, strings.SplitN(v.Via, "\n", 2)[0])] += v.Bad
 		}
 	}
 	return refused
@@ -165,15 +173,15 @@ func (p *plan) pairOf(caller, callee string) shard.Pair {
 }
 
 // picks reports whether a victim's calls were for a callee that is asked about, or for one beyond the middlebox that has the outage.
-func (d *drawing) picks(o *outage.Record, v *outage.Victim) bool {
+func (d *drawing) picks(o *outage.Ranked, v *outage.Victim) bool {
 	if !overlaps(v.Since, v.Until, d.question.From, d.question.To) {
 		return false
 	}
-	if d.asksCallee(o, o.Service) || !d.question.AllCallees() && slices.ContainsFunc(append(viaOf(v), v.RejectedAt), func(name string) bool { return d.asksCallee(o, name) }) {
+	if d.asksCallee(&o.Record, o.Service) || !d.question.AllCallees() && slices.ContainsFunc(append(viaOf(v), v.RejectedAt), func(name string) bool { return d.asksCallee(&o.Record, name) }) {
 		return true
 	}
-	pair := d.pairOf(v.Caller, o.Service)
-	return d.wentThrough[pair] || slices.ContainsFunc(slices.Concat(d.through[0][pair], d.through[1][pair]), func(e shard.Edge) bool { return v.Behind || e.Failed > 0 })
+	pair, front := d.pairOf(v.Caller, o.Service), d.pairOf(v.Caller, v.RejectedAt)
+	return d.wentThrough[pair] || o.Role != hop.Plain && d.rejectedAt[front] || slices.ContainsFunc(slices.Concat(d.through[0][pair], d.through[1][pair]), func(e shard.Edge) bool { return v.Behind || e.Failed > 0 })
 }
 
 // addVictims adds the rows of some records of one incident, which are about one region's callees.
@@ -184,9 +192,10 @@ func (d *drawing) addVictims(records []*outage.Ranked, id string) {
 		}
 		o := records[max(0, slices.IndexFunc(records, func(o *outage.Ranked) bool { return laterEnd(v.Until, o.Until) == o.Until }))]
 		behind, calls := d.behind(records, &v.Victim)
-		if len(behind) == 0 && (!d.asksCaller(&v.Victim) || !d.picks(&o.Record, &v.Victim) || v.requests.Bad == 0 && d.isToldBeyond(&o.Record, &v.Victim)) {
+		if len(behind) == 0 && (!d.asksCaller(&v.Victim) || !d.picks(o, &v.Victim) || v.requests.Bad == 0 && d.isToldBeyond(&o.Record, &v.Victim)) {
 			continue
 		}
+		d.told.add(&d.plan, o.Service, &v.Victim)
 		row := d.describeVictim(&o.Record, &v)
 		row.Outage, row.Behind = id, behind
 		row.Spared = row.Ongoing && calls > 0 && v.Since < d.question.Recent && v.Calls-v.Bad >= calls
@@ -199,11 +208,11 @@ func (d *drawing) behind(records []*outage.Ranked, relay *outage.Victim) (names 
 	if !relay.Relay {
 		return nil, 0
 	}
-	calls, all := map[string]int64{}, d.asksCaller(relay) && d.picks(&records[0].Record, relay)
+	calls, all := map[string]int64{}, d.asksCaller(relay) && d.picks(records[0], relay)
 	for _, o := range records {
 		for i := range o.Victims {
 			if v := &o.Victims[i]; v.Behind && overlaps(v.Since, v.Until, relay.Since, relay.Until) && slices.Contains(viaOf(v), relay.Caller) {
-				if total += v.Calls; all || d.asksCaller(v) && d.picks(&o.Record, v) {
+				if total += v.Calls; all || d.asksCaller(v) && d.picks(o, v) {
 					calls[v.Caller] += v.Calls
 				}
 			}
@@ -246,7 +255,7 @@ func (d *drawing) describeVictim(o *outage.Record, v *victim) api.Failing {
 	}
 	ways, logged := d.waysOfVictim(o, &v.Victim)
 	// Refusals at a middlebox that was followed are on the edge to the service.
-	onEdge := !v.Relay && slices.Contains(row.Via, at) && slices.ContainsFunc(ways, func(e shard.Edge) bool { return e.Failed > 0 })
+	onEdge := !v.Relay && slices.Contains(row.Via, at) && slices.ContainsFunc(ways, func(e shard.Edge) bool { return e.Failed > 0 && !e.Unresolved })
 	if at != "" && at != o.Service && !onEdge {
 		rest := []string{at, o.Service}
 		if i := slices.Index(row.Via, at); i >= 0 {
@@ -259,12 +268,12 @@ func (d *drawing) describeVictim(o *outage.Record, v *victim) api.Failing {
 	if d.merged != nil {
 		row.Regions = []api.RegionFlows{{Caller: v.Region, Callee: o.Region, Flows: row.Flows, Failed: row.Failed}}
 	}
-	d.addRange(&row, v, ways, logged)
+	d.addRange(&row, v, o.Released, ways, logged)
 	return row
 }
 
 // addRange gives a victim's row what only the range's counts show.
-func (d *drawing) addRange(row *api.Failing, v *victim, ways, logged []shard.Edge) {
+func (d *drawing) addRange(row *api.Failing, v *victim, released bool, ways, logged []shard.Edge) {
 	flows, requests := sumRows(ways), sumRows(logged)
 	judged := &flows
 	if row.ByRequests {
@@ -273,7 +282,7 @@ func (d *drawing) addRange(row *api.Failing, v *victim, ways, logged []shard.Edg
 	if v.Until == 0 && judged.Failed > 0 {
 		row.LastFailed = judged.LastFailed.End().UTC()
 	}
-	if v.Until == 0 && judged.Recent.Failed == 0 && d.question.To >= d.now.Window() {
+	if v.Until == 0 && judged.Recent.Failed == 0 && d.question.To >= d.now.Window() && (released || row.ByRequests && row.Front) { // Its failures are on another pair.
 		judged.Recent = hop.Count{Flows: v.Recent.Calls, Failed: v.Recent.Bad}
 	}
 	row.RecentFlows, row.RecentFailed, row.RecentRequests, row.RecentErrors = flows.Recent.Flows, flows.Recent.Failed, requests.Recent.Flows, requests.Recent.Failed
@@ -297,8 +306,12 @@ func (d *drawing) waysOfVictim(o *outage.Record, v *outage.Victim) (flows, reque
 	}
 	for _, e := range waysOf(d.rejected, pair) {
 		if e.Relay == v.Relay && v.RejectedAt != "" {
+			e.Count, e.Recent = hop.Count{Flows: e.Failed, Failed: e.Failed}, hop.Count{Flows: e.Recent.Failed, Failed: e.Recent.Failed}
 			flows = append(flows, e)
 		}
+	}
+	if at := d.pairOf(v.Caller, v.RejectedAt); !v.Relay && slices.Contains(via, v.RejectedAt) { // The middlebox was not followed.
+		flows = append(flows, waysOf(d.edges, at)...)
 	}
 	return flows, requests
 }
@@ -309,7 +322,7 @@ func (r *reading) mayBeEarlier(since hop.Window, coarse bool) bool {
 }
 
 // addUnrelayed adds the callers that a stopped relay hits as the range ends, and warns of it even if it is over.
-func (d *drawing) addUnrelayed(o *outage.Record, id string) {
+func (d *drawing) addUnrelayed(o *outage.Ranked, id string) {
 	for i := range o.Victims {
 		relay := &o.Victims[i]
 		if relay.Behind || !overlaps(relay.Since, relay.Until, d.question.From, d.question.To) {
@@ -328,7 +341,7 @@ func (d *drawing) addUnrelayed(o *outage.Record, id string) {
 			}
 		}
 		if bears {
-			d.warnOfStop(o, relay)
+			d.warnOfStop(&o.Record, relay)
 		}
 	}
 }

@@ -49,6 +49,11 @@ func (r *reading) frontsFor(rows []shard.Edge, stopped []*stops) (fronts []hop.S
 	for _, s := range stopped {
 		level = append(level, s.at)
 	}
+	for i := range rows { // Their relays may have been rejected on the way.
+		for n := range rows[i].Via.Len() {
+			level = append(level, relayOf(&rows[i], n).Callee())
+		}
+	}
 	for len(level) > 0 {
 		level = slices.DeleteFunc(distinct(level), func(s hop.ServiceID) bool { return seen[s] || s == shard.Any })
 		for _, s := range level {
@@ -102,6 +107,27 @@ func (e *Engine) followFronts(r *reading, edges, relays []shard.Edge, stopped []
 				t.noteRejected(&row)
 			}
 		}
+		e.addArrived(r, t.arrivals, done)
+	})
+}
+
+// addArrived adds to some of the reading's rejected rows, by their place, the flows of an edge or a relay that got through.
+func (e *Engine) addArrived(r *reading, arrivals map[shard.Way]int, done func()) {
+	var at ends
+	for way := range arrivals {
+		at.add(way.Pair)
+	}
+	e.readBetween(r, at, func(more *reading) {
+		rows := map[bool][]shard.Edge{false: more.edges(nil), true: more.relays()}
+		for way, i := range arrivals {
+			rejected := &r.rejected[i]
+			for _, arrived := range waysOf(rows[way.Relay], way.Pair) {
+				if arrived.Via == way.Via {
+					rejected.Add(served(arrived.Counts))
+					rejected.Confirmed = rejected.Confirmed || arrived.Confirmed
+				}
+			}
+		}
 		done()
 	})
 }
@@ -139,7 +165,7 @@ func (t *targetFinder) followEdge(row *shard.Edge, failing map[hop.ServiceID]boo
 
 // noteRejected adds the failures of a row to the reading's rejected, for each of its targets.
 func (t *targetFinder) noteRejected(row *shard.Edge) {
-	if row.Failed == 0 || !t.question.AsksCaller(row.Pair.Caller()) {
+	if row.Failed == 0 {
 		return
 	}
 	meant := t.coursesOf(row)
@@ -147,7 +173,11 @@ func (t *targetFinder) noteRejected(row *shard.Edge) {
 		rejected := *row
 		rejected.Pair, rejected.Via, rejected.Target = shard.NewPair(row.Pair.Caller(), c.target), row.Via+collapse.NewVia(row.Pair.Callee()), ""
 		rejected.Unresolved = meant.uncertain
-		t.rejected = append(t.rejected, rejected)
+		arrival := shard.Way{Pair: rejected.Pair, Via: c.via, Relay: row.Relay}
+		if row.Relay && c.via != "" {
+			arrival.Pair, arrival.Via = shard.NewPair(row.Pair.Caller(), c.via.At(0)), ""
+		}
+		t.arrivals[arrival], t.rejected = len(t.rejected), append(t.rejected, rejected)
 	}
 }
 

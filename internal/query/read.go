@@ -80,7 +80,8 @@ type reading struct {
 	late []hop.ServiceID
 	// beyondFronts has the uncounted calls to fronts, by the services that they were meant for.
 	beyondFronts uncountedCalls
-	// rejected has the rows that failed at fronts, in the same way. Each Via ends with the front, and Unresolved means that the target is in doubt.
+	// rejected has the rows that failed at fronts, in the same way, with their callers' flows that got through to those.
+	// Each Via ends with the front, and Unresolved means that the target is in doubt.
 	rejected []shard.Edge
 	// unseen has the pairs that late or uncounted calls show, beyond fronts or among the relays on its edges' ways.
 	unseen map[shard.Pair]bool

@@ -31,26 +31,25 @@ type victimEnds map[shard.Pair]hop.Window
 func (r *reading) victimEnds() victimEnds {
 	ends := victimEnds{}
 	for i := range r.outages {
-		o := &r.outages[i]
-		for n := range o.Victims {
-			v := &o.Victims[n]
-			if v.Behind || o.Kind == outage.Slow || o.Kind == outage.Unrelayed || !overlaps(v.Since, v.Until, r.question.From, r.question.To) {
-				continue
-			}
-			callees := []string{o.Service, cmp.Or(v.RejectedAt, o.Service)}
-			if v.Relay {
-				callees = append(callees, head(viaOf(v), 1)...)
-			}
-			for _, callee := range callees {
-				if pair := r.pairOf(v.Caller, callee); ends.has(pair) {
-					ends[pair] = laterEnd(ends[pair], v.Until)
-				} else {
-					ends[pair] = v.Until
-				}
-			}
+		for n := range r.outages[i].Victims {
+			ends.add(&r.plan, r.outages[i].Service, &r.outages[i].Victims[n])
 		}
 	}
 	return ends
+}
+
+func (ends victimEnds) add(p *plan, service string, v *outage.Victim) {
+	callees := []string{service, cmp.Or(v.RejectedAt, service)}
+	if v.Relay {
+		callees = append(callees, head(viaOf(v), 1)...)
+	}
+	for _, callee := range callees {
+		if pair := p.pairOf(v.Caller, callee); ends.has(pair) {
+			ends[pair] = laterEnd(ends[pair], v.Until)
+		} else {
+			ends[pair] = v.Until
+		}
+	}
 }
 
 func (ends victimEnds) has(pair shard.Pair) bool {
@@ -89,7 +88,7 @@ func (s *suspect) ended(ends victimEnds) (until hop.Window, was bool) {
 
 // addUnjudged adds the rows of the failures that are in no outage.
 func (d *drawing) addUnjudged() {
-	ends, rows := d.victimEnds(), map[shard.Edge]int{}
+	ends, rows := d.told, map[shard.Edge]int{}
 	for _, byRequests := range [...]bool{false, true} {
 		suspects, all := d.suspects(byRequests)
 		suspects = slices.DeleteFunc(suspects, func(s suspect) bool {
@@ -112,7 +111,7 @@ func (d *drawing) addUnjudged() {
 			if at, has := rows[key]; has && byRequests {
 				row := &d.verdicts.failing[at]
 				row.Logged, row.RecentRequests, row.RecentErrors, row.ByRequests = f.Logged, f.RecentRequests, f.RecentErrors, f.Errors > row.Failed
-			} else if !s.Relay || d.question.AsksCaller(s.Pair.Caller()) && d.question.AsksCallee(cmp.Or(s.target, s.Pair.Callee())) || len(f.Behind) > 0 || s.target != 0 {
+			} else if !s.Relay || d.question.AsksCaller(s.Pair.Caller()) && (s.target != 0 || d.question.AsksCallee(s.Pair.Callee())) || len(f.Behind) > 0 {
 				rows[key], d.verdicts.failing = len(d.verdicts.failing), append(d.verdicts.failing, f)
 			}
 		}
@@ -122,14 +121,10 @@ func (d *drawing) addUnjudged() {
 // suspects returns those among the reading's flows or its requests, and the sum of all those calls.
 func (d *drawing) suspects(byRequests bool) (found []suspect, all hop.Count) {
 	edges, lists := d.edges, [][]shard.Edge{d.edges, d.relays, slices.DeleteFunc(slices.Clone(d.carrying), func(e shard.Edge) bool { return len(waysOf(d.relays, e.Pair)) > 0 })}
-	rejectedAt := map[shard.Pair]bool{}
 	if byRequests {
 		edges, lists = d.logs.rows(false), [][]shard.Edge{d.logs.rows(false), d.logs.rows(true)}
 	} else {
 		all, found = d.untold, d.rejectedSuspects()
-		for i := range d.rejected {
-			rejectedAt[frontOf(&d.rejected[i])] = true
-		}
 	}
 	passed := sync.OnceValue(func() map[shard.Pair]shard.Edge { return sumPassed(edges) })
 	for _, rows := range lists {
@@ -139,7 +134,7 @@ func (d *drawing) suspects(byRequests bool) (found []suspect, all hop.Count) {
 			sure, others := sumWays(ways)
 			all = all.Plus(sure).Plus(others)
 			for confirmed, c := range [...]hop.Count{others, sure} {
-				if c.Failed == 0 || rejectedAt[ways[0].Pair] {
+				if c.Failed == 0 || !byRequests && d.rejectedAt[ways[0].Pair] {
 					continue
 				}
 				s := suspect{Edge: shard.Edge{Pair: ways[0].Pair, Relay: ways[0].Relay, Confirmed: confirmed == 1}, byRequests: byRequests}
@@ -156,19 +151,13 @@ func (d *drawing) suspects(byRequests bool) (found []suspect, all hop.Count) {
 	return found, all
 }
 
-// rejectedSuspects returns a caller's failures at each front, among its calls that got through to each target.
+// rejectedSuspects sums a caller's rejected rows by front and target.
 func (d *drawing) rejectedSuspects() (found []suspect) {
 	places := map[shard.Way]int{}
 	for _, e := range d.rejected {
 		way := shard.Way{Pair: e.Pair, Via: e.Via, Relay: e.Relay}
 		if _, has := places[way]; !has {
-			s := suspect{Edge: shard.Edge{Pair: frontOf(&e), Relay: e.Relay}, target: e.Pair.Callee()}
-			arrived := waysOf(d.edges, e.Pair)
-			if e.Relay {
-				arrived = waysOf(d.relays, e.Pair)
-			}
-			s.Counts, s.Confirmed = served(sumRows(arrived)), slices.ContainsFunc(arrived, func(e shard.Edge) bool { return e.Confirmed })
-			places[way], found = len(found), append(found, s)
+			places[way], found = len(found), append(found, suspect{Edge: shard.Edge{Pair: frontOf(&e), Relay: e.Relay}, target: e.Pair.Callee()})
 		}
 		s := &found[places[way]]
 		s.Add(e.Counts)

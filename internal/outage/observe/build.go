@@ -180,7 +180,7 @@ func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n
 	}
 	for _, end := range ends {
 		if end != hop.Unattributed {
-			b.rows = append(b.rows, row{Count: n, signal: refusals, service: index(end), caller: index(caller), via: b.via(c.boxes), behind: index(c.boxes[0]) + 1})
+			b.rows = append(b.rows, row{Count: n, signal: refusals, service: index(end), caller: index(caller), via: b.via(c.boxes), behind: index(cmp.Or(c.front, c.boxes[0])) + 1})
 		}
 	}
 	b.addLoose(p, c, caller, n)

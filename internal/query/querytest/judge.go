@@ -79,15 +79,26 @@ func (s windowSource) add(row Row) {
 	case row.Port != 0 && !path.Entry.Middlebox():
 		path.Entry = hop.NewParty(path.Callee, hop.Front)
 	}
-	s.put(row.First, path, caller, row.Count)
+	s.put(row.First, s.targeted(row.First, path), caller, row.Count)
 	// A shard keeps the port of each failed flow. A row that names none went to its callee's first route.
 	if routes, _ := s.Table.RoutesIn(path.Callee, 0, row.First); row.Failed > 0 && !path.Entry.KeepsPort() && len(routes) > 0 {
 		path.Kind, path.Port, path.Target = hop.Failure, routes[0].Port, ""
 		if row.Relay {
 			path.Kind = hop.Relayed
 		}
-		s.put(row.First, path, caller, hop.Count{Flows: row.Failed, Failed: row.Failed})
+		s.put(row.First, s.targeted(row.First, path), caller, hop.Count{Flows: row.Failed, Failed: row.Failed})
 	}
+}
+
+// targeted follows a path that ends at a front's port, as a shard does.
+func (s windowSource) targeted(at hop.Window, path collapse.Path) collapse.Path {
+	if path.Via == "" && path.Entry.Role() == hop.Front {
+		sum, routes := collapse.Sum{}, s.Table.MiddleboxRoutes(at)
+		hops := collapse.Hops{Keys: []hop.Key{path.Hop(0)}, Counts: []hop.Count{{Flows: 1}}}
+		sum.AddHops(at, hops, collapse.Forwarding{Routes: collapse.NewRoutes(routes.All(), routes.Role), Leases: s.Table, Window: at}, collapse.Everything)
+		path.Target = sum.Paths[0].Target
+	}
+	return path
 }
 
 func (s windowSource) put(at hop.Window, path collapse.Path, caller hop.Party, c hop.Count) {
