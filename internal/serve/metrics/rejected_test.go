@@ -26,15 +26,3 @@ func TestASharedProxysFailuresPageOnlyForTheServicesOwnCallers(t *testing.T) {
 	has(true, `edge_failing_ratio{callee="db",caller="web"} 1`)
 	has(false, `edge_failing_ratio{callee="db",caller="cron"}`)
 }
-
-func TestRefusalsThatMayBeAtAProxysOwnPortPageOnlyForTheProxy(t *testing.T) {
-	for proxy, callee := range map[string]string{"lb": "db", "db": "mail"} { // The watched service is db.
-		var live api.EdgesAnswer
-		live.Failing = []api.Failing{{
-			Caller: "scraper", Callee: callee, Via: []string{proxy}, Confirmed: true, Ongoing: true, Uncertain: true, Flows: 30, Failed: 30, RecentFlows: 30, RecentFailed: 30,
-		}}
-		has := scrapeOf(t, live, live, live)
-		has(proxy == "db", `edge_failing_ratio{callee="db",caller="scraper"} 1`)
-		has(proxy != "db", `edge_hit{behind="`+proxy+`",callee="db",caller="scraper"} 1`)
-	}
-}

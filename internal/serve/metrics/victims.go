@@ -38,11 +38,9 @@ func victimsOf(callee string, live *api.EdgesAnswer, rows []api.Failing) victims
 	v := victims{map[string]api.Failing{}, map[[2]string]api.Failing{}, map[[2]string]bool{}, map[[2]string]bool{}}
 	served := map[[2]string]int64{} // By caller and target, and by their regions.
 	for _, f := range rows {
-		switch proxy := f.RefusedAt(); {
+		switch {
 		case f.Uncertain && isOnlyPossible(f.Caller, live):
 			continue
-		case proxy != "" && !picks(callee, proxy): // The alarm is the proxy's.
-			note(v.hit, f.Caller, proxy)
 		case isBeyond(callee, live, f):
 			addRow(v.beyond, [2]string{f.Caller, f.Callee}, f, repeated(served, f))
 		default:

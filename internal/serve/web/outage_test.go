@@ -127,7 +127,8 @@ func freshAndPastOutage(s scene) {
 			s.Errorf("the fresh outage is dated %s", since)
 		}
 	}
-	page.WantRows("failed-callers", "reports")
+	page.WantRows("failed-callers", "refunds", "reports") // Two outages are two rows.
+	page.WantAll("#failed-callers td.number", "100.0%", "100.0%")
 	page.WantText("#failed-callers td:nth-child(3)", s.ago(30*time.Minute))
 	page.WantText("#failed-callers td:nth-child(4)", s.ago(20*time.Minute))
 	page.WantAll(".tabs a:first-child .detail .caveat", "2 failing")
@@ -139,7 +140,7 @@ func freshAndPastOutage(s scene) {
 	}
 	page.Press("3")
 	page.WantAll(".box.failing .name", "invoices", "refunds")
-	page.WantRows("failed-callers", "reports")
+	page.WantRows("failed-callers", "refunds", "reports")
 }
 
 func noAlarmWithoutVictims(s scene) {
@@ -247,9 +248,9 @@ func (f *fleet) keepSending(every time.Duration, flows func(now time.Time) []api
 
 func firstPageListsRoots(s scene) {
 	page := s.open("")
-	page.WantRows("failing-roots", "billing", "orders")
+	page.WantRows("failing-roots", "billing", "orders", "cache")
 	page.WantText("#failing-roots", "called by orders-proxy, web, app")
-	page.Click("#failing-roots tr:last-child td.subject > .name")
+	page.Click("#failing-roots tr:nth-child(2) td.subject > .name")
 	page.Click("#onward a")
 	page.WantRows("hit-callers", "web", "app")
 }

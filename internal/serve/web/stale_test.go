@@ -23,8 +23,10 @@ func TestFailuresBeyondTheLimitAndWithTwoNodesDown(t *testing.T) {
 // writeCrowdedOutage has more callers fail at the end than the map asks for.
 func (f *fleet) writeCrowdedOutage() {
 	events := []api.Event{f.deploy("db", api.RoleService), f.deploy("recovered", api.RoleService), f.deploy("newcomer", api.RoleService)}
-	flows := failed(f.calls(20, f.settled.Add(-time.Minute), "recovered", "db", 80))
-	flows = append(flows, f.calls(20, f.settled.Add(-time.Second), "recovered", "db", 80)...)
+	flows := failed(f.calls(20, f.settled.Add(-2*time.Minute), "recovered", "db", 80))
+	for ago := 110 * time.Second; ago > 0; ago -= 10 * time.Second {
+		flows = append(flows, f.calls(20, f.settled.Add(-ago), "recovered", "db", 80)...)
+	}
 	for i := range 200 {
 		events = append(events, f.deploy(fmt.Sprint("job-", i), api.RoleService))
 		flows = append(flows, failed(f.calls(5, f.settled.Add(-time.Second), fmt.Sprint("job-", i), "db", 80))...)
@@ -69,6 +71,6 @@ func staleIsNotNow(s scene) {
 	calls.WantAll("#confirmed-callers th.number:not(.minor)", "Avg/s") // The one rate that a phone shows.
 	changes.Patience += 30 * time.Second
 	changes.WantText(".mode:is(.stale, .partial)", "")
-	changes.WantAll("#failing-callers") // The range has moved past the last flows.
-	changes.WantText("main", "No changes in callers found")
+	changes.WantText("#failing-callers h3", "Failing at ") // The range moves past the last flows, and that ends no outage.
+	changes.WantAll("#vanished-callers")
 }

@@ -53,7 +53,7 @@ func (f *fleet) writeSeveralPaths() {
 }
 
 func deadPathHasNoShare(s scene) {
-	s.open("?service=pay").WantAll("#confirmed-callers .failure", "failing")
+	s.open("?service=pay").WantAll("#confirmed-callers .failure", "100.0% failing")
 }
 
 func hitOnce(s scene) { s.open("?service=db").WantText("main", "1 hit") }

@@ -58,13 +58,14 @@ func TestADeadPathDoesNotHaveItsPairsShare(t *testing.T) {
 	}
 }
 
-func TestAPathWithErrorsDoesNotHaveItsPairsShareEither(t *testing.T) {
-	v := victimsOf(&api.Failures{Failing: []api.Failing{{
-		Caller: "cart", Callee: "db", Confirmed: true, Ongoing: true, ByRequests: true, Logged: api.Logged{Requests: 100, Errors: 10}, RecentRequests: 100, RecentErrors: 10,
-	}}})
-	for requests, due := range map[int64]string{10: "failing now", 100: failingNow(10, 100)} {
-		if got := v.of(api.Edge{Caller: "cart", Callee: "db", Confirmed: true, Flows: 3, Failed: requests / 100, Logged: api.Logged{Requests: requests, Errors: 10}}); got != due {
-			t.Errorf("a path with %d requests is %q, want %q", requests, got, due)
+func TestEachPathHasItsOwnOutagesShare(t *testing.T) {
+	row := api.Failing{Caller: "cart", Callee: "db", Outage: "a", Confirmed: true, Ongoing: true, ByRequests: true, RecentRequests: 100, RecentErrors: 10}
+	other := row
+	other.Via, other.RecentErrors = []string{"east"}, 100
+	v := victimsOf(&api.Failures{Failing: []api.Failing{row, other}})
+	for via, due := range map[string]string{"": "10.0% failing now", "east": "100.0% failing now", "west": ""} {
+		if got := v.of(api.Edge{Caller: "cart", Callee: "db", Via: strings.Fields(via), Confirmed: true, Logged: api.Logged{Requests: 100, Errors: 1}}); got != due {
+			t.Errorf("the path by %q is %q, want %q", via, got, due)
 		}
 	}
 }

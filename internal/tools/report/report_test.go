@@ -114,7 +114,7 @@ func outage() *api.EdgesAnswer {
 		Total: 1, Flows: 100, Failed: 90, TotalQuiet: 1,
 		Edges: []api.Edge{{Caller: "wallet", Callee: "checkout", Flows: 100, Failed: 90, Confirmed: true, LastSeen: at(30)}},
 		Failures: api.Failures{TotalFailing: 1, TotalOngoing: 1, Failing: []api.Failing{{
-			Caller: "wallet", Callee: "checkout", Flows: 100, Failed: 90, RecentFlows: 100, RecentFailed: 90, Ongoing: true, Since: at(20), LastFailed: at(30), Confirmed: true,
+			Caller: "wallet", Callee: "checkout", Outage: "a", Flows: 100, Failed: 90, RecentFlows: 100, RecentFailed: 90, Ongoing: true, Since: at(20), LastFailed: at(30), Confirmed: true,
 		}}},
 		QuietCallers: []api.QuietCaller{{Caller: "cart", Via: []string{"edge-gw"}, LastSeen: at(-60)}},
 	}

@@ -50,8 +50,9 @@ const currentMillis = 45_000;
  * @param {Answer} answer
  */
 function pastEnd(answer) {
-  const last = Math.max(0, ...answer.failing.map((f) => (f.ongoing && f.last_failed ? Date.parse(f.last_failed) : 0)));
-  return last > 0 && (answer.stale || Date.parse(answer.as_of) - last > currentMillis) && clock(last);
+  const seen = Math.max(0, ...answer.failing.map((f) => (f.ongoing && f.last_failed ? Date.parse(f.last_failed) : 0)));
+  const last = seen || Math.min(Date.parse(answer.to), Date.parse(answer.as_of));
+  return (answer.stale || Date.parse(answer.as_of) - last > currentMillis) && clock(last);
 }
 
 /** Lists the calls that go through a middlebox whose relays are failing, or have stopped. @param {api.Failures} answer @returns {Behind} */
