@@ -47,6 +47,7 @@ var demoQuestions = []string{
 	"v1/edges?callee=checkout&since=2s&limit=50",
 	"v1/status",
 	"v1/services?q=checkout&limit=1",
+	"v1/outages?service=checkout&since=86390s",
 	"v1/hops?callee=checkout&since=290s&limit=1",
 	"v1/blast?service=checkout&since=290s&limit=1",
 	"v1/changes?callee=checkout&since=290s&limit=1",
