@@ -29,6 +29,9 @@ type verdicts struct {
 type failure struct {
 	api.Failing
 	passed []string
+	// short counts its failures in the range that are on no edge to its service. MeantFor has any services beyond that which they were for.
+	short    int64
+	meantFor []hop.ServiceID
 }
 
 // An unrelayed is a row, and the middleboxes of its path.
@@ -53,14 +56,27 @@ func (e *Engine) findVerdicts(r *reading, edges, relays []shard.Edge, stopped []
 		}
 	}
 	e.followFronts(r, edges, relays, stopped, func() {
+		r.addRejectedEnds(&carrying)
 		e.readBetween(r, carrying, func(onward *reading) {
 			if r.noteUnseen(onward); r.merged == nil {
-				r.carrying = onward.relays()
+				r.carrying, r.short = onward.relays(), onward.edges(nil)
 			}
 			r.drawVerdicts(edges, relays, stopped)
 			done()
 		})
 	})
+}
+
+// addRejectedEnds adds the pairs at which the calls for a reading's callees have failed, if it lacks their rows.
+func (r *reading) addRejectedEnds(lacking *ends) {
+	for i := 0; i < len(r.outages) && r.merged == nil && !r.question.AllCallees(); i++ {
+		o := &r.outages[i]
+		for n := 0; o.Kind == outage.Refused && r.asksCallee(&o.Record, o.Service) && n < len(o.Victims); n++ {
+			if v := &o.Victims[n]; r.asksCaller(v) && r.pairOf(v.Caller, v.RejectedAt).Caller() != shard.Any {
+				lacking.add(r.pairOf(v.Caller, v.RejectedAt))
+			}
+		}
+	}
 }
 
 // A drawing makes a reading's verdicts.
@@ -71,7 +87,8 @@ type drawing struct {
 	through [2]map[shard.Pair][]shard.Edge
 	// wentThrough has such pairs of the quiet callers.
 	wentThrough map[shard.Pair]bool
-	// rejectedAt has the pairs of caller and front of the reading's rejected rows.
+	// rejectedBy has the reading's rejected rows by their caller, and rejectedAt their pairs of caller and front.
+	rejectedBy map[string][]shard.Edge
 	rejectedAt map[shard.Pair]bool
 	// told has the victims that have rows.
 	told victimEnds
@@ -88,8 +105,10 @@ func (r *reading) drawVerdicts(edges, relays []shard.Edge, stopped []*stops) {
 	}
 	r.names = r.names.Again() // The judge may know later ones.
 	d := &drawing{reading: r, edges: edges, relays: relays, wentThrough: map[shard.Pair]bool{}, rejectedAt: map[shard.Pair]bool{}, told: victimEnds{}, refused: r.sumRefused()}
+	d.rejectedBy = map[string][]shard.Edge{}
 	for i := range r.rejected {
-		d.rejectedAt[frontOf(&r.rejected[i])] = true
+		caller := r.names.Name(r.rejected[i].Pair.Caller())
+		d.rejectedAt[frontOf(&r.rejected[i])], d.rejectedBy[caller] = true, append(d.rejectedBy[caller], r.rejected[i])
 	}
 	d.carried = sync.OnceValue(func() map[shard.Pair][]*shard.Edge {
 		carried := map[shard.Pair][]*shard.Edge{}
@@ -100,7 +119,6 @@ func (r *reading) drawVerdicts(edges, relays []shard.Edge, stopped []*stops) {
 		}
 		return carried
 	})
-	slices.SortStableFunc(r.rejected, func(a, b shard.Edge) int { return cmp.Compare(a.Pair, b.Pair) })
 	if len(r.outages) > 0 {
 		d.through = [2]map[shard.Pair][]shard.Edge{byMiddlebox(edges), byMiddlebox(r.logs.rows(false))}
 		for _, s := range r.quiet() {
@@ -199,7 +217,7 @@ func (d *drawing) addVictims(records []*outage.Ranked, id string) {
 		row := d.describeVictim(&o.Record, &v)
 		row.Outage, row.Behind = id, behind
 		row.Spared = row.Ongoing && calls > 0 && v.Since < d.question.Recent && v.Calls-v.Bad >= calls
-		d.verdicts.failing = append(d.verdicts.failing, failure{row, viaOf(&v.Victim)})
+		d.verdicts.failing = append(d.verdicts.failing, row)
 	}
 }
 
@@ -236,7 +254,7 @@ func busiestNames(calls map[string]int64) []string {
 }
 
 // describeVictim returns a victim's row, given the record that has its end.
-func (d *drawing) describeVictim(o *outage.Record, v *victim) api.Failing {
+func (d *drawing) describeVictim(o *outage.Record, v *victim) failure {
 	ending := o.Ending
 	if v.Until != o.Until && ending == outage.Ongoing {
 		ending = outage.Recovered
@@ -253,7 +271,7 @@ func (d *drawing) describeVictim(o *outage.Record, v *victim) api.Failing {
 	if v.Relay && at == "" && len(row.Via) > 0 {
 		at = row.Via[0]
 	}
-	ways, logged := d.waysOfVictim(o, &v.Victim)
+	ways, logged, short := d.waysOfVictim(o, &v.Victim)
 	// Refusals at a middlebox that was followed are on the edge to the service.
 	onEdge := !v.Relay && slices.Contains(row.Via, at) && slices.ContainsFunc(ways, func(e shard.Edge) bool { return e.Failed > 0 && !e.Unresolved })
 	if at != "" && at != o.Service && !onEdge {
@@ -268,8 +286,20 @@ func (d *drawing) describeVictim(o *outage.Record, v *victim) api.Failing {
 	if d.merged != nil {
 		row.Regions = []api.RegionFlows{{Caller: v.Region, Callee: o.Region, Flows: row.Flows, Failed: row.Failed}}
 	}
-	d.addRange(&row, v, o.Released, ways, logged)
-	return row
+	f := failure{Failing: row, passed: viaOf(&v.Victim)}
+	counted := map[shard.Edge]bool{}
+	for _, e := range short { // A middlebox's row is there for each service beyond it.
+		if e.Pair.Callee() != d.pairOf(v.Caller, at).Callee() {
+			f.meantFor = append(f.meantFor, e.Pair.Callee())
+		}
+		failed := shard.Edge{Via: e.Via, Counts: e.Counts}
+		failed.Count, failed.Recent = hop.Count{Flows: e.Failed, Failed: e.Failed}, hop.Count{Flows: e.Recent.Failed, Failed: e.Recent.Failed}
+		if !counted[failed] {
+			counted[failed], ways, f.short = true, append(ways, failed), f.short+e.Failed
+		}
+	}
+	d.addRange(&f.Failing, v, o.Released, ways, logged)
+	return f
 }
 
 // addRange gives a victim's row what only the range's counts show.
@@ -282,15 +312,15 @@ func (d *drawing) addRange(row *api.Failing, v *victim, released bool, ways, log
 	if v.Until == 0 && judged.Failed > 0 {
 		row.LastFailed = judged.LastFailed.End().UTC()
 	}
-	if v.Until == 0 && judged.Recent.Failed == 0 && d.question.To >= d.now.Window() && (released || row.ByRequests && row.Front) { // Its failures are on another pair.
+	if v.Until == 0 && judged.Recent.Failed == 0 && d.question.To >= d.now.Window() && (released || row.Front && judged.Failed == 0) { // Its failures are on another pair.
 		judged.Recent = hop.Count{Flows: v.Recent.Calls, Failed: v.Recent.Bad}
 	}
 	row.RecentFlows, row.RecentFailed, row.RecentRequests, row.RecentErrors = flows.Recent.Flows, flows.Recent.Failed, requests.Recent.Flows, requests.Recent.Failed
 	row.Brief, row.Parked = !row.Ongoing && judged.Flows > 0 && !isFailing(judged.Count), flows.Parked+requests.Parked > 0
 }
 
-// waysOfVictim returns the reading's rows of a victim's flows, and of its requests.
-func (d *drawing) waysOfVictim(o *outage.Record, v *outage.Victim) (flows, requests []shard.Edge) {
+// waysOfVictim returns the reading's rows of a victim's flows and of its requests, and those that failed short of its service.
+func (d *drawing) waysOfVictim(o *outage.Record, v *outage.Victim) (flows, requests, short []shard.Edge) {
 	pair, via := d.pairOf(v.Caller, o.Service), viaOf(v)
 	if v.Relay && len(via) > 0 {
 		pair, via = d.pairOf(v.Caller, via[0]), nil
@@ -304,17 +334,19 @@ func (d *drawing) waysOfVictim(o *outage.Record, v *outage.Victim) (flows, reque
 			flows = on(d.carrying)
 		}
 	}
-	for _, e := range waysOf(d.rejected, pair) {
-		if e.Relay == v.Relay && v.RejectedAt != "" {
-			e.Count, e.Recent = hop.Count{Flows: e.Failed, Failed: e.Failed}, hop.Count{Flows: e.Recent.Failed, Failed: e.Recent.Failed}
-			flows = append(flows, e)
-		}
+	at := d.pairOf(v.Caller, v.RejectedAt)
+	if short = waysOf(d.edges, at); len(short) == 0 {
+		short = waysOf(d.short, at)
 	}
-	if at := d.pairOf(v.Caller, v.RejectedAt); !v.Relay && slices.Contains(via, v.RejectedAt) { // The middlebox was not followed.
-		flows = append(flows, waysOf(d.edges, at)...)
+	if !slices.Contains(via, v.RejectedAt) { // It is a front.
+		short = slices.DeleteFunc(slices.Clone(d.rejectedBy[v.Caller]), func(e shard.Edge) bool {
+			return e.Relay != v.Relay || v.RejectedAt == "" || e.Pair != pair && (frontOf(&e) != at || !d.isMiddlebox(pair.Callee()))
+		})
 	}
-	return flows, requests
+	return flows, requests, short
 }
+
+func (p *plan) isMiddlebox(s hop.ServiceID) bool { return s != shard.Any && p.roleOf(s) != hop.Plain }
 
 // mayBeEarlier is api.Failing.OrEarlier. A reading of the fleet knows only what was watched of its range.
 func (r *reading) mayBeEarlier(since hop.Window, coarse bool) bool {

@@ -7,6 +7,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 // Calls that get through a front are seen at its backends, and only the others at the front. So is an edge whose middlebox has a route to
@@ -112,20 +113,23 @@ func (e *Engine) followFronts(r *reading, edges, relays []shard.Edge, stopped []
 }
 
 // addArrived adds to some of the reading's rejected rows, by their place, the flows of an edge or a relay that got through.
-func (e *Engine) addArrived(r *reading, arrivals map[shard.Way]int, done func()) {
+func (e *Engine) addArrived(r *reading, arrivals map[shard.Way][]int, done func()) {
 	var at ends
 	for way := range arrivals {
 		at.add(way.Pair)
 	}
 	e.readBetween(r, at, func(more *reading) {
 		rows := map[bool][]shard.Edge{false: more.edges(nil), true: more.relays()}
-		for way, i := range arrivals {
-			rejected := &r.rejected[i]
-			for _, arrived := range waysOf(rows[way.Relay], way.Pair) {
-				if arrived.Via == way.Via {
-					rejected.Add(served(arrived.Counts))
-					rejected.Confirmed = rejected.Confirmed || arrived.Confirmed
+		for way, places := range arrivals {
+			arrived := slices.DeleteFunc(slices.Clone(waysOf(rows[way.Relay], way.Pair)), func(e shard.Edge) bool { return e.Via != way.Via })
+			counted := map[collapse.Via]bool{}
+			for _, i := range places {
+				rejected := &r.rejected[i]
+				if !counted[rejected.Via] {
+					rejected.Add(served(sumRows(arrived)))
 				}
+				counted[rejected.Via] = true
+				rejected.Confirmed = rejected.Confirmed || slices.ContainsFunc(arrived, func(e shard.Edge) bool { return e.Confirmed })
 			}
 		}
 		done()
@@ -163,22 +167,34 @@ func (t *targetFinder) followEdge(row *shard.Edge, failing map[hop.ServiceID]boo
 	}
 }
 
-// noteRejected adds the failures of a row to the reading's rejected, for each of its targets.
+// noteRejected adds the failures of a row to the reading's rejected, for each of its targets. Where those are in doubt, no flows that got through dilute them.
 func (t *targetFinder) noteRejected(row *shard.Edge) {
 	if row.Failed == 0 {
 		return
 	}
 	meant := t.coursesOf(row)
-	for _, c := range slices.CompactFunc(slices.Clone(meant.courses), func(c, d course) bool { return c.target == d.target }) {
+	for i, c := range meant.courses {
+		if i > 0 && c.target == meant.courses[i-1].target || meant.uncertain && len(meant.courses) > maxHealthyPast && t.question.AllCallees() {
+			continue
+		}
 		rejected := *row
 		rejected.Pair, rejected.Via, rejected.Target = shard.NewPair(row.Pair.Caller(), c.target), row.Via+collapse.NewVia(row.Pair.Callee()), ""
-		rejected.Unresolved = meant.uncertain
 		arrival := shard.Way{Pair: rejected.Pair, Via: c.via, Relay: row.Relay}
 		if row.Relay && c.via != "" {
 			arrival.Pair, arrival.Via = shard.NewPair(row.Pair.Caller(), c.via.At(0)), ""
 		}
-		t.arrivals[arrival], t.rejected = len(t.rejected), append(t.rejected, rejected)
+		if rejected.Unresolved = meant.uncertain || t.hasTwinPorts(row, arrival.Pair.Callee()); !rejected.Unresolved {
+			t.arrivals[arrival] = append(t.arrivals[arrival], len(t.rejected))
+		}
+		t.rejected = append(t.rejected, rejected)
 	}
+}
+
+// hasTwinPorts reports whether a row's front led to a backend by several ports as it last failed. The flows that got through may all have been for another.
+func (p *plan) hasTwinPorts(row *shard.Edge, backend hop.ServiceID) bool {
+	routes, _ := p.table.RoutesIn(row.Pair.Callee(), 0, row.LastFailed)
+	routes = slices.DeleteFunc(slices.Clone(routes), func(r lease.WindowRoute) bool { return r.Backend != backend })
+	return len(routes) > 1 && routes[0].Port != routes[len(routes)-1].Port
 }
 
 // coursesOf returns those beyond a row's front that the question is about. It is uncertain if the row's calls need not take them all.

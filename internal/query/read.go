@@ -87,6 +87,8 @@ type reading struct {
 	unseen map[shard.Pair]bool
 	// carrying has, in order, the relays on its edges that it does not pick.
 	carrying []shard.Edge
+	// short has, in the same way, the edges of its victims that end where they were rejected.
+	short []shard.Edge
 	// untold sums the links of the whole graph that are not among its edges and relays.
 	untold hop.Count
 	// verdicts are empty until findVerdicts.

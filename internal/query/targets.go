@@ -108,14 +108,14 @@ type targetFinder struct {
 	again   int
 	periods map[collapse.Door][]targetPeriod
 	courses map[shard.Edge]candidate
-	// arrivals has, for each way by which rejected calls would have got through, the place of one such row.
-	arrivals map[shard.Way]int
+	// arrivals has, for each way by which rejected calls would have got through, the places of their rows.
+	arrivals map[shard.Way][]int
 	// machines has, for each set of patterns, the first machine with only their routes whose periods were found.
 	machines map[string]hop.ServiceID
 }
 
 func (r *reading) newTargetFinder() *targetFinder {
-	return &targetFinder{reading: r, periods: map[collapse.Door][]targetPeriod{}, courses: map[shard.Edge]candidate{}, arrivals: map[shard.Way]int{}, machines: map[string]hop.ServiceID{}}
+	return &targetFinder{reading: r, periods: map[collapse.Door][]targetPeriod{}, courses: map[shard.Edge]candidate{}, arrivals: map[shard.Way][]int{}, machines: map[string]hop.ServiceID{}}
 }
 
 // A targetPeriod is a stretch in which a door's candidates stay the same.

@@ -28,12 +28,16 @@ func worse(t, u *trouble) *trouble {
 	return t
 }
 
-// service returns the one that a row's calls were meant for.
-func (f *failure) service() string {
-	if len(f.Targets) > 0 {
-		return f.Targets[0]
+// servicesOf returns those that a row's calls were meant for.
+func (r *reading) servicesOf(f *failure) []string {
+	services := slices.Clone(f.Targets)
+	if len(services) == 0 {
+		services = append(services, f.Callee)
 	}
-	return f.Callee
+	for _, s := range f.meantFor {
+		services = append(services, r.names.Name(s))
+	}
+	return distinct(services)
 }
 
 // troubles has those of the confirmed rows that are ongoing, by the pair of each victim and its service, and
@@ -64,13 +68,14 @@ func (r *reading) troubles(edges []shard.Edge) map[shard.Pair]*trouble {
 		}
 		judged := f.AsJudged()
 		own := &trouble{kind: api.CallFailing, recent: hop.Count{Flows: judged.RecentFlows, Failed: judged.RecentFailed}, spared: f.Spared, byRequests: f.ByRequests}
-		if mark(own, f.Caller, f.service()); f.Front && !r.question.AllCallees() { // Further out in a radius, a front is only there for its own calls.
-			if pair := r.pairOf(f.Caller, f.Callee); pair.Caller() != shard.Any {
-				all[pair] = worse(all[pair], own)
-			}
+		if pair := r.pairOf(f.Caller, f.Callee); pair.Caller() != shard.Any && !r.question.AllCallees() { // Further out in a radius, a front is only there for its own calls.
+			all[pair] = worse(all[pair], own)
 		}
-		for n, hit := 0, hitBehind(f.Caller); n < len(f.Behind) && !f.Spared; n++ {
-			mark(hit, f.Behind[n], f.service())
+		for _, service := range r.servicesOf(f) {
+			mark(own, f.Caller, service)
+			for n, hit := 0, hitBehind(f.Caller); n < len(f.Behind) && !f.Spared; n++ {
+				mark(hit, f.Behind[n], service)
+			}
 		}
 	}
 	for _, u := range r.verdicts.unrelayed {
@@ -82,51 +87,50 @@ func (r *reading) troubles(edges []shard.Edge) map[shard.Pair]*trouble {
 // rejectedCalls returns the calls of the verdicts that failed before they got to their service, or that none of the sorted edges shows.
 func (r *reading) rejectedCalls(edges []shard.Edge, troubled map[shard.Pair]*trouble) (calls []call) {
 	q := &r.question
-	add := func(caller, service string, c call, via []string) {
+	isShown := func(pair shard.Pair) bool { return len(waysOf(edges, pair))+len(waysOf(r.logs.rows(false), pair)) > 0 }
+	add := func(caller, service string, c call, at string) {
 		pair := r.pairOf(caller, service)
-		if pair.Caller() == shard.Any || c.flows == 0 && len(waysOf(edges, pair))+len(waysOf(r.logs.rows(false), pair)) > 0 {
+		if pair.Caller() == shard.Any || c.flows == 0 && isShown(pair) {
 			return
 		}
-		if c.caller, c.callee, c.rejected = pair.Caller(), pair.Callee(), true; c.doubt == confirmed || c.doubt == possible {
-			c.trouble = troubled[pair]
+		c.caller, c.callee, c.rejected, c.trouble = pair.Caller(), pair.Callee(), true, troubled[pair]
+		switch {
+		case q.AsksCallee(c.callee):
+		case isShown(pair) || isShown(r.pairOf(caller, at)) || r.isMiddlebox(c.callee):
+			return
+		default: // The services asked about are one root, and on its way.
+			c.callee, c.doubt = q.Callee, possible
 		}
-		if !q.AsksCallee(c.callee) { // The services asked about are one root.
-			if len(waysOf(edges, pair)) > 0 || slices.ContainsFunc(via, func(name string) bool { return len(waysOf(edges, r.pairOf(caller, name))) > 0 }) {
-				return
-			}
-			c.callee, c.doubt, c.flows, c.failed = q.Callee, possible, 0, 0
-		}
-		if q.AllCallees() && r.roleOf(c.callee) == hop.Gateway { // As in appendCallers.
+		if c.doubt == possible || q.AllCallees() && r.roleOf(c.callee) == hop.Gateway { // As in appendCallers.
 			c.doubt, c.flows, c.failed = possible, 0, 0
 		}
 		calls = append(calls, c)
 	}
 	for i := range r.verdicts.failing {
 		f, c := &r.verdicts.failing[i], call{doubt: confirmed}
-		switch {
-		case f.Uncertain:
+		if f.Uncertain {
 			c.doubt = possible
-		case !f.Confirmed:
+		} else if !f.Confirmed {
 			c.doubt = unconfirmed
 		}
-		for _, caller := range f.Behind {
-			add(caller, f.service(), c, []string{f.Callee})
-		}
-		pair := r.pairOf(f.Caller, f.service())
-		if f.Relay && (len(f.Behind) > 0 || pair.Caller() == shard.Any || r.roleOf(pair.Caller()) != hop.Gateway) || !f.Front && f.Outage == "" {
-			continue
-		}
-		if judged := f.AsJudged(); len(waysOf(edges, pair)) == 0 && f.ByRequests {
-			c.requests = hop.Count{Flows: judged.Failed, Failed: judged.Failed}
-		} else if !f.Uncertain && (f.Front && !f.ByRequests && !slices.ContainsFunc(waysOf(edges, pair), func(e shard.Edge) bool { return e.Failed > 0 }) || !f.Relay && len(waysOf(edges, pair)) == 0) {
-			c.flows, c.failed = f.Failed, f.Failed
-		}
-		if !f.Relay || f.Front {
-			add(f.Caller, f.service(), c, []string{f.Callee})
+		for _, service := range r.servicesOf(f) {
+			for _, caller := range f.Behind {
+				add(caller, service, c, f.Callee)
+			}
+			own, pair := c, r.pairOf(f.Caller, service)
+			switch {
+			case f.Relay && (len(f.Behind) > 0 || !f.Front || pair.Caller() == shard.Any || r.roleOf(pair.Caller()) != hop.Gateway), !f.Front && f.Outage == "":
+				continue
+			case f.short > 0:
+				own.flows, own.failed = f.short, f.short
+			case !isShown(pair):
+				own.flows, own.failed, own.requests = f.Failed, f.Failed, hop.Count{Flows: f.Errors, Failed: f.Errors}
+			}
+			add(f.Caller, service, own, f.Callee)
 		}
 	}
 	for _, u := range r.verdicts.unrelayed {
-		add(u.Caller, u.Callee, call{doubt: possible}, nil)
+		add(u.Caller, u.Callee, call{doubt: possible}, u.Behind)
 	}
 	return calls
 }

@@ -111,6 +111,8 @@ func (d *drawing) addUnjudged() {
 			if at, has := rows[key]; has && byRequests {
 				row := &d.verdicts.failing[at]
 				row.Logged, row.RecentRequests, row.RecentErrors, row.ByRequests = f.Logged, f.RecentRequests, f.RecentErrors, f.Errors > row.Failed
+			} else if has && s.Unresolved && d.verdicts.failing[at].Uncertain && d.verdicts.failing[at].Failed == f.Failed {
+				d.verdicts.failing[at].Targets = union([][]string{d.verdicts.failing[at].Targets, f.Targets})
 			} else if !s.Relay || d.question.AsksCaller(s.Pair.Caller()) && (s.target != 0 || d.question.AsksCallee(s.Pair.Callee())) || len(f.Behind) > 0 {
 				rows[key], d.verdicts.failing = len(d.verdicts.failing), append(d.verdicts.failing, f)
 			}
@@ -188,7 +190,7 @@ func (d *drawing) describeSuspect(s *suspect, ends victimEnds) (f failure) {
 	service := f.Callee
 	switch {
 	case s.target != 0:
-		service = d.names.Name(s.target)
+		service, f.short = d.names.Name(s.target), s.Failed
 		f.Front, f.Targets, f.Via = true, []string{service}, d.via(s.ways[0].Via)[:s.ways[0].Via.Len()-1]
 	case !s.byRequests && !s.Confirmed:
 		f.Likely = d.likelyWays(s.ways)
