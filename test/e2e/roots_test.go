@@ -37,8 +37,8 @@ func TestQuestionsThatStartWithNoName(t *testing.T) {
 		in.edges(in.at(900), in.end, func(a api.EdgesAnswer) bool { return a.FinalBefore.Equal(in.at(100)) && a.Failed > 0 })
 	}
 
-	in.want(in.page(300, "failing"), `^! mail-proxy @60 warning 1 60 called by scraper$`, `^! db @50 critical 1 50 called by orders$`, `^! starting @20 warning `,
-		`^ orders @40 critical 2 70 called by cart, web; can't reach db\n cart @30 `)
+	in.want(in.page(300, "failing"), `^! mail-proxy @60 critical 1 60 called by scraper$`, `^! db @50 critical 1 50 called by orders$`, `^! starting @20 warning `,
+		`^ orders @40 critical 2 70 called by cart, web; can't reach db$`, `^ cart @30 `)
 	in.want(in.page(300, "path", "web", "db"), `^web > orders > db \(confirmed\)$`, `^! web > orders 300 30 .* failing now$`, `^! orders > db-proxy > db 300 .* hit behind db-proxy$`)
 	in.want(in.page(300, "callers", "mail"), `^WARNING target_unknown`, `^! scraper mail .* perhaps of another service`)
 	_, scrape := in.call("/metrics/failing", nil)
