@@ -80,12 +80,15 @@ type reading struct {
 	late []hop.ServiceID
 	// beyondFronts has the uncounted calls to fronts, by the services that they were meant for.
 	beyondFronts uncountedCalls
-	// rejected has the rows that failed at fronts, in the same way. Each Via ends with the front, and Unresolved means that the target is in doubt.
+	// rejected has the rows that failed at fronts, in the same way, with their callers' flows that got through to those.
+	// Each Via ends with the front, and Unresolved means that the target is in doubt.
 	rejected []shard.Edge
 	// unseen has the pairs that late or uncounted calls show, beyond fronts or among the relays on its edges' ways.
 	unseen map[shard.Pair]bool
 	// carrying has, in order, the relays on its edges that it does not pick.
 	carrying []shard.Edge
+	// short has, in the same way, the edges of its victims that end where they were rejected.
+	short []shard.Edge
 	// untold sums the links of the whole graph that are not among its edges and relays.
 	untold hop.Count
 	// verdicts are empty until findVerdicts.
