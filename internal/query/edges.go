@@ -143,7 +143,7 @@ func (r *reading) listEdges(edges []shard.Edge, end *ending, limit int) []api.Ed
 			Confirmed: e.Confirmed, ParkedFlows: e.Parked, LastKnown: isLastKnown(e), Likely: r.likelyEdge(e), Unresolved: e.Unresolved,
 			FirstSeen: e.First.Start().UTC(), LastSeen: e.Last.End().UTC(), Latest: end.ofEdge(e), Regions: r.merged.regionsOfEdge(e),
 		}
-		r.markUnrelayed(&list[i])
+		r.markUnrelayed(&list[i], e)
 		r.describeRequests(&list[i], e)
 	}
 	return list

@@ -32,12 +32,8 @@ type failure struct {
 	// short counts its failures in the range that are on no edge to its service. MeantFor has any services beyond that which they were for.
 	short    int64
 	meantFor []hop.ServiceID
-}
-
-// An unrelayed is a row, and the middleboxes of its path.
-type unrelayed struct {
-	api.Unrelayed
-	via []string
+	// hit has the answer's edges that are behind it.
+	hit []shard.Edge
 }
 
 // findVerdicts gives a reading its verdicts, once it has read the fronts and the relays on the way of its sorted edges. Stopped is from findStops.
@@ -127,14 +123,12 @@ func (r *reading) drawVerdicts(edges, relays []shard.Edge, stopped []*stops) {
 			}
 		}
 	}
-	for _, in := range incidentsOf(r.outages) {
+	incidents := incidentsOf(r.outages)
+	d.addUnrelayed(incidents)
+	for _, in := range incidents {
 		byRegion := map[string][]*outage.Ranked{}
 		for _, o := range in.records {
-			switch o.Kind {
-			case outage.Unrelayed:
-				d.addUnrelayed(o, in.id())
-			case outage.Slow:
-			default:
+			if o.Kind != outage.Unrelayed && o.Kind != outage.Slow {
 				byRegion[o.Region] = append(byRegion[o.Region], o)
 			}
 		}
@@ -199,7 +193,33 @@ func (d *drawing) picks(o *outage.Ranked, v *outage.Victim) bool {
 		return true
 	}
 	pair, front := d.pairOf(v.Caller, o.Service), d.pairOf(v.Caller, v.RejectedAt)
-	return d.wentThrough[pair] || o.Role != hop.Plain && d.rejectedAt[front] || slices.ContainsFunc(slices.Concat(d.through[0][pair], d.through[1][pair]), func(e shard.Edge) bool { return v.Behind || e.Failed > 0 })
+	return d.wentThrough[pair] || o.Role != hop.Plain && d.rejectedAt[front] || v.Behind && len(d.edgesOf(o, v)) > 0 ||
+		slices.ContainsFunc(slices.Concat(d.through[0][pair], d.through[1][pair]), func(e shard.Edge) bool { return e.Failed > 0 })
+}
+
+// edgesOf returns the reading's edges that take a victim's path to its service or through it, or that end at a front or a middlebox on that path.
+func (d *drawing) edgesOf(o *outage.Ranked, v *outage.Victim) []shard.Edge {
+	path := append(viaOf(v), o.Service)
+	entry := d.pairOf(v.Caller, path[0])
+	return slices.DeleteFunc(slices.Concat(waysOf(d.edges, entry), d.through[0][entry]), func(e shard.Edge) bool {
+		stops := append(d.via(e.Via), d.names.Name(e.Pair.Callee()))
+		if n := len(stops) - 1; n == len(path)-1 && d.merged == nil && slices.ContainsFunc(
+			d.table.Backends(e.Pair.Callee(), d.question.From.Start(), d.question.To.Start()), func(s hop.ServiceID) bool { return d.names.Name(s) == o.Service }) {
+			stops[n] = o.Service
+		}
+		n := min(len(stops), len(path))
+		return !slices.Equal(stops[:n], path[:n]) || n < len(path) && (o.Kind != outage.Unrelayed || !d.table.HasBeenProxy(e.Pair.Callee()))
+	})
+}
+
+// behindOf returns the victims of a record that are behind one of its relays.
+func behindOf(o *outage.Ranked, relay *outage.Victim) (behind []*outage.Victim) {
+	for i := 0; relay.Relay && !relay.Behind && i < len(o.Victims); i++ {
+		if v := &o.Victims[i]; v.Behind && overlaps(v.Since, v.Until, relay.Since, relay.Until) && strings.HasSuffix("\n"+v.Via, "\n"+relay.Caller) {
+			behind = append(behind, v)
+		}
+	}
+	return behind
 }
 
 // addVictims adds the rows of some records of one incident, which are about one region's callees.
@@ -209,30 +229,28 @@ func (d *drawing) addVictims(records []*outage.Ranked, id string) {
 			continue
 		}
 		o := records[max(0, slices.IndexFunc(records, func(o *outage.Ranked) bool { return laterEnd(v.Until, o.Until) == o.Until }))]
-		behind, calls := d.behind(records, &v.Victim)
+		behind, hit, calls := d.behind(records, &v.Victim)
 		if len(behind) == 0 && (!d.asksCaller(&v.Victim) || !d.picks(o, &v.Victim) || v.requests.Bad == 0 && d.isToldBeyond(&o.Record, &v.Victim)) {
 			continue
 		}
 		d.told.add(&d.plan, o.Service, &v.Victim)
 		row := d.describeVictim(&o.Record, &v)
-		row.Outage, row.Behind = id, behind
+		row.Outage, row.Behind, row.hit = id, behind, hit
 		row.Spared = row.Ongoing && calls > 0 && v.Since < d.question.Recent && v.Calls-v.Bad >= calls
 		d.verdicts.failing = append(d.verdicts.failing, row)
 	}
 }
 
-// behind returns the callers that a relay has hit and that the question picks, busiest first, and the calls of all that it has hit.
-func (d *drawing) behind(records []*outage.Ranked, relay *outage.Victim) (names []string, total int64) {
+// behind returns the callers that a relay has hit and that the question picks, busiest first, their edges, and the calls of all that it has hit.
+func (d *drawing) behind(records []*outage.Ranked, relay *outage.Victim) (names []string, hit []shard.Edge, total int64) {
 	if !relay.Relay {
-		return nil, 0
+		return nil, nil, 0
 	}
 	calls, all := map[string]int64{}, d.asksCaller(relay) && d.picks(records[0], relay)
 	for _, o := range records {
-		for i := range o.Victims {
-			if v := &o.Victims[i]; v.Behind && overlaps(v.Since, v.Until, relay.Since, relay.Until) && slices.Contains(viaOf(v), relay.Caller) {
-				if total += v.Calls; all || d.asksCaller(v) && d.picks(o, v) {
-					calls[v.Caller] += v.Calls
-				}
+		for _, v := range behindOf(o, relay) {
+			if total += v.Calls; all || d.asksCaller(v) && d.picks(o, v) {
+				calls[v.Caller], hit = calls[v.Caller]+v.Calls, append(hit, d.edgesOf(o, v)...)
 			}
 		}
 	}
@@ -243,10 +261,11 @@ func (d *drawing) behind(records []*outage.Ranked, relay *outage.Victim) (names 
 		if e := &c.edge; c.relay == (placedPair{pair, relay.Region}) && (c.far || records[0].Region != relay.Region) &&
 			(e.Confirmed || e.LastKnown) && overlaps(relay.Since, relay.Until, e.First, e.Last+1) {
 			calls[d.names.Name(e.Pair.Caller())] += e.Flows
+			hit = append(hit, *e)
 			total = math.MaxInt64 / 2 // Nothing counts them in the outage's own time.
 		}
 	}
-	return busiestNames(calls), total
+	return busiestNames(calls), hit, total
 }
 
 func busiestNames(calls map[string]int64) []string {
@@ -353,79 +372,29 @@ func (r *reading) mayBeEarlier(since hop.Window, coarse bool) bool {
 	return coarse || (r.merged == nil || since > r.question.From) && len(r.watched((since-1).Start(), since.Start())) == 0
 }
 
-// addUnrelayed adds the callers that a stopped relay hits as the range ends, and warns of it even if it is over.
-func (d *drawing) addUnrelayed(o *outage.Ranked, id string) {
-	for i := range o.Victims {
-		relay := &o.Victims[i]
-		if relay.Behind || !overlaps(relay.Since, relay.Until, d.question.From, d.question.To) {
-			continue
-		}
-		all := d.asksCaller(relay) && d.picks(o, relay)
-		bears := all
-		for n := range o.Victims {
-			v := &o.Victims[n]
-			if !v.Behind || !slices.Contains(viaOf(v), relay.Caller) || !overlaps(v.Since, v.Until, relay.Since, relay.Until) || !all && (!d.asksCaller(v) || !d.picks(o, v)) {
-				continue
-			}
-			if bears = true; o.Excuse == outage.NoExcuse && d.goesOnAtEnd(v.Until, o.Ending) {
-				row := api.Unrelayed{Caller: v.Caller, Callee: o.Service, Behind: relay.Caller, Since: timeOf(v.Since), Outage: id}
-				d.verdicts.unrelayed = append(d.verdicts.unrelayed, unrelayed{row, viaOf(v)})
-			}
-		}
-		if bears {
-			d.warnOfStop(&o.Record, relay)
-		}
-	}
-}
-
-var excusesInWords = [...]string{
-	outage.NoExcuse:     "The service may have lost its addresses, or the middlebox stopped trying. Those callers are hit.",
-	outage.CallerLeft:   "Some of its callers stopped at the same time, so the calls that went on may be only health checks.",
-	outage.ProbeStopped: "The middlebox's probe stopped, so its relays may only be unseen.",
-	outage.SkipsWindows: "The relay had paused before, as a pool of connections does.",
-}
-
-func (d *drawing) warnOfStop(o *outage.Record, relay *outage.Victim) {
-	w, since := &d.verdicts.warnings, stamp(relay.Since.Start())
-	if relay.Until == 0 {
-		w.add(api.WarnNotRelayed, "Calls for %q still go into %s, but none has been seen to get through since %s. %s", o.Service, relay.Caller, since, excusesInWords[o.Excuse])
-	} else {
-		w.add(api.WarnNotRelayed, "Calls for %q went into %s, but none was seen to get through from %s to %s. %s", o.Service, relay.Caller, since, stamp(relay.Until.Start()), excusesInWords[o.Excuse])
-	}
-}
-
-// warnOfMiddlebox warns of the outage of one that leads to the callees. Nothing shows what the calls that failed there were for.
+// warnOfMiddlebox warns of the outage of one that leads to the callees, if nothing shows what the calls that failed there were for.
 func (d *drawing) warnOfMiddlebox(in *incident, stopped []*stops) {
 	id, known := d.idOf(in.service())
-	if !known || d.question.AsksCallee(id) || familyOf(in.records[0]) != 'f' {
+	if !known || d.question.AsksCallee(id) {
 		return
 	}
-	relays := slices.ContainsFunc(stopped, func(s *stops) bool { return s.at == id })
+	at := slices.IndexFunc(stopped, func(s *stops) bool { return s.at == id })
+	mayBeMeant := func(o *outage.Ranked, v *outage.Victim) bool {
+		pair := d.pairOf(v.Caller, o.Service)
+		if at < 0 || o.Kind == outage.Errors { // A middlebox returns its backends' errors.
+			return at >= 0 || d.wentThrough[pair]
+		}
+		_, unresolved := slices.BinarySearch(stopped[at].callers.ids, pair.Caller())
+		return unresolved || d.wentThrough[pair]
+	}
 	if in.has(func(o *outage.Ranked) bool {
-		return o.Kind != outage.Unrelayed && slices.ContainsFunc(o.Victims, func(v outage.Victim) bool {
-			return d.asksCaller(&v) && !d.isToldBeyond(&o.Record, &v) && (relays || d.wentThrough[d.pairOf(v.Caller, o.Service)])
+		return o.Kind != outage.Unrelayed && o.Kind != outage.ClosedPort && slices.ContainsFunc(o.Victims, func(v outage.Victim) bool {
+			return (d.asksCaller(&v) || v.Relay && o.Kind == outage.Errors) && !d.isToldBeyond(&o.Record, &v) && mayBeMeant(o, &v)
 		})
 	}) {
 		d.verdicts.warnings.add(api.WarnTargetUnknown, "Calls have failed at %s since %s. It has relayed to this service, so they may have been meant for it. Ask about %[1]s.",
 			in.service(), stamp(in.since.Start()))
 	}
-}
-
-// markUnrelayed marks an edge whose calls get no further than one of its middleboxes, or than its end.
-func (r *reading) markUnrelayed(edge *api.Edge) {
-	for i := range r.verdicts.unrelayed {
-		if u := &r.verdicts.unrelayed[i]; u.Caller == edge.Caller && u.strands(append(slices.Clip(edge.Via), edge.Callee)) {
-			edge.UnrelayedSince, edge.UnrelayedBy = u.Since, u.Behind
-			return
-		}
-	}
-}
-
-// strands reports whether an edge with some stops goes the row's way for as far as both are known.
-func (u *unrelayed) strands(stops []string) bool {
-	own := append(slices.Clip(u.via), u.Callee)
-	n := min(len(own), len(stops))
-	return slices.Equal(own[:n], stops[:n])
 }
 
 // tier orders failures for the limit. A failing caller's ghosts fail too, and must not push off a victim.

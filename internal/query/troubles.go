@@ -52,14 +52,22 @@ func (r *reading) troubles(edges []shard.Edge) map[shard.Pair]*trouble {
 		}
 		all[pair] = worse(all[pair], t)
 		for _, e := range through()[pair] {
-			if t.kind == api.CallHit && e.Via.Contains(t.behind) || t.kind == api.CallFailing && e.Recent.Failed > 0 {
+			if t.kind == api.CallFailing && e.Recent.Failed > 0 {
 				all[e.Pair] = worse(all[e.Pair], t)
 			}
 		}
 	}
-	hitBehind := func(middlebox string) *trouble {
-		id, _ := r.idOf(middlebox)
-		return &trouble{kind: api.CallHit, behind: id}
+	hit := func(middlebox string, callers, services []string, edges []shard.Edge) {
+		t := &trouble{kind: api.CallHit}
+		t.behind, _ = r.idOf(middlebox)
+		for _, service := range services {
+			for _, caller := range callers {
+				mark(t, caller, service)
+			}
+		}
+		for i := range edges {
+			all[edges[i].Pair] = worse(all[edges[i].Pair], t)
+		}
 	}
 	for i := range r.verdicts.failing {
 		f := &r.verdicts.failing[i]
@@ -73,13 +81,13 @@ func (r *reading) troubles(edges []shard.Edge) map[shard.Pair]*trouble {
 		}
 		for _, service := range r.servicesOf(f) {
 			mark(own, f.Caller, service)
-			for n, hit := 0, hitBehind(f.Caller); n < len(f.Behind) && !f.Spared; n++ {
-				mark(hit, f.Behind[n], service)
-			}
+		}
+		if !f.Spared {
+			hit(f.Caller, f.Behind, r.servicesOf(f), f.hit)
 		}
 	}
 	for _, u := range r.verdicts.unrelayed {
-		mark(hitBehind(u.Behind), u.Caller, u.Callee)
+		hit(u.Behind, []string{u.Caller}, []string{u.Callee}, u.edges)
 	}
 	return all
 }

@@ -1,0 +1,115 @@
+package query
+
+import (
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/outage"
+)
+
+// This file lays out the records of stopped relays. Invariant: a call is stranded behind the first middlebox that has stopped.
+
+// An unrelayed is a row, the middleboxes of its path, and the answer's edges that it is about.
+type unrelayed struct {
+	api.Unrelayed
+	via   []string
+	edges []shard.Edge
+}
+
+// A stop is a caller that is behind a stopped relay.
+type stop struct {
+	*outage.Victim
+	of    *outage.Ranked
+	relay *outage.Victim
+	id    string
+}
+
+// follows reports whether an earlier stop is on the way of this one's calls, at the same time.
+func (s *stop) follows(earlier *stop) bool {
+	return overlaps(s.Since, s.Until, earlier.Since, earlier.Until) && strings.HasPrefix(s.Via+"\n", earlier.Via+"\n"+earlier.of.Service+"\n")
+}
+
+// addUnrelayed adds the callers that stopped relays hit as the range ends, and warns of those relays even if they are back.
+func (d *drawing) addUnrelayed(all []*incident) {
+	byCaller := map[string][]stop{}
+	for _, in := range all {
+		for _, o := range in.records {
+			for i := 0; o.Kind == outage.Unrelayed && i < len(o.Victims); i++ {
+				for _, v := range behindOf(o, &o.Victims[i]) {
+					byCaller[v.Caller] = append(byCaller[v.Caller], stop{v, o, &o.Victims[i], in.id()})
+				}
+			}
+		}
+	}
+	for _, caller := range slices.Sorted(maps.Keys(byCaller)) {
+		stops := byCaller[caller]
+		for _, last := range stops {
+			if slices.ContainsFunc(stops, func(s stop) bool { return s.follows(&last) }) {
+				continue
+			}
+			first := last
+			for _, s := range stops {
+				if first.follows(&s) {
+					first = s
+				}
+			}
+			if (d.asksCaller(last.Victim) || d.asksCaller(first.relay)) && d.picks(last.of, last.Victim) {
+				d.addStop(&first, &last)
+			}
+		}
+	}
+}
+
+// addStop adds the rows of calls that were meant to pass the relays of two stops, which may be one.
+func (d *drawing) addStop(first, last *stop) {
+	edges := d.edgesOf(last.of, last.Victim)
+	targets := map[string][]shard.Edge{}
+	for _, e := range edges {
+		target := last.of.Service
+		if last.of.Role != hop.Plain {
+			target = d.names.Name(e.Pair.Callee())
+		}
+		targets[target] = append(targets[target], e)
+	}
+	if len(edges) == 0 {
+		targets[last.of.Service] = nil
+	}
+	for _, target := range slices.Sorted(maps.Keys(targets)) {
+		if d.warnOfStop(target, first); first.of.Excuse == outage.NoExcuse && d.goesOnAtEnd(first.Until, first.of.Ending) {
+			row := api.Unrelayed{Caller: last.Caller, Callee: target, Behind: first.relay.Caller, Since: timeOf(first.Since), Outage: first.id}
+			d.verdicts.unrelayed = append(d.verdicts.unrelayed, unrelayed{row, viaOf(last.Victim), targets[target]})
+		}
+	}
+}
+
+var excusesInWords = [...]string{
+	outage.NoExcuse:     "The service may have lost its addresses, or the middlebox stopped trying. Those callers are hit.",
+	outage.CallerLeft:   "Some of its callers stopped at the same time, so the calls that went on may be only health checks.",
+	outage.ProbeStopped: "The middlebox's probe stopped, so its relays may only be unseen.",
+	outage.SkipsWindows: "The relay had paused before, as a pool of connections does.",
+}
+
+func (d *drawing) warnOfStop(target string, s *stop) {
+	w, since, why := &d.verdicts.warnings, stamp(s.relay.Since.Start()), excusesInWords[s.of.Excuse]
+	if s.relay.Until == 0 {
+		w.add(api.WarnNotRelayed, "Calls for %q still go into %s, but none has been seen to get through since %s. %s", target, s.relay.Caller, since, why)
+	} else {
+		w.add(api.WarnNotRelayed, "Calls for %q went into %s, but none was seen to get through from %s to %s. %s", target, s.relay.Caller, since, stamp(s.relay.Until.Start()), why)
+	}
+}
+
+// markUnrelayed marks an edge whose calls get no further than one of its middleboxes, or than its end.
+func (r *reading) markUnrelayed(row *api.Edge, e *shard.Edge) {
+	all := r.verdicts.unrelayed
+	for i := sort.Search(len(all), func(i int) bool { return all[i].Caller >= row.Caller }); i < len(all) && all[i].Caller == row.Caller; i++ {
+		if slices.ContainsFunc(all[i].edges, func(own shard.Edge) bool { return own.Way() == e.Way() }) {
+			row.UnrelayedSince, row.UnrelayedBy = all[i].Since, all[i].Behind
+			return
+		}
+	}
+}
