@@ -53,10 +53,18 @@ and on a quieter machine, it was 3.4 s, with a peak of 662 MiB. On 600 MiB, a li
 
 So some input waits that 0.5.1 held for as long as nothing ended it. A claim is counted three times, since a listing that leaves it out adds two records.
 
+## After a restore, and names
+
+A listing that left out 740,000 `until_released` leases killed all three nodes (berths-7). Each got a release, which was weighed, and a claim for its unknown end, which was not.
+Both were first gathered in lists of whole records. Those claims are now streamed from a list of 4-byte refs, and weighed. The script then passed, in one run.
+The price is that a plain lease needs as much room as an `until_released` one, and both a little more than before.
+
+Services' names stay for the retention, and 3.1 million of them killed a node (names-1). They now count in the lasting share of the source that brought them.
+One limit on all names was tried first. It let a flood shut out every other source's new services for the whole retention.
+
 ## Left
 
 - The entry takes time in proportion to the table, in which no lease is taken.
 - A table that an earlier release filled far beyond the limit may still need more memory to be ended.
-- No room is kept for ending a route's claim that already has an end. The lists that a listing or a restore keeps are not weighed, nor are service names.
-  No restore was run on small nodes.
+- No room is kept for ending a route's claim that already has an end. The lists that a listing or a restore keeps are not weighed.
 - A node with less memory than the one that takes a request is not protected.

@@ -18,7 +18,7 @@ const (
 	// fullShare bounds the table's Need, for every source. A cut takes up to 2/5 more. The last awaitedShare is for
 	// the sources that settling waits for.
 	fullShare, awaitedShare = 70, 10
-	// A source's lasting records may take lastingRatio times what is left of fullShare, so that none shuts out the next.
+	// A source's lasting records and names may take lastingRatio times what is left of fullShare, so that none shuts out the next.
 	lastingRatio = 3
 	// Routes that are only said again are thinned once they have grown by restatedShare.
 	restatedShare = 4
@@ -68,13 +68,17 @@ func (c *core) checkCapacity(r *leaseRequest, memory int64) *result {
 		return nil
 	}
 	news := c.table.Weigh(&r.Batch, c.FixedBefore)
-	if news.All == 0 {
+	if news.All == 0 && (news.Names == 0 || !bounded) {
 		return nil
 	}
 	all := held.All + news.All
 	// A request leaves as much room as it takes, so that a flood does not shut out the sources that send little.
 	left := fullShare*percent - held.Need - news.Need
-	full := bounded && (news.Need > max(left, 0) || news.Lasting > 0 && c.table.LastingOf(r.Source)+news.Lasting > lastingRatio*left)
+	lasting := c.table.LastingOf(r.Source) + news.Lasting + news.Names
+	if i, known := c.findSource(r.Source); known {
+		lasting += min(c.Sources[i].Names, held.Names)
+	}
+	full := bounded && (news.Need > max(left, 0) || news.Lasting+news.Names > 0 && lasting > lastingRatio*left)
 	crowded := all > commonShare*percent || bounded && news.Need > 0 && left < awaitedShare*percent
 	p.Archive, p.Thin = p.Archive || crowded || full, p.Thin || crowded && restated > 0 || full
 	if full {
@@ -94,8 +98,8 @@ func (c *core) checkCapacity(r *leaseRequest, memory int64) *result {
 
 // refuseUnfit refuses a request for fullShare. Its source's progress is still inferred up to its events, since only settling makes room.
 func (c *core) refuseUnfit(r *leaseRequest, memory int64) *result {
-	why := fmt.Sprintf("the leases and routes that hold or have yet to settle fill a node with %d MiB for data; "+
-		"if this lasts, give the nodes more memory, or retire a source", memory>>20)
+	why := fmt.Sprintf("the leases and routes that hold or have yet to settle, and the names of services, fill a node with %d MiB for data; "+
+		"if this lasts, give the nodes more memory, retire a source, or lower retention", memory>>20)
 	waiting, u := slices.Clone(c.Pressure.Unfit), unfit{Source: r.Source, Oldest: r.oldest(), Since: c.Uptime}
 	i := slices.IndexFunc(waiting, u.isFor)
 	if i < 0 && len(waiting) == maxUnfit {

@@ -20,6 +20,9 @@ var floods = map[string]func(i int, at time.Time) api.Event{
 	"addresses": func(i int, at time.Time) api.Event {
 		return api.Event{Kind: api.Acquire, Time: at, Address: netip.AddrFrom4([4]byte{10, 1, byte(i >> 8), byte(i)}), Workload: "w", Service: "jobs"}
 	},
+	"names": func(i int, at time.Time) api.Event {
+		return api.Event{Kind: api.Acquire, Time: at, Address: netip.AddrFrom4([4]byte{10, 1, 0, byte(i)}), Workload: "w", Service: fmt.Sprintf("job-%0200d", i)}
+	},
 	"restated routes": func(i int, at time.Time) api.Event {
 		return api.Event{Kind: api.Route, Time: at, Service: "gateway", Port: uint16(i%50 + 1), Backend: "cart"}
 	},
@@ -68,6 +71,9 @@ func TestAFloodIsRefusedOnlyAheadOfSettlingOrWhenFullAndStopsNoOtherSource(t *te
 			}
 			if s.SettledBefore < sec(s.now-20) {
 				t.Errorf("settling stands at %v", s.SettledBefore.UTC())
+			}
+			if bytes := 200 * s.table.NameCount(); bytes > smallMemory/3 {
+				t.Errorf("names of %d bytes have been taken", bytes)
 			}
 			if drains := kind == "handovers" || kind == "restated routes"; drains && taken.CompleteBefore.Before(at(s.now-2)) {
 				t.Errorf("nothing has been taken since %v", taken.CompleteBefore)

@@ -295,3 +295,14 @@ func TestAFloodThatCanDrainNeverHangs(t *testing.T) {
 		})
 	}
 }
+
+func TestAListingThatLeavesOutAFullTableTakesNoMoreThanItsNeed(t *testing.T) {
+	f := newFlooder(t, 0)
+	f.open("a")
+	f.fillUp()
+	need, restored := f.table.Weight().Need, f.restoreAt(unset, f.now+10)
+	restored.list("flood")
+	if w := restored.table.Weight(); w.All > need || w.All < need*3/4 {
+		t.Errorf("a table that needed %d bytes has %d", need, w.All)
+	}
+}

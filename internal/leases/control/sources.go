@@ -63,6 +63,8 @@ type leaseSource struct {
 	// Gaps have the open times in which it may have had tenants that it did not report. Snapshots share the slice.
 	Gaps []gap `cbor:",omitempty"`
 	guessedGaps
+	// Names is the weight of the services' names that it has brought. Any that have been freed may be its own, so it is at most that of all.
+	Names int64 `cbor:",omitempty"`
 	// Strayed says that it is stale, and has been sending to another cluster.
 	Strayed bool `cbor:",omitempty"`
 	// LeftOut has the leases that its last listing left out, and that hold on another source's word.
@@ -275,6 +277,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	}
 	listing, before := c.firstHand(r), c.table.Extent()
 	r.Batch.Stated = c.statement(r, newest)
+	names := c.table.Weight().Names
 	outcome, refusal := c.table.Apply(c.Position, r.Batch, c.FixedBefore)
 	if refusal != nil {
 		return &result{Refusal: refusal}
@@ -287,6 +290,9 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 
 	_, known := c.findSource(r.Source)
 	s := c.source(r.Source)
+	if !c.beforeScopes() {
+		s.Names = min(s.Names, names) + c.table.Weight().Names - names
+	}
 	if refusal := s.checkOrder(r, newest, outcome.Added+outcome.Statements); refusal != nil { // Its events were all repeats.
 		return &result{Refusal: refusal}
 	}

@@ -49,7 +49,7 @@ func TestCutsInPiecesKeepEveryTenantAndItsLabels(t *testing.T) {
 	for seed := range uint64(4) {
 		s, rng := newScenario(t), rand.New(rand.NewPCG(seed, 0))
 		claims, cuts := s.sendEndedClaims(rng), 0
-		for s.fixed = sec(25); s.Weight() != (Weight{}) && s.fixed < sec(400); cuts++ {
+		for s.fixed = sec(25); s.Weight().Need != s.Weight().Names && s.fixed < sec(400); cuts++ {
 			if !s.ArchiveSome(s.fixed, s.at, 1+rng.IntN(40_000)).OverLimit {
 				s.fixed += sec(1 + rng.IntN(40))
 			}
@@ -62,7 +62,7 @@ func TestCutsInPiecesKeepEveryTenantAndItsLabels(t *testing.T) {
 				s.chore()
 			}
 		}
-		if w := s.Weight(); w != (Weight{}) || cuts < 10 {
+		if w := s.Weight(); w != (Weight{Names: w.Names, Need: w.Names}) || cuts < 10 {
 			t.Errorf("seed %d: %v is left after %d cuts", seed, w, cuts)
 		}
 	}

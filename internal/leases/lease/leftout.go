@@ -1,12 +1,10 @@
 package lease
 
 import (
-	"iter"
-	"maps"
+	"cmp"
 	"slices"
 	"sort"
 
-	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -40,48 +38,53 @@ func (t *Table) EndLeftOut(at Position, listed, leftOut Listing, source string, 
 	}
 }
 
-// releasedSince yields each address's releases since an extent, with its sorted records.
-func (t *Table) releasedSince(since Extent) iter.Seq2[[]record, []record] {
-	return func(yield func(releases, records []record) bool) {
-		releases := map[address.Address][]record{}
-		for r := range t.recordsSince(since) {
-			if r.is(isRelease) && !r.isRival() {
-				releases[r.addr] = append(releases[r.addr], r)
-			}
+// DoubtLeftOut follows the releases that a listing has made since an extent. Each of those leases may have lasted
+// until now, so its address goes to no range or hidden claim before then, unless a later tenant is known to have come.
+// They may be all the table's leases, so it lists only their refs.
+func (t *Table) DoubtLeftOut(at Position, since Extent, now, fixedBefore hop.Time) {
+	var releases []ref
+	for r := range t.recordsSince(since) {
+		if r.is(isRelease) && !r.isRival() {
+			releases = append(releases, r.ref)
 		}
-		for _, a := range slices.SortedFunc(maps.Keys(releases), address.Address.Compare) {
-			records := t.store.appendRecords(nil, a, newest, 0, hop.Forever)
-			if slices.SortFunc(records, record.compare); !yield(releases[a], records) {
+	}
+	byAddress := func(a, b ref) int { return t.store.event(a).addr.Compare(t.store.event(b).addr) }
+	slices.SortFunc(releases, func(a, b ref) int { return cmp.Or(byAddress(a, b), cmp.Compare(a, b)) })
+	t.reviseEach(func(yield func(record) bool) {
+		for start, end := 0, 0; start < len(releases); start = end {
+			for end < len(releases) && byAddress(releases[start], releases[end]) == 0 {
+				end++
+			}
+			if slices.ContainsFunc(t.doubtsOfLeftOut(releases[start:end], since, now), func(r record) bool { return !yield(r) }) {
 				return
 			}
 		}
-	}
+	}, unjudged(at, fixedBefore), new(Outcome))
 }
 
-// DoubtLeftOut follows the releases that a listing has made since an extent. Each of those leases may have lasted
-// until now, so its address goes to no range or hidden claim before then, unless a later tenant is known to have come.
-func (t *Table) DoubtLeftOut(at Position, since Extent, now, fixedBefore hop.Time) {
-	var claims []record
-	for releases, records := range t.releasedSince(since) {
-		turns, acquired := append(appendTurns(nil, records), turn{at: hop.Forever}), map[hop.Time]bool{}
-		for _, r := range records {
-			acquired[r.time] = acquired[r.time] || !r.is(isRelease|isClaim)
-		}
-		former := slices.DeleteFunc(slices.Clone(records), func(r record) bool { return int(r.ref) > since.events })
-		lasts := map[string]hop.Time{}
-		for _, c := range appendTenures(nil, former) {
-			workload := string(former[c.first].workload)
-			lasts[workload] = max(lasts[workload], c.until)
-		}
-		for _, r := range releases {
-			next := sort.Search(len(turns), func(i int) bool { return turns[i].at > r.time })
-			if unknown := newPeriod(r.time, min(now, turns[next].at, lasts[string(r.workload)])); next > 0 && turns[next-1].givesWay(records) && !unknown.isEmpty() {
-				rank := max(r.time-hop.Time(bit(!acquired[r.time])), 1) // It must not yield to the lease that it stands for.
-				claims = append(claims, doubtOf(r.addr, "(left out)", terms{Possible: unknown, Since: rank, Yields: yieldForGood}))
-			}
+// doubtsOfLeftOut returns DoubtLeftOut's claims for the releases of one address.
+func (t *Table) doubtsOfLeftOut(releases []ref, since Extent, now hop.Time) (claims []record) {
+	records := t.store.appendRecords(nil, t.store.event(releases[0]).addr, newest, 0, hop.Forever)
+	slices.SortFunc(records, record.compare)
+	turns, acquired := append(appendTurns(nil, records), turn{at: hop.Forever}), map[hop.Time]bool{}
+	for _, r := range records {
+		acquired[r.time] = acquired[r.time] || !r.is(isRelease|isClaim)
+	}
+	former := slices.DeleteFunc(slices.Clone(records), func(r record) bool { return int(r.ref) > since.events })
+	lasts := map[string]hop.Time{}
+	for _, c := range appendTenures(nil, former) {
+		workload := string(former[c.first].workload)
+		lasts[workload] = max(lasts[workload], c.until)
+	}
+	for _, i := range releases {
+		r := t.store.record(i)
+		next := sort.Search(len(turns), func(i int) bool { return turns[i].at > r.time })
+		if unknown := newPeriod(r.time, min(now, turns[next].at, lasts[string(r.workload)])); next > 0 && turns[next-1].givesWay(records) && !unknown.isEmpty() {
+			rank := max(r.time-hop.Time(bit(!acquired[r.time])), 1) // It must not yield to the lease that it stands for.
+			claims = append(claims, doubtOf(r.addr, "(left out)", terms{Possible: unknown, Since: rank, Yields: yieldForGood}))
 		}
 	}
-	t.addDoubts(at, claims, fixedBefore)
+	return claims
 }
 
 // givesWay reports whether a tenant would have had the address to itself.

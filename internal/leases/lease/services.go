@@ -35,6 +35,13 @@ func (p *NamePage) Name(k int) string {
 // Leased reports whether an acquire has used the page's kth name.
 func (p *NamePage) Leased(k int) bool { return p != nil && p.leased[k] }
 
+func (p *NamePage) size() int {
+	if p == nil {
+		return 0
+	}
+	return len(p.text)
+}
+
 // A naming gives an id a name, or takes it away.
 type naming struct {
 	id     hop.ServiceID
@@ -108,14 +115,17 @@ func (n *epochNames) Leased(id hop.ServiceID) bool {
 }
 
 // change sorts the namings, and replaces each page that they touch once.
-func (n *epochNames) change(all []naming) {
+func (s *services) change(all []naming) {
 	slices.SortFunc(all, func(a, b naming) int { return cmp.Compare(a.id, b.id) })
 	for start, end := 0, 0; start < len(all); start = end {
 		page := all[start].id / PageNames
 		for end < len(all) && all[end].id/PageNames == page {
 			end++
 		}
-		n.pages[page].Store(n.pages[page].Load().with(all[start:end]))
+		old := s.pages[page].Load()
+		next := old.with(all[start:end])
+		s.pages[page].Store(next)
+		s.textBytes += next.size() - old.size()
 	}
 }
 
@@ -127,6 +137,8 @@ type services struct {
 	// match nothing. It has indexed entries.
 	index   []ref
 	indexed int
+	// textBytes is the length of all the names.
+	textBytes int
 	// archived has, for each id, an hour from which no archived acquire of it holds.
 	archived []hour
 	// free has the ids without a name that may get one, falling, and freed those that lost

@@ -13,6 +13,8 @@ const (
 	routeClaimBytes = 450
 	portBytes       = 450
 	statementBytes  = 70
+	doubtBytes      = leaseBytes + 80 // A claim for the unknown end of an acquire.
+	nameBytes       = 60              // With twice the name on top, since questions index it.
 )
 
 // A Weight is a number of bytes in memory. It follows from the log alone.
@@ -20,7 +22,9 @@ type Weight struct {
 	All int64
 	// Lasting is the part that stays for the whole retention: changes and claims of routes, and readiness.
 	Lasting int64
-	// Need is All, with the room that it takes to end every lease and route, and to rebuild the routes. An end lowers it.
+	// Names is what services' names take. They stay for the whole retention too, and are no part of All.
+	Names int64
+	// Need is All and Names, with the room that it takes to end every lease and route, and to rebuild the routes. An end lowers it.
 	Need int64
 }
 
@@ -50,7 +54,7 @@ func (w *weights) charge(source sourceID, bytes, ending int) {
 }
 
 // endingBytes returns the most that ending r's lease adds, or 0 if r is itself an end. A claim gets a revision, and another
-// claim for its unknown end. An acquire gets a release or a rival, and the withdrawal of its promise.
+// claim for its unknown end. An acquire gets a release or a rival, and such a claim or the withdrawal of its promise.
 func (r *record) endingBytes() int {
 	switch {
 	case r.is(isClaim):
@@ -58,7 +62,7 @@ func (r *record) endingBytes() int {
 	case r.is(isRelease | withdrawn):
 		return 0
 	}
-	return (leaseBytes + len(r.workload)) * int(1+bit(r.is(promised)))
+	return leaseBytes + len(r.workload) + max(doubtBytes, (leaseBytes+len(r.workload))*int(bit(r.is(promised))))
 }
 
 // endingAfter returns by how much a new acquire or release changes what ending all leases adds, given its address's last event.
@@ -75,12 +79,15 @@ func routeEndingBytes(c terms) int {
 	return 2 * (routeClaimBytes + len(c.ID)) * int(bit(c.Possible.Until == hop.Forever))
 }
 
+func nameWeight(names, textBytes int) int64 { return int64(names*nameBytes + 2*textBytes) }
+
 // Weight returns the table's. It is for the writer.
 func (t *Table) Weight() Weight {
 	routes, readiness, leases := t.routes.weights, t.readiness.weights, int64(len(t.store.events)*leaseBytes+t.store.textBytes)
+	names := nameWeight(t.NameCount(), t.services.textBytes)
 	return Weight{
-		All: routes.All + readiness.All + leases, Lasting: routes.Lasting + readiness.Lasting,
-		Need: routes.Need + readiness.Need + leases + int64(t.store.endingEvents+t.store.endingClaims),
+		All: routes.All + readiness.All + leases, Lasting: routes.Lasting + readiness.Lasting, Names: names,
+		Need: routes.Need + readiness.Need + leases + names + int64(t.store.endingEvents+t.store.endingClaims),
 	}
 }
 
@@ -97,13 +104,17 @@ func (b *Batch) MostNeed() int64 { return 6 * b.MostWeight() }
 func (b *Batch) MostWeight() int64 {
 	most := (len(b.Events) + len(b.Claims)) * (routeClaimBytes + portBytes)
 	for i := range b.Events {
-		most += len(b.Events[i].Workload) + len(b.Events[i].Labels)
+		most += b.Events[i].textBytes()
 	}
 	for i := range b.Claims {
 		c := &b.Claims[i]
-		most += len(c.Subject.Workload) + len(c.Subject.Labels) + len(c.Terms.ID)
+		most += c.Subject.textBytes() + len(c.Terms.ID)
 	}
 	return int64(most)
+}
+
+func (e *Event) textBytes() int {
+	return len(e.Workload) + len(e.Labels) + len(e.Service) + len(e.Backend)
 }
 
 // Weigh returns about what Apply would add, which is nothing for a batch that it has had. What ends
@@ -112,9 +123,11 @@ func (t *Table) Weigh(b *Batch, fixedBefore hop.Time) Weight {
 	w := weighing{table: t, batch: b, ended: map[routeClaimName]bool{}, spoken: map[speaker]bool{}}
 	for i := range b.Events {
 		w.addEvent(&b.Events[i], fixedBefore)
+		w.addNames(&b.Events[i])
 	}
 	for i := range b.Claims {
 		w.addClaim(&b.Claims[i])
+		w.addNames(&b.Claims[i].Subject)
 	}
 	return w.Weight
 }
@@ -124,6 +137,7 @@ type weighing struct {
 	table  *Table
 	batch  *Batch
 	walk   pass
+	named  namings
 	ended  map[routeClaimName]bool
 	spoken map[speaker]bool
 }
@@ -167,6 +181,15 @@ func (w *weighing) addClaim(c *Claim) {
 		ends := before.Possible.Until == hop.Forever && c.Terms.Possible.Until != hop.Forever && w.isFirstEnd(claim.name())
 		w.addRoute(routeClaimBytes+len(c.Terms.ID), routeEndingBytes(claim.Terms)-routeEndingBytes(before.terms), !ends)
 		w.addPort(claim.Route, claim.Source)
+	}
+}
+
+func (w *weighing) addNames(e *Event) {
+	for _, name := range [...]string{e.Service, e.Backend} {
+		before := w.named.fresh
+		if w.named.add(&w.table.services, name, false); w.named.fresh > before {
+			w.Names, w.Need = w.Names+nameWeight(1, len(name)), w.Need+nameWeight(1, len(name))
+		}
 	}
 }
 
