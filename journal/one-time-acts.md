@@ -32,8 +32,9 @@ With equal clocks that adds nothing, since `Leasemap-Fresh-Ms` runs out sooner. 
 
 The first entry of this release works the roles out again from the records in memory. The result counts from the first window that has not closed, since replicas may have sealed earlier ones.
 
-Reading the archive would be exact, but applying an entry must not wait for files. Trusting memory alone would take the role from a proxy that has no workload just then.
-So an archived role ends only if memory has its service in other roles alone. That also ends the role of a service that truly was a proxy once, until it is leased as one again.
+Applying an entry must not wait for files, and trusting memory alone would take the role from a proxy that has no workload just then.
+Ending an archived role if memory has its service in other roles alone was tried, and ended a true proxy's whose service also had a plain job (roles-1).
+Such a role is now only suspect. The leader reads the archive, as it does for an early release's names, and logs the roles that it has. The rest end from the first window that is open then.
 
 ## Targets that 0.5.0 sealed
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
@@ -31,8 +32,8 @@ type archivist struct {
 	scrubbedAt        time.Duration
 	// repairs counts attempts, so that a file that no replica has blocks no other.
 	repairs int
-	// survey, unless nil, is waiting for the result of the table's Survey.
-	survey func([]byte, error)
+	// survey, unless nil, is waiting for the entry that says what the archive has of an earlier release's names or roles.
+	survey func(entry, error)
 }
 
 func newArchivist(g Group, env platform.Env, table *lease.Table) *archivist {
@@ -66,23 +67,31 @@ func (a *archivist) work() {
 			a.repairs++
 			choices = damaged[a.repairs%len(damaged)]
 		}
-		a.repair(choices, func() { a.run(a.nextScrub(), func(error) { a.readNames(next) }) })
+		a.repair(choices, func() { a.run(a.nextScrub(), func(error) { a.runSurvey(next) }) })
 	})
 }
 
-func (a *archivist) readNames(done func()) {
+func (a *archivist) runSurvey(done func()) {
 	take := a.survey
 	if take == nil {
 		done()
 		return
 	}
 	a.survey = nil
-	read := a.table.Survey()
+	readNames, readRoles := a.table.Survey(), a.table.SurveyRoles()
 	a.disk.Do(func() {
-		found, err := read()
+		var found entry
+		var err error
+		if readRoles != nil {
+			found.Roles = new([]hop.Party)
+			*found.Roles, err = readRoles()
+		} else {
+			found.Names = new([]byte)
+			*found.Names, err = readNames()
+		}
 		a.onLane(func() {
 			if err != nil {
-				a.env.Log().Warn("can't read the lease archive for its names yet, so none is freed", "error", err)
+				a.env.Log().Warn("can't read the lease archive for its names and roles yet, so none is freed or ended", "error", err)
 			}
 			take(found, err)
 			done()

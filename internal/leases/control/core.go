@@ -182,6 +182,8 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 		c.crowd(e.Crowding)
 	case e.Names != nil:
 		err = c.table.TakeSurvey(*e.Names)
+	case e.Roles != nil:
+		c.table.TakeRoles(*e.Roles, c.CloseBefore)
 	case e.Source != nil:
 		answer = c.obeySource(*e.Source, e.Ticket)
 	case e.ExpectedFailure != nil:

@@ -28,6 +28,8 @@ type entry struct {
 	Leases  *leaseRequest  `cbor:"9,keyasint,omitempty"`
 	// Names is the result of a lease.Table's Survey.
 	Names *[]byte `cbor:"10,keyasint,omitempty"`
+	// Roles is that of its SurveyRoles.
+	Roles *[]hop.Party `cbor:"13,keyasint,omitempty"`
 	// Look asks for the ticket of an order about the source that it names, if any.
 	Look *string `cbor:"11,keyasint,omitempty"`
 	// Ticket goes with Source, Setting or ExpectedFailure.

@@ -100,18 +100,18 @@ func (s *state) oldestPosition() lease.Position {
 	return min(s.Position, s.Fleet.OldestPosition)
 }
 
-// surveyNames has the archive read for the names that an earlier release used, if that is
+// surveyNames has the archive read for the names and roles that an earlier release used, if that is
 // needed and not under way. After a failure it is called again with the next tick.
 func (l *leader) surveyNames() {
-	if l.surveyingNames || !l.m.core.table.NeedsSurvey() {
+	if l.surveyingNames || !l.m.core.table.NeedsSurvey() && l.m.core.table.SurveyRoles() == nil {
 		return
 	}
 	l.surveyingNames = true
-	l.m.archivist.survey = func(found []byte, err error) {
+	l.m.archivist.survey = func(found entry, err error) {
 		if err != nil || l.m.leader != l {
 			l.surveyingNames = false
 			return
 		}
-		l.m.group.Propose(entry{Names: &found}.encode(), func([]byte, error) { l.surveyingNames = false })
+		l.m.group.Propose(found.encode(), func([]byte, error) { l.surveyingNames = false })
 	}
 }

@@ -80,6 +80,7 @@ func (t *Table) Reclaim(expired hop.Time) bool {
 	maps.DeleteFunc(next.middleboxes, func(id hop.ServiceID, _ roleTimes) bool { return !services[id] })
 	next.rebuilt = next.rebuilt.clone()
 	maps.DeleteFunc(next.rebuilt.Since, func(p hop.Party, _ hop.Time) bool { return !services[p.Service()] })
+	maps.DeleteFunc(next.rebuilt.Suspects, func(p hop.Party, _ hop.Time) bool { return !services[p.Service()] })
 	began := next.services.epoch != t.services.epoch
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -13,6 +13,9 @@ import (
 
 // noteRole records that a party holds an address from a time on.
 func (t *Table) noteRole(p hop.Party, from hop.Time) {
+	if since, suspect := t.rebuilt.Suspects[p]; suspect {
+		t.rebuilt.Suspects[p] = min(since, from)
+	}
 	if p.Middlebox() && from < t.roleSince(p) {
 		t.setRole(p, from)
 	}
@@ -104,9 +107,13 @@ func (t *Table) rolesInMemory(parties map[hop.Party]bool) map[hop.Party]hop.Time
 type rebuiltRoles struct {
 	From  hop.Time
 	Since map[hop.Party]hop.Time
+	// Suspects has the times that will go into Since, unless the archive has earlier ones.
+	Suspects map[hop.Party]hop.Time `cbor:",omitempty"`
 }
 
-func (r rebuiltRoles) clone() rebuiltRoles { return rebuiltRoles{r.From, maps.Clone(r.Since)} }
+func (r rebuiltRoles) clone() rebuiltRoles {
+	return rebuiltRoles{r.From, maps.Clone(r.Since), maps.Clone(r.Suspects)}
+}
 
 // in returns the time from which a party has its role, as that counts for a window.
 func (r rebuiltRoles) in(w hop.Window, p hop.Party, otherwise hop.Time) hop.Time {
@@ -117,7 +124,7 @@ func (r rebuiltRoles) in(w hop.Window, p hop.Party, otherwise hop.Time) hop.Time
 }
 
 // RebuildRoles works the roles out again for the windows from a time on, since release 0.5.0 kept those of claims that were
-// replaced in time. It reads no archive. So a role from before the horizon stands, unless memory has its service only in other roles.
+// replaced in time. A role from before the horizon is suspect if memory has its service only in other roles. All then wait for TakeRoles.
 func (t *Table) RebuildRoles(from hop.Time) {
 	parties, held := map[hop.Party]bool{}, map[hop.ServiceID]bool{}
 	for i := range t.store.events {
@@ -132,16 +139,50 @@ func (t *Table) RebuildRoles(from hop.Time) {
 			parties[p] = held[s] || t.roleSince(p) >= t.horizon
 		}
 	}
-	rebuilt := rebuiltRoles{from, map[hop.Party]hop.Time{}}
+	suspects, archived := map[hop.Party]hop.Time{}, false
 	for p, since := range t.rolesInMemory(parties) {
 		if was := t.roleSince(p); parties[p] && since > max(was, from) && (was >= t.horizon || since == hop.Forever) {
-			rebuilt.Since[p] = since
+			suspects[p], archived = since, archived || was < t.horizon
 		}
 	}
-	if len(rebuilt.Since) > 0 {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.rebuilt = rebuilt
+	t.mu.Lock()
+	t.rebuilt.Suspects = suspects
+	t.mu.Unlock()
+	if !archived {
+		t.TakeRoles(nil, from)
+	}
+}
+
+// SurveyRoles is Survey for TakeRoles. It returns nil if no role waits for that.
+func (t *Table) SurveyRoles() func() ([]hop.Party, error) {
+	if len(t.rebuilt.Suspects) == 0 {
+		return nil
+	}
+	segments := t.segments
+	return func() ([]hop.Party, error) {
+		roles := archivedRoles{}
+		for _, s := range segments {
+			for r, err := range t.records(s, nil) {
+				if err != nil {
+					return nil, err
+				}
+				roles.note(&r)
+			}
+		}
+		return append([]hop.Party{}, slices.Sorted(maps.Keys(roles))...), nil // An entry with a nil list would be empty.
+	}
+}
+
+// TakeRoles ends the suspect roles that the archive does not bear out, for the windows from a time on. Only the first counts.
+func (t *Table) TakeRoles(archived []hop.Party, from hop.Time) {
+	suspects := maps.Clone(t.rebuilt.Suspects)
+	maps.DeleteFunc(suspects, func(p hop.Party, since hop.Time) bool {
+		return slices.Contains(archived, p) || since <= max(t.roleSince(p), from)
+	})
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.rebuilt.Suspects = nil; len(suspects) > 0 {
+		t.rebuilt = rebuiltRoles{From: from, Since: suspects}
 		t.routes.invalidate(0)
 	}
 }

@@ -9,6 +9,17 @@ import (
 )
 
 // The truth is a table that never had the false role. Windows before the upgrade keep it, since they may be sealed.
+func (s *scenario) rebuildRoles(from int) {
+	s.RebuildRoles(sec(from))
+	if s.SurveyRoles() != nil {
+		archived, err := s.SurveyRoles()()
+		if err != nil {
+			s.Fatal(err)
+		}
+		s.TakeRoles(archived, sec(from))
+	}
+}
+
 func TestAnUpgradeEndsARoleThatOutlivedItsClaim(t *testing.T) {
 	for seed := range uint64(100) {
 		r := rand.New(rand.NewPCG(seed, 0))
@@ -30,7 +41,7 @@ func TestAnUpgradeEndsARoleThatOutlivedItsClaim(t *testing.T) {
 			both(func(s *scenario) { s.archive(90) })
 		}
 		kept.Routes(sec(150).Window()) // This fills the cache.
-		both(func(s *scenario) { s.RebuildRoles(sec(100)) })
+		both(func(s *scenario) { s.rebuildRoles(100) })
 		if later == 1 {
 			lease(100 + r.IntN(100))
 		}
@@ -53,9 +64,9 @@ func TestAnUpgradeKeepsTheRoleOfAMiddleboxWhoseLeasesAreArchived(t *testing.T) {
 	s := newScenario(t)
 	e := acquired(10, pod, "edge-1")
 	e.Role = api.RoleProxy
-	s.send(e, released(20, pod, "edge-1"))
+	s.send(e, released(20, pod, "edge-1"), acquired(10, "10.9.9.9", "edge-job"))
 	s.archive(90)
-	s.RebuildRoles(sec(100))
+	s.rebuildRoles(100)
 	if edge, _ := s.Service("edge"); s.Routes(sec(150).Window()).Role(edge) != hop.Proxy {
 		t.Error("it is no longer a proxy")
 	}
