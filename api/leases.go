@@ -210,6 +210,9 @@ type LeaseResponse struct {
 	// MustList says that settling waits for that listing. The source's events are taken
 	// meanwhile, but not its progress or its end.
 	MustList bool `json:"must_list,omitempty"`
+	// SendAgain says that the request has acquires or routes from before a restore, and can't be told from a delayed one.
+	// They may not count until they are sent again with ClusterID.
+	SendAgain bool `json:"send_again,omitempty"`
 	// ClusterID differs for each founding and each restore.
 	ClusterID string `json:"cluster_id,omitempty"`
 }

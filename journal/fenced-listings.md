@@ -52,7 +52,10 @@ since, though nothing had been lost: 4 of 30 seeds. A listing that only confirms
 
 ## What the fence does not cover
 
-It stands until the time of the restore is fixed. A request with no `cluster_id` that is delayed for longer, at least 30 s, is an ordinary acquire that is too late. Its sender is told so, but its tenant then holds, which is the known issue fence-1.
+It first stood only until the time of the restore was fixed, so a request with no `cluster_id` that was delayed for over 30 s brought a tenant back (fence-1).
+Now a start from before the restore stays in doubt for good, if its source has listed since. The source is asked to list, or the lease gets a rival if it has stopped, and the answer has `send_again`.
+Keeping the whole fence for good was rejected: a restart's first request has no id, and would be no part of its listing months later.
+A source that began after the backup and repeats no id never lists, which is the case below.
 
 ## An empty cluster, and a sender that repeats no `cluster_id`
 

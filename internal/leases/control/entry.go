@@ -150,6 +150,7 @@ type result struct {
 	Retirements      int      `cbor:"15,keyasint,omitempty"`
 	RetirementListed bool     `cbor:"16,keyasint,omitempty"`
 	RetiredPlain     bool     `cbor:"17,keyasint,omitempty"`
+	SendAgain        bool     `cbor:"18,keyasint,omitempty"`
 }
 
 func (e entry) encode() []byte {
@@ -228,7 +229,7 @@ func DecodeLeaseResult(data []byte) (api.LeaseResponse, *api.Error) {
 	if err := codec.Decode(data, &r); err != nil {
 		r.Refusal = &api.Error{Code: api.CodeUnavailable, Message: fmt.Sprint("the control leader's answer is unreadable: ", err)}
 	}
-	response := api.LeaseResponse{TooLate: describeVerdicts(r.TooLate), Epoch: r.Epoch}
+	response := api.LeaseResponse{TooLate: describeVerdicts(r.TooLate), Epoch: r.Epoch, SendAgain: r.SendAgain}
 	response.SettledBefore, response.Progress, response.RetiredAt = givenTime(r.Fixed), givenTime(r.Progress), givenTime(r.RetiredAt)
 	response.RestoredAt, response.MustList, response.RetiredPlain = givenTime(r.RestoredAt), r.Stale, r.RetiredPlain
 	response.RetiredThrough, response.Retirements, response.RetirementListed = givenTime(r.RetiredThrough), r.Retirements, r.RetirementListed

@@ -30,17 +30,27 @@ func (f fence) clone() fence {
 
 // mayPredateRestore reports whether a source's own request may have been made for the cluster that a restore has replaced.
 func (c *core) mayPredateRestore(s *leaseSource, r *leaseRequest) bool {
+	return c.wasForOldCluster(r) || c.lostTimeIsOpen(s) && c.isUnnamed(s, r)
+}
+
+// mayBeDelayed is mayPredateRestore for the starts from before the restore. A request may be on its way for any time, so
+// that doubt never lapses for a source whose listing has stood in for the lost time.
+func (c *core) mayBeDelayed(s *leaseSource, r *leaseRequest) bool {
+	return c.mayPredateRestore(s, r) || s.Relisted && c.isUnnamed(s, r)
+}
+
+func (c *core) isUnnamed(s *leaseSource, r *leaseRequest) bool {
 	named := r.Named || r.Listed != 0 && r.Listed == c.listingDue(s)
-	return c.wasForOldCluster(r) || !c.beforeScopes() && c.lostTimeIsOpen(s) && !named && !r.inEpoch() && !r.isImported()
+	return !named && !r.inEpoch() && !r.isImported() && !c.beforeScopes()
 }
 
 // noteFenced follows a request whose events are in the table since an extent.
 func (c *core) noteFenced(s *leaseSource, r *leaseRequest, since lease.Extent) {
 	switch f := &s.Fence; {
 	case c.beforeScopes():
-	case !c.lostTimeIsOpen(s):
+	case !c.lostTimeIsOpen(s) && !s.Relisted:
 		f.Starts = nil
-	case c.mayPredateRestore(s, r):
+	case c.mayBeDelayed(s, r):
 		f.Starts = orEmpty(f.Starts)
 		c.table.NoteUnconfirmed(f.Starts, since, c.RestoredAt, 0)
 	case len(f.Starts) > 0 && !r.isImported():
@@ -105,7 +115,7 @@ func (c *core) unvouchUnrestated(s *leaseSource, events lease.Listing) {
 
 // closeFence follows a request or a retirement.
 func (c *core) closeFence(s *leaseSource) {
-	if s.Stopped() && c.lostTimeIsOpen(s) {
+	if s.Stopped() && (c.lostTimeIsOpen(s) || s.Relisted) {
 		c.unvouchUnrestated(s, s.Fence.Starts)
 		s.Fence.Starts = nil
 	}

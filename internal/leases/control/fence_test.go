@@ -347,3 +347,42 @@ func TestAnEmptyClusterAsksOnlyASenderThatRepeatsClusterIDToList(t *testing.T) {
 		s.wantHolders(900, want)
 	}
 }
+
+func TestAnAcquireThatIsDelayedUntilARestoreHasSettledNeverHolds(t *testing.T) {
+	for _, ended := range []bool{false, true} {
+		s := relisted(t)
+		s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(2040), Last: ended})
+		if s.FixedBefore <= s.RestoredAt {
+			t.Fatal("the restore has yet to settle")
+		}
+		for range 2 {
+			delayed := api.LeaseRequest{Source: "sched", Events: []api.Event{leased(1920, 1, "gone")}, Last: ended}
+			if answer, refusal := s.tryAsIs(delayed); refusal != nil || !answer.SendAgain {
+				t.Errorf("the delayed request is answered with %+v, %v", answer, refusal)
+			}
+		}
+		if !ended {
+			if answer, _ := s.try(api.LeaseRequest{Source: "sched", CompleteBefore: at(2050)}); !answer.MustList {
+				t.Fatalf("the source is told %+v", answer)
+			}
+			s.list("sched", door())
+		}
+		s.wantHolders(2045, "door", "")
+	}
+}
+
+func TestARouteThatIsSentAgainWithNoClusterIDIsToldThatItDoesNotCount(t *testing.T) {
+	s, route := newScenario(t), routed(100, 1, "cart")
+	s.states("sched", 900)
+	s.send(api.LeaseRequest{Source: "hand", Last: true, CompleteBefore: at(900), Events: []api.Event{door(), route}})
+	s = s.restoreAt(800, 2000)
+	again := api.LeaseRequest{Source: "hand", Last: true, Events: []api.Event{door(), route}}
+	if answer, refusal := s.tryAsIs(again); refusal != nil || !answer.SendAgain {
+		t.Errorf("with no cluster_id it is answered with %+v, %v", answer, refusal)
+	}
+	s.wantBackends(1500)
+	if answer, refusal := s.try(again); refusal != nil || answer.SendAgain {
+		t.Errorf("with cluster_id it is answered with %+v, %v", answer, refusal)
+	}
+	s.wantBackends(1500, "cart")
+}

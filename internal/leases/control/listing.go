@@ -125,7 +125,7 @@ func (c *core) followListing(s *leaseSource, r *leaseRequest, listing *lease.Bat
 	case s.Unlisted && (r.Relist || !r.EventsOnly):
 		c.followReturn(s, r, newest)
 	}
-	if c.list(s, r, listing); c.mayPredateRestore(s, r) {
+	if c.list(s, r, listing); c.mayBeDelayed(s, r) {
 		c.vouch(s, r.Batch.WithoutStartsBefore(c.RestoredAt))
 		c.followEnds()
 	} else {

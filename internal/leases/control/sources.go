@@ -314,6 +314,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	if !r.inEpoch() {
 		c.replayReach(s, r)
 	}
+	sendAgain := c.mayBeDelayed(s, r) && !c.beforeScopes() && len(r.Batch.WithoutStartsBefore(c.RestoredAt).Events) < len(r.Batch.Events)
 	c.noteUnconfirmed(s, r, before)
 	c.noteOvertaken(s, r, before, newest)
 	c.noteFenced(s, r, before)
@@ -347,7 +348,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	if refusal := c.checkProven(s, r); refusal != nil {
 		return &result{Refusal: refusal}
 	}
-	return &result{TooLate: lease.Renumber(outcome.TooLate, removed), TooLateClaims: outcome.TooLateClaims}
+	return &result{TooLate: lease.Renumber(outcome.TooLate, removed), TooLateClaims: outcome.TooLateClaims, SendAgain: sendAgain}
 }
 
 // noteSender records what a request that has been taken says of its sender.

@@ -60,7 +60,7 @@ func (c *core) noteOvertaken(s *leaseSource, r *leaseRequest, since lease.Extent
 
 // noteUnconfirmed follows a request whose events are in the table since an extent.
 func (c *core) noteUnconfirmed(s *leaseSource, r *leaseRequest, since lease.Extent) {
-	if !s.Relisted || s.stale() || !c.lostTimeIsOpen(s) || r.inEpoch() || r.isImported() {
+	if !s.Relisted || s.stale() || !c.lostTimeIsOpen(s) && !c.mayBeDelayed(s, r) || r.inEpoch() || r.isImported() {
 		return
 	}
 	events := s.Unconfirmed.Events
