@@ -18,6 +18,8 @@ Now the windows from just before the node went get `node_out_of_reach` once that
 | **Take over where the wait and the warning end** | Chosen |
 
 **Cost.** While a node stays dead and is not drained, every new window has the notice, so none gives an all-clear. A drain is the operator's word that nothing runs there.
+A cluster of three refused that word, since it could not move the copies (reach-1). The drain of a silent node that can't be spared now records only the word, which ends when the node is heard.
+Putting it in the state `draining` was rejected: it would come back to a cluster with two active nodes, and need a `resume`.
 
 ## Clocks that are all behind
 

@@ -12,6 +12,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/base/wait"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/tools/report"
 )
 
@@ -75,11 +76,7 @@ func listNodes(ctx context.Context, c *client.Client, _ string) ([]string, error
 }
 
 func drainNode(op operation, names []string) error {
-	if err := op.drain(names[0], false); err != nil {
-		return err
-	}
-	op.say(names[0] + " holds no copies any more, and can be stopped.")
-	return nil
+	return op.drain(names[0], false)
 }
 
 func resumeNode(op operation, names []string) error {
@@ -135,11 +132,25 @@ func (op operation) drain(name string, orDown bool) error {
 		switch n, member := findNode(s, name); {
 		case !member:
 			return "Waiting for a node that knows " + name + "."
+		case n.Copies > 0 && !n.Up && !orDown && !canSpare(s, name):
+			op.say(name + " keeps its copies, since no other node can take them. Until it is back, windows don't count on probes beyond it.")
 		case n.Copies > 0 && (n.Up || !orDown):
 			return fmt.Sprintf("Copies left on %s: %d", name, n.Copies)
+		case !orDown:
+			op.say(name + " holds no copies any more, and can be stopped.")
 		}
 		return ""
 	})
+}
+
+func canSpare(s *api.Status, name string) bool {
+	others := 0
+	for _, n := range s.Nodes {
+		if n.Name != name && n.State == string(roster.Active) {
+			others++
+		}
+	}
+	return others >= roster.Copies
 }
 
 // await polls the status until pending has nothing to say, and prints each new thing that it says.

@@ -30,7 +30,7 @@ func (c cluster) Absence() (a flowlog.Absence) {
 
 func absenceAmong(members []roster.Member, isUnreachable func(addr string) bool) (a flowlog.Absence) {
 	for _, m := range members {
-		if m.State == roster.Draining {
+		if m.State == roster.Draining || m.Off {
 			a.WrittenOff = append(a.WrittenOff, m.Name)
 		}
 		switch {

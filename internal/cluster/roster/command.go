@@ -26,8 +26,10 @@ const (
 	// mindDisks sends no copy to a member that is short of disk while one with room would do as well for the zones.
 	// It also turns back a move that would make a zone vital.
 	mindDisks Rules = 3
+	// noteOff takes the drain of a silent member that can't be spared for the word that it is not running.
+	noteOff Rules = 4
 	// CurrentRules is for new commands.
-	CurrentRules = mindDisks
+	CurrentRules = noteOff
 )
 
 // A Command changes the roster. Beside Rules and Ticket, exactly one of its fields is set.
@@ -142,7 +144,7 @@ func (v *View) obey(c Command) error {
 	case c.Finalize != 0:
 		return v.finalize(c.Finalize)
 	case c.Drain != "":
-		return v.change(c.Drain, v.drain)
+		return v.change(c.Drain, func(m *Member) error { return v.drain(m, c.Rules) })
 	case c.Resume != "":
 		return v.change(c.Resume, resume)
 	case c.Remove != "":
@@ -214,7 +216,7 @@ func (v *View) notice(p Presence) error {
 		return fmt.Errorf("store %x is not a member's", p.Store)
 	}
 	m := &v.Members[holder.ID-1]
-	m.Silent, m.SilentSince = p.Silent, p.Since
+	m.Silent, m.SilentSince, m.Off = p.Silent, p.Since, m.Off && p.Silent
 	switch {
 	case m.State == Active && p.Down:
 		m.State = Down
@@ -251,16 +253,20 @@ func (v *View) change(name string, change func(*Member) error) error {
 	return change(&v.Members[m.ID-1])
 }
 
-func (v *View) drain(m *Member) error {
-	if err := v.canSpare(m); err != nil {
+func (v *View) drain(m *Member, rules Rules) error {
+	switch err := v.canSpare(m); {
+	case err == nil:
+		m.State = Draining
+	case m.Silent && rules >= noteOff:
+		m.Off = true
+	default:
 		return err
 	}
-	m.State = Draining
 	return nil
 }
 
 func resume(m *Member) error {
-	if m.State == Draining {
+	if m.Off = false; m.State == Draining {
 		m.State = Active
 	}
 	return nil

@@ -264,3 +264,21 @@ func TestHeirsAreTheLeastBusyAndShareTheEstate(t *testing.T) {
 		}
 	}
 }
+
+func TestASilentNodeOfThreeIsOffFromItsDrainUntilItIsHeard(t *testing.T) {
+	c := newCluster(t, 3, 0)
+	store := c.member(0).Store
+	c.do(Command{Presence: &Presence{Store: store, Silent: true}})
+	if _, err := c.Apply(c.Index+1, Command{Rules: mindDisks, Drain: "node-0"}); err == nil {
+		t.Error("an earlier release's drain is no longer refused")
+	}
+	c.do(Command{Drain: "node-0"})
+	c.do(Command{Presence: &Presence{Store: store, Silent: true, Down: true}})
+	if m := c.Members[0]; !m.Off || len(c.Held(m)) == 0 {
+		t.Errorf("after the drain it is %+v", m)
+	}
+	c.do(Command{Presence: &Presence{Store: store}})
+	if m := c.Members[0]; m.Off || m.State != Active {
+		t.Errorf("once it is heard it is %+v", m)
+	}
+}

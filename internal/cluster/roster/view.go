@@ -57,7 +57,9 @@ type Member struct {
 	Silent bool
 	// SilentSince is the Since of its last Presence.
 	SilentSince int64 `cbor:",omitempty"`
-	Store       StoreID
+	// Off says that an operator has drained it while it was silent and could not be spared. It keeps its copies, and this ends when it is heard.
+	Off   bool `cbor:",omitempty"`
+	Store StoreID
 	// Former are the stores that it has given up. None of them may come back.
 	Former []StoreID
 	// Trouble is what it last said of itself.

@@ -63,7 +63,7 @@ func (n Notice) Message() string {
 		return "closed without waiting for silent flow sources, whose callers may be missing"
 	case NodeOutOfReach:
 		return "a node was out of reach for longer than outage-pause, so if it was only cut off, the callers of unannounced probes that " +
-			"started beyond it may be missing; if it is gone for good, drain it"
+			"started beyond it may be missing; if it is stopped or gone, drain it"
 	case LeaseTooLate:
 		return fmt.Sprintf("lease events from %s came after settling, so flows may be charged to the wrong service", who)
 	case LeasesEnded:
