@@ -23,6 +23,9 @@ type LeaseScope struct {
 	// Unbounded says that the source may come to lease addresses outside the lists. Its scope then has every
 	// address, as if it had never stated one.
 	Unbounded bool `json:"scope_unbounded,omitempty"`
+	// Shared leaves an address of the Prefixes that has no tenant to the ranges around it. Otherwise the cluster
+	// reserves each of the Prefixes for Unattributed, unless the scope is Unbounded or the source leases that prefix whole.
+	Shared bool `json:"scope_shared,omitempty"`
 }
 
 // IsStated reports whether a request with these lists states a scope.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -34,8 +33,6 @@ type ClaimSource struct {
 	// The listing then goes on, and need not begin again. It also promises that the program answers for its own restarts, by its
 	// record or with Unwatched. Otherwise ranges and claims that yield have no owner in its scope during a restart.
 	Resumes bool
-	// ReservesItself says that the program leases its own pools to api.Unattributed, so that SetLeaseScope is not to.
-	ReservesItself bool
 
 	client *Client
 	name   string
@@ -50,9 +47,6 @@ type ClaimSource struct {
 	lacking      bool
 	chunks       chunking
 	leased       standingScope
-	// owed has the claims on reserved prefixes that this epoch may lack.
-	reserved reservations
-	owed     []api.Claim
 }
 
 // NewClaimSource returns the sender for a source of claims.
@@ -77,11 +71,6 @@ func (s *ClaimSource) Open(ctx context.Context) (api.LeaseResponse, error) {
 	s.leased.known = false // A repeat of an opening may have stated another.
 	if err == nil || api.CodeOf(err) == api.CodeStaleEpoch {
 		s.epoch, s.run, s.listing = answer.Epoch, "", true
-		s.reserved.pass(answer.Progress, answer.SettledBefore)
-		s.owed = slices.DeleteFunc(s.owed, func(c api.Claim) bool { return !c.Sure.IsZero() && c.Sure.Until.IsZero() })
-		for p, from := range s.reserved.from {
-			s.owed = append(s.owed, s.reservation(p, from, time.Time{}))
-		}
 		s.lacking = answer.Progress.Before(s.acknowledged.Until)
 	}
 	return answer, err
@@ -91,15 +80,6 @@ func (s *ClaimSource) Open(ctx context.Context) (api.LeaseResponse, error) {
 // sent all that it knows of the time before completeBefore, unless that is zero. After an error, some
 // of them may have been taken: send them all again, as they stand by then.
 func (s *ClaimSource) Send(ctx context.Context, claims []api.Claim, events []api.Event, completeBefore time.Time) (api.LeaseResponse, error) {
-	if s.reserve(); len(s.owed) > 0 {
-		owed := s.owed
-		s.owed = nil
-		if answer, err := s.Send(ctx, owed, nil, time.Time{}); err != nil {
-			s.owed, answer.TooLateClaims = owed, nil
-			return answer, err
-		}
-	}
-	s.reserved.pass(completeBefore)
 	var lateClaims, lateEvents []api.TooLate
 	for sent := 0; ; {
 		size := s.chunks.size()

@@ -151,7 +151,6 @@ type LeaseSource struct {
 	retired   retirements
 	chunks    chunking
 	leased    standingScope
-	reserved  reservations
 }
 
 // A TooLate event is from before the settled time. It counts only for flows from
@@ -203,7 +202,6 @@ func (s *LeaseSource) hear(answer api.LeaseResponse) {
 	s.restoredAt, s.clusterID, s.answered = answer.RestoredAt, answer.ClusterID, true
 	s.retired = retirements{answer.RetiredAt, answer.RetiredThrough, answer.Retirements, answer.RetiredPlain, answer.RetirementListed}
 	s.reach(answer.Progress)
-	s.reserved.pass(answer.Progress, answer.SettledBefore)
 }
 
 func (s *LeaseSource) reach(progress time.Time) {
@@ -238,9 +236,6 @@ func (s *LeaseSource) beginListing(ctx context.Context) (tooLate []TooLate, err 
 	s.listed, s.mustList, s.released, s.relist, s.anew = s.restoredAt, false, false, false, false
 	// Until then, a plain lease may yet turn out to have ended before its renewal. A run that knows no progress goes by an earlier one's listing.
 	s.owed = s.retired.plain && s.reached.Before(s.retired.at) && (s.reached.After(noProgress) || !s.retired.listed)
-	for p, from := range s.reserved.from {
-		s.listing = append(s.listing, s.reservation(p, from, time.Time{}))
-	}
 	s.pending, s.listing = s.retired.renew(s.listing, s.retired.plain && !s.owed), nil
 	return tooLate, nil
 }
@@ -351,10 +346,6 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 		if earlier, err = s.beginListing(ctx); err != nil {
 			return earlier, err
 		}
-	}
-	first, err := s.reserve(ctx)
-	if earlier = append(earlier, first...); err != nil {
-		return earlier, err
 	}
 	if !final.CompleteBefore.IsZero() || final.Last { // A program that vouches for no time may have yet to learn of some leases.
 		final.Listed = s.listed

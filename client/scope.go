@@ -11,13 +11,12 @@ import (
 type standingScope struct {
 	scope api.LeaseScope
 	known bool
-	// changed says that the reservations have yet to follow it.
-	changed bool
 }
 
 func (s *standingScope) set(scope api.LeaseScope) {
-	if !s.scope.IsStated() || scope.Unbounded != s.scope.Unbounded || !slices.Equal(scope.Prefixes, s.scope.Prefixes) || !slices.Equal(scope.Ranges, s.scope.Ranges) {
-		*s = standingScope{scope: api.LeaseScope{Prefixes: append([]netip.Prefix{}, scope.Prefixes...), Ranges: slices.Clone(scope.Ranges), Unbounded: scope.Unbounded}, changed: true}
+	if !s.scope.IsStated() || scope.Unbounded != s.scope.Unbounded || scope.Shared != s.scope.Shared ||
+		!slices.Equal(scope.Prefixes, s.scope.Prefixes) || !slices.Equal(scope.Ranges, s.scope.Ranges) {
+		*s = standingScope{scope: api.LeaseScope{Prefixes: append([]netip.Prefix{}, scope.Prefixes...), Ranges: slices.Clone(scope.Ranges), Unbounded: scope.Unbounded, Shared: scope.Shared}}
 	}
 }
 
@@ -32,7 +31,7 @@ func (s *standingScope) due() api.LeaseScope {
 // SetLeaseScope says which addresses the source leases, so that no other flows wait while it is silent. It is stated with
 // the next request, and again to a cluster that may lack it. Repeating a scope costs nothing. Call it before the first Send.
 //
-// The Prefixes of a bounded scope are leased to api.Unattributed, so put one that you lease whole in Ranges. Leave a prefix in
+// The cluster reserves the Prefixes of a bounded scope for api.Unattributed, unless it is Shared. Leave a prefix in
 // for as long as a backup may be restored that lacks its tenants.
 func (s *LeaseSource) SetLeaseScope(scope api.LeaseScope) {
 	s.mu.Lock()

@@ -27,9 +27,23 @@ One function does that for a restart, a restore, a move, and what the source its
 The restored scope has a price. While a source that was silent at the backup stays so, all later flows are parked, and no lease event is archived.
 Two tests had asked otherwise. One now measures its day of flat memory before the restore, and the other lets flows after the backup be parked.
 
+## Who reserves a pool
+
+The Go client first leased its scope to `(unattributed)` itself. That left out senders over HTTP. It ended another source's plain lease of the same prefix for good, since it was a later acquire (reserves-1).
+And a restarted program could not release what its predecessor had reserved (reserves-2). The cluster knows the scope and its history, so it now makes the claim, with no `since`, which ends nothing.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Another source's lease of that very prefix | Two claims, with their notice | Giving way to it, which gives it the calls between tenants and a lost tenant's |
+| When does it end? | At the source's progress as it leaves the prefix out | When the prefix leaves the scope, which goes by the sender's clock, and so is far off in a replay |
+| A scope that is wider than the pools, as the agents' may be | `scope_shared` | Reserving it all, which takes the ranges' own machines |
+
+The generators of the older tests have ranges that own a scope's vacant addresses, so they now say `scope_shared`, and their bounds are unchanged.
+`TestAPoolKeepsRangesOffForJustAsLongAsItIsInItsScope` has the new rule.
+
 ## Two limits that were refused
 
-With a scope, its prefixes are leased to `(unattributed)`, from the first open time on, and both stories end with no owner, unless the range has that very prefix. Without one:
+With a scope, its prefixes are reserved from the first open time on, and both stories end with no owner. Without one:
 
 | Story | Inputs | One history | The other |
 |---|---|---|---|

@@ -62,7 +62,7 @@ func (s *source) keepWatch() {
 func (s *source) newSender(id identity) *client.ClaimSource {
 	sender := s.Client.NewClaimSource(id.Source)
 	sender.Scope, sender.Instance, sender.Resumes = id.Scope, s.book.Instance, true
-	sender.Forgotten, sender.ReservesItself = s.book.forgotten(), true
+	sender.Forgotten = s.book.forgotten()
 	return sender
 }
 
@@ -153,6 +153,7 @@ func (s *source) sendPart(ctx context.Context, sender *client.ClaimSource, claim
 	if scope := s.book.statedScope(); scope.IsStated() {
 		// With no pools, the scope has only the addresses that the book still has.
 		scope.Unbounded = scope.Unbounded || s.lacksDropped && len(s.book.pools) == 0
+		scope.Shared = true // It may be wider than the pools, which the source reserves itself.
 		sender.SetLeaseScope(scope)
 	}
 	answer, err := s.ask(ctx, func(ctx context.Context) (api.LeaseResponse, error) {

@@ -124,6 +124,8 @@ type leaseRequest struct {
 	// Named says that it has this cluster's id.
 	Named      bool
 	Unreported []unreported
+	// Reserves says that its scope is bounded, and not shared with ranges.
+	Reserves bool
 }
 
 // UnmarshalCBOR also reads the requests of earlier releases, which end at Batch, Refused or Listed.
@@ -200,6 +202,7 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time, m
 		ReleaseOnRetire: req.ReleaseOnRetire, Open: req.Open, Epoch: req.Epoch, Revision: req.Revision, ClockSlow: req.ClockSlow,
 		Unwatched: optionalSpan(req.Unwatched), Stray: req.Relist && req.ClusterID != "",
 		Forgotten: optionalSpan(req.Forgotten), Services: req.Services, Named: !req.Relist && req.ClusterID != "", Unreported: groupUnreported(req),
+		Reserves: req.IsStated() && !req.Unbounded && !req.Shared,
 	}}.encode(), nil
 }
 

@@ -89,6 +89,8 @@ type leaseSource struct {
 	// PassedOver says that settling does not wait for it. ScopedAt is the time of its newest statement of scope.
 	PassedOver bool     `cbor:",omitempty"`
 	ScopedAt   hop.Time `cbor:",omitempty"`
+	// Reserves is that statement's word on its pools. PoolsFreed says that a retirement has freed them since its last request.
+	Reserves, PoolsFreed bool `cbor:",omitempty"`
 	// Heard follows its requests, and Advanced those that took it further.
 	Heard, Advanced pace `cbor:",omitzero"`
 }
@@ -136,6 +138,7 @@ func (c *core) source(name string) *leaseSource {
 	if !known {
 		if len(c.Sources) >= maxLeaseSources {
 			idle := c.oldestIdleSource()
+			c.table.ReservePools(c.Position, c.Sources[idle].Name, false, c.FixedBefore)
 			c.table.ForgetScope(c.Sources[idle].Name)
 			c.Sources = slices.Delete(c.Sources, idle, idle+1)
 			i, _ = c.findSource(name)
@@ -187,6 +190,8 @@ func (c *core) retire(name string) *api.Error {
 	}
 	// A retired source's events are still taken, so it may have new leases.
 	if first := s.State != api.SourceRetired; c.Upgraded && (first || !c.replaying()) {
+		c.table.ReservePools(c.Position, name, false, max(end, fixed))
+		s.PoolsFreed = s.Reserves
 		released := c.table.Retire(c.Position, name, end, fixed)
 		c.noteTooLate(name, released)
 		if s.ReleaseOnRetire || s.PassedOver {
@@ -315,6 +320,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 		c.replayReach(s, r)
 	}
 	sendAgain := c.mayBeDelayed(s, r) && !c.beforeScopes() && len(r.Batch.WithoutStartsBefore(c.RestoredAt).Events) < len(r.Batch.Events)
+	reached := s.reached()
 	c.noteUnconfirmed(s, r, before)
 	c.noteOvertaken(s, r, before, newest)
 	c.noteFenced(s, r, before)
@@ -327,6 +333,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	} else if !s.stale() && !r.EventsOnly {
 		c.hear(s, r, newest)
 	}
+	c.followScope(s, r, before, reached)
 	c.table.FollowOusted(c.Position, before, c.fixedFor(s))
 	c.noteOusted(r.Arrived)
 	c.followStray(s, r, known)
@@ -349,6 +356,21 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 		return &result{Refusal: refusal}
 	}
 	return &result{TooLate: lease.Renumber(outcome.TooLate, removed), TooLateClaims: outcome.TooLateClaims, SendAgain: sendAgain}
+}
+
+// followScope keeps a source's pools reserved, from the progress that it had before a request.
+func (c *core) followScope(s *leaseSource, r *leaseRequest, since lease.Extent, reached hop.Time) {
+	stated := r.Batch.Stated.At
+	if stated != 0 && stated != hop.Forever {
+		s.Reserves = r.Reserves && !c.Regions.Copies(s.Name)
+	}
+	if s.State != api.SourceRetired && (stated != 0 || s.PoolsFreed) {
+		s.PoolsFreed = false
+		c.table.ReservePools(c.Position, s.Name, s.Reserves, max(reached, c.fixedFor(s)))
+	}
+	if s.Reserves {
+		c.table.FreeLeasedPools(c.Position, since)
+	}
 }
 
 // noteSender records what a request that has been taken says of its sender.

@@ -15,6 +15,8 @@ const (
 	statementBytes  = 70
 	doubtBytes      = leaseBytes + 80 // A claim for the unknown end of an acquire.
 	nameBytes       = 60              // With twice the name on top, since questions index it.
+	// poolBytesPerByte bounds the claims on pools by the size of their packed scope.
+	poolBytesPerByte = 20
 )
 
 // A Weight is a number of bytes in memory. It follows from the log alone.
@@ -102,7 +104,7 @@ func (b *Batch) MostNeed() int64 { return 6 * b.MostWeight() }
 
 // MostWeight is no less than what Weigh returns, and needs no look-up.
 func (b *Batch) MostWeight() int64 {
-	most := (len(b.Events) + len(b.Claims)) * (routeClaimBytes + portBytes)
+	most := (len(b.Events)+len(b.Claims))*(routeClaimBytes+portBytes) + len(b.Scope)*poolBytesPerByte
 	for i := range b.Events {
 		most += b.Events[i].textBytes()
 	}
@@ -129,6 +131,7 @@ func (t *Table) Weigh(b *Batch, fixedBefore hop.Time) Weight {
 		w.addClaim(&b.Claims[i])
 		w.addNames(&b.Claims[i].Subject)
 	}
+	w.addPools()
 	return w.Weight
 }
 

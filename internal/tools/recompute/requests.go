@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -45,6 +46,8 @@ type claimant struct {
 	listing          bool
 	// late has, by the names of its claims, the last verdict on each. No later revision counts from before that.
 	late map[lateClaim]time.Time
+	// pools has the reserved prefixes of its scope, and whole those that it leases itself.
+	pools, whole map[place]bool
 }
 
 type lateClaim struct {
@@ -90,6 +93,7 @@ func (m *Map) take(req *takenRequest, s claimant) claimant {
 		s.listing = true
 		m.OpenEpoch(req.Source)
 	}
+	m.reservePools(req, &s)
 	for i, c := range req.Claims {
 		settled := later(req.SettledBefore, req.verdicts[i].EffectiveFrom)
 		if start := cmp.Or(c.Possible, c.Sure).From; s.listing && settled.IsZero() {
@@ -110,6 +114,41 @@ func (m *Map) take(req *takenRequest, s claimant) claimant {
 		s.progress = later(s.progress, s.newest.Truncate(WindowLength).Add(WindowLength))
 	}
 	return s
+}
+
+// reservePools claims the prefixes of a source's scope for nobody, from its progress on, under a name that no listing ends.
+func (m *Map) reservePools(req *takenRequest, s *claimant) {
+	say := func(at place, sure api.Period, from time.Time) {
+		in := api.Scope{Network: at.network}
+		if at.network != "" {
+			in.Local = []netip.Prefix{at.prefix}
+		}
+		m.AddClaimFrom(req.Source+leftOut, in, api.Claim{Address: at.prefix, Workload: "(scope)", Service: api.Unattributed, Sure: sure}, later(from, req.SettledBefore))
+	}
+	if s.pools == nil {
+		s.pools, s.whole = map[place]bool{}, map[place]bool{}
+	}
+	for _, c := range req.Claims {
+		if at := placeOf(req.Scope, c.Address); c.Address.IsValid() && !c.Address.IsSingleIP() {
+			if s.whole[at] = true; s.pools[at] {
+				say(at, api.Period{}, cmp.Or(c.Possible, c.Sure).From)
+			}
+		}
+	}
+	if !req.IsStated() {
+		return
+	}
+	for at := range s.pools {
+		say(at, api.Period{}, s.progress)
+	}
+	clear(s.pools)
+	for _, p := range slices.Concat((api.Scope{Local: req.Prefixes}).Normal().Local, req.Scope.Local) {
+		inScope := slices.ContainsFunc(req.Prefixes, func(o netip.Prefix) bool { return o.Bits() <= p.Bits() && o.Contains(p.Addr()) })
+		if at := placeOf(req.Scope, p); inScope && !p.IsSingleIP() && !s.whole[at] && !req.Unbounded && !req.Shared {
+			s.pools[at] = true
+			say(at, api.Period{From: time.Unix(0, 1)}, s.progress)
+		}
+	}
 }
 
 // newestOf returns a claim's latest start, or end that was past as it was sent.

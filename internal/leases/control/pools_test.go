@@ -1,0 +1,74 @@
+package control
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/address"
+)
+
+// A scheduler changes its pools now and then, restarts, is retired and comes back. An address of a pool may be waiting for its
+// next tenant, so only a line for less than the pool may name it. All other addresses and times must keep their lines.
+func TestAPoolKeepsRangesOffForJustAsLongAsItIsInItsScope(t *testing.T) {
+	for seed := range uint64(100) {
+		rng := rand.New(rand.NewPCG(seed, 9))
+		c, s := generateCampus(rng), emptyCluster(t, 1000, "file", "sched")
+		s.send(api.LeaseRequest{Source: "file", Open: true, Run: "r", Claims: c.lines, CompleteBefore: at(100)})
+		s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(100)})
+		var pool netip.Prefix
+		var pools []netip.Prefix
+		for step := range 8 {
+			req, retired := api.LeaseRequest{Source: "sched", CompleteBefore: at(200 + 100*step), Clock: at(900 + step)}, rng.IntN(6) == 0
+			if retired {
+				s.change(api.Retire, "sched")
+				s.change(api.Declare, "sched")
+			}
+			switch next := netip.PrefixFrom(campusHost(rng.IntN(64)), []int{16, 23, 24, 30}[rng.IntN(4)]).Masked(); rng.IntN(6) {
+			case 0:
+				req.Prefixes, req.Unbounded, pool = []netip.Prefix{next}, true, netip.Prefix{}
+			case 1:
+				req.Prefixes, req.Shared, pool = []netip.Prefix{next}, true, netip.Prefix{}
+			case 2, 3:
+				req.Prefixes, pool = []netip.Prefix{next}, next
+			}
+			s.send(req)
+			s, pools = s.startFrom(bytes.NewBuffer(snapshotOf(t, s.core)), s.now), append(pools, pool)
+		}
+		c.db = api.Claim{}
+		for step, pool := range pools {
+			for n := range 64 {
+				a := campusHost(n)
+				want := c.owner(a)
+				if pool.Contains(a) && !slices.ContainsFunc(c.lines, func(l api.Claim) bool { return l.Address.Contains(a) && l.Address.Bits() > pool.Bits() }) {
+					want = api.Unattributed
+				}
+				if got, err := s.table.Holder(address.From(address.Shared, a), sec(150+100*step)); err != nil || got.Service != want {
+					t.Fatalf("seed %d: in step %d of %v, %s has %+v, %v, want %s", seed, step, pools, a, got, err, want)
+				}
+			}
+		}
+	}
+}
+
+func TestAPoolEndsNoLeaseAndGivesWayToItsOwnSource(t *testing.T) {
+	scope := api.LeaseScope{Prefixes: prefixes("10.0.0.0/24")}
+	office := []api.Event{{Kind: api.Acquire, Time: at(50), Prefix: scope.Prefixes[0], Workload: "office", Service: "office"}}
+	for source, want := range map[string]string{"sched": "office", "file": ""} {
+		for _, first := range []bool{true, false} {
+			s := emptyCluster(t, 1000, "file", "sched")
+			if first {
+				s.send(api.LeaseRequest{Source: source, Events: office})
+			}
+			s.send(api.LeaseRequest{Source: "sched", LeaseScope: scope})
+			s.send(api.LeaseRequest{Source: source, Events: office})
+			s.states("sched", 200)
+			s.change(api.Retire, "sched")
+			s.wantHolders(100, want)
+			s.wantHolders(300, "office")
+		}
+	}
+}

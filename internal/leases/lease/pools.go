@@ -1,0 +1,89 @@
+package lease
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// A pool is a prefix of a scope whose addresses are leased one by one. The table claims it for nobody in its source's name,
+// so that an address between tenants does not take a wider range's name.
+//
+// Invariant: that claim has no since, so it ends no other lease, and no listing ends it.
+const poolWorkload, poolID = "(scope)", "scope" + leftOutSuffix
+
+func (p *scopePart) isPool() bool { return p.addr.IsRange() && !p.whole }
+
+// poolClaim returns a revision that reserves a pool, or frees it, from when it counts.
+func poolClaim(a address.Address, source sourceID, reserved bool) record {
+	c := terms{ID: poolID}
+	if reserved {
+		c.Sure = newPeriod(1, hop.Forever)
+	}
+	c.Possible = c.Sure
+	return record{fact: fact{addr: a, source: source, flags: isClaim}, workload: []byte(poolWorkload), details: c.pack()}
+}
+
+// ReservePools brings the claims on a source's pools to its scope from a time on, or frees them all.
+// It leaves alone a pool that the source leases whole.
+func (t *Table) ReservePools(at Position, source string, reserves bool, from hop.Time) {
+	s := t.scopes[source]
+	if s == nil || !slices.ContainsFunc(s.parts, func(p scopePart) bool { return p.isPool() }) {
+		return
+	}
+	if reserves {
+		t.mu.Lock()
+		t.sources.intern(source)
+		t.mu.Unlock()
+	}
+	id := t.sources.lookup(source)
+	own := func(r record) bool { return r.source == id && !r.isPoolClaim() }
+	var claims []record
+	for _, p := range s.parts {
+		if !p.isPool() {
+			continue
+		}
+		reserved := reserves && p.leavesAt == hop.Forever && !slices.ContainsFunc(t.store.appendRecords(nil, p.addr, newest, 0, hop.Forever), own)
+		r := poolClaim(p.addr, id, reserved)
+		if _, before := t.store.newestRevision(&r); !before.repeats(r.terms()) {
+			claims = append(claims, r)
+		}
+	}
+	t.addDoubts(at, claims, from)
+}
+
+func (r *record) isPoolClaim() bool { return r.is(isClaim) && string(r.claimID()) == poolID }
+
+// FreeLeasedPools frees the pools that their own sources have leased whole since an extent, from when those leases count.
+func (t *Table) FreeLeasedPools(at Position, since Extent) {
+	for i, end := since.events, len(t.store.events); i < end; i++ {
+		if e := t.store.events[i]; e.addr.IsRange() && e.previous != 0 && !new(t.store.record(ref(i+1))).isPoolClaim() {
+			freed := poolClaim(e.addr, e.source, false)
+			if old, _ := t.store.newestRevision(&freed); old.ref != 0 {
+				t.addDoubts(at, []record{freed}, e.from)
+			}
+		}
+	}
+}
+
+// addPools weighs the claims on the pools that a batch adds to its source's scope.
+func (w *weighing) addPools() {
+	if w.batch.Scope == nil {
+		return
+	}
+	stated, _ := unpackScope(w.batch.Scope) // Check has read it.
+	old, network := w.table.scopes[w.batch.Source], w.table.networks.lookup(w.batch.Network)
+	for _, p := range stated.parts {
+		p.addr.Network *= network
+		if p.isPool() && (old == nil || !old.hasPart(p)) {
+			r := poolClaim(p.addr, unknownSource, true)
+			w.addLease(&r, r.endingBytes())
+		}
+	}
+}
+
+func (s *scope) hasPart(p scopePart) bool {
+	_, found := slices.BinarySearchFunc(s.parts, p, scopePart.compare)
+	return found
+}
