@@ -60,6 +60,7 @@ Both were first gathered in lists of whole records. Those claims are now streame
 The price is that a plain lease needs as much room as an `until_released` one, and both a little more than before.
 
 Services' names stay for the retention, and 3.1 million of them killed a node (names-1). They now count in the lasting share of the source that brought them.
+A name weighs what its page, its two indexes and its hour take. A first guess of 60 bytes beside the text refused the 8,000 short names of `TestLeasesLeaveMemoryWhileNoProbeReports`.
 One limit on all names was tried first. It let a flood shut out every other source's new services for the whole retention.
 
 ## Left

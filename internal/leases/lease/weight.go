@@ -14,7 +14,7 @@ const (
 	portBytes       = 450
 	statementBytes  = 70
 	doubtBytes      = leaseBytes + 80 // A claim for the unknown end of an acquire.
-	nameBytes       = 60              // With twice the name on top, since questions index it.
+	nameBytes       = 24              // With twice the name on top, since questions index it.
 	// poolBytesPerByte bounds the claims on pools by the size of their packed scope.
 	poolBytesPerByte = 20
 )
