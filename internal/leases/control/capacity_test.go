@@ -72,9 +72,6 @@ func TestAFloodIsRefusedOnlyAheadOfSettlingOrWhenFullAndStopsNoOtherSource(t *te
 			if s.SettledBefore < sec(s.now-20) {
 				t.Errorf("settling stands at %v", s.SettledBefore.UTC())
 			}
-			if bytes := 200 * s.table.NameCount(); bytes > smallMemory/3 {
-				t.Errorf("names of %d bytes have been taken", bytes)
-			}
 			if drains := kind == "handovers" || kind == "restated routes"; drains && taken.CompleteBefore.Before(at(s.now-2)) {
 				t.Errorf("nothing has been taken since %v", taken.CompleteBefore)
 			}
@@ -95,5 +92,18 @@ func TestAFloodThatSendsNoHeartbeatStillSettles(t *testing.T) {
 	}
 	if refusals == 0 || s.SettledBefore < sec(s.now-20) {
 		t.Errorf("after %d refusals, settling is %v behind", refusals, at(s.now).Sub(s.SettledBefore.UTC()))
+	}
+}
+
+func TestEverNewNamesAreRefusedThoughTheirLeasesHaveLeftMemory(t *testing.T) {
+	s := newScenario(t)
+	s.memory = smallMemory
+	for n := range 100 {
+		_, _ = s.try(s.flood("names", n*200, 200))
+		s.states("flood", s.now)
+		s.run(1)
+	}
+	if bytes := 200 * s.table.NameCount(); bytes > smallMemory/3 || bytes < smallMemory/10 {
+		t.Errorf("names of %d bytes have been taken", bytes)
 	}
 }

@@ -142,7 +142,7 @@ func (m *Map) reservePools(req *takenRequest, s *claimant) {
 		say(at, api.Period{}, s.progress)
 	}
 	clear(s.pools)
-	for _, p := range slices.Concat((api.Scope{Local: req.Prefixes}).Normal().Local, req.Scope.Local) {
+	for _, p := range slices.Concat((api.Scope{Local: req.Prefixes}).Normal().Local, req.Local) {
 		inScope := slices.ContainsFunc(req.Prefixes, func(o netip.Prefix) bool { return o.Bits() <= p.Bits() && o.Contains(p.Addr()) })
 		if at := placeOf(req.Scope, p); inScope && !p.IsSingleIP() && !s.whole[at] && !req.Unbounded && !req.Shared {
 			s.pools[at] = true
