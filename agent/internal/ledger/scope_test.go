@@ -16,7 +16,7 @@ func TestRangesOutsideThePoolsAreLeasedWhole(t *testing.T) {
 	for _, text := range []string{"10.3.0.0/24", "10.3.0.7/32", "10.0.0.5/32", "10.0.0.0/8", "0.0.0.0/0"} {
 		b.addresses[netip.MustParsePrefix(text)] = nil
 	}
-	if got := fmt.Sprint(b.leaseScope()); got != "{[10.0.0.5/32 10.3.0.0/24] [0.0.0.0/0 10.0.0.0/8] false}" {
+	if got := fmt.Sprint(b.leaseScope()); got != "{[10.0.0.5/32 10.3.0.0/24] [0.0.0.0/0 10.0.0.0/8] false false}" {
 		t.Errorf("the scope is %s", got)
 	}
 }
