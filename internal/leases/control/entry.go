@@ -28,6 +28,8 @@ type entry struct {
 	Leases  *leaseRequest  `cbor:"9,keyasint,omitempty"`
 	// Names is the result of a lease.Table's Survey.
 	Names *[]byte `cbor:"10,keyasint,omitempty"`
+	// Roles is that of its SurveyRoles.
+	Roles *[]hop.Party `cbor:"13,keyasint,omitempty"`
 	// Look asks for the ticket of an order about the source that it names, if any.
 	Look *string `cbor:"11,keyasint,omitempty"`
 	// Ticket goes with Source, Setting or ExpectedFailure.
@@ -122,6 +124,8 @@ type leaseRequest struct {
 	// Named says that it has this cluster's id.
 	Named      bool
 	Unreported []unreported
+	// Reserves says that its scope is bounded, and not shared with ranges.
+	Reserves bool
 }
 
 // UnmarshalCBOR also reads the requests of earlier releases, which end at Batch, Refused or Listed.
@@ -148,6 +152,7 @@ type result struct {
 	Retirements      int      `cbor:"15,keyasint,omitempty"`
 	RetirementListed bool     `cbor:"16,keyasint,omitempty"`
 	RetiredPlain     bool     `cbor:"17,keyasint,omitempty"`
+	SendAgain        bool     `cbor:"18,keyasint,omitempty"`
 }
 
 func (e entry) encode() []byte {
@@ -197,6 +202,7 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time, m
 		ReleaseOnRetire: req.ReleaseOnRetire, Open: req.Open, Epoch: req.Epoch, Revision: req.Revision, ClockSlow: req.ClockSlow,
 		Unwatched: optionalSpan(req.Unwatched), Stray: req.Relist && req.ClusterID != "",
 		Forgotten: optionalSpan(req.Forgotten), Services: req.Services, Named: !req.Relist && req.ClusterID != "", Unreported: groupUnreported(req),
+		Reserves: req.IsStated() && !req.Unbounded && !req.Shared,
 	}}.encode(), nil
 }
 
@@ -226,7 +232,7 @@ func DecodeLeaseResult(data []byte) (api.LeaseResponse, *api.Error) {
 	if err := codec.Decode(data, &r); err != nil {
 		r.Refusal = &api.Error{Code: api.CodeUnavailable, Message: fmt.Sprint("the control leader's answer is unreadable: ", err)}
 	}
-	response := api.LeaseResponse{TooLate: describeVerdicts(r.TooLate), Epoch: r.Epoch}
+	response := api.LeaseResponse{TooLate: describeVerdicts(r.TooLate), Epoch: r.Epoch, SendAgain: r.SendAgain}
 	response.SettledBefore, response.Progress, response.RetiredAt = givenTime(r.Fixed), givenTime(r.Progress), givenTime(r.RetiredAt)
 	response.RestoredAt, response.MustList, response.RetiredPlain = givenTime(r.RestoredAt), r.Stale, r.RetiredPlain
 	response.RetiredThrough, response.Retirements, response.RetirementListed = givenTime(r.RetiredThrough), r.Retirements, r.RetirementListed
