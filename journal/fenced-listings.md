@@ -52,7 +52,10 @@ since, though nothing had been lost: 4 of 30 seeds. A listing that only confirms
 
 ## What the fence does not cover
 
-It stands until the time of the restore is fixed. A request with no `cluster_id` that is delayed for longer, at least 30 s, is an ordinary acquire that is too late. Its sender is told so, but its tenant then holds, which is the known issue fence-1.
+It first stood only until the time of the restore was fixed, so a request with no `cluster_id` that was delayed for over 30 s brought a tenant back (fence-1).
+Now a start from before the restore stays in doubt for good, if its source has listed since. The source is asked to list, or the lease gets a rival if it has stopped, and the answer has `send_again`.
+Keeping the whole fence for good was rejected: a restart's first request has no id, and would be no part of its listing months later.
+A source that began after the backup and repeats no id never lists, which is the case below.
 
 ## An empty cluster, and a sender that repeats no `cluster_id`
 
@@ -65,6 +68,9 @@ The test is `TestAnEmptyClusterAsksOnlyASenderThatRepeatsClusterIDToList`.
 
 Another source's lost tenant may have ended a claim that yields for good, and that claim's source can't know. So the claim stays only possible after the gap, until
 it is revised to yield otherwise or to begin later. A repeat or a new label shows nothing. The agents yield so only for what is unreachable, so few calls lose their owner.
+
+After a restart of a source with no scope, that is a limit. A line yields for good from 10 s, and the scheduler is away from 100 to 200 s. In one history its tenant had that address from 120 to 150 s, and ended the line.
+In the other none did. The requests are the same, and from 200 s on the answer is no owner, with a notice. `TestAClaimThatALostTenantMayHaveEndedIsOnlyPossibleUntilItIsRevised` asserts that.
 
 That holds for claims with no end. Doubting those that state one too gave no wrong owner in the generated fleets, but left 37,845 of 50,634 watched seconds
 their owner, against 37,976, and `TestSourcesThatArePassedOverLeaveNoWrongOwner` asks for three quarters. They are still believed, which is a known issue.

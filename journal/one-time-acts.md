@@ -18,6 +18,8 @@ Now the windows from just before the node went get `node_out_of_reach` once that
 | **Take over where the wait and the warning end** | Chosen |
 
 **Cost.** While a node stays dead and is not drained, every new window has the notice, so none gives an all-clear. A drain is the operator's word that nothing runs there.
+A cluster of three refused that word, since it could not move the copies (reach-1). The drain of a silent node that can't be spared now records only the word, which ends when the node is heard.
+Putting it in the state `draining` was rejected: it would come back to a cluster with two active nodes, and need a `resume`.
 
 ## Clocks that are all behind
 
@@ -32,8 +34,9 @@ With equal clocks that adds nothing, since `Leasemap-Fresh-Ms` runs out sooner. 
 
 The first entry of this release works the roles out again from the records in memory. The result counts from the first window that has not closed, since replicas may have sealed earlier ones.
 
-Reading the archive would be exact, but applying an entry must not wait for files. Trusting memory alone would take the role from a proxy that has no workload just then.
-So an archived role ends only if memory has its service in other roles alone. That also ends the role of a service that truly was a proxy once, until it is leased as one again.
+Applying an entry must not wait for files, and trusting memory alone would take the role from a proxy that has no workload just then.
+Ending an archived role if memory has its service in other roles alone was tried, and ended a true proxy's whose service also had a plain job (roles-1).
+Such a role is now only suspect. The leader reads the archive, as it does for an early release's names, and logs the roles that it has. The rest end from the first window that is open then.
 
 ## Targets that 0.5.0 sealed
 

@@ -20,6 +20,9 @@ var floods = map[string]func(i int, at time.Time) api.Event{
 	"addresses": func(i int, at time.Time) api.Event {
 		return api.Event{Kind: api.Acquire, Time: at, Address: netip.AddrFrom4([4]byte{10, 1, byte(i >> 8), byte(i)}), Workload: "w", Service: "jobs"}
 	},
+	"names": func(i int, at time.Time) api.Event {
+		return api.Event{Kind: api.Acquire, Time: at, Address: netip.AddrFrom4([4]byte{10, 1, 0, byte(i)}), Workload: "w", Service: fmt.Sprintf("job-%0200d", i)}
+	},
 	"restated routes": func(i int, at time.Time) api.Event {
 		return api.Event{Kind: api.Route, Time: at, Service: "gateway", Port: uint16(i%50 + 1), Backend: "cart"}
 	},
@@ -89,5 +92,18 @@ func TestAFloodThatSendsNoHeartbeatStillSettles(t *testing.T) {
 	}
 	if refusals == 0 || s.SettledBefore < sec(s.now-20) {
 		t.Errorf("after %d refusals, settling is %v behind", refusals, at(s.now).Sub(s.SettledBefore.UTC()))
+	}
+}
+
+func TestEverNewNamesAreRefusedThoughTheirLeasesHaveLeftMemory(t *testing.T) {
+	s := newScenario(t)
+	s.memory = smallMemory
+	for n := range 100 {
+		_, _ = s.try(s.flood("names", n*200, 200))
+		s.states("flood", s.now)
+		s.run(1)
+	}
+	if bytes := 200 * s.table.NameCount(); bytes > smallMemory/3 || bytes < smallMemory/10 {
+		t.Errorf("names of %d bytes have been taken", bytes)
 	}
 }
