@@ -35,7 +35,7 @@ func (l *lane) outage(id int) *open {
 
 // follow takes an outage through this window.
 func (j *judging) follow(o *open) {
-	if o.Fresh = false; o.Wide {
+	if o.Fresh = o.Fresh && j.w.Partial; o.Wide {
 		for _, p := range j.members(0) {
 			if p.Cleared == 0 && len(p.Cells) == 1 { // It is new.
 				p.join(o)
@@ -125,7 +125,7 @@ func (j *judging) leave(o *open, p *path, n int, until hop.Window) {
 	if victims := p.victims(o, n, until); len(victims) > 0 {
 		o.Victims = slices.Concat(o.Victims, victims)
 	}
-	p.Outage, p.Hurt, p.Recent = 0, nil, Count{}
+	p.Outage, p.Hurt, p.Recent, p.Logged = 0, nil, Count{}, Count{}
 	p.clear(len(p.Cells), false)
 }
 
@@ -150,6 +150,9 @@ func (j *judging) noteFacts(o *open) {
 	members := j.members(o.ID)
 	o.Unready = o.Unready || j.w.Unready || j.w.NoAddress
 	o.Released = o.Released || slices.ContainsFunc(members, func(p *path) bool { return p.Released >= o.Since && p.Released != 0 })
+	for _, p := range members {
+		j.noteServed(p)
+	}
 	_, calmEvidence := calm(o.Cells, o.Usual)
 	o.Recovering = calmEvidence >= strong
 	if o.Unready {

@@ -57,7 +57,7 @@ type Outage struct {
 	// Released means that some of the calls went to addresses that the service last held, and
 	// Unready that it had no ready workload at some time.
 	Released, Unready bool
-	// Fresh means that the latest window was the first to show it, and Recovering that
+	// Fresh means that no window has ended since the first that showed it, and Recovering that
 	// it goes on only because its good calls have yet to last long enough.
 	Fresh, Recovering bool
 	// Excuse is set only if the kind is Unrelayed.
@@ -93,4 +93,7 @@ type Victim struct {
 	RejectedAt string
 	// Behind means that only its middlebox's relays were seen to go wrong, so it has no bad calls of its own.
 	Behind bool
+	// Served means that it is a relay whose middlebox's log shows no more errors than usual. Its failures are then
+	// health checks, or attempts that were made again, and nobody is behind it.
+	Served bool
 }

@@ -35,6 +35,9 @@ type path struct {
 	Outage int
 	Hurt   *hurt
 	Recent Count
+	// Logged has the requests that a member's middlebox has lately logged for the service, up to the window LoggedAt.
+	Logged   Count
+	LoggedAt hop.Window
 	// Carries is set once a flow has got through, if it is a relay.
 	Carries *relay
 }
@@ -119,7 +122,7 @@ func (j *judging) count(p *path, rows []Row, known bool) bool {
 		if part.Bad > 0 && r.Released {
 			p.Released = j.w.At
 		}
-		if len(r.Behind) > 0 && j.kind == FailedFlows {
+		if len(r.Behind) > 0 && j.kind <= ClosedPort {
 			relayRow = r
 		}
 	}

@@ -71,7 +71,7 @@ func (r *Ranked) shares(expected func(string, Victim) bool) (bad, exempt float64
 		case !v.Behind:
 			c = v.Count
 		}
-		if r.Excuse != NoExcuse || expected(r.Service, v) {
+		if r.Excuse != NoExcuse || v.Served || expected(r.Service, v) {
 			left = left.plus(c)
 		} else {
 			counted = counted.plus(c)
@@ -143,7 +143,7 @@ func findCauses(outages []Ranked, expected func(string, Victim) bool) map[int][]
 				continue
 			}
 			for _, effect := range byService[v.Caller] {
-				if lastsFor(v.Until, &outages[effect]) && !expected(o.Service, v) {
+				if lastsFor(v.Until, &outages[effect]) && !v.Served && !expected(o.Service, v) {
 					link(i, effect)
 				}
 			}

@@ -2,6 +2,7 @@ package outage
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
@@ -30,6 +31,11 @@ func (j *judging) countRelay(p *path, c *cell, row *Row) {
 	}
 	if c.Relay = new(relayed); row != nil {
 		c.Relay.Behind = slices.Clone(row.Behind)
+	}
+	if c.Calls == 0 && p.Carries != nil && row != nil { // A request that got through went by a connection that is still open.
+		if logged := j.loggedBy(p.Caller); logged.Bad < logged.Calls {
+			c.Calls = 1
+		}
 	}
 	switch {
 	case c.Bad < c.Calls:
@@ -70,6 +76,37 @@ func (j *judging) relaysAgain(p *path, c cell) *relay {
 		r.Skipped = j.w.At
 	}
 	return r
+}
+
+// loggedBy returns the service's requests of this window that a middlebox was the last to pass on.
+func (j *judging) loggedBy(middlebox string) (logged Count) {
+	for i := range j.w.Errors.Rows {
+		if r := &j.w.Errors.Rows[i]; r.Via[strings.LastIndexByte(r.Via, '\n')+1:] == middlebox {
+			logged = logged.plus(r.Count)
+		}
+	}
+	return logged
+}
+
+// noteServed adds to a failing relay the requests that its middlebox logged for the service in this window.
+func (j *judging) noteServed(p *path) {
+	if !p.Relay || j.kind > ClosedPort {
+		return
+	}
+	logged := j.loggedBy(p.Caller)
+	if logged.Calls == 0 {
+		return
+	}
+	if p.Logged.Calls > stretchCalls {
+		p.Logged = Count{p.Logged.Calls / 2, p.Logged.Bad / 2}
+	}
+	p.Logged, p.LoggedAt = p.Logged.plus(logged), j.w.At
+}
+
+// isServed reports whether a log shows that a relay's failures hurt no caller: it has kept up with them, and its errors are far fewer.
+func (p *path) isServed() bool {
+	failing := level(sum(p.Cells), maxUsual)
+	return p.Logged.Calls > 0 && p.Last-p.LoggedAt <= together && isUsual(p.Logged, maxUsual) && favours(p.Logged, maxUsual, failing) >= slight
 }
 
 // findUnrelayed opens an outage for each relay that has stopped.

@@ -108,6 +108,9 @@ func (p path) victims(o *open, n int, until hop.Window) []Victim {
 	if until == 0 {
 		victims[0].Recent = p.Recent
 	}
+	if victims[0].Served = p.isServed(); victims[0].Served {
+		return victims
+	}
 	for _, e := range all.Behind {
 		v := Victim{Path: e.Path, Since: all.Since, Until: until, Count: Count{Calls: e.Calls}, Behind: true}
 		if until < end && e.Until != 0 { // The relay's end is not the outage's, and may be only that of its other callers.

@@ -111,6 +111,8 @@ type Window struct {
 	// More is how many later windows it stands for too. They are empty, or are counted as one.
 	More     hop.Window
 	Finality Finality
+	// Partial means that it has yet to end.
+	Partial bool
 	// A flow is bad if it failed. Refusals has the flows into the middleboxes that lead to the service.
 	// A request is bad in Errors if it had an error, and in Slow if it was slow.
 	Flows, Refusals, Errors, Slow Signal

@@ -1,7 +1,6 @@
 package allclear
 
 import (
-	"fmt"
 	"maps"
 	"net/netip"
 	"slices"
@@ -163,7 +162,9 @@ func (e *estate) check(since, until time.Time, early bool) {
 			pair := api.Pair{Caller: v.Caller, Callee: r.Service}
 			refuses := r.Service == "search-lb" && e.harmed[api.Pair{Caller: v.Caller, Callee: "search"}] == turnedAway
 			wrong = wrong || e.harmed[pair] == "" && !v.Relay && !refuses
-			delete(missing, pair)
+			if e.harmed[pair] != leaseEnds || r.Released {
+				delete(missing, pair)
+			}
 		}
 		if wrong {
 			e.t.Errorf("the incidents are [%d, %d), and there is the record %+v", hop.At(since).Window(), hop.At(until).Window(), r)
@@ -175,12 +176,12 @@ func (e *estate) check(since, until time.Time, early bool) {
 	}
 }
 
-// lease gives the addresses of the services whose leases end to nobody, or back to them.
-func (e *estate) lease(round []incident, back bool) {
+// lease gives the addresses of the services whose leases end to a workload of theirs, or releases them.
+func (e *estate) lease(round []incident, workload string) {
 	for _, i := range round {
-		lease := api.Event{Kind: api.Acquire, Address: estateAddress(i.service), Service: api.Unattributed, Workload: fmt.Sprint(back)}
-		if back {
-			lease.Service = i.service
+		lease := api.Event{Kind: api.Release, Address: estateAddress(i.service), Workload: "first"}
+		if workload != "" {
+			lease.Kind, lease.Service, lease.Workload = api.Acquire, i.service, workload
 		}
 		if i.mishap == leaseEnds {
 			e.tell(lease)
@@ -195,18 +196,19 @@ func TestEachIncidentIsRecordedForItsServiceWithItsVictims(t *testing.T) {
 			route.Kind = api.Route
 			e.tell(route)
 		}
+		e.After(time.Second, func() { e.lease(round, "first") })
 		e.After(10*time.Second, e.second)
 		e.Run(e.Between(3*time.Minute, 4*time.Minute))
 		since := e.Now()
 		e.down = round
-		e.lease(round, false)
+		e.lease(round, "")
 		e.Run(25 * time.Second)
 		e.check(since, time.Time{}, true)
 		e.Run(150 * time.Second)
 		e.check(since, time.Time{}, false)
 		until := e.Now()
 		e.down = nil
-		e.lease(round, true)
+		e.lease(round, "second")
 		e.Run(3 * time.Minute)
 		e.check(since, until, false)
 	}

@@ -22,9 +22,11 @@ const dnsPort, scanned = 53, unfollowedPort
 type builder struct {
 	*Input
 	*router
-	facts   *facts
-	vias    map[collapse.Via]index
-	holding func() func(hop.ServiceID) bool
+	facts *facts
+	vias  map[collapse.Via]index
+	// These test who holds an address as the window begins, and as it ends.
+	heldAtStart, holding func() func(hop.ServiceID) bool
+	lostAddress          hop.PerService[bool]
 	// byPort means that the window has its relays by port. Earlier releases stored less.
 	byPort bool
 	// sends and receives have the services that are at those ends of a flow, and relays the middleboxes and callees of the good ones.
@@ -42,7 +44,8 @@ func build(in *Input, f *facts, windows []shard.WindowRows) (silentBox bool) {
 	b := &builder{
 		Input: in, router: newRouter(f.table, in.At), facts: f, vias: map[collapse.Via]index{"": 0},
 		relays: map[[2]hop.ServiceID]bool{}, relaying: map[hop.ServiceID]int64{},
-		holding: sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.End.Start() - 1) }),
+		heldAtStart: sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.At.Start()) }),
+		holding:     sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.End.Start() - 1) }),
 	}
 	rows := 0
 	for _, w := range windows {
@@ -203,14 +206,16 @@ func (b *builder) addLoose(p *collapse.Path, c *course, caller hop.ServiceID, n 
 	}
 }
 
-// addReleased gives to a service that has no address left the failed flows to those that it last held.
+// addReleased gives to a service that has no address left the failed flows to those that it last held. Those to
+// what any other has given up come with every redeploy, so they count as calls to a port that never answered.
 func (b *builder) addReleased(p *collapse.Path, caller hop.Party, failed int64) {
-	if b.hasAddress(p.Callee) {
-		return
+	port, n := cmp.Or(p.Port, scanned), outage.Count{Calls: failed, Bad: failed}
+	r := b.pathRow(p.Callee, caller, port, n)
+	if r.released = true; b.hasAddress(p.Callee) && (b.At.Start() < b.table.Horizon() || b.heldAtStart()(p.Callee) && b.holding()(p.Callee)) {
+		r = b.pathRow(hop.Unattributed, caller, scanned, n)
+	} else {
+		*b.lostAddress.At(p.Callee) = true
 	}
-	port := cmp.Or(p.Port, scanned)
-	r := b.pathRow(p.Callee, caller, port, outage.Count{Calls: failed, Bad: failed})
-	r.released = true
 	b.rows = append(b.rows, r, b.pathRow(hop.Unattributed, caller, port, outage.Count{Calls: -failed, Bad: -failed}))
 }
 
@@ -350,7 +355,7 @@ func (b *builder) listParties() *hop.PerService[index] {
 	for i, s := range ids {
 		p := b.facts.party(s)
 		p.Unready, _ = b.table.UnreadyIn(s, b.At)
-		p.NoAddress, p.Sends = p.Service != api.Unattributed && !b.hasAddress(s), *b.sends.At(s)
+		p.NoAddress, p.Sends = p.Service != api.Unattributed && (*b.lostAddress.At(s) || !b.hasAddress(s)), *b.sends.At(s)
 		all[i] = p
 	}
 	byName := func(p, q party) int { return p.compare(q.Name) }

@@ -64,6 +64,8 @@ type Input struct {
 	// judged is the finality of its rows, which leave out those that are parked.
 	judged outage.Finality
 	watch  outage.Watch
+	// partial means that its first window has yet to end. No such input is stored.
+	partial bool
 	// probeStopped means that some flow source had stopped within the last few windows.
 	probeStopped bool
 	// Parties and vias are sorted, and so are rows, by service first.
@@ -111,7 +113,7 @@ func DecodeInput(data []byte) (*Input, error) {
 	if err := codec.Decode([]byte(r.Text()), &h); err != nil {
 		return nil, err
 	}
-	in := &Input{h.At, h.End, h.Finality, h.Judged, h.Watch, h.ProbeStopped, h.Parties, h.Vias, nil, h.Loose}
+	in := &Input{h.At, h.End, h.Finality, h.Judged, h.Watch, false, h.ProbeStopped, h.Parties, h.Vias, nil, h.Loose}
 	in.rows = packed.ReadTable(r, nil, rowColumns, func(rows []row, c []packed.Column) {
 		for i := range rows {
 			rows[i] = row{

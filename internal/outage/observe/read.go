@@ -108,6 +108,7 @@ func (r *reader) finish(err error) {
 			in.End = min(next, reading.To, r.nextMark(at), facts.nextChange(at))
 		}
 		in.Finality, in.judged = r.finality(at)
+		in.partial = in.Finality == outage.Open && at.End() > r.view.Clock
 		in.watch = facts.watch(at, len(rows) > 0, in.Finality)
 		if build(in, facts, rows) && in.judged == outage.Final {
 			silent = append(silent, in)

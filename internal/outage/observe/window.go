@@ -50,7 +50,7 @@ func (in *Input) call(r *row) (c call) {
 func (l *layout) of(s *share) *outage.Window {
 	w, in := &l.window, s.in
 	*w = outage.Window{
-		At: in.At, More: in.End - in.At - 1, Finality: in.judged, Watch: in.watch, OpenPorts: w.OpenPorts[:0],
+		At: in.At, More: in.End - in.At - 1, Finality: in.judged, Partial: in.partial, Watch: in.watch, OpenPorts: w.OpenPorts[:0],
 		Flows: outage.Signal{Rows: w.Flows.Rows[:0]}, Refusals: outage.Signal{Rows: w.Refusals.Rows[:0]}, Errors: outage.Signal{Rows: w.Errors.Rows[:0]},
 		Unready: s.party.Unready, NoAddress: s.party.NoAddress, Churning: s.party.Service == unattributed,
 	}
