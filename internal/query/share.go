@@ -283,7 +283,7 @@ func (s *sharer) addRows(r *reading, done func(*reading)) {
 		part.Edges, part.Through, part.Relays, part.Links, part.Vouched, part.VouchedRelays = nil, nil, nil, nil, nil, nil
 		all.Join(&part)
 	}
-	all.Logged, all.Unserved = r.hasLoggedPart(), nil
+	all.Logged = r.hasLoggedPart()
 	all.Edges, all.Relays, all.Totals = r.edges(nil), r.relays(), r.totals
 	all.Links = r.summedLinks()
 	s.share.Part = s.encode(&all)

@@ -176,6 +176,6 @@ func (r *reading) goesOn() bool { return r.affords(nil) }
 
 func rowsOf(p *shard.Part) int64 {
 	small := len(p.Earlier) + len(p.EarlierRelays) + len(p.Vouched) + len(p.VouchedRelays)
-	unmatched := len(p.Witnessed) + len(p.Undirected) + len(p.UnmatchedHops) + len(p.Unserved)
+	unmatched := len(p.Witnessed) + len(p.Undirected) + len(p.UnmatchedHops)
 	return int64(len(p.Edges) + len(p.Through) + len(p.Relays) + len(p.Late) + len(p.Hops) + len(p.LateHops) + unmatched + small/4)
 }

@@ -1,15 +1,12 @@
 package e2e
 
 import (
-	"encoding/csv"
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
-	"net/url"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -152,333 +149,197 @@ func (h *chainHistory) call(c *chain, window, caller int, at chainPort) {
 	}
 }
 
-// playChains sends a history that ends within the last five minutes, in which fronts have the given
-// role, and whose last windows may be open. It returns the recomputation of the same history with their true one.
-func playChains(t *testing.T, frontRole api.Role, open int) (*cluster, *chainHistory, *recompute.Map) {
+// playChains sends a history that ends within the last five minutes, in which fronts have the given role, and whose last windows may be open.
+func playChains(t *testing.T, frontRole api.Role, open int) (*cluster, *chainHistory) {
 	t.Helper()
 	t.Logf("-chain-seed %d", *chainSeed)
-	c, truth := startCluster(t), recompute.New()
+	c := startCluster(t)
 	h := &chainHistory{random: rand.New(rand.NewPCG(*chainSeed, 0)), start: hoursAgo(0).Add(-time.Minute - chainWindows*recompute.WindowLength)}
 	for range chains {
 		h.addChain()
 	}
 	for i, e := range h.events {
-		if truth.AddEvent(e, time.Time{}); e.Role == api.RoleFront {
+		if e.Role == api.RoleFront {
 			h.events[i].Role = frontRole
 		}
-	}
-	for _, f := range h.flows {
-		truth.AddFlow(f)
 	}
 	ok[api.LeaseResponse](c, "/v1/leases", api.LeaseRequest{Source: "scheduler", CompleteBefore: h.at(chainWindows - open), Events: h.events})
 	for i, flows := range slices.Collect(slices.Chunk(h.flows, 20_000)) {
 		ok[api.FlowResponse](c, "/v1/flows", api.FlowRequest{Source: "probe", Run: "r", Seq: uint64(i + 1), CompleteBefore: h.start, Flows: flows})
 	}
 	ok[api.FlowResponse](c, "/v1/flows", api.FlowRequest{Source: "probe", CompleteBefore: h.at(chainWindows)})
-	for range c.Nodes() {
-		c.edges(h.start, h.at(chainWindows-open), final)
+	for sent, node := time.Now(), 0; node < c.Nodes(); node++ {
+		c.edges(h.start, h.at(chainWindows-open), func(a api.EdgesAnswer) bool { return final(a) && a.AsOf.After(sent) })
 	}
-	return c, h, truth
+	return c, h
 }
 
-// A chainRange holds the views of one range to the recomputation, and to the rows of the whole graph.
+// A chainRange holds the views of one range to the generated flows, and to the rows of the whole history's graph.
 type chainRange struct {
 	*cluster
-	random   *rand.Rand
+	*chainHistory
 	from, to time.Time
-	verdicts []recompute.Verdict
-	lately   []recompute.Verdict // Those of the five minutes up to its end.
 	whole    []api.Failing
 }
 
-func (h *chainHistory) ranges(c *cluster, truth *recompute.Map) (all []chainRange) {
+func (h *chainHistory) ranges(c *cluster) (all []chainRange) {
 	first := h.random.IntN(chainWindows - 50)
+	whole := chainRange{cluster: c, from: h.start, to: h.at(chainWindows)}.rows("edges")
 	for _, windows := range [][2]int{{chainWindows - 30, chainWindows}, {0, chainWindows}, {first, first + 3 + h.random.IntN(45)}} {
-		r := chainRange{cluster: c, random: h.random, from: h.at(windows[0]), to: h.at(windows[1])}
-		r.verdicts, r.whole = truth.Verdicts(r.from, r.to), r.rows("edges")
-		r.lately = truth.Verdicts(r.to.Add(-api.DefaultRange), r.to)
-		all = append(all, r)
+		all = append(all, chainRange{c, h, h.at(windows[0]), h.at(windows[1]), whole})
 	}
 	return all
 }
 
-func (r chainRange) path(view string, pairs ...string) string {
-	return viewer{begin: r.from, to: r.to}.asking(view, append(pairs, "limit", "0")...)
-}
-
 func (r chainRange) rows(view string, pairs ...string) []api.Failing {
-	return slices.DeleteFunc(ok[api.Failures](r.cluster, r.path(view, pairs...), nil).Failing, r.isBrief)
+	return fresh[api.Failures](r.cluster, view, r.from, r.to, append(pairs, "limit", "0")...).Failing
 }
 
-// isBrief is true of a row that is listed only for an outage within the range. The generated incidents judge those.
-func (r chainRange) isBrief(f api.Failing) bool {
-	if f.Brief && (f.Ongoing || f.Failed < api.MinRecentFailed || recompute.Share{Failed: f.Failed, Flows: f.Flows}.Failing()) {
-		r.t.Errorf("%s is no brief outage", describeRow(f))
-	}
-	return f.Brief
-}
-
-// eachView passes on the rows of every kind of question about a chain, and the ends that it picks.
-func (r chainRange) eachView(c *chain, check func(path string, rows []api.Failing, caller, callee string)) {
-	ask := func(view, caller, callee string, pairs ...string) {
-		check(r.path(view, pairs...), r.rows(view, pairs...), caller, strings.TrimSuffix(callee, "*"))
-	}
+// eachView passes on the rows of every kind of question about a chain.
+func (r chainRange) eachView(c *chain, check func(question []string, rows []api.Failing)) {
+	ask := func(view string, pairs ...string) { check(append([]string{view}, pairs...), r.rows(view, pairs...)) }
 	for _, s := range append([]string{c.name + "*", c.name + "app*"}, c.services[2:]...) {
-		ask("edges", "", s, "callee", s)
+		ask("edges", "callee", s)
 		switch r.random.IntN(3) {
 		case 0:
-			ask("changes", "", s, "callee", s)
+			ask("changes", "callee", s)
 		case 1:
-			ask("blast", "", s, "service", s)
+			ask("blast", "service", s)
 		default:
-			ask("edges", c.services[0], s, "caller", c.services[0], "callee", s)
+			ask("edges", "caller", c.services[0], "callee", s)
 		}
 	}
 	for _, s := range c.services {
-		ask("edges", s, "", "caller", s)
+		ask("edges", "caller", s)
 	}
 }
 
-func describeCounts(f api.Failing) string {
-	return fmt.Sprintf("%s > %s for %v: %d of %d, lately %d of %d, relay %v, uncertain %v",
-		f.Caller, f.Callee, f.Targets, f.Failed, f.Flows, f.RecentFailed, f.RecentFlows, f.Relay, f.Uncertain)
-}
-
+// describeRow has all that no range or question may change.
 func describeRow(f api.Failing) string {
-	return fmt.Sprint(describeCounts(f), ", ", []bool{f.Front, f.Confirmed, f.Ongoing, f.Inconclusive}, ", ", stamp(f.Since), " to ", stamp(f.LastFailed))
+	service := f.Callee
+	if f.Front {
+		service = f.Targets[0]
+	}
+	return fmt.Sprintf("%s to %s: %d of %d, relay %v, from %s to %s", f.Caller, service, f.Failed, f.Flows, f.Relay, stamp(f.Since), stamp(f.Ended))
 }
 
-func rowOf(v recompute.Verdict) api.Failing {
-	return api.Failing{
-		Caller: v.Caller, Callee: v.Callee, Targets: v.Targets, Relay: v.Relay, Uncertain: v.Uncertain,
-		Failed: v.Row.All.Failed, Flows: v.Row.All.Flows, RecentFailed: v.Row.Recent.Failed, RecentFlows: v.Row.Recent.Flows,
+// agree wants each victim in a view to be the same in the whole history's graph.
+func (r chainRange) agree(question []string, rows []api.Failing) {
+	for _, f := range rows {
+		same := func(g api.Failing) bool { return g.Caller == f.Caller && describeRow(g) == describeRow(f) }
+		if f.Outage != "" && !slices.ContainsFunc(r.whole, same) && !r.isToldBeyond(f) {
+			r.t.Errorf("%v from %s has %s, and the whole graph does not", question, stamp(r.from), describeRow(f))
+		}
 	}
 }
 
-func picks(v recompute.Verdict, caller, callee string) bool {
-	return strings.HasPrefix(v.Caller, caller) && slices.ContainsFunc(v.Passes, func(s string) bool { return strings.HasPrefix(s, callee) })
-}
-
-// isOutage reports whether no test of chance could excuse a verdict's recent failures.
-func isOutage(v recompute.Verdict) bool {
-	return v.Row.Recent.Failed >= 10 && 2*v.Row.Recent.Failed > v.Sum.Recent.Flows
-}
-
-// goesOnAtFront reports whether a few recent rejections at a front go on from five minutes of them.
-func (r chainRange) goesOnAtFront(v recompute.Verdict) bool {
-	return v.Targets != nil && !v.Uncertain && !strings.Contains(v.Callee, "/lb") && v.Row.Recent.Failing() && slices.ContainsFunc(r.lately, func(l recompute.Verdict) bool {
-		return l.Caller == v.Caller && l.Callee == v.Callee && l.Row.Recent == v.Row.Recent && l.Sum.All.Failing() && l.Sum.All.Failed > 1
+// isToldBeyond is true of a middlebox's victim whose rows in the whole graph name the services beyond it.
+func (r chainRange) isToldBeyond(f api.Failing) bool {
+	box := append(f.Targets, f.Callee)[0]
+	return !f.Relay && !strings.Contains(box, "/app") && slices.ContainsFunc(r.whole, func(g api.Failing) bool {
+		return g.Caller == f.Caller && (g.Callee == f.Callee || slices.Contains(g.Via, box))
 	})
 }
 
-// agree holds a view's rows to those of the whole graph. A question about a middlebox has only the ways through it.
-func (r chainRange) agree(path string, rows []api.Failing, _, callee string) {
-	for _, f := range rows {
-		partOfPair := !f.Front && !f.Relay && !strings.HasPrefix(f.Callee, callee)
-		if !partOfPair && !slices.ContainsFunc(r.whole, func(g api.Failing) bool { return g.Caller == f.Caller && describeRow(g) == describeRow(f) }) {
-			r.t.Errorf("%s has %s, and the whole graph %v", path, describeRow(f),
-				slices.DeleteFunc(slices.Clone(r.whole), func(g api.Failing) bool { return g.Caller != f.Caller || g.Callee != f.Callee }))
+// A dialled is the flows from a service to one port.
+type dialled struct {
+	caller, callee string
+	port           uint16
+}
+
+// tally counts the generated flows and their failures in some time.
+func (h *chainHistory) tally(from, to time.Time) map[dialled][2]int64 {
+	name := func(at netip.AddrPort) string { return h.chains[at.Addr().As4()[2]-1].services[at.Addr().As4()[3]-1] }
+	all := map[dialled][2]int64{}
+	for _, f := range h.flows {
+		if key := (dialled{name(f.Src), name(f.Dst), f.Dst.Port()}); !f.Time.Before(from) && f.Time.Before(to) {
+			sum := all[key]
+			if sum[0]++; f.Failed {
+				sum[1]++
+			}
+			all[key] = sum
+		}
+	}
+	return all
+}
+
+// checkTruth wants a row in both ends' views for each port at which most of 20 flows or more failed, and no victim without its failures.
+func (r chainRange) checkTruth() {
+	outages := 0
+	for d, sum := range r.tally(r.from, r.to) {
+		// The flows that got through a front are not seen there, so its failures are only some of an unknown number.
+		if sum[1] < 20 || 2*sum[1] < sum[0] || strings.Contains(d.callee, "/vip") || strings.Contains(d.callee, "/node:") {
+			continue
+		}
+		outages++
+		for _, question := range [][]string{{"caller", d.caller}, {"callee", d.callee}} {
+			if !slices.ContainsFunc(r.rows("edges", question...), func(f api.Failing) bool {
+				return f.Caller == d.caller && slices.Contains(slices.Concat([]string{f.Callee}, f.Via, f.Targets), d.callee)
+			}) {
+				r.t.Errorf("%v from %s lacks %v, of whose %d flows %d failed", question, stamp(r.from), d, sum[0], sum[1])
+			}
+		}
+	}
+	if outages == 0 {
+		r.t.Error("the range has no outage to find")
+	}
+}
+
+// checkCounts wants no victim to have more failures than its caller had in that time.
+func (r chainRange) checkCounts() {
+	for _, f := range r.whole {
+		var failed int64
+		for d, sum := range r.tally(f.Since, cmp.Or(f.Ended, r.at(chainWindows))) {
+			if d.caller == f.Caller {
+				failed += sum[1]
+			}
+		}
+		if f.Outage != "" && (f.Failed == 0 || f.Failed > failed) {
+			r.t.Errorf("%s, but its caller had %d failures then", describeRow(f), failed)
 		}
 	}
 }
 
-// recomputed holds a view's rows to the verdicts. It may also have the relays that carry its edges, and
-// the rows at targets that are failing together with rejections.
-func (r chainRange) recomputed(path string, rows []api.Failing, caller, callee string) {
-	rows = slices.Clone(rows)
-	for _, v := range r.verdicts {
-		if !picks(v, caller, callee) {
-			continue
-		}
-		if v.Routes != nil {
-			rows = r.withoutRoutes(path, rows, v)
-			continue
-		}
-		i := slices.IndexFunc(rows, func(f api.Failing) bool {
-			return f.Caller == v.Caller && describeCounts(f) == describeCounts(rowOf(v))
-		})
-		if i < 0 {
-			r.t.Errorf("%s lacks %s", path, describeCounts(rowOf(v)))
-			continue
-		}
-		if f := rows[i]; !f.Confirmed || isOutage(v) && !f.Ongoing || f.Front && f.Ongoing && !v.Sum.Recent.Alarming() && !r.goesOnAtFront(v) {
-			r.t.Errorf("%s has %s, of a sum of %+v", path, describeRow(f), v.Sum)
-		}
-		rows = slices.Delete(rows, i, i+1)
-	}
-	for _, f := range rows {
-		beside := slices.ContainsFunc(r.verdicts, func(v recompute.Verdict) bool { return v.Caller == f.Caller && slices.Contains(v.Targets, f.Callee) })
-		// A few recent failures go on from five minutes of them, which a long range may dilute.
-		beside = beside || f.Ongoing && slices.ContainsFunc(r.lately, func(v recompute.Verdict) bool {
-			return v.Caller == f.Caller && v.Callee == f.Callee && v.Row.Recent == recompute.Share{Failed: f.RecentFailed, Flows: f.RecentFlows} && v.Row.Recent.Failing()
-		})
-		if len(f.Behind) == 0 && (f.Front || !beside && strings.HasPrefix(f.Callee, callee)) || caller+callee == "" && f.Front {
-			r.t.Errorf("%s has %s, which is not due", path, describeRow(f))
-		}
-	}
-}
-
-// withoutRoutes takes out the rows of a relay's routes. Each must count whole routes that no other does, and no outage may be left.
-// Which routes share a row depends on their times, and the generated outages of ports judge those.
-func (r chainRange) withoutRoutes(path string, rows []api.Failing, v recompute.Verdict) []api.Failing {
-	rows = slices.DeleteFunc(rows, func(f api.Failing) bool {
-		if f.Caller != v.Caller || f.Callee != v.Callee {
-			return false
-		}
-		parts := v.Parts()
-		i := slices.IndexFunc(parts, func(part recompute.Verdict) bool { return describeCounts(f) == describeCounts(rowOf(part)) })
-		if i < 0 || !f.Confirmed || isOutage(parts[i]) && !f.Ongoing {
-			r.t.Errorf("%s has %s, of the routes %+v", path, describeRow(f), v.Routes)
-		} else {
-			v = parts[i]
-		}
-		return true
-	})
-	if slices.ContainsFunc(v.Routes, recompute.Shares.HadOutage) {
-		r.t.Errorf("%s lacks an outage among the routes %+v from %s to %s", path, v.Routes, v.Caller, v.Callee)
-	}
-	return rows
-}
-
-// checkRadius holds the troubles of a chain's callers to the rows, one and two calls from the root.
+// checkRadius wants each caller with an ongoing row to be in trouble in its service's radius.
 func (r chainRange) checkRadius(c *chain) {
 	for _, root := range c.services[len(c.services)-4:] {
-		a := ok[api.BlastAnswer](r.cluster, r.path("blast", "service", root), nil)
-		dependents := slices.Concat(a.Confirmed, a.Doubtful)
-		for _, caller := range c.services[:2] {
-			d := api.Dependent{Path: []string{caller, root}}
-			if i := slices.IndexFunc(dependents, func(d api.Dependent) bool { return d.Service == caller }); i >= 0 {
-				d = dependents[i]
-			}
-			due := slices.ContainsFunc(r.whole, func(f api.Failing) bool {
-				return f.Caller == caller && f.Ongoing && (f.Callee == d.Path[1] || slices.Contains(f.Targets, d.Path[1]))
-			})
-			if strings.Contains(d.Path[1], "/app") && due != (d.Trouble == api.CallFailing) {
-				r.t.Errorf("%s has %+v, and the rows say %v", r.path("blast", "service", root), d, due)
+		a := fresh[api.BlastAnswer](r.cluster, "blast", r.from, r.to, "service", root, "limit", "0")
+		for _, f := range a.Failing {
+			if f.Confirmed && f.Ongoing && !f.Relay && slices.Contains(append(f.Targets, f.Callee), root) &&
+				!slices.ContainsFunc(a.Ranked.Services, func(d api.Dependent) bool { return d.Service == f.Caller && d.Trouble != "" }) {
+				r.t.Errorf("the radius of %s from %s does not have %s in trouble", root, stamp(r.from), describeRow(f))
 			}
 		}
 	}
 }
 
-// checkExport holds the rejections in the export of a chain's backends to the verdicts.
-func (r chainRange) checkExport(c *chain) {
-	text := run(r.t, "export", "--to", r.Addr(0), "--callee", c.name+"app*", "--from", stamp(r.from), "--to-time", stamp(r.to))
-	rows, failed := must(csv.NewReader(strings.NewReader(text)).ReadAll()), map[[2]string]int64{}
-	for _, row := range rows {
-		if row[2] == "front" && strings.Contains(row[0], "/web") {
-			failed[[2]string(row)] += must(strconv.ParseInt(row[slices.Index(rows[0], "failed")], 10, 64))
-		}
-	}
-	for _, v := range r.verdicts {
-		if v.Targets != nil && picks(v, c.name+"web", c.name+"app") {
-			failed[[2]string{v.Caller, v.Callee}] -= v.Row.All.Failed
-		}
-	}
-	for _, f := range ok[api.Failures](r.cluster, r.path("edges", "callee", c.name+"app*"), nil).Failing {
-		if f.Brief && f.Front && strings.Contains(f.Caller, "/web") {
-			failed[[2]string{f.Caller, f.Callee}] -= f.Failed
-		}
-	}
-	for pair, more := range failed {
-		if more != 0 {
-			r.t.Errorf("the export from %s has %d more rejections of %v than are due", stamp(r.from), more, pair)
-		}
-	}
-}
-
-// checkMetrics wants a ratio for every outage at a chain's backends, and for no caller without recent failures, unless none of its calls got through.
-func (r chainRange) checkMetrics(c *chain, truth *recompute.Map) {
-	for _, backend := range c.services[len(c.services)-4:][:3] {
-		var text []byte
-		asked := time.Now()
-		eventually(r.t, func() error {
-			if _, text = r.call("/metrics/edges?callee="+url.QueryEscape(backend), nil); !regexp.MustCompile(`(?m)^leasemap_watch_up.* 1$`).Match(text) {
-				return fmt.Errorf("the scrape is not whole: %s", text)
+// Releases up to 0.4.1 had no role for a front.
+func TestEveryViewOfGeneratedChainsHasTheSameVictims(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	for _, role := range []api.Role{api.RoleFront, api.RoleService} {
+		t.Run(string(role), func(t *testing.T) {
+			t.Parallel()
+			c, h := playChains(t, role, 0)
+			ranges := h.ranges(c)
+			ranges[0].checkCounts()
+			for _, r := range ranges {
+				r.checkTruth()
+				r.agree(nil, r.rows("changes"))
+				for _, chain := range h.chains {
+					r.eachView(chain, r.agree)
+					r.checkRadius(chain)
+				}
 			}
-			return nil
 		})
-		for _, caller := range c.services[:2] {
-			has := func(test func(recompute.Verdict) bool) bool {
-				return slices.ContainsFunc(r.verdicts, func(v recompute.Verdict) bool { return picks(v, caller, backend) && test(v) })
-			}
-			pages := strings.Contains(string(text), fmt.Sprintf("leasemap_edge_failing_ratio{callee=%q,caller=%q}", backend, caller))
-			if pages && !has(func(v recompute.Verdict) bool {
-				return v.Sum.Recent.Alarming() || r.goesOnAtFront(v) || v.Targets == nil && v.Sum.Recent.Failing() && v.Sum.All.Failing() && v.Sum.All.Failed > 1
-			}) && !r.neverServed(truth, asked, caller, backend) ||
-				!pages && has(func(v recompute.Verdict) bool { return isOutage(v) && !v.Uncertain }) {
-				r.t.Errorf("that %s fails at %s is %v in the metrics", caller, backend, pages)
-			}
-		}
-	}
-}
-
-// neverServed reports whether all of a caller's flows for a backend failed, in the range of a scrape that was made since a time.
-func (r chainRange) neverServed(truth *recompute.Map, asked time.Time, caller, backend string) bool {
-	for at, now := asked.Truncate(recompute.WindowLength), time.Now(); at.Before(now); at = at.Add(recompute.WindowLength) {
-		if slices.ContainsFunc(truth.Verdicts(at.Add(-api.DefaultRange), r.to), func(v recompute.Verdict) bool {
-			return picks(v, caller, backend) && v.Row.All.Failed == v.Row.All.Flows
-		}) {
-			return true
-		}
-	}
-	return false
-}
-
-func TestEveryViewOfGeneratedChainsHasTheRecomputedVerdicts(t *testing.T) {
-	slowtest.SkipIfShort(t)
-	t.Parallel()
-	c, h, truth := playChains(t, api.RoleFront, 0)
-	ranges := h.ranges(c, truth)
-	for _, chain := range h.chains {
-		ranges[0].checkMetrics(chain, truth)
-	}
-	for _, r := range ranges {
-		rejections := len(slices.DeleteFunc(slices.Clone(r.verdicts), func(v recompute.Verdict) bool { return v.Targets == nil }))
-		if t.Logf("%d verdicts, of which %d are on rejections", len(r.verdicts), rejections); rejections < chains {
-			t.Error("the history has too few rejections to show anything")
-		}
-		check := func(path string, rows []api.Failing, caller, callee string) {
-			r.recomputed(path, rows, caller, callee)
-			r.agree(path, rows, caller, callee)
-		}
-		check(r.path("edges"), r.whole, "", "")
-		check(r.path("changes"), r.rows("changes"), "", "")
-		for _, chain := range h.chains {
-			r.eachView(chain, check)
-			r.checkRadius(chain)
-			r.checkExport(chain)
-		}
-	}
-}
-
-// Releases up to 0.4.1 had no role for a front, and so kept no port.
-func TestFrontsWithoutTheRoleHideNoOutage(t *testing.T) {
-	slowtest.SkipIfShort(t)
-	t.Parallel()
-	c, h, truth := playChains(t, api.RoleService, 0)
-	for _, r := range h.ranges(c, truth) {
-		for _, v := range r.verdicts {
-			for _, target := range v.Targets {
-				if !strings.Contains(target, "/app") || strings.Contains(fmt.Sprint(v.Passes), "/node:") || 5*v.Row.All.Failed < v.Sum.All.Flows {
-					continue // A machine with no role needs its backend's readiness.
-				}
-				if !slices.ContainsFunc(r.rows("edges", "callee", target), func(f api.Failing) bool { return f.Caller == v.Caller && f.Callee == v.Callee }) {
-					t.Errorf("%s lacks %s", r.path("edges", "callee", target), describeCounts(rowOf(v)))
-				}
-			}
-		}
-		for _, chain := range h.chains {
-			r.eachView(chain, r.agree)
-			r.checkRadius(chain)
-		}
 	}
 }
 
 func TestViewsOfGeneratedChainsAgreeInOpenWindows(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	c, h, truth := playChains(t, api.RoleFront, 9)
-	live := h.ranges(c, truth)[0]
+	c, h := playChains(t, api.RoleFront, 9)
+	live := h.ranges(c)[0]
 	for _, chain := range h.chains {
 		live.eachView(chain, live.agree)
 	}

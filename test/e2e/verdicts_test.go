@@ -2,21 +2,16 @@ package e2e
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptest"
 	"net/netip"
-	"net/url"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/serve/metrics"
 )
 
 func TestGeneratedIncidentsAreToldAsTheyHappened(t *testing.T) {
@@ -124,7 +119,7 @@ func (v *verdicts) check() {
 		v.checkShown(settledEnd)
 		v.checkGoesOn(historyEnd)
 		for _, end := range []float64{settledEnd, historyEnd} {
-			if !v.pages(app, end) {
+			if !v.pages(app, end) && !v.pagesForStop(end) {
 				v.breach("missed page", "at %v", end)
 			}
 		}
@@ -242,61 +237,20 @@ func (v *verdicts) checkSteady() {
 	}
 }
 
-var alarmSeries = regexp.MustCompile(`(?m)^leasemap_edge_(failing_ratio|unrelayed)\{.*\}`)
-
-// pages reports whether a critical rule of deploy/prometheus/edges.yaml fires at a time, with a scrape every 30 s.
-func (v *verdicts) pages(service string, end float64) bool {
-	scrapes, several := map[string]int{}, 0
-	for ago := range 7 {
-		series := alarmSeries.FindAllString(v.scrape(service, end-30*float64(ago)), -1)
-		if len(series) > 1 {
-			several++
-		}
-		for _, s := range series {
-			if ago < 5 {
-				scrapes[s]++
-			}
-			if scrapes[s] == 5 {
-				return true
-			}
-		}
-		if len(series) == 0 {
-			return false
-		}
-	}
-	return several == 7
+// pages reports whether a service had a critical root outage at a time.
+func (v *verdicts) pages(service string, at float64) bool {
+	return slices.ContainsFunc(v.outagesAt(service, at), func(o api.Outage) bool { return o.Severity == api.Critical && o.Root })
 }
 
-// scrape returns the series that a node would have given at a time.
-func (v *verdicts) scrape(service string, at float64) (text string) {
-	answers := map[string]*api.EdgesAnswer{}
-	key := func(callee string, from, to time.Time) string {
-		return fmt.Sprint(url.QueryEscape(callee), from.Unix(), " ", to.Unix())
-	}
-	// The watch asks on goroutines of its own, and has a timeout. So it only says what it lacks, and is run again.
-	for lacking := true; lacking; {
-		var ask func()
-		got := httptest.NewRecorder()
-		metrics.NewWatch(func(callee string, from, to time.Time) (*api.EdgesAnswer, error) {
-			if to.IsZero() {
-				from, to = v.history.at(at-300), v.history.at(at)
-			}
-			if a := answers[key(callee, from, to)]; a != nil {
-				return new(*a), nil
-			}
-			ask = func() {
-				answers[key(callee, from, to)] = new(fresh[api.EdgesAnswer](v.cluster, "edges", from, to, "callee", callee, "confirmed", "true", "limit", "0"))
-			}
-			return nil, errNotAsked
-		}).Serve(got, httptest.NewRequest(http.MethodGet, "/", nil), []string{service})
-		if text, lacking = got.Body.String(), ask != nil; lacking {
-			ask()
-		}
-	}
-	return text
+// pagesForStop reports whether the page is for the middlebox that refuses the service's calls.
+func (v *verdicts) pagesForStop(at float64) bool {
+	stop := map[layout]string{byProxy: "lb", byGatewayChain: "gw1"}[v.layout]
+	return (v.fault == refusedOnWay || v.fault == someRefused) && stop != "" && v.pages(v.name(stop), at)
 }
 
-var errNotAsked = errors.New("the cluster has yet to be asked")
+func (v *verdicts) outagesAt(service string, at float64) []api.Outage {
+	return fresh[api.OutagesAnswer](v.cluster, "outages", v.history.at(at-10), v.history.at(at), "service", service).Outages
+}
 
 func TestCallsThatAreWitnessedAtAFrontAreNotSurelyGoneAndAProxysOwnPortPagesForNobodyElse(t *testing.T) {
 	t.Parallel()

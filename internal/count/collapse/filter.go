@@ -23,8 +23,6 @@ type Filter struct {
 	AnyPort bool
 	// Targets gives each path its Target, and so keeps apart the flows that were meant for different services.
 	Targets bool
-	// Ports adds to each Target of such a sum the port by which its path was entered.
-	Ports   bool
 	Records Records
 	// Parks makes every path Parked.
 	Parks bool
@@ -70,9 +68,7 @@ func (f Filter) Summed(p Path) Path {
 	if !f.Targets {
 		p.Target = ""
 	} else if f.AnyPort {
-		if p.Target = p.target(); f.Ports {
-			p.Target = p.Target.enteredBy(p.Port)
-		}
+		p.Target = p.target()
 	}
 	if f.AnyPort {
 		p.Port = 0

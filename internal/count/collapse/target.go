@@ -11,7 +11,7 @@ import (
 // long as their own window shows exactly one way: by a route, or by a proxy's only backend.
 //
 // It is a string so that it can be compared. Its first byte is 1 if it is final. Any more are the
-// port of its last party, and then each party from the path's callee on. One that is not stored may end with its EntryPort.
+// port of its last party, and then each party from the path's callee on.
 type Target string
 
 const (
@@ -36,21 +36,6 @@ func newTarget(passed []Door, end Door, final bool) Target {
 		t = binary.BigEndian.AppendUint32(t, uint32(d.Party))
 	}
 	return Target(t)
-}
-
-func (t Target) enteredBy(port uint16) Target {
-	if port == 0 {
-		return t
-	}
-	return Target(binary.BigEndian.AppendUint16([]byte(t), port))
-}
-
-// EntryPort returns that of the path's first hop, or 0 unless Filter.Ports asked for it.
-func (t Target) EntryPort() uint16 {
-	if len(t) != len(Arrived)+2 && (len(t) <= targetHeader || (len(t)-targetHeader)%viaStride == 0) {
-		return 0
-	}
-	return binary.BigEndian.Uint16([]byte(t[len(t)-2:]))
 }
 
 // Final reports whether the flows were meant for t's end. Otherwise their window did not show the

@@ -80,7 +80,6 @@ const (
 	ofHabits
 	ofLateRows
 	ofLinks
-	ofBackends
 	ofAsideSightings
 )
 

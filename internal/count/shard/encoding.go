@@ -20,7 +20,7 @@ const (
 func (q Question) Append(dst []byte) []byte {
 	dst = packed.Append(append(slices.Grow(dst, 48+4*len(q.Moves)), questionVersion), uint64(q.Kind), uint64(q.Caller), uint64(q.Callee),
 		uint64(q.From), uint64(q.To), uint64(q.Recent), uint64(q.Settled), uint64(q.Final), uint64(q.Step), uint64(q.Limit), packed.Bit(q.Quiet), uint64(q.Epoch), uint64(q.MaxRows),
-		packed.Bit(q.Targets)+packed.Bit(q.Targets && q.Ports), packed.Bit(q.Ends), uint64(q.Records), uint64(q.Fixed))
+		packed.Bit(q.Targets), packed.Bit(q.Ends), uint64(q.Records), uint64(q.Fixed))
 	dst = appendNumbers(appendNumbers(appendNumbers(dst, q.Moves, false), q.Pairs, true), q.Whole, true)
 	return appendHabits(packed.AppendString(packed.AppendString(appendWays(dst, q.Ways), q.Callers.Bits()), q.Callees.Bits()), q.Habits)
 }
@@ -37,8 +37,7 @@ func DecodeQuestion(data []byte) (Question, error) {
 		From: hop.Window(r.Uint()), To: hop.Window(r.Uint()), Recent: hop.Window(r.Uint()), Settled: hop.Window(r.Uint()), Final: hop.Window(r.Uint()),
 		Step: hop.Window(r.Uint()), Limit: int(r.Uint()), Quiet: r.Uint() == 1, Epoch: hop.Epoch(r.Uint()), MaxRows: int(r.Uint()),
 	}
-	targets := r.Uint()
-	q.Targets, q.Ports, q.Ends, q.Records, q.Fixed = targets >= 1, targets >= 2, r.Uint() == 1, collapse.Records(r.Uint()), hop.Window(r.Uint())
+	q.Targets, q.Ends, q.Records, q.Fixed = r.Uint() == 1, r.Uint() == 1, collapse.Records(r.Uint()), hop.Window(r.Uint())
 	q.Moves = readMoves(r)
 	q.Pairs, q.Whole, q.Ways = readNumbers[Pair](r, true), readNumbers[hop.ServiceID](r, true), readWays(r)
 	q.Callers, q.Callees, q.Habits = collapse.GroupOf(r.Text()), collapse.GroupOf(r.Text()), readHabits(r)
@@ -62,7 +61,7 @@ func (p *Part) Append(dst []byte) []byte {
 	for _, h := range p.Hours {
 		dst = packed.Append(dst, uint64(h.Start), uint64(h.Bytes), packed.Bit(h.Flows))
 	}
-	for _, edges := range [][]Edge{p.Edges, p.Through, p.Relays, p.Late, p.Witnessed, p.Undirected, p.Unserved} {
+	for _, edges := range [][]Edge{p.Edges, p.Through, p.Relays, p.Late, p.Witnessed, p.Undirected} {
 		dst = appendList(dst, edges, func(e *Edge) Edge { return *e })
 	}
 	for _, hops := range [][]Hop{p.Hops, p.LateHops, p.UnmatchedHops} {
@@ -105,7 +104,7 @@ func DecodePart(data []byte) (Part, error) {
 	for range r.Count(3) {
 		p.Hours = append(p.Hours, StoredHour{hop.Window(r.Uint()), int64(r.Uint()), r.Uint() == 1})
 	}
-	for _, edges := range []*[]Edge{&p.Edges, &p.Through, &p.Relays, &p.Late, &p.Witnessed, &p.Undirected, &p.Unserved} {
+	for _, edges := range []*[]Edge{&p.Edges, &p.Through, &p.Relays, &p.Late, &p.Witnessed, &p.Undirected} {
 		*edges = readList(r, func(e Edge) Edge { return e })
 	}
 	for _, hops := range []*[]Hop{&p.Hops, &p.LateHops, &p.UnmatchedHops} {
@@ -143,10 +142,10 @@ func readUnrelated(r *packed.Reader, logs int) (list []UnrelatedMove) {
 }
 
 func appendWays(dst []byte, ways []Way) []byte {
-	return appendList(dst, ways, func(w *Way) Edge { return Edge{Pair: w.Pair, Via: w.Via, Target: w.Target, Relay: w.Relay} })
+	return appendList(dst, ways, func(w *Way) Edge { return Edge{Pair: w.Pair, Via: w.Via, Relay: w.Relay} })
 }
 
-func readWays(r *packed.Reader) []Way { return readList(r, func(e Edge) Way { return e.Series() }) }
+func readWays(r *packed.Reader) []Way { return readList(r, func(e Edge) Way { return e.Way() }) }
 
 type number interface{ ~uint32 | ~uint64 }
 

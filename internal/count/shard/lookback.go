@@ -37,7 +37,7 @@ func (r *reading) look(q Question, part *Part, relays []Edge) (*look, error) {
 		relaying: !q.AllCallees() && (q.Kind == Stops || q.AllCallers()),
 	}
 	from, filter := lookBackStart(q), q.filter()
-	filter.Targets, filter.Ports = false, false
+	filter.Targets = false
 	if index := r.lastSeen(&l); index != nil && q.Records == collapse.Flows {
 		l.add(l.asked(index.pairs), l.asked(index.relayers), true)
 		l.add(l.asked(index.open), l.asked(index.openRelayers), false)

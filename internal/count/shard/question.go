@@ -43,8 +43,6 @@ const (
 	Habits
 	// Windows fills Windows and Reached with every row of each Step, which is a window or an hour. It asks about AllRecords.
 	Windows
-	// Backends fills Habits with the hops that any proxy made in the range, and no windows. Only shard 0 has them all.
-	Backends
 )
 
 // A Question is put to every shard alike.
@@ -57,7 +55,7 @@ type Question struct {
 
 	// The windows in [From, To), as Cover returns them.
 	From, To hop.Window
-	// Recent, unless zero, is the first window that an Edges or Graph question, or one of Stops about requests, counts as recent.
+	// Recent, unless zero, is the first window that an Edges or Graph question counts as recent.
 	Recent hop.Window
 
 	// The asker's watermarks. A shard treats no later window as settled or final, so
@@ -85,12 +83,9 @@ type Question struct {
 	Quiet bool
 	// Targets asks an Edges question for a row for each Target, and Ends for nothing in Through.
 	Targets, Ends bool
-	// Ports, beside Targets, keeps apart the ports of the first hops too. See collapse.Target.EntryPort.
-	Ports bool
 	// Records, if it is collapse.Requests, asks an Edges or Series question about the lines of access logs,
 	// with errors as failed. Stops then has in Edges the requests through its callee by client, Unresolved unless
-	// they ended at a plain backend, and in Relays all that ended at its callee.
-	// For collapse.Served, Edges has each backend, with its upstream as Target.
+	// they ended at a plain backend.
 	Records collapse.Records
 	// Habits, unless empty, replace the shard's own. See NeedsHabits.
 	Habits []collapse.Habit
@@ -157,10 +152,8 @@ type Part struct {
 	// filled for Edges and Graph, and for Stops with the relays and the unresolved edges.
 	Witnessed, Undirected []Edge
 
-	// Logged says that the range or its look-back may have requests. Unserved is filled for an Edges or Stops question
-	// about those, with all errors that had no backend: from client to middlebox, with the upstream as Target.
-	Logged   bool
-	Unserved []Edge
+	// Logged says that the range or its look-back may have requests.
+	Logged bool
 	// Links has the relays, and the edges with no Via. One without flows only vouches for its way.
 	Links []Link
 
@@ -230,8 +223,6 @@ type Way struct {
 	Pair  Pair
 	Via   collapse.Via
 	Relay bool
-	// Target, unless empty, narrows one of Question.Ways to the flows that have it.
-	Target collapse.Target
 }
 
 // Compare orders ways as Edge.Compare does.
@@ -239,7 +230,7 @@ func (w Way) Compare(other Way) int {
 	if w.Pair != other.Pair {
 		return cmp.Compare(w.Pair, other.Pair)
 	}
-	return cmp.Or(cmp.Compare(w.Via, other.Via), collapse.CompareFlags(w.Relay, other.Relay), cmp.Compare(w.Target, other.Target))
+	return cmp.Or(cmp.Compare(w.Via, other.Via), collapse.CompareFlags(w.Relay, other.Relay))
 }
 
 // Counts sums a row over a range. Flows is positive.
@@ -280,9 +271,6 @@ type Edge struct {
 // Way returns what a settled window must have had to confirm e.
 func (e *Edge) Way() Way { return Way{Pair: e.Pair, Via: e.Via, Relay: e.Relay} }
 
-// Series returns the way whose series counts e's flows.
-func (e *Edge) Series() Way { return Way{e.Pair, e.Via, e.Relay, e.Target} }
-
 // Compare orders edges by pair, then way. Edges that compare equal are the same.
 func (e *Edge) Compare(f *Edge) int {
 	if e.Pair != f.Pair {
@@ -290,24 +278,6 @@ func (e *Edge) Compare(f *Edge) int {
 	}
 	return cmp.Or(cmp.Compare(e.Via, f.Via),
 		collapse.CompareFlags(e.Unresolved, f.Unresolved), collapse.CompareFlags(e.Relay, f.Relay), cmp.Compare(e.Target, f.Target))
-}
-
-// WithoutTargets sums, in place, the sorted rows that differ only in their Target.
-func WithoutTargets(rows []Edge) []Edge {
-	n := 0
-	for i := range rows {
-		if rows[i].Target = ""; n > 0 && rows[n-1].Compare(&rows[i]) == 0 {
-			last := &rows[n-1]
-			last.Add(rows[i].Counts)
-			last.LastKnown = last.LastKnown || rows[i].LastKnown
-			continue
-		}
-		if n < i {
-			rows[n] = rows[i]
-		}
-		n++
-	}
-	return rows[:n]
 }
 
 // A Hop is the flows of one hop. Via and Unresolved are set only for Sources.

@@ -99,9 +99,9 @@ func (m *Machine) read(q Question, remote bool) (Part, error) {
 
 func (q Question) validate() error {
 	known := func(s hop.ServiceID) bool { return s == Any || s < hop.MaxServices }
-	if q.Kind > Backends || q.Kind == Graph && q.filter() != collapse.AllEdges ||
+	if q.Kind > Windows || q.Kind == Graph && q.filter() != collapse.AllEdges ||
 		q.Kind == Windows && (q.Records != collapse.AllRecords || q.Step != 1 && q.Step != history.Hour) ||
-		q.Kind != Windows && q.Records != collapse.Flows && (q.Records != collapse.Requests && q.Records != collapse.Served || q.Kind != Edges && q.Kind != Stops && q.Kind != Series) ||
+		q.Kind != Windows && q.Records != collapse.Flows && (q.Records != collapse.Requests || q.Kind != Edges && q.Kind != Stops && q.Kind != Series) ||
 		!known(q.Caller) || !known(q.Callee) || q.Kind == Stops && q.AllCallees() ||
 		q.Caller != Any && q.Callers.Narrows() || q.Callee != Any && q.Callees.Narrows() ||
 		min(q.From, q.Recent, q.Settled, q.Fixed, q.Final, q.Step) < 0 || q.To < q.From || max(q.To, q.Step) > hop.Forever.Window()+1 ||
@@ -121,14 +121,13 @@ func (q Question) filter() collapse.Filter {
 	f := collapse.Filter{
 		Caller: q.Caller, Callee: q.Callee, Callers: q.Callers, Callees: q.Callees,
 		Through: q.Kind != Stops && q.Kind != Graph && !q.Ends, AnyPort: q.Kind != Hops && q.Kind != Sources,
-		Targets: q.Targets || slices.ContainsFunc(q.Ways, func(w Way) bool { return w.Target != "" }),
-		Ports:   q.Ports || slices.ContainsFunc(q.Ways, func(w Way) bool { return w.Target.EntryPort() != 0 }),
+		Targets: q.Targets,
 	}
 	if q.Kind == Stops {
 		f.Caller, f.Callers = Any, (collapse.Group{}) // For the relayers.
 	}
 	if f.Records = q.Records; q.Records.Logged() {
-		f.Through, f.Targets = q.Records == collapse.Requests, q.Records == collapse.Served
+		f.Through, f.Targets = true, false
 	}
 	return f
 }
@@ -198,9 +197,6 @@ func (r *reading) answer(q Question, part *Part) error {
 	}
 	if q.Kind == Habits {
 		return r.lendHabits(part)
-	}
-	if q.Kind == Backends {
-		return r.backends(q, part)
 	}
 	if len(q.Habits) > 0 {
 		r.borrowHabits(q.Habits)
@@ -283,7 +279,7 @@ func (r *reading) sumRange(q Question, part *Part, gather func(from, to hop.Wind
 
 // recent returns the first window that counts as recent, which is To if none does.
 func (q Question) recent() hop.Window {
-	if q.Recent == 0 || q.Kind != Edges && q.Kind != Graph && (q.Kind != Stops || !q.Records.Logged()) {
+	if q.Recent == 0 || q.Kind != Edges && q.Kind != Graph {
 		return q.To
 	}
 	return q.Recent

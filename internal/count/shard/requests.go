@@ -94,28 +94,16 @@ func (r *reading) answerLogged(q Question, part *Part) error {
 	if q.Kind == Series {
 		return r.series(q, part)
 	}
-	sum := func(filter collapse.Filter) (counted, error) {
-		return r.sumRange(q, part, func(from, to hop.Window) error { return r.gather(new(history.Totals), filter, from, to) })
-	}
 	filter := q.filter()
-	rows, err := sum(filter)
+	rows, err := r.sumRange(q, part, func(from, to hop.Window) error { return r.gather(new(history.Totals), filter, from, to) })
 	switch {
 	case err != nil:
 		return err
-	case q.Records == collapse.Served:
-		part.Edges = r.edges(rows, anyRow)
-		return nil
 	case q.Kind == Stops:
-		part.Edges, part.Relays = r.clients(rows, q.Callee), r.edges(rows, q.endsAtCallee)
-	default:
-		part.Edges, part.Relays, part.Through = r.edges(rows, q.isEdge), r.edges(rows, q.isRelay), r.edges(rows, q.passesThrough)
-	}
-	if rows, err = sum(collapse.Filter{Caller: Any, Callee: Any, Targets: true, Records: collapse.Unserved}); err != nil {
-		return err
-	}
-	if part.Unserved = r.edges(rows, anyRow); q.Kind == Stops {
+		part.Edges = r.clients(rows, q.Callee)
 		return nil
 	}
+	part.Edges, part.Relays, part.Through = r.edges(rows, q.isEdge), r.edges(rows, q.isRelay), r.edges(rows, q.passesThrough)
 	r.sum.Reset()
 	err = r.uncounted.addLogged(&r.sum, filter, true, max(q.From, r.start), q.To, nil, r.lateForwarding)
 	part.Late = r.edges(counted{Table: r.sum.Table}, anyRow)

@@ -55,7 +55,7 @@ func (r *reading) series(q Question, part *Part) error {
 // A seriesPlace says what a row adds to: the points if it is an edge, and the series of its pair,
 // of its way, and of its way and target. Those are -1 unless they were asked for.
 type seriesPlace struct {
-	series [3]int32
+	series [2]int32
 	edge   bool
 }
 
@@ -66,16 +66,12 @@ func (q Question) appendPlaces(places []seriesPlace, t collapse.Table) []seriesP
 		row := &t.Rows[n]
 		path := &t.Paths[row.Path]
 		way := Way{Pair: Pair(pairKey(path, row.Caller)), Via: path.Via, Relay: row.Caller.Middlebox()}
-		at := seriesPlace{[3]int32{-1, -1, -1}, !way.Relay}
+		at := seriesPlace{[2]int32{-1, -1}, !way.Relay}
 		if i, asked := slices.BinarySearch(q.Pairs, way.Pair); asked && at.edge {
 			at.series[0] = int32(i)
 		}
 		if i, asked := slices.BinarySearchFunc(q.Ways, way, Way.Compare); asked {
 			at.series[1] = int32(len(q.Pairs) + i)
-		}
-		way.Target = path.Target
-		if i, asked := slices.BinarySearchFunc(q.Ways, way, Way.Compare); asked && way.Target != "" {
-			at.series[2] = int32(len(q.Pairs) + i)
 		}
 		places = append(places, at)
 	}

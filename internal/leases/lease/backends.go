@@ -226,14 +226,3 @@ func (t *Table) HasBeenProxy(s hop.ServiceID) bool {
 	return middlebox && since[hop.Proxy] != hop.Forever
 }
 
-// HasProxies reports whether any service has been one.
-func (t *Table) HasProxies() bool {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	for _, since := range t.middleboxes {
-		if since[hop.Proxy] != hop.Forever {
-			return true
-		}
-	}
-	return false
-}

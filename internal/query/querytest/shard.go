@@ -130,7 +130,7 @@ func countPoint(p *shard.Part, q shard.Question, row Row) {
 	}
 	point := int(row.First/q.Step - q.From/q.Step)
 	for at, way := range q.Ways {
-		if way == row.Way() || way == row.Series() {
+		if way == row.Way() {
 			sum := &p.PairPoints[(len(q.Pairs)+at)*q.Points()+point]
 			*sum = sum.Plus(row.Count)
 		}

@@ -23,11 +23,8 @@ type collapser struct {
 	start, end time.Time
 	// sent holds, for each proxy, the stops of known services that its own hops go to.
 	sent map[string][]stop
-	// The rest is set only for verdicts. EverSent is as sent, for all history up to the range's end,
-	// and lastSent for the time since each proxy last carried a call.
-	everSent, lastSent map[string][]stop
-	patterns           []pattern
-	ports              []uint16
+	// patterns is set only once a request needs it.
+	patterns []pattern
 }
 
 func (m *Map) collapser(start time.Time, hops map[wireHop]int64) collapser {
@@ -49,8 +46,8 @@ func (m *Map) collapse(start time.Time, hops map[wireHop]int64) Window {
 			failed = flows
 		}
 		if h.kind == logged {
-			if h.callee.role != api.RoleService && c.ports == nil {
-				c.patterns, c.ports = m.patternsAndPorts()
+			if h.callee.role != api.RoleService && c.patterns == nil {
+				c.patterns = m.patterns()
 			}
 			addRow(w.Requests, w.Errors, c.loggedCall(h), flows, failed)
 			continue

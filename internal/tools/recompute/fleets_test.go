@@ -21,7 +21,7 @@ func TestANodePortLeadsOnlyFromItsOwnFleetsNodes(t *testing.T) {
 	}
 	m.LeasesComplete()
 	c := m.collapser(at("10"), nil)
-	c.patterns, _ = m.patternsAndPorts()
+	c.patterns = m.patterns()
 	for node, want := range map[string]int{"node:east": 1, "node:west": 1, "node:other": 2, "node:both": 2} {
 		var uncertain bool
 		next := c.nextStops(stop{party{node, api.RoleFront}, 30080}, &uncertain)

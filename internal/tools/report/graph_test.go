@@ -10,7 +10,7 @@ import (
 func TestAnExportHasUnrelayedCallersAndCountsALateCallOnce(t *testing.T) {
 	g := EdgeGraph("checkout", &api.EdgesAnswer{
 		Failures: api.Failures{Unrelayed: []api.Unrelayed{{Caller: "web", Callee: "checkout", Behind: "gateway"}}, TotalUnrelayed: 1},
-		Late: []api.LateHop{{Caller: "web", Callee: "checkout", Via: []string{"gateway"}, Flows: 1}, {Caller: "gateway", Callee: "checkout", Flows: 1, Relay: true}}, TotalLate: 3,
+		Late:     []api.LateHop{{Caller: "web", Callee: "checkout", Via: []string{"gateway"}, Flows: 1}, {Caller: "gateway", Callee: "checkout", Flows: 1, Relay: true}}, TotalLate: 3,
 	})
 	var got []string
 	for _, l := range g.links {
