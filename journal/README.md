@@ -70,6 +70,7 @@ containers, with leases up to 90 s late.
 | | [A change at the end of a range](changes-at-the-end.md) |
 | | [What a rejected call was meant for](targets-of-rejected-calls.md) |
 | | [Judging each outage once](outages.md) |
+| | [Answers from recorded outages](answers-from-records.md) |
 | | [A proxy's backends before any window has settled](backends-in-open-windows.md) |
 | | [The map during an outage](map-on-call.md) |
 | | [Telling a new caller from a ghost](ghosts.md) |
