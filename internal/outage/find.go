@@ -10,33 +10,47 @@ import (
 // Trouble that begins later is another outage, so that a standing one hides none.
 const together = 6
 
-// A pool has the free paths' calls since they were last more like usual ones than like an outage. Their cells are all kept.
+// A path is quiet if its last window had at most quietCalls.
+const quietCalls = 5
+
+// Outages are sought in the sum of all free paths, and in that of the quiet ones, which one busy and healthy caller would hide.
+const allPaths, quietPaths, pools = 0, 1, 2
+
+// pooled reports whether a path is in a pool.
+func (p *path) pooled(pool int) bool { return p.Outage == 0 && (pool == allPaths || !p.Busy) }
+
+func (l *lane) pooled(pool int) []*path {
+	return slices.DeleteFunc(l.members(0), func(p *path) bool { return !p.pooled(pool) })
+}
+
+// A pool has some free paths' calls since they were last more like usual ones than like an outage. Their cells are all kept.
 type pool struct {
 	Since hop.Window
 	// Score is their bad calls beyond the break-even. The pool is empty if it is zero.
 	Score float64
 }
 
-// findOnSum seeks an outage in the sum of the free paths, so that quiet callers are evidence for each other.
-func (j *judging) findOnSum() {
-	if j.Pool.Score == 0 {
-		j.Pool.Since = j.w.At
+// findOnSum seeks an outage in a pool, so that callers are evidence for each other.
+func (j *judging) findOnSum(which int) {
+	own := &j.Pools[which]
+	if own.Score == 0 {
+		own.Since = j.w.At
 	}
 	var bad int64
 	for i := range j.Paths {
-		if c, ok := j.Paths[i].now(j.w.At); ok && j.Paths[i].Outage == 0 {
+		if c, ok := j.Paths[i].now(j.w.At); ok && j.Paths[i].pooled(which) {
 			bad += c.Bad
-			j.Pool.Score += float64(c.Bad) - breakEven*j.Paths[i].usual()*float64(c.Calls)
+			own.Score += float64(c.Bad) - breakEven*j.Paths[i].usual()*float64(c.Calls)
 		}
 	}
-	if j.Pool.Score = max(j.Pool.Score, 0); j.Pool.Score == 0 || bad == 0 {
+	if own.Score = max(own.Score, 0); own.Score == 0 || bad == 0 {
 		return
 	}
-	free := j.members(0)
+	free := j.pooled(which)
 	for _, p := range free { // The sum is whole only from where every path's cells are.
-		j.Pool.Since = max(j.Pool.Since, p.Cleared+1)
+		own.Since = max(own.Since, p.Cleared+1)
 	}
-	cells, usual := summed(free, j.Pool.Since)
+	cells, usual := summed(free, own.Since)
 	first, evidence := onset(cells, usual)
 	if evidence < conclusive {
 		return
@@ -46,7 +60,7 @@ func (j *judging) findOnSum() {
 	if o == nil {
 		o = j.begin(j.kind, cells, usual)
 	}
-	o.Wide, j.Pool = true, pool{}
+	o.Wide, *own = true, pool{}
 	for _, p := range free {
 		p.join(o)
 	}

@@ -155,7 +155,7 @@ func (j *judging) noteFacts(o *open) {
 	}
 	_, calmEvidence := calm(o.Cells, o.Usual)
 	o.Recovering = calmEvidence >= strong
-	if o.Unready {
+	if o.Unready || o.Excuse == SkipsWindows && j.w.Finality == Final && o.Idle == 0 && members[0].Carries.outlastsPauses(j.w.At-o.Since) {
 		o.Excuse = NoExcuse
 	}
 	last := o.Cells[len(o.Cells)-1]

@@ -29,6 +29,7 @@ type path struct {
 	Cleared, Last hop.Window
 	Ports         []uint16
 	RejectedAt    string
+	Busy          bool
 	// Released is its latest window with calls to addresses that the service no longer holds.
 	Released hop.Window
 	// Outage is the ID of the outage that it is in, or 0. Hurt is set once its own calls show that it is a victim.
@@ -131,7 +132,7 @@ func (j *judging) count(p *path, rows []Row, known bool) bool {
 	if c.Calls == 0 {
 		return false
 	}
-	p.Last, p.Cells = c.At, with(p.Cells, c)
+	p.Last, p.Cells, p.Busy = c.At, with(p.Cells, c), c.Calls > quietCalls
 	return true
 }
 
@@ -146,8 +147,10 @@ func (j *judging) trimPaths() {
 			p.fold(j.outage(p.Outage))
 		default:
 			keep := len(suspect(p.Cells, p.usual()))
-			if j.Pool.Score > 0 {
-				keep = max(keep, len(from(p.Cells, j.Pool.Since)))
+			for which, pool := range j.Pools {
+				if pool.Score > 0 && p.pooled(which) {
+					keep = max(keep, len(from(p.Cells, pool.Since)))
+				}
 			}
 			p.clear(len(p.Cells)-min(keep, maxCells), true)
 		}

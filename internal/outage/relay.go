@@ -22,6 +22,9 @@ type relay struct {
 	Unwatched bool
 	// Skipped is the latest window in which it went on after a silence that did not page.
 	Skipped hop.Window
+	// Windows counts those in which a flow got through, and Longest is the longest pause between two of them.
+	Windows int
+	Longest hop.Window
 }
 
 // countRelay gives a cell the callers behind it. The row is nil if the path has none in this window.
@@ -71,9 +74,9 @@ func (j *judging) relaysAgain(p *path, c cell) *relay {
 	if p.Carries != nil {
 		old = *p.Carries
 	}
-	r := &relay{Skipped: old.Skipped, Relayed: with(old.Relayed[max(0, len(old.Relayed)-SilentFor+1):], c)}
-	if old.Silent > 0 && !old.Unwatched || p.Outage != 0 && j.outage(p.Outage).Excuse == SkipsWindows {
-		r.Skipped = j.w.At
+	r := &relay{Skipped: old.Skipped, Windows: old.Windows + 1, Longest: old.Longest, Relayed: with(old.Relayed[max(0, len(old.Relayed)-SilentFor+1):], c)}
+	if len(old.Relayed) > 0 && (old.Silent > 0 && !old.Unwatched || p.Outage != 0 && j.outage(p.Outage).Excuse == SkipsWindows) {
+		r.Skipped, r.Longest = j.w.At, max(r.Longest, j.w.At-old.Relayed[len(old.Relayed)-1].At)
 	}
 	return r
 }
@@ -117,7 +120,7 @@ func (j *judging) findUnrelayed() {
 			continue
 		}
 		r := p.Carries
-		p.Carries = &relay{Skipped: r.Skipped, Relayed: r.Relayed}
+		p.Carries = &relay{Skipped: r.Skipped, Windows: r.Windows, Longest: r.Longest, Relayed: r.Relayed}
 		earlier := p.Cells[:len(p.Cells)-len(from(p.Cells, r.Stopped[0].At))]
 		if p.Last = j.w.At; p.Outage != 0 { // All callers are hit, and this one has only given up sooner.
 			p.Cells = slices.Concat(earlier, from(r.Stopped, j.outage(p.Outage).Since))
@@ -144,6 +147,13 @@ func (r *relay) excuse(now hop.Window) Excuse {
 		return CallerLeft
 	}
 	return NoExcuse
+}
+
+// A pool's pauses explain no silence of over maxPause windows that is pauseFactor times their longest, once it has relayed in pausesKnownFrom windows.
+const maxPause, pauseFactor, pausesKnownFrom = 30, 6, 20
+
+func (r *relay) outlastsPauses(silence hop.Window) bool {
+	return r != nil && r.Windows >= pausesKnownFrom && silence > max(maxPause, pauseFactor*r.Longest)
 }
 
 // callsOfLeavers returns the calls that were behind a relay's last flows, of callers that have made none since. If they

@@ -75,7 +75,7 @@ type lane struct {
 	LastID int
 	// Total has all calls so far whose outcome was seen.
 	Total Count
-	Pool  pool
+	Pools [pools]pool
 }
 
 // judging is one step of a lane. It owns the slices Paths and Open, but nothing that their elements point to.
@@ -97,7 +97,8 @@ func (j *judging) run() {
 		j.follow(&j.Open[i])
 	}
 	j.Open = slices.DeleteFunc(j.Open, func(o open) bool { return o.Ending != Ongoing })
-	j.findOnSum()
+	j.findOnSum(allPaths)
+	j.findOnSum(quietPaths)
 	j.findOnPaths()
 	j.findUnrelayed()
 	for i := range j.Open {

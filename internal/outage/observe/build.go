@@ -27,9 +27,9 @@ type builder struct {
 	// These test who holds an address as the window begins, and as it ends.
 	heldAtStart, holding func() func(hop.ServiceID) bool
 	lostAddress          hop.PerService[bool]
-	// byPort means that the window has its relays by port. Earlier releases stored less.
-	byPort bool
-	// sends and receives have the services that are at those ends of a flow, and relays the middleboxes and callees of the good ones.
+	// byPort means that the window has relays by port, and portless that it has some whose own rows lack one. Earlier releases stored only those.
+	byPort, portless bool
+	// sends and receives have the services that are at those ends of a flow, and relays each middlebox's callees, with whether it reached them.
 	sends, receives hop.PerService[bool]
 	relays          map[[2]hop.ServiceID]bool
 	// relaying counts each middlebox's good flows to services, but for its lookups.
@@ -82,8 +82,9 @@ func (b *builder) survey(w shard.WindowRows) {
 			continue
 		}
 		*b.sends.At(caller), *b.receives.At(p.Entry.Service()) = true, true
-		if r.Caller.Middlebox() && r.Failed < r.Flows && p.Callee != hop.Unattributed {
-			b.relays[[2]hop.ServiceID{caller, p.Callee}] = true
+		if r.Caller.Middlebox() && p.Callee != hop.Unattributed {
+			pair := [2]hop.ServiceID{caller, p.Callee}
+			b.relays[pair], b.portless = b.relays[pair] || r.Failed < r.Flows, b.portless || p.Port == 0
 			b.relaying[caller] += r.Flows - r.Failed
 		}
 	}
@@ -127,7 +128,7 @@ func (b *builder) pathRow(service hop.ServiceID, caller hop.Party, port uint16, 
 }
 
 func (b *builder) portOfRelay(box, backend hop.ServiceID, port uint16) uint16 {
-	if !b.byPort {
+	if b.portless && !b.byPort && b.middleboxes.Role(backend) == hop.Plain {
 		return 0
 	}
 	return b.relayPort(box, backend, port)
@@ -173,9 +174,9 @@ func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n
 			next = c.boxes[i+1 : i+2]
 		}
 		for _, to := range next {
-			if good := n.Calls - n.Bad; good > 0 {
+			if _, tried := b.relays[[2]hop.ServiceID{box, to}]; n.Bad < n.Calls && (tried || b.isEntered(c, i)) {
 				b.rows = append(b.rows, row{
-					Count: outage.Count{Calls: good}, signal: entries, service: index(to), caller: index(box), relay: true,
+					Count: outage.Count{Calls: n.Calls - n.Bad}, signal: entries, service: index(to), caller: index(box), relay: true,
 					relayPort: b.portOfRelay(box, to, c.ports[i]), behind: index(caller), via: b.via(c.boxes[:i+1]),
 				})
 			}
@@ -189,6 +190,11 @@ func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n
 	b.addLoose(p, c, caller, n)
 }
 
+// isEntered reports whether some flow got as far as a course's i'th middlebox. One that gets none has not stopped relaying.
+func (b *builder) isEntered(c *course, i int) bool {
+	return i == 0 || b.relays[[2]hop.ServiceID{c.boxes[i-1], c.boxes[i]}]
+}
+
 // addLoose notes where a proxy sent a caller's flows, or that the window does not show it.
 func (b *builder) addLoose(p *collapse.Path, c *course, caller hop.ServiceID, n outage.Count) {
 	last := c.boxes[len(c.boxes)-1]
@@ -198,7 +204,7 @@ func (b *builder) addLoose(p *collapse.Path, c *course, caller hop.ServiceID, n 
 	d := door{Entry: b.name(p.Entry.Service()), Port: p.Port, Via: b.viaName(collapse.NewVia(c.boxes...))}
 	switch lost := len(c.ends) == 0 || c.ends[0] == hop.Unattributed; {
 	case lost && b.relaying[last] <= 0:
-		b.Stops = append(b.Stops, stop{Door: d, Box: b.name(last), BoxSends: *b.sends.At(last), Caller: b.name(caller), Count: n})
+		b.Stops = append(b.Stops, stop{Door: d, Box: b.name(last), BoxSends: *b.sends.At(last), Entered: b.isEntered(c, len(c.boxes)-1), Caller: b.name(caller), Count: n})
 	case !lost && len(c.ends) == 1 && n.Bad < n.Calls && b.relays[[2]hop.ServiceID{last, c.ends[0]}]:
 		if w := (way{Door: d, Backend: b.name(c.ends[0])}); len(b.Ways) == 0 || b.Ways[len(b.Ways)-1] != w {
 			b.Ways = append(b.Ways, w)

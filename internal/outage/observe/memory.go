@@ -33,13 +33,13 @@ type way struct {
 	Backend Name
 }
 
-// A stop has a caller's flows to a door whose proxy reached no service. BoxSends means that it made some flow.
+// A stop has a caller's flows to a door whose proxy reached no service. BoxSends means that it made some flow, and Entered that it got some.
 type stop struct {
-	_           struct{} `cbor:",toarray"`
-	Door        door
-	Box, Caller Name
-	BoxSends    bool
-	Count       outage.Count
+	_                 struct{} `cbor:",toarray"`
+	Door              door
+	Box, Caller       Name
+	BoxSends, Entered bool
+	Count             outage.Count
 }
 
 // An upstream is what a middlebox's log calls some backends. The Box of a sidecar's is (unattributed).
@@ -152,7 +152,7 @@ func (old habits) recall(in *Input) map[Name][]call {
 		}
 		own, backend := outage.Path{Caller: s.Caller.Service, Region: s.Caller.Region, Via: s.Door.Via}, h.Backends[0]
 		more[backend] = append(more[backend], call{signal: refusals, Row: outage.Row{Path: own, Count: s.Count, RejectedAt: s.Door.Entry.Service}})
-		if good := s.Count.Calls - s.Count.Bad; good > 0 {
+		if good := s.Count.Calls - s.Count.Bad; good > 0 && s.Entered {
 			relay := outage.Row{Path: outage.Path{Caller: s.Box.Service, Region: s.Box.Region, Relay: true}, Unwatched: !s.BoxSends && in.mayMissRelays()}
 			more[backend] = append(more[backend], call{signal: entries, Row: relay, entry: outage.Entry{Path: own, Calls: good}})
 		}

@@ -6,7 +6,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -173,6 +175,9 @@ func (r *reader) noteStoppedProbes(inputs []*Input, done func(error)) {
 		}
 		for _, s := range sources {
 			reached := max(hop.At(s.Progress), hop.At(s.Reached))
+			if reached <= 0 { // It has stated nothing, and is still awaited.
+				reached = r.view.Clock.Add(-time.Duration(s.IdleSeconds) * time.Second)
+			}
 			latest := reached
 			if !s.Stated {
 				latest = reached.Add(r.view.Settings.WithDefaults().Slack)
@@ -180,6 +185,9 @@ func (r *reader) noteStoppedProbes(inputs []*Input, done func(error)) {
 			for _, in := range inputs {
 				in.probeStopped = in.probeStopped || s.State != api.SourceActive && reached.Window() <= in.At && in.At <= latest.Window()+outage.SilentFor
 			}
+		}
+		for _, in := range inputs { // A backup has no flow sources.
+			in.probeStopped = in.probeStopped || slices.ContainsFunc(r.view.NoticesIn(in.At.Start(), hop.Forever), func(n control.Notice) bool { return n.Code == control.Restored })
 		}
 		r.resume(func() { done(nil) })
 	})
