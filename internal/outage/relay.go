@@ -2,6 +2,7 @@ package outage
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
@@ -21,6 +22,9 @@ type relay struct {
 	Unwatched bool
 	// Skipped is the latest window in which it went on after a silence that did not page.
 	Skipped hop.Window
+	// Windows counts those in which a flow got through, and Longest is the longest pause between two of them.
+	Windows int
+	Longest hop.Window
 }
 
 // countRelay gives a cell the callers behind it. The row is nil if the path has none in this window.
@@ -30,6 +34,11 @@ func (j *judging) countRelay(p *path, c *cell, row *Row) {
 	}
 	if c.Relay = new(relayed); row != nil {
 		c.Relay.Behind = slices.Clone(row.Behind)
+	}
+	if c.Calls == 0 && p.Carries != nil && row != nil { // A request that got through went by a connection that is still open.
+		if logged := j.loggedBy(p.Caller); logged.Bad < logged.Calls {
+			c.Calls = 1
+		}
 	}
 	switch {
 	case c.Bad < c.Calls:
@@ -65,11 +74,42 @@ func (j *judging) relaysAgain(p *path, c cell) *relay {
 	if p.Carries != nil {
 		old = *p.Carries
 	}
-	r := &relay{Skipped: old.Skipped, Relayed: with(old.Relayed[max(0, len(old.Relayed)-SilentFor+1):], c)}
-	if old.Silent > 0 && !old.Unwatched || p.Outage != 0 && j.outage(p.Outage).Excuse == SkipsWindows {
-		r.Skipped = j.w.At
+	r := &relay{Skipped: old.Skipped, Windows: old.Windows + 1, Longest: old.Longest, Relayed: with(old.Relayed[max(0, len(old.Relayed)-SilentFor+1):], c)}
+	if len(old.Relayed) > 0 && (old.Silent > 0 && !old.Unwatched || p.Outage != 0 && j.outage(p.Outage).Excuse == SkipsWindows) {
+		r.Skipped, r.Longest = j.w.At, max(r.Longest, j.w.At-old.Relayed[len(old.Relayed)-1].At)
 	}
 	return r
+}
+
+// loggedBy returns the service's requests of this window that a middlebox was the last to pass on.
+func (j *judging) loggedBy(middlebox string) (logged Count) {
+	for i := range j.w.Errors.Rows {
+		if r := &j.w.Errors.Rows[i]; r.Via[strings.LastIndexByte(r.Via, '\n')+1:] == middlebox {
+			logged = logged.plus(r.Count)
+		}
+	}
+	return logged
+}
+
+// noteServed adds to a failing relay the requests that its middlebox logged for the service in this window.
+func (j *judging) noteServed(p *path) {
+	if !p.Relay || j.kind > ClosedPort {
+		return
+	}
+	logged := j.loggedBy(p.Caller)
+	if logged.Calls == 0 {
+		return
+	}
+	if p.Logged.Calls > stretchCalls {
+		p.Logged = Count{p.Logged.Calls / 2, p.Logged.Bad / 2}
+	}
+	p.Logged, p.LoggedAt = p.Logged.plus(logged), j.w.At
+}
+
+// isServed reports whether a log shows that a relay's failures hurt no caller: it has kept up with them, and its errors are far fewer.
+func (p *path) isServed() bool {
+	failing := level(sum(p.Cells), maxUsual)
+	return p.Logged.Calls > 0 && p.Last-p.LoggedAt <= together && isUsual(p.Logged, maxUsual) && favours(p.Logged, maxUsual, failing) >= slight
 }
 
 // findUnrelayed opens an outage for each relay that has stopped.
@@ -80,7 +120,7 @@ func (j *judging) findUnrelayed() {
 			continue
 		}
 		r := p.Carries
-		p.Carries = &relay{Skipped: r.Skipped, Relayed: r.Relayed}
+		p.Carries = &relay{Skipped: r.Skipped, Windows: r.Windows, Longest: r.Longest, Relayed: r.Relayed}
 		earlier := p.Cells[:len(p.Cells)-len(from(p.Cells, r.Stopped[0].At))]
 		if p.Last = j.w.At; p.Outage != 0 { // All callers are hit, and this one has only given up sooner.
 			p.Cells = slices.Concat(earlier, from(r.Stopped, j.outage(p.Outage).Since))
@@ -107,6 +147,13 @@ func (r *relay) excuse(now hop.Window) Excuse {
 		return CallerLeft
 	}
 	return NoExcuse
+}
+
+// A pool's pauses explain no silence of over maxPause windows that is pauseFactor times their longest, once it has relayed in pausesKnownFrom windows.
+const maxPause, pauseFactor, pausesKnownFrom = 30, 6, 20
+
+func (r *relay) outlastsPauses(silence hop.Window) bool {
+	return r != nil && r.Windows >= pausesKnownFrom && silence > max(maxPause, pauseFactor*r.Longest)
 }
 
 // callsOfLeavers returns the calls that were behind a relay's last flows, of callers that have made none since. If they

@@ -29,12 +29,11 @@ type verdicts struct {
 type failure struct {
 	api.Failing
 	passed []string
-}
-
-// An unrelayed is a row, and the middleboxes of its path.
-type unrelayed struct {
-	api.Unrelayed
-	via []string
+	// short counts its failures in the range that are on no edge to its service. MeantFor has any services beyond that which they were for.
+	short    int64
+	meantFor []hop.ServiceID
+	// hit has the answer's edges that are behind it.
+	hit []shard.Edge
 }
 
 // findVerdicts gives a reading its verdicts, once it has read the fronts and the relays on the way of its sorted edges. Stopped is from findStops.
@@ -53,14 +52,27 @@ func (e *Engine) findVerdicts(r *reading, edges, relays []shard.Edge, stopped []
 		}
 	}
 	e.followFronts(r, edges, relays, stopped, func() {
+		r.addRejectedEnds(&carrying)
 		e.readBetween(r, carrying, func(onward *reading) {
 			if r.noteUnseen(onward); r.merged == nil {
-				r.carrying = onward.relays()
+				r.carrying, r.short = onward.relays(), onward.edges(nil)
 			}
 			r.drawVerdicts(edges, relays, stopped)
 			done()
 		})
 	})
+}
+
+// addRejectedEnds adds the pairs at which the calls for a reading's callees have failed, if it lacks their rows.
+func (r *reading) addRejectedEnds(lacking *ends) {
+	for i := 0; i < len(r.outages) && r.merged == nil && !r.question.AllCallees(); i++ {
+		o := &r.outages[i]
+		for n := 0; o.Kind == outage.Refused && r.asksCallee(&o.Record, o.Service) && n < len(o.Victims); n++ {
+			if v := &o.Victims[n]; r.asksCaller(v) && r.pairOf(v.Caller, v.RejectedAt).Caller() != shard.Any {
+				lacking.add(r.pairOf(v.Caller, v.RejectedAt))
+			}
+		}
+	}
 }
 
 // A drawing makes a reading's verdicts.
@@ -71,7 +83,8 @@ type drawing struct {
 	through [2]map[shard.Pair][]shard.Edge
 	// wentThrough has such pairs of the quiet callers.
 	wentThrough map[shard.Pair]bool
-	// rejectedAt has the pairs of caller and front of the reading's rejected rows.
+	// rejectedBy has the reading's rejected rows by their caller, and rejectedAt their pairs of caller and front.
+	rejectedBy map[string][]shard.Edge
 	rejectedAt map[shard.Pair]bool
 	// told has the victims that have rows.
 	told victimEnds
@@ -88,8 +101,10 @@ func (r *reading) drawVerdicts(edges, relays []shard.Edge, stopped []*stops) {
 	}
 	r.names = r.names.Again() // The judge may know later ones.
 	d := &drawing{reading: r, edges: edges, relays: relays, wentThrough: map[shard.Pair]bool{}, rejectedAt: map[shard.Pair]bool{}, told: victimEnds{}, refused: r.sumRefused()}
+	d.rejectedBy = map[string][]shard.Edge{}
 	for i := range r.rejected {
-		d.rejectedAt[frontOf(&r.rejected[i])] = true
+		caller := r.names.Name(r.rejected[i].Pair.Caller())
+		d.rejectedAt[frontOf(&r.rejected[i])], d.rejectedBy[caller] = true, append(d.rejectedBy[caller], r.rejected[i])
 	}
 	d.carried = sync.OnceValue(func() map[shard.Pair][]*shard.Edge {
 		carried := map[shard.Pair][]*shard.Edge{}
@@ -100,7 +115,6 @@ func (r *reading) drawVerdicts(edges, relays []shard.Edge, stopped []*stops) {
 		}
 		return carried
 	})
-	slices.SortStableFunc(r.rejected, func(a, b shard.Edge) int { return cmp.Compare(a.Pair, b.Pair) })
 	if len(r.outages) > 0 {
 		d.through = [2]map[shard.Pair][]shard.Edge{byMiddlebox(edges), byMiddlebox(r.logs.rows(false))}
 		for _, s := range r.quiet() {
@@ -109,14 +123,12 @@ func (r *reading) drawVerdicts(edges, relays []shard.Edge, stopped []*stops) {
 			}
 		}
 	}
-	for _, in := range incidentsOf(r.outages) {
+	incidents := incidentsOf(r.outages)
+	d.addUnrelayed(incidents)
+	for _, in := range incidents {
 		byRegion := map[string][]*outage.Ranked{}
 		for _, o := range in.records {
-			switch o.Kind {
-			case outage.Unrelayed:
-				d.addUnrelayed(o, in.id())
-			case outage.Slow:
-			default:
+			if o.Kind != outage.Unrelayed && o.Kind != outage.Slow {
 				byRegion[o.Region] = append(byRegion[o.Region], o)
 			}
 		}
@@ -181,7 +193,33 @@ func (d *drawing) picks(o *outage.Ranked, v *outage.Victim) bool {
 		return true
 	}
 	pair, front := d.pairOf(v.Caller, o.Service), d.pairOf(v.Caller, v.RejectedAt)
-	return d.wentThrough[pair] || o.Role != hop.Plain && d.rejectedAt[front] || slices.ContainsFunc(slices.Concat(d.through[0][pair], d.through[1][pair]), func(e shard.Edge) bool { return v.Behind || e.Failed > 0 })
+	return d.wentThrough[pair] || o.Role != hop.Plain && d.rejectedAt[front] || v.Behind && len(d.edgesOf(o, v)) > 0 ||
+		slices.ContainsFunc(slices.Concat(d.through[0][pair], d.through[1][pair]), func(e shard.Edge) bool { return e.Failed > 0 })
+}
+
+// edgesOf returns the reading's edges that take a victim's path to its service or through it, or that end at a front or a middlebox on that path.
+func (d *drawing) edgesOf(o *outage.Ranked, v *outage.Victim) []shard.Edge {
+	path := append(viaOf(v), o.Service)
+	entry := d.pairOf(v.Caller, path[0])
+	return slices.DeleteFunc(slices.Concat(waysOf(d.edges, entry), d.through[0][entry]), func(e shard.Edge) bool {
+		stops := append(d.via(e.Via), d.names.Name(e.Pair.Callee()))
+		if n := len(stops) - 1; n == len(path)-1 && d.merged == nil && slices.ContainsFunc(
+			d.table.Backends(e.Pair.Callee(), d.question.From.Start(), d.question.To.Start()), func(s hop.ServiceID) bool { return d.names.Name(s) == o.Service }) {
+			stops[n] = o.Service
+		}
+		n := min(len(stops), len(path))
+		return !slices.Equal(stops[:n], path[:n]) || n < len(path) && (o.Kind != outage.Unrelayed || !d.table.HasBeenProxy(e.Pair.Callee()))
+	})
+}
+
+// behindOf returns the victims of a record that are behind one of its relays.
+func behindOf(o *outage.Ranked, relay *outage.Victim) (behind []*outage.Victim) {
+	for i := 0; relay.Relay && !relay.Behind && i < len(o.Victims); i++ {
+		if v := &o.Victims[i]; v.Behind && overlaps(v.Since, v.Until, relay.Since, relay.Until) && strings.HasSuffix("\n"+v.Via, "\n"+relay.Caller) {
+			behind = append(behind, v)
+		}
+	}
+	return behind
 }
 
 // addVictims adds the rows of some records of one incident, which are about one region's callees.
@@ -191,30 +229,28 @@ func (d *drawing) addVictims(records []*outage.Ranked, id string) {
 			continue
 		}
 		o := records[max(0, slices.IndexFunc(records, func(o *outage.Ranked) bool { return laterEnd(v.Until, o.Until) == o.Until }))]
-		behind, calls := d.behind(records, &v.Victim)
+		behind, hit, calls := d.behind(records, &v.Victim)
 		if len(behind) == 0 && (!d.asksCaller(&v.Victim) || !d.picks(o, &v.Victim) || v.requests.Bad == 0 && d.isToldBeyond(&o.Record, &v.Victim)) {
 			continue
 		}
 		d.told.add(&d.plan, o.Service, &v.Victim)
 		row := d.describeVictim(&o.Record, &v)
-		row.Outage, row.Behind = id, behind
+		row.Outage, row.Behind, row.hit = id, behind, hit
 		row.Spared = row.Ongoing && calls > 0 && v.Since < d.question.Recent && v.Calls-v.Bad >= calls
-		d.verdicts.failing = append(d.verdicts.failing, failure{row, viaOf(&v.Victim)})
+		d.verdicts.failing = append(d.verdicts.failing, row)
 	}
 }
 
-// behind returns the callers that a relay has hit and that the question picks, busiest first, and the calls of all that it has hit.
-func (d *drawing) behind(records []*outage.Ranked, relay *outage.Victim) (names []string, total int64) {
+// behind returns the callers that a relay has hit and that the question picks, busiest first, their edges, and the calls of all that it has hit.
+func (d *drawing) behind(records []*outage.Ranked, relay *outage.Victim) (names []string, hit []shard.Edge, total int64) {
 	if !relay.Relay {
-		return nil, 0
+		return nil, nil, 0
 	}
 	calls, all := map[string]int64{}, d.asksCaller(relay) && d.picks(records[0], relay)
 	for _, o := range records {
-		for i := range o.Victims {
-			if v := &o.Victims[i]; v.Behind && overlaps(v.Since, v.Until, relay.Since, relay.Until) && slices.Contains(viaOf(v), relay.Caller) {
-				if total += v.Calls; all || d.asksCaller(v) && d.picks(o, v) {
-					calls[v.Caller] += v.Calls
-				}
+		for _, v := range behindOf(o, relay) {
+			if total += v.Calls; all || d.asksCaller(v) && d.picks(o, v) {
+				calls[v.Caller], hit = calls[v.Caller]+v.Calls, append(hit, d.edgesOf(o, v)...)
 			}
 		}
 	}
@@ -225,10 +261,11 @@ func (d *drawing) behind(records []*outage.Ranked, relay *outage.Victim) (names 
 		if e := &c.edge; c.relay == (placedPair{pair, relay.Region}) && (c.far || records[0].Region != relay.Region) &&
 			(e.Confirmed || e.LastKnown) && overlaps(relay.Since, relay.Until, e.First, e.Last+1) {
 			calls[d.names.Name(e.Pair.Caller())] += e.Flows
+			hit = append(hit, *e)
 			total = math.MaxInt64 / 2 // Nothing counts them in the outage's own time.
 		}
 	}
-	return busiestNames(calls), total
+	return busiestNames(calls), hit, total
 }
 
 func busiestNames(calls map[string]int64) []string {
@@ -236,7 +273,7 @@ func busiestNames(calls map[string]int64) []string {
 }
 
 // describeVictim returns a victim's row, given the record that has its end.
-func (d *drawing) describeVictim(o *outage.Record, v *victim) api.Failing {
+func (d *drawing) describeVictim(o *outage.Record, v *victim) failure {
 	ending := o.Ending
 	if v.Until != o.Until && ending == outage.Ongoing {
 		ending = outage.Recovered
@@ -253,7 +290,7 @@ func (d *drawing) describeVictim(o *outage.Record, v *victim) api.Failing {
 	if v.Relay && at == "" && len(row.Via) > 0 {
 		at = row.Via[0]
 	}
-	ways, logged := d.waysOfVictim(o, &v.Victim)
+	ways, logged, short := d.waysOfVictim(o, &v.Victim)
 	// Refusals at a middlebox that was followed are on the edge to the service.
 	onEdge := !v.Relay && slices.Contains(row.Via, at) && slices.ContainsFunc(ways, func(e shard.Edge) bool { return e.Failed > 0 && !e.Unresolved })
 	if at != "" && at != o.Service && !onEdge {
@@ -268,8 +305,20 @@ func (d *drawing) describeVictim(o *outage.Record, v *victim) api.Failing {
 	if d.merged != nil {
 		row.Regions = []api.RegionFlows{{Caller: v.Region, Callee: o.Region, Flows: row.Flows, Failed: row.Failed}}
 	}
-	d.addRange(&row, v, o.Released, ways, logged)
-	return row
+	f := failure{Failing: row, passed: viaOf(&v.Victim)}
+	counted := map[shard.Edge]bool{}
+	for _, e := range short { // A middlebox's row is there for each service beyond it.
+		if e.Pair.Callee() != d.pairOf(v.Caller, at).Callee() {
+			f.meantFor = append(f.meantFor, e.Pair.Callee())
+		}
+		failed := shard.Edge{Via: e.Via, Counts: e.Counts}
+		failed.Count, failed.Recent = hop.Count{Flows: e.Failed, Failed: e.Failed}, hop.Count{Flows: e.Recent.Failed, Failed: e.Recent.Failed}
+		if !counted[failed] {
+			counted[failed], ways, f.short = true, append(ways, failed), f.short+e.Failed
+		}
+	}
+	d.addRange(&f.Failing, v, o.Released, ways, logged)
+	return f
 }
 
 // addRange gives a victim's row what only the range's counts show.
@@ -282,15 +331,15 @@ func (d *drawing) addRange(row *api.Failing, v *victim, released bool, ways, log
 	if v.Until == 0 && judged.Failed > 0 {
 		row.LastFailed = judged.LastFailed.End().UTC()
 	}
-	if v.Until == 0 && judged.Recent.Failed == 0 && d.question.To >= d.now.Window() && (released || row.ByRequests && row.Front) { // Its failures are on another pair.
+	if v.Until == 0 && judged.Recent.Failed == 0 && d.question.To >= d.now.Window() && (released || row.Front && judged.Failed == 0) { // Its failures are on another pair.
 		judged.Recent = hop.Count{Flows: v.Recent.Calls, Failed: v.Recent.Bad}
 	}
 	row.RecentFlows, row.RecentFailed, row.RecentRequests, row.RecentErrors = flows.Recent.Flows, flows.Recent.Failed, requests.Recent.Flows, requests.Recent.Failed
 	row.Brief, row.Parked = !row.Ongoing && judged.Flows > 0 && !isFailing(judged.Count), flows.Parked+requests.Parked > 0
 }
 
-// waysOfVictim returns the reading's rows of a victim's flows, and of its requests.
-func (d *drawing) waysOfVictim(o *outage.Record, v *outage.Victim) (flows, requests []shard.Edge) {
+// waysOfVictim returns the reading's rows of a victim's flows and of its requests, and those that failed short of its service.
+func (d *drawing) waysOfVictim(o *outage.Record, v *outage.Victim) (flows, requests, short []shard.Edge) {
 	pair, via := d.pairOf(v.Caller, o.Service), viaOf(v)
 	if v.Relay && len(via) > 0 {
 		pair, via = d.pairOf(v.Caller, via[0]), nil
@@ -304,96 +353,48 @@ func (d *drawing) waysOfVictim(o *outage.Record, v *outage.Victim) (flows, reque
 			flows = on(d.carrying)
 		}
 	}
-	for _, e := range waysOf(d.rejected, pair) {
-		if e.Relay == v.Relay && v.RejectedAt != "" {
-			e.Count, e.Recent = hop.Count{Flows: e.Failed, Failed: e.Failed}, hop.Count{Flows: e.Recent.Failed, Failed: e.Recent.Failed}
-			flows = append(flows, e)
-		}
+	at := d.pairOf(v.Caller, v.RejectedAt)
+	if short = waysOf(d.edges, at); len(short) == 0 {
+		short = waysOf(d.short, at)
 	}
-	if at := d.pairOf(v.Caller, v.RejectedAt); !v.Relay && slices.Contains(via, v.RejectedAt) { // The middlebox was not followed.
-		flows = append(flows, waysOf(d.edges, at)...)
+	if !slices.Contains(via, v.RejectedAt) { // It is a front.
+		short = slices.DeleteFunc(slices.Clone(d.rejectedBy[v.Caller]), func(e shard.Edge) bool {
+			return e.Relay != v.Relay || v.RejectedAt == "" || e.Pair != pair && (frontOf(&e) != at || !d.isMiddlebox(pair.Callee()))
+		})
 	}
-	return flows, requests
+	return flows, requests, short
 }
+
+func (p *plan) isMiddlebox(s hop.ServiceID) bool { return s != shard.Any && p.roleOf(s) != hop.Plain }
 
 // mayBeEarlier is api.Failing.OrEarlier. A reading of the fleet knows only what was watched of its range.
 func (r *reading) mayBeEarlier(since hop.Window, coarse bool) bool {
 	return coarse || (r.merged == nil || since > r.question.From) && len(r.watched((since-1).Start(), since.Start())) == 0
 }
 
-// addUnrelayed adds the callers that a stopped relay hits as the range ends, and warns of it even if it is over.
-func (d *drawing) addUnrelayed(o *outage.Ranked, id string) {
-	for i := range o.Victims {
-		relay := &o.Victims[i]
-		if relay.Behind || !overlaps(relay.Since, relay.Until, d.question.From, d.question.To) {
-			continue
-		}
-		all := d.asksCaller(relay) && d.picks(o, relay)
-		bears := all
-		for n := range o.Victims {
-			v := &o.Victims[n]
-			if !v.Behind || !slices.Contains(viaOf(v), relay.Caller) || !overlaps(v.Since, v.Until, relay.Since, relay.Until) || !all && (!d.asksCaller(v) || !d.picks(o, v)) {
-				continue
-			}
-			if bears = true; o.Excuse == outage.NoExcuse && d.goesOnAtEnd(v.Until, o.Ending) {
-				row := api.Unrelayed{Caller: v.Caller, Callee: o.Service, Behind: relay.Caller, Since: timeOf(v.Since), Outage: id}
-				d.verdicts.unrelayed = append(d.verdicts.unrelayed, unrelayed{row, viaOf(v)})
-			}
-		}
-		if bears {
-			d.warnOfStop(&o.Record, relay)
-		}
-	}
-}
-
-var excusesInWords = [...]string{
-	outage.NoExcuse:     "The service may have lost its addresses, or the middlebox stopped trying. Those callers are hit.",
-	outage.CallerLeft:   "Some of its callers stopped at the same time, so the calls that went on may be only health checks.",
-	outage.ProbeStopped: "The middlebox's probe stopped, so its relays may only be unseen.",
-	outage.SkipsWindows: "The relay had paused before, as a pool of connections does.",
-}
-
-func (d *drawing) warnOfStop(o *outage.Record, relay *outage.Victim) {
-	w, since := &d.verdicts.warnings, stamp(relay.Since.Start())
-	if relay.Until == 0 {
-		w.add(api.WarnNotRelayed, "Calls for %q still go into %s, but none has been seen to get through since %s. %s", o.Service, relay.Caller, since, excusesInWords[o.Excuse])
-	} else {
-		w.add(api.WarnNotRelayed, "Calls for %q went into %s, but none was seen to get through from %s to %s. %s", o.Service, relay.Caller, since, stamp(relay.Until.Start()), excusesInWords[o.Excuse])
-	}
-}
-
-// warnOfMiddlebox warns of the outage of one that leads to the callees. Nothing shows what the calls that failed there were for.
+// warnOfMiddlebox warns of the outage of one that leads to the callees, if nothing shows what the calls that failed there were for.
 func (d *drawing) warnOfMiddlebox(in *incident, stopped []*stops) {
 	id, known := d.idOf(in.service())
-	if !known || d.question.AsksCallee(id) || familyOf(in.records[0]) != 'f' {
+	if !known || d.question.AsksCallee(id) {
 		return
 	}
-	relays := slices.ContainsFunc(stopped, func(s *stops) bool { return s.at == id })
+	at := slices.IndexFunc(stopped, func(s *stops) bool { return s.at == id })
+	mayBeMeant := func(o *outage.Ranked, v *outage.Victim) bool {
+		pair := d.pairOf(v.Caller, o.Service)
+		if at < 0 || o.Kind == outage.Errors { // A middlebox returns its backends' errors.
+			return at >= 0 || d.wentThrough[pair]
+		}
+		_, unresolved := slices.BinarySearch(stopped[at].callers.ids, pair.Caller())
+		return unresolved || d.wentThrough[pair]
+	}
 	if in.has(func(o *outage.Ranked) bool {
-		return o.Kind != outage.Unrelayed && slices.ContainsFunc(o.Victims, func(v outage.Victim) bool {
-			return d.asksCaller(&v) && !d.isToldBeyond(&o.Record, &v) && (relays || d.wentThrough[d.pairOf(v.Caller, o.Service)])
+		return o.Kind != outage.Unrelayed && o.Kind != outage.ClosedPort && slices.ContainsFunc(o.Victims, func(v outage.Victim) bool {
+			return (d.asksCaller(&v) || v.Relay && o.Kind == outage.Errors) && !d.isToldBeyond(&o.Record, &v) && mayBeMeant(o, &v)
 		})
 	}) {
 		d.verdicts.warnings.add(api.WarnTargetUnknown, "Calls have failed at %s since %s. It has relayed to this service, so they may have been meant for it. Ask about %[1]s.",
 			in.service(), stamp(in.since.Start()))
 	}
-}
-
-// markUnrelayed marks an edge whose calls get no further than one of its middleboxes, or than its end.
-func (r *reading) markUnrelayed(edge *api.Edge) {
-	for i := range r.verdicts.unrelayed {
-		if u := &r.verdicts.unrelayed[i]; u.Caller == edge.Caller && u.strands(append(slices.Clip(edge.Via), edge.Callee)) {
-			edge.UnrelayedSince, edge.UnrelayedBy = u.Since, u.Behind
-			return
-		}
-	}
-}
-
-// strands reports whether an edge with some stops goes the row's way for as far as both are known.
-func (u *unrelayed) strands(stops []string) bool {
-	own := append(slices.Clip(u.via), u.Callee)
-	n := min(len(own), len(stops))
-	return slices.Equal(own[:n], stops[:n])
 }
 
 // tier orders failures for the limit. A failing caller's ghosts fail too, and must not push off a victim.

@@ -26,11 +26,8 @@ type collapser struct {
 	oldRules bool
 	// sent holds, for each proxy that has no route, the stops of known services that its own hops go to, but for its lookups.
 	sent map[string][]stop
-	// The rest is set only for verdicts. EverSent is as sent, for all history up to the range's end,
-	// and lastSent for the time since each proxy last carried a call.
-	everSent, lastSent map[string][]stop
-	patterns           []pattern
-	ports              []uint16
+	// patterns is set only once a request needs it.
+	patterns []pattern
 }
 
 func (m *Map) collapser(start time.Time, hops map[wireHop]int64) collapser {
@@ -62,8 +59,8 @@ func (m *Map) collapse(start time.Time, hops map[wireHop]int64) Window {
 			failed = flows
 		}
 		if h.kind == logged {
-			if h.callee.role != api.RoleService && c.ports == nil {
-				c.patterns, c.ports = m.patternsAndPorts()
+			if h.callee.role != api.RoleService && c.patterns == nil {
+				c.patterns = m.patterns()
 			}
 			addRow(w.Requests, w.Errors, c.loggedCall(h), flows, failed)
 			continue
