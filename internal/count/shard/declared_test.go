@@ -37,8 +37,8 @@ func (p *proxyStory) flow(w hop.Window, from, to hop.Party, port uint16, failed 
 	p.offline.AddFlow(api.Flow{Time: w.Start().UTC(), Src: netip.AddrPortFrom(addressOf(from.Service()), 40_000), Dst: netip.AddrPortFrom(addressOf(to.Service()), port), Failed: failed})
 }
 
-func (p *proxyStory) declare(at hop.Time, port uint16, to hop.ServiceID) {
-	e := api.Event{Kind: api.Route, Time: at.UTC(), Service: serviceName(proxyID), Port: port}
+func (p *proxyStory) declare(at hop.Time, to hop.ServiceID) {
+	e := api.Event{Kind: api.Route, Time: at.UTC(), Service: serviceName(proxyID), Port: 1}
 	if to != 0 {
 		e.Backend, e.BackendPort = serviceName(to), 80
 	}
@@ -52,15 +52,15 @@ func (p *proxyStory) play(w hop.Window) {
 	route := []int{none, none, whole, disputed, halfway}[p.IntN(5)]
 	switch route {
 	case disputed:
-		p.declare(w.Start(), 1, payments)
+		p.declare(w.Start(), payments)
 		fallthrough
 	case whole:
-		p.declare(w.Start(), 1, checkout)
+		p.declare(w.Start(), checkout)
 	case none:
-		p.declare(w.Start(), 1, 0)
+		p.declare(w.Start(), 0)
 	case halfway:
-		p.declare(w.Start(), 1, 0)
-		p.declare(w.Start().Add(5*time.Second), 1, checkout)
+		p.declare(w.Start(), 0)
+		p.declare(w.Start().Add(5*time.Second), checkout)
 	}
 	p.rows, p.happened[w], p.shown[w] = hopCounts{}, map[recompute.Edge]bool{}, map[recompute.Edge]bool{}
 	hidden := p.IntN(4) == 0 // Checkout's address has no owner.

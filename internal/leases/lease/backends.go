@@ -225,4 +225,3 @@ func (t *Table) HasBeenProxy(s hop.ServiceID) bool {
 	since, middlebox := t.middleboxes[s]
 	return middlebox && since[hop.Proxy] != hop.Forever
 }
-
