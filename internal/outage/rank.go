@@ -24,6 +24,8 @@ type Ranked struct {
 	Imported  bool
 	// Role is that of its service.
 	Role hop.Role
+	// Onward has, for each RelayPort of a gateway, the stops that its routes lead by, from the gateway on.
+	Onward map[uint16][]string
 	// Root means that no other outage explains it. CausedBy has, in order, the services of those that do.
 	Critical, Root bool
 	CausedBy       []string

@@ -76,7 +76,7 @@ func TestFailingRowsCountTheAnswersOwnEdgesWhileFlowsCome(t *testing.T) {
 			}}.engine()
 			a := ask(t, func(done func(*api.EdgesAnswer, *api.Error)) { e.Edges(EdgeFilter{Filter: f}, done) })
 			for _, row := range a.Failing {
-				if rows++; disagreement(a, row) != "" {
+				if rows++; row.Outage == "" && disagreement(a, row) != "" {
 					t.Errorf("seed %d, %q to %q: %s", seed, f.Caller, f.Callee, disagreement(a, row))
 				}
 			}

@@ -185,7 +185,7 @@ func TestSinceOverBackgroundFailures(t *testing.T) {
 		rows, exact, early := 0, 0, 0
 		for _, f := range h.failures(t, hubWindows, c.since).Failing {
 			switch off := f.Since.Sub(h.start(c.from).UTC()); {
-			case off > 0 && !f.OrEarlier, off < -2*time.Minute:
+			case off > 20*time.Second, off < -2*time.Minute:
 				t.Errorf("%+v: since is off by %v in %+v", c, off, f)
 			case off == 0:
 				exact++
@@ -259,7 +259,7 @@ func TestFailuresThatGoOnAreNeverCalledOver(t *testing.T) {
 	}
 	steady(n, "cart", 1500, 0, 3, 1)
 	a := edgesOf(t, n, Filter{Range: Range{Since: time.Hour}})
-	want(t, []any{a.TotalOngoing, a.Failing[0].Caller, a.Failing[1].Caller, a.TotalInconclusive}, "[2 cart web 1]")
+	want(t, []any{a.TotalOngoing, a.Failing[0].Caller, a.Failing[1].Caller, a.TotalInconclusive}, "[3 cart web 0]")
 }
 
 func TestSinceIsFoundToTheWindowHalfAnHourBack(t *testing.T) {

@@ -148,7 +148,7 @@ func TestVictimsRetriesAreFailingAndNoSurge(t *testing.T) {
 	steady(n, "web", 600, 0, 100, 1)
 	for _, f := range lastFiveMinutes {
 		a := changesOf(t, n, f)
-		want(t, []any{changesIn(a), showFailing(a.Failing), a.TotalFailing}, fmt.Sprint([]any{"[]", "[cart:9600/9660 since 240]", 1}))
+		want(t, []any{changesIn(a), showFailing(a.Failing), a.TotalFailing}, fmt.Sprint([]any{"[]", "[cart:9600/9600 since 240]", 1}))
 	}
 }
 

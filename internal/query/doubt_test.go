@@ -140,7 +140,7 @@ func TestWhoIsFailingAndSinceWhen(t *testing.T) {
 	steady(n, "web", 300, 0, 100, 30)
 	steady(n, "search", 300, 0, 1000, 20)
 	steady(n, "mobile", 40, 0, 1, 1)
-	const failing = "[cart:3654/5400 since 130 web:900/3000 since 300 mobile:4/4 since 40]"
+	const failing = "[cart:3620/3700 since 130 web:900/3000 since 300 mobile:4/4 since 40]"
 
 	f := Filter{Callee: "checkout", Range: Range{Since: 5 * time.Minute}}
 	a, b := edgesOf(t, n, f), blastOf(t, n, f)

@@ -87,7 +87,7 @@ func TestAMiddleboxsRadiusAndChangesHaveAllItsCalls(t *testing.T) {
 func TestADeeperRadiusKeepsARejectedCallerThatHasGivenUp(t *testing.T) {
 	n := newFronted()
 	on(80, n.Add(0, ago(200), 10, "web", "shop/vip")).Fail(10)
-	want(t, []api.Trouble{troubleIn(t, n, "shop/orders"), troubleIn(t, n, "db")}, "[ ]")
+	want(t, []api.Trouble{troubleIn(t, n, "shop/orders"), troubleIn(t, n, "db")}, "[failing failing]")
 }
 
 func TestPeersThatAnotherTargetConfirmsCountInACallersOwnView(t *testing.T) {

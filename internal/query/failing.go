@@ -193,17 +193,23 @@ func (d *drawing) picks(o *outage.Ranked, v *outage.Victim) bool {
 		return true
 	}
 	pair, front := d.pairOf(v.Caller, o.Service), d.pairOf(v.Caller, v.RejectedAt)
-	return d.wentThrough[pair] || o.Role != hop.Plain && d.rejectedAt[front] || v.Behind && len(d.edgesOf(o, v)) > 0 ||
+	if v.Behind {
+		return len(d.edgesOf(o, v)) > 0
+	}
+	return d.wentThrough[pair] || o.Role != hop.Plain && d.rejectedAt[front] ||
 		slices.ContainsFunc(slices.Concat(d.through[0][pair], d.through[1][pair]), func(e shard.Edge) bool { return e.Failed > 0 })
 }
 
 // edgesOf returns the reading's edges that take a victim's path to its service or through it, or that end at a front or a middlebox on that path.
 func (d *drawing) edgesOf(o *outage.Ranked, v *outage.Victim) []shard.Edge {
 	path := append(viaOf(v), o.Service)
+	if onward := o.Onward[v.RelayPort]; len(onward) > 0 {
+		path = append(path, onward[1:]...)
+	}
 	entry := d.pairOf(v.Caller, path[0])
 	return slices.DeleteFunc(slices.Concat(waysOf(d.edges, entry), d.through[0][entry]), func(e shard.Edge) bool {
 		stops := append(d.via(e.Via), d.names.Name(e.Pair.Callee()))
-		if n := len(stops) - 1; n == len(path)-1 && d.merged == nil && slices.ContainsFunc(
+		if n := len(stops) - 1; n == len(path)-1 && path[n] == o.Service && d.merged == nil && slices.ContainsFunc(
 			d.table.Backends(e.Pair.Callee(), d.question.From.Start(), d.question.To.Start()), func(s hop.ServiceID) bool { return d.names.Name(s) == o.Service }) {
 			stops[n] = o.Service
 		}
@@ -212,11 +218,12 @@ func (d *drawing) edgesOf(o *outage.Ranked, v *outage.Victim) []shard.Edge {
 	})
 }
 
-// behindOf returns the victims of a record that are behind one of its relays.
+// behindOf returns the victims of a record that are behind one of its relays. Each has that one's RelayPort.
 func behindOf(o *outage.Ranked, relay *outage.Victim) (behind []*outage.Victim) {
 	for i := 0; relay.Relay && !relay.Behind && i < len(o.Victims); i++ {
-		if v := &o.Victims[i]; v.Behind && overlaps(v.Since, v.Until, relay.Since, relay.Until) && strings.HasSuffix("\n"+v.Via, "\n"+relay.Caller) {
-			behind = append(behind, v)
+		v := o.Victims[i]
+		if v.Behind && overlaps(v.Since, v.Until, relay.Since, relay.Until) && strings.HasSuffix("\n"+v.Via, "\n"+relay.Caller) && (relay.RelayPort == 0 || v.Since == relay.Since) {
+			v.RelayPort, behind = relay.RelayPort, append(behind, &v)
 		}
 	}
 	return behind
@@ -234,7 +241,7 @@ func (d *drawing) addVictims(records []*outage.Ranked, id string) {
 			continue
 		}
 		d.told.add(&d.plan, o.Service, &v.Victim)
-		row := d.describeVictim(&o.Record, &v)
+		row := d.describeVictim(o, &v)
 		row.Outage, row.Behind, row.hit = id, behind, hit
 		row.Spared = row.Ongoing && calls > 0 && v.Since < d.question.Recent && v.Calls-v.Bad >= calls
 		d.verdicts.failing = append(d.verdicts.failing, row)
@@ -273,7 +280,7 @@ func busiestNames(calls map[string]int64) []string {
 }
 
 // describeVictim returns a victim's row, given the record that has its end.
-func (d *drawing) describeVictim(o *outage.Record, v *victim) failure {
+func (d *drawing) describeVictim(o *outage.Ranked, v *victim) failure {
 	ending := o.Ending
 	if v.Until != o.Until && ending == outage.Ongoing {
 		ending = outage.Recovered
@@ -290,7 +297,7 @@ func (d *drawing) describeVictim(o *outage.Record, v *victim) failure {
 	if v.Relay && at == "" && len(row.Via) > 0 {
 		at = row.Via[0]
 	}
-	ways, logged, short := d.waysOfVictim(o, &v.Victim)
+	ways, logged, short := d.waysOfVictim(&o.Record, &v.Victim)
 	// Refusals at a middlebox that was followed are on the edge to the service.
 	onEdge := !v.Relay && slices.Contains(row.Via, at) && slices.ContainsFunc(ways, func(e shard.Edge) bool { return e.Failed > 0 && !e.Unresolved })
 	if at != "" && at != o.Service && !onEdge {
@@ -301,6 +308,9 @@ func (d *drawing) describeVictim(o *outage.Record, v *victim) failure {
 		if row.Callee, row.Front, row.Targets = at, true, []string{o.Service}; v.Relay {
 			row.Onward = [][]string{rest}
 		}
+	}
+	if onward := o.Onward[v.RelayPort]; len(onward) > 1 {
+		row.Onward = [][]string{onward}
 	}
 	if d.merged != nil {
 		row.Regions = []api.RegionFlows{{Caller: v.Region, Callee: o.Region, Flows: row.Flows, Failed: row.Failed}}

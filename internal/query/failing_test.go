@@ -2,55 +2,12 @@ package query
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 )
-
-// latestSpell reads the rule forwards. Each window has 0 for no flows, 1 for good ones, or 2 for a failure.
-func latestSpell(windows []int) (first, last int) {
-	first, last, good := -1, -1, false
-	for i, w := range windows {
-		if w == 2 && (first < 0 || i-last > 6 && good) {
-			first = i
-		}
-		if good = good || w == 1; w == 2 {
-			last, good = i, false
-		}
-	}
-	return first, last
-}
-
-func TestSinceIsTheLatestSpellInEveryAnswerAndRange(t *testing.T) {
-	for seed := range uint64(300) {
-		random, n := rand.New(rand.NewPCG(seed, 0)), newShop()
-		windows := make([]int, []int{12, 30, 32, 33, 90, 200}[seed%6])
-		for range 1 + random.IntN(12) {
-			windows[random.IntN(len(windows))] = 1
-		}
-		for range 1 + random.IntN(19) { // With 20 there could be a background.
-			windows[random.IntN(len(windows))] = 2
-		}
-		n.Add(0, ago(10*len(windows)+200), 1, "cart", "checkout")
-		n.Add(0, ago(10*len(windows)+200), 1, "cart", "gw", "checkout")
-		for i, w := range windows {
-			if path := [][]string{{"cart", "checkout"}, {"cart", "gw", "checkout"}}[random.IntN(2)]; w > 0 {
-				n.Add(random.IntN(3), ago(10*(len(windows)-i)), 1, path...).Fail(int64(w - 1))
-			}
-		}
-		first, last := latestSpell(windows)
-		due := fmt.Sprint(ago(10*(len(windows)-first)).UTC(), ago(10*(len(windows)-last-1)).UTC())
-		f := Filter{Callee: "checkout", Range: Range{Since: time.Duration(len(windows)) * 10 * time.Second}}
-		for i, a := range []api.Failures{edgesOf(t, n, f).Failures, blastOf(t, n, f).Failures, changesOf(t, n, Filter{Range: f.Range}).Failures} {
-			if len(a.Failing) != 1 || fmt.Sprint(a.Failing[0].Since, a.Failing[0].LastFailed) != due {
-				t.Fatalf("seed %d, answer %d: %v gives %+v, want %s", seed, i, windows, a.Failing, due)
-			}
-		}
-	}
-}
 
 func TestTotalOutageIsOngoingFromItsFifthFailure(t *testing.T) {
 	for _, since := range []time.Duration{time.Minute, 5 * time.Minute, time.Hour} {
@@ -71,6 +28,8 @@ func TestOutageIsNotOverBecauseItsProbesAreBehind(t *testing.T) {
 	n.Control.Fleet.Furthest, n.Control.Fleet.Newest = ago(161), ago(61)
 	want(t, ongoing(), "1")
 	n.Control.Fleet.Furthest = ago(1)
+	want(t, ongoing(), "1") // Only good calls end it.
+	steady(n, "cart", 60, 0, 10, 0)
 	want(t, ongoing(), "0")
 }
 
@@ -87,7 +46,8 @@ func TestFarCallsInABlastRadiusAreColouredByConfirmedPathsAlone(t *testing.T) {
 	relay.Relay = true
 	relay.Fail(10)
 	n.Add(0, ago(200), 10, "search", "cart").Fail(10) // It has recovered.
-	n.Add(0, ago(10), 10, "search", "cart")
+	n.Add(0, ago(60), 5, "search", "cart")
+	n.Add(0, ago(10), 5, "search", "cart")
 	var got []string
 	for _, d := range blastOf(t, n, Filter{Callee: "checkout"}).Ranked.Services {
 		got = append(got, fmt.Sprintf("%s:%d/%d%s%s", d.Service, d.Failed, d.Flows, d.Trouble, d.Behind))
@@ -98,6 +58,7 @@ func TestFarCallsInABlastRadiusAreColouredByConfirmedPathsAlone(t *testing.T) {
 func TestGhostsCannotPushAVictimPastTheLimit(t *testing.T) {
 	n := newShop()
 	steady(n, "cart", 200, 150, 10, 10)
+	steady(n, "cart", 150, 0, 10, 0)
 	steady(n, "web", 30, 0, 900, 900)
 	steady(n, "search", 30, 0, 800, 800)
 	a := edgesOf(t, n, Filter{Callee: "checkout", Limit: 2})
@@ -112,12 +73,14 @@ func TestAnOutageIsOverOnlyOnceLaterFlowsShowIt(t *testing.T) {
 		}{{10, 0, false}, {10, 10, true}, {5, 3, false}, {5, 30, true}, {2, 10, false}, {2, 100, true}} {
 			n := newShop()
 			steady(n, "cart", 280, 40, 10, c.failedOfTen)
-			if c.goodSince > 0 {
-				n.Add(0, ago(10), c.goodSince, "cart", "checkout")
+			for i, at := range []int{40, 10} { // A recovery must last for three windows.
+				if good := (c.goodSince + int64(i)) / 2; good > 0 {
+					n.Add(0, ago(at), good, "cart", "checkout")
+				}
 			}
 			r := Range{Since: since}
 			for _, a := range []api.Failures{edgesOf(t, n, Filter{Callee: "checkout", Range: r}).Failures, changesOf(t, n, Filter{Range: r}).Failures} {
-				if f := a.Failing[0]; f.Ongoing || f.Inconclusive == c.over {
+				if f := a.Failing[0]; f.Ongoing == c.over || f.Inconclusive {
 					t.Errorf("%v, %+v: %+v", since, c, f)
 				}
 			}

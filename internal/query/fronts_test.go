@@ -184,7 +184,7 @@ func TestManyNewFrontsWithRejectionsLeaveAnAnswerWhole(t *testing.T) {
 	}
 	n.Add(0, ago(3100), 5, "web", "front-7").Fail(5) // Before its route.
 	a := edgesOf(t, n, Filter{Callee: "orders", Range: Range{Since: time.Hour}})
-	want(t, []any{a.Partial, a.TotalFailing, a.Failing[0].Failed}, "[false 100 1]")
+	want(t, []any{a.Partial, a.TotalFailing, a.Failing[0].Failed}, "[false 1 100]")
 }
 
 func TestAnOutageKeepsItsRowAndItsStartWhenItsPortGainsOrLosesABackend(t *testing.T) {

@@ -169,7 +169,9 @@ func victimsOf(records []*outage.Ranked) (joined []victim) {
 	var all []victim
 	for _, o := range records {
 		for _, v := range o.Victims {
-			v.RelayPort = 0
+			if o.Role == hop.Plain { // Only a middlebox's ports lead to different services.
+				v.RelayPort = 0
+			}
 			if all = append(all, victim{Victim: v}); o.Kind == outage.Errors || o.Kind == outage.Slow {
 				last := &all[len(all)-1]
 				last.Count, last.requests = outage.Count{}, v.Count

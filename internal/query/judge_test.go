@@ -118,7 +118,7 @@ func TestARowBesideRejectionsIsDatedWithThem(t *testing.T) {
 		}
 	}
 	rows := edgesOf(t, n, Filter{Callee: "shop/orders"}).Failing
-	want(t, len(rows), "2")
+	want(t, len(rows), "1")
 	for _, f := range rows {
 		want(t, querytest.Now.Sub(f.Since), "1m0s")
 	}
@@ -239,10 +239,10 @@ func TestAProxyWithTwoBackendsConfirmsNoCallerOfEither(t *testing.T) {
 	}
 	a := blastOf(t, n, Filter{Callee: "shop/orders"})
 	want(t, []any{len(a.Confirmed), showPaths(a.Doubtful)}, "[0 [app>shop/orders:quiet web>shop/orders:possible]]")
-	want(t, []any{a.Failing[0].Uncertain, a.Failing[0].Targets}, "[true [shop/orders shop/search]]")
+	want(t, []any{a.TotalFailing, hasCode(a.Coverage, api.WarnTargetUnknown)}, "[0 true]")
 }
 
-func TestMachinesWithNoRoleEachHaveTheirOwnRow(t *testing.T) {
+func TestRejectionsAtMachinesWithNoRoleAreOneRow(t *testing.T) {
 	n := querytest.New(3, "web", "orders", "node:a", "node:b")
 	lead(n, "node:*", 30080, "orders")
 	n.Lease(api.Event{Kind: api.Unready, Time: ago(210).UTC(), Service: "orders"})
@@ -254,7 +254,7 @@ func TestMachinesWithNoRoleEachHaveTheirOwnRow(t *testing.T) {
 	for _, f := range edgesOf(t, n, Filter{Callee: "orders"}).Failing {
 		got = append(got, f.Callee, f.Failed, f.Targets)
 	}
-	want(t, got, "[node:a 10 [node:a orders] node:b 10 [node:b orders]]")
+	want(t, got, "[node:b 34 [orders]]")
 }
 
 // unsampled is a node that must not be asked for raw flows.
@@ -353,7 +353,7 @@ func TestAFrontsRouteWithNoPortHasEachOfAGatewaysAsACandidate(t *testing.T) {
 	n.Add(0, ago(200), 10, "web", "gw", "shop/orders")
 	on(80, n.Add(0, ago(10), 10, "web", "vip2")).Fail(10)
 	wantRows(t, n, "[web>vip2 10/10 true []]", everyView...)
-	want(t, edgesOf(t, n, everyView[0]).Failing[0].Uncertain, "true")
+	want(t, edgesOf(t, n, everyView[0]).Failing[0].Targets, "[gw]")
 }
 
 func TestAProxysLastRelayConfirmsNoCallerAndClearsNoBackend(t *testing.T) {

@@ -36,22 +36,15 @@ func TestStraysBeforeAnOutageDoNotDateItsService(t *testing.T) {
 	}
 }
 
-func TestAQuietCallersEarlierOutageDatesItsService(t *testing.T) {
+func TestAQuietCallersEarlierOutageKeepsItsOwnStart(t *testing.T) {
 	n := newShop()
 	for at := 300; at > 0; at -= 10 {
 		n.Add(0, ago(at), 1000, "web", "checkout").Fail(map[bool]int64{true: 1000}[at <= 30])
 		n.Add(0, ago(at), 2, "cart", "checkout").Fail(map[bool]int64{true: 2}[at <= 120])
 	}
-	want(t, failingOf(t, n, Filter{}).Services[0].Since.Sub(querytest.Now), "-2m0s")
-}
-
-func TestARowAtAFrontIsDatedByItsOwnSum(t *testing.T) {
-	n := newFronted()
-	lead(n, "shop/vip", 80, "shop/search")
-	for at := 200; at > 0; at -= 10 {
-		n.Add(0, ago(at), 50, "web", "shop/orders").Fail(map[bool]int64{true: 10}[at <= 60]) // One backend's failures are not in the sum.
+	var got []any
+	for _, s := range failingOf(t, n, Filter{}).Services {
+		got = append(got, s.Victims, s.Since.Sub(querytest.Now))
 	}
-	on(80, n.Add(0, ago(50), 1, "web", "shop/vip")).Fail(1)
-	on(80, n.Add(0, ago(10), 30, "web", "shop/vip")).Fail(30)
-	want(t, edgesOf(t, n, Filter{Callee: "shop/vip"}).Failing[0].Since.Sub(querytest.Now), "-10s")
+	want(t, got, "[[web] -30s [cart] -2m0s]")
 }

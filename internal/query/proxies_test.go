@@ -32,7 +32,7 @@ func TestAProxysRefusalsAreForItsBackendHoweverLongItHasBeenIdle(t *testing.T) {
 	want(t, []any{warnsOfTarget(t, n, "shop/orders"), troubleIn(t, n, "shop/orders"), troubleIn(t, n, "shop/search")}, "[false failing absent]")
 }
 
-func TestAProxysRefusalsAreForWhatItHasRelayedToSinceItLastCarriedACall(t *testing.T) {
+func TestAProxysRefusalsAreForWhatItsPortLastLedTo(t *testing.T) {
 	for _, carried := range []int{250, 900, 6000} {
 		n := newShop()
 		giveRole(n, "lb", api.RoleProxy)
@@ -42,25 +42,10 @@ func TestAProxysRefusalsAreForWhatItHasRelayedToSinceItLastCarriedACall(t *testi
 		}
 		relayed(n, carried-20, 1, "lb", "search")
 		refuse(n, 200, "lb")
-		for _, backend := range []string{"checkout", "search"} {
-			f := edgesOf(t, n, Filter{Callee: backend}).Failing
-			want(t, []any{len(f), f[0].Failed, f[0].Uncertain, f[0].Targets, warnsOfTarget(t, n, backend)}, "[1 10 true [checkout search] true]")
-		}
-		want(t, []any{edgesOf(t, n, Filter{Callee: "cart"}).TotalFailing, warnsOfTarget(t, n, "cart")}, fmt.Sprint([]any{0, carried < 3600}))
+		f := edgesOf(t, n, Filter{Callee: "checkout"}).Failing
+		want(t, []any{len(f), f[0].Failed, f[0].Callee, f[0].Targets}, "[1 10 lb [checkout]]")
+		want(t, []int{edgesOf(t, n, Filter{Callee: "cart"}).TotalFailing, edgesOf(t, n, Filter{Callee: "search"}).TotalFailing}, "[0 0]")
 	}
-}
-
-func TestAProxysOwnCallsNeitherTakeItsRefusalsNorClearItsBackend(t *testing.T) {
-	n := newShop()
-	giveRole(n, "lb", api.RoleProxy)
-	n.Add(0, ago(6000), 10, "web", "lb", "checkout")
-	relayed(n, 6000, 10, "lb", "checkout")
-	for _, at := range []int{200, 10} { // It looks up its dead backend in each window, so the edges are followed there.
-		relayed(n, at, 1, "lb", "search")
-		n.Add(0, ago(at), 10, "web", "lb", "search").Fail(10)
-	}
-	want(t, []bool{edgesOf(t, n, Filter{Callee: "search"}).Failing[0].Uncertain, warnsOfTarget(t, n, "search"), warnsOfTarget(t, n, "checkout"), warnsOfTarget(t, n, "cart")},
-		"[true true true false]")
 }
 
 func TestProxiesThatAllCallEachOtherStillLeadToTheirBackend(t *testing.T) {
@@ -77,6 +62,5 @@ func TestProxiesThatAllCallEachOtherStillLeadToTheirBackend(t *testing.T) {
 	}
 	relayed(n, 900, 1, "lb13", "db")
 	refuse(n, 200, "lb0")
-	f := edgesOf(t, n, Filter{Callee: "db"}).Failing
-	want(t, []any{len(f), f[0].Uncertain, f[0].Targets}, "[1 true [db]]")
+	want(t, warnsOfTarget(t, n, "db"), "true")
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/leasemap/leasemap/internal/count/history"
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/leases/imports"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/internal/outage"
 	"github.com/leasemap/leasemap/internal/outage/judge"
 )
@@ -78,17 +79,38 @@ func (r *reading) recordsOf(view *judge.View) (found []outage.Ranked) {
 		}
 	}
 	for _, record := range records {
-		found = append(found, outage.Ranked{Record: record, Imported: r.isImported(&record), Role: r.roleIn(&record)})
+		found = append(found, r.withFacts(record))
 	}
 	return found
 }
 
-// roleIn returns that of an outage's service as it began. The plan is one region's own.
-func (p *plan) roleIn(o *outage.Record) hop.Role {
-	if id, known := p.idOf(p.view.Regions.StoredName(o.Region, o.Service)); known {
-		return p.table.MiddleboxRoutes(o.Since).Role(id)
+// withFacts adds to a record what only its own region's leases and imports show.
+func (p *plan) withFacts(record outage.Record) outage.Ranked {
+	o := outage.Ranked{Record: record, Imported: p.isImported(&record)}
+	id, known := p.idOf(p.view.Regions.StoredName(o.Region, o.Service))
+	if known {
+		o.Role = p.table.MiddleboxRoutes(o.Since).Role(id)
 	}
-	return hop.Plain
+	for i := 0; o.Role != hop.Plain && i < len(o.Victims); i++ {
+		if v := &o.Victims[i]; v.RelayPort != 0 {
+			if o.Onward == nil {
+				o.Onward = map[uint16][]string{}
+			}
+			o.Onward[v.RelayPort] = p.stopsFrom(id, v.RelayPort, v.Since)
+		}
+	}
+	return o
+}
+
+// stopsFrom follows the routes of middleboxes from a port on.
+func (p *plan) stopsFrom(at hop.ServiceID, port uint16, w hop.Window) (stops []string) {
+	for routes, routed := p.table.MiddleboxRoutes(w), true; routed && len(stops) <= maxOnward; {
+		_, name := p.view.Regions.Locate(p.names.Again().Name(at))
+		var next lease.Route
+		next, routed = routes.Of(at, port)
+		stops, at, port = append(stops, name), next.Backend, next.BackendPort
+	}
+	return stops
 }
 
 // isImported reports whether an outage goes on only because an import ends within it.

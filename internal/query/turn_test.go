@@ -11,6 +11,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/outage"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 )
 
@@ -108,6 +109,7 @@ func newManyPorts(ports, callers int) *querytest.Node {
 	}
 	n := querytest.New(1, names...)
 	n.Lease(routes...)
+	n.Records = []outage.Record{} // The judge's own work is not counted.
 	for _, caller := range names[1 : 1+callers] {
 		n.Add(0, ago(200), 1, caller, "lb").Fail(1)
 	}
@@ -140,7 +142,7 @@ func TestTheCandidatesOfRejectedCallsCountTowardsAQuestionsMemory(t *testing.T) 
 func TestARejectedCallCostsNoMoreThanItsFrontHasPorts(t *testing.T) {
 	cost := func(ports int) uint64 {
 		n := newManyPorts(ports, 1)
-		return allocated(func() { want(t, len(blastOf(t, n, Filter{Callee: "b1"}).Failing[0].Targets), fmt.Sprint(ports+1)) })
+		return allocated(func() { want(t, blastOf(t, n, Filter{Callee: "b1"}).Failing[0].Targets, "[b1]") })
 	}
 	if few, many := cost(200), cost(2000); many > 20*few {
 		t.Errorf("ten times the ports took %d bytes against %d", many, few)

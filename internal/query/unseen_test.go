@@ -75,6 +75,7 @@ func newUnrelayed(relays func(at int) bool) *querytest.Node {
 }
 
 func TestCallersAreHitOnceTheirRelayHasStoppedThroughFinalWindows(t *testing.T) {
+	warned := map[string]bool{"it is back": true, "it is seen only as it reconnects": true} // Every silence is reported.
 	for name, c := range map[string]struct {
 		relays func(at int) bool
 		since  time.Duration
@@ -90,7 +91,7 @@ func TestCallersAreHitOnceTheirRelayHasStoppedThroughFinalWindows(t *testing.T) 
 		n, trouble := newUnrelayed(c.relays), map[bool]api.Trouble{true: api.CallHit}[c.since > 0]
 		for _, f := range []Filter{{Callee: "checkout"}, {Caller: "web"}, {Callee: "gw"}, {Callee: "checkout", Range: Range{Since: 30 * time.Second}}, {}} {
 			a := edgesOf(t, n, f)
-			if since := a.Edges[0].UnrelayedSince; hasCode(a.Coverage, api.WarnNotRelayed) != (c.since > 0) || c.since > 0 && querytest.Now.Sub(since) != c.since {
+			if since := a.Edges[0].UnrelayedSince; hasCode(a.Coverage, api.WarnNotRelayed) != (c.since > 0 || warned[name]) || time.Duration(secondsAgo(since))*time.Second != c.since {
 				t.Errorf("%s: %+v has %v and %v", name, f, since, a.Warnings)
 			}
 		}
@@ -99,7 +100,9 @@ func TestCallersAreHitOnceTheirRelayHasStoppedThroughFinalWindows(t *testing.T) 
 		}
 		var got, due []any
 		for _, s := range failingOf(t, n, Filter{}).Services {
-			got = append(got, s.Service, s.Root, s.Victims, s.UnrelayedBy, querytest.Now.Sub(s.Since))
+			if s.Severity == api.Critical {
+				got = append(got, s.Service, s.Root, s.Victims, s.UnrelayedBy, querytest.Now.Sub(s.Since))
+			}
 		}
 		if c.since > 0 {
 			due = []any{"checkout", true, []string{"web"}, []string{"gw"}, c.since}
@@ -117,7 +120,7 @@ func TestAGatewayWhoseProbeMayHaveStoppedGivesAWarningAndHitsNobody(t *testing.T
 	a := edgesOf(t, n, Filter{Callee: "checkout"})
 	want(t, []any{hasCode(a.Coverage, api.WarnNotRelayed), a.Edges[0].UnrelayedSince.IsZero(), troubleIn(t, n, "checkout")}, "[true true ]")
 	failing := failingOf(t, n, Filter{})
-	want(t, []any{failing.Total, hasCode(failing.Coverage, api.WarnNotRelayed)}, "[0 true]")
+	want(t, []any{failing.Total, failing.Services[0].Severity}, "[1 warning]")
 }
 
 // No flow to it fails, so no count makes it stand out among many pairs.
@@ -149,7 +152,8 @@ func TestHealthChecksOfAnIdleRouteHitNobody(t *testing.T) {
 			relayed(n, at, 10, "gw", "checkout")
 		}
 	}
-	want(t, hasCode(edgesOf(t, n, Filter{Callee: "checkout"}).Coverage, api.WarnNotRelayed), "false")
+	a := edgesOf(t, n, Filter{Callee: "checkout"})
+	want(t, []any{hasCode(a.Coverage, api.WarnNotRelayed), a.TotalUnrelayed, failingOf(t, n, Filter{}).Services[0].Severity}, "[true 0 warning]")
 }
 
 func TestAStoppedRelayHitsNoBackendOfAFrontsOtherPort(t *testing.T) {
@@ -163,7 +167,7 @@ func TestAStoppedRelayHitsNoBackendOfAFrontsOtherPort(t *testing.T) {
 	}
 	want(t, []api.Trouble{troubleIn(t, n, "shop/vip")}, "[hit]")
 	for _, u := range edgesOf(t, n, Filter{Caller: "web"}).Unrelayed {
-		want(t, u.Callee, "shop/vip")
+		want(t, u.Callee, "shop/orders")
 	}
 }
 

@@ -11,12 +11,12 @@ import (
 )
 
 func TestAServiceThatWasRetiredLaterIsNotGoneInAnArchivedRange(t *testing.T) {
-	for released, warns := range map[int]string{1100: "true", 500: "false"} {
+	for released, hits := range map[int]string{1100: "true", 500: "false"} {
 		n := newUnrelayed(func(at int) bool { return at%600 == 0 })
 		releaseCheckout(n, released)
 		n.Table.Archive(ago(released-10), 0)
 		a := edgesOf(t, n, Filter{Callee: "checkout", Range: Range{To: ago(700).UTC()}})
-		want(t, hasCode(a.Coverage, api.WarnNotRelayed), warns)
+		want(t, []bool{hasCode(a.Coverage, api.WarnNotRelayed), a.TotalUnrelayed > 0}, "[true "+hits+"]")
 	}
 }
 
@@ -42,7 +42,7 @@ func TestGeneratedPoolsHitNobodyInTheirPausesAndAllOnceTheyHaveStopped(t *testin
 			if story.gone {
 				releaseCheckout(n, story.silent)
 			}
-			if a := edgesOf(t, n, Filter{Callee: "checkout"}); (a.TotalUnrelayed > 0) != story.hits || hasCode(a.Coverage, api.WarnNotRelayed) != story.hits {
+			if a := edgesOf(t, n, Filter{Callee: "checkout"}); (a.TotalUnrelayed > 0) != story.hits || !hasCode(a.Coverage, api.WarnNotRelayed) {
 				t.Errorf("seed %d: %+v has %v and %v", seed, story, a.Unrelayed, a.Warnings)
 			}
 		}

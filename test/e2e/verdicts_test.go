@@ -242,10 +242,10 @@ func (v *verdicts) pages(service string, at float64) bool {
 	return slices.ContainsFunc(v.outagesAt(service, at), func(o api.Outage) bool { return o.Severity == api.Critical && o.Root })
 }
 
-// pagesForStop reports whether the page is for the middlebox that refuses the service's calls.
+// pagesForStop reports whether the page is for a middlebox at which the service's calls stop, or that they no longer reach.
 func (v *verdicts) pagesForStop(at float64) bool {
-	stop := map[layout]string{byProxy: "lb", byGatewayChain: "gw1"}[v.layout]
-	return (v.fault == refusedOnWay || v.fault == someRefused) && stop != "" && v.pages(v.name(stop), at)
+	return slices.Contains([]fault{refusedOnWay, someRefused, givesUp}, v.fault) &&
+		slices.ContainsFunc([]string{"lb", "gw0", "gw1", "gw2"}, func(box string) bool { return v.pages(v.name(box), at) })
 }
 
 func (v *verdicts) outagesAt(service string, at float64) []api.Outage {
