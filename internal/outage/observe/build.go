@@ -22,12 +22,14 @@ const dnsPort, scanned = 53, unfollowedPort
 type builder struct {
 	*Input
 	*router
-	facts   *facts
-	vias    map[collapse.Via]index
-	holding func() func(hop.ServiceID) bool
-	// byPort means that the window has its relays by port. Earlier releases stored less.
-	byPort bool
-	// sends and receives have the services that are at those ends of a flow, and relays the middleboxes and callees of the good ones.
+	facts *facts
+	vias  map[collapse.Via]index
+	// These test who holds an address as the window begins, and as it ends.
+	heldAtStart, holding func() func(hop.ServiceID) bool
+	lostAddress          hop.PerService[bool]
+	// byPort means that the window has relays by port, and portless that it has some whose own rows lack one. Earlier releases stored only those.
+	byPort, portless bool
+	// sends and receives have the services that are at those ends of a flow, and relays each middlebox's callees, with whether it reached them.
 	sends, receives hop.PerService[bool]
 	relays          map[[2]hop.ServiceID]bool
 	// relaying counts each middlebox's good flows to services, but for its lookups.
@@ -42,7 +44,8 @@ func build(in *Input, f *facts, windows []shard.WindowRows) (silentBox bool) {
 	b := &builder{
 		Input: in, router: newRouter(f.table, in.At), facts: f, vias: map[collapse.Via]index{"": 0},
 		relays: map[[2]hop.ServiceID]bool{}, relaying: map[hop.ServiceID]int64{},
-		holding: sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.End.Start() - 1) }),
+		heldAtStart: sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.At.Start()) }),
+		holding:     sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.End.Start() - 1) }),
 	}
 	rows := 0
 	for _, w := range windows {
@@ -79,8 +82,9 @@ func (b *builder) survey(w shard.WindowRows) {
 			continue
 		}
 		*b.sends.At(caller), *b.receives.At(p.Entry.Service()) = true, true
-		if r.Caller.Middlebox() && r.Failed < r.Flows && p.Callee != hop.Unattributed {
-			b.relays[[2]hop.ServiceID{caller, p.Callee}] = true
+		if r.Caller.Middlebox() && p.Callee != hop.Unattributed {
+			pair := [2]hop.ServiceID{caller, p.Callee}
+			b.relays[pair], b.portless = b.relays[pair] || r.Failed < r.Flows, b.portless || p.Port == 0
 			b.relaying[caller] += r.Flows - r.Failed
 		}
 	}
@@ -124,7 +128,7 @@ func (b *builder) pathRow(service hop.ServiceID, caller hop.Party, port uint16, 
 }
 
 func (b *builder) portOfRelay(box, backend hop.ServiceID, port uint16) uint16 {
-	if !b.byPort {
+	if b.portless && !b.byPort && b.middleboxes.Role(backend) == hop.Plain {
 		return 0
 	}
 	return b.relayPort(box, backend, port)
@@ -170,9 +174,9 @@ func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n
 			next = c.boxes[i+1 : i+2]
 		}
 		for _, to := range next {
-			if good := n.Calls - n.Bad; good > 0 {
+			if _, tried := b.relays[[2]hop.ServiceID{box, to}]; n.Bad < n.Calls && (tried || b.isEntered(c, i)) {
 				b.rows = append(b.rows, row{
-					Count: outage.Count{Calls: good}, signal: entries, service: index(to), caller: index(box), relay: true,
+					Count: outage.Count{Calls: n.Calls - n.Bad}, signal: entries, service: index(to), caller: index(box), relay: true,
 					relayPort: b.portOfRelay(box, to, c.ports[i]), behind: index(caller), via: b.via(c.boxes[:i+1]),
 				})
 			}
@@ -186,6 +190,11 @@ func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n
 	b.addLoose(p, c, caller, n)
 }
 
+// isEntered reports whether some flow got as far as a course's i'th middlebox. One that gets none has not stopped relaying.
+func (b *builder) isEntered(c *course, i int) bool {
+	return i == 0 || b.relays[[2]hop.ServiceID{c.boxes[i-1], c.boxes[i]}]
+}
+
 // addLoose notes where a proxy sent a caller's flows, or that the window does not show it.
 func (b *builder) addLoose(p *collapse.Path, c *course, caller hop.ServiceID, n outage.Count) {
 	last := c.boxes[len(c.boxes)-1]
@@ -195,7 +204,7 @@ func (b *builder) addLoose(p *collapse.Path, c *course, caller hop.ServiceID, n 
 	d := door{Entry: b.name(p.Entry.Service()), Port: p.Port, Via: b.viaName(collapse.NewVia(c.boxes...))}
 	switch lost := len(c.ends) == 0 || c.ends[0] == hop.Unattributed; {
 	case lost && b.relaying[last] <= 0:
-		b.Stops = append(b.Stops, stop{Door: d, Box: b.name(last), BoxSends: *b.sends.At(last), Caller: b.name(caller), Count: n})
+		b.Stops = append(b.Stops, stop{Door: d, Box: b.name(last), BoxSends: *b.sends.At(last), Entered: b.isEntered(c, len(c.boxes)-1), Caller: b.name(caller), Count: n})
 	case !lost && len(c.ends) == 1 && n.Bad < n.Calls && b.relays[[2]hop.ServiceID{last, c.ends[0]}]:
 		if w := (way{Door: d, Backend: b.name(c.ends[0])}); len(b.Ways) == 0 || b.Ways[len(b.Ways)-1] != w {
 			b.Ways = append(b.Ways, w)
@@ -203,14 +212,16 @@ func (b *builder) addLoose(p *collapse.Path, c *course, caller hop.ServiceID, n 
 	}
 }
 
-// addReleased gives to a service that has no address left the failed flows to those that it last held.
+// addReleased gives to a service that has no address left the failed flows to those that it last held. Those to
+// what any other has given up come with every redeploy, so they count as calls to a port that never answered.
 func (b *builder) addReleased(p *collapse.Path, caller hop.Party, failed int64) {
-	if b.hasAddress(p.Callee) {
-		return
+	port, n := cmp.Or(p.Port, scanned), outage.Count{Calls: failed, Bad: failed}
+	r := b.pathRow(p.Callee, caller, port, n)
+	if r.released = true; b.hasAddress(p.Callee) && (b.At.Start() < b.table.Horizon() || b.heldAtStart()(p.Callee) && b.holding()(p.Callee)) {
+		r = b.pathRow(hop.Unattributed, caller, scanned, n)
+	} else {
+		*b.lostAddress.At(p.Callee) = true
 	}
-	port := cmp.Or(p.Port, scanned)
-	r := b.pathRow(p.Callee, caller, port, outage.Count{Calls: failed, Bad: failed})
-	r.released = true
 	b.rows = append(b.rows, r, b.pathRow(hop.Unattributed, caller, port, outage.Count{Calls: -failed, Bad: -failed}))
 }
 
@@ -350,7 +361,7 @@ func (b *builder) listParties() *hop.PerService[index] {
 	for i, s := range ids {
 		p := b.facts.party(s)
 		p.Unready, _ = b.table.UnreadyIn(s, b.At)
-		p.NoAddress, p.Sends = p.Service != api.Unattributed && !b.hasAddress(s), *b.sends.At(s)
+		p.NoAddress, p.Sends = p.Service != api.Unattributed && (*b.lostAddress.At(s) || !b.hasAddress(s)), *b.sends.At(s)
 		all[i] = p
 	}
 	byName := func(p, q party) int { return p.compare(q.Name) }
