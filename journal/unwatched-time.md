@@ -20,7 +20,7 @@ One function does that for a restart, a restore, a move, and what the source its
 | A single IP or a whole range in the scope | A doubt that any known tenant hides, so a file keeps the lines that it is sure of | A plain doubt, which takes all of a static file for one edit |
 | A pod whose address was never reported | A new field, `unreported`, with the node's pod ranges if pods keep to those | `unwatched`, as first tried in the review. Each forced deletion would give a notice and take the whole scope. Saying nothing for such nodes, as before, leaves a narrower range inside the node's with the pod's calls |
 | The Kubernetes source's scope with no `--scope` | Every address | The nodes' pod ranges, their addresses and the ServiceCIDRs. A node, a load balancer or an outside endpoint that came and went in the gap is in none of those, so that is a third guess. See [what an agent states](source-scopes.md) |
-| A list that stands in for a silent watch of pods (strays-4) | `unreported`, in all nodes' ranges if pods keep to those. Known pods keep their time. It counts only if a list at version 0 shows the API server's cache ahead of the watch, and one more watch brings nothing | Counting every such list, which took all static lines of a healthy cluster with default etcd (bookmarks-1). Counting it as missed, which once left 50 of 60 calls of a quiet cluster to nobody. Silent watches of nodes and Services are not counted, since they are the rule wherever bookmarks are late |
+| A list that stands in for a silent watch of pods (strays-4) | `unreported`, in all nodes' ranges if pods keep to those. Known pods keep their time. It counts only if a list at version 0 shows the API server's cache ahead of the watch, and one more watch brings nothing | Counting every such list, which took all static lines of a healthy cluster with default etcd (bookmarks-1). Counting it as missed, which once left 50 of 60 calls of a quiet cluster to nobody. Silent watches of nodes, Services and EndpointSlices get the same check, and take the whole scope |
 | A restored source's scope | Every address from the backup's fixed time, until it states one | The backup's, since it may have told the old cluster of a wider one. Taking its lost time from all ranges as it is passed over, which made 5 of 48 generated estates differ from their recomputation (restore-1) |
 | The scope of the time that a restore lost | The backup's and the one that the listing states, which must have all that was leased in between. A static source that has dropped a line of that time lists with no bounds | Every address, which is restore-range |
 
@@ -78,4 +78,8 @@ On a real API server, 100 s of gentle pods with no fault gave no wrong edge, and
 | After, with `--scope` | 5.2% | None |
 | After, with no scope | 4.4% | `leases_unwatched` |
 
-That notice is the rule's price: a pod that crashes between two statuses may have run anywhere, and so takes the static line for that time.
+A pod that crashes between two statuses may have run anywhere, and so took the static line for that time. But a kubelet turns `PodReadyToStartContainers` false before it makes another sandbox,
+so the runs since that condition's last change were at the pod's present addresses, and take nothing.
+
+What is left is a limit. A crashing pod is deleted, on a node with no pod range and with no `--scope`. After its last status it stayed where it was, or it got a sandbox at the static line's address.
+The answer gives that time to nobody, with the notice (`TestPodWithNoReportedAddressKeepsRangesOffTheScopeForItsTime`).

@@ -50,7 +50,15 @@ Seeds 101 to 110 of `test/pods/churn.py` have faults and a restore. Seeds 120 an
 
 With no fault, seed 120 rose from 4.2% to 5.5%, and 121 fell from 5.2% to 4.9%. Four runs before the rule did not start, as their ports overlapped, and were made again. The play's seeds 4 and 53 exceed its bound on the unattributed share, both before and after.
 
-The story of a quick restore of etcd ([kube-17](bug-kube-17.md)) gave a wrong owner in one run of three, and in none of two before the rule. Its cause, by reading, is older: a watch that was cut in its last second passed for one that had run its course. A watch now counts as whole only if it lasts its full time. `TestQuickRestoreInAWatchsLastSecondIsFoundOut` fails without that. A restore that fits between one watch's end and the next request's answer is still missed.
+The story of a quick restore of etcd ([kube-17](bug-kube-17.md)) gave a wrong owner in one run of three, and in none of two before the rule. Its cause, by reading, is older: a watch that was cut in its last second passed for one that had run its course. A watch now counts as whole only if it lasts its full time. `TestQuickRestoreInAWatchsLastSecondIsFoundOut` fails without that.
+A restore that fits between one watch's end and the next request breaks no watch, but it does end the connection. So that counts as a break, over HTTP/2. Counting each request that took another connection was tried first:
+busy clients have several, and a quiet source listed its pods 12 times in 33 s.
+A limit on the time between watches was not built, since a slow API server would then be sent more lists. Nor does HTTP/1.1 count, where each list that stops a watch would bring on the next.
+
+## A restart of the API server
+
+Its new cache serves no watch from the old version, so the source listed, and that was a gap though nothing had changed. But etcd still has each version. If the list equals the mirror, only an object that came and
+went can have been missed, and it changes the count at some version. The source asks for that count at each, up to 500. Bisecting can't work, since such an object may last for one version.
 
 ## Limits
 

@@ -2,12 +2,17 @@ package kube
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"hash/maphash"
 	"log/slog"
 	"maps"
+	"net"
+	"net/http/httptrace"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
@@ -31,7 +36,8 @@ const (
 	// bookmarks, and answers warn of a source only after 20 s.
 	stallLimit = (2*watchSeconds - 1) * time.Second
 	// A store that has been restored may have passed its old version, which no later watch would show. So the mirror lists
-	// again if a watch ends early, if the process is paused for watchSlack, or unless the API server has been asked within blindLimit.
+	// again if a watch ends early, if its connection ends, if the process is paused for watchSlack, or unless the
+	// API server has been asked within blindLimit.
 	watchSlack = 2 * time.Second
 	blindLimit = (2*watchSeconds + 1) * time.Second
 	// requestTimeout bounds each request, so that a dead connection is given up.
@@ -43,6 +49,8 @@ const (
 	absentPause = 30 * time.Second
 	// needlessLists is how many lists that only stand in for bookmarks get a warning.
 	needlessLists = 3
+	// maxWalked bounds the versions that are read one by one in place of a watch. Three kinds share 50 requests a second, so that takes 30 s.
+	maxWalked = 500
 	// maxDeleted bounds the deleted objects, and the skipped versions, that wait for a snapshot, at about 500
 	// bytes each. Further ones count as having vanished unseen.
 	maxDeleted = 200_000
@@ -96,7 +104,8 @@ type mirror[T any] struct {
 	log      *slog.Logger
 	// optional is true for a resource that the cluster may lack, or that the account may not be allowed to read.
 	optional bool
-	// audited is true if a watch that stalls is checked against the API server's cache, so that views say when it went unheard.
+	// audited is true if it matters that objects may have come and gone. A watch that stalls is then checked against the
+	// API server's cache, and one that has expired against the store's history.
 	audited bool
 
 	// The goroutine of run owns these.
@@ -105,6 +114,8 @@ type mirror[T any] struct {
 	idle    int    // The watches that were opened behind a mark, since one raised version.
 	// asked is when the API server last gave its version, by the wall clock.
 	asked time.Time
+	// connection is the last request's, if that was shared by all.
+	connection net.Conn
 	// unbroken says that the last watch has run its course, or that a list has come since.
 	unbroken bool
 	// doubted is the end of a time in which the store may have been restored, until a list has shown what the store holds. The
@@ -278,9 +289,10 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 	if resumed != "" {
 		options.ResourceVersionMatch = metav1.ResourceVersionMatchExact
 	}
+	traced, reconnected := m.traceConnections(ctx)
 	for ; ; options.ResourceVersion, options.ResourceVersionMatch = "", "" {
-		list, err := m.list(ctx, options)
-		if err != nil {
+		list, err := m.list(traced, options)
+		if reconnected(); err != nil {
 			if seamless || stalled != "" { // So the watch goes on first, and brings what happens until the next.
 				m.version, m.idle, m.unbroken = m.cursor, 0, false
 			}
@@ -300,6 +312,9 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 			m.version, m.marks, m.restored = page.GetResourceVersion(), nil, false
 			break
 		}
+	}
+	if !seamless && stalled == "" && resumed == "" && len(changed) == 0 && m.audited && m.objects != nil {
+		seamless = m.keptItsSize(ctx)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -333,6 +348,37 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 	m.known, m.relisted = began, m.relisted || !seamless
 	m.idle, m.asked, m.doubted, m.unbroken = 0, time.Now().Round(0), time.Time{}, true
 	return nil
+}
+
+// keptItsSize reports whether the store had as many objects as the mirror at each version since the cursor. A version has one
+// write, so none has come or gone. An API server that has restarted serves no watch of that time, though the store still has it.
+func (m *mirror[T]) keptItsSize(ctx context.Context) bool {
+	from, fromErr := strconv.ParseUint(m.cursor, 10, 64)
+	to, err := strconv.ParseUint(m.version, 10, 64)
+	if fromErr != nil || err != nil || to < from || to-from > maxWalked {
+		return false
+	}
+	options := metav1.ListOptions{LabelSelector: m.selector, Limit: 1, ResourceVersionMatch: metav1.ResourceVersionMatchExact}
+	if m.selector != "" { // Such a list does not count what it leaves out.
+		options.Limit = int64(len(m.objects) + 1)
+	}
+	for version := to; version >= max(from, 1); version-- {
+		options.ResourceVersion = strconv.FormatUint(version, 10)
+		list, err := m.list(ctx, options)
+		if err != nil {
+			return false
+		}
+		size, page := meta.LenList(list), list.(metav1.ListInterface)
+		if rest := page.GetRemainingItemCount(); rest != nil {
+			size += int(*rest)
+		} else if page.GetContinue() != "" {
+			return false
+		}
+		if size != len(m.objects) {
+			return false
+		}
+	}
+	return true
 }
 
 // noteListed passes an object to listed. An earlier process had its version if that is no newer than the cursor, unless the whole list is older, and so of a restored store.
@@ -397,6 +443,7 @@ func (m *mirror[T]) follow(ctx context.Context) error {
 	}
 	began, unbroken := time.Now(), m.unbroken
 	m.unbroken = false
+	ctx, reconnected := m.traceConnections(ctx)
 	head, err := m.list(ctx, metav1.ListOptions{Limit: 1})
 	if err != nil {
 		return err
@@ -406,7 +453,7 @@ func (m *mirror[T]) follow(ctx context.Context) error {
 		m.restored = true // From a backup.
 		return errRelist
 	}
-	if (!unbroken || time.Since(m.asked) > blindLimit) && m.doubted.IsZero() {
+	if (reconnected() || !unbroken || time.Since(m.asked) > blindLimit) && m.doubted.IsZero() {
 		m.doubted = began
 	}
 	m.marks, m.asked = append(m.marks, mark{began, newest}), time.Now().Round(0)
@@ -424,10 +471,31 @@ func (m *mirror[T]) follow(ctx context.Context) error {
 		return err
 	}
 	defer w.Stop()
+	if reconnected() && m.doubted.IsZero() {
+		m.doubted = time.Now()
+	}
 	if len(m.marks) > 0 {
 		m.idle++
 	}
 	return m.consume(w, due)
+}
+
+// traceConnections returns a context for requests, and a function that reports whether the HTTP/2 connection of the request
+// before the last has ended. A restore ends it even between two requests, and the client makes the next with no error.
+func (m *mirror[T]) traceConnections(ctx context.Context) (_ context.Context, reconnected func() bool) {
+	var got atomic.Pointer[net.Conn]
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		if c, ok := info.Conn.(*tls.Conn); ok && c.ConnectionState().NegotiatedProtocol == "h2" {
+			got.Store(&info.Conn)
+		}
+	}})
+	return ctx, func() bool {
+		before := m.connection
+		if last := got.Load(); last != nil {
+			m.connection = *last
+		}
+		return before != nil && before != m.connection && before.SetWriteDeadline(time.Time{}) != nil // That fails only once it is closed.
+	}
 }
 
 // isBehindCache reports whether the API server may have something that the watch has not brought. A list

@@ -3,7 +3,10 @@ package kube
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,6 +22,7 @@ import (
 	"k8s.io/apimachinery/pkg/watch"
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
+	"github.com/leasemap/leasemap/agent/internal/rig"
 )
 
 // A history stands in for an API server. Its version is the number of its events.
@@ -313,5 +317,67 @@ func TestNewSourceWaitsOutARefusalButNotAnAbsence(t *testing.T) {
 			cancel()
 			time.Sleep(time.Minute)
 		})
+	}
+}
+
+func TestExpiredWatchIsAGapOnlyIfAnObjectHasComeOrGone(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(*history)
+		gap       bool
+	}{
+		"nothing":         {func(*history) {}, false},
+		"came and went":   {func(h *history) { h.add(watch.Added, "job"); h.add(watch.Deleted, "job") }, true},
+		"went":            {func(h *history) { h.add(watch.Deleted, "db") }, true},
+		"was compacted":   {func(h *history) { h.compacted = 3 }, true},
+		"was long enough": {func(h *history) { h.events = append(h.events, slices.Repeat(h.events[len(h.events)-1:], maxWalked)...) }, true},
+	} {
+		h := &history{}
+		h.add(watch.Added, "db")
+		m := &mirror[string]{audited: true, resource: resource{list: h.list}, reduce: func(runtime.Object) string { return "" }}
+		rig.Check(t, m.relist(t.Context()))
+		m.take()
+		h.add(watch.Bookmark, "")
+		c.meanwhile(h)
+		h.add(watch.Bookmark, "")
+		if rig.Check(t, m.relist(t.Context())); m.take().relisted != c.gap {
+			t.Errorf("%s: that it is a gap is %v", name, !c.gap)
+		}
+	}
+}
+
+func TestRestoreBetweenTwoRequestsIsFoundOutByItsConnection(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	for _, before := range []string{"", "list", "watch"} {
+		h, ready := &history{}, false
+		h.add(watch.Added, "db")
+		ask := func(ctx context.Context, what string) {
+			if ready && what == before {
+				ready, h.events = false, nil
+				h.add(watch.Added, "mail")
+				server.Client().CloseIdleConnections()
+			}
+			request, _ := http.NewRequestWithContext(ctx, http.MethodGet, server.URL, nil)
+			answer, err := server.Client().Do(request)
+			rig.Check(t, err)
+			_, _ = io.Copy(io.Discard, answer.Body)
+			rig.Check(t, answer.Body.Close())
+		}
+		m := &mirror[string]{reduce: func(runtime.Object) string { return "" }}
+		m.list = func(ctx context.Context, o metav1.ListOptions) (runtime.Object, error) {
+			ask(ctx, "list")
+			return h.list(ctx, o)
+		}
+		m.watch = func(ctx context.Context, _ metav1.ListOptions) (watch.Interface, error) {
+			ask(ctx, "watch")
+			return watch.NewEmptyWatch(), nil
+		}
+		rig.Check(t, m.relist(t.Context()))
+		ready, m.asked = true, time.Now().Add(time.Hour)
+		if _ = m.follow(t.Context()); m.doubted.IsZero() != (before == "") {
+			t.Errorf("after a restore before the request %q, the mirror doubts the time up to %v", before, m.doubted)
+		}
 	}
 }

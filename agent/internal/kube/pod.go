@@ -83,8 +83,11 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 		p.Earliest = hop.At(object.Status.StartTime.Time) // A status has no times for the earlier runs.
 	}
 	// After its node's reboot a pod has no sandbox, and still shows the old addresses.
-	lost := condition(object, corev1.PodReadyToStartContainers).Status == corev1.ConditionFalse
-	p.attached = len(object.Status.PodIPs) > 0 && (p.finished || !lost)
+	sandbox := condition(object, corev1.PodReadyToStartContainers)
+	p.attached = len(object.Status.PodIPs) > 0 && (p.finished || sandbox.Status != corev1.ConditionFalse)
+	if p.attached && sandbox.Status == corev1.ConditionTrue {
+		p.Placed = hop.At(sandbox.LastTransitionTime.Time)
+	}
 	if p.attached && !object.Spec.HostNetwork {
 		p.Addresses = addressesOf(object)
 	}

@@ -102,7 +102,6 @@ func New(config *rest.Config, serviceLabel string, log *slog.Logger) (*Source, e
 	s := &Source{serviceLabel: serviceLabel, log: log, core: core, now: time.Now, deletedControllers: map[*controller]time.Time{}}
 	s.pods = addMirror(s, resourceOf("pods", core.Pods("")), s.reducePod)
 	s.pods.succeed, s.pods.loses, s.pods.listed = (*pod).succeed, (*pod).loses, s.datePod
-	s.pods.audited = true
 	s.nodes = addMirror(s, resourceOf("nodes", core.Nodes()), reduceNode)
 	s.ciliumNodes = addMirror(s, resourceOf(ciliumNodes.Resource, custom.Resource(ciliumNodes)), reduceCiliumNode)
 	s.ciliumNodes.optional = true
@@ -110,6 +109,7 @@ func New(config *rest.Config, serviceLabel string, log *slog.Logger) (*Source, e
 	s.endpoints = addMirror(s, resourceOf("endpointslices", discovery.EndpointSlices("")), reduceEndpoints)
 	s.nodes.succeed, s.services.succeed, s.endpoints.succeed = s.noteNodeEdits, s.noteServiceEdits, s.noteEndpointEdits
 	s.nodes.loses, s.services.loses, s.endpoints.loses = nodeLoses, (*service).loses, (*endpoints).loses
+	s.pods.audited, s.nodes.audited, s.services.audited, s.endpoints.audited = true, true, true, true
 	s.nodes.listed, s.endpoints.listed = s.dateNode, s.dateEndpoints
 	s.pods.predates, s.nodes.predates, s.endpoints.predates = s.podPredatesUpgrade, s.predatesUpgrade, s.predatesUpgrade
 	// The slices that Kubernetes makes from selectors list only pods.
@@ -179,8 +179,8 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 	f := fleet{namer: names, controllersKnown: controllersKnown, recorded: s.recorded}
 	f.Relisted, f.Missed = pods.relisted || services.relisted, pods.relisted
 	f.Known, f.Taken = earliest(pods.known, nodes.known, cilium.known, services.known, outside.known, controllersKnown), time.Now()
-	if nodes.relisted || services.relisted || outside.relisted {
-		f.Rewritten = f.Taken
+	if nodes.relisted || services.relisted || outside.relisted || nodes.unheard || services.unheard || outside.unheard {
+		f.Rewritten = s.now()
 	}
 	f.Holders = make([]*ledger.Holder, 0, len(pods.objects)+2*len(nodes.objects)+len(services.objects))
 	f.addNodes(nodes, s.unreachable, pods.objects, deleted)

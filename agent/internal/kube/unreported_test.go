@@ -156,3 +156,48 @@ func TestGivenRangesAreLeasedToNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestDeletedNodesPodsTakeNoMoreFromRangesThanItsSilenceDid(t *testing.T) {
+	for _, seen := range []bool{false, true} {
+		p, silent := newPlay(t), nodeOf("n1", corev1.ConditionUnknown)
+		silent.Status.Conditions[0].LastTransitionTime = stamp(30)
+		p.see(-100, nodeOf("n1", corev1.ConditionTrue), bound(-200, podOf("web", "10.1.0.5", runs(-200))))
+		p.see(25)
+		if p.put(silent); seen {
+			p.see(31)
+		}
+		p.remove("node-n1")
+		p.see(34)
+		p.see(40)
+		p.see(200)
+		p.wantRange("192.0.2.1", false, 10, 30)
+		p.wantRange("192.0.2.1", true, 31, 39, 199)
+	}
+}
+
+func TestCrashesInOneSandboxTakeNothingFromRanges(t *testing.T) {
+	for made, same := range map[float64]bool{-200: true, 15: false} {
+		p, crashing := newPlay(t), podOf("job", "10.1.0.7", again(ran(12, 13), runs(16)))
+		crashing.Status.Conditions = []corev1.PodCondition{{Type: corev1.PodReadyToStartContainers, Status: corev1.ConditionTrue, LastTransitionTime: stamp(made)}}
+		p.see(-100, podOf("job", "10.1.0.7", runs(-200)))
+		p.see(10)
+		p.see(17, crashing)
+		p.wantRange("192.0.2.1", same, 12.5)
+	}
+}
+
+func TestSilentWatchOfNodesOrServicesKeepsRangesOffTheScope(t *testing.T) {
+	for kind := range 3 {
+		p := newPlay(t)
+		p.see(-100)
+		p.see(10)
+		*[]*bool{&p.source.nodes.unheard, &p.source.services.unheard, &p.source.endpoints.unheard}[kind] = true
+		p.see(20)
+		p.see(21)
+		p.wantRange("192.0.2.1", false, 10, 19.9)
+		p.wantRange("192.0.2.1", true, 9, 20.5)
+		if s := p.source; !s.nodes.audited || !s.services.audited || !s.endpoints.audited {
+			t.Error("a silent watch is not checked")
+		}
+	}
+}

@@ -105,7 +105,7 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 		r.endSucceeded(address)
 		b.revise(address, b.Floor)
 	}
-	r.noteUnreported(s.Holders, s.Unheard)
+	r.noteUnreported(s.Holders, s.Skipped, s.Unheard)
 	r.setFrontedRoutes(s.Holders)
 	r.doubtUnrouted()
 	b.setStatuses(r.statuses, r.now)

@@ -84,6 +84,8 @@ type Holder struct {
 	Started, Finished hop.Time
 	// Earliest is set if it may have run before Started, to when it first could have.
 	Earliest hop.Time
+	// Placed, if set, is a second since which it has had these addresses, whatever has run at them.
+	Placed hop.Time
 	// LastRun is the latest run that has ended, which may have had other addresses.
 	LastRun Span
 	// OtherRuns are the rest of the runs that have ended.
@@ -184,6 +186,14 @@ func (h *Holder) firstRun() hop.Time {
 
 // restartedSince reports whether h's last run began after a time, and so may have had other addresses than h had then.
 func (h *Holder) restartedSince(at hop.Time) bool { return h.Earliest != 0 && h.LastRun.From > at }
+
+// unplaced returns the part of a time in which h may have had other addresses.
+func (h *Holder) unplaced(s Span) Span {
+	if h.Placed != 0 {
+		s.Until = min(s.Until, h.Placed.Add(Rounding))
+	}
+	return s
+}
 
 func (h *Holder) awaitsAddress() bool { return h.Member && len(h.Addresses) == 0 && h.Finished == 0 }
 

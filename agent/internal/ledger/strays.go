@@ -58,19 +58,24 @@ func (r *round) noteUnplacedRuns(h *Holder, owner Owner) {
 
 // silenced returns the members whose machines have stopped reporting, as strays. Any may have moved just before
 // that was noticed, and one that had no address by then may run at any for as long as it is listed.
-func silenced(holders []*Holder) (strays []stray) {
+// A machine that has been deleted was noticed in an earlier round, or is among the past holders.
+func silenced(holders, past []*Holder) (strays []stray) {
 	noticed := map[string]hop.Time{}
-	for _, h := range holders {
-		if h.UnreachableSince != 0 {
-			noticed[h.Node] = h.UnreachableSince.Add(Rounding)
+	for _, list := range [][]*Holder{past, holders} {
+		for _, h := range list {
+			if h.UnreachableSince != 0 {
+				noticed[h.Node] = h.UnreachableSince.Add(Rounding)
+			} else if h.Machine && h.Unreachable {
+				noticed[h.Node] = hop.Forever
+			}
 		}
 	}
 	for _, h := range holders {
 		if !h.Unreachable || h.Finished != 0 || h.Deleted || h.Unseen == (Span{}) {
 			continue
 		}
-		s := Span{max(h.Unseen.From, h.proven()), cmp.Or(noticed[h.Node], hop.Forever)}
-		if !s.isEmpty() && h.awaitsAddress() {
+		s := Span{max(h.Unseen.From, h.proven()), noticed[h.Node]}
+		if (s.Until == 0 || !s.isEmpty()) && h.awaitsAddress() {
 			s.Until = hop.Forever
 		}
 		strays = append(strays, stray{Span: s, Node: h.Node})
@@ -98,7 +103,7 @@ func (r *round) noteEarlierRuns(n newcomer, s Span) {
 			s.From, ended = max(s.From, min(n.LastRun.Until, t.Latest)), s.Until
 		}
 	}
-	r.noteStray(stray{Span{s.From, ended}, n.Workload, n.owner.Service, n.Node})
+	r.noteStray(stray{n.unplaced(Span{s.From, ended}), n.Workload, n.owner.Service, n.Node})
 }
 
 // noteRunsBetween notes the time from t's last proof to h's last start, if a whole run lies in it. That h is back at t's address says nothing of that run.
@@ -106,7 +111,7 @@ func (r *round) noteRunsBetween(t *tenancy, h *Holder) {
 	between := Span{max(t.Started, t.Proven, t.Earliest) + 1, min(max(h.Running, h.LastRun.From), r.now)}
 	note := func(run Span) {
 		if h.Earliest != 0 && between.From < run.From && (run.From < between.Until || run.From == h.Running) && run.Until <= between.Until {
-			r.noteOnce(stray{Span{between.From, max(between.Until, r.after(run.Until))}, h.Workload, t.Service, h.Node})
+			r.noteOnce(stray{h.unplaced(Span{between.From, max(between.Until, r.after(run.Until))}), h.Workload, t.Service, h.Node})
 		}
 	}
 	note(h.LastRun)

@@ -24,14 +24,14 @@ type unreported struct {
 }
 
 // noteUnreported adds the strays' times, and the time since the last snapshot if a watch may have missed members in it.
-func (r *round) noteUnreported(holders []*Holder, unheard bool) {
+func (r *round) noteUnreported(holders, past []*Holder, unheard bool) {
 	all := slices.Clone(r.Unreported)
 	for i := range all {
 		if all[i].Lasts {
 			all[i].Until, all[i].Lasts = r.now, false
 		}
 	}
-	if strays := append(silenced(holders), r.strays...); len(strays) > 0 || unheard {
+	if strays := append(silenced(holders, past), r.strays...); len(strays) > 0 || unheard {
 		fences := fencesOf(holders)
 		add := func(s Span, in []netip.Prefix) {
 			u := unreported{Span: Span{max(s.From, r.Complete, r.start), s.Until}, In: in, Lasts: s.Until == hop.Forever}
