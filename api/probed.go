@@ -40,6 +40,8 @@ type DeclaredRange struct {
 	Range netip.Prefix `json:"range"`
 	// Own says that this is the asker's.
 	Own bool `json:"own,omitempty"`
+	// Bridged says that its machine may see a call before the caller's first router does.
+	Bridged bool `json:"bridged,omitempty"`
 }
 
 // A NestedRange has the guests of a machine that is itself a guest, and whose probe counts their calls.

@@ -29,8 +29,13 @@ A router counts only once it has been granted its range, which leaves its first 
 
 One double is left. A declared router counts a call at a virtual address, a later router changes only its destination, and the callee's probe can't tell it from a direct call. The later router gives a notice.
 
-A first version also dropped the case of a bridge whose ports may all be guests', and then kept it only for on-link callees. Four tests of bridged guests lost their counts both times, so it stays.
-Such a bridge and a gateway that masquerades then counted 20 calls of 10. The bridge now only witnesses a call that leaves its own subnet by a probed gateway. For any other subnet it knows no gateway, and the double stays open.
+A bridge whose ports may all be guests' at first kept counting with no declaration, since four tests of bridged guests lost their counts otherwise. It and a gateway that masquerades then counted 20 calls of 10.
+Leaving the calls that pass a probed gateway mended that only for the bridge's own subnet, and only for the first gateway. So the case is deleted, and those tests declare their callers.
+
+A range has one router, so a caller's second gateway at first counted nothing, not even what it masqueraded. But a frame that has the caller's own hardware address has passed no router, and no later one sees a call that is stopped or masqueraded.
+Only a bridge can have counted it before, so a declaration says whether its machine is one. Going by the subnet alone was not built: a router may pass a call back onto the link that it came from.
+
+A probe of an earlier release counts what it routes, whatever is declared. So nothing is granted while one runs. A notice in place of that would have left the double.
 
 Calls that were left to a router were at first not audited. When its probe stopped, the others went on leaving them until their next query: 38 of 80 counted, with no notice. They now get one.
 
@@ -43,6 +48,9 @@ Calls that were left to a router were at first not audited. When its probe stopp
 | That, believing an entry whenever it is read | Seed 4 of `TestServerThatPushesNeverBecomesTheCaller` failed: a paused probe found the entry that a later push had made |
 | **That, with no entry that is read over 30 s late** | It gives `flows_lost` too. Otherwise a long pause would take new exchanges out of the totals with no notice |
 | Have NFLOG attach each packet's entry | It would keep those counts, and those in other zones. Not tried: each packet would take more of the kernel's queue |
+
+At first each probe reported what it could not direct, so a server with no conntrack was a possible caller of a client whose own probe counted the calls. Now the probe of the end that was heard first speaks for the exchange.
+The other sends a plain witness of what it receives, and nothing for what it answers. If each has heard the other first, both witness, and both ends are possible callers. No port is needed for that.
 
 Users lose the counts of UDP other than DNS that conntrack does not track, and those of an exchange whose server has remade its entry. Both ends are then possible callers.
 
@@ -68,6 +76,11 @@ The kernel drops all queued packets when any hook goes. A table with an owner go
 A killed probe's rules must not work for ever, so each hook first looks for a set's element, which expires. A short life would lose what a paused probe now reads late from its queue, so it lasts an hour.
 The cost of that lookup was not measured.
 
+### A datagram in a queue
+
+One that has not passed after 3 s was failed, though a queue let it through later and it was answered. No wait is long enough for every queue. But the kernel says how many packets wait in each.
+If some did after the datagram's first second, it may be among them. It is then a flow that has not failed, and a failed witness, as is one that another machine's firewall drops. Beside queues that are empty it is failed as before.
+
 ### A connection that hangs
 
 One sample with no answer shows nothing, since the answer may have found its gate shut. Two of them, of which the later has data that was sent by the first, are a retransmission.
@@ -84,12 +97,11 @@ In each row the two histories give the same inputs. The scenes are in `test/know
 | k-26 | A machine with no probe calls | Its guest does, and it masquerades that | The machine, which stands for whatever is behind it | `unprobed-masquerade` |
 | hosts-2 | A guest makes 10 calls a second to a dead neighbour | It makes 50 | A failed possible caller with no count, and a notice | `dead-neighbour` |
 
-A second reader confirmed those two, and refused three more, whose histories give some probe different packets:
+A second reader confirmed those two, and refused three more, whose histories give some probe different packets. The held datagram has been mended since.
 
 | Id | What tells the histories apart |
 |---|---|
 | paths-7 | The backend's probe sees the calls that a balancer passes on |
-| packets-14 | The probe sees the held datagram pass, and its answer |
 | packets-1 | The router sees each call, and the callee's probe counts those that reach it |
 
 A call through two machines' published ports is no limit, since the three probes together have the fact. Nor is a failing row that seems over while witnesses fail, or a guest's first calls that its host counts too. Those stay open.
@@ -97,7 +109,7 @@ A call through two machines' published ports is no limit, since the three probes
 ## Tests
 
 `truth_test.go` in `agent/internal/probe` has two generated tests. One plays exchanges against a model of conntrack, and one plays calls through three routers.
-On 0.5.1, with the line for `--counts-for` taken out, they fail at seeds 19 and 1.
+On 0.5.1, with the line for `--counts-for` taken out, they fail at seeds 19 and 1. A third plays exchanges between two probes, with and without conntrack and masquerade.
 
 `test/known/lanes/mixed-fleet.py` ran once for each of the seeds 6301 to 6310, on a busy machine. The first three have no fault, and were exact with no notice on both builds.
 The others kill, pause or stop probes, and no window differed without a notice. Its leases are static, so it can't show a wrong tenant, only a wrong pair.

@@ -37,6 +37,8 @@ const (
 	passingFlag
 	// declaredFlag is set only in a declaredEntry.
 	declaredFlag
+	// extraFlag is Heeds with ownFlag, and Bridged with passingFlag.
+	extraFlag
 )
 
 // These are the flags of the entries that give the Until and the DeclaredAt of the range before them.
@@ -180,17 +182,17 @@ func appendAnswer(dst []byte, a *api.ProbedAnswer) []byte {
 		dst = append(dst, unused...)
 	}
 	for _, d := range a.Declared {
-		dst = appendGuests(dst, netip.Addr{}, d.Range, d.Own)
+		dst = appendGuests(dst, netip.Addr{}, d.Range, varint.Bit(d.Own)|varint.Bit(d.Bridged)<<1)
 	}
 	for _, n := range a.Nested {
-		dst = appendGuests(dst, n.Machine, n.Range, n.Unstated)
+		dst = appendGuests(dst, n.Machine, n.Range, varint.Bit(n.Unstated))
 	}
 	return dst
 }
 
-func appendGuests(dst []byte, machine netip.Addr, guests netip.Prefix, flag bool) []byte {
+func appendGuests(dst []byte, machine netip.Addr, guests netip.Prefix, flags uint64) []byte {
 	dst = varint.AppendString(varint.AppendString(dst, string(machine.AsSlice())), string(guests.Addr().AsSlice()))
-	return varint.Append(dst, uint64(guests.Bits()), varint.Bit(flag))
+	return varint.Append(dst, uint64(guests.Bits()), flags)
 }
 
 func nanosOrZero(t time.Time) uint64 {
@@ -232,12 +234,14 @@ func parseAnswer(data []byte) (*api.ProbedAnswer, error) {
 		owner := r.Text()
 		machine, _ := netip.AddrFromSlice([]byte(owner))
 		first, _ := netip.AddrFromSlice([]byte(r.Text()))
-		n := api.NestedRange{Machine: machine, Range: netip.PrefixFrom(first, int(r.Uint())), Unstated: r.Uint() != 0}
+		n := api.NestedRange{Machine: machine, Range: netip.PrefixFrom(first, int(r.Uint()))}
+		flags := r.Uint()
+		n.Unstated = flags&1 != 0
 		switch {
 		case !machine.IsValid() && owner != "" || !n.Range.IsValid():
 			return nil, errMessage
 		case owner == "":
-			a.Declared = append(a.Declared, api.DeclaredRange{Range: n.Range, Own: n.Unstated})
+			a.Declared = append(a.Declared, api.DeclaredRange{Range: n.Range, Own: n.Unstated, Bridged: flags&2 != 0})
 		default:
 			a.Nested = append(a.Nested, n)
 		}
@@ -338,6 +342,9 @@ type MachineRange struct {
 	Passing bool
 	// DeclaredAt, unless 0, is the Unix time since which the probe has asked to count for such a range. It counts twice too.
 	DeclaredAt int64
+	// Heeds marks the Own addresses of a probe that leaves calls to those who have declared them, as none before 0.6.0 does.
+	// Bridged marks the declarations of a machine that other machines' frames cross as they are.
+	Heeds, Bridged bool
 }
 
 // NewMachine packs ranges. Network names the one that the Local ones are in.
@@ -356,6 +363,9 @@ func NewMachine(network string, ranges []MachineRange) Machine {
 		}
 		if r.Passing {
 			flags |= passingFlag
+		}
+		if r.Heeds || r.Bridged {
+			flags |= extraFlag
 		}
 		if r.Prefix.Addr().Is6() {
 			flags |= ipv6Flag
@@ -423,7 +433,8 @@ func (m Machine) Ranges() iter.Seq[MachineRange] {
 				prefix = prefix.Masked()
 			}
 			until, declared := int64(r.numberEntry(untilEntry)), int64(r.numberEntry(declaredEntry))
-			if !yield(MachineRange{prefix, flags&ownFlag != 0, flags&localFlag != 0, flags&routedFlag != 0, until, flags&passingFlag != 0, declared}) {
+			own, passing, extra := flags&ownFlag != 0, flags&passingFlag != 0, flags&extraFlag != 0
+			if !yield(MachineRange{prefix, own, flags&localFlag != 0, flags&routedFlag != 0, until, passing, declared, own && extra, passing && extra}) {
 				return
 			}
 		}

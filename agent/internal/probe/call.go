@@ -30,12 +30,18 @@ type call struct {
 	confirmed bool
 	// follows says that a datagram came after one the other way, which has yet to be concluded.
 	follows bool
+	// first says that a datagram's sender was the first to be heard in its exchange, and second that it may only be answering that one.
+	first, second bool
+	// mayBeHeld says that a datagram has not passed the firewall, which has either dropped it or still has it in a queue.
+	mayBeHeld bool
 	// readLate says that a datagram's conntrack entry was sought over entryLasts after it.
 	readLate bool
 	// uncounted says that another probe counts it. The follower holds it only for its translated witnesses.
 	uncounted bool
-	// sentTo is as in the opener's packet.
-	sentTo [6]byte
+	// firstHop says that no router has passed it on before this machine. It is sought only if another probe counts for the opener.
+	firstHop bool
+	// sentTo and sentFrom are as in the opener's packet.
+	sentTo, sentFrom [6]byte
 }
 
 // A direction says whether a call's opener is known to be its client.
@@ -80,7 +86,7 @@ func (c *call) wasAnswered() bool { return c.reach == answeredThere || c.reach =
 func callOf(p *packet) call {
 	return call{
 		opener: p.src, dialled: p.dst, callee: p.dst, nanos: p.at.UnixNano(), link: p.link, protocol: p.protocol,
-		opens: p.kind == opening, mark: p.seq, sentTo: p.sentTo,
+		opens: p.kind == opening, mark: p.seq, sentTo: p.sentTo, sentFrom: p.sentFrom,
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -88,6 +89,8 @@ type datagrams struct {
 	ipvs bool
 	// queued says that a program has an NFQUEUE.
 	queued bool
+	// held is the last time at which packets were found waiting in one.
+	held time.Time
 
 	// waiting has them by the ends that they came with, and translated those that NAT changed
 	// by their real ends too.
@@ -110,6 +113,16 @@ func newDatagrams(f *findings, l lookup, sweep time.Duration) *datagrams {
 		findings: f, lookup: l, sweep: sweep,
 		waiting: map[datagramKey]*datagram{}, translated: map[datagramKey]*datagram{}, slow: map[likeness]*datagram{},
 	}
+}
+
+// holdsPackets reads the list of NFQUEUEs, whose third column is the number of packets that wait.
+func holdsPackets(queues string) bool {
+	for line := range strings.Lines(queues) {
+		if columns := strings.Fields(line); len(columns) > 2 && columns[2] != "0" {
+			return true
+		}
+	}
+	return false
 }
 
 // arrive takes a packet before NAT and the firewall.
@@ -270,6 +283,9 @@ func (ds *datagrams) giveUp(d *datagram, hurried bool) {
 	sure := ds.settlePassing(d) && !d.overtaken
 	if d.failed = d.query || !d.passed; !d.passed {
 		d.reach, sure = stoppedHere, sure && (d.query || !hurried || !ds.queued)
+		if !d.query && ds.held.Sub(d.time()) > refusalWait {
+			d.failed, d.reach, d.mayBeHeld = false, leftHere, true
+		}
 	}
 	ds.conclude(d, sure && (!d.failed || ds.sawAllSince(d.after)))
 }

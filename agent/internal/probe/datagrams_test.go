@@ -338,3 +338,22 @@ func TestStreamsGiveTheSameCallsHoweverLateTheyAreRead(t *testing.T) {
 		}
 	}
 }
+
+func TestDatagramThatMayStillBeInAQueueIsOnlyAFailedPossibleCall(t *testing.T) {
+	for queues, want := range map[string]string{"0 77 1 2 0 0 0 5 1\n": "flow false, witness true, ", "0 77 0 2 0 0 0 5 1\n": "flow true, "} {
+		var found findings
+		s, sent, got := newSeat("10.0.0.1/32", "10.1.0.0/24", ""), time.Now(), ""
+		ds := newDatagrams(&found, s.lookup, DefaultSweep)
+		ds.arrive(&packet{at: sent, after: sent, link: guestLink, ends: ends{protoUDP, socket("10.1.0.7:40000"), socket("192.0.2.1")}})
+		if ds.queued = true; holdsPackets(queues) {
+			ds.held = sent.Add(passWait)
+		}
+		ds.expire(sent.Add(2 * passWait))
+		for _, f := range s.records(found.calls[0]) {
+			got += fmt.Sprintf("%s %v, ", map[bool]string{true: "flow", false: "witness"}[f.Counts()], f.Failed)
+		}
+		if got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	notGranted   = "it can't count the calls of %s: the cluster has yet to take its --counts-for, or refuses that since another probe's overlaps"
+	notGranted   = "it can't count the calls of %s: the cluster has yet to take its --counts-for, or refuses that since another probe's overlaps, or one is of an earlier release"
 	secondRouter = "some calls of %s may count twice, since a router's probe has that address in --counts-for"
+	grantEnded   = "some calls of %s may count twice, since a probe of an earlier release has started, which knows nothing of --counts-for"
 	routerGone   = "some calls of %s were left to a router whose probe no longer has that address in --counts-for"
 )
 
@@ -41,7 +42,7 @@ func (ds *declarations) isAnothers(opener netip.Addr) bool {
 // declaredRanges returns those that this probe asks to count for.
 func (a *audit) declaredRanges() (list []wire.MachineRange) {
 	for _, r := range a.Fleet.CountsFor {
-		list = append(list, wire.MachineRange{Prefix: r, Routed: true, Passing: true, DeclaredAt: a.since.UnixNano()})
+		list = append(list, wire.MachineRange{Prefix: r, Routed: true, Passing: true, DeclaredAt: a.since.UnixNano(), Bridged: a.ranges.currentMachine().bridgesOthers()})
 	}
 	return list
 }
@@ -55,10 +56,13 @@ func (a *audit) judgeDeclared(counted, left periods, granted []api.DeclaredRange
 			a.Log.Error("the cluster refuses a range of --counts-for, since another probe counts for some of it", "range", own)
 		}
 	}
-	a.declared.granted.Store(&granted)
+	var before declarations
+	before.granted.Store(a.declared.granted.Swap(&granted))
 	for opener, calls := range counted {
 		if a.declared.isAnothers(opener.addr()) {
 			a.noteLocked(calls, fmt.Sprintf(secondRouter, opener.addr()))
+		} else if before.find(opener.addr()).Own && !a.declared.find(opener.addr()).Own {
+			a.noteLocked(calls, fmt.Sprintf(grantEnded, opener.addr()))
 		} else {
 			a.keep(isUndeclared, opener, calls.from(known))
 		}

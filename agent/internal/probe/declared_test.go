@@ -4,6 +4,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/leasemap/leasemap/internal/ingest/probed"
+	"github.com/leasemap/leasemap/wire"
 )
 
 func TestCallsThatWereCountedBeforeARoutersRangeWasHeardOfAreNoticed(t *testing.T) {
@@ -50,5 +53,41 @@ func TestCallsThatWereLeftToARouterWhichHasStoppedAreNoticed(t *testing.T) {
 		stale := clusterOf(described)
 		stale.age, described.Stopped = time.Minute, stops
 		wantNotice(t, want, node.audit.after(stale, clusterOf(described)), called, want)
+	}
+}
+
+func TestGatewayLeavesItsNeighboursCallsOnlyToAProbeThatMayComeBeforeIt(t *testing.T) {
+	for _, bridged := range []bool{false, true} {
+		other, gateway := newSeat("10.0.0.2/32", "", ""), newSeat("10.0.0.1/32", "", "")
+		if other.audit.Fleet.CountsFor = prefixes("203.0.113.0/24"); bridged {
+			other.bridgeOf = map[uint32]uint32{uplink: 9}
+		}
+		gateway.audit.after(clusterOf(other.audit.probe()))
+		for _, first := range []bool{false, true} {
+			c := call{opener: socket("203.0.113.2"), dialled: socket("192.0.2.1"), callee: socket("192.0.2.1"), exit: socket("10.0.0.1"), link: uplink, protocol: protoTCP, firstHop: first}
+			if counts := gateway.counts(&c, gateway.machine); counts != (first && !bridged) {
+				t.Errorf("as the first hop (%v), beside a bridge (%v), that it counts is %v", first, bridged, counts)
+			}
+		}
+	}
+}
+
+func TestRouterStopsCountingBesideAProbeOfAnEarlierRelease(t *testing.T) {
+	s, called := newSeat("10.0.0.1/32", "", ""), ago(20)
+	s.fleet.CountsFor = prefixes("203.0.113.0/24")
+	s.audit.Fleet = s.fleet
+	own, said := s.audit.probe(), &wire.Forwarding{Unseen: []wire.Unseen{{Until: 1}}}
+	own.Source, own.Machine = s.audit.Source, own.Machine.WithForwarding(said)
+	old := probed.Probe{Source: "old", Machine: wire.NewMachine("", []wire.MachineRange{{Prefix: prefixes("10.0.0.2/32")[0], Own: true}})}
+	s.audit.after(clusterOf(own, old)) // It is only announced.
+	s.see(uplink, "203.0.113.2", "192.0.2.1", "192.0.2.1", "203.0.113.2", called)
+	old.Machine = old.Machine.WithForwarding(said)
+	wantNotice(t, "before it heard", s.audit.after(clusterOf(own, old)), called, "earlier release")
+	for _, old.Stopped = range []bool{false, true} {
+		s.audit.after(clusterOf(own, old))
+		c := call{opener: socket("203.0.113.2"), dialled: socket("192.0.2.1"), callee: socket("192.0.2.1"), link: uplink, protocol: protoTCP}
+		if s.counts(&c, s.machine) != old.Stopped {
+			t.Errorf("that it counts is %v", !old.Stopped)
+		}
 	}
 }

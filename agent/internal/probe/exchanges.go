@@ -54,6 +54,7 @@ func (es *exchanges) direct(c *call, e entry, tracked bool) (isReply bool) {
 	} else {
 		es.begun.add(this)
 	}
+	c.first, c.second = !second && !answers, second && (answers || !tracked)
 	portsAgree := portRank(e.original.src) >= min(portRank(e.original.dst), portRank(e.reply.src))
 	wasCalled := es.shown.has(exchange{c.callee, withAnyPort(c.opener)})
 	switch {

@@ -71,7 +71,9 @@ func (p *Probe) check(sink Sink) error {
 	p.untracked, p.found.carried = s.entries == 0 && (p.untracked || p.found.carried), false
 	p.stations.watch(p.survey.conn, p.machine.Load())
 	p.checkTenants(p.machine.Load())
-	p.datagrams.queued = s.queued
+	if p.datagrams.queued = s.queued; s.holding {
+		p.datagrams.held = time.Now()
+	}
 	p.datagrams.ipvs, p.unseen = s.ipvs, blindness(s, p.machine.Load(), p.rules.bridged, p.untracked)
 	return nil
 }

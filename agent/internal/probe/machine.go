@@ -14,15 +14,11 @@ type machine struct {
 	own, guests []netip.Prefix
 	// neighbours has the ranges of its Ethernet links, and routed those that lie behind a gateway.
 	neighbours, routed []netip.Prefix
-	// gateways has the next hops of its default routes.
-	gateways []netip.Addr
 	// behindGuests has the single addresses that are routed to a gateway on a veth, as a container's further address is.
 	behindGuests []netip.Prefix
 	// foreignLinks has the indexes of the links that lead to other machines. Any other is a
 	// guest's, which may have come and gone unseen.
 	foreignLinks map[uint32]bool
-	// doubtfulLinks has those of them that may be a guest's all the same: the veths of a bridge with a gateway and no card.
-	doubtfulLinks map[uint32]bool
 	// relayingLinks has those of bridges on which a guest is the gateway to other machines.
 	relayingLinks map[uint32]bool
 	// mixedLinks has those of foreign bridges, which may have or have had a guest's port too.
@@ -60,6 +56,16 @@ func (m *machine) isBroadcast(c *call) bool {
 func (m *machine) guestRange(a netip.Addr) netip.Prefix { return narrowest(m.guests, a) }
 
 func (m *machine) hosts(a netip.Addr) bool { return m.owns(a) || m.guestRange(a).IsValid() }
+
+// bridgesOthers reports whether other machines' frames may cross it as they are.
+func (m *machine) bridgesOthers() bool {
+	for link, bridge := range m.bridgeOf {
+		if bridge != 0 && m.foreignLinks[link] {
+			return true
+		}
+	}
+	return false
+}
 
 // newestLink returns the greatest index of its links.
 func (m *machine) newestLink() (newest uint32) {

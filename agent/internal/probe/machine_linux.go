@@ -96,7 +96,7 @@ func (s *survey) keepDeleted(m *machine, links map[uint32]*link) {
 	now, gone := time.Now(), map[uint32]time.Time{}
 	for index := range s.last.foreignLinks {
 		if since := cmp.Or(s.gone[index], now); links[index] == nil && now.Sub(since) < rememberLinks {
-			m.foreignLinks[index], m.doubtfulLinks[index], gone[index] = true, s.last.doubtfulLinks[index], since
+			m.foreignLinks[index], gone[index] = true, since
 		}
 	}
 	s.last, s.gone = m, gone
@@ -131,7 +131,7 @@ func (s *survey) read() (*machine, error) {
 		return nil, err
 	}
 	m := &machine{
-		foreignLinks: map[uint32]bool{}, doubtfulLinks: map[uint32]bool{}, relayingLinks: map[uint32]bool{}, mixedLinks: map[uint32]bool{}, bridgeOf: map[uint32]uint32{},
+		foreignLinks: map[uint32]bool{}, relayingLinks: map[uint32]bool{}, mixedLinks: map[uint32]bool{}, bridgeOf: map[uint32]uint32{},
 	}
 	var wayOut *link
 	if i := slices.IndexFunc(routes, isMainDefault); i >= 0 {
@@ -149,8 +149,7 @@ func (s *survey) read() (*machine, error) {
 			foreign = s.last.foreignLinks[index]
 		}
 		if foreign {
-			m.foreignLinks[index] = true
-			m.mixedLinks[index], m.doubtfulLinks[index] = l.kind == "bridge", l.kind == "veth" && l.leadsOnlyToGuests()
+			m.foreignLinks[index], m.mixedLinks[index] = true, l.kind == "bridge"
 		} else if l.relays || l.master != nil && l.master.relays {
 			m.relayingLinks[index] = true
 		}
@@ -216,9 +215,6 @@ func (m *machine) addRoute(r rtnetlink.RouteMessage, links map[uint32]*link, way
 	case l == nil || l.name == serviceLink:
 	case r.Type == unix.RTN_UNICAST && (r.DstLength == 0 || r.Attributes.Gateway != nil || r.Attributes.Via != nil):
 		m.routed = append(m.routed, prefix)
-		if gateway, ok := netip.AddrFromSlice(r.Attributes.Gateway); ok && isMainDefault(r) {
-			m.gateways = append(m.gateways, gateway.Unmap())
-		}
 		if l.kind == "veth" && prefix.IsSingleIP() {
 			m.behindGuests = append(m.behindGuests, prefix)
 		}

@@ -27,9 +27,10 @@ func gatewayScene(t *testing.T) (outsider, gateway, server *rig.Machine) {
 	return outsider, gateway, server
 }
 
-func watchInFleet(t *testing.T, m *rig.Machine) *tally {
+func watchInFleet(t *testing.T, m *rig.Machine, countsFor ...netip.Prefix) *tally {
 	cfg := configFor(m, DefaultBuffer)
 	cfg.Fleet = Fleet{Probed: prefixes("10.0.0.0/8")}
+	cfg.Fleet.CountsFor = countsFor
 	p, err := Open(cfg)
 	rig.Check(t, err)
 	p.audit.answeredSince = p.Since.Add(-returnWithin)

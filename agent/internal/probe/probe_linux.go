@@ -347,6 +347,7 @@ func (p *Probe) report(ctx context.Context, sink Sink) (complete time.Time, err 
 			p.flows = p.reporter.witnesses.appendSeen(p.flows, c)
 		default:
 			p.findPort(c, m, now)
+			p.findFirstHop(c, m)
 			p.flows = p.reporter.appendRecords(p.flows, c, m)
 		}
 	}

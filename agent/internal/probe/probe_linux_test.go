@@ -168,11 +168,16 @@ func configFor(m *rig.Machine, buffer int) Config {
 // alone is a cluster that has no other probe.
 type alone struct{ *tally }
 
-func (c alone) Probed(_ context.Context, q *wire.ProbedQuery) (api.ProbedAnswer, error) {
+func (c alone) Probed(_ context.Context, q *wire.ProbedQuery) (answer api.ProbedAnswer, _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.notice = cmp.Or(q.Reason, c.notice)
-	return api.ProbedAnswer{}, nil
+	for r := range q.Machine.Ranges() {
+		if r.DeclaredAt != 0 {
+			answer.Declared = append(answer.Declared, api.DeclaredRange{Range: r.Prefix, Own: true})
+		}
+	}
+	return answer, nil
 }
 
 func (alone) Forwards(context.Context, *api.ForwardsQuery) (api.ForwardsAnswer, error) {

@@ -164,7 +164,7 @@ func (s *statedRanges) describe(scope api.Scope, declared ...wire.MachineRange) 
 		}
 	}
 	for _, p := range s.machine.own {
-		add(wire.MachineRange{Prefix: p, Own: true})
+		add(wire.MachineRange{Prefix: p, Own: true, Heeds: true})
 	}
 	for _, p := range slices.SortedFunc(maps.Keys(s.used), netip.Prefix.Compare) {
 		add(wire.MachineRange{Prefix: p, Until: s.endOf(p)})

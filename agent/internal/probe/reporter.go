@@ -53,7 +53,7 @@ func narrowest(ranges []netip.Prefix, a netip.Addr) (found netip.Prefix) {
 //
 //  1. the one on the opener's machine, which alone sees it before any masquerade;
 //  2. the one on the machine that the opener dialled, or an earlier one that stops or masquerades it;
-//  3. the one router that the cluster lets count for the opener's range;
+//  3. the one router that the cluster lets count for the opener's range, unless the call can't pass that;
 //  4. the last that sees it as its opener's: one that stops or masquerades it, or that on the machine where NAT has led it.
 //
 // The fleet's ranges say which machines have one, so no choice waits for the cluster or for
@@ -74,6 +74,12 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 		c.exit = cmp.Or(e.reply.dst, c.opener)
 	}
 	senderHasProbe := r.senderHasProbe(c, m)
+	// The probe of the end that was heard first says what an exchange is: it counts it, reports it as undirected, or witnesses this end.
+	if c.first && senderHasProbe {
+		c.direction = directed
+	} else if c.second && !c.failed && !c.mayBeHeld && r.receiverHasProbe(c, m) {
+		return dst
+	}
 	if senderHasProbe && c.direction != maybeReply {
 		r.noteForward(c, m)
 	}
@@ -104,9 +110,9 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 	default:
 		dst = r.witnesses.appendSeen(dst, c)
 	}
-	if c.direction == maybeCall && c.failed { // An undirected record has no outcome.
+	if c.direction == maybeCall && c.failed || c.mayBeHeld && c.direction != maybeReply { // Neither record has that outcome.
 		failure := *c
-		failure.direction = directed
+		failure.direction, failure.failed = directed, true
 		dst = r.witnesses.appendSeen(dst, &failure)
 	}
 	if !senderHasProbe && c.direction == directed && c.dialled.Addr() != c.callee.Addr() && m.isBeyond(c.link, opener) { // A router before this machine has seen it as dialled.
@@ -119,6 +125,12 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 func (r *reporter) senderHasProbe(c *call, m *machine) bool {
 	opener := c.opener.Addr()
 	return m.isBeyond(c.link, opener) && r.fleet.hasProbe(opener) || r.isNested(opener, c.link, m)
+}
+
+// receiverHasProbe is senderHasProbe for c's callee.
+func (r *reporter) receiverHasProbe(c *call, m *machine) bool {
+	callee := c.callee.Addr()
+	return m.isBeyond(c.calleeLink, callee) && r.fleet.hasProbe(callee) || r.isNested(callee, c.calleeLink, m)
 }
 
 // isNested reports whether an end of a call is a probed guest's. Other machines may have addresses in the ranges behind such a guest.
@@ -195,6 +207,9 @@ func (r *reporter) counts(c *call, m *machine) bool {
 	// To a router before this machine, such a call was between two with no probe.
 	routed := !r.fleet.hasProbe(c.dialled.Addr())
 	isLast := m.owns(callee) || c.wasStoppedHere() || c.isMasqueraded()
+	if c.firstHop && (isLast || hosted) && !r.audit.declared.find(opener).Bridged { // No router sees it as its opener's, before or after.
+		routed = false
+	}
 	switch {
 	case routed && r.audit.declared.isAnothers(opener):
 		r.audit.assume(isDeclared, opener, c.nanos)
@@ -213,9 +228,7 @@ func (r *reporter) counts(c *call, m *machine) bool {
 	case r.fleet.hasProbe(callee):
 		r.audit.assume(hasProbe, callee, c.nanos)
 		return false
-	// With no ranges it is alone. On doubtful links either end may be its guest.
-	case r.audit.declared.find(opener).Own, len(r.fleet.Probed) == 0,
-		m.doubtfulLinks[c.link] && m.doubtfulLinks[c.calleeLink] && !r.passesProbedGateway(c, m):
+	case r.audit.declared.find(opener).Own, len(r.fleet.Probed) == 0: // With no ranges it is alone.
 		routed = true
 	case narrowest(r.fleet.CountsFor, opener).IsValid():
 		r.hidden.say(notGranted, opener)
@@ -231,12 +244,6 @@ func (r *reporter) counts(c *call, m *machine) bool {
 		r.audit.assume(isUndeclared, opener, c.nanos)
 	}
 	return true
-}
-
-// passesProbedGateway reports whether a call leaves its opener's subnet, whose gateway has a probe. That one counts it if it stops or masquerades it.
-func (r *reporter) passesProbedGateway(c *call, m *machine) bool {
-	subnet := narrowest(m.neighbours, c.opener.Addr())
-	return !subnet.Contains(c.callee.Addr()) && slices.ContainsFunc(m.gateways, func(g netip.Addr) bool { return subnet.Contains(g) && r.fleet.hasProbe(g) })
 }
 
 const notOwn = "it is forwarded here, but is not this machine's own address in --probed"

@@ -21,8 +21,8 @@ type settings struct {
 	tagged bool
 	// ipvs says that IPVS has a virtual server, and flowtables that nftables has a flowtable.
 	ipvs, flowtables bool
-	// queued says that a program has an NFQUEUE.
-	queued bool
+	// queued says that a program has an NFQUEUE, and holding that packets wait in one.
+	queued, holding bool
 }
 
 // readSettings must run in the watched namespace. A setting that is missing reads as 0.
@@ -32,12 +32,13 @@ func readSettings() settings {
 		value, _ := strconv.Atoi(strings.TrimSpace(string(text)))
 		return value
 	}
+	queues, _ := os.ReadFile("/proc/thread-self/net/netfilter/nfnetlink_queue")
 	return settings{
 		entries:  read("netfilter/nf_conntrack_count"),
 		bridged4: read("bridge/bridge-nf-call-iptables") != 0, bridged6: read("bridge/bridge-nf-call-ip6tables") != 0,
 		tagged: read("bridge/bridge-nf-filter-vlan-tagged") != 0,
 		ipvs:   listsVirtualServer(head("/proc/thread-self/net/ip_vs")), flowtables: hasFlowtable(),
-		queued: len(head("/proc/thread-self/net/netfilter/nfnetlink_queue")) > 0,
+		queued: len(queues) > 0, holding: holdsPackets(string(queues)),
 	}
 }
 

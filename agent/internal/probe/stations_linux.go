@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"cmp"
 	"maps"
 	"net/netip"
 	"time"
@@ -130,6 +131,19 @@ func (ns *neighbours) reread(conn *rtnetlink.Conn) {
 			ns.known[neighbour{n.Index, address.Unmap()}] = [6]byte(n.Attributes.LLAddress)
 		}
 	}
+}
+
+// findFirstHop notes whether a call's frame came from the hardware address of its opener, whose range is another probe's.
+func (p *Probe) findFirstHop(c *call, m *machine) {
+	opener := c.opener.Addr()
+	if c.sentFrom == [6]byte{} || !p.audit.declared.isAnothers(opener) || !m.isNeighbour(opener) {
+		return
+	}
+	at := neighbour{cmp.Or(m.bridgeOf[c.link], c.link), opener}
+	if _, known := p.neighbours.known[at]; time.Since(p.neighbours.read) > rereadStations || !known && p.neighbours.read.Before(c.time()) {
+		p.neighbours.reread(p.survey.conn)
+	}
+	c.firstHop = p.neighbours.known[at] == c.sentFrom
 }
 
 // findPort names the port by which an outsider's call left, if it was routed to a bridge that leads to

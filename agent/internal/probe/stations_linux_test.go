@@ -24,6 +24,14 @@ func addUplink(host *rig.Machine, uplink string) {
 	host.Run("ip link set " + uplink + " up master br0")
 }
 
+// watchBridge declares the LAN's callers if the uplink is a veth, since nothing then shows which ports are guests'.
+func watchBridge(t *testing.T, host *rig.Machine, uplink string) *tally {
+	if uplink == "card" {
+		return watchInFleet(t, host)
+	}
+	return watchInFleet(t, host, prefixes("203.0.113.0/24")...)
+}
+
 func TestFramesThatASwitchFloodsAreNoCalls(t *testing.T) {
 	onEachUplink(t, func(t *testing.T, uplink string) {
 		t.Parallel()
@@ -43,7 +51,7 @@ func TestFramesThatASwitchFloodsAreNoCalls(t *testing.T) {
 		server.Serve("203.0.113.9:8080")
 		server.Sink("203.0.113.9:514")
 		guest.Serve("203.0.113.7:8080")
-		s := watchInFleet(t, host)
+		s := watchBridge(t, host, uplink)
 
 		outsider.Call("203.0.113.9:8080", 2)
 		outsider.Datagram("203.0.113.9:514")
@@ -77,7 +85,7 @@ func bridgedGuest(t *testing.T, uplink string) (outsider, host, guest *rig.Machi
 	guest.Serve("203.0.113.7:8080")
 	guest.Nft(`table ip firewall { chain input { type filter hook input priority 0; tcp dport 81 drop; }; }`)
 	outsider.Call("203.0.113.7:8080", 1)
-	return outsider, host, guest, watchInFleet(t, host)
+	return outsider, host, guest, watchBridge(t, host, uplink)
 }
 
 func TestAnsweredCallsCountThoughTheBridgeDoesNotLearn(t *testing.T) {
@@ -232,7 +240,7 @@ func TestCallToAGuestThatLeftInSilenceCountsHereOnlyForAMinute(t *testing.T) {
 	}
 }
 
-func TestBridgeOfVethsLeavesACallToTheProbedGatewayThatItPasses(t *testing.T) {
+func TestBridgeOfVethsOnlyWitnessesCallsThatItIsNotGiven(t *testing.T) {
 	t.Parallel()
 	host := rig.NewMachine(t)
 	lan := host.Bridge("203.0.113.254/24")
@@ -251,6 +259,6 @@ func TestBridgeOfVethsLeavesACallToTheProbedGatewayThatItPasses(t *testing.T) {
 	s := run(t, p)
 	caller.Call("198.51.100.2:8080", 1)
 	caller.Call("203.0.113.3:8080", 1)
-	s.want(map[string]int{"203.0.113.2 -> 203.0.113.3:8080": 1})
-	s.wantWitnesses("203.0.113.2 -> 198.51.100.2:8080")
+	s.want(map[string]int{})
+	s.wantWitnesses("203.0.113.2 -> 198.51.100.2:8080", "203.0.113.2 -> 203.0.113.3:8080")
 }

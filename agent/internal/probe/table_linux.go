@@ -3,6 +3,7 @@ package probe
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/google/nftables"
 	"github.com/mdlayher/netlink"
@@ -15,6 +16,8 @@ const (
 	// tableKept has the kernel's NFT_TABLE_F_OWNER and NFT_TABLE_F_PERSIST, from Linux 6.9. Only the socket that
 	// has taken such a table can change it. Once that closes the table stays, and another may take it.
 	tableKept = 2 | 4
+	// releasedWithin is how long the last run's socket may go on owning a table, as in a child that has yet to exec.
+	releasedWithin = 5 * time.Second
 	// replyBytes holds the kernel's replies to a whole transaction. The library waits for ever for any that found no room.
 	replyBytes = 4 << 20
 )
@@ -43,6 +46,10 @@ func openTables() (*tables, error) {
 // newTable takes a family's table, or makes one. It has nothing but the hooks of an earlier run.
 func (ts *tables) newTable(family nftables.TableFamily) (table, error) {
 	err := ts.change(unix.NFT_MSG_NEWTABLE, family, ts.flags)
+	for began := time.Now(); errors.Is(err, unix.EPERM) && time.Since(began) < releasedWithin; {
+		time.Sleep(releasedWithin / 100)
+		err = ts.change(unix.NFT_MSG_NEWTABLE, family, ts.flags)
+	}
 	if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EOPNOTSUPP) {
 		err = ts.change(unix.NFT_MSG_NEWTABLE, family, 0) // An older kernel, or a table that was made without them.
 	}

@@ -143,7 +143,7 @@ func newRoute(r *rand.Rand) *route {
 }
 
 // play makes a call. It may be to a virtual address that any probed machine leads to the callee, and any router may masquerade it or stop it.
-// Whole says that it reached every declared router as its caller's. Noticed says that a router led it to a probed callee, and said that it may count twice.
+// Whole says that it reached every declared router as its caller's, or that its first router was the last to see it so. Noticed says that a router led it to a probed callee, and said that it may count twice.
 func (rt *route) play(r *rand.Rand, caller netip.AddrPort) (records []api.Flow, whole, noticed bool) {
 	callee := socket("10.4.1.9")
 	opener, dialled, leadsAt, stopsAt := caller, callee, r.IntN(8), r.IntN(12)
@@ -151,7 +151,7 @@ func (rt *route) play(r *rand.Rand, caller netip.AddrPort) (records []api.Flow, 
 		dialled = socket("198.51.100.1")
 	}
 	for i, s := range rt.way[:min(stopsAt+1, len(rt.way))] {
-		c := call{opener: opener, dialled: dialled, callee: dialled, link: uplink, calleeLink: uplink, protocol: protoTCP, opens: true, nanos: time.Now().UnixNano()}
+		c := call{opener: opener, dialled: dialled, callee: dialled, link: uplink, calleeLink: uplink, protocol: protoTCP, opens: true, nanos: time.Now().UnixNano(), firstHop: i == 0}
 		if c.failed = stopsAt < len(rt.way); i == leadsAt {
 			c.callee, dialled = callee, callee
 		}
@@ -162,7 +162,7 @@ func (rt *route) play(r *rand.Rand, caller netip.AddrPort) (records []api.Flow, 
 		}
 		c.exit = opener
 		records = append(records, s.records(c)...)
-		whole = whole && (opener == caller && i != stopsAt || i >= 2 || !slices.Contains(rt.declared[i+1:], true))
+		whole = whole && (opener == caller && i != stopsAt || i == 0 || i >= 2 || !slices.Contains(rt.declared[i+1:], true))
 		noticed = noticed || i == leadsAt && i < len(rt.declared) && rt.calleeHasProbe && s.hidden.reason == fmt.Sprintf(secondRouter, caller.Addr())
 	}
 	return records, whole, noticed
@@ -184,5 +184,52 @@ func TestGeneratedCallsOfAMachineWithNoProbeCountAtMostOnce(t *testing.T) {
 				t.Fatalf("seed %d: %+v gave\n%s", seed, rt, describeRecords(records))
 			}
 		})
+	}
+}
+
+// Either machine may lack conntrack, and start after the first datagram if it does. The client's may masquerade to any port.
+func TestGeneratedExchangesBetweenTwoProbesShowTheClientAndNoOtherOnceItCounts(t *testing.T) {
+	t.Parallel()
+	ports := []uint16{800, 2049, 5060, 40000, 51820}
+	for seed := range uint64(3000) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		end := func(address string) netip.AddrPort {
+			return netip.AddrPortFrom(socket(address).Addr(), ports[r.IntN(len(ports))])
+		}
+		client, server, tracked := end("10.1.0.7"), end("10.2.0.7"), [2]bool{r.IntN(3) > 0, r.IntN(2) == 0}
+		exit, steps := client, []bool{true, false, r.IntN(2) == 0, true}
+		if tracked[0] && r.IntN(2) == 0 {
+			exit = end("10.0.0.1")
+		}
+		var records []api.Flow
+		late := false
+		for i, s := range []*seat{newSeat("10.0.0.1/32", "10.1.0.0/24", ""), newSeat("10.0.0.2/32", "10.2.0.0/24", "")} {
+			var es exchanges
+			e, from := entry{original: ends{protoUDP, []netip.AddrPort{client, exit}[i], server}, reply: ends{protoUDP, server, exit}}, 0
+			if !tracked[i] && r.IntN(3) == 0 {
+				from, late = 1, true
+			}
+			for _, asks := range steps[from:] {
+				c := call{opener: e.original.src, dialled: server, callee: server, protocol: protoUDP, link: guestLink, calleeLink: uplink, nanos: 1}
+				if !asks {
+					c.opener, c.dialled, c.callee = server, exit, e.original.src
+				}
+				if asks != (i == 0) {
+					c.link, c.calleeLink = uplink, guestLink
+				}
+				if !es.direct(&c, e, tracked[i]) {
+					records = append(records, s.records(c)...)
+				}
+			}
+		}
+		counted := slices.ContainsFunc(records, api.Flow.Counts)
+		shown := slices.ContainsFunc(records, func(f api.Flow) bool {
+			return f.Src.Addr() == client.Addr() || f.Undirected && f.Dst.Addr() == client.Addr()
+		})
+		turned := slices.ContainsFunc(records, func(f api.Flow) bool { return f.Counts() && f.Src != client })
+		doubted := len(possibleCallers(records)) > 0 || slices.ContainsFunc(records, func(f api.Flow) bool { return f.Undirected })
+		if !shown || turned || counted && !late && doubted {
+			t.Fatalf("seed %d: %v as %v calls %v, tracked %v, and that gave\n%s", seed, client, exit, server, tracked, describeRecords(records))
+		}
 	}
 }

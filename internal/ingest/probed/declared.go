@@ -11,18 +11,22 @@ import (
 // A declaration is a range of callers that a router's probe has asked to count for since a time.
 type declaration struct {
 	netRange
-	source string
-	since  int64
+	source  string
+	since   int64
+	bridged bool
 }
 
 // grant returns the declarations that hold: the oldest first, and none that overlaps an earlier one of another probe.
 // So a probe that starts never takes a range from one that has it, and every node grants the same.
+// None holds while a probe of an earlier release runs, since that counts what it passes on whatever is declared.
 func grant(probes []Probe) (granted []declaration) {
 	var asked []declaration
 	for _, p := range probes {
 		for r := range p.Machine.Ranges() {
-			if r.DeclaredAt != 0 && !p.Stopped {
-				asked = append(asked, declaration{rangeOf(p.Machine, r), p.Source, r.DeclaredAt})
+			if r.Own && !r.Heeds && !p.Stopped && len(p.Machine.Forwarding().Unseen) > 0 { // One that is only announced has said nothing of ports.
+				return nil
+			} else if r.DeclaredAt != 0 && !p.Stopped {
+				asked = append(asked, declaration{rangeOf(p.Machine, r), p.Source, r.DeclaredAt, r.Bridged})
 			}
 		}
 	}
@@ -49,7 +53,7 @@ func (t *Table) declared(q *wire.ProbedQuery) (list []api.DeclaredRange) {
 	}
 	for _, d := range t.granted() {
 		if own := d.source == q.Source; (!own || d.since == q.WatchingSince) && (d.network == "" || d.network == q.Machine.Network()) {
-			list = append(list, api.DeclaredRange{Range: d.prefix, Own: own})
+			list = append(list, api.DeclaredRange{Range: d.prefix, Own: own, Bridged: d.bridged})
 		}
 	}
 	return list

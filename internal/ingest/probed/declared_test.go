@@ -21,11 +21,11 @@ func TestOverlappingDeclarationsAreRefused(t *testing.T) {
 		run   int64
 		want  string
 	}{
-		"the other's is apart":      {router("other", "", "10.2.0.0/16", 1), 5, "[{10.2.0.0/16 false} {10.1.1.0/24 true}]"},
-		"it is older":               {router("other", "", "10.1.0.0/16", 1), 5, "[{10.1.0.0/16 false}]"},
-		"it is newer":               {router("other", "", "10.1.0.0/16", 9), 5, "[{10.1.1.0/24 true}]"},
-		"it is in another network":  {router("other", "west", "10.1.0.0/16", 1), 5, "[{10.1.1.0/24 true}]"},
-		"its probe has stopped":     {stopped, 5, "[{10.1.1.0/24 true}]"},
+		"the other's is apart":      {router("other", "", "10.2.0.0/16", 1), 5, "[{10.2.0.0/16 false false} {10.1.1.0/24 true false}]"},
+		"it is older":               {router("other", "", "10.1.0.0/16", 1), 5, "[{10.1.0.0/16 false false}]"},
+		"it is newer":               {router("other", "", "10.1.0.0/16", 9), 5, "[{10.1.1.0/24 true false}]"},
+		"it is in another network":  {router("other", "west", "10.1.0.0/16", 1), 5, "[{10.1.1.0/24 true false}]"},
+		"its probe has stopped":     {stopped, 5, "[{10.1.1.0/24 true false}]"},
 		"the asker has a later run": {stopped, 6, "[]"},
 	} {
 		this := router("this", "east", "10.1.1.0/24", 5)
