@@ -313,23 +313,14 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 			break
 		}
 	}
-	if !seamless && stalled == "" && resumed == "" && len(changed) == 0 && m.audited && m.objects != nil {
-		seamless = m.keptItsSize(ctx)
-	}
+	seamless = seamless || stalled+resumed == "" && len(changed) == 0 && m.keptItsSize(ctx)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for uid, e := range changed {
 		m.successor(uid, e.object, false)
 	}
 	had := len(m.objects)
-	for uid, e := range m.objects {
-		if e.list == m.lists {
-			continue
-		}
-		if delete(m.objects, uid); changed[uid] == nil && m.loses != nil {
-			m.skip(e)
-		}
-	}
+	m.dropUnlisted(changed)
 	// Nothing differs, so the watch goes on where it was, and brings whatever came and went meanwhile.
 	if stalled != "" && len(changed) == 0 && len(m.objects) == had && atLeast(m.version, stalled) {
 		m.version, seamless, m.unheard = stalled, true, m.unheard || m.owed == stalled
@@ -350,12 +341,24 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 	return nil
 }
 
+// dropUnlisted drops the versions that the last list lacked. The caller holds mu.
+func (m *mirror[T]) dropUnlisted(changed map[types.UID]*entry[T]) {
+	for uid, e := range m.objects {
+		if e.list == m.lists {
+			continue
+		}
+		if delete(m.objects, uid); changed[uid] == nil && m.loses != nil {
+			m.skip(e)
+		}
+	}
+}
+
 // keptItsSize reports whether the store had as many objects as the mirror at each version since the cursor. A version has one
 // write, so none has come or gone. An API server that has restarted serves no watch of that time, though the store still has it.
 func (m *mirror[T]) keptItsSize(ctx context.Context) bool {
 	from, fromErr := strconv.ParseUint(m.cursor, 10, 64)
 	to, err := strconv.ParseUint(m.version, 10, 64)
-	if fromErr != nil || err != nil || to < from || to-from > maxWalked {
+	if !m.audited || m.objects == nil || fromErr != nil || err != nil || to < from || to-from > maxWalked {
 		return false
 	}
 	options := metav1.ListOptions{LabelSelector: m.selector, Limit: 1, ResourceVersionMatch: metav1.ResourceVersionMatchExact}

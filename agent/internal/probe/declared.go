@@ -59,11 +59,12 @@ func (a *audit) judgeDeclared(counted, left periods, granted []api.DeclaredRange
 	var before declarations
 	before.granted.Store(a.declared.granted.Swap(&granted))
 	for opener, calls := range counted {
-		if a.declared.isAnothers(opener.addr()) {
-			a.noteLocked(calls, fmt.Sprintf(secondRouter, opener.addr()))
-		} else if before.find(opener.addr()).Own && !a.declared.find(opener.addr()).Own {
-			a.noteLocked(calls, fmt.Sprintf(grantEnded, opener.addr()))
-		} else {
+		switch address := opener.addr(); {
+		case a.declared.isAnothers(address):
+			a.noteLocked(calls, fmt.Sprintf(secondRouter, address))
+		case before.find(address).Own && !a.declared.find(address).Own:
+			a.noteLocked(calls, fmt.Sprintf(grantEnded, address))
+		default:
 			a.keep(isUndeclared, opener, calls.from(known))
 		}
 	}

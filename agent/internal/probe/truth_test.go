@@ -187,6 +187,24 @@ func TestGeneratedCallsOfAMachineWithNoProbeCountAtMostOnce(t *testing.T) {
 	}
 }
 
+// exchange returns a seat's records of some datagrams, each of which the client sends or else receives.
+func (s *seat) exchange(e entry, tracked, hostsClient bool, steps []bool) (records []api.Flow) {
+	var es exchanges
+	for _, asks := range steps {
+		c := call{opener: e.original.src, dialled: e.original.dst, callee: e.reply.src, protocol: protoUDP, link: guestLink, calleeLink: uplink, nanos: 1}
+		if !asks {
+			c.opener, c.dialled, c.callee = e.reply.src, e.reply.dst, e.original.src
+		}
+		if asks != hostsClient {
+			c.link, c.calleeLink = uplink, guestLink
+		}
+		if !es.direct(&c, e, tracked) {
+			records = append(records, s.records(c)...)
+		}
+	}
+	return records
+}
+
 // Either machine may lack conntrack, and start after the first datagram if it does. The client's may masquerade to any port.
 func TestGeneratedExchangesBetweenTwoProbesShowTheClientAndNoOtherOnceItCounts(t *testing.T) {
 	t.Parallel()
@@ -204,23 +222,11 @@ func TestGeneratedExchangesBetweenTwoProbesShowTheClientAndNoOtherOnceItCounts(t
 		var records []api.Flow
 		late := false
 		for i, s := range []*seat{newSeat("10.0.0.1/32", "10.1.0.0/24", ""), newSeat("10.0.0.2/32", "10.2.0.0/24", "")} {
-			var es exchanges
 			e, from := entry{original: ends{protoUDP, []netip.AddrPort{client, exit}[i], server}, reply: ends{protoUDP, server, exit}}, 0
 			if !tracked[i] && r.IntN(3) == 0 {
 				from, late = 1, true
 			}
-			for _, asks := range steps[from:] {
-				c := call{opener: e.original.src, dialled: server, callee: server, protocol: protoUDP, link: guestLink, calleeLink: uplink, nanos: 1}
-				if !asks {
-					c.opener, c.dialled, c.callee = server, exit, e.original.src
-				}
-				if asks != (i == 0) {
-					c.link, c.calleeLink = uplink, guestLink
-				}
-				if !es.direct(&c, e, tracked[i]) {
-					records = append(records, s.records(c)...)
-				}
-			}
+			records = append(records, s.exchange(e, tracked[i], i == 0, steps[from:])...)
 		}
 		counted := slices.ContainsFunc(records, api.Flow.Counts)
 		shown := slices.ContainsFunc(records, func(f api.Flow) bool {
