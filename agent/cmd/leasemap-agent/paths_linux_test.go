@@ -35,14 +35,14 @@ func TestDatagramsCountWhateverTheirPorts(t *testing.T) {
 	f.cart.Query("192.168.0.2:53")
 	f.expect("cart -> dns", 1, 1)
 	rig.Echo(t, f.cart.Datagram("10.244.2.6:9000"))
-	f.expect("cart -> untracked", 1, 0) // Its sender's machine tracks it. The other can't tell its reply from a call.
+	f.expect("cart -> untracked", 1, 0) // Its sender's machine tracks it, so the other need not.
 	for port := 1024; port < 1<<16; port += 1600 {
 		_, err := f.cart.Sink(fmt.Sprint("10.244.1.7:", port)).WriteTo([]byte{1}, net.UDPAddrFromAddrPort(netip.MustParseAddrPort("10.244.2.4:8125")))
 		rig.Check(t, err)
 		f.expect("cart -> metrics", 1, 0)
 	}
 	answer := f.wantMap()
-	f.wantPossible(answer, "cart -> untracked", "untracked -> cart")
+	f.wantPossible(answer)
 	wantNoNotice(t, answer)
 
 	// a's probe finds no entry for this one.
