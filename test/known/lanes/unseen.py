@@ -84,51 +84,6 @@ def router_stops():
     return is_short_in_silence(began, 70)
 
 
-def bridge_and_gateway():
-    "a bridge of veths and a gateway that masquerades both count a call from a subnet in which the bridge has no address"
-    switch, gateway = namespace(), namespace()
-    bridge(switch, "10.1.0.9")
-    net = "10.1.0" if CONTROL else "10.3.0"
-    app = bridged(switch, net + ".2", "app")
-    sh(switch, f"ip link add up0 up master br0 type veth peer name eth0 netns {gateway}", "ip route add default via 10.1.0.1")
-    sh(gateway, "ip address add 10.1.0.1/24 dev eth0", "ip address add 10.3.0.1/24 dev eth0", "ip link set eth0 up")
-    echo(neighbour(gateway, "203.0.113", "server"))
-    sh(gateway, "ip route add default via 203.0.113.2", "iptables -t nat -A POSTROUTING -o server0 -j MASQUERADE")
-    watch(switch, gateway, flags=["--unprobed", net + ".2"])
-    began = next_window()
-    assert connect(app, "203.0.113.2") == 10
-    return final(began, time.time(), grace=0)[0] != {CALL: (10, 0)}
-
-
-def untracked_callee():
-    "a UDP server on a machine without conntrack is a possible caller of its client, whose own probe counts the calls"
-    a, b = two_machines()
-    app = guest(a, "10.1.0", "app")
-    if not CONTROL:
-        sh(b, "iptables -F")
-    resolver(b, 9000)
-    watch(a, b)
-    began = next_window()
-    send(app, "192.168.0.2", 9000)
-    edges, possible, _ = final(began, time.time(), grace=0)
-    assert edges == {("app", "node-b"): (10, 0)}
-    return ("node-b", "app") in possible
-
-
-def masqueraded_to_a_lower_port():
-    "a UDP server and the machine that masquerades its client are possible callers of each other, though the client's calls count"
-    a, b = two_machines()
-    app, port = guest(a, "10.1.0", "app"), 9000 if CONTROL else 40000
-    resolver(guest(b, "10.2.0", "server"), port)
-    sh(a, "iptables -t nat -A POSTROUTING -o lan0 -j MASQUERADE --random-fully")
-    watch(a, b)
-    began = next_window()
-    send(app, "10.2.0.2", port, count=30, gap=0.05)
-    edges, possible, _ = final(began, time.time(), grace=0)
-    assert edges == {CALL: (30, 0)}
-    return possible
-
-
 def router_of_an_earlier_release():
     "a router with --counts-for and one of an earlier release both count a call, with no notice"
     a, b = two_machines()

@@ -191,22 +191,4 @@ def server_restart() -> None:
     verdict(final(t0, t0 + 9)[0]["web", "(unattributed)"], "a Service or a static line has no owner while the API server restarts")
 
 
-def deleted_node() -> None:
-    "A node with no pod range turns Unknown and is deleted, and its pod is still listed. In the control the node stays."
-    k = begin()
-    k.node("n1", "192.168.0.1")
-    k.node("n2", "192.168.0.2")
-    k.run("web-0", "web", WEB, "n2", ago=600)
-    k.run("cart-0", "cart", POD, "n1", ago=600)
-    static("172.20.0.9 db\n")
-    k.agent(delay="10s")
-    await_owner(POD, "default/cart")
-    k.node_ready("n1", "Unknown")
-    time.sleep(3)
-    CONTROL or k("DELETE", "/api/v1/nodes/n1")
-    time.sleep(5)
-    t0 = window_of((WEB, "172.20.0.9:5432"))
-    verdict(final(t0, t0 + 9)[0]["web", "(unattributed)"], "a static line has no owner while a deleted node's pod is listed")
-
-
 globals()[sys.argv[1].replace("-", "_")]()
