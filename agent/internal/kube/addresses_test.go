@@ -1,6 +1,7 @@
 package kube
 
 import (
+	"fmt"
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
@@ -131,4 +132,15 @@ func readiness(s *scene) {
 	want("checkout", api.Unready, changed)
 	want("typo.svc", api.Unready, time.Time{})
 	want("job", "", time.Time{})
+
+	peers := map[string]string{"team.example/service": "peers"}
+	report(s.create(metav1.ObjectMeta{Name: "c", Labels: peers}, corev1.PodSpec{}), "10.28.0.4", corev1.ConditionFalse)
+	want("peers", api.Unready, time.Time{})
+	s.expose(named("peers"), corev1.ServiceSpec{Selector: peers, PublishNotReadyAddresses: true})
+	want("peers", api.Ready, time.Time{})
+	for i, ready := range []bool{false, true} {
+		s.slice(fmt.Sprint("typo-", i), map[string]string{discoveryv1.LabelServiceName: "typo", discoveryv1.LabelManagedBy: "mesh.example"},
+			discoveryv1.Endpoint{Addresses: []string{"10.28.1.1"}, Conditions: discoveryv1.EndpointConditions{Ready: &ready}})
+		want("typo.svc", map[bool]api.EventKind{false: api.Unready, true: api.Ready}[ready], time.Time{})
+	}
 }

@@ -24,6 +24,8 @@ type endpoints struct {
 	service qualifiedName
 	// addresses holds them all, and outside those that are not said to be Kubernetes objects'.
 	addresses, outside addresses
+	// serving is true if any of them is ready.
+	serving bool
 	// ports holds the names of the Service's ports that lead to them.
 	ports []string
 	// targets holds the UIDs of the objects that it names.
@@ -41,6 +43,7 @@ func reduceEndpoints(o runtime.Object) *endpoints {
 	slice := o.(*discoveryv1.EndpointSlice)
 	e := &endpoints{uid: string(slice.UID), service: qualifiedName{slice.Namespace, slice.Labels[discoveryv1.LabelServiceName]}, created: created(slice)}
 	for _, endpoint := range slice.Endpoints {
+		e.serving = e.serving || *cmp.Or(endpoint.Conditions.Ready, new(true))
 		if e.addresses.add(ledger.Heard, endpoint.Addresses...); endpoint.TargetRef == nil {
 			e.outside.add(ledger.Heard, endpoint.Addresses...)
 		} else {

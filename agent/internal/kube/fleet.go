@@ -119,12 +119,17 @@ func (f *fleet) addServices(services []*service, outside view[*endpoints]) {
 	live, coming := byLabel(services, f.live, has), byLabel(services, f.coming, has)
 	former := byLabel(services, f.former, func(p *pod) []label { return slices.AppendSeq(slices.Clip(p.labels), maps.Keys(p.dropped)) })
 	holders := make(map[*service]*ledger.Holder, len(services))
-	selected := make([][]*pod, len(services))
+	selected, served := make([][]*pod, len(services)), map[qualifiedName]bool{}
+	for _, e := range outside.objects {
+		served[e.service] = served[e.service] || e.serving
+	}
 	for i, s := range services {
 		if selected[i] = s.selected(live); len(selected[i]) == 0 {
 			selected[i] = s.selected(coming)
 		}
-		holders[s] = s.holder(selected[i])
+		if holders[s] = s.holder(selected[i]); len(s.selector) > 0 && served[s.qualifiedName] { // Proxies use other controllers' slices too.
+			holders[s].Readiness = ledger.Ready
+		}
 	}
 	hosts := f.shareOutsideAddresses(services, holders)
 	f.leads = leads{}
@@ -142,6 +147,9 @@ func (f *fleet) addServices(services []*service, outside view[*endpoints]) {
 			h.Front.Edited = max(h.Front.Edited, p.Edited)
 		}
 		h.Front.Missed = f.Relisted || len(s.selector) == 0 && outside.relisted
+		if len(s.selector) > 0 && len(pods) == 0 && served[s.qualifiedName] {
+			f.leads.addShared(s.ownName(), api.Wildcard)
+		}
 		h.Front.Listeners = s.addFronts(f.leads, pods, hosts[s])
 		f.Holders, f.crossings = append(f.Holders, h), append(f.crossings, s.crossings(h.Service, pods)...)
 	}

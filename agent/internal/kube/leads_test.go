@@ -52,6 +52,14 @@ func newerThanPods(listing []runtime.Object) []runtime.Object {
 	return listing
 }
 
+func TestAServiceWithOnlyAnotherControllersEndpointsIsCountedElsewhere(t *testing.T) {
+	p, objects := newPlay(t), listing("ns", "remote", one)
+	objects[0].(*corev1.Service).Spec.Selector = map[string]string{"app": "none"}
+	p.see(10, objects...)
+	p.see(20, objects...)
+	p.wantBackends("ns/remote.svc", api.SharedPort, api.Wildcard, 15)
+}
+
 func TestHostNetworkServiceLeadsToItsNodes(t *testing.T) {
 	p := newPlay(t)
 	p.see(10, onHost(podOf("agent-0", one, runs(0))), serviceOf("agent", two, "agent", corev1.ServicePort{Port: 80}),

@@ -42,6 +42,8 @@ type service struct {
 	created, edited hop.Time
 	// leadsOutside is true if its endpoints are its own to name.
 	leadsOutside bool
+	// takesUnready is true if its pods get calls whether they are ready or not.
+	takesUnready bool
 }
 
 func reduceService(o runtime.Object) *service {
@@ -50,6 +52,7 @@ func reduceService(o runtime.Object) *service {
 		uid: string(object.UID), qualifiedName: qualifiedName{object.Namespace, object.Name}, selector: labelsOf(object.Namespace, object.Spec.Selector),
 		leadsOutside: len(object.Spec.Selector) == 0 && object.Annotations[endpointsAnnotation] != "ignore",
 		created:      created(object),
+		takesUnready: object.Spec.PublishNotReadyAddresses,
 		front:        ledger.Front{Version: digest(object.ResourceVersion), Selector: digest(object.Spec.Selector)},
 	}
 	for _, p := range object.Spec.Ports {
@@ -151,7 +154,7 @@ func (s *service) holder(pods []*pod) *ledger.Holder {
 		return h
 	}
 	h.Readiness = ledger.Unready
-	if slices.ContainsFunc(pods, func(p *pod) bool { return p.ready }) {
+	if slices.ContainsFunc(pods, func(p *pod) bool { return p.ready || s.takesUnready && p.attached && !p.finished }) {
 		h.Readiness = ledger.Ready
 	}
 	pods = slices.DeleteFunc(slices.Clone(pods), func(p *pod) bool { return p.Unsure })
