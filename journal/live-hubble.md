@@ -74,7 +74,15 @@ On Cilium's own servers, 400 direct calls between two nodes counted 460 times wi
 At 2,000 flows a second the agent took 0.21 cores and 148 MiB before, and 0.22 and 169 MiB after. Those are single runs, side by side at a load of 150.
 
 The second rule first took unrelated calls for views of one, since ports repeat within 30 s. In generated fleets with right clocks and 50 calls a second, it lost 145 of 6,000 health checks from one balancer to ten nodes' ports,
-and 44 of 6,000 calls from nodes to three others. Each loss gave `flows_lost`. It now leaves out those two shapes, which lost none before it. So a skew too small to prove can again count such a call on both sides of its translation.
+and 44 of 6,000 calls from nodes to three others. Each loss gave `flows_lost`. It now leaves out those two shapes, which lost none before it. A skew too small to prove could then count such a call on both sides of its translation.
+Two facts tell the shapes apart, and are used within 4 s. Relay's list has each node's address, so a masqueraded call is one that comes from the node that saw the pod's. And a node that passes an outside call on sees no reply, where a health check has one.
+
+## Events that never come
+
+| Cause | Rule | Rejected |
+|---|---|---|
+| Cilium's rate limit returns from `__send_trace_notify` with no report. A node that sits at its limit looks like one with just that traffic | The follower reads the limit from Cilium's ConfigMap. Tokens come each second, so a drop needs that many events within two gaps between lists, and such a node has a gap. The price is a needless notice from half the limit on | `cilium_bpf_ratelimit_dropped_total` is exact, but needs a scrape of every node. A flag for the limit would go stale |
+| A node holds its newest event back, which may be a backend's only view | The counts show in which seconds that event lies. A call of then that ends at a Service or node port, with no answered handshake, is a witness, with a notice | Keeping its window open, which one quiet node would do for good |
 
 ## An old copy of the directory
 

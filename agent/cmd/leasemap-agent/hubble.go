@@ -2,13 +2,17 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"log/slog"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	corev1 "k8s.io/client-go/kubernetes/typed/core/v1"
 
 	"github.com/leasemap/leasemap/agent/internal/hubble"
 	"github.com/leasemap/leasemap/client"
@@ -16,8 +20,10 @@ import (
 
 func newHubbleCommand() *cobra.Command {
 	var (
-		source sourceFlags
-		cfg    hubble.Config
+		source     sourceFlags
+		cfg        hubble.Config
+		kubeconfig kubeconfigFlags
+		configMap  string
 	)
 	source.pulse.awaited = true
 	cmd := &cobra.Command{
@@ -31,7 +37,8 @@ In a Cluster Mesh it takes only its own cluster's nodes, and a call between two 
 counts in the caller's.
 
 After a restart of this program, of Relay or of a node, it takes what the nodes' buffers
-still have, and counts nothing twice. Events that are missed put a notice on their windows.`,
+still have, and counts nothing twice. Events that are missed put a notice on their windows.
+Cilium's rate limit drops events with no report, so this also reads Cilium's ConfigMap.`,
 		Example: "  leasemap-agent hubble --dir ./hubble --relay localhost:4245\n" +
 			"  leasemap-agent hubble --dir ./hubble --relay hubble-relay.kube-system:443 \\\n" +
 			"    --relay-ca ca.crt --relay-name relay.hubble-relay.cilium.io",
@@ -43,11 +50,17 @@ still have, and counts nothing twice. Events that are missed put a notice on the
 			cfg.NewName = "hubble-" + cmp.Or(source.cluster, strings.ToLower(rand.Text()[:6]))
 			cfg.Client, cfg.Source, cfg.Scope, cfg.Dir = c, source.name, source.scope, source.dir
 			cfg.Cluster, cfg.Beat, cfg.Log = source.cluster, source.pulse.beat, slog.Default()
+			var err error
+			if cfg.Settings, err = ciliumSettings(&kubeconfig, configMap); err != nil {
+				return err
+			}
 			return hubble.Run(cmd.Context(), cfg)
 		}),
 	}
 	source.register(cmd)
+	kubeconfig.register(cmd)
 	flags := cmd.Flags()
+	flags.StringVar(&configMap, "cilium-config", "kube-system/cilium-config", "the `NAMESPACE/NAME` of Cilium's ConfigMap, or none")
 	flags.StringVar(&cfg.Relay.Address, "relay", "", "the `HOST:PORT` of Hubble Relay")
 	flags.StringVar(&cfg.Relay.CAFile, "relay-ca", "", "use TLS to Relay, and trust the CA certificate in this `FILE`")
 	flags.StringVar(&cfg.Relay.ServerName, "relay-name", "", "use TLS to Relay, whose certificate has this `NAME` (default: its host)")
@@ -60,4 +73,30 @@ still have, and counts nothing twice. Events that are missed put a notice on the
 	_ = cmd.MarkFlagRequired("relay")
 	cmd.MarkFlagsRequiredTogether("relay-cert", "relay-key")
 	return cmd
+}
+
+// ciliumSettings returns what reads a ConfigMap, or nil if there is none to read.
+func ciliumSettings(kubeconfig *kubeconfigFlags, configMap string) (func(context.Context) (map[string]string, error), error) {
+	if configMap == "none" {
+		return nil, nil
+	}
+	namespace, name, _ := strings.Cut(configMap, "/")
+	if namespace == "" || name == "" {
+		return nil, fmt.Errorf("--cilium-config %q is neither NAMESPACE/NAME nor none", configMap)
+	}
+	config, err := kubeconfig.load()
+	if errors.Is(err, errNoKubernetes) {
+		slog.Warn("Cilium's settings are unknown, so events that a rate limit drops get no notice", "reason", err)
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	core, err := corev1.NewForConfig(config)
+	return func(ctx context.Context) (map[string]string, error) {
+		found, err := core.ConfigMaps(namespace).Get(ctx, name, metav1.GetOptions{})
+		if err != nil {
+			return nil, err
+		}
+		return found.Data, nil
+	}, err
 }

@@ -44,6 +44,8 @@ type Config struct {
 	Relay           Relay
 	// CiliumCluster is the cluster whose nodes to follow. If it is empty, that is the only one, or else the one called Cluster.
 	CiliumCluster, Cluster string
+	// Settings, unless nil, returns the data of Cilium's ConfigMap.
+	Settings func(context.Context) (map[string]string, error)
 	// Patience is how long the other nodes' flows wait for one that is silent.
 	Patience time.Duration
 	// Connections bounds those in memory, with the socket events. Beyond it, events are lost.
@@ -53,7 +55,7 @@ type Config struct {
 	Log  *slog.Logger
 }
 
-// A follower turns Relay's stream into spooled batches. One goroutine reads the stream, two ask about the nodes, and one steps.
+// A follower turns Relay's stream into spooled batches. One goroutine reads the stream, three ask about the nodes and their settings, and one steps.
 type follower struct {
 	Config
 	spool *spool.Spool
@@ -120,6 +122,7 @@ func (f *follower) follow(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	reading.Go(func() { f.read(ctx) })
+	reading.Go(func() { f.readSettings(ctx) })
 	var nextClosing time.Time
 	for pause, running := interval, true; running; {
 		running = wait.For(ctx, pause)
@@ -266,11 +269,13 @@ func (f *follower) step(now int64, closing bool) error {
 		return nil
 	}
 	watched, fresh := f.progress.closed, f.fresh
+	f.reducer.HeldBack = f.progress.heldSeconds()
 	v := f.progress.judge(now, closing)
 	if f.fresh, f.held = new(records.Events), f.held+fresh.Len(); v.stalled {
 		f.hangUp(errors.New("a node's events have stopped coming"))
 	}
 	nodes, err := json.Marshal(f.progress.nodes)
+	f.reducer.Nodes = f.progress.addresses
 	f.mu.Unlock()
 
 	f.reducer.Closed, f.reducer.Unsure = watched, v.unsure

@@ -1,6 +1,7 @@
 package hubble
 
 import (
+	"cmp"
 	"log/slog"
 	"math"
 	"strings"
@@ -48,6 +49,7 @@ type node struct {
 	// GapEnd is the time up to which windows get a notice.
 	GapEnd int64 `json:"gap_end,omitempty"`
 	nodeClock
+	nodeCounts
 
 	// through is the time before which it seems to have nothing more to send, and heard is when it last showed that it is followed.
 	through, heard int64
@@ -76,6 +78,12 @@ type progress struct {
 	closed   int64
 	patience int64
 	log      *slog.Logger
+
+	// limit is Cilium's, and blind says why its settings may leave any call with no event.
+	limit limit
+	blind string
+	// addresses has the nodes' names by their addresses. It is replaced, never changed.
+	addresses map[wire.Addr]string
 
 	started, opened int64
 	following       bool
@@ -245,23 +253,28 @@ func (p *progress) takeList(list []records.RelayNode, asked, now int64) {
 	}
 	if list != nil {
 		p.hear(now)
+		p.addresses = make(map[wire.Addr]string, len(list))
 	}
-	for _, n := range p.nodes {
-		n.gone, n.connected = list != nil, false
+	for name, n := range p.nodes {
+		if n.gone, n.connected = list != nil, false; list == nil && n.Limit != 0 {
+			p.gap(name, wire.Flow{}, "Relay does not say whether they have reached Cilium's rate limit", now)
+		}
 	}
 	for _, listed := range list {
 		name, n := p.node(listed.Name, now)
+		p.addresses[listed.Address] = name
 		if n.gone, n.connected = false, listed.State == records.NodeConnected; !n.connected {
 			continue
 		}
 		if n.Alive != 0 && now-int64(listed.Uptime) > n.Alive {
 			p.gap(name, n.Proven.Record, "its Cilium agent restarted", now)
-			n.seen = nil
+			n.seen, n.Limit = nil, 0
 		}
 		// A buffer that has yet to fill has replayed all that it ever had.
 		n.Alive, n.unproven = max(asked, now-int64(listed.Uptime)), n.unproven && listed.Overwriting
 		p.takeCount(n, listed.Seen, total != p.total, asked, now)
 		n.takeCount(listed.Seen, asked)
+		p.checkCount(name, n, sample{listed.Seen, asked}, now)
 	}
 	p.total = total
 	for name, n := range p.nodes {
@@ -316,7 +329,7 @@ func (p *progress) judge(now int64, closing bool) verdict {
 	if now-max(p.contact, p.started) > p.patience {
 		v.Blind = "Hubble Relay does not answer"
 	}
-	if p.lost {
+	if v.Blind = cmp.Or(v.Blind, p.blind); p.lost {
 		v.Lost = 1 // Events are no count of flows.
 	}
 	v.complete, v.closed, v.dating = max(v.complete, p.closed), p.closed, p.earliest

@@ -73,6 +73,9 @@ type simulatedNode struct {
 	racing bool
 	// skew is how far its clock is ahead.
 	skew int64
+	// rate, unless 0, is how many events it makes in a second. Made counts those of one.
+	rate int
+	made map[int64]int
 }
 
 type call struct {
@@ -111,7 +114,7 @@ func newScene(t testing.TB, seed uint64) *scene {
 }
 
 func (s *scene) addNode(name string) *simulatedNode {
-	s.nodes = append(s.nodes, &simulatedNode{name: name, started: s.now, room: 4095, every: 1, next: -1})
+	s.nodes = append(s.nodes, &simulatedNode{name: name, started: s.now, room: 4095, every: 1, next: -1, made: map[int64]int{}})
 	return s.nodes[len(s.nodes)-1]
 }
 
@@ -153,7 +156,8 @@ func (s *scene) restartAgent(seconds int) {
 // call has a node see two events on a connection.
 func (s *scene) call(n *simulatedNode, connection int) {
 	s.now += 2
-	if s.calls[call{connection, s.now / window}] = true; s.now >= n.downUntil {
+	n.made[s.now/second] += 2
+	if s.calls[call{connection, s.now / window}] = true; s.now >= n.downUntil && (n.rate == 0 || n.made[s.now/second] <= n.rate) {
 		body := packetOf(connection)
 		n.ring = append(n.ring, response(n.name, s.now+n.skew-1, 1, body), response(n.name, s.now+n.skew, 1, body))
 	}

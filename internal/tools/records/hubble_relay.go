@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"iter"
+	"net/netip"
 	"strings"
 	"time"
 
@@ -118,11 +119,12 @@ const (
 	NodeError     NodeState = 4
 )
 
-// A RelayNode is a node as Relay lists it. Only one that is connected has more than a name.
+// A RelayNode is a node as Relay lists it. Only one that is connected has more than a name and an address.
 type RelayNode struct {
-	Name   string
-	State  NodeState
-	Uptime time.Duration
+	Name    string
+	Address wire.Addr
+	State   NodeState
+	Uptime  time.Duration
 	// Seen counts its events since it started. Overwriting says that its buffer is full, and so has lost the oldest.
 	Seen        uint64
 	Overwriting bool
@@ -130,12 +132,13 @@ type RelayNode struct {
 
 // RelayNodes reads a GetNodesResponse.
 func RelayNodes(data []byte) (nodes []RelayNode, _ error) {
-	const name, state, uptime, held, room, seen = 1, 4, 6, 7, 8, 9
+	const name, address, state, uptime, held, room, seen = 1, 3, 4, 6, 7, 8, 9
 	var r protoReader
 	for field, v := range r.fields(data) {
 		if field == 1 {
 			n := r.flat(v.data)
-			nodes = append(nodes, RelayNode{string(n[name].data), NodeState(n[state].n), time.Duration(n[uptime].n), n[seen].n, n[held].n >= n[room].n})
+			at, _ := netip.ParseAddrPort(string(n[address].data)) // It may be a socket's path.
+			nodes = append(nodes, RelayNode{string(n[name].data), wire.AddrFrom(at.Addr()), NodeState(n[state].n), time.Duration(n[uptime].n), n[seen].n, n[held].n >= n[room].n})
 		}
 	}
 	return nodes, r.err

@@ -55,7 +55,11 @@ type Reducer struct {
 	Closed int64
 	// Unsure is the time before which some node's events may be missing, or wrongly dated.
 	Unsure int64
-	held   capture
+	// HeldBack has the seconds, since the epoch, of which some node may have an event that it has yet to send.
+	HeldBack map[int64]bool
+	// Nodes names the nodes by their addresses, with no "default/".
+	Nodes map[wire.Addr]string
+	held  capture
 	// idle has what it keeps of the connections that it no longer holds.
 	idle idleConnections
 	// complete is as the last reduction was given it.
@@ -144,7 +148,7 @@ func (r *Reducer) send(calls []directed, copies []workingCopy, closed int64, dec
 	if r.Unsure <= r.Closed {
 		answeredBy = min(closed-1, r.complete-handshakePatience) + handshakePatience
 	}
-	untied := untiedViews(calls)
+	untied := untiedViews(calls, r.Nodes)
 	for _, call := range calls {
 		own = call.appendFlows(own[:0], call.key.Flow, answeredBy)
 		own, flows = r.takeDoubts(own, flows, closed)
@@ -153,7 +157,7 @@ func (r *Reducer) send(calls []directed, copies []workingCopy, closed int64, dec
 			if f.Time < r.Closed || a.hasSent(f) {
 				continue
 			}
-			misplaced := (unsure || untied[call.connection]) && call.mayBeTranslated(f)
+			misplaced := (unsure || untied[call.connection] || r.HeldBack[f.Time/int64(time.Second)] && call.mayGoOnInOneEvent(a)) && call.mayBeTranslated(f)
 			redated := (unsure || call.seenWhole()) && !call.onOneClock(a)
 			if f.Witness = f.Witness || misplaced || redated || call.countsAbroad(); !closing && !decided(call, f, a) {
 				continue

@@ -3,6 +3,7 @@ package records
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -45,7 +46,7 @@ func delayed(events []timedEvent, node string, by time.Duration) []timedEvent {
 // checkOneCall requires the true flow, or else a witness and a notice. Unsure stands for a notice that the follower gives,
 // and behind is how far the slowest clock is.
 func checkOneCall(t *testing.T, what string, events []timedEvent, behind time.Duration, unsure bool) (counts bool) {
-	var r Reducer
+	r := Reducer{Nodes: map[wire.Addr]string{wire.AddrFrom(netip.MustParseAddrPort(clientsMask.address).Addr()): "a"}}
 	var all []wire.Flow
 	began, noticed := events[0].Time/reportEvery*reportEvery-4*reportEvery, unsure
 	for now := began; now < began+12*reportEvery; now += oneSecond {
@@ -89,6 +90,37 @@ func TestACallCountsOnceAtMostAndAtItsOwnEndsWhateverTheNodesClocks(t *testing.T
 	}
 }
 
+func TestASkewTooSmallToProveCountsNoCallAtANode(t *testing.T) {
+	outsider, apiServer := side{"198.51.100.1:50000", ""}, side{"10.9.0.3:6443", ""}
+	for name, ends := range map[string][4]side{
+		"masqueraded to another node": {client, apiServer, clientsMask, apiServer},
+		"passed on by a node port":    {outsider, {"10.9.0.1:30080", ""}, outsider, server},
+	} {
+		for _, skew := range []time.Duration{-1900 * time.Millisecond, 1100 * time.Millisecond, 3 * time.Second} {
+			g := liveTraffic{Rand: rand.New(rand.NewPCG(1, 0))}
+			g.view(65*time.Second, 5*time.Millisecond, ends[0], ends[1], `,"node_name":"default/a"`, "")
+			g.view(65*time.Second+skew, 5*time.Millisecond, ends[2], ends[3], `,"node_name":"default/b"`, "")
+			events, _ := eventsOf(t, g.String())
+			r := Reducer{Nodes: map[wire.Addr]string{wire.AddrFrom(netip.MustParseAddr("10.9.0.1")): "a"}}
+			flows, missed := reduceAtOnce(&r, events)
+			for _, f := range flows {
+				if call := f.API(); !f.Witness && (call.Src.String() != ends[0].address || call.Dst.String() != ends[3].address) || missed.Lost == 0 {
+					t.Errorf("%s, with a skew of %v: got %+v, and %d lost", name, skew, call, missed.Lost)
+				}
+			}
+		}
+	}
+}
+
+func reduceAtOnce(r *Reducer, events []timedEvent) ([]wire.Flow, Missed) {
+	var fresh Events
+	for i := range events {
+		fresh.Add(&events[i].RelayMessage)
+	}
+	closed := events[0].Time + 60*oneSecond
+	return r.Reduce(&fresh, closed, closed)
+}
+
 func TestACallNeverCountsAtANodeOrAServiceForWantOfALateView(t *testing.T) {
 	for name, c := range crossings {
 		for _, node := range []string{"a", "b"} {
@@ -122,12 +154,7 @@ func TestCallsThatOnlyHappenToShareAPortAllCount(t *testing.T) {
 		g.view(61*time.Second, 5*time.Millisecond, ends[0], ends[1], `,"node_name":"a"`, "")
 		g.view(66*time.Second, 5*time.Millisecond, ends[2], ends[3], `,"node_name":"b"`, "")
 		events, want := eventsOf(t, g.String())
-		var fresh Events
-		for i := range events {
-			fresh.Add(&events[i].RelayMessage)
-		}
-		closed := events[0].Time + 60*oneSecond
-		flows, missed := new(Reducer).Reduce(&fresh, closed, closed)
+		flows, missed := reduceAtOnce(new(Reducer), events)
 		if len(flows) != 2 || missed.Lost > 0 || slices.ContainsFunc(flows, func(f wire.Flow) bool { return !slices.Contains(want, f) }) {
 			t.Errorf("%s: %d are lost, and the flows are %v", name, missed.Lost, mapped(flows, wire.Flow.API))
 		}
