@@ -1,7 +1,7 @@
 # docs/kubernetes.md says how to install and upgrade.
 #
-# Each part that has resources also takes nodeSelector, tolerations, podLabels, podAnnotations, env (a list,
-# as in a container) and flags. Those are its command's, without the dashes: { rebuild-after: 10m, scope: [10.0.0.0/16] }.
+# Each part that has resources also takes nodeSelector, tolerations, podLabels, podAnnotations, priorityClassName,
+# env (a list, as in a container) and flags. Those are its command's, without the dashes: { rebuild-after: 10m, scope: [10.0.0.0/16] }.
 
 # No image is published. deploy/Dockerfile builds one.
 image: leasemap:local
@@ -69,7 +69,7 @@ nodes:
   init: true
   # The machines' label that names their zone. Set it to "" if they have none.
   zoneLabel: topology.kubernetes.io/zone
-  # A node waits for room in its zone. With ScheduleAnyway, it may share another's.
+  # A node waits until its zone, one of at least three, has room. With ScheduleAnyway, it may share another's.
   spread: DoNotSchedule
   # Kubernetes refuses a later change of these.
   storage: { size: 100Gi, class: "" }
@@ -126,6 +126,7 @@ hubble:
   enabled: false
   # If Relay serves TLS, its port is 443. Put Cilium's CA certificate in secrets.hubble, and add
   # relay-ca: /credentials/relay-ca.crt and relay-name: relay.hubble-relay.cilium.io.
+  # If Cilium is not in kube-system, add cilium-config: NAMESPACE/cilium-config. The chart lets the follower read that.
   flags: { relay: "hubble-relay.kube-system.svc:80" }
   env: [{ name: GOMEMLIMIT, value: 1700MiB }]
   storage: { size: 2Gi, class: "" }
@@ -149,6 +150,8 @@ logs: {}
 logDefaults:
   # The machine's directory that holds the files.
   directory: /var/log/pods
+  # The numbers of the groups that may read files which are not root's, such as [4] for adm.
+  groups: []
   tolerations: [{ operator: Exists }]
   resources:
     requests: { cpu: 50m, memory: 128Mi }

@@ -21,7 +21,7 @@ The spread is `DoNotSchedule`. A volume stays in its first zone, so a soft sprea
 
 ## Who rolls
 
-[The earlier decision](kubernetes-rollout.md) stands: the strategy is `OnDelete`, and evictions pass one budget.
+[The earlier decision](kubernetes-rollout.md) stands: the strategy is `OnDelete`, and evictions pass one budget. Kubernetes documents `maxUnavailable` only for one controller's pods, though it sums over several. An integer `minAvailable` is documented, but after `kubectl scale` it would let several nodes go at once, so the budget stays, and the tests check it on the real controller.
 
 | Option | Why not, or why |
 |---|---|

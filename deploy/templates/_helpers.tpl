@@ -76,6 +76,7 @@ template:
   spec:
     automountServiceAccountToken: false
     enableServiceLinks: false
+    priorityClassName: {{ .part.priorityClassName | default (printf "%s-agent" (include "leasemap.prefix" .root)) | toJson }}
     {{- with .root.Values.imagePullSecrets }}
     imagePullSecrets: {{ toJson . }}
     {{- end }}

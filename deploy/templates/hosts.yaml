@@ -21,7 +21,6 @@ metadata:
 spec:
   {{- /* The Kubernetes source announces a pod with this annotation, so windows wait for its first report. */}}
   {{- include "leasemap.pod" (dict "root" . "name" "leasemap-probe" "part" .Values.probe "annotations" (dict "leasemap/probe" "true")) | nindent 2 }}
-      priorityClassName: {{ include "leasemap.prefix" . }}-agent
       hostNetwork: true
       dnsPolicy: ClusterFirstWithHostNet
       # Kubernetes gives an added capability only to root.
@@ -62,9 +61,8 @@ metadata:
   namespace: {{ toJson $namespace }}
 spec:
   {{- include "leasemap.pod" (dict "root" $ "name" (printf "leasemap-logs-%s" $name) "part" $reader) | nindent 2 }}
-      priorityClassName: {{ include "leasemap.prefix" $ }}-agent
-      # A container runtime's files belong to root.
-      securityContext: { runAsUser: 0 }
+      # A container runtime's files belong to root. With no capability, root reads another user's only by their group.
+      securityContext: { runAsUser: 0, supplementalGroups: {{ toJson $reader.groups }} }
       containers:
         - name: logs
           command: [/leasemap-agent]

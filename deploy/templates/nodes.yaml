@@ -69,6 +69,11 @@ spec:
         - topologyKey: {{ toJson . }}
           maxSkew: 1
           whenUnsatisfiable: {{ $nodes.spread }}
+          {{- if eq $nodes.spread "DoNotSchedule" }}
+          # Otherwise only zones that have machines count, and a volume would keep a second copy in one of them for good.
+          minDomains: 3
+          {{- end }}
+          nodeTaintsPolicy: Honor
           labelSelector:
             matchLabels:
               app.kubernetes.io/name: leasemap

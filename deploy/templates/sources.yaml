@@ -27,13 +27,12 @@ spec:
   replicas: 1
   strategy: { type: Recreate }
   {{- include "leasemap.pod" (dict "root" $ "name" $name "part" $part) | nindent 2 }}
-      {{- if eq .name "leases" }}
-      serviceAccountName: leasemap-leases
+      {{- if ne .name "static" }}
+      serviceAccountName: leasemap-{{ .name }}
+      {{- end }}
       {{- if $part.standby }}
       {{- include "leasemap.pairApart" $ | nindent 6 }}
       {{- end }}
-      {{- end }}
-      priorityClassName: {{ include "leasemap.prefix" $ }}-agent
       {{- include "leasemap.restricted" . | nindent 6 }}
       containers:
         - name: {{ .name }}
@@ -55,18 +54,18 @@ spec:
           volumeMounts:
             - { name: data, mountPath: /data }
             - { name: credentials, mountPath: /credentials, readOnly: true }
-            {{- if eq .name "leases" }}
+            {{- if ne .name "static" }}
             {{- include "leasemap.accountMount" . | nindent 12 }}
-            {{- else if eq .name "static" }}
+            {{- else }}
             - { name: static, mountPath: /static, readOnly: true }
             {{- end }}
       volumes:
         - name: data
           persistentVolumeClaim: { claimName: {{ $name }} }
         {{- include "leasemap.credentials" (dict "root" $ "secret" .secret) | nindent 8 }}
-        {{- if eq .name "leases" }}
+        {{- if ne .name "static" }}
         {{- include "leasemap.account" . | nindent 8 }}
-        {{- else if eq .name "static" }}
+        {{- else }}
         - name: static
           configMap: { name: leasemap-static }
         {{- end }}
@@ -84,7 +83,7 @@ data:
   file: {{ printf "%s\n" (trimSuffix "\n" .) | toJson }}
 {{- end }}
 ---
-# The agents are scheduled before ordinary pods and evicted after them, but push none out.
+# These pods are scheduled before ordinary ones and evicted after them, but push none out. Preemption may ignore the nodes' budget.
 apiVersion: scheduling.k8s.io/v1
 kind: PriorityClass
 metadata:

@@ -109,6 +109,19 @@ func TestAPIServerTakesSeveralReleasesOfOtherShapes(t *testing.T) {
 	}
 }
 
+func TestChartGivesEveryPodAPriorityAndAReaderItsGroups(t *testing.T) {
+	t.Parallel()
+	pods := podsOf(t, rig.Chart(t, "--is-upgrade", "--set", "guard.priorityClassName=ours,logs.edge.format=envoy,logs.edge.files={/var/log/pods/a.log},logs.edge.groups={4}"))
+	for name, pod := range pods {
+		if want := map[bool]string{false: "leasemap-agent", true: "ours"}[name == "leasemap-guard"]; pod.PriorityClassName != want {
+			t.Errorf("%s has the priority %q", name, pod.PriorityClassName)
+		}
+	}
+	if groups := pods["leasemap-logs-edge"].SecurityContext.SupplementalGroups; !slices.Equal(groups, []int64{4}) {
+		t.Errorf("the reader has the groups %v", groups)
+	}
+}
+
 func TestChartKeepsEachItemOfAListWhole(t *testing.T) {
 	t.Parallel()
 	objects := rig.Chart(t, "--set-json", `signIn={"issuer": "https://id.invalid", "adminGroups": ["Engineering, Leads", "cn=sre,ou=groups", "the \"A\" team", "sre"]}`,

@@ -35,7 +35,8 @@ func TestChartRunsARegionInThreeZonesWithCertManagersSecret(t *testing.T) {
 	s.define("monitoring.coreos.com", "ServiceMonitor")
 	s.define("monitoring.coreos.com", "PodMonitor")
 	s.define("monitoring.coreos.com", "PrometheusRule")
-	s.patchMachine("c1", `{"spec": {"unschedulable": true}}`)
+	// Zone c has no machine yet, and zone d only one that takes no such pod.
+	s.patchMachine("c1", `{"metadata": {"labels": {"topology.kubernetes.io/zone": "zone-d"}}, "spec": {"taints": [{"key": "gpu", "effect": "NoSchedule"}]}}`)
 	s.api.CreateNamespace(t, "maps")
 	s.api.Create(t, objects)
 	authority := s.issue(objects)
@@ -48,6 +49,7 @@ func TestChartRunsARegionInThreeZonesWithCertManagersSecret(t *testing.T) {
 	s.create(`{apiVersion: v1, kind: Secret, metadata: {name: leasemap-signin, namespace: maps}, stringData: {client.secret: secret, signin.key: %s}}`, strings.Repeat("ab", 32))
 	s.giveTokens("maps", "leasemap-backup", "backup")
 	s.create(`{apiVersion: v1, kind: Secret, metadata: {name: bucket-keys, namespace: maps}, stringData: {AWS_ACCESS_KEY_ID: id, AWS_SECRET_ACCESS_KEY: key}}`)
+	s.create(`{apiVersion: v1, kind: ConfigMap, metadata: {name: cilium-config, namespace: kube-system}, data: {bpf-events-default-rate-limit: "1000"}}`)
 	s.connect(authority, []byte(tokenOf("admin")))
 
 	// The third node waits for its zone, though zone a has a free machine.
@@ -55,7 +57,7 @@ func TestChartRunsARegionInThreeZonesWithCertManagersSecret(t *testing.T) {
 		waits := func(c corev1.PodCondition) bool { return strings.Contains(c.Message, "topology spread constraints") }
 		return rig.Unless(slices.ContainsFunc(s.sync(), func(p corev1.Pod) bool { return slices.ContainsFunc(p.Status.Conditions, waits) }), "no node waits for zone c")
 	})
-	s.patchMachine("c1", `{"spec": {"unschedulable": false}}`)
+	s.patchMachine("c1", `{"metadata": {"labels": {"topology.kubernetes.io/zone": "zone-c"}}, "spec": {"taints": null}}`)
 	s.awaitZones(3)
 
 	log := filepath.Join(s.disks, "b1/var/log/pods/ingress-nginx_controller_1/controller/0.log")
