@@ -23,7 +23,12 @@ Now a backend that is a front or a middlebox is followed by its window's routes 
 A line with no backend is an error only if its status is: a gateway's own redirects and 404s are no outage. To name whom such errors hit, two more kinds of row keep each upstream's unserved clients and its backends.
 A 16-bit hash of the upstream in the port would collide in a large ingress, and a class for each upstream would multiply piles.
 
-A possible caller is marked `unlikely`, and never dropped. A WebSocket has no line until it closes.
+An inner proxy that trusts X-Forwarded-For logs the outer one's client, and the outer line, followed past it, reached the backend too. No reader can tell, since `$remote_addr` looks the same either way.
+Taking the greater of the two rows in an answer would not add up over windows. So request rows are sharded by client, and a line stops at a middlebox that logged the same client in that window.
+A client that calls both proxies then has its outer requests unresolved, which is true. Two lines of a lone request that end in different windows still count twice.
+
+A possible caller is marked `unlikely`, and never dropped. A WebSocket has no line until it closes, but its connection has flows, so a caller with more flows than requests is not marked.
+A strict comparison would unmark every client without keep-alive, whose newest lines are always on their way. One window's flows are allowed for that.
 
 A log's sender does not count as watching. At first it did, and a range with no flows at all warned. That missed a range that probes watched only in part, and an idle log, and `unused` then exited with 0.
 It also divided flows by time in which none could be seen. A second record of watched time proved needless: requests have no rates, and their verdicts do without. The empty batches of a log carry the flag for requests.

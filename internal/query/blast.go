@@ -411,7 +411,7 @@ func (b *blast) appendStopped(dst []call, next, callee hop.ServiceID, expanded m
 			expanded[m] = true
 			for _, l := range b.into(m) {
 				if l.Marks&shard.Unresolved != 0 {
-					dst = append(dst, call{caller: l.Caller, callee: callee, doubt: possible, unlikely: b.logs.isUnlikely(l.Caller, m, next)})
+					dst = append(dst, call{caller: l.Caller, callee: callee, doubt: possible, unlikely: b.logs.isUnlikely(l, next)})
 				}
 			}
 			dst = b.appendStopped(b.appendOwnCallsAt(dst, m, callee), m, callee, expanded)

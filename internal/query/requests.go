@@ -20,8 +20,9 @@ type logs struct {
 	edges, relays, hit []shard.Edge
 	failures           []failure
 	carriers           carriers
-	// clients is filled in for the whole graph.
+	// These are filled in for the whole graph.
 	clients clients
+	passed  map[shard.Pair]shard.Edge
 }
 
 // readLogs fills in the reading's logs, if its range may have any. Its labels then cover them.
@@ -47,7 +48,7 @@ func (e *Engine) readLogs(r *reading, done func()) {
 // useLogs completes some logs, whose parts own has, and makes them the reading's.
 func (r *reading) useLogs(l *logs, own *reading) {
 	if l.carriers = carriersOf(slices.Concat(l.edges, l.hit)); r.question.Kind == shard.Graph {
-		l.clients = r.clientsOf(l.edges)
+		l.clients, l.passed = r.clientsOf(l.edges), sumPassed(l.edges)
 	}
 	r.logs, r.late = l, append(r.late, own.allLateCallers()...)
 }
@@ -177,6 +178,19 @@ func (c clients) add(pair shard.Pair, ended bool) {
 	c[pair] = ended && (before || !seen)
 }
 
+// doubtOpen takes sorted rows of the clients' requests and of their flows. Those that may have a request open are not known to have gone nowhere else.
+func (c clients) doubtOpen(requests, flows []shard.Edge) {
+	for pair := range c {
+		c[pair] = c[pair] && !mayHaveOpen(sumRows(waysOf(requests, pair)), sumRows(waysOf(flows, pair)).Flows)
+	}
+}
+
+// mayHaveOpen reports whether a client has flows to a middlebox that its requests don't account for, as those of a stream that has no line
+// yet. The flows of one window are not held against it, since a request may end in the next, and its line may still be on its way.
+func mayHaveOpen(requests shard.Counts, flows int64) bool {
+	return flows-requests.Flows > flows/max(2, int64(requests.Last-requests.First+1))
+}
+
 // clientsOf takes every logged edge of the clients.
 func (p *plan) clientsOf(edges []shard.Edge) clients {
 	all := clients{}
@@ -205,6 +219,7 @@ func (e *Engine) readWithClients(p plan, done func(*reading, clients, []failure)
 			for _, row := range rows {
 				all.add(row.Pair, !row.Unresolved)
 			}
+			all.doubtOpen(rows, r.edges(nil))
 			done(r, all, requests.returnedErrors(rows))
 		})
 	})
@@ -268,8 +283,10 @@ func (r *reading) listByLikelihood(uncounted uncountedCalls, found []*stops, lim
 func (l *logs) carries(relay shard.Pair) bool { return l != nil && l.carriers.pairs[relay] }
 
 // isUnlikely reports whether the logs of the whole graph show a middlebox to have sent none of a caller's requests on to next.
-func (l *logs) isUnlikely(caller, middlebox, next hop.ServiceID) bool {
-	return l != nil && l.clients[shard.NewPair(caller, middlebox)] &&
+func (l *logs) isUnlikely(stopped shard.Link, next hop.ServiceID) bool {
+	caller, middlebox := stopped.Caller, stopped.Callee
+	pair := shard.NewPair(caller, middlebox)
+	return l != nil && l.clients[pair] && !mayHaveOpen(l.passed[pair].Counts, stopped.Flows) &&
 		!slices.ContainsFunc(waysOf(l.edges, shard.NewPair(caller, next)), func(e shard.Edge) bool { return e.Via.Contains(middlebox) })
 }
 

@@ -48,10 +48,12 @@ func (k Kind) Logged() bool { return k >= Request && k <= Unserved }
 // answer, are never collapsed, and are not kept by the hour.
 func (k Kind) ByPort() bool { return k >= Failure && k <= Relayed }
 
-// Shard returns which of n shards has a row of the kind. The rows by port of one pair are together.
+// Shard returns which of n shards has a row of the kind. The rows by port of one pair are together, and so are all requests of one client.
 func (k Kind) Shard(key Key, n int) int {
 	if k.ByPort() {
 		key = key.WithPort(0)
+	} else if k == Request {
+		key = Key(NewParty(key.Caller().Service(), Plain))
 	}
 	return key.Shard(n)
 }

@@ -10,15 +10,15 @@ import (
 
 // FollowLogged returns the path of requests from the backend that their log names, which is k's callee. That may be a front
 // or a middlebox, so the path goes on for as long as the window shows exactly one way. Its Entry is where it ends.
-// Unless pastMiddleboxes is set, it goes on only from fronts.
-func (f Forwarding) FollowLogged(k hop.Key, pastMiddleboxes bool) Path {
+// It goes on from a middlebox only if passes allows that.
+func (f Forwarding) FollowLogged(k hop.Key, passes func(middlebox hop.ServiceID) bool) Path {
 	var (
 		via    Via
 		parked bool
 		passed [maxSteps]listener
 	)
 	at := Door{k.Callee(), k.Port()}
-	for steps := 0; at.Party.KeepsPort() && (pastMiddleboxes || !at.Party.Middlebox()) && steps < maxSteps; steps++ {
+	for steps := 0; at.Party.KeepsPort() && (!at.Party.Middlebox() || passes(at.Party.Service())) && steps < maxSteps; steps++ {
 		next, _, sole := f.onward(at)
 		if parked = parked || f.Doubt.doubts(at); !sole || slices.Contains(passed[:steps], at.listener()) {
 			break

@@ -12,9 +12,49 @@ import (
 
 // A log names each request's backend, so its own middlebox needs no route. A backend that only passes requests on is
 // followed. A relay ends at the next middlebox, and so does a sidecar's request, which that one's log may have too.
+// So does any request whose client that middlebox has logged in the same window, as it does if it trusts X-Forwarded-For.
+
+// A loggedWindow reads the piles of access logs in one window, without some moves.
+type loggedWindow struct {
+	classes classes
+	window  hop.Window
+	undone  [][]amendment
+	// clients has those of each middlebox that has been asked about.
+	clients map[hop.ServiceID]map[hop.ServiceID]bool
+	err     error
+}
+
+func (w *loggedWindow) rewound(c class, p *pile) *pile {
+	if changes := appendAmendments(nil, w.undone, c, p.window); len(changes) > 0 {
+		return p.rewound(changes)
+	}
+	return p
+}
+
+// hasClient reports whether a middlebox's log has a client's request to a backend. Like is a class of the same shelf and lateness.
+func (w *loggedWindow) hasClient(like class, middlebox, client hop.ServiceID) bool {
+	if w.clients == nil {
+		w.clients = map[hop.ServiceID]map[hop.ServiceID]bool{}
+	}
+	if w.clients[middlebox] != nil {
+		return w.clients[middlebox][client]
+	}
+	clients := map[hop.ServiceID]bool{}
+	w.clients[middlebox], like.Via = clients, hop.NewParty(middlebox, hop.Plain)
+	if i := slices.IndexFunc(w.classes, func(list classPiles) bool { return list.class == like }); i >= 0 {
+		w.err = cmp.Or(w.err, w.classes[i].each(w.window, w.window+1, func(p *pile) error {
+			return w.rewound(like, p).visit([]collapse.KeyRange{collapse.AllKeys}, func(rows collapse.Hops) {
+				for i, k := range rows.Keys {
+					clients[k.Caller().Service()] = clients[k.Caller().Service()] || rows.Counts[i].Flows > 0
+				}
+			})
+		}))
+	}
+	return clients[client]
+}
 
 // pathOf returns the path and the caller of a row in a class of an access log.
-func (c class) pathOf(k hop.Key, via collapse.Via, f *collapse.Forwarding) (collapse.Path, hop.Party) {
+func (c class) pathOf(k hop.Key, via collapse.Via, f *collapse.Forwarding, w *loggedWindow) (collapse.Path, hop.Party) {
 	path, caller := collapse.Unfollowed(k), k.Caller()
 	if c.Kind != hop.Request {
 		path = collapse.Path{Callee: k.Callee().Service(), Target: collapse.Target(binary.BigEndian.AppendUint32(nil, k.Upstream()))}
@@ -22,7 +62,9 @@ func (c class) pathOf(k hop.Key, via collapse.Via, f *collapse.Forwarding) (coll
 			path.Callee, caller = c.Via.Service(), k.Callee()
 		}
 	} else if k.Callee().KeepsPort() {
-		path = f.FollowLogged(k, via != "" && !caller.Middlebox())
+		path = f.FollowLogged(k, func(m hop.ServiceID) bool {
+			return via != "" && !caller.Middlebox() && (m == via.At(0) || !w.hasClient(c, m, caller.Service()))
+		})
 	}
 	if path.Kind, path.Via = c.Kind, via+path.Via; c.Kind == hop.Request && caller.Middlebox() {
 		path.Via = ""
@@ -31,7 +73,7 @@ func (c class) pathOf(k hop.Key, via collapse.Via, f *collapse.Forwarding) (coll
 }
 
 // addLogged adds to dst the rows of one of an access log's piles that the filter picks.
-func (c class) addLogged(dst *collapse.Sum, p *pile, f collapse.Forwarding, filter collapse.Filter) error {
+func (c class) addLogged(dst *collapse.Sum, p *pile, f collapse.Forwarding, filter collapse.Filter, w *loggedWindow) error {
 	var via collapse.Via
 	if c.Via != hop.NoMiddlebox {
 		via = collapse.NewVia(c.Via.Service())
@@ -50,7 +92,7 @@ func (c class) addLogged(dst *collapse.Sum, p *pile, f collapse.Forwarding, filt
 			if c.Kind == hop.Request && filter.Caller != Any && filter.Caller != k.Caller().Service() {
 				continue
 			}
-			path, caller := c.pathOf(k, via, &f)
+			path, caller := c.pathOf(k, via, &f, w)
 			if rows.Counts[i].Flows == 0 || filter.Caller != Any && filter.Caller != caller.Service() || !filter.Callers.Admits(caller.Service()) {
 				continue
 			}
@@ -70,17 +112,15 @@ func (c class) addLogged(dst *collapse.Sum, p *pile, f collapse.Forwarding, filt
 // addLogged adds the rows of access logs in the windows [from, to) that the filter picks, without
 // some moves. It takes the late rows, or the others.
 func (cs classes) addLogged(dst *collapse.Sum, filter collapse.Filter, late bool, from, to hop.Window, undone [][]amendment, forwarding forwarder) error {
-	var changes []*amendment
 	for _, list := range cs {
 		if !list.Kind.Logged() || !filter.Records.Has(list.Kind) || list.Late != late {
 			continue
 		}
 		err := list.each(from, to, func(p *pile) error {
-			if changes = appendAmendments(changes[:0], undone, list.class, p.window); len(changes) > 0 {
-				p = p.rewound(changes)
-			}
+			w := loggedWindow{classes: cs, window: p.window, undone: undone}
 			f, err := forwarding(p.window)
-			return cmp.Or(err, list.addLogged(dst, p, f, filter))
+			err = cmp.Or(err, list.addLogged(dst, w.rewound(list.class, p), f, filter, &w))
+			return cmp.Or(err, w.err)
 		})
 		if err != nil {
 			return err

@@ -23,6 +23,8 @@ type collapser struct {
 	start, end time.Time
 	// sent holds, for each proxy, the stops of known services that its own hops go to.
 	sent map[string][]stop
+	// clients has each middlebox with each client whose request to a backend it logged.
+	clients map[[2]string]bool
 	// The rest is set only for verdicts. EverSent is as sent, for all history up to the range's end,
 	// and lastSent for the time since each proxy last carried a call.
 	everSent, lastSent map[string][]stop
@@ -31,8 +33,11 @@ type collapser struct {
 }
 
 func (m *Map) collapser(start time.Time, hops map[wireHop]int64) collapser {
-	c := collapser{Map: m, start: start, end: start.Add(WindowLength), sent: map[string][]stop{}}
+	c := collapser{Map: m, start: start, end: start.Add(WindowLength), sent: map[string][]stop{}, clients: map[[2]string]bool{}}
 	for h := range hops {
+		if h.kind == logged && h.via != "" {
+			c.clients[[2]string{string(h.via), h.caller.service}] = true
+		}
 		if h.caller.role == api.RoleProxy && h.callee != nobody && h.kind == counted {
 			c.sent[h.caller.service] = append(c.sent[h.caller.service], stop{h.callee, h.port})
 		}

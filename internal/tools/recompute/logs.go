@@ -15,7 +15,8 @@ import (
 //     precision, but not past the window. No end has one if that reaches back over api.MaxRequestSpan.
 //  3. It goes from its client to its backend, by its middlebox unless that is a sidecar. With no backend it ends at
 //     the middlebox. If its client is a middlebox, it is a relay. It goes on from a front for as long as its window
-//     shows exactly one way. So it does from a backend that is a middlebox, unless it is a relay or a sidecar's.
+//     shows exactly one way. So it does from a backend that is a middlebox, unless it is a relay or a sidecar's,
+//     or that is another middlebox whose log has the same client in the window.
 //  4. It is an error if its status is 500 or more, or it had no reply.
 
 const logged recordKind = "request"
@@ -93,7 +94,7 @@ func (c collapser) loggedCall(h wireHop) LoggedCall {
 	var passed []listener
 	for (via != "" && !h.caller.middlebox() || !at.middlebox()) && len(passed) < maxSteps && !slices.Contains(passed, listener{at.service, at.port}) {
 		next, ok := c.soleNext(at)
-		if !ok {
+		if !ok || at.middlebox() && Via(at.service) != h.via && c.clients[[2]string{at.service, h.caller.service}] {
 			break
 		}
 		if at.middlebox() {

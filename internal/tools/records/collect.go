@@ -47,7 +47,9 @@ type collector struct {
 	// rotations orders the flows of joined captures; see noteRotation. Those that the earlier
 	// captures give come first, so an import of just those is still found at the start.
 	rotations map[int64]int64
-	staging   errgroup.Group
+	// bodies holds the lines of access logs that request bodies have, until all are read.
+	bodies  []loggedBody
+	staging errgroup.Group
 }
 
 // A stream is a file's flows of one scope. Its batches do not depend on where the
@@ -151,10 +153,15 @@ func (c *collector) addRequest(r namedBatch) error {
 	for scope, flows := range r.flows {
 		sum += xxhash.Sum64(append(c.bytesOf(*flows), scope...))
 	}
+	for i := range r.logged.requests {
+		sum += xxhash.Sum64(append(c.bytesOf([]wire.Flow{standIn(&r.logged.requests[i])}), r.logged.scope...))
+	}
 	switch earlier, seen := c.file.requests[r.name]; {
 	case !seen || r.name.seq == 0:
 		c.file.requests[r.name] = sum
-		c.file.Missed.add(r.missed)
+		if c.file.Missed.add(r.missed); len(r.logged.requests) > 0 {
+			c.bodies = append(c.bodies, r.logged)
+		}
 		for scope, flows := range r.flows {
 			c.addFlows(scope, *flows)
 		}

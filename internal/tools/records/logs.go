@@ -2,6 +2,7 @@ package records
 
 import (
 	"bufio"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/tools/accesslog"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -50,12 +52,7 @@ func (c *collector) readLog(r io.Reader, opts *Options) error {
 	if err != nil {
 		return err
 	}
-	parser := accesslog.Parser{Format: opts.LogFormat, Middlebox: opts.Middlebox, Check: func(r wire.Request) error {
-		if at := time.Unix(0, r.Time); !opts.NotAfter.IsZero() && at.After(opts.NotAfter) {
-			return fmt.Errorf("%s is in the future", at.UTC().Format(time.RFC3339))
-		}
-		return nil
-	}}
+	parser := accesslog.Parser{Format: opts.LogFormat, Middlebox: opts.Middlebox, Check: opts.checkEnded}
 	lines, scope, log := bufio.NewReaderSize(text, accesslog.MaxLine), opts.scope(), &c.file.Log
 	for n, ended := 1, false; !ended; n++ {
 		line, err := lines.ReadSlice('\n')
@@ -87,6 +84,61 @@ func (c *collector) readLog(r io.Reader, opts *Options) error {
 		c.file.Missed.Lost = uint64(log.Unreadable())
 	}
 	return nil
+}
+
+func (o *Options) checkEnded(r wire.Request) error {
+	if at := time.Unix(0, r.Time); !o.NotAfter.IsZero() && at.After(o.NotAfter) {
+		return fmt.Errorf("%s is in the future", at.UTC().Format(time.RFC3339))
+	}
+	return nil
+}
+
+// A loggedBody is the lines of an access log that one body of the HTTP API has.
+type loggedBody struct {
+	scope    wire.Scope
+	requests []wire.Request
+}
+
+// readLogged reads a body's list of requests, which is empty text if it has none.
+func (p *parser) readLogged(batch *namedBatch, list string, from origin) (err error) {
+	if list == "" {
+		return nil
+	}
+	var all []api.Request
+	if err := json.Unmarshal([]byte(list), &all); err != nil {
+		return fmt.Errorf("requests: %w", err)
+	}
+	for i, r := range all {
+		if err = r.Check(); err == nil {
+			batch.logged.requests = append(batch.logged.requests, wire.RequestFrom(r))
+			err = p.checkEnded(batch.logged.requests[i])
+		}
+		if err != nil {
+			return fmt.Errorf("requests[%d]: %w", i, err)
+		}
+	}
+	batch.logged.scope, err = p.scopeNamed(from.network, from.local)
+	return err
+}
+
+// addBodies adds the requests of the file's bodies. A file is a log or it is not, so if it also has flows, it returns them as another.
+func (c *collector) addBodies(opts *Options) (*File, error) {
+	into := c
+	if len(c.bodies) > 0 && (c.file.Flows > 0 || !c.capture.empty()) {
+		into = newCollector(c.set, c.file.Name+" (its requests)")
+	}
+	for _, body := range c.bodies {
+		for i := range body.requests {
+			into.addLogged(body.scope, &body.requests[i])
+		}
+	}
+	if c.bodies = nil; into == c {
+		return nil, nil //nolint:nilnil // Most files have no other.
+	}
+	if err := into.finish(opts); err != nil {
+		return nil, errors.Join(err, c.staging.Wait())
+	}
+	return into.file, nil
 }
 
 // checkLogs refuses access logs that have lines that can't be read, and no request among them all.

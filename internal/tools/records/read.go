@@ -118,6 +118,7 @@ type namedBatch struct {
 	name   batchName
 	line   int
 	flows  scopedFlows
+	logged loggedBody
 	missed Missed
 }
 

@@ -13,14 +13,14 @@ import (
 
 // These are the plain names of a request's members that are no field of a row.
 var (
-	requestMembers = []string{"flows", "events", "run", "seq", "lost", "blind"}
+	requestMembers = []string{"flows", "events", "requests", "run", "seq", "lost", "blind"}
 	// statements are about the sender, and an import makes its own.
 	statements = []string{"completebefore", "now", "last", "clock", "instance", "eventsonly", "watchingsince", "clusterid", "listed", "relist", "askvacant", "askranges", "releaseonretire"}
 )
 
 // isRequest reports whether o is the body of a request, which may be a heartbeat.
 func (o *object) isRequest() bool {
-	if strings.HasPrefix(o.other("flows"), "[") || strings.HasPrefix(o.other("events"), "[") || o.other("claims") != "" && o.has(fieldSource) && !o.has(fieldTime) {
+	if strings.HasPrefix(o.other("flows"), "[") || strings.HasPrefix(o.other("events"), "[") || strings.HasPrefix(o.other("requests"), "[") || o.other("claims") != "" && o.has(fieldSource) && !o.has(fieldTime) {
 		return true
 	}
 	foreign := func(m member) bool {
@@ -43,9 +43,10 @@ func (p *parser) addRequest(o *object, line int, columns map[string]*column) err
 	batch.missed = Missed{lost, strings.Clone(unquote(o.other("blind")))}
 	err := cmp.Or(
 		api.CheckBlind(batch.missed.Blind),
+		p.readLogged(&batch, o.other("requests"), from),
 		p.addList(o, "flows", columns, func(r *row) error { return p.addFlow(&batch.flows, r, from) }),
 		p.addList(o, "events", columns, func(r *row) error { return p.addEvent(r, from) }))
-	if len(batch.flows) > 0 {
+	if len(batch.flows)+len(batch.logged.requests) > 0 {
 		p.requests = append(p.requests, batch)
 	} else {
 		p.missed.add(batch.missed)

@@ -165,6 +165,7 @@ func Load(ctx context.Context, paths []string, stdin io.Reader, opts Options) (*
 	s := &Set{Files: make([]*File, len(paths)), stage: stage, earliest: math.MaxInt64, leased: map[wire.Scope]bool{}, nodes: map[string]bool{},
 		reporters: reporters{}, crowds: crowds{}, ways: ways{}, portless: map[uint64]bool{}, ties: map[tie]bool{}, callers: map[wire.Addr]bool{}}
 	failures, captures := make([]error, len(paths)), make([]shelved, len(paths))
+	apart := make([]*File, len(paths))
 	var group errgroup.Group
 	group.SetLimit(parallelFiles)
 	for i, path := range paths {
@@ -174,6 +175,9 @@ func Load(ctx context.Context, paths []string, stdin io.Reader, opts Options) (*
 		}
 		group.Go(func() error {
 			c, err := s.load(ctx, path, input, &opts)
+			if err == nil {
+				apart[i], err = c.addBodies(&opts)
+			}
 			switch {
 			case err != nil:
 				failures[i] = err
@@ -187,6 +191,7 @@ func Load(ctx context.Context, paths []string, stdin io.Reader, opts Options) (*
 		})
 	}
 	_ = group.Wait()
+	s.Files = append(s.Files, slices.DeleteFunc(apart, func(f *File) bool { return f == nil })...)
 	captures = slices.DeleteFunc(captures, func(c shelved) bool { return c.at.size == 0 })
 	failures = append(failures, finishCaptures(captures, &opts)...)
 	if err = ctx.Err(); err == nil {

@@ -57,7 +57,7 @@ func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.
 			side.pick(e.Caller, e.Callee), member, ofFlows(e.Flows, count(e.Flows)), ofFlows(e.Flows, averageRate(e.Flows, a.Coverage)), latest(e.Latest),
 			ofFlows(e.Flows, percent(e.Flows, a.Flows)), failures(e.Failed), failures(e.Requests), failures(e.Errors),
 			trends[[2]string{e.Caller, e.Callee}], edgeState(e), regions(e.Regions), path(e.Via),
-			cmp.Or(troubled.of(e), edgeNote(e, side.pick(cmp.Or(member, service), e.Callee))),
+			cmp.Or(troubled.of(e), loggedNote(e, a.Edges), edgeNote(e, side.pick(cmp.Or(member, service), e.Callee))),
 		}
 	}
 	sure := a.Total - a.Unconfirmed

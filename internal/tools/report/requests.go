@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/leasemap/leasemap/api"
@@ -32,6 +33,16 @@ func ofFlows(flows int64, text string) string {
 	return text
 }
 
+// loggedNote returns the note for an edge that ends unresolved at a middlebox, if the log of that shows where its caller's requests went.
+func loggedNote(e api.Edge, all []api.Edge) string {
+	if e.Unresolved && e.Flows > 0 && slices.ContainsFunc(all, func(f api.Edge) bool {
+		return f.Caller == e.Caller && f.Requests > 0 && slices.Contains(f.Via, e.Callee)
+	}) {
+		return "connections only: the rows via " + e.Callee + " have its logged requests"
+	}
+	return ""
+}
+
 // loggedCallers folds the possible callers that logs have accounted for.
 func (p *Page) loggedCallers(calls []api.PossibleCaller, unlikely int) {
 	var names []string
@@ -44,6 +55,6 @@ func (p *Page) loggedCallers(calls []api.PossibleCaller, unlikely int) {
 		names = append(names, "...")
 	}
 	if unlikely > 0 {
-		p.heading(faint, "Unlikely callers (%s): all their logged requests went to other backends: %s", count(unlikely), strings.Join(names, ", "))
+		p.heading(faint, "Unlikely callers (%s): all their logged requests went to other backends, though one that is still open has no line: %s", count(unlikely), strings.Join(names, ", "))
 	}
 }

@@ -160,7 +160,7 @@ function way(edge, service, side, answer) {
     regionsNote(edge),
     through(edge.via.filter((name) => name !== service)),
     onward && h("span.via", {}, "on to ", serviceLink(edge.callee)),
-    edge.unresolved && h("span.tag", { title: `Nothing shows where ${edge.callee} sent these flows.` }, "unresolved"),
+    edge.unresolved && h("span.tag", { title: `Flows don't show where ${edge.callee} sent these. If it has an access log, the rows via it do.` }, "unresolved"),
     edge.unrouted && h("span.tag", { title: `The port has no route, so these flows may have been for ${edge.via[0]} itself.` }, "unrouted"),
   ];
 }

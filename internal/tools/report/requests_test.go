@@ -1,0 +1,19 @@
+package report
+
+import (
+	"cmp"
+	"strings"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+func TestFlowsThatEndAtALoggingProxyPointToItsRequests(t *testing.T) {
+	stopped := api.Edge{Caller: "partner", Callee: "lb", Flows: 9, Unresolved: true}
+	for caller, want := range map[string]string{"partner": "the rows via lb have its logged requests", "web": "not known where lb sent it"} {
+		logged := api.Edge{Caller: caller, Callee: "checkout", Via: []string{"lb"}, Logged: api.Logged{Requests: 5}}
+		if got := cmp.Or(loggedNote(stopped, []api.Edge{stopped, logged}), edgeNote(stopped, "lb")); !strings.Contains(got, want) {
+			t.Errorf("beside the requests of %s, the note is %q", caller, got)
+		}
+	}
+}
