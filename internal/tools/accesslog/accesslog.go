@@ -144,6 +144,9 @@ func (p *Parser) Lose(err error) error {
 }
 
 func (p *Parser) read(line string, wrapped bool) (wire.Request, error) {
+	if _, rest, several := strings.Cut(line, "\r"); several && mentionsRequest.MatchString(rest) {
+		return wire.Request{}, errors.New("several lines are parted by a carriage return alone; end each with a line feed")
+	}
 	s, e, err := syntaxes[p.Format], entry{}, errOther
 	if line[0] == '{' && s.object != nil {
 		e, err = s.object(p, line)

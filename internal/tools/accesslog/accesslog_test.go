@@ -102,6 +102,7 @@ var lines = []struct {
 }{
 	{"nginx", nginxMarked, throughProxy},
 	{"nginx", "\ufeff" + nginxMarked + "\r", throughProxy},
+	{"nginx", nginxMarked + "\r" + nginxMarked, "unreadable"},
 	{"nginx", `Jan  8 07:42:01 edge nginx: ` + nginxMarked, throughProxy},
 	{"nginx", `leasemap="1799394121.290 2.000 ::ffff:10.4.1.23 2001:db8::5 443 499 checkout [2001:db8::7]:8080"`, "42:01.290 2s 10.4.1.23 > 2001:db8::5 [2001:db8::7]:8080 0"},
 	{"nginx", `leasemap="1799394121.290 0.040 10.4.1.23 10.4.0.5 443 502 php unix:/run/php.sock"`, "42:01.290 40ms 10.4.1.23 > 10.4.0.5 none 502"},

@@ -104,13 +104,22 @@ func (p *parser) readLogged(batch *namedBatch, list string, from origin) (err er
 	if list == "" {
 		return nil
 	}
-	var all []api.Request
-	if err := json.Unmarshal([]byte(list), &all); err != nil {
+	var all []struct {
+		api.Request
+		Status *uint16 `json:"status"` // One that is left out must not pass for no reply.
+	}
+	decoder := json.NewDecoder(strings.NewReader(list))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&all); err != nil {
 		return fmt.Errorf("requests: %w", err)
 	}
 	for i, r := range all {
+		if r.Status == nil {
+			return fmt.Errorf("requests[%d] has no status", i)
+		}
+		r.Request.Status = *r.Status
 		if err = r.Check(); err == nil {
-			batch.logged.requests = append(batch.logged.requests, wire.RequestFrom(r))
+			batch.logged.requests = append(batch.logged.requests, wire.RequestFrom(r.Request))
 			err = p.checkEnded(batch.logged.requests[i])
 		}
 		if err != nil {
