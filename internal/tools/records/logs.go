@@ -60,10 +60,13 @@ func (c *collector) readLog(r io.Reader, opts *Options) error {
 		for errors.Is(err, bufio.ErrBufferFull) {
 			_, err = lines.ReadSlice('\n')
 		}
-		if ended = errors.Is(err, io.EOF); errors.Is(err, io.ErrUnexpectedEOF) {
+		switch ended = errors.Is(err, io.EOF); {
+		case errors.Is(err, io.ErrUnexpectedEOF):
 			return errors.New("the file is cut short")
-		} else if err != nil && !ended {
+		case err != nil && !ended:
 			return err
+		case ended && len(line) > 0 && !opts.Whole:
+			return &LineError{n, errors.New("it has no line end, so it may have been cut; leave it out, or give --whole")}
 		}
 		request, counts := wire.Request{}, false
 		if long {

@@ -66,7 +66,7 @@ func TestBadLinesAndFilesStopNoOthersAndAreTold(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	opts := Options{Logs: paths, LogFormat: "nginx"}
+	opts := Options{Logs: paths, LogFormat: "nginx", Whole: true}
 	if _, err := Load(t.Context(), paths[:1], nil, opts); !accesslog.IsLack(err) {
 		t.Errorf("the default log alone gives %v", err)
 	}
