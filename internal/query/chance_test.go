@@ -184,8 +184,9 @@ func TestSinceOverBackgroundFailures(t *testing.T) {
 		h := newHub(7, slices.Repeat(flowsPerWindow, 20), everyCaller(outageIn(c.from, 1e9, 1, 0.02)))
 		rows, exact, early := 0, 0, 0
 		for _, f := range h.failures(t, hubWindows, c.since).Failing {
+			firstHarmed := c.from + slices.IndexFunc(h.callers[f.Caller][c.from:], func(w hop.Count) bool { return w.Failed > 0 })
 			switch off := f.Since.Sub(h.start(c.from).UTC()); {
-			case off > 20*time.Second, off < -2*time.Minute:
+			case f.Since.After(h.start(firstHarmed).UTC()), off < -2*time.Minute:
 				t.Errorf("%+v: since is off by %v in %+v", c, off, f)
 			case off == 0:
 				exact++

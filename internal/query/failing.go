@@ -90,6 +90,8 @@ type drawing struct {
 	told victimEnds
 	// refused counts, by such a pair, the failures at the middlebox that are in the outages of services beyond it.
 	refused map[shard.Pair]int64
+	// recorded counts all victims' failed flows by their caller and the service that it dialled.
+	recorded map[shard.Pair]int64
 	// carried returns the edges that go on by each relay.
 	carried func() map[shard.Pair][]*shard.Edge
 }
@@ -100,7 +102,7 @@ func (r *reading) drawVerdicts(edges, relays []shard.Edge, stopped []*stops) {
 		return
 	}
 	r.names = r.names.Again() // The judge may know later ones.
-	d := &drawing{reading: r, edges: edges, relays: relays, wentThrough: map[shard.Pair]bool{}, rejectedAt: map[shard.Pair]bool{}, told: victimEnds{}, refused: r.sumRefused()}
+	d := &drawing{reading: r, edges: edges, relays: relays, wentThrough: map[shard.Pair]bool{}, rejectedAt: map[shard.Pair]bool{}, told: victimEnds{}, refused: map[shard.Pair]int64{}, recorded: map[shard.Pair]int64{}}
 	d.rejectedBy = map[string][]shard.Edge{}
 	for i := range r.rejected {
 		caller := r.names.Name(r.rejected[i].Pair.Caller())
@@ -123,6 +125,7 @@ func (r *reading) drawVerdicts(edges, relays []shard.Edge, stopped []*stops) {
 			}
 		}
 	}
+	d.sumVictims()
 	incidents := incidentsOf(r.outages)
 	d.addUnrelayed(incidents)
 	for _, in := range incidents {
@@ -148,15 +151,22 @@ func (r *reading) drawVerdicts(edges, relays []shard.Edge, stopped []*stops) {
 	}
 }
 
-func (r *reading) sumRefused() map[shard.Pair]int64 {
-	refused := map[shard.Pair]int64{}
-	for i := range r.outages {
-		for n := 0; r.outages[i].Kind == outage.Refused && n < len(r.outages[i].Victims); n++ {
-			v := &r.outages[i].Victims[n]
-			refused[r.pairOf(v.Caller, strings.SplitN(v.Via, "\n", 2)[0])] += v.Bad
+// sumVictims fills in refused and recorded.
+func (d *drawing) sumVictims() {
+	for i := range d.outages {
+		o := &d.outages[i]
+		for n := range o.Victims {
+			v := &o.Victims[n]
+			if o.Kind == outage.FailedFlows || o.Kind == outage.ClosedPort {
+				d.recorded[d.pairOf(v.Caller, cmp.Or(v.RejectedAt, o.Service))] += v.Bad
+			} else if o.Kind == outage.Refused {
+				entry := d.pairOf(v.Caller, strings.SplitN(v.Via, "\n", 2)[0])
+				if d.refused[entry] += v.Bad; !d.question.AsksCallee(entry.Callee()) && d.picks(o, v) { // The others were not for these callees.
+					d.refused[entry] += math.MaxInt32
+				}
+			}
 		}
 	}
-	return refused
 }
 
 // isToldBeyond reports whether a victim of a middlebox has rows for the services that its calls were meant for, with nearly all its failures.

@@ -122,13 +122,13 @@ func (e *Engine) addArrived(r *reading, arrivals map[shard.Way][]int, done func(
 		rows := map[bool][]shard.Edge{false: more.edges(nil), true: more.relays()}
 		for way, places := range arrivals {
 			arrived := slices.DeleteFunc(slices.Clone(waysOf(rows[way.Relay], way.Pair)), func(e shard.Edge) bool { return e.Via != way.Via })
-			counted := map[collapse.Via]bool{}
+			counted := false
 			for _, i := range places {
 				rejected := &r.rejected[i]
-				if !counted[rejected.Via] {
+				if !counted && !rejected.Unresolved {
 					rejected.Add(served(sumRows(arrived)))
+					counted = true
 				}
-				counted[rejected.Via] = true
 				rejected.Confirmed = rejected.Confirmed || slices.ContainsFunc(arrived, func(e shard.Edge) bool { return e.Confirmed })
 			}
 		}
@@ -183,10 +183,8 @@ func (t *targetFinder) noteRejected(row *shard.Edge) {
 		if row.Relay && c.via != "" {
 			arrival.Pair, arrival.Via = shard.NewPair(row.Pair.Caller(), c.via.At(0)), ""
 		}
-		if rejected.Unresolved = meant.uncertain || t.hasTwinPorts(row, arrival.Pair.Callee()); !rejected.Unresolved {
-			t.arrivals[arrival] = append(t.arrivals[arrival], len(t.rejected))
-		}
-		t.rejected = append(t.rejected, rejected)
+		rejected.Unresolved = meant.uncertain || t.hasTwinPorts(row, arrival.Pair.Callee())
+		t.arrivals[arrival], t.rejected = append(t.arrivals[arrival], len(t.rejected)), append(t.rejected, rejected)
 	}
 }
 

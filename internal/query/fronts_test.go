@@ -81,8 +81,8 @@ func TestARejectedRelayIsListedOnce(t *testing.T) {
 func TestFailuresAtAServiceAndItsFrontsAreJudgedByTheirSum(t *testing.T) {
 	for each, rows := range map[int64]string{
 		1: "[]",
-		4: "[web>shop/orders 4/104 false [] web>shop/vip 4/104 false [] web>vip2 4/104 false []]", // So few may be chance.
-		5: "[web>shop/orders 5/105 true [] web>shop/vip 5/105 true [] web>vip2 5/105 true []]",
+		4: "[web>shop/vip 8/108 false []]", // So few may be chance.
+		5: "[web>vip2 15/115 true []]",
 	} {
 		n := newFronted()
 		lead(n, "vip2", 80, "shop/orders")
@@ -188,7 +188,7 @@ func TestManyNewFrontsWithRejectionsLeaveAnAnswerWhole(t *testing.T) {
 }
 
 func TestAnOutageKeepsItsRowAndItsStartWhenItsPortGainsOrLosesABackend(t *testing.T) {
-	for gains, other := range map[bool]string{true: "[60 -1m0s true]", false: "[140 -3m20s false]"} {
+	for gains, other := range map[bool]string{true: "[200 -3m20s false]", false: "[140 -3m20s true]"} /* A new path is no victim yet, and only good calls end an outage. */ {
 		n := newFronted()
 		routes := []api.Event{{Kind: api.Route, Service: "shop/vip", Port: 80, Backend: "shop/orders"}, {Kind: api.Route, Service: "shop/vip", Port: 80, Backend: "shop/search"}}
 		for at, backends := range map[int]bool{7000: !gains, 60: gains} {

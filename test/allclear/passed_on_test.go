@@ -41,39 +41,38 @@ func TestErrorsFromAMiddleboxWithNoLogAreOfUnknownOrigin(t *testing.T) {
 	byIngress := func(c chain) { c.connect(false, "web", "ingress", "lb", "pay"); c.fail("web", "ingress", "lb") }
 	bySidecar := func(c chain) { c.connect(false, "web", "lb", "pay"); c.fail("web", "lb", "lb") }
 	for _, incident := range []struct {
-		name string
-		call func(chain)
-		// A question mark is for a root that may stand for another, or for an uncertain row.
+		name             string
+		call             func(chain)
 		roots, rowsOfPay string
 		warned           bool
 	}{
-		{"a gateway logs them", byIngress, "[lb?]", "[web>pay?[lb]]", true},
-		{"a sidecar logs them", bySidecar, "[lb?]", "[web>lb?[lb]]", true},
+		{"a gateway logs them", byIngress, "[lb]", "[]", true},
+		{"a sidecar logs them", bySidecar, "[lb]", "[]", true},
 		{"their client is a middlebox", func(c chain) {
 			c.connect(false, "web", "edge", "ingress", "lb", "pay")
 			c.fail("edge", "ingress", "lb")
-		}, "[lb?]", "[edge>lb?[lb]]", true},
-		{"the proxy has two backends", func(c chain) { bySidecar(c); c.connect(false, "lb", "search") }, "[lb?]", "[]", true},
-		{"the proxy's log has its backend's errors", func(c chain) { byIngress(c); c.fail("ingress", "lb", "pay") }, "[pay]", "[ingress>pay[] web>pay[]]", false},
+		}, "[lb]", "[]", true},
+		{"the proxy has two backends", func(c chain) { bySidecar(c); c.connect(false, "lb", "search") }, "[lb]", "[]", true},
+		{"the proxy's log has its backend's errors", func(c chain) { byIngress(c); c.fail("ingress", "lb", "pay") }, "[pay]", "[ingress>pay[] web>pay[ingress lb]]", false},
 		{"the proxy's relays fail", func(c chain) {
 			c.connect(false, "web", "ingress", "lb")
 			c.connect(true, "lb", "pay")
 			c.fail("web", "ingress", "lb")
-		}, "[pay]", "[lb>pay[] web>pay[]]", false},
-		{"the proxy logs them as its own", func(c chain) { c.connect(false, "web", "lb", "pay"); c.fail("web", "lb", "") }, "[lb]", "[]", false},
+		}, "[pay]", "[lb>pay[] web>pay[ingress lb]]", false},
+		{"the proxy logs them as its own", func(c chain) { c.connect(false, "web", "lb", "pay"); c.fail("web", "lb", "") }, "[lb]", "[]", true},
 	} {
-		c, doubt := startChain(t), map[bool]string{true: "?"}
+		c := startChain(t)
 		for range 3 * 180 {
 			incident.call(c)
 			c.Run(time.Second / 3)
 		}
 		var roots, rows []string
 		for _, s := range answer(c.cluster, func(e *query.Engine, done func(*api.FailingAnswer, *api.Error)) { e.Failing(query.Filter{}, done) }).Services {
-			roots = append(roots, s.Service)
+			roots = slices.Compact(append(roots, s.Service))
 		}
 		a, whole := c.edges(query.Filter{Callee: "pay"}), c.edges(query.Filter{})
 		for _, f := range a.Failing {
-			rows = append(rows, fmt.Sprint(f.Caller, ">", f.Callee, doubt[f.Uncertain], f.Via))
+			rows = append(rows, fmt.Sprint(f.Caller, ">", f.Callee, f.Via))
 			if !f.Ongoing || !f.Confirmed || !slices.ContainsFunc(whole.Failing, func(g api.Failing) bool {
 				return g.Caller == f.Caller && g.Callee == f.Callee && g.RefusedAt() == f.RefusedAt() && g.Ongoing
 			}) {
