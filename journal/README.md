@@ -71,6 +71,7 @@ containers, with leases up to 90 s late.
 | | [What a rejected call was meant for](targets-of-rejected-calls.md) |
 | | [Judging each outage once](outages.md) |
 | | [A proxy's backends before any window has settled](backends-in-open-windows.md) |
+| | [One page for each root, held until it is seen to end](paging.md) |
 | | [The map during an outage](map-on-call.md) |
 | | [Telling a new caller from a ghost](ghosts.md) |
 | Replication | [Direct writes to reused segments](wal.md) |
