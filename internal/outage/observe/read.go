@@ -6,7 +6,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -108,6 +110,7 @@ func (r *reader) finish(err error) {
 			in.End = min(next, reading.To, r.nextMark(at), facts.nextChange(at))
 		}
 		in.Finality, in.judged = r.finality(at)
+		in.partial = in.Finality == outage.Open && at.End() > r.view.Clock
 		in.watch = facts.watch(at, len(rows) > 0, in.Finality)
 		if build(in, facts, rows) && in.judged == outage.Final {
 			silent = append(silent, in)
@@ -172,6 +175,9 @@ func (r *reader) noteStoppedProbes(inputs []*Input, done func(error)) {
 		}
 		for _, s := range sources {
 			reached := max(hop.At(s.Progress), hop.At(s.Reached))
+			if reached <= 0 { // It has stated nothing, and is still awaited.
+				reached = r.view.Clock.Add(-time.Duration(s.IdleSeconds) * time.Second)
+			}
 			latest := reached
 			if !s.Stated {
 				latest = reached.Add(r.view.Settings.WithDefaults().Slack)
@@ -179,6 +185,9 @@ func (r *reader) noteStoppedProbes(inputs []*Input, done func(error)) {
 			for _, in := range inputs {
 				in.probeStopped = in.probeStopped || s.State != api.SourceActive && reached.Window() <= in.At && in.At <= latest.Window()+outage.SilentFor
 			}
+		}
+		for _, in := range inputs { // A backup has no flow sources.
+			in.probeStopped = in.probeStopped || slices.ContainsFunc(r.view.NoticesIn(in.At.Start(), hop.Forever), func(n control.Notice) bool { return n.Code == control.Restored })
 		}
 		r.resume(func() { done(nil) })
 	})
