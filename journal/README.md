@@ -72,6 +72,7 @@ containers, with leases up to 90 s late.
 | | [Judging each outage once](outages.md) |
 | | [Answers from recorded outages](answers-from-records.md) |
 | | [A proxy's backends before any window has settled](backends-in-open-windows.md) |
+| | [One page for each root, held until it is seen to end](paging.md) |
 | | [The map during an outage](map-on-call.md) |
 | | [Telling a new caller from a ghost](ghosts.md) |
 | Replication | [Direct writes to reused segments](wal.md) |
