@@ -103,6 +103,7 @@ type Failing struct {
 	Onward [][]string `json:"onward,omitempty"`
 	// Spared is true if the trouble is over 30 s old, and as many relays got through as those callers
 	// had flows. The failures may then all be health checks or retried attempts, so the callers only may be hit.
+	// It is also true if the middlebox's log shows no more errors than usual.
 	Spared bool `json:"spared,omitempty"`
 	// Regions has one entry for an outage in a region's answer, since each pair of regions is judged apart. Otherwise it is as in an Edge.
 	Regions []RegionFlows `json:"regions,omitempty"`

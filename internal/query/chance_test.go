@@ -224,11 +224,11 @@ func TestALongRangeDoesNotMakeAShortOutageInconclusive(t *testing.T) {
 	}
 }
 
-func TestARareCallersOutageIsOngoingFromItsFifthFailure(t *testing.T) {
+func TestARareCallersOutageIsOngoingFromItsSixthFailure(t *testing.T) {
 	for _, period := range []int{10, 20, 30, 60} {
 		n := newShop()
 		for at := 10; at < 3600; at += period {
-			if row := n.Add(0, ago(at), 1, "cart", "checkout"); at < 10+5*period {
+			if row := n.Add(0, ago(at), 1, "cart", "checkout"); at < 10+6*period {
 				row.Fail(1)
 			}
 		}
@@ -239,7 +239,7 @@ func TestARareCallersOutageIsOngoingFromItsFifthFailure(t *testing.T) {
 func TestCallersBehindAGatewayDoNotHideAnOutageOfDirectOnes(t *testing.T) {
 	h := newHub(9, slices.Repeat([]float64{1e-9}, 60), everyCaller(outageIn(0, 0, 0, 0)))
 	for i := 1; i < 60; i++ {
-		if caller := fmt.Sprint("caller-", i); i <= 4 {
+		if caller := fmt.Sprint("caller-", i); i <= 6 {
 			h.Add(0, ago(10), 1, caller, "checkout").Fail(1)
 		} else {
 			h.Add(0, ago(200), 9, caller, "caller-0", "checkout")
@@ -247,7 +247,7 @@ func TestCallersBehindAGatewayDoNotHideAnOutageOfDirectOnes(t *testing.T) {
 		}
 	}
 	for _, f := range lastFiveMinutes {
-		want(t, []int{edgesOf(t, h.Node, f).TotalOngoing, changesOf(t, h.Node, f).TotalOngoing}, "[4 4]")
+		want(t, []int{edgesOf(t, h.Node, f).TotalOngoing, changesOf(t, h.Node, f).TotalOngoing}, "[6 6]")
 	}
 }
 

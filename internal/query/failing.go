@@ -253,7 +253,7 @@ func (d *drawing) addVictims(records []*outage.Ranked, id string) {
 		d.told.add(&d.plan, o.Service, &v.Victim)
 		row := d.describeVictim(o, &v)
 		row.Outage, row.Behind, row.hit = id, behind, hit
-		row.Spared = row.Ongoing && calls > 0 && v.Since < d.question.Recent && v.Calls-v.Bad >= calls
+		row.Spared = v.Served || row.Ongoing && calls > 0 && v.Since < d.question.Recent && v.Calls-v.Bad >= calls
 		d.verdicts.failing = append(d.verdicts.failing, row)
 	}
 }

@@ -194,7 +194,7 @@ func victimsOf(records []*outage.Ranked) (joined []victim) {
 		if v.Recent.Bad > sum.Recent.Bad {
 			sum.Recent = v.Recent
 		}
-		sum.Until, sum.Behind = laterEnd(sum.Until, v.Until), sum.Behind && v.Behind
+		sum.Until, sum.Behind, sum.Served = laterEnd(sum.Until, v.Until), sum.Behind && v.Behind, sum.Served && v.Served
 		sum.Ports, sum.RejectedAt = union([][]uint16{sum.Ports, v.Ports}), cmp.Or(sum.RejectedAt, v.RejectedAt)
 	}
 	return joined

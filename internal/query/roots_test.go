@@ -81,7 +81,7 @@ func TestARootIsReachedBackByEveryServiceThatItFailsToReach(t *testing.T) {
 	}
 }
 
-func TestFailingFollowsFrontsAndRelaysAndLeavesOutWhatHurtsNobody(t *testing.T) {
+func TestFailingFollowsFrontsAndRelaysAndLeavesOutGhosts(t *testing.T) {
 	n := newFronted()
 	giveRole(n, "lb", api.RoleProxy)
 	n.Add(0, ago(250), 10, "web", "shop/orders")
@@ -92,16 +92,16 @@ func TestFailingFollowsFrontsAndRelaysAndLeavesOutWhatHurtsNobody(t *testing.T) 
 			on(80, n.Add(0, ago(at+10), 10, "web", "shop/vip")).Fail(10)
 		}
 		n.Add(0, ago(at), 10, "app", "gw", "shop/search")
-		relayed(n, at, 20, "gw", "shop/search").Fail(10) // Health checks of a spare.
+		relayed(n, at, 20, "gw", "shop/search").Fail(10) // With no log, nothing shows that these are health checks of a spare.
 	}
 	n.Add(0, ago(10), 50, "db", "app").Fail(50) // It may be a ghost.
 	var got []any
 	for _, s := range failingOf(t, n, Filter{}).Services {
 		got = append(got, s.Service, s.Root, s.Victims, s.Failed, s.Since.Sub(querytest.Now), s.Needs, s.RejectedAt)
 	}
-	want(t, got, "[db true [shop/orders] 60 -1m0s [] [] shop/orders false [web] 60 -1m10s [db] [shop/vip]]")
+	want(t, got, "[shop/search true [app] 200 -3m20s [] [] db true [shop/orders] 60 -1m0s [] [] shop/orders false [web] 60 -1m10s [db] [shop/vip]]")
 	a := failingOf(t, n, Filter{Limit: 1})
-	want(t, []int{a.Total, len(a.Services)}, "[2 1]")
+	want(t, []int{a.Total, len(a.Services)}, "[3 1]")
 	want(t, a.ConnectionsOnly, "true")
 }
 

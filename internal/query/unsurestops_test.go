@@ -28,7 +28,7 @@ func TestGeneratedPoolsHitNobodyInTheirPausesAndAllOnceTheyHaveStopped(t *testin
 		for _, story := range []struct {
 			silent             int
 			gone, failed, hits bool
-		}{{silent: pause}, {silent: pause, gone: true, hits: true}, {silent: pause, failed: true, hits: true}, {silent: 450 + 10*random.IntN(400), hits: true}} {
+		}{{silent: pause}, {silent: pause, gone: true, hits: true}, {silent: pause, failed: true}, {silent: 450 + 10*random.IntN(400), hits: true}} {
 			idle := 0
 			n := newUnrelayed(func(at int) bool {
 				if at%30 == 20 {

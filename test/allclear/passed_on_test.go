@@ -46,7 +46,7 @@ func TestErrorsFromAMiddleboxWithNoLogAreOfUnknownOrigin(t *testing.T) {
 		roots, rowsOfPay string
 		warned           bool
 	}{
-		{"a gateway logs them", byIngress, "[lb]", "[]", true},
+		{"a gateway logs them", byIngress, "[pay]", "[web>pay[ingress lb]]", false},
 		{"a sidecar logs them", bySidecar, "[lb]", "[]", true},
 		{"their client is a middlebox", func(c chain) {
 			c.connect(false, "web", "edge", "ingress", "lb", "pay")
