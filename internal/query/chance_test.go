@@ -184,8 +184,9 @@ func TestSinceOverBackgroundFailures(t *testing.T) {
 		h := newHub(7, slices.Repeat(flowsPerWindow, 20), everyCaller(outageIn(c.from, 1e9, 1, 0.02)))
 		rows, exact, early := 0, 0, 0
 		for _, f := range h.failures(t, hubWindows, c.since).Failing {
+			firstHarmed := c.from + slices.IndexFunc(h.callers[f.Caller][c.from:], func(w hop.Count) bool { return w.Failed > 0 })
 			switch off := f.Since.Sub(h.start(c.from).UTC()); {
-			case off > 0 && !f.OrEarlier, off < -2*time.Minute:
+			case f.Since.After(h.start(firstHarmed).UTC()), off < -2*time.Minute:
 				t.Errorf("%+v: since is off by %v in %+v", c, off, f)
 			case off == 0:
 				exact++
@@ -223,11 +224,11 @@ func TestALongRangeDoesNotMakeAShortOutageInconclusive(t *testing.T) {
 	}
 }
 
-func TestARareCallersOutageIsOngoingFromItsFifthFailure(t *testing.T) {
+func TestARareCallersOutageIsOngoingFromItsSixthFailure(t *testing.T) {
 	for _, period := range []int{10, 20, 30, 60} {
 		n := newShop()
 		for at := 10; at < 3600; at += period {
-			if row := n.Add(0, ago(at), 1, "cart", "checkout"); at < 10+5*period {
+			if row := n.Add(0, ago(at), 1, "cart", "checkout"); at < 10+6*period {
 				row.Fail(1)
 			}
 		}
@@ -238,7 +239,7 @@ func TestARareCallersOutageIsOngoingFromItsFifthFailure(t *testing.T) {
 func TestCallersBehindAGatewayDoNotHideAnOutageOfDirectOnes(t *testing.T) {
 	h := newHub(9, slices.Repeat([]float64{1e-9}, 60), everyCaller(outageIn(0, 0, 0, 0)))
 	for i := 1; i < 60; i++ {
-		if caller := fmt.Sprint("caller-", i); i <= 4 {
+		if caller := fmt.Sprint("caller-", i); i <= 6 {
 			h.Add(0, ago(10), 1, caller, "checkout").Fail(1)
 		} else {
 			h.Add(0, ago(200), 9, caller, "caller-0", "checkout")
@@ -246,7 +247,7 @@ func TestCallersBehindAGatewayDoNotHideAnOutageOfDirectOnes(t *testing.T) {
 		}
 	}
 	for _, f := range lastFiveMinutes {
-		want(t, []int{edgesOf(t, h.Node, f).TotalOngoing, changesOf(t, h.Node, f).TotalOngoing}, "[4 4]")
+		want(t, []int{edgesOf(t, h.Node, f).TotalOngoing, changesOf(t, h.Node, f).TotalOngoing}, "[6 6]")
 	}
 }
 
@@ -259,7 +260,7 @@ func TestFailuresThatGoOnAreNeverCalledOver(t *testing.T) {
 	}
 	steady(n, "cart", 1500, 0, 3, 1)
 	a := edgesOf(t, n, Filter{Range: Range{Since: time.Hour}})
-	want(t, []any{a.TotalOngoing, a.Failing[0].Caller, a.Failing[1].Caller, a.TotalInconclusive}, "[2 cart web 1]")
+	want(t, []any{a.TotalOngoing, a.Failing[0].Caller, a.Failing[1].Caller, a.TotalInconclusive}, "[3 cart web 0]")
 }
 
 func TestSinceIsFoundToTheWindowHalfAnHourBack(t *testing.T) {

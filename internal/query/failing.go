@@ -90,6 +90,8 @@ type drawing struct {
 	told victimEnds
 	// refused counts, by such a pair, the failures at the middlebox that are in the outages of services beyond it.
 	refused map[shard.Pair]int64
+	// recorded counts all victims' failed flows by their caller and the service that it dialled.
+	recorded map[shard.Pair]int64
 	// carried returns the edges that go on by each relay.
 	carried func() map[shard.Pair][]*shard.Edge
 }
@@ -100,7 +102,7 @@ func (r *reading) drawVerdicts(edges, relays []shard.Edge, stopped []*stops) {
 		return
 	}
 	r.names = r.names.Again() // The judge may know later ones.
-	d := &drawing{reading: r, edges: edges, relays: relays, wentThrough: map[shard.Pair]bool{}, rejectedAt: map[shard.Pair]bool{}, told: victimEnds{}, refused: r.sumRefused()}
+	d := &drawing{reading: r, edges: edges, relays: relays, wentThrough: map[shard.Pair]bool{}, rejectedAt: map[shard.Pair]bool{}, told: victimEnds{}, refused: map[shard.Pair]int64{}, recorded: map[shard.Pair]int64{}}
 	d.rejectedBy = map[string][]shard.Edge{}
 	for i := range r.rejected {
 		caller := r.names.Name(r.rejected[i].Pair.Caller())
@@ -123,6 +125,7 @@ func (r *reading) drawVerdicts(edges, relays []shard.Edge, stopped []*stops) {
 			}
 		}
 	}
+	d.sumVictims()
 	incidents := incidentsOf(r.outages)
 	d.addUnrelayed(incidents)
 	for _, in := range incidents {
@@ -148,15 +151,22 @@ func (r *reading) drawVerdicts(edges, relays []shard.Edge, stopped []*stops) {
 	}
 }
 
-func (r *reading) sumRefused() map[shard.Pair]int64 {
-	refused := map[shard.Pair]int64{}
-	for i := range r.outages {
-		for n := 0; r.outages[i].Kind == outage.Refused && n < len(r.outages[i].Victims); n++ {
-			v := &r.outages[i].Victims[n]
-			refused[r.pairOf(v.Caller, strings.SplitN(v.Via, "\n", 2)[0])] += v.Bad
+// sumVictims fills in refused and recorded.
+func (d *drawing) sumVictims() {
+	for i := range d.outages {
+		o := &d.outages[i]
+		for n := range o.Victims {
+			v := &o.Victims[n]
+			if o.Kind == outage.FailedFlows || o.Kind == outage.ClosedPort {
+				d.recorded[d.pairOf(v.Caller, cmp.Or(v.RejectedAt, o.Service))] += v.Bad
+			} else if o.Kind == outage.Refused {
+				entry := d.pairOf(v.Caller, strings.SplitN(v.Via, "\n", 2)[0])
+				if d.refused[entry] += v.Bad; !d.question.AsksCallee(entry.Callee()) && d.picks(o, v) { // The others were not for these callees.
+					d.refused[entry] += math.MaxInt32
+				}
+			}
 		}
 	}
-	return refused
 }
 
 // isToldBeyond reports whether a victim of a middlebox has rows for the services that its calls were meant for, with nearly all its failures.
@@ -193,17 +203,23 @@ func (d *drawing) picks(o *outage.Ranked, v *outage.Victim) bool {
 		return true
 	}
 	pair, front := d.pairOf(v.Caller, o.Service), d.pairOf(v.Caller, v.RejectedAt)
-	return d.wentThrough[pair] || o.Role != hop.Plain && d.rejectedAt[front] || v.Behind && len(d.edgesOf(o, v)) > 0 ||
+	if v.Behind {
+		return len(d.edgesOf(o, v)) > 0
+	}
+	return d.wentThrough[pair] || o.Role != hop.Plain && d.rejectedAt[front] ||
 		slices.ContainsFunc(slices.Concat(d.through[0][pair], d.through[1][pair]), func(e shard.Edge) bool { return e.Failed > 0 })
 }
 
 // edgesOf returns the reading's edges that take a victim's path to its service or through it, or that end at a front or a middlebox on that path.
 func (d *drawing) edgesOf(o *outage.Ranked, v *outage.Victim) []shard.Edge {
 	path := append(viaOf(v), o.Service)
+	if onward := o.Onward[v.RelayPort]; len(onward) > 0 {
+		path = append(path, onward[1:]...)
+	}
 	entry := d.pairOf(v.Caller, path[0])
 	return slices.DeleteFunc(slices.Concat(waysOf(d.edges, entry), d.through[0][entry]), func(e shard.Edge) bool {
 		stops := append(d.via(e.Via), d.names.Name(e.Pair.Callee()))
-		if n := len(stops) - 1; n == len(path)-1 && d.merged == nil && slices.ContainsFunc(
+		if n := len(stops) - 1; n == len(path)-1 && path[n] == o.Service && d.merged == nil && slices.ContainsFunc(
 			d.table.Backends(e.Pair.Callee(), d.question.From.Start(), d.question.To.Start()), func(s hop.ServiceID) bool { return d.names.Name(s) == o.Service }) {
 			stops[n] = o.Service
 		}
@@ -212,11 +228,12 @@ func (d *drawing) edgesOf(o *outage.Ranked, v *outage.Victim) []shard.Edge {
 	})
 }
 
-// behindOf returns the victims of a record that are behind one of its relays.
+// behindOf returns the victims of a record that are behind one of its relays. Each has that one's RelayPort.
 func behindOf(o *outage.Ranked, relay *outage.Victim) (behind []*outage.Victim) {
 	for i := 0; relay.Relay && !relay.Behind && i < len(o.Victims); i++ {
-		if v := &o.Victims[i]; v.Behind && overlaps(v.Since, v.Until, relay.Since, relay.Until) && strings.HasSuffix("\n"+v.Via, "\n"+relay.Caller) {
-			behind = append(behind, v)
+		v := o.Victims[i]
+		if v.Behind && overlaps(v.Since, v.Until, relay.Since, relay.Until) && strings.HasSuffix("\n"+v.Via, "\n"+relay.Caller) && (relay.RelayPort == 0 || v.Since == relay.Since) {
+			v.RelayPort, behind = relay.RelayPort, append(behind, &v)
 		}
 	}
 	return behind
@@ -234,9 +251,9 @@ func (d *drawing) addVictims(records []*outage.Ranked, id string) {
 			continue
 		}
 		d.told.add(&d.plan, o.Service, &v.Victim)
-		row := d.describeVictim(&o.Record, &v)
+		row := d.describeVictim(o, &v)
 		row.Outage, row.Behind, row.hit = id, behind, hit
-		row.Spared = row.Ongoing && calls > 0 && v.Since < d.question.Recent && v.Calls-v.Bad >= calls
+		row.Spared = v.Served || row.Ongoing && calls > 0 && v.Since < d.question.Recent && v.Calls-v.Bad >= calls
 		d.verdicts.failing = append(d.verdicts.failing, row)
 	}
 }
@@ -273,7 +290,7 @@ func busiestNames(calls map[string]int64) []string {
 }
 
 // describeVictim returns a victim's row, given the record that has its end.
-func (d *drawing) describeVictim(o *outage.Record, v *victim) failure {
+func (d *drawing) describeVictim(o *outage.Ranked, v *victim) failure {
 	ending := o.Ending
 	if v.Until != o.Until && ending == outage.Ongoing {
 		ending = outage.Recovered
@@ -290,7 +307,7 @@ func (d *drawing) describeVictim(o *outage.Record, v *victim) failure {
 	if v.Relay && at == "" && len(row.Via) > 0 {
 		at = row.Via[0]
 	}
-	ways, logged, short := d.waysOfVictim(o, &v.Victim)
+	ways, logged, short := d.waysOfVictim(&o.Record, &v.Victim)
 	// Refusals at a middlebox that was followed are on the edge to the service.
 	onEdge := !v.Relay && slices.Contains(row.Via, at) && slices.ContainsFunc(ways, func(e shard.Edge) bool { return e.Failed > 0 && !e.Unresolved })
 	if at != "" && at != o.Service && !onEdge {
@@ -301,6 +318,9 @@ func (d *drawing) describeVictim(o *outage.Record, v *victim) failure {
 		if row.Callee, row.Front, row.Targets = at, true, []string{o.Service}; v.Relay {
 			row.Onward = [][]string{rest}
 		}
+	}
+	if onward := o.Onward[v.RelayPort]; len(onward) > 1 {
+		row.Onward = [][]string{onward}
 	}
 	if d.merged != nil {
 		row.Regions = []api.RegionFlows{{Caller: v.Region, Callee: o.Region, Flows: row.Flows, Failed: row.Failed}}

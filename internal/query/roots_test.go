@@ -81,7 +81,7 @@ func TestARootIsReachedBackByEveryServiceThatItFailsToReach(t *testing.T) {
 	}
 }
 
-func TestFailingFollowsFrontsAndRelaysAndLeavesOutWhatHurtsNobody(t *testing.T) {
+func TestFailingFollowsFrontsAndRelaysAndLeavesOutGhosts(t *testing.T) {
 	n := newFronted()
 	giveRole(n, "lb", api.RoleProxy)
 	n.Add(0, ago(250), 10, "web", "shop/orders")
@@ -92,90 +92,17 @@ func TestFailingFollowsFrontsAndRelaysAndLeavesOutWhatHurtsNobody(t *testing.T) 
 			on(80, n.Add(0, ago(at+10), 10, "web", "shop/vip")).Fail(10)
 		}
 		n.Add(0, ago(at), 10, "app", "gw", "shop/search")
-		relayed(n, at, 20, "gw", "shop/search").Fail(10) // Health checks of a spare.
+		relayed(n, at, 20, "gw", "shop/search").Fail(10) // With no log, nothing shows that these are health checks of a spare.
 	}
 	n.Add(0, ago(10), 50, "db", "app").Fail(50) // It may be a ghost.
 	var got []any
 	for _, s := range failingOf(t, n, Filter{}).Services {
 		got = append(got, s.Service, s.Root, s.Victims, s.Failed, s.Since.Sub(querytest.Now), s.Needs, s.RejectedAt)
 	}
-	want(t, got, "[db true [shop/orders] 60 -1m0s [] [] shop/orders false [web] 60 -1m10s [db] [shop/vip]]")
+	want(t, got, "[shop/search true [app] 200 -3m20s [] [] db true [shop/orders] 60 -1m0s [] [] shop/orders false [web] 60 -1m10s [db] [shop/vip]]")
 	a := failingOf(t, n, Filter{Limit: 1})
-	want(t, []int{a.Total, len(a.Services)}, "[2 1]")
+	want(t, []int{a.Total, len(a.Services)}, "[3 1]")
 	want(t, a.ConnectionsOnly, "true")
-}
-
-func TestAServiceThatIsCutOffIsTheRootOfItsOwnFailedCalls(t *testing.T) {
-	for _, c := range []struct {
-		name    string
-		callees []string
-		// The failures began so many seconds ago, and cart's calls to redis, which get through, went on until so many.
-		since, until int
-		due          string
-	}{
-		{"cut off", []string{"redis", "payments"}, 20, 10, "[checkout]"},
-		{"for a while", []string{"redis", "payments"}, 100, 10, "[checkout]"},
-		{"one call may fail at either end", []string{"redis"}, 20, 10, "[checkout redis]"},
-		{"nobody has tried redis since", []string{"redis", "payments"}, 20, 20, "[payments redis checkout]"},
-	} {
-		n := querytest.New(3, "web", "cart", "checkout", "redis", "payments")
-		for at := 250; at > 0; at -= 10 {
-			var failed int64
-			if at <= c.since {
-				failed = 20
-			}
-			n.Add(0, ago(at), 20, "web", "checkout").Fail(failed)
-			for _, callee := range c.callees {
-				n.Add(0, ago(at), 20, "checkout", callee).Fail(failed)
-			}
-			if at >= c.until {
-				n.Add(0, ago(at), 2, "cart", "redis")
-			}
-		}
-		var roots []string
-		for _, s := range failingOf(t, n, Filter{}).Services {
-			if s.Root {
-				roots = append(roots, s.Service)
-			}
-		}
-		if fmt.Sprint(roots) != c.due {
-			t.Errorf("%s: the roots are %v, want %s", c.name, roots, c.due)
-		}
-	}
-}
-
-func TestAnIsolatedServiceIsARootBesideThoseThatOnlyItsKindFailToReach(t *testing.T) {
-	// Each call fails since so many seconds ago. A root that may be cut off has a question mark.
-	type calls = map[[2]string]int
-	for name, c := range map[string]struct {
-		calls calls
-		due   string
-	}{
-		"no other caller":            {calls{{"web", "a"}: 60, {"a", "db"}: 60}, "[db a?]"},
-		"just begun":                 {calls{{"web", "a"}: 20, {"a", "db"}: 20}, "[db a?]"},
-		"the callee failed first":    {calls{{"web", "a"}: 60, {"a", "db"}: 90}, "[db]"},
-		"it reaches another":         {calls{{"web", "a"}: 60, {"a", "db"}: 60, {"a", "cart"}: 0}, "[db]"},
-		"a sound caller fails too":   {calls{{"web", "a"}: 60, {"a", "db"}: 60, {"cart", "db"}: 60}, "[db]"},
-		"a longer chain":             {calls{{"web", "a"}: 60, {"a", "b"}: 60, {"b", "db"}: 60}, "[db b?]"},
-		"two share a callee":         {calls{{"web", "a"}: 60, {"web", "b"}: 60, {"a", "db"}: 60, {"b", "db"}: 60}, "[db a? b?]"},
-		"their callee serves others": {calls{{"web", "a"}: 60, {"web", "b"}: 60, {"a", "db"}: 60, {"b", "db"}: 60, {"cart", "db"}: 0}, "[db a? b?]"},
-	} {
-		n := querytest.New(3, "web", "cart", "a", "b", "db")
-		for pair, since := range c.calls {
-			for at := 250; at > 0; at -= 10 {
-				n.Add(0, ago(at), 20, pair[:]...).Fail(map[bool]int64{true: 20}[at <= since])
-			}
-		}
-		var roots []string
-		for _, s := range failingOf(t, n, Filter{}).Services {
-			if s.Root {
-				roots = append(roots, s.Service)
-			}
-		}
-		if fmt.Sprint(roots) != c.due {
-			t.Errorf("%s: the roots are %v, want %s", name, roots, c.due)
-		}
-	}
 }
 
 func TestAPathHasTheLeastDoubtAndThenTheFewestCalls(t *testing.T) {

@@ -96,11 +96,13 @@ func (r *reading) troubles(edges []shard.Edge) map[shard.Pair]*trouble {
 func (r *reading) rejectedCalls(edges []shard.Edge, troubled map[shard.Pair]*trouble) (calls []call) {
 	q := &r.question
 	isShown := func(pair shard.Pair) bool { return len(waysOf(edges, pair))+len(waysOf(r.logs.rows(false), pair)) > 0 }
+	counted := map[shard.Pair]bool{} // The outages of a middlebox and of a service beyond it may have the same failures.
 	add := func(caller, service string, c call, at string) {
 		pair := r.pairOf(caller, service)
-		if pair.Caller() == shard.Any || c.flows == 0 && isShown(pair) {
+		if pair.Caller() == shard.Any || c.flows == 0 && isShown(pair) || counted[pair] {
 			return
 		}
+		counted[pair] = c.flows > 0 && c.doubt == confirmed
 		c.caller, c.callee, c.rejected, c.trouble = pair.Caller(), pair.Callee(), true, troubled[pair]
 		switch {
 		case q.AsksCallee(c.callee):

@@ -441,12 +441,12 @@ func TestClientsOfAnUpstreamWithNoBackendAreHitForItsLastOnes(t *testing.T) {
 	s.serve = func(r *api.Request) { r.Backend, r.Status = netip.AddrPort{}, 503 }
 	for _, wait := range []time.Duration{8 * time.Second, 12 * time.Minute} {
 		s.Run(wait)
-		s.wantVictims(query.Filter{Callee: "checkout"}, "ingress>checkout true [mobile web]")
+		s.wantVictims(query.Filter{Callee: "checkout"}, "mobile>ingress true []", "web>ingress true []")
 		s.wantVictims(query.Filter{Callee: "catalog"})
 		s.wantVictims(query.Filter{Callee: "ingress"}, "mobile>ingress true []", "web>ingress true []")
-		s.wantVictims(query.Filter{Caller: "web"}, "ingress>checkout true [web]", "web>ingress true []")
+		s.wantVictims(query.Filter{Caller: "web"}, "web>ingress true []")
 		s.wantVictims(query.Filter{Caller: "recs"})
-		s.wantRadius("checkout", 1, map[string]string{"web": "confirmed hit", "mobile": "confirmed hit", "cart": "confirmed ", "socket": "possible "})
+		s.wantRadius("checkout", 1, map[string]string{"web": "confirmed failing", "mobile": "confirmed failing", "cart": "confirmed ", "socket": "possible "})
 	}
 }
 
@@ -554,7 +554,7 @@ func TestAnUpstreamThatItsClientsGaveUpOnIsNotSeenToRecover(t *testing.T) {
 		r.Backend, r.Upstream = netip.AddrPortFrom(address(catalog), 80), fmt.Sprint("pool-", catalog)
 	}
 	s.Run(time.Minute)
-	if rows := s.edges(query.Filter{Callee: "checkout"}).Failing; len(rows) != 1 || !rows[0].Inconclusive || !rows[0].Unrecovered {
+	if rows := s.edges(query.Filter{Callee: "checkout"}).Failing; len(rows) != 2 || !rows[0].Ongoing || !rows[1].Ongoing { // Only good calls end it.
 		t.Errorf("the outage is listed as %+v", rows)
 	}
 }

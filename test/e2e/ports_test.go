@@ -85,7 +85,7 @@ func (p sharedPort) play(c *episode, port uint16, random *rand.Rand) {
 // checkNow wants the port's caller hit, in every view, only if the port is down as the history ends. A ghost never is.
 func (p sharedPort) checkNow(v *verdicts) {
 	caller, service, down := v.name(p.caller), v.name(p.service), p.down(historyEnd-1)
-	if pages := v.pages(service, historyEnd); pages != down {
+	if pages := v.pages(service, historyEnd) || down && v.pages(v.name("gw1"), historyEnd); pages != down {
 		v.breach(map[bool]string{false: "missed page", true: "needless page"}[pages], "for %s", service)
 	}
 	command := func(args ...string) string {
@@ -200,7 +200,7 @@ func (c abandonedPort) check(v *verdicts) {
 		if c.fault == givenUp && (i == 0 || c.both) {
 			due = []string{fmt.Sprintln(c.caller(i), service, c.name(c.culprit))}
 		}
-		if pages := v.pages(service, historyEnd); pages != (due != nil) {
+		if pages := v.pages(service, historyEnd) || due != nil && v.pagesForStop(historyEnd); pages != (due != nil) {
 			v.breach(map[bool]string{false: "missed page", true: "needless page"}[pages], "for %s", service)
 		}
 		views := map[string][]string{"radius": nil}

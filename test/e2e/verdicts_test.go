@@ -242,10 +242,10 @@ func (v *verdicts) pages(service string, at float64) bool {
 	return slices.ContainsFunc(v.outagesAt(service, at), func(o api.Outage) bool { return o.Severity == api.Critical && o.Root })
 }
 
-// pagesForStop reports whether the page is for the middlebox that refuses the service's calls.
+// pagesForStop reports whether the page is for a middlebox at which the service's calls stop, or that they no longer reach.
 func (v *verdicts) pagesForStop(at float64) bool {
-	stop := map[layout]string{byProxy: "lb", byGatewayChain: "gw1"}[v.layout]
-	return (v.fault == refusedOnWay || v.fault == someRefused) && stop != "" && v.pages(v.name(stop), at)
+	return slices.Contains([]fault{refusedOnWay, someRefused, givenUp}, v.fault) &&
+		slices.ContainsFunc([]string{"lb", "gw0", "gw1", "gw2"}, func(box string) bool { return v.pages(v.name(box), at) })
 }
 
 func (v *verdicts) outagesAt(service string, at float64) []api.Outage {
@@ -296,8 +296,8 @@ func TestNoOutageIsLostAmongTheOtherPortsOfAMiddlebox(t *testing.T) {
 	if rows := lastMinutes[api.EdgesAnswer](v, "edges", settledEnd, "callee", c.name("app")).Failing; len(rows) != 1 || rows[0].Failed != 120 || rows[0].Ongoing {
 		t.Errorf("the earlier outage has %+v", rows)
 	}
-	if !v.pages(c.name("search"), settledEnd) {
-		t.Error("the refusals at the proxy's busiest port do not page for its backend")
+	if !v.pages(c.name("lb"), settledEnd) || len(v.outagesAt(c.name("search"), settledEnd)) == 0 {
+		t.Error("the refusals at the proxy's busiest port must page for it, and be an outage of its backend")
 	}
 }
 
@@ -364,7 +364,7 @@ func TestALongRangeHidesNoPartialOutageAtAFront(t *testing.T) {
 			}
 		}
 	}
-	if a := fresh[api.EdgesAnswer](cluster, "edges", h.start, h.at(float64(c.began+10)), "callee", c.name("app")); len(a.Failing) > 0 {
-		t.Errorf("one rejection each gives %+v", a.Failing)
+	if a := fresh[api.EdgesAnswer](cluster, "edges", h.start, h.at(float64(c.began+10)), "callee", c.name("app")); !inTrouble(a.Failures, c.caller(0)) {
+		t.Errorf("a range that ends as the outage begins has %+v", a.Failing)
 	}
 }

@@ -26,13 +26,19 @@ type collapser struct {
 	oldRules bool
 	// sent holds, for each proxy that has no route, the stops of known services that its own hops go to, but for its lookups.
 	sent map[string][]stop
+	// clients has each middlebox with each client whose request to a backend it logged.
+	clients map[[2]string]bool
 	// patterns is set only once a request needs it.
 	patterns []pattern
 }
 
 func (m *Map) collapser(start time.Time, hops map[wireHop]int64) collapser {
-	c := collapser{Map: m, start: start, end: start.Add(WindowLength), sent: map[string][]stop{}, hops: hops, oldRules: start.Before(m.MatchingFrom)}
+	c := collapser{Map: m, start: start, end: start.Add(WindowLength), sent: map[string][]stop{}, clients: map[[2]string]bool{}}
+	c.hops, c.oldRules = hops, start.Before(m.MatchingFrom)
 	for h := range hops {
+		if h.kind == logged && h.via != "" {
+			c.clients[[2]string{string(h.via), h.caller.service}] = true
+		}
 		if h.caller.role == api.RoleProxy && h.callee != nobody && h.kind == counted && (!h.lookup || c.oldRules) {
 			c.sent[h.caller.service] = append(c.sent[h.caller.service], stop{h.callee, h.port})
 		}
