@@ -34,7 +34,10 @@ func (n changingNode) engine() *Engine {
 
 // disagreement says how a row differs from the edges of its answer. A row at a front has the failures of its edge.
 // Any other has all its pair's flows, unless it is listed for its part in such a row.
-func disagreement(a *api.EdgesAnswer, row api.Failing) string {
+func disagreement(a *api.EdgesAnswer, row api.Failing, changing bool) string {
+	if row.Outage != "" || row.Front && changing {
+		return ""
+	}
 	var flows, failed int64
 	for _, e := range a.Edges {
 		if e.Caller == row.Caller && e.Callee == row.Callee && (row.Front && slices.Equal(e.Via, row.Via) || !row.Front && e.Confirmed == row.Confirmed) {
@@ -77,8 +80,8 @@ func TestFailingRowsCountTheAnswersOwnEdgesWhileFlowsCome(t *testing.T) {
 			}}.engine()
 			a := ask(t, func(done func(*api.EdgesAnswer, *api.Error)) { e.Edges(EdgeFilter{Filter: f}, done) })
 			for _, row := range a.Failing {
-				if rows++; row.Outage == "" && (!row.Front || seed%2 == 1) && disagreement(a, row) != "" {
-					t.Errorf("seed %d, %q to %q: %s", seed, f.Caller, f.Callee, disagreement(a, row))
+				if rows++; disagreement(a, row, seed%2 == 0) != "" {
+					t.Errorf("seed %d, %q to %q: %s", seed, f.Caller, f.Callee, disagreement(a, row, false))
 				}
 			}
 		}

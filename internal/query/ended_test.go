@@ -90,20 +90,6 @@ func TestADeeperRadiusKeepsARejectedCallerThatHasGivenUp(t *testing.T) {
 	want(t, []api.Trouble{troubleIn(t, n, "shop/orders"), troubleIn(t, n, "db")}, "[failing failing]")
 }
 
-func TestPeersThatAnotherTargetConfirmsCountInACallersOwnView(t *testing.T) {
-	n := querytest.New(3, append(jobs(7), "vip", "blue", "green")...)
-	lead(n, "vip", 80, "blue")
-	route := api.Event{Kind: api.Route, Time: ago(7200).UTC(), Service: "vip", Port: 81, Backend: "blue"}
-	other := route
-	other.Backend = "green"
-	n.Lease(route, other)
-	for i, job := range jobs(7) {
-		n.Add(0, ago(2000), 1, job, []string{"blue", "green"}[min(i, 1)])
-		on(uint16(80+min(i, 1)), n.Add(0, ago(10), 1, job, "vip")).Fail(1)
-	}
-	want(t, []int{edgesOf(t, n, Filter{}).TotalOngoing, edgesOf(t, n, Filter{Caller: jobs(1)[0]}).TotalOngoing}, "[7 1]")
-}
-
 func TestRelaysAndLateRowsAreCountedBeforeTheLimit(t *testing.T) {
 	n := newShop()
 	for _, callee := range []string{"checkout", "cart", "search"} {

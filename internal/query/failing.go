@@ -83,15 +83,15 @@ type drawing struct {
 	through [2]map[shard.Pair][]shard.Edge
 	// wentThrough has such pairs of the quiet callers.
 	wentThrough map[shard.Pair]bool
-	// rejectedBy has the reading's rejected rows by their caller, and rejectedAt their pairs of caller and front.
+	// rejectedBy has the reading's rejected rows by their caller, and rejectedAt says of each pair of caller and front whether any is confirmed.
 	rejectedBy map[string][]shard.Edge
 	rejectedAt map[shard.Pair]bool
 	// told has the victims that have rows.
 	told victimEnds
 	// refused counts, by such a pair, the failures at the middlebox that are in the outages of services beyond it.
 	refused map[shard.Pair]int64
-	// recorded counts all victims' failed flows by their caller and the service that it dialled.
-	recorded map[shard.Pair]int64
+	// refusedHere has the pairs with such failures that were for the asked callees, if the middlebox is none of those.
+	refusedHere map[shard.Pair]bool
 	// carried returns the edges that go on by each relay.
 	carried func() map[shard.Pair][]*shard.Edge
 }
@@ -102,11 +102,12 @@ func (r *reading) drawVerdicts(edges, relays []shard.Edge, stopped []*stops) {
 		return
 	}
 	r.names = r.names.Again() // The judge may know later ones.
-	d := &drawing{reading: r, edges: edges, relays: relays, wentThrough: map[shard.Pair]bool{}, rejectedAt: map[shard.Pair]bool{}, told: victimEnds{}, refused: map[shard.Pair]int64{}, recorded: map[shard.Pair]int64{}}
+	d := &drawing{reading: r, edges: edges, relays: relays, wentThrough: map[shard.Pair]bool{}, rejectedAt: map[shard.Pair]bool{}, told: victimEnds{}, refused: map[shard.Pair]int64{}, refusedHere: map[shard.Pair]bool{}}
 	d.rejectedBy = map[string][]shard.Edge{}
 	for i := range r.rejected {
 		caller := r.names.Name(r.rejected[i].Pair.Caller())
-		d.rejectedAt[frontOf(&r.rejected[i])], d.rejectedBy[caller] = true, append(d.rejectedBy[caller], r.rejected[i])
+		at := frontOf(&r.rejected[i])
+		d.rejectedAt[at], d.rejectedBy[caller] = d.rejectedAt[at] || r.rejected[i].Confirmed, append(d.rejectedBy[caller], r.rejected[i])
 	}
 	d.carried = sync.OnceValue(func() map[shard.Pair][]*shard.Edge {
 		carried := map[shard.Pair][]*shard.Edge{}
@@ -125,7 +126,7 @@ func (r *reading) drawVerdicts(edges, relays []shard.Edge, stopped []*stops) {
 			}
 		}
 	}
-	d.sumVictims()
+	d.sumRefused()
 	incidents := incidentsOf(r.outages)
 	d.addUnrelayed(incidents)
 	for _, in := range incidents {
@@ -151,27 +152,22 @@ func (r *reading) drawVerdicts(edges, relays []shard.Edge, stopped []*stops) {
 	}
 }
 
-// sumVictims fills in refused and recorded.
-func (d *drawing) sumVictims() {
+// sumRefused fills in refused and refusedHere.
+func (d *drawing) sumRefused() {
 	for i := range d.outages {
-		o := &d.outages[i]
-		for n := range o.Victims {
+		for n, o := 0, &d.outages[i]; o.Kind == outage.Refused && n < len(o.Victims); n++ {
 			v := &o.Victims[n]
-			if o.Kind == outage.FailedFlows || o.Kind == outage.ClosedPort {
-				d.recorded[d.pairOf(v.Caller, cmp.Or(v.RejectedAt, o.Service))] += v.Bad
-			} else if o.Kind == outage.Refused {
-				entry := d.pairOf(v.Caller, strings.SplitN(v.Via, "\n", 2)[0])
-				if d.refused[entry] += v.Bad; !d.question.AsksCallee(entry.Callee()) && d.picks(o, v) { // The others were not for these callees.
-					d.refused[entry] += math.MaxInt32
-				}
-			}
+			entry := d.pairOf(v.Caller, strings.SplitN(v.Via, "\n", 2)[0])
+			d.refused[entry] += v.Bad
+			d.refusedHere[entry] = d.refusedHere[entry] || !d.question.AsksCallee(entry.Callee()) && d.picks(o, v)
 		}
 	}
 }
 
-// isToldBeyond reports whether a victim of a middlebox has rows for the services that its calls were meant for, with nearly all its failures.
+// isToldBeyond reports whether a victim of a middlebox has rows for the services that its calls were meant for.
 func (d *drawing) isToldBeyond(o *outage.Record, v *outage.Victim) bool {
-	return v.Bad > 0 && !v.Relay && !isFailing(hop.Count{Flows: v.Bad, Failed: v.Bad - d.refused[d.pairOf(v.Caller, o.Service)]})
+	pair := d.pairOf(v.Caller, o.Service)
+	return v.Bad > 0 && !v.Relay && (d.refusedHere[pair] || !isFailing(hop.Count{Flows: v.Bad, Failed: v.Bad - d.refused[pair]}))
 }
 
 func byMiddlebox(edges []shard.Edge) map[shard.Pair][]shard.Edge {
@@ -328,7 +324,7 @@ func (d *drawing) describeVictim(o *outage.Ranked, v *victim) failure {
 	f := failure{Failing: row, passed: viaOf(&v.Victim)}
 	counted := map[shard.Edge]bool{}
 	for _, e := range short { // A middlebox's row is there for each service beyond it.
-		if e.Pair.Callee() != d.pairOf(v.Caller, at).Callee() {
+		if e.Confirmed && e.Pair.Callee() != d.pairOf(v.Caller, at).Callee() {
 			f.meantFor = append(f.meantFor, e.Pair.Callee())
 		}
 		failed := shard.Edge{Via: e.Via, Counts: e.Counts}
@@ -401,7 +397,7 @@ func (d *drawing) warnOfMiddlebox(in *incident, stopped []*stops) {
 	at := slices.IndexFunc(stopped, func(s *stops) bool { return s.at == id })
 	mayBeMeant := func(o *outage.Ranked, v *outage.Victim) bool {
 		pair := d.pairOf(v.Caller, o.Service)
-		if at < 0 || o.Kind == outage.Errors { // A middlebox returns its backends' errors.
+		if at < 0 || o.Kind == outage.Errors || o.Role == hop.Proxy && v.RejectedAt != "" { // No edge of theirs need end at the middlebox.
 			return at >= 0 || d.wentThrough[pair]
 		}
 		_, unresolved := slices.BinarySearch(stopped[at].callers.ids, pair.Caller())

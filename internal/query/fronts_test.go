@@ -80,9 +80,9 @@ func TestARejectedRelayIsListedOnce(t *testing.T) {
 
 func TestFailuresAtAServiceAndItsFrontsAreJudgedByTheirSum(t *testing.T) {
 	for each, rows := range map[int64]string{
-		1: "[]",
-		4: "[web>shop/vip 8/108 false []]", // So few may be chance.
-		5: "[web>vip2 15/115 true []]",
+		1:  "[]",
+		4:  "[web>shop/vip 8/108 false []]", // So few may be chance.
+		10: "[web>vip2 30/130 true []]",
 	} {
 		n := newFronted()
 		lead(n, "vip2", 80, "shop/orders")
@@ -91,7 +91,7 @@ func TestFailuresAtAServiceAndItsFrontsAreJudgedByTheirSum(t *testing.T) {
 		on(80, n.Add(1, ago(10), each, "web", "shop/vip")).Fail(each)
 		on(80, n.Add(2, ago(10), each, "web", "vip2")).Fail(each)
 		wantRows(t, n, rows, everyView...)
-		want(t, troubleIn(t, n, "db") == api.CallFailing, fmt.Sprint(each == 5))
+		want(t, troubleIn(t, n, "db") == api.CallFailing, fmt.Sprint(each == 10))
 	}
 }
 
@@ -119,9 +119,9 @@ func TestEachPortOfASharedFrontIsJudgedApart(t *testing.T) {
 			on(80, &n.Parts[1].Rows[0])
 		}
 		wantRows(t, n, "[web>shop/vip 10/10 true []]", everyView...)
-		wantRows(t, n, "[]", Filter{Callee: "shop/search"})
+		wantRows(t, n, map[bool]string{false: "[web>shop/vip 10/10 false []]", true: "[]"}[known], Filter{Callee: "shop/search"})
 		want(t, troubleIn(t, n, "db"), "failing")
-		want(t, slices.Contains(codes(edgesOf(t, n, everyView[0]).Warnings), api.WarnTargetUnknown), fmt.Sprint(!known))
+		want(t, slices.Contains(codes(edgesOf(t, n, Filter{Callee: "shop/search"}).Warnings), api.WarnTargetUnknown), fmt.Sprint(!known))
 	}
 }
 

@@ -86,7 +86,9 @@ func TestOnlyTheTargetOfItsPortVouchesForARejectedCaller(t *testing.T) {
 	n := newGated(80, 81)
 	n.Add(0, ago(200), 10, "web", "gw", "shop/search")
 	on(80, n.Add(1, ago(10), 10, "web", "vip2")).Fail(10)
-	wantRows(t, n, "[web>vip2 10/10 false []]", Filter{Callee: "shop/orders"}, Filter{})
+	wantRows(t, n, "[web>vip2 10/10 false []]", Filter{Callee: "shop/orders"})
+	wantRows(t, n, "[web>vip2 10/10 true []]", Filter{}) // It is a victim of the gateway.
+	want(t, slices.Contains(showPaths(blastOf(t, n, Filter{Callee: "shop/orders"}).Doubtful), "web>shop/orders:unconfirmed"), "true")
 }
 
 func TestOneBackendsFailuresAreNotAnothers(t *testing.T) {
@@ -342,7 +344,7 @@ func TestRareCallersAtAServiceAndAtItsFrontAreOneOutage(t *testing.T) {
 	lead(n, "vip", 80, "pay")
 	for i, caller := range callers {
 		n.Add(0, ago(900), 1, caller, "pay")
-		on(80, n.Add(0, ago(10), 1, caller, []string{"pay", "vip"}[i%2])).Fail(1)
+		on(uint16(80*(i%2)), n.Add(0, ago(10), 1, caller, []string{"pay", "vip"}[i%2])).Fail(1)
 	}
 	want(t, []int{edgesOf(t, n, Filter{Callee: "pay"}).TotalOngoing, edgesOf(t, n, Filter{Caller: "a"}).TotalOngoing}, "[6 1]")
 }

@@ -96,8 +96,6 @@ func (d *drawing) addUnjudged() {
 			until, was := s.ended(ends)
 			if was {
 				all = all.Minus(s.Count)
-			} else if s.Unresolved && d.recorded[s.Pair] >= s.Failed { // The judge had their ports.
-				return true
 			}
 			return was && (until == 0 || until > d.question.Recent || !isFailing(s.Recent))
 		})
@@ -139,7 +137,7 @@ func (d *drawing) suspects(byRequests bool) (found []suspect, all hop.Count) {
 			sure, others := sumWays(ways)
 			all = all.Plus(sure).Plus(others)
 			for confirmed, c := range [...]hop.Count{others, sure} {
-				if c.Failed == 0 || !byRequests && d.rejectedAt[ways[0].Pair] {
+				if _, atFront := d.rejectedAt[ways[0].Pair]; c.Failed == 0 || !byRequests && atFront {
 					continue
 				}
 				s := suspect{Edge: shard.Edge{Pair: ways[0].Pair, Relay: ways[0].Relay, Confirmed: confirmed == 1}, byRequests: byRequests}
