@@ -17,7 +17,7 @@ func TestQuestionsThatStartWithNoName(t *testing.T) {
 	in := &incident{cluster: startCluster(t), end: hoursAgo(0).Add(-10 * time.Second), addresses: map[string]netip.Addr{}}
 	in.deploy(api.RoleProxy, "db-proxy", "mail-proxy")
 	in.deploy(api.RoleGateway, "gw")
-	in.deploy(api.RoleService, "web", "cart", "orders", "db", "idle", "shared", "recent", "node:a", "starting", "mail", "scraper", "retired")
+	in.deploy(api.RoleService, "web", "cart", "orders", "db", "idle", "shared", "recent", "node:a", "starting", "mail", "scraper", "retired", "collector")
 	in.calls("web", "cart", 80, 900, 0, 30, 0)
 	in.calls("web", "orders", 80, 900, 0, 30, 0)
 	in.calls("cart", "orders", 80, 900, 0, 40, 0)
@@ -30,6 +30,7 @@ func TestQuestionsThatStartWithNoName(t *testing.T) {
 	in.calls("mail-proxy", "mail", 80, 900, 0, 500, 400)
 	in.calls("scraper", "mail-proxy", 9090, 900, 0, 60, 0) // The port of its metrics is closed.
 	in.calls("scraper", "retired", 9090, 900, 0, 900, 0)
+	in.calls("db", "collector", 4318, 900, 0, 900, 0) // This old failure hides no root.
 	in.calls("web", "recent", 80, 50, 0)
 	ok[api.LeaseResponse](in.cluster, "/v1/leases", api.LeaseRequest{Source: "scheduler", CompleteBefore: in.at(100), Events: in.events})
 	ok[api.FlowResponse](in.cluster, "/v1/flows", api.FlowRequest{Source: "probe", Run: "r", Seq: 1, CompleteBefore: in.end, Flows: in.flows})

@@ -77,7 +77,7 @@ export function ask(path, params, { every = quick, aside = "", pausable = true }
   }
   const long = Boolean(params.since ?? params.from) && route.seconds > longRange;
   slot.every = long ? Math.max(every, slow) : every;
-  slot.heavy = long || heavyPaths.includes(path) || `${params.caller}${params.callee}`.includes("*");
+  slot.heavy = long || heavyPaths.includes(path) || `${params.caller}${params.callee}${params.service}`.includes("*");
   asked.set(key, slot);
   return slot.answer;
 }
