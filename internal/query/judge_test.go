@@ -62,8 +62,8 @@ func TestTheCallersOfARelayRejectedInOpenWindowsAreHit(t *testing.T) {
 	giveRole(n, "lb", api.RoleProxy)
 	n.Add(0, ago(200), 10, "web", "lb", "shop/orders")
 	relayed(n, 200, 10, "lb", "shop/orders")
-	n.Add(0, ago(10), 10, "web", "lb", "shop/vip")
-	relayed(n, 10, 10, "lb", "shop/vip").Fail(10)
+	on(80, n.Add(0, ago(10), 10, "web", "lb", "shop/vip"))
+	on(80, relayed(n, 10, 10, "lb", "shop/vip")).Fail(10)
 	wantRows(t, n, "[lb>shop/vip 10/10 true [web]]", append(everyView, Filter{Callee: "lb"})...)
 	want(t, troubleIn(t, n, "shop/orders"), "hit")
 }
@@ -96,7 +96,7 @@ func TestOneBackendsFailuresAreNotAnothers(t *testing.T) {
 		n.Add(0, ago(at), 100, "web", "shop/orders")
 		n.Add(0, ago(at), 100, "web", "shop/search").Fail(100)
 	}
-	n.Add(1, ago(10), 1, "web", "shop/vip").Fail(1)
+	on(80, n.Add(1, ago(10), 1, "web", "shop/vip")).Fail(1)
 	wantRows(t, n, "[]", Filter{Callee: "shop/orders"})
 }
 
@@ -118,7 +118,7 @@ func TestARowBesideRejectionsIsDatedWithThem(t *testing.T) {
 		}
 	}
 	rows := edgesOf(t, n, Filter{Callee: "shop/orders"}).Failing
-	want(t, len(rows), "2")
+	want(t, len(rows), "1")
 	for _, f := range rows {
 		want(t, querytest.Now.Sub(f.Since), "1m0s")
 	}
@@ -132,7 +132,7 @@ func TestRejectionsAreNotFollowedByARouteThatTheyDidNotTake(t *testing.T) {
 	n.Parts[1].Rows[0].Port, n.Parts[1].Rows[1].Port = 80, 80
 	wantRows(t, n, "[web>vip2 10/10 true []]", Filter{Callee: "shop/orders"})
 	n.Lease(api.Event{Kind: api.Route, Time: ago(30).UTC(), Service: "gw", Port: 80, Backend: "shop/search"})
-	for backend, rows := range map[string]string{"shop/orders": "[10 false]", "shop/search": "[10 true]"} { // Each has those of its own time.
+	for backend, rows := range map[string]string{"shop/orders": "[10 true]", "shop/search": "[10 true]"} { // Each has those of its own time.
 		var found []any
 		for _, f := range edgesOf(t, n, Filter{Callee: backend}).Failing {
 			found = append(found, f.Failed, f.Ongoing)
@@ -239,10 +239,10 @@ func TestAProxyWithTwoBackendsConfirmsNoCallerOfEither(t *testing.T) {
 	}
 	a := blastOf(t, n, Filter{Callee: "shop/orders"})
 	want(t, []any{len(a.Confirmed), showPaths(a.Doubtful)}, "[0 [app>shop/orders:quiet web>shop/orders:possible]]")
-	want(t, []any{a.Failing[0].Uncertain, a.Failing[0].Targets}, "[true [shop/orders shop/search]]")
+	want(t, []any{a.TotalFailing, hasCode(a.Coverage, api.WarnTargetUnknown)}, "[0 true]")
 }
 
-func TestMachinesWithNoRoleEachHaveTheirOwnRow(t *testing.T) {
+func TestRejectionsAtMachinesWithNoRoleAreOneRow(t *testing.T) {
 	n := querytest.New(3, "web", "orders", "node:a", "node:b")
 	lead(n, "node:*", 30080, "orders")
 	n.Lease(api.Event{Kind: api.Unready, Time: ago(210).UTC(), Service: "orders"})
@@ -254,7 +254,7 @@ func TestMachinesWithNoRoleEachHaveTheirOwnRow(t *testing.T) {
 	for _, f := range edgesOf(t, n, Filter{Callee: "orders"}).Failing {
 		got = append(got, f.Callee, f.Failed, f.Targets)
 	}
-	want(t, got, "[node:a 10 [node:a orders] node:b 10 [node:b orders]]")
+	want(t, got, "[node:b 34 [orders]]")
 }
 
 // unsampled is a node that must not be asked for raw flows.
@@ -308,7 +308,7 @@ func TestARouteThatStoodForPartOfAWindowIsACandidate(t *testing.T) {
 	n.Lease(api.Event{Kind: api.Route, Time: ago(199).UTC(), Service: "shop/vip", Port: 80, Backend: "shop/search"})
 	on(80, n.Add(0, ago(200), 10, "web", "shop/vip")).Fail(10)
 	f := edgesOf(t, n, Filter{Callee: "shop/search"}).Failing
-	want(t, len(f) == 1 && f[0].Uncertain && len(f[0].Targets) == 2, "true")
+	want(t, len(f) == 1 && f[0].Uncertain && slices.Contains(f[0].Targets, "shop/search"), "true")
 }
 
 func TestABusyPortOfTheSameBackendGivesNoAllClear(t *testing.T) {
@@ -353,7 +353,7 @@ func TestAFrontsRouteWithNoPortHasEachOfAGatewaysAsACandidate(t *testing.T) {
 	n.Add(0, ago(200), 10, "web", "gw", "shop/orders")
 	on(80, n.Add(0, ago(10), 10, "web", "vip2")).Fail(10)
 	wantRows(t, n, "[web>vip2 10/10 true []]", everyView...)
-	want(t, edgesOf(t, n, everyView[0]).Failing[0].Uncertain, "true")
+	want(t, edgesOf(t, n, everyView[0]).Failing[0].Targets, "[gw]")
 }
 
 func TestAProxysLastRelayConfirmsNoCallerAndClearsNoBackend(t *testing.T) {

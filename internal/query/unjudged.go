@@ -7,6 +7,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/outage"
 )
@@ -95,6 +96,8 @@ func (d *drawing) addUnjudged() {
 			until, was := s.ended(ends)
 			if was {
 				all = all.Minus(s.Count)
+			} else if s.Unresolved && d.recorded[s.Pair] >= s.Failed { // The judge had their ports.
+				return true
 			}
 			return was && (until == 0 || until > d.question.Recent || !isFailing(s.Recent))
 		})
@@ -153,11 +156,14 @@ func (d *drawing) suspects(byRequests bool) (found []suspect, all hop.Count) {
 	return found, all
 }
 
-// rejectedSuspects sums a caller's rejected rows by front and target.
+// rejectedSuspects sums a caller's rejected rows by target.
 func (d *drawing) rejectedSuspects() (found []suspect) {
 	places := map[shard.Way]int{}
 	for _, e := range d.rejected {
 		way := shard.Way{Pair: e.Pair, Via: e.Via, Relay: e.Relay}
+		if !e.Unresolved { // Its failures at all of the target's fronts count together.
+			way.Via = e.Via[:len(e.Via)-len(collapse.NewVia(0))]
+		}
 		if _, has := places[way]; !has {
 			places[way], found = len(found), append(found, suspect{Edge: shard.Edge{Pair: frontOf(&e), Relay: e.Relay}, target: e.Pair.Callee()})
 		}

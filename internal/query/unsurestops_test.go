@@ -11,12 +11,12 @@ import (
 )
 
 func TestAServiceThatWasRetiredLaterIsNotGoneInAnArchivedRange(t *testing.T) {
-	for released, warns := range map[int]string{1100: "true", 500: "false"} {
+	for released, hits := range map[int]string{1100: "true", 500: "false"} {
 		n := newUnrelayed(func(at int) bool { return at%600 == 0 })
 		releaseCheckout(n, released)
 		n.Table.Archive(ago(released-10), 0)
 		a := edgesOf(t, n, Filter{Callee: "checkout", Range: Range{To: ago(700).UTC()}})
-		want(t, hasCode(a.Coverage, api.WarnNotRelayed), warns)
+		want(t, []bool{hasCode(a.Coverage, api.WarnNotRelayed), a.TotalUnrelayed > 0}, "[true "+hits+"]")
 	}
 }
 
@@ -28,7 +28,7 @@ func TestGeneratedPoolsHitNobodyInTheirPausesAndAllOnceTheyHaveStopped(t *testin
 		for _, story := range []struct {
 			silent             int
 			gone, failed, hits bool
-		}{{silent: pause}, {silent: pause, gone: true, hits: true}, {silent: pause, failed: true, hits: true}, {silent: 450 + 10*random.IntN(400), hits: true}} {
+		}{{silent: pause}, {silent: pause, gone: true, hits: true}, {silent: pause, failed: true}, {silent: 450 + 10*random.IntN(400), hits: true}} {
 			idle := 0
 			n := newUnrelayed(func(at int) bool {
 				if at%30 == 20 {
@@ -42,7 +42,7 @@ func TestGeneratedPoolsHitNobodyInTheirPausesAndAllOnceTheyHaveStopped(t *testin
 			if story.gone {
 				releaseCheckout(n, story.silent)
 			}
-			if a := edgesOf(t, n, Filter{Callee: "checkout"}); (a.TotalUnrelayed > 0) != story.hits || hasCode(a.Coverage, api.WarnNotRelayed) != story.hits {
+			if a := edgesOf(t, n, Filter{Callee: "checkout"}); (a.TotalUnrelayed > 0) != story.hits || !hasCode(a.Coverage, api.WarnNotRelayed) {
 				t.Errorf("seed %d: %+v has %v and %v", seed, story, a.Unrelayed, a.Warnings)
 			}
 		}

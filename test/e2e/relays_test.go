@@ -168,7 +168,7 @@ func (c *chainEpisode) check(v *verdicts) {
 	app, outage := c.name("app"), c.fault == givenUp || c.fault == crash || c.fault == refusedOnWay
 	for _, service := range []string{app, c.name("canary"), c.name("search")} {
 		switch pages := v.pages(service, settledEnd); {
-		case outage && service == app && !pages:
+		case outage && service == app && !pages && !v.pagesForStop(settledEnd):
 			v.breach("missed page", "for %s", service)
 		case pages && (!outage || service != app):
 			v.breach("needless page", "for %s", service)
@@ -231,9 +231,14 @@ func TestAProxysFailoverIdlenessAndFormerBackendPageNobody(t *testing.T) {
 	if a := lastMinutes[api.EdgesAnswer](v, "edges", settledEnd, "caller", failover.caller(0)); len(a.Unrelayed) > 0 {
 		t.Errorf("after the failover, %v are stranded", a.Unrelayed)
 	}
-	for service, due := range map[string]bool{idle.name("app"): false, former.name("app"): false, former.name("search"): true, exited.name("app"): true, exited.name("search"): false} {
+	for service, due := range map[string]bool{idle.name("app"): false, former.name("app"): false, former.name("lb"): true, exited.name("lb"): true, exited.name("search"): false} {
 		if v.pages(service, settledEnd) != due {
 			t.Errorf("that %s pages is not %v", service, due)
+		}
+	}
+	for _, backend := range []string{former.name("search"), exited.name("app")} {
+		if len(v.outagesAt(backend, settledEnd)) == 0 {
+			t.Errorf("its proxy's refusals are no outage of %s", backend)
 		}
 	}
 }

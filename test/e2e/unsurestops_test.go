@@ -50,7 +50,7 @@ var unsureStops = []struct {
 	}},
 }
 
-func TestGeneratedStopsThatFlowsCannotDecideWarnOnlyWithASignAndNeverPage(t *testing.T) {
+func TestGeneratedStopsThatFlowsCannotDecidePageOnlyIfTheBackendIsGone(t *testing.T) {
 	t.Parallel()
 	h, n := &incidentHistory{start: hoursAgo(1)}, uint64(len(unsureStops))
 	for seed := *incidentSeed; seed < *incidentSeed+uint64(*incidentCount/4); seed++ {
@@ -67,14 +67,13 @@ func TestGeneratedStopsThatFlowsCannotDecideWarnOnlyWithASignAndNeverPage(t *tes
 		h.incidents = append(h.incidents, c)
 	}
 	h.judge(t, func(_ int, v *verdicts) {
-		if v.pages(v.name("app"), historyEnd) {
-			v.breach("needless page", "for app")
+		if pages := v.pages(v.name("app"), historyEnd); pages != (v.fault == crash) {
+			v.breach(map[bool]string{false: "missed page", true: "needless page"}[pages], "for app")
 		}
-		due := v.fault == crash || unsureStops[v.seed%n].signed
 		for _, question := range [][]string{{"edges", "callee", v.name("app")}, {"edges", "caller", v.caller(0)}, {"blast", "service", v.name("app")}} {
 			a := lastMinutes[api.Coverage](v, question[0], historyEnd, question[1:]...)
-			if warnsOfRelays(a) != due {
-				v.breach(map[bool]string{true: "hidden outage", false: "false alarm"}[due], "%v has %v", question, a.Warnings)
+			if (v.fault == crash || unsureStops[v.seed%n].signed) && !warnsOfRelays(a) && len(v.outagesAt(v.name("app"), historyEnd)) == 0 {
+				v.breach("hidden outage", "%v has %v", question, a.Warnings)
 			}
 		}
 	})
