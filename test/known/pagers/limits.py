@@ -56,7 +56,8 @@ def lookups_page(c):
             f.call(t, "box", "db")
     f.call(died + (60 if CONTROL else 15), "box", "dns", 53)
     c.replay(f, end)
-    return paging(c, "dns") and "the healthy DNS server pages"
+    down = {o["service"] for o in c.ask("outages")["outages"]}
+    return "dns" in down and "the healthy DNS server has an outage" or "box" not in down and "the proxy that refuses has none"
 
 
 def shared_proxy(c):
