@@ -32,8 +32,8 @@ type builder struct {
 	// sends and receives have the services that are at those ends of a flow, and relays each middlebox's callees, with whether it reached them.
 	sends, receives hop.PerService[bool]
 	relays          map[[2]hop.ServiceID]bool
-	// relaying counts each middlebox's good flows to services, but for its lookups.
-	relaying map[hop.ServiceID]int64
+	// dialled counts the flows of each proxy that has no route, by the service that they were to reach. It leaves out lookups.
+	dialled map[hop.ServiceID]map[hop.ServiceID]int64
 }
 
 // build fills in an input from the shards' rows. It reports whether some middlebox may have had calls, and has made no flow.
@@ -43,7 +43,7 @@ func build(in *Input, f *facts, windows []shard.WindowRows) (silentBox bool) {
 	}
 	b := &builder{
 		Input: in, router: newRouter(f.table, in.At), facts: f, vias: map[collapse.Via]index{"": 0},
-		relays: map[[2]hop.ServiceID]bool{}, relaying: map[hop.ServiceID]int64{},
+		relays: map[[2]hop.ServiceID]bool{}, dialled: map[hop.ServiceID]map[hop.ServiceID]int64{},
 		heldAtStart: sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.At.Start()) }),
 		holding:     sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.End.Start() - 1) }),
 	}
@@ -75,8 +75,8 @@ func build(in *Input, f *facts, windows []shard.WindowRows) (silentBox bool) {
 func (b *builder) survey(w shard.WindowRows) {
 	for _, r := range w.Rows {
 		p, caller := &w.Paths[r.Path], r.Caller.Service()
-		if p.Port == dnsPort && (p.Kind == hop.Relayed || p.Kind == hop.Flow && r.Caller.Middlebox()) {
-			b.relaying[caller] -= r.Flows - r.Failed
+		if r.Caller.Middlebox() && !b.routed[caller] && p.Callee != hop.Unattributed && b.table.HasBeenProxy(caller) {
+			b.noteDialled(caller, p, r.Flows)
 		}
 		if b.byPort = b.byPort || p.Kind == hop.Relayed; p.Kind != hop.Flow {
 			continue
@@ -85,7 +85,24 @@ func (b *builder) survey(w shard.WindowRows) {
 		if r.Caller.Middlebox() && p.Callee != hop.Unattributed {
 			pair := [2]hop.ServiceID{caller, p.Callee}
 			b.relays[pair], b.portless = b.relays[pair] || r.Failed < r.Flows, b.portless || p.Port == 0
-			b.relaying[caller] += r.Flows - r.Failed
+		}
+	}
+}
+
+func (b *builder) noteDialled(proxy hop.ServiceID, p *collapse.Path, flows int64) {
+	switch lookup := p.Port == dnsPort; {
+	case p.Kind == hop.Relayed && lookup: // The row with no port has these.
+		flows = -flows
+	case p.Kind != hop.Flow || lookup:
+		return
+	}
+	if b.dialled[proxy] == nil {
+		b.dialled[proxy] = map[hop.ServiceID]int64{}
+	}
+	c := b.course(p)
+	for _, s := range c.dialled() {
+		if b.dialled[proxy][s] += flows; b.dialled[proxy][s] == 0 {
+			delete(b.dialled[proxy], s)
 		}
 	}
 }
@@ -164,6 +181,9 @@ func (b *builder) addByPort(p *collapse.Path, c *course, caller hop.Party, n out
 // addOnward counts a caller's flows into a middlebox for the relays that carry them on, and for the service at their end.
 func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n outage.Count) {
 	last := c.boxes[len(c.boxes)-1]
+	if all := b.dialled[last]; len(c.ends) == 0 && len(all) == 1 && n.Bad < n.Calls { // It has called a service and that one's front.
+		c = &course{c.front, c.boxes, slices.Collect(maps.Keys(all)), c.ports}
+	}
 	ends := c.ends
 	if reached := func(end hop.ServiceID) bool { return b.relays[[2]hop.ServiceID{last, end}] }; len(ends) > 1 && slices.ContainsFunc(ends, reached) {
 		ends = slices.DeleteFunc(slices.Clone(ends), func(end hop.ServiceID) bool { return !reached(end) }) // Any of a front's backends will do.
@@ -203,7 +223,7 @@ func (b *builder) addLoose(p *collapse.Path, c *course, caller hop.ServiceID, n 
 	}
 	d := door{Entry: b.name(p.Entry.Service()), Port: p.Port, Via: b.viaName(collapse.NewVia(c.boxes...))}
 	switch lost := len(c.ends) == 0 || c.ends[0] == hop.Unattributed; {
-	case lost && b.relaying[last] <= 0:
+	case lost && !b.routed[last] && len(b.dialled[last]) == 0:
 		b.Stops = append(b.Stops, stop{Door: d, Box: b.name(last), BoxSends: *b.sends.At(last), Entered: b.isEntered(c, len(c.boxes)-1), Caller: b.name(caller), Count: n})
 	case !lost && len(c.ends) == 1 && n.Bad < n.Calls && b.relays[[2]hop.ServiceID{last, c.ends[0]}]:
 		if w := (way{Door: d, Backend: b.name(c.ends[0])}); len(b.Ways) == 0 || b.Ways[len(b.Ways)-1] != w {

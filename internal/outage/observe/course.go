@@ -37,11 +37,13 @@ type router struct {
 	middleboxes *lease.Routes
 	// relayPorts has, for each middlebox and backend, the ports that routes name.
 	relayPorts map[[2]hop.ServiceID][]uint16
+	routed     map[hop.ServiceID]bool
 }
 
 func newRouter(table *lease.Table, at hop.Window) *router {
-	r := &router{table, at, table.MiddleboxRoutes(at), map[[2]hop.ServiceID][]uint16{}}
+	r := &router{table, at, table.MiddleboxRoutes(at), map[[2]hop.ServiceID][]uint16{}, map[hop.ServiceID]bool{}}
 	for route := range r.middleboxes.All() {
+		r.routed[route.Service] = true
 		if key := [2]hop.ServiceID{route.Service, route.Backend}; route.BackendPort != 0 && !slices.Contains(r.relayPorts[key], route.BackendPort) {
 			r.relayPorts[key] = append(r.relayPorts[key], route.BackendPort)
 		}

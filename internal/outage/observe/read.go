@@ -175,11 +175,10 @@ func (r *reader) noteStoppedProbes(inputs []*Input, done func(error)) {
 		}
 		for _, s := range sources {
 			reached := max(hop.At(s.Progress), hop.At(s.Reached))
-			if reached <= 0 { // It has stated nothing, and is still awaited.
-				reached = r.view.Clock.Add(-time.Duration(s.IdleSeconds) * time.Second)
-			}
 			latest := reached
-			if !s.Stated {
+			if reached <= 0 { // It may have stopped at any time until it was last heard of.
+				latest = r.view.Clock.Add(-time.Duration(s.IdleSeconds) * time.Second)
+			} else if !s.Stated {
 				latest = reached.Add(r.view.Settings.WithDefaults().Slack)
 			}
 			for _, in := range inputs {
