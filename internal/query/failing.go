@@ -141,6 +141,7 @@ func (r *reading) drawVerdicts(edges, relays []shard.Edge, stopped []*stops) {
 		}
 		d.warnOfMiddlebox(in, stopped)
 	}
+	r.verdicts.failing = joinRows(r.verdicts.failing)
 	d.addUnjudged()
 	if r.verdicts.warnings = distinct(r.verdicts.warnings); len(r.verdicts.warnings) > 2*namedSources {
 		r.verdicts.warnings = r.verdicts.warnings[:2*namedSources]
@@ -149,6 +150,57 @@ func (r *reading) drawVerdicts(edges, relays []shard.Edge, stopped []*stops) {
 	if slices.ContainsFunc(r.verdicts.failing, func(f failure) bool { return f.Uncertain }) {
 		r.verdicts.warnings.add(api.WarnTargetUnknown, "Some calls failed at a front whose port or route is in doubt, so they may have been meant for another service. "+
 			"Those rows are marked uncertain. A front's port is known only if its lease has the role front.")
+	}
+}
+
+// joinRows makes one row of the victims that a reader can't tell apart: a middlebox's relays to several ports in one outage,
+// and the same calls at a front in the outages of several backends.
+func joinRows(rows []failure) (joined []failure) {
+	type way struct {
+		caller, callee, via, regions string
+		relay, ongoing               bool
+	}
+	places := map[way][]int{}
+	for _, f := range rows {
+		key := way{f.Caller, f.Callee, strings.Join(f.Via, "\n"), "", f.Relay, f.Ongoing}
+		for _, in := range f.Regions {
+			key.regions += in.Caller + "\n" + in.Callee
+		}
+		i := slices.IndexFunc(places[key], func(at int) bool { return joined[at].isPortBeside(&f) || joined[at].hasSameCalls(&f) })
+		if i < 0 {
+			places[key], joined = append(places[key], len(joined)), append(joined, f)
+			continue
+		}
+		sum := &joined[places[key][i]]
+		if sum.isPortBeside(&f) {
+			sum.addPort(&f)
+		}
+		sum.Targets, sum.Onward = union([][]string{sum.Targets, f.Targets}), append(sum.Onward, f.Onward...)
+		sum.hit, sum.Spared = append(sum.hit, f.hit...), sum.Spared && f.Spared
+		sum.Behind = append(sum.Behind, slices.DeleteFunc(f.Behind, func(name string) bool { return slices.Contains(sum.Behind, name) })...)
+	}
+	return joined
+}
+
+func (f *failure) isPortBeside(g *failure) bool {
+	return f.Relay && f.Outage == g.Outage && (f.Ended.IsZero() || g.Since.Before(f.Ended)) && (g.Ended.IsZero() || f.Since.Before(g.Ended))
+}
+
+func (f *failure) hasSameCalls(g *failure) bool {
+	return f.Front && g.Front && f.Failed == g.Failed && f.Logged == g.Logged && f.Since.Equal(g.Since) && f.Ended.Equal(g.Ended) && f.Expected == g.Expected
+}
+
+// addPort leaves the recent counts, which are those of all ports.
+func (f *failure) addPort(g *failure) {
+	f.Flows, f.Failed, f.Requests, f.Errors = f.Flows+g.Flows, f.Failed+g.Failed, f.Requests+g.Requests, f.Errors+g.Errors
+	for i := range f.Regions {
+		f.Regions[i].Flows, f.Regions[i].Failed = f.Flows, f.Failed
+	}
+	if g.Since.Before(f.Since) {
+		f.Since, f.OrEarlier = g.Since, g.OrEarlier
+	}
+	if g.LastFailed.After(f.LastFailed) {
+		f.LastFailed, f.Ended, f.Unrecovered, f.Inconclusive = g.LastFailed, g.Ended, g.Unrecovered, g.Inconclusive
 	}
 }
 

@@ -105,7 +105,7 @@ func TestCommandsSayWhoIsFailingNow(t *testing.T) {
 
 	// A backend is down behind its proxy.
 	for _, command := range [][]string{{"callers", "orders"}, {"callees", "cart"}, {"changes", "orders"}, {"changes"}, {"blast", "orders"}, {"explain", "cart", "orders"}} {
-		in.want(in.page(300, command...), `^! orders-proxy orders 66.7% 20 300 @20 relays for cart$`, `^! cart orders hit orders-proxy$`, `-No changes`)
+		in.want(in.page(300, command...), `^! orders-proxy orders 66.7% 20 20 @20 relays for cart$`, `^! cart orders hit orders-proxy$`, `-No changes`)
 	}
 	in.want(in.page(300, "callers", "orders"), `^! cart 300 .* hit behind orders-proxy$`)
 	in.want(in.page(300, "blast", "orders"), `^! cart .* cart > orders hit behind orders-proxy$`, `^ web .* web > cart > orders$`)
@@ -119,9 +119,10 @@ func TestCommandsSayWhoIsFailingNow(t *testing.T) {
 
 	// An hour has an outage of 10 s at its end, earlier ones, and some stray failures.
 	for _, command := range [][]string{{"callers", "search"}, {"changes", "search"}, {"changes"}, {"blast", "search"}} {
-		in.want(in.page(3600, command...), `^! web search 33.3% 310 3,600 @10$`, `^Failed earlier \(1\)`, `^ batch search 230 3,600 @1330 @1200$`, `-cart search \d`)
+		in.want(in.page(3600, command...), `^! web search 33.3% 10 10 @10$`, `^Failed earlier \(3\)`, `^ web search 300 300 @2400 @2100$`,
+			`^ batch search 100 100 @1500 @1400$`, `^ batch search 130 130 @1330 @1200$`, `-cart search \d`)
 	}
-	in.want(in.page(300, "callers", "search"), `^Failing now \(1\)`, `^! web search 33.3% 10 300 @10$`, `-Failed earlier`)
+	in.want(in.page(300, "callers", "search"), `^Failing now \(1\)`, `^! web search 33.3% 10 10 @10$`, `-Failed earlier`)
 
 	// Only settled windows can show that a caller has stopped.
 	in.want(in.page(300, "callers", "mail"), `^ moved 260 \S+ 0(\.00)?\? `, `^ batch 100 \S+ stopped `)

@@ -33,7 +33,7 @@ func TestErrorsThatAnotherRegionLoggedAtAMiddleboxWarnItsBackends(t *testing.T) 
 	for middlebox, backend := range backends {
 		for _, r := range all {
 			a := r.finalEdges(during(s.start, s.at(120)) + "&callee=" + backend)
-			if !strings.Contains(warningOf(a.Coverage, api.WarnTargetUnknown), middlebox+" has answered requests with errors") {
+			if !strings.Contains(warningOf(a.Coverage, api.WarnTargetUnknown), "Calls have failed at "+middlebox) {
 				t.Errorf("%s's answer about %s warns of %v", r.name, backend, a.Warnings)
 			}
 			var got []string

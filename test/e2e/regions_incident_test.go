@@ -62,7 +62,8 @@ func (s *regionScene) send(complete int, all ...*region) {
 
 func failingRows(a api.Failures) (rows []string) {
 	for _, f := range a.Failing {
-		rows = append(rows, fmt.Sprintf("%s@%s>%s@%s ongoing=%v behind=%v targets=%v", f.Caller, f.Regions[0].Caller, f.Callee, f.Regions[0].Callee, f.Ongoing, f.Behind, f.Targets))
+		in := append(f.Regions, api.RegionFlows{})[0]
+		rows = append(rows, fmt.Sprintf("%s@%s>%s@%s ongoing=%v behind=%v targets=%v", f.Caller, in.Caller, f.Callee, in.Callee, f.Ongoing, f.Behind, f.Targets))
 	}
 	return rows
 }
