@@ -28,7 +28,9 @@ With equal clocks that adds nothing, since `Leasemap-Fresh-Ms` runs out sooner. 
 
 **Cost.** A reader whose clock is over about 4 s fast sees live answers as stale. The warning names both causes.
 
-**Left.** The nodes' own label, as `curl` or a scrape gets it, goes by their clocks, and so does `whois`, which has no `as_of`. A cluster that is a minute behind refuses right batches with `future_time`.
+Clocks that are set back into fixed time do leave a trace, since nothing is fixed ahead of the clock. Every node's answers are stale until the clock has passed that time again.
+
+**Left.** Otherwise the nodes' own label, as `curl` or a scrape gets it, goes by their clocks, and so does `whois`, which has no `as_of`. A cluster that is a minute behind refuses right batches with `future_time`.
 
 ## Roles that release 0.5.0 kept
 

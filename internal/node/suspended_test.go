@@ -17,7 +17,8 @@ func (j *jobs) wantStale(when string, want bool) {
 		var a *api.HopsAnswer
 		query.New(query.Config{Node: m.node, Host: m.node.Host(), Now: j.Now}).Hops(query.Filter{}, func(got *api.HopsAnswer, _ *api.Error) { a = got })
 		j.RunUntil(time.Minute, func() bool { return a != nil })
-		if health := fmt.Sprint(m.node.Host().Health()); a.Stale != want || strings.Contains(health, "clock") != want {
+		health := fmt.Sprint(m.node.Host().Health())
+		if blamed := strings.Contains(health, "clock") || strings.Contains(fmt.Sprint(a.Warnings), "set back"); a.Stale != want || blamed != want {
 			j.t.Fatalf("%s, the answer of %s is %v old, stale: %v, and the problems are %s", when, m.Addr, j.Now().Sub(a.AsOf), a.Stale, health)
 		}
 	}
@@ -65,4 +66,17 @@ func TestOneWrongClockAtATimeMakesNoAnswerStale(t *testing.T) {
 			j.Run(3 * time.Second)
 		}
 	}
+}
+
+func TestNoAnswerIsFreshWhileAllClocksAreSetBackIntoFixedTime(t *testing.T) {
+	j := newJobs(t, 0)
+	j.Run(20 * time.Second)
+	j.sendLeases(api.LeaseRequest{Source: "scheduler", CompleteBefore: j.Now()})
+	for _, m := range j.members {
+		m.SetClockSkew(-90 * time.Second)
+	}
+	j.Run(15 * time.Second)
+	j.wantStale("once they are set back", true)
+	j.Run(90 * time.Second)
+	j.wantStale("once they have passed the fixed time", false)
 }

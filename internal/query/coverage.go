@@ -84,6 +84,8 @@ func (e *Engine) whyStale(view *control.View, asOf hop.Time) string {
 		return "This node can't reach enough others to know the time, so it can't tell how old its data is."
 	case view.Clock < fresh:
 		return fmt.Sprintf("This node has had no news of leases or watermarks for %s; it may be cut off.", age(hop.At(now), view.Clock))
+	case view.FixedBefore > hop.At(now.Add(staleAfter)): // Nothing is fixed ahead of the clock.
+		return fmt.Sprintf("The nodes' clocks have been set back by %s or more, so this node can't tell how old its data is.", age(view.FixedBefore, hop.At(now)))
 	case asOf == 0:
 		return "Not every flow log has reached the shards that were read."
 	case asOf < fresh:
