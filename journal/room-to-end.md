@@ -22,7 +22,7 @@ Those three fixes had not been committed, so they were written again. Each has a
 
 ## Ending a source
 
-One record that the resolver reads, like a range tombstone, was the plan, and was not built. Some 30 readers go through the events directly.
+One record that the resolver reads, like a range tombstone, was the plan, and was at first not built. Some 30 readers go through the events directly.
 What a listing or a restore ends depends on the listing and on other sources' copies, so one record covers only a retirement's claims.
 And each flow log needs a change for every address anyway. So the entry still makes a record for each lease, the same ones as before.
 
@@ -53,6 +53,25 @@ and on a quieter machine, it was 3.4 s, with a peak of 662 MiB. On 600 MiB, a li
 
 So some input waits that 0.5.1 held for as long as nothing ended it. A claim is counted three times, since a listing that leaves it out adds two records.
 
+## A retirement's claims end with one record
+
+Retiring a source now stores a tombstone: its source, position, progress and fixed time. Nearly all readers get an address's records from one function, which adds the revision that the tombstone stands for.
+The rest are the newest revision of a claim, the list of changes and the cut. The cut stores that revision in the archive with the one that it follows, so files are as before.
+
+| Retiring 1,000,000 claims, once each, at a load average of 60 on 32 cores | A revision for each | Tombstone |
+|---|---|---|
+| Longest wait of another source | 7.4 s | 1.6 s |
+| The command | Outcome unknown | Succeeds |
+| A follower's CPU, with its flow logs' changes | 7.7 s | 3.1 s |
+| A node's peak, before and after | 686 and 834 MiB | 653 and 653 MiB |
+
+The entry still reads each claim, and stores nothing. Its outcome decides a notice and `retired_at`, and roles and conflicts are derived from the claims. A guess at the outcome would give needless notices.
+Looking for conflicts once for each claim was quadratic on a busy address, which `TestTheWorkOfARequestGrowsNoFasterThanItsRecords` caught. It is now once for each address.
+`TestATombstoneGivesWhatARevisionOfEachClaimWould` compares the two forms, and the older generated tests compare it with `recompute`.
+
+These still store a record for each lease: a listing, a retirement's plain and `until_released` leases, and a second retirement before the first one's claims are archived.
+A listing's tombstone would have to keep all that was listed, and stand for a second claim, for the unknown end, that later requests revise. An event's end depends on other sources' copies.
+
 ## After a restore, and names
 
 A listing that left out 740,000 `until_released` leases killed all three nodes (berths-7). Each got a release, which was weighed, and a claim for its unknown end, which was not.
@@ -65,7 +84,7 @@ One limit on all names was tried first. It let a flood shut out every other sour
 
 ## Left
 
-- The entry takes time in proportion to the table, in which no lease is taken.
+- A listing's entry, and the cut that follows any such end, take time in proportion to the table, in which no lease is taken.
 - A table that an earlier release filled far beyond the limit may still need more memory to be ended.
 - No room is kept for ending a route's claim that already has an end. The lists that a listing or a restore keeps are not weighed.
 - A node with less memory than the one that takes a request is not protected.

@@ -150,7 +150,7 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 		c.adoptGaps()
 	}
 	c.Rules = max(c.Rules, e.Rules)
-	c.table.Replaying, c.table.FirstClaims = c.replaying(), c.firstClaims()
+	c.table.Replaying, c.table.FirstClaims, c.table.BeforeScopes = c.replaying(), c.firstClaims(), c.beforeScopes()
 	var answer *result
 	switch {
 	case e.Barrier:

@@ -137,7 +137,7 @@ func (c *cut) candidates() []ref {
 // mayHaveEnded reports whether an address's only record may be needless from the horizon on.
 func (c *cut) mayHaveEnded(i ref) bool {
 	e := c.store.event(i)
-	return e.is(isRelease|superseded|ended) || e.is(isClaim|hasEnd) && new(c.store.record(i)).end() <= c.horizon
+	return e.is(isRelease|superseded|ended) || c.store.tombstoneOver(e, newest) != nil || e.is(isClaim|hasEnd) && new(c.store.record(i)).end() <= c.horizon
 }
 
 // judge decides the fates of one address's records, given the newest. Of those that count
@@ -159,6 +159,17 @@ func (c *cut) judge(newest ref) {
 	}
 	if len(c.old) == 0 {
 		return
+	}
+	stored := len(c.old)
+	c.old = c.store.appendEnds(c.old, 0, math.MaxUint64)
+	for _, r := range c.old[stored:] {
+		if r.from >= c.horizon || r.end() > c.horizon {
+			return // A tombstone's revision leaves with the one that it follows.
+		}
+		if c.store.tombstoneOver(c.store.event(r.ref), c.oldest) == nil {
+			c.left.Unseen = true
+			return
+		}
 	}
 	slices.SortFunc(c.old, record.compare)
 	slices.SortFunc(c.young, record.compare)

@@ -35,7 +35,13 @@ func oldestEnded(held *store, from, to hop.Time) hop.Time {
 			s = stretch{e.from, e.from}
 		}
 		s = stretch{min(s.first, e.from), max(s.last, e.from)}
-		if r := held.record(ref(i + 1)); r.end() < to {
+		r := held.record(ref(i + 1))
+		if b := held.tombstoneOver(e, newest); b != nil {
+			if ended, _, _ := b.end(r, new(Outcome)); ended.from < to {
+				s.last = max(s.last, ended.from)
+			}
+		}
+		if r.end() < to {
 			s.last = max(s.last, r.end())
 		}
 		if seen[e.addr] = s; s.last > max(from, s.first) {

@@ -69,11 +69,13 @@ func (t *routeTable) lastSeen(c Cursor) (fingerprint uint64) {
 func (t *Table) ChangedSince(c Cursor, from hop.Time) (map[address.Address]hop.Time, error) {
 	changed := map[address.Address]hop.Time{}
 	// An event that has left memory by now is in the archive that is read next.
-	for _, e := range t.eventsBetween(c.Position, newest) {
-		if at, has := changed[e.addr]; c.Position == 0 {
-			changed[e.addr] = hop.Forever
-		} else if !has || e.from < at {
-			changed[e.addr] = e.from
+	for events := range t.changesBetween(c.Position, newest, lockedEvents) {
+		for _, e := range events {
+			if at, has := changed[e.addr]; c.Position == 0 {
+				changed[e.addr] = hop.Forever
+			} else if !has || e.from < at {
+				changed[e.addr] = e.from
+			}
 		}
 	}
 	t.mu.RLock()

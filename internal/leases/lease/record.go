@@ -41,7 +41,7 @@ const (
 	sighted
 	// isClaim marks a revision of a claim, whose details begin with its terms.
 	isClaim
-	// imposed marks a release that a listing or a retirement has made, and no source has sent. It changes no owner.
+	// imposed marks a release that a listing or a retirement has made, and no source has sent, or a tombstone's revision. It changes no owner.
 	imposed
 
 	// copyFlags tell the copies of an acquire apart, with their sources and details.
@@ -96,8 +96,8 @@ func (r record) compare(o record) int {
 	if c := compareEvents(&r, &o); c != 0 {
 		return c
 	}
-	if r.is(isClaim) && r.ref != o.ref {
-		return cmp.Compare(r.ref, o.ref)
+	if c := cmp.Or(cmp.Compare(r.ref, o.ref), cmp.Compare(r.flags&imposed, o.flags&imposed)); c != 0 && r.is(isClaim) {
+		return c
 	}
 	return cmp.Or(cmp.Compare(r.from, o.from), cmp.Compare(r.source, o.source), cmp.Compare(r.flags, o.flags), bytes.Compare(r.details, o.details))
 }

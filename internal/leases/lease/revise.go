@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 
@@ -54,6 +55,11 @@ func (s *store) newestRevision(r *record) (newest record, v revision) {
 	i := *s.claimSlot(r, r.hash())
 	if i == 0 {
 		return newest, revision{}
+	}
+	if b := s.tombstoneOver(s.event(i), math.MaxUint64); b != nil {
+		newest, v, _ = b.end(s.record(i), new(Outcome))
+		newest.flags &^= imposed
+		return newest, v
 	}
 	newest = s.record(i)
 	return newest, revision{terms: newest.terms(), from: newest.from}
@@ -133,14 +139,19 @@ func (t *Table) reviseEach(records iter.Seq[record], a arrival, out *Outcome) {
 func (s *store) newestRevisions(match func(sourceID) bool, listed Listing) iter.Seq[record] {
 	return func(yield func(record) bool) {
 		for i := range s.events {
-			if e := &s.events[i]; e.is(isClaim) && match(e.source) {
-				r := s.record(ref(i + 1))
-				if listed[r.fingerprint()] {
-					continue
-				}
-				if last, _ := s.newestRevision(&r); last.ref == r.ref && !yield(r) {
-					return
-				}
+			e := &s.events[i]
+			if !e.is(isClaim) || !match(e.source) {
+				continue
+			}
+			r := s.record(ref(i + 1))
+			if len(listed) > 0 && listed[r.fingerprint()] || *probe(s.copies, e.hash, func(j ref) bool { return j == r.ref }) == 0 {
+				continue
+			}
+			if s.tombstoneOver(e, newest) != nil {
+				r, _ = s.newestRevision(&r)
+			}
+			if !yield(r) {
+				return
 			}
 		}
 	}
@@ -162,19 +173,25 @@ func (t *Table) rewrite(a arrival, sources func(sourceID) bool, listed Listing, 
 			}
 		}
 	}
-	out, ports := Outcome{Oldest: hop.Forever}, map[port]hop.Time{}
+	out := Outcome{Oldest: hop.Forever}
 	t.reviseEach(records, a, &out)
+	t.rewriteRoutes(a, sources, listed, edit, &out)
+	return out
+}
+
+// rewriteRoutes is the part of rewrite for the claims of routes.
+func (t *Table) rewriteRoutes(a arrival, sources func(sourceID) bool, listed Listing, edit func(terms) []terms, out *Outcome) {
+	ports := map[port]hop.Time{}
 	for _, r := range t.routes.newestClaims() {
 		if sources(r.Source) && !listed[r.fingerprint()] {
 			for _, r.Terms = range edit(r.Terms) {
 				t.mu.Lock()
-				t.routes.revise(r, a, ports, &out)
+				t.routes.revise(r, a, ports, out)
 				t.mu.Unlock()
 			}
 		}
 	}
 	t.resolveRoutes(ports)
-	return out
 }
 
 // until returns the terms of a claim that is over at a time.

@@ -135,8 +135,14 @@ func (t *Table) Conflicts(from, to hop.Time) []Conflict {
 // any event nothing changes before fixedBefore. An acquire holds on while another source
 // has promised its release. The source's claims, promised routes and its word on readiness end too.
 func (t *Table) Retire(at Position, source string, progress, fixedBefore hop.Time) Outcome {
-	out := t.rewrite(arrival{at: at, fixedBefore: fixedBefore}, t.oneOf([]string{source}), nil, func(c terms) []terms { return []terms{c.until(progress)} })
-	id := t.sources.lookup(source)
+	id, a, out := t.sources.lookup(source), arrival{at: at, fixedBefore: fixedBefore}, Outcome{Oldest: hop.Forever}
+	own, end := t.oneOf([]string{source}), func(c terms) []terms { return []terms{c.until(progress)} }
+	if t.BeforeScopes || t.FirstClaims || slices.ContainsFunc(t.store.tombstones, func(b tombstone) bool { return b.Source == id }) {
+		out = t.rewrite(a, own, nil, end)
+	} else {
+		t.bury(tombstone{Source: id, At: at, Progress: progress, Fixed: fixedBefore}, &out)
+		t.rewriteRoutes(a, own, nil, end, &out)
+	}
 	withdrawals := func(yield func(record) bool) {
 		for records := range t.recordsWhere(func(e *event) bool { return e.source == id && e.is(promised) }) {
 			for _, c := range appendTenures(make([]tenure, 0, usualEvents), records) {

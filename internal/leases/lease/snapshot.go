@@ -47,6 +47,7 @@ type snapshotHeader struct {
 	Readiness                   []statement
 	Routes                      []routeRecord
 	RouteClaims                 []routeClaim      `cbor:",omitempty"`
+	Tombstones                  []tombstone       `cbor:",omitempty"`
 	Scopes                      map[string][]byte `cbor:",omitempty"`
 	Lags                        []Lag             `cbor:",omitempty"`
 	DoubtedBefore               hop.Time          `cbor:",omitempty"`
@@ -70,7 +71,7 @@ func (t *Table) Snapshot() (write func(io.Writer) error, files []string) {
 		Networks: t.networks.list[1:], ArchivedNetworks: maps.Clone(t.networks.archived),
 		Widths: t.widths, Copied: t.copied, Routes: t.routes.records, RouteClaims: t.routes.claims, Readiness: t.readiness.all,
 		Horizon: t.horizon, Expired: t.expired, Forgotten: t.forgotten, FirstHorizon: t.firstHorizon, Cuts: t.cuts, Events: uint32(len(s.events)),
-		Lags: t.doubts.Sources(), DoubtedBefore: t.doubtedBefore, ArchivedRoles: t.archivedRoles, UnsureFrom: t.unsureFrom, RebuiltRoles: t.rebuilt.clone(),
+		Tombstones: s.tombstones, Lags: t.doubts.Sources(), DoubtedBefore: t.doubtedBefore, ArchivedRoles: t.archivedRoles, UnsureFrom: t.unsureFrom, RebuiltRoles: t.rebuilt.clone(),
 	}
 	scopes := maps.Clone(t.scopes)
 	pages := make([]*NamePage, header.Services/PageNames+1)
@@ -119,6 +120,7 @@ func (t *Table) Restore(r io.Reader) error {
 	}
 	if err == nil {
 		next.store, err = readStore(in, int(header.Events), &next.dictionary)
+		next.store.tombstones = header.Tombstones
 	}
 	if err != nil {
 		return fmt.Errorf("lease snapshot: %w", err)

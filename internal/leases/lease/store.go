@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -57,6 +58,8 @@ type store struct {
 	depths []uint8
 	// endingEvents and endingClaims are the weight that ending all acquires, and all claims, would add.
 	endingEvents, endingClaims int
+	// tombstones are in position order, with at most one for a source. The slice is replaced, never changed.
+	tombstones []tombstone
 	senders
 }
 
@@ -120,6 +123,11 @@ func (s *store) filter(events int, keep func(i int, e *event) bool) store {
 			e.text = e.text&^(e.offset()>>pageBits<<(pageBits+2*lengthBits)) | uint64(page)<<(pageBits+2*lengthBits)
 		}
 		next.count(moved[i+1])
+	}
+	for _, b := range s.tombstones {
+		if slices.ContainsFunc(next.events, func(e event) bool { return b.covers(&e) }) {
+			next.tombstones = append(next.tombstones, b)
+		}
 	}
 	next.reserve(0)
 	for a := range s.histories {
@@ -280,6 +288,15 @@ func (s *store) last(a address.Address) ref { return *s.newestSlot(a) }
 // appendRecords appends what decides an address's owners in [from, to) at position v.
 // With a from of 0, that is all of its records that count before to.
 func (s *store) appendRecords(dst []record, a address.Address, v Position, from, to hop.Time) []record {
+	if h := s.histories[a]; len(s.tombstones) == 0 || h != nil && !h.claimed {
+		return s.appendStored(dst, a, v, from, to)
+	}
+	first := len(dst)
+	dst = s.appendEnds(s.appendStored(dst, a, v, from, hop.Forever), first, v)
+	return dst[:first+len(slices.DeleteFunc(dst[first:], func(r record) bool { return r.from >= to }))]
+}
+
+func (s *store) appendStored(dst []record, a address.Address, v Position, from, to hop.Time) []record {
 	if h := s.histories[a]; h != nil {
 		return h.appendRecords(dst, s, v, from, to)
 	}

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"iter"
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -20,8 +21,9 @@ type Table struct {
 	dir string
 	// maxServices and maxNetworks are those of hop and address, except in tests.
 	maxServices, maxNetworks int
-	// Replaying is the writer's to set while it applies the entries of releases up to 0.4.0, and FirstClaims for those up to 0.5.0.
-	Replaying, FirstClaims bool
+	// Replaying is the writer's to set while it applies the entries of releases up to 0.4.0, FirstClaims for those up to 0.5.0,
+	// and BeforeScopes for those up to 0.5.1.
+	Replaying, FirstClaims, BeforeScopes bool
 	// doubtedRoles has the parties whose first claim the writer has just replaced.
 	doubtedRoles map[hop.Party]bool
 
@@ -188,12 +190,12 @@ func (t *Table) Changes(dst []Change, u, v Position) []Change {
 // EachChange yields what Changes lists. One entry may end every lease, so it keeps no list unless there are copies of regions.
 func (t *Table) EachChange(u, v Position) iter.Seq[Change] {
 	return func(yield func(Change) bool) {
-		all, size, hasCopies := t.eventsBetween(u, v), lockedEvents, t.HasCopies()
+		size, hasCopies := lockedEvents, t.HasCopies()
 		if hasCopies {
-			size = len(all) + 1
+			size = math.MaxInt
 		}
 		var changes []Change
-		for events := range slices.Chunk(all, size) {
+		for events := range t.changesBetween(u, v, size) {
 			if changes = t.appendChanges(changes[:0], events); hasCopies {
 				changes = t.withOverruled(changes, events, v)
 			}
@@ -201,6 +203,28 @@ func (t *Table) EachChange(u, v Position) iter.Seq[Change] {
 				return
 			}
 		}
+	}
+}
+
+// changesBetween yields the events in (u, v] in pieces of up to a size, and in their places those that tombstones stand for.
+func (t *Table) changesBetween(u, v Position, size int) iter.Seq[[]event] {
+	return func(yield func([]event) bool) {
+		s, done := t.currentStore(), u
+		stored := func(until Position) bool {
+			for events := range slices.Chunk(between(s.events, done, until), size) {
+				if !yield(events) {
+					return false
+				}
+			}
+			done = until
+			return true
+		}
+		for _, b := range s.tombstones {
+			if u < b.At && b.At <= v && (!stored(b.At) || !s.endEvents(b, yield)) {
+				return
+			}
+		}
+		stored(v)
 	}
 }
 
@@ -222,19 +246,26 @@ func (t *Table) appendChanges(dst []Change, all []event) []Change {
 }
 
 // Changed reports whether Changes has any, at a cost that does not grow with them.
-func (t *Table) Changed(u, v Position) bool { return len(t.eventsBetween(u, v)) > 0 }
+func (t *Table) Changed(u, v Position) bool {
+	s := t.currentStore()
+	return len(between(s.events, u, v)) > 0 || slices.ContainsFunc(s.tombstones, func(b tombstone) bool { return u < b.At && b.At <= v })
+}
 
 // eventsBetween returns the events in (u, v], which may be read without the lock.
-func (t *Table) eventsBetween(u, v Position) []event {
-	events := t.currentEvents()
+func (t *Table) eventsBetween(u, v Position) []event { return between(t.currentEvents(), u, v) }
+
+func between(events []event, u, v Position) []event {
 	events = events[sort.Search(len(events), func(i int) bool { return events[i].at > u }):]
 	return events[:sort.Search(len(events), func(i int) bool { return events[i].at > v })]
 }
 
-func (t *Table) currentEvents() []event {
+func (t *Table) currentEvents() []event { return t.currentStore().events }
+
+// currentStore returns a copy whose events, text and tombstones may be read without the lock.
+func (t *Table) currentStore() store {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return t.store.events
+	return t.store
 }
 
 // Addresses yields, once each, the IPs and ranges that have an event in memory at a
