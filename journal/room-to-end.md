@@ -75,7 +75,9 @@ A listing's tombstone would have to keep all that was listed, and stand for a se
 ## After a restore, and names
 
 A listing that left out 740,000 `until_released` leases killed all three nodes (berths-7). Each got a release, which was weighed, and a claim for its unknown end, which was not.
-Both were first gathered in lists of whole records. Those claims are now streamed from a list of 4-byte refs, and weighed. The script then passed, in one run.
+Both were first gathered in lists of whole records. Those claims are now streamed from a list of 4-byte refs, and weighed. The script passed three times, and killed a node in three other runs.
+Its live heap reached 304 MB on a node that led no flow log, and 450 MB on the one that died, in a flow log's list of changes: one for each release, and one for each claim.
+So a listing that leaves out over 10,000 acquires now opens one gap in its source's scope, in place of those claims. That takes more from ranges, for that time only. The weight stays, for the changes. In three runs the live heap then reached 187 MB.
 The price is that a plain lease needs as much room as an `until_released` one, and both a little more than before.
 
 Services' names stay for the retention, and 3.1 million of them killed a node (names-1). They now count in the lasting share of the source that brought them.

@@ -151,8 +151,8 @@ func (c *core) endListing(s *leaseSource, r *leaseRequest) {
 	if c.endUnlisted(s, s.reached()); judged && c.table.Extent() != before {
 		c.note(Notice{Code: LeaseTooLate, Source: s.Name, From: s.reached(), To: c.fixedFor(s)})
 	}
-	if ofEvents {
-		c.table.DoubtLeftOut(c.Position, before, r.Arrived, c.fixedFor(s))
+	if ofEvents && !c.table.DoubtLeftOut(c.Position, before, r.Arrived, c.fixedFor(s)) { // One gap stands for all their unknown ends.
+		c.openGap(s, unreportedGap, c.table.BoundsOf(s.Name), Span{From: max(s.reached(), c.fixedFor(s)), To: r.Arrived})
 	}
 	s.RetirementListed = s.RetiredAt != 0
 	s.Relisted = s.Relisted || (ofEvents || !c.beforeScopes()) && afterRestore && !replays

@@ -306,3 +306,23 @@ func TestAListingThatLeavesOutAFullTableTakesNoMoreThanItsNeed(t *testing.T) {
 		t.Errorf("a table that needed %d bytes has %d", need, w.All)
 	}
 }
+
+func TestAListingThatLeavesOutVeryManyLeasesHasOneGapForTheirUnknownEnds(t *testing.T) {
+	const many = 10_001
+	s := emptyCluster(t, 1000, "file", "sched")
+	s.listClaims("file", 900, staticLines()...)
+	events := []api.Event{leased(100, 0, "cart")}
+	for i := range many - 1 {
+		events = append(events, floods["addresses"](i, at(100)))
+	}
+	s.send(api.LeaseRequest{Source: "sched", Events: events, CompleteBefore: at(900)})
+	before := s.table.Records()
+	s.send(api.LeaseRequest{Source: "sched", Relist: true})
+	s.list("sched")
+	if added := s.table.Records() - before; added > many+10 {
+		t.Errorf("ending %d leases has added %d records", many, added)
+	}
+	s.wantHolders(899, "cart")
+	s.wantHolders(950, "")
+	s.wantHolders(1001, "office")
+}

@@ -38,15 +38,21 @@ func (t *Table) EndLeftOut(at Position, listed, leftOut Listing, source string, 
 	}
 }
 
+// maxLeftOut bounds the claims that one listing leaves, and the flow logs' changes for them, at about 4 MB.
+const maxLeftOut = 10_000
+
 // DoubtLeftOut follows the releases that a listing has made since an extent. Each of those leases may have lasted
 // until now, so its address goes to no range or hidden claim before then, unless a later tenant is known to have come.
-// They may be all the table's leases, so it lists only their refs.
-func (t *Table) DoubtLeftOut(at Position, since Extent, now, fixedBefore hop.Time) {
+// It does nothing, and returns false, if they are more than maxLeftOut. Entries of releases up to 0.5.1 have no such bound.
+func (t *Table) DoubtLeftOut(at Position, since Extent, now, fixedBefore hop.Time) bool {
 	var releases []ref
 	for r := range t.recordsSince(since) {
 		if r.is(isRelease) && !r.isRival() {
 			releases = append(releases, r.ref)
 		}
+	}
+	if len(releases) > maxLeftOut && !t.BeforeScopes {
+		return false
 	}
 	byAddress := func(a, b ref) int { return t.store.event(a).addr.Compare(t.store.event(b).addr) }
 	slices.SortFunc(releases, func(a, b ref) int { return cmp.Or(byAddress(a, b), cmp.Compare(a, b)) })
@@ -60,6 +66,7 @@ func (t *Table) DoubtLeftOut(at Position, since Extent, now, fixedBefore hop.Tim
 			}
 		}
 	}, unjudged(at, fixedBefore), new(Outcome))
+	return true
 }
 
 // doubtsOfLeftOut returns DoubtLeftOut's claims for the releases of one address.

@@ -13,7 +13,7 @@ const (
 	routeClaimBytes = 450
 	portBytes       = 450
 	statementBytes  = 70
-	doubtBytes      = leaseBytes + 80 // A claim for the unknown end of an acquire.
+	doubtBytes      = leaseBytes + 80 // A claim for the unknown end of an acquire or, if many end at once, two flow logs' changes for it.
 	nameBytes       = 24              // With twice the name on top, since questions index it.
 	// poolBytesPerByte bounds the claims on pools by the size of their packed scope.
 	poolBytesPerByte = 20
