@@ -50,9 +50,12 @@ func (k Kind) ByPort() bool { return k >= Failure && k <= Relayed }
 
 // Shard returns which of n shards has a row of the kind. The rows by port of one pair are together, and so are all requests of one client.
 func (k Kind) Shard(key Key, n int) int {
-	if k.ByPort() {
+	switch {
+	case k.ByPort():
 		key = key.WithPort(0)
-	} else if k == Request {
+	case k == Flow && key.Lookup():
+		key = key.Counted()
+	case k == Request:
 		key = Key(NewParty(key.Caller().Service(), Plain))
 	}
 	return key.Shard(n)
