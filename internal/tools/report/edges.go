@@ -38,9 +38,7 @@ func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.
 	if a.Total > 0 {
 		p.line(plain, "%s in %s, %s unconfirmed; %s of flows unattributed",
 			several(a.Flows, "flow"), several(a.Total, "edge"), count(a.Unconfirmed), percent(a.UnattributedFlows, a.Flows))
-		if a.Requests > 0 {
-			p.line(plain, "%s in access logs, with %s", several(a.Requests, "request"), several(a.Errors, "error"))
-		}
+		p.requests(a)
 	} else if side.FoundNone(a) {
 		p.nothing(string(side)+"s", a.Coverage)
 	}

@@ -8,6 +8,25 @@ import (
 	"github.com/leasemap/leasemap/api"
 )
 
+// requests sums up those on an answer's edges. A request that found no backend is on no edge to one, and only in the failing rows.
+func (p *Page) requests(a *api.EdgesAnswer) {
+	switch listed := listedErrors(&a.Failures); {
+	case a.Requests == 0:
+	case listed > a.Errors:
+		p.line(plain, "%s in the failing calls below, which include requests that found no backend", several(listed, "error"))
+		p.line(plain, "%s in access logs ended on the edges, and %s of those failed", several(a.Requests, "request"), count(a.Errors))
+	default:
+		p.line(plain, "%s in access logs, with %s", several(a.Requests, "request"), several(a.Errors, "error"))
+	}
+}
+
+func listedErrors(a *api.Failures) (n int64) {
+	for i := range a.Failing {
+		n += a.Failing[i].Errors
+	}
+	return n
+}
+
 // unlogged says where only connections are seen, so that a lack of failures is not taken for health.
 func (p *Page) unlogged(a *api.Failures) {
 	var names []string
@@ -18,7 +37,7 @@ func (p *Page) unlogged(a *api.Failures) {
 	if more := a.TotalUnlogged - len(names); more > 0 {
 		list += fmt.Sprintf(" and %s more", count(more))
 	}
-	if a.ConnectionsOnly {
+	if a.ConnectionsOnly && listedErrors(a) == 0 {
 		p.line(faint, "No access log shows these calls, so only connections are seen, and not errors or slowness.")
 	} else if a.TotalUnlogged > 0 {
 		p.line(faint, "No access log shows %s, so only their connections are seen, and not errors or slowness.", list)

@@ -17,3 +17,13 @@ func TestFlowsThatEndAtALoggingProxyPointToItsRequests(t *testing.T) {
 		}
 	}
 }
+
+func TestErrorsThatFoundNoBackendAreInTheHeading(t *testing.T) {
+	a := &api.EdgesAnswer{Total: 1, Logged: api.Logged{Requests: 115}}
+	a.Failing = []api.Failing{{Caller: "buyer", Callee: "ingress", Logged: api.Logged{Requests: 245, Errors: 225}}}
+	p := NewPage(Options{})
+	p.Edges("orders", Callers, a, nil)
+	if got := p.String(); !strings.Contains(got, "225 errors in the failing calls") || strings.Contains(got, "with 0 errors") {
+		t.Error(got)
+	}
+}
