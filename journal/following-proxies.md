@@ -32,3 +32,5 @@ Where only hours are kept, replicas add up late windows at different times, and 
 ## Test
 
 `TestAProxyIsFollowedOnlyToWhereItsCallsWent` plays 300 windows of a proxy whose wiring it knows, with whole, disputed and half-window routes, scrapers, lookups, refusals and a hidden backend. No edge may be one that no call took, none that the inputs show may be missing, and `recompute` must agree. It fails with any one of the three parts left out.
+
+**What failed.** Calls into a proxy were still parked whenever its own hops were, though those no longer bear on a proxy with a route, nor on refusals. `TestAFlowForAWindowWithParkedOnesIsNotLate` caught the first. They now wait only for a source that may route the proxy.

@@ -24,8 +24,9 @@ func (d *Doubt) hasHopsOf(proxy hop.Party) bool {
 }
 
 // doubts reports whether the way on from a door may change.
-func (d *Doubt) doubts(at Door) bool {
-	return d != nil && (d.Owned(at.Party.Service()) || at.Party.Role() == hop.Proxy && (d.hasHopsOf(at.Party) || d.hasBlindHopOf(at.Party)))
+func (f *Forwarding) doubts(at Door) bool {
+	d := f.Doubt
+	return d != nil && (d.Owned(at.Party.Service()) || at.Party.Role() == hop.Proxy && !f.onlyRouted(at.Party) && (d.hasHopsOf(at.Party) || d.hasBlindHopOf(at.Party)))
 }
 
 func (d *Doubt) hasBlindHopOf(proxy hop.Party) bool {

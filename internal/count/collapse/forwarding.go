@@ -61,7 +61,7 @@ func (f *Forwarding) follow(k hop.Key, met *trail) (Path, Door) {
 	at := Door{k.Callee(), k.Port()}
 	for steps := 0; at.Party.Middlebox() && steps < maxSteps; steps++ {
 		next, ok := f.next(at, &met[steps])
-		if path.Parked = path.Parked || f.Doubt.doubts(at); !ok || slices.Contains(passed[:steps], at.listener()) {
+		if path.Parked = path.Parked || f.doubts(at); !ok || slices.Contains(passed[:steps], at.listener()) {
 			break
 		}
 		passed[steps] = at.listener()
@@ -91,7 +91,7 @@ func (f *Forwarding) next(at Door, last *lastProxy) (move, bool) {
 
 // onlyRouted reports whether a proxy's own hops are not followed. One that has a route says where it forwards to by routes.
 func (f *Forwarding) onlyRouted(proxy hop.Party) bool {
-	return proxy == f.unfollowed || !f.OldRules && f.Routes.declared != nil && f.Routes.declared(proxy.Service())
+	return !f.OldRules && f.Routes.declared != nil && f.Routes.declared(proxy.Service())
 }
 
 // followsHops reports whether the way on from a door is by a proxy's own hops, and so is not that of calls which it refused.
@@ -114,7 +114,7 @@ func (f *Forwarding) refused(c hop.Count) hop.Count {
 
 // backend returns the one service that a proxy is followed to, if there is one.
 func (f Forwarding) backend(proxy hop.Party) (Door, bool) {
-	if f.onlyRouted(proxy) {
+	if proxy == f.unfollowed || f.onlyRouted(proxy) {
 		return Door{}, false
 	}
 	if f.Doubt.hasHopsOf(proxy) {

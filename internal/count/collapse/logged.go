@@ -20,7 +20,7 @@ func (f Forwarding) FollowLogged(k hop.Key, passes func(middlebox hop.ServiceID)
 	at := Door{k.Callee(), k.Port()}
 	for steps := 0; at.Party.KeepsPort() && (!at.Party.Middlebox() || passes(at.Party.Service())) && steps < maxSteps; steps++ {
 		next, _, sole := f.onward(at)
-		if parked = parked || f.Doubt.doubts(at); !sole || slices.Contains(passed[:steps], at.listener()) {
+		if parked = parked || f.doubts(at); !sole || slices.Contains(passed[:steps], at.listener()) {
 			break
 		}
 		if at.Party.Middlebox() {

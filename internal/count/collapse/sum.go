@@ -225,7 +225,7 @@ func (s *Sum) addDoor(w hop.Window, keys []hop.Key, counts []hop.Count, f *Forwa
 			followed.Target = f.target(end)
 		}
 	}
-	if followed.Via != "" && f.followsHops(entry) && slices.ContainsFunc(counts[:len(keys)], func(c hop.Count) bool { return f.refused(c).Flows > 0 }) {
+	if (followed.Via != "" || followed.Parked) && f.followsHops(entry) && slices.ContainsFunc(counts[:len(keys)], func(c hop.Count) bool { return f.refused(c).Flows > 0 }) {
 		counts = s.addRefused(w, keys, counts, direct, f, filter)
 	}
 	if followed.Via == "" {
@@ -250,7 +250,7 @@ func (s *Sum) addRefused(w hop.Window, keys []hop.Key, counts []hop.Count, path 
 		s.parts = append(s.parts, f.refused(c))
 	}
 	s.addRun(w, keys, s.parts, path, filter, relays)
-	path.Parked = f.Doubt.doubts(entry)
+	path.Parked = f.Doubt != nil && f.Doubt.Owned(entry.Party.Service()) // Only a route could lead them on.
 	s.addRun(w, keys, s.parts, path, filter, edges)
 	for i, refused := range s.parts {
 		s.parts[i] = counts[i].Minus(refused)
