@@ -89,11 +89,14 @@ func (s *suspect) ended(ends victimEnds) (until hop.Window, was bool) {
 
 // addUnjudged adds the rows of the failures that are in no outage.
 func (d *drawing) addUnjudged() {
-	ends, rows := d.told, map[shard.Edge]int{}
+	ends, rows, recorded := d.told, map[shard.Edge]int{}, sync.OnceValue(d.victimEnds)
 	for _, byRequests := range [...]bool{false, true} {
 		suspects, all := d.suspects(byRequests)
 		suspects = slices.DeleteFunc(suspects, func(s suspect) bool {
 			until, was := s.ended(ends)
+			if !was && s.Relay && d.merged != nil { // The sum of all regions' relays does not show whose callers are behind those that failed.
+				until, was = s.ended(recorded())
+			}
 			if was {
 				all = all.Minus(s.Count)
 			}

@@ -139,8 +139,8 @@ func TestAProxysFrequentLookupsDoNotTakeItsBackendsOutage(t *testing.T) {
 		}
 	}
 	v := &verdicts{cluster: h.play(t), episode: c}
-	if !v.pages(c.name("app"), settledEnd) || v.pages(c.name("search"), settledEnd) {
-		t.Error("the backend must page, and the service that the proxy looked it up in must not")
+	if !v.pages(c.name("lb"), settledEnd) || len(v.outagesAt(c.name("app"), settledEnd)) == 0 || len(v.outagesAt(c.name("search"), settledEnd)) > 0 {
+		t.Error("the proxy must page, and its backend have an outage, but not the service that it looked that up in")
 	}
 }
 

@@ -97,7 +97,9 @@ func TestNeitherAnOutageNorAFrontChangesHowSureACallerOfAnUnroutedPortIs(t *test
 		for end, trouble := range map[float64]api.Trouble{settledEnd - 100: "", settledEnd: api.CallHit} {
 			a := lastMinutes[api.BlastAnswer](v, "blast", end, "service", v.name("app"))
 			if !slices.ContainsFunc(a.Doubtful, func(d api.Dependent) bool {
-				return d.Service == v.caller(1) && d.Certainty == api.Possible && d.Trouble == trouble
+				return d.Service == v.caller(1) && d.Certainty == api.Possible
+			}) || !slices.ContainsFunc(slices.Concat(a.Confirmed, a.Doubtful), func(d api.Dependent) bool {
+				return d.Service == v.caller(0) && d.Trouble == trouble
 			}) {
 				v.breach("wrong radius", "at %v it confirms %+v, and doubts %+v", end, a.Confirmed, a.Doubtful)
 			}

@@ -116,8 +116,8 @@ func TestAServiceThatIsLeasedAsARangeOrAFrontIsNotTakenForGone(t *testing.T) {
 		h.incidents = append(h.incidents, c)
 	}
 	h.judge(t, func(_ int, v *verdicts) {
-		if a := lastMinutes[api.EdgesAnswer](v, "edges", settledEnd, "callee", v.name("db")); warnsOfRelays(a.Coverage) {
-			v.breach("false alarm", "%v", a.Warnings)
+		if v.pages(v.name("db"), settledEnd) {
+			v.breach("needless page", "%+v", v.outagesAt(v.name("db"), settledEnd))
 		}
 	})
 }
@@ -126,7 +126,7 @@ func warnsOfRelays(a api.Coverage) bool {
 	return slices.ContainsFunc(a.Warnings, func(w api.Warning) bool { return w.Code == api.WarnNotRelayed })
 }
 
-func TestHealthyPoolsGetNoWarningBehindAFrontWithNoAddressOrAfterAMove(t *testing.T) {
+func TestHealthyPoolsPageNobodyBehindAFrontWithNoAddressOrAfterAMove(t *testing.T) {
 	t.Parallel()
 	h := &incidentHistory{start: hoursAgo(1)}
 	c := &episode{layout: byProxy, fault: crash, began: 1000, callers: 2, history: h, addresses: map[string]netip.Addr{}}
@@ -141,8 +141,11 @@ func TestHealthyPoolsGetNoWarningBehindAFrontWithNoAddressOrAfterAMove(t *testin
 		c.relayIf(at < 1000, at, 80, "lb", "pod0")
 		c.relayIf(at >= 900 && int(at)%300 == 0, at, 80, "lb", "search")
 	}
-	if a := lastMinutes[api.Coverage](&verdicts{cluster: h.play(t), episode: c}, "edges", settledEnd); warnsOfRelays(a) {
-		t.Error(a.Warnings)
+	v := &verdicts{cluster: h.play(t), episode: c}
+	for _, service := range []string{"search", "app", "gw0", "lb"} {
+		if v.pages(c.name(service), settledEnd) {
+			t.Errorf("%s pages: %+v", service, v.outagesAt(c.name(service), settledEnd))
+		}
 	}
 }
 
