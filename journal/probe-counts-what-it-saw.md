@@ -76,6 +76,12 @@ The kernel drops all queued packets when any hook goes. A table with an owner go
 A killed probe's rules must not work for ever, so each hook first looks for a set's element, which expires. A short life would lose what a paused probe now reads late from its queue, so it lasts an hour.
 The cost of that lookup was not measured.
 
+### Ports in a row
+
+The caller's probe asked once, so a call ended at the second of two published ports. Now each backend is offered to the follower as a new callee, by the rule that decides whether any call waits. So a pod costs a further wait only if its port is new or is published somewhere.
+Having the middle machine wait, and state the last backend, was not built: two that forward to each other would hold each other's progress. The middle machine's notice is gone, so a caller of 0.5.1 gets none until it is upgraded.
+A datagram's mark is its sender's socket, which the middle machine's masquerade changes. That case stays open, with the caller's notice.
+
 ### A datagram in a queue
 
 One that has not passed after 3 s was failed, though a queue let it through later and it was answered. No wait is long enough for every queue. But the kernel says how many packets wait in each.
@@ -104,7 +110,7 @@ A second reader confirmed those two, and refused three more, whose histories giv
 | paths-7 | The backend's probe sees the calls that a balancer passes on |
 | packets-1 | The router sees each call, and the callee's probe counts those that reach it |
 
-A call through two machines' published ports is no limit, since the three probes together have the fact. Nor is a failing row that seems over while witnesses fail, or a guest's first calls that its host counts too. Those stay open.
+A datagram through two machines' published ports is no limit, since the three probes together have the fact. Nor is a failing row that seems over while witnesses fail, or a guest's first calls that its host counts too. Those stay open.
 
 ## Tests
 

@@ -40,6 +40,8 @@ type call struct {
 	uncounted bool
 	// firstHop says that no router has passed it on before this machine. It is sought only if another probe counts for the opener.
 	firstHop bool
+	// ports counts the other machines' published ports that it has been followed through.
+	ports uint8
 	// sentTo and sentFrom are as in the opener's packet.
 	sentTo, sentFrom [6]byte
 }

@@ -156,10 +156,8 @@ func (j *journey) report(s *stage) {
 		j.records, s.unread = s.appendRecords(j.records, s.unread, s.machine), nil
 	}
 	complete := now.Add(-progressMargin - 1) // Progress at a window's very end is that of a run that has ended.
-	released, followed := a.follower.take(complete)
-	for i := range released {
-		j.records = s.appendFollowed(j.records, &released[i])
-	}
+	var followed time.Time
+	j.records, followed = s.appendReleased(j.records, complete)
 	progress := a.checkedBefore(earlier(followed, a.publisher.advance(complete)))
 	j.notice = cmp.Or(j.notice, s.hidden.at(progress), a.follower.blindness(progress))
 	if hop.At(progress) > s.stored.Reached {

@@ -162,9 +162,11 @@ func (p *Probe) Run(ctx context.Context, sink Sink, cluster Cluster) error {
 	if helpers.Wait(); err != nil {
 		return err
 	}
-	p.audit.follower.giveUp()
-	if err := p.pass(running, sink, p.flows[:0], complete); err != nil {
-		return err
+	for range 2 { // A call that was released before may be held again.
+		p.audit.follower.giveUp()
+		if err := p.pass(running, sink, p.flows[:0], complete); err != nil {
+			return err
+		}
 	}
 	if err := p.audit.publisher.stop(complete, p.ForwardsFile); err != nil {
 		p.Log.Warn("can't save where this machine's ports led", "reason", err)
@@ -370,11 +372,7 @@ func (p *Probe) watches(c *call) bool {
 
 // pass gives the sink some flows, those that the follower has released, and the losses.
 func (p *Probe) pass(ctx context.Context, sink Sink, flows []api.Flow, complete time.Time) error {
-	released, followed := p.audit.follower.take(complete)
-	for i := range released {
-		flows = p.reporter.appendFollowed(flows, &released[i])
-	}
-	p.flows, p.followed = flows, followed
+	p.flows, p.followed = p.reporter.appendReleased(flows, complete)
 	if p.found.lost > 0 {
 		sink.Lost(p.found.lost)
 	}

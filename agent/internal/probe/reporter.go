@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 )
@@ -170,24 +171,40 @@ func (r *reporter) appendExit(dst []api.Flow, c *call) []api.Flow {
 	return r.witnesses.appendTranslated(dst, c, c.exit.Addr(), c.callee, 0)
 }
 
-// appendFollowed appends the records of a call that the follower has released.
-func (r *reporter) appendFollowed(dst []api.Flow, c *followedCall) []api.Flow {
+// appendReleased appends the records of the calls that the follower has released, and returns how far progress may then go towards limit.
+func (r *reporter) appendReleased(dst []api.Flow, limit time.Time) ([]api.Flow, time.Time) {
+	released, followed := r.audit.follower.take(limit)
+	for i := range released {
+		var held bool
+		if dst, held = r.appendFollowed(dst, &released[i]); held {
+			followed = earlier(followed, released[i].time())
+		}
+	}
+	return dst, followed
+}
+
+// appendFollowed appends the records of one such call. Its backend may be a third machine's
+// published port, so the follower is offered it again.
+func (r *reporter) appendFollowed(dst []api.Flow, c *followedCall) (_ []api.Flow, held bool) {
 	if c.backend != c.callee {
 		if !c.uncounted { // Otherwise its witness must stand unless a flow shows the call.
 			dst = r.witnesses.appendTranslated(dst, &c.call, c.opener.Addr(), c.callee, usualHold)
-		} else if c.dialled != c.callee { // The probe that counts it has been told only of this machine's part.
-			r.hidden.note(c.dialled, "it leads to another machine's published port")
 		}
 		if c.isMasqueraded() { // Otherwise the flow accounts for the backend's witness, unless that alone shows a failure.
 			dst = r.witnesses.appendTranslated(dst, &c.call, c.exit.Addr(), c.backend, usualHold)
 		}
-		c.callee = c.backend
+		onward := c.backend.Addr() != c.callee.Addr() && c.ports < maxPorts // A machine's NAT changes a call once.
+		c.callee, c.ports = c.backend, c.ports+1
+		held = onward && r.holds(&c.call, r.audit.ranges.currentMachine())
 	}
-	if c.uncounted {
-		return dst
+	if c.uncounted || held {
+		return dst, held
 	}
-	return append(dst, c.flow())
+	return append(dst, c.flow()), false
 }
+
+// maxPorts is how many published ports in a row a call is followed through, so that ports which lead to each other end.
+const maxPorts = 8
 
 // counts reports whether this is the probe that counts a call.
 func (r *reporter) counts(c *call, m *machine) bool {

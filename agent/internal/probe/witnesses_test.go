@@ -10,6 +10,8 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/ingest/probed"
+	"github.com/leasemap/leasemap/wire"
 )
 
 const uplink, guestLink = 1, 2
@@ -41,10 +43,7 @@ func (s *seat) see(link uint32, opener, dialled, callee, exit string, at time.Ti
 func (s *seat) records(c call) []api.Flow {
 	sent := s.appendRecords(s.witnesses.appendDue(nil, c.time()), &c, s.machine)
 	s.audit.follower.giveUp()
-	released, _ := s.audit.follower.take(c.time())
-	for i := range released {
-		sent = s.appendFollowed(sent, &released[i])
-	}
+	sent, _ = s.appendReleased(sent, c.time())
 	return s.witnesses.appendDue(sent, c.time().Add(10*time.Second))
 }
 
@@ -196,7 +195,7 @@ func TestTranslatedWitnessHasItsCallsOutcome(t *testing.T) {
 func TestFailureAtAPublishedPortsBackendIsNotTranslatedAway(t *testing.T) {
 	opener, backend := socket("10.1.0.5:40000"), socket("10.2.0.2:8125")
 	sent := call{opener: opener, exit: opener, callee: socket("10.0.0.2:9125"), protocol: protoUDP, nanos: 1.8e18}
-	records := newSeat("10.0.0.1/32", "10.1.0.0/24", "").appendFollowed(nil, &followedCall{sent, backend})
+	records, _ := newSeat("10.0.0.1/32", "10.1.0.0/24", "").appendFollowed(nil, &followedCall{sent, backend})
 	if slices.ContainsFunc(records, func(f api.Flow) bool { return f.Translated && f.Dst == backend }) {
 		t.Errorf("got %+v", records)
 	}
@@ -214,15 +213,36 @@ func TestRestartedProbeTranslatesNothingIntoTheWindowThatItMissed(t *testing.T) 
 	}
 }
 
-func TestPortThatLeadsToAnotherMachinesPortIsNoticed(t *testing.T) {
-	for _, dialled := range []string{"10.0.0.2:80", "10.0.0.3:80"} {
-		for _, backend := range []string{"10.0.0.3:80", "10.0.0.3:8080", "10.3.0.2:80"} {
-			s := newSeat("10.0.0.2/32", "", "")
-			c := call{opener: socket("10.0.0.1"), dialled: socket(dialled), callee: socket("10.0.0.3:80"), exit: socket("10.0.0.2"), protocol: protoTCP, uncounted: true, nanos: 1.8e18}
-			s.appendFollowed(nil, &followedCall{c, socket(backend)})
-			if reason := s.hidden.reason; (reason != "") != (dialled == "10.0.0.2:80" && backend != "10.0.0.3:80") || api.CheckBlind(reason) != nil {
-				t.Errorf("from %s to %s, it says %q", dialled, backend, reason)
+// Each machine but the last leads its port to the next one's, and may masquerade the call.
+func TestCallIsFollowedThroughAChainOfPublishedPorts(t *testing.T) {
+	for chain := range 12 {
+		length, masquerades, protocol := 1+chain%3, chain/3%2 == 1, []uint8{protoTCP, protoUDP}[chain/6]
+		s, at, port := newSeat("10.0.0.1/32", "10.1.0.0/24", ""), ago(20), func(n int) netip.AddrPort { return socket(fmt.Sprint("10.0.0.", 2+n)) }
+		made := call{opener: socket("10.1.0.7"), exit: socket("10.0.0.1"), dialled: port(0), callee: port(0), link: guestLink, protocol: protocol, opens: protocol == protoTCP, mark: 7, nanos: at.UnixNano()}
+		var machines []probed.Probe
+		for n, seen := 0, made; n < length; n++ {
+			p := newPublisher(Config{Sweep: DefaultSweep}, ago(100))
+			if seen.opener, seen.dialled, seen.callee = made.exit, port(n), port(n+1); masquerades {
+				seen.opener = port(n - 1)
 			}
+			if n == length-1 {
+				seen.callee = socket("10.9.0.9")
+			}
+			p.note(&seen)
+			said := p.statement(0, false)
+			machines = append(machines, probed.Probe{Machine: wire.NewMachine("", []wire.MachineRange{{Prefix: api.Range(port(n).Addr()), Own: true}}).WithForwarding(&said), Reached: hop.At(time.Now()) | 1})
+		}
+		sent := s.appendRecords(nil, &made, s.machine)
+		for range length + 1 {
+			_, _ = s.audit.follower.ask(t.Context(), fakeCluster{probes: machines}, func(period, string) {})
+			var progress time.Time
+			if sent, progress = s.appendReleased(sent, time.Now()); progress.After(at) != slices.ContainsFunc(sent, api.Flow.Counts) {
+				t.Errorf("progress is at %v, after %+v", progress, sent)
+			}
+		}
+		flows, noticed := slices.DeleteFunc(sent, func(f api.Flow) bool { return !f.Counts() }), s.audit.follower.blindness(at) != ""
+		if losesMark := masquerades && protocol == protoUDP && length > 1; len(flows) != 1 || noticed != losesMark || !losesMark && flows[0].Dst != socket("10.9.0.9") {
+			t.Errorf("through %d ports, with protocol %d and masquerade %v, the notice is %v and the flows are %+v", length, protocol, masquerades, noticed, flows)
 		}
 	}
 }

@@ -55,21 +55,38 @@ def unprobed_masquerade():
     return edges != ({CALL: (10, 0), ("node-a", "server"): (10, 0)} if CONTROL else {("node-a", "server"): (20, 0)})
 
 
-def two_ports():
-    "a call through two machines' published ports ends at the second machine"
+def chained_ports(protocol):
+    "Returns a caller and a server, whose port 80 is published at 192.168.0.3, and that at 192.168.0.2."
     a, b, c = namespace(), namespace(), namespace()
     lan("lan", {a: "192.168.0.1", b: "192.168.0.2", c: "192.168.0.3"})
     owners.extend(["192.168.0.1 node-a", "192.168.0.2 node-b", "192.168.0.3 node-c"])
     app = guest(a, "10.1.0", "app")
-    echo(guest(c, "10.3.0", "server"))
+    server = guest(c, "10.3.0", "server")
     for machine in a, b:
         sh(machine, "ip route add default via 192.168.0.3", "iptables -t nat -A POSTROUTING -o lan0 -j MASQUERADE")
-    sh(b, "iptables -t nat -A PREROUTING -p tcp --dport 80 -j DNAT --to 192.168.0.3")
-    sh(c, "ip route add default via 192.168.0.1", "iptables -t nat -A PREROUTING -p tcp --dport 80 -j DNAT --to 10.3.0.2")
+    sh(b, f"iptables -t nat -A PREROUTING -p {protocol} --dport 80 -j DNAT --to 192.168.0.3")
+    sh(c, "ip route add default via 192.168.0.1", f"iptables -t nat -A PREROUTING -p {protocol} --dport 80 -j DNAT --to 10.3.0.2")
     watch(a, b, c)
+    return app, server
+
+
+def two_ports():
+    "a call through two machines' published ports does not end at its server, or leaves a doubt"
+    app, server = chained_ports("tcp")
+    echo(server)
+    time.sleep(1)
     began = next_window()
     assert connect(app, "192.168.0.3" if CONTROL else "192.168.0.2") == 10
-    return final(began, time.time(), grace=0)[0] != {CALL: (10, 0)}
+    return final(began, time.time(), grace=0) != ({CALL: (10, 0)}, {}, [])
+
+
+def two_ports_of_udp():
+    "a datagram through two machines' published ports ends at the second, if the first masquerades it"
+    app, server = chained_ports("udp")
+    sink(server, 80)
+    began = next_window()
+    run(app, f"socket(type=SOCK_DGRAM).sendto(b'x',('192.168.0.{3 if CONTROL else 2}',80))")
+    return final(began, time.time(), grace=0)[0] != {CALL: (1, 0)}
 
 
 def one_sided():
