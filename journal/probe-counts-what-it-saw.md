@@ -82,6 +82,9 @@ The caller's probe asked once, so a call ended at the second of two published po
 Having the middle machine wait, and state the last backend, was not built: two that forward to each other would hold each other's progress. The middle machine's notice is gone, so a caller of 0.5.1 gets none until it is upgraded.
 A datagram's mark is its sender's socket, which the middle machine's masquerade changes. That case stays open, with the caller's notice.
 
+`TestCallsAreFollowedThroughPublishedPortsOfAndFromProbedGuests` then failed in two runs of two, and passed in two of two before. The host's notice was there, but the caller's probe had given a true one too, and an answer words only the first.
+By reading, it does so if the stopped guest had forwarded that port within about 16 s, whatever this rule does. The test now calls a port that was not used before, and wants the same words.
+
 ### A datagram in a queue
 
 One that has not passed after 3 s was failed, though a queue let it through later and it was answered. No wait is long enough for every queue. But the kernel says how many packets wait in each.

@@ -28,6 +28,10 @@ func TestDatagramsCountWhateverTheirPorts(t *testing.T) {
 		chain before { type nat hook prerouting priority -100; udp dport 32768 dnat to 10.244.2.5:8125; udp dport 53 dnat to 10.244.2.3; }
 		chain forward { type filter hook forward priority 0; udp dport 53 drop; }
 	}`)
+	var senders []net.PacketConn // They come first, or an earlier call might be given one of their ports.
+	for port := 1024; port < 1<<16; port += 1600 {
+		senders = append(senders, f.cart.Sink(fmt.Sprint("10.244.1.7:", port)))
+	}
 	f.cart.Datagram("10.244.2.2:51820") // Nothing listens.
 	f.expect("cart -> vpn", 1, 1)
 	f.cart.Datagram("192.168.0.2:32768")
@@ -36,8 +40,8 @@ func TestDatagramsCountWhateverTheirPorts(t *testing.T) {
 	f.expect("cart -> dns", 1, 1)
 	rig.Echo(t, f.cart.Datagram("10.244.2.6:9000"))
 	f.expect("cart -> untracked", 1, 0) // Its sender's machine tracks it, so the other need not.
-	for port := 1024; port < 1<<16; port += 1600 {
-		_, err := f.cart.Sink(fmt.Sprint("10.244.1.7:", port)).WriteTo([]byte{1}, net.UDPAddrFromAddrPort(netip.MustParseAddrPort("10.244.2.4:8125")))
+	for _, sender := range senders {
+		_, err := sender.WriteTo([]byte{1}, net.UDPAddrFromAddrPort(netip.MustParseAddrPort("10.244.2.4:8125")))
 		rig.Check(t, err)
 		f.expect("cart -> metrics", 1, 0)
 	}
@@ -82,7 +86,7 @@ func TestCallsAreFollowedThroughPublishedPortsOfAndFromProbedGuests(t *testing.T
 	f := newUnprobedFleet(t)
 	vm := &host{workload: f.place(f.b.pods, "vm", "10.244.2.20"), name: "vm", dir: t.TempDir()}
 	f.place(vm.Bridge("172.17.0.1/16"), "registry", "172.17.0.2").Serve("172.17.0.2:5000")
-	vm.Nft(`table ip docker { chain before { type nat hook prerouting priority -100; tcp dport 5000 dnat to 172.17.0.2; }; }`)
+	vm.Nft(`table ip docker { chain before { type nat hook prerouting priority -100; tcp dport { 5000, 5001 } dnat to 172.17.0.2:5000; }; }`)
 	f.b.Nft(publishedPorts)
 	f.b.Nft(`table ip guests {
 		chain before { type nat hook prerouting priority -100; ip daddr 192.168.0.2 tcp dport 5000 dnat to 10.244.2.20; }
@@ -100,9 +104,10 @@ func TestCallsAreFollowedThroughPublishedPortsOfAndFromProbedGuests(t *testing.T
 	wantNoNotice(t, answer)
 
 	rig.Check(t, vm.probe.Stop(syscall.SIGTERM))
-	for range 2 { // Its host hears of that between the two.
+	// Its host hears of that between the two. Had the port been used lately, the caller's probe would give a notice too, and an answer words only one.
+	for range 2 {
 		called := time.Now()
-		f.call(f.a.workload, "10.244.2.20:5000", "vm", 1)
+		f.call(f.a.workload, "10.244.2.20:5001", "vm", 1)
 		wantBlind(t, f.wantMap(), called, "10.244.2.20 can't be followed")
 	}
 }
