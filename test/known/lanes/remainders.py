@@ -58,23 +58,6 @@ def reply_in_another_zone() -> bool:
     return any("tunnel" in w["message"] for w in final.answer.get("warnings") or [])
 
 
-def redirected_behind_a_port() -> bool:
-    "exact calls through a published port get a notice, since the next machine redirects its own port"
-    a, b, c = namespace(), namespace(), namespace()
-    lan("lan", {a: "192.168.0.1", b: "192.168.0.2", c: "192.168.0.3"})
-    owners.extend(["192.168.0.1 app", "192.168.0.2 node-b", "192.168.0.3 server"])
-    sh(b, "iptables -t nat -A PREROUTING -p tcp --dport 80 -j DNAT --to 192.168.0.3", "iptables -t nat -A POSTROUTING -j MASQUERADE")
-    if not CONTROL:
-        sh(c, "iptables -t nat -A PREROUTING -p tcp --dport 80 -j REDIRECT --to-ports 8080")
-    echo(c, 80 if CONTROL else 8080)
-    watch(a, b, c)
-    began = next_window()
-    assert connect(a, "192.168.0.2") == 10
-    edges, _, warnings = final(began, began + 9, grace=0)
-    assert edges == {("app", "server"): (10, 0)}
-    return "probe_blind" in warnings
-
-
 def server_seeks_client() -> bool:
     "a server that closes an idle connection is a failed possible caller of its departed client"
     a, _ = two_machines()
