@@ -80,6 +80,8 @@ Its live heap reached 304 MB on a node that led no flow log, and 450 MB on the o
 So a listing that leaves out over 10,000 acquires now opens one gap in its source's scope, in place of those claims. That takes more from ranges, for that time only. The weight stays, for the changes. In three runs the live heap then reached 187 MB.
 The price is that a plain lease needs as much room as an `until_released` one, and both a little more than before.
 
+The same story with 560,000 claims that have no labels reached 415 MB, on nodes with 384 MiB for data, though none died. A claim's end now weighs at least its two revisions and a flow log's changes.
+
 Services' names stay for the retention, and 3.1 million of them killed a node (names-1). They now count in the lasting share of the source that brought them.
 A name weighs what its page, its two indexes and its hour take. A first guess of 60 bytes beside the text refused the 8,000 short names of `TestLeasesLeaveMemoryWhileNoProbeReports`.
 One limit on all names was tried first. It let a flood shut out every other source's new services for the whole retention.

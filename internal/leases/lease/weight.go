@@ -8,13 +8,14 @@ import (
 
 // These are about what each thing takes in memory, with its indexes. Entries are refused by them, so they are part of the log's format.
 const (
-	leaseBytes      = 120 // With its workload's name and its labels on top.
-	routeBytes      = 250
-	routeClaimBytes = 450
-	portBytes       = 450
-	statementBytes  = 70
-	doubtBytes      = leaseBytes + 80 // A claim for the unknown end of an acquire or, if many end at once, two flow logs' changes for it.
-	nameBytes       = 24              // With twice the name on top, since questions index it.
+	leaseBytes       = 120 // With its workload's name and its labels on top.
+	routeBytes       = 250
+	routeClaimBytes  = 450
+	portBytes        = 450
+	statementBytes   = 70
+	doubtBytes       = leaseBytes + 80            // A claim for the unknown end of an acquire or, if many end at once, two flow logs' changes for it.
+	claimEndingBytes = 2 * (leaseBytes + 64 + 96) // Two revisions' terms, and a flow log's changes for them.
+	nameBytes        = 24                         // With twice the name on top, since questions index it.
 	// poolBytesPerByte bounds the claims on pools by the size of their packed scope.
 	poolBytesPerByte = 20
 )
@@ -60,7 +61,7 @@ func (w *weights) charge(source sourceID, bytes, ending int) {
 func (r *record) endingBytes() int {
 	switch {
 	case r.is(isClaim):
-		return 2 * (leaseBytes + r.textBytes()) * int(bit(r.end() > r.from))
+		return max(2*(leaseBytes+r.textBytes()), claimEndingBytes) * int(bit(r.end() > r.from))
 	case r.is(isRelease | withdrawn):
 		return 0
 	}
