@@ -15,8 +15,11 @@ import (
 )
 
 func groupOf(p backup.Part) replica.GroupID {
-	if p == backup.Control {
+	switch p {
+	case backup.Control:
 		return controlGroup
+	case backup.Outages:
+		return outagesGroup
 	}
 	if log, ok := p.Log(); ok {
 		return logGroup(log)
@@ -26,6 +29,9 @@ func groupOf(p backup.Part) replica.GroupID {
 
 // Logs implements backup.Cluster.
 func (n *Node) Logs() int { return n.count(logKind) }
+
+// StoresOutages implements backup.Cluster.
+func (n *Node) StoresOutages() bool { return n.count(outagesKind) > 0 }
 
 // CallDonor implements backup.Cluster.
 func (n *Node) CallDonor(p backup.Part, request []byte, timeout time.Duration, done func([]byte, error)) {

@@ -17,7 +17,7 @@ import (
 // shards and the lease table hold. One that can't say may lose anything.
 func (n *Node) deletedBy(setting control.Setting, to int64, view *control.View, done func(string)) {
 	next := *view
-	*setting.In(&next.Settings) = to
+	*setting.In(&next.Settings), next.Settings.HeldFrom = to, 0
 	was := *setting.In(&view.Settings)
 	lowered := setting.IsSize && was == 0 || to < was
 	if !lowered || setting.Name != control.RetentionSetting && setting.Name != control.FineRetentionSetting && setting.Name != control.HistoryBudgetSetting {

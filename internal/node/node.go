@@ -1,5 +1,5 @@
-// Package node is one member of a cluster. It runs the control log, the flow logs and
-// the hop shards on a replica host, and takes each request to the group that it is for.
+// Package node is one member of a cluster. It runs the control log, the flow logs,
+// the hop shards and the outages' group on a replica host, and takes each request to the group that it is for.
 package node
 
 import (
@@ -29,6 +29,7 @@ const (
 	controlKind replica.Kind = iota + 1
 	logKind
 	shardKind
+	outagesKind
 )
 
 // shardsFor returns the number of hop shards for so many nodes: about one copy a node, since
@@ -39,7 +40,7 @@ func shardsFor(nodes int) int {
 	return max(1, (nodes+step*roster.Copies-1)/(step*roster.Copies)) * step
 }
 
-var controlGroup = replica.GroupID{Kind: controlKind}
+var controlGroup, outagesGroup = replica.GroupID{Kind: controlKind}, replica.GroupID{Kind: outagesKind}
 
 func logGroup(n int) replica.GroupID   { return replica.GroupID{Kind: logKind, N: uint16(n)} }
 func shardGroup(n int) replica.GroupID { return replica.GroupID{Kind: shardKind, N: uint16(n)} }
@@ -75,7 +76,7 @@ type Node struct {
 	surveys    platform.Lane
 	probes     probes
 	labels     labelsCopy
-	outages    *judge.Runner
+	outages    *judge.Stage
 	stalls     stalls
 	crowdings  crowdings
 	leaseTurns turns
@@ -116,7 +117,7 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 	env = watchedEnv{env, disk}
 	n := &Node{cfg: cfg, env: env, disk: disk, timers: env.NewLane("retry"), surveys: env.NewLane("survey"), reading: platform.NewTurns(max(2, env.Cores()/2))}
 	n.rooms.byLog, n.routes = map[int]heardRoom{}, shard.NewRouteCache()
-	n.confirmed, n.outages = env.NewLane("confirmed"), judge.NewRunner(env, n)
+	n.confirmed, n.outages = env.NewLane("confirmed"), judge.New(env, judging{n})
 	n.probes.lane, n.labels.lane = env.NewLane("probes"), env.NewLane("labels")
 	cfg.Replica.Lag, cfg.Replica.Unwritable, cfg.Replica.HungRead = n.lag, disk.unwritable, disk.reads.tick
 	host, err := replica.Start(env, net, cfg.Replica, n.kinds())
@@ -128,6 +129,7 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 	n.probes.lane.Do(n.gatherProbes)
 	n.labels.lane.Do(n.copyLabels)
 	n.timers.Do(n.checkFlags)
+	n.outages.Start()
 	return n, nil
 }
 
@@ -136,6 +138,7 @@ func (n *Node) kinds() []replica.KindSpec {
 		{Kind: controlKind, Name: "control", Everywhere: true, Count: 1, New: n.withJudge(n.hosted(n.newControl)), CheckFile: lease.CheckFile},
 		{Kind: logKind, Name: "flow log", PerNode: true, New: n.hosted(n.newLog), Forgets: flowlog.HasBatches, CheckFile: flowlog.CheckFile},
 		{Kind: shardKind, Name: "shard", Count: n.cfg.Shards, CountFor: n.cfg.ShardsFor, New: n.hosted(n.newShard), CheckFile: history.CheckFile},
+		{Kind: outagesKind, Name: "outages", Count: 1, New: n.hosted(n.newOutages)},
 	}
 }
 
@@ -208,7 +211,7 @@ func (n *Node) newControl(g *backup.Donor) replica.Machine {
 		Logs:   func() int { return n.count(logKind) },
 		Survey: n.survey, Starved: func() bool { return g.Host().Roster().Starved() },
 		Shards: n.Shards, FoundingShards: g.Host().Roster().Founding(shardKind), Expected: n.cfg.Expected, Region: n.cfg.Region,
-		Unprobed: func() *control.UnprobedSearch { return n.probes.past.news.Swap(nil) },
+		Unprobed: func() *control.UnprobedSearch { return n.probes.past.news.Swap(nil) }, HoldRollUp: n.holdRollUp,
 	})
 	n.control.Store(m)
 	return m

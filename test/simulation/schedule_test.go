@@ -39,6 +39,8 @@ type plan struct {
 	listens bool
 	// silences has lease sources fall silent, and be passed over.
 	silences bool
+	// incidents has a service fail again and again.
+	incidents bool
 	// script, if set, plants faults of its own in three nodes that run in real time.
 	script func(*canaries)
 }
@@ -78,6 +80,7 @@ type schedule struct {
 	schedulers []*scheduler
 	record
 	silenceRecord
+	outageRecord
 }
 
 // play runs a schedule to its end, and checks all that its clients were told.
@@ -112,6 +115,9 @@ func play(t *testing.T, p plan) *schedule {
 		s.playFor, s.speed = 50*time.Second, 1
 	}
 	s.fleet = newFleet(r, sim.Start.Add(s.begins()+s.playFor-s.speed*s.playFor), s.speed*s.playFor)
+	if p.incidents {
+		s.planIncidents(r)
+	}
 	s.found()
 	var timer *canaries
 	if p.script != nil {
@@ -119,6 +125,7 @@ func play(t *testing.T, p plan) *schedule {
 	}
 	s.hireSenders()
 	s.watch()
+	s.watchOutages()
 	if p.script != nil {
 		p.script(timer)
 	}
@@ -132,6 +139,7 @@ func play(t *testing.T, p plan) *schedule {
 	s.await(0, s.unfinished)
 	s.await(time.Second, s.trouble)
 	s.audit()
+	s.auditOutages()
 	return s
 }
 

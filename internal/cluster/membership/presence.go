@@ -50,3 +50,10 @@ func (mb *Member) AddGroups(k roster.Kind, countFor func(members int) int) {
 		mb.node.Command(roster.Command{Grow: &roster.Growth{Kind: k, Count: want}}, func(error) {})
 	}
 }
+
+// AddKind runs on the roster's leader, and asks for a kind of group that came after the release that founded the cluster.
+func (mb *Member) AddKind(g roster.Growth) {
+	if mb.View.Kind(g.Kind).Kind != g.Kind {
+		mb.node.Command(roster.Command{Grow: &g}, func(error) {})
+	}
+}

@@ -47,7 +47,8 @@ var (
 )
 
 // A KindSpec declares a kind of group. The founders' Count, Everywhere and PerNode
-// are fixed in the roster; those of later nodes are ignored.
+// are fixed in the roster; those of later nodes are ignored. A kind that the founders
+// lacked is added with its Count, and is neither of the others.
 type KindSpec struct {
 	Kind       Kind
 	Name       string

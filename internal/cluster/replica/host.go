@@ -169,6 +169,9 @@ func (h *Host) tendRoster() {
 	}
 	h.member.NoteSilences(silences, now, h.cfg.RebuildAfter)
 	for _, spec := range h.kinds {
+		if h.loop.Every(loop.Second / 4) {
+			h.member.AddKind(roster.Growth{Kind: spec.Kind, Count: spec.Count, Name: spec.Name})
+		}
 		if spec.CountFor != nil && h.loop.Every(loop.Second) {
 			h.member.AddGroups(spec.Kind, spec.CountFor)
 		}

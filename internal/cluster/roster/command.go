@@ -81,6 +81,8 @@ type GroupReport struct {
 type Growth struct {
 	Kind  Kind
 	Count int
+	// Name, unless empty, adds the kind to a cluster that was founded without it.
+	Name string `cbor:",omitempty"`
 }
 
 // Found returns the first view of a new cluster.
@@ -154,9 +156,11 @@ func (v *View) obey(c Command) error {
 }
 
 func (v *View) want(g Growth) error {
-	i := slices.IndexFunc(v.Kinds, func(k KindInfo) bool { return k.Kind == g.Kind })
-	if i < 0 {
+	i, known := slices.BinarySearchFunc(v.Kinds, g.Kind, func(k KindInfo, kind Kind) int { return cmp.Compare(k.Kind, kind) })
+	if !known && g.Name == "" {
 		return fmt.Errorf("there is no kind %d", g.Kind)
+	} else if !known {
+		v.Kinds = slices.Insert(v.Kinds, i, KindInfo{Kind: g.Kind, Name: g.Name})
 	}
 	v.Kinds[i].Wanted = max(v.Kinds[i].Wanted, g.Count)
 	return nil

@@ -19,7 +19,10 @@ func (m *Machine) proposeTrim(catalog *history.Catalog, view *control.View) {
 		return
 	}
 	// An earlier release may have left a Trimmed that the log lacks.
-	trimmed := catalog.Expire(catalog.Start, catalog.Fine, Budget(view, m.config.Shard, m.config.Shards)).Trimmed
+	// Windows that are kept only until they have been judged cost no hour its place.
+	unheld := *view
+	unheld.Settings.HeldFrom = 0
+	trimmed := catalog.Expire(catalog.Start, max(catalog.Fine, detailStart(&unheld)), Budget(view, m.config.Shard, m.config.Shards)).Trimmed
 	if trimmed <= max(m.announced, RetentionOf(view).Start) {
 		return
 	}

@@ -163,6 +163,7 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 		c.upgrade()
 		c.dropAnnouncements()
 		c.digestTick(e.Tick)
+		c.holdRollUp(e.HeldFrom)
 		c.seedRegion(e.Region)
 	case e.Region != nil:
 		answer = &result{Refusal: c.changeRegion(e.Region)}

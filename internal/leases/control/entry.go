@@ -13,7 +13,7 @@ import (
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
-// An entry of the control log has Rules, and exactly one other field but for Ticket, Expected, Spill and Memory. Those with
+// An entry of the control log has Rules, and exactly one other field but for Ticket, Expected, Spill, HeldFrom and Memory. Those with
 // a version in their names were written by earlier releases, and are only replayed.
 type entry struct {
 	TickV1   *tick             `cbor:"1,keyasint,omitempty"`
@@ -40,6 +40,8 @@ type entry struct {
 	Import   *importEntry `cbor:"30,keyasint,omitempty"`
 	// Spill goes with a Tick whose leader has no memory for more lease events.
 	Spill bool `cbor:"22,keyasint,omitempty"`
+	// HeldFrom goes with a Tick, and replaces that of the Settings.
+	HeldFrom *hop.Cap `cbor:"24,keyasint,omitempty"`
 	// Memory goes with Leases or a Tick, and is what the node that made the entry has for data. With 0 the table has no limit.
 	Memory int64 `cbor:"23,keyasint,omitempty"`
 	// PassOver names lease sources.

@@ -84,6 +84,11 @@ func (l *leader) tick() {
 	shards := shardCounts{Count: uint16(config.Shards()), Founding: uint16(config.FoundingShards)}
 	e := entry{Memory: l.m.memory, Tick: &tickEntry{Tick: t, Shards: shards, Digest: d}}
 	e.Spill = config.Backlog.spills(l.m.core.table, config.Env.Memory())
+	if config.HoldRollUp != nil {
+		if from := config.HoldRollUp(); from != l.m.core.Settings.HeldFrom {
+			e.HeldFrom = &from
+		}
+	}
 	if !l.m.core.started() {
 		if e.Expected, e.Region = config.Expected, config.Region; e.Expected != nil && e.Expected.Unread != nil {
 			config.Env.Fail(e.Expected.Unread)

@@ -56,6 +56,8 @@ type Config struct {
 	Starved func() bool
 	// Unprobed, unless nil, takes the news of the node's last search, or returns nil.
 	Unprobed func() *UnprobedSearch
+	// HoldRollUp, unless nil, gives the Settings their HeldFrom.
+	HoldRollUp func() hop.Cap
 }
 
 // A Machine is one replica of the control group: the shell that gives the core its

@@ -46,6 +46,8 @@ type Settings struct {
 	// DeletedBefore and SummedBefore are where history and its single windows began as a
 	// setting was last changed. What a shorter retention deleted does not come back.
 	DeletedBefore, SummedBefore hop.Time `cbor:",omitempty"`
+	// HeldFrom keeps single windows beyond FineRetention, until their outages have been judged.
+	HeldFrom hop.Cap `cbor:",omitempty"`
 }
 
 // WithDefaults returns s with the default in place of each zero duration.
@@ -67,6 +69,7 @@ func (s Settings) WithDefaults() Settings {
 		ParkOverflow:    cmp.Or(s.ParkOverflow, Refuse),
 		DeletedBefore:   s.DeletedBefore,
 		SummedBefore:    s.SummedBefore,
+		HeldFrom:        s.HeldFrom,
 	}
 }
 
@@ -85,7 +88,14 @@ func (s Settings) ExpiredBefore(final hop.Time) hop.Time {
 
 // CoarseBefore returns the time before which history has only whole hours, or 0.
 func (s Settings) CoarseBefore(final hop.Time) hop.Time {
-	return max(s.SummedBefore, final.Add(-s.FineRetention))
+	return max(s.SummedBefore, s.HeldFrom.On(final.Add(-s.FineRetention)))
+}
+
+// holdRollUp changes HeldFrom. What has been rolled up does not come back.
+func (c *core) holdRollUp(from *hop.Cap) {
+	if from != nil {
+		c.Settings.SummedBefore, c.Settings.HeldFrom = c.Settings.CoarseBefore(c.publishedFinal()), *from
+	}
 }
 
 // seed returns what a leader with these flags puts in a tick. That is nil unless the

@@ -40,6 +40,8 @@ type Manifest struct {
 	// Ledgers is how many flow logs' parked flows it has. The windows from OpenFrom on then wait for those.
 	Ledgers  int       `json:"ledgers,omitempty"`
 	OpenFrom time.Time `json:"open_from,omitzero"`
+	// Outages says that it has those. A cluster that is restored without them judges its history again.
+	Outages bool `json:"outages,omitempty"`
 	// Position is the last entry of the control log that it reflects.
 	Position uint64 `json:"position"`
 	// The cluster's settings. Under shorter ones a restored cluster would drop history.
@@ -47,24 +49,38 @@ type Manifest struct {
 	FineRetentionSeconds int64 `json:"fine_retention_seconds"`
 }
 
-// A Part is a group whose state is backed up: Control, a shard by its number, or a Ledger.
+// parts counts those that an archive must have.
+func (m *Manifest) parts() int {
+	if m.Outages {
+		return m.Shards + m.Ledgers + 2
+	}
+	return m.Shards + m.Ledgers + 1
+}
+
+// A Part is a group whose state is backed up: Control, Outages, a shard by its number, or a Ledger.
 type Part int
 
 // Control is the part that has the leases, the watermarks and the notices.
 const Control Part = -1
 
+// Outages is the part that has the ended outages, and the judge's state.
+const Outages Part = -2
+
 // Ledger returns the part that has a flow log's parked flows.
-func Ledger(log int) Part { return Control - 1 - Part(log) }
+func Ledger(log int) Part { return Outages - 1 - Part(log) }
 
 // Log undoes Ledger.
-func (p Part) Log() (log int, ok bool) { return int(Control - 1 - p), p < Control }
+func (p Part) Log() (log int, ok bool) { return int(Outages - 1 - p), p < Outages }
 
 func (p Part) String() string {
 	if log, ok := p.Log(); ok {
 		return fmt.Sprintf("parked-%d", log)
 	}
-	if p == Control {
+	switch p {
+	case Control:
 		return "control"
+	case Outages:
+		return "outages"
 	}
 	return fmt.Sprintf("shard-%d", int(p))
 }
@@ -86,6 +102,9 @@ func (i Item) name() string {
 var itemName = regexp.MustCompile(`^(?:control|(shard|parked)-(0|[1-9]\d{0,4}))/(?:state|files/(\w[\w.-]{0,99}))$`)
 
 func parseItem(name string, m *Manifest) (Item, bool) {
+	if item := (Item{Part: Outages}); name == item.name() {
+		return item, m.Outages
+	}
 	match := itemName.FindStringSubmatch(name)
 	if match == nil {
 		return Item{}, false
@@ -175,7 +194,7 @@ func Read(in io.Reader, use func(Item, io.Reader) error) (Summary, error) {
 		if err != nil {
 			return Summary{}, damaged(err)
 		}
-		if header.Name == sumsName && len(states) == r.Shards+r.Ledgers+1 {
+		if header.Name == sumsName && len(states) == r.parts() {
 			err := r.checkSums()
 			return r.Summary, err
 		}

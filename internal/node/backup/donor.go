@@ -15,6 +15,7 @@ import (
 	"github.com/leasemap/leasemap/internal/ingest/flowlog"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/internal/outage/judge"
 )
 
 const (
@@ -40,7 +41,7 @@ type request struct {
 	Read *read `cbor:",omitempty"`
 }
 
-// A reach is a shard's, or else the Step and the Caps of a flow log's ledger.
+// A reach is a shard's, or else the Step and the Caps of a flow log's ledger, or the end of the stored outages as Final.
 type reach struct {
 	shard.Reach
 	Step uint64
@@ -96,7 +97,7 @@ type loan struct {
 	usedAt time.Duration
 	disk   platform.Lane
 	hold   *shard.Hold      // Nil for control, and once the state is written.
-	ledger replica.Snapshot // Of a flow log.
+	pinned replica.Snapshot // A flow log's ledger, or the outages.
 	cut    bool
 	state  string
 	files  []string
@@ -159,7 +160,9 @@ func (d *Donor) lend(m replica.Machine, backup uint64) (reach reach, err error) 
 		l.hold = m.Hold()
 		reach.Reach = l.hold.Reach
 	case *flowlog.Machine:
-		l.ledger, reach.Step, reach.Caps = m.Ledger()
+		l.pinned, reach.Step, reach.Caps = m.Ledger()
+	case *judge.Machine:
+		l.pinned, reach.Final = m.Cut()
 	}
 	d.loans = append(d.loans, l)
 	d.watch(l)
@@ -183,8 +186,8 @@ func (d *Donor) cut(m replica.Machine, l *loan, at *cut, answer func(any, error)
 	switch m := m.(type) {
 	case *shard.Machine:
 		state, err = l.hold.Cut(at.Final, at.Steps)
-	case *flowlog.Machine:
-		state, l.ledger = l.ledger, state
+	case *flowlog.Machine, *judge.Machine:
+		state, l.pinned = l.pinned, state
 	case *control.Machine:
 		if view := m.View(); view == nil || view.Position < at.Barrier {
 			err = shard.ErrBehind

@@ -30,11 +30,15 @@ const (
 	repairRetry   = 250 * time.Millisecond
 )
 
+var errShardBehind = errors.New("a shard is a moment behind the final watermark")
+
 // Cluster is a running cluster, as one of its nodes sees it. Done may run on any lane.
 type Cluster interface {
 	View() *control.View
 	Shards() int
 	Logs() int
+	// StoresOutages is false until an upgraded cluster has made their group.
+	StoresOutages() bool
 	// Version covers all that this node has heard from the others.
 	Version() compat.Version
 	// CallDonor has the Donor of a part's leader serve a request.
@@ -64,7 +68,10 @@ func Take(ctx context.Context, c Cluster) (*Backup, error) {
 	}
 	b := &Backup{
 		cluster: c, id: rand.Uint64(), files: map[Part][]string{},
-		manifest: Manifest{Shards: c.Shards()},
+		manifest: Manifest{Shards: c.Shards(), Outages: c.StoresOutages()},
+	}
+	if b.manifest.Outages {
+		b.parts = append(b.parts, Outages)
 	}
 	for p := Control; int(p) < b.manifest.Shards; p++ {
 		b.parts = append(b.parts, p)
@@ -76,7 +83,7 @@ func Take(ctx context.Context, c Cluster) (*Backup, error) {
 	b.renewing.Go(func() { b.renew(ctx) })
 	at, err := b.hold(ctx)
 	if err == nil && at.Final < view.FinalBefore.Window() {
-		err = errors.New("a shard is a moment behind the final watermark")
+		err = errShardBehind
 	}
 	if err == nil {
 		err = b.cut(ctx, at)
@@ -94,7 +101,17 @@ func (b *Backup) hold(ctx context.Context) (cut, error) {
 	at := cut{Final: hop.Forever.Window(), Shards: b.manifest.Shards}
 	var mu sync.Mutex
 	resolved := at.Final
+	// The outages go first, so that they are of no window that the shards lack.
+	var judged reach
+	if b.manifest.Outages {
+		if err := b.call(ctx, Outages, request{Hold: true}, &judged); err != nil {
+			return at, err
+		}
+	}
 	err := each(b.parts, func(p Part) error {
+		if p == Outages {
+			return nil
+		}
 		var reach reach
 		if err := b.call(ctx, p, request{Hold: true}, &reach); err != nil || p == Control {
 			return err
@@ -108,6 +125,9 @@ func (b *Backup) hold(ctx context.Context) (cut, error) {
 		}
 		return nil
 	})
+	if err == nil && at.Final < judged.Final {
+		err = errShardBehind
+	}
 	if err != nil || resolved >= at.Final {
 		return at, err
 	}

@@ -1,103 +1,306 @@
 package judge
 
 import (
-	"slices"
-	"sync"
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"runtime/debug"
+	"time"
 
+	"github.com/klauspost/compress/s2"
+
+	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
-	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/cluster/piece"
+	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/outage"
 	"github.com/leasemap/leasemap/internal/outage/observe"
 )
 
-// A Runner judges on one node, in memory, when it is asked.
-type Runner struct {
-	src  observe.Source
-	lane platform.Lane
-
-	// These belong to the lane. Book is as of the final windows, which showed that ended had.
-	book    *observe.Book
-	ended   []outage.Record
-	running bool
-	waiting []func(*View)
-
-	mu   sync.Mutex
-	view *View
+// A runner judges on one node. It belongs to the stage's lane, and has one read under way at a time.
+// Its pacer says which kind of pass gets the next.
+type runner struct {
+	*Stage
+	pacer
+	// machine is nil while the cluster has no group to store outages in.
+	machine *Machine
+	newest  *store
+	// trunk has the final windows alone, and shown is the last pass to have reached the present, if any has.
+	trunk  chain
+	shown  *chain
+	passes [depths]*pass
+	// cost is the time that the read under way has taken on this lane.
+	reading bool
+	cost    time.Duration
+	trouble string
+	// proposed is the ID of the last checkpoint that was made from the trunk.
+	proposed  uint64
+	proposing bool
 }
 
-// NewRunner returns a runner that knows nothing yet.
-func NewRunner(env platform.Env, src observe.Source) *Runner {
-	return &Runner{src: src, lane: env.NewLane("outages")}
+// A pass takes a chain to the present.
+type pass struct {
+	chain
+	// number is 0 unless it is whole.
+	number uint64
+	// inputs counts those that were not final.
+	inputs int
+	// onTrunk means that it has come from the trunk's book, and so may advance that.
+	onTrunk bool
+	// known has the inputs that it need not read again unless they are outdated.
+	known []link
+	// oldest is the least as-of of its reads. Took is how long they lasted, and cost their time on the lane,
+	// but for a backlog of final windows, which is read only once.
+	oldest     hop.Time
+	took, cost time.Duration
 }
 
-// Close stops it.
-func (r *Runner) Close() { r.lane.Close() }
-
-func (r *Runner) latest() *View {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.view
-}
-
-// Outages passes a view that meets the need if one more run gives that, or else the latest, or nil.
-func (r *Runner) Outages(need Need, done func(*View)) {
-	if v := r.latest(); v.Meets(need) {
-		done(v)
+// run does what is due.
+func (r *runner) run() {
+	view := r.cluster.View()
+	if view == nil || r.reading {
 		return
 	}
-	r.lane.Do(func() {
-		r.waiting = append(r.waiting, done)
-		r.start()
-	})
+	now := r.env.Uptime()
+	r.observe(now, view, r.wanted.Swap(false))
+	r.sparing = r.env.Memory().Tight()
+	r.follow()
+	r.save(view)
+	d, due := r.next(now, r.passes, r.shown)
+	if due && r.passes[d] == nil {
+		r.passes[d] = r.begin(d, view)
+	}
+	r.forecast(r.wait(now, r.passes[whole], r.shown))
+	if due && r.passes[d] != nil {
+		r.read(d, view)
+	}
 }
 
-func (r *Runner) start() {
-	if r.running || len(r.waiting) == 0 {
-		return
-	}
-	waiting := r.waiting
-	r.running, r.waiting = true, nil
-	finish := func() {
-		for _, done := range waiting {
-			done(r.latest())
+// present returns the end of the windows to judge.
+func (r *runner) present(view *control.View) hop.Window {
+	return max(max(view.Clock, r.cluster.Clock()).Window()+1, view.PublishedSettled().Window())
+}
+
+// follow takes in the newest checkpoint. Another node's replaces the trunk, and a pass that is behind it goes on from there.
+func (r *runner) follow() {
+	if r.machine != nil && r.machine.store.Load() != r.newest {
+		if r.newest = r.machine.store.Load(); r.shown != nil {
+			r.publish(0)
 		}
-		r.running = false
-		r.start()
 	}
-	if view := r.src.View(); view == nil {
-		finish()
+	s := r.newest
+	if s.ID == r.trunk.stored.ID {
+		return
+	}
+	if s.ID == r.proposed {
+		r.trunk = r.trunk.over(s)
+	} else if book, err := observe.DecodeBook(s2.NewReader(bytes.NewReader(s.Book))); err == nil {
+		r.trunk = chainFrom(s, book)
 	} else {
-		r.run(r.book, r.book.End(), view.Clock.Window()+2, &View{AsOf: hop.Forever, Settled: r.book.End(), Final: r.book.End()}, finish)
+		r.fail(fmt.Errorf("read the stored state: %w", err))
+		return
 	}
+	for _, p := range r.passes {
+		switch {
+		case p == nil || !p.onTrunk:
+		case len(p.links) == 0 && p.whole():
+			wholeAsOf := p.wholeAsOf
+			p.chain = r.trunk.upTo(0)
+			p.wholeAsOf = wholeAsOf
+		default:
+			p.onTrunk = false
+		}
+	}
+	r.proposed = 0
 }
 
-func (r *Runner) run(book *observe.Book, from, to hop.Window, v *View, finish func()) {
-	observe.Read(r.src, r.lane.Do, from, to, func(reading observe.Reading, err error) {
-		r.lane.Do(func() {
-			if err != nil {
-				finish()
-				return
+// begin starts a pass.
+func (r *runner) begin(d depth, view *control.View) *pass {
+	p, now := &pass{chain: r.trunk.upTo(0), onTrunk: true, oldest: hop.Forever}, r.env.Uptime()
+	switch {
+	case d == whole:
+		r.began(now)
+		p.number = r.wholePasses.Add(1)
+	case r.shown == nil:
+		// Live outages can't wait for a backlog, so this starts shortly before the present.
+		if from := r.present(view) - keptLinks; from > p.exact {
+			p.skipTo(from, view)
+		}
+	case d == head:
+		p.chain, p.onTrunk = r.shown.upTo(r.shown.before(reading.filling)), false
+	default:
+		good := r.shown.before(func(r reading) bool { return r.outdated(view) })
+		p.known = r.shown.links
+		if p.wholeAsOf = r.shown.wholeAsOf; good == 0 && r.shown.whole() && r.trunk.exact+keptLinks >= r.shown.exact {
+			break
+		}
+		p.chain, p.onTrunk = r.shown.upTo(good), false
+		if !p.whole() && (p.gapTo > 0 || now >= r.reachedAt[whole]+behindAfter) {
+			p.giveUpBeforeLinks(view)
+		}
+	}
+	return p
+}
+
+// read takes a pass on by the inputs that it may use again, and then by as much as observe reads at once.
+func (r *runner) read(d depth, view *control.View) {
+	p, began, to := r.passes[d], r.env.Uptime(), r.present(view)
+	if final := view.PublishedFinal().Window(); d == whole && len(p.links) > 0 && final >= max(p.tip().end, p.exact+keptLinks) {
+		p.chain, p.onTrunk = r.trunk.upTo(0), true // All that it has read has since become final.
+	}
+	r.reading, r.cost = true, 0
+	until, err := r.reuse(p, view, to)
+	if err != nil || r.cost >= longestTurn {
+		r.take(d, view, observe.Reading{To: p.tip().end, AsOf: hop.Forever}, err, began, to)
+		return
+	}
+	from, resume := p.tip().end, func(work func()) { r.lane.Do(func() { r.timed(work) }) }
+	r.timed(func() {
+		observe.Read(r.cluster, resume, from, until, func(got observe.Reading, err error) {
+			if err == nil && got.To <= from && from < until {
+				err = errors.New("the shards gave no window")
 			}
-			for _, in := range reading.Inputs {
-				book = book.Step(in)
-				if in.Finality != outage.Open {
-					v.Settled = in.End
+			r.lane.Do(func() {
+				if r.runner == r {
+					r.take(d, view, got, err, began, to)
 				}
-				if in.Finality == outage.Final {
-					r.book, r.ended, v.Final = book, append(r.ended, book.Ended()...), in.End
-				} else {
-					v.ended = append(v.ended, book.Ended()...)
-				}
-			}
-			if v.AsOf = min(v.AsOf, reading.AsOf); from < reading.To && reading.To < to {
-				r.run(book, reading.To, to, v, finish)
-				return
-			}
-			v.ended, v.ongoing = slices.Concat(r.ended, v.ended), book.Ongoing()
-			r.mu.Lock()
-			r.view = v
-			r.mu.Unlock()
-			finish()
+			})
 		})
 	})
+}
+
+// reuse adds the known inputs that come next, and returns where the next starts after those that must be read.
+func (r *runner) reuse(p *pass, view *control.View, to hop.Window) (until hop.Window, err error) {
+	for _, l := range p.known {
+		switch from := p.tip().end; {
+		case l.in.At < from || l.end >= to || l.outdated(view):
+		case l.in.At > from || err != nil || r.cost >= longestTurn:
+			return l.in.At, err
+		default:
+			err = r.step(p, l.reading)
+		}
+	}
+	return to, err
+}
+
+// take ends a turn that began at an uptime, when the present was at a window.
+func (r *runner) take(d depth, view *control.View, got observe.Reading, err error, began time.Duration, to hop.Window) {
+	defer r.wake()
+	p := r.passes[d]
+	exact := p.exact
+	for i := 0; err == nil && i < len(got.Inputs); i++ {
+		err = r.step(p, reading{got.Inputs[i], min(view.Clock, got.AsOf), view.SettledBefore})
+	}
+	now := r.env.Uptime()
+	if r.reading = false; err != nil {
+		r.failed(d, now)
+		r.fail(err)
+		if d != whole || p.took < slowPass {
+			r.passes[d] = nil // What it has read would grow old.
+		}
+		return
+	}
+	if p.took, p.oldest = p.took+now-began, min(p.oldest, got.AsOf); len(p.links) > 0 && (d < whole || p.exact-exact <= keptLinks) {
+		p.cost += r.cost
+	}
+	if got.To >= to {
+		p.asOf = got.AsOf
+		r.finish(d, p, now)
+	} else if d == whole {
+		r.paused(now, p, r.cost)
+	}
+}
+
+// step adds an input to a pass. A bug in the judge would stop every replica at the same window, and ingest with them, so it only fails the pass.
+func (r *runner) step(p *pass, next reading) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			if err = fmt.Errorf("%w: %v", errBug, cause); err.Error() != r.trouble {
+				r.env.Log().Error("the outage judge has a bug", "cause", cause, "stack", string(debug.Stack()))
+			}
+		}
+	}()
+	if r.timed(func() { p.add(next) }); len(p.links) > 0 {
+		p.inputs++
+	}
+	if p.onTrunk && p.exact > r.trunk.exact {
+		r.trunk = p.chain
+	}
+	return nil
+}
+
+var errBug = errors.New("the judge has a bug")
+
+// finish shows a pass that has reached the present. The shallower ones began from what it replaces.
+func (r *runner) finish(d depth, p *pass, now time.Duration) {
+	if d == whole {
+		p.wholeAsOf = p.oldest
+	}
+	if d == whole || r.retryAfter[whole] == 0 {
+		r.trouble = ""
+	}
+	if p.took < slowPass {
+		p.asOf = p.oldest
+	}
+	r.finished(d, now, p)
+	clear(r.passes[:d+1])
+	r.shown = new(p.chain)
+	r.publish(p.number)
+}
+
+func (r *runner) publish(pass uint64) {
+	*r.shown = r.shown.over(r.newest)
+	v := r.shown.view(shard.RetentionOf(r.cluster.View()).Start, r.env.Random())
+	v.Stored, v.Trouble, v.pass = r.newest.End, r.trouble, pass
+	r.offer(v, r)
+}
+
+func (r *runner) fail(err error) {
+	if was := r.trouble; err.Error() != was {
+		if r.trouble = err.Error(); r.shown != nil {
+			r.publish(0)
+		}
+	}
+}
+
+// save logs a checkpoint of the trunk, if this node leads and one is due.
+func (r *runner) save(view *control.View) {
+	t, now := r.trunk, r.env.Uptime()
+	if r.machine == nil || !r.machine.leading.Load() || r.proposing || t.exact == t.stored.End || t.stored.ID != r.newest.ID {
+		return
+	}
+	if !r.maySave(now, len(t.ended) > 0 || holdsRollUp(view, t.stored.End)) || r.cluster.Pressure() != nil {
+		return
+	}
+	var book bytes.Buffer
+	if err := packBook(&book, t.first.book); err != nil {
+		r.fail(fmt.Errorf("write the state: %w", err))
+		return
+	}
+	ended := make([]outage.Record, len(t.ended))
+	for i := range ended {
+		ended[i] = t.ended[i].Record
+		ended[i].Final = true
+	}
+	r.proposed, r.proposing = r.env.Random()|1, true
+	entry := codec.Append(nil, t.stored.next(r.proposed, t.exact, book.Bytes(), ended, shard.RetentionOf(view).Start))
+	r.saved(now, r.env.Uptime()-now)
+	piece.Send(piece.Split(0, entry), r.cluster.Submit, func([]byte, error) {
+		r.lane.Do(func() { r.proposing = false }) // If it was lost, a later one has all that it had.
+		r.wake()
+	})
+}
+
+func packBook(dst io.Writer, book *observe.Book) error {
+	w := s2.NewWriter(dst, s2.WriterConcurrency(1), s2.WriterBlockSize(64<<10))
+	return cmp.Or(book.Encode(w), w.Close())
+}
+
+func (r *runner) timed(work func()) {
+	began := r.env.Uptime()
+	work()
+	r.cost += r.env.Uptime() - began
 }

@@ -1,24 +1,48 @@
-// Package judge runs the outage judge in a cluster, and keeps its records.
+// Package judge is stage 4: it runs the outage judge in a cluster, and keeps its records.
+//
+// One replicated group stores the results of the final windows. Its leader logs them, and no replica works anything out
+// as it applies an entry, so nodes agree on a final outage whatever their release or their floating point. Each node with
+// a replica judges the later windows by itself, and the other nodes copy a View from one of those.
 package judge
 
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/outage"
 )
 
 // A View has every outage within retention: the final ones from the store, and the rest from the
-// latest run over the windows that are not final. It is immutable, and so are its records' victims.
+// latest pass over the later windows. It is immutable, and so are its records' victims.
 // Its methods give records in order of their start and service, and a nil View has none.
 type View struct {
-	// AsOf is how new the counts were that it was judged from.
-	AsOf hop.Time
-	// The windows before Settled were judged as settled, and those before Final as final.
-	Settled, Final hop.Window
+	header
+	// volumes has the final records, and recent all others.
+	volumes []*volume
+	recent  []outage.Record
+	// pass is the number of the whole pass of this node that made it, or 0.
+	pass uint64
+}
 
-	ended, ongoing []outage.Record
+// A header is what a View says of itself.
+type header struct {
+	// AsOf is how new the counts were that the newest windows were judged from, and WholeAsOf how new all were.
+	AsOf, WholeAsOf hop.Time
+	// The windows before Settled were judged as settled, and those before Final as final, but for any that it Lacks.
+	Settled, Final hop.Window
+	// Stored is the end of the group's newest checkpoint, and Based that of the one whose outages the view has.
+	// Unsaved is the first final window to have shown an end since, or 0.
+	Stored, Based, Unsaved hop.Window
+	// Start is where retention starts, and the outages that ended before Dropped were deleted to bound the store.
+	Start, Dropped hop.Window
+	// The windows [GapFrom, GapTo) are a backlog: they have yet to be judged, or to be judged again.
+	GapFrom, GapTo hop.Window
+	// Trouble says why the judge's last attempt failed, or is empty.
+	Trouble string
+	// Serial names the recent records.
+	Serial uint64
 }
 
 // A Need says how new a view should be.
@@ -27,9 +51,30 @@ type Need struct {
 	Settled, Final hop.Window
 }
 
+// NewView returns a view of some records, for a caller that has judged them by itself.
+func NewView(at Need, records []outage.Record) *View {
+	return &View{header: header{AsOf: at.AsOf, WholeAsOf: at.AsOf, Settled: at.Settled, Final: at.Final}, recent: records}
+}
+
 // Meets reports whether the view is as new as that.
 func (v *View) Meets(need Need) bool {
 	return v != nil && v.AsOf >= need.AsOf && v.Settled >= need.Settled && v.Final >= need.Final
+}
+
+// satisfies reports whether waiting could give nothing better.
+func (v *View) satisfies(need Need) bool {
+	return v.Meets(need) && v.WholeAsOf >= need.AsOf && v.GapTo == 0 && (v.Unsaved == 0 || v.Unsaved >= need.Final)
+}
+
+// Lacks reports whether outages may be missing from the windows [from, to), however new the view is: they are
+// in a backlog, or their records were deleted to bound the store.
+func (v *View) Lacks(from, to hop.Window) bool {
+	return v == nil || max(from, v.Start) < min(to, v.Dropped) || max(from, v.Start, v.GapFrom) < min(to, v.GapTo)
+}
+
+// Backlog returns how much of the gap has not been stored.
+func (v *View) Backlog() time.Duration {
+	return time.Duration(max(0, v.GapTo-max(v.GapFrom, v.Start, v.Stored))) * hop.WindowLength
 }
 
 // During returns the outages that overlap the windows [from, to), ongoing ones too.
@@ -44,42 +89,27 @@ func (v *View) Of(service string, from, to hop.Window) []outage.Record {
 
 // Ongoing returns the outages that have not ended.
 func (v *View) Ongoing() []outage.Record {
-	if v == nil {
-		return nil
-	}
-	return inOrder(slices.Clone(v.ongoing))
+	return v.During(hop.Forever.Window(), hop.Forever.Window())
 }
 
 func (v *View) pick(from, to hop.Window, wanted func(*outage.Record) bool) (found []outage.Record) {
 	if v == nil {
 		return nil
 	}
-	for _, records := range [][]outage.Record{v.ended, v.ongoing} {
+	from = max(from, v.Start)
+	add := func(records []outage.Record) {
 		for i := range records {
 			if r := &records[i]; r.Since < to && (r.Until == 0 || r.Until > from) && wanted(r) {
 				found = append(found, *r)
 			}
 		}
 	}
-	return inOrder(found)
-}
-
-func inOrder(records []outage.Record) []outage.Record {
-	slices.SortStableFunc(records, func(a, b outage.Record) int {
+	for _, volume := range after(v.volumes, from) {
+		add(volume.records)
+	}
+	add(v.recent)
+	slices.SortStableFunc(found, func(a, b outage.Record) int {
 		return cmp.Or(cmp.Compare(a.Since, b.Since), cmp.Compare(a.Service, b.Service), cmp.Compare(a.Region, b.Region), cmp.Compare(a.Kind, b.Kind))
 	})
-	return records
-}
-
-// NewView returns a view of some records, for a caller that has judged them by itself.
-func NewView(at Need, records []outage.Record) *View {
-	v := &View{AsOf: at.AsOf, Settled: at.Settled, Final: at.Final}
-	for _, r := range records {
-		if r.Until == 0 {
-			v.ongoing = append(v.ongoing, r)
-		} else {
-			v.ended = append(v.ended, r)
-		}
-	}
-	return v
+	return found
 }

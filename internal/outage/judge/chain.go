@@ -1,0 +1,176 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/outage"
+	"github.com/leasemap/leasemap/internal/outage/observe"
+)
+
+const (
+	// A chain keeps keptLinks inputs and their books: the 19 windows that a healthy cluster has yet to make final,
+	// and some slack. So hours of open windows take no more memory than minutes do.
+	keptLinks = 32
+	// Nearly all flows are counted within countedIn of their time. A window is read at every chance until then,
+	// and after that each time that it has grown olderBy times as old.
+	countedIn, olderBy = 3 * time.Second, 3
+)
+
+// A chain is the judge's results from one checkpoint on. Copies may be read, and only what upTo returns may be added to.
+type chain struct {
+	stored *store
+	// first is the link before links, and has the oldest book that is kept.
+	first link
+	links []link
+	// ended has, in order, the outages that have ended since the checkpoint.
+	ended []ending
+	// The windows before exact were judged as final, each in turn, and so may be stored.
+	exact hop.Window
+	// The chain has skipped the windows [gapFrom, gapTo), or has not read them for long.
+	gapFrom, gapTo  hop.Window
+	asOf, wholeAsOf hop.Time
+}
+
+// A link has the results up to the end of one input.
+type link struct {
+	reading
+	book                *observe.Book
+	end, settled, final hop.Window
+}
+
+// A reading is an input, with the control state that it was read under.
+type reading struct {
+	in             *observe.Input
+	clock, settled hop.Time
+}
+
+// outdated reports whether an input has changed its finality, or is likely to have changed its counts.
+func (r reading) outdated(view *control.View) bool {
+	at, end := r.in.At.Start(), r.in.End.Start()
+	settled, final := view.Published()
+	return r.in.Finality < outage.Final && at < final || r.in.Finality < outage.Settled && at < settled || r.settled <= at && at < view.SettledBefore ||
+		r.filling() || (view.Clock-end)/olderBy >= r.clock-end
+}
+
+// filling reports whether flows were still coming to an input.
+func (r reading) filling() bool { return r.clock < r.in.End.Start().Add(countedIn) }
+
+// An ending is an outage that the input before shown showed to have ended.
+type ending struct {
+	shown hop.Window
+	outage.Record
+}
+
+// chainFrom starts a chain at a checkpoint, which has that book.
+func chainFrom(s *store, book *observe.Book) chain {
+	return chain{stored: s, first: link{book: book, end: s.End, settled: s.End, final: s.End}, exact: s.End}
+}
+
+func (c *chain) tip() link {
+	if len(c.links) == 0 {
+		return c.first
+	}
+	return c.links[len(c.links)-1]
+}
+
+// whole reports whether the chain has a link for every window that it has not judged as final.
+func (c *chain) whole() bool { return c.first.end == c.exact }
+
+// add judges one more input.
+func (c *chain) add(r reading) {
+	in, tip := r.in, c.tip()
+	next := link{r, tip.book.Step(in), in.End, tip.settled, tip.final}
+	if in.Finality >= outage.Settled && tip.settled == tip.end {
+		next.settled = in.End
+	}
+	if in.Finality == outage.Final && tip.final == tip.end {
+		next.final = in.End
+	}
+	for _, r := range next.book.Ended() {
+		r.Final = false // Until it is stored.
+		c.ended = append(c.ended, ending{in.End, r})
+	}
+	if in.Finality == outage.Final && c.exact == tip.end {
+		c.exact, c.first = in.End, next
+	} else if c.links = append(c.links, next); len(c.links) > keptLinks {
+		c.first, c.links = c.links[0], slices.Delete(c.links, 0, 1)
+	}
+	c.first.in = nil
+}
+
+// before counts the links before the first that must be read again. The newest always must.
+func (c *chain) before(again func(reading) bool) int {
+	if i := slices.IndexFunc(c.links, func(l link) bool { return again(l.reading) }); i >= 0 {
+		return i
+	}
+	return max(0, len(c.links)-1)
+}
+
+// upTo returns a chain with only the first so many links, which may be added to.
+func (c chain) upTo(links int) chain {
+	c.links = slices.Clone(c.links[:links])
+	c.ended = slices.Clip(c.ended[:c.shownBy(c.tip().end)])
+	return c
+}
+
+// shownBy counts the endings that the windows before one showed.
+func (c *chain) shownBy(w hop.Window) int {
+	i, _ := slices.BinarySearchFunc(c.ended, w+1, func(e ending, w hop.Window) int { return cmp.Compare(e.shown, w) })
+	return i
+}
+
+// over returns the chain with a later checkpoint's outages in place of its own, if it has judged the same windows as final.
+func (c chain) over(s *store) chain {
+	if s.End <= c.exact {
+		c.stored, c.ended = s, c.ended[c.shownBy(s.End):]
+	}
+	return c
+}
+
+// skipTo has a chain with no links go on from a later window. It keeps its book only if that is of about the last final
+// window: open ones show no path by themselves, but an older book could have outages that ended long ago.
+func (c *chain) skipTo(w hop.Window, view *control.View) {
+	c.first.end = w
+	c.giveUpBeforeLinks(view)
+	for _, r := range c.first.book.Ongoing() {
+		c.gapFrom = min(c.gapFrom, r.Since)
+	}
+	if c.exact+keptLinks < view.PublishedFinal().Window() {
+		c.first.book = nil
+	}
+}
+
+// giveUpBeforeLinks puts the windows that have no link in the gap, so that the watermarks may pass them.
+func (c *chain) giveUpBeforeLinks(view *control.View) {
+	if c.gapTo == 0 {
+		c.gapFrom = c.exact
+	}
+	c.gapTo = c.first.end
+	pass := func(l *link) {
+		l.settled, l.final = max(l.settled, min(c.gapTo, view.PublishedSettled().Window())), max(l.final, min(c.gapTo, view.PublishedFinal().Window()))
+	}
+	pass(&c.first)
+	for i := range c.links {
+		pass(&c.links[i])
+	}
+}
+
+func (c *chain) view(start hop.Window, serial uint64) *View {
+	tip := c.tip()
+	v := &View{volumes: c.stored.Volumes, header: header{
+		AsOf: c.asOf, WholeAsOf: c.wholeAsOf, Settled: tip.settled, Final: tip.final, Based: c.stored.End,
+		Start: start, Dropped: c.stored.Dropped, GapFrom: c.gapFrom, GapTo: c.gapTo, Serial: serial,
+	}}
+	if c.shownBy(c.exact) > 0 {
+		v.Unsaved = c.ended[0].shown - 1
+	}
+	for i := range c.ended {
+		v.recent = append(v.recent, c.ended[i].Record)
+	}
+	v.recent = append(v.recent, tip.book.Ongoing()...)
+	return v
+}

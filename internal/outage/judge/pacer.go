@@ -1,0 +1,202 @@
+package judge
+
+import (
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/control"
+)
+
+// A depth says how much a pass reads.
+type depth int
+
+const (
+	// head reads the newest windows, and recent the outdated ones among all that are kept.
+	// They stand in while whole passes are too dear to keep up.
+	head depth = iota
+	recent
+	// whole reads every window after the last that was judged as final.
+	whole
+	depths
+)
+
+const (
+	// Whole passes take one part in share of the time, and may save up that of saved. That is by
+	// the clock, so they take less where cores are contended.
+	share, saved = 20, 20 * time.Second
+	// An input is charged leastCost at least, about what a small one takes. So the budget also holds where work takes no time, as in a simulation.
+	leastCost = 200 * time.Microsecond
+	// While flows come, a view is published every headEvery. The shallower passes have
+	// as much of the time as whole ones, or more if they would rest for longer than this.
+	headEvery, longestHeadRest, longestRecentRest = time.Second, 1500 * time.Millisecond, 25 * time.Second
+	// A small cluster that nobody asks has a whole pass every wholeEvery, or rests for restPerInput if hours are not final.
+	// A large one with a backlog rests for wholeEvery.
+	wholeEvery, restPerInput = hop.WindowLength, 300 * time.Millisecond
+	// A whole pass that has taken slowPass lets the head go first. In a backlog it then works for one part in
+	// finalShare of the time at final windows, which it reads once, and for one in openShare at others.
+	slowPass, finalShare, openShare = time.Second, 2, 4
+	// A pass gives the lane up after longestTurn.
+	longestTurn = 200 * time.Millisecond
+	// After a backlog has kept whole passes from the present for behindAfter, views go on without them.
+	behindAfter = 30 * time.Second
+	// leastRest keeps questions that need more than the shards have from spinning. It doubles with each failure, up to longestRetry.
+	leastRest, longestRetry = 20 * time.Millisecond, time.Second
+	// A checkpoint is logged each saveEvery, which bounds what a restart reads again, and sooner if it is awaited.
+	saveEvery = time.Minute
+)
+
+// A pacer keeps the runner within its share of a core. Its times are uptimes.
+type pacer struct {
+	restUntil, retryAfter [depths]time.Duration
+	// A pass of that depth or a deeper one last reached the present at reachedAt.
+	reachedAt [depths]time.Duration
+	// The last whole pass began at beganAt. They have spent their share up to spentUntil, and the last two took lastTook.
+	// The last had lastInputs that were not final.
+	beganAt, spentUntil time.Duration
+	lastTook            [2]time.Duration
+	lastInputs          int
+	// sparing means that there is no memory for a second set of inputs.
+	sparing bool
+
+	// Counts may be changing until busyUntil, and questions coming until askedUntil.
+	busyUntil, askedUntil time.Duration
+	// Stirred says that counts or watermarks have changed since the last whole pass began, and moved that the latter have.
+	// Asked says that a newer view is wanted at once: by a question, or by a watermark unless there is a backlog.
+	stirred, moved, asked bool
+	flows                 uint64
+	settled, final        hop.Time
+
+	savedAt, saveRestUntil time.Duration
+}
+
+func newPacer(now time.Duration) pacer {
+	return pacer{stirred: true, asked: true, reachedAt: [depths]time.Duration{now, now, now}, savedAt: now}
+}
+
+// observe notes what calls for a pass.
+func (p *pacer) observe(now time.Duration, view *control.View, asked bool) {
+	if view.Fleet.Flows != p.flows || view.Fleet.CorrectionBacklog > 0 {
+		p.flows, p.busyUntil = view.Fleet.Flows, now+countedIn
+	}
+	settled, final := view.Published()
+	moved := settled != p.settled || final != p.final
+	p.stirred, p.asked = p.stirred || moved || now < p.busyUntil, p.asked || asked || moved && p.lastInputs <= keptLinks
+	p.moved = p.moved || moved
+	if p.settled, p.final = settled, final; asked {
+		p.askedUntil = now + wholeEvery
+	}
+}
+
+// wholeAt returns when a whole pass may next begin.
+func (p *pacer) wholeAt(shown *chain) time.Duration {
+	at := p.spentUntil
+	if complete := shown != nil && shown.whole(); !complete && p.stirred {
+		at = min(at, p.reachedAt[whole]+wholeEvery)
+	} else if complete && p.sparing {
+		at += share * p.lastTook[0]
+	}
+	return max(at, p.restUntil[whole])
+}
+
+// next says which pass gets a turn now, if any, given those that are under way.
+func (p *pacer) next(now time.Duration, passes [depths]*pass, shown *chain) (_ depth, due bool) {
+	rested := func(d depth) bool { return now >= p.restUntil[d] }
+	behind := func(d depth, by time.Duration) bool {
+		since := now - p.reachedAt[d]
+		return since >= wholeEvery || since >= by && (shown == nil || now < max(p.busyUntil, p.askedUntil))
+	}
+	idle, current := passes == [depths]*pass{}, passes[whole]
+	// If a question can wait for a pass, few are needed until one comes.
+	every := max(wholeEvery, time.Duration(p.lastInputs)*restPerInput)
+	if at, takes := p.wait(now, nil, shown); max(0, at-now)+takes > worthWaiting/4 {
+		if every = wholeEvery; p.stirred {
+			every = headEvery
+		}
+	}
+	if p.moved {
+		every = min(every, wholeEvery)
+	}
+	wanted := p.asked || now >= p.beganAt+every
+	switch {
+	case idle && !wanted:
+		return whole, false
+	case idle && now >= p.wholeAt(shown), current != nil && current.took < slowPass && rested(whole):
+		return whole, true
+	case passes[head] != nil, rested(head) && behind(head, headEvery):
+		return head, true
+	case passes[recent] != nil:
+		return recent, true
+	case shown != nil && rested(recent) && (current == nil || now >= p.reachedAt[whole]+behindAfter):
+		if tip := shown.tip(); behind(recent, countedIn) || shown.whole() && (tip.settled < p.settled.Window() || tip.final < p.final.Window()) {
+			return recent, true
+		}
+	}
+	return whole, current != nil && rested(whole)
+}
+
+// wait guesses when the next whole pass will begin, and how long it will take.
+func (p *pacer) wait(now time.Duration, current *pass, shown *chain) (at, takes time.Duration) {
+	takes = min(p.lastTook[0], p.lastTook[1]) // One pass may have met a pause.
+	if current != nil {
+		return now, max(takes, current.took)
+	}
+	return p.wholeAt(shown), takes
+}
+
+func (p *pacer) began(now time.Duration) {
+	p.beganAt, p.stirred, p.moved, p.asked = now, false, false, false
+}
+
+// paused follows a read that has not taken a whole pass to the present.
+func (p *pacer) paused(now time.Duration, pass *pass, cost time.Duration) {
+	switch cost = min(cost, slowPass); {
+	case pass.took < slowPass:
+	case len(pass.links) == 0:
+		p.restUntil[whole] = now + cost*(finalShare-1)
+	case !pass.whole():
+		p.restUntil[whole] = now + cost*(openShare-1)
+	}
+}
+
+func (p *pacer) failed(d depth, now time.Duration) {
+	p.retryAfter[d] = min(2*max(p.retryAfter[d], leastRest), longestRetry)
+	if p.restUntil[d] = now + p.retryAfter[d]; d == whole {
+		p.stirred, p.asked = true, true
+	}
+}
+
+// finished charges a pass.
+func (p *pacer) finished(d depth, now time.Duration, pass *pass) {
+	cost := max(pass.cost, time.Duration(pass.inputs)*leastCost)
+	for shallower := range d + 1 {
+		p.reachedAt[shallower], p.retryAfter[shallower] = now, 0
+	}
+	p.restUntil[head] = now + min(share*cost, longestHeadRest)
+	if d >= recent {
+		p.restUntil[recent] = now + min(max(share*cost, leastRest), longestRecentRest)
+	}
+	if d < whole {
+		return
+	}
+	p.restUntil[whole], p.lastInputs = now+leastRest, pass.inputs
+	// An older debt is forgiven, so that a pass which met a pause slows no more than the next.
+	p.spentUntil, p.lastTook = min(now, max(p.spentUntil, now-saved))+share*cost, [2]time.Duration{pass.took, p.lastTook[0]}
+}
+
+func (p *pacer) maySave(now time.Duration, awaited bool) bool {
+	return now >= p.saveRestUntil && (awaited || now >= p.savedAt+saveEvery)
+}
+
+func (p *pacer) saved(now, cost time.Duration) {
+	p.savedAt, p.saveRestUntil = now, now+min(max(share*cost, leastRest), saveEvery)
+}
+
+// soonest returns the next time after now at which a rest ends, or 0.
+func (p *pacer) soonest(now time.Duration, shown *chain) (at time.Duration) {
+	for _, t := range [...]time.Duration{p.restUntil[head], p.restUntil[recent], p.restUntil[whole], p.wholeAt(shown), p.saveRestUntil} {
+		if t > now && (at == 0 || t < at) {
+			at = t
+		}
+	}
+	return at
+}

@@ -1,0 +1,244 @@
+package judge
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/outage/observe"
+)
+
+const (
+	// tickEvery is how often the stage looks at the control state.
+	tickEvery = 250 * time.Millisecond
+	// A question waits only if a newer view is expected within worthWaiting, and for longestWait at most.
+	// After one has waited in vain, none does for waitAgainAfter.
+	worthWaiting, longestWait, waitAgainAfter = 300 * time.Millisecond, 750 * time.Millisecond, 2 * time.Second
+)
+
+// Cluster is the rest of the cluster, as one node sees it. Its methods are safe from any goroutine.
+type Cluster interface {
+	observe.Source
+	// Clock returns the cluster's, or 0.
+	Clock() hop.Time
+	Role() Role
+	// Submit logs an entry in the group, and Call asks a replica's Machine.
+	Submit(entry []byte, done func([]byte, error))
+	Call(to replica.Target, request []byte, done func([]byte, error))
+	// Pressure is not nil while the group should write nothing large.
+	Pressure() error
+}
+
+// A Role is a node's place in the group.
+type Role struct {
+	// Machine is its replica, if it has one that has caught up.
+	Machine *Machine
+	// Led says that the group has a leader, and Missing that the cluster has yet to make it.
+	Led, Missing bool
+}
+
+// A Stage is one node's part in judging. Its methods are safe from any goroutine.
+type Stage struct {
+	env     platform.Env
+	cluster Cluster
+	// The judge works on lane, so that quick is always free to keep time and to copy.
+	lane, quick platform.Lane
+	// wanted says that somebody has asked for a newer view, and woken that the lane has a turn coming.
+	wanted, woken atomic.Bool
+	wholePasses   atomic.Uint64
+
+	// These belong to lane. The runner is nil unless this node judges.
+	runner  *runner
+	alarmAt time.Duration
+
+	copier copier
+	hold   hold
+
+	mu   sync.Mutex
+	view *View
+	// own is the runner whose views are used, or nil while they are copied from the target.
+	own     *runner
+	target  replica.Target
+	waiters []*waiter
+	// A whole pass is expected to begin by passAt and to take passTakes. Nobody waits before waitFrom.
+	passAt, passTakes, waitFrom time.Duration
+}
+
+type waiter struct {
+	need Need
+	// after is the number of the last whole pass that began before it came.
+	after uint64
+	done  func(*View)
+}
+
+// takes reports whether a view ends the wait. One from a later pass is as new as the shards were, however new the need.
+func (w *waiter) takes(v *View) bool {
+	return v.satisfies(w.need) || v.satisfies(Need{Settled: w.need.Settled, Final: w.need.Final}) && v.pass > w.after
+}
+
+// New returns a stage that has yet to start.
+func New(env platform.Env, cluster Cluster) *Stage {
+	return &Stage{env: env, cluster: cluster, lane: env.NewLane("outages"), quick: env.NewLane("outage-views"), target: replica.AnyReplica}
+}
+
+// Start must come once the cluster's methods work.
+func (s *Stage) Start() {
+	s.wake()
+	s.quick.After(tickEvery, s.Start)
+}
+
+// Close stops the stage.
+func (s *Stage) Close() {
+	s.lane.Close()
+	s.quick.Close()
+	s.release(func(*waiter) bool { return true })
+}
+
+// Latest returns the newest view that the node has, or nil.
+func (s *Stage) Latest() *View {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.view
+}
+
+// Outages passes a view that meets the need or is as new as the shards, if one comes within a short wait. Otherwise it passes the latest, or nil.
+// Done is called once, on any lane, and must not block.
+func (s *Stage) Outages(need Need, done func(*View)) {
+	now, w := s.env.Uptime(), &waiter{need, s.wholePasses.Load(), done}
+	s.mu.Lock()
+	view, own := s.view, s.own != nil
+	satisfied := view.satisfies(need)
+	waits := !satisfied && now >= s.waitFrom && (!own || max(0, s.passAt-now)+s.passTakes <= worthWaiting)
+	if waits {
+		s.waiters = append(s.waiters, w)
+	}
+	s.mu.Unlock()
+	if !satisfied {
+		s.seek(need)
+	}
+	if !waits {
+		done(view)
+		return
+	}
+	s.quick.After(longestWait, func() {
+		s.release(func(other *waiter) bool {
+			if other == w {
+				s.waitFrom = s.env.Uptime() + waitAgainAfter
+			}
+			return other == w
+		})
+	})
+}
+
+// seek sets about getting a newer view.
+func (s *Stage) seek(need Need) {
+	s.mu.Lock()
+	own := s.own != nil
+	s.mu.Unlock()
+	if own {
+		s.wanted.Store(true)
+		s.wake()
+	} else {
+		s.quick.Do(func() { s.copy(need) })
+	}
+}
+
+// release passes the latest view to some waiters. Leaves is called with the mutex held.
+func (s *Stage) release(leaves func(*waiter) bool) {
+	var left []*waiter
+	s.mu.Lock()
+	view := s.view
+	s.waiters = slices.DeleteFunc(s.waiters, func(w *waiter) bool {
+		leaving := leaves(w)
+		if leaving {
+			left = append(left, w)
+		}
+		return leaving
+	})
+	s.mu.Unlock()
+	for _, w := range left {
+		w.done(view)
+	}
+}
+
+// seekMore goes on for those who still wait.
+func (s *Stage) seekMore() {
+	var need Need
+	s.mu.Lock()
+	waiting := len(s.waiters) > 0
+	for _, w := range s.waiters {
+		need = need.and(w.need)
+	}
+	s.mu.Unlock()
+	if waiting {
+		s.seek(need)
+	}
+}
+
+func (n Need) and(other Need) Need {
+	return Need{max(n.AsOf, other.AsOf), max(n.Settled, other.Settled), max(n.Final, other.Final)}
+}
+
+// offer publishes a view, unless the node's come from elsewhere. From is nil for a copy.
+func (s *Stage) offer(v *View, from *runner) {
+	s.mu.Lock()
+	// One that would take something back is from a pass or a replica that is a moment behind, unless it is much newer.
+	used := s.own == from
+	if old := s.view; used && (old == nil || v.Based >= old.Based && v.Settled >= old.Settled && v.Final >= old.Final || v.AsOf > old.AsOf.Add(countedIn)) {
+		s.view = v
+	}
+	s.mu.Unlock()
+	if s.release(func(w *waiter) bool { return w.takes(s.view) }); used && from != nil {
+		s.seekMore()
+	}
+}
+
+func (s *Stage) forecast(passAt, passTakes time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.passAt, s.passTakes = passAt, passTakes
+}
+
+func (s *Stage) wake() {
+	if s.woken.CompareAndSwap(false, true) {
+		s.lane.Do(s.turn)
+	}
+}
+
+// turn has the node judge if it has a replica, or if no node has. Until its first whole pass, the leader's views are better than its own.
+func (s *Stage) turn() {
+	s.woken.Store(false)
+	role, now := s.cluster.Role(), s.env.Uptime()
+	switch {
+	case role.Machine == nil && !role.Missing:
+		s.runner = nil
+	case s.runner == nil || s.runner.machine != role.Machine:
+		s.runner = &runner{Stage: s, pacer: newPacer(now), machine: role.Machine, newest: new(store), trunk: chainFrom(new(store), nil)}
+	}
+	r, own, target := s.runner, s.runner, replica.AnyReplica
+	if r != nil && role.Led && r.machine != nil && !r.machine.leading.Load() && (r.shown == nil || r.shown.wholeAsOf == 0) {
+		own, target = nil, replica.Leader
+	}
+	s.mu.Lock()
+	changed := s.own != own
+	s.own, s.target = own, target
+	s.mu.Unlock()
+	if changed && own != nil && own.shown != nil {
+		own.publish(0)
+	} else if changed {
+		s.seekMore()
+	}
+	if r == nil {
+		return
+	}
+	r.run()
+	now = s.env.Uptime()
+	if at := r.soonest(now, r.shown); at != 0 && at < now+tickEvery && (s.alarmAt <= now || at < s.alarmAt) {
+		s.alarmAt = at
+		s.quick.After(at-now, s.wake)
+	}
+}

@@ -1,0 +1,51 @@
+# Running the judge in the cluster
+
+## The problem
+
+Any two nodes must agree on a final outage, for the whole retention and through any fault. Yet a final step over 300,000 paths takes 0.38 s, any
+other 0.15 s, and making an input 0.29 s (`BenchmarkWindow` in `observe`, on a busy machine). A healthy cluster has about 19 windows that are not
+final, so judging all of them again takes about 8 s, while a total outage should show within 2 s and a small cluster's verdicts should be as new as its counts.
+
+## Where the results live
+
+Only the last of these was built. The figures for the others are arithmetic.
+
+| Option | Why not |
+|---|---|
+| Each node judges by itself, in memory | A restart after the roll-up can't get the windows back |
+| In the control log | A book is 35 MB, and leases would queue behind it |
+| A group on every node that logs inputs, 2.3 MB a window | Replay would have to follow old rules for ever. Go fuses multiply-adds on arm64, so replicas could part on a tie. Every node would pay for every step |
+| A group whose leader alone judges | After its death the next must read 19 windows before any verdict is fresh |
+| **A group of three that logs results, and whose replicas all judge** | It costs three nodes' shares of a core, and a whole book for each checkpoint |
+
+A checkpoint has the book and the outages that ended since the last, and counts only right after that one. Followers replace their own book with
+it, so a tie that fell otherwise lasts only until then, and only in provisional records. An outage is final once it has been applied.
+
+## How often to read
+
+| Pass | Reads | When |
+|---|---|---|
+| Whole | Every window after the last final one | When asked, when a watermark moves, and each 10 s, within a twentieth of the time |
+| Recent | Of the last 32 inputs, those that have settled, become final or tripled in age | While whole passes rest, at least each 25 s |
+| Head | The windows that ended under 3 s ago | While those rest, after 1.5 s at most |
+
+A small cluster has only whole passes, so no rule about what may have changed can make it wrong. The shards could have said what changed. But stamps differ between
+replicas, totals miss moves, and among 20,000 probes one is always late, so every window would always have changed a little.
+
+The first design had no head pass, since steps were to skip unchanged services. They screen all of them instead, so each new final window
+would have kept live outages waiting for 3 s.
+
+Small clusters at first had a whole pass each second while flows came. In the simulation, where work takes no time and so no budget applies, hours of parked
+flows then took most of the tests' CPU. Passes that nobody has asked for now rest in proportion to their windows.
+
+## Backlogs
+
+A whole pass keeps 32 inputs however long it is, and lets head passes go first after a second. With no earlier result, those start 32 windows before the present, and
+the view says which windows it lacks. The first version started them with no book. Only a settled window makes a path, so after a restart
+with finality standing it saw no outage at all. It now keeps a book that is of about the last final window.
+
+## The roll-up
+
+A replay that is days old is due to be rolled up as it becomes final. Control's leader therefore logs the hour that the judge has stored, and the roll-up stays
+behind it. A hold in each shard would have needed no entry, but replicas would then have differed in what can be read. The hold ends if a disk is short or
+the judge stores nothing for 10 minutes, and held windows don't count toward the history's budget.
