@@ -51,6 +51,8 @@ type Status struct {
 	// applied, and CorrectionBacklog the flows that wait to be checked against it.
 	CorrectionLagSeconds float64 `json:"correction_lag_seconds"`
 	CorrectionBacklog    int64   `json:"correction_backlog"`
+	// Judge is left out until outages have first been judged.
+	Judge *JudgeStatus `json:"judge,omitempty"`
 	// AddressChurn is how many addresses changed hands in the last minute.
 	AddressChurn int `json:"address_churn"`
 	// Names is how many service names are within retention. A cluster holds up to 4,194,303.
@@ -181,3 +183,14 @@ type Done struct {
 
 // BrokenLink starts the trouble of two nodes that reach each other only through a third.
 const BrokenLink = "the link between nodes"
+
+// A JudgeStatus says how far outages have been judged.
+type JudgeStatus struct {
+	// AsOf is how new the counts were, and FinalBefore how far final windows have been judged.
+	AsOf        time.Time `json:"as_of"`
+	FinalBefore time.Time `json:"final_before,omitzero"`
+	// BacklogSeconds is how much older time has yet to be judged, or to be judged again. Live windows don't wait for it.
+	BacklogSeconds float64 `json:"backlog_seconds"`
+	// Trouble says why the last attempt failed.
+	Trouble string `json:"trouble,omitempty"`
+}

@@ -47,9 +47,11 @@ func (e *Engine) readJudged(p plan, done func(*reading)) {
 			q.Final, _ = shard.RetentionOf(p.view).Cover(at.Final.Start(), 0)
 		}
 		e.read(p, func(r *reading) {
-			switch {
+			switch s := r.selected(); {
 			case view == nil:
 				r.unjudged = "Outages have not been judged yet, so none is listed."
+			case view.Lacks(s.From, s.To):
+				r.unjudged = "Some of the range's outages may be missing: it has yet to be judged, or they were deleted to make room."
 			case view.Settled+maxJudgeLag < need.Settled:
 				r.unjudged = fmt.Sprintf("Outages have been judged only up to %s, so later ones may be missing.", stamp(view.Settled.Start()))
 			}
@@ -63,14 +65,18 @@ func (e *Engine) readJudged(p plan, done func(*reading)) {
 }
 
 const (
-	// maxJudgeLag is the window that may settle between two of the judge's runs. It has been judged while it was open.
-	maxJudgeLag = 1
+	// maxJudgeLag is the windows that may settle between two of a busy judge's runs. They have been judged while they were open.
+	maxJudgeLag = history.Minute
 	// maxJudgeAge is how old a view may be before a question waits for a newer one. Flows take up to 0.7 s to reach the shards.
 	maxJudgeAge = 1500 * time.Millisecond
 )
 
+func (r *reading) selected() *Selection {
+	return cmp.Or(r.selection, &Selection{From: r.question.From, To: r.question.To})
+}
+
 func (r *reading) recordsOf(view *judge.View) (found []outage.Ranked) {
-	s := cmp.Or(r.selection, &Selection{From: r.question.From, To: r.question.To})
+	s := r.selected()
 	records := view.During(s.From, s.To)
 	if len(s.Services) > 0 {
 		records = slices.DeleteFunc(records, func(o outage.Record) bool { return slices.Contains(s.Services, o.Service) })

@@ -10,6 +10,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/outage/judge"
 )
 
 // maxHoldingBack bounds the sources of each kind in a status.
@@ -21,7 +22,24 @@ func (e *Engine) Status(done func(*api.Status, *api.Error)) {
 	p.empty = true
 	e.read(p, func(r *reading) {
 		s := e.status(r)
-		e.highWater.raise(s, e.cfg.Notes, func() { e.cfg.Resume(func() { done(s, nil) }) })
+		e.judgeStatus(r, s, func() { e.highWater.raise(s, e.cfg.Notes, func() { e.cfg.Resume(func() { done(s, nil) }) }) })
+	})
+}
+
+// judgeStatus makes do with a view that is a little older than the counts, so that polling costs an idle judge little.
+func (e *Engine) judgeStatus(r *reading, s *api.Status, done func()) {
+	if r.view == nil {
+		done()
+		return
+	}
+	e.cfg.Node.Outages(judge.Need{AsOf: r.asOf.Add(-2 * time.Second)}, func(v *judge.View) {
+		if v != nil {
+			s.Judge = &api.JudgeStatus{AsOf: v.AsOf.UTC(), BacklogSeconds: v.Backlog().Seconds(), Trouble: v.Trouble}
+			if v.Final > 0 {
+				s.Judge.FinalBefore = v.Final.Start().UTC()
+			}
+		}
+		e.cfg.Resume(done)
 	})
 }
 

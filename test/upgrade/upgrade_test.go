@@ -1,7 +1,9 @@
 package upgrade
 
 import (
+	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -101,6 +103,7 @@ func (c *cluster) checkEveryNode() {
 	c.awaitWatermarks(c.Said.SettledBefore, c.Said.FinalBefore)
 	for _, addr := range c.Addrs() {
 		node := c.connect(addr)
+		c.awaitJudge(node)
 		c.checkAnswers(node)
 		c.checkRows(node)
 		c.checkCounts(node, c.Said.FinalBefore)
@@ -110,6 +113,22 @@ func (c *cluster) checkEveryNode() {
 			c.checkSettings(node)
 		}
 	}
+}
+
+// awaitJudge waits until the outages have their group, and all that was final has been judged.
+func (c *cluster) awaitJudge(node *client.Client) {
+	c.t.Helper()
+	c.eventually(func() error {
+		s, err := node.Status(c.ctx())
+		if err != nil {
+			return err
+		}
+		grouped := slices.ContainsFunc(s.Groups, func(g api.GroupStatus) bool { return strings.HasPrefix(g.Name, "outages") && g.Leader != "" })
+		if j := s.Judge; !grouped || j == nil || j.BacklogSeconds > 0 || j.Trouble != "" || j.FinalBefore.Before(c.Said.FinalBefore) {
+			return fmt.Errorf("the judge is at %+v, and the groups are %+v", j, s.Groups)
+		}
+		return nil
+	})
 }
 
 // drainSpool has today's client send what the release's left, and end the source.

@@ -114,6 +114,11 @@ func (out sink) cluster(s *api.Status) {
 	lag("answer_lag_seconds", "How far this node's answers trail what was acknowledged.", s.AsOf)
 	lag("settled_lag_seconds", "How far settled_before trails the clock. Absent until a window settles.", s.SettledBefore)
 	lag("final_lag_seconds", "How far final_before trails the clock. Absent until a window is final.", s.FinalBefore)
+	if j := s.Judge; j != nil {
+		lag("judge_lag_seconds", "How far the counts that outages were judged from trail the clock. Absent until the judge has run.", j.AsOf)
+		lag("judge_final_lag_seconds", "How far the final windows that have been judged trail the clock.", j.FinalBefore)
+		out.gauge("judge_backlog_seconds", "Older time whose outages have yet to be judged.", j.BacklogSeconds)
+	}
 	if s.Healthy || s.Flows > 0 { // A node that has yet to learn them must not seem to reset them.
 		out.send(prometheus.CounterValue, "cluster_flows_total", "Flows that the whole cluster has acknowledged.", float64(s.Flows), nil)
 		out.send(prometheus.CounterValue, "cluster_late_flows_total", "Flows in the whole cluster's late ledger.", float64(s.LateFlows), nil)

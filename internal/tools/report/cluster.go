@@ -18,6 +18,15 @@ func (p *Page) Status(s *api.Status) {
 	p.heading(plain, "Answers reach  %s", behind(s.AsOf, s.Clock))
 	p.line(plain, "Settled before %s", behind(s.SettledBefore, s.Clock))
 	p.line(plain, "Final before   %s", behind(s.FinalBefore, s.Clock))
+	if j := s.Judge; j != nil {
+		p.line(plain, "Outages reach  %s", behind(j.AsOf, s.Clock))
+		if j.BacklogSeconds > 0 {
+			p.line(alarm, "Outages lack   %s of older time, which has yet to be judged", duration(j.BacklogSeconds))
+		}
+		if j.Trouble != "" {
+			p.line(alarm, "Judging fails  %s", j.Trouble)
+		}
+	}
 	p.line(plain, "Flows          %s acknowledged, %s late", count(s.Flows), count(s.LateFlows))
 	p.line(plain, "Probes         %s, %s silent", count(s.FlowSources), count(s.SilentSources))
 	p.line(plain, "Corrections    %s behind, %s to check", duration(s.CorrectionLagSeconds), several(s.CorrectionBacklog, "flow"))
