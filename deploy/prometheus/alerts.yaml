@@ -96,6 +96,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The newest final window is {{ $value | humanizeDuration }} old"
+      - alert: LeasemapJudgeBehind
+        # The lag is absent on a node that has never had a view of the outages.
+        expr: min by (job) (leasemap_judge_lag_seconds) > 60 or (min by (job) (leasemap_correction_lag_seconds) unless min by (job) (leasemap_judge_lag_seconds))
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: No node is judging outages, so none will page
       - alert: LeasemapCorrectionsBehind
         expr: max by (job) (leasemap_correction_lag_seconds) > 60
         for: 5m

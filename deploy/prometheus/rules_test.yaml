@@ -253,3 +253,15 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, job: leasemap }
             exp_annotations: { summary: "With one node down, the others would lack the open files for 460 probes" }
+  - name: a judge that lags or has never run is an alert, unless another node's keeps up
+    interval: 1m
+    input_series:
+      - { series: 'leasemap_correction_lag_seconds{job="never",instance="a"}', values: 0x5 }
+      - { series: 'leasemap_judge_lag_seconds{job="late",instance="a"}', values: 90x5 }
+      - { series: 'leasemap_correction_lag_seconds{job="well",instance="a"}', values: 0x5 }
+      - { series: 'leasemap_judge_lag_seconds{job="well",instance="a"}', values: 90x5 }
+      - { series: 'leasemap_judge_lag_seconds{job="well",instance="b"}', values: 2x5 }
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertname="LeasemapJudgeBehind",alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{ labels: '{job="never"}', value: 1 }, { labels: '{job="late"}', value: 1 }]
