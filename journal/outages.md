@@ -9,7 +9,7 @@ one question could cost 1.5 CPU-seconds, and the search did not fit in two round
 
 `outage.Step` takes one service's state and one window, and returns the next state and the outages that ended. It changes neither argument.
 A stage can keep the state of each open window and run again from the one that a late lease changed, so a retraction needs no code.
-`outage.Rank` works out severity and roots on asking, since expected failures can change at any time. **No answer uses either yet.**
+`outage.Rank` works out severity and roots on asking, since expected failures can change at any time.
 
 | Question | Rule |
 |---|---|
@@ -45,8 +45,35 @@ With the decays, 96.3% of victims have both times, against a goal of 99%. A deca
 them, so it is dated from where it shows. Its end is right for 231 of 233. Release 0.5.1 has not been run on these stories.
 
 An hour of 9,000 healthy services with 33 callers each, at 2% failures, had no outage (`-run HealthyFleet -fleet-services 9000`).
-`BenchmarkStep` took 1.2 µs and 660 bytes for each path, on a busy machine. That is 0.4 CPU-seconds for one window of 300,000 paths,
-so a stage can't run every service again in each tick. Each path is copied in every lane; sharing the idle ones is the first thing to try.
+
+## From rows to windows
+
+`observe` reads each window's rows once, by name, and decides whose calls they are. An `Input` needs nothing else to be judged.
+
+| Rows | Are calls to |
+|---|---|
+| A flow into a plain service | That service. A failed one has its port, and a port with a route is a front's |
+| A flow that ended at a front | Each backend of its port |
+| A flow into a middlebox | The middlebox. It is also behind each relay on its way, and in a lane of its own for the service at the end |
+| A flow into a proxy that reached nothing, or an error with no backend | Wherever that port or upstream last led, for as long as such calls keep coming |
+| A failed flow to a released address | Its last owner, if that has no address left. Otherwise a closed port of `(unattributed)`, since every redeploy has some |
+| A request | Its backend. It is a good one for its middlebox, so one bot that is turned away is a small share |
+
+Flows into a middlebox were first meant to share a lane with its relays. They are good whatever becomes of the relay, so a
+dead backend behind a pool would have been under 5%. The cost of the two lanes is that failures at a proxy and beyond it are not summed.
+
+Nothing records which calls a source would have reported. Taking any silent source to hide an outage would keep every outage
+whose callers gave up going for good, since a large fleet always has one. So a source counts only if it went missing near the outage's last call.
+
+## Open windows
+
+An open window is read again as it settles and as it becomes final, and every later one must then run again. Keeping each window's state
+would take 60 MB a window at 300,000 paths, and 4 s of CPU in each 10 (both estimated). So windows that are not final are only screened: one
+number for each path bounds its evidence from above, and a service is judged once a bound nears the threshold. A test holds screened and
+whole runs equal. Final windows are always judged whole, so what is stored does not depend on the screen.
+
+`BenchmarkWindow` in `observe` has 300,000 paths. On a busy machine, making an input took 0.29 s, a final step 0.38 s and a screened one 0.15 s.
+An input is 2.3 MB and the state 35 MB. The screen is bound by memory: rows are spelled out as names before it sees them.
 
 ## Wrong guesses
 
@@ -57,10 +84,13 @@ so a stage can't run every service again in each tick. Each path is copied in ev
 | A caller that left must have called in each of five windows | Several rare callers that left together paged. Their calls are now weighed against the relay's flows |
 | A relay is known after one flow | A pool's first pause paged |
 | A root may page in its first window | In 3 of 37 cascades, an effect paged for one window, before its cause showed or after that had recovered |
+| The sum of all callers is enough | One busy, healthy caller hid 200 rare ones that all failed. The quiet paths now have a sum of their own |
+| An outage is fresh for one step | The stage steps a window that has just begun, so a page came after 3 s. A whole later window must now end |
+| A pool's pauses excuse any silence | An hour of it paged nobody. The excuse ends at six times its longest pause |
+| A path and the judge's state may each have a field `Relay` | The encoder dropped one, and a stored relay came back as a plain caller. A test now stores the state after every window |
 
-## Left for the stage
+## What stays
 
-- Flows and requests are judged apart, so one incident can give two rows. They, and regions' rows, must be merged by name and time.
-- The stage must know which ports have succeeded, without a port on every good flow.
-- A mild outage of all callers that later becomes total stays one row, with the early start.
-- Evidence is in floating point. Nodes of two architectures could differ on a tie, so one node should log what is final.
+- A mild outage of all callers that later becomes total stays one row, with the early start. It pages as it becomes critical, but explains nothing that began later.
+- A lone caller needs six failures of six, where 0.5.1 took four. Four would alarm by chance several times an hour among 300,000 paths at 2% (estimated).
+- Failing relays page unless a log shows that their callers are served. Flows can't tell a dead spare's health checks from a pool that is partly dead.
