@@ -49,3 +49,10 @@ with finality standing it saw no outage at all. It now keeps a book that is of a
 A replay that is days old is due to be rolled up as it becomes final. Control's leader therefore logs the hour that the judge has stored, and the roll-up stays
 behind it. A hold in each shard would have needed no entry, but replicas would then have differed in what can be read. The hold ends if a disk is short or
 the judge stores nothing for 10 minutes, and held windows don't count toward the history's budget.
+
+## Measured
+
+`leasemap bench --shape uniform --rate 60000 --queries 5 --warmup 130s --duration 200s --profiles DIR` gives about 300,000 edges, with two flows each in a window.
+In one run on a busy machine, each node's judge took 29 of the 70 s, or **0.41 of a core against a goal of 0.1**, and 580 MB of heap. Making inputs was 15.5 s of that,
+of which sorting rows was 6.8 s, and steps were 11 s. By arithmetic most goes to head passes, which build each window from nothing about six times. Fewer
+of those would delay pages, so the way down is an input that takes only the rows which have changed.

@@ -79,6 +79,12 @@ func (r *runner) run() {
 	}
 }
 
+// dear reports whether a whole pass is slow, and so has much in memory.
+func (r *runner) dear() bool {
+	_, takes := r.wait(0, r.passes[whole], r.shown)
+	return max(takes, r.lastTook[0]) >= slowPass
+}
+
 // present returns the end of the windows to judge.
 func (r *runner) present(view *control.View) hop.Window {
 	return max(max(view.Clock, r.cluster.Clock()).Window()+1, view.PublishedSettled().Window())

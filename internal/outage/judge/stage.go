@@ -15,6 +15,8 @@ import (
 const (
 	// tickEvery is how often the stage looks at the control state.
 	tickEvery = 250 * time.Millisecond
+	// A large cluster's judge takes hundreds of megabytes. If flows are being refused for want of them, it frees them for giveWayFor.
+	giveWayFor = 10 * time.Second
 	// A question waits only if a newer view is expected within worthWaiting, and for longestWait at most.
 	// After one has waited in vain, none does for waitAgainAfter.
 	worthWaiting, longestWait, waitAgainAfter = 300 * time.Millisecond, 750 * time.Millisecond, 2 * time.Second
@@ -52,8 +54,8 @@ type Stage struct {
 	wholePasses   atomic.Uint64
 
 	// These belong to lane. The runner is nil unless this node judges.
-	runner  *runner
-	alarmAt time.Duration
+	runner             *runner
+	alarmAt, awayUntil time.Duration
 
 	copier copier
 	hold   hold
@@ -213,8 +215,12 @@ func (s *Stage) wake() {
 func (s *Stage) turn() {
 	s.woken.Store(false)
 	role, now := s.cluster.Role(), s.env.Uptime()
+	if r := s.runner; r != nil && r.dear() && s.env.Memory().Short() {
+		s.env.Log().Warn("memory is short, so this node stops judging outages for a while")
+		s.awayUntil = now + giveWayFor
+	}
 	switch {
-	case role.Machine == nil && !role.Missing:
+	case role.Machine == nil && !role.Missing, now < s.awayUntil:
 		s.runner = nil
 	case s.runner == nil || s.runner.machine != role.Machine:
 		s.runner = &runner{Stage: s, pacer: newPacer(now), machine: role.Machine, newest: new(store), trunk: chainFrom(new(store), nil)}

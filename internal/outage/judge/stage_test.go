@@ -239,6 +239,20 @@ func TestALargeClusterShowsAnOutageSoonWithinItsShareOfACore(t *testing.T) {
 	r.wantFinal()
 }
 
+func TestANodeThatIsShortOfMemoryFreesItsInputsAndCopiesViews(t *testing.T) {
+	r := newRig(t, 30)
+	r.cost = 100 * time.Millisecond
+	r.Run(time.Minute)
+	r.Node("1").SetMemory(platform.Memory{Limit: 1 << 30, Used: 2 << 30})
+	if r.Run(time.Second); r.nodes[1].stage.runner != nil || r.nodes[1].ask().AsOf < r.Clock().Add(-3*time.Second) {
+		t.Errorf("it still judges, or has only %+v", r.nodes[1].ask().header)
+	}
+	r.Node("1").SetMemory(platform.Memory{})
+	if r.Run(time.Minute); r.nodes[1].stage.own == nil {
+		t.Error("it does not judge again")
+	}
+}
+
 func TestLiveOutagesDoNotWaitForOlderWindows(t *testing.T) {
 	const past = 6 * history.Hour
 	for name, hinder := range map[string]func(*rig){
