@@ -79,7 +79,9 @@ func (e *Engine) compareRanges(base, r *graph, passed map[hop.ServiceID]passed, 
 	sure, doubtful := compare(base, r, passed, factor)
 	e.doubtUnseen(base, r, &sure, &doubtful, func() {
 		e.doubtRare(&base.reading, &r.reading, &sure, &doubtful, func() {
-			e.doubtBursts(&base.reading, &r.reading, &sure, &doubtful, func() { done(sure, doubtful) })
+			e.doubtScheduled(scheduleSearches, &base.reading, &r.reading, &sure, &doubtful, func() {
+				e.doubtBursts(&base.reading, &r.reading, &sure, &doubtful, func() { done(sure, doubtful) })
+			})
 		})
 	})
 }

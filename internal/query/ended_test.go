@@ -105,3 +105,12 @@ func TestNoAddressWasNeverLeasedBeforeRetention(t *testing.T) {
 	a, _ := engineOf(n).Whois(Address{IP: netip.MustParseAddr("10.0.0.1")}, querytest.Now.AddDate(-1, 0, 0))
 	want(t, []any{a.Reason, a.Networks[0].Reason}, "[forgotten forgotten]")
 }
+
+func TestNoAddressWasNeverLeasedBeforeTheRecordBegan(t *testing.T) {
+	n := newShop()
+	n.Control.WatchingFrom = ago(600)
+	for at, answer := range map[int]string{3600: "[unsure [not_observed]]", 300: "[never_leased []]"} {
+		a, _ := engineOf(n).Whois(Address{IP: netip.MustParseAddr("10.99.0.1")}, ago(at).UTC())
+		want(t, []any{a.Reason, codes(a.Warnings)}, answer)
+	}
+}

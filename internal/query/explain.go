@@ -85,14 +85,14 @@ func (e *Engine) explainSamples(r *reading, a *api.ExplainAnswer, edges []shard.
 	if len(edges) == 0 && !q.Uncounted && !rejected {
 		first.question.Kind = shard.Hops // A relay has samples too.
 	}
-	e.readMore(r, []plan{first}, func(sources *reading) {
-		hops := sources.hops()
-		if a.Forwards = []api.Forward{}; rejected {
-			hops = r.meantForCallees(hops)
-		} else {
+	e.readSources(r, first, rejected, func(sources *reading, hops []shard.Hop) {
+		if a.Forwards = []api.Forward{}; !rejected {
 			a.Forwards = r.forwards(hops, edges)
 		}
 		e.findPeriods(r, first, hops, func(periods []shard.Hop) {
+			if rejected {
+				periods = r.meantForCallees(periods)
+			}
 			if q.Uncounted {
 				q.By, periods = "", slices.Concat(collect(sources.parts, func(p *shard.Part) []shard.Hop { return p.UnmatchedHops })...)
 			}
@@ -113,12 +113,44 @@ func (e *Engine) explainSamples(r *reading, a *api.ExplainAnswer, edges []shard.
 	})
 }
 
-// meantForCallees leaves out the hops into the ports of fronts that led only to other services.
+// readSources passes on a plan's reading and its hops. Rejected ones are cut wherever their port changed its way, and only those for the callees stay.
+func (e *Engine) readSources(r *reading, p plan, rejected bool, done func(*reading, []shard.Hop)) {
+	e.readMore(r, []plan{p}, func(sources *reading) {
+		hops := sources.hops()
+		if !rejected {
+			done(sources, hops)
+			return
+		}
+		finder, starts := r.newTargetFinder(), map[hop.Window]bool{}
+		for _, h := range hops {
+			for _, period := range finder.periodsOf(doorOf(h)) {
+				starts[period.from] = true
+			}
+		}
+		if len(starts) < 2 || len(starts) > maxPieces {
+			done(sources, r.meantForCallees(hops))
+			return
+		}
+		var pieces []plan
+		cuts := append(slices.Sorted(maps.Keys(starts)), p.question.To)
+		for i, to := range cuts[1:] {
+			pieces = append(pieces, p.during(stretch{cuts[i], to}))
+		}
+		e.readMore(r, pieces, func(cut *reading) { done(sources, r.meantForCallees(cut.hops())) })
+	})
+}
+
+func doorOf(h shard.Hop) collapse.Door {
+	return collapse.Door{Party: h.Key.Callee(), Port: h.Key.Port()}
+}
+
+// meantForCallees leaves out the hops into ports that, in their time, led only to other services.
 func (r *reading) meantForCallees(hops []shard.Hop) []shard.Hop {
 	finder := r.newTargetFinder()
-	return slices.DeleteFunc(hops, func(h shard.Hop) bool {
-		return h.Via == "" && !slices.ContainsFunc(finder.periodsOf(collapse.Door{Party: h.Key.Callee(), Port: h.Key.Port()}), func(p targetPeriod) bool {
-			return slices.ContainsFunc(p.joined().courses, r.asksAbout)
+	return slices.DeleteFunc(slices.Clone(hops), func(h shard.Hop) bool {
+		periods := finder.periodsOf(doorOf(h))
+		return (h.Via == "" || len(periods) > 0) && !slices.ContainsFunc(periods, func(p targetPeriod) bool {
+			return p.from <= h.Last && h.First < p.to && slices.ContainsFunc(p.joined().courses, r.asksAbout)
 		})
 	})
 }

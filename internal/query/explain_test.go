@@ -28,3 +28,16 @@ func TestARejectedOnlyCallerIsExplainedByItsRejectedCalls(t *testing.T) {
 	text.Explain("web", "shop/orders", a)
 	want(t, []bool{strings.Contains(text.String(), "such edge"), strings.Contains(text.String(), "rejected on the way, at shop/vip")}, "[false true]")
 }
+
+func TestRejectedCallsAreExplainedForTheBackendOfTheirTime(t *testing.T) {
+	n := newFronted()
+	n.Lease(api.Event{Kind: api.Route, Time: ago(160).UTC(), Service: "shop/vip", Port: 80, Backend: "shop/search", BackendPort: 80})
+	on(80, n.Add(0, ago(200), 12, "web", "shop/vip")).Fail(12)
+	on(80, n.Add(0, ago(130), 30, "web", "shop/vip")).Fail(30)
+	for callee, flows := range map[string]string{"shop/orders": "12", "shop/search": "30"} {
+		a := ask(t, func(done func(*api.ExplainAnswer, *api.Error)) {
+			engineOf(n).ExplainBy(Filter{Caller: "web", Callee: callee, Limit: 10}, api.ByPort, 0, done)
+		})
+		want(t, a.Breakdown.EdgeFlows, flows)
+	}
+}

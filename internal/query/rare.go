@@ -1,6 +1,7 @@
 package query
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -63,4 +64,61 @@ func (e *Engine) doubtRareIn(span hop.Window, called map[shard.Pair]bool, base, 
 		}
 		done()
 	})
+}
+
+// scheduleSearches are the spans before both ranges whose series show a job's pauses, from minutes to days.
+var scheduleSearches = []hop.Window{2 * history.Hour, rareSearch / 2, rareSearch}
+
+// doubtScheduled moves to the doubtful changes each new or vanished pair, however busy its runs, that has twice paused for as long as the range that lacks it.
+func (e *Engine) doubtScheduled(spans []hop.Window, base, r *reading, sure, doubtful *differences, done func()) {
+	if len(spans) == 0 || len(sure.added)+len(sure.vanished) == 0 || r.missing != nil || !r.goesOn() {
+		done()
+		return
+	}
+	start := min(base.question.From, r.question.From)
+	p := r.plan
+	p.question.From, p.question.To, p.question.Recent = r.back(start, spans[0]), start, 0
+	var at ends
+	checked := map[shard.Pair]bool{}
+	for _, d := range head(slices.Concat(sure.added, sure.vanished), max(1, roundCells/max(1, p.overTime().question.Points()))) {
+		at.add(d.pair)
+		checked[d.pair] = true
+	}
+	e.readSeries(p.between(at), slices.Collect(maps.Keys(checked)), func(before *reading) {
+		move := func(from, to *[]difference, emptySeconds float64) {
+			*from = slices.DeleteFunc(*from, func(d difference) bool {
+				unsure := checked[d.pair] && before.pauses(d.pair, emptySeconds) >= 2
+				if unsure {
+					*to = append(*to, d)
+				}
+				return unsure
+			})
+		}
+		if before.missing == nil {
+			move(&sure.added, &doubtful.added, sideOf(base).seconds)
+			move(&sure.vanished, &doubtful.vanished, sideOf(r).seconds)
+		}
+		if len(r.watched(0, p.question.From.Start())) == 0 {
+			spans = spans[:1]
+		}
+		e.doubtScheduled(spans[1:], base, r, sure, doubtful, done)
+	})
+}
+
+// pauses counts the gaps before, between and after a pair's calls that may have lasted so many watched seconds. Each may reach into the point before it.
+func (r *reading) pauses(pair shard.Pair, seconds float64) (n int) {
+	from, empty := r.question.From, r.question.From
+	count := func(to hop.Window) {
+		if r.watchedSeconds(empty, to) > 0 && r.watchedSeconds(from, to) >= seconds {
+			n++
+		}
+	}
+	for i, flows := range r.callSeries(pair) {
+		if start, end := r.question.Point(i); flows > 0 {
+			count(start)
+			from, empty = start, end
+		}
+	}
+	count(r.question.To)
+	return n
 }

@@ -42,3 +42,18 @@ func TestAJobThatRunsAtLeastWeeklyIsNeverSurelyNewOrGone(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyJobThatKeepsItsScheduleIsNeverSurelyNewOrGone(t *testing.T) {
+	for _, period := range []int{420, 600, 3600, 86400, 7 * 86400} {
+		n := newShop()
+		for run := range min(7, 8*86400/period+1) {
+			n.Add(0, ago(150+run*period), 500, "web", "checkout")
+			n.Add(0, ago(210+run*period), 500, "cart", "checkout")
+		}
+		steady(n, "mobile", 3000, 180, 50, 0)
+		for _, callee := range []string{"checkout", ""} {
+			a := changesOf(t, n, Filter{Callee: callee, Range: Range{From: ago(180).UTC(), To: ago(120).UTC()}})
+			want(t, changesIn(a), "[cart:gone? mobile:gone web:new?]")
+		}
+	}
+}

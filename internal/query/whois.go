@@ -60,6 +60,15 @@ func (e *Engine) Whois(asked Address, at time.Time, elsewhere ...api.NetworkHist
 			a.Networks[i] = forgotten(a.Networks[i])
 		}
 	}
+	if all := view.Watched(0, hop.Forever); len(all) > 0 && t < all[0].From && a.Reason == api.NeverLeased {
+		a.Reason = api.Unsure // Sources report no lease that ended before they began.
+		for i := range a.Networks {
+			if a.Networks[i].Reason == api.NeverLeased {
+				a.Networks[i].Reason = api.Unsure
+			}
+		}
+		found.warnings.add(api.WarnNotObserved, "The cluster's record begins at %s, so it may lack the leases of that time.", stamp(all[0].From))
+	}
 	found.warnings.ofHolders(view, t, t+1, found.networks)
 	a.Warnings = append(append(a.Warnings, found.warnings...), leaseNotices(view, t, t+1)...)
 	return a, nil
