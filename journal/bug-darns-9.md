@@ -10,4 +10,4 @@
 
 **Why it stays.** Two histories have the same hops and leases. In one, the proxy opens one lasting connection to its new backend. In the other, it reports its backend's death once, or tries a spare once, and gives up. The warning says that flows can't tell. A proxy that has no flow at all afterwards, not even a lookup, also pages for the old backend. Without that page the second history would have none.
 
-**Test.** `test/known/pagers/remainders.py move-warns` and `move-pages`, which are expected to fail.
+**Test.** `test/known/pagers/verdicts.py proxy-moves`: since [outages are recorded](outages.md), it warns and does not page.

@@ -8,4 +8,4 @@
 
 **Why it stays.** Those are the hops of a healthy move to a pooled backend, which [once warned for a day](bug-bells-6.md). No fix was tried.
 
-**Test.** `test/known/pagers/remainders.py proxy-reports-twice`, which is expected to fail.
+**Test.** `test/known/pagers/verdicts.py proxy-calls-another`, which passes since [outages are recorded](outages.md).

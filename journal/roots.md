@@ -31,6 +31,9 @@ the window of the first failure. In a cascade a victim stays a victim if it outl
 
 A callee of several isolated services was at first no root while it served others. That lost the page for a dead database whose exporter was still scraped, and paged its two victims. So isolation only adds roots.
 
+Since outages are recorded, one root gives one page, so the case that nothing decides pages for the callees, and lists the service as their victim. Otherwise every chain of lone callers would page twice.
+The record says whether the service reached anybody, and the two cases above with callees that serve others stay. Without that fact, a service that was cut off paged for each healthy callee, and not for itself.
+
 ## Spared relays
 
 They were first left out, as hurting nobody. But behind HAProxy with no checks and no retries, one dead backend of two failed 41% of a pooled caller's requests, and the list was empty: a pooled connection is one flow for many calls.

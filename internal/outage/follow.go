@@ -161,6 +161,7 @@ func (j *judging) noteFacts(o *open) {
 	last := o.Cells[len(o.Cells)-1]
 	if last.At == j.w.At && last.Bad > 0 || o.Last == 0 {
 		o.Last, o.After = j.w.At, j.Total
+		o.Isolated = j.w.At > o.Since && !j.w.Reaches && (j.w.Sends || o.Isolated)
 	}
 	switch {
 	case !j.unwatched(o):

@@ -57,6 +57,8 @@ type Outage struct {
 	// Released means that some of the calls went to addresses that the service last held, and
 	// Unready that it had no ready workload at some time.
 	Released, Unready bool
+	// Isolated means that none of the service's own flows got through, in the latest window with bad calls in which it made any. The first does not count.
+	Isolated bool
 	// Fresh means that no window has ended since the first that showed it, and Recovering that
 	// it goes on only because its good calls have yet to last long enough.
 	Fresh, Recovering bool

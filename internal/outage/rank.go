@@ -1,6 +1,7 @@
 package outage
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -14,6 +15,8 @@ const (
 	criticalShare = 0.05
 	// An outage explains its victim's if that began from explainsBefore windows before it to explainsAfter windows after.
 	explainsBefore, explainsAfter = 6, 90
+	// Under fewCalls of other callers may all have come before an outage began within its first window.
+	fewCalls = 20
 )
 
 // A Ranked is an outage, with what is worked out on asking.
@@ -124,6 +127,8 @@ func findCauses(outages []Ranked, expected func(string, Victim) bool) map[int][]
 	for i := range outages {
 		byService[outages[i].Service] = append(byService[outages[i].Service], i)
 	}
+	// ownFaults has, for each service that seems cut off, the outages of services that only it fails to reach.
+	ownFaults := map[int][]int{}
 	link := func(cause, effect int) {
 		lag := outages[effect].Since - outages[cause].Since
 		if outages[cause].Critical && lastsFor(outages[cause].Until, &outages[effect]) && !outages[effect].Many && outages[cause].Service != outages[effect].Service && lag >= -explainsBefore && lag <= explainsAfter {
@@ -145,13 +150,44 @@ func findCauses(outages []Ranked, expected func(string, Victim) bool) map[int][]
 				continue
 			}
 			for _, effect := range byService[v.Caller] {
-				if lastsFor(v.Until, &outages[effect]) && !v.Served && !expected(o.Service, v) {
+				if outages[effect].isCutOff() && o.hurtsOnly(v.Caller) {
+					ownFaults[effect] = append(ownFaults[effect], i)
+				} else if lastsFor(v.Until, &outages[effect]) && !v.Served && !expected(o.Service, v) {
 					link(i, effect)
 				}
 			}
 		}
 	}
+	linkOwnFaults(outages, ownFaults, link)
 	return causes
+}
+
+// linkOwnFaults makes a service that is cut off the cause of those outages. With one such callee both stay roots, since a dead service's exporter may still answer.
+func linkOwnFaults(outages []Ranked, ownFaults map[int][]int, link func(cause, effect int)) {
+	for _, cause := range slices.Sorted(maps.Keys(ownFaults)) {
+		effects := ownFaults[cause]
+		if slices.ContainsFunc(effects, func(i int) bool { return outages[i].Service != outages[effects[0]].Service }) {
+			for _, effect := range effects {
+				link(cause, effect)
+			}
+		}
+	}
+}
+
+// isCutOff reports whether one program reaches nobody, and most calls to it fail.
+func (r *Ranked) isCutOff() bool {
+	return r.Isolated && r.Kind == FailedFlows && r.Role == hop.Plain && !r.Many && 2*r.Bad > r.Calls
+}
+
+// hurtsOnly reports whether all of an outage's victims are one caller's paths, and others have had good calls meanwhile.
+func (r *Ranked) hurtsOnly(caller string) bool {
+	others := r.Count
+	for _, v := range r.Victims {
+		if others = others.minus(v.Count); v.Caller != caller {
+			return false
+		}
+	}
+	return others.Calls > 2*others.Bad && others.Calls >= fewCalls
 }
 
 // lastsFor reports whether something with that end went on for as long as an outage. One that has ended may have been slower to recover.

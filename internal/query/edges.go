@@ -119,6 +119,7 @@ func (e *Engine) edgesAnswer(r *reading, edges, relays []shard.Edge, found []*st
 	if a.Total == 0 && (len(relays) > 0 || f.Caller != "") {
 		a.Warnings = appendOnlyPossible(a.Warnings, a.PossibleCallers)
 	}
+	a.Warnings = appendLeft(a.Warnings, a.QuietCallers, a.PossibleCallers)
 	if a.Total == 0 && (f.Callee != "" || len(a.Relays) == 0) { // A middlebox's callees are its relays.
 		a.Warnings = r.appendPending(a.Warnings)
 	}

@@ -264,6 +264,26 @@ func appendOnlyPossible(w warnings, possible []api.PossibleCaller) []api.Warning
 	return w
 }
 
+// appendLeft warns of a quiet caller that still calls its middlebox, unless another warning covers that. The middlebox may have a new backend, or have given up.
+func appendLeft(w warnings, quiet []api.QuietCaller, possible []api.PossibleCaller) []api.Warning {
+	if slices.ContainsFunc(w, func(w api.Warning) bool { return w.Code == api.WarnTargetUnknown || w.Code == api.WarnNotRelayed }) {
+		return w
+	}
+	last := map[[2]string]time.Time{}
+	for _, q := range quiet {
+		if n := len(q.Via); n > 0 {
+			last[[2]string{q.Caller, q.Via[n-1]}] = q.LastSeen
+		}
+	}
+	for _, c := range possible {
+		if at, was := last[[2]string{c.Caller, c.Via}]; was && c.Reason == api.Unresolved {
+			w.add(api.WarnTargetUnknown, "Calls of %s were last followed through %s to this service at %s. They still go into that, and nothing shows where they lead now. A route would.", c.Caller, c.Via, stamp(hop.At(at)))
+			break
+		}
+	}
+	return w
+}
+
 // appendOwnShare warns if the answer's own flows are much less attributed than the fleet's.
 func (r *reading) appendOwnShare(w warnings, unattributed, flows int64) []api.Warning {
 	asked := r.question.Caller == hop.Unattributed || r.question.Callee == hop.Unattributed

@@ -31,9 +31,13 @@ type builder struct {
 	byPort, portless bool
 	// sends and receives have the services that are at those ends of a flow, and relays each middlebox's callees, with whether it reached them.
 	sends, receives hop.PerService[bool]
-	relays          map[[2]hop.ServiceID]bool
+	// reaches has the services with a flow that got through.
+	reaches hop.PerService[bool]
+	relays  map[[2]hop.ServiceID]bool
 	// dialled counts the flows of each proxy that has no route, by the service that they were to reach. It leaves out lookups.
 	dialled map[hop.ServiceID]map[hop.ServiceID]int64
+	// accepted has the port at which each middlebox accepted flows, or scanned for several.
+	accepted map[hop.ServiceID]uint16
 }
 
 // build fills in an input from the shards' rows. It reports whether some middlebox may have had calls, and has made no flow.
@@ -43,7 +47,7 @@ func build(in *Input, f *facts, windows []shard.WindowRows) (silentBox bool) {
 	}
 	b := &builder{
 		Input: in, router: newRouter(f.table, in.At), facts: f, vias: map[collapse.Via]index{"": 0},
-		relays: map[[2]hop.ServiceID]bool{}, dialled: map[hop.ServiceID]map[hop.ServiceID]int64{},
+		relays: map[[2]hop.ServiceID]bool{}, dialled: map[hop.ServiceID]map[hop.ServiceID]int64{}, accepted: map[hop.ServiceID]uint16{},
 		heldAtStart: sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.At.Start()) }),
 		holding:     sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.End.Start() - 1) }),
 	}
@@ -82,6 +86,13 @@ func (b *builder) survey(w shard.WindowRows) {
 			continue
 		}
 		*b.sends.At(caller), *b.receives.At(p.Entry.Service()) = true, true
+		if p.Entry.Middlebox() && r.Failed < r.Flows {
+			port, some := b.accepted[p.Entry.Service()]
+			if b.accepted[p.Entry.Service()] = p.Port; some && port != p.Port {
+				b.accepted[p.Entry.Service()] = scanned
+			}
+		}
+		*b.reaches.At(caller) = *b.reaches.At(caller) || r.Failed < r.Flows
 		if r.Caller.Middlebox() && p.Callee != hop.Unattributed {
 			pair := [2]hop.ServiceID{caller, p.Callee}
 			b.relays[pair], b.portless = b.relays[pair] || r.Failed < r.Flows, b.portless || p.Port == 0
@@ -223,13 +234,19 @@ func (b *builder) addLoose(p *collapse.Path, c *course, caller hop.ServiceID, n 
 	}
 	d := door{Entry: b.name(p.Entry.Service()), Port: p.Port, Via: b.viaName(collapse.NewVia(c.boxes...))}
 	switch lost := len(c.ends) == 0 || c.ends[0] == hop.Unattributed; {
-	case lost && !b.routed[last] && len(b.dialled[last]) == 0:
+	case lost && !b.routed[last] && (len(b.dialled[last]) == 0 || n.Bad == n.Calls && b.hasOneWay(last, p.Port)):
 		b.Stops = append(b.Stops, stop{Door: d, Box: b.name(last), BoxSends: *b.sends.At(last), Entered: b.isEntered(c, len(c.boxes)-1), Caller: b.name(caller), Count: n})
 	case !lost && len(c.ends) == 1 && n.Bad < n.Calls && b.relays[[2]hop.ServiceID{last, c.ends[0]}]:
 		if w := (way{Door: d, Backend: b.name(c.ends[0])}); len(b.Ways) == 0 || b.Ways[len(b.Ways)-1] != w {
 			b.Ways = append(b.Ways, w)
 		}
 	}
+}
+
+// hasOneWay reports whether a proxy called one service, and accepted flows at no other port. Its refusals at this one are then for where that last led.
+func (b *builder) hasOneWay(proxy hop.ServiceID, port uint16) bool {
+	accepted, some := b.accepted[proxy]
+	return len(b.dialled[proxy]) == 1 && (!some || accepted == port)
 }
 
 // addReleased gives to a service that has no address left the failed flows to those that it last held. Those to
@@ -382,6 +399,7 @@ func (b *builder) listParties() *hop.PerService[index] {
 		p := b.facts.party(s)
 		p.Unready, _ = b.table.UnreadyIn(s, b.At)
 		p.NoAddress, p.Sends = p.Service != api.Unattributed && (*b.lostAddress.At(s) || !b.hasAddress(s)), *b.sends.At(s)
+		p.Reaches = *b.reaches.At(s)
 		all[i] = p
 	}
 	byName := func(p, q party) int { return p.compare(q.Name) }

@@ -22,11 +22,11 @@ func (n Name) compare(m Name) int {
 	return cmp.Or(cmp.Compare(n.Service, m.Service), cmp.Compare(n.Region, m.Region))
 }
 
-// A party is a service with its facts of one window. Sends means that it made some flow.
+// A party is a service with its facts of one window. Sends means that it made some flow, and Reaches that one got through.
 type party struct {
 	_ struct{} `cbor:",toarray"`
 	Name
-	Many, Unready, NoAddress, Sends bool
+	Many, Unready, NoAddress, Sends, Reaches bool
 }
 
 // A signal says what a row counts. Stored data has these numbers.

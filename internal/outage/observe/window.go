@@ -52,7 +52,7 @@ func (l *layout) of(s *share) *outage.Window {
 	*w = outage.Window{
 		At: in.At, More: in.End - in.At - 1, Finality: in.judged, Partial: in.partial, Watch: in.watch, OpenPorts: w.OpenPorts[:0],
 		Flows: outage.Signal{Rows: w.Flows.Rows[:0]}, Refusals: outage.Signal{Rows: w.Refusals.Rows[:0]}, Errors: outage.Signal{Rows: w.Errors.Rows[:0]},
-		Unready: s.party.Unready, NoAddress: s.party.NoAddress, Churning: s.party.Service == unattributed,
+		Unready: s.party.Unready, NoAddress: s.party.NoAddress, Sends: s.party.Sends, Reaches: s.party.Reaches, Churning: s.party.Service == unattributed,
 	}
 	l.entries = slices.Grow(l.entries[:0], len(s.rows)+len(s.more)) // Rows point into it.
 	if len(s.more) == 0 {

@@ -37,8 +37,8 @@ def calls(caller: str, callee: str, *, fail: bool = False, port: int = 80, every
         flows.append({"time": at(t), "src": f"{IP[caller]}:40000", "dst": f"{IP[callee]}:{port}", "failed": fail and t >= FAULT})
 
 
-def roots() -> list[str]:
-    return [s["service"] for s in json.loads(call("/v1/failing"))["services"] or [] if s["root"]]
+def pages() -> list[str]:
+    return [o["service"] for o in json.loads(call("/v1/outages"))["outages"] if o["pages"]]
 
 
 def spared() -> Callable[[], bool]:
@@ -46,15 +46,25 @@ def spared() -> Callable[[], bool]:
     calls("web", "lb", every=1 if CONTROL else 5)
     calls("lb", "pay", every=2)
     calls("lb", "pay", every=2, fail=True)
-    return lambda: roots() == ["pay"]
+    return lambda: pages() == ["pay"]
 
 
 def cut_off() -> Callable[[], bool]:
+    """All packets to and from pay are lost. Its callees go on serving web."""
+    calls("web", "pay", fail=True)
+    for callee in "db", "cart":
+        calls("pay", callee, fail=True)
+        calls("web", callee)
+    return lambda: pages() == ["pay"]
+
+
+def cut_off_alone() -> Callable[[], bool]:
+    """The same with one callee, which has another caller only in the control."""
     calls("web", "pay", fail=True)
     calls("pay", "db", fail=True)
     if CONTROL:
         calls("cart", "db")
-    return lambda: "pay" in roots()
+    return lambda: "pay" in pages()
 
 
 def logged_front() -> Callable[[], bool]:
@@ -79,7 +89,7 @@ def exporter() -> Callable[[], bool]:
         calls(victim, "db", fail=True)
     if not CONTROL:
         calls("web", "db", port=9187, every=15)
-    return lambda: "db" in roots()
+    return lambda: "db" in pages()
 
 
 def open_pool() -> Callable[[], bool]:
@@ -87,16 +97,19 @@ def open_pool() -> Callable[[], bool]:
     calls("web", "lb", every=5 if CONTROL else 200)
     for fail in [False, True] * 5:
         calls("lb", "pay", fail=fail)
-    return lambda: roots() == ["pay"]
+    return lambda: pages() == ["pay"]
 
 
 def many_checks() -> Callable[[], bool]:
-    """Each replica of the proxy checks a live backend and a dead spare."""
+    """Each replica of the proxy checks a live backend and a dead spare. In the control its log shows that every request was served."""
     calls("web", "lb")
     calls("lb", "pay")
-    for fail in [False, True] * (1 if CONTROL else 3):
+    for fail in [False, True] * 3:
         calls("lb", "pay", every=2, fail=fail)
-    return lambda: roots() == []
+    if CONTROL:
+        ends = {"src": f"{IP['web']}:40000", "dst": f"{IP['lb']}:80", "backend": IP["pay"] + ":80"}
+        requests.extend({"time": at(t), "status": 200, **ends} for t in range(LENGTH))
+    return lambda: not pages()
 
 
 def few_failures() -> Callable[[], bool]:
@@ -104,7 +117,7 @@ def few_failures() -> Callable[[], bool]:
     calls("web", "lb", every=10)
     for fail in [False, False, True] * (3 if CONTROL else 1):
         calls("lb", "pay", every=2, fail=fail)
-    return lambda: roots() == ["pay"]
+    return lambda: pages() == ["pay"]
 
 
 def lone_victim() -> Callable[[], bool]:
@@ -113,11 +126,11 @@ def lone_victim() -> Callable[[], bool]:
     calls("pay", "db", fail=True)
     calls("pay", "cart")
     calls("cart", "db", fail=CONTROL)
-    return lambda: roots() == ["db"]
+    return lambda: pages() == ["db"]
 
 
 def play() -> bool:
-    incidents = spared, cut_off, logged_front, own_port, exporter, open_pool, many_checks, few_failures, lone_victim
+    incidents = spared, cut_off, cut_off_alone, logged_front, own_port, exporter, open_pool, many_checks, few_failures, lone_victim
     is_right = {incident.__name__.replace("_", "-"): incident for incident in incidents}[sys.argv[1]]()
     events: list[dict[str, Any]] = [
         {"kind": "acquire", "time": at(-10), "address": IP[name], "workload": name, "service": name, "role": role} for name, role in ROLES.items()
@@ -130,7 +143,7 @@ def play() -> bool:
         time.sleep(1)
         if json.loads(call("/v1/edges"))["settled_before"] >= at(FAULT):
             time.sleep(2)  # The whole graph is kept for a second.
-            print("the roots are", roots())
+            print("the pages are for", pages())
             return is_right()
     raise TimeoutError("nothing settled")
 

@@ -12,37 +12,20 @@ import time
 from rig import CONTROL, LEASEMAP, PORT, Fleet, acquire, choose, codes, every, need, past, release, stamp
 
 
-def quiet_at_pool(c):
-    """A proxy refuses a sixth of a quiet caller's calls. Trigger: it pools its connections, and so has no relay in one window of nine."""
+def scraper_has_an_edge(c):
+    """A proxy has a route for db's port, and a scraper reads its metrics. CONTROL: it is a gateway."""
     end = past(120)
-    f = Fleet(end - 1800)
-    f.add("box", "proxy")
-    for t in every(5, f.start, end):
-        f.call(t, "job", "box", failed=t >= end - 600 and t % 30 == 0)
-        if CONTROL or (end - t // 10 * 10) % 90:
-            f.call(t, "box", "db")
-    c.replay(f, end)
-    c.show("callers", "db", end=end)
-    return not c.ask("edges", end - 300, end, callee="db")["total_ongoing"] and "a sixth of the calls fail, and no row is ongoing"
-
-
-def first_lookup(c):
-    """A proxy fails at its backend's released address. Trigger: it then makes its first lookup."""
-    end = past(120)
-    f, died = Fleet(end - 1500), end - 900
-    f.add("box", "proxy")
-    f.events.append(release(died, f.add("db"), "db-0"))
+    f = Fleet(end - 600)
+    f.add("pool", "gateway" if CONTROL else "proxy")
+    f.route("pool", 80, "db")
     for t in every(1, f.start, end):
-        f.call(t, "web", "box")
-        f.call(t, "box", "db", failed=t >= died)
-    f.call(died + (-60 if CONTROL else 60), "box", "dns", 53)
+        f.call(t, "web", "pool")
+        f.call(t, "pool", "db")
+    for t in every(15, f.start, end):
+        f.call(t, "scraper", "pool", 9100)
     c.replay(f, end)
-    c.show("callers", "db", end=end)
-    return not c.ask("edges", end - 300, end, callee="db").get("unrelayed") and "db is dead, and nobody is hit"
-
-
-def paging(c, callee):
-    return [labels for name, labels, _ in c.gauges(callee) if name == "leasemap_edge_failing_ratio"]
+    edges = c.ask("edges", end - 300, end, caller="scraper", callee="db")["edges"]
+    return any(e["confirmed"] for e in edges) and "the scraper has a confirmed edge to db"
 
 
 def lookups_page(c):
@@ -75,21 +58,6 @@ def shared_proxy(c):
     c.replay(f, end)
     c.show("callers", "search", end=end)
     return c.ask("edges", end - 300, end, caller="web", callee="search")["edges"] and "web has a failing edge to search, which it never meant to call"
-
-
-def checks_get_through(c):
-    """A proxy refuses web, since its only backend answers its health checks with an error. Trigger: it also calls DNS."""
-    end = past(120)
-    f, died = Fleet(end - 1500), end - 600
-    f.add("box", "proxy")
-    for t in every(1, f.start, end):
-        f.call(t, "web", "box", failed=t >= died)
-        f.call(t, "box", "db")
-        if t % 30 == 0 and not CONTROL:
-            f.call(t, "box", "dns", 53)
-    c.replay(f, end)
-    c.show("blast", "db", end=end)
-    return not c.ask("blast", end - 300, end, service="db")["confirmed"] and "db's real caller is only possible in its radius"
 
 
 def old_late_row(c):
@@ -132,23 +100,6 @@ def stale_on_its_way(c):
     page = subprocess.run([LEASEMAP, "callers", "db", "--to", f"127.0.0.1:{PORT + 150}"], capture_output=True, text=True, timeout=60, check=False)
     print(page.stdout, page.stderr)
     return not CONTROL and "web" in page.stdout and "STALE" not in page.stdout and "an answer that is 7 s old is not marked stale"
-
-
-def front_with_no_role(c):
-    """A front rejects a third of web's calls for db, beside more for search that get through. Trigger: its lease lacks the role."""
-    end = int(time.time())
-    f = Fleet(end - 1500)
-    f.add("svc", "front" if CONTROL else "service")
-    f.route("svc", 1, "db")
-    f.route("svc", 2, "search")
-    for t in every(0.1, f.start, end):
-        f.call(t, "web", "search")
-    for t in every(1, f.start, end):
-        rejected = t >= end - 600 and t % 3 == 0
-        f.call(t, "web", "svc" if rejected else "db", 1, rejected)
-    c.replay(f, end)
-    c.show("callers", "db")
-    return not paging(c, "db") and "a third of the calls for db fail, and nothing pages"
 
 
 def radius_stops(c):
@@ -194,27 +145,6 @@ def cascade(c):
     c.replay(f, end)
     cut, whole = (c.ask("edges", end - 300, end, callee="*", limit=limit) for limit in (20, 50))
     return (cut["total_ongoing"] != 41 or min(whole["failing"], key=lambda row: row["since"])["callee"] != "db") and "a count or a start is wrong"
-
-
-def busy_pools(c):
-    """A gateway gives up on db, which was called each 30 s. Trigger: it has 70 pools that reconnect in bursts, and not 50."""
-    end = past(120)
-    f = Fleet(end - 2400)
-    f.add("gw", "gateway")
-    f.route("gw", 443, "db")
-    for t in every(30, f.start, end):
-        f.call(t, "web", "gw", 443)
-        if t < end - 1500:
-            f.call(t, "gw", "db")
-    for i in range(50 if CONTROL else 70):
-        f.route("gw", 1 + i, f"pool-{i}")
-        for t in every(10, f.start, end):
-            f.call(t, "web", "gw", 1 + i)
-        for n in range(20):
-            f.call(end - 100 - 10 * i - 400 * (n % 2), "gw", f"pool-{i}")
-    c.replay(f, end)
-    need(c.ask("edges", end - 300, end, callee="db").get("unrelayed"), "db's own answer has the outage")
-    return not c.ask("edges", end - 300, end).get("unrelayed") and "the list of all edges lacks the outage"
 
 
 def reused_network(c):
@@ -283,18 +213,14 @@ def other_region(c):
 
 choose(
     [
-        quiet_at_pool,
-        first_lookup,
+        scraper_has_an_edge,
         lookups_page,
         shared_proxy,
-        checks_get_through,
         old_late_row,
         stale_on_its_way,
-        front_with_no_role,
         radius_stops,
         ingress_by_path,
         cascade,
-        busy_pools,
         reused_network,
         late_witness,
         region_cut_off,
