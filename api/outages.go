@@ -99,11 +99,12 @@ func (o *Outage) IsExpected() bool {
 // An Excuse is a recorded fact that would explain why a middlebox has stopped relaying.
 type Excuse string
 
-// Callers left as the relay stopped, the middlebox's probe stopped, or the relay had paused before.
+// Callers left as the relay stopped, the middlebox's probe stopped, the relay had paused before, or a proxy has since reached another service.
 const (
 	ExcuseCallerLeft   Excuse = "caller_left"
 	ExcuseProbeStopped Excuse = "probe_stopped"
 	ExcuseSkipsWindows Excuse = "skips_windows"
+	ExcuseRerouted     Excuse = "rerouted"
 )
 
 // A Victim is a caller that an outage hurt, by one path. It stays one even if it stops calling.

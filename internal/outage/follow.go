@@ -94,7 +94,12 @@ func (j *judging) ownRecovery(p *path) (first int, ok bool) {
 	case j.kind == ClosedPort:
 		return len(p.Cells), !slices.ContainsFunc(p.Ports, func(port uint16) bool { return !slices.Contains(j.openPorts, port) })
 	}
-	return recovery(p.Cells, p.usual(), j.w.At)
+	first, ok = recovery(p.Cells, p.usual(), j.w.At)
+	// A few bad calls are no strays in a window in which the outage showed again.
+	return first, ok && !slices.ContainsFunc(from(p.Cells[first:], j.w.At-together), func(c cell) bool {
+		all := from(j.outage(p.Outage).Cells, c.At)
+		return excess(c.Count, p.usual()) >= slight && len(all) > 0 && excess(all[0].Count, p.usual()) >= strong
+	})
 }
 
 // recover ends an outage before one of its cells, but for the members whose own calls are still bad.
@@ -155,8 +160,8 @@ func (j *judging) noteFacts(o *open) {
 	}
 	_, calmEvidence := calm(o.Cells, o.Usual)
 	o.Recovering = calmEvidence >= strong
-	if o.Unready || o.Excuse == SkipsWindows && j.w.Finality == Final && o.Idle == 0 && members[0].Carries.outlastsPauses(j.w.At-o.Since) {
-		o.Excuse = NoExcuse
+	if o.Kind == Unrelayed {
+		j.reviewExcuse(o, members[0])
 	}
 	last := o.Cells[len(o.Cells)-1]
 	if last.At == j.w.At && last.Bad > 0 || o.Last == 0 {

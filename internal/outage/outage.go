@@ -33,12 +33,14 @@ const (
 // An Excuse is a recorded fact that would explain a relay's silence without an outage.
 type Excuse uint8
 
-// Its callers left as the relay stopped, the middlebox's probe stopped, or the relay had not been seen to keep up in every window.
+// Its callers left as the relay stopped, the middlebox's probe stopped, the relay had not been seen to keep up in every window,
+// or it is a proxy's that has since reached another service.
 const (
 	NoExcuse Excuse = iota
 	CallerLeft
 	ProbeStopped
 	SkipsWindows
+	Rerouted
 )
 
 // An Outage is an interval in which calls to one service went wrong more than their usual rate and chance would give.

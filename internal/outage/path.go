@@ -29,6 +29,7 @@ type path struct {
 	Cleared, Last hop.Window
 	Ports         []uint16
 	RejectedAt    string
+	Rerouted      int
 	Busy          bool
 	// Released is its latest window with calls to addresses that the service no longer holds.
 	Released hop.Window

@@ -33,8 +33,9 @@ func (j *judging) countRelay(p *path, c *cell, row *Row) {
 		return
 	}
 	if c.Relay = new(relayed); row != nil {
-		c.Relay.Behind = slices.Clone(row.Behind)
+		c.Relay.Behind, p.Rerouted = slices.Clone(row.Behind), row.Rerouted
 	}
+	unwatched := row != nil && row.Unwatched && p.Carries != nil && j.w.missesSince(p.Carries.Relayed[len(p.Carries.Relayed)-1].At)
 	if c.Calls == 0 && p.Carries != nil && row != nil { // A request that got through went by a connection that is still open.
 		if logged := j.loggedBy(p.Caller); logged.Bad < logged.Calls {
 			c.Calls = 1
@@ -46,7 +47,7 @@ func (j *judging) countRelay(p *path, c *cell, row *Row) {
 	case row == nil || p.Carries == nil || j.w.Finality == Open && j.w.Churning:
 	case p.Hurt != nil:
 		// A middlebox that gives up after failing is still in the same outage.
-		if last := p.Cells[len(p.Cells)-1]; c.Calls == 0 && (last.Bad == last.Calls || j.w.Finality == Final && !row.Unwatched && last.Bad > 0) {
+		if last := p.Cells[len(p.Cells)-1]; c.Calls == 0 && (last.Bad == last.Calls || j.w.Finality == Final && !unwatched && last.Bad > 0) {
 			*c = silent(*c)
 		}
 	case j.w.Finality == Final:
@@ -54,7 +55,7 @@ func (j *judging) countRelay(p *path, c *cell, row *Row) {
 		if c.Calls == 0 {
 			r.Silent, stop = r.Silent+1, silent(stop)
 		}
-		r.Stopped, r.Unwatched = with(r.Stopped[max(0, len(r.Stopped)-maxCells):], stop), r.Unwatched || row.Unwatched
+		r.Stopped, r.Unwatched = with(r.Stopped[max(0, len(r.Stopped)-maxCells):], stop), r.Unwatched || unwatched
 		p.Carries = &r
 	}
 }
@@ -143,7 +144,7 @@ func (r *relay) excuse(now hop.Window) Excuse {
 		return ProbeStopped
 	case len(r.Relayed) < SilentFor || r.Skipped != 0 && now-r.Skipped <= day:
 		return SkipsWindows
-	case 2*r.callsOfLeavers() >= sum(r.Relayed).Calls:
+	case r.callersLeft(r.Stopped[len(r.Stopped)-1:], now):
 		return CallerLeft
 	}
 	return NoExcuse
@@ -156,21 +157,31 @@ func (r *relay) outlastsPauses(silence hop.Window) bool {
 	return r != nil && r.Windows >= pausesKnownFrom && silence > max(maxPause, pauseFactor*r.Longest)
 }
 
-// callsOfLeavers returns the calls that were behind a relay's last flows, of callers that have made none since. If they
-// account for most of those flows, the callers that go on may be health checks, which the middlebox answers itself.
-func (r *relay) callsOfLeavers() (calls int64) {
-	stayed := map[Path]bool{}
-	for _, c := range r.Stopped {
-		for _, e := range c.Relay.Behind {
-			stayed[e.Path] = true
-		}
+// reviewExcuse ends an excuse that later windows have outgrown, and gives one that they show.
+func (j *judging) reviewExcuse(o *open, p *path) {
+	_, called := p.now(j.w.At)
+	watched := j.w.Finality == Final && called
+	switch {
+	case p.Rerouted > 1 || p.Rerouted == 1 && !o.Unready:
+		o.Excuse = Rerouted
+	case o.Unready,
+		o.Excuse == SkipsWindows && watched && p.Carries.outlastsPauses(j.w.At-o.Since),
+		o.Excuse == CallerLeft && watched && !p.Carries.callersLeft(from(p.Cells, o.Since+SilentFor-1), j.w.At):
+		o.Excuse = NoExcuse
 	}
-	for _, c := range r.Relayed {
-		for _, e := range c.Relay.Behind {
-			if !stayed[e.Path] {
-				calls += e.Calls
+}
+
+// callersLeft reports whether the calls for a relay, in some cells up to a window, have fallen by half as many as it had
+// flows. Those that go on may then be health checks, which the middlebox answers itself.
+func (r *relay) callersLeft(later []cell, now hop.Window) bool {
+	entries := func(cells []cell) (calls float64) {
+		for _, c := range cells {
+			for _, e := range c.Relay.Behind {
+				calls += float64(e.Calls)
 			}
 		}
+		return calls
 	}
-	return calls
+	after := entries(later) / float64(now+1-later[0].At) * float64(len(r.Relayed))
+	return 2*(entries(r.Relayed)-after) >= float64(sum(r.Relayed).Calls)
 }

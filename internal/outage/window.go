@@ -61,8 +61,10 @@ type Row struct {
 	// Behind is set if the row is a middlebox's relay. It has the calls that went into the
 	// middlebox for this service, in order. The count is zero if no attempt to relay them was seen.
 	Behind []Entry
-	// Unwatched means that the middlebox's own probe was missing.
+	// Unwatched means that the middlebox made no flow, so that its own probe may have been missing.
 	Unwatched bool
+	// Rerouted counts the windows in which it has reached one other service, since it last reached this one.
+	Rerouted int
 }
 
 // An Entry has a path's calls into a middlebox. They have no outcome of their own.
@@ -83,12 +85,17 @@ type Signal struct {
 type Watch struct {
 	// Missing has, for each source that was, the window from which it has been.
 	Missing []hop.Window
+	// Stopped is the latest window in which some probe may have stopped, or 0.
+	Stopped hop.Window
 	// Blind means that all were, and Ended that all have ended or been retired.
 	Blind, Ended bool
 }
 
 // A source's last progress may be missingBefore windows before its last call. A quiet caller's last call may be missingAfter before that.
 const missingBefore, missingAfter = 12, 30
+
+// missesSince reports whether a probe that last reported in a window may be missing.
+func (w *Watch) missesSince(last hop.Window) bool { return len(w.Missing) > 0 || w.Stopped >= last }
 
 // hides reports whether calls that were last seen in a window may have gone on unseen.
 func (w *Watch) hides(last hop.Window) bool {

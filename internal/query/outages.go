@@ -137,7 +137,8 @@ var (
 		outage.FailedFlows: api.OutageFailing, outage.ClosedPort: api.OutageFailing, outage.Errors: api.OutageFailing, outage.Refused: api.OutageFailing,
 		outage.Slow: api.OutageSlow, outage.Unrelayed: api.OutageUnrelayed,
 	}
-	excuses = [...]api.Excuse{outage.CallerLeft: api.ExcuseCallerLeft, outage.ProbeStopped: api.ExcuseProbeStopped, outage.SkipsWindows: api.ExcuseSkipsWindows}
+	excuses = [...]api.Excuse{outage.CallerLeft: api.ExcuseCallerLeft, outage.ProbeStopped: api.ExcuseProbeStopped, outage.SkipsWindows: api.ExcuseSkipsWindows,
+		outage.Rerouted: api.ExcuseRerouted}
 )
 
 func (r *reading) describeOutage(in *incident, limit int) api.Outage {

@@ -137,7 +137,7 @@ func (p *plan) idOf(name string) (hop.ServiceID, bool) {
 func (r *reading) takeOutages(records []outage.Ranked, region string) error {
 	names := map[string]bool{}
 	for _, o := range records {
-		if o.Kind > outage.Unrelayed || o.Excuse > outage.SkipsWindows {
+		if o.Kind > outage.Unrelayed || o.Excuse > outage.Rerouted {
 			return errors.New("an outage is of an unknown kind")
 		}
 		o.CountedBy, names[o.Service] = region, true

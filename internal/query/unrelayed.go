@@ -92,6 +92,7 @@ var excusesInWords = [...]string{
 	outage.CallerLeft:   "Some of its callers stopped at the same time, so the calls that went on may be only health checks.",
 	outage.ProbeStopped: "The middlebox's probe stopped, so its relays may only be unseen.",
 	outage.SkipsWindows: "The relay had paused before, as a pool of connections does.",
+	outage.Rerouted:     "The proxy has since reached another service, which may have taken this one's place.",
 }
 
 func (d *drawing) warnOfStop(target string, s *stop) {

@@ -74,6 +74,8 @@ type episode struct {
 	callers    int
 	period     float64
 	background float64
+	// ownPortRefuses means that a proxy fails at a port that leads to no backend.
+	ownPortRefuses bool
 
 	random    *rand.Rand
 	history   *incidentHistory

@@ -80,7 +80,7 @@ func (c *agingEpisode) second(second int) {
 func (c *agingEpisode) check(v *verdicts) {
 	app, outage := c.name("app"), c.fault != jobEnded
 	for _, end := range []float64{1400, settledEnd, historyEnd} {
-		if pages := v.pages(app, end); pages != outage {
+		if pages := v.pages(app, end) || v.pagesForStop(end) && len(v.outagesAt(app, end)) > 0; pages != outage {
 			v.breach(map[bool]string{false: "missed page", true: "needless page"}[pages], "at %v", end)
 		}
 		if v.pages(c.name("search"), end) {
@@ -90,7 +90,8 @@ func (c *agingEpisode) check(v *verdicts) {
 	for end := float64(c.began/10*10 + 70); end < historyEnd && c.fault != refusedOnWay; end += 170 {
 		for _, question := range [][]string{{"callee", app}, {"caller", c.caller(1)}} {
 			a := lastMinutes[api.EdgesAnswer](v, "edges", end, question...)
-			if told := slices.ContainsFunc(a.Unrelayed, func(u api.Unrelayed) bool { return u.Caller == c.caller(1) && u.Callee == app }); told != outage {
+			if told := slices.ContainsFunc(a.Unrelayed, func(u api.Unrelayed) bool { return u.Caller == c.caller(1) && u.Callee == app }) ||
+				inTrouble(a.Failures, c.caller(1)); told != outage {
 				v.breach(map[bool]string{false: "hidden outage", true: "false alarm"}[told], "%v has %+v at %v", question, a.Unrelayed, end)
 			}
 		}

@@ -58,6 +58,13 @@ func (c *episode) relayIf(due bool, at float64, port uint16, stops ...string) {
 	}
 }
 
+// pagesOrItsProxyDoes reports whether a service pages, or has a critical outage that the proxy which pages explains.
+func (v *verdicts) pagesOrItsProxyDoes(service string, at float64) bool {
+	return slices.ContainsFunc(v.outagesAt(service, at), func(o api.Outage) bool {
+		return o.Severity == api.Critical && (o.Root || slices.Contains(o.CausedBy, v.name("lb")) && v.pages(v.name("lb"), at))
+	})
+}
+
 func TestStoriesThatLookAlikePageOnlyIfTheServiceIsDown(t *testing.T) {
 	t.Parallel()
 	h := &incidentHistory{start: hoursAgo(1)}
@@ -70,7 +77,7 @@ func TestStoriesThatLookAlikePageOnlyIfTheServiceIsDown(t *testing.T) {
 		h.incidents = append(h.incidents, c)
 	}
 	h.judge(t, func(i int, v *verdicts) {
-		if story := lookalikes[i]; v.pages(v.name("app"), settledEnd) != story.pages {
+		if story := lookalikes[i]; v.pagesOrItsProxyDoes(v.name("app"), settledEnd) != story.pages {
 			t.Errorf("%s: that it pages is not %v", story.name, story.pages)
 		}
 	})

@@ -22,6 +22,7 @@ func TestGeneratedRefusalsAtAnIdleProxyPageForItsBackendOnlyFromItsMainPort(t *t
 			callers: 1 + random.IntN(4), period: oneOf(random, 5.0, 10), history: h, addresses: map[string]netip.Addr{},
 		}
 		c.lease()
+		c.ownPortRefuses = c.fault == noFault
 		port, phase := map[fault]uint16{someRefused: 80, noFault: 9100}[c.fault], random.IntN(3)
 		for at := 0.0; at < historyEnd; at += c.period {
 			idle := int(at)/10 >= c.began/10 && int(at)/10%3 == phase

@@ -41,7 +41,7 @@ func TestQuestionsThatStartWithNoName(t *testing.T) {
 	in.want(in.page(300, "failing"), `^! mail-proxy @60 critical 1 60 called by scraper$`, `^! db @50 critical 1 50 called by orders$`, `^! starting @20 warning `,
 		`^ orders @40 critical 2 70 called by cart, web; can't reach db$`, `^ cart @30 `)
 	in.want(in.page(300, "path", "web", "db"), `^web > orders > db \(confirmed\)$`, `^! web > orders 300 30 .* failing now$`, `^! orders > db-proxy > db 300 .* hit behind db-proxy$`)
-	in.want(in.page(300, "callers", "mail"), `^WARNING target_unknown`, `^! scraper mail .* perhaps of another service`)
+	in.want(in.page(300, "callers", "mail"), `^WARNING target_unknown.* Ask about mail-proxy`, `-^! scraper`)
 	_, scrape := in.call("/metrics/failing", nil)
 	in.want(string(scrape), `^leasemap_failing_since_timestamp_seconds\{root="true",service="db",severity="critical"\} `, `root="false",service="cart"`, `root="false",service="starting",severity="warning"`)
 	in.want(in.page(900, "outages"), `^! db @50 critical 50 50 flows provisional root; `, `^! orders @40 critical .* explained by db; `, `^ mail @500 @400 critical 100 100 flows final `)

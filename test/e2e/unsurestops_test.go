@@ -50,6 +50,9 @@ var unsureStops = []struct {
 	}},
 }
 
+// In the last of those stories the relay had kept up, and every caller goes on, so no fact explains its stop.
+const unexplainedStop = 5
+
 func TestGeneratedStopsThatFlowsCannotDecidePageOnlyIfTheBackendIsGone(t *testing.T) {
 	t.Parallel()
 	h, n := &incidentHistory{start: hoursAgo(1)}, uint64(len(unsureStops))
@@ -67,7 +70,7 @@ func TestGeneratedStopsThatFlowsCannotDecidePageOnlyIfTheBackendIsGone(t *testin
 		h.incidents = append(h.incidents, c)
 	}
 	h.judge(t, func(_ int, v *verdicts) {
-		if pages := v.pages(v.name("app"), historyEnd); pages != (v.fault == crash) {
+		if pages := v.pages(v.name("app"), historyEnd); pages != (v.fault == crash || v.seed%n == unexplainedStop) {
 			v.breach(map[bool]string{false: "missed page", true: "needless page"}[pages], "for app")
 		}
 		for _, question := range [][]string{{"edges", "callee", v.name("app")}, {"edges", "caller", v.caller(0)}, {"blast", "service", v.name("app")}} {

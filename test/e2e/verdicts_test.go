@@ -96,12 +96,12 @@ func (v *verdicts) breach(rule, format string, args ...any) {
 	v.broken[rule] = true
 }
 
-// fresh asks until the answer is not stale.
+// fresh asks until the answer is neither stale nor partial.
 func fresh[T any](c *cluster, view string, from, to time.Time, pairs ...string) (answer T) {
 	c.t.Helper()
 	eventually(c.t, func() error {
 		text, labels := ok[json.RawMessage](c, viewer{begin: from, to: to}.asking(view, pairs...), nil), api.Coverage{}
-		if err := json.Unmarshal(text, &labels); err != nil || labels.Stale {
+		if err := json.Unmarshal(text, &labels); err != nil || labels.Stale || labels.Partial {
 			return fmt.Errorf("%s is stale: %.300s", view, text)
 		}
 		return json.Unmarshal(text, &answer)
@@ -198,10 +198,15 @@ func (v *verdicts) checkCalm(service string) {
 	if a.TotalOngoing > 0 {
 		v.breach("false alarm", "%s has %+v", service, a.Failing)
 	}
-	if v.pages(service, settledEnd) || v.pages(service, historyEnd) {
+	// Relays that come after their windows are final had the flows of a stop until then: see late-relays in the README.
+	seemedStopped := func(o api.Outage) bool { return v.gap == lateBatch && o.Kind == api.OutageUnrelayed }
+	if v.pages(service, settledEnd) && !slices.ContainsFunc(v.outagesAt(service, settledEnd), seemedStopped) || v.pages(service, historyEnd) {
 		v.breach("needless page", "for %s", service)
 	}
-	warnings := slices.DeleteFunc(a.Warnings, func(w api.Warning) bool { return w.Code == api.WarnUnattributed }) // Those of other incidents count.
+	warnings := slices.DeleteFunc(a.Warnings, func(w api.Warning) bool {
+		// The unattributed flows of other incidents count. Nothing shows that a port of a proxy with no route is its own.
+		return w.Code == api.WarnUnattributed || w.Code == api.WarnTargetUnknown && v.ownPortRefuses
+	})
 	if v.gap != lateBatch && v.gap != onlyWitness && v.layout != byGatewayFront && len(warnings) > 0 {
 		v.breach("needless warning", "%s has %v", service, warnings)
 	}
@@ -271,8 +276,9 @@ func TestCallsThatAreWitnessedAtAFrontAreNotSurelyGoneAndAProxysOwnPortPagesForN
 			t.Errorf("%v has %+v as surely gone, and %+v as perhaps", question, a.Vanished, a.Doubtful.Vanished)
 		}
 	}
-	if v.pages(c.name("search"), settledEnd) || !v.pages(c.name("lb"), settledEnd) {
-		t.Error("the refusals at the proxy's port with no route must page for it alone")
+	own := v.outagesAt(c.name("lb"), settledEnd)
+	if len(v.outagesAt(c.name("search"), settledEnd)) > 0 || len(own) != 1 || !own[0].ClosedPort || own[0].Severity == api.Critical {
+		t.Error("the refusals at the proxy's port that never answered must be its own outage, and page nobody")
 	}
 }
 

@@ -33,7 +33,8 @@ type builder struct {
 	sends, receives hop.PerService[bool]
 	relays          map[[2]hop.ServiceID]bool
 	// dialled counts the flows of each proxy that has no route, by the service that they were to reach. It leaves out lookups.
-	dialled map[hop.ServiceID]map[hop.ServiceID]int64
+	dialled  map[hop.ServiceID]map[hop.ServiceID]int64
+	doorways map[hop.ServiceID]*doorway
 }
 
 // build fills in an input from the shards' rows. It reports whether some middlebox may have had calls, and has made no flow.
@@ -43,7 +44,7 @@ func build(in *Input, f *facts, windows []shard.WindowRows) (silentBox bool) {
 	}
 	b := &builder{
 		Input: in, router: newRouter(f.table, in.At), facts: f, vias: map[collapse.Via]index{"": 0},
-		relays: map[[2]hop.ServiceID]bool{}, dialled: map[hop.ServiceID]map[hop.ServiceID]int64{},
+		relays: map[[2]hop.ServiceID]bool{}, dialled: map[hop.ServiceID]map[hop.ServiceID]int64{}, doorways: map[hop.ServiceID]*doorway{},
 		heldAtStart: sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.At.Start()) }),
 		holding:     sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.End.Start() - 1) }),
 	}
@@ -80,6 +81,13 @@ func (b *builder) survey(w shard.WindowRows) {
 		}
 		if b.byPort = b.byPort || p.Kind == hop.Relayed; p.Kind != hop.Flow {
 			continue
+		}
+		if entry := p.Entry.Service(); p.Entry.Role() == hop.Proxy && !b.routed[entry] {
+			d := b.doorwayOf(entry)
+			d.byPort[p.Port] = d.byPort[p.Port].Plus(r.Count)
+		}
+		if r.Caller.Role() == hop.Proxy && r.Failed > 0 {
+			b.doorwayOf(caller).failing = true
 		}
 		*b.sends.At(caller), *b.receives.At(p.Entry.Service()) = true, true
 		if r.Caller.Middlebox() && p.Callee != hop.Unattributed {
@@ -165,7 +173,8 @@ func (b *builder) addFlows(p *collapse.Path, c *course, caller hop.Party, n outa
 			b.rows = append(b.rows, row{service: r.service, caller: r.service, signal: answered, port: r.port})
 		}
 	}
-	if !caller.Middlebox() && len(c.boxes) > 0 {
+	// The calls of a gateway with no route are followed no further, so it stands for its own callers.
+	if (!caller.Middlebox() || caller.Role() == hop.Gateway && !b.routed[caller.Service()]) && len(c.boxes) > 0 {
 		b.addOnward(p, c, caller.Service(), n)
 	}
 }
@@ -203,7 +212,7 @@ func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n
 		}
 	}
 	for _, end := range ends {
-		if end != hop.Unattributed {
+		if end != hop.Unattributed && !b.isOwnPort(p) {
 			b.rows = append(b.rows, row{Count: n, signal: refusals, service: index(end), caller: index(caller), via: b.via(c.boxes), behind: index(cmp.Or(c.front, c.boxes[0])) + 1})
 		}
 	}
@@ -215,6 +224,38 @@ func (b *builder) isEntered(c *course, i int) bool {
 	return i == 0 || b.relays[[2]hop.ServiceID{c.boxes[i-1], c.boxes[i]}]
 }
 
+// maxDialled bounds the services among which a refusing proxy's backend is sought.
+const maxDialled = 8
+
+// A doorway has a window's flows into a proxy that has no route.
+type doorway struct {
+	byPort map[uint16]hop.Count
+	// failing means that some of its own flows failed.
+	failing bool
+}
+
+func (b *builder) doorwayOf(proxy hop.ServiceID) *doorway {
+	if b.doorways[proxy] == nil {
+		b.doorways[proxy] = &doorway{byPort: map[uint16]hop.Count{}}
+	}
+	return b.doorways[proxy]
+}
+
+// isOwnPort reports whether the refusals at a path's first stop say nothing of a backend, as those of a proxy's metrics
+// don't: it has no route and no failed relay, and it took as many calls at a port that refused none.
+func (b *builder) isOwnPort(p *collapse.Path) bool {
+	d := b.doorways[p.Entry.Service()]
+	if d == nil || d.failing || d.byPort[p.Port].Failed == 0 {
+		return false
+	}
+	for _, c := range d.byPort {
+		if c.Failed == 0 && c.Flows >= d.byPort[p.Port].Flows {
+			return true
+		}
+	}
+	return false
+}
+
 // addLoose notes where a proxy sent a caller's flows, or that the window does not show it.
 func (b *builder) addLoose(p *collapse.Path, c *course, caller hop.ServiceID, n outage.Count) {
 	last := c.boxes[len(c.boxes)-1]
@@ -223,8 +264,12 @@ func (b *builder) addLoose(p *collapse.Path, c *course, caller hop.ServiceID, n 
 	}
 	d := door{Entry: b.name(p.Entry.Service()), Port: p.Port, Via: b.viaName(collapse.NewVia(c.boxes...))}
 	switch lost := len(c.ends) == 0 || c.ends[0] == hop.Unattributed; {
-	case lost && !b.routed[last] && len(b.dialled[last]) == 0:
-		b.Stops = append(b.Stops, stop{Door: d, Box: b.name(last), BoxSends: *b.sends.At(last), Entered: b.isEntered(c, len(c.boxes)-1), Caller: b.name(caller), Count: n})
+	case lost && !b.routed[last] && (len(b.dialled[last]) == 0 || n.Bad == n.Calls && len(b.dialled[last]) <= maxDialled):
+		var dialled []Name
+		for _, s := range slices.Sorted(maps.Keys(b.dialled[last])) {
+			dialled = append(dialled, b.name(s))
+		}
+		b.Stops = append(b.Stops, stop{Dialled: dialled, OwnPort: b.isOwnPort(p), Door: d, Box: b.name(last), BoxSends: *b.sends.At(last), Entered: b.isEntered(c, len(c.boxes)-1), Caller: b.name(caller), Count: n})
 	case !lost && len(c.ends) == 1 && n.Bad < n.Calls && b.relays[[2]hop.ServiceID{last, c.ends[0]}]:
 		if w := (way{Door: d, Backend: b.name(c.ends[0])}); len(b.Ways) == 0 || b.Ways[len(b.Ways)-1] != w {
 			b.Ways = append(b.Ways, w)

@@ -66,8 +66,6 @@ type Input struct {
 	watch  outage.Watch
 	// partial means that its first window has yet to end. No such input is stored.
 	partial bool
-	// probeStopped means that some flow source had stopped within the last few windows.
-	probeStopped bool
 	// Parties and vias are sorted, and so are rows, by service first.
 	parties []party
 	vias    []string
@@ -86,7 +84,6 @@ type head struct {
 	At, End          hop.Window
 	Finality, Judged outage.Finality
 	Watch            outage.Watch
-	ProbeStopped     bool
 	Parties          []party
 	Vias             []string
 	Loose            loose
@@ -96,7 +93,7 @@ const rowColumns = 8
 
 // Append appends the input's encoding to dst.
 func (in *Input) Append(dst []byte) []byte {
-	dst = packed.AppendString(dst, string(codec.Append(nil, head{in.At, in.End, in.Finality, in.judged, in.watch, in.probeStopped, in.parties, in.vias, in.loose})))
+	dst = packed.AppendString(dst, string(codec.Append(nil, head{in.At, in.End, in.Finality, in.judged, in.watch, in.parties, in.vias, in.loose})))
 	return packed.AppendTable(dst, in.rows, rowColumns, func(rows []row, c []packed.Column) {
 		for i, r := range rows {
 			c[0][i], c[1][i], c[2][i], c[3][i] = uint64(r.service), uint64(r.caller), uint64(r.via), uint64(r.behind)
@@ -113,7 +110,7 @@ func DecodeInput(data []byte) (*Input, error) {
 	if err := codec.Decode([]byte(r.Text()), &h); err != nil {
 		return nil, err
 	}
-	in := &Input{h.At, h.End, h.Finality, h.Judged, h.Watch, false, h.ProbeStopped, h.Parties, h.Vias, nil, h.Loose}
+	in := &Input{h.At, h.End, h.Finality, h.Judged, h.Watch, false, h.Parties, h.Vias, nil, h.Loose}
 	in.rows = packed.ReadTable(r, nil, rowColumns, func(rows []row, c []packed.Column) {
 		for i := range rows {
 			rows[i] = row{

@@ -33,13 +33,16 @@ type way struct {
 	Backend Name
 }
 
-// A stop has a caller's flows to a door whose proxy reached no service. BoxSends means that it made some flow, and Entered that it got some.
+// A stop has a caller's flows to a door whose proxy is not seen to have sent them anywhere. BoxSends means that it made some flow, and Entered that it got some.
 type stop struct {
 	_                 struct{} `cbor:",toarray"`
 	Door              door
 	Box, Caller       Name
 	BoxSends, Entered bool
-	Count             outage.Count
+	// Dialled has the services that it tried, which matter only if it refused all of the flows. See isOwnPort for OwnPort.
+	Dialled []Name
+	OwnPort bool
+	Count   outage.Count
 }
 
 // An upstream is what a middlebox's log calls some backends. The Box of a sidecar's is (unattributed).
@@ -94,6 +97,9 @@ type habit struct {
 	Door     door
 	Backends []Name
 	Hour     hop.Window
+	// Next is another service that a proxy has since reached in Rerouted windows. One call does not make it the backend.
+	Next     Name
+	Rerouted int
 }
 
 // habits are never changed.
@@ -106,7 +112,16 @@ func (old habits) after(in *Input) habits {
 	}
 	now, changed := history.Floor(in.At, history.Hour), map[door]habit{}
 	for _, w := range in.Ways {
-		changed[w.Door] = habit{Door: w.Door, Backends: append(changed[w.Door].Backends, w.Backend), Hour: now}
+		next := habit{Door: w.Door, Backends: []Name{w.Backend}, Hour: now}
+		if h, known := old.of(w.Door, in.At); known && h.Backends[0] != w.Backend {
+			if h.Next != w.Backend {
+				h.Next, h.Rerouted = w.Backend, 0
+			}
+			if h.Hour, h.Rerouted = now, h.Rerouted+1; h.Rerouted < outage.SilentFor {
+				next = h
+			}
+		}
+		changed[w.Door] = next
 	}
 	for _, s := range in.Served {
 		d := s.Upstream.door()
@@ -124,7 +139,9 @@ func (old habits) after(in *Input) habits {
 	for _, u := range in.Unserved {
 		keep(u.Upstream.door())
 	}
-	maps.DeleteFunc(changed, func(d door, h habit) bool { return old[d].Hour == now && slices.Equal(old[d].Backends, h.Backends) })
+	maps.DeleteFunc(changed, func(d door, h habit) bool {
+		return old[d].Hour == now && old[d].Rerouted == h.Rerouted && old[d].Next == h.Next && slices.Equal(old[d].Backends, h.Backends)
+	})
 	if len(changed) == 0 {
 		return old
 	}
@@ -147,13 +164,15 @@ func (old habits) recall(in *Input) map[Name][]call {
 	more := map[Name][]call{}
 	for _, s := range in.Stops {
 		h, known := old.of(s.Door, in.At)
-		if !known || len(h.Backends) != 1 {
+		if !known || len(s.Dialled) > 0 && !slices.Contains(s.Dialled, h.Backends[0]) {
 			continue
 		}
 		own, backend := outage.Path{Caller: s.Caller.Service, Region: s.Caller.Region, Via: s.Door.Via}, h.Backends[0]
-		more[backend] = append(more[backend], call{signal: refusals, Row: outage.Row{Path: own, Count: s.Count, RejectedAt: s.Door.Entry.Service}})
-		if good := s.Count.Calls - s.Count.Bad; good > 0 && s.Entered {
-			relay := outage.Row{Path: outage.Path{Caller: s.Box.Service, Region: s.Box.Region, Relay: true}, Unwatched: !s.BoxSends && in.mayMissRelays()}
+		if !s.OwnPort {
+			more[backend] = append(more[backend], call{signal: refusals, Row: outage.Row{Path: own, Count: s.Count, RejectedAt: s.Door.Entry.Service}})
+		}
+		if good := s.Count.Calls - s.Count.Bad; good > 0 && s.Entered && len(s.Dialled) == 0 {
+			relay := outage.Row{Path: outage.Path{Caller: s.Box.Service, Region: s.Box.Region, Relay: true}, Unwatched: !s.BoxSends, Rerouted: h.Rerouted}
 			more[backend] = append(more[backend], call{signal: entries, Row: relay, entry: outage.Entry{Path: own, Calls: good}})
 		}
 	}
@@ -177,6 +196,3 @@ func (old habits) recall(in *Input) map[Name][]call {
 	}
 	return more
 }
-
-// mayMissRelays reports whether a middlebox that has no flow may have lost its probe.
-func (in *Input) mayMissRelays() bool { return in.probeStopped || len(in.watch.Missing) > 0 }

@@ -161,7 +161,7 @@ func (r *reader) nextMark(at hop.Window) hop.Window {
 	return r.question.To
 }
 
-// noteStoppedProbes says in some inputs whether a probe had just stopped. A middlebox whose
+// noteStoppedProbes says in some inputs when a probe had last stopped. A middlebox whose
 // probe has stopped has the same flows as one that has given up on its only backend.
 func (r *reader) noteStoppedProbes(inputs []*Input, done func(error)) {
 	if len(inputs) == 0 {
@@ -182,11 +182,15 @@ func (r *reader) noteStoppedProbes(inputs []*Input, done func(error)) {
 				latest = reached.Add(r.view.Settings.WithDefaults().Slack)
 			}
 			for _, in := range inputs {
-				in.probeStopped = in.probeStopped || s.State != api.SourceActive && reached.Window() <= in.At && in.At <= latest.Window()+outage.SilentFor
+				if s.State != api.SourceActive && reached.Window() <= in.At {
+					in.watch.Stopped = max(in.watch.Stopped, min(latest.Window(), in.At))
+				}
 			}
 		}
 		for _, in := range inputs { // A backup has no flow sources.
-			in.probeStopped = in.probeStopped || slices.ContainsFunc(r.view.NoticesIn(in.At.Start(), hop.Forever), func(n control.Notice) bool { return n.Code == control.Restored })
+			if slices.ContainsFunc(r.view.NoticesIn(in.At.Start(), hop.Forever), func(n control.Notice) bool { return n.Code == control.Restored }) {
+				in.watch.Stopped = in.At
+			}
 		}
 		r.resume(func() { done(nil) })
 	})

@@ -39,7 +39,7 @@ func (in *Input) path(caller, via index) outage.Path {
 func (in *Input) call(r *row) (c call) {
 	if c.signal = r.signal; r.signal == entries {
 		c.Path, c.entry = in.path(r.caller, 0), outage.Entry{Path: in.path(r.behind, r.via), Calls: r.Calls}
-		c.Unwatched = !in.parties[r.caller].Sends && in.mayMissRelays()
+		c.Unwatched = !in.parties[r.caller].Sends
 	} else if c.Path, c.Count, c.Port, c.Released = in.path(r.caller, r.via), r.Count, r.port, r.released; r.behind > 0 {
 		c.RejectedAt = in.parties[r.behind-1].Service
 	}

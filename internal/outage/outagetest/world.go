@@ -247,7 +247,9 @@ func (v *Service) window(i int, y *tally) outage.Window {
 	w := outage.Window{At: First + hop.Window(i), Finality: outage.Final}
 	start := float64(i) * windowSeconds
 	during := func(s span) bool { return s.from < start+windowSeconds && start < s.to }
-	w.Blind = during(v.blind)
+	if w.Blind = during(v.blind); during(v.relayBlind) {
+		w.Stopped = w.At
+	}
 	for kind, signal := range map[outage.Kind]*outage.Signal{outage.FailedFlows: &w.Flows, outage.Errors: &w.Errors, outage.Slow: &w.Slow} {
 		for k, c := range y.signals[kind] {
 			signal.Rows = append(signal.Rows, outage.Row{Path: k.Path, Count: c, Port: k.port, Released: k.released})

@@ -76,7 +76,7 @@ declare namespace api {
   interface Ranking {
     services: Dependent[]; total: number; hubs: Hub[]; total_hubs: number; beyond_hubs: number; faint: number; likely_ghosts: number; depths: number[]; unlikely?: number;
   }
-  type Excuse = "caller_left" | "probe_stopped" | "skips_windows";
+  type Excuse = "caller_left" | "probe_stopped" | "skips_windows" | "rerouted";
   interface Victim {
     caller: string; via: string[]; region?: string; since: string; until?: string; calls: number; failed?: number;
     relay?: boolean; rejected_at?: string; ports?: number[]; expected?: string;

@@ -75,6 +75,7 @@ var excuses = map[api.Excuse]string{
 	api.ExcuseCallerLeft:   "its callers may only have left",
 	api.ExcuseProbeStopped: "the middlebox's probe may only have stopped",
 	api.ExcuseSkipsWindows: "the relays have paused before",
+	api.ExcuseRerouted:     "the proxy has since reached another service",
 }
 
 func outageNote(o *api.Outage, near time.Time) string {

@@ -24,6 +24,7 @@ const causeLead = 15 * minute;
 /** @type {Record<api.Excuse, string>} */
 const excuses = {
   caller_left: "Callers left as the relays stopped", probe_stopped: "The middlebox's probe stopped", skips_windows: "These relays have paused before",
+  rerouted: "The proxy has since reached another service",
 };
 
 /** @param {string} word @param {Child} text @param {boolean} [grave] */
