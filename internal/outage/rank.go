@@ -130,8 +130,7 @@ func findCauses(outages []Ranked, expected func(string, Victim) bool) map[int][]
 	// ownFaults has, for each service that seems cut off, the outages of services that only it fails to reach.
 	ownFaults := map[int][]int{}
 	link := func(cause, effect int) {
-		lag := outages[effect].Since - outages[cause].Since
-		if outages[cause].Critical && lastsFor(outages[cause].Until, &outages[effect]) && !outages[effect].Many && outages[cause].Service != outages[effect].Service && lag >= -explainsBefore && lag <= explainsAfter {
+		if outages[cause].mayExplain(&outages[effect]) {
 			causes[effect] = append(causes[effect], cause)
 		}
 	}
@@ -150,7 +149,7 @@ func findCauses(outages []Ranked, expected func(string, Victim) bool) map[int][]
 				continue
 			}
 			for _, effect := range byService[v.Caller] {
-				if outages[effect].isCutOff() && o.hurtsOnly(v.Caller) {
+				if outages[effect].isCutOffFrom(o) {
 					ownFaults[effect] = append(ownFaults[effect], i)
 				} else if lastsFor(v.Until, &outages[effect]) && !v.Served && !expected(o.Service, v) {
 					link(i, effect)
@@ -174,9 +173,15 @@ func linkOwnFaults(outages []Ranked, ownFaults map[int][]int, link func(cause, e
 	}
 }
 
-// isCutOff reports whether one program reaches nobody, and most calls to it fail.
-func (r *Ranked) isCutOff() bool {
-	return r.Isolated && r.Kind == FailedFlows && r.Role == hop.Plain && !r.Many && 2*r.Bad > r.Calls
+// mayExplain reports whether an outage is grave enough, and has the times, to be the cause of another.
+func (r *Ranked) mayExplain(effect *Ranked) bool {
+	lag := effect.Since - r.Since
+	return r.Critical && lastsFor(r.Until, effect) && !effect.Many && r.Service != effect.Service && lag >= -explainsBefore && lag <= explainsAfter
+}
+
+// isCutOffFrom reports whether one program reaches nobody, most calls to it fail, and it alone fails to reach a callee.
+func (r *Ranked) isCutOffFrom(callee *Ranked) bool {
+	return r.Isolated && r.Kind == FailedFlows && r.Role == hop.Plain && !r.Many && 2*r.Bad > r.Calls && callee.hurtsOnly(r.Service)
 }
 
 // hurtsOnly reports whether all of an outage's victims are one caller's paths, and others have had good calls meanwhile.
