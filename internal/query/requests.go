@@ -141,7 +141,8 @@ func (r *reading) withLoggedParts() []shard.Part {
 // describeUnlogged says where only connections are seen.
 func (r *reading) describeUnlogged(a *api.Failures, m *matcher, limit int) {
 	a.Unlogged, a.TotalUnlogged = nil, 0
-	if a.ConnectionsOnly = r.logs.empty(); a.ConnectionsOnly {
+	if a.ConnectionsOnly = false; r.logs.empty() { // Requests that found no backend are on no edge to it.
+		a.ConnectionsOnly = !slices.ContainsFunc(r.verdicts.failing, func(f failure) bool { return f.Ongoing && f.Errors > 0 && f.Front })
 		return
 	}
 	through := r.clientsOf(r.logs.edges)

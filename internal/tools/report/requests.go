@@ -13,7 +13,7 @@ func (p *Page) requests(a *api.EdgesAnswer) {
 	switch listed := listedErrors(&a.Failures); {
 	case a.Requests == 0:
 	case listed > a.Errors:
-		p.line(plain, "%s in the failing calls below, which include requests that found no backend", several(listed, "error"))
+		p.line(plain, "%s in the failing calls below, over their whole outages and with any requests that found no backend", several(listed, "error"))
 		p.line(plain, "%s in access logs ended on the edges, and %s of those failed", several(a.Requests, "request"), count(a.Errors))
 	default:
 		p.line(plain, "%s in access logs, with %s", several(a.Requests, "request"), several(a.Errors, "error"))

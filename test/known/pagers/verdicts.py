@@ -63,8 +63,8 @@ def proxy_calls_another(c):
 
 
 def proxy_moves(c):
-    """The same with one flow, and none after it."""
-    f = dead_behind("proxy")
+    """A proxy moves to a new backend by one lasting connection. CONTROL: the old one keeps its address."""
+    f = dead_behind("proxy", released=not CONTROL)
     f.call(DIED, "box", "other")
     c.replay(f, END)
     return told(c, {}, ["db"])
@@ -75,7 +75,7 @@ def proxy_behind_unrouted_gateway(c):
     f.add("gw", "gateway")
     stream(f, "gw", "box")
     c.replay(f, END)
-    return told(c, {"db": ["web"]})
+    return told(c, {"db": ["gw", "web"]})
 
 
 def leaver(died, patience, released):
@@ -229,6 +229,66 @@ def given_up_chain(c):
     return told(c, {"inner": ["web"]}, ["db"])
 
 
+def one_refusal_long_ago(c):
+    """web's direct calls fail. Minutes earlier, a proxy with two backends refused one of its calls."""
+    f = Fleet(END - 1200)
+    f.add("box", "proxy")
+    for t, backend, refused in (f.start + 10, "other", False), (DIED - 100, "db", True):
+        f.call(t, "web", "box", failed=refused)
+        f.call(t, "box", backend)
+    stream(f, "web", "db", fails=DIED)
+    c.replay(f, END)
+    rows = c.ask("edges", END - 300, END, callee="db")["failing"]
+    return told(c, {"db": ["web"]}) + [f"{row} is blamed on the proxy" for row in rows if row.get("via") or row.get("uncertain")]
+
+
+def log(c, f, requests):
+    """Replays a fleet with an access log."""
+    c.text("/v1/flows", {"source": "log", "run": "r", "seq": 1, "watching_since": stamp(f.start), "complete_before": stamp(f.start), "requests": requests})
+    c.send(f, END)
+    c.text("/v1/flows", {"source": "log", "run": "r", "seq": 2, "complete_before": stamp(END)})
+    c.wait("final_before", END)
+
+
+def no_backend(c):
+    """For 75 minutes a gateway with no route has had no backend for web's requests."""
+    f, died = Fleet(END - 5400), END - 4500
+    f.add("box", "gateway")
+    f.events.append(release(died, f.add("db"), "db-0"))
+    stream(f, "web", "box")
+    stream(f, "box", "db", end=died)
+    ends = {"src": f.ips["web"] + ":40000", "dst": f.ips["box"] + ":80", "upstream": "pool"}
+    served = {"status": 200, "backend": f.ips["db"] + ":80"}
+    log(c, f, [{"time": stamp(t), **ends, **(served if t < died else {"status": 503})} for t in every(1, f.start, END)])
+    return told(c, {"db": ["web"]}) + ["the answer says that no log shows these calls"] * c.ask("edges", END - 300, END, callee="db")["connections_only"]
+
+
+def errors_beyond(c, role, logger):
+    """db answers with errors behind a middlebox that has no log. Only web's sidecar, or an ingress before that middlebox, logs them."""
+    f = Fleet(END - 1200)
+    f.add("box", role)
+    f.route("box", 80, "db")
+    if logger == "ingress":
+        f.add("ingress", "gateway")
+        f.route("ingress", 80, "box")
+        stream(f, "ingress", "box")
+    stream(f, "web", logger or "box")
+    stream(f, "box", "db")
+    ends = {"src": f.ips["web"] + ":40000", "dst": f.ips[logger or "box"] + ":80", **({"backend": f.ips["box"] + ":80"} if logger else {})}
+    log(c, f, [{"time": stamp(t), "status": 500 if t >= DIED else 200, **ends} for t in every(1, f.start, END)])
+    c.show("callers", "db", end=END)
+    return told(c, {"db": ["web"]})
+
+
+def sidecar_errors(c):
+    """CONTROL: an ingress logs them."""
+    return errors_beyond(c, "proxy", "ingress" if CONTROL else None)
+
+
+def gateway_errors(c):
+    return errors_beyond(c, "gateway", "ingress")
+
+
 def scraper_stays(c):
     """A proxy's callers leave, at different times, and a scraper goes on reading its metrics. CONTROL: it has a route."""
     f = Fleet(END - 1800)
@@ -264,5 +324,9 @@ choose(
         front_before_box,
         given_up_chain,
         scraper_stays,
+        one_refusal_long_ago,
+        no_backend,
+        sidecar_errors,
+        gateway_errors,
     ]
 )
