@@ -137,6 +137,9 @@ func (j *judging) findVictims(o *open) {
 			rest = append(rest, p)
 		}
 	}
+	if cells, usual := summed(hurt, o.Since); len(cells) > 0 {
+		o.Level = level(sum(cells), usual)
+	}
 	if areWellBeside(rest, hurt, o.Since) {
 		o.Wide = false
 		for _, p := range rest {

@@ -20,6 +20,8 @@ type open struct {
 	// Cells has the latest of its members' calls, and Usual their share from before it began.
 	Cells []cell
 	Usual float64
+	// Level is the share of bad calls among the members that are hurt, or 0.
+	Level float64
 	// Last is the latest window with a bad call, and After the lane's total at its end.
 	Last  hop.Window
 	After Count

@@ -7,6 +7,9 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
+// spared evidence that a member's calls are usual, and not like those of the victims, keeps it from being one.
+const spared = 2 * slight
+
 // hurt has what a victim's cells no longer hold. It is never changed.
 type hurt struct {
 	Since hop.Window
@@ -88,7 +91,7 @@ func withHits(hits []hit, c cell) []hit {
 // victims returns a member, if it is a victim by its first n cells, and those behind it. Until is
 // where the outage ended, or 0. One bad call makes a victim, unless its own calls show that it is spared.
 func (p path) victims(o *open, n int, until hop.Window) []Victim {
-	if p.Cells = p.Cells[:n]; p.Hurt == nil && sum(p.Cells).Bad > 0 && favours(sum(p.Cells), p.usual(), level(sum(o.Cells), p.usual())) < strong {
+	if p.Cells = p.Cells[:n]; p.Hurt == nil && sum(p.Cells).Bad > 0 && favours(sum(p.Cells), p.usual(), max(o.Level, level(sum(o.Cells), p.usual()))) < spared {
 		p.setHurt(o)
 	}
 	if p.Hurt == nil || p.Hurt.plus(p.Cells).Bad == 0 && !slices.ContainsFunc(p.Cells, func(c cell) bool { return c.Bad > 0 }) {

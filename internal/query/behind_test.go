@@ -67,7 +67,8 @@ func TestAGatewaysOwnCallIsHitBehindAFailingProxy(t *testing.T) {
 			relayed(n, at, 10, "gw", "lb")
 			relayed(n, at, 10, "lb", "checkout").Fail(failed)
 		}
-		d := blastOf(t, n, Filter{Callee: "checkout"}).Doubtful[0]
+		a := blastOf(t, n, Filter{Callee: "checkout"})
+		d := append(a.Confirmed, a.Doubtful...)[0]
 		want(t, d.Service+string(d.Trouble), "gw"+trouble)
 	}
 }

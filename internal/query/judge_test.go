@@ -166,7 +166,7 @@ func TestADeepRadiusFindsAProxyByItsEarlierRelays(t *testing.T) {
 	relayed(n, 400, 10, "lb", "shop/orders")
 	for _, at := range []int{200, 10} {
 		n.Add(0, ago(at), 10, "web", "shop/orders")
-		n.Add(0, ago(at), 10, "web", "vip2").Fail(10)
+		on(80, n.Add(0, ago(at), 10, "web", "vip2")).Fail(10)
 	}
 	want(t, []any{troubleIn(t, n, "shop/orders"), troubleIn(t, n, "db")}, "[failing failing]")
 }

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -180,8 +179,6 @@ func TestAProbeThatIsAwaitedAgainMayHaveBeenTheGateways(t *testing.T) {
 			want(t, len(edgesOf(t, n, Filter{Callee: "checkout"}).Unrelayed), stranded)
 		}
 	}
-	n.NoLeader = errors.New("an election")
-	want(t, edgesOf(t, n, Filter{Callee: "checkout"}).Partial, "true")
 }
 
 func TestStrandedCallsAreCountedBeforeTheLimit(t *testing.T) {

@@ -463,7 +463,7 @@ func TestLogsShowThatFailedHealthChecksHurtNobody(t *testing.T) {
 	s.wantVictims(query.Filter{Callee: "checkout"}, "ingress>checkout false []", "mobile>checkout true []", "web>checkout true []")
 }
 
-func TestAClientWithAFewErrorsIsHitBehindFailingRelays(t *testing.T) {
+func TestAFewErrorsBesideFailingRelaysAreNoAlarmAndNoAllClear(t *testing.T) {
 	s, errors := newShop(t), 4
 	s.spareDead = true
 	s.Run(25 * time.Second)
@@ -473,7 +473,10 @@ func TestAClientWithAFewErrorsIsHitBehindFailingRelays(t *testing.T) {
 		}
 	}
 	s.Run(4 * time.Second)
-	s.wantVictims(query.Filter{Callee: "checkout"}, "ingress>checkout false [web]")
+	s.wantVictims(query.Filter{Callee: "checkout"})
+	if a := s.edges(query.Filter{Callee: "checkout"}); a.Errors == 0 || !slices.ContainsFunc(a.Failing, func(f api.Failing) bool { return f.Relay && f.Ongoing }) {
+		t.Errorf("the answer has %d errors, and the rows %+v", a.Errors, a.Failing)
+	}
 }
 
 func TestStrayErrorsDoNotMakeADeadSpareAnOutage(t *testing.T) {

@@ -120,7 +120,7 @@ func TestCommandsSayWhoIsFailingNow(t *testing.T) {
 	// An hour has an outage of 10 s at its end, earlier ones, and some stray failures.
 	for _, command := range [][]string{{"callers", "search"}, {"changes", "search"}, {"changes"}, {"blast", "search"}} {
 		in.want(in.page(3600, command...), `^! web search 33.3% 10 10 @10$`, `^Failed earlier \(3\)`, `^ web search 300 300 @2400 @2100$`,
-			`^ batch search 100 100 @1500 @1400$`, `^ batch search 130 130 @1330 @1200$`, `-cart search \d`)
+			`^ batch search 100 100 @1500 @1400$`, `^ batch search 130 130 @1330 @1200$`, `-^!? cart search \d`)
 	}
 	in.want(in.page(300, "callers", "search"), `^Failing now \(1\)`, `^! web search 33.3% 10 10 @10$`, `-Failed earlier`)
 

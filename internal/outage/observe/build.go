@@ -262,17 +262,21 @@ func (b *builder) addLoose(p *collapse.Path, c *course, caller hop.ServiceID, n 
 	if !b.table.HasBeenProxy(last) {
 		return
 	}
-	d := door{Entry: b.name(p.Entry.Service()), Port: p.Port, Via: b.viaName(collapse.NewVia(c.boxes...))}
+	d := door{Entry: b.name(c.boxes[0]), Port: p.Port, Via: b.viaName(collapse.NewVia(c.boxes...))}
+	anyPort := door{Entry: d.Entry, Port: unfollowedPort, Via: d.Via}
+	if c.front != 0 { // The calls that got through are seen at the proxy's own port.
+		d = anyPort
+	}
 	switch lost := len(c.ends) == 0 || c.ends[0] == hop.Unattributed; {
 	case lost && !b.routed[last] && (len(b.dialled[last]) == 0 || n.Bad == n.Calls && len(b.dialled[last]) <= maxDialled):
 		var dialled []Name
 		for _, s := range slices.Sorted(maps.Keys(b.dialled[last])) {
 			dialled = append(dialled, b.name(s))
 		}
-		b.Stops = append(b.Stops, stop{Dialled: dialled, OwnPort: b.isOwnPort(p), Door: d, Box: b.name(last), BoxSends: *b.sends.At(last), Entered: b.isEntered(c, len(c.boxes)-1), Caller: b.name(caller), Count: n})
+		b.Stops = append(b.Stops, stop{At: b.name(p.Entry.Service()).Service, Dialled: dialled, OwnPort: b.isOwnPort(p), Door: d, Box: b.name(last), BoxSends: *b.sends.At(last), Entered: b.isEntered(c, len(c.boxes)-1), Caller: b.name(caller), Count: n})
 	case !lost && len(c.ends) == 1 && n.Bad < n.Calls && b.relays[[2]hop.ServiceID{last, c.ends[0]}]:
 		if w := (way{Door: d, Backend: b.name(c.ends[0])}); len(b.Ways) == 0 || b.Ways[len(b.Ways)-1] != w {
-			b.Ways = append(b.Ways, w)
+			b.Ways = append(b.Ways, way{Door: anyPort, Backend: w.Backend}, w)
 		}
 	}
 }

@@ -39,6 +39,8 @@ type stop struct {
 	Door              door
 	Box, Caller       Name
 	BoxSends, Entered bool
+	// At is the first stop, which may be a front.
+	At string
 	// Dialled has the services that it tried, which matter only if it refused all of the flows. See isOwnPort for OwnPort.
 	Dialled []Name
 	OwnPort bool
@@ -169,7 +171,7 @@ func (old habits) recall(in *Input) map[Name][]call {
 		}
 		own, backend := outage.Path{Caller: s.Caller.Service, Region: s.Caller.Region, Via: s.Door.Via}, h.Backends[0]
 		if !s.OwnPort {
-			more[backend] = append(more[backend], call{signal: refusals, Row: outage.Row{Path: own, Count: s.Count, RejectedAt: s.Door.Entry.Service}})
+			more[backend] = append(more[backend], call{signal: refusals, Row: outage.Row{Path: own, Count: s.Count, RejectedAt: s.At}})
 		}
 		if good := s.Count.Calls - s.Count.Bad; good > 0 && s.Entered && len(s.Dialled) == 0 {
 			relay := outage.Row{Path: outage.Path{Caller: s.Box.Service, Region: s.Box.Region, Relay: true}, Unwatched: !s.BoxSends, Rerouted: h.Rerouted}
