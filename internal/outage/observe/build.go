@@ -31,7 +31,9 @@ type builder struct {
 	byPort, portless bool
 	// sends and receives have the services that are at those ends of a flow, and relays each middlebox's callees, with whether it reached them.
 	sends, receives hop.PerService[bool]
-	relays          map[[2]hop.ServiceID]bool
+	// reaches has the services with a flow that got through.
+	reaches hop.PerService[bool]
+	relays  map[[2]hop.ServiceID]bool
 	// dialled counts the flows of each proxy that has no route, by the service that they were to reach. It leaves out lookups.
 	dialled  map[hop.ServiceID]map[hop.ServiceID]int64
 	doorways map[hop.ServiceID]*doorway
@@ -90,6 +92,7 @@ func (b *builder) survey(w shard.WindowRows) {
 			b.doorwayOf(caller).failing = true
 		}
 		*b.sends.At(caller), *b.receives.At(p.Entry.Service()) = true, true
+		*b.reaches.At(caller) = *b.reaches.At(caller) || r.Failed < r.Flows
 		if r.Caller.Middlebox() && p.Callee != hop.Unattributed {
 			pair := [2]hop.ServiceID{caller, p.Callee}
 			b.relays[pair], b.portless = b.relays[pair] || r.Failed < r.Flows, b.portless || p.Port == 0
@@ -431,6 +434,7 @@ func (b *builder) listParties() *hop.PerService[index] {
 		p := b.facts.party(s)
 		p.Unready, _ = b.table.UnreadyIn(s, b.At)
 		p.NoAddress, p.Sends = p.Service != api.Unattributed && (*b.lostAddress.At(s) || !b.hasAddress(s)), *b.sends.At(s)
+		p.Reaches = *b.reaches.At(s)
 		all[i] = p
 	}
 	byName := func(p, q party) int { return p.compare(q.Name) }
