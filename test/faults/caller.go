@@ -166,13 +166,6 @@ func (c *caller) ask(node string, q question) entry {
 	}
 	e := c.do(node, "/v1/"+q.Path+"?"+v.Encode(), nil, readTimeout)
 	e.Question = &q
-	for _, rows := range [][]row{e.Reply.Edges, e.Reply.Hops} {
-		for i := range rows {
-			if !rows[i].Unresolved {
-				rows[i].FirstSeen, rows[i].LastSeen = time.Time{}, time.Time{}
-			}
-		}
-	}
 	return e
 }
 

@@ -35,10 +35,6 @@ type checker struct {
 	passedOver  bool      // Some answer said so of a lease source.
 
 	cuts, calms, mutes, spans []*entry // Remarks about stretches of time.
-
-	// See errands.
-	errandsByWindow []map[string][]errand
-	lastBackends    map[string][]string
 }
 
 // A window has the batches that touch it, and what its final answer must be.
@@ -74,8 +70,6 @@ func blankChecker(p plan) *checker {
 		tallyName: p.tally(),
 		batches:   map[batchID]*story{},
 		windows:   map[time.Time]*window{},
-
-		lastBackends: map[string][]string{},
 	}
 }
 

@@ -30,10 +30,4 @@ func (c *checker) checkFailed(a answer) {
 	for _, row := range r.Relays {
 		bound(row, relays[row.hop()])
 	}
-	if q.Path != "edges" {
-		return
-	}
-	if c.checkFailingAgrees(a); a.allFinal() {
-		c.checkFailing(a)
-	}
 }

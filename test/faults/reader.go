@@ -12,10 +12,11 @@ import (
 )
 
 const (
-	readerCount = 6
-	listerCount = 3 // So that one that waits for a dead leader does not miss the move that follows.
-	vigilEvery  = 20 * time.Millisecond
-	readEvery   = 300 * time.Millisecond
+	readerCount       = 6
+	listerCount       = 3 // So that one that waits for a dead leader does not miss the move that follows.
+	outageReaderCount = 2
+	vigilEvery        = 20 * time.Millisecond
+	readEvery         = 300 * time.Millisecond
 )
 
 // read keeps to one node, so that a node that hangs does not keep readers from the others.
@@ -30,13 +31,29 @@ func (w *workload) read(ctx context.Context, index int) {
 		w.record.add(e)
 		w.settledBefore.raise(e.Reply.SettledBefore)
 		w.finalBefore.raise(e.Reply.FinalBefore)
-		refusedAmongSeveral := func(r row) bool {
-			return len(r.Targets) > 1 && slices.ContainsFunc(e.Reply.Edges, func(edge row) bool { return edge.hop() == r.hop() })
-		}
-		if e.Reply.To.After(e.Reply.SettledBefore) && slices.ContainsFunc(e.Reply.Failing, refusedAmongSeveral) {
+		refusedAmongSeveral := func(r row) bool { return r.Callee == w.Prefix+"proxy" && r.Unresolved && r.Failed > 0 }
+		if e.Reply.To.After(e.Reply.SettledBefore) && slices.ContainsFunc(e.Reply.Edges, refusedAmongSeveral) {
 			w.openRefusals.Add(1)
 		}
 	}
+}
+
+// readOutages asks any node for outages, beside the other questions.
+func (w *workload) readOutages(ctx context.Context) {
+	for sleep(ctx, rand.N(2*readEvery)) {
+		w.record.add(w.ask(w.anyNode(), w.anyOutageQuestion()))
+	}
+}
+
+// anyOutageQuestion is about the present half of the time, and has a range of any length.
+func (w *workload) anyOutageQuestion() question {
+	windows := 1 + max(0, w.windowNumber(now()))
+	to := pick([]int{windows, 1 + rand.IntN(windows)})
+	q := question{Path: "outages", From: w.Start.Add(time.Duration(rand.IntN(to)) * windowLength), To: w.Start.Add(time.Duration(to) * windowLength)}
+	if w.Shared || chance(0.5) {
+		q.Callee = pick(append(w.fleet.services(), w.fleet.patterns()...))
+	}
+	return q
 }
 
 // awaitRefusals waits for so many openRefusals. The proxy refuses in one window of four, which a short run may lack.
@@ -126,7 +143,8 @@ func (w *workload) readEverything(ctx context.Context, end time.Time, closing bo
 	if w.Shared {
 		whole.Callee = w.tally()
 	}
-	filters = append(filters, whole)
+	outages := question{Path: "outages", Callee: w.Prefix + "*", Closing: closing}
+	filters = append(filters, whole, outages)
 	read := func(node string) {
 		for _, q := range filters {
 			if !w.readFinal(ctx, node, q, windowOf(w.Start), end) {
@@ -136,7 +154,7 @@ func (w *workload) readEverything(ctx context.Context, end time.Time, closing bo
 		for at := windowOf(w.Start); at.Before(end); at = at.Add(windowLength) {
 			database := question{Path: "edges", Callee: w.Prefix + "db", Closing: closing}
 			backend := question{Path: "edges", Callee: w.frontTarget(firstFrontPort + 1), Closing: closing}
-			for _, q := range []question{whole, database, backend} {
+			for _, q := range []question{whole, database, backend, outages} {
 				if !w.readFinal(ctx, node, q, at, at.Add(windowLength)) {
 					return
 				}

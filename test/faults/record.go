@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-const recordVersion = 6
+const recordVersion = 7
 
 // Statuses of requests that had no HTTP answer.
 const (
@@ -50,7 +50,7 @@ func (p plan) perch() string { return p.Prefix + "perch" }
 // sink is the gateway that is scanned. The checker does not tell its ports apart, so only its edges are asked for.
 func (p plan) sink() string { return p.Prefix + "sink" }
 
-// A question is a GET of edges, hops, whois or sources.
+// A question is a GET of edges, hops, outages, whois or sources.
 type question struct {
 	regionFilter
 	Path           string
@@ -79,7 +79,6 @@ type entry struct {
 	RetryAfter string `json:",omitempty"`
 	Age        int    `json:",omitempty"` // The whole seconds for which the node says that it kept the answer.
 	Reply      reply  `json:",omitzero"`
-	Again      *reply `json:",omitempty"` // See checkRejectionsAgree.
 	Failure    string `json:",omitempty"` // Why there was no answer.
 	text       []byte // The whole answer, which is not recorded.
 

@@ -32,6 +32,14 @@ func (f *federation) read(r *region, node string) {
 	}
 }
 
+// readOutages asks a region for the fleet's outages, until the run ends.
+func (f *federation) readOutages(r *region, node string) {
+	asker := &workload{plan: f.plan, fleet: &fleet{plan: f.plan}}
+	for sleep(f.ctx, rand.N(4*readEvery)) {
+		r.outer.record.add(r.outer.ask(node, asker.anyOutageQuestion()))
+	}
+}
+
 // narrowed turns some questions to the borders' services, or to some of the regions.
 func narrowed(q question, regions []string) question {
 	switch name := pick([]string{depot, guest(rand.IntN(guestCount)), "b-guest1*"}); {
@@ -56,7 +64,7 @@ func (f *federation) readAll(r *region) bool {
 	}
 	services := (&fleet{plan: f.plan}).services()
 	for at := f.Start; at.Before(end); at = at.Add(windowLength) {
-		for _, q := range []question{{Path: "hops"}, {Path: "edges"}, narrowed(question{Path: "edges", Callee: pick(services)}, []string{r.region()})} {
+		for _, q := range []question{{Path: "hops"}, {Path: "edges"}, {Path: "outages"}, narrowed(question{Path: "edges", Callee: pick(services)}, []string{r.region()})} {
 			q.From, q.To, q.Closing = at, at.Add(windowLength), true
 			if !r.readFinalOfFleet(q, end) {
 				return false

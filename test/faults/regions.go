@@ -131,6 +131,7 @@ func (f *federation) setToWork(r *region) bool {
 	f.clients.Go(func() { r.warden.keep(f.ctx, from) })
 	for _, node := range r.outer.allNodes() {
 		f.clients.Go(func() { f.read(r, node) })
+		f.clients.Go(func() { f.readOutages(r, node) })
 	}
 	return begun
 }

@@ -112,10 +112,9 @@ type row struct {
 	Likely           string        `json:"likely,omitempty"`
 	Latest           *struct{}     `json:"latest,omitempty"`
 	Regions          []regionFlows `json:"regions,omitempty"`
-	// These are recorded only for an edge that is unresolved.
-	FirstSeen time.Time `json:"first_seen,omitzero"`
-	LastSeen  time.Time `json:"last_seen,omitzero"`
 	// These are a failing pair's.
+	Outage       string    `json:"outage,omitempty"`
+	Relay        bool      `json:"relay,omitempty"`
 	RecentFlows  int       `json:"recent_flows,omitempty"`
 	RecentFailed int       `json:"recent_failed,omitempty"`
 	Ongoing      bool      `json:"ongoing,omitempty"`
@@ -128,6 +127,34 @@ type row struct {
 	Front        bool      `json:"front,omitempty"`
 	Targets      []string  `json:"targets,omitempty"`
 	Behind       []string  `json:"behind,omitempty"`
+}
+
+type outage struct {
+	ID               string    `json:"id"`
+	Service          string    `json:"service"`
+	Kind             string    `json:"kind"`
+	Since            time.Time `json:"since"`
+	Until            time.Time `json:"until,omitzero"`
+	State            string    `json:"state"`
+	Regions          []string  `json:"regions,omitempty"`
+	Calls            int       `json:"calls"`
+	Failed           int       `json:"failed"`
+	Released         bool      `json:"released,omitempty"`
+	ClosedPort       bool      `json:"closed_port,omitempty"`
+	NotSeenToRecover bool      `json:"not_seen_to_recover,omitempty"`
+	Victims          []victim  `json:"victims"`
+}
+
+type victim struct {
+	Caller     string    `json:"caller"`
+	Via        []string  `json:"via,omitempty"`
+	Region     string    `json:"region,omitempty"`
+	Since      time.Time `json:"since"`
+	Until      time.Time `json:"until,omitzero"`
+	Calls      int       `json:"calls"`
+	Failed     *int      `json:"failed,omitempty"` // Nil behind a middlebox.
+	Relay      bool      `json:"relay,omitempty"`
+	RejectedAt string    `json:"rejected_at,omitempty"`
 }
 
 type windowLabel struct {
@@ -192,6 +219,7 @@ type reply struct {
 	Late          []row            `json:"late,omitempty"`
 	Failing       []row            `json:"failing,omitempty"`
 	TotalOngoing  int              `json:"total_ongoing,omitempty"`
+	Outages       []outage         `json:"outages,omitempty"`
 	Quiet         []quietCaller    `json:"quiet_callers,omitempty"`
 	Possible      []possibleCaller `json:"possible_callers,omitempty"`
 

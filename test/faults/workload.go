@@ -114,6 +114,9 @@ func (w *workload) play(patience time.Duration, during func()) bool {
 	for i := range readerCount {
 		readers.Go(func() { w.read(ctx, i) })
 	}
+	for range outageReaderCount {
+		readers.Go(func() { w.readOutages(ctx) })
+	}
 
 	during()
 	stopChurn()
