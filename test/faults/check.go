@@ -27,8 +27,9 @@ type checker struct {
 	tallyName   string
 	batches     map[batchID]*story
 	windows     map[time.Time]*window
-	parts       []*checker // The regions that it is the sum of, if several.
-	stints      []stint    // All that it is the sum of.
+	closed      map[way][]time.Time // See findClosedPorts.
+	parts       []*checker          // The regions that it is the sum of, if several.
+	stints      []stint             // All that it is the sum of.
 	progress    []*source
 	newestFlow  time.Time // That counts.
 	firstStored time.Time // When flows were first acknowledged.
@@ -42,7 +43,9 @@ type window struct {
 	shares []share
 	totals
 	failed       totals
-	paths        map[edge]int              // See everyPath.
+	paths        map[edge]int // See everyPath.
+	tolls        map[way]toll
+	debts        []debt
 	doubts       map[string]map[place]bool // The scopes of the sources that were passed over in it.
 	notices      []string
 	unmatched    []glimpse
@@ -116,6 +119,7 @@ func checkWith(entries []entry, modelOf func(map[statement]time.Time, map[place]
 	c.progress = c.followSources(entries)
 	c.checkStatuses(entries)
 	c.checkSequel(entries)
+	var answers []*entry
 	for i := range entries {
 		e := &entries[i]
 		if e.Batch == nil && e.Leases == nil && e.Question == nil {
@@ -126,11 +130,13 @@ func checkWith(entries []entry, modelOf func(map[statement]time.Time, map[place]
 		c.checkCalm(e)
 		if e.Question != nil && e.Status == http.StatusOK {
 			c.checkAnswer(e)
+			answers = append(answers, e)
 		}
 		if e.Status == http.StatusAccepted {
 			c.checkClosed(e)
 		}
 	}
+	c.checkFinalOutages(answers)
 	if c.counts["answers at the end"] == 0 {
 		c.breach("recovery", &entries[len(entries)-1], "the record has no closing answers")
 	}

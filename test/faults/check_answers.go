@@ -34,7 +34,10 @@ func (c *checker) checkAnswer(e *entry) {
 		return
 	}
 	a := c.checkLabels(e)
-	c.checkWatermarks(e)
+	if c.checkWatermarks(e); e.Question.Path == "outages" {
+		c.checkOutages(a)
+		return
+	}
 	c.checkFinal(a)
 	c.checkFailed(a)
 	c.checkDoubt(a)

@@ -30,4 +30,7 @@ func (c *checker) checkFailed(a answer) {
 	for _, row := range r.Relays {
 		bound(row, relays[row.hop()])
 	}
+	if q.Path == "edges" {
+		c.checkFailing(a)
+	}
 }

@@ -25,7 +25,7 @@ func (c *fleetChecker) checkSum(e *entry) {
 	if e.Question.Closing {
 		c.counts["fleet: answers at the end"]++
 	}
-	if c.checkSplit(e); whole && !e.Reply.FinalBefore.Before(e.Question.To) {
+	if c.checkSplit(e); whole && !e.Reply.FinalBefore.Before(e.Question.To) && e.Question.Path != "outages" {
 		c.checkPlaces(e, stints)
 	}
 
@@ -36,6 +36,10 @@ func (c *fleetChecker) checkSum(e *entry) {
 	r.lowerToWindows()
 	a := sum.checkLabels(&one)
 	if q.CallerRegion+q.CalleeRegion != "" {
+		return
+	}
+	if q.Path == "outages" {
+		c.checkOutagesOf(a, stints)
 		return
 	}
 	sum.checkFinal(a)

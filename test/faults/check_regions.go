@@ -178,6 +178,7 @@ func (c *fleetChecker) checkFleet(outer []entry) {
 	}
 	c.checkNeverBack(answers)
 	c.checkFleetWaits(answers)
+	c.checkFleetsFinalOutages(answers)
 	for _, e := range answers {
 		if len(c.breaches[c.sought]) > 0 {
 			return

@@ -173,7 +173,7 @@ func (w *workload) readEverything(ctx context.Context, end time.Time, closing bo
 
 // readFinal asks for hops and edges, or for the one that q names, until the range is final, and its late batches have had time to show.
 func (w *workload) readFinal(ctx context.Context, node string, q question, from, to time.Time) bool {
-	q.From, q.To = from, to
+	q.From, q.To, q.Backup = from, to, w.backup
 	paths := []string{"hops", "edges"}
 	if q.Path != "" {
 		paths = []string{q.Path}

@@ -59,6 +59,7 @@ type question struct {
 	Address        string    `json:",omitempty"` // For whois, at From.
 	Network        string    `json:",omitempty"` // For whois.
 	Closing        bool      `json:",omitempty"` // Asked at the end, when all must be final.
+	Backup         time.Time `json:",omitzero"`  // If set, the cluster is from a backup that has only the windows before this whole.
 	unshared       bool      // It is made unlike any other, so that it gets an answer of its own.
 }
 

@@ -40,6 +40,9 @@ func (t *trial) restoreAll() (complete bool) {
 			return false
 		}
 		ctx, giveUp := context.WithTimeout(context.Background(), t.patience)
+		if t.work.backup = a.final; a.complete {
+			t.work.backup = time.Time{}
+		}
 		t.work.readEverything(ctx, a.final, a.complete)
 		giveUp()
 		complete = a.complete

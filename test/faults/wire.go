@@ -235,6 +235,8 @@ type reply struct {
 	Problems []any    `json:"problems,omitempty"`
 	Troubles []string `json:"troubles,omitempty"`
 	Groups   []group  `json:"groups,omitempty"`
+
+	summed map[confirmedPair]toll // See pairs.
 }
 
 type listedSource struct {

@@ -27,7 +27,8 @@ type workload struct {
 	clockSlow  atomic.Bool             // One probe's clock is behind.
 	weighted   [probeCount]atomic.Bool // Whose twins send heavy batches.
 
-	backlogMarks int // How many markers clientBacklog has used.
+	backup       time.Time // See question.Backup.
+	backlogMarks int       // How many markers clientBacklog has used.
 
 	settledBefore, finalBefore watermark // The furthest that a reader has seen.
 	// openRefusals counts the answers about open windows in which a proxy with several backends refuses a caller.
