@@ -95,7 +95,7 @@ func (s windowSource) targeted(at hop.Window, path collapse.Path) collapse.Path 
 	if path.Via == "" && path.Entry.Role() == hop.Front {
 		sum, routes := collapse.Sum{}, s.Table.MiddleboxRoutes(at)
 		hops := collapse.Hops{Keys: []hop.Key{path.Hop(0)}, Counts: []hop.Count{{Flows: 1}}}
-		sum.AddHops(at, hops, collapse.Forwarding{Routes: collapse.NewRoutes(routes.All(), routes.Role), Leases: s.Table, Window: at}, collapse.Everything)
+		sum.AddHops(at, hops, collapse.Forwarding{Routes: collapse.NewRoutes(routes.All(), routes.Role, routes.Declared), Leases: s.Table, Window: at}, collapse.Everything)
 		path.Target = sum.Paths[0].Target
 	}
 	return path

@@ -21,7 +21,10 @@ type stop struct {
 type collapser struct {
 	*Map
 	start, end time.Time
-	// sent holds, for each proxy, the stops of known services that its own hops go to.
+	hops       map[wireHop]int64
+	// oldRules says that the window keeps those of release 0.5.1.
+	oldRules bool
+	// sent holds, for each proxy that has no route, the stops of known services that its own hops go to, but for its lookups.
 	sent map[string][]stop
 	// clients has each middlebox with each client whose request to a backend it logged.
 	clients map[[2]string]bool
@@ -31,13 +34,24 @@ type collapser struct {
 
 func (m *Map) collapser(start time.Time, hops map[wireHop]int64) collapser {
 	c := collapser{Map: m, start: start, end: start.Add(WindowLength), sent: map[string][]stop{}, clients: map[[2]string]bool{}}
+	c.hops, c.oldRules = hops, start.Before(m.MatchingFrom)
 	for h := range hops {
 		if h.kind == logged && h.via != "" {
 			c.clients[[2]string{string(h.via), h.caller.service}] = true
 		}
-		if h.caller.role == api.RoleProxy && h.callee != nobody && h.kind == counted {
+		if h.caller.role == api.RoleProxy && h.callee != nobody && h.kind == counted && (!h.lookup || c.oldRules) {
 			c.sent[h.caller.service] = append(c.sent[h.caller.service], stop{h.callee, h.port})
 		}
+	}
+	for _, at := range slices.AppendSeq(slices.Collect(maps.Keys(m.routes)), maps.Keys(m.routeClaims)) {
+		if c.sent[at.service] == nil || at.port == api.SharedPort || c.oldRules {
+			continue
+		}
+		c.eachRouting(at, func(backends map[listener]bool, _ bool) {
+			if len(backends) > 0 {
+				delete(c.sent, at.service)
+			}
+		})
 	}
 	return c
 }
@@ -58,7 +72,7 @@ func (m *Map) collapse(start time.Time, hops map[wireHop]int64) Window {
 			continue
 		}
 		if h.kind != counted {
-			if unmatched(h, hops, start.Before(m.MatchingFrom)) {
+			if unmatched(h, hops, c.oldRules) {
 				addRow(w.Unmatched, w.FailedUnmatched, c.sighting(h), flows, failed)
 			}
 			continue
@@ -84,9 +98,11 @@ func (c collapser) followToEnd(h wireHop) (Edge, stop) {
 	at := stop{h.callee, h.port}
 	var passed []listener
 	var via []string
+	h.failed = false
+	accepted := c.hops[h] > 0 || c.oldRules
 	for at.middlebox() && len(passed) < maxSteps && !slices.Contains(passed, listener{at.service, at.port}) {
 		next, ok := c.routed(at)
-		if !ok {
+		if !ok && (accepted || len(passed) > 0) {
 			next, ok = c.proxied(at)
 		}
 		if !ok {
