@@ -185,8 +185,8 @@ func victimsOf(records []*outage.Ranked) (joined []victim) {
 			continue
 		}
 		sum := &joined[len(joined)-1]
-		if sum.Behind || v.Behind { // Its calls into the middlebox are in both.
-			sum.Calls = max(sum.Calls, v.Calls)
+		if sum.Behind || v.Behind { // Its good calls into the middlebox are in both.
+			sum.Calls = max(sum.Calls-sum.Bad, v.Calls-v.Bad) + sum.Bad + v.Bad
 		} else {
 			sum.Calls += v.Calls
 		}

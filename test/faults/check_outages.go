@@ -121,6 +121,9 @@ func (c *checker) faultOf(a answer, v victim, service string, released bool) str
 		return ""
 	}
 	failed, good := *v.Failed, v.Calls-*v.Failed
+	if w.via != "" && c.tollOf(w.relay(), v.Since, end).failed > 0 {
+		least = toll{} // It may have been behind that relay for a part of its time, and refused in another.
+	}
 	if failed > 0 && within(good, least.good(), most.good()) && within(failed, least.failed, most.failed+lost) {
 		return ""
 	}
@@ -242,7 +245,8 @@ func (c *checker) dueIn(a answer) (due []debt) {
 // A finalOutage is one as it was first given.
 type finalOutage struct {
 	*outage
-	text string
+	text  string
+	given time.Time
 	// It rests on no window from finalBefore on. An answer's own watermark may be just behind its outages.
 	finalBefore time.Time
 }
@@ -256,7 +260,7 @@ func (c *checker) checkFinalOutages(answers []*entry) {
 			if o.State != "final" || e.Reply.Partial || !e.Question.Backup.IsZero() || known[o.ID] != nil {
 				continue
 			}
-			known[o.ID] = &finalOutage{outage: o, text: o.text()}
+			known[o.ID] = &finalOutage{outage: o, text: o.text(), given: e.Done}
 			for _, soon := range answers {
 				if soon.Sent.Before(e.Done.Add(freshness)) {
 					known[o.ID].finalBefore = later(known[o.ID].finalBefore, soon.Reply.FinalBefore)
@@ -270,7 +274,7 @@ func (c *checker) checkFinalOutages(answers []*entry) {
 			if r.Partial || !q.Backup.IsZero() && f.finalBefore.After(q.Backup) {
 				continue
 			}
-			due := !r.Stale && !f.finalBefore.After(r.FinalBefore)
+			due := !r.Stale && !f.finalBefore.After(r.FinalBefore) && (!f.finalBefore.After(q.To) || e.Sent.After(f.given.Add(freshness)))
 			at := slices.IndexFunc(r.Outages, func(o outage) bool { return o.ID == id })
 			switch {
 			case q.Path == "edges" && due:

@@ -115,6 +115,8 @@ func (c *fleetChecker) checkEra(a *era) {
 		m.rangeless = a.exportedDoubts()
 		return m
 	})
+	a.findClosedPorts() // The fleet's checks only read an era.
+	a.tollOf(way{}, a.Start, a.endOf(time.Time{}))
 	a.place()
 	a.checkConfirmedByPlace()
 	a.checkExport()

@@ -17,7 +17,7 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs a real cluster for a minute")
 	}
-	playAndPlant(t, plants, options{
+	playAndPlant(t, slices.Concat(plants, verdictPlants), options{
 		plan:          plan{Slack: 3 * time.Second, CloseDelay: 2 * time.Second, Silence: time.Hour, ClockError: 50 * time.Millisecond, Heavy: true, Streamed: 20_000},
 		leastRefusals: 30, serveFlags: "--outage-pause 2s", faultNames: "move-giver,slow-clock,kill,pause,old-disk-alone,empty-disk,damaged-disk,kill-all",
 		shortest: time.Second, longest: 3 * time.Second, patience: 2 * time.Minute,
@@ -87,7 +87,10 @@ func (e entry) clone() entry {
 	r := &e.Reply
 	r.Late, r.Warnings, r.Failing = slices.Clone(r.Late), slices.Clone(r.Warnings), slices.Clone(r.Failing)
 	r.Hops, r.Edges, r.Sources, r.Windows = slices.Clone(r.Hops), slices.Clone(r.Edges), slices.Clone(r.Sources), slices.Clone(r.Windows)
-	r.Possible = slices.Clone(r.Possible)
+	r.Possible, r.Outages, r.summed = slices.Clone(r.Possible), slices.Clone(r.Outages), nil
+	for i := range r.Outages {
+		r.Outages[i].Victims = slices.Clone(r.Outages[i].Victims)
+	}
 	for i := range r.Windows {
 		r.Windows[i].Notices = slices.Clone(r.Windows[i].Notices)
 	}
@@ -149,36 +152,6 @@ func withoutWarning(code string) func(*entry) bool {
 	})
 }
 
-func eachFailing(change func(*row)) func(*entry) bool {
-	return when(finalEdges, func(e *entry) {
-		for i := range e.Reply.Failing {
-			change(&e.Reply.Failing[i])
-		}
-	})
-}
-
-// eachRefusal changes the rows at proxies, in some answers.
-func eachRefusal(in func(*entry) bool, change func(*row)) func(*entry) bool {
-	return when(in, func(e *entry) {
-		for i := range e.Reply.Failing {
-			if e.Reply.Failing[i].Front {
-				change(&e.Reply.Failing[i])
-			}
-		}
-	})
-}
-
-func withoutRefusals(in func(*entry) bool) func(*entry) bool {
-	return when(in, func(e *entry) {
-		e.Reply.Failing = slices.DeleteFunc(e.Reply.Failing, func(r row) bool {
-			if r.Front && r.Confirmed && r.Ongoing {
-				e.Reply.TotalOngoing--
-			}
-			return r.Front
-		})
-	})
-}
-
 func openEdges(e *entry) bool {
 	return len(e.Reply.Edges) > 0 && e.Question != nil && e.Reply.To.After(e.Reply.SettledBefore)
 }
@@ -219,37 +192,6 @@ func eachRecord(change func(*flow)) func(*entry) bool {
 	})
 }
 
-// eachRejection changes some answers' rows at the front, and drops those that are left with no failure.
-func eachRejection(in func(*entry) bool, change func(*row)) func(*entry) bool {
-	return when(in, func(e *entry) {
-		r := &e.Reply
-		for i := range r.Failing {
-			if got := &r.Failing[i]; strings.HasSuffix(got.Callee, "front") {
-				if change(got); got.Failed == 0 && got.Confirmed && got.Ongoing {
-					r.TotalOngoing--
-				}
-			}
-		}
-		r.Failing = slices.DeleteFunc(r.Failing, func(got row) bool { return got.Failed == 0 })
-	})
-}
-
-// atProxy gives open answers about all edges one that failed at the proxy, and some rows for it.
-func atProxy(rows ...row) func(*entry) bool {
-	return when(func(e *entry) bool { return openEdges(e) && e.Question.Caller+e.Question.Callee == "" }, func(e *entry) {
-		i := slices.IndexFunc(e.Reply.Relays, func(r row) bool { return strings.HasSuffix(r.Caller, "proxy") })
-		if i < 0 {
-			return
-		}
-		proxy := e.Reply.Relays[i].Caller
-		e.Reply.Edges = append(e.Reply.Edges, row{Caller: "x", Callee: proxy, Flows: 4, Failed: 2, Unresolved: true})
-		for _, r := range rows {
-			r.Caller, r.Callee, r.Inconclusive = "x", proxy, true
-			e.Reply.Failing = append(e.Reply.Failing, r)
-		}
-	})
-}
-
 var plants = []plant{
 	{"a claim that is not retracted", "final-exact", when(func(e *entry) bool { return e.Leases != nil }, func(e *entry) {
 		e.Leases.Claims = slices.DeleteFunc(e.Leases.Claims, func(c sentClaim) bool { return c.Sure.From.IsZero() })
@@ -270,14 +212,6 @@ var plants = []plant{
 	{"a witness that stops at the front", "witnessed-callers", when(finalEdges, func(e *entry) {
 		e.Reply.Possible = slices.DeleteFunc(e.Reply.Possible, func(p possibleCaller) bool { return strings.HasSuffix(p.Callee, "backend") })
 	})},
-	{"an outage that the front hides", "fronts", eachRejection(finalEdges, func(r *row) { r.Failed = 0 })},
-	{"rejections for the wrong target", "fronts", eachRejection(finalEdges, func(r *row) { r.Targets = []string{"x"} })},
-	{"rejections without the calls that got through", "fronts", eachRejection(finalEdges, func(r *row) { r.Flows = r.Failed })},
-	{"rejections that open windows hide", "failing-agrees", eachRejection(openEdges, func(r *row) { r.Failed = 0 })},
-	{"refusals that open windows hide", "failing-agrees", atProxy()},
-	{"too many refusals in open windows", "failing-agrees", atProxy(row{Flows: 5, Failed: 3})},
-	{"too few refusals in open windows", "failing-agrees", atProxy(row{Flows: 3, Failed: 1})},
-	{"refusals among too many calls in open windows", "failing-agrees", atProxy(row{Flows: 5, Failed: 2})},
 	{"a lost flow", "final-exact", when(finalHops, func(e *entry) { e.Reply.Hops[0].Flows-- })},
 	{"a flow counted twice", "final-exact", when(finalEdges, func(e *entry) { e.Reply.Edges[0].Flows++ })},
 	{"a wrong middlebox", "final-exact", when(finalEdges, func(e *entry) { e.Reply.Edges[0].Via = []string{"x"} })},
@@ -319,29 +253,6 @@ var plants = []plant{
 		}
 		return true
 	}},
-	{"hidden failing pairs", "failing-listed", when(finalEdges, func(e *entry) { e.Reply.Failing = nil })},
-	{"an outage that is called over", "failing-listed", eachFailing(func(r *row) { r.Ongoing = !r.Ongoing })},
-	{"a recent failure that is left out", "failing-listed", eachFailing(func(r *row) { r.RecentFailed-- })},
-	{"an outage that is dated too early", "failing-listed", eachFailing(func(r *row) { r.Since = r.Since.Add(-windowLength) })},
-	{"an outage that is dated too late", "failing-listed", eachFailing(func(r *row) {
-		if r.Failed >= 20 && r.Since.Add(windowLength).Before(r.LastFailed) {
-			r.Since = r.Since.Add(windowLength)
-		}
-	})},
-	{"hidden refusals at a proxy", "failing-listed", withoutRefusals(finalEdges)},
-	{"refusals that are dated too early", "failing-listed", eachRefusal(finalEdges, func(r *row) { r.Since = r.Since.Add(-windowLength) })},
-	{"refusals that are dated too late", "failing-listed", eachRefusal(finalEdges, func(r *row) { r.Since = r.Since.Add(windowLength) })},
-	{"refusals for only one of a proxy's backends", "failing-listed", eachRefusal(finalEdges, func(r *row) { r.Targets = r.Targets[:1] })},
-	{"refusals without the calls that got through", "failing-listed", eachRefusal(finalEdges, func(r *row) { r.Flows = r.Failed })},
-	{"refusals that open windows hide", "failing-agrees", withoutRefusals(openEdges)},
-	{"a refusal too many in open windows", "failing-agrees", eachRefusal(openEdges, func(r *row) { r.Failed++ })},
-	{"a served call too many in open windows", "failing-agrees", eachRefusal(openEdges, func(r *row) { r.Flows++ })},
-	{"a guess among a proxy's backends that is called certain", "failing-agrees", eachRefusal(finalEdges, func(r *row) { r.Uncertain = false })},
-	{"a direct call's failures that are called uncertain", "failing-agrees", eachFailing(func(r *row) { r.Uncertain = true })},
-	{"uncertain rows with no warning", "failing-agrees", withoutWarning("target_unknown")},
-	{"hidden callers behind a middlebox", "failing-listed", eachFailing(func(r *row) { r.Behind = nil })},
-	{"a caller that is called hit and was not", "failing-listed", eachFailing(func(r *row) { r.Behind = append(slices.Clip(r.Behind), "x") })},
-	{"a callee that is called a front", "failing-agrees", eachFailing(func(r *row) { r.Front = true })},
 	{"hidden quiet callers", "quiet-callers", when(finalEdges, func(e *entry) { e.Reply.Quiet = nil })},
 	{"a quiet caller that never called", "quiet-callers", when(finalEdges, func(e *entry) { e.Reply.Quiet = []quietCaller{{Caller: "x"}} })},
 	{"an all-clear for time that nobody watched", "not-observed", withoutWarning("not_observed")},
@@ -383,13 +294,6 @@ var plants = []plant{
 	{"a path that another path of its pair vouches for", "confirmed", when(finalEdges, func(e *entry) { e.Reply.Edges[0].Via = []string{"x"} })},
 	{"an edge that only open windows confirm", "confirmed", eachOpenEdge(func(r *row) { r.Confirmed = true })},
 	{"an edge that the hour before fails to confirm", "confirmed", eachOpenEdge(func(r *row) { r.Confirmed = r.Flows > r.ProvisionalFlows })},
-	{"a ghost's failures in a confirmed row", "failing-agrees", when(openEdges, func(e *entry) {
-		for i := range e.Reply.Failing {
-			e.Reply.Failing[i].Confirmed = true
-		}
-	})},
-	{"failing pairs that open windows hide", "failing-agrees", when(openEdges, func(e *entry) { e.Reply.Failing, e.Reply.TotalOngoing = nil, 0 })},
-	{"a headline that counts every row", "failing-agrees", when(openEdges, func(e *entry) { e.Reply.TotalOngoing = len(e.Reply.Failing) })},
 	{"a status that goes back", "never-back", when(
 		func(e *entry) bool { return e.Polled && e.Sent.Second()%2 == 0 },
 		func(e *entry) { e.Reply.FinalBefore = e.Reply.FinalBefore.Add(-windowLength) })},

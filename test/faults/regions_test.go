@@ -179,6 +179,11 @@ var fleetPlants = []plant{
 	})},
 	{"another region's silent source that is not awaited", "awaited", when(forFleet, func(e *entry) { e.Reply.Awaited = nil })},
 	{"a wrong holder in another region", "whois", when(func(e *entry) bool { return !strings.HasPrefix(e.Reply.Workload, e.Region) }, func(e *entry) { e.Reply.Service = depot })},
+	{"a region's outages that the fleet lacks", "outage-listed", when(forFleet, func(e *entry) {
+		e.Reply.Outages = slices.DeleteFunc(e.Reply.Outages, func(o outage) bool { return slices.Contains(o.Regions, border(1).region()) })
+	})},
+	{"a victim in the wrong region", "victims-true", eachVictim(forFleet, func(v *victim) { v.Region = border(0).region() })},
+	{"a final outage that one region tells differently", "outage-final", eachOutage(func(e *entry) bool { return e.Region == border(1).region() }, func(o *outage) { o.Calls++ })},
 	{"a sound fleet that lacks a region", "undisturbed", eachTiding(peerCut, func(e *entry) { e.Tiding.Kind = fleetSound })},
 	{"a question that waits for a lost region", "fleet-waits", func(e *entry) bool {
 		if lacksRegion(e) {
