@@ -110,12 +110,14 @@ func checkWith(entries []entry, modelOf func(map[statement]time.Time, map[place]
 		}
 	}
 	c.model = modelOf(c.checkLeases(entries), c.checkClaims(entries))
+	end := slices.MaxFunc(entries, func(a, b entry) int { return a.Sent.Compare(b.Sent) }).Sent.Add(time.Minute)
+	c.reserveScopes(entries, end)
 	c.followDoubts(entries)
 	c.checkBatches(entries)
 	c.recompute()
 	c.expectGaps()
 	c.allowRivalClaimants()
-	c.expectConflicts(slices.MaxFunc(entries, func(a, b entry) int { return a.Sent.Compare(b.Sent) }).Sent.Add(time.Minute))
+	c.expectConflicts(end)
 	c.progress = c.followSources(entries)
 	c.checkStatuses(entries)
 	c.checkSequel(entries)

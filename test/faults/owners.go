@@ -1,6 +1,8 @@
 package main
 
 import (
+	"math"
+	"net/http"
 	"net/netip"
 	"slices"
 	"sort"
@@ -114,12 +116,57 @@ func (c claim) endedBy(next claim) bool {
 	return next.Time.After(c.Time) && (!c.UntilReleased || slices.ContainsFunc(next.sources, sameSource))
 }
 
+// reserve keeps a prefix of a source's scope for nobody, until that source has an event for the whole of it.
+// Each source states its scope before the run's first window, and never narrows it.
+func (m *model) reserve(at place, source string) {
+	if at.prefix.IsSingleIP() {
+		return
+	}
+	kept := period{From: time.Unix(0, 0), Until: time.Unix(math.MaxInt32, 0)}
+	for _, f := range m.leases[at] {
+		if f.source == source {
+			kept.Until = earlier(kept.Until, later(f.Time, f.effective))
+		}
+	}
+	if m.reserved[at] = append(m.reserved[at], kept); !slices.Contains(m.lengths, at.prefix.Bits()) {
+		m.lengths = append(m.lengths, at.prefix.Bits())
+		slices.SortFunc(m.lengths, func(a, b int) int { return b - a })
+	}
+}
+
+// reserveScopes does so for every scope that was stated. A lease of a reserved prefix is then a conflict.
+func (c *checker) reserveScopes(entries []entry, runEnd time.Time) {
+	for _, e := range entries {
+		for i := 0; e.Leases != nil && e.Status == http.StatusOK && i < len(e.Leases.Scope); i++ {
+			c.model.reserve(e.Leases.place(e.Leases.Scope[i]), e.Leases.Source)
+		}
+	}
+	for at, reserved := range c.model.reserved {
+		for _, tenure := range c.model.tenures[at] {
+			if within(reserved, tenure.from) && len(tenure.claims()) > 0 {
+				end := slices.MaxFunc(reserved, func(a, b period) int { return a.Until.Compare(b.Until) }).Until
+				for _, next := range c.model.tenures[at] {
+					if next.from.After(tenure.from) {
+						end = earlier(end, next.from)
+					}
+				}
+				for start := windowOf(tenure.from); start.Before(earlier(end, runEnd)); start = start.Add(windowLength) {
+					c.window(start).contested = true
+				}
+			}
+		}
+	}
+}
+
 // owner looks at an address, and then at each prefix that covers it, until one has a claim.
 func (m *model) owner(address place, t time.Time) (service, workload string) {
 	for _, bits := range m.lengths {
 		prefix, err := address.prefix.Addr().Prefix(bits)
 		if err != nil {
 			continue
+		}
+		if within(m.reserved[place{address.network, prefix}], t) {
+			return unattributed, ""
 		}
 		if left := m.contenders(place{address.network, prefix}, t); len(left) > 0 {
 			if m.mayHaveYieldedToALostTenant(left, t) {
