@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/leasemap/leasemap/internal/tools/recompute"
+	"github.com/leasemap/leasemap/internal/tools/recompute/rejudge"
 	"github.com/leasemap/leasemap/internal/tools/records"
 )
 
@@ -22,10 +23,11 @@ func newRecomputeCommand() *cobra.Command {
 		Use:   "recompute FILE...",
 		Short: "Work out the map from files alone, or check a cluster against it",
 		Long: `Recompute works out hops, edges and relays from files of flows and lease events,
-slowly and with none of the cluster's code.
+slowly and with none of the cluster's code. It gives those counts to the
+cluster's judge, and lists the outages.
 
-With --to, it compares them with a cluster's final windows instead. It fails if
-any row differs, or if no window is final. A region is compared with the flows that it
+With --to, it compares them with a cluster's final windows and outages instead. It
+fails if any differs, or if no window is final. A region is compared with the flows that it
 has counted; give --claims what "leasemap leases export" writes there.
 
 ` + fileFormatsHelp,
@@ -45,17 +47,20 @@ has counted; give --claims what "leasemap leases export" writes there.
 			if err != nil {
 				return err
 			}
-			if compare {
+			if m.CountPorts = true; compare {
 				return compareWithCluster(cmd, &cluster, m, set, wait)
 			}
 			m.MatchingFrom = matchingFrom
 			result, err := m.ResultWith(cmd.Context(), set)
-			switch {
-			case err != nil:
+			if err != nil {
 				return err
-			case asJSON:
-				return result.WriteJSON(cmd.OutOrStdout(), byWindow)
 			}
+			_, end := result.Span()
+			judged := rejudge.Judge(m, result, end, "")
+			if asJSON {
+				return result.WriteJSON(cmd.OutOrStdout(), byWindow, judged.Outages)
+			}
+			defer judged.WriteText(cmd.OutOrStdout())
 			return result.WriteText(cmd.OutOrStdout(), byWindow)
 		},
 	}
@@ -118,8 +123,16 @@ func compareWithCluster(cmd *cobra.Command, cluster *clusterFlags, m *recompute.
 		return err
 	}
 	comparison.Print(cmd.OutOrStdout())
-	if err = comparison.Err(); err == nil && wait > 0 && comparison.NotFinal > 0 {
-		err = fmt.Errorf("not every window was final after %v; leasemap status says why", wait)
+	if err := comparison.Err(); err != nil {
+		return err
 	}
-	return err
+	if wait > 0 && comparison.NotFinal > 0 {
+		return fmt.Errorf("not every window was final after %v; leasemap status says why", wait)
+	}
+	outages, err := rejudge.Compare(cmd.Context(), c, m, result, status.Region)
+	if err != nil {
+		return err
+	}
+	outages.Print(cmd.OutOrStdout())
+	return outages.Err()
 }

@@ -135,7 +135,9 @@ func (j *judging) end(o *open, how Ending, after cell) {
 		j.leave(o, p, len(p.Cells)-len(from(p.Cells, after.At)), after.At)
 	}
 	for _, v := range o.Victims {
-		if v.Until > after.At { // A victim's own calls showed its end later than those of the last to leave.
+		if v.Until > j.w.At { // It failed at a closed port in the very window in which that answered.
+			after = cell{At: v.Until, Before: j.Total}
+		} else if v.Until > after.At { // A victim's own calls showed its end later than those of the last to leave.
 			after = cell{At: j.w.At, Before: j.before}
 		}
 	}

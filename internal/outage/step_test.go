@@ -138,6 +138,31 @@ func TestAPortThatOpensEndsItsOutage(t *testing.T) {
 	}
 }
 
+func TestAnOutageAtClosedPortsLastsAsLongAsItsVictims(t *testing.T) {
+	at := func(port uint16) outage.Row {
+		r := row("scraper", 20, 20)
+		r.Port = port
+		return r
+	}
+	s := new(scene)
+	for port := range uint16(100) { // It has more ports than a victim names.
+		s.flows(1, at(1+port))
+	}
+	var open []uint16
+	for port := range uint16(100) {
+		open = append(open, 1+port)
+	}
+	s.repeat(1, outage.Window{OpenPorts: open, Flows: outage.Signal{Rows: []outage.Row{at(200)}}})
+	for _, o := range s.ended {
+		if v := o.Victims[0]; v.Until > o.Until || v.Bad > o.Bad {
+			t.Errorf("%+v", o)
+		}
+	}
+	if len(s.ended) == 0 {
+		t.Errorf("%+v goes on", s.state.Ongoing())
+	}
+}
+
 func TestCallsToReleasedAddressesCountOnlyForKnownCallersOfAServiceWithNone(t *testing.T) {
 	released := func(caller string) outage.Signal {
 		r := row(caller, 100, 100)

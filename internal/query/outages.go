@@ -9,6 +9,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/kubename"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/outage"
 )
 
@@ -183,6 +184,19 @@ func (r *reading) describeOutage(in *incident, limit int) api.Outage {
 		o.Victims = append(o.Victims, row)
 	}
 	return o
+}
+
+// DescribeOutages gives some records of one cluster as its answers would, if it expected no failures.
+func DescribeOutages(records []outage.Ranked) []api.Outage {
+	r := &reading{plan: plan{view: new(control.View), question: shard.Question{Caller: shard.Any}}}
+	outage.Rank(records, func(_ string, v outage.Victim) bool { return kubename.IsNode(v.Caller) })
+	incidents := incidentsOf(records)
+	slices.SortStableFunc(incidents, compareIncidents)
+	all := []api.Outage{}
+	for _, in := range incidents {
+		all = append(all, r.describeOutage(in, 0))
+	}
+	return all
 }
 
 // rankVictims has the callers that were asked about first, and then those with most failed calls.

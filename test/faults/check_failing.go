@@ -37,6 +37,9 @@ func (c *checker) checkFailing(a answer) {
 		if got.Confirmed && got.Ongoing {
 			ongoing++
 		}
+		if c.isOfAnEarlierEra(got.Since) {
+			continue
+		}
 		if got.Uncertain && !r.warns("target_unknown") || got.Front && !c.model.middlebox(got.Callee) && got.Callee != c.front() {
 			c.breach("failing-agrees", a.entry, "%s has the warnings %v", got.describe(), r.Warnings)
 		}

@@ -40,7 +40,7 @@ func (c *checker) checkOutages(a answer) {
 	q := a.Question
 	for i := range a.Reply.Outages {
 		o := &a.Reply.Outages[i]
-		if !strings.HasPrefix(o.Service, c.Prefix) && (c.Shared || c.Regions > 0) {
+		if c.Shared && !strings.HasPrefix(o.Service, c.Prefix) || c.isOfAnEarlierEra(o.Since) {
 			continue
 		}
 		c.counts["outages in answers"]++
@@ -79,6 +79,9 @@ func (c *checker) checkListedOutages(a answer) {
 		}
 	}
 }
+
+// isOfAnEarlierEra reports whether something began before a region's restore, under another workload.
+func (c *checker) isOfAnEarlierEra(since time.Time) bool { return !c.Fresh && since.Before(c.Start) }
 
 // knows reports whether the cluster that answered has had all the run's flows before a time. One from an early backup has not.
 func (a answer) knows(until time.Time) bool {

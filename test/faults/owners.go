@@ -34,6 +34,10 @@ func (s site) place(text string) place {
 	return place{prefix: prefix}
 }
 
+func (p place) isWiderThan(q place) bool {
+	return p.network == q.network && p.prefix.Bits() < q.prefix.Bits() && p.prefix.Contains(q.prefix.Addr())
+}
+
 // A statement is an event as one source sent it, with its address resolved. Sending it again is a repeat.
 type statement struct {
 	event
@@ -116,15 +120,12 @@ func (c claim) endedBy(next claim) bool {
 	return next.Time.After(c.Time) && (!c.UntilReleased || slices.ContainsFunc(next.sources, sameSource))
 }
 
-// reserve keeps a prefix of a source's scope for nobody, until that source has an event for the whole of it.
+// reserve keeps a prefix of a source's scope for nobody, until that source leases the whole of it.
 // Each source states its scope before the run's first window, and never narrows it.
 func (m *model) reserve(at place, source string) {
-	if at.prefix.IsSingleIP() {
-		return
-	}
 	kept := period{From: time.Unix(0, 0), Until: time.Unix(math.MaxInt32, 0)}
 	for _, f := range m.leases[at] {
-		if f.source == source {
+		if f.source == source && f.Kind == "acquire" {
 			kept.Until = earlier(kept.Until, later(f.Time, f.effective))
 		}
 	}
@@ -134,11 +135,14 @@ func (m *model) reserve(at place, source string) {
 	}
 }
 
-// reserveScopes does so for every scope that was stated. A lease of a reserved prefix is then a conflict.
+// reserveScopes does so for every scope that was stated, but for a prefix within another. A lease of a reserved prefix is then a conflict.
 func (c *checker) reserveScopes(entries []entry, runEnd time.Time) {
 	for _, e := range entries {
 		for i := 0; e.Leases != nil && e.Status == http.StatusOK && i < len(e.Leases.Scope); i++ {
-			c.model.reserve(e.Leases.place(e.Leases.Scope[i]), e.Leases.Source)
+			at := e.Leases.place(e.Leases.Scope[i])
+			if !at.prefix.IsSingleIP() && !slices.ContainsFunc(e.Leases.Scope, func(text string) bool { return e.Leases.place(text).isWiderThan(at) }) {
+				c.model.reserve(at, e.Leases.Source)
+			}
 		}
 	}
 	for at, reserved := range c.model.reserved {

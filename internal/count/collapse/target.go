@@ -38,6 +38,9 @@ func newTarget(passed []Door, end Door, final bool) Target {
 	return Target(t)
 }
 
+// NewTarget returns that of flows which pass some doors, from their path's callee on, and whose window shows no one way on from the end.
+func NewTarget(passed []Door, end Door) Target { return newTarget(passed, end, false) }
+
 // Final reports whether the flows were meant for t's end. Otherwise their window did not show the
 // way on: the port is unknown or has several backends, or the end is a middlebox with no single backend.
 func (t Target) Final() bool { return t >= Arrived }

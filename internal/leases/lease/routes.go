@@ -20,6 +20,12 @@ type Routes struct {
 	declared map[hop.ServiceID]bool
 }
 
+// NewRoutes returns those that a caller has worked out by itself. It keeps its arguments.
+func NewRoutes(routes []Route, roles map[hop.ServiceID]hop.Role, declared map[hop.ServiceID]bool) *Routes {
+	slices.SortFunc(routes, compareRoutes)
+	return &Routes{routes, roles, declared}
+}
+
 // Declared reports whether a service has any route at any time of the window, even one that is disputed, only possible or not known.
 func (r *Routes) Declared(s hop.ServiceID) bool { return r.declared[s] }
 

@@ -32,7 +32,7 @@ func (c *course) dialled() []hop.ServiceID {
 
 // A router follows the routes of one window.
 type router struct {
-	table       *lease.Table
+	table       Leases
 	at          hop.Window
 	middleboxes *lease.Routes
 	// relayPorts has, for each middlebox and backend, the ports that routes name.
@@ -40,7 +40,7 @@ type router struct {
 	routed     map[hop.ServiceID]bool
 }
 
-func newRouter(table *lease.Table, at hop.Window) *router {
+func newRouter(table Leases, at hop.Window) *router {
 	r := &router{table, at, table.MiddleboxRoutes(at), map[[2]hop.ServiceID][]uint16{}, map[hop.ServiceID]bool{}}
 	for route := range r.middleboxes.All() {
 		r.routed[route.Service] = true

@@ -18,8 +18,8 @@ var blinding = []control.NoticeCode{control.SourcesSilent, control.FlowsLost, co
 // facts has what the control state says of the windows of one reading.
 type facts struct {
 	view    *control.View
-	table   *lease.Table
-	names   lease.Names
+	table   Leases
+	names   Names
 	notices []control.Notice
 	watched []control.Span
 	ranges  func() map[hop.ServiceID]bool

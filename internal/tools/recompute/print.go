@@ -5,15 +5,18 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"time"
+
+	"github.com/leasemap/leasemap/api"
 )
 
-// maxPrinted bounds the differences that a comparison prints.
-const maxPrinted = 50
+// MaxPrinted bounds the differences that a comparison prints.
+const MaxPrinted = 50
 
 // Print says what was compared, and lists the first differences.
 func (c Comparison) Print(w io.Writer) {
-	for _, line := range c.Differences[:min(len(c.Differences), maxPrinted)] {
+	for _, line := range c.Differences[:min(len(c.Differences), MaxPrinted)] {
 		fmt.Fprintln(w, line)
 	}
 	fmt.Fprintf(w, "Final windows compared: %d, with %d flows. Rows that differ: %d.\n", c.Compared, c.Flows, len(c.Differences))
@@ -83,8 +86,8 @@ func writeRows[R Row](w io.Writer, title string, rows, failed map[R]int64) {
 }
 
 // WriteJSON writes one line of JSON for the sum, or one for each window. Its fields
-// have the names that they have in the HTTP API.
-func (r Result) WriteJSON(w io.Writer, byWindow bool) error {
+// have the names that they have in the HTTP API. A line has those of some outages that begin in its time.
+func (r Result) WriteJSON(w io.Writer, byWindow bool, outages []api.Outage) error {
 	type object = map[string]any
 	for _, part := range r.parts(byWindow) {
 		from, to := part.Span()
@@ -111,6 +114,9 @@ func (r Result) WriteJSON(w io.Writer, byWindow bool) error {
 		for _, s := range Sorted(possible) {
 			callers = append(callers, object{"caller": s.Caller, "callee": s.Callee, "via": s.Via, "reason": s.Reason, "failed": possible[s] > 0})
 			line["possible_callers"] = callers
+		}
+		if begun := slices.DeleteFunc(slices.Clone(outages), func(o api.Outage) bool { return o.Since.Before(from) || !o.Since.Before(to) }); len(begun) > 0 {
+			line["outages"] = begun
 		}
 		if err := json.NewEncoder(w).Encode(line); err != nil {
 			return err

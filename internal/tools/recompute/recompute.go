@@ -86,6 +86,7 @@ type Map struct {
 	routes        map[listener][]route
 	routeClaims   map[listener]revisions
 	roles         map[party]time.Time // When each service first had each middlebox role.
+	unready       map[string]bool     // The services that were said to have no ready workload at some time.
 	claimants     map[string]bool     // The sources that have opened an epoch.
 
 	leasesComplete  bool
@@ -103,6 +104,7 @@ func New() *Map {
 		roles:       map[party]time.Time{},
 		claimants:   map[string]bool{},
 		hops:        tally{},
+		unready:     map[string]bool{},
 	}
 }
 
@@ -121,6 +123,8 @@ func (m *Map) AddEventFrom(source string, scope api.Scope, e api.Event, effectiv
 	}
 	from := later(e.Time, effectiveFrom)
 	switch e.Kind {
+	case api.Unready:
+		m.unready[e.Service] = true
 	case api.Route:
 		at := listener{e.Service, e.Port}
 		m.routes[at] = append(m.routes[at], route{Event: e, from: from, source: source})

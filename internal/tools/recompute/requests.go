@@ -105,6 +105,7 @@ func (m *Map) take(req *takenRequest, s claimant) claimant {
 	}
 	for _, e := range req.Events {
 		s.newest = later(s.newest, e.Time)
+		m.unready[e.Service] = m.unready[e.Service] || e.Kind == api.Unready
 	}
 	if s.listing && req.endsListing() {
 		s.listing = false

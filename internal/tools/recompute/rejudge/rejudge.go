@@ -1,0 +1,191 @@
+// Package rejudge gives a recomputation's counts and leases to the cluster's own judge of outages. So it
+// checks all that leads up to the judge and all that keeps its records, and not the judge's rules.
+package rejudge
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/internal/outage"
+	"github.com/leasemap/leasemap/internal/outage/observe"
+	"github.com/leasemap/leasemap/internal/query"
+	"github.com/leasemap/leasemap/internal/tools/recompute"
+)
+
+// A Judgement has the outages that flows show before a time.
+type Judgement struct {
+	Outages []api.Outage
+	Before  time.Time
+	// unsure has the services whose outages rest on more than flows and leases: on requests, on readiness, or on a route that is in doubt.
+	unsure map[string]bool
+}
+
+// Judge judges the windows of a map's result before a time. The map must count ports. Region is empty unless one has counted the flows.
+func Judge(m *recompute.Map, result recompute.Result, before time.Time, region string) Judgement {
+	f := &facts{m: m, regions: control.Regions{Name: region}, ids: map[string]hop.ServiceID{}, unsure: map[string]bool{}}
+	f.id(api.Unattributed)
+	var book *observe.Book
+	var records []outage.Record
+	step := func(rows shard.WindowRows, end hop.Window) {
+		book = book.Step(observe.NewInput(rows, end, f, f, f.regions))
+		records = append(records, book.Ended()...)
+	}
+	for i := 0; i < len(result) && result[i].Start.Before(before); i++ {
+		at := hop.At(result[i].Start).Window()
+		if i > 0 && book.End() < at {
+			step(shard.WindowRows{At: book.End()}, at)
+		}
+		step(f.rowsOf(at), at+1)
+	}
+	var ranked []outage.Ranked
+	for _, r := range append(records, book.Ongoing()...) {
+		all, _, _ := m.Scene(r.Since.Start().UTC()).Middleboxes()
+		ranked = append(ranked, outage.Ranked{Record: r, Role: roles[all[f.regions.StoredName(r.Region, r.Service)]]})
+	}
+	for _, name := range f.names {
+		if m.HasBeenUnready(name) {
+			f.doubt(name)
+		}
+	}
+	return Judgement{query.DescribeOutages(ranked), before, f.unsure}
+}
+
+var (
+	roles = map[api.Role]hop.Role{api.RoleProxy: hop.Proxy, api.RoleGateway: hop.Gateway, api.RoleFront: hop.Front}
+	kinds = map[recompute.PortKind]hop.Kind{recompute.Failure: hop.Failure, recompute.Answered: hop.Answered, recompute.Relayed: hop.Relayed, recompute.Released: hop.Released}
+)
+
+// facts gives the judge a map's names and leases. Those of routes are for the window whose rows it has made last.
+type facts struct {
+	m       *recompute.Map
+	scene   recompute.Scene
+	regions control.Regions
+	names   []string
+	ids     map[string]hop.ServiceID
+	routes  *lease.Routes
+	unsure  map[string]bool
+}
+
+func (f *facts) id(name string) hop.ServiceID {
+	id, known := f.ids[name]
+	if !known {
+		id = hop.ServiceID(len(f.names))
+		f.ids[name], f.names = id, append(f.names, name)
+		if rest, copied := strings.CutPrefix(name, api.RegionPrefix); copied && f.regions.Name != "" {
+			f.addPeer(strings.Split(rest, "/")[0])
+		}
+	}
+	return id
+}
+
+func (f *facts) addPeer(name string) {
+	if f.regions.Peer(name) == nil {
+		f.regions.Peers = append(f.regions.Peers, control.Peer{Name: name})
+		slices.SortFunc(f.regions.Peers, func(a, b control.Peer) int { return strings.Compare(a.Name, b.Name) })
+	}
+}
+
+func (f *facts) doubt(name string) {
+	_, name = f.regions.Locate(name)
+	f.unsure[name] = true
+}
+
+func (f *facts) door(s recompute.Stop) collapse.Door {
+	return collapse.Door{Party: hop.NewParty(f.id(s.Service), roles[s.Role]), Port: s.Port}
+}
+
+// rowsOf returns a window's as a shard would.
+func (f *facts) rowsOf(at hop.Window) shard.WindowRows {
+	f.scene = f.m.Scene(at.Start().UTC())
+	f.noteRoutes()
+	for name := range f.m.Holders(at.End().UTC().Add(-1)) {
+		f.id(name)
+	}
+	w := shard.WindowRows{At: at}
+	add := func(caller recompute.Stop, p collapse.Path, c recompute.PortCount) {
+		w.Rows = append(w.Rows, shard.WindowRow{Path: collapse.PathID(len(w.Paths)), Caller: f.door(caller).Party, Count: hop.Count{Flows: c.Flows, Failed: c.Failed}})
+		w.Paths = append(w.Paths, p)
+	}
+	calls, requested := f.scene.Calls()
+	for _, c := range calls {
+		add(c.Caller, f.pathOf(&c), c.PortCount)
+	}
+	for row, count := range f.m.ByPort(at.Start().UTC()) {
+		callee, caller := f.door(recompute.Stop{Service: row.Callee, Role: row.CalleeRole}).Party, recompute.Stop{Service: row.Caller, Role: row.CallerRole}
+		if row.Kind == recompute.Answered {
+			caller.Service = api.Unattributed
+		}
+		add(caller, collapse.Path{Kind: kinds[row.Kind], Callee: callee.Service(), Entry: callee, Port: row.Port}, count)
+	}
+	for _, name := range requested {
+		f.doubt(name)
+	}
+	return w
+}
+
+func (f *facts) pathOf(c *recompute.Call) collapse.Path {
+	var via []hop.ServiceID
+	for _, name := range c.Edge.Via.Names() {
+		via = append(via, f.id(name))
+	}
+	var doors []collapse.Door
+	for _, s := range c.Onward {
+		doors = append(doors, f.door(s))
+	}
+	p := collapse.Path{
+		Via: collapse.NewVia(via...), Callee: f.id(c.Edge.Callee), Entry: f.door(c.Entry).Party, Port: c.Entry.Port, Unresolved: c.Edge.Unresolved,
+		Target: collapse.NewTarget(doors[:len(doors)-1], doors[len(doors)-1]),
+	}
+	if c.Witnessed {
+		p.Kind = hop.Witness
+	}
+	return p
+}
+
+func (f *facts) noteRoutes() {
+	boxes, named, declared := f.scene.Middleboxes()
+	var routes []lease.Route
+	for _, r := range named {
+		routes = append(routes, lease.Route{Service: f.id(r.From.Service), Port: r.From.Port, Backend: f.id(r.To.Service), BackendPort: r.To.Port})
+	}
+	byID, routed := map[hop.ServiceID]hop.Role{}, map[hop.ServiceID]bool{}
+	for name, role := range boxes {
+		byID[f.id(name)], routed[f.id(name)] = roles[role], declared[name]
+	}
+	f.routes = lease.NewRoutes(routes, byID, routed)
+}
+
+func (f *facts) Name(id hop.ServiceID) string { return f.names[id] }
+func (f *facts) Len() int                     { return len(f.names) }
+
+func (f *facts) MiddleboxRoutes(hop.Window) *lease.Routes { return f.routes }
+func (f *facts) HasBeenProxy(s hop.ServiceID) bool        { return f.m.HasBeenProxy(f.names[s]) }
+func (f *facts) Horizon() hop.Time                        { return 0 }
+
+// Only requests ask for these, and only the services that are unsure have been unready.
+func (f *facts) Backends(hop.ServiceID, hop.Time, hop.Time) []hop.ServiceID { return nil }
+func (f *facts) UnreadyIn(_ hop.ServiceID, w hop.Window) (bool, hop.Window) { return false, w + 1 }
+
+func (f *facts) RoutesIn(s hop.ServiceID, port uint16, w hop.Window) (routes []lease.WindowRoute, until hop.Window) {
+	backends, uncertain := f.scene.Behind(f.names[s], port)
+	for _, b := range backends {
+		if uncertain {
+			f.doubt(f.names[s])
+			f.doubt(b.Service)
+		}
+		routes = append(routes, lease.WindowRoute{Route: lease.Route{Service: s, Port: port, Backend: f.id(b.Service), BackendPort: b.Port}, Partial: uncertain})
+	}
+	return routes, w + 1
+}
+
+func (f *facts) Holding(at hop.Time) func(hop.ServiceID) bool {
+	holders := f.m.Holders(at.UTC())
+	return func(s hop.ServiceID) bool { return holders[f.names[s]] }
+}
