@@ -33,7 +33,7 @@ func (j *judging) countRelay(p *path, c *cell, row *Row) {
 		return
 	}
 	if c.Relay = new(relayed); row != nil {
-		c.Relay.Behind = slices.Clone(row.Behind)
+		c.Relay.Behind = slices.DeleteFunc(slices.Clone(row.Behind), func(e Entry) bool { return j.w.Finality == Open && !j.hasCarried(p, e.Path) })
 	}
 	if c.Calls == 0 && p.Carries != nil && row != nil { // A request that got through went by a connection that is still open.
 		if logged := j.loggedBy(p.Caller); logged.Bad < logged.Calls {
@@ -57,6 +57,21 @@ func (j *judging) countRelay(p *path, c *cell, row *Row) {
 		r.Stopped, r.Unwatched = with(r.Stopped[max(0, len(r.Stopped)-maxCells):], stop), r.Unwatched || row.Unwatched
 		p.Carries = &r
 	}
+}
+
+// hasCarried reports whether a settled window has shown a path behind a relay, so that it is no ghost.
+func (j *judging) hasCarried(p *path, behind Path) bool {
+	if _, found := slices.BinarySearchFunc(j.through, behind, func(p path, q Path) int { return p.Compare(q) }); found {
+		return true
+	}
+	has := func(c cell) bool {
+		if c.Relay == nil {
+			return false
+		}
+		_, found := slices.BinarySearchFunc(c.Relay.Behind, behind, func(e Entry, q Path) int { return e.Compare(q) })
+		return found
+	}
+	return p.Carries != nil && slices.ContainsFunc(p.Carries.Relayed, has) || slices.ContainsFunc(p.Cells, has)
 }
 
 // silent counts the calls behind a cell as bad.

@@ -24,7 +24,7 @@ func Step(s State, w *Window) (State, []Outage) {
 		if len(signal.Rows)+len(s.Lanes[kind].Paths) == 0 {
 			continue
 		}
-		j := judging{lane: s.Lanes[kind], kind: Kind(kind), w: w, signal: signal, openPorts: s.OpenPorts}
+		j := judging{lane: s.Lanes[kind], kind: Kind(kind), w: w, signal: signal, openPorts: s.OpenPorts, through: s.Lanes[Refused].Paths}
 		j.run()
 		s.Lanes[kind], ended = j.lane, append(ended, j.ended...)
 	}
@@ -85,6 +85,8 @@ type judging struct {
 	w         *Window
 	signal    *Signal
 	openPorts []uint16
+	// through has the paths by which callers reach the service through middleboxes.
+	through []path
 	// before is Total before this window.
 	before Count
 	ended  []Outage

@@ -163,6 +163,27 @@ func TestAnOutageAtClosedPortsLastsAsLongAsItsVictims(t *testing.T) {
 	}
 }
 
+func TestAGhostIsBehindNoRelay(t *testing.T) {
+	relay := func(bad int64, callers ...string) outage.Window {
+		r := row("gateway", 100, bad)
+		r.Relay = true
+		for _, caller := range callers {
+			r.Behind = append(r.Behind, outage.Entry{Path: outage.Path{Caller: caller, Via: "gateway"}, Calls: 50})
+		}
+		return outage.Window{Flows: outage.Signal{Rows: []outage.Row{r}}}
+	}
+	s, open := new(scene).repeat(5, relay(0, "web")), relay(100, "ghost", "web")
+	open.At, open.Finality = s.now+1, outage.Open
+	state, _ := outage.Step(s.state, &open)
+	var victims []string
+	for _, v := range state.Ongoing()[0].Victims {
+		victims = append(victims, v.Caller)
+	}
+	if !slices.Equal(victims, []string{"gateway", "web"}) {
+		t.Errorf("the victims are %v", victims)
+	}
+}
+
 func TestCallsToReleasedAddressesCountOnlyForKnownCallersOfAServiceWithNone(t *testing.T) {
 	released := func(caller string) outage.Signal {
 		r := row(caller, 100, 100)

@@ -72,3 +72,15 @@ func TestAPoolEndsNoLeaseAndGivesWayToItsOwnSource(t *testing.T) {
 		}
 	}
 }
+
+func TestAPoolGivesWayToItsSourcesEarliestLeaseInAnyOrder(t *testing.T) {
+	scope := api.LeaseScope{Prefixes: prefixes("10.0.0.0/24")}
+	lease := func(name string, second int) api.Event {
+		return api.Event{Kind: api.Acquire, Time: at(second), Prefix: scope.Prefixes[0], Workload: name, Service: name}
+	}
+	s := emptyCluster(t, 1000, "sched")
+	s.send(api.LeaseRequest{Source: "sched", LeaseScope: scope})
+	s.send(api.LeaseRequest{Source: "sched", Events: []api.Event{lease("lab", 150), lease("office", 50)}})
+	s.wantHolders(100, "office")
+	s.wantHolders(200, "lab")
+}

@@ -60,7 +60,11 @@ func (t *Table) FreeLeasedPools(at Position, since Extent) {
 	for i, end := since.events, len(t.store.events); i < end; i++ {
 		if e := t.store.events[i]; e.addr.IsRange() && e.previous != 0 && !new(t.store.record(ref(i+1))).isPoolClaim() {
 			freed := poolClaim(e.addr, e.source, false)
-			if old, _ := t.store.newestRevision(&freed); old.ref != 0 {
+			old, _ := t.store.newestRevision(&freed)
+			if old.ref != 0 && old.from > e.from { // A later lease has come first, and freeing it again would be a repeat.
+				t.addDoubts(at, []record{poolClaim(e.addr, e.source, true)}, e.from)
+			}
+			if old.ref != 0 {
 				t.addDoubts(at, []record{freed}, e.from)
 			}
 		}
