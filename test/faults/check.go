@@ -139,6 +139,9 @@ func checkWith(entries []entry, modelOf func(map[statement]time.Time, map[place]
 		}
 	}
 	c.checkFinalOutages(answers)
+	if i := slices.IndexFunc(entries, func(e entry) bool { return e.Tiding != nil }); i >= 0 {
+		c.checkExport(&entries[i], entries)
+	}
 	if c.counts["answers at the end"] == 0 {
 		c.breach("recovery", &entries[len(entries)-1], "the record has no closing answers")
 	}

@@ -82,7 +82,7 @@ func (c *checker) checkVictimRow(a answer, got row) {
 		c.counts["failing rows in front of their service"]++
 	}
 	v, service := got.victim()
-	if wrong := c.faultOf(a, v, service, true); wrong != "" || !got.Confirmed {
+	if wrong := c.faultOf(a, v, service, true, false); wrong != "" || !got.Confirmed {
 		c.breach("failing-listed", a.entry, "%s: %s", got.describe(), wrong)
 	}
 	over, goesOn := !got.Ended.IsZero() && !got.Ended.After(a.Question.To.Add(-recentWindows*windowLength)) && a.settled, !got.Ended.Before(a.Question.To) || got.Ended.IsZero()
@@ -126,7 +126,7 @@ func (c *checker) checkBehind(a answer, got row) {
 	if got.Outage == "" {
 		from, to = a.Question.From, a.Question.To
 	}
-	if len(got.Behind) == 0 || to.After(a.Reply.SettledBefore) || a.Reply.Stale || !a.knows(to) {
+	if len(got.Behind) == 0 || to.After(earlier(a.Reply.SettledBefore, a.Question.To)) || a.Reply.Stale || !a.knows(to) {
 		return
 	}
 	_, service := got.victim()
@@ -169,7 +169,11 @@ func (c *checker) checkNoAllClear(a answer) {
 				t.calls += e.Flows
 			}
 		}
-		if 100*t.failed < failingShare*t.calls || !t.isBeyondChance(1e-3) || p.callee == c.front() && a.Question.Callee != "" {
+		odds := 1e-3
+		if p.callee == c.front() { // They are shared among its three ports.
+			odds = 1e-7
+		}
+		if 100*t.failed < failingShare*t.calls || !t.isBeyondChance(odds) || p.callee == c.front() && a.Question.Callee != "" {
 			continue
 		}
 		c.counts["pairs that had to have a failing row"]++
@@ -184,7 +188,7 @@ func (c *checker) checkNoAllClear(a answer) {
 // checkRowsOf checks that an answer's rows of a final outage have the times and counts of its victims.
 func (c *checker) checkRowsOf(e *entry, o *outage) {
 	for _, got := range e.Reply.Failing {
-		if got.Outage != o.ID {
+		if got.Outage != o.ID || got.Caller == unattributed && len(o.Regions) > 1 { // That is one victim, with a row for each region.
 			continue
 		}
 		c.counts["failing rows of final outages"]++

@@ -61,7 +61,7 @@ func (c *checker) checkOutages(a answer) {
 }
 
 func (c *checker) checkVictim(a answer, o *outage, v victim) {
-	if wrong := c.faultOf(a, v, o.Service, o.Released); wrong != "" {
+	if wrong := c.faultOf(a, v, o.Service, o.Released, o.State == "final"); wrong != "" {
 		c.breach("victims-true", a.entry, "%v of %s: %s", v, o.title(), wrong)
 	}
 	if v.Since.Before(o.Since) || !o.Until.IsZero() && (v.Until.IsZero() || v.Until.After(o.Until)) {
@@ -89,7 +89,7 @@ func (a answer) knows(until time.Time) bool {
 }
 
 // faultOf says what is untrue of a victim. Its counts must have all of its final windows. With released, they may also have calls to nobody.
-func (c *checker) faultOf(a answer, v victim, service string, released bool) string {
+func (c *checker) faultOf(a answer, v victim, service string, released, isFinal bool) string {
 	r, w, end := &a.Reply, v.way(service), c.endOf(v.Until)
 	if !a.knows(v.Until) {
 		return ""
@@ -98,8 +98,12 @@ func (c *checker) faultOf(a answer, v victim, service string, released bool) str
 	if v.Relay != c.model.middlebox(v.Caller) {
 		return "it is a relay just if its caller is a middlebox"
 	}
-	least, most := c.tollOf(w, v.Since, earlier(end, r.FinalBefore)), c.tollOf(w, v.Since, end)
-	if r.Stale {
+	final, settled := r.FinalBefore, r.SettledBefore
+	if !isFinal { // An answer vouches for no window after its range.
+		final, settled = earlier(final, a.Question.To), earlier(settled, a.Question.To)
+	}
+	least, most := c.tollOf(w, v.Since, earlier(end, final)), c.tollOf(w, v.Since, end)
+	if r.Stale && !isFinal {
 		least = toll{}
 	}
 	var lost int
@@ -107,7 +111,7 @@ func (c *checker) faultOf(a answer, v victim, service string, released bool) str
 		lost = c.tollOf(way{caller: v.Caller, service: unattributed}, v.Since, end).failed
 	}
 	// The flows of open windows may have other owners than they will, but only a settled one shows that a path is no ghost.
-	open := end.After(r.SettledBefore) || r.Stale
+	open := !isFinal && (end.After(settled) || r.Stale)
 	if open && c.tollOf(w, c.Start, a.Done).calls+c.tollOf(w.entry(), c.Start, a.Done).calls+lost == 0 {
 		return "it is a ghost"
 	}
@@ -132,7 +136,7 @@ func (c *checker) faultOf(a answer, v victim, service string, released bool) str
 	}
 	// Failures at ports that have never answered are in outages of their own.
 	closed := c.closedOf(w, v.Since, end)
-	if failed > 0 && (good == 0 && within(failed, 1, closed+lost) && (closed+lost > 0 || !end.Before(r.SettledBefore) && least.good() == 0) ||
+	if failed > 0 && (good == 0 && within(failed, 1, closed+lost) && (closed+lost > 0 || open && least.good() == 0) ||
 		within(good, least.good(), most.good()) && within(failed, least.failed-closed, most.failed+lost)) {
 		return ""
 	}

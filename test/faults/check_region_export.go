@@ -3,13 +3,11 @@ package main
 import (
 	"cmp"
 	"encoding/json"
-	"net/netip"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/tools/recompute"
 )
 
 func within(periods []period, t time.Time) bool {
@@ -67,40 +65,4 @@ func (a *era) exportedDoubts() map[place][]period {
 		}
 	}
 	return doubts
-}
-
-// checkExport checks that the product's own recomputation, from the era's exported leases and its counted flows,
-// gives the windows that its final answers are held to.
-func (a *era) checkExport() {
-	if a.export == nil {
-		return // The era never ended, which has broken another promise.
-	}
-	m := recompute.New()
-	if err := m.ReadClaims(strings.NewReader(a.export.Tiding.Text)); err != nil {
-		a.breach("export-recomputes", a.export, "%v", err)
-		return
-	}
-	m.LeasesComplete()
-	for id, b := range a.sentBatches() {
-		scope := api.Scope{Network: b.Network}
-		for _, prefix := range b.Local {
-			scope.Local = append(scope.Local, netip.MustParsePrefix(prefix))
-		}
-		for _, f := range b.Flows {
-			if a.batches[id].fateIn(windowOf(f.Time)) == counted && f.sort() == "" && !strings.HasPrefix(f.Dst, tallyAddress.String()+":") { // Markers are millions.
-				m.AddFlowIn(scope, api.Flow{Time: f.Time, Src: netip.MustParseAddrPort(f.Src), Dst: netip.MustParseAddrPort(f.Dst)})
-			}
-		}
-	}
-	for _, w := range m.Result().ByFleetNames() {
-		got, want := map[edge]int{}, map[edge]int{}
-		for e, n := range w.Edges {
-			got[edge{e.Caller, e.Callee, strings.Join(e.Via.Names(), ">"), e.Unresolved}] = int(n)
-		}
-		addAll(want, a.window(w.Start).edges, func(e edge) bool { return e.callee != a.tallyName })
-		a.counts["windows recomputed from an export"]++
-		if wrong := outside(got, want, want); len(wrong) > 0 {
-			a.breach("export-recomputes", a.export, "at %s, %d edges differ: %v", stamp(w.Start), len(wrong), wrong)
-		}
-	}
 }

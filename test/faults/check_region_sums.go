@@ -156,7 +156,7 @@ func (a *era) place() {
 	}
 	c.model = newModel(placed, claimed)
 	c.model.rangeless, c.model.reserved, c.model.lengths = a.model.rangeless, a.model.reserved, a.model.lengths
-	for id, b := range a.sentBatches() {
+	for id, b := range a.sentBatches(a.entries) {
 		s := *a.batches[id]
 		s.hops, s.failed = c.hopsOf(b, false), c.hopsOf(b, true)
 		c.batches[id] = &s
@@ -198,22 +198,6 @@ func (r row) between(pair regionFlows) row {
 		r.Flows, r.ProvisionalFlows = pair.Flows, pair.Flows
 	}
 	return r
-}
-
-// sentBatches gives the content of each story.
-func (a *era) sentBatches() map[batchID]*batch {
-	sent := map[batchID]*batch{}
-	for id, s := range a.batches {
-		if !s.streamed {
-			sent[id] = s.attempts[0].Batch
-		}
-	}
-	for _, e := range a.entries {
-		if added := e.Added; added != nil {
-			sent[batchID{source: added.Marker.Src, marker: added.Marker.Dst}] = &batch{Flows: []flow{added.Marker}, Copies: added.Copies}
-		}
-	}
-	return sent
 }
 
 // A placedRow is a row's flows, or its failed ones, from one region to another.

@@ -124,7 +124,9 @@ func (c *fleetChecker) checkEra(a *era) {
 	a.tollOf(way{}, a.Start, a.endOf(time.Time{}))
 	a.place()
 	a.checkConfirmedByPlace()
-	a.checkExport()
+	if a.export != nil { // If not, the era never ended, which has broken another promise.
+		a.checkExport(a.export, a.entries)
+	}
 }
 
 // told returns the first tiding of a kind from one region about another, or nil.

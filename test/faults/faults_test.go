@@ -56,7 +56,7 @@ func playAndPlant(t *testing.T, plants []plant, o options) {
 	}
 }
 
-// sample shortens a record, which is checked again for each plant. It keeps all the writes, one
+// sample shortens a record, which is checked again for each plant. It leaves out the export. It keeps all the writes, one
 // node's closing answers, the few that admit doubt, a third of those with refusals, and a tenth of the other answers about ranges.
 func sample(entries []entry) (kept []entry) {
 	var last string
@@ -66,8 +66,8 @@ func sample(entries []entry) (kept []entry) {
 		}
 	}
 	for i, e := range entries {
-		if q := e.Question; q == nil || q.To.IsZero() || q.Closing && e.Node == last || !q.Closing && (i%10 == 0 || e.Reply.warns("not_observed", "leases_pending")) ||
-			i%3 == 0 && slices.ContainsFunc(e.Reply.Failing, func(r row) bool { return r.Front }) {
+		if q := e.Question; q == nil && e.Tiding == nil || q != nil && (q.To.IsZero() || q.Closing && e.Node == last || !q.Closing && (i%10 == 0 || e.Reply.warns("not_observed", "leases_pending")) ||
+			i%3 == 0 && slices.ContainsFunc(e.Reply.Failing, func(r row) bool { return r.Front })) {
 			kept = append(kept, e)
 		}
 	}

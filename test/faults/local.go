@@ -63,7 +63,7 @@ func playLocal(o options) (err error) {
 		t.endSilences()
 		t.work.awaitRefusals(o.leastRefusals, o.patience)
 	})
-	if finished {
+	if finished && (o.Shared || t.exportLeases()) {
 		sequel := t.beginSequel()
 		t.takeBackup(true)
 		if t.restoreAll() {
@@ -134,6 +134,26 @@ func (t *trial) found() error {
 // client prepares a command that talks to the cluster.
 func (t *trial) client(ctx context.Context, args ...string) *exec.Cmd {
 	return t.clientOf(ctx, t.allNodes(), args...)
+}
+
+// command runs one until it succeeds, and returns what it printed.
+func (t *trial) command(args ...string) (text string, ok bool) {
+	ok = t.await(strings.Join(args[:2], " "), func() (bool, string) {
+		var complaint strings.Builder
+		command := t.client(context.Background(), args...)
+		command.Stderr = &complaint
+		out, err := command.Output()
+		text = string(out)
+		return err == nil, complaint.String()
+	})
+	return text, ok
+}
+
+// exportLeases records those that the cluster went by.
+func (t *trial) exportLeases() bool {
+	text, ok := t.command("leases", "export", "--since", "4h")
+	t.log.add(entry{Sent: now(), Tiding: &tiding{Kind: eraExported, Text: text}})
+	return ok
 }
 
 func (t *trial) clientOf(ctx context.Context, nodes []string, args ...string) *exec.Cmd {

@@ -155,22 +155,7 @@ func (r *region) endEra() bool {
 	if !r.endWork() {
 		return false
 	}
-	text, ok := r.command("leases", "export", "--since", "4h")
-	r.log.add(entry{Sent: now(), Tiding: &tiding{Kind: eraExported, Text: text}})
-	return ok
-}
-
-// command runs one until it succeeds, and returns what it printed.
-func (r *region) command(args ...string) (text string, ok bool) {
-	ok = r.await(strings.Join(args[:2], " "), func() (bool, string) {
-		var complaint strings.Builder
-		command := r.client(context.Background(), args...)
-		command.Stderr = &complaint
-		out, err := command.Output()
-		text = string(out)
-		return err == nil, complaint.String()
-	})
-	return text, ok
+	return r.exportLeases()
 }
 
 func (r *region) tell(since time.Time, t tiding) {

@@ -153,6 +153,7 @@ var verdictPlants = []plant{
 	{"a final outage that a restore changes", "outage-final", eachOutage(afterRestore(), func(o *outage) { o.NotSeenToRecover = !o.NotSeenToRecover })},
 	{"a final outage that a restore loses", "outage-final", withoutOutages(afterRestore(), isFinal)},
 	{"a final outage that a restore reopens", "outage-final", eachOutage(afterRestore(), func(o *outage) { o.State = "provisional" })},
+	{"a final outage that lacks a rare victim everywhere", "outage-recomputes", eachOutage(anyAnswer, func(o *outage) { o.Victims = o.Victims[:len(o.Victims)-1] })},
 	{"a row that differs from its final outage", "outage-final", eachVictimRow(func(r *row) { r.Since = r.Since.Add(-windowLength) })},
 
 	{"hidden failing pairs", "failing-listed", withoutRows(finalEdges, func(row) bool { return true })},
