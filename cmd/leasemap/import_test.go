@@ -64,6 +64,27 @@ T:00:25Z,10.244.0.7:3,10.0.0.9:5432,,east
 	s.mustSay(append([]string{"import", "--timeout", "30s"}, files...), "5 of the flows were there already")
 }
 
+func TestRecomputeListsOutagesAndComparesTheFinalOnes(t *testing.T) {
+	t.Parallel()
+	s := planSite(t, 3).up()
+	flows := func(fromSecond int) string {
+		text := "time,src,dst,failed\n"
+		for second := fromSecond; second < 150; second++ {
+			text += fmt.Sprintf("T:%02d:%02dZ,10.0.0.1:%d,10.0.0.9:5432,%v\n", second/60, second%60, 1+second, second/20 == 2)
+		}
+		return s.file(text)
+	}
+	leases := s.file("kind,time,address,workload,service\nacquire,T:00:00Z,10.0.0.1,w,web\nacquire,T:00:00Z,10.0.0.9,d,db\n")
+	for flag, want := range map[string]string{"--windows=false": "20 of 20 flows failed", "--json": `"victims":[{"caller":"web"`} {
+		if out, err := s.run("recompute", flag, leases, flows(0)); err != nil || !strings.Contains(out, want) {
+			t.Errorf("%s: %v\n%s", flag, err, out)
+		}
+	}
+	s.mustSay([]string{"import", "--timeout", "30s", leases, flows(0)}, "Imported 150 flows")
+	s.mustSay([]string{"recompute", "--wait", "1m", leases, flows(0)}, "Final outages compared: 1. Lines that differ: 0.")
+	s.mustSay([]string{"recompute", leases, flows(50)}, "Outages were not compared, since the cluster has judged earlier flows")
+}
+
 func TestOfTheNextFileOnlyFlowsInClosedWindowsAreLate(t *testing.T) {
 	t.Parallel()
 	s := planSite(t, 3).up()
