@@ -258,8 +258,8 @@ type finalOutage struct {
 	finalBefore time.Time
 }
 
-// checkFinalOutages checks that some answers about the same flows give each final outage alike, and that none leaves one out.
-func (c *checker) checkFinalOutages(answers []*entry) {
+// finalOutagesOf gives those of some answers, by id.
+func finalOutagesOf(answers []*entry) map[string]*finalOutage {
 	known := map[string]*finalOutage{}
 	for _, e := range answers {
 		for i := range e.Reply.Outages {
@@ -275,6 +275,12 @@ func (c *checker) checkFinalOutages(answers []*entry) {
 			}
 		}
 	}
+	return known
+}
+
+// checkFinalOutages checks that some answers about the same flows give each final outage alike, and that none leaves one out.
+func (c *checker) checkFinalOutages(answers []*entry) {
+	known := finalOutagesOf(answers)
 	for _, e := range answers {
 		q, r := e.Question, &e.Reply
 		for id, f := range known {
