@@ -33,12 +33,14 @@ const (
 // An Excuse is a recorded fact that would explain a relay's silence without an outage.
 type Excuse uint8
 
-// Its callers left as the relay stopped, the middlebox's probe stopped, or the relay had not been seen to keep up in every window.
+// Its callers left as the relay stopped, the middlebox's probe stopped, the relay had not been seen to keep up in every window,
+// or it is a proxy's that has since reached another service.
 const (
 	NoExcuse Excuse = iota
 	CallerLeft
 	ProbeStopped
 	SkipsWindows
+	Rerouted
 )
 
 // An Outage is an interval in which calls to one service went wrong more than their usual rate and chance would give.
@@ -57,6 +59,8 @@ type Outage struct {
 	// Released means that some of the calls went to addresses that the service last held, and
 	// Unready that it had no ready workload at some time.
 	Released, Unready bool
+	// Isolated means that none of the service's own flows got through, in the latest window with bad calls in which it made any. The first does not count.
+	Isolated bool
 	// Fresh means that no window has ended since the first that showed it, and Recovering that
 	// it goes on only because its good calls have yet to last long enough.
 	Fresh, Recovering bool
