@@ -138,6 +138,52 @@ func TestAPortThatOpensEndsItsOutage(t *testing.T) {
 	}
 }
 
+func TestAnOutageAtClosedPortsLastsAsLongAsItsVictims(t *testing.T) {
+	at := func(port uint16) outage.Row {
+		r := row("scraper", 20, 20)
+		r.Port = port
+		return r
+	}
+	s := new(scene)
+	for port := range uint16(100) { // It has more ports than a victim names.
+		s.flows(1, at(1+port))
+	}
+	var open []uint16
+	for port := range uint16(100) {
+		open = append(open, 1+port)
+	}
+	s.repeat(1, outage.Window{OpenPorts: open, Flows: outage.Signal{Rows: []outage.Row{at(200)}}})
+	for _, o := range s.ended {
+		if v := o.Victims[0]; v.Until > o.Until || v.Bad > o.Bad {
+			t.Errorf("%+v", o)
+		}
+	}
+	if len(s.ended) == 0 {
+		t.Errorf("%+v goes on", s.state.Ongoing())
+	}
+}
+
+func TestAGhostIsBehindNoRelay(t *testing.T) {
+	relay := func(bad int64, callers ...string) outage.Window {
+		r := row("gateway", 100, bad)
+		r.Relay = true
+		for _, caller := range callers {
+			r.Behind = append(r.Behind, outage.Entry{Path: outage.Path{Caller: caller, Via: "gateway"}, Calls: 50})
+		}
+		return outage.Window{Flows: outage.Signal{Rows: []outage.Row{r}}}
+	}
+	s, open := new(scene).repeat(5, relay(0, "web")), relay(100, "ghost", "web")
+	open.At, open.Finality = s.now+1, outage.Open
+	state, _ := outage.Step(s.state, &open)
+	var victims []string
+	for _, v := range state.Ongoing()[0].Victims {
+		victims = append(victims, v.Caller)
+	}
+	if !slices.Equal(victims, []string{"gateway", "web"}) {
+		t.Errorf("the victims are %v", victims)
+	}
+}
+
 func TestCallsToReleasedAddressesCountOnlyForKnownCallersOfAServiceWithNone(t *testing.T) {
 	released := func(caller string) outage.Signal {
 		r := row(caller, 100, 100)

@@ -27,18 +27,15 @@ type checker struct {
 	tallyName   string
 	batches     map[batchID]*story
 	windows     map[time.Time]*window
-	parts       []*checker // The regions that it is the sum of, if several.
-	stints      []stint    // All that it is the sum of.
+	closed      map[way][]time.Time // See findClosedPorts.
+	parts       []*checker          // The regions that it is the sum of, if several.
+	stints      []stint             // All that it is the sum of.
 	progress    []*source
 	newestFlow  time.Time // That counts.
 	firstStored time.Time // When flows were first acknowledged.
 	passedOver  bool      // Some answer said so of a lease source.
 
 	cuts, calms, mutes, spans []*entry // Remarks about stretches of time.
-
-	// See errands.
-	errandsByWindow []map[string][]errand
-	lastBackends    map[string][]string
 }
 
 // A window has the batches that touch it, and what its final answer must be.
@@ -46,7 +43,9 @@ type window struct {
 	shares []share
 	totals
 	failed       totals
-	paths        map[edge]int              // See everyPath.
+	paths        map[edge]int // See everyPath.
+	tolls        map[way]toll
+	debts        []debt
 	doubts       map[string]map[place]bool // The scopes of the sources that were passed over in it.
 	notices      []string
 	unmatched    []glimpse
@@ -74,8 +73,6 @@ func blankChecker(p plan) *checker {
 		tallyName: p.tally(),
 		batches:   map[batchID]*story{},
 		windows:   map[time.Time]*window{},
-
-		lastBackends: map[string][]string{},
 	}
 }
 
@@ -113,15 +110,18 @@ func checkWith(entries []entry, modelOf func(map[statement]time.Time, map[place]
 		}
 	}
 	c.model = modelOf(c.checkLeases(entries), c.checkClaims(entries))
+	end := slices.MaxFunc(entries, func(a, b entry) int { return a.Sent.Compare(b.Sent) }).Sent.Add(time.Minute)
+	c.reserveScopes(entries, end)
 	c.followDoubts(entries)
 	c.checkBatches(entries)
 	c.recompute()
 	c.expectGaps()
 	c.allowRivalClaimants()
-	c.expectConflicts(slices.MaxFunc(entries, func(a, b entry) int { return a.Sent.Compare(b.Sent) }).Sent.Add(time.Minute))
+	c.expectConflicts(end)
 	c.progress = c.followSources(entries)
 	c.checkStatuses(entries)
 	c.checkSequel(entries)
+	var answers []*entry
 	for i := range entries {
 		e := &entries[i]
 		if e.Batch == nil && e.Leases == nil && e.Question == nil {
@@ -132,10 +132,15 @@ func checkWith(entries []entry, modelOf func(map[statement]time.Time, map[place]
 		c.checkCalm(e)
 		if e.Question != nil && e.Status == http.StatusOK {
 			c.checkAnswer(e)
+			answers = append(answers, e)
 		}
 		if e.Status == http.StatusAccepted {
 			c.checkClosed(e)
 		}
+	}
+	c.checkFinalOutages(answers)
+	if i := slices.IndexFunc(entries, func(e entry) bool { return e.Tiding != nil }); i >= 0 {
+		c.checkExport(&entries[i], entries)
 	}
 	if c.counts["answers at the end"] == 0 {
 		c.breach("recovery", &entries[len(entries)-1], "the record has no closing answers")

@@ -113,11 +113,20 @@ func (c *fleetChecker) checkEra(a *era) {
 		maps.Copy(copied, own)
 		m := newModel(copied, claimed)
 		m.rangeless = a.exportedDoubts()
+		for b := range border(c.Regions) {
+			if b.region() == a.Region {
+				m.reserve(site{}.place(b.ranges()), b.source())
+			}
+		}
 		return m
 	})
+	a.findClosedPorts() // The fleet's checks only read an era.
+	a.tollOf(way{}, a.Start, a.endOf(time.Time{}))
 	a.place()
 	a.checkConfirmedByPlace()
-	a.checkExport()
+	if a.export != nil { // If not, the era never ended, which has broken another promise.
+		a.checkExport(a.export, a.entries)
+	}
 }
 
 // told returns the first tiding of a kind from one region about another, or nil.
@@ -178,6 +187,7 @@ func (c *fleetChecker) checkFleet(outer []entry) {
 	}
 	c.checkNeverBack(answers)
 	c.checkFleetWaits(answers)
+	c.checkFleetsFinalOutages(answers)
 	for _, e := range answers {
 		if len(c.breaches[c.sought]) > 0 {
 			return

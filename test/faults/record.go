@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-const recordVersion = 6
+const recordVersion = 7
 
 // Statuses of requests that had no HTTP answer.
 const (
@@ -50,7 +50,7 @@ func (p plan) perch() string { return p.Prefix + "perch" }
 // sink is the gateway that is scanned. The checker does not tell its ports apart, so only its edges are asked for.
 func (p plan) sink() string { return p.Prefix + "sink" }
 
-// A question is a GET of edges, hops, whois or sources.
+// A question is a GET of edges, hops, outages, whois or sources.
 type question struct {
 	regionFilter
 	Path           string
@@ -59,6 +59,7 @@ type question struct {
 	Address        string    `json:",omitempty"` // For whois, at From.
 	Network        string    `json:",omitempty"` // For whois.
 	Closing        bool      `json:",omitempty"` // Asked at the end, when all must be final.
+	Backup         time.Time `json:",omitzero"`  // If set, the cluster is from a backup that has only the windows before this whole.
 	unshared       bool      // It is made unlike any other, so that it gets an answer of its own.
 }
 
@@ -79,7 +80,6 @@ type entry struct {
 	RetryAfter string `json:",omitempty"`
 	Age        int    `json:",omitempty"` // The whole seconds for which the node says that it kept the answer.
 	Reply      reply  `json:",omitzero"`
-	Again      *reply `json:",omitempty"` // See checkRejectionsAgree.
 	Failure    string `json:",omitempty"` // Why there was no answer.
 	text       []byte // The whole answer, which is not recorded.
 

@@ -274,7 +274,12 @@ func (b *builder) addLoose(p *collapse.Path, c *course, caller hop.ServiceID, n 
 	case lost && !b.routed[last] && (len(b.dialled[last]) == 0 || n.Bad == n.Calls && len(b.dialled[last]) <= maxDialled):
 		var dialled []Name
 		for _, s := range slices.Sorted(maps.Keys(b.dialled[last])) {
-			dialled = append(dialled, b.name(s))
+			if len(b.dialled[last]) == 1 || !b.relays[[2]hop.ServiceID{last, s}] { // Among several, only one that fails is a suspect.
+				dialled = append(dialled, b.name(s))
+			}
+		}
+		if len(dialled) == 0 && len(b.dialled[last]) > 0 {
+			return
 		}
 		b.Stops = append(b.Stops, stop{At: b.name(p.Entry.Service()).Service, Dialled: dialled, OwnPort: b.isOwnPort(p), Door: d, Box: b.name(last), BoxSends: *b.sends.At(last), Entered: b.isEntered(c, len(c.boxes)-1), Caller: b.name(caller), Count: n})
 	case !lost && len(c.ends) == 1 && n.Bad < n.Calls && b.relays[[2]hop.ServiceID{last, c.ends[0]}]:

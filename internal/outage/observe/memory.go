@@ -99,9 +99,10 @@ type habit struct {
 	Door     door
 	Backends []Name
 	Hour     hop.Window
-	// Next is another service that a proxy has since reached in Rerouted windows. One call does not make it the backend.
-	Next     Name
-	Rerouted int
+	// Next is another service that a proxy has since reached in Rerouted windows. It becomes the
+	// backend once those are as many as the Seen windows, up to outage.SilentFor, that showed the present one.
+	Next           Name
+	Rerouted, Seen int
 }
 
 // habits are never changed.
@@ -114,13 +115,17 @@ func (old habits) after(in *Input) habits {
 	}
 	now, changed := history.Floor(in.At, history.Hour), map[door]habit{}
 	for _, w := range in.Ways {
-		next := habit{Door: w.Door, Backends: []Name{w.Backend}, Hour: now}
-		if h, known := old.of(w.Door, in.At); known && h.Backends[0] != w.Backend {
+		next := habit{Door: w.Door, Backends: []Name{w.Backend}, Hour: now, Seen: 1}
+		if h, known := old.of(w.Door, in.At); known && h.Backends[0] == w.Backend {
+			next.Seen = min(h.Seen+1, outage.SilentFor)
+		} else if known {
 			if h.Next != w.Backend {
 				h.Next, h.Rerouted = w.Backend, 0
 			}
-			if h.Hour, h.Rerouted = now, h.Rerouted+1; h.Rerouted < outage.SilentFor {
+			if h.Hour, h.Rerouted = now, h.Rerouted+1; h.Rerouted < h.Seen {
 				next = h
+			} else {
+				next.Seen = h.Seen
 			}
 		}
 		changed[w.Door] = next
@@ -142,7 +147,7 @@ func (old habits) after(in *Input) habits {
 		keep(u.Upstream.door())
 	}
 	maps.DeleteFunc(changed, func(d door, h habit) bool {
-		return old[d].Hour == now && old[d].Rerouted == h.Rerouted && old[d].Next == h.Next && slices.Equal(old[d].Backends, h.Backends)
+		return old[d].Hour == now && old[d].Rerouted == h.Rerouted && old[d].Seen == h.Seen && old[d].Next == h.Next && slices.Equal(old[d].Backends, h.Backends)
 	})
 	if len(changed) == 0 {
 		return old
