@@ -15,9 +15,9 @@ func TestTotalOutageIsOngoingFromItsFifthFailure(t *testing.T) {
 		steady(n, "cart", 3600, 10, 10, 0)
 		steady(n, "cart", 10, 0, 5, 5)
 		steady(n, "web", 3600, 10, 10, 0)
-		steady(n, "web", 10, 0, 10, 2) // Strays.
+		steady(n, "web", 10, 0, 10, 2) // Strays, which are inconclusive.
 		a := edgesOf(t, n, Filter{Callee: "checkout", Range: Range{Since: since}})
-		want(t, []any{a.TotalFailing, a.TotalOngoing, a.Failing[0].Caller, a.Failing[0].RecentFailed, a.Failing[0].RecentFlows, a.Failing[0].Since.Sub(querytest.Now)}, "[1 1 cart 5 25 -10s]")
+		want(t, []any{a.TotalFailing, a.TotalOngoing, a.Failing[0].Caller, a.Failing[0].RecentFailed, a.Failing[0].RecentFlows, a.Failing[0].Since.Sub(querytest.Now)}, "[2 1 cart 5 25 -10s]")
 	}
 }
 

@@ -25,7 +25,7 @@ func (c *fleetChecker) checkSum(e *entry) {
 	if e.Question.Closing {
 		c.counts["fleet: answers at the end"]++
 	}
-	if c.checkSplit(e); whole && !e.Reply.FinalBefore.Before(e.Question.To) {
+	if c.checkSplit(e); whole && !e.Reply.FinalBefore.Before(e.Question.To) && e.Question.Path != "outages" {
 		c.checkPlaces(e, stints)
 	}
 
@@ -36,6 +36,10 @@ func (c *fleetChecker) checkSum(e *entry) {
 	r.lowerToWindows()
 	a := sum.checkLabels(&one)
 	if q.CallerRegion+q.CalleeRegion != "" {
+		return
+	}
+	if q.Path == "outages" {
+		c.checkOutagesOf(a, stints)
 		return
 	}
 	sum.checkFinal(a)
@@ -151,8 +155,8 @@ func (a *era) place() {
 		}
 	}
 	c.model = newModel(placed, claimed)
-	c.model.rangeless = a.model.rangeless
-	for id, b := range a.sentBatches() {
+	c.model.rangeless, c.model.reserved, c.model.lengths = a.model.rangeless, a.model.reserved, a.model.lengths
+	for id, b := range a.sentBatches(a.entries) {
 		s := *a.batches[id]
 		s.hops, s.failed = c.hopsOf(b, false), c.hopsOf(b, true)
 		c.batches[id] = &s
@@ -194,22 +198,6 @@ func (r row) between(pair regionFlows) row {
 		r.Flows, r.ProvisionalFlows = pair.Flows, pair.Flows
 	}
 	return r
-}
-
-// sentBatches gives the content of each story.
-func (a *era) sentBatches() map[batchID]*batch {
-	sent := map[batchID]*batch{}
-	for id, s := range a.batches {
-		if !s.streamed {
-			sent[id] = s.attempts[0].Batch
-		}
-	}
-	for _, e := range a.entries {
-		if added := e.Added; added != nil {
-			sent[batchID{source: added.Marker.Src, marker: added.Marker.Dst}] = &batch{Flows: []flow{added.Marker}, Copies: added.Copies}
-		}
-	}
-	return sent
 }
 
 // A placedRow is a row's flows, or its failed ones, from one region to another.
