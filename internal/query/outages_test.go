@@ -130,12 +130,27 @@ func TestRegionsRecordsAreJoinedAndRankedAfterTheMerge(t *testing.T) {
 	want(t, outagesOf(t, e, OutageFilter{Filter: Filter{RegionFilter: RegionFilter{CalleeRegion: "west"}}}).Total, "1")
 }
 
-func TestAJudgeThatIsBehindIsNoAllClear(t *testing.T) {
+func TestAJudgeThatIsBehindIsNoAllClearAndMovesNoWatermark(t *testing.T) {
 	n := newShop()
-	for _, at := range []judge.Need{{AsOf: ago(60), Settled: ago(100).Window(), Final: ago(120).Window()}, {AsOf: hop.Forever, Settled: ago(200).Window(), Final: ago(220).Window()}} {
+	kept := outagesOf(t, engineOf(n), OutageFilter{})
+	settled, final := hop.At(kept.SettledBefore).Window(), hop.At(kept.FinalBefore).Window()
+	for at, stale := range map[judge.Need]bool{
+		{AsOf: ago(60), Settled: settled, Final: final}:               true,
+		{AsOf: hop.Forever, Settled: settled - 10, Final: final - 10}: true,
+		{AsOf: hop.Forever, Settled: settled, Final: final - 7}:       true,
+		{AsOf: hop.Forever, Settled: settled - 2, Final: final - 2}:   false,
+	} {
 		n.Judged = &at
-		if a := outagesOf(t, engineOf(n), OutageFilter{}); !a.Stale || a.AsOf.After(at.AsOf.UTC()) || a.FinalBefore.After(at.Final.Start().UTC()) {
+		a := outagesOf(t, engineOf(n), OutageFilter{})
+		if a.Stale != stale || hop.At(a.AsOf) > at.AsOf || !a.FinalBefore.Equal(kept.FinalBefore) || !a.SettledBefore.Equal(kept.SettledBefore) {
 			t.Errorf("judged up to %+v, the answer is as of %s, final before %s, and stale: %t", at, a.AsOf, a.FinalBefore, a.Stale)
+		}
+	}
+	// Only the next windows show that a relay had stopped as a range ended.
+	n.Judged = &judge.Need{AsOf: hop.Forever, Settled: settled, Final: final - 30}
+	for end, stale := range map[hop.Window]bool{final - 30: true, final - 300: false} {
+		if a := edgesOf(t, n, Filter{Range: Range{To: end.Start().UTC()}}); a.Stale != stale {
+			t.Errorf("a range that ends %d windows before the watermark has %v", final-end, a.Warnings)
 		}
 	}
 }

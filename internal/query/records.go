@@ -11,15 +11,14 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/history"
-	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/leases/imports"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/internal/outage"
 	"github.com/leasemap/leasemap/internal/outage/judge"
 )
 
-// Every verdict is drawn from the judge's records. Invariant: an answer that has verdicts is no newer and no more
-// final than the judge's view, and is stale if that is behind, so a judge that lags is never an all-clear.
+// Every verdict is drawn from the judge's records. Invariant: an answer that has verdicts is no newer than the judge's
+// view, and is stale if that is behind, so a judge that lags is never an all-clear. Its watermarks are the counts', which never retreat.
 
 // A Selection asks for records in place of rows: those that overlap the windows [From, To), and all of some services.
 type Selection struct {
@@ -35,44 +34,51 @@ func (e *Engine) readJudged(p plan, done func(*reading)) {
 	}
 	var view *judge.View
 	q := &p.question
-	need := judge.Need{AsOf: p.now.Add(-maxJudgeAge), Settled: min(q.Settled, q.To), Final: min(q.Final, q.To)}
+	// Later windows show how an outage in the range ends, and that a relay had stopped in it.
+	shownBy := max(q.To, p.selected().To) + joinWithin
+	need := judge.Need{AsOf: p.now.Add(-maxJudgeAge), Settled: min(q.Settled, shownBy), Final: min(q.Final, shownBy)}
 	e.gather(1, func(_ int, finish func()) {
 		e.cfg.Node.Outages(need, func(v *judge.View) {
 			view = v
 			finish()
 		})
 	}, func() {
-		at := cmp.Or(view, &judge.View{})
-		if at.Final < need.Final {
-			q.Final, _ = shard.RetentionOf(p.view).Cover(at.Final.Start(), 0)
-		}
 		e.read(p, func(r *reading) {
-			switch s := r.selected(); {
-			case view == nil:
-				r.unjudged = "Outages have not been judged yet, so none is listed."
-			case view.Lacks(s.From, s.To):
-				r.unjudged = "Some of the range's outages may be missing: it has yet to be judged, or they were deleted to make room."
-			case view.Settled+maxJudgeLag < need.Settled:
-				r.unjudged = fmt.Sprintf("Outages have been judged only up to %s, so later ones may be missing.", stamp(view.Settled.Start()))
-			}
 			if view != nil {
 				r.asOf = min(r.asOf, view.AsOf)
 			}
-			r.outages = r.recordsOf(view)
+			r.outages, r.unjudged = r.recordsOf(view), whyUnjudged(view, need, r.selected())
 			done(r)
 		})
 	})
 }
 
+// whyUnjudged returns "" unless a view may lack some of a selection's outages.
+func whyUnjudged(view *judge.View, need judge.Need, s *Selection) string {
+	switch {
+	case view == nil:
+		return "Outages have not been judged yet, so none is listed."
+	case view.Lacks(s.From, s.To):
+		return "Some of the range's outages may be missing: it has yet to be judged, or they were deleted to make room."
+	case view.Skipped && s.To > view.GapFrom:
+		return fmt.Sprintf("A backlog up to %s has yet to be judged, so outages that began in it may be missing.", stamp(view.GapTo.Start()))
+	case max(view.Settled, view.Start)+maxJudgeLag < need.Settled:
+		return fmt.Sprintf("Outages have been judged only up to %s, so later ones may be missing.", stamp(max(view.Settled, view.Start).Start()))
+	case max(view.Final, view.Start)+maxJudgeLag < need.Final:
+		return fmt.Sprintf("Final windows have been judged only up to %s, so later unrelayed calls may be missing.", stamp(max(view.Final, view.Start).Start()))
+	}
+	return ""
+}
+
 const (
-	// maxJudgeLag is the windows that may settle between two of a busy judge's runs. They have been judged while they were open.
+	// maxJudgeLag is the windows that may settle or become final between two of a busy judge's runs. They have been judged while they were open.
 	maxJudgeLag = history.Minute
 	// maxJudgeAge is how old a view may be before a question waits for a newer one. Flows take up to 0.7 s to reach the shards.
 	maxJudgeAge = 1500 * time.Millisecond
 )
 
-func (r *reading) selected() *Selection {
-	return cmp.Or(r.selection, &Selection{From: r.question.From, To: r.question.To})
+func (p *plan) selected() *Selection {
+	return cmp.Or(p.selection, &Selection{From: p.question.From, To: p.question.To})
 }
 
 func (r *reading) recordsOf(view *judge.View) (found []outage.Ranked) {

@@ -31,7 +31,9 @@ type chain struct {
 	// The windows before exact were judged as final, each in turn, and so may be stored.
 	exact hop.Window
 	// The chain has skipped the windows [gapFrom, gapTo), or has not read them for long.
-	gapFrom, gapTo  hop.Window
+	gapFrom, gapTo hop.Window
+	// skipped means that its books have not seen some of those at all, or not as final though they are.
+	skipped         bool
 	asOf, wholeAsOf hop.Time
 }
 
@@ -134,7 +136,7 @@ func (c chain) over(s *store) chain {
 // skipTo has a chain with no links go on from a later window. It keeps its book only if that is of about the last final
 // window: open ones show no path by themselves, but an older book could have outages that ended long ago.
 func (c *chain) skipTo(w hop.Window, view *control.View) {
-	c.first.end = w
+	c.first.end, c.skipped = w, true
 	c.giveUpBeforeLinks(view)
 	for _, r := range c.first.book.Ongoing() {
 		c.gapFrom = min(c.gapFrom, r.Since)
@@ -149,7 +151,7 @@ func (c *chain) giveUpBeforeLinks(view *control.View) {
 	if c.gapTo == 0 {
 		c.gapFrom = c.exact
 	}
-	c.gapTo = c.first.end
+	c.gapTo, c.skipped = c.first.end, c.skipped || c.exact < view.PublishedFinal().Window()
 	pass := func(l *link) {
 		l.settled, l.final = max(l.settled, min(c.gapTo, view.PublishedSettled().Window())), max(l.final, min(c.gapTo, view.PublishedFinal().Window()))
 	}
@@ -163,7 +165,7 @@ func (c *chain) view(start hop.Window, serial uint64) *View {
 	tip := c.tip()
 	v := &View{volumes: c.stored.Volumes, header: header{
 		AsOf: c.asOf, WholeAsOf: c.wholeAsOf, Settled: tip.settled, Final: tip.final, Based: c.stored.End,
-		Start: start, Dropped: c.stored.Dropped, GapFrom: c.gapFrom, GapTo: c.gapTo, Serial: serial,
+		Start: start, Dropped: c.stored.Dropped, GapFrom: c.gapFrom, GapTo: c.gapTo, Skipped: c.skipped, Serial: serial,
 	}}
 	if c.shownBy(c.exact) > 0 {
 		v.Unsaved = c.ended[0].shown - 1

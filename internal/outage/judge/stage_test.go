@@ -150,14 +150,17 @@ func (n *rigNode) ask() (v *View) {
 }
 
 // wantLiveOutage has all calls fail from the next window on, and wants each node to show that soon.
+// It must be fresh until a second window has ended, and no longer.
 func (r *rig) wantLiveOutage(within time.Duration) {
 	r.t.Helper()
 	since := r.window() + 1
 	r.failing = append(r.failing, [2]hop.Window{since, since + 3})
-	r.Run(time.Duration(since.End()-r.Clock()) + within)
-	for i, n := range r.nodes {
-		if got := n.ask().Ongoing(); len(got) != 1 || got[0].Since != since || got[0].Fresh {
-			r.t.Fatalf("node %d has %+v, and the outage began at %v", i, got, since)
+	for _, w := range []hop.Window{since, since + 1} {
+		r.Run(time.Duration(w.End()-r.Clock()) + within)
+		for i, n := range r.nodes {
+			if got := n.ask().Ongoing(); len(got) != 1 || got[0].Since != since || got[0].Fresh != (w == since) {
+				r.t.Fatalf("node %d has %+v after %v, and the outage began at %v", i, got, w, since)
+			}
 		}
 	}
 }
@@ -170,7 +173,7 @@ func (r *rig) wantFinal() {
 		v := n.ask()
 		got := v.During(0, never)
 		same := slices.EqualFunc(got, r.failing, func(o outage.Record, f [2]hop.Window) bool { return o.Final && o.Since == f[0] && o.Until == f[1] })
-		if !same || v.Lacks(0, never) || !bytes.Equal(codec.Append(nil, got), codec.Append(nil, first)) {
+		if !same || v.Lacks(0, never) || v.Skipped || !bytes.Equal(codec.Append(nil, got), codec.Append(nil, first)) {
 			r.t.Fatalf("node %d has %+v with %+v, and the outages were %v", i, got, v.header, r.failing)
 		}
 	}
@@ -268,7 +271,7 @@ func TestLiveOutagesDoNotWaitForOlderWindows(t *testing.T) {
 			r.wantLiveOutage(2500 * time.Millisecond)
 			r.Run(2 * time.Minute)
 			for i, n := range r.nodes {
-				if v := n.ask(); !v.Lacks(r.first+1000, r.first+1001) || v.Lacks(r.window()-20, r.window()) || v.Settled+3 < r.View().SettledBefore.Window() {
+				if v := n.ask(); !v.Lacks(r.first+1000, r.first+1001) || v.Lacks(r.window()-20, r.window()) || !v.Skipped || v.Settled+3 < r.View().SettledBefore.Window() {
 					t.Errorf("node %d has %+v at %v", i, v.header, r.window())
 				}
 			}

@@ -39,6 +39,8 @@ type header struct {
 	Start, Dropped hop.Window
 	// The windows [GapFrom, GapTo) are a backlog: they have yet to be judged, or to be judged again.
 	GapFrom, GapTo hop.Window
+	// Skipped means that the later windows were judged without the gap, so they may lack outages that began in it.
+	Skipped bool
 	// Trouble says why the judge's last attempt failed, or is empty.
 	Trouble string
 	// Serial names the recent records.
