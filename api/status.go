@@ -28,8 +28,10 @@ type Status struct {
 	AsOf          time.Time `json:"as_of"`
 	// MatchingFrom is left out unless the cluster closed windows under release 0.5.1 or earlier. In those before it,
 	// any flow or translated witness hides an undirected flow of its hop, and any translated witness a failed one.
-	// A proxy is followed by its own hops there on any port that has no route.
 	MatchingFrom time.Time `json:"matching_from,omitzero"`
+	// ProxiesFrom is left out unless the cluster ran release 0.5.1 or earlier. In the windows before it, a proxy is
+	// followed to its one callee on any port that has no route.
+	ProxiesFrom time.Time `json:"proxies_from,omitzero"`
 	// Paused is true during the pause that follows an outage, in which no window becomes
 	// final, whatever the sources do. PausedUntil is about when it ends, if that is known.
 	Paused      bool      `json:"paused"`

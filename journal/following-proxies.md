@@ -23,7 +23,9 @@ The first prototype kept it in the hop's key. That reaches paths, `/v1/hops`, sa
 
 ## The upgrade
 
-Sealed windows stay, and replicas seal at different moments, so the rule holds from a logged time. That is `matching_from`, which the same upgrade already logs and `recompute` already takes. The windows that were still open at the upgrade have flows that 0.5.1 counted with no port, so a lookup in one may still count as a callee, and `recompute` then differs for it.
+Sealed windows stay, and replicas seal at different moments, so the rule holds from a logged time. That is `proxies_from`, the end of the latest window that could have flows at the upgrade.
+
+**What failed.** It was first `matching_from`, the time up to which windows had closed. `TestWhatReleasesStored` then found settled edges of 0.5.1 changed by the upgrade. And the lookups that 0.5.1 counted in open windows have no port, so `recompute` would have differed there.
 
 ## Late flows
 

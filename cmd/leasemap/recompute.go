@@ -18,7 +18,7 @@ func newRecomputeCommand() *cobra.Command {
 	var asJSON, byWindow bool
 	var claims string
 	var wait time.Duration
-	var matchingFrom time.Time
+	var matchingFrom, proxiesFrom time.Time
 	cmd := &cobra.Command{
 		Use:   "recompute FILE...",
 		Short: "Work out the map from files alone, or check a cluster against it",
@@ -50,7 +50,7 @@ has counted; give --claims what "leasemap leases export" writes there.
 			if m.CountPorts = true; compare {
 				return compareWithCluster(cmd, &cluster, m, set, wait)
 			}
-			m.MatchingFrom = matchingFrom
+			m.MatchingFrom, m.ProxiesFrom = matchingFrom, proxiesFrom
 			result, err := m.ResultWith(cmd.Context(), set)
 			if err != nil {
 				return err
@@ -72,8 +72,10 @@ has counted; give --claims what "leasemap leases export" writes there.
 	cmd.Flags().StringVar(&claims, "claims", "", "also read this `FILE` of JSON requests with claims, in the order in which they were sent")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.Flags().BoolVar(&byWindow, "windows", false, "print each window apart")
-	cmd.Flags().TimeVar(&matchingFrom, "matching-from", time.Time{}, []string{time.RFC3339}, "match witnesses and follow proxies as release 0.5.1 did before this `TIME`, which is an upgraded cluster's matching_from")
+	cmd.Flags().TimeVar(&matchingFrom, "matching-from", time.Time{}, []string{time.RFC3339}, "match witnesses as release 0.5.1 did before this `TIME`, which is an upgraded cluster's matching_from")
+	cmd.Flags().TimeVar(&proxiesFrom, "proxies-from", time.Time{}, []string{time.RFC3339}, "follow proxies as release 0.5.1 did before this `TIME`, which is an upgraded cluster's proxies_from")
 	cmd.MarkFlagsMutuallyExclusive("to", "matching-from")
+	cmd.MarkFlagsMutuallyExclusive("to", "proxies-from")
 	cmd.MarkFlagsMutuallyExclusive("to", "json")
 	cmd.MarkFlagsMutuallyExclusive("to", "windows")
 	return cmd
@@ -106,7 +108,7 @@ func compareWithCluster(cmd *cobra.Command, cluster *clusterFlags, m *recompute.
 	if err != nil {
 		return err
 	}
-	m.MatchingFrom = status.MatchingFrom
+	m.MatchingFrom, m.ProxiesFrom = status.MatchingFrom, status.ProxiesFrom
 	result, err := m.ResultWith(cmd.Context(), set)
 	if err != nil {
 		return err

@@ -79,6 +79,9 @@ func (e *Engine) status(r *reading) *api.Status {
 		s.Flows, s.LateFlows, s.AddressChurn = f.Flows, f.LateFlows, r.view.Handovers
 		s.Names, s.Paused = r.view.Names, f.Paused || r.view.PausedFor > 0
 		s.Parked = parkedFlows(r.view)
+		if r.view.ProxiesFrom > 0 {
+			s.ProxiesFrom = r.view.ProxiesFrom.UTC()
+		}
 		if r.view.MatchingFrom > 0 {
 			s.MatchingFrom = r.view.MatchingFrom.UTC()
 		}

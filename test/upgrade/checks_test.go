@@ -16,7 +16,7 @@ import (
 // once, and the others when their corrections are done.
 func (c *cluster) checkCounts(node *client.Client, final time.Time) {
 	c.t.Helper()
-	want := c.recompute(false, must(node.Status(c.ctx())).MatchingFrom)
+	want := c.recompute(false, must(node.Status(c.ctx())))
 	comparison := must(want.Compare(c.ctx(), node))
 	if err := comparison.Err(); err != nil {
 		c.t.Fatalf("%v:\n%s", err, strings.Join(comparison.Differences, "\n"))
@@ -39,7 +39,7 @@ func (c *cluster) checkLate(node *client.Client, settled time.Time) {
 	shown := record{Leases: c.Leases, Batches: slices.DeleteFunc(slices.Clone(c.Batches), func(b batch) bool {
 		return slices.ContainsFunc(b.Request.Flows, func(f api.Flow) bool { return b.isLate(f) && !f.Time.Before(settled) })
 	})}
-	total := shown.recompute(true, time.Time{}).Total()
+	total := shown.recompute(true, api.Status{}).Total()
 	want := recompute.Counts{Hops: total.Hops, FailedHops: total.FailedHops}
 	c.eventually(func() error {
 		got := recompute.NewCounts()

@@ -115,9 +115,9 @@ func (c *cluster) sendLeases(request api.LeaseRequest) (response api.LeaseRespon
 }
 
 // recompute returns what the flows that were late, or the others, must add up to.
-func (r *record) recompute(late bool, matchingFrom time.Time) recompute.Result {
+func (r *record) recompute(late bool, status api.Status) recompute.Result {
 	m := recompute.New()
-	m.MatchingFrom = matchingFrom
+	m.MatchingFrom, m.ProxiesFrom = status.MatchingFrom, status.ProxiesFrom
 	for _, call := range r.Leases {
 		effective := make([]time.Time, len(call.Request.Events))
 		for _, verdict := range call.Response.TooLate {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/tools/recompute"
 )
@@ -13,7 +14,7 @@ import (
 func (c *cluster) checkWatched(node *client.Client, final time.Time) {
 	c.t.Helper()
 	want := map[time.Time]bool{firstDay.Add(-time.Hour): false, firstDay.Add(10 * time.Hour): false}
-	for _, window := range c.recompute(false, time.Time{}) {
+	for _, window := range c.recompute(false, api.Status{}) {
 		if window.Start.Before(final) {
 			want[window.Start] = true
 		}

@@ -43,7 +43,7 @@ func (d *Doubt) Add(e Evidence) {
 
 // doubtedDestination returns where a proxy is followed to that has hops on other shelves.
 func (f *Forwarding) doubtedDestination(proxy hop.Party) destination {
-	usual, all := destination{lookups: f.OldRules}, destination{lookups: f.OldRules}
+	usual, all := destination{lookups: f.LooseProxies}, destination{lookups: f.LooseProxies}
 	for i, e := range append([]Evidence{f.Evidence}, f.Doubt.Hops...) {
 		fixed := i == 0 && f.Habits == nil
 		for rotated := range e.byProxy.in(madeBy(proxy)) {

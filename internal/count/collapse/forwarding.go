@@ -26,8 +26,8 @@ type Forwarding struct {
 	Window hop.Window
 	// Untargeted says that no path gets a Target, as in the history of earlier releases.
 	Untargeted bool
-	// OldRules says that the window's proxies are followed, and its witnesses matched, as in release 0.5.1.
-	OldRules bool
+	// LooseMatching says that the window's witnesses and undirected flows are matched as in release 0.5.1, and LooseProxies that its proxies are followed so.
+	LooseMatching, LooseProxies bool
 	// Summed says that a row may have the flows of several windows.
 	Summed bool
 	// Doubt is nil unless the window has parked records, or may get some.
@@ -91,12 +91,12 @@ func (f *Forwarding) next(at Door, last *lastProxy) (move, bool) {
 
 // onlyRouted reports whether a proxy's own hops are not followed. One that has a route says where it forwards to by routes.
 func (f *Forwarding) onlyRouted(proxy hop.Party) bool {
-	return !f.OldRules && f.Routes.declared != nil && f.Routes.declared(proxy.Service())
+	return !f.LooseProxies && f.Routes.declared != nil && f.Routes.declared(proxy.Service())
 }
 
 // followsHops reports whether the way on from a door is by a proxy's own hops, and so is not that of calls which it refused.
 func (f *Forwarding) followsHops(at Door) bool {
-	if at.Party.Role() != hop.Proxy || f.OldRules {
+	if at.Party.Role() != hop.Proxy || f.LooseProxies {
 		return false
 	}
 	_, routed := f.Routes.from[at.listener()]
@@ -123,7 +123,7 @@ func (f Forwarding) backend(proxy hop.Party) (Door, bool) {
 	}
 	d := f.habitual(proxy)
 	if d.hops == 0 {
-		d = f.Evidence.destination(proxy, f.Leases, f.OldRules)
+		d = f.Evidence.destination(proxy, f.Leases, f.LooseProxies)
 	}
 	return d.Door, d.single()
 }

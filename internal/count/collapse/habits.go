@@ -86,7 +86,7 @@ const manyHabits = 64
 
 // habitual returns where those of a proxy's hops went that are among its habits.
 func (f *Forwarding) habitual(proxy hop.Party) (d destination) {
-	if d.lookups = f.OldRules; f.Habits == nil {
+	if d.lookups = f.LooseProxies; f.Habits == nil {
 		return d
 	}
 	h, own := f.Habits, madeBy(proxy)
@@ -129,7 +129,7 @@ func (f Forwarding) SetAside(proxy hop.ServiceID) (aside []hop.Key) {
 		}
 		for rotated := range f.Evidence.byProxy.in(own) {
 			i, usual := slices.BinarySearch(h.byProxy[first:at], rotated)
-			if (!usual || h.last[first+i] < f.Since) && (f.OldRules || !keyOf(rotated).Lookup()) {
+			if (!usual || h.last[first+i] < f.Since) && (f.LooseProxies || !keyOf(rotated).Lookup()) {
 				aside = append(aside, keyOf(rotated))
 			}
 		}

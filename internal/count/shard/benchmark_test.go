@@ -204,7 +204,7 @@ func BenchmarkSealAMinute(b *testing.B) {
 	k.play(r, history.Minute, 0, 0)
 	var file history.File
 	for b.Loop() {
-		file = must(r.seal(history.Span{Start: day, Length: history.Minute}, r.state.Load().live, nil, routing{r.routes, k.table, 0, 0}.settled, nil, 1<<30)).File
+		file = must(r.seal(history.Span{Start: day, Length: history.Minute}, r.state.Load().live, nil, routing{r.routes, k.table, 0, 0, 0}.settled, nil, 1<<30)).File
 	}
 	b.ReportMetric(float64(file.Bytes), "file-bytes")
 }
@@ -378,7 +378,7 @@ func (k *kestrel) build(r *testReplica, span history.Span) *history.Builder {
 	builder := history.NewBuilder(span, 0)
 	evidence := collapse.NewEvidence([]hop.Key{hop.NewKey(proxy, plain(popular+1), 0)})
 	add := func(w, windows hop.Window) {
-		builder.Sum.AddHops(w, collapse.HopsOf(k.rows(float64(windows))), routing{r.routes, k.table, 0, 0}.forwarding(w, evidence), collapse.Everything)
+		builder.Sum.AddHops(w, collapse.HopsOf(k.rows(float64(windows))), routing{r.routes, k.table, 0, 0, 0}.forwarding(w, evidence), collapse.Everything)
 		builder.EndWindow(w, evidence)
 	}
 	for i := range history.Minute / 2 {

@@ -56,7 +56,7 @@ func TestTheRoutesOfFrontsAreNoChangeToAShard(t *testing.T) {
 	for w := range hop.Window(10) {
 		s.route((day + w).Start(), search, 80, checkout+hop.ServiceID(w%2), 80)
 	}
-	routes := routing{NewRouteCache(), s.table, 0, 0}
+	routes := routing{NewRouteCache(), s.table, 0, 0, 0}
 	if routes.at(day+1) != routes.at(day+8) {
 		t.Error("the routes were indexed again")
 	}

@@ -174,8 +174,8 @@ func NewRouteCache() *RouteCache {
 // A routing gives the routes of one lease table.
 type routing struct {
 	*RouteCache
-	table                     *lease.Table
-	targetsFrom, matchingFrom hop.Time
+	table                                  *lease.Table
+	targetsFrom, matchingFrom, proxiesFrom hop.Time
 }
 
 // control returns the node's view and then its routes, or false if it lacks either. A node that
@@ -185,7 +185,7 @@ func (m *Machine) control() (*control.View, routing, bool) {
 	if view == nil || table == nil {
 		return view, routing{}, false
 	}
-	return view, routing{m.routes, table, max(view.TargetsFrom, view.UntargetedBefore), view.MatchingFrom}, true
+	return view, routing{m.routes, table, max(view.TargetsFrom, view.UntargetedBefore), view.MatchingFrom, view.ProxiesFrom}, true
 }
 
 // version returns a value that changes whenever a middlebox's route does in any window up to w.

@@ -110,12 +110,12 @@ func (p *proxyStory) check(state string, w hop.Window, result recompute.Result) 
 		p.Fatalf("%s window %d has %v, and recomputed %v", state, w-day, got, want)
 	}
 	for edge := range got {
-		if !edge.Unresolved && !p.happened[w][edge] && w.Start() >= p.matchingFrom {
+		if !edge.Unresolved && !p.happened[w][edge] && w.Start() >= p.proxiesFrom {
 			p.Fatalf("%s window %d has %v, which no call took", state, w-day, edge)
 		}
 	}
 	for edge := range p.shown[w] {
-		if p.edges(w, checkout)[edge] == 0 && w.Start() >= p.matchingFrom {
+		if p.edges(w, checkout)[edge] == 0 && w.Start() >= p.proxiesFrom {
 			p.Fatalf("%s window %d lacks %v", state, w-day, edge)
 		}
 	}
@@ -127,7 +127,7 @@ func TestAProxyIsFollowedOnlyToWhereItsCallsWent(t *testing.T) {
 		scenario: newScenario(t, Config{}), Rand: rand.New(rand.NewPCG(1, 2)), offline: recompute.New(),
 		happened: map[hop.Window]map[recompute.Edge]bool{}, shown: map[hop.Window]map[recompute.Edge]bool{},
 	}
-	p.matchingFrom, p.offline.MatchingFrom = (day + old).Start(), (day + old).Start().UTC()
+	p.proxiesFrom, p.offline.ProxiesFrom = (day + old).Start(), (day + old).Start().UTC()
 	p.publish(0, 0)
 	for s := cart; s < services; s++ {
 		role := map[hop.ServiceID]api.Role{proxyID: api.RoleProxy}[s]
@@ -143,7 +143,7 @@ func TestAProxyIsFollowedOnlyToWhereItsCallsWent(t *testing.T) {
 		}
 		p.advance(day+history.Hour, day+history.Hour)
 	}
-	before := result.Sum(day.Start().UTC(), p.offline.MatchingFrom).Edges
+	before := result.Sum(day.Start().UTC(), p.offline.ProxiesFrom).Edges
 	if before[recompute.Edge{Caller: serviceName(cart), Callee: serviceName(search), Via: recompute.Via(serviceName(proxyID))}] == 0 {
 		t.Errorf("the windows from before the upgrade did not keep their rules: %v", before)
 	}

@@ -18,7 +18,10 @@ import (
 
 // forwarding returns how the flows of a settled window are followed.
 func (c routing) forwarding(w hop.Window, evidence collapse.Evidence) collapse.Forwarding {
-	return collapse.Forwarding{Routes: c.at(w), Evidence: evidence, Leases: c.table, Window: w, Untargeted: w.Start() < c.targetsFrom, OldRules: w.Start() < c.matchingFrom}
+	return collapse.Forwarding{
+		Routes: c.at(w), Evidence: evidence, Leases: c.table, Window: w,
+		Untargeted: w.Start() < c.targetsFrom, LooseMatching: w.Start() < c.matchingFrom, LooseProxies: w.Start() < c.proxiesFrom,
+	}
 }
 
 func (c routing) settled(p *pile) collapse.Forwarding { return c.forwarding(p.window, p.evidence) }

@@ -58,7 +58,7 @@ type fakeControl struct {
 	layout   hop.Layout
 	view     atomic.Pointer[control.View]
 
-	targetsFrom, matchingFrom, untargetedBefore hop.Time
+	targetsFrom, matchingFrom, proxiesFrom, untargetedBefore hop.Time
 }
 
 func serviceName(s hop.ServiceID) string { return fmt.Sprintf("service-%d", s) }
@@ -88,7 +88,7 @@ func (c *fakeControl) route(at hop.Time, from hop.ServiceID, port uint16, to hop
 
 func (c *fakeControl) publish(settled, final hop.Window) {
 	view := &control.View{Settings: c.settings, Layout: c.layout, SettledBefore: settled.Start(), FinalBefore: final.Start(), TargetsFrom: c.targetsFrom, MatchingFrom: c.matchingFrom}
-	view.UntargetedBefore = c.untargetedBefore
+	view.UntargetedBefore, view.ProxiesFrom = c.untargetedBefore, c.proxiesFrom
 	for range c.logs {
 		view.Active = append(view.Active, true)
 	}

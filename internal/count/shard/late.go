@@ -46,7 +46,7 @@ func (m *Machine) rollUpLate(s *state) error {
 func (m *Machine) joinable(a, b hop.Window) bool {
 	_, routes, ok := m.control()
 	return ok && history.Floor(a, history.Hour) == history.Floor(b, history.Hour) && routes.table.Routes(a) == routes.table.Routes(b) &&
-		(a.Start() >= routes.matchingFrom || b.Start() < routes.matchingFrom)
+		(a.Start() >= routes.proxiesFrom || b.Start() < routes.proxiesFrom)
 }
 
 // joinLate moves the rows of the next late pile into the i'th, and returns how many.

@@ -40,7 +40,7 @@ func (m matcher) addUnmatched(dst *collapse.Sum, filter collapse.Filter, from, t
 		err := list.each(from, to, func(p *pile) error {
 			f, err := forwarding(p.window)
 			if err == nil {
-				err = m.match(list.Kind, p, f.Candidates(space[:], filter), filter.Caller, f.OldRules)
+				err = m.match(list.Kind, p, f.Candidates(space[:], filter), filter.Caller, f.LooseMatching)
 			}
 			if err == nil {
 				m.addRows(dst, list.class, p.window, f, filter)

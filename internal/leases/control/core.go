@@ -93,6 +93,8 @@ type state struct {
 	TargetsFrom hop.Time `cbor:",omitempty"`
 	// MatchingFrom is what it was as the cluster was upgraded from release 0.5.1 or earlier.
 	MatchingFrom hop.Time `cbor:",omitempty"`
+	// ProxiesFrom is past all that those releases had counted then.
+	ProxiesFrom hop.Time `cbor:",omitempty"`
 	// UntargetedBefore stands in for TargetsFrom if release 0.5.0 made that upgrade.
 	UntargetedBefore hop.Time `cbor:",omitempty"`
 	// BeganAt is the CloseBefore that a restored cluster began with.
@@ -145,7 +147,7 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	}
 	c.startUnsureRoutes(e.Rules)
 	if c.beforeScopes() && e.Rules >= 8 {
-		c.MatchingFrom = c.CloseBefore
+		c.MatchingFrom, c.ProxiesFrom = c.CloseBefore, c.proxiesFrom()
 		c.table.RebuildRoles(c.CloseBefore)
 		c.adoptGaps()
 	}
@@ -280,7 +282,7 @@ func (c *core) view() *View {
 		WatchedSpans: c.Watched, WatchingFrom: c.Fleet.WatchingFrom, Unprobed: c.Unprobed,
 		LeaseSources: c.sourceList, Unfit: c.unfitSources(), Notices: c.Notices, Handovers: c.Churn.total(c.Clock), Names: c.table.NameCount(),
 		Catalogue: c.Catalogue, Regions: c.Regions, OwnLeasesBefore: c.ownLeasesBefore(), UntargetedBefore: c.UntargetedBefore,
-		TargetsFrom: c.targetsFrom(), MatchingFrom: c.matchingFrom(), Alarms: c.Alarms, Unvouched: c.Unvouched.Spells, Doubts: c.table.Doubts(), Caps: c.Caps, Awaited: c.awaitedList,
+		TargetsFrom: c.targetsFrom(), MatchingFrom: c.matchingFrom(), ProxiesFrom: c.proxiesFrom(), Alarms: c.Alarms, Unvouched: c.Unvouched.Spells, Doubts: c.table.Doubts(), Caps: c.Caps, Awaited: c.awaitedList,
 	}
 }
 

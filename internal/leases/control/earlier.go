@@ -157,6 +157,14 @@ func (s *state) matchingFrom() hop.Time {
 	return s.MatchingFrom
 }
 
+// proxiesFrom is View.ProxiesFrom. During the replay it is past the latest flow that a node can have taken.
+func (s *state) proxiesFrom() hop.Time {
+	if s.beforeScopes() && s.Clock != 0 {
+		return s.Clock.Add(s.Settings.FutureLimit).Window().End()
+	}
+	return s.ProxiesFrom
+}
+
 // adoptRules comes before the first entry of a release after 0.4.0. Replicas began the replay at different
 // snapshots, so whatever version 4 did not store is worked out here from what it did.
 func (c *core) adoptRules() { c.table.AdoptNetworks() }

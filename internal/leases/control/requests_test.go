@@ -296,3 +296,18 @@ func TestWindowsThatClosedBeforeTheUpgradeToTargetsGetNone(t *testing.T) {
 		}
 	}
 }
+
+func TestWindowsThatMayHaveFlowsAtTheUpgradeKeepTheirProxies(t *testing.T) {
+	s := newScenario(t)
+	s.states("a", 500)
+	if from := s.view().ProxiesFrom; from != 0 {
+		t.Errorf("in a new cluster the rule begins at %d", from)
+	}
+	s.Rules = 7
+	latest := s.Clock.Add(s.Settings.FutureLimit)
+	during := s.view().ProxiesFrom
+	s.states("a", 900)
+	if after := s.view().ProxiesFrom; during <= latest || after != during {
+		t.Errorf("flows may be as late as %d, and the rule begins at %d and then at %d", latest, during, after)
+	}
+}

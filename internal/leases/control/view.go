@@ -48,9 +48,10 @@ type View struct {
 	TargetsFrom hop.Time
 	// UntargetedBefore, a whole minute, is how far some replica's files lack targets that others' may have. None counts before it.
 	UntargetedBefore hop.Time
-	// MatchingFrom is the time from which no good record cancels a failed or undirected one, and a proxy is followed only as declared.
-	// Earlier windows keep the rules of release 0.5.1.
+	// MatchingFrom is the time from which no good record cancels a failed or undirected one. Earlier windows keep the rule of release 0.5.1.
 	MatchingFrom hop.Time
+	// ProxiesFrom is the time from which a proxy is followed only as declared. Earlier windows may have flows that release 0.5.1 counted, and keep its rule.
+	ProxiesFrom hop.Time
 	// FinalBefore is the least that the active logs have closed.
 	FinalBefore hop.Time
 	// Caps keep the windows with parked flows from being published as settled or final. See Published.

@@ -22,7 +22,7 @@ type collapser struct {
 	*Map
 	start, end time.Time
 	hops       map[wireHop]int64
-	// oldRules says that the window keeps those of release 0.5.1.
+	// oldRules says that the window follows proxies by those of release 0.5.1.
 	oldRules bool
 	// sent holds, for each proxy that has no route, the stops of known services that its own hops go to, but for its lookups.
 	sent map[string][]stop
@@ -34,7 +34,7 @@ type collapser struct {
 
 func (m *Map) collapser(start time.Time, hops map[wireHop]int64) collapser {
 	c := collapser{Map: m, start: start, end: start.Add(WindowLength), sent: map[string][]stop{}, clients: map[[2]string]bool{}}
-	c.hops, c.oldRules = hops, start.Before(m.MatchingFrom)
+	c.hops, c.oldRules = hops, start.Before(m.ProxiesFrom)
 	for h := range hops {
 		if h.kind == logged && h.via != "" {
 			c.clients[[2]string{string(h.via), h.caller.service}] = true
@@ -72,7 +72,7 @@ func (m *Map) collapse(start time.Time, hops map[wireHop]int64) Window {
 			continue
 		}
 		if h.kind != counted {
-			if unmatched(h, hops, c.oldRules) {
+			if unmatched(h, hops, start.Before(m.MatchingFrom)) {
 				addRow(w.Unmatched, w.FailedUnmatched, c.sighting(h), flows, failed)
 			}
 			continue

@@ -76,8 +76,8 @@ type scopedFlow struct {
 
 // A Map collects flows and events, in any order but for Retire and all that concerns claims. It is not safe for concurrent use.
 type Map struct {
-	// MatchingFrom is that of api.Status, for a cluster that has windows of release 0.5.1 or earlier.
-	MatchingFrom time.Time
+	// MatchingFrom and ProxiesFrom are those of api.Status, for a cluster that has windows of release 0.5.1 or earlier.
+	MatchingFrom, ProxiesFrom time.Time
 	// CountPorts, if it is set before the first flow, keeps what ByPort needs.
 	CountPorts bool
 

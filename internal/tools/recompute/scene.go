@@ -49,7 +49,7 @@ func (s Scene) Calls() (calls []Call, requested []string) {
 			e := s.c.loggedCall(h)
 			requested = append(append(requested, h.callee.service, e.Callee), slices.Concat(h.via.Names(), e.Via.Names())...)
 		}
-		if h.kind != counted && (!call.Witnessed || !h.caller.middlebox() || !unmatched(h, s.c.hops, s.c.oldRules)) {
+		if h.kind != counted && (!call.Witnessed || !h.caller.middlebox() || !unmatched(h, s.c.hops, s.c.start.Before(s.c.MatchingFrom))) {
 			continue
 		}
 		end := stop{h.callee, h.port}
