@@ -211,8 +211,14 @@ func TestWhatWasReadOfADraftIsNotTakenForFinal(t *testing.T) {
 	for !a.IsFinal() && e.now.Before(e.began.Add(10*time.Minute)) {
 		a = step()
 	}
-	if len(a.Failing) != 1 || !slices.Equal(a.Failing[0].Targets, []string{parked.tenant, usual.tenant}) {
-		t.Errorf("final %v, and failing are %+v", a.IsFinal(), a.Failing)
+	var backends []string
+	for _, relay := range a.Relays {
+		if relay.Confirmed && relay.ParkedFlows == 0 {
+			backends = append(backends, relay.Callee)
+		}
+	}
+	if slices.Sort(backends); len(a.Failing) != 1 || a.Failing[0].Callee != "lb" || !slices.Equal(backends, []string{parked.tenant, usual.tenant}) {
+		t.Errorf("final %v, the relays are %+v, and failing are %+v", a.IsFinal(), a.Relays, a.Failing)
 	}
 }
 

@@ -45,7 +45,7 @@ func build(in *Input, f *facts, windows []shard.WindowRows) (silentBox bool) {
 		return false
 	}
 	b := &builder{
-		Input: in, router: newRouter(f.table, in.At), facts: f, vias: map[collapse.Via]index{"": 0},
+		Input: in, router: newRouter(f.table, in.At, in.End), facts: f, vias: map[collapse.Via]index{"": 0},
 		relays: map[[2]hop.ServiceID]bool{}, dialled: map[hop.ServiceID]map[hop.ServiceID]int64{}, doorways: map[hop.ServiceID]*doorway{},
 		heldAtStart: sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.At.Start()) }),
 		holding:     sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.End.Start() - 1) }),

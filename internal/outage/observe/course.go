@@ -30,18 +30,18 @@ func (c *course) dialled() []hop.ServiceID {
 	return c.ends
 }
 
-// A router follows the routes of one window.
+// A router follows the routes of one window, or of the first of an hour's.
 type router struct {
 	table       Leases
-	at          hop.Window
+	at, end     hop.Window
 	middleboxes *lease.Routes
 	// relayPorts has, for each middlebox and backend, the ports that routes name.
 	relayPorts map[[2]hop.ServiceID][]uint16
 	routed     map[hop.ServiceID]bool
 }
 
-func newRouter(table Leases, at hop.Window) *router {
-	r := &router{table, at, table.MiddleboxRoutes(at), map[[2]hop.ServiceID][]uint16{}, map[hop.ServiceID]bool{}}
+func newRouter(table Leases, at, end hop.Window) *router {
+	r := &router{table, at, end, table.MiddleboxRoutes(at), map[[2]hop.ServiceID][]uint16{}, map[hop.ServiceID]bool{}}
 	for route := range r.middleboxes.All() {
 		r.routed[route.Service] = true
 		if key := [2]hop.ServiceID{route.Service, route.Backend}; route.BackendPort != 0 && !slices.Contains(r.relayPorts[key], route.BackendPort) {
@@ -65,8 +65,9 @@ func (r *router) backends(front hop.ServiceID, port uint16) (backends []hop.Serv
 	if port == 0 || port == unfollowedPort || r.middleboxes.Role(front) != hop.Plain {
 		return nil
 	}
-	routes, _ := r.table.RoutesIn(front, port, r.at)
+	routes, until := r.table.RoutesIn(front, port, r.at)
 	for _, route := range routes {
+		route.Partial = route.Partial || until < r.end
 		if unready, _ := r.table.UnreadyIn(route.Backend, r.at); route.Backend != front && (unready || !route.Partial) && !slices.Contains(backends, route.Backend) {
 			backends = append(backends, route.Backend)
 		}
