@@ -28,8 +28,9 @@ type checker struct {
 	batches     map[batchID]*story
 	windows     map[time.Time]*window
 	closed      map[way][]time.Time // See findClosedPorts.
-	parts       []*checker          // The regions that it is the sum of, if several.
-	stints      []stint             // All that it is the sum of.
+	marks       []marks
+	parts       []*checker // The regions that it is the sum of, if several.
+	stints      []stint    // All that it is the sum of.
 	progress    []*source
 	newestFlow  time.Time // That counts.
 	firstStored time.Time // When flows were first acknowledged.
@@ -52,6 +53,8 @@ type window struct {
 	lateGlimpses []glimpse
 	contested    bool // An address had two claims.
 }
+
+func (w *window) refused(h hop) bool { return w.hops[h] == w.failed.hops[h] }
 
 type totals struct {
 	hops   map[hop]int
@@ -118,7 +121,7 @@ func checkWith(entries []entry, modelOf func(map[statement]time.Time, map[place]
 	c.expectGaps()
 	c.allowRivalClaimants()
 	c.expectConflicts(end)
-	c.progress = c.followSources(entries)
+	c.progress, c.marks = c.followSources(entries), marksOf(entries)
 	c.checkStatuses(entries)
 	c.checkSequel(entries)
 	var answers []*entry
@@ -166,8 +169,8 @@ func (c *checker) recompute() {
 		}
 	}
 	for start, w := range c.windows {
-		w.edges, w.relays = c.model.collapse(start, w.hops, w.hops)
-		w.failed.edges, w.failed.relays = c.model.collapse(start, w.failed.hops, w.hops)
+		w.edges, w.relays = c.model.collapse(start, w.hops, w.hops, w.refused)
+		w.failed.edges, w.failed.relays = c.model.collapse(start, w.failed.hops, w.hops, w.refused)
 		w.matchGlimpses(start)
 	}
 }

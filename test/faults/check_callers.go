@@ -40,10 +40,10 @@ func (c *checker) checkConfirmed(a answer) {
 func (c *checker) everyPath(start time.Time) map[edge]int {
 	w := c.window(start)
 	if w.paths == nil {
-		w.paths, _ = c.model.collapse(start, w.hops, nil)
+		w.paths, _ = c.model.collapse(start, w.hops, nil, w.refused)
 		for h := range w.hops {
 			if c.model.roles[h.caller] == "proxy" {
-				edges, _ := c.model.collapse(start, w.hops, map[hop]int{h: 1})
+				edges, _ := c.model.collapse(start, w.hops, map[hop]int{h: 1}, func(hop) bool { return false })
 				maps.Copy(w.paths, edges)
 			}
 		}

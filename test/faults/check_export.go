@@ -52,6 +52,8 @@ func (c *checker) checkExport(export *entry, entries []entry) {
 	for i := range entries {
 		e := &entries[i]
 		if q := e.Question; q != nil && q.Path == "outages" && q.Closing && e.Status == http.StatusOK && q.From.Equal(c.Start) && !q.To.Before(end) {
+			_, final := c.judgedBefore(e)
+			judged.MayLag = final.Before(end)
 			diff := judged.Diff(slices.DeleteFunc(recoded[[]api.Outage](e.Reply.Outages), unasked))
 			if c.counts["final outages recomputed"] += diff.Compared; len(diff.Differences) > 0 {
 				c.breach("outage-recomputes", e, "%v", diff.Differences)

@@ -126,7 +126,7 @@ func (c *checker) checkBehind(a answer, got row) {
 	if got.Outage == "" {
 		from, to = a.Question.From, a.Question.To
 	}
-	if len(got.Behind) == 0 || to.After(earlier(a.Reply.SettledBefore, a.Question.To)) || a.Reply.Stale || !a.knows(to) {
+	if settled, _ := c.judgedBefore(a.entry); len(got.Behind) == 0 || to.After(settled) || a.Reply.Stale || !a.knows(to) {
 		return
 	}
 	_, service := got.victim()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 )
@@ -80,6 +81,30 @@ func (c *checker) checkListedOutages(a answer) {
 	}
 }
 
+// judgedBefore gives the watermarks that an answer's verdicts must have reached, unless it is stale. Like its
+// flows, they may be as they were a little earlier.
+func (c *checker) judgedBefore(e *entry) (settled, final time.Time) {
+	n := sort.Search(len(c.marks), func(i int) bool { return c.marks[i].seen.After(e.Sent.Add(-freshness)) })
+	if n == 0 {
+		return settled, final
+	}
+	return earlier(e.Reply.SettledBefore, c.marks[n-1].settled), earlier(e.Reply.FinalBefore, c.marks[n-1].final)
+}
+
+// marks are the furthest watermarks that had been given by some time.
+type marks struct{ seen, settled, final time.Time }
+
+func marksOf(entries []entry) (all []marks) {
+	var last marks
+	for i := range entries {
+		if e := &entries[i]; e.Reply.SettledBefore.After(last.settled) || e.Reply.FinalBefore.After(last.final) {
+			last = marks{later(last.seen, e.Done), later(last.settled, e.Reply.SettledBefore), later(last.final, e.Reply.FinalBefore)}
+			all = append(all, last)
+		}
+	}
+	return all
+}
+
 // isOfAnEarlierEra reports whether something began before a region's restore, under another workload.
 func (c *checker) isOfAnEarlierEra(since time.Time) bool { return !c.Fresh && since.Before(c.Start) }
 
@@ -98,9 +123,9 @@ func (c *checker) faultOf(a answer, v victim, service string, released, isFinal 
 	if v.Relay != c.model.middlebox(v.Caller) {
 		return "it is a relay just if its caller is a middlebox"
 	}
-	final, settled := r.FinalBefore, r.SettledBefore
-	if !isFinal { // An answer vouches for no window after its range.
-		final, settled = earlier(final, a.Question.To), earlier(settled, a.Question.To)
+	settled, final := c.judgedBefore(a.entry)
+	if isFinal {
+		final = end
 	}
 	least, most := c.tollOf(w, v.Since, earlier(end, final)), c.tollOf(w, v.Since, end)
 	if r.Stale && !isFinal {
@@ -147,7 +172,7 @@ func (c *checker) faultOf(a answer, v victim, service string, released, isFinal 
 func (c *checker) checkEnded(a answer, o *outage) {
 	c.counts["final outages in answers"]++
 	all := way{service: o.Service}
-	if truth := c.tollOf(all, o.Since, o.Until); !o.Released && !o.ClosedPort &&
+	if truth := c.tollOf(all, o.Since, o.Until); !o.Released && !o.ClosedPort && o.Service != unattributed &&
 		(o.Calls-o.Failed != truth.good() || o.Failed > truth.failed || o.Failed < truth.failed && o.Failed < truth.failed-c.closedOf(all, o.Since, o.Until)) {
 		c.breach("outage-true", a.entry, "%s, had %+v", o.title(), truth)
 	}
@@ -175,11 +200,11 @@ func (c *checker) checkEnded(a answer, o *outage) {
 		}
 	}
 	switch {
-	case !first.IsZero():
+	case !first.IsZero() && c.tollOf(all, o.Since, o.Until).harmed >= enoughHarmed: // Fewer may have strayed to a new tenant.
 		if !near(o.Since, first) || !near(o.Until, last) {
 			c.breach("outage-times", a.entry, "%s, did harm from %s to %s", o.title(), stamp(first), stamp(last))
 		}
-	case !theirs.isBeyondChance(1e-6):
+	case !theirs.isBeyondChance(1e-6) && !c.tollOf(all, o.Since, o.Until).isBeyondChance(1e-6):
 		c.breach("outage-true", a.entry, "%s, had no fault, and its victims' %+v may be chance", o.title(), theirs)
 	}
 }
@@ -236,13 +261,14 @@ func (c *checker) debts(start time.Time) []debt {
 // those services' are known whose addresses never change hands, once a settled one has shown who calls them.
 func (c *checker) dueIn(a answer) (due []debt) {
 	q, r := a.Question, &a.Reply
+	settled, final := c.judgedBefore(a.entry)
 	for _, start := range a.all {
 		for _, d := range c.debts(start) {
-			steady := d.caller == "" && r.Parking == nil && r.SettledBefore.After(c.Start) && (d.service == c.Prefix+"db" || d.service == c.frontTarget(firstFrontPort+1))
-			known := start.Before(r.FinalBefore) || d.acknowledged.Before(a.reach(c.ClockError)) && (start.Before(r.SettledBefore) || steady)
+			steady := d.caller == "" && r.Parking == nil && settled.After(c.Start) && (d.service == c.Prefix+"db" || d.service == c.frontTarget(firstFrontPort+1))
+			known := start.Before(final) || d.acknowledged.Before(a.reach(c.ClockError)) && (start.Before(settled) || steady)
 			if known && !r.Stale && !r.Partial && matches(q.Callee, d.service) && matches(q.Caller, d.caller) {
 				due = append(due, d)
-				c.counts[fmt.Sprint("harmed ways due, settled ", start.Before(r.SettledBefore))]++
+				c.counts[fmt.Sprint("harmed ways due, settled ", start.Before(settled))]++
 			}
 		}
 	}
@@ -287,7 +313,7 @@ func (c *checker) checkFinalOutages(answers []*entry) {
 			if r.Partial || !q.Backup.IsZero() && f.finalBefore.After(q.Backup) {
 				continue
 			}
-			due := !r.Stale && !f.finalBefore.After(r.FinalBefore) && (!f.finalBefore.After(q.To) || e.Sent.After(f.given.Add(freshness)))
+			due := !r.Stale && !f.finalBefore.After(r.FinalBefore) && e.Sent.After(f.given.Add(freshness))
 			at := slices.IndexFunc(r.Outages, func(o outage) bool { return o.ID == id })
 			switch {
 			case q.Path == "edges" && due:

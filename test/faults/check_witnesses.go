@@ -63,7 +63,7 @@ func (e edge) possibleCall(reason string) possibleCall {
 
 // possibleCalls gives those that a glimpse is in the answer to a question: where it ended, and beyond a front.
 func (c *checker) possibleCalls(q *question, start time.Time, s glimpse) (calls []possibleCall) {
-	edges, _ := c.model.collapse(start, map[hop]int{s.hop: 1}, c.window(start).hops)
+	edges, _ := c.model.collapse(start, map[hop]int{s.hop: 1}, c.window(start).hops, c.window(start).refused)
 	if s.callee == c.front() && q.Caller+q.Callee != "" {
 		edges[edge{caller: s.caller, callee: c.frontTarget(s.port)}] = 1
 	}

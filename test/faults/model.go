@@ -138,8 +138,8 @@ func (m *model) next(from target, window time.Time, hops map[hop]int) target {
 	return only
 }
 
-// collapse turns some of a window's hops into edges and relays, on the evidence of all. The fleet has no loops.
-func (m *model) collapse(window time.Time, hops, all map[hop]int) (edges map[edge]int, relays map[hop]int) {
+// collapse turns some of a window's hops into edges and relays, on the evidence of all. A hop is refused if all its flows failed. The fleet has no loops.
+func (m *model) collapse(window time.Time, hops, all map[hop]int, refused func(hop) bool) (edges map[edge]int, relays map[hop]int) {
 	edges, relays = map[edge]int{}, map[hop]int{}
 	for h, n := range hops {
 		if m.middlebox(h.caller) {
@@ -148,7 +148,11 @@ func (m *model) collapse(window time.Time, hops, all map[hop]int) (edges map[edg
 		}
 		at, via := target{h.callee, h.port}, []string(nil)
 		for m.middlebox(at.service) && len(via) < 8 {
-			next := m.next(at, window, all)
+			evidence := all
+			if len(via) == 0 && refused(h) { // Only a route says where calls were going that it never took.
+				evidence = nil
+			}
+			next := m.next(at, window, evidence)
 			if next.service == "" {
 				break
 			}

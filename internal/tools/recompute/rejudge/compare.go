@@ -50,7 +50,9 @@ func Compare(ctx context.Context, cluster Cluster, m *recompute.Map, result reco
 	if got.FinalBefore.Before(to) {
 		to = got.FinalBefore
 	}
-	return Judge(m, result, to, region).Diff(got.Outages), nil
+	judged := Judge(m, result, to, region)
+	judged.MayLag = true
+	return judged.Diff(got.Outages), nil
 }
 
 // Diff compares the judgement with a cluster's outages of the same time.
@@ -64,7 +66,7 @@ func (j Judgement) Diff(got []api.Outage) (c Comparison) {
 	}
 	doubted := map[lane]time.Time{}
 	for i, o := range slices.Concat(j.Outages, got) {
-		goesOn := o.Until.IsZero() && i < len(j.Outages)
+		goesOn := o.State != api.OutageFinal && (i < len(j.Outages) || j.MayLag)
 		unattempted := slices.ContainsFunc(o.Victims, func(v api.Victim) bool { return v.Relay && (v.Failed == nil || *v.Failed == 0) })
 		at := lane{o.Service, o.ClosedPort}
 		if since, has := doubted[at]; (goesOn || unattempted || o.Kind != api.OutageFailing || o.NotSeenToRecover || o.Coarse) && (!has || o.Since.Before(since)) {

@@ -23,6 +23,8 @@ import (
 type Judgement struct {
 	Outages []api.Outage
 	Before  time.Time
+	// MayLag says that a cluster's judge may have yet to reach Before, so that its provisional outages are no difference.
+	MayLag bool
 	// unsure has the services whose outages rest on more than flows and leases: on requests, on readiness, or on a route that is in doubt.
 	unsure map[string]bool
 }
@@ -54,7 +56,7 @@ func Judge(m *recompute.Map, result recompute.Result, before time.Time, region s
 			f.doubt(name)
 		}
 	}
-	return Judgement{query.DescribeOutages(ranked), before, f.unsure}
+	return Judgement{Outages: query.DescribeOutages(ranked), Before: before, unsure: f.unsure}
 }
 
 var (
