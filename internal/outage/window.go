@@ -30,7 +30,8 @@ type Path struct {
 	Via string
 	// Region is the caller's, or empty outside regions.
 	Region string
-	// Relay means that the caller is a middlebox, and the calls are its relays. RelayPort is 0 unless its routes lead to several of the service's ports.
+	// Relay means that the caller is a middlebox, and the calls are its relays. RelayPort is 0 unless
+	// the service is a middlebox too, or routes lead to several of its ports.
 	Relay     bool
 	RelayPort uint16
 }

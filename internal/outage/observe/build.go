@@ -32,6 +32,8 @@ type builder struct {
 	// sends and receives have the services that are at those ends of a flow, and relays each middlebox's callees, with whether it reached them.
 	sends, receives hop.PerService[bool]
 	relays          map[[2]hop.ServiceID]bool
+	// ports has those at which each middlebox has called another, and entered those at which it got in.
+	ports, entered map[[2]hop.ServiceID][]uint16
 	// dialled counts the flows of each proxy that has no route, by the service that they were to reach. It leaves out lookups.
 	dialled map[hop.ServiceID]map[hop.ServiceID]int64
 }
@@ -44,6 +46,7 @@ func build(in *Input, f *facts, windows []shard.WindowRows) (silentBox bool) {
 	b := &builder{
 		Input: in, router: newRouter(f.table, in.At), facts: f, vias: map[collapse.Via]index{"": 0},
 		relays: map[[2]hop.ServiceID]bool{}, dialled: map[hop.ServiceID]map[hop.ServiceID]int64{},
+		ports: map[[2]hop.ServiceID][]uint16{}, entered: map[[2]hop.ServiceID][]uint16{},
 		heldAtStart: sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.At.Start()) }),
 		holding:     sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.End.Start() - 1) }),
 	}
@@ -78,6 +81,9 @@ func (b *builder) survey(w shard.WindowRows) {
 		if r.Caller.Middlebox() && !b.routed[caller] && p.Callee != hop.Unattributed && b.table.HasBeenProxy(caller) {
 			b.noteDialled(caller, p, r.Flows)
 		}
+		if r.Caller.Middlebox() && (p.Kind == hop.Relayed || p.Kind == hop.Flow && p.Entry.KeepsPort()) {
+			b.notePort(caller, p, r.Failed < r.Flows)
+		}
 		if b.byPort = b.byPort || p.Kind == hop.Relayed; p.Kind != hop.Flow {
 			continue
 		}
@@ -85,6 +91,15 @@ func (b *builder) survey(w shard.WindowRows) {
 		if r.Caller.Middlebox() && p.Callee != hop.Unattributed {
 			pair := [2]hop.ServiceID{caller, p.Callee}
 			b.relays[pair], b.portless = b.relays[pair] || r.Failed < r.Flows, b.portless || p.Port == 0
+		}
+	}
+}
+
+func (b *builder) notePort(box hop.ServiceID, p *collapse.Path, entered bool) {
+	if c := b.course(p); len(c.boxes) > 0 && p.Port != dnsPort {
+		pair := [2]hop.ServiceID{box, c.boxes[0]}
+		if addPort(b.ports, pair, c.port); entered {
+			addPort(b.entered, pair, c.port)
 		}
 	}
 }
@@ -157,9 +172,10 @@ func (b *builder) addFlows(p *collapse.Path, c *course, caller hop.Party, n outa
 		return
 	}
 	for _, service := range c.dialled() {
-		r := b.pathRow(service, caller, p.Port, n)
-		if c.front != 0 { // The port is the front's, and its route says that it should answer.
-			r.port, r.relayPort, r.behind = 0, 0, index(c.front)+1
+		port, _ := b.portAt(service, p.Entry.Service(), p.Port)
+		r := b.pathRow(service, caller, port, n)
+		if c.front != 0 { // Its route says that the port should answer.
+			r.port, r.behind = 0, index(c.front)+1
 		}
 		if b.rows = append(b.rows, r); r.port != 0 && n.Bad < n.Calls && p.Entry.KeepsPort() {
 			b.rows = append(b.rows, row{service: r.service, caller: r.service, signal: answered, port: r.port})
@@ -182,24 +198,39 @@ func (b *builder) addByPort(p *collapse.Path, c *course, caller hop.Party, n out
 func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n outage.Count) {
 	last := c.boxes[len(c.boxes)-1]
 	if all := b.dialled[last]; len(c.ends) == 0 && len(all) == 1 && n.Bad < n.Calls { // It has called a service and that one's front.
-		c = &course{c.front, c.boxes, slices.Collect(maps.Keys(all)), c.ports}
+		c = &course{c.front, c.boxes, slices.Collect(maps.Keys(all)), c.port}
 	}
 	ends := c.ends
 	if reached := func(end hop.ServiceID) bool { return b.relays[[2]hop.ServiceID{last, end}] }; len(ends) > 1 && slices.ContainsFunc(ends, reached) {
 		ends = slices.DeleteFunc(slices.Clone(ends), func(end hop.ServiceID) bool { return !reached(end) }) // Any of a front's backends will do.
 	}
+	port, entered := c.port, true // A middlebox that gets no call has not stopped relaying.
 	for i, box := range c.boxes {
-		next := ends
+		next, beyond := ends, []hop.ServiceID(nil)
 		if i+1 < len(c.boxes) {
-			next = c.boxes[i+1 : i+2]
+			next, beyond = c.boxes[i+1:i+2], slices.Concat(c.boxes[i+2:], c.ends)
 		}
+		var ports []uint16
 		for _, to := range next {
-			if _, tried := b.relays[[2]hop.ServiceID{box, to}]; n.Bad < n.Calls && (tried || b.isEntered(c, i)) {
-				b.rows = append(b.rows, row{
-					Count: outage.Count{Calls: n.Calls - n.Bad}, signal: entries, service: index(to), caller: index(box), relay: true,
-					relayPort: b.portOfRelay(box, to, c.ports[i]), behind: index(caller), via: b.via(c.boxes[:i+1]),
-				})
+			ports = b.portsOnward(box, port, to, beyond)
+			for _, port := range ports {
+				if _, tried := b.relays[[2]hop.ServiceID{box, to}]; n.Bad < n.Calls && (tried || entered) {
+					b.rows = append(b.rows, row{
+						Count: outage.Count{Calls: n.Calls - n.Bad}, signal: entries, service: index(to), caller: index(box), relay: true,
+						relayPort: b.portOfRelay(box, to, port), behind: index(caller), via: b.via(c.boxes[:i+1]),
+					})
+				}
 			}
+		}
+		if b.table.HasBeenProxy(box) {
+			b.addLoose(c, i, ports, entered, caller, n)
+		}
+		if port = 0; len(ports) == 1 {
+			port = ports[0]
+		}
+		if i+1 < len(c.boxes) {
+			got := b.entered[[2]hop.ServiceID{box, next[0]}]
+			entered = len(got) > 0 && (port == 0 || slices.Contains(got, port) || slices.Contains(got, 0))
 		}
 	}
 	for _, end := range ends {
@@ -207,26 +238,42 @@ func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n
 			b.rows = append(b.rows, row{Count: n, signal: refusals, service: index(end), caller: index(caller), via: b.via(c.boxes), behind: index(cmp.Or(c.front, c.boxes[0])) + 1})
 		}
 	}
-	b.addLoose(p, c, caller, n)
 }
 
-// isEntered reports whether some flow got as far as a course's i'th middlebox. One that gets none has not stopped relaying.
-func (b *builder) isEntered(c *course, i int) bool {
-	return i == 0 || b.relays[[2]hop.ServiceID{c.boxes[i-1], c.boxes[i]}]
-}
-
-// addLoose notes where a proxy sent a caller's flows, or that the window does not show it.
-func (b *builder) addLoose(p *collapse.Path, c *course, caller hop.ServiceID, n outage.Count) {
-	last := c.boxes[len(c.boxes)-1]
-	if !b.table.HasBeenProxy(last) {
-		return
+// portsOnward returns those by which a middlebox takes the calls to one of its ports on to the next stop. Without a route, that is any at
+// which it has called that stop and which does not lead away from the stops beyond.
+func (b *builder) portsOnward(box hop.ServiceID, port uint16, next hop.ServiceID, beyond []hop.ServiceID) []uint16 {
+	route, routed := b.middleboxes.Of(box, port)
+	dialled := b.ports[[2]hop.ServiceID{box, next}]
+	if routed || len(dialled) == 0 {
+		port, _ = b.portAt(next, route.Backend, route.BackendPort)
+		return []uint16{port}
 	}
-	d := door{Entry: b.name(p.Entry.Service()), Port: p.Port, Via: b.viaName(collapse.NewVia(c.boxes...))}
-	switch lost := len(c.ends) == 0 || c.ends[0] == hop.Unattributed; {
-	case lost && !b.routed[last] && len(b.dialled[last]) == 0:
-		b.Stops = append(b.Stops, stop{Door: d, Box: b.name(last), BoxSends: *b.sends.At(last), Entered: b.isEntered(c, len(c.boxes)-1), Caller: b.name(caller), Count: n})
-	case !lost && len(c.ends) == 1 && n.Bad < n.Calls && b.relays[[2]hop.ServiceID{last, c.ends[0]}]:
-		if w := (way{Door: d, Backend: b.name(c.ends[0])}); len(b.Ways) == 0 || b.Ways[len(b.Ways)-1] != w {
+	if b.relayPort(box, next, scanned) == 0 {
+		return []uint16{0}
+	}
+	return slices.DeleteFunc(slices.Clone(dialled), func(port uint16) bool {
+		route, routed := b.middleboxes.Of(next, port)
+		return routed && len(beyond) > 0 && !slices.ContainsFunc(beyond, func(s hop.ServiceID) bool {
+			_, arrives := b.portAt(s, route.Backend, route.BackendPort)
+			return arrives
+		})
+	})
+}
+
+// addLoose notes where a course's i'th middlebox, which is a proxy, sent a caller's flows and by which ports, or that the window does not show it.
+func (b *builder) addLoose(c *course, i int, ports []uint16, entered bool, caller hop.ServiceID, n outage.Count) {
+	box, onward := c.boxes[i], slices.Concat(c.boxes[i+1:], c.ends)
+	d := door{Entry: b.name(c.boxes[0]), Port: c.port, Via: b.viaName(collapse.NewVia(c.boxes[:i+1]...))}
+	switch lost := len(onward) == 0 || onward[0] == hop.Unattributed; {
+	case lost && !b.routed[box] && len(b.dialled[box]) == 0:
+		b.Stops = append(b.Stops, stop{Door: d, Box: b.name(box), BoxSends: *b.sends.At(box), Entered: entered, Caller: b.name(caller), At: b.name(cmp.Or(c.front, c.boxes[0])), Count: n})
+	case !lost && len(c.ends) == 1 && c.ends[0] != hop.Unattributed && n.Bad < n.Calls && b.relays[[2]hop.ServiceID{box, onward[0]}]:
+		w := way{Door: d, Backend: b.name(c.ends[0])}
+		if len(onward) > 1 && len(ports) > 0 {
+			w.By = detour{Next: b.name(onward[0]), Port: b.portOfRelay(box, onward[0], slices.Min(ports)), Via: b.viaName(collapse.NewVia(c.boxes...))}
+		}
+		if len(b.Ways) == 0 || b.Ways[len(b.Ways)-1] != w {
 			b.Ways = append(b.Ways, w)
 		}
 	}

@@ -11,6 +11,9 @@ import (
 // unfollowedPort has the routes that say only under which name a service's calls are counted.
 const unfollowedPort = 65535
 
+// maxSteps is how many routes are followed in a row.
+const maxSteps = 8
+
 // A course is the way that a path's calls would take if they got through, as far as their own window shows it.
 type course struct {
 	// front is the first stop, if that is a front that would have passed them on.
@@ -18,8 +21,8 @@ type course struct {
 	// boxes has the middleboxes on the way. Ends has the services after those, of which a front's port may have
 	// several. It is empty if nothing shows where the last middlebox sends them.
 	boxes, ends []hop.ServiceID
-	// ports has, for each of the boxes, the port that its route leads to, or 0.
-	ports []uint16
+	// port is where the calls arrive at the first stop after any front, or 0 if no route says.
+	port uint16
 }
 
 // dialled returns the services whose addresses the calls were to reach first.
@@ -35,7 +38,7 @@ type router struct {
 	table       *lease.Table
 	at          hop.Window
 	middleboxes *lease.Routes
-	// relayPorts has, for each middlebox and backend, the ports that routes name.
+	// relayPorts has, for each middlebox and backend, the ports that routes name, beyond any fronts. It has 0 if one names none.
 	relayPorts map[[2]hop.ServiceID][]uint16
 	routed     map[hop.ServiceID]bool
 }
@@ -44,32 +47,77 @@ func newRouter(table *lease.Table, at hop.Window) *router {
 	r := &router{table, at, table.MiddleboxRoutes(at), map[[2]hop.ServiceID][]uint16{}, map[hop.ServiceID]bool{}}
 	for route := range r.middleboxes.All() {
 		r.routed[route.Service] = true
-		if key := [2]hop.ServiceID{route.Service, route.Backend}; route.BackendPort != 0 && !slices.Contains(r.relayPorts[key], route.BackendPort) {
-			r.relayPorts[key] = append(r.relayPorts[key], route.BackendPort)
-		}
+		r.arrive(route.Backend, route.BackendPort, maxSteps, func(backend hop.ServiceID, port uint16) {
+			addPort(r.relayPorts, [2]hop.ServiceID{route.Service, backend}, port)
+		})
 	}
 	return r
 }
 
+func addPort(ports map[[2]hop.ServiceID][]uint16, pair [2]hop.ServiceID, port uint16) {
+	if !slices.Contains(ports[pair], port) {
+		ports[pair] = append(ports[pair], port)
+	}
+}
+
 // relayPort returns the port by which a relay is told from its middlebox's others to that backend, or 0.
+// Each port of a middlebox may lead elsewhere, so a relay into one has its own, unless a route leaves that open.
 func (r *router) relayPort(box, backend hop.ServiceID, port uint16) uint16 {
-	if ports := r.relayPorts[[2]hop.ServiceID{box, backend}]; len(ports) > 1 && slices.Contains(ports, port) {
+	ports := r.relayPorts[[2]hop.ServiceID{box, backend}]
+	if !slices.Contains(ports, 0) && (r.middleboxes.Role(backend) != hop.Plain || len(ports) > 1 && slices.Contains(ports, port)) {
 		return port
 	}
 	return 0
 }
 
-// backends returns the services that a front's port leads to. A route that stood for
+// arrive passes on where the calls to a port end up, once at most so many fronts have passed them on.
+func (r *router) arrive(at hop.ServiceID, port uint16, fronts int, use func(hop.ServiceID, uint16)) {
+	routes := r.frontRoutes(at, port)
+	if len(routes) == 0 || fronts == 0 {
+		use(at, port)
+		return
+	}
+	for _, route := range routes {
+		if len(routes) > 1 {
+			fronts = 1
+		}
+		r.arrive(route.Backend, route.BackendPort, fronts-1, use)
+	}
+}
+
+// portAt returns the port at which the calls to one arrive at a service, if they do.
+func (r *router) portAt(to, at hop.ServiceID, port uint16) (arrival uint16, arrives bool) {
+	if at == to {
+		return port, true
+	}
+	r.arrive(at, port, maxSteps, func(s hop.ServiceID, port uint16) {
+		if s == to {
+			arrival, arrives = port, true
+		}
+	})
+	return arrival, arrives
+}
+
+// frontRoutes returns those of a front's port, one for each backend. A route that stood for
 // only a part of the window counts if its backend was not ready, since a front rejects calls for such a one.
-func (r *router) backends(front hop.ServiceID, port uint16) (backends []hop.ServiceID) {
+func (r *router) frontRoutes(front hop.ServiceID, port uint16) (found []lease.Route) {
 	if port == 0 || port == unfollowedPort || r.middleboxes.Role(front) != hop.Plain {
 		return nil
 	}
 	routes, _ := r.table.RoutesIn(front, port, r.at)
 	for _, route := range routes {
-		if unready, _ := r.table.UnreadyIn(route.Backend, r.at); route.Backend != front && (unready || !route.Partial) && !slices.Contains(backends, route.Backend) {
-			backends = append(backends, route.Backend)
+		unready, _ := r.table.UnreadyIn(route.Backend, r.at)
+		if route.Backend != front && (unready || !route.Partial) && !slices.ContainsFunc(found, func(f lease.Route) bool { return f.Backend == route.Backend }) {
+			found = append(found, route.Route)
 		}
+	}
+	return found
+}
+
+// backends returns the services that a front's port leads to.
+func (r *router) backends(front hop.ServiceID, port uint16) (backends []hop.ServiceID) {
+	for _, route := range r.frontRoutes(front, port) {
+		backends = append(backends, route.Backend)
 	}
 	return backends
 }
@@ -88,26 +136,36 @@ func (r *router) course(p *collapse.Path) (c course) {
 			c.boxes = append(c.boxes, stop.Service())
 		}
 	}
-	last := end.Party.Service()
-	switch backends := r.backends(last, end.Port); {
-	case end.Party.Middlebox() || len(passed) == 0 && p.Unresolved:
+	if last := end.Party.Service(); end.Party.Middlebox() || len(passed) == 0 && p.Unresolved {
 		c.boxes = append(c.boxes, last)
-	case len(backends) > 0:
-		c.ends = backends
-	default:
-		c.ends = []hop.ServiceID{last}
+	} else {
+		r.goOn(&c, last, end.Port)
 	}
+	c.port = p.Port
 	if first := p.Entry.Service(); p.Kind != hop.Request && !p.Entry.Middlebox() && !slices.Contains(c.dialled(), first) {
 		c.front = first
-	}
-	port := p.Port
-	if c.front != 0 {
-		port = 0
-	}
-	for _, box := range c.boxes {
-		route, _ := r.middleboxes.Of(box, port)
-		port = route.BackendPort
-		c.ports = append(c.ports, port)
+		c.port, _ = r.portAt(c.dialled()[0], first, p.Port)
 	}
 	return c
+}
+
+// goOn ends a course by the routes from a plain service's port. No row follows those of a front that lacks the role.
+func (r *router) goOn(c *course, at hop.ServiceID, port uint16) {
+	for step := range maxSteps {
+		routes := r.frontRoutes(at, port)
+		if step > 0 && r.middleboxes.Role(at) != hop.Plain {
+			route, routed := r.middleboxes.Of(at, port)
+			if c.boxes = append(c.boxes, at); !routed {
+				return
+			}
+			routes = append(routes, route)
+		}
+		if len(routes) != 1 {
+			break
+		}
+		at, port = routes[0].Backend, routes[0].BackendPort
+	}
+	if c.ends = r.backends(at, port); len(c.ends) == 0 {
+		c.ends = []hop.ServiceID{at}
+	}
 }

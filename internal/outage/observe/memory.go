@@ -31,13 +31,22 @@ type way struct {
 	_       struct{} `cbor:",toarray"`
 	Door    door
 	Backend Name
+	By      detour
 }
 
-// A stop has a caller's flows to a door whose proxy reached no service. BoxSends means that it made some flow, and Entered that it got some.
+// A detour is the rest of a way whose proxy led to another middlebox: that one, its port, and all of the way's middleboxes.
+type detour struct {
+	_    struct{} `cbor:",toarray"`
+	Next Name
+	Port uint16
+	Via  string
+}
+
+// A stop has a caller's flows to a door whose proxy reached no service. At is where any failed. BoxSends means that it made some flow, and Entered that it got some.
 type stop struct {
 	_                 struct{} `cbor:",toarray"`
 	Door              door
-	Box, Caller       Name
+	Box, Caller, At   Name
 	BoxSends, Entered bool
 	Count             outage.Count
 }
@@ -82,7 +91,9 @@ type loose struct {
 // sort makes the lists the same however their rows were spread over the shards.
 func (l *loose) sort() {
 	slices.SortFunc(l.Ways, func(a, b way) int { return cmp.Or(a.Door.compare(b.Door), a.Backend.compare(b.Backend)) })
-	slices.SortFunc(l.Stops, func(a, b stop) int { return cmp.Or(a.Door.compare(b.Door), a.Caller.compare(b.Caller)) })
+	slices.SortFunc(l.Stops, func(a, b stop) int {
+		return cmp.Or(a.Door.compare(b.Door), a.Caller.compare(b.Caller), a.At.compare(b.At))
+	})
 	slices.SortFunc(l.Served, func(a, b served) int { return cmp.Or(a.Upstream.compare(b.Upstream), a.Backend.compare(b.Backend)) })
 	slices.SortFunc(l.Unserved, func(a, b unserved) int { return cmp.Or(a.Upstream.compare(b.Upstream), a.Caller.compare(b.Caller)) })
 	l.Ways = slices.Compact(l.Ways)
@@ -93,6 +104,7 @@ type habit struct {
 	_        struct{} `cbor:",toarray"`
 	Door     door
 	Backends []Name
+	By       detour
 	Hour     hop.Window
 }
 
@@ -106,7 +118,7 @@ func (old habits) after(in *Input) habits {
 	}
 	now, changed := history.Floor(in.At, history.Hour), map[door]habit{}
 	for _, w := range in.Ways {
-		changed[w.Door] = habit{Door: w.Door, Backends: append(changed[w.Door].Backends, w.Backend), Hour: now}
+		changed[w.Door] = habit{Door: w.Door, Backends: append(changed[w.Door].Backends, w.Backend), By: w.By, Hour: now}
 	}
 	for _, s := range in.Served {
 		d := s.Upstream.door()
@@ -124,7 +136,9 @@ func (old habits) after(in *Input) habits {
 	for _, u := range in.Unserved {
 		keep(u.Upstream.door())
 	}
-	maps.DeleteFunc(changed, func(d door, h habit) bool { return old[d].Hour == now && slices.Equal(old[d].Backends, h.Backends) })
+	maps.DeleteFunc(changed, func(d door, h habit) bool {
+		return old[d].Hour == now && old[d].By == h.By && slices.Equal(old[d].Backends, h.Backends)
+	})
 	if len(changed) == 0 {
 		return old
 	}
@@ -151,9 +165,11 @@ func (old habits) recall(in *Input) map[Name][]call {
 			continue
 		}
 		own, backend := outage.Path{Caller: s.Caller.Service, Region: s.Caller.Region, Via: s.Door.Via}, h.Backends[0]
-		more[backend] = append(more[backend], call{signal: refusals, Row: outage.Row{Path: own, Count: s.Count, RejectedAt: s.Door.Entry.Service}})
+		whole := outage.Path{Caller: own.Caller, Region: own.Region, Via: cmp.Or(h.By.Via, own.Via)}
+		more[backend] = append(more[backend], call{signal: refusals, Row: outage.Row{Path: whole, Count: s.Count, RejectedAt: s.At.Service}})
 		if good := s.Count.Calls - s.Count.Bad; good > 0 && s.Entered {
 			relay := outage.Row{Path: outage.Path{Caller: s.Box.Service, Region: s.Box.Region, Relay: true}, Unwatched: !s.BoxSends && in.mayMissRelays()}
+			backend, relay.RelayPort = cmp.Or(h.By.Next, backend), h.By.Port
 			more[backend] = append(more[backend], call{signal: entries, Row: relay, entry: outage.Entry{Path: own, Calls: good}})
 		}
 	}
