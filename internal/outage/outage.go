@@ -93,6 +93,8 @@ type Victim struct {
 	RejectedAt string
 	// Behind means that only its middlebox's relays were seen to go wrong, so it has no bad calls of its own.
 	Behind bool
+	// Onward is as in its latest entries. It has its relay's RelayPort.
+	Onward string
 	// Served means that it is a relay whose middlebox's log shows no more errors than usual. Its failures are then
 	// health checks, or attempts that were made again, and nobody is behind it.
 	Served bool

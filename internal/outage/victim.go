@@ -75,7 +75,7 @@ func withHits(hits []hit, c cell) []hit {
 		}
 		h := hit{Entry: e}
 		if len(hits) > 0 && hits[0].Path == e.Path {
-			h.Calls, hits = h.Calls+hits[0].Calls, hits[1:]
+			h.Calls, h.Onward, hits = h.Calls+hits[0].Calls, cmp.Or(h.Onward, hits[0].Onward), hits[1:]
 		}
 		if c.share() >= maxLevel {
 			h.Until = c.At + 1
@@ -112,7 +112,8 @@ func (p path) victims(o *open, n int, until hop.Window) []Victim {
 		return victims
 	}
 	for _, e := range all.Behind {
-		v := Victim{Path: e.Path, Since: all.Since, Until: until, Count: Count{Calls: e.Calls}, Behind: true}
+		v := Victim{Path: e.Path, Since: all.Since, Until: until, Count: Count{Calls: e.Calls}, Behind: true, Onward: e.Onward}
+		v.RelayPort = p.RelayPort
 		if until < end && e.Until != 0 { // The relay's end is not the outage's, and may be only that of its other callers.
 			v.Until = e.Until
 		}

@@ -71,6 +71,8 @@ type Entry struct {
 	_ struct{} `cbor:",toarray"`
 	Path
 	Calls int64
+	// Onward has the middleboxes and services that they were for beyond this one, with a newline before each.
+	Onward string
 }
 
 // A Signal is what one kind of source saw of a service.

@@ -32,7 +32,7 @@ type failure struct {
 	// short counts its failures in the range that are on no edge to its service. MeantFor has any services beyond that which they were for.
 	short    int64
 	meantFor []hop.ServiceID
-	// hit has the answer's edges that are behind it.
+	// hit has the answer's edges that are behind it, and an empty one for each service beyond its own that a caller was to reach.
 	hit []shard.Edge
 }
 
@@ -252,7 +252,7 @@ func (d *drawing) picks(o *outage.Ranked, v *outage.Victim) bool {
 	}
 	pair, front := d.pairOf(v.Caller, o.Service), d.pairOf(v.Caller, v.RejectedAt)
 	if v.Behind {
-		return len(d.edgesOf(o, v)) > 0
+		return d.asksOnward(&o.Record, v) || len(d.edgesOf(o, v)) > 0
 	}
 	return d.wentThrough[pair] || o.Role != hop.Plain && d.rejectedAt[front] ||
 		slices.ContainsFunc(slices.Concat(d.through[0][pair], d.through[1][pair]), func(e shard.Edge) bool { return e.Failed > 0 })
@@ -267,21 +267,23 @@ func (d *drawing) edgesOf(o *outage.Ranked, v *outage.Victim) []shard.Edge {
 	entry := d.pairOf(v.Caller, path[0])
 	return slices.DeleteFunc(slices.Concat(waysOf(d.edges, entry), d.through[0][entry]), func(e shard.Edge) bool {
 		stops := append(d.via(e.Via), d.names.Name(e.Pair.Callee()))
-		if n := len(stops) - 1; n == len(path)-1 && path[n] == o.Service && d.merged == nil && slices.ContainsFunc(
-			d.table.Backends(e.Pair.Callee(), d.question.From.Start(), d.question.To.Start()), func(s hop.ServiceID) bool { return d.names.Name(s) == o.Service }) {
-			stops[n] = o.Service
+		last := len(stops) - 1
+		atFront := last < len(path) && d.merged == nil && slices.ContainsFunc(
+			d.table.Backends(e.Pair.Callee(), d.question.From.Start(), d.question.To.Start()), func(s hop.ServiceID) bool { return d.names.Name(s) == path[last] })
+		if atFront = atFront && d.isFront(e.Pair.Callee()); atFront {
+			stops[last] = path[last]
 		}
 		n := min(len(stops), len(path))
-		return !slices.Equal(stops[:n], path[:n]) || n < len(path) && (o.Kind != outage.Unrelayed || !d.table.HasBeenProxy(e.Pair.Callee()))
+		return !slices.Equal(stops[:n], path[:n]) || n < len(path) && !atFront && (o.Kind != outage.Unrelayed || !d.table.HasBeenProxy(e.Pair.Callee()))
 	})
 }
 
-// behindOf returns the victims of a record that are behind one of its relays. Each has that one's RelayPort.
+// behindOf returns the victims of a record that are behind one of its relays.
 func behindOf(o *outage.Ranked, relay *outage.Victim) (behind []*outage.Victim) {
 	for i := 0; relay.Relay && !relay.Behind && i < len(o.Victims); i++ {
 		v := o.Victims[i]
-		if v.Behind && overlaps(v.Since, v.Until, relay.Since, relay.Until) && strings.HasSuffix("\n"+v.Via, "\n"+relay.Caller) && (relay.RelayPort == 0 || v.Since == relay.Since) {
-			v.RelayPort, behind = relay.RelayPort, append(behind, &v)
+		if v.Behind && overlaps(v.Since, v.Until, relay.Since, relay.Until) && strings.HasSuffix("\n"+v.Via, "\n"+relay.Caller) && (relay.RelayPort == 0 || v.RelayPort == relay.RelayPort) {
+			behind = append(behind, &v)
 		}
 	}
 	return behind
@@ -316,6 +318,9 @@ func (d *drawing) behind(records []*outage.Ranked, relay *outage.Victim) (names 
 		for _, v := range behindOf(o, relay) {
 			if total += v.Calls; all || d.asksCaller(v) && d.picks(o, v) {
 				calls[v.Caller], hit = calls[v.Caller]+v.Calls, append(hit, d.edgesOf(o, v)...)
+				for _, end := range d.endsOf(v) {
+					hit = append(hit, shard.Edge{Pair: d.pairOf(v.Caller, end)})
+				}
 			}
 		}
 	}

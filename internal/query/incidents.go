@@ -169,7 +169,7 @@ func victimsOf(records []*outage.Ranked) (joined []victim) {
 	var all []victim
 	for _, o := range records {
 		for _, v := range o.Victims {
-			if o.Role == hop.Plain { // Only a middlebox's ports lead to different services.
+			if o.Role == hop.Plain || v.Behind { // Only a middlebox's ports lead to different services.
 				v.RelayPort = 0
 			}
 			if all = append(all, victim{Victim: v}); o.Kind == outage.Errors || o.Kind == outage.Slow {

@@ -100,7 +100,7 @@ func (r *reading) pickIncidents(all []*incident, listed api.Labels) []*incident 
 	return slices.DeleteFunc(slices.Clone(all), func(in *incident) bool {
 		return !overlaps(in.since, in.until, r.question.From, r.question.To) || !r.hasLabels(in.service(), listed) || !in.has(func(o *outage.Ranked) bool {
 			return slices.ContainsFunc(o.Victims, func(v outage.Victim) bool {
-				asked := r.asksCallee(&o.Record, o.Service) || !r.question.AllCallees() && r.asksCallee(&o.Record, v.RejectedAt)
+				asked := r.asksCallee(&o.Record, o.Service) || !r.question.AllCallees() && (r.asksCallee(&o.Record, v.RejectedAt) || r.asksOnward(&o.Record, &v))
 				return asked && r.asksCaller(&v) && m.names(append(viaOf(&v), v.Caller, o.Service)...)
 			})
 		})

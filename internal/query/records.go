@@ -143,7 +143,7 @@ func (r *reading) takeOutages(records []outage.Ranked, region string) error {
 		o.CountedBy, names[o.Service] = region, true
 		for i := range o.Victims {
 			v := &o.Victims[i]
-			for _, name := range append(viaOf(v), v.Caller, cmp.Or(v.RejectedAt, v.Caller)) {
+			for _, name := range append(append(viaOf(v), onwardOf(v)...), v.Caller, cmp.Or(v.RejectedAt, v.Caller)) {
 				names[name] = true
 			}
 		}
@@ -165,6 +165,21 @@ func viaOf(v *outage.Victim) []string {
 		return []string{}
 	}
 	return strings.Split(v.Via, "\n")
+}
+
+func onwardOf(v *outage.Victim) []string { return strings.Split(v.Onward, "\n")[1:] }
+
+// endsOf returns the services that a victim's calls were for, if its outage is that of a middlebox on their way.
+func (p *plan) endsOf(v *outage.Victim) []string {
+	return slices.DeleteFunc(distinct(onwardOf(v)), func(name string) bool {
+		id, known := p.idOf(name)
+		return !known || id == hop.Unattributed || p.isMiddlebox(id)
+	})
+}
+
+// asksOnward reports whether a victim's calls were for a callee that is asked about, beyond its outage's service.
+func (p *plan) asksOnward(o *outage.Record, v *outage.Victim) bool {
+	return slices.ContainsFunc(onwardOf(v), func(name string) bool { return p.asksCallee(o, name) })
 }
 
 // asksCaller reports whether a victim is among the callers asked about.

@@ -123,6 +123,11 @@ func (r *reading) rejectedCalls(edges []shard.Edge, troubled map[shard.Pair]*tro
 		} else if !f.Confirmed {
 			c.doubt = unconfirmed
 		}
+		for _, e := range f.hit {
+			if e.Flows == 0 && e.Pair.Caller() != shard.Any && q.AsksCallee(e.Pair.Callee()) {
+				add(r.names.Name(e.Pair.Caller()), r.names.Name(e.Pair.Callee()), c, f.Callee)
+			}
+		}
 		for _, service := range r.servicesOf(f) {
 			for _, caller := range f.Behind {
 				add(caller, service, c, f.Callee)

@@ -94,7 +94,7 @@ func (d *drawing) addUnjudged() {
 		suspects, all := d.suspects(byRequests)
 		suspects = slices.DeleteFunc(suspects, func(s suspect) bool {
 			until, was := s.ended(ends)
-			if !was && s.Relay && d.merged != nil { // The sum of all regions' relays does not show whose callers are behind those that failed.
+			if s.Relay && (!was && d.merged != nil || s.target == 0 && d.isMiddlebox(s.Pair.Callee())) { // The sum of all regions' or ports' relays does not show whose callers are behind those that failed.
 				until, was = s.ended(recorded())
 			}
 			if was {

@@ -76,7 +76,12 @@ func (d *drawing) addStop(first, last *stop) {
 		}
 		targets[target] = append(targets[target], e)
 	}
-	if len(edges) == 0 {
+	if ends := d.endsOf(last.Victim); len(ends) > 0 {
+		clear(targets)
+		for _, end := range ends {
+			targets[end] = edges
+		}
+	} else if len(edges) == 0 {
 		targets[last.of.Service] = nil
 	}
 	for _, target := range slices.Sorted(maps.Keys(targets)) {

@@ -204,6 +204,7 @@ func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n
 	if reached := func(end hop.ServiceID) bool { return b.relays[[2]hop.ServiceID{last, end}] }; len(ends) > 1 && slices.ContainsFunc(ends, reached) {
 		ends = slices.DeleteFunc(slices.Clone(ends), func(end hop.ServiceID) bool { return !reached(end) }) // Any of a front's backends will do.
 	}
+	var legs []leg
 	port, entered := c.port, true // A middlebox that gets no call has not stopped relaying.
 	for i, box := range c.boxes {
 		next, beyond := ends, []hop.ServiceID(nil)
@@ -213,17 +214,21 @@ func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n
 		var ports []uint16
 		for _, to := range next {
 			ports = b.portsOnward(box, port, to, beyond)
-			for _, port := range ports {
-				if _, tried := b.relays[[2]hop.ServiceID{box, to}]; n.Bad < n.Calls && (tried || entered) {
-					b.rows = append(b.rows, row{
-						Count: outage.Count{Calls: n.Calls - n.Bad}, signal: entries, service: index(to), caller: index(box), relay: true,
-						relayPort: b.portOfRelay(box, to, port), behind: index(caller), via: b.via(c.boxes[:i+1]),
-					})
+			_, tried := b.relays[[2]hop.ServiceID{box, to}]
+			for k := 0; k < len(ports) && n.Bad < n.Calls && (tried || entered); k++ {
+				r := row{
+					Count: outage.Count{Calls: n.Calls - n.Bad}, signal: entries, service: index(to), caller: index(box), relay: true,
+					relayPort: b.portOfRelay(box, to, ports[k]), behind: index(caller), via: b.via(c.boxes),
 				}
+				if i+1 < len(c.boxes) {
+					r.port, r.via = uint16(i+1), b.via(slices.Concat(c.boxes, ends))
+					legs = append(legs, leg{From: b.name(box), To: b.name(to), Port: r.relayPort, Stops: i + 1})
+				}
+				b.rows = append(b.rows, r)
 			}
 		}
 		if b.table.HasBeenProxy(box) {
-			b.addLoose(c, i, ports, entered, caller, n)
+			b.addLoose(c, i, legs, entered, caller, n)
 		}
 		if port = 0; len(ports) == 1 {
 			port = ports[0]
@@ -261,17 +266,17 @@ func (b *builder) portsOnward(box hop.ServiceID, port uint16, next hop.ServiceID
 	})
 }
 
-// addLoose notes where a course's i'th middlebox, which is a proxy, sent a caller's flows and by which ports, or that the window does not show it.
-func (b *builder) addLoose(c *course, i int, ports []uint16, entered bool, caller hop.ServiceID, n outage.Count) {
+// addLoose notes where a course's i'th middlebox, which is a proxy, sent a caller's flows, or that the window does not show it. Legs are those up to its own.
+func (b *builder) addLoose(c *course, i int, legs []leg, entered bool, caller hop.ServiceID, n outage.Count) {
 	box, onward := c.boxes[i], slices.Concat(c.boxes[i+1:], c.ends)
 	d := door{Entry: b.name(c.boxes[0]), Port: c.port, Via: b.viaName(collapse.NewVia(c.boxes[:i+1]...))}
 	switch lost := len(onward) == 0 || onward[0] == hop.Unattributed; {
 	case lost && !b.routed[box] && len(b.dialled[box]) == 0:
-		b.Stops = append(b.Stops, stop{Door: d, Box: b.name(box), BoxSends: *b.sends.At(box), Entered: entered, Caller: b.name(caller), At: b.name(cmp.Or(c.front, c.boxes[0])), Count: n})
+		b.Stops = append(b.Stops, stop{Door: d, Box: b.name(box), BoxSends: *b.sends.At(box), Entered: entered, Caller: b.name(caller), At: b.name(cmp.Or(c.front, c.boxes[0])), Count: n, Legs: legs})
 	case !lost && len(c.ends) == 1 && c.ends[0] != hop.Unattributed && n.Bad < n.Calls && b.relays[[2]hop.ServiceID{box, onward[0]}]:
 		w := way{Door: d, Backend: b.name(c.ends[0])}
-		if len(onward) > 1 && len(ports) > 0 {
-			w.By = detour{Next: b.name(onward[0]), Port: b.portOfRelay(box, onward[0], slices.Min(ports)), Via: b.viaName(collapse.NewVia(c.boxes...))}
+		if len(onward) > 1 && len(legs) > 0 {
+			w.By.Leg, w.By.Via = legs[len(legs)-1], b.viaName(collapse.NewVia(c.boxes...))
 		}
 		if len(b.Ways) == 0 || b.Ways[len(b.Ways)-1] != w {
 			b.Ways = append(b.Ways, w)

@@ -51,7 +51,8 @@ type row struct {
 	outage.Count
 	service, caller, via index
 	// behind is the caller of some entries, whose path is in via. For other rows it is where bad calls were rejected, plus one.
-	behind          index
+	behind index
+	// The port of entries into a middlebox's relay to another is how many stops of via are their path. The rest lie beyond.
 	port, relayPort uint16
 	signal          signal
 	relay, released bool

@@ -34,20 +34,29 @@ type way struct {
 	By      detour
 }
 
-// A detour is the rest of a way whose proxy led to another middlebox: that one, its port, and all of the way's middleboxes.
-type detour struct {
-	_    struct{} `cbor:",toarray"`
-	Next Name
-	Port uint16
-	Via  string
+// A leg is a relay between two middleboxes, after so many stops of a way.
+type leg struct {
+	_        struct{} `cbor:",toarray"`
+	From, To Name
+	Port     uint16
+	Stops    int
 }
 
-// A stop has a caller's flows to a door whose proxy reached no service. At is where any failed. BoxSends means that it made some flow, and Entered that it got some.
+// A detour is the rest of a way whose proxy led to another middlebox. Via has all of the way's.
+type detour struct {
+	_   struct{} `cbor:",toarray"`
+	Leg leg
+	Via string
+}
+
+// A stop has a caller's flows to a door whose proxy reached no service. At is where any failed, and Legs are how they came.
+// BoxSends means that it made some flow, and Entered that it got some.
 type stop struct {
 	_                 struct{} `cbor:",toarray"`
 	Door              door
 	Box, Caller, At   Name
 	BoxSends, Entered bool
+	Legs              []leg
 	Count             outage.Count
 }
 
@@ -167,10 +176,19 @@ func (old habits) recall(in *Input) map[Name][]call {
 		own, backend := outage.Path{Caller: s.Caller.Service, Region: s.Caller.Region, Via: s.Door.Via}, h.Backends[0]
 		whole := outage.Path{Caller: own.Caller, Region: own.Region, Via: cmp.Or(h.By.Via, own.Via)}
 		more[backend] = append(more[backend], call{signal: refusals, Row: outage.Row{Path: whole, Count: s.Count, RejectedAt: s.At.Service}})
+		for _, l := range s.Legs { // Their entries have been counted, and lack only their end.
+			entry := outage.Entry{Path: own, Onward: "\n" + backend.Service}
+			entry.Via, _ = splitWay(own.Via, l.Stops)
+			relay := outage.Path{Caller: l.From.Service, Region: l.From.Region, Relay: true, RelayPort: l.Port}
+			more[l.To] = append(more[l.To], call{signal: entries, Row: outage.Row{Path: relay}, entry: entry})
+		}
 		if good := s.Count.Calls - s.Count.Bad; good > 0 && s.Entered {
 			relay := outage.Row{Path: outage.Path{Caller: s.Box.Service, Region: s.Box.Region, Relay: true}, Unwatched: !s.BoxSends && in.mayMissRelays()}
-			backend, relay.RelayPort = cmp.Or(h.By.Next, backend), h.By.Port
-			more[backend] = append(more[backend], call{signal: entries, Row: relay, entry: outage.Entry{Path: own, Calls: good}})
+			next, entry := cmp.Or(h.By.Leg.To, backend), outage.Entry{Path: own, Calls: good}
+			if relay.RelayPort = h.By.Leg.Port; next != backend {
+				_, entry.Onward = splitWay(whole.Via+"\n"+backend.Service, h.By.Leg.Stops)
+			}
+			more[next] = append(more[next], call{signal: entries, Row: relay, entry: entry})
 		}
 	}
 	for _, u := range in.Unserved {

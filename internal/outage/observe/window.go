@@ -3,6 +3,7 @@ package observe
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/outage"
@@ -39,12 +40,24 @@ func (in *Input) path(caller, via index) outage.Path {
 func (in *Input) call(r *row) (c call) {
 	if c.signal = r.signal; r.signal == entries {
 		c.Path, c.entry = in.path(r.caller, 0), outage.Entry{Path: in.path(r.behind, r.via), Calls: r.Calls}
+		if r.port > 0 {
+			c.entry.Via, c.entry.Onward = splitWay(c.entry.Via, int(r.port))
+		}
 		c.Unwatched = !in.parties[r.caller].Sends && in.mayMissRelays()
 	} else if c.Path, c.Count, c.Port, c.Released = in.path(r.caller, r.via), r.Count, r.port, r.released; r.behind > 0 {
 		c.RejectedAt = in.parties[r.behind-1].Service
 	}
 	c.Relay, c.RelayPort = r.relay, r.relayPort
 	return c
+}
+
+// splitWay returns a way's first n stops, and those after the next as an entry's Onward.
+func splitWay(way string, n int) (via, onward string) {
+	stops := strings.SplitN(way, "\n", n+2)
+	if len(stops) == n+2 {
+		onward = "\n" + stops[n+1]
+	}
+	return strings.Join(stops[:min(n, len(stops))], "\n"), onward
 }
 
 func (l *layout) of(s *share) *outage.Window {
@@ -84,8 +97,10 @@ func (l *layout) add(c *call) {
 			w.Flows.Rows = append(w.Flows.Rows, c.Row)
 		}
 		relay := &w.Flows.Rows[len(w.Flows.Rows)-1]
+		relay.Unwatched = relay.Unwatched || c.Unwatched && relay.Calls == 0
 		if n := len(relay.Behind); n > 0 && relay.Behind[n-1].Path == c.entry.Path {
 			relay.Behind[n-1].Calls += c.entry.Calls
+			relay.Behind[n-1].Onward += c.entry.Onward
 			return
 		}
 		l.entries = append(l.entries, c.entry)
