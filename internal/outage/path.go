@@ -29,6 +29,7 @@ type path struct {
 	Cleared, Last hop.Window
 	Ports         []uint16
 	RejectedAt    string
+	Rerouted      int
 	Busy          bool
 	// Released is its latest window with calls to addresses that the service no longer holds.
 	Released hop.Window
@@ -41,6 +42,8 @@ type path struct {
 	LoggedAt hop.Window
 	// Carries is set once a flow has got through, if it is a relay.
 	Carries *relay
+	// Regulars are in order, and are never changed.
+	Regulars []regular
 }
 
 func (p *path) usual() float64 { return usualShare(p.Usual) }
@@ -129,6 +132,10 @@ func (j *judging) count(p *path, rows []Row, known bool) bool {
 	}
 	j.Total = j.Total.plus(c.Count)
 	j.countRelay(p, &c, relayRow)
+	if c.Calls == 0 && !known && relayRow != nil && j.kind == FailedFlows { // A pool's first flow may be one that fails.
+		p.Last = c.At
+		return true
+	}
 	if c.Calls == 0 {
 		return false
 	}

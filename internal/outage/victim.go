@@ -18,6 +18,8 @@ type hurt struct {
 type hit struct {
 	Entry
 	Until hop.Window
+	// Struck means that some of the relay's calls went wrong in one of their windows.
+	Struck bool
 }
 
 // setHurt makes a member a victim for good, and fixes its start.
@@ -73,8 +75,9 @@ func withHits(hits []hit, c cell) []hit {
 		for len(hits) > 0 && hits[0].Compare(e.Path) < 0 {
 			all, hits = append(all, hits[0]), hits[1:]
 		}
-		h := hit{Entry: e}
+		h := hit{Entry: e, Struck: c.Bad > 0}
 		if len(hits) > 0 && hits[0].Path == e.Path {
+			h.Struck = h.Struck || hits[0].Struck
 			h.Calls, h.Onward, hits = h.Calls+hits[0].Calls, cmp.Or(h.Onward, hits[0].Onward), hits[1:]
 		}
 		if c.share() >= maxLevel {
@@ -112,6 +115,9 @@ func (p path) victims(o *open, n int, until hop.Window) []Victim {
 		return victims
 	}
 	for _, e := range all.Behind {
+		if !e.Struck {
+			continue
+		}
 		v := Victim{Path: e.Path, Since: all.Since, Until: until, Count: Count{Calls: e.Calls}, Behind: true, Onward: e.Onward}
 		v.RelayPort = p.RelayPort
 		if until < end && e.Until != 0 { // The relay's end is not the outage's, and may be only that of its other callers.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -51,6 +52,11 @@ func (e *Engine) findVerdicts(r *reading, edges, relays []shard.Edge, stopped []
 			}
 		}
 	}
+	r.eachRelayAhead(func(o *outage.Ranked, v *outage.Victim) {
+		if pair := r.pairOf(v.Caller, o.Service); pair.Caller() != shard.Any && (!q.AsksCaller(pair.Caller()) || !q.AsksCallee(pair.Callee())) {
+			carrying.add(pair)
+		}
+	})
 	e.followFronts(r, edges, relays, stopped, func() {
 		r.addRejectedEnds(&carrying)
 		e.readBetween(r, carrying, func(onward *reading) {
@@ -61,6 +67,20 @@ func (e *Engine) findVerdicts(r *reading, edges, relays []shard.Edge, stopped []
 			done()
 		})
 	})
+}
+
+// eachRelayAhead passes on the failing relays that have hit the calls which a reading of one region asks about. No edge need show them.
+func (r *reading) eachRelayAhead(use func(*outage.Ranked, *outage.Victim)) {
+	for i := 0; i < len(r.outages) && r.merged == nil; i++ {
+		o := &r.outages[i]
+		for n := 0; o.Kind == outage.FailedFlows && n < len(o.Victims); n++ {
+			if slices.ContainsFunc(behindOf(o, &o.Victims[n]), func(v *outage.Victim) bool {
+				return r.asksCaller(v) && (r.asksCallee(&o.Record, o.Service) || r.asksOnward(&o.Record, v))
+			}) {
+				use(o, &o.Victims[n])
+			}
+		}
+	}
 }
 
 // addRejectedEnds adds the pairs at which the calls for a reading's callees have failed, if it lacks their rows.
@@ -182,8 +202,11 @@ func joinRows(rows []failure) (joined []failure) {
 	return joined
 }
 
+// sameTime is how far apart the times of two ports may be, if one row is to have both.
+const sameTime = 20 * time.Second
+
 func (f *failure) isPortBeside(g *failure) bool {
-	return f.Relay && f.Outage == g.Outage && (f.Ended.IsZero() || g.Since.Before(f.Ended)) && (g.Ended.IsZero() || f.Since.Before(g.Ended))
+	return f.Relay && f.Outage == g.Outage && f.Since.Sub(g.Since).Abs() <= sameTime && f.Ended.Sub(g.Ended).Abs() <= sameTime
 }
 
 func (f *failure) hasSameCalls(g *failure) bool {
@@ -264,10 +287,13 @@ func (d *drawing) edgesOf(o *outage.Ranked, v *outage.Victim) []shard.Edge {
 	if onward := o.Onward[v.RelayPort]; len(onward) > 0 {
 		path = append(path, onward[1:]...)
 	}
-	entry := d.pairOf(v.Caller, path[0])
+	entry, ends := d.pairOf(v.Caller, path[0]), d.endsOf(v)
 	return slices.DeleteFunc(slices.Concat(waysOf(d.edges, entry), d.through[0][entry]), func(e shard.Edge) bool {
 		stops := append(d.via(e.Via), d.names.Name(e.Pair.Callee()))
 		last := len(stops) - 1
+		if last > strings.Count(v.Via, "\n")+1 && len(ends) > 0 && !slices.Contains(ends, stops[last]) && !d.isMiddlebox(e.Pair.Callee()) && !d.isFront(e.Pair.Callee()) {
+			return true // It is from a time at which the way led elsewhere.
+		}
 		atFront := last < len(path) && d.merged == nil && slices.ContainsFunc(
 			d.table.Backends(e.Pair.Callee(), d.question.From.Start(), d.question.To.Start()), func(s hop.ServiceID) bool { return d.names.Name(s) == path[last] })
 		if atFront = atFront && d.isFront(e.Pair.Callee()); atFront {

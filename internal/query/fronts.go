@@ -8,6 +8,7 @@ import (
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/internal/outage"
 )
 
 // Calls that get through a front are seen at its backends, and only the others at the front. So is an edge whose middlebox has a route to
@@ -55,6 +56,11 @@ func (r *reading) frontsFor(rows []shard.Edge, stopped []*stops) (fronts []hop.S
 			level = append(level, relayOf(&rows[i], n).Callee())
 		}
 	}
+	r.eachRelayAhead(func(_ *outage.Ranked, v *outage.Victim) {
+		if front, known := r.idOf(v.RejectedAt); known {
+			level = append(level, front)
+		}
+	})
 	for len(level) > 0 {
 		level = slices.DeleteFunc(distinct(level), func(s hop.ServiceID) bool { return seen[s] || s == shard.Any })
 		for _, s := range level {

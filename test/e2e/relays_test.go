@@ -176,7 +176,9 @@ func (c *chainEpisode) check(v *verdicts) {
 	}
 	for _, question := range [][]string{{"callee", app}, {"caller", c.caller(0)}, {"callee", c.name(c.stops[0])}} {
 		a := lastMinutes[api.EdgesAnswer](v, "edges", settledEnd, question...)
-		told := inTrouble(a.Failures, c.caller(0)) || c.fault != refusedOnWay && slices.ContainsFunc(a.Warnings, func(w api.Warning) bool { return w.Code == "not_relayed" })
+		// Flows can't tell health checks from calls that are stranded, so a relay whose callers have ended is warned of, and hits nobody.
+		told := inTrouble(a.Failures, c.caller(0)) || len(a.Unrelayed) > 0 && !outage ||
+			c.fault != refusedOnWay && c.fault != jobEnded && slices.ContainsFunc(a.Warnings, func(w api.Warning) bool { return w.Code == "not_relayed" })
 		if told != outage && c.fault != probeEnded {
 			v.breach(map[bool]string{false: "hidden outage", true: "false alarm"}[told], "%v has %+v and %v", question, a.Failing, a.Warnings)
 		}

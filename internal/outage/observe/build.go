@@ -36,6 +36,9 @@ type builder struct {
 	ports, entered map[[2]hop.ServiceID][]uint16
 	// dialled counts the flows of each proxy that has no route, by the service that they were to reach. It leaves out lookups.
 	dialled map[hop.ServiceID]map[hop.ServiceID]int64
+	// beyond has, for such a proxy, the course of some of its flows that ended at a front.
+	beyond   map[hop.ServiceID]course
+	doorways map[hop.ServiceID]*doorway
 }
 
 // build fills in an input from the shards' rows. It reports whether some middlebox may have had calls, and has made no flow.
@@ -45,8 +48,8 @@ func build(in *Input, f *facts, windows []shard.WindowRows) (silentBox bool) {
 	}
 	b := &builder{
 		Input: in, router: newRouter(f.table, in.At), facts: f, vias: map[collapse.Via]index{"": 0},
-		relays: map[[2]hop.ServiceID]bool{}, dialled: map[hop.ServiceID]map[hop.ServiceID]int64{},
-		ports: map[[2]hop.ServiceID][]uint16{}, entered: map[[2]hop.ServiceID][]uint16{},
+		relays: map[[2]hop.ServiceID]bool{}, dialled: map[hop.ServiceID]map[hop.ServiceID]int64{}, doorways: map[hop.ServiceID]*doorway{},
+		ports: map[[2]hop.ServiceID][]uint16{}, entered: map[[2]hop.ServiceID][]uint16{}, beyond: map[hop.ServiceID]course{},
 		heldAtStart: sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.At.Start()) }),
 		holding:     sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.End.Start() - 1) }),
 	}
@@ -87,6 +90,13 @@ func (b *builder) survey(w shard.WindowRows) {
 		if b.byPort = b.byPort || p.Kind == hop.Relayed; p.Kind != hop.Flow {
 			continue
 		}
+		if entry := p.Entry.Service(); p.Entry.Role() == hop.Proxy && !b.routed[entry] {
+			d := b.doorwayOf(entry)
+			d.byPort[p.Port] = d.byPort[p.Port].Plus(r.Count)
+		}
+		if r.Caller.Role() == hop.Proxy && r.Failed > 0 {
+			b.doorwayOf(caller).failing = true
+		}
 		*b.sends.At(caller), *b.receives.At(p.Entry.Service()) = true, true
 		if r.Caller.Middlebox() && p.Callee != hop.Unattributed {
 			pair := [2]hop.ServiceID{caller, p.Callee}
@@ -108,17 +118,26 @@ func (b *builder) noteDialled(proxy hop.ServiceID, p *collapse.Path, flows int64
 	switch lookup := p.Port == dnsPort; {
 	case p.Kind == hop.Relayed && lookup: // The row with no port has these.
 		flows = -flows
-	case p.Kind != hop.Flow || lookup:
+	case p.Kind != hop.Flow && p.Kind != hop.Relayed || lookup:
 		return
 	}
 	if b.dialled[proxy] == nil {
 		b.dialled[proxy] = map[hop.ServiceID]int64{}
 	}
-	c := b.course(p)
-	for _, s := range c.dialled() {
+	add := func(s hop.ServiceID, flows int64) {
 		if b.dialled[proxy][s] += flows; b.dialled[proxy][s] == 0 {
 			delete(b.dialled[proxy], s)
 		}
+	}
+	c := b.course(p)
+	for _, s := range c.dialled() {
+		add(s, flows)
+	}
+	if p.Kind == hop.Relayed && flows > 0 { // Its port may show a front that lacks the role.
+		add(p.Callee, -flows)
+	}
+	if c.front != 0 {
+		b.beyond[proxy] = c
 	}
 }
 
@@ -181,7 +200,8 @@ func (b *builder) addFlows(p *collapse.Path, c *course, caller hop.Party, n outa
 			b.rows = append(b.rows, row{service: r.service, caller: r.service, signal: answered, port: r.port})
 		}
 	}
-	if !caller.Middlebox() && len(c.boxes) > 0 {
+	// The calls of a gateway with no route are followed no further, so it stands for its own callers.
+	if (!caller.Middlebox() || caller.Role() == hop.Gateway && !b.routed[caller.Service()]) && len(c.boxes) > 0 {
 		b.addOnward(p, c, caller.Service(), n)
 	}
 }
@@ -197,8 +217,14 @@ func (b *builder) addByPort(p *collapse.Path, c *course, caller hop.Party, n out
 // addOnward counts a caller's flows into a middlebox for the relays that carry them on, and for the service at their end.
 func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n outage.Count) {
 	last := c.boxes[len(c.boxes)-1]
-	if all := b.dialled[last]; len(c.ends) == 0 && len(all) == 1 && n.Bad < n.Calls { // It has called a service and that one's front.
-		c = &course{c.front, c.boxes, slices.Collect(maps.Keys(all)), c.port}
+	// The proxy has called only a front, or a service and that one's front.
+	if on, has := b.beyond[last]; has && len(b.dialled[last]) == len(on.dialled()) && (len(c.ends) == 0 && n.Bad < n.Calls || slices.Equal(c.ends, []hop.ServiceID{on.front})) {
+		c = &course{c.front, slices.Concat(c.boxes, on.boxes), on.ends, c.port}
+		last = c.boxes[len(c.boxes)-1]
+	} else if all := b.dialled[last]; len(c.ends) == 0 && len(all) == 1 && n.Bad < n.Calls {
+		if only := slices.Collect(maps.Keys(all)); b.middleboxes.Role(only[0]) == hop.Plain {
+			c = &course{c.front, c.boxes, only, c.port}
+		}
 	}
 	ends := c.ends
 	if reached := func(end hop.ServiceID) bool { return b.relays[[2]hop.ServiceID{last, end}] }; len(ends) > 1 && slices.ContainsFunc(ends, reached) {
@@ -228,7 +254,7 @@ func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n
 			}
 		}
 		if b.table.HasBeenProxy(box) {
-			b.addLoose(c, i, legs, entered, caller, n)
+			b.addLoose(p, c, i, legs, entered, caller, n)
 		}
 		if port = 0; len(ports) == 1 {
 			port = ports[0]
@@ -239,10 +265,42 @@ func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n
 		}
 	}
 	for _, end := range ends {
-		if end != hop.Unattributed {
+		if end != hop.Unattributed && !b.isOwnPort(p) {
 			b.rows = append(b.rows, row{Count: n, signal: refusals, service: index(end), caller: index(caller), via: b.via(c.boxes), behind: index(cmp.Or(c.front, c.boxes[0])) + 1})
 		}
 	}
+}
+
+// maxDialled bounds the services among which a refusing proxy's backend is sought.
+const maxDialled = 8
+
+// A doorway has a window's flows into a proxy that has no route.
+type doorway struct {
+	byPort map[uint16]hop.Count
+	// failing means that some of its own flows failed.
+	failing bool
+}
+
+func (b *builder) doorwayOf(proxy hop.ServiceID) *doorway {
+	if b.doorways[proxy] == nil {
+		b.doorways[proxy] = &doorway{byPort: map[uint16]hop.Count{}}
+	}
+	return b.doorways[proxy]
+}
+
+// isOwnPort reports whether the refusals at a path's first stop say nothing of a backend, as those of a proxy's metrics
+// don't: it has no route and no failed relay, and it took as many calls at a port that refused none.
+func (b *builder) isOwnPort(p *collapse.Path) bool {
+	d := b.doorways[p.Entry.Service()]
+	if d == nil || d.failing || d.byPort[p.Port].Failed == 0 {
+		return false
+	}
+	for _, c := range d.byPort {
+		if c.Failed == 0 && c.Flows >= d.byPort[p.Port].Flows {
+			return true
+		}
+	}
+	return false
 }
 
 // portsOnward returns those by which a middlebox takes the calls to one of its ports on to the next stop. Without a route, that is any at
@@ -267,12 +325,19 @@ func (b *builder) portsOnward(box hop.ServiceID, port uint16, next hop.ServiceID
 }
 
 // addLoose notes where a course's i'th middlebox, which is a proxy, sent a caller's flows, or that the window does not show it. Legs are those up to its own.
-func (b *builder) addLoose(c *course, i int, legs []leg, entered bool, caller hop.ServiceID, n outage.Count) {
+func (b *builder) addLoose(p *collapse.Path, c *course, i int, legs []leg, entered bool, caller hop.ServiceID, n outage.Count) {
 	box, onward := c.boxes[i], slices.Concat(c.boxes[i+1:], c.ends)
 	d := door{Entry: b.name(c.boxes[0]), Port: c.port, Via: b.viaName(collapse.NewVia(c.boxes[:i+1]...))}
 	switch lost := len(onward) == 0 || onward[0] == hop.Unattributed; {
-	case lost && !b.routed[box] && len(b.dialled[box]) == 0:
-		b.Stops = append(b.Stops, stop{Door: d, Box: b.name(box), BoxSends: *b.sends.At(box), Entered: entered, Caller: b.name(caller), At: b.name(cmp.Or(c.front, c.boxes[0])), Count: n, Legs: legs})
+	case lost && !b.routed[box] && (len(b.dialled[box]) == 0 || (n.Bad == n.Calls || !entered) && len(b.dialled[box]) <= maxDialled):
+		var dialled []Name
+		for _, s := range slices.Sorted(maps.Keys(b.dialled[box])) {
+			dialled = append(dialled, b.name(s))
+		}
+		b.Stops = append(b.Stops, stop{
+			Dialled: dialled, OwnPort: b.isOwnPort(p), Door: d, Box: b.name(box), BoxSends: *b.sends.At(box), Entered: entered,
+			Caller: b.name(caller), At: b.name(cmp.Or(c.front, c.boxes[0])), Count: n, Legs: legs,
+		})
 	case !lost && len(c.ends) == 1 && c.ends[0] != hop.Unattributed && n.Bad < n.Calls && b.relays[[2]hop.ServiceID{box, onward[0]}]:
 		w := way{Door: d, Backend: b.name(c.ends[0])}
 		if len(onward) > 1 && len(legs) > 0 {

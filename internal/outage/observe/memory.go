@@ -49,15 +49,18 @@ type detour struct {
 	Via string
 }
 
-// A stop has a caller's flows to a door whose proxy reached no service. At is where any failed, and Legs are how they came.
-// BoxSends means that it made some flow, and Entered that it got some.
+// A stop has a caller's flows to a door whose proxy is not seen to have sent them anywhere. BoxSends means that it made some flow, and Entered that it got some.
 type stop struct {
 	_                 struct{} `cbor:",toarray"`
 	Door              door
 	Box, Caller, At   Name
 	BoxSends, Entered bool
-	Legs              []leg
-	Count             outage.Count
+	// Legs are how they came from their first middlebox. At is where any failed.
+	Legs []leg
+	// Dialled has the services that it tried, which matter only if it refused all of the flows. See isOwnPort for OwnPort.
+	Dialled []Name
+	OwnPort bool
+	Count   outage.Count
 }
 
 // An upstream is what a middlebox's log calls some backends. The Box of a sidecar's is (unattributed).
@@ -115,6 +118,9 @@ type habit struct {
 	Backends []Name
 	By       detour
 	Hour     hop.Window
+	// Next is another service that a proxy has since reached in Rerouted windows. One call does not make it the backend.
+	Next     Name
+	Rerouted int
 }
 
 // habits are never changed.
@@ -127,7 +133,16 @@ func (old habits) after(in *Input) habits {
 	}
 	now, changed := history.Floor(in.At, history.Hour), map[door]habit{}
 	for _, w := range in.Ways {
-		changed[w.Door] = habit{Door: w.Door, Backends: append(changed[w.Door].Backends, w.Backend), By: w.By, Hour: now}
+		next := habit{Door: w.Door, Backends: []Name{w.Backend}, By: w.By, Hour: now}
+		if h, known := old.of(w.Door, in.At); known && h.Backends[0] != w.Backend {
+			if h.Next != w.Backend {
+				h.Next, h.Rerouted = w.Backend, 0
+			}
+			if h.Hour, h.Rerouted = now, h.Rerouted+1; h.Rerouted < outage.SilentFor {
+				next = h
+			}
+		}
+		changed[w.Door] = next
 	}
 	for _, s := range in.Served {
 		d := s.Upstream.door()
@@ -146,7 +161,7 @@ func (old habits) after(in *Input) habits {
 		keep(u.Upstream.door())
 	}
 	maps.DeleteFunc(changed, func(d door, h habit) bool {
-		return old[d].Hour == now && old[d].By == h.By && slices.Equal(old[d].Backends, h.Backends)
+		return old[d].Hour == now && old[d].By == h.By && old[d].Rerouted == h.Rerouted && old[d].Next == h.Next && slices.Equal(old[d].Backends, h.Backends)
 	})
 	if len(changed) == 0 {
 		return old
@@ -170,20 +185,22 @@ func (old habits) recall(in *Input) map[Name][]call {
 	more := map[Name][]call{}
 	for _, s := range in.Stops {
 		h, known := old.of(s.Door, in.At)
-		if !known || len(h.Backends) != 1 {
+		if !known || len(s.Dialled) > 0 && !slices.Contains(s.Dialled, cmp.Or(h.By.Leg.To, h.Backends[0])) {
 			continue
 		}
 		own, backend := outage.Path{Caller: s.Caller.Service, Region: s.Caller.Region, Via: s.Door.Via}, h.Backends[0]
 		whole := outage.Path{Caller: own.Caller, Region: own.Region, Via: cmp.Or(h.By.Via, own.Via)}
-		more[backend] = append(more[backend], call{signal: refusals, Row: outage.Row{Path: whole, Count: s.Count, RejectedAt: s.At.Service}})
+		if !s.OwnPort {
+			more[backend] = append(more[backend], call{signal: refusals, Row: outage.Row{Path: whole, Count: s.Count, RejectedAt: s.At.Service}})
+		}
 		for _, l := range s.Legs { // Their entries have been counted, and lack only their end.
 			entry := outage.Entry{Path: own, Onward: "\n" + backend.Service}
 			entry.Via, _ = splitWay(own.Via, l.Stops)
 			relay := outage.Path{Caller: l.From.Service, Region: l.From.Region, Relay: true, RelayPort: l.Port}
 			more[l.To] = append(more[l.To], call{signal: entries, Row: outage.Row{Path: relay}, entry: entry})
 		}
-		if good := s.Count.Calls - s.Count.Bad; good > 0 && s.Entered {
-			relay := outage.Row{Path: outage.Path{Caller: s.Box.Service, Region: s.Box.Region, Relay: true}, Unwatched: !s.BoxSends && in.mayMissRelays()}
+		if good := s.Count.Calls - s.Count.Bad; good > 0 && s.Entered && len(s.Dialled) == 0 {
+			relay := outage.Row{Path: outage.Path{Caller: s.Box.Service, Region: s.Box.Region, Relay: true}, Unwatched: !s.BoxSends, Rerouted: h.Rerouted}
 			next, entry := cmp.Or(h.By.Leg.To, backend), outage.Entry{Path: own, Calls: good}
 			if relay.RelayPort = h.By.Leg.Port; next != backend {
 				_, entry.Onward = splitWay(whole.Via+"\n"+backend.Service, h.By.Leg.Stops)
@@ -211,6 +228,3 @@ func (old habits) recall(in *Input) map[Name][]call {
 	}
 	return more
 }
-
-// mayMissRelays reports whether a middlebox that has no flow may have lost its probe.
-func (in *Input) mayMissRelays() bool { return in.probeStopped || len(in.watch.Missing) > 0 }

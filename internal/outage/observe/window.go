@@ -43,7 +43,7 @@ func (in *Input) call(r *row) (c call) {
 		if r.port > 0 {
 			c.entry.Via, c.entry.Onward = splitWay(c.entry.Via, int(r.port))
 		}
-		c.Unwatched = !in.parties[r.caller].Sends && in.mayMissRelays()
+		c.Unwatched = !in.parties[r.caller].Sends
 	} else if c.Path, c.Count, c.Port, c.Released = in.path(r.caller, r.via), r.Count, r.port, r.released; r.behind > 0 {
 		c.RejectedAt = in.parties[r.behind-1].Service
 	}
