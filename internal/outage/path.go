@@ -113,6 +113,7 @@ func (j *judging) part(r *Row, known bool) Count {
 func (j *judging) count(p *path, rows []Row, known bool) bool {
 	c := cell{At: j.w.At, Before: j.before}
 	var relayRow *Row
+	var rejectedAt string
 	for i := range rows {
 		r := &rows[i]
 		part := j.part(r, known)
@@ -120,8 +121,8 @@ func (j *judging) count(p *path, rows []Row, known bool) bool {
 		if part.Bad > 0 && r.Port != 0 && len(p.Ports) < maxPorts {
 			p.Ports = inserted(p.Ports, r.Port)
 		}
-		if part.Bad > 0 && r.RejectedAt != "" {
-			p.RejectedAt = r.RejectedAt
+		if part.Bad > 0 && r.RejectedAt != "" && (rejectedAt == "" || p.entersBy(rejectedAt)) { // Via names a middlebox anyway, and only this a front.
+			p.RejectedAt, rejectedAt = r.RejectedAt, r.RejectedAt
 		}
 		if part.Bad > 0 && r.Released {
 			p.Released = j.w.At

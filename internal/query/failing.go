@@ -33,7 +33,9 @@ type failure struct {
 	// short counts its failures in the range that are on no edge to its service. MeantFor has any services beyond that which they were for.
 	short    int64
 	meantFor []hop.ServiceID
-	// hit has the answer's edges that are behind it, and an empty one for each service beyond its own that a caller was to reach.
+	// ofPort means that the recent counts are a relay's at one port of a middlebox, which only the judge has. The range's are those of all ports.
+	ofPort bool
+	// hit has the answer's edges that are behind it, and an empty one from each such caller to each service that it was to reach.
 	hit []shard.Edge
 }
 
@@ -213,8 +215,10 @@ func (f *failure) hasSameCalls(g *failure) bool {
 	return f.Front && g.Front && f.Failed == g.Failed && f.Logged == g.Logged && f.Since.Equal(g.Since) && f.Ended.Equal(g.Ended) && f.Expected == g.Expected
 }
 
-// addPort leaves the recent counts, which are those of all ports.
 func (f *failure) addPort(g *failure) {
+	if f.ofPort && g.ofPort {
+		f.RecentFlows, f.RecentFailed = f.RecentFlows+g.RecentFlows, f.RecentFailed+g.RecentFailed
+	}
 	f.Flows, f.Failed, f.Requests, f.Errors = f.Flows+g.Flows, f.Failed+g.Failed, f.Requests+g.Requests, f.Errors+g.Errors
 	for i := range f.Regions {
 		f.Regions[i].Flows, f.Regions[i].Failed = f.Flows, f.Failed
@@ -318,7 +322,7 @@ func behindOf(o *outage.Ranked, relay *outage.Victim) (behind []*outage.Victim) 
 // addVictims adds the rows of some records of one incident, which are about one region's callees.
 func (d *drawing) addVictims(records []*outage.Ranked, id string) {
 	for _, v := range victimsOf(records) {
-		if v.Behind {
+		if v.Behind || v.Relay && v.Via != "" && v.requests.Bad == 0 { // A relay that a middlebox refused has its row in that one's outage.
 			continue
 		}
 		o := records[max(0, slices.IndexFunc(records, func(o *outage.Ranked) bool { return laterEnd(v.Until, o.Until) == o.Until }))]
@@ -344,7 +348,7 @@ func (d *drawing) behind(records []*outage.Ranked, relay *outage.Victim) (names 
 		for _, v := range behindOf(o, relay) {
 			if total += v.Calls; all || d.asksCaller(v) && d.picks(o, v) {
 				calls[v.Caller], hit = calls[v.Caller]+v.Calls, append(hit, d.edgesOf(o, v)...)
-				for _, end := range d.endsOf(v) {
+				for _, end := range append(d.endsOf(v), o.Service) {
 					hit = append(hit, shard.Edge{Pair: d.pairOf(v.Caller, end)})
 				}
 			}
@@ -357,7 +361,7 @@ func (d *drawing) behind(records []*outage.Ranked, relay *outage.Victim) (names 
 		if e := &c.edge; c.relay == (placedPair{pair, relay.Region}) && (c.far || records[0].Region != relay.Region) &&
 			(e.Confirmed || e.LastKnown) && overlaps(relay.Since, relay.Until, e.First, e.Last+1) {
 			calls[d.names.Name(e.Pair.Caller())] += e.Flows
-			hit = append(hit, *e)
+			hit = append(hit, *e, shard.Edge{Pair: shard.NewPair(e.Pair.Caller(), pair.Callee())})
 			total = math.MaxInt64 / 2 // Nothing counts them in the outage's own time.
 		}
 	}
@@ -417,6 +421,9 @@ func (d *drawing) describeVictim(o *outage.Ranked, v *victim) failure {
 		}
 	}
 	d.addRange(&f.Failing, v, o.Released, ways, logged)
+	if f.ofPort = v.RelayPort != 0 && v.Until == 0 && v.Recent.Calls > 0 && d.question.To >= d.now.Window(); f.ofPort {
+		f.RecentFlows, f.RecentFailed = v.Recent.Calls, v.Recent.Bad
+	}
 	return f
 }
 

@@ -53,6 +53,7 @@ func TestRelaysForAGatewaysOtherPortsDidNotGetThrough(t *testing.T) {
 		n.Add(0, ago(at), 500, "app", "lb", "gw", "shop/search")
 		relayed(n, at, 500, "lb", "gw").Port = 81
 	}
+	relayed(n, 200, 10, "lb", "gw").Port = 80
 	on(80, relayed(n, 10, 10, "lb", "vip2")).Fail(10)
 	wantRows(t, n, "[lb>vip2 10/10 true [web]]", Filter{Callee: "shop/orders"}, Filter{})
 }
@@ -134,14 +135,29 @@ func TestRejectionsAreNotFollowedByARouteThatTheyDidNotTake(t *testing.T) {
 	n.Parts[1].Rows[0].Port, n.Parts[1].Rows[1].Port = 80, 80
 	wantRows(t, n, "[web>vip2 10/10 true []]", Filter{Callee: "shop/orders"})
 	n.Lease(api.Event{Kind: api.Route, Time: ago(30).UTC(), Service: "gw", Port: 80, Backend: "shop/search"})
-	for backend, rows := range map[string]string{"shop/orders": "[10 true]", "shop/search": "[10 true]"} { // Each has those of its own time.
-		var found []any
-		for _, f := range edgesOf(t, n, Filter{Callee: backend}).Failing {
-			found = append(found, f.Failed, f.Ongoing)
+	wantEach := func(orders, search string) {
+		t.Helper()
+		for backend, rows := range map[string]string{"shop/orders": orders, "shop/search": search} {
+			var found []any
+			for _, f := range edgesOf(t, n, Filter{Callee: backend}).Failing {
+				found = append(found, f.Targets, f.Failed, f.Ongoing)
+			}
+			want(t, found, rows)
 		}
-		want(t, found, rows)
 	}
-	wantRows(t, n, "[web>vip2 0/0 false [] web>vip2 10/10 true []]", Filter{Callee: "gw"}, Filter{Callee: "shop/*"})
+	wantEach("[[shop/orders] 10 true]", "[[gw] 20 true]") // Until a window of the new route has settled, the outage is only the gateway's.
+	n.Control.SettledBefore = ago(0)
+	for i := range n.Parts {
+		n.Parts[i].Settled = ago(0)
+	}
+	wantEach("[[shop/orders] 10 true]", "[[shop/search] 10 true]") // Each has those of its own time, and only good calls end one.
+	for _, view := range []string{"gw", "shop/*"} {
+		var targets []string
+		for _, f := range edgesOf(t, n, Filter{Callee: view}).Failing {
+			targets = append(targets, f.Targets...)
+		}
+		want(t, distinct(targets), "[shop/orders shop/search]")
+	}
 }
 
 func TestAGatewayThatHasRelayedNothingIsFollowedByItsRoute(t *testing.T) {
@@ -180,7 +196,7 @@ func TestPooledRelaysToTheSamePortGotThrough(t *testing.T) {
 		relayed(n, at, 100, "lb", "gw").Port = 81
 	}
 	on(80, relayed(n, 10, 1, "lb", "vip2")).Fail(1)
-	wantRows(t, n, "[]", Filter{Callee: "shop/orders"}, Filter{Callee: "gw"})
+	wantRows(t, n, "[lb>vip2 1/1 false []]", Filter{Callee: "shop/orders"}, Filter{Callee: "gw"}) // It is inconclusive, and hits nobody.
 	on(80, relayed(n, 10, 19, "lb", "vip2")).Fail(19)
 	wantRows(t, n, "[lb>vip2 20/120 true [web]]", Filter{Callee: "shop/orders"})
 }
@@ -206,7 +222,9 @@ func TestPortsAreJudgedApartBehindTwoGateways(t *testing.T) {
 func TestALaterOutageAtAnotherPortHidesNoEarlierOne(t *testing.T) {
 	n := newGated(80, 81)
 	on(80, n.Add(0, ago(200), 120, "web", "vip2")).Fail(120)
-	n.Add(0, ago(110), 200, "web", "gw", "shop/orders")
+	for at := 130; at >= 110; at -= 10 { // It takes three windows to end an outage.
+		n.Add(0, ago(at), 70, "web", "gw", "shop/orders")
+	}
 	on(81, n.Add(0, ago(10), 10, "web", "vip2")).Fail(10)
 	for root, counts := range map[string]string{"shop/orders": "[120 320]", "shop/search": "[10 10]"} {
 		f, d := edgesOf(t, n, Filter{Callee: root}).Failing[0], blastOf(t, n, Filter{Callee: root}).Confirmed
@@ -285,6 +303,8 @@ func TestNoVerdictNeedsRawFlows(t *testing.T) {
 func TestARelayIntoAProxyHitsOnlyTheEdgesOfItsOwnTargets(t *testing.T) {
 	n := newFronted()
 	giveRole(n, "lb", api.RoleProxy)
+	n.Lease(api.Event{Kind: api.Acquire, Time: ago(7000).UTC(), Address: netip.MustParseAddr("10.9.0.2"), Workload: "gw", Service: "gw", Role: api.RoleGateway})
+	lead(n, "gw", 80, "lb")
 	n.Add(0, ago(130), 50, "web", "gw", "lb", "shop/orders")
 	relayed(n, 130, 50, "gw", "lb").Fail(30)
 	relayed(n, 130, 20, "lb", "shop/orders")

@@ -57,16 +57,13 @@ func (r *reading) troubles(edges []shard.Edge) map[shard.Pair]*trouble {
 			}
 		}
 	}
-	hit := func(middlebox string, callers, services []string, edges []shard.Edge) {
+	hit := func(middlebox string, edges ...shard.Edge) {
 		t := &trouble{kind: api.CallHit}
 		t.behind, _ = r.idOf(middlebox)
-		for _, service := range services {
-			for _, caller := range callers {
-				mark(t, caller, service)
-			}
-		}
 		for i := range edges {
-			all[edges[i].Pair] = worse(all[edges[i].Pair], t)
+			if pair := edges[i].Pair; pair.Caller() != shard.Any {
+				all[pair] = worse(all[pair], t)
+			}
 		}
 	}
 	for i := range r.verdicts.failing {
@@ -83,11 +80,11 @@ func (r *reading) troubles(edges []shard.Edge) map[shard.Pair]*trouble {
 			mark(own, f.Caller, service)
 		}
 		if !f.Spared {
-			hit(f.Caller, f.Behind, r.servicesOf(f), f.hit)
+			hit(f.Caller, f.hit...)
 		}
 	}
 	for _, u := range r.verdicts.unrelayed {
-		hit(u.Behind, []string{u.Caller}, []string{u.Callee}, u.edges)
+		hit(u.Behind, append(slices.Clip(u.edges), shard.Edge{Pair: r.pairOf(u.Caller, u.Callee)})...)
 	}
 	return all
 }
@@ -123,15 +120,13 @@ func (r *reading) rejectedCalls(edges []shard.Edge, troubled map[shard.Pair]*tro
 		} else if !f.Confirmed {
 			c.doubt = unconfirmed
 		}
+		services := r.servicesOf(f)
 		for _, e := range f.hit {
-			if e.Flows == 0 && e.Pair.Caller() != shard.Any && q.AsksCallee(e.Pair.Callee()) {
+			if e.Flows == 0 && e.Pair.Caller() != shard.Any && (q.AsksCallee(e.Pair.Callee()) || slices.Contains(services, r.names.Name(e.Pair.Callee()))) {
 				add(r.names.Name(e.Pair.Caller()), r.names.Name(e.Pair.Callee()), c, f.Callee)
 			}
 		}
-		for _, service := range r.servicesOf(f) {
-			for _, caller := range f.Behind {
-				add(caller, service, c, f.Callee)
-			}
+		for _, service := range services {
 			own, pair := c, r.pairOf(f.Caller, service)
 			switch {
 			case f.Relay && (len(f.Behind) > 0 || !f.Front || pair.Caller() == shard.Any || r.roleOf(pair.Caller()) != hop.Gateway), !f.Front && f.Outage == "":

@@ -116,7 +116,8 @@ func (d *drawing) addUnjudged() {
 				row := &d.verdicts.failing[at]
 				row.Logged, row.RecentRequests, row.RecentErrors, row.ByRequests = f.Logged, f.RecentRequests, f.RecentErrors, f.Errors > row.Failed
 			} else if has && s.Unresolved && d.verdicts.failing[at].Uncertain && d.verdicts.failing[at].Failed == f.Failed {
-				d.verdicts.failing[at].Targets = union([][]string{d.verdicts.failing[at].Targets, f.Targets})
+				row := &d.verdicts.failing[at]
+				row.Targets, row.hit = union([][]string{row.Targets, f.Targets}), append(row.hit, f.hit...)
 			} else if !s.Relay || d.question.AsksCaller(s.Pair.Caller()) && (s.target != 0 || d.question.AsksCallee(s.Pair.Callee())) || len(f.Behind) > 0 {
 				rows[key], d.verdicts.failing = len(d.verdicts.failing), append(d.verdicts.failing, f)
 			}
@@ -205,6 +206,9 @@ func (d *drawing) describeSuspect(s *suspect, ends victimEnds) (f failure) {
 	f.Expected, _ = d.view.ExpectedFailures.Why(f.Caller, service, nil, s.LastFailed.Start())
 	if s.Relay {
 		f.Behind = d.carriedBy(s, since)
+	}
+	for _, caller := range f.Behind {
+		f.hit = append(f.hit, shard.Edge{Pair: d.pairOf(caller, service)})
 	}
 	return f
 }

@@ -170,6 +170,7 @@ func (a *approach) check(v viewer, edges, changes api.Failures) {
 		if err != nil {
 			v.t.Fatal(err)
 		}
+		if a.strays { v.t.Log("DBG", rows) } //DBG
 		failed := slices.Index(rows[0], "failed")
 		want("the export", slices.ContainsFunc(rows[1:], func(row []string) bool { return row[failed] != "" && row[failed] != "0" }), !a.strays)
 	}
@@ -187,7 +188,7 @@ func TestEveryViewFollowsFrontsAndProxiesToTheirBackend(t *testing.T) {
 	ok[api.LeaseResponse](c, "/v1/leases", api.LeaseRequest{Source: "scheduler", CompleteBefore: end})
 	ok[api.FlowResponse](c, "/v1/flows", api.FlowRequest{Source: "probe", CompleteBefore: end})
 	for range c.Nodes() {
-		c.edges(start, end, final)
+		c.edges(start, end, func(a api.EdgesAnswer) bool { return final(a) && !a.Partial })
 	}
 	for _, windows := range []int{approachWindows, 30, 6} {
 		from := cellWindows - windows

@@ -257,7 +257,7 @@ func TestEveryViewAgreesOnWhoCallsFailsAndIsHit(t *testing.T) {
 	ok[api.LeaseResponse](c, "/v1/leases", api.LeaseRequest{Source: "scheduler", CompleteBefore: end})
 	ok[api.FlowResponse](c, "/v1/flows", api.FlowRequest{Source: "probe", CompleteBefore: end})
 	for range c.Nodes() {
-		c.edges(start, end, final)
+		c.edges(start, end, func(a api.EdgesAnswer) bool { return final(a) && !a.Partial })
 	}
 	for _, cell := range cells {
 		viewer{c, cell, 0, start, end}.checkScrape()

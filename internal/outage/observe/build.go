@@ -203,6 +203,8 @@ func (b *builder) addFlows(p *collapse.Path, c *course, caller hop.Party, n outa
 	// The calls of a gateway with no route are followed no further, so it stands for its own callers.
 	if (!caller.Middlebox() || caller.Role() == hop.Gateway && !b.routed[caller.Service()]) && len(c.boxes) > 0 {
 		b.addOnward(p, c, caller.Service(), n)
+	} else if len(c.boxes) > 0 { // A port's refusals may be few of a middlebox's calls, and all of the service's beyond it.
+		b.addRefusals(p, c, c.ends, row{Count: n, caller: index(caller.Service()), relay: true})
 	}
 }
 
@@ -264,9 +266,15 @@ func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n
 			entered = len(got) > 0 && (port == 0 || slices.Contains(got, port) || slices.Contains(got, 0))
 		}
 	}
+	b.addRefusals(p, c, ends, row{Count: n, caller: index(caller)})
+}
+
+// addRefusals counts a caller's flows into a course's first middlebox for the services at its end.
+func (b *builder) addRefusals(p *collapse.Path, c *course, ends []hop.ServiceID, r row) {
 	for _, end := range ends {
 		if end != hop.Unattributed && !b.isOwnPort(p) {
-			b.rows = append(b.rows, row{Count: n, signal: refusals, service: index(end), caller: index(caller), via: b.via(c.boxes), behind: index(cmp.Or(c.front, c.boxes[0])) + 1})
+			r.signal, r.service, r.via, r.behind = refusals, index(end), b.via(c.boxes), index(cmp.Or(c.front, c.boxes[0]))+1
+			b.rows = append(b.rows, r)
 		}
 	}
 }
