@@ -20,6 +20,8 @@ type open struct {
 	// Cells has the latest of its members' calls, and Usual their share from before it began.
 	Cells []cell
 	Usual float64
+	// Level is the share of bad calls among the members that are hurt, or 0.
+	Level float64
 	// Last is the latest window with a bad call, and After the lane's total at its end.
 	Last  hop.Window
 	After Count
@@ -140,7 +142,9 @@ func (j *judging) end(o *open, how Ending, after cell) {
 		j.leave(o, p, len(p.Cells)-len(from(p.Cells, after.At)), after.At)
 	}
 	for _, v := range o.Victims {
-		if v.Until > after.At { // A victim's own calls showed its end later than those of the last to leave.
+		if v.Until > j.w.At { // It failed at a closed port in the very window in which that answered.
+			after = cell{At: v.Until, Before: j.Total}
+		} else if v.Until > after.At { // A victim's own calls showed its end later than those of the last to leave.
 			after = cell{At: j.w.At, Before: j.before}
 		}
 	}
@@ -166,6 +170,7 @@ func (j *judging) noteFacts(o *open) {
 	last := o.Cells[len(o.Cells)-1]
 	if last.At == j.w.At && last.Bad > 0 || o.Last == 0 {
 		o.Last, o.After = j.w.At, j.Total
+		o.Isolated = j.w.At > o.Since && !j.w.Reaches && (j.w.Sends || o.Isolated)
 	}
 	switch {
 	case !j.unwatched(o):

@@ -42,8 +42,6 @@ type path struct {
 	LoggedAt hop.Window
 	// Carries is set once a flow has got through, if it is a relay.
 	Carries *relay
-	// Regulars are in order, and are never changed.
-	Regulars []regular
 }
 
 func (p *path) usual() float64 { return usualShare(p.Usual) }

@@ -236,6 +236,9 @@ func (d *drawing) sumRefused() {
 	for i := range d.outages {
 		for n, o := 0, &d.outages[i]; o.Kind == outage.Refused && n < len(o.Victims); n++ {
 			v := &o.Victims[n]
+			if v.Relay { // It has no row.
+				continue
+			}
 			entry := d.pairOf(v.Caller, strings.SplitN(v.Via, "\n", 2)[0])
 			d.refused[entry] += v.Bad
 			d.refusedHere[entry] = d.refusedHere[entry] || !d.question.AsksCallee(entry.Callee()) && d.picks(o, v)
@@ -246,7 +249,7 @@ func (d *drawing) sumRefused() {
 // isToldBeyond reports whether a victim of a middlebox has rows for the services that its calls were meant for.
 func (d *drawing) isToldBeyond(o *outage.Record, v *outage.Victim) bool {
 	pair := d.pairOf(v.Caller, o.Service)
-	return v.Bad > 0 && !v.Relay && (d.refusedHere[pair] || !isFailing(hop.Count{Flows: v.Bad, Failed: v.Bad - d.refused[pair]}))
+	return v.Bad > 0 && (d.refusedHere[pair] || !isFailing(hop.Count{Flows: v.Bad, Failed: v.Bad - d.refused[pair]}))
 }
 
 func byMiddlebox(edges []shard.Edge) map[shard.Pair][]shard.Edge {

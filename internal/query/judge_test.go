@@ -182,7 +182,7 @@ func TestADeepRadiusFindsAProxyByItsEarlierRelays(t *testing.T) {
 	relayed(n, 400, 10, "lb", "shop/orders")
 	for _, at := range []int{200, 10} {
 		n.Add(0, ago(at), 10, "web", "shop/orders")
-		n.Add(0, ago(at), 10, "web", "vip2").Fail(10)
+		on(80, n.Add(0, ago(at), 10, "web", "vip2")).Fail(10)
 	}
 	want(t, []any{troubleIn(t, n, "shop/orders"), troubleIn(t, n, "db")}, "[failing failing]")
 }
@@ -226,11 +226,11 @@ func TestALaterOutageAtAnotherPortHidesNoEarlierOne(t *testing.T) {
 		n.Add(0, ago(at), 70, "web", "gw", "shop/orders")
 	}
 	on(81, n.Add(0, ago(10), 10, "web", "vip2")).Fail(10)
-	for root, counts := range map[string]string{"shop/orders": "[120 320]", "shop/search": "[10 10]"} {
+	// A row has its outage's counts, and the radius those of the range.
+	for root, counts := range map[string]string{"shop/orders": "[120 120 120 330]", "shop/search": "[10 10 10 10]"} {
 		f, d := edgesOf(t, n, Filter{Callee: root}).Failing[0], blastOf(t, n, Filter{Callee: root}).Confirmed
 		web := d[slices.IndexFunc(d, func(d api.Dependent) bool { return d.Service == "web" })]
-		want(t, []int64{f.Failed, f.Flows}, counts)
-		want(t, []int64{web.Failed, web.Flows}, counts)
+		want(t, []int64{f.Failed, f.Flows, web.Failed, web.Flows}, counts)
 	}
 }
 

@@ -171,6 +171,7 @@ func playChains(t *testing.T, frontRole api.Role, open int) (*cluster, *chainHis
 	for sent, node := time.Now(), 0; node < c.Nodes(); node++ {
 		c.edges(h.start, h.at(chainWindows-open), func(a api.EdgesAnswer) bool { return final(a) && a.AsOf.After(sent) })
 	}
+	c.awaitJudged(h.start, h.at(chainWindows-open))
 	return c, h
 }
 
@@ -229,7 +230,7 @@ func (r chainRange) agree(question []string, rows []api.Failing) {
 		same := func(g api.Failing) bool { return g.Caller == f.Caller && describeRow(g) == describeRow(f) }
 		if f.Outage != "" && !slices.ContainsFunc(r.whole, same) && !r.isToldBeyond(f) {
 			r.t.Errorf("%v from %s has %s, and the whole graph does not", question, stamp(r.from), describeRow(f))
-			r.t.Logf("DBG %+v\nDBG %+v", f, slices.DeleteFunc(slices.Clone(r.whole), func(g api.Failing) bool { return g.Caller != f.Caller })) //DBG
+			r.t.Logf("DBG %+v\nDBG %+v", fresh[api.OutagesAnswer](r.cluster, "outages", r.chainHistory.start, r.to, "service", f.Callee).Outages, slices.DeleteFunc(slices.Clone(r.whole), func(g api.Failing) bool { return g.Caller != f.Caller })) //DBG
 		}
 	}
 }

@@ -31,7 +31,9 @@ type builder struct {
 	byPort, portless bool
 	// sends and receives have the services that are at those ends of a flow, and relays each middlebox's callees, with whether it reached them.
 	sends, receives hop.PerService[bool]
-	relays          map[[2]hop.ServiceID]bool
+	// reaches has the services with a flow that got through.
+	reaches hop.PerService[bool]
+	relays  map[[2]hop.ServiceID]bool
 	// ports has those at which each middlebox has called another, and entered those at which it got in.
 	ports, entered map[[2]hop.ServiceID][]uint16
 	// dialled counts the flows of each proxy that has no route, by the service that they were to reach. It leaves out lookups.
@@ -98,6 +100,7 @@ func (b *builder) survey(w shard.WindowRows) {
 			b.doorwayOf(caller).failing = true
 		}
 		*b.sends.At(caller), *b.receives.At(p.Entry.Service()) = true, true
+		*b.reaches.At(caller) = *b.reaches.At(caller) || r.Failed < r.Flows
 		if r.Caller.Middlebox() && p.Callee != hop.Unattributed {
 			pair := [2]hop.ServiceID{caller, p.Callee}
 			b.relays[pair], b.portless = b.relays[pair] || r.Failed < r.Flows, b.portless || p.Port == 0
@@ -336,15 +339,24 @@ func (b *builder) portsOnward(box hop.ServiceID, port uint16, next hop.ServiceID
 func (b *builder) addLoose(p *collapse.Path, c *course, i int, legs []leg, entered bool, caller hop.ServiceID, n outage.Count) {
 	box, onward := c.boxes[i], slices.Concat(c.boxes[i+1:], c.ends)
 	d := door{Entry: b.name(c.boxes[0]), Port: c.port, Via: b.viaName(collapse.NewVia(c.boxes[:i+1]...))}
+	anyPort := door{Entry: d.Entry, Port: unfollowedPort, Via: d.Via}
+	if c.front != 0 { // The calls that got through are seen at the proxy's own port.
+		d = anyPort
+	}
 	switch lost := len(onward) == 0 || onward[0] == hop.Unattributed; {
 	case lost && !b.routed[box] && (len(b.dialled[box]) == 0 || (n.Bad == n.Calls || !entered) && len(b.dialled[box]) <= maxDialled):
 		var dialled []Name
 		for _, s := range slices.Sorted(maps.Keys(b.dialled[box])) {
-			dialled = append(dialled, b.name(s))
+			if len(b.dialled[box]) == 1 || !b.relays[[2]hop.ServiceID{box, s}] { // Among several, only one that fails is a suspect.
+				dialled = append(dialled, b.name(s))
+			}
+		}
+		if len(dialled) == 0 && len(b.dialled[box]) > 0 {
+			return
 		}
 		b.Stops = append(b.Stops, stop{
 			Dialled: dialled, OwnPort: b.isOwnPort(p), Door: d, Box: b.name(box), BoxSends: *b.sends.At(box), Entered: entered,
-			Caller: b.name(caller), At: b.name(cmp.Or(c.front, c.boxes[0])), Count: n, Legs: legs,
+			Caller: b.name(caller), At: b.name(p.Entry.Service()).Service, Count: n, Legs: legs,
 		})
 	case !lost && len(c.ends) == 1 && c.ends[0] != hop.Unattributed && n.Bad < n.Calls && b.relays[[2]hop.ServiceID{box, onward[0]}]:
 		w := way{Door: d, Backend: b.name(c.ends[0])}
@@ -352,7 +364,7 @@ func (b *builder) addLoose(p *collapse.Path, c *course, i int, legs []leg, enter
 			w.By.Leg, w.By.Via = legs[len(legs)-1], b.viaName(collapse.NewVia(c.boxes...))
 		}
 		if len(b.Ways) == 0 || b.Ways[len(b.Ways)-1] != w {
-			b.Ways = append(b.Ways, w)
+			b.Ways = append(b.Ways, way{Door: anyPort, Backend: w.Backend, By: w.By}, w)
 		}
 	}
 }
@@ -507,6 +519,7 @@ func (b *builder) listParties() *hop.PerService[index] {
 		p := b.facts.party(s)
 		p.Unready, _ = b.table.UnreadyIn(s, b.At)
 		p.NoAddress, p.Sends = p.Service != api.Unattributed && (*b.lostAddress.At(s) || !b.hasAddress(s)), *b.sends.At(s)
+		p.Reaches = *b.reaches.At(s)
 		all[i] = p
 	}
 	byName := func(p, q party) int { return p.compare(q.Name) }

@@ -53,10 +53,12 @@ type detour struct {
 type stop struct {
 	_                 struct{} `cbor:",toarray"`
 	Door              door
-	Box, Caller, At   Name
+	Box, Caller       Name
 	BoxSends, Entered bool
-	// Legs are how they came from their first middlebox. At is where any failed.
+	// Legs are how they came from their first middlebox.
 	Legs []leg
+	// At is the first stop, which may be a front.
+	At string
 	// Dialled has the services that it tried, which matter only if it refused all of the flows. See isOwnPort for OwnPort.
 	Dialled []Name
 	OwnPort bool
@@ -104,7 +106,7 @@ type loose struct {
 func (l *loose) sort() {
 	slices.SortFunc(l.Ways, func(a, b way) int { return cmp.Or(a.Door.compare(b.Door), a.Backend.compare(b.Backend)) })
 	slices.SortFunc(l.Stops, func(a, b stop) int {
-		return cmp.Or(a.Door.compare(b.Door), a.Caller.compare(b.Caller), a.At.compare(b.At))
+		return cmp.Or(a.Door.compare(b.Door), a.Caller.compare(b.Caller), cmp.Compare(a.At, b.At))
 	})
 	slices.SortFunc(l.Served, func(a, b served) int { return cmp.Or(a.Upstream.compare(b.Upstream), a.Backend.compare(b.Backend)) })
 	slices.SortFunc(l.Unserved, func(a, b unserved) int { return cmp.Or(a.Upstream.compare(b.Upstream), a.Caller.compare(b.Caller)) })
@@ -118,9 +120,10 @@ type habit struct {
 	Backends []Name
 	By       detour
 	Hour     hop.Window
-	// Next is another service that a proxy has since reached in Rerouted windows. One call does not make it the backend.
-	Next     Name
-	Rerouted int
+	// Next is another service that a proxy has since reached in Rerouted windows. It becomes the
+	// backend once those are as many as the Seen windows, up to outage.SilentFor, that showed the present one.
+	Next           Name
+	Rerouted, Seen int
 }
 
 // habits are never changed.
@@ -133,13 +136,17 @@ func (old habits) after(in *Input) habits {
 	}
 	now, changed := history.Floor(in.At, history.Hour), map[door]habit{}
 	for _, w := range in.Ways {
-		next := habit{Door: w.Door, Backends: []Name{w.Backend}, By: w.By, Hour: now}
-		if h, known := old.of(w.Door, in.At); known && h.Backends[0] != w.Backend {
+		next := habit{Door: w.Door, Backends: []Name{w.Backend}, By: w.By, Hour: now, Seen: 1}
+		if h, known := old.of(w.Door, in.At); known && h.Backends[0] == w.Backend {
+			next.Seen = min(h.Seen+1, outage.SilentFor)
+		} else if known {
 			if h.Next != w.Backend {
 				h.Next, h.Rerouted = w.Backend, 0
 			}
-			if h.Hour, h.Rerouted = now, h.Rerouted+1; h.Rerouted < outage.SilentFor {
+			if h.Hour, h.Rerouted = now, h.Rerouted+1; h.Rerouted < h.Seen {
 				next = h
+			} else {
+				next.Seen = h.Seen
 			}
 		}
 		changed[w.Door] = next
@@ -161,7 +168,8 @@ func (old habits) after(in *Input) habits {
 		keep(u.Upstream.door())
 	}
 	maps.DeleteFunc(changed, func(d door, h habit) bool {
-		return old[d].Hour == now && old[d].By == h.By && old[d].Rerouted == h.Rerouted && old[d].Next == h.Next && slices.Equal(old[d].Backends, h.Backends)
+		return old[d].Hour == now && old[d].By == h.By &&
+			old[d].Rerouted == h.Rerouted && old[d].Seen == h.Seen && old[d].Next == h.Next && slices.Equal(old[d].Backends, h.Backends)
 	})
 	if len(changed) == 0 {
 		return old
@@ -191,7 +199,7 @@ func (old habits) recall(in *Input) map[Name][]call {
 		own, backend := outage.Path{Caller: s.Caller.Service, Region: s.Caller.Region, Via: s.Door.Via}, h.Backends[0]
 		whole := outage.Path{Caller: own.Caller, Region: own.Region, Via: cmp.Or(h.By.Via, own.Via)}
 		if !s.OwnPort {
-			more[backend] = append(more[backend], call{signal: refusals, Row: outage.Row{Path: whole, Count: s.Count, RejectedAt: s.At.Service}})
+			more[backend] = append(more[backend], call{signal: refusals, Row: outage.Row{Path: whole, Count: s.Count, RejectedAt: s.At}})
 		}
 		for _, l := range s.Legs { // Their entries have been counted, and lack only their end.
 			entry := outage.Entry{Path: own, Onward: "\n" + backend.Service}
