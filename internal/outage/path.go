@@ -119,7 +119,7 @@ func (j *judging) count(p *path, rows []Row, known bool) bool {
 		if part.Bad > 0 && r.Port != 0 && len(p.Ports) < maxPorts {
 			p.Ports = inserted(p.Ports, r.Port)
 		}
-		if part.Bad > 0 && r.RejectedAt != "" && (rejectedAt == "" || p.entersBy(rejectedAt)) { // Via names a middlebox anyway, and only this a front.
+		if part.Bad > 0 && r.RejectedAt != "" && (rejectedAt == "" || !p.entersBy(r.RejectedAt)) { // Via names a middlebox anyway, and only this a front.
 			p.RejectedAt, rejectedAt = r.RejectedAt, r.RejectedAt
 		}
 		if part.Bad > 0 && r.Released {

@@ -325,7 +325,8 @@ func behindOf(o *outage.Ranked, relay *outage.Victim) (behind []*outage.Victim) 
 // addVictims adds the rows of some records of one incident, which are about one region's callees.
 func (d *drawing) addVictims(records []*outage.Ranked, id string) {
 	for _, v := range victimsOf(records) {
-		if v.Behind || v.Relay && v.Via != "" && v.requests.Bad == 0 { // A relay that a middlebox refused has its row in that one's outage.
+		// A relay that a middlebox refused has its row in that one's outage, and one that made no attempt is a stop.
+		if v.Behind || v.Relay && (v.Via != "" || v.Bad == 0) && v.requests.Bad == 0 {
 			continue
 		}
 		o := records[max(0, slices.IndexFunc(records, func(o *outage.Ranked) bool { return laterEnd(v.Until, o.Until) == o.Until }))]

@@ -39,7 +39,10 @@ func (d *drawing) addUnrelayed(all []*incident) {
 	byCaller := map[string][]stop{}
 	for _, in := range all {
 		for _, o := range in.records {
-			for i := 0; o.Kind == outage.Unrelayed && i < len(o.Victims); i++ {
+			for i := range o.Victims {
+				if o.Kind != outage.Unrelayed && o.Victims[i].Bad > 0 { // One that stopped while other callers failed is in their outage.
+					continue
+				}
 				for _, v := range behindOf(o, &o.Victims[i]) {
 					byCaller[v.Caller] = append(byCaller[v.Caller], stop{v, o, &o.Victims[i], in.id()})
 				}

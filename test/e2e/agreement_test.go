@@ -178,6 +178,10 @@ func (v viewer) checkBackend(backend string) {
 	}
 	if len(victims) > 0 && v.from > 0 {
 		csv := run(v.t, "export", "--to", v.Addr(0), "--callee", v.name+backend, "--from", stamp(v.begin), "--to-time", stamp(v.to))
+		if slices.Equal(v.path, []string{"gw", "proxy"}) && v.broken == 1 { // The outage is the proxy's, which refuses a relay.
+			v.want("export", []bool{strings.Contains(csv, v.name+"gw,"+v.name+"proxy,relay,"), strings.Contains(csv, v.name+"steady,"+v.name+"proxy,hit,")}, []bool{true, true})
+			return
+		}
 		v.want("export", strings.Count(csv, ",front,") > 0, v.broken < len(v.path) && !slices.Equal(v.path, []string{"gw"}))
 	}
 }

@@ -230,7 +230,6 @@ func (r chainRange) agree(question []string, rows []api.Failing) {
 		same := func(g api.Failing) bool { return g.Caller == f.Caller && describeRow(g) == describeRow(f) }
 		if f.Outage != "" && !slices.ContainsFunc(r.whole, same) && !r.isToldBeyond(f) {
 			r.t.Errorf("%v from %s has %s, and the whole graph does not", question, stamp(r.from), describeRow(f))
-			r.t.Logf("DBG %+v\nDBG %+v", fresh[api.OutagesAnswer](r.cluster, "outages", r.chainHistory.start, r.to, "service", f.Callee).Outages, slices.DeleteFunc(slices.Clone(r.whole), func(g api.Failing) bool { return g.Caller != f.Caller })) //DBG
 		}
 	}
 }
