@@ -33,18 +33,18 @@ func (c *course) dialled() []hop.ServiceID {
 	return c.ends
 }
 
-// A router follows the routes of one window.
+// A router follows the routes of one window, or of the first of an hour's.
 type router struct {
 	table       Leases
-	at          hop.Window
+	at, end     hop.Window
 	middleboxes *lease.Routes
 	// relayPorts has, for each middlebox and backend, the ports that routes name, beyond any fronts. It has 0 if one names none.
 	relayPorts map[[2]hop.ServiceID][]uint16
 	routed     map[hop.ServiceID]bool
 }
 
-func newRouter(table Leases, at hop.Window) *router {
-	r := &router{table, at, table.MiddleboxRoutes(at), map[[2]hop.ServiceID][]uint16{}, map[hop.ServiceID]bool{}}
+func newRouter(table Leases, at, end hop.Window) *router {
+	r := &router{table, at, end, table.MiddleboxRoutes(at), map[[2]hop.ServiceID][]uint16{}, map[hop.ServiceID]bool{}}
 	for route := range r.middleboxes.All() {
 		r.routed[route.Service] = true
 		r.arrive(route.Backend, route.BackendPort, maxSteps, func(backend hop.ServiceID, port uint16) {
@@ -104,8 +104,9 @@ func (r *router) frontRoutes(front hop.ServiceID, port uint16) (found []lease.Ro
 	if port == 0 || port == unfollowedPort || r.middleboxes.Role(front) != hop.Plain {
 		return nil
 	}
-	routes, _ := r.table.RoutesIn(front, port, r.at)
+	routes, until := r.table.RoutesIn(front, port, r.at)
 	for _, route := range routes {
+		route.Partial = route.Partial || until < r.end
 		unready, _ := r.table.UnreadyIn(route.Backend, r.at)
 		if route.Backend != front && (unready || !route.Partial) && !slices.ContainsFunc(found, func(f lease.Route) bool { return f.Backend == route.Backend }) {
 			found = append(found, route.Route)
