@@ -111,6 +111,7 @@ func (j *judging) part(r *Row, known bool) Count {
 func (j *judging) count(p *path, rows []Row, known bool) bool {
 	c := cell{At: j.w.At, Before: j.before}
 	var relayRow *Row
+	var rejectedAt string
 	for i := range rows {
 		r := &rows[i]
 		part := j.part(r, known)
@@ -118,8 +119,8 @@ func (j *judging) count(p *path, rows []Row, known bool) bool {
 		if part.Bad > 0 && r.Port != 0 && len(p.Ports) < maxPorts {
 			p.Ports = inserted(p.Ports, r.Port)
 		}
-		if part.Bad > 0 && r.RejectedAt != "" {
-			p.RejectedAt = r.RejectedAt
+		if part.Bad > 0 && r.RejectedAt != "" && (rejectedAt == "" || !p.entersBy(r.RejectedAt)) { // Via names a middlebox anyway, and only this a front.
+			p.RejectedAt, rejectedAt = r.RejectedAt, r.RejectedAt
 		}
 		if part.Bad > 0 && r.Released {
 			p.Released = j.w.At
@@ -130,6 +131,10 @@ func (j *judging) count(p *path, rows []Row, known bool) bool {
 	}
 	j.Total = j.Total.plus(c.Count)
 	j.countRelay(p, &c, relayRow)
+	if c.Calls == 0 && !known && relayRow != nil && j.kind == FailedFlows { // A pool's first flow may be one that fails.
+		p.Last = c.At
+		return true
+	}
 	if c.Calls == 0 {
 		return false
 	}

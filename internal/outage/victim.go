@@ -21,6 +21,8 @@ type hurt struct {
 type hit struct {
 	Entry
 	Until hop.Window
+	// Struck means that some of the relay's calls went wrong in one of their windows.
+	Struck bool
 }
 
 // setHurt makes a member a victim for good, and fixes its start.
@@ -76,9 +78,10 @@ func withHits(hits []hit, c cell) []hit {
 		for len(hits) > 0 && hits[0].Compare(e.Path) < 0 {
 			all, hits = append(all, hits[0]), hits[1:]
 		}
-		h := hit{Entry: e}
+		h := hit{Entry: e, Struck: c.Bad > 0}
 		if len(hits) > 0 && hits[0].Path == e.Path {
-			h.Calls, hits = h.Calls+hits[0].Calls, hits[1:]
+			h.Struck = h.Struck || hits[0].Struck
+			h.Calls, h.Onward, hits = h.Calls+hits[0].Calls, cmp.Or(h.Onward, hits[0].Onward), hits[1:]
 		}
 		if c.share() >= maxLevel {
 			h.Until = c.At + 1
@@ -115,7 +118,11 @@ func (p path) victims(o *open, n int, until hop.Window) []Victim {
 		return victims
 	}
 	for _, e := range all.Behind {
-		v := Victim{Path: e.Path, Since: all.Since, Until: until, Count: Count{Calls: e.Calls}, Behind: true}
+		if !e.Struck {
+			continue
+		}
+		v := Victim{Path: e.Path, Since: all.Since, Until: until, Count: Count{Calls: e.Calls}, Behind: true, Onward: e.Onward}
+		v.RelayPort = p.RelayPort
 		if until < end && e.Until != 0 { // The relay's end is not the outage's, and may be only that of its other callers.
 			v.Until = e.Until
 		}

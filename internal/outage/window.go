@@ -30,7 +30,8 @@ type Path struct {
 	Via string
 	// Region is the caller's, or empty outside regions.
 	Region string
-	// Relay means that the caller is a middlebox, and the calls are its relays. RelayPort is 0 unless its routes lead to several of the service's ports.
+	// Relay means that the caller is a middlebox, and the calls are its relays. RelayPort is 0 unless
+	// the service is a middlebox too, or routes lead to several of its ports.
 	Relay     bool
 	RelayPort uint16
 }
@@ -72,6 +73,8 @@ type Entry struct {
 	_ struct{} `cbor:",toarray"`
 	Path
 	Calls int64
+	// Onward has the middleboxes and services that they were for beyond this one, with a newline before each.
+	Onward string
 }
 
 // A Signal is what one kind of source saw of a service.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -32,7 +33,9 @@ type failure struct {
 	// short counts its failures in the range that are on no edge to its service. MeantFor has any services beyond that which they were for.
 	short    int64
 	meantFor []hop.ServiceID
-	// hit has the answer's edges that are behind it.
+	// ofPort means that the recent counts are a relay's at one port of a middlebox, which only the judge has. The range's are those of all ports.
+	ofPort bool
+	// hit has the answer's edges that are behind it, and an empty one from each such caller to each service that it was to reach.
 	hit []shard.Edge
 }
 
@@ -51,6 +54,11 @@ func (e *Engine) findVerdicts(r *reading, edges, relays []shard.Edge, stopped []
 			}
 		}
 	}
+	r.eachRelayAhead(func(o *outage.Ranked, v *outage.Victim) {
+		if pair := r.pairOf(v.Caller, o.Service); pair.Caller() != shard.Any && (!q.AsksCaller(pair.Caller()) || !q.AsksCallee(pair.Callee())) {
+			carrying.add(pair)
+		}
+	})
 	e.followFronts(r, edges, relays, stopped, func() {
 		r.addRejectedEnds(&carrying)
 		e.readBetween(r, carrying, func(onward *reading) {
@@ -61,6 +69,20 @@ func (e *Engine) findVerdicts(r *reading, edges, relays []shard.Edge, stopped []
 			done()
 		})
 	})
+}
+
+// eachRelayAhead passes on the failing relays that have hit the calls which a reading of one region asks about. No edge need show them.
+func (r *reading) eachRelayAhead(use func(*outage.Ranked, *outage.Victim)) {
+	for i := 0; i < len(r.outages) && r.merged == nil; i++ {
+		o := &r.outages[i]
+		for n := 0; o.Kind == outage.FailedFlows && n < len(o.Victims); n++ {
+			if slices.ContainsFunc(behindOf(o, &o.Victims[n]), func(v *outage.Victim) bool {
+				return r.asksCaller(v) && (r.asksCallee(&o.Record, o.Service) || r.asksOnward(&o.Record, v))
+			}) {
+				use(o, &o.Victims[n])
+			}
+		}
+	}
 }
 
 // addRejectedEnds adds the pairs at which the calls for a reading's callees have failed, if it lacks their rows.
@@ -182,16 +204,21 @@ func joinRows(rows []failure) (joined []failure) {
 	return joined
 }
 
+// sameTime is how far apart the times of two ports may be, if one row is to have both.
+const sameTime = 20 * time.Second
+
 func (f *failure) isPortBeside(g *failure) bool {
-	return f.Relay && f.Outage == g.Outage && (f.Ended.IsZero() || g.Since.Before(f.Ended)) && (g.Ended.IsZero() || f.Since.Before(g.Ended))
+	return f.Relay && f.Outage == g.Outage && f.Since.Sub(g.Since).Abs() <= sameTime && f.Ended.Sub(g.Ended).Abs() <= sameTime
 }
 
 func (f *failure) hasSameCalls(g *failure) bool {
 	return f.Front && g.Front && f.Failed == g.Failed && f.Logged == g.Logged && f.Since.Equal(g.Since) && f.Ended.Equal(g.Ended) && f.Expected == g.Expected
 }
 
-// addPort leaves the recent counts, which are those of all ports.
 func (f *failure) addPort(g *failure) {
+	if f.ofPort && g.ofPort {
+		f.RecentFlows, f.RecentFailed = f.RecentFlows+g.RecentFlows, f.RecentFailed+g.RecentFailed
+	}
 	f.Flows, f.Failed, f.Requests, f.Errors = f.Flows+g.Flows, f.Failed+g.Failed, f.Requests+g.Requests, f.Errors+g.Errors
 	for i := range f.Regions {
 		f.Regions[i].Flows, f.Regions[i].Failed = f.Flows, f.Failed
@@ -209,6 +236,9 @@ func (d *drawing) sumRefused() {
 	for i := range d.outages {
 		for n, o := 0, &d.outages[i]; o.Kind == outage.Refused && n < len(o.Victims); n++ {
 			v := &o.Victims[n]
+			if v.Relay { // It has no row.
+				continue
+			}
 			entry := d.pairOf(v.Caller, strings.SplitN(v.Via, "\n", 2)[0])
 			d.refused[entry] += v.Bad
 			d.refusedHere[entry] = d.refusedHere[entry] || !d.question.AsksCallee(entry.Callee()) && d.picks(o, v)
@@ -219,7 +249,7 @@ func (d *drawing) sumRefused() {
 // isToldBeyond reports whether a victim of a middlebox has rows for the services that its calls were meant for.
 func (d *drawing) isToldBeyond(o *outage.Record, v *outage.Victim) bool {
 	pair := d.pairOf(v.Caller, o.Service)
-	return v.Bad > 0 && !v.Relay && (d.refusedHere[pair] || !isFailing(hop.Count{Flows: v.Bad, Failed: v.Bad - d.refused[pair]}))
+	return v.Bad > 0 && (d.refusedHere[pair] || !isFailing(hop.Count{Flows: v.Bad, Failed: v.Bad - d.refused[pair]}))
 }
 
 func byMiddlebox(edges []shard.Edge) map[shard.Pair][]shard.Edge {
@@ -252,7 +282,7 @@ func (d *drawing) picks(o *outage.Ranked, v *outage.Victim) bool {
 	}
 	pair, front := d.pairOf(v.Caller, o.Service), d.pairOf(v.Caller, v.RejectedAt)
 	if v.Behind {
-		return len(d.edgesOf(o, v)) > 0
+		return d.asksOnward(&o.Record, v) || len(d.edgesOf(o, v)) > 0
 	}
 	return d.wentThrough[pair] || o.Role != hop.Plain && d.rejectedAt[front] ||
 		slices.ContainsFunc(slices.Concat(d.through[0][pair], d.through[1][pair]), func(e shard.Edge) bool { return e.Failed > 0 })
@@ -264,24 +294,29 @@ func (d *drawing) edgesOf(o *outage.Ranked, v *outage.Victim) []shard.Edge {
 	if onward := o.Onward[v.RelayPort]; len(onward) > 0 {
 		path = append(path, onward[1:]...)
 	}
-	entry := d.pairOf(v.Caller, path[0])
+	entry, ends := d.pairOf(v.Caller, path[0]), d.endsOf(v)
 	return slices.DeleteFunc(slices.Concat(waysOf(d.edges, entry), d.through[0][entry]), func(e shard.Edge) bool {
 		stops := append(d.via(e.Via), d.names.Name(e.Pair.Callee()))
-		if n := len(stops) - 1; n == len(path)-1 && path[n] == o.Service && d.merged == nil && slices.ContainsFunc(
-			d.table.Backends(e.Pair.Callee(), d.question.From.Start(), d.question.To.Start()), func(s hop.ServiceID) bool { return d.names.Name(s) == o.Service }) {
-			stops[n] = o.Service
+		last := len(stops) - 1
+		if last > strings.Count(v.Via, "\n")+1 && len(ends) > 0 && !slices.Contains(ends, stops[last]) && !d.isMiddlebox(e.Pair.Callee()) && !d.isFront(e.Pair.Callee()) {
+			return true // It is from a time at which the way led elsewhere.
+		}
+		atFront := last < len(path) && d.merged == nil && slices.ContainsFunc(
+			d.table.Backends(e.Pair.Callee(), d.question.From.Start(), d.question.To.Start()), func(s hop.ServiceID) bool { return d.names.Name(s) == path[last] })
+		if atFront = atFront && d.isFront(e.Pair.Callee()); atFront {
+			stops[last] = path[last]
 		}
 		n := min(len(stops), len(path))
-		return !slices.Equal(stops[:n], path[:n]) || n < len(path) && (o.Kind != outage.Unrelayed || !d.table.HasBeenProxy(e.Pair.Callee()))
+		return !slices.Equal(stops[:n], path[:n]) || n < len(path) && !atFront && (o.Kind != outage.Unrelayed || !d.table.HasBeenProxy(e.Pair.Callee()))
 	})
 }
 
-// behindOf returns the victims of a record that are behind one of its relays. Each has that one's RelayPort.
+// behindOf returns the victims of a record that are behind one of its relays.
 func behindOf(o *outage.Ranked, relay *outage.Victim) (behind []*outage.Victim) {
 	for i := 0; relay.Relay && !relay.Behind && i < len(o.Victims); i++ {
 		v := o.Victims[i]
-		if v.Behind && overlaps(v.Since, v.Until, relay.Since, relay.Until) && strings.HasSuffix("\n"+v.Via, "\n"+relay.Caller) && (relay.RelayPort == 0 || v.Since == relay.Since) {
-			v.RelayPort, behind = relay.RelayPort, append(behind, &v)
+		if v.Behind && overlaps(v.Since, v.Until, relay.Since, relay.Until) && strings.HasSuffix("\n"+v.Via, "\n"+relay.Caller) && (relay.RelayPort == 0 || v.RelayPort == relay.RelayPort) {
+			behind = append(behind, &v)
 		}
 	}
 	return behind
@@ -290,7 +325,8 @@ func behindOf(o *outage.Ranked, relay *outage.Victim) (behind []*outage.Victim) 
 // addVictims adds the rows of some records of one incident, which are about one region's callees.
 func (d *drawing) addVictims(records []*outage.Ranked, id string) {
 	for _, v := range victimsOf(records) {
-		if v.Behind {
+		// A relay that a middlebox refused has its row in that one's outage, and one that made no attempt is a stop.
+		if v.Behind || v.Relay && (v.Via != "" || v.Bad == 0) && v.requests.Bad == 0 {
 			continue
 		}
 		o := records[max(0, slices.IndexFunc(records, func(o *outage.Ranked) bool { return laterEnd(v.Until, o.Until) == o.Until }))]
@@ -316,6 +352,9 @@ func (d *drawing) behind(records []*outage.Ranked, relay *outage.Victim) (names 
 		for _, v := range behindOf(o, relay) {
 			if total += v.Calls; all || d.asksCaller(v) && d.picks(o, v) {
 				calls[v.Caller], hit = calls[v.Caller]+v.Calls, append(hit, d.edgesOf(o, v)...)
+				for _, end := range append(d.endsOf(v), o.Service) {
+					hit = append(hit, shard.Edge{Pair: d.pairOf(v.Caller, end)})
+				}
 			}
 		}
 	}
@@ -326,7 +365,7 @@ func (d *drawing) behind(records []*outage.Ranked, relay *outage.Victim) (names 
 		if e := &c.edge; c.relay == (placedPair{pair, relay.Region}) && (c.far || records[0].Region != relay.Region) &&
 			(e.Confirmed || e.LastKnown) && overlaps(relay.Since, relay.Until, e.First, e.Last+1) {
 			calls[d.names.Name(e.Pair.Caller())] += e.Flows
-			hit = append(hit, *e)
+			hit = append(hit, *e, shard.Edge{Pair: shard.NewPair(e.Pair.Caller(), pair.Callee())})
 			total = math.MaxInt64 / 2 // Nothing counts them in the outage's own time.
 		}
 	}
@@ -386,6 +425,9 @@ func (d *drawing) describeVictim(o *outage.Ranked, v *victim) failure {
 		}
 	}
 	d.addRange(&f.Failing, v, o.Released, ways, logged)
+	if f.ofPort = v.RelayPort != 0 && v.Until == 0 && v.Recent.Calls > 0 && d.question.To >= d.now.Window(); f.ofPort {
+		f.RecentFlows, f.RecentFailed = v.Recent.Calls, v.Recent.Bad
+	}
 	return f
 }
 

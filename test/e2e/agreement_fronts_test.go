@@ -171,7 +171,10 @@ func (a *approach) check(v viewer, edges, changes api.Failures) {
 			v.t.Fatal(err)
 		}
 		failed := slices.Index(rows[0], "failed")
-		want("the export", slices.ContainsFunc(rows[1:], func(row []string) bool { return row[failed] != "" && row[failed] != "0" }), !a.strays)
+		want("the export", slices.ContainsFunc(rows[1:], func(row []string) bool {
+			stray := a.strays && row[2] == "front" && row[failed] == "30" // A front without the role shows no port, so its strays are an inconclusive row.
+			return row[2] == "hit" || row[failed] != "" && row[failed] != "0" && !stray
+		}), !a.strays)
 	}
 }
 
@@ -186,9 +189,7 @@ func TestEveryViewFollowsFrontsAndProxiesToTheirBackend(t *testing.T) {
 	}
 	ok[api.LeaseResponse](c, "/v1/leases", api.LeaseRequest{Source: "scheduler", CompleteBefore: end})
 	ok[api.FlowResponse](c, "/v1/flows", api.FlowRequest{Source: "probe", CompleteBefore: end})
-	for range c.Nodes() {
-		c.edges(start, end, final)
-	}
+	c.awaitJudged(start, end)
 	for _, windows := range []int{approachWindows, 30, 6} {
 		from := cellWindows - windows
 		whole := viewer{c, nil, from, start.Add(time.Duration(from) * 10 * time.Second), end}

@@ -182,6 +182,22 @@ func (c *cluster) edges(from, to time.Time, ready func(api.EdgesAnswer) bool) (a
 	return a
 }
 
+// awaitJudged waits until every node has judged a range as final.
+func (c *cluster) awaitJudged(from, to time.Time) {
+	c.t.Helper()
+	inRow := 0
+	eventually(c.t, func() error {
+		a := ok[api.EdgesAnswer](c, "/v1/edges?from="+stamp(from)+"&to="+stamp(to), nil)
+		if inRow++; a.Stale || a.Partial || !final(a) {
+			inRow = 0
+		}
+		if inRow < c.Nodes() {
+			return fmt.Errorf("only %d answers in a row are whole: %+v", inRow, a.Coverage)
+		}
+		return nil
+	})
+}
+
 func final(a api.EdgesAnswer) bool { return !a.FinalBefore.Before(a.To) }
 
 // hoursAgo returns the start of a window in the past, so that no test waits for the clock.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"encoding/csv"
 	"fmt"
 	"math/rand/v2"
@@ -109,24 +110,28 @@ func (p sharedPort) checkNow(v *verdicts) {
 	}
 }
 
-// checkTimes wants the port's latest outage, and no other's, in a range of all the history.
+// checkTimes wants each of the port's outages, and no other's, in a range of all the history.
 func (p sharedPort) checkTimes(v *verdicts) {
 	near := func(t time.Time, second int) bool {
 		return t.Sub(v.history.at(float64(min(second, settledEnd)))).Abs() <= 30*time.Second
 	}
+	tells := func(f api.Failing, o [2]int) bool {
+		return f.Ongoing == (o[1] > settledEnd) && !f.Inconclusive && near(f.Since, o[0]) && near(cmp.Or(f.Ended, v.history.at(settledEnd)), o[1]) && slices.Contains(f.Behind, v.name(p.caller))
+	}
 	rows := fresh[api.EdgesAnswer](v.cluster, "edges", v.history.start, v.history.at(settledEnd), "callee", v.name(p.service)).Failing
-	if len(rows) != min(1, len(p.outages)) {
-		v.breach(map[bool]string{true: "hidden outage", false: "false alarm"}[len(rows) == 0], "%s has %+v", p.service, rows)
+	if len(rows) != len(p.outages) {
+		v.breach(map[bool]string{true: "hidden outage", false: "false alarm"}[len(rows) < len(p.outages)], "%s has %+v", p.service, rows)
 		return
 	}
-	for _, f := range rows {
-		if o := p.outages[len(p.outages)-1]; f.Ongoing != p.down(settledEnd) || f.Inconclusive && f.RecentFailed == 0 || !near(f.Since, o[0]) || !near(f.Until(), o[1]) {
+	slices.SortFunc(rows, func(a, b api.Failing) int { return a.Since.Compare(b.Since) })
+	for i, f := range rows {
+		if !tells(f, p.outages[i]) {
 			v.breach("wrong times", "%s has %+v, and the history starts at %v", p.service, f, v.history.start)
 		}
 		for _, question := range [][]string{{"caller", v.name(p.caller)}, {"callee", v.name("gw1")}} {
 			others := fresh[api.EdgesAnswer](v.cluster, "edges", v.history.start, v.history.at(settledEnd), question...).Failing
-			if !slices.ContainsFunc(others, func(g api.Failing) bool {
-				return describeRow(g) == describeRow(f) && slices.Contains(g.Behind, v.name(p.caller))
+			if !slices.ContainsFunc(others, func(g api.Failing) bool { // Ports that failed together share a row.
+				return g.Outage == f.Outage && tells(g, p.outages[i]) && (describeRow(g) == describeRow(f) || len(g.Onward) > 1 && g.Failed > f.Failed)
 			}) {
 				v.breach("views differ", "%s has %+v, and %v has %+v", p.service, f, question, others)
 			}

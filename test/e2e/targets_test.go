@@ -171,6 +171,7 @@ func playChains(t *testing.T, frontRole api.Role, open int) (*cluster, *chainHis
 	for sent, node := time.Now(), 0; node < c.Nodes(); node++ {
 		c.edges(h.start, h.at(chainWindows-open), func(a api.EdgesAnswer) bool { return final(a) && a.AsOf.After(sent) })
 	}
+	c.awaitJudged(h.start, h.at(chainWindows-open))
 	return c, h
 }
 

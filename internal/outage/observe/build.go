@@ -34,8 +34,12 @@ type builder struct {
 	// reaches has the services with a flow that got through.
 	reaches hop.PerService[bool]
 	relays  map[[2]hop.ServiceID]bool
+	// ports has those at which each middlebox has called another, and entered those at which it got in.
+	ports, entered map[[2]hop.ServiceID][]uint16
 	// dialled counts the flows of each proxy that has no route, by the service that they were to reach. It leaves out lookups.
-	dialled  map[hop.ServiceID]map[hop.ServiceID]int64
+	dialled map[hop.ServiceID]map[hop.ServiceID]int64
+	// beyond has, for such a proxy, the course of some of its flows that ended at a front.
+	beyond   map[hop.ServiceID]course
 	doorways map[hop.ServiceID]*doorway
 }
 
@@ -47,6 +51,7 @@ func build(in *Input, f *facts, windows []shard.WindowRows) (silentBox bool) {
 	b := &builder{
 		Input: in, router: newRouter(f.table, in.At, in.End), facts: f, vias: map[collapse.Via]index{"": 0},
 		relays: map[[2]hop.ServiceID]bool{}, dialled: map[hop.ServiceID]map[hop.ServiceID]int64{}, doorways: map[hop.ServiceID]*doorway{},
+		ports: map[[2]hop.ServiceID][]uint16{}, entered: map[[2]hop.ServiceID][]uint16{}, beyond: map[hop.ServiceID]course{},
 		heldAtStart: sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.At.Start()) }),
 		holding:     sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.End.Start() - 1) }),
 	}
@@ -81,6 +86,9 @@ func (b *builder) survey(w shard.WindowRows) {
 		if r.Caller.Middlebox() && !b.routed[caller] && p.Callee != hop.Unattributed && b.table.HasBeenProxy(caller) {
 			b.noteDialled(caller, p, r.Flows)
 		}
+		if r.Caller.Middlebox() && (p.Kind == hop.Relayed || p.Kind == hop.Flow && p.Entry.KeepsPort()) {
+			b.notePort(caller, p, r.Failed < r.Flows)
+		}
 		if b.byPort = b.byPort || p.Kind == hop.Relayed; p.Kind != hop.Flow {
 			continue
 		}
@@ -100,21 +108,39 @@ func (b *builder) survey(w shard.WindowRows) {
 	}
 }
 
+func (b *builder) notePort(box hop.ServiceID, p *collapse.Path, entered bool) {
+	if c := b.course(p); len(c.boxes) > 0 && p.Port != dnsPort {
+		pair := [2]hop.ServiceID{box, c.boxes[0]}
+		if addPort(b.ports, pair, c.port); entered {
+			addPort(b.entered, pair, c.port)
+		}
+	}
+}
+
 func (b *builder) noteDialled(proxy hop.ServiceID, p *collapse.Path, flows int64) {
 	switch lookup := p.Port == dnsPort; {
 	case p.Kind == hop.Relayed && lookup: // The row with no port has these.
 		flows = -flows
-	case p.Kind != hop.Flow || lookup:
+	case p.Kind != hop.Flow && p.Kind != hop.Relayed || lookup:
 		return
 	}
 	if b.dialled[proxy] == nil {
 		b.dialled[proxy] = map[hop.ServiceID]int64{}
 	}
-	c := b.course(p)
-	for _, s := range c.dialled() {
+	add := func(s hop.ServiceID, flows int64) {
 		if b.dialled[proxy][s] += flows; b.dialled[proxy][s] == 0 {
 			delete(b.dialled[proxy], s)
 		}
+	}
+	c := b.course(p)
+	for _, s := range c.dialled() {
+		add(s, flows)
+	}
+	if p.Kind == hop.Relayed && flows > 0 { // Its port may show a front that lacks the role.
+		add(p.Callee, -flows)
+	}
+	if c.front != 0 {
+		b.beyond[proxy] = c
 	}
 }
 
@@ -168,9 +194,10 @@ func (b *builder) addFlows(p *collapse.Path, c *course, caller hop.Party, n outa
 		return
 	}
 	for _, service := range c.dialled() {
-		r := b.pathRow(service, caller, p.Port, n)
-		if c.front != 0 { // The port is the front's, and its route says that it should answer.
-			r.port, r.relayPort, r.behind = 0, 0, index(c.front)+1
+		port, _ := b.portAt(service, p.Entry.Service(), p.Port)
+		r := b.pathRow(service, caller, port, n)
+		if c.front != 0 { // Its route says that the port should answer.
+			r.port, r.behind = 0, index(c.front)+1
 		}
 		if b.rows = append(b.rows, r); r.port != 0 && n.Bad < n.Calls && p.Entry.KeepsPort() {
 			b.rows = append(b.rows, row{service: r.service, caller: r.service, signal: answered, port: r.port})
@@ -179,6 +206,8 @@ func (b *builder) addFlows(p *collapse.Path, c *course, caller hop.Party, n outa
 	// The calls of a gateway with no route are followed no further, so it stands for its own callers.
 	if (!caller.Middlebox() || caller.Role() == hop.Gateway && !b.routed[caller.Service()]) && len(c.boxes) > 0 {
 		b.addOnward(p, c, caller.Service(), n)
+	} else if len(c.boxes) > 0 { // A port's refusals may be few of a middlebox's calls, and all of the service's beyond it.
+		b.addRefusals(p, c, c.ends, row{Count: n, caller: index(caller.Service()), relay: true})
 	}
 }
 
@@ -193,38 +222,64 @@ func (b *builder) addByPort(p *collapse.Path, c *course, caller hop.Party, n out
 // addOnward counts a caller's flows into a middlebox for the relays that carry them on, and for the service at their end.
 func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n outage.Count) {
 	last := c.boxes[len(c.boxes)-1]
-	if all := b.dialled[last]; len(c.ends) == 0 && len(all) == 1 && n.Bad < n.Calls { // It has called a service and that one's front.
-		c = &course{c.front, c.boxes, slices.Collect(maps.Keys(all)), c.ports}
+	// The proxy has called only a front, or a service and that one's front.
+	if on, has := b.beyond[last]; has && len(b.dialled[last]) == len(on.dialled()) && (len(c.ends) == 0 && n.Bad < n.Calls || slices.Equal(c.ends, []hop.ServiceID{on.front})) {
+		c = &course{c.front, slices.Concat(c.boxes, on.boxes), on.ends, c.port}
+		last = c.boxes[len(c.boxes)-1]
+	} else if all := b.dialled[last]; len(c.ends) == 0 && len(all) == 1 && n.Bad < n.Calls {
+		if only := slices.Collect(maps.Keys(all)); b.middleboxes.Role(only[0]) == hop.Plain {
+			c = &course{c.front, c.boxes, only, c.port}
+		}
 	}
 	ends := c.ends
 	if reached := func(end hop.ServiceID) bool { return b.relays[[2]hop.ServiceID{last, end}] }; len(ends) > 1 && slices.ContainsFunc(ends, reached) {
 		ends = slices.DeleteFunc(slices.Clone(ends), func(end hop.ServiceID) bool { return !reached(end) }) // Any of a front's backends will do.
 	}
+	var legs []leg
+	port, entered := c.port, true // A middlebox that gets no call has not stopped relaying.
 	for i, box := range c.boxes {
-		next := ends
+		next, beyond := ends, []hop.ServiceID(nil)
 		if i+1 < len(c.boxes) {
-			next = c.boxes[i+1 : i+2]
+			next, beyond = c.boxes[i+1:i+2], slices.Concat(c.boxes[i+2:], c.ends)
 		}
+		var ports []uint16
 		for _, to := range next {
-			if _, tried := b.relays[[2]hop.ServiceID{box, to}]; n.Bad < n.Calls && (tried || b.isEntered(c, i)) {
-				b.rows = append(b.rows, row{
+			ports = b.portsOnward(box, port, to, beyond)
+			_, tried := b.relays[[2]hop.ServiceID{box, to}]
+			for k := 0; k < len(ports) && n.Bad < n.Calls && (tried || entered); k++ {
+				r := row{
 					Count: outage.Count{Calls: n.Calls - n.Bad}, signal: entries, service: index(to), caller: index(box), relay: true,
-					relayPort: b.portOfRelay(box, to, c.ports[i]), behind: index(caller), via: b.via(c.boxes[:i+1]),
-				})
+					relayPort: b.portOfRelay(box, to, ports[k]), behind: index(caller), via: b.via(c.boxes),
+				}
+				if i+1 < len(c.boxes) {
+					r.port, r.via = uint16(i+1), b.via(slices.Concat(c.boxes, ends))
+					legs = append(legs, leg{From: b.name(box), To: b.name(to), Port: r.relayPort, Stops: i + 1})
+				}
+				b.rows = append(b.rows, r)
 			}
 		}
-	}
-	for _, end := range ends {
-		if end != hop.Unattributed && !b.isOwnPort(p) {
-			b.rows = append(b.rows, row{Count: n, signal: refusals, service: index(end), caller: index(caller), via: b.via(c.boxes), behind: index(cmp.Or(c.front, c.boxes[0])) + 1})
+		if b.table.HasBeenProxy(box) {
+			b.addLoose(p, c, i, legs, entered, caller, n)
+		}
+		if port = 0; len(ports) == 1 {
+			port = ports[0]
+		}
+		if i+1 < len(c.boxes) {
+			got := b.entered[[2]hop.ServiceID{box, next[0]}]
+			entered = len(got) > 0 && (port == 0 || slices.Contains(got, port) || slices.Contains(got, 0))
 		}
 	}
-	b.addLoose(p, c, caller, n)
+	b.addRefusals(p, c, ends, row{Count: n, caller: index(caller)})
 }
 
-// isEntered reports whether some flow got as far as a course's i'th middlebox. One that gets none has not stopped relaying.
-func (b *builder) isEntered(c *course, i int) bool {
-	return i == 0 || b.relays[[2]hop.ServiceID{c.boxes[i-1], c.boxes[i]}]
+// addRefusals counts a caller's flows into a course's first middlebox for the services at its end.
+func (b *builder) addRefusals(p *collapse.Path, c *course, ends []hop.ServiceID, r row) {
+	for _, end := range ends {
+		if end != hop.Unattributed && !b.isOwnPort(p) {
+			r.signal, r.service, r.via, r.behind = refusals, index(end), b.via(c.boxes), index(cmp.Or(c.front, c.boxes[0]))+1
+			b.rows = append(b.rows, r)
+		}
+	}
 }
 
 // maxDialled bounds the services among which a refusing proxy's backend is sought.
@@ -259,32 +314,57 @@ func (b *builder) isOwnPort(p *collapse.Path) bool {
 	return false
 }
 
-// addLoose notes where a proxy sent a caller's flows, or that the window does not show it.
-func (b *builder) addLoose(p *collapse.Path, c *course, caller hop.ServiceID, n outage.Count) {
-	last := c.boxes[len(c.boxes)-1]
-	if !b.table.HasBeenProxy(last) {
-		return
+// portsOnward returns those by which a middlebox takes the calls to one of its ports on to the next stop. Without a route, that is any at
+// which it has called that stop and which does not lead away from the stops beyond.
+func (b *builder) portsOnward(box hop.ServiceID, port uint16, next hop.ServiceID, beyond []hop.ServiceID) []uint16 {
+	route, routed := b.middleboxes.Of(box, port)
+	dialled := b.ports[[2]hop.ServiceID{box, next}]
+	if routed || len(dialled) == 0 {
+		port, _ = b.portAt(next, route.Backend, route.BackendPort)
+		return []uint16{port}
 	}
-	d := door{Entry: b.name(c.boxes[0]), Port: p.Port, Via: b.viaName(collapse.NewVia(c.boxes...))}
+	if b.relayPort(box, next, scanned) == 0 {
+		return []uint16{0}
+	}
+	return slices.DeleteFunc(slices.Clone(dialled), func(port uint16) bool {
+		route, routed := b.middleboxes.Of(next, port)
+		return routed && len(beyond) > 0 && !slices.ContainsFunc(beyond, func(s hop.ServiceID) bool {
+			_, arrives := b.portAt(s, route.Backend, route.BackendPort)
+			return arrives
+		})
+	})
+}
+
+// addLoose notes where a course's i'th middlebox, which is a proxy, sent a caller's flows, or that the window does not show it. Legs are those up to its own.
+func (b *builder) addLoose(p *collapse.Path, c *course, i int, legs []leg, entered bool, caller hop.ServiceID, n outage.Count) {
+	box, onward := c.boxes[i], slices.Concat(c.boxes[i+1:], c.ends)
+	d := door{Entry: b.name(c.boxes[0]), Port: c.port, Via: b.viaName(collapse.NewVia(c.boxes[:i+1]...))}
 	anyPort := door{Entry: d.Entry, Port: unfollowedPort, Via: d.Via}
 	if c.front != 0 { // The calls that got through are seen at the proxy's own port.
 		d = anyPort
 	}
-	switch lost := len(c.ends) == 0 || c.ends[0] == hop.Unattributed; {
-	case lost && !b.routed[last] && (len(b.dialled[last]) == 0 || n.Bad == n.Calls && len(b.dialled[last]) <= maxDialled):
+	switch lost := len(onward) == 0 || onward[0] == hop.Unattributed; {
+	case lost && !b.routed[box] && (len(b.dialled[box]) == 0 || (n.Bad == n.Calls || !entered) && len(b.dialled[box]) <= maxDialled):
 		var dialled []Name
-		for _, s := range slices.Sorted(maps.Keys(b.dialled[last])) {
-			if len(b.dialled[last]) == 1 || !b.relays[[2]hop.ServiceID{last, s}] { // Among several, only one that fails is a suspect.
+		for _, s := range slices.Sorted(maps.Keys(b.dialled[box])) {
+			if len(b.dialled[box]) == 1 || !b.relays[[2]hop.ServiceID{box, s}] { // Among several, only one that fails is a suspect.
 				dialled = append(dialled, b.name(s))
 			}
 		}
-		if len(dialled) == 0 && len(b.dialled[last]) > 0 {
+		if len(dialled) == 0 && len(b.dialled[box]) > 0 {
 			return
 		}
-		b.Stops = append(b.Stops, stop{At: b.name(p.Entry.Service()).Service, Dialled: dialled, OwnPort: b.isOwnPort(p), Door: d, Box: b.name(last), BoxSends: *b.sends.At(last), Entered: b.isEntered(c, len(c.boxes)-1), Caller: b.name(caller), Count: n})
-	case !lost && len(c.ends) == 1 && n.Bad < n.Calls && b.relays[[2]hop.ServiceID{last, c.ends[0]}]:
-		if w := (way{Door: d, Backend: b.name(c.ends[0])}); len(b.Ways) == 0 || b.Ways[len(b.Ways)-1] != w {
-			b.Ways = append(b.Ways, way{Door: anyPort, Backend: w.Backend}, w)
+		b.Stops = append(b.Stops, stop{
+			Dialled: dialled, OwnPort: b.isOwnPort(p), Door: d, Box: b.name(box), BoxSends: *b.sends.At(box), Entered: entered,
+			Caller: b.name(caller), At: b.name(p.Entry.Service()).Service, Count: n, Legs: legs,
+		})
+	case !lost && len(c.ends) == 1 && c.ends[0] != hop.Unattributed && n.Bad < n.Calls && b.relays[[2]hop.ServiceID{box, onward[0]}]:
+		w := way{Door: d, Backend: b.name(c.ends[0])}
+		if len(onward) > 1 && len(legs) > 0 {
+			w.By.Leg, w.By.Via = legs[len(legs)-1], b.viaName(collapse.NewVia(c.boxes...))
+		}
+		if len(b.Ways) == 0 || b.Ways[len(b.Ways)-1] != w {
+			b.Ways = append(b.Ways, way{Door: anyPort, Backend: w.Backend, By: w.By}, w)
 		}
 	}
 }

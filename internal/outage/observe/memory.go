@@ -31,6 +31,22 @@ type way struct {
 	_       struct{} `cbor:",toarray"`
 	Door    door
 	Backend Name
+	By      detour
+}
+
+// A leg is a relay between two middleboxes, after so many stops of a way.
+type leg struct {
+	_        struct{} `cbor:",toarray"`
+	From, To Name
+	Port     uint16
+	Stops    int
+}
+
+// A detour is the rest of a way whose proxy led to another middlebox. Via has all of the way's.
+type detour struct {
+	_   struct{} `cbor:",toarray"`
+	Leg leg
+	Via string
 }
 
 // A stop has a caller's flows to a door whose proxy is not seen to have sent them anywhere. BoxSends means that it made some flow, and Entered that it got some.
@@ -39,6 +55,8 @@ type stop struct {
 	Door              door
 	Box, Caller       Name
 	BoxSends, Entered bool
+	// Legs are how they came from their first middlebox.
+	Legs []leg
 	// At is the first stop, which may be a front.
 	At string
 	// Dialled has the services that it tried, which matter only if it refused all of the flows. See isOwnPort for OwnPort.
@@ -87,7 +105,9 @@ type loose struct {
 // sort makes the lists the same however their rows were spread over the shards.
 func (l *loose) sort() {
 	slices.SortFunc(l.Ways, func(a, b way) int { return cmp.Or(a.Door.compare(b.Door), a.Backend.compare(b.Backend)) })
-	slices.SortFunc(l.Stops, func(a, b stop) int { return cmp.Or(a.Door.compare(b.Door), a.Caller.compare(b.Caller)) })
+	slices.SortFunc(l.Stops, func(a, b stop) int {
+		return cmp.Or(a.Door.compare(b.Door), a.Caller.compare(b.Caller), cmp.Compare(a.At, b.At))
+	})
 	slices.SortFunc(l.Served, func(a, b served) int { return cmp.Or(a.Upstream.compare(b.Upstream), a.Backend.compare(b.Backend)) })
 	slices.SortFunc(l.Unserved, func(a, b unserved) int { return cmp.Or(a.Upstream.compare(b.Upstream), a.Caller.compare(b.Caller)) })
 	l.Ways = slices.Compact(l.Ways)
@@ -98,6 +118,7 @@ type habit struct {
 	_        struct{} `cbor:",toarray"`
 	Door     door
 	Backends []Name
+	By       detour
 	Hour     hop.Window
 	// Next is another service that a proxy has since reached in Rerouted windows. It becomes the
 	// backend once those are as many as the Seen windows, up to outage.SilentFor, that showed the present one.
@@ -115,7 +136,7 @@ func (old habits) after(in *Input) habits {
 	}
 	now, changed := history.Floor(in.At, history.Hour), map[door]habit{}
 	for _, w := range in.Ways {
-		next := habit{Door: w.Door, Backends: []Name{w.Backend}, Hour: now, Seen: 1}
+		next := habit{Door: w.Door, Backends: []Name{w.Backend}, By: w.By, Hour: now, Seen: 1}
 		if h, known := old.of(w.Door, in.At); known && h.Backends[0] == w.Backend {
 			next.Seen = min(h.Seen+1, outage.SilentFor)
 		} else if known {
@@ -147,7 +168,8 @@ func (old habits) after(in *Input) habits {
 		keep(u.Upstream.door())
 	}
 	maps.DeleteFunc(changed, func(d door, h habit) bool {
-		return old[d].Hour == now && old[d].Rerouted == h.Rerouted && old[d].Seen == h.Seen && old[d].Next == h.Next && slices.Equal(old[d].Backends, h.Backends)
+		return old[d].Hour == now && old[d].By == h.By &&
+			old[d].Rerouted == h.Rerouted && old[d].Seen == h.Seen && old[d].Next == h.Next && slices.Equal(old[d].Backends, h.Backends)
 	})
 	if len(changed) == 0 {
 		return old
@@ -171,16 +193,27 @@ func (old habits) recall(in *Input) map[Name][]call {
 	more := map[Name][]call{}
 	for _, s := range in.Stops {
 		h, known := old.of(s.Door, in.At)
-		if !known || len(s.Dialled) > 0 && !slices.Contains(s.Dialled, h.Backends[0]) {
+		if !known || len(s.Dialled) > 0 && !slices.Contains(s.Dialled, cmp.Or(h.By.Leg.To, h.Backends[0])) {
 			continue
 		}
 		own, backend := outage.Path{Caller: s.Caller.Service, Region: s.Caller.Region, Via: s.Door.Via}, h.Backends[0]
+		whole := outage.Path{Caller: own.Caller, Region: own.Region, Via: cmp.Or(h.By.Via, own.Via)}
 		if !s.OwnPort {
-			more[backend] = append(more[backend], call{signal: refusals, Row: outage.Row{Path: own, Count: s.Count, RejectedAt: s.At}})
+			more[backend] = append(more[backend], call{signal: refusals, Row: outage.Row{Path: whole, Count: s.Count, RejectedAt: s.At}})
+		}
+		for _, l := range s.Legs { // Their entries have been counted, and lack only their end.
+			entry := outage.Entry{Path: own, Onward: "\n" + backend.Service}
+			entry.Via, _ = splitWay(own.Via, l.Stops)
+			relay := outage.Path{Caller: l.From.Service, Region: l.From.Region, Relay: true, RelayPort: l.Port}
+			more[l.To] = append(more[l.To], call{signal: entries, Row: outage.Row{Path: relay}, entry: entry})
 		}
 		if good := s.Count.Calls - s.Count.Bad; good > 0 && s.Entered && len(s.Dialled) == 0 {
 			relay := outage.Row{Path: outage.Path{Caller: s.Box.Service, Region: s.Box.Region, Relay: true}, Unwatched: !s.BoxSends, Rerouted: h.Rerouted}
-			more[backend] = append(more[backend], call{signal: entries, Row: relay, entry: outage.Entry{Path: own, Calls: good}})
+			next, entry := cmp.Or(h.By.Leg.To, backend), outage.Entry{Path: own, Calls: good}
+			if relay.RelayPort = h.By.Leg.Port; next != backend {
+				_, entry.Onward = splitWay(whole.Via+"\n"+backend.Service, h.By.Leg.Stops)
+			}
+			more[next] = append(more[next], call{signal: entries, Row: relay, entry: entry})
 		}
 	}
 	for _, u := range in.Unserved {
