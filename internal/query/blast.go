@@ -44,7 +44,7 @@ func (e *Engine) Blast(f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
 		e.findStops(r, func(found []*stops) {
 			edges, relays := r.edges(nil), r.relays()
 			e.findVerdicts(r, edges, relays, found, func() {
-				calls := slices.Concat(edges, slices.DeleteFunc(r.ownCalls(relays, edges), func(e shard.Edge) bool { return r.logs.carries(e.Pair) }))
+				calls := slices.Concat(edges, slices.DeleteFunc(r.ownCalls(relays, edges), func(e shard.Edge) bool { return r.logsCarry(e.Pair) }))
 				troubled := r.troubles(edges)
 				e.blastFrom(r, append(r.withLoggedCalls(r.firstCalls(calls, found, troubled), troubled), r.rejectedCalls(edges, troubled)...), found, troubled, f, done)
 			})
@@ -196,7 +196,7 @@ func (b *blast) appendCallers(dst []call, callee hop.ServiceID) []call {
 	for i := range links {
 		if l := &links[i]; gateway && l.Marks&shard.Unresolved != 0 {
 			dst = append(dst, call{caller: l.Caller, callee: callee, doubt: possible})
-		} else if relay := shard.NewPair(l.Caller, callee); isEdge(*l) || b.root.isOwnCall(relay, b.carriers) && !b.logs.carries(relay) {
+		} else if relay := shard.NewPair(l.Caller, callee); isEdge(*l) || b.root.isOwnCall(relay, b.carriers) && !b.logsCarry(relay) {
 			c := call{caller: l.Caller, callee: callee, doubt: unconfirmed, flows: l.Flows, failed: l.Failed}
 			if l.Marks&shard.Confirmed != 0 {
 				c.doubt = confirmed

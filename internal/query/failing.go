@@ -24,6 +24,8 @@ type verdicts struct {
 	failing   []failure
 	unrelayed []unrelayed
 	warnings  warnings
+	// unserved has the relays that requests were meant for, when their middlebox found no backend.
+	unserved map[shard.Pair]bool
 }
 
 // A failure is a row before the limit. Passed has the middleboxes of all its paths.
@@ -119,7 +121,7 @@ type drawing struct {
 }
 
 func (r *reading) drawVerdicts(edges, relays []shard.Edge, stopped []*stops) {
-	r.verdicts = verdicts{}
+	r.verdicts = verdicts{unserved: map[shard.Pair]bool{}}
 	if r.view == nil || r.empty {
 		return
 	}
@@ -277,7 +279,11 @@ func (d *drawing) picks(o *outage.Ranked, v *outage.Victim) bool {
 	if !overlaps(v.Since, v.Until, d.question.From, d.question.To) {
 		return false
 	}
-	if d.asksCallee(&o.Record, o.Service) || !d.question.AllCallees() && slices.ContainsFunc(append(viaOf(v), v.RejectedAt), func(name string) bool { return d.asksCallee(&o.Record, name) }) {
+	asksStop := func(name string) bool { // A record has no middlebox's region, so only the asked one's edges show that.
+		pair := d.pairOf(v.Caller, name)
+		return d.asksCallee(&o.Record, name) && (d.fleet == nil || d.fleet.callees.Region == "" || len(waysOf(d.edges, pair))+len(d.through[0][pair])+len(d.through[1][pair]) > 0 || v.Relay)
+	}
+	if d.asksCallee(&o.Record, o.Service) || !d.question.AllCallees() && slices.ContainsFunc(append(viaOf(v), v.RejectedAt), asksStop) {
 		return true
 	}
 	pair, front := d.pairOf(v.Caller, o.Service), d.pairOf(v.Caller, v.RejectedAt)
@@ -334,7 +340,9 @@ func (d *drawing) addVictims(records []*outage.Ranked, id string) {
 		if len(behind) == 0 && (!d.asksCaller(&v.Victim) || !d.picks(o, &v.Victim) || v.requests.Bad == 0 && d.isToldBeyond(&o.Record, &v.Victim)) {
 			continue
 		}
-		d.told.add(&d.plan, o.Service, &v.Victim)
+		if d.told.add(&d.plan, o.Service, &v.Victim); v.requests.Bad > 0 && v.RejectedAt != "" {
+			d.verdicts.unserved[d.pairOf(v.RejectedAt, o.Service)] = true
+		}
 		row := d.describeVictim(o, &v)
 		row.Outage, row.Behind, row.hit = id, behind, hit
 		row.Spared = v.Served || row.Ongoing && calls > 0 && v.Since < d.question.Recent && v.Calls-v.Bad >= calls
@@ -358,11 +366,11 @@ func (d *drawing) behind(records []*outage.Ranked, relay *outage.Victim) (names 
 			}
 		}
 	}
-	// No region's judge sees both the calls into another's middlebox and its relays.
+	// The whole graph takes no second round, and has every region's calls into the middlebox.
 	pair := d.pairOf(relay.Caller, records[0].Service)
 	for i := 0; d.merged != nil && i < len(d.merged.crossings); i++ {
 		c := &d.merged.crossings[i]
-		if e := &c.edge; c.relay == (placedPair{pair, relay.Region}) && (c.far || records[0].Region != relay.Region) &&
+		if e := &c.edge; c.relay == (placedPair{pair, relay.Region}) && c.far &&
 			(e.Confirmed || e.LastKnown) && overlaps(relay.Since, relay.Until, e.First, e.Last+1) {
 			calls[d.names.Name(e.Pair.Caller())] += e.Flows
 			hit = append(hit, *e, shard.Edge{Pair: shard.NewPair(e.Pair.Caller(), pair.Callee())})

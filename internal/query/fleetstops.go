@@ -78,7 +78,7 @@ func (r *reading) takeFindings(share *Share, t *translation) error {
 
 // joinFindings reads, in one round, what the stops and the edges lack of other regions.
 func (e *Engine) joinFindings(r *reading, done func([]*stops)) {
-	tasks := []func(*reading, func(use func())){e.readFarStops, e.readFarRoutes, e.readFarRelays, e.readFarWitnesses}
+	tasks := []func(*reading, func(use func())){e.readFarStops, e.readFarRoutes, e.readFarRelays, e.readFarWitnesses, e.readFarVictims}
 	if !r.merged.judged {
 		tasks = nil
 	}

@@ -58,7 +58,9 @@ func (e *Engine) Outages(f OutageFilter, done func(*api.OutagesAnswer, *api.Erro
 // readIncidents passes on the labels of a plan, and the ranked incidents in and around its range. Those around it may explain them.
 func (e *Engine) readIncidents(p plan, done func(*reading, []*incident)) {
 	p.selection = &Selection{From: max(0, p.question.From-joinWithin), To: p.question.To + joinWithin}
-	finish := func(r *reading) {
+	far := farVictims{}
+	rank := func(r *reading) {
+		r.addFarVictims(far)
 		// A machine's checks of each new workload fail until that listens.
 		outage.Rank(r.outages, func(service string, v outage.Victim) bool {
 			return kubename.IsNode(v.Caller) || r.whyExpected(service, &v) != ""
@@ -73,12 +75,23 @@ func (e *Engine) readIncidents(p plan, done func(*reading, []*incident)) {
 				wider.Services = append(wider.Services, o.Service)
 			}
 		}
-		if wider.Services = union([][]string{wider.Services}); len(wider.Services) == 0 {
-			finish(r)
-			return
-		}
-		p.selection = &wider
-		e.readJudged(p, finish)
+		p.selection, wider.Services = &wider, union([][]string{wider.Services})
+		whole, behind := r, r
+		e.gather(2, func(i int, finish func()) {
+			switch {
+			case i == 0:
+				e.askBehind(r, far, func(more *reading) { behind = more; finish() })
+			case len(wider.Services) > 0:
+				e.readJudged(p, func(more *reading) { whole = more; finish() })
+			default:
+				finish()
+			}
+		}, func() {
+			e.askBehind(whole, far, func(more *reading) { // It asks only if a relay has changed meanwhile, or is in a record that only the wider selection has.
+				whole.include(min(behind.asOf, more.asOf), cmp.Or(behind.missing, more.missing))
+				rank(whole)
+			})
+		})
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -141,24 +140,29 @@ func (p *plan) idOf(name string) (hop.ServiceID, bool) {
 
 // takeOutages adds a region's records to a reading of the fleet, and their names to its directory.
 func (r *reading) takeOutages(records []outage.Ranked, region string) error {
-	names := map[string]bool{}
+	var names []string
 	for _, o := range records {
 		if o.Kind > outage.Unrelayed || o.Excuse > outage.Rerouted {
 			return errors.New("an outage is of an unknown kind")
 		}
-		o.CountedBy, names[o.Service] = region, true
+		o.CountedBy, names = region, append(names, o.Service)
 		for i := range o.Victims {
-			v := &o.Victims[i]
-			for _, name := range append(append(viaOf(v), onwardOf(v)...), v.Caller, cmp.Or(v.RejectedAt, v.Caller)) {
-				names[name] = true
-			}
+			names = append(names, namesOf(&o.Victims[i])...)
 		}
 		r.outages = append(r.outages, o)
 	}
-	if r.table.Names().Len()+len(names) >= hop.MaxServices {
+	return r.learnNames(names)
+}
+
+func namesOf(v *outage.Victim) []string {
+	return append(append(viaOf(v), onwardOf(v)...), v.Caller, cmp.Or(v.RejectedAt, v.Caller))
+}
+
+func (r *reading) learnNames(names []string) error {
+	if names = union([][]string{names}); r.table.Names().Len()+len(names) >= hop.MaxServices {
 		return fmt.Errorf("the fleet has over %d names", hop.MaxServices)
 	}
-	for _, name := range slices.Sorted(maps.Keys(names)) {
+	for _, name := range names {
 		if _, known := r.table.Service(name); !known {
 			r.fleet.id(name)
 		}

@@ -267,8 +267,10 @@ func (r *reading) listByLikelihood(uncounted uncountedCalls, found []*stops, lim
 	return head(list, limit), totals
 }
 
-// carries reports whether some logged edge goes on by a relay, which is then no call of the middlebox's own.
-func (l *logs) carries(relay shard.Pair) bool { return l != nil && l.carriers.pairs[relay] }
+// logsCarry reports whether some logged requests went on by a relay, or were meant to and found no backend. It is then no call of the middlebox's own.
+func (r *reading) logsCarry(relay shard.Pair) bool {
+	return r.logs != nil && r.logs.carriers.pairs[relay] || r.verdicts.unserved[relay]
+}
 
 // isUnlikely reports whether the logs of the whole graph show a middlebox to have sent none of a caller's requests on to next.
 func (l *logs) isUnlikely(stopped shard.Link, next hop.ServiceID) bool {

@@ -36,6 +36,7 @@ type Request struct {
 	// Each of these asks for something else in place of the question's rows.
 	Selection *Selection      `cbor:",omitempty"`
 	StopsAt   []Place         `cbor:",omitempty"`
+	Behind    []BrokenRelay   `cbor:",omitempty"`
 	Evidence  *EvidenceWanted `cbor:",omitempty"`
 	Search    *Search         `cbor:",omitempty"`
 	Holders   *HoldersWanted  `cbor:",omitempty"`
@@ -46,7 +47,7 @@ func (r *Request) Heavy() bool {
 	few := func(e End) bool {
 		return len(e.Names) > 0 && !slices.ContainsFunc(e.Names, func(name string) bool { return name == "" || strings.Contains(name, api.Wildcard) })
 	}
-	return r.Selection == nil && r.Search == nil && r.Holders == nil && len(r.StopsAt) == 0 && (r.Evidence != nil || !few(r.Callers) && !few(r.Callees))
+	return r.Selection == nil && r.Search == nil && r.Holders == nil && len(r.StopsAt)+len(r.Behind) == 0 && (r.Evidence != nil || !few(r.Callers) && !few(r.Callees))
 }
 
 // An End is the services of some names or patterns in one region, or in any. The empty name matches all, as the zero End does.
@@ -82,6 +83,7 @@ type Share struct {
 	Findings         *Findings           `cbor:",omitempty"`
 	Outages          []outage.Ranked     `cbor:",omitempty"`
 	Stops            []SharedStops       `cbor:",omitempty"`
+	Behind           []SharedBehind      `cbor:",omitempty"`
 	Handovers        []SharedHandover    `cbor:",omitempty"`
 	Ending           *Share              `cbor:",omitempty"`
 	Evidence         []api.ExplainAnswer `cbor:",omitempty"`
@@ -155,6 +157,8 @@ func (e *Engine) shareAt(view *control.View, req *Request, turn *Turn, done func
 			s.share.Outages = r.outages
 			s.addRows(r, finish)
 		})
+	case len(req.Behind) > 0:
+		s.addBehind(p, finish)
 	case len(req.StopsAt) > 0:
 		s.addStopsAt(p, func(r *reading) { s.addHandovers(r, finish) })
 	case p.question.Kind == shard.Series:

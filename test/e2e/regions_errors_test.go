@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"fmt"
 	"net/netip"
 	"strings"
 	"testing"
@@ -29,18 +28,16 @@ func TestErrorsThatAnotherRegionLoggedAtAMiddleboxWarnItsBackends(t *testing.T) 
 	ok[api.FlowResponse](west.cluster, "/v1/flows", api.FlowRequest{Source: "log", Run: "1", Seq: 1, Requests: lines, CompleteBefore: s.start})
 	s.send(240, all...)
 	ok[api.FlowResponse](west.cluster, "/v1/flows", api.FlowRequest{Source: "log", Run: "1", Seq: 2, CompleteBefore: s.at(240)})
-	rows := map[string][]string{"proxy": {"web>proxy at proxy"}}
 	for middlebox, backend := range backends {
 		for _, r := range all {
 			a := r.finalEdges(during(s.start, s.at(120)) + "&callee=" + backend)
 			if !strings.Contains(warningOf(a.Coverage, api.WarnTargetUnknown), "Calls have failed at "+middlebox) {
 				t.Errorf("%s's answer about %s warns of %v", r.name, backend, a.Warnings)
 			}
-			var got []string
-			for _, f := range a.Failing {
-				got = append(got, fmt.Sprint(f.Caller, ">", f.Callee, " at ", f.RefusedAt()))
-			}
-			wantRows(t, r.name+"'s failures of "+backend, got, rows[middlebox]...)
+			// Nothing shows which backend they were for, so the rows are the middlebox's.
+			wantRows(t, r.name+"'s failures of "+backend, failingRows(a.Failures))
+			a = r.finalEdges(during(s.start, s.at(120)) + "&callee=" + middlebox)
+			wantRows(t, r.name+"'s failures of "+middlebox, failingRows(a.Failures), "web@west>"+middlebox+"@east ongoing=true behind=[] targets=[]")
 		}
 	}
 }

@@ -147,7 +147,11 @@ func TestFailuresAreJudgedForEachPairOfRegionsAndFollowedAcrossThem(t *testing.T
 			wantRows(t, question, failingRows(r.finalEdges(span+"&"+question).Failures))
 		}
 		a = r.finalEdges(span + "&callee=stock")
-		wantRows(t, "stock's failures", failingRows(a.Failures), "kiosk@west>proxy@east ongoing=true behind=[] targets=[stock]")
+		// A remote proxy is followed only by routes.
+		if !strings.Contains(warningOf(a.Coverage, api.WarnTargetUnknown), "Calls have failed at proxy") || len(a.Failing) > 0 {
+			t.Errorf("stock has the failures %q, and warns of %v", failingRows(a.Failures), a.Warnings)
+		}
+		wantRows(t, "the proxy's failures", failingRows(r.finalEdges(span+"&callee=proxy&callee_region=east").Failures), "kiosk@west>proxy@east ongoing=true behind=[] targets=[]")
 		if got := fmt.Sprint(a.PossibleCallers); len(a.PossibleCallers) != 1 || !strings.HasPrefix(got, "[{kiosk proxy unresolved") || warningOf(a.Coverage, api.WarnUncountedCalls) != "" {
 			t.Errorf("stock's possible callers are %s, with %v", got, a.Warnings)
 		}
@@ -157,10 +161,11 @@ func TestFailuresAreJudgedForEachPairOfRegionsAndFollowedAcrossThem(t *testing.T
 		}
 		blast = whole(r, "/v1/blast?service=kiosk&"+span, func(a *api.BlastAnswer) (api.Coverage, bool) { return a.Coverage, true })
 		if !slices.ContainsFunc(blast.Ranked.Services, func(d api.Dependent) bool {
-			return d.Service == "gateway" && d.Trouble == api.CallHit && d.Behind == "proxy"
+			return d.Service == "gateway" && d.Certainty == api.Possible && d.Depth == 1
 		}) {
-			t.Errorf("the gateway's own call is not hit in %+v", blast.Ranked.Services)
+			t.Errorf("the gateway's own call is not possible in %+v", blast.Ranked.Services)
 		}
+		wantRows(t, "kiosk's failures", failingRows(blast.Failures), "proxy@west>kiosk@west ongoing=true behind=[billing] targets=[]")
 	}
 	page := run(t, "callers", "*", "--callee-region", "east", "--caller-region", "west", "--from", stamp(s.start), "--to-time", stamp(s.at(120)), "--to", east.Addr(0))
 	if !strings.Contains(page, "west>east") || !strings.Contains(page, "cart") || strings.Contains(page, "11,880") {

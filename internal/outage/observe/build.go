@@ -155,6 +155,8 @@ func (b *builder) add(p *collapse.Path, c *course, caller hop.Party, n outage.Co
 	case hop.Witness: // A relay that only its callee's probe saw has not stopped.
 		if caller.Middlebox() && n.Bad < n.Calls {
 			b.addFlows(p, c, caller, outage.Count{Calls: n.Calls - n.Bad})
+		} else if n.Bad < n.Calls && b.entersFromAfar(caller.Service(), c) { // The region that counts these sees no relay.
+			b.addOnward(p, c, caller.Service(), outage.Count{Calls: n.Calls - n.Bad})
 		}
 	case hop.Released:
 		b.addReleased(p, caller, n.Calls)
@@ -168,6 +170,32 @@ func (b *builder) add(p *collapse.Path, c *course, caller hop.Party, n outage.Co
 		b.Unserved = append(b.Unserved, unserved{Upstream: upstream{Box: b.name(p.Callee), ID: []byte(p.Target)}, Caller: b.name(caller.Service()), Relay: caller.Middlebox(), Errors: n.Calls})
 	case hop.Undirected, hop.Translated:
 	}
+}
+
+// entersFromAfar reports whether another region's caller takes a course into one of this region's middleboxes, which has routes.
+func (b *builder) entersFromAfar(caller hop.ServiceID, c *course) bool {
+	own := b.facts.view.Regions.Name
+	return own != "" && len(c.boxes) > 0 && b.routed[c.boxes[0]] && b.name(c.boxes[0]).Region == own && !slices.Contains([]string{own, api.UnknownRegion}, b.name(caller).Region)
+}
+
+// landings returns where a middlebox's relays to some services go. A route names no region, so that is to those of their namesakes
+// that it has tried, or else to any.
+func (b *builder) landings(box hop.ServiceID, services []hop.ServiceID) (all []hop.ServiceID) {
+	if len(b.facts.view.Regions.Peers) == 0 {
+		return services
+	}
+	for _, s := range services {
+		namesakes := b.facts.namesakesOf(s)
+		tried := slices.DeleteFunc(slices.Clone(namesakes), func(to hop.ServiceID) bool {
+			_, tried := b.relays[[2]hop.ServiceID{box, to}]
+			return !tried
+		})
+		if len(tried) == 0 {
+			tried = namesakes
+		}
+		all = append(all, tried...)
+	}
+	return all
 }
 
 func (b *builder) name(s hop.ServiceID) Name { return b.facts.party(s).Name }
@@ -243,6 +271,7 @@ func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n
 			next, beyond = c.boxes[i+1:i+2], slices.Concat(c.boxes[i+2:], c.ends)
 		}
 		var ports []uint16
+		next = b.landings(box, next)
 		for _, to := range next {
 			ports = b.portsOnward(box, port, to, beyond)
 			_, tried := b.relays[[2]hop.ServiceID{box, to}]
@@ -275,7 +304,7 @@ func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n
 // addRefusals counts a caller's flows into a course's first middlebox for the services at its end.
 func (b *builder) addRefusals(p *collapse.Path, c *course, ends []hop.ServiceID, r row) {
 	for _, end := range ends {
-		if end != hop.Unattributed && !b.isOwnPort(p) {
+		if end != hop.Unattributed && p.Kind != hop.Witness && !b.isOwnPort(p) {
 			r.signal, r.service, r.via, r.behind = refusals, index(end), b.via(c.boxes), index(cmp.Or(c.front, c.boxes[0]))+1
 			b.rows = append(b.rows, r)
 		}

@@ -23,6 +23,8 @@ type facts struct {
 	notices []control.Notice
 	watched []control.Span
 	ranges  func() map[hop.ServiceID]bool
+	// namesakes has each name's services of all regions. It is nil until it is needed.
+	namesakes map[string][]hop.ServiceID
 }
 
 func newFacts(view *control.View, table *lease.Table, names lease.Names, from, to hop.Window) *facts {
@@ -44,6 +46,21 @@ func (f *facts) party(s hop.ServiceID) party {
 	}
 	p.Many = p.Service == api.Unattributed || kubename.IsNode(p.Service) || f.ranges()[s]
 	return p
+}
+
+// namesakesOf returns a service, and those of its name in other regions.
+func (f *facts) namesakesOf(s hop.ServiceID) []hop.ServiceID {
+	if f.namesakes == nil {
+		f.namesakes = map[string][]hop.ServiceID{}
+		for id := range hop.ServiceID(f.names.Len()) {
+			_, name := f.view.Regions.Locate(f.names.Name(id))
+			f.namesakes[name] = append(f.namesakes[name], id)
+		}
+	}
+	if _, name := f.view.Regions.Locate(f.names.Name(s)); name != "" && name != api.Unattributed {
+		return f.namesakes[name]
+	}
+	return []hop.ServiceID{s}
 }
 
 // watch returns which sources were missing in a window.

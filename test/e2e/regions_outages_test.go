@@ -1,0 +1,79 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
+)
+
+// outageRows returns those of a question, once its answer is final.
+func (s *regionScene) outageRows(r *region, question string) (rows []string) {
+	r.finalEdges(question)
+	a := whole(r, "/v1/outages?"+question, func(a *api.OutagesAnswer) (api.Coverage, bool) { return a.Coverage, !a.Stale })
+	for _, o := range a.Outages {
+		row := fmt.Sprint(o.Service, o.Regions, " ", o.Kind, " from ", o.Since.Sub(s.start).Seconds(), " pages=", o.Pages, ":")
+		for _, v := range o.Victims {
+			row += fmt.Sprint(" ", v.Caller, "@", v.Region, v.Via, v.Calls)
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+func TestCallersBehindAnotherRegionsGatewayAreVictimsAndOneRootPages(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	all := startRegions(t, "east", "west")
+	join(all, 12*time.Millisecond)
+	east, west, s := all[0], all[1], newRegionScene(all)
+	// West's cart calls billing through east's gateway, and then fails its own callers. Kiosk has left by then.
+	s.calls(2, west, "cart", east.host("gateway"), 0, 120, false)
+	s.calls(1, west, "kiosk", east.host("gateway"), 0, 50, false)
+	s.calls(1, east, "checkout", east.host("gateway"), 0, 120, false)
+	s.calls(3, east, "gateway", east.host("billing"), 0, 60, false)
+	s.calls(3, east, "gateway", east.host("billing"), 60, 120, true)
+	s.calls(2, west, "web", west.host("cart"), 0, 70, false)
+	s.calls(2, west, "web", west.host("cart"), 70, 120, true)
+	s.calls(2, west, "stock", west.host("gateway"), 0, 120, false)
+	s.calls(2, west, "gateway", west.host("billing"), 0, 120, false)
+	s.send(120, all...)
+
+	billing := "billing[east] failing from 60 pages=true: gateway@east[] 180 cart@west[gateway] 120 checkout@east[gateway] 60"
+	for _, r := range all {
+		for _, span := range []string{during(s.start, s.at(120)), during(s.at(100), s.at(110))} {
+			wantRows(t, r.name+"'s outages", s.outageRows(r, span), billing, "cart[west] failing from 70 pages=false: web@west[] 100")
+		}
+		if rows := s.outageRows(r, during(s.start, s.at(120))+"&caller=cart"); len(rows) != 1 || !strings.HasPrefix(rows[0], "billing[east] failing from 60 pages=true: cart@west") {
+			t.Errorf("cart is a victim of %q", rows)
+		}
+		wantRows(t, "kiosk's outages", s.outageRows(r, during(s.start, s.at(120))+"&caller=kiosk"))
+	}
+}
+
+func TestGatewayThatFailsOverHasNoOutageUntilItStopsRelayingAnotherRegionsCalls(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	all := startRegions(t, "east", "west")
+	join(all, 12*time.Millisecond)
+	east, west, s := all[0], all[1], newRegionScene(all)
+	// East's gateway moves to west's billing at 80 s, and stops at 240 s. By then only west's cart calls it, as east's probe witnesses.
+	s.calls(2, east, "checkout", east.host("gateway"), 0, 160, false)
+	s.calls(2, west, "cart", east.host("gateway"), 0, 320, false)
+	s.calls(4, east, "gateway", east.host("billing"), 0, 80, false)
+	s.calls(4, east, "gateway", west.host("billing"), 80, 160, false)
+	s.calls(2, east, "gateway", west.host("billing"), 160, 240, false)
+	for _, f := range s.flows[west] {
+		f.Kind = api.KindWitness
+		s.flows[east] = append(s.flows[east], f)
+	}
+	s.send(320, all...)
+	for _, r := range all {
+		wantRows(t, "during the failover", s.outageRows(r, during(s.start, s.at(240))))
+		wantRows(t, "after the stop", s.outageRows(r, during(s.start, s.at(320))), "billing[west] unrelayed from 240 pages=true: cart@west[gateway] 160 gateway@east[] 0",
+			"billing[east] unrelayed from 240 pages=false: cart@west[gateway] 160 gateway@east[] 0") // Its route leads to either.
+	}
+}
