@@ -65,6 +65,21 @@ dead backend behind a pool would have been under 5%. The cost of the two lanes i
 Nothing records which calls a source would have reported. Taking any silent source to hide an outage would keep every outage
 whose callers gave up going for good, since a large fleet always has one. So a source counts only if it went missing near the outage's last call.
 
+## Chains of middleboxes
+
+Relays between two middleboxes were first judged as a whole unless routes named several ports. Of 284 generated incidents at single ports and along
+chains, 10 then missed a page, 7 were hidden and 37 had wrong victims. With these rules none does (seeds 0 up, the ones that they were written against).
+
+| Rule | Why |
+|---|---|
+| A relay into a middlebox has its real port, unless a route names none | Each port may lead to another service. Routes, also a front's, say which relay carries an entry. Without one, it is any port that the proxy dialled |
+| An entry records the stops beyond its relay | A stopped chain has no edge to its end, so a question about that service found nothing. Following routes on asking fails at a proxy that has none |
+| A proxy's habit has the whole way, and not only its end | Its stop is a stop of the relay to the next middlebox |
+| A relay that a middlebox refuses also counts for the service beyond | A quiet port was under 5% of the gateway's calls, and all of its service's. Nobody was paged |
+| A caller is behind a relay only if it called in a window with bad relays | One that came during the recovery was called hit |
+
+Giving every later relay its entries, whether or not calls got that far, was tried first. It told of one stop at each middlebox after it.
+
 ## Open windows
 
 An open window is read again as it settles and as it becomes final, and every later one must then run again. Keeping each window's state

@@ -89,6 +89,16 @@ func (r *reading) troubles(edges []shard.Edge) map[shard.Pair]*trouble {
 	return all
 }
 
+// pairsHit returns those of the callers behind a row, and of its services or the asked ones beyond them.
+func (r *reading) pairsHit(f *failure, services []string) (pairs []shard.Pair) {
+	for i := range f.hit {
+		if e := &f.hit[i]; e.Flows == 0 && e.Pair.Caller() != shard.Any && (r.question.AsksCallee(e.Pair.Callee()) || slices.Contains(services, r.names.Name(e.Pair.Callee()))) {
+			pairs = append(pairs, e.Pair)
+		}
+	}
+	return pairs
+}
+
 // rejectedCalls returns the calls of the verdicts that failed before they got to their service, or that none of the sorted edges shows.
 func (r *reading) rejectedCalls(edges []shard.Edge, troubled map[shard.Pair]*trouble) (calls []call) {
 	q := &r.question
@@ -121,10 +131,8 @@ func (r *reading) rejectedCalls(edges []shard.Edge, troubled map[shard.Pair]*tro
 			c.doubt = unconfirmed
 		}
 		services := r.servicesOf(f)
-		for _, e := range f.hit {
-			if e.Flows == 0 && e.Pair.Caller() != shard.Any && (q.AsksCallee(e.Pair.Callee()) || slices.Contains(services, r.names.Name(e.Pair.Callee()))) {
-				add(r.names.Name(e.Pair.Caller()), r.names.Name(e.Pair.Callee()), c, f.Callee)
-			}
+		for _, pair := range r.pairsHit(f, services) {
+			add(r.names.Name(pair.Caller()), r.names.Name(pair.Callee()), c, f.Callee)
 		}
 		for _, service := range services {
 			own, pair := c, r.pairOf(f.Caller, service)

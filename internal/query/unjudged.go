@@ -87,6 +87,11 @@ func (s *suspect) ended(ends victimEnds) (until hop.Window, was bool) {
 	return until, was
 }
 
+// isSum reports whether a suspect has the relays of all regions or of all ports, and so may have failures that hit only other callers.
+func (d *drawing) isSum(s *suspect, told bool) bool {
+	return s.Relay && (!told && d.merged != nil || s.target == 0 && d.isMiddlebox(s.Pair.Callee()))
+}
+
 // addUnjudged adds the rows of the failures that are in no outage.
 func (d *drawing) addUnjudged() {
 	ends, rows, recorded := d.told, map[shard.Edge]int{}, sync.OnceValue(d.victimEnds)
@@ -94,7 +99,7 @@ func (d *drawing) addUnjudged() {
 		suspects, all := d.suspects(byRequests)
 		suspects = slices.DeleteFunc(suspects, func(s suspect) bool {
 			until, was := s.ended(ends)
-			if s.Relay && (!was && d.merged != nil || s.target == 0 && d.isMiddlebox(s.Pair.Callee())) { // The sum of all regions' or ports' relays does not show whose callers are behind those that failed.
+			if d.isSum(&s, was) {
 				until, was = s.ended(recorded())
 			}
 			if was {

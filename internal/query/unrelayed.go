@@ -34,8 +34,7 @@ func (s *stop) follows(earlier *stop) bool {
 	return overlaps(s.Since, s.Until, earlier.Since, earlier.Until) && strings.HasPrefix(s.Via+"\n", earlier.Via+"\n"+earlier.of.Service+"\n")
 }
 
-// addUnrelayed adds the callers that stopped relays hit as the range ends, and warns of those relays even if they are back.
-func (d *drawing) addUnrelayed(all []*incident) {
+func stopsByCaller(all []*incident) map[string][]stop {
 	byCaller := map[string][]stop{}
 	for _, in := range all {
 		for _, o := range in.records {
@@ -49,6 +48,12 @@ func (d *drawing) addUnrelayed(all []*incident) {
 			}
 		}
 	}
+	return byCaller
+}
+
+// addUnrelayed adds the callers that stopped relays hit as the range ends, and warns of those relays even if they are back.
+func (d *drawing) addUnrelayed(all []*incident) {
+	byCaller := stopsByCaller(all)
 	for _, caller := range slices.Sorted(maps.Keys(byCaller)) {
 		stops := byCaller[caller]
 		for _, last := range stops {

@@ -221,3 +221,17 @@ func TestManyPoolsHideNoStoppedRelay(t *testing.T) {
 		}
 	}
 }
+
+func TestAProxyThatGivesUpOnAGatewayWithNoRoutePagesForIt(t *testing.T) {
+	t.Parallel()
+	h := &incidentHistory{start: hoursAgo(1)}
+	c := &episode{layout: byProxy, callers: 1, history: h, addresses: map[string]netip.Addr{}}
+	c.lease()
+	for at := 600.0; at < historyEnd; at += 2 {
+		c.relay(at, 80, "caller0", "lb")
+		c.relayIf(at < 1200, at, 80, "lb", "gw0", "pod0")
+	}
+	if v := (&verdicts{cluster: h.play(t), episode: c}); !v.pages(c.name("gw0"), historyEnd) {
+		t.Errorf("the gateway has %+v", v.outagesAt(c.name("gw0"), historyEnd))
+	}
+}

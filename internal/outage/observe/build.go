@@ -38,7 +38,7 @@ type builder struct {
 	ports, entered map[[2]hop.ServiceID][]uint16
 	// dialled counts the flows of each proxy that has no route, by the service that they were to reach. It leaves out lookups.
 	dialled map[hop.ServiceID]map[hop.ServiceID]int64
-	// beyond has, for such a proxy, the course of some of its flows that ended at a front.
+	// beyond has, for such a proxy, the course of its flows that ended at a front. It is empty if they have several.
 	beyond   map[hop.ServiceID]course
 	doorways map[hop.ServiceID]*doorway
 }
@@ -139,9 +139,13 @@ func (b *builder) noteDialled(proxy hop.ServiceID, p *collapse.Path, flows int64
 	if p.Kind == hop.Relayed && flows > 0 { // Its port may show a front that lacks the role.
 		add(p.Callee, -flows)
 	}
-	if c.front != 0 {
-		b.beyond[proxy] = c
+	if c.front == 0 {
+		return
 	}
+	if other, has := b.beyond[proxy]; has && (other.front != c.front || !slices.Equal(other.boxes, c.boxes) || !slices.Equal(other.ends, c.ends)) {
+		c = course{}
+	}
+	b.beyond[proxy] = c
 }
 
 func (b *builder) add(p *collapse.Path, c *course, caller hop.Party, n outage.Count) {
@@ -219,18 +223,25 @@ func (b *builder) addByPort(p *collapse.Path, c *course, caller hop.Party, n out
 	b.addFlows(&port, c, caller, n)
 }
 
-// addOnward counts a caller's flows into a middlebox for the relays that carry them on, and for the service at their end.
-func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n outage.Count) {
+// completed returns a course whose last proxy has called only a front, or a service and that one's front, as far as it then goes.
+func (b *builder) completed(c *course, accepted bool) *course {
 	last := c.boxes[len(c.boxes)-1]
-	// The proxy has called only a front, or a service and that one's front.
-	if on, has := b.beyond[last]; has && len(b.dialled[last]) == len(on.dialled()) && (len(c.ends) == 0 && n.Bad < n.Calls || slices.Equal(c.ends, []hop.ServiceID{on.front})) {
-		c = &course{c.front, slices.Concat(c.boxes, on.boxes), on.ends, c.port}
-		last = c.boxes[len(c.boxes)-1]
-	} else if all := b.dialled[last]; len(c.ends) == 0 && len(all) == 1 && n.Bad < n.Calls {
+	all, on, lost := b.dialled[last], b.beyond[last], len(c.ends) == 0 && accepted
+	if on.front != 0 && len(all) == len(on.dialled()) && (lost || slices.Equal(c.ends, []hop.ServiceID{on.front})) {
+		return &course{c.front, slices.Concat(c.boxes, on.boxes), on.ends, c.port}
+	}
+	if lost && len(all) == 1 {
 		if only := slices.Collect(maps.Keys(all)); b.middleboxes.Role(only[0]) == hop.Plain {
-			c = &course{c.front, c.boxes, only, c.port}
+			return &course{c.front, c.boxes, only, c.port}
 		}
 	}
+	return c
+}
+
+// addOnward counts a caller's flows into a middlebox for the relays that carry them on, and for the service at their end.
+func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n outage.Count) {
+	c = b.completed(c, n.Bad < n.Calls)
+	last := c.boxes[len(c.boxes)-1]
 	ends := c.ends
 	if reached := func(end hop.ServiceID) bool { return b.relays[[2]hop.ServiceID{last, end}] }; len(ends) > 1 && slices.ContainsFunc(ends, reached) {
 		ends = slices.DeleteFunc(slices.Clone(ends), func(end hop.ServiceID) bool { return !reached(end) }) // Any of a front's backends will do.
@@ -358,10 +369,14 @@ func (b *builder) addLoose(p *collapse.Path, c *course, i int, legs []leg, enter
 			Dialled: dialled, OwnPort: b.isOwnPort(p), Door: d, Box: b.name(box), BoxSends: *b.sends.At(box), Entered: entered,
 			Caller: b.name(caller), At: b.name(p.Entry.Service()).Service, Count: n, Legs: legs,
 		})
-	case !lost && len(c.ends) == 1 && c.ends[0] != hop.Unattributed && n.Bad < n.Calls && b.relays[[2]hop.ServiceID{box, onward[0]}]:
-		w := way{Door: d, Backend: b.name(c.ends[0])}
-		if len(onward) > 1 && len(legs) > 0 {
-			w.By.Leg, w.By.Via = legs[len(legs)-1], b.viaName(collapse.NewVia(c.boxes...))
+	case !lost && len(c.ends) <= 1 && n.Bad < n.Calls && b.relays[[2]hop.ServiceID{box, onward[0]}]:
+		end := onward[len(onward)-1] // It may be a gateway, whose port has no route.
+		if end == hop.Unattributed || len(c.ends) == 0 && b.table.HasBeenProxy(end) {
+			return
+		}
+		w := way{Door: d, Backend: b.name(end)}
+		if i+1 < len(c.boxes) && len(legs) > 0 {
+			w.By = detour{Leg: legs[len(legs)-1], Via: b.viaName(collapse.NewVia(c.boxes[:i+len(onward)]...))}
 		}
 		if len(b.Ways) == 0 || b.Ways[len(b.Ways)-1] != w {
 			b.Ways = append(b.Ways, way{Door: anyPort, Backend: w.Backend, By: w.By}, w)

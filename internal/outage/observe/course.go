@@ -55,8 +55,8 @@ func newRouter(table Leases, at, end hop.Window) *router {
 }
 
 func addPort(ports map[[2]hop.ServiceID][]uint16, pair [2]hop.ServiceID, port uint16) {
-	if !slices.Contains(ports[pair], port) {
-		ports[pair] = append(ports[pair], port)
+	if at, found := slices.BinarySearch(ports[pair], port); !found {
+		ports[pair] = slices.Insert(ports[pair], at, port)
 	}
 }
 

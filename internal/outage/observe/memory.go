@@ -104,7 +104,9 @@ type loose struct {
 
 // sort makes the lists the same however their rows were spread over the shards.
 func (l *loose) sort() {
-	slices.SortFunc(l.Ways, func(a, b way) int { return cmp.Or(a.Door.compare(b.Door), a.Backend.compare(b.Backend)) })
+	slices.SortFunc(l.Ways, func(a, b way) int {
+		return cmp.Or(a.Door.compare(b.Door), a.Backend.compare(b.Backend), cmp.Compare(a.By.Via, b.By.Via), cmp.Compare(a.By.Leg.Port, b.By.Leg.Port))
+	})
 	slices.SortFunc(l.Stops, func(a, b stop) int {
 		return cmp.Or(a.Door.compare(b.Door), a.Caller.compare(b.Caller), cmp.Compare(a.At, b.At))
 	})
