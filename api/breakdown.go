@@ -15,7 +15,7 @@ const (
 	ByAddress  By = "address" // The IP, without a port.
 )
 
-// A Breakdown shares out an edge's newest raw flows.
+// A Breakdown shares out an edge's newest raw flows, or else its requests.
 //
 // Each flow log reads for about a second at most, so the shares are exact only if Flows equals EdgeFlows.
 type Breakdown struct {
@@ -25,6 +25,10 @@ type Breakdown struct {
 	Flows     int64 `json:"flows"`
 	Failed    int64 `json:"failed"`
 	EdgeFlows int64 `json:"edge_flows"`
+	// Logged and EdgeRequests take the place of those three in a breakdown of requests. Its Callees are the
+	// backends. It has only the requests whose log names an address of the callee.
+	Logged
+	EdgeRequests int64 `json:"edge_requests,omitempty"`
 	// From and To are the times of the first and the last of the Flows.
 	From time.Time `json:"from,omitzero"`
 	To   time.Time `json:"to,omitzero"`
@@ -37,7 +41,7 @@ type Breakdown struct {
 	TotalCallees int     `json:"total_callees"`
 }
 
-// A Share is the flows of one workload, node, zone, version, port or address.
+// A Share is the flows or the requests of one workload, node, zone, version, port or address.
 type Share struct {
 	// Key is the workload's id, the node's name, the zone, the version, the port or the IP. It is empty for
 	// the flows that have none: those with no owner, or whose lease lacks that label.
@@ -50,6 +54,7 @@ type Share struct {
 	Reason Reason `json:"reason,omitempty"`
 	Flows  int64  `json:"flows"`
 	Failed int64  `json:"failed"`
+	Logged
 	// LastSeen is the time of its last flow. Ask who owned an address at that time.
 	LastSeen time.Time `json:"last_seen"`
 }

@@ -108,18 +108,24 @@ type Edge struct {
 	Failed int64 `json:"failed"`
 	// An edge that only access logs show has no Flows. Requests count for Provisional, Confirmed and the times too.
 	Logged
+	// NoBackend is the part of Errors that ended at the middlebox, which had no backend in the callee's upstream.
+	NoBackend int64 `json:"no_backend,omitempty"`
+	// RequestRate is the Requests a second, over the watched time and any more from the first to the last.
+	RequestRate float64 `json:"request_rate,omitempty"`
 	// UnrelayedSince is set if no call has got past the middlebox UnrelayedBy since then, while such calls went on. The caller is hit.
 	UnrelayedSince time.Time `json:"unrelayed_since,omitzero"`
 	UnrelayedBy    string    `json:"unrelayed_by,omitempty"`
 	// Latest is given if it was asked for, unless the answer is stale.
 	Latest *Latest `json:"latest,omitempty"`
+	// LatestRequests is to Requests what Latest is to Flows.
+	LatestRequests *Latest `json:"latest_requests,omitempty"`
 	// Regions splits the flows by their ends' regions. It is given only by a region.
 	Regions []RegionFlows `json:"regions,omitempty"`
 }
 
 // Latest is about the end of a range: its last two windows, or its last hour in older history.
 type Latest struct {
-	// Rate is in flows a second.
+	// Rate is in flows a second, or in requests where the row says so.
 	Rate float64 `json:"rate"`
 	// Stopped is true if there were no flows, and settled windows lack at least ten that were due
 	// at the earlier rate.
@@ -153,6 +159,8 @@ type Relay struct {
 	// Failed is the part of Flows that was refused, or had no answer.
 	Failed int64 `json:"failed"`
 	Logged
+	// RequestRate is as in an Edge.
+	RequestRate float64 `json:"request_rate,omitempty"`
 	// Regions splits the flows by their ends' regions. It is given only by a region.
 	Regions []RegionFlows `json:"regions,omitempty"`
 }

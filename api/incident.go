@@ -194,7 +194,7 @@ type Dependent struct {
 	// Unlikely is true if a possible call on the service's path in the Ranking is, as in a PossibleCaller.
 	Unlikely bool `json:"unlikely,omitempty"`
 	// Dependence, from 0 to 1, multiplies along the path each caller's share of its own flows
-	// that make the call. A path with a quiet or possible call has none. Only a Ranking gives this.
+	// that make the call, or of its logged requests if the call has any. A path with a quiet or possible call has none. Only a Ranking gives this.
 	Dependence float64 `json:"dependence,omitempty"`
 	// Trouble is about the path's first call. Only a Ranking gives quiet.
 	Trouble Trouble `json:"trouble,omitempty"`
@@ -253,7 +253,7 @@ type DoubtfulChanges struct {
 	TotalLikelyGhosts int `json:"total_likely_ghosts"`
 }
 
-// A Change compares one pair's flows, by whatever path, in two ranges.
+// A Change compares one pair's flows or requests, by whatever path, in two ranges.
 type Change struct {
 	Caller    string `json:"caller"`
 	Callee    string `json:"callee"`
@@ -262,6 +262,12 @@ type Change struct {
 	// Failed and BaseFailed are the parts of those that failed.
 	Failed     int64 `json:"failed"`
 	BaseFailed int64 `json:"base_failed"`
+	// Logged counts the range's requests, and the next two the earlier range's.
+	Logged
+	BaseRequests int64 `json:"base_requests,omitempty"`
+	BaseErrors   int64 `json:"base_errors,omitempty"`
+	// ByRequests says that those are what has changed. All of the row's rates, and its state, are then about requests.
+	ByRequests bool `json:"by_requests,omitempty"`
 	// The rates are flows a second, over the part of each range that was watched.
 	Rate     float64 `json:"rate"`
 	BaseRate float64 `json:"base_rate"`
@@ -303,6 +309,8 @@ type ExplainAnswer struct {
 	Hint *Hint `json:"hint,omitempty"`
 	// Breakdown is given if by was.
 	Breakdown *Breakdown `json:"breakdown,omitempty"`
+	// RequestBreakdown is given too if the Edges or Relays have requests.
+	RequestBreakdown *Breakdown `json:"request_breakdown,omitempty"`
 	// Forwards are the steps through middleboxes that led to the callee.
 	Forwards []Forward `json:"forwards"`
 	// Samples are some of the edge's flows, newest first. Raw flows are kept only as

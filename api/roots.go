@@ -48,6 +48,8 @@ type PathAnswer struct {
 	Path []string `json:"path"`
 	// Certainty is that of its least sure call.
 	Certainty Certainty `json:"certainty,omitempty"`
+	// Unlikely is as in a Dependent.
+	Unlikely bool `json:"unlikely,omitempty"`
 	// Calls has an entry for each call on the path.
 	Calls       []PathCall `json:"calls"`
 	Suggestions []string   `json:"suggestions,omitempty"`

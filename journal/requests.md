@@ -101,6 +101,16 @@ In the shop, with real nginx and HAProxy, the aim was to name every victim in 10
 has failed four times, beside up to 100 good requests of the last 30 s. That is under the 5% and the five failures that `ongoing` stands for. In the black hole nginx's own relays are failing after 9 s, and the clients with errors are then hit behind them.
 A log spares such relays while its errors are as usual. Asking for none at all let one stray 500 turn a dead spare into a page.
 
+## Requests in every view
+
+Drills with real nginx showed "No changes" for a ninefold retry storm, a flat timeline at 100% errors, and "0 errors" while an upstream had no server.
+
+- **Changes** run the comparison of flows again on a graph of requests, so chance, bursts and open windows have one set of rules. Taking the larger of a pair's two counts was rejected: a pair would change its unit between ranges.
+  Nothing records which source reads which proxy's log, so a reader that was just started would make every caller surely new. A change is therefore sure only if its log has lines at both ends of the quieter range.
+- **Errors with no backend** move to their upstream's service as they are read. Moving them in the shard would need every shard to hold the rows by upstream, and would fix a guess in final files. The outage records know the
+  service too, but count an outage's whole time and not a range. The cost is one more round for a question about logs, and one or two more while some upstream has no backend. Neither was timed.
+  `no_backend` lets `recompute`, which knows only what lines name, still check each edge exactly.
+
 ## Not done
 
-Changes, hints and samples use flows only.
+Hints and samples use flows only.

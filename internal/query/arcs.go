@@ -37,6 +37,8 @@ type inbound struct {
 type callIndex struct {
 	summed sync.Once
 	sent   hop.PerService[int64] // Each service's flows to all its callees.
+	// requested has its logged requests.
+	requested hop.PerService[int64]
 	// onlyBackend has the service that each middlebox has confirmed relays to, or shard.Any for several.
 	onlyBackend hop.PerService[hop.ServiceID]
 	calling     int // The number of services that make calls.
@@ -51,6 +53,9 @@ type callIndex struct {
 func (g *graph) index() *callIndex {
 	x := g.calls
 	x.summed.Do(func() {
+		for _, e := range g.logs.rows(false) {
+			*x.requested.At(e.Pair.Caller()) += e.Flows
+		}
 		for i := range g.links {
 			l := &g.links[i]
 			sent := x.sent.At(l.Caller)

@@ -60,3 +60,41 @@ func (r *reading) listShares(shares []join.Share, unowned bool) ([]api.Share, er
 	}
 	return list, failure
 }
+
+// breakRequestsDown gives an answer the breakdown of its requests, if by is given and it has any.
+func (e *Engine) breakRequestsDown(r *reading, a *api.ExplainAnswer, by api.By, limit int, done func()) {
+	if by == "" || r.logs.empty() {
+		done()
+		return
+	}
+	rows := slices.Concat(r.logs.edges, r.logs.relays)
+	all := sumRows(rows)
+	q := join.SampleQuery{By: by, From: all.First.Start(), To: all.Last.End()}
+	for _, row := range rows {
+		way := join.LoggedWay{Client: row.Pair.Caller(), Backend: row.Pair.Callee(), Middlebox: hop.NoMiddlebox}
+		if row.Via != "" {
+			way.Middlebox = hop.NewParty(row.Via.At(0), hop.Plain)
+		}
+		if row.Via.Len() <= 1 {
+			q.Logged = append(q.Logged, way)
+		}
+	}
+	describe := func(found join.Samples, err error) {
+		b, failure := r.breakdown(by, &found.Shares, []shard.Hop{{Counts: all}}, limit)
+		b.Logged, b.EdgeRequests, b.Flows, b.Failed, b.EdgeFlows = api.Logged{Requests: b.Flows, Errors: b.Failed}, b.EdgeFlows, 0, 0, 0
+		for _, shares := range [...][]api.Share{b.Callers, b.Callees} {
+			for i, s := range shares {
+				shares[i].Logged, shares[i].Flows, shares[i].Failed = api.Logged{Requests: s.Flows, Errors: s.Failed}, 0, 0
+			}
+		}
+		if a.RequestBreakdown, err = b, cmp.Or(err, failure); err != nil {
+			a.Warnings = appendSampleWarning(a.Warnings, found, false, err)
+		}
+		done()
+	}
+	if len(q.Logged) == 0 {
+		describe(join.Samples{}, nil)
+		return
+	}
+	e.cfg.Node.Sample(q, func(found join.Samples, err error) { e.cfg.Resume(func() { describe(found, err) }) })
+}

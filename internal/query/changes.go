@@ -78,10 +78,17 @@ func (e *Engine) compareRanges(base, r *graph, passed map[hop.ServiceID]passed, 
 	r.miss(base.missing)
 	sure, doubtful := compare(base, r, passed, factor)
 	e.doubtUnseen(base, r, &sure, &doubtful, func() {
-		e.doubtRare(&base.reading, &r.reading, &sure, &doubtful, func() {
-			e.doubtScheduled(scheduleSearches, &base.reading, &r.reading, &sure, &doubtful, func() {
-				e.doubtBursts(&base.reading, &r.reading, &sure, &doubtful, func() { done(sure, doubtful) })
-			})
+		e.doubtChance(base, r, &sure, &doubtful, func() {
+			e.compareLogs(base, r, factor, &sure, &doubtful, func() { done(sure, doubtful) })
+		})
+	})
+}
+
+// doubtChance moves to the doubtful changes those that rare calls, schedules or bursts could have given.
+func (e *Engine) doubtChance(base, r *graph, sure, doubtful *differences, done func()) {
+	e.doubtRare(&base.reading, &r.reading, sure, doubtful, func() {
+		e.doubtScheduled(scheduleSearches, &base.reading, &r.reading, sure, doubtful, func() {
+			e.doubtBursts(&base.reading, &r.reading, sure, doubtful, done)
 		})
 	})
 }
@@ -102,10 +109,8 @@ func (e *Engine) changesAnswer(base, r *graph, sure, doubtful differences, end *
 	if base.names.Len() > r.names.Len() {
 		r.names = base.names
 	}
-	was, is := sideOf(&base.reading), sideOf(&r.reading)
-	list := func(ds []difference) []api.Change {
-		return r.withRegions(r.listChanges(ds, was, is, end, c.Limit), base)
-	}
+	l := changeList{flows: [2]*graph{base, r}, requests: [2]*graph{base.requestGraph(), r.requestGraph()}, end: end, limit: c.Limit}
+	list := func(ds []difference) []api.Change { return r.withRegions(l.list(ds), base) }
 	likelyReal, likelyGhosts := r.labelNew(doubtful.added)
 	earlier := e.coverage(&base.reading)
 	a := &api.ChangesAnswer{
@@ -123,8 +128,8 @@ func (e *Engine) changesAnswer(base, r *graph, sure, doubtful differences, end *
 		d := &a.Doubtful
 		dropLatest(func(change *api.Change) { change.Latest = nil }, a.New, a.Vanished, a.Changed, d.New, d.Vanished, d.Changed)
 	}
-	a.Warnings = withBaseWarnings(r.appendNewLogged(r.appendNewUncounted(a.Warnings, base), base), &earlier, base.totals.Flows)
-	if len(r.links)+len(base.links) == 0 { // Between steady pairs, no changes are a plain answer.
+	a.Warnings = withBaseWarnings(r.appendNewUncounted(a.Warnings, base), &earlier, base.totals.Flows)
+	if len(r.links)+len(base.links) == 0 && r.logs.empty() && base.logs.empty() { // Between steady pairs, no changes are a plain answer.
 		a.Warnings = r.appendPending(a.Warnings)
 	}
 	return a

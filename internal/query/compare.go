@@ -1,8 +1,10 @@
 package query
 
 import (
+	"cmp"
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -125,7 +127,10 @@ type difference struct {
 	flows, baseFlows, failed, baseFailed int64
 	provisional, confirmed, inSettled    bool
 	likely                               api.Likely
+	rate, baseRate                       float64
 	endRate                              *float64
+	// byRequests says that its counts and rates are of those.
+	byRequests bool
 	// settled is how many of the flows of both ranges no late lease can move.
 	settled int64
 }
@@ -184,6 +189,34 @@ func firstCallee(links []shard.Link) hop.ServiceID {
 // differences are the pairs that are new, vanished or sharply changed.
 type differences struct{ added, vanished, changed []difference }
 
+func (ds *differences) lists() [3]*[]difference {
+	return [...]*[]difference{&ds.added, &ds.vanished, &ds.changed}
+}
+
+// doubt moves those that are unsure to the doubtful ones, or all if r lacks some data.
+func (ds *differences) doubt(doubtful *differences, r *reading, unsure func(*difference) bool) {
+	for i, from := range ds.lists() {
+		to := doubtful.lists()[i]
+		*from = slices.DeleteFunc(*from, func(d difference) bool {
+			moves := r.missing != nil || unsure(&d)
+			if d.provisional = d.provisional || r.missing != nil; moves {
+				*to = append(*to, d)
+			}
+			return moves
+		})
+	}
+}
+
+// busierOf returns a function that orders two ranges by the rates of a difference.
+func busierOf(base, r *graph) func(*difference) (more, less *graph) {
+	return func(d *difference) (more, less *graph) {
+		if *cmp.Or(d.endRate, &d.rate) < d.baseRate {
+			return base, r
+		}
+		return r, base
+	}
+}
+
 // compare returns the certain differences and the others. It finds none unless both
 // ranges were watched. Passed is from readPassed.
 func compare(base, r *graph, passed map[hop.ServiceID]passed, factor float64) (sure, doubtful differences) {
@@ -206,6 +239,7 @@ func compare(base, r *graph, passed map[hop.ServiceID]passed, factor float64) (s
 		d := difference{
 			pair:  shard.NewPair(more.Caller, more.Callee),
 			flows: is.Flows, baseFlows: was.Flows, failed: is.Failed, baseFailed: was.Failed, endRate: endRate, settled: was.settledFlows() + is.settledFlows(),
+			rate: is.rate(is.Flows), baseRate: was.rate(was.Flows), byRequests: r.question.Records.Logged(),
 			provisional: marks&shard.Provisional != 0 || r.missing != nil, confirmed: marks&shard.Confirmed != 0, inSettled: v >= inSettledWindowsToo,
 		}
 		lists := &doubtful
@@ -226,9 +260,16 @@ func compare(base, r *graph, passed map[hop.ServiceID]passed, factor float64) (s
 	return sure, doubtful
 }
 
-// listChanges ranks by tier, and then by the difference in rate.
-func (g *graph) listChanges(ds []difference, was, is side, end *ending, limit int) (list []api.Change) {
-	for tier := 0; tier < tiers && (limit == 0 || len(list) < limit); tier++ {
+// A changeList lays out differences. It has the graphs of the earlier range and of the later.
+type changeList struct {
+	flows, requests [2]*graph
+	end             *ending
+	limit           int
+}
+
+// list ranks by tier, and then by the difference in rate.
+func (l *changeList) list(ds []difference) (list []api.Change) {
+	for tier := 0; tier < tiers && (l.limit == 0 || len(list) < l.limit); tier++ {
 		n := 0
 		for i := range ds {
 			if ds[i].tier() == tier {
@@ -236,28 +277,33 @@ func (g *graph) listChanges(ds []difference, was, is side, end *ending, limit in
 				n++
 			}
 		}
-		list, ds = append(list, g.rankChanges(ds[:n], was, is, end, limit)...), ds[n:]
+		list, ds = append(list, l.rank(ds[:n])...), ds[n:]
 	}
-	return head(list, limit)
+	return head(list, l.limit)
 }
 
-func (g *graph) rankChanges(ds []difference, was, is side, end *ending, limit int) []api.Change {
-	r := &g.reading
-	ranks := heaviest(len(ds), limit, func(i int) int64 {
-		rate := is.rate(ds[i].flows)
-		if ds[i].endRate != nil {
-			rate = *ds[i].endRate
-		}
-		return int64(math.Abs(rate-was.rate(ds[i].baseFlows)) * 1e9) // Fine enough for one flow in 30 days.
+func (l *changeList) rank(ds []difference) []api.Change {
+	r := l.flows[1]
+	ranks := heaviest(len(ds), l.limit, func(i int) int64 {
+		return int64(math.Abs(*cmp.Or(ds[i].endRate, &ds[i].rate)-ds[i].baseRate) * 1e9) // Fine enough for one flow in 30 days.
 	}, func(i, j int) int { return r.comparePairs(ds[i].pair, ds[j].pair) })
 	list := make([]api.Change, len(ranks))
 	for i, rank := range ranks {
-		d := &ds[rank.row]
-		list[i] = api.Change{
+		d, c := &ds[rank.row], &list[i]
+		was, is := l.requests[0].countOf(d.pair), l.requests[1].countOf(d.pair)
+		*c = api.Change{
 			Caller: r.names.Name(d.pair.Caller()), Callee: r.names.Name(d.pair.Callee()),
-			Flows: d.flows, BaseFlows: d.baseFlows, Failed: d.failed, BaseFailed: d.baseFailed, Rate: is.rate(d.flows), BaseRate: was.rate(d.baseFlows),
-			Provisional: d.provisional, Confirmed: d.confirmed, Likely: d.likely, InSettled: d.inSettled,
-			EndRate: d.endRate, Latest: end.ofPair(d.pair, is.rate(d.flows), g),
+			Flows: d.flows, BaseFlows: d.baseFlows, Failed: d.failed, BaseFailed: d.baseFailed,
+			Logged: loggedOf(is), BaseRequests: was.Flows, BaseErrors: was.Failed, ByRequests: d.byRequests, Rate: d.rate, BaseRate: d.baseRate,
+			Provisional: d.provisional, Confirmed: d.confirmed, Likely: d.likely, InSettled: d.inSettled, EndRate: d.endRate,
+		}
+		if !d.byRequests {
+			c.Latest = l.end.ofPair(d.pair, d.rate, r)
+			continue
+		}
+		was, is = l.flows[0].countOf(d.pair), r.countOf(d.pair)
+		if c.Flows, c.BaseFlows, c.Failed, c.BaseFailed = is.Flows, was.Flows, is.Failed, was.Failed; l.end != nil {
+			c.Latest = l.end.requests.ofPair(d.pair, d.rate, l.requests[1])
 		}
 	}
 	return list

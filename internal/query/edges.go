@@ -112,7 +112,7 @@ func (e *Engine) edgesAnswer(r *reading, edges, relays []shard.Edge, found []*st
 	a.Late, a.TotalLate = append(r.listLate(late, f.Limit), lateRequests...), len(late)+total
 	a.Coverage = e.coverage(r)
 	if a.Stale {
-		dropLatest(func(edge *api.Edge) { edge.Latest = nil }, a.Edges, a.LikelyReal)
+		dropLatest(func(edge *api.Edge) { edge.Latest, edge.LatestRequests = nil, nil }, a.Edges, a.LikelyReal)
 	}
 	a.Warnings = r.appendOwnShare(r.appendUncounted(a.Warnings, uncounted, a.Total == 0), a.UnattributedFlows, a.Flows)
 	e.warnOfUnprobed(&a.Coverage, r, a.Total > 0)
@@ -145,7 +145,7 @@ func (r *reading) listEdges(edges []shard.Edge, end *ending, limit int) []api.Ed
 			FirstSeen: e.First.Start().UTC(), LastSeen: e.Last.End().UTC(), Latest: end.ofEdge(e), Regions: r.merged.regionsOfEdge(e),
 		}
 		r.markUnrelayed(&list[i], e)
-		r.describeRequests(&list[i], e)
+		r.describeRequests(&list[i], e, end)
 	}
 	return list
 }
@@ -156,7 +156,7 @@ func (r *reading) listRelays(relays []shard.Edge, limit int) []api.Relay {
 		e := &relays[rank.row]
 		requests := r.logs.of(e)
 		list = append(list, api.Relay{
-			Logged: loggedOf(requests.Count),
+			Logged: loggedOf(requests.Count), RequestRate: r.requestRate(requests),
 			Caller: r.names.Name(e.Pair.Caller()), Callee: r.names.Name(e.Pair.Callee()),
 			Flows: e.Flows, Failed: e.Failed, Provisional: r.provisional(e.Counts)+r.provisional(requests) > 0, Confirmed: e.Confirmed,
 			ParkedFlows: e.Parked, LastKnown: isLastKnown(e), Regions: r.merged.regionsOfEdge(e),

@@ -60,7 +60,7 @@ func (e *Engine) explain(p plan, f Filter, by api.By, shares int, done func(*api
 					if len(edges)+len(relays) == 0 {
 						a.Warnings = r.appendPending(appendOnlyPossible(a.Warnings, a.PossibleCallers))
 					}
-					done(a, nil)
+					e.breakRequestsDown(r, a, by, shares, func() { done(a, nil) })
 				})
 			})
 		})

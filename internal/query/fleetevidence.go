@@ -29,11 +29,11 @@ type Search struct {
 
 // addEvidence explains the edges between two names once for each pair of regions, so that each has its hint.
 func (s *sharer) addEvidence(p plan, done func(*reading)) {
-	s.read(p, func(r *reading) {
+	s.readWithLogs(p, func(r *reading) {
 		plans := []plan{p}
 		if !p.empty && s.share.Callers.Members == nil && s.share.Callees.Members == nil {
 			var pairs []shard.Pair
-			for _, e := range slices.Concat(r.edges(nil), r.relays()) {
+			for _, e := range slices.Concat(r.edges(nil), r.relays(), r.logs.rows(false), r.logs.rows(true)) {
 				pairs = append(pairs, shard.NewPair(e.Pair.Caller(), r.reached(e.Pair, e.Via)))
 			}
 			for i, pair := range union([][]shard.Pair{pairs}) {
@@ -74,7 +74,7 @@ func locateEvidence(regions *control.Regions, a *api.ExplainAnswer) api.ExplainA
 			locate(&h.Addresses[i].Service)
 		}
 	}
-	evidence := api.ExplainAnswer{Hint: a.Hint, Breakdown: a.Breakdown, Forwards: a.Forwards, Samples: a.Samples, Unattributed: a.Unattributed}
+	evidence := api.ExplainAnswer{Hint: a.Hint, Breakdown: a.Breakdown, RequestBreakdown: a.RequestBreakdown, Forwards: a.Forwards, Samples: a.Samples, Unattributed: a.Unattributed}
 	evidence.Warnings = slices.DeleteFunc(a.Warnings, func(w api.Warning) bool { return w.Code != api.WarnSamplesMissing })
 	return evidence
 }
@@ -117,6 +117,7 @@ func joinEvidence(a *api.ExplainAnswer, replies []reply, samples, shares int) {
 			more := &reply.share.Evidence[i]
 			a.Samples, a.Forwards = append(a.Samples, more.Samples...), append(a.Forwards, more.Forwards...)
 			a.Unattributed, a.Breakdown = append(a.Unattributed, more.Unattributed...), joinBreakdowns(a.Breakdown, more.Breakdown)
+			a.RequestBreakdown = joinBreakdowns(a.RequestBreakdown, more.RequestBreakdown)
 			if more.Hint != nil && slices.ContainsFunc(a.Edges, func(e api.Edge) bool { return !e.Confirmed && e.Likely == more.Hint.Likely }) {
 				a.Hint = cmp.Or(a.Hint, more.Hint)
 			}
@@ -132,9 +133,11 @@ func joinEvidence(a *api.ExplainAnswer, replies []reply, samples, shares int) {
 	slices.SortStableFunc(a.Samples, func(x, y api.Sample) int { return y.Time.Compare(x.Time) })
 	slices.SortStableFunc(a.Unattributed, func(x, y api.UnownedAddress) int { return cmp.Compare(y.Samples, x.Samples) })
 	a.Samples, a.Unattributed, a.Forwards = head(a.Samples, samples), head(a.Unattributed, samples), head(distinct(a.Forwards), 0)
-	if b := a.Breakdown; b != nil {
-		b.TotalCallers, b.TotalCallees = len(b.Callers), len(b.Callees)
-		b.Callers, b.Callees = head(b.Callers, shares), head(b.Callees, shares)
+	for _, b := range [...]*api.Breakdown{a.Breakdown, a.RequestBreakdown} {
+		if b != nil {
+			b.TotalCallers, b.TotalCallees = len(b.Callers), len(b.Callees)
+			b.Callers, b.Callees = head(b.Callers, shares), head(b.Callees, shares)
+		}
 	}
 }
 
@@ -143,6 +146,7 @@ func joinBreakdowns(sum, more *api.Breakdown) *api.Breakdown {
 		return cmp.Or(sum, more)
 	}
 	addTotals(sum, more)
+	addTotals(&sum.Logged, &more.Logged)
 	if sum.From.IsZero() || !more.From.IsZero() && more.From.Before(sum.From) {
 		sum.From = more.From
 	}
@@ -158,13 +162,14 @@ func joinShares(a, b []api.Share) []api.Share {
 	for _, s := range slices.Concat(a, b) {
 		key := [3]string{s.Key, s.Name, s.Network}
 		was := sums[key]
+		addTotals(&s.Logged, &was.Logged)
 		if addTotals(&s, &was); was.LastSeen.After(s.LastSeen) {
 			s.LastSeen = was.LastSeen
 		}
 		sums[key] = s
 	}
 	return slices.SortedFunc(maps.Values(sums), func(a, b api.Share) int {
-		return cmp.Or(cmp.Compare(b.Flows, a.Flows), cmp.Compare(a.Key, b.Key), cmp.Compare(a.Network, b.Network), cmp.Compare(a.Name, b.Name))
+		return cmp.Or(cmp.Compare(b.Flows, a.Flows), cmp.Compare(b.Requests, a.Requests), cmp.Compare(a.Key, b.Key), cmp.Compare(a.Network, b.Network), cmp.Compare(a.Name, b.Name))
 	})
 }
 

@@ -103,7 +103,7 @@ func (r *reading) telling(direct []shard.Link, indirect []shard.Edge) (edges, re
 	for _, list := range [][]shard.Edge{edges, relays} {
 		slices.SortFunc(list, func(a, b shard.Edge) int { return cmp.Compare(a.Pair, b.Pair) })
 	}
-	return mergeEdges(nil, slices.DeleteFunc([][]shard.Edge{edges, indirect}, func(l []shard.Edge) bool { return len(l) == 0 })), relays
+	return sumEdges(edges, indirect), relays
 }
 
 // link sums lists of links. The graph keeps of r's parts only what labels need.

@@ -31,6 +31,8 @@ type ending struct {
 	seconds       float64
 	whole         *reading // Of all the range.
 	unmatched     map[hop.ServiceID][]hop.ServiceID
+	// requests is the same for those, or nil.
+	requests *ending
 }
 
 // readEnding passes on nil if the ending is not wanted, or can't be told. A missing rate
@@ -48,7 +50,9 @@ func (e *Engine) readEnding(r *reading, wanted bool, done func(*ending)) {
 			done(nil)
 			return
 		}
-		done(&ending{end.edges(nil), end.relays(), seconds, r, r.withLateCallers(r.unmatchedCallers())})
+		e.readEnding(r.requests(), !r.logs.empty(), func(requests *ending) {
+			done(&ending{end.edges(nil), end.relays(), seconds, r, r.withLateCallers(r.unmatchedCallers()), requests})
+		})
 	})
 }
 
@@ -57,13 +61,7 @@ func (e *ending) ofEdge(edge *shard.Edge) *api.Latest {
 	if e == nil || e.whole.merged.arrives(edge.Pair) {
 		return nil
 	}
-	var flows int64
-	for ways := waysOf(e.edges, edge.Pair); len(ways) > 0; ways = ways[1:] {
-		if ways[0].Compare(edge) == 0 {
-			flows = ways[0].Flows
-		}
-	}
-	return e.latest(flows, float64(edge.Flows)/(edge.Last.End().UTC().Sub(edge.First.Start().UTC())).Seconds(), edge.Last,
+	return e.latest(countsOn(e.edges, edge).Flows, float64(edge.Flows)/(edge.Last.End().UTC().Sub(edge.First.Start().UTC())).Seconds(), edge.Last,
 		e.whole.mayLack(edge.Pair, []shard.Edge{*edge}, e.unmatched))
 }
 

@@ -108,7 +108,7 @@ func (r *reading) countLikely(a *api.EdgesAnswer, edges []shard.Edge, end *endin
 // labelNew labels the new pairs that are not confirmed, and counts the labels.
 func (r *reading) labelNew(added []difference) (likelyReal, likelyGhosts int) {
 	for i := range added {
-		if d := &added[i]; !d.confirmed {
+		if d := &added[i]; !d.confirmed && !d.byRequests {
 			switch d.likely = r.likely(d.pair, d.flows); d.likely {
 			case api.LikelyReal:
 				likelyReal++

@@ -53,6 +53,11 @@ func mergeEdges(dst []shard.Edge, lists [][]shard.Edge) []shard.Edge {
 	return dst
 }
 
+// sumEdges is mergeEdges for lists that may be empty.
+func sumEdges(lists ...[]shard.Edge) []shard.Edge {
+	return mergeEdges(nil, slices.DeleteFunc(lists, func(l []shard.Edge) bool { return len(l) == 0 }))
+}
+
 // edges appends the reading's edges to dst, sorted by pair. Those that pass through
 // the callee are among them.
 func (r *reading) edges(dst []shard.Edge) []shard.Edge {

@@ -27,7 +27,7 @@ func (e *Engine) Path(f Filter, through []string, done func(*api.PathAnswer, *ap
 		steps.Range = Range{From: a.From, To: a.To}
 		switch {
 		case found.Path != nil:
-			a.Path, a.Certainty = found.Path, found.Certainty
+			a.Path, a.Certainty, a.Unlikely = found.Path, found.Certainty, found.Unlikely
 			e.addCalls(a, steps, found.Path, done)
 		case len(blast.StoppedAt) == 0:
 			e.addCalls(a, steps, ends, done)

@@ -48,7 +48,7 @@ type trail struct {
 	urgency urgency
 	// label is the least favourable of those of the unconfirmed calls.
 	label api.Likely
-	// share is the product of each caller's share of flows on its call. A quiet or possible
+	// share is the product of each caller's share of requests, or else of flows, on its call. A quiet or possible
 	// call has no count, so it is left out of the product and makes the trail uncounted.
 	share     float64
 	uncounted bool
@@ -107,10 +107,12 @@ func (b *blast) rank() *ranker {
 	return r
 }
 
-// extend returns the trail of a call to the start of rest, by which so many flows go.
-func (r *ranker) extend(c call, flows int64, rest, hub *trail) trail {
+// extend returns the trail of a call to the start of rest, by which so many flows and requests go.
+func (r *ranker) extend(c call, flows, requests int64, rest, hub *trail) trail {
 	t := trail{call: c, rest: rest, depth: 1, worst: c.doubt, hub: hub, label: c.likely, share: 1, uncounted: flows == 0}
-	if flows > 0 {
+	if requests > 0 {
+		t.share, t.uncounted = float64(requests)/float64(max(requests, r.calls.requested.Get(c.caller))), false
+	} else if flows > 0 {
 		t.share = r.calls.shareOf(c.caller, flows)
 	}
 	if rest != nil {
@@ -166,13 +168,15 @@ func (r *ranker) offer(t *trail, level []*trail) []*trail {
 
 func (r *ranker) search() {
 	var direct hop.PerService[int64] // The root may be several services, and all calls to them count.
+	var requested hop.PerService[int64]
 	for _, c := range r.first {
 		*direct.At(c.caller) += c.flows
+		*requested.At(c.caller) += c.requests.Flows
 	}
 	var level []*trail
 	for _, c := range slices.SortedStableFunc(slices.Values(r.first), func(a, b call) int { return cmp.Compare(b.flows, a.flows) }) {
-		flows := min(c.flows, 1) * direct.Get(c.caller)
-		level = r.offer(new(r.extend(c, flows, nil, nil)), level)
+		flows, requests := min(c.flows, 1)*direct.Get(c.caller), min(c.requests.Flows, 1)*requested.Get(c.caller)
+		level = r.offer(new(r.extend(c, flows, requests, nil, nil)), level)
 	}
 	expanded := map[hop.ServiceID]bool{}
 	var calls []call
@@ -201,19 +205,19 @@ func (r *ranker) search() {
 }
 
 func (r *ranker) offerCall(c *call, rest, hub *trail, level []*trail) []*trail {
-	t := r.extend(*c, c.flows, rest, hub)
+	t := r.extend(*c, c.flows, c.requests.Flows, rest, hub)
 	if t.grade()+t.share < r.bars.Get(c.caller) {
 		return level
 	}
 	if c.doubt == unconfirmed { // This far out a label can only make a trail worse, so few need looking up.
-		t = r.extend(r.labelled(*c, shard.NewPair(c.caller, c.callee)), c.flows, rest, hub)
+		t = r.extend(r.labelled(*c, shard.NewPair(c.caller, c.callee)), c.flows, c.requests.Flows, rest, hub)
 	}
 	return r.offer(&t, level)
 }
 
 // offerCalls passes over the possible calls that can't reach their caller's bar. A middlebox has thousands.
 func (r *ranker) offerCalls(calls []call, rest, hub *trail, level []*trail) []*trail {
-	t := r.extend(call{doubt: possible}, 0, rest, hub)
+	t := r.extend(call{doubt: possible}, 0, 0, rest, hub)
 	for i, score := 0, t.grade()+t.share; i < len(calls); i++ {
 		if c := &calls[i]; c.doubt != possible || c.trouble != nil || c.flows > 0 || score >= r.bars.Get(c.caller) {
 			level = r.offerCall(c, rest, hub, level)
@@ -224,7 +228,7 @@ func (r *ranker) offerCalls(calls []call, rest, hub *trail, level []*trail) []*t
 
 // offerArcs offers those whose score may reach their caller's bar. Its grade depends only on whether the share is slight.
 func (r *ranker) offerArcs(arcs []arc, d doubt, rest, hub *trail, level []*trail) []*trail {
-	t, slight := r.extend(call{doubt: d}, math.MaxInt64, rest, hub), faintShare
+	t, slight := r.extend(call{doubt: d}, math.MaxInt64, 0, rest, hub), faintShare
 	if hub != nil {
 		slight = strongShare
 	}

@@ -165,7 +165,11 @@ func (e *Engine) read(p plan, done func(*reading)) {
 		e.readFleet(p, done)
 		return
 	}
-	e.withHabits(p, func(p plan) { e.ask(p, done) })
+	ask := e.ask
+	if p.question.Records == collapse.Requests && p.question.Kind != shard.Stops {
+		ask = e.readRequests
+	}
+	e.withHabits(p, func(p plan) { ask(p, done) })
 }
 
 // readEach passes on a reading for each plan. The labels of r then cover them.

@@ -2,9 +2,11 @@ package query
 
 import (
 	"slices"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
@@ -17,8 +19,8 @@ import (
 type logs struct {
 	parts []shard.Part
 	// All of these are sorted.
-	edges, relays []shard.Edge
-	carriers      carriers
+	edges, relays, unserved []shard.Edge
+	carriers                carriers
 	// These are filled in for the whole graph.
 	clients clients
 	passed  map[shard.Pair]shard.Edge
@@ -41,6 +43,7 @@ func (e *Engine) readLogs(r *reading, done func()) {
 
 // useLogs completes some logs, whose parts own has, and makes them the reading's.
 func (r *reading) useLogs(l *logs, own *reading) {
+	l.unserved = mergeEdges(nil, collect(l.parts, func(p *shard.Part) []shard.Edge { return p.Unserved }))
 	if l.carriers = carriersOf(l.edges); r.question.Kind == shard.Graph {
 		l.clients, l.passed = r.clientsOf(l.edges), sumPassed(l.edges)
 	}
@@ -73,8 +76,11 @@ func (l *logs) rows(relays bool) []shard.Edge {
 }
 
 // of returns the requests on an edge or a relay.
-func (l *logs) of(e *shard.Edge) shard.Counts {
-	for _, way := range waysOf(l.rows(e.Relay), e.Pair) {
+func (l *logs) of(e *shard.Edge) shard.Counts { return countsOn(l.rows(e.Relay), e) }
+
+// countsOn returns those of the sorted row that is the same as e.
+func countsOn(rows []shard.Edge, e *shard.Edge) shard.Counts {
+	for _, way := range waysOf(rows, e.Pair) {
 		if way.Compare(e) == 0 {
 			return way.Counts
 		}
@@ -90,7 +96,7 @@ func (l *logs) withLogged(rows []shard.Edge, relays bool) []shard.Edge {
 	if len(logged) == 0 {
 		return rows
 	}
-	return mergeEdges(nil, slices.DeleteFunc([][]shard.Edge{rows, logged}, func(list []shard.Edge) bool { return len(list) == 0 }))
+	return sumEdges(rows, logged)
 }
 
 // uncountedCopy returns some rows without their counts.
@@ -102,8 +108,31 @@ func uncountedCopy(rows []shard.Edge) []shard.Edge {
 	return rows
 }
 
+// requests returns r as a reading of its logs. The time from their first line to their last counts as watched.
+func (r *reading) requests() *reading {
+	own := &reading{plan: r.plan, asOf: r.asOf, missing: r.missing, comparable: r.comparable}
+	own.question.Kind, own.question.Records, own.ending = shard.Edges, collapse.Requests, nil
+	if !r.logs.empty() {
+		lines, view := sumRows(r.logs.edges), *r.view
+		lines.Add(sumRows(r.logs.relays))
+		view.WatchedSpans = slices.Clone(view.WatchedSpans).With(progress.Span{From: lines.First.Start(), To: lines.Last.End()})
+		own.parts, own.view = r.logs.parts, &view
+	}
+	return own
+}
+
+// requestRate returns the average of some requests over the range. A log may reach into time that no probe watched.
+func (r *reading) requestRate(c shard.Counts) float64 {
+	if c.Flows == 0 {
+		return 0
+	}
+	q := &r.question
+	own := time.Duration(min(c.Last.End(), r.reach()) - c.First.Start()).Seconds()
+	return float64(c.Flows) / max(1, r.watchedSeconds(q.From, c.First)+own+r.watchedSeconds(c.Last+1, q.To))
+}
+
 // describeRequests adds an edge's requests to its description.
-func (r *reading) describeRequests(row *api.Edge, e *shard.Edge) {
+func (r *reading) describeRequests(row *api.Edge, e *shard.Edge, end *ending) {
 	c := r.logs.of(e)
 	if c.Flows == 0 {
 		return
@@ -111,6 +140,12 @@ func (r *reading) describeRequests(row *api.Edge, e *shard.Edge) {
 	seen := c.Total
 	seen.Add(&e.Total)
 	row.Logged, row.FirstSeen, row.LastSeen = loggedOf(c.Count), seen.First.Start().UTC(), seen.Last.End().UTC()
+	row.NoBackend, row.RequestRate = countsOn(r.logs.unserved, e).Flows, r.requestRate(c)
+	if end != nil {
+		logged := *e
+		logged.Counts = c
+		row.LatestRequests = end.requests.ofEdge(&logged)
+	}
 	if row.Provisional = row.Provisional || r.provisional(c) > 0; e.Flows == 0 {
 		row.Latest = nil
 	}
@@ -324,21 +359,6 @@ func (g *graph) withLoggedCallers(calls []call, callee hop.ServiceID) []call {
 		calls = appendLoggedCalls(calls, into(g.logs.edges, callee), g.troubles, same)
 	}
 	return calls
-}
-
-// appendNewLogged warns of a pair that only logs show, and that is in just one of two ranges. A comparison is of flows, and can't list it.
-func (g *graph) appendNewLogged(w warnings, base *graph) []api.Warning {
-	only := func(g, other *graph) bool {
-		return slices.ContainsFunc(g.logs.rows(false), func(e shard.Edge) bool {
-			linked := func(l shard.Link) bool { return l.Caller == e.Pair.Caller() }
-			return e.Confirmed && len(waysOf(other.logs.rows(false), e.Pair)) == 0 &&
-				!slices.ContainsFunc(g.into(e.Pair.Callee()), linked) && !slices.ContainsFunc(other.into(e.Pair.Callee()), linked)
-		})
-	}
-	if only(g, base) || only(base, g) {
-		w.add(api.WarnUncountedCalls, "Some calls that only access logs show are new or have vanished. They are not listed, since only flows are compared. The lists of callers and callees have them.")
-	}
-	return w
 }
 
 // sumPassed sums the edges that go through each middlebox, by the pair of their caller and that.

@@ -83,6 +83,11 @@ func (e *Engine) addRequestSeries(r *reading, a *api.SeriesAnswer, pairs []shard
 		for i, point := range requests.Points {
 			a.Points[i].Logged = api.Logged{Requests: point.Flows, Errors: point.Failed}
 		}
+		if relays := requests.Relays; relays != nil {
+			none := make([]int64, len(a.Points))
+			a.Relays = cmp.Or(a.Relays, &api.Series{Caller: relays.Caller, Callee: relays.Callee, Flows: none, Failed: none})
+			a.Relays.Requests, a.Relays.Errors = relays.Flows, relays.Failed
+		}
 		a.Total += len(slices.DeleteFunc(logged, func(e shard.Edge) bool { return len(waysOf(pairs, e.Pair)) > 0 }))
 		for _, s := range requests.Series {
 			at := slices.IndexFunc(a.Series, func(had api.Series) bool { return had.Caller == s.Caller && had.Callee == s.Callee })

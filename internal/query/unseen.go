@@ -61,13 +61,7 @@ func (r *reading) mayLack(pair shard.Pair, ways []shard.Edge, unmatched map[hop.
 
 // doubtUnseen moves to the doubtful changes those whose quieter range may lack flows of their pair.
 func (e *Engine) doubtUnseen(base, r *graph, sure, doubtful *differences, done func()) {
-	was, is := sideOf(&base.reading), sideOf(&r.reading)
-	sides := func(d *difference) (more, less *graph) {
-		if d.endRate != nil && *d.endRate < was.rate(d.baseFlows) || d.endRate == nil && is.rate(d.flows) < was.rate(d.baseFlows) {
-			return base, r
-		}
-		return r, base
-	}
+	sides := busierOf(base, r)
 	relays := map[*graph]ends{}
 	for _, d := range slices.Concat(sure.added, sure.vanished, sure.changed) {
 		more, less := sides(&d)
@@ -84,16 +78,10 @@ func (e *Engine) doubtUnseen(base, r *graph, sure, doubtful *differences, done f
 	e.readUnseen(r, relays, false, func() {
 		e.readUnseen(base, relays, true, func() {
 			r.miss(base.missing)
-			for from, to := range map[*[]difference]*[]difference{&sure.added: &doubtful.added, &sure.vanished: &doubtful.vanished, &sure.changed: &doubtful.changed} {
-				*from = slices.DeleteFunc(*from, func(d difference) bool {
-					more, less := sides(&d)
-					unsure := r.missing != nil || less.mayLack(d.pair, waysOf(more.edges, d.pair), less.detours.unmatched)
-					if d.provisional = d.provisional || r.missing != nil; unsure {
-						*to = append(*to, d)
-					}
-					return unsure
-				})
-			}
+			sure.doubt(doubtful, &r.reading, func(d *difference) bool {
+				more, less := sides(d)
+				return less.mayLack(d.pair, waysOf(more.edges, d.pair), less.detours.unmatched)
+			})
 			done()
 		})
 	})

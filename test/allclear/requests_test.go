@@ -314,6 +314,8 @@ type shop struct {
 	serve func(*api.Request)
 	// spareDead has the ingress's health checks of a spare replica fail, and databaseDead checkout's calls.
 	spareDead, databaseDead bool
+	// unlogged has the log go without lines.
+	unlogged bool
 }
 
 func newShop(t *testing.T) *shop {
@@ -348,7 +350,9 @@ func (s *shop) second() {
 		if pair[1] == checkout {
 			s.serve(&r)
 		}
-		s.logLine(r)
+		if !s.unlogged {
+			s.logLine(r)
+		}
 	}
 }
 

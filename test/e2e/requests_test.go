@@ -64,9 +64,11 @@ func TestSpooledRequestsReachEveryInterface(t *testing.T) {
 		t.Errorf("stock has %d flows and %+v", a.Flows, a.Failures)
 	}
 	for command, wants := range map[string][]string{
-		"callers stock":                      {"cart", "requests", "No access log shows"},
+		"callers stock":                      {"cart", "requests", "No access log shows", "RATES OF", "50.0%"},
 		"callers checkout":                   {"No access log shows"},
 		"callees cart":                       {"stock", "errors"},
+		"callers stock --json":               {`"request_rate": 1`},
+		"explain cart stock --by address":    {"over 60 of the edge's 60 requests", r.host("stock").String()},
 		"blast stock":                        {"cart", "web"},
 		"explain cart stock":                 {"cart > gateway > stock", "ERRORS"},
 		"export --callee stock --format csv": {",requests,errors\n", ",60,60\n"},
@@ -121,6 +123,49 @@ func TestRequestsCrossRegions(t *testing.T) {
 		wantRows(t, "checkout's failures", failingRows(a.Failures), "kiosk@east>checkout@west ongoing=true behind=[] targets=[]")
 		if !r.finalEdges(span + "&callee=cart").ConnectionsOnly {
 			t.Error("cart's callers seem to be logged")
+		}
+	}
+}
+
+func TestEveryViewHasAnotherRegionsRequests(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	all := startRegions(t, "east", "west")
+	join(all, 0)
+	east, west, s := all[0], all[1], newRegionScene(all)
+	gateway, stock := east.host("gateway"), east.host("stock")
+	lines := map[*region][]api.Request{east: slices.Concat(
+		s.logs(0, 60, west.host("cart"), gateway, stock, 200), slices.Repeat(s.logs(60, 120, west.host("cart"), gateway, stock, 200), 10),
+		s.logs(0, 60, west.host("web"), gateway, stock, 200), s.logs(60, 120, west.host("web"), gateway, netip.Addr{}, 503))}
+	for _, r := range all {
+		s.calls(1, r, "web", r.host("cart"), 0, 120, false)
+		r.awaitProbe()
+		ok[api.FlowResponse](r.cluster, "/v1/flows", api.FlowRequest{Source: "ingress", Run: "1", Seq: 1, Requests: lines[r], WatchingSince: s.start, CompleteBefore: s.at(120)})
+	}
+	s.send(120, all...)
+	span := during(s.at(60), s.at(120))
+	for _, r := range all {
+		a := r.finalEdges(span + "&callee=stock&latest=true")
+		wantRows(t, "stock's callers", loggedRows(a), "cart>gateway>stock 0 flows, 0 of 600", "web>gateway>stock 0 flows, 60 of 60")
+		if e := a.Edges[0]; e.RequestRate != 10 || e.LatestRequests == nil || e.LatestRequests.Rate != 10 || a.Edges[1].NoBackend != 60 {
+			t.Errorf("%s has the edges %+v", r.name, a.Edges)
+		}
+		for _, ends := range []string{"", "&callee=stock"} {
+			c := ok[api.ChangesAnswer](r.cluster, "/v1/changes?"+span+ends, nil)
+			if c.TotalNew+c.TotalVanished > 0 || len(c.Changed) != 1 || !c.Changed[0].ByRequests || c.Changed[0].Rate != 10 || c.Changed[0].BaseRate != 1 {
+				t.Errorf("%s has the changes %+v", r.name, c)
+			}
+		}
+		if p := ok[api.SeriesAnswer](r.cluster, "/v1/series?callee=stock&points=1&"+span, nil).Points[0]; p.Logged != a.Logged {
+			t.Errorf("%s has the point %+v", r.name, p)
+		}
+		b := ok[api.ExplainAnswer](r.cluster, "/v1/explain?caller=cart&callee=stock&by=workload&"+span, nil).RequestBreakdown
+		if b == nil || b.Requests != 600 || len(b.Callees) != 1 || b.Callees[0].Key != "east-stock" || b.Callees[0].Requests != 600 {
+			t.Errorf("%s has the breakdown %+v", r.name, b)
+		}
+		out := run(t, "changes", "stock", "--from", stamp(s.at(60)), "--to-time", stamp(s.at(120)), "--to", r.Addr(0))
+		if !strings.Contains(out, "RATES OF") || !strings.Contains(out, "+900%") {
+			t.Error(out)
 		}
 	}
 }

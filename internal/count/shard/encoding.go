@@ -61,7 +61,7 @@ func (p *Part) Append(dst []byte) []byte {
 	for _, h := range p.Hours {
 		dst = packed.Append(dst, uint64(h.Start), uint64(h.Bytes), packed.Bit(h.Flows))
 	}
-	for _, edges := range [][]Edge{p.Edges, p.Through, p.Relays, p.Late, p.Witnessed, p.Undirected} {
+	for _, edges := range [][]Edge{p.Edges, p.Through, p.Relays, p.Late, p.Witnessed, p.Undirected, p.Unserved} {
 		dst = appendList(dst, edges, func(e *Edge) Edge { return *e })
 	}
 	for _, hops := range [][]Hop{p.Hops, p.LateHops, p.UnmatchedHops} {
@@ -104,7 +104,7 @@ func DecodePart(data []byte) (Part, error) {
 	for range r.Count(3) {
 		p.Hours = append(p.Hours, StoredHour{hop.Window(r.Uint()), int64(r.Uint()), r.Uint() == 1})
 	}
-	for _, edges := range []*[]Edge{&p.Edges, &p.Through, &p.Relays, &p.Late, &p.Witnessed, &p.Undirected} {
+	for _, edges := range []*[]Edge{&p.Edges, &p.Through, &p.Relays, &p.Late, &p.Witnessed, &p.Undirected, &p.Unserved} {
 		*edges = readList(r, func(e Edge) Edge { return e })
 	}
 	for _, hops := range []*[]Hop{&p.Hops, &p.LateHops, &p.UnmatchedHops} {
@@ -142,10 +142,12 @@ func readUnrelated(r *packed.Reader, logs int) (list []UnrelatedMove) {
 }
 
 func appendWays(dst []byte, ways []Way) []byte {
-	return appendList(dst, ways, func(w *Way) Edge { return Edge{Pair: w.Pair, Via: w.Via, Relay: w.Relay} })
+	return appendList(dst, ways, func(w *Way) Edge { return Edge{Pair: w.Pair, Via: w.Via, Relay: w.Relay, Target: w.Target} })
 }
 
-func readWays(r *packed.Reader) []Way { return readList(r, func(e Edge) Way { return e.Way() }) }
+func readWays(r *packed.Reader) []Way {
+	return readList(r, func(e Edge) Way { return Way{e.Pair, e.Via, e.Relay, e.Target} })
+}
 
 type number interface{ ~uint32 | ~uint64 }
 

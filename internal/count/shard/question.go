@@ -85,7 +85,7 @@ type Question struct {
 	Targets, Ends bool
 	// Records, if it is collapse.Requests, asks an Edges or Series question about the lines of access logs,
 	// with errors as failed. Stops then has in Edges the requests through its callee by client, Unresolved unless
-	// they ended at a plain backend.
+	// they ended at a plain backend. Served and Unserved ask in the same way about those rows, whose Target is their upstream.
 	Records collapse.Records
 	// Habits, unless empty, replace the shard's own. See NeedsHabits.
 	Habits []collapse.Habit
@@ -151,6 +151,9 @@ type Part struct {
 	// Witnessed and Undirected have the unmatched rows of those kinds, as edges and relays. They are
 	// filled for Edges and Graph, and for Stops with the relays and the unresolved edges.
 	Witnessed, Undirected []Edge
+
+	// Unserved has those of the requests in Edges that found no backend. Only the asker can tell, and fills it in.
+	Unserved []Edge
 
 	// Logged says that the range or its look-back may have requests.
 	Logged bool
@@ -223,6 +226,8 @@ type Way struct {
 	Pair  Pair
 	Via   collapse.Via
 	Relay bool
+	// Target is empty, unless a Series with Targets asks for the way.
+	Target collapse.Target
 }
 
 // Compare orders ways as Edge.Compare does.
@@ -230,7 +235,7 @@ func (w Way) Compare(other Way) int {
 	if w.Pair != other.Pair {
 		return cmp.Compare(w.Pair, other.Pair)
 	}
-	return cmp.Or(cmp.Compare(w.Via, other.Via), collapse.CompareFlags(w.Relay, other.Relay))
+	return cmp.Or(cmp.Compare(w.Via, other.Via), collapse.CompareFlags(w.Relay, other.Relay), cmp.Compare(w.Target, other.Target))
 }
 
 // Counts sums a row over a range. Flows is positive.

@@ -101,7 +101,7 @@ func (q Question) validate() error {
 	known := func(s hop.ServiceID) bool { return s == Any || s < hop.MaxServices }
 	if q.Kind > Windows || q.Kind == Graph && q.filter() != collapse.AllEdges ||
 		q.Kind == Windows && (q.Records != collapse.AllRecords || q.Step != 1 && q.Step != history.Hour) ||
-		q.Kind != Windows && q.Records != collapse.Flows && (q.Records != collapse.Requests || q.Kind != Edges && q.Kind != Stops && q.Kind != Series) ||
+		q.Kind != Windows && q.Records != collapse.Flows && (!q.Records.Logged() || q.Records > collapse.Unserved || q.Kind != Edges && q.Kind != Stops && q.Kind != Series) ||
 		!known(q.Caller) || !known(q.Callee) || q.Kind == Stops && q.AllCallees() ||
 		q.Caller != Any && q.Callers.Narrows() || q.Callee != Any && q.Callees.Narrows() ||
 		min(q.From, q.Recent, q.Settled, q.Fixed, q.Final, q.Step) < 0 || q.To < q.From || max(q.To, q.Step) > hop.Forever.Window()+1 ||
@@ -127,7 +127,7 @@ func (q Question) filter() collapse.Filter {
 		f.Caller, f.Callers = Any, (collapse.Group{}) // For the relayers.
 	}
 	if f.Records = q.Records; q.Records.Logged() {
-		f.Through, f.Targets = true, false
+		f.Through, f.Targets = true, q.Targets && q.Records != collapse.Requests
 	}
 	return f
 }

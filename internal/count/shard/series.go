@@ -52,8 +52,8 @@ func (r *reading) series(q Question, part *Part) error {
 	return nil
 }
 
-// A seriesPlace says what a row adds to: the points if it is an edge, and the series of its pair,
-// of its way, and of its way and target. Those are -1 unless they were asked for.
+// A seriesPlace says what a row adds to: the points if it is an edge, and the series of its pair
+// and of its way. Those are -1 unless they were asked for.
 type seriesPlace struct {
 	series [2]int32
 	edge   bool
@@ -65,7 +65,7 @@ func (q Question) appendPlaces(places []seriesPlace, t collapse.Table) []seriesP
 	for n := len(places); n < len(t.Rows); n++ {
 		row := &t.Rows[n]
 		path := &t.Paths[row.Path]
-		way := Way{Pair: Pair(pairKey(path, row.Caller)), Via: path.Via, Relay: row.Caller.Middlebox()}
+		way := Way{Pair: Pair(pairKey(path, row.Caller)), Via: path.Via, Relay: row.Caller.Middlebox(), Target: path.Target}
 		at := seriesPlace{[2]int32{-1, -1}, !way.Relay}
 		if i, asked := slices.BinarySearch(q.Pairs, way.Pair); asked && at.edge {
 			at.series[0] = int32(i)

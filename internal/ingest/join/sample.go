@@ -22,6 +22,15 @@ type SampleQuery struct {
 	During map[hop.Key][]Period
 	// Uncounted asks for the witnesses and undirected flows on the hops, in place of their flows.
 	Uncounted bool
+	// Logged, unless empty, asks for the Shares of the requests on these ways, and for no flows.
+	Logged []LoggedWay
+}
+
+// A LoggedWay has the owners of a request's ends, as its line names them. Middlebox is hop.NoMiddlebox for a sidecar's, or if it had no backend.
+type LoggedWay struct {
+	_               struct{} `cbor:",toarray"`
+	Client, Backend hop.ServiceID
+	Middlebox       hop.Party
 }
 
 // Wants reports whether a search should go on.
@@ -79,6 +88,11 @@ func (j *Joiner) Search(found *Samples, b Block, q SampleQuery, stop func() bool
 		if hop.Time(batch.Latest) < q.From || hop.Time(batch.Earliest) >= q.To {
 			return true
 		}
+		if len(q.Logged) > 0 {
+			failure = j.shareRequests(found, batch, p.within(Period{q.From, q.To}), &q)
+			found.Truncated = stop()
+			return q.Wants(found) && !found.Truncated && failure == nil
+		}
 		raw = raw[:0]
 		j.owners.need = periodOf(batch)
 		at, p := 0, p.within(Period{q.From, q.To})
@@ -107,4 +121,38 @@ func (j *Joiner) Search(found *Samples, b Block, q SampleQuery, stop func() bool
 		return q.Wants(found) && !found.Truncated && failure == nil
 	})
 	return cmp.Or(err, failure, j.owners.err)
+}
+
+// shareRequests adds those of a batch that ended in p, and that q asks for, to the shares that have been found.
+func (j *Joiner) shareRequests(found *Samples, b *wire.Batch, p Period, q *SampleQuery) error {
+	if !b.Requests {
+		return nil
+	}
+	j.owners.need = Period{Reach(b) - 1, hop.Time(b.Latest).Window().End()}
+	openWithin(&j.decoder.raw, b, p)
+	lines := j.decoder.raw.AppendRequests(nil)
+	for _, joined := range j.joinRequests(b, p) {
+		found.Searched += int64(len(joined))
+		for i := range joined {
+			r, line, s := &joined[i], &lines[i], j.decoder.scope
+			way := LoggedWay{Client: r.hop.Caller().Service(), Backend: r.hop.Callee().Service(), Middlebox: r.via}
+			if r.flags&noBackend != 0 {
+				way.Middlebox, line.Backend, line.BackendPort = hop.NoMiddlebox, line.Dst, line.DstPort
+			}
+			if r.hop.Caller().Middlebox() { // A relay has no middleboxes.
+				way.Middlebox = hop.NoMiddlebox
+			}
+			if !slices.Contains(q.Logged, way) || !q.Wants(found) {
+				continue
+			}
+			if err := found.Shares.share(j.owners.leases, q.By, &Sample{
+				Flow:       wire.Flow{Time: line.Time, Src: line.Src, Dst: line.Backend, DstPort: line.BackendPort, Failed: r.flags&erred != 0},
+				SrcNetwork: s.networkName(address.IP(line.Src)), DstNetwork: s.networkName(address.IP(line.Backend)),
+			}); err != nil {
+				return err
+			}
+		}
+		lines = lines[len(joined):]
+	}
+	return nil
 }

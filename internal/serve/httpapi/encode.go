@@ -146,7 +146,8 @@ func appendRelay(out []byte, r *api.Relay) []byte {
 	out = strconv.AppendBool(append(out, `,"provisional":`...), r.Provisional)
 	out = strconv.AppendBool(append(out, `,"confirmed":`...), r.Confirmed)
 	out = appendParked(out, r.ParkedFlows, r.LastKnown)
-	return append(appendRegions(appendLogged(appendInt(out, `,"failed":`, r.Failed), r.Logged), r.Regions), '}')
+	out = appendRequestRate(appendLogged(appendInt(out, `,"failed":`, r.Failed), r.Logged), r.RequestRate)
+	return append(appendRegions(out, r.Regions), '}')
 }
 
 func appendRegions(out []byte, regions []api.RegionFlows) []byte {
@@ -223,6 +224,7 @@ func appendEdge(out []byte, e *api.Edge, times *timeCache) []byte {
 	out = times.append(append(out, `,"first_seen":`...), e.FirstSeen)
 	out = times.append(append(out, `,"last_seen":`...), e.LastSeen)
 	out = appendLogged(appendInt(out, `,"failed":`, e.Failed), e.Logged)
+	out = appendRequestRate(appendNonzero(out, `,"no_backend":`, e.NoBackend), e.RequestRate)
 	if !e.UnrelayedSince.IsZero() {
 		out = times.append(append(out, `,"unrelayed_since":`...), e.UnrelayedSince)
 	}
@@ -231,6 +233,9 @@ func appendEdge(out []byte, e *api.Edge, times *timeCache) []byte {
 	}
 	if e.Latest != nil {
 		out = append(append(out, `,"latest":`...), marshal(e.Latest)...)
+	}
+	if e.LatestRequests != nil {
+		out = append(append(out, `,"latest_requests":`...), marshal(e.LatestRequests)...)
 	}
 	return append(appendRegions(out, e.Regions), '}')
 }
@@ -264,6 +269,13 @@ func appendNonzero[N int | int64](out []byte, key string, n N) []byte {
 
 func appendLogged(out []byte, l api.Logged) []byte {
 	return appendNonzero(appendNonzero(out, `,"requests":`, l.Requests), `,"errors":`, l.Errors)
+}
+
+func appendRequestRate(out []byte, rate float64) []byte {
+	if rate == 0 {
+		return out
+	}
+	return append(append(out, `,"request_rate":`...), marshal(rate)...)
 }
 
 func appendName(out []byte, name *string) []byte { return appendString(out, *name) }

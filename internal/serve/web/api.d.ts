@@ -29,9 +29,10 @@ declare namespace api {
     likely?: Likely; regions?: RegionFlows[]; parked_flows?: number; last_known?: boolean;
     caller: string; callee: string; via: string[]; flows: number; failed: number; provisional_flows: number;
     provisional: boolean; confirmed: boolean; unresolved: boolean; first_seen: string; last_seen: string; unrelayed_by?: string; latest?: Latest;
+    no_backend?: number; request_rate?: number; latest_requests?: Latest;
   }
   interface Relay extends Logged {
-    regions?: RegionFlows[]; parked_flows?: number; last_known?: boolean;
+    regions?: RegionFlows[]; parked_flows?: number; last_known?: boolean; request_rate?: number;
     caller: string; callee: string; flows: number; failed: number; provisional: boolean; confirmed: boolean;
   }
   interface PossibleCaller { caller: string; callee?: string; via: string; reason: "unresolved" | "witnessed" | "undirected"; failed?: boolean; logged?: boolean; unlikely?: boolean }
@@ -50,7 +51,7 @@ declare namespace api {
   }
   interface LateHop extends Logged { caller: string; callee: string; flows: number; failed: number }
   interface Unrelayed { caller: string; callee: string; behind: string; since: string; outage: string }
-  interface EdgesAnswer extends Coverage, Failures {
+  interface EdgesAnswer extends Coverage, Failures, Logged {
     likely_real: Edge[]; total_likely_real: number; total_likely_ghosts: number; total_last_known?: number;
     total: number; flows: number; unconfirmed: number; unattributed_flows: number; total_possible: number; total_relays: number; total_late: number;
     edges: Edge[]; relays: Relay[]; possible_callers: PossibleCaller[]; late: LateHop[]; suggestions?: string[];
@@ -62,7 +63,7 @@ declare namespace api {
   interface Service { name: string; role: string }
   interface ServicesAnswer { total: number; services: Service[]; suggestions: string[] }
 
-  interface Point { start: string; end: string; state: WindowState; flows: number; failed: number; watched_seconds: number }
+  interface Point extends Logged { start: string; end: string; state: WindowState; flows: number; failed: number; watched_seconds: number }
   interface Series { caller: string; callee: string; flows: number[]; failed: number[]; requests?: number[]; errors?: number[] }
   interface SeriesAnswer extends Coverage { points: Point[]; series: Series[]; relays?: Series }
 
@@ -94,8 +95,8 @@ declare namespace api {
   }
   interface Stop { service: string }
 
-  interface Change {
-    likely?: Likely;
+  interface Change extends Logged {
+    likely?: Likely; by_requests?: boolean;
     caller: string; callee: string; flows: number; failed: number; rate: number; base_rate: number; end_rate?: number;
     provisional: boolean; confirmed: boolean; in_settled: boolean; latest?: Latest;
   }
@@ -114,13 +115,13 @@ declare namespace api {
   interface UnownedAddress { address: string; network?: string; reason: Reason; samples: number }
   interface Witness { address: string; network?: string; service: string; character: Character; since: string; usual: number; unusual: number }
   interface Hint { via?: string[]; likely?: Likely; summary: string; addresses: Witness[]; decided_at?: string }
-  interface Share { key: string; name?: string; network?: string; reason?: Reason; flows: number; failed: number; last_seen: string }
-  interface Breakdown {
-    by: By; flows: number; failed: number; edge_flows: number; from?: string; to?: string;
+  interface Share extends Logged { key: string; name?: string; network?: string; reason?: Reason; flows: number; failed: number; last_seen: string }
+  interface Breakdown extends Logged {
+    by: By; flows: number; failed: number; edge_flows: number; edge_requests?: number; from?: string; to?: string;
     callers: Share[]; callees: Share[]; total_callers: number; total_callees: number;
   }
   interface ExplainAnswer extends Coverage, Failures {
-    edges: Edge[]; hint?: Hint; breakdown?: Breakdown; forwards: Forward[]; samples: Sample[]; unattributed: UnownedAddress[];
+    edges: Edge[]; hint?: Hint; breakdown?: Breakdown; request_breakdown?: Breakdown; forwards: Forward[]; samples: Sample[]; unattributed: UnownedAddress[];
   }
   interface WhoisAnswer extends Holder { address: string; at: string; settled: boolean; warnings: Warning[]; networks: Holder[] }
   interface NetworkHistory { network?: string; holders: Holder[] }

@@ -16,10 +16,13 @@ func TestThePageShowsRequests(t *testing.T) {
 	playAll(t, (*fleet).writeAccessLog, []story{
 		{"a log names the callers behind a gateway, and their errors", loggedCallers},
 		{"the page says where it sees only connections", unloggedCallers},
+		{"rates and the timeline count requests", requestRates},
+		{"a surge of requests is a change", requestChanges},
+		{"an edge's requests are broken down", requestBreakdown},
 	})
 }
 
-// writeAccessLog sends ten minutes of calls through a gateway. Checkout gives mobile errors in the last one.
+// writeAccessLog sends ten minutes of calls through a gateway. In the last one, checkout gives mobile errors and recs gets busy.
 func (f *fleet) writeAccessLog() {
 	events := []api.Event{f.deploy("ingress", api.RoleGateway)}
 	for _, name := range []string{"checkout", "catalog", "web", "mobile", "recs", "socket", "cart", "db"} {
@@ -37,6 +40,9 @@ func (f *fleet) writeAccessLog() {
 			line := api.Request{Time: now, Src: at(pair[0]), Dst: at("ingress"), Backend: at(pair[1]), Status: 200}
 			if pair[0] == "mobile" && ago <= time.Minute {
 				line.Status = 500
+			}
+			if pair[0] == "recs" && ago <= time.Minute {
+				lines = append(lines, slices.Repeat([]api.Request{line}, 90)...)
 			}
 			lines = append(lines, slices.Repeat([]api.Request{line}, 10*(i+1))...)
 		}
@@ -65,4 +71,26 @@ func loggedCallers(s scene) {
 func unloggedCallers(s scene) {
 	s.open("?service=checkout").WantText("#unlogged-callers", "No access log shows cart:")
 	s.open("?service=db").WantText("#unlogged-callers", "No access log shows these calls")
+}
+
+func requestRates(s scene) {
+	page := s.open("?service=checkout" + s.past())
+	page.WantText(".timeline .caption", "Requests in · peak 5/s · filled: errors")
+	page.WantText(".timeline .caption", "Flows in · peak 0.30/s")
+	page.WantTrue(`!!document.querySelector(".traffic.requests .failed") && !document.querySelector(".traffic.flows .failed")`)
+	page.WantAll("#confirmed-callers td.now", "3 req", "2 req", "0.30")
+	page.WantText(".hub", "5 requests/s in")
+	page.WantNothingCutOff("requests")
+}
+
+func requestChanges(s scene) {
+	page := s.open("?service=catalog&view=changes" + s.past())
+	page.WantRows("changed-callers", "recs")
+	page.WantText("#changed-callers", "10 req")
+}
+
+func requestBreakdown(s scene) {
+	page := s.open("?view=explain&caller=mobile&callee=checkout" + s.past())
+	page.WantText("#request-breakdown", "120 of its 120 requests")
+	page.WantText("#request-shares-callees", "100.0% errors")
 }

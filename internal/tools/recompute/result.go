@@ -112,7 +112,10 @@ func FromAnswers(hops api.HopsAnswer, edges api.EdgesAnswer) Counts {
 	}
 	for _, e := range edges.Edges {
 		edge := Edge{e.Caller, e.Callee, Via(e.Via...), e.Unresolved}
-		if c.addLogged(LoggedCall{Edge: edge}, e.Logged); e.Flows > 0 || e.Requests == 0 {
+		if e.NoBackend > 0 { // Their lines name only the middlebox.
+			c.addLogged(LoggedCall{Edge: Edge{e.Caller, e.Via[0], "", true}}, api.Logged{Requests: e.NoBackend, Errors: e.NoBackend})
+		}
+		if c.addLogged(LoggedCall{Edge: edge}, api.Logged{Requests: e.Requests - e.NoBackend, Errors: e.Errors - e.NoBackend}); e.Flows > 0 || e.Requests == 0 {
 			c.AddEdge(edge, e.Flows, e.Failed)
 		}
 	}

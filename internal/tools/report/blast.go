@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/leasemap/leasemap/api"
@@ -35,7 +36,11 @@ func (p *Page) Blast(a *api.BlastAnswer) {
 	for _, d := range r.Services {
 		t.marks = append(t.marks, dependentMark(d))
 	}
-	p.section(t, "Ranked (%s): failing, hit and quiet callers first, then by the share of a service's flows that take its path", count(r.Total))
+	calls := flowsUnit
+	if slices.ContainsFunc(r.Services, func(d api.Dependent) bool { return d.Requests > 0 }) {
+		calls += ", or of its logged requests,"
+	}
+	p.section(t, "Ranked (%s): failing, hit and quiet callers first, then by the share of a service's %s that take its path", count(r.Total), calls)
 	if r.Faint > 0 {
 		p.line(faint, "  The last %s of these are faint: they depend by under 1%%, or on a possible or rare call.", count(r.Faint))
 	}

@@ -44,17 +44,24 @@ func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.
 	}
 	p.failing(&a.Failures, a.Coverage)
 	confirmed, unconfirmed := partition(a.Edges, func(e api.Edge) bool { return e.Confirmed })
-	headers := []string{strings.ToUpper(string(side)), side.pick("TO", "FROM"), ">FLOWS", ">AVG/S", ">NOW/S", ">SHARE", ">FAILED", ">REQUESTS", ">ERRORS", "TREND", "STATE", "REGIONS", "VIA", "NOTE"}
+	headers := []string{strings.ToUpper(string(side)), side.pick("TO", "FROM"), ">FLOWS", "RATES OF", ">AVG/S", ">NOW/S", ">SHARE", ">FAILED", ">REQUESTS", ">ERRORS", "TREND", "STATE", "REGIONS", "VIA", "NOTE"}
 	trends, troubled := sparklines(series), victimsOf(&a.Failures)
 	row := func(e api.Edge) []string {
 		var member string
 		if len(a.Patterns) > 0 {
 			member = side.pick(e.Callee, e.Caller)
 		}
+		unit, average, now, share := flowsUnit, averageRate(e.Flows, a.Coverage), e.Latest, percent(e.Flows, a.Flows)
+		if e.Requests > 0 {
+			unit, average, now, share = requestsUnit, rate(e.RequestRate), e.LatestRequests, percent(e.Requests, a.Requests)
+		}
+		trend := trends[trendKey{e.Caller, e.Callee, unit}]
+		if a.Requests == 0 {
+			unit = ""
+		}
 		return []string{
-			side.pick(e.Caller, e.Callee), member, ofFlows(e.Flows, count(e.Flows)), ofFlows(e.Flows, averageRate(e.Flows, a.Coverage)), latest(e.Latest),
-			ofFlows(e.Flows, percent(e.Flows, a.Flows)), failures(e.Failed), failures(e.Requests), failures(e.Errors),
-			trends[[2]string{e.Caller, e.Callee}], edgeState(e), regions(e.Regions), path(e.Via),
+			side.pick(e.Caller, e.Callee), member, ofFlows(e.Flows, count(e.Flows)), unit, average, latest(now), share,
+			failures(e.Failed), failures(e.Requests), failures(e.Errors), trend, edgeState(e), regions(e.Regions), path(e.Via),
 			cmp.Or(troubled.of(e), loggedNote(e, a.Edges), edgeNote(e, side.pick(cmp.Or(member, service), e.Callee))),
 		}
 	}
@@ -69,7 +76,7 @@ func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.
 	p.section(tabulate(unlabelled, headers, row).of(unsure).doubted(),
 		"Unconfirmed (%s): new, or the ghost of an address's previous tenant", count(unsure))
 	p.ghosts(tabulate(ghosts, headers, row).of(a.TotalLikelyGhosts), func(row []string) string { return row[0] })
-	if slices.ContainsFunc(a.Edges, func(e api.Edge) bool { return e.Latest != nil && e.Latest.Doubtful }) {
+	if slices.ContainsFunc(a.Edges, func(e api.Edge) bool { l := cmp.Or(e.LatestRequests, e.Latest); return l != nil && l.Doubtful }) {
 		p.heading(faint, "A rate with ? has fallen only in open windows. The rest may be charged to an address's previous tenant.")
 	}
 	p.quietCallers(a)
@@ -92,11 +99,15 @@ func latest(l *api.Latest) string {
 	return rate(l.Rate)
 }
 
-func sparklines(a *api.SeriesAnswer) map[[2]string]string {
-	lines := map[[2]string]string{}
+type trendKey struct{ caller, callee, unit string }
+
+func sparklines(a *api.SeriesAnswer) map[trendKey]string {
+	lines := map[trendKey]string{}
 	if a != nil {
 		for _, s := range a.Series {
-			lines[[2]string{s.Caller, s.Callee}] = sparkline(s.Flows, a)
+			if lines[trendKey{s.Caller, s.Callee, flowsUnit}] = sparkline(s.Flows, a); s.Requests != nil {
+				lines[trendKey{s.Caller, s.Callee, requestsUnit}] = sparkline(s.Requests, a)
+			}
 		}
 	}
 	return lines

@@ -18,13 +18,15 @@ func (p *Page) Changes(caller, callee string, a *api.ChangesAnswer) {
 		p.nothing("changes", a.Coverage)
 	}
 	p.failing(&a.Failures, a.Coverage)
-	headers := []string{"CALLER", "CALLEE", ">BEFORE/S", ">AVG/S", ">NOW/S", ">CHANGE", ">FAILED", "STATE", "NOTE"}
+	headers := []string{"CALLER", "CALLEE", "RATES OF", ">BEFORE/S", ">AVG/S", ">NOW/S", ">CHANGE", ">FAILED", ">ERRORS", "STATE", "NOTE"}
+	d := &a.Doubtful
+	logged := slices.ContainsFunc(slices.Concat(a.New, a.Vanished, a.Changed, d.New, d.Vanished, d.Changed), func(c api.Change) bool { return c.Requests+c.BaseRequests > 0 })
+	doubtfulChangeRow := func(c api.Change) []string { return doubtfulRow(c, logged) }
 	sure := func(title string, changes []api.Change, total int) {
 		p.section(tabulate(changes, headers, func(c api.Change) []string {
-			return changeRow(c, state(c.Confirmed, c.Provisional), "")
+			return changeRow(c, state(c.Confirmed, c.Provisional), "", logged)
 		}).of(total), "%s (%s)", title, count(total))
 	}
-	d := &a.Doubtful
 	likelyReal, unlabelled, ghosts := byLikely(d.New, func(c api.Change) api.Likely { return c.Likely })
 	p.section(tabulate(likelyReal, headers, doubtfulChangeRow).of(d.TotalLikelyReal).doubted(), likelyRealTitle, count(d.TotalLikelyReal))
 	sure("New", a.New, a.TotalNew)
@@ -45,25 +47,30 @@ func CountChanges(a *api.ChangesAnswer) int {
 	return a.TotalFailing + a.TotalNew + a.TotalVanished + a.TotalChanged + d.TotalNew + d.TotalVanished + d.TotalChanged
 }
 
-func doubtfulChangeRow(c api.Change) []string {
+func doubtfulRow(c api.Change, logged bool) []string {
 	var note string
 	if c.InSettled {
 		note = "the settled windows show it too"
 	}
 	if !c.Confirmed {
-		return changeRow(c, labelled(string(api.Unconfirmed), c.Likely), note)
+		return changeRow(c, labelled(string(api.Unconfirmed), c.Likely), note, logged)
 	}
-	return changeRow(c, "doubtful", note)
+	return changeRow(c, "doubtful", note, logged)
 }
 
-func changeRow(c api.Change, state, note string) []string {
-	var factor string
+func changeRow(c api.Change, state, note string, logged bool) []string {
+	var unit, factor string
+	if c.ByRequests {
+		unit = requestsUnit
+	} else if logged {
+		unit = flowsUnit
+	}
 	if c.EndRate != nil {
 		factor = fmt.Sprintf("%+.0f%% at the end", 100*(*c.EndRate/c.BaseRate-1))
 	} else if c.Rate > 0 && c.BaseRate > 0 {
 		factor = fmt.Sprintf("%+.0f%%", 100*(c.Rate/c.BaseRate-1))
 	}
-	return []string{c.Caller, c.Callee, rate(c.BaseRate), rate(c.Rate), latest(c.Latest), factor, failures(c.Failed), state, note}
+	return []string{c.Caller, c.Callee, unit, rate(c.BaseRate), rate(c.Rate), latest(c.Latest), factor, failures(c.Failed), failures(c.Errors), state, note}
 }
 
 // Explain prints the evidence for an edge.
@@ -91,7 +98,10 @@ func (p *Page) Explain(caller, callee string, a *api.ExplainAnswer) {
 	p.possibleCalls(callee, Callers, others, len(others))
 	p.loggedCallers(unlikely, len(unlikely))
 	p.hint(a.Hint, a.Coverage)
-	p.breakdown(a.Breakdown, a.Edges)
+	p.breakdown(a.RequestBreakdown, nil)
+	if a.RequestBreakdown == nil || a.Breakdown != nil && a.Breakdown.EdgeFlows > 0 {
+		p.breakdown(a.Breakdown, a.Edges)
+	}
 	p.section(tabulate(a.Forwards, []string{"MIDDLEBOX", "FORWARDS TO", "EVIDENCE"}, forwardRow), "Through middleboxes")
 	p.section(tabulate(a.Unattributed, []string{"ADDRESS", "NETWORK", ">SAMPLES", "REASON"}, func(u api.UnownedAddress) []string {
 		return []string{u.Address.String(), u.Network, count(u.Samples), reason(u.Reason)}

@@ -73,25 +73,29 @@ func (p *Page) hint(h *api.Hint, c api.Coverage) {
 	}))
 }
 
-// breakdown prints the shares of an edge's flows.
+// breakdown prints the shares of an edge's flows, or of its requests.
 func (p *Page) breakdown(b *api.Breakdown, edges []api.Edge) {
 	if b == nil {
 		return
 	}
-	if b.Flows == 0 {
-		p.heading(plain, "By %s: none of the edge's %s could be read", b.By, several(b.EdgeFlows, "flow"))
+	unit, failed, read, all := "flow", ">FAILED", b.Flows, b.EdgeFlows
+	if b.EdgeRequests > 0 {
+		unit, failed, read, all = "request", ">ERRORS", b.Requests, b.EdgeRequests
+	}
+	if read == 0 {
+		p.heading(plain, "By %s: none of the edge's %s could be read", b.By, several(all, unit))
 		return
 	}
-	p.heading(plain, "By %s, over %s of the edge's %s (%s): the %v up to %s", b.By, count(b.Flows), several(b.EdgeFlows, "flow"),
-		percent(b.Flows, b.EdgeFlows), b.To.Sub(b.From).Round(time.Millisecond), instant(b.To))
+	p.heading(plain, "By %s, over %s of the edge's %s (%s): the %v up to %s", b.By, count(read), several(all, unit),
+		percent(read, all), b.To.Sub(b.From).Round(time.Millisecond), instant(b.To))
 	side := func(end string, shares []api.Share, total int) {
-		headers := []string{end + " " + strings.ToUpper(string(b.By)), "NAME", "NETWORK", ">FLOWS", ">SHARE", ">FAILED", "NO OWNER"}
+		headers := []string{end + " " + strings.ToUpper(string(b.By)), "NAME", "NETWORK", ">" + strings.ToUpper(unit) + "S", ">SHARE", failed, "NO OWNER"}
 		p.table(tabulate(shares, headers, func(s api.Share) []string {
-			var why string
+			n, why := max(s.Flows, s.Requests), "" // It has only one kind.
 			if s.Reason != "" {
 				why = reason(s.Reason)
 			}
-			return []string{cmp.Or(s.Key, "(none)"), s.Name, s.Network, count(s.Flows), percent(s.Flows, b.Flows), failures(s.Failed), why}
+			return []string{cmp.Or(s.Key, "(none)"), s.Name, s.Network, count(n), percent(n, read), failures(max(s.Failed, s.Errors)), why}
 		}).of(total))
 	}
 	side("FROM", b.Callers, b.TotalCallers)

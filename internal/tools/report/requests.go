@@ -8,7 +8,10 @@ import (
 	"github.com/leasemap/leasemap/api"
 )
 
-// requests sums up those on an answer's edges. A request that found no backend is on no edge to one, and only in the failing rows.
+// A row's rates and share are of its requests if it has any. Where a table has such a row, each says which it counts.
+const flowsUnit, requestsUnit = "flows", "requests"
+
+// requests sums up those on an answer's edges. A request that found no backend is only in the failing rows, if its upstream has had several.
 func (p *Page) requests(a *api.EdgesAnswer) {
 	switch listed := listedErrors(&a.Failures); {
 	case a.Requests == 0:
@@ -52,8 +55,11 @@ func ofFlows(flows int64, text string) string {
 	return text
 }
 
-// loggedNote returns the note for an edge that ends unresolved at a middlebox, if the log of that shows where its caller's requests went.
+// loggedNote returns the note for an edge that has lacked a backend, or that ends unresolved at a middlebox, if the log of that shows where its caller's requests went.
 func loggedNote(e api.Edge, all []api.Edge) string {
+	if e.NoBackend > 0 {
+		return several(e.NoBackend, "request") + " found no backend"
+	}
 	if e.Unresolved && e.Flows > 0 && slices.ContainsFunc(all, func(f api.Edge) bool {
 		return f.Caller == e.Caller && f.Requests > 0 && slices.Contains(f.Via, e.Callee)
 	}) {

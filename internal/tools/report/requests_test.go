@@ -27,3 +27,11 @@ func TestErrorsThatFoundNoBackendAreInTheHeading(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestAPathThatLogsSpeakAgainstIsUnlikely(t *testing.T) {
+	p := NewPage(Options{})
+	p.Path("seo", "checkout", &api.PathAnswer{Path: []string{"seo", "checkout"}, Certainty: api.Possible, Unlikely: true})
+	if got := p.String(); !strings.Contains(got, "seo > checkout (unlikely)") {
+		t.Error(got)
+	}
+}

@@ -61,7 +61,12 @@ func (p *Page) Path(caller, callee string, a *api.PathAnswer) {
 		p.Stops(a.Stops)
 		return
 	}
-	p.heading(plain, "%s (%s)", path(a.Path), a.Certainty)
+	if a.Unlikely {
+		p.heading(plain, "%s (unlikely)", path(a.Path))
+		p.line(faint, "All of a caller's logged requests went to other backends, though one that is still open has no line.")
+	} else {
+		p.heading(plain, "%s (%s)", path(a.Path), a.Certainty)
+	}
 	t := table{headers: []string{"CALL", ">FLOWS", ">FAILED", ">REQUESTS", ">ERRORS", "STATE", "NOTE"}}
 	add := func(m mark, cells ...string) { t.rows, t.marks = append(t.rows, cells), append(t.marks, m) }
 	for _, c := range a.Calls {
@@ -76,7 +81,7 @@ func (p *Page) Path(caller, callee string, a *api.PathAnswer) {
 			add(m, path(slices.Concat([]string{e.Caller}, e.Via, []string{e.Callee})), ofFlows(e.Flows, count(e.Flows)), failures(e.Failed), failures(e.Requests), failures(e.Errors), edgeState(e), troubled.of(e))
 		}
 		for _, r := range c.Relays {
-			add(mark{}, path([]string{r.Caller, r.Callee}), count(r.Flows), failures(r.Failed), failures(r.Requests), failures(r.Errors), "", "relays")
+			add(mark{}, path([]string{r.Caller, r.Callee}), ofFlows(r.Flows, count(r.Flows)), failures(r.Failed), failures(r.Requests), failures(r.Errors), "", "relays")
 		}
 		for _, f := range c.Failing {
 			if f.Front && f.Confirmed && f.Ongoing {

@@ -6,13 +6,16 @@ import { perSecond } from "./format.js";
 /**
  * Turns counts into rates at shares of the answer's range. A point that the answer
  * reaches less than half of is left out, as are those before the first that was watched:
- * they would read as a drop in traffic.
- * @param {api.SeriesAnswer} answer @param {number[]} flows @param {number[]} failed
+ * they would read as a drop in traffic. Requests show that their own point was watched, as far as the answer reaches.
+ * @param {api.SeriesAnswer} answer @param {number[]} flows @param {number[]} failed @param {boolean} [byRequests]
  */
-export function rates(answer, flows, failed) {
+export function rates(answer, flows, failed, byRequests) {
   const [from, to, asOf] = [answer.from, answer.to, answer.as_of].map(Date.parse);
-  const firstWatched = answer.points.findIndex((point) => point.watched_seconds > 0);
-  return answer.points.flatMap((point, i) => {
+  const points = answer.points.map((p, i) => (byRequests && flows[i] > 0 && p.watched_seconds === 0
+    ? { ...p, watched_seconds: (Math.min(Date.parse(p.end), asOf) - Date.parse(p.start)) / 1000 }
+    : p));
+  const firstWatched = points.findIndex((point) => point.watched_seconds > 0);
+  return points.flatMap((point, i) => {
     const middle = (Date.parse(point.start) + Date.parse(point.end)) / 2;
     if (firstWatched < 0 || i < firstWatched || (asOf > from && middle > asOf)) return [];
     return { x: (middle - from) / (to - from), rate: perSecond(flows[i], point), failed: perSecond(failed[i], point), open: point.state === "open" };

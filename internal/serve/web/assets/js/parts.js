@@ -80,11 +80,18 @@ export function hideButton(service) {
   return h("button.hide", { onclick, title: label, "aria-label": label, "data-row-key": "x" }, "×");
 }
 
-/** Gives a row's rate at the end of the range, which an average over the range can hide. @param {{latest?: api.Latest, last_seen?: string}} row */
-export function latestRate({ latest, last_seen: last }) {
+/** Rows are ranked by flows or requests, whichever they have more of. @param {{flows: number} & api.Logged} row */
+export const weightOf = (row) => Math.max(row.flows, row.requests ?? 0);
+
+/** Follows a rate that is of requests. Any other is of flows. */
+export const inRequests = () => h("small.unit", { title: "Requests a second, by an access log" }, " req");
+
+/** Gives a row's rate at the end of the range, which an average over the range can hide. @param {{latest?: api.Latest, last_seen?: string, by_requests?: boolean}} row */
+export function latestRate({ latest, last_seen: last, by_requests: byRequests }) {
+  const unit = byRequests && inRequests();
   if (!latest) return h("span.note", { title: "Not known, as the answer does not reach the end of the range." }, "–");
-  if (latest.doubtful) return h("span.doubt", { title: "It seems to have fallen, but the missing flows may be charged to a ghost." }, `${rate(latest.rate)}?`);
-  return latest.stopped ? h("span.stopped", { title: last && `No flow since ${clock(last)} UTC.` }, "stopped") : rate(latest.rate);
+  if (latest.doubtful) return h("span.doubt", { title: "It seems to have fallen, but the missing flows may be charged to a ghost." }, `${rate(latest.rate)}?`, unit);
+  return latest.stopped ? h("span.stopped", { title: last && `No ${byRequests ? "request" : "flow"} since ${clock(last)} UTC.` }, "stopped") : [rate(latest.rate), unit];
 }
 
 /** Names the far end of a row, if the page is about several. @param {"caller" | "callee"} side @param {{caller: string, callee?: string}} row @param {api.Coverage} answer */

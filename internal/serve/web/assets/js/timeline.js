@@ -42,28 +42,35 @@ function scaleEnd() {
   return end < now() ? end : null;
 }
 
-/** @param {string} title @param {{caller?: string, callee?: string}} ends */
-export function timeline(title, ends) {
+/** Draws requests above flows, each against its own peak. @param {string} where @param {{caller?: string, callee?: string}} ends */
+export function timeline(where, ends) {
   const scale = { seconds: 2 * route.seconds, to: scaleEnd() };
   const answer = ask("series", { ...ends, ...range(scale), points: 120, limit: 1 }, { every: 2 * quick, aside: "timeline" });
   const to = answer ? Date.parse(answer.to) : (scale.to ?? now());
   const from = answer ? Date.parse(answer.from) : to - scale.seconds * 1000;
   const end = route.to ?? to;
   const start = end - route.seconds * 1000;
-  const counts = (/** @type {"flows" | "failed"} */ measure) => answer?.points.map((p, i) => p[measure] + (answer.relays?.[measure][i] ?? 0)) ?? [];
-  const points = answer && !answer.partial ? rates(answer, counts("flows"), counts("failed")) : [];
+  const counts = (/** @type {"flows" | "failed" | "requests" | "errors"} */ measure) => answer?.points.map((p, i) => (p[measure] ?? 0) + (answer.relays?.[measure]?.[i] ?? 0)) ?? [];
+  const drawn = answer && !answer.partial;
+  const all = [
+    { unit: "Requests", bad: "errors", points: drawn ? rates(answer, counts("requests"), counts("errors"), true) : [] },
+    { unit: "Flows", bad: "failed", points: drawn ? rates(answer, counts("flows"), counts("failed")) : [] },
+  ];
+  const busy = all.filter(({ points }) => points.some((p) => p.rate > 0));
+  const shown = busy.length > 0 ? busy : all.slice(1);
   return h("section.timeline", {},
     h("div.caption", {},
-      h("span", {}, title, points.some((p) => p.rate > 0) && ` · peak ${rate(Math.max(...points.map((p) => p.rate)))}/s`,
-        points.some((p) => p.failed > 0) && h("span.failure", {}, " · filled: failed"),
-        answer?.partial && " · not drawn, as some data can't be reached"),
+      shown.map(({ unit, bad, points }, i) =>
+        h("span", { key: unit }, i > 0 && "Below: ", `${unit} ${where}`, busy.length > 0 && ` · peak ${rate(Math.max(...points.map((p) => p.rate)))}/s`,
+          points.some((p) => p.failed > 0) && h("span.failure", {}, ` · filled: ${bad}`),
+          answer?.partial && " · not drawn, as some data can't be reached")),
       h("span.key", {}, Object.entries(meanings).map(([state, meaning]) => h("span", { title: meaning }, h("i", { class: state }), state))),
       h("span.range", {}, span(start, end))),
     h("div.track", {
       role: "slider", tabindex: 0, "aria-label": "End of the range", "aria-valuetext": span(start, end),
       "aria-valuemin": from, "aria-valuemax": to, "aria-valuenow": end, onkeydown, ...dragHandlers(from, to, end),
     },
-    h("div.traffic", {}, plot(points)),
+    shown.map(({ unit, points }) => h("div.traffic", { key: unit, class: unit.toLowerCase() }, plot(points))),
     h("div.stretches", {}, stretches(answer?.windows ?? [], from, to)),
     h("div.handle", { style: extent(start, end, from, to) })),
     h("div.ticks", { "aria-hidden": "true" }, ticks(from, to)));

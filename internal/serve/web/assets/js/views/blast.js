@@ -3,7 +3,7 @@
 import { h } from "../dom.js";
 import { doubtfulFailures, failedShare, failingTables, troubleNote, unloggedNote } from "../failing.js";
 import { averageRate, count, percent, several } from "../format.js";
-import { badge, chain, dialledNote, hideButton, nothing, picker, serviceLink, waiting, whyLink, wordFor } from "../parts.js";
+import { badge, chain, dialledNote, hideButton, inRequests, nothing, picker, serviceLink, waiting, whyLink, wordFor } from "../parts.js";
 import { picture } from "../picture.js";
 import { adjust, depths, isHidden, range, route } from "../route.js";
 import { ask, slow } from "../store.js";
@@ -65,7 +65,7 @@ function dependents(answer, filtered, failures) {
   const columns = [
     { title: "Path", kind: "subject path", cell: (d) => [chain(d.path.map(serviceLink)), troubleNote(d) || failedShare(d)] },
     { title: "Depends", kind: "number", cell: dependence },
-    { title: "Avg/s", kind: "number minor", cell: (d) => d.flows > 0 && averageRate(d.flows, answer) },
+    { title: "Avg/s", kind: "number minor", cell: (d) => (d.requests ? answer.watched_seconds > 0 && [averageRate(d.requests, answer), inRequests()] : d.flows > 0 && averageRate(d.flows, answer)) },
     { title: "State", kind: "state", cell: (d) => badge(stateOf(d)) },
     { title: "", kind: "actions", cell: (d) => [whyLink(d.service, d.path[1]), hideButton(d.service)] },
   ];
@@ -78,7 +78,7 @@ function dependents(answer, filtered, failures) {
     paths(answer),
     table({
       ...shared, id: "blast-ranked", title: filtered ? "Matching" : "Ranked", rows: ranked.services, total: ranked.total, first: 10,
-      note: ["failing, hit and quiet first, then by the share of a service's flows that take its path", ranked.faint > 0 && `; the last ${count(ranked.faint)} barely depend on it`],
+      note: ["failing, hit and quiet first, then by the share of a service's flows, or of its logged requests, that take its path", ranked.faint > 0 && `; the last ${count(ranked.faint)} barely depend on it`],
       props: (d) => ({ class: d.certainty !== "confirmed" && "doubtful" }),
     }),
     hubs(ranked),

@@ -3,8 +3,8 @@
 import { plot, rates } from "../chart.js";
 import { h } from "../dom.js";
 import { doubtfulFailures, failedShare, failingTables, failureNote, troubleOf, unloggedNote } from "../failing.js";
-import { averageRate, clock, count, percent, several } from "../format.js";
-import { badge, breakable, dialledNote, hideButton, latestRate, legend, member, nothing, parkedNote, serviceLink, stateOf, waiting, whyLink } from "../parts.js";
+import { averageRate, clock, count, percent, rate, several } from "../format.js";
+import { badge, breakable, dialledNote, hideButton, inRequests, latestRate, legend, member, nothing, parkedNote, serviceLink, stateOf, waiting, weightOf, whyLink } from "../parts.js";
 import { regionsNote } from "../regions.js";
 import { range, route } from "../route.js";
 import { ask, isPaused, slow } from "../store.js";
@@ -19,11 +19,14 @@ import { groupPicture } from "./group.js";
 /** So many rows of each kind let all three kinds show on a laptop's first screen. */
 const firstRows = { confirmed: 8, unconfirmed: 4, other: 3 };
 
-/** Rows are ranked by flows or requests, whichever they have more of. @param {{flows: number} & api.Logged} row */
-const weightOf = (row) => Math.max(row.flows, row.requests ?? 0);
+/** Counts a row's requests, if a log shows any. @param {api.Logged & {no_backend?: number}} row */
+const requestCount = ({ requests, no_backend: unserved }) => requests && [
+  h("span.via", { title: "In access logs, and in no total of flows" }, several(requests, "request")),
+  unserved && h("span.via", { title: "The middlebox had no backend for these." }, `${count(unserved)} found no backend`),
+];
 
-/** Counts a row's requests, if a log shows any. They have no rate, since a log's time is not watched. @param {api.Logged} row */
-const requestCount = ({ requests }) => requests && h("span.via", { title: "In access logs, and in no total of flows" }, several(requests, "request"));
+/** Gives a row's average, which is of its requests if it has any. @param {{flows: number, request_rate?: number}} row @param {api.Coverage} answer */
+const average = ({ flows, request_rate: requests }, answer) => (requests ? [rate(requests), inRequests()] : flows > 0 && averageRate(flows, answer));
 
 /** Returns the parameter that asks for one side of a service. @param {string} service @param {Side} side */
 export const about = (service, side) => (side === "caller" ? { callee: service } : { caller: service });
@@ -46,7 +49,7 @@ export function callsTab(service, inbound) {
 
 /**
  * Lays out two sides around a service.
- * @template {api.Coverage & {total: number, flows: number, unattributed_flows?: number, total_ongoing?: number}} Answer
+ * @template {api.Coverage & {total: number, flows: number, unattributed_flows?: number, total_ongoing?: number, requests?: number}} Answer
  * @param {string} service
  * @param {(side: Side, match?: string) => Answer | undefined} askSide
  * @param {(side: Side, answer: Answer, match?: string) => Child} groups
@@ -63,7 +66,10 @@ export function map(service, askSide, groups) {
       filtered ? groups(side, filtered, match) : whole ? groups(side, whole) : waiting());
   };
   const flow = (/** @type {Answer | undefined} */ answer, /** @type {string} */ direction) =>
-    h("span.note", {}, answer && answer.flows > 0 && `${averageRate(answer.flows, answer)}/s ${direction}`);
+    answer && [
+      answer.requests && answer.watched_seconds > 0 && h("span.note", {}, `${averageRate(answer.requests, answer)} requests/s ${direction}`),
+      h("span.note", {}, answer.flows > 0 && `${averageRate(answer.flows, answer)}${answer.requests ? " flows" : ""}/s ${direction}`),
+    ];
   return h("div.map", {},
     wireLayer(),
     panel("caller", "Callers"),
@@ -137,16 +143,17 @@ function edgeColumns(service, side, answer) {
     const series = trends.get(`${e.caller}\n${e.callee}`);
     // A series is of all its pair's paths, so it says nothing of a new one beside another.
     const beside = !e.confirmed && answer.edges.some((other) => other.caller === e.caller && other.callee === e.callee && `${other.via}` !== `${e.via}`);
-    return !beside && history && series && !history.partial && plot(e.requests && series.requests && series.errors ? rates(history, series.requests, series.errors) : rates(history, series.flows, series.failed));
+    return !beside && history && series && !history.partial && plot(e.requests && series.requests && series.errors ? rates(history, series.requests, series.errors, true) : rates(history, series.flows, series.failed));
   };
-  const tally = (/** @type {api.Edge} */ e) =>
-    `${several(e.flows, "flow")}, ${percent(e.flows, answer.flows)} of all; ${count(e.provisional_flows)} not final`;
+  const tally = (/** @type {api.Edge} */ e) => (e.requests
+    ? `${several(e.requests, "request")}, ${percent(e.requests, answer.requests ?? 0)} of all that are logged`
+    : `${several(e.flows, "flow")}, ${percent(e.flows, answer.flows)} of all flows; ${count(e.provisional_flows)} not final`);
   return [
     { title: "Service", kind: "subject", cell: (e) => [serviceLink(e[side]), failureNote(e, answer), way(e, service, side, answer), requestCount(e), parkedNote(e)] },
     { title: "Trend", kind: "trend", cell: trend },
     // A narrow screen has room for one rate, and a stale answer has only the average.
-    { title: route.to === null ? "Now/s" : "End/s", kind: answer.stale ? "number now minor" : "number now", cell: (e) => e.flows > 0 && latestRate(e) },
-    { title: "Avg/s", kind: answer.stale ? "number" : "number minor", cell: (e) => e.flows > 0 && h("span", { title: tally(e) }, averageRate(e.flows, answer)) },
+    { title: route.to === null ? "Now/s" : "End/s", kind: answer.stale ? "number now minor" : "number now", cell: (e) => (e.requests ? latestRate({ ...e, latest: e.latest_requests, by_requests: true }) : latestRate(e)) },
+    { title: "Avg/s", kind: answer.stale ? "number" : "number minor", cell: (e) => h("span", { title: tally(e) }, average(e, answer)) },
     { title: "State", kind: "state", cell: (e) => badge(stateOf(e)) },
     { title: "", kind: "actions", cell: (e) => [whyLink(e.caller, e.callee), hideButton(e[side])] },
   ];
@@ -227,7 +234,7 @@ function besideEdges(side, answer) {
       ...(answer.total === 0 && { first: firstRows.confirmed, props: (r) => wired(troubleOf(r, answer).trouble ?? stateOf(r), weightOf(r) / weightOf(answer.relays[0])) }),
       columns: [
         name((r) => ["regions" in r && regionsNote(r), failureNote(r, answer), requestCount(r), parkedNote(r)]),
-        { title: "Avg/s", kind: "number", cell: (r) => r.flows > 0 && averageRate(r.flows, answer) },
+        { title: "Avg/s", kind: "number", cell: (r) => average(r, answer) },
         { title: "State", kind: "state", cell: (r) => badge(stateOf(r)) },
         { title: "", kind: "actions", cell: (r) => [whyLink(r.caller, r.callee), hideButton(r[side])] },
       ],

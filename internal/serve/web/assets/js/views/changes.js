@@ -3,7 +3,7 @@
 import { h } from "../dom.js";
 import { doubtfulFailures, failingTables, failureNote } from "../failing.js";
 import { count, duration, rate, span } from "../format.js";
-import { badge, hideButton, latestRate, member, nothing, picker, serviceLink, stateOf, waiting, whyLink } from "../parts.js";
+import { badge, hideButton, inRequests, latestRate, member, nothing, picker, serviceLink, stateOf, waiting, whyLink } from "../parts.js";
 import { adjust, range, route } from "../route.js";
 import { ask, slow } from "../store.js";
 import { filterBox, filterText, ghostTable, isOpen, rowLimit, table } from "../table.js";
@@ -96,8 +96,8 @@ function columns(side, doubtful, open, answer) {
     doubtful && open && c.in_settled && h("span.via", { title: "The settled windows alone show this change too." }, "in settled windows too");
   return [
     { title: "Service", kind: "subject", cell: (c) => [serviceLink(c[side]), member(side, c, answer), failureNote(c, answer), atEnd(c), backed(c)] },
-    { title: "Before", kind: "number minor", cell: (c) => rate(c.base_rate) },
-    { title: "Avg/s", kind: "number minor", cell: (c) => rate(c.rate) },
+    { title: "Before", kind: "number minor", cell: (c) => [rate(c.base_rate), c.by_requests && inRequests()] },
+    { title: "Avg/s", kind: "number minor", cell: (c) => [rate(c.rate), c.by_requests && inRequests()] },
     { title: "Change", kind: "number", cell: difference },
     { title: route.to === null ? "Now/s" : "End/s", kind: "number now", cell: latestRate },
     { title: "State", kind: "state", cell: (c) => (doubtful && c.confirmed ? badge("doubtful", open ? undefined : "A real call, but this change may be chance.") : badge(stateOf(c))) },

@@ -25,8 +25,9 @@ export function explainView(caller, callee) {
     body: [
       h("div.heading", {}, h("h1", {}, chain([serviceLink(caller), serviceLink(callee)]))),
       answer && verdict(caller, callee, answer),
-      timeline("Flows on this edge", { caller, callee }),
+      timeline("on this edge", { caller, callee }),
       answer?.hint && witnesses(answer.hint.addresses),
+      answer?.request_breakdown?.requests && breakdown(answer.request_breakdown, []),
       answer?.breakdown && answer.breakdown.flows > 0 && breakdown(answer.breakdown, answer.edges),
       found.some(Boolean) && h("section.panel", { key: "why" }, h("div.top", {}, h("h2", {}, "Why this edge")), found),
     ],

@@ -3,16 +3,16 @@
 import { h } from "../dom.js";
 import { failingNow, troubleOf } from "../failing.js";
 import { count, several } from "../format.js";
-import { serviceLink, stateOf } from "../parts.js";
+import { serviceLink, stateOf, weightOf } from "../parts.js";
 import { picture } from "../picture.js";
 import { route } from "../route.js";
 
-/** @typedef {{caller: string, callee: string, flows: number, kind: string}} Call */
+/** @typedef {{caller: string, callee: string, flows: number, requests?: number, kind: string}} Call */
 /** @typedef {"in" | "member" | "out"} Column */
 
 /** The most boxes in a column, and arrows in all, that can be told apart. */
 const room = { wide: { boxes: 8, arrows: 18 }, phone: { boxes: 5, arrows: 9 } };
-/** Calls claim their boxes in this order, and then by flows. Any other kind is at 0. @type {Record<string, number>} */
+/** Calls claim their boxes in this order, and then by weight. Any other kind is at 0. @type {Record<string, number>} */
 const precedence = { failing: -2, hit: -1, quiet: 1, unconfirmed: 2 };
 /** So many new calls are drawn however few their flows. */
 const newCalls = 2;
@@ -37,10 +37,10 @@ function matcher(pattern) {
 function callsOf(inside, inbound, outbound) {
   /** @type {Map<string, Call>} */
   const calls = new Map();
-  /** @param {string} caller @param {string} callee @param {string} kind @param {{flows: number}} counts */
-  const add = (caller, callee, kind, { flows }) => {
+  /** @param {string} caller @param {string} callee @param {string} kind @param {{flows: number} & api.Logged} counts */
+  const add = (caller, callee, kind, { flows, requests = 0 }) => {
     const call = calls.get(`${caller}\n${callee}`) ?? { caller, callee, kind, flows: 0 };
-    calls.set(`${caller}\n${callee}`, { ...call, flows: call.flows + flows });
+    calls.set(`${caller}\n${callee}`, { ...call, flows: call.flows + flows, requests: (call.requests ?? 0) + requests });
   };
   const kindOf = (/** @type {api.Edge} */ e, /** @type {api.EdgesAnswer} */ a) => troubleOf(e, a).trouble ?? stateOf(e);
   const edgesOf = (/** @type {api.EdgesAnswer} */ a) => [...a.likely_real, ...a.edges.filter((e) => !e.likely)];
@@ -52,7 +52,7 @@ function callsOf(inside, inbound, outbound) {
   }
   const all = [...calls.values()]
     .filter((c) => c.caller !== c.callee && !route.hide.includes(c.caller) && !route.hide.includes(c.callee))
-    .sort((a, b) => b.flows - a.flows);
+    .sort((a, b) => weightOf(b) - weightOf(a));
   const news = all.filter((c) => c.kind === "real").slice(0, newCalls);
   const rank = (/** @type {Call} */ c) => (news.includes(c) ? -0.5 : (precedence[c.kind] ?? 0));
   return all.sort((a, b) => rank(a) - rank(b));
@@ -69,15 +69,15 @@ export function groupPicture({ pattern, services }, inbound, outbound) {
   /** Each column's services, with those of the group that they have arrows with. @type {Record<Column, Map<string, string[]>>} */
   const columns = { in: new Map(), member: new Map(), out: new Map() };
   const calls = callsOf(inside, inbound, outbound);
-  const busiest = Math.max(1, ...calls.map((c) => c.flows));
+  const busiest = Math.max(1, ...calls.map(weightOf));
   let taken = 0;
-  const arrows = calls.flatMap(({ caller, callee, kind, flows }) => {
+  const arrows = calls.flatMap(({ caller, callee, kind, ...counts }) => {
     /** @type {[Column, string][]} */
     const ends = inside(callee) ? [["in", caller], ["member", callee]] : [["member", caller], ["out", callee]];
     if (ends.some(([column, name]) => !columns[column].has(name) && columns[column].size >= most.boxes)) return [];
     if (++taken > most.arrows) return [];
     for (const [column, name] of ends) columns[column].set(name, [...(columns[column].get(name) ?? []), inside(callee) ? callee : caller]);
-    return { from: ends[0].join(" "), to: ends[1].join(" "), kind, share: flows / busiest };
+    return { from: ends[0].join(" "), to: ends[1].join(" "), kind, share: weightOf(counts) / busiest };
   });
   // Members go by name, so that they hold still. The others go beside them, so that few arrows cross.
   const members = [...columns.member.keys()].sort();

@@ -45,7 +45,7 @@ export function serviceView(service) {
         teamTags(service), outageChips(service), suggestions(inbound?.suggestions ?? []), regionPickers(clusterStatus()), teamFilter(), hiddenServices()),
       h("nav.tabs", { "aria-label": "Views of this service" }, tabs.map((tab, i) =>
         h("a.figure", { href: link({ service, view: tab.view }), "aria-current": tab === current && "page", "aria-keyshortcuts": i + 1 }, tab.summary))),
-      timeline("Flows in", { callee: service }),
+      timeline("in", { callee: service }),
       current.body(),
     ],
   };
