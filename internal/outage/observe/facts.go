@@ -57,7 +57,7 @@ func (f *facts) namesakesOf(s hop.ServiceID) []hop.ServiceID {
 			f.namesakes[name] = append(f.namesakes[name], id)
 		}
 	}
-	if _, name := f.view.Regions.Locate(f.names.Name(s)); name != "" && name != api.Unattributed {
+	if _, name := f.view.Regions.Locate(f.names.Name(s)); name != "" && name != api.Unattributed && slices.Contains(f.namesakes[name], s) {
 		return f.namesakes[name]
 	}
 	return []hop.ServiceID{s}
