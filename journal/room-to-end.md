@@ -84,6 +84,7 @@ The same story with 560,000 claims that have no labels reached 415 MB, on nodes 
 
 Services' names stay for the retention, and 3.1 million of them killed a node (names-1). They now count in the lasting share of the source that brought them.
 A name weighs what its page, its two indexes and its hour take. A first guess of 60 bytes beside the text refused the 8,000 short names of `TestLeasesLeaveMemoryWhileNoProbeReports`.
+Names are held to that share by themselves: counted with its routes, a source whose retirement had put it just over could lease to no new service for the whole retention.
 One limit on all names was tried first. It let a flood shut out every other source's new services for the whole retention.
 
 ## Left

@@ -74,11 +74,13 @@ func (c *core) checkCapacity(r *leaseRequest, memory int64) *result {
 	all := held.All + news.All
 	// A request leaves as much room as it takes, so that a flood does not shut out the sources that send little.
 	left := fullShare*percent - held.Need - news.Need
-	lasting := c.table.LastingOf(r.Source) + news.Lasting + news.Names
+	names := news.Names
 	if i, known := c.findSource(r.Source); known {
-		lasting += min(c.Sources[i].Names, held.Names)
+		names += min(c.Sources[i].Names, held.Names)
 	}
-	full := bounded && (news.Need > max(left, 0) || news.Lasting+news.Names > 0 && lasting > lastingRatio*left)
+	// Routes that have taken a source's share keep out only more routes, and no lease of a new service.
+	lasting := c.table.LastingOf(r.Source) + news.Lasting + names
+	full := bounded && (news.Need > max(left, 0) || news.Lasting > 0 && lasting > lastingRatio*left || news.Names > 0 && names > lastingRatio*left)
 	crowded := all > commonShare*percent || bounded && news.Need > 0 && left < awaitedShare*percent
 	p.Archive, p.Thin = p.Archive || crowded || full, p.Thin || crowded && restated > 0 || full
 	if full {
