@@ -47,6 +47,9 @@ func (e *Engine) readJudged(p plan, done func(*reading)) {
 			if view != nil {
 				r.asOf = min(r.asOf, view.AsOf)
 			}
+			if view != nil && view.Prompt && !view.Meets(judge.Need{Settled: need.Settled, Final: need.Final}) { // Settling shows it new paths.
+				r.asOf = min(r.asOf, view.WholeAsOf)
+			}
 			r.outages, r.unjudged = r.recordsOf(view), whyUnjudged(view, need, r.selected())
 			done(r)
 		})

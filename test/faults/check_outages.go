@@ -200,7 +200,7 @@ func (c *checker) checkEnded(a answer, o *outage) {
 		}
 	}
 	switch {
-	case !first.IsZero() && c.tollOf(all, o.Since, o.Until).harmed >= enoughHarmed: // Fewer may have strayed to a new tenant.
+	case !first.IsZero() && c.isAimedAt(o.Service):
 		if !near(o.Since, first) || !near(o.Until, last) {
 			c.breach("outage-times", a.entry, "%s, did harm from %s to %s", o.title(), stamp(first), stamp(last))
 		}

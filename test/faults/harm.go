@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 )
@@ -53,6 +54,11 @@ func (p plan) isPlanted(h hop, start time.Time) bool {
 		return h.port != firstFrontPort
 	}
 	return false
+}
+
+// isAimedAt reports whether faults are meant for a service. Others only get some of those calls as they take over an address.
+func (p plan) isAimedAt(service string) bool {
+	return slices.Contains([]string{"db", "s1", "s2", "s3", "s7", "proxy", "tally", "front", frontBackends[1]}, strings.TrimPrefix(service, p.Prefix))
 }
 
 // wayOf gives a hop's. A call that the front rejects was meant for its port's backend.

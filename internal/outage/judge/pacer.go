@@ -87,10 +87,15 @@ func (p *pacer) observe(now time.Duration, view *control.View, asked bool) {
 	}
 }
 
+// prompt reports whether whole passes are quick enough to follow each move of a watermark, whatever they have spent.
+func (p *pacer) prompt() bool { return min(p.lastTook[0], p.lastTook[1]) < slowPass }
+
 // wholeAt returns when a whole pass may next begin.
 func (p *pacer) wholeAt(shown *chain) time.Duration {
 	at := p.spentUntil
-	if complete := shown != nil && shown.whole(); !complete && p.stirred {
+	if complete := shown != nil && shown.whole(); complete && p.moved && p.prompt() && !p.sparing {
+		at = 0
+	} else if !complete && p.stirred {
 		at = min(at, p.reachedAt[whole]+wholeEvery)
 	} else if complete && p.sparing {
 		at += share * p.lastTook[0]

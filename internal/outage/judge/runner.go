@@ -260,7 +260,7 @@ func (r *runner) finish(d depth, p *pass, now time.Duration) {
 func (r *runner) publish(pass uint64) {
 	*r.shown = r.shown.over(r.newest)
 	v := r.shown.view(shard.RetentionOf(r.cluster.View()).Start, r.env.Random())
-	v.Stored, v.Trouble, v.pass = r.newest.End, r.trouble, pass
+	v.Stored, v.Trouble, v.Prompt, v.pass = r.newest.End, r.trouble, r.prompt(), pass
 	r.offer(v, r)
 }
 

@@ -41,6 +41,8 @@ type header struct {
 	GapFrom, GapTo hop.Window
 	// Skipped means that the later windows were judged without the gap, so they may lack outages that began in it.
 	Skipped bool
+	// Prompt means that whole passes are quick, so that one follows each move of a watermark at once.
+	Prompt bool
 	// Trouble says why the judge's last attempt failed, or is empty.
 	Trouble string
 	// Serial names the recent records.
