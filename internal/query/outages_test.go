@@ -154,3 +154,19 @@ func TestAJudgeThatIsBehindIsNoAllClearAndMovesNoWatermark(t *testing.T) {
 		}
 	}
 }
+
+func TestAPromptJudgeThatHasNotFollowedAWatermarkIsStale(t *testing.T) {
+	n := newShop()
+	kept := outagesOf(t, engineOf(n), OutageFilter{})
+	settled, final := hop.At(kept.SettledBefore).Window(), hop.At(kept.FinalBefore).Window()
+	for _, c := range []struct {
+		behind    hop.Window
+		wholeAsOf hop.Time
+		stale     bool
+	}{{1, ago(8), true}, {1, ago(2), false}, {0, ago(8), false}} {
+		n.Judged, n.WholeAsOf = &judge.Need{AsOf: hop.Forever, Settled: settled - c.behind, Final: final}, c.wholeAsOf
+		if a := outagesOf(t, engineOf(n), OutageFilter{}); a.Stale != c.stale {
+			t.Errorf("%+v: %v", c, a.Warnings)
+		}
+	}
+}

@@ -23,7 +23,11 @@ func (n *Node) Outages(need judge.Need, done func(*judge.View)) {
 	if records == nil {
 		records = n.judge()
 	}
-	done(judge.NewView(need, records))
+	view := judge.NewView(need, records)
+	if n.WholeAsOf != 0 {
+		view.Prompt, view.WholeAsOf = true, n.WholeAsOf
+	}
+	done(view)
 }
 
 func (n *Node) judge() (records []outage.Record) {

@@ -40,6 +40,8 @@ type Node struct {
 	// Records, unless nil, are the judge's. It has got as far as Judged says or, if that is nil, as far as any question needs.
 	Records []outage.Record
 	Judged  *judge.Need
+	// WholeAsOf, unless 0, makes the judge a prompt one whose last whole pass was as of then.
+	WholeAsOf hop.Time
 	// Starting makes KnowsProbes false.
 	Starting bool
 	// LateProbes is what BeforeProbes returns.
