@@ -196,14 +196,19 @@ func (n *Node) submit(g replica.GroupID, entry []byte, done func([]byte, *api.Er
 
 // SubmitLeases checks and stores a lease request. It may read the disk before it returns.
 func (n *Node) SubmitLeases(req api.LeaseRequest, done func(api.LeaseResponse, *api.Error)) {
-	if n.seemsAhead(latestOf(&req), hop.At(req.Clock)) {
-		n.afterConfirming(func() { n.submitLeases(req, done) }, func() { done(api.LeaseResponse{}, cmp.Or(req.Check(), errStarting)) })
-		return
-	}
-	n.submitLeases(req, done)
+	n.SubmitCopy(req, nil, done)
 }
 
-func (n *Node) submitLeases(req api.LeaseRequest, done func(api.LeaseResponse, *api.Error)) {
+// SubmitCopy is SubmitLeases for a request that copies a region's. Copied, unless nil, is stored with it.
+func (n *Node) SubmitCopy(req api.LeaseRequest, copied *control.Copied, done func(api.LeaseResponse, *api.Error)) {
+	if n.seemsAhead(latestOf(&req), hop.At(req.Clock)) {
+		n.afterConfirming(func() { n.submitLeases(req, copied, done) }, func() { done(api.LeaseResponse{}, cmp.Or(req.Check(), errStarting)) })
+		return
+	}
+	n.submitLeases(req, copied, done)
+}
+
+func (n *Node) submitLeases(req api.LeaseRequest, copied *control.Copied, done func(api.LeaseResponse, *api.Error)) {
 	members := n.Host().Roster()
 	if members == nil {
 		done(api.LeaseResponse{}, cmp.Or(req.Check(), errStarting))
@@ -215,7 +220,7 @@ func (n *Node) submitLeases(req api.LeaseRequest, done func(api.LeaseResponse, *
 	} else if req.Relist && !req.InEpoch() {
 		req.ClusterID = "" // With both, it would be taken for another cluster's.
 	}
-	entry, refusal := n.leaseEntry(&req)
+	entry, refusal := n.leaseEntry(&req, copied)
 	if refusal != nil {
 		done(api.LeaseResponse{}, refusal)
 		return
@@ -238,7 +243,7 @@ func (n *Node) RefuseOutdated(r *api.LeaseRequest) {
 	}
 }
 
-func (n *Node) leaseEntry(req *api.LeaseRequest) ([]byte, *api.Error) {
+func (n *Node) leaseEntry(req *api.LeaseRequest, copied *control.Copied) ([]byte, *api.Error) {
 	if refusal := req.Check(); refusal != nil {
 		return nil, refusal
 	}
@@ -251,7 +256,7 @@ func (n *Node) leaseEntry(req *api.LeaseRequest) ([]byte, *api.Error) {
 	if !req.Clock.IsZero() && !req.ClockSlow && n.heldUp(hop.At(req.Clock), clock, m.View().Settings.ClockTolerance) {
 		req.Clock = control.HeldUpClock
 	}
-	return fitting(m.EncodeLeases(req, clock))
+	return fitting(m.EncodeLeases(req, clock, copied))
 }
 
 // fitting refuses for good an entry that no log takes. Archived copies can make one of a smaller request.

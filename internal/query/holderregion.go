@@ -67,3 +67,17 @@ func (w *warnings) ofAddedRegions(r *reading) {
 		}
 	}
 }
+
+// ofCopies names the regions whose leases have not been copied for some seconds, if a range ends after they were complete.
+func (w *warnings) ofCopies(view *control.View, to, now hop.Time) {
+	for _, p := range view.Regions.Peers {
+		if c, has := view.Copies[p.Name]; has && c.IsBehind(now) && c.Progress < to {
+			state := "has yet to catch up"
+			if c.AsOf != 0 {
+				state = "was last current at " + stamp(c.AsOf)
+			}
+			w.add(api.WarnLeaseSourceBehind, "The copy of region %s's leases %s, so calls to and from its new workloads may be unattributed, or charged to previous tenants. "+
+				`They are corrected when it catches up. If this lasts, see whether "leasemap regions" reaches %[1]s, and whether either region's nodes are short of CPU.`, p.Name, state)
+		}
+	}
+}

@@ -130,6 +130,7 @@ func (w *warnings) ofLeaseSources(view *control.View, to, now hop.Time) {
 		stuck := s.IdleSeconds > control.SourceLag.Seconds() && progress < now.Add(-control.SourceLag)
 		return progress >= to || (!stuck && progress >= now.Add(-view.Settings.Slack-control.SourceLag))
 	})
+	w.ofCopies(view, to, now)
 	if len(behind) > 0 {
 		w.add(api.WarnLeaseSourceBehind, "Leases are behind, so flows may be charged to previous tenants%s.", naming(behind))
 	}

@@ -1,6 +1,7 @@
 package region
 
 import (
+	"errors"
 	"maps"
 	"net/netip"
 	"slices"
@@ -12,40 +13,44 @@ import (
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
-// pageAddresses is about 3 MB of tenures. Each page of a listing walks all addresses, so there must be few pages.
-// Only tests change it.
-var pageAddresses = 40_000
+// pageAddresses is about 1.5 MB of tenures, and four requests. Only tests change it.
+var pageAddresses = 20_000
 
 // A LeasesRequest asks a region what has changed in its own leases. The region keeps nothing between requests.
 type LeasesRequest struct {
-	// Seen is from the last round, or zero for a listing.
+	// Seen is from the last page, or zero to begin a listing.
 	Seen lease.Cursor
 	// From is the first time that the follower needs, or 0 for all that is in the region's memory.
 	From hop.Time
-	// After, unless nil, is the last address of the page before, and Position that of the round's first page.
-	After    *address.Address `cbor:",omitempty"`
-	Position lease.Position   `cbor:",omitempty"`
+	// Also asks for some addresses whether or not they have changed.
+	Also []address.Address `cbor:",omitempty"`
+	// Rest is the last that the follower has taken.
+	Rest hop.Time `cbor:",omitempty"`
 }
 
-// A LeasesPage is part of a round.
+// A LeasesPage is the next changes after a cursor.
 //
-// Invariant: once a follower has applied all pages of a round, it has every owner in the region's ranges, and every
-// route of its services, as of the first page's Cursor or later. By their sources' word none changes before that page's Complete.
+// Invariant: once a follower has applied it and all before it, it has every owner in the region's ranges, and every
+// route of its services, before Complete. By their sources' word none of those changes.
 type LeasesPage struct {
 	ClusterID string
 	Ranges    []netip.Prefix
-	Cursor    lease.Cursor
-	Complete  hop.Time
 	Marks     control.Marks
+	// Cursor is zero if the node is behind the request's.
+	Cursor   lease.Cursor
+	Complete hop.Time
+	// Rest and Awaited are as in control.Copied, or zero if they would say nothing new.
+	Rest      hop.Time `cbor:",omitempty"`
+	Awaited   []byte   `cbor:",omitempty"`
 	Addresses []AddressTenures
 	More      bool `cbor:",omitempty"`
-	// Only the first page has routes. AllRoutes means that no other service has any.
+	// AllRoutes means that no other service has any.
 	Routes    map[string][]lease.RouteTenure `cbor:",omitempty"`
 	AllRoutes bool                           `cbor:",omitempty"`
 	// Labels has every team and tier that the region's own sources give, if HasLabels.
 	Labels    []api.ServiceLabels `cbor:",omitempty"`
 	HasLabels bool                `cbor:",omitempty"`
-	// From is the time from which the page has routes, and tenures of any address.
+	// From is the time from which the page has routes, and a listing its tenures.
 	From hop.Time
 }
 
@@ -60,31 +65,40 @@ type AddressTenures struct {
 // Export answers a request from a view, and from the table that was taken after it. It never has what was copied from a peer.
 func Export(view *control.View, table *lease.Table, clusterID string, request *LeasesRequest) (*LeasesPage, *api.Error) {
 	own := &view.Regions
-	page := &LeasesPage{ClusterID: clusterID, Ranges: own.Ranges, Cursor: table.Cursor(view.Position), Complete: view.OwnLeasesBefore, Marks: view.Marks(), From: request.From}
-	if view.Position < max(request.Seen.Position, request.Position) { // The follower can tell another cluster from a node that is behind.
-		return page, nil
-	}
+	page := &LeasesPage{ClusterID: clusterID, Ranges: own.Ranges, Marks: view.Marks(), From: request.From}
 	if page.From == 0 {
 		page.From = max(1, min(table.Horizon(), view.OwnLeasesBefore))
 	}
-	changed, err := table.ChangedSince(request.Seen, page.From)
-	if err != nil {
+	ranges := shared(own.Ranges)
+	isOwn := func(a address.Address) bool {
+		return slices.ContainsFunc(ranges, func(r address.Address) bool { return r.Covers(a) })
+	}
+	next, err := table.PageAfter(request.Seen, view.Position, page.From, pageAddresses, isOwn)
+	if errors.Is(err, lease.ErrBehind) { // The follower can tell another cluster from a node that is behind.
+		return page, nil
+	} else if err != nil {
 		return nil, api.Errorf(api.CodeUnavailable, "%v", err)
 	}
-	ranges := make([]address.Address, len(own.Ranges))
-	for i, p := range own.Ranges {
-		if ranges[i] = address.FromPrefix(address.Shared, p); request.Seen.Position == 0 {
-			changed[ranges[i]] = hop.Forever
+	page.Cursor, page.Complete, page.More = next.Next, min(next.Before, view.OwnLeasesBefore), next.Before != hop.Forever
+	if rest := view.RestBefore.Floor(); !page.More && rest > max(request.Rest, page.Complete) {
+		page.Rest, page.Awaited = rest, view.OwnAwaited.Within(own.Ranges)
+	}
+	also := request.Also[:min(len(request.Also), pageAddresses)]
+	if request.Seen.Read == 0 {
+		also = slices.Concat(also, ranges)
+	}
+	for _, a := range also {
+		if next.From[a] = page.From; !isOwn(a) {
+			delete(next.From, a)
 		}
 	}
-	var addresses []address.Address
-	addresses, page.More = pageOf(changed, func(a address.Address) bool {
-		return (request.After == nil || a.Compare(*request.After) > 0) && slices.ContainsFunc(ranges, func(r address.Address) bool { return r.Covers(a) })
-	})
 	// An event may be too late for the follower and not for this region. The follower then gives its own notice.
-	byStart := map[hop.Time][]address.Address{}
-	for _, a := range addresses {
-		from := min(page.From, changed[a])
+	byStart, horizon := map[hop.Time][]address.Address{}, table.Horizon()
+	for _, a := range slices.SortedFunc(maps.Keys(next.From), address.Address.Compare) {
+		from := next.From[a]
+		if from < horizon { // They share one reading of the archive.
+			from = min(from, page.From)
+		}
 		byStart[from] = append(byStart[from], a)
 	}
 	for from, group := range byStart {
@@ -100,13 +114,13 @@ func Export(view *control.View, table *lease.Table, clusterID string, request *L
 	}
 	slices.SortFunc(page.Addresses, func(a, b AddressTenures) int { return a.Address.Compare(b.Address) })
 	page.Labels, page.HasLabels = ownLabels(view, request)
-	if request.After == nil {
-		page.Routes, page.AllRoutes = table.RoutesSince(request.Seen, page.From)
-		maps.DeleteFunc(page.Routes, func(service string, _ []lease.RouteTenure) bool {
-			region, _ := own.Locate(service)
-			return region != own.Name
-		})
-	}
+	routes := request.Seen
+	page.Routes, page.AllRoutes = table.RoutesSince(&routes, page.From)
+	page.Cursor.RouteEvents, page.Cursor.RouteClaims, page.Cursor.LastRoutes = routes.RouteEvents, routes.RouteClaims, routes.LastRoutes
+	maps.DeleteFunc(page.Routes, func(service string, _ []lease.RouteTenure) bool {
+		region, _ := own.Locate(service)
+		return region != own.Name
+	})
 	return page, nil
 }
 
@@ -124,13 +138,9 @@ func withoutGaps(tenures []lease.Tenure, from hop.Time) (all []lease.Tenure) {
 	return all
 }
 
-// pageOf returns, in order, the first of the wanted addresses.
-func pageOf(all map[address.Address]hop.Time, wanted func(address.Address) bool) (page []address.Address, more bool) {
-	for a := range all {
-		if wanted(a) {
-			page = append(page, a)
-		}
+func shared(prefixes []netip.Prefix) (ranges []address.Address) {
+	for _, p := range prefixes {
+		ranges = append(ranges, address.FromPrefix(address.Shared, p))
 	}
-	slices.SortFunc(page, address.Address.Compare)
-	return page[:min(len(page), pageAddresses)], len(page) > pageAddresses
+	return ranges
 }

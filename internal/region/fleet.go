@@ -30,7 +30,7 @@ type Node interface {
 	LeadsControl() bool
 	// CatchUp passes on a view that has all that was acknowledged before the call.
 	CatchUp(func(*control.View, *api.Error))
-	SubmitLeases(api.LeaseRequest, func(api.LeaseResponse, *api.Error))
+	SubmitCopy(api.LeaseRequest, *control.Copied, func(api.LeaseResponse, *api.Error))
 	ChangeRegion(control.RegionChange, func(*api.Error))
 }
 
@@ -84,7 +84,7 @@ func Start(ctx context.Context, node Node, secure bool, log *slog.Logger) *Fleet
 
 // review has this node follow each peer's leases for as long as it leads control.
 func (f *Fleet) review() {
-	_, peers := f.current()
+	regions, peers := f.current()
 	leads := len(peers) > 0 && f.node.LeadsControl()
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -102,9 +102,19 @@ func (f *Fleet) review() {
 			ask := func(ctx context.Context, turn uint32, request *LeasesRequest, page *LeasesPage) error {
 				return p.call(ctx, turn, LeasesPath, request, page, nil, &f.Traffic.Leases)
 			}
-			go (&follower{node: f.node, region: p.config.Name, ask: ask}).run(ctx, f.log)
+			go (&follower{node: f.node, region: p.config.Name, ask: ask, turn: firstTurn(regions, p.config.Name)}).run(ctx, f.log)
 		}
 	}
+}
+
+// firstTurn spreads a peer's followers over its nodes, by their order in the fleet.
+func firstTurn(regions *control.Regions, peer string) (turn uint32) {
+	for _, p := range regions.Peers {
+		if p.Name != peer && p.Name < regions.Name && p.RetiredAt == 0 {
+			turn++
+		}
+	}
+	return turn
 }
 
 // current returns what control has of the fleet, and the peers that are not retired. The map is never changed.
@@ -269,22 +279,13 @@ func (f *Fleet) List(view *control.View) api.RegionsAnswer {
 		if config, p := own.Peer(reach.Name), peers[reach.Name]; config != nil && p != nil {
 			s.Ranges, s.At, s.RoundTripSeconds = config.Ranges, config.At, p.roundTrip().Seconds()
 			s.ClusterVersion = int(p.lastHeard().Version)
-			if copied := progressOf(view, config.Source()); copied > control.NoProgress {
+			if copied := view.Copies[config.Name].Progress; copied > control.NoProgress {
 				s.LagSeconds = new(max(0, time.Duration(view.Clock-copied).Seconds()))
 			}
 		}
 		a.Regions = append(a.Regions, s)
 	}
 	return a
-}
-
-func progressOf(view *control.View, source string) hop.Time {
-	for _, s := range view.LeaseSources {
-		if s.Name == source && !s.Progress.IsZero() {
-			return hop.At(s.Progress)
-		}
-	}
-	return 0
 }
 
 // Change carries out a valid change. A region is added only if it answers, under its name, at some of its addresses, and no other does.

@@ -8,9 +8,12 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	random "math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
@@ -26,42 +29,49 @@ const (
 	roundTimeout = time.Minute
 	// requestClaims keeps one entry of the control log from holding up the local sources.
 	requestClaims = 5000
+	// A follower that takes over skips a random count of revisions below fenceSpread, so that no two have the same.
+	fenceSpread = 1 << 32
 )
 
 // A follower copies one peer's leases, as an ordinary lease source whose scope is the peer's ranges. So a cut is a
 // silent source: it is awaited, then passed over, and its flows are parked until it returns.
 //
-// It keeps no claims of its own. It reads them from the lease table, and sends the revisions that make them what the peer says.
+// It keeps nothing that it needs. Its cursor is in the control log. It reads its claims from the lease table, and sends
+// the revisions that make them what the peer says.
 type follower struct {
 	node   Node
 	region string
 	ask    func(ctx context.Context, turn uint32, request *LeasesRequest, page *LeasesPage) error
 	turn   uint32
 
-	// epoch is 0 until one is open, and listed says that its listing is complete.
-	epoch, revision uint64
-	listed          bool
-	// seen is how far the peer's table has been copied, if the peer is still that cluster with those ranges.
-	seen      lease.Cursor
-	clusterID string
-	ranges    []netip.Prefix
-	// listedFrom is where the last listing began. The peer may since have lost what it knew of earlier times.
-	listedFrom hop.Time
+	// copy is what control has, while fenced says that no other follower's request can be taken.
+	copy   control.Copy
+	fenced bool
 	// unread means that this node's table may lack claims that were sent.
 	unread bool
+	// unlisted has the addresses that had claims as the listing was taken up, and that no page has had since.
+	// It is for the listing in listingOf: an epoch, an origin and the position at which that began.
+	unlisted  map[address.Address]bool
+	listingOf [3]uint64
+	// drained says that the last page left nothing for later ones.
+	drained bool
 }
 
 func (f *follower) run(ctx context.Context, log *slog.Logger) {
 	var failing string
 	for ctx.Err() == nil {
 		next := time.After(followEvery)
-		switch err := f.round(ctx); {
+		more, err := f.round(ctx)
+		switch {
 		case err != nil && ctx.Err() == nil && err.Error() != failing:
 			failing = err.Error()
 			log.Warn("can't copy a region's leases", "region", f.region, "error", err)
 		case err == nil && failing != "":
 			failing = ""
 			log.Info("copying a region's leases again", "region", f.region)
+		}
+		if more {
+			continue
 		}
 		select {
 		case <-ctx.Done():
@@ -70,90 +80,162 @@ func (f *follower) run(ctx context.Context, log *slog.Logger) {
 	}
 }
 
-// A round is one pass over what has changed, or over everything.
+// A round copies one page.
 type round struct {
 	*follower
 	regions *control.Regions
 	source  string
-	// since is the earliest time of which a claim may say anything new.
-	since   hop.Time
-	listing bool
 	claims  []api.Claim
 }
 
-// round is safe to begin again after any error.
-func (f *follower) round(ctx context.Context) error {
-	view := f.node.View()
-	if f.unread || !f.listed {
-		var refusal *api.Error
-		if view, refusal = await(ctx, f.node.CatchUp); refusal != nil {
-			return refusal
+// round reports whether the next is due at once. An error loses at most its own page.
+func (f *follower) round(ctx context.Context) (more bool, err error) {
+	view, table := f.node.View(), f.node.Leases()
+	if f.unread || !f.fenced {
+		if view, err = f.catchUp(ctx); err != nil {
+			return false, err
 		}
-		f.unread = false
 	}
-	table := f.node.Leases()
 	if view == nil || table == nil || view.Regions.Peer(f.region) == nil {
-		return errors.New("this node is not ready")
+		return false, errors.New("this node is not ready")
 	}
 	peer := view.Regions.Peer(f.region)
-	r := &round{follower: f, regions: &view.Regions, source: peer.Source(), listing: f.seen.Position == 0}
-	request := LeasesRequest{Seen: f.seen, From: max(view.Doubts.FixedFor(r.source, view.FixedBefore), peer.Since)}
-	copied := progressOf(view, r.source)
-	if r.listing { // What was complete stands, even if the peer has been restored from before it.
-		request.From = max(request.From, copied)
+	r := &round{follower: f, regions: &view.Regions, source: peer.Source()}
+	if !f.fenced {
+		// A source that has never reported opens its epoch first. That gives it a scope, so it can be passed over if the peer never answers.
+		if f.copy = view.Copies[f.region]; f.copy.Epoch != 0 || f.copy.Progress == 0 {
+			err = r.takeOver(ctx)
+			return err == nil, err
+		}
 	}
-	first, err := r.begin(ctx, &request, copied != 0)
-	switch {
-	case err != nil:
+	request := LeasesRequest{Seen: f.copy.Cursor, From: max(view.Doubts.FixedFor(r.source, view.FixedBefore), peer.Since, f.copy.From), Rest: f.copy.Rest}
+	first := request.Seen.Read == 0
+	if first { // What was complete stands, even if the peer has been restored from before it.
+		request.From = max(request.From, f.copy.Progress)
+	} else if request.Seen.Listing != 0 && f.drained {
+		for a := range f.unlisted {
+			if request.Also = append(request.Also, a); len(request.Also) == pageAddresses {
+				break
+			}
+		}
+	}
+	page, err := r.fetch(ctx, &request)
+	if err == nil {
+		err = r.mark(ctx, &request, page)
+	}
+	if err != nil {
+		return false, err
+	}
+	switch origin := xxhash.Sum64String(fmt.Sprint(page.ClusterID, page.Ranges)); {
+	case !slices.Equal(page.Ranges, peer.Ranges):
+		return false, f.adopt(ctx, page.Ranges)
+	case !f.fenced:
+		err = r.takeOver(ctx)
+		return err == nil, err
+	case first:
+		f.copy.Origin, f.copy.From = origin, max(request.From, page.From)
+	case origin != f.copy.Origin:
+		f.copy.Cursor = lease.Cursor{}
+		return true, nil
+	case page.Cursor.Read == 0:
+		f.turn++
+		return false, nil
+	}
+	if err := r.copyLabels(ctx, page); err != nil {
+		return false, err
+	}
+	r.copyPage(table, &request, page)
+	return r.finish(ctx, view.Clock, &request, page)
+}
+
+func (f *follower) catchUp(ctx context.Context) (*control.View, error) {
+	view, refusal := await(ctx, f.node.CatchUp)
+	if refusal != nil {
+		return nil, refusal
+	}
+	f.unread = false
+	return view, nil
+}
+
+// takeOver goes on with the open epoch, or opens one. No earlier follower can send anything after its
+// request, so the cursor and the claims that are read then are the last.
+func (r *round) takeOver(ctx context.Context) error {
+	var request api.LeaseRequest
+	if r.copy.Epoch == 0 {
+		request = api.LeaseRequest{Open: true, Run: rand.Text(), Clock: time.Now(), LeaseScope: api.LeaseScope{Prefixes: r.regions.Peer(r.region).Ranges}}
+	}
+	r.copy.Revision += 1 + random.Uint64N(fenceSpread)
+	answer, err := r.submit(ctx, request, nil)
+	if err != nil {
 		return err
-	case !slices.Equal(first.Ranges, peer.Ranges):
-		return f.adopt(ctx, first.Ranges)
-	case !r.listing && (first.ClusterID != f.clusterID || !slices.Equal(first.Ranges, f.ranges)):
-		f.seen = lease.Cursor{}
-		return f.round(ctx)
-	case first.Cursor.Position < f.seen.Position:
-		f.turn++ // That node is behind another.
-		return nil
-	case r.listing:
-		f.listedFrom = request.From
 	}
-	r.since = max(f.listedFrom, 1)
-	if err := r.open(ctx); err != nil {
+	view, err := r.catchUp(ctx)
+	if err != nil {
 		return err
 	}
-	if err := errors.Join(r.copyLabels(ctx, first), r.copyPages(ctx, table, request, first)); err != nil {
-		return err
+	logged := view.Copies[r.region]
+	if logged.Epoch != answer.Epoch || logged.Revision != r.copy.Revision {
+		return errors.New("another node is copying them")
 	}
-	last := api.LeaseRequest{CompleteBefore: max(control.NoProgress, copied, min(first.Complete, view.Clock)).UTC()}
-	if r.listing {
-		last.Prefixes = first.Ranges
-	}
-	if err := r.send(ctx, last); err != nil {
-		return err
-	}
-	f.listed, f.seen, f.clusterID, f.ranges = true, first.Cursor, first.ClusterID, first.Ranges
+	r.copy, r.fenced, r.drained = logged, true, false
 	return nil
 }
 
-// begin fetches a round's first page, and logs the watermarks that come with it, which need not wait for its leases.
-// A source that has never reported opens its epoch first. That gives it a scope, so it can be passed over if the peer never answers.
-func (r *round) begin(ctx context.Context, request *LeasesRequest, reported bool) (*LeasesPage, error) {
-	if !reported {
-		if err := r.open(ctx); err != nil {
-			return nil, err
-		}
+// mark logs the watermarks that come with a page, which need not wait for its leases.
+func (r *round) mark(ctx context.Context, request *LeasesRequest, page *LeasesPage) error {
+	news := control.Peer{Name: r.region, Marks: page.Marks, ClusterID: page.ClusterID}
+	if request.Seen.Read == 0 && page.From > max(request.From, 1) { // The peer leaves out what it has archived.
+		news.Since = page.From
 	}
-	first, err := r.fetch(ctx, request)
-	news := control.Peer{Name: r.region, Marks: first.Marks, ClusterID: first.ClusterID}
-	if r.listing && first.From > max(request.From, 1) { // The peer leaves out what it has archived.
-		news.Since = first.From
-	}
-	if err == nil && r.regions.Peer(r.region).IsMovedBy(&news) {
+	if r.regions.Peer(r.region).IsMovedBy(&news) {
 		if refusal := changeRegion(ctx, r.node, control.RegionChange{Action: control.MarkRegion, Peer: news}); refusal != nil {
-			return nil, refusal
+			return refusal
+		}
+		r.unread = r.unread || news.Since != 0
+	}
+	return nil
+}
+
+// finish sends a page's last claims with its cursor and its progress. A listing states none before it ends.
+func (r *round) finish(ctx context.Context, clock hop.Time, request *LeasesRequest, page *LeasesPage) (more bool, err error) {
+	listed := slices.Clone(request.Also)
+	for i := 0; i < len(page.Addresses) && len(r.unlisted) > 0; i++ {
+		listed = append(listed, page.Addresses[i].Address)
+	}
+	left := len(r.unlisted)
+	slices.SortFunc(listed, address.Address.Compare)
+	for _, a := range slices.Compact(listed) {
+		if r.unlisted[a] {
+			left--
 		}
 	}
-	return first, err
+	var last api.LeaseRequest
+	copied := r.copy.Copied
+	copied.Cursor, more = page.Cursor, page.More || page.Cursor.Listing != 0 && left > 0
+	if !more {
+		if copied.Cursor.Listing != 0 {
+			copied.Cursor.Listing, last.Prefixes = 0, page.Ranges
+		}
+		if copied.AsOf = min(page.Marks.AsOf, clock); page.Awaited != nil && page.Rest <= clock {
+			copied.Rest, copied.Awaited = page.Rest, page.Awaited
+		}
+	}
+	progress := r.copy.Progress
+	if copied.Cursor.Listing == 0 {
+		progress = max(control.NoProgress, progress, min(page.Complete, clock))
+		last.CompleteBefore = progress.UTC()
+	}
+	if err := r.send(ctx, last, &copied); err != nil {
+		return false, err
+	}
+	for _, a := range listed {
+		delete(r.unlisted, a)
+	}
+	if copied.Awaited = nil; copied.Cursor.Listing == 0 {
+		r.copy.Unlisted, r.unlisted = false, nil
+	}
+	r.copy.Copied, r.copy.Progress, r.drained = copied, progress, !page.More
+	return more, nil
 }
 
 func (f *follower) fetch(ctx context.Context, request *LeasesRequest) (*LeasesPage, error) {
@@ -175,45 +257,30 @@ func (f *follower) adopt(ctx context.Context, ranges []netip.Prefix) error {
 	return nil
 }
 
-func (r *round) copyPages(ctx context.Context, table *lease.Table, request LeasesRequest, first *LeasesPage) (err error) {
-	unlisted := map[address.Address]bool{}
-	if r.listing {
-		for _, a := range table.ClaimedBy(r.source) {
-			unlisted[a] = true
-		}
+// copyPage collects the revisions that a page calls for.
+func (r *round) copyPage(table *lease.Table, request *LeasesRequest, page *LeasesPage) {
+	if of := [...]uint64{r.copy.Epoch, r.copy.Origin, uint64(page.Cursor.Listing)}; page.Cursor.Listing != 0 && (r.unlisted == nil || of != r.listingOf) {
+		r.unlisted, r.listingOf = table.ClaimedBy(r.source), of
 	}
-	from := max(first.From, r.since)
-	r.copyRoutes(table, first, from)
-	for page := first; ; {
-		for _, a := range page.Addresses {
-			if !slices.ContainsFunc(first.Ranges, func(p netip.Prefix) bool { return address.FromPrefix(address.Shared, p).Covers(a.Address) }) {
-				continue
-			}
-			delete(unlisted, a.Address)
-			if err := r.copyAddress(ctx, table, a, max(a.From, r.since, min(from, table.Horizon()))); err != nil {
-				return err
+	since := max(r.copy.From, 1) // No claim says anything new of an earlier time.
+	from := max(page.From, since)
+	r.copyRoutes(table, page, from)
+	ranges, had := shared(page.Ranges), map[address.Address]bool{}
+	for _, a := range page.Addresses {
+		if slices.ContainsFunc(ranges, func(r address.Address) bool { return r.Covers(a.Address) }) {
+			if r.copyAddress(table, a, max(a.From, since, min(from, table.Horizon()))); len(request.Also) > 0 {
+				had[a.Address] = true
 			}
 		}
-		if !page.More || len(page.Addresses) == 0 {
-			break
-		}
-		request.From, request.Position, request.After = first.From, first.Cursor.Position, &page.Addresses[len(page.Addresses)-1].Address
-		if page, err = r.fetch(ctx, &request); err != nil {
-			return err
-		}
-		if page.ClusterID != first.ClusterID || page.Cursor.Position < first.Cursor.Position {
-			return errors.New("the node that was listing its leases has gone")
+	}
+	for _, a := range request.Also {
+		if !had[a] { // It has left the peer's ranges.
+			r.copyAddress(table, AddressTenures{Address: a}, from)
 		}
 	}
-	for _, a := range slices.SortedFunc(maps.Keys(unlisted), address.Address.Compare) {
-		if err := r.copyAddress(ctx, table, AddressTenures{Address: a}, from); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
-func (r *round) copyAddress(ctx context.Context, table *lease.Table, a AddressTenures, from hop.Time) error {
+func (r *round) copyAddress(table *lease.Table, a AddressTenures, from hop.Time) {
 	var want []api.Claim
 	for _, t := range a.Tenures {
 		// A name that the region's own can't be put before leaves its owner unknown.
@@ -225,11 +292,7 @@ func (r *round) copyAddress(ctx context.Context, table *lease.Table, a AddressTe
 		}
 		want = append(want, t.Claim(a.Address))
 	}
-	r.claims = appendRevisions(r.claims, table.ClaimsOn(r.source, a.Address, from), want, from.UTC(), !r.listed)
-	if len(r.claims) < requestClaims {
-		return nil
-	}
-	return r.send(ctx, api.LeaseRequest{})
+	r.claims = appendRevisions(r.claims, table.ClaimsOn(r.source, a.Address, from), want, from.UTC(), r.copy.Unlisted)
 }
 
 func (r *round) copyRoutes(table *lease.Table, page *LeasesPage, from hop.Time) {
@@ -255,51 +318,30 @@ func (r *round) copyRoutes(table *lease.Table, page *LeasesPage, from hop.Time) 
 		}
 	}
 	for _, service := range slices.Sorted(maps.Keys(want)) {
-		r.claims = appendRevisions(r.claims, have[service], want[service], from.UTC(), !r.listed)
+		r.claims = appendRevisions(r.claims, have[service], want[service], from.UTC(), r.copy.Unlisted)
 	}
 }
 
-// open begins an epoch unless there is one. No earlier follower can send anything after that, so the table is then read in full.
-func (r *round) open(ctx context.Context) error {
-	if r.epoch != 0 {
-		return nil
-	}
-	scope := api.LeaseScope{Prefixes: r.regions.Peer(r.region).Ranges}
-	answer, err := r.submit(ctx, api.LeaseRequest{Open: true, Run: rand.Text(), Clock: time.Now(), LeaseScope: scope})
-	if err != nil {
-		return err
-	}
-	r.epoch = answer.Epoch
-	if _, refusal := await(ctx, r.node.CatchUp); refusal != nil {
-		return refusal
-	}
-	return nil
-}
-
-// send sends the claims so far, with the rest of a request in the last part.
-func (r *round) send(ctx context.Context, last api.LeaseRequest) error {
-	for more := true; more; {
-		request, n := api.LeaseRequest{}, min(len(r.claims), requestClaims)
-		if more = n < len(r.claims); !more {
-			request = last
-		}
-		request.Epoch, request.Claims, r.claims = r.epoch, r.claims[:n], r.claims[n:]
-		if _, err := r.submit(ctx, request); err != nil {
+// send sends the claims, with the rest of a request and the cursor in the last part.
+func (r *round) send(ctx context.Context, last api.LeaseRequest, copied *control.Copied) error {
+	for ; len(r.claims) > requestClaims; r.claims = r.claims[requestClaims:] {
+		if _, err := r.submit(ctx, api.LeaseRequest{Claims: r.claims[:requestClaims]}, nil); err != nil {
 			return err
 		}
 	}
-	return nil
+	last.Claims = r.claims
+	_, err := r.submit(ctx, last, copied)
+	return err
 }
 
-func (r *round) submit(ctx context.Context, request api.LeaseRequest) (api.LeaseResponse, error) {
-	r.revision++
-	request.Source, request.Revision, r.unread = r.source, r.revision, r.unread || len(request.Claims) > 0
-	answer, refusal := await(ctx, func(done func(api.LeaseResponse, *api.Error)) { r.node.SubmitLeases(request, done) })
+// submit leaves the follower to take over again if a request may have been taken unanswered, or another follower has come.
+func (r *round) submit(ctx context.Context, request api.LeaseRequest, copied *control.Copied) (api.LeaseResponse, error) {
+	r.copy.Revision++
+	request.Source, request.Epoch, request.Revision, r.unread = r.source, r.copy.Epoch, r.copy.Revision, r.unread || len(request.Claims) > 0
+	answer, refusal := await(ctx, func(done func(api.LeaseResponse, *api.Error)) { r.node.SubmitCopy(request, copied, done) })
 	if refusal == nil {
 		return answer, nil
 	}
-	if refusal.Code == api.CodeStaleEpoch {
-		r.epoch, r.listed, r.seen = 0, false, lease.Cursor{}
-	}
+	r.fenced = r.fenced && refusal.Code == api.CodeInvalid
 	return answer, fmt.Errorf("this region refuses them: %w", refusal)
 }

@@ -1,6 +1,8 @@
 package region
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +34,7 @@ type side struct {
 	progress hop.Time
 	epoch    uint64
 	listed   lease.Listing
+	copied   control.Copied
 	tooLate  int
 	lose     func() (request, answer bool)
 }
@@ -62,11 +65,15 @@ func (s *side) apply(request *api.LeaseRequest) lease.Batch {
 	return batch
 }
 
-func (s *side) SubmitLeases(request api.LeaseRequest, done func(api.LeaseResponse, *api.Error)) {
+func (s *side) SubmitCopy(request api.LeaseRequest, copied *control.Copied, done func(api.LeaseResponse, *api.Error)) {
 	lost, unanswered := s.lose()
+	if open := s.view.Copies["west"]; !request.Open && (request.Epoch != open.Epoch || request.Revision < open.Revision) {
+		done(api.LeaseResponse{}, api.Errorf(api.CodeConflict, "it is of another epoch, or an earlier revision"))
+		return
+	}
 	if !lost {
 		if request.Open {
-			s.epoch, s.listed = s.epoch+1, lease.Listing{}
+			s.epoch, s.listed, s.copied = s.epoch+1, lease.Listing{}, control.Copied{}
 		}
 		if batch := s.apply(&request); s.listed != nil {
 			s.table.ListClaims(s.listed, &batch)
@@ -79,12 +86,22 @@ func (s *side) SubmitLeases(request api.LeaseRequest, done func(api.LeaseRespons
 			s.progress, s.listed = max(s.progress, hop.At(request.CompleteBefore)), nil
 			s.view.LeaseSources, s.view.FixedBefore = []api.Source{{Name: request.Source, Progress: s.progress.UTC()}}, s.progress.Floor()
 		}
+		s.copied = *cmp.Or(copied, &s.copied)
+		s.view.Copies = map[string]control.Copy{"west": {Copied: s.copied, Epoch: s.epoch, Revision: request.Revision, Unlisted: s.listed != nil, Progress: s.progress}}
 	}
 	if lost || unanswered {
 		done(api.LeaseResponse{}, api.Errorf(api.CodeUnavailable, "lost"))
 	} else {
 		done(api.LeaseResponse{Epoch: s.epoch}, nil)
 	}
+}
+
+// drain copies pages until none is due.
+func (f *follower) drain(ctx context.Context) (err error) {
+	for more := true; more; {
+		more, err = f.round(ctx)
+	}
+	return err
 }
 
 func host(n int) netip.Addr { return netip.AddrFrom4([4]byte{10, 2, 0, byte(n)}) }
@@ -126,20 +143,48 @@ func schedule(random *rand.Rand, now int, running *[]api.Event) *api.LeaseReques
 	return request
 }
 
-// In every history, requests and answers are lost, the link is cut for minutes while the peer archives, the follower is
-// replaced, and the follower's own region leases the same addresses as a whole and one by one.
+// claimSome returns a request in which a source of claims takes some of the upper addresses at once.
+func claimSome(random *rand.Rand, now int) *api.LeaseRequest {
+	request := &api.LeaseRequest{Source: "kube", Epoch: 1}
+	for _, n := range random.Perm(hosts / 2)[:random.IntN(hosts/2)] {
+		from := second(now - random.IntN(40)).UTC()
+		request.Claims = append(request.Claims, api.Claim{
+			Address: netip.PrefixFrom(host(hosts/2+n), 32), Workload: fmt.Sprint("pod", now), Service: fmt.Sprint("s", 1+random.IntN(3)), Since: from, Sure: api.Period{From: from}, Yields: api.YieldForGood,
+		})
+	}
+	return request
+}
+
+// clone returns the side as a backup has it, or a replica that is about to fall behind.
+func (s *side) clone(t *testing.T) *side {
+	t.Helper()
+	var snapshot bytes.Buffer
+	write, _ := s.table.Snapshot()
+	c := *s
+	if c.table = lease.NewTable(nil, ""); errors.Join(write(&snapshot), c.table.Restore(&snapshot)) != nil {
+		t.Fatal("the table can't be copied")
+	}
+	return &c
+}
+
+// In every history, requests and answers are lost, the link is cut for minutes while the peer archives, and a page may come from a replica that
+// is behind. The follower is replaced between any two pages, and the old one goes on for a while. Either region is restored, a source is retired,
+// and the follower's own region leases the same addresses as a whole and one by one. After each page of a backlog the copy is right as far as it says.
 func TestCopyEndsWithEveryOwnerAndRouteOfItsRegion(t *testing.T) {
 	defer func(was int) { pageAddresses = was }(pageAddresses)
-	pageAddresses = 5
 	for seed := range uint64(60) {
-		east, west := follow(t, rand.New(rand.NewPCG(seed, 0)))
-		if err := errors.Join(compareOwners(east, west), compareRoutes(east, west)); err != nil || east.tooLate > 0 {
-			t.Fatalf("seed %d: %d claims were too late, and %v", seed, east.tooLate, err)
-		}
+		pageAddresses = 2 + int(seed%4)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			east, west, from := follow(t, rand.New(rand.NewPCG(seed, 0)))
+			if err := errors.Join(compareOwners(east, west, from, hop.Forever), compareRoutes(east, west, from)); err != nil || east.tooLate > 0 {
+				t.Fatalf("%d claims were too late, and %v", east.tooLate, err)
+			}
+		})
 	}
 }
 
-func follow(t *testing.T, random *rand.Rand) (east, west *side) {
+// follow also returns the time before which west's restore has lost what east keeps.
+func follow(t *testing.T, random *rand.Rand) (east, west *side, from hop.Time) {
 	t.Helper()
 	healthy := false
 	east = &side{table: lease.NewTable(nil, ""), lose: func() (bool, bool) { return !healthy && random.IntN(15) == 0, !healthy && random.IntN(15) == 0 }}
@@ -149,7 +194,12 @@ func follow(t *testing.T, random *rand.Rand) (east, west *side) {
 		{Kind: api.Acquire, Time: second(30).UTC(), Address: host(0), Workload: "endpoint", Service: "outside", UntilReleased: true},
 	}})
 	west = &side{table: lease.NewTable(nil, ""), view: control.View{Position: 1, Regions: control.Regions{Name: "west", Ranges: westRanges}}}
+	cluster, behind, backups, from := "founded", west.clone(t), [...]*side{east.clone(t), west.clone(t)}, second(-50)
 	ask := func(_ context.Context, _ uint32, request *LeasesRequest, page *LeasesPage) error {
+		replica := west
+		if !healthy && random.IntN(6) == 0 {
+			replica = behind
+		}
 		if !healthy && random.IntN(20) == 0 {
 			return errors.New("lost")
 		}
@@ -157,49 +207,81 @@ func follow(t *testing.T, random *rand.Rand) (east, west *side) {
 		if refusal := Unpack(Pack(request), &received); refusal != nil {
 			return refusal
 		}
-		answer, refusal := Export(&west.view, west.table, "1", &received)
+		answer, refusal := Export(&replica.view, replica.table, cluster, &received)
 		if refusal != nil {
 			t.Fatal(refusal)
 		}
 		return replies(Pack(answer), page)
 	}
-	f, cutUntil := &follower{node: east, region: "west", ask: ask}, 0
+	f, old, cutUntil := &follower{node: east, region: "west", ask: ask}, (*follower)(nil), 0
 	var running []api.Event
 	for now := 0; now <= seconds+60; now += 3 {
-		if now <= seconds {
+		if healthy = now > seconds; !healthy {
 			west.apply(schedule(random, now, &running))
 		}
 		east.view.Clock, west.view.OwnLeasesBefore, west.view.FixedBefore = second(now), second(now-40), second(now-40).Floor()
-		switch healthy = now > seconds; random.IntN(40) {
-		case 0:
+		switch fault := random.IntN(60); {
+		case healthy:
+		case fault == 0:
 			cutUntil = now + random.IntN(200)
-		case 1, 2:
-			f = &follower{node: east, region: "west", ask: ask}
-		case 3, 4:
+		case fault <= 4:
+			f, old = &follower{node: east, region: "west", ask: ask}, f
+		case fault <= 8:
 			west.table.Archive(west.view.FixedBefore, west.view.Position)
-		case 5:
+		case fault <= 10:
 			east.table.Archive(east.view.FixedBefore, east.view.Position)
+		case fault <= 16:
+			west.apply(claimSome(random, now))
+		case fault <= 18:
+			west.view.Position++
+			west.table.Retire(west.view.Position, "kube", second(now-random.IntN(40)), west.view.FixedBefore)
+		case fault <= 26:
+			behind = west.clone(t)
+		case fault == 27:
+			backups = [...]*side{east.clone(t), west.clone(t)}
+		case fault == 28 && random.IntN(4) == 0:
+			late := east.tooLate
+			*east = *backups[0].clone(t)
+			east.view.Copies, east.listed, east.epoch, east.tooLate = map[string]control.Copy{"west": {Progress: east.progress}}, nil, uint64(now)<<20, late
+			east.view.Clock, f, old = second(now), &follower{node: east, region: "west", ask: ask}, nil
+		case fault == 29 && random.IntN(4) == 0:
+			west, cluster, from = backups[1].clone(t), fmt.Sprint("restored at ", now), max(from, east.progress)
+			behind = west.clone(t)
 		}
-		if now < cutUntil && !healthy {
-			continue
-		}
-		if err := f.round(t.Context()); err != nil && healthy {
-			t.Fatal(err)
+		for pages := random.IntN(8); pages > 0 && now >= cutUntil; pages-- {
+			checked := max(from, east.progress)
+			if old != nil && old.fenced && random.IntN(3) == 0 {
+				_, _ = old.round(t.Context())
+			}
+			more, _ := f.round(t.Context())
+			if !more {
+				break
+			}
+			if err := compareOwners(east, west, checked, east.progress); err != nil {
+				t.Fatalf("at %d s the copy is complete before %s, but %v", now, east.progress.UTC(), err)
+			}
 		}
 	}
-	return east, west
+	_ = f.drain(t.Context()) // It may have been fenced off.
+	if err := f.drain(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	return east, west, from
 }
 
-func compareOwners(east, west *side) error {
-	for n := range hosts + 1 {
+func compareOwners(east, west *side, from, to hop.Time) error {
+	for n := 0; n <= hosts && from < to; n++ {
 		a := address.From(address.Shared, host(n))
-		copied, err := east.table.Holders(a, second(-50), hop.Forever)
-		original, wantErr := west.table.Holders(a, second(-50), hop.Forever)
+		copied, err := east.table.Holders(a, from, to)
+		original, wantErr := west.table.Holders(a, from, to)
 		if err != nil || wantErr != nil {
 			return errors.Join(err, wantErr)
 		}
 		for _, change := range slices.Concat(copied, original, []lease.Holder{{From: second(30)}}) {
-			at := max(change.From, second(-50))
+			at := max(change.From, from)
+			if at >= to {
+				continue
+			}
 			holds := func(h lease.Holder) bool { return at < h.Until }
 			got, want := copied[slices.IndexFunc(copied, holds)], original[slices.IndexFunc(original, holds)]
 			region, service := east.view.Regions.Locate(got.Service)
@@ -219,7 +301,7 @@ func compareOwners(east, west *side) error {
 	return nil
 }
 
-func compareRoutes(east, west *side) error {
+func compareRoutes(east, west *side, from hop.Time) error {
 	leads := func(s *side, service string, w hop.Window) (list []string) {
 		id, _ := s.table.Service(service)
 		routes, _ := s.table.RoutesIn(id, 0, w)
@@ -231,7 +313,7 @@ func compareRoutes(east, west *side) error {
 		slices.Sort(list)
 		return list
 	}
-	for w := second(-50).Window(); w < second(seconds).Window(); w++ {
+	for w := (from - 1).Window() + 1; w < second(seconds).Window(); w++ {
 		if got, want := leads(east, "region:west/s0", w), leads(west, "s0", w); !slices.Equal(got, want) {
 			return fmt.Errorf("at %s the routes are %v, want %v", w.Start().UTC(), got, want)
 		}
@@ -254,7 +336,7 @@ func TestACopyIsSureOfNoRouteThatItsRegionsFleetsDifferOn(t *testing.T) {
 	}
 	claim := func(source string, claims ...api.Claim) {
 		west.apply(&api.LeaseRequest{Source: source, Epoch: 1, Claims: claims})
-		if west.view.OwnLeasesBefore = second(0); f.round(t.Context()) != nil {
+		if west.view.OwnLeasesBefore = second(0); f.drain(t.Context()) != nil {
 			t.Fatal("a round failed")
 		}
 	}
@@ -302,7 +384,7 @@ func TestCopyKeepsWhatWasCompleteWhenItsRegionIsRestored(t *testing.T) {
 		for _, request := range requests {
 			west.apply(request)
 		}
-		if west.view.OwnLeasesBefore = second(complete); f.round(t.Context()) != nil {
+		if west.view.OwnLeasesBefore = second(complete); f.drain(t.Context()) != nil {
 			t.Fatal("a round failed")
 		}
 	}
@@ -321,5 +403,54 @@ func TestCopyKeepsWhatWasCompleteWhenItsRegionIsRestored(t *testing.T) {
 	}
 	if want := "[region:west/cart 0s region:west/stock 50s region:west/search 1m45s]"; fmt.Sprint(got) != want || err != nil || east.tooLate > 0 {
 		t.Errorf("the copy has %v, with %d claims too late and the error %v; want %s", got, east.tooLate, err, want)
+	}
+}
+
+func TestANewFollowerCopiesOnlyWhatHasChanged(t *testing.T) {
+	defer func(was int) { pageAddresses = was }(pageAddresses)
+	pageAddresses = 10
+	east := &side{table: lease.NewTable(nil, ""), lose: func() (_, _ bool) { return }}
+	east.view = control.View{Clock: second(1000), Regions: control.Regions{Name: "east", Peers: []control.Peer{{Name: "west", Ranges: westRanges}}}}
+	west := &side{table: lease.NewTable(nil, ""), view: control.View{Regions: control.Regions{Name: "west", Ranges: westRanges}}}
+	acquire := func(hosts, at int) {
+		for n := range hosts {
+			west.apply(&api.LeaseRequest{Source: "scheduler", Events: []api.Event{{Kind: api.Acquire, Time: second(at + n).UTC(), Address: host(n), Workload: fmt.Sprint(at), Service: "cart"}}})
+		}
+		west.view.OwnLeasesBefore = second(at + hosts)
+	}
+	// Each page has a new follower.
+	wantCopied := func(want int) (progress []hop.Time) {
+		t.Helper()
+		copied := 0
+		for more := true; more; progress = append(progress, east.progress) {
+			f := &follower{node: east, region: "west", ask: func(_ context.Context, _ uint32, request *LeasesRequest, page *LeasesPage) error {
+				answer, _ := Export(&west.view, west.table, "1", request)
+				*page, more, copied = *answer, answer.More, copied+len(answer.Addresses)
+				return nil
+			}}
+			for range 2 { // The first takes over.
+				if _, err := f.round(t.Context()); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if !more && east.copied.Cursor.Listing != 0 && f.drain(t.Context()) != nil {
+				t.Fatal("the listing does not end")
+			}
+		}
+		if copied > want {
+			t.Errorf("%d addresses were copied, want at most %d", copied, want)
+		}
+		return progress
+	}
+	acquire(200, 0)
+	wantCopied(2 * 201) // The last follower asks again for those that it has not seen listed.
+	acquire(30, 300)
+	if got, want := wantCopied(30), []hop.Time{second(310), second(320), second(330)}; !slices.Equal(got, want) {
+		t.Errorf("the pages state %v, want %v", got, want)
+	}
+	west.table.Archive(second(330), west.view.Position)
+	wantCopied(0)
+	if err := compareOwners(east, west, second(0), second(29)); err != nil {
+		t.Error(err)
 	}
 }

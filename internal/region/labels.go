@@ -11,7 +11,7 @@ import (
 
 // ownLabels returns all that the view's own sources say of teams and tiers, if that may have changed since a request's cursor.
 func ownLabels(view *control.View, request *LeasesRequest) (all []api.ServiceLabels, changed bool) {
-	if seen := request.Seen.Position; seen != 0 && view.Catalogue.OwnAt <= seen || request.After != nil {
+	if seen := request.Seen.Read; seen != 0 && view.Catalogue.OwnAt <= seen {
 		return nil, false
 	}
 	for source, labels := range view.Catalogue.All() {
@@ -45,7 +45,7 @@ func (r *round) copyLabels(ctx context.Context, page *LeasesPage) error {
 	}
 	maps.DeleteFunc(want, func(service string, labels []api.ServiceLabels) bool { return slices.Equal(have[service], labels) })
 	for services := range slices.Chunk(slices.Collect(maps.Values(want)), requestClaims) {
-		if _, err := r.submit(ctx, api.LeaseRequest{Epoch: r.epoch, Services: slices.Concat(services...)}); api.CodeOf(err) != api.CodeInvalid && err != nil {
+		if _, err := r.submit(ctx, api.LeaseRequest{Services: slices.Concat(services...)}, nil); api.CodeOf(err) != api.CodeInvalid && err != nil {
 			return err
 		}
 	}

@@ -18,20 +18,22 @@ import (
 // recordSource is the one source of an api.LeaseRecord.
 const recordSource = "export"
 
+// recordAddresses is how many a page has. Each page looks at all that is in memory, so there must be few.
+const recordAddresses = 40_000
+
 var everyAddress = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}
 
 // Record returns a page of the owners and routes that a cluster goes by in [from, to). Unlike Export, it has the peers' too.
 func Record(view *control.View, table *lease.Table, from, to hop.Time, after string) (*api.LeaseRecord, *api.Error) {
-	var last address.Address
+	var last *address.Address
 	if raw, err := base64.RawURLEncoding.DecodeString(after); after != "" && (err != nil || codec.Decode(raw, &last) != nil) {
 		return nil, api.Errorf(api.CodeInvalid, "after is not the next of an earlier page")
 	}
 	from = max(from, view.ExpiredBefore(), 1)
-	changed, err := table.ChangedSince(lease.Cursor{}, from)
+	addresses, more, err := table.AddressesAfter(last, from, recordAddresses)
 	if err != nil {
 		return nil, api.Errorf(api.CodeUnavailable, "%v", err)
 	}
-	addresses, more := pageOf(changed, func(a address.Address) bool { return after == "" || a.Compare(last) > 0 })
 	record := &api.LeaseRecord{Region: view.Regions.Name, From: from.UTC(), SettledBefore: view.PublishedSettled().UTC(), Requests: []api.LeaseRequest{}}
 	if more {
 		record.Next = base64.RawURLEncoding.EncodeToString(codec.Append(nil, addresses[len(addresses)-1]))
@@ -55,7 +57,7 @@ func Record(view *control.View, table *lease.Table, from, to hop.Time, after str
 		return nil, api.Errorf(api.CodeUnavailable, "%v", err)
 	}
 	if after == "" {
-		routes, _ := table.RoutesSince(lease.Cursor{}, from)
+		routes, _ := table.RoutesSince(&lease.Cursor{}, from)
 		for _, service := range slices.Sorted(maps.Keys(routes)) {
 			for _, t := range routes[service] {
 				add("", t.Claim(service), t.From)

@@ -171,6 +171,9 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 		if answer = c.checkCapacity(e.Leases, e.Memory); answer == nil {
 			answer = c.leases(e.Leases, c.readClock)
 		}
+		if e.Copied != nil && answer.Refusal == nil {
+			c.noteCopied(e.Leases.Source, *e.Copied)
+		}
 	case e.Import != nil:
 		answer = c.applyImport(e.Import)
 	case e.PassOver != nil:
@@ -270,7 +273,9 @@ func (c *core) view() *View {
 	if c.Crowding.Flows.holds(c.Uptime) {
 		fleet.Refusing = cmp.Or(fleet.Refusing, "a node's memory for request bodies is taken, or lately was")
 	}
+	ownAwaited, rest := c.ownAwaited()
 	return &View{
+		OwnAwaited: ownAwaited, RestBefore: rest, Copies: c.copies(),
 		Position: c.Position, Epoch: c.table.Names().Epoch(), Clock: c.Clock, Settings: c.Settings,
 		FixedBefore: c.FixedBefore, SettledBefore: c.SettledBefore, CloseBefore: c.CloseBefore, FinalBefore: c.FinalBefore,
 		StartedAt: c.StartedAt, BeganAt: c.BeganAt, SkipSilent: c.SkipSilent, PausedFor: c.Paused,

@@ -13,7 +13,7 @@ import (
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
-// An entry of the control log has Rules, and exactly one other field but for Ticket, Expected, Spill, HeldFrom and Memory. Those with
+// An entry of the control log has Rules, and exactly one other field but for Ticket, Expected, Copied, Spill, HeldFrom and Memory. Those with
 // a version in their names were written by earlier releases, and are only replayed.
 type entry struct {
 	TickV1   *tick             `cbor:"1,keyasint,omitempty"`
@@ -55,6 +55,8 @@ type entry struct {
 
 	// Region may also go with a cluster's first Tick.
 	Region *RegionChange `cbor:"50,keyasint,omitempty"`
+	// Copied may go with the Leases of a source that copies a region.
+	Copied *Copied `cbor:"51,keyasint,omitempty"`
 
 	// Rules is the version that the entry is applied by. Releases up to 0.4.0 left it out.
 	Rules int `cbor:"0,keyasint,omitempty"`
@@ -189,7 +191,7 @@ func decodeEntry(data []byte) (entry, error) {
 }
 
 // encodeLeases returns the entry for a request.
-func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time, memory int64) ([]byte, *api.Error) {
+func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time, memory int64, copied ...*Copied) ([]byte, *api.Error) {
 	if refusal := req.Check(); refusal != nil {
 		return nil, refusal // An entry that can't be applied would stop every node.
 	}
@@ -197,7 +199,7 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time, m
 	if err != nil {
 		return nil, api.Errorf(api.CodeOverloaded, "this node can't check old events until it has repaired a file; try another: %v", err)
 	}
-	return entry{Memory: memory, Expected: expectIn(req.Scope, nil, req.Probes), Leases: &leaseRequest{
+	return entry{Memory: memory, Copied: cmp.Or(copied...), Expected: expectIn(req.Scope, nil, req.Probes), Leases: &leaseRequest{
 		Source: req.Source, Run: req.Run, Arrived: arrived, Last: req.Last, Instance: req.Instance, Batch: batch,
 		Now: optionalTime(req.Now), CompleteBefore: optionalTime(req.CompleteBefore), Clock: optionalTime(req.Clock),
 		Listed: optionalTime(req.Listed), Relist: req.Relist, Fresh: req.Fresh, EventsOnly: req.EventsOnly,

@@ -29,6 +29,8 @@ type sourceEpoch struct {
 	Runs []string
 	// Listed has the claims that have been sent, until the listing is complete.
 	Listed lease.Listing `cbor:",omitzero"`
+	// Copied is zero unless the source copies a region.
+	Copied Copied `cbor:",omitzero"`
 }
 
 func (e *sourceEpoch) close() { e.Open, e.Listed = false, nil }

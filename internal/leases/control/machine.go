@@ -94,7 +94,7 @@ func (m *Machine) Leases() *lease.Table { return m.core.table }
 
 // EncodeLeases returns the entry for a request, given the cluster's clock as it
 // arrived. It reads the disk if events are older than the horizon.
-func (m *Machine) EncodeLeases(req *api.LeaseRequest, clock hop.Time) ([]byte, *api.Error) {
+func (m *Machine) EncodeLeases(req *api.LeaseRequest, clock hop.Time, copied ...*Copied) ([]byte, *api.Error) {
 	if view := m.View(); view != nil && req.Records() > 0 {
 		if m.starves(req) {
 			return entry{Leases: &leaseRequest{Source: req.Source, Instance: req.Instance, Refused: StarvingReason}}.encode(), nil
@@ -103,7 +103,7 @@ func (m *Machine) EncodeLeases(req *api.LeaseRequest, clock hop.Time) ([]byte, *
 			return entry{Leases: &leaseRequest{Source: req.Source, Refused: why}}.encode(), nil
 		}
 	}
-	return encodeLeases(m.Leases(), req, clock, m.memory)
+	return encodeLeases(m.Leases(), req, clock, m.memory, copied...)
 }
 
 // Apply implements replica.Machine.

@@ -220,6 +220,7 @@ func (c *core) awaited() []api.Awaited {
 		s := &c.Sources[i]
 		idle := c.Uptime - s.AdvancedAt
 		quiet := s.Heard.isQuiet(c.Uptime) || s.Advanced.isQuiet(c.Uptime) || idle > quietAtMost || s.Heard.At == 0 && idle > quietAtLeast
+		quiet = quiet || c.Regions.Copies(s.Name) && s.Epoch.Copied.IsBehind(c.Clock)
 		if behind := s.PassedOver || s.Rival.live(c.Uptime) || s.Progress != 0 && s.Progress < usual; !s.Stopped() && (quiet || behind) {
 			since := s.reached()
 			if since <= NoProgress || s.Rival.live(c.Uptime) {

@@ -184,7 +184,7 @@ func (r *Regions) isSourceless(s *leaseSource) bool {
 
 // fleetLeasesBefore is leasesCompleteBefore with peers. Their progress is no sign that this region's own sources have all been heard.
 func (c *core) fleetLeasesBefore() hop.Time {
-	copies, own, passedOver := hop.Forever, false, false
+	copies, rest, own, passedOver := hop.Forever, hop.Forever, false, false
 	for i := range c.Sources {
 		switch s := &c.Sources[i]; {
 		case s.Stopped():
@@ -192,12 +192,14 @@ func (c *core) fleetLeasesBefore() hop.Time {
 			own, passedOver = own || !s.PassedOver, passedOver || s.PassedOver
 		case !s.PassedOver:
 			copies = min(copies, s.reach(c.Uptime))
+		default:
+			rest = min(rest, c.restOf(s))
 		}
 	}
 	if passedOver && !own && copies != hop.Forever {
-		return c.completeBefore(c.counts)
+		return min(rest, c.completeBefore(c.counts))
 	}
-	return min(copies, c.completeBefore(func(s *leaseSource) bool { return !c.Regions.Copies(s.Name) && c.counts(s) }))
+	return min(copies, rest, c.completeBefore(func(s *leaseSource) bool { return !c.Regions.Copies(s.Name) && c.counts(s) }))
 }
 
 // ownLeasesBefore returns View.OwnLeasesBefore.

@@ -104,6 +104,11 @@ type View struct {
 	// OwnLeasesBefore. That depends on no peer, so regions that wait for it never wait in a circle.
 	Regions         Regions
 	OwnLeasesBefore hop.Time
+	// OwnAwaited is nil, or what those of them that are awaited may still change. The rest are complete before RestBefore.
+	OwnAwaited *lease.Doubts
+	RestBefore hop.Time
+	// Copies has one for each peer that is not retired, by its name.
+	Copies map[string]Copy
 	// Handovers is how many acquires of about the last minute gave an address that had
 	// been leased to a new tenant.
 	Handovers int

@@ -62,6 +62,7 @@ func (t *Table) ArchiveSome(horizon hop.Time, oldest Position, limit int) Leftov
 	}
 	if c.squeeze(); c.packedBytes > 0 {
 		next.cuts, next.firstHorizon = next.cuts+1, cmp.Or(next.firstHorizon, horizon)
+		next.taken = taken{Cuts: next.taken.Cuts + 1, Position: max(next.taken.Position, c.newestTaken())}
 		next.store = c.remainder(next.horizonOf)
 		next.segments = append(slices.Clip(next.segments), newSegment(next.cuts, horizon, c.packed, c.squeezed))
 	}
@@ -260,6 +261,19 @@ func (all overlaps) marks(r *record) flags {
 		return 0
 	}
 	return contested
+}
+
+// newestTaken returns the greatest position of an archived record, or of a tombstone over one.
+func (c *cut) newestTaken() (at Position) {
+	for i, f := range c.fates {
+		if e := &c.store.events[i]; f.archived {
+			at = max(at, e.at)
+			if b := c.store.tombstoneOver(e, newest); b != nil {
+				at = max(at, b.At)
+			}
+		}
+	}
+	return at
 }
 
 // remainder returns a new store of the events that stay.

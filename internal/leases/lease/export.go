@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -13,15 +12,6 @@ import (
 
 // A table is exported as its verdicts and not as its events: who owns each address when, and where each port leads.
 // Whoever reads them has nothing to judge, and so can't disagree.
-
-// A Cursor is how much of a table a reader has seen. It means the same on every replica. The zero Cursor has seen nothing.
-type Cursor struct {
-	Position Position
-	Cuts     uint64
-	// RouteEvents and RouteClaims count those of the route table, which only grows between two expiries. LastRoutes shows if one has come.
-	RouteEvents, RouteClaims int
-	LastRoutes               uint64
-}
 
 // A Tenure is a time in which one owner has exactly this IP or range. An owner of api.Unattributed says that nobody does,
 // and that no wider range decides.
@@ -43,15 +33,6 @@ type RouteTenure struct {
 	Port, BackendPort uint16
 }
 
-// Cursor returns that of a reader who goes on to read the table, and has been told that it has a position.
-func (t *Table) Cursor(v Position) Cursor {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	c := Cursor{Position: v, Cuts: t.cuts, RouteEvents: len(t.routes.records), RouteClaims: len(t.routes.claims)}
-	c.LastRoutes = t.routes.lastSeen(c)
-	return c
-}
-
 func (t *routeTable) lastSeen(c Cursor) (fingerprint uint64) {
 	if c.RouteEvents > 0 {
 		r := t.records[c.RouteEvents-1]
@@ -62,39 +43,6 @@ func (t *routeTable) lastSeen(c Cursor) (fingerprint uint64) {
 		fingerprint = mix(mix(fingerprint, r.fingerprint()), uint64(r.From))
 	}
 	return fingerprint
-}
-
-// ChangedSince returns the IPs and ranges whose tenures may have changed since a cursor, each with the earliest time
-// of its new events, or hop.Forever. For the zero Cursor they are all that matter from a time on.
-func (t *Table) ChangedSince(c Cursor, from hop.Time) (map[address.Address]hop.Time, error) {
-	changed := map[address.Address]hop.Time{}
-	// An event that has left memory by now is in the archive that is read next.
-	for events := range t.changesBetween(c.Position, newest, lockedEvents) {
-		for _, e := range events {
-			if at, has := changed[e.addr]; c.Position == 0 {
-				changed[e.addr] = hop.Forever
-			} else if !has || e.from < at {
-				changed[e.addr] = e.from
-			}
-		}
-	}
-	t.mu.RLock()
-	segments := t.segments
-	t.mu.RUnlock()
-	for _, s := range segments {
-		if s.Last <= c.Cuts || c.Position == 0 && s.Horizon <= from {
-			continue
-		}
-		for r, err := range t.records(s, nil) {
-			if err != nil {
-				return nil, err
-			}
-			if _, has := changed[r.addr]; !has {
-				changed[r.addr] = hop.Forever
-			}
-		}
-	}
-	return changed, nil
 }
 
 // Tenures calls visit with those of each of some sorted addresses, from a time on.
@@ -151,11 +99,14 @@ func (t Tenure) withEnd(until hop.Time) Tenure {
 }
 
 // RoutesSince returns all the tenures, from a time on, of each service whose routes may have changed since a cursor.
-// Whole means that those are all services with routes.
-func (t *Table) RoutesSince(c Cursor, from hop.Time) (byService map[string][]RouteTenure, whole bool) {
+// Whole means that those are all services with routes. It moves the cursor past them.
+func (t *Table) RoutesSince(seen *Cursor, from hop.Time) (byService map[string][]RouteTenure, whole bool) {
 	t.mu.RLock()
 	r, names, services := t.routes, t.services.Again(), map[hop.ServiceID]bool{}
-	if whole = c.Position == 0 || c.RouteEvents > len(r.records) || c.RouteClaims > len(r.claims) || min(c.RouteEvents, c.RouteClaims) < 0 || r.lastSeen(c) != c.LastRoutes; whole {
+	c := *seen
+	seen.RouteEvents, seen.RouteClaims = len(r.records), len(r.claims)
+	seen.LastRoutes = r.lastSeen(*seen)
+	if whole = c.Read == 0 || c.RouteEvents > len(r.records) || c.RouteClaims > len(r.claims) || min(c.RouteEvents, c.RouteClaims) < 0 || r.lastSeen(c) != c.LastRoutes; whole {
 		c = Cursor{}
 	}
 	for _, record := range r.records[c.RouteEvents:] {
@@ -287,7 +238,7 @@ func (t *Table) ClaimsOn(source string, a address.Address, until hop.Time) (clai
 }
 
 // ClaimedBy returns the addresses on which a source has claims in memory.
-func (t *Table) ClaimedBy(source string) []address.Address {
+func (t *Table) ClaimedBy(source string) map[address.Address]bool {
 	t.mu.RLock()
 	id, events, claimed := t.sources.lookup(source), t.store.events, map[address.Address]bool{}
 	t.mu.RUnlock()
@@ -296,7 +247,7 @@ func (t *Table) ClaimedBy(source string) []address.Address {
 			claimed[events[i].addr] = true
 		}
 	}
-	return slices.SortedFunc(maps.Keys(claimed), address.Address.Compare)
+	return claimed
 }
 
 // RouteClaimsOf is ClaimsOn for all ports, by service.

@@ -74,7 +74,8 @@ type contents struct {
 	// unsurveyed says that an earlier release archived names without noting until when.
 	unsurveyed bool
 	// cuts counts the times that events moved to the archive.
-	cuts uint64
+	cuts  uint64
+	taken taken
 	// segments is the archive, oldest first. The slice is replaced, never changed.
 	segments []*segment
 }

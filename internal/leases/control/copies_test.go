@@ -1,0 +1,101 @@
+package control
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// copyProgress does what a follower does with a page that has no leases.
+func (s *scenario) copyProgress(from *scenario) {
+	s.Helper()
+	state, peer := s.view().Copies["west"], from.view()
+	request := api.LeaseRequest{Source: "region:west", Epoch: state.Epoch, Revision: state.Revision + 1, CompleteBefore: max(NoProgress, peer.OwnLeasesBefore).UTC()}
+	if state.Epoch == 0 {
+		request.Open, request.Run, request.Clock, request.Prefixes = true, "1", at(s.now), peer.Regions.Ranges
+	}
+	copied := Copied{AsOf: peer.Clock}
+	if peer.OwnAwaited != nil {
+		copied.Rest, copied.Awaited = peer.RestBefore.Floor(), peer.OwnAwaited.Within(peer.Regions.Ranges)
+	}
+	data, _ := encodeLeases(s.table, &request, sec(s.now), 0, &copied)
+	if _, refusal := DecodeLeaseResult(s.commit(data)); refusal != nil {
+		s.Fatal(refusal)
+	}
+}
+
+// West's four schedulers have overlapping scopes, and fall silent for minutes at random. In east, an address must be in doubt for as long
+// as one of its schedulers has not spoken of the time. While the link is up, one whose schedulers have never been silent must not be.
+func TestASilentSchedulerPutsOnlyItsOwnScopeInDoubtInOtherRegions(t *testing.T) {
+	scopes := []string{"10.0.0.4/31", "10.0.0.5/32", "10.0.0.6/32", "10.0.0.7/32"}
+	spared := 0
+	for seed := range uint64(4) {
+		random, east, west := rand.New(rand.NewPCG(seed, 1)), newScenario(t), newScenario(t)
+		west.commit(EncodeRegionChange(RegionChange{Action: api.SetRegion, Peer: Peer{Name: "west", Ranges: prefixes("10.0.0.4/30")}}))
+		for _, scope := range scopes {
+			west.send(api.LeaseRequest{Source: scope, LeaseScope: api.LeaseScope{Prefixes: prefixes(scope), Shared: true}})
+		}
+		east.send(api.LeaseRequest{Source: "own", LeaseScope: api.LeaseScope{Prefixes: prefixes("10.0.0.0/30")}})
+		east.addRegion("west", "10.0.0.4/30")
+		silentUntil, copied, cutUntil := map[string]int{}, map[string]int{}, 0
+		for east.now < 2000 {
+			if i := random.IntN(450); i < 3 && east.now > 1020 {
+				silentUntil[scopes[i]] = east.now + random.IntN(500)
+			} else if i == 3 && seed%2 == 1 && east.now > 1020 {
+				cutUntil = east.now + random.IntN(300)
+			}
+			speaking := slices.DeleteFunc(slices.Clone(scopes), func(name string) bool { return west.now < silentUntil[name] })
+			west.keepUp(1, speaking...)
+			if east.keepUp(1, "own"); east.now >= cutUntil {
+				east.copyProgress(west)
+				for _, source := range west.view().LeaseSources {
+					copied[source.Name] = int(source.Progress.Sub(at(0)).Seconds())
+				}
+			}
+			fixed := int(east.FixedBefore.UTC().Sub(at(0)).Seconds())
+			for second := fixed - 1; second > max(1010, fixed-400); second -= 30 {
+				for n := range byte(4) {
+					owed := slices.ContainsFunc(scopes, func(name string) bool { return netip.MustParsePrefix(name).Contains(host(4+n)) && copied[name] <= second })
+					doubted := len(east.doubters(address.From(address.Shared, host(4+n)), second)) > 0
+					if owed && !doubted || n == 3 && doubted && cutUntil == 0 {
+						t.Fatalf("seed %d at %d s: host %d is in doubt at %d s: %v; the schedulers have got to %v", seed, east.now, 4+n, second, doubted, copied)
+					}
+					if n == 3 && !doubted && east.view().Doubts.Oldest() <= sec(second) {
+						spared++
+					}
+				}
+			}
+			if cutUntil == 0 && east.now > 1020 && fixed < east.now-200 {
+				t.Fatalf("seed %d: at %d s leases are fixed only before %d s", seed, east.now, fixed)
+			}
+		}
+	}
+	if spared == 0 {
+		t.Error("the copy was never passed over")
+	}
+}
+
+func TestACopyIsAwaitedOnceItIsSecondsOld(t *testing.T) {
+	east, west := newScenario(t), newScenario(t)
+	west.commit(EncodeRegionChange(RegionChange{Action: api.SetRegion, Peer: Peer{Name: "west", Ranges: prefixes("10.0.0.4/30")}}))
+	east.addRegion("west", "10.0.0.4/30")
+	var awaited []int
+	for second := range 12 {
+		west.keepUp(1, "scheduler")
+		if east.keepUp(1, "own"); second < 5 || second == 11 {
+			east.copyProgress(west)
+		}
+		if state := east.view().Copies["west"]; len(east.view().Awaited) > 0 && state.IsBehind(hop.At(at(east.now))) {
+			awaited = append(awaited, second)
+		}
+	}
+	if fmt.Sprint(awaited) != "[9 10]" {
+		t.Errorf("a copy that stood still from second 4 to 11 was awaited in %v", awaited)
+	}
+}
