@@ -36,7 +36,9 @@ type side struct {
 	listed   lease.Listing
 	copied   control.Copied
 	tooLate  int
-	lose     func() (request, answer bool)
+	// delayed delivers the last lost request after all.
+	delayed func()
+	lose    func() (request, answer bool)
 }
 
 func (s *side) View() *control.View                                        { return new(s.view) }
@@ -67,6 +69,12 @@ func (s *side) apply(request *api.LeaseRequest) lease.Batch {
 
 func (s *side) SubmitCopy(request api.LeaseRequest, copied *control.Copied, done func(api.LeaseResponse, *api.Error)) {
 	lost, unanswered := s.lose()
+	if delayed := s.delayed; lost && !request.Open {
+		s.delayed = func() { s.SubmitCopy(request, copied, func(api.LeaseResponse, *api.Error) {}) }
+	} else if delayed != nil && len(request.Claims) > 0 {
+		s.delayed = nil
+		delayed()
+	}
 	if open := s.view.Copies["west"]; !request.Open && (request.Epoch != open.Epoch || request.Revision < open.Revision) {
 		done(api.LeaseResponse{}, api.Errorf(api.CodeConflict, "it is of another epoch, or an earlier revision"))
 		return

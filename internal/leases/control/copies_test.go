@@ -52,12 +52,7 @@ func TestASilentSchedulerPutsOnlyItsOwnScopeInDoubtInOtherRegions(t *testing.T) 
 			}
 			speaking := slices.DeleteFunc(slices.Clone(scopes), func(name string) bool { return west.now < silentUntil[name] })
 			west.keepUp(1, speaking...)
-			if east.keepUp(1, "own"); east.now >= cutUntil {
-				east.copyProgress(west)
-				for _, source := range west.view().LeaseSources {
-					copied[source.Name] = int(source.Progress.Sub(at(0)).Seconds())
-				}
-			}
+			east.keepUp(1, "own")
 			fixed := int(east.FixedBefore.UTC().Sub(at(0)).Seconds())
 			for second := fixed - 1; second > max(1010, fixed-400); second -= 30 {
 				for n := range byte(4) {
@@ -69,6 +64,12 @@ func TestASilentSchedulerPutsOnlyItsOwnScopeInDoubtInOtherRegions(t *testing.T) 
 					if n == 3 && !doubted && east.view().Doubts.Oldest() <= sec(second) {
 						spared++
 					}
+				}
+			}
+			if east.now >= cutUntil {
+				east.copyProgress(west)
+				for _, source := range west.view().LeaseSources {
+					copied[source.Name] = int(source.Progress.Sub(at(0)).Seconds())
 				}
 			}
 			if cutUntil == 0 && east.now > 1020 && fixed < east.now-200 {
@@ -98,4 +99,21 @@ func TestACopyIsAwaitedOnceItIsSecondsOld(t *testing.T) {
 	if fmt.Sprint(awaited) != "[9 10]" {
 		t.Errorf("a copy that stood still from second 4 to 11 was awaited in %v", awaited)
 	}
+}
+
+// A scheduler that is back, but behind the rest, is awaited no longer. Its addresses stay in doubt until it is as far as the rest were.
+func TestADoubtOutlastsAStatementThatSaysLess(t *testing.T) {
+	east, west, ranges := newScenario(t), newScenario(t), prefixes("10.0.0.4/30")
+	west.commit(EncodeRegionChange(RegionChange{Action: api.SetRegion, Peer: Peer{Name: "west", Ranges: ranges}}))
+	east.addRegion("west", "10.0.0.4/30")
+	for i, name := range []string{"slow", "quick"} {
+		west.send(api.LeaseRequest{Source: name, CompleteBefore: at(west.now), LeaseScope: api.LeaseScope{Prefixes: prefixes(fmt.Sprintf("10.0.0.%d/32", 4+i))}})
+	}
+	for range 300 {
+		west.keepUp(1, "quick")
+		east.keepUp(1, "own")
+		east.copyProgress(west)
+	}
+	east.table.Confine("region:west", ranges, sec(1200), east.table.DoubtsOf(nil).Within(ranges))
+	east.wantDoubted(1250, 4)
 }
