@@ -56,7 +56,9 @@ func TestASilentSchedulerPutsOnlyItsOwnScopeInDoubtInOtherRegions(t *testing.T) 
 			fixed := int(east.FixedBefore.UTC().Sub(at(0)).Seconds())
 			for second := fixed - 1; second > max(1010, fixed-400); second -= 30 {
 				for n := range byte(4) {
-					owed := slices.ContainsFunc(scopes, func(name string) bool { return netip.MustParsePrefix(name).Contains(host(4+n)) && copied[name] <= second })
+					owed := slices.ContainsFunc(scopes, func(name string) bool {
+						return netip.MustParsePrefix(name).Contains(host(4+n)) && copied[name] <= second
+					})
 					doubted := len(east.doubters(address.From(address.Shared, host(4+n)), second)) > 0
 					if owed && !doubted || n == 3 && doubted && cutUntil == 0 {
 						t.Fatalf("seed %d at %d s: host %d is in doubt at %d s: %v; the schedulers have got to %v", seed, east.now, 4+n, second, doubted, copied)

@@ -222,7 +222,7 @@ func (c *terms) isRevisable(until hop.Time) bool {
 // ClaimsOn returns, but for how they yield, those of a source's claims on an address that are in memory and last until some time.
 func (t *Table) ClaimsOn(source string, a address.Address, until hop.Time) (claims []api.Claim) {
 	t.mu.RLock()
-	id, names, records := t.sources.lookup(source), t.services.Again(), t.store.appendRecords(nil, a, newest, 0, hop.Forever)
+	id, names, records := t.sources.lookup(source), t.services.Again(), t.store.appendRecords(nil, a, newest, until-1, hop.Forever)
 	t.mu.RUnlock()
 	records = slices.DeleteFunc(records, func(r record) bool { return r.source != id || !r.is(isClaim) })
 	slices.SortFunc(records, record.compare)

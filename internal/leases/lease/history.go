@@ -32,8 +32,11 @@ type history struct {
 	// shifted counts the refs that inserts have moved since the last repair.
 	shifted int
 	// claimed says that the address has claims or sightings. A revision may reach back to any time that is
-	// not fixed, and a sighting outlasts later acquires, so it has no checkpoints.
+	// not fixed, and a sighting outlasts later acquires, so it has no checkpoints unless all are copies.
 	claimed bool
+	// own says that it has some record other than a copy of another region's verdict. Copies displace nothing,
+	// so one that is over matters to no later time.
+	own bool
 	senders
 }
 
@@ -41,19 +44,28 @@ type history struct {
 //
 // Those all count from before time, and all the others have a time of their own that
 // is no earlier. So none of the former can end, release or be a copy of one of the
-// latter, and from time on they matter only if they still hold.
+// latter, and from time on they matter only if they still hold. Among copies the former also came first,
+// so none of them replaces one of the latter.
 type checkpoint struct {
 	time    hop.Time
 	at      Position
 	index   int
 	holding []ref
+	// newest is the last to have come of the refs before index.
+	newest ref
 	// stale says that an event has come in before it, since the last repair.
 	stale bool
 }
 
-func (h *history) note(f *fact) {
-	if h.senders.note(f); f.is(isClaim | sighted) {
-		h.claimed, h.checkpoints = true, h.checkpoints[:1]
+func (h *history) note(s *store, i ref) {
+	f := &s.event(i).fact
+	h.senders.note(f)
+	if h.claimed, h.own = h.claimed || f.is(isClaim|sighted), h.own || f.flags != isClaim; !h.own {
+		said := new(s.record(i)).terms()
+		h.own = said.Yields < prevail || said.Since != 0
+	}
+	if h.claimed && h.own {
+		h.checkpoints = h.checkpoints[:1]
 	}
 }
 
@@ -65,7 +77,7 @@ func (s *store) startHistory(newest ref) {
 	h := &history{checkpoints: make([]checkpoint, 1)}
 	for i := newest; i != 0; i = s.event(i).previous {
 		h.refs = append(h.refs, i)
-		h.note(&s.event(i).fact)
+		h.note(s, i)
 	}
 	slices.SortFunc(h.refs, func(a, b ref) int { return cmp.Compare(s.event(a).from, s.event(b).from) })
 	s.histories[s.event(newest).addr] = h
@@ -90,9 +102,12 @@ func (s *store) mendHistory(a address.Address) {
 // for the event's own once repair has run.
 func (h *history) insert(s *store, i ref) {
 	e := s.event(i)
-	h.note(&e.fact)
+	h.note(s, i)
 	at, next := h.after(s, e.from), h.checkpointAfter(e.time)
 	h.refs, h.shifted = slices.Insert(h.refs, at, i), h.shifted+len(h.refs)-at
+	if h.claimed {
+		h.checkpoints = h.checkpoints[:next]
+	}
 	h.checkpoints = slices.Delete(h.checkpoints, next, h.checkpointAfter(e.from))
 	for k := next; k < len(h.checkpoints); k++ {
 		h.checkpoints[k].index++
@@ -143,16 +158,19 @@ func (h *history) repair(s *store) {
 // divide returns the checkpoints that are due after last, among the refs before index end.
 func (h *history) divide(s *store, last checkpoint, end int) (found []checkpoint) {
 	refs := h.refs[last.index:end]
-	if len(refs) < 2*checkpointSpacing || h.claimed {
+	if len(refs) < 2*checkpointSpacing || h.claimed && h.own {
 		return nil
 	}
-	// earliest has the least time from each ref on.
-	earliest, least := make([]hop.Time, len(refs)), hop.Forever
-	for i := range slices.Backward(refs) {
-		least = min(least, s.event(refs[i]).time)
-		earliest[i] = least
+	// earliest has the least time from each ref on, and oldest the least ref.
+	earliest, oldest := make([]hop.Time, len(refs)+1), make([]ref, len(refs)+1)
+	earliest[len(refs)], oldest[len(refs)] = hop.Forever, ^ref(0)
+	for i, r := range slices.Backward(refs) {
+		earliest[i], oldest[i] = min(earliest[i+1], s.event(r).time), min(oldest[i+1], r)
 	}
-	for i, first := 1, last.index; i <= len(refs)-checkpointSpacing; i++ {
+	for i, first, newest := 1, last.index, last.newest; i <= len(refs)-checkpointSpacing; i++ {
+		if newest = max(newest, refs[i-1]); h.claimed && oldest[i] < newest {
+			continue
+		}
 		// Many tenures at once space the checkpoints out, so that these stay linear in size.
 		if first+i-last.index >= max(checkpointSpacing, len(last.holding)) && earliest[i] > s.event(refs[i-1]).from {
 			last = h.advance(s, last, first+i)
@@ -164,14 +182,23 @@ func (h *history) divide(s *store, last checkpoint, end int) (found []checkpoint
 
 // advance returns the checkpoint at an index, given an earlier one.
 func (h *history) advance(s *store, last checkpoint, index int) checkpoint {
-	next := checkpoint{time: s.event(h.refs[index-1]).from + 1, at: last.at, index: index}
+	next := checkpoint{time: s.event(h.refs[index-1]).from + 1, at: last.at, index: index, newest: last.newest}
 	records := make([]record, 0, usualEvents)
 	for _, refs := range [][]ref{last.holding, h.refs[last.index:index]} {
 		for _, r := range refs {
-			records, next.at = append(records, s.record(r)), max(next.at, s.event(r).at)
+			records, next.at, next.newest = append(records, s.record(r)), max(next.at, s.event(r).at), max(next.newest, r)
 		}
 	}
 	slices.SortFunc(records, record.compare)
+	if h.claimed {
+		_, revisions := revisionsOf(records)
+		for _, v := range revisions {
+			if !v.isOver(next.time) {
+				next.holding = append(next.holding, records[v.record].ref)
+			}
+		}
+		return next
+	}
 	for i, holds := range stillHolding(records, appendTenures(make([]tenure, 0, usualEvents), records), next.time) {
 		if holds {
 			next.holding = append(next.holding, records[i].ref)
