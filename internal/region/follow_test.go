@@ -256,18 +256,11 @@ func follow(t *testing.T, random *rand.Rand) (east, west *side, from hop.Time) {
 			west, cluster, from = backups[1].clone(t), fmt.Sprint("restored at ", now), max(from, east.progress)
 			behind = west.clone(t)
 		}
-		for pages := random.IntN(8); pages > 0 && now >= cutUntil; pages-- {
-			checked := max(from, east.progress)
-			if old != nil && old.fenced && random.IntN(3) == 0 {
-				_, _ = old.round(t.Context())
-			}
-			more, _ := f.round(t.Context())
-			if !more {
-				break
-			}
-			if err := compareOwners(east, west, checked, east.progress); err != nil {
-				t.Fatalf("at %d s the copy is complete before %s, but %v", now, east.progress.UTC(), err)
-			}
+		if now < cutUntil {
+			continue
+		}
+		if err := copySome(t.Context(), random, f, old, func(since hop.Time) error { return compareOwners(east, west, max(from, since), east.progress) }); err != nil {
+			t.Fatalf("at %d s the copy is complete before %s, but %v", now, east.progress.UTC(), err)
 		}
 	}
 	_ = f.drain(t.Context()) // It may have been fenced off.
@@ -275,6 +268,21 @@ func follow(t *testing.T, random *rand.Rand) (east, west *side, from hop.Time) {
 		t.Fatal(err)
 	}
 	return east, west, from
+}
+
+// copySome copies a few pages. After each that leaves more, it checks the time since the progress before it.
+func copySome(ctx context.Context, random *rand.Rand, f, old *follower, check func(since hop.Time) error) (err error) {
+	for pages := random.IntN(8); pages > 0 && err == nil; pages-- {
+		since := f.node.View().Copies["west"].Progress
+		if old != nil && old.fenced && random.IntN(3) == 0 {
+			_, _ = old.round(ctx)
+		}
+		if more, _ := f.round(ctx); !more {
+			break
+		}
+		err = check(since)
+	}
+	return err
 }
 
 func compareOwners(east, west *side, from, to hop.Time) error {

@@ -30,12 +30,39 @@ func (s *scenario) copyProgress(from *scenario) {
 	}
 }
 
+// checkCopiedDoubts takes how far the schedulers had got as they were copied, by their scopes. Host 7's is never silent.
+// It returns how often that host was free of a doubt that the copy had.
+func (s *scenario) checkCopiedDoubts(copied map[string]int, uncut bool) (spared int) {
+	s.Helper()
+	fixed := int(s.FixedBefore.UTC().Sub(at(0)).Seconds())
+	if uncut && s.now > 1020 && fixed < s.now-200 {
+		s.Fatalf("at %d s leases are fixed only before %d s", s.now, fixed)
+	}
+	for second := fixed - 1; second > max(1010, fixed-400); second -= 30 {
+		for n := byte(4); n < 8; n++ {
+			owed := false
+			for scope, progress := range copied {
+				owed = owed || netip.MustParsePrefix(scope).Contains(host(n)) && progress <= second
+			}
+			doubted := len(s.doubters(address.From(address.Shared, host(n)), second)) > 0
+			if owed && !doubted || n == 7 && doubted && uncut {
+				s.Fatalf("at %d s host %d is in doubt at %d s: %v; the schedulers have got to %v", s.now, n, second, doubted, copied)
+			}
+			if n == 7 && !doubted && s.table.Doubts().Oldest() <= sec(second) {
+				spared++
+			}
+		}
+	}
+	return spared
+}
+
 // West's four schedulers have overlapping scopes, and fall silent for minutes at random. In east, an address must be in doubt for as long
 // as one of its schedulers has not spoken of the time. While the link is up, one whose schedulers have never been silent must not be.
 func TestASilentSchedulerPutsOnlyItsOwnScopeInDoubtInOtherRegions(t *testing.T) {
 	scopes := []string{"10.0.0.4/31", "10.0.0.5/32", "10.0.0.6/32", "10.0.0.7/32"}
 	spared := 0
 	for seed := range uint64(4) {
+		t.Log("seed", seed)
 		random, east, west := rand.New(rand.NewPCG(seed, 1)), newScenario(t), newScenario(t)
 		west.commit(EncodeRegionChange(RegionChange{Action: api.SetRegion, Peer: Peer{Name: "west", Ranges: prefixes("10.0.0.4/30")}}))
 		for _, scope := range scopes {
@@ -53,29 +80,12 @@ func TestASilentSchedulerPutsOnlyItsOwnScopeInDoubtInOtherRegions(t *testing.T) 
 			speaking := slices.DeleteFunc(slices.Clone(scopes), func(name string) bool { return west.now < silentUntil[name] })
 			west.keepUp(1, speaking...)
 			east.keepUp(1, "own")
-			fixed := int(east.FixedBefore.UTC().Sub(at(0)).Seconds())
-			for second := fixed - 1; second > max(1010, fixed-400); second -= 30 {
-				for n := range byte(4) {
-					owed := slices.ContainsFunc(scopes, func(name string) bool {
-						return netip.MustParsePrefix(name).Contains(host(4+n)) && copied[name] <= second
-					})
-					doubted := len(east.doubters(address.From(address.Shared, host(4+n)), second)) > 0
-					if owed && !doubted || n == 3 && doubted && cutUntil == 0 {
-						t.Fatalf("seed %d at %d s: host %d is in doubt at %d s: %v; the schedulers have got to %v", seed, east.now, 4+n, second, doubted, copied)
-					}
-					if n == 3 && !doubted && east.view().Doubts.Oldest() <= sec(second) {
-						spared++
-					}
-				}
-			}
+			spared += east.checkCopiedDoubts(copied, cutUntil == 0)
 			if east.now >= cutUntil {
 				east.copyProgress(west)
 				for _, source := range west.view().LeaseSources {
 					copied[source.Name] = int(source.Progress.Sub(at(0)).Seconds())
 				}
-			}
-			if cutUntil == 0 && east.now > 1020 && fixed < east.now-200 {
-				t.Fatalf("seed %d: at %d s leases are fixed only before %d s", seed, east.now, fixed)
 			}
 		}
 	}

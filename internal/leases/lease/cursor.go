@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -68,43 +69,12 @@ func (t *Table) PageAfter(c Cursor, v Position, from hop.Time, limit int, wanted
 	if c.Read == 0 {
 		c.Listing = v
 	}
-	// A listing takes an address in full with its first record.
-	isNews := func(e *event) bool { return (e.at > c.Listing || e.previous == 0) && wanted(e.addr) }
-	tombstones := slices.DeleteFunc(slices.Clone(s.tombstones), func(b tombstone) bool { return b.At <= max(c.Position, c.Listing) })
-	step := c.Step
+	r := pageReader{store: &s, cursor: c, position: v, from: from, wanted: wanted, found: newFirstAddresses(c.Step.After, limit)}
+	step, found := c.Step, r.found
 	if step.After == nil {
-		step = Step{Position: stepEnd(between(s.events, c.Position, v), v, limit, isNews), Cuts: cuts}
+		step = Step{Position: r.stepEnd(limit), Cuts: cuts}
 	}
-	found := newFirstAddresses(step.After, limit)
-	note := func(a address.Address, at hop.Time) {
-		if c.Listing != 0 {
-			at = from
-		}
-		found.add(a, at)
-	}
-	page := Page{Next: c, Before: hop.Forever}
-	events := between(s.events, c.Position, v)
-	for i := range events {
-		if e := &events[i]; e.at <= step.Position && isNews(e) {
-			note(e.addr, e.from)
-		} else if e.from < page.Before && c.Listing == 0 && wanted(e.addr) {
-			page.Before = e.from
-		} else if e.at > step.Position && c.Listing != 0 {
-			page.Before = 0
-			break
-		}
-	}
-	for _, b := range tombstones {
-		for i := 0; i < len(s.events) && b.At <= v; i++ {
-			if e := &s.events[i]; b.covers(e) && wanted(e.addr) {
-				if b.At > step.Position {
-					page.Before = min(page.Before, b.Fixed)
-					break
-				}
-				note(e.addr, b.Fixed)
-			}
-		}
-	}
+	page := Page{Next: c, Before: min(r.addEvents(step.Position), r.addBuried(step.Position))}
 	if cuts-c.Cuts > taken.Cuts || taken.Position > c.Position {
 		unread := slices.DeleteFunc(slices.Clone(segments), func(s *segment) bool { return s.Last <= c.Cuts || c.Listing != 0 && s.Horizon <= from })
 		if err := t.addArchived(found, unread, from, wanted); err != nil {
@@ -123,20 +93,78 @@ func (t *Table) PageAfter(c Cursor, v Position, from hop.Time, limit int, wanted
 	return page, nil
 }
 
-// stepEnd returns the last position up to v whose events hold at most limit of news. That has at least one entry's news.
-func stepEnd(events []event, v Position, limit int, isNews func(*event) bool) Position {
+// A pageReader finds a page's addresses in memory.
+type pageReader struct {
+	store    *store
+	cursor   Cursor
+	position Position
+	from     hop.Time
+	wanted   func(address.Address) bool
+	found    *firstAddresses
+}
+
+// isNews passes over what a listing has had, since that takes an address in full with its first record.
+func (r *pageReader) isNews(e *event) bool {
+	return (e.at > r.cursor.Listing || e.previous == 0) && r.wanted(e.addr)
+}
+
+func (r *pageReader) add(a address.Address, from hop.Time) {
+	if r.cursor.Listing != 0 {
+		from = r.from
+	}
+	r.found.add(a, from)
+}
+
+// stepEnd returns the last position whose events hold at most limit of news, but no less than one entry's.
+func (r *pageReader) stepEnd(limit int) Position {
 	var first Position
+	events := between(r.store.events, r.cursor.Position, r.position)
 	for i := range events {
-		if e := &events[i]; isNews(e) {
-			if first == 0 {
-				first = e.at
-			}
+		if e := &events[i]; r.isNews(e) {
+			first = cmp.Or(first, e.at)
 			if limit--; limit < 0 {
 				return max(first, e.at-1)
 			}
 		}
 	}
-	return v
+	return r.position
+}
+
+// addEvents adds those up to a position, and returns the time before which the later ones change nothing.
+func (r *pageReader) addEvents(end Position) hop.Time {
+	events, before := between(r.store.events, r.cursor.Position, r.position), hop.Forever
+	for i := range events {
+		switch e := &events[i]; {
+		case e.at <= end && r.isNews(e):
+			r.add(e.addr, e.from)
+		case e.at <= end:
+		case r.cursor.Listing != 0:
+			return 0
+		case e.from < before && r.wanted(e.addr):
+			before = e.from
+		}
+	}
+	return before
+}
+
+// addBuried is addEvents for the revisions that tombstones stand for. It looks at all of memory for each.
+func (r *pageReader) addBuried(end Position) hop.Time {
+	before := hop.Forever
+	for _, b := range r.store.tombstones {
+		if b.At <= max(r.cursor.Position, r.cursor.Listing) || b.At > r.position {
+			continue
+		}
+		if b.At > end {
+			before = min(before, b.Fixed)
+			continue
+		}
+		for i := range r.store.events {
+			if e := &r.store.events[i]; b.covers(e) && r.wanted(e.addr) {
+				r.add(e.addr, b.Fixed)
+			}
+		}
+	}
+	return before
 }
 
 // AddressesAfter returns, in order, the first IPs and ranges that matter from a time on. A nil after asks for the very first.
