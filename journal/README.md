@@ -112,6 +112,7 @@ containers, with leases up to 90 s late.
 | | [Runs of the fault test](fault-runs.md), [with claims, a front and witnesses](fault-runs-0.5.1.md), and [of the merged checker](fault-runs-0.6.0.md) |
 | Scopes, regions, logs and operations | [What one region can't tell alone](across-regions.md) |
 | | [Copying leases between regions](copied-leases.md) |
+| | [A copy is a log](copies-as-a-log.md) |
 | | [The fault test across regions](fault-runs-across-regions.md) |
 | | [The fleet load and its incidents](fleet-incidents.md) |
 | | [The fleet's watermarks](fleet-watermarks.md) |

@@ -17,6 +17,8 @@ own region gives, also after a cut of hours, a restore of either side, or the lo
 
 ## What was built
 
+The cursor, the pages and the progress have since been [redone](copies-as-a-log.md).
+
 The exporter keeps nothing. For each address that has changed since a cursor, it sends who owns it from the follower's fixed time on. The follower is an ordinary source of claims,
 `region:west`, on control's leader. It reads its own claims from the table, and sends the revisions that make them say the same. A round can be begun again after any fault.
 Epochs, scopes, `awaited`, passing over and retirement then apply with no code of their own.
