@@ -37,7 +37,7 @@ func (s *State) Screen() *Screen {
 
 // Step returns the screen after a window, or nil if that must be judged. The state is the one that the screen began with.
 func (screen Screen) Step(s *State, w *Window) *Screen {
-	if w.Finality == Final || s.GoesOn() || slices.ContainsFunc(w.OpenPorts, func(port uint16) bool { return !isIn(s.OpenPorts, port) }) {
+	if w.Finality == Final || s.GoesOn() || s.presumedOpen(w) != nil || slices.ContainsFunc(w.OpenPorts, func(port uint16) bool { return !isIn(s.OpenPorts, port) }) {
 		return nil
 	}
 	for kind, signal := range w.signals() {

@@ -19,6 +19,9 @@ func Step(s State, w *Window) (State, []Outage) {
 	for _, port := range w.OpenPorts {
 		s.OpenPorts = inserted(s.OpenPorts, port)
 	}
+	for _, port := range s.presumedOpen(w) {
+		s.OpenPorts = inserted(s.OpenPorts, port)
+	}
 	var ended []Outage
 	for kind, signal := range w.signals() {
 		if len(signal.Rows)+len(s.Lanes[kind].Paths) == 0 {
@@ -29,6 +32,23 @@ func Step(s State, w *Window) (State, []Outage) {
 		s.Lanes[kind], ended = j.lane, append(ended, j.ended...)
 	}
 	return s, ended
+}
+
+// presumedOpen returns the ports of a window's failures that only seem closed because history from before 0.6.0 has no ports:
+// the service has had good calls but at no known port, or the path was already failing at none.
+func (s *State) presumedOpen(w *Window) (ports []uint16) {
+	l := &s.Lanes[FailedFlows]
+	for i := 0; i < len(w.Flows.Rows) && l.Total.Bad < l.Total.Calls; i++ {
+		r := &w.Flows.Rows[i]
+		if r.Bad == 0 || r.Port == 0 || r.Released || isIn(s.OpenPorts, r.Port) {
+			continue
+		}
+		at, known := slices.BinarySearchFunc(l.Paths, r.Path, func(p path, q Path) int { return p.Compare(q) })
+		if known && (len(s.OpenPorts) == 0 || l.Paths[at].Hurt != nil && len(l.Paths[at].Ports) == 0) {
+			ports = append(ports, r.Port)
+		}
+	}
+	return ports
 }
 
 // signals returns what each lane judges.

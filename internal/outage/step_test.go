@@ -280,3 +280,33 @@ func BenchmarkStep(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(states)*len(fleetCallers)), "ns/path")
 }
+
+// Older releases kept no ports, so their history shows only that calls succeeded at some port.
+func TestNoPortIsCalledClosedForWantOfOlderHistory(t *testing.T) {
+	web := outage.Path{Caller: "web"}
+	good, bad := outage.Count{Calls: 10}, outage.Count{Calls: 10, Bad: 10}
+	for name, c := range map[string]struct {
+		last      outage.Count
+		openPorts []uint16
+		kind      outage.Kind
+	}{
+		"it fails through the upgrade, beside a port that answers": {bad, []uint16{9100}, outage.FailedFlows},
+		"it fails before any call has succeeded since":             {good, nil, outage.FailedFlows},
+		"only another port has answered":                           {good, []uint16{9100}, outage.ClosedPort},
+	} {
+		var state outage.State
+		for at := hop.Window(1); at < 500; at++ {
+			w := outage.Window{At: at, Finality: outage.Final, Flows: outage.Signal{Rows: []outage.Row{{Path: web, Count: good}}}}
+			if row := &w.Flows.Rows[0]; at >= 40 {
+				row.Count, row.Port, w.OpenPorts = bad, 80, c.openPorts
+			} else if at >= 30 {
+				row.Count = c.last
+			}
+			state, _ = outage.Step(state, &w)
+			if got := state.Ongoing(); at > 42 && (len(got) != 1 || got[0].Kind != c.kind) {
+				t.Errorf("%s: window %d has %+v", name, at, got)
+				break
+			}
+		}
+	}
+}
