@@ -184,5 +184,6 @@ const (
 	WarnNoReadyWorkloads  WarningCode = "no_ready_workloads"
 	WarnRegionAdded       WarningCode = "region_added"
 	WarnCountedElsewhere  WarningCode = "counted_elsewhere"
+	WarnUnjudged          WarningCode = "unjudged"
 	WarnNotRelayed        WarningCode = "not_relayed"
 )

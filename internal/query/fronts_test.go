@@ -150,7 +150,7 @@ func TestRejectionsAtAGatewaysFrontFollowTheRouteOfTheirPort(t *testing.T) {
 	n.Add(0, ago(10), 500, "web", "gw", "shop/search")
 	n.Add(1, ago(10), 10, "web", "vip2").Fail(10)
 	n.Add(1, ago(10), 100, "app", "vip2").Fail(100)
-	wantRows(t, n, "[app>vip2 100/100 false [] web>vip2 10/10 true []]", Filter{Callee: "shop/orders"}) // No port is known.
+	wantRows(t, n, "[app>vip2 100/100 false [] web>vip2 10/10 true []]", Filter{Callee: "shop/orders"})  // No port is known.
 	wantRows(t, n, "[app>vip2 100/100 false [] web>vip2 10/10 false []]", Filter{Callee: "shop/search"}) // Those may have been for it, and are no alarm.
 	want(t, slices.Contains(codes(edgesOf(t, n, everyView[0]).Warnings), api.WarnTargetUnknown), "true")
 	n.Parts[1].Rows = n.Parts[1].Rows[:1]

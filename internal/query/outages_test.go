@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -151,6 +152,20 @@ func TestAJudgeThatIsBehindIsNoAllClearAndMovesNoWatermark(t *testing.T) {
 	for end, stale := range map[hop.Window]bool{final - 30: true, final - 300: false} {
 		if a := edgesOf(t, n, Filter{Range: Range{To: end.Start().UTC()}}); a.Stale != stale {
 			t.Errorf("a range that ends %d windows before the watermark has %v", final-end, a.Warnings)
+		}
+	}
+}
+
+func TestABacklogOfTheJudgeLabelsWhatItMayHide(t *testing.T) {
+	n := newShop()
+	for _, skipped := range []bool{false, true} {
+		n.Backlog = func(v *judge.View) { v.GapFrom, v.GapTo, v.Skipped = ago(7200).Window(), ago(320).Window(), skipped }
+		edges := edgesOf(t, n, Filter{})
+		if edges.Stale || slices.Contains(codes(edges.Warnings), api.WarnUnjudged) != skipped || outagesOf(t, engineOf(n), OutageFilter{}).Stale != skipped {
+			t.Errorf("skipped: %t; the live edges have %v, and the outages %v", skipped, edges.Warnings, outagesOf(t, engineOf(n), OutageFilter{}).Warnings)
+		}
+		if !edgesOf(t, n, lasting(time.Hour).Filter).Stale {
+			t.Error("a range in the backlog is not stale")
 		}
 	}
 }

@@ -47,21 +47,25 @@ func (e *Engine) readJudged(p plan, done func(*reading)) {
 			if view != nil {
 				r.asOf = min(r.asOf, view.AsOf)
 			}
-			r.outages, r.unjudged = r.recordsOf(view), whyUnjudged(view, need, r.selected())
+			r.outages, r.unjudged = r.recordsOf(view), whyUnjudged(view, need, r.question.From, r.question.To)
+			if r.unjudged == "" && view.Skipped && r.question.To > view.GapFrom {
+				r.skipped = fmt.Sprintf("A backlog up to %s has yet to be judged, so outages that began in it may be missing.", stamp(view.GapTo.Start()))
+			}
+			if r.selection != nil && r.skipped != "" { // That may last for hours, so an answer that is about counts only warns.
+				r.unjudged, r.skipped = r.skipped, ""
+			}
 			done(r)
 		})
 	})
 }
 
-// whyUnjudged returns "" unless a view may lack some of a selection's outages.
-func whyUnjudged(view *judge.View, need judge.Need, s *Selection) string {
+// whyUnjudged returns "" unless a view is behind for the windows [from, to).
+func whyUnjudged(view *judge.View, need judge.Need, from, to hop.Window) string {
 	switch {
 	case view == nil:
 		return "Outages have not been judged yet, so none is listed."
-	case view.Lacks(s.From, s.To):
+	case view.Lacks(from, to):
 		return "Some of the range's outages may be missing: it has yet to be judged, or they were deleted to make room."
-	case view.Skipped && s.To > view.GapFrom:
-		return fmt.Sprintf("A backlog up to %s has yet to be judged, so outages that began in it may be missing.", stamp(view.GapTo.Start()))
 	case max(view.Settled, view.Start)+maxJudgeLag < need.Settled:
 		return fmt.Sprintf("Outages have been judged only up to %s, so later ones may be missing.", stamp(max(view.Settled, view.Start).Start()))
 	case max(view.Final, view.Start)+maxJudgeLag < need.Final:

@@ -133,16 +133,13 @@ func (c chain) over(s *store) chain {
 	return c
 }
 
-// skipTo has a chain with no links go on from a later window. It keeps its book only if that is of about the last final
-// window: open ones show no path by themselves, but an older book could have outages that ended long ago.
+// skipTo has a chain with no links go on from a later window. It keeps its book, however old:
+// open windows show no path by themselves, and only good calls may end an outage.
 func (c *chain) skipTo(w hop.Window, view *control.View) {
 	c.first.end, c.skipped = w, true
 	c.giveUpBeforeLinks(view)
 	for _, r := range c.first.book.Ongoing() {
 		c.gapFrom = min(c.gapFrom, r.Since)
-	}
-	if c.exact+keptLinks < view.PublishedFinal().Window() {
-		c.first.book = nil
 	}
 }
 

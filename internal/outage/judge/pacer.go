@@ -108,7 +108,8 @@ func (p *pacer) next(now time.Duration, passes [depths]*pass, shown *chain) (_ d
 	idle, current := passes == [depths]*pass{}, passes[whole]
 	// If a question can wait for a pass, few are needed until one comes.
 	every := max(wholeEvery, time.Duration(p.lastInputs)*restPerInput)
-	if at, takes := p.wait(now, nil, shown); max(0, at-now)+takes > worthWaiting/4 {
+	at, takes := p.wait(now, current, shown)
+	if max(0, at-now)+takes > worthWaiting/4 {
 		if every = wholeEvery; p.stirred {
 			every = headEvery
 		}
@@ -120,6 +121,8 @@ func (p *pacer) next(now time.Duration, passes [depths]*pass, shown *chain) (_ d
 	switch {
 	case idle && !wanted:
 		return whole, false
+	case shown != nil && takes > worthWaiting && now < p.askedUntil && rested(head) && now >= p.reachedAt[head]+overdue-headEvery:
+		return head, true
 	case idle && now >= p.wholeAt(shown), current != nil && current.took < slowPass && rested(whole):
 		return whole, true
 	case passes[head] != nil, rested(head) && behind(head, headEvery):

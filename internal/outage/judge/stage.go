@@ -20,6 +20,8 @@ const (
 	// A question waits only if a newer view is expected within worthWaiting, and for longestWait at most.
 	// After one has waited in vain, none does for waitAgainAfter.
 	worthWaiting, longestWait, waitAgainAfter = 300 * time.Millisecond, 750 * time.Millisecond, 2 * time.Second
+	// Once a view is that old, as after a lull, it is nearly stale. A question then waits for the newest windows at least.
+	overdue = 3 * time.Second
 )
 
 // Cluster is the rest of the cluster, as one node sees it. Its methods are safe from any goroutine.
@@ -74,12 +76,14 @@ type waiter struct {
 	need Need
 	// after is the number of the last whole pass that began before it came.
 	after uint64
-	done  func(*View)
+	// old, unless nil, is a view so old that any other will do.
+	old  *View
+	done func(*View)
 }
 
 // takes reports whether a view ends the wait. One from a later pass is as new as the shards were, however new the need.
 func (w *waiter) takes(v *View) bool {
-	return v.satisfies(w.need) || v.satisfies(Need{Settled: w.need.Settled, Final: w.need.Final}) && v.pass > w.after
+	return w.old != nil && v != w.old || v.satisfies(w.need) || v.satisfies(Need{Settled: w.need.Settled, Final: w.need.Final}) && v.pass > w.after
 }
 
 // New returns a stage that has yet to start.
@@ -110,11 +114,15 @@ func (s *Stage) Latest() *View {
 // Outages passes a view that meets the need or is as new as the shards, if one comes within a short wait. Otherwise it passes the latest, or nil.
 // Done is called once, on any lane, and must not block.
 func (s *Stage) Outages(need Need, done func(*View)) {
-	now, w := s.env.Uptime(), &waiter{need, s.wholePasses.Load(), done}
+	now, clock, w := s.env.Uptime(), s.cluster.Clock(), &waiter{need: need, after: s.wholePasses.Load(), done: done}
 	s.mu.Lock()
 	view, own := s.view, s.own != nil
 	satisfied := view.satisfies(need)
-	waits := !satisfied && now >= s.waitFrom && (!own || max(0, s.passAt-now)+s.passTakes <= worthWaiting)
+	soon := !own || max(0, s.passAt-now)+s.passTakes <= worthWaiting
+	if !soon && view != nil && view.AsOf < min(need.AsOf, clock.Add(-overdue)) {
+		w.old = view
+	}
+	waits := !satisfied && now >= s.waitFrom && (soon || w.old != nil)
 	if waits {
 		s.waiters = append(s.waiters, w)
 	}

@@ -375,3 +375,33 @@ func TestANodeWithNoReplicaCopiesMoreThanAPage(t *testing.T) {
 		t.Errorf("it has %d outages", len(got))
 	}
 }
+
+func TestAnOutageGoesOnThroughARestartWithABacklog(t *testing.T) {
+	r := newRig(t, 30)
+	since := r.window()
+	r.failing, r.last = [][2]hop.Window{{since, since + 6}}, since+6 // Its caller gives up.
+	r.Run(5 * time.Minute)
+	for _, n := range r.nodes {
+		n.stage.Close()
+	}
+	r.Run(20 * time.Minute)
+	n := r.nodes[0]
+	n.stage = New(rigEnv{n.Env, n}, n)
+	r.unreadable = r.window() - keptLinks - 1
+	n.stage.Start()
+	r.Run(time.Minute)
+	if v := n.ask(); !v.Skipped || len(v.Ongoing()) != 1 || v.Ongoing()[0].Since != since {
+		t.Errorf("it has %+v with %+v", v.Ongoing(), v.header)
+	}
+}
+
+func TestAQuestionAfterALullIsFreshThoughAWholePassIsSlow(t *testing.T) {
+	r := newRig(t, 200)
+	r.cost, r.stalled, r.last = 5*time.Millisecond, r.first, r.window()
+	for lull := 20 * time.Second; lull < 40*time.Second; lull += time.Second {
+		r.Run(lull)
+		if asked, v := r.Clock(), r.nodes[0].ask(); v.AsOf < asked.Add(-countedIn) {
+			t.Errorf("after %v the view is %v old", lull, time.Duration(asked-v.AsOf))
+		}
+	}
+}

@@ -23,7 +23,11 @@ func (n *Node) Outages(need judge.Need, done func(*judge.View)) {
 	if records == nil {
 		records = n.judge()
 	}
-	done(judge.NewView(need, records))
+	view := judge.NewView(need, records)
+	if n.Backlog != nil {
+		n.Backlog(view)
+	}
+	done(view)
 }
 
 func (n *Node) judge() (records []outage.Record) {

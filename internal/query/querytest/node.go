@@ -40,6 +40,8 @@ type Node struct {
 	// Records, unless nil, are the judge's. It has got as far as Judged says or, if that is nil, as far as any question needs.
 	Records []outage.Record
 	Judged  *judge.Need
+	// Backlog, unless nil, gives each view a gap.
+	Backlog func(*judge.View)
 	// Starting makes KnowsProbes false.
 	Starting bool
 	// LateProbes is what BeforeProbes returns.
