@@ -47,6 +47,9 @@ func (e *Engine) readJudged(p plan, done func(*reading)) {
 			if view != nil {
 				r.asOf = min(r.asOf, view.AsOf)
 			}
+			if view != nil && view.Prompt && !view.Meets(judge.Need{Settled: need.Settled, Final: need.Final}) { // Settling shows it new paths.
+				r.asOf = min(r.asOf, view.WholeAsOf)
+			}
 			r.outages, r.unjudged = r.recordsOf(view), whyUnjudged(view, need, r.question.From, r.question.To)
 			if r.unjudged == "" && view.Skipped && r.question.To > view.GapFrom {
 				r.skipped = fmt.Sprintf("A backlog up to %s has yet to be judged, so outages that began in it may be missing.", stamp(view.GapTo.Start()))

@@ -271,7 +271,7 @@ func TestLiveOutagesDoNotWaitForOlderWindows(t *testing.T) {
 			r.wantLiveOutage(2500 * time.Millisecond)
 			r.Run(2 * time.Minute)
 			for i, n := range r.nodes {
-				if v := n.ask(); !v.Lacks(r.first+1000, r.first+1001) || v.Lacks(r.window()-20, r.window()) || !v.Skipped || v.Settled+3 < r.View().SettledBefore.Window() {
+				if v := n.ask(); !v.Lacks(r.first+1000, r.first+1001) || v.Lacks(r.window()-20, r.window()) || !v.Skipped || v.Prompt || v.Settled+3 < r.View().SettledBefore.Window() {
 					t.Errorf("node %d has %+v at %v", i, v.header, r.window())
 				}
 			}

@@ -27,6 +27,9 @@ func (n *Node) Outages(need judge.Need, done func(*judge.View)) {
 	if n.Backlog != nil {
 		n.Backlog(view)
 	}
+	if n.WholeAsOf != 0 {
+		view.Prompt, view.WholeAsOf = true, n.WholeAsOf
+	}
 	done(view)
 }
 

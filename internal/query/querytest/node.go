@@ -42,6 +42,8 @@ type Node struct {
 	Judged  *judge.Need
 	// Backlog, unless nil, gives each view a gap.
 	Backlog func(*judge.View)
+	// WholeAsOf, unless 0, makes the judge a prompt one whose last whole pass was as of then.
+	WholeAsOf hop.Time
 	// Starting makes KnowsProbes false.
 	Starting bool
 	// LateProbes is what BeforeProbes returns.
