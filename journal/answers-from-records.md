@@ -21,3 +21,10 @@ to a front's rejections hid an outage where two ports lead to one backend, so su
 
 **What went.** The guesses that a service is cut off, that a proxy's refusals were for any of its recent callees, and that
 a log spares failing relays. Following fronts by their routes stays, since possible callers need it.
+
+**Callers behind another region's middlebox.** No judge counts both their calls and its relays, so they were no victims, and their own outages
+paged as roots. Their region could record every call into a remote middlebox in case it broke, or be asked when it has. It is asked, in the
+second round, over the relay's own time, so no range changes a victim. A record that only the wider selection has, or that changed between the
+rounds, costs a third. A relay that stops needs its calls in the judge, so those that the middlebox's own region witnesses count as entries.
+Testing that showed a needless page: a route was taken to lead to its own region's backend, so a failover looked like a stop. Entries now go to the
+namesakes that the middlebox has tried in the window, and to all if it has tried none.

@@ -65,6 +65,12 @@ dead backend behind a pool would have been under 5%. The cost of the two lanes i
 Nothing records which calls a source would have reported. Taking any silent source to hide an outage would keep every outage
 whose callers gave up going for good, since a large fleet always has one. So a source counts only if it went missing near the outage's last call.
 
+The shards name a last owner for an hour, so the page of a service that had lost every address resolved two hours later, though every call
+still failed. Seeking the owner further back would only move that limit, and each replica must find the same one. The book instead keeps
+a trail of each caller and port while the outage goes on. It takes only the failures beyond the most that the caller had there at other
+unowned addresses, or a standing failure at port 443 would keep any such outage going. No row has the address, so a new failure of that
+caller at that port, before the outage has ended, is taken for the old one.
+
 ## Chains of middleboxes
 
 Relays between two middleboxes were first judged as a whole unless routes named several ports. Of 284 generated incidents at single ports and along

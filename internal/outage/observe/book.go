@@ -27,6 +27,7 @@ type Book struct {
 	// services is sorted.
 	services []*service
 	habits   habits
+	trails   []trail
 	ended    []outage.Record
 }
 
@@ -87,6 +88,7 @@ func (b *Book) Step(in *Input) *Book {
 		b = new(Book)
 	}
 	next, more := &Book{end: in.End, habits: b.habits.after(in), services: make([]*service, 0, len(b.services))}, b.habits.recall(in)
+	next.trails = b.followTrails(in, more)
 	var (
 		old    = b.services
 		layout layout
@@ -202,6 +204,7 @@ type bookHead struct {
 	End      hop.Window
 	Services int
 	Habits   []habit
+	Trails   []trail `cbor:",omitempty"`
 }
 
 // Encode writes a book whose last input was final.
@@ -214,7 +217,7 @@ func (b *Book) Encode(w io.Writer) error {
 		data := codec.Append(nil, v)
 		_, _ = out.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(data))), data...)) // Flush returns the first error.
 	}
-	write(bookHead{b.end, len(b.services), slices.SortedFunc(maps.Values(b.habits), func(g, h habit) int { return g.Door.compare(h.Door) })})
+	write(bookHead{b.end, len(b.services), slices.SortedFunc(maps.Values(b.habits), func(g, h habit) int { return g.Door.compare(h.Door) }), b.trails})
 	for _, s := range b.services {
 		write(s.judged)
 	}
@@ -238,7 +241,7 @@ func DecodeBook(r io.Reader) (*Book, error) {
 	if err := read(&head); err != nil {
 		return nil, err
 	}
-	b := &Book{end: head.End, habits: habits{}}
+	b := &Book{end: head.End, habits: habits{}, trails: head.Trails}
 	for _, h := range head.Habits {
 		b.habits[h.Door] = h
 	}

@@ -1,0 +1,97 @@
+package observe
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/outage"
+)
+
+// The shards name an address's last owner only for hop.ReleasedFor, and callers may go on failing there for longer. Invariant: such
+// failures only continue an outage, and only those count that are beyond what the caller had at that port while the owner was still named.
+
+// namedFor is how long after a trail's first window the shards surely name the owner. The release may be older than that window.
+const namedFor = hop.Window(hop.ReleasedFor / hop.WindowLength / 2)
+
+// A dial is a path's calls to one port.
+type dial struct {
+	_    struct{} `cbor:",toarray"`
+	Path outage.Path
+	Port uint16
+}
+
+// A lead is a dial that has failed at addresses which a service last held.
+type lead struct {
+	_     struct{} `cbor:",toarray"`
+	Owner Name
+	Dial  dial
+}
+
+func (l lead) compare(m lead) int {
+	return cmp.Or(l.Owner.compare(m.Owner), l.Dial.Path.Compare(m.Dial.Path), cmp.Compare(l.Dial.Port, m.Dial.Port))
+}
+
+// A trail is what is remembered of a lead. Others is the most failures at other unowned addresses that its dial has had in a window.
+type trail struct {
+	_      struct{} `cbor:",toarray"`
+	Lead   lead
+	First  hop.Window
+	Others int64
+}
+
+// followTrails returns the book's trails after an input, and moves in more the failures that are theirs from (unattributed) to their owners.
+func (b *Book) followTrails(in *Input, more map[Name][]call) []trail {
+	named, nobody := map[lead]bool{}, -1
+	for i, p := range in.parties {
+		if p.Service == unattributed && (p.Region == "" || p.Region == api.UnknownRegion) {
+			nobody = i
+		}
+		if !p.NoAddress {
+			continue
+		}
+		for _, r := range in.rowsOf(index(i)) {
+			if r.released {
+				named[lead{Owner: p.Name, Dial: dial{Path: in.call(&r).Path, Port: r.port}}] = true
+			}
+		}
+	}
+	all := map[lead]trail{}
+	for l := range named {
+		all[l] = trail{Lead: l, First: in.At}
+	}
+	for _, t := range b.trails {
+		at, known := slices.BinarySearchFunc(b.services, t.Lead.Owner, func(s *service, n Name) int { return s.Name.compare(n) })
+		if named[t.Lead] || known && b.services[at].State.GoesOn() && in.factsOf(t.Lead.Owner).NoAddress {
+			all[t.Lead] = t
+		}
+	}
+	unowned, taken := map[dial]int64{}, map[dial]int64{}
+	if len(all) > 0 && nobody >= 0 {
+		for _, r := range in.rowsOf(index(nobody)) {
+			if r.signal == flows && r.Bad > 0 {
+				unowned[dial{Path: in.call(&r).Path, Port: r.port}] += r.Bad
+			}
+		}
+	}
+	trails := slices.SortedFunc(maps.Values(all), func(s, t trail) int { return s.Lead.compare(t.Lead) })
+	for i := range trails {
+		t := &trails[i]
+		own := t.Lead.Dial
+		own.Path.RelayPort = 0 // No route leads to (unattributed).
+		if n := unowned[own] - t.Others; named[t.Lead] || in.At < t.First+namedFor {
+			t.Others = max(t.Others, unowned[own])
+		} else if n > 0 {
+			from, moved := in.parties[nobody].Name, max(0, n-taken[own])
+			more[t.Lead.Owner] = append(more[t.Lead.Owner], call{Row: outage.Row{Path: t.Lead.Dial.Path, Count: outage.Count{Calls: n, Bad: n}, Port: own.Port, Released: true}})
+			more[from] = append(more[from], call{Row: outage.Row{Path: own.Path, Count: outage.Count{Calls: -moved, Bad: -moved}, Port: own.Port}})
+			taken[own] += moved
+		}
+	}
+	if in.judged == outage.Open {
+		return b.trails
+	}
+	return trails
+}
