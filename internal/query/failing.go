@@ -358,7 +358,7 @@ func (d *drawing) behind(records []*outage.Ranked, relay *outage.Victim) (names 
 	calls, all := map[string]int64{}, d.asksCaller(relay) && d.picks(records[0], relay)
 	for _, o := range records {
 		for _, v := range behindOf(o, relay) {
-			if total += v.Calls; all || d.asksCaller(v) && d.picks(o, v) {
+			if total += v.Calls; all || (d.asksCaller(v) || d.asksCaller(relay)) && d.picks(o, v) {
 				calls[v.Caller], hit = calls[v.Caller]+v.Calls, append(hit, d.edgesOf(o, v)...)
 				for _, end := range append(d.endsOf(v), o.Service) {
 					hit = append(hit, shard.Edge{Pair: d.pairOf(v.Caller, end)})

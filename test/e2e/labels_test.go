@@ -122,3 +122,20 @@ func checkLabels(t *testing.T, all ...*region) {
 	run(t, "sources", "retire", "catalogue", "--kind", "leases", "--to", far.Addr(0))
 	near.awaitLabels(span+"&callee=checkout", map[string]api.Labels{"checkout": {Team: "audit", Tier: "0"}})
 }
+
+func TestAGatewaysTeamSeesItsFailingRelays(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	r := &region{cluster: startCluster(t)}
+	s := newRegionScene([]*region{r})
+	s.calls(2, r, "web", r.host("gateway"), 0, 110, false)
+	s.calls(2, r, "gateway", r.host("billing"), 0, 60, false)
+	s.calls(2, r, "gateway", r.host("billing"), 60, 110, true)
+	r.label("catalogue", labelled("gateway", "edge", ""), labelled("web", "shop", ""), labelled("stock", "idle", ""))
+	s.send(120, r)
+	span := during(s.start, s.at(110)) + "&callee=gateway"
+	const row = "gateway@>billing@ ongoing=true behind=[web] targets=[]"
+	for team, want := range map[string][]string{"": {row}, "&caller_team=shop": {row}, "&caller_team=edge": {row}, "&caller_team=idle": nil} {
+		wantRows(t, "with "+team, failingRows(r.finalEdges(span+team).Failures), want...)
+	}
+}
