@@ -36,6 +36,9 @@ export const perSecond = (flows, stretch) => flows / Math.max(stretch.watched_se
 /** @param {number} flows @param {api.Coverage} answer */
 export const averageRate = (flows, answer) => rate(perSecond(flows, answer));
 
+/** Is false if the range has time that no probe watched, in which a log may still have had lines. @param {api.Coverage} answer */
+export const allWatched = (answer) => answer.watched_seconds > 0 && !answer.windows.some((w) => w.unwatched);
+
 /** Is false for the zero time and the epoch, which stand for "never". @param {string | undefined} time */
 export const isSet = (time) => Date.parse(time ?? "") > 0;
 

@@ -2,7 +2,7 @@
 
 import { h } from "../dom.js";
 import { doubtfulFailures, failedShare, failingTables, troubleNote, unloggedNote } from "../failing.js";
-import { averageRate, count, percent, several } from "../format.js";
+import { allWatched, averageRate, count, percent, several } from "../format.js";
 import { badge, chain, dialledNote, hideButton, inRequests, nothing, picker, serviceLink, waiting, whyLink, wordFor } from "../parts.js";
 import { picture } from "../picture.js";
 import { adjust, depths, isHidden, range, route } from "../route.js";
@@ -65,7 +65,7 @@ function dependents(answer, filtered, failures) {
   const columns = [
     { title: "Path", kind: "subject path", cell: (d) => [chain(d.path.map(serviceLink)), troubleNote(d) || failedShare(d)] },
     { title: "Depends", kind: "number", cell: dependence },
-    { title: "Avg/s", kind: "number minor", cell: (d) => (d.requests ? answer.watched_seconds > 0 && [averageRate(d.requests, answer), inRequests()] : d.flows > 0 && averageRate(d.flows, answer)) },
+    { title: "Avg/s", kind: "number minor", cell: (d) => (d.requests ? allWatched(answer) && [averageRate(d.requests, answer), inRequests()] : d.flows > 0 && averageRate(d.flows, answer)) },
     { title: "State", kind: "state", cell: (d) => badge(stateOf(d)) },
     { title: "", kind: "actions", cell: (d) => [whyLink(d.service, d.path[1]), hideButton(d.service)] },
   ];

@@ -3,7 +3,7 @@
 import { plot, rates } from "../chart.js";
 import { h } from "../dom.js";
 import { doubtfulFailures, failedShare, failingTables, failureNote, troubleOf, unloggedNote } from "../failing.js";
-import { averageRate, clock, count, percent, rate, several } from "../format.js";
+import { allWatched, averageRate, clock, count, percent, rate, several } from "../format.js";
 import { badge, breakable, dialledNote, hideButton, inRequests, latestRate, legend, member, nothing, parkedNote, serviceLink, stateOf, waiting, weightOf, whyLink } from "../parts.js";
 import { regionsNote } from "../regions.js";
 import { range, route } from "../route.js";
@@ -67,7 +67,7 @@ export function map(service, askSide, groups) {
   };
   const flow = (/** @type {Answer | undefined} */ answer, /** @type {string} */ direction) =>
     answer && [
-      answer.requests && answer.watched_seconds > 0 && h("span.note", {}, `${averageRate(answer.requests, answer)} requests/s ${direction}`),
+      answer.requests && allWatched(answer) && h("span.note", {}, `${averageRate(answer.requests, answer)} requests/s ${direction}`),
       h("span.note", {}, answer.flows > 0 && `${averageRate(answer.flows, answer)}${answer.requests ? " flows" : ""}/s ${direction}`),
     ];
   return h("div.map", {},
