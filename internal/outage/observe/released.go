@@ -42,9 +42,9 @@ type trail struct {
 	Others int64
 }
 
-// followTrails returns the book's trails after an input, and moves in more the failures that are theirs from (unattributed) to their owners.
-func (b *Book) followTrails(in *Input, more map[Name][]call) []trail {
-	named, nobody := map[lead]bool{}, -1
+// leads returns those that an input names, and the place of (unattributed) among its parties, or -1.
+func (in *Input) leads() (named map[lead]bool, nobody int) {
+	named, nobody = map[lead]bool{}, -1
 	for i, p := range in.parties {
 		if p.Service == unattributed && (p.Region == "" || p.Region == api.UnknownRegion) {
 			nobody = i
@@ -58,6 +58,12 @@ func (b *Book) followTrails(in *Input, more map[Name][]call) []trail {
 			}
 		}
 	}
+	return named, nobody
+}
+
+// followTrails returns the book's trails after an input, and moves in more the failures that are theirs from (unattributed) to their owners.
+func (b *Book) followTrails(in *Input, more map[Name][]call) []trail {
+	named, nobody := in.leads()
 	all := map[lead]trail{}
 	for l := range named {
 		all[l] = trail{Lead: l, First: in.At}

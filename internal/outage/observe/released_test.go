@@ -68,18 +68,24 @@ func TestOutageOfReleasedAddressesLastsAsLongAsTheirCallsFail(t *testing.T) {
 				}
 			}
 			if at%history.Hour == 0 {
-				var data bytes.Buffer
-				err := book.Encode(&data)
-				if err == nil {
-					book, err = DecodeBook(&data)
-				}
-				if err != nil {
-					t.Fatal(err)
-				}
+				book = stored(t, book)
 			}
 		}
 		if len(ended) != 1 || ended[0].Since != release || ended[0].Until != want.Until || !ended[0].Released || ended[0].Bad > want.Bad || c.others == 0 && ended[0].Bad != want.Bad {
 			t.Errorf("%s: got %+v, want one outage from %d to %d with %d failed calls", name, ended, release, want.Until, want.Bad)
 		}
 	}
+}
+
+func stored(t *testing.T, book *Book) *Book {
+	t.Helper()
+	var data bytes.Buffer
+	err := book.Encode(&data)
+	if err == nil {
+		book, err = DecodeBook(&data)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return book
 }
