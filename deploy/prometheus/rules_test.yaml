@@ -240,6 +240,18 @@ tests:
           - exp_labels: { severity: critical, peer: west }
             exp_annotations: { summary: "Answers lack the flows of region west, and calls to it keep their last known names" }
 
+  - name: a region's lag is not hidden by another that shares its Prometheus
+    interval: 1m
+    input_series:
+      - { series: 'leasemap_final_lag_seconds{leasemap_region="east",instance="a"}', values: 1200x10 }
+      - { series: 'leasemap_final_lag_seconds{leasemap_region="west",instance="b"}', values: 100x10 }
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: LeasemapFinalityBehind
+        exp_alerts:
+          - exp_labels: { severity: warning, leasemap_region: east }
+            exp_annotations: { summary: The newest final window is 20m 0s old }
+
   - name: more live probes than the nodes could hold with one down
     interval: 1m
     input_series:

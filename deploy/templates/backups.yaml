@@ -51,7 +51,11 @@ spec:
       app.kubernetes.io/name: leasemap-backup
   podMetricsEndpoints:
     - port: metrics
-      relabelings: [{ action: replace, targetLabel: job, replacement: leasemap-backup }]
+      relabelings:
+        - { action: replace, targetLabel: job, replacement: leasemap-backup }
+        {{- with .Values.nodes.flags.region }}
+        - { action: replace, targetLabel: leasemap_region, replacement: {{ toString . | toJson }} }
+        {{- end }}
 ---
 apiVersion: monitoring.coreos.com/v1
 kind: PrometheusRule

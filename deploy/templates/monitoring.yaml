@@ -28,6 +28,10 @@ spec:
       interval: {{ .interval | default "20s" }}
       relabelings:
         - { action: replace, targetLabel: job, replacement: {{ .name }} }
+        {{- /* The other jobs are about the whole fleet, so that one root gives one page. */}}
+        {{- if and (eq .name "leasemap") $.Values.nodes.flags.region }}
+        - { action: replace, targetLabel: leasemap_region, replacement: {{ toString $.Values.nodes.flags.region | toJson }} }
+        {{- end }}
         # The operator's label of this name would displace the one that says which service is failing.
         - { action: labeldrop, regex: service }
       authorization:

@@ -214,6 +214,9 @@ func TestChartShipsEveryRuleWithItsScrapeJob(t *testing.T) {
 	shipped.Spec.Groups = append(shipped.Spec.Groups, backups.Spec.Groups...)
 	for _, e := range slices.Concat(monitor.Spec.Endpoints, pods.Spec.PodMetricsEndpoints) {
 		jobs = append(jobs, e.Relabelings[0].TargetLabel+"="+e.Relabelings[0].Replacement)
+		if apart := len(e.Relabelings) > 1 && e.Relabelings[1].TargetLabel == "leasemap_region"; apart != (e.Path == "/metrics" || e.Path == "") {
+			t.Errorf("only what is not about the whole fleet should have its region, and %s has %+v", e.Path, e.Relabelings)
+		}
 		if e.Path == "/metrics/failing" && e.Interval != failingInterval {
 			t.Errorf("outages are scraped each %s, and the time to page is measured at %s", e.Interval, failingInterval)
 		}
