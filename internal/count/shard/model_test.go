@@ -66,7 +66,7 @@ func (m *model) habitual(w, start, settled hop.Window) (followed, aside []hop.Ke
 		switch n := len(backends(usual, k.Caller())); {
 		case n == 0 || slices.Contains(usual, k):
 			followed = append(followed, k)
-		case n == 1:
+		case n == 1 && !m.table.Routes(w).Declared(k.Caller().Service()):
 			aside = append(aside, k)
 		}
 	}
@@ -95,6 +95,9 @@ func (m *model) facts(late bool, q Question, start hop.Window) (facts []fact) {
 				path := m.follow(w, k, whole)
 				if !late && w >= q.Settled && !m.sealed(w, k) {
 					path, f.passed = m.follow(w, k, usual), m.passed(w, k, usual, aside)
+				}
+				if _, routed := m.table.Routes(w).Of(k.Callee().Service(), k.Port()); k.Callee().Role() == hop.Proxy && !routed && c.Failed == c.Flows {
+					path = collapse.Unfollowed(k) // The proxy accepted none.
 				}
 				f.edge = Edge{Pair: NewPair(k.Caller().Service(), path.Callee), Via: path.Via, Unresolved: path.Unresolved}
 			}
