@@ -9,7 +9,6 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
-	"github.com/leasemap/leasemap/internal/base/packed"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/outage"
@@ -493,34 +492,12 @@ func (b *builder) finish() {
 		at, _ := slices.BinarySearch(b.Input.vias, names[v])
 		viaPlaces[i] = index(at)
 	}
-	starts := make([]int, len(b.parties)+1)
 	for i := range b.rows {
 		r := &b.rows[i]
 		r.eachParty(func(s *index) { *s = *places.At(hop.ServiceID(*s)) })
 		r.via = viaPlaces[r.via]
-		starts[r.service+1]++
 	}
-	for i := range b.parties {
-		starts[i+1] += starts[i]
-	}
-	sorted := make([]row, len(b.rows))
-	for _, r := range b.rows {
-		sorted[starts[r.service]] = r
-		starts[r.service]++
-	}
-	b.rows = b.rows[:0]
-	from := 0
-	for _, to := range starts {
-		slices.SortFunc(sorted[from:to], compareRows)
-		for _, r := range sorted[from:to] {
-			if n := len(b.rows) - 1; n >= 0 && b.rows[n].service == r.service && compareRows(b.rows[n], r) == 0 {
-				b.rows[n].Calls, b.rows[n].Bad = b.rows[n].Calls+r.Calls, b.rows[n].Bad+r.Bad
-			} else {
-				b.rows = append(b.rows, r)
-			}
-		}
-		from = to
-	}
+	b.rows = sortAndSum(b.rows, len(b.parties))
 	b.rows = slices.Clone(slices.DeleteFunc(b.rows, func(r row) bool { return r.Calls <= 0 && r.signal != answered }))
 	b.sort()
 }
@@ -574,27 +551,4 @@ func (b *builder) listParties() *hop.PerService[index] {
 		*places.At(s) = index(at)
 	}
 	return places
-}
-
-// compareRows orders one service's by signal and then by path. A relay's entries follow its flows, in the order of their own paths.
-func compareRows(a, b row) int {
-	if x, y := a.signal, b.signal; x != y && max(x, y) > entries {
-		return cmp.Compare(x, y)
-	}
-	if a.caller != b.caller {
-		return cmp.Compare(a.caller, b.caller)
-	}
-	x, y := a.order(), b.order()
-	return slices.Compare(x[:], y[:])
-}
-
-func (r *row) order() [3]uint64 {
-	own := uint64(r.via)
-	if r.signal == entries {
-		own = 0
-	}
-	return [3]uint64{
-		own<<24 | packed.Bit(r.relay)<<20 | uint64(r.relayPort)<<4 | uint64(r.signal),
-		uint64(r.behind)<<32 | uint64(r.via), uint64(r.port)<<1 | packed.Bit(r.released),
-	}
 }
