@@ -163,18 +163,25 @@ func (r *runner) read(d depth, view *control.View) {
 		r.take(d, view, observe.Reading{To: p.tip().end, AsOf: hop.Forever}, err, began, to)
 		return
 	}
-	from, resume := p.tip().end, func(work func()) { r.lane.Do(func() { r.timed(work) }) }
-	r.timed(func() {
-		observe.Read(r.cluster, resume, from, until, func(got observe.Reading, err error) {
-			if err == nil && got.To <= from && from < until {
-				err = errors.New("the shards gave no window")
+	from, ended := p.tip().end, false
+	end := func(got observe.Reading, err error) {
+		if err == nil && got.To <= from && from < until {
+			err = errors.New("the shards gave no window")
+		}
+		r.lane.Do(func() {
+			if r.runner == r && !ended {
+				ended = true
+				r.take(d, view, got, err, began, to)
 			}
-			r.lane.Do(func() {
-				if r.runner == r {
-					r.take(d, view, got, err, began, to)
-				}
-			})
 		})
+	}
+	do := func(work func()) {
+		if err := r.guarded(work); err != nil {
+			end(observe.Reading{}, err)
+		}
+	}
+	do(func() {
+		observe.Read(r.cluster, func(work func()) { r.lane.Do(func() { do(work) }) }, from, until, end)
 	})
 }
 
@@ -220,16 +227,12 @@ func (r *runner) take(d depth, view *control.View, got observe.Reading, err erro
 	}
 }
 
-// step adds an input to a pass. A bug in the judge would stop every replica at the same window, and ingest with them, so it only fails the pass.
-func (r *runner) step(p *pass, next reading) (err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			if err = fmt.Errorf("%w: %v", errBug, cause); err.Error() != r.trouble {
-				r.env.Log().Error("the outage judge has a bug", "cause", cause, "stack", string(debug.Stack()))
-			}
-		}
-	}()
-	if r.timed(func() { p.add(next) }); len(p.links) > 0 {
+// step adds an input to a pass.
+func (r *runner) step(p *pass, next reading) error {
+	if err := r.guarded(func() { p.add(next) }); err != nil {
+		return err
+	}
+	if len(p.links) > 0 {
 		p.inputs++
 	}
 	if p.onTrunk && p.exact > r.trunk.exact {
@@ -237,8 +240,6 @@ func (r *runner) step(p *pass, next reading) (err error) {
 	}
 	return nil
 }
-
-var errBug = errors.New("the judge has a bug")
 
 // finish shows a pass that has reached the present. The shallower ones began from what it replaces.
 func (r *runner) finish(d depth, p *pass, now time.Duration) {
@@ -305,8 +306,19 @@ func packBook(dst io.Writer, book *observe.Book) error {
 	return cmp.Or(book.Encode(w), w.Close())
 }
 
-func (r *runner) timed(work func()) {
+var errBug = errors.New("the judge has a bug")
+
+// guarded adds the time of some work to the cost. A bug in it would stop every replica at the same window, and ingest with them, so it only fails the pass.
+func (r *runner) guarded(work func()) (err error) {
 	began := r.env.Uptime()
+	defer func() {
+		r.cost += r.env.Uptime() - began
+		if cause := recover(); cause != nil {
+			if err = fmt.Errorf("%w: %v", errBug, cause); err.Error() != r.trouble {
+				r.env.Log().Error("the outage judge has a bug", "cause", cause, "stack", string(debug.Stack()))
+			}
+		}
+	}()
 	work()
-	r.cost += r.env.Uptime() - began
+	return nil
 }

@@ -37,6 +37,8 @@ type rig struct {
 	// Reading a window costs so much, and those before unreadable give an error.
 	cost       time.Duration
 	unreadable hop.Window
+	// garbled gives rows that observe can't take.
+	garbled bool
 }
 
 type rigNode struct {
@@ -130,6 +132,9 @@ func (n *rigNode) ReadShard(_ int, q shard.Question, done func(shard.Part, error
 		}
 		cart := collapse.Path{Callee: n.cart, Entry: hop.NewParty(n.cart, hop.Plain)}
 		part.Windows = append(part.Windows, shard.WindowRows{At: at, Paths: []collapse.Path{cart}, Rows: []shard.WindowRow{{Caller: hop.NewParty(n.web, hop.Plain), Count: count}}})
+		if n.garbled {
+			part.Windows[0].Paths = nil
+		}
 		if cost = n.cost; cost > 0 {
 			part.Reached = at + 1
 		}
@@ -404,4 +409,16 @@ func TestAQuestionAfterALullIsFreshThoughAWholePassIsSlow(t *testing.T) {
 			t.Errorf("after %v the view is %v old", lull, time.Duration(asked-v.AsOf))
 		}
 	}
+}
+
+// Every replica would meet it at the same window.
+func TestABugInMakingAnInputStopsNoNode(t *testing.T) {
+	r := newRig(t, 30)
+	r.Run(time.Minute)
+	r.garbled = true
+	if r.Run(time.Minute); r.nodes[0].ask().Trouble == "" {
+		t.Error("the view does not say that judging fails")
+	}
+	r.garbled = false
+	r.wantLiveOutage(time.Second)
 }
