@@ -42,7 +42,29 @@ flows then took most of the tests' CPU. Passes that nobody has asked for now res
 
 A whole pass keeps 32 inputs however long it is, and lets head passes go first after a second. With no earlier result, those start 32 windows before the present, and
 the view says which windows it lacks. The first version started them with no book. Only a settled window makes a path, so after a restart
-with finality standing it saw no outage at all. It now keeps a book that is of about the last final window.
+with finality standing it saw no outage at all. The second kept a book only if that was of about the last final window, so a restart
+after 20 minutes dropped an outage whose callers had given up. It now keeps the book however old it is.
+
+## Saying that the judge is behind
+
+Answers at first lowered their `final_before` to the judge's. That could retreat between two questions. It also hid a lag: after a replay one node had
+judged the windows as settled but not as final, and gave no stopped relay in answers that were not stale. Watermarks are now the counts'.
+
+| The view | `/v1/outages` | Other answers |
+|---|---|---|
+| Trails either watermark by over a minute, or the range is in its gap | `stale` | `stale` |
+| Was made without the gap before the range, or the range's records were deleted | `stale` | The warning `unjudged` |
+
+Making the second row stale everywhere was tried first. After an upgrade that would have blinded the map and the watch's scrapes for as long as history takes to judge.
+
+A question did not wait if a whole pass was slow, so the first after a lull got a view up to 17 s old in the simulation, which is stale. It now waits for a head pass.
+
+## Faults on real programs
+
+A script asked every node for outages four times a second, with a failing service, one whose caller had given up, and a stopped relay. Every fresh answer had to page for
+all three under the same ids, and to have each final outage unchanged. It passed with 3, 4 and 6 nodes while the group's leader was killed, paused and wiped and all nodes were killed; through a restore; through a lease source
+that was passed over; and after a replay of three days. The upgrade from 0.5.1 failed. Older history has no ports, so a service that was down across it became a closed port, which does not page.
+`presumedOpen` is the fix. Taking every port of such a service as open would have paged for scans for ever.
 
 ## The roll-up
 
@@ -56,3 +78,5 @@ the judge stores nothing for 10 minutes, and held windows don't count toward the
 In one run on a busy machine, each node's judge took 29 of the 70 s, or **0.41 of a core against a goal of 0.1**, and 580 MB of heap. Making inputs was 15.5 s of that,
 of which sorting rows was 6.8 s, and steps were 11 s. By arithmetic most goes to head passes, which build each window from nothing about six times. Fewer
 of those would delay pages, so the way down is an input that takes only the rows which have changed.
+
+Two counting sorts in place of one and a comparison sort then took an input from 189, 222 and 226 ms to 146, 176 and 176 ms (`BenchmarkWindow/read`, run alternately). The cluster was not measured again.

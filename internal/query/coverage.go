@@ -47,8 +47,8 @@ func (e *Engine) coverage(r *reading) api.Coverage {
 	if c.Stale = c.Partial || why+r.unjudged != ""; why+r.unjudged != "" {
 		w.add(api.WarnStale, "%s", cmp.Or(why, r.unjudged))
 	}
-	if r.skipped != "" {
-		w.add(api.WarnUnjudged, "%s", r.skipped)
+	if r.incomplete != "" {
+		w.add(api.WarnUnjudged, "%s", r.incomplete)
 	}
 	var notices []control.Notice
 	w.ofWatching(r)

@@ -185,3 +185,14 @@ func TestAPromptJudgeThatHasNotFollowedAWatermarkIsStale(t *testing.T) {
 		}
 	}
 }
+
+func TestOutagesThatWereDeletedForRoomLeaveCountsFresh(t *testing.T) {
+	n := newShop()
+	n.Backlog = func(v *judge.View) { v.Dropped = ago(1800).Window() }
+	if a := edgesOf(t, n, lasting(time.Hour).Filter); a.Stale || !slices.Contains(codes(a.Warnings), api.WarnUnjudged) {
+		t.Errorf("the edges have %v", a.Warnings)
+	}
+	if !outagesOf(t, engineOf(n), lasting(time.Hour)).Stale || outagesOf(t, engineOf(n), lasting(time.Minute)).Stale {
+		t.Error("only the list that lacks some must be stale")
+	}
+}

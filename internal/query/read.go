@@ -68,8 +68,8 @@ type reading struct {
 	// outages has the records that readJudged has found. Unjudged, unless empty, says why some may be missing.
 	outages  []outage.Ranked
 	unjudged string
-	// skipped, unless empty, says why older ones that go on may be.
-	skipped string
+	// incomplete is the same for an answer that stays fresh.
+	incomplete string
 	// hints are empty until readHints.
 	hints character.Verdicts
 	// logs is nil until readLogs.

@@ -50,11 +50,10 @@ func (e *Engine) readJudged(p plan, done func(*reading)) {
 				r.asOf = min(r.asOf, view.WholeAsOf)
 			}
 			r.outages, r.unjudged = r.recordsOf(view), whyUnjudged(view, need, r.question.From, r.question.To)
-			if r.unjudged == "" && view.Skipped && r.question.To > view.GapFrom {
-				r.skipped = fmt.Sprintf("A backlog up to %s has yet to be judged, so outages that began in it may be missing.", stamp(view.GapTo.Start()))
-			}
-			if r.selection != nil && r.skipped != "" { // That may last for hours, so an answer that is about counts only warns.
-				r.unjudged, r.skipped = r.skipped, ""
+			if why := whyIncomplete(view, r.question.From, r.question.To); r.selection != nil {
+				r.unjudged = cmp.Or(r.unjudged, why)
+			} else if r.unjudged == "" {
+				r.incomplete = why
 			}
 			done(r)
 		})
@@ -66,12 +65,24 @@ func whyUnjudged(view *judge.View, need judge.Need, from, to hop.Window) string 
 	switch {
 	case view == nil:
 		return "Outages have not been judged yet, so none is listed."
-	case view.Lacks(from, to):
-		return "Some of the range's outages may be missing: it has yet to be judged, or they were deleted to make room."
+	case view.InBacklog(from, to):
+		return "Some of the range has yet to be judged, so its outages may be missing."
 	case max(view.Settled, view.Start)+maxJudgeLag < need.Settled:
 		return fmt.Sprintf("Outages have been judged only up to %s, so later ones may be missing.", stamp(max(view.Settled, view.Start).Start()))
 	case max(view.Final, view.Start)+maxJudgeLag < need.Final:
 		return fmt.Sprintf("Final windows have been judged only up to %s, so later unrelayed calls may be missing.", stamp(max(view.Final, view.Start).Start()))
+	}
+	return ""
+}
+
+// whyIncomplete is for what lasts hours or days, and so leaves an answer about counts fresh.
+func whyIncomplete(view *judge.View, from, to hop.Window) string {
+	switch {
+	case view == nil:
+	case view.Skipped && to > view.GapFrom:
+		return fmt.Sprintf("A backlog up to %s has yet to be judged, so outages that began in it may be missing.", stamp(view.GapTo.Start()))
+	case max(from, view.Start) < view.Dropped:
+		return fmt.Sprintf("The outages that ended before %s were deleted to make room.", stamp(view.Dropped.Start()))
 	}
 	return ""
 }

@@ -73,7 +73,12 @@ func (v *View) satisfies(need Need) bool {
 // Lacks reports whether outages may be missing from the windows [from, to), however new the view is: they are
 // in a backlog, or their records were deleted to bound the store.
 func (v *View) Lacks(from, to hop.Window) bool {
-	return v == nil || max(from, v.Start) < min(to, v.Dropped) || max(from, v.Start, v.GapFrom) < min(to, v.GapTo)
+	return v == nil || max(from, v.Start) < min(to, v.Dropped) || v.InBacklog(from, to)
+}
+
+// InBacklog reports whether some of the windows [from, to) are in the gap.
+func (v *View) InBacklog(from, to hop.Window) bool {
+	return max(from, v.Start, v.GapFrom) < min(to, v.GapTo)
 }
 
 // Backlog returns how much of the gap has not been stored.
