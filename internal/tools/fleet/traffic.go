@@ -36,6 +36,8 @@ type call struct {
 	drifts  bool // Other callers take it over in turn, if the fleet drifts.
 	hop     rowHash
 	path    rowHash
+	// refused, unless zero, is the edge that ends at the proxy which it enters by.
+	refused rowHash
 }
 
 // traffic says who calls whom, and how often.
@@ -211,6 +213,9 @@ func (b *trafficBuilder) add(caller, callee serviceID, port uint16, target servi
 	if c.relayed {
 		c.path = hashRelay(api.Relay{Caller: from.name, Callee: to.name})
 	} else {
+		if to.role == api.RoleProxy {
+			c.refused = hashRefused(from.name, to.name)
+		}
 		var via []string
 		if target != callee {
 			via = append(via, to.name)

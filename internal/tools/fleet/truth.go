@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"math/bits"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -28,6 +29,15 @@ func hashRelay(r api.Relay) rowHash { return hashRow("relay", r.Caller, r.Callee
 
 func hashEdge(e api.Edge) rowHash {
 	return hashRow(append([]string{"edge", e.Caller, e.Callee, strconv.FormatBool(e.Unresolved)}, e.Via...)...)
+}
+
+// proxySuffix ends the name of every proxy, and of no other service.
+const proxySuffix = "-lb"
+
+// hashRefused returns the row that a digest has for the failed calls into a proxy. An answer has them on the edge beyond
+// it only if it accepted another of that hop in the window, which no sum of batches can tell.
+func hashRefused(caller, proxy string) rowHash {
+	return hashEdge(api.Edge{Caller: caller, Callee: proxy, Unresolved: true})
 }
 
 // setRows makes c count as a direct call between two services that are not middleboxes.
@@ -58,9 +68,12 @@ type Digest struct {
 
 func (d *Digest) count(c *call, failed int64) {
 	d.Hops.add(c.hop, 1, failed)
-	if c.relayed {
+	switch {
+	case c.relayed:
 		d.Relays.add(c.path, 1, failed)
-	} else {
+	case failed > 0 && c.refused != 0:
+		d.Edges.add(c.refused, 1, failed)
+	default:
 		d.Edges.add(c.path, 1, failed)
 	}
 }
@@ -72,6 +85,10 @@ func DigestOf(hops []api.Hop, edges []api.Edge, relays []api.Relay) Digest {
 		d.Hops.add(hashHop(h), h.Flows, h.Failed)
 	}
 	for _, e := range edges {
+		if entry := append(slices.Clip(e.Via), e.Callee)[0]; strings.HasSuffix(entry, proxySuffix) {
+			d.Edges.add(hashRefused(e.Caller, entry), e.Failed, e.Failed)
+			e.Flows, e.Failed = e.Flows-e.Failed, 0
+		}
 		d.Edges.add(hashEdge(e), e.Flows, e.Failed)
 	}
 	for _, r := range relays {
@@ -99,8 +116,9 @@ func (t Truth) add(window hop.Window, d Digest) {
 // path during a plan. An edge that fails it is false, whatever was acknowledged.
 func (w *World) RealEdges(p *Plan) func(api.Edge) bool {
 	paths := make(map[rowHash]bool, len(w.calls))
+	refused := map[rowHash]bool{}
 	for _, c := range w.calls {
-		if !c.drifts || w.shape.Drift == 0 {
+		if refused[c.refused] = true; !c.drifts || w.shape.Drift == 0 {
 			paths[c.path] = true
 			continue
 		}
@@ -112,6 +130,6 @@ func (w *World) RealEdges(p *Plan) func(api.Edge) bool {
 	}
 	return func(e api.Edge) bool {
 		e.Caller, _, _ = strings.Cut(e.Caller, lifeSeparator)
-		return paths[hashEdge(e)] || isCanary(e)
+		return paths[hashEdge(e)] || e.Failed == e.Flows && refused[hashEdge(e)] || isCanary(e)
 	}
 }

@@ -103,7 +103,7 @@ func (w *World) nameServices(random *rand.Rand) {
 		w.services[id] = s
 	}
 	for id := firstProxy; id < w.ordinary; id++ {
-		w.services[id] = service{name: w.services[w.fronted(id)].name + "-lb", role: api.RoleProxy, port: 443}
+		w.services[id] = service{name: w.services[w.fronted(id)].name + proxySuffix, role: api.RoleProxy, port: 443}
 	}
 }
 
