@@ -7,7 +7,8 @@ import (
 )
 
 // The stretch that gives an outage's severity has calmFor windows and stretchCalls calls, as far as the outage and maxCells allow.
-const stretchCalls = 2000
+// It has no more than shortStretch windows if those have fewestCalls.
+const stretchCalls, shortStretch, fewestCalls = 2000, 30, 100
 
 // An open is an outage that goes on. Its Victims are only those that have left it.
 type open struct {
@@ -22,6 +23,10 @@ type open struct {
 	Usual float64
 	// Level is the share of bad calls among the members that are hurt, or 0.
 	Level float64
+	// Ports has, in order, those at which it fails, if they are known.
+	Ports []uint16
+	// Sure means that a settled window has shown it, or that most calls fail, which no redeploy brings about.
+	Sure bool
 	// Last is the latest window with a bad call, and After the lane's total at its end.
 	Last  hop.Window
 	After Count
@@ -37,7 +42,7 @@ func (l *lane) outage(id int) *open {
 
 // follow takes an outage through this window.
 func (j *judging) follow(o *open) {
-	if o.Fresh = o.Fresh && j.w.Partial; o.Wide {
+	if o.Fresh = o.Fresh && (j.w.Partial || !o.Sure && j.w.Finality == Open); o.Wide {
 		for _, p := range j.members(0) {
 			if p.Cleared == 0 && len(p.Cells) == 1 { // It is new.
 				p.join(o)
@@ -152,52 +157,4 @@ func (j *judging) end(o *open, how Ending, after cell) {
 	done := j.report(o)
 	done.Count = after.Before.minus(o.Before)
 	j.ended = append(j.ended, done)
-}
-
-// noteFacts records what a window adds to an outage that goes on.
-func (j *judging) noteFacts(o *open) {
-	members := j.members(o.ID)
-	o.Unready = o.Unready || j.w.Unready || j.w.NoAddress
-	o.Released = o.Released || slices.ContainsFunc(members, func(p *path) bool { return p.Released >= o.Since && p.Released != 0 })
-	for _, p := range members {
-		j.noteServed(p)
-	}
-	_, calmEvidence := calm(o.Cells, o.Usual)
-	o.Recovering = calmEvidence >= strong
-	if o.Kind == Unrelayed {
-		j.reviewExcuse(o, members[0])
-	}
-	last := o.Cells[len(o.Cells)-1]
-	if last.At == j.w.At && last.Bad > 0 || o.Last == 0 {
-		o.Last, o.After = j.w.At, j.Total
-		o.Isolated = j.w.At > o.Since && !j.w.Reaches && (j.w.Sends || o.Isolated)
-	}
-	switch {
-	case !j.unwatched(o):
-		o.UnwatchedSince = 0
-	case o.UnwatchedSince == 0:
-		o.UnwatchedSince = j.w.At
-	}
-	// What was last seen stands while calls are missing, so losing sight of an outage never makes it milder.
-	if last.At == j.w.At || j.Total != j.before && !j.unwatched(o) {
-		j.measure(o, members)
-	}
-}
-
-// measure counts an outage's latest stretch.
-func (j *judging) measure(o *open, members []*path) {
-	if o.Stretch[len(o.Stretch)-1].At != j.w.At {
-		o.Stretch = with(o.Stretch, cell{At: j.w.At, Before: j.before})
-	}
-	for len(o.Stretch) > maxCells || len(o.Stretch) > calmFor && j.Total.minus(o.Stretch[1].Before).Calls >= stretchCalls {
-		o.Stretch = o.Stretch[1:]
-	}
-	o.Recent = j.Total.minus(o.Stretch[0].Before).Calls
-	for _, p := range members {
-		cells := from(p.Cells, o.Stretch[0].At)
-		p.Recent = sum(cells)
-		for _, c := range cells {
-			o.Recent += c.Calls - c.seen().Calls
-		}
-	}
 }

@@ -61,7 +61,11 @@ type Outage struct {
 	Released, Unready bool
 	// Isolated means that none of the service's own flows got through, in the latest window with bad calls in which it made any. The first does not count.
 	Isolated bool
-	// Fresh means that no window has ended since the first that showed it, and Recovering that
+	// Dark means that no call has got through to the ports at which it fails, in its latest window with bad calls.
+	Dark bool
+	// Worse is the window in which it last became far worse, or 0.
+	Worse hop.Window
+	// Fresh means that no window has ended since the first that showed it, or that late leases may well withdraw it, and Recovering that
 	// it goes on only because its good calls have yet to last long enough.
 	Fresh, Recovering bool
 	// Excuse is set only if the kind is Unrelayed.

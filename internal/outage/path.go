@@ -13,6 +13,8 @@ const (
 	maxCells = 120
 	// maxPorts bounds a victim's ports, as of a scan.
 	maxPorts = 16
+	// A port with under one in strayPart of a window's failures has only strays.
+	strayPart = 10
 	// A path's usual share is that of about its last usualFrom calls, or of its last hour if that has more.
 	usualFrom = 20_000
 )
@@ -112,11 +114,15 @@ func (j *judging) count(p *path, rows []Row, known bool) bool {
 	c := cell{At: j.w.At, Before: j.before}
 	var relayRow *Row
 	var rejectedAt string
+	var bad int64
+	for i := 0; j.kind == FailedFlows && i < len(rows); i++ {
+		bad += j.part(&rows[i], known).Bad
+	}
 	for i := range rows {
 		r := &rows[i]
 		part := j.part(r, known)
 		c.Count = c.plus(part)
-		if part.Bad > 0 && r.Port != 0 && len(p.Ports) < maxPorts {
+		if part.Bad > 0 && part.Bad*strayPart >= bad && r.Port != 0 && len(p.Ports) < maxPorts {
 			p.Ports = inserted(p.Ports, r.Port)
 		}
 		if part.Bad > 0 && r.RejectedAt != "" && (rejectedAt == "" || !p.entersBy(r.RejectedAt)) { // Via names a middlebox anyway, and only this a front.
@@ -129,7 +135,9 @@ func (j *judging) count(p *path, rows []Row, known bool) bool {
 			relayRow = r
 		}
 	}
-	j.Total = j.Total.plus(c.Count)
+	if j.Total = j.Total.plus(c.Count); p.Outage != 0 && j.isDark(j.outage(p.Outage)) {
+		c.Calls = c.Bad // Its good calls were to another port.
+	}
 	j.countRelay(p, &c, relayRow)
 	if c.Calls == 0 && !known && relayRow != nil && j.kind == FailedFlows { // A pool's first flow may be one that fails.
 		p.Last = c.At

@@ -76,7 +76,7 @@ func (r *Ranked) shares(expected func(string, Victim) bool) (bad, exempt float64
 		case !v.Behind:
 			c = v.Count
 		}
-		if r.Excuse != NoExcuse || v.Served || expected(r.Service, v) {
+		if r.Excuse != NoExcuse || v.Served || expected(r.Service, v) || r.carriesOnlyExpected(v, expected) {
 			left = left.plus(c)
 		} else {
 			counted = counted.plus(c)
@@ -88,6 +88,21 @@ func (r *Ranked) shares(expected func(string, Victim) bool) (bad, exempt float64
 	}
 	return bad / all, float64(left.Calls) / all
 }
+
+// carriesOnlyExpected reports whether a victim is a relay with callers behind it, whose failures are all expected.
+func (r *Ranked) carriesOnlyExpected(relay Victim, expected func(string, Victim) bool) (only bool) {
+	for i := 0; relay.Relay && !relay.Behind && i < len(r.Victims); i++ {
+		if v := r.Victims[i]; v.Behind && v.lastVia() == relay.Caller {
+			if v.Ports = relay.Ports; !expected(r.Service, v) {
+				return false
+			}
+			only = true
+		}
+	}
+	return only
+}
+
+func (p Path) lastVia() string { return p.Via[strings.LastIndexByte(p.Via, '\n')+1:] }
 
 // setCritical adds up the outages of one signal of a service, since each has only some of its callers.
 func setCritical(outages []Ranked, expected func(string, Victim) bool) {
@@ -175,8 +190,9 @@ func linkOwnFaults(outages []Ranked, ownFaults map[int][]int, link func(cause, e
 
 // mayExplain reports whether an outage is grave enough, and has the times, to be the cause of another.
 func (r *Ranked) mayExplain(effect *Ranked) bool {
-	lag := effect.Since - r.Since
-	return r.Critical && lastsFor(r.Until, effect) && !effect.Many && r.Service != effect.Service && lag >= -explainsBefore && lag <= explainsAfter
+	follows := func(lag hop.Window) bool { return lag >= -explainsBefore && lag <= explainsAfter }
+	return r.Critical && lastsFor(r.Until, effect) && !effect.Many && r.Service != effect.Service &&
+		follows(max(effect.Since, effect.Worse)-max(r.Since, r.Worse))
 }
 
 // isCutOffFrom reports whether one program reaches nobody, most calls to it fail, and it alone fails to reach a callee.
@@ -192,7 +208,7 @@ func (r *Ranked) hurtsOnly(caller string) bool {
 			return false
 		}
 	}
-	return others.Calls > 2*others.Bad && others.Calls >= fewCalls
+	return !r.Dark && others.Calls > 2*others.Bad && others.Calls >= fewCalls
 }
 
 // lastsFor reports whether something with that end went on for as long as an outage. One that has ended may have been slower to recover.

@@ -2,7 +2,6 @@ package outage
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
@@ -101,7 +100,7 @@ func (j *judging) relaysAgain(p *path, c cell) *relay {
 // loggedBy returns the service's requests of this window that a middlebox was the last to pass on.
 func (j *judging) loggedBy(middlebox string) (logged Count) {
 	for i := range j.w.Errors.Rows {
-		if r := &j.w.Errors.Rows[i]; r.Via[strings.LastIndexByte(r.Via, '\n')+1:] == middlebox {
+		if r := &j.w.Errors.Rows[i]; r.lastVia() == middlebox {
 			logged = logged.plus(r.Count)
 		}
 	}
