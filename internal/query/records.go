@@ -63,6 +63,8 @@ func whyUnjudged(view *judge.View, need judge.Need, s *Selection) string {
 		return "Outages have not been judged yet, so none is listed."
 	case view.Lacks(s.From, s.To):
 		return "Some of the range's outages may be missing: it has yet to be judged, or they were deleted to make room."
+	case view.Reopened && s.To > view.Settled:
+		return "A returning lease source's changes are being applied, so the outages of new callers may be missing."
 	case view.Skipped && s.To > view.GapFrom:
 		return fmt.Sprintf("A backlog up to %s has yet to be judged, so outages that began in it may be missing.", stamp(view.GapTo.Start()))
 	case max(view.Settled, view.Start)+maxJudgeLag < need.Settled:

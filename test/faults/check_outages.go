@@ -97,7 +97,7 @@ type marks struct{ seen, settled, final time.Time }
 func marksOf(entries []entry) (all []marks) {
 	var last marks
 	for i := range entries {
-		if e := &entries[i]; e.Reply.SettledBefore.After(last.settled) || e.Reply.FinalBefore.After(last.final) {
+		if e := &entries[i]; e.Question != nil && (e.Reply.SettledBefore.After(last.settled) || e.Reply.FinalBefore.After(last.final)) {
 			last = marks{later(last.seen, e.Done), later(last.settled, e.Reply.SettledBefore), later(last.final, e.Reply.FinalBefore)}
 			all = append(all, last)
 		}

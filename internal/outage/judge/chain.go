@@ -42,6 +42,8 @@ type link struct {
 	reading
 	book                *observe.Book
 	end, settled, final hop.Window
+	// fixed is the end of the last input that showed paths.
+	fixed hop.Window
 }
 
 // A reading is an input, with the control state that it was read under.
@@ -69,7 +71,7 @@ type ending struct {
 
 // chainFrom starts a chain at a checkpoint, which has that book.
 func chainFrom(s *store, book *observe.Book) chain {
-	return chain{stored: s, first: link{book: book, end: s.End, settled: s.End, final: s.End}, exact: s.End}
+	return chain{stored: s, first: link{book: book, end: s.End, settled: s.End, final: s.End, fixed: s.End}, exact: s.End}
 }
 
 func (c *chain) tip() link {
@@ -85,7 +87,10 @@ func (c *chain) whole() bool { return c.first.end == c.exact }
 // add judges one more input.
 func (c *chain) add(r reading) {
 	in, tip := r.in, c.tip()
-	next := link{r, tip.book.Step(in), in.End, tip.settled, tip.final}
+	next := link{r, tip.book.Step(in), in.End, tip.settled, tip.final, tip.fixed}
+	if in.Fixed() {
+		next.fixed = in.End
+	}
 	if in.Finality >= outage.Settled && tip.settled == tip.end {
 		next.settled = in.End
 	}

@@ -36,6 +36,8 @@ type runner struct {
 	reading bool
 	cost    time.Duration
 	trouble string
+	// fixed is the furthest that any shown chain's has been.
+	fixed hop.Window
 	// proposed is the ID of the last checkpoint that was made from the trunk.
 	proposed  uint64
 	proposing bool
@@ -261,6 +263,9 @@ func (r *runner) publish(pass uint64) {
 	*r.shown = r.shown.over(r.newest)
 	v := r.shown.view(shard.RetentionOf(r.cluster.View()).Start, r.env.Random())
 	v.Stored, v.Trouble, v.Prompt, v.pass = r.newest.End, r.trouble, r.prompt(), pass
+	tip := r.shown.tip()
+	r.fixed = max(r.fixed, tip.fixed)
+	v.Reopened = tip.fixed < r.fixed && tip.settled < r.fixed
 	r.offer(v, r)
 }
 

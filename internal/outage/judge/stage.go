@@ -190,7 +190,7 @@ func (s *Stage) offer(v *View, from *runner) {
 	s.mu.Lock()
 	// One that would take something back is from a pass or a replica that is a moment behind, unless it is much newer.
 	used := s.own == from
-	if old := s.view; used && (old == nil || v.Based >= old.Based && v.Settled >= old.Settled && v.Final >= old.Final || v.AsOf > old.AsOf.Add(countedIn)) {
+	if old := s.view; used && (old == nil || v.Based >= old.Based && v.Settled >= old.Settled && v.Final >= old.Final && (old.Reopened || !v.Reopened) || v.AsOf > old.AsOf.Add(countedIn)) {
 		s.view = v
 	}
 	s.mu.Unlock()

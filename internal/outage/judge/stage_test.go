@@ -37,6 +37,9 @@ type rig struct {
 	// Reading a window costs so much, and those before unreadable give an error.
 	cost       time.Duration
 	unreadable hop.Window
+	// Caps are those of parked flows, and replaying means that the shard is moving those.
+	caps      hop.Caps
+	replaying bool
 }
 
 type rigNode struct {
@@ -99,7 +102,7 @@ func (r *rig) View() *control.View {
 	return &control.View{
 		Clock: r.Clock(), Layout: hop.NewLayout(1), Settings: control.Settings{FineRetention: time.Hour, HeldFrom: 1}.WithDefaults(),
 		SettledBefore: min(r.window()-10, r.stalled).Start(), FinalBefore: min(r.window()-13, r.stalled).Start(),
-		Fleet: control.Report{Flows: uint64(min(r.Clock(), r.last.Start()))},
+		Caps: r.caps, Fleet: control.Report{Flows: uint64(min(r.Clock(), r.last.Start()))},
 	}
 }
 
@@ -118,6 +121,9 @@ func (r *rig) Call(_ replica.Target, request []byte, done func([]byte, error)) {
 
 func (n *rigNode) ReadShard(_ int, q shard.Question, done func(shard.Part, error)) {
 	part, at := shard.Part{AsOf: n.Clock(), Settled: q.Settled, Final: q.Final, Reached: q.To}, max(q.From, n.first)
+	if !n.replaying {
+		part.Fixed = q.Fixed
+	}
 	if n.reads++; at < n.unreadable {
 		done(shard.Part{}, errors.New("a file is damaged"))
 		return
@@ -373,5 +379,25 @@ func TestANodeWithNoReplicaCopiesMoreThanAPage(t *testing.T) {
 	}
 	if got := r.nodes[2].ask().During(0, never); len(got) != 4 {
 		t.Errorf("it has %d outages", len(got))
+	}
+}
+
+func TestAnOutageDoesNotVanishUnlabelledWhileParkedFlowsAreMoved(t *testing.T) {
+	r := newRig(t, 20)
+	r.caps = hop.Caps{Settled: hop.Cap(r.first.Start()), Closed: hop.Cap(r.first.Start())}
+	r.failing = [][2]hop.Window{{r.first, never}}
+	r.Run(time.Minute)
+	for _, r.replaying = range []bool{false, true, false} {
+		for range 20 {
+			r.Run(time.Second)
+			for i, n := range r.nodes {
+				if v := n.ask(); len(v.Ongoing()) != 1 && !v.Reopened {
+					t.Fatalf("node %d has no outage, and %+v", i, v.header)
+				}
+			}
+		}
+		if v := r.nodes[2].ask(); v.Reopened != r.replaying {
+			t.Errorf("replaying %v, it has %+v", r.replaying, v.header)
+		}
 	}
 }

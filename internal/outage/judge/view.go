@@ -43,6 +43,8 @@ type header struct {
 	Skipped bool
 	// Prompt means that whole passes are quick, so that one follows each move of a watermark at once.
 	Prompt bool
+	// Reopened means that windows which had shown paths were judged as open again, while a returning source's leases are applied to them.
+	Reopened bool
 	// Trouble says why the judge's last attempt failed, or is empty.
 	Trouble string
 	// Serial names the recent records.

@@ -74,6 +74,9 @@ type Input struct {
 	loose
 }
 
+// Fixed reports whether its rows, which leave out the parked ones, have their owners for good.
+func (in *Input) Fixed() bool { return in.judged != outage.Open }
+
 // rowsOf returns those of a party.
 func (in *Input) rowsOf(service index) []row {
 	rows := in.rows[sort.Search(len(in.rows), func(i int) bool { return in.rows[i].service >= service }):]
