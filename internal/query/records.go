@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -50,23 +49,27 @@ func (e *Engine) readJudged(p plan, done func(*reading)) {
 			if view != nil && view.Prompt && !view.Meets(judge.Need{Settled: need.Settled, Final: need.Final}) { // Settling shows it new paths.
 				r.asOf = min(r.asOf, view.WholeAsOf)
 			}
-			r.outages, r.unjudged = r.recordsOf(view), whyUnjudged(view, need, r.selected())
+			r.outages, r.unjudged = r.recordsOf(view), whyUnjudged(view, need, r.question.From, r.question.To)
+			if r.unjudged == "" && view.Skipped && r.question.To > view.GapFrom {
+				r.skipped = fmt.Sprintf("A backlog up to %s has yet to be judged, so outages that began in it may be missing.", stamp(view.GapTo.Start()))
+			}
+			if r.selection != nil && r.skipped != "" { // That may last for hours, so an answer that is about counts only warns.
+				r.unjudged, r.skipped = r.skipped, ""
+			}
 			done(r)
 		})
 	})
 }
 
-// whyUnjudged returns "" unless a view may lack some of a selection's outages.
-func whyUnjudged(view *judge.View, need judge.Need, s *Selection) string {
+// whyUnjudged returns "" unless a view is behind for the windows [from, to).
+func whyUnjudged(view *judge.View, need judge.Need, from, to hop.Window) string {
 	switch {
 	case view == nil:
 		return "Outages have not been judged yet, so none is listed."
-	case view.Lacks(s.From, s.To):
+	case view.Lacks(from, to):
 		return "Some of the range's outages may be missing: it has yet to be judged, or they were deleted to make room."
-	case view.Reopened && s.To > view.Settled:
+	case view.Reopened && to > view.Settled:
 		return "A returning lease source's changes are being applied, so the outages of new callers may be missing."
-	case view.Skipped && s.To > view.GapFrom:
-		return fmt.Sprintf("A backlog up to %s has yet to be judged, so outages that began in it may be missing.", stamp(view.GapTo.Start()))
 	case max(view.Settled, view.Start)+maxJudgeLag < need.Settled:
 		return fmt.Sprintf("Outages have been judged only up to %s, so later ones may be missing.", stamp(max(view.Settled, view.Start).Start()))
 	case max(view.Final, view.Start)+maxJudgeLag < need.Final:
@@ -146,24 +149,29 @@ func (p *plan) idOf(name string) (hop.ServiceID, bool) {
 
 // takeOutages adds a region's records to a reading of the fleet, and their names to its directory.
 func (r *reading) takeOutages(records []outage.Ranked, region string) error {
-	names := map[string]bool{}
+	var names []string
 	for _, o := range records {
 		if o.Kind > outage.Unrelayed || o.Excuse > outage.Rerouted {
 			return errors.New("an outage is of an unknown kind")
 		}
-		o.CountedBy, names[o.Service] = region, true
+		o.CountedBy, names = region, append(names, o.Service)
 		for i := range o.Victims {
-			v := &o.Victims[i]
-			for _, name := range append(append(viaOf(v), onwardOf(v)...), v.Caller, cmp.Or(v.RejectedAt, v.Caller)) {
-				names[name] = true
-			}
+			names = append(names, namesOf(&o.Victims[i])...)
 		}
 		r.outages = append(r.outages, o)
 	}
-	if r.table.Names().Len()+len(names) >= hop.MaxServices {
+	return r.learnNames(names)
+}
+
+func namesOf(v *outage.Victim) []string {
+	return append(append(viaOf(v), onwardOf(v)...), v.Caller, cmp.Or(v.RejectedAt, v.Caller))
+}
+
+func (r *reading) learnNames(names []string) error {
+	if names = union([][]string{names}); r.table.Names().Len()+len(names) >= hop.MaxServices {
 		return fmt.Errorf("the fleet has over %d names", hop.MaxServices)
 	}
-	for _, name := range slices.Sorted(maps.Keys(names)) {
+	for _, name := range names {
 		if _, known := r.table.Service(name); !known {
 			r.fleet.id(name)
 		}

@@ -24,6 +24,9 @@ func (n *Node) Outages(need judge.Need, done func(*judge.View)) {
 		records = n.judge()
 	}
 	view := judge.NewView(need, records)
+	if n.Backlog != nil {
+		n.Backlog(view)
+	}
 	if n.WholeAsOf != 0 {
 		view.Prompt, view.WholeAsOf = true, n.WholeAsOf
 	}
