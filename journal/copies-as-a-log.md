@@ -35,6 +35,35 @@ A copy that is passed over still holds the fixed time to the rest's progress whi
 Claims had no checkpoints, since a revision may reach back, and an ended claim may have displaced another for good. A copy displaces nothing. So an address that has only copies
 gets checkpoints wherever the order of time and the order of arrival agree, and a revision that reaches back drops those after it. Reading the last second of 400 turns took 831 records, and now takes at most 12.
 
+## Measured
+
+Two regions of three processes, with two threads each and no delay between them, and 500,000 claims with labels of Kubernetes' sizes. Both builds ran side by side on 32 cores at a load of 80 to 300, so trust
+the CPU-seconds over the waits. Each figure is one run. The rules were not measured one by one, nor at 1.75 million leases.
+
+| | Before | After |
+|---|---|---|
+| Joining | 28.9 and 24.2 s | 21.8 and 20.0 s |
+| The exporters' CPU for that | 10.4 and 10.0 s | 4.7 and 4.6 s |
+| A lease that is made 3 s after the follower's control leader is killed arrives in | 25.5 and 15.9 s | 0.4 and 0.2 s |
+| The exporters' and the new leader's CPU for that | 21.3 and 18.0 s | 0.0 and 0.1 s |
+| After a burst of 500,000 revisions, the last arrives in | 3.2 s (sent in 53 s) | 0.4 s (sent in 26 s) |
+| The followers' CPU for that | 23.0 s | 20.0 s |
+| The same with the followers paused throughout, from when they resume | 8.6 s | 5.3 s |
+| The followers' CPU for that | 10.7 s | **15.8 s** |
+| The followers' CPU for each event, as 300 addresses change hands three times a second, after 20 and 160 s | 307 and 1,019 µs | 214 and 207 µs |
+
+A backlog costs more CPU than it did. The likely reason is that an address which changed three times in it is now in three pages, and was in one. That is the price of progress on each page.
+
+## Fault runs
+
+`TestPromisesHoldAcrossRegions` ran three times with these rules.
+
+| Tree | Result |
+|---|---|
+| With the old checker | Failed, thousands of times, from the first window. A scope's prefixes had just become reserved, which that checker did not know, so two of the test's own sources conflicted |
+| With the outages' stage and its new checker, both unfinished | Failed on outages and their victims, and on single failed calls that stayed at a proxy. No promise about owners, parking or awaited sources broke |
+| With the old checker, and reserving switched off in the product, to see these rules alone | Passed |
+
 ## Tests
 
 `TestCopyEndsWithEveryOwnerAndRouteOfItsRegion` now also replaces the follower between pages, lets the old one go on, delivers lost requests late, reads from a replica that is behind, retires a source
