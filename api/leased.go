@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/netip"
 	"time"
@@ -23,9 +24,9 @@ type LeaseScope struct {
 	// Unbounded says that the source may come to lease addresses outside the lists. Its scope then has every
 	// address, as if it had never stated one.
 	Unbounded bool `json:"scope_unbounded,omitempty"`
-	// Shared leaves an address of the Prefixes that has no tenant to the ranges around it. Otherwise the cluster
-	// reserves each of the Prefixes for Unattributed, unless the scope is Unbounded or the source leases that prefix whole.
-	Shared bool `json:"scope_shared,omitempty"`
+	// Reserved has the cluster keep ranges off the Prefixes, so that an address there that has no tenant is Unattributed.
+	// It goes with each statement of a bounded scope, and spares a prefix that lies in one of the Ranges or that the source leases whole.
+	Reserved bool `json:"scope_reserved,omitempty"`
 }
 
 // IsStated reports whether a request with these lists states a scope.
@@ -34,6 +35,9 @@ func (s LeaseScope) IsStated() bool { return s.Prefixes != nil || s.Ranges != ni
 func (s LeaseScope) checkLists() error {
 	if n := len(s.Prefixes) + len(s.Ranges); n > MaxScope {
 		return fmt.Errorf("scope and scope_ranges have %d prefixes; the limit is %d", n, MaxScope)
+	}
+	if s.Reserved && !s.IsStated() {
+		return errors.New("scope_reserved is part of a scope; send scope with it")
 	}
 	return cmp.Or(checkPrefixes("scope", s.Prefixes), checkPrefixes("scope_ranges", s.Ranges))
 }

@@ -33,6 +33,8 @@ type ClaimSource struct {
 	// The listing then goes on, and need not begin again. It also promises that the program answers for its own restarts, by its
 	// record or with Unwatched. Otherwise ranges and claims that yield have no owner in its scope during a restart.
 	Resumes bool
+	// SharesScope is as for a LeaseSource.
+	SharesScope bool
 
 	client *Client
 	name   string

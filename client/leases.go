@@ -122,6 +122,8 @@ type LeaseSource struct {
 	// Resumes promises that the program sends every event that earlier senders under this name left unacknowledged, as one that
 	// goes on from a durable cursor does. It need then not list when it starts. Set it before the first request.
 	Resumes bool
+	// SharesScope leaves the addresses of its scope that have no tenant to the ranges around them. Set it before SetLeaseScope.
+	SharesScope bool
 
 	client *Client
 	name   string

@@ -13,10 +13,11 @@ type standingScope struct {
 	known bool
 }
 
-func (s *standingScope) set(scope api.LeaseScope) {
-	if !s.scope.IsStated() || scope.Unbounded != s.scope.Unbounded || scope.Shared != s.scope.Shared ||
+func (s *standingScope) set(scope api.LeaseScope, shared bool) {
+	scope.Reserved = scope.Reserved || !shared
+	if !s.scope.IsStated() || scope.Unbounded != s.scope.Unbounded || scope.Reserved != s.scope.Reserved ||
 		!slices.Equal(scope.Prefixes, s.scope.Prefixes) || !slices.Equal(scope.Ranges, s.scope.Ranges) {
-		*s = standingScope{scope: api.LeaseScope{Prefixes: append([]netip.Prefix{}, scope.Prefixes...), Ranges: slices.Clone(scope.Ranges), Unbounded: scope.Unbounded, Shared: scope.Shared}}
+		*s = standingScope{scope: api.LeaseScope{Prefixes: append([]netip.Prefix{}, scope.Prefixes...), Ranges: slices.Clone(scope.Ranges), Unbounded: scope.Unbounded, Reserved: scope.Reserved}}
 	}
 }
 
@@ -31,13 +32,13 @@ func (s *standingScope) due() api.LeaseScope {
 // SetLeaseScope says which addresses the source leases, so that no other flows wait while it is silent. It is stated with
 // the next request, and again to a cluster that may lack it. Repeating a scope costs nothing. Call it before the first Send.
 //
-// The cluster reserves the Prefixes of a bounded scope for api.Unattributed, unless it is Shared. Leave a prefix in
+// The scope is Reserved, unless the source has SharesScope. Leave a prefix in
 // for as long as a backup may be restored that lacks its tenants.
 func (s *LeaseSource) SetLeaseScope(scope api.LeaseScope) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.leased.set(scope)
+	s.leased.set(scope, s.SharesScope)
 }
 
 // SetLeaseScope is as for a LeaseSource. Call it before the first Open.
-func (s *ClaimSource) SetLeaseScope(scope api.LeaseScope) { s.leased.set(scope) }
+func (s *ClaimSource) SetLeaseScope(scope api.LeaseScope) { s.leased.set(scope, s.SharesScope) }

@@ -34,16 +34,18 @@ And a restarted program could not release what its predecessor had reserved (res
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| Another source's lease of that very prefix | Two claims, with their notice | Giving way to it, which gives it the calls between tenants and a lost tenant's |
+| Another source's lease of that very prefix | The reservation prevails, with no notice | Giving way to it, which gives it the calls between tenants and a lost tenant's. Two claims, whose notice blamed two sound sources |
 | When does it end? | At the source's progress as it leaves the prefix out | When the prefix leaves the scope, which goes by the sender's clock, and so is far off in a replay |
-| A scope that is wider than the pools, as the agents' may be | `scope_shared` | Reserving it all, which takes the ranges' own machines |
+| Which scopes? | Those that say `scope_reserved`, as the Go client's do. The agents' may be wider than their pools, and don't | All, unless they say `scope_shared` |
+| A pool inside the source's own `scope_ranges` | Not reserved, since the source has named its owner | Reserving it, as the Go client first did |
 
-The generators of the older tests have ranges that own a scope's vacant addresses, so they now say `scope_shared`, and their bounds are unchanged.
+Reserving by default was built first. A sender of scattered addresses must state a wide scope, so that took names from ranges in 10 of a tester's 26 stories, against the contract.
+The warning was that every generator had to opt out. They bypass HTTP, so none saw that the decoder dropped the opt-out; a test now sends it every field.
 `TestAPoolKeepsRangesOffForJustAsLongAsItIsInItsScope` has the new rule.
 
 ## Two limits that were refused
 
-With a scope, its prefixes are reserved from the first open time on, and both stories end with no owner. Without one:
+With a reserved scope, its prefixes are kept from ranges from the first open time on, and both stories end with no owner. Without one:
 
 | Story | Inputs | One history | The other |
 |---|---|---|---|

@@ -42,6 +42,9 @@ With --format, each FILE is an access log, and --with gives the other files.`
 
 // fileFlags are the flags of the commands that read files of flows and leases.
 type fileFlags struct {
+	// leaseScopes is set by the command, and not by a flag.
+	leaseScopes bool
+
 	zone, dateOrder, network        string
 	format, address                 string
 	local, with                     []string
@@ -70,7 +73,7 @@ func (f *fileFlags) register(cmd *cobra.Command) {
 
 // load reads the files, and prints what was left out. A zero notAfter allows any time.
 func (f *fileFlags) load(cmd *cobra.Command, paths []string, notAfter time.Time) (*records.Set, error) {
-	opts := records.Options{HubbleLeases: f.hubbleLeases, Whole: f.whole, Unfiltered: f.unfiltered, NotAfter: notAfter}
+	opts := records.Options{HubbleLeases: f.hubbleLeases, Whole: f.whole, Unfiltered: f.unfiltered, NotAfter: notAfter, LeaseScopes: f.leaseScopes}
 	if err := errors.Join(opts.SetTimes(f.zone, f.dateOrder), opts.SetScope(f.network, f.local), f.setLogs(&opts, paths)); err != nil {
 		return nil, err
 	}

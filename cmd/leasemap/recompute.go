@@ -36,6 +36,7 @@ has counted; give --claims what "leasemap leases export" writes there.
 			if !compare && cmd.Flags().Changed("wait") {
 				return fmt.Errorf("--wait needs --to")
 			}
+			files.leaseScopes = true
 			set, err := files.load(cmd, paths, time.Time{})
 			if err != nil {
 				return err

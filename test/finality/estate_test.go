@@ -139,7 +139,7 @@ func (e *estate) scope(s *lessor) api.LeaseScope {
 	if !s.block.IsValid() {
 		return api.LeaseScope{Ranges: []netip.Prefix{everything}}
 	}
-	scope := api.LeaseScope{Prefixes: []netip.Prefix{s.block}, Shared: true}
+	scope := api.LeaseScope{Prefixes: []netip.Prefix{s.block}}
 	for _, p := range e.plots {
 		if p.source == s {
 			scope.Prefixes, s.scoped[p.address] = append(scope.Prefixes, api.Range(p.address)), time.Time{}

@@ -153,7 +153,7 @@ func (e *replay) tell(s *site, before time.Time) {
 	}
 	var answer api.LeaseResponse
 	req := api.LeaseRequest{Source: s.name, CompleteBefore: before, Listed: s.restoredAt, Events: s.events[s.told:end]}
-	req.Prefixes, req.Shared = []netip.Prefix{s.prefix}, true
+	req.Prefixes = []netip.Prefix{s.prefix}
 	e.must(func(node int, done func(*api.Error)) {
 		e.nodes[node].SubmitLeases(req, func(a api.LeaseResponse, refusal *api.Error) { answer = a; done(refusal) })
 	})

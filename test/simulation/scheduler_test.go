@@ -63,7 +63,7 @@ func (c *scheduler) frame(r *report) api.LeaseRequest {
 		}
 	}
 	req := api.LeaseRequest{Source: c.name, Scope: *c.site, Last: c.ends && alone && c.feed.exhausted()}
-	req.LeaseScope = api.LeaseScope{Prefixes: c.scope, Ranges: c.ranges, Shared: true}
+	req.LeaseScope = api.LeaseScope{Prefixes: c.scope, Ranges: c.ranges}
 	for _, e := range r.events {
 		req.Events = append(req.Events, e.Event)
 	}

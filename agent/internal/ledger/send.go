@@ -63,6 +63,7 @@ func (s *source) newSender(id identity) *client.ClaimSource {
 	sender := s.Client.NewClaimSource(id.Source)
 	sender.Scope, sender.Instance, sender.Resumes = id.Scope, s.book.Instance, true
 	sender.Forgotten = s.book.forgotten()
+	sender.SharesScope = true // That may be wider than the pools, which the source reserves itself.
 	return sender
 }
 
@@ -153,7 +154,6 @@ func (s *source) sendPart(ctx context.Context, sender *client.ClaimSource, claim
 	if scope := s.book.statedScope(); scope.IsStated() {
 		// With no pools, the scope has only the addresses that the book still has.
 		scope.Unbounded = scope.Unbounded || s.lacksDropped && len(s.book.pools) == 0
-		scope.Shared = true // It may be wider than the pools, which the source reserves itself.
 		sender.SetLeaseScope(scope)
 	}
 	answer, err := s.ask(ctx, func(ctx context.Context) (api.LeaseResponse, error) {

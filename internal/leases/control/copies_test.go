@@ -66,7 +66,7 @@ func TestASilentSchedulerPutsOnlyItsOwnScopeInDoubtInOtherRegions(t *testing.T) 
 		random, east, west := rand.New(rand.NewPCG(seed, 1)), newScenario(t), newScenario(t)
 		west.commit(EncodeRegionChange(RegionChange{Action: api.SetRegion, Peer: Peer{Name: "west", Ranges: prefixes("10.0.0.4/30")}}))
 		for _, scope := range scopes {
-			west.send(api.LeaseRequest{Source: scope, LeaseScope: api.LeaseScope{Prefixes: prefixes(scope), Shared: true}})
+			west.send(api.LeaseRequest{Source: scope, LeaseScope: api.LeaseScope{Prefixes: prefixes(scope)}})
 		}
 		east.send(api.LeaseRequest{Source: "own", LeaseScope: api.LeaseScope{Prefixes: prefixes("10.0.0.0/30")}})
 		east.addRegion("west", "10.0.0.4/30")

@@ -128,7 +128,7 @@ type leaseRequest struct {
 	// Named says that it has this cluster's id.
 	Named      bool
 	Unreported []unreported
-	// Reserves says that its scope is bounded, and not shared with ranges.
+	// Reserves says that its scope is bounded and reserved.
 	Reserves bool
 }
 
@@ -206,7 +206,7 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time, m
 		ReleaseOnRetire: req.ReleaseOnRetire, Open: req.Open, Epoch: req.Epoch, Revision: req.Revision, ClockSlow: req.ClockSlow,
 		Unwatched: optionalSpan(req.Unwatched), Stray: req.Relist && req.ClusterID != "",
 		Forgotten: optionalSpan(req.Forgotten), Services: req.Services, Named: !req.Relist && req.ClusterID != "", Unreported: groupUnreported(req),
-		Reserves: req.IsStated() && !req.Unbounded && !req.Shared,
+		Reserves: req.Reserved && !req.Unbounded,
 	}}.encode(), nil
 }
 

@@ -40,7 +40,7 @@ func generateCampus(rng *rand.Rand) (c campus) {
 		}
 	}
 	c.db = api.Claim{Address: around(32), Workload: "db", Service: "db", Since: at(100), Sure: api.Period{From: at(100)}}
-	if c.scope.Shared = true; rng.IntN(5) > 0 {
+	if rng.IntN(5) > 0 {
 		c.scope.Prefixes = []netip.Prefix{c.db.Address, around(16, 24, 30, 32), around(23, 24, 31, 32)}
 	}
 	return c

@@ -47,8 +47,8 @@ func (s *scenario) keepUp(seconds int, sources ...string) {
 // twoSources has "east" lease 10.0.0.0/30, with cart at host 0, and "west" the next four. East is complete to 1005 s.
 func twoSources(t *testing.T) *scenario {
 	s := newScenario(t)
-	s.send(api.LeaseRequest{Source: "east", LeaseScope: api.LeaseScope{Prefixes: prefixes("10.0.0.0/30"), Shared: true}, Events: []api.Event{leased(990, 0, "cart")}})
-	s.send(api.LeaseRequest{Source: "west", LeaseScope: api.LeaseScope{Prefixes: prefixes("10.0.0.4/30"), Shared: true}})
+	s.send(api.LeaseRequest{Source: "east", LeaseScope: api.LeaseScope{Prefixes: prefixes("10.0.0.0/30")}, Events: []api.Event{leased(990, 0, "cart")}})
+	s.send(api.LeaseRequest{Source: "west", LeaseScope: api.LeaseScope{Prefixes: prefixes("10.0.0.4/30")}})
 	s.keepUp(4, "east", "west")
 	return s
 }
@@ -180,7 +180,7 @@ func TestADelayedStatementTakesNothingFromAScope(t *testing.T) {
 func TestScopesAreReadInTheirNetworkAndRangesOnlyWhole(t *testing.T) {
 	s := twoSources(t)
 	site := api.Scope{Network: "site", Local: prefixes("10.1.0.0/16")}
-	s.send(api.LeaseRequest{Source: "far", Scope: site, LeaseScope: api.LeaseScope{Prefixes: prefixes("10.1.2.0/24"), Shared: true}, CompleteBefore: at(1005)})
+	s.send(api.LeaseRequest{Source: "far", Scope: site, LeaseScope: api.LeaseScope{Prefixes: prefixes("10.1.2.0/24")}, CompleteBefore: at(1005)})
 	s.send(api.LeaseRequest{Source: "file", LeaseScope: api.LeaseScope{Ranges: prefixes("0.0.0.0/0")}, CompleteBefore: at(1005)})
 	s.keepUp(300, "east", "west")
 	s.wantDoubted(1100, 1, 2, 3, 4, 5, 6, 7)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 // A scheduler changes its pools now and then, restarts, is retired and comes back. An address of a pool may be waiting for its
@@ -27,13 +28,16 @@ func TestAPoolKeepsRangesOffForJustAsLongAsItIsInItsScope(t *testing.T) {
 				s.change(api.Retire, "sched")
 				s.change(api.Declare, "sched")
 			}
-			switch next := netip.PrefixFrom(campusHost(rng.IntN(64)), []int{16, 23, 24, 30}[rng.IntN(4)]).Masked(); rng.IntN(6) {
+			switch next := netip.PrefixFrom(campusHost(rng.IntN(64)), []int{16, 23, 24, 30}[rng.IntN(4)]).Masked(); rng.IntN(8) {
 			case 0:
-				req.Prefixes, req.Unbounded, pool = []netip.Prefix{next}, true, netip.Prefix{}
+				req.Prefixes, req.Reserved, req.Unbounded, pool = []netip.Prefix{next}, true, true, netip.Prefix{}
 			case 1:
-				req.Prefixes, req.Shared, pool = []netip.Prefix{next}, true, netip.Prefix{}
-			case 2, 3:
-				req.Prefixes, pool = []netip.Prefix{next}, next
+				req.Prefixes, pool = []netip.Prefix{next}, netip.Prefix{}
+			case 2, 3, 4:
+				req.Prefixes, req.Reserved, pool = []netip.Prefix{next}, true, next
+			case 5:
+				own := netip.PrefixFrom(next.Addr(), next.Bits()-rng.IntN(3)).Masked()
+				req.LeaseScope, pool = api.LeaseScope{Prefixes: []netip.Prefix{next}, Ranges: []netip.Prefix{own}, Reserved: true}, netip.Prefix{}
 			}
 			s.send(req)
 			s, pools = s.startFrom(bytes.NewBuffer(snapshotOf(t, s.core)), s.now), append(pools, pool)
@@ -46,7 +50,7 @@ func TestAPoolKeepsRangesOffForJustAsLongAsItIsInItsScope(t *testing.T) {
 				if pool.Contains(a) && !slices.ContainsFunc(c.lines, func(l api.Claim) bool { return l.Address.Contains(a) && l.Address.Bits() > pool.Bits() }) {
 					want = api.Unattributed
 				}
-				if got, err := s.table.Holder(address.From(address.Shared, a), sec(150+100*step)); err != nil || got.Service != want {
+				if got, err := s.table.Holder(address.From(address.Shared, a), sec(150+100*step)); err != nil || got.Service != want || got.Reason == lease.TwoClaims {
 					t.Fatalf("seed %d: in step %d of %v, %s has %+v, %v, want %s", seed, step, pools, a, got, err, want)
 				}
 			}
@@ -55,7 +59,7 @@ func TestAPoolKeepsRangesOffForJustAsLongAsItIsInItsScope(t *testing.T) {
 }
 
 func TestAPoolEndsNoLeaseAndGivesWayToItsOwnSource(t *testing.T) {
-	scope := api.LeaseScope{Prefixes: prefixes("10.0.0.0/24")}
+	scope := api.LeaseScope{Prefixes: prefixes("10.0.0.0/24"), Reserved: true}
 	office := []api.Event{{Kind: api.Acquire, Time: at(50), Prefix: scope.Prefixes[0], Workload: "office", Service: "office"}}
 	for source, want := range map[string]string{"sched": "office", "file": ""} {
 		for _, first := range []bool{true, false} {
@@ -66,6 +70,9 @@ func TestAPoolEndsNoLeaseAndGivesWayToItsOwnSource(t *testing.T) {
 			s.send(api.LeaseRequest{Source: "sched", LeaseScope: scope})
 			s.send(api.LeaseRequest{Source: source, Events: office})
 			s.states("sched", 200)
+			if conflicts := s.table.Conflicts(sec(0), sec(200)); len(conflicts) > 0 {
+				t.Errorf("the range of %s makes the conflicts %+v", source, conflicts)
+			}
 			s.change(api.Retire, "sched")
 			s.wantHolders(100, want)
 			s.wantHolders(300, "office")

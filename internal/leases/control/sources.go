@@ -138,7 +138,7 @@ func (c *core) source(name string) *leaseSource {
 	if !known {
 		if len(c.Sources) >= maxLeaseSources {
 			idle := c.oldestIdleSource()
-			c.table.ReservePools(c.Position, c.Sources[idle].Name, false, c.FixedBefore)
+			c.table.ReservePools(c.Position, &lease.Batch{Source: c.Sources[idle].Name}, false, c.FixedBefore)
 			c.table.ForgetScope(c.Sources[idle].Name)
 			c.Sources = slices.Delete(c.Sources, idle, idle+1)
 			i, _ = c.findSource(name)
@@ -190,7 +190,7 @@ func (c *core) retire(name string) *api.Error {
 	}
 	// A retired source's events are still taken, so it may have new leases.
 	if first := s.State != api.SourceRetired; c.Upgraded && (first || !c.replaying()) {
-		c.table.ReservePools(c.Position, name, false, max(end, fixed))
+		c.table.ReservePools(c.Position, &lease.Batch{Source: name}, false, max(end, fixed))
 		s.PoolsFreed = s.Reserves
 		released := c.table.Retire(c.Position, name, end, fixed)
 		c.noteTooLate(name, released)
@@ -366,7 +366,7 @@ func (c *core) followScope(s *leaseSource, r *leaseRequest, since lease.Extent, 
 	}
 	if s.State != api.SourceRetired && (stated != 0 || s.PoolsFreed) {
 		s.PoolsFreed = false
-		c.table.ReservePools(c.Position, s.Name, s.Reserves, max(reached, c.fixedFor(s)))
+		c.table.ReservePools(c.Position, &r.Batch, s.Reserves, max(reached, c.fixedFor(s)))
 	}
 	if s.Reserves {
 		c.table.FreeLeasedPools(c.Position, since)

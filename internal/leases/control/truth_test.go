@@ -182,7 +182,7 @@ func (r *fleetRun) deliver(req api.LeaseRequest) (api.LeaseResponse, *api.Error)
 func (r *fleetRun) send(c *claimer) {
 	req := api.LeaseRequest{Source: c.name, Open: true, Run: c.run, Clock: at(r.now)}
 	if r.fixedOwners != nil {
-		if req.Prefixes, req.Shared = []netip.Prefix{pods}, true; c.name == "file" {
+		if req.Prefixes = []netip.Prefix{pods}; c.name == "file" {
 			req.Ranges = []netip.Prefix{office}
 		}
 	}

@@ -53,7 +53,7 @@ func contendersOf(records []record, eventTurns []turn) (all []contender) {
 		if c.period = v.possible(); c.period != v.sure() {
 			all = append(all, c)
 		}
-		if c.period, c.sure, c.prevails, c.since = v.sure(), true, v.Yields >= prevail, v.Since; !c.isEmpty() {
+		if c.period, c.sure, c.prevails, c.since = v.sure(), true, v.Yields >= prevail || v.ID == poolID, v.Since; !c.isEmpty() {
 			all = append(all, c)
 		}
 	}

@@ -7,10 +7,10 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// A pool is a prefix of a scope whose addresses are leased one by one. The table claims it for nobody in its source's name,
-// so that an address between tenants does not take a wider range's name.
+// A pool is a prefix of a scope whose addresses are leased one by one. If its source asks, the table claims it for nobody
+// in that source's name, so that an address between tenants does not take a wider range's name.
 //
-// Invariant: that claim has no since, so it ends no other lease, and no listing ends it.
+// Invariant: that claim has no since, so it ends no other lease, and no listing ends it. It prevails, so it is in no conflict.
 const poolWorkload, poolID = "(scope)", "scope" + leftOutSuffix
 
 func (p *scopePart) isPool() bool { return p.addr.IsRange() && !p.whole }
@@ -25,9 +25,10 @@ func poolClaim(a address.Address, source sourceID, reserved bool) record {
 	return record{fact: fact{addr: a, source: source, flags: isClaim}, workload: []byte(poolWorkload), details: c.pack()}
 }
 
-// ReservePools brings the claims on a source's pools to its scope from a time on, or frees them all.
-// It leaves alone a pool that the source leases whole.
-func (t *Table) ReservePools(at Position, source string, reserves bool, from hop.Time) {
+// ReservePools brings the claims on the pools of a batch's source to its scope from a time on, or frees them all.
+// It leaves alone a pool that the source leases whole, or that lies in one of its ranges.
+func (t *Table) ReservePools(at Position, b *Batch, reserves bool, from hop.Time) {
+	source := b.Source
 	s := t.scopes[source]
 	if s == nil || !slices.ContainsFunc(s.parts, func(p scopePart) bool { return p.isPool() }) {
 		return
@@ -39,18 +40,29 @@ func (t *Table) ReservePools(at Position, source string, reserves bool, from hop
 	}
 	id := t.sources.lookup(source)
 	own := func(r record) bool { return r.source == id && !r.isPoolClaim() }
+	stated := s.after(hop.Forever) // That also has the ranges by which events have widened it.
+	if b.Scope != nil && b.Stated.At != 0 && b.Stated.At != hop.Forever {
+		stated, _ = unpackScope(b.Scope) // Check has read it.
+		reserves = reserves && t.place(stated, b.Network)
+	}
 	var claims []record
 	for _, p := range s.parts {
 		if !p.isPool() {
 			continue
 		}
-		reserved := reserves && p.leavesAt == hop.Forever && !slices.ContainsFunc(t.store.appendRecords(nil, p.addr, newest, 0, hop.Forever), own)
+		reserved := reserves && p.leavesAt == hop.Forever && !stated.hasRangeAround(p.addr) &&
+			!slices.ContainsFunc(t.store.appendRecords(nil, p.addr, newest, 0, hop.Forever), own)
 		r := poolClaim(p.addr, id, reserved)
 		if _, before := t.store.newestRevision(&r); !before.repeats(r.terms()) {
 			claims = append(claims, r)
 		}
 	}
 	t.addDoubts(at, claims, from)
+}
+
+func (s *scope) hasRangeAround(a address.Address) (found bool) {
+	s.around(a, func(p *scopePart) { found = found || p.whole })
+	return found
 }
 
 func (r *record) isPoolClaim() bool { return r.is(isClaim) && string(r.claimID()) == poolID }

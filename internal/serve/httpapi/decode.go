@@ -81,7 +81,7 @@ func decodeLeases(data []byte) (*api.LeaseRequest, *api.Error) {
 		return nil, err
 	}
 	in.LeaseRequest.Events, in.LeaseRequest.Claims = in.Events.list, in.Claims.list
-	in.LeaseScope = api.LeaseScope{Prefixes: in.Prefixes, Ranges: in.Ranges, Unbounded: in.Unbounded}
+	in.LeaseScope.Prefixes, in.LeaseScope.Ranges = in.Prefixes, in.Ranges
 	return &in.LeaseRequest, in.Check()
 }
 

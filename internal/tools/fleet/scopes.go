@@ -55,7 +55,6 @@ func (s *scheduler) leasesCanary(a netip.Addr) bool {
 
 // leaseScope returns all that the scheduler may lease.
 func (s *scheduler) leaseScope() (scope api.LeaseScope) {
-	scope.Shared = true // The truth gives an address between tenants to its range.
 	w := s.world
 	wholes := []netip.Prefix{w.shape.rangeOf(s.network).prefix(8)}
 	if w.shape.IPv6 > 0 {

@@ -25,6 +25,15 @@ func (m *Map) ResultWith(ctx context.Context, set *records.Set) (Result, error) 
 			m.AddEventFrom(e.Source, scope, e.Event, e.EffectiveFrom)
 		}
 	}
+	for _, file := range set.Files {
+		sources := map[string]claimant{}
+		for _, body := range file.Scoped {
+			s := sources[body.Source]
+			s.progress = body.Progress
+			m.reservePools(&takenRequest{LeaseRequest: body.LeaseRequest}, &s)
+			sources[body.Source] = s
+		}
+	}
 	if err := m.checkSwitches(); err != nil {
 		return nil, err
 	}

@@ -116,7 +116,7 @@ func (m *Map) take(req *takenRequest, s claimant) claimant {
 	return s
 }
 
-// reservePools claims the prefixes of a source's scope for nobody, from its progress on, under a name that no listing ends.
+// reservePools claims the prefixes of a source's reserved scope for nobody, from its progress on, under a name that no listing ends.
 func (m *Map) reservePools(req *takenRequest, s *claimant) {
 	say := func(at place, sure api.Period, from time.Time) {
 		in := api.Scope{Network: at.network}
@@ -128,12 +128,18 @@ func (m *Map) reservePools(req *takenRequest, s *claimant) {
 	if s.pools == nil {
 		s.pools, s.whole = map[place]bool{}, map[place]bool{}
 	}
-	for _, c := range req.Claims {
-		if at := placeOf(req.Scope, c.Address); c.Address.IsValid() && !c.Address.IsSingleIP() {
+	leases := func(p netip.Prefix, from time.Time) {
+		if at := placeOf(req.Scope, p); p.IsValid() && !p.IsSingleIP() {
 			if s.whole[at] = true; s.pools[at] {
-				say(at, api.Period{}, cmp.Or(c.Possible, c.Sure).From)
+				say(at, api.Period{}, from)
 			}
 		}
+	}
+	for _, c := range req.Claims {
+		leases(c.Address, cmp.Or(c.Possible, c.Sure).From)
+	}
+	for _, e := range req.Events {
+		leases(e.Prefix, e.Time)
 	}
 	if !req.IsStated() {
 		return
@@ -141,10 +147,15 @@ func (m *Map) reservePools(req *takenRequest, s *claimant) {
 	for at := range s.pools {
 		say(at, api.Period{}, s.progress)
 	}
-	clear(s.pools)
+	if clear(s.pools); !req.Reserved || req.Unbounded {
+		return
+	}
 	for _, p := range slices.Concat((api.Scope{Local: req.Prefixes}).Normal().Local, req.Local) {
-		inScope := slices.ContainsFunc(req.Prefixes, func(o netip.Prefix) bool { return o.Bits() <= p.Bits() && o.Contains(p.Addr()) })
-		if at := placeOf(req.Scope, p); inScope && !p.IsSingleIP() && !s.whole[at] && !req.Unbounded && !req.Shared {
+		at := placeOf(req.Scope, p)
+		inRange := slices.ContainsFunc(req.Ranges, func(o netip.Prefix) bool {
+			return o.Bits() <= p.Bits() && o.Contains(p.Addr()) && placeOf(req.Scope, o).network == at.network
+		})
+		if inside(p, req.Prefixes) && !p.IsSingleIP() && !s.whole[at] && !inRange {
 			s.pools[at] = true
 			say(at, api.Period{From: time.Unix(0, 1)}, s.progress)
 		}

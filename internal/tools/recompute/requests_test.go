@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/tools/records"
 )
 
 // claimsOf reads some requests of one source, in which each @ is followed by minutes and seconds.
@@ -78,5 +79,40 @@ func TestEventsThatAListingHasEndedNeedTheirReleases(t *testing.T) {
 	e.Kind = api.Release
 	if m.AddEventFrom("a", api.Scope{}, e, time.Time{}); m.checkSwitches() != nil {
 		t.Error("a lease with its release is refused")
+	}
+}
+
+func TestBodiesOfEventsReserveTheirScopeOnlyIfTheyAsk(t *testing.T) {
+	const (
+		acquire  = `"events": [{"kind": "acquire", "workload": "w", "time": "@00:00Z", `
+		reserved = `"scope": ["10.0.0.0/25", "10.0.0.128/25"], "scope_reserved": true`
+		own      = acquire + `"address": "10.0.0.0/24", "service": "own"}]`
+	)
+	for _, c := range []struct {
+		bodies []string
+		want   string
+	}{
+		{[]string{`"scope": ["10.0.0.0/24"]`}, "corp"},
+		{[]string{reserved}, api.Unattributed},
+		{[]string{`"complete_before": "@02:00Z"`, reserved}, "corp"},
+		{[]string{reserved + `, "complete_before": "@02:00Z"`, `"scope": []`}, api.Unattributed},
+		{[]string{reserved + `, "complete_before": "@01:00Z"`, `"scope": []`}, "corp"},
+		{[]string{reserved + `, "scope_ranges": ["10.0.0.0/16"]`}, "corp"},
+		{[]string{reserved, own}, "own"},
+	} {
+		text := `{"source": "ranges", ` + acquire + `"address": "10.0.0.0/8", "service": "corp"}]}`
+		for _, body := range c.bodies {
+			text += "\n" + `{"source": "a", ` + body + "}"
+		}
+		set, err := records.Load(t.Context(), []string{records.Stdin}, strings.NewReader(strings.ReplaceAll(text, "@", "2027-01-01T00:")), records.Options{LeaseScopes: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		m := New()
+		_, err = m.ResultWith(t.Context(), set)
+		if got := m.Claims("", claimedIP, secondMinute); err != nil || len(got) != 1 || got[0].Service != c.want {
+			t.Errorf("after %s the claims are %+v, %v, want %s", c.bodies, got, err, c.want)
+		}
+		set.Close()
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
@@ -50,6 +51,8 @@ type collector struct {
 	// bodies holds the lines of access logs that request bodies have, until all are read.
 	bodies  []loggedBody
 	staging errgroup.Group
+	// progress has that of each lease source so far.
+	progress map[string]time.Time
 }
 
 // A stream is a file's flows of one scope. Its batches do not depend on where the
@@ -66,6 +69,7 @@ type stream struct {
 func newCollector(s *Set, name string) *collector {
 	file := &File{Name: name, requests: map[batchName]uint64{}, former: map[wire.Scope][]*extent{}}
 	c := &collector{set: s, file: file, streams: map[wire.Scope]*stream{}, rows: map[wire.Scope]int{}, reports: map[wire.Scope][]report{}}
+	c.progress = map[string]time.Time{}
 	c.staging.SetLimit(maxParsers)
 	return c
 }
@@ -107,6 +111,7 @@ func (c *collector) take(p parsed) error {
 	}
 	c.capture.add(&p.hubble)
 	c.file.Events += len(p.events)
+	c.addScoped(p.scoped)
 	return c.set.addLeases(&p)
 }
 

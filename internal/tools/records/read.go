@@ -31,6 +31,8 @@ type Options struct {
 	DateOrder DateOrder
 	// HubbleLeases takes leases from the names in Hubble's events.
 	HubbleLeases bool
+	// LeaseScopes reads the scopes that lease requests state. Otherwise they are ignored.
+	LeaseScopes bool
 	// Scope is that of the records that name no network. Its Local also serves those
 	// that name only a network.
 	Scope api.Scope
@@ -88,6 +90,7 @@ type parsed struct {
 	flows    scopedFlows
 	events   []Event
 	requests []namedBatch
+	scoped   []api.LeaseRequest
 	apart    map[wire.Scope]*rowsApart
 	hubble   hubbleEvents
 	ignored  ignored

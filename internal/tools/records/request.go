@@ -24,7 +24,7 @@ func (o *object) isRequest() bool {
 		return true
 	}
 	foreign := func(m member) bool {
-		return !slices.Contains(requestMembers, m.plain) && !slices.Contains(statements, m.plain)
+		return !slices.Contains(requestMembers, m.plain) && !slices.Contains(statements, m.plain) && !slices.Contains(scopeMembers, m.plain)
 	}
 	return o.has(fieldSource) && !o.has(fieldTime) && !o.isEvent() && !slices.ContainsFunc(o.others, foreign)
 }
@@ -41,11 +41,15 @@ func (p *parser) addRequest(o *object, line int, columns map[string]*column) err
 	}
 	batch := namedBatch{name: batchName{strings.Clone(string(from.source)), strings.Clone(unquote(o.other("run"))), seq}, line: line}
 	batch.missed = Missed{lost, strings.Clone(unquote(o.other("blind")))}
+	earlier := len(p.events)
 	err := cmp.Or(
 		api.CheckBlind(batch.missed.Blind),
 		p.readLogged(&batch, o.other("requests"), from),
 		p.addList(o, "flows", columns, func(r *row) error { return p.addFlow(&batch.flows, r, from) }),
 		p.addList(o, "events", columns, func(r *row) error { return p.addEvent(r, from) }))
+	if err == nil && p.LeaseScopes && seq == 0 && len(batch.flows) == 0 {
+		err = p.addScoped(o, from, p.events[earlier:])
+	}
 	if len(batch.flows)+len(batch.logged.requests) > 0 {
 		p.requests = append(p.requests, batch)
 	} else {

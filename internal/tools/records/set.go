@@ -63,6 +63,8 @@ type Set struct {
 type File struct {
 	Name          string
 	Flows, Events int
+	// Scoped has the bodies that Options.LeaseScopes asks for, in order.
+	Scoped []ScopedBody
 	// Strays counts the flows that are such, and StraySum adds up their hashes; see Position.
 	Strays   int
 	StraySum uint64
