@@ -64,6 +64,8 @@ A bit for "failed" beside the status would have changed all three, and only kept
 | Case | Tried or weighed | Chosen |
 |---|---|---|
 | Traefik's error page overwrites the server | `Overhead` holds the first attempt's time, but a slow middleware looks the same, so it needs a threshold | Trust a service that has its router's name or has served it. The router is the upstream, since a line with no server has no service |
+| Traefik's service fails from the log's first line | `OriginStatus` and `OriginContentSize`. With Traefik 3.7, a backend's own 503 and an error page in its place agree in both, whatever the page's server answers | No backend, and a known issue. The rule above stands |
+| Traefik logs 200 with an `OriginStatus` of 0 | An error. A backend that died mid-body gave that line, but so did clients that left a download or an event stream, so each closed tab would count | A note, and a known issue |
 | A stale endpoint | Dropping the backend of every flagged failure loses it for a Service with several, and for a route to another Service | Only if it was never reached, and the cluster is the called Service's |
 | An inbound line with no mesh TLS | Counting it is right if the caller has no sidecar, and counts twice in a mesh with TLS off. A notice would be on every answer there | Leave it out, and warn with its count |
 | `%GRPC_STATUS%` | Some releases infer it from the HTTP status for any request | The header and the trailer |

@@ -247,6 +247,26 @@ func TestLinesBeforeACopyAndATruncationAreReadFromTheCopy(t *testing.T) {
 	}
 }
 
+func TestLinesCountOnceIfALogIsCopiedAndDeleted(t *testing.T) {
+	for _, pattern := range []string{"access.log", "*"} {
+		s := newScene(t, pattern)
+		s.step()
+		for range 3 {
+			s.write(5)
+			s.step()
+			s.write(3)
+			s.copyOut()
+			s.write(2) // Only the deleted file has these.
+			rig.Check(t, os.Remove(s.path))
+			s.reopen()
+			s.write(1)
+			for range 4 {
+				s.want(s.written, false)
+			}
+		}
+	}
+}
+
 func TestCopyWithTheInodeOfAnEmptyFileIsStillACopy(t *testing.T) {
 	s := newScene(t)
 	s.step()

@@ -226,7 +226,8 @@ func (f *file) isOver(s scan) bool {
 		return false
 	}
 	f.close()
-	return true
+	f.Inode, f.sought = 0, true
+	return len(f.Head) == 0 // Its text may have been copied, and the copy then takes the cursor.
 }
 
 // needsScan reports whether the next scan may find lines, or a loss, that progress must not pass.

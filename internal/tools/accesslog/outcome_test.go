@@ -133,6 +133,17 @@ func TestTraefikBlamesOnlyARoutersOwnService(t *testing.T) {
 		when("a server by name", "web > ingress failed", line(502, 11, "shop@file", "payments.example:443")))
 }
 
+// Traefik 3.7 writes this line whether the backend died or the client left, as one does from an event stream.
+func TestTraefikTellsOfRepliesThatBrokeOff(t *testing.T) {
+	for origin, want := range map[int]bool{0: true, 200: false} {
+		p := &Parser{Format: "traefik", Middlebox: netip.MustParseAddr("10.1.0.2")}
+		r, ok, err := p.Parse(fmt.Sprintf(`{"StartUTC":"2027-01-09T12:00:01Z","Duration":5,"ClientAddr":"10.1.0.11:5","DownstreamStatus":200,"OriginStatus":%d,"ServiceAddr":"10.1.0.21:80"}`, origin))
+		if told := strings.Contains(fmt.Sprint(p.Notes()), "broke off"); !ok || err != nil || r.Status != 200 || told != want {
+			t.Errorf("OriginStatus %d gives %+v, %v, and the notes %q", origin, r, err, p.Notes())
+		}
+	}
+}
+
 // A meshLine is in Istio's default format. What it leaves empty is as for web's good call to checkout.
 type meshLine struct{ outcome, forwarded, authority, backend, cluster, own, called, client, server string }
 

@@ -23,13 +23,14 @@ const (
 	traefikBackend
 	traefikRouter
 	traefikBytes
+	traefikOrigin
 	traefikFields
 )
 
 var traefikNames = map[string]int{
 	"StartUTC": traefikStart, "StartLocal": traefikStart, "Duration": traefikTook, "ClientAddr": traefikClient,
 	"DownstreamStatus": traefikStatus, "ServiceName": traefikService, "ServiceAddr": traefikBackend,
-	"RouterName": traefikRouter, "DownstreamContentSize": traefikBytes,
+	"RouterName": traefikRouter, "DownstreamContentSize": traefikBytes, "OriginStatus": traefikOrigin,
 }
 
 func (p *Parser) traefikObject(line string) (entry, error) {
@@ -71,6 +72,8 @@ func (p *Parser) traefikObject(line string) (entry, error) {
 	case p.mayBeErrorPage(&f, e.status):
 		e.backend = netip.AddrPort{}
 		p.lines[maybeErrorPage]++
+	case f[traefikOrigin] == "0" && e.status >= http.StatusOK && e.status < http.StatusBadRequest:
+		p.lines[brokenOff]++
 	}
 	switch e.status {
 	case 0: // Traefik writes a status for every failure, and none once it has handed a connection over.
