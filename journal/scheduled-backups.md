@@ -37,3 +37,9 @@ Only S3's driver is linked. The other clouds' would add 125 CPU-seconds to each 
 One run used three nodes with TLS, a backup token, 50,000 flows a second and SeaweedFS 4.18, at a load average of about 200. The schedule took a backup each second, and was killed 20 times at random. All 50 checks of the backups that were listed after those kills passed. It then carried on through the death of a node and of the store. A backup of 21 MB was restored from the bucket, and its 257,100 edges equalled the original's.
 
 A synthetic archive of 629 MB was written and read back over loopback in 3.9 s, at a peak of 111 MiB. No larger one was tried, and no other store.
+
+## When a marker is cut
+
+A schedule first remembered since when it had seen each marker unchanged, so one that restarted each round never reported a cut upload.
+Comparing the marker's time with the schedule's clock needs no memory, but trusts two clocks. Now a round takes a backup that the store dates three renewals after the marker as proof.
+Without one, it watches the marker for that long, after its other work. A `take` by hand does not wait.

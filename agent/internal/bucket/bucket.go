@@ -46,7 +46,7 @@ type Backup struct {
 	Time    time.Time
 	Cluster string
 	Bytes   int64
-	// written is when a marker was last written, by the store's clock.
+	// written is when it was last written, by the store's clock.
 	written time.Time
 }
 
@@ -138,7 +138,7 @@ func (b *Bucket) list(ctx context.Context) (backups, markers []Backup, _ error) 
 				found.written = object.ModTime
 				markers = append(markers, found)
 			} else if ok {
-				found.Bytes = object.Size
+				found.Bytes, found.written = object.Size, object.ModTime
 				backups = append(backups, found)
 			}
 		}

@@ -1,7 +1,6 @@
 package bucket
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,13 +39,12 @@ type Schedule struct {
 	every   time.Duration
 	keep    int
 	now     func() time.Time
+	pause   func(context.Context, time.Duration) bool
 
 	// verified names the backup that was last read back whole.
 	verified string
 	// damaged has the error of each backup that came back in full and failed its checks.
 	damaged map[string]error
-	// unrenewed has the time from which each marker has been seen unchanged.
-	unrenewed map[Backup]time.Time
 	// reported has the markers of cut uploads that the last round found.
 	reported                      []Backup
 	newest, failing, failedUpload prometheus.Gauge
@@ -60,7 +58,7 @@ func NewSchedule(b *Bucket, cluster *client.Client, every time.Duration, keep in
 	}
 	gauge("leasemap_backup_interval_seconds", "The time from one backup to the next.").Set(every.Seconds())
 	return &Schedule{
-		bucket: b, cluster: cluster, every: every, keep: keep, now: time.Now, damaged: map[string]error{},
+		bucket: b, cluster: cluster, every: every, keep: keep, now: time.Now, pause: wait.For, damaged: map[string]error{},
 		newest:       gauge("leasemap_backup_newest_timestamp_seconds", "When the newest backup that was read back whole began, or 0."),
 		failing:      gauge("leasemap_backup_failing", "1 if the last round failed to list, take, read back or delete."),
 		failedUpload: gauge("leasemap_backup_failed_upload_timestamp_seconds", "When an upload was last found to have been cut off or damaged, or 0."),
@@ -116,9 +114,6 @@ func (s *Schedule) round(ctx context.Context) (Backup, error) {
 	if err := s.verify(ctx, newest); err != nil {
 		return Backup{}, err
 	}
-	if err := s.reportCutUploads(ctx, markers, backups); err != nil {
-		return Backup{}, err
-	}
 	whole := slices.DeleteFunc(slices.Clone(backups), func(b Backup) bool { return s.damaged[b.Name] != nil })
 	for _, old := range backups[:slices.Index(backups, whole[max(0, len(whole)-s.keep)])] {
 		if err := s.bucket.delete(ctx, old.Name); err != nil {
@@ -127,7 +122,7 @@ func (s *Schedule) round(ctx context.Context) (Backup, error) {
 		delete(s.damaged, old.Name)
 		slog.Info("deleted an old backup", "name", old.Name)
 	}
-	return newest, nil
+	return newest, s.reportCutUploads(ctx, markers, backups)
 }
 
 // isDue has a damaged backup replaced at once, but not its replacement: a store that damages all would fill up.
@@ -138,23 +133,42 @@ func (s *Schedule) isDue(backups []Backup, now time.Time) bool {
 
 // reportCutUploads deletes a cut upload's marker a round after it has reported it, so that a restart before the next scrape loses no alert.
 func (s *Schedule) reportCutUploads(ctx context.Context, markers, backups []Backup) error {
-	var cut []Backup
-	now, unrenewed := s.now(), map[Backup]time.Time{}
+	var overtaken []Backup
 	for _, m := range markers {
-		unrenewed[m] = cmp.Or(s.unrenewed[m], now)
 		switch finished := slices.ContainsFunc(backups, func(b Backup) bool { return b.marker() == m.Name }); {
 		case finished || slices.Contains(s.reported, m):
 			if err := s.bucket.delete(ctx, m.Name); err != nil {
 				return err
 			}
-		case m.Time.Before(backups[len(backups)-1].Time) && now.Sub(unrenewed[m]) > missedRenewals*s.bucket.renewal:
-			cut = append(cut, m)
-			s.failedUpload.Set(float64(now.Unix()))
-			slog.Warn("an earlier upload was cut off", "began", m.Time)
+		case m.Time.Before(backups[len(backups)-1].Time):
+			overtaken = append(overtaken, m)
 		}
 	}
-	s.reported, s.unrenewed = cut, unrenewed
-	return nil
+	cut, err := s.unrenewed(ctx, overtaken, backups)
+	for _, m := range cut {
+		s.failedUpload.Set(float64(s.now().Unix()))
+		slog.Warn("an earlier upload was cut off", "began", m.Time)
+	}
+	s.reported = cut
+	return err
+}
+
+// unrenewed returns the markers that have missed their renewals. It watches them for that long unless the backups that were
+// listed with them show it, so it needs no earlier round, and compares no two clocks. A round that is run by hand does not wait.
+func (s *Schedule) unrenewed(ctx context.Context, markers, backups []Backup) ([]Backup, error) {
+	patience := missedRenewals * s.bucket.renewal
+	mayGoOn := func(m Backup) bool {
+		return !slices.ContainsFunc(backups, func(b Backup) bool { return b.written.After(m.written.Add(patience)) })
+	}
+	if s.every == 0 || !slices.ContainsFunc(markers, mayGoOn) {
+		return slices.DeleteFunc(markers, mayGoOn), nil
+	}
+	s.failing.Set(0) // The round has done all else.
+	if !s.pause(ctx, patience) {
+		return nil, ctx.Err()
+	}
+	_, later, err := s.bucket.list(ctx)
+	return slices.DeleteFunc(markers, func(m Backup) bool { return !slices.Contains(later, m) }), err
 }
 
 func (s *Schedule) clusterID(ctx context.Context) (string, error) {

@@ -3,6 +3,7 @@ package bucket
 import (
 	"archive/tar"
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -64,6 +65,8 @@ type site struct {
 	node   atomic.Pointer[node]
 	// breaks cuts the next download off.
 	breaks atomic.Bool
+	// meanwhile, if it is set, stands in for the time in which a round watches markers.
+	meanwhile func()
 }
 
 func newSite(t *testing.T, store *seaweed.Store) *site {
@@ -104,6 +107,12 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (s *site) roundAt(hour int, want string) error {
 	s.t.Helper()
 	s.now = func() time.Time { return midnight.Add(time.Duration(hour) * time.Hour) }
+	s.pause = func(context.Context, time.Duration) bool {
+		if s.meanwhile != nil {
+			s.meanwhile()
+		}
+		return true
+	}
 	_, err := s.Round(s.t.Context())
 	if failing := testutil.ToFloat64(s.failing); (failing == 1) != (err != nil) {
 		s.t.Errorf("failing is %v after the error %v", failing, err)
@@ -215,13 +224,12 @@ var stories = map[string]func(*site){
 		s.wantReport(false, 0)
 		s.folder.SetFault(refuse(http.MethodPut, ".tar"))
 		s.failAt(6, "a@0", "take leasemap-")
-		for hour := 7; hour <= 9; hour += 2 {
+		for hour := 7; hour <= 8; hour++ {
 			s.restart()
 			s.succeedAt(hour, "a@0 a@7")
-			s.succeedAt(hour+1, "a@0 a@7")
 			s.wantReport(true, 1)
 		}
-		s.succeedAt(11, "a@0 a@7")
+		s.succeedAt(9, "a@0 a@7")
 		s.wantReport(false, 0)
 	},
 	"DownloadThatStartsAgainIsNotReported": func(s *site) {
@@ -237,14 +245,23 @@ var stories = map[string]func(*site){
 			ended <- (&Bucket{s.bucket.blobs, defaultStall, 100 * time.Millisecond}).write(s.t.Context(), slow, in)
 		}()
 		var seen []Backup
-		for hour := 1; hour <= 2; hour++ {
+		renewed := func() {
 			rig.Eventually(s.t, func() error {
 				_, markers, err := s.bucket.list(s.t.Context())
-				return rig.Unless(len(markers) == 1 && !slices.Equal(markers, seen), "the markers are %v: %v", markers, err)
+				changed := len(markers) == 1 && !slices.Equal(markers, seen)
+				seen = markers
+				return rig.Unless(changed, "the markers are %v: %v", markers, err)
 			})
+		}
+		renewed()
+		s.meanwhile = func() {
+			seen = nil
+			renewed()
+			renewed()
+		}
+		for hour := 1; hour <= 2; hour++ {
 			s.succeedAt(hour, "a@1")
 			s.wantReport(false, 1)
-			seen = slices.Collect(maps.Keys(s.unrenewed))
 		}
 		_, err := out.Write(archiveOf(s.t, small))
 		rig.Check(s.t, errors.Join(err, out.Close(), <-ended))
