@@ -70,7 +70,7 @@ Another source's lost tenant may have ended a claim that yields for good, and th
 it is revised to yield otherwise or to begin later. A repeat or a new label shows nothing. The agents yield so only for what is unreachable, so few calls lose their owner.
 
 After a restart of a source with no scope, that is a limit. A line yields for good from 10 s, and the scheduler is away from 100 to 200 s. In one history its tenant had that address from 120 to 150 s, and ended the line.
-In the other none did. The requests are the same, and from 200 s on the answer is no owner, with a notice. `TestAClaimThatALostTenantMayHaveEndedIsOnlyPossibleUntilItIsRevised` asserts that.
+In the other none did. The requests are the same, and from 200 s on the answer is no owner, with a notice. `TestAClaimThatALostTenantMayHaveEndedIsOnlyPossibleUntilItIsRevised` asserts that after a restore, and `TestARestartWithNoScopeLeavesALastingClaimToNobodyWithANotice` after a restart.
 
 That holds for claims with no end. Doubting those that state one too gave no wrong owner in the generated fleets, but left 37,845 of 50,634 watched seconds
 their owner, against 37,976, and `TestSourcesThatArePassedOverLeaveNoWrongOwner` asks for three quarters. They are still believed, which is a known issue.

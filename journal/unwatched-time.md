@@ -84,4 +84,4 @@ A pod that crashes between two statuses may have run anywhere, and so took the s
 so the runs since that condition's last change were at the pod's present addresses, and take nothing.
 
 What is left is a limit. A crashing pod is deleted, on a node with no pod range and with no `--scope`. After its last status it stayed where it was, or it got a sandbox at the static line's address.
-The answer gives that time to nobody, with the notice (`TestPodWithNoReportedAddressKeepsRangesOffTheScopeForItsTime`).
+The source reports that time (`TestCrashingPodThatIsDeletedKeepsRangesOffEveryAddressSinceItsLastStatus`), and the answer gives it to nobody, with the notice (`TestUnreportedTimeWithNoScopeTakesAStaticLineWithANotice`).

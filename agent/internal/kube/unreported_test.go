@@ -186,6 +186,18 @@ func TestCrashesInOneSandboxTakeNothingFromRanges(t *testing.T) {
 	}
 }
 
+// After its last status it stayed where it was, or it got a sandbox at any other address.
+func TestCrashingPodThatIsDeletedKeepsRangesOffEveryAddressSinceItsLastStatus(t *testing.T) {
+	p := newPlay(t)
+	p.see(-100, podOf("job", "10.1.0.7", runs(-200)))
+	p.see(9, podOf("job", "10.1.0.7", ran(-200, 8)))
+	p.deleteByForce("job", 20)
+	p.see(21)
+	p.see(100)
+	p.wantRange("192.0.2.1", false, 15)
+	p.wantRange("192.0.2.1", true, 0, 100)
+}
+
 func TestSilentWatchOfNodesOrServicesKeepsRangesOffTheScope(t *testing.T) {
 	for kind := range 3 {
 		p := newPlay(t)

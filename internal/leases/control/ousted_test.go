@@ -58,3 +58,32 @@ func TestAClaimThatAGapHasLeftOnlyPossibleHasANoticeUntilItIsRevised(t *testing.
 	s.send(api.LeaseRequest{Source: "a", Epoch: opened.Epoch, Revision: 1, Claims: []api.Claim{spare}})
 	later("spare", 0)
 }
+
+// A tenant that came and went during the restart would have ended the claim, and the requests would be the same.
+func TestARestartWithNoScopeLeavesALastingClaimToNobodyWithANotice(t *testing.T) {
+	d, spare := newDesk(t), claimed(50, 0, "spare")
+	spare.Yields = api.YieldForGood
+	d.send(api.LeaseRequest{Source: "machines", Open: true, Run: "a", CompleteBefore: at(900), Claims: []api.Claim{spare}})
+	held := []api.Event{leased(100, 9, "db")}
+	for _, progress := range []int{500, 900} {
+		d.report(d.program(), held, held, progress)
+	}
+	d.wantHolders(400, "spare")
+	d.wantHolders(d.now+10, "")
+	if got := d.view().NoticesIn(sec(d.now+10), sec(d.now+20)); len(got) != 1 || got[0].Code != LeasesUnwatched || got[0].Source != "machines" {
+		t.Errorf("the notices are %v", got)
+	}
+}
+
+func TestUnreportedTimeWithNoScopeTakesAStaticLineWithANotice(t *testing.T) {
+	s, line := newScenario(t), claimed(50, 0, "line")
+	line.Yields = api.YieldMeanwhile
+	s.listClaims("pods", 900) // Otherwise that time settles without it.
+	s.listClaims("static", 990, line)
+	s.send(api.LeaseRequest{Source: "pods", Open: true, Run: "a", CompleteBefore: at(990), Unreported: []api.Unreported{{Period: between([2]int{950, 960})}}})
+	s.wantHolders(955, "")
+	s.wantHolders(965, "line")
+	if got := s.view().NoticesIn(sec(950), sec(960)); len(got) != 1 || got[0].Code != LeasesUnwatched {
+		t.Errorf("the notices are %v", got)
+	}
+}
