@@ -109,9 +109,11 @@ An input is 2.3 MB and the state 35 MB. The screen is bound by memory: rows are 
 | An outage is fresh for one step | The stage steps a window that has just begun, so a page came after 3 s. A whole later window must now end |
 | A pool's pauses excuse any silence | An hour of it paged nobody. The excuse ends at six times its longest pause |
 | A path and the judge's state may each have a field `Relay` | The encoder dropped one, and a stored relay came back as a plain caller. A test now stores the state after every window |
+| Any good call says something of an outage | A scraper of another port ended total outages, diluted them, and made a cascade's middle look cut off. Good calls now count only in windows in which a failed port answered |
+| Known paths are enough to keep ghosts from paging | A redeploy with late leases gave a healthy service 14% failures in open windows. A partial outage of flows now pages once it has settled |
 
 ## What stays
 
-- A mild outage of all callers that later becomes total stays one row, with the early start. It pages as it becomes critical, but explains nothing that began later.
+- A mild outage of all callers that later becomes total stays one row, with the early start. Its causes and effects go by the time of the rise.
 - A lone caller needs six failures of six, where 0.5.1 took four. Four would alarm by chance several times an hour among 300,000 paths at 2% (estimated).
 - Failing relays page unless a log shows that their callers are served. Flows can't tell a dead spare's health checks from a pool that is partly dead.

@@ -1,0 +1,70 @@
+package outage_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/leasemap/leasemap/internal/outage"
+)
+
+// scraped returns a window in which a caller has calls to port 8080, and a scraper good ones to 9090.
+func scraped(caller string, calls, bad int64) outage.Window {
+	w := outage.Window{Flows: outage.Signal{Rows: []outage.Row{row("scraper", 10, 0)}}, OpenPorts: []uint16{9090}, Sends: true}
+	if calls > 0 {
+		own := row(caller, calls, bad)
+		own.Port = 8080
+		w.Flows.Rows = append(w.Flows.Rows, own)
+		slices.SortFunc(w.Flows.Rows, func(a, b outage.Row) int { return a.Compare(b.Path) })
+	}
+	if bad < calls {
+		w.OpenPorts = []uint16{8080, 9090}
+	}
+	return w
+}
+
+func deadPort(caller string, windows int) *scene {
+	return new(scene).repeat(30, scraped(caller, 100, 0)).repeat(windows, scraped(caller, 100, 100))
+}
+
+func TestGoodCallsToAnotherPortNeitherEndAnOutageNorMakeItMilder(t *testing.T) {
+	s := deadPort("web", 2)
+	for range 100 {
+		if s.repeat(2, scraped("web", 0, 0)).repeat(1, scraped("web", 1, 1)); len(paging(s.ranked("db"))) != 1 {
+			t.Fatalf("in window %d, %+v goes on and %+v has ended", s.now, s.state.Ongoing(), s.ended)
+		}
+	}
+	if s.repeat(4, scraped("web", 100, 0)); len(s.ended) != 1 || s.ended[0].Ending != outage.Recovered {
+		t.Errorf("once the port answers, %+v has ended", s.ended)
+	}
+}
+
+func TestAScraperMakesNoServiceOfACascadeSeemCutOff(t *testing.T) {
+	all := slices.Concat(deadPort("web", 40).ranked("api"), deadPort("api", 40).ranked("cache"), deadPort("api", 40).ranked("db"))
+	if got := paging(all); !slices.Equal(got, []string{"cache", "db"}) {
+		t.Errorf("%v page", got)
+	}
+}
+
+func TestARiseFromAMildOutageIsExplainedByWhatBeganWithIt(t *testing.T) {
+	api := new(scene).flows(30, row("web", 1000, 0)).flows(200, row("web", 1000, 30)).flows(3, row("web", 1000, 1000))
+	db := new(scene).flows(230, row("api", 100, 0)).flows(3, row("api", 100, 100))
+	if got := paging(slices.Concat(api.ranked("api"), db.ranked("db"))); !slices.Equal(got, []string{"db"}) {
+		t.Errorf("%v page", got)
+	}
+}
+
+func TestOpenWindowsPageOnlyIfMostCallsFail(t *testing.T) {
+	for bad, pages := range map[int64]int{20: 0, 90: 1} {
+		s := new(scene).flows(30, row("web", 100, 0))
+		for range 4 {
+			s.now++
+			s.state, _ = outage.Step(s.state, &outage.Window{At: s.now, Flows: outage.Signal{Rows: []outage.Row{row("web", 100, bad)}}})
+		}
+		if all := s.ranked("db"); len(all) != 1 || len(paging(all)) != pages {
+			t.Errorf("with %d of 100 failed, the outages are %+v", bad, all)
+		}
+		if s.flows(2, row("web", 100, bad)); len(paging(s.ranked("db"))) != 1 {
+			t.Errorf("with %d of 100 failed, it does not page once settled", bad)
+		}
+	}
+}
