@@ -15,6 +15,7 @@ const (
 	// A chain keeps keptLinks inputs and their books: the 19 windows that a healthy cluster has yet to make final,
 	// and some slack. So hours of open windows take no more memory than minutes do.
 	keptLinks = 32
+	smallRows = 50_000
 	// Nearly all flows are counted within countedIn of their time. A window is read at every chance until then,
 	// and after that each time that it has grown olderBy times as old.
 	countedIn, olderBy = 3 * time.Second, 3
@@ -83,6 +84,15 @@ func (c *chain) tip() link {
 
 // whole reports whether the chain has a link for every window that it has not judged as final.
 func (c *chain) whole() bool { return c.first.end == c.exact }
+
+// small reports whether a whole pass has so few rows that an idle core takes well under slowPass, at a few microseconds each.
+func (c *chain) small() bool {
+	rows := 0
+	for _, l := range c.links {
+		rows += l.in.Rows()
+	}
+	return c.whole() && rows <= smallRows
+}
 
 // add judges one more input.
 func (c *chain) add(r reading) {

@@ -263,7 +263,7 @@ func (r *runner) finish(d depth, p *pass, now time.Duration) {
 func (r *runner) publish(pass uint64) {
 	*r.shown = r.shown.over(r.newest)
 	v := r.shown.view(shard.RetentionOf(r.cluster.View()).Start, r.env.Random())
-	v.Stored, v.Trouble, v.Prompt, v.pass = r.newest.End, r.trouble, r.prompt() && v.GapTo == 0, pass
+	v.Stored, v.Trouble, v.Prompt, v.pass = r.newest.End, r.trouble, (r.prompt() || r.shown.small()) && v.GapTo == 0, pass
 	tip := r.shown.tip()
 	r.fixed = max(r.fixed, tip.fixed)
 	v.Reopened = tip.fixed < r.fixed && tip.settled < r.fixed

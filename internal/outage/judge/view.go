@@ -41,7 +41,7 @@ type header struct {
 	GapFrom, GapTo hop.Window
 	// Skipped means that the later windows were judged without the gap, so they may lack outages that began in it.
 	Skipped bool
-	// Prompt means that whole passes are quick, so that one follows each move of a watermark at once.
+	// Prompt means that whole passes are quick unless the node is starved, so that one should follow each move of a watermark at once.
 	Prompt bool
 	// Reopened means that windows which had shown paths were judged as open again, while a returning source's leases are applied to them.
 	Reopened bool

@@ -74,6 +74,9 @@ type Input struct {
 	loose
 }
 
+// Rows counts them.
+func (in *Input) Rows() int { return len(in.rows) }
+
 // Fixed reports whether its rows, which leave out the parked ones, have their owners for good.
 func (in *Input) Fixed() bool { return in.judged != outage.Open }
 
