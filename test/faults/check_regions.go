@@ -115,7 +115,7 @@ func (c *fleetChecker) checkEra(a *era) {
 		m.rangeless = a.exportedDoubts()
 		for b := range border(c.Regions) {
 			if b.region() == a.Region {
-				m.reserve(site{}.place(b.ranges()), b.source())
+				m.reserve(site{}.place(b.ranges()), b.source(), nil)
 			}
 		}
 		return m

@@ -122,11 +122,15 @@ func (c claim) endedBy(next claim) bool {
 
 // reserve keeps a prefix of a source's scope for nobody, until that source leases the whole of it.
 // Each source states its scope before the run's first window, and never narrows it.
-func (m *model) reserve(at place, source string) {
+func (m *model) reserve(at place, source string, arrived map[statement]time.Time) {
 	kept := period{From: time.Unix(0, 0), Until: time.Unix(math.MaxInt32, 0)}
 	for _, f := range m.leases[at] {
 		if f.source == source && f.Kind == "acquire" {
-			kept.Until = earlier(kept.Until, later(f.Time, f.effective))
+			from := later(f.Time, f.effective)
+			if slices.ContainsFunc(m.leases[at], func(other fact) bool { return other.Workload == f.Workload && other.Kind == f.Kind && other.source != source }) {
+				from = later(from, arrived[f.statement]) // A late copy is told that it was in time, and changes nothing that has settled.
+			}
+			kept.Until = earlier(kept.Until, from)
 		}
 	}
 	if m.reserved[at] = append(m.reserved[at], kept); !slices.Contains(m.lengths, at.prefix.Bits()) {
@@ -137,11 +141,17 @@ func (m *model) reserve(at place, source string) {
 
 // reserveScopes does so for every scope that was stated, but for a prefix within another. A lease of a reserved prefix is then a conflict.
 func (c *checker) reserveScopes(entries []entry, runEnd time.Time) {
+	arrived := map[statement]time.Time{} // What had settled as each straggling event was first acknowledged.
+	for _, e := range slices.Backward(entries) {
+		for i := 0; e.Leases != nil && e.Intent == straggling && e.Status == http.StatusOK && i < len(e.Leases.Events); i++ {
+			arrived[e.Leases.statement(e.Leases.Events[i])] = e.Reply.SettledBefore
+		}
+	}
 	for _, e := range entries {
 		for i := 0; e.Leases != nil && e.Status == http.StatusOK && i < len(e.Leases.Scope); i++ {
 			at := e.Leases.place(e.Leases.Scope[i])
 			if !at.prefix.IsSingleIP() && !slices.ContainsFunc(e.Leases.Scope, func(text string) bool { return e.Leases.place(text).isWiderThan(at) }) {
-				c.model.reserve(at, e.Leases.Source)
+				c.model.reserve(at, e.Leases.Source, arrived)
 			}
 		}
 	}
