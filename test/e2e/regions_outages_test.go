@@ -77,3 +77,40 @@ func TestGatewayThatFailsOverHasNoOutageUntilItStopsRelayingAnotherRegionsCalls(
 			"billing[east] unrelayed from 240 pages=false: cart@west[gateway] 160 gateway@east[] 0") // Its route leads to either.
 	}
 }
+
+func TestCallsToAddressesThatAnotherRegionReleasedAreTheirLastOwnersOutage(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	all := startRegions(t, "east", "west")
+	join(all, 12*time.Millisecond)
+	east, west, s := all[0], all[1], newRegionScene(all)
+	s.calls(2, west, "cart", east.host("stock"), 0, 60, false)
+	s.calls(2, west, "cart", east.host("stock"), 60, 120, true)
+	s.calls(2, west, "web", east.host("checkout"), 0, 60, false)
+	s.calls(2, west, "web", east.host("checkout"), 60, 120, true)
+	// One release comes before its calls, and the other has to move them.
+	release := func(service string) {
+		s.events[east] = append(s.events[east], api.Event{Kind: api.Release, Time: s.at(60), Address: east.host(service), Workload: "east-" + service})
+	}
+	release("stock")
+	s.send(30, east)
+	eventually(t, func() error {
+		if who := ok[api.WhoisAnswer](west.cluster, "/v1/whois?address="+east.host("cart").String(), nil); who.Service != "cart" {
+			return fmt.Errorf("west has %+v", who)
+		}
+		return nil
+	})
+	s.send(120, west)
+	eventually(t, func() error {
+		if a := ok[api.EdgesAnswer](west.cluster, "/v1/edges?callee=checkout&"+during(s.start, s.at(120)), nil); a.Flows != 240 {
+			return fmt.Errorf("checkout has %d flows", a.Flows)
+		}
+		return nil
+	})
+	release("checkout")
+	s.send(120, all...)
+	for _, r := range all {
+		wantRows(t, r.name+"'s outages", s.outageRows(r, during(s.start, s.at(120))),
+			"checkout[east] failing from 60 pages=true: web@west[] 120", "stock[east] failing from 60 pages=true: cart@west[] 120")
+	}
+}

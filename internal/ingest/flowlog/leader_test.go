@@ -109,6 +109,7 @@ func (c *takeover) Report(r control.Report, _ control.Load) {
 }
 func (c *takeover) Network(string) address.Network   { return address.Shared }
 func (c *takeover) Horizon() hop.Time                { return 0 }
+func (c *takeover) IsNobody(id hop.ServiceID) bool   { return id == hop.Unattributed }
 func (c *takeover) Changed(_, _ lease.Position) bool { return false }
 
 // Addresses lists the one that the flows have.

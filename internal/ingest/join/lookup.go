@@ -94,7 +94,7 @@ func (m *mover) take(ix *index, word uint64, own, other addressID, spelled []byt
 	}
 	// A change seldom covers all of a busy address's flows, and the other end is a cache miss.
 	if own < ix.hashed && ix.table == m.owners.table && m.wholeFrom == noID && !m.touched.has(other) {
-		if v := m.onListed(own, at); v.was == v.is && v.Until-at > m.blur && (e == source || !isMiss(ix.book[ix.code(word)].marks(), v.is)) {
+		if v := m.onListed(own, at); v.was == v.is && v.Until-at > m.blur && (e == source || !m.owners.isMiss(ix.book[ix.code(word)].marks(), v.is)) {
 			return
 		}
 	}

@@ -186,6 +186,8 @@ func (m *model) Network(name string) address.Network {
 
 func (m *model) Horizon() hop.Time { return m.horizon }
 
+func (m *model) IsNobody(id hop.ServiceID) bool { return id == hop.Unattributed }
+
 // A sent batch is some flows and their scope.
 type sent struct {
 	scope  api.Scope

@@ -195,7 +195,7 @@ func (m *mover) judgeFlow(f *flow) error {
 	if srcWas != srcIs || dstWas != dstIs {
 		m.retracted, m.asserted = append(m.retracted, m.join(f, srcWas, dstWas)), append(m.asserted, m.join(f, srcIs, dstIs))
 	}
-	if dstWas.Service() == hop.Unattributed || dstIs.Service() == hop.Unattributed {
+	if m.book[f.code()].marks()&wire.MarkFailed != 0 {
 		m.missed, m.missing = m.appendMiss(m.missed, f, srcWas, dstWas), m.appendMiss(m.missing, f, srcIs, dstIs)
 	}
 	return nil

@@ -19,6 +19,7 @@ type Leases interface {
 	SoleLeases(v lease.Position) iter.Seq2[address.Address, lease.Span]
 	Network(name string) address.Network
 	Horizon() hop.Time
+	IsNobody(id hop.ServiceID) bool
 	InDoubt(d *lease.Doubts, ips []address.Address, v lease.Position, from, to hop.Time, visit func(address.Address, []lease.DoubtSpan)) error
 	Holder(a address.Address, at hop.Time) (lease.Holder, error)
 }

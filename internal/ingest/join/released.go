@@ -27,8 +27,8 @@ type miss struct {
 	asked formerKey
 }
 
-func isMiss(marks uint32, callee hop.Party) bool {
-	return marks&(wire.MarkFailed|wire.MarksUncounted) == wire.MarkFailed && callee.Service() == hop.Unattributed
+func (o *owners) isMiss(marks uint32, callee hop.Party) bool {
+	return marks&(wire.MarkFailed|wire.MarksUncounted) == wire.MarkFailed && o.leases.IsNobody(callee.Service())
 }
 
 // soughtFrom returns the first time whose owner may be the last for a flow.
@@ -58,10 +58,10 @@ func (o *owners) formerKey(a address.Address, v version) formerKey {
 
 // lastOwner returns the last owner for a flow, or zero, if some spans reach far enough back to tell. An
 // address that they give an owner at the flow's time was only given up as doubtful, and has none.
-func lastOwner(spans []lease.Span, at hop.Time) (owner hop.Party, known bool) {
+func (o *owners) lastOwner(spans []lease.Span, at hop.Time) (owner hop.Party, known bool) {
 	after := sort.Search(len(spans), func(i int) bool { return spans[i].From > at })
 	for i := after - 1; i >= 0; i-- {
-		if s := spans[i]; s.Party.Service() != hop.Unattributed {
+		if s := spans[i]; !o.leases.IsNobody(s.Party.Service()) {
 			return s.Party * hop.Party(oneIf(i < after-1)), true
 		} else if s.From <= soughtFrom(at) {
 			return 0, true
@@ -86,7 +86,7 @@ func (o *owners) findLastOwners(misses []miss, v version) []miss {
 		from, wanted := hop.Forever, map[address.Address]formerKey{}
 		for i := range misses {
 			m := &misses[i]
-			if _, known := lastOwner(o.former[m.asked], m.time); !known && m.time >= floor {
+			if _, known := o.lastOwner(o.former[m.asked], m.time); !known && m.time >= floor {
 				from, wanted[m.to] = min(from, max(floor, soughtFrom(m.time))), m.asked
 			}
 		}
@@ -102,7 +102,7 @@ func (o *owners) findLastOwners(misses []miss, v version) []miss {
 	}
 	found := misses[:0]
 	for _, m := range misses {
-		if owner, _ := lastOwner(o.former[m.asked], m.time); owner != 0 {
+		if owner, _ := o.lastOwner(o.former[m.asked], m.time); owner != 0 {
 			m.key = hop.PortKey(m.key.Caller(), owner, m.key.Port())
 			found = append(found, m)
 		}
@@ -125,7 +125,7 @@ func (t *Tally) addReleased(misses []miss, n int64) {
 func (j *Joiner) noteMisses(t *Tally, flows []flow, hops []hop.Key) {
 	var spare address.Address
 	for i, marks := range j.decoder.marks {
-		if isMiss(marks, hops[i].Callee()) && flows[i].time >= j.mover.portsFrom {
+		if j.owners.isMiss(marks, hops[i].Callee()) && flows[i].time >= j.mover.portsFrom {
 			to := j.addressOf(flows[i].ends[destination], &spare)
 			j.misses = append(j.misses, miss{to: *to, time: flows[i].time, key: hops[i].WithPort(uint16(j.decoder.ports[i]))})
 		}
@@ -143,7 +143,7 @@ func (j *Joiner) countMisses(t *Tally) {
 // appendMiss appends a flow that has been found, if it is a miss with these owners.
 func (m *mover) appendMiss(dst []miss, f *flow, caller, callee hop.Party) []miss {
 	t := m.book[f.code()]
-	if !isMiss(t.marks(), callee) || f.time < m.portsFrom {
+	if !m.owners.isMiss(t.marks(), callee) || f.time < m.portsFrom {
 		return dst
 	}
 	var spare address.Address
@@ -159,5 +159,5 @@ func (o *owners) mayOutlast(c *change, from hop.Time, v version) bool {
 		return true
 	}
 	next, _ := o.owner(idSpace|endWord(c.id), nil, c.Until, v)
-	return next.Service() == hop.Unattributed
+	return o.leases.IsNobody(next.Service())
 }

@@ -111,7 +111,7 @@ func (r *changedRanges) update(o *owners, search rangeSearch) {
 	var spare address.Address
 	for id, s := range o.slots {
 		t := &o.tenures[id]
-		owned := t.isSteady(version{next: o.log.first}, search.settled) && t.last.party().Service() != hop.Unattributed
+		owned := t.isSteady(version{next: o.log.first}, search.settled) && !o.leases.IsNobody(t.last.party().Service())
 		if s != 0 && !owned && r.ranges.around(o.address(addressID(id), &spare)) != nil {
 			r.ips = append(r.ips, suspect{s.key(), addressID(id), o.ordinals[id]})
 		}

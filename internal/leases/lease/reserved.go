@@ -142,6 +142,15 @@ func (t *Table) withOverruled(changes []Change, events []event, v Position) []Ch
 // HasCopies reports whether the table has ever had another region's leases. A nil table has not.
 func (t *Table) HasCopies() bool { return t != nil && t.hasCopies.Load() }
 
+// IsNobody reports whether an id stands for addresses with no owner. Those in each other region's ranges have their own.
+func (t *Table) IsNobody(id hop.ServiceID) bool {
+	if id == hop.Unattributed || !t.HasCopies() {
+		return id == hop.Unattributed
+	}
+	name := t.Name(id)
+	return strings.HasPrefix(name, api.RegionPrefix) && !strings.Contains(name, "/")
+}
+
 // OneService reports whether two ids are one service in different regions, and if so returns the id that stands
 // for both: this region's, or else that of the least name.
 func (t *Table) OneService(a, b hop.ServiceID) (hop.ServiceID, bool) {

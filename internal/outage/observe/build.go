@@ -416,13 +416,25 @@ func (b *builder) addLoose(p *collapse.Path, c *course, i int, legs []leg, enter
 // what any other has given up come with every redeploy, so they count as calls to a port that never answered.
 func (b *builder) addReleased(p *collapse.Path, caller hop.Party, failed int64) {
 	port, n := cmp.Or(p.Port, scanned), outage.Count{Calls: failed, Bad: failed}
-	r := b.pathRow(p.Callee, caller, port, n)
+	r, nobody := b.pathRow(p.Callee, caller, port, n), b.nobodyAfter(p.Callee)
 	if r.released = true; b.hasAddress(p.Callee) && (b.At.Start() < b.table.Horizon() || b.heldAtStart()(p.Callee) && b.holding()(p.Callee)) {
-		r = b.pathRow(hop.Unattributed, caller, scanned, n)
+		r = b.pathRow(nobody, caller, scanned, n)
 	} else {
 		*b.lostAddress.At(p.Callee) = true
 	}
-	b.rows = append(b.rows, r, b.pathRow(hop.Unattributed, caller, port, outage.Count{Calls: -failed, Bad: -failed}))
+	b.rows = append(b.rows, r, b.pathRow(nobody, caller, port, outage.Count{Calls: -failed, Bad: -failed}))
+}
+
+// nobodyAfter returns the callee of the flows to what a service has released. Each other region's unowned addresses are one.
+func (b *builder) nobodyAfter(s hop.ServiceID) hop.ServiceID {
+	if region := b.name(s).Region; region != b.facts.view.Regions.Name {
+		for _, id := range b.facts.named(api.Unattributed) {
+			if *b.receives.At(id) && b.name(id).Region == region {
+				return id
+			}
+		}
+	}
+	return hop.Unattributed
 }
 
 // hasAddress reports whether a service held one as the window ended.

@@ -48,8 +48,8 @@ func (f *facts) party(s hop.ServiceID) party {
 	return p
 }
 
-// namesakesOf returns a service, and those of its name in other regions.
-func (f *facts) namesakesOf(s hop.ServiceID) []hop.ServiceID {
+// named returns the services of a name in all regions.
+func (f *facts) named(service string) []hop.ServiceID {
 	if f.namesakes == nil {
 		f.namesakes = map[string][]hop.ServiceID{}
 		for id := range hop.ServiceID(f.names.Len()) {
@@ -57,8 +57,13 @@ func (f *facts) namesakesOf(s hop.ServiceID) []hop.ServiceID {
 			f.namesakes[name] = append(f.namesakes[name], id)
 		}
 	}
-	if _, name := f.view.Regions.Locate(f.names.Name(s)); name != "" && name != api.Unattributed && slices.Contains(f.namesakes[name], s) {
-		return f.namesakes[name]
+	return f.namesakes[service]
+}
+
+// namesakesOf returns a service, and those of its name in other regions.
+func (f *facts) namesakesOf(s hop.ServiceID) []hop.ServiceID {
+	if _, name := f.view.Regions.Locate(f.names.Name(s)); name != "" && name != api.Unattributed && slices.Contains(f.named(name), s) {
+		return f.named(name)
 	}
 	return []hop.ServiceID{s}
 }

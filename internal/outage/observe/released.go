@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -42,13 +43,10 @@ type trail struct {
 	Others int64
 }
 
-// leads returns those that an input names, and the place of (unattributed) among its parties, or -1.
-func (in *Input) leads() (named map[lead]bool, nobody int) {
-	named, nobody = map[lead]bool{}, -1
+// leads returns those that an input names.
+func (in *Input) leads() map[lead]bool {
+	named := map[lead]bool{}
 	for i, p := range in.parties {
-		if p.Service == unattributed && (p.Region == "" || p.Region == api.UnknownRegion) {
-			nobody = i
-		}
 		if !p.NoAddress {
 			continue
 		}
@@ -58,13 +56,28 @@ func (in *Input) leads() (named map[lead]bool, nobody int) {
 			}
 		}
 	}
-	return named, nobody
+	return named
+}
+
+// unowned counts the failures at addresses with no owner. Each lead has the (unattributed) of their region.
+func (in *Input) unowned() map[lead]int64 {
+	failed := map[lead]int64{}
+	for i, p := range in.parties {
+		if p.Service != unattributed {
+			continue
+		}
+		for _, r := range in.rowsOf(index(i)) {
+			if r.signal == flows && r.Bad > 0 {
+				failed[lead{Owner: p.Name, Dial: dial{Path: in.call(&r).Path, Port: r.port}}] += r.Bad
+			}
+		}
+	}
+	return failed
 }
 
 // followTrails returns the book's trails after an input, and moves in more the failures that are theirs from (unattributed) to their owners.
 func (b *Book) followTrails(in *Input, more map[Name][]call) []trail {
-	named, nobody := in.leads()
-	all := map[lead]trail{}
+	named, all := in.leads(), map[lead]trail{}
 	for l := range named {
 		all[l] = trail{Lead: l, First: in.At}
 	}
@@ -74,25 +87,21 @@ func (b *Book) followTrails(in *Input, more map[Name][]call) []trail {
 			all[t.Lead] = t
 		}
 	}
-	unowned, taken := map[dial]int64{}, map[dial]int64{}
-	if len(all) > 0 && nobody >= 0 {
-		for _, r := range in.rowsOf(index(nobody)) {
-			if r.signal == flows && r.Bad > 0 {
-				unowned[dial{Path: in.call(&r).Path, Port: r.port}] += r.Bad
-			}
-		}
-	}
+	unowned, taken := sync.OnceValue(in.unowned), map[lead]int64{}
 	trails := slices.SortedFunc(maps.Values(all), func(s, t trail) int { return s.Lead.compare(t.Lead) })
 	for i := range trails {
 		t := &trails[i]
-		own := t.Lead.Dial
-		own.Path.RelayPort = 0 // No route leads to (unattributed).
-		if n := unowned[own] - t.Others; named[t.Lead] || in.At < t.First+namedFor {
-			t.Others = max(t.Others, unowned[own])
+		own := t.Lead
+		own.Owner.Service, own.Dial.Path.RelayPort = unattributed, 0 // No route leads there.
+		if own.Owner.Region != "" && unowned()[own] == 0 {
+			own.Owner.Region = api.UnknownRegion
+		}
+		if n := unowned()[own] - t.Others; named[t.Lead] || in.At < t.First+namedFor {
+			t.Others = max(t.Others, unowned()[own])
 		} else if n > 0 {
-			from, moved := in.parties[nobody].Name, max(0, n-taken[own])
-			more[t.Lead.Owner] = append(more[t.Lead.Owner], call{Row: outage.Row{Path: t.Lead.Dial.Path, Count: outage.Count{Calls: n, Bad: n}, Port: own.Port, Released: true}})
-			more[from] = append(more[from], call{Row: outage.Row{Path: own.Path, Count: outage.Count{Calls: -moved, Bad: -moved}, Port: own.Port}})
+			moved := max(0, n-taken[own])
+			more[t.Lead.Owner] = append(more[t.Lead.Owner], call{Row: outage.Row{Path: t.Lead.Dial.Path, Count: outage.Count{Calls: n, Bad: n}, Port: own.Dial.Port, Released: true}})
+			more[own.Owner] = append(more[own.Owner], call{Row: outage.Row{Path: own.Dial.Path, Count: outage.Count{Calls: -moved, Bad: -moved}, Port: own.Dial.Port}})
 			taken[own] += moved
 		}
 	}

@@ -47,7 +47,7 @@ func (m *Map) portHops(scope api.Scope, f api.Flow, h wireHop) (hops []wireHop) 
 			add(Relayed, h.caller, h.callee)
 		}
 	}
-	if f.Failed && h.callee == nobody {
+	if f.Failed && fleetName(h.callee.service) == api.Unattributed {
 		if last := m.lastOwner(scope, f); last != nobody {
 			add(Released, h.caller, last)
 		}
@@ -68,7 +68,7 @@ func (m *Map) lastOwner(scope api.Scope, f api.Flow) party {
 	slices.Sort(instants)
 	for _, t := range slices.Backward(instants) {
 		if since < t && t <= f.Time.UnixNano() {
-			if owner := m.owner(scope, address, time.Unix(0, t-1)); owner != nobody {
+			if owner := m.owner(scope, address, time.Unix(0, t-1)); fleetName(owner.service) != api.Unattributed {
 				return owner
 			}
 		}
