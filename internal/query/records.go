@@ -67,6 +67,8 @@ func whyUnjudged(view *judge.View, need judge.Need, from, to hop.Window) string 
 		return "Outages have not been judged yet, so none is listed."
 	case view.InBacklog(from, to):
 		return "Some of the range has yet to be judged, so its outages may be missing."
+	case view.Reopened && to > view.Settled:
+		return "A returning lease source's changes are being applied, so the outages of new callers may be missing."
 	case max(view.Settled, view.Start)+maxJudgeLag < need.Settled:
 		return fmt.Sprintf("Outages have been judged only up to %s, so later ones may be missing.", stamp(max(view.Settled, view.Start).Start()))
 	case max(view.Final, view.Start)+maxJudgeLag < need.Final:

@@ -91,13 +91,13 @@ func (c *checker) judgedBefore(e *entry) (settled, final time.Time) {
 	return earlier(e.Reply.SettledBefore, c.marks[n-1].settled), earlier(e.Reply.FinalBefore, c.marks[n-1].final)
 }
 
-// marks are the furthest watermarks that had been given by some time.
+// marks are the furthest watermarks that answers about ranges had given by some time.
 type marks struct{ seen, settled, final time.Time }
 
 func marksOf(entries []entry) (all []marks) {
 	var last marks
 	for i := range entries {
-		if e := &entries[i]; e.Reply.SettledBefore.After(last.settled) || e.Reply.FinalBefore.After(last.final) {
+		if e := &entries[i]; e.Question != nil && !e.Question.To.IsZero() && (e.Reply.SettledBefore.After(last.settled) || e.Reply.FinalBefore.After(last.final)) {
 			last = marks{later(last.seen, e.Done), later(last.settled, e.Reply.SettledBefore), later(last.final, e.Reply.FinalBefore)}
 			all = append(all, last)
 		}

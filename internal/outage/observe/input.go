@@ -74,6 +74,12 @@ type Input struct {
 	loose
 }
 
+// Rows counts them.
+func (in *Input) Rows() int { return len(in.rows) }
+
+// Fixed reports whether its rows, which leave out the parked ones, have their owners for good.
+func (in *Input) Fixed() bool { return in.judged != outage.Open }
+
 // rowsOf returns those of a party.
 func (in *Input) rowsOf(service index) []row {
 	rows := in.rows[sort.Search(len(in.rows), func(i int) bool { return in.rows[i].service >= service }):]
