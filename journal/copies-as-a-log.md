@@ -56,13 +56,14 @@ A backlog costs more CPU than it did. The likely reason is that an address which
 
 ## Fault runs
 
-`TestPromisesHoldAcrossRegions` ran three times with these rules.
+`TestPromisesHoldAcrossRegions` ran four times with these rules.
 
 | Tree | Result |
 |---|---|
 | With the old checker | Failed, thousands of times, from the first window. A scope's prefixes had just become reserved, which that checker did not know, so two of the test's own sources conflicted |
 | With the outages' stage and its new checker, both unfinished | Failed on outages and their victims, and on single failed calls that stayed at a proxy. No promise about owners, parking or awaited sources broke |
 | With the old checker, and reserving switched off in the product, to see these rules alone | Passed |
+| With the stage and its checker as they were later mended | Passed |
 
 ## Tests
 
