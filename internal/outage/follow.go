@@ -49,7 +49,11 @@ func (j *judging) follow(o *open) {
 			}
 		}
 	}
-	if cells, _ := summed(j.members(o.ID), j.w.At); len(cells) > 0 {
+	cells, _ := summed(j.members(o.ID), j.w.At)
+	if len(cells) > 0 && j.isDark(o) {
+		cells[0].Calls = cells[0].Bad
+	}
+	if len(cells) > 0 && cells[0].Calls > 0 {
 		o.Cells, o.Idle = with(o.Cells[max(0, len(o.Cells)-maxCells):], cells[0]), 0
 	} else if !j.unwatched(o) {
 		o.Idle += 1 + int(j.w.More)

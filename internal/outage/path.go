@@ -135,7 +135,8 @@ func (j *judging) count(p *path, rows []Row, known bool) bool {
 			relayRow = r
 		}
 	}
-	if j.Total = j.Total.plus(c.Count); p.Outage != 0 && j.isDark(j.outage(p.Outage)) {
+	if j.Total = j.Total.plus(c.Count); p.Outage != 0 && j.isDark(j.outage(p.Outage)) &&
+		slices.ContainsFunc(p.Ports, func(port uint16) bool { return isIn(j.outage(p.Outage).Ports, port) }) {
 		c.Calls = c.Bad // Its good calls were to another port.
 	}
 	j.countRelay(p, &c, relayRow)

@@ -3,6 +3,7 @@ package observe
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -76,7 +77,7 @@ func (f *facts) watch(at hop.Window, hasRows bool, finality outage.Finality) (w 
 			w.Missing = append(w.Missing, n.From.Window())
 		}
 	}
-	if fleet := &f.view.Fleet; finality != outage.Final && fleet.Quiet > 0 && fleet.HoldAll < at.End() { // No notice says so until the window closes.
+	if fleet := &f.view.Fleet; finality != outage.Final && fleet.HoldAll < at.End() && f.isBehind() { // No notice says so until the window closes.
 		w.Missing = append(w.Missing, fleet.HoldAll.Window(), min(fleet.HoldLive.Window(), at))
 	}
 	slices.Sort(w.Missing)
@@ -84,6 +85,11 @@ func (f *facts) watch(at hop.Window, hasRows bool, finality outage.Finality) (w 
 	w.Blind = !hasRows && !slices.ContainsFunc(f.watched, func(s control.Span) bool { return touches(s.From, s.To) })
 	w.Ended = w.Blind && len(w.Missing) == 0
 	return w
+}
+
+// isBehind reports whether some flow source has stopped, or trails the clock by more than sound ones do.
+func (f *facts) isBehind() bool {
+	return f.view.Fleet.Quiet > 0 || f.view.Fleet.HoldAll < f.view.Clock.Add(-f.view.Settings.WithDefaults().Slack-time.Minute)
 }
 
 // nextChange returns the first window after one whose watch may differ.

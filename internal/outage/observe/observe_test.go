@@ -190,6 +190,17 @@ func TestAStoredBookGoesOnAsItWouldHave(t *testing.T) {
 	}
 }
 
+func TestAProbeThatIsFarBehindIsMissingFromLaterWindows(t *testing.T) {
+	f := newFleet(t, 3, 1)
+	f.view.Fleet.HoldAll = first.Start()
+	for behind, missing := range map[hop.Window]bool{2: false, 400: true} {
+		f.view.Clock = (first + behind).Start()
+		if got := f.input(t, first+1, outage.Open).watch.Missing; len(got) > 0 != missing {
+			t.Errorf("at %d windows behind, sources are missing from %v", behind, got)
+		}
+	}
+}
+
 // BenchmarkWindow has one window of 9,000 services, with 300,000 paths.
 func BenchmarkWindow(b *testing.B) {
 	f := newFleet(b, 9000, 3)
