@@ -113,14 +113,12 @@ func checkWith(entries []entry, modelOf func(map[statement]time.Time, map[place]
 		}
 	}
 	c.model = modelOf(c.checkLeases(entries), c.checkClaims(entries))
-	end := slices.MaxFunc(entries, func(a, b entry) int { return a.Sent.Compare(b.Sent) }).Sent.Add(time.Minute)
-	c.reserveScopes(entries, end)
 	c.followDoubts(entries)
 	c.checkBatches(entries)
 	c.recompute()
 	c.expectGaps()
 	c.allowRivalClaimants()
-	c.expectConflicts(end)
+	c.expectConflicts(slices.MaxFunc(entries, func(a, b entry) int { return a.Sent.Compare(b.Sent) }).Sent.Add(time.Minute))
 	c.progress, c.marks = c.followSources(entries), marksOf(entries)
 	c.checkStatuses(entries)
 	c.checkSequel(entries)

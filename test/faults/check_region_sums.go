@@ -155,7 +155,7 @@ func (a *era) place() {
 		}
 	}
 	c.model = newModel(placed, claimed)
-	c.model.rangeless, c.model.reserved, c.model.lengths = a.model.rangeless, a.model.reserved, a.model.lengths
+	c.model.rangeless = a.model.rangeless
 	for id, b := range a.sentBatches(a.entries) {
 		s := *a.batches[id]
 		s.hops, s.failed = c.hopsOf(b, false), c.hopsOf(b, true)

@@ -113,11 +113,6 @@ func (c *fleetChecker) checkEra(a *era) {
 		maps.Copy(copied, own)
 		m := newModel(copied, claimed)
 		m.rangeless = a.exportedDoubts()
-		for b := range border(c.Regions) {
-			if b.region() == a.Region {
-				m.reserve(site{}.place(b.ranges()), b.source(), nil)
-			}
-		}
 		return m
 	})
 	a.findClosedPorts() // The fleet's checks only read an era.

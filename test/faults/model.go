@@ -19,8 +19,6 @@ type model struct {
 	roles   map[string]string // No service of the fleet changes its role.
 	// rangeless has the times in which a restore has left a range without an owner.
 	rangeless map[place][]period
-	// reserved has the times in which a prefix is nobody's, since it is in some source's scope.
-	reserved map[place][]period
 }
 
 type hop struct {
@@ -36,7 +34,7 @@ type edge struct {
 func newModel(verdicts map[statement]time.Time, claimed map[place][]heldClaim) *model {
 	m := &model{
 		leases: map[place][]fact{}, tenures: map[place][]tenure{},
-		claimed: claimed, reserved: map[place][]period{}, fronts: map[string]bool{}, roles: map[string]string{},
+		claimed: claimed, fronts: map[string]bool{}, roles: map[string]string{},
 	}
 	for s, effective := range verdicts {
 		if s.Kind == "route" {

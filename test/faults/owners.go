@@ -1,8 +1,6 @@
 package main
 
 import (
-	"math"
-	"net/http"
 	"net/netip"
 	"slices"
 	"sort"
@@ -32,10 +30,6 @@ func (s site) place(text string) place {
 		}
 	}
 	return place{prefix: prefix}
-}
-
-func (p place) isWiderThan(q place) bool {
-	return p.network == q.network && p.prefix.Bits() < q.prefix.Bits() && p.prefix.Contains(q.prefix.Addr())
 }
 
 // A statement is an event as one source sent it, with its address resolved. Sending it again is a repeat.
@@ -120,67 +114,12 @@ func (c claim) endedBy(next claim) bool {
 	return next.Time.After(c.Time) && (!c.UntilReleased || slices.ContainsFunc(next.sources, sameSource))
 }
 
-// reserve keeps a prefix of a source's scope for nobody, until that source leases the whole of it.
-// Each source states its scope before the run's first window, and never narrows it.
-func (m *model) reserve(at place, source string, arrived map[statement]time.Time) {
-	kept := period{From: time.Unix(0, 0), Until: time.Unix(math.MaxInt32, 0)}
-	for _, f := range m.leases[at] {
-		if f.source == source && f.Kind == "acquire" {
-			from := later(f.Time, f.effective)
-			if slices.ContainsFunc(m.leases[at], func(other fact) bool { return other.Workload == f.Workload && other.Kind == f.Kind && other.source != source }) {
-				from = later(from, arrived[f.statement]) // A late copy is told that it was in time, and changes nothing that has settled.
-			}
-			kept.Until = earlier(kept.Until, from)
-		}
-	}
-	if m.reserved[at] = append(m.reserved[at], kept); !slices.Contains(m.lengths, at.prefix.Bits()) {
-		m.lengths = append(m.lengths, at.prefix.Bits())
-		slices.SortFunc(m.lengths, func(a, b int) int { return b - a })
-	}
-}
-
-// reserveScopes does so for every scope that was stated, but for a prefix within another. A lease of a reserved prefix is then a conflict.
-func (c *checker) reserveScopes(entries []entry, runEnd time.Time) {
-	arrived := map[statement]time.Time{} // What had settled as each straggling event was first acknowledged.
-	for _, e := range slices.Backward(entries) {
-		for i := 0; e.Leases != nil && e.Intent == straggling && e.Status == http.StatusOK && i < len(e.Leases.Events); i++ {
-			arrived[e.Leases.statement(e.Leases.Events[i])] = e.Reply.SettledBefore
-		}
-	}
-	for _, e := range entries {
-		for i := 0; e.Leases != nil && e.Status == http.StatusOK && i < len(e.Leases.Scope); i++ {
-			at := e.Leases.place(e.Leases.Scope[i])
-			if !at.prefix.IsSingleIP() && !slices.ContainsFunc(e.Leases.Scope, func(text string) bool { return e.Leases.place(text).isWiderThan(at) }) {
-				c.model.reserve(at, e.Leases.Source, arrived)
-			}
-		}
-	}
-	for at, reserved := range c.model.reserved {
-		for _, tenure := range c.model.tenures[at] {
-			if within(reserved, tenure.from) && len(tenure.claims()) > 0 {
-				end := slices.MaxFunc(reserved, func(a, b period) int { return a.Until.Compare(b.Until) }).Until
-				for _, next := range c.model.tenures[at] {
-					if next.from.After(tenure.from) {
-						end = earlier(end, next.from)
-					}
-				}
-				for start := windowOf(tenure.from); start.Before(earlier(end, runEnd)); start = start.Add(windowLength) {
-					c.window(start).contested = true
-				}
-			}
-		}
-	}
-}
-
 // owner looks at an address, and then at each prefix that covers it, until one has a claim.
 func (m *model) owner(address place, t time.Time) (service, workload string) {
 	for _, bits := range m.lengths {
 		prefix, err := address.prefix.Addr().Prefix(bits)
 		if err != nil {
 			continue
-		}
-		if within(m.reserved[place{address.network, prefix}], t) {
-			return unattributed, ""
 		}
 		if left := m.contenders(place{address.network, prefix}, t); len(left) > 0 {
 			if m.mayHaveYieldedToALostTenant(left, t) {
