@@ -6,7 +6,7 @@ import "slices"
 func (j *judging) noteFacts(o *open) {
 	members := j.members(o.ID)
 	o.Unready = o.Unready || j.w.Unready || j.w.NoAddress
-	o.Released = o.Released || slices.ContainsFunc(members, func(p *path) bool { return p.Released >= o.Since && p.Released != 0 })
+	o.Released = o.Released || slices.ContainsFunc(j.Paths, func(p path) bool { return p.Released >= o.Since && p.Released != 0 })
 	for _, p := range members {
 		j.noteServed(p)
 	}

@@ -310,3 +310,13 @@ func TestNoPortIsCalledClosedForWantOfOlderHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutageSaysSoIfItsCountsHaveAnyCallToAReleasedAddress(t *testing.T) {
+	stray := row("web", 1, 1)
+	stray.Released = true
+	s := new(scene).flows(10, row("cart", 100, 0), row("web", 1000, 0)).flows(5, row("cart", 100, 100), row("web", 1000, 0))
+	s.repeat(1, outage.Window{NoAddress: true, Flows: outage.Signal{Rows: []outage.Row{row("cart", 100, 100), row("web", 1000, 0), stray}}})
+	if got := s.state.Ongoing(); len(got) != 1 || got[0].Bad != 601 || !got[0].Released {
+		t.Errorf("%+v", got)
+	}
+}
