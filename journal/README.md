@@ -131,7 +131,7 @@ containers, with leases up to 90 s late.
 | | [Parking the flows in doubt](parking.md) |
 | | [Checking the promises of 0.5.0](promises.md) |
 | | [A zone's return, and what status says of a large fault](recovery-and-status.md) |
-| | [Regions are switched off](regions-switch.md) |
+| | [Why regions were switched off](regions-switch.md) |
 | | [Counting requests, which have three ends and take time](requests.md) |
 | | [Rolling upgrades](rolling-upgrades.md) |
 | | [What broke first](roots.md) |

@@ -111,6 +111,7 @@ An input is 2.3 MB and the state 35 MB. The screen is bound by memory: rows are 
 | A path and the judge's state may each have a field `Relay` | The encoder dropped one, and a stored relay came back as a plain caller. A test now stores the state after every window |
 | Any good call says something of an outage | A scraper of another port ended total outages, diluted them, and made a cascade's middle look cut off. Good calls now count only in windows in which a failed port answered |
 | Known paths are enough to keep ghosts from paging | A redeploy with late leases gave a healthy service 14% failures in open windows. A partial outage of flows now pages once it has settled |
+| A port that never answered never pages | A release that moved its port and did not come up failed every call for half an hour, with a warning. A port counts once known callers fail nine tenths of the service's calls there |
 
 ## What stays
 

@@ -68,3 +68,20 @@ func TestOpenWindowsPageOnlyIfMostCallsFail(t *testing.T) {
 		}
 	}
 }
+
+func TestAPortThatNeverAnsweredPagesOnlyIfTheServicesCallersHaveMovedThere(t *testing.T) {
+	for _, c := range []struct {
+		caller string
+		good   int64
+		pages  int
+	}{{"web", 0, 1}, {"web", 100, 0}, {"stranger", 0, 0}} {
+		moved := row(c.caller, 100, 100)
+		moved.Port = 9000
+		w := scraped("web", c.good, 0)
+		w.Flows.Rows = append(w.Flows.Rows, moved)
+		slices.SortStableFunc(w.Flows.Rows, func(a, b outage.Row) int { return a.Compare(b.Path) })
+		if all := deadPort("web", 0).repeat(3, w).ranked("db"); len(all) != 1 || len(paging(all)) != c.pages {
+			t.Errorf("%+v gives %+v", c, all)
+		}
+	}
+}

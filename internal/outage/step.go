@@ -1,7 +1,9 @@
 package outage
 
 import (
+	"math"
 	"slices"
+	"sync"
 )
 
 // A State is what the judge remembers of one service. The zero State knows nothing. It is never changed, and the
@@ -34,21 +36,36 @@ func Step(s State, w *Window) (State, []Outage) {
 	return s, ended
 }
 
-// presumedOpen returns the ports of a window's failures that only seem closed because history from before 0.6.0 has no ports:
-// the service has had good calls but at no known port, or the path was already failing at none.
+// presumedOpen returns the ports of a known caller's failures that only seem closed. The service's calls have moved there, or history
+// from before 0.6.0 has no ports: it has had good calls but at no known port, or the path was already failing at none.
 func (s *State) presumedOpen(w *Window) (ports []uint16) {
-	l := &s.Lanes[FailedFlows]
+	l, moved := &s.Lanes[FailedFlows], sync.OnceValue(w.portOfMostCalls)
 	for i := 0; i < len(w.Flows.Rows) && l.Total.Bad < l.Total.Calls; i++ {
 		r := &w.Flows.Rows[i]
 		if r.Bad == 0 || r.Port == 0 || r.Released || isIn(s.OpenPorts, r.Port) {
 			continue
 		}
 		at, known := slices.BinarySearchFunc(l.Paths, r.Path, func(p path, q Path) int { return p.Compare(q) })
-		if known && (len(s.OpenPorts) == 0 || l.Paths[at].Hurt != nil && len(l.Paths[at].Ports) == 0) {
+		if known && (len(s.OpenPorts) == 0 || l.Paths[at].Hurt != nil && len(l.Paths[at].Ports) == 0 || r.Port == moved()) {
 			ports = append(ports, r.Port)
 		}
 	}
 	return ports
+}
+
+// portOfMostCalls returns the port at which nearly all of a window's flows failed, or 0. No stale scrape has so many.
+func (w *Window) portOfMostCalls() uint16 {
+	bad, calls := map[uint16]int64{}, int64(0)
+	for i := range w.Flows.Rows {
+		r := &w.Flows.Rows[i]
+		bad[r.Port], calls = bad[r.Port]+r.Bad, calls+r.Calls
+	}
+	for port, n := range bad {
+		if n >= fewCalls && (Count{calls, n}).share() >= maxLevel && port != math.MaxUint16 { // That one stands for a scan.
+			return port
+		}
+	}
+	return 0
 }
 
 // signals returns what each lane judges.
