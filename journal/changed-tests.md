@@ -189,3 +189,38 @@ Readers who had not made those choices judged both scripts wrong. Each now has a
 |---|---|---|---|
 | [kube-22](bug-kube-22.md) | 30 failed calls, which no event shows | `TestABusyCallersOtherConnectionsHideNoCallThatOnlyItsSocketShows` | All 30 at the Service and none failed, all 250 others, and `probe_blind` on every window even with `--unfiltered` |
 | [backup-16](bug-backup-16.md) | An ended source's lease of the gateway to hold after a restore | `TestARouteThatWentAfterTheBackupEndsThoughAnEndedSourceLeasedItsGateway` | No call of the former backend. The gateway has the call where its lease was sent again, nobody has it elsewhere, and the answer warns with `restored` |
+
+## From 6d45587f on: recorded outages
+
+Someone who wrote none of them read the changes to existing tests, and ran nothing. Only the weaker ones are here, each with a wrong answer that would now pass. Changes that the new rules for outages, proxies and silent relays demand are left out.
+
+The fault test keeps its limits, faults and flows, and `.ci/run` is unchanged. It has two more readers, and its wait for 30 refusals now counts failed edges at the proxy, where it counted rows. **Its checks of verdicts are not as strict as before,** though those of final outages are new.
+
+| Test | What would now pass |
+|---|---|
+| `test/faults`, false alarms | A provisional outage that is only chance, or that goes on after a recovery. Only final ones are held to chance and to their fault's times. |
+| The same, missing rows | No row for a pair with 5% of failures, unless they beat odds of 1 in 1,000, or 1 in 10 million at the front. It also takes 20 harmed calls in a window, or 6 with no good one, before a provisional outage is due. |
+| The same, counts | A row at a front or a relay that is in no outage, with any counts in an open answer, or too few failures in a final one. So would wrong recent counts at a middlebox. The plants for too few refusals, and for too many served calls, are gone. |
+| The same, lag | Verdicts that trail the answer's own watermarks by 5 s, or a stale answer that lacks an outage. |
+| The same, rows | A row that is there twice, a wrong `last_failed`, a guess that is not `uncertain`, or rows that are not in order of their failures. |
+| The same, times | A start 20 s early, where it was held to the window. The exact comparison of final outages uses the product's own judge. |
+| `e2e/targets_test.go` | A victim with any count from 1 to all of its caller's failures, or no row for under 20 failures or under half. Exports, metrics and needless trouble in a radius are no longer checked. |
+| `TestFrontsWithoutTheRoleHideNoOutage` | An outage that a front hides in every view. Its successor skips all calls to fronts and machines. |
+| `e2e/verdicts_test.go`, `pages` | Metrics that never page, or flap. It reads a root's severity, where it played scrapes against the rules. |
+| The same, `pagesForStop` | A page for the wrong middlebox of a chain. |
+| The same, `checkCalm` | A page for a healthy service whose relays came late (late-relays in the README). |
+| `e2e/unsurestops_test.go` | Edges or a radius with no warning of a stopped relay, so long as `/v1/outages` has it. |
+| `e2e/regions_incident_test.go` | A gateway whose own call is not hit behind a failing proxy. The test now wants it left out of `behind`. |
+| `test/upgrade`, `awaitJudge` | Wrong counts or answers between an upgrade and the judge's catching up. Final windows had to agree at once. |
+| `internal/tools/fleet`'s digest | A failed call into a proxy that is put on the wrong edge beyond it, or on none. |
+| `allclear/passed_on_test.go` | A sure root, with no warning, for errors that a proxy with no log may have made (sidecar-errors). |
+| `allclear/requests_test.go` | A client with four errors behind failing relays that is not hit (served-errors). |
+| `query/unsurestops_test.go` | Callers who are not hit after a silent relay's last attempt failed. The rule for silent relays asked for that; [the journal](outages.md) says why it was dropped. |
+| `query/fronts_test.go`, `chance_test.go` | No alarm for 15 failures in 115 calls, a rare caller's fifth failure, or four callers that all fail. The stories now have 30, six and six. |
+| `query/chance_test.go`, a dead service | Healthy callers among the ongoing rows, whose number was exact. |
+| The same, backgrounds | False alarms at 3% of failures, or among 300,000 pairs. Those cases are gone, as is 3.5% in `ended_test.go`. |
+| `query/ended_test.go` | 8 of 40 victims dated late by a lull, where 4 could be (lull). |
+| `query/roots_test.go` | A page for the callees of a service that is cut off (asks-2), or for a dead spare's health checks (known-answers-5). |
+| `query/agree_test.go`, `behind_test.go` | Any counts in a row at a front while flows come, or a gateway's own call that is confirmed where it was doubtful. |
+
+**Not read:** new test files, but for those of `test/faults`; `internal/query`'s three deleted test files; whether `internal/outage`'s stories cover the dropped tests of the search; and the tests of every other package, `test/known` and the browser's among them. The `clusters` fleet has a new hash, and it was not checked that its flows are the same.
