@@ -36,7 +36,9 @@ type cell struct {
 	Count
 	// Before has all of the signal's calls in earlier windows.
 	Before Count
-	Relay  *relayed
+	// Elsewhere has the path's good calls since its cell before, that were to other ports than its outage's. They are only counted.
+	Elsewhere int64
+	Relay     *relayed
 }
 
 // relayed has the calls that went into a middlebox in a window.

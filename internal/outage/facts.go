@@ -35,9 +35,10 @@ func (j *judging) noteFacts(o *open) {
 	o.Sure = o.Sure || j.w.Finality != Open || j.kind > Refused || o.Dark || 2*recentBad(members) >= o.Recent
 }
 
-// isDark reports whether no call of this window got through to the ports at which an outage fails. Good calls then say nothing of it.
+// isDark reports whether no call of this window got through to the ports at which an outage fails. Good calls then say
+// nothing of it, unless the service has so many ports that they may each be used only once.
 func (j *judging) isDark(o *open) bool {
-	return len(o.Ports) > 0 && !slices.ContainsFunc(o.Ports, func(port uint16) bool { return slices.Contains(j.w.OpenPorts, port) })
+	return len(o.Ports) > 0 && len(j.openPorts) <= maxPorts && !slices.ContainsFunc(o.Ports, func(port uint16) bool { return slices.Contains(j.w.OpenPorts, port) })
 }
 
 // notePorts follows a window with bad calls. It takes no port from strays.

@@ -142,6 +142,7 @@ func (j *judging) leave(o *open, p *path, n int, until hop.Window) {
 		o.Victims = slices.Concat(o.Victims, victims)
 	}
 	p.Outage, p.Hurt, p.Recent, p.Logged = 0, nil, Count{}, Count{}
+	p.Elsewhere = 0
 	p.clear(len(p.Cells), false)
 }
 

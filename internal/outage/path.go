@@ -31,8 +31,10 @@ type path struct {
 	Cleared, Last hop.Window
 	Ports         []uint16
 	RejectedAt    string
-	Rerouted      int
-	Busy          bool
+	// Elsewhere has its good calls to other ports than its outage's, since its last cell.
+	Elsewhere int64
+	Rerouted  int
+	Busy      bool
 	// Released is its latest window with calls to addresses that the service no longer holds.
 	Released hop.Window
 	// Outage is the ID of the outage that it is in, or 0. Hurt is set once its own calls show that it is a victim.
@@ -137,7 +139,7 @@ func (j *judging) count(p *path, rows []Row, known bool) bool {
 	}
 	if j.Total = j.Total.plus(c.Count); p.Outage != 0 && j.isDark(j.outage(p.Outage)) &&
 		slices.ContainsFunc(p.Ports, func(port uint16) bool { return isIn(j.outage(p.Outage).Ports, port) }) {
-		c.Calls = c.Bad // Its good calls were to another port.
+		c.Calls, p.Elsewhere = c.Bad, p.Elsewhere+c.Calls-c.Bad
 	}
 	j.countRelay(p, &c, relayRow)
 	if c.Calls == 0 && !known && relayRow != nil && j.kind == FailedFlows { // A pool's first flow may be one that fails.
@@ -147,6 +149,7 @@ func (j *judging) count(p *path, rows []Row, known bool) bool {
 	if c.Calls == 0 {
 		return false
 	}
+	c.Elsewhere, p.Elsewhere = p.Elsewhere, 0
 	p.Last, p.Cells, p.Busy = c.At, with(p.Cells, c), c.Calls > quietCalls
 	return true
 }

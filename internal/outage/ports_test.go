@@ -85,3 +85,12 @@ func TestAPortThatNeverAnsweredPagesOnlyIfTheServicesCallersHaveMovedThere(t *te
 		}
 	}
 }
+
+func TestAVictimsCountsKeepItsGoodCallsToAnotherPort(t *testing.T) {
+	w := scraped("web", 0, 0)
+	w.Flows.Rows = append(w.Flows.Rows, row("web", 7, 0))
+	got := deadPort("web", 2).repeat(3, w).repeat(1, scraped("web", 5, 5)).repeat(2, w).state.Ongoing()
+	if len(got) != 1 || len(got[0].Victims) != 1 || got[0].Victims[0].Count != (outage.Count{Calls: 240, Bad: 205}) {
+		t.Errorf("%+v", got)
+	}
+}

@@ -64,7 +64,7 @@ func (p *path) fold(o *open) {
 
 func (h hurt) plus(cells []cell) *hurt {
 	for _, c := range cells {
-		if h.Count = h.Count.plus(c.seen()); c.Relay != nil {
+		if h.Count = h.Count.plus(c.seen()).plus(Count{Calls: c.Elsewhere}); c.Relay != nil {
 			h.Behind = withHits(h.Behind, c)
 		}
 	}
@@ -112,7 +112,7 @@ func (p path) victims(o *open, n int, until hop.Window) []Victim {
 	all := p.Hurt.plus(p.Cells)
 	victims := []Victim{{Path: p.Path, Since: all.Since, Until: until, Count: all.Count, Ports: p.Ports, RejectedAt: p.RejectedAt}}
 	if until == 0 {
-		victims[0].Recent = p.Recent
+		victims[0].Recent, victims[0].Calls = p.Recent, all.Calls+p.Elsewhere
 	}
 	if victims[0].Served = p.isServed(); victims[0].Served {
 		return victims

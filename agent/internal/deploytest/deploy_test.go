@@ -140,7 +140,7 @@ func (p prometheus) checkRules(t *testing.T) {
 	rig.Check(t, err)
 	for _, r := range p.rules(t) {
 		for _, name := range metricName.FindAllString(r.Query, -1) {
-			if _, awaitedElsewhere := incidentMetrics[name]; !awaitedElsewhere && !needsCredentials.MatchString(name) {
+			if _, awaitedElsewhere := incidentMetrics[name]; !awaitedElsewhere && !needsCredentials.MatchString(name) && name != "leasemap_region" { // That one is a label.
 				p.await(t, name, 3)
 			}
 		}
