@@ -18,7 +18,7 @@ func TestTheVictimsAtANodePortAreThoseThatFailedOnIt(t *testing.T) {
 func TestAllWhoFailedAtAMachineWithNoRoleMayBeVictims(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	wantNodePortVictims(t, api.RoleService, "[gw? monitor? shop flapped]")
+	wantNodePortVictims(t, api.RoleService, "[shop flapped gw? monitor?]")
 }
 
 func wantNodePortVictims(t *testing.T, machine api.Role, victims string) {
