@@ -153,9 +153,6 @@ func (c *checker) faultOf(a answer, v victim, service string, released, isFinal 
 		return ""
 	}
 	failed, good := *v.Failed, v.Calls-*v.Failed
-	if service == c.tallyName {
-		least.calls = least.failed // Each marker has a port of its own, and good calls to other ports than those that fail are left out.
-	}
 	if w.via != "" && c.tollOf(w.relay(), v.Since, end).failed > 0 {
 		least = toll{} // It may have been behind that relay for a part of its time, and refused in another.
 	}
