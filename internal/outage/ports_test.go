@@ -68,3 +68,29 @@ func TestOpenWindowsPageOnlyIfMostCallsFail(t *testing.T) {
 		}
 	}
 }
+
+func TestAPortThatNeverAnsweredPagesOnlyIfTheServicesCallersHaveMovedThere(t *testing.T) {
+	for _, c := range []struct {
+		caller string
+		good   int64
+		pages  int
+	}{{"web", 0, 1}, {"web", 100, 0}, {"stranger", 0, 0}} {
+		moved := row(c.caller, 100, 100)
+		moved.Port = 9000
+		w := scraped("web", c.good, 0)
+		w.Flows.Rows = append(w.Flows.Rows, moved)
+		slices.SortStableFunc(w.Flows.Rows, func(a, b outage.Row) int { return a.Compare(b.Path) })
+		if all := deadPort("web", 0).repeat(3, w).ranked("db"); len(all) != 1 || len(paging(all)) != c.pages {
+			t.Errorf("%+v gives %+v", c, all)
+		}
+	}
+}
+
+func TestAVictimsCountsKeepItsGoodCallsToAnotherPort(t *testing.T) {
+	w := scraped("web", 0, 0)
+	w.Flows.Rows = append(w.Flows.Rows, row("web", 7, 0))
+	got := deadPort("web", 2).repeat(3, w).repeat(1, scraped("web", 5, 5)).repeat(2, w).state.Ongoing()
+	if len(got) != 1 || len(got[0].Victims) != 1 || got[0].Victims[0].Count != (outage.Count{Calls: 240, Bad: 205}) {
+		t.Errorf("%+v", got)
+	}
+}
