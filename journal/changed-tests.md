@@ -190,7 +190,7 @@ Readers who had not made those choices judged both scripts wrong. Each now has a
 | [kube-22](bug-kube-22.md) | 30 failed calls, which no event shows | `TestABusyCallersOtherConnectionsHideNoCallThatOnlyItsSocketShows` | All 30 at the Service and none failed, all 250 others, and `probe_blind` on every window even with `--unfiltered` |
 | [backup-16](bug-backup-16.md) | An ended source's lease of the gateway to hold after a restore | `TestARouteThatWentAfterTheBackupEndsThoughAnEndedSourceLeasedItsGateway` | No call of the former backend. The gateway has the call where its lease was sent again, nobody has it elsewhere, and the answer warns with `restored` |
 
-## From 6d45587f on: recorded outages
+## From 6d45587f to bcd1c9ce: recorded outages
 
 Someone who wrote none of them read the changes to existing tests, and ran nothing. Only the weaker ones are here, each with a wrong answer that would now pass. Changes that the new rules for outages, proxies and silent relays demand are left out.
 
