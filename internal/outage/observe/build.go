@@ -17,6 +17,9 @@ import (
 // dnsPort has a proxy's own calls, and scanned stands for the ports that were too many to keep.
 const dnsPort, scanned = 53, unfollowedPort
 
+// Relays that fail at over maxRefusedPorts of a middlebox in one window are a scan, and one path.
+const maxRefusedPorts = 16
+
 // A builder makes one input. Until it finishes, its rows have service ids for indexes.
 type builder struct {
 	*Input
@@ -35,6 +38,8 @@ type builder struct {
 	relays  map[[2]hop.ServiceID]bool
 	// ports has those at which each middlebox has called another, and entered those at which it got in.
 	ports, entered map[[2]hop.ServiceID][]uint16
+	// refusedPorts counts, for each such pair, the ports with no route at which every flow failed.
+	refusedPorts map[[2]hop.ServiceID]int
 	// dialled counts the flows of each proxy that has no route, by the service that they were to reach. It leaves out lookups.
 	dialled map[hop.ServiceID]map[hop.ServiceID]int64
 	// beyond has, for such a proxy, the course of its flows that ended at a front. It is empty if they have several.
@@ -49,7 +54,7 @@ func build(in *Input, f *facts, windows []shard.WindowRows) (silentBox bool) {
 	}
 	b := &builder{
 		Input: in, router: newRouter(f.table, in.At, in.End), facts: f, vias: map[collapse.Via]index{"": 0},
-		relays: map[[2]hop.ServiceID]bool{}, dialled: map[hop.ServiceID]map[hop.ServiceID]int64{}, doorways: map[hop.ServiceID]*doorway{},
+		relays: map[[2]hop.ServiceID]bool{}, refusedPorts: map[[2]hop.ServiceID]int{}, dialled: map[hop.ServiceID]map[hop.ServiceID]int64{}, doorways: map[hop.ServiceID]*doorway{},
 		ports: map[[2]hop.ServiceID][]uint16{}, entered: map[[2]hop.ServiceID][]uint16{}, beyond: map[hop.ServiceID]course{},
 		heldAtStart: sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.At.Start()) }),
 		holding:     sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.End.Start() - 1) }),
@@ -102,6 +107,9 @@ func (b *builder) survey(w shard.WindowRows) {
 		*b.reaches.At(caller) = *b.reaches.At(caller) || r.Failed < r.Flows
 		if r.Caller.Middlebox() && p.Callee != hop.Unattributed {
 			pair := [2]hop.ServiceID{caller, p.Callee}
+			if r.Failed == r.Flows && !b.hasRoute(p.Callee, p.Port) {
+				b.refusedPorts[pair]++
+			}
 			b.relays[pair], b.portless = b.relays[pair] || r.Failed < r.Flows, b.portless || p.Port == 0
 		}
 	}
@@ -208,8 +216,16 @@ func (b *builder) pathRow(service hop.ServiceID, caller hop.Party, port uint16, 
 	r := row{Count: n, service: index(service), caller: index(caller.Service()), relay: caller.Middlebox(), port: port}
 	if r.relay {
 		r.relayPort = b.portOfRelay(caller.Service(), service, port)
+		if b.refusedPorts[[2]hop.ServiceID{caller.Service(), service}] > maxRefusedPorts && n.Bad == n.Calls && !b.hasRoute(service, port) {
+			r.relayPort = 0
+		}
 	}
 	return r
+}
+
+func (b *builder) hasRoute(box hop.ServiceID, port uint16) bool {
+	_, routed := b.middleboxes.Of(box, port)
+	return routed
 }
 
 func (b *builder) portOfRelay(box, backend hop.ServiceID, port uint16) uint16 {

@@ -201,6 +201,19 @@ func TestAProbeThatIsFarBehindIsMissingFromLaterWindows(t *testing.T) {
 	}
 }
 
+func TestAScanThroughAMiddleboxIsOnePath(t *testing.T) {
+	f := newFleet(t, 3, 1)
+	scan := shard.WindowRows{At: first}
+	for port := range uint16(1000) {
+		scan.Rows = append(scan.Rows, shard.WindowRow{Path: collapse.PathID(port), Caller: hop.NewParty(f.ids[1], hop.Proxy), Count: hop.Count{Flows: 1, Failed: 1}})
+		scan.Paths = append(scan.Paths, collapse.Unfollowed(hop.NewKey(0, hop.NewParty(f.ids[0], hop.Gateway), 100+port)))
+	}
+	f.last = shard.Part{Reached: first + 1, Windows: []shard.WindowRows{scan}}
+	if got := f.book(t, 1).Ongoing(); len(got) != 1 || len(got[0].Victims) != 1 {
+		t.Errorf("%.500s", fmt.Sprint(got))
+	}
+}
+
 // BenchmarkWindow has one window of 9,000 services, with 300,000 paths.
 func BenchmarkWindow(b *testing.B) {
 	f := newFleet(b, 9000, 3)
