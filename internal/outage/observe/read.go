@@ -105,6 +105,9 @@ func (r *reader) finish(err error) {
 	var silent []*Input
 	for at := q.From; at < reading.To; at = reading.Inputs[len(reading.Inputs)-1].End {
 		rows, next := r.take(at)
+		if at.Start() < r.view.MatchingFrom {
+			dropTargets(rows)
+		}
 		in := &Input{At: at, End: min(history.Floor(at, q.Step)+q.Step, reading.To)}
 		if len(rows) == 0 {
 			in.End = min(next, reading.To, r.nextMark(at), facts.nextChange(at))
@@ -118,6 +121,17 @@ func (r *reader) finish(err error) {
 		reading.Inputs = append(reading.Inputs, in)
 	}
 	r.noteStoppedProbes(silent, func(err error) { r.done(reading, err) })
+}
+
+// dropTargets leaves the way on to the routes. Replicas may differ in the targets that earlier releases sealed.
+func dropTargets(windows []shard.WindowRows) {
+	for _, w := range windows {
+		for i := range w.Paths {
+			if !w.Paths[i].Kind.Logged() {
+				w.Paths[i].Target = ""
+			}
+		}
+	}
 }
 
 // take returns all parts' rows of the step that has a window, and the next step that has any.
