@@ -103,6 +103,8 @@ type Victim struct {
 	Behind bool
 	// Onward is as in its latest entries. It has its relay's RelayPort.
 	Onward string
+	// Released means that some of its own calls went to addresses that the service last held.
+	Released bool
 	// Served means that it is a relay whose middlebox's log shows no more errors than usual. Its failures are then
 	// health checks, or attempts that were made again, and nobody is behind it.
 	Served bool

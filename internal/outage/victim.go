@@ -110,7 +110,7 @@ func (p path) victims(o *open, n int, until hop.Window) []Victim {
 		}
 	}
 	all := p.Hurt.plus(p.Cells)
-	victims := []Victim{{Path: p.Path, Since: all.Since, Until: until, Count: all.Count, Ports: p.Ports, RejectedAt: p.RejectedAt}}
+	victims := []Victim{{Path: p.Path, Since: all.Since, Until: until, Count: all.Count, Ports: p.Ports, RejectedAt: p.RejectedAt, Released: p.Released != 0 && p.Released >= all.Since}}
 	if until == 0 {
 		victims[0].Recent, victims[0].Calls = p.Recent, all.Calls+p.Elsewhere
 	}

@@ -432,15 +432,18 @@ func (d *drawing) describeVictim(o *outage.Ranked, v *victim) failure {
 			counted[failed], ways, f.short = true, append(ways, failed), f.short+e.Failed
 		}
 	}
-	d.addRange(&f.Failing, v, o.Released, ways, logged)
-	if f.ofPort = v.RelayPort != 0 && v.Until == 0 && v.Recent.Calls > 0 && d.question.To >= d.now.Window(); f.ofPort {
+	d.addRange(&f.Failing, v, ways, logged)
+	if f.ofPort = v.RelayPort != 0 && v.Until == 0 && v.Recent.Calls > 0 && d.reachesNow(); f.ofPort {
 		f.RecentFlows, f.RecentFailed = v.Recent.Calls, v.Recent.Bad
 	}
 	return f
 }
 
+// reachesNow reports whether the range ends no earlier than now. Only then are a victim's latest counts the range's too.
+func (d *drawing) reachesNow() bool { return d.question.To.Start() >= d.now }
+
 // addRange gives a victim's row what only the range's counts show.
-func (d *drawing) addRange(row *api.Failing, v *victim, released bool, ways, logged []shard.Edge) {
+func (d *drawing) addRange(row *api.Failing, v *victim, ways, logged []shard.Edge) {
 	flows, requests := sumRows(ways), sumRows(logged)
 	judged := &flows
 	if row.ByRequests {
@@ -449,7 +452,7 @@ func (d *drawing) addRange(row *api.Failing, v *victim, released bool, ways, log
 	if v.Until == 0 && judged.Failed > 0 {
 		row.LastFailed = judged.LastFailed.End().UTC()
 	}
-	if v.Until == 0 && judged.Recent.Failed == 0 && d.question.To >= d.now.Window() && (released || row.Front && judged.Failed == 0) { // Its failures are on another pair.
+	if v.Until == 0 && judged.Recent.Failed == 0 && d.reachesNow() && (v.Released || row.Front && judged.Failed == 0) { // Its failures are on another pair.
 		judged.Recent = hop.Count{Flows: v.Recent.Calls, Failed: v.Recent.Bad}
 	}
 	row.RecentFlows, row.RecentFailed, row.RecentRequests, row.RecentErrors = flows.Recent.Flows, flows.Recent.Failed, requests.Recent.Flows, requests.Recent.Failed

@@ -87,3 +87,30 @@ func TestAnOutageIsOverOnlyOnceLaterFlowsShowIt(t *testing.T) {
 		}
 	}
 }
+
+// midWindow is a node whose clock is 5 s into the latest window.
+type midWindow struct{ *querytest.Node }
+
+func (midWindow) Clock() (time.Time, bool) { return querytest.Now.Add(-5 * time.Second), true }
+
+func TestARangeThatHasJustEndedHasNoLaterFailures(t *testing.T) {
+	n := newFronted()
+	giveRole(n, "lb", api.RoleProxy)
+	n.Add(0, ago(200), 10, "web", "lb", "shop/orders")
+	relayed(n, 200, 10, "lb", "shop/orders")
+	for _, at := range []int{20, 10} {
+		on(80, n.Add(0, ago(at), 10, "web", "lb", "shop/vip"))
+		on(80, relayed(n, at, 10, "lb", "shop/vip")).Fail(10)
+	}
+	lately := func(r Range) int64 {
+		engine := New(Config{Node: n, Host: midWindow{n}})
+		a := ask(t, func(done func(*api.EdgesAnswer, *api.Error)) {
+			engine.Edges(EdgeFilter{Filter: Filter{Callee: "lb", Range: r}}, done)
+		})
+		return a.Failing[0].RecentFailed
+	}
+	if ended := lately(Range{From: ago(300).UTC(), To: ago(10).UTC()}); ended > 10 {
+		t.Errorf("a range with 10 failures lately had %d", ended)
+	}
+	want(t, lately(Range{Since: 5 * time.Minute}), "20")
+}

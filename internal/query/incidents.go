@@ -195,6 +195,7 @@ func victimsOf(records []*outage.Ranked) (joined []victim) {
 			sum.Recent = v.Recent
 		}
 		sum.Until, sum.Behind, sum.Served = laterEnd(sum.Until, v.Until), sum.Behind && v.Behind, sum.Served && v.Served
+		sum.Released = sum.Released || v.Released
 		sum.Ports, sum.RejectedAt = union([][]uint16{sum.Ports, v.Ports}), cmp.Or(sum.RejectedAt, v.RejectedAt)
 	}
 	return joined
