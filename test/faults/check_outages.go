@@ -123,6 +123,9 @@ func (c *checker) faultOf(a answer, v victim, service string, released, isFinal 
 	if v.Relay != c.model.middlebox(v.Caller) {
 		return "it is a relay just if its caller is a middlebox"
 	}
+	if len(slices.Compact(slices.Sorted(slices.Values(v.Via)))) < len(v.Via) {
+		return "no call passes a middlebox twice"
+	}
 	settled, final := c.judgedBefore(a.entry)
 	if isFinal {
 		final = end

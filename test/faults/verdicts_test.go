@@ -131,7 +131,7 @@ var verdictPlants = []plant{
 		}
 	})},
 	{"a victim behind a relay that it never used", "victims-true", eachVictim(anyAnswer, func(v *victim) {
-		if v.Failed == nil && !v.Until.IsZero() {
+		if v.Failed == nil {
 			v.Via = append(slices.Clip(v.Via), v.Via[0])
 		}
 	})},
