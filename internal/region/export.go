@@ -36,6 +36,8 @@ type LeasesPage struct {
 	ClusterID string
 	Ranges    []netip.Prefix
 	Marks     control.Marks
+	// Furthest is as in control.Peer.
+	Furthest hop.Time `cbor:",omitempty"`
 	// Cursor is zero if the node is behind the request's.
 	Cursor   lease.Cursor
 	Complete hop.Time
@@ -65,7 +67,7 @@ type AddressTenures struct {
 // Export answers a request from a view, and from the table that was taken after it. It never has what was copied from a peer.
 func Export(view *control.View, table *lease.Table, clusterID string, request *LeasesRequest) (*LeasesPage, *api.Error) {
 	own := &view.Regions
-	page := &LeasesPage{ClusterID: clusterID, Ranges: own.Ranges, Marks: view.Marks(), From: request.From}
+	page := &LeasesPage{ClusterID: clusterID, Ranges: own.Ranges, Marks: view.Marks(), Furthest: view.Fleet.Furthest.Floor(), From: request.From}
 	if page.From == 0 {
 		page.From = max(1, min(table.Horizon(), view.OwnLeasesBefore))
 	}

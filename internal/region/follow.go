@@ -183,7 +183,7 @@ func (r *round) takeOver(ctx context.Context) error {
 
 // mark logs the watermarks that come with a page, which need not wait for its leases.
 func (r *round) mark(ctx context.Context, request *LeasesRequest, page *LeasesPage) error {
-	news := control.Peer{Name: r.region, Marks: page.Marks, ClusterID: page.ClusterID}
+	news := control.Peer{Name: r.region, Marks: page.Marks, ClusterID: page.ClusterID, Furthest: page.Furthest}
 	if request.Seen.Read == 0 && page.From > max(request.From, 1) { // The peer leaves out what it has archived.
 		news.Since = page.From
 	}

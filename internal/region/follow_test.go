@@ -470,3 +470,30 @@ func TestANewFollowerCopiesOnlyWhatHasChanged(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A marking side keeps the last change of a region that it is given.
+type marking struct {
+	*side
+	last control.RegionChange
+}
+
+func (m *marking) ChangeRegion(change control.RegionChange, done func(*api.Error)) {
+	m.last = change
+	done(nil)
+}
+
+func TestFollowerLogsHowFarItsPeersFlowsGo(t *testing.T) {
+	east := &side{table: lease.NewTable(nil, ""), lose: func() (_, _ bool) { return }}
+	east.view = control.View{Clock: second(1000), Regions: control.Regions{Name: "east", Peers: []control.Peer{{Name: "west", Ranges: westRanges}}}}
+	west := &side{table: lease.NewTable(nil, ""), view: control.View{Regions: control.Regions{Name: "west", Ranges: westRanges}}}
+	f := &follower{node: east, region: "west", ask: func(_ context.Context, _ uint32, request *LeasesRequest, page *LeasesPage) error {
+		answer, _ := Export(&west.view, west.table, "1", request)
+		*page = *answer
+		return nil
+	}}
+	node := &marking{side: east}
+	f.node, west.view.Fleet.Furthest = node, second(25)
+	if err := f.drain(t.Context()); err != nil || node.last.Peer.Furthest != second(20) {
+		t.Errorf("it logs %+v, with error %v", node.last, err)
+	}
+}

@@ -13,7 +13,7 @@ import (
 // Marks say how far a region has got.
 type Marks struct{ AsOf, Settled, Final hop.Time }
 
-// MarkRegion is the action that records a peer's Marks, ClusterID and Since. The API has none such.
+// MarkRegion is the action that records a peer's Marks, ClusterID, Furthest and Since. The API has none such.
 const MarkRegion api.RegionAction = "mark"
 
 // Marks returns those of the view's own cluster.
@@ -36,16 +36,33 @@ func (r *Regions) Least(least Marks) Marks {
 	return least
 }
 
-// IsMovedBy reports whether a MarkRegion would change the peer's watermarks, its cluster or Since.
+// IsMovedBy reports whether a MarkRegion would change the peer's watermarks, its cluster, Furthest or Since.
 func (p *Peer) IsMovedBy(news *Peer) bool {
-	return news.ClusterID != p.ClusterID || news.Marks.Settled > p.Marks.Settled || news.Marks.Final > p.Marks.Final || news.Since > p.Since
+	return news.ClusterID != p.ClusterID || news.Marks.Settled > p.Marks.Settled || news.Marks.Final > p.Marks.Final ||
+		news.Furthest > p.Furthest || news.Since > p.Since
 }
 
 func (p *Peer) mark(news *Peer) {
 	if p.ClusterID != "" && p.ClusterID != news.ClusterID {
-		p.Marks, p.Joined, p.Former = Marks{}, Marks{}, p.Former.raisedTo(p.FleetMarks())
+		p.Marks, p.Joined, p.Former, p.Furthest = Marks{}, Marks{}, p.Former.raisedTo(p.FleetMarks()), 0
 	}
 	p.Marks, p.ClusterID, p.Since = p.Marks.raisedTo(news.Marks), news.ClusterID, max(p.Since, news.Since)
+	p.Furthest = max(p.Furthest, news.Furthest)
+}
+
+// furthestFlows returns how far the flows go. Once all of a region's flow sources have stopped, that is as far as any
+// region's go, as it would be in one cluster. Or the windows that only the others have flows in would never be final.
+func (c *core) furthestFlows() hop.Time {
+	furthest := c.Fleet.Furthest
+	if furthest == 0 || c.Fleet.Sources+c.Fleet.Abandoned > 0 {
+		return furthest
+	}
+	for i := range c.Regions.Peers {
+		if p := &c.Regions.Peers[i]; p.RetiredAt == 0 {
+			furthest = max(furthest, p.Furthest)
+		}
+	}
+	return furthest
 }
 
 // Retreated names the regions whose restore may have taken the fleet's watermarks back, until those have caught up.

@@ -38,6 +38,8 @@ type Peer struct {
 	// Former are those of the clusters before that one.
 	Marks, Joined, Former Marks  `cbor:",omitzero"`
 	ClusterID             string `cbor:",omitempty"`
+	// Furthest is how far the flow sources of that cluster have got, in whole windows.
+	Furthest hop.Time `cbor:",omitempty"`
 }
 
 // Source returns the name of the lease source that copies the peer's leases.
@@ -138,7 +140,7 @@ func (c *core) changeRegion(change *RegionChange) *api.Error {
 	}
 	if active {
 		was := r.Peers[i]
-		p.Marks, p.Joined, p.Former, p.ClusterID = was.Marks, was.Joined, was.Former, was.ClusterID
+		p.Marks, p.Joined, p.Former, p.ClusterID, p.Furthest = was.Marks, was.Joined, was.Former, was.ClusterID, was.Furthest
 		if p.Since, p.WidenedAt = was.Since, was.WidenedAt; len(p.At) == 0 {
 			p.At, p.Token, p.CA = was.At, was.Token, was.CA
 		}

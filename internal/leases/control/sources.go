@@ -503,9 +503,9 @@ func (c *core) completeBefore(counts func(*leaseSource) bool) hop.Time {
 	case held != hop.Forever:
 		return held
 	case c.Fleet.DiskShort && len(c.Sources) > 0 && c.Fleet.Newest > 0:
-		return max(ended, c.Fleet.Furthest, c.Fleet.Newest.Window().End())
+		return max(ended, c.furthestFlows(), c.Fleet.Newest.Window().End())
 	case ended >= 0:
-		return max(ended, c.Fleet.Furthest)
+		return max(ended, c.furthestFlows())
 	}
 	return 0
 }

@@ -103,7 +103,7 @@ type View struct {
 	Unvouched []Unvouched
 	Catalogue Catalogue
 	// Regions is zero unless the cluster is one. Its own lease sources, passed over or not, are then complete before
-	// OwnLeasesBefore. That depends on no peer, so regions that wait for it never wait in a circle.
+	// OwnLeasesBefore. That depends on no peer's watermarks, so regions that wait for it never wait in a circle.
 	Regions         Regions
 	OwnLeasesBefore hop.Time
 	// OwnAwaited is nil, or what those of them that are awaited may still change. The rest are complete before RestBefore.

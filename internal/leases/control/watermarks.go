@@ -64,7 +64,7 @@ func (c *core) advance() {
 	if !c.Upgraded {
 		c.SkipSilent = skipsSilentV2(f)
 	}
-	allowed := c.agree(max(0, min(f.Hold(c.SkipSilent), f.Furthest)).Floor(), min(f.Seen, c.Position))
+	allowed := c.agree(max(0, min(f.Hold(c.SkipSilent), c.furthestFlows())).Floor(), min(f.Seen, c.Position))
 	if outage || c.Crowding.Flows.holds(c.Uptime) || len(c.Moving) > 0 || c.awaitsDeclared() {
 		return
 	}
