@@ -90,7 +90,7 @@ func (j *judging) findOnPaths() {
 			o = j.begin(j.kind, p.Cells[first:], p.usual())
 		}
 		if c := p.Cells[first]; c.At < o.Since && evidence >= conclusive { // A quiet path takes longer to show its start.
-			o.Since, o.Before = c.At, c.Before
+			o.Since, o.Before, o.Found = c.At, c.Before, j.w.At
 		}
 		p.join(o)
 		p.setHurt(o)
@@ -110,7 +110,7 @@ func (j *judging) openSince(w hop.Window) *open {
 // begin opens an outage with the calls that showed it. The result is valid until the next one opens.
 func (j *judging) begin(kind Kind, cells []cell, usual float64) *open {
 	j.LastID++
-	o := open{Outage: Outage{Kind: kind, Since: cells[0].At, Fresh: true}, ID: j.LastID, Before: cells[0].Before, Usual: usual, Cells: cells}
+	o := open{Outage: Outage{Kind: kind, Since: cells[0].At, Found: j.w.At, Fresh: true}, ID: j.LastID, Before: cells[0].Before, Usual: usual, Cells: cells}
 	o.Stretch = []cell{{At: o.Since, Before: o.Before}}
 	j.Open = append(j.Open, o)
 	return &j.Open[len(j.Open)-1]

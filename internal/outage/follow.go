@@ -159,6 +159,7 @@ func (j *judging) end(o *open, how Ending, after cell) {
 		}
 	}
 	o.Ending, o.Until, o.UnwatchedSince, o.Recent, o.Recovering = how, after.At, 0, 0, false
+	o.Closed = j.w.At + 1
 	done := j.report(o)
 	done.Count = after.Before.minus(o.Before)
 	j.ended = append(j.ended, done)

@@ -320,3 +320,10 @@ func TestAnOutageSaysSoIfItsCountsHaveAnyCallToAReleasedAddress(t *testing.T) {
 		t.Errorf("%+v", got)
 	}
 }
+
+func TestAnOutageHasTheWindowsThatShowedItsStartAndItsEnd(t *testing.T) {
+	s := new(scene).flows(20, row("web", 100, 0)).flows(1, row("web", 100, 100)).flows(5, row("web", 100, 0))
+	if len(s.ended) != 1 || s.ended[0].Found != 21 || s.ended[0].Closed != 25 {
+		t.Fatalf("got %+v, want one that window 21 showed and the windows before 25 closed", s.ended)
+	}
+}

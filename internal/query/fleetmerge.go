@@ -193,6 +193,7 @@ func (r *reading) take(share *Share, t *translation) error {
 			}
 		}
 	}
+	r.judgeLag = max(r.judgeLag, share.JudgeLag)
 	return cmp.Or(r.takeOutages(share.Outages, t.region), r.takeLogs(share, t), r.takeFindings(share, t))
 }
 

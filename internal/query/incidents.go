@@ -18,9 +18,13 @@ import (
 
 // Each signal and each region is judged apart, so one incident may have several records. Invariant: those that are
 // joined count different calls, so a standing failure of one caller never takes in a later outage of the same signal.
+// A record joins only those whose end had not been shown when it was found, so a final incident takes in no other.
 
 // joinWithin is how far apart the records of one incident may begin.
 const joinWithin = 15 * history.Minute
+
+// foundSoon is how many windows after its start an outage may be found, and still be in time to join any that began with it and recovered.
+const foundSoon = 3
 
 // An incident is the records of one service that overlap. It covers the windows [since, until), and until is zero while it goes on.
 type incident struct {
@@ -28,6 +32,8 @@ type incident struct {
 	since, until hop.Window
 	// twin tells apart those of a service that begin together.
 	twin int
+	// unsure means that a record which ended just before it may yet turn out to overlap it.
+	unsure bool
 }
 
 func (in *incident) service() string { return in.records[0].Service }
@@ -60,12 +66,17 @@ func incidentsOf(records []outage.Ranked) (all []*incident) {
 			cmp.Compare(a.CountedBy, b.CountedBy), slices.CompareFunc(a.Victims, b.Victims, func(v, w outage.Victim) int { return v.Compare(w.Path) }))
 	})
 	var pairs [][2]int
+	unsure := map[*outage.Ranked]bool{}
 	of := make([]*incident, len(sorted))
 	for i, a := range sorted {
 		of[i] = &incident{records: sorted[i : i+1 : i+1], since: a.Since, until: a.Until}
 		for j := i + 1; j < len(sorted) && sorted[j].Service == a.Service && sorted[j].Since <= a.Since+joinWithin; j++ {
-			if b := sorted[j]; familyOf(a) == familyOf(b) && overlaps(a.Since, a.Until, b.Since, b.Until) {
+			switch b := sorted[j]; {
+			case familyOf(a) != familyOf(b) || !overlaps(a.Found, a.Closed, b.Found, b.Closed):
+			case overlaps(a.Since, a.Until, b.Since, b.Until):
 				pairs = append(pairs, [2]int{i, j})
+			case !a.Final:
+				unsure[b] = true
 			}
 		}
 	}
@@ -84,6 +95,7 @@ func incidentsOf(records []outage.Ranked) (all []*incident) {
 	twins := map[string]int{}
 	for _, in := range distinct(of) {
 		id := in.id()
+		in.unsure = in.has(func(o *outage.Ranked) bool { return unsure[o] })
 		in.twin, all = twins[id], append(all, in)
 		twins[id]++
 	}
@@ -97,9 +109,19 @@ func (in *incident) sharesCalls(o *outage.Ranked) bool {
 	})
 }
 
-// id holds the start and the service, so that an old one needs no store to be looked up.
+// id holds the start and the service, so that an old one needs no store to be looked up. One that was found late says
+// how late, since an incident with the same start may have been closed by then, and a range need not select both.
 func (in *incident) id() string {
-	return fmt.Sprintf("%d-%c%d-%s", in.since.Start().UTC().Unix(), familyOf(in.records[0]), in.twin, base64.RawURLEncoding.EncodeToString([]byte(in.service())))
+	found, late := hop.Forever.Window(), ""
+	for _, o := range in.records {
+		if o.Since == in.since {
+			found = min(found, o.Found)
+		}
+	}
+	if found > in.since+foundSoon {
+		late = fmt.Sprint("_", int64(found-in.since))
+	}
+	return fmt.Sprintf("%d-%c%d%s-%s", in.since.Start().UTC().Unix(), familyOf(in.records[0]), in.twin, late, base64.RawURLEncoding.EncodeToString([]byte(in.service())))
 }
 
 // An outageID is what an incident's id says.

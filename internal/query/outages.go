@@ -166,7 +166,7 @@ func (r *reading) describeOutage(in *incident, limit int) api.Outage {
 	var unwatched hop.Window
 	watched := false
 	for _, record := range in.records {
-		if !record.Final || r.merged != nil && r.final() < in.until { // Another region's record may yet join it.
+		if !record.Final || in.unsure || r.merged != nil && !r.isJudgedFinal(max(in.until, record.Closed)) { // Another region's record may yet join it.
 			o.State = api.OutageProvisional
 		}
 		if record.Region != "" {

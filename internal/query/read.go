@@ -68,6 +68,8 @@ type reading struct {
 	// outages has the records that readJudged has found. Unjudged, unless empty, says why some may be missing.
 	outages  []outage.Ranked
 	unjudged string
+	// judgeLag is how many final windows the judge has yet to take as final. In a reading of the fleet it is the most of any region.
+	judgeLag hop.Window
 	// incomplete is the same for an answer that stays fresh.
 	incomplete string
 	// hints are empty until readHints.

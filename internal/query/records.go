@@ -43,8 +43,8 @@ func (e *Engine) readJudged(p plan, done func(*reading)) {
 		})
 	}, func() {
 		e.read(p, func(r *reading) {
-			if view != nil {
-				r.asOf = min(r.asOf, view.AsOf)
+			if r.judgeLag = r.question.Final; view != nil {
+				r.asOf, r.judgeLag = min(r.asOf, view.AsOf), max(0, r.question.Final-max(view.Final, view.Start))
 			}
 			if view != nil && view.Prompt && !view.Meets(judge.Need{Settled: need.Settled, Final: need.Final}) { // Settling shows it new paths.
 				r.asOf = min(r.asOf, view.WholeAsOf)
@@ -58,6 +58,11 @@ func (e *Engine) readJudged(p plan, done func(*reading)) {
 			done(r)
 		})
 	})
+}
+
+// isJudgedFinal reports whether every region's judge has taken the windows before end as final.
+func (r *reading) isJudgedFinal(end hop.Window) bool {
+	return r.missing == nil && r.final()-r.judgeLag >= end
 }
 
 // whyUnjudged returns "" unless a view is behind for the windows [from, to).

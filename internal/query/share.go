@@ -82,6 +82,7 @@ type Share struct {
 	Callers, Callees Resolution
 	Findings         *Findings           `cbor:",omitempty"`
 	Outages          []outage.Ranked     `cbor:",omitempty"`
+	JudgeLag         hop.Window          `cbor:",omitempty"`
 	Stops            []SharedStops       `cbor:",omitempty"`
 	Behind           []SharedBehind      `cbor:",omitempty"`
 	Handovers        []SharedHandover    `cbor:",omitempty"`
@@ -154,7 +155,7 @@ func (e *Engine) shareAt(view *control.View, req *Request, turn *Turn, done func
 	case req.Selection != nil:
 		p.selection = req.Selection
 		e.readJudged(p, func(r *reading) {
-			s.share.Outages = r.outages
+			s.share.Outages, s.share.JudgeLag = r.outages, r.judgeLag
 			s.addRows(r, finish)
 		})
 	case len(req.Behind) > 0:
