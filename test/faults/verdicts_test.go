@@ -106,7 +106,9 @@ func eachRejection(change func(*row)) func(*entry) bool {
 
 var verdictPlants = []plant{
 	{"a standing outage that is hidden", "outage-listed", withoutOutages(anyAnswer, ofService("db"))},
-	{"a brief outage that is hidden", "outage-listed", withoutOutages(anyAnswer, ofService("s1"))},
+	{"a brief outage that is hidden", "outage-listed", withoutOutages(anyAnswer, func(o outage) bool {
+		return ofService("s1")(o) || ofService("s2")(o) || ofService("s3")(o) // By chance, one may have too few failures to be due.
+	})},
 	{"an outage that the front hides", "outage-listed", withoutOutages(anyAnswer, ofService("quiet-backend"))},
 	{"an outage that open windows hide", "outage-listed", withoutOutages(openAnswer, func(outage) bool { return true })},
 	{"a victim that is hidden", "outage-listed", withoutVictims(func(v victim) bool { return v.Relay })},
