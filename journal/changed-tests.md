@@ -224,3 +224,5 @@ The fault test keeps its limits, faults and flows, and `.ci/run` is unchanged. I
 | `query/agree_test.go`, `behind_test.go` | Any counts in a row at a front while flows come, or a gateway's own call that is confirmed where it was doubtful. |
 
 **Not read:** new test files, but for those of `test/faults`; `internal/query`'s three deleted test files; whether `internal/outage`'s stories cover the dropped tests of the search; and the tests of every other package, `test/known` and the browser's among them. The `clusters` fleet has a new hash, and it was not checked that its flows are the same.
+
+Two planted faults of `test/faults` were widened after that reading, and nobody else has checked them. Each had found nothing to spoil in one run. The hidden brief outage now hides those of all three backends, and the relay that was never used is now given to ongoing victims too.
